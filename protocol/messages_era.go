@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"encoding/hex"
+	"slices"
 
 	"example.com/relay/protocol/wire"
 )
@@ -26,31 +27,68 @@ func (id EraID) String() string                   { return hex.EncodeToString(id
 func (id EraID) MarshalText() ([]byte, error)     { return hex.AppendEncode(nil, id[:]), nil }
 func (id *EraID) UnmarshalText(text []byte) error { return unhex(id[:], text) }
 
-// An Era is a stretch of a ledger's history in which nothing that was committed is lost.
-// To begin one declares the loss of all that the ledger did after Kept.
+// An Era is a stretch of a ledger's history in which nothing that was committed is lost. To begin one
+// declares the loss of all that the ledger may have done after Kept. A first era that follows no loss has only its ID and Cursor.
 type Era struct {
 	ID EraID
-	// Kept is the end of the history that this era continues, and names the parent era. It is zero in a ledger's first era.
+	// Kept is the last point that this era surely shares with all that anybody was told before it.
 	Kept Head
+	// Last is the last cursor that this era inherits. A lost change may also have had one beyond Kept.Cursor.
+	Last uint64
 	// Began ends the lost window, which starts at Kept.Time.
 	Began Instant
-	// Cursor is where this era's cursors start. Those between Kept.Cursor and this belong to lost changes, or to none.
+	// Cursor is where this era's cursors start. Those between Last and this belong to lost changes, or to none.
 	Cursor uint64
 }
 
-func (e *Era) Code(c *wire.Coder) { c.Fields(&e.ID, &e.Kept, &e.Began, &e.Cursor) }
+func (e *Era) Code(c *wire.Coder) { c.Fields(&e.ID, &e.Kept, &e.Last, &e.Began, &e.Cursor) }
+
+// Restored reports whether the era declares a loss.
+func (e *Era) Restored() bool { return e.Began != 0 }
+
+// Lost reports whether a time in the log is in the era's lost window. The time of entries may stand still, so both ends count.
+func (e *Era) Lost(t Instant) bool { return e.Restored() && e.Kept.Time <= t && t <= e.Began }
+
+// A Lineage has a ledger's present era last, and each one's parent before it.
+type Lineage []Era
+
+// Current is the present era, or zero if there is none.
+func (l Lineage) Current() Era {
+	if len(l) == 0 {
+		return Era{}
+	}
+	return l[len(l)-1]
+}
+
+// Lost reports whether a time in the log is in any lost window.
+func (l Lineage) Lost(t Instant) bool {
+	return slices.ContainsFunc(l, func(e Era) bool { return e.Lost(t) })
+}
+
+// Resume says where a reader that had come to a cursor must go on from, so as to miss nothing.
+// That is the cursor itself, unless a lost change may have had it.
+func (l Lineage) Resume(cursor uint64) uint64 {
+	for _, e := range slices.Backward(l) {
+		if e.Restored() && e.Kept.Cursor < cursor && cursor < e.Cursor {
+			cursor = e.Kept.Cursor
+		}
+	}
+	return cursor
+}
 
 // A Head is a committed point in a ledger's history. A leader sends its latest
 // ahead of each round's replies and changes, so it covers all that the caller has been told.
 type Head struct {
-	Era    EraID
-	Index  uint64 // Of an entry in the log.
-	Log    Hash   // Two logs that have the same one at an index are the same up to there. Only the ledger can check it.
-	Cursor uint64
-	Time   Instant // In the log.
+	Era   EraID
+	Index uint64 // Of an entry in the log.
+	// Reign is a random number that the entry's leader chose for its term, and Sum a running hash of
+	// that term's entries. Together they name the log up to Index. Only the ledger can check them.
+	Reign, Sum uint64
+	Cursor     uint64
+	Time       Instant // In the log.
 }
 
-func (h *Head) Code(c *wire.Coder) { c.Fields(&h.Era, &h.Index, &h.Log, &h.Cursor, &h.Time) }
+func (h *Head) Code(c *wire.Coder) { c.Fields(&h.Era, &h.Index, &h.Reign, &h.Sum, &h.Cursor, &h.Time) }
 
 // Statement is what a replica signs.
 func (h *Head) Statement(ledger string) Hash { return Digest("head", &ledger, h) }
@@ -88,7 +126,7 @@ type GetEras struct{}
 
 func (*GetEras) Code(*wire.Coder) {}
 
-// Eras has the present era last, and each one's parent before it.
+// Eras answers GetEras, ahead of the answer to anything that was sent after that.
 type Eras struct{ Eras []Era }
 
 func (m *Eras) Code(c *wire.Coder) { c.Fields(wire.List(&m.Eras)) }

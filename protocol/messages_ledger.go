@@ -54,7 +54,7 @@ func (*Hello) Code(*wire.Coder) {}
 // Watch. After that the client sends them again, to whoever leads then.
 type Leading struct {
 	Term uint64 // Zero if this replica does not lead.
-	Era  Era    // A caller that knew another drops all that it knew of the ledger, before it sends anything.
+	Era  EraID  // A caller that knew another drops all that it knew of the ledger, before it sends anything.
 }
 
 func (m *Leading) Code(c *wire.Coder) { c.Fields(&m.Term, &m.Era) }

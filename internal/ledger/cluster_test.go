@@ -228,7 +228,7 @@ func (c *cluster) up() *cluster {
 	return c
 }
 
-func (h *host) serving() bool { return h.core != nil && h.replica.group.Serving() }
+func (h *host) serving() bool { return h.core != nil && h.replica.serving() }
 
 func (c *cluster) leader() (leader *host) {
 	for _, h := range c.replicas {

@@ -49,26 +49,24 @@ func TestALedgerFromTheGuideSharesItsRoomAmongCustomers(t *testing.T) {
 	}
 }
 
-// Escrows are held from before the log names the wallet, which waits for a replica of an earlier release.
-func TestTheWalletIsNamedOnceAllReplicasCanReadThat(t *testing.T) {
+// Escrows are held from before the log names the wallet, which waits for the directory to.
+func TestEscrowsAreCountedAfreshOnceTheWalletIsNamed(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 0)
 	c.genesis = config.LedgerSettings{Accounts: []config.Account{
 		{Name: "ada", Owner: pub("wallet"), Balance: opening}, {Name: "carol", Owner: pub("carol"), Balance: opening},
 	}}
-	earlier, expiry := c.replicas[2], epoch.Add(time.Minute)
-	earlier.firstFormat = true
+	expiry := epoch.Add(time.Minute)
+	c.directory.Ledger("L").Wallet = ""
 	leader := c.up().leader()
 	wallet, carol := c.member("wallet"), c.member("carol")
 	wallet.prepareMany(30, "ada", "carol", expiry)
 	carol.prepareMany(30, "carol", "ada", expiry)
 	if leader.replica.book.Named() {
-		t.Fatal("it is named while a replica could not read the entry")
+		t.Fatal("it is named while the directory has no wallet")
 	}
 
-	c.kill(earlier)
-	earlier.firstFormat = false
-	c.up()
+	c.directory.Ledger("L").Wallet = "wallet"
 	wallet.prepareMany(30, "ada", "carol", expiry+1) // Enough for a checkpoint to follow.
 	carol.prepareMany(100, "carol", "ada", expiry+1)
 	restarted, wiped := c.follower(), c.leader()

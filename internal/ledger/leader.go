@@ -18,6 +18,7 @@ import (
 type leader struct {
 	*Replica
 	term  uint64
+	reign uint64
 	ticks int
 	now   protocol.Instant // Of the latest input or round, by our own clock.
 
@@ -71,14 +72,14 @@ type reply struct {
 
 type proposal struct {
 	index    uint64
-	now      protocol.Instant
-	began    protocol.Instant   // By our own clock.
-	wallet   protocol.PublicKey // If it names one.
+	began    protocol.Instant // By our own clock.
+	entry    *book.Entry      // Without its commands.
 	commands []*command
 }
 
 func newLeader(r *Replica) *leader {
 	l := &leader{Replica: r, term: r.group.Term(), callers: map[protocol.PublicKey]*caller{}, intake: newIntake(), watchers: newWatchers()}
+	_, l.reign = draw(r.seed, l.term)
 	l.absent = map[string]int{}
 	l.reserved.used = map[protocol.EscrowID]bool{}
 	r.book.ResetExpired()
@@ -127,6 +128,8 @@ func (l *leader) step(now protocol.Instant, from string, input any) {
 		if l.hasConnector(from) {
 			l.absent[from] = l.ticks
 		}
+	case *protocol.GetEras:
+		l.out.Send(from, &protocol.Eras{Eras: l.book.Eras()})
 	case *protocol.Watch:
 		l.watch(l.caller(member), m)
 		l.lister.watched(now, l.caller(member), l.directory)
@@ -251,42 +254,35 @@ func (l *leader) propose(now, logTime protocol.Instant) {
 		l.out.WakeAt(now.Add(time.Microsecond))
 		return
 	}
-	batch, level := book.NamingBatch{Wallet: l.walletToName()}, l.spaceLevel()
-	batch.Now, batch.Commands = logTime, make([]book.Command, 0, len(commands))
+	e, level := l.newEntry(logTime), l.spaceLevel()
+	e.Wallet, e.Commands = l.walletToName(), make([]book.Command, 0, len(commands))
 	for _, c := range commands {
 		c.turnedAway = !l.hasSpaceFor(c, level)
 		if !c.turnedAway {
-			batch.Commands = append(batch.Commands, c.Command)
+			e.Commands = append(e.Commands, c.Command)
 		}
 	}
 	l.skipAfterSetback()
-	l.scratch = batch.Append(l.scratch[:0])
-	index := l.group.Propose(l.scratch)
-	l.proposals = append(l.proposals, proposal{index, logTime, now, batch.Wallet, commands})
-	l.paced = l.paced.Add(l.entryGap())
+	l.enter(now, e, commands)
 }
 
-// walletToName is the wallet's identity, if the book lacks it and every replica could read the entry. Otherwise it is zero.
-func (l *leader) walletToName() (none protocol.PublicKey) {
-	if l.book.Named() || !l.group.AllRead(book.NamingVersion) {
-		return none
+// walletToName is the wallet's identity, if the book lacks it.
+func (l *leader) walletToName() *protocol.PublicKey {
+	if wallet := l.directory.Member(l.ledger.Wallet); wallet != nil && !l.book.Named() {
+		return new(wallet.Identity())
 	}
-	if wallet := l.directory.Member(l.ledger.Wallet); wallet != nil {
-		return wallet.Identity()
-	}
-	return none
+	return nil
 }
 
 // apply carries out an entry, and answers its commands, if this leader proposed it.
-func (l *leader) apply(at raftlog.Position) bool {
+func (l *leader) apply(at raftlog.Position, data []byte) bool {
 	if len(l.proposals) == 0 || at != (raftlog.Position{Index: l.proposals[0].index, Term: l.term}) {
 		return false
 	}
 	p := l.proposals[0]
 	l.proposals[0], l.proposals = proposal{}, l.proposals[1:]
 	l.lister.committed(l.clock, l.clock.Sub(p.began))
-	l.book.NameWallet(p.wallet)
-	l.book.Advance(p.now)
+	l.book.Enter(p.entry)
 	if p.index > l.restoredAt {
 		l.restoredAt = 0
 	}
@@ -299,6 +295,7 @@ func (l *leader) apply(at raftlog.Position) bool {
 		}
 	}
 	l.applying = nil
+	l.book.Leave(at.Index, p.entry, data)
 	return true
 }
 

@@ -198,7 +198,7 @@ func (r *Replica) inspect(from string, request wire.Value) *protocol.Reply {
 	switch request.(type) {
 	case *protocol.GetStatus:
 		s := &protocol.Status{
-			Serving: r.group.Serving(), Leading: r.leader != nil, Term: r.group.Term(),
+			Serving: r.serving(), Leading: r.leader != nil, Term: r.group.Term(),
 			Cursor: r.book.Cursor(), Escrows: r.book.HeldCount(),
 		}
 		if operator {
@@ -212,7 +212,7 @@ func (r *Replica) inspect(from string, request wire.Value) *protocol.Reply {
 	switch m, escrows := request.(*protocol.Export); {
 	case !operator:
 		return &protocol.Reply{Refusal: protocol.NotAuthorized}
-	case !r.group.Serving():
+	case !r.serving():
 		return &protocol.Reply{Refusal: protocol.Unavailable}
 	case escrows:
 		return &protocol.Reply{Body: r.page(&caller{operator: true}, r.book.Changes(m.After), m.After, maxScan, maxScan, new(0))}

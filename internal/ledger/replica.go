@@ -38,6 +38,7 @@ type Replica struct {
 	group     *replication.Group
 	greeted   map[string]bool
 	announced uint64  // The term in which the greeted were last told.
+	founding  uint64  // The term in which it proposed the first era.
 	leader    *leader // Nil unless this replica leads.
 	copies    copies
 	favoured  []node.Favour
@@ -232,7 +233,7 @@ func (r *Replica) Ready(now protocol.Instant) node.Effects {
 }
 
 func (r *Replica) checkLeading() {
-	leading := r.group.Leading() && r.trustsClock()
+	leading := r.group.Leading() && r.inEra() && r.trustsClock()
 	// A follower announces each new term too: its callers' links to the winner may be dead.
 	if leading == (r.leader != nil) && r.announced == r.group.Term() {
 		return
@@ -267,7 +268,7 @@ func (r *Replica) greetListeners() {
 func (r *Replica) announce(to string) {
 	m := new(protocol.Leading)
 	if r.leader != nil {
-		m.Term = r.leader.term
+		m.Term, m.Era = r.leader.term, r.book.History().Head().Era
 	}
 	r.out.Send(to, m)
 }
@@ -276,18 +277,28 @@ func (r *Replica) announce(to string) {
 type machine struct{ *Replica }
 
 func (m machine) Apply(at raftlog.Position, data []byte) {
-	if m.leader != nil && m.leader.apply(at) || len(data) == 0 || m.book.ApplyRestored(data) {
-		return
+	if m.leader == nil || !m.leader.apply(at, data) {
+		m.applyEntry(at.Index, data)
 	}
-	var batch book.NamingBatch
-	if !batch.Decode(m.store, data) {
-		return
+}
+
+// applyEntry returns the entry, or nil if there is nothing in it for the book.
+func (r *Replica) applyEntry(index uint64, data []byte) *book.Entry {
+	if len(data) == 0 || r.book.ApplyRestored(data) {
+		return nil
 	}
-	m.book.NameWallet(batch.Wallet)
-	m.book.Advance(batch.Now)
-	for i := range batch.Commands {
-		m.book.Apply(&batch.Commands[i])
+	e := new(book.Entry)
+	if data[0] < book.RestoredVersion {
+		var old book.NamingBatch
+		if !old.Decode(r.store, data) {
+			return nil
+		}
+		e.Wallet, e.Now, e.Commands = &old.Wallet, old.Now, old.Commands
+	} else if !r.store.Decode(data, e) {
+		return nil
 	}
+	r.book.Replay(index, e, data)
+	return e
 }
 
 func (m machine) Save() (uint64, func() []store.Pair) { return m.book.Cursor(), m.book.Save() }

@@ -38,12 +38,15 @@ func (r *Replica) Status() Status {
 	return s
 }
 
+// serving reports whether the book has all that was committed before this replica started, and is of some era.
+func (r *Replica) serving() bool { return r.group.Serving() && r.book.History().Begun() }
+
 // Unready says why the replica cannot yet do its work, or is nil.
 func (r *Replica) Unready() error {
 	if doubt := r.group.Doubt(); doubt != nil {
 		return doubt
 	}
-	if r.stopped || !r.group.Serving() {
+	if r.stopped || !r.serving() {
 		return errors.New("it has not caught up with the other replicas")
 	}
 	if r.leap.disputed() {

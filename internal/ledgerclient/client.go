@@ -40,6 +40,10 @@ type Client struct {
 	// OnSetback, if set, is called when the ledger may have lost changes, as in a restore from a backup. Escrows that it showed as
 	// settled may be held again, and others may be gone, and no change will say so. The stream then shows every held escrow once more.
 	OnSetback func()
+	// OnEra, if set, is called when the client first learns the ledger's eras, and at each new one, before any change or reply of that era.
+	// If the era has changed, escrows that were shown as settled may be held again, others may be gone, and no change will say so.
+	// The stream then shows every held escrow once more, and every change since the last that is surely kept. Pending requests are repeated after it returns.
+	OnEra func(eras protocol.Lineage, changed bool)
 
 	out    *node.Outbox
 	now    protocol.Instant // Of the latest Step.
@@ -69,6 +73,7 @@ type Client struct {
 	live      bool
 	ahead     ahead
 	setback   setback
+	history   history
 	sounding  bool // See KeepSounding.
 	sounded   protocol.Instant
 
@@ -313,11 +318,11 @@ func (c *Client) Step(now protocol.Instant, from string, input any) {
 		if m.Term == 0 {
 			c.sound(from)
 			c.lose(from)
-		} else if m.Term >= c.term {
-			c.follow(from, m.Term)
 		} else {
-			c.rival = from
+			c.hearLeader(from, m)
 		}
+	case *protocol.Eras:
+		c.hearEras(from, m.Eras)
 	case *protocol.Reply:
 		c.reply(now, m)
 	case *protocol.Changes:
@@ -356,6 +361,7 @@ func (c *Client) Step(now protocol.Instant, from string, input any) {
 // refused as Busy. Then it fills the windows.
 func (c *Client) Ready(now protocol.Instant) {
 	c.takeSetback(now)
+	c.askForEra(now)
 	if c.unsent {
 		c.unsent = false
 		byLane := func(a, b *request) int { return cmp.Or(cmp.Compare(a.lane, b.lane), cmp.Compare(a.Tag, b.Tag)) }
@@ -444,9 +450,12 @@ func (c *Client) sound(except string) {
 	}
 }
 
-// lose forgets a leader's term too, since a ledger that is restored from a backup goes back to an earlier one.
+// lose forgets a leader's term too, since a ledger that has gone back must be heard if it is to be refused.
 // To follow a deposed leader costs only time: it can confirm nothing, and its successor's term is higher.
 func (c *Client) lose(replica string) {
+	if o := c.history.offer; o != nil && o.from == replica {
+		c.history.offer = nil
+	}
 	if replica != c.leader {
 		return
 	}

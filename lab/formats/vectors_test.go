@@ -221,7 +221,7 @@ func (v *vectors) addStored() {
 	messages := wire.Registered()
 	for _, format := range wire.Formats() {
 		value := sampleOf(format.New())
-		batch, logged := value.(*book.Batch)
+		batch, logged := value.(*book.Entry)
 		if !logged {
 			add(format.Name, format.Version, value)
 			continue

@@ -5,6 +5,7 @@ package pocket
 
 import (
 	"context"
+	"crypto/rand"
 	"path/filepath"
 	"sync/atomic"
 	"testing"
@@ -123,6 +124,17 @@ func (n *Network) Wipe(name string) {
 	for ; path != filepath.Dir(path); path = filepath.Dir(path) {
 		n.Check(files.SyncDir(one.Disk, filepath.Dir(path)))
 	}
+}
+
+// Restore gives a stopped replica a copy of a backup, and begins a new era on that.
+func (n *Network) Restore(name string, backup *memdisk.Disk) protocol.Era {
+	one := n.Nodes[name]
+	one.Disk = backup.CrashClone(vfs.CrashCloneCfg{})
+	o := ledger.RestoreOptions{Now: node.Real().Now().Add(time.Duration(one.Ahead.Load()))}
+	rand.Read(o.Seed[:])
+	era, err := ledger.Restore(one.Config, one.Disk, o)
+	n.Check(err)
+	return era
 }
 
 // Restart stops a node, lets change do what it likes if it is not nil, and waits until the network is ready again.

@@ -9,6 +9,7 @@ import (
 	"math"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/ledger/era"
 	"example.com/relay/internal/ledger/store"
 	"example.com/relay/protocol"
 )
@@ -28,6 +29,7 @@ type Book struct {
 
 	now           protocol.Instant
 	cursor        uint64
+	history       era.History
 	skipDue       bool // The log has a Restored, and no batch since.
 	skips         []protocol.Skip
 	issued        protocol.Amount

@@ -16,6 +16,7 @@ const (
 	barKey     = 'b' // The ID of a barred payment: its deadline.
 	charterKey = 'c' // Committee ID: its Charter.
 	escrowKey  = 'e' // Cursor: a held Escrow.
+	historyKey = 'h' // The rows of the era.History.
 	offerKey   = 'o' // The ID of a held escrow: its Offered.
 	totalsKey  = 't' // The totals. With walletRow after it: a savedWallet. With restoredRow: a Restored.
 
@@ -67,6 +68,7 @@ func (b *Book) Save() func() []store.Pair {
 	if b.Named() {
 		pairs = append(pairs, store.Pair{Key: append([]byte{totalsKey}, walletRow...), Value: wire.Encode(&savedWallet{b.wallet})})
 	}
+	pairs = append(pairs, b.history.Save(historyKey)...)
 	if b.unsaved.skipDue {
 		pairs = append(pairs, b.saveSkip())
 	}
@@ -162,6 +164,8 @@ func (b *Book) restore(kind byte, name, value []byte) bool {
 		b.escrows.add(h, b.Holders(h.Payer).Owner)
 		b.reserve(h)
 		return true
+	case historyKey:
+		return b.history.Load(b.store, name, value)
 	case offerKey:
 		var m protocol.Offered
 		if !b.store.Decode(value, &m) || !b.Holds(m.Escrow) {

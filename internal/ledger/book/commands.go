@@ -8,7 +8,7 @@ import (
 	"example.com/relay/protocol/wire"
 )
 
-// A Batch is what one log entry holds.
+// A Batch is what a log entry held before Entry.
 type Batch struct {
 	Now      protocol.Instant
 	Commands []Command
@@ -31,14 +31,6 @@ func (b *NamingBatch) Decode(s *store.Store, entry []byte) bool {
 		return s.Decode(entry, b)
 	}
 	return s.Decode(entry, &b.Batch)
-}
-
-// Append is the reverse of Decode.
-func (b *NamingBatch) Append(buf []byte) []byte {
-	if b.Wallet != (protocol.PublicKey{}) {
-		return wire.Append(buf, b)
-	}
-	return wire.Append(buf, &b.Batch)
 }
 
 // A Command is a request that passed Check, with what the leader found out about

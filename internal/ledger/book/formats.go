@@ -9,6 +9,7 @@ const NamingVersion = 2
 const RestoredVersion = 3
 
 func init() {
+	wire.Stored[Entry]("ledger entry", RestoredVersion+1)
 	wire.Stored[Batch]("ledger log entry", 1)
 	// These two have version 2, and stand where an entry or the totals would. So an earlier release stops at them, and says to upgrade it.
 	wire.Stored[NamingBatch]("ledger log entry that names the wallet", NamingVersion)

@@ -19,7 +19,7 @@ func (*Restored) Code(c *wire.Coder) { c.Fields() }
 
 // ApplyRestored reports whether an entry is of that kind, and carries it out if so.
 func (b *Book) ApplyRestored(entry []byte) bool {
-	if entry[0] < RestoredVersion {
+	if entry[0] != RestoredVersion {
 		return false
 	}
 	b.skipDue = b.store.Decode(entry, new(Restored))

@@ -1,0 +1,68 @@
+package era
+
+import (
+	"cmp"
+	"slices"
+
+	"example.com/relay/protocol"
+)
+
+// Has reports whether a head is of this history.
+func (h *History) Has(head protocol.Head) bool {
+	if head.Index > h.head.Index {
+		return false
+	}
+	// The reign that has the entry is the last to follow an earlier one.
+	i, _ := slices.BinarySearchFunc(h.reigns, head.Index, func(r reign, index uint64) int { return cmp.Compare(r.Before.Index, index) })
+	switch {
+	case i == 0:
+		return true // It is zero, or too old to be checked.
+	case h.reigns[i-1].ID != head.Reign:
+		return false
+	case len(h.recent) == 0 || head.Index < h.recent[0].index:
+		return true
+	}
+	j, found := slices.BinarySearchFunc(h.recent, head.Index, func(s sum, index uint64) int { return cmp.Compare(s.index, index) })
+	return found && h.recent[j].sum == head.Sum
+}
+
+// Covers reports whether some era declares the loss of a head that the history lacks.
+func (h *History) Covers(head protocol.Head) bool {
+	for i, e := range h.eras {
+		switch {
+		case e.ID == head.Era:
+			return h.coveredAfter(i, head)
+		case slices.Contains(e.Abandons, head.Era) && e.Kept.Time <= head.Time:
+			return true
+		}
+	}
+	// It is of an era that the backup did not know of. One that began after the restore shows that this is a backup too.
+	return h.Lineage().Lost(head.Time)
+}
+
+// coveredAfter is Covers for a head of one of our own eras. All that followed the start of a later window is lost,
+// even if machines that were given up went on beyond its end.
+func (h *History) coveredAfter(era int, head protocol.Head) bool {
+	return slices.ContainsFunc(h.eras[era+1:], func(e Beginning) bool { return e.Kept.Time <= head.Time })
+}
+
+// Lacks reports whether a head shows a loss that has not been declared.
+func (h *History) Lacks(head protocol.Head) bool { return !h.Has(head) && !h.Covers(head) }
+
+// Before returns the latest head that is surely shared with another course of the history, which had entries at some time.
+func (h *History) Before(t protocol.Instant) protocol.Head {
+	end := h.head
+	for _, r := range slices.Backward(h.reigns) {
+		switch {
+		case end.Time < t:
+			return end
+		case r.Began < t:
+			return r.Before // The two ran side by side, or parted within this reign.
+		}
+		end = r.Before
+	}
+	return end
+}
+
+// Abandoned reports whether this history gave up another, of which it is told the head.
+func (h *History) Abandoned(head protocol.Head) bool { return !h.Has(head) && h.Covers(head) }

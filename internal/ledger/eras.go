@@ -1,0 +1,41 @@
+package ledger
+
+import (
+	"encoding/binary"
+
+	"example.com/relay/internal/ledger/book"
+	"example.com/relay/internal/ledger/era"
+	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
+)
+
+// draw makes an era's ID, and the name of a reign, from a seed that no other process has.
+func draw(seed protocol.Hash, term uint64) (id protocol.EraID, reign uint64) {
+	random := protocol.Digest("era and reign", &seed, &term)
+	return protocol.EraID(random[:len(id)]), binary.BigEndian.Uint64(random[len(id):]) | 1
+}
+
+// inEra reports whether the ledger has an era that it may serve in. If it has had none, it begins the first.
+// That goes through the log like any change, so it is the same on every replica. Only a replica that raft has made leader may ask.
+func (r *Replica) inEra() bool {
+	history := r.book.History()
+	if term := r.group.Term(); !history.Begun() && r.founding != term {
+		r.founding = term
+		id, reign := draw(r.seed, term)
+		r.group.Propose(wire.Encode(&book.Entry{Reign: reign, Era: &era.Beginning{Era: protocol.Era{ID: id, Cursor: r.book.Cursor()}}}))
+	}
+	return history.Begun() && history.Halted() == nil
+}
+
+// newEntry returns one with no content.
+func (l *leader) newEntry(logTime protocol.Instant) *book.Entry {
+	return &book.Entry{Reign: l.reign, Committed: l.book.History().Head().Index, Now: logTime}
+}
+
+// enter proposes an entry, which has those of some commands that are not turned away.
+func (l *leader) enter(now protocol.Instant, e *book.Entry, commands []*command) {
+	l.scratch = wire.Append(l.scratch[:0], e)
+	e.Commands = nil
+	l.proposals = append(l.proposals, proposal{l.group.Propose(l.scratch), now, e, commands})
+	l.paced = l.paced.Add(l.entryGap())
+}

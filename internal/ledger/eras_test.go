@@ -1,0 +1,88 @@
+package ledger
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/lab/memdisk"
+	"example.com/relay/protocol"
+)
+
+// restore stops the ledger, begins an era on a copy of a backup, and gives the other replicas empty disks.
+func (c *cluster) restore(backup *memdisk.Disk, o RestoreOptions) protocol.Era {
+	c.t.Helper()
+	for _, h := range c.replicas {
+		c.kill(h)
+		h.disk = memdisk.New()
+	}
+	clear(c.leaders) // Terms are used again.
+	h := c.replicas[0]
+	h.disk = backup
+	h.disk = h.backUp()
+	c.pass(time.Second)
+	o.Now = c.now.Add(h.skew)
+	for i := range o.Seed {
+		o.Seed[i] = byte(c.random.Uint32())
+	}
+	file := config.File{Name: h.name, Data: h.data, Ledger: new(c.genesis)}
+	era, err := Restore(&config.Node{File: file, Key: h.key, Network: c.directory}, h.disk, o)
+	must(c.t, err)
+	return era
+}
+
+func TestEveryReplicaHasTheSameErasAndHead(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 0).up()
+	c.pay(3)
+	c.pass(time.Second)
+	first, backup := c.leader().replica.book.Eras(), c.replicas[0].backUp()
+	c.pay(2)
+	era := c.restore(backup, RestoreOptions{})
+	if era.Kept.Era != first[0].ID || era.Kept.Cursor != 2 || era.Last != 3 || era.Cursor != uint64(era.Began) {
+		t.Errorf("the era is %+v", era)
+	}
+	c.up().pay(1)
+	c.pass(untilCheckpoint)
+	c.kill(c.replicas[0])
+	c.kill(c.replicas[1])
+	c.replicas[1].disk = memdisk.New() // This one must copy them.
+	c.up().pay(1)
+	c.wantAgreement(5)
+	for i, h := range c.replicas {
+		b := h.replica.book
+		if !slices.Equal(b.Eras(), append(first, era)) || b.History().Head() != c.leader().replica.book.History().Head() || b.Cursor() != era.Cursor+2 {
+			t.Errorf("replica %d has the eras %+v, and the head %+v", i, b.Eras(), b.History().Head())
+		}
+	}
+}
+
+func TestAClientHearsOfAnEraBeforeAnythingInIt(t *testing.T) {
+	t.Parallel()
+	for _, replicas := range []int{1, 3} {
+		c := newCluster(t, replicas, 0).up()
+		wallet := c.member("wallet")
+		var changes []bool
+		var told []uint64
+		wallet.client.OnEra = func(eras protocol.Lineage, changed bool) { changes, told = append(changes, changed), nil }
+		wallet.watch(protocol.Watch{}, func(m *protocol.Changes) {
+			for _, e := range m.Escrows {
+				told = append(told, e.Cursor)
+			}
+		})
+		c.pay(3)
+		c.pass(time.Second)
+		backup := c.replicas[0].backUp()
+		c.pay(2)
+		era := c.restore(backup, RestoreOptions{})
+		c.up().pay(1)
+		want := []uint64{era.Cursor + 1}
+		if replicas > 1 {
+			want = []uint64{3, era.Cursor + 1} // Nothing in the backup shows that its last entry was committed.
+		}
+		if !slices.Equal(changes, []bool{false, true}) || !slices.Equal(told, want) || wallet.client.Era() != era.ID {
+			t.Errorf("%d replicas: it heard of the eras %v, and then of the changes %v", replicas, changes, told)
+		}
+	}
+}

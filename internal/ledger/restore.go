@@ -1,0 +1,139 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/files"
+	"example.com/relay/internal/ledger/book"
+	"example.com/relay/internal/ledger/era"
+	"example.com/relay/internal/ledger/raftlog"
+	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
+)
+
+// RestoreOptions are what an operator tells a restore.
+type RestoreOptions struct {
+	Now  protocol.Instant
+	Seed [32]byte // It must differ at every restore.
+	// LostSince, unless zero, widens the lost window to take in this time. It is for a loss that the ledger has gone on from.
+	LostSince protocol.Instant
+}
+
+// maxCursor keeps cursors exact in every JSON parser, with room for an era's changes.
+const maxCursor = 1<<53 - 1<<48
+
+// beyond returns a cursor that is above all that a ledger can have given out soon after another.
+func beyond(cursor uint64) uint64 { return min(cursor, maxCursor) + 1<<32 }
+
+// Restore begins a new era on a stopped replica's disk. The ledger's other replicas must then start with empty ones.
+func Restore(c *config.Node, fs vfs.FS, o RestoreOptions) (began protocol.Era, err error) {
+	if err := checkSettings(c); err != nil {
+		return began, err
+	}
+	b, err := openBackup(c, fs, c.Resolve(c.Data))
+	if err != nil {
+		return began, err
+	}
+	beginning := b.nextEra(o)
+	return beginning.Era, errors.Join(b.begin(beginning, o.Seed), b.Close())
+}
+
+// A backup is a stopped replica's disk, with its whole log applied in memory.
+type backup struct {
+	*Replica
+	sure protocol.Head // The last point in it that is known to have been committed.
+}
+
+func openBackup(c *config.Node, fs vfs.FS, folder string) (*backup, error) {
+	b := &backup{Replica: &Replica{disk: disk{fs: fs, root: folder}, ledger: c.Network.Ledger(c.Self().Ledger), genesis: c.Ledger}}
+	err := b.acquire()
+	if err == nil {
+		err = b.loadBook(digestGenesis(b.ledger, b.genesis))
+	}
+	if err == nil {
+		err = b.replay()
+	}
+	if err != nil {
+		_ = b.Close() // The first error is the one that matters.
+		return nil, fmt.Errorf("reading %s: %w", folder, err)
+	}
+	return b, nil
+}
+
+// replay applies entries that may never have been committed too: they may as well have been, and confirmed.
+func (b *backup) replay() error {
+	heads, committed := []protocol.Head{b.end()}, uint64(0)
+	for index := b.store.Mark().Index + 1; index <= b.log.End().Index; index++ {
+		e := b.applyEntry(index, b.log.Entry(index).Data)
+		if e == nil {
+			continue
+		}
+		heads, committed = append(heads, b.end()), max(committed, e.Committed)
+		if e.Era != nil || len(b.ledger.Replicas) == 1 {
+			committed = index
+		}
+	}
+	b.sure = heads[0]
+	for _, head := range heads {
+		if head.Index <= committed && (head.Index > 0 || len(b.ledger.Replicas) == 1) {
+			b.sure = head
+		}
+	}
+	return b.store.Err()
+}
+
+// end is the book's head, or as much of one as a log without an era has.
+func (b *backup) end() protocol.Head {
+	head := b.book.History().Head()
+	head.Cursor, head.Time = b.book.Cursor(), b.book.Now()
+	return head
+}
+
+// nextEra declares all that the backup may lack.
+func (b *backup) nextEra(o RestoreOptions) *era.Beginning {
+	history := b.book.History()
+	e := &era.Beginning{Era: protocol.Era{Kept: b.sure, Last: b.book.Cursor(), Began: o.Now}}
+	e.ID, _ = draw(o.Seed, 0)
+	// No ledger makes a change each microsecond. If a wrong clock has taken the cursor beyond the time, it must still grow with the time.
+	e.Cursor = uint64(o.Now)
+	if e.Last >= e.Cursor {
+		e.Cursor = e.Last + uint64(o.Now)/slowSkip
+	}
+	if since := o.LostSince; since != 0 && since <= e.Kept.Time {
+		e.Kept = history.Before(since)
+	}
+	e.Kept.Time = min(e.Kept.Time, o.Now) // The time in the log may have been wrong.
+	return e
+}
+
+// slowSkip allows for 3,900 changes a second between two restores of one backup, and for a thousand such restores within 53 bits.
+const slowSkip = 256
+
+// begin adds an era to the log. That cannot be left to the next leader, which may be a replica that has only copied this one.
+func (b *backup) begin(e *era.Beginning, seed protocol.Hash) error {
+	// In a history that goes on, an entry that no leader made could displace what others have committed.
+	if err := b.beginHistory(); err != nil {
+		return err
+	}
+	_, reign := draw(seed, 0)
+	term, _ := b.log.Vote()
+	b.log.SetVote(term+1, 0)
+	b.log.Append(raftlog.Raft(b.log.End().Index, []raftlog.Entry{{Term: term + 1, Data: wire.Encode(&book.Entry{Reign: reign, Era: e})}}))
+	defer b.log.Done()
+	return b.log.Sync()()
+}
+
+// beginHistory makes the disk one that empty replicas may fill from, and that no disk which was given up can be mixed with.
+func (d *disk) beginHistory() error {
+	for _, name := range []string{foundersFile, unfilledFile} {
+		if err := d.fs.Remove(d.path(currentDir, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return files.SyncDir(d.fs, d.path(currentDir))
+}
