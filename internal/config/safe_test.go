@@ -9,6 +9,7 @@ import (
 
 	"example.com/relay/internal/directory"
 	"example.com/relay/lab/bugs"
+	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 )
 
@@ -79,6 +80,7 @@ func (c *copies) do(command string, safe int, node string, now protocol.Instant,
 
 // Each step is a command, the copy that signs, and a node. The last replaces a machine that has been carried off.
 func TestMendingLeavesNoLostKeyGoodWhateverTheClocksAndWhicheverCopySigns(t *testing.T) {
+	slow.Test(t)
 	for _, story := range []string{
 		"replace 0 0, replace 1 0",
 		"stolen 0 0, replace 1 0",

@@ -235,6 +235,7 @@ func TestALinkThatFollowsTwoShortOnesCarriesEveryChange(t *testing.T) {
 
 // The peer hangs up on the pages that its confirmations have earned. It goes on long after it has been through them all.
 func TestConfirmingPagesDrawsEachChangeOnlyTwiceMore(t *testing.T) {
+	slow.Test(t)
 	drawn := func(confirms int) int {
 		d := newDrawer()
 		for range 2 * maxFirms / pageSize {
@@ -311,6 +312,7 @@ func (o *outage) wantRevocation(t *testing.T) {
 }
 
 func TestARevocationCrossesHoweverManyLinksHaveLostIt(t *testing.T) {
+	slow.Test(t)
 	for _, lost := range []int{2, 7} {
 		o := newOutage(t)
 		for range lost {

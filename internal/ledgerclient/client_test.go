@@ -7,6 +7,7 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/node"
+	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 )
 
@@ -98,6 +99,7 @@ func TestJunkThatWaitsItsTurnDoesNotMakeTheLedgerSlow(t *testing.T) {
 
 // Anyone can have a connector watch a ledger that lies.
 func TestALiarsStreamTakesBoundedMemory(t *testing.T) {
+	slow.Test(t)
 	c := New(&config.Ledger{Replicas: []string{"L/0"}}, new(node.Outbox))
 	c.Watch(protocol.Watch{}, func(*protocol.Changes) {})
 	c.Step(1, "L/0", &protocol.Leading{Term: 1})

@@ -476,6 +476,7 @@ func TestAPeersRateGrowsWithTheNodesThreads(t *testing.T) {
 }
 
 func TestNoPeerIsReadFasterThanItsRate(t *testing.T) {
+	slow.Test(t)
 	withThreads(t, 2)
 	d := directory(t)
 	server, began := start(t, "server", d, true), time.Now()

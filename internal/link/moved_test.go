@@ -13,6 +13,7 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/lab/faults/drop"
+	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 )
 
@@ -91,6 +92,7 @@ func (m *move) wantFollowed(successor *end) {
 }
 
 func TestALinkToASilentPeerEndsOnceItsNameLeadsElsewhere(t *testing.T) {
+	slow.Test(t)
 	// The name is as before, cannot be looked up, leads to nothing, and at last leads to the successor.
 	m := newMove(t, func(n int32) []string {
 		return [][]string{{"::ffff:127.0.0.1"}, nil, {"127.0.0.3"}, {"127.0.0.2"}}[min(n, 4)-1]
@@ -102,6 +104,7 @@ func TestALinkToASilentPeerEndsOnceItsNameLeadsElsewhere(t *testing.T) {
 }
 
 func TestAnotherProgramOnThePortIsNotTakenForTheSuccessor(t *testing.T) {
+	slow.Test(t)
 	for name, answer := range map[string]func(*move, net.Conn){
 		"one that hangs up": func(*move, net.Conn) {},
 		"another member": func(m *move, c net.Conn) {
@@ -138,6 +141,7 @@ func TestAnotherProgramOnThePortIsNotTakenForTheSuccessor(t *testing.T) {
 }
 
 func TestAnAddressThatNeverAnswersDoesNotHideTheSuccessorsOwn(t *testing.T) {
+	slow.Test(t)
 	both := func(int32) []string { return []string{"127.0.0.3", "127.0.0.2"} }
 	t.Run("it drops packets", func(t *testing.T) {
 		if !drop.Possible {
@@ -168,6 +172,7 @@ func TestADialToAHungProcessFollowsItsName(t *testing.T) {
 }
 
 func TestAPeerThatAnswersWhileItsNameIsLookedUpKeepsItsLink(t *testing.T) {
+	slow.Test(t)
 	answered := make(chan struct{})
 	m := newMove(t, func(n int32) []string {
 		if n > 1 {
@@ -193,6 +198,7 @@ func TestANameThatListsAHungPeerAndItsSuccessorIsFollowed(t *testing.T) {
 }
 
 func TestASlowPeerWithTwoAddressesKeepsItsLink(t *testing.T) {
+	slow.Test(t)
 	m := newMove(t, func(int32) []string { return []string{"127.0.0.1", "127.0.0.2"} })
 	go m.old.listen(m.listen("127.0.0.2"))
 	// It has made a certificate since the link's, as it does for a new entry.

@@ -10,6 +10,7 @@ import (
 	"example.com/relay/internal/notary/deliver"
 	"example.com/relay/internal/notary/statesync"
 	"example.com/relay/internal/notary/tally"
+	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -72,6 +73,7 @@ func TestANotarySaysThatItIsBehindUntilItHasCaughtUp(t *testing.T) {
 }
 
 func TestALateSealSparesTheLogWhatStillWaitsForIt(t *testing.T) {
+	slow.Test(t)
 	m := newModel(t, 4)
 	m.backlog(12_000)
 	late := m.terms(m.now.Add(time.Minute))
@@ -127,6 +129,7 @@ func (m *model) published() *int {
 }
 
 func TestABacklogCostsLittleMoreThanTheObservationsThatDecideIt(t *testing.T) {
+	slow.Test(t)
 	const payments = 4000
 	// With idle, the first payments all have n0 and n3 as their spares, so that n0 is as quiet as a dead member.
 	for _, c := range []struct {
@@ -300,6 +303,7 @@ func TestASealThatTheLogHasOvertakenIsNotLogged(t *testing.T) {
 }
 
 func TestASlowMemberIsWaitedForOnlyWhileTheLogIsNoQuicker(t *testing.T) {
+	slow.Test(t)
 	for _, c := range []struct {
 		backlog   int
 		sinceSeal time.Duration

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"example.com/relay/lab/slow"
 )
 
 // crowd makes enough payments that their signatures are checked beside the core.
@@ -49,6 +51,7 @@ func TestASignatureIsInTimeHoweverLongItsCheckTakes(t *testing.T) {
 
 // Whoever could make the core check signatures itself would hold up everyone.
 func TestChecksNeverHoldUpTheCore(t *testing.T) {
+	slow.Test(t)
 	s := newStory(t, 4)
 	s.do("stick", []string{"all"})
 	for _, submitted := range []int{50, 50, 5000} {

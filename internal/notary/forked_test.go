@@ -277,6 +277,7 @@ func TestWhatIsSignedOnOneBranchIsOfNoUseOnAnother(t *testing.T) {
 }
 
 func TestNoForkGivesTwoVerdicts(t *testing.T) {
+	slow.Test(t)
 	seeds := uint64(12)
 	if slow.Wanted() {
 		seeds = 100

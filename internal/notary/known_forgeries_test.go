@@ -7,6 +7,7 @@ import (
 
 	"example.com/relay/internal/notary/observe"
 	"example.com/relay/lab/bugs"
+	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 )
 
@@ -32,6 +33,7 @@ func TestAQuestionDoesNotPayForAWalletsForgeries(t *testing.T) {
 }
 
 func TestAWalletIsSoonItselfAgainAfterAThiefHasGone(t *testing.T) {
+	slow.Test(t)
 	s := newStory(t, 4)
 	for some := range slices.Chunk(s.withFalseConsents(1500, s.now.Add(time.Hour)), 50) {
 		s.tell(s.receiver.Submit(some...), s.names...)

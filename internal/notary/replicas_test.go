@@ -13,6 +13,7 @@ import (
 
 // Each replica of a hostile ledger tells each member of different payments, a few at a time, and keeps so many open.
 func TestLightCallersCannotShutOutABusyOne(t *testing.T) {
+	slow.Test(t)
 	for _, attack := range []struct{ replicas, each, seconds int }{{5, 0, 3}, {200, 45, 3}, {5, 3245, 25}} {
 		t.Run(fmt.Sprintf("%+v", attack), func(t *testing.T) {
 			if attack.seconds > 10 && !slow.Wanted() {

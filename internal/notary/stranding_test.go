@@ -150,6 +150,7 @@ func TestMadeUpPaymentsDoNotHoldUpAFlush(t *testing.T) {
 // A liar keeps the log busy, offers only the checkpoint that is about to be dropped, and sends each piece just in time.
 // It answers second, so that it is the one whose word makes f+1.
 func TestASlowSourceCannotKeepAMemberOut(t *testing.T) {
+	slow.Test(t)
 	for _, trick := range []bool{false, true} {
 		s := newStory(t, 4)
 		s.kill(1)
@@ -191,6 +192,7 @@ func TestASlowSourceCannotKeepAMemberOut(t *testing.T) {
 
 // A wallet offers one member more batches than the count has room for, and then every member restarts.
 func TestAFlushHasRoomForAllThatAMemberHasSigned(t *testing.T) {
+	slow.Test(t)
 	l := newLiar(newModel(t, 4))
 	l.stalled = true
 	for range 30 {

@@ -49,6 +49,7 @@ func (m *model) decidedWithin(d time.Duration, from string, message wire.Value, 
 }
 
 func TestACallerThatTellsEachMemberOfDifferentPaymentsDelaysNobody(t *testing.T) {
+	slow.Test(t)
 	const each = 6000
 	m := newModel(t, 4)
 	for _, name := range m.names {
@@ -82,6 +83,7 @@ func TestACallerCannotBuryAPaymentAmongItsOwn(t *testing.T) {
 }
 
 func TestForgeriesDoNotHoldBackALapse(t *testing.T) {
+	slow.Test(t)
 	m := newModel(t, 4)
 	victim := m.terms(m.now.Add(5 * time.Millisecond))
 	for _, terms := range append(m.lapses(30_000), victim) {
@@ -146,6 +148,7 @@ func TestAFaultyProposerCannotMakeABlockLongToCount(t *testing.T) {
 
 // A verdict waits for its endorsements. Meanwhile another caller asks for it over and over, or for many old pages.
 func TestQuestionsAboutDecidedPaymentsCostNobodyAnAnswer(t *testing.T) {
+	slow.Test(t)
 	for _, attack := range []string{"repeats", "old pages"} {
 		m := newModel(t, 4)
 		var old []protocol.Terms
@@ -256,6 +259,7 @@ func TestAnotherCallerCannotKeepAVerdictFromALedger(t *testing.T) {
 }
 
 func TestWorkThatNoLedgerVouchesForGetsASmallPartOfTheLog(t *testing.T) {
+	slow.Test(t)
 	for name, flood := range map[string]func(*model){
 		"questions": func(m *model) { m.askAll("ledger", "n1", m.lapses(5000), false) },
 		"bulk":      func(m *model) { m.askAll("ledger", "n1", m.lapses(5000), true) },
@@ -298,6 +302,7 @@ func TestAMemberProposesFewSignaturesThatNoWalletHasSubmitted(t *testing.T) {
 }
 
 func TestAWalletStartsManyPaymentsOnlyOnItsLedgersWord(t *testing.T) {
+	slow.Test(t)
 	const submitted = 12_000
 	m := newModel(t, 4)
 	executed := func(d time.Duration) uint64 {
@@ -327,6 +332,7 @@ func TestAWalletStartsManyPaymentsOnlyOnItsLedgersWord(t *testing.T) {
 
 // A wallet that was broken into, and is itself again, must not wait for minutes behind what was sent in its name.
 func TestOldMadeUpPaymentsDoNotHoldUpAWalletsNewOnes(t *testing.T) {
+	slow.Test(t)
 	m := newModel(t, 4)
 	for _, p := range m.makeUp(12_000, m.now.Add(time.Hour)) {
 		for _, name := range m.names {

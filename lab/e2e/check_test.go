@@ -6,9 +6,12 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"example.com/relay/lab/slow"
 )
 
 func TestMistakesInFilesNameTheirLineAndTheirFix(test *testing.T) {
+	slow.Test(test)
 	t := newTerminal(test)
 	t.run(`for L in A B; do
 		relay keygen operator $L/operator --asset X >$L.json && relay keygen ledger $L/0 --address 127.0.0.1:1 >$L.0.json

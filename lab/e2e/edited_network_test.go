@@ -10,10 +10,12 @@ import (
 
 	"example.com/relay/internal/admin"
 	"example.com/relay/internal/local"
+	"example.com/relay/lab/slow"
 )
 
 // An operator edits the admin port for the next start, and then stops the node. A guide goes on to delete its data.
 func TestANodeIsNotCalledStoppedBecauseItsAdminPortWasEdited(test *testing.T) {
+	slow.Test(test)
 	b := newBank(test)
 	b.up("A/0")
 	path := b.net.Path("A/0", local.ConfigFile)

@@ -5,11 +5,14 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"example.com/relay/lab/slow"
 )
 
 // The replicas are 50 ms apart, there and back, so a commit takes a tenth of what the ledger publishes.
 // Two of the operator's commands must be answered, whether they are given one after the other or at once.
 func TestTwoOfAnOperatorsCommandsAtOnceAreBothAnswered(t *testing.T) {
+	slow.Test(t)
 	for _, together := range []bool{false, true} {
 		t.Run(fmt.Sprint("together=", together), func(test *testing.T) {
 			b := newBank(test)

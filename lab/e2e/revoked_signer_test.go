@@ -19,6 +19,7 @@ const revokedSignerNetwork = `{"format": 1, "bounds": {"message_ms": 100, "commi
 
 // A thief can date a receipt as it likes, so whoever checks one must be told that its key was stolen. An honest one must still verify.
 func TestVerifyWarnsOfARevokedSigner(test *testing.T) {
+	slow.Test(test)
 	const files = " --directory relay-net/directory.json --identities relay-net/identities"
 	t := newTerminal(test)
 	t.write("network.json", revokedSignerNetwork)

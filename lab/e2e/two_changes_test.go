@@ -61,6 +61,7 @@ func (t office) wantRevoked(file string, keys ...protocol.PrivateKey) {
 }
 
 func TestTwoThievesKeysThatAreRevokedAtOnceBothStayRevoked(test *testing.T) {
+	slow.Test(test)
 	t := newOffice(test)
 	stolen := []protocol.PrivateKey{t.node("A.a").Key, t.node("A.operator").Key}
 	t.run(`touch identities/A.json # So that both commands pause.
@@ -183,6 +184,7 @@ func TestMendingAForkKeepsTheChangesOfANodeThatHasTheRivalToo(test *testing.T) {
 
 // The machine is carried off with a key that the backup has never heard of, and is replaced from that backup.
 func TestMendingAForkKeepsTheSuccessorOfALostMachine(test *testing.T) {
+	slow.Test(test)
 	const (
 		operator = "operator A/operator --asset USD"
 		later    = " && relay keys sign A >1.json && relay directory add 1.json"
@@ -250,6 +252,7 @@ func TestAReloadFailsIfAnEditWasSignedFromAnOlderBackup(test *testing.T) {
 }
 
 func TestRevokingAnotherNodesKeysDoesNotEndADisputeWithTheLostKeyListed(test *testing.T) {
+	slow.Test(test)
 	const now = "touch -t 202001010000 identities/* && "
 	for name, flags := range map[string]string{"both copies replaced it": " --stolen 1h", "two nodes changed keys": ""} {
 		test.Run(name, func(test *testing.T) {

@@ -52,6 +52,7 @@ func TestADeafConnectorCannotFrameTheOneBefore(t *testing.T) {
 
 // This one reads just fast enough for the ledger to go on shielding it.
 func TestASlowReaderCannotFrameTheOneBefore(t *testing.T) {
+	slow.Test(t)
 	s := newStory(t, lines(t, `ledger A replicas=1
 		ledger B replicas=1
 		ledger C replicas=1

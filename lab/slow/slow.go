@@ -12,7 +12,7 @@ import (
 // Test marks a test that takes seconds, but that a slow or busy machine still passes. .ci/run runs it, with the race detector.
 func Test(t testing.TB) {
 	t.Helper()
-	if !Wanted() {
+	if os.Getenv("RELAY_SLOW") == "" {
 		t.Skip("this takes long: set RELAY_SLOW=1, or run .ci/run")
 	}
 }
@@ -23,8 +23,10 @@ func Heavy(t testing.TB) {
 	Test(t)
 }
 
-// Wanted is for a test that does a little in every tier, and more where slow tests run.
-func Wanted() bool { return os.Getenv("RELAY_SLOW") != "" }
+// Wanted is for a test that does a little as a rule, and more where slow tests run without the race detector.
+func Wanted() bool { return os.Getenv("RELAY_SLOW") != "" && !racing }
+
+var racing bool
 
 // Timed marks a test that is judged on real time.
 // lab/long runs it, on cores of its own and without the race detector.

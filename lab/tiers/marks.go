@@ -10,7 +10,7 @@ import (
 	"strings"
 )
 
-// A test has the mark Timed, Heavy, Test or Wanted: the first of those that it calls.
+// A test is listed once for each mark that it has.
 type test struct{ folder, name, mark string }
 
 // findMarked leaves out the tests of open bugs, which lab/bugs/list finds.
@@ -35,7 +35,6 @@ func findMarked(root string) (tests []test, err error) {
 					return fmt.Errorf("%s: call slow.%s in the Test function itself", path, mark)
 				}
 				tests = append(tests, test{filepath.ToSlash(filepath.Dir(path)), f.Name.Name, mark})
-				break
 			}
 		}
 		return nil

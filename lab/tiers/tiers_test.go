@@ -28,9 +28,9 @@ func TestMarks(t *testing.T) {
 	}
 	got, err := find(`func TestQuick(t *T) {}
 		func TestSlow(t *T) { t.Run("", func(t *T) { slow.Test(t) }) }
-		func TestBoth(t *T) { slow.Test(t); slow.Timed(t) }
+		func TestBoth(t *T) { slow.Test(t); if slow.Wanted() {} }
 		func TestBug(t *T) { bugs.Open(t, 1, bugs.Always); slow.Test(t) }`)
-	if want := []test{{folder, "TestSlow", "Test"}, {folder, "TestBoth", "Timed"}}; err != nil || !slices.Equal(got, want) {
+	if want := []test{{folder, "TestSlow", "Test"}, {folder, "TestBoth", "Test"}, {folder, "TestBoth", "Wanted"}}; err != nil || !slices.Equal(got, want) {
 		t.Errorf("found %v, and not %v: %v", got, want, err)
 	}
 	if _, err := find(`func start(t *T) { slow.Timed(t) }`); err == nil {

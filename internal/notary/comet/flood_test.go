@@ -76,6 +76,7 @@ func flooded(t testing.TB) (*committee, map[string][]byte) {
 
 // What is allocated stands in for CPU time, which a test cannot measure steadily. See BenchmarkFlood for that.
 func TestAFloodUsesOnlyItsSendersShare(t *testing.T) {
+	slow.Test(t)
 	simulate(t, func(t *testing.T) {
 		c, floods := flooded(t)
 		for name, data := range floods {
@@ -145,6 +146,7 @@ func TestASlowAnswerHoldsUpNoOtherFetch(t *testing.T) {
 }
 
 func TestAProposerFillsOnlyItsShareOfTheLog(t *testing.T) {
+	slow.Test(t)
 	simulate(t, func(t *testing.T) {
 		const seconds = 3
 		c := newCommittee(t)

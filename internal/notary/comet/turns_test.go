@@ -64,6 +64,7 @@ func TestFaultyProposersFarAwayAreSkipped(t *testing.T) {
 // Two members of seven censor every entry, and every packet takes 100 ms. Once each has been
 // seen to spoil a turn, 99% of the next half minute's entries should wait only for two heights.
 func TestKnownCensorsFarAwayDelayFewEntries(t *testing.T) {
+	slow.Test(t)
 	const delay = 100 * time.Millisecond
 	simulate(t, func(t *testing.T) {
 		c := newGeneration(t, 7, 0)
@@ -90,6 +91,7 @@ func TestKnownCensorsFarAwayDelayFewEntries(t *testing.T) {
 
 // The same, but the two vote as they should and show nobody a block, so that their rounds fail.
 func TestKnownSpoilersFarAwayDelayFewEntries(t *testing.T) {
+	slow.Test(t)
 	const delay = 100 * time.Millisecond
 	simulate(t, func(t *testing.T) {
 		c := newGeneration(t, 7, 0)
@@ -236,6 +238,7 @@ func TestFaultyAuthorsAloneMakeNoBacklog(t *testing.T) {
 
 // Two members that are near everyone vote nil at once. Every honest vote is then needed, and the last is much later than the third.
 func TestContraryVotesDoNotEndARoundEarly(t *testing.T) {
+	slow.Test(t)
 	simulate(t, func(t *testing.T) {
 		c := newGeneration(t, 7, 0)
 		c.commit("first")

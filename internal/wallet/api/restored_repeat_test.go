@@ -143,6 +143,7 @@ func repeatAfterGoingBack(t *testing.T, wallet func(n *pocket.Network, oldDisk *
 }
 
 func TestARepeatIsANewPaymentIfBothLedgersGoBackSoonAfterASkip(t *testing.T) {
+	slow.Test(t)
 	t.Run("the wallet restarts", func(t *testing.T) {
 		repeatAfterGoingBack(t, func(n *pocket.Network, _ *memdisk.Disk, goBack func()) {
 			n.Stop("A/wallet")

@@ -12,6 +12,7 @@ import (
 	"example.com/relay/internal/local"
 	"example.com/relay/lab/memdisk"
 	"example.com/relay/lab/pocket"
+	"example.com/relay/lab/slow"
 )
 
 // post has A's wallet refuse some payments, and returns their webhooks' IDs.
@@ -62,6 +63,7 @@ func restoreAfterPosting(t *testing.T) (e *endpoint, lost []string) {
 }
 
 func TestOutcomesArePostedAfterTheLedgerIsRestored(t *testing.T) {
+	slow.Test(t)
 	for name, early := range map[string]int{"the ledger is behind the saved cursor": 0, "it has passed it again": 5} {
 		t.Run(name, func(t *testing.T) {
 			e, _ := restoreAfterPosting(t)

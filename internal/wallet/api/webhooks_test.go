@@ -19,6 +19,7 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/local"
 	"example.com/relay/lab/pocket"
+	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 )
 
@@ -95,6 +96,7 @@ func (e *endpoint) setDown(down bool) {
 }
 
 func TestWebhooksOutlastFailuresAndRestarts(t *testing.T) {
+	slow.Test(t)
 	n := pocket.New(t, local.Options{})
 	e := newEndpoint(n)
 	for _, wallet := range []string{"A/wallet", "B/wallet"} {
@@ -149,6 +151,7 @@ func TestOutcomesOvertakeThoseThatTheEndpointChokesOn(t *testing.T) {
 }
 
 func TestOffersThatTheEndpointHangsOnDelayOnlyTheirSenders(t *testing.T) {
+	slow.Test(t)
 	n := pocket.New(t, local.Options{})
 	e := newEndpoint(n)
 	n.Restart("B/wallet", func(node *pocket.Node) { node.Config.Webhook = e.hook })

@@ -8,6 +8,7 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/pocket"
+	"example.com/relay/lab/slow"
 )
 
 // newNamedApp has a ledger A whose only customer is ada, who has no history.
@@ -50,6 +51,7 @@ func TestANamedAccountKeepsTheSerialNumberOfTokens(t *testing.T) {
 }
 
 func TestASerialNumberIsWrittenOnceThereIsAnAnchor(t *testing.T) {
+	slow.Test(t)
 	c := newNamedApp(t)
 	c.revokeAndGoBack(func() {
 		c.as("A:ada")

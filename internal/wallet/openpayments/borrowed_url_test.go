@@ -12,6 +12,7 @@ import (
 	"example.com/relay/internal/directory"
 	"example.com/relay/internal/local"
 	"example.com/relay/lab/pocket"
+	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 )
 
@@ -58,6 +59,7 @@ func newAppBesideAjax(t *testing.T, api func(*local.Network) string) app {
 }
 
 func TestAWalletThatListsAnothersURLGetsNoneOfItsPayments(t *testing.T) {
+	slow.Test(t)
 	for name, listed := range map[string]string{"control, it lists its own": "Ajax/wallet", "it lists B's": "B/wallet"} {
 		t.Run(name, func(t *testing.T) {
 			c := newAppBesideAjax(t, func(n *local.Network) string { return n.Directory.Member(listed).API })

@@ -22,6 +22,7 @@ func (c app) restartWith(wallet string, disk *memdisk.Disk) {
 }
 
 func TestAnOldDiskBringsBackNoKeyThatWasWithdrawnOrReplaced(t *testing.T) {
+	slow.Test(t)
 	var successor app
 	withdraw := func(c app) { c.Check(c.Wallet("A").WithdrawKey(c.Context(), "A:8", "k")) }
 	for name, end := range map[string]func(app){
@@ -82,6 +83,7 @@ func afterEachLoss(t *testing.T, ledger string, test func(c app, lose func())) {
 }
 
 func TestAKeyOutlivesTheWalletsDisk(t *testing.T) {
+	slow.Test(t)
 	afterEachLoss(t, "A", func(c app, lose func()) {
 		c = c.as("A:8").as("A:8")
 		long := strings.Repeat("<", 512) // As JSON, it takes more than one slot.
@@ -104,6 +106,7 @@ func TestAKeyOutlivesTheWalletsDisk(t *testing.T) {
 }
 
 func TestAGrantWithConsentOutlivesTheWalletsDisk(t *testing.T) {
+	slow.Test(t)
 	afterEachLoss(t, "A", func(c app, lose func()) {
 		revoked, first := c.spender(nil), c.spender(object{"debitAmount": usd(250)})
 		c.manage("DELETE", revoked).want(204)
@@ -122,6 +125,7 @@ func TestAGrantWithConsentOutlivesTheWalletsDisk(t *testing.T) {
 
 // The grant must be listed though its client has not been heard from, since it can spend.
 func TestAHolderListsAndRevokesAGrantThatTheDiskLost(t *testing.T) {
+	slow.Test(t)
 	afterEachLoss(t, "A", func(c app, lose func()) {
 		grant := c.spender(nil)
 		lose()
@@ -194,6 +198,7 @@ func TestAnOldDiskBringsBackNoTokenWithoutConsent(t *testing.T) {
 }
 
 func TestABillDoesNotSignOnTheWordOfAWithdrawnKey(t *testing.T) {
+	slow.Test(t)
 	c := newApp(t)
 	c.Check(c.Wallet("B").SetAutoAccept(t.Context(), "B:2", false))
 	bill := c.as("B:2").bill(nil)
@@ -206,6 +211,7 @@ func TestABillDoesNotSignOnTheWordOfAWithdrawnKey(t *testing.T) {
 
 // Each bill is first met in a different way.
 func TestABillThatWasCompletedByHandStaysSoOnAnOldDisk(t *testing.T) {
+	slow.Test(t)
 	for _, restored := range []bool{false, true} {
 		c := newApp(t)
 		token := c.token(c.b, "incoming-payment", "complete", "read", "list")

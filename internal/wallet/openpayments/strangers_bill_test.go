@@ -7,10 +7,12 @@ import (
 	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/lab/slow"
 )
 
 // B:2 has chosen to be asked, and has allowed no application anything. Another customer makes a bill in its name.
 func TestAStrangersBillDoesNotSignForACustomerWhoChoseToBeAsked(t *testing.T) {
+	slow.Test(t)
 	c := newApp(t)
 	c.Check(c.Wallet("B").SetAutoAccept(t.Context(), "B:2", false))
 	grant := c.ask(c.b, object{"type": "incoming-payment", "actions": []string{"create"}}, nil)

@@ -5,10 +5,12 @@ import (
 	"time"
 
 	"example.com/relay/lab/pocket"
+	"example.com/relay/lab/slow"
 )
 
 // A key at an account's own wallet address makes bills that are paid unasked. That must end with the token that published it.
 func TestABillDoesNotSignOnTheWordOfALeakedToken(t *testing.T) {
+	slow.Test(t)
 	c := newApp(t)
 	c.Check(c.Wallet("B").SetAutoAccept(c.Context(), "B:2", false))
 	bill := c.as("B:2").bill(nil)
@@ -28,6 +30,7 @@ func (c app) wantUnpaid(bill string) {
 }
 
 func TestABillDoesNotSignOnTheWordOfARevokedGrant(t *testing.T) {
+	slow.Test(t)
 	c := newApp(t)
 	holder := c.Wallet("B")
 	c.Check(holder.SetAutoAccept(t.Context(), "B:2", false))

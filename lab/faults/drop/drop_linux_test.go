@@ -9,6 +9,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"example.com/relay/lab/slow"
 )
 
 // A pair is two processes, near and far, each with its board.
@@ -100,6 +102,7 @@ func TestWhatWasSentIsLostWithItsConnection(t *testing.T) {
 }
 
 func TestAnIdleConnectionTimesOut(t *testing.T) {
+	slow.Test(t)
 	p := newPair(t)
 	near, _ := p.connect()
 	p.check(near.(*net.TCPConn).SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: 1}))

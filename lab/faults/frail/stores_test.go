@@ -115,6 +115,7 @@ func TestMain(m *testing.M) {
 // Each seed cuts the power again and again, during recovery too. A store that
 // calls itself corrupt fails the test, since its node would throw it away.
 func TestStoresSurviveTornWrites(t *testing.T) {
+	slow.Test(t)
 	seeds := uint64(10)
 	if slow.Wanted() {
 		seeds = 100
