@@ -112,6 +112,14 @@ func (e *Escrow) IsInscription() bool {
 	return e.State == Voided && len(e.Note) > 0 && e.Note[0] == InscriptionMark
 }
 
+// TrailMark starts a connector's note of the hop before. A ledger keeps that for reconciling, and shows it only in Hops.
+const TrailMark = 0xfe
+
+// HasTrail reports whether an escrow's note is of that kind.
+func (p *Prepare) HasTrail() bool {
+	return len(p.Note) > 0 && p.Note[0] == TrailMark && p.Terms.Mode != Plain
+}
+
 // Verdict is what the Certificate of a settled atomic escrow proves.
 func (e *Escrow) Verdict() Verdict { return Verdict{e.Terms.ID(), e.State == Executed} }
 
@@ -161,8 +169,10 @@ type Leg struct {
 	Destination      string
 	Sender, Receiver uint64
 	Consent          *PublicKey // The connector's, if the terms require its consent.
+	// Stub is the origin's sealed record of the order, which a Replay takes back to it. A proposal has none.
+	Stub []byte
 }
 
 func (l *Leg) Code(c *wire.Coder) {
-	c.Fields(&l.Out, &l.Destination, &l.Sender, &l.Receiver, wire.Optional(&l.Consent))
+	c.Fields(&l.Out, &l.Destination, &l.Sender, &l.Receiver, wire.Optional(&l.Consent), &l.Stub)
 }

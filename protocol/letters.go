@@ -59,6 +59,21 @@ func (p *Postbox) Seal(to PublicKey, payment PaymentID, escrow EscrowID, content
 	return k.Seal(letter, commitment[:nonceSize], plain, slices.Concat(payment[:], escrow[:]))
 }
 
+// SealOwn writes a letter to its own writer, for another party to keep.
+func (p *Postbox) SealOwn(payment PaymentID, escrow EscrowID, content wire.Value) []byte {
+	return p.Seal(p.key.Public(), payment, escrow, content)
+}
+
+// OpenOwn reads what SealOwn wrote, and returns the key that it was written with.
+func (p *Postbox) OpenOwn(payment PaymentID, escrow EscrowID, letter []byte, content wire.Value) (_ Key, ok bool) {
+	for _, own := range slices.Backward(p.held) {
+		if key := own.Public(); p.between(key, key, own, key).read(payment, escrow, letter, content) {
+			return key.Key(), true
+		}
+	}
+	return Key{}, false
+}
+
 // Open reads the first letter of an escrow's route, and reports whether it is genuine.
 func (p *Postbox) Open(from PublicKey, e *Escrow, content wire.Value) bool {
 	_, ok := p.open(from, e, content)
@@ -92,15 +107,18 @@ func (p *Postbox) OpenFrom(firm *Entry, e *Escrow, content wire.Value) (LetterKe
 }
 
 func (k *letterKey) open(e *Escrow, content wire.Value) bool {
-	if k == nil || len(e.Route.Letters) == 0 || len(e.Route.Letters[0]) < len(Hash{}) {
+	return len(e.Route.Letters) > 0 && k.read(e.Terms.ID(), e.ID, e.Route.Letters[0], content)
+}
+
+func (k *letterKey) read(payment PaymentID, escrow EscrowID, letter []byte, content wire.Value) bool {
+	if k == nil || len(letter) < len(Hash{}) {
 		return false
 	}
-	letter, payment := e.Route.Letters[0], e.Terms.ID()
-	plain, err := k.Open(nil, letter[:nonceSize], letter[len(Hash{}):], slices.Concat(payment[:], e.ID[:]))
+	plain, err := k.Open(nil, letter[:nonceSize], letter[len(Hash{}):], slices.Concat(payment[:], escrow[:]))
 	if err != nil {
 		return false
 	}
-	commitment := k.commitment(payment, e.ID, plain)
+	commitment := k.commitment(payment, escrow, plain)
 	return subtle.ConstantTimeCompare(commitment[:], letter[:len(commitment)]) == 1 && wire.Unmarshal(plain, content) == nil
 }
 

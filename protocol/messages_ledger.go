@@ -202,7 +202,7 @@ type Prepare struct {
 	Amount Amount
 	Terms  Terms
 	Expiry Instant // Universal mode only.
-	Route  Route   // Forgotten once executed, unless this is the last hop.
+	Route  Route   // Once it has executed, only Hops show this, unless it is the last hop.
 	Note   []byte  // The payer's own, kept for good.
 	// Sender tells apart the senders for whom a connector pays, so that the ledger can serve them in turn.
 	// It is a number of the connector's choosing, and says nothing about who they are.

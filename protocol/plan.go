@@ -1,5 +1,7 @@
 package protocol
 
+import "example.com/relay/protocol/wire"
+
 // A Plan is one attempt at a payment, as the sender's wallet has chosen it.
 type Plan struct {
 	Origin  string // The sender's wallet.
@@ -10,6 +12,7 @@ type Plan struct {
 	Legs    []Leg // One for each connector. Those with a Consent are asked to lock early.
 	// Readers are the keys that the letters are sealed to: each connector's, and then the receiver's wallet's.
 	Readers []PublicKey
+	Stub    wire.Value // If not nil, it is sealed into each Leg.
 }
 
 // An Attempt is all that a sender's wallet sends to carry out a Plan.
@@ -57,8 +60,16 @@ func (p *Postbox) Attempt(plan *Plan) *Attempt {
 	a.Route = Route{Origin: plan.Origin, Letters: make([][]byte, len(hops))}
 	a.Route.Letters[last] = p.Seal(plan.Readers[last], payment, a.Escrows[last], &a.Invitation)
 	route := a.Route
-	for i := range plan.Legs {
-		a.Route.Letters[i] = p.Seal(plan.Readers[i], payment, a.Escrows[i], &plan.Legs[i])
+	var stub []byte
+	if plan.Stub != nil && last > 0 {
+		stub = p.SealOwn(payment, EscrowID{}, plan.Stub)
+	}
+	if len(stub) > MaxStub {
+		stub = nil // The payment can do without, and is a break if its first hop is lost.
+	}
+	for i, leg := range plan.Legs {
+		leg.Stub = stub
+		a.Route.Letters[i] = p.Seal(plan.Readers[i], payment, a.Escrows[i], &leg)
 		if plan.Legs[i].Consent != nil {
 			a.Locks = append(a.Locks, &Lock{Terms: a.Terms, Incoming: a.Escrows[i], In: hops[i], Route: route, Requirements: requirements})
 		}

@@ -189,7 +189,7 @@ func TestALetterOpensOnlyWhereItWasSent(t *testing.T) {
 		return e
 	}
 	var read Leg
-	if !NewPostbox(connector).Open(wallet.Public(), escrow(), &read) || read != sent {
+	if !NewPostbox(connector).Open(wallet.Public(), escrow(), &read) || !reflect.DeepEqual(read, sent) {
 		t.Fatalf("read %+v", read)
 	}
 	if NewPostbox(stranger).Open(wallet.Public(), escrow(), &read) || NewPostbox(connector).Open(stranger.Public(), escrow(), &read) ||

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 
 	"example.com/relay/internal/connector/liquidity"
+	"example.com/relay/internal/connector/trail"
 	"example.com/relay/protocol"
 )
 
@@ -237,6 +238,8 @@ func (c *Connector) forward(f *forward) {
 		Slot: f.slot(), Payee: out.Payee, Amount: out.Amount, Terms: e.Terms, Expiry: out.Expiry,
 		Route: e.Route.Rest(), Sender: f.leg.Sender % senderBuckets,
 	}
+	before := trail.Trail{Ledger: in.Ledger, Escrow: e.ID, Payer: e.Payer, Amount: e.Amount, Origin: e.Route.Origin, Stub: f.leg.Stub}
+	prepare.Note = before.Seal(c.postbox, e.Terms.ID(), f.outID)
 	f.whenClaimable(func(claimable bool) { c.payOut(f, prepare, claimable) })
 }
 

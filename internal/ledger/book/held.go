@@ -116,10 +116,6 @@ func (b *Book) settle(h *held, state protocol.State, acceptance *protocol.Proof,
 	b.cursor++
 	r := &store.Record{Escrow: h.Escrow}
 	r.State, r.Cursor, r.SettledAt, r.Acceptance = state, b.cursor, b.now, acceptance
-	// A refunded escrow's route shows whether its payee was given a letter that it could read.
-	if state == protocol.Executed && len(r.Route.Letters) != 1 {
-		r.Route = protocol.Route{}
-	}
 	if p != nil && p.sealAt == r.Cursor {
 		r.Certificate = &p.Certificate
 	} else if p != nil {

@@ -24,6 +24,11 @@ type Record struct {
 
 func (r *Record) Code(c *wire.Coder) { c.Fields(&r.Escrow, &r.SealAt, wire.List(&r.Path)) }
 
+// isReceipt reports whether a record is a sender's executed escrow.
+func (r *Record) isReceipt() bool {
+	return r.State == protocol.Executed && len(r.Note) > 0 && !r.HasTrail()
+}
+
 // settled is an encoded Record, and what the indexes need of it.
 type settled struct {
 	cursor       uint64
@@ -141,7 +146,7 @@ func (s *Store) Certificate(r *Record) *protocol.Certificate {
 	first := s.at(r.SealAt)
 	if first == nil || first.Certificate == nil {
 		// A copy may have come partly from a replica that had pruned, and partly from one that had not.
-		if r.State == protocol.Executed && len(r.Note) > 0 {
+		if r.isReceipt() {
 			s.Corrupt("a receipt's seal is missing from the history")
 		}
 		return nil

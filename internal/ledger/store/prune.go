@@ -57,7 +57,7 @@ func (s *Store) prune(mark Mark, before protocol.Instant, limit int) error {
 func slim(records []*Record, changed func(*Record)) {
 	wanted := map[uint64]bool{}
 	for _, r := range records {
-		if r.State == protocol.Executed && len(r.Note) > 0 {
+		if r.isReceipt() {
 			wanted[r.Cursor], wanted[r.SealAt] = true, true
 		}
 	}
@@ -70,7 +70,11 @@ func slim(records []*Record, changed func(*Record)) {
 		if route {
 			r.Route = protocol.Route{}
 		}
-		if proof || route {
+		trail := r.HasTrail()
+		if trail {
+			r.Note = nil
+		}
+		if proof || route || trail {
 			changed(r)
 		}
 	}

@@ -1,0 +1,20 @@
+package send
+
+import (
+	"math"
+
+	"example.com/relay/protocol/wire"
+)
+
+// A stub is the part of an attempt's note that its terms and the directory do not have. It travels, sealed, in each
+// connector's letter, so that any hop which survives a restore of our ledger can bring the payment back.
+type stub struct {
+	attempt int
+	note    *note
+}
+
+func (s *stub) Code(c *wire.Coder) {
+	n := s.note
+	c.Fields(&s.attempt, &n.Order, &n.Order.MaxLock, &n.MaxLock, &n.Nonce, wire.List(&n.Hops))
+	wire.Enum(c, &n.Early, math.MaxUint8)
+}

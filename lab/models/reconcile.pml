@@ -1,0 +1,236 @@
+/* One payment over N ledgers, any of which may be restored from a backup at any moment, RESTORES times in all.
+ * Hop i is on ledger i. Connector c is paid by hop c-1 and pays hop c, and hop 0 is the sender's.
+ * A connector has no memory here: each step of its audit rests on what the ledgers show now. */
+
+#ifndef N
+#define N 3
+#endif
+#ifndef RESTORES
+#define RESTORES 2
+#endif
+#ifndef CHEAT
+#define CHEAT 0 /* The connector that may leave out any step, report at once, or never report. 0 for none. */
+#endif
+#ifdef UNIVERSAL
+#define atomicMode false
+#else
+#define atomicMode true
+#endif
+
+#define NONE  0
+#define HELD  1
+#define PAID  2
+#define BACK  3 /* Refunded or voided. */
+#define OTHER 4 /* A repeat of the order has taken the sender's slot. */
+
+byte st[N];
+bool wasHeld[N], frozen[N], lapsed[N]; /* lapsed: closed since the era began, so its payer may still reinstate it. */
+bool restored[N], shut[N], expired[N];
+bool late[N];                        /* It was held through an outage of its ledger or of the next. */
+bool anew[N], told[N];               /* An ordinary Prepare has filled it since the era began; and its payee has been recalled for that. */
+bool consented[N];
+bool unreported[N*N], auditing[N*N]; /* By ledger, and then connector. */
+bool listed[N], listedOut[N];        /* A connector has a break on its incoming ledger, or on its outgoing one. */
+bool overtaken[N];                   /* Its outgoing ledger lost the payout after that. */
+bool begun, accepted, aborted, confirmed;
+byte restores;
+
+#define live(i) (st[i] == HELD && !frozen[i])
+#ifdef LAPSE_IS_FINAL
+#define inDoubt(i) (restored[i] && (st[i] == NONE || frozen[i]))
+#else
+#define inDoubt(i) (restored[i] && (st[i] == NONE || frozen[i] || st[i] == BACK && lapsed[i]))
+#endif
+#define liveAfter(i) (live(i+1) || i + 2 < N && live((i+2) % N) || i + 3 < N && live((i+3) % N))
+#define at(l, c) ((l) * N + (c))
+
+/* The steps of connector c's audit for ledger l. */
+#ifdef NO_FORWARD
+#define mustPay(l, c) false
+#else
+#define mustPay(l, c) ((l == c || l == c - 1) && st[c-1] == PAID && inDoubt(c))
+#endif
+#ifdef TRUST_THE_STREAM
+#define mustTell(l, c) false
+#else
+#define mustTell(l, c) ((l == c || l == c - 1) && st[c-1] == PAID && st[c] == PAID && (anew[c] && !told[c] || listedOut[c]))
+#endif
+#ifdef NO_THAW
+#define mustThaw(l, c) false
+#else
+#define mustThaw(l, c) ((l == c || l == c - 1) && live(c-1) && frozen[c] && !expired[c])
+#endif
+#ifdef NO_STUB
+#define mustCharge(l, c) false
+#else
+#define mustCharge(l, c) (l == 0 && (st[c] == PAID || st[c-1] == PAID) && inDoubt(0))
+#endif
+#ifdef PAID_ONLY
+#define mustHold(l, c) false
+#elif defined OUTGOING_ONLY
+#define mustHold(l, c) (l == 0 && live(c) && (st[0] == NONE || frozen[0]) && !expired[0])
+#else
+#define mustHold(l, c) (l == 0 && (live(c) || live(c-1)) && (st[0] == NONE || frozen[0]) && !expired[0])
+#endif
+#define unpaid(l, c) (l == c - 1 && (inDoubt(c-1) || st[c-1] == OTHER))
+#ifdef NO_OUTAGE_CLAIM
+#define stranded(l, c) false
+#else
+#define stranded(l, c) (l == c && st[c-1] == BACK && !inDoubt(c-1))
+#endif
+#ifdef NO_CLAIM
+#define mustClaim(l, c) false
+#else
+#define mustClaim(l, c) (st[c] == PAID && (!listed[c] && unpaid(l, c) || !listedOut[c] && stranded(l, c)))
+#endif
+#define idle(l, c) !(mustPay(l, c) || mustTell(l, c) || mustThaw(l, c) || mustCharge(l, c) || mustHold(l, c) || mustClaim(l, c))
+#ifdef LOOK_ONCE
+#define inFlight(c) false
+#else
+#define inFlight(c) (st[c-1] == HELD || st[c] == HELD)
+#endif
+
+byte k, m;
+
+inline hold(i) { st[i] = HELD; wasHeld[i] = true; frozen[i] = false }
+
+inline pay(i) {
+  st[i] = PAID; frozen[i] = false; lapsed[i] = false;
+  if :: i == 0 && restores == 0 -> confirmed = true :: else fi;
+  if :: i < N - 1 -> listed[i+1] = false :: else fi /* If the suspense account has paid, it is paid back. */
+}
+
+inline close(i) { st[i] = BACK; frozen[i] = false; lapsed[i] = restored[i] && !anew[i] }
+
+/* A ledger has a connector look again when it reinstates an escrow that pays it. */
+inline recall(i) {
+#ifndef NO_RECALL
+  if :: i < N - 1 -> auditing[at(i, i+1)] = true :: else fi
+#else
+  skip
+#endif
+}
+
+/* A connector that is unpaid may not know who owes it, so all look again. */
+inline recallAll(l) {
+#ifndef RECALL_PAYEE_ONLY
+  for (k : 1 .. N - 1) { auditing[at(l, k)] = true }; k = 0
+#else
+  skip
+#endif
+}
+
+proctype Ledger(byte i) {
+end:
+  do
+  :: d_step { atomicMode && st[i] == HELD && accepted -> pay(i) }
+  :: d_step { atomicMode && st[i] == HELD && aborted -> close(i) }
+  /* Within the bounds a connector claims in time. An outage of either of its ledgers is beyond them. */
+  :: d_step { !atomicMode && live(i) && (i == N - 1 || !liveAfter(i) && (st[i+1] != PAID || late[i] || CHEAT == i + 1)) ->
+       close(i); for (k : i .. N - 1) { expired[k] = true }; k = 0 }
+  /* The gate opens when every connector has reported. The operator waives a cheat that never does. */
+#ifdef OWN_CONNECTORS_ONLY
+#define awaited(c) (c < N && c != CHEAT && unreported[at(i, c % N)] && (c == i || c == i + 1))
+#else
+#define awaited(c) (c < N && c != CHEAT && unreported[at(i, c % N)])
+#endif
+  :: d_step { shut[i] && !awaited(1) && !awaited(2) && !awaited(3) && !awaited(4) ->
+       shut[i] = false; if :: frozen[i] -> close(i) :: else fi }
+  od
+}
+
+proctype Connector(byte c) {
+end:
+  do
+  :: d_step { live(c-1) && st[c] == NONE && !shut[c] && !expired[c] -> hold(c); anew[c] = restored[c] }
+  :: d_step { live(c-1) && st[c] == NONE && !shut[c] -> close(c) }
+  :: d_step { atomicMode && live(c-1) && !consented[c] -> consented[c] = true }
+  :: d_step { !atomicMode && st[c] == PAID && live(c-1) -> pay(c-1) }
+  :: d_step { !atomicMode && st[c] == BACK && st[c-1] == HELD -> close(c-1) }
+  od
+}
+
+proctype Audit(byte l; byte c) {
+end:
+  do
+  :: d_step { auditing[at(l, c)] && mustPay(l, c) -> pay(c); recall(c) }
+  :: d_step { auditing[at(l, c)] && mustTell(l, c) -> told[c] = true; listedOut[c] = false; recall(c) }
+  :: d_step { auditing[at(l, c)] && mustThaw(l, c) -> hold(c); recall(c) }
+  :: d_step { auditing[at(l, c)] && mustCharge(l, c) -> pay(0); recall(0) }
+  :: d_step { auditing[at(l, c)] && mustHold(l, c) -> hold(0); recall(0) }
+  :: d_step { auditing[at(l, c)] && c != CHEAT && mustClaim(l, c) -> if :: l == c -> listedOut[c] = true :: else -> listed[c] = true; recallAll(l) fi }
+  :: d_step { unreported[at(l, c)] && (idle(l, c) || c == CHEAT) -> unreported[at(l, c)] = false }
+  :: d_step { auditing[at(l, c)] && !unreported[at(l, c)] && (idle(l, c) && !inFlight(c) || c == CHEAT) -> auditing[at(l, c)] = false }
+  od
+}
+
+inline restore(i, state) {
+  restores++; restored[i] = true; anew[i] = false; told[i] = false; st[i] = state; lapsed[i] = lapsed[i] && state == BACK;
+  late[i] = state == HELD;
+  if :: i > 0 && st[i-1] == HELD -> late[i-1] = true :: else fi;
+#ifndef NO_FREEZE
+  frozen[i] = !atomicMode && state == HELD;
+#endif
+#ifndef NO_GATE
+  shut[i] = true;
+#endif
+  for (k : 1 .. N - 1) { unreported[at(i, k)] = true; auditing[at(i, k)] = true }; k = 0;
+  /* Claims are kept on the ledger, so they go back with it. */
+  if :: i < N - 1 && st[i] != BACK -> listed[i+1] = false :: else fi;
+  if :: i > 0 && state != PAID -> listedOut[i] = false; overtaken[i] = listed[i] :: else fi
+}
+
+#define everyConsent (consented[1] && (N < 3 || consented[2 % N]) && (N < 4 || consented[3 % N]) && (N < 5 || consented[4 % N]))
+
+/* What nobody is bound to do. Once it has stopped, the others must finish. */
+proctype World() {
+  byte i;
+  do
+  :: d_step { !begun && !shut[0] -> begun = true; hold(0) }
+  :: d_step { begun && st[0] == NONE && !shut[0] -> st[0] = OTHER }
+  :: atomic { atomicMode && begun && restores == 0 -> select (i : 1 .. N - 1); if :: st[i] == NONE -> hold(i) :: else fi; i = 0 } /* A Lock. */
+  :: d_step { atomicMode && live(N-1) && everyConsent && !aborted && !accepted -> accepted = true }
+  :: d_step { !atomicMode && live(N-1) -> accepted = true; pay(N-1) }
+  :: d_step { !atomicMode && live(N-1) -> close(N-1) } /* The receiver declines. */
+  :: d_step { atomicMode && begun && !accepted && !aborted -> aborted = true }
+  :: atomic { begun && restores < RESTORES -> select (i : 0 .. N - 1);
+       if
+       :: d_step { restore(i, NONE); wasHeld[i] = false }
+       :: d_step { wasHeld[i] -> restore(i, HELD) }
+       :: d_step { m = st[i]; restore(i, m); m = 0 }
+       fi; i = 0 }
+  /* A cheat shows the origin the stub and any proof that it has, whatever became of its own hops. */
+  :: d_step { CHEAT > 0 && accepted && inDoubt(0) -> pay(0); recall(0) }
+  :: d_step { CHEAT > 0 && begun && restored[0] && st[0] == NONE && !expired[0] -> hold(0); recall(0) }
+#ifdef NO_PROOF
+  :: d_step { CHEAT > 0 && begun && inDoubt(0) -> pay(0) }
+#endif
+  :: d_step { atomicMode && !accepted -> aborted = true }; break
+  :: !atomicMode || accepted -> break
+  od
+}
+
+init {
+  byte paid, honestPaid;
+  atomic {
+    run World();
+    for (k : 0 .. N - 1) {
+      run Ledger(k);
+      if :: k > 0 -> run Connector(k) :: else fi;
+      for (m : 1 .. N - 1) { run Audit(k, m) }
+    };
+    k = 0; m = 0
+  }
+  timeout;
+  d_step {
+    for (k : 0 .. N - 1) {
+      assert(st[k] != HELD && !shut[k]);
+      if :: st[k] == PAID -> paid++; if :: k > 0 && k != CHEAT -> honestPaid++ :: else fi :: else fi;
+      /* An honest connector is out of pocket exactly if a break says so. */
+      assert(k == 0 || k == CHEAT || overtaken[k] && st[k] != PAID || (listed[k] || listedOut[k]) == (st[k] == PAID && st[k-1] != PAID))
+    };
+    assert(st[0] != PAID || accepted);                           /* Nobody is charged without a receipt. */
+    assert(st[0] != OTHER || honestPaid == 0);                 /* No key pays twice. */
+    assert(CHEAT > 0 || !(confirmed || atomicMode) || paid == 0 || paid == N); /* Every hop is paid, or none survives. */
+  }
+}

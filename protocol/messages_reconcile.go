@@ -1,0 +1,216 @@
+package protocol
+
+import "example.com/relay/protocol/wire"
+
+// This file is reconciling: how a ledger that has been restored gets back the hops that it lost, from the other hops of
+// their payments. Each payer fills its own slot again, with its own money. What cannot be made good so is a Break.
+
+func init() {
+	wire.Register[Reconcile](150)
+	wire.Register[ReadHops](151)
+	wire.Register[Hops](152)
+	wire.Register[Reinstate](153)
+	wire.Register[Break](154)
+	wire.Register[Reconciled](155)
+	wire.Register[Replay](156)
+	wire.Register[Replayed](157)
+	wire.Register[Waive](158)
+	wire.Register[Conclude](159)
+	wire.Register[Settle](160)
+	wire.Register[GetBreaks](161)
+	wire.Register[Breaks](162)
+}
+
+// MaxStub bounds the stub in a Leg, so that the longest Leg still fits in a letter.
+const MaxStub = 900
+
+// Suspense names the operator's account from which breaks are settled.
+const Suspense = "suspense"
+
+// Reconcile asks a connector to check its hops against a restored ledger. The leader
+// sends it to every connector in the directory, again and again until that has finished.
+type Reconcile struct {
+	Era   EraID
+	Since Instant // Every hop of a payment that the ledger may have lost settled after this, or is held.
+	Kept  Instant // The lost window is from here
+	Began Instant // to here.
+	// Round grows when an escrow that pays the connector is reinstated. The connector must then look again.
+	Round uint64
+	Open  bool // The ledger takes new payments again.
+}
+
+func (m *Reconcile) Code(c *wire.Coder) {
+	c.Fields(&m.Era, &m.Since, &m.Kept, &m.Began, &m.Round, &m.Open)
+}
+
+// Reconciled is a connector's command to record that it has checked every hop, and done what each called for.
+type Reconciled struct {
+	Era       EraID
+	Connector string
+	Round     uint64 // Of the Reconcile on which it began to look.
+	Finished  bool   // None of those payments is still under way.
+}
+
+func (m *Reconciled) Code(c *wire.Coder) { c.Fields(&m.Era, &m.Connector, &m.Round, &m.Finished) }
+
+// ReadHops reads the Hops that an account paid or is paid by: one, or a page of the held ones, or a page of the settled ones.
+type ReadHops struct {
+	Account string
+	Escrow  *EscrowID
+	Held    bool
+	From    uint64 // The cursor to start beyond. Held ones come oldest first, and settled ones latest first, from Present.
+}
+
+func (m *ReadHops) Code(c *wire.Coder) {
+	c.Fields(&m.Account, wire.Optional(&m.Escrow), &m.Held, &m.From)
+}
+
+// Hops are escrows with all their evidence: routes, proofs, and the notes of those that the account paid.
+type Hops struct {
+	Charters []Charter
+	Hops     []Evidence
+	Next     uint64
+	More     bool
+}
+
+func (m *Hops) Code(c *wire.Coder) {
+	c.Fields(wire.List(&m.Charters), wire.List(&m.Hops), &m.Next, &m.More)
+}
+
+// Evidence is one of those.
+type Evidence struct {
+	Escrow
+	// InDoubt says that the escrow may have executed in a lost window. It is frozen if it is held, and its payer can reinstate it.
+	InDoubt bool
+}
+
+func (m *Evidence) Code(c *wire.Coder) { c.Fields(&m.Escrow, &m.InDoubt) }
+
+// An Execution proves that a payment was made. A universal one has only the acceptance.
+type Execution struct {
+	Acceptance  Proof
+	Certificate *Certificate
+}
+
+func (m *Execution) Code(c *wire.Coder) { c.Fields(&m.Acceptance, wire.Optional(&m.Certificate)) }
+
+// Reinstate is a payer's command to put back its hop of a payment from before the present era. With a proof the escrow
+// executes at once, or becomes a Break until it can. Without one it is held, and thawed if it was frozen.
+type Reinstate struct {
+	Prepare
+	Proof   *Execution
+	Charter *Charter // Of an atomic payment's committee, which the ledger may have lost too.
+	// Short is the part of the amount that the payer will not pay, since its incoming escrow did not cover that.
+	Short Amount
+}
+
+func (m *Reinstate) Code(c *wire.Coder) {
+	c.Fields(&m.Prepare, wire.Optional(&m.Proof), wire.Optional(&m.Charter), &m.Short)
+}
+
+// Replay takes a payment's stub from a connector back to its origin, which reinstates the first hop if that is lost.
+type Replay struct {
+	Tag     uint64
+	Terms   Terms
+	Stub    []byte
+	Proof   *Execution // Nil while the connector's hop is held.
+	Charter *Charter
+}
+
+func (m *Replay) Code(c *wire.Coder) {
+	c.Fields(&m.Tag, &m.Terms, &m.Stub, wire.Optional(&m.Proof), wire.Optional(&m.Charter))
+}
+
+// Replayed says that the origin has done all that it can about a Replay, and that its ledger has committed that.
+type Replayed struct{ Tag uint64 }
+
+func (m *Replayed) Code(c *wire.Coder) { c.Fields(&m.Tag) }
+
+// A BreakKind says why somebody is out of pocket.
+type BreakKind uint8
+
+const (
+	// Unpaid is a connector's word that it has paid onward, and that its incoming escrow here is lost.
+	Unpaid BreakKind = iota
+	// Stranded is a connector's word that it paid a universal escrow here, and that its incoming one expired during the outage.
+	Stranded
+	// Untraced is a connector's word that it has a hop on another ledger with no evidence, whose other half is nowhere.
+	Untraced
+	// Blocked is a Reinstate with a proof, which the ledger cannot carry out yet.
+	Blocked
+)
+
+var breakNames = []string{"unpaid", "stranded", "untraced", "blocked"}
+
+func (k *BreakKind) Code(c *wire.Coder)              { wire.Enum(c, k, Blocked) }
+func (k BreakKind) String() string                   { return breakNames[k] }
+func (k BreakKind) MarshalText() ([]byte, error)     { return []byte(k.String()), nil }
+func (k *BreakKind) UnmarshalText(text []byte) error { return parseName(k, breakNames, text) }
+
+// A Break is a hop that reconciling has not made good. It is also a connector's command to list one of the first three kinds.
+type Break struct {
+	Kind    BreakKind `json:"kind"`
+	Payment PaymentID `json:"payment"`
+	Escrow  EscrowID  `json:"escrow"`
+	Payer   string    `json:"payer,omitempty"` // Who owes the amount, if that is known.
+	Payee   string    `json:"payee,omitempty"` // Who is owed it.
+	Amount  Amount    `json:"amount"`          // If it is Untraced, in the asset of the Other ledger.
+	Other   string    `json:"other_ledger,omitempty"`
+	// The ledger fills in the rest.
+	By       string  `json:"reported_by"`
+	Cause    Refusal `json:"cause,omitempty"`         // What blocks it.
+	Advanced Amount  `json:"from_suspense,omitempty"` // What the suspense account has paid for it.
+	Closed   bool    `json:"closed,omitempty"`        // The operator has settled or dismissed it.
+}
+
+func (m *Break) Code(c *wire.Coder) {
+	c.Fields(&m.Kind, &m.Payment, &m.Escrow, &m.Payer, &m.Payee, &m.Amount, &m.Other, &m.By, &m.Cause, &m.Advanced, &m.Closed)
+}
+
+// ID is the same whether the payer or the payee reports the break.
+func (m *Break) ID() Hash { return Digest("break", &m.Escrow, &m.Payment, &m.Payee) }
+
+// Waive is the operator's command to take new payments without waiting for a connector.
+type Waive struct {
+	Era       EraID
+	Connector string
+}
+
+func (m *Waive) Code(c *wire.Coder) { c.Fields(&m.Era, &m.Connector) }
+
+// Conclude is a leader's own command, once every connector in its directory has reported or is waived. It opens the ledger.
+type Conclude struct {
+	Era      EraID
+	Finished bool   // They have all finished too,
+	Cursor   uint64 // as of this cursor.
+}
+
+func (m *Conclude) Code(c *wire.Coder) { c.Fields(&m.Era, &m.Finished, &m.Cursor) }
+
+// Settle is the operator's command to close a break, by paying what is lacking from the suspense account.
+type Settle struct {
+	Break   Hash
+	Dismiss bool // Close it, and pay nothing.
+}
+
+func (m *Settle) Code(c *wire.Coder) { c.Fields(&m.Break, &m.Dismiss) }
+
+// GetBreaks is the operator's read of Breaks, in order of ID.
+type GetBreaks struct{ After Hash }
+
+func (m *GetBreaks) Code(c *wire.Coder) { c.Fields(&m.After) }
+
+// Breaks says how far reconciling has come.
+type Breaks struct {
+	Era         EraID // Zero if the ledger has never been restored.
+	Kept, Began Instant
+	Open        bool
+	Awaited     []string // The connectors that keep the ledger from opening.
+	Unfinished  []string // Those that may yet reinstate a hop or list a break.
+	Breaks      []Break
+	More        bool
+}
+
+func (m *Breaks) Code(c *wire.Coder) {
+	c.Fields(&m.Era, &m.Kept, &m.Began, &m.Open, &m.Awaited, &m.Unfinished, wire.List(&m.Breaks), &m.More)
+}
