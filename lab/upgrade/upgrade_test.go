@@ -1,0 +1,282 @@
+package upgrade
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/relay/client"
+	"example.com/relay/internal/local"
+	"example.com/relay/lab/slow"
+)
+
+func TestAnUpgradeKeepsEverything(t *testing.T) {
+	slow.Test(t)
+	eachFixture(t, func(t *testing.T, archive string) {
+		u := open(t, archive, 10*time.Second)
+		u.readsAreUnchanged(func(read) bool { return true })
+		u.repeatsMoveNothing()
+		if !u.losesItsGrants() {
+			u.nothingComesBack()
+			u.grantsStillWork()
+		}
+		for _, mode := range modes {
+			u.accept("held-accept/" + string(mode))
+			u.decline("held-decline/" + string(mode))
+			u.ends("held-accept/"+string(mode), client.Paid)
+			u.ends("held-decline/"+string(mode), client.Refunded)
+			u.ends("held-halfway/"+string(mode), client.Paid)
+		}
+		u.newWorkGoesThrough()
+		u.booksAddUp()
+		u.webhooksGoOn()
+	})
+}
+
+func TestAnUpgradeLongAfterTheStopSettlesWhatWasHeld(t *testing.T) {
+	slow.Test(t)
+	eachFixture(t, func(t *testing.T, archive string) {
+		u := open(t, archive, 72*time.Hour)
+		u.readsAreUnchanged(func(r read) bool { return r.Account != "" })
+		u.repeatsMoveNothing()
+		for _, mode := range modes {
+			u.ends("held-accept/"+string(mode), client.Refunded)
+			u.ends("held-decline/"+string(mode), client.Refunded)
+		}
+		u.ends("held-halfway/atomic", client.Paid)
+		u.ends("held-halfway/universal", client.Refunded) // The sender's ledger was down beyond its bounds.
+		u.newWorkGoesThrough()
+		u.booksAddUp()
+	})
+}
+
+// losesItsGrants is a known fault of an upgrade from ccfae1d.
+func (u *user) losesItsGrants() bool { return strings.HasSuffix(u.Name(), "/ccfae1d") }
+
+// open follows the changelog's steps, some time after a fixture was stopped.
+func open(t *testing.T, archive string, after time.Duration) *user {
+	dir := t.TempDir()
+	u := &user{T: t, record: unpack(archive, dir), Network: must(local.Open(dir))}
+	holdPorts(t, u.Port)
+	u.takeWebhooks()
+	for _, n := range u.Nodes() {
+		path := u.Path(n.Name, local.ConfigFile)
+		if settings := string(must(os.ReadFile(path))); !strings.Contains(settings, "private_wallets") {
+			settings = strings.Replace(settings, "open_payments = true", "open_payments = true\nprivate_wallets = true", 1)
+			check(os.WriteFile(path, []byte(settings), 0o600))
+		}
+		run(t, u.Executable, dir, "check", path)
+	}
+	u.shift = time.Until(u.Stopped.Add(after))
+	u.Launch = func(_ string, cmd *exec.Cmd) error {
+		cmd.Env = append(cmd.Env, clockShift+"="+u.shift.String(), "GORACE=atexit_sleep_ms=0")
+		return nil
+	}
+	t.Cleanup(u.noNodeComplained)
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	if err := u.Up(ctx); err != nil {
+		t.Fatal(err)
+	}
+	return u
+}
+
+var complaint = regexp.MustCompile(`(?m)^.*(level=ERROR|^panic|DATA RACE).*$`)
+
+func (u *user) noNodeComplained() {
+	crash := u.Err()
+	u.Close()
+	if crash != nil {
+		u.Error(crash)
+	}
+	for _, n := range u.Nodes() {
+		log, _ := os.ReadFile(u.Path(n.Name, local.LogFile)) // It may never have started.
+		for _, line := range complaint.FindAllString(string(log), 5) {
+			if !strings.Contains(u.Name(), "LongAfter") || n.Name != "savanna" { // It has lost the payment that was halfway.
+				u.Errorf("%s: %s", n.Name, line)
+			}
+		}
+	}
+	check(filepath.WalkDir(u.Dir, func(path string, _ fs.DirEntry, err error) error {
+		if strings.Contains(filepath.Base(path), ".corrupt") {
+			u.Errorf("%s was set aside", path)
+		}
+		return err
+	}))
+}
+
+func (u *user) readsAreUnchanged(lasting func(read) bool) {
+	for _, r := range u.Reads {
+		if !lasting(r) || u.losesItsGrants() && (r.Account == "" || strings.HasSuffix(r.URL, "/grants")) {
+			continue
+		}
+		if err := within(r.Answer, u.read(r)); err != nil {
+			u.Errorf("%s: %v", r.URL, err)
+		}
+	}
+}
+
+// within lets an answer gain fields, but change or drop none.
+func within(was, is any) error {
+	switch was := was.(type) {
+	case object:
+		if is, ok := is.(object); ok {
+			var errs []error
+			for name := range was {
+				if err := within(was[name], is[name]); err != nil {
+					errs = append(errs, fmt.Errorf("%s: %w", name, err))
+				}
+			}
+			return errors.Join(errs...)
+		}
+	case []any:
+		if is, ok := is.([]any); ok && len(is) == len(was) {
+			for i := range was {
+				if err := within(was[i], is[i]); err != nil {
+					return fmt.Errorf("%d: %w", i, err)
+				}
+			}
+			return nil
+		}
+	default:
+		if was == is {
+			return nil
+		}
+	}
+	return fmt.Errorf("%.300s became %.300s", fmt.Sprint(was), fmt.Sprint(is))
+}
+
+func (u *user) repeatsMoveNothing() {
+	for key, o := range u.Orders {
+		if o.Sender == holder {
+			continue
+		}
+		was := must(u.as(o.Sender).Payment(u.Context(), o.Sender, key))
+		if is := u.pay(o); is.ID != was.ID || is.State != was.State {
+			u.Errorf("%s was %+v, and its repeat is %+v", key, was, is)
+		}
+		if was.State == client.Paid {
+			path := filepath.Join(u.Dir, "receipt.json")
+			check(os.WriteFile(path, was.Receipt, 0o600))
+			run(u.T, u.Executable, u.Dir, "verify", path)
+		}
+		o.Amount++
+		if _, err := u.as(o.Sender).Pay(u.Context(), o); err == nil || !strings.HasPrefix(err.Error(), "key_reused") {
+			u.Errorf("%s, for another amount: %v", key, err)
+		}
+	}
+	u.readsAreUnchanged(func(r read) bool { return r.Account != "" })
+}
+
+func (u *user) refused(what string, a answer, want int) {
+	u.Helper()
+	if a.status != want {
+		u.Errorf("%s got %d, and not %d: %s", what, a.status, want, a.body)
+	}
+}
+
+func (u *user) nothingComesBack() {
+	for _, name := range []string{"rotated", "revoked"} {
+		u.refused("the "+name+" token", u.call(u.App, "GET", u.api(spender)+"/op/outgoing-payment-grant", nil, u.Grants[name]), http.StatusUnauthorized)
+	}
+	u.refused("the ended token", u.call(u.App, "GET", u.Bills["open"], nil, u.Grants["ended"]), http.StatusUnauthorized)
+	u.refused("the withdrawn key", u.ask(u.Withdrawn, merchant, billing, nil), http.StatusUnauthorized)
+	u.refused("a quote for the closed bill", u.quote("closed", nil), http.StatusBadRequest)
+	u.refused("a quote for the paid bill", u.quote("paid", nil), http.StatusBadRequest)
+	u.refused("a used quote under a new grant", u.spend(u.Quotes["paid"], u.consent(spender, kes(200000))), http.StatusConflict)
+	tooMuch := u.quote("large", object{"debitAmount": kes(190000)}).id()
+	u.refused("more than the grant has left", u.spend(tooMuch, u.Grants["spending"]), http.StatusForbidden)
+}
+
+func (u *user) grantsStillWork() {
+	u.spend(u.Quotes["open"], u.Grants["spending"]).into(nil)
+	u.received("open", 200)
+	u.spend(u.quote("part", nil).id(), u.Grants["spending"]).into(nil)
+	u.received("part", 1000)
+	u.call(u.App, "POST", u.Grants["spending"].Manage, nil, u.Grants["spending"]).into(nil)
+}
+
+func (u *user) newWorkGoesThrough() {
+	var keys []string
+	for _, mode := range modes {
+		keys = append(keys, u.pay(order("new", mode, sender, relented, 150)).Key)
+		u.ends(keys[len(keys)-1], client.Paid)
+	}
+	key := u.pay(order("new-asked", client.Atomic, sender, asked, 160)).Key
+	u.decline(key)
+	u.ends(key, client.Refunded)
+
+	keys = append(keys, key)
+	stream := must(u.as(sender).Events(u.Context(), u.Cursor))
+	defer stream.Close()
+	for len(keys) > 0 {
+		if p := must(stream.Next()).Payment; p.State.Final() && p.Key != keys[0] {
+			u.Fatalf("a stream that resumes at an old cursor tells of %s before %s", p.Key, keys[0])
+		} else if p.State.Final() {
+			keys = keys[1:]
+		}
+	}
+}
+
+func (u *user) booksAddUp() {
+	for _, account := range accounts {
+		eventually(u.T, account+" has what its history says", func() error {
+			want := int64(openingBalance)
+			for _, l := range u.Spec.Ledgers {
+				if account != opened && strings.HasPrefix(account, l.ID) {
+					want = int64(l.Balance)
+				}
+			}
+			for _, e := range u.history(account) {
+				if p := e.Payment; p.State == client.Paid && p.Incoming && p.Mode != "" {
+					want += p.Amount
+				} else if p.State == client.Paid && !p.Incoming {
+					want -= p.Cost
+				}
+			}
+			if a := must(u.as(account).Account(u.Context(), account)); a.Available != want || a.Held != 0 {
+				return fmt.Errorf("it has %+v, and not %d", a, want)
+			}
+			return nil
+		})
+	}
+}
+
+func (u *user) webhooksGoOn() {
+	eventually(u.T, "each outcome since the stop has its webhook", func() error {
+		u.mu.Lock()
+		defer u.mu.Unlock()
+		for key := range u.Orders {
+			ends := 0
+			for _, p := range u.hooks {
+				if p.Memo == key && p.State.Final() {
+					ends++
+				}
+			}
+			if strings.HasPrefix(key, "held-halfway") && ends == 1 {
+				continue // Its receiver's was posted just before the stop.
+			}
+			if (strings.HasPrefix(key, "held") || strings.HasPrefix(key, "new")) && ends != 2 {
+				return fmt.Errorf("%s has %d, and not one at each end", key, ends)
+			}
+		}
+		return nil
+	})
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for id, p := range u.hooks {
+		if slices.Contains(u.Posted, id) || strings.HasPrefix(p.Memo, "early") {
+			u.Errorf("an old webhook was posted again: %s, %+v", id, p)
+		}
+	}
+}
