@@ -159,6 +159,10 @@ type Account struct {
 	Available  int64  `json:"available"`
 	Held       int64  `json:"held"` // Locked in outgoing payments.
 	AutoAccept bool   `json:"auto_accept"`
+
+	// The same two in digits. A balance is the one number that can pass 2^53, beyond which JavaScript rounds.
+	AvailableText string `json:"available_text"`
+	HeldText      string `json:"held_text"`
 }
 
 // A History is a page of ended payments, newest first.

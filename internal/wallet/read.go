@@ -1,6 +1,8 @@
 package wallet
 
 import (
+	"strconv"
+
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/protocol"
@@ -29,6 +31,7 @@ func (w *Wallet) Account(address string, done Answer[client.Account]) {
 			done(client.Account{
 				Account: address, Asset: w.home.Ledger.Asset, Scale: w.home.Ledger.Scale,
 				Available: int64(b.Available), Held: int64(b.Held), AutoAccept: w.receiver.AutoAccepts(b.Account),
+				AvailableText: strconv.FormatInt(int64(b.Available), 10), HeldText: strconv.FormatInt(int64(b.Held), 10),
 			}, nil)
 		})
 	})

@@ -7,6 +7,9 @@ info:
     Sends and receives payments for one provider's customers. Amounts are integers in the
     smallest unit of the ledger concerned. Every call is safe to repeat.
 
+    Every amount and cursor is below 2^53, so JavaScript reads it exactly. Only an account's
+    balance can be larger, and that is also given as a string.
+
     An error answer means that the call changed nothing. It does not say what became of an
     earlier call with the same key: only a payment's `state` does.
 
@@ -180,8 +183,9 @@ paths:
       summary: Get the payments that have ended as CSV, oldest first.
       description: |
         The columns are time, id, state, counterparty, debit, credit, asset, key, memo and failure.
-        Amounts are decimals in whole units. Text that a spreadsheet would take for a formula starts
-        with an added apostrophe. If the statement cannot be finished, the connection is broken.
+        Amounts are decimals in whole units. Text that a spreadsheet would take for a formula follows an
+        added apostrophe, at the start of a field or after a semicolon, a tab or a line break in it.
+        If the statement cannot be finished, the connection is broken.
         HTTP/1.0 cannot show that, so there the wallet first reads the whole statement, to send its Content-Length.
       parameters:
         - $ref: "#/components/parameters/account"
@@ -335,6 +339,8 @@ components:
         available: {type: integer}
         held: {type: integer, description: Locked in outgoing payments.}
         auto_accept: {type: boolean}
+        available_text: {type: string, description: "The same as available, in digits. A balance can pass 2^53, beyond which JavaScript rounds a number."}
+        held_text: {type: string, description: "The same as held, in digits."}
     Info:
       type: object
       properties:

@@ -2,22 +2,16 @@ package api
 
 import (
 	"bytes"
-	"encoding/hex"
 	"encoding/json"
 	"errors"
-	"fmt"
-	"io"
 	"log/slog"
 	"net/http"
 	"os"
 	"strconv"
 	"strings"
 	"time"
-	"unicode/utf16"
-	"unicode/utf8"
 
 	"example.com/relay/client"
-	"example.com/relay/internal/config"
 	"example.com/relay/internal/wallet"
 	"example.com/relay/protocol"
 )
@@ -62,7 +56,7 @@ func (s *server) serve(h handler) http.HandlerFunc {
 // admit runs a handler, if the caller's token allows it.
 func (s *server) admit(r *request, h handler) (any, error) {
 	var genuine bool
-	r.customer, genuine = s.tokens.holder(strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer "))
+	r.customer, genuine = s.tokens.holder(bearer(r.Header.Get("Authorization")))
 	if !genuine {
 		s.usage.trySpend(r.Context(), sourceOf(r.RemoteAddr), strangerCost)
 		return nil, wallet.Refuse(unauthenticated, "send the header Authorization: Bearer TOKEN, with a token of this wallet")
@@ -86,6 +80,14 @@ func (s *server) admit(r *request, h handler) (any, error) {
 		}
 	}
 	return h(r)
+}
+
+// bearer returns the token in an Authorization header. The name of a scheme may be in any case.
+func bearer(header string) string {
+	if scheme, token, _ := strings.Cut(header, " "); strings.EqualFold(scheme, "Bearer") {
+		return strings.TrimLeft(token, " ")
+	}
+	return header
 }
 
 // forStrangers charges each call of a handler that needs no token to its source.
@@ -168,78 +170,12 @@ func (r *request) decodeUnless(into any, refuse func(body []byte) error) error {
 	if err := refuse(body.Bytes()); err != nil {
 		return err
 	}
-	if err == nil && !isText(body.Bytes()) {
-		return wallet.Refuse(protocol.Malformed, "the body is not UTF-8, or has half a surrogate pair")
+	if tooLong, ok := errors.AsType[*http.MaxBytesError](err); ok {
+		return wallet.Refuse(protocol.Malformed, "the body is longer than %d bytes", tooLong.Limit)
+	} else if err != nil {
+		return wallet.Refuse(protocol.Malformed, "the body cannot be read: %v", err)
 	}
-	decoder := json.NewDecoder(bytes.NewReader(body.Bytes()))
-	decoder.DisallowUnknownFields()
-	if err == nil {
-		err = decoder.Decode(into)
-	}
-	if err == nil {
-		err = config.CheckNames(body.Bytes(), into) // A proxy that checks orders must read the same one.
-	}
-	switch {
-	case err != nil:
-		return wallet.Refuse(protocol.Malformed, "the body is not the JSON that this call takes: %v", err)
-	case decoder.More():
-		return wallet.Refuse(protocol.Malformed, "the body goes on after its JSON value")
-	}
-	return nil
-}
-
-// isText reports whether JSON can be decoded as it is. The decoder puts U+FFFD for
-// whatever is no character, and so would make one key of two.
-func isText(data []byte) bool {
-	escaped := func(at []byte) rune { // Or -1, if no \u escape is there.
-		var code [2]byte
-		if len(at) < 6 || at[0] != '\\' || at[1] != 'u' {
-			return -1
-		} else if _, err := hex.Decode(code[:], at[2:6]); err != nil {
-			return -1
-		}
-		return rune(code[0])<<8 | rune(code[1])
-	}
-	for i := 0; i < len(data); i++ {
-		switch first := escaped(data[i:]); {
-		case data[i] != '\\':
-		case !utf16.IsSurrogate(first):
-			i++ // Past what it escapes, which may be a backslash.
-		case utf16.DecodeRune(first, escaped(data[i+6:])) == utf8.RuneError:
-			return false
-		default:
-			i += 11
-		}
-	}
-	return utf8.Valid(data)
-}
-
-// fewValues refuses JSON that has too many values, before any is decoded. A bound
-// on bytes is not enough: three bytes make an order, and cost us hundreds.
-type fewValues struct {
-	from            io.Reader
-	commas          int
-	quoted, escaped bool
-}
-
-func (f *fewValues) Read(p []byte) (int, error) {
-	n, err := f.from.Read(p)
-	for _, b := range p[:n] {
-		switch {
-		case f.escaped:
-			f.escaped = false
-		case b == '\\':
-			f.escaped = true
-		case b == '"':
-			f.quoted = !f.quoted
-		case b == ',' && !f.quoted:
-			f.commas++
-		}
-	}
-	if f.commas > maxValues {
-		return 0, fmt.Errorf("it has more than %d values", maxValues)
-	}
-	return n, err
+	return decodeBody(body.Bytes(), into)
 }
 
 // order reads an order, and charges for what is to be done with it.

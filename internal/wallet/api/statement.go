@@ -1,10 +1,11 @@
 package api
 
 import (
+	"bufio"
 	"cmp"
-	"encoding/csv"
 	"io"
 	"net/http"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -50,8 +51,8 @@ type statement struct {
 
 // writeStatement returns the cursor of the last line.
 func (s *server) writeStatement(r *request, st statement, to io.Writer) (last uint64, err error) {
-	out := csv.NewWriter(to)
-	_ = out.Write([]string{"time", "id", "state", "counterparty", "debit", "credit", "asset", "key", "memo", "failure"})
+	out := bufio.NewWriter(to) // Flush reports the error of any write.
+	_, _ = out.WriteString("time,id,state,counterparty,debit,credit,asset,key,memo,failure\n")
 	for page := (wallet.Page{More: true}); page.More && page.Next <= st.through; {
 		page, err = s.page(r, st.account.Account, page.Next, false)
 		_ = http.NewResponseController(r.response).SetWriteDeadline(time.Now().Add(writeTimeout))
@@ -59,12 +60,11 @@ func (s *server) writeStatement(r *request, st statement, to io.Writer) (last ui
 			// A later page may have earlier times, if an operator has put the ledger's time back.
 			p := &e.Payment
 			if e.Cursor <= st.through && !p.Updated.Before(st.from) && (st.until.IsZero() || p.Updated.Before(st.until)) {
-				_ = out.Write(statementLine(p, st.account))
+				_, _ = out.WriteString(statementLine(p, st.account))
 				last = e.Cursor
 			}
 		}
-		out.Flush()
-		if err = cmp.Or(err, out.Error()); err != nil {
+		if err = cmp.Or(err, out.Flush()); err != nil {
 			return 0, err
 		}
 	}
@@ -78,7 +78,7 @@ func (n *byteCount) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-func statementLine(p *client.Payment, a client.Account) []string {
+func statementLine(p *client.Payment, a client.Account) string {
 	var debit, credit, failure string
 	counterparty := p.Receiver
 	if p.Incoming {
@@ -92,16 +92,25 @@ func statementLine(p *client.Payment, a client.Account) []string {
 	case p.State == client.Paid:
 		debit = client.Decimal(cmp.Or(p.Cost, p.Amount), a.Scale) // A plain transfer costs its amount.
 	}
-	return []string{
-		p.Updated.Format(time.RFC3339Nano), p.ID, string(p.State), inert(counterparty),
-		debit, credit, a.Asset, inert(p.Key), inert(p.Memo), failure,
-	}
+	return strings.Join([]string{
+		p.Updated.Format(time.RFC3339Nano), p.ID, string(p.State), textCell(counterparty),
+		debit, credit, textCell(a.Asset), textCell(p.Key), textCell(p.Memo), failure,
+	}, ",") + "\n"
 }
 
-// inert keeps a spreadsheet from running a stranger's text as a formula.
-func inert(text string) string {
-	if strings.IndexAny(strings.TrimLeft(text, " "), "=+-@\t\r\n") == 0 {
-		return "'" + text
+// formula matches where a spreadsheet may find one in a stranger's text. A reader that splits lines at semicolons or tabs,
+// as most of Europe's do, takes no notice of quotation marks in the middle of its cell. So a cell may begin after any of those.
+var formula = regexp.MustCompile(`(^|[;\t\r\n])([\pZ"]*[-=+@＝＋－＠])`)
+
+// textCell writes text so that a spreadsheet runs none of it: what could begin a formula follows an apostrophe.
+// Text that is more than a plain name is quoted. Package csv would quote only for a reader that splits at commas.
+func textCell(text string) string {
+	text = formula.ReplaceAllString(text, "$1'$2")
+	if strings.IndexAny(strings.TrimLeft(text, " "), "\t\r\n") == 0 {
+		text = "'" + text
+	}
+	if strings.ContainsAny(text, ",;\"\t\r\n |") {
+		return `"` + strings.ReplaceAll(text, `"`, `""`) + `"`
 	}
 	return text
 }

@@ -130,17 +130,17 @@ func (h *Home) Owned() string {
 // Watches reports whether we know that we may read an account, and not spend from it.
 func (h *Home) Watches(account string) bool { return h.watched[account] }
 
-// IsCustomer finds out whether an account on our ledger is ours to act for.
-func (h *Home) IsCustomer(asker ledgerclient.Party, account string, done func(bool)) {
+// IsCustomer finds out whether an account on our ledger is ours to act for, or why not.
+func (h *Home) IsCustomer(asker ledgerclient.Party, account string, done func(protocol.Refusal)) {
 	if h.Knows(account) {
-		done(true)
+		done(protocol.OK)
 		return
 	}
 	h.DoFor(h.now, asker, &protocol.GetBalance{Account: account}, func(r *protocol.Reply) {
 		if r.Refusal == protocol.OK {
 			h.LearnFrom(account, r.Body)
 		}
-		done(r.Refusal == protocol.OK)
+		done(r.Refusal)
 	})
 }
 

@@ -1,8 +1,10 @@
 package customer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"strings"
 
 	"example.com/relay/client"
 	"example.com/relay/protocol"
@@ -24,29 +26,38 @@ func RefusalOf(err error) protocol.Refusal {
 	return protocol.OK
 }
 
-// Explain puts a refusal in plain words. by is who refused, and may be empty.
+// Explain puts a refusal in plain words. by is who refused, and may be empty, or several names that Several has joined.
 func Explain(refusal protocol.Refusal, by string) *client.Error {
 	words := explanations[refusal]
-	if words == "" {
-		words = "refused"
-	}
-	if by != "" {
-		words = by + ": " + words
-	} else if refusal == protocol.Stalled {
+	first, _, several := strings.Cut(by, separator)
+	switch {
+	case refusal == protocol.Unavailable && several:
+		words = by + " do not answer: they are down, cut off or overloaded"
+	case refusal == protocol.Unavailable && by != "":
+		words = by + " does not answer: it is down, cut off or overloaded"
+	case by != "":
+		words = by + ": " + cmp.Or(words, "refused")
+	case refusal == protocol.Stalled:
 		words = "the receiver may have been paid, but no signature came back in time: ask it before you pay again"
 	}
-	return &client.Error{Code: string(refusal), Message: words, By: by}
+	return &client.Error{Code: string(refusal), Message: cmp.Or(words, "refused"), By: first}
 }
+
+const separator = ", " // No name has one.
+
+// Several names the parties that are together the cause of a refusal.
+func Several(names []string) string { return strings.Join(names, separator) }
 
 var explanations = map[protocol.Refusal]string{
 	protocol.UnknownLedger:      "no wallet serves the receiver's ledger",
 	protocol.UnknownAccount:     "there is no such account",
-	protocol.NotAuthorized:      "the account is not this wallet's to use",
+	protocol.NotAuthorized:      "the account exists, but its ledger has not let the wallet act for it: a wallet must watch an account to take payments for it, and own one to pay from it",
 	protocol.Unsupported:        "cannot do what this payment needs",
 	protocol.NotFound:           "there is no such payment",
 	protocol.KeyReused:          "this key was already used for a different order",
 	protocol.InsufficientFunds:  "the sender's balance is too low",
 	protocol.NoRoute:            "no chain of connectors joins the two ledgers",
+	protocol.BadAmount:          "the amount is too large: on every route it would cost more than one payment can move",
 	protocol.NoCommittee:        "no route's parties trust enough of the same notaries",
 	protocol.TooExpensive:       "every route costs more than max_cost",
 	protocol.LockTooLong:        "every route within max_cost could lock the money for longer than max_lock_ms after the deadline",
@@ -56,12 +67,12 @@ var explanations = map[protocol.Refusal]string{
 	protocol.OverLimit:          "will not tie up more money for this sender, receiver or corridor just now",
 	protocol.Revoked:            "has heard that a key which the payment names was revoked",
 	protocol.UntrustedCommittee: "does not trust the committee",
-	protocol.NoCharter:          "no committee's charter covers the deadline",
+	protocol.NoCharter:          "no committee of notaries is running whose charter covers the deadline",
 	protocol.TooLittleTime:      "too little time is left",
 	protocol.TooMuchTime:        "the deadline is too far away",
 	protocol.LedgerSlow:         "a ledger on the route is slow or out of reach",
-	protocol.Unavailable:        "a party that the payment needs cannot be reached",
-	protocol.Busy:               "too many payments are under way; try again shortly",
+	protocol.Unavailable:        "a party that the payment needs does not answer: it is down, cut off or overloaded",
+	protocol.Busy:               "too many payments are under way",
 	protocol.DiskFull:           "the ledger, or the payment's committee of notaries, is short of disk space and takes no new work",
 	protocol.Declined:           "the receiver declined",
 	protocol.NeedsApproval:      "the receiver has stopped accepting payments automatically",

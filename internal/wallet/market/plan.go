@@ -76,8 +76,10 @@ func (m *Market) Price(o *Order, deadline protocol.Instant) (protocol.Mode, *Pla
 	switch {
 	case slices.ContainsFunc(m.listers, (*Peer).awaited) && m.Search(&least, protocol.Universal, deadline, nil) == nil:
 		return protocol.Plain, nil, protocol.Unavailable // The connector that joins the two may be one whose prices have yet to come.
-	case m.Search(&anyCost, protocol.Universal, deadline, nil) == nil:
+	case m.Search(&least, protocol.Universal, deadline, nil) == nil:
 		return protocol.Plain, nil, protocol.NoRoute
+	case m.Search(&anyCost, protocol.Universal, deadline, nil) == nil:
+		return protocol.Plain, nil, protocol.BadAmount
 	case o.Mode == client.Atomic && m.Search(&anyCost, protocol.Atomic, deadline, nil) == nil:
 		return protocol.Plain, nil, protocol.NoCommittee
 	case o.Mode != client.Atomic && m.Search(&anyLock, protocol.Universal, deadline, nil) != nil:

@@ -175,3 +175,27 @@ type failure struct {
 }
 
 func (f failure) explain() *client.Error { return customer.Explain(f.Refusal, f.By) }
+
+// final is explain for a payment that has ended. Its key is used up, so nothing may suggest that a repeat would help.
+func (f failure) final() *client.Error {
+	e := f.explain()
+	if passing(f.Refusal) || f.Refusal == protocol.DiskFull || f.Refusal == protocol.OverLimit || f.Refusal == protocol.NoLiquidity {
+		e.Message += "; this payment has ended, and another try needs a new key"
+	}
+	return e
+}
+
+// attribute names the party in a failure that has none, or the notaries where a receiver's wallet only spoke of their silence.
+func (s *Sender) attribute(n *note, why failure) failure {
+	receiver := s.market.WalletOf(n.Order.Receiver.Ledger)
+	backlogged := why.Refusal == protocol.Busy && receiver != nil && why.By == receiver.Name && n.Mode == protocol.Atomic
+	switch {
+	case why == failure{Refusal: protocol.Busy}:
+		why.By = s.config.Name
+	case backlogged, why == failure{Refusal: protocol.Unavailable}, why == failure{Refusal: protocol.NoCharter}:
+		if missing := s.market.Missing(n.limits(), n.Mode, n.Deadline); missing != nil {
+			return failure{protocol.Unavailable, customer.Several(missing)}
+		}
+	}
+	return why
+}

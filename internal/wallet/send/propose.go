@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"time"
 
+	"example.com/relay/internal/config"
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/market"
 	"example.com/relay/protocol"
@@ -274,7 +275,7 @@ func (s *Sender) canWait(p *payment, d time.Duration) bool {
 
 // passing reports whether the same question may get another answer in a moment.
 func passing(r protocol.Refusal) bool {
-	return r == protocol.Unavailable || r == protocol.LedgerSlow || r == protocol.NoCharter
+	return r == protocol.Unavailable || r == protocol.LedgerSlow || r == protocol.NoCharter || r == protocol.Busy
 }
 
 // hesitate waits for a passing obstacle, and otherwise ends the payment.
@@ -337,6 +338,9 @@ func (s *Sender) answered(p *payment, q question, m *protocol.Answer) {
 	from := q.to
 	p.open--
 	m.Refusal = known(m.Refusal)
+	if m.Refusal == protocol.Unavailable && from.Linked() && from.Role == config.Wallet {
+		m.Refusal = protocol.Busy // It has answered, so it can be reached. It says this while verdicts are overdue.
+	}
 	switch p.stage {
 	case queued:
 		s.standingHeard(p, m)
@@ -360,7 +364,7 @@ func (s *Sender) answered(p *payment, q question, m *protocol.Answer) {
 	if m.Refusal != protocol.OK {
 		p.failed, p.Failure = true, failure{m.Refusal, from.Name}
 	}
-	if m.Refusal != protocol.OK && m.Refusal != protocol.UnknownAccount && suspect == nil {
+	if m.Refusal != protocol.OK && !aboutAccount(m.Refusal) && suspect == nil {
 		from.Doubt(s.now)
 	}
 	switch {
@@ -418,6 +422,11 @@ func (s *Sender) release(p *payment, again []*market.Edge) {
 		}
 	}
 	p.asked = nil
+}
+
+// aboutAccount reports whether a refusal is of the address that the customer gave, and so nobody else's fault.
+func aboutAccount(r protocol.Refusal) bool {
+	return r == protocol.UnknownAccount || r == protocol.NotAuthorized
 }
 
 // known keeps a stranger's words out of our customer's record.

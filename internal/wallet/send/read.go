@@ -29,7 +29,7 @@ func (s *Sender) Quote(in client.Order) (client.Quote, *client.Error) {
 	n := s.newNote(o)
 	mode, plan, why := s.market.Price(n.limits(), n.Deadline)
 	if plan == nil {
-		return client.Quote{}, failure{Refusal: why}.explain()
+		return client.Quote{}, s.attribute(&n, failure{Refusal: why}).explain()
 	}
 	plan = s.market.Quotable(n.limits(), mode, n.Deadline, plan)
 	hops := s.market.Hops(plan, n.limits(), mode, n.Deadline)

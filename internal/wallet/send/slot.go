@@ -124,7 +124,7 @@ func (s *Sender) invitation(p *payment) *protocol.Invitation {
 // the key may have been used before a crash that we remember nothing of.
 func (s *Sender) close(p *payment, why failure) {
 	s.enter(p, closing)
-	p.Failure = why
+	p.Failure = s.attribute(&p.note, why)
 	if was := p.previous; was != nil { // The note describes the last attempt that was made, and not one that was only planned.
 		p.Nonce, p.Early = was.Nonce, was.Early
 		p.setHops(was.Hops)

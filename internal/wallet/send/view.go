@@ -25,12 +25,12 @@ func (s *Sender) outgoing(e *protocol.Escrow, n *note) client.Payment {
 		receipt := protocol.Receipt{Terms: e.Terms, Details: s.details(n), Acceptance: *e.Acceptance, Grant: n.Grant}
 		p.State, p.Receipt = client.Paid, s.receipts.encode(receipt, s.market.Recorded(e.Terms.Committee), e.Certificate)
 	case e.State == protocol.Voided && e.Attempt == 0:
-		p.State, p.Failure, p.ID, p.Hops = client.Refused, n.Failure.explain(), "", nil
+		p.State, p.Failure, p.ID, p.Hops = client.Refused, n.Failure.final(), "", nil
 		if n.Locked {
 			p.State = client.Refunded
 		}
 	case e.State == protocol.Voided:
-		p.State, p.Failure, p.ID, p.Attempt = client.Refunded, n.Failure.explain(), n.Last.String(), e.Attempt-1
+		p.State, p.Failure, p.ID, p.Attempt = client.Refunded, n.Failure.final(), n.Last.String(), e.Attempt-1
 	}
 	return p
 }

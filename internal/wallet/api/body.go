@@ -1,0 +1,160 @@
+package api
+
+import (
+	"bytes"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"reflect"
+	"strings"
+	"time"
+	"unicode/utf16"
+	"unicode/utf8"
+
+	"example.com/relay/client"
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/wallet"
+	"example.com/relay/protocol"
+)
+
+// decodeBody reads one JSON value, or says in the caller's own terms what is wrong with it and where.
+func decodeBody(body []byte, into any) error {
+	body = bytes.TrimPrefix(body, []byte("\ufeff")) // Editors on Windows begin a file with that.
+	if !isText(body) {
+		return wallet.Refuse(protocol.Malformed, "the body is not UTF-8, or has half a surrogate pair")
+	}
+	err := decodeValue(body, into)
+	if err == nil {
+		return nil
+	}
+	if _, isBatch := into.(*client.Batch); isBatch {
+		if row, bad := badOrder(body); bad != nil {
+			return wallet.Refuse(protocol.Malformed, "orders[%d]: %s", row, plainly(bad))
+		}
+	}
+	return wallet.Refuse(protocol.Malformed, "the body is not the JSON that this call takes: %s", plainly(err))
+}
+
+func decodeValue(text []byte, into any) error {
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(into); err != nil {
+		return err
+	}
+	if len(bytes.TrimSpace(text[decoder.InputOffset():])) > 0 {
+		return errors.New("it goes on after its JSON value")
+	}
+	return config.CheckNames(text, into) // A proxy that checks orders must read the same one.
+}
+
+// badOrder finds the first of a batch's orders that cannot be read, if there is one.
+func badOrder(body []byte) (row int, err error) {
+	var batch struct{ Orders []json.RawMessage }
+	_ = json.Unmarshal(body, &batch) // If this fails, the fault is not an order's.
+	for row, text := range batch.Orders {
+		if err := decodeValue(text, new(client.Order)); err != nil {
+			return row, err
+		}
+	}
+	return 0, nil
+}
+
+// plainly puts a decoder's error in words that name nothing of Go's.
+func plainly(err error) string {
+	if e, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
+		what, got := "it", e.Value
+		if e.Field != "" {
+			what = e.Field
+		}
+		if number, ok := strings.CutPrefix(got, "number "); ok {
+			got = fmt.Sprintf("%.32s", number)
+		} else {
+			got = "a JSON " + got
+		}
+		return fmt.Sprintf("%s must be %s, not %s", what, describe(e.Type), got)
+	}
+	if e, ok := errors.AsType[*json.SyntaxError](err); ok {
+		return fmt.Sprintf("at byte %d, %v", e.Offset, e)
+	}
+	_, badTime := errors.AsType[*time.ParseError](err)
+	switch text := err.Error(); {
+	case badTime, strings.HasPrefix(text, "Time.UnmarshalJSON"):
+		return `deadline must be an RFC 3339 time, such as "2027-01-31T12:00:00Z"`
+	case errors.Is(err, io.EOF):
+		return "it is empty"
+	case errors.Is(err, io.ErrUnexpectedEOF):
+		return "it stops before its JSON value has ended"
+	default:
+		return fmt.Sprintf("%.200s", strings.TrimPrefix(text, "json: "))
+	}
+}
+
+func describe(t reflect.Type) string {
+	switch t.Kind() {
+	case reflect.Bool:
+		return "true or false"
+	case reflect.String:
+		return "a string"
+	case reflect.Slice:
+		return "an array"
+	case reflect.Struct, reflect.Map:
+		return "an object"
+	}
+	return fmt.Sprintf("a whole number of at most %d, written with digits alone", protocol.MaxAmount)
+}
+
+// isText reports whether JSON can be decoded as it is. The decoder puts U+FFFD for
+// whatever is no character, and so would make one key of two.
+func isText(data []byte) bool {
+	escaped := func(at []byte) rune { // Or -1, if no \u escape is there.
+		var code [2]byte
+		if len(at) < 6 || at[0] != '\\' || at[1] != 'u' {
+			return -1
+		} else if _, err := hex.Decode(code[:], at[2:6]); err != nil {
+			return -1
+		}
+		return rune(code[0])<<8 | rune(code[1])
+	}
+	for i := 0; i < len(data); i++ {
+		switch first := escaped(data[i:]); {
+		case data[i] != '\\':
+		case !utf16.IsSurrogate(first):
+			i++ // Past what it escapes, which may be a backslash.
+		case utf16.DecodeRune(first, escaped(data[i+6:])) == utf8.RuneError:
+			return false
+		default:
+			i += 11
+		}
+	}
+	return utf8.Valid(data)
+}
+
+// fewValues refuses JSON that has too many values, before any is decoded. A bound
+// on bytes is not enough: three bytes make an order, and cost us hundreds.
+type fewValues struct {
+	from            io.Reader
+	commas          int
+	quoted, escaped bool
+}
+
+func (f *fewValues) Read(p []byte) (int, error) {
+	n, err := f.from.Read(p)
+	for _, b := range p[:n] {
+		switch {
+		case f.escaped:
+			f.escaped = false
+		case b == '\\':
+			f.escaped = true
+		case b == '"':
+			f.quoted = !f.quoted
+		case b == ',' && !f.quoted:
+			f.commas++
+		}
+	}
+	if f.commas > maxValues {
+		return 0, fmt.Errorf("it has more than %d values", maxValues)
+	}
+	return n, err
+}
