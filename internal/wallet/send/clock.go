@@ -16,7 +16,7 @@ func (s *Sender) rewind(by time.Duration) {
 	s.traces.Rewind(by)
 	var misdated []*payment
 	for _, p := range s.payments {
-		for _, t := range []*protocol.Instant{&p.letIn, &p.queuedAt, &p.queuedUntil, &p.giveUp, &p.turn.until} {
+		for _, t := range []*protocol.Instant{&p.letIn, &p.queuedAt, &p.queuedUntil, &p.began, &p.giveUp, &p.turn.until} {
 			if *t != 0 {
 				*t = t.Add(-by)
 			}

@@ -63,7 +63,7 @@ func (s *Sender) funded(p *payment, read readFunds, r *protocol.Reply) {
 		s.close(p, failure{protocol.InsufficientFunds, s.home.Ledger.ID})
 	case balance.Available-cost < s.covered[sender]:
 		// The others may fail, or may be in the balance already.
-		s.hesitate(p, failure{Refusal: protocol.Unavailable})
+		s.await(p, failure{protocol.InsufficientFunds, s.home.Ledger.ID})
 	default:
 		s.cover(p, cost)
 		s.propose(p)

@@ -15,7 +15,7 @@ import (
 // finish in transitTime, beyond what distance and commits need: each that arrives sooner widens the window, and each that
 // arrives later narrows it. The rest wait, having cost nobody anything. A passing stall
 // only delays them. If it lasts, the newest go first, so that those which are paid are
-// paid promptly, and the oldest are refused.
+// paid promptly, and the oldest are refused when their time runs out.
 //
 // No account gets more than a part of the window, however wide that is. Its other payments
 // wait in a line of its own, and go when nobody else is waiting. So a flood puts only so
@@ -38,7 +38,7 @@ type gate struct {
 	warm     protocol.Instant
 
 	// Whose part each payment has that waits for a passing obstacle, until it looks again.
-	hesitations node.Timers[[2]string]
+	hesitations node.Timers[hesitation]
 }
 
 // A line is one account's part of the gate.
@@ -84,7 +84,7 @@ func (s *Sender) admit(p *payment) {
 		s.askStanding(p)
 	}
 	if p.stage == queued && p.wake == 0 {
-		s.waitUntil(s.now.Add(min(waitTime, p.Deadline.Sub(s.now)/2)), p)
+		s.waitUntil(s.lastChance(p), p)
 	}
 }
 
@@ -165,9 +165,7 @@ func (s *Sender) newest(queue *[]*payment, window int, beyond bool) *payment {
 		if len(l.waiting) == 0 && (l.moving == 0 || s.moving < window && s.mayMove(l)) {
 			return s.move(p, l)
 		}
-		// It waits only for its sender's own, so it may wait longer than for a full network.
 		l.waiting = append(l.waiting, p)
-		s.waitUntil(s.now.Add(p.Deadline.Sub(s.now)/2), p)
 		s.review(l)
 	}
 	return nil

@@ -199,3 +199,10 @@ func (s *Sender) attribute(n *note, why failure) failure {
 	}
 	return why
 }
+
+// again is explain for an order that was not taken, and whose key is still free.
+func (f failure) again() *client.Error {
+	e := f.explain()
+	e.Message += "; send the same order again shortly"
+	return e
+}

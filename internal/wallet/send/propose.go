@@ -5,7 +5,6 @@ import (
 	"maps"
 	"math/bits"
 	"slices"
-	"strconv"
 	"time"
 
 	"example.com/relay/internal/config"
@@ -23,11 +22,6 @@ const (
 
 	maxRounds = 32
 	fewRounds = 3 // For a sender that is spurned.
-
-	// While a party is briefly away, or a committee is being founded, an
-	// attempt looks again every pause, for up to waitTime or half its time.
-	pause    = 100 * time.Millisecond
-	waitTime = 5 * time.Second
 )
 
 // A proposal is one attempt's search for a route that everybody agrees to.
@@ -36,8 +30,9 @@ type proposal struct {
 	asked    []*market.Edge // Those of its connectors that may be keeping money aside for it.
 	rounds   int
 	patience int // The logarithm of the time that it had at the start.
-	giveUp   protocol.Instant
-	tags     []uint64 // Of this round's questions.
+	began    protocol.Instant
+	giveUp   protocol.Instant // When it stops waiting for a passing obstacle.
+	tags     []uint64         // Of this round's questions.
 	open     int
 	failed   bool           // Somebody has refused in this round.
 	prompt   bool           // The next terms will be.
@@ -69,7 +64,7 @@ func (p *payment) lane(ledger string) market.Lane {
 // begin starts an attempt.
 func (s *Sender) begin(p *payment) {
 	s.hangUp(p)
-	p.proposal = proposal{giveUp: s.now.Add(min(waitTime, p.Deadline.Sub(s.now)/2))}
+	p.proposal = proposal{began: s.now, giveUp: s.lastChance(p)}
 	p.patience = bits.Len64(uint64(max(p.Deadline.Sub(s.now), 0) / time.Second))
 	p.prompt = s.mayBePrompt(p)
 	p.Nonce = s.nonce(p, s.skipped)
@@ -266,36 +261,6 @@ func (s *Sender) runnable(p *payment, o *market.Order, best *market.Plan, usable
 		s.market.Found(plan.Club)
 	}
 	return nil, failure{Refusal: protocol.NoCharter}
-}
-
-// canWait reports whether hesitate would let a payment wait so long, and leave it ample time.
-func (s *Sender) canWait(p *payment, d time.Duration) bool {
-	return s.now.Add(2*d) < min(p.giveUp, p.Deadline.Add(-minRetryTime)) && s.shares.hesitating.Fits(strconv.FormatBool(p.prompt), 1, p.Order.Sender)
-}
-
-// passing reports whether the same question may get another answer in a moment.
-func passing(r protocol.Refusal) bool {
-	return r == protocol.Unavailable || r == protocol.LedgerSlow || r == protocol.NoCharter || r == protocol.Busy
-}
-
-// hesitate waits for a passing obstacle, and otherwise ends the payment.
-func (s *Sender) hesitate(p *payment, why failure) {
-	s.doubt(p)
-	for part := range s.hesitations.Due(s.now) {
-		s.shares.hesitating.Free(part[0], 1, part[1])
-	}
-	class := strconv.FormatBool(p.prompt)
-	if !passing(why.Refusal) && len(p.away) == 0 || s.now >= p.giveUp || !s.shares.hesitating.Fits(class, 1, p.Order.Sender) {
-		s.close(p, why)
-		return
-	}
-	s.enter(p, pausing)
-	s.park(p) // Or a few accounts that pay a wallet which is down could fill the window.
-	p.away, p.rounds = nil, 0
-	// The longer it has waited, the less often it asks.
-	s.after(max(pause, (waitTime-p.giveUp.Sub(s.now))/4), p)
-	s.hesitations.Add(p.wake, [2]string{class, p.Order.Sender})
-	s.shares.hesitating.Take(class, 1, p.Order.Sender)
 }
 
 // leg is the part of the connector that is paid by the i-th hop.

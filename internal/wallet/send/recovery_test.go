@@ -2,26 +2,99 @@ package send
 
 import (
 	"fmt"
+	"maps"
+	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"example.com/relay/client"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 func TestOnlySoManyPaymentsWaitForAPeerToComeBack(t *testing.T) {
 	c := newCounter(t)
 	c.Round("B/wallet", node.Down{})
-	refused := 0
-	for i := range maxHesitating/2 + 10 { // One sender has half the room.
-		c.pay("A:0", fmt.Sprint(i), "B:0")
+	refused, closed := 0, 0
+	for i := range maxHesitating/2 + maxStuck + 10 { // One sender has half the room of those that look again soon.
+		if refusal := c.pay("A:0", fmt.Sprint(i), "B:0"); customer.RefusalOf(refusal) == protocol.Busy {
+			refused++
+		}
 		c.Round("")
-		refused += len(sent[*protocol.Request](c))
-		c.park(c.payments[paymentKey{"0", protocol.KeyOf(fmt.Sprint(i))}])
+		closed += len(sent[*protocol.Request](c))
 	}
-	if refused != 10 {
-		t.Errorf("%d slots were closed; want only those of the 10 too many", refused)
+	if refused != 10 || closed != 0 {
+		t.Errorf("%d were not taken, and %d keys were used up; want only the 10 too many, and none", refused, closed)
+	}
+	if elsewhere, anothers := c.pay("A:0", "local", "A:1"), c.pay("A:1", "k", "B:0"); elsewhere != nil || anothers != nil {
+		t.Errorf("an order to another ledger gets %v, and another sender's %v", elsewhere, anothers)
+	}
+}
+
+// play answers every question for some time, and returns the first command that the wallet gives its ledger, and when.
+func (c *counter) play(d time.Duration, answer func(to string, at time.Duration) protocol.Refusal) (wire.Value, time.Duration) {
+	for at := time.Duration(0); at < d; at += 50 * time.Millisecond {
+		for _, tag := range slices.Sorted(maps.Keys(c.questions)) {
+			if q, open := c.questions[tag]; open {
+				c.Step(clock.Add(at), q.to.Name, &protocol.Answer{Tag: tag, Refusal: answer(q.to.Name, at), Room: 1000, Share: 1000})
+			}
+		}
+		c.At(at)
+		for _, r := range sent[*protocol.Request](c) {
+			if _, read := r.Body.(*protocol.GetBalance); !read {
+				return r.Body, at
+			}
+			c.Step(clock.Add(at), "A/0", &protocol.Reply{Tag: r.Tag, Body: &protocol.Balance{Available: 1000}})
+		}
+	}
+	return nil, d
+}
+
+func TestAnOrderOutlastsAPassingCondition(t *testing.T) {
+	for _, party := range []string{"B/wallet", "honest"} {
+		for _, why := range []protocol.Refusal{protocol.Busy, protocol.LedgerSlow, protocol.Unavailable, protocol.NoCharter} {
+			for _, lasts := range []time.Duration{time.Second, 25 * time.Second, time.Minute} {
+				c := newCounter(t)
+				c.Market.Peer("B/wallet").Doubt(clock.Add(time.Hour)) // So that it is asked.
+				c.pay("A:0", "k", "B:0")                              // It has 30 s.
+				command, at := c.play(time.Minute, func(to string, at time.Duration) protocol.Refusal {
+					if to == party && at < lasts {
+						return why
+					}
+					return protocol.OK
+				})
+				void, refused := command.(*protocol.Void)
+				if want := min(lasts, defaultDeadline-reserve); refused != (lasts > defaultDeadline) || at < want || at > want+2*time.Second {
+					t.Fatalf("%s says %s for %v: after %v the wallet sends %T", party, why, lasts, at, command)
+				}
+				if refused {
+					view, _ := c.View(&protocol.Escrow{Prepare: protocol.Prepare{Slot: void.Slot, Note: void.Note}, State: protocol.Voided})
+					if f := view.Failure; f.By != party || strings.Contains(f.Message, "shortly") || !strings.Contains(f.Message, "new key") {
+						t.Errorf("%s says %s for good: the sender is told %+v", party, why, f)
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestAnOrderWaitsForAPlaceWhileItsDeadlineAllows(t *testing.T) {
+	c := newCounter(t)
+	c.pay("A:0", "k", "B:0")
+	p := c.payments[paymentKey{"0", protocol.KeyOf("k")}]
+	c.enter(p, pausing)
+	c.enter(p, queued)
+	c.park(p)
+	c.window, c.warm = 0, clock.Add(time.Hour)
+	c.admit(p)
+	for at := time.Duration(0); p.stage == queued; at += time.Second {
+		c.window = 0
+		if c.At(at); p.stage != queued && (at < defaultDeadline-reserve || p.Failure != failure{protocol.Busy, "A/wallet"}) {
+			t.Fatalf("after %v it is %v, for %+v", at, p.stage, p.Failure)
+		}
 	}
 }
 

@@ -78,9 +78,10 @@ func (s *Sender) PayFor(gone customer.Gone, in client.Order, saved customer.Answ
 	p := s.payments[paymentKey{slot.Payer, slot.Key}]
 	first := p == nil
 	switch {
-	case p == nil && !s.shares.roomFor(o.Sender):
-		return failure{Refusal: protocol.Busy}.explain()
 	case p == nil:
+		if refusal := s.noRoom(&o); refusal != nil {
+			return refusal
+		}
 		p = s.take(slot, s.newNote(o))
 		p.ordered = s.now
 		defer s.admit(p)

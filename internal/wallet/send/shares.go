@@ -13,6 +13,7 @@ type shares struct {
 	bulk       flow.Room // Of those, each account's beyond its first fewPayments.
 	starting   flow.Room // Of those, the ones that the ledger has yet to save.
 	hesitating flow.Room // By whether they are prompt, and then by account.
+	stuck      flow.Room // Those that pause beyond that room, by their receivers' ledgers.
 	// Those that wait their turn at a connector, by whether they are prompt, which a griefer's cannot be.
 	waiting map[bool]*flow.Room
 	// Questions about hops, by ledger. Those for one that is down must not pile up without end.
@@ -41,15 +42,16 @@ const (
 	maxHesitating = 1024
 	// Those that wait their turn are among the starting ones, and must leave room for new orders.
 	maxWaiting = maxStarting / 4
+	maxStuck   = maxStarting / 4
 	maxProbing = 8192 // For each ledger.
 )
 
 func newShares() shares {
 	return shares{
 		open: flow.Room{Size: maxPayments}, bulk: flow.Room{Size: maxBulk}, starting: flow.Room{Size: maxStarting},
-		hesitating: flow.Room{Size: 2 * maxHesitating},
-		waiting:    map[bool]*flow.Room{false: {Size: maxWaiting}, true: {Size: maxWaiting}},
-		probing:    map[string]*flow.Room{}, spurned: newMemory(), doubted: newMemory(), stalling: newMemory(),
+		hesitating: flow.Room{Size: 2 * maxHesitating}, stuck: flow.Room{Size: maxStuck},
+		waiting: map[bool]*flow.Room{false: {Size: maxWaiting}, true: {Size: maxWaiting}},
+		probing: map[string]*flow.Room{}, spurned: newMemory(), doubted: newMemory(), stalling: newMemory(),
 	}
 }
 

@@ -1,0 +1,73 @@
+package send
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/relay/client"
+	"example.com/relay/internal/node"
+	"example.com/relay/internal/wallet/wallettest"
+	"example.com/relay/protocol"
+)
+
+// told plays an order to its refusal, and returns what its sender is told.
+func (c *counter) told(o client.Order, receiver protocol.Refusal) *client.Error {
+	c.T.Helper()
+	c.Pay(o, nil)
+	command, _ := c.play(time.Minute, func(to string, _ time.Duration) protocol.Refusal {
+		return map[string]protocol.Refusal{"B/wallet": receiver}[to]
+	})
+	void, refused := command.(*protocol.Void)
+	if !refused {
+		c.T.Fatalf("the wallet sends %T", command)
+	}
+	view, _ := c.View(&protocol.Escrow{Prepare: protocol.Prepare{Slot: void.Slot, Note: void.Note}, State: protocol.Voided})
+	return view.Failure
+}
+
+func TestAFailureHasTheTrueReasonAndTheParty(t *testing.T) {
+	for name, test := range map[string]struct {
+		arrange   func(*counter, *client.Order)
+		receiver  protocol.Refusal
+		code      protocol.Refusal
+		by, words string
+	}{
+		"the wallet does not watch the account": {nil, protocol.NotAuthorized, protocol.NotAuthorized, "B/wallet", "the account exists"},
+		"the wallet is behind":                  {nil, protocol.Unavailable, protocol.Busy, "B/wallet", "too many payments"},
+		"the amount is huge": {func(_ *counter, o *client.Order) {
+			o.Amount, o.MaxCost = int64(protocol.MaxAmount), int64(protocol.MaxAmount)
+		}, "", protocol.BadAmount, "", "too large"},
+		"the wallet is down":    {func(c *counter, _ *client.Order) { c.Round("B/wallet", node.Down{}) }, "", protocol.Unavailable, "B/wallet", "B/wallet does not answer"},
+		"the connector is down": {func(c *counter, _ *client.Order) { c.Round("honest", node.Down{}) }, "", protocol.Unavailable, "honest", "honest does not answer"},
+		"the notary is down": {func(c *counter, o *client.Order) {
+			o.Mode = client.Atomic
+			c.Round("N", &protocol.Charters{Charters: []protocol.Charter{*wallettest.Charter(clock.Add(time.Hour))}})
+			c.Round("N", node.Down{})
+		}, "", protocol.Unavailable, "N", "N does not answer"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, o := newCounter(t), spaceOrder
+			c.Market.Peer("B/wallet").Doubt(clock.Add(time.Hour))
+			if test.arrange != nil {
+				test.arrange(c, &o)
+			}
+			if got := c.told(o, test.receiver); got.Code != string(test.code) || got.By != test.by || !strings.Contains(got.Message, test.words) {
+				t.Errorf("the sender is told %+v", *got)
+			}
+		})
+	}
+}
+
+func TestAMistypedReceiverIsNotItsWalletsFault(t *testing.T) {
+	for _, vouched := range []bool{false, true} {
+		c := newCounter(t)
+		p := c.hold("A:0", "k")
+		p.welcome = vouched
+		c.accused(p, readPayee{hop: 1}, &protocol.Reply{Refusal: protocol.UnknownAccount})
+		c.Round("")
+		if c.Market.Peer("B/wallet").Shunned(clock) != vouched || p.cause() != (failure{protocol.UnknownAccount, "B/wallet"}) || len(sent[*protocol.Withdraw](c)) != 1 {
+			t.Errorf("the wallet vouched for the account: %v. It is shunned: %v, and the cause is %+v", vouched, c.Market.Peer("B/wallet").Shunned(clock), p.cause())
+		}
+	}
+}
