@@ -11,16 +11,13 @@
 package client
 
 import (
-	"bufio"
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
 	"net/url"
-	"os"
 	"strconv"
 	"strings"
 	"time"
@@ -167,83 +164,6 @@ func (c *Client) Grants(ctx context.Context, account string) ([]Grant, error) {
 // RevokeGrant ends a grant for good. Payments already under way go on.
 func (c *Client) RevokeGrant(ctx context.Context, account, id string) error {
 	return c.tell(ctx, "DELETE", accountPath(account)+"/grants/"+segment(id), nil)
-}
-
-// Now, as a cursor, asks for no past events.
-const Now = ^uint64(0)
-
-// Events opens the stream of changes to the payments that the token may see. It
-// starts with those that ended after a cursor, and with every open offer. An
-// event may come twice. To resume after a break, pass the highest cursor seen.
-// A stream that misses three heartbeats breaks, also while it opens: a wallet that loses power closes nothing.
-func (c *Client) Events(ctx context.Context, after uint64) (*Stream, error) {
-	path := "/events"
-	if after != Now {
-		path += "?after=" + strconv.FormatUint(after, 10)
-	}
-	ctx, cancel := context.WithCancelCause(ctx)
-	alarm := time.AfterFunc(3*Heartbeat, func() { cancel(errSilent) })
-	response, err := c.do(ctx, "GET", path, nil)
-	alarm.Stop()
-	if err != nil {
-		cancel(err)
-		return nil, err
-	}
-	lines := bufio.NewScanner(impatient{response.Body})
-	lines.Buffer(make([]byte, 32<<10), 1<<20)
-	lines.Split(func(data []byte, _ bool) (int, []byte, error) {
-		return bufio.ScanLines(data, false) // A line that was cut off is no event.
-	})
-	return &Stream{response.Body, lines, cancel}, nil
-}
-
-// Heartbeat is the longest that a wallet leaves a stream without a line.
-const Heartbeat = time.Second
-
-var errSilent = fmt.Errorf("the wallet has fallen silent: %w", os.ErrDeadlineExceeded)
-
-// impatient gives up a read that has waited for three heartbeats.
-type impatient struct{ io.ReadCloser }
-
-func (r impatient) Read(p []byte) (int, error) {
-	alarm := time.AfterFunc(3*Heartbeat, func() { r.Close() })
-	n, err := r.ReadCloser.Read(p)
-	if !alarm.Stop() {
-		err = errSilent
-	}
-	return n, err
-}
-
-// A Stream is a sequence of events. Close it when done.
-type Stream struct {
-	body   io.Closer
-	lines  *bufio.Scanner
-	cancel context.CancelCauseFunc
-}
-
-// Close ends the stream.
-func (s *Stream) Close() error {
-	defer s.cancel(nil)
-	return s.body.Close()
-}
-
-// Next waits for an event.
-func (s *Stream) Next() (e Event, err error) {
-	data, err := s.NextJSON()
-	if err == nil {
-		err = json.Unmarshal(data, &e)
-	}
-	return e, err
-}
-
-// NextJSON waits for an event, and returns it as it was sent. The next call overwrites it.
-func (s *Stream) NextJSON() ([]byte, error) {
-	for s.lines.Scan() {
-		if data, ok := bytes.CutPrefix(s.lines.Bytes(), []byte("data: ")); ok {
-			return data, nil
-		}
-	}
-	return nil, cmp.Or(s.lines.Err(), io.ErrUnexpectedEOF)
 }
 
 // segment escapes one part of a path. Left as it is, ".." would ask for something else altogether.

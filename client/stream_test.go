@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -33,6 +34,7 @@ func TestAStreamOutlastsQuietButNotSilence(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
+		defer stream.Close()
 		if _, err := stream.Next(); err != nil {
 			t.Fatalf("a quiet stream broke: %v", err)
 		}
@@ -51,6 +53,44 @@ func TestAStreamThatDoesNotOpenBreaks(t *testing.T) {
 		})}
 		if _, err := c.Events(t.Context(), Now); !errors.Is(err, os.ErrDeadlineExceeded) {
 			t.Fatalf("it ended with %v", err)
+		}
+	})
+}
+
+func TestAFollowerResumesFromTheLastEventThatCameWhole(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		answers := []struct {
+			query  string
+			status int
+			body   string
+		}{
+			{"", 503, `{"code": "unavailable"}`},
+			{"", 200, "id: 7\n\n"},
+			{"after=7", 200, "id: 7\n\nid: 8\ndata: {\"cursor\": 8}\n\nid: 9\ndata: {\"cur"},
+			{"after=8", 502, "from a proxy"},
+			{"after=8", 200, "id: 8\n\nid: 9\ndata: {\"cursor\": 9}\n\n"},
+			{"after=9", 401, `{"code": "unauthenticated"}`},
+		}
+		c := New("http://wallet", "")
+		c.HTTP = &http.Client{Transport: transport(func(r *http.Request) (*http.Response, error) {
+			a := answers[0]
+			if answers = answers[1:]; r.URL.RawQuery != a.query {
+				t.Errorf("it asks for %q, want %q", r.URL.RawQuery, a.query)
+			}
+			return &http.Response{StatusCode: a.status, Body: io.NopCloser(strings.NewReader(a.body))}, nil
+		})}
+		stream, err := c.Follow(t.Context(), Now)
+		if err != nil || stream.Cursor() != 7 {
+			t.Fatal(stream, err)
+		}
+		defer stream.Close()
+		for _, want := range []uint64{8, 9} {
+			if e, err := stream.Next(); err != nil || e.Cursor != want {
+				t.Fatalf("got %d, want %d: %v", e.Cursor, want, err)
+			}
+		}
+		if _, err := stream.Next(); err == nil || !strings.HasPrefix(err.Error(), "unauthenticated") {
+			t.Errorf("a refused token gives %v", err)
 		}
 	})
 }

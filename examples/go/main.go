@@ -21,7 +21,7 @@ func main() {
 
 	check(receiver.SetAutoAccept(ctx, order.Receiver, false))
 	defer receiver.SetAutoAccept(ctx, order.Receiver, true)
-	events, err := receiver.Events(ctx, client.Now)
+	events, err := receiver.Follow(ctx, client.Now)
 	check(err)
 	go func() {
 		for e, err := events.Next(); err == nil; e, err = events.Next() {

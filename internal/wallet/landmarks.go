@@ -16,26 +16,6 @@ type Landmark struct {
 	Time   protocol.Instant
 }
 
-// Witnessed is notified for the last outcome in each live message. No stream is live between a loss and its skip,
-// so an outcome that is witnessed ahead of a skip is in no tail.
-type Witnessed Landmark
-
-func (w *Wallet) notifyWitnessed(m *protocol.Changes) {
-	if !m.Live || !w.notifyLandmarks {
-		return
-	}
-	for i := len(m.Escrows) - 1; i >= 0; i-- {
-		e := &m.Escrows[i]
-		if n := len(w.skips); n > 0 && e.Cursor < w.skips[n-1].To {
-			return // The first live message after a skip may have the tail too.
-		}
-		if e.State != protocol.Prepared {
-			w.out.Notify(Witnessed(landmarkOf(e)))
-			return
-		}
-	}
-}
-
 // AnyTime is the time of a landmark of which only the cursor is known.
 const AnyTime = protocol.Instant(math.MaxInt64)
 
@@ -83,11 +63,5 @@ func (l Landmark) LostBy(rejoined Landmark) bool { return l.Time != AnyTime && l
 // BeforeTail is where to Rejoin, to read the whole of any tail that the landmark may be in.
 func (l Landmark) BeforeTail() Landmark { return Landmark{l.Cursor, l.Time.Add(-tailSpan)} }
 
-// Reached reports whether the ledger has come as far as a cursor beyond Furthest. Only a page of history can have given one out.
-func (w *Wallet) Reached(cursor uint64, done Answer[bool]) {
-	ask := func(string) wire.Value { return &protocol.History{From: cursor - 1, Limit: 1} }
-	customer.Read(w.home, "", ask, done, func(m *protocol.Page) { done(m.Next >= cursor, nil) })
-}
-
-// NotifyLandmarks, if called before the first step, has the furthest Landmark notified as the ledger shows changes, and SkipNews.
+// NotifyLandmarks, if called before the first step, has the furthest Landmark notified as the ledger shows changes.
 func (w *Wallet) NotifyLandmarks() { w.notifyLandmarks = true }

@@ -1,13 +1,16 @@
 package wallet
 
-import "example.com/relay/internal/wallet/customer"
+import (
+	"example.com/relay/internal/wallet/customer"
+	"example.com/relay/protocol"
+)
 
 // A Place is notified after each round in which a wallet that has caught up has followed its ledger further.
 type Place struct {
-	Through  uint64 // Every outcome up to this cursor has been notified, unless it came before the first Place of the stream.
+	Through  uint64 // Every outcome up to this cursor has been notified, unless it came before the first Place of the era.
 	Furthest uint64 // None beyond this has been. The ledger may send some ahead of their turn.
-	// Stream changes when the wallet starts afresh, and so may have passed over some outcomes.
-	Stream uint64
+	// In a new Era the wallet starts afresh, and may pass over some outcomes.
+	Era protocol.EraID
 }
 
 // An Outcome is notified for each payment that ends, with its own cursor, if NotifyOutcomes was called.
@@ -16,8 +19,13 @@ type Outcome = customer.Outcome
 // NotifyOutcomes must be called before the first step.
 func (w *Wallet) NotifyOutcomes() { w.home.NotifyOutcomes = true }
 
+// Eras returns those of the wallet's ledger. They must not be changed.
+func (w *Wallet) Eras() protocol.Lineage { return w.home.Eras() }
+
+// notifyPlace tells of a new era in the round that it begins, since no follower may take that era's events for the next in its own.
 func (w *Wallet) notifyPlace() {
-	if at := (Place{Through: w.Cursor(), Furthest: w.furthest}); w.rebuilt && (w.place == nil || at != *w.place) {
+	at := Place{Through: w.Cursor(), Furthest: w.furthest, Era: w.home.Era()}
+	if w.place == nil && w.rebuilt || w.place != nil && at != *w.place {
 		w.place = &at
 		w.out.Notify(at)
 	}

@@ -42,7 +42,8 @@ type Page struct {
 	Events []client.Event
 	Next   uint64
 	More   bool
-	Latest Landmark // Of all the escrows that were read, whether or not they ended a payment.
+	Era    protocol.EraID // In which it was read.
+	Latest Landmark       // Of all the escrows that were read, whether or not they ended a payment.
 	// Parties are the addresses of those escrows' payers and payees, in order.
 	Parties []string
 }
@@ -62,7 +63,7 @@ func (w *Wallet) History(address string, from uint64, backward bool, done Answer
 
 // page lists what some escrows ended for an address, given the incoming payment of each, or nil.
 func (w *Wallet) page(address string, m *protocol.Page, incoming []*client.Payment) Page {
-	page := Page{Next: m.Next, More: m.More}
+	page := Page{Next: m.Next, More: m.More, Era: w.home.Era()}
 	for i := range m.Escrows {
 		e := &m.Escrows[i]
 		page.Parties = append(page.Parties, w.home.Address(e.Payer).String(), w.home.Address(e.Payee).String())

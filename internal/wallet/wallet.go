@@ -152,7 +152,6 @@ func (w *Wallet) changed(m *protocol.Changes) {
 	if n := len(m.Escrows); n > 0 && w.notifyLandmarks {
 		w.out.Notify(landmarkOf(&m.Escrows[n-1]))
 	}
-	w.notifyWitnessed(m)
 	if m.Live && !w.rebuilt {
 		w.rebuilt = true
 		w.sender.CaughtUp(m.Cursor)

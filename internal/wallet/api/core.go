@@ -199,10 +199,6 @@ func (c core) Rejoin(ctx context.Context, saved wallet.Landmark) (wallet.Landmar
 	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[wallet.Landmark]) { w.Rejoin(saved, done) })
 }
 
-func (c core) Reached(ctx context.Context, cursor uint64) (bool, error) {
-	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[bool]) { w.Reached(cursor, done) })
-}
-
 func (c core) Anchor(ctx context.Context) (string, error) {
 	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[string]) { w.Anchor(done) })
 }

@@ -5,8 +5,6 @@ import (
 	"testing"
 
 	"example.com/relay/client"
-	"example.com/relay/internal/wallet"
-	"example.com/relay/protocol"
 )
 
 // crowd has customers open all the streams that they may, two each for as long as there is room.
@@ -38,7 +36,7 @@ func TestAnEventGoesToItsCustomerAndTheProvider(t *testing.T) {
 	f.leave(followers[2])
 	f.publish([]any{client.Event{Payment: client.Payment{Sender: "A:0", Receiver: "A:1", Incoming: true}}})
 	for i, to := range followers {
-		if got, want := len(f.take(to)), map[int]int{3: 1, len(followers) - 1: 1}[i]; got != want {
+		if got, want := len(taken(&f, to)), map[int]int{3: 1, len(followers) - 1: 1}[i]; got != want {
 			t.Errorf("follower %d, of %q, got %d events", i, to.customer, got)
 		}
 	}
@@ -52,7 +50,7 @@ func TestATransferGoesOnceToEachOfItsAccounts(t *testing.T) {
 	provider, payer, payee := f.follow(""), f.follow("A:0"), f.follow("A:1")
 	f.publish([]any{client.Event{Payment: client.Payment{State: client.Paid, Sender: "A:0", Receiver: "A:1"}}})
 	for _, to := range []*follower{provider, payer, payee} {
-		if got := f.take(to); len(got) != 1 || got[0].Payment.Incoming != (to == payee) {
+		if got := taken(&f, to); len(got) != 1 || got[0].Payment.Incoming != (to == payee) {
 			t.Errorf("the follower of %q got %+v", to.customer, got)
 		}
 	}
@@ -62,7 +60,7 @@ func TestATransferToItsOwnAccountGoesOutAndComesIn(t *testing.T) {
 	var f feed
 	to := f.follow("A:0")
 	f.publish([]any{client.Event{Payment: client.Payment{State: client.Paid, Sender: "A:0", Receiver: "A:0"}}})
-	if got := f.take(to); len(got) != 2 || got[0].Payment.Incoming || !got[1].Payment.Incoming {
+	if got := taken(&f, to); len(got) != 2 || got[0].Payment.Incoming || !got[1].Payment.Incoming {
 		t.Errorf("its follower got %+v", got)
 	}
 }
@@ -77,13 +75,7 @@ func BenchmarkPublish(b *testing.B) {
 	}
 }
 
-func TestAFollowerThatIsTwoSkipsBehindGoesBackForTheFirstTail(t *testing.T) {
-	var f feed
-	to := f.follow("")
-	skips := []protocol.Skip{{Tail: 5, From: 20, To: 1e9}, {Tail: 1e9 + 5, From: 1e9 + 20, To: 2e9}}
-	f.publish([]any{wallet.SkipNews{Skips: skips[:1], Furthest: 10}, wallet.SkipNews{Skips: skips, Furthest: 1e9 + 20}})
-	_, news := f.takeToSkip(to)
-	if from, _ := wallet.Retell(news.Skips, news.Furthest); from != 5 {
-		t.Errorf("it goes on from %d", from)
-	}
+func taken(f *feed, to *follower) []*client.Event {
+	events, _ := f.take(to)
+	return events
 }

@@ -19,12 +19,5 @@ func (c core) Present(ctx context.Context) (uint64, error) {
 
 // Resume returns the cursor that a reader who had come as far as another must go on from.
 func (c core) Resume(ctx context.Context, after uint64) (uint64, error) {
-	furthest, err := ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[uint64]) { done(w.Furthest(), nil) })
-	if err != nil || after <= furthest {
-		return after, err
-	}
-	if reached, err := c.Reached(ctx, after); !reached {
-		return 0, err
-	}
-	return after, nil
+	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[uint64]) { done(w.Eras().Resume(after), nil) })
 }

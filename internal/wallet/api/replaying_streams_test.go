@@ -10,13 +10,12 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/local"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/pocket"
 )
 
 // The streams take a minute to pay for their pages of history, so all of them are still replaying when the offers come.
 func TestAReplayGetsNoEventsThatAreNotPaidFor(t *testing.T) {
-	bugs.Open(t, 946, bugs.Sometimes)
+	slow.Test(t)
 	const streams, saved, perSecond = 60, 20_000, 10_000 // A token's allowance, in events.
 	n := pocket.New(t, local.Options{})
 	order := func(sender, receiver string, batches int) {

@@ -37,8 +37,11 @@ type handler func(*request) (any, error)
 
 func (s *server) serve(h handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		result, err := s.admit(&request{Request: r, response: w, usage: s.usage}, h)
+		call := &request{Request: r, response: w, usage: s.usage}
+		result, err := s.admit(call, h)
 		switch refusal, refused := errors.AsType[*client.Error](err); {
+		case refused && refusal.Code == string(protocol.Busy) && call.fromEventSource():
+			panic(http.ErrAbortHandler) // It tries again after a broken connection, and never after a refusal.
 		case refused:
 			answer(w, status(refusal), refusal)
 		case err != nil:

@@ -36,19 +36,9 @@ const (
 // seen is how far the cursors go that a customer may have been given.
 type seen struct {
 	Furthest wallet.Landmark `json:"furthest"`
-	Reused   []reused        `json:"reused,omitempty"` // One for each restore, in order.
-	Began    *uint64         `json:"began,omitempty"`  // See Wallet.Began.
+	Began    *uint64         `json:"began,omitempty"` // See Wallet.Began.
 
 	Rollbacks []wallet.Rollback `json:"rollbacks,omitempty"`
-
-	Witnessed   wallet.Landmark   `json:"witnessed,omitzero"`     // The latest,
-	BeforeSkips []wallet.Landmark `json:"before_skips,omitempty"` // and the last before each skip.
-}
-
-// reused are cursors that a restored ledger gives out a second time.
-type reused struct {
-	After   uint64 `json:"after"`
-	Through uint64 `json:"through"`
 }
 
 // A witness keeps those notes.
@@ -56,22 +46,16 @@ type witness struct {
 	seen       *note[seen]
 	chosen     *note[map[string]wallet.Chosen]
 	skips      *note[wallet.SkipsSeen] // Apart from seen, which cannot be written until it has been compared.
-	compared   chan struct{}           // Closed once seen has been compared with the ledger.
 	before     wallet.Landmark
 	rolledBack string // The path of that file, if it is there.
-
-	tailTurn   chan struct{} // Whoever has filled it may use tailStarts.
-	tailStarts map[protocol.Skip]uint64
 }
 
 // newWitness must be called before the wallet's first step.
 func newWitness(disk vfs.FS, dir string, w *wallet.Wallet) *witness {
 	v := &witness{
-		seen: readNote(disk, disk.PathJoin(dir, seenFile), func(s seen) seen { return s }), compared: make(chan struct{}),
+		seen:   readNote(disk, disk.PathJoin(dir, seenFile), func(s seen) seen { return s }),
 		chosen: readNote(disk, disk.PathJoin(dir, chosenFile), maps.Clone[map[string]wallet.Chosen]),
 		skips:  readNote(disk, disk.PathJoin(dir, skipsFile), slices.Clone[wallet.SkipsSeen]),
-
-		tailTurn: make(chan struct{}, 1), tailStarts: map[protocol.Skip]uint64{},
 	}
 	if v.chosen.value == nil {
 		v.chosen.value = map[string]wallet.Chosen{}
@@ -114,8 +98,6 @@ func (v *witness) notify(news []any) {
 		switch item := item.(type) {
 		case wallet.Landmark:
 			v.seen.change(func(s *seen) { s.reach(item) })
-		case wallet.Witnessed:
-			v.seen.change(func(s *seen) { s.witness(wallet.Landmark(item)) })
 		case wallet.SkipsSeen:
 			v.skips.change(func(s *wallet.SkipsSeen) { *s = item })
 		case wallet.Chosen:
@@ -137,11 +119,9 @@ func (v *witness) run(ctx context.Context, c core) {
 	work.Go(func() { v.skips.keep(ctx) })
 	for v.compare(ctx, c) != nil {
 		if !node.Sleep(ctx, gatherTime) {
-			v.saveWitnessed()
 			return
 		}
 	}
-	close(v.compared)
 	if err := v.takeWord(); err != nil {
 		slog.Warn("the next start may take itself to follow a rollback too", "file", v.rolledBack, "error", err)
 	}
@@ -188,29 +168,11 @@ func (v *witness) compare(ctx context.Context, c core) error {
 		slog.Warn("the ledger no longer has all that this wallet has seen", "kept", shared.Cursor, "seen", v.before.Cursor)
 	}
 	v.seen.change(func(s *seen) {
-		if s.reach(latest); restored {
-			s.Reused = append(slices.Clip(s.Reused), reused{shared.Cursor, v.before.Cursor})
-		} else {
+		if s.reach(latest); !restored {
 			s.reach(v.before)
 		}
 	})
 	return nil
-}
-
-// resume returns the cursor that a stream must go on from. One that was given out twice is taken for the lost one,
-// since an event may come twice but must not be missed.
-func (v *witness) resume(ctx context.Context, after uint64) (uint64, error) {
-	select {
-	case <-v.compared:
-	case <-ctx.Done():
-		return 0, ctx.Err()
-	}
-	for _, r := range v.seen.get().Reused {
-		if r.After < after && after <= r.Through {
-			after = r.After
-		}
-	}
-	return after, nil
 }
 
 // A note is a value that is copied to a file in the background.

@@ -1,10 +1,8 @@
 package api_test
 
 import (
-	"context"
 	"encoding/json"
 	"path/filepath"
-	"strconv"
 	"testing"
 	"time"
 
@@ -25,53 +23,6 @@ func restore(n *pocket.Network, backup *memdisk.Disk) {
 		n.Nodes["A/0"].Disk = backup
 		n.Start("A/0")
 	})
-}
-
-// streamed returns the keys of A's outcomes after a cursor, up to one of them, and that one's cursor.
-func streamed(n *pocket.Network, after uint64, last string) (keys string, cursor uint64) {
-	ctx, cancel := context.WithTimeout(n.Context(), 10*time.Second)
-	defer cancel()
-	stream, err := n.Wallet("A").Events(ctx, after)
-	n.Check(err)
-	defer stream.Close()
-	for {
-		e, err := stream.Next()
-		if err != nil {
-			n.Fatalf("the stream from %d had only %q: %v", after, keys, err)
-		}
-		if keys += e.Payment.Key + " "; e.Payment.Key == last {
-			return keys, e.Cursor
-		}
-	}
-}
-
-// refuse has A's wallet refuse some payments, which fill one slot each.
-func refuse(n *pocket.Network, name string, count int) {
-	for i := range count {
-		pay(n, name+strconv.Itoa(i), "A:1", "A:nobody", 10)
-	}
-}
-
-func TestAStreamResumedFromBeforeARestoreMissesNoLaterOutcome(t *testing.T) {
-	n := pocket.New(t, local.Options{})
-	refuse(n, "kept", 1)
-	backup := n.Backup("A/0")
-	refuse(n, "lost", 3)
-	_, lost := streamed(n, 1, "lost2")
-	restore(n, backup)
-	refuse(n, "new", 5)
-	keys, latest := streamed(n, lost, "new4")
-	if keys != "new0 new1 new2 new3 new4 " {
-		t.Errorf("the stream had %q", keys)
-	}
-	restore(n, n.Backup("A/0")) // This loses nothing.
-	refuse(n, "next", 1)
-	if keys, _ := streamed(n, lost, "next0"); keys != "new0 new1 new2 new3 new4 next0 " {
-		t.Errorf("after a restart, the stream had %q", keys)
-	}
-	if keys, _ := streamed(n, latest, "next0"); keys != "next0 " {
-		t.Errorf("a cursor that was given out only once brings %q", keys)
-	}
 }
 
 func TestAChoiceOutlivesARestoreOfTheLedger(t *testing.T) {
@@ -96,24 +47,6 @@ func TestAChoiceOutlivesARestoreOfTheLedger(t *testing.T) {
 		if one, two, three := autoAccepts(n, "A:1"), autoAccepts(n, "A:2"), autoAccepts(n, "A:3"); one || !two || three {
 			t.Errorf("the customers chose false, true and false, and have %v, %v and %v", one, two, three)
 		}
-	}
-}
-
-func TestAStreamMissesNothingThoughTheWalletLostItsDiskAtARestore(t *testing.T) {
-	n := pocket.New(t, local.Options{})
-	c, backups := n.Nodes["A/0"].Config, []*memdisk.Disk{n.Backup("A/0"), n.Backup("A/0")}
-	refuse(n, "lost", 3)
-	_, lost := streamed(n, 0, "lost2")
-	for _, backup := range backups { // The second restore loses all that followed the first.
-		n.Check(files.Touch(backup, filepath.Join(c.Resolve(c.Data), "replica", "restored"))) // As the guide says.
-		restore(n, backup)
-		n.Restart("A/wallet", func(*pocket.Node) { n.Wipe("A/wallet") })
-		refuse(n, "new", 5)
-		keys, latest := streamed(n, lost, "new4")
-		if keys != "new0 new1 new2 new3 new4 " {
-			t.Errorf("the stream had %q", keys)
-		}
-		lost = latest
 	}
 }
 

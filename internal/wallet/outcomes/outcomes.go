@@ -72,7 +72,7 @@ func (s *Source) Notify(news []any) {
 			}
 		case wallet.Place:
 			for _, t := range s.tails {
-				t.broken = t.broken || t.begun && item.Stream != s.place.Stream
+				t.broken = t.broken || t.begun && item.Era != s.place.Era
 				t.begin(item)
 				t.news.Ring()
 			}
@@ -127,7 +127,7 @@ func (t *Tail) Close() {
 }
 
 // Drain passes outcomes on until ctx ends or take fails. It returns nil if the tail has broken, which
-// it does when too many are left untaken, or the wallet starts its stream afresh. Another must then be opened.
+// it does when too many are left untaken, or the ledger begins a new era. Another must then be opened.
 func (t *Tail) Drain(ctx context.Context, take Take) error {
 	for last := t.After; node.Sleep(ctx, gatherTime); {
 		select {

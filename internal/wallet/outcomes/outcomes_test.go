@@ -141,9 +141,9 @@ func TestAFollowerGetsEachOutcomeOnceAndInOrder(t *testing.T) {
 			l.tell(append(news, 1)...)
 		},
 		"it leaves too many untaken": func(l *ledger) { l.tell(l.grow(2 * maxQueued)...) },
-		"the wallet starts afresh": func(l *ledger) {
+		"a new era begins": func(l *ledger) {
 			l.grow(1000)
-			l.place.Stream++
+			l.place.Era[0]++
 			l.tell()
 		},
 	} {

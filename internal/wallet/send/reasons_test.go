@@ -7,7 +7,6 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/node"
-	"example.com/relay/internal/wallet/wallettest"
 	"example.com/relay/protocol"
 )
 
@@ -41,8 +40,7 @@ func TestAFailureHasTheTrueReasonAndTheParty(t *testing.T) {
 		"the wallet is down":    {func(c *counter, _ *client.Order) { c.Round("B/wallet", node.Down{}) }, "", protocol.Unavailable, "B/wallet", "B/wallet does not answer"},
 		"the connector is down": {func(c *counter, _ *client.Order) { c.Round("honest", node.Down{}) }, "", protocol.Unavailable, "honest", "honest does not answer"},
 		"the notary is down": {func(c *counter, o *client.Order) {
-			o.Mode = client.Atomic
-			c.Round("N", &protocol.Charters{Charters: []protocol.Charter{*wallettest.Charter(clock.Add(time.Hour))}})
+			*c, o.Mode = *newFarCounter(c.T), client.Atomic
 			c.Round("N", node.Down{})
 		}, "", protocol.Unavailable, "N", "N does not answer"},
 	} {

@@ -20,7 +20,7 @@ func TestOnlySoManyPaymentsWaitForAPeerToComeBack(t *testing.T) {
 	c.Round("B/wallet", node.Down{})
 	refused, closed := 0, 0
 	for i := range maxHesitating/2 + maxStuck + 10 { // One sender has half the room of those that look again soon.
-		if refusal := c.pay("A:0", fmt.Sprint(i), "B:0"); customer.RefusalOf(refusal) == protocol.Busy {
+		if refusal := c.pay("A:0", fmt.Sprint(i), "B:0"); refusal != nil && refusal.Code == string(protocol.Busy) {
 			refused++
 		}
 		c.Round("")

@@ -1,0 +1,125 @@
+package api
+
+import (
+	"slices"
+	"sync"
+
+	"example.com/relay/client"
+	"example.com/relay/internal/flow"
+	"example.com/relay/internal/node"
+	"example.com/relay/internal/wallet"
+)
+
+const (
+	maxFollowers = 4096
+	maxBacklog   = 1 << 15 // Events that a follower may fall behind, before it is cut off to resume later.
+)
+
+// A feed hands the core's events to those who follow them.
+type feed struct {
+	sync.Mutex
+	followers map[string][]*follower // By customer. The provider's are under "".
+	room      flow.Room
+	place     *wallet.Place // Nil until the wallet has caught up.
+}
+
+type follower struct {
+	customer string
+	from     *wallet.Place // Its backlog has all that the wallet has told since. Nil until the feed has a place.
+	backlog  []*client.Event
+	broken   bool // A new era has begun, so it must resume from its cursor.
+	wake     node.Bell
+}
+
+// publish runs in the core's turn, so an event must cost nothing for the followers whom it does not concern.
+func (f *feed) publish(news []any) {
+	f.Lock()
+	defer f.Unlock()
+	for _, item := range news {
+		switch item := item.(type) {
+		case wallet.Place:
+			f.move(&item)
+		case client.Event:
+			f.hand(&item, "")
+			if customer := wallet.Party(&item.Payment); customer != "" {
+				f.hand(&item, customer)
+			}
+			if wallet.TransferTo(&item.Payment, item.Payment.Receiver) {
+				incoming := item
+				incoming.Payment.Incoming = true
+				f.hand(&incoming, item.Payment.Receiver)
+			}
+		}
+	}
+}
+
+func (f *feed) hand(e *client.Event, customer string) {
+	for _, to := range f.followers[customer] {
+		if len(to.backlog) <= maxBacklog {
+			to.backlog = append(to.backlog, e)
+			to.wake.Ring()
+		}
+	}
+}
+
+func (f *feed) move(at *wallet.Place) {
+	was := f.place
+	if f.place = at; was != nil && was.Era == at.Era {
+		return
+	}
+	for _, followers := range f.followers {
+		for _, to := range followers {
+			if to.broken = to.from != nil; !to.broken {
+				to.from = at
+			}
+			to.wake.Ring()
+		}
+	}
+}
+
+// follow returns nil if there are too many followers.
+func (f *feed) follow(customer string) *follower {
+	f.Lock()
+	defer f.Unlock()
+	if f.followers == nil {
+		f.followers, f.room = map[string][]*follower{}, flow.Room{Size: maxFollowers}
+	}
+	if customer != "" && !f.room.Fits(customer, 1) {
+		return nil
+	}
+	to := &follower{customer: customer, from: f.place, wake: node.NewBell()}
+	f.followers[customer] = append(f.followers[customer], to)
+	f.room.Take(customer, 1)
+	return to
+}
+
+func (f *feed) leave(to *follower) {
+	f.Lock()
+	defer f.Unlock()
+	f.room.Free(to.customer, 1)
+	f.followers[to.customer] = slices.DeleteFunc(f.followers[to.customer], func(other *follower) bool { return other == to })
+	if len(f.followers[to.customer]) == 0 {
+		delete(f.followers, to.customer)
+	}
+}
+
+// begun returns the place from which a follower has had every event, or nil.
+func (f *feed) begun(to *follower) *wallet.Place {
+	f.Lock()
+	defer f.Unlock()
+	return to.from
+}
+
+// take returns a follower's backlog, unless events are missing from it.
+func (f *feed) take(to *follower) (events []*client.Event, err error) {
+	f.Lock()
+	defer f.Unlock()
+	switch {
+	case to.broken:
+		return nil, errNewEra
+	case len(to.backlog) > maxBacklog:
+		return nil, errBehind
+	}
+	events, to.backlog = to.backlog, nil
+	return events, nil
+}
