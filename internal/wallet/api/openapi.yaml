@@ -79,10 +79,15 @@ paths:
       summary: Follow payments as server-sent events.
       description: |
         Starts with the payments that ended after the cursor, and every open offer. An event may
-        come twice. To resume, pass the highest cursor seen, here or as Last-Event-ID.
-        Open offers, and an incoming payment that ended at that very cursor, are told at every call. So read on until the cursor rises.
-        If the ledger may have lost that cursor, the stream goes further back, to the beginning if need be.
-        What it then tells again may carry other cursors than at first.
+        come twice. To resume, pass the last id or the highest cursor seen, here or as Last-Event-ID.
+        The first lines give an id, so a stream can be resumed before it has had an event. For a caller that sends
+        "Accept: text/event-stream", as an EventSource does, they are an event of the type place, with empty data.
+        A wallet that is starting keeps the call open until it can serve it. An EventSource is never told busy,
+        which would close it for good: its connection is broken instead, and it tries again.
+        Open offers are told at every call. So, on a provider's stream, is the receiver's side of a payment between
+        two of its customers that ended at that very cursor. So read on until the cursor rises.
+        If a restore of the ledger has lost that cursor, the stream goes back to the last point that is surely shared.
+        What it then tells again may carry other cursors than at first. A cursor that the ledger has not reached is taken for 0.
         Offers and pending payments do not wait for a long past to be told, and then carry the cursor that it has reached.
         Once a stream has told how a payment ended, it tells no earlier state of it.
         A comment line comes every second. Treat three seconds of silence as a break.
