@@ -67,13 +67,10 @@ type Request struct {
 	// Within, unless zero, has a Prepare refused if its deadline is further than this beyond the ledger's time.
 	// The caller's own clock may be ahead, and the money would then stay locked for that much longer.
 	Within time.Duration
-	Term   uint64 // The caller's, from Lead. Zero if its firm has never led.
-	With   *Write // Committed together with a Prepare.
+	Term   uint64 // The caller's, from Lead, if its command is Fenced. Zero if it asks for no fence.
 }
 
-func (m *Request) Code(c *wire.Coder) {
-	c.Fields(&m.Tag, wire.Message(&m.Body), &m.Within, &m.Term, wire.Optional(&m.With))
-}
+func (m *Request) Code(c *wire.Coder) { c.Fields(&m.Tag, wire.Message(&m.Body), &m.Within, &m.Term) }
 
 // A Reply answers the Request with the same Tag. A command's reply follows its
 // commit, and follows the Changes that it caused.

@@ -40,7 +40,7 @@ const (
 	AlreadyExecuted   Refusal = "already_executed"
 	AlreadyRefunded   Refusal = "already_refunded"
 	Deposed           Refusal = "deposed"      // Another process of the caller's firm has a later term.
-	OutOfOrder        Refusal = "out_of_order" // The Write before this one has not been committed.
+	OutOfOrder        Refusal = "out_of_order" // A Write does not follow the last that was committed.
 )
 
 // Refusals of a proposal, by a connector or the receiver.

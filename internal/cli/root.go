@@ -18,6 +18,7 @@ import (
 	"example.com/relay/internal/link"
 	"example.com/relay/internal/local"
 	"example.com/relay/internal/migrate"
+	"example.com/relay/protocol"
 )
 
 // Groups of commands, as the help lists them.
@@ -28,6 +29,9 @@ const (
 	GroupNodes    = "nodes"
 	GroupFirms    = "firms"
 )
+
+// deposedStatus tells a supervisor not to restart a wallet, which would take over in its turn from the process that has replaced it.
+const deposedStatus = 3
 
 // ExitError is an error that chooses the exit status. Without one, a command
 // that fails exits with 1, and one that was written wrongly with 2.
@@ -87,6 +91,9 @@ func Main(more ...*cobra.Command) int {
 	exit, ok := errors.AsType[*ExitError](err)
 	if !ok {
 		exit = &ExitError{1, err}
+	}
+	if errors.Is(err, protocol.Deposed) {
+		exit.Status = deposedStatus
 	}
 	if exit.Err != nil {
 		fmt.Fprintln(os.Stderr, "relay:", err)

@@ -177,6 +177,8 @@ type WalletSettings struct {
 	// committee may suit no route. Turn it on if all parties trust the same notaries. See journal/notary-engine.md.
 	FoundAhead bool `toml:"found_ahead" comment:"If no committee that it trusts is running when it starts, ask for one before any payment needs it."`
 
+	AbandonRows string `toml:"abandon_rows,omitempty" comment:"Go on without the rows that none of its keys opens. Its log says what to write here."`
+
 	MaxLock Duration `toml:"max_lock,omitempty" comment:"How long after its deadline a universal payment may keep a sender's money locked, unless the order says. '2m' if left out."`
 
 	// OpenPayments lets standard clients pay and bill; that is no gain in speed, and none was measured. It is off because it

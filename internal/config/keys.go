@@ -2,6 +2,7 @@ package config
 
 import (
 	"cmp"
+	"slices"
 
 	"example.com/relay/protocol"
 )
@@ -91,4 +92,19 @@ func (d *Directory) Revoked(terms *protocol.Terms, destination string, c *protoc
 		wallet = d.Member(l.Wallet)
 	}
 	return wallet != nil && wallet.Firm.Revoked(terms.Receiver) || d.Compromised(c)
+}
+
+// RowKeys are the secrets that open a wallet's rows: one for each key that it holds, the newest first.
+func (n *Node) RowKeys() (keys []protocol.Hash) {
+	for _, held := range slices.Backward(n.Held()) {
+		keys = append(keys, RowKey(held, n.Self().Identity()))
+	}
+	return keys
+}
+
+// RowKey is agreed between a node's key and its firm's identity. Given either's private half and
+// the other's public half it is the same, so the identity can give it to a node that replaces a lost one.
+func RowKey(own protocol.PrivateKey, other protocol.PublicKey) protocol.Hash {
+	secret := own.Agree(other)
+	return protocol.Digest("row key", &secret)
 }

@@ -95,12 +95,15 @@ func (l *leader) queueCommand(c *caller, m *protocol.Request) {
 	if _, offer := m.Body.(*protocol.Offered); offer && !c.wallet {
 		refusal = protocol.NotAuthorized // It takes the payer's room.
 	}
+	if concernsRows(m.Body) && !c.wallet {
+		refusal = protocol.NotAuthorized
+	}
 	if refusal == protocol.OK && l.crowds(c, m.Body) {
 		refusal = protocol.OverLimit
 		l.noteCrowded(c, m.Body, refusal)
 	}
 	if refusal == protocol.OK {
-		refusal = l.admit(&command{Command: book.Command{Body: m.Body}, caller: c, tag: m.Tag, within: m.Within})
+		refusal = l.admit(&command{Command: book.Command{Body: m.Body, Term: m.Term}, caller: c, tag: m.Tag, within: m.Within})
 	}
 	if refusal != protocol.OK {
 		l.refuse(c, m.Tag, refusal)
@@ -292,6 +295,9 @@ func (l *leader) finish(m *command, result book.Result) {
 	if result.Escrow != nil {
 		r.Body = new(m.caller.view(result.Escrow, l.book))
 		l.showAhead(m.caller, result.Escrow)
+	}
+	if concernsRows(m.Body) {
+		l.addTenure(m.caller, r.Reply)
 	}
 	if claim, ok := m.Body.(*protocol.Claim); ok && l.overtake(m.caller, claim.Escrow, r.Reply) {
 		return

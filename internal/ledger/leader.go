@@ -145,7 +145,7 @@ func (l *leader) step(now protocol.Instant, from string, input any) {
 		l.hearLeaves(member, m)
 	case *protocol.Request:
 		switch c := l.caller(member); m.Body.(type) {
-		case *protocol.GetBalance, *protocol.Find, *protocol.Probe, *protocol.History, *protocol.Executions:
+		case *protocol.GetBalance, *protocol.Find, *protocol.Probe, *protocol.History, *protocol.Executions, *protocol.GetTenure, *protocol.List:
 			l.queueRead(c, m)
 		default:
 			l.queueCommand(c, m)
@@ -259,7 +259,7 @@ func (l *leader) propose(now, logTime protocol.Instant) {
 	for _, c := range commands {
 		c.turnedAway = !l.hasSpaceFor(c, level)
 		if !c.turnedAway {
-			e.Commands = append(e.Commands, c.Command)
+			e.Commands = append(e.Commands, c.Logged())
 		}
 	}
 	l.skipAfterSetback()
@@ -281,7 +281,9 @@ func (l *leader) apply(at raftlog.Position, data []byte) bool {
 	}
 	p := l.proposals[0]
 	l.proposals[0], l.proposals = proposal{}, l.proposals[1:]
-	l.lister.committed(l.clock, l.clock.Sub(p.began))
+	if !onlyRows(p.commands) {
+		l.lister.committed(l.clock, l.clock.Sub(p.began))
+	}
 	l.book.Enter(p.entry)
 	if p.index > l.restoredAt {
 		l.restoredAt = 0

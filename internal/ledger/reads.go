@@ -64,6 +64,8 @@ func (l *leader) queueRead(c *caller, m *protocol.Request) {
 		if !c.wallet {
 			who, what = pages, c.name
 		}
+	case *protocol.GetTenure, *protocol.List:
+		what = "rows"
 	case *protocol.Executions:
 		what, cost = flow.Urgent, pageCost
 	}
@@ -170,6 +172,8 @@ func (l *leader) read(c *caller, request wire.Value, now protocol.Instant, work 
 			return nil, refusal
 		}
 		return l.executions(m, work, func(*store.Record) bool { return true }), protocol.OK
+	case *protocol.GetTenure, *protocol.List:
+		return l.readRows(c, m, now, work)
 	}
 	return nil, protocol.Malformed
 }

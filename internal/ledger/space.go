@@ -67,6 +67,10 @@ func (l *leader) hasSpaceFor(c *command, level space.Level) bool {
 	switch m := c.Body.(type) {
 	case *protocol.Claim, *protocol.HandBack, *protocol.Verdicts, *protocol.Offered:
 		return true // Each changes a held escrow, or nothing. The log's own files are used again.
+	case *protocol.Lead:
+		return true // It replaces one row, and the wallet settles nothing without it.
+	case *protocol.Write:
+		return l.book.Rows.Fits(c.Caller, m, l.rowLimits(level))
 	case *protocol.Bar:
 		return level < space.AtFloor || l.book.Awaiting(m.Terms.ID()) > 0
 	case *protocol.Void:

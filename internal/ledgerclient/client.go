@@ -64,6 +64,7 @@ type Client struct {
 	resumed protocol.Instant   // When some of those were last repeated.
 	copier  copier
 	narrows narrows
+	fence   fence
 	// unsent says that a new leader is owed all that is pending. That waits for the
 	// round's end, or each few bytes from a hostile ledger would cost us all of it.
 	unsent bool
@@ -410,6 +411,9 @@ func (c *Client) reply(now protocol.Instant, m *protocol.Reply) {
 		c.again.Add(now, tag)
 		return
 	}
+	if c.fence.refuses(r, m) {
+		return
+	}
 	delete(c.pending, tag)
 	c.lanes[r.lane].sent -= r.cost
 	c.lanes[r.lane].pending--
@@ -500,5 +504,5 @@ func (c *Client) send(r *request) {
 		c.narrows.line.add(len(wire.Encode(r.Body)))
 	}
 	r.place, r.held = c.narrows.sent, false
-	c.out.Send(c.leader, &protocol.Request{Tag: r.Tag<<8 | c.turn&0xff, Body: r.Body, Within: r.Within})
+	c.out.Send(c.leader, &protocol.Request{Tag: r.Tag<<8 | c.turn&0xff, Body: r.Body, Within: r.Within, Term: c.fence.termFor(r)})
 }

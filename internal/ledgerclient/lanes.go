@@ -48,9 +48,9 @@ func classify(body wire.Value) (lane, cost int) {
 		return commands, small * (1 + len(m.Consents))
 	case *protocol.Void:
 		return commands, small + len(m.Note)
-	case *protocol.GetBalance, *protocol.Find, *protocol.Probe:
+	case *protocol.GetBalance, *protocol.Find, *protocol.Probe, *protocol.GetTenure:
 		return reads, record
-	case *protocol.History:
+	case *protocol.History, *protocol.List:
 		return reads, page
 	}
 	return commands, small

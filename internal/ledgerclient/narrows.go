@@ -52,7 +52,7 @@ func (c *Client) Clear() bool {
 func (c *Client) sendWhenClear(r *request) {
 	r.pressing = r.pressing && c.mayOvertake(r)
 	switch {
-	case c.leader == "" || c.unsent || r.held || r.revise != nil && !c.informed:
+	case c.leader == "" || c.unsent || r.held || r.revise != nil && !c.informed || c.fence.holds(r):
 	case r.pressing || c.linkHasRoom():
 		c.send(r)
 	default:

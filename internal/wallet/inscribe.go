@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"example.com/relay/internal/migrate"
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -10,7 +11,7 @@ import (
 // one, and answers with the text that it has. With no text it only reads. This
 // is for the few facts besides payments that must outlive the wallet's disk.
 func (w *Wallet) Inscribe(address, name string, text []byte, done Answer[[]byte]) {
-	key := protocol.Digest("inscription", &name) // Not a key that a customer can choose.
+	key := migrate.InscriptionKey(name) // Not a key that a customer can choose.
 	ask := func(account string) wire.Value {
 		if text == nil {
 			return &protocol.Find{Payer: account, Key: key}

@@ -26,6 +26,9 @@ func (w *Wallet) Unready() error {
 	if w.stopping {
 		return errors.New("it is stopping")
 	}
+	if err := w.rows.Unready(); err != nil && w.home.Live() {
+		return err
+	}
 	if !w.Serving() || !w.home.Live() {
 		return errors.New("it has not caught up with its ledger")
 	}

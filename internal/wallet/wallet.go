@@ -14,6 +14,7 @@ import (
 	"example.com/relay/internal/wallet/market"
 	"example.com/relay/internal/wallet/receive"
 	"example.com/relay/internal/wallet/send"
+	"example.com/relay/internal/wallet/state"
 	"example.com/relay/protocol"
 )
 
@@ -32,6 +33,7 @@ type Wallet struct {
 
 	ledgers  *ledgerclient.Set
 	home     *customer.Home
+	rows     *state.Store
 	rebuilt  bool   // We have seen every escrow of our customers' own that was held when we started.
 	cursor   uint64 // We have seen every change up to this,
 	furthest uint64 // and none beyond this.
@@ -59,6 +61,8 @@ func New(c *config.Node, now protocol.Instant) (*Wallet, error) {
 	w.ledgers = ledgerclient.NewSet(c.Network, &w.out)
 	w.home = customer.NewHome(c, w.ledgers.Of(c.Self().Ledger), &w.out)
 	w.home.Watch(protocol.Watch{After: protocol.Present, Held: true, Proofs: true}, w.changed)
+	w.rows = state.New(rowSettings(c), w.home, &w.out)
+	w.home.OnEra = w.eraBegan
 	w.market = market.New(c, &w.out, now)
 	w.sender = send.New(c, &w.out, w.home, w.ledgers, w.market, postbox)
 	w.receiver = receive.New(c, &w.out, w.home, w.market, postbox)
@@ -69,6 +73,7 @@ func New(c *config.Node, now protocol.Instant) (*Wallet, error) {
 
 func (w *Wallet) setTime(now protocol.Instant) {
 	w.home.SetTime(now)
+	w.rows.SetTime(now)
 	w.market.SetTime(now)
 	w.sender.SetTime(now)
 	w.receiver.SetTime(now)
@@ -117,6 +122,7 @@ func (w *Wallet) Ready(now protocol.Instant) node.Effects {
 	}
 	w.out.WakeAt(coarse(w.receiver.Ready()))
 	w.receiver.Serving(w.Serving())
+	w.rows.Ready()
 	w.ledgers.Ready(now)
 	w.notifyPlace()
 	return w.out.Take()
@@ -175,6 +181,7 @@ func (w *Wallet) reload(c *config.Node) {
 	w.config = c
 	w.ledgers.SetDirectory(c.Network)
 	w.home.Reload(c)
+	w.rows.Reload(rowSettings(c))
 	w.sender.Reload(c)
 	w.receiver.Reload(c)
 	for _, gone := range w.market.Reload(c) {
@@ -211,7 +218,7 @@ func (w *Wallet) Rollbacks() []Rollback { return w.receiver.Rollbacks() }
 
 // Serving reports whether the wallet has caught up enough to answer customers.
 func (w *Wallet) Serving() bool {
-	return w.rebuilt && w.receiver.Recalled() && !w.stopping && w.market.Surveyed()
+	return w.rebuilt && w.rows.Serving() && w.receiver.Recalled() && !w.stopping && w.market.Surveyed()
 }
 
 // Quiesce stops taking customers' calls, and reports whether every payment under way has ended.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/wallet/state/statetest"
 	"example.com/relay/internal/wallet/wallettest"
 	"example.com/relay/protocol"
 )
@@ -16,6 +17,7 @@ func TestAConnectorCannotTakeACustomersName(t *testing.T) {
 		t.Fatal(err)
 	}
 	var prepare *protocol.Prepare
+	rows := statetest.NewRows()
 	// round passes on what the wallet sends to itself, and has its ledger keep records, until it is quiet.
 	var round func(from string, input any)
 	round = func(from string, input any) {
@@ -23,6 +25,10 @@ func TestAConnectorCannotTakeACustomersName(t *testing.T) {
 		for _, e := range slices.Clone(w.Ready(wallettest.Clock).Send) {
 			if r, ok := e.Message.(*protocol.Request); ok {
 				prepare, _ = r.Body.(*protocol.Prepare)
+				if reply := rows.Answer(wallettest.Clock, r.Body); reply != nil {
+					reply.Tag = r.Tag
+					round("A/0", reply)
+				}
 				if void, ok := r.Body.(*protocol.Void); ok {
 					kept := &protocol.Escrow{Prepare: protocol.Prepare{Slot: void.Slot, Note: void.Note}, State: protocol.Voided}
 					round("A/0", &protocol.Reply{Tag: r.Tag, Body: kept})
@@ -92,6 +98,16 @@ func TestAWalletIsUnreadyUntilItHasReadItsOlderOffers(t *testing.T) {
 	}
 	now := wallettest.Clock
 	w.Step(now, "A/0", &protocol.Leading{Term: 1})
+	rows := statetest.NewRows()
+	for !w.rows.Serving() {
+		for _, e := range slices.Clone(w.Ready(now).Send) {
+			if r, ok := e.Message.(*protocol.Request); ok {
+				reply := rows.Answer(now, r.Body)
+				reply.Tag = r.Tag
+				w.Step(now, "A/0", reply)
+			}
+		}
+	}
 	for _, older := range []uint64{5, 0} {
 		w.Ready(now)
 		now = now.Add(time.Minute) // It no longer waits for its peers.

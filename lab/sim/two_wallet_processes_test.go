@@ -10,15 +10,14 @@ import (
 	"example.com/relay/protocol"
 )
 
-// A wallet's process is paused and taken for dead, so a second is started. The first wakes, takes the links back, is
-// given an order, sends its Locks and dies before its Prepare has left the machine. The customer sends the order again.
+// A wallet's process is given an order, sends its Locks and stops before its Prepare has left the machine. The customer sends the order
+// again, to the process that takes over. Or the first was only paused, and is given the order when it wakes and takes the links back.
 func TestAnOrderThatAnotherLivingProcessLockedIsNotRefused(t *testing.T) {
 	const (
-		control = "control: it goes to a new process"
-		rival   = "it goes to the second process"
-		unseen  = "the first has left no trace since it woke, and so must not lock"
+		control = "it goes to a new process"
+		unseen  = "the first has been deposed, and so must not lock"
 	)
-	for _, name := range []string{control, rival, unseen} {
+	for _, name := range []string{control, unseen} {
 		t.Run(name, func(t *testing.T) {
 			s := newStory(t, lines(t, "ledger A\nledger B\nledger C\nconnector c0 on=(A,B)\nconnector c1 on=(B,C)"))
 			defer s.close()
@@ -46,13 +45,12 @@ func TestAnOrderThatAnotherLivingProcessLockedIsNotRefused(t *testing.T) {
 			}
 			play("slow A 100ms\nslow B 100ms\nslow C 100ms\npay first\nsettle\nwait 20s")
 			first := m.process.core
-			switchTo(nil)
-			play("wait 3s")
-			second := m.process.core
-			switchTo(first)
-			play("wait 3s")
-			if name != unseen {
-				play("pay again\nsettle")
+			var second node.Core
+			if name == unseen {
+				switchTo(nil)
+				play("wait 3s")
+				second = m.process.core
+				switchTo(first)
 			}
 
 			// Its Prepare is still in its socket when it dies. A connector goes down too, so that the order must fail.
@@ -72,11 +70,7 @@ func TestAnOrderThatAnotherLivingProcessLockedIsNotRefused(t *testing.T) {
 			} else {
 				play("pay %s\nuntil A/wallet sends=Lock\nwait 300ms\nkill c1", key)
 			}
-			if name == control {
-				switchTo(nil)
-			} else {
-				switchTo(second)
-			}
+			switchTo(second)
 			o := s.byKey[key]
 			if !s.await(20*time.Second, func() bool { return o.answer != nil && o.answer.State.Final() }) || o.answer.State != want {
 				t.Error(s.tell(o))

@@ -10,6 +10,7 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/ledger/era"
+	"example.com/relay/internal/ledger/rows"
 	"example.com/relay/internal/ledger/store"
 	"example.com/relay/protocol"
 )
@@ -21,6 +22,9 @@ type Book struct {
 	OnChange func(e *protocol.Escrow, payer, payee *Holders)
 	// OnCharter, if set, sees each charter that is adopted.
 	OnCharter func(*protocol.Charter)
+
+	// Rows has the wallet's own state, and its term.
+	Rows *rows.Table
 
 	ledger    string
 	genesis   *config.LedgerSettings
@@ -50,7 +54,7 @@ func New(ledger string, genesis *config.LedgerSettings, s *store.Store) (*Book, 
 		ledger: ledger, genesis: genesis, customers: &Holders{Owner: genesis.CustomerOwner}, store: s,
 		accounts: map[string]*account{}, pages: map[int]*[perPage]funds{},
 		charters: map[protocol.CommitteeID]*protocol.Charter{}, escrows: newEscrows(), due: due{}, bars: bars{},
-		settledLately: settledLately{},
+		settledLately: settledLately{}, Rows: rows.New(s),
 	}
 	if err := b.openAccounts(); err != nil {
 		return nil, fmt.Errorf("the ledger's genesis: %w", err)

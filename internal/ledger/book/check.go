@@ -3,6 +3,7 @@ package book
 import (
 	"slices"
 
+	"example.com/relay/internal/ledger/rows"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -41,6 +42,10 @@ func Check(command wire.Value) protocol.Refusal {
 		return unless(m.Committee.Valid() && len(m.Grants) <= n && len(m.Founders) <= n && len(m.Renewers) <= n, protocol.BadCertificate)
 	case *protocol.Verdicts:
 		return unless(len(m.Seal.Votes) <= protocol.MaxNotaries, protocol.BadCertificate)
+	case *protocol.Lead:
+		return unless(rows.ValidLead(m), protocol.Malformed)
+	case *protocol.Write:
+		return unless(rows.ValidWrite(m), protocol.Malformed)
 	case *protocol.Claim, *protocol.HandBack:
 		return protocol.OK
 	case *wire.Unrecognized:
@@ -72,6 +77,8 @@ func Size(v wire.Value) int {
 		return fixed + len(m.Note) + m.Route.Size()
 	case *protocol.Offered:
 		return fixed + consentsSize(m.Consents)
+	case *protocol.Write:
+		return fixed + rows.Size(m)
 	case *protocol.Escrow:
 		size := Size(&m.Prepare) + acceptanceSize(m.Acceptance) + consentsSize(m.Consents)
 		if m.Certificate != nil {

@@ -40,6 +40,7 @@ type Command struct {
 	Operator bool
 	Verified bool // A claim's signature. The leader cannot verify it if it has yet to see the escrow.
 	Body     wire.Value
+	Term     uint64 // As in its Request. See Logged.
 }
 
 func (m *Command) Code(c *wire.Coder) {
@@ -76,7 +77,17 @@ func (b *Book) expire(id protocol.EscrowID) {
 
 // Apply carries out one command.
 func (b *Book) Apply(c *Command) Result {
+	if b.deposed(c) {
+		return Result{Refusal: protocol.Deposed}
+	}
 	switch m := c.Body.(type) {
+	case *fenced:
+		return b.Apply(m.command(c))
+	case *protocol.Lead:
+		b.Rows.Lead(c.Caller, m)
+		return Result{}
+	case *protocol.Write:
+		return Result{Refusal: b.Rows.Write(c.Caller, m)}
 	case *protocol.Open:
 		return Result{Refusal: b.open(c, m)}
 	case *protocol.Transfer:
@@ -104,8 +115,13 @@ func (b *Book) Apply(c *Command) Result {
 
 // TurnAway answers a command for which there is no space, and changes nothing. A repeat is still told what was done.
 func (b *Book) TurnAway(c *Command) (r Result) {
+	if b.deposed(c) {
+		return Result{Refusal: protocol.Deposed}
+	}
 	done := false
 	switch m := c.Body.(type) {
+	case *protocol.Write:
+		done, r.Refusal = b.Rows.Judge(c.Caller, m)
 	case *protocol.Open:
 		if !c.Operator || b.Holders(m.Account) != nil {
 			return Result{Refusal: b.open(c, m)}

@@ -68,7 +68,7 @@ func (c *copying) failParts() {
 
 func (g *Group) storePart(c *copying, m *Snapshot) {
 	at := position(m.Mark)
-	receive, err := g.Store.Receive(m.History)
+	receive, err := g.Store.Receive(&m.Chunk)
 	if err != nil || m.Mark.Genesis != g.Genesis || !c.next.After.Behind(at) || at.Index <= g.applied.Index {
 		g.abandonCopy()
 		return

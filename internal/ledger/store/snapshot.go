@@ -18,10 +18,12 @@ type Chunk struct {
 	Live     []Pair   // These come after all the history.
 	Last     bool
 	Optional []Pair // The rest of the live state.
+	Rows     []Pair // These come last of all.
+	NewRows  bool   // The rows begin in this chunk, if there are any.
 }
 
 func (m *Chunk) Code(c *wire.Coder) {
-	c.Fields(&m.Mark, &m.History, wire.List(&m.Live), &m.Last, wire.List(&m.Optional))
+	c.Fields(&m.Mark, &m.History, wire.List(&m.Live), &m.Last, wire.List(&m.Optional), wire.List(&m.Rows), &m.NewRows)
 }
 
 // A Source reads out the last checkpoint, whatever happens to the store meanwhile.
@@ -29,6 +31,9 @@ type Source struct {
 	store *Store
 	it    *pebble.Iterator
 	mark  Mark
+
+	bank   byte
+	atRows bool
 }
 
 // Snapshot starts on a snapshot for a reader that has the history up to a cursor.
@@ -40,6 +45,9 @@ func (s *Store) Snapshot(after uint64) *Source {
 		// A checkpoint may be landing just now, so the mark must come from the same view.
 		if it.SeekPrefixGE([]byte{markKey}) {
 			s.Decode(it.Value(), &source.mark)
+		}
+		if it.SeekPrefixGE([]byte{bankKey}) {
+			source.bank = 1
 		}
 		it.SeekGE(historyKey(min(after, source.mark.Cursor) + 1))
 	}
@@ -64,6 +72,13 @@ func (s *Source) Next(size int) Chunk {
 			chunk.Live = append(chunk.Live, Pair{bytes.Clone(key[1:]), bytes.Clone(value)})
 			size -= len(key) + len(value)
 			s.it.Next()
+		case !s.atRows:
+			s.atRows, chunk.NewRows = true, true
+			s.it.SeekGE(rowKey(s.bank, nil))
+		case key[0] == rowKeys && key[1] == s.bank:
+			chunk.Rows = append(chunk.Rows, Pair{bytes.Clone(key[2:]), bytes.Clone(value)})
+			size -= len(key) + len(value)
+			s.it.Next()
 		default:
 			chunk.Last = true
 			return chunk
@@ -81,8 +96,9 @@ func (s *Source) Close() {
 	}
 }
 
-// Receive returns a job that stores a snapshot's history. That stays out of sight until a checkpoint passes it.
-func (s *Store) Receive(records [][]byte) (job func() error, err error) {
+// Receive returns a job that stores a snapshot's history and rows. They stay out of sight until it is installed.
+func (s *Store) Receive(chunk *Chunk) (job func() error, err error) {
+	records, writeRows := chunk.History, s.rows.receive(chunk)
 	history, last := make([]settled, len(records)), uint64(0)
 	for i, data := range records {
 		var r Record
@@ -98,6 +114,7 @@ func (s *Store) Receive(records [][]byte) (job func() error, err error) {
 	return func() error {
 		batch := s.newBatch(history, nil)
 		writeHistory(batch, history)
+		writeRows(batch)
 		if err := s.guard(s.failed, func() error { return batch.Commit(pebble.NoSync) }); err != nil {
 			return fmt.Errorf("saving a snapshot: %w", err)
 		}
@@ -107,9 +124,11 @@ func (s *Store) Receive(records [][]byte) (job func() error, err error) {
 
 // Install is like Checkpoint, for a snapshot whose history has all been received.
 func (s *Store) Install(mark Mark, live []Pair) func() error {
+	turnBanks := s.rows.install()
 	return func() error {
 		batch := s.newBatch(nil, live)
 		_ = batch.DeleteRange([]byte{optionalKeys}, []byte{liveKeys + 1}, nil)
+		turnBanks(batch)
 		return s.commit(batch, mark, live)
 	}
 }

@@ -29,7 +29,9 @@ const (
 	optionalKeys = 'k' // The part of the live state that is Optional.
 	liveKeys     = 'l' // Whatever the book saves at a checkpoint.
 	markKey      = 'm' // The Mark.
+	bankKey      = 'n' // Which bank has the rows. It is in no snapshot.
 	prunedKey    = 'p' // A Mark of how far this replica has pruned. It is in no snapshot.
+	rowKeys      = 'r' // Bank, key: the value of a row.
 	slotKeys     = 's' // The first half of an escrow's ID: its cursor.
 )
 
@@ -75,6 +77,7 @@ type Store struct {
 	recent    []settled // History beyond the mark, in order of cursor.
 	byID      map[protocol.EscrowID]uint64
 	byAccount map[string][]uint64 // Their cursors, under the same names as on disk.
+	rows      rows
 	scratch   []byte
 	sources   map[*Source]bool
 
@@ -88,7 +91,7 @@ type Store struct {
 
 // Open opens the store in a folder, or creates it.
 func Open(disk vfs.FS, dir string) (*Store, error) {
-	s := &Store{byID: map[protocol.EscrowID]uint64{}, sources: map[*Source]bool{}}
+	s := &Store{byID: map[protocol.EscrowID]uint64{}, sources: map[*Source]bool{}, rows: newRows()}
 	s.failed, s.stuck = make(chan struct{}), make(chan struct{})
 	s.cache = newCache()
 	defer s.cache.Unref() // Pebble takes its own reference.
@@ -123,11 +126,12 @@ func (s *Store) Live(yield func(key, value []byte) bool) {
 // Checkpoint returns a job that saves the new history, the changes to live
 // state, and the mark. Call Saved when it is done, and start no other till then.
 func (s *Store) Checkpoint(mark Mark) func(changes []Pair) error {
-	history, retention := s.recent, s.Retention
+	history, retention, writeRows := s.recent, s.Retention, s.rows.checkpoint()
 	s.cache.fit(mark.Cursor, s.cache.room+batchRoom)
 	return func(changes []Pair) error {
 		batch := s.newBatch(history, changes)
 		writeHistory(batch, history)
+		writeRows(batch)
 		if err := s.commit(batch, mark, changes); err != nil || retention == 0 || len(history) == 0 {
 			return err
 		}
@@ -144,6 +148,7 @@ func (s *Store) Saved(mark Mark) {
 	}
 	s.mark, s.recent = mark, append([]settled(nil), s.recent[n:]...)
 	s.byAccount = indexAccounts(s.recent)
+	s.rowsSaved()
 	s.cache.sweep(mark.Cursor)
 	if s.slots != nil {
 		s.check(s.slots.Close())

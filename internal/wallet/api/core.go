@@ -10,6 +10,7 @@ import (
 	"example.com/relay/internal/wallet"
 	"example.com/relay/internal/wallet/openpayments"
 	"example.com/relay/internal/wallet/outcomes"
+	"example.com/relay/internal/wallet/state"
 	"example.com/relay/protocol"
 )
 
@@ -21,16 +22,19 @@ type core struct {
 	now     func() protocol.Instant
 
 	outcomes *outcomes.Source
+	rows     *state.Store
 }
 
 // ask runs f in the core's turn, if the wallet is serving, and waits for its answer.
 func ask[T any](ctx context.Context, c core, f func(*wallet.Wallet, wallet.Answer[T])) (T, error) {
 	return askAnyway(ctx, c, func(w *wallet.Wallet, done wallet.Answer[T]) {
-		if w.Serving() {
-			f(w, done)
-		} else {
-			done(*new(T), wallet.Refuse(protocol.Unavailable, "the wallet is catching up with its ledger, or stopping"))
-		}
+		w.AfterReload(func() {
+			if w.Serving() && ctx.Err() == nil {
+				f(w, done)
+			} else {
+				done(*new(T), wallet.Refuse(protocol.Unavailable, "the wallet is catching up with its ledger, or stopping"))
+			}
+		})
 	})
 }
 

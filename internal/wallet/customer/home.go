@@ -186,3 +186,6 @@ func Read[R wire.Value, T any](h *Home, address string, ask func(account string)
 
 // Updated is when an escrow last changed.
 func Updated(e *protocol.Escrow) time.Time { return max(e.PreparedAt, e.SettledAt).Time() }
+
+// Ask is Do at the present time.
+func (h *Home) Ask(body wire.Value, done func(*protocol.Reply)) { h.Do(h.now, body, done) }

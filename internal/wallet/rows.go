@@ -1,0 +1,28 @@
+package wallet
+
+import (
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/wallet/state"
+	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
+)
+
+// Rows returns what the wallet keeps on its ledger. Any goroutine may call it.
+func (w *Wallet) Rows() *state.Store { return w.rows }
+
+func rowSettings(c *config.Node) state.Settings {
+	return state.Settings{Keys: c.RowKeys(), Abandon: c.Wallet.AbandonRows}
+}
+
+// eraBegan is called when we first learn the ledger's eras, and before anything of each new one.
+func (w *Wallet) eraBegan(_ protocol.Lineage, changed bool) {
+	if changed {
+		w.rows.Restart()
+	}
+}
+
+// AfterReload calls f at once, unless a new era has the wallet reading its rows again. Then f waits for that.
+func (w *Wallet) AfterReload(f func()) { w.rows.AfterReload(f) }
+
+// Ask passes a read to the wallet's ledger, whether or not the wallet is serving.
+func (w *Wallet) Ask(read wire.Value, done func(*protocol.Reply)) { w.home.Ask(read, done) }

@@ -1,0 +1,122 @@
+package state
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"slices"
+
+	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
+)
+
+// The ledger reads neither the keys nor the values of rows. All are sealed under one secret, which never changes.
+// That secret is on the ledger too, in the keyring, sealed once for each key that the node holds.
+
+const (
+	nonceSize = 12
+	nameSize  = 16
+)
+
+func init() {
+	wire.Stored[content]("wallet's row", 1)
+	wire.Stored[keyring]("wallet's keyring", 1)
+}
+
+// A box seals under one secret. A nonce is a hash of the secret and the text, so it repeats only when the text does.
+type box struct {
+	secret protocol.Hash
+	aead   cipher.AEAD
+}
+
+func newBox(secret protocol.Hash) box {
+	key := protocol.Digest("row cipher", &secret)
+	block, _ := aes.NewCipher(key[:]) // Neither can fail with a 32-byte key.
+	aead, _ := cipher.NewGCM(block)
+	return box{secret, aead}
+}
+
+func (b box) close(plain []byte) []byte {
+	nonce := protocol.Digest("row nonce", &b.secret, &plain)
+	return b.aead.Seal(slices.Clip(nonce[:nonceSize]), nonce[:nonceSize], plain, nil)
+}
+
+func (b box) open(sealed []byte) (plain []byte, ok bool) {
+	if len(sealed) < nonceSize {
+		return nil, false
+	}
+	plain, err := b.aead.Open(nil, sealed[:nonceSize], sealed[nonceSize:], nil)
+	return plain, err == nil
+}
+
+// content is what is sealed of a row.
+type content struct {
+	Row
+	Era protocol.EraID // In which it was written.
+}
+
+func (r *content) Code(c *wire.Coder) { c.Fields(&r.Key, &r.Value, &r.Expires, &r.Doubted, &r.Era) }
+
+// A sealer turns rows into what the ledger keeps, and back, in one era.
+type sealer struct {
+	box
+	era protocol.EraID
+}
+
+func (s *sealer) name(key string) []byte {
+	name := protocol.Digest("row name", &s.secret, &key)
+	return name[:nameSize]
+}
+
+func (s *sealer) seal(r Row) protocol.Row {
+	return protocol.Row{Key: s.name(r.Key), Value: s.close(wire.Encode(&content{r, s.era}))}
+}
+
+func (s *sealer) unseal(r protocol.Row) (*item, error) {
+	var c content
+	plain, ok := s.open(r.Value)
+	if !ok {
+		return nil, wire.ErrMalformed
+	}
+	if err := wire.Decode(plain, &c); err != nil {
+		return nil, err
+	}
+	if !slices.Equal(s.name(c.Key), r.Key) {
+		return nil, wire.ErrMalformed
+	}
+	c.Doubted = c.Doubted || c.Era != s.era
+	return &item{c.Row, r.Size()}, nil
+}
+
+// keyringName is the first of all keys, so that the keyring is read before any row that needs it.
+var keyringName = []byte{0}
+
+type keyring struct {
+	Copies [][]byte // Of the secret.
+	// Afresh says that the firm had other rows before these, which it could not open and has given up.
+	Afresh bool
+}
+
+func (k *keyring) Code(c *wire.Coder) { c.Fields(&k.Copies, &k.Afresh) }
+
+func newKeyring(secret protocol.Hash, keys []protocol.Hash, afresh bool) []byte {
+	ring := keyring{Afresh: afresh}
+	for _, key := range keys {
+		ring.Copies = append(ring.Copies, newBox(key).close(secret[:]))
+	}
+	return wire.Encode(&ring)
+}
+
+func (k *keyring) open(keys []protocol.Hash) (secret protocol.Hash, ok bool) {
+	for _, key := range keys {
+		b := newBox(key)
+		for _, sealed := range k.Copies {
+			if plain, ok := b.open(sealed); ok && len(plain) == len(secret) {
+				return protocol.Hash(plain), true
+			}
+		}
+	}
+	return secret, false
+}
+
+// fingerprint names a keyring to its operator.
+func fingerprint(ring []byte) string { return protocol.Digest("keyring", &ring).String()[:16] }

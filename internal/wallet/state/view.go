@@ -1,0 +1,171 @@
+package state
+
+import (
+	"cmp"
+	"fmt"
+	"iter"
+	"strings"
+
+	"github.com/google/btree"
+
+	"example.com/relay/protocol"
+)
+
+const (
+	// MaxKey and MaxValue bound the bytes of one row, and MaxTurn those of all that one turn changes.
+	MaxKey   = 1 << 10
+	MaxValue = 512 << 10
+	MaxTurn  = 1 << 20
+)
+
+// A Row is one fact. Its Value must not be changed once a Store has it.
+type Row struct {
+	Key   string
+	Value []byte
+	// Expires, unless it is zero, lets the row be deleted once that time has passed on the ledger's clock and on ours.
+	Expires protocol.Instant
+	// Doubted says that the row was written before the ledger's present era, which may have lost a later change to it.
+	Doubted bool
+}
+
+// An item is a row in the cache.
+type item struct {
+	Row
+	size int // As the ledger counts it.
+}
+
+// A table is all the rows at one moment. Its clones share whatever neither has changed.
+type table struct{ byKey, byExpiry *btree.BTreeG[*item] }
+
+func newTable() table {
+	const degree = 16
+	return table{
+		btree.NewG(degree, func(a, b *item) bool { return a.Key < b.Key }),
+		btree.NewG(degree, func(a, b *item) bool {
+			return cmp.Or(cmp.Compare(a.Expires, b.Expires), strings.Compare(a.Key, b.Key)) < 0
+		}),
+	}
+}
+
+// clone counts as a change to t, so it must not run beside another clone.
+func (t table) clone() table { return table{t.byKey.Clone(), t.byExpiry.Clone()} }
+
+// remove returns the size of what it has removed.
+func (t table) remove(key string) int {
+	old, found := t.byKey.Delete(&item{Row: Row{Key: key}})
+	if !found {
+		return 0
+	}
+	if old.Expires != 0 {
+		t.byExpiry.Delete(old)
+	}
+	return old.size
+}
+
+// add takes a row whose key the table lacks.
+func (t table) add(it *item) {
+	t.byKey.ReplaceOrInsert(it)
+	if it.Expires != 0 {
+		t.byExpiry.ReplaceOrInsert(it)
+	}
+}
+
+// A View reads the rows as they were at one moment.
+type View struct {
+	table    table
+	now      protocol.Instant
+	restored bool
+}
+
+// Now is the ledger's time when it last answered, which may be long ago.
+func (v View) Now() protocol.Instant { return v.now }
+
+// Restored reports whether rows may have been lost, so that the lack of one proves nothing.
+func (v View) Restored() bool { return v.restored }
+
+// Get reads one row.
+func (v View) Get(key string) (Row, bool) {
+	it, found := v.table.byKey.Get(&item{Row: Row{Key: key}})
+	if !found {
+		return Row{}, false
+	}
+	return it.Row, true
+}
+
+// Scan yields the rows whose keys have a prefix, going on from beyond one of those keys unless that is empty.
+func (v View) Scan(prefix, beyond string, backward bool) iter.Seq[Row] {
+	return func(yield func(Row) bool) {
+		visit := func(it *item) bool {
+			return beyond != "" && it.Key == beyond || strings.HasPrefix(it.Key, prefix) && yield(it.Row)
+		}
+		end := prefix + pastEveryKey
+		if backward {
+			v.table.byKey.DescendLessOrEqual(&item{Row: Row{Key: min(cmp.Or(beyond, end), end)}}, visit)
+		} else {
+			v.table.byKey.AscendGreaterOrEqual(&item{Row: Row{Key: max(beyond, prefix)}}, visit)
+		}
+	}
+}
+
+var pastEveryKey = strings.Repeat("\xff", MaxKey+1)
+
+// A Tx is one turn at the rows. It reads its own changes, and those of earlier turns that have yet to commit.
+type Tx struct {
+	View
+	sealer    *sealer
+	importing bool
+
+	changes map[string]protocol.Row // Sealed, by their plain keys.
+	growth  int
+	vital   bool
+	undo    []func()
+	err     error
+}
+
+// Scan is View.Scan over the rows as they are now. The turn may change them as it goes.
+func (t *Tx) Scan(prefix, beyond string, backward bool) iter.Seq[Row] {
+	return View{table: t.table.clone()}.Scan(prefix, beyond, backward)
+}
+
+// Put changes a row's value. One that exists keeps its expiry, and stays in doubt if it was.
+func (t *Tx) Put(key string, value []byte) {
+	r, _ := t.Get(key)
+	r.Key, r.Value = key, value
+	t.Set(r)
+}
+
+// Set replaces a row.
+func (t *Tx) Set(r Row) {
+	if len(r.Key) > MaxKey || len(r.Value) > MaxValue {
+		t.err = fmt.Errorf("%w: a row has %d bytes of key and %d of value", protocol.OverLimit, len(r.Key), len(r.Value))
+		return
+	}
+	// What an earlier release left is no newer than the ledger's first era.
+	r.Doubted = r.Doubted || t.importing && t.restored
+	sealed := t.sealer.seal(r)
+	t.changes[r.Key] = sealed
+	t.growth += sealed.Size() - t.table.remove(r.Key)
+	t.table.add(&item{r, sealed.Size()})
+}
+
+// Delete removes a row, if it exists.
+func (t *Tx) Delete(key string) {
+	if size := t.table.remove(key); size > 0 {
+		t.changes[key] = protocol.Row{Key: t.sealer.name(key)}
+		t.growth -= size
+	}
+}
+
+// Vital lets the turn use the reserve. It is for revocations and settings, which a flood of other rows must not keep out.
+func (t *Tx) Vital() { t.vital = true }
+
+// OnUndo has f called if the turn's changes are dropped. No other turn runs meanwhile, and later turns are undone first.
+func (t *Tx) OnUndo(f func()) { t.undo = append(t.undo, f) }
+
+// bytes bounds what the turn adds to a Write.
+func (t *Tx) bytes() (n int) {
+	for _, r := range t.changes {
+		n += protocol.RowCost + len(r.Key) + len(r.Value)
+	}
+	return n
+}
