@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"regexp"
 	"strconv"
 	"strings"
@@ -22,20 +23,32 @@ func (c currency) format(amount int64) string {
 	return strings.TrimSpace(text + " " + c.Asset)
 }
 
-// Commas only ever separate thousands: to read 12,50 as 1250 would be a costly guess.
-var amountSyntax = regexp.MustCompile(`^(\d+|[1-9]\d{0,2}(?:,\d{3})+)(?:\.(\d+))? *(\pL.*)?$`)
+// Commas and spaces only ever separate thousands: to read 12,50 as 1250 would be a costly guess.
+var (
+	amountSyntax = regexp.MustCompile(`^(\pL\S*? ?)??(\d+|[1-9]\d{0,2}(?:,\d{3})+|[1-9]\d{0,2}(?: \d{3})+)(?:\.(\d+))? ?(\pL.*)?$`)
+	// In half of the world 5.000 is five thousand, and 5,000 is five.
+	twoReadings = regexp.MustCompile(`^([1-9]\d{0,2})([.,])(\d{3})$`)
+)
 
-// parse never rounds. The asset may be left out, but not be wrong.
+// parse never rounds, and never guesses. The asset may come first, come last or be left out, but not be wrong.
 func (c currency) parse(text string) (int64, error) {
-	parts := amountSyntax.FindStringSubmatch(text)
+	text = strings.Join(strings.Fields(text), " ")
+	number := text
+	if n := len(c.Asset); len(text) > n && strings.EqualFold(text[:n], c.Asset) {
+		number = strings.TrimSpace(text[n:])
+	}
+	parts := amountSyntax.FindStringSubmatch(number)
 	if parts == nil {
 		return 0, refusal(protocol.BadAmount, "%q is not an amount: write it like %s", text, c.format(125000))
 	}
-	whole, fraction, asset := strings.ReplaceAll(parts[1], ",", ""), strings.TrimRight(parts[2], "0"), parts[3]
-	switch {
-	case asset != "" && !strings.EqualFold(asset, c.Asset):
+	if asset := cmp.Or(strings.TrimSpace(parts[1]), parts[4]); parts[1] != "" || asset != "" && !strings.EqualFold(asset, c.Asset) {
 		return 0, refusal(protocol.BadAmount, "%s holds %s, not %s", c.ID, c.Asset, asset)
-	case len(fraction) > c.Scale:
+	}
+	if err := c.unambiguous(strings.TrimSpace(strings.TrimSuffix(number, parts[4]))); err != nil {
+		return 0, err
+	}
+	whole, fraction := strings.NewReplacer(",", "", " ", "").Replace(parts[2]), strings.TrimRight(parts[3], "0")
+	if len(fraction) > c.Scale {
 		return 0, refusal(protocol.BadAmount, "%s is finer than the smallest unit, %s", text, c.format(1))
 	}
 	amount, err := strconv.ParseInt(whole+fraction+strings.Repeat("0", c.Scale-len(fraction)), 10, 64)
@@ -43,6 +56,19 @@ func (c currency) parse(text string) (int64, error) {
 		return 0, refusal(protocol.BadAmount, "%s is not between %s and %s", text, c.format(1), c.format(int64(protocol.MaxAmount)))
 	}
 	return amount, nil
+}
+
+// unambiguous lets 5,000 pass in an asset that nobody writes with three decimals, since that is how we print it.
+func (c currency) unambiguous(number string) error {
+	parts := twoReadings.FindStringSubmatch(number)
+	if parts == nil || parts[2] == "," && c.Scale < 3 {
+		return nil
+	}
+	small := strings.TrimSuffix(strings.TrimRight(parts[1]+"."+parts[3], "0"), ".")
+	if twoReadings.MatchString(small) {
+		small += "0"
+	}
+	return refusal(protocol.BadAmount, "%s can be read in two ways: write %s %s, or %s %[3]s", number, parts[1]+parts[3], c.Asset, small)
 }
 
 // currencies are those of a network's ledgers.

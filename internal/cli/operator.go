@@ -110,7 +110,7 @@ func (o *operator) keyOf(name string) (protocol.PublicKey, error) {
 
 func issueCommand() *cobra.Command {
 	var o operator
-	cmd := &cobra.Command{Use: "issue ACCOUNT AMOUNT", Short: "Create money in an account", Args: cobra.RangeArgs(2, 3)}
+	cmd := &cobra.Command{Use: "issue ACCOUNT AMOUNT", Short: "Create money in an account", Args: cobra.MinimumNArgs(2)}
 	return o.mover(cmd, func(account string, amount []string) error { return o.move("Issued", protocol.Mint, account, amount) })
 }
 
@@ -118,7 +118,7 @@ func redeemCommand() *cobra.Command {
 	var o operator
 	cmd := &cobra.Command{
 		Use: "redeem ACCOUNT AMOUNT", Short: "Destroy money in an account that the operator owns",
-		Args: cobra.RangeArgs(2, 3),
+		Args: cobra.MinimumNArgs(2),
 	}
 	return o.mover(cmd, func(account string, amount []string) error { return o.move("Redeemed", account, protocol.Mint, amount) })
 }
@@ -127,7 +127,7 @@ func transferCommand() *cobra.Command {
 	var o operator
 	cmd := &cobra.Command{
 		Use: "transfer FROM TO AMOUNT", Short: "Move money out of an account that you own, within its ledger",
-		Args: cobra.RangeArgs(3, 4),
+		Args: cobra.MinimumNArgs(3),
 	}
 	return o.mover(cmd, func(from string, rest []string) error {
 		to, err := parseAddress(rest[0])

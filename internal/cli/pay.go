@@ -25,7 +25,7 @@ type orderFlags struct {
 }
 
 func (f *orderFlags) addTo(cmd *cobra.Command) {
-	cmd.Args = cobra.RangeArgs(3, 4)
+	cmd.Args = cobra.MinimumNArgs(3)
 	cmd.Flags().StringVar(&f.mode, "mode", "auto", "atomic, universal, or auto: atomic if possible")
 	cmd.Flags().StringVar(&f.maxCost, "max-cost", "", "the most to pay, an `amount` in the sender's asset (default: the quote plus 1%)")
 	cmd.Flags().DurationVar(&f.within, "deadline", 30*time.Second, "how long the receiver has to sign")

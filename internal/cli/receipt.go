@@ -56,7 +56,8 @@ It also warns of any signer whose key the directory shows as stolen.`,
 		GroupID: GroupPayments, Args: cobra.ExactArgs(1),
 	}
 	cmd.Flags().StringVar(&trust, "trust", "", "the `file` of keys that you trust (default: "+local.TrustFile+" in the network's folder)")
-	cmd.Flags().StringVar(&directory, "directory", "", "the `file` to look for revocations in (default: "+local.DirectoryFile+" in the network's folder, if any)")
+	cmd.Flags().StringVar(&directory, "directory", "", "the `file` to look for revocations in (default: each "+local.DirectoryFile+
+		" in the network's folder, beside the receipt or the trusted keys, or here)")
 	cmd.Flags().BoolVar(&s.json, "json", false, "print JSON")
 	return s.command(cmd, func(args []string) (err error) {
 		var text []byte
@@ -68,14 +69,29 @@ It also warns of any signer whose key the directory shows as stolen.`,
 		if err != nil {
 			return err
 		}
-		network, err := config.ReadDirectory(cmp.Or(directory, filepath.Join(s.net, local.DirectoryFile)))
-		if err != nil && directory != "" {
-			return err
-		} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			fmt.Fprintln(cmd.ErrOrStderr(), "warning: revocations are not checked:", err)
+		trust = cmp.Or(trust, filepath.Join(s.net, local.TrustFile))
+		if directory != "" {
+			network, err := config.ReadDirectory(directory)
+			if err != nil {
+				return err
+			}
+			return s.verify(text, trust, network)
 		}
-		return s.verify(text, cmp.Or(trust, filepath.Join(s.net, local.TrustFile)), network)
+		return s.verify(text, trust, directoriesIn(cmd.ErrOrStderr(), s.net, filepath.Dir(trust), filepath.Dir(args[0]), ".")...)
 	})
+}
+
+// directoriesIn may read anybody's folder. Each entry is signed by its own firm, so a false file can at worst lack a revocation.
+func directoriesIn(warnings io.Writer, folders ...string) (found []*config.Directory) {
+	slices.Sort(folders)
+	for _, folder := range slices.Compact(folders) {
+		if network, err := config.ReadDirectory(filepath.Join(folder, local.DirectoryFile)); err == nil {
+			found = append(found, network)
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			fmt.Fprintln(warnings, "warning: revocations are not checked:", err)
+		}
+	}
+	return found
 }
 
 var flaws = map[protocol.Refusal]string{
@@ -86,8 +102,8 @@ var flaws = map[protocol.Refusal]string{
 	protocol.UntrustedCommittee: "its committee is too small, or has a notary that you do not trust",
 }
 
-// verify looks for revocations in the directory, which may be nil.
-func (s *session) verify(text []byte, trustFile string, network *config.Directory) error {
+// verify looks for revocations in the directories.
+func (s *session) verify(text []byte, trustFile string, directories ...*config.Directory) error {
 	verifier, err := config.ReadVerifier(trustFile)
 	if err != nil {
 		return err
@@ -105,8 +121,8 @@ func (s *session) verify(text []byte, trustFile string, network *config.Director
 		return refusal(flaw, "the receipt is NOT valid: %s", flaws[flaw])
 	}
 	result := map[string]any{"valid": true, "id": r.Terms.ID(), "mode": r.Terms.Mode, "details": d}
-	stolen := stolenKeys(&r, network)
-	if network != nil {
+	stolen, checked := stolenKeys(&r, directories)
+	if result["revocations_checked"] = checked; checked || len(stolen) > 0 {
 		result["revoked"] = stolen
 	}
 	return s.answer(result, func() {
@@ -115,6 +131,10 @@ func (s *session) verify(text []byte, trustFile string, network *config.Director
 		s.say("%s %s signed for %s from %s.", green.of("Valid."), d.Receiver, bold.of(amount), from)
 		if r.Terms.Mode == protocol.Atomic {
 			s.say("The verdict to execute is signed by %s, of a committee of %d.", signers(&r, verifier), len(r.Committee.Members))
+		}
+		if !checked {
+			s.say("%s no directory that was found lists all who signed this, so a stolen key would go unnoticed. Name one with --directory.",
+				bold.of("Revocations were not checked:"))
 		}
 		for _, key := range stolen {
 			what := "a key that signed this, as stolen since %s."
@@ -136,25 +156,27 @@ type stolenKey struct {
 
 // stolenKeys looks at the signers of a receipt that has been verified. They do not make it
 // invalid: a firm revokes all its old keys, and its honest receipts cannot be told from a thief's.
-func stolenKeys(r *protocol.Receipt, network *config.Directory) []stolenKey {
-	stolen := []stolenKey{}
-	if network == nil {
-		return stolen
-	}
+func stolenKeys(r *protocol.Receipt, directories []*config.Directory) (stolen []stolenKey, allListed bool) {
 	signers := []protocol.Member{{Identity: r.Grant.Identity, Key: r.Terms.Signer()}}
 	if r.Terms.Mode == protocol.Atomic {
 		for _, v := range r.Certificate.Seal.Votes {
 			signers = append(signers, r.Committee.Members[v.Member])
 		}
 	}
-	for _, e := range network.Signed.All().Entries { // Those of expelled firms too.
-		for _, m := range signers {
-			if key, ok := revocationOf(&e, m.Key.Key()); ok && m.Identity == e.Identity {
+	var entries []protocol.Entry
+	for _, d := range directories {
+		entries = append(entries, d.Signed.All().Entries...) // Those of expelled firms too.
+	}
+	stolen, allListed = []stolenKey{}, true
+	for _, m := range signers {
+		allListed = allListed && slices.ContainsFunc(entries, func(e protocol.Entry) bool { return e.Identity == m.Identity })
+		for _, e := range entries {
+			if key, ok := revocationOf(&e, m.Key.Key()); ok && m.Identity == e.Identity && !slices.Contains(stolen, key) {
 				stolen = append(stolen, key)
 			}
 		}
 	}
-	return stolen
+	return stolen, allListed
 }
 
 // revocationOf also counts a key that may be too old for the entry to list, if the firm has revoked any: it would have lain
