@@ -33,9 +33,10 @@ type server struct {
 	ctx     context.Context // The node's.
 	stop    func()
 	started time.Time
-	token   string
+	token   atomic.Pointer[string]
 	shell   atomic.Pointer[node.Shell] // Nil while the node is opening its disk.
 	config  atomic.Pointer[config.Node]
+	life    atomic.Pointer[life]
 
 	reloading    sync.Mutex
 	reloadFailed atomic.Pointer[string] // Why the latest reload changed nothing. Nil if it worked.
@@ -77,11 +78,9 @@ func Serve(ctx context.Context, load func() (*config.Node, error), run runner) e
 	world.Attach = func(shell *node.Shell) {
 		if s.shell.Swap(shell) == nil {
 			go s.reloadAt(hangups)
-		} else if s.config.Load() != c { // The node has begun again, from its first configuration.
-			go s.reload()
 		}
 	}
-	if c.Self().Role == config.Wallet {
+	if run = s.renewing(run); c.Self().Role == config.Wallet {
 		run = abandoning(run)
 	}
 	if err := run(ctx, c, world); err != nil {
@@ -172,6 +171,9 @@ func (s *server) reload() error {
 		return err
 	}
 	s.adopt(next)
+	if err := s.renew(next); err != nil {
+		return err
+	}
 	s.reloadFailed.Store(nil)
 	slog.Info("reloaded", "members", len(next.Network.Members))
 	return nil

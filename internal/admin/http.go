@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"crypto/subtle"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -13,8 +12,8 @@ import (
 	"example.com/relay/internal/config"
 )
 
-func (s *server) listen(c *config.Node) (_ *http.Server, err error) {
-	if s.token, err = config.ReadToken(c.Resolve(c.Admin.TokenFile)); err != nil {
+func (s *server) listen(c *config.Node) (*http.Server, error) {
+	if err := s.readToken(c); err != nil {
 		return nil, err
 	}
 	listener, err := net.Listen("tcp", c.Admin.Listen)
@@ -39,7 +38,7 @@ func (s *server) routes() http.Handler {
 		answer(w, errors.Join(why, err), http.StatusServiceUnavailable)
 	})
 	open.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
-		if subtle.ConstantTimeCompare([]byte(r.Header.Get("Authorization")), []byte("Bearer "+s.token)) == 1 {
+		if s.admits(r.Header.Get("Authorization")) {
 			private.ServeHTTP(w, r)
 		} else {
 			http.Error(w, "send the header Authorization: Bearer TOKEN, with this node's admin token", http.StatusUnauthorized)

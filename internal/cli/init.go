@@ -30,6 +30,8 @@ L00/wallet, N03, C007), a ledger's replicas (L00/*), a site (site:a) or *.`,
 	// would cross the network in the clear. Turn it on only on a private network. No journal entry weighs it;
 	// journal/operations.md covers the endpoint.
 	cmd.Flags().BoolVar(&options.OpenAdmin, "open-admin", false, "let other machines reach the admin endpoints, which are plain HTTP")
+	// config.WalletSettings says why this is off.
+	cmd.Flags().BoolVar(&options.PlainHTTP, "plain-http", false, "give wallets on other hosts no certificates, since a proxy or a private network protects them")
 	cmd.Flags().IntVar(&options.FirstPort, "first-port", 0, "count up from this `port`, instead of choosing ports that are free here")
 	cmd.Flags().BoolVar(&options.AutoAccept, "auto-accept", true, "wallets take incoming payments without asking")
 	// config.WalletSettings says what this gains, and why it is off.

@@ -152,14 +152,14 @@ func (s *starter) place() error {
 	if s.role == config.Client {
 		return nil
 	}
-	bind := "" // A public name may not be an address of the machine's own.
-	if host == "localhost" || net.ParseIP(host).IsLoopback() {
-		bind = host
+	bind, scheme := "", "https://" // A public name may not be an address of the machine's own.
+	if config.Loopback(host) {
+		bind, scheme = host, "http://"
 	}
 	s.member.Address, s.file.Listen = s.address, at(bind, 0)
 	if s.file.Wallet != nil {
 		// Until it has a certificate, its tokens must not cross a network.
-		s.file.Wallet.Listen, s.member.API = at("127.0.0.1", 2), "http://"+at(host, 2)
+		s.file.Wallet.Listen, s.member.API = at("127.0.0.1", 2), scheme+at(host, 2)
 	}
 	return nil
 }

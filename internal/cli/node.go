@@ -97,7 +97,7 @@ func nodeCommand(role config.Role, short string, variants ...variant) *cobra.Com
 
 // checkStart makes the checks of a start that come after loading.
 func checkStart(c *config.Node) error {
-	err := errors.Join(c.CheckLedgers(), admin.CheckData(c.Resolve(c.Data)), checkListen(c, c.Listen))
+	err := errors.Join(c.CheckLedgers(), c.CheckSecrets(), admin.CheckData(c.Resolve(c.Data)), checkListen(c, c.Listen))
 	if c.Admin != nil {
 		err = errors.Join(err, checkListen(c, c.Admin.Listen))
 	}

@@ -66,6 +66,9 @@ It also warns of any signer whose key the directory shows as stolen.`,
 		} else {
 			text, err = os.ReadFile(args[0])
 		}
+		if err == nil {
+			text, err = config.Text(text)
+		}
 		if err != nil {
 			return err
 		}

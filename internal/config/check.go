@@ -6,7 +6,6 @@ import (
 	"maps"
 	"net"
 	"net/url"
-	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -79,6 +78,7 @@ func (n *Node) check(text []byte) error {
 	if n.Connector != nil {
 		r.connector(n.Connector)
 	}
+	r.exposure()
 	slices.SortFunc(r.problems, func(a, b error) int { return strings.Compare(a.Error(), b.Error()) })
 	return errors.Join(r.problems...)
 }
@@ -110,8 +110,11 @@ func (r *review) wallet(w *WalletSettings) {
 	r.address("wallet.listen", w.Listen)
 	r.token("wallet.token_file", w.TokenFile)
 	r.need(0 <= w.MaxLock.Duration && w.MaxLock.Duration <= LongestLock, "wallet.max_lock", "max_lock must be positive, and at most '1h'")
-	_, err := r.Certificate()
+	var err error
+	r.served, err = r.Certificate()
 	r.need(err == nil, "wallet.cert_file", "%v", err)
+	_, err = r.ClientTLS()
+	r.need(err == nil, "wallet.ca_file", "%v", err)
 	r.need(!w.OpenPayments || r.Self().API != "", "wallet.open_payments",
 		"Open Payments needs this wallet's public URL: add it to the directory, as \"api\"")
 }
@@ -175,7 +178,7 @@ func (r *review) ledgers(advice string, excused []string) {
 }
 
 func (n *Node) reviewFile() *review {
-	text, _ := os.ReadFile(n.Path) // It is only for the lines.
+	text, _ := ReadText(n.Path) // It is only for the lines.
 	return &review{Node: n, text: text}
 }
 
@@ -185,14 +188,7 @@ func (n *Node) Warnings() []error {
 	r := n.reviewFile()
 	r.ledgers("its pairs are left out until a peer tells of it", nil)
 	r.need(n.Network.thief == "", "key_file", stolenKey, n.Network.thief)
-	if info, err := os.Stat(n.Resolve(n.KeyFile)); err == nil {
-		r.need(info.Mode()&0o077 == 0, "key_file", "others can read the key: chmod 600 %s", n.Resolve(n.KeyFile))
-	}
-	if n.Admin != nil {
-		host, _, _ := net.SplitHostPort(n.Admin.Listen)
-		r.need(host == "localhost" || net.ParseIP(host).IsLoopback(), "admin.listen",
-			"the admin token will cross the network in the clear")
-	}
+	r.secrets()
 	if role := n.Self().Role; role == Connector || role == Wallet {
 		trust := n.Trust.Keys()
 		r.need(len(trust.Notaries) > 3*trust.F, "trust", "atomic payments will be refused: f = %d takes %d notaries, and %d are named",

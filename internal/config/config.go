@@ -3,8 +3,11 @@
 package config
 
 import (
+	"fmt"
 	"log/slog"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/pelletier/go-toml/v2"
@@ -42,6 +45,9 @@ type File struct {
 type Admin struct {
 	Listen    string `toml:"listen" comment:"It is plain HTTP: keep it on loopback, or behind a proxy of your own."`
 	TokenFile string `toml:"token_file" comment:"The secret that all but /healthz and /readyz require."`
+	// PlainHTTP saves nothing that was measured. It is off because the token would cross the network in the clear. Turn it on if
+	// a proxy of your own does TLS, or the network is private. See journal/safe-defaults.md.
+	PlainHTTP bool `toml:"plain_http,omitempty" comment:"Allow plain HTTP beyond this machine."`
 }
 
 // Log says what a node writes to its standard error.
@@ -56,6 +62,9 @@ type Log struct {
 type Webhook struct {
 	URL        string `toml:"url"`
 	SecretFile string `toml:"secret_file" comment:"At least 24 random bytes in base64, with which each message is signed."`
+	// PlainHTTP saves nothing that was measured. It is off because customers' payments would cross the network in the clear. Turn it on if
+	// a proxy of your own does TLS, or the network is private. See journal/safe-defaults.md.
+	PlainHTTP bool `toml:"plain_http,omitempty" comment:"Allow plain HTTP beyond this machine."`
 }
 
 // DefaultF is the f of a party that does not state one. With 0 a single notary
@@ -191,14 +200,26 @@ type WalletSettings struct {
 	PrivateWallets bool   `toml:"private_wallets,omitempty" comment:"Let Open Payments call other wallets at private and loopback addresses."`
 	CertFile       string `toml:"cert_file,omitempty" comment:"With a certificate chain and its key, in PEM, it serves HTTPS."`
 	CertKeyFile    string `toml:"cert_key_file,omitempty"`
+	CAFile         string `toml:"ca_file,omitempty" comment:"Certificates to believe of wallets, beside those that the system's authorities sign."`
+	// PlainHTTP saves nothing that was measured. It is off because tokens would cross the network in the clear. Turn it on if
+	// a proxy of your own does TLS, or the network is private. See journal/safe-defaults.md.
+	PlainHTTP bool `toml:"plain_http,omitempty" comment:"Allow plain HTTP beyond this machine."`
 }
 
-// A Duration is written as "1.5s".
+// A Duration is written as "1.5s", or in whole days as "30d".
 type Duration struct{ time.Duration }
 
 func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
 
 func (d *Duration) UnmarshalText(text []byte) (err error) {
+	if number, inDays := strings.CutSuffix(string(text), "d"); inDays {
+		days, err := strconv.ParseInt(number, 10, 16)
+		if err != nil {
+			return fmt.Errorf("%q is not a time: write whole days, such as '30d', or hours, such as '36h'", text)
+		}
+		d.Duration = time.Duration(days) * 24 * time.Hour
+		return nil
+	}
 	d.Duration, err = time.ParseDuration(string(text))
 	return err
 }

@@ -34,7 +34,7 @@ func ReadEntries(path string) (*Entries, error) {
 }
 
 func readJSON(path string, into any, format *int) error {
-	text, err := os.ReadFile(path)
+	text, err := ReadText(path)
 	if err != nil {
 		return fmt.Errorf("reading the directory: %w", err)
 	}

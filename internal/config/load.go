@@ -2,11 +2,11 @@ package config
 
 import (
 	"cmp"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"maps"
 	"net"
-	"os"
 	"path/filepath"
 	"reflect"
 	"slices"
@@ -26,6 +26,8 @@ type Node struct {
 	Network *Directory
 	// Remembered is what its data folder had of the directory.
 	Remembered *directory.Register
+
+	served *tls.Certificate // A wallet's, as it was when loaded.
 }
 
 // Self is the node's own entry in the directory.
@@ -93,6 +95,13 @@ func (n *Node) Reread() (*Node, error) {
 	if err := next.CheckLedgers(slices.Collect(maps.Values(n.UnknownLedgers()))...); err != nil {
 		return nil, err
 	}
+	// Nor must a certificate that has expired in use.
+	if n.served != nil && next.served != nil && !n.served.Leaf.Equal(next.served.Leaf) {
+		r := next.reviewFile()
+		if r.certificate(); len(r.problems) > 0 {
+			return nil, errors.Join(r.problems...)
+		}
+	}
 	for _, fixed := range []struct {
 		setting string
 		was, is any
@@ -126,7 +135,7 @@ var ErrNoAdmin = errors.New("it has no [admin] section")
 // ReadAdmin returns how to call a node's admin endpoint from its own machine, and its data folder.
 // It reads nothing else of the configuration.
 func ReadAdmin(path string) (url, token, data string, err error) {
-	text, err := os.ReadFile(path)
+	text, err := ReadText(path)
 	if err != nil {
 		return "", "", "", err
 	}

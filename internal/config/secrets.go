@@ -52,7 +52,7 @@ func WriteKey(path string, key protocol.PrivateKey) error {
 
 // AddKey puts a new key after those in a file.
 func AddKey(path string, key protocol.PrivateKey) error {
-	old, err := os.ReadFile(path)
+	old, err := ReadText(path)
 	if err != nil {
 		return err
 	}
@@ -103,7 +103,7 @@ func ReadKey(path string) (protocol.PrivateKey, error) {
 }
 
 func readKeys(path string) (keys []protocol.PrivateKey, err error) {
-	text, err := os.ReadFile(path)
+	text, err := ReadText(path)
 	if err != nil {
 		return nil, fmt.Errorf("reading the key: %w", err)
 	}
@@ -128,7 +128,7 @@ func writeSecret(path, secret string) error {
 
 // ReadToken reads a file that holds a secret.
 func ReadToken(path string) (string, error) {
-	text, err := os.ReadFile(path)
+	text, err := ReadText(path)
 	token := strings.TrimSpace(string(text))
 	if err == nil && len(token) < minToken {
 		err = fmt.Errorf("%s must hold at least %d random characters", path, minToken)
@@ -139,7 +139,7 @@ func ReadToken(path string) (string, error) {
 // WebhookSecret reads the key with which the node signs its webhooks.
 func (n *Node) WebhookSecret() ([]byte, error) {
 	path := n.Resolve(n.Webhook.SecretFile)
-	text, err := os.ReadFile(path)
+	text, err := ReadText(path)
 	if err != nil {
 		return nil, fmt.Errorf("reading the webhook's secret: %w", err)
 	}

@@ -14,11 +14,28 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 	"github.com/pelletier/go-toml/v2/unstable"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 )
+
+// ReadText reads a file that a person may have saved, in UTF-8. A byte-order mark is dropped, or may say that it is UTF-16.
+func ReadText(path string) ([]byte, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	return Text(data)
+}
+
+// Text is ReadText for bytes from elsewhere.
+func Text(data []byte) ([]byte, error) {
+	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), data)
+	return text, err
+}
 
 // readTOML refuses a setting that it does not know, and shows the line of any mistake.
 func readTOML(path string, into any) (text []byte, err error) {
-	if text, err = os.ReadFile(path); err != nil {
+	if text, err = ReadText(path); err != nil {
 		return nil, err
 	}
 	return text, located(path, toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(into))

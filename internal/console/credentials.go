@@ -7,6 +7,7 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/admin"
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/local"
 )
 
 // Credentials are all that a console can use. They hold tokens, and never a key.
@@ -58,11 +59,7 @@ func (c *Credentials) add(path string) error {
 	}
 	c.admins[n.Name], c.prices[n.Name] = *endpoint, n.Connector
 	if n.Wallet != nil {
-		token, err := config.ReadToken(n.Resolve(n.Wallet.TokenFile))
-		if err != nil {
-			return err
-		}
-		c.wallets[self.Ledger] = client.New(self.API, token)
+		c.wallets[self.Ledger], err = local.ProviderOf(n, self.API)
 	}
-	return nil
+	return err
 }

@@ -24,6 +24,7 @@ type Options struct {
 	AutoAccept   bool              // Wallets accept offers without asking.
 	OpenPayments bool              // Wallets speak it.
 	OpenAdmin    bool              // Admin endpoints listen wherever their nodes do, and not only on loopback.
+	PlainHTTP    bool              // Wallets on other hosts have no certificates.
 	Host         func(Node) string // Where each node will run. Loopback if nil or empty.
 	FirstPort    int               // If set, ports count up from here. Otherwise they are ones that are free on this machine.
 	// Set holds lines of TOML such as connector.limits.off=true. Each applies to
@@ -52,7 +53,7 @@ func Create(dir string, spec *Spec, options Options) (*Network, error) {
 		return nil, err
 	}
 	n.ports.Fixed = options.FirstPort
-	c := creation{n, options, map[string]*config.File{}, map[string]*directory.Draft{}}
+	c := creation{Network: n, Options: options, files: map[string]*config.File{}, firms: map[string]*directory.Draft{}}
 	if err := c.run(); err != nil {
 		n.Close()
 		return nil, fmt.Errorf("creating a network in %s: %w", dir, err)
@@ -63,8 +64,9 @@ func Create(dir string, spec *Spec, options Options) (*Network, error) {
 type creation struct {
 	*Network
 	Options
-	files map[string]*config.File
-	firms map[string]*directory.Draft
+	files        map[string]*config.File
+	firms        map[string]*directory.Draft
+	certificates []byte
 }
 
 func (c *creation) run() error {
@@ -183,7 +185,7 @@ func (c *creation) enrol(node Node) (err error) {
 		}
 		file.Admin = &config.Admin{Listen: net.JoinHostPort(ports.Loopback, strconv.Itoa(port)), TokenFile: AdminTokenFile}
 		if c.OpenAdmin && strings.HasPrefix(file.Listen, ":") {
-			file.Admin.Listen = ":" + strconv.Itoa(port)
+			file.Admin.Listen, file.Admin.PlainHTTP = ":"+strconv.Itoa(port), true
 		}
 	}
 	if node.Role == config.Wallet {
@@ -196,6 +198,17 @@ func (c *creation) enrol(node Node) (err error) {
 			Listen: listen, TokenFile: TokenFile, AutoAccept: c.AutoAccept, FoundAhead: true, OpenPayments: c.OpenPayments,
 			PrivateWallets: c.OpenPayments,
 			MaxLock:        config.Duration{Duration: c.maxLock()},
+		}
+		switch host, _, _ := net.SplitHostPort(api); {
+		case config.Loopback(host):
+			file.Wallet.Listen = api
+		case c.PlainHTTP:
+			file.Wallet.PlainHTTP = true
+		default:
+			member.API = "https://" + api
+			if err := c.certify(node.Name, host, file.Wallet); err != nil {
+				return err
+			}
 		}
 	}
 	if node.Role == config.Connector {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -98,8 +99,32 @@ func (n *Network) API(ledger string) (url, token string, err error) {
 
 // Client returns a client that acts for all of a ledger's customers.
 func (n *Network) Client(ledger string) (*client.Client, error) {
-	url, token, err := n.API(ledger)
-	return client.New(url, token), err
+	url, _, err := n.API(ledger)
+	if err != nil {
+		return nil, err
+	}
+	settings, err := config.ReadSettings(n.Path(Wallet(ledger), ConfigFile))
+	if err != nil {
+		return nil, err
+	}
+	return ProviderOf(settings, url)
+}
+
+// ProviderOf returns a client that acts with the token in a wallet's settings, and believes the certificates that the wallet does.
+func ProviderOf(wallet *config.Node, url string) (*client.Client, error) {
+	if wallet.Wallet == nil {
+		return nil, fmt.Errorf("%s has no [wallet] section", wallet.Path)
+	}
+	token, err := config.ReadToken(wallet.Resolve(wallet.Wallet.TokenFile))
+	if err != nil {
+		return nil, err
+	}
+	trust, err := wallet.ClientTLS()
+	provider := client.New(url, token)
+	if trust != nil {
+		provider.HTTP = &http.Client{Transport: &http.Transport{TLSClientConfig: trust, IdleConnTimeout: time.Minute}}
+	}
+	return provider, err
 }
 
 // Select is Spec.Select, and also takes a standby's name, or a host for all the nodes on it.
@@ -200,7 +225,7 @@ func (n *Network) Close() {
 // CheckedClient is Client for a folder whose directory someone else may have written.
 // It sends the token only to the URL that the wallet itself would believe.
 func (n *Network) CheckedClient(ledger string) (*client.Client, error) {
-	_, token, err := n.API(ledger)
+	_, _, err := n.API(ledger)
 	if err != nil {
 		return nil, err
 	}
@@ -216,5 +241,5 @@ func (n *Network) CheckedClient(ledger string) (*client.Client, error) {
 	if wallet == nil {
 		return nil, fmt.Errorf("the directory of %s does not list it", settings.Path)
 	}
-	return client.New(wallet.API, token), nil
+	return ProviderOf(settings, wallet.API)
 }

@@ -89,7 +89,7 @@ func (n *Network) command(name string) (*exec.Cmd, error) {
 		return nil, errors.New("the network has no such node")
 	}
 	n.ports.Keep(member.Address)
-	n.ports.Keep(strings.TrimPrefix(member.API, "http://"))
+	n.ports.Keep(member.API[strings.LastIndex(member.API, "/")+1:])
 	cmd.Env = append(os.Environ(), lifeline+"=1")
 	if n.crowded(name) && member.Role == config.Notary {
 		cmd.Env = append(cmd.Env, "GOMAXPROCS=2") // It sees every payment, and its log must not wait for its core.

@@ -5,7 +5,6 @@ package local
 import (
 	"encoding/json"
 	"fmt"
-	"os"
 	"strconv"
 	"strings"
 
@@ -134,7 +133,7 @@ func (s *Spec) Select(selector string) (names []string, err error) {
 
 // ReadSpec reads and checks a network.json.
 func ReadSpec(path string) (*Spec, error) {
-	data, err := os.ReadFile(path)
+	data, err := config.ReadText(path)
 	if err != nil {
 		return nil, err
 	}

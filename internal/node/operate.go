@@ -41,6 +41,9 @@ func (s *Shell) Reload(ctx context.Context, c *config.Node) error {
 	if err != nil {
 		return err
 	}
+	if refusal == nil && s.Reloaded != nil {
+		return s.Reloaded(c)
+	}
 	return refusal
 }
 

@@ -3,6 +3,7 @@ package bench
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -91,8 +92,13 @@ func (r *run) connect() error {
 		dial := func(ctx context.Context, _, address string) (net.Conn, error) {
 			return r.injector.Dial(ctx, local.Wallet(l.ID), address)
 		}
+		var trust *tls.Config
+		if given, ok := wallet.HTTP.Transport.(*http.Transport); ok {
+			trust = given.TLSClientConfig
+		}
 		wallet.HTTP = &http.Client{Transport: &http.Transport{
-			DialContext: dial, MaxIdleConnsPerHost: inFlight + quotesInFlight, DisableCompression: true,
+			TLSClientConfig: trust,
+			DialContext:     dial, MaxIdleConnsPerHost: inFlight + quotesInFlight, DisableCompression: true,
 		}}
 		log := history.Create[history.Exchange](r.folder, history.WalletFile(l.ID))
 		r.customers = append(r.customers, newCustomers(r.Workload, &r.progress, wallet, log))

@@ -85,7 +85,7 @@ func TestCheckRefusesAFolderOrAnAddressThatAStartCannotHave(test *testing.T) {
 		"s|^data = .*|data = 'key/below'|": "cannot be a data folder",
 		"s|^data = .*|data = '/proc/x'|":   "cannot be a data folder",
 		"s|127.0.0.1:7000|192.0.2.1:7000|": "cannot listen at 192.0.2.1:7000",
-		"s|127.0.0.1:7001|192.0.2.1:7001|": "cannot listen at 192.0.2.1:7001",
+		"s|^listen = '127.0.0.1:7001'|plain_http = true\\\\\nlisten = '192.0.2.1:7001'|": "cannot listen at 192.0.2.1:7001",
 	} {
 		t.expect(1, `sed "`+edit+`" good >N/node.toml && relay check N/node.toml`, complaint)
 	}

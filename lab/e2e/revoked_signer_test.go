@@ -41,7 +41,9 @@ func TestVerifyWarnsOfARevokedSigner(test *testing.T) {
 	t.run("relay verify paid.json", "Valid.", "B/wallet has revoked", "N0 has revoked")
 
 	t.check(os.Rename(filepath.Join(t.dir, "relay-net", "directory.json"), filepath.Join(t.dir, "elsewhere.json")))
-	t.run("relay verify paid.json", "Valid.")
+	t.run("relay verify paid.json", "Valid.", "Revocations were not checked")
+	t.run("relay verify paid.json --json", `"revocations_checked": false`)
+	t.run("mkdir post && cp paid.json post && cp elsewhere.json post/directory.json && relay verify post/paid.json", "B/wallet has revoked")
 	t.run("relay verify paid.json --directory elsewhere.json --json", `"valid": true`, `"signer": "B/wallet"`)
 }
 
