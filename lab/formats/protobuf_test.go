@@ -49,7 +49,7 @@ func publicSamples() []wire.Value {
 		&protocol.Lock{Requirements: []protocol.Hash{{}, {1}, {}}},
 	}
 	for number, empty := range wire.Registered() {
-		if number < firstPrivate {
+		if betweenFirms(number) {
 			all = append(all, empty, sampleOf(empty))
 		}
 	}
@@ -91,7 +91,7 @@ func TestFieldsMayBeUnknownOrInAnyOrder(t *testing.T) {
 
 // disturb shuffles the fields of a message and of those within it, and adds some that the schema lacks.
 func disturb(random *rand.Rand, d protoreflect.MessageDescriptor, data []byte) []byte {
-	fields := make([][]byte, firstPrivate)
+	fields := make([][]byte, lastPublic+1)
 	for len(data) > 0 {
 		number, _, size := protowire.ConsumeField(data)
 		record := data[:size]

@@ -248,7 +248,7 @@ func (v *vectors) addPrivateMessages() {
 	v.section("Messages among the members of one ledger or one committee, which the schema leaves out. Each may only gain fields at its end.")
 	messages := wire.Registered()
 	for _, number := range slices.Sorted(maps.Keys(messages)) {
-		if number >= firstPrivate {
+		if !betweenFirms(number) {
 			m := sampleOf(messages[number])
 			var names []string
 			for _, f := range fieldsOf(reflect.ValueOf(m).Elem()) {
