@@ -3,7 +3,7 @@
 Every full-length run of the fault workloads, in order, at 2 million payments an hour with 470 processes. **None had a quiet
 machine:** three runs shared its 32 cores, at raised priority, with other work. Three networks also saturate its one disk (syncs took
 40 to 140 ms), so after the first few runs only one at a time used it. The others kept their data in memory, where a sync is free.
-`amnesia` and `treachery` come from [lab/scripts/faults.py](../lab/scripts/faults.py); their marks were set before any run, and not changed.
+`amnesia` and `treachery` come from [the generator](../lab/workload/generate/faults.go); their marks were set before any run, and not changed.
 
 Latency is in ms, of all paid payments, and includes slow ledgers and outages. CPU is ms for each paid payment, and falls as the
 machine gets busier, since nodes then [sleep more](pacing.md). A starred run was of a change before it was rebased: the nearest commit

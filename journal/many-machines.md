@@ -297,7 +297,7 @@ Not run here: universal mode, lost disks and cheats.
 
 ## Four times the network
 
-[multiply.py](../lab/scripts/multiply.py) joins four copies of Meridian in a ring, so routes keep their lengths and each
+[`regional`](../lab/workload/generate/ring.go) joins four copies of Meridian in a ring, so routes keep their lengths and each
 ledger its load. 22% of payments end in another copy. Trust differs by copy, and five committees were founded. Notaries shared
 machines with the rest, one to each. Both runs passed.
 

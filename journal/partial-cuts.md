@@ -30,7 +30,7 @@ could already do anything to its ledger. Each pair finds its own route, so a hos
 ## Measured
 
 Six ledgers, 15 connectors and 7 notaries, both modes, 60 s, data in memory, **on a machine busy with other work** (load average 40 to
-190 on 32 cores). The first workload is the one that failed; `cuts` in [lab/scripts/faults.py](../lab/scripts/faults.py) has its events and marks
+190 on 32 cores). The first workload is the one that failed; `cuts` in [the generator](../lab/workload/generate/faults.go) has its events and marks
 for any calm workload. `tangle` cuts each replica off from a different kind of node, cuts one way, kills go-betweens, and cuts wallets
 from the collector and from connectors, and notaries from each other. The marks were set before the fix: 99.5% of honest payments
 paid, and 95% within 3 s in every 10 s.

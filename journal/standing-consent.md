@@ -4,7 +4,7 @@
 endless new accounts therefore made about half of the honest payments on those corridors fail. An honest burst that met a limit was refused at once, though the money came free a second later.
 
 **Decision.** A payment to an account that accepts automatically is *prompt*. Connectors count such payments apart and keep a reserve for them, and a wallet under load admits them before a griefer's orders.
-A payment that meets a passing limit waits its turn at a connector. [docs/liquidity.md](../docs/liquidity.md) has the rules, and [docs/bench.md](../docs/bench.md#sieges) the workloads.
+A payment that meets a passing limit waits its turn at a connector. [docs/liquidity.md](../docs/liquidity.md) has the rules, and [docs/bench.md](../docs/workloads.md#sieges) the workloads.
 
 | Honest payments on the corridors attacked | Before: paid | After: paid | After: within 1 s |
 |---|---|---|---|

@@ -11,5 +11,5 @@ import (
 
 // Main runs the relay-lab program, and returns its exit status.
 func Main() int {
-	return cli.Main(bench.Command(faults.New), bench.AuditCommand(), sim.Command(), flood.Command(), faults.Command(cli.Runners))
+	return cli.Main(bench.Command(faults.New), bench.WorkloadCommand(), bench.AuditCommand(), sim.Command(), flood.Command(), faults.Command(cli.Runners))
 }

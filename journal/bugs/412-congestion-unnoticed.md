@@ -11,8 +11,7 @@ The test offers a real gate twice what a modelled network carries, with no wait 
 
 It also shows on real processes, on one machine of eight cores, as root:
 
-    generate.py meridian calm --rate 300000 --seed 18603 --seconds 60
-    lab/scripts/faults.py sites calm w
+    relay-lab workload sites w --rate 300000 --seed 18603 --seconds 60
     lab/scripts/congest 70 relay-lab w run
 
 With the network at 70% of what the load had used, a third of the packets were dropped, and none of the payments of 19 s in a row was paid. Leaders changed, links took detours, and wallets founded committees.

@@ -3,6 +3,7 @@
 package audit
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -11,9 +12,11 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/local"
+	"example.com/relay/internal/node"
 	"example.com/relay/lab/history"
 	"example.com/relay/lab/workload"
 	"example.com/relay/protocol"
@@ -37,12 +40,37 @@ type auditor struct {
 	byDeadline func() map[protocol.Instant][]int // Rows.
 
 	breaches, warnings findings
+	judged, toJudge    atomic.Int64 // Rows, for Watch.
 }
 
 // Audit checks the history in a folder against every rule, and scores it. An
 // error means that the history cannot be read, not that the run failed.
-func Audit(path string) (*Result, error) {
-	a := &auditor{folder: history.Folder{Path: path}}
+func Audit(path string) (*Result, error) { return newAuditor(path).audit() }
+
+func newAuditor(path string) *auditor {
+	return &auditor{folder: history.Folder{Path: path, BytesRead: new(atomic.Int64)}}
+}
+
+// Watch is Audit, and reports once in each period what it is doing, and what share of that is done.
+func Watch(path string, period time.Duration, report func(stage string, done float64)) (*Result, error) {
+	a, size := newAuditor(path), history.Folder{Path: path}.Size()
+	ctx, stop := context.WithCancel(context.Background())
+	var watcher sync.WaitGroup
+	watcher.Go(func() {
+		for node.Sleep(ctx, period) {
+			if rows := a.toJudge.Load(); rows > 0 {
+				report("judging the payments", float64(a.judged.Load())/float64(rows))
+			} else {
+				report("reading the history", min(1, float64(a.folder.BytesRead.Load())/float64(max(size, 1))))
+			}
+		}
+	})
+	defer watcher.Wait()
+	defer stop()
+	return a.audit()
+}
+
+func (a *auditor) audit() (*Result, error) {
 	if err := a.readWorld(); err != nil {
 		return nil, err
 	}
@@ -61,12 +89,13 @@ func Audit(path string) (*Result, error) {
 	if err := errors.Join(failures...); err != nil {
 		return nil, err
 	}
+	a.toJudge.Store(int64(len(a.Rows)))
 	a.verifySignatures()
 	a.indexEarly()
 	a.byDeadline = sync.OnceValue(a.indexDeadlines)
 
 	fates := make([]fate, len(a.Rows))
-	inParallel(len(fates), func(row int) { fates[row] = a.judge(row) })
+	inParallel(len(fates), func(row int) { fates[row] = a.judge(row); a.judged.Add(1) })
 	a.checkFloods()
 	inParallel(len(ledgers), func(i int) { a.findStrays(a.ledgers[ledgers[i].ID]) })
 	a.checkEvents()

@@ -20,7 +20,6 @@ import (
 
 	"example.com/relay/internal/local"
 	"example.com/relay/internal/wallet/api"
-	"example.com/relay/lab/audit"
 	"example.com/relay/lab/history"
 	"example.com/relay/lab/workload"
 )
@@ -58,6 +57,7 @@ type Options struct {
 // A run is one run of a workload.
 type run struct {
 	Options
+	*screen
 	*workload.Workload
 	progress
 	injector Injector
@@ -76,7 +76,7 @@ type run struct {
 
 // Run runs the workload in a folder. A run that fails its marks is not an error.
 func Run(ctx context.Context, folder string, options Options) (*Report, error) {
-	r := &run{Options: options, proofs: history.NewProofs(), report: Report{Settings: options.Set, Crashes: []string{}}}
+	r := &run{Options: options, screen: newScreen(options.Progress), proofs: history.NewProofs(), report: Report{Settings: options.Set, Crashes: []string{}}}
 	if err := r.prepare(folder); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnusable, err)
 	}
@@ -87,7 +87,7 @@ func Run(ctx context.Context, folder string, options Options) (*Report, error) {
 
 	r.say("Auditing %s.", r.folder.Path)
 	began := time.Now()
-	if r.report.Result, err = audit.Audit(r.folder.Path); err != nil {
+	if r.report.Result, err = r.audit(r.folder.Path); err != nil {
 		return nil, err
 	}
 	r.report.AuditS, r.report.Cores, r.report.Elsewhere = round(time.Since(began).Seconds()), runtime.NumCPU(), r.Net != ""
@@ -210,12 +210,4 @@ func (r *run) cleanUp() (err error) {
 		}
 	}
 	return err
-}
-
-func (r *run) say(format string, args ...any) {
-	if r.Progress != nil {
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		fmt.Fprintf(r.Progress, format+"\n", args...)
-	}
 }

@@ -112,6 +112,23 @@ func TestSmokeWorkloadOnRealProcesses(t *testing.T) {
 	relay(t, 2, "not the history of a finished run", "audit", t.TempDir())
 }
 
+// Its marks for speed are left to a quiet machine, so the exit status may be either verdict.
+func TestANamedWorkloadOnRealProcesses(t *testing.T) {
+	slow.Test(t)
+	out := t.TempDir()
+	output, _ := exec.CommandContext(t.Context(), executable, "bench", "tiny", "--seed", "5", "--rate", "36000", "--seconds", "3", "--out", out).CombinedOutput()
+	var report Report
+	if text, err := os.ReadFile(filepath.Join(out, reportFile)); err != nil || json.Unmarshal(text, &report) != nil {
+		t.Fatalf("there is no report: %v\n%s", err, output)
+	}
+	if report.Workload != "tiny" || report.Seed != 5 || report.Rate != 36_000 || report.Seconds != 3 || report.Paid == 0 {
+		t.Errorf("that is not the run that was asked for:\n%s", output)
+	}
+	if left := must(filepath.Glob(filepath.Join(out, "workload*"))); len(left) > 0 {
+		t.Errorf("%v is left", left)
+	}
+}
+
 func TestNetworkStartedElsewhere(t *testing.T) {
 	slow.Test(t)
 	// This one also misses a mark.
@@ -141,6 +158,9 @@ func TestUnusableInput(t *testing.T) {
 	out := t.TempDir()
 	relay(t, 2, "network.json", "bench", t.TempDir(), "--out", out)
 	relay(t, 2, "line 2: mode", "bench", smokeWith(t, workload.PaymentsFile, "atomic", "quick"), "--out", out)
+
+	relay(t, 2, "nor one of the names", "bench", "meridain", "--out", out)
+	relay(t, 2, "at least 1", "bench", "tiny", "--rate", "0", "--out", out)
 
 	events := smokeWith(t, workload.EventsFile, "[]", `[{"at_ms": 1, "do": "pause", "target": ["N00"]}]`)
 	if _, err := Run(t.Context(), events, Options{Out: out}); !errors.Is(err, ErrUnusable) {

@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/relay/internal/cli"
-	"example.com/relay/lab/audit"
 	"example.com/relay/lab/history"
+	"example.com/relay/lab/workload/generate"
 )
 
 const failed, unusable = 1, 2
@@ -19,29 +19,51 @@ const failed, unusable = 1, 2
 // Command returns "relay-lab bench".
 func Command(faults Faults) *cobra.Command {
 	options := Options{Faults: faults}
+	var choice generate.Options
+	var topRate bool
 	cmd := &cobra.Command{
-		Use: "bench WORKLOAD --out DIR", Short: "Play a workload on real processes, and score it",
+		Use: "bench NAME|FOLDER --out DIR", Short: "Play a workload on real processes, and score it",
 		Long: `Start a workload's network, play its payments and events, and score the run.
+The workload is a folder, or one of the names that "relay-lab workload" lists.
 
 It writes DIR/history, DIR/report.json and DIR/report.html. The exit status is
 0 if the run passes, 1 if it does not, and 2 if the input is unusable.`,
+		Example: `  relay-lab bench tiny --out run
+  relay-lab bench meridian --seed 7 --rate 5000000 --seconds 60 --out run
+  relay-lab bench corridor --top-rate --out search`,
 		GroupID: cli.GroupNetwork, Args: cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			options.Progress = cmd.OutOrStdout()
-			report, err := Run(cmd.Context(), args[0], options)
-			if errors.Is(err, ErrUnusable) {
-				return &cli.ExitError{Status: unusable, Err: err}
-			} else if err != nil {
-				return err
-			}
-			report.Explain(cmd.OutOrStdout())
-			return exit(report.Result)
-		},
 	}
+	chosen := choiceFlags(cmd, &choice)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		ctx, out := cmd.Context(), cmd.OutOrStdout()
+		options.Progress = out
+		recipe, err := recipeOrFolder(args[0], chosen() || topRate)
+		var report *Report
+		switch {
+		case err != nil:
+		case recipe == nil:
+			report, err = Run(ctx, args[0], options)
+		case !topRate:
+			report, err = RunRecipe(ctx, recipe, choice, options)
+		default:
+			var found bool
+			if found, err = findTopRate(ctx, recipe, choice, options); err == nil {
+				return exit(found)
+			}
+		}
+		if err != nil {
+			return status(err)
+		}
+		report.Explain(out)
+		fmt.Fprintf(out, "The report, with its plots, is %s.\n", filepath.Join(options.Out, pageFile))
+		return exit(report.Passed)
+	}
+	cmd.Flags().BoolVar(&topRate, "top-rate", false, "search from --rate for the highest that passes, in runs of 20 s, and confirm it in three of --seconds (60)")
 	cmd.Flags().StringVar(&options.Out, "out", "", "the `folder` for the results")
 	cmd.Flags().StringVar(&options.Net, "net", "", "drive the fresh network that is running from this `folder`, instead of starting one")
 	cmd.Flags().StringArrayVar(&options.Set, "set", nil, "change a `setting` on each node that has it, such as connector.limits.off=true")
 	cmd.MarkFlagsMutuallyExclusive("net", "set")
+	cmd.MarkFlagsMutuallyExclusive("net", "top-rate")
 	// These two help to explain a run, and gain nothing that was measured. They are off because the data takes gigabytes, and
 	// the profile takes the driver's CPU. Turn them on to trace a breach, or a slow driver. See journal/bench-and-audit.md.
 	cmd.Flags().BoolVar(&options.KeepData, "keep-data", false, "leave the nodes' data in DIR/network")
@@ -64,24 +86,32 @@ The exit status is 0 if the run passes, 1 if it does not, and 2 if the history c
 			if _, absent := os.Stat(filepath.Join(folder, history.RunFile)); absent != nil {
 				folder = filepath.Join(folder, historyFolder)
 			}
-			result, err := audit.Audit(folder)
+			result, err := newScreen(cmd.ErrOrStderr()).audit(folder)
 			if err != nil {
 				return &cli.ExitError{Status: unusable, Err: err}
 			}
 			if asJSON {
-				return errors.Join(json.NewEncoder(out).Encode(result), exit(result))
+				return errors.Join(json.NewEncoder(out).Encode(result), exit(result.Passed))
 			}
 			result.Explain(out)
 			fmt.Fprintln(out, result.Summary())
-			return exit(result)
+			return exit(result.Passed)
 		},
 	}
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print the result for programs")
 	return cmd
 }
 
-func exit(r *audit.Result) error {
-	if r.Passed {
+// status gives an error the exit status that it deserves.
+func status(err error) error {
+	if errors.Is(err, ErrUnusable) {
+		return &cli.ExitError{Status: unusable, Err: err}
+	}
+	return err
+}
+
+func exit(passed bool) error {
+	if passed {
 		return nil
 	}
 	return &cli.ExitError{Status: failed}

@@ -1,7 +1,7 @@
 package bench
 
 import (
-	_ "embed"
+	"embed"
 	"errors"
 	"fmt"
 	"html/template"
@@ -13,10 +13,18 @@ import (
 	"example.com/relay/lab/audit"
 )
 
-//go:embed page.html
-var pageText string
+//go:embed *.html
+var pageTexts embed.FS
 
-var pageTemplate = template.Must(template.New(pageFile).Parse(pageText))
+var pages = template.Must(template.ParseFS(pageTexts, "*.html"))
+
+func writePage(path, name string, data any) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(pages.ExecuteTemplate(file, name, data), file.Close())
+}
 
 // plotWidth and plotHeight are the size of a chart's plot, in the units of its SVG.
 const plotWidth, plotHeight = 900.0, 180.0
@@ -60,11 +68,35 @@ func (r *Report) writePage(folder string) error {
 	}
 	p.markFaults()
 	p.Charts = []chart{p.latency(), p.outcomes()}
-	file, err := os.Create(filepath.Join(folder, pageFile))
-	if err != nil {
-		return err
+	return writePage(filepath.Join(folder, pageFile), "page.html", p)
+}
+
+// write writes a search's record, and the same as a page.
+func (s *Search) write(folder string) error {
+	p := struct {
+		*Search
+		Latencies, Rates []tick
+		Points           []shape
+	}{Search: s}
+	fastest, slowest := 0.0, 0.0
+	for _, t := range s.Trials {
+		fastest, slowest = max(fastest, float64(t.Rate)), max(slowest, t.P99MS)
 	}
-	return errors.Join(pageTemplate.Execute(file, p), file.Close())
+	step := roundUp(fastest / 8)
+	x := func(rate float64) float64 { return round(plotWidth * rate / (step * math.Ceil(fastest/step))) }
+	for rate := 0.0; rate < fastest+step; rate += step {
+		p.Rates = append(p.Rates, tick{x(rate), fmt.Sprintf("%.4g M/h", rate/1e6)})
+	}
+	y, ticks := latencyScale(1, slowest)
+	p.Latencies = ticks
+	for _, t := range s.Trials {
+		point := shape{Name: t.Folder, Class: "refunded", Path: fmt.Sprintf("M%v %vm-5 0l5 5l5-5l-5-5z", x(float64(t.Rate)), y(t.P99MS))}
+		if t.Passed {
+			point.Class = "paid"
+		}
+		p.Points = append(p.Points, point)
+	}
+	return errors.Join(writeJSON(filepath.Join(folder, searchFile), s), writePage(filepath.Join(folder, searchPageFile), "toprate.html", p))
 }
 
 func (p *page) x(seconds float64) float64 {
@@ -110,25 +142,30 @@ func (p *page) markFaults() {
 	p.Height, p.Shade = p.Margin+plotHeight+22, round(min(0.1, 0.2/float64(len(lanes)+1)))
 }
 
-// latency is on a logarithmic scale, since a fault can add three digits.
-func (p *page) latency() chart {
-	low, high := 10.0, 1000.0
-	for _, t := range p.Series {
-		if t.Paid > 0 {
-			low, high = min(low, max(t.P50MS, 1)), max(high, t.MaxMS)
-		}
-	}
-	bottom, top := math.Floor(math.Log10(low)), math.Ceil(math.Log10(high))
-	y := func(ms float64) float64 { return round(plotHeight * (top - math.Log10(max(ms, 1))) / (top - bottom)) }
-	c := chart{Title: "Latency of the payments that were paid"}
+// latencyScale is logarithmic, since a fault can add three digits.
+func latencyScale(lowMS, highMS float64) (y func(ms float64) float64, ticks []tick) {
+	bottom, top := math.Floor(math.Log10(lowMS)), math.Ceil(math.Log10(max(highMS, 1000)))
+	y = func(ms float64) float64 { return round(plotHeight * (top - math.Log10(max(ms, 1))) / (top - bottom)) }
 	for power := bottom; power <= top; power++ {
 		ms := math.Pow(10, power)
 		label := fmt.Sprint(ms, " ms")
 		if ms >= 1000 {
 			label = fmt.Sprint(ms/1000, " s")
 		}
-		c.Ticks = append(c.Ticks, tick{y(ms), label})
+		ticks = append(ticks, tick{y(ms), label})
 	}
+	return y, ticks
+}
+
+func (p *page) latency() chart {
+	low, high := 10.0, 0.0
+	for _, t := range p.Series {
+		if t.Paid > 0 {
+			low, high = min(low, max(t.P50MS, 1)), max(high, t.MaxMS)
+		}
+	}
+	y, ticks := latencyScale(low, high)
+	c := chart{Title: "Latency of the payments that were paid", Ticks: ticks}
 	line := func(name string, of func(audit.Tally) float64) {
 		var path strings.Builder
 		for i, t := range p.Series {

@@ -223,13 +223,10 @@ func (r *run) awaitEnd(ctx context.Context, zero protocol.Instant) {
 	hush := time.Second + 2*time.Duration(bounds.MessageMS+bounds.CommitMS)*time.Millisecond
 	blind := func(o *operator) bool { return !o.look().live }
 
-	const tick, ticksPerLine = 100 * time.Millisecond, 50
-	for n, busy := 1, zero; now() <= end && node.Sleep(ctx, tick); n++ {
+	for busy := zero; now() <= end && node.Sleep(ctx, redraw); {
 		started, paid, failed := r.started.Load(), r.paid.Load(), r.failed.Load()
-		if n%ticksPerLine == 0 {
-			r.say("%5.0f s  %9d started  %9d paid  %7d not paid  %7d open  %7d escrows held",
-				now().Sub(zero).Seconds(), started, paid, failed, started-paid-failed, r.held.Load())
-		}
+		r.bar(float64(paid+failed)/float64(max(len(r.Rows), 1)), "%.0f s: %d paid, %d not, %d open, %d escrows held",
+			now().Sub(zero).Seconds(), paid, failed, started-paid-failed, r.held.Load())
 		if paid+failed < int64(len(r.Rows)) || r.answers.Load() > 0 || r.held.Load() > 0 || slices.ContainsFunc(r.operators, blind) {
 			busy = now()
 		} else if now().Sub(max(busy, eventsOver, protocol.Instant(r.changed.Load()))) > hush {

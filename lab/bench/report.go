@@ -83,12 +83,14 @@ func (r *Report) account(m *meter, from, to reading) {
 
 func round(x float64) float64 { return math.Round(x*1000) / 1000 }
 
-func (r *Report) write(folder string) error {
-	data, err := json.MarshalIndent(r, "", " ")
+func (r *Report) write(folder string) error { return writeJSON(filepath.Join(folder, reportFile), r) }
+
+func writeJSON(path string, value any) error {
+	data, err := json.MarshalIndent(value, "", " ")
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(filepath.Join(folder, reportFile), append(data, '\n'), 0o644)
+	return os.WriteFile(path, append(data, '\n'), 0o644)
 }
 
 // Explain writes the report out for people, and ends with its Summary.

@@ -5,14 +5,12 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/json"
-	"errors"
-	"fmt"
 	"hash"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"github.com/klauspost/compress/gzip"
 
@@ -23,6 +21,8 @@ import (
 type Folder struct {
 	Path string
 	Gzip bool // Compress new files, and add .gz to their names. Reading takes either kind.
+
+	BytesRead *atomic.Int64 // If set, it counts what Scan reads from the disk.
 }
 
 // A Writer appends lines to one file. It is safe for concurrent use. Its first
@@ -114,41 +114,4 @@ func Write[T any](f Folder, name string, lines ...T) error {
 		w.Add(&lines[i])
 	}
 	return w.Close()
-}
-
-// Scan calls each with every line of a file, and returns the SHA-256 of them all.
-func Scan[T any](f Folder, name string, each func(*T)) (protocol.Hash, error) {
-	path := filepath.Join(f.Path, name)
-	file, err := os.Open(path)
-	var from io.Reader = file
-	if errors.Is(err, fs.ErrNotExist) {
-		if zipped, missing := os.Open(path + ".gz"); missing == nil {
-			file = zipped
-			from, err = gzip.NewReader(bufio.NewReaderSize(file, bufferSize))
-		}
-	}
-	defer file.Close()
-	if err != nil {
-		return protocol.Hash{}, err
-	}
-	digest := sha256.New()
-	lines := bufio.NewScanner(io.TeeReader(from, digest))
-	lines.Buffer(make([]byte, bufferSize), 4<<20)
-	for n := 1; lines.Scan(); n++ {
-		line := new(T)
-		if err := json.Unmarshal(lines.Bytes(), line); err != nil {
-			return protocol.Hash{}, fmt.Errorf("%s:%d: %w", path, n, err)
-		}
-		each(line)
-	}
-	if err := lines.Err(); err != nil {
-		return protocol.Hash{}, fmt.Errorf("%s: %w", path, err)
-	}
-	return protocol.Hash(digest.Sum(nil)), nil
-}
-
-// Read returns all the lines of a small file.
-func Read[T any](f Folder, name string) (lines []T, err error) {
-	_, err = Scan(f, name, func(line *T) { lines = append(lines, *line) })
-	return lines, err
 }

@@ -1,4 +1,4 @@
-// Package workload reads a workload: a folder of four files that describe a
+// Package workload reads and writes a workload: a folder of four files that describe a
 // network, its payments, its faults, and the marks that a run must meet.
 package workload
 
@@ -89,10 +89,14 @@ func (w *Workload) Copy(folder string) error {
 		return err
 	}
 	for _, name := range []string{NetworkFile, PaymentsFile, EventsFile, MarksFile} {
-		data, err := os.ReadFile(filepath.Join(w.Folder, name))
-		if err == nil {
-			err = os.WriteFile(filepath.Join(folder, name), data, 0o644)
-		}
+		err := w.read(name, func(from io.Reader) error {
+			to, err := os.Create(filepath.Join(folder, name))
+			if err != nil {
+				return err
+			}
+			_, err = io.Copy(to, from)
+			return errors.Join(err, to.Close())
+		})
 		if err != nil {
 			return err
 		}
