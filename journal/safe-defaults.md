@@ -32,3 +32,10 @@ The admin token has a different trouble: `relay admin reload` reads the new one 
 
 One separator before exactly three digits reads two ways. `5.000` is always refused, with both readings. `5,000` is how the commands print five thousand and the guides write it, so it passes
 unless the asset has three decimals or more, where it could as well be five. The price is that `1.234` in such an asset must be written `1.2340`. Reading the locale from the environment was rejected: the same script would pay different amounts on different machines.
+
+## Names
+
+Folding case everywhere would have merged twins that are already stored, and changed the IDs of their escrows. So names stay exact, and a new one is refused if it is like an old one.
+One skeleton for both case and shape made `alia` a twin of `aila`, since `i` goes to `I`, and `I` to `l`. There are therefore two: how a name is typed, and how it looks.
+The ledger decides this as it applies the command, so two opens in one entry cannot both pass. A log that an earlier release wrote must replay as it did, so the old command's number now means
+"open it all the same", which is also the operator's way round, and the careful command has a new number. That needed no migration.

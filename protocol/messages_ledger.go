@@ -18,7 +18,8 @@ func init() {
 	wire.Register[Changes](6)
 	wire.Register[Taken](7)
 
-	wire.Register[Open](10)
+	wire.Register[Open](9)
+	wire.Register[OpenAlike](10)
 	wire.Register[Transfer](11)
 	wire.Register[Prepare](12)
 	wire.Register[Void](13)
@@ -163,7 +164,7 @@ type Taken struct{ Stream, Bytes uint64 }
 
 func (m *Taken) Code(c *wire.Coder) { c.Fields(&m.Stream, &m.Bytes) }
 
-// Open is the operator's command to create an account.
+// Open is the operator's command to create an account. It is refused as Lookalike if the name is Alike another account's.
 type Open struct {
 	Account string
 	Owner   PublicKey
@@ -171,6 +172,11 @@ type Open struct {
 }
 
 func (m *Open) Code(c *wire.Coder) { c.Fields(&m.Account, &m.Owner, &m.Watcher) }
+
+// OpenAlike is Open for an operator that means to have such a name.
+type OpenAlike Open
+
+func (m *OpenAlike) Code(c *wire.Coder) { (*Open)(m).Code(c) }
 
 // Mint stands in for an account in the operator's transfers: one from it issues
 // money, and one to it, out of an account that the operator owns, redeems money.

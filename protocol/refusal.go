@@ -31,6 +31,7 @@ const (
 const (
 	UnknownAccount    Refusal = "unknown_account"
 	AccountExists     Refusal = "account_exists"
+	Lookalike         Refusal = "lookalike" // The name can be mistaken for that of another account.
 	InsufficientFunds Refusal = "insufficient_funds"
 	Overflow          Refusal = "overflow"
 	KeyReused         Refusal = "key_reused"

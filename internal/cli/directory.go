@@ -130,6 +130,9 @@ func (s *signing) add(paths []string) (*protocol.Directory, error) {
 				if a.Identity == e.Identity && a.Name != e.Name {
 					return nil, fmt.Errorf("%q has the identity of %q: each firm needs its own", e.Name, a.Name)
 				}
+				if protocol.Alike(a.Name, e.Name) {
+					return nil, fmt.Errorf("%q can be mistaken for %q, which the directory has: the firm must choose another name", e.Name, a.Name)
+				}
 			}
 			keeper, err := s.keeper()
 			if err != nil {

@@ -75,12 +75,16 @@ func (o *operator) load(ledger string) (err error) {
 func openCommand() *cobra.Command {
 	var o operator
 	var owner, watcher string
+	var alike bool
 	cmd := &cobra.Command{
 		Use: "open ACCOUNT", Short: "Open an account", Args: cobra.ExactArgs(1),
 		Example: "  relay open kenya:amina\n  relay open kenya:treasury --owner kenya/operator",
 	}
 	cmd.Flags().StringVar(&owner, "owner", "", "the `member` that may spend from it (default: the ledger's wallet)")
 	cmd.Flags().StringVar(&watcher, "watcher", "", "a `member` that may read it")
+	// This gains no speed. It is off because a payer's slip, such as a capital letter, would then pay a stranger. Give it
+	// only for names that no person types. See journal/safe-defaults.md.
+	cmd.Flags().BoolVar(&alike, "allow-lookalike", false, "open it even if its name can be mistaken for another account's")
 	return o.command(cmd, func(account string, _ []string) (err error) {
 		open, owner := &protocol.Open{Account: account}, cmp.Or(owner, o.ledger.Wallet)
 		if open.Owner, err = o.keyOf(owner); err != nil {
@@ -91,7 +95,11 @@ func openCommand() *cobra.Command {
 				return err
 			}
 		}
-		if err := o.do(open); err != nil {
+		command := wire.Value(open)
+		if alike {
+			command = (*protocol.OpenAlike)(open)
+		}
+		if err := o.do(command); err != nil {
 			return err
 		}
 		address := o.ledger.ID + ":" + account
@@ -187,6 +195,9 @@ func (o *operator) do(command wire.Value) error {
 			"%s did not answer, and may or may not have done it: repeat the command with --key %s", o.ledger.ID, o.key), o.key}
 	case reply == nil:
 		return refusal(protocol.Unavailable, "%s did not answer: it is safe to repeat the command", o.ledger.ID)
+	case reply.Refusal == protocol.Lookalike:
+		return refusal(reply.Refusal, "%s has an account whose name differs only in case, in - and _, in zeros in front, "+
+			"or in characters that look alike. A slip would pay a stranger, so choose another name", o.ledger.ID)
 	case reply.Refusal != protocol.OK:
 		return refusal(reply.Refusal, "%s refused %s, and changed nothing", o.ledger.ID, o.config.Name)
 	}

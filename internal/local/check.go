@@ -69,6 +69,17 @@ func (s *Spec) Check() error {
 	return errors.Join(p...)
 }
 
+// checkLookalikes is only for a new network. One that has such ledgers already must still start.
+func (s *Spec) checkLookalikes() error {
+	var p problems
+	for i, l := range s.Ledgers {
+		for _, earlier := range s.Ledgers[:i] {
+			p.unless(!protocol.Alike(l.ID, earlier.ID), "ledger %s: the id can be mistaken for %s", l.ID, earlier.ID)
+		}
+	}
+	return errors.Join(p...)
+}
+
 func (l *LedgerSpec) check(p *problems) {
 	p.unless(l.Asset != "", "ledger %s: it needs an asset", l.ID)
 	p.unless(0 <= l.Scale && l.Scale <= directory.MaxScale, "ledger %s: scale must be from 0 to %d", l.ID, directory.MaxScale)

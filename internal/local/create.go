@@ -42,7 +42,7 @@ const (
 
 // Create writes a new network into a folder that is empty or does not exist, and starts nothing.
 func Create(dir string, spec *Spec, options Options) (*Network, error) {
-	if err := spec.Check(); err != nil {
+	if err := errors.Join(spec.Check(), spec.checkLookalikes()); err != nil {
 		return nil, err
 	}
 	if entries, _ := os.ReadDir(dir); len(entries) > 0 {

@@ -39,6 +39,7 @@ type Book struct {
 	issued        protocol.Amount
 	wallet        protocol.PublicKey // Zero until the log has named it.
 	accounts      map[string]*account
+	lookalikes    lookalikes
 	pages         map[int]*[perPage]funds // The customers'.
 	charters      map[protocol.CommitteeID]*protocol.Charter
 	escrows       escrows
@@ -90,7 +91,7 @@ func (b *Book) openAccounts() error {
 		if b.issued, ok = b.issued.Plus(a.Balance); !ok {
 			return tooMuch
 		}
-		b.accounts[a.Name] = &account{holders, funds{available: a.Balance}}
+		b.addAccount(a.Name, &account{holders, funds{available: a.Balance}})
 	}
 	return nil
 }

@@ -12,6 +12,8 @@ import (
 // bounded in size, except for Verdicts, and fit to be logged.
 func Check(command wire.Value) protocol.Refusal {
 	switch m := command.(type) {
+	case *protocol.OpenAlike:
+		return Check((*protocol.Open)(m))
 	case *protocol.Open:
 		return unless(validAccount(m.Account) && m.Owner != protocol.PublicKey{}, protocol.Malformed)
 	case *protocol.Transfer:

@@ -139,7 +139,7 @@ func (b *Book) restore(kind byte, name, value []byte) bool {
 		if _, customer := b.customer(string(name)); !b.store.Decode(value, &saved) || customer != (saved.Holders == nil) {
 			return false
 		} else if !customer {
-			b.accounts[string(name)] = &account{Holders: saved.Holders}
+			b.addAccount(string(name), &account{Holders: saved.Holders})
 		}
 		f := b.use(string(name))
 		f.available, f.held = saved.Available, saved.Held

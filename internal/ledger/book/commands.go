@@ -89,7 +89,12 @@ func (b *Book) Apply(c *Command) Result {
 	case *protocol.Write:
 		return Result{Refusal: b.Rows.Write(c.Caller, m)}
 	case *protocol.Open:
+		if c.Operator && b.Holders(m.Account) == nil && b.mistakable(m.Account) {
+			return Result{Refusal: protocol.Lookalike}
+		}
 		return Result{Refusal: b.open(c, m)}
+	case *protocol.OpenAlike:
+		return Result{Refusal: b.open(c, (*protocol.Open)(m))}
 	case *protocol.Transfer:
 		return b.transfer(c, m)
 	case *protocol.Prepare:
@@ -122,6 +127,8 @@ func (b *Book) TurnAway(c *Command) (r Result) {
 	switch m := c.Body.(type) {
 	case *protocol.Write:
 		done, r.Refusal = b.Rows.Judge(c.Caller, m)
+	case *protocol.OpenAlike:
+		return b.TurnAway(&Command{Operator: c.Operator, Body: (*protocol.Open)(m)})
 	case *protocol.Open:
 		if !c.Operator || b.Holders(m.Account) != nil {
 			return Result{Refusal: b.open(c, m)}
@@ -162,7 +169,7 @@ func (b *Book) open(c *Command, m *protocol.Open) protocol.Refusal {
 	case existing != nil:
 		return protocol.AccountExists
 	}
-	b.accounts[m.Account] = &account{Holders: &holders}
+	b.addAccount(m.Account, &account{Holders: &holders})
 	b.adjust(m.Account, 0, 0)
 	return protocol.OK
 }
