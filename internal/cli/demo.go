@@ -109,7 +109,7 @@ func (d *demo) atomic() error {
 		return err
 	}
 	d.say("\n%s", faint.of("The sender holds a receipt, which anyone can check offline."))
-	return d.verify(receipt, filepath.Join(d.Dir, local.TrustFile), nil)
+	return d.verify(receipt, filepath.Join(d.Dir, local.TrustFile), d.Directory)
 }
 
 func (d *demo) universal() error {
