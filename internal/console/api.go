@@ -73,7 +73,9 @@ type trace struct {
 }
 
 func (c *Console) trace(w *client.Client, ctx context.Context, sender, key string) (t trace, err error) {
-	t.Payment, err = w.Trace(ctx, sender, key)
+	if t.Payment, err = w.Trace(ctx, sender, key); err != nil && ctx.Err() == nil {
+		t.Payment, err = w.Payment(ctx, sender, key) // Its outcome is known, though its hops cannot be shown.
+	}
 	var r protocol.Receipt
 	if json.Unmarshal(t.Receipt, &r) != nil || r.Committee == nil || r.Certificate == nil {
 		return t, err

@@ -30,7 +30,8 @@ type ledgerView struct {
 	Replicas []replicaView `json:"replicas"`
 	Wallet   string        `json:"wallet"`
 	MayPay   bool          `json:"may_pay"`
-	Books    *books        `json:"books,omitempty"` // Nil unless we have a replica that is serving.
+	Stalled  bool          `json:"stalled,omitempty"` // It is known to commit nothing.
+	Books    *books        `json:"books,omitempty"`   // Nil unless we have a replica that is serving.
 }
 
 type replicaView struct {
@@ -101,9 +102,26 @@ func (w *watch) view(demo bool, detail string) view {
 		v.Nodes[m.Name] = w.state(&m)
 	}
 	for _, l := range w.directory.Ledgers {
-		v.Ledgers = append(v.Ledgers, w.ledger(&l))
+		ledger := w.ledger(&l)
+		if ledger.Stalled = stalled(l.Replicas, v.Nodes); ledger.Stalled {
+			for _, name := range l.Replicas {
+				if v.Nodes[name] == "up" || v.Nodes[name] == "leader" {
+					v.Nodes[name] = "unready"
+				}
+			}
+		}
+		v.Ledgers = append(v.Ledgers, ledger)
 	}
 	return v
+}
+
+// stalled gives the replicas that we cannot ask the benefit of the doubt.
+func stalled(replicas []string, states map[string]string) bool {
+	counts := map[string]int{}
+	for _, name := range replicas {
+		counts[states[name]]++
+	}
+	return 2*counts["down"] >= len(replicas) || counts["leader"]+counts["unknown"] == 0
 }
 
 func (w *watch) state(m *config.Member) string {

@@ -132,6 +132,48 @@ test('a universal payment shows its expiries, and a bad order says why', async (
   await shoot('refused')
 })
 
+const balance = account => JSON.parse(execFileSync(RELAY, ['balance', account, '--json', '--net', net], {encoding: 'utf8'})).available
+
+test('an amount that reads two ways is refused with both readings', async () => {
+  await quote('5.000', 'atomic')
+  await see('write 5000 JPY, or 5 JPY')
+  await quote('JPY 1 000', 'atomic')
+  await see('for 1,000 JPY')
+})
+
+test('an order with no answer is shown, outlasts a reload, and is paid once', async () => {
+  const before = balance('japan:2')
+  await quote('70', 'atomic')
+  let cut
+  const held = new Promise(resolve => { cut = resolve })
+  await page.route('**/api/pay', async route => { await held; await route.abort() })
+  await press('Pay japan:2')
+  await see('Sending 70 JPY from kenya:1 to japan:2')
+  cut()
+  await see('may still go through')
+  await page.reload()
+  await see('may still go through')
+  assert.equal(await page.getByRole('button', {name: 'Get a quote'}).count(), 0)
+  await shoot('doubt')
+
+  await page.unroute('**/api/pay')
+  await page.route('**/api/pay', async route => { await route.fetch(); await route.abort() }) // Only the answer is lost.
+  await press('Send it again')
+  await see('japan:2 has the money')
+  await page.unroute('**/api/pay')
+  assert.equal(await page.locator('main .bad').count(), 0)
+  assert.equal(balance('japan:2'), before + 70)
+})
+
+test('a definite refusal says that nothing was paid, and failures are counted', async () => {
+  await quote('70', 'atomic')
+  await page.route('**/api/pay', route => route.fulfill({status: 422, json: {code: 'busy', message: 'too many orders'}}), {times: 1})
+  await press('Pay japan:2')
+  await see('Too many orders. Nothing was paid.')
+  await go('overview')
+  assert.notEqual(await page.locator('.figure', {hasText: 'Failed'}).locator('strong').textContent(), '0')
+})
+
 test('a connector is killed, the money comes back, and the connector is restarted', async () => {
   await go('overview')
   await press('Kill pacific in mid-payment')
@@ -145,6 +187,10 @@ test('a connector is killed, the money comes back, and the connector is restarte
   await see('europe/1, pacific down')
   await shoot('broken')
   await press('Restart pacific')
+  await press('Kill europe/2')
+  await see('europe without a quorum')
+  assert.equal(await page.locator('.map .ledger', {hasText: 'europe'}).locator('circle.ring').count(), 0)
+  await press('Restart europe/2')
   await press('Restart europe/1')
   await see('All 18 nodes up')
 })

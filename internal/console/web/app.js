@@ -13,6 +13,8 @@ const pages = new Map(Object.entries({...tabs, payment, connector, send}))
 
 function health() {
   const nodes = Object.keys(store.net.nodes), down = nodes.filter(isDown), up = nodes.filter(isUp)
+  const stalled = store.net.ledgers.filter(l => l.stalled).map(l => l.id)
+  if (stalled.length) return badge('down', `${stalled.length < 4 ? stalled.join(', ') : count(stalled.length, 'ledger')} without a quorum`)
   if (down.length) return badge('down', `${down.length < 4 ? down.join(', ') : count(down.length, 'node')} down`)
   return up.length === nodes.length ? badge('up', `All ${nodes.length} nodes up`) : badge('unknown', `${up.length} of ${nodes.length} nodes seen`)
 }

@@ -21,11 +21,18 @@ export function money(where, amount) {
   return `${amount < 0 ? '−' : ''}${number(BigInt(digits.slice(0, point)))}${scale ? '.' : ''}${digits.slice(point)} ${asset}`
 }
 
-// parseMoney never rounds, and takes a comma only between thousands.
-export function parseMoney(where, text) {
-  const {scale} = ledgerOf(where)
-  const [, whole, fraction = ''] = text.trim().match(/^(\d+|[1-9]\d{0,2}(?:,\d{3})+)(?:\.(\d+))?$/) ?? []
-  const amount = Number(whole?.replaceAll(',', '') + fraction.padEnd(scale, '0'))
+// parseMoney never rounds or guesses, and takes a comma or a space only between thousands.
+export function parseMoney(where, typed) {
+  const {asset, scale} = ledgerOf(where)
+  const text = typed.split(/\s+/).filter(word => word && word.toUpperCase() !== asset.toUpperCase()).join(' ')
+  const [, units, mark, three] = text.match(/^([1-9]\d{0,2})([.,])(\d{3})$/) ?? []
+  if (mark === '.' || mark && scale >= 3) {
+    const small = `${units}.${three}`.replace(/\.?0*$/, '').replace(/\.\d{3}$/, '$&0')
+    throw new Error(`${text} can be read in two ways: write ${units}${three} ${asset}, or ${small} ${asset}`)
+  }
+  const [, whole, digits = ''] = text.match(/^(\d+|[1-9]\d{0,2}(?:(?:,\d{3})+|(?: \d{3})+))(?:\.(\d+))?$/) ?? []
+  const fraction = digits.replace(/0+$/, '')
+  const amount = Number(whole?.replace(/[, ]/g, '') + fraction.padEnd(scale, '0'))
   if (fraction.length > scale || !Number.isSafeInteger(amount) || amount <= 0) {
     throw new Error(`write the amount like ${money(where, 125000).split(' ')[0]}`)
   }

@@ -62,7 +62,7 @@ function corridor({ends, names, rate}, [[x1, y1], [x2, y2]], busiest, roomy) {
 function ledger(l, [x, y], [width, height], roomy) {
   const {nodes} = store.net, members = [...l.replicas.map(r => r.name), l.wallet].filter(Boolean)
   const gap = roomy ? 18 : 8.5, r = roomy ? 4.5 : 2.3, row = roomy ? 26 : 7.5
-  const ailing = sum(members, isDown) > 0 || l.books?.conserved === false
+  const ailing = sum(members, isDown) > 0 || l.stalled || l.books?.conserved === false
   const mark = (name, i) => h(`g.mark.${tone(nodes[name])}`, {transform: `translate(${(i - (members.length - 1) / 2) * gap} ${row})`},
     name === l.wallet ? h('rect', {x: -r, y: -r, width: 2 * r, height: 2 * r}) : h('circle', {r}),
     nodes[name] === 'leader' && h('circle.ring', {r: r * 1.65}))

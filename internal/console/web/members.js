@@ -14,7 +14,8 @@ export function ledgers(id) {
   const one = store.ledgers.get(id), {nodes} = store.net
   const rows = (one ? [one] : store.net.ledgers).map(l => [
     [ledgerLink(l.id), ' ', muted(l.asset)],
-    h('span.chips', l.replicas.map(({name}) => chip(name, name.replace(l.id + '/', '#') + (nodes[name] === 'leader' ? ' leader' : '')))),
+    h('span.chips', l.replicas.map(({name}) => chip(name, name.replace(l.id + '/', '#') + (nodes[name] === 'leader' ? ' leader' : ''))),
+      l.stalled && badge('down', 'no quorum: payments must wait')),
     l.wallet && badge(nodes[l.wallet]),
     ...['available', 'held', 'issued'].map(total => l.books ? money(l.id, l.books[total]) : '–'),
     !l.books ? muted('not shown') : l.books.conserved ? badge('up', 'conserved') : badge('down', 'NOT conserved'),

@@ -32,13 +32,16 @@ export function overview() {
 function figures(net, wallets) {
   const last = net.seconds.slice(-10), perSecond = sum(last, s => s.paid) / (last.length || 1)
   const timed = last.filter(s => s.mean), mean = sum(timed, s => s.mean * s.paid) / sum(timed, s => s.paid)
-  const refunded = sum(net.seconds, s => s.refunded), refused = sum(net.seconds, s => s.refused)
+  // The counts begin when somebody begins to look, and the lists a little before that.
+  const listed = state => sum(net.failed, p => p.state === state && Date.now() - new Date(p.updated) < 180_000)
+  const [refunded, refused] = ['refunded', 'refused'].map(state => Math.max(sum(net.seconds, s => s[state]), listed(state)))
+  const watched = net.seconds.length < 179 ? `; in full only for the last ${net.seconds.length} s` : ''
   const audited = net.ledgers.filter(l => l.books), broken = audited.filter(l => !l.books.conserved)
   const answering = net.ledgers.filter(l => l.replicas.some(r => r.term))
   return [
     figure('Paid a second', wallets ? number(perSecond, perSecond < 100 ? 1 : 0) : '–', wallets ? `${number(perSecond * 3600)} an hour, from ${count(wallets, 'wallet')}` : 'needs a wallet’s token'),
     figure('Mean time to a receipt', mean ? duration(mean) : '–', mean ? `p99 at most ${duration(Math.max(...timed.map(s => s.p99)))}` : 'nothing paid just now'),
-    figure('Failed, last 3 minutes', wallets ? number(refunded + refused) : '–', wallets ? `${number(refunded)} refunded, ${number(refused)} refused` : 'needs a wallet’s token'),
+    figure('Failed, last 3 minutes', wallets ? number(refunded + refused) : '–', wallets ? `${number(refunded)} refunded, ${number(refused)} refused${watched}` : 'needs a wallet’s token'),
     figure('Escrows held', answering.length ? number(sum(answering, l => Math.max(...l.replicas.map(r => r.escrows)))) : '–', answering.length ? `on ${count(answering.length, 'ledger')}` : 'needs a replica’s token'),
     broken.length ? figure('Money', 'Not conserved', 'on ' + broken.map(l => l.id).join(', '), 'bad')
       : audited.length ? figure('Money', 'Conserved', `on ${audited.length} of ${count(net.ledgers.length, 'ledger')}`, 'good')

@@ -51,6 +51,7 @@ function story(p) {
     case 'refunded': return `${reason(p.failure)} ${p.sender} had all its money back` +
       (took ? ` at ${clock(first.settled_at)}, ${took} after it was locked.` : '.')
   }
+  if (!first) return 'The wallet has the order, and has locked nothing yet.'
   const next = p.hops.findIndex(hop => hop.state === 'absent')
   const awaited = next > 0 ? `${p.hops[next - 1].payee} to pass it on` : `${p.receiver} to sign`
   return first.state === 'refunded' ? `${p.sender} has its money back, and its wallet is deciding whether to try another route.`

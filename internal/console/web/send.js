@@ -8,6 +8,11 @@ import {fees} from './payment.js'
 const typed = {sender: '', receiver: '', amount: '', mode: 'auto', memo: '', lock: ''}
 let offer = {} // An order with its quote, or an error.
 
+// An order is in doubt from the click until its wallet has answered for it. That outlasts a reload,
+// and the page takes no other order meanwhile, since that would have a new key and could pay twice.
+const inDoubt = () => JSON.parse(sessionStorage.getItem('order'))
+let sending = false, trouble = ''
+
 // orderFor leaves 1% above the quote, so that the wallet can go round a connector that refuses.
 export const orderFor = (order, quote) => ({...order, key: newKey(), mode: quote.mode, max_lock_ms: quote.max_lock_ms, max_cost: quote.cost + Math.floor(quote.cost / 100)})
 
@@ -29,15 +34,53 @@ async function getQuote(event) {
 }
 
 // pay uses the key that came with the quote, so a second click cannot pay twice.
-async function pay(mine) {
+async function pay(order) {
+  if (sending) return
+  const first = !inDoubt()
+  sessionStorage.setItem('order', JSON.stringify(order))
+  sending = true
+  store.redraw()
   try {
-    await api('pay', mine.order)
-    offer = {}
-    location.hash = path('payment', mine.order.sender, mine.order.key)
+    await api('pay', order)
+    show(order)
   } catch (error) {
-    mine.error = `${sentence(error.message)} The payment may still go through, as ${mine.order.key}. Clicking again will not pay twice.`
-    store.redraw()
+    trouble = sentence(error.message)
+    // A refusal says nothing of an earlier try.
+    if (first && typeof error.code === 'string' && !['failed', 'unavailable'].includes(error.code)) forget(`${trouble} Nothing was paid.`)
   }
+  sending = false
+  store.redraw()
+}
+
+function forget(error) {
+  sessionStorage.removeItem('order')
+  offer = {error}
+  store.redraw()
+}
+
+function show(order) {
+  if (inDoubt()?.key !== order.key) return
+  forget()
+  if (location.hash === path('send')) location.hash = path('payment', order.sender, order.key)
+}
+
+let asking = false
+
+// ask finds an order that reached its wallet, though the answer did not reach us.
+async function ask(order) {
+  asking = true
+  await api('payment?' + new URLSearchParams({sender: order.sender, key: order.key})).then(() => show(order), () => {})
+  setTimeout(() => { asking = false }, 1000)
+}
+
+function doubt(order) {
+  const what = `${money(order.receiver, order.amount)} from ${order.sender} to ${order.receiver}`
+  if (sending) return card('Sending…', order.key, h('p', {role: 'status'}, `Sending ${what}.`))
+  if (!asking) ask(order)
+  return card('This payment may still go through', order.key,
+    h('p', {role: 'alert'}, `The wallet has not said whether it took the order for ${what}. ${trouble}`),
+    h('p.muted', 'Sending it again cannot pay twice. A new payment could.'),
+    h('p.chips', h('button.primary', {onclick: () => pay(order)}, 'Send it again'), h('button', {onclick: () => forget()}, 'Leave it, and start another')))
 }
 
 function oninput(event) {
@@ -49,6 +92,7 @@ function oninput(event) {
 export function send() {
   const {ledgers} = store.net, home = ledgers.find(l => l.may_pay)
   if (!home) return card('Send a payment', '', empty('Sending needs a wallet’s token.'))
+  if (inDoubt()) return doubt(inDoubt())
   const field = (name, label, more) => h('label', label, h('input', {name, value: typed[name], required: true, autocomplete: 'off', ...more}))
   const modes = {auto: 'Atomic if possible', atomic: 'Atomic: notaries decide', universal: 'Universal: timeouts decide'}
   const {quote, order, error} = offer
@@ -67,6 +111,6 @@ export function send() {
         quote.hops.length > 1 && fees(quote.hops),
         h('p.muted', `If this route fails, the wallet may take another for at most ${money(order.sender, order.max_cost)}.`),
         quote.lock_ms && h('p.muted', `If a connector stalls, the money is back at most ${quote.lock_ms / 1000} s after the deadline, or ${quote.max_lock_ms / 1000} s on another route.`),
-        h('button.primary', {onclick: () => pay(offer)}, `Pay ${order.receiver}`)],
+        h('button.primary', {onclick: () => pay(order)}, `Pay ${order.receiver}`)],
       error ? h('p.bad', {role: 'alert'}, error) : !quote && empty('A quote locks no money.')))
 }
