@@ -6,7 +6,6 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/connector/liquidity"
 	"example.com/relay/internal/flow"
-	"example.com/relay/internal/node"
 	"example.com/relay/protocol"
 )
 
@@ -30,7 +29,6 @@ type account struct {
 	pool     *liquidity.Pool
 	news     news
 	queue    queue
-	clearing node.Timers[func(claimable bool)] // See whenClaimable.
 
 	doubted    bool // It has been set back, and has yet to be asked about the escrows that it does not show again.
 	readBefore bool // It had been read before that.
@@ -86,7 +84,6 @@ func (c *Connector) open(ledger string) *account {
 	a.traced = map[protocol.EscrowID]*protocol.Escrow{}
 	a.pool = liquidity.New(c.settings.Limits, c.config.Secret("records"))
 	a.poll = poll{account: c.config.Name, executed: func(e *protocol.Escrow) { c.paid(a, e) }}
-	a.ledger.NothingToClaim = a.holdsNone // See whenClaimable.
 	a.ledger.OnSetback = func() { c.setBack(a) }
 	c.accounts[ledger] = a
 	watch := protocol.Watch{After: protocol.Present, Held: true, Account: c.config.Name}

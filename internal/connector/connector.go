@@ -143,7 +143,6 @@ func (c *Connector) Ready(now protocol.Instant) node.Effects {
 	c.now = now
 	c.endSearches()
 	c.serveWaiters()
-	c.endClearing()
 	c.reviewClosed()
 	c.promptLedgers()
 	c.announceRoom()

@@ -240,38 +240,14 @@ func (c *Connector) forward(f *forward) {
 	}
 	before := trail.Trail{Ledger: in.Ledger, Escrow: e.ID, Payer: e.Payer, Amount: e.Amount, Origin: e.Route.Origin, Stub: f.leg.Stub}
 	prepare.Note = before.Seal(c.postbox, e.Terms.ID(), f.outID)
-	f.whenClaimable(func(claimable bool) { c.payOut(f, prepare, claimable) })
-}
-
-// whenClaimable puts off paying out until a claim could be read in time. The link to the incoming ledger may have
-// been filled while that held nothing to claim. If it is never read, our money waits no longer than it would in the escrow.
-func (f *forward) whenClaimable(pay func(claimable bool)) {
-	if f.in.Terms.Mode != protocol.Universal || f.from.ledger.Clear() {
-		pay(true)
-	} else {
-		f.from.clearing.Add(f.leg.Out.Expiry, pay)
-	}
-}
-
-// endClearing goes on with the forwards that have waited for a link to clear.
-func (c *Connector) endClearing() {
-	for _, v := range c.venues.all {
-		a, due, claimable := c.accounts[v.ledger.Ledger.ID], c.now, v.ledger.Clear()
-		if claimable {
-			due = protocol.Never
-		}
-		for pay := range a.clearing.Due(due) {
-			pay(claimable)
-		}
-		c.out.WakeAt(a.clearing.Next())
-	}
+	c.payOut(f, prepare)
 }
 
 // payOut fills a forward's slot, or voids it if we might be unable to claim.
-func (c *Connector) payOut(f *forward, prepare *protocol.Prepare, claimable bool) {
+func (c *Connector) payOut(f *forward, prepare *protocol.Prepare) {
 	withdrawn := false
 	withdraw := func() bool { // The incoming ledger may be restored while this waits for the outgoing one.
-		withdrawn = f.unshown || !claimable
+		withdrawn = f.unshown
 		return withdrawn
 	}
 	session := f.to.ledger.Session()

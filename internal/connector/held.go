@@ -23,8 +23,6 @@ type heldEscrow struct {
 
 func (v *venue) holds(id protocol.EscrowID) bool { return v.held[id] != nil }
 
-func (v *venue) holdsNone() bool { return len(v.held) == 0 && !v.spilled }
-
 // knows reports whether an escrow is on this ledger. No liar can say so of another's, since an ID names its ledger.
 func (v *venue) knows(id protocol.EscrowID) bool {
 	return v.holds(id) || v.settled[0][id] || v.settled[1][id]
@@ -56,11 +54,7 @@ func (v *venue) hear(now protocol.Instant, m *protocol.Changes, account string) 
 
 // hold remembers an escrow unless there are so many already, and proves any claim that was waiting to hear of it.
 func (v *venue) hold(id protocol.EscrowID, n protocol.Notice, most int) {
-	if v.holds(id) {
-		return
-	}
-	if len(v.held) >= most {
-		v.spilled = true
+	if v.holds(id) || len(v.held) >= most {
 		return
 	}
 	v.held[id] = &heldEscrow{payment: n.Payment, expiry: n.Expiry}

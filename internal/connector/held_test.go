@@ -30,21 +30,19 @@ func (d *desk) notice(n int, expiry protocol.Instant) protocol.Escrow {
 type siege struct {
 	*truthfulLedgers
 	links map[string][]protocol.EscrowID // The claims that each of A's replicas has been sent.
-	clear string                         // The one whose link a pressing claim must find nearly empty.
 }
 
 func eachSiege(t *testing.T, run func(*testing.T, *siege)) {
-	for name, form := range map[string]struct{ standby, follower bool }{
-		"connector": {}, "standby": {standby: true}, "connector, by a follower": {follower: true},
+	for name, form := range map[string]struct{ standby, replicated bool }{
+		"connector": {}, "standby": {standby: true}, "connector, with a follower": {replicated: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			d := newDesk(t, vfs.NewMem())
 			d.withLiar()
-			s := &siege{links: map[string][]protocol.EscrowID{}, clear: "A/0"}
+			s := &siege{links: map[string][]protocol.EscrowID{}}
 			s.truthfulLedgers = start(t, d.config, form.standby, vfs.NewMem(), d.clock, nil)
-			if form.follower {
-				s.clear = "A/1"
-				d.join(s.clear, config.Replica, protocol.KeyFromSeed([32]byte{2}))
+			if form.replicated {
+				d.join("A/1", config.Replica, protocol.KeyFromSeed([32]byte{2}))
 				if err := s.core.(*Connector).Configure(s.now, d.config); err != nil {
 					t.Fatal(err)
 				}
@@ -85,8 +83,8 @@ func dust(expiry protocol.Instant) (notices []protocol.Notice, outs []protocol.E
 
 func (s *siege) wantNearTheFront(t *testing.T, out protocol.Escrow) {
 	t.Helper()
-	if i := slices.Index(s.links[s.clear], protocol.EscrowID(out.Key)); i < 0 || i > 32 {
-		t.Errorf("the true claim has place %d, of %d in the link", i, len(s.links[s.clear]))
+	if i := slices.Index(s.links["A/0"], protocol.EscrowID(out.Key)); i < 0 || i > 32 {
+		t.Errorf("the true claim has place %d, of %d in the link", i, len(s.links["A/0"]))
 	}
 }
 
@@ -168,51 +166,18 @@ func TestParkedDustKeepsNoEscrowFromBeingKnown(t *testing.T) {
 	})
 }
 
-// A thief fills the link to A while that holds nothing to claim, and only then brings its universal escrow.
-func TestNothingIsPaidOutUntilAClaimWouldFindTheLinkClear(t *testing.T) {
-	for _, read := range []bool{true, false} {
-		d := newDesk(t, vfs.NewMem())
-		m, link := d.propose(1, 102, 100, protocol.OK), d.accounts["A"].ledger
-		junk := func() (sent int, echo *protocol.Echo) {
-			for range 500 {
-				link.Do(d.clock, &protocol.Void{}, nil)
-			}
-			for _, e := range d.Ready(d.clock).Send {
-				switch m := e.Message.(type) {
-				case *protocol.Request:
-					sent++
-				case *protocol.Echo:
-					echo = &protocol.Echo{Number: m.Number, Answer: true}
-				}
-			}
-			return sent, echo
+// A thief would fill the link to A while that holds nothing to claim, and only then bring its universal escrow.
+func TestTheLinkIsKeptShortThoughThereIsNothingToClaim(t *testing.T) {
+	d, sent := newDesk(t, vfs.NewMem()), 0
+	for range 500 {
+		d.accounts["A"].ledger.Do(d.clock, &protocol.Void{}, nil)
+	}
+	for _, e := range d.Ready(d.clock).Send {
+		if _, ok := e.Message.(*protocol.Request); ok {
+			sent++
 		}
-		sent, echo := junk()
-		if sent != 500 {
-			t.Fatalf("with nothing to claim, %d requests of 500 are sent", sent)
-		}
-		in := onA(m.Terms.ID(), protocol.Prepare{Payee: "C", Amount: m.In.Amount, Terms: m.Terms, Expiry: m.In.Expiry})
-		in.Route = protocol.Route{Origin: wallet, Letters: [][]byte{d.postbox.Seal(d.config.Key.Public(), m.Terms.ID(), in.ID, &m.Leg)}}
-		d.show("A", in)
-		if sent, _ := junk(); sent > 0 || d.prepare != nil {
-			t.Fatalf("behind 500 unread requests it sends %d more, and pays out %v", sent, d.prepare)
-		}
-		if read {
-			d.step("A/0", echo)
-			if d.prepare == nil {
-				t.Error("the link is clear, and it does not pay out")
-			}
-			continue
-		}
-		d.clock = m.Leg.Out.Expiry
-		d.step("", nil)
-		last := d.requests[len(d.requests)-1]
-		if _, void := last.Body.(*protocol.Void); !void || d.prepare != nil {
-			t.Fatalf("the link never cleared, and it sends %T", last.Body)
-		}
-		d.step("B/0", &protocol.Reply{Tag: last.Tag, Body: &protocol.Escrow{State: protocol.Voided}})
-		if d.accounts["B"].reserved != 0 || d.progress == nil || d.progress.Refusal != protocol.LedgerSlow {
-			t.Errorf("it keeps %d aside, and says %+v", d.accounts["B"].reserved, d.progress)
-		}
+	}
+	if sent == 0 || sent > 32 {
+		t.Errorf("%d requests of 500 are sent", sent)
 	}
 }

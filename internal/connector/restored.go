@@ -44,7 +44,6 @@ type reading struct {
 	// The universal escrows that pay us here, and the last to have settled, in two generations.
 	held    map[protocol.EscrowID]*heldEscrow
 	settled [2]map[protocol.EscrowID]bool
-	spilled bool // There has been one for which held had no room.
 	// shown is when we began to claim here, if that was after the start: at a setback, or when a ledger where
 	// we do not trade first showed an escrow that we may have to claim. Otherwise it is zero.
 	shown protocol.Instant

@@ -28,6 +28,9 @@ var crowded = [...]int{256 << 20, 64 << 20, 16 << 20, 4 << 20}
 type backlog struct {
 	windowed            bool   // The caller has asked for flow control.
 	sent, marked, taken uint64 // In bytes: all so far, those followed by a Taken, and those whose Taken has come back.
+	// line narrows the window of a watcher that may have to claim to what its line carries, since the news of an execution follows all that is in it.
+	line flow.Window
+	kept bool
 
 	// When it last began on a window with a backlog behind it, and how much it had taken by then.
 	since       protocol.Instant
@@ -116,6 +119,12 @@ func (l *leader) taken(c *caller, m *protocol.Taken) {
 	if s := c.stream; s != nil && s.Stream == m.Stream && !c.operator {
 		b := &s.backlog
 		b.windowed, b.taken = true, min(max(b.taken, m.Bytes), b.sent)
+		if !b.kept && c.mayClaim() {
+			b.kept = true
+			b.line.Send(l.now, int(b.sent)) // Its places are those of the Takens.
+		}
+		b.line.Trip, b.line.Lag = 2*l.ledger.Bounds().Message, l.strain.Lag()
+		b.line.Read(l.now, b.taken)
 		if b.taken-b.takenBefore >= uint64(windowChunks*l.chunk) {
 			b.since, b.takenBefore = l.now, b.taken
 		}
@@ -124,7 +133,25 @@ func (l *leader) taken(c *caller, m *protocol.Taken) {
 
 // open reports whether a windowed stream's next message and its link have room.
 func (l *leader) open(s *stream) bool {
-	return s.size < l.chunk && s.backlog.sent-s.backlog.taken < uint64(windowChunks*l.chunk)
+	b := &s.backlog
+	return s.size < l.chunk && b.sent-b.taken < uint64(windowChunks*l.chunk) && (!b.kept || b.line.Open(l.now))
+}
+
+// count takes note of a change that has been let into the window.
+func (b *backlog) count(now protocol.Instant, bytes int) {
+	b.sent += uint64(bytes)
+	if b.kept {
+		b.line.Send(now, bytes)
+	}
+}
+
+// mark follows what has been sent with a Taken, if that is due.
+func (l *leader) mark(c *caller) {
+	b := &c.stream.backlog
+	if _, due := b.line.Mark(l.now); due || b.windowed && b.sent-b.marked >= uint64(l.chunk/2) {
+		b.marked = b.sent
+		l.out.Send(c.name, &protocol.Taken{Stream: c.stream.Stream, Bytes: b.sent})
+	}
 }
 
 // full reports whether a stream that is catching up can take no more for now.
@@ -142,7 +169,7 @@ func (l *leader) offer(c *caller, p party, e *protocol.Escrow) {
 		b.since, b.takenBefore = l.now, b.taken
 	}
 	if !b.windowed || b.queue.Len() == 0 && l.open(c.stream) {
-		b.sent += uint64(l.show(c, p, e))
+		b.count(l.now, l.show(c, p, e))
 	} else {
 		b.push(c, p, e, l.book.Holders(e.Payer))
 		l.noticeSettled(c, p, e)
@@ -200,12 +227,15 @@ func (l *leader) drainBacklogs() {
 		w.drained = (w.drained + 1) % len(w.all)
 		c := w.all[w.drained]
 		s := c.stream
+		if s.next == nil {
+			l.mark(c) // An idle window shrinks, and what it had left unmarked could then fill it.
+		}
 		for end := work + maxPage; s.backlog.queue.Len() > 0 && l.open(s) && work < end; work++ {
 			next := s.backlog.pop()
 			l.changes(c, true)
 			// If it has changed again, that change has been sent or is still to come.
 			if e := l.book.Escrow(next.id, next.party.payer && s.Proofs); e != nil && e.Cursor == next.cursor {
-				s.backlog.sent += uint64(l.show(c, next.party, e))
+				s.backlog.count(l.now, l.show(c, next.party, e))
 			}
 			l.out.WakeAt(1)
 		}

@@ -105,11 +105,6 @@ func (l *leader) step(now protocol.Instant, from string, input any) {
 		l.lister.key = l.key
 		l.lister.meet(now, l.directory)
 	}
-	if m, ok := input.(*protocol.Request); ok && slices.Contains(l.ledger.Replicas, from) {
-		if claim, ok := m.Body.(*protocol.Claim); ok {
-			l.takeCopy(claim)
-		}
-	}
 	member := l.directory.Member(from)
 	if member == nil || member.Role == config.Replica { // Another ledger would have a turn for each of its replicas.
 		return

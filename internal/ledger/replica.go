@@ -40,7 +40,6 @@ type Replica struct {
 	announced uint64  // The term in which the greeted were last told.
 	founding  uint64  // The term in which it proposed the first era.
 	leader    *leader // Nil unless this replica leads.
-	copies    copies
 	favoured  []node.Favour
 	strain    node.Strain
 	leap      leapGuard
@@ -195,9 +194,6 @@ func (r *Replica) Step(now protocol.Instant, from string, input any) {
 			r.out.Send(from, reply)
 			return
 		}
-		if claim, ok := m.Body.(*protocol.Claim); ok && r.leader == nil {
-			r.keepCopy(from, claim)
-		}
 	}
 	if r.leader != nil {
 		r.leader.step(now, from, input)
@@ -217,7 +213,6 @@ func (r *Replica) Ready(now protocol.Instant) node.Effects {
 		r.leader.ready(now)
 	}
 	r.group.Flush()
-	r.passCopies()
 	r.favour()
 	effects := r.out.Take()
 	if err := r.store.Err(); err != nil {

@@ -184,31 +184,3 @@ func TestRecentExecutionsAreReadPastEverybodysReads(t *testing.T) {
 		t.Errorf("carol's %d pages took %d rounds", pages, rounds)
 	}
 }
-
-// The claim itself may be far back in its link to the leader.
-func TestAFollowerPassesOnAPayeesClaimAsItFallsDue(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 3, 0).up()
-	c.openColluders()
-	c.member("carol").ok(&protocol.GetBalance{Account: "carol"})
-	held := c.member("wallet").prepareMany(3, "1", "carol", c.now.Add(dueSoon+2*time.Second))
-	distant := c.member("wallet").prepareMany(1, "1", "carol", c.now.Add(time.Hour))[0]
-	c.pass(2 * TickEvery)
-	forged := with(claim(held[0]), func(m *protocol.Claim) { m.Signature[40]++ })
-	c.member("m0").tell(c.follower(), &protocol.Request{Body: forged}) // A stranger must not use up the reservation.
-	c.member("m0").tell(c.follower(), &protocol.Request{Body: claim(held[1])})
-	c.pass(2 * TickEvery)
-	for _, p := range []*protocol.Prepare{held[0], held[0], distant} {
-		c.member("carol").tell(c.follower(), &protocol.Request{Body: claim(p)})
-	}
-	c.pass(time.Second)
-	if n := c.follower().replica.copies.unsent.Len(); n != 1 {
-		t.Errorf("it keeps %d claims", n)
-	}
-	c.pass(2 * time.Second)
-	c.wantState(held[0], protocol.Executed)
-	c.wantState(held[1], protocol.Prepared)
-	if c.pass(dueSoon); len(c.follower().replica.copies.kept) > 0 {
-		t.Error("it remembers a claim for good")
-	}
-}

@@ -147,10 +147,7 @@ func (l *leader) sendChanges(c *caller) {
 		l.out.Send(c.name, reply)
 	}
 	s.overtaking = nil
-	if b := &s.backlog; b.windowed && b.sent-b.marked >= uint64(l.chunk/2) {
-		b.marked = b.sent
-		l.out.Send(c.name, &protocol.Taken{Stream: s.Stream, Bytes: b.sent})
-	}
+	l.mark(c)
 	clear(s.escrows)
 	s.next, s.escrows, s.size, s.urgent = nil, s.escrows[:0], 0, false
 }

@@ -34,9 +34,6 @@ type Client struct {
 	Ledger *config.Ledger
 	// Holds, if set, reports whether the ledger is known to hold an escrow. Only a claim for such a one overtakes other requests.
 	Holds func(protocol.EscrowID) bool
-	// NothingToClaim, if set, reports whether the stream has left no escrow held that may need a claim. The link is then not kept clear,
-	// so whoever sets this must wait until it is Clear before paying out against such an escrow.
-	NothingToClaim func() bool
 	// OnSetback, if set, is called when the ledger may have lost changes, as in a restore from a backup. Escrows that it showed as
 	// settled may be held again, and others may be gone, and no change will say so. The stream then shows every held escrow once more.
 	OnSetback func()
@@ -46,7 +43,7 @@ type Client struct {
 	OnEra func(eras protocol.Lineage, changed bool)
 
 	out    *node.Outbox
-	now    protocol.Instant // Of the latest Step.
+	now    protocol.Instant // Of the latest call.
 	leader string           // Empty while none is known.
 	term   uint64           // The leader's.
 	rival  string           // The last to claim an earlier term. It is asked again when the leader is lost.
@@ -62,8 +59,7 @@ type Client struct {
 	again   node.Delays[uint64]
 	unsure  flow.Queue[uint64] // Such claims, by member, once their pause is over.
 	resumed protocol.Instant   // When some of those were last repeated.
-	copier  copier
-	narrows narrows
+	line    line
 	fence   fence
 	// unsent says that a new leader is owed all that is pending. That waits for the
 	// round's end, or each few bytes from a hostile ledger would cost us all of it.
@@ -93,9 +89,9 @@ type request struct {
 	revise     func() wire.Value // See DoInformed.
 	withdrawn  func() bool       // See PrepareFor.
 
-	place    uint64 // Among all that have been sent, when it last was.
-	held     bool   // It waits for room in the link.
-	pressing bool   // It never does.
+	place    uint64 // In the line's window, when it was last sent. Zero if it went past that.
+	held     bool   // It waits for room in the line.
+	pressing bool   // It need not: see overtakes.
 }
 
 // New greets a ledger's replicas.
@@ -180,10 +176,10 @@ func (c *Client) inform() {
 }
 
 func (c *Client) enqueue(now protocol.Instant, party Party, r *request) {
-	r.member = party.Member
+	c.now, r.member = now, party.Member
 	r.lane, r.cost = classify(r.Body)
 	r.pressing = r.lane == executions // A claim waits for its answer.
-	if l := &c.lanes[r.lane]; l.waiting.Len() > 0 || l.sent >= window || !r.pressing && !c.linkHasRoom() {
+	if l := &c.lanes[r.lane]; l.waiting.Len() > 0 || l.sent >= window || !r.pressing && !c.lineHasRoom() {
 		l.waiting.Push(r, r.cost, party.Member, party.Account)
 	} else {
 		c.start(now, r)
@@ -194,9 +190,11 @@ func (c *Client) enqueue(now protocol.Instant, party Party, r *request) {
 // expiry, so it must have all that are pressing. The caller bounds their number, and says when each becomes so.
 func (c *Client) ClaimNow(now protocol.Instant, member string, claim *protocol.Claim, pressing protocol.Instant, done func(*protocol.Reply)) {
 	r := &request{Request: protocol.Request{Body: claim}, member: member, lane: claims, done: done}
-	r.pressing = pressing <= now.Add(2*copyAfter) // The copier might be that late to look at it again.
+	c.now, r.pressing = now, pressing <= now.Add(reviewEvery)
 	c.start(now, r)
-	c.copier.claims = append(c.copier.claims, uncopied{r.Tag, max(pressing, now.Add(copyAfter))})
+	if !c.overtakes(r) {
+		c.line.later = append(c.line.later, laterClaim{r.Tag, pressing})
+	}
 }
 
 // Abandon forgets the requests made for a party's Member. They are not repeated or answered, but may yet be carried out.
@@ -204,7 +202,7 @@ func (c *Client) Abandon(member string) {
 	for i := range c.lanes {
 		c.lanes[i].waiting.Drop(member)
 	}
-	c.narrows.held.Drop(member)
+	c.line.held.Drop(member)
 	for tag, r := range c.pending {
 		if r.member == member {
 			delete(c.pending, tag)
@@ -350,7 +348,9 @@ func (c *Client) Step(now protocol.Instant, from string, input any) {
 			c.inform()
 		}
 	case *protocol.Echo:
-		c.narrows.passed(m.Number)
+		if from == c.leader {
+			c.line.window.Read(now, m.Number)
+		}
 	case *protocol.Taken:
 		if from == c.leader {
 			c.out.Send(from, m)
@@ -361,6 +361,7 @@ func (c *Client) Step(now protocol.Instant, from string, input any) {
 // Ready repeats the requests that a new leader lacks, claims first, and those
 // refused as Busy. Then it fills the windows.
 func (c *Client) Ready(now protocol.Instant) {
+	c.now = now
 	c.takeSetback(now)
 	c.askForEra(now)
 	if c.unsent {
@@ -371,7 +372,7 @@ func (c *Client) Ready(now protocol.Instant) {
 		}
 	}
 	c.repeatBusy(now)
-	c.copyClaims(now)
+	c.reviewClaims(now)
 	c.fill(now)
 	c.soundIfDue(now)
 }
@@ -406,7 +407,7 @@ func (c *Client) reply(now protocol.Instant, m *protocol.Reply) {
 	if r == nil || r.held || uint8(m.Tag) != uint8(c.turn) {
 		return
 	}
-	c.narrows.passed(r.place)
+	c.line.window.Read(now, r.place)
 	if m.Refusal == protocol.Busy {
 		c.again.Add(now, tag)
 		return
@@ -465,7 +466,7 @@ func (c *Client) lose(replica string) {
 	}
 	c.leader, c.term, c.live, c.turn = "", 0, false, c.turn+1
 	c.informed = false
-	c.narrows.clear()
+	c.line.restart(c.Ledger.Bounds())
 	if c.rival != "" {
 		c.out.Send(c.rival, &protocol.Hello{})
 		c.rival = ""
@@ -478,7 +479,7 @@ func (c *Client) follow(leader string, term uint64) {
 	c.unsure = flow.Queue[uint64]{}
 	c.setback.asked = c.now
 	clear(c.adopted) // The stream begins with those that the ledger has, which after a restore are fewer.
-	c.narrows.clear()
+	c.line.restart(c.Ledger.Bounds())
 	c.resume()
 	c.unsent = true
 }
@@ -499,10 +500,5 @@ func (c *Client) send(r *request) {
 	if p, ok := r.Body.(*protocol.Prepare); ok && r.withdrawn != nil && r.withdrawn() {
 		r.Body = &protocol.Void{Slot: p.Slot}
 	}
-	if c.narrow() && !r.pressing { // Or a steady stream of claims would keep all else out of the link.
-		c.narrows.sent++
-		c.narrows.line.add(len(wire.Encode(r.Body)))
-	}
-	r.place, r.held = c.narrows.sent, false
-	c.out.Send(c.leader, &protocol.Request{Tag: r.Tag<<8 | c.turn&0xff, Body: r.Body, Within: r.Within, Term: c.fence.termFor(r)})
+	c.transmit(r, &protocol.Request{Tag: r.Tag<<8 | c.turn&0xff, Body: r.Body, Within: r.Within, Term: c.fence.termFor(r)})
 }

@@ -129,26 +129,6 @@ func TestAStreamThatWasNotYetLiveResumesFromItsCursor(t *testing.T) {
 	}
 }
 
-func TestOnlyAPressingClaimThatIsUnansweredIsCopiedToTheFollowers(t *testing.T) {
-	var out node.Outbox
-	c, now := New(&config.Ledger{Replicas: []string{"L/0", "L/1"}}, &out), protocol.Instant(1)
-	c.Step(now, "L/0", &protocol.Leading{Term: 1})
-	c.Ready(now)
-	out.Take()
-	answered, pressing, distant := new(protocol.Claim), new(protocol.Claim), new(protocol.Claim)
-	c.ClaimNow(now, "", distant, now.Add(100*copyAfter), nil)
-	c.ClaimNow(now, "", answered, now, nil)
-	c.ClaimNow(now, "", pressing, now, nil)
-	c.Step(now, "L/0", &protocol.Reply{Tag: out.Take().Send[1].Message.(*protocol.Request).Tag})
-	for range 10 {
-		c.Ready(now)
-		now = now.Add(copyAfter)
-	}
-	if sent := out.Take().Send; len(sent) != 1 || sent[0].To != "L/1" || sent[0].Message.(*protocol.Request).Body != pressing {
-		t.Errorf("it sent %v", sent)
-	}
-}
-
 func TestABusyRequestIsRepeatedThoughTheClockWasAhead(t *testing.T) {
 	var out node.Outbox
 	c, now := New(&config.Ledger{Replicas: []string{"L/0"}}, &out), protocol.Instant(1e15)

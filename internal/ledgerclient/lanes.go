@@ -21,8 +21,7 @@ const (
 	lanes
 )
 
-// window bounds the cost of a lane's unanswered requests. The link is one ordered
-// stream, so this is also the most that a lane can put ahead of a claim. It is
+// window bounds the cost of a lane's unanswered requests. It is
 // some 4,000 ordinary escrows, which is 10,000 a second if a commit takes 400 ms.
 const window = 4 << 20
 

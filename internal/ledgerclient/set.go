@@ -46,6 +46,11 @@ func (s *Set) Dormant(ledger string) *Client {
 
 // Step takes the input if it comes from a ledger's replica, and reports whether it did.
 func (s *Set) Step(now protocol.Instant, from string, input any) bool {
+	if strain, ok := input.(node.Strain); ok {
+		for _, c := range s.all {
+			c.line.window.Lag = strain.Lag()
+		}
+	}
 	member := s.network.Member(from)
 	if member == nil || member.Role != config.Replica {
 		return false

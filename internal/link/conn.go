@@ -39,6 +39,7 @@ type conn struct {
 	events  chan<- Event
 	window  int64
 	inbound bool
+	second  bool // See ahead.go.
 	paced   bool
 	ctx     context.Context
 	close   context.CancelFunc
@@ -198,7 +199,7 @@ func (c *conn) split(buf []byte) (e Event, extra int, rest []byte, err error) {
 			return Event{}, 0, nil, err
 		}
 		// The owner gets a connection's first, which tells it that the peer is back.
-		if take := c.mesh.Shortcut; !c.heard || take == nil || !take(c.key, value) {
+		if take := c.mesh.Shortcut; !c.heard || c.second || take == nil || !take(c.key, value) {
 			e.messages = append(e.messages, message{value, headerSize + size + messageWeight + items*itemCost})
 		}
 		c.heard = true

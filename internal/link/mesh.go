@@ -3,7 +3,7 @@
 //
 // Messages to a peer arrive in order, or not at all. Whenever any may have been
 // lost, in either direction, a Down is delivered before anything newer.
-// The one exception is in shortcut.go.
+// The exceptions are in ahead.go and shortcut.go.
 package link
 
 import (
@@ -59,25 +59,26 @@ type Mesh struct {
 	// Introduce, if set before Listen or Send, is given a later entry that has come in a handshake. It returns once the directory has that.
 	Introduce func(context.Context, *protocol.Entry)
 
-	ctx       context.Context
-	lookUp    func(ctx context.Context, network, host string) ([]netip.Addr, error)
-	own       atomic.Pointer[credentials]
-	role      config.Role // Of its own member,
-	ledger    string      // and that member's, if it is a replica or a wallet.
-	directory atomic.Pointer[config.Directory]
-	unlisten  func() // Nil unless it listens.
-	rateMu    sync.Mutex
-	rate      flow.Limit // Of what each peer sends.
-	urgent    chan Event
-	events    chan Event
-	peers     map[string]*peer
-	sending   sync.Map // Each peer's first connection, by its firm's identity.
-	arriving  sync.Map // The names of peers with a connection that the owner has yet to hear of.
-	watchdog  watchdog
-	versions  versions
-	unsent    []*peer
-	outgoing  wire.Value // The last message since a Flush,
-	framed    []byte     // and its bytes: one for many peers is encoded once.
+	ctx        context.Context
+	lookUp     func(ctx context.Context, network, host string) ([]netip.Addr, error)
+	own        atomic.Pointer[credentials]
+	role       config.Role // Of its own member,
+	ledger     string      // and that member's, if it is a replica or a wallet.
+	directory  atomic.Pointer[config.Directory]
+	unlisten   func() // Nil unless it listens.
+	rateMu     sync.Mutex
+	rate       flow.Limit // Of what each peer sends.
+	urgent     chan Event
+	events     chan Event
+	peers      map[string]*peer
+	sending    sync.Map // Each peer's first connection, by its firm's identity.
+	arriving   sync.Map // Each arrival that the owner has yet to hear of.
+	watchdog   watchdog
+	versions   versions
+	unsent     []*peer
+	overtaking []*peer    // Those with something for their second connections.
+	outgoing   wire.Value // The last message since a Flush,
+	framed     []byte     // and its bytes: one for many peers is encoded once.
 }
 
 // A peer has two connections if both ends dialled at once. Each end sends on
@@ -89,6 +90,9 @@ type peer struct {
 	due     time.Time // When the batch must leave.
 	backoff time.Duration
 	dialled time.Time // When the last dial began, after its pause.
+
+	second *conn  // See ahead.go.
+	ahead  []byte // Its batch.
 }
 
 // An Event is news from a connection's goroutine.
@@ -100,6 +104,12 @@ type Event struct {
 	read     protocol.Instant
 }
 
+// An arrival is a peer's new connection, of either kind.
+type arrival struct {
+	peer   string
+	second bool
+}
+
 type message struct {
 	value  wire.Value
 	weight int
@@ -107,6 +117,9 @@ type message struct {
 
 // From names the peer, and says whether its link is urgent.
 func (e Event) From() (peer string, urgent bool) { return e.conn.peer, e.conn.window == urgentWindow }
+
+// Ahead reports whether the event is of a second connection, and so need not wait for the peer's others.
+func (e Event) Ahead() bool { return e.conn.second }
 
 // First returns the event's first message, or nil, and when that was read.
 func (e Event) First() (wire.Value, protocol.Instant) {
@@ -164,7 +177,7 @@ func (m *Mesh) SetDirectory(directory *config.Directory, deliver func(from strin
 	for name, p := range m.peers {
 		was, is := old.Member(name), directory.Member(name)
 		moved := dialable(is) && (was == nil || was.Address != is.Address)
-		if moved || len(p.conns) > 0 && !same(was, is) {
+		if moved || (len(p.conns) > 0 || p.second != nil) && !same(was, is) {
 			m.drop(p, deliver)
 		}
 	}
@@ -189,7 +202,7 @@ func (m *Mesh) SetKey(key protocol.PrivateKey, deliver func(from string, message
 	}
 	m.own.Store(own)
 	for _, p := range m.peers {
-		if len(p.conns) > 0 {
+		if len(p.conns) > 0 || p.second != nil {
 			m.drop(p, deliver)
 		}
 	}
@@ -217,12 +230,14 @@ func (m *Mesh) Handle(e Event, deliver func(from string, message any)) {
 		signal(e.conn.handled)
 	}
 	if e.accepted != nil {
-		m.arriving.Delete(e.conn.peer)
+		m.arriving.Delete(arrival{e.conn.peer, e.conn.second})
 	}
 	p := m.peer(e.conn.peer)
 	switch {
 	case e.accepted != nil && !same(e.accepted, m.directory.Load().Member(p.name)):
 		e.conn.close() // The directory changed during its handshake.
+	case e.conn.second:
+		m.handleSecond(p, e, deliver)
 	case e.accepted != nil:
 		// Our own dial may never be answered, and must not hold up a link that works.
 		if len(p.conns) == 1 && p.conns[0].giveWay(e.conn) {
@@ -265,6 +280,7 @@ func (m *Mesh) drop(p *peer, deliver func(string, any)) {
 		m.sending.Delete(c.key)
 		c.close()
 	}
+	p.endSecond()
 	p.conns, p.batch = nil, nil
 	p.backoff = min(max(2*p.backoff, minBackoff), maxBackoff)
 	deliver(p.name, Down{})
@@ -312,6 +328,7 @@ func appendFrame(batch []byte, message wire.Value) []byte {
 // Flush starts sending the batches that are due, and never blocks. It returns
 // when to call it again, or the zero time if nothing is waiting.
 func (m *Mesh) Flush() (next time.Time) {
+	m.flushAhead()
 	now := time.Now()
 	m.outgoing, m.framed = nil, nil
 	m.unsent = slices.DeleteFunc(m.unsent, func(p *peer) bool {

@@ -50,7 +50,7 @@ func (m *Mesh) hasMoved(ctx context.Context, member *config.Member, reached neti
 	stillNamed := slices.Contains(found, reached)
 	others := slices.DeleteFunc(found, func(a netip.Addr) bool { return a == reached })
 	return race(ctx, port, others, nil, func(ctx context.Context, address string) (proved bool) {
-		_, _ = m.call(ctx, member, address, func(answerer *x509.Certificate) bool {
+		_, _ = m.call(ctx, member, address, Version, func(answerer *x509.Certificate) bool {
 			proved = !stillNamed || !sameProcess(answerer, process) // Or it is one slow process with two addresses.
 			return false
 		})

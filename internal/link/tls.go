@@ -63,7 +63,7 @@ func numberedCredentials(key protocol.PrivateKey, directory *config.Directory, s
 	der, err := x509.CreateCertificate(rand.Reader, template, template, private.Public(), private)
 	return &credentials{&tls.Config{
 		MinVersion:                  tls.VersionTLS13,
-		NextProtos:                  []string{Version},
+		NextProtos:                  []string{Version, secondVersion},
 		Certificates:                []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: private}},
 		ClientAuth:                  tls.RequireAnyClientCert,
 		InsecureSkipVerify:          true, // identify checks the key instead.
@@ -109,7 +109,7 @@ func (m *Mesh) authenticate(ctx context.Context, socket *tls.Conn) (*config.Memb
 
 // identify returns the member whose key is in the peer's certificate.
 func (m *Mesh) identify(ctx context.Context, state tls.ConnectionState) (*config.Member, error) {
-	if state.NegotiatedProtocol != Version {
+	if state.NegotiatedProtocol != Version && state.NegotiatedProtocol != secondVersion {
 		return nil, errors.New("the peer does not speak " + Version)
 	}
 	if key, ok := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey); ok {
@@ -188,8 +188,13 @@ func (m *Mesh) accept(evicted context.Context, raw net.Conn, host string, leave 
 		raw.Close()
 		return
 	}
+	second := socket.ConnectionState().NegotiatedProtocol == secondVersion
+	if second && (m.role != config.Replica || member.Role != config.Connector && member.Role != config.Client) {
+		raw.Close() // Nobody else has claims to make, and it would be a second turn.
+		return
+	}
 	// Each connection has its own window, so a peer must not open them faster than we take them.
-	if _, waiting := m.arriving.LoadOrStore(member.Name, true); waiting {
+	if _, waiting := m.arriving.LoadOrStore(arrival{member.Name, second}, true); waiting {
 		raw.Close()
 		return
 	}
@@ -197,7 +202,7 @@ func (m *Mesh) accept(evicted context.Context, raw net.Conn, host string, leave 
 		m.Socket(member.Name, fdOf(raw))
 	}
 	c := m.newConn(member, true)
-	c.certificate = socket.ConnectionState().PeerCertificates[0]
+	c.second, c.certificate = second, socket.ConnectionState().PeerCertificates[0]
 	c.post(Event{accepted: member})
 	go c.serve(socket, raw) // On a new stack: the handshake has swollen this one.
 }
@@ -212,15 +217,21 @@ func (c *conn) dial(want *config.Member, pause time.Duration) {
 	case <-time.After(pause):
 	case <-c.ctx.Done():
 	}
+	version := Version
+	if c.second {
+		version = secondVersion
+	}
 	linked := c.mesh.search(c.ctx, want.Address, func(ctx context.Context, address string) bool {
-		socket, err := c.mesh.call(ctx, want, address, c.show)
+		socket, err := c.mesh.call(ctx, want, address, version, c.show)
 		if err != nil {
 			c.mesh.versions.answered(want, err)
 			slog.Debug("could not reach a peer", "peer", want.Name, "cause", err)
 			return false
 		}
 		go c.serve(socket, socket.NetConn())
-		go c.followName(want, socket.RemoteAddr().(*net.TCPAddr).AddrPort().Addr(), socket.ConnectionState().PeerCertificates[0])
+		if !c.second { // Nothing answers on that.
+			go c.followName(want, socket.RemoteAddr().(*net.TCPAddr).AddrPort().Addr(), socket.ConnectionState().PeerCertificates[0])
+		}
 		return true
 	})
 	if !linked {
@@ -232,7 +243,7 @@ func (c *conn) dial(want *config.Member, pause time.Duration) {
 // call connects to an address, and makes the dialler's half of a handshake. It checks who has answered before it proves who we are.
 // Otherwise the member that we dialled could pass the bytes on to another, which would end our real link with it for this one.
 // Once the answerer has proved that it holds the member's key, goOn is given its certificate, and says whether to go on.
-func (m *Mesh) call(ctx context.Context, want *config.Member, address string, goOn func(*x509.Certificate) bool) (*tls.Conn, error) {
+func (m *Mesh) call(ctx context.Context, want *config.Member, address, version string, goOn func(*x509.Certificate) bool) (*tls.Conn, error) {
 	dialer := net.Dialer{KeepAliveConfig: keepAlive}
 	dialer.Control = func(_, _ string, fd syscall.RawConn) error {
 		if m.Socket != nil {
@@ -249,7 +260,7 @@ func (m *Mesh) call(ctx context.Context, want *config.Member, address string, go
 	defer cancel()
 	own := m.own.Load()
 	settings := own.Clone()
-	settings.ServerName = own.ticket(want.Key)
+	settings.ServerName, settings.NextProtos = own.ticket(want.Key), []string{version}
 	var answerer *x509.Certificate
 	settings.VerifyConnection = func(state tls.ConnectionState) error {
 		answerer = state.PeerCertificates[0]

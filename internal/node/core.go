@@ -65,6 +65,7 @@ type Envelope struct {
 	To      string
 	Message wire.Value
 	Lazy    bool // It may wait a little for company.
+	Ahead   bool // It may overtake earlier messages, and may arrive twice.
 }
 
 // A Job is slow work, such as a sync, to be done beside the core. Its result,
@@ -83,6 +84,11 @@ func (o *Outbox) Send(to string, m wire.Value) {
 // SendLazily sends a message that nobody is waiting for.
 func (o *Outbox) SendLazily(to string, m wire.Value) {
 	o.effects.Send = append(o.effects.Send, Envelope{To: to, Message: m, Lazy: true})
+}
+
+// SendAhead sends a replica a message that must not wait behind our others. It may arrive twice.
+func (o *Outbox) SendAhead(to string, m wire.Value) {
+	o.effects.Send = append(o.effects.Send, Envelope{To: to, Message: m, Ahead: true})
 }
 
 // Do starts a job at the end of the round.

@@ -6,6 +6,7 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/flow"
+	"example.com/relay/internal/link"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -23,6 +24,9 @@ const (
 	messageCost = 512
 	turnCost    = 256 << 10 // A Turn is cheap to send, and a Down dear to take.
 )
+
+// MaxPadding is the most of an echo's padding that a replica returns.
+const MaxPadding = 256 << 10
 
 // Detours stands between a core and its links.
 type Detours struct {
@@ -68,6 +72,9 @@ func (d *Detours) Step(now protocol.Instant, from string, input any) {
 	case *protocol.Relayed:
 		d.relayed(from, m)
 		return
+	case link.Ahead: // It is of no session, so it can be lost to no change of route.
+		d.deliver(from, m.Message)
+		return
 	case Down:
 		for _, p := range d.paths {
 			if p.via == from {
@@ -90,7 +97,7 @@ func (d *Detours) deliver(from string, input any) {
 		return
 	}
 	answer := &protocol.Echo{Number: echo.Number, Answer: true, Clock: d.now}
-	if d.self != nil && d.self.Role == config.Replica {
+	if d.self != nil && d.self.Role == config.Replica && len(echo.Padding) <= MaxPadding {
 		answer.Padding = echo.Padding
 	}
 	if p := d.path(from); p != nil {
@@ -111,7 +118,7 @@ func (d *Detours) Ready(now protocol.Instant) Effects {
 	effects := d.core.Ready(now)
 	for _, e := range effects.Send {
 		if p := d.path(e.To); p != nil {
-			p.send(e.Message, e.Lazy)
+			p.send(e)
 		} else {
 			d.out.effects.Send = append(d.out.effects.Send, e)
 		}

@@ -44,6 +44,10 @@ func (b *Inbox[T]) Add(input T, from string, urgent bool, size int) {
 	b.queue.Push(a, size*int(byteTime)/a.share, from)
 }
 
+// AheadOf is the name under which to add what comes by a sender's second connection. That has a turn
+// of its own, and is the first to be served out of any time with which its sender is favoured.
+func AheadOf(sender string) string { return sender + " ahead" }
+
 // Favour says whom the next round favours.
 func (b *Inbox[T]) Favour(f []Favour) { b.favoured = append(b.favoured[:0], f...) }
 
@@ -60,9 +64,12 @@ func (b *Inbox[T]) Round(step func(T) time.Duration) {
 		}
 	}
 	for _, f := range b.favoured {
-		for left := f.Time; left > 0 && b.queue.Len(f.Sender) > 0; {
-			a := b.queue.Take(f.Sender)
-			left -= max(step(a.input), 0) + time.Duration(a.size)*byteTime
+		left := f.Time
+		for _, name := range [...]string{AheadOf(f.Sender), f.Sender} {
+			for left > 0 && b.queue.Len(name) > 0 {
+				a := b.queue.Take(name)
+				left -= max(step(a.input), 0) + time.Duration(a.size)*byteTime
+			}
 		}
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"example.com/relay/client"
-	"example.com/relay/lab/bugs"
 )
 
 // wantBatchPaidFarAway plays a script, and then orders a batch from A to B. That has one replica, and is far from the connector.
@@ -36,6 +35,5 @@ func TestABatchToADistantLoneReplicaIsPaid(t *testing.T) {
 }
 
 func TestABatchToADistantLoneReplicaIsPaidWhileAUniversalPaymentComesTheOtherWay(t *testing.T) {
-	bugs.Open(t, 801, bugs.Always)
 	wantBatchPaidFarAway(t, "atomic", "auto-accept account=A:1 off\nwait 1s\npay back from=B:0 to=A:1 mode=universal deadline=40s after=35s\nwait 2s")
 }

@@ -78,7 +78,7 @@ func (w *world) unblock() {
 type peer struct {
 	*machine
 	conns   []*conn
-	batch   [][]byte
+	batch   []frame
 	due     protocol.Instant
 	backoff time.Duration
 }
@@ -90,17 +90,23 @@ type conn struct {
 	inbound  bool
 	other    *conn // Nil until the handshake is done.
 	dialled  bool
-	queue    [][]byte // What was written before that.
+	queue    []frame // What was written before that.
 	incoming []packet
 	blocked  bool
 	watched  bool // It has written something that has not been acknowledged.
 	closed   bool
 }
 
+// A frame is one message. Lines have no speed here, so one that is sent ahead differs only in its queue at the reader.
+type frame struct {
+	data  []byte
+	ahead bool
+}
+
 // A packet is some messages, or with none the end of the connection.
 type packet struct {
 	at       protocol.Instant
-	messages [][]byte
+	messages []frame
 }
 
 func (p *process) peer(m *machine) *peer {
@@ -121,7 +127,7 @@ func (p *process) send(e node.Envelope) {
 	if len(to.batch) == 0 {
 		p.unsent, to.due = append(p.unsent, to), p.now.Add(link.LazyDelay)
 	}
-	to.batch = append(to.batch, data)
+	to.batch = append(to.batch, frame{data, e.Ahead})
 	if !e.Lazy {
 		to.due = 0
 	}
@@ -193,7 +199,7 @@ func (c *conn) accepted() {
 	c.peer.conns = append(c.peer.conns, c)
 }
 
-func (c *conn) write(messages [][]byte) {
+func (c *conn) write(messages []frame) {
 	switch {
 	case c.closed || len(messages) == 0:
 	case c.other == nil:
@@ -203,7 +209,7 @@ func (c *conn) write(messages [][]byte) {
 	}
 }
 
-func (c *conn) transmit(messages [][]byte, wait time.Duration) {
+func (c *conn) transmit(messages []frame, wait time.Duration) {
 	w, to := c.owner.world, c.other
 	at := w.now.Add(wait + w.latency(c.owner.machine, to.owner.machine))
 	if n := len(to.incoming); n > 0 {
@@ -232,8 +238,8 @@ func (c *conn) pump() {
 		case messages == nil:
 			c.receive(0, c.ended)
 		default:
-			for _, data := range messages {
-				c.receive(len(data), func() { c.deliver(data) })
+			for _, m := range messages {
+				c.owner.receive(c.peer, m.ahead, len(m.data), func() { c.deliver(m) })
 			}
 		}
 	}
@@ -260,18 +266,22 @@ func (c *conn) acknowledged() bool {
 	return !there && !back && c.peer.process != nil
 }
 
-func (c *conn) receive(size int, step func()) { c.owner.receive(c.peer, size, step) }
+func (c *conn) receive(size int, step func()) { c.owner.receive(c.peer, false, size, step) }
 
-func (c *conn) deliver(data []byte) {
+func (c *conn) deliver(m frame) {
 	if c.closed {
 		return
 	}
 	c.peer.backoff = 0
-	message, err := wire.DecodeMessage(data)
+	message, err := wire.DecodeMessage(m.data)
 	if err != nil {
-		c.owner.breach("a message decodes", "from %s to %s: %.100x", c.peer.Name, c.owner.Name, data)
+		c.owner.breach("a message decodes", "from %s to %s: %.100x", c.peer.Name, c.owner.Name, m.data)
 	}
-	c.owner.detours.Step(c.owner.clock(), c.peer.Name, message)
+	var input any = message
+	if m.ahead {
+		input = link.Ahead{Message: message}
+	}
+	c.owner.detours.Step(c.owner.clock(), c.peer.Name, input)
 }
 
 func (c *conn) ended() {

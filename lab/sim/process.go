@@ -150,17 +150,20 @@ func (p *process) tick() {
 
 // post gives the core a local input.
 func (p *process) post(input any) {
-	p.receive(nil, 0, func() { p.detours.Step(p.clock(), "", input) })
+	p.receive(nil, false, 0, func() { p.detours.Step(p.clock(), "", input) })
 }
 
 // receive queues something of a size, from a peer or from nobody. The next round is late enough that other inputs may join it.
-func (p *process) receive(from *peer, size int, step func()) {
+func (p *process) receive(from *peer, ahead bool, size int, step func()) {
 	if !p.alive() {
 		return
 	}
 	name, urgent := "", true
 	if from != nil {
 		name, urgent = from.Name, link.IsUrgent(p.Role, from.Role)
+	}
+	if ahead {
+		name = node.AheadOf(name)
 	}
 	p.inbox.Add(func() time.Duration { return p.work(size, step) }, name, urgent, size)
 	p.roundBy(p.now.Add(p.between(0, p.spec.busy)))

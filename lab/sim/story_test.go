@@ -358,7 +358,7 @@ func (s *story) presume(l line) {
 // speak sends a message in the first wallet's name, to say what it never would.
 func (s *story) speak(to string, m wire.Value) {
 	p := s.named[walletOf(s.spec.ledgers[0].id)].process
-	p.receive(nil, 0, func() { p.send(node.Envelope{To: to, Message: m}) })
+	p.receive(nil, false, 0, func() { p.send(node.Envelope{To: to, Message: m}) })
 	s.runUntil(s.now.Add(50 * ms))
 }
 

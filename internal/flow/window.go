@@ -1,0 +1,123 @@
+package flow
+
+import (
+	"time"
+
+	"example.com/relay/protocol"
+)
+
+const (
+	// QueueTime is how long a line may need for what a Window has let into it, beyond its published round trip.
+	QueueTime = 250 * time.Millisecond
+	// LeastWindow is the size of a window whose line has shown nothing lately. A line of 56 kbit/s carries it in 1.2 s.
+	LeastWindow = 8 << 10
+
+	// maxGrowth bounds a window, as a multiple of the bytes that proved it. A shaper may let a short burst through at any speed.
+	maxGrowth = 8
+	// proofLasts is short, since a line may slow while it is idle. A proof counts for this long at least, and twice this at most.
+	proofLasts = time.Second
+	// batchTime is how long bytes are counted as sent together.
+	batchTime = 10 * time.Millisecond
+)
+
+// A Window bounds how long a line needs for the bytes that are in it, so that whatever is sent next waits no longer than that.
+//
+// Bytes that were sent after some time, and are now known to have been read, show the least that the line carries.
+// The window is what it carries at that rate in QueueTime and a round trip. Late acknowledgements can only make
+// that smaller, and so can a reader that is slow. An idle line starts small, and grows eightfold in each round trip.
+//
+// The zero value is ready for use.
+type Window struct {
+	// Trip is the longest round trip that the line may have when it is empty.
+	Trip time.Duration
+	// Lag is how long either end may wait for a CPU. That is not taken for a slow line.
+	Lag time.Duration
+
+	sent, marked, read uint64
+	batches            []batch       // Those that are unread or recent.
+	least              time.Duration // The shortest round trip so far, or zero.
+
+	proven [2]int // The largest window from since on, and in the proofLasts before.
+	since  protocol.Instant
+}
+
+type batch struct {
+	from uint64
+	at   protocol.Instant
+}
+
+// Open reports whether one more message may be sent, of whatever size.
+func (w *Window) Open(now protocol.Instant) bool { return w.Unread() < w.Size(now) }
+
+// Unread is how many bytes may still be in the line.
+func (w *Window) Unread() int { return int(w.sent - w.read) }
+
+// HasRead reports whether the other end is known to have read up to a place.
+func (w *Window) HasRead(place uint64) bool { return place <= w.read }
+
+// Size is how many bytes may be unread.
+func (w *Window) Size(now protocol.Instant) int {
+	switch age := now.Sub(w.since).Abs(); {
+	case age >= 2*proofLasts:
+		w.proven, w.since = [2]int{}, now
+	case age >= proofLasts:
+		w.proven, w.since = [2]int{0, w.proven[0]}, w.since.Add(proofLasts)
+	}
+	return max(LeastWindow, w.proven[0], w.proven[1])
+}
+
+// Send counts a message, and returns the place of its end.
+func (w *Window) Send(now protocol.Instant, bytes int) (place uint64) {
+	if n := len(w.batches); n == 0 || now.Sub(w.batches[n-1].at).Abs() >= batchTime {
+		w.batches = append(w.batches, batch{w.sent, now})
+	}
+	w.sent += uint64(bytes)
+	return w.sent
+}
+
+// Mark reports whether the other end should now be asked to acknowledge, and what. That is so after each half of the window.
+func (w *Window) Mark(now protocol.Instant) (place uint64, due bool) {
+	if due = int(w.sent-max(w.marked, w.read)) >= w.Size(now)/2; due {
+		w.marked = w.sent
+	}
+	return w.sent, due
+}
+
+// Read takes the other end's word that it has read up to a place.
+func (w *Window) Read(now protocol.Instant, place uint64) {
+	if place <= w.read || place > w.sent {
+		return
+	}
+	allowed := QueueTime + w.Trip
+	for len(w.batches) > 1 && w.batches[1].from <= w.read && now.Sub(w.batches[0].at).Abs() >= allowed {
+		w.batches = w.batches[1:]
+	}
+	w.read = place
+	w.Size(now)
+	var trip time.Duration
+	for _, b := range w.batches {
+		if b.from >= place {
+			break
+		}
+		trip = now.Sub(b.at).Abs()
+		w.proven[0] = max(w.proven[0], int(float64(place-b.from)*float64(allowed)/float64(w.Beyond(trip)+allowed/maxGrowth)))
+	}
+	w.Timed(trip)
+}
+
+// Timed takes note of a round trip.
+func (w *Window) Timed(trip time.Duration) {
+	if w.least == 0 || trip < w.least {
+		w.least = max(trip, time.Microsecond)
+	}
+}
+
+// Beyond is the part of a round trip that the line's distance does not explain.
+func (w *Window) Beyond(trip time.Duration) time.Duration {
+	return max(trip-min(w.least, w.Trip)-w.Lag, 0)
+}
+
+// Restart is for a new link or route, which has shown nothing yet. Places go on rising, so that a late acknowledgement counts for nothing.
+func (w *Window) Restart() {
+	w.read, w.batches, w.proven = w.sent, nil, [2]int{}
+}
