@@ -9,11 +9,12 @@ import (
 const (
 	// QueueTime is how long a line may need for what a Window has let into it, beyond its published round trip.
 	QueueTime = 250 * time.Millisecond
-	// LeastWindow is the size of a window whose line has shown nothing lately. A line of 56 kbit/s carries it in 1.2 s.
-	LeastWindow = 8 << 10
+	// LeastWindow is the size of a window whose line has shown nothing better lately. A line of 56 kbit/s carries it in under half a second.
+	// A queue of much more would have the idle connections that share the line taken for dead, and their handshakes would fill it.
+	LeastWindow = 3 << 10
 
 	// maxGrowth bounds a window, as a multiple of the bytes that proved it. A shaper may let a short burst through at any speed.
-	maxGrowth = 8
+	maxGrowth = 4
 	// proofLasts is short, since a line may slow while it is idle. A proof counts for this long at least, and twice this at most.
 	proofLasts = time.Second
 	// batchTime is how long bytes are counted as sent together.
@@ -22,9 +23,9 @@ const (
 
 // A Window bounds how long a line needs for the bytes that are in it, so that whatever is sent next waits no longer than that.
 //
-// Bytes that were sent after some time, and are now known to have been read, show the least that the line carries.
+// Bytes that were sent after some time, and are now known to have been read, show what the line carries.
 // The window is what it carries at that rate in QueueTime and a round trip. Late acknowledgements can only make
-// that smaller, and so can a reader that is slow. An idle line starts small, and grows eightfold in each round trip.
+// that smaller, and so can a reader that is slow. An idle line starts small, and grows fourfold in each round trip.
 //
 // The zero value is ready for use.
 type Window struct {
@@ -34,8 +35,7 @@ type Window struct {
 	Lag time.Duration
 
 	sent, marked, read uint64
-	batches            []batch       // Those that are unread or recent.
-	least              time.Duration // The shortest round trip so far, or zero.
+	batches            []batch // Those that are unread or recent.
 
 	proven [2]int // The largest window from since on, and in the proofLasts before.
 	since  protocol.Instant
@@ -94,27 +94,13 @@ func (w *Window) Read(now protocol.Instant, place uint64) {
 	}
 	w.read = place
 	w.Size(now)
-	var trip time.Duration
 	for _, b := range w.batches {
 		if b.from >= place {
 			break
 		}
-		trip = now.Sub(b.at).Abs()
-		w.proven[0] = max(w.proven[0], int(float64(place-b.from)*float64(allowed)/float64(w.Beyond(trip)+allowed/maxGrowth)))
+		queued := max(now.Sub(b.at).Abs()-w.Trip-w.Lag, 0)
+		w.proven[0] = max(w.proven[0], int(float64(place-b.from)*float64(allowed)/float64(queued+allowed/maxGrowth)))
 	}
-	w.Timed(trip)
-}
-
-// Timed takes note of a round trip.
-func (w *Window) Timed(trip time.Duration) {
-	if w.least == 0 || trip < w.least {
-		w.least = max(trip, time.Microsecond)
-	}
-}
-
-// Beyond is the part of a round trip that the line's distance does not explain.
-func (w *Window) Beyond(trip time.Duration) time.Duration {
-	return max(trip-min(w.least, w.Trip)-w.Lag, 0)
 }
 
 // Restart is for a new link or route, which has shown nothing yet. Places go on rising, so that a late acknowledgement counts for nothing.

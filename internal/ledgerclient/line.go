@@ -16,8 +16,8 @@ import (
 const (
 	// leastRequest is what even the shortest request counts for. A flooded leader reads one message in each round, whatever its size.
 	leastRequest = 256
-	// shortQueue is how much a pressing request waits behind rather than ask for the second connection: at most 16 requests.
-	shortQueue = flow.LeastWindow / 2
+	// shortQueue is how much a pressing request waits behind rather than ask for the second connection: at most 32 requests.
+	shortQueue = 32 * leastRequest
 	// reviewEvery is how often the unanswered claims are looked through, for those that have become pressing.
 	reviewEvery = 250 * time.Millisecond
 )

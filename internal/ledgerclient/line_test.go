@@ -172,15 +172,28 @@ func TestAClaimCrossesASlowLineInTime(t *testing.T) {
 	}
 }
 
+func TestAClaimCrossesALineThatIsBothSlowAndFarInTime(t *testing.T) {
+	w := newWired(3)
+	w.distance = 200 * time.Millisecond
+	w.junk(1)
+	w.run(3 * time.Second)
+	w.kbits = 56
+	w.batch(2000, protocol.MaxHops-1, protocol.MaxLetter)
+	w.wantClaimsInTime(t)
+}
+
 func TestASlowLineIsKeptBusyAndShort(t *testing.T) {
 	for _, distance := range []time.Duration{0, 200 * time.Millisecond} {
 		w := newWired(3)
 		w.kbits, w.distance = 1000, distance
 		w.batch(10_000, 1, 256)
-		w.run(10 * time.Second)
+		w.run(3 * time.Second)
+		first := w.longest // While the window grows, it may take four round trips.
+		w.longest = 0
+		w.run(7 * time.Second)
 		size := len(wire.EncodeMessage(&protocol.Request{Tag: 1 << 16, Body: &protocol.Prepare{Route: protocol.Route{Letters: [][]byte{make([]byte, 256)}}}}))
-		if used := w.reads * size * 8 / 10_000; used < 750 || w.longest > 600*time.Millisecond {
-			t.Errorf("%v away, it used %d kbit/s of 1000, and the line held up to %v", distance, used, w.longest)
+		if used := w.reads * size * 8 / 10_000; used < 750 || first > 850*time.Millisecond || w.longest > 600*time.Millisecond {
+			t.Errorf("%v away, it used %d kbit/s of 1000, and the line held up to %v, and later %v", distance, used, first, w.longest)
 		}
 	}
 }

@@ -261,6 +261,10 @@ func (m *Mesh) call(ctx context.Context, want *config.Member, address, version s
 	own := m.own.Load()
 	settings := own.Clone()
 	settings.ServerName, settings.NextProtos = own.ticket(want.Key), []string{version}
+	if version == secondVersion {
+		// It is made while a claim waits, and carries nothing that stays secret. A post-quantum key would treble the bytes.
+		settings.CurvePreferences = []tls.CurveID{tls.X25519}
+	}
 	var answerer *x509.Certificate
 	settings.VerifyConnection = func(state tls.ConnectionState) error {
 		answerer = state.PeerCertificates[0]

@@ -41,13 +41,23 @@ func must[T any](value T, err error) T {
 
 // start runs every node but the attackers. RELAY_BINARY names the program, if it is not to be built from this tree.
 func start(t *testing.T, spec string, attackers ...string) *local.Network {
-	n := must(local.Create(t.TempDir(), must(local.ParseSpec([]byte(spec))), local.Options{}))
+	n := create(t, spec, local.Options{})
+	run(t, n, attackers...)
+	return n
+}
+
+func create(t *testing.T, spec string, options local.Options) *local.Network {
+	n := must(local.Create(t.TempDir(), must(local.ParseSpec([]byte(spec))), options))
 	t.Cleanup(n.Close)
 	n.Executable = os.Getenv("RELAY_BINARY")
 	if n.Executable == "" {
 		n.Executable = filepath.Join(t.TempDir(), "relay")
 		must(exec.Command("go", "build", "-o", n.Executable, "example.com/relay/cmd/relay").Output())
 	}
+	return n
+}
+
+func run(t *testing.T, n *local.Network, attackers ...string) {
 	for _, node := range n.Spec.Nodes() {
 		if !slices.Contains(attackers, node.Name) {
 			must(0, n.Start(node.Name))
@@ -62,7 +72,6 @@ func start(t *testing.T, spec string, attackers ...string) *local.Network {
 		}
 	}
 	time.Sleep(2 * time.Second)
-	return n
 }
 
 // committeeOf is the committee of the first so many notaries.
