@@ -17,8 +17,8 @@ const (
 	maxGrowth = 4
 	// proofLasts is short, since a line may slow while it is idle. A proof counts for this long at least, and twice this at most.
 	proofLasts = time.Second
-	// batchTime is how long bytes are counted as sent together.
-	batchTime = 10 * time.Millisecond
+	// batchesPerWindow is about how many batches cover a window's time. What is sent within the same one counts as sent together.
+	batchesPerWindow = 32
 )
 
 // A Window bounds how long a line needs for the bytes that are in it, so that whatever is sent next waits no longer than that.
@@ -68,7 +68,7 @@ func (w *Window) Size(now protocol.Instant) int {
 
 // Send counts a message, and returns the place of its end.
 func (w *Window) Send(now protocol.Instant, bytes int) (place uint64) {
-	if n := len(w.batches); n == 0 || now.Sub(w.batches[n-1].at).Abs() >= batchTime {
+	if n := len(w.batches); n == 0 || now.Sub(w.batches[n-1].at).Abs() >= (QueueTime+w.Trip)/batchesPerWindow {
 		w.batches = append(w.batches, batch{w.sent, now})
 	}
 	w.sent += uint64(bytes)
@@ -89,7 +89,7 @@ func (w *Window) Read(now protocol.Instant, place uint64) {
 		return
 	}
 	allowed := QueueTime + w.Trip
-	for len(w.batches) > 1 && w.batches[1].from <= w.read && now.Sub(w.batches[0].at).Abs() >= allowed {
+	for len(w.batches) > 1 && w.batches[1].from <= w.read && now.Sub(w.batches[0].at).Abs() >= 2*allowed {
 		w.batches = w.batches[1:]
 	}
 	w.read = place
