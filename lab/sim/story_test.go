@@ -203,6 +203,10 @@ func (s *story) step(l line) {
 		}
 	case "settle":
 		s.audit.settle()
+		// A connector may still be dialling the ledger that has refunded its escrow. If it never reports the loss, the story's end says so.
+		s.audit.await(time.Second, func() bool {
+			return !slices.ContainsFunc(s.audit.losses, func(d deed) bool { return s.audit.reported[d] == "" })
+		})
 	case "kill": // NODE [disk=kept]
 		s.crash(fate(l.text("disk", "kept")), s.nodes(l.word(0))...)
 	case "reboot": // NODE. It loses power, and is back at once.
