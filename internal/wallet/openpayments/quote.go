@@ -129,7 +129,7 @@ func (s *Server) mostFor(ctx context.Context, o client.Order, budget int64) (int
 		switch q, err := s.wallet.Quote(ctx, o); {
 		case err == nil && q.Cost <= budget:
 			fits = o.Amount
-		case err == nil, refused(err, protocol.LockTooLong), refused(err, protocol.NoRoute), refused(err, protocol.NoCommittee):
+		case err == nil, refused(err, protocol.LockTooLong), refused(err, protocol.BadAmount), refused(err, protocol.NoRoute), refused(err, protocol.NoCommittee):
 			exceeds = o.Amount
 		default:
 			return 0, err
