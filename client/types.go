@@ -132,9 +132,8 @@ type Event struct {
 	Payment Payment `json:"payment"`
 }
 
-// A Batch hands over many orders and answers in one request. The wallet only
-// takes them in: outcomes arrive as events. After a break in the stream of
-// events, send again whatever has no outcome yet.
+// A Batch hands over many orders and answers in one request. Each order that the
+// result does not name has been saved, and its outcome will arrive as an event.
 type Batch struct {
 	Orders  []Order  `json:"orders,omitempty"`
 	Accept  []string `json:"accept,omitempty"` // IDs of offers.

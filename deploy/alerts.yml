@@ -87,3 +87,7 @@ groups:
         for: 10m
         labels: {severity: page}
         annotations: {summary: "Over 5% of payments at {{ $labels.job }} fail. Its failures are counted by code."}
+      - alert: RelayWebhooksOwed
+        expr: time() - (relay_wallet_webhook_owed_since_seconds > 0) > 900
+        labels: {severity: ticket}
+        annotations: {summary: "The endpoint of {{ $labels.job }} has not taken some outcomes for a quarter of an hour. GET /v1/webhooks lists them."}

@@ -26,8 +26,13 @@ type rowStep struct {
 	run  func(context.Context, *Rows) error
 }
 
+// errNothingYet is from a step that has found no work, and is to look again at the next start.
+var errNothingYet = errors.New("there is nothing to copy")
+
 // rowSteps run in this order.
-var rowSteps = []rowStep{}
+var rowSteps = []rowStep{
+	{"webhooks", copyWebhooks},
+}
 
 // Rows is what a rowStep has to work with.
 type Rows struct {
@@ -57,6 +62,9 @@ func (m *Rows) Fill(ctx context.Context) error {
 			continue
 		}
 		err := s.run(ctx, m)
+		if errors.Is(err, errNothingYet) {
+			continue
+		}
 		if err == nil {
 			err = m.Do(ctx, func(t *state.Tx) error { t.Put(m.step, []byte(stepDone)); return nil })
 		}

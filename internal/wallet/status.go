@@ -19,6 +19,8 @@ type Status struct {
 	Failures map[string]uint64       `json:"failures"` // By code.
 	Received map[client.State]uint64 `json:"received"`
 	Latency  Histogram               `json:"latency"` // Of those paid, from order to receipt.
+
+	Webhooks *client.WebhookStatus `json:"webhooks,omitempty"`
 }
 
 // Unready says why the wallet cannot answer every call at once, or is nil.
@@ -44,5 +46,8 @@ func (w *Wallet) Status(now protocol.Instant) Status {
 	s := Status{Ledger: w.home.Ledger.ID, Sending: sent.Open, Sent: sent.Ended, Failures: sent.Failures, Latency: sent.Latency}
 	s.Offers, s.Received = w.receiver.Counts()
 	s.Unheard, s.Avoiding = w.market.Troubles(now)
+	if w.Webhooks != nil {
+		s.Webhooks = new(w.Webhooks())
+	}
 	return s
 }

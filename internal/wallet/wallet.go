@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"fmt"
 
+	"example.com/relay/client"
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/ledgerclient"
 	"example.com/relay/internal/node"
@@ -26,6 +27,9 @@ type Call func(*Wallet)
 // A Wallet is the core of one wallet. Its Effects notify a client.Event for
 // each change to a payment, and the *config.Directory at each reload.
 type Wallet struct {
+	// Webhooks, if set before the first step, says how those are faring.
+	Webhooks func() client.WebhookStatus
+
 	config   *config.Node
 	out      node.Outbox
 	stopping bool
@@ -64,7 +68,7 @@ func New(c *config.Node, now protocol.Instant) (*Wallet, error) {
 	w.rows = state.New(rowSettings(c), w.home, &w.out)
 	w.home.OnEra = w.eraBegan
 	w.market = market.New(c, &w.out, now)
-	w.sender = send.New(c, &w.out, w.home, w.ledgers, w.market, postbox)
+	w.sender = send.New(c, &w.out, w.home, w.ledgers, w.market, postbox, w.rows)
 	w.receiver = receive.New(c, &w.out, w.home, w.market, postbox)
 	w.receiver.Untaken, w.receiver.Ordered = w.untaken, w.sender.Details
 	w.setTime(now)
@@ -85,6 +89,7 @@ func (w *Wallet) Step(now protocol.Instant, from string, input any) {
 	w.began = cmp.Or(w.began, now)
 	switch m := input.(type) {
 	case Call:
+		w.sender.Serving(w.Serving())
 		m(w)
 	case node.Strain:
 		w.receiver.Strain(m)
@@ -123,6 +128,7 @@ func (w *Wallet) Ready(now protocol.Instant) node.Effects {
 	w.out.WakeAt(coarse(w.receiver.Ready()))
 	w.receiver.Serving(w.Serving())
 	w.rows.Ready()
+	w.sender.Serving(w.Serving())
 	w.ledgers.Ready(now)
 	w.notifyPlace()
 	return w.out.Take()

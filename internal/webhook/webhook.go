@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"net/http"
 	"strconv"
+	"sync"
 	"time"
 
 	standard "github.com/standard-webhooks/standard-webhooks/libraries/go"
@@ -21,10 +22,13 @@ import (
 )
 
 const (
-	answerTime = 10 * time.Second
+	answerTime = 20 * time.Second // The standard suggests from 15 to 30.
 	firstPause = 250 * time.Millisecond
 	lastPause  = 30 * time.Second
 	maxConns   = 3 * laneWidth
+	// longestHold is how long nothing is sent to an endpoint that says it is gone, and the most that Retry-After can ask for.
+	longestHold = time.Hour
+	warnEvery   = 10 * time.Second
 )
 
 // A Message may be delivered more than once, always with the same ID.
@@ -36,6 +40,9 @@ type Message struct {
 
 	Stale <-chan struct{} `json:"-"` // Once this is closed, it is not tried again.
 	Cause []string        `json:"-"` // Whose doing it is, such as a ledger and then an account. At most five names.
+
+	Tries  int  `json:"-"` // Zero for as many as it takes.
+	Repeat bool `json:"-"` // It has waited, or failed before, and must take no place from those that are new.
 }
 
 // An Endpoint is where one node's messages go.
@@ -48,6 +55,27 @@ type Endpoint struct {
 	// Messages that keep have two lanes, one for first tries and one for the rest. So those that the
 	// endpoint chokes on take no place from new ones, and a backlog none from those that go stale.
 	firsts, repeats, fleeting lane
+
+	mu     sync.Mutex
+	status Status
+	warned time.Time
+}
+
+// A Status is what has become of an endpoint's tries, since its node started.
+type Status struct {
+	Delivered, Failed uint64
+	LastError         string
+	PausedUntil       time.Time // Zero unless the endpoint has asked for a pause that has yet to end.
+}
+
+// Status never waits for a try.
+func (e *Endpoint) Status() Status {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if !e.status.PausedUntil.After(time.Now()) {
+		e.status.PausedUntil = time.Time{}
+	}
+	return e.status
 }
 
 // Open returns nil if the configuration asks for no webhook.
@@ -59,43 +87,110 @@ func Open(c *config.Node, world node.World) (*Endpoint, error) {
 	if err != nil {
 		return nil, err
 	}
+	transport := &http.Transport{
+		Proxy: http.ProxyFromEnvironment, MaxConnsPerHost: maxConns, MaxIdleConnsPerHost: maxConns, IdleConnTimeout: time.Minute,
+	}
+	return New(c.Webhook.URL, secret, transport, world.Now)
+}
+
+// New returns an endpoint that is reached by a transport.
+func New(url string, secret []byte, transport http.RoundTripper, now func() protocol.Instant) (*Endpoint, error) {
 	signer, err := standard.NewWebhookRaw(secret)
 	if err != nil {
 		return nil, err
 	}
 	poster := &http.Client{
-		Timeout: answerTime,
-		Transport: &http.Transport{
-			Proxy: http.ProxyFromEnvironment, MaxConnsPerHost: maxConns, MaxIdleConnsPerHost: maxConns, IdleConnTimeout: time.Minute,
-		},
+		Timeout:   answerTime,
+		Transport: transport,
 		// A redirect would turn the POST into a GET, and its answer would pass for delivery.
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
-	return &Endpoint{url: c.Webhook.URL, signer: signer, http: poster, now: world.Now}, nil
+	return &Endpoint{url: url, signer: signer, http: poster, now: now}, nil
 }
 
-// Deliver sends a message until the endpoint answers 2xx, the message is stale or ctx ends.
-func (e *Endpoint) Deliver(ctx context.Context, m Message) {
+// Deliver sends a message until the endpoint answers 2xx, and reports whether it has.
+// It gives up when the message is stale or has had its tries, or ctx ends.
+func (e *Endpoint) Deliver(ctx context.Context, m Message) bool {
 	body, err := json.Marshal(m)
 	if err != nil {
 		panic(err)
 	}
-	first, again := &e.firsts, &e.repeats
+	lane, again := &e.firsts, &e.repeats
 	if m.Stale != nil {
-		first, again = &e.fleeting, &e.fleeting
+		lane, again = &e.fleeting, &e.fleeting
+	} else if m.Repeat {
+		lane = again
 	}
-	for lane, pause := first, firstPause; ; lane, pause = again, min(2*pause, lastPause) {
-		if !lane.pass(ctx, &m, func() { err = e.post(ctx, m.ID, body) }) || err == nil || ctx.Err() != nil {
-			return
+	try := func() {
+		if err = errHeld; e.awaitTurn(ctx, &m) {
+			err = e.post(ctx, m.ID, body)
 		}
-		slog.Warn("a webhook will be sent again", "id", m.ID, "in", pause, "error", err)
-		select {
-		case <-time.After(pause):
-		case <-m.Stale:
-			return
-		case <-ctx.Done():
-			return
+	}
+	for tries, pause := 1, firstPause; lane.pass(ctx, &m, try) && err != errHeld && ctx.Err() == nil; tries++ {
+		e.note(m.ID, err)
+		if err == nil || tries == m.Tries || !sleep(ctx, &m, pause) {
+			return err == nil
 		}
+		lane, pause = again, min(2*pause, lastPause)
+	}
+	return false
+}
+
+var errHeld = errors.New("the message was given up while the endpoint wanted a pause")
+
+// awaitTurn waits out any pause that the endpoint has asked for.
+func (e *Endpoint) awaitTurn(ctx context.Context, m *Message) bool {
+	for until := e.Status().PausedUntil; !until.IsZero(); until = e.Status().PausedUntil {
+		if !sleep(ctx, m, time.Until(until)) {
+			return false
+		}
+	}
+	return true
+}
+
+func sleep(ctx context.Context, m *Message, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-m.Stale:
+	case <-ctx.Done():
+	}
+	return false
+}
+
+// note counts a try. A failure is logged only now and then, since anybody can cause thousands.
+func (e *Endpoint) note(id string, err error) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if err == nil {
+		e.status.Delivered++
+		return
+	}
+	e.status.Failed++
+	e.status.LastError = id + ": " + err.Error()
+	if time.Since(e.warned) >= warnEvery {
+		e.warned = time.Now()
+		slog.Warn("a webhook will be sent again", "id", id, "error", err, "failures", e.status.Failed)
+	}
+}
+
+// heed takes an answer that speaks of the endpoint as a whole, and not of one message.
+func (e *Endpoint) heed(response *http.Response) {
+	var hold time.Duration
+	switch after := response.Header.Get("Retry-After"); response.StatusCode {
+	case http.StatusGone:
+		hold = longestHold
+	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
+		if seconds, err := strconv.ParseUint(after, 10, 32); err == nil {
+			hold = time.Duration(seconds) * time.Second
+		} else if at, err := http.ParseTime(after); err == nil {
+			hold = time.Until(at)
+		}
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if until := time.Now().Add(min(hold, longestHold)); hold > 0 && until.After(e.status.PausedUntil) {
+		e.status.PausedUntil = until
 	}
 }
 
@@ -121,6 +216,7 @@ func (e *Endpoint) post(ctx context.Context, id string, body []byte) error {
 	defer response.Body.Close()
 	_, _ = io.CopyN(io.Discard, response.Body, 4<<10) // So that the connection can be used again.
 	if response.StatusCode/100 != 2 {
+		e.heed(response)
 		return errors.New(response.Status)
 	}
 	return nil

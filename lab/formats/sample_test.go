@@ -17,6 +17,7 @@ import (
 	_ "example.com/relay/internal/ledger"
 	_ "example.com/relay/internal/notary"
 	_ "example.com/relay/internal/wallet"
+	_ "example.com/relay/internal/wallet/hooks/owed"
 )
 
 // A field is one that a structure's Code method lists.

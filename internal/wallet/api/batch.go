@@ -47,7 +47,7 @@ func (s *server) takeOrders(r *request, open int, orders []client.Order) (map[in
 	spared, leave := s.spare(r, open, orders)
 	defer leave()
 	return askOrShed(r.Context(), s.core, spared, func(w *wallet.Wallet, done wallet.Answer[map[int]*client.Error]) {
-		w.Take(orders, r.mayUse, func(refused map[int]*client.Error) { done(refused, nil) })
+		w.Take(gone(r.Context()), orders, r.mayUse, func(refused map[int]*client.Error) { done(refused, nil) })
 	})
 }
 

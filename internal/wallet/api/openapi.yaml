@@ -11,7 +11,9 @@ info:
     balance can be larger, and that is also given as a string.
 
     An error answer means that the call changed nothing. It does not say what became of an
-    earlier call with the same key: only a payment's `state` does.
+    earlier call with the same key: only a payment's `state` does. After the error `busy`,
+    `unavailable` or `disk_full`, send the same order again. A payment's `failure` is final,
+    whatever its code, and another try needs a new key.
 
     A customer's token is paced: its calls wait once it asks for more than some 900 orders, 300
     quotes or 10 pages of history a second. It may have 64 calls and streams open. With any token,
@@ -40,6 +42,7 @@ paths:
       description: |
         The same key with a different order is refused as key_reused. An order from an account that
         is not open gets the error unknown_account. Nothing is then saved, and its key stays free.
+        An order that still has no route after 2 s is saved as it is, and is pending with no id or hops.
       requestBody: {$ref: "#/components/requestBodies/Order"}
       responses:
         "200": {$ref: "#/components/responses/Payment"}
@@ -48,10 +51,11 @@ paths:
     post:
       summary: Hand over up to 1000 orders and answers.
       description: |
-        The wallet only takes them in; outcomes arrive as events. An order from an account that is
-        not open is not taken in, and has no event. After a break in the stream,
-        send again whatever has no outcome. An order whose key has already ended gets that
-        payment's last event again, which shows the order that the key was used for.
+        The orders go ahead at once, and the call is answered when the ledger has saved them all. Each order
+        that the answer does not name will end in a final state, whatever crashes, and that arrives as an event.
+        An order whose key was used for a different one gets key_reused, and no event. Nor has an order from an
+        account that is not open. A true repeat of an order that has ended gets that payment's last event again.
+        If the call itself is cut short, send it again.
       requestBody:
         required: true
         content:
@@ -94,6 +98,28 @@ paths:
       parameters: [{name: after, in: query, schema: {type: integer}, description: A cursor. Absent for now; 0 for the beginning.}]
       responses:
         "200": {description: An Event in each data line., content: {text/event-stream: {schema: {$ref: "#/components/schemas/Event"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/webhooks:
+    get:
+      summary: See how webhooks are faring, and list the outcomes that the endpoint has yet to take. It needs the provider's token.
+      parameters: [{name: after, in: query, schema: {type: integer}, description: From the previous page.}]
+      responses:
+        "200":
+          description: A page, oldest first. The last has no after.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  delivered: {type: integer, description: "Tries that were answered 2xx, since the wallet started."}
+                  failed: {type: integer}
+                  last_error: {type: string}
+                  owed_since: {type: string, format: date-time, description: When the oldest outcome ended that has been set aside.}
+                  paused_until: {type: string, format: date-time, description: Set while the endpoint has asked for a pause.}
+                  owed:
+                    type: array
+                    items: {type: object, properties: {id: {type: string}, type: {type: string}, data: {$ref: "#/components/schemas/Payment"}}}
+                  after: {type: integer}
         default: {$ref: "#/components/responses/Error"}
   /v1/offers:
     get:
@@ -242,7 +268,7 @@ webhooks:
                 timestamp: {type: string, format: date-time}
                 data: {$ref: "#/components/schemas/Payment"}
       responses:
-        2XX: {description: "Delivered. After any other answer, it is sent again."}
+        2XX: {description: "Delivered. After any other answer, or none in 20 s, it is sent again. 410 pauses all webhooks for an hour, and so does a 429 or 503 for as long as its Retry-After says."}
 components:
   securitySchemes:
     token: {type: http, scheme: bearer, description: "The provider's token, or one customer's."}
@@ -270,7 +296,7 @@ components:
         receiver: {type: string, examples: ["L03:12"]}
         amount: {type: integer, minimum: 1, maximum: 9007199254740991, description: Exactly what the receiver gets.}
         max_cost: {type: integer, minimum: 1, maximum: 9007199254740991, description: The most that the sender pays. Required to pay.}
-        mode: {enum: [atomic, universal, auto], default: auto, description: "Auto is atomic if a route with a committee fits max_cost. A quote says which. It is refused as unavailable, rather than made universal, while the wallet lacks the prices of a connector that might offer one. A connector that no wallet has heard from is given up after 30 s."}
+        mode: {enum: [atomic, universal, auto], default: auto, description: "Auto is atomic if a route with a committee fits max_cost. A quote says which. It waits, rather than being made universal, while the wallet lacks the prices of a connector that might offer one. A connector that no wallet has heard from is given up after 30 s."}
         deadline: {type: string, format: date-time, description: "For the receiver's signature: within an hour, and in 30 s if absent."}
         max_lock_ms: {type: integer, minimum: 1, maximum: 3600000, description: "The longest that a universal payment may keep the sender's money locked after the deadline, on any attempt. If absent, the wallet's own limit, as a rule 2 minutes. The wallet takes the best route within it, and refuses as lock_too_long if there is none. It does not limit an atomic payment, which waits for its verdict."}
         urgency: {type: integer, minimum: 0, maximum: 1000000, default: 100, description: "How many hundredths of a percent the sender would pay to save a second. The wallet takes the route within max_cost that has the least cost × (1 + urgency × seconds ÷ 10,000), so 0 asks for the cheapest."}
@@ -379,4 +405,4 @@ components:
       properties:
         code: {type: string, description: "A stable name, such as no_liquidity."}
         message: {type: string}
-        by: {type: string, description: The member that refused or stalled.}
+        by: {type: string, description: "The member that refused, stalled or did not answer. If there are several, this is the first, and the message names the others."}

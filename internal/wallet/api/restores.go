@@ -118,7 +118,7 @@ func (v *witness) run(ctx context.Context, c core) {
 	work.Go(func() { v.chosen.keep(ctx) })
 	work.Go(func() { v.skips.keep(ctx) })
 	for v.compare(ctx, c) != nil {
-		if !node.Sleep(ctx, gatherTime) {
+		if !node.Sleep(ctx, askAgain) {
 			return
 		}
 	}

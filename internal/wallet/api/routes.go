@@ -22,6 +22,7 @@ func (s *server) handlers() map[string]handler {
 		"POST /v1/payments":            s.pay,
 		"POST /v1/batch":               s.batch,
 		eventsRoute:                    s.events,
+		"GET /v1/webhooks":             s.webhooks,
 		"GET /v1/offers":               s.offers,
 		"POST /v1/offers/{id}/accept":  s.accept,
 		"POST /v1/offers/{id}/decline": s.decline,

@@ -124,9 +124,20 @@ func TestWebhooksOutlastFailuresAndRestarts(t *testing.T) {
 		t.Errorf("a restart went back to the beginning: %q", ids)
 	}
 
+	e.setDown(true)
+	pay(n, "fifth", "A:1", "A:nobody", 10)
+	var owed client.Webhooks
+	n.Eventually("the list of what is owed", func() bool {
+		owed, _ = n.Wallet("A").Webhooks(t.Context(), 0)
+		return slices.ContainsFunc(owed.Owed, func(w client.Webhook) bool { return w.Data.Memo == "fifth" })
+	})
 	n.Restart("A/wallet", func(*pocket.Node) { n.Wipe("A/wallet") })
-	if ids := e.await("outgoing.paid first", 2); ids[0] != ids[1] {
-		t.Errorf("a repeat has a new ID: %q", ids)
+	e.setDown(false)
+	if id := e.await("outgoing.refused fifth", 1)[0]; id != owed.Owed[len(owed.Owed)-1].ID {
+		t.Errorf("%s was owed, and came as %s", owed.Owed[len(owed.Owed)-1].ID, id)
+	}
+	if ids := e.await("outgoing.paid first", 1); len(ids) != 1 {
+		t.Errorf("a lost disk had an old webhook sent again: %q", ids)
 	}
 }
 

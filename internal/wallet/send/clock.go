@@ -14,6 +14,7 @@ func (s *Sender) rewind(by time.Duration) {
 	s.timers.Rewind(by)
 	s.hesitations.Rewind(by)
 	s.traces.Rewind(by)
+	s.intakes.Rewind(by)
 	var misdated []*payment
 	for _, p := range s.payments {
 		for _, t := range []*protocol.Instant{&p.letIn, &p.queuedAt, &p.queuedUntil, &p.began, &p.giveUp, &p.turn.until} {

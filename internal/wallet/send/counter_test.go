@@ -6,6 +6,7 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet/customer"
+	"example.com/relay/internal/wallet/state/statetest"
 	"example.com/relay/internal/wallet/wallettest"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -14,16 +15,19 @@ import (
 type counter struct {
 	*wallettest.Counter
 	*Sender
+	shelf *shelf
 }
 
-func newCounter(t *testing.T) *counter {
-	c := wallettest.New(t)
-	s := New(c.Config, &c.Out, c.Home, c.Ledgers, c.Market, protocol.NewPostbox(c.Config.Key))
+func newCounter(t *testing.T) *counter { return newCounterWith(t, statetest.NewRows()) }
+
+func newCounterWith(t *testing.T, rows *statetest.Rows) *counter {
+	c, shelf := wallettest.New(t), newShelf(rows)
+	s := New(c.Config, &c.Out, c.Home, c.Ledgers, c.Market, protocol.NewPostbox(c.Config.Key), shelf.store)
 	s.SetTime(clock)
 	s.CaughtUp(0)
 	c.Part, c.Lost, c.Followed = s, s.Lost, s.Followed
 	c.Round("")
-	return &counter{c, s}
+	return &counter{c, s, shelf}
 }
 
 const clock = wallettest.Clock

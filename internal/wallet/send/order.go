@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"math"
+	"slices"
 	"time"
 	"unicode/utf8"
 
@@ -194,6 +195,7 @@ func (s *Sender) attribute(n *note, why failure) failure {
 		why.By = s.config.Name
 	case backlogged, why == failure{Refusal: protocol.Unavailable}, why == failure{Refusal: protocol.NoCharter}:
 		if missing := s.market.Missing(n.limits(), n.Mode, n.Deadline); missing != nil {
+			slices.Sort(missing)
 			return failure{protocol.Unavailable, customer.Several(missing)}
 		}
 	}

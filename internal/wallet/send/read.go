@@ -94,8 +94,8 @@ type trace struct {
 // Like Payment, it waits for an order that our ledger does not have yet.
 func (s *Sender) Trace(gone customer.Gone, sender, key string, done customer.Answer[client.Payment]) {
 	saved := func(none client.Payment, refusal *client.Error) {
-		if refusal != nil {
-			done(none, refusal)
+		if refusal != nil || none.ID == "" && none.State == client.Pending {
+			done(none, refusal) // An order that is only kept has no hops to ask about.
 		} else {
 			s.Trace(gone, sender, key, done)
 		}

@@ -8,7 +8,6 @@ import (
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/market"
 	"example.com/relay/protocol"
-	"example.com/relay/protocol/wire"
 )
 
 const (
@@ -36,7 +35,8 @@ type payment struct {
 	saved       *client.Payment  // As the ledger last showed it. Nil until it has.
 	previous    *note            // Of the last attempt that was refunded, if any.
 	waiters     []waiter
-	unattended  bool           // A caller has been told that it was taken, and waits only for events.
+	unattended  bool // A caller has been told that it was taken, and waits only for events.
+	keeping     keeping
 	reading     bool           // For waiters.
 	refused     []*market.Peer // Connectors not to ask again for this payment.
 
@@ -54,12 +54,13 @@ type payment struct {
 }
 
 type waiter struct {
-	order *order // If not nil, what the waiter believes was ordered.
-	final bool
-	first bool // Its call began the payment.
-	read  bool // It came before the read that is under way.
-	gone  customer.Gone
-	done  customer.Answer[client.Payment]
+	order   *order // If not nil, what the waiter believes was ordered.
+	final   bool
+	first   bool // Its call began the payment.
+	batched bool // It is told only whether the order was taken.
+	read    bool // It came before the read that is under way.
+	gone    customer.Gone
+	done    customer.Answer[client.Payment]
 }
 
 // Pay takes an order, unless it returns a refusal. It calls saved, if that is
@@ -70,13 +71,18 @@ func (s *Sender) Pay(in client.Order, saved customer.Answer[client.Payment]) *cl
 
 // PayFor is Pay for a caller that may give up.
 func (s *Sender) PayFor(gone customer.Gone, in client.Order, saved customer.Answer[client.Payment]) *client.Error {
+	return s.order(in, waiter{gone: gone, done: saved}, nil)
+}
+
+// order takes an order for a waiter, unless it returns a refusal. It adds the order to the intake, if there is one.
+func (s *Sender) order(in client.Order, wt waiter, call *intake) *client.Error {
 	o, refusal := s.parse(in)
 	if refusal != nil {
 		return refusal
 	}
 	slot := protocol.SlotOf(o.Sender, o.Key)
 	p := s.payments[paymentKey{slot.Payer, slot.Key}]
-	first := p == nil
+	wt.order, wt.first = &o, p == nil
 	switch {
 	case p == nil:
 		if refusal := s.noRoom(&o); refusal != nil {
@@ -85,14 +91,17 @@ func (s *Sender) PayFor(gone customer.Gone, in client.Order, saved customer.Answ
 		p = s.take(slot, s.newNote(o))
 		p.ordered = s.now
 		defer s.admit(p)
-	case p.Order != o && p.saved == nil && saved != nil:
-		s.arbitrate(in, o, saved)
+	case p.Order != o && p.saved == nil && wt.done != nil:
+		s.arbitrate(in, o, wt.done)
 		return nil
 	case p.Order != o:
 		return failure{Refusal: protocol.KeyReused}.explain()
 	}
-	if saved != nil {
-		s.wait(p, waiter{order: &o, first: first, gone: gone, done: saved})
+	if call != nil {
+		call.orders = append(call.orders, paymentKey{slot.Payer, slot.Key})
+	}
+	if wt.done != nil {
+		s.wait(p, wt)
 	} else {
 		p.unattended = true
 	}
@@ -109,47 +118,14 @@ func (s *Sender) arbitrate(in client.Order, o order, done customer.Answer[client
 		done(none, refusal)
 	}
 	s.find(in.Sender, o.Key, failed, func(e *protocol.Escrow, n *note) {
-		if n.Order == o {
-			done(s.outgoing(e, n), nil)
+		if view := s.outgoing(e, n); n.Order == o {
+			if view.State.Final() {
+				s.home.Announce(e, view) // As for any repeat.
+			}
+			done(view, nil)
 		} else {
 			done(client.Payment{}, reused)
 		}
-	})
-}
-
-// Take is Pay for an order whose caller waits only to hear that it was taken, and then for events. The ledger
-// cannot save the refusal of an account that it does not have, or that we only watch, so that is found out first.
-// Nor can one that is short of space.
-func (s *Sender) Take(in client.Order, taken func(*client.Error)) {
-	o, refusal := s.parse(in)
-	take := func() {
-		saved := func(_ client.Payment, refusal *client.Error) { taken(refusal) }
-		switch p := s.payments[paymentKey{o.Sender, protocol.KeyOf(o.Key)}]; {
-		case s.home.Watches(o.Sender):
-			taken(failure{protocol.NotAuthorized, s.home.Ledger.ID}.explain())
-		case p != nil && p.Order != o && p.saved == nil:
-			s.arbitrate(in, o, saved)
-		case p == nil && s.shortOfSpace():
-			if refusal := s.Pay(in, saved); refusal != nil {
-				taken(refusal)
-			}
-		default:
-			taken(s.Pay(in, nil))
-		}
-	}
-	if refusal != nil {
-		taken(refusal)
-		return
-	}
-	if s.home.Knows(o.Sender) {
-		take()
-		return
-	}
-	balance := func(account string) wire.Value { return &protocol.GetBalance{Account: account} }
-	failed := func(_ struct{}, refusal *client.Error) { taken(refusal) }
-	customer.Read(s.home, in.Sender, balance, failed, func(b *protocol.Balance) {
-		s.home.LearnFrom(o.Sender, b)
-		take()
 	})
 }
 
@@ -161,7 +137,7 @@ func (s *Sender) take(slot protocol.Slot, n note) *payment {
 }
 
 func (s *Sender) wait(p *payment, wt waiter) {
-	if p.answer(wt) {
+	if s.answer(p, wt) {
 		return
 	}
 	p.waiters = slices.DeleteFunc(p.waiters, func(wt waiter) bool { return wt.gone != nil && wt.gone() })
@@ -174,18 +150,24 @@ func (s *Sender) wait(p *payment, wt waiter) {
 }
 
 // answer reports whether what we remember of a payment has answered a waiter.
-func (p *payment) answer(wt waiter) bool {
+func (s *Sender) answer(p *payment, wt waiter) bool {
 	switch {
+	case p.keeping == kept && !wt.final && (wt.batched || p.unplaced()):
+		wt.done(s.waiting(p), nil)
 	case p.saved == nil:
 		return false
 	case wt.order != nil && *wt.order != p.Order:
 		wt.done(client.Payment{}, failure{Refusal: protocol.KeyReused}.explain())
-	case p.saved.State.Final(), wt.first:
+	case p.saved.State.Final(), wt.first, wt.batched:
 		wt.done(*p.saved, nil)
 	default:
 		return false
 	}
 	return true
+}
+
+func (s *Sender) answerWaiters(p *payment) {
+	p.waiters = slices.DeleteFunc(p.waiters, func(wt waiter) bool { return s.answer(p, wt) })
 }
 
 // readFor asks the ledger on behalf of the waiters that would be told "pending". Our stream

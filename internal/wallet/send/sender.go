@@ -2,7 +2,8 @@
 //
 // The ledger is its only memory of payments. An order travels in the note of its
 // escrow, and a refusal in the note of a voided slot, so a wallet that loses its
-// disk loses no payment, no receipt and no idempotency key.
+// disk loses no payment, no receipt and no idempotency key. An order that has been
+// answered before it has a slot is kept in a row meanwhile.
 package send
 
 import (
@@ -14,6 +15,7 @@ import (
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/market"
+	"example.com/relay/internal/wallet/state"
 	"example.com/relay/protocol"
 )
 
@@ -26,6 +28,8 @@ type Sender struct {
 	ledgers *ledgerclient.Set
 	market  *market.Market
 	postbox *protocol.Postbox
+	rows    *state.Store
+	serving bool
 	cursor  uint64 // Of the latest change that we have seen.
 
 	diskFull protocol.Instant // When our ledger last refused a slot for want of space.
@@ -43,6 +47,7 @@ type Sender struct {
 	timers    node.Timers[timer]
 	woken     flow.Queue[timer] // Those that have fallen due, by sender.
 	traces    node.Timers[*trace]
+	intakes   node.Timers[*intake]
 
 	standing flow.Recent[protocol.Address, bool] // Receivers that lately accepted automatically.
 
@@ -55,9 +60,9 @@ type Sender struct {
 }
 
 // New returns a sender that knows of no payment.
-func New(c *config.Node, out *node.Outbox, home *customer.Home, ledgers *ledgerclient.Set, m *market.Market, postbox *protocol.Postbox) *Sender {
+func New(c *config.Node, out *node.Outbox, home *customer.Home, ledgers *ledgerclient.Set, m *market.Market, postbox *protocol.Postbox, rows *state.Store) *Sender {
 	return &Sender{
-		config: c, out: out, home: home, ledgers: ledgers, market: m, postbox: postbox,
+		config: c, out: out, home: home, ledgers: ledgers, market: m, postbox: postbox, rows: rows,
 		payments: map[paymentKey]*payment{}, attempts: map[protocol.PaymentID]*payment{}, questions: map[uint64]question{},
 		covered: map[string]protocol.Amount{}, sweeping: sweeping{loose: map[paymentKey]uint64{}},
 		standing: flow.Recent[protocol.Address, bool]{Size: maxStanding},
@@ -130,11 +135,15 @@ func (s *Sender) Ready() protocol.Instant {
 	s.adjust()
 	s.wakePayments()
 	s.letIn()
+	s.keepOverdue()
 	s.sweepOn()
 	for t := range s.traces.Due(s.now) {
 		t.finish()
 	}
 	s.out.WakeAt(s.traces.Next())
+	if next := s.intakes.Next(); next != 0 {
+		return min(next, cmp.Or(s.timers.Next(), next))
+	}
 	return s.timers.Next()
 }
 

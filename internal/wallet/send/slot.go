@@ -1,7 +1,6 @@
 package send
 
 import (
-	"slices"
 	"time"
 
 	"example.com/relay/client"
@@ -155,14 +154,14 @@ func (s *Sender) voided(p *payment, r *protocol.Reply) {
 	}
 	// An order that was taken must still end unasked. Nor may we forget Locks that have left, unless mayPredate
 	// would tell a repeat of them. Its callers wait for that end, since an error would say that nothing has changed.
-	if r.Refusal == protocol.DiskFull && (p.saved != nil || p.unattended || p.Locked && !s.mayPredate(p)) {
+	if r.Refusal == protocol.DiskFull && (p.saved != nil || p.unattended || p.keeping >= writing || p.Locked && !s.mayPredate(p)) {
 		s.park(p)
 		s.after(voidAgain, p)
 		return
 	}
 	// The slot is still free, and a repeat may find the account open, or space on the disk. So this is an error, and no final answer.
 	if p.saved == nil {
-		s.shares.saved(p.slot.Payer)
+		s.placed(p)
 	}
 	s.enter(p, ended)
 	s.forget(p)
@@ -223,8 +222,10 @@ func (s *Sender) recorded(p *payment, e *protocol.Escrow, n *note) {
 	if p.stage == preparing && (e.Slot != p.slot || e.Terms != p.terms) {
 		s.retract(p) // The slot was filled before we started.
 	}
+	// An order whose key turns out to be another's must not get that one's outcome, as if it were its own.
+	anothers := p.saved == nil && p.Order != n.Order && e.Cursor <= s.cursor
 	if p.saved == nil {
-		s.shares.saved(e.Payer)
+		s.placed(p)
 	}
 	view := s.outgoing(e, n)
 	if e.Slot != p.slot {
@@ -235,8 +236,10 @@ func (s *Sender) recorded(p *payment, e *protocol.Escrow, n *note) {
 	if e.State != protocol.Voided && p.terms != e.Terms {
 		s.setTerms(p, e.Terms)
 	}
-	s.home.Announce(e, view)
-	p.waiters = slices.DeleteFunc(p.waiters, p.answer)
+	if !anothers {
+		s.home.Announce(e, view)
+	}
+	s.answerWaiters(p)
 	s.readFor(p)
 	delete(s.loose, paymentKey{e.Payer, e.Key})
 	switch e.State {

@@ -45,11 +45,11 @@ func TestAnOrderThatTheLedgerHasNoSpaceForGetsAnErrorAndIsForgotten(t *testing.T
 	c.Pay(spaceOrder, func(_ client.Payment, refusal *client.Error) { told = refusal })
 	check()
 
-	// It now knows better than to tell a batch that an order was taken.
+	// Nor is a batch told that such an order was taken.
 	inBatch := spaceOrder
 	inBatch.Sender, told = "A:1", nil
 	c.home.Learn("1")
-	c.Take(inBatch, func(refusal *client.Error) { told = refusal })
+	c.Take(nil, []client.Order{inBatch}, func(string) *client.Error { return nil }, func(refused map[int]*client.Error) { told = refused[0] })
 	check()
 }
 

@@ -71,3 +71,12 @@ func (s *Sender) View(e *protocol.Escrow) (client.Payment, bool) {
 	}
 	return s.outgoing(e, n), true
 }
+
+// waiting describes an order that is kept in a row, and has had no attempt.
+func (s *Sender) waiting(p *payment) client.Payment {
+	o := &p.Order
+	return client.Payment{
+		State: client.Pending, Key: o.Key, Sender: s.home.Address(o.Sender).String(), Receiver: o.Receiver.String(),
+		Amount: int64(o.Amount), Memo: o.Memo, Deadline: p.Deadline.Time(), Updated: timeOf(p.ordered),
+	}
+}

@@ -1,0 +1,159 @@
+// Package hooks posts a wallet's offers and outcomes to its provider's endpoint.
+//
+// The ledger's history is the queue of outcomes, so an endpoint can be down for as long as it likes. All that
+// the wallet keeps, in its rows, is which parts of that history it still owes. New outcomes come from its
+// stream, and never wait for older ones. Any that the endpoint does not take are set aside, and tried in passes.
+package hooks
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/relay/client"
+	"example.com/relay/internal/node"
+	"example.com/relay/internal/wallet"
+	"example.com/relay/internal/wallet/hooks/owed"
+	"example.com/relay/internal/wallet/outcomes"
+	"example.com/relay/internal/wallet/state"
+	"example.com/relay/internal/webhook"
+	"example.com/relay/protocol"
+)
+
+// A Poster is one wallet's webhooks.
+type Poster struct {
+	endpoint *webhook.Endpoint
+	ledger   string
+	rows     *state.Store
+	source   *outcomes.Source
+
+	courier atomic.Pointer[courier] // Nil while the rows are not loaded.
+
+	offered node.Bell
+	mu      sync.Mutex
+	changes []wallet.OfferChange // Those that postOffers has yet to see.
+}
+
+// New returns a poster that has yet to run.
+func New(endpoint *webhook.Endpoint, ledger string, rows *state.Store, source *outcomes.Source) *Poster {
+	return &Poster{endpoint: endpoint, ledger: ledger, rows: rows, source: source, offered: node.NewBell()}
+}
+
+// Notify takes the news of a round, in the core's turn.
+func (p *Poster) Notify(news []any) {
+	for _, item := range news {
+		if change, ok := item.(wallet.OfferChange); ok {
+			p.mu.Lock()
+			p.changes = append(p.changes, change)
+			p.mu.Unlock()
+			p.offered.Ring()
+		}
+	}
+}
+
+// Run posts until ctx ends. It fails only if its rows are of a later release.
+func (p *Poster) Run(ctx context.Context) error {
+	var offers sync.WaitGroup
+	defer offers.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	for offering := false; ; {
+		life, err := p.rows.Life(ctx)
+		if err != nil {
+			return nil
+		}
+		var set *owed.Set
+		names := naming{ledger: p.ledger}
+		err = p.rows.Read(life, func(v state.View) (err error) {
+			set, names.Untimed, err = owed.Load(v)
+			return err
+		})
+		if _, refused := err.(protocol.Refusal); refused || life.Err() != nil {
+			node.Sleep(ctx, savePause)
+			continue
+		} else if err != nil {
+			return fmt.Errorf("webhooks: %w", err)
+		}
+		if !offering {
+			offering = true
+			offers.Go(func() { p.postOffers(ctx, names) })
+		}
+		c := newCourier(p.endpoint, p.source, p.rows, names, set)
+		p.courier.Store(c)
+		c.run(life)
+		p.courier.Store(nil)
+	}
+}
+
+// postOffers gives each offer a goroutine for as long as it is open. An offer
+// cannot wait behind a backlog, or behind another that the endpoint chokes on.
+func (p *Poster) postOffers(ctx context.Context, names naming) {
+	var posting sync.WaitGroup
+	defer posting.Wait()
+	for open := map[string]chan struct{}{}; ctx.Err() == nil; p.offered.Await(ctx, time.Hour) {
+		p.mu.Lock()
+		changes := p.changes
+		p.changes = nil
+		p.mu.Unlock()
+		for _, change := range changes {
+			id := change.Payment.ID
+			if stale := open[id]; stale != nil {
+				close(stale)
+				delete(open, id)
+			}
+			if change.Waiting {
+				m := names.message(&change.Event)
+				open[id] = make(chan struct{})
+				m.Stale = open[id]
+				posting.Go(func() { p.endpoint.Deliver(ctx, m) })
+			}
+		}
+	}
+}
+
+// Status is safe to call in the core's turn.
+func (p *Poster) Status() client.WebhookStatus {
+	s := p.endpoint.Status()
+	status := client.WebhookStatus{Delivered: s.Delivered, Failed: s.Failed, LastError: s.LastError, PausedUntil: s.PausedUntil}
+	if c := p.courier.Load(); c != nil {
+		status.OwedSince = c.owedSince()
+	}
+	return status
+}
+
+// Owed reads a page of the outcomes beyond a cursor that the endpoint has yet to take.
+func (p *Poster) Owed(ctx context.Context, after uint64) (client.Webhooks, error) {
+	c := p.courier.Load()
+	if c == nil {
+		return client.Webhooks{}, wallet.Refuse(protocol.Unavailable, "the wallet is catching up with its ledger")
+	}
+	page, err := c.list(ctx, after)
+	page.WebhookStatus = p.Status()
+	return page, err
+}
+
+// A naming makes messages. An ID names a cursor, and a time too, since a lost change may have had that cursor.
+type naming struct {
+	ledger string
+	owed.Untimed
+}
+
+func (n naming) message(e *client.Event) webhook.Message {
+	p, side, untimed := &e.Payment, "outgoing", n.Outcomes
+	if p.Incoming {
+		side = "incoming"
+	} else if p.Key == "" {
+		side = "transfer"
+	}
+	if !p.State.Final() {
+		untimed = n.Offers
+	}
+	id := fmt.Sprintf("%s-%d-%s", n.ledger, e.Cursor, side)
+	if at := protocol.InstantOf(p.Updated); at > untimed {
+		id = fmt.Sprintf("%s-%d", id, int64(at))
+	}
+	return webhook.Message{ID: id, Type: side + "." + string(p.State), Time: p.Updated, Data: p, Cause: strings.SplitN(p.Sender, ":", 2)}
+}
