@@ -34,6 +34,18 @@ groups:
         expr: relay_ledger_conserved == 0
         labels: {severity: page}
         annotations: {summary: "The accounts of {{ $labels.ledger }} do not add up to what was issued. Stop {{ $labels.job }}, and keep its disk."}
+      - alert: RelayLedgerHalted
+        expr: max by (ledger) (relay_ledger_halted) == 1
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.ledger }} has lost what it confirmed, and has stopped. Keep every disk, and see 'The ledger has gone back' in docs/guides/ledger.md."}
+      - alert: RelayLedgerRefused
+        expr: relay_refuses_ledger == 1
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.ledger }} lacks what {{ $labels.job }} saw of it. Tell its operator what this node's log says."}
+      - alert: RelayLedgerDoubted
+        expr: relay_ledger_members_refused > 0 or increase(relay_ledger_revoked_heads_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "A member says that {{ $labels.ledger }} has gone back, and has no good proof. The log of {{ $labels.job }} names it."}
       - alert: RelayLedgerWithoutLeader
         expr: max by (ledger) (relay_ledger_leading) == 0
         for: 15s

@@ -64,6 +64,9 @@ func metrics(s *Status) *sheet {
 	m.flag("reload_failed", "Whether it refused what its files say, and runs by older ones.", s.ReloadFailed != "")
 	m.gauge("clock_seconds", "Its wall clock.", float64(s.Now.UnixMicro())/1e6)
 	m.counter("signatures_checked", "Signatures that it has checked.", protocol.SignaturesChecked())
+	for _, ledger := range s.Refuses {
+		m.flag("refuses_ledger", "Whether a ledger lacks what this node saw of it.", true, "ledger", ledger)
+	}
 	switch {
 	case s.Ledger != nil:
 		m.ledger(s.Ledger)
@@ -81,6 +84,9 @@ const diskFull = "Whether its disk is short of space."
 
 func (m *sheet) ledger(s *ledger.Status) {
 	m.flag("ledger_leading", "Whether this replica leads.", s.Leading, "ledger", s.ID)
+	m.flag("ledger_halted", "Whether it has been shown that it has gone back, and has stopped.", s.HaltedBy != "", "ledger", s.ID)
+	m.gauge("ledger_members_refused", "Members that say, without proof, that it has gone back.", float64(len(s.Lacks)), "ledger", s.ID)
+	m.counter("ledger_revoked_heads", "Heads that it lacked, signed by a key that was revoked.", s.RevokedHeads, "ledger", s.ID)
 	m.flag("ledger_conserved", "Whether what was issued is all either available or held.", s.Issued == s.Available+s.Held, "ledger", s.ID)
 	m.flag("disk_full", diskFull, s.DiskFull)
 	m.counter("ledger_terms", "Elections since genesis.", s.Term, "ledger", s.ID)

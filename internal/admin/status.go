@@ -9,6 +9,7 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/connector"
 	"example.com/relay/internal/ledger"
+	"example.com/relay/internal/ledgerclient"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/notary"
 	"example.com/relay/internal/wallet"
@@ -25,6 +26,7 @@ type Status struct {
 	Ready        bool        `json:"ready"`
 	Unready      string      `json:"unready,omitempty"`       // Why not.
 	ReloadFailed string      `json:"reload_failed,omitempty"` // Why its files are not what is running.
+	Refuses      []string    `json:"refuses,omitempty"`       // The ledgers that lack what it saw of them.
 
 	// A standby has none of these, and any other node has one.
 	Ledger    *ledger.Status    `json:"ledger,omitempty"`
@@ -51,6 +53,9 @@ func (s *server) status(ctx context.Context) (*Status, error) {
 		status.Now = now.Time()
 		if why := unready(now, core); why != nil {
 			status.Ready, status.Unready = false, why.Error()
+		}
+		if caller, ok := core.(interface{ Ledgers() *ledgerclient.Set }); ok {
+			status.Refuses = caller.Ledgers().Refused()
 		}
 		switch core := core.(type) {
 		case *ledger.Replica:

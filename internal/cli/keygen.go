@@ -257,7 +257,7 @@ func (s *starter) write() (drafts []*directory.Draft, err error) {
 	if err := os.MkdirAll(s.folder, 0o700); err != nil {
 		return nil, err
 	}
-	if s.role == config.Notary && !s.replace {
+	if (s.role == config.Notary || s.role == config.Replica) && !s.replace {
 		data := filepath.Join(s.folder, s.file.Data)
 		if err := errors.Join(os.Mkdir(data, 0o700), os.WriteFile(filepath.Join(data, config.FirstRunFile), nil, 0o600)); err != nil {
 			return nil, err

@@ -27,7 +27,7 @@ var Runners = map[config.Role]Runner{
 
 func nodeCommands() []*cobra.Command {
 	return []*cobra.Command{
-		nodeCommand(config.Replica, "Run one replica of a ledger", variant{
+		withLedgerCommands(nodeCommand(config.Replica, "Run one replica of a ledger", variant{
 			// Vouching brings a ledger back while one replica stays down; how much sooner was not measured. It is off because a false
 			// word, as for a disk from a backup, can lose confirmed transfers. Give it for one start, when you know the disk's
 			// history. See journal/restart-rule.md.
@@ -41,7 +41,7 @@ func nodeCommands() []*cobra.Command {
 			// It is off because a false word gives the ledger a wrong time. See journal/bugs/243-lone-start-ahead.md.
 			Flag: "clock-is-right", Role: config.Replica, Run: ledger.RunWith(ledger.Options{ClockIsRight: true}),
 			Usage: "give your word that a lone replica's clock is right, whatever its callers' clocks or its log say",
-		}),
+		})),
 		nodeCommand(config.Notary, "Run a notary"),
 		nodeCommand(config.Connector, "Run a connector", variant{
 			// A standby claims while its connector is down; in one attack it did so in 64 ms. This is off because the process then

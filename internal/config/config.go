@@ -129,6 +129,7 @@ func NewNotarySettings() *NotarySettings { return &NotarySettings{MaxCommittees:
 
 // FirstRunFile, in a connector's data folder, says that it was made with its network and has never run. It then has no
 // payments to look for on ledgers that it does not use, so a network does not start by linking every connector to every ledger.
+// In a replica's it says that the ledger has yet to be founded.
 // In a notary's it says that the folder was made with the key, so the notary has no seat to have forgotten.
 const FirstRunFile = "first-run"
 

@@ -24,6 +24,7 @@ func Run(ctx context.Context, c *config.Node, world node.World) error {
 		return err
 	}
 	core.Recall(world.Disk)
+	defer core.ledgers.KeepHeads(world.Disk, c.Resolve(c.Data))()
 	shell := node.NewShell(c, world)
 	shell.AbandonAfter = time.Second // It claims nothing while it waits for a hung disk, and its files survive a kill.
 	stop, err := postWarnings(c, world, shell)

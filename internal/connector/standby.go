@@ -21,6 +21,7 @@ func RunStandby(ctx context.Context, c *config.Node, world node.World) error {
 		return err
 	}
 	core.Recall(c, world.Disk)
+	defer core.ledgers.KeepHeads(world.Disk, c.Resolve(c.Data))()
 	return node.NewShell(c, world).Run(ctx, core)
 }
 

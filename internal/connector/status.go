@@ -289,8 +289,17 @@ func (c *Connector) Unready() error {
 // Unready says why the standby could not claim, or is nil.
 func (s *Standby) Unready() error { return unready(s.ledgers, ledgersOf(s.listing)) }
 
+// Ledgers are its clients of them all.
+func (c *Connector) Ledgers() *ledgerclient.Set { return c.ledgers }
+
+// Ledgers are its clients of them all.
+func (s *Standby) Ledgers() *ledgerclient.Set { return s.ledgers }
+
 func unready(ledgers *ledgerclient.Set, needed []string) error {
 	for _, ledger := range needed {
+		if why := ledgers.Of(ledger).Refusal(); why != nil {
+			return why
+		}
 		if !ledgers.Of(ledger).Live() {
 			return fmt.Errorf("it has not caught up with ledger %s", ledger)
 		}

@@ -120,6 +120,7 @@ func newCluster(t testing.TB, replicas int, seed uint64) *cluster {
 		name := fmt.Sprint("L/", i)
 		add(config.Replica, name)
 		c.hosts[name].disk, c.hosts[name].data = memdisk.New(), "/data"
+		must(t, MarkFirstStart(c.hosts[name].disk, "/data"))
 		c.replicas = append(c.replicas, c.hosts[name])
 	}
 	add(config.Wallet, "wallet")

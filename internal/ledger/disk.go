@@ -19,7 +19,6 @@ import (
 // The names in a replica's data folder.
 const (
 	lockFile     = "lock"
-	begunFile    = "begun"           // This lone replica has had a currentDir.
 	currentDir   = "replica"         // The log's files, and:
 	stateDir     = "state"           // the store.
 	corruptFile  = "corrupt"         // Left in currentDir when the store is found corrupt while running.
@@ -53,7 +52,7 @@ func (d *disk) has(names ...string) (bool, error) {
 	return err == nil, err
 }
 
-func (d *disk) acquire() (err error) {
+func (d *disk) makeRoot() error {
 	if err := d.fs.MkdirAll(d.root, 0o700); err != nil {
 		return err
 	}
@@ -63,34 +62,18 @@ func (d *disk) acquire() (err error) {
 			return err
 		}
 	}
+	return nil
+}
+
+func (d *disk) acquire() (err error) {
+	if err := d.makeRoot(); err != nil {
+		return err
+	}
 	if d.lock, err = d.fs.Lock(d.path(lockFile)); err != nil {
 		d.lock = nil
 		return fmt.Errorf("is another replica using it? %w", err)
 	}
 	return nil
-}
-
-var errStoreGone = errors.New(`its folder "replica" is gone, and it will not start again from genesis: see "Restore a ledger from a backup" in the ledger's guide`)
-
-// beginOnce keeps a lone replica from taking a store that was moved away for a first start, as when a supervisor starts it during a restore.
-func (d *disk) beginOnce() error {
-	begun, err := d.has(begunFile)
-	if err != nil {
-		return err
-	}
-	if begun {
-		if has, err := d.has(currentDir); has || err != nil {
-			return err
-		}
-		return errStoreGone
-	}
-	if err := d.fs.MkdirAll(d.path(currentDir), 0o700); err != nil {
-		return err
-	}
-	if err := files.SyncDir(d.fs, d.root); err != nil {
-		return err
-	}
-	return files.Touch(d.fs, d.path(begunFile))
 }
 
 func (d *disk) open() (err error) {

@@ -86,3 +86,92 @@ func TestAClientHearsOfAnEraBeforeAnythingInIt(t *testing.T) {
 		}
 	}
 }
+
+// payBeyond has a payment made, which must have a later cursor than a lost one.
+func (c *cluster) payBeyond(lost uint64) {
+	c.t.Helper()
+	c.pay(1)
+	if cursor := c.leader().replica.book.Cursor(); cursor <= lost {
+		c.t.Fatalf("a new payment has the cursor %d, and a lost one had %d", cursor, lost)
+	}
+}
+
+// restoreLone restores a lone replica and starts it, and returns the cursor that is lost.
+func (c *cluster) restoreLone(backup *memdisk.Disk) (lost uint64) {
+	lost = c.replicas[0].replica.book.Cursor()
+	c.restore(backup, RestoreOptions{})
+	c.start(c.replicas[0])
+	return lost
+}
+
+// setClocks puts the clocks of a lone replica and its wallet ahead, or right.
+func (c *cluster) setClocks(ahead time.Duration) {
+	c.replicas[0].skew, c.member("wallet").host.skew = ahead, ahead
+}
+
+const year = 365 * 24 * time.Hour
+
+// The backup has a time that is ahead, so the log's time stands still after each restore.
+func TestASecondRestoreSkipsFurtherThoughTheLogsTimeIsAhead(t *testing.T) {
+	t.Parallel()
+	for name, restoredAhead := range map[string]bool{"by the right clock": false, "after one by the wrong clock": true} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 1, 0).up()
+			h := c.replicas[0]
+			c.pay(1)
+			c.setClocks(year)
+			if c.pay(1); restoredAhead {
+				c.payBeyond(c.restoreLone(h.backUp()))
+			}
+			c.setClocks(0)
+			c.kill(h)
+			c.startWith(h, Options{ClockIsRight: true})
+			c.pay(1)
+			backup := h.backUp()
+			for range 2 {
+				c.pay(3)
+				c.pass(time.Minute)
+				lost := c.restoreLone(backup)
+				c.up().powerOff(h, 0)
+				c.up().payBeyond(lost)
+			}
+		})
+	}
+}
+
+// Nothing in the backup shows that a wrong clock took the cursors a year ahead, but the wallet has seen that.
+// It is beyond the window that the second restore declares, so the ledger stops, and the way out is to restore that.
+func TestARestoreSkipsWhatFollowedARestoreByAWrongClock(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 0).up()
+	c.pay(1)
+	backup := c.replicas[0].backUp()
+	c.setClocks(year)
+	c.payBeyond(c.restoreLone(backup))
+	c.setClocks(0)
+	lost := c.restoreLone(backup)
+	c.wantHalted("wallet")
+	c.restoreLone(c.replicas[0].backUp())
+	c.payBeyond(lost)
+}
+
+// The machines that were given up had been restored by a wrong clock, and the backup does not know it. Their head is in its window all the same.
+func TestANewErasCursorsBeginAboveEveryHeadThatItIsShown(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 0).up()
+	c.pay(1)
+	h, backup := c.replicas[0], c.replicas[0].backUp()
+	c.kill(h)
+	h.skew = year
+	first := c.restore(backup, RestoreOptions{})
+	h.skew = 0
+	c.up().pay(1)
+	c.pass(2 * time.Second)
+	c.pay(1)
+	c.pass(2 * time.Second)
+	lost := c.restoreLone(backup)
+	c.payBeyond(lost)
+	if eras := c.member("wallet").client.Eras(); lost < first.Cursor || eras.Resume(lost) != 1 {
+		t.Errorf("the wallet is told %+v, and the cursor %d is lost", eras, lost)
+	}
+}

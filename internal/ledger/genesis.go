@@ -28,6 +28,11 @@ func Check(c *config.Node, disks vfs.FS) error {
 		return err
 	}
 	d := disk{fs: disks, root: c.Resolve(c.Data)}
+	if len(c.Network.Ledger(c.Self().Ledger).Replicas) == 1 {
+		if err := d.checkFounded(); err != nil {
+			return fmt.Errorf("%s: %w", d.root, err)
+		}
+	}
 	noted, err := files.Read(d.fs, d.path(currentDir, genesisFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil

@@ -49,6 +49,10 @@ func TestNewLinksGainNoLoadAfterAPause(t *testing.T) {
 	}
 }
 
+func repliesIn(effects node.Effects) []node.Envelope {
+	return slices.DeleteFunc(effects.Send, func(e node.Envelope) bool { _, head := e.Message.(*protocol.Head); return head })
+}
+
 func TestReadsLeaveEachRoundShort(t *testing.T) {
 	c := newCluster(t, 1, 0).up()
 	r := c.leader().replica
@@ -57,7 +61,7 @@ func TestReadsLeaveEachRoundShort(t *testing.T) {
 	}
 	most, answered := 0, 0
 	for range 20 {
-		replies := len(r.Ready(c.now).Send)
+		replies := len(repliesIn(r.Ready(c.now)))
 		most, answered = max(most, replies), answered+replies
 	}
 	if answered != 1000 || most > 250 {
@@ -201,7 +205,7 @@ func TestAWalletsPageDoesNotWaitBehindOthers(t *testing.T) {
 		r.Step(c.now, name, &protocol.Request{Body: &protocol.History{Limit: 200}})
 	}
 	var answered []string
-	for _, e := range r.Ready(c.now).Send {
+	for _, e := range repliesIn(r.Ready(c.now)) {
 		answered = append(answered, e.To)
 	}
 	if slices.Sort(answered); !slices.Equal(answered, []string{"carol", "wallet"}) {

@@ -324,29 +324,6 @@ func TestAMajorityOfNewDisksWaitForTheirOperatorsWord(t *testing.T) {
 	}
 }
 
-func TestALedgerWhoseMajorityWasReplacedGivesNoCursorOutTwice(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 3, 0).up()
-	c.pay(1)
-	replaced, behind := c.replicas[:2], c.replicas[2]
-	c.pass(time.Second)
-	c.kill(behind)
-	c.pay(1)
-	lost := c.leader().replica.book.Cursor()
-	for _, h := range replaced {
-		c.kill(h)
-		h.disk = memdisk.New()
-	}
-	c.start(behind)
-	for _, h := range replaced {
-		c.startWith(h, Options{OldMachinesOff: true})
-	}
-	c.pay(1)
-	if cursor := c.leader().replica.book.Cursor(); cursor <= lost {
-		t.Errorf("a new payment has the cursor %d, and a lost one had %d", cursor, lost)
-	}
-}
-
 func TestAPauseStopsALedgerOnlyIfItIsOfAllThatAreUpAndOneIsDown(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 0).up()

@@ -42,6 +42,8 @@ type leader struct {
 	certificates certificates
 	lister       lister
 	service      service
+	heads        heads
+	witnesses    witnesses
 
 	absent map[string]int // The tick at which the link ended with each connector that has an account.
 }
@@ -82,6 +84,7 @@ func newLeader(r *Replica) *leader {
 	_, l.reign = draw(r.seed, l.term)
 	l.absent = map[string]int{}
 	l.reserved.used = map[protocol.EscrowID]bool{}
+	l.heads.told, l.witnesses = map[string]told{}, l.newWitnesses()
 	r.book.ResetExpired()
 	r.book.OnChange, r.book.OnCharter = l.publish, l.adopted
 	l.startVerdicts()
@@ -95,6 +98,7 @@ func (l *leader) step(now protocol.Instant, from string, input any) {
 	if _, ok := input.(node.Tick); ok {
 		l.ticks++
 		l.tickStreams()
+		l.tickHeads()
 		l.reads.first.tick(l.ticks)
 		l.tickVerdicts()
 		l.callAbsent()
@@ -116,6 +120,9 @@ func (l *leader) step(now protocol.Instant, from string, input any) {
 	case l.callers[member.Identity()] != nil:
 		l.service.linked = false
 	}
+	if !l.mayServe(member, input) {
+		return
+	}
 	switch m := input.(type) {
 	case node.Down:
 		l.forget(member.Identity())
@@ -124,7 +131,8 @@ func (l *leader) step(now protocol.Instant, from string, input any) {
 			l.absent[from] = l.ticks
 		}
 	case *protocol.GetEras:
-		l.out.Send(from, &protocol.Eras{Eras: l.book.Eras()})
+		l.out.Send(l.caller(member).name, &protocol.Eras{Eras: l.book.Eras()})
+		l.sendSignedHead(from)
 	case *protocol.Watch:
 		l.watch(l.caller(member), m)
 		l.lister.watched(now, l.caller(member), l.directory)
@@ -168,7 +176,7 @@ func (l *leader) caller(m *config.Member) *caller {
 	if c == nil {
 		c = &caller{name: m.Name, key: m.Identity(), link: m.Key, operator: m.Name == l.ledger.Operator, connector: m.Role == config.Connector}
 		c.wallet = m.Role == config.Wallet && m.Ledger == l.ledger.ID
-		l.callers[m.Identity()] = c
+		l.callers[m.Identity()], l.heads.told[m.Name] = c, told{}
 	}
 	return c
 }
@@ -177,6 +185,8 @@ func (l *leader) forget(identity protocol.PublicKey) {
 	if c := l.callers[identity]; c != nil {
 		c.gone, c.replies, c.asPayee = true, nil, nil
 		l.unwatch(c)
+		l.witnesses.forget(c.name)
+		delete(l.heads.told, c.name)
 		l.lister.meter.Forget(c.name)
 		l.reads.queue.Drop(c.name)
 		l.reads.queue.Drop(pages, c.name)
@@ -199,16 +209,23 @@ func (l *leader) review() {
 func (l *leader) ready(now protocol.Instant) {
 	logTime := max(l.group.Time(now), l.book.Now())
 	l.now = now
+	if !l.judgeHeads(now) {
+		return
+	}
 	l.noteBreak(now, logTime)
 	// Votes wait for the next entry, since to count them sooner would settle nothing sooner, and signatures are cheaper by the batch.
 	if !l.certificates.tally.Heard() || l.mayPropose(now) {
 		l.countVotes()
 	}
 	l.enterQueue()
-	l.queueExpired(now, logTime)
+	if !l.awaitingWitnesses() {
+		l.queueExpired(now, logTime)
+	}
 	l.propose(now, max(logTime, l.earliest))
 	l.serveReads(logTime)
-	l.ask(now)
+	if !l.awaitingWitnesses() {
+		l.ask(now)
+	}
 	l.catchUp(now)
 	l.releaseWallet()
 	l.drainBacklogs()

@@ -37,15 +37,20 @@ type Replica struct {
 	book      *book.Book
 	group     *replication.Group
 	greeted   map[string]bool
-	announced uint64  // The term in which the greeted were last told.
-	founding  uint64  // The term in which it proposed the first era.
-	leader    *leader // Nil unless this replica leads.
-	favoured  []node.Favour
-	strain    node.Strain
-	leap      leapGuard
-	gauge     space.Gauge
-	shortages space.Shortages // Of the other replicas, and of notaries.
-	stopped   bool
+	announced uint64 // The term in which the greeted were last told.
+	founding  uint64 // The term in which it proposed the first era.
+	markUsed  bool   // It has looked for the mark of a first start, since the ledger had an era.
+	founded   bool   // And it found one.
+	// appliedTicks counts from this process's first entry, and so says for how long the ledger has surely had a leader.
+	appliedTicks int
+	revokedHeads uint64  // How many it has been shown, and lacked.
+	leader       *leader // Nil unless this replica leads.
+	favoured     []node.Favour
+	strain       node.Strain
+	leap         leapGuard
+	gauge        space.Gauge
+	shortages    space.Shortages // Of the other replicas, and of notaries.
+	stopped      bool
 }
 
 // Open reads a replica's disk, and returns it ready for its first round.
@@ -100,12 +105,15 @@ func (r *Replica) load(genesis protocol.Hash) (past replication.Past, err error)
 	}
 	lone := len(r.ledger.Replicas) == 1
 	if lone {
-		if err := r.beginOnce(); err != nil {
+		if err := r.checkFounded(); err != nil {
 			return past, err
 		}
 	}
 	if err = r.loadBook(genesis); err == nil {
 		err = r.noteRestore(lone)
+	}
+	if lone && err == nil {
+		err = r.checkFounded() // Its log may have been made only now.
 	}
 	if lone {
 		// It has nobody to copy from or compare with, and must not start again from genesis.
@@ -171,6 +179,7 @@ func (r *Replica) Step(now protocol.Instant, from string, input any) {
 	case node.Strain:
 		r.strain = m
 	case node.Tick:
+		r.appliedTicks += min(r.appliedTicks, 1)
 		r.tickLeap(m.Passed)
 		r.favourPayees()
 	case space.Reading:
@@ -207,6 +216,7 @@ func (r *Replica) Ready(now protocol.Instant) node.Effects {
 	}
 	r.clock = now
 	r.group.Advance(now)
+	r.useUpMark()
 	r.group.Cursor = r.book.Cursor()
 	r.checkLeading()
 	if r.leader != nil {
@@ -215,6 +225,9 @@ func (r *Replica) Ready(now protocol.Instant) node.Effects {
 	r.group.Flush()
 	r.favour()
 	effects := r.out.Take()
+	if r.leader != nil {
+		effects.Send = r.leader.withHeads(effects.Send)
+	}
 	if err := r.store.Err(); err != nil {
 		// Some answer in this round may rest on a read that failed.
 		r.stopped = true
@@ -272,8 +285,13 @@ func (r *Replica) announce(to string) {
 type machine struct{ *Replica }
 
 func (m machine) Apply(at raftlog.Position, data []byte) {
+	m.appliedTicks = max(m.appliedTicks, 1)
+	before := m.book.History().Halted()
 	if m.leader == nil || !m.leader.apply(at, data) {
 		m.applyEntry(at.Index, data)
+	}
+	if halt := m.book.History().Halted(); halt != before && halt != nil {
+		slog.Error(errHalted(halt).Error())
 	}
 }
 

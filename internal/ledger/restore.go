@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -39,7 +40,7 @@ func Restore(c *config.Node, fs vfs.FS, o RestoreOptions) (began protocol.Era, e
 	if err != nil {
 		return began, err
 	}
-	beginning := b.nextEra(o)
+	beginning := b.nextEra(o, b.shown())
 	return beginning.Era, errors.Join(b.begin(beginning, o.Seed), b.Close())
 }
 
@@ -94,18 +95,43 @@ func (b *backup) end() protocol.Head {
 	return head
 }
 
-// nextEra declares all that the backup may lack.
-func (b *backup) nextEra(o RestoreOptions) *era.Beginning {
+// shown has the head that stopped the ledger, if one did.
+func (b *backup) shown() []protocol.Head {
+	if halt := b.book.History().Halted(); halt != nil {
+		return []protocol.Head{halt.Proof.Head}
+	}
+	return nil
+}
+
+// nextEra declares all that the backup may lack, which includes some heads unless it has them.
+func (b *backup) nextEra(o RestoreOptions, lost []protocol.Head) *era.Beginning {
 	history := b.book.History()
-	e := &era.Beginning{Era: protocol.Era{Kept: b.sure, Last: b.book.Cursor(), Began: o.Now}}
+	e := &era.Beginning{Era: protocol.Era{Kept: b.sure, Last: b.book.Cursor(), Began: max(o.Now, b.book.Now())}}
 	e.ID, _ = draw(o.Seed, 0)
 	// No ledger makes a change each microsecond. If a wrong clock has taken the cursor beyond the time, it must still grow with the time.
 	e.Cursor = uint64(o.Now)
 	if e.Last >= e.Cursor {
 		e.Cursor = e.Last + uint64(o.Now)/slowSkip
 	}
-	if since := o.LostSince; since != 0 && since <= e.Kept.Time {
-		e.Kept = history.Before(since)
+	widen := func(since protocol.Instant) {
+		if before := history.Before(since); before.Index < e.Kept.Index {
+			e.Kept = before
+		}
+	}
+	if o.LostSince != 0 {
+		widen(o.LostSince)
+	}
+	for _, head := range lost {
+		if history.Has(head) {
+			continue
+		}
+		widen(head.Time)
+		if head.Cursor >= e.Cursor {
+			e.Cursor = beyond(head.Cursor)
+		}
+		if !slices.Contains(e.Abandons, head.Era) {
+			e.Abandons = append(e.Abandons, head.Era)
+		}
 	}
 	e.Kept.Time = min(e.Kept.Time, o.Now) // The time in the log may have been wrong.
 	return e
@@ -118,6 +144,9 @@ const slowSkip = 256
 func (b *backup) begin(e *era.Beginning, seed protocol.Hash) error {
 	// In a history that goes on, an entry that no leader made could displace what others have committed.
 	if err := b.beginHistory(); err != nil {
+		return err
+	}
+	if err := b.removeMark(); err != nil {
 		return err
 	}
 	_, reign := draw(seed, 0)

@@ -447,6 +447,7 @@ func TestARunningReplicaReadsItsFreeSpace(t *testing.T) {
 	ctx, stop := context.WithCancel(t.Context())
 	var status Status
 	w.Disk = fullDisk{memdisk.New()}
+	must(t, MarkFirstStart(w.Disk, "/data"))
 	w.Attach = func(shell *node.Shell) {
 		go func() {
 			defer stop()

@@ -17,8 +17,14 @@ type Status struct {
 	// DiskFull says that its own disk is short of space. The ledger refuses new work unless a majority is up and has space.
 	DiskFull bool `json:"disk_full,omitempty"`
 	// How many callers are still catching up with its changes, and how many changes the last of them lacks.
-	Behind int    `json:"behind"`
-	Lag    uint64 `json:"lag"`
+	Behind int            `json:"behind"`
+	Lag    uint64         `json:"lag"`
+	Era    protocol.EraID `json:"era"`
+	// HaltedBy names the member that showed that the ledger has gone back. It then serves nobody.
+	HaltedBy string `json:"halted_by,omitempty"`
+	// Lacks names the members that say so without proof, and that this leader does not serve.
+	Lacks        []string `json:"lacks,omitempty"`
+	RevokedHeads uint64   `json:"revoked_heads,omitempty"` // Those that it lacked, and whose signer's key was revoked.
 	// Conservation: Issued, net of what was redeemed, equals Available plus Held.
 	Issued    protocol.Amount `json:"issued"`
 	Available protocol.Amount `json:"available"`
@@ -30,7 +36,12 @@ func (r *Replica) Status() Status {
 	s := Status{ID: r.ledger.ID, Leading: r.leader != nil, Term: r.group.Term(), Cursor: r.book.Cursor(), Escrows: r.book.HeldCount()}
 	s.DiskFull = r.gauge.Level != space.Ample
 	s.Issued, s.Available, s.Held = r.book.Totals()
+	s.Era, s.RevokedHeads = r.book.History().Head().Era, r.revokedHeads
+	if halt := r.book.History().Halted(); halt != nil {
+		s.HaltedBy = halt.By
+	}
 	if r.leader != nil {
+		s.Lacks = r.leader.witnesses.refused()
 		for _, c := range r.leader.watchers.behind {
 			s.Behind, s.Lag = s.Behind+1, max(s.Lag, s.Cursor-min(c.stream.cursor, s.Cursor))
 		}
@@ -45,6 +56,9 @@ func (r *Replica) serving() bool { return r.group.Serving() && r.book.History().
 func (r *Replica) Unready() error {
 	if doubt := r.group.Doubt(); doubt != nil {
 		return doubt
+	}
+	if halt := r.book.History().Halted(); halt != nil {
+		return errHalted(halt)
 	}
 	if r.stopped || !r.serving() {
 		return errors.New("it has not caught up with the other replicas")

@@ -320,6 +320,12 @@ func (c *Client) Step(now protocol.Instant, from string, input any) {
 		} else {
 			c.hearLeader(from, m)
 		}
+	case *protocol.Head:
+		c.hearHead(from, *m, nil)
+	case *protocol.SignedHead:
+		c.hearHead(from, m.Head, m)
+	case *protocol.Lacking:
+		c.hearLacking(from, m)
 	case *protocol.Eras:
 		c.hearEras(from, m.Eras)
 	case *protocol.Reply:

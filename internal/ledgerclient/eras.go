@@ -17,6 +17,9 @@ type history struct {
 	era     protocol.EraID   // Zero until a leader has named one.
 	lineage protocol.Lineage // Nil until it has been read.
 	changes flow.Limit
+	witness protocol.Witness // The furthest that we have seen this era go.
+	unsaved bool
+	lacking *protocol.Lacking // Why we refuse the ledger, or nil.
 	// offer is the latest word of a leader in another era. It is not followed until it has told us its lineage.
 	offer *offer
 }
@@ -41,8 +44,9 @@ func (c *Client) hearLeader(from string, m *protocol.Leading) {
 		h.offer = &offer{from: from, Leading: *m}
 		c.askForEra(c.now)
 	case m.Term >= c.term:
-		h.era = m.Era
-		c.introduce(from, h.lineage == nil && h.era != protocol.EraID{})
+		if h.era = m.Era; h.era != (protocol.EraID{}) {
+			c.introduce(from, h.lineage == nil)
+		}
 		c.follow(from, m.Term)
 	default:
 		c.rival = from
@@ -51,6 +55,7 @@ func (c *Client) hearLeader(from string, m *protocol.Leading) {
 
 // introduce sends what must come first on the link to a leader.
 func (c *Client) introduce(leader string, wantEras bool) {
+	c.out.Send(leader, new(c.history.witness))
 	if wantEras {
 		c.out.Send(leader, &protocol.GetEras{})
 	}
@@ -75,6 +80,7 @@ func (c *Client) hearEras(from string, lineage protocol.Lineage) {
 	switch o := h.offer; {
 	case o != nil && o.asked && o.from == from && o.Era == era:
 		h.era, h.lineage, h.offer = era, lineage, nil
+		h.witness, h.unsaved, h.lacking = protocol.Witness{}, true, nil // The leader sends a head after its lineage.
 		c.startAfresh()
 		c.follow(from, o.Term)
 	case from == c.leader && h.lineage == nil && era == h.era && len(lineage) > 0:

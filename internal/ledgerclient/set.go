@@ -12,6 +12,7 @@ type Set struct {
 	out     *node.Outbox
 	byID    map[string]*Client
 	all     []*Client
+	cache   cache
 }
 
 // NewSet returns an empty set.
@@ -39,6 +40,7 @@ func (s *Set) Dormant(ledger string) *Client {
 	c := s.byID[ledger]
 	if c == nil {
 		c = newDormant(s.network.Ledger(ledger), s.out)
+		s.cache.recall(c)
 		s.byID[ledger], s.all = c, append(s.all, c)
 	}
 	return c
@@ -67,4 +69,5 @@ func (s *Set) Ready(now protocol.Instant) {
 	for _, c := range s.all {
 		c.Ready(now)
 	}
+	s.saveHeads(now)
 }

@@ -211,7 +211,7 @@ func (c *creation) enrol(node Node) (err error) {
 			}
 		}
 	}
-	if node.Role == config.Connector {
+	if node.Role == config.Connector || node.Role == config.Replica {
 		if err := os.WriteFile(filepath.Join(c.Path(node.Name, DataFolder), config.FirstRunFile), nil, 0o600); err != nil {
 			return err
 		}

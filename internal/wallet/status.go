@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/ledgerclient"
 	"example.com/relay/protocol"
 )
 
@@ -31,6 +32,9 @@ func (w *Wallet) Unready() error {
 	if err := w.rows.Unready(); err != nil && w.home.Live() {
 		return err
 	}
+	if why := w.home.Refusal(); why != nil {
+		return why
+	}
 	if !w.Serving() || !w.home.Live() {
 		return errors.New("it has not caught up with its ledger")
 	}
@@ -39,6 +43,9 @@ func (w *Wallet) Unready() error {
 	}
 	return nil
 }
+
+// Ledgers are its clients of them all.
+func (w *Wallet) Ledgers() *ledgerclient.Set { return w.ledgers }
 
 // Status takes time in proportion to the directory.
 func (w *Wallet) Status(now protocol.Instant) Status {

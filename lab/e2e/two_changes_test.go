@@ -89,7 +89,7 @@ func TestAnEntryFromABackupIsRefusedUntilItHasBothRevocations(test *testing.T) {
 
 	t.run("relay keys sign A --identities old/identities >4.json && relay directory add 4.json")
 	t.wantRevoked("4.json", stolen...)
-	t.run("cp directory.json old && relay check successor/node.toml && relay check A.operator/node.toml")
+	t.run("cp directory.json old && relay ledger found successor/node.toml && relay check successor/node.toml && relay check A.operator/node.toml")
 }
 
 func TestAReloadFailsIfTheNodeHasARivalOfItsFirmsEntry(test *testing.T) {
@@ -368,7 +368,7 @@ func TestARevocationAfterTwoReplacementsDoesNotListTheLostKey(test *testing.T) {
 	if (&directory.Draft{Entry: *t.entry("3.json")}).Node("A/a").Key == lost {
 		t.Error("the entry that follows both copies lists the lost key")
 	}
-	t.run("relay directory add 3.json && relay check successor/node.toml")
+	t.run("relay directory add 3.json && relay ledger found successor/node.toml && relay check successor/node.toml")
 	t.expect(1, "relay keys sign A --identities old/identities", "[A/a]")
 }
 
@@ -384,7 +384,7 @@ func TestADisputedNodeThatIsNotListedWithItsKeyCanBeGivenANewOne(test *testing.T
 	t.expect(1, now+"relay keys change successor/node.toml --identities old/identities", "the directory lists")
 
 	t.run(fmt.Sprintf(revoke, "successor"))
-	t.run("relay check successor/node.toml && relay keys sign A --identities old/identities")
+	t.run("relay ledger found successor/node.toml && relay check successor/node.toml && relay keys sign A --identities old/identities")
 	t.expect(1, fmt.Sprintf(revoke, "spare"), "the directory lists") // No longer can a folder that was left behind take its place.
 }
 
@@ -399,7 +399,7 @@ func TestAFolderThatBothBranchesReplacedCannotSettleTheirDispute(test *testing.T
 	t.expect(0, fmt.Sprintf(revoke, "A.operator"), "[A/a]")
 
 	t.expect(1, fmt.Sprintf(revoke, "A.a"), "the directory lists")
-	t.run(fmt.Sprintf(revoke, "successor") + " && relay check successor/node.toml")
+	t.run(fmt.Sprintf(revoke, "successor") + " && relay ledger found successor/node.toml && relay check successor/node.toml")
 }
 
 // Only the replica remembers the operator's first successor, which is lost. The second comes from a backup.

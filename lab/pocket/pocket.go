@@ -42,6 +42,9 @@ type Network struct {
 	*testing.T
 	Local *local.Network
 	Nodes map[string]*Node
+	// Witnessed has members show their heads to a replica whose disk a test has swapped without Restore, which stops it.
+	// Otherwise it is as if they had all lost those, which is the worst case for what they do next.
+	Witnessed bool
 }
 
 // A Node is one member. Its Config, Disk, Wrap and Flags may be changed while it is stopped.
@@ -52,7 +55,9 @@ type Node struct {
 	Flags  ledger.Options // For a replica.
 	Ahead  atomic.Int64   // How far its clock is ahead, as a time.Duration.
 
-	stop func()
+	stop        func()
+	left        *memdisk.Disk // As its last process, or a restore, left it.
+	unwitnessed bool
 }
 
 // New starts a network, and returns once it is ready.
@@ -92,6 +97,15 @@ func (n *Network) Start(name string) {
 	}[one.Config.Self().Role]
 	world := node.World{Disk: one.Disk, Now: func() protocol.Instant { return node.Real().Now().Add(time.Duration(one.Ahead.Load())) }}
 	world.Wrap = one.Wrap
+	one.unwitnessed = one.unwitnessed || one.left != nil && one.left != one.Disk && one.Config.Self().Role == config.Replica
+	if wrap := one.Wrap; one.unwitnessed && !n.Witnessed {
+		world.Wrap = func(core node.Core) node.Core {
+			if wrap != nil {
+				core = wrap(core)
+			}
+			return unwitnessed{core}
+		}
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan struct{})
 	go func() {
@@ -107,7 +121,17 @@ func (n *Network) Start(name string) {
 func (n *Network) Stop(name string) {
 	one, synced := n.Nodes[name], n.Backup(name)
 	one.stop()
-	one.Disk = synced
+	one.Disk, one.left = synced, synced
+}
+
+// unwitnessed is a replica that is shown no heads.
+type unwitnessed struct{ node.Core }
+
+func (u unwitnessed) Step(now protocol.Instant, from string, input any) {
+	if _, ok := input.(*protocol.Witness); ok {
+		input = new(protocol.Witness)
+	}
+	u.Core.Step(now, from, input)
 }
 
 // Backup copies what a node has synced.
@@ -115,7 +139,7 @@ func (n *Network) Backup(name string) *memdisk.Disk {
 	return n.Nodes[name].Disk.CrashClone(vfs.CrashCloneCfg{})
 }
 
-// Wipe gives a node an empty data folder.
+// Wipe gives a node an empty data folder. A replica's is marked for a first start.
 func (n *Network) Wipe(name string) {
 	one := n.Nodes[name]
 	one.Disk = memdisk.New()
@@ -124,12 +148,16 @@ func (n *Network) Wipe(name string) {
 	for ; path != filepath.Dir(path); path = filepath.Dir(path) {
 		n.Check(files.SyncDir(one.Disk, filepath.Dir(path)))
 	}
+	if one.Config.Self().Role == config.Replica {
+		n.Check(ledger.MarkFirstStart(one.Disk, one.Config.Resolve(one.Config.Data)))
+	}
 }
 
 // Restore gives a stopped replica a copy of a backup, and begins a new era on that.
 func (n *Network) Restore(name string, backup *memdisk.Disk) protocol.Era {
 	one := n.Nodes[name]
 	one.Disk = backup.CrashClone(vfs.CrashCloneCfg{})
+	one.left = one.Disk
 	o := ledger.RestoreOptions{Now: node.Real().Now().Add(time.Duration(one.Ahead.Load()))}
 	rand.Read(o.Seed[:])
 	era, err := ledger.Restore(one.Config, one.Disk, o)

@@ -90,7 +90,11 @@ type disk interface {
 func newDisk(role config.Role) disk {
 	switch role {
 	case config.Replica:
-		return &ledgerDisk{memdisk.New(), memdisk.New()}
+		d := &ledgerDisk{memdisk.New(), memdisk.New()}
+		if err := ledger.MarkFirstStart(d.Disk, "/data"); err != nil {
+			panic(err)
+		}
+		return d
 	case config.Notary:
 		return &notaryDisk{memstore.New(), memstore.New()}
 	}

@@ -9,14 +9,17 @@ import (
 
 // Has reports whether a head is of this history.
 func (h *History) Has(head protocol.Head) bool {
-	if head.Index > h.head.Index {
+	if head == (protocol.Head{}) {
+		return true
+	}
+	if head.Index > h.head.Index || !slices.ContainsFunc(h.eras, func(e Beginning) bool { return e.ID == head.Era }) {
 		return false
 	}
 	// The reign that has the entry is the last to follow an earlier one.
 	i, _ := slices.BinarySearchFunc(h.reigns, head.Index, func(r reign, index uint64) int { return cmp.Compare(r.Before.Index, index) })
 	switch {
 	case i == 0:
-		return true // It is zero, or too old to be checked.
+		return true // It is too old to be checked.
 	case h.reigns[i-1].ID != head.Reign:
 		return false
 	case len(h.recent) == 0 || head.Index < h.recent[0].index:

@@ -1,0 +1,210 @@
+package ledger
+
+import (
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/flow"
+	"example.com/relay/internal/ledger/era"
+	"example.com/relay/protocol"
+)
+
+// If all a ledger's disks go back together, its replicas cannot tell. Its callers can, and this file is how a leader hears them.
+
+// witnessTicks is how long a ledger that has just started waits to be shown that it has gone back: time to
+// dial a member, to say who leads, and to have its answer. The wait ends sooner if all have answered.
+func (r *Replica) witnessTicks() int {
+	const messages, least, most = 6, 500 * time.Millisecond, 1500 * time.Millisecond
+	return int(min(max(messages*r.ledger.Bounds().Message, least), most) / TickEvery)
+}
+
+// witnesses is what a leader knows of its callers' heads. All of it is by the caller's name.
+type witnesses struct {
+	awaited  map[string]bool // The wallet and the connectors that have yet to speak. Nil once the wait is over.
+	deferred map[string]bool // Those that asked for something meanwhile, and will be told to ask again.
+
+	// A head that the book lacks may be a later leader's, so it is judged only after a barrier. Its caller is not served meanwhile.
+	lacking          map[string]protocol.Head
+	waiting, behind  []string // For the next barrier, and for this one.
+	barrier          uint64
+	halt             *era.Halt // Once there is proof, nobody is served.
+	haltBarrier      uint64
+	floor            uint64 // A lost change had a cursor that the book has yet to pass, and this is beyond it.
+	proposed         uint64 // The index of the entry that has the halt or the floor.
+	checks, warnings flow.Limit
+}
+
+func (l *leader) newWitnesses() witnesses {
+	w := witnesses{lacking: map[string]protocol.Head{}, checks: flow.Limit{PerSecond: 1, Burst: 10}, warnings: flow.Limit{PerSecond: 1, Burst: 60}}
+	if l.founded || l.appliedTicks >= l.witnessTicks() {
+		return w // The operator says that nobody has seen the ledger, or it has had a leader for that long.
+	}
+	w.awaited, w.deferred = map[string]bool{}, map[string]bool{}
+	for i := range l.directory.Members {
+		if name := l.directory.Members[i].Name; name == l.ledger.Wallet || l.hasConnector(name) {
+			w.awaited[name] = true
+		}
+	}
+	return w
+}
+
+func (l *leader) awaitingWitnesses() bool { return l.witnesses.awaited != nil }
+
+// mayServe reports whether to act on a member's input.
+func (l *leader) mayServe(member *config.Member, input any) bool {
+	w := &l.witnesses
+	switch m := input.(type) {
+	case *protocol.Witness:
+		l.hearWitness(l.caller(member).name, m)
+		return false
+	case *protocol.GetEras, *protocol.Watch, *protocol.Request:
+	default:
+		return true
+	}
+	if _, lacking := w.lacking[member.Name]; lacking || w.halt != nil {
+		return false
+	}
+	if !l.awaitingWitnesses() {
+		return true
+	}
+	delete(w.awaited, member.Name) // It would have begun with its head, if it had one.
+	l.endWait()
+	if !l.awaitingWitnesses() || member.Role != config.Wallet && member.Name != l.ledger.Operator && forClaims(input) {
+		return true
+	}
+	w.deferred[l.caller(member).name] = true
+	return false
+}
+
+// forClaims reports whether a connector needs an input served if it is to claim in time. That cannot wait for other
+// members, and does no harm on a ledger that has gone back: a claim only carries a signature that exists.
+func forClaims(input any) bool {
+	m, ok := input.(*protocol.Request)
+	if !ok {
+		return true
+	}
+	switch m.Body.(type) {
+	case *protocol.Claim, *protocol.Executions, *protocol.History, *protocol.GetBalance, *protocol.Find, *protocol.GetStatus:
+		return true
+	}
+	return false
+}
+
+func (l *leader) hearWitness(from string, m *protocol.Witness) {
+	w, history := &l.witnesses, l.book.History()
+	delete(w.awaited, from)
+	seen, lacks := m.Seen, history.Lacks(m.Seen)
+	if s := m.Signed; s != nil && history.Lacks(s.Head) {
+		seen, lacks = s.Head, true
+		if w.halt == nil && l.genuine(from, s) {
+			w.halt, w.haltBarrier = &era.Halt{By: from, Proof: *s}, l.group.Barrier()
+		}
+	} else if s != nil && l.awaitingWitnesses() && s.Cursor >= l.book.Cursor() && !history.Has(s.Head) && l.genuine(from, s) {
+		w.floor = max(w.floor, beyond(s.Cursor))
+	}
+	switch {
+	case lacks:
+		if w.lacking[from] = seen; !slices.Contains(w.waiting, from) {
+			w.waiting = append(w.waiting, from)
+		}
+	default:
+		delete(w.lacking, from)
+		if m.Seen != (protocol.Head{}) {
+			l.sendSignedHead(from) // This ends an alarm that it may have raised.
+		}
+	}
+}
+
+// genuine reports whether one of the replicas signed a head, with a key that is still good.
+func (l *leader) genuine(from string, s *protocol.SignedHead) bool {
+	if !l.witnesses.checks.Allow(l.now, from, 1) || !s.Key.Signed(s.Statement(l.ledger.ID), s.Signature) {
+		return false
+	}
+	if signer := l.directory.Holder(s.Key); signer != nil && slices.Contains(l.ledger.Replicas, signer.Name) {
+		return true
+	}
+	if l.directory.Member(l.name).Firm.Revoked(s.Key.Key()) {
+		l.revokedHeads++
+		l.warn(from, "a member has a head that this ledger lacks, under a key that was revoked: either the ledger has gone back, or a thief made it", s.Head)
+	}
+	return false
+}
+
+// warn logs for each member once a minute.
+func (l *leader) warn(member, what string, seen protocol.Head) {
+	if w := &l.witnesses; w.warnings.Allow(l.now, member+what, w.warnings.Burst) {
+		slog.Warn(what, "member", member, "era", seen.Era, "index", seen.Index, "time", seen.Time.Time())
+	}
+}
+
+// judgeHeads does a round's work for the witnesses, and reports whether the leader may go on to its own.
+func (l *leader) judgeHeads(now protocol.Instant) bool {
+	w := &l.witnesses
+	if len(w.behind) > 0 && l.group.Passed(w.barrier) {
+		l.refuseLacking(w.behind)
+		w.behind = nil
+	}
+	if len(w.behind) == 0 && len(w.waiting) > 0 {
+		w.behind, w.waiting, w.barrier = w.waiting, nil, l.group.Barrier()
+		l.out.WakeAt(now.Add(time.Microsecond)) // A lone replica has passed it already.
+	}
+	switch {
+	case w.proposed > l.book.History().Head().Index:
+	case w.halt != nil && l.group.Passed(w.haltBarrier):
+		l.refuseLacking([]string{w.halt.By})
+		e := l.newEntry(0)
+		e.Halt = w.halt
+		w.proposed = l.enter(now, e, nil)
+	case w.halt == nil && w.floor > l.book.Cursor():
+		e := l.newEntry(0)
+		e.Floor = w.floor
+		w.proposed = l.enter(now, e, nil)
+	}
+	if l.awaitingWitnesses() {
+		l.endWait()
+	}
+	return w.halt == nil
+}
+
+func (l *leader) refuseLacking(names []string) {
+	for _, name := range names {
+		if seen, lacking := l.witnesses.lacking[name]; lacking {
+			l.warn(name, "a member says that this ledger lacks what it saw, and is not served", seen)
+			l.out.Send(name, &protocol.Lacking{Seen: seen, Have: l.book.History().Head()})
+		}
+	}
+}
+
+// endWait does so if it is time, and has those who were put off ask again.
+func (l *leader) endWait() {
+	w := &l.witnesses
+	if len(w.awaited) > 0 && l.appliedTicks < l.witnessTicks() || w.halt != nil || w.floor > l.book.Cursor() {
+		return
+	}
+	w.awaited = nil
+	for _, name := range slices.Sorted(maps.Keys(w.deferred)) {
+		l.announce(name)
+	}
+}
+
+func (w *witnesses) forget(name string) {
+	delete(w.lacking, name)
+	delete(w.deferred, name)
+}
+
+// refused names the callers whose heads have been judged.
+func (w *witnesses) refused() []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(w.lacking)), func(name string) bool {
+		return slices.Contains(w.waiting, name) || slices.Contains(w.behind, name)
+	})
+}
+
+// errHalted says why a ledger has stopped.
+func errHalted(h *era.Halt) error {
+	return fmt.Errorf(`the ledger has stopped, because it has gone back: %s showed that it once had entry %d of era %s, at %s, which these disks lack: see "The ledger has gone back" in the ledger's guide`,
+		h.By, h.Proof.Index, h.Proof.Era, h.Proof.Time.Time().Format(time.RFC3339))
+}
