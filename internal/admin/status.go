@@ -35,8 +35,14 @@ type Status struct {
 	Wallet    *wallet.Status    `json:"wallet,omitempty"`
 }
 
+// release is set by the linker, in the archives of one.
+var release string
+
 // Version names the source that this program was built from.
 func Version() string {
+	if release != "" {
+		return release
+	}
 	if build, ok := debug.ReadBuildInfo(); ok && build.Main.Version != "" {
 		return build.Main.Version
 	}

@@ -3,6 +3,7 @@ package cli
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"os"
@@ -107,6 +108,12 @@ func versionCommand() *cobra.Command {
 		Run: func(cmd *cobra.Command, _ []string) {
 			out := cmd.OutOrStdout()
 			fmt.Fprintf(out, "relay %s, built with %s\n", admin.Version(), runtime.Version())
+			// A build from a tree with no history has no version, so only this tells two such apart.
+			if self, err := os.Executable(); err == nil {
+				if program, err := os.ReadFile(self); err == nil {
+					fmt.Fprintf(out, "program: sha256 %x\n", sha256.Sum256(program))
+				}
+			}
 			fmt.Fprintf(out, "links: %s\n", link.Version)
 			fmt.Fprintf(out, "configuration and directory: format %d\n", config.Format)
 			fmt.Fprintf(out, "data folders: format %d\n", migrate.Format)
