@@ -203,4 +203,6 @@ type Grant struct {
 	Client  string    `json:"client"` // The application's wallet address.
 	Created time.Time `json:"created"`
 	Allows  []string  `json:"allows"` // In the words of the consent page.
+
+	Suspended bool `json:"suspended,omitempty"` // Until it is confirmed: see Suspended.
 }

@@ -1,5 +1,7 @@
 # Open Payments on a disk that may be old
 
+This design was replaced by [Open Payments on rows](open-payments-on-rows.md).
+
 **Problem.** A wallet keeps nothing that money depends on, so it can lose its disk. Open Payments brings two such things:
 what a grant has spent, and whether it was revoked. A quote is easy: its ID is the payment's idempotency key. But a payment
 has only one key, so the ledger cannot also count a grant's payments by it.

@@ -38,7 +38,7 @@ var rules = []rule{
 			"internal/connector/", "internal/delay", "internal/flow", "internal/ledger/", "internal/ledgerclient",
 			"internal/notary/", "internal/wallet/",
 		},
-		except:    []string{"internal/ledger/store", "internal/notary/store", "internal/wallet/api", "internal/wallet/openpayments"},
+		except:    []string{"internal/ledger/store", "internal/notary/store", "internal/wallet/api", "internal/wallet/openpayments/"},
 		forbidden: []string{"os/", "net/", "runtime/", "syscall", "github.com/cockroachdb/pebble/v2"},
 	},
 	{

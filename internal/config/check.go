@@ -189,6 +189,7 @@ func (n *Node) Warnings() []error {
 	r.ledgers("its pairs are left out until a peer tells of it", nil)
 	r.need(n.Network.thief == "", "key_file", stolenKey, n.Network.thief)
 	r.secrets()
+	r.privateWallets()
 	if role := n.Self().Role; role == Connector || role == Wallet {
 		trust := n.Trust.Keys()
 		r.need(len(trust.Notaries) > 3*trust.F, "trust", "atomic payments will be refused: f = %d takes %d notaries, and %d are named",

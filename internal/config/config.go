@@ -192,7 +192,7 @@ type WalletSettings struct {
 	MaxLock Duration `toml:"max_lock,omitempty" comment:"How long after its deadline a universal payment may keep a sender's money locked, unless the order says. '2m' if left out."`
 
 	// OpenPayments lets standard clients pay and bill; that is no gain in speed, and none was measured. It is off because it
-	// answers strangers, and keeps grants and bills on the wallet's own disk. Turn it on when customers use such clients. See
+	// answers strangers, and keeps what they ask for in the wallet's rows. Turn it on when customers use such clients. See
 	// journal/open-payments.md.
 	OpenPayments bool `toml:"open_payments" comment:"Also speak Open Payments, under /op/ at its URL in the directory."`
 	// PrivateWallets lets Open Payments work between wallets on one machine or a private network; there is no gain to measure.

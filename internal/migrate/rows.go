@@ -32,6 +32,7 @@ var errNothingYet = errors.New("there is nothing to copy")
 // rowSteps run in this order.
 var rowSteps = []rowStep{
 	{"webhooks", copyWebhooks},
+	{"open-payments", openPayments},
 }
 
 // Rows is what a rowStep has to work with.

@@ -1,12 +1,12 @@
 # 642. If the ledger and the wallet's disk both go back, a grant's later payments and its revocation are forgotten
 
-- State: open
+- State: fixed
 - Class: B
 - Takes: an operator's act
 - Found by: a tester of the fixes
 - Tests: `TestARevocationOutlivesTheLedgerAndTheDiskGoingBackTogether`, `TestARevocationOutlivesARestoreBeforeAnEmptyDiskHasReadIt`
 
-**How it shows.** The ledger and the wallet's disk both go back to before a payment, a rotation or a revocation, and no later disk has mended the ledger in between. An empty disk counts as one that has gone back, since it takes its grants and keys from the ledger, until it has read them ([bug 825](825-lost-disk-then-a-restore.md)). The token works again, and the grant can spend that amount again. The account has had the money back, but a receiver on another ledger keeps it.
+**How it showed.** The ledger and the wallet's disk both go back to before a payment, a rotation or a revocation, and no later disk has mended the ledger in between. An empty disk counts as one that has gone back, since it takes its grants and keys from the ledger, until it has read them ([bug 825](825-lost-disk-then-a-restore.md)). The token works again, and the grant can spend that amount again. The account has had the money back, but a receiver on another ledger keeps it.
 
 **Promise broken.** Even after an old disk, no limit is exceeded and no revoked token works.
 
@@ -29,3 +29,5 @@ By reading, a smaller case is alike. If an earlier release gave a grant a token,
 | That, and each start of the wallet | The marked test passed. | 23 other tests of the package failed, among them `TestWhatWasConfirmedSurvivesAPowerCut` and `TestAGrantWithConsentOutlivesTheWalletsDisk`. |
 
 Each trades this wrong answer for the loss of confirmed grants, in far commoner cases: a true vouch also makes a skip. A fix that keeps those grants needs a record outside both disks. The restore guide says to keep the wallet's data folder as it is.
+
+**The fix.** A restore now begins a new era, and every grant, key and open bill from before it is suspended until its holder or the provider confirms it. That is the refusal in both runs which the table calls for, with a way out, and a vouch or a restart no longer looks like a restore. A payment that reconciling puts back counts against each grant that could have made it. Whoever confirms a grant that was revoked in the lost time does bring it back. See [Open Payments on rows](../open-payments-on-rows.md).

@@ -1,12 +1,12 @@
 # 774. Open Payments' quotes, grants without consent, lists of bills and long metadata are lost with the wallet's disk
 
-- State: open
+- State: fixed
 - Class: A
 - Takes: an ordinary fault
 - Found by: a tester of the promises
-- Tests: `TestAllThatOpenPaymentsConfirmedOutlivesTheWalletsDisk`
+- Tests: `TestAllThatOpenPaymentsConfirmedOutlivesTheWalletsDisk`, `TestNoAnswerChangesWhenADiskIsDeletedOrGoesBack`
 
-**How it shows.** The wallet comes back with an old or empty disk. No money is lost, but these are:
+**How it showed.** The wallet comes back with an old or empty disk. No money is lost, but these are:
 
 - Quotes, and grants without consent, that were made since the copy. They can be had again for the asking. Older grants without consent go too, if any such token has ended since ([822](822-token-without-consent-comes-back.md)).
 - What became of a request for consent, if its client had not yet fetched its token. The holder must be asked again.
@@ -34,3 +34,5 @@ Quotes alone would be small, but would add a commit and a lasting slot to what i
 With it, the first bill after a restart also timed out, though a better search of the roll would mend that. We did not build the reading half, nor try anything for consents without a token or for bills long expired.
 
 **A way to fix it.** This is no proof that there is none. The ledger would need slots that expire, or the wallet a second store that is replicated. Either is a new protocol.
+
+**The fix.** The ledger has rows that expire, and Open Payments keeps nothing else. A quote is sealed into its URL. Strangers' records are charged by their length, so they take a bounded part of the rows, and for a bounded time. See [Open Payments on rows](../open-payments-on-rows.md).

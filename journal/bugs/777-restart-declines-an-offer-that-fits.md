@@ -1,6 +1,6 @@
 # 777. After a wallet's restart, accepting one offer to a bill can decline another that would still fit
 
-- State: open
+- State: fixed
 - Class: E
 - Takes: an ordinary fault
 - Found by: a tester of the fixes
@@ -13,3 +13,5 @@
 **Why it is open.** No fix has been tried. Here the two 60s cannot both have been accepted, so neither need be declined. A fix could ask whether any set of rivals that fits the bill leaves too little room, but it must be sure that earlier processes never signed for more than fits. The fix of 772 stays, since an overpaid bill is worse.
 
 **The test.** It accepts the small offer, and then the large one whose ID is last. That gets `not_found`.
+
+**The fix.** An offer's room in its bill is committed on the ledger before the wallet signs. A new process therefore knows just which offers may have been signed for, and declines no other. See [Open Payments on rows](../open-payments-on-rows.md).

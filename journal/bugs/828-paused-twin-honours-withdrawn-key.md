@@ -1,12 +1,12 @@
 # 828. A paused wallet that wakes still serves a key that its twin has withdrawn
 
-- State: open
+- State: fixed
 - Class: B
 - Takes: an operator's act
 - Found by: a developer
-- Tests: `TestAPausedWalletRefusesAKeyThatItsTwinWithdrew`
+- Tests: `TestAPausedWalletHonoursNothingThatItsTwinEnded`
 
-**How it shows.** A wallet that has used an account's keys is paused, and a copy of it is started. The copy confirms the withdrawal of one. The first wakes, and serves that key until it is restarted. The release before does the same.
+**How it showed.** A wallet that has used an account's keys is paused, and a copy of it is started. The copy confirms the withdrawal of one. The first wakes, and serves that key until it is restarted. The release before does the same.
 By reading, it also takes that key's signatures, so the key can spend together with a grant's token, and it does not know a key that the copy published.
 
 **Promise broken.** Confirmed data is not lost (P14). This is the sibling of [bug 827](827-paused-twin-honours-ended-token.md).
@@ -25,3 +25,5 @@ That would let strangers crowd the wallet's reads at any time, to mend a case th
 
 **A way to fix it.** Not tried. One numbered series for all of an account's changes would make the comparison a single read, at one more commit for each change.
 Until then, end a paused wallet before starting a copy, or restart it when it wakes.
+
+**The fix.** Every answer waits for a check of the wallet's term, and the copy has taken the next. Requests share that check, so strangers who ask for keys add no reads of their own. See [Open Payments on rows](../open-payments-on-rows.md).

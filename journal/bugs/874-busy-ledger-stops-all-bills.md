@@ -1,12 +1,12 @@
 # 874. On a very busy ledger that is not near, every payment to an Open Payments bill is refunded, and webhooks fall behind
 
-- State: open
+- State: fixed
 - Class: D
 - Takes: plain use
 - Found by: a tester of the clients
-- Tests: `TestABillIsPaidOnALedgerThatOutrunsItsReader`, `TestAReaderKeepsUpWithALedgerThatOutgrowsItsWindow`
+- Tests: `TestABillIsPaidOnALedgerThatOutrunsItsReader`, `TestAFollowerKeepsUpWithALedgerThatOutgrowsItsReads`
 
-**How it shows.** The receiver's ledger carried 1,000 or 2,000 payments a second, with 60 ms each way among its replicas and wallet. All 10 payments to bills were refunded at their deadlines, in one run of each, while plain payments to the same account took 0.3 s at most.
+**How it showed.** The receiver's ledger carried 1,000 or 2,000 payments a second, with 60 ms each way among its replicas and wallet. All 10 payments to bills were refunded at their deadlines, in one run of each, while plain payments to the same account took 0.3 s at most.
 At 1,000 a second webhooks fall behind too: they were 4.1, 8.7 and 11.5 s late after 7, 14 and 21 s. No money is lost.
 It used to take only 200 a second. [Bug 875](875-history-read-one-page-at-a-time.md) has those cases, and the fix that raised the limit: at 60 ms and 600 a second, all are now paid.
 
@@ -20,3 +20,5 @@ But a paused wallet that woke then overpaid bills that its twin had filled ([bug
 It might be safe if a wallet that sees another process's work treated all its bills as an earlier process's ([bug 772](772-bill-overpaid-on-an-old-disk.md)). That was not built.
 
 **The tests.** In the first, the ledger always has another page, and an offer to a new bill gets no answer in 30 simulated seconds. In the second, the reader that webhooks use never catches up.
+
+**The fix.** Bills and webhooks take outcomes from the wallet's stream, and read the history only up to where that began. An offer waits for neither, since the room of every acceptance is in its bill's row. The term keeps a woken wallet from taking room, which is what undid the earlier attempt. See [Open Payments on rows](../open-payments-on-rows.md).

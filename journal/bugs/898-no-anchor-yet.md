@@ -1,12 +1,12 @@
 # 898. At a wallet whose named accounts have no history yet, an old disk brings back a revoked token without consent
 
-- State: open
+- State: fixed
 - Class: A
 - Takes: an ordinary fault, at a wallet that nobody has used
 - Found by: a developer
 - Tests: `TestAnOldDiskBringsBackNoTokenAtAWalletWithNoHistory`
 
-**How it shows.** A wallet has only named accounts, and none has had a payment, a key or a bill. A token without consent is revoked, and the wallet comes back with an old disk. The token works again, given its client's key. The last release did the same at any wallet.
+**How it showed.** A wallet has only named accounts, and none has had a payment, a key or a bill. A token without consent is revoked, and the wallet comes back with an old disk. The token works again, given its client's key. The last release did the same at any wallet.
 By reading, the same goes for a wallet that only watches all the accounts in the first 200 entries of its history. It also goes for a token that the last release ends after a rollback, if the disk has a serial number by then, since that release does not raise it.
 
 **Promise broken.** Confirmed data is not lost (P14).
@@ -23,3 +23,5 @@ By reading, the same goes for a wallet that only watches all the accounts in the
 **Why the wallet's disk cannot be enough.** Take two runs. In one, a token is issued and the wallet restarts. In the other, it is issued, the disk is copied, it is revoked, and the wallet starts with the copy.
 Unless the revocation wrote somewhere else, the wallet sees the same in both, yet must honour the token in only the first. So it must do one of the two things above, or have a place to write.
 Such a token names no account. A place would take a request that lists a member's accounts, or a setting that names the anchor. Neither was built, and either must agree with the anchors that wallets have already.
+
+**The fix.** Rows belong to the wallet's firm, and need no account. A revocation is a row like any other. See [Open Payments on rows](../open-payments-on-rows.md).

@@ -15,3 +15,5 @@
 **What it costs.** A woken wallet answers 204, and not 401, to the revocation of a token that its twin has ended.
 
 **The test** fails without the fix. On real processes the token got 401 after the pause with the fix, where it had got 200.
+
+**Since then.** The revocation is a change to a row, which waits in the wallet until the ledger is back. If the wallet stops first it is lost, so a call that got 504 must still be repeated.

@@ -1,12 +1,12 @@
 # 918. A bill that was completed partly by a payment that a restore undid opens again after a lost disk
 
-- State: open
+- State: fixed
 - Class: B
 - Takes: an operator's act, and later a lost disk
 - Found by: a tester of the fixes
-- Tests: `TestABillStaysCompleteThoughARestoreUndidPartOfItsPay`
+- Tests: `TestABillStaysClosedThoughARestoreUndidItsPay`, `TestARestoreRevivesNothing`
 
-**How it shows.** A bill of 100 has had 60, and a restore of the ledger undoes that payment. The wallet goes on showing 60, and a payment of 40 completes the bill. Then the wallet loses its disk. The bill comes back open, with 40 received and 60 due.
+**How it showed.** A bill of 100 has had 60, and a restore of the ledger undoes that payment. The wallet goes on showing 60, and a payment of 40 completes the bill. Then the wallet loses its disk. The bill comes back open, with 40 received and 60 due.
 It is the same whether or not the backup has the bill. The last release did the same if the backup had it, and otherwise lost the bill ([bug 893](893-bill-not-written-again.md)).
 A bill that was paid in full before the restore also opens again, if the backup has the bill but not its payment: it came back with 0 received and 100 due.
 
@@ -25,3 +25,5 @@ And while the ledger has no space, such a bill cannot be read, nor can a page of
 
 **Why it is open.** The attempt costs wallets that never see a restore, and leaves a bill that is not read again unprotected.
 Remembering which bills are marked should mend the repeated read, but not the rest. A whole fix would also mark, in the background, the complete bills whose payments a restore undid, and would have to tell those from the others. Neither has been built.
+
+**The fix.** A bill's count is in its row, which goes back with the payments. Every bill that is open after a restore is in doubt: it says so, and takes no payment until its holder confirms it. See [Open Payments on rows](../open-payments-on-rows.md).

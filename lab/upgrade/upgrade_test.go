@@ -26,10 +26,8 @@ func TestAnUpgradeKeepsEverything(t *testing.T) {
 		u := open(t, archive, 10*time.Second)
 		u.readsAreUnchanged(func(read) bool { return true })
 		u.repeatsMoveNothing()
-		if !u.losesItsGrants() {
-			u.nothingComesBack()
-			u.grantsStillWork()
-		}
+		u.nothingComesBack()
+		u.grantsStillWork()
 		for _, mode := range modes {
 			u.accept("held-accept/" + string(mode))
 			u.decline("held-decline/" + string(mode))
@@ -60,8 +58,20 @@ func TestAnUpgradeLongAfterTheStopSettlesWhatWasHeld(t *testing.T) {
 	})
 }
 
-// losesItsGrants is a known fault of an upgrade from ccfae1d.
-func (u *user) losesItsGrants() bool { return strings.HasSuffix(u.Name(), "/ccfae1d") }
+// confirmGrants is the changelog's step for ccfae1d. Nothing is suspended by an upgrade from a later release.
+func (u *user) confirmGrants() {
+	for _, account := range []string{spender, merchant} {
+		ledger, _, _ := strings.Cut(account, ":")
+		suspended := must(u.as(account).Suspended(u.Context(), account))
+		logged := strings.Contains(string(must(os.ReadFile(u.Path(local.Wallet(ledger), local.LogFile)))), "relay confirm "+ledger)
+		if want := strings.HasSuffix(u.Name(), "/ccfae1d"); want != (len(suspended) > 0) || want != logged {
+			u.Errorf("%s has %v suspended, and its wallet has logged that: %v", account, suspended, logged)
+		} else if want {
+			u.refused("a suspended key", u.ask(u.App, merchant, billing, nil), http.StatusUnauthorized)
+			run(u.T, u.Executable, u.Dir, "confirm", ledger, "--all")
+		}
+	}
+}
 
 // open follows the changelog's steps, some time after a fixture was stopped.
 func open(t *testing.T, archive string, after time.Duration) *user {
@@ -88,6 +98,7 @@ func open(t *testing.T, archive string, after time.Duration) *user {
 	if err := u.Up(ctx); err != nil {
 		t.Fatal(err)
 	}
+	u.confirmGrants()
 	return u
 }
 
@@ -117,7 +128,7 @@ func (u *user) noNodeComplained() {
 
 func (u *user) readsAreUnchanged(lasting func(read) bool) {
 	for _, r := range u.Reads {
-		if !lasting(r) || u.losesItsGrants() && (r.Account == "" || strings.HasSuffix(r.URL, "/grants")) {
+		if !lasting(r) {
 			continue
 		}
 		if err := within(r.Answer, u.read(r)); err != nil {

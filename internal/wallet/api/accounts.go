@@ -68,8 +68,7 @@ func (s *server) setAutoAccept(r *request) (any, error) {
 func (s *server) forHolder(h func(r *request, account string) (any, error)) handler {
 	return func(r *request) (any, error) {
 		if s.openPayments == nil {
-			return nil, wallet.Refuse(protocol.NotFound,
-				"this wallet does not speak Open Payments: its configuration needs open_payments = true")
+			return nil, errNoOpenPayments
 		}
 		address, err := s.ownAccount(r)
 		if err == nil {

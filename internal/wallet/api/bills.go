@@ -12,7 +12,7 @@ import (
 )
 
 // acceptOrPass accepts an offer for a customer, in the core's turn. If it is to an Open Payments bill, it
-// returns the offer instead: only that package knows whether the bill has room, and its disk must not hold up the core.
+// returns the offer instead: only that package knows whether the bill has room, and it must commit that first.
 func (s *server) acceptOrPass(w *wallet.Wallet, offer, customer string) (*client.Payment, *client.Error) {
 	var id protocol.PaymentID
 	if s.openPayments != nil && id.UnmarshalText([]byte(offer)) == nil {

@@ -66,7 +66,7 @@ func gone(ctx context.Context) func() bool { return func() bool { return ctx.Err
 // untilServing returns once the wallet has caught up, or ctx has ended.
 func (c core) untilServing(ctx context.Context) {
 	for {
-		if _, err := c.Ended(ctx, protocol.Present); err == nil || !node.Sleep(ctx, 50*time.Millisecond) {
+		if _, err := c.Present(ctx); err == nil || !node.Sleep(ctx, 50*time.Millisecond) {
 			return
 		}
 	}
@@ -120,18 +120,6 @@ func (c core) countOffers(ctx context.Context, address string) (int, error) {
 
 func (c core) offersTo(ctx context.Context, address string) ([]client.Event, error) {
 	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[[]client.Event]) { done(w.Offers(address), nil) })
-}
-
-func (c core) Inherited(ctx context.Context, address string) ([]client.Payment, bool, error) {
-	type list struct {
-		offers []client.Payment
-		whole  bool
-	}
-	l, err := ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[list]) {
-		offers, whole := w.Inherited(address)
-		done(list{offers, whole}, nil)
-	})
-	return l.offers, l.whole, err
 }
 
 // Decide answers an offer for a customer, or for whichever it is made to if that is empty. It returns once the answer has left.
@@ -201,12 +189,4 @@ func (c core) History(ctx context.Context, address string, from uint64, backward
 
 func (c core) Rejoin(ctx context.Context, saved wallet.Landmark) (wallet.Landmark, error) {
 	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[wallet.Landmark]) { w.Rejoin(saved, done) })
-}
-
-func (c core) Anchor(ctx context.Context) (string, error) {
-	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[string]) { w.Anchor(done) })
-}
-
-func (c core) Inscribe(ctx context.Context, address, name string, text []byte) ([]byte, error) {
-	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[[]byte]) { w.Inscribe(address, name, text, done) })
 }

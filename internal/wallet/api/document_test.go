@@ -41,7 +41,7 @@ func TestTheDocumentHasTheRoutesAndTheClientsFields(t *testing.T) {
 
 	for _, value := range []any{
 		client.Order{}, client.Quote{}, client.Hop{}, client.Payment{}, client.Event{},
-		client.Account{}, client.Info{}, client.Error{}, client.Key{}, client.Grant{},
+		client.Account{}, client.Info{}, client.Error{}, client.Key{}, client.Grant{}, client.Suspended{},
 	} {
 		var names []string
 		kind := reflect.TypeOf(value)

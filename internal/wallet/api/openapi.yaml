@@ -252,6 +252,31 @@ paths:
       responses:
         "200": {description: The ledger has saved the revocation.}
         default: {$ref: "#/components/responses/Error"}
+  /v1/suspended:
+    get:
+      summary: List the Open Payments grants, keys and open bills that wait to be confirmed.
+      description: After the ledger is restored, all those from before are suspended, since they may have been ended in what was lost.
+      parameters:
+        - {name: account, in: query, schema: {type: string}, description: Only those of this account. A customer's token may name only its own.}
+        - {name: after, in: query, schema: {type: string}, description: The next of the page before.}
+      responses:
+        "200":
+          description: A page. It may be empty though it has a next.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  items: {type: array, items: {$ref: "#/components/schemas/Suspended"}}
+                  next: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/suspended/confirm:
+    post:
+      summary: Put suspended things back in force. It is safe to repeat.
+      requestBody: {required: true, content: {application/json: {schema: {type: array, maxItems: 1000, items: {type: string}, description: Their IDs.}}}}
+      responses:
+        "200": {description: "How many of them still exist, and are now in force.", content: {application/json: {schema: {type: integer}}}}
+        default: {$ref: "#/components/responses/Error"}
 webhooks:
   payment:
     post:
@@ -398,6 +423,13 @@ components:
         client: {type: string, description: The application's wallet address.}
         created: {type: string, format: date-time}
         allows: {type: array, items: {type: string}, description: In the words of the consent page.}
+        suspended: {type: boolean, description: It does not work until it is confirmed.}
+    Suspended:
+      type: object
+      properties:
+        id: {type: string, description: "It starts with grant/, key/ or bill/."}
+        account: {type: string}
+        description: {type: string}
     Refusals: {type: object, additionalProperties: {$ref: "#/components/schemas/Error"}}
     Error:
       type: object

@@ -41,6 +41,8 @@ func (s *server) handlers() map[string]handler {
 		"DELETE /v1/accounts/{account}/keys/{id}":   s.forHolder(s.withdrawKey),
 		"GET /v1/accounts/{account}/grants":         s.forHolder(s.grants),
 		"DELETE /v1/accounts/{account}/grants/{id}": s.forHolder(s.revokeGrant),
+		"GET /v1/suspended":                         s.suspended,
+		"POST /v1/suspended/confirm":                s.confirm,
 	}
 }
 

@@ -34,7 +34,5 @@ func (t tokens) actFor(token, address string) bool {
 }
 
 func (t tokens) forOpenPayments() openpayments.Tokens {
-	mac := hmac.New(sha256.New, t.provider)
-	mac.Write([]byte("relay/2 open payments secret"))
-	return openpayments.Tokens{ActFor: t.actFor, Secret: mac.Sum(nil)}
+	return openpayments.NewTokens(t.provider, t.actFor)
 }

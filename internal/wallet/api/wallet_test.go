@@ -208,11 +208,7 @@ func TestAWalletCarriesOnFromACorruptDisk(t *testing.T) {
 	b := n.Nodes["B/wallet"]
 	data := b.Config.Resolve(b.Config.Data)
 	n.Restart("B/wallet", func(*pocket.Node) {
-		store, err := b.Disk.List(filepath.Join(data, "open-payments"))
-		n.Check(err)
-		for _, name := range append(store, "../choices.json") {
-			n.Check(files.Replace(b.Disk, filepath.Join(data, "open-payments", name), bytes.Repeat([]byte("junk"), 100)))
-		}
+		n.Check(files.Replace(b.Disk, filepath.Join(data, "choices.json"), bytes.Repeat([]byte("junk"), 100)))
 	})
 	pay(n, "after", "A:1", "B:3", 10) // The default has accepted it.
 	account, err := n.Wallet("B").Account(t.Context(), "B:2")
@@ -222,8 +218,8 @@ func TestAWalletCarriesOnFromACorruptDisk(t *testing.T) {
 	_, err = n.Wallet("B").Grants(t.Context(), "B:2")
 	n.Check(err)
 	names, err := b.Disk.List(data)
-	if n.Check(err); strings.Count(strings.Join(names, " "), ".corrupt.") != 2 {
-		t.Errorf("both should have been kept: %q", names)
+	if n.Check(err); strings.Count(strings.Join(names, " "), ".corrupt.") != 1 {
+		t.Errorf("the file should have been kept: %q", names)
 	}
 }
 

@@ -3,7 +3,6 @@ package openpayments_test
 import (
 	"net/url"
 	"testing"
-	"time"
 
 	"example.com/relay/lab/pocket"
 	"example.com/relay/lab/slow"
@@ -13,7 +12,6 @@ import (
 func TestOpenPaymentsOnAnOldDiskCatchesUpBeforeItAnswers(t *testing.T) {
 	slow.Test(t)
 	c := newApp(t)
-	time.Sleep(500 * time.Millisecond) // For the new stores to note where they begin.
 	bill, reader, grant := c.bill(yen(100)), c.token(c.b, "incoming-payment", "read"), c.spender(nil)
 	quote := c.quote(bill, "receiveAmount", nil)
 	oldA, oldB := c.Backup("A/wallet"), c.Backup("B/wallet")

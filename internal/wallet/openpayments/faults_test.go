@@ -3,6 +3,7 @@ package openpayments_test
 import (
 	"path"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -56,7 +57,7 @@ func TestPromisesHoldWhileWalletsFailUnderLoad(t *testing.T) {
 
 	debited, limited, received := 0, 0, map[string]int{}
 	for i, a := range answers {
-		key := "open-payments/" + path.Base(quotes[i].at("id"))
+		key, _, _ := strings.Cut("open-payments/"+path.Base(quotes[i].at("id")), "~") // The quote's seal follows its ID.
 		if a.status != 201 {
 			a.want(403, insufficient)
 			limited++

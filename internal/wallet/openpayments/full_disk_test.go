@@ -2,6 +2,7 @@ package openpayments_test
 
 import (
 	"context"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -10,54 +11,48 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/config"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet/api"
+	"example.com/relay/lab/memdisk"
 )
 
-// runOn starts a stopped wallet on a disk that does something before each operation, and returns how to stop it.
-func (c app) runOn(name string, before errorfs.InjectorFunc) (stop func()) {
-	wallet := c.Nodes[name]
-	world := node.World{Disk: errorfs.Wrap(wallet.Disk, before), Now: node.Real().Now}
+// run starts a wallet beside those of the network, and returns how to stop it. It may be deposed.
+func (c app) run(settings *config.Node, world node.World) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() {
-		if err := api.Run(ctx, wallet.Config, world); err != nil {
-			c.Errorf("%s: %v", name, err)
+		if err := api.Run(ctx, settings, world); err != nil && !strings.HasPrefix(err.Error(), "deposed") {
+			c.Errorf("%s: %v", settings.Name, err)
 		}
 	})
 	return func() { cancel(); running.Wait() }
 }
 
-func TestAFullDiskStopsOnlyOpenPayments(t *testing.T) {
+func TestAFullDiskDoesNotStopOpenPayments(t *testing.T) {
 	for name, fullAtStart := range map[string]bool{"it fills": false, "it is full at the start": true} {
 		t.Run(name, func(t *testing.T) {
 			c := newApp(t)
-			bill, token := c.bill(yen(100)), c.token(c.b, "incoming-payment", "create")
 			var full atomic.Bool
 			full.Store(fullAtStart)
 			c.Stop("B/wallet")
-			stop := c.runOn("B/wallet", func(op errorfs.Op) error {
+			wallet := c.Nodes["B/wallet"]
+			stop := c.run(wallet.Config, node.World{Now: node.Real().Now, Disk: errorfs.Wrap(wallet.Disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 				if full.Load() && op.Kind == errorfs.OpFileWrite {
 					return syscall.ENOSPC
 				}
 				return nil
-			})
+			}))})
 			defer stop()
 			c.Ready()
 			full.Store(true)
-			if a := c.call("POST", c.b+"/incoming-payments", token, object{"walletAddress": c.receiver()}); a.status < 503 {
-				t.Errorf("a bill that cannot be saved: %d %s", a.status, a.body)
-			}
-			c.fetch(bill).want(503)
-			_, err := c.Wallet("A").Pay(t.Context(), client.Order{Key: "k", Sender: "A:1", Receiver: "B:2", Amount: 1, MaxCost: 3})
-			c.Check(err)
-			c.wantEnd("k", client.Paid)
+			bill := c.bill(yen(100))
+			c.wantEnd(c.offer(bill, 60), client.Paid)
+			c.awaitReceived(bill, "60")
 
 			stop()
-			c.Nodes["B/wallet"].Disk = c.Backup("B/wallet")
-			c.Start("B/wallet")
-			c.Ready()
-			c.fetch(bill).want(200, "relay.due=100")
+			c.restartWith("B/wallet", memdisk.New())
+			c.fetch(bill).want(200, "relay.due=40")
 		})
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/node"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/pocket"
 	"example.com/relay/protocol"
 )
@@ -29,6 +30,7 @@ func (h heldRound) Ready(now protocol.Instant) node.Effects {
 }
 
 func TestAnAcceptanceForABillDoesNotWaitForALongRound(t *testing.T) {
+	bugs.Open(t, 1101, bugs.Always)
 	c := newApp(t)
 	var hold, held atomic.Bool
 	round, release := context.WithCancel(t.Context())

@@ -4,14 +4,13 @@ import (
 	"crypto/ed25519"
 	"encoding/base64"
 	"net/url"
+	"path"
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet/customer"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/memdisk"
 	"example.com/relay/lab/pocket"
 	"example.com/relay/lab/slow"
@@ -33,7 +32,8 @@ func TestAnOldDiskBringsBackNoKeyThatWasWithdrawnOrReplaced(t *testing.T) {
 			backup := c.Backup("A/0")
 			withdraw(c)
 			c.restore("A", backup, nil)
-			time.Sleep(time.Second) // Nothing shows when the ledger has been mended.
+			_, err := c.Wallet("A").Confirm(c.Context(), "key/7.k")
+			c.Check(err)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -67,11 +67,11 @@ func afterEachLoss(t *testing.T, ledger string, test func(c app, lose func())) {
 	for _, loss := range []string{"an old disk", "an empty disk", "a restore and then an empty disk"} {
 		t.Run(loss, func(t *testing.T) {
 			c := newApp(t)
-			disk, backup := c.Backup(ledger+"/wallet"), c.Backup(ledger+"/0")
+			disk := c.Backup(ledger + "/wallet")
 			test(c, func() {
 				if strings.Contains(loss, "restore") {
-					c.restore(ledger, backup, nil)
-					time.Sleep(time.Second) // Nothing shows when the ledger has been mended.
+					c.restore(ledger, c.Backup(ledger+"/0"), nil)
+					c.confirmAll(ledger)
 				}
 				if strings.Contains(loss, "empty") {
 					disk = memdisk.New()
@@ -86,7 +86,7 @@ func TestAKeyOutlivesTheWalletsDisk(t *testing.T) {
 	slow.Test(t)
 	afterEachLoss(t, "A", func(c app, lose func()) {
 		c = c.as("A:8").as("A:8")
-		long := strings.Repeat("<", 512) // As JSON, it takes more than one slot.
+		long := strings.Repeat("<", 512)
 		for _, id := range []string{"withdrawn", long} {
 			_, err := c.Wallet("A").PublishKey(c.Context(), "A:8", id, client.Key{Type: "OKP", Curve: "Ed25519", X: c.public()})
 			c.Check(err)
@@ -150,7 +150,7 @@ func TestABillsMetadataOutlivesTheWalletsDisk(t *testing.T) {
 	c.restartWith("B/wallet", memdisk.New())
 	token = c.token(c.b, "incoming-payment", "read")
 	c.call("GET", short, token, nil).want(200, "metadata.order=7")
-	c.call("GET", long, token, nil).want(200)
+	c.call("GET", long, token, nil).want(200, "metadata.order="+strings.Repeat("7", 4000))
 }
 
 func TestAPaymentsMetadataOutlivesTheWalletsDisk(t *testing.T) {
@@ -183,10 +183,10 @@ func TestAnOldDiskBringsBackNoTokenWithoutConsent(t *testing.T) {
 			c.manage(end.method, grant).want(end.status)
 			if end.restored {
 				c.restore("B", backup, nil)
-				time.Sleep(time.Second) // Nothing shows when the ledger has been mended.
+				c.confirmKeys("B")
 			}
 			c.Restart("B/wallet", nil)
-			use(other).want(200)
+			use(other).want(map[bool]int{false: 200, true: 401}[end.restored]) // A restore ends them all.
 
 			c.restartWith("B/wallet", old)
 			use(grant).want(401)
@@ -222,14 +222,18 @@ func TestABillThatWasCompletedByHandStaysSoOnAnOldDisk(t *testing.T) {
 		}
 		if restored {
 			c.restore("B", backup, nil)
-			time.Sleep(time.Second) // Nothing shows when the ledger has been mended.
+			_, err := c.Wallet("B").Confirm(t.Context(), "bill/"+path.Base(open))
+			c.Check(err)
+			c.confirmKeys("B")
+			token = c.token(c.b, "incoming-payment", "read", "list")
 		}
+		closed := map[bool]string{false: "completed=true", true: "relay.inDoubt=true"}[restored]
 		c.restartWith("B/wallet", old)
 		c.wantEnd(c.offer(offered, 100), client.Refunded)
 		c.fetch(fetched).want(200, "relay.open=false")
-		c.call("GET", read, token, nil).want(200, "completed=true")
+		c.call("GET", read, token, nil).want(200, closed)
 		c.call("GET", c.b+"/incoming-payments?wallet-address="+url.QueryEscape(c.receiver()), token, nil).
-			want(200, "result.0.id="+listed, "result.0.completed=true", "result.4.completed=false")
+			want(200, "result.0.id="+listed, "result.0."+closed, "result.4.completed=false", "result.4.relay=<nil>")
 		c.wantEnd(c.offer(open, 100), client.Paid)
 	}
 }
@@ -285,7 +289,6 @@ func TestBillsLeaveNoEmptyPagesInAnAccountsHistory(t *testing.T) {
 }
 
 func TestAllThatOpenPaymentsConfirmedOutlivesTheWalletsDisk(t *testing.T) {
-	bugs.Open(t, 774, bugs.Always)
 	c := newApp(t).as("A:8")
 	old := c.Backup("B/wallet")
 	token, other := c.token(c.b, "incoming-payment", "create", "list"), c.as("B:7")

@@ -20,7 +20,7 @@ type rotationPause struct {
 
 func (p rotationPause) Step(now protocol.Instant, from string, input any) {
 	if m, ok := input.(*protocol.Request); ok {
-		if _, write := m.Body.(*protocol.Void); write && p.armed.Swap(false) {
+		if writes(m) && p.armed.Swap(false) {
 			time.Sleep(5 * time.Second)
 		}
 	}

@@ -116,18 +116,6 @@ func TestAQuoteThatAForgottenGrantPaidIsNotPaidAgain(t *testing.T) {
 	c.wantDebited(102)
 }
 
-// The wallet never hears of the grant that paid, so a second takes the quote, and only the payment's idempotency key is left.
-func TestAQuoteThatTwoGrantsTakeIsPaidOnce(t *testing.T) {
-	c := newApp(t)
-	other, quote := c.spender(nil), c.quote(c.bill(nil), "receiveAmount", yen(100))
-	c.asTwin(func() {
-		unheard := c.spender(nil)
-		c.outcome(unheard, c.pay(unheard, quote)).want(200, "failed=false")
-	})
-	c.outcome(other, c.pay(other, quote).want(201)).want(200, "failed=false")
-	c.wantDebited(102)
-}
-
 func TestAReplayedRequestPaysOnce(t *testing.T) {
 	c := newApp(t)
 	grant := c.spender(nil)
@@ -149,10 +137,11 @@ func TestAReplayedRequestPaysOnce(t *testing.T) {
 
 	bottomless := c.bill(nil)
 	first, replay := overhear(bottomless, "one")
-	same := "id=" + c.outcome(grant, first).want(200, "failed=false").at("id")
-	replay().want(201, same, "grantSpentDebitAmount.value=102")
+	same := "error.details.id=" + c.outcome(grant, first).want(200, "failed=false").at("id")
+	replay().want(409, "error.code=already_made", same)
 	c.Restart("A/wallet", func(n *pocket.Node) { n.Disk = old })
-	c.outcome(grant, replay().want(201, same, "grantSpentDebitAmount.value=102"))
+	replay().want(409, same)
+	c.spent(grant).want(200, "spentDebitAmount.value=102")
 	c.wantDebited(102)
 
 	another, _ := overhear(bottomless, "two")
@@ -161,10 +150,11 @@ func TestAReplayedRequestPaysOnce(t *testing.T) {
 	last, replayLast := overhear(exact, "three")
 	c.outcome(grant, last)
 	c.awaitReceived(exact, "100")
-	replayLast().want(201, "id="+last.at("id")) // Not a refusal, though the bill is now closed.
+	replayLast().want(409, "error.details.id="+last.at("id")) // It still names the payment, though the bill is now closed.
 
 	c.Restart("A/wallet", func(*pocket.Node) { c.Wipe("A/wallet") })
-	replay().want(201, same, "grantSpentDebitAmount.value=306")
+	replay().want(409, same)
+	c.spent(grant).want(200, "spentDebitAmount.value=306")
 	c.wantDebited(306)
 }
 

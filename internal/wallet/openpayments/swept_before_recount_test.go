@@ -14,7 +14,6 @@ func TestAPaidBillOnAnOldDiskIsRecountedAndNotSweptAway(t *testing.T) {
 	for name, later := range map[string]time.Duration{"control: an hour later": time.Hour, "two days later": 48 * time.Hour} {
 		t.Run(name, func(t *testing.T) {
 			c := newApp(t)
-			time.Sleep(500 * time.Millisecond) // For the new store to note where it begins.
 			body := object{"walletAddress": c.receiver(), "incomingAmount": yen(100), "expiresAt": time.Now().Add(15 * time.Minute)}
 			bill := c.call("POST", c.b+"/incoming-payments", c.token(c.b, "incoming-payment", "create"), body).want(201).at("id")
 			old, grant := c.Backup("B/wallet"), c.spender(nil)

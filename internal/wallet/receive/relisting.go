@@ -3,7 +3,6 @@ package receive
 import (
 	"slices"
 
-	"example.com/relay/client"
 	"example.com/relay/protocol"
 )
 
@@ -66,22 +65,6 @@ func (r *Receiver) RelistedFor(address string) bool {
 	}
 	p.offers = r.fromFirstReturning(p.offers)
 	return p.reading == 0 && len(p.offers) == 0
-}
-
-// Inherited lists the open offers to an address that an earlier process may have accepted, whatever we have answered since.
-// It lists none until it knows them all.
-func (r *Receiver) Inherited(address string) (offers []client.Payment, whole bool) {
-	if !r.RelistedFor(address) {
-		return nil, false
-	}
-	account, _ := r.home.Account(address)
-	for _, o := range r.offers {
-		neverShown := o.withdrawn || o.gathering != nil && !o.kept
-		if o.escrow != nil && o.escrow.Payee == account && !neverShown && r.mayBeInherited(o.escrow) {
-			offers = append(offers, r.incoming(o.escrow, &o.Invitation))
-		}
-	}
-	return offers, true
 }
 
 func (r *Receiver) askIfShown(account string, p *payeesPart) {

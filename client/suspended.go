@@ -1,0 +1,43 @@
+package client
+
+import (
+	"context"
+	"net/url"
+	"slices"
+)
+
+// Suspended is something of Open Payments' that does not work until its account's holder or the provider confirms it:
+// a grant, a key or an open bill from before the ledger was restored. It may have been ended in what the restore lost.
+type Suspended struct {
+	ID          string `json:"id"` // It starts with "grant/", "key/" or "bill/".
+	Account     string `json:"account"`
+	Description string `json:"description"`
+}
+
+// A SuspendedPage is a part of a list of those. It may be empty though there are more.
+type SuspendedPage struct {
+	Items []Suspended `json:"items"`
+	Next  string      `json:"next,omitempty"` // Where to go on from, if there may be more.
+}
+
+// Suspended lists what waits to be confirmed at an account, or at all that the token acts for if that is empty.
+func (c *Client) Suspended(ctx context.Context, account string) ([]Suspended, error) {
+	all := []Suspended{}
+	for after := ""; ; {
+		page, err := call[SuspendedPage](ctx, c, "GET", "/suspended?"+url.Values{"account": {account}, "after": {after}}.Encode(), nil)
+		if all, after = append(all, page.Items...), page.Next; err != nil || after == "" {
+			return all, err
+		}
+	}
+}
+
+// Confirm puts suspended things back in force, by their IDs, and returns how many of them still exist. It is safe to repeat.
+func (c *Client) Confirm(ctx context.Context, ids ...string) (found int, _ error) {
+	for some := range slices.Chunk(ids, MaxBatch) {
+		n, err := call[int](ctx, c, "POST", "/suspended/confirm", some)
+		if found += n; err != nil {
+			return found, err
+		}
+	}
+	return found, nil
+}

@@ -1,0 +1,84 @@
+package cli
+
+import (
+	"errors"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"example.com/relay/client"
+	"example.com/relay/protocol"
+)
+
+// suspendedAt reaches the wallet of an account or of a whole ledger, and lists what is suspended there.
+func (s *session) suspendedAt(where string) (*client.Client, []client.Suspended, error) {
+	account, reach := where, where
+	if !strings.Contains(where, ":") {
+		account, reach = "", where+":0"
+	}
+	wallet, err := s.wallet(reach)
+	if err != nil {
+		return nil, nil, err
+	}
+	if info, err := wallet.Info(s.ctx); err == nil && account == "" && info.Ledger != where {
+		return nil, nil, refusal(protocol.UnknownAccount, "this wallet serves %s, not %s", info.Ledger, where)
+	}
+	list, err := wallet.Suspended(s.ctx, account)
+	return wallet, list, err
+}
+
+func suspendedCommand() *cobra.Command {
+	var s session
+	cmd := &cobra.Command{
+		Use: "suspended ACCOUNT|LEDGER", Short: "List the Open Payments grants, keys and bills that wait to be confirmed", Args: cobra.ExactArgs(1),
+		Long: "After a ledger is restored, Open Payments suspends each grant, key and open bill from before, since it may have\n" +
+			"been ended in what was lost. This lists them, for one account or for all. \"relay confirm\" puts them back in force.",
+	}
+	return s.customer(cmd, func(args []string) error {
+		_, list, err := s.suspendedAt(args[0])
+		if err != nil {
+			return err
+		}
+		return s.answer(list, func() {
+			if len(list) == 0 {
+				s.say("Nothing is suspended at %s.", args[0])
+			}
+			for _, item := range list {
+				s.say("%s\n  %s: %s", bold.of(printable(item.ID)), item.Account, printable(item.Description))
+			}
+		})
+	})
+}
+
+func confirmCommand() *cobra.Command {
+	var s session
+	var all bool
+	cmd := &cobra.Command{
+		Use: "confirm ACCOUNT|LEDGER {ID... | --all}", Short: "Put suspended Open Payments grants, keys and bills back in force",
+		Args: func(_ *cobra.Command, args []string) error {
+			if len(args) == 0 || all == (len(args) > 1) {
+				return errors.New("name an account or a ledger, and then either IDs from \"relay suspended\" or --all")
+			}
+			return nil
+		},
+	}
+	cmd.Flags().BoolVar(&all, "all", false, "confirm all that is suspended there, even what was revoked or closed in the lost time")
+	return s.customer(cmd, func(args []string) error {
+		wallet, list, err := s.suspendedAt(args[0])
+		if err != nil {
+			return err
+		}
+		ids := args[1:]
+		for i := 0; all && i < len(list); i++ {
+			ids = append(ids, list[i].ID)
+		}
+		found, err := wallet.Confirm(s.ctx, ids...)
+		if err == nil && found < len(ids) && !all {
+			err = refusal(protocol.NotFound, "%d of those are confirmed, and %d do not exist or have ended", found, len(ids)-found)
+		}
+		if err != nil {
+			return err
+		}
+		return s.answer(map[string]int{"confirmed": found}, func() { s.say("Confirmed %d.", found) })
+	})
+}

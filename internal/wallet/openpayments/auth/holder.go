@@ -1,0 +1,74 @@
+package auth
+
+import (
+	"context"
+	"strings"
+
+	"example.com/relay/client"
+	"example.com/relay/internal/wallet/openpayments/call"
+	"example.com/relay/internal/wallet/openpayments/records"
+	"example.com/relay/internal/wallet/state"
+)
+
+// This file is what an account's holder can do about the grants that it has allowed.
+
+// inForce reports whether a grant can be used, or could be if it were confirmed.
+func (s *Server) inForce(g *Grant) bool {
+	return g.allowed() && (g.State == Issued || s.site.Now().Before(g.Perishes))
+}
+
+// Grants lists what an account's holder has allowed and not revoked.
+func (s *Server) Grants(ctx context.Context, account string) ([]client.Grant, error) {
+	list := []client.Grant{}
+	err := s.rows.Read(ctx, func(v state.View) error {
+		for row := range v.Scan(allowedPrefix+account+".", "", false) {
+			if g, err := LoadGrant(v, strings.TrimPrefix(row.Key, allowedPrefix)); err == nil && s.inForce(g) {
+				list = append(list, client.Grant{ID: g.ID, Client: g.Client, Created: g.Created, Allows: g.inWords(), Suspended: g.Doubted})
+			}
+		}
+		return nil
+	})
+	return list, err
+}
+
+// Revoke ends a grant on its account holder's word.
+func (s *Server) Revoke(ctx context.Context, account, id string) error {
+	return s.rows.Do(ctx, func(t *state.Tx) error {
+		g, err := LoadGrant(t.View, id)
+		if err != nil || g.Account() != account {
+			return call.NotFound(records.Grants)
+		}
+		g.end(t, s.site.Now())
+		return nil
+	})
+}
+
+// Doubts says how to find and confirm the grants and keys that are suspended.
+func (s *Server) Doubts() []records.Doubts {
+	return []records.Doubts{
+		{Name: "grant", Prefix: allowedPrefix, Describe: s.suspendedGrant, Confirm: s.confirmGrant},
+		{Name: "key", Prefix: keysPrefix, Describe: suspendedKeys, Confirm: confirmKey},
+	}
+}
+
+func (s *Server) suspendedGrant(v state.View, id string) []records.Doubt {
+	g, err := LoadGrant(v, id)
+	if err != nil || !g.Doubted || !s.inForce(g) {
+		return nil
+	}
+	words := "The application at " + g.Client + " may: " + strings.Join(g.inWords(), " ")
+	if debit, _ := g.Paid(s.site.Now(), s.site.Asset()); debit != nil {
+		words += " It is known to have spent " + debit.String() + "."
+	}
+	return []records.Doubt{{ID: id, Words: words}}
+}
+
+func (s *Server) confirmGrant(t *state.Tx, id string) bool {
+	g, err := LoadGrant(t.View, id)
+	if err != nil || !s.inForce(g) {
+		return false
+	}
+	g.Doubted = false
+	g.Save(t)
+	return true
+}

@@ -1,0 +1,173 @@
+// Package records keeps Open Payments' state in the wallet's rows. These are all of them, under "op/". Values are JSON.
+//
+//	KIND/ID            a grant, an incoming payment, an outgoing payment or a quote
+//	of/CLIENT/KIND/ID  an index of the payments that each client has made, by the digest of its name
+//	charge/KIND/ID     whose room a record takes, for as long as it can perish
+//	allowed/ID         an index of the grants that have a holder's consent
+//	keys/ACCOUNT.      an account's public keys
+//	tokens             a fingerprint of the tokens with which holders gave their consents and keys
+//	pending/ID         an index of the outgoing payments that have not ended
+//	paid/PAYMENT       an index of the payments that bills have counted
+//	place              how far bills have followed the ledger
+package records
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/relay/internal/wallet/openpayments/call"
+	"example.com/relay/internal/wallet/state"
+	"example.com/relay/protocol"
+)
+
+// A Kind of record has the name that the specification gives it.
+type Kind string
+
+// The kinds.
+const (
+	Grants   Kind = "grant"
+	Bills    Kind = "incoming-payment"
+	Payments Kind = "outgoing-payment"
+	Quotes   Kind = "quote"
+)
+
+// Grace is how long a record that perishes can still be read after its last use.
+const Grace = 24 * time.Hour
+
+// Key names a record's row.
+func (k Kind) Key(id string) string { return "op/" + string(k) + "/" + id }
+
+// KeyAmong names a record's row in the index of what a client has made.
+func (k Kind) KeyAmong(client, id string) string {
+	return "op/of/" + Digest(client)[:32] + "/" + string(k) + "/" + id
+}
+
+// A Head starts every record.
+type Head struct {
+	Kind     Kind
+	ID       string // ACCOUNT.TIME-SECRET, so that an account's records lie together in order.
+	Client   string // Who made it: a wallet address, or a bare key.
+	Created  time.Time
+	Perishes time.Time `json:",omitzero"` // Its row lasts at least until then, or for good.
+	Holder   Holder    `json:",omitzero"`
+
+	// Doubted says that the ledger has been restored since somebody last vouched for the record, so it may have ended unseen.
+	Doubted bool `json:"-"`
+}
+
+// NewHead starts a record.
+func NewHead(k Kind, account, client string, now time.Time) Head {
+	return Head{Kind: k, ID: ID(account, now, rand.Text()), Client: client, Created: now}
+}
+
+// ID makes a record's.
+func ID(account string, at time.Time, secret string) string {
+	return fmt.Sprintf("%s.%014x-%s", account, at.UnixMicro(), secret)
+}
+
+// Header makes a record of whatever starts with a head.
+func (h *Head) Header() *Head { return h }
+
+// Account is whose the record is.
+func (h *Head) Account() string { return AccountIn(h.ID) }
+
+// AccountIn returns the account that an ID starts with.
+func AccountIn(id string) string {
+	account, _, _ := strings.Cut(id, ".")
+	return account
+}
+
+// Digest stands for a secret or a long name.
+func Digest(text string) string {
+	sum := sha256.Sum256([]byte(text))
+	return hex.EncodeToString(sum[:])
+}
+
+// A Record starts with a Head.
+type Record interface{ Header() *Head }
+
+// Get reads a row's value, if there is such a row.
+func Get(v state.View, key string, into any) (state.Row, bool) {
+	row, found := v.Get(key)
+	if found {
+		read(row, into)
+	}
+	return row, found
+}
+
+func read(row state.Row, into any) {
+	if err := json.Unmarshal(row.Value, into); err != nil {
+		panic(fmt.Sprintf("openpayments: a row is not a %T: %v", into, err))
+	}
+}
+
+// Load reads a record, or refuses.
+func Load[R any, P interface {
+	*R
+	Record
+}](v state.View, k Kind, id string) (P, error) {
+	r := P(new(R))
+	row, found := Get(v, k.Key(id), r)
+	if !found {
+		return nil, call.NotFound(k)
+	}
+	r.Header().Doubted = row.Doubted
+	return r, nil
+}
+
+// Save writes a record, and keeps its indexes true. It returns how much room the record takes if it can perish.
+func Save(t *state.Tx, r Record) (cost int) {
+	h, value := r.Header(), call.Encode(r)
+	t.Set(state.Row{Key: h.Kind.Key(h.ID), Value: value, Expires: h.expires(), Doubted: h.Doubted})
+	if h.Kind == Bills || h.Kind == Payments {
+		h.Index(t, h.Kind.KeyAmong(h.Client, h.ID), true, nil)
+	}
+	cost = 1 + len(value)/bytesPerUnit
+	h.Index(t, h.chargeKey(), !h.Perishes.IsZero(), charge{h.Holder, cost})
+	return cost
+}
+
+// Index adds or removes a row that must last just as long as a record. It writes only what has changed.
+func (h *Head) Index(t *state.Tx, key string, wanted bool, value any) {
+	switch row, found := t.Get(key); {
+	case wanted && (!found || row.Expires != h.expires()):
+		t.Set(state.Row{Key: key, Value: call.Encode(value), Expires: h.expires()})
+	case !wanted && found:
+		t.Delete(key)
+	}
+}
+
+func (h *Head) expires() protocol.Instant {
+	if h.Perishes.IsZero() {
+		return 0
+	}
+	return protocol.InstantOf(h.Perishes)
+}
+
+// perTurn of the longest records fit in a turn.
+const perTurn = 16
+
+// Each does something for each of many items, in turns that share their commits. After an error, some may have been done.
+func Each[T any](ctx context.Context, rows *state.Store, items []T, f func(*state.Tx, T)) error {
+	var turns errgroup.Group
+	for some := range slices.Chunk(items, perTurn) {
+		turns.Go(func() error {
+			return rows.Do(ctx, func(t *state.Tx) error {
+				for _, item := range some {
+					f(t, item)
+				}
+				return nil
+			})
+		})
+	}
+	return turns.Wait()
+}

@@ -1,0 +1,156 @@
+package resources
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"time"
+
+	"example.com/relay/client"
+	"example.com/relay/internal/wallet/openpayments/auth"
+	"example.com/relay/internal/wallet/openpayments/call"
+	"example.com/relay/internal/wallet/openpayments/records"
+	"example.com/relay/internal/wallet/state"
+)
+
+// This file counts what bills are paid. No offer and no request waits for it: until a payment is
+// counted it keeps its room in the bill, and a count that has been shown is never taken back.
+
+const (
+	// PlaceKey names the row that has the Place.
+	PlaceKey = "op/place"
+	// PaidPrefix and a payment's ID name the row which says that it has been counted.
+	PaidPrefix = "op/paid/"
+
+	placePause = 5 * time.Second // A restart reads this much of the history again.
+)
+
+// A Place is how far payments are counted.
+type Place struct {
+	Cursor uint64
+	// Behind says that the rows came from a source which may have been out of date. Payments beyond
+	// the cursor may then have no room in their bills, and pending ones may have been shown as ended.
+	Behind bool `json:",omitempty"`
+}
+
+// Begin notes where counting starts, if it never has: nothing before can have paid a bill. Rows that are behind catch up.
+func (s *Server) Begin(ctx context.Context) error {
+	s.offers.forgetEnds() // A new era may have undone them.
+	var place Place
+	if _, begun := records.Get(s.rows.Peek(), PlaceKey, &place); begun && !place.Behind {
+		return nil
+	}
+	present, err := s.wallet.Present(ctx)
+	if err == nil && place.Behind {
+		err = s.catchUp(ctx, place.Cursor, present)
+	}
+	if err != nil {
+		return err
+	}
+	return s.savePlace(ctx, present)
+}
+
+func (s *Server) catchUp(ctx context.Context, from, present uint64) error {
+	caughtUp := errors.New("caught up")
+	err := s.countFrom(ctx, from, func(through uint64) error {
+		if through >= present {
+			return caughtUp
+		}
+		return nil
+	})
+	if err != caughtUp {
+		return err
+	}
+	return s.settleEnded(ctx)
+}
+
+func (s *Server) savePlace(ctx context.Context, cursor uint64) error {
+	return s.rows.Do(ctx, func(t *state.Tx) error {
+		t.Vital()
+		t.Set(state.Row{Key: PlaceKey, Value: call.Encode(Place{Cursor: cursor})})
+		return nil
+	})
+}
+
+func (s *Server) follow(ctx context.Context) error {
+	var place Place
+	records.Get(s.rows.Peek(), PlaceKey, &place)
+	saved := time.Now()
+	return s.countFrom(ctx, place.Cursor, func(through uint64) error {
+		if through == place.Cursor || through > place.Cursor && time.Since(saved) < placePause {
+			return nil
+		}
+		place.Cursor, saved = through, time.Now()
+		return s.savePlace(ctx, through)
+	})
+}
+
+// countFrom goes on until counted fails. It calls that whenever all up to a cursor is committed.
+func (s *Server) countFrom(ctx context.Context, after uint64, counted func(through uint64) error) error {
+	keep := func(p *client.Payment) bool {
+		return Ours(p.Memo) && (p.Incoming || p.State == client.Paid && Ours(p.Key) && s.rows.Peek().Restored())
+	}
+	count := func(t *state.Tx, e client.Event) {
+		if e.Payment.Incoming {
+			s.count(t, &e.Payment)
+		} else {
+			s.countUnknown(t, &e.Payment)
+		}
+	}
+	return s.wallet.Follow(ctx, after, keep, func(ended []client.Event, through uint64) error {
+		if err := records.Each(ctx, s.rows, ended, count); err != nil {
+			return err
+		}
+		return counted(through)
+	})
+}
+
+// billFor returns nil unless a payment is to the bill that its memo names.
+func (s *Server) billFor(v state.View, p *client.Payment) *Bill {
+	id := strings.TrimPrefix(p.Memo, MemoPrefix)
+	if p.Receiver != s.site.Address(records.AccountIn(id)) {
+		return nil
+	}
+	b, _ := LoadBill(v, id)
+	return b
+}
+
+func (s *Server) count(t *state.Tx, p *client.Payment) {
+	b := s.billFor(t.View, p)
+	if b == nil {
+		return
+	}
+	s.offers.noteEnd(p.ID)
+	_, accepted := b.Accepted[p.ID]
+	_, counted := t.Get(PaidPrefix + p.ID)
+	paid := p.State == client.Paid && !counted
+	if !accepted && !paid {
+		return
+	}
+	delete(b.Accepted, p.ID)
+	if paid {
+		t.Put(PaidPrefix+p.ID, call.Encode(nil))
+		b.Received += p.Amount
+		b.Completed = b.Completed || b.Amount != nil && b.Received >= b.Amount.Value
+	}
+	t.Vital() // The money has moved.
+	b.Save(t)
+}
+
+// countUnknown is for an outgoing payment that was lost in a restore with its row, and that reconciling has put back.
+func (s *Server) countUnknown(t *state.Tx, p *client.Payment) {
+	id := strings.TrimPrefix(p.Key, MemoPrefix)
+	_, known := t.Get(records.Payments.Key(id))
+	_, counted := t.Get(PaidPrefix + p.Key)
+	if known || counted || p.Sender != s.site.Address(records.AccountIn(id)) {
+		return
+	}
+	spend := auth.Spend{Receiver: "/" + strings.TrimPrefix(p.Memo, MemoPrefix), Debit: s.site.Asset().Of(p.Cost), Receive: records.Amount{Value: p.Amount}}
+	ledger, _, _ := strings.Cut(p.Receiver, ":")
+	if l := s.site.Network().Ledger(ledger); l != nil {
+		spend.Receive.Asset = records.AssetOf(l)
+	}
+	t.Vital()
+	t.Put(PaidPrefix+p.Key, call.Encode(nil))
+	auth.ChargeUnknown(t, records.AccountIn(id), spend, p.Deadline.Add(-paymentTime))
+}

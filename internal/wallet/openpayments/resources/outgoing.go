@@ -1,0 +1,181 @@
+package resources
+
+import (
+	"encoding/json"
+	"net/http"
+	"strings"
+
+	"example.com/relay/client"
+	"example.com/relay/internal/wallet/openpayments/auth"
+	"example.com/relay/internal/wallet/openpayments/call"
+	"example.com/relay/internal/wallet/openpayments/records"
+	"example.com/relay/internal/wallet/openpayments/site"
+	"example.com/relay/internal/wallet/state"
+)
+
+const pendingPrefix = "op/pending/"
+
+// A Payment is an outgoing one. It has the ID of its quote, and so has its idempotency key.
+// Without a quote the ID comes from the signed request, so a replay pays nothing.
+type Payment struct {
+	records.Head
+	Price
+	Quoted   bool
+	Seal     string `json:",omitempty"` // Its quote's.
+	Grant    string
+	Period   int64
+	Metadata json.RawMessage `json:",omitempty"`
+
+	State   client.State
+	Sent    int64         `json:",omitempty"`
+	Failure *client.Error `json:",omitempty"`
+}
+
+// LoadPayment reads an outgoing payment, or refuses.
+func LoadPayment(v state.View, id string) (*Payment, error) {
+	return records.Load[Payment](v, records.Payments, id)
+}
+
+// Save writes a payment. One that is pending will be sent.
+func (p *Payment) Save(t *state.Tx) {
+	records.Save(t, p)
+	p.Index(t, pendingPrefix+p.ID, !p.State.Final(), nil)
+}
+
+// Spend is how it counts against its grant.
+func (p *Payment) Spend() auth.Spend {
+	return auth.Spend{Receiver: p.Receiver, Debit: p.Debit, Receive: p.Receive, Period: p.Period}
+}
+
+// view puts what the specification has no field for in metadata, under "relay".
+func (p *Payment) view(at *site.Site) call.Object {
+	v, ours := view(at, &p.Head), call.Object{"state": p.State, "mode": p.Mode}
+	v["receiver"], v["debitAmount"], v["receiveAmount"] = p.Receiver, p.Debit, p.Receive
+	v["sentAmount"], v["failed"] = p.Debit.Of(p.Sent), p.Failure != nil
+	if p.MaxLockMS != 0 {
+		ours["maxLockMs"] = p.MaxLockMS
+	}
+	if p.Quoted {
+		v["quoteId"] = at.URL("quotes", p.ID+p.Seal)
+	}
+	if p.Failure != nil {
+		ours["failure"] = p.Failure
+	} else if p.State == client.Paid {
+		// Prices may have fallen, and clients take a payment for unfinished while it has sent less than its debit.
+		v["debitAmount"], ours["receipt"] = v["sentAmount"], at.URL("outgoing-payments", p.ID, "receipt")
+	}
+	all := members(p.Metadata)
+	v["metadata"], all["relay"] = all, call.Encode(ours)
+	return v
+}
+
+func members(metadata json.RawMessage) map[string]json.RawMessage {
+	all := map[string]json.RawMessage{}
+	_ = json.Unmarshal(metadata, &all) // It is an object, or there is none.
+	return all
+}
+
+func (s *Server) getPayment(r *call.Request) (any, error) {
+	return get(s, r, records.Payments, LoadPayment)
+}
+
+func (s *Server) listPayments(r *call.Request) (any, error) {
+	return list[Payment](s, r, records.Payments)
+}
+
+// getReceipt needs only the URL, which cannot be guessed, so that it can be passed on.
+func (s *Server) getReceipt(r *call.Request) (any, error) {
+	p, err := LoadPayment(s.rows.Peek(), r.PathValue("id"))
+	if err != nil {
+		return nil, err
+	} else if p.State != client.Paid {
+		return nil, call.NotFound("receipt")
+	}
+	o := p.order(s.site)
+	paid, err := s.wallet.Payment(r.Context(), o.Sender, o.Key, true)
+	return paid.Receipt, err
+}
+
+type paymentRequest struct {
+	WalletAddress   string          `json:"walletAddress"`
+	QuoteID         string          `json:"quoteId"`
+	IncomingPayment string          `json:"incomingPayment"`
+	DebitAmount     *records.Amount `json:"debitAmount"`
+	Metadata        json.RawMessage `json:"metadata"`
+}
+
+// createPayment answers once one commit has both the payment and what it takes of its grant. It is sent afterwards.
+func (s *Server) createPayment(r *call.Request) (any, error) {
+	var body paymentRequest
+	pass, account, err := s.creating(r, records.Payments, &body, &body.WalletAddress)
+	if err != nil {
+		return nil, err
+	}
+	p := &Payment{Head: records.NewHead(records.Payments, account, pass.Grant.Client, s.site.Now()), Grant: pass.Grant.ID, State: client.Pending}
+	if p.Metadata, err = checkMetadata(body.Metadata); err != nil {
+		return nil, err
+	} else if members(p.Metadata)["relay"] != nil {
+		return nil, call.Invalid("metadata.relay is where this wallet shows a payment's state: use another name")
+	}
+	var unpriced error // No answer to a repeat: the first try may be what closed the bill.
+	switch name, ours := strings.CutPrefix(body.QuoteID, s.site.URL("quotes/")); {
+	case body.QuoteID == "" && body.DebitAmount != nil:
+		p.ID = records.ID(account, pass.Signature.Created, records.Digest(pass.Signature.Base)[:32]) // The token in it keeps it secret.
+		q := &Quote{Head: p.Head}
+		unpriced = s.price(r, q, body.IncomingPayment, body.DebitAmount, nil)
+		p.Price = q.Price
+	case ours && records.AccountIn(name) == account && body.DebitAmount == nil && body.IncomingPayment == "":
+		p.ID, _, _ = strings.Cut(name, sealMark)
+		if q, err := s.loadQuote(s.rows.Peek(), name); err == nil && p.Created.Before(q.Expires) {
+			p.Price, p.Seal = q.Price, q.seal
+		} else {
+			unpriced = call.Invalid("there is no such quote, or it has expired")
+		}
+		p.Quoted = true
+	default:
+		return nil, call.Invalid("give the quoteId of a quote for this wallet address, or else incomingPayment and debitAmount")
+	}
+	defer s.unsent.Ring()
+	err = pass.Do(r, func(t *state.Tx) error {
+		if first, err := LoadPayment(t.View, p.ID); err == nil {
+			p = first
+			return s.checkRepeat(first, pass.Grant)
+		} else if unpriced != nil {
+			return unpriced
+		}
+		spend := p.Spend()
+		if err := pass.Grant.Spend(&spend, p.Created); err != nil {
+			return err
+		}
+		p.Period = spend.Period
+		pass.Grant.Save(t)
+		p.Save(t)
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	v := p.view(s.site)
+	debit, receive := pass.Grant.Paid(s.site.Now(), s.site.Asset())
+	for name, spent := range map[string]*records.Amount{"grantSpentDebitAmount": debit, "grantSpentReceiveAmount": receive} {
+		if spent != nil {
+			v[name] = spent
+		}
+	}
+	return v, nil
+}
+
+// checkRepeat passes a request that names a quote again. With no quote, we cannot tell a repeat from a second payment
+// that is just like the first and was signed in the same second. It must not be paid, and must not look as if it were.
+func (s *Server) checkRepeat(first *Payment, g *auth.Grant) error {
+	switch {
+	case first.Grant != g.ID:
+		return call.QuoteUsed("the quote was already taken up under another grant")
+	case !first.Quoted:
+		return &call.Problem{
+			Status: http.StatusConflict, Code: "already_made", Details: call.Object{"id": s.site.URL("outgoing-payments", first.ID)},
+			Description: "this very request has already made the payment in details.id: if another is meant, give it other metadata",
+		}
+	}
+	return nil
+}

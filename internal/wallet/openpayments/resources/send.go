@@ -1,0 +1,119 @@
+package resources
+
+import (
+	"context"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/relay/client"
+	"example.com/relay/internal/node"
+	"example.com/relay/internal/wallet/customer"
+	"example.com/relay/internal/wallet/openpayments/auth"
+	"example.com/relay/internal/wallet/openpayments/call"
+	"example.com/relay/internal/wallet/openpayments/site"
+	"example.com/relay/internal/wallet/state"
+	"example.com/relay/protocol"
+)
+
+// This file sees each outgoing payment to its end. Its row has the whole order, so any process can.
+
+const paymentTime = 30 * time.Second
+
+func (p *Payment) order(at *site.Site) client.Order {
+	return client.Order{
+		Key: MemoPrefix + p.ID, Sender: at.Address(p.Account()), Receiver: p.Address, Memo: p.Memo,
+		Amount: p.Receive.Value, MaxCost: p.Debit.Value, MaxLockMS: p.MaxLockMS, Mode: p.Mode, Deadline: p.Created.Add(paymentTime),
+	}
+}
+
+// send looks without a ring too, since a payment can be committed after its request has given up.
+func (s *Server) send(ctx context.Context) {
+	var work sync.WaitGroup
+	defer work.Wait()
+	var running sync.Map
+	for ; ctx.Err() == nil; s.unsent.Await(ctx, retryTime) {
+		for row := range s.rows.Peek().Scan(pendingPrefix, "", false) {
+			id := strings.TrimPrefix(row.Key, pendingPrefix)
+			if _, already := running.LoadOrStore(id, true); already {
+				continue
+			}
+			work.Go(func() {
+				defer running.Delete(id)
+				for s.pursue(ctx, id) != nil && node.Sleep(ctx, retryTime) { // The wallet is busy.
+				}
+			})
+		}
+	}
+}
+
+// pursue takes an outcome only from the ledger. An order that comes too late is refused there too.
+func (s *Server) pursue(ctx context.Context, id string) error {
+	p, err := LoadPayment(s.rows.Peek(), id)
+	if err != nil || p.State.Final() {
+		return err
+	}
+	o := p.order(s.site)
+	end, err := s.wallet.Payment(ctx, o.Sender, o.Key, true)
+	if call.Refused(err, protocol.NotFound) {
+		if end, err = s.wallet.Pay(ctx, o); err == nil && !end.State.Final() {
+			end, err = s.wallet.Payment(ctx, o.Sender, o.Key, true)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return s.settle(ctx, id, o, end)
+}
+
+// settleEnded settles the pending payments that have ended, and waits for no other.
+func (s *Server) settleEnded(ctx context.Context) error {
+	const width = 16
+	var lookups errgroup.Group
+	lookups.SetLimit(width)
+	view := s.rows.Peek()
+	for row := range view.Scan(pendingPrefix, "", false) {
+		lookups.Go(func() error {
+			p, err := LoadPayment(view, strings.TrimPrefix(row.Key, pendingPrefix))
+			if err != nil {
+				return err
+			}
+			o := p.order(s.site)
+			switch end, err := s.wallet.Payment(ctx, o.Sender, o.Key, false); {
+			case err == nil && end.State.Final():
+				return s.settle(ctx, p.ID, o, end)
+			case call.Refused(err, protocol.NotFound), call.Refused(err, protocol.UnknownAccount):
+				return nil
+			default:
+				return err
+			}
+		})
+	}
+	return lookups.Wait()
+}
+
+// settle takes the outcome of an order's key.
+func (s *Server) settle(ctx context.Context, id string, o client.Order, end client.Payment) error {
+	if end.Receiver != o.Receiver || end.Amount != o.Amount || end.Memo != o.Memo || end.Cost > o.MaxCost {
+		// The account's holder can use any key, and that must not pass for this payment.
+		end.State, end.Failure = client.Refused, customer.Refuse(protocol.KeyReused, "another payment has taken its key")
+	}
+	return s.rows.Do(ctx, func(t *state.Tx) error {
+		p, err := LoadPayment(t.View, id)
+		if err != nil || p.State.Final() {
+			return err
+		}
+		if p.State, p.Failure = end.State, end.Failure; end.State == client.Paid {
+			p.Sent = end.Cost
+		}
+		t.Vital()
+		p.Save(t)
+		if g, err := auth.LoadGrant(t.View, p.Grant); err == nil {
+			g.Spent.Settle(p.Spend(), p.Sent)
+			g.Save(t)
+		}
+		return nil
+	})
+}
