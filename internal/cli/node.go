@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
 	"example.com/relay/internal/admin"
@@ -97,7 +98,7 @@ func nodeCommand(role config.Role, short string, variants ...variant) *cobra.Com
 
 // checkStart makes the checks of a start that come after loading.
 func checkStart(c *config.Node) error {
-	err := errors.Join(c.CheckLedgers(), c.CheckSecrets(), admin.CheckData(c.Resolve(c.Data)), checkListen(c, c.Listen))
+	err := errors.Join(c.CheckLedgers(), c.CheckPrices(connector.LastRates(vfs.Default, c)), c.CheckSecrets(), admin.CheckData(c.Resolve(c.Data)), checkListen(c, c.Listen))
 	if c.Admin != nil {
 		err = errors.Join(err, checkListen(c, c.Admin.Listen))
 	}

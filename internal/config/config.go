@@ -3,6 +3,7 @@
 package config
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -144,12 +145,31 @@ type ConnectorSettings struct {
 	Pairs    []Pair   `toml:"pairs,omitempty" comment:"To escrow x on 'to', it requires ceil(x * rate[0] / rate[1]) + fee on 'from'."`
 	Limits   Limits   `toml:"limits" comment:"How much of its money a corridor may lock, in percent of what is still free."`
 
+	UniversalPercent int `toml:"universal_percent" comment:"How much of an account's money may be paid out in universal payments at once, and so be lost if a ledger breaks its bounds."`
+	// AtomicOnly removes the one way in which a connector can lose money. It is off because universal mode is the only one
+	// between parties that share no notaries. Turn it on if no loss is acceptable. See journal/universal-exposure.md.
+	AtomicOnly bool `toml:"atomic_only" comment:"It takes no payment in universal mode."`
+	PriceBand  int  `toml:"price_band" comment:"The most by which a rate may change at once, in percent."`
+	// AllowLoss is for a connector that subsidises a corridor; no gain was measured. It is off because anyone can then
+	// drain the connector by paying round in a circle. See journal/price-checks.md.
+	AllowLoss bool `toml:"allow_loss,omitempty"`
+
 	LowLiquidity map[string]protocol.Amount `toml:"low_liquidity,omitempty" comment:"By ledger, the balance below which its webhook is told."`
+}
+
+const defaultUniversalPercent = 50
+
+// UniversalShare is UniversalPercent, or its default.
+func (c *ConnectorSettings) UniversalShare() int {
+	return cmp.Or(c.UniversalPercent, defaultUniversalPercent)
 }
 
 // NewConnectorSettings are those that a connector starts out with, before it has prices.
 func NewConnectorSettings(downtime time.Duration) *ConnectorSettings {
-	return &ConnectorSettings{Downtime: Duration{downtime}, MaxHold: Duration{time.Hour}, Limits: Limits{}.OrDefaults()}
+	return &ConnectorSettings{
+		Downtime: Duration{downtime}, MaxHold: Duration{time.Hour}, Limits: Limits{}.OrDefaults(),
+		UniversalPercent: defaultUniversalPercent, PriceBand: defaultPriceBand,
+	}
 }
 
 // A Pair is a price for one direction.
@@ -158,6 +178,8 @@ type Pair struct {
 	To   string          `toml:"to"`
 	Rate [2]uint64       `toml:"rate"`
 	Fee  protocol.Amount `toml:"fee"`
+	// Was confirms that the rate is to jump from this one, by more than PriceBand. It allows no other jump.
+	Was *[2]uint64 `toml:"was,omitempty"`
 	// A closed pair takes no new payments, and sees those under way to their end. That lets a connector leave one
 	// ledger and stay on the others; the gain was not measured. It is off because a pair is listed to be used.
 	// Turn it on before removing the pair. No journal entry weighs it; journal/letters.md has the danger of just removing one.

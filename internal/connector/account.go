@@ -29,6 +29,7 @@ type account struct {
 	pool     *liquidity.Pool
 	news     news
 	queue    queue
+	exposure exposure
 
 	doubted    bool // It has been set back, and has yet to be asked about the escrows that it does not show again.
 	readBefore bool // It had been read before that.
@@ -70,6 +71,7 @@ type hold struct {
 	// If it is for a proposal:
 	terms  protocol.Terms
 	lapses protocol.Instant
+	stake  *stake
 	place  place // Among the escrows that expire together. Its bytes are not yet known.
 }
 

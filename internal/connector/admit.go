@@ -38,18 +38,18 @@ type admission struct {
 }
 
 // admit asks a ledger's pool for the money, unless there is already a reason to refuse.
-func (c *Connector) admit(payment protocol.PaymentID, ledger string, r liquidity.Request, refusal protocol.Refusal) admission {
+func (c *Connector) admit(terms *protocol.Terms, ledger string, r liquidity.Request, refusal protocol.Refusal) admission {
 	d := admission{liquidity.Decision{Share: protocol.MaxAmount}, refusal}
 	if refusal == protocol.OK {
 		a := c.accounts[ledger]
 		a.news.use(c.now, r.Origin)
-		d.Decision = a.pool.Admit(c.now, r, a.free())
+		d.Decision = a.pool.Admit(c.now, r, c.freeFor(a, terms.Mode))
 		if d.Allotment != nil {
 			return d
 		}
 		d.refusal = protocol.OverLimit
 	}
-	c.books.refused(c.now, payment, ledger, r, d)
+	c.books.refused(c.now, terms.ID(), ledger, r, d)
 	return d
 }
 
@@ -70,6 +70,7 @@ func (c *Connector) adopt(f *forward, out *locked) {
 	f.adopted, f.place.second = out, secondOf(out.expiry)
 	f.allotment = f.to.pool.Adopt(f.in.PreparedAt, c.requestOf(f))
 	f.take(&f.to.room)
+	f.stake = stakeOf(&f.in.Terms, f.from, f.to, f.in.Route.Origin, out.amount)
 }
 
 // requestOf describes a forward to its pool.
@@ -106,6 +107,7 @@ func (c *Connector) endAllotment(f *forward, executed bool) {
 	f.leave(&c.room)
 	f.leave(&f.to.room)
 	f.prove()
+	f.stake.end()
 	if f.advance != nil {
 		f.advance.End(c.now, executed)
 		f.advance = nil

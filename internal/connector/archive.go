@@ -35,6 +35,7 @@ func (c *Connector) Recall(disk vfs.FS) {
 	// Connectors that start together should not all write together.
 	stagger := time.Duration(c.config.Key.Public()[0]) * archiveEvery / 256
 	c.archive = archive{disk: disk, due: c.now.Add(archiveEvery/2 + stagger/2)}
+	c.recallPrices(disk)
 	var issued protocol.Instant
 	if data, err := files.Read(disk, c.dataPath("issued")); err == nil && wire.Decode(data, &issued) == nil && issued >= c.issued {
 		c.issued = issued

@@ -24,13 +24,10 @@ func (c *Connector) Configure(now protocol.Instant, next *config.Node) error {
 	if err := c.checkDropped(listing); err != nil {
 		return fmt.Errorf("%s: %w", next.Path, err)
 	}
-	offered := &protocol.Listing{Trust: listing.Trust}
-	for _, pair := range listing.Pairs {
-		closed := slices.ContainsFunc(settings.Pairs, func(p config.Pair) bool { return p.Closed && p.From == pair.From && p.To == pair.To })
-		if !closed && !settings.Draining {
-			offered.Pairs = append(offered.Pairs, pair)
-		}
+	if err := c.checkPrices(next); err != nil {
+		return err
 	}
+	offered := c.offer(settings, listing)
 	// A new directory makes every connector reload at once, and most have nothing to tell.
 	news := c.offered == nil || !slices.Equal(offered.Pairs, c.offered.Pairs) || !offered.Trust.Equal(c.offered.Trust)
 
@@ -71,6 +68,7 @@ func (c *Connector) choose(a *account) {
 	}
 	c.inquireAll(&a.venue)
 	c.venues.add(&a.venue)
+	a.ledger.Measure()
 }
 
 // issue dates a listing later than all before it, even if the clock was set back.

@@ -47,6 +47,7 @@ type Connector struct {
 	listing  *protocol.Listing // Of every pair.
 	offered  *protocol.Listing // Of those that are open. Wallets see this one.
 	issued   protocol.Instant  // The latest date that we have put on one.
+	prices   prices
 	watchers map[string]bool
 	charters protocol.Chartered
 	forged   flow.Limit // Of each wallet's or ledger's forged charters.
@@ -76,7 +77,7 @@ type Connector struct {
 // New returns a connector that knows only its configuration.
 func New(c *config.Node, now protocol.Instant) (*Connector, error) {
 	cn := &Connector{
-		config: c, postbox: protocol.NewPostbox(c.Key),
+		config: c, postbox: protocol.NewPostbox(c.Key), prices: prices{last: config.Rates{}},
 		books: newBooks(now), listing: &protocol.Listing{}, watchers: map[string]bool{}, charters: protocol.Chartered{},
 		accounts: map[string]*account{}, forged: flow.Limit{PerSecond: 1, Burst: 1},
 		proposals: map[proposalKey]*hold{}, forwards: map[protocol.Hash]*forward{}, room: newRoom(),
@@ -101,6 +102,8 @@ func (c *Connector) Step(now protocol.Instant, from string, input any) {
 		}
 	}
 	switch m := input.(type) {
+	case ratesSaved:
+		c.prices.saving = false
 	case archived:
 		c.archive.busy = false
 	case pagesDone:
@@ -149,6 +152,7 @@ func (c *Connector) Ready(now protocol.Instant) node.Effects {
 	c.announceRoom()
 	c.consents.send(&c.out)
 	c.saveIssued()
+	c.savePrices()
 	c.saveRecords()
 	c.saveLossMarks()
 	if c.archive.disk != nil {

@@ -39,7 +39,7 @@ type desk struct {
 }
 
 func settings(fee protocol.Amount) *config.ConnectorSettings {
-	return &config.ConnectorSettings{MaxHold: config.Duration{Duration: time.Hour}, Pairs: []config.Pair{
+	return &config.ConnectorSettings{MaxHold: config.Duration{Duration: time.Hour}, UniversalPercent: 100, Pairs: []config.Pair{
 		{From: "A", To: "B", Rate: [2]uint64{101, 100}, Fee: fee}, {From: "B", To: "A", Rate: [2]uint64{100, 99}},
 	}}
 }
@@ -164,7 +164,7 @@ func accepted(terms protocol.Terms) *protocol.Proof {
 }
 
 func (d *desk) execute(out protocol.Escrow) {
-	out.State = protocol.Executed
+	out.State, out.SettledAt = protocol.Executed, d.clock
 	d.show("B", out)
 }
 

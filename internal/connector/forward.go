@@ -21,6 +21,7 @@ type forward struct {
 	hold      *hold                // While our Prepare is on its way.
 	allotment *liquidity.Allotment // While our money is locked, or about to be.
 	place     place
+	stake     *stake  // If it is universal, and we have seen our money locked or set aside.
 	rooms     []*room // Those in which it has that place.
 	adopted   *locked // If another run filled the slot.
 	payout    *payout // If it has been remembered.
@@ -247,7 +248,7 @@ func (c *Connector) forward(f *forward) {
 func (c *Connector) payOut(f *forward, prepare *protocol.Prepare) {
 	withdrawn := false
 	withdraw := func() bool { // The incoming ledger may be restored while this waits for the outgoing one.
-		withdrawn = f.unshown
+		withdrawn = f.unshown || c.overcommitted(f.stake)
 		return withdrawn
 	}
 	session := f.to.ledger.Session()
@@ -277,7 +278,7 @@ func (c *Connector) secure(f *forward, key proposalKey, in protocol.Hop) protoco
 	if agreed != nil {
 		pair, f.allotment = agreed.pair, agreed.allotment
 	}
-	refusal := c.judge(terms, in, out, pair, agreed != nil)
+	refusal := c.judge(key.origin, terms, in, out, pair, agreed != nil)
 	// A thief of our own key can write a letter in any wallet's name, but cannot propose or lock on that wallet's link.
 	forgeable := agreed == nil && !f.advance.Unbacked() && c.config.Self().Firm.Stolen(f.keys.Reader, protocol.Never)
 	if refusal == protocol.OK && (forgeable || c.revoked(f)) {
@@ -301,13 +302,14 @@ func (c *Connector) secure(f *forward, key proposalKey, in protocol.Hop) protoco
 		refusal = protocol.OverLimit
 	}
 	if refusal != protocol.OK || agreed == nil {
-		d := c.admit(terms.ID(), out.Ledger, c.request(key.origin, terms, &f.leg), refusal)
+		d := c.admit(terms, out.Ledger, c.request(key.origin, terms, &f.leg), refusal)
 		if d.refusal != protocol.OK {
 			return d.refusal
 		}
 		f.allotment = d.Allotment
 	}
 	f.allotment.Lock(c.now)
+	f.stake = stakeOf(terms, f.from, f.to, key.origin, out.Amount)
 	if unproven {
 		f.unproven = out.Amount
 		f.to.unproven.Take(key.origin, f.unproven)
@@ -444,6 +446,8 @@ func (c *Connector) handBack(f *forward) {
 }
 
 func (c *Connector) claim(f *forward, paidOn *venue, out *protocol.Escrow, due *receivable) {
+	heard := c.now
+	c.timeClaim(f.to, f.stake, out.SettledAt)
 	if f.in.State == protocol.Executed {
 		due.close(true)
 		f.received(due)
@@ -454,6 +458,7 @@ func (c *Connector) claim(f *forward, paidOn *venue, out *protocol.Escrow, due *
 	f.from.losses.await(f.in.Expiry)
 	f.from.claimsFor(paidOn).add(&claim{m, f.in.Expiry, func(r *protocol.Reply) {
 		f.from.losses.answered(f.in.Expiry)
+		c.timeClaim(f.from, f.stake, heard)
 		switch r.Refusal {
 		case protocol.OK:
 			due.close(true)

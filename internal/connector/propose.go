@@ -24,7 +24,7 @@ type proposalKey struct {
 func (c *Connector) propose(origin string, m *protocol.Propose) {
 	c.release(proposalKey{origin, m.Terms.Details, m.In.Ledger}) // A wallet proposes again when another part of its route changes.
 	request := c.request(origin, &m.Terms, &m.Leg)
-	d := c.admit(m.Terms.ID(), m.Leg.Out.Ledger, request, c.consider(origin, m))
+	d := c.admit(&m.Terms, m.Leg.Out.Ledger, request, c.consider(origin, m))
 	if d.refusal == protocol.OK {
 		c.agree(origin, m, d.Allotment)
 	}
@@ -39,7 +39,7 @@ func (c *Connector) propose(origin string, m *protocol.Propose) {
 
 // consider makes every check of a proposal but that of its share of the money.
 func (c *Connector) consider(origin string, m *protocol.Propose) protocol.Refusal {
-	refusal := c.judge(&m.Terms, m.In, m.Leg.Out, c.pair(m.In.Ledger, m.Leg.Out.Ledger), false)
+	refusal := c.judge(origin, &m.Terms, m.In, m.Leg.Out, c.pair(m.In.Ledger, m.Leg.Out.Ledger), false)
 	switch {
 	case c.stopping:
 		return protocol.Unavailable
@@ -61,6 +61,7 @@ func (c *Connector) agree(origin string, m *protocol.Propose, allotment *liquidi
 	h.terms, h.place = m.Terms, placeOf(origin, &m.Leg, 0)
 	c.room.proposed.Take(origin, 1)
 	c.room.take(h.place)
+	h.stake = stakeOf(&m.Terms, c.accounts[m.In.Ledger], h.account, origin, out.Amount)
 	c.lapses.Add(c.now, h)
 }
 
@@ -85,6 +86,7 @@ func (c *Connector) take(key proposalKey) *hold {
 		delete(c.proposals, key)
 		c.room.proposed.Free(key.origin, 1)
 		c.room.free(h.place)
+		h.stake.end()
 		h.release()
 	}
 	return h
@@ -99,7 +101,7 @@ func (c *Connector) forget(key proposalKey) {
 
 // judge decides whether one hop is worth paying out for another. It runs on the
 // proposal, and again on the escrow that really arrives.
-func (c *Connector) judge(terms *protocol.Terms, in, out protocol.Hop, pair *protocol.Pair, agreed bool) protocol.Refusal {
+func (c *Connector) judge(origin string, terms *protocol.Terms, in, out protocol.Hop, pair *protocol.Pair, agreed bool) protocol.Refusal {
 	if pair == nil {
 		return protocol.NoSuchPair
 	}
@@ -131,6 +133,8 @@ func (c *Connector) judge(terms *protocol.Terms, in, out protocol.Hop, pair *pro
 		return protocol.NoSuchPair
 	case out.Amount > to.free():
 		return protocol.NoLiquidity
+	case universal:
+		return c.judgeExposure(origin, from, to, out.Amount, agreed)
 	}
 	return protocol.OK
 }

@@ -46,7 +46,8 @@ func (q *queue) pop() *waiter {
 // passing reports whether a proposal was refused only for what other payments hold.
 func (c *Connector) passing(m *protocol.Propose, refusal protocol.Refusal) bool {
 	a := c.accounts[m.Leg.Out.Ledger]
-	return (refusal == protocol.OverLimit || refusal == protocol.NoLiquidity) && a.pool.Passing(m.Leg.Out.Amount, a.free())
+	return (refusal == protocol.OverLimit || refusal == protocol.NoLiquidity) && a.pool.Passing(m.Leg.Out.Amount, a.free()) &&
+		(m.Terms.Mode != protocol.Universal || m.Leg.Out.Amount <= c.universalCap(a))
 }
 
 // enqueue has a proposal wait, unless its origin's or its sender's share of the queue is full.
@@ -113,7 +114,7 @@ func (c *Connector) retry(w *waiter) admission {
 	}
 	a, r := c.accounts[w.Leg.Out.Ledger], c.request(w.origin, &w.Terms, &w.Leg)
 	r.Repeated = true
-	d.Decision = a.pool.Admit(c.now, r, a.free())
+	d.Decision = a.pool.Admit(c.now, r, c.freeFor(a, w.Terms.Mode))
 	if d.Allotment == nil {
 		d.refusal = protocol.OverLimit
 	} else {

@@ -60,6 +60,7 @@ type Client struct {
 	unsure  flow.Queue[uint64] // Such claims, by member, once their pause is over.
 	resumed protocol.Instant   // When some of those were last repeated.
 	line    line
+	gauge   gauge
 	fence   fence
 	// unsent says that a new leader is owed all that is pending. That waits for the
 	// round's end, or each few bytes from a hostile ledger would cost us all of it.
@@ -356,6 +357,7 @@ func (c *Client) Step(now protocol.Instant, from string, input any) {
 	case *protocol.Echo:
 		if from == c.leader {
 			c.line.window.Read(now, m.Number)
+			c.gauge.hear(now, m, &c.line.window)
 		}
 	case *protocol.Taken:
 		if from == c.leader {
@@ -380,6 +382,7 @@ func (c *Client) Ready(now protocol.Instant) {
 	c.repeatBusy(now)
 	c.reviewClaims(now)
 	c.fill(now)
+	c.measureIfDue(now)
 	c.soundIfDue(now)
 }
 
@@ -472,7 +475,7 @@ func (c *Client) lose(replica string) {
 	}
 	c.leader, c.term, c.live, c.turn = "", 0, false, c.turn+1
 	c.informed = false
-	c.line.restart(c.Ledger.Bounds())
+	c.restartLine()
 	if c.rival != "" {
 		c.out.Send(c.rival, &protocol.Hello{})
 		c.rival = ""
@@ -485,7 +488,7 @@ func (c *Client) follow(leader string, term uint64) {
 	c.unsure = flow.Queue[uint64]{}
 	c.setback.asked = c.now
 	clear(c.adopted) // The stream begins with those that the ledger has, which after a restore are fewer.
-	c.line.restart(c.Ledger.Bounds())
+	c.restartLine()
 	c.resume()
 	c.unsent = true
 }

@@ -145,13 +145,15 @@ func (c *Client) sendHeld() bool {
 	return false
 }
 
-// restart forgets a link, a route or a term that has ended. The next leader is sent all that is pending, from a small window.
+// restartLine forgets a link, a route or a term that has ended. The next leader is sent all that is pending, from a small window.
 // If the old bytes share its line, they have left that by the time that it answers our Hello.
-func (l *line) restart(bounds protocol.Bounds) {
+func (c *Client) restartLine() {
+	l := &c.line
 	for l.held.Len() > 0 {
 		r, _ := l.held.Pop()
 		r.held = false
 	}
 	l.window.Restart()
-	l.window.Trip = 2 * bounds.Message
+	l.window.Trip = 2 * c.Ledger.Bounds().Message
+	c.gauge.awaited, c.gauge.padding = false, 0
 }

@@ -26,7 +26,7 @@ const (
 )
 
 // MaxPadding is the most of an echo's padding that a replica returns.
-const MaxPadding = 256 << 10
+const MaxPadding = 1 << 20
 
 // Detours stands between a core and its links.
 type Detours struct {

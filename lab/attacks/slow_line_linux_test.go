@@ -119,3 +119,26 @@ func (s *slowLine) claimBehindABatch(kbits int) {
 		s.t.Error("that is over half of its gap")
 	}
 }
+
+// C last measured its line while that was fast. All the receivers accept together, and their claims or their news would take far longer than the gap.
+func TestAConnectorTakesOnNoMoreClaimsThanItsLineCarries(t *testing.T) {
+	slow.Timed(t)
+	const orders = 1000
+	for _, kbits := range []int{56, 200, 100_000} {
+		for _, way := range [][2]string{{"A", "claim"}, {"B", "news"}} {
+			t.Run(fmt.Sprintf("%s-%dkbit", way[1], kbits), func(t *testing.T) {
+				onASlowLine(t, way[0], 3, func(s *slowLine) {
+					s.Rate(kbits)
+					deadline := time.Now().Add(40 * time.Second)
+					s.offer(orders, deadline, 0)
+					time.Sleep(time.Until(deadline.Add(-time.Second)))
+					offers := must(s.b.OffersTo(s.t.Context(), "B:1"))
+					if kbits == 100_000 && len(offers) < orders {
+						s.t.Error("a fast line was taken for a slow one")
+					}
+					t.Logf("C forwarded %d, and was paid %v after the receiver accepted", len(offers), s.accept(offers, orders).Round(10*time.Millisecond))
+				})
+			})
+		}
+	}
+}

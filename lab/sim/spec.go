@@ -47,14 +47,16 @@ type ledgerSpec struct {
 
 // A connectorSpec trades both ways between any two of its ledgers.
 type connectorSpec struct {
-	name    string
-	ledgers []string
-	rate    [2]uint64
-	fee     protocol.Amount
-	money   protocol.Amount
-	limits  config.Limits
-	trust   trust
-	standby bool
+	name       string
+	ledgers    []string
+	rate       [2]uint64
+	fee        protocol.Amount
+	money      protocol.Amount
+	atomicOnly bool
+	universal  int // The percentage of it that may be in universal payments, or zero for the default.
+	limits     config.Limits
+	trust      trust
+	standby    bool
 }
 
 type trust struct {
@@ -123,8 +125,9 @@ func (w *world) enrol() {
 func (s *spec) settings(c connectorSpec) *config.ConnectorSettings {
 	settings := &config.ConnectorSettings{
 		Downtime: config.Duration{Duration: s.downtime}, MaxHold: config.Duration{Duration: 10 * time.Minute},
+		AllowLoss: true, // Each has one rate for all its pairs, which may be below par.
 	}
-	settings.Limits = c.limits
+	settings.Limits, settings.UniversalPercent, settings.AtomicOnly = c.limits, c.universal, c.atomicOnly
 	for _, from := range c.ledgers {
 		for _, to := range c.ledgers {
 			if from != to {

@@ -3,28 +3,52 @@ package sim
 import (
 	"fmt"
 	"testing"
-
-	"example.com/relay/lab/bugs"
 )
 
-// Overload is modelled by what it does: the news that a payout has executed reaches the connector late.
-func TestAConnectorThatIsStarvedForLongerThanItsGapLosesNothing(t *testing.T) {
-	bugs.Open(t, 862, bugs.Always)
-	for _, late := range []string{"2s", "15s"} { // The first is a control.
-		t.Run(late, func(t *testing.T) {
-			s := newStory(t, lines(t, "ledger A\nledger B\nconnector c on=(A,B)"))
-			defer s.close()
-			play := func(script string) {
-				for _, l := range lines(t, script) {
-					s.step(l)
-				}
-			}
-			play("pay prize to=B:1 amount=30000 mode=universal deadline=2s after=1s\nuntil B/wallet sends=Claim")
-			s.audit.deeds[deed{"c", s.byKey["prize"].slots[0].payment.id}] = "left to this test"
-			play(fmt.Sprintf("cut B c\nwait %s\nheal\nwait 30s", late))
-			if has := wokenBalance(s, "A", "c") + wokenBalance(s, "B", "c"); has < 200_000 {
-				t.Errorf("c has lost %d\n%s", 200_000-has, s.tell(s.byKey["prize"]))
-			}
-		})
+// starve has a connector pay out as many universal payments as it will, of 100,000 on each ledger, and returns what it has lost in the end.
+// Overload is modelled by what it does: the news that the payouts have executed reaches the connector late.
+func starve(t *testing.T, late string) (lost int) {
+	s := newStory(t, lines(t, "ledger A\nledger B\nconnector c on=(A,B) unlimited"))
+	defer s.close()
+	const orders = 9
+	for i := range orders {
+		s.playAll(fmt.Sprintf("pay prize%d from=A:%d to=B:1 amount=10000 mode=universal deadline=2s after=1s", i, i%2))
+	}
+	s.playAll("wait 800ms\ncut B c")
+	for i := range orders {
+		for _, e := range s.byKey[fmt.Sprint("prize", i)].slots {
+			s.audit.deeds[deed{"c", e.payment.id}] = "left to this test"
+		}
+	}
+	s.playAll(fmt.Sprintf("wait %s\nheal\nwait 30s", late))
+	if paid := 100_000 - wokenBalance(s, "B", "c"); paid == 0 {
+		t.Error("set-up: c has paid out nothing")
+	}
+	return 200_000 - int(wokenBalance(s, "A", "c")+wokenBalance(s, "B", "c"))
+}
+
+func TestAConnectorThatIsStarvedWithinItsGapLosesNothing(t *testing.T) {
+	for _, late := range []string{"2s", "5s"} {
+		if lost := starve(t, late); lost > 0 {
+			t.Errorf("%s late, c has lost %d", late, lost)
+		}
+	}
+}
+
+// The limits on liquidity are off, so only the cap keeps it from paying out 90,000.
+func TestAConnectorThatIsStarvedForLongerLosesNoMoreThanItsCap(t *testing.T) {
+	if lost := starve(t, "15s"); lost <= 0 || lost > 50_000 {
+		t.Errorf("c has lost %d, and its cap is 50,000", lost)
+	}
+}
+
+func TestAConnectorThatDeclinesUniversalModeIsPaidInAtomicMode(t *testing.T) {
+	s := newStory(t, lines(t, "ledger A\nledger B\nconnector c on=(A,B) atomic-only\nconnector dear on=(A,B) fee=5"))
+	defer s.close()
+	s.playAll("pay one mode=atomic\npay other mode=universal\nsettle")
+	for key, want := range map[string]string{"one": "c", "other": "dear"} {
+		if o := s.byKey[key]; len(o.slots) != 1 || o.slots[0].Payee != want || o.answer.Failure != nil {
+			t.Errorf("it should have gone by %s at the first attempt:\n%s", want, s.tell(o))
+		}
 	}
 }

@@ -1,0 +1,121 @@
+package connector
+
+import (
+	"log/slog"
+	"time"
+
+	"example.com/relay/internal/flow"
+	"example.com/relay/protocol"
+)
+
+// A universal payment is lost if its claim is later than the published bounds allow, and nothing can rule that out.
+// So the harm is bounded instead. Only a part of an account's money may be in such payments at once, only as many of them
+// as its lines could carry the claims for, and none is taken on while claims are using up much of their time.
+
+// claimSize is ample for the bytes of a claim, and for those of the news that calls for it.
+const claimSize = 512
+
+// exposure is what an account has at stake in universal payments.
+type exposure struct {
+	money  protocol.Amount // Paid out of it, or set aside for that.
+	claims flow.Room       // The payments into it or out of it, by origin.
+	lagged protocol.Instant
+}
+
+// A stake is one payment's part of that, from its proposal until its outgoing escrow settles.
+type stake struct {
+	from, to *account
+	origin   string
+	amount   protocol.Amount
+	ended    bool
+}
+
+// stakeOf counts a payment, and returns nil if it is not universal.
+func stakeOf(terms *protocol.Terms, from, to *account, origin string, amount protocol.Amount) *stake {
+	if terms.Mode != protocol.Universal {
+		return nil
+	}
+	to.exposure.money += amount
+	from.exposure.claims.Take(origin, 1)
+	to.exposure.claims.Take(origin, 1)
+	return &stake{from: from, to: to, origin: origin, amount: amount}
+}
+
+func (s *stake) end() {
+	if s != nil && !s.ended {
+		s.ended = true
+		s.to.exposure.money -= s.amount
+		s.from.exposure.claims.Free(s.origin, 1)
+		s.to.exposure.claims.Free(s.origin, 1)
+	}
+}
+
+// judgeExposure decides whether to take on one more universal payment. What has been agreed was counted then.
+func (c *Connector) judgeExposure(origin string, from, to *account, amount protocol.Amount, agreed bool) protocol.Refusal {
+	gap := gap(&from.venue, &to.venue, c.settings.Downtime.Duration)
+	switch {
+	case agreed:
+	case c.settings.AtomicOnly:
+		return protocol.Unsupported
+	case from.lags(c.now, gap) || to.lags(c.now, gap):
+		return protocol.LedgerSlow
+	case amount > c.universalLeft(to):
+		return protocol.OverLimit
+	case !from.claimRoom(gap).Fits(origin, 1) || !to.claimRoom(gap).Fits(origin, 1):
+		return protocol.OverLimit
+	}
+	return protocol.OK
+}
+
+// overcommitted reports whether a line has turned out too slow for the payments that we have taken on since it was last measured.
+func (c *Connector) overcommitted(s *stake) bool {
+	if s == nil {
+		return false
+	}
+	gap := gap(&s.from.venue, &s.to.venue, c.settings.Downtime.Duration)
+	from, to := s.from.claimRoom(gap), s.to.claimRoom(gap)
+	return from.Total() > from.Size || to.Total() > to.Size
+}
+
+func (a *account) claimRoom(gap time.Duration) *flow.Room {
+	room := &a.exposure.claims
+	room.Size = a.ledger.Carries(gap, (room.Total()+1)*claimSize) / claimSize
+	return room
+}
+
+// universalCap is the most that may be paid out of an account in universal mode at once.
+func (c *Connector) universalCap(a *account) protocol.Amount {
+	money, percent := a.free()+a.pool.Held(), protocol.Amount(c.settings.UniversalShare())
+	return money/100*percent + money%100*percent/100
+}
+
+func (c *Connector) universalLeft(a *account) protocol.Amount {
+	return max(c.universalCap(a)-a.exposure.money, 0)
+}
+
+// freeFor is the money whose shares a payment may have. For a universal one it runs out as the cap is reached.
+// The shares shrink with it, so whoever would use up the cap is stopped while there is still room for others.
+func (c *Connector) freeFor(a *account, mode protocol.Mode) protocol.Amount {
+	if mode != protocol.Universal || a.exposure.money == 0 {
+		return a.free()
+	}
+	left, percent := c.universalLeft(a), protocol.Amount(c.settings.UniversalShare())
+	return min(a.free(), left/percent*100+left%percent*100/percent)
+}
+
+// timeClaim takes note of how long a ledger needed for the news of an execution, or for a claim.
+func (c *Connector) timeClaim(a *account, s *stake, since protocol.Instant) {
+	if s == nil {
+		return // It had executed when we took it up, so the time is that of our absence.
+	}
+	if gap, took := gap(&s.from.venue, &s.to.venue, c.settings.Downtime.Duration), c.now.Sub(since); took > gap/2 {
+		if !a.lags(c.now, gap) {
+			slog.Warn("a claim has used over half of its time, so we pause in universal mode", "ledger", a.ledger.Ledger.ID, "took", took, "pause", gap)
+		}
+		a.exposure.lagged = c.now
+	}
+}
+
+func (a *account) lags(now protocol.Instant, gap time.Duration) bool {
+	return a.exposure.lagged != 0 && now.Sub(a.exposure.lagged).Abs() < gap
+}

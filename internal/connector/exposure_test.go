@@ -1,0 +1,94 @@
+package connector
+
+import (
+	"cmp"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/protocol"
+)
+
+// newCautiousDesk has the default cap on universal money.
+func newCautiousDesk(t *testing.T, change func(*config.ConnectorSettings)) *desk {
+	d, s := newDesk(t, vfs.NewMem()), settings(1)
+	s.UniversalPercent = 0
+	change(s)
+	if err := d.configure(s); err != nil {
+		t.Fatal(err)
+	}
+	return d
+}
+
+func TestAtMostHalfOfAnAccountIsInUniversalPayments(t *testing.T) {
+	d := newCautiousDesk(t, func(s *config.ConnectorSettings) { s.Limits.Off = true })
+	if d.propose(1, money, money/2+1, protocol.OverLimit); d.answer.Passing {
+		t.Error("it says that more than its cap may fit later")
+	}
+	paid := d.fund(d.propose(1, money, 30_000, protocol.OK))
+	d.propose(2, money, 20_000, protocol.OK)
+	d.propose(3, 10, 1, protocol.OverLimit)
+
+	d.accept(paid) // It now has 70,000, of which 20,000 are set aside.
+	d.propose(3, money, 15_001, protocol.OverLimit)
+	d.propose(3, money, 15_000, protocol.OK)
+	d.clock = d.clock.Add(holdTime + time.Millisecond)
+	if d.step("", nil); d.accounts["B"].exposure.money != 0 || d.accounts["A"].exposure.claims.Total() != 0 {
+		t.Errorf("with nothing under way it counts %+v", d.accounts["B"].exposure)
+	}
+}
+
+func TestGriefersLeaveRoomUnderTheCap(t *testing.T) {
+	d := newCautiousDesk(t, func(*config.ConnectorSettings) {})
+	for d.told().Share >= 2 { // Nor is a wallet refused that stays within its room.
+		out := d.told().Share / 2
+		d.propose(d.proposed, 2*out+1, out, protocol.OK)
+	}
+	if left := d.universalLeft(d.accounts["B"]); left < money/10 {
+		t.Errorf("they have left %d", left)
+	}
+}
+
+func TestAConnectorCanDeclineUniversalMode(t *testing.T) {
+	d := newCautiousDesk(t, func(s *config.ConnectorSettings) { s.AtomicOnly = true })
+	d.propose(1, 102, 100, protocol.Unsupported)
+	if len(d.shown.Pairs) != 2 || d.shown.Pairs[0].Gap != config.LongestLock {
+		t.Errorf("wallets are told %+v", d.shown.Pairs)
+	}
+}
+
+func TestAConnectorThatLagsTakesNoMoreForAGap(t *testing.T) {
+	for _, late := range []string{"nothing", "the news", "the claim"} {
+		t.Run(late, func(t *testing.T) {
+			d := newDesk(t, vfs.NewMem())
+			d.askedOf = map[*protocol.Request]string{}
+			gap := gap(&d.accounts["A"].venue, &d.accounts["B"].venue, 0)
+			took := map[string]time.Duration{"the news": gap / 2, "the claim": gap / 2}
+			took[late] += time.Millisecond
+			wait := func(time time.Duration) { // The ledgers answer all else, and so are not slow.
+				for _, r := range d.requests {
+					if _, claim := r.Body.(*protocol.Claim); !claim {
+						d.step(cmp.Or(d.askedOf[r], "A/0"), &protocol.Reply{Tag: r.Tag})
+						d.step(cmp.Or(d.askedOf[r], "B/0"), &protocol.Reply{Tag: r.Tag})
+					}
+				}
+				d.requests = slices.DeleteFunc(d.requests, func(r *protocol.Request) bool { return d.askedOf[r] == "" })
+				d.clock = d.clock.Add(time)
+			}
+			out := d.fund(d.propose(1, 102, 100, protocol.OK))
+			out.State, out.SettledAt, out.Acceptance = protocol.Executed, d.clock, accepted(out.Terms)
+			wait(took["the news"])
+			d.show("B", out)
+			wait(took["the claim"])
+			d.answerClaim(protocol.OK)
+			if late != "nothing" {
+				d.propose(1, 102, 100, protocol.LedgerSlow)
+				wait(gap)
+			}
+			d.propose(1, 102, 100, protocol.OK)
+		})
+	}
+}
