@@ -90,21 +90,22 @@ type Head struct {
 
 func (h *Head) Code(c *wire.Coder) { c.Fields(&h.Era, &h.Index, &h.Reign, &h.Sum, &h.Cursor, &h.Time) }
 
-// Statement is what a replica signs.
-func (h *Head) Statement(ledger string) Hash { return Digest("head", &ledger, h) }
+// MaxSignedEras is how many of the latest eras a SignedHead has.
+const MaxSignedEras = 8
 
 // A SignedHead proves that a ledger once had a Head. A leader sends one about once a second, while its head moves.
 type SignedHead struct {
 	Head
 	Key       PublicKey // The link key of the replica that led.
 	Signature Signature
+	Eras      []Era // The latest that declared a loss. They show up a backup that has what one of them gave up.
 }
 
-func (m *SignedHead) Code(c *wire.Coder) { c.Fields(&m.Head, &m.Key, &m.Signature) }
+func (m *SignedHead) Code(c *wire.Coder) { c.Fields(&m.Head, &m.Key, &m.Signature, wire.List(&m.Eras)) }
 
-// Check is the signature that makes the head genuine, if its key is one of that ledger's.
-func (m *SignedHead) Check(ledger string) Check {
-	return Check{m.Key, m.Statement(ledger), m.Signature}
+// Statement is what the replica signs.
+func (m *SignedHead) Statement(ledger string) Hash {
+	return Digest("head", &ledger, &m.Head, wire.List(&m.Eras))
 }
 
 // A Witness is a caller's first message to each new leader: the furthest that it has seen the ledger go.

@@ -1,18 +1,23 @@
 package cli
 
 import (
+	"crypto/rand"
 	"fmt"
+	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/ledger"
+	"example.com/relay/internal/migrate"
 	"example.com/relay/internal/node"
+	"example.com/relay/protocol"
 )
 
 // withLedgerCommands adds those that an operator runs on a replica that is stopped.
 func withLedgerCommands(cmd *cobra.Command) *cobra.Command {
-	cmd.AddCommand(foundCommand())
+	cmd.AddCommand(foundCommand(), restoreCommand())
 	return cmd
 }
 
@@ -44,5 +49,80 @@ See "relay ledger restore" for that.`,
 			}
 			return err
 		},
+	}
+}
+
+func restoreCommand() *cobra.Command {
+	var o ledger.RestoreOptions
+	var lostSince string
+	cmd := &cobra.Command{
+		Use: "restore CONFIG [BACKUP...]", Short: "Begin a new era from the longest log that is left, and declare what is lost",
+		Long: `Begin a new era on one stopped replica. It takes the longest log among the
+replica's own and the backups, and declares the loss of all that came after it.
+A backup is a copy of any replica's data folder, or of the folder "replica" in it.
+
+Stop every replica of the ledger first, and be sure that none is left running
+elsewhere. Afterwards the others must start with empty data folders.
+No backup is changed, and what is replaced is kept in the data folder.`,
+		Example: "  relay ledger restore kenya.a/node.toml backup kenya.b/data kenya.c/data",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if lostSince != "" {
+				since, err := time.Parse(time.RFC3339, lostSince)
+				if err != nil {
+					return &ExitError{2, fmt.Errorf("--lost-since %q: write a time such as 2030-01-31T12:00:00Z", lostSince)}
+				}
+				o.LostSince = protocol.InstantOf(since)
+			}
+			c, err := loadReplica(args[0])
+			if err != nil {
+				return err
+			}
+			world, out := node.Real(), cmd.OutOrStdout()
+			o.From, o.Now = args[1:], world.Now()
+			o.Convert = func(folder string) error { return migrate.Folder(c, world.Disk, folder) }
+			o.Looked = func(s ledger.Source) { printSource(out, s) }
+			rand.Read(o.Seed[:])
+			era, err := ledger.Restore(c, world.Disk, o)
+			if err == nil {
+				err = migrate.Folder(c, world.Disk, c.Resolve(c.Data)) // An earlier release must now refuse it.
+			}
+			if err == nil {
+				printEra(out, c, era)
+			}
+			return err
+		},
+	}
+	// It is off because every balance then goes back to genesis. There is no gain to measure. See journal/eras.md.
+	cmd.Flags().BoolVar(&o.FromNothing, "from-nothing", false, "if there is no log, start from genesis, and declare every change lost")
+	cmd.Flags().StringVar(&lostSince, "lost-since", "", "take in a loss at this `time`, which a member reports and the ledger has gone on from")
+	return cmd
+}
+
+func stamp(t protocol.Instant) string { return t.Time().Format("2006-01-02T15:04:05.000Z07:00") }
+
+func printSource(out io.Writer, s ledger.Source) {
+	switch {
+	case s.Unusable != nil:
+		fmt.Fprintf(out, "  unusable  %s: %v\n", s.Folder, s.Unusable)
+	case s.Chosen:
+		fmt.Fprintf(out, "  chosen    %s goes to cursor %d, at %s\n", s.Folder, s.Head.Cursor, stamp(s.Head.Time))
+	default:
+		fmt.Fprintf(out, "  not used  %s goes to cursor %d, at %s\n", s.Folder, s.Head.Cursor, stamp(s.Head.Time))
+	}
+}
+
+func printEra(out io.Writer, c *config.Node, era protocol.Era) {
+	l := c.Network.Ledger(c.Self().Ledger)
+	fmt.Fprintf(out, "Ledger %s begins era %s.\n", l.ID, era.ID)
+	if era.Kept.Time == 0 {
+		fmt.Fprintf(out, "Lost: whatever it did from its founding to %s.\n", stamp(era.Began))
+	} else {
+		fmt.Fprintf(out, "Lost: whatever else it did from %s to %s, which is %v.\n",
+			stamp(era.Kept.Time), stamp(era.Began), era.Began.Sub(era.Kept.Time).Round(time.Millisecond))
+	}
+	fmt.Fprintf(out, "It keeps the changes up to cursor %d. New ones come after %d.\n", era.Last, era.Cursor)
+	if len(l.Replicas) > 1 {
+		fmt.Fprintf(out, "Move \"replica\" and any \"replica.corrupt\" out of the other replicas' data folders, and start them all.\n")
 	}
 }

@@ -26,10 +26,13 @@ func (c *cluster) restore(backup *memdisk.Disk, o RestoreOptions) protocol.Era {
 	for i := range o.Seed {
 		o.Seed[i] = byte(c.random.Uint32())
 	}
-	file := config.File{Name: h.name, Data: h.data, Ledger: new(c.genesis)}
-	era, err := Restore(&config.Node{File: file, Key: h.key, Network: c.directory}, h.disk, o)
+	era, err := Restore(c.node(h), h.disk, o)
 	must(c.t, err)
 	return era
+}
+
+func (c *cluster) node(h *host) *config.Node {
+	return &config.Node{File: config.File{Name: h.name, Data: h.data, Ledger: new(c.genesis)}, Key: h.key, Network: c.directory}
 }
 
 func TestEveryReplicaHasTheSameErasAndHead(t *testing.T) {

@@ -27,8 +27,9 @@ type told struct{ head, signed uint64 }
 func (l *leader) signedHead() *protocol.SignedHead {
 	h, head := &l.heads, l.book.History().Head()
 	if h.signed == nil || h.signed.Key != l.key.Public() || h.signed.Index < head.Index && l.ticks-h.signedTick >= signTicks {
-		h.signed = &protocol.SignedHead{Head: head, Key: l.key.Public(), Signature: l.key.Sign(head.Statement(l.ledger.ID))}
-		h.signedTick = l.ticks
+		eras := slices.DeleteFunc(l.book.Eras(), func(e protocol.Era) bool { return !e.Restored() })
+		h.signed = &protocol.SignedHead{Head: head, Key: l.key.Public(), Eras: eras[max(len(eras)-protocol.MaxSignedEras, 0):]}
+		h.signed.Signature, h.signedTick = l.key.Sign(h.signed.Statement(l.ledger.ID)), l.ticks
 	}
 	return h.signed
 }

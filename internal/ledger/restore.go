@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"errors"
-	"fmt"
 	"io/fs"
 	"slices"
 
@@ -19,6 +18,12 @@ import (
 
 // RestoreOptions are what an operator tells a restore.
 type RestoreOptions struct {
+	From []string // Backups: copies of a replica's data folder, or of the folder "replica" in it.
+	// FromNothing allows a start from genesis, with every change declared lost, if there is no log to restore from.
+	FromNothing bool
+	Convert     func(dataFolder string) error // Optional: brings the copy of each up to date.
+	Looked      func(Source)                  // Optional: is told what each was.
+
 	Now  protocol.Instant
 	Seed [32]byte // It must differ at every restore.
 	// LostSince, unless zero, widens the lost window to take in this time. It is for a loss that the ledger has gone on from.
@@ -30,19 +35,6 @@ const maxCursor = 1<<53 - 1<<48
 
 // beyond returns a cursor that is above all that a ledger can have given out soon after another.
 func beyond(cursor uint64) uint64 { return min(cursor, maxCursor) + 1<<32 }
-
-// Restore begins a new era on a stopped replica's disk. The ledger's other replicas must then start with empty ones.
-func Restore(c *config.Node, fs vfs.FS, o RestoreOptions) (began protocol.Era, err error) {
-	if err := checkSettings(c); err != nil {
-		return began, err
-	}
-	b, err := openBackup(c, fs, c.Resolve(c.Data))
-	if err != nil {
-		return began, err
-	}
-	beginning := b.nextEra(o, b.shown())
-	return beginning.Era, errors.Join(b.begin(beginning, o.Seed), b.Close())
-}
 
 // A backup is a stopped replica's disk, with its whole log applied in memory.
 type backup struct {
@@ -61,7 +53,7 @@ func openBackup(c *config.Node, fs vfs.FS, folder string) (*backup, error) {
 	}
 	if err != nil {
 		_ = b.Close() // The first error is the one that matters.
-		return nil, fmt.Errorf("reading %s: %w", folder, err)
+		return nil, err
 	}
 	return b, nil
 }
@@ -97,6 +89,9 @@ func (b *backup) end() protocol.Head {
 
 // shown has the head that stopped the ledger, if one did.
 func (b *backup) shown() []protocol.Head {
+	if b == nil {
+		return nil
+	}
 	if halt := b.book.History().Halted(); halt != nil {
 		return []protocol.Head{halt.Proof.Head}
 	}
@@ -112,6 +107,11 @@ func (b *backup) nextEra(o RestoreOptions, lost []protocol.Head) *era.Beginning 
 	e.Cursor = uint64(o.Now)
 	if e.Last >= e.Cursor {
 		e.Cursor = e.Last + uint64(o.Now)/slowSkip
+	}
+	if halt := history.Halted(); halt != nil {
+		for _, other := range halt.Proof.Eras {
+			e.Abandons = append(e.Abandons, other.ID) // The operator has been told of them, and goes on.
+		}
 	}
 	widen := func(since protocol.Instant) {
 		if before := history.Before(since); before.Index < e.Kept.Index {
@@ -144,9 +144,6 @@ const slowSkip = 256
 func (b *backup) begin(e *era.Beginning, seed protocol.Hash) error {
 	// In a history that goes on, an entry that no leader made could displace what others have committed.
 	if err := b.beginHistory(); err != nil {
-		return err
-	}
-	if err := b.removeMark(); err != nil {
 		return err
 	}
 	_, reign := draw(seed, 0)

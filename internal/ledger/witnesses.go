@@ -98,7 +98,10 @@ func (l *leader) hearWitness(from string, m *protocol.Witness) {
 	w, history := &l.witnesses, l.book.History()
 	delete(w.awaited, from)
 	seen, lacks := m.Seen, history.Lacks(m.Seen)
-	if s := m.Signed; s != nil && history.Lacks(s.Head) {
+	if m.Signed != nil && len(m.Signed.Eras) > protocol.MaxSignedEras {
+		m = &protocol.Witness{Seen: m.Seen}
+	}
+	if s := m.Signed; s != nil && (history.Lacks(s.Head) || history.Revives(s.Eras)) {
 		seen, lacks = s.Head, true
 		if w.halt == nil && l.genuine(from, s) {
 			w.halt, w.haltBarrier = &era.Halt{By: from, Proof: *s}, l.group.Barrier()

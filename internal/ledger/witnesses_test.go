@@ -252,7 +252,9 @@ func TestAHostileMemberCannotStopASoundLedger(t *testing.T) {
 	ahead := c.leader().replica.book.History().Head()
 	ahead.Index += 100
 	sign := func(key protocol.PrivateKey, ledger string) *protocol.SignedHead {
-		return &protocol.SignedHead{Head: ahead, Key: key.Public(), Signature: key.Sign(ahead.Statement(ledger))}
+		s := &protocol.SignedHead{Head: ahead, Key: key.Public()}
+		s.Signature = key.Sign(s.Statement(ledger))
+		return s
 	}
 	altered := *heads[len(heads)-1]
 	altered.Index += 100

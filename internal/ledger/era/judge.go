@@ -67,5 +67,14 @@ func (h *History) Before(t protocol.Instant) protocol.Head {
 	return end
 }
 
-// Abandoned reports whether this history gave up another, of which it is told the head.
-func (h *History) Abandoned(head protocol.Head) bool { return !h.Has(head) && h.Covers(head) }
+// Revives reports whether this history has changes that an era of another history gave up. Their loss may since have been made good.
+func (h *History) Revives(others []protocol.Era) bool {
+	for _, other := range others {
+		known := func(e Beginning) bool { return e.ID == other.ID || slices.Contains(e.Abandons, other.ID) }
+		further := func(e Beginning) bool { return e.Restored() && e.Kept.Era == other.Kept.Era && e.Last > other.Last }
+		if other.Restored() && other.Kept.Era != (protocol.EraID{}) && !slices.ContainsFunc(h.eras, known) && slices.ContainsFunc(h.eras, further) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,213 @@
+package ledger
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/relay/internal/files"
+	"example.com/relay/lab/memdisk"
+	"example.com/relay/protocol"
+)
+
+// shelf returns a disk with a replica's own data, unless that is nil, and with copies of others' at /0, /1 and so on.
+func shelf(t testing.TB, own *memdisk.Disk, backups ...*memdisk.Disk) (disk *memdisk.Disk, folders []string) {
+	if disk = memdisk.New(); own != nil {
+		disk = own.CrashClone(vfs.CrashCloneCfg{})
+	}
+	for i, backup := range backups {
+		folders = append(folders, "/"+string(rune('0'+i)))
+		_, err := vfs.Clone(backup, disk, "/data", folders[i], vfs.CloneSync)
+		must(t, errors.Join(err, files.SyncDir(disk, "/")))
+	}
+	return disk, folders
+}
+
+// restoreBest is restore among several folders, and returns which it took.
+func (c *cluster) restoreBest(own *memdisk.Disk, backups ...*memdisk.Disk) (era protocol.Era, chosen string) {
+	c.t.Helper()
+	disk, folders := shelf(c.t, own, backups...)
+	era = c.restore(disk, RestoreOptions{From: folders, Looked: func(s Source) {
+		if s.Chosen {
+			chosen = s.Folder
+		}
+	}})
+	return era, chosen
+}
+
+func TestARestoreTakesTheLongestLog(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 0).up()
+	var disks []*memdisk.Disk
+	for range 3 {
+		c.pay(40)
+		c.pass(2 * time.Second)
+		disks = append(disks, c.replicas[len(disks)].backUp())
+	}
+	era, chosen := c.restoreBest(disks[0], disks[2], disks[1])
+	c.up().pay(1)
+	if c.wantAgreement(121); chosen != "/0/replica" || era.Last != 120 {
+		t.Errorf("it took %s, and began %+v", chosen, era)
+	}
+	if _, err := c.replicas[0].disk.Stat("/data/given-up.1/replica/state"); err != nil {
+		t.Errorf("what it replaced is not kept: %v", err)
+	}
+}
+
+// The old disks have served a member that knew no better, so they have the later term and the later time.
+func TestARestorePrefersWhatAWitnessSawToOldDisksThatWentOn(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 0).up()
+	c.pay(2)
+	c.pass(time.Second)
+	old := c.backUp()
+	c.pay(3)
+	c.pass(2 * time.Second)
+	right := c.replicas[1].backUp()
+	c.hosts["wallet"].paused = c.now.Add(10 * time.Second)
+	c.goBack(old)
+	for i := range uint64(9) {
+		c.member("carol").ok(&protocol.Transfer{Slot: slot("carol", i), Payee: "1", Amount: 1})
+	}
+	c.pass(10 * time.Second)
+	c.wantHalted("wallet")
+	era, chosen := c.restoreBest(c.replicas[0].backUp(), right)
+	c.up().pay(1)
+	c.member("carol").ok(&protocol.GetBalance{Account: "carol"})
+	if c.wantAgreement(6); chosen != "/0/replica" {
+		t.Errorf("it took %s, and began %+v", chosen, era)
+	}
+}
+
+func TestABackupOfAnAbandonedEraIsRefused(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 0).up()
+	h := c.replicas[0]
+	c.pay(2)
+	early := h.backUp()
+	c.pay(30)
+	late := h.backUp()
+	c.restore(early, RestoreOptions{})
+	c.up().pay(1)
+	c.pass(2 * time.Second)
+	if _, chosen := c.restoreBest(h.backUp(), late); chosen != "/data/replica" {
+		t.Errorf("it took %s, which is longer, and was given up", chosen)
+	}
+	c.up().pay(1)
+	c.pass(2 * time.Second)
+
+	c.condemn(h)
+	disk, folders := shelf(t, h.disk, late)
+	if _, err := Restore(c.node(h), disk, RestoreOptions{From: folders, Now: c.now}); !errors.Is(err, ErrAbandoned) {
+		t.Errorf("beside a corrupt disk of the later era, a restore gives %v", err)
+	}
+
+	// With that disk gone too, only the members know. The operator may then go on, having been told.
+	c.restore(late, RestoreOptions{})
+	c.start(h)
+	c.wantHalted("wallet")
+	c.restore(h.backUp(), RestoreOptions{})
+	c.up().pay(1)
+	c.wantAgreement(33)
+}
+
+func TestOneBackupMayBeRestoredTwice(t *testing.T) {
+	forEachSize(t, func(c *cluster) {
+		c.pay(2)
+		c.pass(time.Second)
+		backup := c.replicas[0].backUp()
+		var eras []protocol.EraID
+		for range 2 {
+			c.pay(3)
+			c.pass(2 * time.Second)
+			lost := c.leader().replica.book.Cursor()
+			eras = append(eras, c.restore(backup, RestoreOptions{}).ID)
+			c.up().payBeyond(lost)
+		}
+		if c.wantAgreement(3); len(slices.Compact(eras)) != 2 {
+			c.t.Error("the two eras have one ID")
+		}
+	})
+}
+
+func TestALedgerWithNoCopyLeftStartsOnlyFromADeclaredLossOfEverything(t *testing.T) {
+	forEachSize(t, func(c *cluster) {
+		began := c.now
+		c.pay(2)
+		c.pass(2 * time.Second)
+		if _, err := Restore(c.node(c.replicas[0]), memdisk.New(), RestoreOptions{Now: c.now}); !errors.Is(err, ErrNoBackup) {
+			c.t.Errorf("a restore of nothing gives %v", err)
+		}
+		era := c.restore(memdisk.New(), RestoreOptions{FromNothing: true})
+		c.up().payBeyond(2)
+		if c.wantAgreement(1); !era.Lost(began) || era.Last != 0 {
+			c.t.Errorf("the era is %+v", era)
+		}
+	})
+}
+
+func TestARestoreRefusesWhatItCannotUseAndChangesNothing(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 0).up()
+	h := c.replicas[0]
+	c.pay(2)
+	if _, err := Restore(c.node(h), h.disk, RestoreOptions{Now: c.now}); err == nil || !strings.Contains(err.Error(), "using it") {
+		t.Errorf("a restore of a running replica gives %v", err)
+	}
+	other := newCluster(t, 1, 1)
+	other.genesis.Customers++
+	other.up().pay(9)
+	c.kill(h)
+	h.disk, _ = shelf(t, h.disk, other.replicas[0].backUp())
+	for folder, why := range map[string]string{"/0": "other [ledger] settings", "/nowhere": "not a copy of a replica's data"} {
+		if _, err := Restore(c.node(h), h.disk, RestoreOptions{From: []string{folder}, FromNothing: true, Now: c.now}); err == nil || !strings.Contains(err.Error(), why) {
+			t.Errorf("a restore from %s gives %v", folder, err)
+		}
+	}
+	if c.wantAgreement(2); len(h.replica.book.Eras()) != 1 {
+		t.Error("it has begun an era")
+	}
+}
+
+func TestARestoreTakesALogAsFarAsItIsSound(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 0).up()
+	h := c.replicas[0]
+	c.pay(10)
+	c.pass(2 * time.Second)
+	c.kill(h)
+	data, err := files.Read(h.disk, "/data/replica/log-1")
+	must(t, err)
+	data[len(strings.TrimRight(string(data), "\x00"))-1] ^= 1
+	must(t, files.Replace(h.disk, "/data/replica/log-1", data))
+	if _, err := c.open(h, c.options); err == nil {
+		t.Fatal("it starts with a damaged log")
+	}
+	c.restore(h.disk, RestoreOptions{})
+	c.up().payBeyond(10)
+	c.wantAgreement(10)
+}
+
+func TestAFalseVouchIsExposedByAHead(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 0).up()
+	c.pay(1)
+	c.pass(time.Second)
+	old := c.backUp()
+	c.pay(3)
+	c.pass(2 * time.Second)
+	for _, h := range c.replicas {
+		c.kill(h)
+	}
+	clear(c.leaders)
+	c.replicas = c.replicas[:2]
+	for i, h := range c.replicas {
+		h.disk = old[i]
+		c.startWith(h, Options{Vouched: true})
+	}
+	c.wantHalted("wallet")
+}
