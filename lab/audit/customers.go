@@ -2,7 +2,6 @@ package audit
 
 import (
 	"cmp"
-	"encoding/json"
 	"slices"
 
 	"example.com/relay/client"
@@ -34,10 +33,22 @@ type offer struct {
 	toldPaid, toldRefunded bool
 }
 
+// An exchange is a line of a wallet's file, with its receipt if it brings a row's sender a sound one.
+type exchange struct {
+	*history.Exchange
+	receipt *receipt
+}
+
 // readWallet reads what one ledger's customers sent and got back.
 func (a *auditor) readWallet(ledger int32) error {
 	id := a.Network.Ledgers[ledger].ID
-	_, err := history.Scan(a.folder, history.WalletFile(id), func(x *history.Exchange) {
+	withReceipt := func(x *history.Exchange) exchange {
+		if x.Event == nil || x.Row < 0 || x.Row >= len(a.Rows) || a.Rows[x.Row].Sender.Ledger != ledger {
+			return exchange{x, nil}
+		}
+		return exchange{x, a.readReceipt(x.Row, x.At, &x.Event.Payment)}
+	}
+	_, err := history.ScanWith(a.folder, history.WalletFile(id), withReceipt, func(x exchange) {
 		incoming := x.Offer != "" || x.Event != nil && x.Event.Payment.Incoming
 		switch {
 		case x.Row == history.NoRow && x.Event != nil && a.flooding(x.Event.Payment.Sender, a.Zero, x.At) != nil:
@@ -47,7 +58,7 @@ func (a *auditor) readWallet(ledger int32) error {
 		case x.Row < 0 || x.Row >= len(a.Rows):
 			a.breaches.add(DriverStrayed, "%s: the workload has no row %d", id, x.Row)
 		case incoming && a.Rows[x.Row].Receiver.Ledger == ledger:
-			a.readReceiver(x)
+			a.readReceiver(x.Exchange)
 		case !incoming && a.Rows[x.Row].Sender.Ledger == ledger:
 			a.readSender(x)
 		default:
@@ -57,7 +68,7 @@ func (a *auditor) readWallet(ledger int32) error {
 	return err
 }
 
-func (a *auditor) readSender(x *history.Exchange) {
+func (a *auditor) readSender(x exchange) {
 	row, s := &a.Rows[x.Row], &a.senders[x.Row]
 	first := func(t *protocol.Instant) { *t = cmp.Or(*t, x.At) }
 	told := func(mode client.Mode) {
@@ -92,8 +103,8 @@ func (a *auditor) readSender(x *history.Exchange) {
 			failed(&s.toldRefunded, p.Failure)
 		case client.Paid:
 			first(&s.toldPaid)
-			if len(p.Receipt) > 0 {
-				a.readReceipt(x.Row, x.At, p.Receipt)
+			if x.receipt != nil {
+				s.receipts = append(s.receipts, *x.receipt)
 			}
 		}
 	}
@@ -108,12 +119,15 @@ func (a *auditor) asksFor(o *client.Order, i int) bool {
 		(o.Mode == row.Mode || row.Mode == client.Auto) && protocol.InstantOf(o.Deadline) == row.Deadline(a.Zero)
 }
 
-func (a *auditor) readReceipt(i int, at protocol.Instant, text []byte) {
+func (a *auditor) readReceipt(i int, at protocol.Instant, p *client.Payment) *receipt {
+	if p.Incoming || p.State != client.Paid || len(p.Receipt) == 0 {
+		return nil
+	}
 	var r protocol.Receipt
 	row := &a.Rows[i]
-	if err := json.Unmarshal(text, &r); err != nil {
+	if err := history.Decode(p.Receipt, &r); err != nil {
 		a.breaches.add(BadReceipt, "row %d: %v", i, err)
-		return
+		return nil
 	}
 	want := protocol.Details{
 		Sender: a.Address(row.Sender), Receiver: a.Address(row.Receiver), Amount: row.Amount,
@@ -127,8 +141,9 @@ func (a *auditor) readReceipt(i int, at protocol.Instant, text []byte) {
 	case r.Terms.Mode == protocol.Atomic && (c == nil || c.Seal.Committee != r.Terms.Committee || !a.proves(&c.Seal, c.Path, verdict, r.Committee)):
 		a.breaches.add(BadReceipt, "row %d: the receipt lacks its committee's verdict to execute", i)
 	default:
-		a.senders[i].receipts = append(a.senders[i].receipts, receipt{at, terms, signature})
+		return &receipt{at, terms, signature}
 	}
+	return nil
 }
 
 func (a *auditor) readReceiver(x *history.Exchange) {

@@ -40,7 +40,7 @@ func (h *hop) String() string { return h.ledger.ID + " escrow " + h.id.String()[
 
 // readLedger checks all that can be checked of one ledger by itself.
 func (a *auditor) readLedger(l *ledger) error {
-	escrows, err := history.Scan(a.folder, history.EscrowsFile(l.ID), func(e *history.Escrow) { a.readEscrow(l, e) })
+	escrows, err := history.ScanWith(a.folder, history.EscrowsFile(l.ID), func(e *history.Escrow) *hop { return a.readEscrow(l, e) }, a.list)
 	if err != nil {
 		return err
 	}
@@ -63,18 +63,28 @@ func (a *auditor) readLedger(l *ledger) error {
 	return err
 }
 
-func (a *auditor) readEscrow(l *ledger, e *history.Escrow) {
+func (a *auditor) list(h *hop) {
+	switch {
+	case h == nil:
+	case h.ledger.hops[h.id] != nil:
+		a.breaches.add(BadRecord, "%s is listed twice", h)
+	default:
+		h.ledger.hops[h.id] = h
+	}
+}
+
+// readEscrow returns nil for one that cannot be listed.
+func (a *auditor) readEscrow(l *ledger, e *history.Escrow) *hop {
 	h := &hop{
 		ledger: l, id: e.ID, cursor: e.Cursor, state: e.State, payer: e.Payer, payee: e.Payee, amount: e.Amount,
 		expiry: e.Expiry, preparedAt: e.PreparedAt, settledAt: e.SettledAt, seen: never, seenSettled: never,
 	}
-	if e.ID != e.Slot.On(l.ID) || l.hops[e.ID] != nil {
-		a.breaches.add(BadRecord, "%s is listed twice, or is not in its own slot", h)
-		return
+	if e.ID != e.Slot.On(l.ID) {
+		a.breaches.add(BadRecord, "%s is not in its own slot", h)
+		return nil
 	}
-	l.hops[e.ID] = h
 	if e.State == protocol.Voided {
-		return
+		return h
 	}
 	h.terms, h.signature = a.note(&e.Terms, e.State, e.Acceptance)
 	switch {
@@ -86,6 +96,7 @@ func (a *auditor) readEscrow(l *ledger, e *history.Escrow) {
 	case e.Terms.Mode == protocol.Universal && h.executed() && e.SettledAt >= e.Expiry:
 		a.breaches.add(ExecutedLate, "%s executed %v after its expiry", h, e.SettledAt.Sub(e.Expiry))
 	}
+	return h
 }
 
 // replay moves the money of every escrow, starting from genesis, and compares

@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/sha256"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -18,6 +17,7 @@ import (
 	"sync/atomic"
 
 	"github.com/klauspost/compress/gzip"
+	"github.com/segmentio/encoding/json"
 
 	"example.com/relay/protocol"
 )
@@ -27,27 +27,35 @@ const (
 	maxLine   = 4 << 20
 )
 
+// Decode is json.Unmarshal, and five times as fast. The result shares no memory with the text.
+func Decode(text []byte, into any) error { return json.Unmarshal(text, into) }
+
 // A chunk is some whole lines of a file, which a goroutine of its own decodes.
-type chunk[T any] struct {
+type chunk[R any] struct {
 	decoded chan struct{}
-	lines   []T
+	lines   []R
 	err     error // That of the line after those.
 }
 
-func (c *chunk[T]) decode(text []byte) {
+func decode[T, R any](c *chunk[R], text []byte, prepare func(*T) R) {
 	defer close(c.decoded)
-	c.lines = make([]T, 0, bytes.Count(text, []byte("\n"))+1)
-	for line := range bytes.Lines(text) {
-		if c.err = json.Unmarshal(line, &c.lines[:len(c.lines)+1][len(c.lines)]); c.err != nil {
+	for text := range bytes.Lines(text) {
+		line := new(T)
+		if c.err = Decode(text, line); c.err != nil {
 			return
 		}
-		c.lines = c.lines[:len(c.lines)+1]
+		c.lines = append(c.lines, prepare(line))
 	}
 }
 
 // Scan calls each with every line of a file, in order, and returns the SHA-256 of them all.
-// It decodes on all cores, since one wallet's file may be most of a history.
 func Scan[T any](f Folder, name string, each func(*T)) (protocol.Hash, error) {
+	return ScanWith(f, name, func(line *T) *T { return line }, each)
+}
+
+// ScanWith first gives each line to prepare, on all cores and in no order, since one wallet's file may be most of a history.
+// Then it calls each with what that returned, in the order of the lines.
+func ScanWith[T, R any](f Folder, name string, prepare func(*T) R, each func(R)) (protocol.Hash, error) {
 	path := filepath.Join(f.Path, name)
 	from, file, err := f.open(path)
 	if err != nil {
@@ -59,13 +67,13 @@ func Scan[T any](f Folder, name string, each func(*T)) (protocol.Hash, error) {
 	texts := bufio.NewScanner(io.TeeReader(from, digest))
 	texts.Buffer(make([]byte, chunkSize), maxLine)
 	texts.Split(wholeLines)
-	chunks, failed := make(chan *chunk[T], runtime.GOMAXPROCS(0)), new(atomic.Bool)
+	chunks, failed := make(chan *chunk[R], runtime.GOMAXPROCS(0)), new(atomic.Bool)
 	go func() {
 		defer close(chunks)
 		for !failed.Load() && texts.Scan() {
-			c := &chunk[T]{decoded: make(chan struct{})}
+			c := &chunk[R]{decoded: make(chan struct{})}
 			chunks <- c
-			go c.decode(slices.Clone(texts.Bytes()))
+			go decode(c, slices.Clone(texts.Bytes()), prepare)
 		}
 	}()
 	count := 0
@@ -73,8 +81,8 @@ func Scan[T any](f Folder, name string, each func(*T)) (protocol.Hash, error) {
 		if <-c.decoded; err != nil {
 			continue
 		}
-		for i := range c.lines {
-			each(&c.lines[i])
+		for _, line := range c.lines {
+			each(line)
 		}
 		if count += len(c.lines); c.err != nil {
 			err = fmt.Errorf("%s:%d: %w", path, count+1, c.err)
