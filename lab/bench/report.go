@@ -42,6 +42,7 @@ type Usage struct {
 	CPUMS        float64 `json:"cpu_ms_per_payment"`
 	PeakMemoryMB float64 `json:"peak_memory_mb"`
 	DiskBytes    float64 `json:"disk_bytes_per_payment"`
+	KeptBytes    float64 `json:"kept_bytes_per_payment"` // DiskBytes, without the logs that are reused.
 }
 
 // Busy is one node's average load. A node decides on one thread, so one near a whole core may be the limit.
@@ -57,13 +58,14 @@ func (r *Report) account(m *meter, from, to reading) {
 	each := func(total float64) float64 { return round(total / float64(max(r.Paid, 1))) }
 	usage := func(role config.Role) (u Usage) {
 		var cpu time.Duration
-		var disk int64
+		var disk, logs int64
 		for i, n := range m.nodes {
 			if role == "" || n.Role == role {
-				u.Processes, cpu, disk = u.Processes+1, cpu+to.cpu[i]-from.cpu[i], disk+to.disk[i]-from.disk[i]
+				u.Processes, cpu = u.Processes+1, cpu+to.cpu[i]-from.cpu[i]
+				disk, logs = disk+to.disk[i].all-from.disk[i].all, logs+to.disk[i].logs-from.disk[i].logs
 			}
 		}
-		u.CPUMS, u.DiskBytes = each(1000*cpu.Seconds()), math.Round(each(float64(disk)))
+		u.CPUMS, u.DiskBytes, u.KeptBytes = each(1000*cpu.Seconds()), math.Round(each(float64(disk))), math.Round(each(float64(disk-logs)))
 		for _, s := range m.samples {
 			u.PeakMemoryMB = max(u.PeakMemoryMB, math.Round(float64(s.memoryKB(role))/1024))
 		}
@@ -96,10 +98,10 @@ func writeJSON(path string, value any) error {
 // Explain writes the report out for people, and ends with its Summary.
 func (r *Report) Explain(w io.Writer) {
 	if r.Measured() {
-		fmt.Fprintf(w, "\n%-10s %9s %15s %10s %19s\n", "", "processes", "CPU ms/payment", "peak MB", "disk bytes/payment")
+		fmt.Fprintf(w, "\n%-10s %9s %15s %10s %19s %13s\n", "", "processes", "CPU ms/payment", "peak MB", "disk bytes/payment", "without logs")
 		for _, role := range roles {
 			u := r.Kinds[role]
-			fmt.Fprintf(w, "%-10s %9d %15.3f %10.0f %19.0f\n", role, u.Processes, u.CPUMS, u.PeakMemoryMB, u.DiskBytes)
+			fmt.Fprintf(w, "%-10s %9d %15.3f %10.0f %19.0f %13.0f\n", role, u.Processes, u.CPUMS, u.PeakMemoryMB, u.DiskBytes, u.KeptBytes)
 		}
 		fmt.Fprintf(w, "%-10s %9d %15.3f\nbusiest, in cores:", "driver", 1, r.DriverCPUMS)
 		for _, busy := range r.Busiest {

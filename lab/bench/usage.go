@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"syscall"
 	"time"
@@ -60,7 +61,7 @@ func (s Sample) memoryKB(role config.Role) (total int64) {
 // A reading is what has been used so far.
 type reading struct {
 	cpu    []time.Duration // By node.
-	disk   []int64
+	disk   []size
 	driver time.Duration
 }
 
@@ -149,15 +150,23 @@ func pssOf(pid int) (size int64) {
 	return size << 10
 }
 
+// A size is the bytes in a data folder, and how many of those are in logs whose space is used again.
+type size struct{ all, logs int64 }
+
+// reusedLog matches a replica's two log files, and Pebble's write-ahead logs.
+var reusedLog = regexp.MustCompile(`^(log-[01]|\d+\.log)$`)
+
 // sizeOf skips the files that a node deletes meanwhile.
-func sizeOf(folder string) (size int64) {
+func sizeOf(folder string) (total size) {
 	_ = filepath.WalkDir(folder, func(_ string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.Type().IsRegular() {
 			if info, err := entry.Info(); err == nil {
-				size += info.Size()
+				if total.all += info.Size(); reusedLog.MatchString(entry.Name()) {
+					total.logs += info.Size()
+				}
 			}
 		}
 		return nil
 	})
-	return size
+	return total
 }
