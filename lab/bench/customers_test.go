@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"example.com/relay/client"
 	"example.com/relay/lab/history"
@@ -46,9 +47,10 @@ func newPuppet(t *testing.T) *puppet {
 		fmt.Fprint(w, next(p.results))
 	})
 	mux.HandleFunc("/v1/events", func(w http.ResponseWriter, r *http.Request) {
+		fmt.Fprintf(w, "id: %s\n\n", r.FormValue("after"))
 		for p.cursors <- r.FormValue("after"); ; {
 			w.(http.Flusher).Flush()
-			fmt.Fprintf(w, "data: %s\n\n", next(p.events))
+			fmt.Fprintf(w, "id: 7\ndata: %s\n\n", next(p.events))
 		}
 	})
 	server := httptest.NewServer(mux)
@@ -72,8 +74,13 @@ func newPuppet(t *testing.T) *puppet {
 // expect waits for a batch with so many orders and acceptances, and answers it.
 func (p *puppet) expect(orders, accepts int, result string) {
 	p.Helper()
-	if b := <-p.batches; len(b.Orders) != orders || len(b.Accept) != accepts {
-		p.Fatalf("got %+v, want %d orders and %d acceptances", b, orders, accepts)
+	select {
+	case b := <-p.batches:
+		if len(b.Orders) != orders || len(b.Accept) != accepts {
+			p.Fatalf("got %+v, want %d orders and %d acceptances", b, orders, accepts)
+		}
+	case <-time.After(patience):
+		p.Fatal("no batch came")
 	}
 	p.results <- result
 }
