@@ -4,7 +4,7 @@
 - Class: A
 - Takes: an ordinary fault
 - Found by: the opening review
-- Tests: `TestOneBadBitLosesNoWebhook`, `TestWebhooksOutliveAFlippedBitOfTheirCursor`
+- Tests: `TestAnUpgradeRepeatsNoWebhookAndLosesNone`, `TestWebhooksOutliveAFlippedBitOfTheirCursor`
 
 **Seen at ccfae1d** (real processes): "with the file {"format":1,"cursor":64}, the endpoint was never told of the payments [1 ... 20]"; each test failed 1 of 1 run, 13 s and 18 s; the controls pass.
 

@@ -4,7 +4,7 @@
 - Class: A
 - Takes: an operator's act
 - Found by: a tester of the fix of bug 62
-- Tests: `TestOutcomesArePostedAfterTheLedgerIsRestored`
+- Tests: `TestWebhooksGoOnInANewEra`
 
 **How it showed.** A restore, made as the guide says, lost 30 payments. Of 20 that were paid afterwards, none was posted, and nothing was logged.
 

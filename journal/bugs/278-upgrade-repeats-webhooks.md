@@ -4,7 +4,7 @@
 - Class: B
 - Takes: an operator's act
 - Found by: a tester of the fix of bug 62
-- Tests: `TestAnUpgradeRepeatsNoWebhook`
+- Tests: `TestAnUpgradeRepeatsNoWebhookAndLosesNone`
 
 **How it showed.** Five payments were posted as `incoming.paid`, and their sender's wallet left the directory. After an upgrade each came again as `transfer.paid`, under another ID. The endpoint was told of 1,000, and 500 had been paid.
 

@@ -4,7 +4,7 @@
 - Class: A
 - Takes: an operator's act
 - Found by: a tester of the fix of bug 62
-- Tests: `TestAnOutcomeAfterARestoreHasAnIDOfItsOwn`, `TestAnOutcomeAfterARestoreHasAnIDOfItsOwnThoughTheWalletLostItsDiskToo`, `TestOutcomesKeepTheirIDsAcrossAnUpgradeAndALostDisk`
+- Tests: `TestWebhooksGoOnInANewEra`, `TestAnUpgradeRepeatsNoWebhookAndLosesNone`
 
 **How it showed.** A restore loses three payments, and three more are made. Their webhooks have the same three IDs, so an endpoint that drops repeats misses them. It is what remains of bug 276.
 

@@ -4,7 +4,7 @@
 - Class: B
 - Takes: an operator's act
 - Found by: a tester of the clients
-- Tests: `TestAStreamResumedFromBeforeARestoreMissesNoLaterOutcome`
+- Tests: `TestAStreamResumedByALostCursorGoesOnFromWhereTheErasPart`
 
 **How it showed.** A restore lost three payments, and five more were made. A stream resumed by the last cursor from before the restore lacked the first of those. The guide told applications to drop their cursors, and nothing showed if one had not.
 

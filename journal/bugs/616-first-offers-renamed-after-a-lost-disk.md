@@ -4,7 +4,7 @@
 - Class: E
 - Takes: an ordinary fault
 - Found by: a tester of the clients
-- Tests: `TestAnOfferFromBeforeTheFirstRecordKeepsItsIDAfterALostDisk`
+- Tests: `TestOffersKeepTheirIDsAcrossAnUpgradeAndALostDisk`
 
 **How it showed.** A ledger was begun under 7ff0a5e and upgraded, and its wallet lost its disk. The first 10 of 20 open offers were posted again with no time in their IDs.
 

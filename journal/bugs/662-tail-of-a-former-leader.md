@@ -4,7 +4,7 @@
 - Class: B
 - Takes: an operator's act, after a cut and the loss of a majority of disks
 - Found by: a tester of the fix of bug 530
-- Tests: `TestAStreamResumedByACursorThatTheTailHasTooTellsOfTheTail`, `TestAStreamGetsThroughATailFromACursorThatItHasToo`, `TestAnOpenStreamTellsOfATailThatIsNoShorterThanWhatWasLost`, `TestAStreamGoesBackOnlyToWhatTheWalletWitnessed`, `TestARunningWalletPostsTheTailOfASurvivorsLog`, `TestABillCountsAPaymentFromTheTailOfASurvivorsLog`
+- Tests: `TestAStreamGetsThroughATailAnEventAtATime`, `TestAReaderGetsEveryChangeThatItMayLackOnceFromAnyCursor`, `TestARunningWalletPostsATail`, `TestABillCountsAPaymentFromTheTailOfASurvivorsLog`
 
 **How it first showed.** A leader was cut off with an uncommitted issue in its log, and died. The other two went on to cursor 63, lost their disks, and were replaced by the guide. The issue then committed, at cursor 5.
 It was in the history, but a stream that was resumed after 63 never told of it, whether or not the wallet kept its disk. It showed in 7 runs of 7 on real processes.

@@ -4,7 +4,7 @@
 - Class: B
 - Takes: an operator's act
 - Found by: a tester of the fixes of bugs 662 and 665
-- Tests: `TestAStreamResumedFromBeforeASkipGoesOnFromItsCursor`
+- Tests: `TestAStreamResumedByALostCursorGoesOnFromWhereTheErasPart`
 
 **How it showed.** An attempt to fix [bug 662](662-tail-of-a-former-leader.md) caused it, and no release has the bug. It needed only a true vouch, or a restore that lost nothing. There were four cases, all on real processes. Each was rerun once.
 

@@ -4,7 +4,7 @@
 - Class: B
 - Takes: an operator's act, after a cut and the loss of a majority of disks
 - Found by: a tester of the fix of bug 530
-- Tests: `TestAResumedStreamTellsOfTheTailOfASurvivorsLog`, `TestAnOpenStreamTellsOfTheTailOfASurvivorsLog`, `TestAStreamGetsThroughATailAnEventAtATime`, `TestAnOpenStreamRepeatsNothingAfterSkipsThatLostNothing`
+- Tests: `TestAReaderGetsEveryChangeThatItMayLackOnceFromAnyCursor`, `TestAStreamGetsThroughATailAnEventAtATime`, `TestAnOpenStreamGoesOnIntoANewEra`
 
 **How it showed.** This is the part of [bug 662](662-tail-of-a-former-leader.md) that first showed it. A leader was cut off with an uncommitted issue in its log, and died. The other two went on to cursor 63, lost their disks, and were replaced.
 The issue then committed, at cursor 5. Neither a stream that was resumed after 63 nor one that was open told of it.

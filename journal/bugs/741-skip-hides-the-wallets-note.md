@@ -4,7 +4,7 @@
 - Class: B
 - Takes: an operator's act, twice
 - Found by: a tester of the fix of bug 740
-- Tests: `TestALaterSkipDoesNotHideWhereTheWalletSawTheHistoriesPart`
+- Tests: `TestAStreamResumedByALostCursorGoesOnFromWhereTheErasPart`
 
 **How it showed.** A ledger's machine went back to a snapshot, which makes no skip, and the wallet noted where the histories parted. Over a minute of payments later, the ledger skipped for a true vouch.
 A client that had been away all that time resumed by its cursor, and missed the first of those payments. It showed in 3 runs of 3 on real processes, and in no release.

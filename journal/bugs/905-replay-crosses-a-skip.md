@@ -4,7 +4,7 @@
 - Class: B
 - Takes: an operator's act, after a cut and the loss of a majority of disks
 - Found by: a tester of the fix of bug 662
-- Tests: `TestAStreamThatWaitsOutTheRecoveryKeepsItsCursorBehindTheTail`
+- Tests: `TestAStreamThatWaitsOutARestoreMissesNothing`
 
 **How it shows.** The wallet keeps running while a majority of replicas are replaced, and the survivor's log has a tail. A client resumes its stream during the outage.
 If an outcome comes just after the skip, the stream tells that first, under its true cursor, and only then goes back for the tail. A client that hangs up in between resumes beyond the skip, and never hears of the tail.

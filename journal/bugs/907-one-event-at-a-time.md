@@ -1,4 +1,4 @@
-# 907. A client that takes only one event at each call of the stream never gets past an incoming payment
+# 907. A provider that takes only one event at each call of the stream never gets past a payment between two of its customers
 
 - State: open
 - Class: D
@@ -7,15 +7,18 @@
 - Tests: `TestAStreamGetsPastAnIncomingPaymentAnEventAtATime`
 
 **How it shows.** A payment is made between two customers of one wallet. A client that hangs up after one event, and resumes by its highest cursor, is then told of the receiver's side at every call.
-It showed on real processes, and the last release does the same. By reading, any incoming payment has that effect. A client that reads on gets everything, so nothing is lost.
+It showed on real processes, and the last release does the same. A client that reads on gets everything, so nothing is lost.
 
 **Promise broken.** The API says that a stream starts with the payments that ended *after* the cursor, and that an event may come twice, not for ever.
 It also says that every stream starts with each open offer, so such a client was never sure of progress. The API's description now tells of both.
 
 **Cause.** The two sides of such a payment are two events with one cursor, the incoming one second. The cursor cannot say whether a client has had one or both.
-So `replay` in `wallet/api/events.go` always repeats an incoming event at the cursor. Otherwise a client that broke off between the two would miss it, as `TestAStreamResumesBetweenTheTwoEndsOfAPayment` checks.
+So `untold` in `wallet/api/events.go` keeps the second event at the cursor. Otherwise a client that broke off between the two would miss it, as `TestAStreamResumesBetweenTheTwoEndsOfAPayment` checks.
 
-**Why it is open.** No fix has been tried. A client can be before, between or after the two events, and the cursor before theirs may be another outcome's.
+**What has been mended.** Any incoming payment used to have this effect. Now only the second of two events with one cursor is repeated, so a customer's stream and every payment from another ledger are exact (`TestACustomersStreamGetsPastAnIncomingPaymentAnEventAtATime`).
+
+**Why it is open.** A client can be before, between or after the two events, and the cursor before theirs may be another outcome's.
 So a fix needs a cursor for each event, which would change the meaning of those that clients have stored. Moving the repeat behind newer events would let a client miss it.
+An `id` such as `123.2` would be exact, and would break the clients that read it as an integer. If the ledger left one cursor unused after each settlement, the second event could have that.
 
-**What a client can do.** Keep the stream open, or read until an event has a higher cursor than the one that it resumed by.
+**What a client can do.** Keep the stream open, as `Follow` and an `EventSource` do, or read until an event has a higher cursor than the one that it resumed by.

@@ -1,6 +1,6 @@
 # 946. A customer whose streams are replaying gets events without paying, and slows its wallet
 
-- State: open
+- State: fixed
 - Class: E
 - Takes: hostile customers
 - Found by: a tester of the fix of bug 945
@@ -16,6 +16,6 @@ On busy cores the slowest took 1.2 s. None failed. bd3c8e13 does the same. With 
 **Cause.** `replay` in `wallet/api/events.go` charges for its pages alone. Meanwhile `attend` encodes all the feed's news that is not an outcome, and the outcomes are encoded at the end. Neither is charged for.
 The deeper a token is in debt, the longer its streams wait for their pages, and so the longer they get news for nothing.
 
-**Why it is open.** No fix has been tried. To make that news wait until it is paid for would put offers behind the pages of history again, which was [bug 68](068-offers-wait-for-history.md).
+**The fix.** Every event is paid for before it is encoded, whether it is live, news during a replay, or from a page. Events have an allowance of their own. So they never wait for pages of history, which was [bug 68](068-offers-wait-for-history.md), and a token gets 10,000 a second however many streams it has.
 
 **The test** counts the events that 60 replaying streams get, against the token's allowance. It needs a machine that can write well over 10,000 a second.

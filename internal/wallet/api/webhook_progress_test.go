@@ -12,6 +12,7 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/files"
 	"example.com/relay/internal/local"
+	"example.com/relay/internal/node"
 	"example.com/relay/lab/pocket"
 	"example.com/relay/lab/slow"
 )
@@ -126,4 +127,18 @@ func TestOffersKeepTheirIDsAcrossAnUpgradeAndALostDisk(t *testing.T) {
 	if again := posted(); !slices.Equal(again, ids) {
 		t.Errorf("the IDs were %q, and with a new disk are %q", ids, again)
 	}
+}
+
+func TestARunningWalletPostsATail(t *testing.T) {
+	slow.Test(t)
+	n := pocket.New(t, local.Options{})
+	e := newEndpoint(n)
+	n.Restart("A/wallet", func(w *pocket.Node) { w.Config.Webhook = e.hook })
+	e.setDown(true)
+	since := node.Real().Now()
+	refuse(n, "tail", 2)
+	beginEraWithTail(n, since)
+	e.setDown(false)
+	e.await("outgoing.refused tail0", 1)
+	e.await("outgoing.refused tail1", 1)
 }

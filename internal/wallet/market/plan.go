@@ -47,7 +47,7 @@ type Plan struct {
 
 // Price settles an order's mode and finds its best route by prices, delays and trust
 // alone. Who is up or has money just now plays no part, so that the mode of a
-// payment is the mode of its quote.
+// payment between ledgers is the mode of its quote.
 func (m *Market) Price(o *Order, deadline protocol.Instant) (protocol.Mode, *Plan, protocol.Refusal) {
 	receiver := m.WalletOf(o.Receiver.Ledger)
 	switch {
@@ -56,12 +56,18 @@ func (m *Market) Price(o *Order, deadline protocol.Instant) (protocol.Mode, *Pla
 	case receiver.listing == nil:
 		return protocol.Plain, nil, protocol.Unavailable
 	}
+	// A payment that stays on our ledger has one hop, and cannot split. So it need not wait for other firms' notaries.
+	var usable Filter
+	local := o.Mode == client.Auto && o.Receiver.Ledger == m.home.ID
+	if local {
+		usable = func(*Edge, protocol.Amount) bool { return true }
+	}
 	if o.Mode != client.Universal {
-		if p := m.Search(o, protocol.Atomic, deadline, nil); p != nil {
+		if p := m.Search(o, protocol.Atomic, deadline, usable); p != nil {
 			return protocol.Atomic, p, protocol.OK
 		}
 	}
-	if o.Mode == client.Auto && m.mayLackAtomicRoute(receiver) {
+	if o.Mode == client.Auto && !local && m.mayLackAtomicRoute(receiver) {
 		return protocol.Plain, nil, protocol.Unavailable
 	}
 	if p := m.Search(o, protocol.Universal, deadline, nil); p != nil && o.Mode != client.Atomic {

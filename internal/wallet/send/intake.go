@@ -151,7 +151,7 @@ func (s *Sender) vetOne(p *payment, done func(protocol.Refusal)) {
 			case !filled:
 				done(r.Refusal)
 			default:
-				if n := s.noteOf(e); n != nil && p.saved == nil && p.stage != ended {
+				if n := s.noteOf(e); n != nil && p.unplaced() { // Otherwise its own command will show that.
 					s.release(p, nil)
 					s.giveUpTurn(p)
 					s.sent(e, n)

@@ -7,6 +7,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/node"
+	"example.com/relay/internal/wallet/wallettest"
 	"example.com/relay/protocol"
 )
 
@@ -67,5 +68,22 @@ func TestAMistypedReceiverIsNotItsWalletsFault(t *testing.T) {
 		if c.Market.Peer("B/wallet").Shunned(clock) != vouched || p.cause() != (failure{protocol.UnknownAccount, "B/wallet"}) || len(sent[*protocol.Withdraw](c)) != 1 {
 			t.Errorf("the wallet vouched for the account: %v. It is shunned: %v, and the cause is %+v", vouched, c.Market.Peer("B/wallet").Shunned(clock), p.cause())
 		}
+	}
+}
+
+func TestAPaymentOnOneLedgerDoesNotWaitForNotaries(t *testing.T) {
+	c := newFarCounter(t)
+	own := &protocol.Listing{Trust: c.Config.Trust.Keys()}
+	own.Signature = wallettest.Key("A/wallet").Sign(own.Statement())
+	c.Round("A/wallet", own)
+	o := client.Order{Key: "k", Sender: "A:0", Receiver: "A:1", Amount: 10, MaxCost: 10}
+	if q, refusal := c.Quote(o); q.Mode != client.Atomic {
+		t.Fatalf("with the notary up, the quote is %+v: %v", q, refusal)
+	}
+	c.Round("N", node.Down{})
+	c.Pay(o, nil)
+	command, at := c.play(time.Minute, func(string, time.Duration) protocol.Refusal { return protocol.OK })
+	if prepare, ok := command.(*protocol.Prepare); !ok || prepare.Terms.Mode != protocol.Universal || at > time.Second {
+		t.Errorf("after %v the wallet sends %+v", at, command)
 	}
 }
