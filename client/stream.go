@@ -20,6 +20,9 @@ const Now = ^uint64(0)
 // Heartbeat is the longest that a wallet leaves a stream without a line.
 const Heartbeat = time.Second
 
+// PlaceHeader is the header that has a stream's first id, so that its reader has a place before it has read a line.
+const PlaceHeader = "Relay-Cursor"
+
 // resumePause is how long Follow waits before each try to resume.
 const resumePause = 250 * time.Millisecond
 
@@ -33,7 +36,6 @@ type Stream struct {
 	resumes bool
 
 	lines  *bufio.Scanner
-	unread bool // Its current line has yet to be used.
 	hangUp func()
 	cursor uint64
 	id     uint64 // Of the event that is being read. It counts only once that has come whole.
@@ -80,7 +82,7 @@ func (s *Stream) Close() error {
 	return nil
 }
 
-// open makes one call, and reads the line that gives the stream its place.
+// open makes one call.
 func (s *Stream) open() error {
 	path := "/events"
 	if s.cursor != Now {
@@ -94,6 +96,9 @@ func (s *Stream) open() error {
 		cancel(err)
 		return err
 	}
+	if place, err := strconv.ParseUint(response.Header.Get(PlaceHeader), 10, 64); err == nil {
+		s.cursor = place
+	}
 	s.hangUp = func() { cancel(nil) }
 	context.AfterFunc(ctx, func() { response.Body.Close() })
 	s.lines, s.id = bufio.NewScanner(impatient{response.Body}), s.cursor
@@ -101,13 +106,6 @@ func (s *Stream) open() error {
 	s.lines.Split(func(data []byte, _ bool) (int, []byte, error) {
 		return bufio.ScanLines(data, false) // A line that was cut off is no event.
 	})
-	if s.unread = s.lines.Scan(); !s.unread {
-		return s.broken()
-	}
-	if s.cursor == Now {
-		s.readID()
-		s.cursor = s.id
-	}
 	return nil
 }
 
@@ -152,12 +150,12 @@ func (s *Stream) Next() (e Event, err error) {
 // NextJSON waits for an event, and returns it as it was sent. The next call overwrites it.
 func (s *Stream) NextJSON() ([]byte, error) {
 	for {
-		if !s.unread && !s.lines.Scan() {
+		if !s.lines.Scan() {
 			if err := s.resume(s.broken()); err != nil {
 				return nil, err
 			}
+			continue
 		}
-		s.unread = false
 		s.readID()
 		data, isData := bytes.CutPrefix(s.lines.Bytes(), []byte("data: "))
 		if isData || len(data) == 0 {

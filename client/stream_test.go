@@ -77,7 +77,8 @@ func TestAFollowerResumesFromTheLastEventThatCameWhole(t *testing.T) {
 			if answers = answers[1:]; r.URL.RawQuery != a.query {
 				t.Errorf("it asks for %q, want %q", r.URL.RawQuery, a.query)
 			}
-			return &http.Response{StatusCode: a.status, Body: io.NopCloser(strings.NewReader(a.body))}, nil
+			place, _, _ := strings.Cut(strings.TrimPrefix(a.body, "id: "), "\n")
+			return &http.Response{StatusCode: a.status, Header: http.Header{PlaceHeader: {place}}, Body: io.NopCloser(strings.NewReader(a.body))}, nil
 		})}
 		stream, err := c.Follow(t.Context(), Now)
 		if err != nil || stream.Cursor() != 7 {

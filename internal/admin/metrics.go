@@ -151,12 +151,10 @@ func (m *sheet) wallet(s *wallet.Status) {
 	for code, n := range s.Failures {
 		m.counter("wallet_failures", "Why outgoing payments were not made.", n, "code", code)
 	}
-	if h := s.Webhooks; h != nil {
-		const help = "Tries at posting a webhook."
-		m.counter("wallet_webhook_tries", help, h.Delivered, "result", "delivered")
-		m.counter("wallet_webhook_tries", help, h.Failed, "result", "failed")
-		m.gauge("wallet_webhook_owed_since_seconds", "When the oldest outcome ended that has been set aside, or 0.", float64(max(h.OwedSince.Unix(), 0)))
-	}
+	const tries = "Tries at posting a webhook."
+	m.counter("wallet_webhook_tries", tries, s.Webhooks.Delivered, "result", "delivered")
+	m.counter("wallet_webhook_tries", tries, s.Webhooks.Failed, "result", "failed")
+	m.gauge("wallet_webhook_owed_since_seconds", "When the oldest outcome ended that has been set aside, or 0.", float64(max(s.Webhooks.OwedSince.Unix(), 0)))
 	count, buckets := uint64(0), map[float64]uint64{}
 	for i, n := range s.Latency.Counts {
 		count += n

@@ -21,7 +21,7 @@ type Status struct {
 	Received map[client.State]uint64 `json:"received"`
 	Latency  Histogram               `json:"latency"` // Of those paid, from order to receipt.
 
-	Webhooks *client.WebhookStatus `json:"webhooks,omitempty"`
+	Webhooks client.WebhookStatus `json:"webhooks,omitzero"`
 }
 
 // Unready says why the wallet cannot answer every call at once, or is nil.
@@ -54,7 +54,7 @@ func (w *Wallet) Status(now protocol.Instant) Status {
 	s.Offers, s.Received = w.receiver.Counts()
 	s.Unheard, s.Avoiding = w.market.Troubles(now)
 	if w.Webhooks != nil {
-		s.Webhooks = new(w.Webhooks())
+		s.Webhooks = w.Webhooks()
 	}
 	return s
 }

@@ -32,7 +32,6 @@ func TestAcceptDoesNotReportAnOfferThatWasSignedForAsAFailure(test *testing.T) {
 		case "/v1/offers":
 			fmt.Fprint(w, `[{"id": "abc", "receiver": "A:1"}]`)
 		case "/v1/events":
-			fmt.Fprint(w, "id: 0\n\n")
 		default:
 			fmt.Fprint(w, `{"ledger": "A", "ledgers": [{"id": "A", "asset": "USD"}]}`)
 		}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -74,6 +75,7 @@ func (t *telling) run(after uint64) (err error) {
 	}
 	r.response.Header().Set("Content-Type", "text/event-stream")
 	r.response.Header().Set("Cache-Control", "no-store")
+	r.response.Header().Set(client.PlaceHeader, strconv.FormatUint(after, 10))
 	t.out.place(after)
 
 	var start opening

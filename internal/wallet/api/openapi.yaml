@@ -84,7 +84,7 @@ paths:
       description: |
         Starts with the payments that ended after the cursor, and every open offer. An event may
         come twice. To resume, pass the last id or the highest cursor seen, here or as Last-Event-ID.
-        The first lines give an id, so a stream can be resumed before it has had an event. For a caller that sends
+        The first lines give an id, which is also in the header Relay-Cursor, so a stream can be resumed before it has had an event. For a caller that sends
         "Accept: text/event-stream", as an EventSource does, they are an event of the type place, with empty data.
         A wallet that is starting keeps the call open until it can serve it. An EventSource is never told busy,
         which would close it for good: its connection is broken instead, and it tries again.
