@@ -233,6 +233,12 @@ func (s *starter) write() (drafts []*directory.Draft, err error) {
 		return nil, err
 	}
 	key := config.NewKey()
+	var lost []protocol.PublicKey
+	for _, g := range d.Grants {
+		if s.role == config.Wallet && g.Use == protocol.Signing {
+			lost = append(lost, g.Key.Value)
+		}
+	}
 	switch old := d.Node(s.member.Name); {
 	case old == nil:
 		d.Add(s.member, key)
@@ -263,5 +269,9 @@ func (s *starter) write() (drafts []*directory.Draft, err error) {
 			return nil, err
 		}
 	}
-	return drafts, errors.Join(s.file.NewSecrets(s.folder, key), s.file.Write(filepath.Join(s.folder, local.ConfigFile)))
+	err = s.file.NewSecrets(s.folder, key)
+	if err == nil && len(lost) > 0 {
+		err = config.AddRowKeys(filepath.Join(s.folder, s.file.KeyFile), d.Signer(), lost)
+	}
+	return drafts, errors.Join(err, s.file.Write(filepath.Join(s.folder, local.ConfigFile)))
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"strings"
 
@@ -30,9 +31,9 @@ func (s *session) suspendedAt(where string) (*client.Client, []client.Suspended,
 func suspendedCommand() *cobra.Command {
 	var s session
 	cmd := &cobra.Command{
-		Use: "suspended ACCOUNT|LEDGER", Short: "List the Open Payments grants, keys and bills that wait to be confirmed", Args: cobra.ExactArgs(1),
-		Long: "After a ledger is restored, Open Payments suspends each grant, key and open bill from before, since it may have\n" +
-			"been ended in what was lost. This lists them, for one account or for all. \"relay confirm\" puts them back in force.",
+		Use: "suspended ACCOUNT|LEDGER", Short: "List what waits to be confirmed after a restore of the ledger", Args: cobra.ExactArgs(1),
+		Long: "After a ledger is restored, its wallet suspends auto-accept, and each Open Payments grant, key and open bill, since they\n" +
+			"may have been ended in what was lost. This lists them, for one account or for all. \"relay confirm\" puts them back in force.",
 	}
 	return s.customer(cmd, func(args []string) error {
 		_, list, err := s.suspendedAt(args[0])
@@ -44,7 +45,7 @@ func suspendedCommand() *cobra.Command {
 				s.say("Nothing is suspended at %s.", args[0])
 			}
 			for _, item := range list {
-				s.say("%s\n  %s: %s", bold.of(printable(item.ID)), item.Account, printable(item.Description))
+				s.say("%s\n  %s: %s", bold.of(printable(item.ID)), cmp.Or(item.Account, "all accounts"), printable(item.Description))
 			}
 		})
 	})
@@ -54,7 +55,7 @@ func confirmCommand() *cobra.Command {
 	var s session
 	var all bool
 	cmd := &cobra.Command{
-		Use: "confirm ACCOUNT|LEDGER {ID... | --all}", Short: "Put suspended Open Payments grants, keys and bills back in force",
+		Use: "confirm ACCOUNT|LEDGER {ID... | --all}", Short: "Put what a restore of the ledger has suspended back in force",
 		Args: func(_ *cobra.Command, args []string) error {
 			if len(args) == 0 || all == (len(args) > 1) {
 				return errors.New("name an account or a ledger, and then either IDs from \"relay suspended\" or --all")

@@ -311,7 +311,7 @@ func (n *Node) With(r *directory.Register) *Node {
 		return &next
 	}
 	// Its firm may have added the key to its file, and let the news go ahead of the reload.
-	if keys, err := readKeys(n.Resolve(n.KeyFile)); err == nil {
+	if keys, _, err := readKeys(n.Resolve(n.KeyFile)); err == nil {
 		next.Keys = keys
 	}
 	if !next.adopt(r) {

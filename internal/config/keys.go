@@ -94,12 +94,12 @@ func (d *Directory) Revoked(terms *protocol.Terms, destination string, c *protoc
 	return wallet != nil && wallet.Firm.Revoked(terms.Receiver) || d.Compromised(c)
 }
 
-// RowKeys are the secrets that open a wallet's rows: one for each key that it holds, the newest first.
+// RowKeys are the secrets that open a wallet's rows: one for each key that it holds, the newest first, and then any that it has inherited.
 func (n *Node) RowKeys() (keys []protocol.Hash) {
 	for _, held := range slices.Backward(n.Held()) {
 		keys = append(keys, RowKey(held, n.Self().Identity()))
 	}
-	return keys
+	return append(keys, n.Inherited...)
 }
 
 // RowKey is agreed between a node's key and its firm's identity. Given either's private half and

@@ -24,6 +24,8 @@ type Node struct {
 	Key     protocol.PrivateKey   // For links.
 	Keys    []protocol.PrivateKey // All that it holds, the oldest first.
 	Network *Directory
+	// Inherited are the RowKeys of keys that it does not hold.
+	Inherited []protocol.Hash
 	// Remembered is what its data folder had of the directory.
 	Remembered *directory.Register
 
@@ -72,7 +74,7 @@ func read(path string) (n *Node, text []byte, err error) {
 		return nil, nil, fmt.Errorf("%s:%d: format is %d, and this program reads only format = %d",
 			path, lineOf(text, "format"), n.Format, Format)
 	}
-	if n.Keys, err = readKeys(n.Resolve(n.KeyFile)); err != nil {
+	if n.Keys, n.Inherited, err = readKeys(n.Resolve(n.KeyFile)); err != nil {
 		return nil, nil, fmt.Errorf("%s:%d: %w", path, lineOf(text, "key_file"), err)
 	}
 	r, err := n.readNetwork()

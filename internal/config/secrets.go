@@ -95,26 +95,49 @@ func giveAway(file *os.File, like fs.FileInfo) error {
 
 // ReadKey returns the first key in a file.
 func ReadKey(path string) (protocol.PrivateKey, error) {
-	keys, err := readKeys(path)
+	keys, _, err := readKeys(path)
 	if err != nil {
 		return protocol.PrivateKey{}, err
 	}
 	return keys[0], nil
 }
 
-func readKeys(path string) (keys []protocol.PrivateKey, err error) {
+// rowKeyMark starts a line of a key file that has a RowKey, and no key of the node's own.
+const rowKeyMark = "rows "
+
+// AddRowKeys lets a wallet's key file open the rows that other keys did, given its firm's identity.
+func AddRowKeys(path string, identity protocol.PrivateKey, lost []protocol.PublicKey) error {
 	text, err := ReadText(path)
 	if err != nil {
-		return nil, fmt.Errorf("reading the key: %w", err)
+		return err
+	}
+	for _, key := range lost {
+		text = fmt.Appendf(text, "%s%s\n", rowKeyMark, RowKey(identity, key))
+	}
+	return replaceFile(path, text)
+}
+
+func readKeys(path string) (keys []protocol.PrivateKey, rowKeys []protocol.Hash, err error) {
+	text, err := ReadText(path)
+	if err != nil {
+		return nil, nil, fmt.Errorf("reading the key: %w", err)
 	}
 	for line := range strings.SplitSeq(strings.TrimSpace(string(text)), "\n") {
-		var seed protocol.Hash
-		if seed.UnmarshalText([]byte(strings.TrimSpace(line))) != nil {
-			return nil, fmt.Errorf("%s is not a key file: each line must hold 64 hex digits", path)
+		var secret protocol.Hash
+		line, forRows := strings.CutPrefix(strings.TrimSpace(line), rowKeyMark)
+		switch {
+		case secret.UnmarshalText([]byte(line)) != nil:
+			return nil, nil, fmt.Errorf("%s is not a key file: each line must hold 64 hex digits", path)
+		case forRows:
+			rowKeys = append(rowKeys, secret)
+		default:
+			keys = append(keys, protocol.KeyFromSeed(secret))
 		}
-		keys = append(keys, protocol.KeyFromSeed(seed))
 	}
-	return keys, nil
+	if len(keys) == 0 {
+		return nil, nil, fmt.Errorf("%s has no key of the node's own", path)
+	}
+	return keys, rowKeys, nil
 }
 
 func writeSecret(path, secret string) error {

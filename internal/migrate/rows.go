@@ -33,6 +33,10 @@ var errNothingYet = errors.New("there is nothing to copy")
 var rowSteps = []rowStep{
 	{"webhooks", copyWebhooks},
 	{"open-payments", openPayments},
+	{"choices in slots", copySlotChoices},
+	{"choices in files", copyFiledChoices},
+	{"the default choice", copyDefault},
+	{"the unrecorded history", markUnrecorded},
 }
 
 // Rows is what a rowStep has to work with.

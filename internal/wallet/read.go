@@ -20,20 +20,31 @@ func (w *Wallet) Info() client.Info {
 
 // Account reads a balance.
 func (w *Wallet) Account(address string, done Answer[client.Account]) {
-	ask := func(account string) wire.Value { return &protocol.GetBalance{Account: account} }
-	customer.Read(w.home, address, ask, done, func(b *protocol.Balance) {
-		w.home.LearnFrom(b.Account, b)
-		w.receiver.WithChoice(b.Account, func(refusal protocol.Refusal) {
-			if refusal != protocol.OK {
-				done(client.Account{}, customer.Explain(refusal, ""))
-				return
-			}
+	// The balance and the term are read side by side, and whichever comes last gives the answer.
+	var balance *protocol.Balance
+	var unconfirmed error
+	awaited := 2
+	arrived := func() {
+		switch awaited--; {
+		case awaited > 0:
+		case unconfirmed != nil:
+			done(client.Account{}, customer.Explain(protocol.Unavailable, ""))
+		default:
 			done(client.Account{
 				Account: address, Asset: w.home.Ledger.Asset, Scale: w.home.Ledger.Scale,
-				Available: int64(b.Available), Held: int64(b.Held), AutoAccept: w.receiver.AutoAccepts(b.Account),
-				AvailableText: strconv.FormatInt(int64(b.Available), 10), HeldText: strconv.FormatInt(int64(b.Held), 10),
+				Available: int64(balance.Available), Held: int64(balance.Held), AutoAccept: w.receiver.AutoAccepts(balance.Account),
+				AvailableText: strconv.FormatInt(int64(balance.Available), 10), HeldText: strconv.FormatInt(int64(balance.Held), 10),
 			}, nil)
-		})
+		}
+	}
+	ask := func(account string) wire.Value {
+		w.receiver.WithChoices(func(err error) { unconfirmed = err; arrived() })
+		return &protocol.GetBalance{Account: account}
+	}
+	customer.Read(w.home, address, ask, done, func(b *protocol.Balance) {
+		w.home.LearnFrom(b.Account, b)
+		balance = b
+		arrived()
 	})
 }
 
@@ -43,9 +54,6 @@ type Page struct {
 	Next   uint64
 	More   bool
 	Era    protocol.EraID // In which it was read.
-	Latest Landmark       // Of all the escrows that were read, whether or not they ended a payment.
-	// Parties are the addresses of those escrows' payers and payees, in order.
-	Parties []string
 }
 
 // History reads the payments that ended beyond a cursor: those of one account,
@@ -66,10 +74,6 @@ func (w *Wallet) page(address string, m *protocol.Page, incoming []*client.Payme
 	page := Page{Next: m.Next, More: m.More, Era: w.home.Era()}
 	for i := range m.Escrows {
 		e := &m.Escrows[i]
-		page.Parties = append(page.Parties, w.home.Address(e.Payer).String(), w.home.Address(e.Payee).String())
-		if e.Cursor > page.Latest.Cursor {
-			page.Latest = landmarkOf(e)
-		}
 		for _, p := range w.ends(e, incoming[i]) {
 			if Concerns(&p, address) {
 				page.Events = append(page.Events, client.Event{Cursor: e.Cursor, Payment: p})

@@ -1,7 +1,11 @@
 package wallet
 
 import (
+	"errors"
+
+	"example.com/relay/client"
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/state"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -18,7 +22,21 @@ func rowSettings(c *config.Node) state.Settings {
 func (w *Wallet) eraBegan(_ protocol.Lineage, changed bool) {
 	if changed {
 		w.rows.Restart()
+		w.receiver.NewEra()
 	}
+}
+
+// unsaved puts an error of the rows in a customer's words.
+func unsaved(err error) *client.Error {
+	switch refusal, _ := errors.AsType[protocol.Refusal](err); {
+	case err == nil:
+		return nil
+	case refusal == protocol.DiskFull, refusal == protocol.Busy:
+		return customer.Explain(refusal, "")
+	case refusal == protocol.OverLimit:
+		return Refuse(refusal, "the wallet has used all the room that its ledger gives it")
+	}
+	return Refuse(protocol.Unavailable, "the wallet has lost its place on its ledger, and cannot tell whether this took effect: ask again")
 }
 
 // AfterReload calls f at once, unless a new era has the wallet reading its rows again. Then f waits for that.

@@ -50,7 +50,7 @@ func (w *Wallet) noteSkips(skips []protocol.Skip) {
 	earlier := seen[max(len(seen)-maxSkipsSeen+1, 0):]
 	w.sender.Skipped(latest, earlier)
 	seen = append(slices.Clip(earlier), latest)
-	if w.notifyLandmarks && !slices.Equal(seen, w.skipsSeen) {
+	if !slices.Equal(seen, w.skipsSeen) {
 		w.out.Notify(seen)
 	}
 	w.skipsSeen = seen

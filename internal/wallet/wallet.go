@@ -45,9 +45,8 @@ type Wallet struct {
 	stream   uint64 // The one that told of skips.
 	skips    []protocol.Skip
 
-	skipsSeen       SkipsSeen
-	seenBefore      uint64 // The furthest cursor of earlier streams, until this one is live.
-	notifyLandmarks bool
+	skipsSeen  SkipsSeen
+	seenBefore uint64 // The furthest cursor of earlier streams, until this one is live.
 
 	market   *market.Market
 	sender   *send.Sender
@@ -69,7 +68,7 @@ func New(c *config.Node, now protocol.Instant) (*Wallet, error) {
 	w.home.OnEra = w.eraBegan
 	w.market = market.New(c, &w.out, now)
 	w.sender = send.New(c, &w.out, w.home, w.ledgers, w.market, postbox, w.rows)
-	w.receiver = receive.New(c, &w.out, w.home, w.market, postbox)
+	w.receiver = receive.New(c, &w.out, w.home, w.market, postbox, w.rows)
 	w.receiver.Untaken, w.receiver.Ordered = w.untaken, w.sender.Details
 	w.setTime(now)
 	return w, nil
@@ -161,9 +160,6 @@ func (w *Wallet) changed(m *protocol.Changes) {
 		w.sender.Changed(e)
 		w.receiver.Changed(e)
 	}
-	if n := len(m.Escrows); n > 0 && w.notifyLandmarks {
-		w.out.Notify(landmarkOf(&m.Escrows[n-1]))
-	}
 	if m.Live && !w.rebuilt {
 		w.rebuilt = true
 		w.sender.CaughtUp(m.Cursor)
@@ -210,18 +206,6 @@ func (w *Wallet) Cursor() uint64 { return min(w.cursor, w.home.BeforeHolds()) }
 // Furthest is the highest cursor that we have seen. It is beyond Cursor while the ledger sends changes ahead of their turn.
 func (w *Wallet) Furthest() uint64 { return w.furthest }
 
-// Began is the cursor from which a wallet that keeps records first followed our ledger, as far as we know.
-func (w *Wallet) Began() uint64 { return w.receiver.Began() }
-
-// RememberBegan takes an earlier process's Began, or protocol.Present. It must be called before the first step.
-func (w *Wallet) RememberBegan(cursor uint64) { w.receiver.RememberBegan(cursor) }
-
-// RememberRollbacks has what an earlier release listed in them stand. It must be called before the first step.
-func (w *Wallet) RememberRollbacks(all []Rollback) { w.receiver.RememberRollbacks(all) }
-
-// Rollbacks returns them with their ends, once the wallet is serving.
-func (w *Wallet) Rollbacks() []Rollback { return w.receiver.Rollbacks() }
-
 // Serving reports whether the wallet has caught up enough to answer customers.
 func (w *Wallet) Serving() bool {
 	return w.rebuilt && w.rows.Serving() && w.receiver.Recalled() && !w.stopping && w.market.Surveyed()
@@ -229,7 +213,7 @@ func (w *Wallet) Serving() bool {
 
 // Quiesce stops taking customers' calls, and reports whether every payment under way has ended.
 func (w *Wallet) Quiesce() bool {
-	w.stopping, w.receiver.Stopping = true, true
+	w.stopping = true
 	w.receiver.Serving(false)
 	return w.sender.Idle() && w.home.Pending() == 0 && w.receiver.Idle()
 }

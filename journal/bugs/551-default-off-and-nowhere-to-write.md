@@ -1,10 +1,10 @@
 # 551. An old disk has the default of `auto_accept` accept an unanswered offer, if the wallet could write nothing on its ledger while the default was off
 
-- State: open
+- State: fixed
 - Class: B
 - Takes: an operator's act
 - Found by: a tester of the fixes
-- Tests: `TestAnOldDiskAcceptsNoUnansweredOfferThoughTheWalletCouldWriteNothing`
+- Tests: `TestAnOldDiskAcceptsNoUnansweredOfferThoughTheWalletCouldWriteNothing`, `TestTheDefaultAcceptsWhatCameWhileTheWalletWasDownAndNothingThatWasLeftWaiting`, `TestNoOfferIsShownUntilTheLedgerHasTheDefaultAsOff`
 
 **How it shows.** As [bug 518](518-old-note-of-the-default.md), where the ledger does not have the change to off. The wallet had no anchor, because it owns no account that is numbered or is in the first 200 entries of its history.
 Or the ledger had no space for as long as the default was off, or a restore has lost the change, or the release that ran was one that writes no changes.
@@ -21,3 +21,5 @@ Or the ledger had no space for as long as the default was off, or a restore has 
 | Signing is | promised | forbidden |
 
 **What was tried.** Asking in both runs. That refunds payments at an ordinary restart ([bug 550](550-restart-refunds-automatic-payments.md)), which is worse. A wallet that owns an account and has not used it could be helped by a request that lists its accounts, which ledgers lack.
+
+**The fix.** The default is [a row](../rows.md), which needs no account and exists only while the default is on. So to turn it off is a deletion, which a full ledger takes, and the wallet shows no offer until that has committed. The two runs now leave different ledgers. After a restore, the default is suspended.

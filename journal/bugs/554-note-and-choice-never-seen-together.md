@@ -1,10 +1,10 @@
 # 554. After a restore that put the ledger's time back, an old disk of the wallet can still undo a choice about `auto-accept` that it cannot place
 
-- State: open
+- State: fixed
 - Class: B
 - Takes: an operator's act
 - Found by: a tester of the fixes
-- Tests: `TestAnOldNoteDoesNotOverruleAChoiceThatNoDiskSawWithIt`
+- Tests: `TestNoWithdrawnChoiceComesBackToLifeInANewEra`, `TestInANewEraTheProviderConfirmsForLaterOffersAlone`
 
 **How it shows.** As [bug 517](517-old-note-after-time-put-back.md), where the ledger's number is still below the old note's: the wallet had lost its disk at the restore, or had yet to fill the slots.
 The note's time has come round again, and its list does not reach back to the choice, or it is an earlier release's and has none. The note then turns acceptance on.
@@ -24,3 +24,5 @@ A note to be asked overrules an unseen choice to accept in the same way, whateve
 If the wallet starts before 12:00 by its clock, it asks. That is wrong in the first run, if the time was put back at that restore.
 
 **What was tried.** Asking in both runs. That loses a confirmed choice at a plain restore ([bug 552](552-restore-loses-choice-to-accept.md)), which takes far less. A longer list would narrow the case, and would still lack what the wallet never saw.
+
+**The fix.** The wallet keeps no notes of choices, so no disk can overrule the ledger. In a new era it does not guess: every offer waits for an answer until its customer chooses again, or the provider confirms. See [rows](../rows.md).

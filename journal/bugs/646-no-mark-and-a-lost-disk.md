@@ -1,10 +1,10 @@
 # 646. A wallet that has left no record on its ledger, and has lost its disk, lists a forgery made with its stolen key as a payment
 
-- State: open
+- State: fixed
 - Class: B
 - Takes: a hostile member and a lost disk
 - Found by: a tester of the fixes
-- Tests: `TestAWalletThatCouldLeaveNoMarkBelievesNoForgeryAfterLosingItsDisk`
+- Tests: `TestAWalletThatBeganOnAnEmptyLedgerBelievesNoForgeryAfterLosingItsDisk`, `TestOnlyWhatWasListedBeforeRecordsStandsDespiteATheft`
 
 **How it shows.** As [bug 515](515-never-paid-wallet-believes-forgery.md), where the wallet left no mark. Its accounts all have names, nobody has asked about one, and none is in the first 200 entries of its history.
 Or its ledger has never had space, or only the last release has run, and has never been paid.
@@ -24,3 +24,5 @@ The ledger, the directory and the disk are the same in both, since the thief has
 
 **What was tried.** Leaving a mark, and finding an account for it in history ([bug 641](641-named-accounts-leave-no-mark.md)). Believing neither run would bring back [bug 460](460-upgrade-rewrites-history-after-a-theft.md).
 An account with no history could be found by a request that lists a member's accounts, which ledgers lack.
+
+**The fix.** The end of the unrecorded history is [a row](../rows.md), which needs no account. It is fixed once, and the wallet serves nobody until it has committed. Whatever the last release would have listed at the moment of the upgrade stays listed.

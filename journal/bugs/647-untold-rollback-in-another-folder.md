@@ -1,10 +1,10 @@
 # 647. Payments that were received during a rollback change in history after a theft, if the wallet's folder does not show the rollback
 
-- State: open
+- State: fixed
 - Class: B
 - Takes: an operator's act
 - Found by: a tester of the fixes
-- Tests: `TestWhatWasListedDuringAnUntoldRollbackStandsDespiteATheft`
+- Tests: `TestTheUnrecordedHistoryIsFixedOnceAtTheUpgrade`, `TestOnlyWhatWasListedBeforeRecordsStandsDespiteATheft`
 
 **How it shows.** As [bug 516](516-rollback-and-theft-rewrite-history.md), where the earlier release ran in another folder and the operator does not create `rolled-back`, or where `seen.json` is lost.
 The mirror image is a forgery that is believed, because `choices.json` was removed or `rolled-back` was created during a stop that was no rollback.
@@ -25,3 +25,5 @@ The time of the report is the same in both, so that would not help. The second r
 
 **What was tried.** The operator's word, and the traces in the folder ([bug 643](643-rollback-goes-unnoticed.md)). Neither is there in this case.
 With the word and no `seen.json`, the last record on the ledger could stand in for where the rollback began. That has not been built.
+
+**The fix.** The first run can no longer happen. An earlier release cannot link to a ledger of this one, in any folder, so it lists nothing. The rollbacks that the last release had noted, or would have noticed, are carried over at the upgrade. One that it could not have noticed stays as that release would have shown it.

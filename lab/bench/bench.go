@@ -5,6 +5,7 @@ package bench
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -16,10 +17,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"example.com/relay/internal/local"
-	"example.com/relay/internal/wallet/api"
+	"example.com/relay/internal/migrate"
 	"example.com/relay/lab/history"
 	"example.com/relay/lab/workload"
 )
@@ -180,7 +179,8 @@ func (r *run) start(ctx context.Context) (err error) {
 	return r.network.Up(ctx)
 }
 
-// chooseAutoAccept gives each wallet its customers' choices before it starts. Thousands of calls to its API would take minutes.
+// chooseAutoAccept gives each wallet its customers' choices before it starts, in the file that it takes in at an upgrade.
+// Thousands of calls to its API would take minutes.
 func (r *run) chooseAutoAccept() (err error) {
 	choices := map[string]map[string]bool{}
 	for customer, automatic := range r.Automatic {
@@ -193,7 +193,9 @@ func (r *run) chooseAutoAccept() (err error) {
 		}
 	}
 	for wallet, accounts := range choices {
-		err = errors.Join(err, api.WriteChoices(vfs.Default, r.network.Path(wallet, local.DataFolder), accounts))
+		folder := r.network.Path(wallet, local.DataFolder)
+		data, _ := json.Marshal(migrate.FiledChoices{Format: 1, AutoAccept: accounts}) // Every field can be encoded.
+		err = errors.Join(err, os.MkdirAll(folder, 0o700), os.WriteFile(filepath.Join(folder, migrate.ChoicesFile), data, 0o600))
 	}
 	return err
 }

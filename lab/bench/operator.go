@@ -9,7 +9,6 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/ledgerclient"
 	"example.com/relay/internal/node"
-	"example.com/relay/internal/wallet/receive"
 	"example.com/relay/lab/history"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -115,7 +114,7 @@ func (o *operator) changes(m *protocol.Changes) {
 		e := &m.Escrows[i]
 		o.log.Add(&history.Shown{At: at, Change: history.ChangeOf(e)})
 		o.view.cursor = max(o.view.cursor, e.Cursor)
-		o.view.used = o.view.used || e.State != protocol.Voided || e.Key != receive.BeganKey && e.Key != receive.DefaultKey(1)
+		o.view.used = true
 		o.view.escrows[e.Terms.Committee]++
 		if e.State == protocol.Prepared {
 			o.holding[e.ID] = struct{}{}

@@ -70,9 +70,13 @@ func TestBooksOutliveTheKeysOfWallets(t *testing.T) {
 				return statement.String(), payments
 			}
 			before, paid := books()
+			t.check(b.SetAutoAccept(t.Context(), "B:1", false))
 
 			c.do(t, n)
 			after, listed := books()
+			if account, err := b.Account(t.Context(), "B:1"); err != nil || account.AutoAccept {
+				t.Errorf("its choice to be asked is lost (%v)", err)
+			}
 			ids, sum := map[string]bool{}, int64(0)
 			for _, p := range listed {
 				ids[p.ID], sum = true, sum+p.Amount

@@ -201,7 +201,9 @@ func (p *plot) drawOrders() {
 		if p.spec.autoAccept && w.oneIn(6) { // Its receiver chooses to be asked, at the last moment.
 			receiver, _ := protocol.ParseAddress(o.Receiver)
 			w.after(max(start-100*ms, 0)+w.between(0, 200*ms), func() {
-				w.walletFor(o.Receiver).call(func(_ *process, core *wallet.Wallet) { core.SetAutoAccept(receiver.Account, false) })
+				w.walletFor(o.Receiver).call(func(_ *process, core *wallet.Wallet) {
+					core.Choose(receiver.Account, false, func(struct{}, *client.Error) {})
+				})
 			})
 		}
 		if o.Sender == o.Receiver {

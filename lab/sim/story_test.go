@@ -175,7 +175,9 @@ func (s *story) step(l line) {
 		s.pay(l)
 	case "auto-accept": // account=ADDRESS [off]
 		address, _ := protocol.ParseAddress(l.text("account", ""))
-		s.walletFor(address.String()).call(func(_ *process, w *wallet.Wallet) { w.SetAutoAccept(address.Account, !l.has("off")) })
+		s.walletFor(address.String()).call(func(_ *process, w *wallet.Wallet) {
+			w.Choose(address.Account, !l.has("off"), func(struct{}, *client.Error) {})
+		})
 	case "repeat": // KEY [amount=]
 		o := s.byKey[l.word(0)]
 		request := o.Order

@@ -59,9 +59,7 @@ func (s *server) setAutoAccept(r *request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return ask(r.Context(), s.core, func(w *wallet.Wallet, done wallet.Answer[struct{}]) {
-		w.Choose(gone(r.Context()), address.Account, on, func(refusal *client.Error) { done(struct{}{}, refusal) })
-	})
+	return ask(r.Context(), s.core, func(w *wallet.Wallet, done wallet.Answer[struct{}]) { w.Choose(address.Account, on, done) })
 }
 
 // forHolder runs a call on an account holder's side of Open Payments: its keys, and the grants that it has allowed.

@@ -8,6 +8,37 @@ import (
 // answerOffers gives a batch's answers, and returns the refusals of each list by their places.
 // If it returns a refusal of its own, none of them has had any effect.
 func (s *server) answerOffers(r *request, accept, decline []string) (unaccepted, undeclined map[int]*client.Error, err error) {
+	if unaccepted, undeclined, err = s.sendAnswers(r, accept, decline); err != nil {
+		return nil, nil, err
+	}
+	return unaccepted, undeclined, s.core.saved(r.Context(), append(unrefused(accept, unaccepted), unrefused(decline, undeclined)...)...)
+}
+
+func unrefused(offers []string, refused map[int]*client.Error) (rest []string) {
+	for i, offer := range offers {
+		if refused[i] == nil {
+			rest = append(rest, offer)
+		}
+	}
+	return rest
+}
+
+func (s *server) accept(r *request) (any, error) { return s.answerOffer(r, s.sendAcceptance) }
+
+func (s *server) decline(r *request) (any, error) {
+	return s.answerOffer(r, func(r *request, id string) error { return s.core.Decide(r.Context(), id, r.customer, false) })
+}
+
+func (s *server) answerOffer(r *request, send func(r *request, id string) error) (any, error) {
+	id := r.PathValue("id")
+	if err := send(r, id); err != nil {
+		return nil, err
+	}
+	return struct{}{}, s.core.saved(r.Context(), id)
+}
+
+// sendAnswers is answerOffers, but returns before they are saved.
+func (s *server) sendAnswers(r *request, accept, decline []string) (unaccepted, undeclined map[int]*client.Error, err error) {
 	haste := wallet.Haste{Offers: paymentIDs(accept...), Customer: r.customer}
 	hurried := s.hurry(r.Context(), haste)
 	if hurried.covers(accept) && len(decline) == 0 {
@@ -31,13 +62,11 @@ func (s *server) answerOffers(r *request, accept, decline []string) (unaccepted,
 	if err == nil {
 		err = awaitPassed(result.Accept)
 	}
-	var taken []string // A batch is answered before they have been sent.
-	for i, offer := range accept {
-		if err == nil && result.Accept[i] == nil {
-			taken = append(taken, offer)
-		}
+	var unsent []string // They may yet need the backup.
+	if err == nil {
+		unsent = unrefused(accept, result.Accept)
 	}
-	backup.report(hurried, taken...)
+	backup.report(hurried, unsent...)
 	if refusal, ok := err.(*client.Error); ok && len(hurried) > 0 {
 		result.Accept, result.Decline, err = refuseAll(accept, refusal), refuseAll(decline, refusal), nil
 	}

@@ -69,6 +69,7 @@ func TestACorrectedRowIsToldThatItsKeyIsUsedAndGetsNoEvent(t *testing.T) {
 func TestEveryNumberReachesAJavaScriptClientExactly(t *testing.T) {
 	n := pocket.New(t, local.Options{AutoAccept: true})
 	beginEra(n, n.Backup("A/0"))
+	n.Check(n.Wallet("A").SetAutoAccept(t.Context(), "A:2", true))
 	pay(n, "paid", "A:1", "A:2", 10)
 	_, err := n.Wallet("A").Pay(t.Context(), client.Order{Key: "most", Sender: "A:1", Receiver: "A:2", Amount: 1<<53 - 1, MaxCost: 1<<53 - 1})
 	n.Check(err)

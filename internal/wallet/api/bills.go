@@ -23,12 +23,11 @@ func (s *server) acceptOrPass(w *wallet.Wallet, offer, customer string) (*client
 	return nil, decide(w, offer, customer, true)
 }
 
-func (s *server) accept(r *request) (any, error) {
-	id := r.PathValue("id")
+func (s *server) sendAcceptance(r *request, id string) error {
 	haste := wallet.Haste{Offers: paymentIDs(id), Customer: r.customer}
 	hurried := s.hurry(r.Context(), haste)
 	if hurried.covers([]string{id}) {
-		return struct{}{}, nil
+		return nil
 	}
 	backup := s.backUp(r.Context(), haste)
 	passed, err := ask(r.Context(), s.core, func(w *wallet.Wallet, done wallet.Answer[*client.Payment]) {
@@ -45,7 +44,7 @@ func (s *server) accept(r *request) (any, error) {
 	if wallet.RefusalOf(err) != protocol.OK && hurried.accepted(id) {
 		err = nil
 	}
-	return struct{}{}, err
+	return err
 }
 
 // acceptPassed starts to accept the offers of a batch that were passed on, so that they do not wait for its orders.

@@ -2,10 +2,8 @@ package api_test
 
 import (
 	"context"
-	"encoding/json"
-	"fmt"
+	"slices"
 	"strconv"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,7 +11,7 @@ import (
 	"example.com/relay/internal/files"
 	"example.com/relay/internal/local"
 	"example.com/relay/internal/node"
-	"example.com/relay/internal/wallet/api"
+	"example.com/relay/lab/memdisk"
 	"example.com/relay/lab/pocket"
 	"example.com/relay/protocol"
 )
@@ -44,13 +42,13 @@ func TestTheLastOfManyChoicesIsFoundWithAnEmptyDisk(t *testing.T) {
 	}
 }
 
-func TestAChoiceOnTheLedgerOverridesAnOldFile(t *testing.T) {
+func TestAnOldFolderChangesNoChoiceAfterTheUpgrade(t *testing.T) {
 	n := pocket.New(t, local.Options{})
 	n.Check(n.Wallet("B").SetAutoAccept(t.Context(), "B:1", false))
 	n.Restart("B/wallet", func(w *pocket.Node) {
-		n.Check(api.WriteChoices(w.Disk, w.Config.Resolve(w.Config.Data), map[string]bool{"1": true, "2": true}))
+		n.Check(files.Replace(w.Disk, w.Disk.PathJoin(w.Config.Resolve(w.Config.Data), "choices.json"), []byte(`{"format":1,"auto_accept":{"1":true,"2":true}}`)))
 	})
-	if chosen, preset := autoAccepts(n, "B:1"), autoAccepts(n, "B:2"); chosen || !preset {
+	if chosen, preset := autoAccepts(n, "B:1"), autoAccepts(n, "B:2"); chosen || preset {
 		t.Errorf("the account that chose off has %v, and the one that only the file names has %v", chosen, preset)
 	}
 }
@@ -58,11 +56,6 @@ func TestAChoiceOnTheLedgerOverridesAnOldFile(t *testing.T) {
 // Whatever becomes of a call that is cut short, a restart must not change what the wallet has said since.
 func TestAChoiceThatIsCutShortIsTheSameAfterARestart(t *testing.T) {
 	n := pocket.New(t, local.Options{})
-	others := map[string]bool{} // So many that a wallet which saved them all with each choice would be caught at it.
-	for i := range 20_000 {
-		others["other"+strconv.Itoa(i)] = true
-	}
-	n.Restart("B/wallet", func(w *pocket.Node) { n.Check(api.WriteChoices(w.Disk, w.Config.Resolve(w.Config.Data), others)) })
 	said := map[string]bool{}
 	for i := range 10 {
 		address := "B:" + strconv.Itoa(i)
@@ -84,15 +77,15 @@ func TestAChoiceThatIsCutShortIsTheSameAfterARestart(t *testing.T) {
 	}
 }
 
-// slowToVoid is a ledger that has yet to get round to any Void.
-type slowToVoid struct {
+// slowToWrite is a ledger that has yet to get round to any Write.
+type slowToWrite struct {
 	node.Core
 	asked node.Bell
 }
 
-func (s slowToVoid) Step(now protocol.Instant, from string, input any) {
+func (s slowToWrite) Step(now protocol.Instant, from string, input any) {
 	if m, ok := input.(*protocol.Request); ok {
-		if _, void := m.Body.(*protocol.Void); void {
+		if _, write := m.Body.(*protocol.Write); write {
 			s.asked.Ring()
 			return
 		}
@@ -105,12 +98,12 @@ func TestAChoiceThatIsBeingSavedDoesNotHoldUpAPromptPayment(t *testing.T) {
 	for _, chooser := range []string{"B:2", "B:1"} {
 		t.Run(chooser, func(t *testing.T) {
 			n := pocket.New(t, local.Options{AutoAccept: true})
-			voiding := node.NewBell()
-			n.Restart("B/0", func(l *pocket.Node) { l.Wrap = func(c node.Core) node.Core { return slowToVoid{c, voiding} } })
+			writing := node.NewBell()
+			n.Restart("B/0", func(l *pocket.Node) { l.Wrap = func(c node.Core) node.Core { return slowToWrite{c, writing} } })
 			pay(n, "first", "A:1", "B:1", 1)
 			b := n.Wallet("B")
 			go func() { _ = b.SetAutoAccept(t.Context(), chooser, true) }()
-			voiding.Await(t.Context(), 10*time.Second)
+			writing.Await(t.Context(), 10*time.Second)
 			_, err := n.Wallet("A").Pay(t.Context(), client.Order{Key: "k", Sender: "A:1", Receiver: "B:1", Amount: 1, MaxCost: 3})
 			n.Check(err)
 			n.Eventually("the payment, while the choice is still unsaved", func() bool {
@@ -121,64 +114,72 @@ func TestAChoiceThatIsBeingSavedDoesNotHoldUpAPromptPayment(t *testing.T) {
 	}
 }
 
-// A voidWatcher is a ledger that tells when it is asked to void one of an account's slots.
-type voidWatcher struct {
-	node.Core
-	account string
-	asked   *atomic.Bool
+// restoreLedger goes back to a backup of a ledger, in a new era, while its wallet runs.
+func restoreLedger(n *pocket.Network, replica string, backup *memdisk.Disk) {
+	n.Restart(replica, func(*pocket.Node) { n.Restore(replica, backup) })
 }
 
-func (w voidWatcher) Step(now protocol.Instant, from string, input any) {
-	if m, ok := input.(*protocol.Request); ok {
-		if void, ok := m.Body.(*protocol.Void); ok && void.Payer == w.account {
-			w.asked.Store(true)
-		}
-	}
-	w.Core.Step(now, from, input)
+// outcome pays an account of B's, and says whether its wallet asks or the payment is paid.
+func outcome(n *pocket.Network, key, receiver string) (state client.State) {
+	_, err := n.Wallet("B").Pay(n.Context(), client.Order{Key: key, Sender: "B:0", Receiver: receiver, Amount: 1, MaxCost: 1, Memo: key, Deadline: time.Now().Add(10 * time.Minute)})
+	n.Check(err)
+	return awaitOutcome(n, "B:0", key)
 }
 
-// An earlier release reads no choice from the ledger. It stops at a file whose format is above 1.
-func TestAnEarlierReleaseIsKeptFromAWalletsFolder(t *testing.T) {
-	n := pocket.New(t, local.Options{})
-	w := n.Nodes["B/wallet"]
-	path := w.Disk.PathJoin(w.Config.Resolve(w.Config.Data), "choices.json")
-	for _, old := range []string{"", `{"format":1,"auto_accept":{"1":true}}`} {
-		if old != "" {
-			n.Restart("B/wallet", func(w *pocket.Node) { n.Check(files.Replace(w.Disk, path, []byte(old))) })
+func awaitOutcome(n *pocket.Network, sender, key string) (state client.State) {
+	n.Eventually("the payment to end, or to wait for its receiver", func() bool {
+		offers, _ := n.Wallet("B").Offers(n.Context())
+		p, _ := n.Wallet(sender[:1]).Payment(n.Context(), sender, key)
+		if state = p.State; slices.ContainsFunc(offers, func(p client.Payment) bool { return p.Memo == key }) {
+			state = client.Offered
 		}
-		var saved struct{ Format int }
-		if data, err := files.Read(n.Backup("B/wallet"), path); json.Unmarshal(data, &saved) != nil || saved.Format <= 1 {
-			t.Errorf("an earlier release would start, and go by %q (%v)", data, err)
-		}
-	}
-	if n.Restart("B/wallet", nil); !autoAccepts(n, "B:1") {
-		t.Error("the file's choice is lost")
-	}
+		return state == client.Offered || state.Final()
+	})
+	return state
 }
 
-func TestAChoiceFromAnEarlierReleaseOutlivesTheDisk(t *testing.T) {
-	for _, standard := range []bool{true, false} {
-		t.Run(fmt.Sprint("default=", standard), func(t *testing.T) {
-			n := pocket.New(t, local.Options{AutoAccept: standard})
-			var copied atomic.Bool
-			n.Restart("B/0", func(l *pocket.Node) { l.Wrap = func(c node.Core) node.Core { return voidWatcher{c, "2", &copied} } })
-			n.Check(n.Wallet("B").SetAutoAccept(t.Context(), "B:1", standard))
-			n.Restart("B/wallet", func(w *pocket.Node) {
-				file := fmt.Appendf(nil, `{"format":1,"auto_accept":{"0-gone":%[1]v,"1":%[1]v,"2":%[1]v}}`, !standard)
-				n.Check(files.Replace(w.Disk, w.Disk.PathJoin(w.Config.Resolve(w.Config.Data), "choices.json"), file))
-			})
-			if autoAccepts(n, "B:2") == standard {
-				t.Fatal("the file was not read")
+// B:1 withdraws its own choice after the backup, and B:2 opts out of the default. Whatever disk the wallet has, it cannot know that.
+func TestNoWithdrawnChoiceComesBackToLifeInANewEra(t *testing.T) {
+	n := pocket.New(t, local.Options{AutoAccept: true})
+	choose := func(address string, on bool) { n.Check(n.Wallet("B").SetAutoAccept(t.Context(), address, on)) }
+	choose("B:1", true)
+	choose("B:3", true)
+	choose("B:4", false)
+	backup, old := n.Backup("B/0"), n.Backup("B/wallet")
+	choose("B:1", false)
+	choose("B:2", false)
+	restoreLedger(n, "B/0", backup)
+	choose("B:5", true)
+	for i, disk := range []*memdisk.Disk{nil, old, memdisk.New()} {
+		if disk != nil {
+			n.Restart("B/wallet", func(w *pocket.Node) { w.Disk = disk })
+		}
+		for _, address := range []string{"B:1", "B:2", "B:3", "B:4", "B:5"} {
+			chosen := address == "B:5"
+			if on, state := autoAccepts(n, address), outcome(n, address+strconv.Itoa(i), address); on != chosen || (state == client.Paid) != chosen {
+				t.Errorf("with disk %d, auto_accept of %s is %v, and a payment to it is %s", i, address, on, state)
 			}
-			n.Eventually("the copy", copied.Load)
-			autoAccepts(n, "B:2") // It waits behind the copy.
-			n.Restart("B/wallet", func(*pocket.Node) { n.Wipe("B/wallet") })
-			if autoAccepts(n, "B:2") == standard {
-				t.Error("the customer's confirmed choice went with the disk")
-			}
-			if autoAccepts(n, "B:1") != standard {
-				t.Error("the file has overruled a later choice")
-			}
-		})
+		}
+	}
+
+	suspended, err := n.Wallet("B").Suspended(t.Context(), "")
+	if n.Check(err); len(suspended) != 1 {
+		t.Fatalf("suspended: %v", suspended)
+	}
+	token, err := n.Wallet("B").Token(t.Context(), "B:3")
+	n.Check(err)
+	if found, err := client.New(n.Local.Directory.Member("B/wallet").API, token).Confirm(t.Context(), suspended[0].ID); found != 0 || autoAccepts(n, "B:3") {
+		t.Errorf("a customer has confirmed for everybody: %v", err)
+	}
+	choose("B:1", false)
+	_, err = n.Wallet("B").Confirm(t.Context(), suspended[0].ID)
+	n.Check(err)
+	for address, want := range map[string]client.State{"B:1": client.Offered, "B:3": client.Paid, "B:4": client.Offered, "B:6": client.Paid} {
+		if got := outcome(n, address+" confirmed", address); got != want {
+			t.Errorf("once the provider has confirmed, a payment to %s is %s", address, got)
+		}
+	}
+	if suspended, err = n.Wallet("B").Suspended(t.Context(), ""); len(suspended) > 0 || err != nil {
+		t.Errorf("still suspended: %v, %v", suspended, err)
 	}
 }

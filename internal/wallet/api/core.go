@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -134,6 +135,20 @@ func (c core) Decide(ctx context.Context, offer, customer string, accept bool) e
 	return err
 }
 
+// saved returns once no crash could take back the answers that some offers have been given.
+func (c core) saved(ctx context.Context, offers ...string) error {
+	if len(offers) == 0 {
+		return nil
+	}
+	unsaved, err := askAnyway(ctx, c, func(w *wallet.Wallet, done wallet.Answer[error]) {
+		w.WhenSaved(paymentIDs(offers...), func(err error) { done(err, nil) })
+	})
+	if unsaved != nil { // This is no refusal, since the answers have left.
+		return fmt.Errorf("saving answers to offers: %s", unsaved.Error())
+	}
+	return err
+}
+
 // Answer gives Open Payments' answers. It returns once those that a caller awaits have left.
 func (c core) Answer(ctx context.Context, answers []openpayments.Answer) ([]*client.Error, error) {
 	var all, accepts, awaited []string
@@ -185,8 +200,4 @@ func decide(w *wallet.Wallet, offer, customer string, accept bool) *client.Error
 
 func (c core) History(ctx context.Context, address string, from uint64, backward bool) (wallet.Page, error) {
 	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[wallet.Page]) { w.History(address, from, backward, done) })
-}
-
-func (c core) Rejoin(ctx context.Context, saved wallet.Landmark) (wallet.Landmark, error) {
-	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[wallet.Landmark]) { w.Rejoin(saved, done) })
 }

@@ -179,7 +179,7 @@ paths:
   /v1/accounts/{account}/auto-accept:
     put:
       summary: Choose whether future offers are accepted without asking.
-      description: The choice is kept on the ledger. An offer that was made before it was turned on still waits for an answer.
+      description: The choice is kept on the ledger. An offer that was made before it was turned on still waits for an answer. After a restore of the ledger it is off, until it is chosen again or the provider confirms it.
       parameters: [{$ref: "#/components/parameters/account"}]
       requestBody: {required: true, content: {application/json: {schema: {type: boolean}}}}
       responses:
@@ -254,8 +254,8 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/suspended:
     get:
-      summary: List the Open Payments grants, keys and open bills that wait to be confirmed.
-      description: After the ledger is restored, all those from before are suspended, since they may have been ended in what was lost.
+      summary: List what waits to be confirmed after a restore of the ledger.
+      description: Automatic acceptance is suspended, and so is each Open Payments grant, key and open bill from before, since they may have been ended in what was lost. The first is the item `auto-accept`, which only the provider sees and confirms.
       parameters:
         - {name: account, in: query, schema: {type: string}, description: Only those of this account. A customer's token may name only its own.}
         - {name: after, in: query, schema: {type: string}, description: The next of the page before.}

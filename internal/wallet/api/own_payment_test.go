@@ -50,6 +50,7 @@ func TestAStatementKeepsAnUnrecordedPaymentBetweenCustomersWhenItsKeyIsLost(t *t
 	wallet := *n.Nodes["A/wallet"].Config
 	draft, err := config.Safe(filepath.Join(n.Local.Dir, local.SafeFolder)).Open("A/wallet", wallet.Network.Signed.Firm("A/wallet").Entry)
 	n.Check(err)
+	wallet.Inherited = wallet.RowKeys() // As from "relay keygen --replace".
 	wallet.Key, wallet.Keys = config.NewKey(), nil
 	draft.Change("A/wallet", wallet.Key, protocol.InstantOf(time.Now()), 0)
 	register, err := wallet.Network.Signed.With(&protocol.Directory{Entries: []protocol.Entry{draft.Sign()}}, directory.Editor)

@@ -102,7 +102,7 @@ func repeatAfterGoingBack(t *testing.T, wallet func(n *pocket.Network, oldDisk *
 	n.Check(files.Touch(backup, filepath.Join(c.Resolve(c.Data), "replica", "restored")))
 	restore(n, backup)
 	refuse(n, "before", 1)
-	_, skipped := streamed(n, 1, "before0")
+	streamed(n, 1, "before0")
 	old := map[string]*memdisk.Disk{"A/0": n.Backup("A/0"), "B/0": n.Backup("B/0"), "A/wallet": n.Backup("A/wallet")}
 	order := client.Order{Key: "rent", Sender: "A:1", Receiver: "B:1", Amount: 10, MaxCost: 100, Mode: client.Universal, Deadline: time.Now().Add(time.Minute)}
 	pay := func() protocol.PaymentID {
@@ -120,13 +120,6 @@ func repeatAfterGoingBack(t *testing.T, wallet func(n *pocket.Network, oldDisk *
 		return receipt.Terms.ID()
 	}
 	lost := pay()
-	_, paid := streamed(n, skipped, "rent")
-	n.Eventually("the wallet has noted the payment's cursor", func() bool {
-		var seen struct{ Furthest struct{ Cursor uint64 } }
-		w := n.Nodes["A/wallet"]
-		data, _ := files.Read(w.Disk, filepath.Join(w.Config.Resolve(w.Config.Data), "seen.json"))
-		return json.Unmarshal(data, &seen) == nil && seen.Furthest.Cursor >= paid
-	})
 	wallet(n, old["A/wallet"], func() {
 		for _, name := range []string{"AB", "B/wallet", "A/0", "B/0"} {
 			n.Stop(name)
@@ -144,13 +137,6 @@ func repeatAfterGoingBack(t *testing.T, wallet func(n *pocket.Network, oldDisk *
 
 func TestARepeatIsANewPaymentIfBothLedgersGoBackSoonAfterASkip(t *testing.T) {
 	slow.Test(t)
-	t.Run("the wallet restarts", func(t *testing.T) {
-		repeatAfterGoingBack(t, func(n *pocket.Network, _ *memdisk.Disk, goBack func()) {
-			n.Stop("A/wallet")
-			goBack()
-			n.Start("A/wallet")
-		})
-	})
 	t.Run("the wallet runs on", func(t *testing.T) {
 		repeatAfterGoingBack(t, func(_ *pocket.Network, _ *memdisk.Disk, goBack func()) { goBack() })
 	})

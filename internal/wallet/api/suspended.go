@@ -2,18 +2,25 @@ package api
 
 import (
 	"cmp"
+	"slices"
 
+	"example.com/relay/client"
 	"example.com/relay/internal/wallet"
+	"example.com/relay/internal/wallet/choices"
+	"example.com/relay/internal/wallet/state"
 	"example.com/relay/protocol"
 )
 
 var errNoOpenPayments = wallet.Refuse(protocol.NotFound, "this wallet does not speak Open Payments: its configuration needs open_payments = true")
 
+// suspendedChoices is the provider's alone to confirm. A customer chooses again.
+var suspendedChoices = client.Suspended{
+	ID:          "auto-accept",
+	Description: "automatic acceptance, by default and as customers had chosen it; a choice to be asked that the restore lost stays lost",
+}
+
 // scope returns the account that a call is limited to, by its token or by choice. For all accounts it is empty.
 func (s *server) scope(r *request, address string) (account string, _ error) {
-	if s.openPayments == nil {
-		return "", errNoOpenPayments
-	}
 	if address = cmp.Or(address, r.customer); address == "" {
 		return "", nil
 	}
@@ -36,7 +43,24 @@ func (s *server) suspended(r *request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return s.openPayments.Suspended(r.Context(), account, r.query("after"))
+	page := client.SuspendedPage{Items: []client.Suspended{}}
+	if s.openPayments != nil {
+		if page, err = s.openPayments.Suspended(r.Context(), account, r.query("after")); err != nil {
+			return nil, err
+		}
+	}
+	if account == "" && r.query("after") == "" {
+		err = s.core.rows.Read(r.Context(), func(v state.View) error {
+			if choices.Suspended(v) {
+				page.Items = append([]client.Suspended{suspendedChoices}, page.Items...)
+			}
+			return nil
+		})
+	}
+	if _, refused := err.(protocol.Refusal); refused {
+		err = wallet.Refuse(protocol.Unavailable, "the wallet is catching up with its ledger")
+	}
+	return page, err
 }
 
 func (s *server) confirm(r *request) (any, error) {
@@ -48,5 +72,15 @@ func (s *server) confirm(r *request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return s.openPayments.Confirm(r.Context(), account, ids)
+	found := 0
+	if s.openPayments != nil {
+		if found, err = s.openPayments.Confirm(r.Context(), account, ids); err != nil {
+			return nil, err
+		}
+	}
+	if account == "" && slices.Contains(ids, suspendedChoices.ID) {
+		_, err = ask(r.Context(), s.core, (*wallet.Wallet).ConfirmChoices)
+		found++
+	}
+	return found, err
 }

@@ -218,7 +218,7 @@ func TestAWalletCarriesOnFromACorruptDisk(t *testing.T) {
 	_, err = n.Wallet("B").Grants(t.Context(), "B:2")
 	n.Check(err)
 	names, err := b.Disk.List(data)
-	if n.Check(err); strings.Count(strings.Join(names, " "), ".corrupt.") != 1 {
+	if n.Check(err); !slices.Contains(names, "choices.json") {
 		t.Errorf("the file should have been kept: %q", names)
 	}
 }

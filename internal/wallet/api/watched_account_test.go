@@ -9,7 +9,6 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/local"
 	"example.com/relay/internal/node"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/pocket"
 	"example.com/relay/protocol"
 )
@@ -89,7 +88,6 @@ func TestAWalletWithNamedAccountsFindsTheDefaultsChanges(t *testing.T) {
 }
 
 func TestAnOldDiskAcceptsNoUnansweredOfferThoughTheWalletCouldWriteNothing(t *testing.T) {
-	bugs.Open(t, 551, bugs.Always)
 	n := pocket.New(t, local.Options{AutoAccept: true})
 	n.Restart("B/wallet", func(w *pocket.Node) {
 		w.Config.Wallet.Customers = 0

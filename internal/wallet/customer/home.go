@@ -42,7 +42,6 @@ type Home struct {
 	numbered  int             // The accounts from 0 up to this are ours.
 	customers map[string]bool // Accounts beyond the numbered ones that we know to be ours.
 	watched   map[string]bool // Those of them that we only watch.
-	owned     string          // One of them that we do not only watch, or empty.
 	reading   flow.Room       // Reads that our ledger has yet to answer.
 	holds     []*hold         // By cursor. The first has not been released.
 }
@@ -114,17 +113,7 @@ func (h *Home) LearnFrom(account string, reply wire.Value) {
 	h.Learn(account)
 	if b, ok := reply.(*protocol.Balance); ok && b.Watched {
 		h.watched[account] = true
-	} else if ok {
-		h.owned = account
 	}
-}
-
-// Owned returns an account that we expect to be able to write in, or an empty name if we know of none.
-func (h *Home) Owned() string {
-	if h.owned == "" && h.numbered > 0 {
-		return "0"
-	}
-	return h.owned
 }
 
 // Watches reports whether we know that we may read an account, and not spend from it.

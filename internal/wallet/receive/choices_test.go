@@ -1,152 +1,162 @@
 package receive
 
 import (
-	"encoding/json"
-	"maps"
-	"slices"
 	"testing"
-	"time"
 
 	"example.com/relay/client"
-	"example.com/relay/lab/bugs"
+	"example.com/relay/internal/space"
+	"example.com/relay/internal/wallet/state"
+	"example.com/relay/internal/wallet/state/statetest"
 	"example.com/relay/protocol"
-	"example.com/relay/protocol/wire"
 )
 
-// The note was written while the ledger's time was an hour ahead. A restore then took its choices, and put the time back.
-func TestAnOldNoteDoesNotOverruleAChoiceMadeAfterTheTimeWasPutBack(t *testing.T) {
-	old := Chosen{Account: "0", Number: 3, On: true, At: clock.Add(time.Hour)}
-	start := func(c *counter) {
-		c.ReadChoices, c.Remembered = true, map[string]Chosen{"0": old}
-		c.WithChoice("0", func(protocol.Refusal) {})
-		c.Round("")
-		c.keepRecords()
-	}
-	c, confirmed := newCounter(t), false
-	start(c)
-	c.Choose(func() bool { return false }, "0", false, func(err *client.Error) { confirmed = err == nil })
-	c.Round("")
-	c.keepRecords()
-	if !confirmed || c.AutoAccepts("0") {
-		t.Fatal("set-up: the choice was not saved")
-	}
-	c = c.restarted()
-	if start(c); c.AutoAccepts("0") {
-		t.Error("the customer's last choice is undone")
-	}
-}
-
-// withNote is the wallet's next process, once it has compared a note with the ledger.
-func (c *counter) withNote(note Chosen) *counter {
-	c = c.restarted()
-	var copied Chosen
-	text, _ := json.Marshal(note)
-	_ = json.Unmarshal(text, &copied)
-	c.ReadChoices, c.Remembered = true, map[string]Chosen{"0": copied}
-	c.WithChoice("0", func(protocol.Refusal) {})
-	c.Round("")
-	c.keepRecords()
+// withDefault is the wallet's next process, which first finds its ledger at a cursor. The ledger has kept no record of any offer.
+func withDefault(t *testing.T, rows *statetest.Rows, on bool, cursor uint64, held ...protocol.Escrow) *counter {
+	c := startOn(t, rows)
+	c.Config.Wallet.AutoAccept, c.rebuilt, c.seenAll = on, false, false
+	c.Round("A/0", &protocol.Changes{Stream: 1, Live: true, Cursor: cursor, Escrows: held})
+	c.CaughtUp()
+	c.SeenAll()
+	c.settle()
 	return c
 }
 
-func (c *counter) choose(on bool) {
-	c.Choose(func() bool { return false }, "0", on, func(*client.Error) {})
-	c.Round("")
-	c.keepRecords()
-}
-
-func TestANoteOverrulesOnlyTheChoicesThatCameBeforeIt(t *testing.T) {
-	soon, early := clock.Add(time.Hour), clock.Add(-time.Hour)
-	others := []protocol.Instant{early - 2, early - 1}
-	for name, row := range map[string]struct {
-		note    Chosen
-		present bool // The wallet had the note when the ledger took its choice, which is the opposite and at the time clock.
-		stands  bool
-	}{
-		"an old note that is off":                    {Chosen{Number: 3, At: soon}, true, false},
-		"an old note that never saw the choice":      {Chosen{Number: 3, On: true, At: soon, Earlier: others}, false, false},
-		"the same, from an earlier release":          {Chosen{Number: 3, On: true, At: soon}, false, false},
-		"a later note":                               {Chosen{Number: 2, On: true, At: soon, Earlier: []protocol.Instant{clock}}, false, true},
-		"a later note, from after time was put back": {Chosen{Number: 2, At: early, Earlier: []protocol.Instant{clock}}, false, true},
-	} {
-		c := newCounter(t).withNote(Chosen{})
-		if row.present {
-			c = c.withNote(row.note)
-		}
-		c.choose(!row.note.On)
-		if on := c.withNote(row.note).AutoAccepts("0"); (on == row.note.On) != row.stands {
-			t.Errorf("%s: automatic acceptance is %v", name, on)
-		}
+// settle lets the ledger answer for rows and records.
+func (c *counter) settle() {
+	for range 3 {
+		c.keepRecords()
+		c.Round("")
 	}
 }
 
-func TestAnEarlierReleasesNoteStillMendsARestore(t *testing.T) {
-	c := newCounter(t).withNote(Chosen{})
-	c.choose(false)
-	c.slots[protocol.Slot{Payer: "0", Key: choiceKey(1)}].SettledAt = clock - 2
-	if !c.withNote(Chosen{Number: 2, On: true, At: clock - 1}).AutoAccepts("0") {
-		t.Error("the customer's last choice is lost")
-	}
+func (c *counter) hasAccepted(e protocol.Escrow) bool {
+	o := c.offers[e.Terms.ID()]
+	return o.answer != nil && o.answer.Accept
 }
 
-// took has the ledger take an account's next choice at a time, and returns it.
-func (c *counter) took(on bool, at protocol.Instant) *protocol.Escrow {
-	number := uint64(len(c.slots) + 1)
-	e := &protocol.Escrow{State: protocol.Voided, SettledAt: at}
-	e.Slot, e.Note = protocol.Slot{Payer: "0", Key: choiceKey(number)}, wire.Append([]byte{choiceMark}, &choice{Number: number, On: on})
-	c.slots[e.Slot] = e
-	return e
-}
-
-// The backup has only the first choice, which is to be asked. The last is to accept.
-func TestAPlainRestoreLosesNoChoiceToAccept(t *testing.T) {
-	began := clock.Add(-time.Hour)
-	for name, row := range map[string]struct {
-		note  Chosen // What the wallet starts with,
-		first int    // before it sees these choices.
-		last  int
-		turns bool // Every other one is to be asked.
-	}{
-		"it is repeated":           {first: 1, last: 40},
-		"it goes back and forth":   {first: 1, last: 80, turns: true},
-		"the wallet was upgraded":  {note: Chosen{Number: 2, On: true, At: began + 2}, first: 3, last: 3},
-		"the wallet lost its disk": {first: 2, last: 3},
-	} {
-		c := newCounter(t)
-		c.Remembered = map[string]Chosen{"0": row.note}
-		var backup map[protocol.Slot]*protocol.Escrow
-		for i := 1; i <= row.last; i++ {
-			e := c.took(i > 1 && (!row.turns || i%2 == 0), began+protocol.Instant(i))
-			if i == 1 {
-				backup = maps.Clone(c.slots)
+// The two runs differ only in whether a process ran in between, with the default off and a ledger that had no space.
+func TestTheDefaultAcceptsWhatCameWhileTheWalletWasDownAndNothingThatWasLeftWaiting(t *testing.T) {
+	for _, asked := range []bool{false, true} {
+		rows, e := statetest.NewRows(), universal(5)
+		withDefault(t, rows, true, 1)
+		if asked {
+			rows.Disk = space.AtFloor
+			if c := withDefault(t, rows, false, 5, e); len(c.Offers("")) != 1 {
+				t.Fatal("with the default off, the offer is not shown")
 			}
-			if i >= row.first {
-				c.learnChoice(e)
+			rows.Disk = space.Ample
+		}
+		if c := withDefault(t, rows, true, 9, e); c.hasAccepted(e) == asked || (len(c.Offers("")) == 1) != asked {
+			t.Errorf("left waiting: %v, accepted: %v, listed: %d", asked, c.hasAccepted(e), len(c.Offers("")))
+		}
+	}
+}
+
+func TestNoOfferIsShownUntilTheLedgerHasTheDefaultAsOff(t *testing.T) {
+	rows := statetest.NewRows()
+	withDefault(t, rows, true, 1)
+	c := startOn(t, rows)
+	c.Rows.Paused = true
+	if c.Show(universal(5)); len(c.Offers("")) > 0 {
+		t.Error("a later process could accept what has been shown")
+	}
+	c.Rows.Paused = false
+	if c.settle(); len(c.Offers("")) != 1 {
+		t.Error("it is never shown")
+	}
+}
+
+func TestInANewEraTheProviderConfirmsForLaterOffersAlone(t *testing.T) {
+	rows, before := statetest.NewRows(), universal(5)
+	withDefault(t, rows, true, 1)
+	rows.Restore(rows.Backup())
+	c := withDefault(t, rows, true, 9, before)
+	if c.hasAccepted(before) || c.AllAutomatic() || c.AutoAccepts("0") {
+		t.Fatal("the default is in force")
+	}
+	c.ConfirmChoices(func(error) {})
+	c.Round("")
+	if withDefault(t, rows, true, 9, before).hasAccepted(before) {
+		t.Error("an offer that was left waiting is accepted")
+	}
+	if after := universal(12); !withDefault(t, rows, true, 20, after).hasAccepted(after) {
+		t.Error("a later offer is not accepted")
+	}
+	rows.Restore(rows.Backup())
+	if withDefault(t, rows, true, 30).AutoAccepts("0") {
+		t.Error("the confirmation holds in the next era too")
+	}
+}
+
+func TestANewEraForgetsLostOffersAndKeepsTheAnswersToTheRest(t *testing.T) {
+	for _, kept := range []bool{false, true} {
+		c, e := newCounter(t), universal(5)
+		c.Show(e)
+		c.NewEra()
+		if len(c.Offers("")) > 0 {
+			t.Fatal("an offer that the ledger may have lost is listed")
+		}
+		c.Changed(&e)
+		c.settle()
+		if refusal := c.Decide(e.Terms.ID(), "", false); refusal != nil {
+			t.Fatal("one that it has kept cannot be answered:", refusal)
+		}
+		if c.NewEra(); kept {
+			c.Changed(&e)
+		}
+		c.SeenAll()
+		want := map[bool]protocol.Refusal{false: protocol.NotFound, true: protocol.KeyReused}[kept]
+		if refusal := c.Decide(e.Terms.ID(), "", true); refusal == nil || refusal.Code != string(want) {
+			t.Errorf("kept: %v, and the opposite answer gets %v", kept, refusal)
+		}
+	}
+}
+
+func TestAnAnswerIsConfirmedOnceARowHasItOrItsOfferHasEnded(t *testing.T) {
+	for _, disk := range []space.Level{space.Short, space.AtFloor} {
+		c, e, saved := newCounter(t), universal(5), false
+		c.Show(e)
+		c.Rows.Ledger.Disk, c.Rows.Paused = disk, true
+		c.Decide(e.Terms.ID(), "", false)
+		c.WhenSaved([]protocol.PaymentID{e.Terms.ID()}, func(err error) { saved = err == nil })
+		if c.Round(""); saved || len(requests[*protocol.HandBack](c)) != 1 {
+			t.Fatal("the answer must leave at once, and be confirmed only later")
+		}
+		c.Rows.Paused = false
+		if c.Round(""); saved != (disk == space.Short) {
+			t.Errorf("at level %d, saved: %v", disk, saved)
+		}
+		if c.Show(settled(e, protocol.Refunded)); !saved {
+			t.Errorf("at level %d it is never confirmed", disk)
+		}
+	}
+}
+
+// The escrow settles at 11, with a letter that a thief could have sealed.
+func TestOnlyWhatWasListedBeforeRecordsStandsDespiteATheft(t *testing.T) {
+	for name, row := range map[string]struct {
+		stretches []Stretch
+		listed    bool
+	}{
+		"no release without records has run": {},
+		"one ran until later":                {[]Stretch{{Through: 11}}, true},
+		"one ran until just before":          {[]Stretch{{Through: 10}}, false},
+		"one ran again":                      {[]Stretch{{Through: 2}, {After: 10, Through: 20}}, true},
+		"one ran again later":                {[]Stretch{{Through: 2}, {After: 11, Through: 20}}, false},
+	} {
+		for firm, outcome := range map[string]protocol.State{"A/wallet": protocol.Executed, "B/wallet": protocol.Refunded} {
+			first := newCounter(t)
+			if row.stretches != nil {
+				first.write(func(t *state.Tx) { (&Unrecorded{row.stretches}).Save(t) })
+			}
+			c := first.restarted()
+			c.Counter.Reload(revoke(firm, 0))
+			var views []*client.Payment
+			c.Views("0", []protocol.Escrow{settled(universal(1), outcome)}, func(v []*client.Payment) { views = v })
+			c.Round("")
+			if c.keepRecords(); len(views) != 1 || (views[0] != nil) != row.listed || (len(c.slots) == 1) != row.listed {
+				t.Errorf("%s, and %s's key is stolen: the views are %v, with %d records", name, firm, views, len(c.slots))
 			}
 		}
-		if c.slots = backup; !c.withNote(c.Remembered["0"]).AutoAccepts("0") {
-			t.Errorf("%s: the customer's last choice is lost", name)
-		}
-	}
-}
-
-func TestNothingWaitsForTheSlotsOfManyLostChoices(t *testing.T) {
-	c := newCounter(t).restarted()
-	c.ReadChoices, c.Remembered = true, map[string]Chosen{"0": {Number: 100, On: true, At: clock - 1}}
-	var filled []int
-	c.WithChoice("0", func(protocol.Refusal) { filled = append(filled, len(c.slots)) })
-	c.Round("")
-	if c.keepRecords(); !slices.Equal(filled, []int{1}) || len(c.slots) != 100 {
-		t.Errorf("the choice was known after %v slots, and %d are filled in the end", filled, len(c.slots))
-	}
-}
-
-// The note is from before a restore that put the time back, and a lost disk. Its time has since come round again.
-func TestAnOldNoteDoesNotOverruleAChoiceThatNoDiskSawWithIt(t *testing.T) {
-	bugs.Open(t, 554, bugs.Always)
-	c := newCounter(t)
-	c.took(false, clock.Add(-time.Hour))
-	if c.withNote(Chosen{Number: 3, On: true, At: clock.Add(-time.Minute)}).AutoAccepts("0") {
-		t.Error("the customer's last choice is undone")
 	}
 }

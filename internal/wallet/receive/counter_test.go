@@ -4,6 +4,9 @@ import (
 	"slices"
 	"testing"
 
+	"example.com/relay/internal/wallet/choices"
+	"example.com/relay/internal/wallet/state"
+	"example.com/relay/internal/wallet/state/statetest"
 	"example.com/relay/internal/wallet/wallettest"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -16,14 +19,29 @@ type counter struct {
 	slots map[protocol.Slot]*protocol.Escrow
 }
 
-func newCounter(t *testing.T) *counter {
+func newCounter(t *testing.T) *counter { return startOn(t, statetest.NewRows()) }
+
+// startOn is a process whose ledger has some rows.
+func startOn(t *testing.T, rows *statetest.Rows) *counter {
 	c := wallettest.New(t)
-	r := New(c.Config, &c.Out, c.Home, c.Market, protocol.NewPostbox(c.Config.Key))
+	c.Rows = rows.Start(statetest.Settings)
+	c.Rows.Settle(clock)
+	r := New(c.Config, &c.Out, c.Home, c.Market, protocol.NewPostbox(c.Config.Key), c.Rows.Store)
 	r.SetTime(clock)
 	r.CaughtUp()
 	r.SeenAll()
 	c.Part = r
 	return &counter{c, r, map[protocol.Slot]*protocol.Escrow{}}
+}
+
+// SetAutoAccept saves an account's choice, for every escrow.
+func (c *counter) SetAutoAccept(account string, on bool) {
+	c.write(func(t *state.Tx) { choices.Set(t, account, choices.Choice{On: on}) })
+}
+
+func (c *counter) write(f func(*state.Tx)) {
+	c.Rows.Update(func(t *state.Tx) error { f(t); return nil }, nil)
+	c.Rows.Settle(clock)
 }
 
 // Show has ledger A report some escrows, and then answer for their records.

@@ -70,7 +70,7 @@ func (r *Receiver) view(party ledgerclient.Party, e *protocol.Escrow, use func(*
 			}
 		}
 		if l != nil && !believed {
-			r.isLegacy(e, judged)
+			r.wasUnrecorded(e, judged)
 		} else {
 			judged(believed)
 		}

@@ -13,7 +13,7 @@ import (
 // meaning. We judge it once, and leave a record of that with the ledger: the note of a voided slot of the receiver's
 // account, whose key is the payment's ID. A slot is filled only once, so an ID names one escrow for good.
 
-// recordMark starts such a note. See choiceMark.
+// recordMark starts such a note. No version of an attempt's note is this high.
 const recordMark = 0xfd
 
 // A record says which escrow is an incoming payment. It has nothing from the letter, which the ledger must not see.
@@ -60,7 +60,7 @@ func (r *Receiver) findRecord(party ledgerclient.Party, e *protocol.Escrow, use 
 
 // keepRecord records an escrow unless its terms have a record already, and passes on the one that stands.
 func (r *Receiver) keepRecord(party ledgerclient.Party, e *protocol.Escrow, l *letter, use func(*record)) {
-	ours := &record{e.ID, l.writer, r.tidy, !r.AutoAccepts(e.Payee) || r.predatesDefault(e), e.PreparedAt}
+	ours := &record{e.ID, l.writer, r.tidy, !r.automatic(e), e.PreparedAt}
 	void := &protocol.Void{Slot: recordSlot(e), Note: wire.Append([]byte{recordMark}, ours)}
 	r.home.DoFor(r.now, party, void, func(reply *protocol.Reply) {
 		r.sweep.gap = r.sweep.gap || reply.Refusal == protocol.DiskFull
@@ -86,18 +86,16 @@ func (r *Receiver) LearnRecords(changes []protocol.Escrow) {
 // recordOffer begins the record of a new offer. Nothing is told to its receiver until the ledger has that.
 func (r *Receiver) recordOffer(o *offer) {
 	done := r.holdStart()
-	keep := func(protocol.Refusal) {
+	r.withRows(func() {
+		if r.offers[o.id] != o && len(o.untold) == 0 { // It went with its era.
+			done()
+			return
+		}
+		o.automatic = r.automatic(o.escrow)
 		r.keepRecord(o.party(), o.escrow, &o.letter, func(rec *record) {
 			r.recorded(o, rec)
 			done()
 		})
-	}
-	r.withDefault(func() {
-		if r.AutoAccepts(o.escrow.Payee) && !r.predatesDefault(o.escrow) {
-			keep(protocol.OK)
-		} else {
-			r.recallChoice(o.escrow.Payee, keep) // The record must not say Asked of a customer who has chosen otherwise.
-		}
 	})
 }
 
@@ -132,9 +130,6 @@ func (o *offer) whenRecorded(next func()) {
 func (r *Receiver) recollect(e *protocol.Escrow, id protocol.PaymentID) {
 	u := &unread{escrow: *e, serial: r.serialOf(e.Route.Origin), asking: true, stale: !r.rebuilt}
 	r.unread[id] = append(r.unread[id], u)
-	if !r.rebuilt {
-		r.recallAtStart(e.Payee)
-	}
 	done := r.holdStart()
 	part := r.relisting.of(e.Payee)
 	r.relisting.reading++

@@ -30,7 +30,7 @@ func settled(e protocol.Escrow, state protocol.State) protocol.Escrow {
 
 // restarted is the wallet's next process, which has the same ledger, and has yet to be shown its older escrows.
 func (c *counter) restarted() *counter {
-	next := newCounter(c.T)
+	next := startOn(c.T, c.Rows.Ledger)
 	next.slots, next.seenAll = c.slots, false
 	return next
 }

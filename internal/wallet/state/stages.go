@@ -215,7 +215,9 @@ func (s *Store) serve() {
 	s.enter(serving)
 	close(s.life.serving)
 	s.mu.Unlock()
+	s.loads++
 	s.out.Notify(Loaded{})
+	s.out.WakeAt(s.now) // For the parts that have had their turn in this round.
 	s.endReload()
 }
 

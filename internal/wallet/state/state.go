@@ -58,6 +58,7 @@ type Store struct {
 	swept    protocol.Instant
 	refused  refused
 
+	loads     int
 	reloading bool
 	delayed   []func()
 
@@ -112,6 +113,9 @@ func (s *Store) Ready() {
 
 // Serving reports whether the rows may be used.
 func (s *Store) Serving() bool { return s.at() == serving }
+
+// Loads counts the times that the rows have come into use. Whatever the core has derived from them is stale when it changes.
+func (s *Store) Loads() int { return s.loads }
 
 // Current reports whether the rows may be used, and the ledger has confirmed our term since our link to it last ended. Another
 // process would have had to take that link, so Peek then has every row that was confirmed before any change that the stream has shown.

@@ -11,6 +11,7 @@ import (
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/market"
+	"example.com/relay/internal/wallet/state/statetest"
 	"example.com/relay/lab/firms"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -43,6 +44,7 @@ type Counter struct {
 	Ledgers *ledgerclient.Set
 	Home    *customer.Home
 	Market  *market.Market
+	Rows    *statetest.Process // Their ledger answers at the start of each round's end.
 	Part    Part
 	Sent    []wire.Value // In the last round.
 
@@ -73,6 +75,7 @@ func New(t *testing.T) *Counter {
 	c.Home = customer.NewHome(c.Config, c.Ledgers.Of("A"), &c.Out)
 	c.Home.Watch(protocol.Watch{After: protocol.Present, Held: true, Proofs: true}, c.changed)
 	c.Market = market.New(c.Config, &c.Out, Clock)
+	c.Rows = statetest.NewRows().Start(statetest.Settings)
 	c.Round("A/0", &protocol.Leading{Term: 1})
 	c.Show()
 	c.List("B/wallet")
@@ -116,6 +119,7 @@ func (c *Counter) Step(now protocol.Instant, from string, input any) {
 // Ready ends a round, as a wallet does.
 func (c *Counter) Ready(now protocol.Instant) node.Effects {
 	c.setTime(now)
+	c.Rows.Settle(now)
 	c.Market.ReadListings()
 	if c.Part != nil {
 		c.Out.WakeAt(c.Part.Ready())

@@ -103,7 +103,7 @@ type Ledger struct {
 	mu        sync.Mutex
 	rows      *Rows
 	paused    bool
-	processes []*process
+	processes []*running
 }
 
 // New returns a ledger with no rows.
@@ -153,58 +153,32 @@ func (l *Ledger) Open() *state.Store {
 
 // Start is Open with no wait.
 func (l *Ledger) Start(settings state.Settings, awaitImport bool) *state.Store {
-	p := &process{bell: node.NewBell()}
-	p.store = state.New(settings, p, &p.out)
-	p.store.Wake, p.store.AwaitImport = p.bell.Ring, awaitImport
-	l.Change(func(r *Rows) { l.processes, p.era = append(l.processes, p), r.Era })
-	var running sync.WaitGroup
-	running.Go(func() {
+	p := &running{bell: node.NewBell()}
+	l.Change(func(r *Rows) { p.Process, l.processes = r.Start(settings), append(l.processes, p) })
+	p.Wake, p.AwaitImport = p.bell.Ring, awaitImport
+	var rounds sync.WaitGroup
+	rounds.Go(func() {
 		for ctx := l.t.Context(); ctx.Err() == nil; {
 			p.bell.Await(ctx, l.round(p))
 		}
 	})
-	l.t.Cleanup(running.Wait)
-	return p.store
+	l.t.Cleanup(rounds.Wait)
+	return p.Store
+}
+
+type running struct {
+	*Process
+	bell node.Bell
 }
 
 // round returns how long it may be until the next.
-func (l *Ledger) round(p *process) time.Duration {
+func (l *Ledger) round(p *running) time.Duration {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now := protocol.InstantOf(time.Now())
-	p.store.SetTime(now)
-	if p.era != l.rows.Era && !l.paused {
-		p.era = l.rows.Era
-		p.store.Restart()
-	}
-	for p.store.Ready(); len(p.requests) > 0 && !l.paused; p.store.Ready() {
-		next := p.requests[0]
-		p.requests = p.requests[1:]
-		next.done(l.rows.Answer(now, next.body))
-	}
-	if wake := p.out.Take().Wake; wake != 0 {
+	p.Paused = l.paused
+	if wake := p.Settle(now); wake != 0 {
 		return max(wake.Sub(now), time.Microsecond)
 	}
 	return time.Hour
-}
-
-type process struct {
-	store    *state.Store
-	out      node.Outbox
-	bell     node.Bell
-	era      protocol.Era
-	requests []request
-}
-
-type request struct {
-	body wire.Value
-	done func(*protocol.Reply)
-}
-
-func (p *process) Fence(uint64, func())   {}
-func (p *process) Eras() protocol.Lineage { return protocol.Lineage{p.era} }
-func (p *process) Session() uint64        { return 0 }
-
-func (p *process) Do(_ protocol.Instant, body wire.Value, done func(*protocol.Reply)) {
-	p.requests = append(p.requests, request{body, done})
 }

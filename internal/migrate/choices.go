@@ -1,0 +1,198 @@
+package migrate
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"slices"
+
+	"example.com/relay/internal/files"
+	"example.com/relay/internal/wallet/choices"
+	"example.com/relay/internal/wallet/receive"
+	"example.com/relay/internal/wallet/state"
+	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
+)
+
+// The first release kept customers' choices about automatic acceptance in a file, and no record of an incoming
+// payment. The second kept each choice in a numbered slot of its account, and each change of the default in one of its anchor.
+
+// ChoicesFile has the choices of the accounts that have none on the ledger.
+const ChoicesFile = "choices.json"
+
+// FiledChoices is what ChoicesFile holds.
+type FiledChoices struct {
+	Format     int             `json:"format"`
+	AutoAccept map[string]bool `json:"auto_accept"`
+}
+
+const (
+	choiceMark     = 0xfe
+	firstRecordKey = "migrated/first record" // Its cursor.
+	choicesPerTurn = 2048
+)
+
+type slotChoice struct {
+	Number uint64
+	On     bool
+	Since  uint64 // protocol.Present stands for the slot's own cursor.
+}
+
+func (c *slotChoice) Code(coder *wire.Coder) { coder.Fields(&c.Number, &c.On, &c.Since) }
+
+func choiceKey(number uint64) protocol.Hash { return protocol.Digest("choice", &number) }
+
+// readJSON leaves its value as it is if there is no such file.
+func (m *Rows) readJSON(name string, into any) error {
+	data, err := files.Read(m.Disk, m.Disk.PathJoin(m.Dir, name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if err := json.Unmarshal(data, into); err != nil {
+		return fmt.Errorf("%s is damaged: put back a sound copy, or remove it to go on without: %w", name, err)
+	}
+	return nil
+}
+
+// readHint is readJSON for a file that earlier releases did without if they could not read it.
+func readHint[T any](m *Rows, name string) (hint T) {
+	if err := m.readJSON(name, &hint); err != nil {
+		slog.Warn("the upgrade goes on without a file", "error", err)
+		return *new(T)
+	}
+	return hint
+}
+
+// copySlotChoices reads the whole history, since nothing else lists the accounts that have chosen. It notes the first record on its way.
+func copySlotChoices(ctx context.Context, m *Rows) error {
+	return m.History(ctx, func(t *state.Tx, e *protocol.Escrow) {
+		var c slotChoice
+		if text, marked := bytes.CutPrefix(e.Note, []byte{choiceMark}); marked && e.State == protocol.Voided &&
+			wire.Decode(text, &c) == nil && e.Key == choiceKey(c.Number) {
+			choices.Set(t, e.Payer, choices.Choice{On: c.On, Since: min(c.Since, e.Cursor)})
+		}
+		if _, found := t.Get(firstRecordKey); !found && receive.IsRecord(e) {
+			t.Put(firstRecordKey, fmt.Append(nil, e.Cursor))
+		}
+	})
+}
+
+func copyFiledChoices(ctx context.Context, m *Rows) error {
+	var filed FiledChoices
+	if err := m.readJSON(ChoicesFile, &filed); err != nil {
+		return err
+	}
+	for accounts := range slices.Chunk(slices.Sorted(maps.Keys(filed.AutoAccept)), choicesPerTurn) {
+		err := m.Do(ctx, func(t *state.Tx) error {
+			for _, account := range accounts {
+				if _, own := choices.Of(t.View, account); !own && protocol.ValidName(account) {
+					choices.Set(t, account, choices.Choice{On: filed.AutoAccept[account]})
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return askWhereChoicesWereLost(ctx, m)
+}
+
+// askWhereChoicesWereLost is for a wallet that is upgraded just after its ledger was restored. Its notes have choices that the ledger lacks.
+// Nothing can say for sure which is the later, so where the two differ the customer is asked.
+func askWhereChoicesWereLost(ctx context.Context, m *Rows) error {
+	noted := readHint[map[string]struct {
+		Number uint64
+		On     bool
+	}](m, "chosen.json")
+	for _, account := range slices.Sorted(maps.Keys(noted)) {
+		note := noted[account]
+		if kept, own := choices.Of(m.Peek(), account); own && kept.On == note.On || !own && note.On {
+			continue
+		}
+		slot, err := m.Slot(ctx, account, choiceKey(note.Number))
+		if err == nil && slot == nil {
+			err = m.Do(ctx, func(t *state.Tx) error { choices.Set(t, account, choices.Choice{}); return nil })
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// copyDefault says from which cursor the default has been on, if the old folder and the ledger agree that it is.
+// If not, the wallet takes it to begin now. An offer that was left waiting while it was off also has a record that says so.
+func copyDefault(ctx context.Context, m *Rows) error {
+	note := readHint[struct {
+		Since protocol.Instant `json:"auto_accept_since"`
+	}](m, "default.json")
+	if !m.Config.Wallet.AutoAccept || note.Since <= 0 {
+		return nil
+	}
+	anchor, err := m.Anchor(ctx)
+	if err != nil || anchor == "" {
+		return err
+	}
+	var from uint64
+	for number := uint64(1); ; number++ { // An odd change turned it off, and an even one on.
+		change, err := m.Slot(ctx, anchor, protocol.Digest("default", &number))
+		switch {
+		case err != nil, change == nil && number%2 == 0:
+			return err
+		case change == nil:
+			return m.Do(ctx, func(t *state.Tx) error { choices.SetDefault(t, true, from); return nil })
+		}
+		from = change.Cursor
+	}
+}
+
+// markUnrecorded fixes the part of the history for which no records were kept. It ends at the first record, or where
+// the second release first ran if that is sooner, or else now. The first release may also have run again since.
+func markUnrecorded(ctx context.Context, m *Rows) error {
+	reply, err := m.Ask(ctx, &protocol.History{Backward: true, Limit: 1})
+	if err != nil {
+		return err
+	}
+	page, ok := reply.Body.(*protocol.Page)
+	if !ok {
+		return reply.Refusal
+	}
+	present := page.Next // If the latest escrows are not ours to see, all of ours came before this.
+	if len(page.Escrows) > 0 {
+		present = page.Escrows[0].Cursor
+	} else if !page.More {
+		return nil
+	}
+	seen := readHint[struct {
+		Furthest  struct{ Cursor uint64 }
+		Began     *uint64
+		Rollbacks []receive.Stretch
+	}](m, "seen.json")
+	end := present
+	if first, found := m.Peek().Get(firstRecordKey); found {
+		_, _ = fmt.Sscan(string(first.Value), &end) // It is our own number.
+	}
+	if seen.Began != nil {
+		end = min(end, *seen.Began)
+		if m.rolledBack() {
+			seen.Rollbacks = append(seen.Rollbacks, receive.Stretch{After: seen.Furthest.Cursor, Through: present})
+		}
+	}
+	unrecorded := receive.Unrecorded{Stretches: append(seen.Rollbacks, receive.Stretch{Through: end})}
+	return m.Do(ctx, func(t *state.Tx) error { unrecorded.Save(t); return nil })
+}
+
+// rolledBack reports whether the first release has run since the second. Its operator may say so with
+// a file. And it would not start with the ChoicesFile that the second leaves, so that has gone, or is its own.
+func (m *Rows) rolledBack() bool {
+	_, err := m.Disk.Stat(m.Disk.PathJoin(m.Dir, "rolled-back"))
+	return err == nil || readHint[FiledChoices](m, ChoicesFile).Format < 2
+}
