@@ -49,6 +49,7 @@ One thing is not carried over: a bill that the store lacks. Its inscription is n
 
 - A read took its snapshot, waited for the ledger to come back, and answered 200 under a token whose revocation had been waiting for the ledger too. That is linearizable, since the revocation was not confirmed, but bug 902's test forbids it. A read now checks its token again after the wait.
 - The search for the most that a debit delivers listed the refusals which mean "too much". A new refusal broke it. It now lists the few that do not.
+- A confirmed grant knew only the backup's token, so every application that had rotated in the lost time was shut out, and confirming was of little use. A token now proves when it was issued, and a later one than the grant's can be rotated.
 - The parts imported package `wallet` for one function, which made a cycle through `migrate`.
 
 ## Tests
@@ -68,5 +69,5 @@ These tests went with the mechanisms that they pinned:
 ## What is left
 
 - Paid records are kept for good, and can fill the wallet's quota ([bug 1100](bugs/1100-paid-records-fill-the-rows.md)).
-- A confirmed grant has the token of the backup. If its application rotated that in the lost time, the old token works again, given the application's key, and the new one does not.
+- A confirmed grant has the token of the backup. If its application rotated that in the lost time, the old token is good again, given the application's key, until the application next rotates.
 - The simulator and `lab/check` still do not speak Open Payments.

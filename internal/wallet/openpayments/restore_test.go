@@ -119,6 +119,35 @@ func TestAHolderConfirmsItsOwnGrantsAndKeysAfterARestore(t *testing.T) {
 	c.spent(grant).want(401)
 }
 
+// An application that is in use rotates its token every ten minutes, so most have one that the backup lacks.
+func TestATokenFromTheLostTimeCanBeRotatedOnceItsGrantIsConfirmed(t *testing.T) {
+	c := newApp(t)
+	first, other := c.spender(nil), c.spender(nil)
+	backup := c.Backup("A/0")
+	second := c.manage("POST", first).want(200)
+	third, others := c.manage("POST", second).want(200), c.manage("POST", other).want(200)
+	c.restore("A", backup, nil)
+	c.manage("POST", third).want(404)
+	c.manage("DELETE", others).want(204)
+	c.confirmAll("A")
+	c.manage("POST", others).want(404)
+	c.spent(other).want(401)
+
+	c.spent(second).want(401)
+	c.spent(third).want(401)
+	token := third.at("access_token.value")
+	for _, forged := range []string{others.at("access_token.value"), token + "0", strings.Replace(token, "~", "~0", 1)} {
+		c.call("POST", third.at("access_token.manage"), forged, nil).want(404)
+	}
+	fourth := c.manage("POST", third).want(200)
+	c.manage("POST", third).want(200, "access_token.value="+fourth.at("access_token.value"))
+	c.spent(fourth).want(200)
+	for _, ended := range []answer{first, second, third} {
+		c.spent(ended).want(401)
+		c.manage("POST", ended).want(404)
+	}
+}
+
 func TestABillStaysClosedThoughARestoreUndidItsPay(t *testing.T) {
 	c := newApp(t).as("A:8")
 	part, whole := c.bill(yen(100)), c.bill(yen(100))

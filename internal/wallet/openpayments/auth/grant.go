@@ -34,7 +34,8 @@ type Grant struct {
 	Continuation string // Tokens are kept as digests.
 	Token        string
 	TokenExpires time.Time
-	Unused       bool `json:",omitempty"` // The answer with the token may have been lost, so the call that asked for it can be repeated.
+	Stamp        int64 `json:",omitempty"` // Each token that is given in an exchange has a higher one.
+	Unused       bool  `json:",omitempty"` // The answer with the token may have been lost, so the call that asked for it can be repeated.
 
 	// For the redirect that ends the consent.
 	Finish                     *Finish `json:",omitempty"`
@@ -264,7 +265,6 @@ func (s *Server) continueGrant(r *call.Request) (any, error) {
 	answer := call.Object{}
 	return answer, s.continuing(r, func(t *state.Tx, g *Grant) error {
 		answer["continue"] = s.continuation(g, TokenOf(r))
-		token, now := s.tokenAfter(g, TokenOf(r)), s.site.Now()
 		switch {
 		case g.Doubted:
 			return call.BadContinuation("%s", g.doubt())
@@ -272,18 +272,17 @@ func (s *Server) continueGrant(r *call.Request) (any, error) {
 			return nil // The client is polling.
 		case g.State == Asked || g.State == Rejected:
 			return call.Denied("the account holder has not allowed this")
-		case !g.awaitsUse(token) && (g.State != Approved || !now.Before(g.Perishes)):
+		case !s.exchanged(g, TokenOf(r)) && (g.State != Approved || !s.site.Now().Before(g.Perishes)):
 			return call.BadContinuation("this grant has lapsed, or its token is already in use")
 		case g.Finish != nil && records.Digest(in.Reference) != g.Reference:
 			return call.BadContinuation("interact_ref is not the one that ended the consent")
 		}
-		if len(g.Access) > 0 {
+		if token := s.exchange(t, g, TokenOf(r)); len(g.Access) > 0 {
 			answer["access_token"] = s.accessToken(g, token)
 		}
 		if g.Subject != nil {
 			answer["subject"] = g.Subject
 		}
-		g.handOut(t, token, now)
 		return nil
 	})
 }

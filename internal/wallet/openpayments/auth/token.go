@@ -2,9 +2,10 @@ package auth
 
 import (
 	"cmp"
+	"crypto/hmac"
 	"slices"
+	"strconv"
 	"strings"
-	"time"
 
 	"example.com/relay/internal/wallet/openpayments/call"
 	"example.com/relay/internal/wallet/openpayments/records"
@@ -22,18 +23,49 @@ func TokenOf(r *call.Request) string {
 	return header
 }
 
-// tokenAfter is the token that is given in exchange for another.
-func (s *Server) tokenAfter(g *Grant, old string) string {
-	return g.ID + "~" + s.derive("token after "+old)
+// tokenAfter is the token that is given in exchange for another. With a stamp, it shows by itself that we issued it, and when.
+func (s *Server) tokenAfter(g *Grant, old string, stamp int64) string {
+	token := g.ID + "~" + s.derive("token after "+old)
+	if stamp != 0 {
+		token += "~" + strconv.FormatInt(stamp, 36)
+		token += "~" + s.derive("proof of "+token)
+	}
+	return token
 }
 
-func (g *Grant) handOut(t *state.Tx, token string, now time.Time) {
+// stampOf returns zero unless we issued a token under a grant.
+func (s *Server) stampOf(g *Grant, token string) int64 {
+	parts := strings.Split(token, "~")
+	if len(parts) != 4 || parts[0] != g.ID || !hmac.Equal([]byte(parts[3]), []byte(s.derive("proof of "+strings.Join(parts[:3], "~")))) {
+		return 0
+	}
+	stamp, _ := strconv.ParseInt(parts[2], 36, 64)
+	return stamp
+}
+
+// holds reports whether a token is the grant's, or a later one that a restore has lost the record of.
+// The latter can only be rotated or revoked, and that ends all the others that were lost.
+func (s *Server) holds(g *Grant, token string) bool {
+	return g.Token == records.Digest(token) || (g.State == Issued || g.State == Approved) && s.stampOf(g, token) > g.Stamp
+}
+
+// exchanged reports whether the grant's token was given in exchange for another, and may not have reached its client.
+func (s *Server) exchanged(g *Grant, old string) bool {
+	return g.Unused && g.Token == records.Digest(s.tokenAfter(g, old, g.Stamp))
+}
+
+// exchange gives a grant its next token, or the same again if the call is a repeat.
+func (s *Server) exchange(t *state.Tx, g *Grant, old string) string {
+	now := s.site.Now()
+	if !s.exchanged(g, old) {
+		g.Stamp = max(now.UnixMicro(), g.Stamp+1, s.stampOf(g, old)+1)
+	}
+	token := s.tokenAfter(g, old, g.Stamp)
 	g.SetToken(records.Digest(token), now)
 	g.Unused = true
 	g.Save(t)
+	return token
 }
-
-func (g *Grant) awaitsUse(token string) bool { return g.Unused && g.Token == records.Digest(token) }
 
 // doubt tells a client what to do about a grant from before the ledger was restored.
 func (g *Grant) doubt() string {
@@ -74,16 +106,14 @@ func (s *Server) manage(r *call.Request, unknown error, f func(*state.Tx, *Grant
 func (s *Server) rotateToken(r *call.Request) (any, error) {
 	answer, unknown := call.Object{}, call.BadRotation("there is no such token")
 	return answer, s.manage(r, unknown, func(t *state.Tx, g *Grant) error {
-		token := s.tokenAfter(g, TokenOf(r))
 		switch {
-		case g.Token != records.Digest(TokenOf(r)) && !g.awaitsUse(token):
+		case !s.holds(g, TokenOf(r)) && !s.exchanged(g, TokenOf(r)):
 			return unknown
 		case g.Doubted:
 			return call.BadRotation("%s", g.doubt())
 		}
-		answer["access_token"] = s.accessToken(g, token)
 		t.Vital() // It ends a token.
-		g.handOut(t, token, s.site.Now())
+		answer["access_token"] = s.accessToken(g, s.exchange(t, g, TokenOf(r)))
 		return nil
 	})
 }
@@ -91,7 +121,7 @@ func (s *Server) rotateToken(r *call.Request) (any, error) {
 func (s *Server) revokeToken(r *call.Request) (any, error) {
 	unknown := call.BadClient("there is no such token")
 	return r.NoContent(s.manage(r, unknown, func(t *state.Tx, g *Grant) error {
-		if g.State != Revoked && g.Token != records.Digest(TokenOf(r)) {
+		if g.State != Revoked && !s.holds(g, TokenOf(r)) {
 			return unknown
 		}
 		g.end(t, s.site.Now())
@@ -167,11 +197,11 @@ func (p *Pass) check(v state.View) error {
 
 func (p *Pass) current() error {
 	switch g := p.Grant; {
-	case g.Token != records.Digest(p.token):
+	case !p.server.holds(g, p.token):
 		return call.BadToken("the access token was rotated or revoked")
 	case g.Doubted:
 		return call.BadToken("%s", g.doubt())
-	case !p.server.site.Now().Before(g.TokenExpires):
+	case !p.server.site.Now().Before(g.TokenExpires) || g.Token != records.Digest(p.token):
 		return call.BadToken("the access token has expired: rotate it")
 	}
 	return nil

@@ -18,7 +18,7 @@ func TestAReadShowsNothingOnceItsPassHasEnded(t *testing.T) {
 	for name, end := range map[string]func(*state.Tx, *Grant){
 		"nothing ends":         nil,
 		"the grant is revoked": func(t *state.Tx, g *Grant) { g.end(t, time.Now()) },
-		"the token is rotated": func(t *state.Tx, g *Grant) { g.handOut(t, "next", time.Now()) },
+		"the token is rotated": func(t *state.Tx, g *Grant) { g.SetToken("another", time.Now()); g.Save(t) },
 		"the key is withdrawn": func(t *state.Tx, _ *Grant) { SaveKeys(t, "1", nil) },
 	} {
 		s := New(&site.Site{Now: time.Now}, statetest.New(t).Open(), nil, Tokens{})
@@ -31,7 +31,8 @@ func TestAReadShowsNothingOnceItsPassHasEnded(t *testing.T) {
 			}
 		}
 		do(func(t *state.Tx, g *Grant) {
-			g.handOut(t, "token", time.Now())
+			g.SetToken(records.Digest("token"), time.Now())
+			g.Save(t)
 			SaveKeys(t, "1", []Key{{Key: client.Key{X: "x"}}})
 		})
 		p := &Pass{Grant: g, Signature: Signature{key: "x", account: "1"}, server: s, token: "token"}
