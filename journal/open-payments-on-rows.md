@@ -7,9 +7,18 @@ Either copy could be old, and nothing said which. Each fix added a way to guess:
 
 | | Before | After |
 |---|---|---|
-| Lines, without tests | 6,238 in one package | 4,149 in six, and 659 in `migrate` |
+| Lines, without tests | 6,238 in one package | 4,180 in six, and 659 in `migrate` |
 | Fields of the largest type | 39 | 12 |
 | Places where a fact can be | The disk, the ledger and memory | A row |
+| Ask for a grant without consent | 2.7 ms | 5.3 ms |
+| Make a bill; read it | 4.9 ms; 2.1 ms | 5.2 ms; 2.5 ms |
+| Make a quote | 4.7 ms | 5.9 ms |
+| Pay a quote, and read until it is paid | 23 ms | 21 ms |
+| Rotate a token without consent, one after another | 501 ms | 3.9 ms |
+| A wallet's memory, while one caller leaves 20 long pages a second unread | 48 MB to 1,503 MB in 9 s, where we stopped | 52 MB to 128 MB in 15 s |
+
+The times are medians of 20 to 100 calls from the official client to the demo network, on four cores of a busy machine, in one run of each build. Differences of a millisecond are within its noise.
+A distant ledger adds its round trip to every call, since reads now wait for it too. We did not measure that.
 
 ## The choices
 
@@ -55,6 +64,9 @@ One thing is not carried over: a bill that the store lacks. Its inscription is n
 ## Tests
 
 `property_test.go` plays seeded series of calls against a model. After every call it deletes both wallets' disks, or swaps in old ones, and compares every answer that can be read. A second test restores both ledgers from the middle of a series. A third pauses a wallet while a copy ends things.
+
+Do they bite? We broke seven things by hand: the check of the term on a read, and on a denial; the doubt of records, and of keys; the saving of spending, and of a bill's room; and the quotes' key.
+Six failed one of these tests or `TestAnOldDiskDoesNotOverpayABill`. The denial passed, so the twin's test now also shows the paused wallet a token that only its twin has issued.
 
 These tests went with the mechanisms that they pinned:
 

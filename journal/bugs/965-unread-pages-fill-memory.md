@@ -18,4 +18,4 @@ It grew as fast before the fix of [bug 941](941-long-lists-stop-open-payments.md
 
 **The test** looks at the source's places while its answer is written.
 
-**The fix.** An answer is encoded while its request has its place, without the escapes that made it six times as long. One of over 32 KB then counts in a room of 64 MB, by source, until it has been written. Beyond that the caller gets 429. See [Open Payments on rows](../open-payments-on-rows.md).
+**The fix.** An answer is encoded while its request has its place, without the escapes that made it six times as long. One of over 32 KB then counts in a room of 64 MB, by source, until it has been written. Beyond that the caller gets 429. On real processes the same attack now takes a wallet from 52 MB to 128 MB, where it took one to 1.5 GB in 9 s. See [Open Payments on rows](../open-payments-on-rows.md).

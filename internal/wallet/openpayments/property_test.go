@@ -436,11 +436,12 @@ func TestAPausedWalletHonoursNothingThatItsTwinEnded(t *testing.T) {
 	c.spent(rotated).want(200)
 
 	var made string
+	var next answer
 	wake, stop := c.asTwin("A", func(twin app, holder *client.Client) {
 		made = twin.call("POST", c.a+"/incoming-payments", plain.at("access_token.value"), object{"walletAddress": c.sender()}).want(201).at("id")
 		twin.call("POST", bill+"/complete", plain.at("access_token.value"), nil).want(200)
 		twin.manage("DELETE", plain).want(204)
-		twin.manage("POST", rotated).want(200)
+		next = twin.manage("POST", rotated).want(200)
 		twin.call("DELETE", asked.at("continue.uri"), asked.at("continue.access_token.value"), nil).want(204)
 		c.Check(holder.RevokeGrant(t.Context(), "A:1", grantID(revoked)))
 		c.Check(holder.WithdrawKey(t.Context(), "A:1", "k"))
@@ -450,6 +451,7 @@ func TestAPausedWalletHonoursNothingThatItsTwinEnded(t *testing.T) {
 		"a revoked grant reads":   func() answer { return c.spent(revoked) },
 		"a revoked grant rotates": func() answer { return c.manage("POST", revoked) },
 		"a rotated token reads":   func() answer { return c.spent(rotated) },
+		"its successor reads":     func() answer { return c.spent(next) },
 		"a revoked token lists":   func() answer { return c.call("GET", list, plain.at("access_token.value"), nil) },
 		"a withdrawn key lists":   func() answer { return own.call("GET", list, owns.at("access_token.value"), nil) },
 		"a withdrawn key asks":    func() answer { return own.ask(c.a, listing, nil) },
