@@ -52,7 +52,7 @@ A payment that reconciling puts back has lost its row, and its key does not name
 The step reads the old store and the old inscriptions, and takes the later of the two. Where neither follows the other, or the store does not say under which token it was written, it suspends. It changes neither source, so after a crash it runs again.
 Its test uses stores and inscriptions that 701b10d5 wrote, with the latest store, an old one and none.
 
-One thing is not carried over: a bill that the store lacks. Its inscription is named by its secret ID, so nothing can list it, and the old release found it only when somebody named it.
+One thing is not carried over: a bill that the store lacks. Its inscription is named by its secret ID, so nothing can list it, and the old release found it only when somebody named it ([bug 1102](bugs/1102-upgrade-lacks-a-bill-that-the-disk-lost.md)).
 
 ## What was wrong at first
 

@@ -332,11 +332,11 @@ func (s opStore) keys(prefix string) (rests []string) {
 	if s.db == nil {
 		return nil
 	}
-	it, err := s.db.NewIter(&pebble.IterOptions{LowerBound: []byte(prefix), UpperBound: []byte(prefix + "\xff")})
+	it, err := s.db.NewIter(&pebble.IterOptions{UpperBound: []byte(prefix + "\xff")})
 	if s.fail(err); err != nil {
 		return nil
 	}
-	for ok := it.First(); ok; ok = it.Next() {
+	for ok := it.SeekGE([]byte(max(prefix, " "))); ok; ok = it.Next() { // Pebble's own checks take no empty key.
 		rests = append(rests, string(it.Key()[len(prefix):]))
 	}
 	s.fail(it.Close())

@@ -103,7 +103,8 @@ func (s *server) forStrangers(h func(w http.ResponseWriter, r *http.Request, sou
 			panic(http.ErrAbortHandler)
 		case paid:
 			h(w, r, source)
-		default: // Open Payments wraps its errors like this.
+		default: // Open Payments wraps its errors like this, and lets web pages read them.
+			w.Header().Set("Access-Control-Allow-Origin", "*")
 			answer(w, http.StatusTooManyRequests, map[string]any{"error": map[string]any{
 				"code": protocol.Busy, "description": "too many calls have come from this address",
 			}})
