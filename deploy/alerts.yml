@@ -99,6 +99,11 @@ groups:
         for: 10m
         labels: {severity: page}
         annotations: {summary: "Over 5% of payments at {{ $labels.job }} fail. Its failures are counted by code."}
+      - alert: RelayWalletRowsFull
+        expr: relay_wallet_row_room_bytes < 2^29 and relay_wallet_rows > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.job }} has little room left for rows on its ledger. Without any, it makes no new grants or bills."}
       - alert: RelayWebhooksOwed
         expr: time() - (relay_wallet_webhook_owed_since_seconds > 0) > 900
         labels: {severity: ticket}

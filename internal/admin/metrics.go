@@ -142,6 +142,8 @@ func (m *sheet) wallet(s *wallet.Status) {
 	m.gauge("wallet_offers", "Incoming payments under way.", float64(s.Offers))
 	m.gauge("wallet_unheard", "Members that it cannot reach.", float64(len(s.Unheard)))
 	m.gauge("wallet_avoiding", "Members that it avoids for having stalled.", float64(len(s.Avoiding)))
+	m.gauge("wallet_rows", "Rows that it keeps on its ledger, and in memory.", float64(s.Rows))
+	m.gauge("wallet_row_room_bytes", "What its ledger lets it add to those.", float64(s.RowRoom))
 	for state, n := range s.Sent {
 		m.counter("wallet_sent", "Outgoing payments that have ended.", n, "state", string(state))
 	}

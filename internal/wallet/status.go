@@ -15,6 +15,8 @@ type Status struct {
 	Offers   int      `json:"offers"`  // Incoming ones.
 	Unheard  []string `json:"unheard"` // Members that it cannot reach.
 	Avoiding []string `json:"avoiding"`
+	Rows     int      `json:"rows"`
+	RowRoom  int      `json:"row_room"` // In bytes.
 
 	Sent     map[client.State]uint64 `json:"sent"`
 	Failures map[string]uint64       `json:"failures"` // By code.
@@ -52,6 +54,7 @@ func (w *Wallet) Status(now protocol.Instant) Status {
 	sent := w.sender.Counts()
 	s := Status{Ledger: w.home.Ledger.ID, Sending: sent.Open, Sent: sent.Ended, Failures: sent.Failures, Latency: sent.Latency}
 	s.Offers, s.Received = w.receiver.Counts()
+	s.Rows, s.RowRoom = w.rows.Usage()
 	s.Unheard, s.Avoiding = w.market.Troubles(now)
 	if w.Webhooks != nil {
 		s.Webhooks = w.Webhooks()

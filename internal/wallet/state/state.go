@@ -141,6 +141,13 @@ func (s *Store) endReload() {
 	}
 }
 
+// Usage returns the number of rows, and how many bytes the ledger last said that ordinary turns may add.
+func (s *Store) Usage() (rows, room int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.Peek().table.byKey.Len(), s.queue.tenure.Room
+}
+
 // Peek returns the rows that have been committed, as far as we know. Another process may have changed them since, so no answer may rest on them without Confirm.
 func (s *Store) Peek() View { return *s.committed.Load() }
 
