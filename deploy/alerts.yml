@@ -10,12 +10,21 @@ groups:
         expr: up{job=~"relay.*"} == 0
         for: 30s
         labels: {severity: page}
-        annotations: {summary: "{{ $labels.job }} does not answer. While a replica is down, no other of its ledger can rejoin."}
+        annotations: {summary: "{{ $labels.job }} does not answer."}
       - alert: RelayNodeNotReady
         expr: relay_ready == 0
         for: 2m
         labels: {severity: page}
         annotations: {summary: "{{ $labels.job }} has not caught up. Its /readyz says with what."}
+      - alert: RelayLedgerNeedsVouch
+        expr: relay_ledger_needs_vouch == 1
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.ledger }} has stopped until a silent replica is back, or you vouch for the disk of {{ $labels.job }}."}
+      - alert: RelayReplicaDemoted
+        expr: max by (ledger) (relay_ledger_replica_demoted) == 1
+        for: 1m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.ledger }} goes on without a replica. Bring it back, or replace it, before another fails."}
       - alert: RelayDiskFull
         expr: relay_disk_full == 1
         labels: {severity: page}

@@ -107,6 +107,9 @@ type Bounds struct {
 	Skew     time.Duration // The error of the ledger's clock.
 }
 
+// ReplicaRestart is how much longer a ledger's failover is while it has no replica to spare. One that fails must then be started again.
+const ReplicaRestart = 5 * time.Second
+
 // Worst is the sum of the bounds.
 func (b Bounds) Worst() time.Duration { return roundUp(b.Message + b.Commit + b.Failover + b.Skew) }
 

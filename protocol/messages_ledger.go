@@ -56,9 +56,11 @@ func (*Hello) Code(*wire.Coder) {}
 type Leading struct {
 	Term uint64 // Zero if this replica does not lead.
 	Era  EraID  // A caller that knew another drops all that it knew of the ledger, before it sends anything.
+	// Fragile says that it has demoted replicas, and can spare no other. Its failover is then longer by ReplicaRestart.
+	Fragile bool
 }
 
-func (m *Leading) Code(c *wire.Coder) { c.Fields(&m.Term, &m.Era) }
+func (m *Leading) Code(c *wire.Coder) { c.Fields(&m.Term, &m.Era, &m.Fragile) }
 
 // A Request is a command or a read. All are safe to repeat. A replica that does
 // not lead ignores them, except for GetStatus, Export and ExportBalances.

@@ -35,9 +35,9 @@ func nodeCommands() []*cobra.Command {
 			Flag: "vouch", Role: config.Replica, Run: ledger.RunWith(ledger.Options{Vouched: true}),
 			Usage: "give your word that this disk has all that it ever synced, so that it may rejoin while another replica is down",
 		}, variant{
-			// It is off because old machines that are only cut off go on as a second ledger. See journal/bugs/286-two-frozen.md.
+			// It is off because old machines that are only cut off go on as a second ledger. See journal/bound-disks.md.
 			Flag: "old-machines-off", Role: config.Replica, Run: ledger.RunWith(ledger.Options{OldMachinesOff: true}),
-			Usage: "give your word that the machines which were replaced are off for good, so that a majority of new disks may join",
+			Usage: "give your word that the machines which were replaced are off for good, so that this disk may join though it is new or has moved",
 		}, variant{
 			// It is off because a false word gives the ledger a wrong time. See journal/bugs/243-lone-start-ahead.md.
 			Flag: "clock-is-right", Role: config.Replica, Run: ledger.RunWith(ledger.Options{ClockIsRight: true}),

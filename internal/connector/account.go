@@ -87,6 +87,7 @@ func (c *Connector) open(ledger string) *account {
 	a.pool = liquidity.New(c.settings.Limits, c.config.Secret("records"))
 	a.poll = poll{account: c.config.Name, executed: func(e *protocol.Escrow) { c.paid(a, e) }}
 	a.ledger.OnSetback = func() { c.setBack(a) }
+	a.ledger.OnBounds = c.relist
 	c.accounts[ledger] = a
 	watch := protocol.Watch{After: protocol.Present, Held: true, Account: c.config.Name}
 	a.ledger.Watch(watch, func(m *protocol.Changes) { c.changed(a, m) })

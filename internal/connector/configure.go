@@ -27,14 +27,14 @@ func (c *Connector) Configure(now protocol.Instant, next *config.Node) error {
 	if err := c.checkPrices(next); err != nil {
 		return err
 	}
+	c.now, c.config, c.settings, c.listing = now, next, settings, listing
+	c.postbox.SetKeys(next.Key, next.Held())
+	c.ledgers.SetDirectory(next.Network)
+	c.setGaps(listing.Pairs)
 	offered := c.offer(settings, listing)
 	// A new directory makes every connector reload at once, and most have nothing to tell.
 	news := c.offered == nil || !slices.Equal(offered.Pairs, c.offered.Pairs) || !offered.Trust.Equal(c.offered.Trust)
-
-	c.now, c.config, c.settings, c.listing = now, next, settings, listing
-	c.postbox.SetKeys(next.Key, next.Held())
 	c.issue(offered)
-	c.ledgers.SetDirectory(next.Network)
 	for _, ledger := range ledgersOf(listing) {
 		a := c.open(ledger)
 		a.pool.SetLimits(settings.Limits)

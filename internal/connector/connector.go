@@ -190,7 +190,7 @@ func newListing(c *config.Node, now protocol.Instant) (*protocol.Listing, error)
 
 // gap is the safe one between two ledgers, by the bounds that they publish now.
 func gap(in, out *venue, downtime time.Duration) time.Duration {
-	return protocol.SafeGap(in.ledger.Ledger.Bounds(), out.ledger.Ledger.Bounds(), downtime)
+	return protocol.SafeGap(in.ledger.Bounds(), out.ledger.Bounds(), downtime)
 }
 
 func ledgersOf(listing *protocol.Listing) []string {

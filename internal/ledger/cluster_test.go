@@ -14,7 +14,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/ledger/book"
 	"example.com/relay/internal/ledger/replication"
 	"example.com/relay/internal/node"
 	"example.com/relay/lab/memdisk"
@@ -68,16 +67,15 @@ type host struct {
 	cut    bool             // Its links hold all that is sent on them.
 	err    error            // What stopped it.
 
-	replica     *Replica
-	disk        *memdisk.Disk
-	wrap        func(vfs.FS) vfs.FS
-	data        string
-	slowDisk    time.Duration
-	line        int  // If set, each link to it carries so many bytes a second.
-	earlier     bool // It and its peers see in surveys only what the earlier release knew of.
-	firstFormat bool // It does not say what entries it can read, as a release that reads only the first version.
-	thirdFormat bool // It says that it reads the second version, as the release does that brought the third.
-	noSetback   bool // It neither hears nor tells of a setback.
+	replica   *Replica
+	disk      *memdisk.Disk
+	wrap      func(vfs.FS) vfs.FS
+	data      string
+	slowDisk  time.Duration
+	line      int    // If set, each link to it carries so many bytes a second.
+	earlier   bool   // As a member, it tells no time.
+	place     string // Its machine and folder.
+	noSetback bool   // It neither hears nor tells of a setback.
 }
 
 // A wireLink is one direction of a link.
@@ -183,6 +181,7 @@ func (c *cluster) open(h *host, o Options) (*Replica, error) {
 	for i := range o.Seed {
 		o.Seed[i] = byte(c.random.Uint32())
 	}
+	o.Place = h.place
 	disk := vfs.FS(h.disk)
 	if h.wrap != nil {
 		disk = h.wrap(disk)
@@ -315,17 +314,6 @@ func (c *cluster) send(from, to *host, m wire.Value) {
 	}
 	copied, err := wire.DecodeMessage(data)
 	must(c.t, err)
-	if standing, ok := copied.(*replication.Standing); ok && (from.earlier || to.earlier) {
-		standing.Keys, standing.Past = protocol.Hash{}, replication.Past{}
-	}
-	if m, ok := copied.(*replication.Raft); ok && from.firstFormat {
-		m.Format = 0
-	} else if ok && from.thirdFormat {
-		m.Format = book.NamingVersion
-	}
-	if m, ok := copied.(*replication.Raft); ok && (from.noSetback || to.noSetback) {
-		m.Setback = 0
-	}
 	delay := c.upTo(c.trip)
 	if from.disk != nil && to.disk != nil {
 		delay += c.apart

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
 
@@ -50,7 +49,6 @@ func grown(h *host) func() bool {
 
 // A round trip takes 1.4 s. What the follower lacks is 20 whole parts, or 28 s.
 func TestPausesOfAVeryDistantSourceDoNotLeaveThePartsSmall(t *testing.T) {
-	bugs.Open(t, 972, bugs.Always)
 	c, h := behindOnALine(t, Options{ChunkBytes: 32 << 10}, 300, 0)
 	c.apart = 700 * ms
 	end := c.leader().replica.group.Log.End()
@@ -68,7 +66,6 @@ func TestPausesOfAVeryDistantSourceDoNotLeaveThePartsSmall(t *testing.T) {
 
 // The largest entry crosses the line in 2.8 s, but not in 3 s together with the small ones that share its stretch.
 func TestALargeEntryIsNotHeldBackByTheRestOfItsStretch(t *testing.T) {
-	bugs.Open(t, 979, bugs.Always)
 	c := newCluster(t, 3, 0)
 	c.options, c.trace = Options{}, nil
 	h := c.up().follower()

@@ -12,19 +12,15 @@ import (
 
 	"example.com/relay/internal/files"
 	"example.com/relay/internal/ledger/raftlog"
-	"example.com/relay/internal/ledger/replication"
 	"example.com/relay/internal/ledger/store"
 )
 
 // The names in a replica's data folder.
 const (
 	lockFile     = "lock"
-	currentDir   = "replica"         // The log's files, and:
+	currentDir   = "replica"         // The log's files, the superblock, and:
 	stateDir     = "state"           // the store.
 	corruptFile  = "corrupt"         // Left in currentDir when the store is found corrupt while running.
-	foundersFile = "founders"        // In currentDir: which history of the ledger this is.
-	genesisFile  = "genesis"         // In currentDir: the digest of the settings, for Check.
-	unfilledFile = "unfilled"        // In currentDir, from when it is empty until it has caught up.
 	restoredFile = "restored"        // In currentDir, from the operator: this is a backup. A start removes it.
 	asideDir     = "replica.corrupt" // A currentDir that was corrupt, kept for the operator. Later ones add a number.
 )
@@ -36,8 +32,6 @@ type disk struct {
 	lock  io.Closer
 	store *store.Store
 	log   *raftlog.Log
-
-	remains []replication.Remains // Read at a start, and handed to the group.
 }
 
 func (d *disk) path(names ...string) string {

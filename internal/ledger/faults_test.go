@@ -29,8 +29,10 @@ type storm struct {
 	decided   map[protocol.PaymentID]bool
 	streams   map[string]map[protocol.EscrowID]protocol.Escrow
 
-	backups map[*host]*memdisk.Disk
-	amnesic map[*host]bool // Has lost its disk, and has not served since.
+	backups   map[*host]*memdisk.Disk
+	amnesic   map[*host]bool             // Has lost its disk, and has not served since.
+	awayUntil map[*host]protocol.Instant // Other faults leave it alone till then.
+	pace      time.Duration              // The most between two commands.
 }
 
 func TestNothingConfirmedIsLost(t *testing.T) {
@@ -50,10 +52,20 @@ func TestASeedReplaysExactly(t *testing.T) {
 }
 
 func runStorm(t *testing.T, seed uint64) (trace []byte) {
+	s := newStorm(t, []int{3, 5, 3, 1}[seed%4], seed)
+	for range 25 {
+		s.fault()
+		s.pass(s.upTo(time.Second >> s.random.IntN(4)))
+	}
+	s.settle()
+	return s.trace.Sum(nil)
+}
+
+func newStorm(t *testing.T, replicas int, seed uint64) *storm {
 	s := &storm{
-		cluster: newCluster(t, []int{3, 5, 3, 1}[seed%4], seed), confirmed: map[protocol.EscrowID]*protocol.Prepare{},
+		cluster: newCluster(t, replicas, seed), confirmed: map[protocol.EscrowID]*protocol.Prepare{},
 		decided: map[protocol.PaymentID]bool{}, streams: map[string]map[protocol.EscrowID]protocol.Escrow{},
-		backups: map[*host]*memdisk.Disk{}, amnesic: map[*host]bool{},
+		backups: map[*host]*memdisk.Disk{}, amnesic: map[*host]bool{}, awayUntil: map[*host]protocol.Instant{}, pace: 40 * ms,
 	}
 	s.trip = []time.Duration{ms, 10 * ms, 60 * ms}[s.random.IntN(3)]
 	s.sync = []time.Duration{ms, 10 * ms, 80 * ms}[s.random.IntN(3)]
@@ -65,11 +77,11 @@ func runStorm(t *testing.T, seed uint64) (trace []byte) {
 	}
 	s.notary(s.member("n2"))
 	s.load()
-	for range 25 {
-		s.fault()
-		s.pass(s.upTo(time.Second >> s.random.IntN(4)))
-	}
+	return s
+}
 
+// settle ends the faults, and checks all that the callers were told.
+func (s *storm) settle() {
 	s.calm, s.ackDelay = true, 0
 	s.pass(5 * time.Second)
 	s.up()
@@ -80,7 +92,6 @@ func runStorm(t *testing.T, seed uint64) (trace []byte) {
 	})
 	s.pass(5 * time.Second)
 	s.audit()
-	return s.trace.Sum(nil)
 }
 
 // notary answers each question with a verdict, and always the same one.
@@ -104,7 +115,7 @@ func (s *storm) load() {
 	if s.calm {
 		return
 	}
-	s.after(s.upTo(40*ms), s.load)
+	s.after(s.upTo(s.pace), s.load)
 	s.made++
 	payer, payee, m := fmt.Sprint(s.random.IntN(100)), "carol", s.member("wallet")
 	if s.made%2 == 0 {
@@ -163,6 +174,9 @@ func (s *storm) fault() {
 			delete(s.amnesic, other)
 		}
 	}
+	if s.now < s.awayUntil[h] {
+		return
+	}
 	lasts := s.upTo(3 * time.Second >> s.random.IntN(6))
 	switch s.random.IntN(12) {
 	case 0:
@@ -191,7 +205,7 @@ func (s *storm) fault() {
 	for _, h := range s.replicas {
 		if h.core == nil {
 			s.after(s.upTo(lasts), func() {
-				if h.core == nil {
+				if h.core == nil && s.now >= s.awayUntil[h] {
 					s.start(h)
 				}
 			})

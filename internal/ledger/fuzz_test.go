@@ -20,6 +20,7 @@ func FuzzMessage(f *testing.F) {
 	samples := []wire.Value{
 		&protocol.Hello{}, &protocol.Watch{After: 1, Held: true, Account: "1"}, overlapping.decide(true, atomic.Terms),
 		&replication.Survey{}, &replication.Standing{}, &replication.Fetch{After: at}, &replication.Stretch{}, &replication.Snapshot{},
+		&replication.Fetch{Stream: 1, After: at, Size: 100}, &replication.Piece{},
 	}
 	for kind := range uint8(19) {
 		samples = append(samples, &replication.Raft{Type: kind, Term: 1, At: at, Entries: entries, Commit: 4, Reads: 1})

@@ -1,21 +1,18 @@
 package ledger
 
 import (
-	"bytes"
 	"cmp"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io/fs"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/files"
 	"example.com/relay/internal/ledger/book"
 	"example.com/relay/internal/ledger/raftlog"
+	"example.com/relay/internal/ledger/superblock"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -33,17 +30,14 @@ func Check(c *config.Node, disks vfs.FS) error {
 			return fmt.Errorf("%s: %w", d.root, err)
 		}
 	}
-	noted, err := files.Read(d.fs, d.path(currentDir, genesisFile))
-	if errors.Is(err, fs.ErrNotExist) {
+	// A superblock that is missing or damaged says nothing of the settings.
+	b, err := d.readBlock()
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, superblock.ErrDamaged) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	if genesis := digestGenesis(c.Network.Ledger(c.Self().Ledger), c.Ledger); bytes.Equal(noted, genesisNote(genesis[:])) {
-		return nil
-	}
-	// A damaged note says nothing of the settings, and a start writes it again.
-	if !bytes.Equal(noted, genesisNote(noted[:min(len(noted), len(protocol.Hash{}))])) {
+	if b.Genesis == (protocol.Hash{}) || b.Genesis == digestGenesis(c.Network.Ledger(c.Self().Ledger), c.Ledger) {
 		return nil
 	}
 	if log, err := raftlog.Read(d.fs, d.path(currentDir)); err == nil && log.End().Index == 0 {
@@ -67,18 +61,4 @@ func digestGenesis(ledger *config.Ledger, g *config.LedgerSettings) protocol.Has
 		fields = append(fields, &a.Name, &a.Owner, wire.Optional(&a.Watcher), &a.Balance)
 	}
 	return protocol.Digest("genesis", fields...)
-}
-
-// noteGenesis copies the store's digest to where Check can read it, since a running replica has its store locked.
-func (d *disk) noteGenesis(genesis protocol.Hash) error {
-	path, note := d.path(currentDir, genesisFile), genesisNote(genesis[:])
-	if noted, _ := files.Read(d.fs, path); bytes.Equal(noted, note) {
-		return nil
-	}
-	return files.Replace(d.fs, path, note)
-}
-
-// genesisNote is a digest followed by its checksum.
-func genesisNote(digest []byte) []byte {
-	return binary.BigEndian.AppendUint32(slices.Clone(digest), crc32.ChecksumIEEE(digest))
 }

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/internal/files"
 	"example.com/relay/internal/ledger/replication"
 	"example.com/relay/internal/node"
 	"example.com/relay/lab/bugs"
@@ -274,57 +273,107 @@ func (c *cluster) isolate(oldA, oldB frozen) {
 	c.thaw(c.replicas[1], oldB)
 }
 
+// Two replicas freeze, and are started elsewhere. There can be no second ledger until their operator says that they are off.
 func TestTwoReplicasThatFrozeTogetherDoNotMakeASecondLedger(t *testing.T) {
 	t.Parallel()
-	for _, disks := range []string{"new", "copied"} {
+	for disks, why := range map[string]error{"new": replication.ErrNotWhole, "copied": replication.ErrMoved} {
 		t.Run("the successors' disks are "+disks, func(t *testing.T) {
 			c := newCluster(t, 3, 0).up()
 			c.pay(1)
 			c.pass(time.Second)
-			a, b := c.replicas[0], c.replicas[1]
-			oldA, oldB := c.freeze(a), c.freeze(b)
+			pair := c.replicas[:2]
+			for _, h := range pair {
+				c.freeze(h)
+				if h.disk, h.place = h.backUp(), "elsewhere"; disks == "new" {
+					h.disk = memdisk.New()
+				}
+			}
 			c.pass(2 * time.Second)
-			a.disk, b.disk = a.backUp(), b.backUp()
-			if disks == "new" {
-				a.disk, b.disk = memdisk.New(), memdisk.New()
-				c.startWith(a, Options{OldMachinesOff: true}) // That is false.
+			for range 2 { // A restart is no word from the operator.
+				for _, h := range pair {
+					c.restart(h, h.disk)
+				}
+				if c.wantWaiting(why, pair...); c.leader() != nil {
+					t.Fatal("the ledger has a leader")
+				}
 			}
-			c.up().pay(1)
-
-			c.isolate(oldA, oldB)
-			var reply *protocol.Reply
-			c.member("carol").do(&protocol.GetBalance{Account: "carol"}, func(r *protocol.Reply) { reply = r })
-			if c.pass(10 * time.Second); oldA.replica.group.Leading() || oldB.replica.group.Leading() || reply != nil {
-				t.Fatal("the old machines have a leader, and lack a confirmed transfer")
-			}
-			c.wantWaiting(replication.ErrPaused, a, b)
-			c.start(c.replicas[2])
-			c.wantWaiting(replication.ErrSuperseded, a, b)
 		})
 	}
 }
 
-func TestAMajorityOfNewDisksWaitForTheirOperatorsWord(t *testing.T) {
+// The operator's word was false. The third replica knows of the successors, however slow it is to answer.
+func TestFrozenReplicasAskWhetherTheyWereReplaced(t *testing.T) {
 	t.Parallel()
-	for _, replicas := range []int{3, 5} {
+	c := newCluster(t, 3, 0).up()
+	c.pay(1)
+	c.pass(time.Second)
+	a, b, third := c.replicas[0], c.replicas[1], c.replicas[2]
+	oldA, oldB := c.freeze(a), c.freeze(b)
+	c.pass(2 * time.Second)
+	a.disk, a.place, b.disk, b.place = a.backUp(), "elsewhere", b.backUp(), "elsewhere"
+	c.startWith(a, Options{OldMachinesOff: true})
+	c.up().pay(1)
+
+	c.isolate(oldA, oldB)
+	c.after(500*ms, func() { c.start(third) })
+	answered := false
+	c.member("carol").do(&protocol.GetBalance{Account: "carol"}, func(*protocol.Reply) { answered = true })
+	if c.wantWaiting(replication.ErrSuperseded, a, b); answered {
+		t.Fatal("the old machines have answered, and lack a confirmed transfer")
+	}
+}
+
+func TestAMovedMajorityWaitForTheirOperatorsWord(t *testing.T) {
+	t.Parallel()
+	for _, replicas := range []int{1, 3, 5} {
 		c := newCluster(t, replicas, 0).up()
 		c.pay(1)
-		c.pass(time.Second)
-		replaced := c.replicas[:replicas/2+1]
-		for _, h := range replaced {
-			c.restart(h, memdisk.New())
+		move := func(hosts []*host, place string) {
+			for _, h := range hosts {
+				c.kill(h)
+			}
+			for _, h := range hosts {
+				h.place = place
+				c.start(h)
+			}
 		}
-		for range 2 { // A restart is no such word.
-			c.wantWaiting(replication.ErrMajorityNew, replaced...)
-			c.restart(replaced[0], replaced[0].disk)
-		}
-		c.kill(replaced[0])
-		c.startWith(replaced[0], Options{OldMachinesOff: true})
+		move(c.replicas[:replicas/2], "a minority")
+		c.wantAgreement(1)
+
+		moved := c.replicas[:replicas/2+1]
+		move(moved, "a majority")
+		c.wantWaiting(replication.ErrMoved, moved...)
+		c.kill(moved[0])
+		c.startWith(moved[0], Options{OldMachinesOff: true})
+		c.wantAgreement(1)
+
+		move(moved, "a majority") // They are bound to the new place now.
 		c.wantAgreement(1)
 	}
 }
 
-func TestAPauseStopsALedgerOnlyIfItIsOfAllThatAreUpAndOneIsDown(t *testing.T) {
+// The survivor has everything, but nothing can show that.
+func TestAMajorityOfEmptyDisksDoNotServeOnAnyWord(t *testing.T) {
+	t.Parallel()
+	for _, replicas := range []int{3, 5} {
+		for _, marked := range []bool{false, true} {
+			c := newCluster(t, replicas, 0).up()
+			c.pay(1)
+			c.pass(time.Second)
+			replaced := c.replicas[:replicas/2+1]
+			for _, h := range replaced {
+				c.kill(h)
+				if h.disk = memdisk.New(); marked {
+					must(t, MarkFirstStart(h.disk, h.data))
+				}
+				c.startWith(h, Options{OldMachinesOff: true})
+			}
+			c.wantWaiting(replication.ErrNotWhole, replaced...)
+		}
+	}
+}
+
+func TestALedgerOutlastsPausesOfAllThatAreUp(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 0).up()
 	pause := func(hosts ...*host) {
@@ -332,33 +381,29 @@ func TestAPauseStopsALedgerOnlyIfItIsOfAllThatAreUpAndOneIsDown(t *testing.T) {
 			h.paused = c.now.Add(time.Minute)
 		}
 		c.pass(time.Minute)
+		start := c.now
+		if c.pay(1); c.now.Sub(start) > 3*time.Second {
+			t.Errorf("the next payment took %v", c.now.Sub(start))
+		}
 	}
 	pause(c.replicas...)
-	c.pay(1)
-	up, down := c.replicas[:2], c.replicas[2]
-	c.kill(down)
+	up := c.replicas[:2]
+	c.kill(c.replicas[2])
+	pause(up...)
 	for _, h := range up {
 		pause(h)
-		c.pay(1)
 	}
-
 	pause(up...)
-	c.wantWaiting(replication.ErrPaused, up...)
-	c.kill(up[0])
-	c.startWith(up[0], Options{Vouched: true})
-	c.pay(1)
-	pause(up...)
-	c.wantWaiting(replication.ErrPaused, up...)
-	c.wantAgreement(4) // The third is back.
+	c.wantAgreement(5)
 }
 
 // The old machines run on, in a world of their own that has been the same as the other until then.
 func TestTwoReplicasThatAreCutOffAndStartedFromCopiesDoNotMakeASecondLedger(t *testing.T) {
-	bugs.Open(t, 311, bugs.Always)
 	t.Parallel()
 	oldSite, newSite := newCluster(t, 3, 0).up(), newCluster(t, 3, 0).up()
 	oldSite.kill(oldSite.replicas[2])
 	for i, h := range newSite.replicas[:2] {
+		h.place = "the new site"
 		newSite.restart(h, oldSite.replicas[i].backUp())
 	}
 	confirmed := 0
@@ -376,56 +421,7 @@ func TestTwoReplicasThatAreCutOffAndStartedFromCopiesDoNotMakeASecondLedger(t *t
 	}
 }
 
-// Only the third replica knew of the successors, and it has lost its disk.
-func TestTwoFrozenReplicasDoNotTakeTheWordOfAnEmptyThird(t *testing.T) {
-	t.Parallel()
-	thawBesideAThirdThatForgot(t, func(third *host, _ *memdisk.Disk) { third.disk = memdisk.New() })
-}
-
-func TestTwoFrozenReplicasDoNotTakeTheWordOfAThirdThatLostItsIncarnations(t *testing.T) {
-	t.Parallel()
-	thawBesideAThirdThatForgot(t, func(third *host, _ *memdisk.Disk) { must(t, third.disk.Remove("/data/replica/incarnations")) })
-}
-
-func TestTwoFrozenReplicasDoNotTakeTheWordOfACorruptThirdThatKnewTheirSuccessors(t *testing.T) {
-	t.Parallel()
-	thawBesideAThirdThatForgot(t, func(third *host, _ *memdisk.Disk) { must(t, files.Touch(third.disk, "/data/replica/"+corruptFile)) })
-}
-
-// Its file of incarnations is sound, and names the very processes that ask.
-func TestTwoFrozenReplicasDoNotTakeTheWordOfAnOldAndCorruptThird(t *testing.T) {
-	t.Parallel()
-	thawBesideAThirdThatForgot(t, func(third *host, old *memdisk.Disk) {
-		third.disk = old
-		must(t, files.Touch(old, "/data/replica/"+corruptFile))
-	})
-}
-
-func thawBesideAThirdThatForgot(t *testing.T, forget func(third *host, old *memdisk.Disk)) {
-	c := newCluster(t, 3, 0).up()
-	c.pay(1)
-	c.pass(time.Second)
-	a, b, third := c.replicas[0], c.replicas[1], c.replicas[2]
-	oldA, oldB, old := c.freeze(a), c.freeze(b), third.backUp()
-	c.pass(2 * time.Second)
-	a.disk, b.disk = a.backUp(), b.backUp()
-	c.up().pay(1)
-	newA, newB := a.disk, b.disk
-
-	c.isolate(oldA, oldB)
-	forget(third, old)
-	for range 2 {
-		c.restart(third, third.disk)
-		c.wantWaiting(replication.ErrPaused, a, b)
-		c.wantWaiting(replication.ErrPeersPaused, third)
-	}
-	c.restart(a, newA)
-	c.restart(b, newB)
-	c.wantAgreement(2)
-}
-
 func TestALedgerOutlivesALostDiskAndAPauseOfTheOthers(t *testing.T) {
-	bugs.Open(t, 457, bugs.Always)
 	c := newCluster(t, 3, 0).up()
 	c.pay(1)
 	c.kill(c.replicas[0])
@@ -438,7 +434,6 @@ func TestALedgerOutlivesALostDiskAndAPauseOfTheOthers(t *testing.T) {
 }
 
 func TestALedgerOutlivesACorruptDiskAndAPauseOfTheOthers(t *testing.T) {
-	bugs.Open(t, 457, bugs.Always)
 	t.Parallel()
 	c := newCluster(t, 3, 0).up()
 	c.pay(1)
@@ -450,7 +445,7 @@ func TestALedgerOutlivesACorruptDiskAndAPauseOfTheOthers(t *testing.T) {
 	c.wantAgreement(1)
 }
 
-func TestAPauseAndAnEmptyDiskNeedAnOperatorOnlyIfAllWhoKnowWerePaused(t *testing.T) {
+func TestALedgerOutlivesAPauseBesideAnEmptyDisk(t *testing.T) {
 	t.Parallel()
 	for _, replicas := range []int{3, 5} {
 		c := newCluster(t, replicas, 0).up()
@@ -467,9 +462,6 @@ func TestAPauseAndAnEmptyDiskNeedAnOperatorOnlyIfAllWhoKnowWerePaused(t *testing
 		c.wantAgreement(1)
 
 		pause(others)
-		c.wantWaiting(replication.ErrPaused, others...)
-		c.kill(others[0])
-		c.startWith(others[0], Options{Vouched: true})
 		c.wantAgreement(1)
 	}
 }

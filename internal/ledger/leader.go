@@ -25,17 +25,15 @@ type leader struct {
 	callers map[protocol.PublicKey]*caller // By identity.
 	owed    []*caller                      // Those with something to be sent.
 
-	intake     intake
-	reserved   reserved
-	refusals   refusals
-	proposals  []proposal       // In the log and not yet applied, in order.
-	paced      protocol.Instant // The entries so far are paid for, at one per entryGap, by then.
-	applying   *caller          // Whose command is being applied.
-	scratch    []byte
-	earliest   protocol.Instant // No entry may be dated before this, the latest expiry that has been queued.
-	setback    protocol.Instant // The latest for which this leader has logged a skip.
-	restoredAt uint64           // The index of the entry that logs it, until its skip is made.
-	heldBack   bool             // The wallet's stream waits for a skip.
+	intake    intake
+	reserved  reserved
+	refusals  refusals
+	proposals []proposal       // In the log and not yet applied, in order.
+	paced     protocol.Instant // The entries so far are paid for, at one per entryGap, by then.
+	applying  *caller          // Whose command is being applied.
+	scratch   []byte
+	earliest  protocol.Instant // No entry may be dated before this, the latest expiry that has been queued.
+	heldBack  bool             // The wallet's stream waits for a skip.
 
 	reads        reads
 	watchers     watchers
@@ -274,7 +272,6 @@ func (l *leader) propose(now, logTime protocol.Instant) {
 			e.Commands = append(e.Commands, c.Logged())
 		}
 	}
-	l.skipAfterSetback()
 	l.enter(now, e, commands)
 }
 
@@ -297,9 +294,6 @@ func (l *leader) apply(at raftlog.Position, data []byte) bool {
 		l.lister.committed(l.clock, l.clock.Sub(p.began))
 	}
 	l.book.Enter(p.entry)
-	if p.index > l.restoredAt {
-		l.restoredAt = 0
-	}
 	for _, c := range p.commands {
 		l.applying = c.caller
 		if c.turnedAway {

@@ -1,78 +1,86 @@
 package ledger
 
 import (
-	"bytes"
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"math"
 	"slices"
 	"strings"
 
-	"example.com/relay/internal/files"
 	"example.com/relay/internal/ledger/raftlog"
 	"example.com/relay/internal/ledger/replication"
+	"example.com/relay/internal/ledger/roster"
 	"example.com/relay/internal/ledger/store"
+	"example.com/relay/internal/ledger/superblock"
+	"example.com/relay/protocol"
 )
 
-// This file keeps a replication.Past in a replica's data folder.
+// This file is what a start, or a restore, does to a replica's superblock.
 
-// recall reads the past of a disk whose log is open.
-func (d *disk) recall() (past replication.Past, err error) {
-	if d.log.End().Index == 0 {
+func (d *disk) readBlock() (superblock.Block, error) {
+	return superblock.Read(d.fs, d.path(currentDir))
+}
+
+func (d *disk) saveBlock(b *superblock.Block) error {
+	return superblock.Write(d.fs, d.path(currentDir), b)
+}
+
+// recall reads the superblock of a disk whose log is open.
+func (d *disk) recall(lone bool) (superblock.Block, error) {
+	b, err := d.readBlock()
+	empty := d.log.End().Index == 0
+	switch lost := errors.Is(err, fs.ErrNotExist) || errors.Is(err, superblock.ErrDamaged); {
+	case lost && (empty || lone):
+		b.Past.Moved = !empty // A lone replica has lost nothing but its place.
+	case lost:
+		return b, fmt.Errorf("%w: %w", store.ErrCorrupt, err)
+	case err != nil:
+		return b, err
+	}
+	if empty {
 		// An empty log is of no history, whatever founders an earlier start took.
-		past.Unfilled, err = true, files.Touch(d.fs, d.path(currentDir, unfilledFile))
-	} else if past.Founders, err = d.readFounders(currentDir); err == nil {
-		past.Unfilled, err = d.has(currentDir, unfilledFile)
+		b.Past, b.Roster = superblock.Past{Unfilled: true, Moved: b.Past.Moved || b.Place == 0}, roster.Record{}
 	}
-	if err == nil && past.Unfilled {
-		past.SetAside, err = d.readSetAside()
+	if lone {
+		b.Past.Unfilled, b.Past.Moved = false, b.Past.Moved && !empty
 	}
-	return past, err
+	return b, nil
 }
 
-// readFounders finds none on a disk that an earlier release wrote, or that its operator has made the start of a new history.
-// If the file is damaged it returns what that now holds, with the error.
-func (d *disk) readFounders(dir string) (founders []uint64, err error) {
-	data, err := files.Read(d.fs, d.path(dir, foundersFile))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
+// bind notes the settings and the place of this start.
+func (d *disk) bind(b *superblock.Block, genesis protocol.Hash, place string) error {
+	digest := protocol.Digest("replica's place", &place)
+	here := binary.BigEndian.Uint64(digest[:]) | 1
+	if b.Place != 0 && b.Place != here {
+		slog.Warn("this disk was last used on another machine, or in another folder", "folder", d.root)
+		b.Past.Moved = true
 	}
-	body := data[min(len(data), sha256.Size):]
-	for rest := body; len(rest) >= 8; rest = rest[8:] {
-		founders = append(founders, binary.BigEndian.Uint64(rest))
-	}
-	if sum := sha256.Sum256(body); !bytes.HasPrefix(data, sum[:]) || len(body)%8 != 0 {
-		return founders, fmt.Errorf("%w: the file %s fails its checksum", store.ErrCorrupt, foundersFile)
-	}
-	return founders, nil
+	b.Genesis, b.Place = genesis, here
+	return d.saveBlock(b)
 }
 
-// MarkFounders implements replication.Marks.
-func (d *disk) MarkFounders(founders []uint64) error {
-	var body []byte
-	for _, life := range founders {
-		body = binary.BigEndian.AppendUint64(body, life)
-	}
-	sum := sha256.Sum256(body)
-	return files.Replace(d.fs, d.path(currentDir, foundersFile), append(sum[:], body...))
-}
-
-// MarkFilled implements replication.Marks.
-func (d *disk) MarkFilled() error {
-	if err := d.fs.Remove(d.path(currentDir, unfilledFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+// beginHistory ends the log with an entry that no leader made. Empty replicas may then fill from this disk,
+// all replicas vote, and no disk that was given up can be mixed with it. A crash on the way leaves a disk that no peer takes.
+func (d *disk) beginHistory(founder uint64, entry []byte) error {
+	b := superblock.Block{Genesis: d.store.Mark().Genesis, Past: superblock.Past{Founders: []uint64{founder}, Unfilled: true}}
+	if err := d.saveBlock(&b); err != nil {
 		return err
 	}
-	return files.SyncDir(d.fs, d.path(currentDir))
+	term, _ := d.log.Vote()
+	d.log.SetVote(term+1, 0)
+	d.log.Append(raftlog.Raft(d.log.End().Index, []raftlog.Entry{{Term: term + 1, Data: entry}}))
+	if err := d.log.Sync()(); err != nil {
+		return err
+	}
+	d.log.Done()
+	b.Past.Unfilled, b.Past.Restored, b.Roster.At = false, true, d.log.End()
+	return d.saveBlock(&b)
 }
 
-// readSetAside reads the logs that were set aside, and says how far they may go. So an operator gives up on one by moving its folder away.
-func (d *disk) readSetAside() (best raftlog.Position, err error) {
+// readSetAside reads the logs that were set aside.
+func (d *disk) readSetAside() (remains []replication.Remains, err error) {
 	names, err := d.fs.List(d.root)
 	slices.Sort(names)
 	for _, name := range names {
@@ -80,16 +88,9 @@ func (d *disk) readSetAside() (best raftlog.Position, err error) {
 			continue
 		}
 		log, damage := raftlog.Read(d.fs, d.path(name))
-		founders, unsound := d.readFounders(name)
-		d.remains = append(d.remains, replication.Remains{Log: log, Founders: founders, Unsure: unsound != nil})
-		end := log.End()
-		slog.Warn("there is data that was set aside", "in", d.path(name), "term", end.Term, "index", end.Index, "damage_to_its_log", damage)
-		if damage != nil {
-			end = raftlog.Position{Index: math.MaxUint64, Term: math.MaxUint64} // It may have gone any distance.
-		}
-		if best.Behind(end) {
-			best = end
-		}
+		b, _ := superblock.Read(d.fs, d.path(name)) // Without it, only the log's entries can show its history.
+		remains = append(remains, replication.Remains{Log: log, Founders: b.Past.Founders, Damaged: damage != nil})
+		slog.Warn("there is data that was set aside", "in", d.path(name), "term", log.End().Term, "index", log.End().Index, "damage_to_its_log", damage)
 	}
-	return best, err
+	return remains, err
 }

@@ -252,14 +252,16 @@ func TestNobodyCopiesFromADiskOfAnotherHistory(t *testing.T) {
 		stranger, h := c.replicas[0], c.replicas[1]
 		c.pass(time.Second)
 		c.restart(stranger, backup)
+		own := h.disk
 		if c.kill(h); empty {
 			h.disk = memdisk.New()
 		}
 		c.start(h)
 		c.wantWaiting(replication.ErrOtherHistory, stranger, h)
-		c.kill(stranger)
-		stranger.disk = memdisk.New()
-		c.startWith(stranger, Options{OldMachinesOff: empty}) // A majority of the disks are then new.
+		if c.restart(stranger, memdisk.New()); empty {
+			c.wantWaiting(replication.ErrNotWhole, stranger, h) // A majority of the disks are now new.
+			c.restart(h, own)
+		}
 		c.wantAgreement(3)
 	}
 }
@@ -287,26 +289,13 @@ func TestReplicasThatStartAmidCrashesAreOfOneHistory(t *testing.T) {
 	}
 }
 
-func TestDisksOfAnEarlierReleaseTakeFoundersOneAtATime(t *testing.T) {
-	t.Parallel()
-	c, backup := afterATrial(t, 3)
-	for _, h := range c.replicas {
-		c.kill(h)
-		must(t, errors.Join(h.disk.Remove("/data/replica/founders"), h.disk.Remove("/data/replica/synced")))
-		c.up()
-	}
-	c.wantAgreement(3)
-	c.restart(c.replicas[0], backup)
-	c.wantWaiting(replication.ErrOtherHistory, c.replicas[0])
-}
-
-func TestDamagedFoundersAreCorruption(t *testing.T) {
+func TestADamagedSuperblockIsCorruption(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 0).up()
 	c.pay(3)
 	h := c.follower()
 	c.kill(h)
-	must(t, files.Replace(h.disk, "/data/replica/founders", nil))
+	must(t, files.Replace(h.disk, "/data/replica/superblock", nil))
 	c.wantAgreement(3)
 	_, err := h.disk.Stat("/data/" + asideDir)
 	must(t, err)

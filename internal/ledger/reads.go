@@ -202,7 +202,7 @@ func (r *Replica) inspect(from string, request wire.Value) *protocol.Reply {
 	switch request.(type) {
 	case *protocol.GetStatus:
 		s := &protocol.Status{
-			Serving: r.serving(), Leading: r.leader != nil, Term: r.group.Term(),
+			Voters: r.group.Voters(), Serving: r.serving(), Leading: r.leader != nil, Term: r.group.Term(),
 			Cursor: r.book.Cursor(), Escrows: r.book.HeldCount(),
 		}
 		if operator {

@@ -16,6 +16,7 @@ import (
 	"example.com/relay/internal/ledger/raftlog"
 	"example.com/relay/internal/ledger/replication"
 	"example.com/relay/internal/ledger/store"
+	"example.com/relay/internal/ledger/superblock"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/space"
 	"example.com/relay/protocol"
@@ -39,6 +40,7 @@ type Replica struct {
 	greeted   map[string]bool
 	announced uint64 // The term in which the greeted were last told.
 	founding  uint64 // The term in which it proposed the first era.
+	fragile   bool   // What it last said of that, as a leader.
 	markUsed  bool   // It has looked for the mark of a first start, since the ledger had an era.
 	founded   bool   // And it found one.
 	// appliedTicks counts from this process's first entry, and so says for how long the ledger has surely had a leader.
@@ -67,26 +69,33 @@ func Open(c *config.Node, fs vfs.FS, o Options) (*Replica, error) {
 		return nil, errors.New("--clock-is-right is for a ledger of one replica: this one goes by most of its replicas' clocks")
 	}
 	genesis := digestGenesis(r.ledger, r.genesis)
-	past, err := r.load(genesis)
+	var remains []replication.Remains
+	var first bool
+	block, err := r.load(genesis, o)
+	if err == nil && block.Past.Unfilled {
+		remains, err = r.readSetAside()
+	}
+	if err == nil {
+		first, err = r.firstStart()
+	}
 	if err != nil {
 		_ = r.Close() // The first error is the one that matters.
 		return nil, fmt.Errorf("opening %s: %w", r.root, err)
 	}
 	r.store.Retention = c.Retention.Duration
-	if o.Vouched && past.Unfilled {
+	if o.Vouched && block.Past.Unfilled {
 		slog.Warn("a disk that began empty cannot be vouched for until it has caught up")
 		o.Vouched = false
 	}
 	bounds := r.ledger.Bounds()
 	r.group = replication.New(replication.Options{
 		Self: c.Name, Replicas: slices.Sorted(slices.Values(r.ledger.Replicas)), Genesis: genesis,
-		Keys: r.digestKeys(c.Network), Past: past, Remains: r.remains, Marks: &r.disk,
-		Log: r.log, Store: r.store, Machine: machine{r}, Format: book.RestoredVersion, Out: &r.out, Random: rand.New(rand.NewChaCha8(o.Seed)),
-		Vouched: o.Vouched, OldMachinesOff: o.OldMachinesOff,
+		Keys: r.digestKeys(c.Network), Block: block, SaveBlock: r.saveBlock, Remains: remains,
+		Log: r.log, Store: r.store, Machine: machine{r}, Out: &r.out, Random: rand.New(rand.NewChaCha8(o.Seed)),
+		FirstStart: first, Vouched: o.Vouched, OldMachinesOff: o.OldMachinesOff,
 		CheckpointBytes: cmp.Or(o.CheckpointBytes, defaultCheckpointBytes), ChunkBytes: r.chunk,
 		ClockSlack: bounds.Message + 2*bounds.Skew, CommitBound: bounds.Commit,
 	})
-	r.remains = nil
 	return r, nil
 }
 
@@ -99,42 +108,48 @@ func (r *Replica) digestKeys(d *config.Directory) protocol.Hash {
 	return protocol.Digest("replicas' keys", keys...)
 }
 
-func (r *Replica) load(genesis protocol.Hash) (past replication.Past, err error) {
+// load opens the disk, or an empty one in its place if it is corrupt, and binds it.
+func (r *Replica) load(genesis protocol.Hash, o Options) (b superblock.Block, err error) {
 	if err := r.acquire(); err != nil {
-		return past, err
+		return b, err
 	}
 	lone := len(r.ledger.Replicas) == 1
 	if lone {
 		if err := r.checkFounded(); err != nil {
-			return past, err
+			return b, err
 		}
 	}
 	if err = r.loadBook(genesis); err == nil {
-		err = r.noteRestore(lone)
+		err = r.noteRestore(o.Seed)
 	}
 	if lone && err == nil {
 		err = r.checkFounded() // Its log may have been made only now.
 	}
-	if lone {
-		// It has nobody to copy from or compare with, and must not start again from genesis.
-		if errors.Is(err, store.ErrCorrupt) {
-			err = fmt.Errorf(`%w: a lone replica cannot mend that: see "Restore a ledger from a backup" in the ledger's guide`, err)
-		}
-		return past, err
-	}
 	if err == nil {
-		past, err = r.recall()
+		b, err = r.recall(lone)
 	}
-	if !errors.Is(err, store.ErrCorrupt) {
-		return past, err
+	switch {
+	case !errors.Is(err, store.ErrCorrupt):
+	case lone:
+		// It has nobody to copy from or compare with, and must not start again from genesis.
+		err = fmt.Errorf(`%w: a lone replica cannot mend that: see "Restore a ledger from a backup" in the ledger's guide`, err)
+	default:
+		b, err = r.startAfresh(genesis, err)
 	}
-	if err := r.setAside(err); err != nil {
-		return past, err
+	if err != nil {
+		return b, err
 	}
-	if err := r.loadBook(genesis); err != nil {
-		return past, err
+	return b, r.bind(&b, genesis, o.Place)
+}
+
+// startAfresh sets a corrupt disk aside. The empty one has only its place.
+func (r *Replica) startAfresh(genesis protocol.Hash, cause error) (b superblock.Block, err error) {
+	old, _ := r.readBlock() // If that is the damage, the new disk counts as moved.
+	b.Place, b.Past = old.Place, superblock.Past{Unfilled: true, Moved: old.Past.Moved || old.Place == 0}
+	if err := r.setAside(cause); err != nil {
+		return b, err
 	}
-	return r.recall()
+	return b, r.loadBook(genesis)
 }
 
 func (r *Replica) loadBook(genesis protocol.Hash) (err error) {
@@ -149,8 +164,8 @@ func (r *Replica) loadBook(genesis protocol.Hash) (err error) {
 	if r.book, err = book.New(r.ledger.ID, r.genesis, r.store); err != nil {
 		return err
 	}
-	if err := r.noteGenesis(genesis); err != nil || mark.Genesis == genesis {
-		return err
+	if mark.Genesis == genesis {
+		return nil
 	}
 	mark.Genesis = genesis
 	defer r.store.Saved(mark)
@@ -217,9 +232,9 @@ func (r *Replica) Ready(now protocol.Instant) node.Effects {
 	r.clock = now
 	r.group.Advance(now)
 	r.useUpMark()
-	r.group.Cursor = r.book.Cursor()
 	r.checkLeading()
 	if r.leader != nil {
+		r.announceFragile()
 		r.leader.ready(now)
 	}
 	r.group.Flush()
@@ -250,11 +265,21 @@ func (r *Replica) checkLeading() {
 	// All that a leader has in hand ends with its term. Its callers will ask again.
 	r.leader, r.book.OnChange, r.book.OnCharter = nil, nil, nil
 	if leading {
-		r.leader = newLeader(r)
+		r.leader, r.fragile = newLeader(r), r.group.Fragile()
 		r.greetListeners()
 	}
 	for _, name := range slices.Sorted(maps.Keys(r.greeted)) {
 		r.announce(name)
+	}
+}
+
+// announceFragile tells the callers when the ledger's failover grows, or shrinks again. Connectors set their gaps by it.
+func (r *Replica) announceFragile() {
+	if fragile := r.group.Fragile(); fragile != r.fragile {
+		r.fragile = fragile
+		for _, name := range slices.Sorted(maps.Keys(r.greeted)) {
+			r.announce(name)
+		}
 	}
 }
 
@@ -277,6 +302,7 @@ func (r *Replica) announce(to string) {
 	m := new(protocol.Leading)
 	if r.leader != nil {
 		m.Term, m.Era = r.leader.term, r.book.History().Head().Era
+		m.Fragile = r.fragile
 	}
 	r.out.Send(to, m)
 }

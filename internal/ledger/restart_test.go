@@ -278,18 +278,17 @@ func TestAnOperatorCanVouchForADisk(t *testing.T) {
 
 // A majority are up and in touch, and neither has lost anything.
 func TestALedgerOutlastsARestartWhileAReplicaIsDown(t *testing.T) {
-	bugs.Open(t, 312, bugs.Always)
 	t.Parallel()
 	c := newCluster(t, 3, 0).up()
 	c.pay(1)
 	c.kill(c.replicas[0])
+	c.pass(10 * time.Second)
 	c.restart(c.replicas[1], c.replicas[1].disk)
 	c.pass(time.Minute)
 	c.pay(1)
 }
 
 func TestFiveReplicasOutlastRestartsInTurnWhileOneIsDown(t *testing.T) {
-	bugs.Open(t, 438, bugs.Always)
 	t.Parallel()
 	c := newCluster(t, 5, 0).up()
 	c.pay(1)
@@ -302,7 +301,6 @@ func TestFiveReplicasOutlastRestartsInTurnWhileOneIsDown(t *testing.T) {
 }
 
 func TestALedgerOutlastsAPauseOfBothReplicasThatAreUp(t *testing.T) {
-	bugs.Open(t, 312, bugs.Always)
 	t.Parallel()
 	c := newCluster(t, 3, 0).up()
 	c.kill(c.replicas[0])

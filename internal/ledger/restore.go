@@ -1,17 +1,15 @@
 package ledger
 
 import (
-	"errors"
-	"io/fs"
+	"encoding/binary"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/files"
 	"example.com/relay/internal/ledger/book"
 	"example.com/relay/internal/ledger/era"
-	"example.com/relay/internal/ledger/raftlog"
+	"example.com/relay/internal/ledger/roster"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -62,7 +60,11 @@ func openBackup(c *config.Node, fs vfs.FS, folder string) (*backup, error) {
 func (b *backup) replay() error {
 	heads, committed := []protocol.Head{b.end()}, uint64(0)
 	for index := b.store.Mark().Index + 1; index <= b.log.End().Index; index++ {
-		e := b.applyEntry(index, b.log.Entry(index).Data)
+		data := b.log.Entry(index).Data
+		if roster.IsEntry(data) {
+			continue
+		}
+		e := b.applyEntry(index, data)
 		if e == nil {
 			continue
 		}
@@ -142,24 +144,6 @@ const slowSkip = 256
 
 // begin adds an era to the log. That cannot be left to the next leader, which may be a replica that has only copied this one.
 func (b *backup) begin(e *era.Beginning, seed protocol.Hash) error {
-	// In a history that goes on, an entry that no leader made could displace what others have committed.
-	if err := b.beginHistory(); err != nil {
-		return err
-	}
 	_, reign := draw(seed, 0)
-	term, _ := b.log.Vote()
-	b.log.SetVote(term+1, 0)
-	b.log.Append(raftlog.Raft(b.log.End().Index, []raftlog.Entry{{Term: term + 1, Data: wire.Encode(&book.Entry{Reign: reign, Era: e})}}))
-	defer b.log.Done()
-	return b.log.Sync()()
-}
-
-// beginHistory makes the disk one that empty replicas may fill from, and that no disk which was given up can be mixed with.
-func (d *disk) beginHistory() error {
-	for _, name := range []string{foundersFile, unfilledFile} {
-		if err := d.fs.Remove(d.path(currentDir, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-	}
-	return files.SyncDir(d.fs, d.path(currentDir))
+	return b.beginHistory(binary.BigEndian.Uint64(seed[:]), wire.Encode(&book.Entry{Reign: reign, Era: e}))
 }

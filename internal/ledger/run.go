@@ -3,7 +3,9 @@
 //	ledger       who is asking, what they may see, and the leader's own duties
 //	book         the money rules
 //	replication  raft, the restart rule, checkpoints and the time in the log
+//	roster       which replicas count
 //	raftlog      the log on disk
+//	superblock   what a replica knows of its disk and its peers
 //	store        the history and the checkpoints on disk
 //
 // docs/ledger.md explains how they fit.
@@ -16,6 +18,7 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/ledger/replication"
+	"example.com/relay/internal/machineid"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/space"
 )
@@ -31,8 +34,9 @@ type Options struct {
 	// Vouched is an operator's word that the disk has all that the replica ever
 	// synced, so that it may rejoin while another replica is down.
 	Vouched bool
-	// OldMachinesOff is an operator's word that the replicas which have new disks have no earlier process left,
-	// so that they may join though they are a majority.
+	// Place names the machine and the folder. A disk that was last used in another has moved.
+	Place string
+	// OldMachinesOff is an operator's word that the replicas whose disks are new or moved have no earlier process left.
 	OldMachinesOff bool
 	// ClockIsRight is an operator's word for a lone replica's clock, against its callers' clocks and the time in its log.
 	ClockIsRight bool
@@ -65,6 +69,7 @@ func RunWith(o Options) func(context.Context, *config.Node, node.World) error {
 
 func run(ctx context.Context, c *config.Node, w node.World, o Options) error {
 	rand.Read(o.Seed[:])
+	o.Place = machineid.Place(c.Resolve(c.Data))
 	replica, err := Open(c, w.Disk, o)
 	if err != nil {
 		return err

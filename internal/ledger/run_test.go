@@ -87,6 +87,7 @@ func TestADeadReplicaIsReplacedWhileTheLedgerRuns(t *testing.T) {
 
 	for i, key := range []string{"a", "b", "c"} {
 		move(i, key)
+		must(t, MarkFirstStart(node.Real().Disk, filepath.Join(folder, key)))
 	}
 	stopA, stopB := start(0, "a"), start(1, "b")
 	start(2, "c")

@@ -6,8 +6,8 @@ import (
 
 	"example.com/relay/internal/files"
 	"example.com/relay/internal/ledger/replication"
+	"example.com/relay/internal/ledger/superblock"
 	"example.com/relay/lab/bugs"
-	"example.com/relay/lab/memdisk"
 	"example.com/relay/protocol"
 )
 
@@ -117,9 +117,9 @@ func (c *cluster) cutPowerWithATail() *host {
 	return leader
 }
 
-// spoilFounders flips a bit of a replica's founders, or leaves nothing of them.
+// spoilFounders has a replica set its disk aside, with a bad bit in its superblock, or with nothing left of that.
 func spoilFounders(t *testing.T, h *host, wholly bool) {
-	const path = "/data/replica/" + foundersFile
+	const path = "/data/replica/" + superblock.Name
 	data, err := files.Read(h.disk, path)
 	must(t, err)
 	data[40] ^= 1
@@ -127,6 +127,7 @@ func spoilFounders(t *testing.T, h *host, wholly bool) {
 		clear(data)
 	}
 	must(t, files.Replace(h.disk, path, data))
+	must(t, files.Touch(h.disk, "/data/replica/"+corruptFile))
 }
 
 // untilCheckpoint leaves the logs with no entry to compare.
@@ -170,41 +171,10 @@ func TestALogOfAnotherHistoryIsNotSalvagedForHavingDamagedFounders(t *testing.T)
 		for _, h := range c.replicas {
 			c.start(h)
 		}
-		c.wantWaiting(replication.ErrSetAside, c.replicas...)
+		if wholly {
+			c.wantWaiting(replication.ErrSetAside, c.replicas...)
+		} else {
+			c.wantAgreement(3) // The file's second copy shows that the log is a stranger's.
+		}
 	}
-}
-
-// upgraded is a ledger that began under a release without founders. Each replica has since been restarted once, in turn.
-func upgraded(t *testing.T) *cluster {
-	c := newCluster(t, 3, 0)
-	for _, h := range c.replicas {
-		h.earlier = true
-	}
-	c.up().pay(3)
-	for _, h := range c.replicas {
-		c.kill(h)
-		h.earlier = false
-		c.up().pass(time.Second)
-	}
-	return c
-}
-
-func TestAnUpgradedLedgerSalvagesWithoutASecondRestart(t *testing.T) {
-	t.Parallel()
-	c := upgraded(t)
-	c.pass(untilCheckpoint)
-	if c.leader() == c.replicas[2] {
-		t.Fatal("the last to be upgraded leads, and it always had founders")
-	}
-	must(t, files.Touch(c.cutPowerWithATail().disk, "/data/replica/"+corruptFile))
-	c.wantAgreement(4)
-}
-
-func TestAnUpgradedLedgerKnowsAMajorityOfNewDisksWithoutASecondRestart(t *testing.T) {
-	t.Parallel()
-	c := upgraded(t)
-	for _, h := range c.replicas[1:] {
-		c.restart(h, memdisk.New())
-	}
-	c.wantWaiting(replication.ErrMajorityNew, c.replicas[1:]...)
 }

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
 
@@ -53,7 +52,6 @@ func TestAPausedSourceDoesNotLeaveThePartsSmall(t *testing.T) {
 // A follower is down while the log grows by more than one part of a copy, and comes back to an idle ledger.
 // Its line carries all that it lacks in under 10 s. At twice the rate it catches up.
 func TestAReplicaCatchesUpOverASlowLine(t *testing.T) {
-	bugs.Open(t, 938, bugs.Always)
 	c := newCluster(t, 3, 0)
 	c.options, c.trace = Options{}, nil
 	h := c.up().follower()
@@ -68,14 +66,12 @@ func TestAReplicaCatchesUpOverASlowLine(t *testing.T) {
 
 // The line carries all that the follower lacks in 5 s, and its copy is done in under 10.
 func TestAReplicaOnASlowLineIsNotSentItsCopyAgain(t *testing.T) {
-	bugs.Open(t, 938, bugs.Always)
 	c, h := behindOnALine(t, Options{}, 300, 125_000)
 	c.await("it catches up", 20*time.Second, h.serving)
 }
 
 // The transfers come all at once, so one entry holds a whole chunk of them.
 func TestALargeEntryIsCopiedOverASlowLine(t *testing.T) {
-	bugs.Open(t, 939, bugs.Always)
 	c, h := behindOnALine(t, Options{}, 1, 125_000)
 	c.await("it catches up", 5*time.Second, h.serving)
 	c.kill(h)

@@ -3,6 +3,7 @@ package ledger
 import (
 	"errors"
 
+	"example.com/relay/internal/ledger/replication"
 	"example.com/relay/internal/space"
 	"example.com/relay/protocol"
 )
@@ -16,6 +17,12 @@ type Status struct {
 	Escrows int    `json:"escrows"` // How many are held.
 	// DiskFull says that its own disk is short of space. The ledger refuses new work unless a majority is up and has space.
 	DiskFull bool `json:"disk_full,omitempty"`
+	// Unfilled says that its disk began empty, and has not caught up.
+	Unfilled bool `json:"unfilled,omitempty"`
+	// Demoted names the replicas that do not vote, since they fell silent.
+	Demoted []string `json:"demoted,omitempty"`
+	// NeedsVouch says that the ledger cannot serve until a silent replica is back, or its operator vouches for this disk.
+	NeedsVouch bool `json:"needs_vouch,omitempty"`
 	// How many callers are still catching up with its changes, and how many changes the last of them lacks.
 	Behind int            `json:"behind"`
 	Lag    uint64         `json:"lag"`
@@ -35,6 +42,8 @@ type Status struct {
 func (r *Replica) Status() Status {
 	s := Status{ID: r.ledger.ID, Leading: r.leader != nil, Term: r.group.Term(), Cursor: r.book.Cursor(), Escrows: r.book.HeldCount()}
 	s.DiskFull = r.gauge.Level != space.Ample
+	s.Unfilled = r.group.Unfilled()
+	s.Demoted, s.NeedsVouch = r.group.Demoted(), errors.Is(r.group.Doubt(), replication.ErrNeedsVouch)
 	s.Issued, s.Available, s.Held = r.book.Totals()
 	s.Era, s.RevokedHeads = r.book.History().Head().Era, r.revokedHeads
 	if halt := r.book.History().Halted(); halt != nil {

@@ -41,6 +41,8 @@ type Client struct {
 	// If the era has changed, escrows that were shown as settled may be held again, others may be gone, and no change will say so.
 	// The stream then shows every held escrow once more, and every change since the last that is surely kept. Pending requests are repeated after it returns.
 	OnEra func(eras protocol.Lineage, changed bool)
+	// OnBounds, if set, is called when the ledger's own word changes Bounds.
+	OnBounds func()
 
 	out    *node.Outbox
 	now    protocol.Instant // Of the latest call.
@@ -72,6 +74,7 @@ type Client struct {
 	ahead     ahead
 	setback   setback
 	history   history
+	fragility fragility
 	sounding  bool // See KeepSounding.
 	sounded   protocol.Instant
 
@@ -319,6 +322,9 @@ func (c *Client) Step(now protocol.Instant, from string, input any) {
 			c.sound(from)
 			c.lose(from)
 		} else {
+			if m.Term >= c.term || m.Fragile {
+				c.hearFragile(m.Fragile)
+			}
 			c.hearLeader(from, m)
 		}
 	case *protocol.Head:
@@ -372,6 +378,7 @@ func (c *Client) Ready(now protocol.Instant) {
 	c.now = now
 	c.takeSetback(now)
 	c.askForEra(now)
+	c.reviewFragility(now)
 	if c.unsent {
 		c.unsent = false
 		byLane := func(a, b *request) int { return cmp.Or(cmp.Compare(a.lane, b.lane), cmp.Compare(a.Tag, b.Tag)) }

@@ -37,7 +37,9 @@ type step struct {
 }
 
 // steps run in this order.
-var steps = []step{}
+var steps = []step{
+	{config.Replica, "the marker files", foldMarkers},
+}
 
 // Folder makes a node's data folder, or brings it up to date. No process may be running in it.
 func Folder(c *config.Node, disk vfs.FS, folder string) error {

@@ -41,7 +41,7 @@ func TestCheckDoesNotBlameTheSettingsForABadBit(t *testing.T) {
 	b := newBank(t)
 	b.up(bankReplicas...)
 	b.wait(bankReplicas...)
-	file := filepath.Join(b.data("A/0"), "replica", "genesis")
+	file := filepath.Join(b.data("A/0"), "replica", "superblock")
 	note, err := os.ReadFile(file)
 	b.check(err)
 	for _, i := range []int{0, len(note) - 1} {

@@ -58,11 +58,19 @@ func TestAnOperatorGetsALedgerOutOfDoubtByTheGuide(test *testing.T) {
 	t.follow("ledger", "Empty a disk of another history")
 	wantDeposits(1)
 
-	t.run("relay admin stop kenya.[ab]/node.toml && rm -r kenya.[ab]/data/replica")
+	t.run("relay admin stop kenya.[ab]/node.toml && for R in a b; do mv kenya.$R/data kenya.$R/moved && ln -s moved kenya.$R/data; done")
 	start("a", "b")
-	t.await("relay admin status kenya.a/node.toml", `"ready": false`, "Replace a majority of the machines")
-	t.follow("ledger", "Replace a majority of the machines")
+	t.await("relay admin status kenya.a/node.toml", `"ready": false`, "--old-machines-off")
+	t.follow("ledger", "Move replicas to other machines")
 	wantDeposits(1)
+
+	t.run("relay admin stop kenya.[bc]/node.toml")
+	start("b")
+	t.await("relay admin status kenya.b/node.toml", `"ready": false`, `"needs_vouch": true`, "Vouch for a disk")
+	t.follow("ledger", "Vouch for a disk")
+	issue("fourth")
+	start("c")
+	wantDeposits(2)
 }
 
 // The steps that a notary names when its store is damaged, as the notary's guide has them.

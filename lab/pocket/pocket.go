@@ -74,6 +74,9 @@ func New(t *testing.T, options local.Options) *Network {
 		n.Check(err)
 		n.Nodes[member.Name] = &Node{Config: c}
 		n.Wipe(member.Name)
+		if member.Role == config.Replica {
+			n.Check(ledger.MarkFirstStart(n.Nodes[member.Name].Disk, c.Resolve(c.Data)))
+		}
 		n.Start(member.Name)
 		t.Cleanup(func() { n.Stop(member.Name) })
 	}

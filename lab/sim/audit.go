@@ -102,8 +102,10 @@ func (a *audit) facts(id protocol.PaymentID) *facts {
 // overhear sees every message as it is sent, even one that will never arrive.
 func (a *audit) overhear(from *machine, message wire.Value) {
 	switch m := message.(type) {
-	case *replication.Snapshot:
-		a.counts["parts of ledger snapshots"]++
+	case *replication.Piece:
+		if m.BeginsSnapshot() {
+			a.counts["ledger snapshots"]++
+		}
 	case *protocol.Lock:
 		a.lockSent(m)
 	case *protocol.Leading:

@@ -26,8 +26,6 @@ type disk struct {
 	buffer     []byte
 	witness    witness
 
-	incarnations incarnations
-
 	checkpoint Position
 	dirty      bool
 	rewrite    bool   // The next sync starts the other file.
@@ -85,9 +83,6 @@ func fileName(generation uint64) string { return fmt.Sprint("log-", generation%2
 
 func (l *Log) open(disk vfs.FS, dir string, checkpoint Position) (err error) {
 	if err := l.load(disk, dir); err != nil {
-		return err
-	}
-	if err := l.incarnations.load(disk, dir); err != nil {
 		return err
 	}
 	if l.base.Index > checkpoint.Index {
@@ -201,11 +196,7 @@ func (l *Log) Sync() func() error {
 	if cap(data) <= 256<<10 {
 		l.buffer = data
 	}
-	saveIncarnations := l.incarnations.save()
 	return func() error {
-		if err := saveIncarnations(); err != nil {
-			return fmt.Errorf("saving the incarnations: %w", err)
-		}
 		if _, err := file.WriteAt(data, offset); err != nil {
 			return fmt.Errorf("writing the log: %w", err)
 		}

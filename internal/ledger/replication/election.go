@@ -35,6 +35,7 @@ type election struct {
 	ledTerm   uint64 // The last term known to have had one.
 	heardTick int    // When the leader was last heard from.
 	downs     int    // How often its link has failed since.
+	ledTick   int    // When this replica last began to lead.
 	standTick int    // When to stand next.
 	stoodTick int
 	askedTick int  // When it began to ask for the pre-votes that it wants.
@@ -52,9 +53,11 @@ func (g *Group) startElections(leaderless bool) {
 }
 
 func (g *Group) standInTurn(ticks int, leader uint64) {
-	turn := int(g.id) - 1
-	if leader != raft.None && leader < g.id {
-		turn--
+	turn := 0
+	for id := uint64(1); id < g.id; id++ {
+		if id != leader && g.counts(id) {
+			turn++
+		}
 	}
 	g.standTick = g.ticks + ticks + turn*turnTicks
 	if g.standTick == g.ticks {
@@ -70,6 +73,11 @@ func (g *Group) patience(term uint64) int { return voteTicks << min(max(term-g.l
 
 // stand asks for pre-votes. That disturbs nobody, so it can be repeated often.
 func (g *Group) stand() {
+	if !g.counts(g.id) {
+		g.standByChance(1)
+		g.forgetLeader()
+		return
+	}
 	if g.role != raft.StatePreCandidate || !g.asking {
 		g.askedTick = g.ticks
 	}
@@ -105,7 +113,7 @@ func (g *Group) strained(wait time.Duration) {
 func (g *Group) deaf() bool {
 	heard := 1
 	for _, p := range g.peers {
-		if g.ticks-p.spokeTick < deafTicks+g.slack {
+		if g.ticks-p.spokeTick < deafTicks+g.slack && g.counts(p.id) {
 			heard++
 		}
 	}
@@ -115,7 +123,7 @@ func (g *Group) deaf() bool {
 // Following names the replicas that have lately answered this leader, or have not yet had the time to.
 func (g *Group) Following() (names []string) {
 	for _, p := range g.peers {
-		if g.ticks-max(p.spokeTick, g.stoodTick) < quorumTicks+g.slack {
+		if g.ticks-max(p.spokeTick, g.stoodTick) < quorumTicks+g.slack && g.counts(p.id) {
 			names = append(names, p.name)
 		}
 	}
@@ -149,6 +157,9 @@ func (g *Group) changeRole(s *raft.SoftState) {
 	}
 	if s.RaftState == raft.StateCandidate || g.leading {
 		g.standByChance(g.patience(g.Term()))
+	}
+	if s.RaftState == raft.StateLeader {
+		g.ledTick = g.ticks
 	}
 	g.role, g.leader, g.leading = s.RaftState, s.Lead, s.RaftState == raft.StateLeader
 }
@@ -202,7 +213,7 @@ func (g *Group) hearPreVote(rival *peer, m *Raft) bool {
 	case (justStood || hopeful) && end == m.At && g.id < rival.id:
 		return false
 	case m.At.Behind(end):
-		if !justStood && !g.yielded {
+		if !justStood && !g.yielded && g.counts(g.id) {
 			g.stand() // Its turn has come, since the rival cannot have its vote.
 		}
 	case !g.yielded:

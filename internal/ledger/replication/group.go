@@ -1,5 +1,5 @@
 // Package replication keeps a ledger's replicas in step: etcd raft, the rule for
-// coming back with a disk that cannot be trusted, checkpoints, and the time in
+// coming back with a disk that cannot be trusted, who votes, checkpoints, and the time in
 // the log. It is a part for a core, and knows nothing of money.
 package replication
 
@@ -11,7 +11,9 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"example.com/relay/internal/ledger/raftlog"
+	"example.com/relay/internal/ledger/roster"
 	"example.com/relay/internal/ledger/store"
+	"example.com/relay/internal/ledger/superblock"
 	"example.com/relay/internal/node"
 	"example.com/relay/protocol"
 )
@@ -21,7 +23,7 @@ const TickEvery = 100 * time.Millisecond
 
 // A Machine is the state that the log's entries change.
 type Machine interface {
-	// Apply carries out a committed entry. A new leader's first has no data.
+	// Apply carries out a committed entry. A new leader's first has no data, and nor has a roster.
 	Apply(at raftlog.Position, data []byte)
 	// Save returns the cursor, and the changes to live state since the last Save or Load.
 	Save() (cursor uint64, changes func() []store.Pair)
@@ -35,18 +37,19 @@ type Options struct {
 	Replicas []string // In the same order on every replica.
 	Genesis  protocol.Hash
 	Keys     protocol.Hash // A digest of the replicas' keys.
-	Past
-	Remains []Remains // While the disk is unfilled.
-	Marks   Marks
-	Log     *raftlog.Log
-	Store   *store.Store
-	Machine Machine
-	Format  uint64 // The latest version of an entry that the machine can read.
-	Out     *node.Outbox
-	Random  *rand.Rand
 
+	Block     superblock.Block
+	SaveBlock func(*superblock.Block) error // It runs in a job.
+	Remains   []Remains                     // While the disk is unfilled.
+	Log       *raftlog.Log
+	Store     *store.Store
+	Machine   Machine
+	Out       *node.Outbox
+	Random    *rand.Rand
+
+	FirstStart      bool          // The disk is marked for the ledger's founding.
 	Vouched         bool          // The disk has all that this replica ever synced.
-	OldMachinesOff  bool          // No earlier process is left of the replicas whose disks are empty.
+	OldMachinesOff  bool          // No earlier process is left of the replicas whose disks are new or moved.
 	CheckpointBytes int           // How much log to apply between checkpoints.
 	ChunkBytes      int           // How much of a log or snapshot to send at once.
 	ClockSlack      time.Duration // How far a good clock can seem to be ahead of another.
@@ -57,8 +60,6 @@ type Options struct {
 // raft, or out of it and catching up.
 type Group struct {
 	Options
-	// Cursor is the machine's, as its owner last gave it. A skip takes it beyond the setbacks so far.
-	Cursor uint64
 
 	id    uint64
 	life  uint64
@@ -79,17 +80,24 @@ type Group struct {
 	joinedAt raftlog.Position // The end of the log on first joining raft.
 	barriers barriers
 
+	block      superblock.Block // As it will be after the next sync.
+	blockDirty bool
+	view       roster.View
+	overruled  bool // The operator has vouched for a disk that only demoted replicas can make a majority with.
+
 	survey       *survey // Nil once the restart rule is satisfied.
 	waking       *waking // Nil unless the process was paused, and may have been replaced.
+	surveyTick   int     // When this start, or its last copy's failure, began to ask.
 	copy         *copying
+	progress     *progress // Never nil during a copy.
 	lineage      Lineage
-	dated        bool          // This process has taken an incarnation by its clock.
 	keptKeys     protocol.Hash // Keys, as a restart would find them.
-	founding     bool          // A job is writing the founders.
+	founding     bool          // The founders are not yet durable.
 	doubt        error
 	complainTick int // When a doubt may next be logged.
 
 	syncing            bool
+	savingBlock        bool
 	syncTick           int      // When the sync under way began.
 	outrunTick         int      // Since when it has been all that a commit waits for.
 	thisSync, nextSync []func() // What waits for the sync under way, and for the one after.
@@ -103,21 +111,16 @@ type peer struct {
 	name string
 	id   uint64
 	clock
-	spokeTick int              // When a message of raft's last came from it.
-	spokeAs   uint64           // The incarnation that sent it.
-	founders  []uint64         // Those that it has reported, while this replica had none.
-	format    uint64           // What that said it can read, or zero if its link has since ended.
-	linked    bool             // It has spoken in raft on its present link.
-	emptyTick int              // When it was last sent an append with no entries.
-	counted   uint64           // The last entry that it acknowledged before that was committed.
-	acked     raftlog.Position // The last entry that it acknowledged, and the term in which it did.
-	preVote   *Raft            // What it asked while we were loyal to the leader.
-	standing  *Standing
-	doubted   bool // It has answered this survey, with something that cannot count.
-	lending   *lending
-	fetchTick int              // When it last fetched.
-	halvings  uint64           // Of the parts that this replica fetches from it.
-	stalled   raftlog.Position // How far a copy from it had got when a part did not come.
+	spokeTick  int              // When a message of raft's last came from it.
+	spokeAs    uint64           // The incarnation that sent it.
+	answerTick int              // When it last showed this leader that it would answer a survey.
+	emptyTick  int              // When it was last sent an append with no entries.
+	counted    uint64           // The last entry that it acknowledged before that was committed.
+	acked      raftlog.Position // The last entry that it acknowledged, and the term in which it did.
+	preVote    *Raft            // What it asked while we were loyal to the leader.
+	standing   *Standing
+	lending    *lending
+	fetchTick  int // When it last fetched.
 }
 
 // finished is a job's result: what the core does next.
@@ -127,15 +130,20 @@ type finished func()
 func New(o Options) *Group {
 	mark := o.Store.Mark()
 	g := &Group{Options: o, applied: position(mark), commit: mark.Index, life: o.Random.Uint64(), keptKeys: o.Keys}
+	g.block, g.view = o.Block, roster.View{Settled: o.Block.Roster}
 	for i, name := range o.Replicas {
 		if id := uint64(i + 1); name == o.Self {
 			g.id = id
 		} else {
-			g.peers = append(g.peers, &peer{name: name, id: id, fetchTick: -lendTicks})
+			g.peers = append(g.peers, &peer{name: name, id: id, fetchTick: -lendTicks, answerTick: -demoteTicks})
 		}
 	}
+	for i := g.Log.Base().Index + 1; i <= g.Log.End().Index; i++ {
+		e := g.Log.Entry(i)
+		g.readRecord(raftlog.Position{Index: i, Term: e.Term}, e.Data)
+	}
 	if len(g.peers) > 0 {
-		g.lineage = Lineage{Confirmed: g.Log.Incarnation(g.confirmedSlot()), Previous: g.incarnation()}
+		g.lineage = Lineage{Confirmed: g.block.Confirmed, Previous: g.incarnation()}
 		g.supersede(g.incarnation())
 	}
 	g.startSurvey()
@@ -146,8 +154,11 @@ func position(m store.Mark) raftlog.Position { return raftlog.Position{Index: m.
 
 // Serving reports whether the machine has all that was committed before this replica started.
 func (g *Group) Serving() bool {
-	return g.raft != nil && g.waking == nil && !g.Unfilled && g.applied.Index > 0 && !g.applied.Behind(g.joinedAt)
+	return g.raft != nil && g.waking == nil && g.applied.Index > 0 && !g.applied.Behind(g.joinedAt)
 }
+
+// Unfilled reports whether the disk began empty, and has not yet caught up.
+func (g *Group) Unfilled() bool { return g.block.Past.Unfilled }
 
 // Term is the current term.
 func (g *Group) Term() uint64 {
@@ -176,10 +187,7 @@ func (g *Group) Step(now protocol.Instant, from string, input any) {
 		g.tickWaking()
 		g.tickSurvey()
 		g.tickCopies()
-		if g.ticks%surveyTicks == 0 {
-			g.Log.WantIncarnations()
-			g.askFounders()
-		}
+		g.tickRoster()
 		if sync := g.Log.SyncWitness(); sync != nil {
 			g.do(sync, func() {})
 		}
@@ -203,19 +211,15 @@ func (g *Group) hear(p *peer, input any) {
 		g.hearStanding(p, m)
 	case *Fetch:
 		g.lend(p, m)
-	case *Stretch:
-		g.hearStretch(p, m)
-	case *Snapshot:
-		g.hearSnapshot(p, m)
+	case *Piece:
+		g.hearPiece(p, m)
 	}
 }
 
 func (g *Group) lose(p *peer) {
-	p.format, p.linked = 0, false
-	p.stopLending()
-	if g.copy != nil && g.copy.source == p {
+	if g.copy != nil && g.progress.source == p {
 		g.abandonCopy()
-	} else if g.survey != nil && p.standing == nil {
+	} else if g.survey != nil && g.copy == nil && p.standing == nil && !g.view.Skips(p.id) {
 		g.ask(p)
 	}
 	if g.raft != nil {
@@ -232,26 +236,54 @@ func (g *Group) Advance(now protocol.Instant) {
 		e := g.Log.Entry(g.applied.Index + 1)
 		g.applied = raftlog.Position{Index: g.applied.Index + 1, Term: e.Term}
 		g.unsaved += raftlog.Size(e.Data)
+		if roster.IsEntry(e.Data) {
+			e.Data = nil
+		}
 		g.Machine.Apply(g.applied, e.Data)
+	}
+	g.keepRoster()
+	if g.block.Past.Restored && g.applied.Index >= g.block.Roster.At.Index {
+		g.block.Past.Restored, g.blockDirty = false, true
 	}
 	g.askTime()
 }
 
 // Flush ends a round, by starting the round's sync and any checkpoint that is due.
 func (g *Group) Flush() {
-	if g.Log.Dirty() && !g.syncing {
+	if g.dirty() && !g.syncing {
 		g.syncing, g.thisSync, g.nextSync = true, g.nextSync, nil
 		g.syncTick, g.outrunTick = g.ticks, g.ticks
-		g.do(g.Log.Sync(), func() {
+		g.do(g.sync(), func() {
 			g.Log.Done()
 			waiting := g.thisSync
-			g.syncing, g.thisSync = false, nil
+			g.syncing, g.savingBlock, g.thisSync = false, false, nil
 			for _, then := range waiting {
 				then()
 			}
 		})
 	}
 	g.checkpoint()
+}
+
+func (g *Group) dirty() bool { return g.Log.Dirty() || g.blockDirty }
+
+// sync returns a job that makes the log durable, and then the superblock.
+func (g *Group) sync() func() error {
+	syncLog := func() error { return nil }
+	if g.Log.Dirty() {
+		syncLog = g.Log.Sync()
+	}
+	if !g.blockDirty {
+		return syncLog
+	}
+	block := g.block
+	g.blockDirty, g.savingBlock = false, true
+	return func() error {
+		if err := syncLog(); err != nil {
+			return err
+		}
+		return g.SaveBlock(&block)
+	}
 }
 
 // Syncing reports whether an entry proposed now would have to wait for another's sync.
@@ -263,10 +295,10 @@ const hungTicks = 50
 // Hung reports whether the disk has stopped answering.
 func (g *Group) Hung() bool { return g.syncing && g.ticks-g.syncTick >= hungTicks }
 
-// afterSync calls then once the log, as it is now, is durable.
+// afterSync calls then once the log and the superblock, as they are now, are durable.
 func (g *Group) afterSync(then func()) {
 	switch {
-	case g.Log.Dirty():
+	case g.dirty():
 		g.nextSync = append(g.nextSync, then)
 	case g.syncing:
 		g.thisSync = append(g.thisSync, then)
@@ -293,7 +325,7 @@ func (g *Group) checkpoint() {
 	// slow that is long, and they must be rarer for the cost to stay in proportion.
 	due := g.owed || g.unsaved >= g.CheckpointBytes && g.unsaved >= g.Log.Size()/3 ||
 		g.unsaved > 0 && g.ticks-g.checkpointTick >= idleCheckpointTicks
-	if !due || g.storing || g.raft == nil || g.Store.Err() != nil {
+	if !due || g.storing || g.blockDirty || g.savingBlock || g.raft == nil || g.Store.Err() != nil {
 		return
 	}
 	cursor, changes := g.Machine.Save()

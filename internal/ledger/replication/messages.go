@@ -6,7 +6,9 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"example.com/relay/internal/ledger/raftlog"
+	"example.com/relay/internal/ledger/roster"
 	"example.com/relay/internal/ledger/store"
+	"example.com/relay/internal/ledger/superblock"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -20,6 +22,7 @@ func init() {
 	wire.Register[Fetch](103)
 	wire.Register[Stretch](104)
 	wire.Register[Snapshot](105)
+	wire.Register[Piece](106)
 }
 
 // Raft is one of raft's messages. The link says who it is from and to.
@@ -33,15 +36,16 @@ type Raft struct {
 	Hint    uint64
 	Reads   uint64           // In a heartbeat and its answer: how many read barriers that confirms.
 	Clock   protocol.Instant // The sender's, or zero. In a heartbeat, the time on which the clocks agree.
-	// The incarnations of the sender, and of the receiver as the sender knows it. A message with nothing else tells a process that it is superseded.
-	From, To uint64
-	Format   uint64           // The latest version of an entry that the sender can read. An earlier release leaves it zero.
-	Setback  protocol.Instant // The latest that the sender knows of.
+
+	// The latest that the sender knows of, by ID less one. A message with nothing else tells a process that it is superseded.
+	Incarnations []uint64
+	Roster       raftlog.Position // Of the last record that the sender knows to be committed.
+	Place        uint64           // The sender's, except in an append and its answer.
 }
 
 func (m *Raft) Code(c *wire.Coder) {
 	wire.Enum(c, &m.Type, uint8(pb.MsgPreVoteResp))
-	c.Fields(&m.Term, &m.At, wire.List(&m.Entries), &m.Commit, &m.Reject, &m.Hint, &m.Reads, &m.Clock, &m.From, &m.To, &m.Format, &m.Setback)
+	c.Fields(&m.Term, &m.At, wire.List(&m.Entries), &m.Commit, &m.Reject, &m.Hint, &m.Reads, &m.Clock, &m.Incarnations, &m.Roster, &m.Place)
 }
 
 func (m *Raft) kind() pb.MessageType { return pb.MessageType(m.Type) }
@@ -94,7 +98,7 @@ func ordered(after raftlog.Position, entries []raftlog.Entry, term uint64) bool 
 	return last <= term && (after.Index == 0) == (after.Term == 0)
 }
 
-// A Survey is a starting replica's question to every other, and that of one which was paused.
+// A Survey is a starting replica's question to every other, that of one which was paused, and a leader's roll call.
 type Survey struct {
 	Nonce       uint64
 	Incarnation uint64 // The sender's.
@@ -115,52 +119,73 @@ type Standing struct {
 	End     raftlog.Position
 	Leading bool
 	Keys    protocol.Hash // A digest of the replicas' keys, as the directory on the sender's disk has them.
-	Past
-	Incarnations []uint64         // The latest that the sender knows of, for each replica in order.
-	Vouched      bool             // The sender waits to rejoin on an operator's word.
-	Remains      raftlog.Position // The end of the best log that the sender set aside, as far as it can be read.
-	Sure         bool             // The sender is in raft, and has no pause to account for.
-	Heard        uint64           // The incarnation under the asker's name that it has lately heard in raft, or zero.
-	Paused       bool             // The sender had rejoined, was paused, and has yet to hear that it was not replaced.
-}
 
-// noKeys is what an earlier release answers. It counts, or replicas could not be upgraded one at a time.
-var noKeys protocol.Hash
+	Past       superblock.Past
+	FirstStart bool             // Its operator has marked the disk for the ledger's founding.
+	SetAside   raftlog.Position // While it is unfilled: how far the logs that it set aside as corrupt may go,
+	Remains    raftlog.Position // and how far the best can be read.
+	View       roster.View
+
+	Incarnations []uint64 // The latest that the sender knows of, by ID less one.
+	Vouched      bool     // The sender waits to rejoin on an operator's word.
+	Sure         bool     // The sender is in raft, and has no pause to account for.
+	Heard        uint64   // The incarnation under the asker's name that it has lately heard in raft, or zero.
+	RanAt        uint64   // The place from which it last heard that name in raft, or zero.
+}
 
 func (m *Standing) Code(c *wire.Coder) {
-	c.Fields(&m.Nonce, &m.Life, &m.Genesis, &m.Term, &m.End, &m.Leading, &m.Keys, &m.Founders, &m.Unfilled, &m.SetAside, &m.Incarnations, &m.Vouched,
-		&m.Remains, &m.Sure, &m.Heard, &m.Paused)
+	c.Fields(&m.Nonce, &m.Life, &m.Genesis, &m.Term, &m.End, &m.Leading, &m.Keys, &m.Past, &m.FirstStart, &m.SetAside, &m.Remains, &m.View,
+		&m.Incarnations, &m.Vouched, &m.Sure, &m.Heard, &m.RanAt)
 }
 
-// Fetch asks for the Stretch of log after a position. If the log no longer goes
-// back that far, the answer is the first part of a Snapshot.
+// Fetch asks for a Piece of a stream, and opens the stream if the offset is zero. That has the Stretches of log
+// from After to Until, each behind its length. If the log no longer goes back so far, it has the parts of a Snapshot instead.
 type Fetch struct {
-	Nonce    uint64
-	After    raftlog.Position
-	Cursor   uint64 // The asker has the history up to here.
-	Part     int    // If not zero, it asks instead for this part of the snapshot already begun.
-	Founders []uint64
-	Halvings uint64 // How many times to halve the usual size of the answer. An earlier release ignores it.
+	Stream       uint64 // Chosen at random.
+	After, Until raftlog.Position
+	Cursor       uint64 // The asker has the history up to here.
+	Founders     []uint64
+	Received     uint64 // It will not ask again for the bytes before this.
+	Offset, Size uint64
 }
 
 func (m *Fetch) Code(c *wire.Coder) {
-	c.Fields(&m.Nonce, &m.After, &m.Cursor, &m.Part, &m.Founders, &m.Halvings)
+	c.Fields(&m.Stream, &m.After, &m.Until, &m.Cursor, &m.Founders, &m.Received, &m.Offset, &m.Size)
 }
 
-// A Stretch is part of a log. It has no entries if the Fetch cannot be answered.
+// A Piece answers a Fetch. One that begins beyond the end of the stream gets no answer.
+type Piece struct {
+	Stream uint64
+	Offset uint64
+	Data   []byte
+	Last   bool
+	Gone   bool // The source no longer has the stream.
+}
+
+func (m *Piece) Code(c *wire.Coder) { c.Fields(&m.Stream, &m.Offset, &m.Data, &m.Last, &m.Gone) }
+
+// BeginsSnapshot reports whether a piece is the first of a checkpoint's stream.
+func (m *Piece) BeginsSnapshot() bool {
+	return m.Offset == 0 && len(m.Data) > lengthSize && m.Data[lengthSize] == wire.EncodeMessage(new(Snapshot))[0]
+}
+
+// A Stretch is the next part of a log.
 type Stretch struct {
-	Nonce   uint64
-	Term    uint64
-	End     raftlog.Position // Of the whole log.
-	Entries []raftlog.Entry
+	Term         uint64
+	End          raftlog.Position // Of the whole log.
+	Entries      []raftlog.Entry
+	Incarnations []uint64
 }
 
-func (m *Stretch) Code(c *wire.Coder) { c.Fields(&m.Nonce, &m.Term, &m.End, wire.List(&m.Entries)) }
+func (m *Stretch) Code(c *wire.Coder) {
+	c.Fields(&m.Term, &m.End, wire.List(&m.Entries), &m.Incarnations)
+}
 
-// A Snapshot is one part of a checkpoint.
+// A Snapshot is the next part of a checkpoint.
 type Snapshot struct {
-	Nonce uint64
-	store.Chunk
+	Chunk        store.Chunk
+	Incarnations []uint64
+	Roster       roster.Record // No older than the checkpoint's.
 }
 
-func (m *Snapshot) Code(c *wire.Coder) { c.Fields(&m.Nonce, &m.Chunk) }
+func (m *Snapshot) Code(c *wire.Coder) { c.Fields(&m.Chunk, &m.Incarnations, &m.Roster) }

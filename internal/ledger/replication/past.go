@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 
 	"example.com/relay/internal/ledger/raftlog"
+	"example.com/relay/internal/ledger/roster"
 )
 
 // A survey's answers are enough only if they come from the ledger's present machines, with disks of one
@@ -16,13 +18,16 @@ import (
 var (
 	ErrOtherHistory = errors.New(`one of the disks is from another history of this ledger: see "Empty a disk of another history" in the ledger's guide`)
 	ErrSetAside     = errors.New(`what was set aside as corrupt goes further than the data that is left: see "Put corrupt disks back" in the ledger's guide`)
-	ErrMajorityNew  = errors.New(`a majority of the replicas have new disks, and their old machines could still make a ledger of their own: see "Replace a majority of the machines" in the ledger's guide`)
+	ErrNotWhole     = errors.New(`too few replicas have their own logs to show that nothing is lost: put their disks back, or begin a new era with "relay ledger restore"`)
+	ErrMoved        = errors.New(`this disk is new or was moved, and the old machines could still make a ledger of their own: once they are off for good, start it with --old-machines-off`)
+	ErrNeedsVouch   = errors.New(`the ledger needs a silent replica back, or a vouch: see "Vouch for a disk" in the ledger's guide`)
 )
 
 // These pass by themselves, as a rule.
 var (
 	errOtherKeys = errors.New("the replicas' directories give them different keys: if a machine was replaced, stop the old one")
 	errUnfilled  = errors.New("it has not caught up, so it cannot make a majority with a disk that is vouched for")
+	errSilent    = errors.New("it waits for every replica that votes to answer")
 )
 
 // estranged reports whether two disks' founders are those of different histories. A disk that has none yet is of any.
@@ -35,27 +40,14 @@ func related(a, b []uint64) bool {
 	return slices.ContainsFunc(a, func(life uint64) bool { return slices.Contains(b, life) })
 }
 
-// A Past is what a replica knows of its disk, beside what is in the log.
-type Past struct {
-	Founders []uint64         // Which history of the ledger it is of: see estranged.
-	Unfilled bool             // The disk began empty, and has not yet satisfied the restart rule.
-	SetAside raftlog.Position // While it is unfilled: how far the logs that it set aside as corrupt may go.
-}
-
-// Marks keeps a Past on disk. Its methods run in jobs, and what they write is durable when they return.
-type Marks interface {
-	MarkFounders([]uint64) error
-	MarkFilled() error
-}
-
 // objection says why an answer cannot count, or is nil.
 func (g *Group) objection(m *Standing) error {
 	switch {
-	case m.Keys != g.Keys && m.Keys != noKeys:
+	case m.Keys != g.Keys:
 		return errOtherKeys
-	case estranged(g.Founders, m.Founders):
+	case estranged(g.block.Past.Founders, m.Past.Founders):
 		return ErrOtherHistory
-	case g.Vouched && m.Unfilled:
+	case g.Vouched && m.Past.Unfilled:
 		return errUnfilled
 	case g.Vouched && m.incarnationOf(g.id) != 0 && m.incarnationOf(g.id) != g.incarnation():
 		return ErrVouchOutlived
@@ -63,120 +55,161 @@ func (g *Group) objection(m *Standing) error {
 	return nil
 }
 
-// misgiving says why a whole round of answers is not enough, or is nil.
-func (g *Group) misgiving(best raftlog.Position) error {
-	if best.Behind(g.Log.End()) {
-		best = g.Log.End()
-	}
-	lost := best.Behind(g.SetAside)
-	for i, p := range g.peers {
-		// Our founders may be newer than the answer, if the survey began again while they were being written.
-		if estranged(g.Founders, p.standing.Founders) {
-			return fmt.Errorf("comparing with %s: %w", p.name, ErrOtherHistory)
-		}
-		for _, earlier := range g.peers[:i] {
-			if estranged(p.standing.Founders, earlier.standing.Founders) {
-				return fmt.Errorf("comparing %s with %s: %w", earlier.name, p.name, ErrOtherHistory)
-			}
-		}
-		lost = lost || best.Behind(p.standing.SetAside)
-	}
-	if g.majorityUnfilled() && lost {
-		return ErrSetAside
-	}
-	if g.replacesMajority() && !g.OldMachinesOff {
-		return ErrMajorityNew
-	}
-	if g.amongPaused() {
-		return ErrPeersPaused
-	}
-	return g.awaitSalvage(best)
+// A census is what a round of answers shows, with this replica's own.
+type census struct {
+	disks []*Standing // By ID less one. A silent replica's is nil.
+	view  roster.View
+	best  raftlog.Position
 }
 
-// blank reports whether a disk is new, and has not yet got through a survey of a ledger that has had a leader.
-func blank(term uint64, past Past) bool { return term == 0 && past.SetAside == raftlog.Position{} }
-
-// replacesMajority reports whether this is one of a majority of new disks, in a history that began without it.
-// The old machines may only be cut off. They would then go on, as they must when the others have failed.
-func (g *Group) replacesMajority() bool {
-	blanks := 1
+func (g *Group) census() census {
+	c := census{disks: make([]*Standing, len(g.Replicas))}
+	c.disks[g.id-1] = g.standing()
 	for _, p := range g.peers {
-		if blank(p.standing.Term, p.standing.Past) {
-			blanks++
+		c.disks[p.id-1] = p.standing
+	}
+	for _, m := range c.disks {
+		if m != nil {
+			c.view = c.view.Merge(m.View)
+			if c.best.Behind(m.End) {
+				c.best = m.End
+			}
 		}
 	}
-	return g.begunWithout() && blank(g.Term(), g.Past) && 2*blanks > len(g.Replicas)
+	return c
+}
+
+// count says how many of those that have answered meet a condition.
+func (c *census) count(meets func(id uint64, m *Standing) bool) (n int) {
+	for i, m := range c.disks {
+		if m != nil && meets(uint64(i+1), m) {
+			n++
+		}
+	}
+	return n
+}
+
+// running is how many of the replicas that vote are in raft.
+func (c *census) running() int {
+	return c.count(func(id uint64, m *Standing) bool { return m.Sure && !c.view.Skips(id) })
+}
+
+// beginning reports whether the operator has said that a history begins here, so that empty disks are no loss.
+func (c *census) beginning() bool {
+	return c.count(func(_ uint64, m *Standing) bool { return m.FirstStart }) == len(c.disks) ||
+		c.count(func(_ uint64, m *Standing) bool { return m.Past.Restored }) > 0
+}
+
+// misgiving says why a whole round of answers is not enough, or is nil.
+func (g *Group) misgiving(c *census) error {
+	for i, m := range c.disks {
+		for j, earlier := range c.disks[:i] {
+			if m != nil && earlier != nil && estranged(m.Past.Founders, earlier.Past.Founders) {
+				return fmt.Errorf("comparing %s with %s: %w", g.Replicas[j], g.Replicas[i], ErrOtherHistory)
+			}
+		}
+	}
+	if !c.beginning() {
+		if why := g.loss(c); why != nil {
+			return why
+		}
+		if g.mayHaveRivals(c) && !g.OldMachinesOff {
+			return ErrMoved
+		}
+	}
+	return g.awaitSalvage(c.best)
+}
+
+// loss says why the disks may lack something that was confirmed, or is nil. The ledger is whole if a majority have their
+// own logs, even ones that they set aside. It is also whole if a voter is still running, and the empty ones were never a quorum by themselves.
+func (g *Group) loss(c *census) error {
+	filled := c.count(func(_ uint64, m *Standing) bool { return !m.Past.Unfilled })
+	emptyVoters := c.count(func(id uint64, m *Standing) bool { return m.Past.Unfilled && !c.view.Skips(id) })
+	setAside := c.count(func(_ uint64, m *Standing) bool { return m.Past.Unfilled && m.SetAside.Index > 0 })
+	switch {
+	case g.majority(filled), !g.majority(emptyVoters) && c.running() > 0:
+		return nil
+	case c.count(func(_ uint64, m *Standing) bool { return c.best.Behind(m.SetAside) }) > 0:
+		return ErrSetAside
+	case !g.majority(filled + setAside):
+		return ErrNotWhole
+	}
+	return nil
+}
+
+// mayHaveRivals reports whether this disk has moved, and too few of the peers that vote have stayed to keep the old
+// machines out. Those may only be cut off, and would then go on, or answer the survey of a peer that has lost its disk.
+func (g *Group) mayHaveRivals(c *census) bool {
+	ranAt := func(here bool) int {
+		return c.count(func(id uint64, m *Standing) bool {
+			return c.view.Counts(id) && m.RanAt != 0 && (m.RanAt == g.block.Place) == here
+		})
+	}
+	if !g.block.Past.Moved || ranAt(true) > 0 && ranAt(false) == 0 {
+		return false // Its earlier process held the same lock.
+	}
+	stayed := c.count(func(id uint64, m *Standing) bool { return !m.Past.Moved && c.view.Counts(id) })
+	return g.majority(len(g.Replicas) - stayed)
 }
 
 // hesitate notes why this replica stays out, and tells the operator now and then.
 func (g *Group) hesitate(why error) {
 	g.doubt = why
+	g.complain(why)
+}
+
+func (g *Group) complain(why error) {
 	if g.ticks >= g.complainTick {
 		g.complainTick = g.ticks + complainTicks
-		slog.Error("cannot rejoin", "cause", why)
+		slog.Error("cannot take part", "cause", why)
 	}
 }
 
-// Doubt is the last thing that a starting or waking replica found wrong with its peers' answers, or nil.
+// Doubt says what keeps this replica from voting, if that is more than having to catch up.
 func (g *Group) Doubt() error {
-	if g.doubt == nil && g.waking != nil {
-		return g.waking.why
+	switch w := g.waking; {
+	case g.doubt != nil:
+		return g.doubt
+	case w != nil && w.rivalled():
+		return ErrRival
+	case w != nil && g.ticks-w.tick > graceTicks:
+		return ErrPaused
+	case w == nil && g.survey != nil && g.copy == nil && g.ticks-g.surveyTick >= graceTicks:
+		return g.silence()
+	case g.stranded():
+		return fmt.Errorf("the peers that answer were demoted, so %w", ErrNeedsVouch)
+	case g.raft != nil && !g.counts(g.id):
+		return ErrDemoted
 	}
-	return g.doubt
+	return nil
+}
+
+// silence names the peers that a survey waits for, and says whether anything but their return can end the wait.
+func (g *Group) silence() error {
+	c := g.census()
+	silent, filled := g.silent(&c), c.count(func(_ uint64, m *Standing) bool { return !m.Past.Unfilled })
+	switch names := strings.Join(silent, ", "); {
+	case len(silent) == 0:
+		return nil
+	case !g.Vouched && !g.block.Past.Unfilled && g.majority(filled) && !g.majority(c.running()):
+		return fmt.Errorf("there is no answer from %s, so %w", names, ErrNeedsVouch)
+	default:
+		return fmt.Errorf("there is no answer from %s, and %w", names, errSilent)
+	}
 }
 
 // takeFounders puts the disk's founders on it, ahead of any entry, and then goes on with the survey.
-func (g *Group) takeFounders() {
-	founders := []uint64{g.life}
-	for _, p := range g.peers {
-		founders = append(append(founders, p.standing.Life), p.standing.Founders...)
+func (g *Group) takeFounders(c *census) {
+	var founders []uint64
+	for _, m := range c.disks {
+		if m != nil {
+			founders = append(append(founders, m.Life), m.Past.Founders...)
+		}
 	}
 	slices.Sort(founders)
-	g.keepFounders(slices.Compact(founders))
-}
-
-func (g *Group) keepFounders(founders []uint64) {
-	g.founding = true
-	g.do(func() error { return g.Marks.MarkFounders(founders) }, func() {
-		g.Founders, g.founding = founders, false
-		if g.survey != nil {
-			g.concludeSurvey()
-		}
-	})
-}
-
-// lacksFounders reports whether this replica rejoined without any, as it does beside a peer of an earlier release.
-func (g *Group) lacksFounders() bool {
-	return len(g.Founders) == 0 && g.survey == nil && !g.founding
-}
-
-// askFounders looks out for the last peer's upgrade. That one takes founders, and this process is among them.
-func (g *Group) askFounders() {
-	if g.lacksFounders() {
-		for _, p := range g.peers {
-			g.Out.Send(p.name, &Survey{})
-		}
-	}
-}
-
-// inheritFounders is for when every peer has founders from an upgrade that was undone, so that none will take new ones.
-// It takes them all, as a restart would. Each peer was in raft when it answered, so they are of this history.
-func (g *Group) inheritFounders(from *peer, theirs []uint64) {
-	from.founders = theirs
-	founders := []uint64{g.life}
-	for _, p := range g.peers {
-		if len(p.founders) == 0 {
-			return
-		}
-		founders = append(founders, p.founders...)
-	}
-	slices.Sort(founders)
-	g.keepFounders(slices.Compact(founders))
-}
-
-// markFilled lets the disk be vouched for, once all that it has copied is synced.
-func (g *Group) markFilled() {
+	g.block.Past.Founders, g.blockDirty, g.founding = slices.Compact(founders), true, true
 	g.afterSync(func() {
-		g.do(g.Marks.MarkFilled, func() { g.Unfilled, g.SetAside = false, raftlog.Position{} })
+		g.founding = false
+		g.concludeSurvey()
 	})
 }

@@ -6,10 +6,10 @@ import (
 	"io"
 	"log"
 	"math"
-	"slices"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
 	"example.com/relay/internal/ledger/raftlog"
 )
@@ -73,33 +73,6 @@ func (g *Group) Propose(data []byte) uint64 {
 	return g.Log.End().Index
 }
 
-// AllRead reports whether every other replica has said, on its present link, that it can read entries of some version.
-// One that is down has not, since it may come back as an earlier release.
-func (g *Group) AllRead(version uint64) bool {
-	for _, p := range g.peers {
-		if p.format < version {
-			return false
-		}
-	}
-	return true
-}
-
-// LinkedRead is AllRead for only those that have spoken on their present links.
-func (g *Group) LinkedRead(version uint64) bool {
-	return !slices.ContainsFunc(g.peers, func(p *peer) bool { return p.linked && p.format < version })
-}
-
-// MostRead reports whether this replica and those that say they can read entries of some version are a majority.
-func (g *Group) MostRead(version uint64) bool {
-	readers := 1
-	for _, p := range g.peers {
-		if p.format >= version {
-			readers++
-		}
-	}
-	return 2*readers > len(g.Replicas)
-}
-
 // barriers counts the read barriers of one term.
 type barriers struct {
 	raised, confirmed uint64
@@ -130,7 +103,8 @@ func (g *Group) drainRaft() {
 			g.Log.SetVote(ready.GetTerm(), ready.GetVote())
 			g.commit = ready.GetCommit()
 		}
-		g.Log.Append(ready.Entries)
+		g.append(ready.Entries)
+		g.view.Committed(g.commit)
 		if ready.SoftState != nil {
 			g.changeRole(ready.SoftState)
 		}
@@ -158,13 +132,24 @@ func (g *Group) peer(id uint64) *peer {
 }
 
 func (g *Group) sendRaft(to *peer, m *Raft) {
-	m.From, m.To, m.Format = g.incarnation(), g.Log.Incarnation(to.id), g.Format
-	m.Setback = g.Setback()
-	if m.kind() == pb.MsgHeartbeat {
-		m.Clock = g.read(g.agreed, g.now)
+	kind := m.kind()
+	m.Incarnations, m.Roster = g.block.Incarnations, g.view.Settled.At
+	if kind != pb.MsgApp && kind != pb.MsgAppResp {
+		m.Place = g.block.Place
 	}
-	switch kind := m.kind(); {
+	switch end := g.Log.End(); {
+	case kind == pb.MsgHeartbeat:
+		m.Clock = g.read(g.agreed, g.now)
+	case kind == pb.MsgAppResp && !m.Reject && end.Term == m.Term:
+		// Only this leader made that entry, so the whole log is its own. It need not send again what was copied.
+		m.At.Index = max(m.At.Index, end.Index)
+	}
+	switch {
 	case (kind == pb.MsgApp || kind == pb.MsgHeartbeat) && (g.deaf() || g.stuck()):
+	case (kind == pb.MsgApp || kind == pb.MsgSnap) && !g.counts(to.id):
+	case kind == pb.MsgApp && g.heavyProbe(to, m):
+		m.Entries = nil
+		g.Out.Send(to.name, m)
 	case kind == pb.MsgApp && len(m.Entries) == 0:
 		// Raft sends one at each commit, which would double the followers'
 		// wake-ups for news that the next append brings. A few are needed, to
@@ -190,6 +175,24 @@ func (g *Group) sendRaft(to *peer, m *Raft) {
 	}
 }
 
+// maxProbe is what a leader's usual first append to a follower fits in.
+const maxProbe = 16 << 10
+
+// heavyProbe reports whether an append is large, and only a guess at where the follower's log ends. Raft repeats
+// that for each answer to a heartbeat, and those come in bursts over a slow line. It is as good a question without its entries.
+func (g *Group) heavyProbe(to *peer, m *Raft) (probing bool) {
+	size := 0
+	for _, e := range m.Entries {
+		size += len(e.Data)
+	}
+	if size > maxProbe {
+		g.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+			probing = probing || id == to.id && p.State == tracker.StateProbe
+		})
+	}
+	return probing
+}
+
 // spare reports whether commits have lately done without a follower. Its
 // appends can then wait for company, and share a wake-up and a sync. If another
 // falters, this one's acknowledgement counts, and it is no longer spare.
@@ -207,10 +210,19 @@ func (g *Group) stepRaft(from *peer, m *Raft) {
 	if g.raft == nil || g.fenced(from, m) || g.waking != nil || !g.plausible(m) {
 		return
 	}
-	from.spokeTick, from.spokeAs, from.format = g.ticks, m.From, m.Format
-	from.linked = true
-	g.noteSetback(m.Setback)
+	from.spokeTick, from.spokeAs = g.ticks, of(m.Incarnations, from.id)
+	g.raisePeers(m.Incarnations)
+	if m.Place != 0 && m.Place != of(g.block.Places, from.id) {
+		g.block.Places, g.blockDirty = with(g.block.Places, from.id, m.Place), true
+	}
+	g.hearRoster(m.Roster)
 	g.hearClock(from, m)
+	if raft.IsResponseMsg(m.kind()) && !g.counts(from.id) {
+		return
+	}
+	if m.kind() == pb.MsgAppResp && !m.Reject {
+		from.answerTick = g.ticks
+	}
 	if m.kind() == pb.MsgAppResp && !m.Reject && m.Term == g.Term() && (from.acked.Term < m.Term || from.acked.Index < m.At.Index) {
 		from.acked = raftlog.Position{Index: m.At.Index, Term: m.Term}
 	}
@@ -218,7 +230,7 @@ func (g *Group) stepRaft(from *peer, m *Raft) {
 	case kind == pb.MsgSnap:
 		if current && !g.leading && m.At.Index > g.commit && !g.Log.Has(m.At) {
 			// Only an entry of the leader's own term shows that a log agrees with the leader's.
-			g.startCopy(from, raftlog.Position{Index: m.At.Index, Term: m.Term})
+			g.startCopy(from, raftlog.Position{Index: m.At.Index, Term: m.Term}, false)
 		}
 		return
 	case kind == pb.MsgHeartbeat && current && m.Commit > g.Log.End().Index:
@@ -232,8 +244,6 @@ func (g *Group) stepRaft(from *peer, m *Raft) {
 				g.stepRaft(from, m)
 			}
 		})
-		return
-	case kind == pb.MsgPreVote && g.passesOver(m):
 		return
 	case kind == pb.MsgPreVote && !g.hearPreVote(from, m), kind == pb.MsgPreVoteResp && !m.Reject && !g.asking:
 		return

@@ -6,13 +6,12 @@ import (
 	"log/slog"
 	"slices"
 
-	"example.com/relay/internal/ledger/raftlog"
 	"example.com/relay/protocol"
 )
 
 // An old disk looks like any other, so every start is suspect. Whatever this
 // replica has promised and forgotten, a vote or an entry, it promised to a peer
-// that had it on disk. So it surveys them all, and stays out of raft until it has
+// that had it on disk. So it surveys all who vote, and stays out of raft until it has
 // made good the most that it could have promised. docs/ledger.md has the argument.
 
 // ErrGenesis stops a new replica whose settings are not those of its peers.
@@ -21,6 +20,8 @@ var ErrGenesis = errors.New("the replicas' [ledger] settings, or their lists of 
 const (
 	surveyTicks   = 5
 	complainTicks = 100
+	// graceTicks is time for a peer that can be done without to make a link, and answer.
+	graceTicks = 15
 )
 
 type survey struct {
@@ -32,14 +33,14 @@ type survey struct {
 
 func (g *Group) startSurvey() {
 	g.leave()
-	g.copy = nil
+	g.copy, g.surveyTick = nil, g.ticks
 	g.askAll(nil)
 }
 
 func (g *Group) askAll(lives []uint64) {
 	g.survey = &survey{nonce: g.nonce(), tick: g.ticks, lives: lives}
 	for _, p := range g.peers {
-		p.standing, p.doubted = nil, false
+		p.standing = nil
 		g.ask(p)
 	}
 	g.concludeSurvey()
@@ -70,60 +71,50 @@ func (g *Group) KeptKeys(keys protocol.Hash) { g.keptKeys = keys }
 
 func (g *Group) nonce() uint64 { return g.Random.Uint64() | 1 }
 
+// tickSurvey asks even those that have answered, since they may have demoted the one that has not.
 func (g *Group) tickSurvey() {
-	if g.survey == nil || g.waking != nil {
+	if g.survey == nil || g.waking != nil || g.copy != nil || (g.ticks-g.survey.tick)%surveyTicks != 0 {
 		return
 	}
-	waited := g.ticks - g.survey.tick
-	if g.survey.spent && waited%surveyTicks == 0 {
+	if why := g.Doubt(); why != nil {
+		g.complain(why)
+	}
+	if g.survey.spent {
 		g.askAll(nil)
 		return
 	}
 	for _, p := range g.peers {
-		if p.standing == nil && waited%surveyTicks == 0 {
-			g.ask(p)
-		}
-		if p.standing == nil && !p.doubted && waited%complainTicks == 0 {
-			g.complain(p)
-		}
+		g.ask(p)
 	}
-}
-
-func (g *Group) complain(silent *peer) {
-	const rule = "cannot rejoin until every replica answers, or an operator vouches for this disk"
-	switch {
-	case g.Vouched:
-		slog.Warn("cannot rejoin, even on an operator's word, until a majority of the replicas are in touch", "silent", silent.name)
-	case g.Unfilled:
-		slog.Warn(rule, "silent", silent.name, "but", "this disk began empty and has not caught up, so a vouch will be refused")
-	default:
-		slog.Warn(rule, "silent", silent.name)
-	}
+	g.concludeSurvey()
 }
 
 // answerSurvey answers even while this replica is itself starting, or a ledger
 // would never recover from a power cut.
 func (g *Group) answerSurvey(p *peer, m *Survey) {
-	if !m.Vouched || m.accountsFor(g.Log.Incarnation(p.id)) {
-		g.Log.RaiseIncarnation(p.id, m.Incarnation)
+	if !m.Vouched || m.accountsFor(g.known(p.id)) {
+		g.raise(p.id, m.Incarnation)
 	}
-	standing := &Standing{
-		Nonce: m.Nonce, Life: g.life, Genesis: g.Genesis, Term: g.Term(), End: g.Log.End(), Leading: g.leading,
-		Keys: g.keptKeys, Past: g.Past, Incarnations: g.Log.Incarnations(), Vouched: g.Vouched, Remains: g.bestRemains().End(),
-		Sure: g.raft != nil && g.waking == nil, Heard: g.heard(p), Paused: g.survey == nil && g.waking != nil,
-	}
+	standing := g.standing()
+	standing.Nonce, standing.Heard, standing.RanAt = m.Nonce, g.heard(p), of(g.block.Places, p.id)
 	g.afterSync(func() { g.Out.Send(p.name, standing) })
+}
+
+func (g *Group) standing() *Standing {
+	return &Standing{
+		Life: g.life, Genesis: g.Genesis, Term: g.Term(), End: g.Log.End(), Leading: g.leading, Keys: g.keptKeys,
+		Past: g.block.Past, FirstStart: g.FirstStart && g.applied.Index == 0, SetAside: g.setAside(), Remains: g.bestRemains().End(), View: g.view,
+		Incarnations: g.block.Incarnations, Vouched: g.Vouched, Sure: g.raft != nil && g.waking == nil,
+	}
 }
 
 func (g *Group) hearStanding(p *peer, m *Standing) {
 	switch {
 	case g.waking != nil:
 		g.hearWaking(p, m)
-	case g.lacksFounders() && slices.Contains(m.Founders, g.life):
-		g.keepFounders(m.Founders)
-	case g.lacksFounders() && m.Sure && m.Genesis == g.Genesis:
-		g.inheritFounders(p, m.Founders)
-	case g.survey == nil || m.Nonce != g.survey.nonce || p.standing != nil:
+	case g.leading:
+		g.hearRoll(p, m)
+	case g.survey == nil || m.Nonce != g.survey.nonce || g.copy != nil:
 	case m.Genesis == g.Genesis:
 		g.countStanding(p, m)
 	case g.Log.End().Index == 0:
@@ -136,8 +127,7 @@ func (g *Group) hearStanding(p *peer, m *Standing) {
 
 func (g *Group) countStanding(p *peer, m *Standing) {
 	if why := g.objection(m); why != nil {
-		p.doubted = true // It will be asked again.
-		g.hesitate(fmt.Errorf("comparing with %s: %w", p.name, why))
+		g.doubtAnswer(p, why)
 		return
 	}
 	known := m.incarnationOf(g.id)
@@ -146,83 +136,108 @@ func (g *Group) countStanding(p *peer, m *Standing) {
 		g.askAll(nil)
 		return
 	}
-	g.Log.NoteIncarnation(g.confirmedSlot(), known) // To lose it can only have a vouch refused.
-	g.noteSetback(protocol.Instant(m.incarnationOf(g.setbackSlot())))
+	if known > g.block.Confirmed {
+		g.block.Confirmed, g.blockDirty = known, true
+	}
 	p.standing = m
 	g.concludeSurvey()
+}
+
+// answered returns the peers whose answers count.
+func (g *Group) answered() []*peer {
+	return slices.DeleteFunc(slices.Clone(g.peers), func(p *peer) bool { return p.standing == nil })
+}
+
+// silent names the peers that the survey cannot do without, and has no answer from.
+func (g *Group) silent(c *census) (names []string) {
+	for _, p := range g.peers {
+		if p.standing == nil && !c.view.Skips(p.id) {
+			names = append(names, p.name)
+		}
+	}
+	return names
 }
 
 // concludeVouched needs only a majority, as raft would. Their answers show that the disk is of the ledger's own history.
 func (g *Group) concludeVouched() {
 	g.siftAnswers()
-	answered := 1
-	for _, p := range g.peers {
-		if p.standing != nil {
-			answered++
-		}
+	c := g.census()
+	if !g.majority(1 + len(g.answered())) {
+		return
 	}
-	if 2*answered > len(g.Replicas) {
-		g.noteSetback(g.now) // Nothing can check the vouch.
-		g.rejoin(false)
+	g.view.Settle(c.view.Settled)
+	g.overruled = !g.majority(c.count(func(id uint64, _ *Standing) bool { return g.view.Counts(id) }))
+	if g.overruled && g.ticks-g.surveyTick < graceTicks {
+		g.overruled = false // A voter may only be slower to answer.
+		return
 	}
+	g.rejoin(false)
 }
 
 func (g *Group) concludeSurvey() {
 	switch {
-	case g.founding:
+	case g.survey == nil || g.survey.spent || g.founding || g.copy != nil || g.waking != nil:
 		return
 	case g.Vouched:
 		g.concludeVouched()
 		return
 	}
-	term, leaderless := g.Term(), true
-	var best *peer
-	var end raftlog.Position // Of its log.
-	var lives []uint64
-	for _, p := range g.peers {
-		if p.standing == nil {
-			return
-		}
-		term, leaderless = max(term, p.standing.Term), leaderless && !p.standing.Leading
-		lives = append(lives, p.standing.Life)
-		if best == nil || end.Behind(p.standing.End) {
-			best, end = p, p.standing.End
-		}
+	c := g.census()
+	if len(g.silent(&c)) > 0 {
+		return
+	}
+	// If every voter has restarted, a demoted peer may be the only one that could show their disks to be old.
+	if len(g.answered()) < len(g.peers) && c.running() == 0 && g.ticks-g.surveyTick < graceTicks {
+		return
 	}
 	// Where two replicas may be empty at once, one peer can answer while empty and
 	// recover before the next is emptied. Two rounds with no restart between them
 	// show that there was a moment when all who answered were running.
-	if len(g.Replicas) > 3 && !slices.Equal(lives, g.survey.lives) {
+	if lives := g.lives(&c); len(g.Replicas) > 3 && !slices.Equal(lives, g.survey.lives) {
 		g.askAll(lives)
 		return
 	}
-	if why := g.misgiving(end); why != nil {
+	if why := g.misgiving(&c); why != nil {
 		g.survey.spent = true
 		g.hesitate(why)
 		return
 	}
-	if !g.siftAnswers() {
-		return
+	switch {
+	case !g.siftAnswers():
+		g.concludeSurvey()
+	case len(g.block.Past.Founders) == 0 && len(g.peers) > 0:
+		g.takeFounders(&c)
+	default:
+		g.makeGood(&c)
 	}
-	// A peer of an earlier release may have founders from an upgrade that was undone, which it cannot report.
-	earlier := slices.ContainsFunc(g.peers, func(p *peer) bool { return p.standing.Keys == noKeys })
-	if earlier && !g.dated {
-		g.dateIncarnation()
-		g.askAll(nil)
-		return
+}
+
+// lives are those of the peers that the survey needs.
+func (g *Group) lives(c *census) (lives []uint64) {
+	for _, p := range g.peers {
+		if !c.view.Skips(p.id) {
+			lives = append(lives, p.standing.Life)
+		}
 	}
-	if len(g.Founders) == 0 && len(g.peers) > 0 && !earlier {
-		g.takeFounders()
-		return
-	}
-	if g.majorityUnfilled() && g.begunWithout() {
-		g.noteSetback(g.now)
+	return lives
+}
+
+// makeGood takes the highest term and the best log that the survey found.
+func (g *Group) makeGood(c *census) {
+	term, leaderless := g.Term(), true
+	var source *peer
+	for _, p := range g.answered() {
+		term, leaderless = max(term, p.standing.Term), leaderless && !p.standing.Leading
+		// Of equal logs, one that was being copied is the best.
+		if p.standing.End == c.best && (source == nil || g.progress != nil && g.progress.source == p) {
+			source = p
+		}
 	}
 	g.doubt = nil
 	g.adopt(term)
-	if g.Log.End().Behind(end) {
-		g.startCopy(best, end)
-		g.copy.leaderless = leaderless
+	g.view.Settle(c.view.Settled)
+	if g.Log.End().Behind(c.best) {
+		g.startCopy(source, c.best, leaderless)
 	} else {
 		g.rejoin(leaderless)
 	}
@@ -242,14 +257,13 @@ func (g *Group) rejoin(leaderless bool) {
 	if g.survey != nil {
 		if !g.salvage() {
 			g.copy, g.survey.spent = nil, true
-			g.noteSetback(g.now) // If the operator gives that log up, the next start finds no trace of it.
 			g.hesitate(ErrSetAside)
 			return
 		}
 		g.Remains = nil
 		g.joinedAt, g.Vouched, g.doubt = g.Log.End(), false, nil
-		if g.Unfilled {
-			g.markFilled()
+		if past := &g.block.Past; past.Unfilled || past.Moved {
+			past.Unfilled, past.Moved, g.blockDirty = false, false, true
 		}
 	}
 	g.join(leaderless)

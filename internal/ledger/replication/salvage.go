@@ -17,15 +17,28 @@ import (
 type Remains struct {
 	*raftlog.Log
 	Founders []uint64 // Of the disk that it was on, if they are known.
-	Unsure   bool     // Their file is damaged, so they can show that the log is of this history, but not that it is of another.
+	Damaged  bool     // It may have gone any distance beyond what can be read.
 }
 
 // bestRemains are those that go furthest, unless they are of another history. Their log is empty if there are none.
 func (g *Group) bestRemains() Remains {
 	best := Remains{Log: new(raftlog.Log)}
 	for _, r := range g.Remains {
-		if best.End().Behind(r.End()) && (r.Unsure || !estranged(g.Founders, r.Founders)) {
+		if best.End().Behind(r.End()) && !estranged(g.block.Past.Founders, r.Founders) {
 			best = r
+		}
+	}
+	return best
+}
+
+// setAside is how far the logs that were set aside may go. So an operator gives up on one by moving its folder away.
+func (g *Group) setAside() (best raftlog.Position) {
+	for _, r := range g.Remains {
+		if r.Damaged {
+			return raftlog.Position{Index: math.MaxUint64, Term: math.MaxUint64}
+		}
+		if best.Behind(r.End()) {
+			best = r.End()
 		}
 	}
 	return best
@@ -35,7 +48,7 @@ func (g *Group) bestRemains() Remains {
 // So does our last entry that is not empty, which has the microsecond at which it was made. An earlier one would not
 // do, since a history that was restored from a backup begins like the one that was given up.
 func (g *Group) owns(r Remains) bool {
-	if len(r.Founders) > 0 && !r.Unsure || related(g.Founders, r.Founders) {
+	if related(g.block.Past.Founders, r.Founders) {
 		return true
 	}
 	if !r.Has(g.Log.End()) {
@@ -51,7 +64,7 @@ func (g *Group) owns(r Remains) bool {
 
 // awaitSalvage returns an error while a peer has yet to salvage a log that is better than any that this replica can have.
 func (g *Group) awaitSalvage(best raftlog.Position) error {
-	for _, p := range g.peers {
+	for _, p := range g.answered() {
 		if theirs := p.standing.Remains; best.Behind(theirs) && g.bestRemains().End().Behind(theirs) {
 			return fmt.Errorf("waiting for %s to salvage its log, since %w", p.name, ErrSetAside)
 		}
@@ -76,6 +89,6 @@ func (g *Group) salvage() bool {
 	if lastTerm, _ := r.Vote(); lastTerm > g.Term() {
 		g.adopt(lastTerm)
 	}
-	g.Log.Append(raftlog.Raft(after, r.After(after, math.MaxInt)))
+	g.append(raftlog.Raft(after, r.After(after, math.MaxInt)))
 	return true
 }

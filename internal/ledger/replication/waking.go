@@ -3,40 +3,40 @@ package replication
 import (
 	"errors"
 	"log/slog"
+	"maps"
 	"slices"
 	"time"
 )
 
-// Only a peer that answered a successor's survey can fence the old process. If a majority freeze and are all started
-// elsewhere, the old ones need no such peer. So a process that finds that it was paused hears nothing of raft's, and
-// puts off any survey, until it knows that it has not been replaced. A successor has asked every replica, so it is enough
-// to hear from them all, or from one that has been in raft all along.
+// Only a peer that knows of a successor can fence the old process. If a majority freeze and are all started elsewhere,
+// on their operator's word that they are off, the old ones need no such peer. So a process that finds that it was paused
+// hears nothing of raft's, and puts off any survey, until it has asked whether it has been replaced. It does not wait long for a
+// silent peer: a majority that are only cut off would not ask at all, so only the operator's word can rule both out.
 
 const (
 	// longPause is shorter than anybody takes to find that a machine has failed, and to start its replica elsewhere.
-	// A running replica can afford no less, since a false alarm stops a ledger that has one down.
 	longPause = 2 * time.Second
-	// startingPause is for one that is starting, and needs all its peers in any case.
+	// startingPause is for one that is starting, and loses nothing by a false alarm.
 	startingPause = time.Second
 	// rivalTicks is far longer than a running replica goes unheard by all the others.
 	rivalTicks = 150
 )
 
-// ErrPaused keeps out a process that may have been replaced, until the silent peer is back or its operator has acted.
-var ErrPaused = errors.New("it was paused, and so was every peer that answers: if it has not been started elsewhere meanwhile, restart it with --vouch")
-
-// ErrPeersPaused keeps out a disk that is empty or has lost its incarnations, which would otherwise make a ledger with processes that may have been replaced.
-var ErrPeersPaused = errors.New("a majority of the replicas were paused, and this disk is too new to know whether they have been replaced: see what they say")
+// ErrPaused keeps out a process that may have been replaced, until it is in touch with a majority.
+var ErrPaused = errors.New("it was paused, and too few peers answer to say that it has not been started elsewhere meanwhile")
 
 // ErrRival keeps a process from finishing a start that it began before another's, for as long as that one runs.
 var ErrRival = errors.New("it was paused while it was starting, and another process of this replica has lately been heard: if both are running, stop this one")
 
 // waking is the asking whether this process has been replaced.
 type waking struct {
-	nonce    uint64
-	tick     int     // When it began.
-	answered []*peer // Those that know of no other process.
-	why      error   // What it waits for, once that has taken a while.
+	nonce   uint64
+	tick    int            // When it began.
+	answers map[*peer]bool // Whether each that has answered has lately heard a rival.
+}
+
+func (w *waking) rivalled() bool {
+	return slices.Contains(slices.Collect(maps.Values(w.answers)), true)
 }
 
 // mayBeReplaced reports whether a gap between two readings of the clock calls for asking. A step of the clock looks the same.
@@ -49,7 +49,11 @@ func (g *Group) surveysAll() bool { return g.survey != nil && !g.Vouched }
 
 // wake begins to ask. The question has no incarnation, so it deposes nobody.
 func (g *Group) wake() {
-	g.waking = &waking{nonce: g.nonce(), tick: g.ticks}
+	g.waking = &waking{nonce: g.nonce(), tick: g.ticks, answers: map[*peer]bool{}}
+	g.askWaking()
+}
+
+func (g *Group) askWaking() {
 	for _, p := range g.peers {
 		g.Out.Send(p.name, &Survey{Nonce: g.waking.nonce})
 	}
@@ -58,65 +62,44 @@ func (g *Group) wake() {
 // tickWaking asks again, since a question may be lost, and a peer that was unsure may be so no longer.
 func (g *Group) tickWaking() {
 	w := g.waking
-	if w == nil || (g.ticks-w.tick)%surveyTicks != 0 {
-		return
-	}
-	if w.why == nil {
-		w.why = ErrPaused
-	}
-	if g.ticks-w.tick >= 2*surveyTicks && g.doubt == nil && g.ticks >= g.complainTick {
-		g.complainTick = g.ticks + complainTicks
-		slog.Warn("cannot go on", "cause", w.why)
-	}
-	for _, p := range g.peers {
-		g.Out.Send(p.name, &Survey{Nonce: w.nonce})
+	switch {
+	case w == nil || (g.ticks-w.tick)%surveyTicks != 0:
+	case g.ticks-w.tick >= graceTicks && g.majority(1+len(w.answers)) && !w.rivalled():
+		g.goOn()
+	default:
+		if why := g.Doubt(); why != nil && g.ticks >= g.complainTick {
+			g.complainTick = g.ticks + complainTicks
+			slog.Warn("cannot go on", "cause", why)
+		}
+		g.askWaking()
 	}
 }
 
 func (g *Group) hearWaking(p *peer, m *Standing) {
-	w, starting := g.waking, g.survey != nil
-	switch known := m.incarnationOf(g.id); {
-	case m.Nonce != w.nonce || m.Genesis != g.Genesis || estranged(g.Founders, m.Founders):
+	w, known := g.waking, m.incarnationOf(g.id)
+	if m.Nonce != w.nonce || m.Genesis != g.Genesis || estranged(g.block.Past.Founders, m.Past.Founders) {
 		return
-	case !starting && known > g.incarnation():
+	}
+	if g.survey == nil && known > g.incarnation() {
 		g.leave()
+		g.copy = nil
 		g.hesitate(ErrSuperseded)
 		return
-	case !starting && known == 0 && m.mayHaveForgotten():
-		return // It would have forgotten a successor too.
-	case g.surveysAll() && known != g.incarnation() && !g.lineage.accountsFor(m.Heard):
-		// A higher incarnation alone may be an earlier process's, which an old disk has forgotten.
-		w.why, w.answered = ErrRival, slices.DeleteFunc(w.answered, func(q *peer) bool { return q == p })
-		return
 	}
-	if !slices.Contains(w.answered, p) {
-		w.answered = append(w.answered, p)
-	}
+	// A higher incarnation alone may be an earlier process's, which an old disk has forgotten.
+	w.answers[p] = g.surveysAll() && known != g.incarnation() && !g.lineage.accountsFor(m.Heard)
 	// Followers do not hear each other, so a start must ask all its peers about a rival.
-	sure := m.Sure && !g.superseded(p, m.incarnationOf(p.id)) && !g.surveysAll()
-	if !sure && len(w.answered) < len(g.peers) {
-		return
-	}
-	g.waking = nil
-	if starting && g.copy == nil {
-		g.askAll(nil) // The answers so far are from before the pause.
+	sure := m.Sure && g.view.Counts(p.id) && !g.superseded(p, m.incarnationOf(p.id)) && !g.surveysAll()
+	if (sure || len(w.answers) == len(g.peers)) && !w.rivalled() {
+		g.goOn()
 	}
 }
 
-// mayHaveForgotten reports whether a disk that knows no incarnation of a peer may once have. One that has founders
-// has been through a survey with incarnations. One that is filled and has none is as an earlier release left it.
-func (p Past) mayHaveForgotten() bool { return p.Unfilled || len(p.Founders) > 0 }
-
-// amongPaused reports whether a majority wait to hear that they were not replaced, and this disk cannot tell them.
-// If it filled itself from them and joined raft, they would take its word.
-func (g *Group) amongPaused() bool {
-	paused := 0
-	for _, p := range g.peers {
-		if p.standing.Paused && g.Log.Incarnation(p.id) == 0 {
-			paused++
-		}
+func (g *Group) goOn() {
+	g.waking = nil
+	if g.survey != nil && g.copy == nil {
+		g.askAll(nil) // The answers so far are from before the pause.
 	}
-	return g.mayHaveForgotten() && 2*paused > len(g.Replicas)
 }
 
 // heard is the incarnation of a peer that has lately spoken in raft, or zero.

@@ -1,0 +1,162 @@
+package replication
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"example.com/relay/internal/ledger/raftlog"
+	"example.com/relay/internal/ledger/roster"
+	"example.com/relay/protocol/wire"
+)
+
+// A starting replica must hear from every peer that counts, so a leader demotes one that would not answer it.
+// A demoted replica gets only heartbeats. It is promoted as soon as it answers, and catches up afterwards:
+// the quorum does not grow with it, and until then the ledger cannot spare another.
+
+const (
+	// rollTicks is how long a follower may acknowledge nothing before its leader asks it what a starting replica would.
+	rollTicks = 20
+	// demoteTicks is long, since a replica that comes back after it cannot stand in for another that has failed meanwhile.
+	// With a failover before it, it is still under ten seconds.
+	demoteTicks = 60
+)
+
+// ErrDemoted says that a replica has caught up, and does not yet vote.
+var ErrDemoted = errors.New("it was demoted while it was out of touch, and waits for a leader to promote it")
+
+// counts reports whether a replica's votes and acknowledgements do.
+func (g *Group) counts(id uint64) bool { return g.overruled || g.view.Counts(id) }
+
+// Demoted names the replicas that do not count.
+func (g *Group) Demoted() (names []string) {
+	for i, name := range g.Replicas {
+		if !g.view.Counts(uint64(i + 1)) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// Voters names the others.
+func (g *Group) Voters() []string {
+	demoted := g.Demoted()
+	return slices.DeleteFunc(slices.Clone(g.Replicas), func(name string) bool { return slices.Contains(demoted, name) })
+}
+
+// Fragile reports whether demotions have left no voter to spare, so that each restart is an outage.
+func (g *Group) Fragile() bool {
+	demoted := len(g.Demoted())
+	return demoted > 0 && !g.majority(len(g.Replicas)-demoted-1)
+}
+
+func (g *Group) majority(replicas int) bool { return 2*replicas > len(g.Replicas) }
+
+// append adds to the log, in place of any entries at or after the first one's index.
+func (g *Group) append(entries []*pb.Entry) {
+	if len(entries) == 0 {
+		return
+	}
+	g.Log.Append(entries)
+	g.view.Truncate(entries[0].GetIndex() - 1)
+	for _, e := range entries {
+		g.readRecord(raftlog.Position{Index: e.GetIndex(), Term: e.GetTerm()}, e.Data)
+	}
+}
+
+func (g *Group) readRecord(at raftlog.Position, data []byte) {
+	if !roster.IsEntry(data) {
+		return
+	}
+	r, err := roster.Decode(data)
+	if err == nil && !r.IsOf(g.Replicas) {
+		err = wire.ErrTooNew
+	}
+	if err != nil {
+		g.do(func() error { return fmt.Errorf("reading the roster in entry %d: %w", at.Index, err) }, nil)
+		return
+	}
+	g.view.Append(roster.Record{At: at, Roster: r})
+}
+
+// keepRoster sees that the last committed record outlasts a restart, and the log that has it.
+func (g *Group) keepRoster() {
+	g.view.Committed(g.commit)
+	if g.view.Settled.At == g.block.Roster.At {
+		return
+	}
+	g.block.Roster, g.blockDirty = g.view.Settled, true
+	slog.Info("the roster has changed", "demoted", g.Demoted())
+}
+
+// hearRoster learns of a commit from any peer, since the leader that made it may have died before it told us.
+func (g *Group) hearRoster(settled raftlog.Position) {
+	if p := g.view.Pending; len(p) > 0 && p[0].At == settled {
+		g.view.Settle(p[0])
+	}
+}
+
+// hearRoll takes an answer to a leader's question as a sign of life, if a starting replica could count it.
+func (g *Group) hearRoll(p *peer, m *Standing) {
+	if m.Genesis == g.Genesis && g.objection(m) == nil && !g.superseded(p, m.incarnationOf(p.id)) {
+		p.answerTick = g.ticks
+	}
+}
+
+// tickRoster calls the roll, and proposes one change at a time.
+func (g *Group) tickRoster() {
+	if !g.Leading() || g.waking != nil {
+		return
+	}
+	present := func(p *peer) bool { return g.ticks-p.answerTick < rollTicks+2*surveyTicks }
+	voting := 1
+	for _, p := range g.peers {
+		if g.ticks-p.answerTick >= rollTicks && g.ticks%surveyTicks == 0 {
+			g.Out.Send(p.name, &Survey{})
+		}
+		if present(p) && g.view.Counts(p.id) {
+			voting++
+		}
+	}
+	if len(g.view.Pending) > 0 {
+		return
+	}
+	if i := slices.IndexFunc(g.peers, func(p *peer) bool { return present(p) && !g.view.Counts(p.id) }); i >= 0 {
+		g.proposeRoster(g.peers[i], false)
+		return
+	}
+	g.overruled = g.overruled && !g.majority(voting)
+	for _, p := range g.peers {
+		if g.view.Counts(p.id) && g.ticks-max(p.answerTick, g.ledTick) >= demoteTicks && g.majority(voting) {
+			slog.Warn("demoting a replica that does not answer", "replica", p.name)
+			g.proposeRoster(p, true)
+			g.raft.ReportUnreachable(p.id)
+			return
+		}
+	}
+}
+
+func (g *Group) proposeRoster(p *peer, demoted bool) {
+	g.Propose(roster.Of(g.Replicas, func(id uint64) bool { return id == p.id && demoted || id != p.id && !g.view.Counts(id) }).Entry())
+}
+
+// stranded reports whether this replica could make a majority only with some that were demoted.
+// It may not take them: the silent voter may be alive, and tell a restart from an old disk that they do not count.
+func (g *Group) stranded() bool {
+	if g.raft == nil || g.ticks-g.heardTick < quorumTicks {
+		return false
+	}
+	heard, counted := 1, 1
+	for _, p := range g.peers {
+		if g.ticks-p.spokeTick < quorumTicks {
+			heard++
+			if g.counts(p.id) {
+				counted++
+			}
+		}
+	}
+	return g.counts(g.id) && g.majority(heard) && !g.majority(counted)
+}

@@ -1,0 +1,87 @@
+// Package superblock is a replica's one state file: all that it knows of its disk and its peers, beside the log and the store.
+//
+// Its invariants:
+//
+//   - It is written before the log's first entry. A log with entries and no superblock is corrupt.
+//   - It is replaced whole, after the log's sync in the same job. So it never speaks of entries that are not durable,
+//     and nothing that waits for a sync leaves the replica before it is durable too.
+//   - Founders are set once, before the first entry. Only a restore, or an empty log, changes them.
+//   - Unfilled, Moved and Restored are set only while the replica is stopped. A running one only clears them.
+//   - Incarnations, Confirmed and the index of Roster never go down. Confirmed is at most the replica's own incarnation.
+//   - No checkpoint passes a record of the roster until Roster is that record, or a later one.
+package superblock
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/relay/internal/files"
+	"example.com/relay/internal/ledger/roster"
+	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
+)
+
+// Name is the file's, in the folder of the log.
+const Name = "superblock"
+
+// A Block is the file's contents. Its slices are replaced and never written to, so a copy can be saved while the replica runs on.
+type Block struct {
+	Genesis protocol.Hash // The digest of the settings, as the store has it. A running replica has its store locked.
+	Place   uint64        // The machine and folder that the disk is bound to. If zero, the next start binds it.
+	Past    Past
+
+	Incarnations []uint64 // The latest that is known of each replica, by ID less one.
+	Confirmed    uint64   // The last of this replica's own that a peer said it had.
+	Places       []uint64 // Where each peer last spoke from in raft, likewise.
+	Roster       roster.Record
+}
+
+func init() { wire.Stored[Block]("ledger replica's superblock", 1) }
+
+func (b *Block) Code(c *wire.Coder) {
+	c.Fields(&b.Genesis, &b.Place, &b.Past, &b.Incarnations, &b.Confirmed, &b.Places, &b.Roster)
+}
+
+// A Past is what a replica tells its peers of its disk.
+type Past struct {
+	Founders []uint64 // Which history of the ledger it is of.
+	Unfilled bool     // It began empty, and has not yet caught up.
+	Moved    bool     // It is new or was bound to another place, and has not rejoined since. An earlier process may run elsewhere.
+	Restored bool     // Its operator has begun an era on it, which a majority have yet to copy.
+}
+
+func (p *Past) Code(c *wire.Coder) { c.Fields(&p.Founders, &p.Unfilled, &p.Moved, &p.Restored) }
+
+// ErrDamaged means that neither of the file's two copies is sound.
+var ErrDamaged = errors.New("the superblock fails its checksum")
+
+// Write saves a block durably. The file has it twice, so that the founders of a disk which is set aside outlast a bad bit.
+func Write(disk vfs.FS, dir string, b *Block) error {
+	data := wire.Encode(b)
+	data = binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data))
+	if err := files.Replace(disk, disk.PathJoin(dir, Name), append(data, data...)); err != nil {
+		return fmt.Errorf("saving the superblock: %w", err)
+	}
+	return nil
+}
+
+// Read returns the block in a folder.
+func Read(disk vfs.FS, dir string) (Block, error) {
+	file, err := files.Read(disk, disk.PathJoin(dir, Name))
+	if err != nil {
+		return Block{}, err
+	}
+	for _, half := range [][]byte{file[:len(file)/2], file[len(file)/2:]} {
+		if n := len(half) - 4; n > 0 && crc32.ChecksumIEEE(half[:n]) == binary.BigEndian.Uint32(half[n:]) {
+			var b Block
+			if err := wire.Decode(half[:n], &b); err == nil || errors.Is(err, wire.ErrTooNew) {
+				return b, err
+			}
+		}
+	}
+	return Block{}, ErrDamaged
+}

@@ -1,0 +1,245 @@
+/*
+ * The restart rule, when a silent replica can be demoted and a survey skips it.
+ *
+ * Raft's quorum stays a majority of all N replicas. A record in the log only says
+ * whose votes and acknowledgements are not counted. restart.pml has the races
+ * within an election, an append and a copy, so here each of those is one step.
+ *
+ * Entries are numbered as they are written, and a log is the set of its entries.
+ * A later term's entries have higher numbers, so the greater log is the better.
+ */
+#ifndef N
+#define N 3
+#endif
+#ifndef ENTRIES
+#define ENTRIES 4 /* At most 7. Each is a record, or begins a term. */
+#endif
+#ifndef TERMS
+#define TERMS 2 /* After the first. */
+#endif
+#ifndef RESTARTS
+#define RESTARTS 1
+#endif
+#ifndef QUIET
+#define QUIET 1 /* Only the last so many replicas are ever demoted. */
+#endif
+#ifndef SHAKY
+#define SHAKY N /* Only the first so many restart. */
+#endif
+
+/* With TWIN or CLONE, replica 0 may be started elsewhere, and its old process goes on as process N. */
+#if defined(TWIN) || defined(CLONE)
+#define P (N + 1)
+#else
+#define P N
+#endif
+#define NAME(p) (p % N)
+
+#define ALL ((1 << N) - 1)
+#define HAS(set, j) (set >> j & 1)
+#define SIZE(s) (HAS(s, 0) + HAS(s, 1) + HAS(s, 2) + HAS(s, 3) + HAS(s, 4))
+#define MAJORITY(set) (2 * SIZE((set)) > N)
+#define MAX(a, b) (a > b -> a : b)
+#define UPTO(l, e) (l & (2 << e) - 1)
+#define CONTAINS(l, prefix) ((l & prefix) == prefix)
+#define LAST(l) ((l) > 127 -> 7 : ((l) > 63 -> 6 : ((l) > 31 -> 5 : ((l) > 15 -> 4 : ((l) > 7 -> 3 : ((l) > 3 -> 2 : ((l) > 1 -> 1 : 0)))))))
+
+#define FOLLOWER 0
+#define LEADER 1
+#define STARTING 2
+bool twin; /* Process N is running. */
+byte role[P] = { LEADER, FOLLOWER }; /* The replicas are alike, so replica 0 leads first. */
+byte log[P];
+byte term[P];    /* A term is named by its first entry. */
+byte settled[P]; /* The last record that it knows to be committed, or zero. */
+byte backers[P]; /* Who has acknowledged the whole of this leader's log. */
+byte fences;     /* The processes that know of the twin's successor, */
+byte since[P];   /* and the first entry that was written after each learnt of it. */
+
+byte written, records, away[8]; /* How many entries there are, which are records, and whom each leaves out. */
+byte committed;
+byte newest; /* The latest term. What a deposed leader writes is left out, to keep the numbers in order. */
+
+byte heard[P], best[P], pending[P]; /* Who has answered a survey, their best log, and the records that they have yet to see committed. */
+byte known[P]; /* The last record that any answer shows to be committed. */
+byte twins;    /* The surveys that the twin has answered. */
+byte lost, restarts, terms;
+bool moved;
+
+#define PENDING(p) (log[p] & records & ~((2 << settled[p]) - 1))
+
+/* A demotion is obeyed once it is appended, and a promotion once it is committed. */
+#if defined(OBEY_DEMOTION_LATE)
+#define UNCOUNTED(p) away[settled[p]]
+#elif defined(OBEY_PROMOTION_EARLY)
+#define UNCOUNTED(p) away[LAST(log[p] & records)]
+#else
+#define UNCOUNTED(p) (away[settled[p]] | away[LAST(PENDING(p))])
+#endif
+
+#ifdef QUORUM_OF_VOTERS
+#define QUORUM(set) (2 * SIZE((set & ~out)) > N - SIZE(out))
+#else
+#define QUORUM(set) MAJORITY(set & ~out)
+#endif
+
+#define UP(p) (p < N || twin)
+#define RUNNING(p) (UP(p) && role[p] != STARTING)
+#define LINKED(p, q) (NAME(p) != NAME(q) && !(p == N && HAS(fences, q)) && !(q == N && HAS(fences, p)))
+
+hidden byte i, j, out, skipped;
+
+inline fence(p, learns) { since[p % P] = (learns && !HAS(fences, p) -> written + 1 : since[p % P]); fences = fences | learns << p }
+
+inline follow(p, t) { role[p] = FOLLOWER; term[p] = t; backers[p] = 0 }
+
+inline write(isRecord, left) {
+	written++; log[r] = log[r] | 1 << written; backers[r] = 1 << NAME(r);
+	records = records | isRecord << written; away[written] = left
+}
+
+#define VOTES(p) (p < P && RUNNING(p % P) && LINKED(p, r) && log[r] >= log[p % P])
+#ifdef AWAY_MAY_STAND
+#define MAY_STAND true
+#else
+#define MAY_STAND !HAS(UNCOUNTED(r), NAME(r))
+#endif
+#define COUNTED(p) (VOTES(p) && !HAS(UNCOUNTED(r), NAME(p)))
+#define CANDIDATE (written < ENTRIES && RUNNING(r) && MAY_STAND && terms < TERMS)
+inline win() { terms++; term[r] = written + 1; newest = term[r]; role[r] = LEADER; write(0, 0) }
+#if N == 3
+inline elect(p) { d_step { CANDIDATE && COUNTED(p) -> win(); follow(p % P, term[r]) } }
+#define ELECTIONS :: elect(0) :: elect(1) :: elect(2) :: elect(3)
+#else
+inline elect(p, q) { d_step { CANDIDATE && COUNTED(p) && COUNTED(q) && LINKED(p, q) -> win(); follow(p % P, term[r]); follow(q % P, term[r]) } }
+#define ELECTIONS :: elect(0, 1) :: elect(0, 2) :: elect(0, 3) :: elect(0, 4) :: elect(1, 2) :: elect(1, 3) :: elect(1, 4) \
+	:: elect(2, 3) :: elect(2, 4) :: elect(3, 4) :: elect(5, 1) :: elect(5, 2) :: elect(5, 3) :: elect(5, 4)
+#endif
+
+/* A leader proposes a record only when all its log is committed. Each record demotes or promotes one replica. */
+#ifdef MANY_AT_ONCE
+#define MAY_PROPOSE true
+#else
+#define MAY_PROPOSE (backers[r] == 0)
+#endif
+#define TOGGLED(z) (away[LAST(log[r] & records)] ^ 1 << z)
+inline propose(z) {
+	d_step { role[r] == LEADER && written < ENTRIES && term[r] >= newest && MAY_PROPOSE &&
+		z < N && z >= N - QUIET && z != NAME(r) && MAJORITY(ALL & ~TOGGLED(z)) ->
+		out = TOGGLED(z); write(1, out) }
+}
+
+/* Even a demoted replica may get entries, by copying them. */
+inline append(p) {
+	d_step { role[r] == LEADER && p < P && RUNNING(p % P) && LINKED(p, r) && term[r] >= term[p % P] ->
+		follow(p % P, term[r]); log[p % P] = log[r]; settled[p % P] = MAX(settled[p % P], settled[r]);
+#ifndef NO_GOSSIP
+		fence(p, HAS(fences, r));
+#endif
+		backers[r] = backers[r] | (backers[r] != 0) << NAME(p) }
+}
+
+inline commit() {
+	assert(CONTAINS(log[r], committed) || CONTAINS(committed, log[r]));
+	committed = committed | log[r]; settled[r] = MAX(settled[r], LAST(log[r] & records)); backers[r] = 0
+}
+
+inline forget(p) { heard[p] = 0; best[p] = 0; pending[p] = 0; known[p] = 0; twins = twins & ~(1 << p) }
+
+inline restart() { restarts++; role[r] = STARTING; backers[r] = 0; forget(r) }
+
+#define MAY_RESTART (r < SHAKY && written && restarts < RESTARTS)
+#ifdef CLONE
+#define MAY_LOSE !twin
+#else
+#define MAY_LOSE true
+#endif
+inline lose(e) {
+	d_step { MAY_RESTART && MAY_LOSE && !MAJORITY(lost | 1 << r) && (e == 0 || HAS(log[r], e)) ->
+		restart(); lost = lost | 1 << r; fences = fences & ~((e < since[r]) << r); log[r] = UPTO(log[r], e); term[r] = 0;
+		settled[r] = LAST(UPTO(log[r], settled[r]) & records) }
+}
+
+#ifdef OWN_ROSTER
+#define LEARN(p) skip
+#else
+#define LEARN(p) known[r] = MAX(known[r], settled[p]); pending[r] = pending[r] | PENDING(p)
+#endif
+
+/* A survey skips a replica once its demotion is committed, and until a promotion is appended. */
+inline conclude() {
+	known[r] = MAX(known[r], settled[r]); pending[r] = pending[r] | PENDING(r); skipped = away[known[r]];
+#if defined(SKIP_ONCE_APPENDED)
+	for (j : known[r] + 1 .. ENTRIES) { skipped = (HAS(pending[r], j) -> away[j] : skipped) };
+#elif !defined(SKIP_UNTIL_COMMITTED)
+	for (j : known[r] + 1 .. ENTRIES) { skipped = (HAS(pending[r], j) -> skipped & away[j] : skipped) };
+#endif
+#ifdef SKIP_ANY
+	skipped = 1 << N - 1;
+#endif
+	out = ALL & ~heard[r] & ~(1 << r);
+	if
+	:: HAS(twins, r) && HAS(fences, r) -> forget(r)
+	:: !(HAS(twins, r) && HAS(fences, r)) && CONTAINS(skipped, out) ->
+#if defined(TWIN) && !defined(NO_WORD)
+		/* A moved disk that makes a majority with the demoted waits for word that its old machine is off. */
+		if :: r == 0 && moved && MAJORITY(away[known[r]] | away[LAST(pending[r] >> known[r] << known[r])] | 1) -> twin = false; follow(N, 0); log[N] = 0; settled[N] = 0 :: else fi;
+#endif
+		moved = moved && r != 0;
+		log[r] = MAX(log[r], best[r]); settled[r] = known[r]; role[r] = FOLLOWER;
+		lost = lost & ~(1 << r); forget(r)
+	:: else
+	fi
+}
+
+#define ANSWERS(p) (p < P && UP(p) && NAME(p) != r && !HAS(heard[r], NAME(p)) && (p != N || !HAS(fences, r)))
+inline hear(p) {
+	heard[r] = heard[r] | 1 << NAME(p); best[r] = MAX(best[r], log[p % P]); term[r] = MAX(term[r], term[p % P]); LEARN(p % P);
+	twins = twins | (p == N) << r;
+	fence(p, (r == 0 && twin)); fence(r, (HAS(fences, p) || p == 0 && twin))
+}
+inline ask(p) { d_step { role[r] == STARTING && ANSWERS(p) -> hear(p) } }
+
+/* With five, answers count only if there was a moment when all who gave them were running: see rounds.pml. */
+inline askAllBut(silent) {
+	d_step { role[r] == STARTING ->
+		for (i : 0 .. N - 1) { if :: ANSWERS(i) && !HAS(silent, i) -> hear(i) :: else fi };
+		conclude(); forget(r) }
+}
+
+active [P] proctype replica() {
+	byte r = _pid;
+end:
+	do
+	ELECTIONS
+	:: propose(0) :: propose(1) :: propose(2) :: propose(3) :: propose(4)
+	:: append(0) :: append(1) :: append(2) :: append(3) :: append(4) :: append(5)
+	:: d_step { role[r] == LEADER && backers[r] -> out = UNCOUNTED(r);
+#ifdef AWAY_MAY_STAND
+		out = out & ~(1 << NAME(r));
+#endif
+#ifdef COUNT_THE_DEMOTED
+		out = 0;
+#endif
+		if :: QUORUM(backers[r]) -> commit() :: else fi }
+#ifdef SWAP
+	/* A voter that has run throughout puts the demoted replica in the place of the other. */
+	:: d_step { r == 0 && role[r] == LEADER && !restarts && backers[r] == 0 && away[settled[r]] == 4 && written < ENTRIES ->
+		write(1, 2); settled[r] = written }
+#endif
+
+	:: lose(0) :: lose(1) :: lose(2) :: lose(3) :: lose(4) :: lose(5) :: lose(6)
+	:: d_step { MAY_RESTART -> restart(); skip }
+#if P > N
+	:: d_step { MAY_RESTART && r == 0 && RUNNING(0) && !twin && !fences && !lost ->
+		role[N] = role[0]; log[N] = log[0]; term[N] = term[0]; settled[N] = settled[0]; backers[N] = backers[0];
+		restart(); twin = true; moved = true; fences = 1; lost = 1 }
+#endif
+#if N == 3
+	:: ask(0) :: ask(1) :: ask(2) :: ask(3)
+	:: d_step { role[r] == STARTING -> conclude(); skip }
+#else
+	:: askAllBut(0) :: askAllBut(8) :: askAllBut(16) :: askAllBut(24)
+#endif
+	od
+}
