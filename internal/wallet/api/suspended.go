@@ -72,9 +72,9 @@ func (s *server) confirm(r *request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	found := 0
+	found, others := 0, slices.DeleteFunc(slices.Clone(ids), func(id string) bool { return id == suspendedChoices.ID })
 	if s.openPayments != nil {
-		if found, err = s.openPayments.Confirm(r.Context(), account, ids); err != nil {
+		if found, err = s.openPayments.Confirm(r.Context(), account, others); err != nil {
 			return nil, err
 		}
 	}

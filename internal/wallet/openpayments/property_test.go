@@ -327,7 +327,7 @@ func TestARestoreRevivesNothing(t *testing.T) {
 		}
 		s.Start("AB")
 		s.Ready()
-		s.confirm("B", "key/8.k") // The application's own, or every call would fail for that.
+		s.confirm("B", "auto-accept", "key/8.k") // The application's own, or every call would fail for that.
 
 		wantEnded := func(all bool) {
 			for _, g := range s.grants {

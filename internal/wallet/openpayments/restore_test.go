@@ -20,6 +20,7 @@ func (c app) restore(ledger string, backup *memdisk.Disk, change func(*pocket.No
 			change(w)
 		}
 	})
+	c.confirm(ledger, "auto-accept") // So that it is only Open Payments that keeps a bill from being paid.
 }
 
 func (c app) suspended(ledger string) (ids []string) {
