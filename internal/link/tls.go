@@ -27,6 +27,8 @@ const (
 	// Version is agreed in the handshake, and covers every message.
 	Version          = protocol.Version
 	handshakeTimeout = 10 * time.Second
+	// slowDial is longer than a round trip to anywhere, so a dial that takes longer has met a queue.
+	slowDial = 400 * time.Millisecond
 )
 
 // keepAlive finds a peer that lost power while the link was idle.
@@ -251,6 +253,7 @@ func (m *Mesh) call(ctx context.Context, want *config.Member, address, version s
 		}
 		return nil
 	}
+	began := time.Now()
 	raw, err := connectSoon(ctx, &dialer, address)
 	if err != nil {
 		return nil, err
@@ -261,8 +264,8 @@ func (m *Mesh) call(ctx context.Context, want *config.Member, address, version s
 	own := m.own.Load()
 	settings := own.Clone()
 	settings.ServerName, settings.NextProtos = own.ticket(want.Key), []string{version}
-	if version == secondVersion {
-		// It is made while a claim waits, and carries nothing that stays secret. A post-quantum key would treble the bytes.
+	if version == secondVersion || time.Since(began) > slowDial {
+		// A claim may be waiting, for this connection or for its line. A post-quantum key would treble the handshake's bytes.
 		settings.CurvePreferences = []tls.CurveID{tls.X25519}
 	}
 	var answerer *x509.Certificate

@@ -39,19 +39,21 @@ func onASlowLine(t *testing.T, ledger string, replicas int, body func(*slowLine)
 	})
 }
 
-// offer orders universal payments from A that wait for their receiver, and returns those that C has forwarded within a time.
-func (s *slowLine) offer(orders int, deadline time.Time, within time.Duration) (offers []client.Payment) {
+// order makes universal payments from A that wait for their receiver, with the numbers from one up to another.
+func (s *slowLine) order(from, to int, deadline time.Time) {
 	var batch client.Batch
-	for i := range orders {
+	for i := from; i < to; i++ {
 		batch.Orders = append(batch.Orders, client.Order{
 			Key: fmt.Sprint("prize", i), Sender: "A:1", Receiver: "B:1", Amount: 100, MaxCost: 200, Mode: client.Universal, Deadline: deadline,
 		})
 	}
 	must(s.a.Batch(s.t.Context(), batch))
-	for end := time.Now().Add(within); len(offers) < orders && time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
-		offers = must(s.b.OffersTo(s.t.Context(), "B:1"))
-	}
-	return offers
+}
+
+// offers returns those that C has forwarded by a time.
+func (s *slowLine) offers(at time.Time) []client.Payment {
+	time.Sleep(time.Until(at))
+	return must(s.b.OffersTo(s.t.Context(), "B:1"))
 }
 
 // accept takes the offers at one moment. It returns how long after that the last of their senders was charged, and so C was paid.
@@ -99,7 +101,8 @@ func TestAClaimCrossesAShapedLineInTime(t *testing.T) {
 func (s *slowLine) claimBehindABatch(kbits int) {
 	s.Rate(kbits)
 	deadline := time.Now().Add(9 * time.Second)
-	offers := s.offer(1, deadline, 3*time.Second)
+	s.order(0, 1, deadline)
+	offers := s.offers(deadline.Add(-6 * time.Second))
 	if len(offers) == 0 {
 		s.t.Fatal("set-up: C did not forward")
 	}
@@ -120,23 +123,27 @@ func (s *slowLine) claimBehindABatch(kbits int) {
 	}
 }
 
-// C last measured its line while that was fast. All the receivers accept together, and their claims or their news would take far longer than the gap.
+// Payments with one deadline come at a pace that the line carries, and are then all accepted together. Their claims, or their
+// news, would take longer than the gap. C last measured its line while that was fast.
 func TestAConnectorTakesOnNoMoreClaimsThanItsLineCarries(t *testing.T) {
 	slow.Timed(t)
-	const orders = 1000
-	for _, kbits := range []int{56, 200, 100_000} {
+	const steps, fast = 140, 100_000
+	for kbits, each := range map[int]int{56: 2, 200: 7, fast: 7} {
 		for _, way := range [][2]string{{"A", "claim"}, {"B", "news"}} {
 			t.Run(fmt.Sprintf("%s-%dkbit", way[1], kbits), func(t *testing.T) {
 				onASlowLine(t, way[0], 3, func(s *slowLine) {
 					s.Rate(kbits)
-					deadline := time.Now().Add(40 * time.Second)
-					s.offer(orders, deadline, 0)
-					time.Sleep(time.Until(deadline.Add(-time.Second)))
-					offers := must(s.b.OffersTo(s.t.Context(), "B:1"))
-					if kbits == 100_000 && len(offers) < orders {
-						s.t.Error("a fast line was taken for a slow one")
+					deadline := time.Now().Add(75 * time.Second)
+					for i := range steps {
+						s.order(i*each, (i+1)*each, deadline)
+						time.Sleep(500 * time.Millisecond)
 					}
-					t.Logf("C forwarded %d, and was paid %v after the receiver accepted", len(offers), s.accept(offers, orders).Round(10*time.Millisecond))
+					offers := s.offers(deadline.Add(-time.Second))
+					if len(offers) == 0 || kbits == fast && len(offers) < steps*each {
+						t.Errorf("C has refused too many: it forwarded %d", len(offers))
+					}
+					took := s.accept(offers, steps*each)
+					t.Logf("C forwarded %d, and was paid %v after the receiver accepted", len(offers), took.Round(10*time.Millisecond))
 				})
 			})
 		}
