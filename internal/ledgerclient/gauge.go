@@ -29,10 +29,10 @@ const (
 	gaugeNumbers = 1 << 62
 )
 
-// A gauge measures a line. A rate that has been proven stands until two echoes in a row are late.
+// A gauge measures a line. A rate that has been proven stands until two series in a row end in a late echo.
 type gauge struct {
 	rate   float64 // In bytes a second, each way.
-	late   float64 // What the last echo showed, if it was late.
+	late   float64 // What the last series showed, if it ended so.
 	wanted int     // The most that has been asked for since the last series.
 
 	number  uint64           // Of the last echo,
@@ -72,7 +72,7 @@ func (c *Client) measureIfDue(now protocol.Instant) {
 		c.out.WakeAt(now.Add(g.pause - age))
 		return
 	}
-	if g.late != 0 || age > gaugeLasts {
+	if age > gaugeLasts {
 		g.padding = 0 // The line may be slow by now, and a claim would wait behind a large echo.
 	}
 	g.number, g.padding = max(g.number, gaugeNumbers)+1, min(max(4*g.padding, leastPadding), g.goal())
@@ -90,16 +90,17 @@ func (g *gauge) hear(now protocol.Instant, m *protocol.Echo, w *flow.Window) {
 	g.at, g.awaited, g.pause = now, false, max(gaugeEvery, 2*trip)
 	switch {
 	case trip <= flow.QueueTime+w.Trip:
-		g.rate, g.late = max(g.rate, shown), 0
+		g.rate = max(g.rate, shown)
 		if g.padding < g.goal() {
 			g.pause = 0
 			return
 		}
+		g.late = 0
 	case g.late == 0: // Either end may have paused.
-		g.rate, g.late, g.pause = max(g.rate, shown), shown, 0
+		g.rate, g.late, g.padding, g.pause = max(g.rate, shown), shown, 0, 0
 		return
 	default:
-		g.rate, g.late = max(g.late, shown), shown
+		g.rate, g.late, g.padding = max(g.late, shown), shown, 0
 	}
 	g.wanted = 0
 }

@@ -4,7 +4,7 @@
 - Class: A
 - Takes: a hostile member
 - Found by: the opening review
-- Tests: `TestManyMembersKeepAClaimFromALoneReplica`, `TestAPressingClaimWaitsBehindLittleInALoneReplicasLink`, `TestEveryRequestReachesALoneReplicaOnceThoughItAnswersNone`, `TestAnotherPartyHasItsTurnInALoneReplicasLink`, `TestPressingClaimsKeepNothingElseOutOfTheLink`
+- Tests: `TestManyMembersKeepAClaimFromALoneReplica`, `TestAPressingClaimOvertakesWhatAFloodedLeaderHasNotRead`, `TestEveryRequestReachesALeaderThoughItAnswersNone`, `TestAnotherPartyHasItsTurnInTheLine`, `TestPressingClaimsKeepNothingElseOutOfTheLink`
 
 **How it showed.** A thief had the connector fill its link to the incoming ledger with voids, while 600 members flooded that ledger. It then claimed the outgoing escrow at the last moment.
 The connector's claim was read after the expiry. That broke promise 2.
@@ -29,3 +29,5 @@ It now reads them first, and fails if it causes too few voids. Its members, floo
 | With it, eight cores | 6 | executed, after 0.1 to 1.0 s |
 
 `TestAPressingClaimWaitsBehindLittleInALoneReplicasLink` shows the cause every time, with a replica that reads one message in each round. Without the limit, the claim is behind 4,600 to 7,500 unread messages, by each of four ways of filling the link.
+
+**Since then,** [a window and a second connection](../claims-on-a-line.md) have replaced this fix.

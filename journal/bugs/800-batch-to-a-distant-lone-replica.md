@@ -4,7 +4,7 @@
 - Class: B
 - Takes: plain use
 - Found by: a tester of the clients
-- Tests: `TestABatchToADistantLoneReplicaIsPaid`, `TestNothingIsPaidOutUntilAClaimWouldFindTheLinkClear`
+- Tests: `TestABatchToADistantLoneReplicaIsPaid`, `TestTheLinkIsKeptShortThoughThereIsNothingToClaim`
 
 **How it showed.** The receiver's ledger had one replica, and was 150 ms from the connector. Of a batch of 500 orders, 32 were paid, and 468 were refunded as `stalled` by the connector. No money was lost.
 
@@ -34,3 +34,5 @@ With real processes, 150 ms apart, in one run each:
 | One batch of 500 | 32 | 500 |
 | 250 a second for 15 s, atomic | 208 | 3,750 |
 | The same, universal | 352 and 537, in two runs | 3,750 |
+
+**Since then,** [a window and a second connection](../claims-on-a-line.md) have replaced this fix.

@@ -1,12 +1,16 @@
 # 801. A batch to a distant ledger of one replica is mostly refunded, and its connector blamed, while a universal payment comes the other way
 
-- State: open
+- State: fixed
 - Class: B
 - Takes: plain use
 - Found by: a developer
-- Tests: `TestABatchToADistantLoneReplicaIsPaidWhileAUniversalPaymentComesTheOtherWay`
+- Tests: `TestABatchToADistantLoneReplicaIsPaidWhileAUniversalPaymentComesTheOtherWay`, `TestAFastLineIsNotThrottledHoweverFar`
 
-**How it shows.** As [bug 800](800-batch-to-a-distant-lone-replica.md) did, but only while the distant ledger holds a universal escrow that pays the connector, or a claim there is unanswered. One is enough, and anyone with an account there can park it.
+**The fix.** The limit of 32 requests is gone. A window that grows fourfold in each round trip has taken its place, and a claim passes a flooded leader by a second connection. [The journal](../claims-on-a-line.md) has the measurements, and what remains.
+
+The rest of this page is from before the fix.
+
+**How it showed.** As [bug 800](800-batch-to-a-distant-lone-replica.md) did, but only while the distant ledger holds a universal escrow that pays the connector, or a claim there is unanswered. One is enough, and anyone with an account there can park it.
 In the simulator, 90 ms away, 128 of 200 orders are refunded as `stalled` by the connector. No money is lost. A ledger of three replicas is not affected.
 
 With real processes and 250 universal orders a second *from* such a ledger, 150 ms away, all are paid, but the connector is once avoided, as it was before that fix. The limit is the likely cause; that was not traced.

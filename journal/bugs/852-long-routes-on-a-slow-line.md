@@ -4,7 +4,7 @@
 - Class: A
 - Takes: a hostile member, and a slow line
 - Found by: a tester of the fix of bug 801
-- Tests: `TestAClaimCrossesASlowLineInTime`, `TestAClaimCrossesALineThatHasBecomeSlowInTime`, `TestANewLinkIsNotTakenToBeAsFastAsTheLast`, `TestLargeRequestsReachALoneReplicaThoughItAnswersNone`, `TestALinkTakesRequestsUntil64KiBAreUnread`, `TestALinkWithAFewLargeRequestsIsNotClear`
+- Tests: `TestAClaimCrossesASlowLineInTime`, `TestAClaimCrossesALineThatHasBecomeSlowInTime`, `TestANewLinkIsNotTakenToBeAsFastAsTheLast`, `TestEveryRequestReachesALeaderThoughItAnswersNone`
 
 **How it showed.** The attack of [bug 851](851-wide-link-on-a-slow-line.md) also robbed release bd3c8e13, at 250 kbit/s.
 
@@ -36,3 +36,5 @@ The limit is lifted when the count is, so [bug 800](800-batch-to-a-distant-lone-
 
 **The tests.** The first three fail without the fix. The fourth checks that a link that is full of bytes clears though no request is answered.
 The last two catch four changes that the others let pass: a limit of 16 or of 100 KiB, no check of bytes in `Clear`, and bytes that are not forgotten on a new link.
+
+**Since then,** [a window and a second connection](../claims-on-a-line.md) have replaced this fix.

@@ -1,12 +1,16 @@
 # 853. A connector can lose a universal payment if its line to a lone replica is under about 80 kbit/s with long routes, or about 10 in plain use
 
-- State: open
+- State: fixed
 - Class: A
 - Takes: a very slow line, and other payments on it
 - Found by: a developer
-- Tests: `TestAClaimCrossesAVerySlowLineInTime`
+- Tests: `TestAClaimCrossesAShapedLineInTime`, `TestAClaimCrossesASlowLineInTime`, `TestAConnectorTakesOnNoMoreClaimsThanItsLineCarries`, `TestALineTooSlowForOneClaimIsAllowedNothing`
 
-**How it shows.** This is what remains of [bug 852](852-long-routes-on-a-slow-line.md). With real processes and 64 KiB allowed in the link, its thief robbed the connector at 56 kbit/s, and not at 100.
+**The fix.** A connector keeps in its line only what that has lately carried in about half a second. It measures the line, and takes no universal payment whose claim would not cross in time. [The journal](../claims-on-a-line.md) has the measurements, and what remains.
+
+The rest of this page is from before the fix.
+
+**How it showed.** This is what remains of [bug 852](852-long-routes-on-a-slow-line.md). With real processes and 64 KiB allowed in the link, its thief robbed the connector at 56 kbit/s, and not at 100.
 It takes no hostile member: any payments that fill the link will do, and a thief only makes them larger. A batch of 1,000 ordinary payments made a claim late at 7 kbit/s, and not at 14, in one run each.
 The speeds in the title are by arithmetic, at the usual bounds. Release bd3c8e13 has the bug too, and with long routes on faster lines.
 

@@ -4,7 +4,7 @@
 - Class: A
 - Takes: a slow line
 - Found by: a tester of the fixes
-- Tests: `TestABatchLeavesAClaimTimeOnASlowLine`, `TestAClaimCrossesALineThatHasBecomeSlowInTime`
+- Tests: `TestAClaimCrossesASlowLineInTime`, `TestAClaimCrossesALineThatHasBecomeSlowInTime`
 
 **How it showed.** Nobody was hostile. A batch of 1,000 payments crossed a slow line to a lone replica, while the connector had a universal payment to claim there. The claim came late, and the connector lost its money.
 That happened at a steady 56 or 64 kbit/s, and at 150 kbit/s after 500 payments had crossed at full speed. Release bd3c8e13 did not lose, and no release had this bug.
@@ -27,3 +27,5 @@ With real processes and a proxy that limits the rate, this long passed from the 
 **What it costs.** Bug 801 is open again.
 
 **The tests.** Both fail on a wide link.
+
+**Since then,** [a window and a second connection](../claims-on-a-line.md) have replaced this fix.

@@ -1,12 +1,16 @@
 # 855. A batch on a slow line to a ledger of several replicas makes a claim late, and the connector loses money
 
-- State: open
+- State: fixed
 - Class: A
 - Takes: plain use, on a line of some hundreds of kbit/s
 - Found by: a tester of the fixes
-- Tests: `TestAClaimCrossesASlowLineToThreeReplicasInTime`
+- Tests: `TestAClaimCrossesAShapedLineInTime`, `TestAClaimCrossesASlowLineInTime`, `TestANewLinkIsNotTakenToBeAsFastAsTheLast`
 
-**How it shows.** Nobody is hostile. A batch of 1,000 payments crosses a line of 400 kbit/s to a ledger of three replicas, while the connector has a universal payment to claim there. In about half of the runs the claim is late.
+**The fix.** One window covers all that a connector sends to a ledger, by any link or detour, and starts small on each new route. The leader keeps another on the changes that it sends back. [The journal](../claims-on-a-line.md) has the measurements, and what remains.
+
+The rest of this page is from before the fix.
+
+**How it showed.** Nobody is hostile. A batch of 1,000 payments crosses a line of 400 kbit/s to a ledger of three replicas, while the connector has a universal payment to claim there. In about half of the runs the claim is late.
 
 The tester saw this in 3 runs of 3 after the first fix of bug 852, and in none of 3 with release bd3c8e13. It is an old bug all the same. With real processes, and a proxy whose links take turns on the line,
 bd3c8e13 lost in 3 runs of 6, the code with [the wide link](854-batch-on-a-wide-link.md) in 2 of 6, and the present code in 3 of 6. The tester's own proxy was not at hand, so its runs were not repeated exactly.

@@ -1,12 +1,16 @@
 # 862. If the machine is starved for longer than a universal payment's gap, its connector can lose the payment
 
-- State: open
+- State: fixed
 - Class: A
 - Takes: overload far beyond the published bounds
 - Found by: a tester of the old record
-- Tests: `TestAConnectorThatIsStarvedForLongerThanItsGapLosesNothing`, and `lab/scripts/starve` as below
+- Tests: `TestAConnectorThatIsStarvedWithinItsGapLosesNothing`, `TestAConnectorThatIsStarvedForLongerLosesNoMoreThanItsCap`, `TestAConnectorThatLagsTakesNoMoreForAGap`, `TestAConnectorCanDeclineUniversalMode`
 
-**How it shows.** 33 nodes and the driver share one core, at several times what it can carry. From 6 s on, 150 busy loops share it too. The workload is `tiny`, with its honest atomic payments made universal.
+**The fix.** The loss itself can still happen, as the brief allows beyond the published bounds. What changed is the promise and the size of the harm. P60 is now stated in the brief's terms. By default at most half of an account is at stake, a connector that lags takes no more, and `atomic_only` declines the mode. [The journal](../universal-exposure.md) has the reasons.
+
+The rest of this page is from before the fix.
+
+**How it showed.** 33 nodes and the driver share one core, at several times what it can carry. From 6 s on, 150 busy loops share it too. The workload is `tiny`, with its honest atomic payments made universal.
 
     generate.py tiny w --rate 2000000 --seed 1
     sed -i 's/,atomic,\([0-9]*\),accept,\([0-9]*\),honest/,universal,\1,accept,\2,honest/' w/payments.csv

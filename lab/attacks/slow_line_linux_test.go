@@ -135,8 +135,8 @@ func TestAConnectorTakesOnNoMoreClaimsThanItsLineCarries(t *testing.T) {
 					s.Rate(kbits)
 					deadline := time.Now().Add(75 * time.Second)
 					for i := range steps {
+						time.Sleep(time.Until(deadline.Add(time.Duration(i-150) * 500 * time.Millisecond)))
 						s.order(i*each, (i+1)*each, deadline)
-						time.Sleep(500 * time.Millisecond)
 					}
 					offers := s.offers(deadline.Add(-time.Second))
 					if len(offers) == 0 || kbits == fast && len(offers) < steps*each {
