@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"example.com/relay/client"
 	"example.com/relay/internal/node"
 	"example.com/relay/lab/history"
@@ -16,11 +18,11 @@ import (
 )
 
 const (
-	// inFlight is the most batches on their way to one wallet. What falls due
-	// meanwhile waits for the next, so batches grow with the load.
-	inFlight       = 2
+	// inFlight is the most batches of orders, and of answers, on their way to one wallet. A batch of orders is answered
+	// after a commit, which can take half a second, and an order should not wait for others' commits.
+	inFlight       = 32
 	quotesInFlight = 4
-	maxRest        = 20 * time.Millisecond
+	maxGap         = 20 * time.Millisecond
 	retryPause     = 50 * time.Millisecond
 	requestTimeout = 5 * time.Second
 )
@@ -42,13 +44,21 @@ type customers struct {
 	rows   []int // Those that they send.
 	zero   atomic.Int64
 
-	wake, quotes chan struct{}
+	quotes chan struct{}
 
 	mu     sync.Mutex
-	queue  [2][]*item // Answers, then orders.
+	queues [2]queue // Answers go in calls of their own, so that none waits for an order's commit.
 	orders map[int]*item
 	offers map[string]*item
 }
+
+// A queue is the items that are due, of one kind.
+type queue struct {
+	items []*item
+	wake  node.Bell
+}
+
+const answerQueue, orderQueue = 0, 1
 
 // An item is an order, or an answer to an offer. It is sent until it is taken in.
 type item struct {
@@ -61,7 +71,7 @@ type item struct {
 func newCustomers(w *workload.Workload, p *progress, wallet *client.Client, log *history.Writer[history.Exchange]) *customers {
 	return &customers{
 		Workload: w, progress: p, wallet: wallet, log: log,
-		wake: make(chan struct{}, 1), quotes: make(chan struct{}, quotesInFlight),
+		queues: [2]queue{{wake: node.NewBell()}, {wake: node.NewBell()}}, quotes: make(chan struct{}, quotesInFlight),
 		orders: map[int]*item{}, offers: map[string]*item{},
 	}
 }
@@ -71,8 +81,8 @@ func (c *customers) play(ctx context.Context, zero protocol.Instant) {
 	c.zero.Store(int64(zero))
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
-	for range inFlight {
-		tasks.Go(func() { c.deliver(ctx) })
+	for i := range c.queues {
+		tasks.Go(func() { c.deliver(ctx, &c.queues[i]) })
 	}
 	for _, i := range c.rows {
 		row := &c.Rows[i]
@@ -138,67 +148,69 @@ func (c *customers) send(it *item, delay time.Duration) {
 		return
 	}
 	it.waiting = true
-	queue := &c.queue[1]
+	q := &c.queues[orderQueue]
 	if it.Order == nil {
-		queue = &c.queue[0]
+		q = &c.queues[answerQueue]
 		c.answers.Add(1)
 	}
+	add := func() { q.items = append(q.items, it); q.wake.Ring() }
 	if delay <= 0 {
-		*queue = append(*queue, it)
-		c.nudge()
+		add()
 		return
 	}
 	time.AfterFunc(delay, func() {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		*queue = append(*queue, it)
-		c.nudge()
+		add()
 	})
 }
 
-func (c *customers) nudge() {
-	select {
-	case c.wake <- struct{}{}:
-	default:
-	}
-}
-
-// take removes a batch's worth from the queues.
-func (c *customers) take() (items []*item) {
+// take removes a batch's worth from a queue.
+func (c *customers) take(q *queue) (items []*item) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for q := range c.queue {
-		n := min(len(c.queue[q]), client.MaxBatch-len(items))
-		for _, it := range c.queue[q][:n] {
-			it.waiting = false
-			if !it.ended {
-				it.through++
-				items = append(items, it)
-			}
+	n := min(len(q.items), client.MaxBatch)
+	for _, it := range q.items[:n] {
+		it.waiting = false
+		if !it.ended {
+			it.through++
+			items = append(items, it)
 		}
-		c.queue[q] = c.queue[q][n:]
-		if len(c.queue[q]) > 0 {
-			c.nudge()
-		}
+	}
+	if q.items = q.items[n:]; len(q.items) > 0 {
+		q.wake.Ring()
 	}
 	return items
 }
 
-// deliver sends batches, one at a time. A wallet that is slow to answer gets
-// fewer and larger ones. The wait counts towards the payments' latency.
-func (c *customers) deliver(ctx context.Context) {
+// deliver sends a queue's items in batches, with a gap after each, which is less as the batch is fuller. The gap follows the time that the wallet takes to answer,
+// so a slow one gets fewer and larger batches. The wait counts towards the payments' latency.
+func (c *customers) deliver(ctx context.Context, q *queue) {
+	var calls errgroup.Group
+	defer calls.Wait()
+	calls.SetLimit(inFlight)
+	var gap atomic.Int64
 	for {
 		select {
-		case <-c.wake:
+		case <-q.wake:
 		case <-ctx.Done():
 			return
 		}
-		began := time.Now()
-		if items := c.take(); len(items) > 0 && !c.batch(ctx, items) {
-			node.Sleep(ctx, retryPause)
-		} else if len(items) > 0 {
-			node.Sleep(ctx, min(2*time.Since(began), maxRest))
+		items := c.take(q)
+		if len(items) == 0 {
+			continue
 		}
+		calls.Go(func() error {
+			began := time.Now()
+			answered := c.batch(ctx, items)
+			if took := time.Since(began); answered {
+				gap.Store(int64(max(min(took*3/2, maxGap), took/inFlight)))
+			} else {
+				gap.Store(int64(retryPause))
+			}
+			return nil
+		})
+		node.Sleep(ctx, time.Duration(gap.Load())*time.Duration(client.MaxBatch-len(items))/client.MaxBatch)
 	}
 }
 

@@ -107,8 +107,8 @@ func TestBusyIsNoRefusalIfAnEarlierCopyMayHaveGotThrough(t *testing.T) {
 func TestBusyIsARefusalOtherwise(t *testing.T) {
 	c := newCustomers(must(workload.Read(smoke)), new(progress), nil, history.Discard[history.Exchange]())
 	c.order(0, client.Order{})
-	c.rejected(c.take()[0], &client.Error{Code: "busy"})
-	if c.resubmit(); c.failed.Load() != 1 || len(c.take()) > 0 {
+	c.rejected(c.take(&c.queues[orderQueue])[0], &client.Error{Code: "busy"})
+	if c.resubmit(); c.failed.Load() != 1 || len(c.take(&c.queues[orderQueue])) > 0 {
 		t.Error("the order lives on")
 	}
 }

@@ -24,9 +24,10 @@ func (c *customers) listen(ctx context.Context, listening func()) {
 			listening()
 			for text := []byte(nil); err == nil; {
 				if text, err = stream.NextJSON(); err == nil {
-					err = c.hear(text, &cursor)
+					err = c.hear(text)
 				}
 			}
+			cursor = stream.Cursor()
 			stream.Close()
 		}
 		if ctx.Err() == nil {
@@ -46,7 +47,6 @@ func (c *customers) resubmit() {
 
 // A gist is as much of an event as the driver acts on.
 type gist struct {
-	Cursor  uint64 `json:"cursor"`
 	Payment struct {
 		ID       string       `json:"id"`
 		Incoming bool         `json:"incoming"`
@@ -68,13 +68,12 @@ func skim(text []byte) (g gist, err error) {
 }
 
 // hear records an event as it was sent, and acts on it.
-func (c *customers) hear(text []byte, cursor *uint64) error {
+func (c *customers) hear(text []byte) error {
 	at := now()
 	event, err := skim(text)
 	if err != nil {
 		return err
 	}
-	*cursor = max(*cursor, event.Cursor)
 	p := &event.Payment
 	row, err := strconv.Atoi(p.Memo)
 	if !p.Incoming && p.Key != "" {

@@ -98,7 +98,7 @@ func (r *run) connect() error {
 		}
 		wallet.HTTP = &http.Client{Transport: &http.Transport{
 			TLSClientConfig: trust,
-			DialContext:     dial, MaxIdleConnsPerHost: inFlight + quotesInFlight, DisableCompression: true,
+			DialContext:     dial, MaxIdleConnsPerHost: 2*inFlight + quotesInFlight, DisableCompression: true,
 		}}
 		log := history.Create[history.Exchange](r.folder, history.WalletFile(l.ID))
 		r.customers = append(r.customers, newCustomers(r.Workload, &r.progress, wallet, log))
