@@ -80,3 +80,7 @@ The tests of those mechanisms went with them. `TestAClaimCrossesASlowLineInTime`
 - **Replies are outside the leader's window.** A page of history after a start is 50 escrows, which by arithmetic is over 3 s at 56 kbit/s.
 - **A detour has no second connection.** A claim there can wait behind a window that was proven before a flood began. The attack by detours needs eight cores, and has not been run on this design.
 - **Not measured:** long routes or a distant line on real TCP, which only the model has, and what the acknowledgements cost at peak load. A ledger that is further away than its `message_ms` says gets a window that grows slowly, and beyond about 270 ms each way not at all.
+
+## The other attacks
+
+Twelve of the attacks on claims were run on the final window, two at a time on four cores, and one failed. `TestAMemberRobsAConnector` needed 42 s to park its dust beside other tests and builds, so half had expired and it stopped in its set-up. It was run once more with less beside it, parked the dust in 25 s, and passed.
