@@ -299,9 +299,11 @@ type Find struct {
 	Key   Hash
 	Time  Instant
 	Stale bool // As in GetBalance.
+	// Sure asks for Unavailable in place of NotFound while a restored ledger may yet get the payment back.
+	Sure bool
 }
 
-func (m *Find) Code(c *wire.Coder) { c.Fields(&m.Payer, &m.Key, &m.Time, &m.Stale) }
+func (m *Find) Code(c *wire.Coder) { c.Fields(&m.Payer, &m.Key, &m.Time, &m.Stale, &m.Sure) }
 
 // Probe reads a Sighting of the escrow in one slot. Any member may ask, but
 // learns only of a payment whose ID it knows.

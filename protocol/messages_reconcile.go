@@ -46,7 +46,7 @@ func (m *Reconcile) Code(c *wire.Coder) {
 // Reconciled is a connector's command to record that it has checked every hop, and done what each called for.
 type Reconciled struct {
 	Era       EraID
-	Connector string
+	Connector string // The ledger fills in the caller's name.
 	Round     uint64 // Of the Reconcile on which it began to look.
 	Finished  bool   // None of those payments is still under way.
 }
@@ -102,13 +102,15 @@ type Reinstate struct {
 	Charter *Charter // Of an atomic payment's committee, which the ledger may have lost too.
 	// Short is the part of the amount that the payer will not pay, since its incoming escrow did not cover that.
 	Short Amount
+	By    string // The ledger fills in the caller's name.
 }
 
 func (m *Reinstate) Code(c *wire.Coder) {
-	c.Fields(&m.Prepare, wire.Optional(&m.Proof), wire.Optional(&m.Charter), &m.Short)
+	c.Fields(&m.Prepare, wire.Optional(&m.Proof), wire.Optional(&m.Charter), &m.Short, &m.By)
 }
 
-// Replay takes a payment's stub from a connector back to its origin, which reinstates the first hop if that is lost.
+// Replay takes a payment's stub from a connector back to its origin, which reinstates the first hop if that is lost,
+// and claims any universal hops that are still held.
 type Replay struct {
 	Tag     uint64
 	Terms   Terms
@@ -136,18 +138,20 @@ const (
 	Stranded
 	// Untraced is a connector's word that it has a hop on another ledger with no evidence, whose other half is nowhere.
 	Untraced
+	// Surplus is a connector's word that it has been paid here, and that its outgoing escrow was refunded during the outage.
+	Surplus
 	// Blocked is a Reinstate with a proof, which the ledger cannot carry out yet.
 	Blocked
 )
 
-var breakNames = []string{"unpaid", "stranded", "untraced", "blocked"}
+var breakNames = []string{"unpaid", "stranded", "untraced", "surplus", "blocked"}
 
 func (k *BreakKind) Code(c *wire.Coder)              { wire.Enum(c, k, Blocked) }
 func (k BreakKind) String() string                   { return breakNames[k] }
 func (k BreakKind) MarshalText() ([]byte, error)     { return []byte(k.String()), nil }
 func (k *BreakKind) UnmarshalText(text []byte) error { return parseName(k, breakNames, text) }
 
-// A Break is a hop that reconciling has not made good. It is also a connector's command to list one of the first three kinds.
+// A Break is a hop that reconciling has not made good. It is also a connector's command to list one that is not Blocked.
 type Break struct {
 	Kind    BreakKind `json:"kind"`
 	Payment PaymentID `json:"payment"`
@@ -156,15 +160,16 @@ type Break struct {
 	Payee   string    `json:"payee,omitempty"` // Who is owed it.
 	Amount  Amount    `json:"amount"`          // If it is Untraced, in the asset of the Other ledger.
 	Other   string    `json:"other_ledger,omitempty"`
+	Payout  EscrowID  `json:"payout,omitzero"` // If it is Unpaid: what the payee paid on the Other ledger.
 	// The ledger fills in the rest.
 	By       string  `json:"reported_by"`
 	Cause    Refusal `json:"cause,omitempty"`         // What blocks it.
 	Advanced Amount  `json:"from_suspense,omitempty"` // What the suspense account has paid for it.
-	Closed   bool    `json:"closed,omitempty"`        // The operator has settled or dismissed it.
+	Closed   bool    `json:"closed,omitempty"`        // The operator has settled or dismissed it. In a command, this takes back an Unpaid one.
 }
 
 func (m *Break) Code(c *wire.Coder) {
-	c.Fields(&m.Kind, &m.Payment, &m.Escrow, &m.Payer, &m.Payee, &m.Amount, &m.Other, &m.By, &m.Cause, &m.Advanced, &m.Closed)
+	c.Fields(&m.Kind, &m.Payment, &m.Escrow, &m.Payer, &m.Payee, &m.Amount, &m.Other, &m.Payout, &m.By, &m.Cause, &m.Advanced, &m.Closed)
 }
 
 // ID is the same whether the payer or the payee reports the break.
@@ -182,10 +187,10 @@ func (m *Waive) Code(c *wire.Coder) { c.Fields(&m.Era, &m.Connector) }
 type Conclude struct {
 	Era      EraID
 	Finished bool   // They have all finished too,
-	Cursor   uint64 // as of this cursor.
+	Recalls  uint64 // unless any has been told to look again since this count.
 }
 
-func (m *Conclude) Code(c *wire.Coder) { c.Fields(&m.Era, &m.Finished, &m.Cursor) }
+func (m *Conclude) Code(c *wire.Coder) { c.Fields(&m.Era, &m.Finished, &m.Recalls) }
 
 // Settle is the operator's command to close a break, by paying what is lacking from the suspense account.
 type Settle struct {
@@ -195,7 +200,7 @@ type Settle struct {
 
 func (m *Settle) Code(c *wire.Coder) { c.Fields(&m.Break, &m.Dismiss) }
 
-// GetBreaks is the operator's read of Breaks, in order of ID.
+// GetBreaks reads Breaks, in order of ID. The operator is shown all, and a connector those that it has reported.
 type GetBreaks struct{ After Hash }
 
 func (m *GetBreaks) Code(c *wire.Coder) { c.Fields(&m.After) }

@@ -24,12 +24,6 @@ type Attempt struct {
 	Locks      []*Lock // One for each early connector, which is its In.Payee.
 }
 
-// LastHop is the question whether a plan was carried out. It needs no letters, and reads only each leg's Out and Consent.
-func (plan *Plan) LastHop() Probe {
-	a, _, _ := plan.outline()
-	return Probe{Escrow: a.Escrows[len(a.Escrows)-1], Payment: a.Terms.ID()}
-}
-
 // outline is an attempt but for its letters and Locks.
 func (plan *Plan) outline() (a *Attempt, hops []Hop, requirements []Hash) {
 	hops = []Hop{plan.First}

@@ -18,6 +18,7 @@ import (
 // withLedgerCommands adds those that an operator runs on a replica that is stopped.
 func withLedgerCommands(cmd *cobra.Command) *cobra.Command {
 	cmd.AddCommand(foundCommand(), restoreCommand())
+	cmd.AddCommand(reconcileCommands()...)
 	return cmd
 }
 

@@ -176,11 +176,11 @@ func (o *operator) move(verb, from, to string, words []string) error {
 	})
 }
 
-// do sends one command to the ledger's leader, and waits until it is committed or refused.
-func (o *operator) do(command wire.Value) error {
+// exchange sends one request to the ledger's leader, and waits for its reply.
+func (o *operator) exchange(command wire.Value) (*protocol.Reply, error) {
 	turn, err := o.awaitTurn()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer turn.Close()
 	reply, err := o.attempt(command)
@@ -189,12 +189,22 @@ func (o *operator) do(command wire.Value) error {
 	}
 	switch {
 	case err != nil:
-		return err
+		return nil, err
 	case reply == nil && o.key != "":
-		return &unknownOutcome{refusal(protocol.Unavailable,
+		return nil, &unknownOutcome{refusal(protocol.Unavailable,
 			"%s did not answer, and may or may not have done it: repeat the command with --key %s", o.ledger.ID, o.key), o.key}
 	case reply == nil:
-		return refusal(protocol.Unavailable, "%s did not answer: it is safe to repeat the command", o.ledger.ID)
+		return nil, refusal(protocol.Unavailable, "%s did not answer: it is safe to repeat the command", o.ledger.ID)
+	}
+	return reply, nil
+}
+
+// do waits until a command is committed or refused.
+func (o *operator) do(command wire.Value) error {
+	reply, err := o.exchange(command)
+	switch {
+	case err != nil:
+		return err
 	case reply.Refusal == protocol.Lookalike:
 		return refusal(reply.Refusal, "%s has an account whose name differs only in case, in - and _, in zeros in front, "+
 			"or in characters that look alike. A slip would pay a stranger, so choose another name", o.ledger.ID)

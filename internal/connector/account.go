@@ -5,7 +5,6 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/connector/liquidity"
-	"example.com/relay/internal/flow"
 	"example.com/relay/protocol"
 )
 
@@ -18,10 +17,6 @@ type account struct {
 	outgoing map[protocol.Hash]*locked // By the keys of our slots that hold an escrow here.
 	room     room                      // For every forward to this ledger, until it says that the slot has settled.
 	owed     owed
-	received received
-	takings  takings
-	payouts  payouts
-	unpaid   unpaid
 	losses   losses
 	traced   map[protocol.EscrowID]*protocol.Escrow // Old atomic escrows, to look for on any ledger that we choose later.
 	early    liquidity.Early
@@ -30,16 +25,7 @@ type account struct {
 	news     news
 	queue    queue
 	exposure exposure
-
-	doubted    bool // It has been set back, and has yet to be asked about the escrows that it does not show again.
-	readBefore bool // It had been read before that.
-	asking     int  // So many of those questions have no answer.
-
-	writtenOff flow.Recent[debtKey, bool] // Memory and the takings may each show the same one.
-	// lost has the unpaid payouts whose incoming escrows this ledger is yet to be asked about, one at a time.
-	lost       []*unpaidPayout
-	askingLost bool
-	writingOff int // So many wait for the outgoing ledger's word.
+	eras     int // Counts those that have begun while we ran.
 }
 
 // locked is what a pool must know of one of our escrows. A letter may say otherwise, if a Lock filled the slot.
@@ -81,12 +67,11 @@ func (c *Connector) open(ledger string) *account {
 		return a
 	}
 	a := &account{outgoing: map[protocol.Hash]*locked{}, room: newRoom(), owed: owed{}}
-	a.writtenOff.Size = maxLookups
 	a.open(c.ledgers.Dormant(ledger))
 	a.traced = map[protocol.EscrowID]*protocol.Escrow{}
 	a.pool = liquidity.New(c.settings.Limits, c.config.Secret("records"))
 	a.poll = poll{account: c.config.Name, executed: func(e *protocol.Escrow) { c.paid(a, e) }}
-	a.ledger.OnSetback = func() { c.setBack(a) }
+	a.onEra(func() { c.newEra(a) })
 	a.ledger.OnBounds = c.relist
 	c.accounts[ledger] = a
 	watch := protocol.Watch{After: protocol.Present, Held: true, Account: c.config.Name}
@@ -156,21 +141,12 @@ func (c *Connector) changed(a *account, m *protocol.Changes) {
 	}
 	if m.Live && !a.rebuilt {
 		a.older = m.Older
-		a.takings.compare(m.Cursor)
 		a.setRebuilt()
-		if a.doubted {
-			c.redoLost(a)
-			c.doubtPayouts(a)
-			c.reviewPaidBy(a)
-			c.doubtUnpaid(a, a.unpaid.all...)
-			c.doubtLost(a)
-		}
-		if a.chosen && !a.losses.begun { // The stream tells of any that a setback brings.
+		if a.chosen && !a.losses.begun { // The stream tells of any that a new era brings.
 			a.losses.begun = true
 			c.lookForLosses(a, lookback{from: protocol.Present, mark: a.losses.recalled})
 		}
 	}
-	c.askAfterUnshown(a)
 }
 
 // paid acts on a change to one of our outgoing escrows.
@@ -183,7 +159,6 @@ func (c *Connector) paid(a *account, e *protocol.Escrow) {
 	}
 	if e.State != protocol.Prepared {
 		delete(a.outgoing, e.Key)
-		c.doubtUnpaid(a, a.unpaid.bySlot[e.Key]) // A backup may have had it as held.
 	} else if len(a.outgoing) < maxOutgoing {
 		a.outgoing[e.Key] = c.lockedIn(e)
 	}
@@ -192,9 +167,6 @@ func (c *Connector) paid(a *account, e *protocol.Escrow) {
 		return
 	}
 	a.executed(e) // A claim rests on no letter.
-	if p := c.doubtedPayouts[e.Key]; p != nil && p.to == a && e.State != protocol.Prepared {
-		c.review(p) // A backup had it as held, after its forward had ended.
-	}
 }
 
 func (a *account) free() protocol.Amount { return max(a.balance-a.reserved, 0) }

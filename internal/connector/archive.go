@@ -47,7 +47,6 @@ func (c *Connector) Recall(disk vfs.FS) {
 	for _, v := range c.venues.all {
 		a := c.accounts[v.ledger.Ledger.ID]
 		a.losses.recalled = c.recallLossMark(a)
-		c.recallTakings(a)
 	}
 	if firstRun := disk.Remove(c.dataPath(config.FirstRunFile)) == nil; !firstRun {
 		c.watchEveryLedger()

@@ -30,7 +30,9 @@ func (c *Connector) Configure(now protocol.Instant, next *config.Node) error {
 	c.now, c.config, c.settings, c.listing = now, next, settings, listing
 	c.postbox.SetKeys(next.Key, next.Held())
 	c.ledgers.SetDirectory(next.Network)
+	c.reconciler.Reload(next)
 	c.setGaps(listing.Pairs)
+	c.notePrices(settings, listing)
 	offered := c.offer(settings, listing)
 	// A new directory makes every connector reload at once, and most have nothing to tell.
 	news := c.offered == nil || !slices.Equal(offered.Pairs, c.offered.Pairs) || !offered.Trust.Equal(c.offered.Trust)
@@ -63,7 +65,7 @@ func (c *Connector) choose(a *account) {
 	for _, v := range c.venues.all {
 		from := c.accounts[v.ledger.Ledger.ID]
 		for _, id := range slices.SortedFunc(maps.Keys(from.traced), func(x, y protocol.EscrowID) int { return bytes.Compare(x[:], y[:]) }) {
-			a.findOnward(&c.now, from.traced[id], func(out *protocol.Escrow) { from.owed.note(id, &a.venue, out) })
+			a.findOnward(&c.now, from.traced[id], func(out *protocol.Escrow) { from.owed.note(id, out) })
 		}
 	}
 	c.inquireAll(&a.venue)

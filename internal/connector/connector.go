@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/connector/reconcile"
 	"example.com/relay/internal/flow"
 	"example.com/relay/internal/ledgerclient"
 	"example.com/relay/internal/node"
@@ -67,8 +68,8 @@ type Connector struct {
 	consents  consents
 	room      room // For the payments that we have admitted, until their incoming escrows settle.
 
-	// doubtedPayouts are those that a restore may have lost, by the key of the onward slot.
-	doubtedPayouts map[protocol.Hash]*payout
+	reconciler *reconcile.Reconciler
+	priceLists []*protocol.Listing // The latest, of every pair, in order.
 
 	books   books
 	archive archive
@@ -83,9 +84,9 @@ func New(c *config.Node, now protocol.Instant) (*Connector, error) {
 		proposals: map[proposalKey]*hold{}, forwards: map[protocol.Hash]*forward{}, room: newRoom(),
 		consents: consents{given: map[protocol.PaymentID][]*consent{}}, waiters: map[proposalKey]*waiter{},
 		lapses: node.Delays[*hold]{Wait: holdTime}, searches: node.Delays[*search]{Wait: thirdLedgerTime}, doubts: newDoubts(),
-		doubtedPayouts: map[protocol.Hash]*payout{},
 	}
 	cn.ledgers = ledgerclient.NewSet(c.Network, &cn.out)
+	cn.reconciler = reconcile.New(c, trader{cn}, &cn.out, cn.ledgers, cn.postbox)
 	if err := cn.Configure(now, c); err != nil {
 		return nil, err
 	}
@@ -106,11 +107,10 @@ func (c *Connector) Step(now protocol.Instant, from string, input any) {
 		c.prices.saving = false
 	case archived:
 		c.archive.busy = false
-	case pagesDone:
-		c.pagesDone(m)
 	case node.Reload:
 		m.Refuse(c.Configure(now, m.Config))
 	}
+	c.reconciler.Step(now, from, input)
 	if c.ledgers.Step(now, from, input) || !c.config.Network.Is(from, config.Wallet) {
 		return
 	}
@@ -147,7 +147,6 @@ func (c *Connector) Ready(now protocol.Instant) node.Effects {
 	c.now = now
 	c.endSearches()
 	c.serveWaiters()
-	c.reviewClosed()
 	c.promptLedgers()
 	c.announceRoom()
 	c.consents.send(&c.out)
@@ -155,11 +154,6 @@ func (c *Connector) Ready(now protocol.Instant) node.Effects {
 	c.savePrices()
 	c.saveRecords()
 	c.saveLossMarks()
-	if c.archive.disk != nil {
-		for _, v := range c.venues.all {
-			c.tendTakings(c.accounts[v.ledger.Ledger.ID])
-		}
-	}
 	c.venues.save(&c.out)
 	c.venues.ready(&c.now, c.settings.Downtime.Duration, &c.out)
 	c.ledgers.Ready(now)

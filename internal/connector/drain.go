@@ -9,11 +9,6 @@ import (
 // Quiesce refuses proposals for a passing reason, and reports whether nothing is under way.
 func (c *Connector) Quiesce() bool {
 	c.stopping = true
-	for _, v := range c.venues.all {
-		if c.archive.disk != nil && !c.accounts[v.ledger.Ledger.ID].takings.saved() {
-			return false
-		}
-	}
 	return c.underWay() == 0
 }
 
@@ -69,48 +64,25 @@ func (c *Connector) awaited() (n int) {
 
 // owed has atomic escrows that are held for us on one ledger, and says of each whether we have paid out for it, or may yet.
 // They need nothing from us, but would pay into an account that we had left. The others do not count, since anyone can park those.
-// After a setback it also has what that ledger had lately paid us, in either mode.
-type owed map[protocol.EscrowID]*debt
-
-type debt struct {
-	payment protocol.PaymentID
-	amount  protocol.Amount
-	paidOut bool
-	onward  protocol.Hash // The key of the outgoing slot.
-	// paidOn is where the outgoing escrow has executed, if it has, and earned is what this run has booked for that.
-	paidOn  *venue
-	earned  *receivable
-	unshown bool // As for a forward.
-	written bool // It is among the takings.
-}
+type owed map[protocol.EscrowID]bool
 
 // follow takes a forward's incoming escrow on until it settles. Only a ledger that never settles them reaches the bound.
 func (o owed) follow(f *forward) {
-	if in := &f.in; in.Terms.Mode == protocol.Atomic && in.State == protocol.Prepared && o[in.ID] == nil && len(o) < maxOutgoing {
-		o[in.ID] = &debt{payment: in.Terms.ID(), amount: in.Amount, onward: f.slot().Key, unshown: f.unshown}
+	if in := &f.in; in.Terms.Mode == protocol.Atomic && in.State == protocol.Prepared && !o[in.ID] && len(o) < maxOutgoing {
+		o[in.ID] = false
 	}
 }
 
 // note takes what was found in an escrow's onward slot, unless the escrow has settled meanwhile.
-func (o owed) note(in protocol.EscrowID, on *venue, out *protocol.Escrow) {
-	if d := o[in]; d != nil && out != nil && (out.State == protocol.Prepared || out.State == protocol.Executed) {
-		d.paidOut = true
-		if out.State == protocol.Executed && out.Terms.ID() == d.payment {
-			d.paidOn = on
-		}
-	}
-}
-
-// shown takes note that the ledger holds an escrow.
-func (o owed) shown(in *protocol.Escrow) {
-	if d := o[in.ID]; d != nil && d.unshown {
-		d.unshown = d.payment != in.Terms.ID()
+func (o owed) note(in protocol.EscrowID, out *protocol.Escrow) {
+	if _, followed := o[in]; followed && out != nil && (out.State == protocol.Prepared || out.State == protocol.Executed) {
+		o[in] = true
 	}
 }
 
 func (o owed) count() (n int) {
-	for _, d := range o {
-		if d.paidOut {
+	for _, paidOut := range o {
+		if paidOut {
 			n++
 		}
 	}

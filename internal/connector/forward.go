@@ -24,12 +24,9 @@ type forward struct {
 	stake     *stake  // If it is universal, and we have seen our money locked or set aside.
 	rooms     []*room // Those in which it has that place.
 	adopted   *locked // If another run filled the slot.
-	payout    *payout // If it has been remembered.
 	tracing   bool    // It waits for the other ledgers to say that none has the slot filled. See trace.
 	outHeld   bool    // We have seen the outgoing escrow prepared,
 	aborted   bool    // and the incoming one refunded.
-	unshown   bool    // The incoming ledger may have lost changes, and has not shown the escrow since.
-	retaken   bool    // We took it up when that ledger was read again, and may have seen it to its end before.
 
 	advance  *liquidity.Advance // If we locked early.
 	unproven protocol.Amount    // What it counts for in its origin's share of such.
@@ -37,13 +34,11 @@ type forward struct {
 }
 
 func (c *Connector) incomingChanged(a *account, e *protocol.Escrow) {
-	a.owed.shown(e)
 	known := c.forwards[e.Terms.Onward(e.ID, e.Payee).Key]
 	if known != nil && !known.advance.Unbacked() {
 		if known.in.Terms != e.Terms {
 			c.showSpent(known)
 		}
-		c.shownAgain(known, a, e)
 		return
 	}
 	f := &forward{in: protocol.Escrow{ID: e.ID, Prepare: e.Prepare, PreparedAt: e.PreparedAt}, from: a}
@@ -59,7 +54,6 @@ func (c *Connector) incomingChanged(a *account, e *protocol.Escrow) {
 		f.place = place{Party: stranger(e), size: escrowSize}
 	}
 	old := a.old(e)
-	f.retaken = old && a.readBefore
 	if old && !a.recovers(e, f.place.Party, f.place.size) {
 		return
 	}
@@ -108,16 +102,9 @@ func (c *Connector) incomingChanged(a *account, e *protocol.Escrow) {
 // incomingSettled frees what the outgoing ledger could otherwise keep from others for ever, since nothing is left to claim.
 // If we use that ledger we follow the slot to its end, because our money is there and we may have a loss to report.
 func (c *Connector) incomingSettled(a *account, e *protocol.Escrow) {
-	// A restored ledger may have given a lost escrow's ID to this one, whose end says nothing of that.
-	if d := a.owed[e.ID]; d != nil && (!d.unshown || d.payment == e.Terms.ID()) {
-		c.closeDebt(a, e.ID, e.State)
-	}
-	key := e.Terms.Onward(e.ID, e.Payee).Key
-	c.review(c.doubtedPayouts[key])
-	f := c.forwards[key]
-	if f != nil && f.unshown && f.in.Terms != e.Terms {
-		f = nil
-	}
+	delete(a.owed, e.ID)
+	delete(a.traced, e.ID)
+	f := c.forwards[e.Terms.Onward(e.ID, e.Payee).Key]
 	if f == nil && c.mayBeUnclaimed(a, e) {
 		c.checkForLoss(a, e)
 	}
@@ -154,11 +141,6 @@ func (c *Connector) track(f *forward, to *account) {
 	slot := f.slot()
 	f.to, f.key, f.outID = to, slot.Key, slot.On(to.ledger.Ledger.ID)
 	c.forwards[f.key] = f
-	c.standBehind(f)
-}
-
-// standBehind readies the claim or the consent that a forward's incoming escrow calls for.
-func (c *Connector) standBehind(f *forward) {
 	if f.in.Terms.Mode == protocol.Universal && !f.from.knows(f.in.ID) {
 		f.from.hold(f.in.ID, f.in.Notice(), maxHeld)
 	}
@@ -171,7 +153,6 @@ func (c *Connector) untrack(f *forward) {
 	if c.forwards[f.key] == f {
 		delete(c.forwards, f.key)
 		c.consents.forget(f.consent)
-		c.review(c.doubtedPayouts[f.key])
 	}
 }
 
@@ -214,8 +195,6 @@ func (c *Connector) resume(f *forward) {
 			case elsewhere:
 				c.untrack(f)
 			case c.found(f, out):
-			case f.unshown: // Its ledger was set back while we waited. If that shows it again, we begin anew.
-				c.untrack(f)
 			default:
 				c.forward(f)
 			}
@@ -246,16 +225,12 @@ func (c *Connector) forward(f *forward) {
 
 // payOut fills a forward's slot, or voids it if we might be unable to claim.
 func (c *Connector) payOut(f *forward, prepare *protocol.Prepare) {
-	withdrawn := false
-	withdraw := func() bool { // The incoming ledger may be restored while this waits for the outgoing one.
-		withdrawn = f.unshown || c.overcommitted(f.stake)
+	withdrawn, eras := false, f.from.eras+f.to.eras
+	withdraw := func() bool { // In a new era of either ledger, nothing may pay us for it any more.
+		withdrawn = f.from.eras+f.to.eras != eras || c.overcommitted(f.stake)
 		return withdrawn
 	}
-	session := f.to.ledger.Session()
 	f.to.ledger.PrepareFor(c.now, f.place.Party, prepare, c.charters[prepare.Terms.Committee], withdraw, func(r *protocol.Reply) {
-		if f.to.ledger.Session() != session { // This may be a restored ledger's answer, ahead of the stream that will say so.
-			f.rememberUnanswered()
-		}
 		f.release()
 		e, _ := r.Body.(*protocol.Escrow)
 		if withdrawn && e != nil && e.State == protocol.Voided {
@@ -397,16 +372,10 @@ func (c *Connector) outgoingChanged(f *forward, e *protocol.Escrow) {
 		return
 	}
 	paid := e.State == protocol.Executed && !spent
-	if paid && e.Payee == f.leg.Out.Payee && e.Amount == f.leg.Out.Amount {
-		f.remember()
-		f.payout.unbooked = f.payout.unbooked && f.payout.declined // An earlier forward that saw it declined has booked nothing.
-	}
-	booked := f.retaken && f.allotment == nil && !f.outHeld // It had settled when we took it up.
 	c.endAllotment(f, paid)
 	var due *receivable
-	if !spent && !booked {
+	if !spent {
 		due = c.enter(f, e)
-		f.rememberDeclined(e)
 	}
 	switch {
 	case f.in.Terms.Mode != protocol.Universal:
@@ -423,19 +392,9 @@ func (c *Connector) outgoingChanged(f *forward, e *protocol.Escrow) {
 
 // awaitVerdict books an atomic payment that we have paid out, and follows its incoming escrow until that executes too.
 func (c *Connector) awaitVerdict(f *forward, out *protocol.Escrow, due *receivable) {
-	due.close(f.in.State != gone)
-	if f.in.State == gone {
-		c.keepUnpaid(f.debt(&f.to.venue, due)).lostOn(f.from, f.in.ID)
-		c.reportGone(f.from, f.in.ID, f.in.Terms.ID(), f.in.Amount)
-		return
-	}
+	due.close(true)
 	f.from.owed.follow(f)
-	f.from.owed.note(f.in.ID, &f.to.venue, out)
-	if d := f.from.owed[f.in.ID]; d != nil && due != nil && d.payment == f.in.Terms.ID() {
-		d.earned = due
-	} else if f.in.State == protocol.Executed {
-		f.received(due)
-	}
+	f.from.owed.note(f.in.ID, out)
 }
 
 func (c *Connector) handBack(f *forward) {
@@ -450,7 +409,6 @@ func (c *Connector) claim(f *forward, paidOn *venue, out *protocol.Escrow, due *
 	c.timeClaim(f.to, f.stake, out.SettledAt)
 	if f.in.State == protocol.Executed {
 		due.close(true)
-		f.received(due)
 		return // Such a claim earns no time at that ledger, and would only be in the way of others.
 	}
 	// It names its payment, since a ledger that has been restored from a backup may have given the ID to another escrow.
@@ -459,16 +417,8 @@ func (c *Connector) claim(f *forward, paidOn *venue, out *protocol.Escrow, due *
 	f.from.claimsFor(paidOn).add(&claim{m, f.in.Expiry, func(r *protocol.Reply) {
 		f.from.losses.answered(f.in.Expiry)
 		c.timeClaim(f.from, f.stake, heard)
-		switch r.Refusal {
-		case protocol.OK:
-			due.close(true)
-			f.received(due)
-		case protocol.NotFound: // The ledger has lost the escrow, and the other may have lost ours.
-			due.close(true)
-			c.writeOff(f.from, f.in.ID, f.debt(paidOn, due), gone)
-		default:
-			due.close(false)
-			c.doubtUnpaid(f.to, c.keepUnpaid(f.debt(paidOn, due))) // That ledger may have been restored while the claim waited.
+		due.close(r.Refusal == protocol.OK)
+		if r.Refusal != protocol.OK {
 			c.reportLoss(f.from, &f.in, paidOn, out)
 		}
 	}})

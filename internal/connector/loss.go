@@ -20,18 +20,14 @@ type Loss struct {
 
 // reportLoss reports a universal escrow that we could not claim.
 func (c *Connector) reportLoss(from *account, in *protocol.Escrow, to *venue, out *protocol.Escrow) {
-	if in.State == gone {
-		c.reportGone(from, in.ID, in.Terms.ID(), in.Amount)
-		return
+	if era := from.ledger.Eras().Current(); era.Restored() && in.PreparedAt <= era.Began && era.Kept.Time <= in.Expiry {
+		return // It may yet be reinstated. If not, reconciling reports it.
 	}
 	loss := Loss{Payment: in.Terms.ID(), Ledger: from.ledger.Ledger.ID, Amount: in.Amount}
 	window := in.Expiry.Sub(out.SettledAt)
 	switch started := c.books.since; {
 	case from.claimsFor(to).forged:
 		loss.Cause = fmt.Sprintf("%s or %s has lied about a signature, and the claims between them were dropped", loss.Ledger, to.ledger.Ledger.ID)
-	case from.readBefore && from.shown > out.SettledAt && started < in.Expiry:
-		loss.Cause = fmt.Sprintf("%s was out of reach or lost the claim, as in a restore from a backup: it was read again %v after the outgoing escrow executed, and there were %v to claim",
-			loss.Ledger, from.shown.Sub(out.SettledAt), window)
 	case started > out.SettledAt:
 		loss.Cause = fmt.Sprintf("this connector was down or cut off, last started %v after its outgoing escrow executed, and had %v to claim",
 			started.Sub(out.SettledAt), window)
@@ -43,11 +39,6 @@ func (c *Connector) reportLoss(from *account, in *protocol.Escrow, to *venue, ou
 		loss.Cause += fmt.Sprintf("; that is by the word of %s, on which it has no pair", to.ledger.Ledger.ID)
 	}
 	c.report(from, in.ID, loss)
-}
-
-func (c *Connector) reportGone(from *account, id protocol.EscrowID, payment protocol.PaymentID, amount protocol.Amount) {
-	ledger := from.ledger.Ledger.ID
-	c.report(from, id, Loss{payment, ledger, amount, ledger + " has lost the incoming escrow, as in a restore from a backup"})
 }
 
 // report tells of an escrow once, though its claim, the stream and the history may each show the loss.
@@ -148,7 +139,7 @@ func (c *Connector) checkForLoss(a *account, e *protocol.Escrow) {
 	if !expired || e.Payee != c.config.Name || len(e.Payer) > protocol.MaxName {
 		return
 	}
-	in := &protocol.Escrow{ID: e.ID, Prepare: protocol.Prepare{Payee: e.Payee, Amount: e.Amount, Terms: e.Terms, Expiry: e.Expiry}}
+	in := &protocol.Escrow{ID: e.ID, PreparedAt: e.PreparedAt, Prepare: protocol.Prepare{Payee: e.Payee, Amount: e.Amount, Terms: e.Terms, Expiry: e.Expiry}}
 	in.Payer = e.Payer // It is charged for the wait.
 	s := &a.losses
 	for _, v := range c.venues.all {

@@ -79,6 +79,8 @@ func LastRates(disk vfs.FS, c *config.Node) config.Rates {
 // recallPrices comes before any wallet has seen our listing.
 func (c *Connector) recallPrices(disk vfs.FS) {
 	c.prices = prices{last: LastRates(disk, c.config)}
+	c.priceLists = nil
+	c.notePrices(c.settings, c.listing)
 	if offered := c.offer(c.settings, c.listing); !slices.Equal(offered.Pairs, c.offered.Pairs) {
 		c.issue(offered)
 	}

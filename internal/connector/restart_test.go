@@ -26,7 +26,7 @@ type truthfulLedgers struct {
 	losses   []Loss
 	older    uint64 // What each stream says of escrows that are still to come.
 
-	lostPayouts []LostPayout
+	eras map[string]protocol.Lineage
 
 	listsExecutions bool
 	endsJobs        bool                                     // The core is told what its jobs have done.
@@ -38,11 +38,8 @@ func (l *truthfulLedgers) step(from string, input any) {
 	l.core.Step(l.now, from, input)
 	effects := l.core.Ready(l.now)
 	for _, event := range effects.Notify {
-		switch event := event.(type) {
-		case Loss:
-			l.losses = append(l.losses, event)
-		case LostPayout:
-			l.lostPayouts = append(l.lostPayouts, event)
+		if loss, ok := event.(Loss); ok {
+			l.losses = append(l.losses, loss)
 		}
 	}
 	var results []any
@@ -64,7 +61,9 @@ func (l *truthfulLedgers) step(from string, input any) {
 		e := l.escrows[ledger]
 		switch m := sent.Message.(type) {
 		case *protocol.Hello:
-			l.step(sent.To, &protocol.Leading{Term: 1})
+			l.lead(ledger, 1)
+		case *protocol.GetEras:
+			l.step(sent.To, &protocol.Eras{Eras: l.lineage(ledger)})
 		case *protocol.Watch:
 			l.streams[ledger] = m.Stream
 			held := &protocol.Changes{Stream: m.Stream, Live: true, Balance: money, Older: l.older, Cursor: l.cursors[ledger]}
@@ -145,7 +144,7 @@ func start(t *testing.T, c *config.Node, standby bool, disk vfs.FS, now protocol
 	l := startUngreeted(t, c, standby, disk, now, escrows)
 	for _, ledger := range c.Network.Ledgers {
 		if _, watched := l.streams[ledger.ID]; !watched && !standby {
-			l.step(ledger.ID+"/0", &protocol.Leading{Term: 1})
+			l.lead(ledger.ID, 1)
 		}
 	}
 	return l

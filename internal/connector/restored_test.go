@@ -88,16 +88,9 @@ func TestALedgerIsMadeToWitnessASlotThatALostPaymentHolds(t *testing.T) {
 	}
 }
 
-// setBack has a ledger's stream come to one cursor and then to another, at which it holds some escrow or none.
-func (l *truthfulLedgers) setBack(ledger string, from, to uint64, e *protocol.Escrow) {
-	l.step(ledger+"/0", &protocol.Changes{Stream: l.streams[ledger], Live: true, Balance: money, Cursor: from})
-	l.escrows[ledger], l.commands = e, nil
-	l.step(ledger+"/0", &protocol.Changes{Stream: l.streams[ledger], Live: true, Balance: money, Cursor: to})
-}
-
 func TestAClaimThatARestoreHasLostIsMadeAgain(t *testing.T) {
 	for _, standby := range []bool{false, true} {
-		for cursor, claims := range map[uint64]bool{7: true, 1e15: true, 9: false, 100_000: false} {
+		for _, restored := range []bool{false, true} {
 			d := newDesk(t, vfs.NewMem())
 			in, out := d.heldAndPaid("rent")
 			l := start(t, d.config, standby, vfs.NewMem(), d.clock, map[string]*protocol.Escrow{"A": &in, "B": &out})
@@ -105,9 +98,13 @@ func TestAClaimThatARestoreHasLostIsMadeAgain(t *testing.T) {
 			claimed.State = protocol.Executed
 			l.change("A", claimed)
 			l.now = l.now.Add(30 * time.Minute)
-			l.setBack("A", 9, cursor, &in)
-			if slices.Contains(l.commands, "A Claim") != claims {
-				t.Errorf("standby %v: after the cursors 9 and %d it sends %q", standby, cursor, l.commands)
+			if l.commands = nil; restored {
+				l.restore("A", &in)
+			} else {
+				l.lead("A", 2)
+			}
+			if slices.Contains(l.commands, "A Claim") != restored {
+				t.Errorf("standby %v, restored %v: it sends %q", standby, restored, l.commands)
 			}
 		}
 	}
@@ -121,9 +118,9 @@ func TestAForwardIsRedoneIfARestoreHasLostOnlyItsOutgoingEscrow(t *testing.T) {
 		l := start(t, d.config, false, vfs.NewMem(), d.clock, map[string]*protocol.Escrow{"A": &in, "B": &out})
 		for _, ledger := range []string{"A", "B"} {
 			if strings.Contains(lost, ledger) {
-				l.setBack(ledger, 9, 1e15, nil)
+				l.restore(ledger, nil)
 			} else {
-				l.setBack(ledger, 9, 1e15, l.escrows[ledger])
+				l.restore(ledger, l.escrows[ledger])
 			}
 		}
 		if first := append(l.commands, "")[0]; first != want {

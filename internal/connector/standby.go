@@ -78,7 +78,7 @@ func (s *Standby) watch(ledger string) *venue {
 	v.open(s.ledgers.Of(ledger))
 	s.watched[ledger] = v
 	v.ledger.KeepSounding()
-	v.ledger.OnSetback = func() { s.venues.startAfresh(s.now, v) }
+	v.onEra(func() { s.venues.startAfresh(s.now, v) })
 	v.poll = poll{account: s.connector, executed: v.executed}
 	v.ledger.Watch(protocol.Watch{After: protocol.Present, Held: true}, func(m *protocol.Changes) {
 		v.hear(s.now, m, s.connector)

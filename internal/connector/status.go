@@ -44,7 +44,7 @@ type Holder struct {
 	Until    time.Time       `json:"until"` // The latest deadline or expiry.
 }
 
-// Earnings are one pair's trade. The two amounts are in different assets.
+// Earnings are one pair's trade, since the start or either ledger's new era. The two amounts are in different assets.
 type Earnings struct {
 	From     string          `json:"from"`
 	To       string          `json:"to"`
@@ -117,21 +117,12 @@ func (c *Connector) enter(f *forward, out *protocol.Escrow) *receivable {
 		c.books.of(f.direction()).Refunded++
 		return nil
 	}
-	f.to.unpaid.supersede(f.key)
-	earlier := c.doubtedPayouts[f.key] // After both ledgers were restored, this may be the payment's second forward.
-	var due *receivable
-	if earlier != nil && earlier.payment == f.in.Terms.ID() && earlier.earned != nil {
-		due = earlier.earned
-		due.reinstate()
-	} else {
-		due = c.book(f.direction(), f.in.Amount, out.Amount)
-	}
-	for _, p := range []*payout{f.payout, earlier} {
-		if p != nil && p.payment == f.in.Terms.ID() {
-			p.earned, p.unbooked = due, false
-		}
-	}
-	return due
+	return c.book(f.direction(), f.in.Amount, out.Amount)
+}
+
+// forget starts the earnings of a ledger's pairs again, since its new era may lack payments that they count.
+func (b *books) forget(ledger string) {
+	maps.DeleteFunc(b.earnings, func(d direction, _ *Earnings) bool { return d.from == ledger || d.to == ledger })
 }
 
 func (b *books) of(d direction) *Earnings {
@@ -146,7 +137,7 @@ func (c *Connector) book(d direction, in, out protocol.Amount) *receivable {
 	e := c.books.of(d)
 	e.Executed++
 	e.Paid += out
-	due := &receivable{pair: e, amount: in, paid: out, worth: in}
+	due := &receivable{pair: e, amount: in, worth: in}
 	if pair := c.pair(d.from, d.to); pair != nil {
 		due.worth, _ = out.ScaleUp(pair.Num, pair.Den)
 		if back := c.pair(d.to, d.from); back != nil {
@@ -161,12 +152,7 @@ func (c *Connector) book(d direction, in, out protocol.Amount) *receivable {
 type receivable struct {
 	pair   *Earnings
 	amount protocol.Amount
-	paid   protocol.Amount
 	worth  protocol.Amount // Of what we paid, on the incoming ledger. With no open pair to say, it is the amount.
-
-	closed    bool // Its worth is in the margin.
-	received  bool // The amount is in the earnings.
-	cancelled bool // What we paid is not.
 }
 
 // close books the outcome. It does nothing for nil.
@@ -174,43 +160,10 @@ func (r *receivable) close(received bool) {
 	if r == nil {
 		return
 	}
-	if !r.closed {
-		r.closed = true
-		r.pair.Margin -= r.worth
-	}
-	if received && !r.received {
-		r.received = true
+	r.pair.Margin -= r.worth
+	if received {
 		r.pair.Received += r.amount
 		r.pair.Margin += r.amount
-	}
-}
-
-// undo takes back what close booked as received.
-func (r *receivable) undo() {
-	if r != nil && r.received {
-		r.received = false
-		r.pair.Received -= r.amount
-		r.pair.Margin -= r.amount
-	}
-}
-
-// cancel takes back the rest, for a payout that its ledger no longer has.
-func (r *receivable) cancel() {
-	if r != nil && !r.cancelled {
-		r.cancelled = true
-		r.pair.Executed--
-		r.pair.Paid -= r.paid
-		r.pair.Margin += r.worth
-	}
-}
-
-// reinstate is the reverse of cancel.
-func (r *receivable) reinstate() {
-	if r.cancelled {
-		r.cancelled = false
-		r.pair.Executed++
-		r.pair.Paid += r.paid
-		r.pair.Margin -= r.worth
 	}
 }
 

@@ -48,7 +48,7 @@ func (c *Connector) trace(f *forward, done func(elsewhere bool)) {
 			s.incoming = true
 		}
 		v.findOnward(&c.now, &f.in, func(out *protocol.Escrow) {
-			f.from.owed.note(f.in.ID, v, out)
+			f.from.owed.note(f.in.ID, out)
 			if claimable(out) && f.in.Terms.Accepted(&protocol.Proof{Signature: out.Acceptance.Signature}) {
 				c.claim(f, v, out, nil)
 			}

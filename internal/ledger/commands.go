@@ -98,6 +98,12 @@ func (l *leader) queueCommand(c *caller, m *protocol.Request) {
 	if concernsRows(m.Body) && !c.wallet {
 		refusal = protocol.NotAuthorized
 	}
+	if refusal == protocol.OK {
+		refusal = c.authorize(m.Body)
+	}
+	if refusal == protocol.OK && l.book.HoldsBack(m.Body) {
+		refusal = protocol.Busy // The book would say so too, but each repeat would be logged.
+	}
 	if refusal == protocol.OK && l.crowds(c, m.Body) {
 		refusal = protocol.OverLimit
 		l.noteCrowded(c, m.Body, refusal)
@@ -204,6 +210,8 @@ func (l *leader) appraise(m *command) (account string, work int) {
 		if e := l.book.HeldEscrow(body.Escrow); e != nil {
 			return e.Payer, book.Size(e)
 		}
+	case *protocol.Reinstate:
+		return body.Payer, checkCost
 	case *protocol.Charter:
 		return "", checkCost * (len(body.Grants) + len(body.Founders) + len(body.Renewers))
 	case *protocol.Verdicts:
@@ -288,6 +296,9 @@ func (l *leader) finish(m *command, result book.Result) {
 			l.noteFilled(m.caller, result.Escrow)
 		}
 	}
+	if again, ok := m.Body.(*protocol.Reinstate); ok && l.book.Holds(again.On(l.ledger.ID)) {
+		l.certificates.prompt(l.book.HeldEscrow(again.On(l.ledger.ID))) // Its verdict may have come and gone.
+	}
 	if m.bare {
 		return
 	}
@@ -332,6 +343,8 @@ func (l *leader) verify(commands []*command) []*command {
 			refusal, needed = l.verifyCharter(charter)
 		} else if verdicts, ok := m.Body.(*protocol.Verdicts); ok {
 			refusal = l.verifyVerdicts(m.caller, verdicts)
+		} else if reinstate, ok := m.Body.(*protocol.Reinstate); ok {
+			refusal = l.verifyReinstate(reinstate)
 		}
 		if refusal == protocol.OK && needed {
 			return false
@@ -377,7 +390,7 @@ func (l *leader) misdirected(m *command) bool {
 // signed reports whether a command has signatures to check.
 func (m *command) signed() bool {
 	switch m.Body.(type) {
-	case *protocol.Claim, *protocol.Charter, *protocol.Verdicts:
+	case *protocol.Claim, *protocol.Charter, *protocol.Verdicts, *protocol.Reinstate:
 		return true
 	}
 	return false

@@ -35,6 +35,8 @@ type leader struct {
 	earliest  protocol.Instant // No entry may be dated before this, the latest expiry that has been queued.
 	heldBack  bool             // The wallet's stream waits for a skip.
 
+	concluded protocol.Conclude // The last that it has proposed.
+
 	reads        reads
 	watchers     watchers
 	certificates certificates
@@ -100,6 +102,7 @@ func (l *leader) step(now protocol.Instant, from string, input any) {
 		l.reads.first.tick(l.ticks)
 		l.tickVerdicts()
 		l.callAbsent()
+		l.tickReconciling()
 		l.soundCallers(now)
 	}
 	if _, ok := input.(node.Reload); ok {
@@ -146,7 +149,8 @@ func (l *leader) step(now protocol.Instant, from string, input any) {
 		l.hearLeaves(member, m)
 	case *protocol.Request:
 		switch c := l.caller(member); m.Body.(type) {
-		case *protocol.GetBalance, *protocol.Find, *protocol.Probe, *protocol.History, *protocol.Executions, *protocol.GetTenure, *protocol.List:
+		case *protocol.GetBalance, *protocol.Find, *protocol.Probe, *protocol.History, *protocol.Executions, *protocol.GetTenure, *protocol.List,
+			*protocol.ReadHops, *protocol.GetBreaks:
 			l.queueRead(c, m)
 		default:
 			l.queueCommand(c, m)

@@ -66,6 +66,10 @@ func (l *leader) queueRead(c *caller, m *protocol.Request) {
 		}
 	case *protocol.GetTenure, *protocol.List:
 		what = "rows"
+	case *protocol.ReadHops:
+		if what, account = "hops", body.Account; body.Escrow == nil {
+			cost = pageCost
+		}
 	case *protocol.Executions:
 		what, cost = flow.Urgent, pageCost
 	}
@@ -147,6 +151,9 @@ func (l *leader) read(c *caller, request wire.Value, now protocol.Instant, work 
 			*work += e.Attempt
 			return new(c.view(e, l.book)), protocol.OK
 		}
+		if m.Sure && l.book.Window().Shut() {
+			return nil, protocol.Unavailable
+		}
 		return nil, protocol.NotFound
 	case *protocol.Probe:
 		// Probes come in floods when a ledger is late. They give way only while CPU is scarce:
@@ -167,6 +174,13 @@ func (l *leader) read(c *caller, request wire.Value, now protocol.Instant, work 
 			limit = defaultLimit
 		}
 		return l.page(c, l.store.History(m.Account, from, m.Backward), from, limit, maxPage, work), protocol.OK
+	case *protocol.ReadHops:
+		if refusal := c.mayRead(m.Account, l.book); refusal != protocol.OK {
+			return nil, refusal
+		}
+		return l.hops(m, work), protocol.OK
+	case *protocol.GetBreaks:
+		return l.breaks(c, m, work)
 	case *protocol.Executions:
 		if refusal := c.mayRead(m.Account, l.book); refusal != protocol.OK {
 			return nil, refusal

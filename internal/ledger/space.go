@@ -71,6 +71,8 @@ func (l *leader) hasSpaceFor(c *command, level space.Level) bool {
 		return true // It replaces one row, and the wallet settles nothing without it.
 	case *protocol.Write:
 		return l.book.Rows.Fits(c.Caller, m, l.rowLimits(level))
+	case *protocol.Reconciled, *protocol.Conclude, *protocol.Waive, *protocol.Settle, *protocol.Reinstate, *protocol.Break:
+		return true // The ledger had space for what it lost, and must not go on without that.
 	case *protocol.Bar:
 		return level < space.AtFloor || l.book.Awaiting(m.Terms.ID()) > 0
 	case *protocol.Void:

@@ -154,6 +154,10 @@ func (l *leader) sendChanges(c *caller) {
 
 // show adds an escrow to a caller's next message, and returns its size.
 func (l *leader) show(c *caller, p party, e *protocol.Escrow) int {
+	// A payee must not act on a frozen escrow. It is shown when it thaws or settles.
+	if p.payee = p.payee && !l.book.Window().Freezes(e) || c.operator; !p.any() {
+		return 0
+	}
 	view := p.view(e)
 	if !p.payer || !c.stream.Proofs {
 		view.Certificate = nil

@@ -92,6 +92,7 @@ type request struct {
 	done       func(*protocol.Reply)
 	revise     func() wire.Value // See DoInformed.
 	withdrawn  func() bool       // See PrepareFor.
+	era        protocol.EraID    // In which a Prepare was made.
 
 	place    uint64 // In the line's window, when it was last sent. Zero if it went past that.
 	held     bool   // It waits for room in the line.
@@ -237,7 +238,7 @@ func (c *Client) startWaiting(now protocol.Instant, l *lane) bool {
 }
 
 // Prepare is Do for a Prepare whose deadline must be within some time of the ledger's.
-// It first has the ledger adopt the charter, if the escrow needs that.
+// It first has the ledger adopt the charter, if the escrow needs that. In a new era it is not repeated, and its slot is only read.
 func (c *Client) Prepare(now protocol.Instant, p *protocol.Prepare, within time.Duration, charter *protocol.Charter, done func(*protocol.Reply)) {
 	c.prepare(now, Party{Account: p.Payer}, p, within, charter, nil, done)
 }
@@ -249,7 +250,7 @@ func (c *Client) PrepareFor(now protocol.Instant, party Party, p *protocol.Prepa
 }
 
 func (c *Client) prepare(now protocol.Instant, party Party, p *protocol.Prepare, within time.Duration, charter *protocol.Charter, withdrawn func() bool, done func(*protocol.Reply)) {
-	r := &request{Request: protocol.Request{Body: p, Within: within}, withdrawn: withdrawn, done: done}
+	r := &request{Request: protocol.Request{Body: p, Within: within}, withdrawn: withdrawn, era: c.Era(), done: done}
 	if charter == nil {
 		c.enqueue(now, party, r)
 		return
@@ -515,6 +516,8 @@ func (c *Client) send(r *request) {
 	}
 	if p, ok := r.Body.(*protocol.Prepare); ok && r.withdrawn != nil && r.withdrawn() {
 		r.Body = &protocol.Void{Slot: p.Slot}
+	} else if ok && r.era != c.Era() && r.era != (protocol.EraID{}) {
+		r.Body = p.Find() // It may have been carried out and lost, and its verdict would then settle it with no other hop.
 	}
 	c.transmit(r, &protocol.Request{Tag: r.Tag<<8 | c.turn&0xff, Body: r.Body, Within: r.Within, Term: c.fence.termFor(r)})
 }

@@ -18,6 +18,7 @@ const (
 	handBacks
 	commands
 	reads
+	reconciling // The commands may all be waiting for this.
 	lanes
 )
 
@@ -41,6 +42,15 @@ func classify(body wire.Value) (lane, cost int) {
 		return executions, page
 	case *protocol.HandBack:
 		return handBacks, protocol.MaxHops * protocol.MaxLetter // Its change may have that much route.
+	case *protocol.Reinstate, *protocol.Break, *protocol.Reconciled:
+		return reconciling, 2 * record
+	case *protocol.GetBreaks:
+		return reconciling, page
+	case *protocol.ReadHops:
+		if m.Escrow == nil {
+			return reconciling, page
+		}
+		return reconciling, record
 	case *protocol.Prepare:
 		return commands, small + len(m.Note) + m.Route.Size()
 	case *protocol.Offered:
@@ -60,7 +70,7 @@ func classify(body wire.Value) (lane, cost int) {
 // Executions are asked for whenever there is no leader, as before a ledger has first started.
 func (r *request) timed() bool {
 	_, void := r.Body.(*protocol.Void)
-	return !void && r.lane != handBacks && r.lane != executions && !r.unsure()
+	return !void && r.lane != handBacks && r.lane != executions && r.lane != reconciling && !r.unsure()
 }
 
 // unsure reports whether a request is a claim that names its payment. That rests on another ledger's word alone, which can make up any number.

@@ -39,6 +39,8 @@ type step struct {
 // steps run in this order.
 var steps = []step{
 	{config.Replica, "the marker files", foldMarkers},
+	{config.Connector, "the copies of its latest payments", dropTakings},
+	{config.Wallet, "its note of its ledger's skips", dropSkips},
 }
 
 // Folder makes a node's data folder, or brings it up to date. No process may be running in it.

@@ -14,6 +14,7 @@ import (
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/market"
 	"example.com/relay/internal/wallet/receive"
+	"example.com/relay/internal/wallet/replay"
 	"example.com/relay/internal/wallet/send"
 	"example.com/relay/internal/wallet/state"
 	"example.com/relay/protocol"
@@ -42,15 +43,11 @@ type Wallet struct {
 	cursor   uint64 // We have seen every change up to this,
 	furthest uint64 // and none beyond this.
 	place    *Place // The last that was notified.
-	stream   uint64 // The one that told of skips.
-	skips    []protocol.Skip
-
-	skipsSeen  SkipsSeen
-	seenBefore uint64 // The furthest cursor of earlier streams, until this one is live.
 
 	market   *market.Market
 	sender   *send.Sender
 	receiver *receive.Receiver
+	replays  *replay.Desk
 }
 
 // New returns a wallet that knows only its configuration.
@@ -68,6 +65,7 @@ func New(c *config.Node, now protocol.Instant) (*Wallet, error) {
 	w.home.OnEra = w.eraBegan
 	w.market = market.New(c, &w.out, now)
 	w.sender = send.New(c, &w.out, w.home, w.ledgers, w.market, postbox, w.rows)
+	w.replays = replay.New(c.Self().Ledger, w.ledgers, &w.out, w.sender.Rebuild)
 	w.receiver = receive.New(c, &w.out, w.home, w.market, postbox, w.rows)
 	w.receiver.Untaken, w.receiver.Ordered = w.untaken, w.sender.Details
 	w.setTime(now)
@@ -99,6 +97,10 @@ func (w *Wallet) Step(now protocol.Instant, from string, input any) {
 		w.reload(m.Config)
 	case *protocol.Listing:
 		w.market.ListedAtHome(from, m)
+	case *protocol.Replay:
+		if w.config.Network.Is(from, config.Connector) {
+			w.replays.Take(now, from, m)
+		}
 	}
 	w.ledgers.Step(now, from, input)
 	p := w.market.Peer(from)
@@ -141,10 +143,6 @@ func coarse(t protocol.Instant) protocol.Instant {
 }
 
 func (w *Wallet) changed(m *protocol.Changes) {
-	w.learnSkips(m)
-	if m.Live {
-		w.noticeLoss(m)
-	}
 	w.market.Record(m.Charters)
 	// The stream's cursor is past all of these already, and what came ahead of its turn may be told before them.
 	releases := make([]func(), len(m.Escrows))

@@ -31,7 +31,6 @@ bool anew[N], told[N];               /* An ordinary Prepare has filled it since 
 bool consented[N];
 bool unreported[N*N], auditing[N*N]; /* By ledger, and then connector. */
 bool listed[N], listedOut[N];        /* A connector has a break on its incoming ledger, or on its outgoing one. */
-bool overtaken[N];                   /* Its outgoing ledger lost the payout after that. */
 bool begun, accepted, aborted, confirmed;
 byte restores;
 
@@ -83,7 +82,12 @@ byte restores;
 #else
 #define mustClaim(l, c) (st[c] == PAID && (!listed[c] && unpaid(l, c) || !listedOut[c] && stranded(l, c)))
 #endif
-#define idle(l, c) !(mustPay(l, c) || mustTell(l, c) || mustThaw(l, c) || mustCharge(l, c) || mustHold(l, c) || mustClaim(l, c))
+#ifdef NO_TAKING_BACK
+#define mustTakeBack(l, c) false
+#else
+#define mustTakeBack(l, c) (l == c && listed[c] && st[c] != PAID && !live(c))
+#endif
+#define idle(l, c) !(mustTakeBack(l, c) || mustPay(l, c) || mustTell(l, c) || mustThaw(l, c) || mustCharge(l, c) || mustHold(l, c) || mustClaim(l, c))
 #ifdef LOOK_ONCE
 #define inFlight(c) false
 #else
@@ -159,6 +163,7 @@ end:
   :: d_step { auditing[at(l, c)] && mustCharge(l, c) -> pay(0); recall(0) }
   :: d_step { auditing[at(l, c)] && mustHold(l, c) -> hold(0); recall(0) }
   :: d_step { auditing[at(l, c)] && c != CHEAT && mustClaim(l, c) -> if :: l == c -> listedOut[c] = true :: else -> listed[c] = true; recallAll(l) fi }
+  :: d_step { auditing[at(l, c)] && mustTakeBack(l, c) -> listed[c] = false }
   :: d_step { unreported[at(l, c)] && (idle(l, c) || c == CHEAT) -> unreported[at(l, c)] = false }
   :: d_step { auditing[at(l, c)] && !unreported[at(l, c)] && (idle(l, c) && !inFlight(c) || c == CHEAT) -> auditing[at(l, c)] = false }
   od
@@ -177,7 +182,7 @@ inline restore(i, state) {
   for (k : 1 .. N - 1) { unreported[at(i, k)] = true; auditing[at(i, k)] = true }; k = 0;
   /* Claims are kept on the ledger, so they go back with it. */
   if :: i < N - 1 && st[i] != BACK -> listed[i+1] = false :: else fi;
-  if :: i > 0 && state != PAID -> listedOut[i] = false; overtaken[i] = listed[i] :: else fi
+  if :: i > 0 && state != PAID -> listedOut[i] = false :: else fi
 }
 
 #define everyConsent (consented[1] && (N < 3 || consented[2 % N]) && (N < 4 || consented[3 % N]) && (N < 5 || consented[4 % N]))
@@ -227,10 +232,11 @@ init {
       assert(st[k] != HELD && !shut[k]);
       if :: st[k] == PAID -> paid++; if :: k > 0 && k != CHEAT -> honestPaid++ :: else fi :: else fi;
       /* An honest connector is out of pocket exactly if a break says so. */
-      assert(k == 0 || k == CHEAT || overtaken[k] && st[k] != PAID || (listed[k] || listedOut[k]) == (st[k] == PAID && st[k-1] != PAID))
+      assert(k == 0 || k == CHEAT || (listed[k] || listedOut[k]) == (st[k] == PAID && st[k-1] != PAID))
     };
     assert(st[0] != PAID || accepted);                           /* Nobody is charged without a receipt. */
-    assert(st[0] != OTHER || honestPaid == 0);                 /* No key pays twice. */
+    /* No key pays twice. But a universal payment whose hops expired in an outage is the suspense account's, and no longer the sender's. */
+    assert(st[0] != OTHER || honestPaid == 0 || !atomicMode && !confirmed && N > 3 && st[1] == BACK);
     assert(CHEAT > 0 || !(confirmed || atomicMode) || paid == 0 || paid == N); /* Every hop is paid, or none survives. */
   }
 }

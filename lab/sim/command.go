@@ -41,7 +41,7 @@ func Sweep(ctx context.Context, run func(uint64, io.Writer) Result, first, count
 func Command() *cobra.Command {
 	var first, count uint64
 	var parallel, failures int
-	var trace, flooded, forking, rekeying, locking bool
+	var trace, flooded, forking, rekeying, locking, restoring bool
 	cmd := &cobra.Command{
 		Use: "sim", Short: "Run whole networks on virtual time, under seeded faults and cheats",
 		Long: `Run whole networks of real cores on virtual time, and check every promise. Each seed
@@ -64,6 +64,8 @@ The exit status is 0 if every seed passes, and 1 if any does not.`,
 				run = RunKeys
 			} else if locking {
 				run = RunParallel
+			} else if restoring {
+				run = RunRestore
 			}
 			if trace {
 				out := bufio.NewWriter(cmd.OutOrStdout())
@@ -86,6 +88,7 @@ The exit status is 0 if every seed passes, and 1 if any does not.`,
 	cmd.Flags().BoolVar(&rekeying, "keys", false, "have firms change and revoke their keys")
 	cmd.Flags().BoolVar(&forking, "fork", false, "make the committees' logs fork")
 	cmd.Flags().BoolVar(&locking, "locks", false, "have wallets lock hops in parallel, with faults at each step of that")
+	cmd.Flags().BoolVar(&restoring, "restore", false, "restore ledgers from backups, and audit how they reconcile")
 	return cmd
 }
 

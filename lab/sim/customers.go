@@ -137,6 +137,10 @@ func (p *process) hear(news any) {
 }
 
 func (w *world) told(o *order, answer client.Payment) {
+	if w.disaster != nil {
+		w.disaster.told(o, answer)
+		return
+	}
 	if w.trace != nil {
 		text, _ := json.Marshal(answer)
 		w.say("%s is told %.400s", o.Sender, text)

@@ -41,6 +41,7 @@ type world struct {
 	byKey     map[string]*order
 	bySlot    map[protocol.Hash]*order
 	audit     *audit
+	disaster  *disaster // Nil unless ledgers are restored in this run.
 
 	digest   hash.Hash64 // Of every message, with its time.
 	trace    io.Writer   // Nil unless someone is reading.

@@ -100,6 +100,7 @@ func (b *Book) adjust(name string, available, held protocol.Amount) {
 	if f.available < 0 || f.held < 0 {
 		panic(fmt.Sprintf("book: account %s has %d available and %d held", name, f.available, f.held))
 	}
+	b.breaks.Stir(name)
 	if !f.unsaved {
 		f.unsaved, b.unsaved.accounts = true, append(b.unsaved.accounts, name)
 	}

@@ -10,6 +10,7 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/ledger/era"
+	"example.com/relay/internal/ledger/reconcile"
 	"example.com/relay/internal/ledger/rows"
 	"example.com/relay/internal/ledger/store"
 	"example.com/relay/protocol"
@@ -46,6 +47,8 @@ type Book struct {
 	due           due
 	settledLately settledLately
 	bars          bars
+	window        reconcile.Window
+	breaks        *reconcile.List
 	unsaved       unsaved
 }
 
@@ -55,7 +58,7 @@ func New(ledger string, genesis *config.LedgerSettings, s *store.Store) (*Book, 
 		ledger: ledger, genesis: genesis, customers: &Holders{Owner: genesis.CustomerOwner}, store: s,
 		accounts: map[string]*account{}, pages: map[int]*[perPage]funds{},
 		charters: map[protocol.CommitteeID]*protocol.Charter{}, escrows: newEscrows(), due: due{}, bars: bars{},
-		settledLately: settledLately{}, Rows: rows.New(s),
+		settledLately: settledLately{}, Rows: rows.New(s), breaks: reconcile.NewList(),
 	}
 	if err := b.openAccounts(); err != nil {
 		return nil, fmt.Errorf("the ledger's genesis: %w", err)

@@ -48,12 +48,36 @@ func Check(command wire.Value) protocol.Refusal {
 		return unless(rows.ValidLead(m), protocol.Malformed)
 	case *protocol.Write:
 		return unless(rows.ValidWrite(m), protocol.Malformed)
-	case *protocol.Claim, *protocol.HandBack:
+	case *protocol.Reinstate:
+		return checkReinstate(m)
+	case *protocol.Break:
+		named := func(name string) bool { return name == "" || protocol.ValidName(name) }
+		return unless(m.Kind != protocol.Blocked && m.Amount.Valid() && named(m.Payer) && named(m.Payee) && named(m.Other), protocol.Malformed)
+	case *protocol.Waive:
+		return unless(protocol.ValidName(m.Connector), protocol.Malformed)
+	case *protocol.Claim, *protocol.HandBack, *protocol.Reconciled, *protocol.Settle:
 		return protocol.OK
 	case *wire.Unrecognized:
 		return protocol.Unsupported
 	}
 	return protocol.Malformed
+}
+
+func checkReinstate(m *protocol.Reinstate) protocol.Refusal {
+	atomic, proof := m.Terms.Mode == protocol.Atomic, m.Proof
+	switch {
+	case Check(&m.Prepare) != protocol.OK:
+		return Check(&m.Prepare)
+	case m.Short < 0 || m.Short > m.Amount || proof == nil && m.Short != 0:
+		return protocol.BadAmount
+	case m.Charter != nil && (Check(m.Charter) != protocol.OK || m.Charter.Committee.ID() != m.Terms.Committee):
+		return protocol.BadCertificate
+	case proof == nil:
+		return protocol.OK
+	case len(proof.Acceptance.Path) > protocol.MaxAnswerPath || !atomic && len(proof.Acceptance.Path) > 0:
+		return protocol.BadSignature
+	}
+	return unless(atomic == (proof.Certificate != nil), protocol.BadCertificate)
 }
 
 func unless(ok bool, refusal protocol.Refusal) protocol.Refusal {
@@ -77,6 +101,15 @@ func Size(v wire.Value) int {
 		return fixed + len(m.Note)
 	case *protocol.Prepare:
 		return fixed + len(m.Note) + m.Route.Size()
+	case *protocol.Reinstate:
+		e := protocol.Escrow{Prepare: m.Prepare}
+		if m.Proof != nil {
+			e.Acceptance, e.Certificate = &m.Proof.Acceptance, m.Proof.Certificate
+		}
+		if m.Charter != nil {
+			return Size(&e) + Size(m.Charter)
+		}
+		return Size(&e)
 	case *protocol.Offered:
 		return fixed + consentsSize(m.Consents)
 	case *protocol.Write:

@@ -19,6 +19,8 @@ const (
 	historyKey = 'h' // The rows of the era.History.
 	offerKey   = 'o' // The ID of a held escrow: its Offered.
 	totalsKey  = 't' // The totals. With walletRow after it: a savedWallet. With restoredRow: a Restored.
+	windowKey  = 'w' // The reconcile.Window, if the ledger has been restored.
+	breakKey   = 'x' // The ID of a break: its reconcile.Item.
 
 	skipsKey = store.Optional // The savedSkips.
 
@@ -31,6 +33,7 @@ const (
 type unsaved struct {
 	after    uint64 // The checkpoint's cursor.
 	accounts []string
+	window   bool
 	bars     []protocol.PaymentID // Made or lifted.
 	charters []protocol.CommitteeID
 	offers   []protocol.EscrowID // Whose consents were kept or dropped.
@@ -75,6 +78,7 @@ func (b *Book) Save() func() []store.Pair {
 	if b.unsaved.skips {
 		pairs = append(pairs, store.Pair{Key: []byte{skipsKey}, Value: wire.Encode(&savedSkips{b.skips})})
 	}
+	pairs = append(pairs, b.saveReconciling()...)
 	cursorKey := func(cursor uint64) []byte { return binary.BigEndian.AppendUint64([]byte{escrowKey}, cursor) }
 	for _, name := range b.unsaved.accounts {
 		f := b.use(name)
@@ -166,6 +170,10 @@ func (b *Book) restore(kind byte, name, value []byte) bool {
 		return true
 	case historyKey:
 		return b.history.Load(b.store, name, value)
+	case windowKey:
+		return b.store.Decode(value, &b.window)
+	case breakKey:
+		return b.loadBreak(value)
 	case offerKey:
 		var m protocol.Offered
 		if !b.store.Decode(value, &m) || !b.Holds(m.Escrow) {

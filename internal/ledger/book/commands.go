@@ -70,7 +70,7 @@ func (b *Book) SetBack(now protocol.Instant) { b.now = min(b.now, now) }
 
 // expire refunds an escrow if it has expired. Every command that could release it does this first.
 func (b *Book) expire(id protocol.EscrowID) {
-	if h := b.escrows.byID[id]; h != nil && h.Terms.Mode == protocol.Universal && h.Expiry <= b.now {
+	if h := b.escrows.byID[id]; h != nil && h.Terms.Mode == protocol.Universal && h.Expiry <= b.now && !b.window.Freezes(&h.Escrow) {
 		b.settle(h, protocol.Refunded, nil, nil)
 	}
 }
@@ -79,6 +79,9 @@ func (b *Book) expire(id protocol.EscrowID) {
 func (b *Book) Apply(c *Command) Result {
 	if b.deposed(c) {
 		return Result{Refusal: protocol.Deposed}
+	}
+	if b.HoldsBack(c.Body) {
+		return Result{Refusal: protocol.Busy}
 	}
 	switch m := c.Body.(type) {
 	case *fenced:
@@ -115,7 +118,7 @@ func (b *Book) Apply(c *Command) Result {
 		b.decide(m)
 		return Result{}
 	}
-	return Result{Refusal: protocol.Malformed}
+	return Result{Refusal: b.reconcile(c)}
 }
 
 // TurnAway answers a command for which there is no space, and changes nothing. A repeat is still told what was done.

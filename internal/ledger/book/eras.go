@@ -67,6 +67,7 @@ func (b *Book) Enter(e *Entry) {
 
 // Leave moves the head to an entry whose commands have been carried out.
 func (b *Book) Leave(index uint64, e *Entry, data []byte) {
+	b.reviewBreaks()
 	now := b.now
 	if e.Era != nil {
 		now = max(now, e.Era.Began) // So that it falls in no earlier era's window.
@@ -79,5 +80,8 @@ func (b *Book) Leave(index uint64, e *Entry, data []byte) {
 
 func (b *Book) beginEra(e *era.Beginning) {
 	b.history.Begin(*e)
+	if e.Restored() {
+		b.beginReconciling(&e.Era)
+	}
 	b.skipTo(max(e.Cursor, b.cursor))
 }

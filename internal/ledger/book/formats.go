@@ -1,6 +1,9 @@
 package book
 
-import "example.com/relay/protocol/wire"
+import (
+	"example.com/relay/internal/ledger/reconcile"
+	"example.com/relay/protocol/wire"
+)
 
 // NamingVersion is that of the entry and the row that name the wallet.
 const NamingVersion = 2
@@ -17,5 +20,7 @@ func init() {
 	wire.Stored[Restored]("ledger log entry or row that notes a restore", RestoredVersion)
 	wire.Stored[savedSkips]("ledger skips", 1)
 	wire.Stored[savedAccount]("ledger account", 1)
+	wire.Stored[reconcile.Window]("ledger lost window", 1)
+	wire.Stored[reconcile.Item]("ledger break", 1)
 	wire.Stored[totals]("ledger totals", 1)
 }

@@ -99,14 +99,19 @@ type proof struct {
 	sealAt uint64
 }
 
-// settle releases a held escrow.
-func (b *Book) settle(h *held, state protocol.State, acceptance *protocol.Proof, p *proof) {
+// release takes an escrow out of the held ones, and moves no money.
+func (b *Book) release(h *held) {
 	b.escrows.remove(h, b.Holders(h.Payer).Owner)
 	b.unreserve(h)
 	b.dropConsents(h)
 	if h.Cursor <= b.unsaved.after {
 		b.unsaved.released = append(b.unsaved.released, h.Cursor)
 	}
+}
+
+// settle ends a held escrow.
+func (b *Book) settle(h *held, state protocol.State, acceptance *protocol.Proof, p *proof) {
+	b.release(h)
 	if state == protocol.Executed {
 		b.adjust(h.Payer, 0, -h.Amount)
 		b.adjust(h.Payee, h.Amount, 0)
@@ -140,6 +145,7 @@ func (b *Book) record(id protocol.EscrowID, m *protocol.Prepare, state protocol.
 }
 
 func (b *Book) changed(e *protocol.Escrow) {
+	b.breaks.Changed(e)
 	if b.OnChange != nil {
 		b.OnChange(e, b.Holders(e.Payer), b.Holders(e.Payee))
 	}

@@ -43,7 +43,9 @@ func (b *Book) Latest(m *protocol.Find) (latest *protocol.Escrow) {
 		if e == nil {
 			break
 		}
-		latest = e
+		if latest = e; e.State == protocol.Executed { // If it was reinstated, a later slot may have been voided meanwhile.
+			break
+		}
 	}
 	return latest
 }

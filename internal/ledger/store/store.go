@@ -144,7 +144,9 @@ func (s *Store) Checkpoint(mark Mark) func(changes []Pair) error {
 func (s *Store) Saved(mark Mark) {
 	n := s.search(mark.Cursor + 1)
 	for _, r := range s.recent[:n] {
-		delete(s.byID, r.id)
+		if s.byID[r.id] == r.cursor { // A slot that was reinstated has a later record.
+			delete(s.byID, r.id)
+		}
 	}
 	s.mark, s.recent = mark, append([]settled(nil), s.recent[n:]...)
 	s.byAccount = indexAccounts(s.recent)

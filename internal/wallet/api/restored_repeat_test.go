@@ -2,14 +2,11 @@ package api_test
 
 import (
 	"encoding/json"
-	"path/filepath"
 	"testing"
 	"time"
 
 	"example.com/relay/client"
-	"example.com/relay/internal/files"
 	"example.com/relay/internal/local"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/memdisk"
 	"example.com/relay/lab/pocket"
 	"example.com/relay/lab/slow"
@@ -77,13 +74,12 @@ func TestARepeatedOrderIsANewPaymentOnlyIfBothLedgersHaveLostIt(t *testing.T) {
 			for _, l := range ledgers {
 				n.Stop(l + "/wallet")
 				n.Stop(l + "/0")
-				c := n.Nodes[l+"/0"].Config
-				n.Check(files.Touch(backups[l], filepath.Join(c.Resolve(c.Data), "replica", "restored")))
-				n.Nodes[l+"/0"].Disk = backups[l]
+				n.Restore(l+"/0", backups[l])
 				n.Start(l + "/0")
 				n.Start(l + "/wallet")
 			}
 		})
+		n.Check(n.Wallet("B").SetAutoAccept(t.Context(), "B:1", true)) // A new era suspends it.
 		for _, when := range []string{"after the restore", "once the wallet has lost its disk too"} {
 			p, s, r := pay()
 			if (p.ID == lost.ID) != (len(ledgers) == 1) || s.Available != sender.Available || r.Available != receiver.Available {
@@ -94,15 +90,10 @@ func TestARepeatedOrderIsANewPaymentOnlyIfBothLedgersHaveLostIt(t *testing.T) {
 	}
 }
 
-// repeatAfterGoingBack pays an order soon after A's ledger has skipped. Then both ledgers go back with no skip, while A's
+// repeatAfterGoingBack pays an order. Then both ledgers are put back with no new era, and no witness stops them, while A's
 // wallet is treated in some way, and the order is repeated. With the lost ID, the old signature would settle it.
 func repeatAfterGoingBack(t *testing.T, wallet func(n *pocket.Network, oldDisk *memdisk.Disk, goBack func())) {
 	n := pocket.New(t, local.Options{AutoAccept: true})
-	c, backup := n.Nodes["A/0"].Config, n.Backup("A/0")
-	n.Check(files.Touch(backup, filepath.Join(c.Resolve(c.Data), "replica", "restored")))
-	restore(n, backup)
-	refuse(n, "before", 1)
-	streamed(n, 1, "before0")
 	old := map[string]*memdisk.Disk{"A/0": n.Backup("A/0"), "B/0": n.Backup("B/0"), "A/wallet": n.Backup("A/wallet")}
 	order := client.Order{Key: "rent", Sender: "A:1", Receiver: "B:1", Amount: 10, MaxCost: 100, Mode: client.Universal, Deadline: time.Now().Add(time.Minute)}
 	pay := func() protocol.PaymentID {
@@ -135,15 +126,12 @@ func repeatAfterGoingBack(t *testing.T, wallet func(n *pocket.Network, oldDisk *
 	}
 }
 
-func TestARepeatIsANewPaymentIfBothLedgersGoBackSoonAfterASkip(t *testing.T) {
+func TestARepeatIsANewPaymentIfBothLedgersGoBackUnderARunningWallet(t *testing.T) {
 	slow.Test(t)
-	t.Run("the wallet runs on", func(t *testing.T) {
-		repeatAfterGoingBack(t, func(_ *pocket.Network, _ *memdisk.Disk, goBack func()) { goBack() })
-	})
+	repeatAfterGoingBack(t, func(_ *pocket.Network, _ *memdisk.Disk, goBack func()) { goBack() })
 }
 
 func TestARepeatIsANewPaymentIfTheWalletsDiskGoesBackWithBothLedgers(t *testing.T) {
-	bugs.Open(t, 845, bugs.Always)
 	repeatAfterGoingBack(t, func(n *pocket.Network, oldDisk *memdisk.Disk, goBack func()) {
 		n.Stop("A/wallet")
 		goBack()

@@ -1,12 +1,10 @@
 package api_test
 
 import (
-	"path/filepath"
 	"testing"
 	"time"
 
 	"example.com/relay/client"
-	"example.com/relay/internal/files"
 	"example.com/relay/internal/local"
 	"example.com/relay/lab/memdisk"
 	"example.com/relay/lab/pocket"
@@ -18,19 +16,18 @@ func restore(n *pocket.Network, backup *memdisk.Disk) {
 	n.Restart("A/wallet", func(w *pocket.Node) {
 		w.Disk = disk
 		n.Stop("A/0")
-		n.Nodes["A/0"].Disk = backup
+		n.Restore("A/0", backup)
 		n.Start("A/0")
 	})
 }
 
-// The second restore loses the skip that the first made, so only the wallet's folder has that.
-func TestARepeatFindsALostPaymentThoughTheSkipBeforeItIsLostToo(t *testing.T) {
+// The second restore loses the era in which the payment was made.
+func TestARepeatFindsALostPaymentThoughItsEraIsLostToo(t *testing.T) {
 	n := pocket.New(t, local.Options{AutoAccept: true})
-	c, backups := n.Nodes["A/0"].Config, []*memdisk.Disk{n.Backup("A/0"), n.Backup("A/0")}
+	backups := []*memdisk.Disk{n.Backup("A/0"), n.Backup("A/0")}
 	order := client.Order{Key: "rent", Sender: "A:1", Receiver: "B:1", Amount: 10, MaxCost: 100, Mode: client.Universal, Deadline: time.Now().Add(time.Minute)}
 	var ids []string
 	for _, backup := range backups {
-		n.Check(files.Touch(backup, filepath.Join(c.Resolve(c.Data), "replica", "restored")))
 		restore(n, backup)
 		_, err := n.Wallet("A").Pay(t.Context(), order)
 		n.Check(err)

@@ -45,8 +45,6 @@ type proposal struct {
 	inviting bool                 // It is asked in this one,
 	invited  protocol.Instant     // and has answered then.
 	suspects map[*market.Peer]int // Connectors that may have made others refuse, and in which round.
-
-	recall
 }
 
 // A question is a Propose, or an Invite if it is about the last hop.
@@ -67,7 +65,8 @@ func (s *Sender) begin(p *payment) {
 	p.proposal = proposal{began: s.now, giveUp: s.lastChance(p)}
 	p.patience = bits.Len64(uint64(max(p.Deadline.Sub(s.now), 0) / time.Second))
 	p.prompt = s.mayBePrompt(p)
-	p.Nonce = s.nonce(p, s.skipped)
+	// It is fresh, so that a lost attempt's verdict or signature can settle no other.
+	p.Nonce = s.config.Key.Secret("nonce", &p.slot, &p.Order, &s.now, &s.era)
 	if connector := s.market.Peer(p.Failure.By); connector != nil {
 		p.setSuspect(connector) // It turned the last attempt away, so another is tried first.
 	}

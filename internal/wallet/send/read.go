@@ -44,7 +44,11 @@ func (s *Sender) Quote(in client.Order) (client.Quote, *client.Error) {
 
 // find reads the latest slot under a key.
 func (s *Sender) find(sender, key string, done customer.Answer[client.Payment], use func(*protocol.Escrow, *note)) {
-	ask := func(account string) wire.Value { return protocol.SlotOf(account, key).Find() }
+	ask := func(account string) wire.Value {
+		find := protocol.SlotOf(account, key).Find()
+		find.Sure = true
+		return find
+	}
 	customer.Read(s.home, sender, ask, done, func(e *protocol.Escrow) {
 		if n := s.noteOf(e); n != nil {
 			use(e, n)

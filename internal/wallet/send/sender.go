@@ -36,8 +36,7 @@ type Sender struct {
 
 	carried flow.Recent[connectorAt, carriage] // The latest of each.
 
-	skipped      uint64 // When it last skipped cursors that it may have lost, or zero.
-	earlierSkips []uint64
+	era protocol.EraID // Of our ledger, as of the last round.
 
 	payments  map[paymentKey]*payment
 	attempts  map[protocol.PaymentID]*payment
@@ -131,6 +130,7 @@ func (s *Sender) Followed(cursor uint64) {
 
 // Ready ends a round, and returns when the next timer falls due, or zero.
 func (s *Sender) Ready() protocol.Instant {
+	s.followEra()
 	s.timeRound()
 	s.adjust()
 	s.wakePayments()

@@ -1,6 +1,7 @@
 package send
 
 import (
+	"slices"
 	"time"
 
 	"example.com/relay/client"
@@ -36,11 +37,7 @@ func (s *Sender) prepare(p *payment, terms protocol.Terms) {
 		s.propose(p) // Somebody has left the directory since it agreed.
 		return
 	}
-	if s.mustRecall(p) {
-		s.recall(p, a)
-	} else {
-		s.lock(p, a)
-	}
+	s.lock(p, a)
 }
 
 // lock has our ledger make an attempt's first escrow.
@@ -159,14 +156,19 @@ func (s *Sender) voided(p *payment, r *protocol.Reply) {
 		s.after(voidAgain, p)
 		return
 	}
-	// The slot is still free, and a repeat may find the account open, or space on the disk. So this is an error, and no final answer.
+	// The slot is still free, and a repeat may find the account open, or space on the disk.
+	s.drop(p, r.Refusal)
+}
+
+// drop forgets a payment with an error, which is no final answer.
+func (s *Sender) drop(p *payment, why protocol.Refusal) {
 	if p.saved == nil {
 		s.placed(p)
 	}
 	s.enter(p, ended)
 	s.forget(p)
 	for _, wt := range p.waiters {
-		wt.done(client.Payment{}, failure{r.Refusal, s.home.Ledger.ID}.explain())
+		wt.done(client.Payment{}, failure{why, s.home.Ledger.ID}.explain())
 	}
 	p.waiters = nil
 }
@@ -190,20 +192,26 @@ func (s *Sender) inSlot(r *protocol.Reply) bool {
 		return false
 	}
 	n := s.noteOf(e)
+	// A reinstated attempt may follow one that has been voided since the restore, with a note or by the ledger with none.
+	overtaken := e.State == protocol.Voided && slices.ContainsFunc(s.home.Eras(), func(era protocol.Era) bool { return era.Restored() })
 	switch {
-	case n == nil:
-	case e.State == protocol.Refunded, e.State == protocol.Executed && e.Terms.Mode == protocol.Atomic && e.Certificate == nil:
+	case n == nil && !overtaken:
+	case overtaken, e.State == protocol.Refunded, e.State == protocol.Executed && e.Terms.Mode == protocol.Atomic && e.Certificate == nil:
 		// A later slot may have ended the payment, and a receipt needs its proof.
 		s.home.Do(s.now, e.Find(), func(r *protocol.Reply) {
 			if latest, ok := r.Body.(*protocol.Escrow); ok && s.noteOf(latest) != nil {
 				e = latest
 			}
-			s.sent(e, s.noteOf(e))
+			if n := s.noteOf(e); n != nil {
+				s.sent(e, n)
+			} else {
+				s.passOver(e)
+			}
 		})
 	default:
 		s.sent(e, n)
 	}
-	return n != nil
+	return n != nil || overtaken
 }
 
 // sent acts on the ledger's word about one of our slots.
@@ -216,7 +224,7 @@ func (s *Sender) sent(e *protocol.Escrow, n *note) {
 }
 
 func (s *Sender) recorded(p *payment, e *protocol.Escrow, n *note) {
-	if e.Attempt < p.slot.Attempt || e.Attempt == p.slot.Attempt && p.stage == held && e.State == protocol.Prepared {
+	if e.Attempt < p.slot.Attempt && e.State != protocol.Executed || e.Attempt == p.slot.Attempt && p.stage == held && e.State == protocol.Prepared {
 		return
 	}
 	if p.stage == preparing && (e.Slot != p.slot || e.Terms != p.terms) {

@@ -24,7 +24,6 @@ const (
 	proposing              // Answers to a proposal.
 	pausing                // The end of a passing obstacle.
 	waiting                // Its turn at a connector.
-	recalling              // The receiver's ledger, about an attempt that ours may have lost.
 	preparing              // Our ledger, to make the first escrow.
 	held                   // That escrow's settlement.
 	refunded               // Whether another attempt is safe and worthwhile.
@@ -33,12 +32,12 @@ const (
 )
 
 func (s stage) String() string {
-	return [...]string{"queued", "funding", "proposing", "pausing", "waiting", "recalling", "preparing", "held", "refunded", "closing", "ended"}[s]
+	return [...]string{"queued", "funding", "proposing", "pausing", "waiting", "preparing", "held", "refunded", "closing", "ended"}[s]
 }
 
 const (
 	// planning is every stage in which planning an attempt can leave a payment.
-	planning = 1<<funding | 1<<proposing | 1<<pausing | 1<<waiting | 1<<recalling | 1<<preparing | 1<<closing
+	planning = 1<<funding | 1<<proposing | 1<<pausing | 1<<waiting | 1<<preparing | 1<<closing
 	// filled is those that only the ledger's word leads to. That can come at any stage, about a slot filled before we started.
 	filled = 1<<held | 1<<refunded | 1<<ended
 )
@@ -51,7 +50,6 @@ var successors = [...]uint{
 	proposing: filled | planning,
 	pausing:   filled | planning | 1<<queued,
 	waiting:   filled | planning | 1<<queued,
-	recalling: filled | planning,
 	preparing: filled | planning, // Once the ledger has refused the escrow.
 	held:      filled,
 	refunded:  filled | planning,
@@ -138,13 +136,6 @@ type (
 		handedBack bool // Its payer has given back the one before.
 	}
 	readReceiver struct{} // Was it paid?
-	// readLost asks whether the receiver still has a payment that our ledger may have lost.
-	readLost struct {
-		guess
-		lost     *protocol.Plan
-		question protocol.Probe // It names the last hop as well as the payment, whose ID can be the same on another route.
-		draft    protocol.Terms // To go on with, if it has none.
-	}
 )
 
 // step takes one event of a payment, unless the payment has moved on since the ticket was made.
@@ -186,8 +177,6 @@ func (s *Sender) timedOut(p *payment) {
 		s.admit(p)
 	case waiting:
 		s.turnDue(p)
-	case recalling:
-		s.recallAgain(p)
 	case held:
 		s.investigate(p)
 	case refunded:
@@ -224,8 +213,6 @@ func (s *Sender) replied(p *payment, request any, r *protocol.Reply) {
 		s.sighted(p, request.look, request.hop, r)
 	case readPayee:
 		s.accused(p, request, r)
-	case readLost:
-		s.recalled(p, request)
 	case readReceiver:
 		s.receiverRead(p, r)
 	default:

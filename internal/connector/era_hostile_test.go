@@ -65,7 +65,7 @@ func TestLedgersThatLieAndGoBackCannotCrashUs(t *testing.T) {
 				d.show(ledger, anyOn(side))
 			case n == 3:
 				d.clock = d.clock.Add(time.Duration(r.IntN(1000)) * time.Millisecond)
-				d.step(ledger+"/0", &protocol.Changes{Stream: d.streams[ledger+"/0"], Cursor: 1 << 30})
+				d.restore(ledger)
 			case n == 4:
 				d.show(ledger)
 			case len(d.requests) > 0:

@@ -1,0 +1,239 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/protocol"
+)
+
+// reconcileCommands are those that an operator runs against a ledger that has been restored, and is up.
+func reconcileCommands() []*cobra.Command {
+	return []*cobra.Command{breaksCommand(), waiveCommand(), settleCommand()}
+}
+
+// ledgerCommand completes one whose first argument is a ledger, and first reads how far that has reconciled.
+func (o *operator) ledgerCommand(cmd *cobra.Command, run func(b *protocol.Breaks, rest []string) error) *cobra.Command {
+	cmd.Flags().StringVar(&o.configFile, "config", "", "act as the operator configured in this `file` (default: the ledger's operator in --net)")
+	return o.request(cmd, func(args []string) error {
+		if err := o.load(args[0]); err != nil {
+			return err
+		}
+		b, err := o.readBreaks()
+		if err != nil {
+			return err
+		}
+		return run(b, args[1:])
+	})
+}
+
+func (o *operator) readBreaks() (*protocol.Breaks, error) {
+	var all []protocol.Break
+	for m := new(protocol.GetBreaks); ; m = (&protocol.GetBreaks{After: all[len(all)-1].ID()}) {
+		reply, err := o.exchange(m)
+		if err != nil {
+			return nil, err
+		}
+		page, ok := reply.Body.(*protocol.Breaks)
+		if !ok {
+			return nil, refusal(cmp.Or(reply.Refusal, protocol.Malformed), "%s shows its breaks only to its operator", o.ledger.ID)
+		}
+		if all = append(all, page.Breaks...); !page.More || len(page.Breaks) == 0 {
+			page.Breaks = all
+			return page, nil
+		}
+	}
+}
+
+func breaksCommand() *cobra.Command {
+	var o operator
+	var closed bool
+	cmd := &cobra.Command{
+		Use: "breaks LEDGER", Short: "Show how far a restored ledger has reconciled, and what does not match", Args: cobra.ExactArgs(1),
+		Long: `After a restore, connectors put back the payments that the ledger has lost. This shows
+who has yet to report, and lists the breaks: the hops that could not be put back.
+Many mend themselves, so wait until every connector has finished before you settle any.`,
+	}
+	cmd.Flags().BoolVar(&closed, "closed", false, "also list the breaks that have been settled or dismissed")
+	return o.ledgerCommand(cmd, func(b *protocol.Breaks, _ []string) error {
+		type shown struct {
+			ID protocol.Hash `json:"id"`
+			protocol.Break
+		}
+		var owed, advanced protocol.Amount
+		list := []shown{}
+		for _, x := range b.Breaks {
+			advanced += x.Advanced
+			if !x.Closed && payable(&x) {
+				owed += x.Amount
+			}
+			if closed || !x.Closed {
+				list = append(list, shown{x.ID(), x})
+			}
+		}
+		finished := len(b.Awaited)+len(b.Unfinished) == 0
+		result := map[string]any{
+			"ledger": o.ledger.ID, "restored": b.Began != 0, "open": b.Open, "finished": finished, "breaks": list,
+			"awaited": append([]string{}, b.Awaited...), "unfinished": append([]string{}, b.Unfinished...), "owed": owed, "from_suspense": advanced,
+		}
+		return o.answer(result, func() {
+			if b.Began == 0 {
+				o.say("%s has never been restored.", o.ledger.ID)
+				return
+			}
+			o.say("%s lost what it did from %s to %s.", o.ledger.ID, b.Kept.Time().UTC().Format(time.RFC3339), b.Began.Time().UTC().Format(time.RFC3339))
+			o.sayProgress(b)
+			var rows [][]string
+			for _, x := range list {
+				rows = append(rows, []string{x.ID.String()[:breakDigits], x.Kind.String(), x.Payer, x.Payee, o.amountOf(&x.Break), x.By, o.explainBreak(&x.Break)})
+			}
+			if len(rows) == 0 {
+				o.say("There are no open breaks.")
+			} else {
+				o.table("llllrll", []string{"break", "kind", "from", "to", "amount", "reported by", ""}, rows)
+				o.say("Payees are owed %s.", bold.of(o.money.format(o.ledger.ID, int64(owed))))
+			}
+			if advanced > 0 {
+				o.say("The suspense account has paid %s.", o.money.format(o.ledger.ID, int64(advanced)))
+			}
+		})
+	})
+}
+
+// breakDigits is how many digits of a break's ID are shown to people.
+const breakDigits = 12
+
+// payable reports whether a break's amount is owed to its payee on this ledger.
+func payable(x *protocol.Break) bool {
+	return x.Kind != protocol.Untraced && x.Kind != protocol.Surplus
+}
+
+func (o *operator) sayProgress(b *protocol.Breaks) {
+	switch {
+	case len(b.Awaited) > 0:
+		o.say("It takes no new payments until these connectors report, or you waive them: %s.", strings.Join(b.Awaited, ", "))
+	case len(b.Unfinished) > 0:
+		o.say("It takes new payments. These connectors may still put back a hop or list a break: %s.", strings.Join(b.Unfinished, ", "))
+	default:
+		o.say("It takes new payments, and every connector has finished.")
+	}
+}
+
+func (o *operator) amountOf(x *protocol.Break) string {
+	if x.Kind == protocol.Untraced {
+		return o.money.format(x.Other, int64(x.Amount))
+	}
+	return o.money.format(o.ledger.ID, int64(x.Amount))
+}
+
+func (o *operator) explainBreak(x *protocol.Break) string {
+	switch {
+	case x.Closed:
+		return "closed, with " + o.money.format(o.ledger.ID, int64(x.Advanced)) + " from the suspense account"
+	case x.Kind == protocol.Unpaid:
+		return "it says that it paid on " + x.Other + ", and nobody has put this hop back"
+	case x.Kind == protocol.Stranded:
+		return "it paid here, and says that its incoming escrow on " + x.Other + " expired in the outage"
+	case x.Kind == protocol.Surplus:
+		return "it was paid here, and its outgoing escrow on " + x.Other + " was refunded"
+	case x.Kind == protocol.Untraced:
+		return "its hop on " + x.Other + " has no evidence, and the other half is missing"
+	}
+	return cmp.Or(map[protocol.Refusal]string{
+		protocol.InsufficientFunds: "the payer lacks the money",
+		protocol.PriceTooLow:       "the connector was not paid enough for it",
+		protocol.UnknownAccount:    "an account must be opened again",
+		protocol.KeyReused:         "its key has paid again since",
+		protocol.AttemptOutOfOrder: "another attempt under its key is still held",
+	}[x.Cause], string(x.Cause))
+}
+
+func waiveCommand() *cobra.Command {
+	var o operator
+	cmd := &cobra.Command{
+		Use: "waive LEDGER CONNECTOR...", Short: "Let a restored ledger take new payments without a connector's report", Args: cobra.MinimumNArgs(2),
+		Long: `Stop waiting for connectors that are down. Until one of them reports, a lost payment
+that it carried is not found, and a repeat of that order pays its receiver again.
+The connector's claim is then a break, for the suspense account to pay.`,
+	}
+	return o.ledgerCommand(cmd, func(b *protocol.Breaks, connectors []string) error {
+		if b.Began == 0 {
+			return refusal(protocol.NotFound, "%s has never been restored", o.ledger.ID)
+		}
+		for _, name := range connectors {
+			if !o.config.Network.Is(name, config.Connector) && !slices.Contains(b.Awaited, name) {
+				return refusal(protocol.NotFound, "the directory has no connector %q", name)
+			}
+		}
+		for _, name := range connectors {
+			if err := o.do(&protocol.Waive{Era: b.Era, Connector: name}); err != nil {
+				return err
+			}
+		}
+		return o.answer(map[string]any{"ledger": o.ledger.ID, "waived": connectors}, func() {
+			o.say("%s no longer waits for %s.", o.ledger.ID, strings.Join(connectors, ", "))
+		})
+	})
+}
+
+func settleCommand() *cobra.Command {
+	var o operator
+	var all, dismiss bool
+	cmd := &cobra.Command{
+		Use: "settle LEDGER [BREAK...]", Short: "Close breaks, by paying what is lacking from the suspense account", Args: cobra.MinimumNArgs(1),
+		Long: `Pay what is lacking for some breaks, from the operator's account "suspense".
+A break rests on the word of the member that reported it, so check it first.
+If its hop is put back later, the suspense account gets its money back.`,
+		Example: "  relay open kenya:suspense --owner kenya/operator\n  relay issue kenya:suspense 5000\n  relay ledger settle kenya --all",
+	}
+	cmd.Flags().BoolVar(&all, "all", false, "settle every open break that money can mend")
+	cmd.Flags().BoolVar(&dismiss, "dismiss", false, "close the breaks that are named, and pay nothing")
+	return o.ledgerCommand(cmd, func(b *protocol.Breaks, ids []string) error {
+		if all == (len(ids) > 0) || all && dismiss {
+			return refusal(protocol.Malformed, "name the breaks, or settle them with --all")
+		}
+		chosen := slices.DeleteFunc(slices.Clone(b.Breaks), func(x protocol.Break) bool {
+			return !all || x.Closed || !payable(&x) || x.Cause == protocol.UnknownAccount || x.Cause == protocol.AttemptOutOfOrder
+		})
+		for _, id := range ids {
+			named := slices.DeleteFunc(slices.Clone(b.Breaks), func(x protocol.Break) bool { return !strings.HasPrefix(x.ID().String(), id) })
+			if len(named) != 1 || len(id) < breakDigits {
+				return refusal(protocol.NotFound, "%s has no one break %q: give an ID as \"relay ledger breaks\" shows it", o.ledger.ID, id)
+			}
+			chosen = append(chosen, named[0])
+		}
+		closed := []protocol.Hash{}
+		for _, x := range chosen {
+			reply, err := o.exchange(&protocol.Settle{Break: x.ID(), Dismiss: dismiss})
+			if err != nil {
+				return err
+			}
+			if reply.Refusal != protocol.OK && reply.Refusal != protocol.NotFound { // The last may have mended it.
+				return refusal(reply.Refusal, "closed %s, but not %.*s: %s", count(len(closed), "break", "breaks"), breakDigits, x.ID(), o.whyUnsettled(&x, reply.Refusal))
+			}
+			closed = append(closed, x.ID())
+		}
+		return o.answer(map[string]any{"ledger": o.ledger.ID, "closed": closed}, func() {
+			o.say("Closed %s.", count(len(closed), "break", "breaks"))
+		})
+	})
+}
+
+func (o *operator) whyUnsettled(x *protocol.Break, r protocol.Refusal) string {
+	suspense := o.ledger.ID + ":" + protocol.Suspense
+	switch r {
+	case protocol.NotAuthorized:
+		return fmt.Sprintf("the operator has no suspense account: relay open %s --owner %s", suspense, o.ledger.Operator)
+	case protocol.InsufficientFunds:
+		return fmt.Sprintf("it needs up to %s, which %s lacks", o.amountOf(x), suspense)
+	case protocol.Unsupported:
+		return "the suspense account cannot mend it. Agree on it with " + x.By + ", and then use --dismiss"
+	}
+	return o.explainBreak(x)
+}

@@ -1,0 +1,266 @@
+package reconcile
+
+import (
+	"log/slog"
+	"time"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/connector/trail"
+	"example.com/relay/protocol"
+)
+
+// This file has the rules for one hop, which lab/models/reconcile.pml checks. Payments are put back from their first hop
+// onward, so no connector pays again before it has been paid:
+//
+//   - Any hop that stands sends its stub to the origin, if the origin's ledger is the restored one.
+//   - An incoming hop that stands has us reinstate the outgoing one.
+//   - An outgoing hop that has executed, and that nothing pays us for, is a break.
+
+const (
+	// slack is far more than two ledgers' times differ by, or than a command is on its way.
+	slack = 10 * time.Second
+	// grace is how long others have to mend a break after the ledger has opened, before we call it a loss.
+	grace = 5 * time.Second
+)
+
+// A hop is one of our escrows, and what has been done about it in this pass.
+type hop struct {
+	ledger   string
+	id       protocol.EscrowID
+	incoming bool
+
+	toldHeld, toldExecuted bool // The origin has had its stub.
+	listed                 bool
+}
+
+// stands reports whether an escrow has executed, or still may.
+func stands(e *protocol.Evidence) bool {
+	return e != nil && (e.State == protocol.Executed || e.State == protocol.Prepared && !e.InDoubt)
+}
+
+// proofOf is nil unless an escrow has executed, and its ledger still has the proof.
+func proofOf(e *protocol.Evidence) *protocol.Execution {
+	if e.State != protocol.Executed || e.Acceptance == nil || e.Terms.Mode == protocol.Atomic && e.Certificate == nil {
+		return nil
+	}
+	return &protocol.Execution{Acceptance: *e.Acceptance, Certificate: e.Certificate}
+}
+
+func charterOf(e *protocol.Evidence, page *protocol.Hops) *protocol.Charter {
+	for i := range page.Charters {
+		if page.Charters[i].Committee.ID() == e.Terms.Committee {
+			return &page.Charters[i]
+		}
+	}
+	return nil
+}
+
+// predates reports whether an escrow is from before the restored ledger's era.
+func (a *audit) predates(e *protocol.Evidence) bool { return e.PreparedAt <= a.ask.Began.Add(slack) }
+
+func (a *audit) check(h *hop, e *protocol.Evidence, page *protocol.Hops, done func()) {
+	switch {
+	case !e.Terms.Valid() || e.State != protocol.Prepared && e.State != protocol.Executed:
+		done()
+	case h.incoming:
+		a.checkIncoming(h, e, charterOf(e, page), done)
+	case a.predates(e):
+		a.checkOutgoing(h, e, charterOf(e, page), done)
+	default:
+		done()
+	}
+}
+
+// tellOrigin has the first hop put back, if that was on the restored ledger.
+func (a *audit) tellOrigin(h *hop, e *protocol.Evidence, origin string, stub []byte, charter *protocol.Charter, done func()) {
+	told := &h.toldHeld
+	if e.State == protocol.Executed {
+		told = &h.toldExecuted
+	}
+	if *told || origin != a.wallet() || len(stub) == 0 || !stands(e) || !a.predates(e) || h.ledger == a.ledger && h.incoming {
+		done()
+		return
+	}
+	*told = true
+	a.replay(&protocol.Replay{Terms: e.Terms, Stub: stub, Proof: proofOf(e), Charter: charter}, done)
+}
+
+func (a *audit) checkIncoming(h *hop, in *protocol.Evidence, charter *protocol.Charter, done func()) {
+	var leg protocol.Leg
+	origin, opened := a.config.Network.Member(in.Route.Origin), false
+	if origin != nil {
+		_, opened = a.postbox.OpenFrom(origin.Firm, &in.Escrow, &leg)
+	}
+	if len(leg.Stub) == 0 {
+		a.untraced.paidIn(in)
+	}
+	switch {
+	case len(in.Route.Letters) == 0 && in.State == protocol.Executed:
+		a.traceIncoming(h, in, done)
+		return
+	case !opened || h.ledger != a.ledger && leg.Out.Ledger != a.ledger && origin.Name != a.wallet():
+		done()
+		return
+	case in.State == protocol.Prepared:
+		a.watched = append(a.watched, h)
+	}
+	a.tellOrigin(h, in, origin.Name, leg.Stub, charter, func() {
+		if !stands(in) || h.ledger != a.ledger && leg.Out.Ledger != a.ledger || !a.reaches(leg.Out.Ledger) {
+			done()
+			return
+		}
+		a.payOnward(h, in, &leg, charter, done)
+	})
+}
+
+// payOnward puts back the outgoing hop of an incoming one that stands.
+func (a *audit) payOnward(h *hop, in *protocol.Evidence, leg *protocol.Leg, charter *protocol.Charter, done func()) {
+	to, slot := leg.Out, in.Terms.Onward(in.ID, in.Payee)
+	a.find(to.Ledger, slot.On(to.Ledger), func(out *protocol.Evidence, _ *protocol.Hops) {
+		ours := out != nil && out.Terms == in.Terms && out.Payee == to.Payee && out.Amount == to.Amount
+		m := &protocol.Reinstate{Proof: proofOf(in), Charter: charter, Prepare: protocol.Prepare{
+			Slot: slot, Payee: to.Payee, Amount: to.Amount, Terms: in.Terms, Expiry: to.Expiry, Route: in.Route.Rest(),
+		}}
+		// Anyone can have an escrow pay us, with a letter that asks for a fortune, and sign for it as its receiver.
+		// Unless the slot shows that we agreed, we pay only what the incoming escrow would have bought.
+		if !ours {
+			paid := protocol.Hop{Ledger: h.ledger, Amount: in.Amount}
+			m.Short = to.Amount - a.trader.Covered(paid, to, in.PreparedAt, min(in.SettledAt, a.ask.Began))
+		}
+		needed := true
+		switch {
+		case in.State == protocol.Prepared:
+			// An empty slot is filled, or voided, as for any escrow that has just arrived.
+			needed = ours && out.State == protocol.Prepared && out.InDoubt
+		case out != nil && !stands(out) && !out.InDoubt && (ours || out.State == protocol.Voided):
+			// Its refund is final. If we have been paid for it only through the restore, the operator must know who has the money.
+			if h.ledger == a.ledger && in.PreparedAt <= a.ask.Began && a.ask.Began <= in.SettledAt {
+				a.list(&protocol.Break{Kind: protocol.Surplus, Payment: in.Terms.ID(), Escrow: in.ID, Payer: in.Payee, Amount: in.Amount, Other: to.Ledger}, done)
+				return
+			}
+			needed = false
+		case m.Proof == nil:
+			needed = m.Short == 0 && !stands(out) // It is held again, until the notaries repeat their verdict.
+		case ours && out.State == protocol.Executed:
+			// If the payment has run on into this era, the next connector may have looked too soon, and we may have a break that is now mended.
+			needed = in.PreparedAt <= a.ask.Began && max(in.SettledAt, out.PreparedAt) >= a.ask.Began
+		}
+		if !needed {
+			done()
+			return
+		}
+		before := trail.Trail{Ledger: h.ledger, Escrow: in.ID, Payer: in.Payer, Amount: in.Amount, Origin: in.Route.Origin, Stub: leg.Stub}
+		m.Note = before.Seal(a.postbox, in.Terms.ID(), slot.On(to.Ledger))
+		a.do(to.Ledger, m, func(r *protocol.Reply) {
+			if r.Refusal == protocol.Expired && in.State == protocol.Executed && out != nil && out.State == protocol.Prepared {
+				a.watched = append(a.watched, h) // That ledger has lost nothing, so the escrow there runs its course.
+			}
+			if r.Refusal != protocol.OK && r.Refusal != protocol.Expired && m.Proof != nil {
+				slog.Warn("a payout that we were paid for is not made again yet", "payment", in.Terms.ID(), "ledger", to.Ledger, "amount", to.Amount, "refusal", r.Refusal)
+			}
+			done()
+		})
+	})
+}
+
+func (a *audit) checkOutgoing(h *hop, out *protocol.Evidence, charter *protocol.Charter, done func()) {
+	before := trail.Open(a.postbox, &out.Escrow)
+	switch {
+	case before != nil && h.ledger != a.ledger && before.Ledger != a.ledger && before.Origin != a.wallet():
+		done()
+		return
+	case before == nil && out.State == protocol.Executed:
+		a.traceOutgoing(h, out, done)
+		return
+	case out.State == protocol.Prepared:
+		a.watched = append(a.watched, h)
+	}
+	if before == nil {
+		done()
+		return
+	}
+	a.tellOrigin(h, out, before.Origin, before.Stub, charter, func() {
+		if out.State != protocol.Executed || h.ledger != a.ledger && before.Ledger != a.ledger || !a.reaches(before.Ledger) {
+			done()
+			return
+		}
+		a.find(before.Ledger, before.Escrow, func(in *protocol.Evidence, _ *protocol.Hops) { a.collect(h, out, before, in, done) })
+	})
+}
+
+// collect lists a break if the incoming escrow, which may be nil, of an outgoing one that has executed will not pay us.
+func (a *audit) collect(h *hop, out *protocol.Evidence, before *trail.Trail, in *protocol.Evidence, done func()) {
+	if in != nil && in.Terms != out.Terms {
+		in = nil // A repeat of the order has taken the slot.
+	}
+	b := &protocol.Break{Payment: out.Terms.ID(), Payee: a.config.Name}
+	switch lost := in == nil || in.InDoubt; {
+	case stands(in):
+		if in.State == protocol.Prepared {
+			a.watched = append(a.watched, h)
+		}
+		done()
+		return
+	case lost && before.Ledger == a.ledger:
+		b.Kind, b.Escrow, b.Payer, b.Amount, b.Other = protocol.Unpaid, before.Escrow, before.Payer, before.Amount, h.ledger
+		b.Payout = out.ID
+	case !lost && h.ledger == a.ledger && in.SettledAt >= a.ask.Kept:
+		b.Kind, b.Escrow, b.Amount, b.Other = protocol.Stranded, out.ID, out.Amount, before.Ledger
+	default:
+		done() // Another ledger has lost it and will ask in turn, or it expired before this one was down.
+		return
+	}
+	if a.opened != 0 && a.now.Sub(a.opened).Abs() >= grace {
+		a.trader.Unpaid(a.ledger, b)
+	} else {
+		a.watched = append(a.watched, h)
+	}
+	if h.listed {
+		done()
+		return
+	}
+	h.listed = true
+	// The hops before the lost one may still be held. Their origin can claim them, and nothing here waits for it.
+	if b.Kind == protocol.Unpaid && out.Terms.Mode == protocol.Universal && before.Origin != a.wallet() && a.config.Network.Is(before.Origin, config.Wallet) {
+		a.out.Send(before.Origin, &protocol.Replay{Terms: out.Terms, Stub: before.Stub, Proof: proofOf(out)})
+	}
+	a.list(b, done)
+}
+
+// takeBack withdraws the breaks that we have listed on another ledger for payouts which the restored one has now lost.
+func (a *audit) takeBack(ledger string, after protocol.Hash) {
+	a.do(ledger, &protocol.GetBreaks{After: after}, func(r *protocol.Reply) {
+		page, ok := r.Body.(*protocol.Breaks)
+		if !ok || len(page.Breaks) == 0 {
+			return
+		}
+		checks := join(func() {
+			if page.More {
+				a.takeBack(ledger, page.Breaks[len(page.Breaks)-1].ID())
+			}
+		})
+		for _, b := range page.Breaks {
+			if b.Kind != protocol.Unpaid || b.Closed || b.Other != a.ledger {
+				continue
+			}
+			done := checks.part()
+			a.find(a.ledger, b.Payout, func(out *protocol.Evidence, _ *protocol.Hops) {
+				if b.Closed = !stands(out) || out.Terms.ID() != b.Payment; b.Closed {
+					a.do(ledger, &b, func(*protocol.Reply) { done() })
+				} else {
+					done()
+				}
+			})
+		}
+		checks.end()
+	})
+}
+
+func (a *audit) list(b *protocol.Break, done func()) {
+	a.do(a.ledger, b, func(r *protocol.Reply) {
+		if r.Refusal != protocol.OK && r.Refusal != protocol.AlreadyExecuted && r.Refusal != protocol.NotFound {
+			slog.Error("a restored ledger will not list a break", "ledger", a.ledger, "payment", b.Payment, "amount", b.Amount, "refusal", r.Refusal)
+		}
+		done()
+	})
+}

@@ -1,0 +1,350 @@
+// Package reconcile is a connector's part when a ledger has been restored. It reads the connector's hops from all its
+// ledgers, and has each that is missing on that one put back. It keeps nothing that the ledgers cannot show again: the
+// restored ledger asks until it is told that all is done, so a connector that restarts, even with no disk, begins anew.
+package reconcile
+
+import (
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/ledgerclient"
+	"example.com/relay/internal/node"
+	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
+)
+
+const (
+	// lookEvery is the time between looks at the payments that are still under way.
+	lookEvery = 500 * time.Millisecond
+	// replayAgain is how long an origin has to answer. It may have restarted.
+	replayAgain = 2 * time.Second
+	// logEvery is the time between words of what a pass is waiting for.
+	logEvery = 10 * time.Second
+	// atOnce is how many payments under way are looked into together.
+	atOnce = 256
+)
+
+// A Trader is what reconciling needs of its connector.
+type Trader interface {
+	// Traded names the ledgers on which it has, or had, a pair.
+	Traded() []string
+	// Covered is how much of an outgoing amount an incoming one paid for, at the best price that was listed between two times.
+	Covered(in, out protocol.Hop, from, until protocol.Instant) protocol.Amount
+	// Unpaid tells of a payment that it has paid out, and that a restored ledger lists as a break.
+	Unpaid(restored string, b *protocol.Break)
+}
+
+// A Reconciler answers restored ledgers for one connector.
+type Reconciler struct {
+	config  *config.Node
+	trader  Trader
+	out     *node.Outbox
+	ledgers *ledgerclient.Set
+	postbox *protocol.Postbox
+	now     protocol.Instant
+
+	audits map[string]*audit // By the restored ledger.
+	tag    uint64
+}
+
+// New returns one that has been asked nothing.
+func New(c *config.Node, t Trader, out *node.Outbox, ledgers *ledgerclient.Set, postbox *protocol.Postbox) *Reconciler {
+	return &Reconciler{config: c, trader: t, out: out, ledgers: ledgers, postbox: postbox, audits: map[string]*audit{}}
+}
+
+// Reload adopts a new configuration.
+func (r *Reconciler) Reload(c *config.Node) { r.config = c }
+
+// Step takes every input of the connector, before its ledgers' clients do.
+func (r *Reconciler) Step(now protocol.Instant, from string, input any) {
+	r.now = now
+	switch m := input.(type) {
+	case *protocol.Reconcile:
+		if r.config.Network.Is(from, config.Replica) {
+			r.asked(r.config.Network.Member(from).Ledger, m)
+		}
+	case *protocol.Replayed:
+		if r.config.Network.Is(from, config.Wallet) {
+			if a := r.audits[r.config.Network.Member(from).Ledger]; a != nil {
+				a.replayed(m.Tag)
+			}
+		}
+	}
+}
+
+func (r *Reconciler) asked(ledger string, m *protocol.Reconcile) {
+	a := r.audits[ledger]
+	if a != nil && a.ask.Era != m.Era {
+		// A ledger that lies could name a new era in every message. So the work for the last must end first, and is only cut short.
+		a.abandon()
+		if a.busy > 0 {
+			return
+		}
+		a = nil
+	}
+	if a == nil {
+		slog.Warn("a ledger has been restored, so the payments that it may have lost are checked", "ledger", ledger, "lost_since", m.Kept.Time())
+		a = &audit{Reconciler: r, ledger: ledger, replays: map[uint64]*replay{}}
+		r.audits[ledger], r.tag = a, max(r.tag, uint64(r.now)) // An answer to an earlier process must match no tag.
+	}
+	a.step(m)
+}
+
+// An audit is the work for one era of one ledger. It goes in passes over all the hops since
+// the loss began. Between passes it looks again and again at those that were still under way.
+type audit struct {
+	*Reconciler
+	ledger    string
+	ask       protocol.Reconcile // The latest.
+	opened    protocol.Instant   // When we first heard that the ledger is open.
+	abandoned bool
+
+	passes   int
+	round    uint64 // In which the latest pass began.
+	busy     int    // Requests and replays that have no answer.
+	awaited  map[string]int
+	replays  map[uint64]*replay
+	watched  []*hop
+	untraced untraced
+	looked   protocol.Instant // When the latest pass or look began,
+	logged   protocol.Instant // and when we last said that it goes on.
+	reported *protocol.Reconciled
+}
+
+// step is the only timer, since the ledger asks several times a second.
+func (a *audit) step(m *protocol.Reconcile) {
+	a.ask = *m
+	if m.Open && a.opened == 0 {
+		a.opened = a.now
+	}
+	switch {
+	case a.busy > 0:
+		a.repeatReplays()
+		a.logWait()
+	case a.passes == 0 || a.round != m.Round:
+		a.pass()
+	case a.now.Sub(a.looked).Abs() < lookEvery:
+	case len(a.watched) > 0:
+		a.look()
+	default:
+		a.reported = nil // The ledger would not ask if it had our report.
+		a.report()
+	}
+}
+
+func (a *audit) logWait() {
+	if a.now.Sub(max(a.logged, a.looked)).Abs() >= logEvery {
+		a.logged = a.now
+		slog.Warn("a restored ledger is waiting for our report", "ledger", a.ledger, "waiting_for", slices.Sorted(maps.Keys(a.awaited)))
+	}
+}
+
+func (a *audit) abandon() {
+	a.abandoned = true
+	for _, tag := range slices.Sorted(maps.Keys(a.replays)) {
+		a.replayed(tag)
+	}
+}
+
+// reaches reports whether we may wait for a ledger. Any other is named only by a stranger's letter.
+func (a *audit) reaches(ledger string) bool {
+	l := a.config.Network.Ledger(ledger)
+	return l != nil && !l.Expelled && (ledger == a.ledger || slices.Contains(a.trader.Traded(), ledger))
+}
+
+func (a *audit) reached() []string {
+	all := slices.Sorted(slices.Values(append([]string{a.ledger}, a.trader.Traded()...)))
+	return slices.DeleteFunc(slices.Compact(all), func(ledger string) bool { return !a.reaches(ledger) })
+}
+
+func (a *audit) pass() {
+	a.passes++
+	a.round, a.watched, a.untraced, a.looked = a.ask.Round, nil, untraced{}, a.now
+	all := join(a.matchUntraced)
+	for _, ledger := range a.reached() {
+		// The held ones come first, so that one which settles in between is seen twice and not missed.
+		a.scan(ledger, protocol.ReadHops{Account: a.config.Name, Held: true}, all.part())
+		if ledger != a.ledger {
+			a.takeBack(ledger, protocol.Hash{})
+		}
+	}
+	all.end()
+}
+
+// scan looks into one page of a ledger's hops at a time.
+func (a *audit) scan(ledger string, m protocol.ReadHops, done func()) {
+	a.read(ledger, m, func(page *protocol.Hops) {
+		next, more := m, page.More
+		next.From = page.Next
+		if m.Held && !more {
+			next, more = protocol.ReadHops{Account: m.Account, From: protocol.Present}, true
+		}
+		checks := join(func() {
+			if more {
+				a.scan(ledger, next, done)
+			} else {
+				done()
+			}
+		})
+		for i := range page.Hops {
+			e := &page.Hops[i]
+			if e.State != protocol.Prepared && e.SettledAt < a.ask.Since {
+				more = false
+				break
+			}
+			// We are both when a route takes two of our pairs in a row.
+			if e.Payee == a.config.Name {
+				a.check(&hop{ledger: ledger, id: e.ID, incoming: true}, e, page, checks.part())
+			}
+			if e.Payer == a.config.Name {
+				a.check(&hop{ledger: ledger, id: e.ID}, e, page, checks.part())
+			}
+		}
+		checks.end()
+	})
+}
+
+// look checks the hops that were under way again.
+func (a *audit) look() {
+	due := a.watched
+	a.watched, a.looked = nil, a.now
+	a.lookAt(due)
+}
+
+func (a *audit) lookAt(due []*hop) {
+	if len(due) == 0 {
+		a.matchUntraced()
+		return
+	}
+	now := due[:min(len(due), atOnce)]
+	checks := join(func() { a.lookAt(due[len(now):]) })
+	for _, h := range now {
+		done := checks.part()
+		a.find(h.ledger, h.id, func(e *protocol.Evidence, page *protocol.Hops) {
+			if e == nil {
+				done() // Its own ledger has been restored, and will ask in turn.
+			} else {
+				a.check(h, e, page, done)
+			}
+		})
+	}
+	checks.end()
+}
+
+func (a *audit) report() {
+	m := protocol.Reconciled{Era: a.ask.Era, Round: a.round, Finished: len(a.watched) == 0}
+	if a.reported == nil || *a.reported != m {
+		a.reported, a.looked = &m, a.now
+		a.do(a.ledger, new(m), func(*protocol.Reply) {})
+	}
+}
+
+// await counts an answer that the audit needs, and returns what takes it. The last to come ends the pass or the look.
+func (a *audit) await(from string, then func()) (answered func()) {
+	if a.awaited == nil {
+		a.awaited = map[string]int{}
+	}
+	a.busy++
+	a.awaited[from]++
+	return func() {
+		if !a.abandoned {
+			then()
+		}
+		a.busy--
+		if a.awaited[from]--; a.awaited[from] == 0 {
+			delete(a.awaited, from)
+		}
+		if a.busy == 0 && !a.abandoned {
+			a.report()
+		}
+	}
+}
+
+func (a *audit) do(ledger string, request wire.Value, done func(*protocol.Reply)) {
+	var reply *protocol.Reply
+	answered := a.await(ledger, func() { done(reply) })
+	a.ledgers.Of(ledger).DoFor(a.now, ledgerclient.Party{Member: "reconciling " + a.ledger}, request, func(r *protocol.Reply) {
+		reply = r
+		answered()
+	})
+}
+
+// read gives an empty page if we have no account there.
+func (a *audit) read(ledger string, m protocol.ReadHops, done func(*protocol.Hops)) {
+	a.do(ledger, &m, func(r *protocol.Reply) {
+		page, ok := r.Body.(*protocol.Hops)
+		if !ok {
+			page = new(protocol.Hops)
+		}
+		// A ledger is believed only about its own slots.
+		page.Hops = slices.DeleteFunc(slices.Clone(page.Hops), func(e protocol.Evidence) bool { return e.ID != e.On(ledger) })
+		done(page)
+	})
+}
+
+// find gives nil for an empty slot.
+func (a *audit) find(ledger string, id protocol.EscrowID, done func(*protocol.Evidence, *protocol.Hops)) {
+	a.read(ledger, protocol.ReadHops{Account: a.config.Name, Escrow: &id}, func(page *protocol.Hops) {
+		if len(page.Hops) == 0 || page.Hops[0].ID != id {
+			done(nil, page)
+		} else {
+			done(&page.Hops[0], page)
+		}
+	})
+}
+
+// A replay is a stub on its way to the restored ledger's wallet.
+type replay struct {
+	*protocol.Replay
+	sent     protocol.Instant
+	answered func()
+}
+
+func (a *audit) wallet() string { return a.config.Network.Ledger(a.ledger).Wallet }
+
+func (a *audit) replay(m *protocol.Replay, done func()) {
+	a.tag++
+	m.Tag = a.tag
+	a.replays[m.Tag] = &replay{m, a.now, a.await(a.wallet(), done)}
+	a.out.Send(a.wallet(), m)
+}
+
+func (a *audit) repeatReplays() {
+	for _, tag := range slices.Sorted(maps.Keys(a.replays)) {
+		if r := a.replays[tag]; a.now.Sub(r.sent).Abs() >= replayAgain {
+			r.sent = a.now
+			a.out.Send(a.wallet(), r.Replay)
+		}
+	}
+}
+
+func (a *audit) replayed(tag uint64) {
+	if r := a.replays[tag]; r != nil {
+		delete(a.replays, tag)
+		r.answered()
+	}
+}
+
+// A group runs something once all its parts are done.
+type group struct {
+	left int
+	then func()
+}
+
+func join(then func()) *group { return &group{1, then} }
+
+// part returns what to call when one more part is done.
+func (g *group) part() func() {
+	g.left++
+	return g.end
+}
+
+// end says that there are no more parts.
+func (g *group) end() {
+	if g.left--; g.left == 0 {
+		g.then()
+	}
+}

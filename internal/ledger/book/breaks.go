@@ -1,0 +1,200 @@
+package book
+
+import (
+	"example.com/relay/internal/ledger/reconcile"
+	"example.com/relay/internal/ledger/store"
+	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
+)
+
+// A break rests on one member's word, and a receiver can sign for anything. So no money
+// leaves the suspense account but on the operator's command, and all that does is an ordinary transfer.
+
+// Breaks is the list of them. Only the book may change it.
+func (b *Book) Breaks() *reconcile.List { return b.breaks }
+
+// block lists a Reinstate that cannot be carried out yet. It is tried again whenever its accounts change.
+func (b *Book) block(c *Command, m *protocol.Reinstate, cause protocol.Refusal) protocol.Refusal {
+	item := reconcile.Item{Owner: c.Caller, Waiting: new(*m), Break: protocol.Break{
+		Kind: protocol.Blocked, Payment: m.Terms.ID(), Escrow: m.On(b.ledger), Payer: m.Payer, Payee: m.Payee, Amount: m.Amount, By: m.By, Cause: cause,
+	}}
+	item.Waiting.Charter = nil
+	switch listed := b.breaks.Get(item.ID()); {
+	case listed == nil && !b.breaks.HasRoomFor(item.By):
+		return protocol.OverLimit
+	case listed == nil:
+	case listed.Closed && (listed.Kind == protocol.Blocked || !listed.Repays):
+		return cause
+	default: // Its payee has listed it, and may have had the money from the suspense account.
+		item.Advanced, item.Repays = listed.Advanced, listed.Repays
+	}
+	b.breaks.Put(item)
+	return cause
+}
+
+// listBreak takes a connector's word that it is out of pocket, as far as that agrees with what is here.
+func (b *Book) listBreak(c *Command, m *protocol.Break) protocol.Refusal {
+	e, account := b.Escrow(m.Escrow, false), b.Holders(m.By)
+	ours := e != nil && e.State != protocol.Voided && e.Terms.ID() == m.Payment
+	switch {
+	case !b.window.Restored():
+		return protocol.Expired
+	case m.Kind != protocol.Untraced && (account == nil || account.Owner != c.Caller), m.Payee != m.By && (m.Payee != "" || m.Payer != m.By || m.Kind < protocol.Untraced):
+		return protocol.NotAuthorized
+	case m.Closed:
+		if item := b.breaks.Get(m.ID()); item != nil && item.Kind == protocol.Unpaid && !item.Closed {
+			b.breaks.Remove(m.ID())
+		}
+		return protocol.OK
+	case b.breaks.Get(m.ID()) != nil:
+		return protocol.OK
+	case m.Kind == protocol.Unpaid && ours && e.State == protocol.Executed:
+		return protocol.AlreadyExecuted
+	case m.Kind == protocol.Unpaid && ours && !b.window.Doubts(e, m.Payment):
+		return protocol.NotFound // It is held, or its refund is no part of the loss.
+	case m.Kind == protocol.Unpaid && !ours && e != nil && e.Cursor <= b.window.Floor:
+		return protocol.NotFound
+	case m.Kind == protocol.Stranded && (!ours || e.State != protocol.Executed || e.Terms.Mode != protocol.Universal || e.Payer != m.By || e.Amount != m.Amount):
+		return protocol.NotFound
+	case !b.breaks.HasRoomFor(m.By):
+		return protocol.OverLimit
+	}
+	item := reconcile.Item{Break: *m}
+	item.Cause, item.Advanced = protocol.OK, 0
+	b.breaks.Put(item)
+	if m.Kind == protocol.Unpaid {
+		b.window.RecallAll()
+	}
+	return protocol.OK
+}
+
+func (b *Book) settleBreak(c *Command, m *protocol.Settle) protocol.Refusal {
+	listed, suspense := b.breaks.Get(m.Break), b.Holders(protocol.Suspense)
+	switch {
+	case listed == nil:
+		return protocol.NotFound
+	case listed.Closed:
+		return protocol.OK // A retry moves nothing.
+	}
+	item := *listed
+	item.Closed, item.Waiting = true, nil
+	if m.Dismiss {
+		b.breaks.Put(item)
+		return protocol.OK
+	}
+	// Where only money is lacking, the payer is given that, and the hop executes. Otherwise its slot is gone, and the payee is paid directly.
+	funded := listed.Cause == protocol.InsufficientFunds || listed.Cause == protocol.PriceTooLow
+	to, amount := item.Payee, item.Amount
+	if funded {
+		to, amount = item.Payer, max(item.Amount-b.Balance(item.Payer).Available, listed.Waiting.Short)
+	} else if item.Repays {
+		amount = 0
+	}
+	switch {
+	case item.Kind == protocol.Untraced, item.Kind == protocol.Surplus:
+		return protocol.Unsupported // The amount of one is in another ledger's asset, and the other is owed to the operator.
+	case item.Cause == protocol.UnknownAccount, item.Cause == protocol.AttemptOutOfOrder:
+		return item.Cause // It goes through by itself once the account is open, or the other attempt has ended.
+	case suspense == nil || suspense.Owner != c.Caller:
+		return protocol.NotAuthorized
+	case b.Balance(protocol.Suspense).Available < amount:
+		return protocol.InsufficientFunds
+	}
+	b.move(protocol.Suspense, to, amount)
+	item.Advanced += amount
+	item.Repays = item.Repays || !funded
+	b.breaks.Put(item)
+	if funded {
+		whole := *listed.Waiting
+		whole.Short = 0
+		if refusal := b.executeAgain(listed.Owner, &whole); refusal != protocol.OK {
+			// Its slot has been filled since it was last tried, in this same entry.
+			b.move(to, protocol.Suspense, amount)
+			b.breaks.Put(*listed)
+			return refusal
+		}
+	}
+	return protocol.OK
+}
+
+// move makes a transfer to or from the suspense account, in a slot that no caller can know beforehand.
+func (b *Book) move(from, to string, amount protocol.Amount) {
+	if amount == 0 {
+		return
+	}
+	slot := protocol.Slot{Payer: from, Key: protocol.Digest("suspense", &b.window.Era, &b.cursor, &b.now)}
+	b.adjust(from, -amount, 0)
+	b.adjust(to, amount, 0)
+	b.record(slot.On(b.ledger), &protocol.Prepare{Slot: slot, Payee: to, Amount: amount}, protocol.Executed)
+}
+
+// reviewBreaks ends an entry. It carries out what the entry has unblocked, which may unblock more.
+func (b *Book) reviewBreaks() {
+	for more := true; more; {
+		for _, id := range b.breaks.Mended() {
+			b.mend(id)
+		}
+		var waiting []*reconcile.Item
+		waiting, more = b.breaks.Stirred()
+		for _, item := range waiting {
+			b.retry(item)
+		}
+	}
+}
+
+func (b *Book) retry(item *reconcile.Item) {
+	if item.Cause == protocol.InsufficientFunds && b.Balance(item.Payer).Available < item.Amount || item.Cause == protocol.PriceTooLow || item.Cause == protocol.KeyReused {
+		return // Only the operator can mend the last two, and a busy account would have them tried in every entry.
+	}
+	switch refusal := b.executeAgain(item.Owner, item.Waiting); {
+	case refusal == item.Cause, refusal == protocol.OK:
+	case blocks(refusal):
+		next := *item
+		next.Cause = refusal
+		b.breaks.Put(next)
+	default:
+		b.breaks.Remove(item.ID())
+	}
+}
+
+// mend ends a break whose payee has been paid after all.
+func (b *Book) mend(id protocol.Hash) {
+	listed := b.breaks.Get(id)
+	if listed == nil {
+		return
+	}
+	item := *listed
+	if item.Repays {
+		back := min(item.Amount, b.Balance(item.Payee).Available)
+		b.move(item.Payee, protocol.Suspense, back)
+		item.Advanced, item.Repays = item.Advanced-back, false
+	}
+	if item.Advanced == 0 {
+		b.breaks.Remove(id)
+		return
+	}
+	item.Closed, item.Waiting = true, nil
+	b.breaks.Put(item)
+}
+
+// saveReconciling returns what has changed of it, for a checkpoint.
+func (b *Book) saveReconciling() (pairs []store.Pair) {
+	if b.unsaved.window {
+		pairs = append(pairs, store.Pair{Key: []byte{windowKey}, Value: wire.Encode(&b.window)})
+	}
+	b.breaks.Save(func(id protocol.Hash, item *reconcile.Item) {
+		pair := store.Pair{Key: append([]byte{breakKey}, id[:]...)}
+		if item != nil {
+			pair.Value = wire.Encode(item)
+		}
+		pairs = append(pairs, pair)
+	})
+	return pairs
+}
+
+func (b *Book) loadBreak(value []byte) bool {
+	var item reconcile.Item
+	ok := b.store.Decode(value, &item)
+	b.breaks.Load(item)
+	return ok
+}

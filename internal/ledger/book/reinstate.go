@@ -1,0 +1,248 @@
+package book
+
+import (
+	"slices"
+
+	"example.com/relay/internal/ledger/reconcile"
+	"example.com/relay/internal/ledger/store"
+	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
+)
+
+// This file is how a restored ledger takes back the hops that it lost. breaks.go has what is left over.
+
+// Window is the loss that is being made good, if any. Only the book may change it.
+func (b *Book) Window() *reconcile.Window { return &b.window }
+
+// beginReconciling follows the start of an era that declares a loss.
+func (b *Book) beginReconciling(e *protocol.Era) {
+	oldest := protocol.Never
+	for _, h := range b.escrows.expiries {
+		oldest = min(oldest, h.PreparedAt)
+	}
+	b.window.Begin(e, b.now, oldest)
+	b.unsaved.window = true
+}
+
+// HoldsBack reports whether a command must wait until the ledger opens. A repeat is still told what is in its slot.
+func (b *Book) HoldsBack(command wire.Value) bool {
+	if !b.window.Shut() {
+		return false
+	}
+	empty := func(s protocol.Slot) bool { return b.Escrow(s.On(b.ledger), false) == nil }
+	switch m := command.(type) {
+	case *protocol.Prepare:
+		return empty(m.Slot)
+	case *protocol.Void:
+		return empty(m.Slot) && (len(m.Note) == 0 || m.Note[0] != protocol.InscriptionMark)
+	case *protocol.Claim:
+		e := b.HeldEscrow(m.Escrow)
+		return e != nil && b.window.Freezes(e)
+	}
+	return false
+}
+
+// reconcile carries out the commands of reconciling.
+func (b *Book) reconcile(c *Command) protocol.Refusal {
+	b.unsaved.window = b.window.Restored()
+	switch m := c.Body.(type) {
+	case *protocol.Reinstate:
+		return b.reinstate(c, m)
+	case *protocol.Break:
+		return b.listBreak(c, m)
+	case *protocol.Reconciled:
+		return b.window.Report(m)
+	case *protocol.Waive:
+		return b.window.Waive(m)
+	case *protocol.Settle:
+		return b.settleBreak(c, m)
+	case *protocol.Conclude:
+		b.conclude(m)
+		return protocol.OK
+	}
+	return protocol.Malformed
+}
+
+// conclude opens the ledger. The escrows that are still frozen lapse, since no payer has spoken for them.
+func (b *Book) conclude(m *protocol.Conclude) {
+	var frozen []protocol.EscrowID
+	for e := range b.Held(0) {
+		if m.Era == b.window.Era && b.window.Freezes(e) {
+			frozen = append(frozen, e.ID)
+		}
+	}
+	b.window.Conclude(m)
+	for _, id := range frozen {
+		b.settle(b.escrows.byID[id], protocol.Refunded, nil, nil)
+	}
+}
+
+func (b *Book) reinstate(c *Command, m *protocol.Reinstate) protocol.Refusal {
+	payer := b.Holders(m.Payer)
+	switch {
+	case !b.window.Covers(&m.Terms):
+		return protocol.Expired
+	case payer != nil && payer.Owner != c.Caller:
+		return protocol.NotAuthorized
+	case m.Charter != nil && b.adopt(m.Charter) != protocol.OK, m.Terms.Mode == protocol.Atomic && b.charters[m.Terms.Committee] == nil:
+		return protocol.NoCharter
+	case m.Proof == nil:
+		return b.holdAgain(c.Caller, m)
+	}
+	refusal := b.executeAgain(c.Caller, m)
+	if blocks(refusal) {
+		return b.block(c, m, refusal)
+	}
+	return refusal
+}
+
+// blocks reports whether a refusal leaves a payee without money that it once had, and so is a break.
+func blocks(r protocol.Refusal) bool {
+	return slices.Contains([]protocol.Refusal{
+		protocol.InsufficientFunds, protocol.PriceTooLow, protocol.UnknownAccount, protocol.KeyReused, protocol.AttemptOutOfOrder,
+	}, r)
+}
+
+// holdAgain thaws a frozen escrow, or fills an empty slot with one that is held, for a payment that is still under way.
+func (b *Book) holdAgain(owner protocol.PublicKey, m *protocol.Reinstate) protocol.Refusal {
+	id, payment := m.On(b.ledger), paymentOf(&m.Terms)
+	e, payer := b.Escrow(id, false), b.Holders(m.Payer)
+	switch {
+	case payer == nil || b.Holders(m.Payee) == nil:
+		return protocol.UnknownAccount
+	case e != nil && repeat(e, &m.Prepare).Refusal != protocol.OK:
+		return protocol.KeyReused
+	case e != nil && !b.window.Freezes(e):
+		return protocol.OK
+	case m.Terms.Mode == protocol.Universal && b.now >= m.Expiry:
+		return protocol.Expired
+	case b.Barred(m.Terms.ID()):
+		return protocol.Withdrawn
+	case e != nil:
+		b.release(b.escrows.byID[id])
+		b.hold(*e, owner)
+		return protocol.OK
+	}
+	switch refusal := b.soleAttempt(m.Slot); {
+	case refusal != protocol.OK:
+		return refusal
+	case b.Balance(m.Payer).Available < m.Amount:
+		return protocol.InsufficientFunds
+	case !b.escrows.room.Fits(string(owner[:]), Size(&m.Prepare), m.Payer), m.Terms.Mode == protocol.Atomic && b.hopsOf(owner, payment) >= protocol.MaxHops:
+		return protocol.OverLimit
+	}
+	b.closeEarlierAttempts(m.Slot)
+	b.adjust(m.Payer, -m.Amount, m.Amount)
+	b.hold(protocol.Escrow{ID: id, Prepare: m.Prepare, PreparedAt: b.window.Dates(&m.Terms)}, owner)
+	return protocol.OK
+}
+
+// hold puts an escrow among the held ones at a new cursor, which is beyond those that are frozen. Its money is locked already.
+func (b *Book) hold(e protocol.Escrow, owner protocol.PublicKey) {
+	b.cursor++
+	e.Cursor = b.cursor
+	h := &held{Escrow: e, payment: paymentOf(&e.Terms)}
+	b.escrows.add(h, owner)
+	b.reserve(h)
+	b.changed(&h.Escrow)
+	b.recallPayee(&h.Escrow)
+}
+
+// executeAgain pays a hop of a payment that is proven to have been made.
+func (b *Book) executeAgain(owner protocol.PublicKey, m *protocol.Reinstate) protocol.Refusal {
+	id := m.On(b.ledger)
+	b.expire(id)
+	e, payer := b.Escrow(id, false), b.Holders(m.Payer)
+	same := e != nil && repeat(e, &m.Prepare).Refusal == protocol.OK
+	switch {
+	case payer == nil || b.Holders(m.Payee) == nil:
+		return protocol.UnknownAccount
+	case payer.Owner != owner:
+		return protocol.NotAuthorized
+	case e == nil:
+	case same && e.State == protocol.Executed:
+		b.confirm(e)
+		return protocol.OK
+	case same && e.State == protocol.Prepared && e.Terms.Mode == protocol.Atomic:
+		return protocol.OK // Its verdict will settle it.
+	case same && e.State == protocol.Prepared:
+		b.settle(b.escrows.byID[id], protocol.Executed, &m.Proof.Acceptance, nil)
+		b.recallPayee(b.Escrow(id, false))
+		return protocol.OK
+	case e.State == protocol.Prepared:
+		return protocol.AttemptOutOfOrder
+	case e.State == protocol.Executed:
+		return protocol.KeyReused
+	case !b.window.Doubts(e, m.Terms.ID()):
+		return protocol.AlreadyRefunded
+	}
+	switch refusal := b.soleAttempt(m.Slot); {
+	case refusal != protocol.OK:
+		return refusal
+	case m.Short > 0:
+		return protocol.PriceTooLow
+	}
+	b.closeEarlierAttempts(m.Slot) // That may free the money.
+	if b.Balance(m.Payer).Available < m.Amount {
+		return protocol.InsufficientFunds
+	}
+	b.adjust(m.Payer, -m.Amount, 0)
+	b.adjust(m.Payee, m.Amount, 0)
+	b.cursor++
+	r := &store.Record{Escrow: protocol.Escrow{
+		ID: id, Prepare: m.Prepare, State: protocol.Executed, Cursor: b.cursor, PreparedAt: b.window.Dates(&m.Terms), SettledAt: b.now,
+		Acceptance: &m.Proof.Acceptance, Certificate: m.Proof.Certificate,
+	}}
+	b.store.Add(r)
+	b.changed(&r.Escrow)
+	b.recallPayee(&r.Escrow)
+	return protocol.OK
+}
+
+// confirm takes a payer's word that it has been paid for a hop which has executed here.
+func (b *Book) confirm(e *protocol.Escrow) {
+	if e.PreparedAt > b.window.Began { // It came by an ordinary Prepare, perhaps after its payee had looked for it.
+		b.recallPayee(e)
+	}
+	stranded := protocol.Break{Escrow: e.ID, Payment: e.Terms.ID(), Payee: e.Payer}
+	if item := b.breaks.Get(stranded.ID()); item != nil && item.Kind == protocol.Stranded {
+		b.mend(stranded.ID())
+	}
+}
+
+func (b *Book) recallPayee(e *protocol.Escrow) {
+	if !b.forCustomers(b.Holders(e.Payee).Owner) {
+		b.window.Recall(e.Payee, e.Cursor)
+		b.unsaved.window = true
+	}
+}
+
+// soleAttempt checks that no other attempt under a slot's key has paid, or still may.
+func (b *Book) soleAttempt(s protocol.Slot) protocol.Refusal {
+	own := s.Attempt
+	for s.Attempt = 0; s.Attempt < protocol.MaxAttempts; s.Attempt++ {
+		switch e := b.Escrow(s.On(b.ledger), false); {
+		case s.Attempt == own, e == nil && s.Attempt < own:
+		case e == nil:
+			return protocol.OK
+		case e.State == protocol.Executed:
+			return protocol.KeyReused
+		case e.State == protocol.Prepared && (s.Attempt > own || !b.window.Freezes(e)):
+			return protocol.AttemptOutOfOrder
+		}
+	}
+	return protocol.OK
+}
+
+// closeEarlierAttempts does again what must have been done before a slot was first filled.
+func (b *Book) closeEarlierAttempts(s protocol.Slot) {
+	for attempt := range s.Attempt {
+		s.Attempt = attempt
+		id := s.On(b.ledger)
+		if h := b.escrows.byID[id]; h != nil {
+			b.settle(h, protocol.Refunded, nil, nil)
+		} else if b.Escrow(id, false) == nil {
+			b.record(id, &protocol.Prepare{Slot: s}, protocol.Voided)
+		}
+	}
+}

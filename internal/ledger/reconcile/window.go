@@ -1,0 +1,180 @@
+// Package reconcile is what a restored ledger keeps while it gets back the hops that it lost: which payments are in doubt,
+// how far each connector has come, and the list of breaks. It is part of the book, and so the same on every replica.
+// The book has the rules that move money.
+package reconcile
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
+)
+
+const (
+	// clockSlack is far more than two ledgers' times differ by.
+	clockSlack = time.Minute
+	// longestDeadline is as far ahead as a wallet puts one.
+	longestDeadline = time.Hour
+)
+
+// A Window is the loss that is being made good. The zero value is that of a ledger which has never been restored.
+type Window struct {
+	Era                protocol.EraID
+	Since, Kept, Began protocol.Instant // As in protocol.Reconcile.
+	// An escrow that was closed after the cursor Floor may have executed before the restore. So may a universal one that is held up to Frozen.
+	Floor, Frozen uint64
+	Open          bool   // Every connector has reported, or is waived.
+	Finished      bool   // None has anything left to look at.
+	Recalls       uint64 // Counts the times that any was told to look again,
+	Alarms        uint64 // and that all were.
+	Connectors    []Progress
+}
+
+func (w *Window) Code(c *wire.Coder) {
+	c.Fields(&w.Era, &w.Since, &w.Kept, &w.Began, &w.Floor, &w.Frozen, &w.Open, &w.Finished, &w.Recalls, &w.Alarms, wire.List(&w.Connectors))
+}
+
+// Progress is one connector's.
+type Progress struct {
+	Name     string
+	Excused  bool   // It has reported or is waived, so it does not keep the ledger shut.
+	Due      uint64 // The cursor of the latest reinstated escrow that pays it.
+	Finished bool
+	Round    uint64 // In which it finished.
+}
+
+func (p *Progress) Code(c *wire.Coder) { c.Fields(&p.Name, &p.Excused, &p.Due, &p.Finished, &p.Round) }
+
+// Begin shuts the ledger for a new era. The book's time and its oldest held universal escrow are as the backup left them.
+func (w *Window) Begin(e *protocol.Era, now, oldestHeld protocol.Instant) {
+	next := Window{
+		Era: e.ID, Kept: e.Kept.Time, Began: max(e.Began, now), Floor: e.Last, Frozen: e.Last,
+		Since: max(min(e.Kept.Time, oldestHeld).Add(-clockSlack), 1),
+	}
+	if w.Restored() && !w.Finished { // What was reinstated since the backup is lost again, and is older than this window.
+		next.Since, next.Kept, next.Floor = min(next.Since, w.Since), min(next.Kept, w.Kept), min(next.Floor, w.Floor)
+	}
+	*w = next
+}
+
+// Restored reports whether the ledger ever was.
+func (w *Window) Restored() bool { return w.Began != 0 }
+
+// Shut reports whether new payments must wait. A repeat of a lost order would otherwise take its slot, and pay twice.
+func (w *Window) Shut() bool { return w.Restored() && !w.Open }
+
+// Covers reports whether a payment could have had a hop in the lost window.
+func (w *Window) Covers(t *protocol.Terms) bool {
+	return w.Restored() && w.Since <= t.Deadline && t.Deadline <= w.Began.Add(longestDeadline+clockSlack)
+}
+
+// Dates returns the time at which a reinstated escrow counts as prepared: the earliest at which it can have been.
+func (w *Window) Dates(t *protocol.Terms) protocol.Instant {
+	return min(max(w.Kept, t.Deadline.Add(-longestDeadline)), w.Began)
+}
+
+// Freezes reports whether an escrow waits for its payer's word. Before the restore it may have been
+// executed, or refunded with the hops before it, so neither its expiry nor its payee's claim can be let decide.
+func (w *Window) Freezes(e *protocol.Escrow) bool {
+	return w.Shut() && e.State == protocol.Prepared && e.Terms.Mode == protocol.Universal && e.Cursor <= w.Frozen
+}
+
+// Doubts reports whether what is in a slot may hide that a payment executed there before the restore.
+func (w *Window) Doubts(e *protocol.Escrow, payment protocol.PaymentID) bool {
+	switch {
+	case e.State == protocol.Prepared:
+		return w.Freezes(e)
+	case !w.Restored() || e.State == protocol.Executed || e.Cursor <= w.Floor:
+		return false
+	case e.State == protocol.Voided || e.Terms.ID() != payment:
+		return true
+	}
+	return e.Terms.Mode == protocol.Universal && e.PreparedAt <= w.Began // Any other refund is this era's own, and final.
+}
+
+func (w *Window) place(connector string) (int, bool) {
+	return slices.BinarySearchFunc(w.Connectors, connector, func(p Progress, name string) int { return strings.Compare(p.Name, name) })
+}
+
+func (w *Window) progress(connector string) Progress {
+	if i, found := w.place(connector); found {
+		return w.Connectors[i]
+	}
+	return Progress{}
+}
+
+func (w *Window) change(connector string) *Progress {
+	i, found := w.place(connector)
+	if !found {
+		w.Connectors = slices.Insert(w.Connectors, i, Progress{Name: connector})
+	}
+	return &w.Connectors[i]
+}
+
+// Awaits reports whether a connector keeps the ledger shut.
+func (w *Window) Awaits(connector string) bool { return w.Shut() && !w.progress(connector).Excused }
+
+// Ask returns what to send a connector, or nil if it has finished.
+func (w *Window) Ask(connector string) *protocol.Reconcile {
+	p := w.progress(connector)
+	round := p.Due + w.Alarms
+	if !w.Restored() || w.Finished || p.Finished && p.Round == round {
+		return nil
+	}
+	return &protocol.Reconcile{Era: w.Era, Since: w.Since, Kept: w.Kept, Began: w.Began, Round: round, Open: w.Open}
+}
+
+// Report takes a connector's word of how far it has come.
+func (w *Window) Report(m *protocol.Reconciled) protocol.Refusal {
+	if !w.Restored() || m.Era != w.Era {
+		return protocol.Expired
+	}
+	p := w.change(m.Connector)
+	p.Excused, p.Finished, p.Round = true, m.Finished, m.Round
+	return protocol.OK
+}
+
+// Waive stops waiting for a connector. It is still asked, and can still reinstate.
+func (w *Window) Waive(m *protocol.Waive) protocol.Refusal {
+	if !w.Restored() || m.Era != w.Era {
+		return protocol.Expired
+	}
+	w.change(m.Connector).Excused = true
+	return protocol.OK
+}
+
+// Recall has a connector look again, since an escrow that pays it has appeared at a cursor. It may owe the next hop.
+func (w *Window) Recall(connector string, cursor uint64) {
+	if p := w.change(connector); cursor > p.Due {
+		p.Due, w.Finished = cursor, false
+		w.Recalls++
+	}
+}
+
+// RecallAll is for a connector that is unpaid, and need not know who owes it.
+func (w *Window) RecallAll() {
+	w.Alarms++
+	w.Recalls++
+	w.Finished = false
+}
+
+// Conclusion is what a leader should log, given the connectors in its directory, or nil.
+func (w *Window) Conclusion(connectors []string) *protocol.Conclude {
+	if !w.Restored() || w.Finished || slices.ContainsFunc(connectors, w.Awaits) {
+		return nil
+	}
+	finished := !slices.ContainsFunc(connectors, func(name string) bool { return w.Ask(name) != nil })
+	if w.Open && !finished {
+		return nil
+	}
+	return &protocol.Conclude{Era: w.Era, Finished: finished, Recalls: w.Recalls}
+}
+
+// Conclude opens the ledger.
+func (w *Window) Conclude(m *protocol.Conclude) {
+	if m.Era == w.Era {
+		w.Open, w.Finished = true, m.Finished && m.Recalls == w.Recalls
+	}
+}

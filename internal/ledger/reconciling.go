@@ -1,0 +1,182 @@
+package ledger
+
+import (
+	"log/slog"
+	"slices"
+	"time"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/ledger/book"
+	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
+)
+
+// This file is the leader's part in reconciling. A connector keeps no memory of it, so the leader asks until it is told to stop.
+
+const (
+	askConnectorsEvery = int(250 * time.Millisecond / TickEvery)
+	logAwaitedEvery    = int(10 * time.Second / TickEvery)
+	maxHops            = 256 // In a page, since the connector looks into each.
+	maxBreaksRead      = 4096
+)
+
+// connectors are all in the directory. Those with no account here count too: they may have the only hop that is left of a payment.
+func (r *Replica) connectors() (names []string) {
+	for i := range r.directory.Members {
+		if m := &r.directory.Members[i]; m.Role == config.Connector {
+			names = append(names, m.Name)
+		}
+	}
+	return names
+}
+
+func (l *leader) tickReconciling() {
+	w := l.book.Window()
+	if !w.Restored() || w.Finished {
+		return
+	}
+	connectors := l.connectors()
+	if m := w.Conclusion(connectors); m != nil && *m != l.concluded {
+		l.concluded = *m
+		l.intake.queue.Push(&command{Command: book.Command{Body: m}, bare: true, size: book.Size(m), cost: book.Size(m)}, book.Size(m), "!conclusion")
+		slog.Info("every connector has reported or is waived, so the ledger takes new payments", "finished", m.Finished, "breaks", l.book.Breaks().Open())
+	}
+	if w.Shut() && l.ticks%logAwaitedEvery == 0 {
+		slog.Warn(`the ledger takes no new payments until these connectors have reported: see "relay ledger breaks"`, "awaited", l.progress().Awaited)
+	}
+	for _, name := range connectors {
+		if m := w.Ask(name); m != nil && l.ticks%askConnectorsEvery == 0 {
+			l.out.Send(name, m)
+		}
+	}
+}
+
+// authorize checks who gives a command of reconciling, and names that member in it. The book knows no names.
+func (c *caller) authorize(command wire.Value) protocol.Refusal {
+	allowed := true
+	switch m := command.(type) {
+	case *protocol.Reinstate:
+		allowed, m.By = c.connector || c.wallet, c.name
+	case *protocol.Break:
+		allowed, m.By = c.connector, c.name
+	case *protocol.Reconciled:
+		allowed, m.Connector = c.connector, c.name
+	case *protocol.Waive, *protocol.Settle:
+		allowed = c.operator
+	}
+	if !allowed {
+		return protocol.NotAuthorized
+	}
+	return protocol.OK
+}
+
+// verifyReinstate checks a proof as a Claim's or a verdict's would be. It leaves out a charter that the book has.
+func (l *leader) verifyReinstate(m *protocol.Reinstate) protocol.Refusal {
+	if !l.book.Window().Covers(&m.Terms) {
+		return protocol.Expired
+	}
+	charter := l.book.Charter(m.Terms.Committee)
+	if m.Charter != nil {
+		refusal, needed := l.verifyCharter(m.Charter)
+		if refusal != protocol.OK {
+			return refusal
+		}
+		if charter = m.Charter; !needed {
+			m.Charter = nil
+		}
+	}
+	if m.Terms.Mode == protocol.Atomic && charter == nil {
+		return protocol.NoCharter
+	}
+	if m.Proof == nil {
+		return protocol.OK
+	}
+	verdict := protocol.Verdict{Payment: m.Terms.ID(), Execute: true}
+	accepted, ok := verdict.Answered(m.Terms.Signer(), &m.Proof.Acceptance)
+	if !ok || !l.certificates.verified.All([]protocol.Check{accepted}) {
+		return protocol.BadSignature
+	}
+	if c := m.Proof.Certificate; c != nil {
+		root, folded := protocol.Fold(verdict.Leaf(), c.Path)
+		if checks, ok := c.Seal.Checks(root, &charter.Committee); !folded || !ok || !l.certificates.verified.All(checks) {
+			return protocol.BadCertificate
+		}
+	}
+	return protocol.OK
+}
+
+// hops answers a ReadHops for an account that the caller may read.
+func (l *leader) hops(m *protocol.ReadHops, work *int) *protocol.Hops {
+	page, size := &protocol.Hops{Next: m.From}, 0
+	add := func(e *protocol.Escrow) {
+		if e == nil || e.Payer != m.Account && e.Payee != m.Account {
+			return
+		}
+		hop := protocol.Evidence{Escrow: *e, InDoubt: l.book.Window().Doubts(e, e.Terms.ID())}
+		if e.Payer != m.Account {
+			hop.Note = nil
+		}
+		page.Hops, size = append(page.Hops, hop), size+book.Size(e)
+		known := func(c protocol.Charter) bool { return c.Committee.ID() == e.Terms.Committee }
+		if e.Terms.Mode == protocol.Atomic && !slices.ContainsFunc(page.Charters, known) {
+			page.Charters = append(page.Charters, *l.book.Charter(e.Terms.Committee))
+		}
+	}
+	scanned := 0
+	full := func() bool {
+		page.More = len(page.Hops) >= maxHops || size >= l.chunk || scanned >= 8*maxScan
+		scanned++
+		return page.More
+	}
+	switch {
+	case m.Escrow != nil:
+		add(l.book.Escrow(*m.Escrow, true))
+	case m.Held:
+		for e := range l.book.Held(m.From) {
+			if full() {
+				break
+			}
+			add(e)
+			page.Next = e.Cursor
+		}
+	default:
+		for r := range l.store.History(m.Account, m.From, true) {
+			if full() {
+				break
+			}
+			r.Certificate = l.store.Certificate(r)
+			add(&r.Escrow)
+			page.Next = r.Cursor
+		}
+	}
+	*work += len(page.Hops) + scanned/32
+	return page
+}
+
+// breaks answers GetBreaks.
+func (l *leader) breaks(c *caller, m *protocol.GetBreaks, work *int) (wire.Value, protocol.Refusal) {
+	by := c.name
+	if c.operator {
+		by = ""
+	} else if !c.connector {
+		return nil, protocol.NotAuthorized
+	}
+	answer := l.progress()
+	answer.Breaks, answer.More = l.book.Breaks().Page(by, m.After, maxBreaksRead)
+	*work += len(answer.Breaks) + l.book.Breaks().Len()/32
+	return answer, protocol.OK
+}
+
+// progress is Breaks with none listed.
+func (r *Replica) progress() *protocol.Breaks {
+	w := r.book.Window()
+	answer := &protocol.Breaks{Era: w.Era, Kept: w.Kept, Began: w.Began, Open: !w.Shut()}
+	for _, name := range r.connectors() {
+		if w.Awaits(name) {
+			answer.Awaited = append(answer.Awaited, name)
+		} else if w.Ask(name) != nil {
+			answer.Unfinished = append(answer.Unfinished, name)
+		}
+	}
+	return answer
+}

@@ -1,0 +1,71 @@
+// Package replay is a wallet's part when a ledger has been restored. Connectors bring back the
+// stubs of its customers' payments, and it reinstates the first hop of each if that is lost.
+package replay
+
+import (
+	"log/slog"
+
+	"example.com/relay/internal/ledgerclient"
+	"example.com/relay/internal/node"
+	"example.com/relay/protocol"
+)
+
+// maxWaiting bounds one connector's replays. It sends any that are dropped again.
+const maxWaiting = 4096
+
+// Rebuild returns the first escrow and the route of the attempt that a stub was sealed for, or nil if it is not ours.
+type Rebuild func(terms *protocol.Terms, stub []byte) (*protocol.Prepare, []protocol.Hop)
+
+// A Desk takes connectors' replays.
+type Desk struct {
+	home    string
+	ledgers *ledgerclient.Set
+	out     *node.Outbox
+	rebuild Rebuild
+	waiting map[string]map[uint64]bool // Tags, by connector.
+}
+
+// New returns one for the wallet of a ledger.
+func New(home string, ledgers *ledgerclient.Set, out *node.Outbox, rebuild Rebuild) *Desk {
+	return &Desk{home: home, ledgers: ledgers, out: out, rebuild: rebuild, waiting: map[string]map[uint64]bool{}}
+}
+
+// Take acts on a connector's replay. The stub shows that the customer ordered the payment, and the ledger checks the proof
+// that it was made. So a connector that lies can charge nobody for a payment that has no receipt, and nobody twice.
+func (d *Desk) Take(now protocol.Instant, connector string, m *protocol.Replay) {
+	tags := d.waiting[connector]
+	if tags == nil {
+		tags = map[uint64]bool{}
+		d.waiting[connector] = tags
+	}
+	if tags[m.Tag] || len(tags) >= maxWaiting {
+		return
+	}
+	answer := func() {
+		delete(tags, m.Tag)
+		d.out.Send(connector, &protocol.Replayed{Tag: m.Tag})
+	}
+	first, hops := d.rebuild(&m.Terms, m.Stub)
+	if first == nil {
+		slog.Warn("a connector has brought back a stub that this wallet cannot read", "connector", connector, "payment", m.Terms.ID())
+		answer()
+		return
+	}
+	tags[m.Tag] = true
+	reinstate := &protocol.Reinstate{Prepare: *first, Proof: m.Proof, Charter: m.Charter}
+	party := ledgerclient.Party{Member: connector}
+	d.ledgers.Of(d.home).DoFor(now, party, reinstate, func(*protocol.Reply) { answer() })
+	if m.Terms.Mode == protocol.Universal && m.Proof != nil && now < first.Expiry && m.Terms.Accepted(&m.Proof.Acceptance) {
+		d.claim(now, party, first, hops, m.Proof.Acceptance.Signature)
+	}
+}
+
+// claim carries a signature past a lost hop, to those before it that are still held. They would
+// otherwise be handed back, and the suspense account would pay for what the receiver has had.
+func (d *Desk) claim(now protocol.Instant, party ledgerclient.Party, first *protocol.Prepare, hops []protocol.Hop, signature protocol.Signature) {
+	for i, id := range first.Terms.Escrows(first.Slot, hops) {
+		if ledger := d.ledgers.Of(hops[i].Ledger); i < len(hops)-1 && now < hops[i].Expiry && ledger.Queued(party.Member) < maxWaiting {
+			ledger.DoFor(now, party, &protocol.Claim{Escrow: id, Signature: signature, Payment: new(first.Terms.ID())}, nil)
+		}
+	}
+}

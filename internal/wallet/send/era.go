@@ -1,0 +1,95 @@
+package send
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+
+	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
+)
+
+// followEra drops what we knew of our ledger if it has begun a new era. Each order under way starts again as its repeat would,
+// and so finds whatever its slots have now. The ledger fills no empty slot until it has had its lost payments back.
+func (s *Sender) followEra() {
+	was := s.era
+	if s.era = s.home.Era(); was == s.era || was == (protocol.EraID{}) {
+		return
+	}
+	byKey := func(a, b paymentKey) int { return cmp.Or(strings.Compare(a.sender, b.sender), a.key.Compare(b.key)) }
+	for _, key := range slices.SortedFunc(maps.Keys(s.payments), byKey) {
+		if p := s.payments[key]; p != nil && (p.stage >= preparing || p.saved != nil) {
+			s.startAgain(p)
+		}
+	}
+	// The backup may end between a refund and its sequel.
+	clear(s.loose)
+	s.swept, s.rests, s.tidy = false, nil, s.mark(0)
+	s.sweep(&sweep{from: protocol.Present, later: map[paymentKey]bool{}})
+}
+
+func (s *Sender) startAgain(old *payment) {
+	s.release(old, nil)
+	if old.saved == nil {
+		s.shares.saved(old.slot.Payer)
+	}
+	s.enter(old, ended)
+	old.attempts++
+	s.forget(old)
+	first := old.slot
+	first.Attempt = 0
+	locked := old.Locked || old.saved != nil // Then it cannot be called refused.
+	p := s.take(first, note{Order: old.Order, Deadline: old.Deadline, MaxLock: old.MaxLock, Locked: locked})
+	p.ordered, p.unattended, p.serial = old.ordered, old.unattended || old.saved != nil, true
+	if old.keeping >= writing {
+		p.keeping = writing // Its row may have been lost, so its callers wait for its slot.
+	}
+	p.waiters, old.waiters = old.waiters, nil
+	s.admit(p)
+}
+
+// passOver follows a slot that the ledger voided to make way for a later attempt, which is waiting for its money.
+// The order has been paid, so it must not be tried again, and has no final answer until that break is mended.
+func (s *Sender) passOver(e *protocol.Escrow) {
+	p := s.payments[paymentKey{e.Payer, e.Key}]
+	if p == nil {
+		return
+	}
+	s.release(p, nil)
+	s.retract(p)
+	s.drop(p, protocol.Unavailable)
+}
+
+// Rebuild returns the first escrow and the route of the attempt that a stub was sealed for, or nil if it is not ours.
+func (s *Sender) Rebuild(terms *protocol.Terms, sealed []byte) (*protocol.Prepare, []protocol.Hop) {
+	p := &payment{note: note{Mode: terms.Mode, Deadline: terms.Deadline, Tidy: s.mark(0)}}
+	st := &stub{note: &p.note}
+	s.postbox.SetKeys(s.config.Writer(s.now), s.config.Held())
+	key, ok := s.postbox.OpenOwn(terms.ID(), protocol.EscrowID{}, sealed, st)
+	if !ok || s.config.Self().Firm.Stolen(key, protocol.Never) || len(p.Hops) == 0 { // A thief could write one for any account.
+		return nil, nil
+	}
+	p.slot = protocol.SlotOf(p.Order.Sender, p.Order.Key)
+	p.slot.Attempt = st.attempt
+	if receiver := s.market.WalletOf(p.Order.Receiver.Ledger); receiver != nil {
+		if i := slices.IndexFunc(receiver.Firm.Grants, func(g protocol.Grant) bool {
+			return g.Gives(receiver.Identity(), terms.Signer(), terms.Deadline)
+		}); i >= 0 {
+			p.Grant = receiver.Firm.Grants[i]
+		}
+	}
+	first := &protocol.Prepare{
+		Slot: p.slot, Payee: p.Hops[0].Payee, Amount: p.Hops[0].Amount, Terms: *terms, Expiry: p.Hops[0].Expiry, Note: wire.Encode(&p.note),
+	}
+	// If a payee has left, or an early one has changed its key, the letters cannot be written again. A later hop that is lost too is then a break.
+	if a := s.attempt(p, *terms); a != nil && a.Terms == *terms && a.Route.Valid() {
+		first.Route = a.Route
+	}
+	// A lost disk may have taken part of the directory with it.
+	unknown := func(hop protocol.Hop) bool { return s.config.Network.Ledger(hop.Ledger) == nil }
+	if slices.ContainsFunc(p.Hops, unknown) {
+		return first, nil
+	}
+	return first, p.Hops
+}
