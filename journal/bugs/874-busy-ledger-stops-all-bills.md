@@ -4,7 +4,7 @@
 - Class: D
 - Takes: plain use
 - Found by: a tester of the clients
-- Tests: `TestABillIsPaidOnALedgerThatOutrunsItsReader`, `TestAFollowerKeepsUpWithALedgerThatOutgrowsItsReads`
+- Tests: `TestABillIsPaidOnALedgerThatOutrunsItsReader`, `TestAFollowerKeepsUpWithALedgerThatOutgrowsItsReads`, `TestNewOutcomesDoNotWaitForABacklogOnADistantLedger`
 
 **How it showed.** The receiver's ledger carried 1,000 or 2,000 payments a second, with 60 ms each way among its replicas and wallet. All 10 payments to bills were refunded at their deadlines, in one run of each, while plain payments to the same account took 0.3 s at most.
 At 1,000 a second webhooks fall behind too: they were 4.1, 8.7 and 11.5 s late after 7, 14 and 21 s. No money is lost.
@@ -19,6 +19,6 @@ At 60 ms and 1,500 orders a second, all 24 payments to bills were paid, the slow
 But a paused wallet that woke then overpaid bills that its twin had filled ([bug 877](877-woken-wallet-overpays-a-bill.md)). That is worse than a refund, so the change was undone.
 It might be safe if a wallet that sees another process's work treated all its bills as an earlier process's ([bug 772](772-bill-overpaid-on-an-old-disk.md)). That was not built.
 
-**The tests.** In the first, the ledger always has another page, and an offer to a new bill gets no answer in 30 simulated seconds. In the second, the reader that webhooks use never catches up.
+**The tests.** In the first, the ledger always has another page, and a bill must still be paid. In the other two, the ledger grows faster than it can be read, and a follower and webhooks must still keep up.
 
 **The fix.** Bills and webhooks take outcomes from the wallet's stream, and read the history only up to where that began. An offer waits for neither, since the room of every acceptance is in its bill's row. The term keeps a woken wallet from taking room, which is what undid the earlier attempt. See [Open Payments on rows](../open-payments-on-rows.md).

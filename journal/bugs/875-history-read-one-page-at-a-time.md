@@ -4,7 +4,7 @@
 - Class: D
 - Takes: plain use
 - Found by: a tester of the clients
-- Tests: `TestABillIsPaidWhileEachReadFallsAPageBehind`, `TestAReaderCatchesUpWithABusyDistantLedger`, `TestReadingAheadLeavesNoGap`
+- Tests: `TestABillIsPaidWhileEachReadFallsAPageBehind`, `TestAFollowerKeepsUpWithALedgerThatOutgrowsItsReads`, `TestReadingAheadLeavesNoGap`
 
 This is the part of [bug 874](874-busy-ledger-stops-all-bills.md) that is fixed. The fix raises a limit and does not remove it, so 874 stays open for heavier loads.
 
