@@ -19,7 +19,7 @@ import (
 
 // A rowStep copies one kind of fact that a wallet kept in files, or in voided slots, to its rows.
 //
-// It runs before the wallet serves, and until it has once ended. A row says so, and then no old folder is read again.
+// It runs before the wallet serves, until all have once ended. A row says so, and then no old folder is read again.
 // After a crash it starts again, so it must be safe to repeat. It leaves the old data where it is.
 type rowStep struct {
 	name string
@@ -61,23 +61,28 @@ const (
 
 // Fill runs the steps that have yet to end.
 func (m *Rows) Fill(ctx context.Context) error {
+	var ended []string
 	for _, s := range rowSteps {
 		m.step = "migrated/" + s.name
 		if mark, _ := m.Peek().Get(m.step); string(mark.Value) == stepDone {
 			continue
 		}
-		err := s.run(ctx, m)
-		if errors.Is(err, errNothingYet) {
-			continue
-		}
-		if err == nil {
-			err = m.Do(ctx, func(t *state.Tx) error { t.Put(m.step, []byte(stepDone)); return nil })
-		}
-		if err != nil {
+		if err := s.run(ctx, m); err == nil {
+			ended = append(ended, m.step)
+		} else if !errors.Is(err, errNothingYet) {
 			return fmt.Errorf("copying %s from %s to the ledger: %w", s.name, m.Dir, err)
 		}
 	}
-	return nil
+	if len(ended) == 0 {
+		return nil
+	}
+	// A new wallet has nothing to copy, and so waits for only this one commit.
+	return m.Do(ctx, func(t *state.Tx) error {
+		for _, step := range ended {
+			t.Put(step, []byte(stepDone))
+		}
+		return nil
+	})
 }
 
 // Do is state.Store's, but runs f again for as long as the ledger lacks the space. Its rows are in doubt if the ledger has been restored.

@@ -19,8 +19,10 @@ func rowSettings(c *config.Node) state.Settings {
 }
 
 // eraBegan is called when we first learn the ledger's eras, and before anything of each new one.
-func (w *Wallet) eraBegan(_ protocol.Lineage, changed bool) {
+func (w *Wallet) eraBegan(eras protocol.Lineage, changed bool) {
 	if changed {
+		w.cursor = eras.Resume(w.cursor)
+		w.furthest = max(w.cursor, eras.Resume(w.furthest))
 		w.rows.Restart()
 		w.receiver.NewEra()
 	}

@@ -60,7 +60,8 @@ func (r *Receiver) WhenSaved(offers []protocol.PaymentID, done func(error)) {
 		if o == nil || !o.answering() || o.row != nil && o.row.saved {
 			continue
 		}
-		if o.row == nil && len(o.awaitingRow) == 0 {
+		if o.row == nil {
+			o.row = new(answerRow) // Until the round ends.
 			r.answers.unsaved = append(r.answers.unsaved, o)
 		}
 		left++
@@ -104,9 +105,11 @@ func (r *Receiver) saveAnswers() {
 			return nil
 		}, func(err error) {
 			row.saved = err == nil
-			if err == nil || err == protocol.Deposed {
-				for _, o := range offers {
+			for _, o := range offers {
+				if err == nil || err == protocol.Deposed {
 					o.release(err)
+				} else {
+					o.row = nil // The next call tries again.
 				}
 			}
 		})
@@ -116,7 +119,7 @@ func (r *Receiver) saveAnswers() {
 // answerEnded follows the end of an offer.
 func (r *Receiver) answerEnded(o *offer, err error) {
 	o.release(err)
-	if row := o.row; row != nil && err == nil {
+	if row := o.row; row != nil && row.key != "" && err == nil {
 		if row.open--; row.open == 0 {
 			r.answers.spent = append(r.answers.spent, row.key)
 		}

@@ -24,4 +24,7 @@ func (r *Receiver) NewEra() {
 	r.answers.spent = nil
 	r.seenAll, r.relisting.offers, r.relisting.payees = false, nil, nil
 	r.choosing.furthest = 0
+	if r.sweep.done { // The ledger may have kept a payment, and lost its record.
+		r.sweep, r.tidy = sweep{}, 0
+	}
 }

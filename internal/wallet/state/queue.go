@@ -42,14 +42,38 @@ type group struct {
 	bytes, growth int
 	reserve       bool
 	undo          []func()
-	turns, checks []func(error) // A turn falls with any Write before it, since it may have read that. A check does not.
+	turns, checks *outcome // A turn falls with any Write before it, since it may have read that. A check does not.
+}
+
+func newGroup(checks *outcome) *group {
+	return &group{changes: map[string]protocol.Row{}, turns: newOutcome(), checks: checks}
+}
+
+// An outcome is shared by all who wait for it, so a goroutine that gives up leaves nothing behind.
+type outcome struct {
+	known chan struct{} // Closed once err is set.
+	err   error
+	calls []func(error) // The core's.
+}
+
+func newOutcome() *outcome { return &outcome{known: make(chan struct{})} }
+
+// settle gives some outcomes their error, in order.
+func settle(err error, all ...*outcome) {
+	for _, o := range all {
+		o.err = err
+		close(o.known)
+		for _, done := range o.calls {
+			done(err)
+		}
+	}
 }
 
 // open returns the group that has room for some more bytes.
 func (q *queue) open(bytes int) *group {
 	n := len(q.groups)
 	if n == 0 || n == 1 && q.sent || q.groups[n-1].bytes+bytes > maxWrite {
-		q.groups = append(q.groups, &group{changes: map[string]protocol.Row{}})
+		q.groups = append(q.groups, newGroup(newOutcome()))
 	}
 	return q.groups[len(q.groups)-1]
 }
@@ -77,13 +101,13 @@ func (q *queue) refusal(t *Tx, bytes int) error {
 }
 
 // undo drops every turn, and returns those who wait for them.
-func (q *queue) undo() (waiting []func(error)) {
+func (q *queue) undo() (waiting []*outcome) {
 	for _, g := range slices.Backward(q.groups) {
 		undo(g.undo)
 	}
 	for _, g := range q.groups {
-		waiting = append(waiting, g.turns...)
-		*g = group{changes: map[string]protocol.Row{}, checks: g.checks}
+		waiting = append(waiting, g.turns)
+		*g = *newGroup(g.checks)
 	}
 	return waiting
 }
@@ -105,12 +129,13 @@ func (s *Store) refusal(importer *life) error {
 	return nil
 }
 
-// take runs a turn. Unless it returns an error, done will be called.
-func (s *Store) take(importer *life, f func(*Tx) error, done func(error)) error {
+// take runs a turn, and returns why its changes were dropped, if they were. That stands only if the outcome is no error.
+// With no outcome, the turn has not run.
+func (s *Store) take(importer *life, f func(*Tx) error) (*outcome, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err := s.refusal(importer); err != nil {
-		return err
+		return nil, err
 	}
 	q := &s.queue
 	t := &Tx{View: s.Peek(), sealer: q.sealer, importing: importer != nil, changes: map[string]protocol.Row{}}
@@ -125,7 +150,6 @@ func (s *Store) take(importer *life, f func(*Tx) error, done func(error)) error 
 		t, size = new(Tx), 0
 	}
 	g := q.open(size)
-	g.turns = append(g.turns, func(err error) { done(cmp.Or(err, failure)) })
 	g.undo = append(g.undo, t.undo...)
 	if size > 0 {
 		maps.Copy(g.changes, t.changes)
@@ -133,20 +157,18 @@ func (s *Store) take(importer *life, f func(*Tx) error, done func(error)) error 
 		g.bytes, g.growth, g.reserve = g.bytes+size, g.growth+t.growth, g.reserve || t.vital || t.growth <= 0
 	}
 	s.due.Store(true)
-	return nil
+	return g.turns, failure
 }
 
 // check is take for one who has read only what was committed.
-func (s *Store) check(importer *life, done func(error)) error {
+func (s *Store) check(importer *life) (*outcome, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err := s.refusal(importer); err != nil {
-		return err
+		return nil, err
 	}
-	g := s.queue.open(0)
-	g.checks = append(g.checks, done)
 	s.due.Store(true)
-	return nil
+	return s.queue.open(0).checks, nil
 }
 
 // tight reports whether the ledger had too little room for some turns, when it last answered.
@@ -169,8 +191,12 @@ func (s *Store) send() {
 
 	junk := l.junk[:min(len(l.junk), maxJunk)]
 	rows := slices.AppendSeq(slices.Clone(junk), maps.Values(g.changes))
+	// A keyring that the rows can do without must not have them refused.
 	ring := s.keyringDue()
-	if ring != nil && (l.ring != nil || len(rows) > 0) {
+	if l.ringOpens && q.tenure.Reserve < len(ring)+g.growth || !l.ringOpens && len(rows) == 0 {
+		ring = nil
+	}
+	if ring != nil {
 		rows = append(rows, protocol.Row{Key: keyringName, Value: ring})
 	}
 	if len(rows) == 0 {
@@ -192,7 +218,7 @@ func (s *Store) send() {
 			s.answered(t, m.After, r.Refusal)
 		default:
 			if l.junk = l.junk[len(junk):]; ring != nil {
-				l.ring = ring
+				l.ring, l.ringOpens = ring, true
 			}
 			s.answered(t, m.Sequence, protocol.OK)
 			if s.load == l && len(l.junk) > 0 {
@@ -214,7 +240,7 @@ func (s *Store) answered(t *protocol.Tenure, sequence uint64, refusal protocol.R
 	s.mu.Lock()
 	q, view := &s.queue, s.Peek()
 	g := q.groups[0]
-	var fallen []func(error)
+	var fallen []*outcome
 	switch {
 	case len(g.changes) == 0:
 	case refusal == protocol.OK:
@@ -227,12 +253,8 @@ func (s *Store) answered(t *protocol.Tenure, sequence uint64, refusal protocol.R
 	s.committed.Store(&view)
 	s.due.Store(len(q.groups) > 0)
 	s.mu.Unlock()
-	for _, done := range slices.Concat(g.turns, g.checks) {
-		done(nil)
-	}
-	for _, done := range fallen {
-		done(refusal)
-	}
+	settle(nil, g.turns, g.checks)
+	settle(refusal, fallen...)
 }
 
 // sweep deletes the rows that have expired. It is the wallet that does so, so that its cache never differs from the ledger.

@@ -22,7 +22,7 @@ func init() {
 	wire.Stored[keyring]("wallet's keyring", 1)
 }
 
-// A box seals under one secret. A nonce is a hash of the secret and the text, so it repeats only when the text does.
+// A box seals under one secret, so that a text opens only under its own name. A nonce is a hash of the secret and the text, so it repeats only when the text does.
 type box struct {
 	secret protocol.Hash
 	aead   cipher.AEAD
@@ -35,16 +35,16 @@ func newBox(secret protocol.Hash) box {
 	return box{secret, aead}
 }
 
-func (b box) close(plain []byte) []byte {
-	nonce := protocol.Digest("row nonce", &b.secret, &plain)
-	return b.aead.Seal(slices.Clip(nonce[:nonceSize]), nonce[:nonceSize], plain, nil)
+func (b box) close(name, plain []byte) []byte {
+	nonce := protocol.Digest("row nonce", &b.secret, &name, &plain)
+	return b.aead.Seal(slices.Clip(nonce[:nonceSize]), nonce[:nonceSize], plain, name)
 }
 
-func (b box) open(sealed []byte) (plain []byte, ok bool) {
+func (b box) open(name, sealed []byte) (plain []byte, ok bool) {
 	if len(sealed) < nonceSize {
 		return nil, false
 	}
-	plain, err := b.aead.Open(nil, sealed[:nonceSize], sealed[nonceSize:], nil)
+	plain, err := b.aead.Open(nil, sealed[:nonceSize], sealed[nonceSize:], name)
 	return plain, err == nil
 }
 
@@ -68,20 +68,18 @@ func (s *sealer) name(key string) []byte {
 }
 
 func (s *sealer) seal(r Row) protocol.Row {
-	return protocol.Row{Key: s.name(r.Key), Value: s.close(wire.Encode(&content{r, s.era}))}
+	name := s.name(r.Key)
+	return protocol.Row{Key: name, Value: s.close(name, wire.Encode(&content{r, s.era}))}
 }
 
 func (s *sealer) unseal(r protocol.Row) (*item, error) {
 	var c content
-	plain, ok := s.open(r.Value)
+	plain, ok := s.open(r.Key, r.Value)
 	if !ok {
 		return nil, wire.ErrMalformed
 	}
 	if err := wire.Decode(plain, &c); err != nil {
 		return nil, err
-	}
-	if !slices.Equal(s.name(c.Key), r.Key) {
-		return nil, wire.ErrMalformed
 	}
 	c.Doubted = c.Doubted || c.Era != s.era
 	return &item{c.Row, r.Size()}, nil
@@ -101,7 +99,7 @@ func (k *keyring) Code(c *wire.Coder) { c.Fields(&k.Copies, &k.Afresh) }
 func newKeyring(secret protocol.Hash, keys []protocol.Hash, afresh bool) []byte {
 	ring := keyring{Afresh: afresh}
 	for _, key := range keys {
-		ring.Copies = append(ring.Copies, newBox(key).close(secret[:]))
+		ring.Copies = append(ring.Copies, newBox(key).close(keyringName, secret[:]))
 	}
 	return wire.Encode(&ring)
 }
@@ -110,7 +108,7 @@ func (k *keyring) open(keys []protocol.Hash) (secret protocol.Hash, ok bool) {
 	for _, key := range keys {
 		b := newBox(key)
 		for _, sealed := range k.Copies {
-			if plain, ok := b.open(sealed); ok && len(plain) == len(secret) {
+			if plain, ok := b.open(keyringName, sealed); ok && len(plain) == len(secret) {
 				return protocol.Hash(plain), true
 			}
 		}

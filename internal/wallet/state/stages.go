@@ -44,16 +44,17 @@ func (s *Store) enter(next stage) {
 
 // A load is what the core knows of one life.
 type load struct {
-	term    uint64
-	session uint64 // In which the ledger last confirmed it.
-	asking  bool   // Whether it does in the present one.
-	era     protocol.Era
-	table   table // Until it is whole.
-	sealer  *sealer
-	ring    []byte // As the ledger has it.
-	afresh  bool
-	junk    []protocol.Row // Deletions of the rows that do not open.
-	problem error          // Why it is locked.
+	term      uint64
+	session   uint64 // In which the ledger last confirmed it.
+	asking    bool   // Whether it does in the present one.
+	era       protocol.Era
+	items     []*item // Until they are all here.
+	sealer    *sealer
+	ring      []byte // As the ledger has it.
+	ringOpens bool
+	afresh    bool
+	junk      []protocol.Row // Deletions of the rows that do not open.
+	problem   error          // Why it is locked.
 }
 
 // Unready says why the rows cannot be used, or is nil.
@@ -123,7 +124,7 @@ func (s *Store) lead(last *protocol.Tenure) {
 			return
 		}
 		s.enter(loading)
-		s.load = &load{term: term, era: s.ledger.Eras().Current(), table: newTable()}
+		s.load = &load{term: term, era: s.ledger.Eras().Current()}
 		s.ledger.Fence(term, s.doubt)
 		s.list(nil)
 	})
@@ -165,7 +166,7 @@ func (s *Store) takePage(rows []protocol.Row) error {
 		case err != nil:
 			l.junk = append(l.junk, protocol.Row{Key: r.Key})
 		default:
-			l.table.add(it)
+			l.items = append(l.items, it)
 		}
 	}
 	return nil
@@ -179,7 +180,7 @@ func (s *Store) openKeyring() error {
 	secret, opened := ring.open(s.settings.Keys)
 	switch {
 	case err == nil && opened:
-		l.afresh = ring.Afresh
+		l.afresh, l.ringOpens = ring.Afresh, true
 	case l.ring == nil, s.settings.Abandon == fingerprint(l.ring):
 		secret, l.afresh = protocol.Digest("secret of rows", &s.settings.Keys[0], &l.term), l.ring != nil
 	case errors.Is(err, wire.ErrTooNew):
@@ -196,14 +197,14 @@ func (s *Store) loaded(t *protocol.Tenure) {
 	if len(l.junk) > 0 {
 		slog.Warn("the wallet deletes rows that its secret does not open", "rows", len(l.junk))
 	}
-	view := View{l.table, t.Now, l.afresh || l.era.Began != 0}
+	view := View{tableOf(l.items), t.Now, l.afresh || l.era.Began != 0}
 	s.mu.Lock()
-	s.queue = queue{sealer: l.sealer, latest: l.table.clone(), tenure: *t, sequence: t.Sequence}
+	s.queue = queue{sealer: l.sealer, latest: view.table.clone(), tenure: *t, sequence: t.Sequence}
 	s.committed.Store(&view)
 	s.enter(importing)
 	close(s.life.loaded)
 	s.mu.Unlock()
-	l.table = table{}
+	l.items = nil
 	s.reviseKeyring()
 	if !s.AwaitImport {
 		s.serve()
@@ -250,7 +251,7 @@ func (s *Store) drop(why protocol.Refusal, next stage) {
 	s.mu.Lock()
 	waiting := s.queue.undo()
 	for _, g := range s.queue.groups {
-		waiting = append(waiting, g.checks...)
+		waiting = append(waiting, g.checks)
 	}
 	s.enter(next)
 	close(s.life.ended)
@@ -258,15 +259,13 @@ func (s *Store) drop(why protocol.Refusal, next stage) {
 	s.committed.Store(&View{table: newTable(), restored: true})
 	s.mu.Unlock()
 	s.ledger.Fence(0, s.doubt)
-	for _, done := range waiting {
-		done(why)
-	}
+	settle(why, waiting...)
 }
 
 // doubt asks whether our term is in force.
 func (s *Store) doubt() {
 	if at := s.at(); at == importing || at == serving {
-		_ = s.check(s.life, func(error) {}) // It is not refused in those stages.
+		_, _ = s.check(s.life) // It is not refused in those stages.
 	}
 }
 
@@ -291,7 +290,7 @@ func (s *Store) Reload(settings Settings) {
 
 // reviseKeyring has a Write sent if the ledger's keyring is not for the keys that we hold. A firm that has no rows needs none yet.
 func (s *Store) reviseKeyring() {
-	if s.load.ring != nil && s.keyringDue() != nil || len(s.load.junk) > 0 {
+	if s.load.ringOpens && s.keyringDue() != nil || len(s.load.junk) > 0 {
 		s.doubt()
 	}
 }

@@ -5,6 +5,7 @@
 package state
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -53,6 +54,7 @@ type Store struct {
 	ledger   Ledger
 	out      *node.Outbox
 	now      protocol.Instant
+	ready    bool // Ready has run in this round.
 	settings Settings
 	load     *load // Only the core uses these.
 	swept    protocol.Instant
@@ -89,7 +91,7 @@ func New(settings Settings, ledger Ledger, out *node.Outbox) *Store {
 }
 
 // SetTime begins a step or a round.
-func (s *Store) SetTime(now protocol.Instant) { s.now = now }
+func (s *Store) SetTime(now protocol.Instant) { s.now, s.ready = now, false }
 
 // Ready ends a round. It must come before that of the ledger's client.
 func (s *Store) Ready() {
@@ -109,6 +111,7 @@ func (s *Store) Ready() {
 	if s.due.Swap(false) {
 		s.send()
 	}
+	s.ready = true
 }
 
 // Serving reports whether the rows may be used.
@@ -154,19 +157,28 @@ func (s *Store) Peek() View { return *s.committed.Load() }
 // Update runs f at once, alone. It calls done, unless that is nil, when the ledger has committed all that f changed and read.
 // If f fails, its changes are dropped, and done gets its error. Calls of done keep their order, and come at once if the store is not serving.
 func (s *Store) Update(f func(*Tx) error, done func(error)) {
-	if done == nil {
-		done = func(error) {}
+	o, failure := s.take(nil, f)
+	s.call(o, failure, done)
+}
+
+// call is await for the core.
+func (s *Store) call(o *outcome, failure error, done func(error)) {
+	if s.ready { // It is too late for this round.
+		s.out.WakeAt(s.now)
 	}
-	if err := s.take(nil, f, done); err != nil {
-		done(err)
+	switch {
+	case done == nil:
+	case o == nil:
+		done(failure)
+	default:
+		o.calls = append(o.calls, func(err error) { done(cmp.Or(err, failure)) })
 	}
 }
 
 // Confirm calls done when the ledger has shown that our term is still in force, and so that nothing read before now was out of date.
 func (s *Store) Confirm(done func(error)) {
-	if err := s.check(nil, done); err != nil {
-		done(err)
-	}
+	o, refusal := s.check(nil)
+	s.call(o, refusal, done)
 }
 
 // Do is Update for a goroutine that can wait.
@@ -174,18 +186,22 @@ func (s *Store) Do(ctx context.Context, f func(*Tx) error) error { return s.do(c
 
 func (s *Store) do(ctx context.Context, importer *life, f func(*Tx) error) error {
 	if s.tight() { // Or the turn would be refused for a shortage that has ended.
-		if err := s.await(ctx, func(done func(error)) error { return s.check(importer, done) }); err != nil {
+		o, refusal := s.check(importer)
+		if err := s.await(ctx, o, refusal); err != nil {
 			return err
 		}
 	}
-	return s.await(ctx, func(done func(error)) error {
-		s.turn.Lock()
-		defer s.turn.Unlock()
-		if err := ctx.Err(); err != nil {
-			return err
-		}
-		return s.take(importer, f, done)
-	})
+	o, failure := s.takeInTurn(ctx, importer, f)
+	return s.await(ctx, o, failure)
+}
+
+func (s *Store) takeInTurn(ctx context.Context, importer *life, f func(*Tx) error) (*outcome, error) {
+	s.turn.Lock()
+	defer s.turn.Unlock()
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	return s.take(importer, f)
 }
 
 // Read runs f on the committed rows, beside any number of others. It returns once they are known to have been current.
@@ -210,18 +226,19 @@ func (s *Store) Read(ctx context.Context, f func(View) error) error {
 
 // Check is Confirm for a goroutine that can wait.
 func (s *Store) Check(ctx context.Context) error {
-	return s.await(ctx, func(done func(error)) error { return s.check(nil, done) })
+	o, refusal := s.check(nil)
+	return s.await(ctx, o, refusal)
 }
 
-func (s *Store) await(ctx context.Context, start func(done func(error)) error) error {
-	result := make(chan error, 1)
-	if err := start(func(err error) { result <- err }); err != nil {
-		return err
+// await takes the results of take or check.
+func (s *Store) await(ctx context.Context, o *outcome, failure error) error {
+	if o == nil {
+		return failure
 	}
 	s.Wake()
 	select {
-	case err := <-result:
-		return err
+	case <-o.known:
+		return cmp.Or(o.err, failure)
 	case <-ctx.Done():
 		return ctx.Err()
 	}

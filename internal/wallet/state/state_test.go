@@ -13,6 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"example.com/relay/internal/space"
 	"example.com/relay/internal/wallet/state"
 	"example.com/relay/internal/wallet/state/statetest"
 	"example.com/relay/protocol"
@@ -260,5 +261,21 @@ func TestNothingIsServedUntilTheImportEndsAndItIsInDoubtAfterARestore(t *testing
 		l.Restore(backup)
 		synctest.Wait()
 		expect(t, s, "old=?")
+	})
+}
+
+func TestANewKeyDoesNotKeepADeletionFromAFullLedger(t *testing.T) {
+	bubble(t, func(t *testing.T, l *statetest.Ledger) {
+		want(t, put(t, l.Open(), "a", "1"), nil)
+		l.Change(func(r *statetest.Rows) { r.Disk = space.AtFloor })
+		s := l.Start(state.Settings{Keys: []protocol.Hash{{2}, {3}, {4}, statetest.Settings.Keys[0]}}, false)
+		synctest.Wait()
+		want(t, s.Do(t.Context(), func(tx *state.Tx) error { tx.Delete("a"); return nil }), nil)
+		l.SetFull(false)
+		expect(t, s)
+		want(t, put(t, s, "b", "1"), nil)
+		next := l.Start(state.Settings{Keys: []protocol.Hash{{2}}}, false)
+		synctest.Wait()
+		expect(t, next, "b=1")
 	})
 }

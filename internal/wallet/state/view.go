@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"iter"
+	"slices"
 	"strings"
 
 	"github.com/google/btree"
@@ -45,6 +46,16 @@ func newTable() table {
 			return cmp.Or(cmp.Compare(a.Expires, b.Expires), strings.Compare(a.Key, b.Key)) < 0
 		}),
 	}
+}
+
+// tableOf sorts the items first. They come in the order of their sealed names, and to add them so takes several times as long.
+func tableOf(items []*item) table {
+	t := newTable()
+	slices.SortFunc(items, func(a, b *item) int { return strings.Compare(a.Key, b.Key) })
+	for _, it := range items {
+		t.add(it)
+	}
+	return t
 }
 
 // clone counts as a change to t, so it must not run beside another clone.
