@@ -51,8 +51,7 @@ type Client struct {
 	rival  string           // The last to claim an earlier term. It is asked again when the leader is lost.
 	// turn counts changes of leader, and is the low byte of each tag as sent. A
 	// reply from an earlier turn is dropped: the Changes before it may have been.
-	turn     uint64
-	informed bool // The stream has caught up in this turn.
+	turn uint64
 
 	tag     uint64
 	lanes   [lanes]lane
@@ -90,9 +89,8 @@ type request struct {
 	lane, cost int
 	sent       protocol.Instant // When it entered the window.
 	done       func(*protocol.Reply)
-	revise     func() wire.Value // See DoInformed.
-	withdrawn  func() bool       // See PrepareFor.
-	era        protocol.EraID    // In which a Prepare was made.
+	withdrawn  func() bool    // See PrepareFor.
+	era        protocol.EraID // In which a Prepare was made.
 
 	place    uint64 // In the line's window, when it was last sent. Zero if it went past that.
 	held     bool   // It waits for room in the line.
@@ -162,22 +160,6 @@ func (c *Client) Do(now protocol.Instant, body wire.Value, done func(*protocol.R
 // DoFor is Do on a party's behalf. However many requests a party has, it delays others only by its turn.
 func (c *Client) DoFor(now protocol.Instant, party Party, body wire.Value, done func(*protocol.Reply)) {
 	c.enqueue(now, party, &request{Request: protocol.Request{Body: body}, done: done})
-}
-
-// DoInformed is Do for a command that depends on what others may have done while we had no link.
-// In each session it waits until the stream has caught up, and what is then sent is what revise returns.
-func (c *Client) DoInformed(now protocol.Instant, body wire.Value, revise func() wire.Value, done func(*protocol.Reply)) {
-	c.enqueue(now, Party{Account: accountIn(body)}, &request{Request: protocol.Request{Body: body}, done: done, revise: revise})
-}
-
-// inform sends the commands that have waited for the stream.
-func (c *Client) inform() {
-	c.informed = true
-	for _, tag := range slices.Sorted(maps.Keys(c.pending)) {
-		if r := c.pending[tag]; r.revise != nil {
-			c.sendWhenClear(r)
-		}
-	}
 }
 
 func (c *Client) enqueue(now protocol.Instant, party Party, r *request) {
@@ -358,9 +340,6 @@ func (c *Client) Step(now protocol.Instant, from string, input any) {
 			return
 		}
 		c.onChanges(c.ahead.sift(m))
-		if m.Live && !c.informed {
-			c.inform()
-		}
 	case *protocol.Echo:
 		if from == c.leader {
 			c.line.window.Read(now, m.Number)
@@ -482,7 +461,6 @@ func (c *Client) lose(replica string) {
 		return
 	}
 	c.leader, c.term, c.live, c.turn = "", 0, false, c.turn+1
-	c.informed = false
 	c.restartLine()
 	if c.rival != "" {
 		c.out.Send(c.rival, &protocol.Hello{})
@@ -492,7 +470,6 @@ func (c *Client) lose(replica string) {
 
 func (c *Client) follow(leader string, term uint64) {
 	c.leader, c.term, c.live, c.turn = leader, term, false, c.turn+1
-	c.informed = false
 	c.unsure = flow.Queue[uint64]{}
 	c.setback.asked = c.now
 	clear(c.adopted) // The stream begins with those that the ledger has, which after a restore are fewer.
@@ -511,9 +488,6 @@ func (c *Client) resume() {
 }
 
 func (c *Client) send(r *request) {
-	if r.revise != nil {
-		r.Body = r.revise()
-	}
 	if p, ok := r.Body.(*protocol.Prepare); ok && r.withdrawn != nil && r.withdrawn() {
 		r.Body = &protocol.Void{Slot: p.Slot}
 	} else if ok && r.era != c.Era() && r.era != (protocol.EraID{}) {

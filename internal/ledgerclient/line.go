@@ -48,7 +48,7 @@ func (c *Client) lineHasRoom() bool { return !c.line.kept || c.line.window.Open(
 // sendWhenClear sends a pending request, or holds it until the line has room.
 func (c *Client) sendWhenClear(r *request) {
 	switch {
-	case c.leader == "" || c.unsent || r.held || r.revise != nil && !c.informed || c.fence.holds(r):
+	case c.leader == "" || c.unsent || r.held || c.fence.holds(r):
 	case c.overtakes(r) || c.lineHasRoom():
 		c.send(r)
 	default:

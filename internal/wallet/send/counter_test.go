@@ -24,7 +24,10 @@ func newCounterWith(t *testing.T, rows *statetest.Rows) *counter {
 	c, shelf := wallettest.New(t), newShelf(rows)
 	s := New(c.Config, &c.Out, c.Home, c.Ledgers, c.Market, protocol.NewPostbox(c.Config.Key), shelf.store)
 	s.SetTime(clock)
+	shelf.session = c.Home.Session
+	shelf.commit()
 	s.CaughtUp(0)
+	s.noticeTerm()
 	c.Part, c.Lost, c.Followed = s, s.Lost, s.Followed
 	c.Round("")
 	return &counter{c, s, shelf}

@@ -206,6 +206,7 @@ func (s *Sender) placed(p *payment) {
 
 // Serving says whether the wallet answers calls. Before it begins to, the orders that have rows are taken up.
 func (s *Sender) Serving(serving bool) {
+	s.noticeTerm()
 	began := serving && !s.serving
 	if s.serving = serving; !began {
 		return

@@ -17,13 +17,14 @@ import (
 // A shelf is a ledger's rows, as one process sees them. It answers only when the test says.
 type shelf struct {
 	*statetest.Rows
-	store  *state.Store
-	asked  []func()
-	writes int
+	store   *state.Store
+	asked   []func()
+	writes  int
+	session func() uint64
 }
 
 func newShelf(rows *statetest.Rows) *shelf {
-	s := &shelf{Rows: rows}
+	s := &shelf{Rows: rows, session: func() uint64 { return 0 }}
 	s.store = state.New(statetest.Settings, s, new(node.Outbox))
 	s.store.SetTime(clock)
 	s.commit()
@@ -32,7 +33,7 @@ func newShelf(rows *statetest.Rows) *shelf {
 
 func (s *shelf) Fence(uint64, func())   {}
 func (s *shelf) Eras() protocol.Lineage { return protocol.Lineage{s.Era} }
-func (s *shelf) Session() uint64        { return 0 }
+func (s *shelf) Session() uint64        { return s.session() }
 
 func (s *shelf) Do(_ protocol.Instant, body wire.Value, done func(*protocol.Reply)) {
 	if _, ok := body.(*protocol.Write); ok {

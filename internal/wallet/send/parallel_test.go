@@ -8,7 +8,6 @@ import (
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet/wallettest"
 	"example.com/relay/protocol"
-	"example.com/relay/protocol/wire"
 )
 
 // newFarCounter has one connector with plenty of room, a committee, and ledgers that are slow enough to lock in parallel.
@@ -22,7 +21,6 @@ func newFarCounter(t *testing.T) *counter {
 	c.Round("N", &protocol.Charters{Charters: []protocol.Charter{*wallettest.Charter(clock.Add(time.Hour))}})
 	c.Round("honest", &protocol.Room{Ledger: "B", Room: 1024, Share: 1024})
 	c.Round("A/0", &protocol.Changes{Stream: 1, Live: true, Cursor: 1, Charters: []protocol.Charter{*wallettest.Charter(clock.Add(time.Hour))}})
-	c.shown = true // As if it had made a payment already.
 	return c
 }
 
@@ -223,24 +221,17 @@ func TestAFullQueueAtOneConnectorDoesNotEndTheWaitAtAnother(t *testing.T) {
 	}
 }
 
-// Its Void is made, and lost with its link, before it can know that another process has been alive.
-func TestAVoidWaitsToLearnWhetherAnotherProcessHasLived(t *testing.T) {
-	for other, want := range map[bool]client.State{false: client.Refused, true: client.Refunded} {
+// The process has caught up long ago, but an earlier one could lock until this one had its term.
+func TestAnOrderFromBeforeTheTermIsNotRefused(t *testing.T) {
+	for again, want := range map[bool]client.State{false: client.Refused, true: client.Refunded} {
 		c := newFarCounter(t)
-		c.order("before", 10, brief)
-		_, prepares := asked[*protocol.Prepare](c)
-		filled := protocol.Escrow{Prepare: *prepares[0], State: protocol.Prepared, PreparedAt: clock, Cursor: 2}
-		if other {
-			n := c.noteOf(&filled)
-			n.Tidy.Secret ^= 2
-			filled.Note = wire.Encode(n)
+		if again {
+			c.shelf.store.Restart()
+			c.shelf.commit()
 		}
-		c.order("too dear", 5000, brief/2)
-		if c.Round("A/0", node.Down{}, &protocol.Leading{Term: 1}); len(requests[*protocol.Void](c)) > 0 {
-			t.Error("it repeats the Void before it has caught up")
-		}
-		if c.Round("A/0", &protocol.Changes{Stream: 2, Live: true, Cursor: 2, Escrows: []protocol.Escrow{filled}}); c.voidedAs() != want {
-			t.Errorf("another process has filled a slot: %v; the order is %s", other, c.voidedAs())
+		c.Serving(true)
+		if c.order("too dear", 5000, brief/2); c.voidedAs() != want {
+			t.Errorf("it has just taken its term: %v; the order is %s", again, c.voidedAs())
 		}
 	}
 }

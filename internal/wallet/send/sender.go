@@ -60,7 +60,7 @@ type Sender struct {
 
 // New returns a sender that knows of no payment.
 func New(c *config.Node, out *node.Outbox, home *customer.Home, ledgers *ledgerclient.Set, m *market.Market, postbox *protocol.Postbox, rows *state.Store) *Sender {
-	return &Sender{
+	s := &Sender{
 		config: c, out: out, home: home, ledgers: ledgers, market: m, postbox: postbox, rows: rows,
 		payments: map[paymentKey]*payment{}, attempts: map[protocol.PaymentID]*payment{}, questions: map[uint64]question{},
 		covered: map[string]protocol.Amount{}, sweeping: sweeping{loose: map[paymentKey]uint64{}},
@@ -68,15 +68,15 @@ func New(c *config.Node, out *node.Outbox, home *customer.Home, ledgers *ledgerc
 		carried:  flow.Recent[connectorAt, carriage]{Size: maxCarried},
 		gate:     gate{window: maxPayments}, shares: newShares(), counts: newCounts(),
 	}
+	s.tidy = s.mark(0)
+	return s
 }
 
 // SetTime begins a step or a round.
 func (s *Sender) SetTime(now protocol.Instant) {
 	back := s.now.Sub(now)
 	s.now = now
-	if s.process == 0 {
-		s.nameProcess()
-	} else if back >= node.StepBack {
+	if back >= node.StepBack {
 		s.rewind(back)
 	}
 }
@@ -106,7 +106,6 @@ func (s *Sender) Step(from *market.Peer, input any) {
 // Changed acts on a change to an escrow, if it is one of our attempts.
 func (s *Sender) Changed(e *protocol.Escrow) {
 	if n := s.noteOf(e); n != nil {
-		s.witness(e, n)
 		s.sent(e, n)
 	}
 }
@@ -114,19 +113,14 @@ func (s *Sender) Changed(e *protocol.Escrow) {
 // CaughtUp says that Changed has had every escrow that was held when we started, as of a cursor.
 func (s *Sender) CaughtUp(cursor uint64) {
 	s.sweep(&sweep{from: cursor + 1, later: map[paymentKey]bool{}})
-	s.session, s.started, s.first = s.home.Session(), s.now, cursor == 0
+	s.started, s.first = s.now, cursor == 0
 	if cursor > 0 { // Otherwise the ledger is new, and nobody has been waiting.
 		s.startSlowly()
 	}
 }
 
 // Followed says that Changed has had every change up to a cursor.
-func (s *Sender) Followed(cursor uint64) {
-	s.cursor = cursor
-	if s.home.Live() && !s.current() {
-		s.resumeTenure()
-	}
-}
+func (s *Sender) Followed(cursor uint64) { s.cursor = cursor }
 
 // Ready ends a round, and returns when the next timer falls due, or zero.
 func (s *Sender) Ready() protocol.Instant {

@@ -7,7 +7,6 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet/market"
 	"example.com/relay/protocol"
-	"example.com/relay/protocol/wire"
 )
 
 const (
@@ -129,14 +128,8 @@ func (s *Sender) close(p *payment, why failure) {
 }
 
 func (s *Sender) void(p *payment) {
-	t, void := p.ticket(), &protocol.Void{Slot: p.slot, Note: s.noteFor(p)}
-	s.home.DoInformed(s.now, void, func() wire.Value {
-		if !t.stale() && !p.Locked && s.mayPredate(p) {
-			p.Locked = true
-			void = &protocol.Void{Slot: p.slot, Note: s.noteFor(p)}
-		}
-		return void
-	}, s.replyTo(t, voidSlot{}))
+	p.Locked = p.Locked || s.mayPredate(p)
+	s.home.Do(s.now, &protocol.Void{Slot: p.slot, Note: s.noteFor(p)}, s.replyTo(p.ticket(), voidSlot{}))
 }
 
 func (s *Sender) voided(p *payment, r *protocol.Reply) {

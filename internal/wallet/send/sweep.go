@@ -21,15 +21,17 @@ type sweeping struct {
 	tidied protocol.Instant
 }
 
-// A mark is such a cursor. We also see the notes of accounts that we only watch, so it shows who made it:
-// the wallet by the high bits of Secret, and which of its processes by the rest.
+// A mark is such a cursor. We also see the notes of accounts that we only watch, so it shows who made it,
+// by all but the last idleBits of Secret.
 type mark struct{ Cursor, Secret uint64 }
+
+const idleBits = 24
 
 func (m *mark) Code(c *wire.Coder) { c.Fields(&m.Cursor, &m.Secret) }
 
 func (s *Sender) mark(cursor uint64) mark {
 	secret := s.config.Secret("tidy", &cursor)
-	return mark{cursor, binary.BigEndian.Uint64(secret[:])&^processMask | s.process}
+	return mark{cursor, binary.BigEndian.Uint64(secret[:])}
 }
 
 // A sweep is that reading, as far as it has come.
@@ -61,7 +63,7 @@ func (s *Sender) sweep(sw *sweep) {
 			}
 			if key, n := (paymentKey{e.Payer, e.Key}), s.noteOf(e); n != nil && !sw.later[key] {
 				sw.later[key] = true
-				if n.Tidy.Cursor > s.tidy.Cursor && n.Tidy.Secret>>processBits == s.mark(n.Tidy.Cursor).Secret>>processBits {
+				if n.Tidy.Cursor > s.tidy.Cursor && n.Tidy.Secret>>idleBits == s.mark(n.Tidy.Cursor).Secret>>idleBits {
 					s.tidy = s.mark(n.Tidy.Cursor)
 				}
 				if e.State == protocol.Refunded {
