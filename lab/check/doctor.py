@@ -29,7 +29,7 @@ def payment_lies(r):
     aborted, onward = escrow(r, "atomic", "refunded"), r.onward[universal["id"]]
     seal, paid = atomic["proof"]["seal"], event(r, "paid")["payment"]
     pay = call(r, "pay", where=lambda c: len(r.pays[c["body"]["key"]]) == len(r.orders[c["body"]["key"]]["versions"]) == 1
-               and r.outcome(c["body"]["key"]) == "paid" and c["body"]["mode"] == "atomic" and len(c["answer"]["hops"]) > 1)
+               and r.outcome(c["body"]["key"]) == "paid" and c["body"]["mode"] == "atomic" and len(c["answer"].get("hops", [])) > 1)
     order, first = pay["body"], r.attempts[pay["body"]["key"]][-1]
     batched = next(key for key, calls in r.batched.items() if len(calls) == 1 and r.outcome(key) == "paid")
     accept = next(c for (kind, id), calls in list(r.answers.items()) for c in calls
@@ -112,6 +112,11 @@ def payment_lies(r):
     yield P.told_the_truth, "forgot a payment that it had confirmed", (r.__dict__, dict(calls=r.calls + [forgot]))
     yield P.nothing_stranded, "held too long", (aborted, dict(settled=aborted["terms"]["deadline"] + P.SETTLE + 1)), calm
     yield P.refunds_are_prompt, "later than 2 s", (aborted, dict(settled=aborted["terms"]["deadline"] + P.PROMPT + 1, payment=wire.ZERO)), calm
+    yield P.told_the_truth, "pay said pending", (pay, dict(answer={f: v for f, v in pay["answer"].items() if f not in ("id", "hops")} | dict(state="pending"))), (
+        r.attempts, {order["key"]: []})
+    yield P.answered_orders_end, "answered, and then lost", (r.attempts, {batched: []}), (r.batched[batched][0], dict(status=200))
+    yield P.answered_orders_end, "answered, and another order was kept", (pay, dict(body=order | dict(amount=order["amount"] + 1)))
+    yield P.declines_stand, "paid after it was declined", (r.answers, {("decline", accept["offer"]): [dict(status=200, got=accept["sent"] - 1)]})
     yield P.every_payment_ends, "never ended", (retried[-1], dict(state="prepared"))
     yield P.every_payment_ends, "left pending after its refund", (retried[-1], dict(settled=retried[-1]["settled"] + 30 * P.SECOND)), calm
 

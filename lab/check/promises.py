@@ -14,6 +14,7 @@ from record import SECOND, items
 SETTLE = 5 * SECOND   # From a deadline or an expiry until the money is free.
 TIMELY = 2 * SECOND   # An acceptance this long before the deadline must count.
 PROMPT = 2 * SECOND   # From a deadline until an atomic refund, while the ledger has a leader and messages are quick.
+REDIAL = 2 * SECOND   # From the end of a fault until a wallet has its links again.
 PARALLEL = 20 * SECOND  # An order with a deadline this near may lock every hop at once, whatever its key.
 MAX_LOCK_MS = 120_000  # For an order that names none.
 MOST_STALLED = 5  # Seconds for which a stall of the checker may excuse anything.
@@ -288,11 +289,16 @@ def false_letters_go_no_further(r):
 
 @check
 def auto_prefers_atomic(r):
+    """A payment that stays on one ledger cannot split, and may be universal while its wallet cannot reach a quorum of notaries, or is dialling them again."""
+    down = {id: [(start, end + REDIAL) for start, end in r.troubles(lambda m, f: m["role"] == "notary" and f["severe"] or m["name"] == id + "/wallet")] for id in r.ledgers}
     for key, slots in r.attempts.items():
         o, *rivals = r.orders[key]["versions"]
         if (o["mode"] == "auto" and not rivals and o["max_cost"] > 2 * o["amount"] and any(e["terms"]["mode"] == "universal" for e in slots)
                 and "atomic" in possible_modes(r.network, o["sender"].split(":")[0], o["receiver"].split(":")[0])):
-            yield "universal though a committee fits", (o, slots[0]["prepared"])
+            sent = min(c["sent"] for c in r.pays[key] + r.batched[key])
+            first = next(e for e in slots if e["terms"]["mode"] == "universal")
+            if first["payee"] in r.connectors or not covered(down[first["ledger"]], sent, max(first["prepared"], r.first_seen.get(first["id"], 0))):
+                yield "universal though a committee fits", (o, slots[0]["prepared"])
 
 
 @check
@@ -366,8 +372,9 @@ def told_the_truth(r):
             true = any(all(p.get(f) == o[f] for f in ("sender", "receiver", "amount", "memo")) for o in r.versions(p["key"]))
             if state in FINAL:
                 true &= state == r.outcome(p["key"]) and (state != "paid" or bool(e) and (e["state"], e["amount"]) == ("executed", p["cost"]))
-            else:  # A read may find an order that is still being proposed; an answer to paying says that it was saved.
-                true &= via == "read" or via != "wait" and bool(e)
+            else:  # A read may find an order that is still being proposed; an answer to paying says that it was saved, if only as an order with no route.
+                unrouted = via == "pay" and "id" not in p and not p.get("hops") and r.outcome(p["key"]) in FINAL
+                true &= via == "read" or via != "wait" and bool(e) or unrouted
             on = {x["ledger"]: x["state"] for x in r.hops.get(p.get("id"), [])}
             true &= all(h["state"] == on.get(h["ledger"]) for h in p.get("hops", []) if h.get("state") in ("executed", "refunded"))
         if not true:
@@ -495,6 +502,27 @@ def every_payment_ends(r):
             refund, void = slots[-2:]
             if void["settled"] > put_off(max(refund["settled"], refund["terms"]["deadline"]), spans[void["ledger"]]) + SETTLE:
                 yield "left pending after its refund", (key, f"{(void['settled'] - refund['settled']) / SECOND:.0f} s")
+
+
+@check
+def answered_orders_end(r):
+    """An order that got 2xx, alone or in a batch, fills a slot whatever crashes, and the version that got it is the one that is kept."""
+    told = {e["payment"].get("key"): e["payment"] for e in r.events if not e["payment"].get("incoming") and e["payment"]["state"] in FINAL}
+    for key in r.orders:
+        for c in (c for c in r.pays[key] + r.batched[key] if c["status"] == 200):
+            if r.outcome(key) not in FINAL:
+                yield "answered, and then lost", c
+            elif key in told and any(told[key].get(f) != c["body"][f] for f in ("receiver", "amount", "memo")):
+                yield "answered, and another order was kept", c
+
+
+@check
+def declines_stand(r):
+    """No accept that is sent after a decline got 200 pays it."""
+    for id, e in r.last.items():
+        declined = min((c["got"] for c in r.answers["decline", id] if c["status"] == 200), default=None)
+        if declined and e["state"] == "executed" and not r.maybe_automatic(e) and all(c["sent"] > declined for c in r.answers["accept", id]):
+            yield "paid after it was declined", id
 
 
 @check
