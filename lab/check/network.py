@@ -117,12 +117,14 @@ class Network:
     def __init__(self, binary, out, record):
         self.binary, self.record, self.folder, self.cuts = binary, record, out / "net", []
         resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
-        subprocess.run([binary, "init", HERE / "network.json", "--net", self.folder, "--auto-accept=false"],
-                       check=True, stdout=subprocess.DEVNULL)
         # Loopback addresses of our own, so that nothing else takes a dead node's port.
         subnet, self.claim = claim_subnet()
+        # With Open Payments, wallets call each other at the URLs in their signed entries.
+        more = ["--open-payments", "--plain-http", "--host", f"*={subnet}.0.1"] if record.get("open_payments") else []
+        subprocess.run([binary, "init", HERE / "network.json", "--net", self.folder, "--auto-accept=false", *more],
+                       check=True, stdout=subprocess.DEVNULL)
         for path in self.folder.glob("nodes/*/node.toml"):
-            path.write_text(path.read_text().replace("127.0.0.1", subnet + ".0.1"))
+            path.write_text(path.read_text().replace("listen = ':", "listen = '127.0.0.1:").replace("127.0.0.1", subnet + ".0.1"))
         record["directory"] = read_directory((self.folder / "directory.json").read_text().replace("127.0.0.1", subnet + ".0.1"))
         self.nodes = [Node(m, self.folder) for m in record["directory"]["members"] if "address" in m]
 
