@@ -20,12 +20,11 @@ import (
 
 // Run is a connector's whole life.
 func Run(ctx context.Context, c *config.Node, world node.World) error {
-	core, err := New(c, world.Now())
+	core, save, err := Open(c, world.Now(), world.Disk)
 	if err != nil {
 		return err
 	}
-	core.Recall(world.Disk)
-	defer core.ledgers.KeepHeads(world.Disk, c.Resolve(c.Data))()
+	defer save()
 	shell := node.NewShell(c, world)
 	shell.AbandonAfter = time.Second // It claims nothing while it waits for a hung disk, and its files survive a kill.
 	stop, err := postWarnings(c, world, shell)

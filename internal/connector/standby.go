@@ -16,12 +16,11 @@ import (
 // RunStandby claims for a connector, whether or not that is up. A standby named
 // C007/standby serves C007, and its key must be the watcher of C007's accounts.
 func RunStandby(ctx context.Context, c *config.Node, world node.World) error {
-	core, err := NewStandby(c, world.Now())
+	core, save, err := OpenStandby(c, world.Now(), world.Disk)
 	if err != nil {
 		return err
 	}
-	core.Recall(c, world.Disk)
-	defer core.ledgers.KeepHeads(world.Disk, c.Resolve(c.Data))()
+	defer save()
 	return node.NewShell(c, world).Run(ctx, core)
 }
 

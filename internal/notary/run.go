@@ -70,14 +70,11 @@ func run(parent context.Context, c *config.Node, w node.World, dir string) error
 	var nonce protocol.Hash
 	rand.Read(nonce[:])
 
-	core := New(c, disk, logs.open, nonce)
+	core, err := Open(c, disk, logs.open, nonce, w.Disk)
+	if err != nil {
+		stop(err)
+	}
 	core.readSpace(space.Read(w.Disk, dir)) // Before it can be asked for a seat.
-	if err := recallSeats(core, w.Disk, c.Resolve(c.Data)); err != nil {
-		stop(fmt.Errorf("reading the seats beside the store: %w", err))
-	}
-	if err := recallDirectory(core, c, w.Disk); err != nil {
-		stop(fmt.Errorf("noting whether the directory was lost: %w", err))
-	}
 	defer space.Watch(ctx, logs.shell, w.Disk, dir)()
 	err = logs.shell.Run(ctx, core)
 	stop(err)
@@ -86,6 +83,18 @@ func run(parent context.Context, c *config.Node, w node.World, dir string) error
 		return cause // Even if it has since been asked to stop.
 	}
 	return cmp.Or(err, disk.Err()) // It may have been asked to stop while it waited for its other jobs, or for a sync.
+}
+
+// Open is New, and also recalls what the data folder holds beside the store. It returns the core even with an error, since its logs may have started.
+func Open(c *config.Node, disk store.Store, openLog OpenLog, nonce protocol.Hash, folder vfs.FS) (*Notary, error) {
+	core := New(c, disk, openLog, nonce)
+	if err := recallSeats(core, folder, c.Resolve(c.Data)); err != nil {
+		return core, fmt.Errorf("reading the seats beside the store: %w", err)
+	}
+	if err := recallDirectory(core, c, folder); err != nil {
+		return core, fmt.Errorf("noting whether the directory was lost: %w", err)
+	}
+	return core, nil
 }
 
 // recallDirectory tells the core if the directory that it once had is lost. The mark outlasts

@@ -190,14 +190,6 @@ func (w *Wallet) reload(c *config.Node) {
 	w.out.Notify(c.Network)
 }
 
-// Recall has the wallet keep its record of bad connectors, as market.Recall says. It must be called before the first step.
-func (w *Wallet) Recall(saved []byte, write func([]byte) error) { w.market.Recall(saved, write) }
-
-// RecallListings has the wallet keep connectors' listings, as market.RecallListings says. It must be called before the first step.
-func (w *Wallet) RecallListings(saved []byte, write func([]byte) error) {
-	w.market.RecallListings(saved, write)
-}
-
 // Cursor is how far we have followed our ledger, and told of what we saw.
 func (w *Wallet) Cursor() uint64 { return min(w.cursor, w.home.BeforeHolds()) }
 

@@ -37,15 +37,16 @@ func (p *process) boot() (err error) {
 			p.core, p.tickEvery, p.close = cheats.SlowCommit(replica, p.commitDelay), ledger.TickEvery, func() { _ = replica.Close() }
 		}
 	case p.Role == config.Notary:
-		p.notary = notary.New(p.config, p.disk.(*notaryDisk).Store, p.openLog, nonce)
+		disk := p.disk.(*notaryDisk)
+		p.notary, err = notary.Open(p.config, disk.Store, p.openLog, nonce, p.makeData(disk.files))
 		p.core = cheats.Notary(p.notary, p.config, p.will())
 	case p.Role == config.Wallet:
-		p.core, err = wallet.New(p.config, p.clock())
+		p.core, _, err = wallet.Open(p.config, p.clock(), p.dataFolder())
 	case p.Role == config.Connector:
-		p.connector, err = connector.New(p.config, p.clock())
+		p.connector, _, err = connector.Open(p.config, p.clock(), p.dataFolder())
 		p.core = cheats.Connector(p.connector, p.config, p.will())
 	default:
-		p.core, err = connector.NewStandby(p.config, p.clock())
+		p.core, _, err = connector.OpenStandby(p.config, p.clock(), p.dataFolder())
 	}
 	return err
 }
@@ -80,8 +81,7 @@ const (
 	empty  fate = "empty"
 )
 
-// A disk belongs to a replica or a notary. Connectors and wallets lose all that
-// they know at every crash.
+// A disk is what outlasts a node's process.
 type disk interface {
 	backUp()
 	crash(f fate, luck uint64)
@@ -96,7 +96,7 @@ func newDisk(role config.Role) disk {
 		}
 		return d
 	case config.Notary:
-		return &notaryDisk{memstore.New(), memstore.New()}
+		return &notaryDisk{memstore.New(), memstore.New(), newFolder()}
 	}
 	return nil
 }
@@ -127,11 +127,13 @@ func (d *ledgerDisk) crash(f fate, _ uint64) {
 type notaryDisk struct {
 	*memstore.Store
 	backup *memstore.Store
+	files  *ledgerDisk // Those beside the store.
 }
 
-func (d *notaryDisk) backUp() { d.backup = d.Synced() }
+func (d *notaryDisk) backUp() { d.backup = d.Synced(); d.files.backUp() }
 
 func (d *notaryDisk) crash(f fate, luck uint64) {
+	d.files.crash(f, luck)
 	switch f {
 	case synced:
 		d.Store = d.Torn(luck)

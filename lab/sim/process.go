@@ -19,7 +19,7 @@ type machine struct {
 	*world
 	*config.Member
 	config *config.Node
-	disk   disk // Nil for a node that keeps nothing.
+	disk   disk // Nil for a client that keeps nothing.
 
 	process    *process // Nil while it is down.
 	paused     bool

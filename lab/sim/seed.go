@@ -68,6 +68,7 @@ func Run(seed uint64, trace io.Writer) Result {
 // play has draw make up a run, and sees it through.
 func play(seed uint64, trace io.Writer, draw func(*plot)) (result Result) {
 	p := &plot{world: newWorld(rand.New(rand.NewPCG(seed, 0)), trace)}
+	p.keepsFiles = seed%2 == 1
 	defer func() {
 		result = Result{Seed: seed, Err: asError(recover()), Digest: p.digest.Sum64(), Counts: p.counts}
 		p.close()

@@ -27,6 +27,8 @@ const ms = time.Millisecond
 
 // A world is one run.
 type world struct {
+	keepsFiles bool // Wallets and connectors may have their data folders after a crash.
+
 	now    protocol.Instant // The true time, which no node knows.
 	agenda node.Timers[func()]
 	rand   *rand.Rand
