@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"runtime/debug"
 	"strings"
 	"sync"
 	"time"
@@ -78,8 +79,15 @@ func (s *screen) bar(done float64, format string, args ...any) {
 	}
 }
 
+// auditMemory keeps ten million payments within 64 GiB. The audit holds 2 to 3 kB for each, and the collector
+// would let that grow threefold. The limit is soft: a larger history is still audited, more slowly.
+const auditMemory = 48 << 30
+
 // audit audits a history, with a bar.
 func (s *screen) audit(folder string) (*audit.Result, error) {
+	if os.Getenv("GOMEMLIMIT") == "" {
+		defer debug.SetMemoryLimit(debug.SetMemoryLimit(auditMemory))
+	}
 	defer s.erase()
 	return audit.Watch(folder, redraw, func(stage string, done float64) { s.bar(done, "%s", stage) })
 }
