@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/relay/internal/local"
 	"example.com/relay/lab/slow"
 )
 
@@ -35,6 +36,9 @@ func TestABackupOfAnEarlierLifeDoesNotReplaceTheLedger(t *testing.T) {
 			}
 			for _, name := range all {
 				b.check(os.RemoveAll(b.data(name)))
+			}
+			for _, name := range bankReplicas {
+				b.run("relay ledger found " + b.net.Path(name, local.ConfigFile))
 			}
 
 			b.up(all...)

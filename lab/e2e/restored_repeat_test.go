@@ -43,7 +43,7 @@ func TestAnOrderThatIsRepeatedAfterARestoreCostsNoOtherClaim(test *testing.T) {
 		n.Stop(name)
 	}
 	t.check(os.RemoveAll(data))
-	t.check(os.Rename(backup, data))
+	t.run("relay ledger restore " + n.Path("A/0", local.ConfigFile) + " " + backup)
 	for _, name := range restarted {
 		t.check(n.Start(name))
 	}
