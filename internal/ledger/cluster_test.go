@@ -67,15 +67,13 @@ type host struct {
 	cut    bool             // Its links hold all that is sent on them.
 	err    error            // What stopped it.
 
-	replica   *Replica
-	disk      *memdisk.Disk
-	wrap      func(vfs.FS) vfs.FS
-	data      string
-	slowDisk  time.Duration
-	line      int    // If set, each link to it carries so many bytes a second.
-	earlier   bool   // As a member, it tells no time.
-	place     string // Its machine and folder.
-	noSetback bool   // It neither hears nor tells of a setback.
+	replica  *Replica
+	disk     *memdisk.Disk
+	wrap     func(vfs.FS) vfs.FS
+	data     string
+	slowDisk time.Duration
+	line     int    // If set, each link to it carries so many bytes a second.
+	place    string // Its machine and folder.
 }
 
 // A wireLink is one direction of a link.

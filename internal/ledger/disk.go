@@ -21,7 +21,7 @@ const (
 	currentDir   = "replica"         // The log's files, the superblock, and:
 	stateDir     = "state"           // the store.
 	corruptFile  = "corrupt"         // Left in currentDir when the store is found corrupt while running.
-	restoredFile = "restored"        // In currentDir, from the operator: this is a backup. A start removes it.
+	restoredFile = "restored"        // In currentDir, from an operator who means to restore it, and goes by an old guide.
 	asideDir     = "replica.corrupt" // A currentDir that was corrupt, kept for the operator. Later ones add a number.
 )
 

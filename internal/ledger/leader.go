@@ -33,7 +33,6 @@ type leader struct {
 	applying  *caller          // Whose command is being applied.
 	scratch   []byte
 	earliest  protocol.Instant // No entry may be dated before this, the latest expiry that has been queued.
-	heldBack  bool             // The wallet's stream waits for a skip.
 
 	concluded protocol.Conclude // The last that it has proposed.
 
@@ -229,7 +228,6 @@ func (l *leader) ready(now protocol.Instant) {
 		l.ask(now)
 	}
 	l.catchUp(now)
-	l.releaseWallet()
 	l.drainBacklogs()
 	l.giveNotices()
 	l.lister.ready(now, l.strain)
@@ -258,13 +256,12 @@ func (l *leader) mayPropose(now protocol.Instant) bool {
 
 // propose puts the next commands in one entry.
 func (l *leader) propose(now, logTime protocol.Instant) {
-	awaited := l.heldBack && len(l.proposals) == 0 && l.skipAhead() // Even an empty batch makes the skip.
-	if l.intake.queue.Len() == 0 && !awaited || !l.mayPropose(now) {
+	if l.intake.queue.Len() == 0 || !l.mayPropose(now) {
 		return
 	}
 	commands := l.takeCommands()
 	commands = l.verify(commands)
-	if len(commands) == 0 && !awaited {
+	if len(commands) == 0 {
 		l.out.WakeAt(now.Add(time.Microsecond))
 		return
 	}

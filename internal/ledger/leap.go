@@ -79,9 +79,6 @@ func (r *Replica) trustsClock() bool {
 	case g.doubt == nil:
 		g.doubt = &leapDoubt{parties: map[string]protocol.Instant{}, others: map[string]protocol.Instant{}}
 	}
-	if g.doubt == nil && r.book.SkipByClock(r.clock) {
-		r.group.Save() // No entry says this, so none may follow until a checkpoint does.
-	}
 	return g.doubt == nil && !r.group.Saving()
 }
 
@@ -227,9 +224,6 @@ func (r *Replica) hearClock(from string, clock protocol.Instant) {
 	d := r.leap.doubt
 	if d == nil {
 		return
-	}
-	if clock == 0 && !r.leap.started {
-		clock = r.clock // An earlier release gives no time, and would hold up the first start after an upgrade.
 	}
 	// The operator is no party: its commands mostly run on the replica's own machine, and just when the ledger does not answer.
 	if from == r.ledger.Wallet || r.book.Holders(from) != nil {

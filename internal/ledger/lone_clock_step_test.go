@@ -179,14 +179,13 @@ func TestAnOperatorsCommandDoesNotBearOutALoneReplicasBadClock(t *testing.T) {
 
 func TestALoneReplicaStartsPromptlyAfterALongTimeDown(t *testing.T) {
 	t.Parallel()
-	for _, witness := range []string{"its wallet", "a wallet of an earlier release", "its operator"} {
+	for _, witness := range []string{"its wallet", "its operator"} {
 		c := newCluster(t, 1, 0).up()
 		c.pay(1)
 		h, wallet := c.leader(), c.hosts["wallet"]
 		c.kill(wallet)
 		c.kill(h)
 		c.pass(40 * 24 * time.Hour)
-		wallet.earlier = witness == "a wallet of an earlier release"
 		if witness == "its operator" {
 			wallet.skew = -time.Hour
 		}

@@ -42,11 +42,7 @@ func (m *member) Step(now protocol.Instant, from string, input any) {
 	m.client.Step(now, from, input)
 	// A shell answers every echo. Only a lone replica's poll is answered here, since some tests need silent notaries.
 	if echo, ok := input.(*protocol.Echo); ok && echo.Number == 0 && !echo.Answer && !m.directory.Is(m.host.name, config.Notary) {
-		answer := &protocol.Echo{Answer: true, Clock: now}
-		if m.host.earlier {
-			answer.Clock = 0
-		}
-		m.out.Send(from, answer)
+		m.out.Send(from, &protocol.Echo{Answer: true, Clock: now})
 	}
 }
 

@@ -119,9 +119,10 @@ func (r *Replica) load(genesis protocol.Hash, o Options) (b superblock.Block, er
 			return b, err
 		}
 	}
-	if err = r.loadBook(genesis); err == nil {
-		err = r.noteRestore(o.Seed)
+	if marked, _ := r.has(currentDir, restoredFile); marked {
+		return b, errors.New(`the file "restored" no longer restores a ledger: run "relay ledger restore", as the ledger's guide says`)
 	}
+	err = r.loadBook(genesis)
 	if lone && err == nil {
 		err = r.checkFounded() // Its log may have been made only now.
 	}
@@ -323,17 +324,11 @@ func (m machine) Apply(at raftlog.Position, data []byte) {
 
 // applyEntry returns the entry, or nil if there is nothing in it for the book.
 func (r *Replica) applyEntry(index uint64, data []byte) *book.Entry {
-	if len(data) == 0 || r.book.ApplyRestored(data) {
+	if len(data) == 0 {
 		return nil
 	}
 	e := new(book.Entry)
-	if data[0] < book.RestoredVersion {
-		var old book.NamingBatch
-		if !old.Decode(r.store, data) {
-			return nil
-		}
-		e.Wallet, e.Now, e.Commands = &old.Wallet, old.Now, old.Commands
-	} else if !r.store.Decode(data, e) {
+	if !r.store.Decode(data, e) {
 		return nil
 	}
 	r.book.Replay(index, e, data)

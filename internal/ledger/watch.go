@@ -40,10 +40,9 @@ type stream struct {
 	sharing  bool // In the page that is being read.
 	// present is the cursor at which it was first both current and past its barrier, plus one.
 	// It is live once its backlog has none of the watcher's own from before that.
-	present   uint64
-	backlog   backlog
-	noticed   protocol.Instant // It has had notice of the escrows that expire before this.
-	skipsTold int
+	present uint64
+	backlog backlog
+	noticed protocol.Instant // It has had notice of the escrows that expire before this.
 
 	next    *protocol.Changes // What there is to send, or nil,
 	escrows []protocol.Escrow // except for these, which gather here to be copied once.
@@ -122,7 +121,7 @@ func (l *leader) sendChanges(c *caller) {
 	if s.current {
 		s.cursor = l.book.Cursor()
 	}
-	if s.present == 0 && s.current && s.barrier == barrierPassed && !l.holdBack(c) {
+	if s.present == 0 && s.current && s.barrier == barrierPassed {
 		s.present = s.cursor + 1
 	}
 	s.next.Cursor, s.next.Live = s.through(), s.present != 0 && !s.catchingUp()
@@ -135,9 +134,6 @@ func (l *leader) sendChanges(c *caller) {
 		if c.mayRead(s.Account, l.book) == protocol.OK {
 			s.next.Balance = l.book.Balance(s.Account).Available
 		}
-	}
-	if skips := l.book.Skips(); c.wallet && len(skips) > s.skipsTold {
-		s.next.Skips, s.skipsTold = skips, len(skips)
 	}
 	s.next.Escrows = slices.Clone(s.escrows)
 	slices.SortFunc(s.next.Escrows, func(a, b protocol.Escrow) int { return cmp.Compare(a.Cursor, b.Cursor) })

@@ -35,8 +35,6 @@ type Book struct {
 	now           protocol.Instant
 	cursor        uint64
 	history       era.History
-	skipDue       bool // The log has a Restored, and no batch since.
-	skips         []protocol.Skip
 	issued        protocol.Amount
 	wallet        protocol.PublicKey // Zero until the log has named it.
 	accounts      map[string]*account

@@ -18,14 +18,11 @@ const (
 	escrowKey  = 'e' // Cursor: a held Escrow.
 	historyKey = 'h' // The rows of the era.History.
 	offerKey   = 'o' // The ID of a held escrow: its Offered.
-	totalsKey  = 't' // The totals. With walletRow after it: a savedWallet. With restoredRow: a Restored.
+	totalsKey  = 't' // The totals. With walletRow after it: a savedWallet.
 	windowKey  = 'w' // The reconcile.Window, if the ledger has been restored.
 	breakKey   = 'x' // The ID of a break: its reconcile.Item.
 
-	skipsKey = store.Optional // The savedSkips.
-
-	walletRow   = "wallet"
-	restoredRow = "restored"
+	walletRow = "wallet"
 )
 
 // unsaved is what has changed since the last checkpoint. Most escrows are
@@ -38,8 +35,6 @@ type unsaved struct {
 	charters []protocol.CommitteeID
 	offers   []protocol.EscrowID // Whose consents were kept or dropped.
 	released []uint64            // The cursors of escrows that it has as held.
-	skipDue  bool
-	skips    bool
 }
 
 type savedAccount struct {
@@ -72,12 +67,6 @@ func (b *Book) Save() func() []store.Pair {
 		pairs = append(pairs, store.Pair{Key: append([]byte{totalsKey}, walletRow...), Value: wire.Encode(&savedWallet{b.wallet})})
 	}
 	pairs = append(pairs, b.history.Save(historyKey)...)
-	if b.unsaved.skipDue {
-		pairs = append(pairs, b.saveSkip())
-	}
-	if b.unsaved.skips {
-		pairs = append(pairs, store.Pair{Key: []byte{skipsKey}, Value: wire.Encode(&savedSkips{b.skips})})
-	}
 	pairs = append(pairs, b.saveReconciling()...)
 	cursorKey := func(cursor uint64) []byte { return binary.BigEndian.AppendUint64([]byte{escrowKey}, cursor) }
 	for _, name := range b.unsaved.accounts {
@@ -181,21 +170,12 @@ func (b *Book) restore(kind byte, name, value []byte) bool {
 		}
 		b.keep(b.escrows.byID[m.Escrow], m.Consents)
 		return true
-	case skipsKey:
-		var saved savedSkips
-		ok := b.store.Decode(value, &saved)
-		b.skips = saved.Skips
-		return ok
 	case totalsKey:
 		if string(name) == walletRow {
 			var w savedWallet
 			ok := b.store.Decode(value, &w)
 			b.NameWallet(w.Identity)
 			return ok
-		}
-		if string(name) == restoredRow {
-			b.skipDue = true
-			return b.store.Decode(value, new(Restored))
 		}
 		var t totals
 		ok := b.store.Decode(value, &t)

@@ -3,35 +3,9 @@ package book
 import (
 	"slices"
 
-	"example.com/relay/internal/ledger/store"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
-
-// A Batch is what a log entry held before Entry.
-type Batch struct {
-	Now      protocol.Instant
-	Commands []Command
-}
-
-func (b *Batch) Code(c *wire.Coder) { c.Fields(&b.Now, wire.List(&b.Commands)) }
-
-// A NamingBatch is an entry that first tells the book which identity is the ledger's wallet. The book may
-// not read the directory, which replicas learn of at different times, and its genesis need not say.
-type NamingBatch struct {
-	Wallet protocol.PublicKey
-	Batch
-}
-
-func (b *NamingBatch) Code(c *wire.Coder) { c.Fields(&b.Wallet, &b.Batch) }
-
-// Decode reads an entry of either kind. Wallet stays zero if it names none.
-func (b *NamingBatch) Decode(s *store.Store, entry []byte) bool {
-	if entry[0] >= NamingVersion {
-		return s.Decode(entry, b)
-	}
-	return s.Decode(entry, &b.Batch)
-}
 
 // A Command is a request that passed Check, with what the leader found out about
 // it. The leader has verified the signatures on every charter and verdict, the receiver's too.
@@ -62,7 +36,6 @@ const maxSeats = 256
 func (b *Book) Advance(now protocol.Instant) {
 	b.liftBars(now)
 	b.now = max(b.now, now)
-	b.skipLostCursors()
 }
 
 // SetBack moves the time in the log back. No entry does that, so it is only for a lone replica.

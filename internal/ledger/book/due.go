@@ -89,7 +89,7 @@ func (b *Book) hasTimeFor(p *protocol.Prepare) bool {
 	key, customer := b.payerOf(p)
 	fits, total := d.payers.Fits(key, 1, customer...), d.payers.Total()
 	switch {
-	case !b.Named(): // A replica of an earlier release may be applying the same log.
+	case !b.Named(): // The directory has had no wallet.
 		return fits
 	case customer != nil:
 		return total < mostDue && (fits || d.customers.Fits(p.Payer, 1))

@@ -61,7 +61,7 @@ func (b *Book) Enter(e *Entry) {
 		if b.history.Begun() && b.Eras().Current().Cursor == b.cursor {
 			b.history.Lift(e.Floor)
 		}
-		b.skipTo(e.Floor)
+		b.cursor = e.Floor
 	}
 }
 
@@ -83,5 +83,5 @@ func (b *Book) beginEra(e *era.Beginning) {
 	if e.Restored() {
 		b.beginReconciling(&e.Era)
 	}
-	b.skipTo(max(e.Cursor, b.cursor))
+	b.cursor = max(e.Cursor, b.cursor)
 }

@@ -188,7 +188,7 @@ func (g *Group) storePart(p *progress, m *Snapshot) bool {
 	if err != nil || m.Chunk.Mark.Genesis != g.Genesis || !p.after.Behind(at) || at.Index <= g.applied.Index {
 		return false
 	}
-	p.live, p.inSnapshot = append(append(p.live, m.Chunk.Live...), m.Chunk.Optional...), true
+	p.live, p.inSnapshot = append(p.live, m.Chunk.Live...), true
 	g.storing = true
 	g.do(receive, func() {
 		if !m.Chunk.Last {

@@ -13,17 +13,16 @@ import (
 // A Chunk is part of a snapshot. History only grows, so a snapshot leaves out
 // what its reader has, and costs little more than what the reader has missed.
 type Chunk struct {
-	Mark     Mark
-	History  [][]byte // Records, in order.
-	Live     []Pair   // These come after all the history.
-	Last     bool
-	Optional []Pair // The rest of the live state.
-	Rows     []Pair // These come last of all.
-	NewRows  bool   // The rows begin in this chunk, if there are any.
+	Mark    Mark
+	History [][]byte // Records, in order.
+	Live    []Pair   // These come after all the history.
+	Last    bool
+	Rows    []Pair // These come last of all.
+	NewRows bool   // The rows begin in this chunk, if there are any.
 }
 
 func (m *Chunk) Code(c *wire.Coder) {
-	c.Fields(&m.Mark, &m.History, wire.List(&m.Live), &m.Last, wire.List(&m.Optional), wire.List(&m.Rows), &m.NewRows)
+	c.Fields(&m.Mark, &m.History, wire.List(&m.Live), &m.Last, wire.List(&m.Rows), &m.NewRows)
 }
 
 // A Source reads out the last checkpoint, whatever happens to the store meanwhile.
@@ -63,11 +62,8 @@ func (s *Source) Next(size int) Chunk {
 			chunk.History = append(chunk.History, bytes.Clone(value))
 			size -= len(value)
 			s.it.Next()
-		case key[0] < optionalKeys:
-			s.it.SeekGE([]byte{optionalKeys})
-		case key[0] == optionalKeys:
-			chunk.Optional = append(chunk.Optional, Pair{bytes.Clone(key[1:]), bytes.Clone(value)})
-			s.it.Next()
+		case key[0] < liveKeys:
+			s.it.SeekGE([]byte{liveKeys})
 		case key[0] == liveKeys:
 			chunk.Live = append(chunk.Live, Pair{bytes.Clone(key[1:]), bytes.Clone(value)})
 			size -= len(key) + len(value)
@@ -127,7 +123,7 @@ func (s *Store) Install(mark Mark, live []Pair) func() error {
 	turnBanks := s.rows.install()
 	return func() error {
 		batch := s.newBatch(nil, live)
-		_ = batch.DeleteRange([]byte{optionalKeys}, []byte{liveKeys + 1}, nil)
+		_ = batch.DeleteRange([]byte{liveKeys}, []byte{liveKeys + 1}, nil)
 		turnBanks(batch)
 		return s.commit(batch, mark, live)
 	}

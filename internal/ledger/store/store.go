@@ -24,20 +24,15 @@ import (
 
 // A key's first byte says what it is.
 const (
-	historyKeys  = 'h' // Cursor: a Record.
-	accountKeys  = 'i' // Account, 0, cursor: the account's cursors up to that one, since its last key.
-	optionalKeys = 'k' // The part of the live state that is Optional.
-	liveKeys     = 'l' // Whatever the book saves at a checkpoint.
-	markKey      = 'm' // The Mark.
-	bankKey      = 'n' // Which bank has the rows. It is in no snapshot.
-	prunedKey    = 'p' // A Mark of how far this replica has pruned. It is in no snapshot.
-	rowKeys      = 'r' // Bank, key: the value of a row.
-	slotKeys     = 's' // The first half of an escrow's ID: its cursor.
+	historyKeys = 'h' // Cursor: a Record.
+	accountKeys = 'i' // Account, 0, cursor: the account's cursors up to that one, since its last key.
+	liveKeys    = 'l' // Whatever the book saves at a checkpoint.
+	markKey     = 'm' // The Mark.
+	bankKey     = 'n' // Which bank has the rows. It is in no snapshot.
+	prunedKey   = 'p' // A Mark of how far this replica has pruned. It is in no snapshot.
+	rowKeys     = 'r' // Bank, key: the value of a row.
+	slotKeys    = 's' // The first half of an escrow's ID: its cursor.
 )
-
-// Optional begins the key of live state that a replica can do without. An earlier release would take such a key for
-// damage. So it is kept and copied apart from the rest, where that release does not look.
-const Optional = '+'
 
 func init() {
 	wire.Stored[Mark]("ledger checkpoint mark", 1)
@@ -120,7 +115,7 @@ func (s *Store) Mark() Mark { return s.mark }
 // Live yields the live state as of the last checkpoint, in order of key. The
 // slices are valid only until the next.
 func (s *Store) Live(yield func(key, value []byte) bool) {
-	s.scan([]byte{optionalKeys}, []byte{liveKeys + 1}, false, func(key, value []byte) bool { return yield(key[1:], value) })
+	s.scan([]byte{liveKeys}, []byte{liveKeys + 1}, false, func(key, value []byte) bool { return yield(key[1:], value) })
 }
 
 // Checkpoint returns a job that saves the new history, the changes to live
@@ -176,9 +171,6 @@ func (s *Store) commit(batch *pebble.Batch, mark Mark, live []Pair) error {
 	var key []byte
 	for _, p := range live {
 		key = append(append(key[:0], liveKeys), p.Key...)
-		if len(p.Key) > 0 && p.Key[0] == Optional {
-			key[0] = optionalKeys
-		}
 		if len(p.Value) == 0 {
 			_ = batch.Delete(key, nil)
 		} else {

@@ -1,0 +1,143 @@
+package migrate
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/files"
+	"example.com/relay/internal/ledger/book"
+	"example.com/relay/internal/ledger/raftlog"
+	"example.com/relay/internal/ledger/store"
+	"example.com/relay/internal/ledger/superblock"
+	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
+)
+
+// Format 3 had three kinds of log entry, told apart by their first byte. Each becomes a book.Entry that does the same, so
+// replicas agree whatever each had checkpointed. None begins an era: the first leader after the upgrade does that, through the log.
+const (
+	oldBatch       = 1
+	oldNamingBatch = 2 // It names the wallet first.
+	// oldRestored had the next batch move the cursor up to its time in microseconds. A checkpoint between the two had a row that says so.
+	oldRestored = 3
+
+	oldTotalsKey   = "t"
+	oldRestoredKey = "trestored"
+)
+
+// convertEntries converts a replica's log, and each that it has set aside, since it may yet salvage their ends.
+func convertEntries(_ *config.Node, disk vfs.FS, folder string) error {
+	names, err := disk.List(folder)
+	if err != nil {
+		return err
+	}
+	slices.Sort(names)
+	for _, name := range names {
+		if name == "replica" || strings.HasPrefix(name, "replica.corrupt") {
+			if err := convertEntriesIn(disk, disk.PathJoin(folder, name), name != "replica"); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// convertEntriesIn leaves damage for the replica to find.
+func convertEntriesIn(disk vfs.FS, dir string, aside bool) (err error) {
+	names, err := disk.List(dir)
+	if err != nil || slices.Contains(names, superblock.Name) || !slices.Contains(names, "log-0") {
+		return err // A later step gives every folder of format 3 a superblock.
+	}
+	log, damage := raftlog.Read(disk, dir)
+	if damage != nil && !errors.Is(damage, raftlog.ErrDamaged) {
+		return damage
+	}
+	var state *store.Store
+	if !aside && slices.Contains(names, "state") {
+		if state, err = store.Open(disk, disk.PathJoin(dir, "state")); err == nil {
+			defer func() { err = errors.Join(err, state.Close()) }()
+		} else if !errors.Is(err, store.ErrCorrupt) {
+			return err
+		}
+	}
+	var c entryConverter
+	checkpoint := log.Base()
+	if state != nil && state.Mark().Index >= checkpoint.Index {
+		checkpoint = raftlog.Position{Index: state.Mark().Index, Term: state.Mark().Term}
+		c.recall(state)
+	}
+	hadRow := c.skipDue
+	if slices.ContainsFunc(log.After(log.Base().Index, log.Size()+1), func(e raftlog.Entry) bool { return isOldEntry(e.Data) }) {
+		if damage != nil { // The new log will be whole, and must not pass for all that was synced.
+			err = files.Touch(disk, disk.PathJoin(dir, "corrupt"))
+		}
+		if err == nil {
+			err = log.Rewrite(disk, dir, checkpoint, c.convert)
+		}
+	}
+	if err == nil && hadRow {
+		err = state.Checkpoint(state.Mark())([]store.Pair{{Key: []byte(oldRestoredKey)}})
+	}
+	return err
+}
+
+func isOldEntry(data []byte) bool { return len(data) > 0 && data[0] <= oldRestored }
+
+// An entryConverter follows as much of the book as a skip depended on.
+type entryConverter struct {
+	now     protocol.Instant
+	skipDue bool
+}
+
+type oldTotals struct {
+	now    protocol.Instant
+	issued protocol.Amount
+}
+
+func (t *oldTotals) Code(c *wire.Coder) { c.Fields(&t.now, &t.issued) }
+
+func (c *entryConverter) recall(state *store.Store) {
+	for key, value := range state.Live {
+		var totals oldTotals
+		if string(key) == oldTotalsKey && len(value) > 0 && wire.Decode(value[1:], &totals) == nil {
+			c.now = totals.now
+		}
+		c.skipDue = c.skipDue || string(key) == oldRestoredKey
+	}
+}
+
+type oldEntry struct {
+	book.Entry
+	naming bool
+}
+
+func (e *oldEntry) Code(c *wire.Coder) {
+	if e.naming {
+		e.Wallet = new(protocol.PublicKey)
+		c.Fields(e.Wallet)
+	}
+	c.Fields(&e.Now, wire.List(&e.Commands))
+}
+
+func (c *entryConverter) convert(data []byte) ([]byte, error) {
+	switch {
+	case !isOldEntry(data):
+		return data, nil
+	case bytes.Equal(data, []byte{oldRestored}):
+		c.skipDue = true
+		return nil, nil
+	}
+	e := oldEntry{naming: data[0] == oldNamingBatch}
+	if data[0] != oldBatch && !e.naming || wire.Decode(data[1:], &e) != nil {
+		return nil, errors.New("an entry of the log does not decode")
+	}
+	if c.now = max(c.now, e.Now); c.skipDue {
+		e.Floor, c.skipDue = uint64(c.now), false
+	}
+	return wire.Encode(&e.Entry), nil
+}
