@@ -131,6 +131,8 @@ func (g *Group) loss(c *census) error {
 		return nil
 	case c.count(func(_ uint64, m *Standing) bool { return c.best.Behind(m.SetAside) }) > 0:
 		return ErrSetAside
+	case c.best.Index == 0:
+		return fmt.Errorf(`%w; none has any log, and nothing says that this is its first start: see "A replica finds no ledger" in the ledger's guide`, ErrNotWhole)
 	case !g.majority(filled + setAside):
 		return ErrNotWhole
 	}
