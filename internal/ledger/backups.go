@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -80,7 +81,7 @@ func Restore(c *config.Node, fs vfs.FS, o RestoreOptions) (began protocol.Era, e
 
 // readCandidates fails for a backup that the operator has named. The replica's own folder may well be unusable.
 func (d *disk) readCandidates(c *config.Node, o RestoreOptions) (all []*candidate, err error) {
-	if err := d.fs.RemoveAll(d.path(stagingDir)); err != nil {
+	if err := d.undoInterrupted(); err != nil {
 		return nil, err
 	}
 	folders := slices.Clone(o.From)
@@ -189,10 +190,7 @@ func (d *disk) replaceWith(folder string) error {
 	if err != nil {
 		return err
 	}
-	keep := givenUpDir + ".1"
-	for n := 2; slices.Contains(names, keep); n++ {
-		keep = fmt.Sprint(givenUpDir, ".", n)
-	}
+	keep := givenUp(lastGivenUp(names) + 1)
 	if err := d.removeMark(); err != nil {
 		return err
 	}
@@ -201,7 +199,10 @@ func (d *disk) replaceWith(folder string) error {
 		if name != currentDir && !strings.HasPrefix(name, asideDir) {
 			continue
 		}
-		if err := errors.Join(d.fs.MkdirAll(d.path(keep), 0o700), d.fs.Rename(d.path(name), d.path(keep, name)), files.SyncDir(d.fs, d.path(keep))); err != nil {
+		if err := errors.Join(d.fs.MkdirAll(d.path(keep), 0o700), files.SyncDir(d.fs, d.root)); err != nil {
+			return err
+		}
+		if err := errors.Join(d.fs.Rename(d.path(name), d.path(keep, name)), files.SyncDir(d.fs, d.path(keep))); err != nil {
 			return err
 		}
 	}
@@ -209,4 +210,30 @@ func (d *disk) replaceWith(folder string) error {
 		return err
 	}
 	return files.SyncDir(d.fs, d.root)
+}
+
+func givenUp(n int) string { return fmt.Sprint(givenUpDir, ".", n) }
+
+// lastGivenUp is the highest number among some names, or zero.
+func lastGivenUp(names []string) (last int) {
+	for _, name := range names {
+		n, _ := strconv.Atoi(strings.TrimPrefix(name, givenUpDir+"."))
+		last = max(last, n)
+	}
+	return last
+}
+
+// undoInterrupted gives the replica its own folder back, if a restore was cut short just as it had moved that away.
+func (d *disk) undoInterrupted() error {
+	names, err := d.fs.List(d.root)
+	if err != nil || !slices.Contains(names, stagingDir) {
+		return err
+	}
+	keep := givenUp(lastGivenUp(names))
+	if moved, _ := d.has(keep, currentDir); moved && !slices.Contains(names, currentDir) {
+		if err := errors.Join(d.fs.Rename(d.path(keep, currentDir), d.path(currentDir)), files.SyncDir(d.fs, d.root)); err != nil {
+			return err
+		}
+	}
+	return d.fs.RemoveAll(d.path(stagingDir))
 }

@@ -4,10 +4,12 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"example.com/relay/internal/files"
 	"example.com/relay/lab/memdisk"
@@ -190,6 +192,39 @@ func TestARestoreTakesALogAsFarAsItIsSound(t *testing.T) {
 	c.restore(h.disk, RestoreOptions{})
 	c.up().payBeyond(10)
 	c.wantAgreement(10)
+}
+
+// The replica's own log is the longest, so a restore that is run again must still find that.
+func TestAPowerCutInARestoreLosesNothing(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 0).up()
+	h := c.replicas[0]
+	c.pay(2)
+	backup := h.backUp()
+	c.pay(3)
+	c.kill(h)
+	disk, folders := shelf(t, h.disk, backup)
+	var mu sync.Mutex
+	var cuts []*memdisk.Disk
+	cut := func(op errorfs.Op) error {
+		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			mu.Lock()
+			defer mu.Unlock()
+			cuts = append(cuts, disk.CrashClone(vfs.CrashCloneCfg{}), disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: c.random}))
+		}
+		return nil
+	}
+	_, err := Restore(c.node(h), errorfs.Wrap(disk, errorfs.InjectorFunc(cut)), RestoreOptions{From: folders, Now: c.now})
+	must(t, err)
+	for i, disk := range cuts {
+		if i < len(cuts)-60 && i%16 > 1 {
+			continue // Until the end, it writes only to its copies.
+		}
+		era, err := Restore(c.node(h), disk, RestoreOptions{From: folders, Now: c.now + 1, Seed: [32]byte{1}})
+		if err != nil || era.Last < 5 {
+			t.Fatalf("after a cut at write %d of %d, a restore gives %+v, %v", i/2, len(cuts)/2, era, err)
+		}
+	}
 }
 
 func TestAFalseVouchIsExposedByAHead(t *testing.T) {

@@ -40,10 +40,16 @@ func (l *leader) sendSignedHead(to string) {
 	l.out.SendLazily(to, signed)
 }
 
-// tickHeads gives proof to each caller that has been told something.
+// tickHeads gives proof to each caller that has been told something. Those that only watch get it too:
+// a ledger's wallet may well go back with it, and then the connectors must know of its customers' payments to each other.
 func (l *leader) tickHeads() {
 	if l.awaitingWitnesses() {
 		return
+	}
+	for _, c := range l.watchers.all {
+		if l.heads.told[c.name].signed < l.signedHead().Index {
+			l.sendSignedHead(c.name)
+		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(l.heads.told)) {
 		if t := l.heads.told[name]; t.signed < t.head && t.signed < l.signedHead().Index {

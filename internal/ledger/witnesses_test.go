@@ -126,6 +126,19 @@ func TestAHeadIsMissedHoweverLongTheLedgerHasGoneOn(t *testing.T) {
 	})
 }
 
+func TestAConnectorWitnessesPaymentsThatItHadNoPartIn(t *testing.T) {
+	forEachSize(t, func(c *cluster) {
+		c.member("carol").watch(protocol.Watch{}, nil)
+		c.pass(time.Second)
+		old := c.backUp()
+		c.member("wallet").ok(&protocol.Transfer{Slot: slot("1", 1), Payee: "2", Amount: 1})
+		c.pass(1200 * ms)
+		c.kill(c.hosts["wallet"])
+		c.goBack(old)
+		c.wantHalted("carol")
+	})
+}
+
 func TestTheRightDisksCanBePutBackAfterTheWrongOnes(t *testing.T) {
 	forEachSize(t, func(c *cluster) {
 		c.pay(2)

@@ -315,7 +315,7 @@ func (c *Client) Step(now protocol.Instant, from string, input any) {
 	case *protocol.SignedHead:
 		c.hearHead(from, m.Head, m)
 	case *protocol.Lacking:
-		c.hearLacking(from, m)
+		c.hearLacking(from)
 	case *protocol.Eras:
 		c.hearEras(from, m.Eras)
 	case *protocol.Reply:

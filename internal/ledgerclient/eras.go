@@ -1,6 +1,8 @@
 package ledgerclient
 
 import (
+	"slices"
+
 	"example.com/relay/internal/flow"
 	"example.com/relay/protocol"
 )
@@ -12,14 +14,18 @@ const (
 	eraBurst   = 10
 )
 
+// maxEras bounds the lineage that is kept. Only a ledger that lies has more.
+const maxEras = 1024
+
 // history is what a client knows of its ledger's eras.
 type history struct {
 	era     protocol.EraID   // Zero until a leader has named one.
 	lineage protocol.Lineage // Nil until it has been read.
 	changes flow.Limit
+	alarmed protocol.Instant // When a refusal was last logged.
 	witness protocol.Witness // The furthest that we have seen this era go.
 	unsaved bool
-	lacking *protocol.Lacking // Why we refuse the ledger, or nil.
+	lacking bool // The ledger lacks that, so we refuse it.
 	// offer is the latest word of a leader in another era. It is not followed until it has told us its lineage.
 	offer *offer
 }
@@ -67,8 +73,8 @@ func (c *Client) askForEra(now protocol.Instant) {
 		return
 	}
 	h.changes.PerSecond, h.changes.Burst = 1, eraBurst*eraSeconds
-	if !h.changes.Allow(now, "", eraSeconds) {
-		c.out.WakeAt(now.Add(h.changes.Wait(now, "", eraSeconds)) + 1)
+	if wait := h.changes.Wait(now, "", eraSeconds); wait > 0 {
+		c.out.WakeAt(now.Add(wait) + 1)
 		return
 	}
 	h.offer.asked = true
@@ -77,10 +83,12 @@ func (c *Client) askForEra(now protocol.Instant) {
 
 func (c *Client) hearEras(from string, lineage protocol.Lineage) {
 	h, era := &c.history, lineage.Current().ID
+	lineage = slices.Clone(lineage[max(len(lineage)-maxEras, 0):])
 	switch o := h.offer; {
 	case o != nil && o.asked && o.from == from && o.Era == era:
+		h.changes.Charge(c.now, "", eraSeconds)
 		h.era, h.lineage, h.offer = era, lineage, nil
-		h.witness, h.unsaved, h.lacking = protocol.Witness{}, true, nil // The leader sends a head after its lineage.
+		h.witness, h.unsaved, h.lacking = protocol.Witness{}, true, false // The leader sends a head after its lineage.
 		c.startAfresh()
 		c.follow(from, o.Term)
 	case from == c.leader && h.lineage == nil && era == h.era && len(lineage) > 0:

@@ -27,23 +27,23 @@ func (c *Client) hearHead(from string, head protocol.Head, signed *protocol.Sign
 	if from != c.leader || head.Era != h.era {
 		return
 	}
-	h.lacking = nil
+	h.lacking = false
 	if head.Index > h.witness.Seen.Index {
 		h.witness.Seen, h.unsaved = head, true
 	}
-	if signed != nil && (h.witness.Signed == nil || head.Index >= h.witness.Signed.Index) {
+	if signed != nil && len(signed.Eras) <= protocol.MaxSignedEras && (h.witness.Signed == nil || head.Index >= h.witness.Signed.Index) {
 		h.witness.Signed, h.unsaved = signed, true
 	}
 }
 
-func (c *Client) hearLacking(from string, m *protocol.Lacking) {
+func (c *Client) hearLacking(from string) {
 	h := &c.history
 	if from != c.leader && (h.offer == nil || h.offer.from != from) {
 		return
 	}
 	c.lose(from)
-	if h.lacking == nil {
-		h.lacking = m
+	if h.lacking = true; c.now.Sub(h.alarmed).Abs() >= time.Minute {
+		h.alarmed = c.now
 		slog.Error(c.Refusal().Error())
 	}
 }
@@ -51,7 +51,7 @@ func (c *Client) hearLacking(from string, m *protocol.Lacking) {
 // Refusal says why we will not deal with the ledger as it is, or is nil.
 func (c *Client) Refusal() error {
 	h := &c.history
-	if h.lacking == nil {
+	if !h.lacking {
 		return nil
 	}
 	seen := h.witness.Seen
@@ -62,7 +62,7 @@ func (c *Client) Refusal() error {
 // Refused names the ledgers that have a Refusal.
 func (s *Set) Refused() (ledgers []string) {
 	for _, c := range s.all {
-		if c.history.lacking != nil {
+		if c.history.lacking {
 			ledgers = append(ledgers, c.Ledger.ID)
 		}
 	}
