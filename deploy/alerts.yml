@@ -48,9 +48,9 @@ groups:
         labels: {severity: page}
         annotations: {summary: "{{ $labels.ledger }} has lost what it confirmed, and has stopped. Keep every disk, and see 'The ledger has gone back' in docs/guides/ledger.md."}
       - alert: RelayLedgerRefused
-        expr: relay_refuses_ledger == 1
+        expr: relay_ledgers_refused > 0
         labels: {severity: page}
-        annotations: {summary: "{{ $labels.ledger }} lacks what {{ $labels.job }} saw of it. Tell its operator what this node's log says."}
+        annotations: {summary: "A ledger lacks what {{ $labels.job }} saw of it. Its status names the ledger: tell that operator what its log says."}
       - alert: RelayLedgerDoubted
         expr: relay_ledger_members_refused > 0 or increase(relay_ledger_revoked_heads_total[1h]) > 0
         labels: {severity: ticket}

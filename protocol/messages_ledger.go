@@ -122,18 +122,7 @@ type Changes struct {
 	Due []Notice
 	// Settled names such escrows, due or not, that are no longer held, if the change that says so must wait its turn.
 	Settled []EscrowID
-	// Skips has all that the ledger has recorded, in order. Only its wallet is told: in a stream's first message, and after each new one.
-	Skips []Skip
 }
-
-// A Skip is a jump of a ledger's cursor, over those of changes that it may have lost.
-// No cursor between From and To is of the ledger's present history.
-type Skip struct {
-	Tail     uint64 // The changes beyond this, up to From, may have committed only after the loss.
-	From, To uint64
-}
-
-func (m *Skip) Code(c *wire.Coder) { c.Fields(&m.Tail, &m.From, &m.To) }
 
 // A Notice is what a payee must know of a held escrow, to tell whether a claim for it is true and cannot wait.
 type Notice struct {
@@ -152,7 +141,7 @@ func (m *Changes) Complete() bool { return m.Live && m.Older == 0 }
 
 func (m *Changes) Code(c *wire.Coder) {
 	c.Fields(&m.Stream, wire.List(&m.Charters), wire.List(&m.Escrows), &m.Cursor, &m.Live, &m.Balance, &m.Older,
-		wire.List(&m.Due), wire.List(&m.Settled), wire.List(&m.Skips))
+		wire.List(&m.Due), wire.List(&m.Settled))
 }
 
 // Taken is a stream's flow control. A caller turns that on by sending one, with

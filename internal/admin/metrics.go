@@ -64,9 +64,7 @@ func metrics(s *Status) *sheet {
 	m.flag("reload_failed", "Whether it refused what its files say, and runs by older ones.", s.ReloadFailed != "")
 	m.gauge("clock_seconds", "Its wall clock.", float64(s.Now.UnixMicro())/1e6)
 	m.counter("signatures_checked", "Signatures that it has checked.", protocol.SignaturesChecked())
-	for _, ledger := range s.Refuses {
-		m.flag("refuses_ledger", "Whether a ledger lacks what this node saw of it.", true, "ledger", ledger)
-	}
+	m.gauge("ledgers_refused", "Ledgers that lack what this node saw of them.", float64(len(s.Refuses)))
 	switch {
 	case s.Ledger != nil:
 		m.ledger(s.Ledger)

@@ -34,9 +34,6 @@ type Client struct {
 	Ledger *config.Ledger
 	// Holds, if set, reports whether the ledger is known to hold an escrow. Only a claim for such a one overtakes other requests.
 	Holds func(protocol.EscrowID) bool
-	// OnSetback, if set, is called when the ledger may have lost changes, as in a restore from a backup. Escrows that it showed as
-	// settled may be held again, and others may be gone, and no change will say so. The stream then shows every held escrow once more.
-	OnSetback func()
 	// OnEra, if set, is called when the client first learns the ledger's eras, and at each new one, before any change or reply of that era.
 	// If the era has changed, escrows that were shown as settled may be held again, others may be gone, and no change will say so.
 	// The stream then shows every held escrow once more, and every change since the last that is surely kept. Pending requests are repeated after it returns.
@@ -71,7 +68,6 @@ type Client struct {
 	onChanges func(*protocol.Changes)
 	live      bool
 	ahead     ahead
-	setback   setback
 	history   history
 	fragility fragility
 	sounding  bool // See KeepSounding.
@@ -325,19 +321,12 @@ func (c *Client) Step(now protocol.Instant, from string, input any) {
 			return
 		}
 		c.live, c.watch.Held = m.Live, c.watch.Held && !m.Complete()
-		c.noteSetback(m.Cursor)
 		// Even before that, the watcher must hear what becomes of the escrows that it has been shown.
 		c.watch.After = m.Cursor
 		for _, charter := range m.Charters {
 			if len(c.adopted) < maxAdopted {
 				c.adopted[charter.Committee.ID()] = charter.Until
 			}
-		}
-		if c.takeSetback(now) {
-			last := *m // Of the stream that has now been replaced, so it completes nothing.
-			last.Live = false
-			c.onChanges(&last)
-			return
 		}
 		c.onChanges(c.ahead.sift(m))
 	case *protocol.Echo:
@@ -356,7 +345,6 @@ func (c *Client) Step(now protocol.Instant, from string, input any) {
 // refused as Busy. Then it fills the windows.
 func (c *Client) Ready(now protocol.Instant) {
 	c.now = now
-	c.takeSetback(now)
 	c.askForEra(now)
 	c.reviewFragility(now)
 	if c.unsent {
@@ -471,7 +459,6 @@ func (c *Client) lose(replica string) {
 func (c *Client) follow(leader string, term uint64) {
 	c.leader, c.term, c.live, c.turn = leader, term, false, c.turn+1
 	c.unsure = flow.Queue[uint64]{}
-	c.setback.asked = c.now
 	clear(c.adopted) // The stream begins with those that the ledger has, which after a restore are fewer.
 	c.restartLine()
 	c.resume()
