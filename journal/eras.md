@@ -40,7 +40,13 @@ The reign is in every entry, and not in an entry of its own, which would have ad
 | A member's disk | One small synced file every 5 s, in a job that nothing waits for. |
 | A start of every replica, with the wallet or a connector down | New work waits 0.5 to 1.5 s. |
 
-@@COST@@
+We ran `relay-lab bench tiny --seed 1 --rate 720000 --seconds 10` in turns, on four cores of a busy machine, with the commit that brought heads and the one before it. Any cost is within the noise of three pairs.
+That commit sent signed heads only to callers that had been told something. They now go to every watcher, which was not measured.
+
+| | CPU, ms a payment | p50, ms |
+|---|---|---|
+| Without heads | 13.6, 13.4, 13.6 | 51, 47, 115 |
+| With them | 13.0, 14.2, 14.1 | 43, 53, 66 |
 
 ## Smaller decisions
 
@@ -67,12 +73,22 @@ The old record of skips is dropped, since replicas could differ in it. A skip th
 - The wait was first a fixed 1.5 s, also at a first start. That broke the one second within which a lone replica must serve after a long time down, and slowed every new network. It now follows the ledger's own `message_ms`, and a first start has none.
 - The window first ended at the operator's clock. A ledger whose log was two hours ahead, after `--clock-is-right`, then stopped after every second restore, since its lost heads were dated beyond the window. It now ends at the later of the two times.
 - We meant to lift an era's cursors for any lost head, however late it came. But a reader that has a cursor beyond the ledger's is sent back anyway, and after a lift it would not be. So only heads that come before the era serves count.
+- Signed heads first went only to callers that had been told something. But a wallet is likely to go back together with its ledger, and then nobody remembered the payments between its customers.
 
 ## On real processes
 
 `TestDisksThatArePutBackWithoutAWordAreRefused` has 16 payers, in both modes. It puts back the sender's ledger and its wallet, and restarts the connector, so that the connector's file is the only witness.
 
-@@REAL@@
+Each row is one run. In none was a lost key answered while the wrong disks were in. The right disks were then put back, every key was repeated, and last the old copy was restored by the command.
+
+| Replicas | Disks | Confirmed payments that they lacked | What happened | With the right disks |
+|---|---|---|---|---|
+| 1 | old | 1,480 | It stopped, and named the connector | All 1,722 keys paid |
+| 1 | empty | 1,538 | It refused to start | All 1,778 |
+| 3 | old | 1,586 | All three stopped | All 1,848 |
+| 3 | empty | 1,783 | None took part | All 2,037 |
+
+Before the survey had its rule for a first start, three empty disks founded a new ledger. The connector's head stopped that 3 ms after its first election.
 
 ## What remains
 

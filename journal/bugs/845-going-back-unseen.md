@@ -1,10 +1,10 @@
 # 845. If both ledgers go back with no skip, and the sender's wallet does not act on it, a repeat is settled by the lost payment's verdict
 
-- State: open
+- State: fixed
 - Class: A
 - Takes: an operator's act, against the guide
 - Found by: the developer of the fix of bug 794
-- Tests: `TestARepeatIsANewPaymentIfTheWalletsDiskGoesBackWithBothLedgers`
+- Tests: `TestARepeatIsANewPaymentIfTheWalletsDiskGoesBackWithBothLedgers`, `TestDisksThatArePutBackWithoutAWordAreRefused`
 
 **How it shows.** Both ledgers are put back to old disks with no `restored` file, as with snapshots of their machines. An order with a deadline of its own is repeated before that deadline, and has the lost payment's ID.
 If the connector cannot pass it on just then, the sender is charged and told `paid`, and the receiver gets nothing. On real processes that happened to 12 of 12, when the wallet's folder went back too.
@@ -37,3 +37,5 @@ To be safe when both ledgers have lost that payment, it must make another. But i
 A fix needs the receiver's ledger to find a payment without its ID, as [bug 844](844-repeat-cannot-find-its-payment.md) proposes. Then every nonce could be fresh. That changes the protocol and the store, and has not been built.
 
 Until then, create `restored` in any copy that is put back, as [the guide](../../docs/guides/ledger.md#restore-a-ledger-from-a-backup) says.
+
+**The fix** has two parts. A ledger that is put back without a word [stops](../eras.md) as soon as any member shows what it has lost. And every nonce is now fresh, so even if no member remembers, as in the first test, a repeat is a new payment, and the lost verdict cannot settle it.
