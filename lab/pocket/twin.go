@@ -2,6 +2,7 @@ package pocket
 
 import (
 	"context"
+	"net"
 
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
@@ -20,6 +21,13 @@ func (n *Network) StartTwin(name string, wrap func(node.Core) node.Core) (*clien
 	n.Check(err)
 	ctx, cancel := context.WithCancel(context.Background())
 	world, stopped := node.World{Disk: n.Backup(name), Now: node.Real().Now, Wrap: wrap}, make(chan error, 1)
+	// Its link to itself leads to the other process, whose own it would replace even while its core is held.
+	world.Tap = func(peer string, conn net.Conn) net.Conn {
+		if peer == name {
+			conn.Close()
+		}
+		return conn
+	}
 	go func() {
 		defer close(stopped)
 		stopped <- api.Run(ctx, &c, world)

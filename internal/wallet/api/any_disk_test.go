@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -266,6 +267,8 @@ func TestAPausedTwinThatWakesConfirmsNothing(t *testing.T) {
 	}
 
 	wake := make(chan struct{})
+	resume := sync.OnceFunc(func() { close(wake) })
+	defer resume()
 	gate.Store(&wake)
 	v.Start("B/wallet")
 	v.Ready()
@@ -281,7 +284,7 @@ func TestAPausedTwinThatWakesConfirmsNothing(t *testing.T) {
 	for name, call := range calls {
 		go func() { confirmed <- map[bool]string{true: name}[call() == nil] }()
 	}
-	close(wake)
+	resume()
 	for range calls {
 		if name := <-confirmed; name != "" {
 			t.Errorf("the twin has confirmed %s", name)

@@ -2,11 +2,13 @@ package receive
 
 import (
 	"testing"
+	"time"
 
 	"example.com/relay/client"
 	"example.com/relay/internal/space"
 	"example.com/relay/internal/wallet/state"
 	"example.com/relay/internal/wallet/state/statetest"
+	"example.com/relay/internal/wallet/wallettest"
 	"example.com/relay/protocol"
 )
 
@@ -157,6 +159,31 @@ func TestOnlyWhatWasListedBeforeRecordsStandsDespiteATheft(t *testing.T) {
 			if c.keepRecords(); len(views) != 1 || (views[0] != nil) != row.listed || (len(c.slots) == 1) != row.listed {
 				t.Errorf("%s, and %s's key is stolen: the views are %v, with %d records", name, firm, views, len(c.slots))
 			}
+		}
+	}
+}
+
+// The notaries have heard nothing when the wallet dies.
+func TestALaterProcessGivesTheNotariesTheSameAnswer(t *testing.T) {
+	for _, accept := range []bool{true, false} {
+		p, saved := newParallel(t), false
+		p.Show(p.escrow)
+		p.consent("honest", "cheap")
+		id := p.escrow.Terms.ID()
+		p.escrow.Consents = p.offers[id].consents // As the ledger keeps them.
+		if refusal := p.Decide(id, "", accept); refusal != nil {
+			t.Fatal(refusal)
+		}
+		p.WhenSaved([]protocol.PaymentID{id}, func(err error) { saved = err == nil })
+		if p.settle(); !saved {
+			t.Fatal("the answer is never confirmed")
+		}
+		c := p.restarted()
+		c.Round("B/wallet", wallettest.Charter(clock.Add(time.Hour)))
+		c.Show(p.escrow)
+		answers := submitted(c)
+		if len(answers) != 1 || answers[0].Accept != accept || (len(answers[0].Consents) == 2) != accept || len(c.Offers("")) > 0 {
+			t.Errorf("accept=%v: it submits %+v, and lists %d offers", accept, answers, len(c.Offers("")))
 		}
 	}
 }
