@@ -156,6 +156,49 @@ func TestAReplicaIsReadyOnlyOnceItVotes(t *testing.T) {
 	c.payWithin(c.directory.Ledger("L").Bounds().Failover, "the leader's death")
 }
 
+func TestAReplicaThatIsCutOffIsUnreadyUntilItIsPromoted(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 0).up()
+	leader, cut := c.leader(), c.follower()
+	c.pay(1)
+	c.sever(cut)
+	watch := func(d time.Duration) {
+		for end := c.now.Add(d); c.now < end; c.pass(10 * ms) {
+			if len(leader.replica.Status().Demoted) > 0 && cut.ready() {
+				t.Fatal("it is demoted, and says that it is ready")
+			}
+		}
+	}
+	watch(demotion)
+	c.heal(cut)
+	if watch(2 * time.Second); !cut.ready() {
+		t.Fatal(cut.replica.Unready())
+	}
+}
+
+// The vouch let it count a demoted replica. Once the other voter has led, that must be over.
+func TestAVouchDoesNotOverruleLaterDemotions(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 0).up()
+	x, y, z := c.replicas[0], c.replicas[1], c.replicas[2]
+	c.sever(z)
+	c.pass(demotion)
+	c.sever(x)
+	c.heal(z)
+	c.kill(y)
+	c.startWith(y, Options{Vouched: true})
+	c.await("it to rejoin", 5*time.Second, func() bool { return !y.replica.group.Vouched })
+	c.sever(z)
+	c.heal(x)
+	c.pay(1)
+	if c.leader() != x {
+		t.Fatal("the other voter does not lead, so this tests nothing")
+	}
+	c.sever(x)
+	c.heal(z)
+	c.wantNeedsVouch(y)
+}
+
 func TestCallersAllowForALongerFailoverWhileNoReplicaCanBeSpared(t *testing.T) {
 	t.Parallel()
 	for _, replicas := range []int{3, 5} {

@@ -160,7 +160,12 @@ func (n *Network) hasLeft(name string) bool {
 // Up starts every node, and waits until the network is ready for payments.
 func (n *Network) Up(ctx context.Context) error {
 	for _, member := range n.Nodes() {
-		if err := n.Start(member.Name); err != nil {
+		var flags []string
+		if n.Directory.Is(member.Name, config.Replica) {
+			// The folder may have been moved. Every node's address is ours now, so no earlier process can take part.
+			flags = []string{"--old-machines-off"}
+		}
+		if err := n.start(member.Name, flags...); err != nil {
 			return err
 		}
 	}

@@ -53,14 +53,16 @@ type process struct {
 }
 
 // Start runs a node or a standby, or runs it again. It does not wait for it to be ready.
-func (n *Network) Start(name string) error {
+func (n *Network) Start(name string) error { return n.start(name) }
+
+func (n *Network) start(name string, flags ...string) error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	last := n.processes[name]
 	if n.closed || last.running() {
 		return fmt.Errorf("starting %s: it is running, or the network is closed", name)
 	}
-	cmd, err := n.command(name)
+	cmd, err := n.command(name, flags)
 	if err == nil && n.Launch != nil {
 		err = n.Launch(name, cmd)
 	}
@@ -77,12 +79,12 @@ func (n *Network) Start(name string) error {
 	return nil
 }
 
-func (n *Network) command(name string) (*exec.Cmd, error) {
+func (n *Network) command(name string, flags []string) (*exec.Cmd, error) {
 	member, path := n.Directory.Member(name), n.Path(name, ConfigFile)
 	var cmd *exec.Cmd
 	switch {
 	case member != nil && member.Role != config.Client:
-		cmd = exec.Command(n.Executable, string(member.Role), path)
+		cmd = exec.Command(n.Executable, append([]string{string(member.Role), path}, flags...)...)
 	case member != nil && isStandby(name):
 		cmd = exec.Command(n.Executable, "connector", "--standby", path)
 	default:

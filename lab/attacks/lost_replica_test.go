@@ -68,6 +68,9 @@ func steadyLoad(t *testing.T, n *local.Network) (end func()) {
 		if t.Logf("%d were paid, and %d failed", payments, failures); payments < 1000 {
 			t.Error("that is too little load")
 		}
+		if failures > payments/1000 {
+			t.Error("that is over one in a thousand")
+		}
 	}
 }
 

@@ -30,21 +30,23 @@ const (
 )
 
 type election struct {
-	role      raft.StateType
-	leader    uint64 // Zero if none is known.
-	ledTerm   uint64 // The last term known to have had one.
-	heardTick int    // When the leader was last heard from.
-	downs     int    // How often its link has failed since.
-	ledTick   int    // When this replica last began to lead.
-	standTick int    // When to stand next.
-	stoodTick int
-	askedTick int  // When it began to ask for the pre-votes that it wants.
-	asking    bool // It still wants the pre-votes that it last asked for.
-	yielded   bool // It has made way for a rival, which it does only once: the rival may be deaf.
+	role        raft.StateType
+	leader      uint64 // Zero if none is known.
+	ledTerm     uint64 // The last term known to have had one.
+	heardTick   int    // When the leader was last heard from.
+	downs       int    // How often its link has failed since.
+	ledTick     int    // When this replica last began to lead.
+	ledByTick   int    // When it last led, or heard a leader.
+	standTick   int    // When to stand next.
+	stoodTick   int
+	askedTick   int  // When it began to ask for the pre-votes that it wants.
+	asking      bool // It still wants the pre-votes that it last asked for.
+	toldDemoted bool // The leader's last heartbeat said that it does not count this replica.
+	yielded     bool // It has made way for a rival, which it does only once: the rival may be deaf.
 }
 
 func (g *Group) startElections(leaderless bool) {
-	g.election = election{ledTerm: g.Term(), heardTick: g.ticks, stoodTick: g.ticks - voteTicks}
+	g.election = election{ledTerm: g.Term(), heardTick: g.ticks, ledByTick: g.ticks, stoodTick: g.ticks - voteTicks}
 	if leaderless {
 		g.standInTurn(0, raft.None)
 	} else {
@@ -91,6 +93,7 @@ func (g *Group) tickRaft() {
 	switch {
 	case g.raft == nil:
 	case g.leading:
+		g.ledByTick, g.toldDemoted = g.ticks, false
 		g.compareClocks()
 		if !g.outrun() {
 			g.outrunTick = g.ticks
@@ -166,6 +169,7 @@ func (g *Group) changeRole(s *raft.SoftState) {
 
 func (g *Group) hearLeader(leader *peer) {
 	g.heardTick, g.downs, g.yielded = g.ticks, 0, false
+	g.ledByTick, g.overruled = g.ticks, false
 	g.standInTurn(silenceTicks+g.slack, leader.id)
 	for _, p := range g.peers {
 		p.preVote = nil

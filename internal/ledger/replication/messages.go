@@ -41,11 +41,12 @@ type Raft struct {
 	Incarnations []uint64
 	Roster       raftlog.Position // Of the last record that the sender knows to be committed.
 	Place        uint64           // The sender's, except in an append and its answer.
+	Demoted      bool             // In a heartbeat: the receiver does not count. It may lack the record that says so.
 }
 
 func (m *Raft) Code(c *wire.Coder) {
 	wire.Enum(c, &m.Type, uint8(pb.MsgPreVoteResp))
-	c.Fields(&m.Term, &m.At, wire.List(&m.Entries), &m.Commit, &m.Reject, &m.Hint, &m.Reads, &m.Clock, &m.Incarnations, &m.Roster, &m.Place)
+	c.Fields(&m.Term, &m.At, wire.List(&m.Entries), &m.Commit, &m.Reject, &m.Hint, &m.Reads, &m.Clock, &m.Incarnations, &m.Roster, &m.Place, &m.Demoted)
 }
 
 func (m *Raft) kind() pb.MessageType { return pb.MessageType(m.Type) }

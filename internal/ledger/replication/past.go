@@ -180,8 +180,10 @@ func (g *Group) Doubt() error {
 		return g.silence()
 	case g.stranded():
 		return fmt.Errorf("the peers that answer were demoted, so %w", ErrNeedsVouch)
-	case g.raft != nil && !g.counts(g.id):
+	case g.raft != nil && (!g.counts(g.id) || g.toldDemoted):
 		return ErrDemoted
+	case g.raft != nil && g.ticks-g.ledByTick >= leaderlessTicks:
+		return errLeaderless
 	}
 	return nil
 }

@@ -139,7 +139,7 @@ func (g *Group) sendRaft(to *peer, m *Raft) {
 	}
 	switch end := g.Log.End(); {
 	case kind == pb.MsgHeartbeat:
-		m.Clock = g.read(g.agreed, g.now)
+		m.Clock, m.Demoted = g.read(g.agreed, g.now), !g.view.Counts(to.id)
 	case kind == pb.MsgAppResp && !m.Reject && end.Term == m.Term:
 		// Only this leader made that entry, so the whole log is its own. It need not send again what was copied.
 		m.At.Index = max(m.At.Index, end.Index)
@@ -253,6 +253,7 @@ func (g *Group) stepRaft(from *peer, m *Raft) {
 		g.hearVote(from, m)
 	case (kind == pb.MsgApp || kind == pb.MsgHeartbeat) && current:
 		g.hearLeader(from)
+		g.toldDemoted = m.Demoted
 	}
 	_ = g.raft.Step(m.toRaft(from.id, g.id)) // It refuses only what plausible has.
 	g.drainRaft()

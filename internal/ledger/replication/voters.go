@@ -23,10 +23,14 @@ const (
 	// demoteTicks is long, since a replica that comes back after it cannot stand in for another that has failed meanwhile.
 	// With a failover before it, it is still under ten seconds.
 	demoteTicks = 60
+	// leaderlessTicks is longer than an election, and ends before a replica that is cut off can have been demoted.
+	leaderlessTicks = demoteTicks - rollTicks - 2*surveyTicks
 )
 
 // ErrDemoted says that a replica has caught up, and does not yet vote.
 var ErrDemoted = errors.New("it was demoted while it was out of touch, and waits for a leader to promote it")
+
+var errLeaderless = errors.New("it has not heard from a leader for some seconds: it is cut off, or too few replicas are up")
 
 // counts reports whether a replica's votes and acknowledgements do.
 func (g *Group) counts(id uint64) bool { return g.overruled || g.view.Counts(id) }
