@@ -227,6 +227,7 @@ func TestAReplicaThatWasBrieflyCutOffStandsInAtOnce(t *testing.T) {
 	c := newCluster(t, 3, 0).up()
 	leader, cut := c.leader(), c.follower()
 	c.pay(1)
+	c.pass(1900 * ms)
 	c.sever(cut)
 	c.pass(5 * time.Second)
 	c.pay(1)

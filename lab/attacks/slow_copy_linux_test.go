@@ -2,6 +2,7 @@ package attacks_test
 
 import (
 	"fmt"
+	"net/http"
 	"testing"
 	"time"
 
@@ -39,13 +40,16 @@ func TestAReplicaCatchesUpOverAShapedLine(t *testing.T) {
 				// A payment leaves under 4 KB in the log.
 				began, limit := time.Now(), 5*time.Second+time.Duration((test.singles+test.batch)*4*8/test.kbits)*time.Second
 				must(0, n.Start("A/2"))
-				for waitFor(n, "A/2") != nil && time.Since(began) < limit {
+				url := "http://" + line.Host(local.Node{Name: "A/2"}) + must(n.Config("A/2")).Admin.Listen + "/readyz"
+				for ready := false; !ready; time.Sleep(100 * time.Millisecond) {
+					if answer, err := http.Get(url); err == nil {
+						ready = answer.Body.Close() == nil && answer.StatusCode == http.StatusOK
+					}
+					if time.Since(began) > limit {
+						t.Fatalf("it was not ready within %v", limit)
+					}
 				}
-				if took := time.Since(began); took > limit {
-					t.Fatalf("it was not ready within %v", limit)
-				} else {
-					t.Logf("it was ready after %v", took.Round(100*time.Millisecond))
-				}
+				t.Logf("it was ready after %v", time.Since(began).Round(100*time.Millisecond))
 				n.Kill("A/0") // Nothing commits without it now.
 				if p := must(wallet.Pay(t.Context(), client.Order{Key: "last", Sender: "A:1", Receiver: "B:1", Amount: 1, MaxCost: 3})); p.State != client.Paid {
 					t.Errorf("the next payment is %s", p.State)

@@ -218,6 +218,9 @@ end:
 #ifdef AWAY_MAY_STAND
 		out = out & ~(1 << NAME(r));
 #endif
+#ifdef SWAP
+		out = (r == 0 && !restarts && out == 6 -> 2 : out);
+#endif
 #ifdef COUNT_THE_DEMOTED
 		out = 0;
 #endif
@@ -225,7 +228,7 @@ end:
 #ifdef SWAP
 	/* A voter that has run throughout puts the demoted replica in the place of the other. */
 	:: d_step { r == 0 && role[r] == LEADER && !restarts && backers[r] == 0 && away[settled[r]] == 4 && written < ENTRIES ->
-		write(1, 2); settled[r] = written }
+		write(1, 2) }
 #endif
 
 	:: lose(0) :: lose(1) :: lose(2) :: lose(3) :: lose(4) :: lose(5) :: lose(6)

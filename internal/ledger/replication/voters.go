@@ -24,7 +24,7 @@ const (
 	// With a failover before it, it is still under ten seconds.
 	demoteTicks = 60
 	// leaderlessTicks is longer than an election, and ends before a replica that is cut off can have been demoted.
-	leaderlessTicks = demoteTicks - rollTicks - 2*surveyTicks
+	leaderlessTicks = demoteTicks / 2
 )
 
 // ErrDemoted says that a replica has caught up, and does not yet vote.
@@ -134,7 +134,9 @@ func (g *Group) tickRoster() {
 	}
 	g.overruled = g.overruled && !g.majority(voting)
 	for _, p := range g.peers {
-		if g.view.Counts(p.id) && g.ticks-max(p.answerTick, g.ledTick) >= demoteTicks && g.majority(voting) {
+		// On an idle ledger it owed no answer until it was asked.
+		silentSince := max(p.answerTick, min(p.spokeTick, p.answerTick+rollTicks), g.ledTick)
+		if g.view.Counts(p.id) && g.ticks-silentSince >= demoteTicks && g.majority(voting) {
 			slog.Warn("demoting a replica that does not answer", "replica", p.name)
 			g.proposeRoster(p, true)
 			g.raft.ReportUnreachable(p.id)
