@@ -4,7 +4,7 @@
 - Class: A
 - Takes: a rare fault
 - Found by: a tester of the fix of bug 235
-- Tests: `TestTwoReplicasThatFrozeTogetherDoNotMakeASecondLedger`, `TestAMajorityOfNewDisksWaitForTheirOperatorsWord`, `TestAPauseStopsALedgerOnlyIfItIsOfAllThatAreUpAndOneIsDown`, `TestAnOperatorGetsALedgerOutOfDoubtByTheGuide`
+- Tests: `TestTwoReplicasThatFrozeTogetherDoNotMakeASecondLedger`, `TestFrozenReplicasAskWhetherTheyWereReplaced`, `TestAMajorityOfEmptyDisksDoNotServeOnAnyWord`, `TestAnOperatorGetsALedgerOutOfDoubtByTheGuide`
 
 **How it showed.** Two machines of three freeze at once, and both replicas are started elsewhere with the same keys. The old pair thaw while no newer process can be reached, and elect a leader. The wallet answered 1 for a confirmed 1,001, and said `paid` for a payment that was gone once the successors were back.
 
@@ -23,3 +23,5 @@ A ledger that loses a majority of its disks now waits for its operator, where it
 
 **The tests.** Without the fix the first says "the old machines have a leader, and lack a confirmed transfer". It was ported in two ways. Its new disks now get the operator's word, falsely, so that they still serve. And the freeze lasts 2 s before the successors start, since a shorter one is bug 311.
 It has gained successors on copies of the disks, and checks that no read is answered. In the case that first showed it, on real processes, the old pair now stay unready and answer nothing, and the balance is 1,001 afterwards (one run).
+
+**Since then,** successors from copies [wait for their operator's word](../bound-disks.md) too, and a paused majority waits only 1.5 s for a silent peer.

@@ -1,12 +1,12 @@
 # 311. If a majority of replicas are started elsewhere from copies of their disks, while the old machines are only cut off, there are two ledgers
 
-- State: open
+- State: fixed
 - Class: A
 - Takes: an operator's act
 - Found by: a developer of the ledger
-- Tests: `TestTwoReplicasThatAreCutOffAndStartedFromCopiesDoNotMakeASecondLedger`
+- Tests: `TestTwoReplicasThatAreCutOffAndStartedFromCopiesDoNotMakeASecondLedger`, `TestAMovedMajorityWaitForTheirOperatorsWord`, `TestAVoterOfTwoMovesOnlyOnItsOperatorsWord`, `TestAnOperatorGetsALedgerOutOfDoubtByTheGuide`
 
-**How it shows.** A site with two replicas of three is cut off. Their operator starts both elsewhere, from snapshots of their disks and with the same keys, though the guide says never to. Both sites confirm transfers, and one account's balance is spent at each. This is what is left of [bug 286](286-two-frozen.md).
+**How it showed.** A site with two replicas of three is cut off. Their operator starts both elsewhere, from snapshots of their disks and with the same keys, though the guide says never to. Both sites confirm transfers, and one account's balance is spent at each. This is what is left of [bug 286](286-two-frozen.md).
 A freeze of under 2 s comes to the same, and so does one across which the machine's clock stands still.
 
 Old machines that noticed their freeze rely on the third replica to remember the successors. So, by reading the code, they also go on if the successors are out of reach and the third comes back on a disk from before them.
@@ -26,3 +26,5 @@ The same holds if only one successor has a copy and the other a new disk, which 
 Only something that a copy does not take along could help, such as a key in the machine's hardware, or a lock service outside the ledger.
 
 The cases that can be told apart are refused: a majority of new disks wait for the operator's word, and old machines that were frozen do not go on while the third replica is silent, remembers the successors, or is empty. The test runs the two sites as two simulated worlds with one past.
+
+**The fix.** A copy does not take along its machine's identity, or its folder's path. So [a disk is bound to those](../bound-disks.md), and a majority that have moved wait for `--old-machines-off`. The argument above still holds for a clone that keeps both, and for a word that is false.

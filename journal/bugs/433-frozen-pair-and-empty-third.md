@@ -4,7 +4,7 @@
 - Class: A
 - Takes: a rare fault
 - Found by: a tester of the ledger
-- Tests: `TestTwoFrozenReplicasDoNotTakeTheWordOfAnEmptyThird`, `TestAPauseAndAnEmptyDiskNeedAnOperatorOnlyIfAllWhoKnowWerePaused`
+- Tests: `TestTwoReplicasThatFrozeTogetherDoNotMakeASecondLedger`
 
 **How it showed.** As in [bug 286](286-two-frozen.md), two replicas of three freeze and are started elsewhere from copies, against the guide. The successors confirm a transfer and go down, and the third replica loses its disk.
 When the old pair thawed, all three said that they were ready, and the wallet answered 1,000,001 for a confirmed 1,001,001.
@@ -19,3 +19,5 @@ An *old* third disk cannot be told from a sound one, and is part of [bug 311](31
 
 **The tests.** Without the fix the first says that L/0 "should wait because it was paused". The second shows the way out, and that one replica which was not paused is enough.
 In the case that first showed it, on real processes, all three now stay unready and say why, and the wallet gives no balance (one run).
+
+**Since then,** successors that would make a majority [wait for their operator's word](../bound-disks.md), so nothing rests on the third replica's memory, and the rule above has gone.

@@ -1,4 +1,4 @@
-# 436. If a replica's `founders` is wholly destroyed in a power cut, and its log has no entry to compare, the ledger waits for an operator
+# 436. If a replica's superblock is wholly destroyed in a power cut, and its log has no entry to compare, the ledger waits for an operator
 
 - State: open
 - Class: D

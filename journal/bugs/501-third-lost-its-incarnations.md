@@ -4,7 +4,7 @@
 - Class: A
 - Takes: an operator's act
 - Found by: a tester of the fix of bug 433
-- Tests: `TestTwoFrozenReplicasDoNotTakeTheWordOfAThirdThatLostItsIncarnations`
+- Tests: `TestTwoReplicasThatFrozeTogetherDoNotMakeASecondLedger`
 
 **How it showed.** As in [bug 433](433-frozen-pair-and-empty-third.md), two frozen replicas were started elsewhere from copies, and their successors confirmed an issue of 1,000. The third replica then started without its file `incarnations`. The old pair thawed and served without the issue. It showed in 2 runs of 2 on real processes.
 
@@ -15,3 +15,5 @@
 **What it costs.** If the file is lost and the others are paused together, the ledger waits for an operator, as in [bug 457](457-lost-disk-and-a-pause.md). No format changes, and nothing is set aside.
 
 **The tests.** The test fails without the fix, and passes with it. In one rerun on real processes, all three waited and said why.
+
+**Since then,** successors that would make a majority [wait for their operator's word](../bound-disks.md), so nothing rests on the third replica's memory, and the rule above has gone.

@@ -51,7 +51,8 @@ func TestAReplicaCatchesUpOverAShapedLine(t *testing.T) {
 				}
 				t.Logf("it was ready after %v", time.Since(began).Round(100*time.Millisecond))
 				n.Kill("A/0") // Nothing commits without it now.
-				if p := must(wallet.Pay(t.Context(), client.Order{Key: "last", Sender: "A:1", Receiver: "B:1", Amount: 1, MaxCost: 3})); p.State != client.Paid {
+				must(wallet.Pay(t.Context(), client.Order{Key: "last", Sender: "A:1", Receiver: "B:1", Amount: 1, MaxCost: 3}))
+				if p := must(wallet.Wait(t.Context(), "A:1", "last")); p.State != client.Paid {
 					t.Errorf("the next payment is %s", p.State)
 				}
 			})
