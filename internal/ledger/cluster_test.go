@@ -73,6 +73,7 @@ type host struct {
 	data     string
 	slowDisk time.Duration
 	line     int    // If set, each link to it carries so many bytes a second.
+	carried  int    // How many bytes those links have carried.
 	place    string // Its machine and folder.
 }
 
@@ -317,6 +318,7 @@ func (c *cluster) send(from, to *host, m wire.Value) {
 		delay += c.apart
 	}
 	if l := c.link(from, to); to.line > 0 {
+		to.carried += len(data)
 		l.busy = max(l.busy, c.now).Add(time.Duration(len(data)) * time.Second / time.Duration(to.line))
 		delay += l.busy.Sub(c.now)
 	}

@@ -156,6 +156,31 @@ func TestAReplicaIsReadyOnlyOnceItVotes(t *testing.T) {
 	c.payWithin(c.directory.Ledger("L").Bounds().Failover, "the leader's death")
 }
 
+// Only the promoted replica has heard that its promotion is committed. The other must not take itself for stranded.
+func TestAPromotionOutlivesItsLeader(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 0).up()
+	leader, back := c.leader(), c.follower()
+	other := c.without(leader, back)[0]
+	c.kill(back)
+	c.pass(demotion)
+	c.start(back)
+	c.await("the promotion", 2*time.Second, func() bool { return len(leader.replica.Status().Demoted) == 0 })
+	c.sever(other)
+	c.await("it to be ready", time.Second, back.ready)
+	c.sever(leader)
+	if len(other.replica.Status().Demoted) == 0 {
+		t.Fatal("the other has heard, so this tests nothing")
+	}
+	c.link(other, back).held = true // So neither is elected.
+	c.heal(other)
+	if c.pass(2 * time.Second); len(other.replica.Status().Demoted) > 0 {
+		t.Error("it has not learnt of the promotion from the one that stands")
+	}
+	c.link(other, back).held = false
+	c.pay(1)
+}
+
 func TestAReplicaThatIsCutOffIsUnreadyUntilItIsPromoted(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 0).up()
@@ -392,14 +417,17 @@ func TestAPromotedReplicaFencesATwinThatItWasNeverToldOf(t *testing.T) {
 // Its old machine could answer the other voter's survey, if that lost its disk, and no third would contradict it.
 func TestAVoterOfTwoMovesOnlyOnItsOperatorsWord(t *testing.T) {
 	t.Parallel()
-	for _, empty := range []bool{false, true} {
+	for _, test := range []struct{ empty, thirdIsBack bool }{{false, false}, {true, false}, {false, true}} {
 		c := newCluster(t, 3, 0).up()
 		c.kill(c.replicas[2])
 		c.pass(demotion)
 		c.pay(1)
 		h := c.replicas[0]
-		if c.kill(h); empty {
+		if c.kill(h); test.empty {
 			h.disk = memdisk.New()
+		}
+		if test.thirdIsBack {
+			c.start(c.replicas[2])
 		}
 		h.place = "elsewhere"
 		c.start(h)

@@ -68,6 +68,10 @@ func TestAReplicaCatchesUpOverASlowLine(t *testing.T) {
 func TestAReplicaOnASlowLineIsNotSentItsCopyAgain(t *testing.T) {
 	c, h := behindOnALine(t, Options{}, 300, 125_000)
 	c.await("it catches up", 20*time.Second, h.serving)
+	c.pass(10 * time.Second)
+	if size := h.replica.log.Size(); h.carried > size*11/10 {
+		t.Errorf("its log has %d bytes, and it was sent %d", size, h.carried)
+	}
 }
 
 // The transfers come all at once, so one entry holds a whole chunk of them.
