@@ -93,6 +93,10 @@ A choice took 3.8 ms over HTTP, and a read of an account 1.5 to 1.8 ms, at each 
 | `TestRowsOutliveCheckpointsSnapshotsAndPowerCuts`, `TestAPastTermFillsNoSlotAndStillSettles` | The ledger's side, with old and empty disks. |
 | `TestEveryChoiceOutlivesAnUpgradeThatIsKilledAgainAndAgain`, `TestTheUnrecordedHistoryIsFixedOnceAtTheUpgrade` | The upgrade. `lab/upgrade` does it on real folders of both releases. |
 
+We planted six faults to see whether these bite. Three got through: a spare bank that is not cleared, unsaved rows that outlive a snapshot, and an inherited offer that is judged by the present choice.
+`TestASnapshotReplacesEveryRow` and `TestAnOfferThatWasAcceptedUnaskedStaysSoThoughItsCustomerChoosesAgain` now catch those.
+On real processes, a twin exited with status 3 within 0.1 s of waking, and `amnesia` on `corridor` passed with no breach, at 1,000,000 payments an hour for 90 s.
+
 These went with their mechanisms. The tests of notes of choices (`TestANoteOverrulesOnlyTheChoicesThatCameBeforeIt` and five more, and three in `api`) became the test of a new era and that of the upgrade.
 The tests of marks and rollbacks became `TestOnlyWhatWasListedBeforeRecordsStandsDespiteATheft` and the rows of `TestTheUnrecordedHistoryIsFixedOnceAtTheUpgrade`. The two tests of the anchor have no successor.
 `TestAVoidWaitsToLearnWhetherAnotherProcessHasLived` became the tests of the fence and `TestAnOrderFromBeforeTheTermIsNotRefused`.

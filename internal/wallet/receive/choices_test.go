@@ -187,3 +187,15 @@ func TestALaterProcessGivesTheNotariesTheSameAnswer(t *testing.T) {
 		}
 	}
 }
+
+// The claim is lost with the first process, but its signature may be out, so the customer must not be able to decline.
+func TestAnOfferThatWasAcceptedUnaskedStaysSoThoughItsCustomerChoosesAgain(t *testing.T) {
+	first, e := newCounter(t), universal(5)
+	first.SetAutoAccept("0", true)
+	first.Show(e)
+	first.SetAutoAccept("0", false)
+	c := first.restarted()
+	if c.Show(e); !first.hasAccepted(e) || !c.hasAccepted(e) || len(c.Offers("")) > 0 {
+		t.Errorf("accepted: %v, and then %v, with %d offers listed", first.hasAccepted(e), c.hasAccepted(e), len(c.Offers("")))
+	}
+}
