@@ -90,6 +90,18 @@ Each row is one run. In none was a lost key answered while the wrong disks were 
 
 Before the survey had its rule for a first start, three empty disks founded a new ledger. The connector's head stopped that 3 ms after its first election.
 
+## Tests that went
+
+| With the skips | In their place |
+|---|---|
+| `TestARestoredLedgerSkipsItsCursorsOnceOnEveryReplica`, `TestEveryReplicaKeepsTheRecordOfASkip` | `TestEveryReplicaHasTheSameErasAndHead` |
+| `TestAWalletIsToldOfASkipBeforeItsStreamIsLiveThoughNoCommandComes` | `TestAClientHearsOfAnEraBeforeAnythingInIt` |
+| `TestALedgerSkipsTheCursorsThatItsOperatorGaveUp`, `TestALedgerWhoseMajorityWasReplacedGivesNoCursorOutTwice` | `TestAFalseVouchIsExposedByAHead`, `TestOneBackupMayBeRestoredTwice`: such a ledger no longer goes on without a restore |
+| `TestTheWalletIsNamedOnceAllReplicasCanReadThat` | `TestEscrowsAreCountedAfreshOnceTheWalletIsNamed` |
+| Six tests of a skip beside a replica of an earlier release | None: such a replica cannot link |
+
+`lab/pocket` shows no heads to a replica whose disk a test has swapped without a restore, unless the test sets `Witnessed`. So wallets' tests meet the worst case, in which every witness has forgotten.
+
 ## What remains
 
 - If every member that saw a lost change has lost its heads too, nothing anywhere differs from a ledger that never made it. No design can notice that.

@@ -4,7 +4,7 @@
 - Class: E
 - Takes: a hostile member
 - Found by: the opening review
-- Tests: `TestALedgerFromTheGuideSharesItsRoomAmongCustomers`, `TestTheWalletIsNamedOnceAllReplicasCanReadThat`
+- Tests: `TestALedgerFromTheGuideSharesItsRoomAmongCustomers`, `TestEscrowsAreCountedAfreshOnceTheWalletIsNamed`
 
 **How it showed.** `relay keygen ledger` leaves `customer_owner` empty, and the operator opens each customer's account. One customer could then use the wallet's whole share of the escrows that expire together.
 Escrows that paid customers counted against the connector's share too.

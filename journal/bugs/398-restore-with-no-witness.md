@@ -4,7 +4,7 @@
 - Class: B
 - Takes: an operator's act
 - Found by: a tester of the clients
-- Tests: `TestAStreamResumedByALostCursorGoesOnFromWhereTheErasPart`, `TestARestoredLedgerSkipsItsCursorsOnceOnEveryReplica`
+- Tests: `TestAStreamResumedByALostCursorGoesOnFromWhereTheErasPart`, `TestEveryReplicaHasTheSameErasAndHead`
 
 **How it showed.** As in [bug 391](391-stream-skips-after-a-restore.md), but the wallet's `seen.json` was lost too, or was older than the client's cursor.
 Choices made since the backup are then lost as well ([bug 393](393-restore-resets-choices.md)). No fix is possible for those, since no copy is left.

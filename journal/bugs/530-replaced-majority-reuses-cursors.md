@@ -4,7 +4,7 @@
 - Class: B
 - Takes: an operator's act, after a majority of disks are lost
 - Found by: a tester of the fix of bug 398
-- Tests: `TestALedgerWhoseMajorityWasReplacedGivesNoCursorOutTwice`, `TestALedgerSkipsTheCursorsThatItsOperatorGaveUp`, `TestASkipWaitsForAReplicaOfAnEarlierRelease`
+- Tests: `TestOneBackupMayBeRestoredTwice`, `TestAFalseVouchIsExposedByAHead`
 
 **How it showed.** Two replicas of three lost their disks while the third was 21 payments behind, and were replaced by the guide. Of 31 new payments all were in the history. But only 10 or 11 had a webhook or were in a resumed stream, and a bill did not count what it was paid. It showed in 2 runs of 2 on real processes.
 
@@ -27,3 +27,5 @@ An entry that only the surviving log has commits before the skip, which is bugs 
 
 **The tests.** The first is the case that showed it. The second has four ways to lose payments, each with a power cut before the next payment. All fail without the fix. The third is for mixed releases.
 On real processes, with no restart of the wallet or the connector, the stream and the webhooks told of all 31 payments, and the bill counted what it was paid (one run).
+
+**Since then** skips have been replaced by [eras](../eras.md), and a replica of an earlier release can no longer link. The tests above are those of the replacement.

@@ -4,7 +4,7 @@
 - Class: B
 - Takes: an operator's act, during an upgrade and after a majority of disks are lost
 - Found by: a tester of the fix of bug 530
-- Tests: `TestASkipDoesNotWaitForAReplicaThatCanReadIt`
+- Tests: `TestOneBackupMayBeRestoredTwice`
 
 **How it showed.** A majority of replicas were replaced, and a survivor was of the last release. There was no skip, and a resumed stream told of 11 of 30 new payments, as in [bug 530](530-replaced-majority-reuses-cursors.md). It showed with three replicas and with five, on real processes.
 
@@ -17,3 +17,5 @@
 **What it costs.** Nothing.
 
 **The tests.** The test fails without the fix, and passes with it. If the old replica is the one that leads there is still no skip, which is [bug 664](664-no-skip-beside-an-earlier-release.md).
+
+**Since then** skips have been replaced by [eras](../eras.md), and a replica of an earlier release can no longer link. The tests above are those of the replacement.

@@ -4,7 +4,7 @@
 - Class: B
 - Takes: an operator's act, twice, after a wrong clock and with the wallet's disk lost
 - Found by: the developer of the fix of bug 665
-- Tests: `TestAStreamResumedByACursorBeyondTheLedgersMissesNothing`, `TestEveryReplicaKeepsTheRecordOfASkip`, `TestAReaderGetsEveryChangeThatItMayLackOnceFromAnyCursor`
+- Tests: `TestAStreamResumedByACursorBeyondTheLedgersMissesNothing`, `TestEveryReplicaHasTheSameErasAndHead`, `TestAReaderGetsEveryChangeThatItMayLackOnceFromAnyCursor`
 
 **How it showed.** A client has a cursor from a lost history that had skipped by a wrong clock ([bug 561](561-restore-by-a-wrong-clock.md)). The ledger settles some payments, and then skips to beyond that cursor.
 A stream that was only then resumed told of what followed the skip, and not of those payments. It showed in the test, with a made-up cursor.

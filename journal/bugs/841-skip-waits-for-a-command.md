@@ -4,7 +4,7 @@
 - Class: A
 - Takes: an operator's act
 - Found by: the developer of the fix of bug 794, and a tester of the core
-- Tests: `TestAWalletIsToldOfASkipBeforeItsStreamIsLiveThoughNoCommandComes`
+- Tests: `TestAClientHearsOfAnEraBeforeAnythingInIt`
 
 **How it showed.** Three replicas were restored while their wallet kept running. Two seconds after they were ready, the wallet had heard of no skip.
 So the first repeats would have had the lost payments' IDs unasked, which is [bug 791](791-repeat-settled-by-a-lost-verdict.md). In the developer's runs the connector passed them on all the same.
@@ -29,3 +29,5 @@ A tester of the core independently showed the harm, on real processes. Three rep
 A wallet that keeps running, and knows of no skip in the last hour, does not wait for its stream. An order that it takes while the ledger is down goes ahead with the original terms. So restart the wallet, as the guide says.
 
 **The test.** It fails without the fix, after a restore and after two disks of three are replaced.
+
+**Since then** skips have been replaced by [eras](../eras.md), and a replica of an earlier release can no longer link. The tests above are those of the replacement.

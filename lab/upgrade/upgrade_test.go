@@ -41,6 +41,28 @@ func TestAnUpgradeKeepsEverything(t *testing.T) {
 	})
 }
 
+// Two ledgers are restored from the folders that the old release left, and so lose nothing.
+func TestABackupOfAnEarlierReleaseCanBeRestored(t *testing.T) {
+	slow.Test(t)
+	eachFixture(t, func(t *testing.T, archive string) {
+		u := open(t, archive, 10*time.Second, func(u *user) {
+			for _, ledger := range []string{"kenya", "europe"} {
+				args := []string{"ledger", "restore", u.Path(ledger+"/0", local.ConfigFile)}
+				for _, name := range u.Directory.Ledger(ledger).Replicas {
+					args = append(args, u.Path(name, "backup"))
+					check(os.Rename(u.Path(name, local.DataFolder), u.Path(name, "backup")))
+				}
+				t.Log(run(t, u.Executable, u.Dir, args...))
+			}
+		})
+		// A new era suspends grants and automatic acceptance, so those read otherwise.
+		u.readsAreUnchanged(func(r read) bool {
+			return r.Account != "" && regexp.MustCompile(`/(history|statement|payments/.*)$`).MatchString(r.URL)
+		})
+		u.ends("held-halfway/atomic", client.Paid)
+	})
+}
+
 func TestAnUpgradeLongAfterTheStopSettlesWhatWasHeld(t *testing.T) {
 	slow.Test(t)
 	eachFixture(t, func(t *testing.T, archive string) {
@@ -74,7 +96,7 @@ func (u *user) confirmGrants() {
 }
 
 // open follows the changelog's steps, some time after a fixture was stopped.
-func open(t *testing.T, archive string, after time.Duration) *user {
+func open(t *testing.T, archive string, after time.Duration, first ...func(*user)) *user {
 	dir := t.TempDir()
 	u := &user{T: t, record: unpack(archive, dir), Network: must(local.Open(dir))}
 	holdPorts(t, u.Port)
@@ -87,6 +109,9 @@ func open(t *testing.T, archive string, after time.Duration) *user {
 		}
 		run(t, u.Executable, dir, "check", path)
 	}
+	for _, step := range first {
+		step(u)
+	}
 	u.shift = time.Until(u.Stopped.Add(after))
 	u.Launch = func(_ string, cmd *exec.Cmd) error {
 		cmd.Env = append(cmd.Env, clockShift+"="+u.shift.String(), "GORACE=atexit_sleep_ms=0")
@@ -98,7 +123,9 @@ func open(t *testing.T, archive string, after time.Duration) *user {
 	if err := u.Up(ctx); err != nil {
 		t.Fatal(err)
 	}
-	u.confirmGrants()
+	if len(first) == 0 {
+		u.confirmGrants()
+	}
 	return u
 }
 
