@@ -90,6 +90,9 @@ Each row is one run. In none was a lost key answered while the wrong disks were 
 
 Before the survey had its rule for a first start, three empty disks founded a new ledger. The connector's head stopped that 3 ms after its first election.
 
+We also broke eight rules on purpose, one at a time: the barrier before a stop, the wait, the signer's check, the abandoned backup, the lift, the reign, the hash and the widened window. The tests caught seven.
+The test of a deposed leader had shown it a cached head that it did have. It now shows one that it lacks, and catches the eighth.
+
 ## Tests that went
 
 | With the skips | In their place |

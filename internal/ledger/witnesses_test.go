@@ -290,9 +290,10 @@ func TestADeposedLeaderDoesNotJudgeItsSuccessorsHead(t *testing.T) {
 	old.cut = true
 	c.await("another leader", time.Minute, func() bool { return c.leader() != old })
 	c.pay(1)
-	head := c.leader().replica.leader.signedHead()
-	if old.replica.leader == nil {
-		t.Fatal("it has already stepped down, so this tests nothing")
+	head := &protocol.SignedHead{Head: c.leader().replica.book.History().Head(), Key: c.leader().key.Public()}
+	head.Signature = c.leader().key.Sign(head.Statement("L"))
+	if old.replica.leader == nil || old.replica.book.History().Has(head.Head) {
+		t.Fatal("it has already stepped down, or has the head, so this tests nothing")
 	}
 	wallet.tell(old, &protocol.Witness{Seen: head.Head, Signed: head})
 	c.pass(100 * ms)
