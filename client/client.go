@@ -87,7 +87,7 @@ func (c *Client) Offers(ctx context.Context) ([]Payment, error) {
 	return call[[]Payment](ctx, c, "GET", "/offers", nil)
 }
 
-// OffersTo lists one account's. A wallet of an earlier release lists all that the token can see.
+// OffersTo lists one account's.
 func (c *Client) OffersTo(ctx context.Context, account string) ([]Payment, error) {
 	return call[[]Payment](ctx, c, "GET", "/offers?account="+url.QueryEscape(account), nil)
 }

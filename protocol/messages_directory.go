@@ -17,7 +17,7 @@ type Compare struct {
 	Names   []string // In ascending order.
 	Serials []uint64
 
-	// Entries with one serial may differ in what they revoke. An earlier release sends neither of these.
+	// Entries with one serial may differ in what they revoke.
 	Revoked Hash     // The digest of the marks.
 	Marks   []uint64 // For each name, of the keys that are revoked. Zero if none is.
 }
@@ -34,7 +34,7 @@ type Directory struct {
 
 func (m *Directory) Code(c *wire.Coder) { c.Fields(wire.List(&m.Admissions), wire.List(&m.Entries)) }
 
-// PageSent follows a page of a long offer, and asks for PageHeard. No earlier release knows either.
+// PageSent follows a page of a long offer, and asks for PageHeard.
 type PageSent struct{ Page uint64 }
 
 func (m *PageSent) Code(c *wire.Coder) { c.Fields(&m.Page) }
