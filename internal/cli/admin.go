@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/http"
 	"syscall"
 	"time"
 
@@ -46,6 +47,7 @@ func adminCommand() *cobra.Command {
 	add("wait", "Wait until a node has caught up", awaitReady)
 	add("reload", "Have a node read its configuration and directory again", reload)
 	add("drained", "Wait until a draining connector has nothing under way", awaitDrained)
+	add("may-stop", "Wait until a notary's committees, or a replica's ledger, can do without it", awaitSpare)
 	add("stop", "Stop a node as SIGTERM does, and wait until it has", stopNode)
 	return group
 }
@@ -128,6 +130,24 @@ func awaitDrained(ctx context.Context, _ string, endpoint *admin.Client) (any, e
 		}
 		return err
 	})
+}
+
+func awaitSpare(ctx context.Context, _ string, endpoint *admin.Client) (any, error) {
+	var why error // The node's last word, which a call that runs out of time must not hide.
+	for {
+		var refusal *admin.Error
+		switch err := endpoint.MayStop(ctx); {
+		case err == nil:
+			return "may stop", nil
+		case errors.As(err, &refusal) && refusal.Code != http.StatusServiceUnavailable:
+			return nil, err
+		case why == nil || ctx.Err() == nil:
+			why = err
+		}
+		if !node.Sleep(ctx, 100*time.Millisecond) {
+			return nil, fmt.Errorf("gave up waiting: %w", why)
+		}
+	}
 }
 
 func stopNode(ctx context.Context, _ string, endpoint *admin.Client) (any, error) {

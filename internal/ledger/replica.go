@@ -19,6 +19,7 @@ import (
 	"example.com/relay/internal/ledger/superblock"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/space"
+	"example.com/relay/internal/standing"
 	"example.com/relay/protocol"
 )
 
@@ -50,6 +51,7 @@ type Replica struct {
 	favoured     []node.Favour
 	strain       node.Strain
 	leap         leapGuard
+	poll         standing.Poll
 	gauge        space.Gauge
 	shortages    space.Shortages // Of the other replicas, and of notaries.
 	stopped      bool
@@ -210,6 +212,10 @@ func (r *Replica) Step(now protocol.Instant, from string, input any) {
 	case node.Down:
 		delete(r.greeted, from)
 		r.forgetClock(from)
+	case *standing.Question:
+		r.answerStanding(from, m)
+	case *standing.Answer:
+		r.poll.Hear(from, m)
 	case *protocol.Hello:
 		r.greeted[from] = true
 		r.announce(from)

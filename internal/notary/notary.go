@@ -13,6 +13,7 @@
 //	limits              how fast each sender may make work
 //	rollcall            finding the seats that its disk has forgotten
 //	stale               finding the notaries that its disk has forgotten
+//	standing            whether its committees can do without it
 //	rejoin, checkpoint  coming back
 //	unfilled            never beginning a log again
 //	fork                keeping to one branch, should the log ever fork
@@ -40,6 +41,7 @@ import (
 	"example.com/relay/internal/notary/store"
 	"example.com/relay/internal/notary/tally"
 	"example.com/relay/internal/space"
+	"example.com/relay/internal/standing"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -74,6 +76,7 @@ type Notary struct {
 	seats    []*seat
 	roll     rollCall
 	stale    *staleness // Nil unless it has lost the directory that it had.
+	poll     standing.Poll
 	pledges  []*pledge
 	seating  seating
 	watchers []string // Of charters.
@@ -151,6 +154,10 @@ func (n *Notary) Step(now protocol.Instant, from string, input any) {
 		for _, then := range done {
 			then()
 		}
+	case *standing.Question:
+		n.answerStanding(from, m)
+	case *standing.Answer:
+		n.poll.Hear(from, m)
 	case *protocol.WatchCharters:
 		n.watchCharters(from)
 	case *protocol.Charters:

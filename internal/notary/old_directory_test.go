@@ -2,15 +2,17 @@ package notary_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/directory"
 	"example.com/relay/internal/node"
-	"example.com/relay/lab/bugs"
+	"example.com/relay/internal/standing"
 	"example.com/relay/lab/memstore"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 // restartWithout restarts n0 with a directory that lacks some notaries, and may have their expulsions. The log stands still.
@@ -105,8 +107,8 @@ func TestAWipedNotaryWaitsForItsDirectoryToBeConfirmed(t *testing.T) {
 		ready               bool
 	}{
 		"the only notary that it knows is silent":   {unknown: []string{"n2", "n3"}},
-		"the only notary that it knows confirms":    {unknown: []string{"n2", "n3"}, confirming: []string{"n1"}, ready: true},
-		"it knows no notary, and a ledger confirms": {unknown: []string{"n1", "n2", "n3"}, confirming: []string{"ledger"}, ready: true},
+		"the only notary that it knows confirms":    {unknown: []string{"n2", "n3"}, confirming: []string{"n1"}},
+		"it knows no notary, and a ledger confirms": {unknown: []string{"n1", "n2", "n3"}, confirming: []string{"ledger"}},
 		"two notaries list firms that it lacks":     {confirming: []string{"n1", "ledger"}},
 		"one notary does, and may be lying":         {confirming: []string{"n1", "n2"}, ready: true},
 	} {
@@ -130,12 +132,65 @@ func TestAWipedNotaryWaitsForItsDirectoryToBeConfirmed(t *testing.T) {
 
 // The ledger has lost its disk too, and has the same old file. Nobody else can be reached.
 func TestAWipedNotaryIsNotMisledByAMemberThatKnowsNoMore(t *testing.T) {
-	bugs.Open(t, 730, bugs.Always)
 	m := newModel(t, 4)
 	m.restartWithout(memstore.New(), false, "n1", "n2", "n3")
 	m.members[0].core.DoubtDirectory(func() error { return nil })
 	m.members[0].inbox = []input{{"ledger", node.Covered{}}}
 	if m.readyWithin(3 * time.Second) {
 		t.Error("it has forgotten its seat, and says that it is ready")
+	}
+}
+
+// mayStop has a member ask its peers, and gives them time to answer.
+func (m *model) mayStop(i int) error {
+	m.starts++
+	m.members[i].core.AskPeers(protocol.Digest("poll", &m.starts))
+	m.run(300 * time.Millisecond)
+	return m.members[i].core.MayStop()
+}
+
+// n0's disk and file are older than the committee, so nothing that it has can tell it of its seat.
+func TestTheNextNotaryMayNotStopWhileOneHasForgottenItsSeat(t *testing.T) {
+	m := newModel(t, 4)
+	if err := m.mayStop(1); err != nil {
+		t.Fatalf("in a sound committee: %v", err)
+	}
+	m.restartWithout(memstore.New(), false, "n1", "n2", "n3")
+	if !m.readyWithin(time.Second) {
+		t.Fatal("n0 knows that it is not ready, which is not the case that was meant")
+	}
+	if err := m.mayStop(1); err == nil || !strings.HasSuffix(err.Error(), ": n0") {
+		t.Errorf("while n0 has no seat, n1 says: %v", err)
+	}
+	m.kill(0)
+	m.start(0, memstore.New())
+	m.run(time.Second)
+	if err := m.mayStop(1); err == nil {
+		t.Error("n1 may stop while n0 has its seat, and has not caught up")
+	}
+	m.stalled = false
+	m.run(2 * time.Second)
+	if err := m.mayStop(1); err != nil {
+		t.Errorf("once n0 has caught up: %v", err)
+	}
+}
+
+func TestANotaryMayStopOnlyIfAQuorumIsLeft(t *testing.T) {
+	m := newModel(t, 7)
+	var earlier []input
+	m.tamper = func(from, _ string, message wire.Value) wire.Value {
+		if _, ok := message.(*standing.Answer); ok {
+			earlier = append(earlier, input{from, message})
+		}
+		return message
+	}
+	m.kill(6)
+	if err := m.mayStop(0); err != nil {
+		t.Errorf("with five others up: %v", err)
+	}
+	m.kill(5)
+	m.members[0].inbox = append(m.members[0].inbox, earlier...) // They come again, after the next question.
+	if m.mayStop(0) == nil {
+		t.Error("it may stop with four others up")
 	}
 }

@@ -50,6 +50,19 @@ func Run(ctx context.Context, c *config.Node, w node.World) error {
 	return run(ctx, c, w, dir)
 }
 
+// RunOnCurrentDirectory is Run, with an operator's word that the directory's file lists every notary.
+func RunOnCurrentDirectory(ctx context.Context, c *config.Node, w node.World) error {
+	if err := c.Remember(w.Disk); err != nil {
+		return fmt.Errorf("keeping the directory: %w", err)
+	}
+	if err := w.Disk.Remove(w.Disk.PathJoin(c.Resolve(c.Data), staleMark)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	vouched := *c
+	vouched.Remembered = c.Network.Signed
+	return Run(ctx, &vouched, w)
+}
+
 func alonePath(c *config.Node, w node.World) string {
 	return w.Disk.PathJoin(c.Resolve(c.Data), aloneMark)
 }

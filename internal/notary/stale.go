@@ -14,13 +14,17 @@ import (
 // and the operator's file may be older than all of a committee's other members. So such a notary is not ready until
 // its peers have confirmed that they list no firm which it lacks.
 
-// askAtOnce is how many members it asks in each round of chores, if it knows too few notaries.
-const askAtOnce = 8
+const (
+	// minConfirmers is how many other notaries must confirm it. One alone may lie, or know no more than this one. Two are
+	// what is left of any committee that can survive a lost disk, if one more member is down.
+	minConfirmers = 2
+	// askAtOnce is how many members it asks in each round of chores, if it knows too few notaries.
+	askAtOnce = 8
+)
 
 // staleness is what a notary that has lost its directory has learned of the one that it has.
 type staleness struct {
-	covered map[string]bool     // The members that have listed no firm which it lacks,
-	since   protocol.Instant    // and when the first did.
+	covered map[string]bool     // The members that have listed no firm which it lacks.
 	asked   int                 // A place among the members.
 	kept    *directory.Register // What a restart would begin with.
 	confirm func() error
@@ -36,28 +40,23 @@ func (n *Notary) DoubtDirectory(confirm func() error) {
 }
 
 func (n *Notary) covered(member string) {
-	if n.stale == nil {
-		return
+	if n.stale != nil {
+		n.stale.covered[member] = true
 	}
-	if len(n.stale.covered) == 0 {
-		n.stale.since = n.clock
-	}
-	n.stale.covered[member] = true
 }
 
-// uncovered returns the other notaries that may know of more firms, and whether there are more in all than it may do without.
-func (n *Notary) uncovered() (names []string, enough bool) {
-	others := 0
+// uncovered returns the other notaries that may know of more firms, and counts those that do not.
+func (n *Notary) uncovered() (names []string, confirmers int) {
 	for _, m := range n.network.Members {
-		if m.Role != config.Notary || m.Name == n.name {
-			continue
-		}
-		others++
-		if !n.stale.covered[m.Name] {
+		switch {
+		case m.Role != config.Notary || m.Name == n.name:
+		case n.stale.covered[m.Name]:
+			confirmers++
+		default:
 			names = append(names, m.Name)
 		}
 	}
-	return names, others > n.roll.maxSilent
+	return names, confirmers
 }
 
 // unconfirmed says why the directory may lack some notaries, or is nil.
@@ -65,21 +64,17 @@ func (n *Notary) unconfirmed() error {
 	if n.stale == nil {
 		return nil
 	}
-	uncovered, enough := n.uncovered()
-	switch {
+	switch uncovered, confirmers := n.uncovered(); {
 	case !n.doesWithout(uncovered):
 		return fmt.Errorf("it may have forgotten a seat, and its directory may lack notaries that are known to %s", strings.Join(uncovered, ", "))
-	case enough:
-		return nil
-	case len(n.stale.covered) == 0:
-		return errors.New("its data folder is new, and no other member has confirmed its directory: if others are running, give it a current directory file and reload")
-	case n.clock.Sub(n.stale.since) < rollPatience: // The first to answer may know no more than this one.
-		return errors.New("its data folder is new, and it is waiting for other members to confirm its directory")
+	case confirmers < minConfirmers:
+		return errors.New("its data folder is new, and too few other notaries have confirmed its directory: " +
+			"give it a current directory file and reload, or if it has one, restart it with --directory-is-current")
 	}
 	return nil
 }
 
-// confirmDirectory is a chore. With too few notaries to ask, it calls members of every kind. They
+// confirmDirectory is a chore. Until enough notaries have confirmed it, it calls members of every kind. They
 // do not answer the call, but whoever hears from a peer compares directories with it.
 func (n *Notary) confirmDirectory() {
 	s := n.stale
@@ -91,7 +86,7 @@ func (n *Notary) confirmDirectory() {
 		n.out.Do(func() (any, error) { return directoryConfirmed{}, s.confirm() })
 		return
 	}
-	if _, enough := n.uncovered(); enough {
+	if _, confirmers := n.uncovered(); confirmers >= minConfirmers {
 		return
 	}
 	members := n.network.Members

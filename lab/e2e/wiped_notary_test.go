@@ -44,13 +44,17 @@ func TestAWipedNotaryWithAnOldFileIsReadyOnlyWithItsSeat(test *testing.T) {
 		n.Kill("N0")
 		t.check(n.Start("N0"))
 		t.await("relay admin status "+settings, `"seats"`)
-		t.expect(1, "relay admin wait --timeout 2500ms "+settings, "no other member has confirmed its directory")
+		t.expect(1, "relay admin wait --timeout 2500ms "+settings, "too few other notaries have confirmed its directory")
 	}
 	for _, name := range others {
 		t.check(n.Start(name))
 	}
 	t.run("relay admin wait " + settings)
 	t.run("relay admin status "+settings, `"caught_up": true`)
+
+	t.await("relay admin may-stop relay-net/nodes/N1/node.toml", "may stop")
+	n.Kill("N0")
+	t.expect(1, "relay admin may-stop --timeout 5s relay-net/nodes/N1/node.toml", "have not caught up: N0")
 }
 
 func TestANetworksOnlyNotaryIsReadyBeforeAnybodyElseRuns(test *testing.T) {
@@ -60,6 +64,17 @@ func TestANetworksOnlyNotaryIsReadyBeforeAnybodyElseRuns(test *testing.T) {
 	t.run("sed -i.bak '/^.admin/,/^.notary/s/^listen = .*/listen = \"" + loopback.Address(t) + "\"/' solo/node.toml")
 	for range 2 {
 		notary := t.start("relay notary solo/node.toml", "")
+		t.run("relay admin wait solo/node.toml")
+		notary.stop(os.Kill)
+	}
+
+	// Once it has lost its folder, it cannot know that it is the only one. Its operator's word is needed once.
+	t.run("rm -r solo/data")
+	notary := t.start("relay notary solo/node.toml", "")
+	t.await("relay admin status solo/node.toml", "--directory-is-current")
+	notary.stop(os.Kill)
+	for _, flag := range []string{"--directory-is-current", ""} {
+		notary := t.start("relay notary solo/node.toml "+flag, "")
 		t.run("relay admin wait solo/node.toml")
 		notary.stop(os.Kill)
 	}

@@ -1,0 +1,38 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+
+	"example.com/relay/internal/standing"
+	"example.com/relay/protocol"
+)
+
+// AskPeers asks the other replicas whether they are ready, for MayStop.
+func (r *Replica) AskPeers(poll protocol.Hash) {
+	r.poll.Begin(poll)
+	r.poll.Ask(&r.out, protocol.CommitteeID{}, r.otherVoters())
+}
+
+// MayStop says why the ledger could not do without this replica, by the answers since AskPeers, or is nil.
+// A majority must be left, and a replica rejoins only once all the others that vote have answered it.
+func (r *Replica) MayStop() error {
+	if err := r.Unready(); err != nil {
+		return fmt.Errorf("only a node that is ready can tell: %w", err)
+	}
+	others := r.otherVoters()
+	if err := r.poll.Short(protocol.CommitteeID{}, others, max(len(others), len(r.ledger.Replicas)/2+1)); err != nil {
+		return fmt.Errorf("ledger %s %w", r.ledger.ID, err)
+	}
+	return nil
+}
+
+func (r *Replica) answerStanding(from string, m *standing.Question) {
+	if slices.Contains(r.ledger.Replicas, from) {
+		r.out.Send(from, &standing.Answer{Question: *m, CaughtUp: r.Unready() == nil})
+	}
+}
+
+func (r *Replica) otherVoters() []string {
+	return slices.DeleteFunc(r.group.Voters(), func(name string) bool { return name == r.name })
+}

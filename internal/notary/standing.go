@@ -1,0 +1,54 @@
+package notary
+
+import (
+	"fmt"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/standing"
+	"example.com/relay/protocol"
+)
+
+// AskPeers asks the other members of each committee whether they have caught up with it, for MayStop.
+func (n *Notary) AskPeers(poll protocol.Hash) {
+	n.poll.Begin(poll)
+	for _, s := range n.seats {
+		n.poll.Ask(&n.out, s.id, s.others())
+	}
+}
+
+// MayStop says which committee could not do without this notary, by the answers since AskPeers, or is nil.
+func (n *Notary) MayStop() error {
+	if err := n.Unready(); err != nil {
+		return fmt.Errorf("only a node that is ready can tell: %w", err)
+	}
+	for _, s := range n.seats {
+		if s.abandoned() {
+			continue
+		}
+		others, needed := s.others(), s.committee.Quorum()
+		if s.charter.Until <= n.now { // It takes no more payments, and those that have left it will never be back.
+			needed = min(needed, len(others))
+		}
+		if err := n.poll.Short(s.id, others, needed); err != nil {
+			return fmt.Errorf("committee %.8s %w", s.id, err)
+		}
+	}
+	return nil
+}
+
+func (n *Notary) answerStanding(from string, m *standing.Question) {
+	if n.network.Is(from, config.Notary) {
+		s := n.seat(m.Group)
+		n.out.Send(from, &standing.Answer{Question: *m, CaughtUp: s != nil && s.observing()})
+	}
+}
+
+// others names the other members that are still in the directory.
+func (s *seat) others() (names []string) {
+	for member, name := range s.names {
+		if member != s.me && name != "" {
+			names = append(names, name)
+		}
+	}
+	return names
+}
