@@ -90,7 +90,7 @@ no peers that call it, and takes only the operator's.`,
 	flags.BoolVar(&s.replace, "replace", false, "take the place of a node whose files are lost, and revoke its keys")
 	flags.StringVar(&s.node, "config", "", aboutConfig)
 	flags.StringSliceVar(&s.trust, "trust", nil,
-		"the `notaries` that a wallet or connector trusts; their identities are copied from the directory")
+		"the `notaries` that a wallet or connector trusts, or that a lone replica asks for the time; their identities are copied from the directory")
 	flags.IntVar(&s.f, "f", config.DefaultF, aboutF)
 	flags.StringVar(&s.asset, "asset", "", "the ledger's currency, such as KES")
 	flags.IntVar(&s.scale, "scale", 2, "the ledger's decimal places")
@@ -135,7 +135,7 @@ func (s *starter) plan(kind, name string, network *config.Directory) (err error)
 	if kind != "operator" {
 		err = s.place()
 	}
-	if err == nil && (kind == "connector" || kind == "wallet") {
+	if err == nil && (kind == "connector" || kind == "wallet" || kind == "ledger" && len(s.trust) > 0) {
 		s.file.Trust, err = network.Pin(s.f, s.trust)
 	}
 	return errors.Join(err, s.locate())

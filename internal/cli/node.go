@@ -41,7 +41,7 @@ func nodeCommands() []*cobra.Command {
 		}, variant{
 			// It is off because a false word gives the ledger a wrong time. See journal/bugs/243-lone-start-ahead.md.
 			Flag: "clock-is-right", Role: config.Replica, Run: ledger.RunWith(ledger.Options{ClockIsRight: true}),
-			Usage: "give your word that a lone replica's clock is right, whatever its callers' clocks or its log say",
+			Usage: "give your word that a lone replica's clock is right, whatever other clocks or its log say",
 		})),
 		nodeCommand(config.Notary, "Run a notary", variant{
 			// It is off because a false word makes a notary ready while it has forgotten a seat. Give it for one start, in a

@@ -34,7 +34,7 @@ type File struct {
 
 	Log       Log                `toml:"log"`
 	Admin     *Admin             `toml:"admin,omitempty" comment:"Health, status, metrics and reloading, for this node's operator."`
-	Trust     *Trust             `toml:"trust,omitempty" comment:"The notaries that this firm will lock money under."`
+	Trust     *Trust             `toml:"trust,omitempty" comment:"The notaries that this firm will lock money under. A ledger's only replica asks them for the time."`
 	Ledger    *LedgerSettings    `toml:"ledger,omitempty"`
 	Notary    *NotarySettings    `toml:"notary,omitempty"`
 	Connector *ConnectorSettings `toml:"connector,omitempty"`

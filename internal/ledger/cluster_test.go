@@ -36,6 +36,7 @@ const (
 )
 
 type cluster struct {
+	trust     *config.Trust // The replicas'.
 	t         testing.TB
 	random    *rand.Rand
 	now       protocol.Instant
@@ -74,6 +75,7 @@ type host struct {
 	slowDisk time.Duration
 	line     int    // If set, each link to it carries so many bytes a second.
 	carried  int    // How many bytes those links have carried.
+	mute     bool   // As a notary, it tells no time.
 	place    string // Its machine and folder.
 }
 
@@ -185,7 +187,7 @@ func (c *cluster) open(h *host, o Options) (*Replica, error) {
 	if h.wrap != nil {
 		disk = h.wrap(disk)
 	}
-	file := config.File{Name: h.name, Data: h.data, Ledger: new(c.genesis)}
+	file := config.File{Name: h.name, Data: h.data, Ledger: new(c.genesis), Trust: c.trust}
 	return Open(&config.Node{File: file, Key: h.key, Network: c.directory}, disk, o)
 }
 
@@ -291,6 +293,9 @@ func (c *cluster) link(from, to *host) *wireLink {
 }
 
 func (c *cluster) send(from, to *host, m wire.Value) {
+	if c.tellTime(from, to, m) {
+		return
+	}
 	if to.core == nil {
 		if l := c.link(from, to); !l.dialing {
 			l.dialing = true

@@ -119,7 +119,7 @@ func TestASecondRestoreSkipsFurtherThoughTheLogsTimeIsAhead(t *testing.T) {
 	t.Parallel()
 	for name, restoredAhead := range map[string]bool{"by the right clock": false, "after one by the wrong clock": true} {
 		t.Run(name, func(t *testing.T) {
-			c := newCluster(t, 1, 0).up()
+			c := loneWithoutNotaries(t)
 			h := c.replicas[0]
 			c.pay(1)
 			c.setClocks(year)
@@ -146,7 +146,7 @@ func TestASecondRestoreSkipsFurtherThoughTheLogsTimeIsAhead(t *testing.T) {
 // It is beyond the window that the second restore declares, so the ledger stops, and the way out is to restore that.
 func TestARestoreSkipsWhatFollowedARestoreByAWrongClock(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 1, 0).up()
+	c := loneWithoutNotaries(t)
 	c.pay(1)
 	backup := c.replicas[0].backUp()
 	c.setClocks(year)

@@ -14,8 +14,11 @@ import (
 
 // The time in the log does not go back, so a clock that is ahead costs an outage as long as its error. A lone replica has
 // no peer's clock to ask. So it does not lead with a time that it cannot account for, by its log and its machine's uptime,
-// until most of its callers' clocks have reached that time, or it has lasted. It cannot go on with the old time
-// meanwhile: after a real pause that would make late claims timely.
+// until notaries have confirmed it (timekeepers.go). It cannot go on with the old time meanwhile: after a real pause
+// that would make late claims timely.
+//
+// In a network with no notaries it has only its callers' clocks, and waits until most of them have reached its time,
+// or that has lasted. The constants are for that.
 const (
 	// maxLeap is believed at once. It is longer than any pause that a ledger's bounds should allow for.
 	maxLeap = time.Minute
@@ -44,7 +47,9 @@ type leapGuard struct {
 }
 
 type leapDoubt struct {
-	lasted  time.Duration
+	lasted   time.Duration
+	notaries map[string]protocol.Instant // What their clocks last said.
+
 	reached protocol.Instant // By most of the callers' clocks, at the last tick. Only the rest of the leap is in doubt.
 	// What the callers' clocks last said: those of the wallet and the holders of accounts, and the rest.
 	parties, others map[string]protocol.Instant
@@ -66,7 +71,9 @@ func (r *Replica) trustsClock() bool {
 	}
 	g.believed = max(g.believed, r.book.Now())
 	limit := g.believed.Add(maxLeap)
-	if d := g.doubt; d != nil {
+	if r.timekeepers.any {
+		limit = g.believed.Add(r.clockSlack())
+	} else if d := g.doubt; d != nil {
 		margin := maxLeap
 		if !r.payeeObjects() {
 			margin = max(maxLeap, leapRatio*d.lasted)
@@ -77,6 +84,7 @@ func (r *Replica) trustsClock() bool {
 	case g.vouched, !g.started && r.book.Now() == 0, r.clock <= limit:
 		g.believe(r.clock)
 	case g.doubt == nil:
+		r.askTimekeepers()
 		g.doubt = &leapDoubt{parties: map[string]protocol.Instant{}, others: map[string]protocol.Instant{}}
 	}
 	return g.doubt == nil && !r.group.Saving()
@@ -101,6 +109,10 @@ func (r *Replica) tickLeap(passed time.Duration) {
 	g := &r.leap
 	g.believed = g.believed.Add(cmp.Or(passed, TickEvery))
 	d := g.doubt
+	if d != nil && r.timekeepers.any {
+		r.tickTimekeepers(d)
+		return
+	}
 	if d == nil || r.clock <= g.believed.Add(maxLeap) {
 		return
 	}
@@ -222,6 +234,10 @@ func (d *leapDoubt) count() protocol.Instant {
 
 func (r *Replica) hearClock(from string, clock protocol.Instant) {
 	d := r.leap.doubt
+	if d != nil && r.timekeepers.any {
+		r.hearTimekeeper(d, from, clock)
+		return
+	}
 	if d == nil {
 		return
 	}
@@ -248,5 +264,13 @@ func (r *Replica) forgetClock(caller string) {
 	delete(d.others, caller)
 }
 
-// disputed reports whether the doubt keeps a caller waiting. With none in touch, the first to come will settle it.
-func (g *leapGuard) disputed() bool { return g.doubt != nil && g.doubt.disputed }
+// clockDoubt says why the clock keeps callers waiting, or is nil. With no notary and no caller in touch, the first to come will settle it.
+func (r *Replica) clockDoubt() error {
+	switch d := r.leap.doubt; {
+	case d != nil && r.timekeepers.any:
+		return errUnconfirmedTime
+	case d != nil && d.disputed:
+		return errLeap
+	}
+	return nil
+}

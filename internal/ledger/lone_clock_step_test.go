@@ -3,14 +3,26 @@ package ledger
 import (
 	"errors"
 	"log/slog"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"example.com/relay/internal/config"
 	"example.com/relay/internal/node"
 	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
+
+// loneWithoutNotaries starts a replica that has only its callers' clocks to go by.
+func loneWithoutNotaries(t *testing.T) *cluster {
+	c := newCluster(t, 1, 0)
+	c.directory.Members = slices.DeleteFunc(c.directory.Members, func(m config.Member) bool { return m.Role == config.Notary })
+	c.directory = &config.Directory{Format: config.Format, Members: c.directory.Members, Ledgers: c.directory.Ledgers}
+	c.directory.Ledgers[0].Replicas = nil
+	must(t, c.directory.Index())
+	return c.up()
+}
 
 // One clock is a year ahead for a second, and is then put right. A restart follows, as an operator would try one.
 // Ten minutes later the ledger must take payments again.
@@ -42,7 +54,7 @@ func TestALedgerOutlivesOneSecondOfABadClock(t *testing.T) {
 
 func TestALoneReplicaBelievesALeapThatLasts(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 1, 0).up()
+	c := loneWithoutNotaries(t)
 	h, p := c.leader(), escrow(protocol.Universal, slot("1", 1), "carol", c.now.Add(time.Minute))
 	c.member("wallet").ok(p)
 	c.hosts["wallet"].skew = -10 * time.Minute // So that nobody bears the leap out.
@@ -63,7 +75,7 @@ func TestALoneReplicaBelievesALeapThatLasts(t *testing.T) {
 
 // pausedFor pauses a lone replica, and reports whether it serves a second later. Its machine may have counted the pause.
 func pausedFor(t *testing.T, pause time.Duration, counted bool) error {
-	c := newCluster(t, 1, 0).up()
+	c := loneWithoutNotaries(t)
 	h := c.leader()
 	h.paused = c.now.Add(pause)
 	c.pass(pause)
@@ -85,7 +97,7 @@ func TestALoneReplicaDoesNotBlameItsClockForAPause(t *testing.T) {
 	var log strings.Builder
 	defer slog.SetDefault(slog.Default())
 	slog.SetDefault(slog.New(slog.NewTextHandler(&log, nil)))
-	c := newCluster(t, 1, 0).up()
+	c := loneWithoutNotaries(t)
 	c.now = c.now.Add(time.Hour)
 	c.round(c.replicas[0], "", nil)
 	c.round(c.replicas[0], "", node.Tick{Passed: time.Hour})
@@ -104,7 +116,7 @@ func TestALoneReplicaServesAtOnceAfterAPauseThatItsMachineMissed(t *testing.T) {
 
 func TestALoneReplicaDoesNotDoubtAClockThatWasBehindAndIsPutRight(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 1, 0).up()
+	c := loneWithoutNotaries(t)
 	h := c.leader()
 	h.skew = -365 * 24 * time.Hour
 	c.pass(5 * time.Minute)
@@ -117,7 +129,7 @@ func TestALoneReplicaDoesNotDoubtAClockThatWasBehindAndIsPutRight(t *testing.T) 
 
 func TestALoneReplicaOutlivesAStartWithItsClockAhead(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 1, 0).up()
+	c := loneWithoutNotaries(t)
 	c.pay(1)
 	h := c.leader()
 	h.skew = 365 * 24 * time.Hour
@@ -131,7 +143,7 @@ func TestALoneReplicaOutlivesAStartWithItsClockAhead(t *testing.T) {
 
 func TestALoneReplicasCallersBearOutAPauseThatItsMachineMissed(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 1, 0).up()
+	c := loneWithoutNotaries(t)
 	h, p := c.leader(), escrow(protocol.Universal, slot("1", 1), "carol", c.now.Add(time.Minute))
 	c.member("wallet").ok(p)
 	for _, liar := range []string{"mallory", "standby", colluders[0]} {
@@ -153,7 +165,7 @@ func TestALoneReplicasCallersBearOutAPauseThatItsMachineMissed(t *testing.T) {
 
 func TestOneCallerThatSharesALoneReplicasBadClockDoesNotBearItOut(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 1, 0).up()
+	c := loneWithoutNotaries(t)
 	h := c.leader()
 	c.member("carol")
 	c.pay(1)
@@ -165,7 +177,7 @@ func TestOneCallerThatSharesALoneReplicasBadClockDoesNotBearItOut(t *testing.T) 
 
 func TestAnOperatorsCommandDoesNotBearOutALoneReplicasBadClock(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 1, 0).up()
+	c := loneWithoutNotaries(t)
 	h := c.leader()
 	c.member("carol")
 	c.pay(1)
@@ -180,7 +192,7 @@ func TestAnOperatorsCommandDoesNotBearOutALoneReplicasBadClock(t *testing.T) {
 func TestALoneReplicaStartsPromptlyAfterALongTimeDown(t *testing.T) {
 	t.Parallel()
 	for _, witness := range []string{"its wallet", "its operator"} {
-		c := newCluster(t, 1, 0).up()
+		c := loneWithoutNotaries(t)
 		c.pay(1)
 		h, wallet := c.leader(), c.hosts["wallet"]
 		c.kill(wallet)
@@ -201,7 +213,7 @@ func TestALoneReplicaStartsPromptlyAfterALongTimeDown(t *testing.T) {
 func TestAnOperatorCanSetALoneReplicasTimeBack(t *testing.T) {
 	t.Parallel()
 	for _, cutAfter := range []time.Duration{0, ms, 2 * ms, 3 * ms, 4 * ms, time.Second} {
-		c := newCluster(t, 1, 0).up()
+		c := loneWithoutNotaries(t)
 		h, wallet := c.leader(), c.member("wallet")
 		c.pay(1)
 		h.skew, wallet.host.skew = 365*24*time.Hour, 365*24*time.Hour
@@ -231,7 +243,7 @@ func TestALoneReplicaHearsItsConnectorBeforeItBelievesItsWallet(t *testing.T) {
 		owed    bool
 	}{"it must make a link from afar": {600 * ms, false}, "it is down, and has an escrow to claim": {20 * time.Second, true}} {
 		t.Run(name, func(t *testing.T) {
-			c := newCluster(t, 1, 0).up()
+			c := loneWithoutNotaries(t)
 			h, carol := c.leader(), c.member("carol")
 			p := escrow(protocol.Universal, slot("1", "held"), "carol", c.now.Add(time.Hour))
 			if c.pay(1); test.owed {
@@ -253,7 +265,7 @@ func TestALoneReplicaHearsItsConnectorBeforeItBelievesItsWallet(t *testing.T) {
 
 func TestALoneReplicaWaitsOnlyAMinuteForAConnectorThatIsGone(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 1, 0).up()
+	c := loneWithoutNotaries(t)
 	h, p := c.leader(), escrow(protocol.Universal, slot("1", 1), "carol", c.now.Add(time.Hour))
 	c.member("wallet").ok(p)
 	c.kill(c.hosts["wallet"])
@@ -265,8 +277,7 @@ func TestALoneReplicaWaitsOnlyAMinuteForAConnectorThatIsGone(t *testing.T) {
 }
 
 // startWithASlowConnector starts a lone replica after a day. Only the connector's clock is wrong.
-func startWithASlowConnector(t *testing.T, slow time.Duration) {
-	c := newCluster(t, 1, 0).up()
+func startWithASlowConnector(c *cluster, slow time.Duration) {
 	c.pay(1)
 	h := c.leader()
 	c.kill(c.hosts["wallet"])
@@ -280,19 +291,18 @@ func startWithASlowConnector(t *testing.T, slow time.Duration) {
 
 func TestALoneReplicaWaitsOnlyForThePartOfALeapThatItsCallersDispute(t *testing.T) {
 	t.Parallel()
-	startWithASlowConnector(t, 2*time.Minute)
+	startWithASlowConnector(loneWithoutNotaries(t), 2*time.Minute)
 }
 
 func TestALoneReplicaIsNotHeldUpByItsOnlyConnectorsClock(t *testing.T) {
-	bugs.Open(t, 432, bugs.Always)
 	t.Parallel()
-	startWithASlowConnector(t, 24*time.Hour)
+	startWithASlowConnector(newCluster(t, 1, 0).up(), 24*time.Hour)
 }
 
 // The wallet shares the replica's wrong clock, and the connector stays down for longer than it is waited for.
 func TestALoneReplicaHearsAStandbyInPlaceOfItsConnector(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 1, 0).up()
+	c := loneWithoutNotaries(t)
 	h, p := c.leader(), escrow(protocol.Universal, slot("1", "held"), "carol", c.now.Add(time.Hour))
 	c.member("wallet").ok(p)
 	standby := c.member("standby")
@@ -308,7 +318,7 @@ func TestALoneReplicaHearsAStandbyInPlaceOfItsConnector(t *testing.T) {
 
 // leapBesideAPayee restarts a lone replica and its wallet ten minutes ahead, while a connector is owed an escrow.
 func leapBesideAPayee(t *testing.T, expiry time.Duration, caller string) (*cluster, *protocol.Prepare) {
-	c := newCluster(t, 1, 0).up()
+	c := loneWithoutNotaries(t)
 	h, p := c.leader(), escrow(protocol.Universal, slot("1", "held"), "carol", c.now.Add(expiry))
 	c.member("wallet").ok(p)
 	c.member(caller).ask(&protocol.GetBalance{Account: "carol"})
@@ -357,9 +367,17 @@ func TestAPayeeHoldsALeapOffOnlyWhileItsEscrowCouldBeAlive(t *testing.T) {
 }
 
 func TestALeapOfUnderAMinuteCutsShortNoEscrow(t *testing.T) {
-	bugs.Open(t, 668, bugs.Always)
 	t.Parallel()
-	c := newCluster(t, 1, 0).up()
+	claimAfterAShortLeap(newCluster(t, 1, 0).up())
+}
+
+func TestWithNoNotaryALeapOfUnderAMinuteCutsShortNoEscrow(t *testing.T) {
+	bugs.Open(t, 1200, bugs.Always)
+	t.Parallel()
+	claimAfterAShortLeap(loneWithoutNotaries(t))
+}
+
+func claimAfterAShortLeap(c *cluster) {
 	h, p := c.leader(), escrow(protocol.Universal, slot("1", "held"), "carol", c.now.Add(30*time.Second))
 	c.member("wallet").ok(p)
 	c.member("carol").ask(&protocol.GetBalance{Account: "carol"})

@@ -51,6 +51,7 @@ type Replica struct {
 	favoured     []node.Favour
 	strain       node.Strain
 	leap         leapGuard
+	timekeepers  timekeepers
 	poll         standing.Poll
 	gauge        space.Gauge
 	shortages    space.Shortages // Of the other replicas, and of notaries.
@@ -65,7 +66,7 @@ func Open(c *config.Node, fs vfs.FS, o Options) (*Replica, error) {
 	r := &Replica{
 		disk: disk{fs: fs, root: c.Resolve(c.Data)}, name: c.Name, ledger: c.Network.Ledger(c.Self().Ledger), genesis: c.Ledger,
 		directory: c.Network, chunk: cmp.Or(o.ChunkBytes, defaultChunkBytes), greeted: map[string]bool{},
-		key: c.Key, seed: o.Seed, leap: leapGuard{vouched: o.ClockIsRight},
+		key: c.Key, seed: o.Seed, leap: leapGuard{vouched: o.ClockIsRight}, timekeepers: timekeepersOf(c),
 	}
 	if o.ClockIsRight && len(r.ledger.Replicas) > 1 {
 		return nil, errors.New("--clock-is-right is for a ledger of one replica: this one goes by most of its replicas' clocks")
@@ -186,7 +187,7 @@ func (r *Replica) Step(now protocol.Instant, from string, input any) {
 	switch m := input.(type) {
 	case node.Reload:
 		r.directory, r.ledger = m.Config.Network, m.Config.Network.Ledger(r.ledger.ID)
-		r.key = m.Config.Key
+		r.key, r.timekeepers = m.Config.Key, timekeepersOf(m.Config)
 		r.store.Retention = m.Config.Retention.Duration
 		r.group.SetKeys(r.digestKeys(r.directory))
 		if r.directory.Signed == nil { // It can have come only from the operator's file.

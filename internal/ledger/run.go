@@ -38,7 +38,7 @@ type Options struct {
 	Place string
 	// OldMachinesOff is an operator's word that the replicas whose disks are new or moved have no earlier process left.
 	OldMachinesOff bool
-	// ClockIsRight is an operator's word for a lone replica's clock, against its callers' clocks and the time in its log.
+	// ClockIsRight is an operator's word for a lone replica's clock, against all other clocks and the time in its log.
 	ClockIsRight bool
 
 	// Tests make these small. Zero means the default.

@@ -72,8 +72,8 @@ func (r *Replica) Unready() error {
 	if r.stopped || !r.serving() {
 		return errors.New("it has not caught up with the other replicas")
 	}
-	if r.leap.disputed() {
-		return errLeap
+	if doubt := r.clockDoubt(); doubt != nil {
+		return doubt
 	}
 	if r.group.Hung() {
 		return errors.New("its disk has not finished a sync for some seconds")

@@ -245,6 +245,9 @@ func (c *creation) configureLedger(l LedgerSpec) {
 	for i := range l.Replicas {
 		c.files[Replica(l.ID, i)].Ledger = genesis
 	}
+	if l.Replicas == 1 {
+		c.files[Replica(l.ID, 0)].Trust = c.trust(l.Trust) // To ask for the time.
+	}
 	c.files[Wallet(l.ID)].Trust = c.trust(l.Trust)
 	c.files[Wallet(l.ID)].Wallet.Customers = l.Customers
 }

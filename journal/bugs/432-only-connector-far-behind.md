@@ -1,6 +1,6 @@
 # 432. If a lone replica's only connector has a clock that is hours behind, a restart after a long idle time waits a sixtieth of that
 
-- State: open
+- State: fixed
 - Class: D
 - Takes: a rare fault
 - Found by: a tester of the ledger
@@ -12,5 +12,7 @@
 
 **Cause.** The wallet is for the leap and the connector against it, and a tie loses.
 
-**Why it is left.** The replica sees just the same if it shares a machine with its wallet, and that machine restarts at once with its clock a day ahead. To believe the leap then costs the connector money, as in [bug 430](430-lone-poll-too-short.md).
+**Why its callers cannot settle it.** The replica sees just the same if it shares a machine with its wallet, and that machine restarts at once with its clock a day ahead. To believe the leap then costs the connector money, as in [bug 430](430-lone-poll-too-short.md).
 So a vote for the replica's own clock would trade this wait for that loss. Only a further clock can break the tie. Other members' clocks are not used for it, since any stranger could then decide.
+
+**The fix.** A lone replica now [asks notaries](../lone-clock.md), and no caller's clock counts. A network with no notary at all keeps the old rule, which is [bug 1200](1200-no-notary-no-clock.md).

@@ -13,6 +13,6 @@ The ledger did nothing for 19 s. An honest connector's claim, made with 16 s to 
 
 **Cause.** The attempt to fix [bug 668](668-leap-under-a-minute.md) held all of the ledger's work back while a payee disputed the time.
 
-**The fix.** That attempt was undone, so bug 668 is open again.
+**The fix.** That attempt was undone, and bug 668 was later fixed by [asking notaries](../lone-clock.md).
 
 **The test.** It fails with the attempt in place.

@@ -1,0 +1,87 @@
+package ledger
+
+import (
+	"errors"
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/protocol"
+)
+
+// A clock that has leapt looks just like a real pause, and only other clocks tell the two apart. Those of callers will
+// not do for a short leap, since a caller may gain by lying. So a lone replica asks notaries, who hold no money.
+
+var errUnconfirmedTime = errors.New("too few notaries have confirmed its clock since a stop or a leap: " +
+	"put the clock right, or mend the links to them, or if it is right, restart the replica with --clock-is-right")
+
+// timekeepers are the notaries that a lone replica asks for the time.
+type timekeepers struct {
+	names []string
+	f     int // How many may be wrong.
+	// any is false only if nothing is pinned and the directory lists no notary. Pins that it lacks are never done without.
+	any bool
+}
+
+// timekeepersOf returns the notaries that a replica has pinned, or else all in its directory. Strangers may be among those,
+// so it then takes the word of any two, and no number of others can hold it up.
+func timekeepersOf(c *config.Node) (k timekeepers) {
+	trust := c.Trust.Keys()
+	for i := range c.Network.Members {
+		m := &c.Network.Members[i]
+		if m.Role == config.Notary && (len(trust.Notaries) == 0 || slices.Contains(trust.Notaries, m.Identity())) {
+			k.names = append(k.names, m.Name)
+		}
+	}
+	k.f, k.any = trust.F, len(trust.Notaries)+len(k.names) > 0
+	if len(trust.Notaries) == 0 {
+		k.f = min(config.DefaultF, max(len(k.names)-1, 0)/3)
+	}
+	return k
+}
+
+// clockSlack is how far ahead of a notary's answer, or of the time that the machine has counted, a right clock can be.
+func (r *Replica) clockSlack() time.Duration {
+	b := r.ledger.Bounds()
+	return b.Message + 2*b.Skew + TickEvery
+}
+
+func (r *Replica) askTimekeepers() {
+	for _, name := range r.timekeepers.names {
+		r.out.Send(name, &protocol.Echo{})
+	}
+}
+
+// tickTimekeepers asks again, for as long as the doubt lasts. No wait makes the clock any more likely to be right.
+func (r *Replica) tickTimekeepers(d *leapDoubt) {
+	if d.lasted += TickEvery; d.lasted%pollTime == 0 {
+		r.askTimekeepers()
+	}
+	if d.lasted >= r.answerTime() && !d.disputed {
+		d.disputed = true
+		slog.Error(errUnconfirmedTime.Error(), "believed", r.leap.believed.Time(), "clock", r.clock.Time(),
+			"answered", slices.Sorted(maps.Keys(d.notaries)), "needed", r.timekeepers.f+1)
+	}
+}
+
+// hearTimekeeper believes the latest time that f+1 notaries have reached, since one of those is right.
+// An answer that is old or was delayed does no harm: its time has come all the more.
+func (r *Replica) hearTimekeeper(d *leapDoubt, from string, clock protocol.Instant) {
+	k := &r.timekeepers
+	if !slices.Contains(k.names, from) {
+		return
+	}
+	if d.notaries == nil {
+		d.notaries = map[string]protocol.Instant{}
+	}
+	d.notaries[from] = clock
+	var clocks []protocol.Instant
+	for _, name := range k.names {
+		clocks = append(clocks, d.notaries[name])
+	}
+	if slices.Sort(clocks); len(clocks) > k.f {
+		r.leap.believed = max(r.leap.believed, min(clocks[len(clocks)-1-k.f], r.clock))
+	}
+}
