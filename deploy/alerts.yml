@@ -74,6 +74,11 @@ groups:
         expr: relay_notary_halted == 1 or relay_notary_forked_members > 0
         labels: {severity: page}
         annotations: {summary: "The log of committee {{ $labels.committee }} has forked, or a member lies about it. Payments may stay undecided. Keep every disk, and see 'If the log forks' in docs/notary.md."}
+      - alert: RelayCommitteePaymentsLocked
+        expr: relay_notary_payments_locked == 1
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "Committee {{ $labels.committee }} is wound up, and has payments that it cannot decide. Its status names them. See 'Wind up a committee' in docs/guides/notary.md."}
       - alert: RelayNotaryStoreDamaged
         expr: relay_notary_store_damaged == 1
         labels: {severity: ticket}

@@ -52,6 +52,7 @@ func (s *server) routes() http.Handler {
 	private.HandleFunc("GET /metrics", s.showing(serveMetrics))
 	private.HandleFunc("GET /may-stop", s.serveMayStop)
 	private.HandleFunc("POST /reload", func(w http.ResponseWriter, _ *http.Request) { answer(w, s.reload(), http.StatusConflict) })
+	private.HandleFunc("POST /wind-up/{committee}", s.serveWindUp)
 	private.HandleFunc("POST /stop", func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Content-Length", "0") // So that the answer is whole before we go.
 		_ = http.NewResponseController(w).Flush()

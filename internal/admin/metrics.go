@@ -106,6 +106,7 @@ func (m *sheet) notary(s *notary.Status) {
 		id := seat.Committee.String()
 		m.counter("notary_blocks", "Blocks since the committee's founding.", seat.Height, "committee", id)
 		m.gauge("notary_payments", "Payments undecided, or decided a moment ago.", float64(seat.Payments), "committee", id)
+		m.flag("notary_payments_locked", "Whether it is wound up, and has payments that it cannot decide.", len(seat.Locked) > 0, "committee", id)
 		m.flag("notary_halted", "Whether its log contradicts its disk, so that it decides nothing.", seat.Halted, "committee", id)
 		m.gauge("notary_forked_members", "Members that have spoken from another branch of the log.", float64(len(seat.Forked)), "committee", id)
 		m.flag("notary_lost_key", "Whether a member's key is revoked, and no successor runs yet.", seat.LostKey, "committee", id)

@@ -49,6 +49,7 @@ func adminCommand() *cobra.Command {
 	add("drained", "Wait until a draining connector has nothing under way", awaitDrained)
 	add("may-stop", "Wait until a notary's committees, or a replica's ledger, can do without it", awaitSpare)
 	add("stop", "Stop a node as SIGTERM does, and wait until it has", stopNode)
+	group.AddCommand(windUpCommand(&timeout))
 	return group
 }
 

@@ -29,10 +29,14 @@ type fork struct {
 // halt is for when the log would replace a page on the disk. The count is of no more use,
 // so until the next start the seat signs only the pages that a quorum has (stranded.go). It is given where the count last matched the disk.
 func (s *seat) halt(cause string, matched statesync.Position) {
-	s.fork.halted, s.unbroken = true, matched
-	s.snapshots.Stop()
+	s.stopDeciding(matched)
 	slog.Error("the committee's log has forked from this member's disk, so it will decide nothing more",
 		"committee", s.id, "shown_by", cause, "height", s.count.Height)
+}
+
+func (s *seat) stopDeciding(matched statesync.Position) {
+	s.fork.halted, s.unbroken = true, matched
+	s.snapshots.Stop()
 }
 
 // compare takes note of a member's digest of the log up to some height. It only raises an alarm, since the member may lie.

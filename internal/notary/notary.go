@@ -18,12 +18,14 @@
 //	unfilled            never beginning a log again
 //	fork                keeping to one branch, should the log ever fork
 //	stranded            answering for the past without the log
+//	winding             ending a committee that has lost its log
 //	behind              asking wallets to hold back
 //	space               keeping its disk from filling
 //
 // Package observe checks Submits and makes the member's one observation, publish puts observations into the log,
 // fastpath signs and adds up votes, tally counts the log, archive keeps verdicts for good,
-// deliver gets them to the ledgers, statesync fetches snapshots, and muster finds the pages that a quorum has.
+// deliver gets them to the ledgers, statesync fetches snapshots, muster finds the pages that a quorum has,
+// and windup decides from frozen disks.
 // Only run.go does I/O, with package comet as the log and package store as the disk.
 package notary
 
@@ -40,6 +42,7 @@ import (
 	"example.com/relay/internal/notary/statesync"
 	"example.com/relay/internal/notary/store"
 	"example.com/relay/internal/notary/tally"
+	"example.com/relay/internal/notary/windup"
 	"example.com/relay/internal/space"
 	"example.com/relay/internal/standing"
 	"example.com/relay/protocol"
@@ -187,6 +190,12 @@ func (n *Notary) Step(now protocol.Instant, from string, input any) {
 	case *muster.Call:
 		n.pass(m.Committee, from, m)
 	case *muster.Reply:
+		n.pass(m.Committee, from, m)
+	case *windup.Inquiry:
+		if s := n.seatFor(&m.Terms); s != nil {
+			s.step(from, m)
+		}
+	case *windup.Testimony:
 		n.pass(m.Committee, from, m)
 	case *statesync.Fetch:
 		n.pass(m.Committee, from, m)

@@ -53,6 +53,7 @@ func (s *seat) submit(from string, m *protocol.Submit) {
 }
 
 func (s *seat) ask(by observe.Source, terms *protocol.Terms) {
+	s.askWinding(by.Name, terms)
 	s.observer.Ask(s.time(), by, terms)
 	s.route()
 }

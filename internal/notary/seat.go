@@ -12,6 +12,7 @@ import (
 	"example.com/relay/internal/notary/statesync"
 	"example.com/relay/internal/notary/store"
 	"example.com/relay/internal/notary/tally"
+	"example.com/relay/internal/notary/windup"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -38,6 +39,8 @@ type seat struct {
 	publisher *publish.Publisher
 	snapshots *statesync.Sync
 	fork      fork
+	frozen    bool            // Its operator has wound the committee up.
+	winding   *windup.Winding // Nil until that is durable.
 	verified  protocol.Verified
 
 	executed, aborted uint64 // Verdicts counted in this life.
@@ -86,6 +89,9 @@ func openSeat(n *Notary, charter protocol.Charter) *seat {
 		Committee: s.committee, Names: s.names, Place: s.me, Name: n.name, Credit: &n.credit, Undecided: s.observer.Undecided, Part: s.observer.Part,
 	}, s.count)
 	s.recall()
+	if n.disk.Get(store.Frozen.Key(id)) != nil {
+		s.freeze()
+	}
 	s.log = n.openLog(*s.committee, s.key, s.count.Height)
 	return s
 }
@@ -133,6 +139,14 @@ func (s *seat) step(from string, input any) {
 		s.answerMuster(from, m)
 	case *muster.Reply:
 		s.hearMuster(member, m)
+	case *windup.Inquiry:
+		if s.winding != nil {
+			s.winding.Inquire(s.clock, member, m)
+		}
+	case *windup.Testimony:
+		if s.winding != nil {
+			s.winding.Hear(s.clock, member, m)
+		}
 	case *protocol.Votes:
 		if s.limits.votes.Allow(s.clock, from, 1) {
 			s.fast.Hear(member, m)
@@ -192,6 +206,9 @@ func (s *seat) ready(chores bool) {
 	if chores {
 		s.show()
 		s.callMuster()
+		if s.winding != nil {
+			s.winding.Chores(s.clock, s.now)
+		}
 		s.desk.Tidy(s.clock, s.count.Pages)
 	}
 	s.wakeAt(s.snapshots.Ready(s.clock, s.count.Position()))

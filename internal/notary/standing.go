@@ -22,7 +22,7 @@ func (n *Notary) MayStop() error {
 		return fmt.Errorf("only a node that is ready can tell: %w", err)
 	}
 	for _, s := range n.seats {
-		if s.abandoned() {
+		if s.abandoned() || s.frozen {
 			continue
 		}
 		others, needed := s.others(), s.committee.Quorum()

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/relay/internal/notary/windup"
 	"example.com/relay/protocol"
 )
 
@@ -27,6 +28,8 @@ type SeatStatus struct {
 	Unfilled  bool                 `json:"unfilled,omitempty"` // The committee has a log, which this member has yet to copy.
 	Halted    bool                 `json:"halted,omitempty"`   // Its log contradicts its disk, so it decides nothing.
 	Forked    []string             `json:"forked,omitempty"`   // The members that have spoken from another branch of the log.
+	WoundUp   bool                 `json:"wound_up,omitempty"` // Its operator has ended it.
+	Locked    []windup.Locked      `json:"locked,omitempty"`   // The payments that it then cannot decide.
 	LostKey   bool                 `json:"lost_key,omitempty"` // A member's key is revoked, and no successor runs yet.
 	Height    uint64               `json:"height"`
 	Payments  int                  `json:"payments"` // Undecided, or decided a moment ago.
@@ -43,6 +46,11 @@ func (n *Notary) Status() Status {
 			Halted: s.fork.halted, Forked: s.dissenters(), LostKey: s.awaitsSuccessor(),
 			Height: s.count.Height, Payments: s.observer.Len(), Executed: s.executed, Aborted: s.aborted,
 		}
+		if s.winding != nil {
+			seat.WoundUp, seat.Locked = true, s.winding.Locked()
+			seat.Halted, seat.Forked = false, nil // Those alarms have been dealt with.
+			seat.Payments = len(seat.Locked)
+		}
 		if s.charter.Until != 0 {
 			seat.Charter = s.charter.Until.Time()
 		}
@@ -57,6 +65,9 @@ func (n *Notary) Status() Status {
 // Unready says why the notary cannot yet do its work, or is nil.
 func (n *Notary) Unready() error {
 	for _, s := range n.seats {
+		if s.frozen {
+			continue
+		}
 		if s.fork.halted {
 			return fmt.Errorf("the log of committee %.8s has forked from its disk", s.id)
 		}

@@ -7,7 +7,6 @@ import (
 	"example.com/relay/internal/notary/archive"
 	"example.com/relay/internal/notary/muster"
 	"example.com/relay/internal/notary/tally"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/memstore"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -204,13 +203,13 @@ func TestAHealthyCommitteeNeverMusters(t *testing.T) {
 }
 
 func TestACommitteeWhoseMembersHaveAllHaltedCanDecideWhatItHadNotFiled(t *testing.T) {
-	bugs.Open(t, 570, bugs.Always)
 	f := newForest(t, 4, nobody)
 	kept := len(f.on[0].blocks)
 	f.answer(f.payment("p"), true, 0, 1, 2, 3)
 	f.grow(time.Second)
 	q := f.terms(f.now.Add(time.Second))
 	f.forget(kept, 0, 1, 2, 3)
+	f.windUp(0, 1, 2, 3)
 	if !f.certifies(q, 15*time.Second) {
 		t.Error("a payment whose deadline has long passed gets no verdict")
 	}

@@ -1,17 +1,17 @@
 # 570. If a committee loses its log, to a bug in the consensus engine or with too many of its stores, its undecided payments stay locked
 
-- State: open
+- State: fixed
 - Class: A
 - Takes: damage to, or loss of, all but f of a committee's stores, or else a bug in the engine, of which none is known
 - Found by: the developer of the fix of bug 410
-- Tests: `TestACommitteeWhoseMembersHaveAllHaltedCanDecideWhatItHadNotFiled`
+- Tests: `TestACommitteeWhoseMembersHaveAllHaltedCanDecideWhatItHadNotFiled`, `TestAWoundUpCommitteeFinishesWhatItHadHalfDone`, `TestNoWindingUpContradictsACertificate`, `TestACommitteeThatHasLostTooManyStoresDecidesNothing`, `TestOperatorsWindUpACommitteeAndFoundAnother`
 
 **How it shows.** Four real members run over a modelled log, which loses blocks that they had filed. All halt. A ledger asks about a payment whose deadline has passed, and never gets a verdict.
 Since [bug 410](410-all-members-halted.md) was fixed they certify whatever is on a page that 2f+1 running members have. Every other payment stays locked. That includes one whose fast seal had reached some ledgers and not yet the log, which stays half done unless the certificate is carried to the rest.
 
 **Damaged or lost stores lead there too,** with no bug in the engine. Since [bug 620](620-notaries-begin-their-log-again.md) was fixed, a committee with f or fewer stores left waits, so as not to begin its log again. For four members that is three stores, and one flipped bit in each can be enough, if it is outside the old pages or a compaction meets it.
 That is worse than a halt, since the members that lost their stores have no pages to muster, and so even a filed verdict gets no new seal. It ends if operators can [put stores back](../../docs/guides/notary.md#put-corrupt-stores-back) until f+1 members have the log, and otherwise it is for good.
-`TestMembersThatHaveLostTheLogDoNotBeginItAgain` shows the wait, with real engines and stores. The marked test has only the halt.
+`TestMembersThatHaveLostTheLogDoNotBeginItAgain` shows the wait, with real engines and stores.
 
 **Promise broken.** The brief: an atomic payment is never half done, and money is not locked for good.
 
@@ -26,6 +26,7 @@ That is worse than a halt, since the members that lost their stores have no page
    - The new log begins, and n1 loses its disk. n0 catches up on the flushes of n1 and n2, which hold only one yes.
    - n0 observes no, against its own vote, and the model stops there. n1 is free to do the same, and two make an abort.
 
-**A way to fix it.** The second design may be sound if a member also syncs an observation that it takes from the log before it votes on it. That variant held with two blocks, which shows little, since the failure above takes four.
-It would change what a healthy member writes. It also needs a command with which operators name the last page, a way for members with fewer pages to fetch the rest, and an engine that can begin at a height with no block before it.
-It would not help where the stores are gone: the f or fewer that are left may lack a verdict that some ledger has acted on.
+**The fix.** Operators [wind the committee up](../winding-up.md). Its members freeze, and decide each payment from what their disks hold, by a rule that Spin has checked. The first test now gives that command.
+
+**What cannot be removed.** If more than f stores are gone, those that are left may lack a verdict that a ledger has acted on, so any verdict could be a second one. The same holds if a fork has left each verdict on f+1 disks.
+The members then refuse, name the payment and the reason, and raise an alert. The way out of the first is to put stores back. A member that lies or stays silent can also keep locked a payment that its word would tip.

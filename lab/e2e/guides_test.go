@@ -216,6 +216,7 @@ func TestFirmsAssembleAndChangeANetworkByTheGuides(test *testing.T) {
 		t.Fatalf("the new replica has %+v", s)
 	}
 
+	step("notary", "Restart, upgrade or replace a disk")
 	step("notary", "Join a running network")
 	step("ledger", "Trust another notary")
 	step("notary", "Drain")

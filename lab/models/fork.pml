@@ -12,6 +12,9 @@
  *
  * A member that has halted, or that no log reaches, is one that follows no block. It may muster:
  * it endorses a page that a quorum's disks held at one instant of its present life.
+ *
+ * With WIND_UP the members may freeze in any state, and no verdict that their disks could then
+ * give may contradict a certificate. Its rule does not treat the two verdicts alike, so MIRRORED swaps their meanings.
  */
 #ifndef F
 #define F 1
@@ -77,7 +80,7 @@ byte serving, lost;
 #define JOINED(m) HAS(log[at[m]].lives, m)
 #ifdef PAYMENT
 byte observed[HONEST];
-#ifdef NEW_LOG
+#if defined(NEW_LOG) || defined(WIND_UP)
 byte saved[HONEST]; /* What a member takes from the log is not written. That matters only if a count can be lost. */
 #define SAVE(m) saved[m] = observed[m]
 #else
@@ -136,7 +139,7 @@ byte flushed[HONEST * HONEST]; /* For one member, by another: the blocks that it
 #define SAME_EPOCH(a, b) (a == b)
 #endif
 
-hidden byte i, j, a, b, voted, certified, flushers, serves, holders, rest;
+hidden byte i, j, a, b, voted, certified, flushers, serves, holders, rest, filedYes, filedNo, sayYes, unsound, ruled;
 
 inline forget(m) {
 #ifdef PAYMENT
@@ -215,6 +218,43 @@ inline catchUp(i) {
 	fi
 }
 
+#ifdef WIND_UP
+#ifdef MIRRORED
+#define EXECUTE NO
+#define ABORT YES
+#else
+#define EXECUTE YES
+#define ABORT NO
+#endif
+#ifndef WITNESSES
+#define WITNESSES (F + 1)
+#endif
+#ifdef WITHOUT_ONE /* The last member is slow, and counts as having nothing. */
+#define HEARD (HONEST - 1)
+#else
+#define HEARD HONEST
+#endif
+#define SAYS_YES(m) (log[disk[m]].verdict == EXECUTE || !log[disk[m]].verdict && saved[m] == EXECUTE)
+#ifdef EITHER_PAGE /* Nothing stays locked when both verdicts have their holders. */
+#define UNOPPOSED(filed, own) ((filed) < WITNESSES || (own) + unsound >= WITNESSES)
+#else
+#define UNOPPOSED(filed, own) ((filed) < WITNESSES)
+#endif
+
+/* A member that lies, or has lost its disk, may say anything. */
+inline windUp() {
+	filedYes = 0; filedNo = 0; sayYes = 0; unsound = LIARS + SIZE(lost);
+	for (i : 0 .. HEARD - 1) {
+		filedYes = filedYes + (!HAS(lost, i) && log[disk[i]].verdict == EXECUTE);
+		filedNo = filedNo + (!HAS(lost, i) && log[disk[i]].verdict == ABORT);
+		sayYes = sayYes + (!HAS(lost, i) && SAYS_YES(i))
+	};
+	ruled = (UNOPPOSED(filedNo, filedYes) && (filedYes + unsound >= WITNESSES || sayYes + unsound >= WITNESSES) -> EXECUTE : NONE) |
+		(UNOPPOSED(filedYes, filedNo) && (filedNo + unsound >= WITNESSES || sayYes < WITNESSES) -> ABORT : NONE);
+	assert(!certified || !(ruled & ~certified))
+}
+#endif
+
 inline settle() {
 	do
 	:: serves = serving; sign();
@@ -232,6 +272,9 @@ inline settle() {
 	rest = 0;
 	for (i : 0 .. HONEST - 1) { rest = rest + (!HAS(serving, i) && !log[disk[i]].verdict) };
 	certified = certified | (rest + LIARS >= QUORUM -> NO : NONE);
+#endif
+#ifdef WIND_UP
+	windUp();
 #endif
 	assert(certified != (YES | NO))
 #else

@@ -5,6 +5,7 @@ import (
 
 	"example.com/relay/internal/notary/store"
 	"example.com/relay/internal/notary/tally"
+	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
 
@@ -72,13 +73,38 @@ func (o *Observer) Recall() {
 	})
 }
 
+// SavedAcceptance returns the receiver's signature, if the member's observation on the disk is a yes.
+func (o *Observer) SavedAcceptance(id protocol.PaymentID, deadline protocol.Instant) *protocol.Proof {
+	row := o.member.Disk.Get(store.Observations.PaymentKey(o.member.Committee, id, deadline))
+	if row == nil {
+		return nil
+	}
+	if p := decodeRow(row); p.observation.Finding == tally.Accepted {
+		return p.observation.Proof
+	}
+	return nil
+}
+
+// overrule puts the log's word for the member's observation in place of an old disk's, which a winding up would read.
+func (o *Observer) overrule(p *Payment, observation tally.Observation) {
+	if p.observation = observation; p.stored {
+		o.member.Disk.Write(o.row(store.Observations, p, wire.Encode((*observationRow)(p))))
+	}
+}
+
+func decodeRow(row []byte) *Payment {
+	p := new(Payment)
+	if err := wire.Decode(row, (*observationRow)(p)); err != nil {
+		panic(err) // The member stored it itself, under the store's checksums.
+	}
+	return p
+}
+
 // scan visits the payments of a table that are undecided, and drops the rest.
 func (o *Observer) scan(table store.Table, visit func(*Payment)) {
 	o.member.Disk.Scan(table.Key(o.member.Committee), func(row []byte) {
-		p := &Payment{sources: []Source{{Name: o.member.Name, Lane: Answers}}}
-		if err := wire.Decode(row, (*observationRow)(p)); err != nil {
-			panic(err) // The member stored it itself, under the store's checksums.
-		}
+		p := decodeRow(row)
+		p.sources = []Source{{Name: o.member.Name, Lane: Answers}}
 		p.id = p.observation.Payment(o.member.Committee)
 		if o.payments[p.id] == nil && o.member.Archive.Holds(p.id, p.observation.Deadline, o.member.Count.Pages) {
 			o.member.Disk.Write(o.row(table, p, nil))

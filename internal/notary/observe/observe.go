@@ -154,11 +154,11 @@ func (o *Observer) Notice(now Time, t *tally.Tally) *Payment {
 		// The log's word is final, even if this is from a life that the disk has forgotten.
 		o.counted(now, p)
 		if p.observation.Finding != tally.Accepted {
-			p.observation = t.Evidence
+			o.overrule(p, t.Evidence)
 		}
 	case t.No&me != 0:
 		if p.observation.Finding == tally.Accepted {
-			p.observation = p.observation.AsLapsed()
+			o.overrule(p, p.observation.AsLapsed())
 		}
 		o.counted(now, p)
 	case t.Evidence.Finding == tally.Declined:

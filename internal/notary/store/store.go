@@ -43,6 +43,8 @@ const (
 	Ends         Table = 'n' // The heights of the first and last of those.
 	Journal      Table = 'j' // The engine's round, lock and votes as of its last vote.
 	LastSigned   Table = 'l' // What it last signed.
+	Frozen       Table = 'z' // Present once its operator has wound the committee up.
+	Rulings      Table = 'r' // The verdicts that it has signed since.
 	Unfilled     Table = 'u' // Present from when it takes a seat on a chartered committee until it has caught up.
 )
 

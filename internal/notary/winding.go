@@ -1,0 +1,69 @@
+package notary
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/notary/archive"
+	"example.com/relay/internal/notary/store"
+	"example.com/relay/internal/notary/windup"
+	"example.com/relay/protocol"
+)
+
+// This file freezes a seat for good, so that package windup can decide its payments without the log.
+
+// WindUp is an operator's word that a committee is to end. The seat shows WoundUp once that is durable.
+func (n *Notary) WindUp(committee protocol.CommitteeID) error {
+	s := n.seat(committee)
+	if s == nil {
+		return fmt.Errorf("it has no seat on committee %s", committee)
+	}
+	if !s.frozen {
+		slog.Warn("winding up a committee, on the operator's word", "committee", s.id)
+		s.disk.Write(store.Change{Key: store.Frozen.Key(s.id), Value: []byte{1}})
+		s.freeze()
+	}
+	return nil
+}
+
+// freeze is a halt that no restart ends. A member that has halted files no page, saves no observation and casts no vote.
+func (s *seat) freeze() {
+	if s.frozen = true; !s.fork.halted {
+		s.stopDeciding(s.count.Position())
+	}
+	s.afterSync(func() {
+		s.winding = windup.New(windup.Member{
+			Committee: s.committee, Names: s.names, Place: s.me, Key: s.key, Life: s.nonce,
+			Disk: s.disk, Out: &s.out, AfterSync: s.afterSync, Holds: s.holds,
+		})
+	})
+}
+
+// askWinding is for ledgers alone, since each payment costs a row.
+func (s *seat) askWinding(caller string, terms *protocol.Terms) {
+	if s.winding != nil && s.network.Is(caller, config.Replica) && terms.Deadline.Sub(s.now) < reach {
+		s.winding.Ask(caller, terms)
+	}
+}
+
+// holds says nothing of a payment whose page is damaged, or is from half a snapshot: that may hide a page of the member's own branch.
+func (s *seat) holds(id protocol.PaymentID, deadline protocol.Instant) *windup.Testimony {
+	if s.unfilled {
+		return &windup.Testimony{Lost: true}
+	}
+	number := s.archive.Find(id, deadline)
+	if number == 0 {
+		return &windup.Testimony{Acceptance: s.observer.SavedAcceptance(id, deadline)}
+	}
+	page := s.archive.Load(number)
+	if page == nil {
+		s.missing(number)
+	}
+	if page == nil || number > s.lastPage() {
+		return nil
+	}
+	line := slices.IndexFunc(page.Lines, func(l archive.Line) bool { return l.Verdict.Payment == id })
+	return &windup.Testimony{Filed: true, Acceptance: page.Lines[line].Acceptance}
+}

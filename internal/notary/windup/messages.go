@@ -1,0 +1,49 @@
+package windup
+
+import (
+	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
+)
+
+func init() {
+	wire.Register[Inquiry](182)
+	wire.Register[Testimony](183)
+	wire.Stored[ruling]("notary ruling", 1)
+}
+
+// An Inquiry asks a frozen member what its disk holds of a payment.
+type Inquiry struct {
+	Terms protocol.Terms
+	Round protocol.Hash // Never used before.
+}
+
+func (m *Inquiry) Code(c *wire.Coder) { c.Fields(&m.Terms, &m.Round) }
+
+// A Testimony answers an Inquiry. What it says of the disk holds for as long as the sender's life lasts.
+type Testimony struct {
+	Committee protocol.CommitteeID
+	Payment   protocol.PaymentID
+	Round     protocol.Hash
+	Life      protocol.Hash // The nonce of the sender's.
+
+	Lost       bool            // Its store lacks what it once had, so the rest says nothing.
+	Filed      bool            // One of its pages has a verdict.
+	Acceptance *protocol.Proof // If that is to execute, or it has none and observed yes.
+
+	Signature *protocol.Signature // On its own ruling, once it has one.
+}
+
+func (m *Testimony) Code(c *wire.Coder) {
+	c.Fields(&m.Committee, &m.Payment, &m.Round, &m.Life, &m.Lost, &m.Filed, wire.Optional(&m.Acceptance), wire.Optional(&m.Signature))
+}
+
+// A ruling is the one verdict that a member will ever sign for a payment, outside its pages.
+type ruling struct {
+	Acceptance *protocol.Proof // Nil for an abort.
+}
+
+func (r *ruling) Code(c *wire.Coder) { c.Fields(wire.Optional(&r.Acceptance)) }
+
+func (r *ruling) leaf(id protocol.PaymentID) protocol.Leaf {
+	return protocol.Leaf{Payment: id, Execute: r.Acceptance != nil, Acceptance: r.Acceptance}
+}

@@ -1,0 +1,277 @@
+// Package windup decides the payments of a committee whose log is lost, from what its members' disks hold.
+//
+// Each member is frozen on its operator's word: it files no page and makes no observation, ever again. For each payment that
+// a ledger asks about, it gathers the others' testimony, applies the rule, syncs the result, and signs it.
+// A quorum's signatures are an ordinary seal. A member signs one verdict for a payment, so no two of these seals conflict,
+// whatever a liar tells whom. lab/models/fork.pml checks that none conflicts with an earlier certificate.
+package windup
+
+import (
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	"example.com/relay/internal/flow"
+	"example.com/relay/internal/node"
+	"example.com/relay/internal/notary/store"
+	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
+)
+
+const (
+	// roundTime is how long the others have to testify, before they are asked afresh.
+	roundTime = time.Second
+	// perRound bounds the payments that a member inquires into at once. Each may cost every other the reading of a page.
+	perRound = 512
+	// perCaller bounds the payments that are open on one caller's account. It asks again for the rest.
+	perCaller = 4096
+	// maxNamed bounds the payments that Locked names.
+	maxNamed = 1000
+)
+
+// A Member is what a winding needs to know of its seat.
+type Member struct {
+	Committee *protocol.Committee
+	Names     []string // Of all the members. Its owner keeps them up to date.
+	Place     int
+	Key       protocol.PrivateKey
+	Life      protocol.Hash
+	Disk      store.Store
+	Out       *node.Outbox
+	// AfterSync runs a function once all that has been written is durable.
+	AfterSync func(func())
+	// Holds returns what the frozen disk has of a payment, or nil if that cannot be read.
+	Holds func(id protocol.PaymentID, deadline protocol.Instant) *Testimony
+}
+
+// A Winding is one frozen seat's, for one life.
+type Winding struct {
+	Member
+	id        protocol.CommitteeID
+	lives     []protocol.Hash // In which each member was last heard to be frozen.
+	open      map[protocol.PaymentID]*matter
+	queue     []*matter // Those that are open, in the order of their turns, among some that are not.
+	held      map[string]int
+	rounds    uint64
+	nextRound protocol.Instant
+	answers   flow.Limit
+}
+
+// A matter is a payment that this member has yet to rule on, or whose seal a ledger is waiting for.
+type matter struct {
+	id     protocol.PaymentID
+	terms  protocol.Terms
+	opener string
+	askers []string
+
+	round protocol.Hash
+	lives []protocol.Hash // As they were when the round began.
+	said  []*Testimony
+	stuck error // Why a whole round gave no verdict.
+	begun int   // Rounds.
+
+	ruling     *ruling
+	signatures []*protocol.Signature // Those that are good. Its own is there once the ruling is durable.
+}
+
+// New returns a winding with nothing open. The member's freeze must be durable.
+func New(m Member) *Winding {
+	return &Winding{
+		Member: m, id: m.Committee.ID(), lives: make([]protocol.Hash, len(m.Names)),
+		open: map[protocol.PaymentID]*matter{}, held: map[string]int{},
+		answers: flow.Limit{PerSecond: 4 * perRound, Burst: 8 * perRound},
+	}
+}
+
+// Ask has a ledger's replica sent a payment's certificate, once there is one.
+func (w *Winding) Ask(replica string, terms *protocol.Terms) {
+	if m := w.take(replica, terms); m != nil && !slices.Contains(m.askers, replica) {
+		m.askers = append(m.askers, replica)
+	}
+}
+
+// take returns the matter of a payment, or nil if it is new and the caller has too many.
+func (w *Winding) take(caller string, terms *protocol.Terms) *matter {
+	id := terms.ID()
+	if m := w.open[id]; m != nil || w.held[caller] >= perCaller {
+		return m
+	}
+	m := &matter{id: id, terms: *terms, opener: caller, signatures: make([]*protocol.Signature, len(w.Names))}
+	w.open[id], w.queue = m, append(w.queue, m)
+	w.held[caller]++
+	if row := w.Disk.Get(w.key(m)); row != nil {
+		r := new(ruling)
+		if err := wire.Decode(row, r); err != nil {
+			panic(err) // The member stored it itself, under the store's checksums.
+		}
+		w.adopt(m, r)
+	}
+	return m
+}
+
+func (w *Winding) key(m *matter) []byte {
+	return store.Rulings.PaymentKey(w.id, m.id, m.terms.Deadline)
+}
+
+func (w *Winding) close(m *matter) {
+	if w.open[m.id] != m {
+		return
+	}
+	delete(w.open, m.id)
+	if w.held[m.opener]--; w.held[m.opener] == 0 {
+		delete(w.held, m.opener)
+	}
+}
+
+// Chores begins a round for the payments whose turn it is. None is decided before its deadline, by the wall clock.
+func (w *Winding) Chores(steady, wall protocol.Instant) {
+	if steady < w.nextRound {
+		return
+	}
+	w.nextRound = steady.Add(roundTime)
+	var waiting, taken []*matter
+	for _, m := range w.queue {
+		switch {
+		case m.askers == nil && m.signatures[w.Place] != nil && m.begun > 2: // The member that asked has had its chance.
+			w.close(m)
+		case w.open[m.id] != m:
+		case len(taken) < perRound && m.terms.Deadline < wall:
+			w.beginRound(m)
+			taken = append(taken, m)
+		default:
+			waiting = append(waiting, m)
+		}
+	}
+	w.queue = append(waiting, taken...)
+}
+
+func (w *Winding) beginRound(m *matter) {
+	if m.begun++; m.begun > 2 && m.ruling == nil { // The first round may only have shown who is frozen.
+		_, why := rule(w.Committee.F(), w.Names, m.said)
+		if m.stuck == nil && m.askers != nil {
+			slog.Error("a payment of a committee that is wound up stays locked", "committee", w.id, "payment", m.id, "cause", why)
+		}
+		m.stuck = why
+	}
+	w.rounds++
+	m.round, m.lives = protocol.Digest("round of inquiry", &w.Life, &w.rounds), slices.Clone(w.lives)
+	m.said = make([]*Testimony, len(w.Names))
+	if m.ruling == nil {
+		m.said[w.Place] = w.Holds(m.id, m.terms.Deadline)
+		w.deliberate(m)
+	} else if m.askers == nil {
+		return
+	}
+	for member, name := range w.Names {
+		if member != w.Place {
+			w.Out.Send(name, &Inquiry{m.terms, m.round})
+		}
+	}
+}
+
+// Inquire answers another member, who will need this one's signature too.
+func (w *Winding) Inquire(steady protocol.Instant, from int, q *Inquiry) {
+	if !w.answers.Allow(steady, w.Names[from], 1) {
+		return
+	}
+	id := q.Terms.ID()
+	m, t := w.take(w.Names[from], &q.Terms), w.Holds(id, q.Terms.Deadline)
+	if t == nil {
+		return
+	}
+	t.Committee, t.Payment, t.Round, t.Life = w.id, id, q.Round, w.Life
+	if m != nil {
+		t.Signature = m.signatures[w.Place]
+	}
+	w.Out.Send(w.Names[from], t)
+}
+
+// Hear takes another member's testimony. It counts only if that member was known to be frozen, in the same life, before the round
+// began. So all that count were frozen at one instant. Words that were true only one after another would not do: a member
+// can lose its disk, forget that it was frozen, and catch up with those that are not yet.
+func (w *Winding) Hear(steady protocol.Instant, from int, t *Testimony) {
+	m := w.open[t.Payment]
+	if m == nil || m.begun == 0 || !w.answers.Allow(steady, w.Names[from], 1) {
+		return
+	}
+	w.lives[from] = t.Life
+	switch {
+	case m.ruling != nil:
+		if t.Signature != nil && m.signatures[from] == nil && w.Committee.Members[from].Key.Signed(w.statement(m), *t.Signature) {
+			m.signatures[from] = t.Signature
+			w.seal(m)
+		}
+	case t.Round != m.round, t.Life != m.lives[from], t.Life == protocol.Hash{}:
+	case t.Acceptance == nil || m.terms.Accepted(t.Acceptance):
+		m.said[from] = t
+		w.deliberate(m)
+	}
+}
+
+func (w *Winding) deliberate(m *matter) {
+	execute, err := rule(w.Committee.F(), w.Names, m.said)
+	if err != nil {
+		return
+	}
+	r := new(ruling)
+	for _, t := range m.said {
+		if execute && t != nil && t.Acceptance != nil {
+			r.Acceptance = t.Acceptance
+		}
+	}
+	w.Disk.Write(store.Change{Key: w.key(m), Value: wire.Encode(r)})
+	w.adopt(m, r)
+}
+
+// adopt signs a ruling that is in the store, once no power cut can take it away.
+func (w *Winding) adopt(m *matter, r *ruling) {
+	m.ruling, m.stuck, m.begun = r, nil, min(m.begun, 1)
+	w.AfterSync(func() {
+		m.signatures[w.Place] = new(w.Key.Sign(w.statement(m)))
+		w.seal(m)
+	})
+}
+
+// statement is that of a page with one verdict, at a height that no block has.
+func (w *Winding) statement(m *matter) protocol.Hash {
+	leaf, seal := m.ruling.leaf(m.id), protocol.Seal{Committee: w.id}
+	return seal.Statement(leaf.Verdict().Leaf())
+}
+
+// seal answers those who asked, if a quorum has signed.
+func (w *Winding) seal(m *matter) {
+	verdicts := &protocol.Verdicts{Seal: protocol.Seal{Committee: w.id}, Leaves: []protocol.Leaf{m.ruling.leaf(m.id)}}
+	for member, signature := range m.signatures {
+		if signature != nil {
+			verdicts.Seal.Votes = append(verdicts.Seal.Votes, protocol.Vote{Member: member, Signature: *signature})
+		}
+	}
+	if len(verdicts.Seal.Votes) < w.Committee.Quorum() {
+		return
+	}
+	for _, replica := range m.askers {
+		w.Out.Send(replica, verdicts)
+	}
+	m.askers = nil // It stays open a little, for members that still need its signature.
+}
+
+// A Locked is a payment that a ledger is waiting for, and that has no seal.
+type Locked struct {
+	Payment protocol.PaymentID `json:"payment"`
+	Why     string             `json:"why"`
+}
+
+// Locked names the first few of those that have had time to get one.
+func (w *Winding) Locked() (locked []Locked) {
+	for _, id := range slices.SortedFunc(maps.Keys(w.open), protocol.PaymentID.Compare) {
+		switch m := w.open[id]; {
+		case m.askers == nil || len(locked) == maxNamed:
+		case m.stuck != nil:
+			locked = append(locked, Locked{id, m.stuck.Error()})
+		case m.ruling != nil && m.begun > 4:
+			locked = append(locked, Locked{id, "too few other members have signed the same verdict"})
+		}
+	}
+	return locked
+}
