@@ -1,9 +1,9 @@
 package e2e
 
 import (
-	"bytes"
 	"encoding/json"
 	"fmt"
+	"io/fs"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -21,7 +21,7 @@ const webhookCursorBitNetwork = `{"format": 1, "bounds": {"message_ms": 500, "co
  "ledgers": [{"id": "A", "asset": "USD", "scale": 0, "replicas": 1, "customers": 5, "balance": 1000, "trust": "none"}],
  "trust": {"none": {"notaries": [], "f": 0}}}`
 
-// One bit of the wallet's progress with webhooks flips while it is down. Every later outcome must still be sent.
+// One bit of each of the wallet's files flips while it is down. Every later outcome must still be sent.
 func TestWebhooksOutliveAFlippedBitOfTheirCursor(t *testing.T) {
 	slow.Test(t)
 	for _, flip := range []bool{false, true} {
@@ -48,15 +48,13 @@ func TestWebhooksOutliveAFlippedBitOfTheirCursor(t *testing.T) {
 			time.Sleep(3 * time.Second)
 			n.Stop("A/wallet")
 
-			path := filepath.Join(n.Path("A/wallet", local.DataFolder), "webhooks.json")
-			data, err := os.ReadFile(path)
-			t.check(err)
-			if at := bytes.Index(data, []byte(`"cursor":`)); flip && at >= 0 {
-				data[at+len(`"cursor":`)] ^= 4 // 24 becomes 64.
-			} else if flip {
-				data[len(data)/2] ^= 4
-			}
-			t.check(os.WriteFile(path, data, 0o600))
+			t.check(filepath.WalkDir(n.Path("A/wallet", local.DataFolder), func(path string, _ fs.DirEntry, err error) error {
+				if data, _ := os.ReadFile(path); flip && len(data) > 0 {
+					data[len(data)/2] ^= 4
+					return os.WriteFile(path, data, 0o600)
+				}
+				return err
+			}))
 			t.check(n.Start("A/wallet"))
 			t.check(n.WaitReady(t.Context()))
 			t.run("for i in $(seq 30); do relay pay A:1 A:2 1 --mode universal --memo after-$i >/dev/null || exit 1; done")
@@ -74,7 +72,7 @@ func TestWebhooksOutliveAFlippedBitOfTheirCursor(t *testing.T) {
 					return
 				}
 			}
-			t.Errorf("with the file %s, the endpoint was never told of the payments %v", data, missing)
+			t.Errorf("the endpoint was never told of the payments %v", missing)
 		})
 	}
 }
