@@ -63,6 +63,7 @@ class Firms(network.Network):
                 text = text.replace("level = 'INFO'", "level = 'DEBUG'")
             if folder.name.endswith(".wallet"):
                 (folder / "webhook-secret").write_bytes(base64.b64encode(SECRET))
+                (folder / "webhook-secret").chmod(0o600)
                 text += f"\n[webhook]\nurl = 'http://{self.hooks}/{folder.name[:-7]}'\nsecret_file = 'webhook-secret'\n"
             (folder / "node.toml").write_text(text + direct * ("[addresses]" not in text))
 
