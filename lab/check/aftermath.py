@@ -15,7 +15,6 @@ from record import SECOND, Index, items
 from sessions import FIRST, Json
 
 Breaches = Iterator[tuple[str, Any]]
-FLOAT = 10_000_000  # What an operator puts in its suspense account.
 RETURN = 2 * SECOND  # From the start of one of two survivors until the ledger serves.
 ORDINARY = operate.judge
 
@@ -201,7 +200,7 @@ def paid_once(r: Any) -> Breaches:
 
 def breaks_match_accounts(r: Any) -> Breaches:
     """Each connector is whole, if need be from a suspense account, and the report lists that and nothing else."""
-    listed = {(b["payment"], b["payee"]): b for b in breaks(r) if b["kind"] in ("unpaid", "stranded") and b.get("advanced")}
+    listed = {(b["payment"], b["payee"]): b for b in breaks(r) if b["kind"] in ("unpaid", "stranded") and b.get("from_suspense")}
     surpluses = {b["payment"] for b in breaks(r) if b["kind"] == "surplus"}
     for id, into in r.incoming.items():
         out = r.slots[id]
@@ -209,15 +208,16 @@ def breaks_match_accounts(r: Any) -> Breaches:
             b = listed.pop((out["payment"], out["payer"]), None)
             if not b:
                 yield "a connector is out of pocket", (into and into | dict(proof=None), out | dict(proof=None))
-            elif b["advanced"] not in ([out["amount"]] if b["ledger"] == out["ledger"] else [into["amount"]] if into else range(out["amount"] * 9 // 10, out["amount"] * 11 // 10 + 9)):
+            elif b["from_suspense"] not in ([out["amount"]] if b["ledger"] == out["ledger"] else [into["amount"]] if into else range(out["amount"] * 9 // 10, out["amount"] * 11 // 10 + 9)):
                 yield "made good with the wrong amount", (b, into, out)
     yield from (("paid for a break that the accounts lack", b) for b in listed.values())
     kept = {e["payment"] for e in r.escrows if e["state"] == "executed" and e["payee"] in r.connectors and r.onward.get(e["id"], {}).get("state") != "executed"}
     yield from (("a connector keeps money, and no break says so", id) for id in kept - surpluses)
     yield from (("a surplus that the accounts lack", id) for id in surpluses - kept)
-    for ledger, left in r.suspense.items():
-        if left != FLOAT - sum(b.get("advanced", 0) for b in breaks(r) if b["ledger"] == ledger):
-            yield "the suspense account differs from the report", (ledger, left)
+    unlisted = collections.Counter(r.suspense)
+    for b in breaks(r):
+        unlisted[f"{b['ledger']}:{b['payer' if b['kind'] == 'blocked' else 'payee']}"] -= b.get("from_suspense", 0)
+    yield from (("the suspense account differs from the report", x) for x in unlisted.items() if x[1])
 
 
 def balances_add_up(r: Any) -> Breaches:
@@ -283,7 +283,7 @@ def restore_lies(r: Any) -> Iterator[Any]:
     id, answer = repeat["answer"]["id"], repeat["answer"]
     first, *_, last = r.line(r.last[id])
     out, report = r.onward[first["id"]], next(iter(r.restores[0]["report"].values()))
-    entry = dict(kind="stranded", payment=id, payee=out["payer"], advanced=1, closed=True)
+    entry = dict(kind="stranded", payment=id, payee=out["payer"], from_suspense=1, closed=True)
     yield reconciles, "never finished, or left a break that money should mend", (report, dict(breaks=[dict(kind="unpaid")]))
     yield paid_stays_paid, "the receiver is not paid", (last, dict(state="refunded"))
     yield paid_stays_paid, "a hop is not paid", (first, dict(state="refunded"))
@@ -293,11 +293,11 @@ def restore_lies(r: Any) -> Iterator[Any]:
     yield paid_once, "the sender was charged twice", (r.due, {first["terms"]["deadline"]: [first, first]})
     yield paid_once, "the receiver was paid twice", (r.due, {first["terms"]["deadline"]: [last, last]})
     yield breaks_match_accounts, "a connector is out of pocket", (first, dict(state="refunded"))
-    yield breaks_match_accounts, "made good with the wrong amount", (first, dict(state="refunded")), (report, dict(breaks=[entry | dict(advanced=10 * first["amount"])]))
+    yield breaks_match_accounts, "made good with the wrong amount", (first, dict(state="refunded")), (report, dict(breaks=[entry | dict(from_suspense=10 * first["amount"])]))
     yield breaks_match_accounts, "paid for a break that the accounts lack", (report, dict(breaks=[entry]))
     yield breaks_match_accounts, "a connector keeps money, and no break says so", (out, dict(state="refunded"))
     yield breaks_match_accounts, "a surplus that the accounts lack", (report, dict(breaks=[entry | dict(kind="surplus")]))
-    yield breaks_match_accounts, "the suspense account differs from the report", (top, dict(suspense={ledger: left - 1 for ledger, left in r.suspense.items()}))
+    yield breaks_match_accounts, "the suspense account differs from the report", (top, dict(suspense={**r.suspense, "A:0": r.suspense["A:0"] + 1}))
     yield balances_add_up, "balance is not the sum of its escrows", (last, dict(amount=last["amount"] + 1))
     late = doctor.escrow(r, "universal", "executed", lambda e: e["payment"] not in back)
     yield proved, "executed after expiry", (late, dict(expiry=late["settled"]))
@@ -319,7 +319,11 @@ def touched(r: Any) -> frozenset[str]:
 
 def judge(record: Json) -> bool:
     restored = {id for x in record["restores"] for id in x["ledgers"]}
-    record["suspense"] = {name.split("/")[0]: x["balances"].get("suspense", [0])[0] for name, x in record["replicas"].items() if x and name.split("/")[0] in restored}
+    record["suspense"] = collections.Counter()  # What each account has had from one, less what it gave back.
+    for id in restored:
+        for e in next(x for name, x in record["replicas"].items() if x and name.startswith(id + "/"))["escrows"].values():
+            if e["state"] == "executed" and "suspense" in (e["payer"], e["payee"]) and e["payer"] != "mint":
+                record["suspense"].update({f"{id}:{e['payee']}": e["amount"]} if e["payer"] == "suspense" else {f"{id}:{e['payer']}": -e["amount"]})
     record = without(record, lambda e: "suspense" in (e["payer"], e["payee"]))
     for x in filter(None, record["replicas"].values()):
         x["balances"].pop("mint", None)

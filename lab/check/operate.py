@@ -252,7 +252,8 @@ async def play(net, record, args):
     for _ in range(12):  # Pauses between a webhook's tries grow to 30 s.
         count = len(record["hooks"])
         await asyncio.sleep(5)
-        if count == len(record["hooks"]) and {h["id"] for h in record["hooks"] if h["type"] != "incoming.offered"} <= {h["id"] for h in record["hooks"] if h["taken"]}:
+        owed = (h for h in record["hooks"] if h["type"] != "incoming.offered" and not any(x["copied"] < h["got"] < x["started"] for x in record.get("restores", [])))
+        if count == len(record["hooks"]) and {h["id"] for h in owed} <= {h["id"] for h in record["hooks"] if h["taken"]}:
             break
     server.close()
     await privacy.probe(net)

@@ -204,12 +204,19 @@ async def forget(net: Firms, ledger: str, do: str, rng: random.Random) -> None:
 # Ledgers.
 
 async def put_back_silently(net: Firms, ledger: str, copies: list[pathlib.Path] | None) -> None:
-    """Each replica is given its old disk, or an empty one. They are all down before, and are left to be started."""
+    """Starts each replica on its old disk, or an empty one. They are all down before and after, and their own disks are left in `right`."""
     replicas, account = net.select("ledger", ledger), f"{ledger}:7"
-    silence: Json = dict(ledger=ledger, old=bool(copies), said=[])
+    lengths: list[int] = []
+    processes: list[Any] = []
+    silence: Json = dict(ledger=ledger, old=bool(copies), said=[], logged=[])
     phrase = "the ledger has stopped, because it has gone back" if copies else "nothing says that this is its first start"
 
+    def logged() -> list[bool]:
+        return [phrase.encode() in (n.folder / "log").read_bytes()[at:] for n, at in zip(replicas, lengths)]
+
     async def explains() -> bool:
+        if not copies and all(p.poll() for p in processes):  # A lone replica has nobody to copy from, and exits.
+            return all(logged())
         silence["readyz"] = [await http(n.admin, "", "GET", "/readyz", timeout=2) for n in replicas]
         return all(status == 503 and phrase in str(text) for status, text in silence["readyz"])
 
@@ -224,14 +231,19 @@ async def put_back_silently(net: Firms, ledger: str, copies: list[pathlib.Path] 
             await asyncio.to_thread(shutil.copytree, copies[i], n.disk / "data")
     silence["start"], asking = now(), asyncio.create_task(ask())
     for _ in range(2):  # A restart changes nothing.
-        for n in replicas:
-            net.start(n)
-        silence["said"].append(await within(20, explains))
-        await asyncio.sleep(1)
-        for n in replicas:
-            n.kill()
+        lengths, processes = [(n.folder / "log").stat().st_size for n in replicas], []
+        with contextlib.ExitStack() as undo:
+            for n in replicas:
+                net.start(n)
+                processes.append(n.process)
+                undo.callback(n.process.wait)
+                undo.callback(n.process.kill)
+                n.process = None  # An exit is no crash.
+            silence["said"].append(await within(20, explains))
+            await asyncio.sleep(1)
+        silence["logged"] += logged()
     asking.cancel()
-    silence["end"], silence["logged"] = now(), [phrase in (n.folder / "log").read_text() for n in replicas]
+    silence["end"] = now()
     net.record["silences"].append(silence)
 
 
@@ -306,7 +318,7 @@ async def settle(net: Firms, ledgers: list[str], notes: Json) -> None:
 
     for id in ledgers:
         await net.as_operator(id, "open", f"{id}:suspense", "--owner", f"{id}/operator")
-        await net.as_operator(id, "issue", f"{id}:suspense", str(aftermath.FLOAT // 100), "--key", "float")
+        await net.as_operator(id, "issue", f"{id}:suspense", "1,000,000", "--key", "float")
     for _ in range(6):
         notes["finished"] = await within(90, finished)
         owing = [id for id, report in notes["report"].items() if any(map(aftermath.payable, report.get("breaks") or []))]
