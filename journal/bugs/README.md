@@ -9,7 +9,7 @@ The test of an open bug begins with a call of [`bugs.Open`](../../lab/bugs/bugs.
 
     RELAY_SLOW=1 RELAY_TIMED=1 RELAY_OPEN_BUGS=1 go test ./its/package -run TheTest
 
-After changing the head of a page, run `lab/bugs/list write`, which writes this table and the README's known issues.
+After changing the head of a page, run `lab/bugs/list write`, which writes this table and the known issues.
 
 <!-- lab/bugs/list writes what follows. -->
 
@@ -76,7 +76,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [59](059-old-disk-answers.md) | B | On an old disk, Open Payments says that a paid bill is unpaid, and a paid payment pending, until it catches up | the opening review | fixed | `TestOpenPaymentsOnAnOldDiskCatchesUpBeforeItAnswers` |
 | [60](060-old-disk-hides-grant.md) | B | After a wallet goes back to a very recent disk, a grant that can spend is missing from its holder's list | the opening review | fixed | `TestAGrantThatCanSpendIsListedAfterAnOldDisk` |
 | [61](061-bill-swept-by-clock.md) | A | A wallet's clock that is over a month ahead for some seconds deletes every open Open Payments bill | the opening review | fixed | `TestAnOpenBillOutlastsAClockThatIsAheadForAMoment` |
-| [62](062-bad-bit-loses-webhooks.md) | A | One bad bit in webhooks.json makes a wallet silently skip the webhooks of later payments | the opening review | fixed | `TestOneBadBitLosesNoWebhook` |
+| [62](062-bad-bit-loses-webhooks.md) | A | One bad bit in webhooks.json makes a wallet silently skip the webhooks of later payments | the opening review | fixed | `TestAnUpgradeRepeatsNoWebhookAndLosesNone` |
 | [63](063-rotation-loses-grant.md) | E | If the answer to a token's rotation is lost, as when the ledger pauses, the client loses its grant for good | the opening review | fixed | `TestAPausedLedgerDoesNotCostAClientItsGrant` |
 | [64](064-accept-answered-before-sent.md) | B | A busy wallet answers an accept "signed and sent" in good time, sends it late, and the payment is refunded | the opening review | fixed | `TestAnAcceptanceThatIsAnsweredInGoodTimeIsPaid` |
 | [65](065-notary-stamps-late.md) | B | Busy notaries abort a payment whose signature reached all of them 600 ms before the deadline | the opening review | fixed | `TestASignatureThatReachesBusyMembersInTimeExecutes` |
@@ -175,11 +175,11 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [268](268-pressing-claims-fill-a-link.md) | A | Hundreds of hostile members and a lying ledger rob a connector, by filling its link with its own pressing claims | a tester of the fix | fixed | `TestALedgersLiesKeepAClaimFromALoneReplica` |
 | [270](270-a-universal-acceptance-waits-for-a-long-round.md) | B | A universal acceptance waits for a starved wallet's round, and can miss its expiry | a developer of the wallet | fixed | `TestAUniversalAcceptanceThatIsGivenInGoodTimeIsPaid` |
 | [275](275-choices-hold-up-prompt-payments.md) | E | A customer can hold up its prompt payments for seconds by repeating "auto-accept on" | a tester of the fix of bug 56 | fixed | `TestAChoiceThatIsBeingSavedDoesNotHoldUpAPromptPayment` |
-| [276](276-no-webhooks-after-a-restore.md) | A | After a ledger is restored from a backup, the wallet silently posts no webhook for new payments | a tester of the fix of bug 62 | fixed | `TestOutcomesArePostedAfterTheLedgerIsRestored` |
+| [276](276-no-webhooks-after-a-restore.md) | A | After a ledger is restored from a backup, the wallet silently posts no webhook for new payments | a tester of the fix of bug 62 | fixed | `TestWebhooksGoOnInANewEra` |
 | [277](277-choice-from-before-an-upgrade.md) | A | A choice about auto-accept that was made before an upgrade is still lost with the wallet's disk | a tester of the fix of bug 56 | fixed | `TestAChoiceFromAnEarlierReleaseOutlivesTheDisk` |
-| [278](278-upgrade-repeats-webhooks.md) | B | An upgrade posts every old webhook again, some under new IDs, so the endpoint counts the money twice | a tester of the fix of bug 62 | fixed | `TestAnUpgradeRepeatsNoWebhook` |
+| [278](278-upgrade-repeats-webhooks.md) | B | An upgrade posts every old webhook again, some under new IDs, so the endpoint counts the money twice | a tester of the fix of bug 62 | fixed | `TestAnUpgradeRepeatsNoWebhookAndLosesNone` |
 | [279](279-restart-after-a-stolen-key.md) | B | Waiting offers are lost at a restart if their sender's wallet has since reported its key stolen | a tester of the fix of bug 53 | fixed | `TestARestartDoesNotDecideAnOfferUnderAStolenKey` |
-| [280](280-webhook-ids-after-a-restore.md) | A | After a ledger is restored from a backup, new outcomes come under the webhook IDs of lost ones | a tester of the fix of bug 62 | fixed | `TestAnOutcomeAfterARestoreHasAnIDOfItsOwn` |
+| [280](280-webhook-ids-after-a-restore.md) | A | After a ledger is restored from a backup, new outcomes come under the webhook IDs of lost ones | a tester of the fix of bug 62 | fixed | `TestWebhooksGoOnInANewEra` |
 | [283](283-vouch-outlives-successor.md) | A | A replica that was waiting with `--vouch` when it was replaced takes its place back, and the ledger loses a confirmed transfer | a tester of the fix of bug 235 | fixed | `TestAVouchDoesNotOutlastASuccessor` |
 | [284](284-starting-twin.md) | E | A machine that froze while its replica was starting deposes its successor when it thaws | a tester of the fix of bug 235 | fixed | `TestAReplicaThatFrozeWhileStartingDoesNotDeposeItsSuccessor` |
 | [285](285-check-genesis-bit.md) | E | One bad bit in the file `genesis` has `relay check` refuse a sound replica, and blame its settings | a tester of the fix of bug 240 | fixed | `TestCheckDoesNotBlameTheSettingsForABadBit` |
@@ -204,8 +204,8 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [308](308-up-waits-for-orphan-wallet.md) | E | `relay up` never becomes ready, and does not say why, if a ledger was removed without its wallet | a tester of the fix of bug 305 | fixed | `TestANetworkStartsAfterALedgerHasLeftWithoutItsWallet` |
 | [309](309-pause-logs-a-leap.md) | E | After a pause of over a minute, a lone replica logs a false error about its clock | a tester of the fix of bug 205 | fixed | `TestALoneReplicaDoesNotBlameItsClockForAPause` |
 | [310](310-python-connector-deaf.md) | A | The connector in Python never hears a ledger whose leader has dialled it first, and misses its claims | the full CI | fixed | `lab/connector/test.py` |
-| [311](311-majority-started-from-copies.md) | A | If a majority of replicas are started elsewhere from copies of their disks, while the old machines are only cut off, there are two ledgers | a developer of the ledger | **open** | `TestTwoReplicasThatAreCutOffAndStartedFromCopiesDoNotMakeASecondLedger` |
-| [312](312-restart-while-one-is-down.md) | E | With one replica of three down, a restart of a second, or a pause of both others, stops the ledger until the first is back or an operator vouches | the opening review | **open** | `TestALedgerOutlastsARestartWhileAReplicaIsDown` |
+| [311](311-majority-started-from-copies.md) | A | If a majority of replicas are started elsewhere from copies of their disks, while the old machines are only cut off, there are two ledgers | a developer of the ledger | fixed | `TestTwoReplicasThatAreCutOffAndStartedFromCopiesDoNotMakeASecondLedger` |
+| [312](312-restart-while-one-is-down.md) | E | With one replica of three down, a restart of a second, or a pause of both others, stops the ledger until the first is back or an operator vouches | the opening review | fixed | `TestEachSurvivorOfThreeCanBeRestartedInTurn` |
 | [313](313-cut-off-starting-twin.md) | E | A machine that was cut off while its replica was starting deposes its successor when it is back in touch | a developer of the ledger | **open** | `TestAReplicaThatWasCutOffWhileStartingDoesNotDeposeItsSuccessor` |
 | [320](320-unfunded-lock-fills-a-smaller-connector.md) | E | With no money of its own, a wallet locks more than a quarter of a small connector's account, by way of a large one | a developer of the connector | fixed | `TestAWalletWithNoMoneyLocksNoMoreThanAQuarterOfASmallerConnectors` |
 | [330](330-own-payment-lost-at-a-late-reload.md) | B | A payment between two customers of one wallet is never offered if that wallet drops its old key just then | a developer of the wallet | fixed | `TestAPaymentBetweenOurCustomersOutlastsOurKeysGrant` |
@@ -235,14 +235,14 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [383](383-former-ledger-blocks-draining.md) | D | A connector never drains once a ledger on which it used to trade has left | a tester of the operator's tools | fixed | `TestAConnectorDrainsAfterAFormerLedgerHasLeft` |
 | [384](384-loss-left-by-an-earlier-run.md) | E | A connector never logs a loss that an earlier run had no time to look into, if that run traded much afterwards | a developer of the connector | fixed | `TestALossThatAnEarlierRunLeftUnreportedIsReported` |
 | [390](390-bill-uncounted-after-a-restore.md) | B | After its ledger is restored from a backup, a bill that is paid says for good that it has received nothing | a tester of the clients | fixed | `TestABillIsCountedAfterTheLedgerIsRestored` |
-| [391](391-stream-skips-after-a-restore.md) | B | A stream that is resumed by a cursor from before a restore silently skips later outcomes | a tester of the clients | fixed | `TestAStreamResumedFromBeforeARestoreMissesNoLaterOutcome` |
+| [391](391-stream-skips-after-a-restore.md) | B | A stream that is resumed by a cursor from before a restore silently skips later outcomes | a tester of the clients | fixed | `TestAStreamResumedByALostCursorGoesOnFromWhereTheErasPart` |
 | [392](392-gap-in-acts-after-a-restore.md) | C | A restore leaves a gap in a grant's acts, so that an old disk of the wallet brings a revoked token back | a tester of the clients | fixed | `TestARevocationOutlivesARestoreAndThenAnOldDisk` |
 | [393](393-restore-resets-choices.md) | B | A restore of the ledger undoes customers' later choices about automatic acceptance | a tester of the clients | fixed | `TestAChoiceOutlivesARestoreOfTheLedger` |
 | [394](394-batch-from-a-watched-account.md) | E | A batch takes an order from an account that the wallet only watches, and nothing more is ever heard of it | a tester of the clients | fixed | `TestABatchRefusesAnOrderFromAnAccountThatTheWalletOnlyWatches` |
 | [395](395-default-accepts-older-offers.md) | B | Turning the wallet's default of `auto_accept` on accepts older offers at the next start | a tester of the clients | fixed | `TestARestartDoesNotAcceptAnOfferFromBeforeTheDefaultWasTurnedOn` |
 | [396](396-refused-accept-keeps-its-room.md) | E | An accept that is refused keeps its room in a bill | a tester of the clients | fixed | `TestAnAcceptKeepsItsRoomInABillOnlyIfItMayHaveBeenSigned` |
 | [397](397-repeat-with-other-limits.md) | E | `relay pay` takes a key with another `--mode` or a lower `--max-cost` for the same order, and says "Paid" | a tester of the clients | fixed | `TestCommandsForPeople` |
-| [398](398-restore-with-no-witness.md) | B | If the wallet loses its disk when its ledger is restored, a stream resumed by an older cursor still skips outcomes | a tester of the clients | fixed | `TestAStreamMissesNothingThoughTheWalletLostItsDiskAtARestore` |
+| [398](398-restore-with-no-witness.md) | B | If the wallet loses its disk when its ledger is restored, a stream resumed by an older cursor still skips outcomes | a tester of the clients | fixed | `TestAStreamResumedByALostCursorGoesOnFromWhereTheErasPart` |
 | [400](400-two-changes-at-once.md) | C | Of two changes of key that overlap, one is lost, even if it is a revocation | a tester of the operator's tools | fixed | `TestTwoThievesKeysThatAreRevokedAtOnceBothStayRevoked` |
 | [401](401-entry-from-an-old-copy.md) | C | An entry that is signed from a backup brings a stolen key back, or its own revocation is ignored | a tester of the operator's tools | fixed | `TestNoEntryFromAnOldCopyBringsARevokedKeyBack` |
 | [402](402-forged-entry-signed.md) | C | Revoking a replica's key signs an entry that its thief has forged, and so can give the thief the mint | a developer of the directory | fixed | `TestRevokingAKeySignsNothingThatItsThiefWrote` |
@@ -263,13 +263,13 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [420](420-endless-new-accounts.md) | E | A griefer with endless new accounts can shut a corridor to new customers' payments that wait for their receiver | a review of the known gaps | **open** | `TestAGriefersNewAccountsLeaveRoomForAPaymentThatWaitsForItsReceiver` |
 | [430](430-lone-poll-too-short.md) | A | A lone replica believes its machine's wrong clock on its own wallet's word, before distant connectors can answer | a tester of the ledger | fixed | `TestALoneReplicaHearsItsConnectorBeforeItBelievesItsWallet` |
 | [431](431-one-slow-caller.md) | D | One connector whose clock is two minutes slow keeps a lone replica from serving after a restart | a tester of the ledger | fixed | `TestALoneReplicaWaitsOnlyForThePartOfALeapThatItsCallersDispute` |
-| [432](432-only-connector-far-behind.md) | D | If a lone replica's only connector has a clock that is hours behind, a restart after a long idle time waits a sixtieth of that | a tester of the ledger | **open** | `TestALoneReplicaIsNotHeldUpByItsOnlyConnectorsClock` |
-| [433](433-frozen-pair-and-empty-third.md) | A | Two frozen replicas take the word of an empty third disk that they were not replaced, and serve without a confirmed transfer | a tester of the ledger | fixed | `TestTwoFrozenReplicasDoNotTakeTheWordOfAnEmptyThird` |
+| [432](432-only-connector-far-behind.md) | D | If a lone replica's only connector has a clock that is hours behind, a restart after a long idle time waits a sixtieth of that | a tester of the ledger | fixed | `TestALoneReplicaIsNotHeldUpByItsOnlyConnectorsClock` |
+| [433](433-frozen-pair-and-empty-third.md) | A | Two frozen replicas take the word of an empty third disk that they were not replaced, and serve without a confirmed transfer | a tester of the ledger | fixed | `TestTwoReplicasThatFrozeTogetherDoNotMakeASecondLedger` |
 | [434](434-damaged-founders.md) | D | One bad bit in a replica's `founders`, with a power cut, stops all three replicas | a tester of the ledger | fixed | `TestDamageToOneReplicasFoundersDoesNotStopTheLedger` |
 | [435](435-upgraded-without-founders.md) | A | After an upgrade, all but one replica lack founders until they restart again, so the ledger neither salvages a log nor notices a majority of new disks | a tester of the ledger | fixed | `TestAnUpgradedLedgerSalvagesWithoutASecondRestart` |
-| [436](436-log-of-unknown-history.md) | D | If a replica's `founders` is wholly destroyed in a power cut, and its log has no entry to compare, the ledger waits for an operator | a developer of the ledger | **open** | `TestALedgerOutlastsALogThatNothingTiesToItsHistory` |
+| [436](436-log-of-unknown-history.md) | D | If a replica's superblock is wholly destroyed in a power cut, and its log has no entry to compare, the ledger waits for an operator | a developer of the ledger | **open** | `TestALedgerOutlastsALogThatNothingTiesToItsHistory` |
 | [437](437-distant-rivals.md) | E | Between replicas that are 400 ms apart, one election in thirty takes up to twice as long as the documents say | a run of the tests with more seeds | fixed | `TestDistantRivalsDoNotBothMakeWay` |
-| [438](438-five-replicas-one-down.md) | E | With one replica of five down, restarts of two others stop the ledger, however far apart they are | a tester of the ledger | **open** | `TestFiveReplicasOutlastRestartsInTurnWhileOneIsDown` |
+| [438](438-five-replicas-one-down.md) | E | With one replica of five down, restarts of two others stop the ledger, however far apart they are | a tester of the ledger | fixed | `TestFiveReplicasOutlastRestartsInTurnWhileOneIsDown` |
 | [440](440-one-short-disk-stops-a-ledger.md) | D | One replica's short disk stops the whole ledger's payments | a tester of the promises | fixed | `TestALedgerTakesNewWorkWhileAMajorityIsUpAndHasSpace` |
 | [441](441-short-disk-blames-connector.md) | B | When a ledger is short of space, senders blame the honest connector | a tester of the ledger | fixed | `TestAConnectorIsNotBlamedForALedgerThatHasNoSpace` |
 | [442](442-error-for-space-uses-key.md) | E | An order that gets only the error `disk_full` can use up its key | a tester of the ledger | fixed | `TestAnOrderThatGetsAnErrorForSpaceDoesNotUseUpItsKey` |
@@ -283,7 +283,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [454](454-starved-automatic-receiver.md) | E | A starved wallet comes too late to some payments that it would accept automatically, and they are refunded | a tester of the promises | **open** | `TestAStarvedWalletPutsAutomaticAcceptancesAheadOfOrders` |
 | [455](455-successor-unheard.md) | A | A hung node's successor on another machine gets no answers, and a connector loses money | a tester of the fix of bug 368 | fixed | `TestASuccessorsCallEndsTheLinkThatWeDialledToAHungProcess` |
 | [456](456-operators-command-bears-out-a-clock.md) | A | An operator's command makes a lone replica believe its machine's wrong clock, and a connector loses money | a tester of the fix of bug 430 | fixed | `TestAnOperatorsCommandDoesNotBearOutALoneReplicasBadClock` |
-| [457](457-lost-disk-and-a-pause.md) | D | If one replica has lost its disk and both others pause for 2 s, the ledger waits for an operator | a tester of the fix of bug 433 | **open** | `TestALedgerOutlivesALostDiskAndAPauseOfTheOthers` |
+| [457](457-lost-disk-and-a-pause.md) | D | If one replica has lost its disk and both others pause for 2 s, the ledger waits for an operator | a tester of the fix of bug 433 | fixed | `TestALedgerOutlivesALostDiskAndAPauseOfTheOthers` |
 | [458](458-name-of-a-hung-peer-moves.md) | A | Callers stay linked to a hung node whose host name now leads to its successor, and a standby misses its claim | a tester of the fix of bug 455 | fixed | `TestALinkToASilentPeerEndsOnceItsNameLeadsElsewhere` |
 | [459](459-name-moved-early.md) | A | A good link is ended for good if its peer's name is pointed at a machine where nothing runs yet | a tester of the fix of bug 458 | fixed | `TestALinkToASilentPeerEndsOnceItsNameLeadsElsewhere` |
 | [460](460-upgrade-rewrites-history-after-a-theft.md) | B | The upgrade rewrites a receiver's history if a wallet's key was ever reported stolen | a tester of the clients | fixed | `TestWhatAnEarlierReleaseListedStandsDespiteATheft` |
@@ -305,7 +305,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [493](493-ration-forgotten.md) | D | A pause of the notaries, or a new leader, lets dust use up a ledger's ration | a tester of the ledger | fixed | `TestARationOutlastsAPauseOfTheNotariesAndAChangeOfLeader` |
 | [494](494-ration-unknown-after-a-restart.md) | D | A replica that leads before it has heard of a ration lets dust use that up | a developer of the ledger | **open** | `TestALoneReplicaKeepsToItsRationAfterARestart` |
 | [500](500-standby-has-no-say.md) | A | A standby has no say on a lone replica's clock, so a connector that is down for a minute loses money | a tester of the fix of bug 456 | fixed | `TestALoneReplicaHearsAStandbyInPlaceOfItsConnector` |
-| [501](501-third-lost-its-incarnations.md) | A | Two frozen replicas believe a third that has lost only its incarnations, and a confirmed transfer is lost | a tester of the fix of bug 433 | fixed | `TestTwoFrozenReplicasDoNotTakeTheWordOfAThirdThatLostItsIncarnations` |
+| [501](501-third-lost-its-incarnations.md) | A | Two frozen replicas believe a third that has lost only its incarnations, and a confirmed transfer is lost | a tester of the fix of bug 433 | fixed | `TestTwoReplicasThatFrozeTogetherDoNotMakeASecondLedger` |
 | [502](502-second-upgrade-stops.md) | D | An upgrade that is undone, and made again after a disk was replaced, stops the ledger | a tester of the ledger | fixed | `TestAnUpgradeThatWasUndoneCanBeMadeAgainWithANewDisk` |
 | [503](503-second-upgrade-without-founders.md) | A | After an upgrade that was undone and made again, a new disk lacks founders until it restarts | a tester of the ledger | fixed | `TestANewDiskTakesFoundersInASecondUpgrade` |
 | [510](510-repeat-after-restore-blames-connector.md) | B | A universal order that is repeated after a restore, while its old offer is open, is blamed on the honest connector | a tester of the fixes | fixed | `TestAConnectorIsNotBlamedForAnOrderThatIsRepeatedAfterARestore` |
@@ -320,21 +320,21 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [519](519-own-payment-with-lost-key.md) | B | A payment between one wallet's customers is missing from the receiver's history, if it has no record and its key has left the key file | a tester of the clients | fixed | `TestAnUnrecordedPaymentBetweenOurCustomersIsListedThoughItsKeyIsLost` |
 | [520](520-paid-receivers-ledger-down.md) | B | If a paid receiver's ledger is down until after the refund, the sender gets `deadline_passed`, as if nobody had signed | a review of the known gaps | fixed | `TestAPaidReceiverWhoseLedgerIsDownIsNotSaidToHaveMissedTheDeadline` |
 | [521](521-mark-older-than-escrow.md) | C | A thief that left a mark before its key was revoked can have an offer shown under a committee that the wallet does not trust | a review of the known gaps | fixed | `TestAMarkThatIsOlderThanItsEscrowProvesNothing` |
-| [530](530-replaced-majority-reuses-cursors.md) | B | After a majority of replicas are replaced and changes are lost, a wallet that is not restarted on its own disk omits new outcomes | a tester of the fix of bug 398 | fixed | `TestALedgerWhoseMajorityWasReplacedGivesNoCursorOutTwice` |
+| [530](530-replaced-majority-reuses-cursors.md) | B | After a majority of replicas are replaced and changes are lost, a wallet that is not restarted on its own disk omits new outcomes | a tester of the fix of bug 398 | fixed | `TestOneBackupMayBeRestoredTwice` |
 | [550](550-restart-refunds-automatic-payments.md) | E | A wallet's restart refunds payments to accounts that accept automatically | a tester of the fixes | fixed | `TestTheDefaultCoversAnOfferThatCameDuringARestart` |
-| [551](551-default-off-and-nowhere-to-write.md) | B | An old disk has the default of `auto_accept` accept an unanswered offer, if the wallet could write nothing on its ledger while the default was off | a tester of the fixes | **open** | `TestAnOldDiskAcceptsNoUnansweredOfferThoughTheWalletCouldWriteNothing` |
+| [551](551-default-off-and-nowhere-to-write.md) | B | An old disk has the default of `auto_accept` accept an unanswered offer, if the wallet could write nothing on its ledger while the default was off | a tester of the fixes | fixed | `TestAnOldDiskAcceptsNoUnansweredOfferThoughTheWalletCouldWriteNothing` |
 | [552](552-restore-loses-choice-to-accept.md) | B | A plain restore loses a confirmed choice to accept automatically | a tester of the fixes | fixed | `TestAPlainRestoreLosesNoChoiceToAccept` |
 | [553](553-lost-choices-hold-up-the-start.md) | E | After a restore, one customer's lost choices keep the whole wallet from starting | a tester of the fixes | fixed | `TestNothingWaitsForTheSlotsOfManyLostChoices` |
-| [554](554-note-and-choice-never-seen-together.md) | B | After a restore that put the ledger's time back, an old disk of the wallet can still undo a choice about `auto-accept` that it cannot place | a tester of the fixes | **open** | `TestAnOldNoteDoesNotOverruleAChoiceThatNoDiskSawWithIt` |
+| [554](554-note-and-choice-never-seen-together.md) | B | After a restore that put the ledger's time back, an old disk of the wallet can still undo a choice about `auto-accept` that it cannot place | a tester of the fixes | fixed | `TestNoWithdrawnChoiceComesBackToLifeInANewEra` |
 | [555](555-unopened-account-stops-mending.md) | B | After a restore, a grant on an account that the backup lacks stops the mending of all later grants | a tester of the fixes | fixed | `TestAnAccountThatTheBackupLacksStopsNoOtherFromBeingMended` |
 | [556](556-revoked-grants-quote-paid-twice.md) | B | After a restore and an old disk, a quote is paid twice if the grant that paid it was revoked | a tester of the fixes | fixed | `TestAQuoteIsPaidOnceThoughItsGrantWasRevokedBeforeARestore` |
 | [557](557-rotated-token-after-two-restores.md) | B | After two restores, an old disk with many acts brings a rotated token back | a tester of the fixes | fixed | `TestARotatedTokenStaysDeadAfterTwoRestores` |
 | [558](558-upgrade-counts-shared-payment-twice.md) | B | The upgrade counts a payment twice against a grant that lost a race for its quote | a tester of the fixes | fixed | `TestAnUpgradeDoesNotCountASharedPaymentAgain` |
 | [559](559-late-payment-in-wrong-period.md) | B | A payment that is found after a restore is charged to the present period, though it was made in an earlier one | a tester of the fixes | fixed | `TestAPaymentThatIsFoundLateCountsInItsOwnPeriod` |
 | [560](560-restore-after-time-set-back.md) | B | A second restore gives the same cursors out again, if the time in the backup is ahead | a developer of the ledger | fixed | `TestASecondRestoreSkipsFurtherThoughTheLogsTimeIsAhead` |
-| [561](561-restore-by-a-wrong-clock.md) | B | After a restore by a clock that was ahead, a restore of an older backup does not skip the lost cursors | a developer of the ledger | **open** | `TestARestoreSkipsWhatFollowedARestoreByAWrongClock` |
+| [561](561-restore-by-a-wrong-clock.md) | B | After a restore by a clock that was ahead, a restore of an older backup does not skip the lost cursors | a developer of the ledger | fixed | `TestARestoreSkipsWhatFollowedARestoreByAWrongClock` |
 | [562](562-running-connector-after-a-restore.md) | A | A connector that runs on through a ledger's restore does not claim what the restore has put back in escrow | a developer of the ledger | fixed | `TestAClaimThatARestoreHasLostIsMadeAgain` |
-| [570](570-halted-committee-decides-nothing.md) | A | If a committee loses its log, to a bug in the consensus engine or with too many of its stores, its undecided payments stay locked | the developer of the fix of bug 410 | **open** | `TestACommitteeWhoseMembersHaveAllHaltedCanDecideWhatItHadNotFiled` |
+| [570](570-halted-committee-decides-nothing.md) | A | If a committee loses its log, to a bug in the consensus engine or with too many of its stores, its undecided payments stay locked | the developer of the fix of bug 410 | fixed | `TestACommitteeWhoseMembersHaveAllHaltedCanDecideWhatItHadNotFiled` |
 | [580](580-stranger-taken-for-successor.md) | A | Any program that listens where a silent peer's name now leads is taken for its successor | a reader of the fix of bug 459 | fixed | `TestAnotherProgramOnThePortIsNotTakenForTheSuccessor` |
 | [581](581-dead-address-hides-successor.md) | A | One address of a name that never answers hides the peer at the next | a reader of the fix of bug 459 | fixed | `TestAnAddressThatNeverAnswersDoesNotHideTheSuccessorsOwn` |
 | [582](582-answer-during-probe.md) | E | A peer that answers while its name is being looked up still loses its link | a reader of the fix of bug 459 | fixed | `TestAPeerThatAnswersWhileItsNameIsLookedUpKeepsItsLink` |
@@ -353,16 +353,16 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [607](607-check-passes-bad-folder.md) | E | `relay check` passes a `data` path or a `listen` address with which the node cannot start | a tester of the clients | fixed | `TestCheckRefusesAFolderOrAnAddressThatAStartCannotHave` |
 | [608](608-linked-key-file.md) | E | `relay keys change` replaces a link to a key file, so the file itself never gets the new key | a tester of the clients | fixed | `TestChangingAKeyFollowsALinkToItsFile` |
 | [609](609-lengths-in-characters.md) | E | The API's document bounds `key` and `memo` in characters, and the wallet counts bytes | a tester of the clients | fixed | `TestTheWalletTakesTheLongestTextThatTheDocumentAllows` |
-| [610](610-upgrade-renames-offers-webhook.md) | E | After an upgrade, an open offer's webhook comes again under a new ID | a tester of the clients | **open** | `TestOffersKeepTheirIDsAcrossAnUpgradeAndALostDisk` |
+| [610](610-upgrade-renames-offers-webhook.md) | E | After an upgrade, an open offer's webhook comes again under a new ID | a tester of the clients | fixed | `TestOffersKeepTheirIDsAcrossAnUpgradeAndALostDisk` |
 | [611](611-pin-again.md) | E | Running `relay directory pin` again drops firms that have left, so their old receipts no longer verify | a tester of the clients | fixed | `TestPinningAgainKeepsWhatOldReceiptsNeed` |
 | [612](612-double-click-on-consent.md) | E | A double click on the consent page loses the redirect | a tester of the clients | fixed | `TestADoubleClickOnTheConsentPageStillRedirects` |
 | [613](613-adds-through-a-link.md) | E | Two `relay directory add` at once lose an entry if one names the file through a link | a tester of the clients | fixed | `TestAnAddThroughALinkWaitsForItsTurnAtTheTarget` |
 | [614](614-check-and-the-services-folder.md) | E | `relay check` refuses a data folder that systemd has yet to make, and passes one that cannot be written | a tester of the clients | fixed | `TestCheckJudgesADataFolderAsTheServiceWillFindIt` |
 | [615](615-pin-replaces-a-ledger-in-silence.md) | E | Pinning again replaces a ledger's identity with no warning | a tester of the clients | fixed | `TestPinningAgainWarnsOfALedgerWithAnotherIdentity` |
-| [616](616-first-offers-renamed-after-a-lost-disk.md) | E | A ledger's first offers change their webhook IDs after a lost disk | a tester of the clients | fixed | `TestAnOfferFromBeforeTheFirstRecordKeepsItsIDAfterALostDisk` |
+| [616](616-first-offers-renamed-after-a-lost-disk.md) | E | A ledger's first offers change their webhook IDs after a lost disk | a tester of the clients | fixed | `TestOffersKeepTheirIDsAcrossAnUpgradeAndALostDisk` |
 | [617](617-dust-holds-everybodys-list.md) | E | After a restart, dust to one customer holds up every customer's list of offers | a tester of the clients | fixed | `TestACustomersListWaitsOnlyForItsOwnEscrows` |
 | [618](618-kill-charges-both-grants.md) | E | After a kill, a quote counts against the grant that is refused it | a tester of the clients | fixed | `TestAGrantThatIsRefusedAQuoteAfterAKillSpendsNothing` |
-| [619](619-old-disk-charges-both-grants.md) | E | A quote counts against two grants if an act for it outlives the wallet's disk | a developer of the wallet | **open** | `TestAGrantThatIsRefusedAQuoteOnAnOldDiskSpendsNothing` |
+| [619](619-old-disk-charges-both-grants.md) | E | A quote counts against two grants if an act for it outlives the wallet's disk | a developer of the wallet | fixed | `TestAGrantThatIsRefusedAQuoteOnAnOldDiskSpendsNothing` |
 | [620](620-notaries-begin-their-log-again.md) | A | Bad bits in old pages make a committee discard its stores in turn, begin its log again, and contradict a verdict | a tester of the core | fixed | `TestMembersThatHaveLostTheLogDoNotBeginItAgain` |
 | [621](621-unready-after-two-keys.md) | E | After two members' keys are replaced, a notary that restarts is unready for two hours | a tester of the core | fixed | `TestAMemberDoesNotWaitForACommitteeThatHasLostTwoKeys` |
 | [622](622-loss-on-a-forgotten-ledger.md) | E | A connector that starts without its disk and without a pair never logs that pair's losses | a tester of the core | fixed | `TestALossOnALedgerThatItHasForgottenIsReported` |
@@ -375,11 +375,11 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [630](630-third-ledger-stalls-resumed-payments.md) | E | While a third ledger is down or lies, a restarted connector drops payments between two healthy ledgers, and is blamed | a tester of the promises | fixed | `TestAThirdLedgerCannotKeepAnOlderEscrowFromBeingForwarded` |
 | [640](640-gap-under-a-running-wallet.md) | B | A ledger that goes back under a running wallet leaves a gap in a grant's acts, and an old disk then misses a revocation | a tester of the fixes | fixed | `TestALedgerThatGoesBackUnderItsWalletLeavesNoGapInActs` |
 | [641](641-named-accounts-leave-no-mark.md) | B | A wallet whose named accounts nobody has used, or whose ledger was full at its start, still believes a forgery after losing its disk | a tester of the fixes | fixed | `TestAWalletMarksItsLedgerThoughNobodyUsesItsNamedAccounts` |
-| [642](642-ledger-and-disk-back-together.md) | B | If the ledger and the wallet's disk both go back, a grant's later payments and its revocation are forgotten | a tester of the fixes | **open** | `TestARevocationOutlivesTheLedgerAndTheDiskGoingBackTogether` |
+| [642](642-ledger-and-disk-back-together.md) | B | If the ledger and the wallet's disk both go back, a grant's later payments and its revocation are forgotten | a tester of the fixes | fixed | `TestARevocationOutlivesTheLedgerAndTheDiskGoingBackTogether` |
 | [643](643-rollback-goes-unnoticed.md) | B | A wallet does not notice a rollback that its data folder shows, so a theft's report changes history | a tester of the fixes | fixed | `TestAWalletNoticesARollbackByItself` |
 | [644](644-rollback-covers-all-history.md) | B | The file `rolled-back` in a folder with no `seen.json` has the wallet believe every forgery in its history | a tester of the fixes | fixed | `TestTheWordOfARollbackDoesNotCoverAllOfHistory` |
-| [646](646-no-mark-and-a-lost-disk.md) | B | A wallet that has left no record on its ledger, and has lost its disk, lists a forgery made with its stolen key as a payment | a tester of the fixes | **open** | `TestAWalletThatCouldLeaveNoMarkBelievesNoForgeryAfterLosingItsDisk` |
-| [647](647-untold-rollback-in-another-folder.md) | B | Payments that were received during a rollback change in history after a theft, if the wallet's folder does not show the rollback | a tester of the fixes | **open** | `TestWhatWasListedDuringAnUntoldRollbackStandsDespiteATheft` |
+| [646](646-no-mark-and-a-lost-disk.md) | B | A wallet that has left no record on its ledger, and has lost its disk, lists a forgery made with its stolen key as a payment | a tester of the fixes | fixed | `TestAWalletThatBeganOnAnEmptyLedgerBelievesNoForgeryAfterLosingItsDisk` |
+| [647](647-untold-rollback-in-another-folder.md) | B | Payments that were received during a rollback change in history after a theft, if the wallet's folder does not show the rollback | a tester of the fixes | fixed | `TestTheUnrecordedHistoryIsFixedOnceAtTheUpgrade` |
 | [648](648-quotes-stall-after-a-restart.md) | E | After a restart, the quotes of an account with many grants stall and time out | a tester of the fixes | fixed | `TestRequestsAfterAStartShareOnePassOverAnAccountsGrants` |
 | [650](650-standby-remembers-a-lost-escrow.md) | A | After a restore, a standby takes a new escrow for the lost one that had its ID, and does not claim | a tester of the ledger | fixed | `TestAStandbyClaimsAnEscrowThatHasALostOnesID` |
 | [651](651-standby-unlisted-pair-after-restore.md) | A | After a restore, a standby does not claim again on a pair that its file lacks | a tester of the ledger | fixed | `TestAStandbyClaimsAgainOnAPairThatItsFileLacks` |
@@ -391,15 +391,15 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [657](657-given-up-forward-redone.md) | C | A ledger that lies and then goes back crashes a connector | a tester of the connector | fixed | `TestAForwardThatWasGivenUpIsNotRedone` |
 | [658](658-false-write-offs.md) | B | After a true vouch, a connector writes off escrows that paid it | a tester of the connector | fixed | `TestAnEscrowThatSettlesWhileItsLedgerIsReadAgainIsNoLoss` |
 | [659](659-restarts-use-up-setbacks.md) | A | Plain restarts use up a ledger's setbacks, and a real restore is then put off until a claim is too late | a tester of the connector | fixed | `TestRestartsDoNotUseUpTheReadingsThatARestoreNeeds` |
-| [660](660-old-and-corrupt-third.md) | A | Two frozen replicas take the word of a third disk that is both old and corrupt, and serve without a confirmed transfer | a tester of the ledger | fixed | `TestTwoFrozenReplicasDoNotTakeTheWordOfAnOldAndCorruptThird` |
+| [660](660-old-and-corrupt-third.md) | A | Two frozen replicas take the word of a third disk that is both old and corrupt, and serve without a confirmed transfer | a tester of the ledger | fixed | `TestTwoReplicasThatFrozeTogetherDoNotMakeASecondLedger` |
 | [661](661-disputed-leap.md) | A | A lone replica believes a leap of ten minutes after ten seconds, though the payee disputes it, and the connector loses money | a tester of the fix of bug 500 | fixed | `TestALeapThatLastsCutsShortNoEscrowWhosePayeeDisputesIt` |
-| [662](662-tail-of-a-former-leader.md) | B | After a majority of replicas are replaced, a stream misses outcomes from the tail of the survivor's log if its cursor is one that the tail has too | a tester of the fix of bug 530 | fixed | `TestAStreamResumedByACursorThatTheTailHasTooTellsOfTheTail` |
-| [663](663-skip-waits-for-the-last-release.md) | B | A leader puts off its skip for a replica of the last release, which can read it | a tester of the fix of bug 530 | fixed | `TestASkipDoesNotWaitForAReplicaThatCanReadIt` |
-| [664](664-no-skip-beside-an-earlier-release.md) | B | If replicas of an earlier release cannot be done without after disks are lost, lost cursors are given out again | a tester of the fix of bug 530 | **open** | `TestNoCursorIsGivenOutTwiceBesideAReplicaOfAnEarlierRelease` |
+| [662](662-tail-of-a-former-leader.md) | B | After a majority of replicas are replaced, a stream misses outcomes from the tail of the survivor's log if its cursor is one that the tail has too | a tester of the fix of bug 530 | fixed | `TestAStreamGetsThroughATailAnEventAtATime` |
+| [663](663-skip-waits-for-the-last-release.md) | B | A leader puts off its skip for a replica of the last release, which can read it | a tester of the fix of bug 530 | fixed | `TestOneBackupMayBeRestoredTwice` |
+| [664](664-no-skip-beside-an-earlier-release.md) | B | If replicas of an earlier release cannot be done without after disks are lost, lost cursors are given out again | a tester of the fix of bug 530 | fixed | `TestAFalseVouchIsExposedByAHead` |
 | [665](665-cursor-of-another-history.md) | B | A stream that is resumed by a cursor far beyond the ledger's is accepted, and tells of nothing that has ended | a tester of the ledger | fixed | `TestAStreamResumedByACursorBeyondTheLedgersMissesNothing` |
-| [666](666-streams-stall-after-a-skip.md) | B | After any skip, resumed streams make no progress, open ones miss offers, and one customer can stall the rest | a tester of the fixes of bugs 662 and 665 | fixed | `TestAStreamResumedFromBeforeASkipGoesOnFromItsCursor` |
-| [667](667-wrong-cursor-inside-a-skip.md) | B | A stream that is resumed by a cursor of another history misses outcomes, once the ledger has skipped over that cursor | the developer of the fix of bug 665 | fixed | `TestAStreamResumedByAWrongCursorThatWasSkippedMissesNothing` |
-| [668](668-leap-under-a-minute.md) | A | A lone replica believes a leap of under a minute at once, and the connector loses money | a tester of the fix of bug 661 | **open** | `TestALeapOfUnderAMinuteCutsShortNoEscrow` |
+| [666](666-streams-stall-after-a-skip.md) | B | After any skip, resumed streams make no progress, open ones miss offers, and one customer can stall the rest | a tester of the fixes of bugs 662 and 665 | fixed | `TestAStreamResumedByALostCursorGoesOnFromWhereTheErasPart` |
+| [667](667-wrong-cursor-inside-a-skip.md) | B | A stream that is resumed by a cursor of another history misses outcomes, once the ledger has skipped over that cursor | the developer of the fix of bug 665 | fixed | `TestAStreamResumedByACursorBeyondTheLedgersMissesNothing` |
+| [668](668-leap-under-a-minute.md) | A | A lone replica believes a leap of under a minute at once, and the connector loses money | a tester of the fix of bug 661 | fixed | `TestALeapOfUnderAMinuteCutsShortNoEscrow` |
 | [670](670-other-node-ends-dispute.md) | C | Revoking another node's keys ends a dispute, and leaves a thief's key listed | a tester of the fixes | fixed | `TestRevokingAnotherNodesKeysDuringADisputeLeavesNoLostKeyListed` |
 | [671](671-second-replacement-unseen.md) | C | A second replacement of one key is taken by `directory add` and `admin reload` without a word | a tester of the fixes | fixed | `TestASecondReplacementOfOneKeyIsRefusedUntilItIsMended` |
 | [672](672-name-with-both-addresses.md) | A | A name that lists both a hung machine and its successor is never followed | a tester of the fixes | fixed | `TestANameThatListsAHungPeerAndItsSuccessorIsFollowed` |
@@ -428,16 +428,16 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [712](712-short-order-passes-over.md) | E | A ledger's pause during a short order has an honest connector passed over | a developer of the wallet | **open** | `TestOnePauseDuringAShortOrderHasNoConnectorPassedOver` |
 | [713](713-reload-forgets-the-other-entry.md) | C | A fork that a reload has found is mended from the other copy with the lost key still listed | a tester of the fixes | **open** | `TestAForkThatAReloadHasFoundIsNotMendedWithTheLostKeyListed` |
 | [715](715-notary-runs-on-with-a-full-disk.md) | E | A notary or replica whose full disk refuses only its copy of the directory runs on | a check of the promises | **open** | `TestANotaryStopsWhenItsDiskHasNoRoomForTheDirectory` |
-| [721](721-earlier-survivor-leads.md) | B | A replaced majority elects a survivor of an earlier release, or waits for it, and gives lost cursors out again | a tester of the fix of bug 530 | fixed | `TestAReplacedMajoritySkipsThoughTheSurvivorIsOfAnEarlierRelease` |
+| [721](721-earlier-survivor-leads.md) | B | A replaced majority elects a survivor of an earlier release, or waits for it, and gives lost cursors out again | a tester of the fix of bug 530 | fixed | `TestOneBackupMayBeRestoredTwice` |
 | [722](722-slow-payee-stops-a-lone-replica.md) | A | After a plain restart of a lone replica, a slow or lying payee makes an honest connector lose money | a tester of the fix of bug 668 | fixed | `TestASlowPayeeHoldsUpNobodyAfterAShortStop` |
-| [723](723-slow-elections-after-the-skip.md) | E | Once a ledger has had a setback, every failover beside a replica of the last release is slow | a tester of the fix of bug 721 | fixed | `TestAfterTheSkipAReplicaOfAnEarlierReleaseDoesNotSlowAFailover` |
-| [724](724-slow-elections-before-the-skip.md) | E | Between a setback and the ledger's next write, an election beside a replica of the last release can take seconds | a tester of the fix of bug 721 | **open** | `TestBeforeTheSkipAFailoverBesideAnEarlierReleaseKeepsItsBound` |
-| [730](730-directory-confirmed-by-one-as-old.md) | A | A wiped notary whose directory file lists none of its committee is ready too soon if all whom it reaches know no more | a developer of the notary | **open** | `TestAWipedNotaryIsNotMisledByAMemberThatKnowsNoMore` |
+| [723](723-slow-elections-after-the-skip.md) | E | Once a ledger has had a setback, every failover beside a replica of the last release is slow | a tester of the fix of bug 721 | fixed | `TestOnlyNewWorkWaitsForAWitnessAndOnlyAfterEveryReplicaHasStarted` |
+| [724](724-slow-elections-before-the-skip.md) | E | Between a setback and the ledger's next write, an election beside a replica of the last release can take seconds | a tester of the fix of bug 721 | fixed | `TestOnlyNewWorkWaitsForAWitnessAndOnlyAfterEveryReplicaHasStarted` |
+| [730](730-directory-confirmed-by-one-as-old.md) | A | A wiped notary whose directory file lists none of its committee is ready too soon if all whom it reaches know no more | a developer of the notary | fixed | `TestAWipedNotaryIsNotMisledByAMemberThatKnowsNoMore` |
 | [731](731-fork-stops-the-process.md) | D | A notary that meets another branch of the log in a vote exits, and does not halt in that committee | a check of the promises | fixed | `TestAMemberOnAnotherBranchPartsAndDoesNotFail` |
 | [732](732-never-ready-after-a-new-keeper.md) | D | After the keeper's key is replaced, a wiped notary is never ready if any firm had left before | a tester of the fix of bug 628 | fixed | `TestAFirmThatAFormerKeeperExpelledKeepsNoPeerUncovered` |
 | [733](733-directory-change-stops-a-full-ledger.md) | A | Any change of the directory stops a ledger whose disks are full, and a connector loses money | a tester of the fix of bug 715 | fixed | `TestAReplicaRunsOnWhenItsDiskHasNoRoomForTheDirectory` |
-| [740](740-stream-misses-a-tail.md) | B | A stream that had gone beyond the end of a survivor's log misses the outcomes in its tail | a tester of the fix of bug 530 | fixed | `TestAResumedStreamTellsOfTheTailOfASurvivorsLog` |
-| [741](741-skip-hides-the-wallets-note.md) | B | Once a skip covers a lost cursor, a resumed stream goes back less far than the wallet knows that it should | a tester of the fix of bug 740 | fixed | `TestALaterSkipDoesNotHideWhereTheWalletSawTheHistoriesPart` |
+| [740](740-stream-misses-a-tail.md) | B | A stream that had gone beyond the end of a survivor's log misses the outcomes in its tail | a tester of the fix of bug 530 | fixed | `TestAReaderGetsEveryChangeThatItMayLackOnceFromAnyCursor` |
+| [741](741-skip-hides-the-wallets-note.md) | B | Once a skip covers a lost cursor, a resumed stream goes back less far than the wallet knows that it should | a tester of the fix of bug 740 | fixed | `TestAStreamResumedByALostCursorGoesOnFromWhereTheErasPart` |
 | [750](750-two-replacements-list-the-lost-key.md) | C | A revocation after two copies have replaced one replica lists its lost key, where the last release listed the successor | a tester of the fixes | fixed | `TestARevocationAfterTwoReplacementsDoesNotListTheLostKey` |
 | [751](751-displaced-node-cannot-settle.md) | D | The command that is to settle a dispute is refused for a node that is listed with the other branch's key | a developer of the directory | fixed | `TestADisputedNodeThatIsNotListedWithItsKeyCanBeGivenANewOne` |
 | [752](752-given-up-entry-takes-over.md) | C | A replacement that was given up takes over at the next change of another node's key | a tester of the fix of bug 713 | fixed | `TestAReplacementThatWasGivenUpDoesNotTakeOverAtTheNextChange` |
@@ -453,10 +453,10 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [771](771-completed-bill-opens-again.md) | A | A wallet's old disk opens a bill that was completed by hand, and it takes a payment | a tester of the promises | fixed | `TestABillThatWasCompletedByHandStaysSoOnAnOldDisk` |
 | [772](772-bill-overpaid-on-an-old-disk.md) | A | A wallet's old disk forgets an acceptance, and a bill is paid twice | a tester of the promises | fixed | `TestAnOldDiskDoesNotOverpayABill` |
 | [773](773-bills-lost-with-the-disk.md) | A | A bill is lost with the wallet's disk, even if it has been paid | a tester of the promises | fixed | `TestABillOutlivesTheWalletsDisk` |
-| [774](774-open-payments-state-lost-with-the-disk.md) | A | Open Payments' quotes, grants without consent, lists of bills and long metadata are lost with the wallet's disk | a tester of the promises | **open** | `TestAllThatOpenPaymentsConfirmedOutlivesTheWalletsDisk` |
+| [774](774-open-payments-state-lost-with-the-disk.md) | A | Open Payments' quotes, grants without consent, lists of bills and long metadata are lost with the wallet's disk | a tester of the promises | fixed | `TestAllThatOpenPaymentsConfirmedOutlivesTheWalletsDisk` |
 | [775](775-dust-names-a-completion.md) | D | Dust whose memo names a bill's completion stops every bill of a wallet | a tester of the fixes | fixed | `TestACompletionIsNotTakenForABillsTerms` |
 | [776](776-bills-bury-a-history.md) | E | A stranger's bills bury an account's history under empty pages | a tester of the fixes | fixed | `TestBillsLeaveNoEmptyPagesInAnAccountsHistory` |
-| [777](777-restart-declines-an-offer-that-fits.md) | E | After a wallet's restart, accepting one offer to a bill can decline another that would still fit | a tester of the fixes | **open** | `TestAfterARestartTheHolderStillChoosesAmongOffersThatFit` |
+| [777](777-restart-declines-an-offer-that-fits.md) | E | After a wallet's restart, accepting one offer to a bill can decline another that would still fit | a tester of the fixes | fixed | `TestAfterARestartTheHolderStillChoosesAmongOffersThatFit` |
 | [780](780-unwritten-payments-taken-back.md) | B | A connector logs no loss when a restore takes back a payment that its own disk does not have | a developer of the connector | **open** | `TestAConnectorWithoutItsDiskReportsWhatARestoreTakesBack` |
 | [781](781-stop-waits-for-a-hung-disk.md) | A | A connector that is stopped while its disk hangs neither claims nor exits, and loses money | a tester of the fix of bug 709 | fixed | `TestAShellThatMayAbandonItsJobsStopsThoughOneHangs` |
 | [790](790-slot-voided-after-a-restore.md) | A | After both ledgers are restored, a connector voids the slot that the repeated order needs | a tester of the operator's tools | fixed | `TestTheSlotOfAPaymentThatBothLedgersHaveLostIsLeftForItsRepeat` |
@@ -465,7 +465,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [793](793-silence-pays-a-repeat-twice.md) | A | After the sender's ledger is restored, a pause of the receiver's has repeated orders paid twice | a tester of the fix of bug 791 | fixed | `TestARepeatHasALostPaymentsTermsOnlyIfTheReceiversLedgerHasIt` |
 | [794](794-repeat-after-two-skips.md) | A | An order that was taken within an hour after one skip, and is repeated after a restore, pays its receiver twice | a tester of the fix of bug 791 | fixed | `TestARepeatFindsALostPaymentThatWasMadeSoonAfterAnEarlierSkip` |
 | [800](800-batch-to-a-distant-lone-replica.md) | B | A batch to a distant ledger of one replica is nearly all refunded, and an honest connector is blamed | a tester of the clients | fixed | `TestABatchToADistantLoneReplicaIsPaid` |
-| [801](801-batch-against-a-universal-payment.md) | B | A batch to a distant ledger of one replica is mostly refunded, and its connector blamed, while a universal payment comes the other way | a developer | **open** | `TestABatchToADistantLoneReplicaIsPaidWhileAUniversalPaymentComesTheOtherWay` |
+| [801](801-batch-against-a-universal-payment.md) | B | A batch to a distant ledger of one replica is mostly refunded, and its connector blamed, while a universal payment comes the other way | a developer | fixed | `TestABatchToADistantLoneReplicaIsPaidWhileAUniversalPaymentComesTheOtherWay` |
 | [810](810-convicted-while-linking-again.md) | B | Just after a ledger restarts, a distant honest connector is convicted | a tester of the clients | fixed | `TestAMissingHopIsBlamedOnlyIfItsLedgersShowThatItCouldHaveBeenMade` |
 | [811](811-heard-by-nobody.md) | B | A ledger that hears but is not heard shows no break, so an honest connector is named | a tester of the clients | fixed | `TestALedgerThatHearsButIsNotHeardShowsABreak` |
 | [812](812-late-answer-starts-a-new-wait.md) | E | An order can still end over 5 s after its refund, if the last ledger answers late | a tester of the clients | fixed | `TestAnOrderEndsWithin5sOfItsRefundThoughTheLastLedgerAnswersLate` |
@@ -479,7 +479,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [825](825-lost-disk-then-a-restore.md) | B | After a lost disk, a later restore brings back an idle account's revoked grant or withdrawn key | a tester of the fixes | fixed | `TestAnIdleAccountsRevocationOutlivesALostDiskAndThenARestore` |
 | [826](826-key-from-after-a-restore-lost.md) | A | A key that is published after a restore is lost if the wallet's disk from before the restore is put back | a tester of the fixes | fixed | `TestAKeyFromAfterARestoreOutlivesADiskFromBeforeIt` |
 | [827](827-paused-twin-honours-ended-token.md) | B | A paused wallet that wakes still honours a token without consent that its twin has ended | a tester of the fixes | fixed | `TestAPausedWalletRefusesATokenWithoutConsentThatItsTwinRevoked` |
-| [828](828-paused-twin-honours-withdrawn-key.md) | B | A paused wallet that wakes still serves a key that its twin has withdrawn | a developer | **open** | `TestAPausedWalletRefusesAKeyThatItsTwinWithdrew` |
+| [828](828-paused-twin-honours-withdrawn-key.md) | B | A paused wallet that wakes still serves a key that its twin has withdrawn | a developer | fixed | `TestAPausedWalletHonoursNothingThatItsTwinEnded` |
 | [830](830-lost-payout-not-made-again.md) | A | A connector keeps the money for a payout that a restore has lost, if only that ledger is restored or the deadline has passed | a developer of the connector | **open** | `TestAPayoutIsMadeAgainThoughOnlyItsOwnLedgerIsRestored` |
 | [831](831-restart-taken-for-a-restore.md) | A | A connector takes a restart of the incoming ledger for its restore, pays again, and loses the money | a tester of the fix of bug 792 | fixed | `TestASetbackOfTheIncomingLedgerIsNoReasonToPayAgain` |
 | [832](832-payout-made-again-drains-the-pool.md) | E | Payouts that are made again have other customers refused as over the limit | a tester of the fix of bug 792 | fixed | `TestASetbackOfTheIncomingLedgerIsNoReasonToPayAgain` |
@@ -490,27 +490,27 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [837](837-lost-payout-counted-as-paid.md) | B | After a restore, a connector's earnings count lost payouts as paid, omit some receipts, and count some payments twice | a tester of the core | fixed | `TestALostPayoutCountsOnlyWhileItsLedgerHasIt` |
 | [838](838-refunded-payout-paid-after-a-restore.md) | A | If a restore holds a refunded universal payout again and it is accepted, the connector loses the money | a developer of the connector | **open** | `TestARefundedPayoutThatARestoreHasPaidCostsNothing` |
 | [840](840-repeat-is-prompt.md) | A | After the sender's ledger is restored, a repeat that differs only in being prompt pays its receiver twice | a tester of the fix of bug 791, and a tester of the core | fixed | `TestARepeatFindsALostPaymentThatWasMadeInAnotherWay` |
-| [841](841-skip-waits-for-a-command.md) | A | A restored ledger with several replicas tells its wallet of the skip only after the first repeat | the developer of the fix of bug 794, and a tester of the core | fixed | `TestAWalletIsToldOfASkipBeforeItsStreamIsLiveThoughNoCommandComes` |
+| [841](841-skip-waits-for-a-command.md) | A | A restored ledger with several replicas tells its wallet of the skip only after the first repeat | the developer of the fix of bug 794, and a tester of the core | fixed | `TestAClientHearsOfAnEraBeforeAnythingInIt` |
 | [842](842-late-answer-to-a-recall.md) | E | For an hour after a skip, every order with a deadline of its own to a distant ledger is refused | a tester of the core | fixed | `TestAnAnswerAboutALostPaymentCountsHoweverLateItComes` |
 | [843](843-going-back-soon-after-a-skip.md) | A | If both ledgers go back with no skip, within an hour after one, a repeat is settled by the lost payment's verdict | the developer of the fix of bug 794 | fixed | `TestARepeatIsANewPaymentIfBothLedgersGoBackSoonAfterASkip` |
 | [844](844-repeat-cannot-find-its-payment.md) | A | After the sender's ledger is restored, a repeat that cannot work out the lost payment's terms pays its receiver twice | the developer of the fixes of bugs 794 and 840 | **open** | `TestARepeatFindsALostPaymentThoughNothingRemembersItsSkip` |
-| [845](845-going-back-unseen.md) | A | If both ledgers go back with no skip, and the sender's wallet does not act on it, a repeat is settled by the lost payment's verdict | the developer of the fix of bug 794 | **open** | `TestARepeatIsANewPaymentIfTheWalletsDiskGoesBackWithBothLedgers` |
+| [845](845-going-back-unseen.md) | A | If both ledgers go back with no skip, and the sender's wallet does not act on it, a repeat is settled by the lost payment's verdict | the developer of the fix of bug 794 | fixed | `TestARepeatIsANewPaymentIfTheWalletsDiskGoesBackWithBothLedgers` |
 | [846](846-guesses-overload-the-wallet.md) | E | In the hour after its ledger has skipped several times, a wallet writes letters for every guess, and refuses part of a burst | a tester of the fixes | fixed | `TestAGuessCostsFarLessThanAnAttempt` |
 | [847](847-guesses-grow-with-skips.md) | E | In the hour after its ledger has skipped several times, a wallet refuses part of a large burst that the last release paid | the developer of the fix of bug 846 | **open** | `TestANewOrderAsksNoMoreAfterManySkipsThanAfterOne` |
 | [851](851-wide-link-on-a-slow-line.md) | A | A wide link lets one hostile member rob a connector on a line of under 1 Mbit/s | a tester of the fix of bug 801 | fixed | `TestAClaimCrossesASlowLineInTime` |
 | [852](852-long-routes-on-a-slow-line.md) | A | Escrows with long routes keep a claim from a lone replica, on a line of 250 kbit/s | a tester of the fix of bug 801 | fixed | `TestAClaimCrossesASlowLineInTime` |
-| [853](853-slower-line-still.md) | A | A connector can lose a universal payment if its line to a lone replica is under about 80 kbit/s with long routes, or about 10 in plain use | a developer | **open** | `TestAClaimCrossesAVerySlowLineInTime` |
-| [854](854-batch-on-a-wide-link.md) | A | On a wide link, a batch in plain use makes a claim late if the line is slow | a tester of the fixes | fixed | `TestABatchLeavesAClaimTimeOnASlowLine` |
-| [855](855-slow-line-to-several-replicas.md) | A | A batch on a slow line to a ledger of several replicas makes a claim late, and the connector loses money | a tester of the fixes | **open** | `TestAClaimCrossesASlowLineToThreeReplicasInTime` |
+| [853](853-slower-line-still.md) | A | A connector can lose a universal payment if its line to a lone replica is under about 80 kbit/s with long routes, or about 10 in plain use | a developer | fixed | `TestAClaimCrossesAShapedLineInTime` |
+| [854](854-batch-on-a-wide-link.md) | A | On a wide link, a batch in plain use makes a claim late if the line is slow | a tester of the fixes | fixed | `TestAClaimCrossesASlowLineInTime` |
+| [855](855-slow-line-to-several-replicas.md) | A | A batch on a slow line to a ledger of several replicas makes a claim late, and the connector loses money | a tester of the fixes | fixed | `TestAClaimCrossesAShapedLineInTime` |
 | [860](860-hangup-during-a-start.md) | D | A SIGHUP during a start ends the node, and systemd does not start it again | a reader of the operator's tools | fixed | `TestAHangupDuringAStartIsAReload` |
 | [861](861-starved-failover.md) | E | A ledger that is short of CPU takes longer to replace its leader than it publishes | a tester of the old record | **open** | `TestAStarvedLedgerKeepsItsPublishedFailover` |
-| [862](862-starved-connector-loses.md) | A | If the machine is starved for longer than a universal payment's gap, its connector can lose the payment | a tester of the old record | **open** | `TestAConnectorThatIsStarvedForLongerThanItsGapLosesNothing` |
+| [862](862-starved-connector-loses.md) | A | If the machine is starved for longer than a universal payment's gap, its connector can lose the payment | a tester of the old record | fixed | `TestAConnectorThatIsStarvedWithinItsGapLosesNothing` |
 | [863](863-peer-that-does-not-ask.md) | E | A node cannot dial a peer that does not ask for its certificate, though the protocol allows that | a tester of the old record | fixed | `TestAPeerThatDoesNotAskWhoCallsIsReached` |
 | [870](870-older-bills-answered-one-at-a-time.md) | D | After a wallet's restart, offers to older bills are answered one for each read of the ledger, and many are refunded | a tester of the clients | fixed | `TestOffersToOlderBillsDoNotWaitForEachOthersReads` |
 | [871](871-dust-naming-unknown-bills.md) | D | One customer's dust that names an unknown bill delays everybody's bills | a tester of the clients | fixed | `TestDustThatNamesUnknownBillsDelaysNoOtherBill` |
 | [872](872-notary-sync-fails-as-it-stops.md) | E | A notary exits with 0, and logs nothing, if a sync that is under way at SIGTERM fails | a tester of the clients | fixed | `TestASyncThatFailsAsTheNodeStopsIsReported` |
 | [873](873-wallet-with-a-hung-disk-does-not-stop.md) | E | A wallet whose syncs hang does not exit at SIGTERM | a tester of the clients | fixed | `TestAWalletStopsThoughItsDiskHangs` |
-| [874](874-busy-ledger-stops-all-bills.md) | D | On a very busy ledger that is not near, every payment to an Open Payments bill is refunded, and webhooks fall behind | a tester of the clients | **open** | `TestABillIsPaidOnALedgerThatOutrunsItsReader` |
+| [874](874-busy-ledger-stops-all-bills.md) | D | On a very busy ledger that is not near, every payment to an Open Payments bill is refunded, and webhooks fall behind | a tester of the clients | fixed | `TestABillIsPaidOnALedgerThatOutrunsItsReader` |
 | [875](875-history-read-one-page-at-a-time.md) | D | Bills and webhooks read one page of history at a time, and fall ever further behind a busy ledger | a tester of the clients | fixed | `TestABillIsPaidWhileEachReadFallsAPageBehind` |
 | [877](877-woken-wallet-overpays-a-bill.md) | A | A paused wallet that wakes accepts a second payment to a bill that its twin has had paid | a tester of the fixes | fixed | `TestAWokenWalletDoesNotOverpayABillThatItsTwinFilled` |
 | [885](885-one-name-given-twice.md) | C | If a thief of the keeper's key gives one name to two identities, some nodes cannot start on the directory that mends the theft | a tester of the core | **open** | `TestANewKeepersFileIsTakenThoughAThiefGaveANameTwice` |
@@ -523,19 +523,19 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [894](894-reopened-accounts-keys.md) | A | If a restore has taken an account, its keys' changes are not written again when it is reopened, and an old disk brings back a withdrawn key | a tester of the clients | fixed | `TestAWithdrawalIsWrittenAgainOnceItsAccountIsReopened` |
 | [895](895-lost-acts-read-one-at-a-time.md) | E | After a lost disk, an account cannot pay a quote for minutes, even under a new grant | a tester of the clients | fixed | `TestALostDiskReadsHundredsOfActsInSeconds` |
 | [896](896-key-id-not-utf8.md) | B | Withdrawing a key whose ID is not UTF-8 is confirmed, and leaves the key | a tester of the clients | fixed | `TestAKeyWhoseIDIsNotUTF8CanBeWithdrawnAndNotPublished` |
-| [898](898-no-anchor-yet.md) | A | At a wallet whose named accounts have no history yet, an old disk brings back a revoked token without consent | a developer | **open** | `TestAnOldDiskBringsBackNoTokenAtAWalletWithNoHistory` |
+| [898](898-no-anchor-yet.md) | A | At a wallet whose named accounts have no history yet, an old disk brings back a revoked token without consent | a developer | fixed | `TestAnOldDiskBringsBackNoTokenAtAWalletWithNoHistory` |
 | [900](900-busy-account-holds-up-the-register.md) | B | After a lost disk, one busy account holds up the reading of all later ones, and a restore brings back their revoked grants and withdrawn keys | a tester of the fixes | fixed | `TestABusyAccountDoesNotHoldUpTheReadingOfAnIdleOne` |
-| [901](901-hanging-up-floods-the-reads.md) | E | Strangers who flood one account and hang up have every token without consent refused | a tester of the fixes | **open** | `TestCallersWhoHangUpKeepTheirSourcesShare` |
+| [901](901-hanging-up-floods-the-reads.md) | E | Strangers who flood one account and hang up have every token without consent refused | a tester of the fixes | fixed | `TestCallersWhoHangUpKeepTheirSourcesShare` |
 | [902](902-revocation-while-the-ledger-is-down.md) | E | A token without consent cannot be revoked while the ledger is down | a tester of the fixes | fixed | `TestATokenWithoutConsentEndsThoughTheLedgerIsDown` |
-| [905](905-replay-crosses-a-skip.md) | B | A stream that is resumed while its ledger is being recovered can pass the skip before it tells of the tail | a tester of the fix of bug 662 | fixed | `TestAStreamThatWaitsOutTheRecoveryKeepsItsCursorBehindTheTail` |
+| [905](905-replay-crosses-a-skip.md) | B | A stream that is resumed while its ledger is being recovered can pass the skip before it tells of the tail | a tester of the fix of bug 662 | fixed | `TestAStreamThatWaitsOutARestoreMissesNothing` |
 | [906](906-loss-outlives-a-later-backup.md) | B | A connector's earnings keep a loss after a later backup has brought back the escrow that paid it | a tester of the fix of bug 836 | fixed | `TestALossIsTakenOffTheBooksIfALaterBackupHasItsIncomingEscrow` |
-| [907](907-one-event-at-a-time.md) | D | A client that takes only one event at each call of the stream never gets past an incoming payment | a tester of the fixes | **open** | `TestAStreamGetsPastAnIncomingPaymentAnEventAtATime` |
+| [907](907-one-event-at-a-time.md) | D | A provider that takes only one event at each call of the stream never gets past a payment between two of its customers | a tester of the fixes | **open** | `TestAStreamGetsPastAnIncomingPaymentAnEventAtATime` |
 | [908](908-brought-back-after-its-slot-was-reused.md) | B | A connector's earnings leave out a payment that later backups bring back after another has used its slot | the developer of the fix of bug 906 | **open** | `TestAPaymentCountsIfLaterBackupsBringItBackAfterItsSlotWasUsedAgain` |
 | [911](911-unmade-payouts-crowd-out-real-ones.md) | E | Payouts that were never made push real ones out of a connector's memory, so it logs fewer lost ones than its guide says | a tester of the fix of bug 886 | fixed | `TestUnansweredPayoutsLeaveRoomForThoseThatWereMade` |
 | [915](915-anchor-search-holds-up-open-payments.md) | E | At a wallet that watches many named accounts, Open Payments is down for half a minute after each start | a tester of the fixes | fixed | `TestTheAnchorIsFoundInAFewRoundTrips` |
 | [916](916-every-request-reads-ahead.md) | E | After an old disk, many requests under one grant each read its acts ahead, and others get 429 | a tester of the fixes | fixed | `TestManyRequestsUnderALostGrantLeaveRoomForOtherReads` |
 | [917](917-long-terms-stall-the-mending.md) | A | Four bills whose terms fit in no slot stop the wallet from writing others again after a restore | a tester of the fixes | fixed | `TestBillsThatFitInNoSlotHoldUpNoOthers` |
-| [918](918-bill-reopens-after-a-restore-and-a-lost-disk.md) | B | A bill that was completed partly by a payment that a restore undid opens again after a lost disk | a tester of the fixes | **open** | `TestABillStaysCompleteThoughARestoreUndidPartOfItsPay` |
+| [918](918-bill-reopens-after-a-restore-and-a-lost-disk.md) | B | A bill that was completed partly by a payment that a restore undid opens again after a lost disk | a tester of the fixes | fixed | `TestABillStaysClosedThoughARestoreUndidItsPay` |
 | [920](920-brought-back-but-not-written.md) | B | A restarted connector logs no loss of a payment that a later backup had brought back | a tester of the fix of bug 906 | fixed | `TestARestartedConnectorReportsTheLossOfWhatABackupHadBroughtBack` |
 | [921](921-payout-comes-back-alone.md) | B | A connector logs no loss when a later backup brings back a payout that both ledgers had lost | a tester of the fix of bug 906 | **open** | `TestAPayoutThatComesBackWithoutItsIncomingEscrowIsALoss` |
 | [925](925-declines-hide-lost-payouts.md) | B | A receiver that declines thousands of payments makes a connector forget the payouts that it has made | a tester of the fixes | fixed | `TestDeclinedPayoutsHideNoneThatIsLost` |
@@ -544,32 +544,37 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [935](935-copy-on-a-slow-line.md) | D | A replica on a line of under 1.4 Mbit/s never catches up after a restart | a tester of the core | fixed | `TestACopyOverASlowLineEnds` |
 | [936](936-outages-taken-for-slowness.md) | E | After short outages of a committee, one paused notary can delay refunds by seconds | a tester of the core | **open** | `TestOutagesAreNotTakenForSlowness` |
 | [937](937-notary-snapshot-on-a-slow-line.md) | E | A restarted notary on a line of 600 kbit/s takes minutes to catch up | a tester of the core | **open** | `TestANotarysSnapshotCrossesASlowLine` |
-| [938](938-probes-repeat-the-copy.md) | E | A replica that has copied over a slow line is sent the same entries again, many times | the developer of the fix of bug 935 | **open** | `TestAReplicaOnASlowLineIsNotSentItsCopyAgain` |
-| [939](939-large-entry-on-a-slow-line.md) | D | A restarted replica never catches up if one entry that it lacks takes its line over 3 s | the developer of the fix of bug 935 | **open** | `TestALargeEntryIsCopiedOverASlowLine` |
+| [938](938-probes-repeat-the-copy.md) | E | A replica that has copied over a slow line is sent the same entries again, many times | the developer of the fix of bug 935 | fixed | `TestAReplicaOnASlowLineIsNotSentItsCopyAgain` |
+| [939](939-large-entry-on-a-slow-line.md) | D | A restarted replica never catches up if one entry that it lacks takes its line over 3 s | the developer of the fix of bug 935 | fixed | `TestALargeEntryIsCopiedOverASlowLine` |
 | [940](940-padded-key-stops-open-payments.md) | E | One customer's key, padded with line feeds, stops Open Payments for everybody at its wallet | a tester of the clients | fixed | `TestLineFeedsCannotMakeAPublishedKeyLong` |
 | [941](941-long-lists-stop-open-payments.md) | E | A stranger that lists its own long bills stops Open Payments for everybody at a wallet | a tester of the clients | fixed | `TestAStrangersListDecodesLittleWhileOthersWait` |
-| [942](942-long-records-slow-open-payments.md) | E | A stranger that floods a wallet with reads of one long record slows others' Open Payments calls to a second or two | a developer, looking for siblings of bug 941 | **open** | `TestABillIsNoLongerInTheStoreThanItsRequest` |
+| [942](942-long-records-slow-open-payments.md) | E | A stranger that floods a wallet with reads of one long record slows others' Open Payments calls to a second or two | a developer, looking for siblings of bug 941 | fixed | `TestABillIsNoLongerInTheStoreThanItsRequest` |
 | [943](943-revoked-grant-lists-later-bills.md) | C | An app that queues its list reads bills that were made after its grant was revoked | a tester of the fix of bug 941 | fixed | `TestAListThatWaitedShowsNothingFromAfterItsGrantEnded` |
 | [944](944-lists-wait-for-the-store-in-single-file.md) | E | While a stranger keeps the store busy, everybody's lists wait for it one after another, and take seconds | a tester of the fix of bug 941 | fixed | `TestAReaderOfPagesDoesNotKeepOthersWaitingWhileItWaitsForTheStore` |
 | [945](945-hanging-up-gets-unpaid-events.md) | E | A customer that hangs up on its streams stalls its wallet for seconds | CI, in `TestOneCustomerCannotSlowTheOthers` | fixed | `TestHangingUpGetsNoEventsThatAreNotPaidFor` |
-| [946](946-replay-gets-unpaid-events.md) | E | A customer whose streams are replaying gets events without paying, and slows its wallet | a tester of the fix of bug 945 | **open** | `TestAReplayGetsNoEventsThatAreNotPaidFor` |
+| [946](946-replay-gets-unpaid-events.md) | E | A customer whose streams are replaying gets events without paying, and slows its wallet | a tester of the fix of bug 945 | fixed | `TestAReplayGetsNoEventsThatAreNotPaidFor` |
 | [950](950-fetched-while-saved.md) | E | A notary asks for f+1 more copies of a block that it is saving | CI | fixed | `TestABlockThatIsBeingSavedIsNotFetched` |
 | [951](951-decided-blocks-not-charged.md) | E | A faulty proposer gets more than its share of the log, since a member charges it only for the blocks that it votes on | a run of the tests on crowded cores | fixed | `TestAProposerGainsNoRoomByLeavingOutEachMemberInTurn` |
 | [952](952-last-block-sent-free.md) | E | A faulty notary that keeps asking for blocks is sent fifty times its share | a run of the tests on crowded cores | fixed | `TestAMemberThatKeepsAskingIsSentOnlyItsShare` |
 | [953](953-engine-never-stops.md) | D | A notary can hang for good as it stops its engine | a run of the tests on crowded cores | fixed | `TestAnEngineThatIsWaitingForItsTimerStops` |
 | [960](960-vouched-forgeries.md) | E | A wallet whose ledger vouches for it keeps the notaries checking false consents | a run of the tests on crowded cores | fixed | `TestALedgersWordDoesNotPayForItsWalletsForgeries` |
-| [965](965-unread-pages-fill-memory.md) | D | A stranger that does not read the pages it asks for takes gigabytes of a wallet's memory | a tester of the fix of bug 941 | **open** | `TestAnUnreadPageStillCountsAgainstItsSource` |
+| [965](965-unread-pages-fill-memory.md) | D | A stranger that does not read the pages it asks for takes gigabytes of a wallet's memory | a tester of the fix of bug 941 | fixed | `TestAnUnreadPageStillCountsAgainstItsSource` |
 | [970](970-parts-double-and-halve-for-ever.md) | D | A copy over a slow line can start again for ever, though every entry crosses it in time | a tester of the fix of bug 935 | fixed | `TestSmallEntriesDoNotKeepALargerOneFromBeingCopied` |
 | [971](971-pauses-leave-distant-parts-small.md) | E | Each pause of a distant source doubles the time of a replica's copy | a tester of the fix of bug 935 | fixed | `TestPausesOfADistantSourceDoNotLeaveThePartsSmall` |
-| [972](972-pauses-leave-very-distant-parts-small.md) | E | Each pause of a very distant source still slows a replica's copy | the developer of the fix of bug 971 | **open** | `TestPausesOfAVeryDistantSourceDoNotLeaveThePartsSmall` |
+| [972](972-pauses-leave-very-distant-parts-small.md) | E | Each pause of a very distant source still slows a replica's copy | the developer of the fix of bug 971 | fixed | `TestPausesOfAVeryDistantSourceDoNotLeaveThePartsSmall` |
 | [973](973-asked-forgeries.md) | E | A wallet's false consents are checked in spite of its debt if its ledger asks about their payments | a tester of the fix of bug 960 | **open** | `TestAQuestionDoesNotPayForAWalletsForgeries` |
 | [974](974-debt-outlasts-the-thief.md) | E | Forgeries that a thief left at the notaries slow a wallet's payments for minutes after its key is revoked | a tester of the fix of bug 960 | fixed | `TestAWalletIsSoonItselfAgainAfterAThiefHasGone` |
 | [975](975-start-between-two-looks-at-the-lock.md) | B | A `relay admin reload` that is held up can still say of a starting node that it runs at another address | a tester of the fix of bug 930 | fixed | `TestAReloadIsNotMisledByANodeThatStartsBetweenItsLooksAtTheLock` |
 | [976](976-revoked-grant-lists-later-state.md) | C | After a restart, an app that queues its list sees what became of old bills after its grant was revoked | a tester of the fix of bug 943 | fixed | `TestAListThatWaitedShowsNoCompletionFromAfterItsGrantEnded` |
 | [977](977-withdrawn-key-lists-later-state.md) | C | After a restart, an app that queues its list sees what became of old bills after its key was withdrawn | a tester of the fix of bug 976 | fixed | `TestAListThatWaitedShowsNoCompletionFromAfterItsKeyWasWithdrawn` |
-| [979](979-large-entry-shares-its-stretch.md) | D | A copy stops for good if a large entry and the small ones before it take the line over 3 s | a tester of the fix of bug 970 | **open** | `TestALargeEntryIsNotHeldBackByTheRestOfItsStretch` |
+| [979](979-large-entry-shares-its-stretch.md) | D | A copy stops for good if a large entry and the small ones before it take the line over 3 s | a tester of the fix of bug 970 | fixed | `TestALargeEntryIsNotHeldBackByTheRestOfItsStretch` |
 | [982](982-guide-pays-before-wallets-have-heard.md) | E | The connector's guide can pay before the wallets have heard of the connector | a run of the README's test command on two cores | fixed | `TestTheGuidePaysThroughAConnectorThatIsSlowToStart` |
 | [983](983-no-route-while-prices-are-awaited.md) | B | A wallet that still awaits a connector's prices says that no route exists | a tester of the fix of bug 982 | fixed | `TestAWalletThatAwaitsPricesDoesNotSayThatThereIsNoRoute` |
 | [984](984-old-forgeries-use-up-trust.md) | E | Short forgeries that a thief left at the notaries still slow a wallet's payments after its key is revoked | a tester of the fix of bug 974 | **open** | `TestAThiefsOldAnswersLeaveAWalletSomeTrust` |
+| [1080](1080-rows-are-all-in-memory.md) | E | A wallet's start and its memory grow with its rows, and Open Payments stops when those reach 4 GiB | a developer of the wallet | **open** |  |
+| [1100](1100-paid-records-fill-the-rows.md) | D | Open Payments keeps every outgoing payment and paid bill in the wallet's rows for good, and they can fill its quota | a developer, by reading | **open** |  |
+| [1101](1101-bill-waits-for-a-long-round.md) | E | On a starved wallet, an acceptance of a payment to a bill waits for the wallet's round | a developer | **open** | `TestAnAcceptanceForABillDoesNotWaitForALongRound` |
+| [1102](1102-upgrade-lacks-a-bill-that-the-disk-lost.md) | E | An upgrade does not carry over a bill that the old release's disk had lost | a developer, by reading | **open** |  |
+| [1200](1200-no-notary-no-clock.md) | A | In a network with no notary, a lone replica believes a leap of under a minute at once | the developer of the fix of bug 668 | **open** | `TestWithNoNotaryALeapOfUnderAMinuteCutsShortNoEscrow` |
 
 <!-- lab/bugs/list ends here. -->
