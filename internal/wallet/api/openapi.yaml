@@ -132,18 +132,18 @@ paths:
   /v1/offers/{id}/accept:
     post:
       summary: Sign for an offer.
-      description: The money has arrived only when an event says paid. If the wallet restarts first, the offer may be shown again.
+      description: The money has arrived only when an event says paid. The signature leaves at once, and the call returns when no crash of the wallet could lose it.
       parameters: [{$ref: "#/components/parameters/id"}]
       responses:
-        "200": {description: Signed and sent.}
+        "200": {description: "Signed, sent and saved."}
         default: {$ref: "#/components/responses/Error"}
   /v1/offers/{id}/decline:
     post:
       summary: Refuse an offer, which refunds every hop.
-      description: It has ended only when an event says refunded. If the wallet restarts first, the offer may be shown again.
+      description: It has ended only when an event says refunded. After a 200 the offer is never shown again, even if the wallet crashes.
       parameters: [{$ref: "#/components/parameters/id"}]
       responses:
-        "200": {description: Sent.}
+        "200": {description: Sent and saved.}
         default: {$ref: "#/components/responses/Error"}
   /v1/accounts/{account}:
     get:
