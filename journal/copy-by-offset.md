@@ -3,7 +3,7 @@
 A copy asked for whole entries, gave each part 3 s, and halved the parts when that was too little. Each fix of that left a new way to stall: bugs [939](bugs/939-large-entry-on-a-slow-line.md), [972](bugs/972-pauses-leave-very-distant-parts-small.md) and
 [979](bugs/979-large-entry-shares-its-stretch.md). Now the source turns its log or its checkpoint into a stream of bytes, and the asker fetches pieces by offset. A copy fails only when no piece has come for 3 s, and it then goes on from the same byte.
 
-These are real processes, with real TCP through a router with a deep queue (`TestAReplicaCatchesUpOverAShapedLine`, three runs, which differed by under a second). The figures from before are from the bugs' pages, with similar loads and another way of slowing the line.
+These are real processes, with real TCP through a router with a deep queue (`TestAReplicaCatchesUpOverAShapedLine`, two runs, which differed by under a second). The figures from before are from the bugs' pages, with similar loads and another way of slowing the line.
 
 | Line | Payments missed | Ready after, before | Now |
 |---|---|---|---|

@@ -4,7 +4,7 @@ A starting replica had to hear from every peer, so with one of three gone, each 
 A minute of that cost connectors money. Now a leader demotes a replica that has been silent for 6 s, by a record in the log, and a survey may skip it. **Raft's quorum never changes:** it stays a majority of all the replicas,
 and a demoted one is just not counted. [docs/ledger.md](../docs/ledger.md#a-replica-that-is-gone) has the rules.
 
-These are real processes, with some 150 payments a second between two ledgers, half of them universal. One replica of each ledger went for good, one killed and one frozen. From 10 s later each survivor was killed, and then stopped, in turn.
+These are real processes, with 200 payments a second offered between two ledgers, half of them universal. One replica of each ledger went for good, one killed and one frozen. From 10 s later each survivor was killed, and then stopped, in turn.
 
 | Replicas | Restarts | The ledger served again, after the start | Paid | Failed |
 |---|---|---|---|---|
@@ -69,7 +69,7 @@ That matters: until the promotion the ledger cannot spare X, and a copy can take
 | `NO_GOSSIP` | A promoted replica was never told of a successor, and votes with the old process. So Raft's messages now carry all incarnations. |
 | `NO_WORD` | One of two voters moves without the operator's word: see [bound disks](bound-disks.md). |
 
-The searches that hold have 0.4 to 11 million states. Five replicas are searched only with each election and survey as one step, and with three entries.
+The searches that hold in CI have 0.4 to 2.3 million states. Five replicas are searched only with each election and survey as one step, and with three entries.
 
 Our wrong guesses, in order:
 
