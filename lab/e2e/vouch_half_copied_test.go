@@ -72,7 +72,7 @@ func TestAVouchDoesNotPassAHalfCopiedDisk(t *testing.T) {
 			line.rate.Store(0)
 
 			for _, name := range []string{"A/0", "A/2"} {
-				b.await("cat "+b.net.Path(name, local.LogFile), "or an operator vouches for this disk")
+				b.await("cat "+b.net.Path(name, local.LogFile), "there is no answer from A/1")
 			}
 			var vouched []*job
 			for _, name := range []string{"A/0", "A/2"} {
