@@ -92,6 +92,9 @@ The seeded test, `TestNothingConfirmedIsLostAsVotersComeAndGo`, passed 200 seeds
 With two voters, a restart is an outage, which a connector's gap must cover. A ledger's bounds are signed by an offline key, so it cannot publish new ones by itself. Its leader sets `Leading.Fragile` instead, which means 5 s more.
 Connectors then list longer gaps at once, and wallets learn those as they learn any price. It is a flag and not a number, and it lasts a minute after it is withdrawn, so a lying ledger can neither stretch a connector's searches nor make it sign listings all day.
 
+At first a connector also *required* the longer gap at once. It then handed back the payments that were under way, and their wallets blamed it. Our test under load missed that, twice, and the test of the guides showed it in one run of six.
+Now it takes the old gap for 2 s more.
+
 We rejected stopping the ledger's clock during an outage, since a longer life for an outgoing escrow is just what robs its connector. To refuse universal payments while fragile would be safe, and would fail half the traffic for days.
 What is left: an outage of over 5 s, and an escrow from before the demotion that is still waiting for its receiver. Both are beyond the bounds under which the money was locked. The Python connector ignores the flag.
 

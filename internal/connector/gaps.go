@@ -3,6 +3,7 @@ package connector
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"example.com/relay/protocol"
 )
@@ -21,6 +22,11 @@ func (c *Connector) setGaps(pairs []protocol.Pair) (changed bool) {
 		pairs[i].Gap, changed = safe, changed || safe != p.Gap
 	}
 	return changed
+}
+
+// leastGap is the shortest that we take. A payment that was under way when a ledger's failover grew is no fault of its sender's.
+func (c *Connector) leastGap(from, to *account) time.Duration {
+	return protocol.SafeGap(from.ledger.BoundsInForce(c.now), to.ledger.BoundsInForce(c.now), c.settings.Downtime.Duration)
 }
 
 // relist tells the wallets that a ledger's failover has changed, and our gaps with it.

@@ -123,7 +123,7 @@ func (c *Connector) judge(origin string, terms *protocol.Terms, in, out protocol
 		return protocol.TooLittleTime
 	case universal && out.Expiry <= c.now:
 		return protocol.TooLittleTime
-	case universal && in.Expiry.Sub(out.Expiry) < gap(&from.venue, &to.venue, c.settings.Downtime.Duration):
+	case universal && in.Expiry.Sub(out.Expiry) < c.leastGap(from, to):
 		return protocol.TooLittleTime // A proposal fixes the price and never the gap, since a bound may have grown.
 	case end.Sub(c.now) > c.settings.MaxHold.Duration:
 		return protocol.TooMuchTime

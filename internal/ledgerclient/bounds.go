@@ -1,18 +1,24 @@
 package ledgerclient
 
 import (
+	"cmp"
 	"time"
 
 	"example.com/relay/protocol"
 )
 
-// fragileFor is how long the longer failover outlasts the ledger's word for it. So a ledger can change our bounds only twice a minute.
-const fragileFor = time.Minute
+const (
+	// fragileNotice is time for wallets to hear of a connector's longer gaps, and for what they had already sent to arrive.
+	// With the wait for a demotion it is under the ten seconds after which a second replica may be restarted.
+	fragileNotice = 2 * time.Second
+	// fragileFor is how long the longer failover outlasts the ledger's word for it. So a ledger can change our bounds only twice a minute.
+	fragileFor = time.Minute
+)
 
 // fragility is what the ledger has said of having no replica to spare.
 type fragility struct {
-	said  bool
-	until protocol.Instant // Once it has said otherwise, unless that time has come.
+	since protocol.Instant // Zero unless the failover is longer.
+	until protocol.Instant // Zero unless the ledger has said that it no longer is.
 }
 
 // Bounds are those that the ledger publishes, with a longer failover while it has no replica to spare.
@@ -24,12 +30,20 @@ func (c *Client) Bounds() protocol.Bounds {
 	return b
 }
 
+// BoundsInForce are those that others can be held to: Bounds, once they have had time to hear of them.
+func (c *Client) BoundsInForce(now protocol.Instant) protocol.Bounds {
+	if now.Sub(c.fragility.since).Abs() < fragileNotice {
+		return c.Ledger.Bounds()
+	}
+	return c.Bounds()
+}
+
 func (c *Client) hearFragile(fragile bool) {
 	switch {
 	case fragile:
-		c.setFragility(fragility{said: true})
-	case c.fragility.said:
-		c.setFragility(fragility{until: c.now.Add(fragileFor)})
+		c.setFragility(fragility{since: cmp.Or(c.fragility.since, c.now)})
+	case c.fragility.since != 0 && c.fragility.until == 0:
+		c.fragility.until = c.now.Add(fragileFor)
 	}
 }
 
