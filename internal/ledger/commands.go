@@ -343,6 +343,8 @@ func (l *leader) verify(commands []*command) []*command {
 			refusal, needed = l.verifyCharter(charter)
 		} else if verdicts, ok := m.Body.(*protocol.Verdicts); ok {
 			refusal = l.verifyVerdicts(m.caller, verdicts)
+		} else if l.reinstated(m.Body) {
+			needed = false
 		} else if reinstate, ok := m.Body.(*protocol.Reinstate); ok {
 			refusal = l.verifyReinstate(reinstate)
 		}

@@ -70,6 +70,12 @@ func (c *caller) authorize(command wire.Value) protocol.Refusal {
 	return protocol.OK
 }
 
+// reinstated reports whether a command is a Reinstate that would change nothing, as most are. It is not worth checking or logging.
+func (l *leader) reinstated(command wire.Value) bool {
+	m, ok := command.(*protocol.Reinstate)
+	return ok && l.book.Reinstated(m)
+}
+
 // verifyReinstate checks a proof as a Claim's or a verdict's would be. It leaves out a charter that the book has.
 func (l *leader) verifyReinstate(m *protocol.Reinstate) protocol.Refusal {
 	if !l.book.Window().Covers(&m.Terms) {

@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"example.com/relay/client"
 	"example.com/relay/internal/connector"
 	"example.com/relay/internal/local"
@@ -64,9 +66,9 @@ func (c *throng) pay(ctx context.Context, worker int, stop *atomic.Bool) {
 }
 
 type breaksReport struct {
-	Finished     bool
-	FromSuspense int64 `json:"from_suspense"`
-	Breaks       []struct{ ID, Kind, Payer string }
+	Open, Finished bool
+	FromSuspense   int64 `json:"from_suspense"`
+	Breaks         []struct{ ID, Kind, Payer string }
 }
 
 // Each ledger in turn, and then two at once, lose hundreds of payments while more are being made. A connector loses its disk each time.
@@ -87,12 +89,13 @@ func TestLedgersReconcileUnderLoad(test *testing.T) {
 		goal := c.paid.Load() + payments
 		t.eventually(fmt.Sprint(payments, " more payments"), func() bool { return c.paid.Load() >= goal })
 	}
+	report := func(ledger string) (r breaksReport) {
+		output, _ := t.try("relay ledger breaks --json " + ledger)
+		t.decode(output, &r)
+		return r
+	}
 	breaks := func(ledger string) (r breaksReport) {
-		t.eventually(ledger+" has reconciled", func() bool {
-			output, _ := t.try("relay ledger breaks --json " + ledger)
-			t.decode(output, &r)
-			return r.Finished
-		})
+		t.eventually(ledger+" has reconciled", func() bool { r = report(ledger); return r.Finished })
 		return r
 	}
 
@@ -126,10 +129,13 @@ func TestLedgersReconcileUnderLoad(test *testing.T) {
 			t.check(n.WaitReady(t.Context()))
 			t.run("relay confirm C auto-accept")
 		}
-		more(1)
-		t.Logf("%s: payments are made again %v after the start", lost, time.Since(began).Round(time.Millisecond))
 		for _, l := range strings.Fields(lost) {
-			t.Logf("%s has reconciled after %v, with the breaks %v", l, time.Since(began).Round(time.Millisecond), breaks(l).Breaks)
+			t.eventually(l+" opens", func() bool { return report(l).Open })
+			t.Logf("%s is open %v after its start", l, time.Since(began).Round(time.Millisecond))
+		}
+		for _, l := range strings.Fields(lost) {
+			left := breaks(l).Breaks
+			t.Logf("%s has reconciled after %v, with the breaks %v", l, time.Since(began).Round(time.Millisecond), left)
 		}
 	}
 	stop.Store(true)
@@ -149,16 +155,24 @@ func TestLedgersReconcileUnderLoad(test *testing.T) {
 		t.run("relay ledger breaks "+l, "every connector has finished", "There are no open breaks")
 	}
 
-	var paid int64
+	var repeated atomic.Int64
+	t.Logf("repeating %d orders", len(c.told))
+	var repeats errgroup.Group
+	repeats.SetLimit(32)
 	for o, first := range c.told {
-		again := c.finish(t.Context(), o)
-		if first.State == client.Paid && (again.State != client.Paid || again.ID != first.ID || len(again.Receipt) == 0) {
-			t.Errorf("%s was paid as %s, and is now %s as %s", o.Key, first.ID, again.State, again.ID)
-		}
-		if again.State == client.Paid {
-			paid++
-		}
+		repeats.Go(func() error {
+			again := c.finish(t.Context(), o)
+			if first.State == client.Paid && (again.State != client.Paid || again.ID != first.ID || len(again.Receipt) == 0) {
+				t.Errorf("%s was paid as %s, and is now %s as %s", o.Key, first.ID, again.State, again.ID)
+			}
+			if again.State == client.Paid {
+				repeated.Add(1)
+			}
+			return nil
+		})
 	}
+	t.check(repeats.Wait())
+	paid := repeated.Load()
 	// The suspense accounts have paid for whatever was received and not charged.
 	uncharged := breaks("A").FromSuspense/12 + breaks("B").FromSuspense/11 + breaks("C").FromSuspense/10 - surplus["K1"] - surplus["K2"]
 	var wrong string

@@ -23,12 +23,16 @@ const (
 	grace = 5 * time.Second
 )
 
-// A hop is one of our escrows, and what has been done about it in this pass.
-type hop struct {
+// A place names one of our escrows, and which side of it we are on.
+type place struct {
 	ledger   string
 	id       protocol.EscrowID
 	incoming bool
+}
 
+// A hop is such an escrow, and what has been done about it.
+type hop struct {
+	place
 	toldHeld, toldExecuted bool // The origin has had its stub.
 	listed                 bool
 }
@@ -91,7 +95,7 @@ func (a *audit) checkIncoming(h *hop, in *protocol.Evidence, charter *protocol.C
 	if origin != nil {
 		_, opened = a.postbox.OpenFrom(origin.Firm, &in.Escrow, &leg)
 	}
-	if len(leg.Stub) == 0 {
+	if len(leg.Stub) == 0 && a.trades() {
 		a.untraced.paidIn(in)
 	}
 	switch {
@@ -102,7 +106,7 @@ func (a *audit) checkIncoming(h *hop, in *protocol.Evidence, charter *protocol.C
 		done()
 		return
 	case in.State == protocol.Prepared:
-		a.watched = append(a.watched, h)
+		a.watch(h)
 	}
 	a.tellOrigin(h, in, origin.Name, leg.Stub, charter, func() {
 		if !stands(in) || h.ledger != a.ledger && leg.Out.Ledger != a.ledger || !a.reaches(leg.Out.Ledger) {
@@ -153,7 +157,7 @@ func (a *audit) payOnward(h *hop, in *protocol.Evidence, leg *protocol.Leg, char
 		m.Note = before.Seal(a.postbox, in.Terms.ID(), slot.On(to.Ledger))
 		a.do(to.Ledger, m, func(r *protocol.Reply) {
 			if r.Refusal == protocol.Expired && in.State == protocol.Executed && out != nil && out.State == protocol.Prepared {
-				a.watched = append(a.watched, h) // That ledger has lost nothing, so the escrow there runs its course.
+				a.watch(h) // That ledger has lost nothing, so the escrow there runs its course.
 			}
 			if r.Refusal != protocol.OK && r.Refusal != protocol.Expired && m.Proof != nil {
 				slog.Warn("a payout that we were paid for is not made again yet", "payment", in.Terms.ID(), "ledger", to.Ledger, "amount", to.Amount, "refusal", r.Refusal)
@@ -173,7 +177,7 @@ func (a *audit) checkOutgoing(h *hop, out *protocol.Evidence, charter *protocol.
 		a.traceOutgoing(h, out, done)
 		return
 	case out.State == protocol.Prepared:
-		a.watched = append(a.watched, h)
+		a.watch(h)
 	}
 	if before == nil {
 		done()
@@ -197,7 +201,7 @@ func (a *audit) collect(h *hop, out *protocol.Evidence, before *trail.Trail, in 
 	switch lost := in == nil || in.InDoubt; {
 	case stands(in):
 		if in.State == protocol.Prepared {
-			a.watched = append(a.watched, h)
+			a.watch(h)
 		}
 		done()
 		return
@@ -213,7 +217,7 @@ func (a *audit) collect(h *hop, out *protocol.Evidence, before *trail.Trail, in 
 	if a.opened != 0 && a.now.Sub(a.opened).Abs() >= grace {
 		a.trader.Unpaid(a.ledger, b)
 	} else {
-		a.watched = append(a.watched, h)
+		a.watch(h)
 	}
 	if h.listed {
 		done()

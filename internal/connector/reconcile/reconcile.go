@@ -4,12 +4,14 @@
 package reconcile
 
 import (
+	"cmp"
 	"log/slog"
 	"maps"
 	"slices"
 	"time"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/flow"
 	"example.com/relay/internal/ledgerclient"
 	"example.com/relay/internal/node"
 	"example.com/relay/protocol"
@@ -25,6 +27,11 @@ const (
 	logEvery = 10 * time.Second
 	// atOnce is how many payments under way are looked into together.
 	atOnce = 256
+	// maxWatched bounds the hops that an audit remembers. Beyond it, each look is a whole pass. Any
+	// ledger can ask, and can make up hops without end, so one on which we do not trade gets far less.
+	maxWatched, maxWatchedForStranger = 1 << 20, 1 << 12
+	// After the first few, a ledger can have us read all our hops again only once in eraSeconds.
+	eraSeconds, eraBurst = 30, 10
 )
 
 // A Trader is what reconciling needs of its connector.
@@ -47,12 +54,16 @@ type Reconciler struct {
 	now     protocol.Instant
 
 	audits map[string]*audit // By the restored ledger.
+	eras   flow.Limit
 	tag    uint64
 }
 
 // New returns one that has been asked nothing.
 func New(c *config.Node, t Trader, out *node.Outbox, ledgers *ledgerclient.Set, postbox *protocol.Postbox) *Reconciler {
-	return &Reconciler{config: c, trader: t, out: out, ledgers: ledgers, postbox: postbox, audits: map[string]*audit{}}
+	return &Reconciler{
+		config: c, trader: t, out: out, ledgers: ledgers, postbox: postbox, audits: map[string]*audit{},
+		eras: flow.Limit{PerSecond: 1, Burst: eraBurst * eraSeconds},
+	}
 }
 
 // Reload adopts a new configuration.
@@ -77,10 +88,10 @@ func (r *Reconciler) Step(now protocol.Instant, from string, input any) {
 
 func (r *Reconciler) asked(ledger string, m *protocol.Reconcile) {
 	a := r.audits[ledger]
-	if a != nil && a.ask.Era != m.Era {
+	if a != nil && (a.ask.Era != m.Era || a.abandoned) {
 		// A ledger that lies could name a new era in every message. So the work for the last must end first, and is only cut short.
 		a.abandon()
-		if a.busy > 0 {
+		if a.busy > 0 || !r.eras.Allow(r.now, ledger, eraSeconds) {
 			return
 		}
 		a = nil
@@ -88,13 +99,14 @@ func (r *Reconciler) asked(ledger string, m *protocol.Reconcile) {
 	if a == nil {
 		slog.Warn("a ledger has been restored, so the payments that it may have lost are checked", "ledger", ledger, "lost_since", m.Kept.Time())
 		a = &audit{Reconciler: r, ledger: ledger, replays: map[uint64]*replay{}}
+		a.awaited, a.passed, a.watching = map[string]int{}, map[string]uint64{}, map[place]*hop{}
 		r.audits[ledger], r.tag = a, max(r.tag, uint64(r.now)) // An answer to an earlier process must match no tag.
 	}
 	a.step(m)
 }
 
-// An audit is the work for one era of one ledger. It goes in passes over all the hops since
-// the loss began. Between passes it looks again and again at those that were still under way.
+// An audit is the work for one era of one ledger. Its first pass is over all the hops since the loss began, and
+// each later one over those that are new. Between passes it looks again and again at those that were still under way.
 type audit struct {
 	*Reconciler
 	ledger    string
@@ -102,16 +114,19 @@ type audit struct {
 	opened    protocol.Instant   // When we first heard that the ledger is open.
 	abandoned bool
 
-	passes   int
-	round    uint64 // In which the latest pass began.
-	busy     int    // Requests and replays that have no answer.
-	awaited  map[string]int
-	replays  map[uint64]*replay
-	watched  []*hop
-	untraced untraced
-	looked   protocol.Instant // When the latest pass or look began,
-	logged   protocol.Instant // and when we last said that it goes on.
-	reported *protocol.Reconciled
+	passes     int
+	round      uint64 // In which the latest pass began.
+	busy       int    // Requests and replays that have no answer.
+	awaited    map[string]int
+	replays    map[uint64]*replay
+	passed     map[string]uint64 // The cursor up to which each ledger's settled hops have been read.
+	watched    []*hop
+	watching   map[place]*hop // The same.
+	overflowed bool           // Some did not fit.
+	untraced   untraced
+	looked     protocol.Instant // When the latest pass or look began,
+	logged     protocol.Instant // and when we last said that it goes on.
+	reported   *protocol.Reconciled
 }
 
 // step is the only timer, since the ledger asks several times a second.
@@ -127,6 +142,10 @@ func (a *audit) step(m *protocol.Reconcile) {
 	case a.passes == 0 || a.round != m.Round:
 		a.pass()
 	case a.now.Sub(a.looked).Abs() < lookEvery:
+	case a.overflowed:
+		a.overflowed = false
+		clear(a.passed)
+		a.pass()
 	case len(a.watched) > 0:
 		a.look()
 	default:
@@ -155,6 +174,9 @@ func (a *audit) reaches(ledger string) bool {
 	return l != nil && !l.Expelled && (ledger == a.ledger || slices.Contains(a.trader.Traded(), ledger))
 }
 
+// trades reports whether we can have had a hop on the restored ledger.
+func (a *audit) trades() bool { return slices.Contains(a.trader.Traded(), a.ledger) }
+
 func (a *audit) reached() []string {
 	all := slices.Sorted(slices.Values(append([]string{a.ledger}, a.trader.Traded()...)))
 	return slices.DeleteFunc(slices.Compact(all), func(ledger string) bool { return !a.reaches(ledger) })
@@ -162,12 +184,12 @@ func (a *audit) reached() []string {
 
 func (a *audit) pass() {
 	a.passes++
-	a.round, a.watched, a.untraced, a.looked = a.ask.Round, nil, untraced{}, a.now
+	a.round, a.looked = a.ask.Round, a.now
 	all := join(a.matchUntraced)
 	for _, ledger := range a.reached() {
 		// The held ones come first, so that one which settles in between is seen twice and not missed.
-		a.scan(ledger, protocol.ReadHops{Account: a.config.Name, Held: true}, all.part())
-		if ledger != a.ledger {
+		a.scan(ledger, protocol.ReadHops{Account: a.config.Name, Held: true}, a.passed[ledger], all.part())
+		if ledger != a.ledger && a.passes == 1 {
 			a.takeBack(ledger, protocol.Hash{})
 		}
 	}
@@ -175,7 +197,7 @@ func (a *audit) pass() {
 }
 
 // scan looks into one page of a ledger's hops at a time.
-func (a *audit) scan(ledger string, m protocol.ReadHops, done func()) {
+func (a *audit) scan(ledger string, m protocol.ReadHops, passed uint64, done func()) {
 	a.read(ledger, m, func(page *protocol.Hops) {
 		next, more := m, page.More
 		next.From = page.Next
@@ -184,33 +206,50 @@ func (a *audit) scan(ledger string, m protocol.ReadHops, done func()) {
 		}
 		checks := join(func() {
 			if more {
-				a.scan(ledger, next, done)
+				a.scan(ledger, next, passed, done)
 			} else {
 				done()
 			}
 		})
 		for i := range page.Hops {
 			e := &page.Hops[i]
-			if e.State != protocol.Prepared && e.SettledAt < a.ask.Since {
+			if !m.Held && (e.SettledAt < a.ask.Since || e.Cursor <= passed) {
 				more = false
 				break
 			}
+			if !m.Held {
+				a.passed[ledger] = max(a.passed[ledger], e.Cursor)
+			}
 			// We are both when a route takes two of our pairs in a row.
 			if e.Payee == a.config.Name {
-				a.check(&hop{ledger: ledger, id: e.ID, incoming: true}, e, page, checks.part())
+				a.check(a.hopAt(place{ledger, e.ID, true}), e, page, checks.part())
 			}
 			if e.Payer == a.config.Name {
-				a.check(&hop{ledger: ledger, id: e.ID}, e, page, checks.part())
+				a.check(a.hopAt(place{ledger, e.ID, false}), e, page, checks.part())
 			}
 		}
 		checks.end()
 	})
 }
 
+func (a *audit) hopAt(p place) *hop { return cmp.Or(a.watching[p], &hop{place: p}) }
+
+// watch has a hop checked again at the next look.
+func (a *audit) watch(h *hop) {
+	switch {
+	case a.watching[h.place] != nil:
+	case len(a.watched) >= maxWatched, len(a.watched) >= maxWatchedForStranger && !a.trades():
+		a.overflowed = true
+	default:
+		a.watching[h.place], a.watched = h, append(a.watched, h)
+	}
+}
+
 // look checks the hops that were under way again.
 func (a *audit) look() {
 	due := a.watched
 	a.watched, a.looked = nil, a.now
+	clear(a.watching)
 	a.lookAt(due)
 }
 
@@ -235,7 +274,7 @@ func (a *audit) lookAt(due []*hop) {
 }
 
 func (a *audit) report() {
-	m := protocol.Reconciled{Era: a.ask.Era, Round: a.round, Finished: len(a.watched) == 0}
+	m := protocol.Reconciled{Era: a.ask.Era, Round: a.round, Finished: len(a.watched) == 0 && !a.overflowed}
 	if a.reported == nil || *a.reported != m {
 		a.reported, a.looked = &m, a.now
 		a.do(a.ledger, new(m), func(*protocol.Reply) {})
@@ -244,9 +283,6 @@ func (a *audit) report() {
 
 // await counts an answer that the audit needs, and returns what takes it. The last to come ends the pass or the look.
 func (a *audit) await(from string, then func()) (answered func()) {
-	if a.awaited == nil {
-		a.awaited = map[string]int{}
-	}
 	a.busy++
 	a.awaited[from]++
 	return func() {

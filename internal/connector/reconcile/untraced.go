@@ -15,7 +15,7 @@ type untraced struct {
 }
 
 func (u *untraced) paidIn(in *protocol.Evidence) {
-	if in.Terms.NeedsConsents() {
+	if in.Terms.NeedsConsents() && len(u.paid) < maxWatched {
 		if u.paid == nil {
 			u.paid = map[protocol.PaymentID]bool{}
 		}
@@ -54,7 +54,7 @@ func (a *audit) search(h *hop, e *protocol.Evidence, id func(ledger string) prot
 }
 
 func (a *audit) traceIncoming(h *hop, in *protocol.Evidence, done func()) {
-	if h.ledger == a.ledger {
+	if h.ledger == a.ledger || !a.trades() {
 		done()
 		return
 	}
@@ -71,10 +71,14 @@ func (a *audit) traceIncoming(h *hop, in *protocol.Evidence, done func()) {
 }
 
 func (a *audit) traceOutgoing(h *hop, out *protocol.Evidence, done func()) {
+	if !a.trades() {
+		done()
+		return
+	}
 	b := &protocol.Break{Kind: protocol.Untraced, Payment: out.Terms.ID(), Escrow: out.ID, Payee: out.Payer, Amount: out.Amount, Other: h.ledger}
 	if out.Terms.NeedsConsents() {
 		// An older one's incoming escrow may have settled before the pass's beginning.
-		if h.ledger != a.ledger && out.SettledAt >= a.ask.Kept.Add(-slack) {
+		if h.ledger != a.ledger && out.SettledAt >= a.ask.Kept.Add(-slack) && len(a.untraced.payouts) < maxWatched {
 			a.untraced.payouts = append(a.untraced.payouts, b)
 		}
 		done()

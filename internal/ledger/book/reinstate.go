@@ -199,14 +199,32 @@ func (b *Book) executeAgain(owner protocol.PublicKey, m *protocol.Reinstate) pro
 	return protocol.OK
 }
 
-// confirm takes a payer's word that it has been paid for a hop which has executed here.
-func (b *Book) confirm(e *protocol.Escrow) {
-	if e.PreparedAt > b.window.Began { // It came by an ordinary Prepare, perhaps after its payee had looked for it.
-		b.recallPayee(e)
-	}
+// Reinstated reports whether a hop has executed, and its payer's word would tell nothing new.
+func (b *Book) Reinstated(m *protocol.Reinstate) bool {
+	e := b.Escrow(m.On(b.ledger), false)
+	return e != nil && e.State == protocol.Executed && e.Terms == m.Terms && !b.cameAnew(e) && b.strandedBy(e) == nil
+}
+
+// cameAnew reports whether a connector's escrow came by an ordinary Prepare in this era, and so perhaps after its payee had looked for it.
+func (b *Book) cameAnew(e *protocol.Escrow) bool {
+	return e.PreparedAt > b.window.Began && !b.forCustomers(b.Holders(e.Payer).Owner)
+}
+
+func (b *Book) strandedBy(e *protocol.Escrow) *reconcile.Item {
 	stranded := protocol.Break{Escrow: e.ID, Payment: e.Terms.ID(), Payee: e.Payer}
 	if item := b.breaks.Get(stranded.ID()); item != nil && item.Kind == protocol.Stranded {
-		b.mend(stranded.ID())
+		return item
+	}
+	return nil
+}
+
+// confirm takes a payer's word that it has been paid for a hop which has executed here.
+func (b *Book) confirm(e *protocol.Escrow) {
+	if b.cameAnew(e) {
+		b.recallPayee(e)
+	}
+	if item := b.strandedBy(e); item != nil {
+		b.mend(item.ID())
 	}
 }
 
