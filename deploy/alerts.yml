@@ -47,6 +47,16 @@ groups:
         expr: max by (ledger) (relay_ledger_halted) == 1
         labels: {severity: page}
         annotations: {summary: "{{ $labels.ledger }} has lost what it confirmed, and has stopped. Keep every disk, and see 'The ledger has gone back' in docs/guides/ledger.md."}
+      - alert: RelayLedgerAwaitsConnectors
+        expr: max by (ledger) (relay_ledger_awaited_connectors) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.ledger }} was restored, and takes no payments until its connectors report. See docs/guides/reconciling.md."}
+      - alert: RelayLedgerHasBreaks
+        expr: max by (ledger) (relay_ledger_breaks) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "A restore of {{ $labels.ledger }} has left somebody out of pocket. Run 'relay ledger breaks'."}
       - alert: RelayLedgerRefused
         expr: relay_ledgers_refused > 0
         labels: {severity: page}

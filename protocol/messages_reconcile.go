@@ -173,7 +173,7 @@ func (m *Break) Code(c *wire.Coder) {
 }
 
 // ID is the same whether the payer or the payee reports the break.
-func (m *Break) ID() Hash { return Digest("break", &m.Escrow, &m.Payment, &m.Payee) }
+func (m *Break) ID() Hash { return Digest("break", &m.Escrow, &m.Payment, &m.Payee, &m.Amount) }
 
 // Waive is the operator's command to take new payments without waiting for a connector.
 type Waive struct {

@@ -87,6 +87,8 @@ func (m *sheet) ledger(s *ledger.Status) {
 	m.flag("ledger_halted", "Whether it has been shown that it has gone back, and has stopped.", s.HaltedBy != "", "ledger", s.ID)
 	m.gauge("ledger_members_refused", "Members that say, without proof, that it has gone back.", float64(len(s.Lacks)), "ledger", s.ID)
 	m.counter("ledger_revoked_heads", "Heads that it lacked, signed by a key that was revoked.", s.RevokedHeads, "ledger", s.ID)
+	m.gauge("ledger_awaited_connectors", "Connectors that must report before a restored ledger takes new payments.", float64(len(s.Awaited)), "ledger", s.ID)
+	m.gauge("ledger_breaks", "Hops that a restore has lost, and that are neither put back nor settled.", float64(s.Breaks), "ledger", s.ID)
 	m.flag("ledger_conserved", "Whether what was issued is all either available or held.", s.Issued == s.Available+s.Held, "ledger", s.ID)
 	m.flag("disk_full", diskFull, s.DiskFull)
 	m.counter("ledger_terms", "Elections since genesis.", s.Term, "ledger", s.ID)

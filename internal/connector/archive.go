@@ -46,7 +46,7 @@ func (c *Connector) Recall(disk vfs.FS) {
 	}
 	for _, v := range c.venues.all {
 		a := c.accounts[v.ledger.Ledger.ID]
-		a.losses.recalled = c.recallLossMark(a)
+		a.losses.recalled = c.recallMark(c.lossMarkPath(a))
 	}
 	if firstRun := disk.Remove(c.dataPath(config.FirstRunFile)) == nil; !firstRun {
 		c.watchEveryLedger()

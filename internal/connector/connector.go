@@ -152,6 +152,7 @@ func (c *Connector) Ready(now protocol.Instant) node.Effects {
 	c.saveIssued()
 	c.savePrices()
 	c.saveRecords()
+	c.askLatecomers()
 	c.saveLossMarks()
 	c.venues.save(&c.out)
 	c.venues.ready(&c.now, c.settings.Downtime.Duration, &c.out)

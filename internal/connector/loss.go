@@ -86,6 +86,19 @@ type losses struct {
 type inquiry struct {
 	next int
 	busy bool
+	// These are for the escrows from before this run. See askLatecomers.
+	begun, caughtUp bool
+	saved           lossMark
+}
+
+func (s *losses) inquiry(v *venue) *inquiry {
+	if s.inquiries == nil {
+		s.inquiries = map[*venue]*inquiry{}
+	}
+	if s.inquiries[v] == nil {
+		s.inquiries[v] = new(inquiry)
+	}
+	return s.inquiries[v]
 }
 
 // A lookback is how far an account's history has been read, from the present.
@@ -135,8 +148,7 @@ func (c *Connector) mayBeUnclaimed(a *account, in *protocol.Escrow) bool {
 
 // checkForLoss reports an escrow if it has expired without paying us, and we have paid out for it.
 func (c *Connector) checkForLoss(a *account, e *protocol.Escrow) {
-	expired := e.Terms.Mode == protocol.Universal && e.State == protocol.Refunded && e.SettledAt >= e.Expiry
-	if !expired || e.Payee != c.config.Name || len(e.Payer) > protocol.MaxName {
+	if !c.expiredUnpaid(e) {
 		return
 	}
 	in := &protocol.Escrow{ID: e.ID, PreparedAt: e.PreparedAt, Prepare: protocol.Prepare{Payee: e.Payee, Amount: e.Amount, Terms: e.Terms, Expiry: e.Expiry}}
@@ -172,6 +184,11 @@ func (c *Connector) checkForLoss(a *account, e *protocol.Escrow) {
 	}
 }
 
+func (c *Connector) expiredUnpaid(e *protocol.Escrow) bool {
+	expired := e.Terms.Mode == protocol.Universal && e.State == protocol.Refunded && e.SettledAt >= e.Expiry
+	return expired && e.Payee == c.config.Name && len(e.Payer) <= protocol.MaxName
+}
+
 func paysFor(in, out *protocol.Escrow) bool {
 	return out != nil && out.State == protocol.Executed && out.Terms == in.Terms
 }
@@ -189,13 +206,7 @@ func (c *Connector) inquire(a *account, v *venue) {
 	if len(s.expired) == 0 || v == &a.venue || v.left() || c.stopping {
 		return
 	}
-	if s.inquiries == nil {
-		s.inquiries = map[*venue]*inquiry{}
-	}
-	if s.inquiries[v] == nil {
-		s.inquiries[v] = new(inquiry)
-	}
-	q := s.inquiries[v]
+	q := s.inquiry(v)
 	if q.busy || q.next == len(s.expired) {
 		return
 	}

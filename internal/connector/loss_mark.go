@@ -50,9 +50,9 @@ func (c *Connector) lossMarkPath(a *account) string {
 	return c.dataPath("losses-" + a.ledger.Ledger.ID)
 }
 
-// recallLossMark returns the zero mark if there is none that can be read.
-func (c *Connector) recallLossMark(a *account) (m lossMark) {
-	if data, err := files.Read(c.archive.disk, c.lossMarkPath(a)); err != nil || wire.Decode(data, &m) != nil {
+// recallMark returns the zero mark if there is none that can be read.
+func (c *Connector) recallMark(path string) (m lossMark) {
+	if data, err := files.Read(c.archive.disk, path); err != nil || wire.Decode(data, &m) != nil {
 		return lossMark{}
 	}
 	return m
@@ -96,6 +96,7 @@ func (c *Connector) saveLossMarks() {
 		if s := &a.losses; s.saved.Before == 0 || m.Cursor != s.saved.Cursor || s.savedAt != s.saved.Before {
 			s.saved, s.savedAt, changed[c.lossMarkPath(a)] = m, c.now, wire.Encode(&m)
 		}
+		c.lateMarks(a, a.losses.saved, changed)
 	}
 	if len(changed) == 0 {
 		return

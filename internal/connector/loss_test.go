@@ -9,7 +9,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
 
@@ -227,7 +226,6 @@ func (p *past) hearFromB() {
 
 // The same, but that ledger says nothing until the connector has saved its marks and restarted.
 func TestALossOnAForgottenLedgerThatWasSilentIsReported(t *testing.T) {
-	bugs.Open(t, 623, bugs.Always)
 	p := newPast(t)
 	p.add(3, protocol.Refunded)
 	unlisted, _, _ := forwardedUnlisted(t, "A", "D")
@@ -240,4 +238,8 @@ func TestALossOnAForgottenLedgerThatWasSilentIsReported(t *testing.T) {
 	p.restart()
 	p.hearFromB()
 	p.wantLosses(3)
+	p.catchUp()
+	p.restart()
+	p.hearFromB()
+	p.wantLosses(0)
 }

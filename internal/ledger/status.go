@@ -32,6 +32,9 @@ type Status struct {
 	// Lacks names the members that say so without proof, and that this leader does not serve.
 	Lacks        []string `json:"lacks,omitempty"`
 	RevokedHeads uint64   `json:"revoked_heads,omitempty"` // Those that it lacked, and whose signer's key was revoked.
+	// Awaited names the connectors that keep a restored ledger from taking new payments, and Breaks counts those that are open.
+	Awaited []string `json:"awaited,omitempty"`
+	Breaks  int      `json:"breaks,omitempty"`
 	// Conservation: Issued, net of what was redeemed, equals Available plus Held.
 	Issued    protocol.Amount `json:"issued"`
 	Available protocol.Amount `json:"available"`
@@ -46,6 +49,7 @@ func (r *Replica) Status() Status {
 	s.Demoted, s.NeedsVouch = r.group.Demoted(), errors.Is(r.group.Doubt(), replication.ErrNeedsVouch)
 	s.Issued, s.Available, s.Held = r.book.Totals()
 	s.Era, s.RevokedHeads = r.book.History().Head().Era, r.revokedHeads
+	s.Awaited, s.Breaks = r.progress().Awaited, r.book.Breaks().Open()
 	if halt := r.book.History().Halted(); halt != nil {
 		s.HaltedBy = halt.By
 	}

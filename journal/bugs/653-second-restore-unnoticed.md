@@ -4,7 +4,7 @@
 - Class: A
 - Takes: an operator's act
 - Found by: a tester of the ledger
-- Tests: `TestASecondRestoreIsNoticedHoweverSoon`, `TestALedgerThatKeepsGoingBackIsReadAgainOnlyNowAndThen`
+- Tests: `TestAClaimThatARestoreHasLostIsMadeAgain`, `TestALedgerThatKeepsNamingErasIsAuditedOnlyNowAndThen`, `TestANewOrderAsksNothingMoreAfterManyRestores`
 
 **How it showed.** A lone replica's backup was restored twice, 3 or 8 s apart. The connector did not claim again, lost 50,000 and logged nothing, in 2 runs of 2 on real processes.
 
@@ -18,3 +18,5 @@ Ten setbacks are taken at once, and then one every 30 s. One that is put off is 
 It assumes that the connector's clock is less than ten minutes ahead of the ledger's.
 
 **The tests.** Both fail without the fix. On real processes we restored twice, 3 and 8 s apart with one replica and 3 s apart with three, and the connector claimed again (one run each).
+
+**Since then,** [reconciling](../reconciling.md) has replaced this fix, and its tests.

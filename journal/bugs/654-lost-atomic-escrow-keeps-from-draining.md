@@ -4,7 +4,7 @@
 - Class: E
 - Takes: an operator's act
 - Found by: a tester of the ledger
-- Tests: `TestAnAtomicEscrowThatIsGoneIsALossAndNotAwaited`
+- Tests: `TestAConnectorWithoutItsDiskListsAndReportsWhatARestoreTakesBack`, `TestRestoreSeeds`, `TestLedgersReconcileUnderLoad`
 
 **How it showed.** An atomic payment was paid out while the incoming ledger was down, and that was restored from before the escrow. `relay admin drained` gave up. The status counted the money as received, and no loss was logged. It showed in 3 runs of 3 on real processes.
 
@@ -15,3 +15,5 @@
 **What it costs.** Some 80 bytes for each atomic escrow that is awaited.
 
 **The tests.** The test fails without the fix. The case that first showed it was rerun once: the connector logged one loss, and drained.
+
+**Since then,** [reconciling](../reconciling.md) has replaced this fix, and its tests.

@@ -4,7 +4,7 @@
 - Class: A
 - Takes: an operator's act
 - Found by: a tester of the ledger
-- Tests: `TestAClaimIsMadeAgainThoughTheFirstReadingFilledItsRoom`, `TestALossThatARestoreBringsIsFoundWithNoSecondSearch`
+- Tests: `TestAClaimIsMadeAgainThoughTheFirstReadingFilledItsRoom`, `TestAConnectorWithoutItsDiskListsAndReportsWhatARestoreTakesBack`, `TestRestoreSeeds`, `TestLedgersReconcileUnderLoad`
 
 **How it showed.** By reading, and then in a unit test. Once the memory for older escrows was used up, an escrow that a restore had put back was not claimed again. Each setback also began another search of the history for losses, beside any that was running.
 
@@ -16,3 +16,5 @@ The history is searched for losses once in a run. After a setback the stream tel
 **What it costs.** A ledger that lies can have the other ledgers' history read again every 30 s, a page at a time and in turn with other readers.
 
 **The tests.** Both fail without the fix. It was not run on real processes.
+
+**Since then,** [reconciling](../reconciling.md) has replaced this fix, and its tests.

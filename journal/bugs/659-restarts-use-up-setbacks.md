@@ -4,7 +4,7 @@
 - Class: A
 - Takes: an operator's act
 - Found by: a tester of the connector
-- Tests: `TestRestartsDoNotUseUpTheReadingsThatARestoreNeeds`
+- Tests: `TestAClaimThatARestoreHasLostIsMadeAgain`, `TestALedgerThatKeepsNamingErasIsAuditedOnlyNowAndThen`, `TestANewOrderAsksNothingMoreAfterManyRestores`
 
 **How it showed.** A ledger was restored, restarted eight times, and restored again with a claimed escrow held. The connector and its standby both put the reading off for up to 30 s, and the escrow expired. The connector lost 50,000, in 4 runs of 4 on real processes.
 
@@ -18,3 +18,5 @@
 Where [a wrong clock](560-restore-after-time-set-back.md) has taken the cursor beyond the time, a second restore of one backup within 17 s may be only suspected.
 
 **The tests.** The test has a short skip and a long one, and both fail without the fix. On real processes the connector claimed again after 8 restarts and after 14 (one run each).
+
+**Since then,** [reconciling](../reconciling.md) has replaced this fix, and its tests.

@@ -4,7 +4,7 @@
 - Class: B
 - Takes: an operator's act
 - Found by: a tester of the connector
-- Tests: `TestAPaymentThatBothLedgersHaveLostIsNoLoss`, `TestAClaimThatFindsNoEscrowIsALossOnlyIfThePayoutStands`
+- Tests: `TestRestoreSeeds`, `TestARepeatIsANewPaymentIfEveryHopIsLost`
 
 **How it showed.** An atomic payment was paid out while the incoming ledger was down, and both ledgers were then restored from before it. No balance had moved, but the connector logged a loss of 50,001, in 3 runs of 3 on real processes.
 Under load the same happened to universal payments whose claims were on their way, and those were put down to a slow claim.
@@ -17,3 +17,5 @@ Under load the same happened to universal payments whose claims were on their wa
 
 **The tests.** Both fail without the fix. The case that first showed it was rerun, with no loss and no earnings.
 In three runs under load, each with three restores of both ledgers, all eight losses that were logged were true, and none was missed.
+
+**Since then,** [reconciling](../reconciling.md) has replaced this fix, and its tests.

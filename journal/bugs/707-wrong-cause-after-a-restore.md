@@ -4,7 +4,7 @@
 - Class: B
 - Takes: an operator's act
 - Found by: a tester of the connector
-- Tests: `TestALossThatARestoreBringsIsPutDownToIt`
+- Tests: `TestAConnectorWithoutItsDiskListsAndReportsWhatARestoreTakesBack`, `TestRestoreSeeds`, `TestLedgersReconcileUnderLoad`
 
 **How it showed.** An escrow was claimed in time, and a restore held it again after its expiry. The log said that the news and the claim had taken 22 s. It showed in one run on real processes.
 
@@ -15,3 +15,5 @@
 **What it costs.** Nothing.
 
 **The tests.** The test fails without the fix. The case that first showed it was rerun once, and the log named a restore.
+
+**Since then,** [reconciling](../reconciling.md) has replaced this fix, and its tests.

@@ -4,7 +4,7 @@
 - Class: B
 - Takes: an operator's act
 - Found by: a tester of the connector
-- Tests: `TestACompletedPaymentThatARestoreTakesBackIsALoss`, `TestAnEscrowThatIsHeldAgainAndExpiresIsTakenOffTheEarnings`
+- Tests: `TestAConnectorWithoutItsDiskListsAndReportsWhatARestoreTakesBack`, `TestRestoreSeeds`, `TestLedgersReconcileUnderLoad`
 
 **How it showed.** A payment was completed, and the incoming ledger was restored from before it. The connector was out 50,000, logged nothing, and still counted it as received, in either mode (one run each on real processes).
 If the backup had the escrow as held and it had expired since, the loss was logged but the earnings stayed. That was left over from bug 655.
@@ -19,3 +19,5 @@ One that is gone or refunded is taken off what was received, and is a loss [if t
 **The tests.** Both fail without the fix. The three cases that first showed it were rerun once each: one loss was logged, and the margin was the true one.
 
 **What is left.** Older payments were [bug 709](709-older-payments-taken-back.md).
+
+**Since then,** [reconciling](../reconciling.md) has replaced this fix, and its tests.

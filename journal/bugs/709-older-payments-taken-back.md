@@ -4,7 +4,7 @@
 - Class: B
 - Takes: an operator's act
 - Found by: a developer of the connector
-- Tests: `TestARestartedConnectorReportsWhatARestoreTakesBack`, `TestARestoreOfThousandsOfPaymentsHasEachWrittenOffOnce`, `TestAPaymentOfAnEarlierRunThatBothLedgersHaveLostIsNoLoss`, `TestACheckThatACrashCutsShortIsMadeAgain`, `TestTakingsStayWithinTheirBoundOnDisk`
+- Tests: `TestAConnectorWithoutItsDiskListsAndReportsWhatARestoreTakesBack`, `TestRestoreSeeds`, `TestLedgersReconcileUnderLoad`, `TestARepeatIsANewPaymentIfEveryHopIsLost`, `TestAStrangersLedgerCannotFillOurMemory`
 
 **How it showed.** This is what remained of [bug 708](708-completed-payment-taken-back.md). Payments were completed, and the incoming ledger was restored from before them. P49 has a connector log each loss.
 On real processes, with one run in each cell and both modes mixed:
@@ -29,3 +29,5 @@ The check waits while the outgoing ledger of a missing payment is down. The page
 **The tests.** They fail if nothing is written, but for the last, which checks the bound. The first used to restart the connector with an empty disk, and in that form is now the test of bug 780.
 
 **What is left.** See [bug 780](780-unwritten-payments-taken-back.md).
+
+**Since then,** [reconciling](../reconciling.md) has replaced this fix, and its tests.

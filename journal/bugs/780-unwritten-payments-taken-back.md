@@ -1,10 +1,12 @@
 # 780. A connector logs no loss when a restore takes back a payment that its own disk does not have
 
-- State: open
+- State: fixed
 - Class: B
 - Takes: an operator's act
 - Found by: a developer of the connector
-- Tests: `TestAConnectorWithoutItsDiskReportsWhatARestoreTakesBack`
+- Tests: `TestAConnectorWithoutItsDiskListsAndReportsWhatARestoreTakesBack`, `TestLedgersReconcileUnderLoad`
+
+**The fix.** Each payout now carries a sealed note of its incoming escrow, so the outgoing ledger is the witness. A restored ledger asks every connector to check its hops, and the lost one is put back, or is listed as a break and logged. Nothing rests on the connector's disk. See [reconciling](../reconciling.md). The rest of this page is from before it.
 
 **How it shows.** This is what remains of [bug 709](709-older-payments-taken-back.md). The incoming ledger is restored from before a payment, and the connector has no note of that payment. No loss is logged, though the balances that it shows are right.
 The test shows it for a connector that has lost its disk. By reading, the same holds for a payment that:

@@ -4,7 +4,7 @@
 - Class: A
 - Takes: an operator's act
 - Found by: a tester of the operator's tools
-- Tests: `TestARepeatedOrderIsANewPaymentOnlyIfBothLedgersHaveLostIt`, `TestARepeatHasALostPaymentsTermsOnlyIfTheReceiversLedgerHasIt`
+- Tests: `TestARepeatedOrderIsANewPaymentOnlyIfBothLedgersHaveLostIt`, `TestAConfirmedPaymentIsPaidOnceOnEveryHopAfterARestore`, `TestARepeatFindsAPaymentOfALaterAttemptOnAnotherRoute`, `TestARepeatIsANewPaymentIfEveryHopIsLost`, `TestARestoredLedgerTakesNoPaymentUntilEveryConnectorHasReported`
 
 **How it showed.** Both ledgers were restored under load, and senders repeated their orders. A few were charged and told `paid`, with a valid receipt, and their receivers got nothing.
 The last release did that in one run of two. [Bug 790](790-slot-voided-after-a-restore.md) made it certain for payments in flight.
@@ -28,3 +28,5 @@ The fixes of bugs [794](794-repeat-after-two-skips.md) and [840](840-repeat-is-p
 **The tests.** Both fail without the fix. On real processes, 18 orders in each of three set-ups, one of which restores only the sender's ledger, ended as they did with the fix of bug 790 alone.
 In one run under load, with repeats, no order that was locked after the restores was charged and not received.
 As before, some repeats paid their receivers twice, as those with no deadline of their own do: 22 in that run, against 4 to 33 in runs without the fix.
+
+**Since then,** [reconciling](../reconciling.md) has replaced this fix, and its tests.

@@ -1,10 +1,12 @@
 # 792. If both ledgers are restored, and only the incoming escrow survives, the connector keeps the money
 
-- State: open
+- State: fixed
 - Class: A
 - Takes: an operator's act
 - Found by: a tester of the operator's tools
-- Tests: `TestAPayoutThatARestoreHasLostIsMadeAgainIfWeArePaidForIt`
+- Tests: `TestAnEscrowThatIsHeldInOneBackupOnlyIsPassedOn`, `TestAConfirmedPaymentIsPaidOnceOnEveryHopAfterARestore`
+
+**The fix.** The ledger keeps an executed escrow's route, and the connector reinstates its payout once its incoming escrow has executed. If the incoming ledger is restored next, that hop is put back in turn, which removes the reason for which the first fix was undone. See [reconciling](../reconciling.md). The rest of this page is from before it.
 
 **A fix was built, and undone, because it made honest connectors lose money.** What is left of it is a log of the payouts that are gone.
 

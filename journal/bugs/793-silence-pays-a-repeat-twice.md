@@ -4,7 +4,7 @@
 - Class: A
 - Takes: an operator's act and an ordinary fault
 - Found by: a tester of the fix of bug 791
-- Tests: `TestARepeatHasALostPaymentsTermsOnlyIfTheReceiversLedgerHasIt`
+- Tests: `TestAConfirmedPaymentIsPaidOnceOnEveryHopAfterARestore`, `TestARepeatFindsAPaymentOfALaterAttemptOnAnotherRoute`, `TestARepeatIsANewPaymentIfEveryHopIsLost`, `TestARestoredLedgerTakesNoPaymentUntilEveryConnectorHasReported`
 
 **How it showed.** Only the sender's ledger was restored. Twelve orders with deadlines of their own were repeated while the receiver's ledger paused for 2 s. All were paid a second time, at the connector's cost, in 2 runs of 2 on real processes. It was in no release.
 
@@ -18,3 +18,5 @@
 
 **The test.** Its case "silent" used to expect new terms. It now expects the question again, and fails without the fix. On real processes none of the twelve was paid twice.
 As in the last release, the six atomic ones were still pending 16 s later. They [wait for their deadline](840-repeat-is-prompt.md), and are then paid.
+
+**Since then,** [reconciling](../reconciling.md) has replaced this fix, and its tests.

@@ -4,7 +4,7 @@
 - Class: A
 - Takes: an operator's act, twice within an hour
 - Found by: a tester of the fix of bug 791
-- Tests: `TestARepeatFindsALostPaymentThatWasMadeSoonAfterAnEarlierSkip`, `TestARepeatFindsALostPaymentThoughTheSkipBeforeItIsLostToo`, `TestAnOrderWithADeadlineOfItsOwnWaitsToHearOfSkips`
+- Tests: `TestAConfirmedPaymentIsPaidOnceOnEveryHopAfterARestore`, `TestARepeatFindsAPaymentOfALaterAttemptOnAnotherRoute`, `TestARepeatIsANewPaymentIfEveryHopIsLost`, `TestARestoredLedgerTakesNoPaymentUntilEveryConnectorHasReported`, `TestARepeatFindsALostPaymentThoughItsEraIsLostToo`
 
 **How it shows.** The sender's ledger skips its cursors, as after a vouch or a restore. Within the hour, orders with deadlines of their own are paid. That ledger alone is then restored, and the orders are repeated.
 Each sender is charged once and each receiver is paid twice, at the connector's cost: 12 of 12, in 3 runs of 3 on real processes. Before the fix of [bug 791](791-repeat-settled-by-a-lost-verdict.md), none was.
@@ -29,3 +29,5 @@ If it has lost a later skip that the wallet noted, the wallet can tell, and stil
 **The tests.** Each fails without its part of the fix. The first was marked as open. It now answers the wallet's real probes, has three skips, and checks too that a payment which both ledgers have lost gets new terms.
 On real processes the case that first showed it paid none of 12 twice, in each mode. Nor did two restores from one backup, which paid all 12 twice without the fix.
 We first noted the skips in `seen.json`. A wallet that stops just after its start never writes that, and the second test failed in 3 runs of 90 under load. With a file of their own it failed in none of 90.
+
+**Since then,** [reconciling](../reconciling.md) has replaced this fix, and its tests.

@@ -1,10 +1,12 @@
 # 830. A connector keeps the money for a payout that a restore has lost, if only that ledger is restored or the deadline has passed
 
-- State: open
+- State: fixed
 - Class: A
 - Takes: an operator's act
 - Found by: a developer of the connector
-- Tests: `TestAPayoutIsMadeAgainThoughOnlyItsOwnLedgerIsRestored`
+- Tests: `TestAConfirmedPaymentIsPaidOnceOnEveryHopAfterARestore`, `TestLedgersReconcileUnderLoad`
+
+**The fix.** `Reinstate` takes a proven payout past its deadline, over a bar or a void, and the connector finds it by reading its ledgers. If the incoming ledger is restored later, that hop is put back too, or is a break for its operator to pay. See [reconciling](../reconciling.md). The rest of this page is from before it.
 
 **How it shows.** This is the wider case of [bug 792](792-held-in-one-backup-only.md). The receiver's ledger is restored from before a payout, and the sender stays charged. On real processes that happened to 3 orders of 18.
 The connector logs such a payout, for [its operator to pay by hand](../../docs/guides/connector.md#when-things-go-wrong), but does not make it again.

@@ -4,7 +4,7 @@
 - Class: A
 - Takes: an operator's act
 - Found by: a tester of the fix of bug 792
-- Tests: `TestAPayoutThatIsForwardedAgainIsNeverReported`, `TestALostPayoutIsReportedOnceWhenItCanNoLongerBeMade`, `TestAPayoutThatStandsOrThatNobodyHasPaidForIsLeftBe`, `TestOnlyTheLatestPayoutsAreRememberedAndThoseInDoubt`
+- Tests: `TestAConfirmedPaymentIsPaidOnceOnEveryHopAfterARestore`, `TestRestoreSeeds`, `TestLedgersReconcileUnderLoad`, `TestAStrangersLedgerCannotFillOurMemory`
 
 **How it showed.** The outgoing ledger was restored, and the connector logged three universal payouts as owed. Then the incoming ledger was restored with their escrows held, and the connector forwarded them as after a start.
 The guide said to pay by hand unless a later line told of that, and none did. The fix of [bug 792](792-held-in-one-backup-only.md) brought this, and no release has it.
@@ -18,3 +18,5 @@ A doubted payout is kept until then, however many newer ones are made. A further
 
 **The tests.** The first two fail without the fix. The others check that nothing else is reported, and the bound. On real processes, with two ledgers and with three, no payout that stood at the end was logged.
 In two runs under load, once the deadlines had passed, 59 and 56 senders had been charged for nothing, and the log had 59 and 56 lines.
+
+**Since then,** [reconciling](../reconciling.md) has replaced this fix, and its tests.

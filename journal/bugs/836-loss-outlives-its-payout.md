@@ -4,7 +4,7 @@
 - Class: B
 - Takes: an operator's act, on two ledgers
 - Found by: a developer of the connector
-- Tests: `TestALossIsTakenOffTheBooksIfItsPayoutIsLostLater`, `TestALossCountsWheneverItsLedgerHasThePayout`, `TestALossWhosePayoutIsHeldAgainCountsUnlessThatIsRefunded`, `TestAPayoutThatIsLostWhileItsClaimIsRefusedDoesNotCount`, `TestALossThatIsForwardedAgainCountsOnce`
+- Tests: `TestAConnectorsEarningsStartAgainInANewEra`, `TestRestoreSeeds`
 
 **How it showed.** A connector's incoming ledger is restored from before six payments, and it rightly logs six losses. Four seconds later its outgoing ledger is restored from before them too.
 Its accounts are then as they began, but its status shows a margin of -6,000. It showed on real processes, in this release and the last. No money is lost.
@@ -30,3 +30,5 @@ The number of losses does not go down: it counts those that were logged, and eac
 | B, from after both | -60 | -60 | -60 |
 
 The margin also matched the accounts at each step with six universal payments, and with 1,000 in each mode.
+
+**Since then,** [reconciling](../reconciling.md) has replaced this fix, and its tests.

@@ -4,7 +4,7 @@
 - Class: B
 - Takes: an operator's act
 - Found by: a tester of the core
-- Tests: `TestALostPayoutCountsOnlyWhileItsLedgerHasIt`, `TestALostPayoutIsTakenOffOnceThoughItsIncomingEscrowIsLostToo`, `TestALostPayoutIsTakenOffOnceThoughItsTakingIsReadFromDisk`, `TestAPaymentThatIsForwardedAgainCountsOnce`
+- Tests: `TestAConnectorsEarningsStartAgainInANewEra`, `TestRestoreSeeds`
 
 **How it showed.** Ledger B was restored twice under load, on real processes. The connector's account there was down by 8,872, and its earnings said 189,271. On A it was up by 7,253, and they said 532. No money is lost.
 
@@ -19,3 +19,5 @@ A lost payout that is [not logged](830-lost-payout-not-made-again.md) still coun
 
 **The tests.** The first and the last fail without the fix. The others check that nothing is taken off twice.
 On real processes, with the same load and restores, the earnings now match both accounts exactly. In some runs that restored both ledgers they were still off by a payment: see [bug 838](838-refunded-payout-paid-after-a-restore.md).
+
+**Since then,** [reconciling](../reconciling.md) has replaced this fix, and its tests.

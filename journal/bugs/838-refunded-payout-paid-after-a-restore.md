@@ -1,10 +1,12 @@
 # 838. If a restore holds a refunded universal payout again and it is accepted, the connector loses the money
 
-- State: open
+- State: fixed
 - Class: A
 - Takes: an operator's act
 - Found by: a developer of the connector
-- Tests: `TestARefundedPayoutThatARestoreHasPaidCostsNothing`, `TestARefundedPayoutThatARestoreHasPaidIsALoss`, `TestARefundedPayoutIsNoLossUnlessItIsPaidForNothing`, `TestARefundedPayoutThatIsPaidAndClaimedCountsOnce`
+- Tests: `TestARefundedPayoutThatARestoreHoldsAgainCostsNothing`
+
+**The fix.** A universal escrow that a backup holds is frozen. It can be claimed again only after its payer has said that its incoming escrow still stands, and is otherwise refunded. See [reconciling](../reconciling.md). The rest of this page is from before it.
 
 **How it shows.** A universal payout is refunded before its expiry, as when its receiver declines, and the connector hands back the incoming escrow. The outgoing ledger is then restored from a backup that holds the payout, and the receiver accepts it before it expires.
 The receiver is paid and the sender is not charged. The last release does the same, and logs nothing: on real processes three such payouts cost it 3,000, and its earnings showed none.

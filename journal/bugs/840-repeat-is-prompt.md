@@ -4,7 +4,7 @@
 - Class: A
 - Takes: an operator's act
 - Found by: a tester of the fix of bug 791, and a tester of the core
-- Tests: `TestARepeatFindsALostPaymentThatWasMadeInAnotherWay`
+- Tests: `TestAConfirmedPaymentIsPaidOnceOnEveryHopAfterARestore`, `TestARepeatFindsAPaymentOfALaterAttemptOnAnotherRoute`, `TestARepeatIsANewPaymentIfEveryHopIsLost`, `TestARestoredLedgerTakesNoPaymentUntilEveryConnectorHasReported`
 
 **How it showed.** 900 atomic orders with deadlines of their own were paid. The sender's ledger alone was restored, and they were repeated, on the same route.
 On real processes 57 were finished, 133 paid their receiver a second time, and 710 were refused as `busy`. The connector bore the 843. It was so before the fix of [bug 791](791-repeat-settled-by-a-lost-verdict.md) too.
@@ -26,3 +26,5 @@ An atomic repeat that has found its payment is `pending` until its deadline, and
 
 **The test.** It fails without the other guesses, and without the change to the window. In the case that first showed it, all 900 are now finished and none is paid twice.
 The tester of the core also saw it with a prompt payment whose repeat was not, and with universal ones while the receiver's ledger was down. None of that tester's set-ups now pays twice.
+
+**Since then,** [reconciling](../reconciling.md) has replaced this fix, and its tests.

@@ -4,7 +4,7 @@
 - Class: E
 - Takes: an operator's act
 - Found by: a tester of the core
-- Tests: `TestAnAnswerAboutALostPaymentCountsHoweverLateItComes`, `TestARepeatWaitsForTheReceiversLedgerUntilItsDeadline`
+- Tests: `TestAConfirmedPaymentIsPaidOnceOnEveryHopAfterARestore`, `TestARepeatFindsAPaymentOfALaterAttemptOnAnotherRoute`, `TestARepeatIsANewPaymentIfEveryHopIsLost`, `TestARestoredLedgerTakesNoPaymentUntilEveryConnectorHasReported`
 
 **How it showed.** The sender's ledger had skipped. The receiver's was 400 or 450 ms from everybody, its own wallet included, which its bounds allowed. New orders with deadlines of their own were all refused as `unavailable` after about 24 s.
 Repeats were refused too if that ledger was out of the wallet's reach for 32 s, though they had 30 s left. The connector was then never repaid. It came with the fix of [bug 793](793-silence-pays-a-repeat-twice.md).
@@ -19,3 +19,5 @@ Answers are now kept by the last hop as well as the payment's ID, since an ID ca
 **What it costs.** In that hour, an order to such a ledger goes ahead up to one try after its answer. One whose wallet cannot reach the receiver's ledger, though its connectors can, is proposed again at each try until its deadline. No format changes.
 
 **The tests.** Both fail without the fix. On real processes 4 orders of 4 are now paid at each distance, and all 12 repeats are finished after the cut of 32 s.
+
+**Since then,** [reconciling](../reconciling.md) has replaced this fix, and its tests.

@@ -4,7 +4,7 @@
 - Class: A
 - Takes: an operator's act, within an hour after another
 - Found by: the developer of the fix of bug 794
-- Tests: `TestARepeatIsANewPaymentIfBothLedgersGoBackSoonAfterASkip`
+- Tests: `TestARepeatIsANewPaymentIfBothLedgersGoBackUnderARunningWallet`
 
 **How it showed.** The sender's ledger skipped, and 12 atomic orders with deadlines of their own were paid. Both ledgers, of one replica each, were then put back to old disks with no `restored` file.
 The orders were repeated while the connector was cut off from the receiver's ledger. On real processes all 12 were charged and called `paid`, and the receiver got nothing. The last release had given such repeats new IDs.
@@ -22,3 +22,5 @@ The sender already had a rule for those: it asks about the lost payment, and oth
 
 **The test.** It fails without the fix, both for a wallet that restarts and for one that runs on. On real processes, in each of those cases, all 12 repeats had new IDs and were refunded.
 If only the sender's ledger went back, all 12 were finished and paid once. Twelve kills under load, of three replicas and the wallet in turn, noted no false skip.
+
+**Since then,** [reconciling](../reconciling.md) has replaced this fix, and its tests.

@@ -1,10 +1,12 @@
 # 844. After the sender's ledger is restored, a repeat that cannot work out the lost payment's terms pays its receiver twice
 
-- State: open
+- State: fixed
 - Class: A
 - Takes: an operator's act
 - Found by: the developer of the fixes of bugs 794 and 840
-- Tests: `TestARepeatFindsALostPaymentThoughNothingRemembersItsSkip`
+- Tests: `TestARepeatFindsAPaymentOfALaterAttemptOnAnotherRoute`, `TestAConfirmedPaymentIsPaidOnceOnEveryHopAfterARestore`
+
+**The fix.** The wallet no longer looks for the lost payment. Any hop that survives brings back a sealed stub of the order, and the ledger fills no empty slot until every connector has reported. So the repeat finds its own slot paid. See [reconciling](../reconciling.md). The rest of this page is from before it.
 
 **How it shows.** Only the sender's ledger is restored, and an order with a deadline of its own is repeated before that deadline. The sender is charged once, the receiver is paid twice, and a connector bears it. The test shows the first case below. Real processes have shown a later attempt and another route. The rest is by reading.
 

@@ -4,7 +4,9 @@
 - Class: A
 - Takes: an operator's act, against the guide
 - Found by: the developer of the fix of bug 794
-- Tests: `TestARepeatIsANewPaymentIfTheWalletsDiskGoesBackWithBothLedgers`, `TestDisksThatArePutBackWithoutAWordAreRefused`
+- Tests: `TestARepeatIsANewPaymentIfTheWalletsDiskGoesBackWithBothLedgers`, `TestARepeatIsANewPaymentIfEveryHopIsLost`, `TestDisksThatArePutBackWithoutAWordAreRefused`
+
+**The fix.** Every nonce is made from the time, so no repeat has a lost payment's ID. That became possible once a lost payment is found by its stub, and not by its terms. See [reconciling](../reconciling.md). The rest of this page is from before it.
 
 **How it shows.** Both ledgers are put back to old disks with no `restored` file, as with snapshots of their machines. An order with a deadline of its own is repeated before that deadline, and has the lost payment's ID.
 If the connector cannot pass it on just then, the sender is charged and told `paid`, and the receiver gets nothing. On real processes that happened to 12 of 12, when the wallet's folder went back too.

@@ -4,7 +4,7 @@
 - Class: E
 - Takes: an operator's act, several times within an hour
 - Found by: a tester of the fixes
-- Tests: `TestAGuessCostsFarLessThanAnAttempt`, `TestALedgerCannotMakeTheWalletSendLettersThatAreTooLong`
+- Tests: `TestANewOrderAsksNothingMoreAfterManyRestores`
 
 **How it showed.** The sender's ledger skipped seven times. Then 3,000 new atomic orders with deadlines of their own came at once, for a route of four ledgers. The last release paid them all, and now up to 838 were refused as `busy`.
 It came with the fixes of bugs [794](794-repeat-after-two-skips.md) and [840](840-repeat-is-prompt.md).
@@ -29,3 +29,5 @@ A guess whose letters would be too long is now asked about too. No such attempt 
 **What remains.** The guesses are as many as before, and a larger burst is still refused in part: see [bug 847](847-guesses-grow-with-skips.md).
 
 **The tests.** The first fails if a guess's letters are sealed, and the second without the check of their length. On real processes, after two skips and a restore, 12 repeats of 12 were still finished and paid once, in each mode.
+
+**Since then,** [reconciling](../reconciling.md) has replaced this fix, and its tests.

@@ -1,10 +1,12 @@
 # 847. In the hour after its ledger has skipped several times, a wallet refuses part of a large burst that the last release paid
 
-- State: open
+- State: fixed
 - Class: E
 - Takes: an operator's act, several times within an hour
 - Found by: the developer of the fix of bug 846
-- Tests: `TestANewOrderAsksNoMoreAfterManySkipsThanAfterOne`
+- Tests: `TestANewOrderAsksNothingMoreAfterManyRestores`
+
+**The fix.** The guesses are gone, so a new order asks nothing more after a restore. See [reconciling](../reconciling.md). The rest of this page is from before it.
 
 **How it shows.** This is what remains of [bug 846](846-guesses-overload-the-wallet.md). New atomic orders with deadlines of their own come at once, and some are refused as `busy`. Those lock no money, and can be ordered again under new keys.
 Each figure is one run, of real processes on three cores. The test shows the cause, and not the refusals, which depend on the machine.

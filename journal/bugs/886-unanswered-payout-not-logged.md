@@ -4,7 +4,7 @@
 - Class: E
 - Takes: an operator's act, after a cut
 - Found by: a tester of the fix of bug 833
-- Tests: `TestALostPayoutIsReportedThoughItsLedgerNeverAnswered`, `TestAnUnansweredPayoutThatIsMadeAfterAllIsNotReported`
+- Tests: `TestAConfirmedPaymentIsPaidOnceOnEveryHopAfterARestore`, `TestRestoreSeeds`
 
 **How it shows.** A ledger's messages to a connector are lost for half a second, in which five atomic payments through it are paid. The ledger then fails, and is restored after their deadline from an earlier backup.
 The senders stay charged and the receiver has nothing, which is [bug 830](830-lost-payout-not-made-again.md). But the connector, which has kept running, logs none of them, so its operator cannot pay them by hand.
@@ -21,3 +21,5 @@ The rule for the line is unchanged: the deadline has passed, the slot lacks the 
 
 **The tests.** The first fails without the fix, in both orders. The second checks that a payout which is made after all is not logged.
 On real processes all five are now logged, with one replica and with three. Under load, with the same cut, 109 of 109 were logged and no others, against 92 of 96 before.
+
+**Since then,** [reconciling](../reconciling.md) has replaced this fix, and its tests.

@@ -4,7 +4,7 @@
 - Class: B
 - Takes: an operator's act, twice
 - Found by: a tester of the fix of bug 836
-- Tests: `TestALossIsTakenOffTheBooksIfALaterBackupHasItsIncomingEscrow`, `TestALossCountsWheneverItsIncomingEscrowIsGone`
+- Tests: `TestABackupOfAnAbandonedEraIsRefused`, `TestAConnectorsEarningsStartAgainInANewEra`, `TestAConnectorWithoutItsDiskListsAndReportsWhatARestoreTakesBack`
 
 **How it shows.** A connector's incoming ledger is restored from before six payments, and it rightly logs six losses. That ledger is then restored again, from a later backup that has them.
 Its accounts are 6 up, but its status shows a margin of -60. It showed on real processes in each mode, and the last release does the same. With the later backup alone the margin is 6. No money is lost.
@@ -29,3 +29,5 @@ A payment whose slot another has used since is [bug 908](908-brought-back-after-
 | atomic | A0, B0, A1, B1 | -60, 0, 66, 6 |
 | universal | A0, A1, B0, B1 | -60, 6, 66, 6 |
 | universal | A0, the orders repeated, A1, A0 | -60, 6, 6, -60 |
+
+**Since then,** [reconciling](../reconciling.md) has replaced this fix, and its tests.

@@ -1,10 +1,12 @@
 # 908. A connector's earnings leave out a payment that later backups bring back after another has used its slot
 
-- State: open
+- State: fixed
 - Class: B
 - Takes: an operator's act, twice on each of two ledgers
 - Found by: the developer of the fix of bug 906
-- Tests: `TestAPaymentCountsIfLaterBackupsBringItBackAfterItsSlotWasUsedAgain`
+- Tests: `TestAConnectorsEarningsStartAgainInANewEra`, `TestABackupOfAnAbandonedEraIsRefused`
+
+**The fix.** A backup of an abandoned era is refused, and a pair's earnings start again at each new era of either ledger. They no longer try to follow single payments through restores. See [reconciling](../reconciling.md). The rest of this page is from before it.
 
 **How it shows.** Both ledgers are restored from before six payments, and the orders are repeated. Both are then restored from backups that have the first six instead.
 On real processes the connector's accounts were 6 up, and its status showed a margin of 0. The last release showed -120. No money is lost.

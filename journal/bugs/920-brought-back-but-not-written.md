@@ -4,7 +4,7 @@
 - Class: B
 - Takes: an operator's act, three times, and a restart
 - Found by: a tester of the fix of bug 906
-- Tests: `TestARestartedConnectorReportsTheLossOfWhatABackupHadBroughtBack`, `TestWhatABackupBringsBackIsOnOnePage`
+- Tests: `TestABackupOfAnAbandonedEraIsRefused`, `TestAConnectorsEarningsStartAgainInANewEra`, `TestAConnectorWithoutItsDiskListsAndReportsWhatARestoreTakesBack`
 
 **How it shows.** The incoming ledger is restored from before six payments, and then from after them. The connector logs six losses, and then that they are none. It is restarted, and the ledger is restored from before them again.
 On real processes its accounts were 60 down and it logged no loss, in each mode. Without the first two restores it logs six, and so it does without the restart.
@@ -25,3 +25,5 @@ The last release logs none either, though it never withdrew the first six.
 - Atomic: A0, A1, K, A0. A further K, A0 logged none again.
 - Universal: A0, A1, A0, A1, K, A0.
 - Universal: A0, R, A1, K, A0.
+
+**Since then,** [reconciling](../reconciling.md) has replaced this fix, and its tests.

@@ -1,10 +1,12 @@
 # 921. A connector logs no loss when a later backup brings back a payout that both ledgers had lost
 
-- State: open
+- State: fixed
 - Class: B
 - Takes: an operator's act, three times on two ledgers
 - Found by: a tester of the fix of bug 906
-- Tests: `TestAPayoutThatComesBackWithoutItsIncomingEscrowIsALoss`
+- Tests: `TestABackupOfAnAbandonedEraIsRefused`, `TestAConnectorWithoutItsDiskListsAndReportsWhatARestoreTakesBack`
+
+**The fix.** A backup of an abandoned era is refused, so the third restore cannot be made by the guide. After any restore that is made, the connector reads its hops from the ledgers and remembers nothing of earlier ones. See [reconciling](../reconciling.md). The rest of this page is from before it.
 
 **How it shows.** The outgoing ledger is restored from before six payments, and then the incoming one. The outgoing one is then restored from after them.
 On real processes the connector's accounts were 60 down, with a margin of 0 and no loss logged, in each mode. The last release does the same. With the incoming ledger's restore alone it logs six.

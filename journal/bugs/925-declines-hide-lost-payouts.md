@@ -4,7 +4,7 @@
 - Class: B
 - Takes: a hostile customer, and an operator's act
 - Found by: a tester of the fixes
-- Tests: `TestDeclinedPayoutsHideNoneThatIsLost`
+- Tests: `TestLedgersReconcileUnderLoad`, `TestAStrangersLedgerCannotFillOurMemory`
 
 **How it showed.** A connector made three payouts of 1,000. A receiver then declined some 4,390 universal payments of 1, which took 21 s and cost nothing, and the ledger was restored from before them all.
 On real processes the connector logged none of the three as lost, and its earnings still had them as paid. Without the declines it logged all three. The logging of [bug 838](838-refunded-payout-paid-after-a-restore.md) brought this, and no release had it.
@@ -18,3 +18,5 @@ On real processes the connector logged none of the three as lost, and its earnin
 **What it costs.** Up to 2,048 more payouts are remembered for each ledger. No format changes.
 
 **The test** fails without the fix. On real processes the same case now logs all three, and the earnings are right.
+
+**Since then,** [reconciling](../reconciling.md) has replaced this fix, and its tests.

@@ -4,7 +4,7 @@
 - Class: B
 - Takes: an operator's act, after a cut under load
 - Found by: a tester of the fix of bug 925
-- Tests: `TestTheLatestPayoutsAreRememberedThoughUnanswered`
+- Tests: `TestLedgersReconcileUnderLoad`, `TestAStrangersLedgerCannotFillOurMemory`
 
 This came with the first fix of [bug 925](925-declines-hide-lost-payouts.md).
 
@@ -19,3 +19,5 @@ It logged all 1,150 before that fix, and also after only 2,500 earlier payouts, 
 **The fix.** The latest 2,048 of any kind are kept again, and older booked ones are spared beside them. No release had this bug.
 
 **The test** fails without the fix. On real processes all 1,150 are now logged, and the cases of bugs 911 and 925 still pass. The test of bug 911 now counts the spared payouts too.
+
+**Since then,** [reconciling](../reconciling.md) has replaced this fix, and its tests.

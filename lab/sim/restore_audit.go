@@ -176,6 +176,12 @@ func (d *disaster) checkBreaks(b *books) {
 			d.breach("the breaks equal the accounts", "%s paid %s, and has the break %+v", c.Name, describe(&out.Escrow), found[0])
 		}
 	}
+	for loss := range d.audit.reported {
+		// Otherwise a break may have mended since its loss was logged, when a connector or a second ledger came back.
+		if !d.waived && len(d.restored) == 1 && len(b.listed(d.spec.ledgers, loss.payment, loss.node)) == 0 {
+			d.breach("a loss is reported", "%s lost nothing on %.8s", loss.node, loss.payment)
+		}
+	}
 	for _, l := range d.spec.ledgers {
 		for _, x := range b.breaks[l.id] {
 			d.counts["breaks, "+x.Kind.String()+" "+string(x.Cause)]++

@@ -194,8 +194,8 @@ func (a *audit) checkOutgoing(h *hop, out *protocol.Evidence, charter *protocol.
 
 // collect lists a break if the incoming escrow, which may be nil, of an outgoing one that has executed will not pay us.
 func (a *audit) collect(h *hop, out *protocol.Evidence, before *trail.Trail, in *protocol.Evidence, done func()) {
-	if in != nil && in.Terms != out.Terms {
-		in = nil // A repeat of the order has taken the slot.
+	if in != nil && (in.Terms != out.Terms || in.Payee != out.Payer || in.Amount < before.Amount) {
+		in = nil // A repeat of the order has taken the slot, or a cheat has put less in it.
 	}
 	b := &protocol.Break{Payment: out.Terms.ID(), Payee: a.config.Name}
 	switch lost := in == nil || in.InDoubt; {

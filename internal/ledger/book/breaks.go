@@ -36,6 +36,9 @@ func (b *Book) block(c *Command, m *protocol.Reinstate, cause protocol.Refusal) 
 func (b *Book) listBreak(c *Command, m *protocol.Break) protocol.Refusal {
 	e, account := b.Escrow(m.Escrow, false), b.Holders(m.By)
 	ours := e != nil && e.State != protocol.Voided && e.Terms.ID() == m.Payment
+	if ours && m.Kind == protocol.Unpaid { // Its payer may have filled the slot with a trifle.
+		ours = e.Payee == m.Payee && e.Amount >= m.Amount
+	}
 	switch {
 	case !b.window.Restored():
 		return protocol.Expired

@@ -211,7 +211,7 @@ func (b *Book) cameAnew(e *protocol.Escrow) bool {
 }
 
 func (b *Book) strandedBy(e *protocol.Escrow) *reconcile.Item {
-	stranded := protocol.Break{Escrow: e.ID, Payment: e.Terms.ID(), Payee: e.Payer}
+	stranded := protocol.Break{Escrow: e.ID, Payment: e.Terms.ID(), Payee: e.Payer, Amount: e.Amount}
 	if item := b.breaks.Get(stranded.ID()); item != nil && item.Kind == protocol.Stranded {
 		return item
 	}

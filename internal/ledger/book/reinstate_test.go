@@ -154,7 +154,7 @@ func TestTheSuspenseAccountPaysOnlyWhatIsLackingAndOnlyOnce(t *testing.T) {
 	underpriced.Payer, underpriced.Payee, underpriced.Short = "C", "2", 4
 	settle := func(m *protocol.Reinstate) {
 		t.Helper()
-		id := (&protocol.Break{Escrow: m.On("L"), Payment: m.Terms.ID(), Payee: m.Payee}).ID()
+		id := (&protocol.Break{Escrow: m.On("L"), Payment: m.Terms.ID(), Payee: m.Payee, Amount: m.Amount}).ID()
 		r.want(protocol.OK, operatorKey, &protocol.Settle{Break: id})
 		r.want(protocol.OK, operatorKey, &protocol.Settle{Break: id})
 	}
@@ -186,6 +186,20 @@ func TestAKeyThatHasPaidAgainIsNotChargedTwice(t *testing.T) {
 	r.want(protocol.OK, operatorKey, &protocol.Settle{Break: claimFor(lost).ID()})
 	r.want(protocol.KeyReused, walletKey, lost)
 	r.has("69 61 970 0")
+}
+
+func TestAPayerCannotMendABreakWithATrifle(t *testing.T) {
+	for _, claimsFirst := range []bool{false, true} {
+		r, claim := newRuin(t), claimFor(lostHop("rent", 0, 30))
+		if r.restore(); claimsFirst {
+			r.want(protocol.OK, connectorKey, claim)
+		}
+		r.want(protocol.OK, walletKey, lostHop("rent", 0, 1))
+		if !claimsFirst {
+			r.want(protocol.OK, connectorKey, claim)
+		}
+		r.has("99 1 1000 1")
+	}
 }
 
 func TestACustomersAccountNamedSuspenseIsNotSpent(t *testing.T) {

@@ -124,7 +124,7 @@ func (l *List) Changed(e *protocol.Escrow) {
 		return
 	}
 	for _, item := range l.byEscrow[e.ID] {
-		if item.Payee == e.Payee && item.Payment == e.Terms.ID() {
+		if item.Payee == e.Payee && item.Amount <= e.Amount && item.Payment == e.Terms.ID() {
 			l.paid = append(l.paid, item)
 		}
 	}
