@@ -218,7 +218,7 @@ func (c *Connector) forward(f *forward) {
 		Slot: f.slot(), Payee: out.Payee, Amount: out.Amount, Terms: e.Terms, Expiry: out.Expiry,
 		Route: e.Route.Rest(), Sender: f.leg.Sender % senderBuckets,
 	}
-	before := trail.Trail{Ledger: in.Ledger, Escrow: e.ID, Payer: e.Payer, Amount: e.Amount, Origin: e.Route.Origin, Stub: f.leg.Stub}
+	before := trail.Trail{Ledger: in.Ledger, Escrow: e.ID, Payer: e.Payer, Amount: e.Amount, Expiry: e.Expiry, Origin: e.Route.Origin, Stub: f.leg.Stub}
 	prepare.Note = before.Seal(c.postbox, e.Terms.ID(), f.outID)
 	c.payOut(f, prepare)
 }

@@ -101,8 +101,8 @@ func (l *leader) queueCommand(c *caller, m *protocol.Request) {
 	if refusal == protocol.OK {
 		refusal = c.authorize(m.Body)
 	}
-	if refusal == protocol.OK && l.book.HoldsBack(m.Body) {
-		refusal = protocol.Busy // The book would say so too, but each repeat would be logged.
+	if refusal == protocol.OK {
+		refusal = l.book.HoldsBack(m.Body) // The book would say so too, but each repeat would be logged.
 	}
 	if refusal == protocol.OK && l.crowds(c, m.Body) {
 		refusal = protocol.OverLimit

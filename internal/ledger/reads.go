@@ -147,12 +147,13 @@ func (l *leader) read(c *caller, request wire.Value, now protocol.Instant, work 
 		if refusal := c.mayRead(m.Payer, l.book); refusal != protocol.OK {
 			return nil, refusal
 		}
-		if e := l.book.Latest(m); e != nil {
+		e := l.book.Latest(m)
+		if m.Sure && (e == nil && l.book.Window().Shut() || l.book.Breaks().Blocks(m.Payer, m.Key) && (e == nil || e.State != protocol.Executed)) {
+			return nil, protocol.Unavailable
+		}
+		if e != nil {
 			*work += e.Attempt
 			return new(c.view(e, l.book)), protocol.OK
-		}
-		if m.Sure && l.book.Window().Shut() {
-			return nil, protocol.Unavailable
 		}
 		return nil, protocol.NotFound
 	case *protocol.Probe:

@@ -30,6 +30,8 @@ type disaster struct {
 	// waived says that an operator has opened a ledger without some connector. A repeat may then pay again, at the suspense account's cost.
 	waived bool
 	gone   *machine // A connector that never comes back, and so keeps what it was paid.
+
+	unaudited bool // A test has its own verdict, since somebody cheats.
 }
 
 // RunRestore plays one seed in which one or two ledgers lose their latest changes.
@@ -67,7 +69,9 @@ func playDisaster(seed uint64, trace io.Writer, draw func(*disaster)) (result Re
 	}()
 	draw(d)
 	d.runUntil(d.end)
-	d.finish()
+	if !d.unaudited {
+		d.finish()
+	}
 	return result
 }
 

@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"cmp"
 	"log/slog"
 	"time"
 
@@ -126,16 +127,20 @@ func (a *audit) payOnward(h *hop, in *protocol.Evidence, leg *protocol.Leg, char
 			Slot: slot, Payee: to.Payee, Amount: to.Amount, Terms: in.Terms, Expiry: to.Expiry, Route: in.Route.Rest(),
 		}}
 		// Anyone can have an escrow pay us, with a letter that asks for a fortune, and sign for it as its receiver.
-		// Unless the slot shows that we agreed, we pay only what the incoming escrow would have bought.
-		if !ours {
+		// Its payer can also put it back for less than it was. So unless our own note shows that we agreed to this one, we pay only what it buys.
+		var agreed *trail.Trail
+		if ours {
+			agreed = trail.Open(a.postbox, &out.Escrow)
+		}
+		if agreed == nil || in.Amount < agreed.Amount {
 			paid := protocol.Hop{Ledger: h.ledger, Amount: in.Amount}
-			m.Short = to.Amount - a.trader.Covered(paid, to, in.PreparedAt, min(in.SettledAt, a.ask.Began))
+			m.Short = to.Amount - a.trader.Covered(paid, to, in.PreparedAt, min(cmp.Or(in.SettledAt, a.ask.Began), a.ask.Began))
 		}
 		needed := true
 		switch {
 		case in.State == protocol.Prepared:
 			// An empty slot is filled, or voided, as for any escrow that has just arrived.
-			needed = ours && out.State == protocol.Prepared && out.InDoubt
+			needed = agreed != nil && m.Short == 0 && in.Expiry >= agreed.Expiry && out.State == protocol.Prepared && out.InDoubt
 		case out != nil && !stands(out) && !out.InDoubt && (ours || out.State == protocol.Voided):
 			// Its refund is final. If we have been paid for it only through the restore, the operator must know who has the money.
 			if h.ledger == a.ledger && in.PreparedAt <= a.ask.Began && a.ask.Began <= in.SettledAt {
@@ -153,7 +158,7 @@ func (a *audit) payOnward(h *hop, in *protocol.Evidence, leg *protocol.Leg, char
 			done()
 			return
 		}
-		before := trail.Trail{Ledger: h.ledger, Escrow: in.ID, Payer: in.Payer, Amount: in.Amount, Origin: in.Route.Origin, Stub: leg.Stub}
+		before := trail.Trail{Ledger: h.ledger, Escrow: in.ID, Payer: in.Payer, Amount: in.Amount, Expiry: in.Expiry, Origin: in.Route.Origin, Stub: leg.Stub}
 		m.Note = before.Seal(a.postbox, in.Terms.ID(), slot.On(to.Ledger))
 		a.do(to.Ledger, m, func(r *protocol.Reply) {
 			if r.Refusal == protocol.Expired && in.State == protocol.Executed && out != nil && out.State == protocol.Prepared {

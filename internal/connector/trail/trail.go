@@ -13,12 +13,13 @@ type Trail struct {
 	Escrow protocol.EscrowID
 	Payer  string // Empty if the connector locked early.
 	Amount protocol.Amount
+	Expiry protocol.Instant
 	Origin string
 	Stub   []byte // The origin's, from the connector's letter.
 }
 
 func (t *Trail) Code(c *wire.Coder) {
-	c.Fields(&t.Ledger, &t.Escrow, &t.Payer, &t.Amount, &t.Origin, &t.Stub)
+	c.Fields(&t.Ledger, &t.Escrow, &t.Payer, &t.Amount, &t.Origin, &t.Stub, &t.Expiry)
 }
 
 // Seal returns the note for an outgoing escrow. Its ledger can neither read it nor move it to another.

@@ -89,7 +89,10 @@ func (b *Book) settleBreak(c *Command, m *protocol.Settle) protocol.Refusal {
 	funded := listed.Cause == protocol.InsufficientFunds || listed.Cause == protocol.PriceTooLow
 	to, amount := item.Payee, item.Amount
 	if funded {
-		to, amount = item.Payer, max(item.Amount-b.Balance(item.Payer).Available, listed.Waiting.Short)
+		to, amount = item.Payer, listed.Waiting.Short
+		if !b.Holds(item.Escrow) {
+			amount = max(amount, item.Amount-b.Balance(item.Payer).Available)
+		}
 	} else if item.Repays {
 		amount = 0
 	}

@@ -53,8 +53,8 @@ func (b *Book) Apply(c *Command) Result {
 	if b.deposed(c) {
 		return Result{Refusal: protocol.Deposed}
 	}
-	if b.HoldsBack(c.Body) {
-		return Result{Refusal: protocol.Busy}
+	if refusal := b.HoldsBack(c.Body); refusal != protocol.OK {
+		return Result{Refusal: refusal}
 	}
 	switch m := c.Body.(type) {
 	case *fenced:

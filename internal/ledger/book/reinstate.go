@@ -24,22 +24,29 @@ func (b *Book) beginReconciling(e *protocol.Era) {
 	b.unsaved.window = true
 }
 
-// HoldsBack reports whether a command must wait until the ledger opens. A repeat is still told what is in its slot.
-func (b *Book) HoldsBack(command wire.Value) bool {
-	if !b.window.Shut() {
-		return false
-	}
-	empty := func(s protocol.Slot) bool { return b.Escrow(s.On(b.ledger), false) == nil }
+// HoldsBack returns Busy for a command that must wait until the ledger opens. A repeat is still told what is in its slot.
+// A key whose payment is blocked has been paid, and so is Unavailable for any other end until the operator has seen to that.
+func (b *Book) HoldsBack(command wire.Value) protocol.Refusal {
+	var slot *protocol.Slot
 	switch m := command.(type) {
 	case *protocol.Prepare:
-		return empty(m.Slot)
+		slot = &m.Slot
 	case *protocol.Void:
-		return empty(m.Slot) && (len(m.Note) == 0 || m.Note[0] != protocol.InscriptionMark)
+		if len(m.Note) == 0 || m.Note[0] != protocol.InscriptionMark {
+			slot = &m.Slot
+		}
 	case *protocol.Claim:
-		e := b.HeldEscrow(m.Escrow)
-		return e != nil && b.window.Freezes(e)
+		if b.window.Shut() && b.Holds(m.Escrow) && b.window.Freezes(b.HeldEscrow(m.Escrow)) {
+			return protocol.Busy
+		}
 	}
-	return false
+	switch {
+	case slot == nil, !b.window.Shut() && !b.breaks.Blocks(slot.Payer, slot.Key), b.Escrow(slot.On(b.ledger), false) != nil:
+		return protocol.OK
+	case b.window.Shut():
+		return protocol.Busy
+	}
+	return protocol.Unavailable
 }
 
 // reconcile carries out the commands of reconciling.
@@ -165,6 +172,8 @@ func (b *Book) executeAgain(owner protocol.PublicKey, m *protocol.Reinstate) pro
 		return protocol.OK
 	case same && e.State == protocol.Prepared && e.Terms.Mode == protocol.Atomic:
 		return protocol.OK // Its verdict will settle it.
+	case same && e.State == protocol.Prepared && m.Short > 0:
+		return protocol.PriceTooLow
 	case same && e.State == protocol.Prepared:
 		b.settle(b.escrows.byID[id], protocol.Executed, &m.Proof.Acceptance, nil)
 		b.recallPayee(b.Escrow(id, false))

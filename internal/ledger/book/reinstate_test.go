@@ -61,7 +61,7 @@ func (r *ruin) enter(e *Entry) (refusal protocol.Refusal) {
 }
 
 func (r *ruin) restore() {
-	e := protocol.Era{ID: protocol.EraID{2}, Kept: protocol.Head{Time: r.Now()}, Last: r.Cursor(), Began: r.Now().Add(time.Minute), Cursor: r.Cursor() + 1000}
+	e := protocol.Era{ID: protocol.EraID{2}, Kept: protocol.Head{Time: r.Now(), Cursor: r.Cursor()}, Last: r.Cursor(), Began: r.Now().Add(time.Minute), Cursor: r.Cursor() + 1000}
 	r.enter(&Entry{Era: &era.Beginning{Era: e}})
 	r.enter(&Entry{Now: e.Began + 1})
 }

@@ -33,6 +33,7 @@ type List struct {
 	byID      map[protocol.Hash]*Item
 	byEscrow  map[protocol.EscrowID][]*Item
 	byAccount map[string][]*Item // Those that are waiting, under each account whose change may free them, in order of ID.
+	byKey     map[payerKey]int   // Counts those too.
 	reported  map[string]int
 	unsaved   map[protocol.Hash]bool
 
@@ -41,11 +42,16 @@ type List struct {
 	paid    []*Item
 }
 
+type payerKey struct {
+	payer string
+	key   protocol.Hash
+}
+
 // NewList returns an empty one.
 func NewList() *List {
 	return &List{
 		byID: map[protocol.Hash]*Item{}, byEscrow: map[protocol.EscrowID][]*Item{}, byAccount: map[string][]*Item{},
-		reported: map[string]int{}, unsaved: map[protocol.Hash]bool{},
+		byKey: map[payerKey]int{}, reported: map[string]int{}, unsaved: map[protocol.Hash]bool{},
 	}
 }
 
@@ -73,7 +79,7 @@ func (l *List) Put(item Item) {
 	item.id = item.ID()
 	l.Remove(item.id)
 	l.byID[item.id], l.byEscrow[item.Escrow] = &item, append(l.byEscrow[item.Escrow], &item)
-	l.reported[item.By]++
+	l.count(&item, 1)
 	l.unsaved[item.id] = true
 	for _, account := range item.accounts() {
 		at, _ := slices.BinarySearchFunc(l.byAccount[account], item.id, byID)
@@ -88,7 +94,7 @@ func (l *List) Remove(id protocol.Hash) {
 		return
 	}
 	delete(l.byID, id)
-	l.reported[item.By]--
+	l.count(item, -1)
 	l.unsaved[id] = true
 	if l.byEscrow[item.Escrow] = slices.DeleteFunc(l.byEscrow[item.Escrow], func(other *Item) bool { return other == item }); len(l.byEscrow[item.Escrow]) == 0 {
 		delete(l.byEscrow, item.Escrow)
@@ -99,6 +105,21 @@ func (l *List) Remove(id protocol.Hash) {
 			delete(l.byAccount, account)
 		}
 	}
+}
+
+func (l *List) count(item *Item, n int) {
+	l.reported[item.By] += n
+	if item.Waiting != nil {
+		key := payerKey{item.Payer, item.Waiting.Key}
+		if l.byKey[key] += n; l.byKey[key] == 0 {
+			delete(l.byKey, key)
+		}
+	}
+}
+
+// Blocks reports whether a payment under a payer's key is waiting to be put back.
+func (l *List) Blocks(payer string, key protocol.Hash) bool {
+	return len(l.byKey) > 0 && l.byKey[payerKey{payer, key}] > 0
 }
 
 // Stir takes note that an account has changed.

@@ -50,7 +50,7 @@ func (p *Progress) Code(c *wire.Coder) { c.Fields(&p.Name, &p.Excused, &p.Due, &
 // Begin shuts the ledger for a new era. The book's time and its oldest held universal escrow are as the backup left them.
 func (w *Window) Begin(e *protocol.Era, now, oldestHeld protocol.Instant) {
 	next := Window{
-		Era: e.ID, Kept: e.Kept.Time, Began: max(e.Began, now), Floor: e.Last, Frozen: e.Last,
+		Era: e.ID, Kept: e.Kept.Time, Began: max(e.Began, now), Floor: min(e.Last, e.Kept.Cursor), Frozen: e.Last,
 		Since: max(min(e.Kept.Time, oldestHeld).Add(-clockSlack), 1),
 	}
 	if w.Restored() && !w.Finished { // What was reinstated since the backup is lost again, and is older than this window.
