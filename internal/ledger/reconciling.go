@@ -164,7 +164,7 @@ func (l *leader) breaks(c *caller, m *protocol.GetBreaks, work *int) (wire.Value
 	by := c.name
 	if c.operator {
 		by = ""
-	} else if !c.connector {
+	} else if !c.connector && !c.wallet {
 		return nil, protocol.NotAuthorized
 	}
 	answer := l.progress()

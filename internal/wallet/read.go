@@ -69,6 +69,26 @@ func (w *Wallet) History(address string, from uint64, backward bool, done Answer
 	})
 }
 
+// Reopened gives a cursor that is beyond all that a restored ledger had put back when it began to take payments again.
+// It refuses until then.
+func (w *Wallet) Reopened(done Answer[uint64]) {
+	progress := func(string) wire.Value { return new(protocol.GetBreaks) }
+	latest := func(string) wire.Value { return &protocol.History{Backward: true, Limit: 1} }
+	customer.Read(w.home, "", progress, done, func(b *protocol.Breaks) {
+		if !b.Open {
+			done(0, Refuse(protocol.Unavailable, "the ledger is still getting its lost payments back, and they must be counted first: try again later"))
+			return
+		}
+		customer.Read(w.home, "", latest, done, func(m *protocol.Page) {
+			if len(m.Escrows) == 0 {
+				done(0, nil)
+			} else {
+				done(m.Escrows[0].Cursor, nil)
+			}
+		})
+	})
+}
+
 // page lists what some escrows ended for an address, given the incoming payment of each, or nil.
 func (w *Wallet) page(address string, m *protocol.Page, incoming []*client.Payment) Page {
 	page := Page{Next: m.Next, More: m.More, Era: w.home.Era()}

@@ -17,6 +17,11 @@ func (c core) Present(ctx context.Context) (uint64, error) {
 	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[uint64]) { done(w.Cursor(), nil) })
 }
 
+// Reopened is that of the wallet.
+func (c core) Reopened(ctx context.Context) (uint64, error) {
+	return ask(ctx, c, (*wallet.Wallet).Reopened)
+}
+
 // Resume returns the cursor that a reader who had come as far as another must go on from.
 func (c core) Resume(ctx context.Context, after uint64) (uint64, error) {
 	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[uint64]) { done(w.Eras().Resume(after), nil) })

@@ -103,6 +103,11 @@ func (s *Server) Confirm(ctx context.Context, account string, ids []string) (int
 	}
 	var found atomic.Int64
 	err := s.whenServing(ctx, func() error {
+		if len(ids) == 0 {
+			return nil
+		} else if err := s.resources.CountReinstated(ctx); err != nil {
+			return err
+		}
 		return records.Each(ctx, s.rows, ids, func(t *state.Tx, id string) {
 			if sort, rest := s.sortOf(id); s.doubts()[sort].Confirm(t, rest) {
 				found.Add(1)

@@ -7,10 +7,12 @@ import (
 	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet/openpayments/auth"
 	"example.com/relay/internal/wallet/openpayments/call"
 	"example.com/relay/internal/wallet/openpayments/records"
 	"example.com/relay/internal/wallet/state"
+	"example.com/relay/protocol"
 )
 
 // This file counts what bills are paid. No offer and no request waits for it: until a payment is
@@ -23,6 +25,9 @@ const (
 	PaidPrefix = "op/paid/"
 
 	placePause = 5 * time.Second // A restart reads this much of the history again.
+
+	// With every connector up, a restored ledger opens well within reopenTime.
+	reopenTime, reopenPause = 5 * time.Second, 100 * time.Millisecond
 )
 
 // A Place is how far payments are counted.
@@ -42,7 +47,9 @@ func (s *Server) Begin(ctx context.Context) error {
 	}
 	present, err := s.wallet.Present(ctx)
 	if err == nil && place.Behind {
-		err = s.catchUp(ctx, place.Cursor, present)
+		if err = s.catchUp(ctx, place.Cursor, present); err == nil {
+			err = s.settleEnded(ctx)
+		}
 	}
 	if err != nil {
 		return err
@@ -61,7 +68,24 @@ func (s *Server) catchUp(ctx context.Context, from, present uint64) error {
 	if err != caughtUp {
 		return err
 	}
-	return s.settleEnded(ctx)
+	return nil
+}
+
+// CountReinstated returns once the payments that reconciling has put back count in their bills and against their grants.
+// Until then a bill or a grant seems to have room that it has used.
+func (s *Server) CountReinstated(ctx context.Context) error {
+	if !s.rows.Peek().Restored() {
+		return nil
+	}
+	reopened, err := s.wallet.Reopened(ctx)
+	for waited := time.Duration(0); call.Refused(err, protocol.Unavailable) && waited < reopenTime && node.Sleep(ctx, reopenPause); waited += reopenPause {
+		reopened, err = s.wallet.Reopened(ctx)
+	}
+	var place Place
+	if records.Get(s.rows.Peek(), PlaceKey, &place); err != nil {
+		return err
+	}
+	return s.catchUp(ctx, place.Cursor, reopened)
 }
 
 func (s *Server) savePlace(ctx context.Context, cursor uint64) error {

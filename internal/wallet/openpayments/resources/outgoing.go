@@ -24,6 +24,7 @@ type Payment struct {
 	Seal     string `json:",omitempty"` // Its quote's.
 	Grant    string
 	Period   int64
+	Counted  bool            `json:",omitempty"` // It was lost in a restore, and counted against the grants as reconciling put it back.
 	Metadata json.RawMessage `json:",omitempty"`
 
 	State   client.State
@@ -142,6 +143,10 @@ func (s *Server) createPayment(r *call.Request) (any, error) {
 			return s.checkRepeat(first, pass.Grant)
 		} else if unpriced != nil {
 			return unpriced
+		}
+		if _, p.Counted = t.Get(PaidPrefix + p.order(s.site).Key); p.Counted {
+			p.Save(t) // Its key has been paid, so this only finds that payment.
+			return nil
 		}
 		spend := p.Spend()
 		if err := pass.Grant.Spend(&spend, p.Created); err != nil {

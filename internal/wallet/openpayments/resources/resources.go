@@ -32,6 +32,8 @@ type Wallet interface {
 	Answer(ctx context.Context, answers []Answer) ([]*client.Error, error)
 	// Present is the cursor up to which the wallet has told of what has ended.
 	Present(ctx context.Context) (uint64, error)
+	// Reopened is a cursor beyond all that a restored ledger had put back when it opened. It is unavailable until then.
+	Reopened(ctx context.Context) (uint64, error)
 	// Follow hands over the payments that end after a cursor, some perhaps twice, until ctx ends or take fails.
 	Follow(ctx context.Context, after uint64, keep func(*client.Payment) bool, take func(ended []client.Event, through uint64) error) error
 }

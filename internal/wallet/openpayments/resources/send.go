@@ -110,7 +110,7 @@ func (s *Server) settle(ctx context.Context, id string, o client.Order, end clie
 		}
 		t.Vital()
 		p.Save(t)
-		if g, err := auth.LoadGrant(t.View, p.Grant); err == nil {
+		if g, err := auth.LoadGrant(t.View, p.Grant); err == nil && !p.Counted {
 			g.Spent.Settle(p.Spend(), p.Sent)
 			g.Save(t)
 		}
