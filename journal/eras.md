@@ -74,6 +74,8 @@ The old record of skips is dropped, since replicas could differ in it. A skip th
 - The window first ended at the operator's clock. A ledger whose log was two hours ahead, after `--clock-is-right`, then stopped after every second restore, since its lost heads were dated beyond the window. It now ends at the later of the two times.
 - We meant to lift an era's cursors for any lost head, however late it came. But a reader that has a cursor beyond the ledger's is sent back anyway, and after a lift it would not be. So only heads that come before the era serves count.
 - Signed heads first went only to callers that had been told something. But a wallet is likely to go back together with its ledger, and then nobody remembered the payments between its customers.
+- The first rule for an abandoned era looked only for changes that it had given up. `TestNoLossGoesUndeclaredAndThereIsAlwaysAWayOut` puts back and restores disks at random, and passed 200 seeds. In 1,500 it found one, 1279, in which an era had widened its window for a late witness, and the next restore went back to the narrow one.
+  The witness had moved on, so nobody asked about its first loss again. Now a ledger must declare the start of each window in a signed head's eras. All 1,500 then passed.
 
 ## On real processes
 

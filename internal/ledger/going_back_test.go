@@ -1,7 +1,9 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -18,7 +20,10 @@ func TestNoLossGoesUndeclaredAndThereIsAlwaysAWayOut(t *testing.T) {
 	if slow.Wanted() {
 		seeds = 200
 	}
-	for seed := range seeds {
+	for seed := range seeds + 1 {
+		if seed == seeds {
+			seed = 1279 // A restore forgets a loss that an abandoned era had declared.
+		}
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { goBackAtRandom(newCluster(t, 1+2*int(seed%2), seed).up()) })
 	}
 }
@@ -45,7 +50,10 @@ func goBackAtRandom(c *cluster) {
 			}
 			restore(c.replicas[0].backUp())
 		}
-		b := c.leader().replica.book
+		// The other member may have stopped the ledger just now, so there may be no leader.
+		b := slices.MaxFunc(c.replicas, func(a, b *host) int {
+			return cmp.Compare(a.replica.book.History().Head().Index, b.replica.book.History().Head().Index)
+		}).replica.book
 		for _, e := range confirmed[name] {
 			if b.Escrow(e.ID, false) == nil && !b.Eras().Lost(e.SettledAt) {
 				c.t.Fatalf("%s is served, and its transfer at %d is in none of %+v", name, e.SettledAt, b.Eras())

@@ -110,14 +110,17 @@ func (b *backup) nextEra(o RestoreOptions, lost []protocol.Head) *era.Beginning 
 	if e.Last >= e.Cursor {
 		e.Cursor = e.Last + uint64(o.Now)/slowSkip
 	}
-	if halt := history.Halted(); halt != nil {
-		for _, other := range halt.Proof.Eras {
-			e.Abandons = append(e.Abandons, other.ID) // The operator has been told of them, and goes on.
-		}
-	}
 	widen := func(since protocol.Instant) {
 		if before := history.Before(since); before.Index < e.Kept.Index {
 			e.Kept = before
+		}
+	}
+	if halt := history.Halted(); halt != nil {
+		for _, other := range halt.Proof.Eras {
+			if !history.Knows(other.ID) { // The operator has been told of it, and goes on. Its loss is then this era's too.
+				widen(other.Kept.Time + 1)
+				e.Abandons = append(e.Abandons, other.ID)
+			}
 		}
 	}
 	if o.LostSince != 0 {

@@ -101,7 +101,7 @@ func (l *leader) hearWitness(from string, m *protocol.Witness) {
 	if m.Signed != nil && len(m.Signed.Eras) > protocol.MaxSignedEras {
 		m = &protocol.Witness{Seen: m.Seen}
 	}
-	if s := m.Signed; s != nil && (history.Lacks(s.Head) || history.Revives(s.Eras)) {
+	if s := m.Signed; s != nil && (history.Lacks(s.Head) || history.Forgets(s.Eras)) {
 		seen, lacks = s.Head, true
 		if w.halt == nil && l.genuine(from, s) {
 			w.halt, w.haltBarrier = &era.Halt{By: from, Proof: *s}, l.group.Barrier()

@@ -67,14 +67,20 @@ func (h *History) Before(t protocol.Instant) protocol.Head {
 	return end
 }
 
-// Revives reports whether this history has changes that an era of another history gave up. Their loss may since have been made good.
-func (h *History) Revives(others []protocol.Era) bool {
-	for _, other := range others {
-		known := func(e Beginning) bool { return e.ID == other.ID || slices.Contains(e.Abandons, other.ID) }
-		further := func(e Beginning) bool { return e.Restored() && e.Kept.Era == other.Kept.Era && e.Last > other.Last }
-		if other.Restored() && other.Kept.Era != (protocol.EraID{}) && !slices.ContainsFunc(h.eras, known) && slices.ContainsFunc(h.eras, further) {
-			return true
+// Forgets reports whether this history goes against a loss that an era of another history declared, and that may since have been made good.
+// It does if it has changes which that era gave up, or if its own windows leave out the start of that era's.
+func (h *History) Forgets(others []protocol.Era) bool {
+	return slices.ContainsFunc(others, func(other protocol.Era) bool {
+		further := func(e Beginning) bool { return e.Kept.Era == other.Kept.Era && e.Restored() && e.Last > other.Last }
+		// Two restores of one backup may date it differently, if its time was ahead.
+		declares := func(e Beginning) bool {
+			return e.Lost(other.Kept.Time) || e.Restored() && e.Kept.Index == other.Kept.Index && e.Kept.Sum == other.Kept.Sum && e.Kept.Sum != 0
 		}
-	}
-	return false
+		return !h.Knows(other.ID) && (!slices.ContainsFunc(h.eras, declares) || other.Kept.Era != protocol.EraID{} && slices.ContainsFunc(h.eras, further))
+	})
+}
+
+// Knows reports whether an era is of this history, or was given up by name.
+func (h *History) Knows(id protocol.EraID) bool {
+	return slices.ContainsFunc(h.eras, func(e Beginning) bool { return e.ID == id || slices.Contains(e.Abandons, id) })
 }
