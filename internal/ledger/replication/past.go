@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -163,7 +164,11 @@ func (g *Group) hesitate(why error) {
 func (g *Group) complain(why error) {
 	if g.ticks >= g.complainTick {
 		g.complainTick = g.ticks + complainTicks
-		slog.Error("cannot take part", "cause", why)
+		level := slog.LevelError
+		if g.doubt == nil {
+			level = slog.LevelWarn // A peer is silent, as one may be in any start.
+		}
+		slog.Log(context.Background(), level, "cannot take part", "cause", why)
 	}
 }
 

@@ -2,7 +2,6 @@ package replication
 
 import (
 	"errors"
-	"log/slog"
 	"maps"
 	"slices"
 	"time"
@@ -67,9 +66,8 @@ func (g *Group) tickWaking() {
 	case g.ticks-w.tick >= graceTicks && g.majority(1+len(w.answers)) && !w.rivalled():
 		g.goOn()
 	default:
-		if why := g.Doubt(); why != nil && g.ticks >= g.complainTick {
-			g.complainTick = g.ticks + complainTicks
-			slog.Warn("cannot go on", "cause", why)
+		if why := g.Doubt(); why != nil {
+			g.complain(why)
 		}
 		g.askWaking()
 	}
