@@ -44,7 +44,7 @@ func (s *Sync) Missing(at Position, number uint64) {
 }
 
 // askToMend takes the gaps in turn, so that one which nobody can fill holds up no other.
-// It spares a restore's source, since a member answers only the latest Fetch.
+// It spares a restore's sources, since a member answers only the latest Fetch.
 func (s *Sync) askToMend(now protocol.Instant) {
 	if len(s.gaps) == 0 || now < s.nextMend {
 		return
@@ -52,7 +52,7 @@ func (s *Sync) askToMend(now protocol.Instant) {
 	g := s.gaps[0]
 	s.gaps, s.nextMend = append(s.gaps[1:], g), now.Add(mendAgain)
 	for member, name := range s.member.Names {
-		busy := s.restore != nil && s.restore.target.Height != 0 && s.restore.source == member
+		busy := s.restore != nil && s.restore.sources[member].pending != nil
 		if member != s.member.Place && !busy {
 			s.out.Send(name, &Fetch{Committee: s.id, Page: g.last, After: g.first - 1})
 		}

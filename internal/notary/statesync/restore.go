@@ -10,20 +10,35 @@ import (
 	"example.com/relay/protocol/wire"
 )
 
+// One member is asked for each piece. If it is slow the next is asked as well, and so on, and the first whole piece to come
+// is taken. So a slow line costs only its own time, and a liar that trickles is overtaken. No member is asked again
+// while its answer may be on its way, since repeats would fill a slow line.
+
 // A restore is a snapshot on its way.
 type restore struct {
-	offers [][]Checkpoint // By member.
-	target Checkpoint     // Zero until f+1 members agree on one.
-	data   []byte
-	reach  *Position // Nil until all its data is here.
+	sources []source   // By member.
+	target  Checkpoint // Zero until f+1 members agree on one.
+	data    []byte
+	reach   *Position // Nil until all its data is here.
 
 	next   uint64        // The page that is wanted next,
 	digest protocol.Hash // and what it must be.
 
-	source   int
-	asked    protocol.Instant
-	wait     time.Duration
-	failures int // In a row.
+	turn       int              // The member that was asked last,
+	asked      protocol.Instant // and when.
+	wait       time.Duration
+	progressed protocol.Instant
+}
+
+// A source is another member, as a restore sees it.
+type source struct {
+	heard   bool // It has made its offer.
+	offer   []Checkpoint
+	data    []byte // Its part of the checkpoint. Each has its own, so that a liar cannot spoil another's.
+	pending *Fetch // What it has yet to answer.
+	probe   Fetch  // An empty question that follows that. A link keeps order, so if this is answered first the piece was lost.
+	probed  protocol.Instant
+	useless bool // It has had nothing to give, since the last progress.
 }
 
 // News is what a piece has done.
@@ -33,12 +48,29 @@ type News struct {
 	Restored []byte // The checkpoint, once the archive has all its pages.
 }
 
+// An outcome is what a member's answer was worth.
+type outcome int
+
+const (
+	useless outcome = iota
+	partial         // Less than a whole piece is new: it was overtaken, or has a damaged page, or trickles.
+	whole
+)
+
 // Start costs little, so one member's word is enough for it. Blocks may be applied meanwhile.
 func (s *Sync) Start(now protocol.Instant) {
 	if s.restore != nil {
 		return
 	}
-	s.restore = &restore{offers: make([][]Checkpoint, len(s.member.Names)), asked: now, wait: minPieceWait}
+	s.restore = &restore{sources: make([]source, len(s.member.Names)), wait: minPieceWait, progressed: now}
+	s.askForOffers(now)
+}
+
+// Stop gives up any restore.
+func (s *Sync) Stop() { s.restore = nil }
+
+func (s *Sync) askForOffers(now protocol.Instant) {
+	s.restore.asked = now
 	for member, name := range s.member.Names {
 		if member != s.member.Place {
 			s.out.Send(name, &Fetch{Committee: s.id})
@@ -46,78 +78,106 @@ func (s *Sync) Start(now protocol.Instant) {
 	}
 }
 
-// Stop gives up any restore.
-func (s *Sync) Stop() { s.restore = nil }
-
-// wanted is the piece that the restore needs next.
-func (s *Sync) wanted(at Position) *Fetch {
-	switch r := s.restore; {
-	case r.target.Height == 0:
-		return &Fetch{Committee: s.id}
-	case r.reach == nil:
-		return &Fetch{Committee: s.id, Height: r.target.Height, After: uint64(len(r.data))}
-	default:
-		return &Fetch{Committee: s.id, Page: r.next, After: at.Pages}
+// ask asks a member for the piece that the restore needs next.
+func (s *Sync) ask(now protocol.Instant, at Position, member int) {
+	r, from := s.restore, &s.restore.sources[member]
+	from.pending = &Fetch{Committee: s.id, Page: r.next, After: at.Pages}
+	if r.reach == nil {
+		from.pending = &Fetch{Committee: s.id, Height: r.target.Height, After: uint64(len(from.data))}
 	}
+	s.probes++
+	from.probe, from.probed = Fetch{Committee: s.id, Page: s.probes, After: s.probes}, now
+	r.turn, r.asked = member, now
+	s.out.Send(s.member.Names[member], from.pending)
 }
 
 // Piece takes a member's.
 func (s *Sync) Piece(now protocol.Instant, at Position, from int, m *Piece) (news News) {
 	s.mend(m)
 	r := s.restore
-	if r == nil || r.target.Height != 0 && from != r.source {
+	if r == nil {
 		return news
 	}
-	if want := s.wanted(at); m.Height != want.Height || m.Page != want.Page || m.Page == 0 && m.After != want.After {
-		return news
+	switch source := &r.sources[from]; {
+	case m.Height == 0 && m.Page == 0:
+		s.takeOffer(now, at, from, m.Checkpoints)
+	case source.pending == nil:
+	case m.Fetch == source.probe:
+		source.pending = nil
+	case m.Fetch == *source.pending:
+		source.pending = nil
+		s.takePiece(now, at, from, m, &news)
 	}
-	var progress bool
-	switch {
-	case r.target.Height == 0:
-		progress = s.takeOffer(at, from, m.Checkpoints)
-	case r.reach == nil:
-		progress = s.takeCheckpoint(m.Data)
-	default:
-		progress = s.takePages(at, m.Data, &news)
+	return news
+}
+
+func (s *Sync) takePiece(now protocol.Instant, at Position, from int, m *Piece, news *News) {
+	r, source, worth := s.restore, &s.restore.sources[from], partial
+	if m.Page != 0 {
+		worth = s.takePages(at, m, news)
+	} else if r.reach == nil {
+		worth = s.takeCheckpoint(source, m.Data)
 	}
-	if news.Filed {
-		r.failures = 0 // Each damaged page cuts a piece short, and the next restore would meet the same ones.
+	source.useless = worth == useless
+	if news.Filed || worth == whole && r.reach != nil { // Each damaged page cuts a piece short, and the next restore would meet the same ones.
+		r.progressed = now
+		for i := range r.sources {
+			r.sources[i].useless = false
+		}
 	}
 	switch {
 	case news.Forked:
 		s.Stop()
 	case r.target.Height <= at.Height:
-	case !progress:
-		s.nextSource(now, at)
 	case r.reach != nil && r.next <= at.Pages:
 		s.Stop()
+		s.patience = minPatience
 		news.Forked = r.reach.Pages < at.Pages || !s.archive.Has(r.next, r.digest)
 		if !news.Forked {
 			news.Restored = r.data
 		}
-	default:
-		r.asked, r.failures = now, 0
-		s.out.Send(s.member.Names[r.source], s.wanted(at))
+	case worth == whole:
+		s.pace(now, from)
+		s.ask(now, at, from)
+	case from == r.turn || source.useless && r.sources[r.turn].pending == nil:
+		s.nextSource(now, at)
 	}
-	return news
 }
 
-func (s *Sync) takeOffer(at Position, from int, offer []Checkpoint) bool {
+// pace follows a whole piece. If every member was at work on one, an honest one took at least as long as has passed since
+// the last was asked. Only that shows that the line is slow, and the wait then shrinks until it is shown again.
+func (s *Sync) pace(now protocol.Instant, winner int) {
+	r, contested := s.restore, true
+	for member, source := range r.sources {
+		contested = contested && (member == winner || member == s.member.Place || source.pending != nil || source.useless)
+	}
+	if contested {
+		r.wait = max(min(r.wait, maxPieceWait), 2*now.Sub(r.asked))
+	} else if r.wait > maxPieceWait {
+		r.wait -= r.wait / 8
+	}
+	r.progressed = now
+}
+
+func (s *Sync) takeOffer(now protocol.Instant, at Position, from int, offer []Checkpoint) {
 	r := s.restore
-	r.offers[from] = offer[:min(len(offer), Kept)]
-	for _, c := range slices.Backward(r.offers[from]) {
+	r.sources[from].heard, r.sources[from].offer = true, offer[:min(len(offer), Kept)]
+	if r.target.Height != 0 {
+		return
+	}
+	for _, c := range slices.Backward(r.sources[from].offer) {
 		vouchers := 0
-		for _, other := range r.offers {
-			if slices.Contains(other, c) {
+		for _, other := range r.sources {
+			if slices.Contains(other.offer, c) {
 				vouchers++
 			}
 		}
 		if c.Height > at.Height && vouchers > s.member.Committee.F() {
-			r.target, r.source = c, s.nextVoucher(c)
-			return true
+			r.target, r.progressed = c, now
+			s.ask(now, at, s.nextVoucher(c))
+			return
 		}
 	}
-	return false
 }
 
 // nextVoucher has members take turns at being a restore's first source. A liar can be
@@ -125,74 +185,100 @@ func (s *Sync) takeOffer(at Position, from int, offer []Checkpoint) bool {
 func (s *Sync) nextVoucher(c Checkpoint) int {
 	for {
 		s.voucher = (s.voucher + 1) % len(s.member.Names)
-		if slices.Contains(s.restore.offers[s.voucher], c) {
+		if slices.Contains(s.restore.sources[s.voucher].offer, c) {
 			return s.voucher
 		}
 	}
 }
 
-// takeCheckpoint insists on whole pieces, or a liar could send a byte at a time.
-func (s *Sync) takeCheckpoint(data [][]byte) bool {
+// takeCheckpoint insists on whole pieces, or a liar could send a byte at a time. One that has sent a false checkpoint cannot send another.
+func (s *Sync) takeCheckpoint(from *source, data [][]byte) outcome {
 	r := s.restore
-	if len(data) != 1 || len(data[0]) != min(MaxPiece, r.target.Size-len(r.data)) {
-		return false
+	if len(data) != 1 || len(data[0]) == 0 || len(data[0]) != min(MaxPiece, r.target.Size-len(from.data)) {
+		return useless
 	}
-	r.data = append(r.data, data[0]...)
-	if len(r.data) < r.target.Size {
-		return true
+	from.data = append(from.data, data[0]...)
+	if len(from.data) < r.target.Size {
+		return whole
 	}
-	if sha256.Sum256(r.data) == r.target.Digest {
-		if reach, err := s.member.Read(r.data); err == nil {
-			r.reach, r.next, r.digest = &reach, reach.Pages, reach.Last
-			return true
-		}
+	if sha256.Sum256(from.data) != r.target.Digest {
+		return useless
 	}
-	r.data = nil
-	return false
+	reach, err := s.member.Read(from.data)
+	if err != nil {
+		return useless
+	}
+	r.data, r.reach, r.next, r.digest = from.data, &reach, reach.Pages, reach.Last
+	return whole
 }
 
 // takePages files pages at once. None is endorsed unless the member's state reaches it.
-// Less than a whole piece is no progress, unless it is the last.
-func (s *Sync) takePages(at Position, rows [][]byte, news *News) bool {
+// It skips those that another member has brought meanwhile, so that a liar's one page cannot waste a whole piece.
+func (s *Sync) takePages(at Position, m *Piece, news *News) outcome {
 	r, size := s.restore, 0
-	for _, row := range rows {
+	overtaken := m.Page - r.next
+	for _, row := range m.Data[min(overtaken, uint64(len(m.Data))):] {
 		var page archive.Page
 		if r.next <= at.Pages || wire.Decode(row, &page) != nil || page.Digest() != r.digest {
 			break
 		}
 		if s.archive.Contradicts(&page) {
 			news.Forked = true
-			return false
+			return useless
 		}
 		s.archive.File(&page)
 		r.next, r.digest, size, news.Filed = r.next-1, page.Previous, size+len(row), true
 	}
-	return size >= MaxPiece || r.next <= at.Pages
+	switch {
+	case size >= MaxPiece, size >= MaxPiece/2 && overtaken > 0, r.next <= at.Pages:
+		return whole
+	case news.Filed || overtaken > 0:
+		return partial
+	}
+	return useless
 }
 
+// chase asks one more member when the last is slow, and gives up only when nothing has come for a long time.
 func (s *Sync) chase(now protocol.Instant, at Position) {
-	if r := s.restore; r != nil && now.Sub(r.asked) >= r.wait {
-		if r.target.Height != 0 { // Offers are taken however late.
-			r.wait = min(2*r.wait, maxPieceWait)
+	r := s.restore
+	switch {
+	case r == nil || now.Sub(r.asked) < r.wait:
+	case r.target.Height == 0 && now.Sub(r.progressed) >= maxPieceWait:
+		s.Stop() // The log will say if a snapshot is still needed.
+	case r.target.Height == 0:
+		s.askForOffers(now)
+	case now.Sub(r.progressed) >= s.patience+2*r.wait:
+		s.Stop()
+		s.patience = min(2*s.patience, maxPatience)
+	default:
+		s.probe(now)
+		if s.nextSource(now, at); r.asked == now {
+			r.wait = max(r.wait, min(2*r.wait, maxPieceWait))
 		}
-		s.nextSource(now, at)
 	}
 }
 
-// nextSource turns to the next member when one is slow or of no use, and gives up when all have been.
+func (s *Sync) probe(now protocol.Instant) {
+	for member := range s.restore.sources {
+		if source := &s.restore.sources[member]; source.pending != nil && now.Sub(source.probed) >= min(s.restore.wait, maxPieceWait) {
+			source.probed = now
+			s.out.Send(s.member.Names[member], new(source.probe))
+		}
+	}
+}
+
+// nextSource asks the next member that is free. It gives up if all that have been heard from have nothing to give.
 func (s *Sync) nextSource(now protocol.Instant, at Position) {
 	r, n := s.restore, len(s.member.Names)
-	if r.target.Height <= at.Height || r.failures > 2*n {
-		s.Stop() // The log will say if a snapshot is still needed.
+	if r.target.Height <= at.Height || !slices.ContainsFunc(r.sources, func(from source) bool { return from.heard && !from.useless }) {
+		s.Stop()
 		return
 	}
-	r.source = (r.source + 1) % n
-	if r.source == s.member.Place {
-		r.source = (r.source + 1) % n
+	for step := 1; step <= n; step++ {
+		member := (r.turn + step) % n
+		if from := &r.sources[member]; member != s.member.Place && from.pending == nil && !from.useless {
+			s.ask(now, at, member)
+			return
+		}
 	}
-	r.asked, r.failures = now, r.failures+1
-	if r.reach == nil {
-		r.data = nil // So that one liar cannot spoil what the next member sends.
-	}
-	s.out.Send(s.member.Names[r.source], s.wanted(at))
 }

@@ -28,7 +28,10 @@ const (
 	pieceCost = 16 << 10 // Added to its bytes, for sending even the smallest.
 	// The wait for a piece doubles whenever it runs out. A member that is behind is often swamped too, and hears every answer late.
 	minPieceWait = 500 * time.Millisecond
-	maxPieceWait = 4 * time.Second
+	maxPieceWait = 4 * time.Second // Unless every member has been shown to be slower.
+	// A restore is given up when nothing has come for so long. That doubles each time, in case the line is to blame.
+	minPatience = 20 * time.Second
+	maxPatience = 10 * time.Minute
 )
 
 func init() {
@@ -93,6 +96,8 @@ type Sync struct {
 	fetches     []*Fetch     // The latest from each member, until it is answered.
 	restore     *restore
 	voucher     int // The first source of the last restore.
+	patience    time.Duration
+	probes      uint64 // How many it has numbered.
 	gaps        []gap
 	nextMend    protocol.Instant
 }
@@ -107,7 +112,7 @@ type loan struct {
 // Open also returns the last checkpoint on the disk, or nil.
 func Open(m Member, disk store.Store, limit *flow.Limit, out *node.Outbox) (s *Sync, last []byte) {
 	id := m.Committee.ID()
-	s = &Sync{member: m, id: id, disk: disk, archive: archive.Open(disk, id), limit: limit, out: out}
+	s = &Sync{member: m, id: id, disk: disk, archive: archive.Open(disk, id), limit: limit, out: out, patience: minPatience}
 	s.fetches, s.loans = make([]*Fetch, len(m.Names)), make([]loan, len(m.Names))
 	disk.Scan(store.Checkpoints.Key(id), func(row []byte) {
 		at, err := m.Read(row)
@@ -158,8 +163,12 @@ func (s *Sync) offer(now protocol.Instant, member int) []Checkpoint {
 	return l.offered
 }
 
-// Fetched takes a member's Fetch, in place of any that is not yet answered.
-func (s *Sync) Fetched(member int, m *Fetch) { s.fetches[member] = m }
+// Fetched takes a member's Fetch, in place of any that is not yet answered. A question for no pages only asks whether there is one.
+func (s *Sync) Fetched(member int, m *Fetch) {
+	if s.fetches[member] == nil || m.Page == 0 || m.Page != m.After {
+		s.fetches[member] = m
+	}
+}
 
 // Ready chases the member's own restore, and answers the others as fast as their rate limits
 // allow: a short question buys a long answer. It returns when one of those may be answered, or zero.
