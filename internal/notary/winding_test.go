@@ -1,6 +1,7 @@
 package notary_test
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"testing"
@@ -55,7 +56,7 @@ func (f *forest) testify(say func(to string, terms protocol.Terms) windup.Testim
 		if q, ok := m.(*windup.Inquiry); ok && to == liar {
 			t := say(from, q.Terms)
 			_, statement := f.rulingOn(protocol.Verdict{Payment: q.Terms.ID(), Execute: t.Acceptance != nil})
-			t.Committee, t.Payment, t.Round, t.Life = f.committee.ID(), q.Terms.ID(), q.Round, protocol.Hash{1}
+			t.Committee, t.Payment, t.Round, t.Life = f.committee.ID(), q.Terms.ID(), q.Round, cmp.Or(t.Life, protocol.Hash{1})
 			t.Signature = new(f.keys[liar].Sign(statement))
 			f.send(liar, from, &t)
 		}
@@ -178,6 +179,25 @@ func TestAForgedAcceptanceIsNoYes(t *testing.T) {
 	})
 	f.windUp(1, 2, 3)
 	f.wantLocked(p, "needs the word of n0")
+}
+
+// A member that is in a new life at each answer may have thawed in between.
+func TestTestimonyCountsOnlyFromALifeThatWasKnownToBeFrozen(t *testing.T) {
+	f := newForest(t, 4, 0)
+	f.stall()
+	p, lives, restless := f.due("p"), 0, true
+	f.answer(p, true, 1)
+	f.grow(time.Second)
+	f.testify(func(string, protocol.Terms) windup.Testimony {
+		if restless {
+			lives++
+		}
+		return windup.Testimony{Life: protocol.Digest("life", &lives)}
+	})
+	f.windUp(1, 2, 3)
+	f.wantLocked(p, "needs the word of n0")
+	restless = false
+	f.wantCertified(p, "abort")
 }
 
 func TestADeadMemberHoldsUpOnlyThePaymentsThatItsWordCouldChange(t *testing.T) {

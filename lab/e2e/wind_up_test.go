@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"example.com/relay/client"
-	"example.com/relay/internal/admin"
 	"example.com/relay/internal/local"
 	"example.com/relay/lab/slow"
 )
@@ -45,9 +44,7 @@ func TestOperatorsWindUpACommitteeAndFoundAnother(test *testing.T) {
 	}
 	time.Sleep(time.Until(due))
 
-	var status admin.Status
-	t.decode(t.run("relay admin status"+settings("N0")), &status)
-	windUp := "relay admin wind-up " + status.Notary.Seats[0].Committee.String()
+	windUp := "relay admin wind-up $(relay admin status" + settings("N0") + ` | awk -F'"' '/"committee"/ { print $4; exit }')` // As in the guide.
 	t.expect(2, "relay admin wind-up 1234"+settings("N0"), "whole ID")
 	t.expect(1, "relay admin wind-up "+strings.Repeat("0", 64)+settings("N0"), "no seat")
 	t.run(windUp+settings("N0"), "wound up")
