@@ -180,6 +180,19 @@ def paid_stays_paid(r: Any) -> Breaches:
                     yield "a repeat got no receipt, or another", (got, id, c)
 
 
+def told_as_before(r: Any) -> Breaches:
+    """A payment that is put back is told as that payment. Whoever was told that it was paid is not told otherwise meanwhile."""
+    paid: dict[Any, int] = {}
+    for p, got, _ in sorted(r.views(), key=lambda view: view[1]):
+        side = p.get("id"), bool(p.get("incoming"))
+        if p["sender"].split(":")[1] in r.connectors:
+            yield "a hop was told as a plain transfer", (got, p)
+        elif p["state"] == "paid" and not may_be_gone(r, p, got):
+            paid.setdefault(side, got)
+        elif p["state"] in ("refunded", "refused") and side in paid:
+            yield "paid, and then not", (paid[side], got, p)
+
+
 def unpaid_stays_unpaid(r: Any) -> Breaches:
     """A sender that was told that a payment came back is not charged for that same payment."""
     for p, got, _ in r.views():
@@ -241,7 +254,7 @@ def outcomes_delivered(r: Any) -> Breaches:
 
 
 CHECKS = [ended_stays_ended, confirmed_stays_confirmed, limits_hold, faults_were_tried, answers_outlive_the_disk, old_twin_exits, never_back_unannounced, outlives_a_replica]
-AFTER_RESTORES = [reconciles, paid_stays_paid, unpaid_stays_unpaid, paid_once, breaks_match_accounts, balances_add_up, nothing_left_held, proved, P.one_outcome]
+AFTER_RESTORES = [reconciles, paid_stays_paid, told_as_before, unpaid_stays_unpaid, paid_once, breaks_match_accounts, balances_add_up, nothing_left_held, proved, P.one_outcome]
 OF_CUSTOMERS = [P.streams_complete, P.books_agree, outcomes_delivered]  # After restores, on every order, touched or not.
 
 
@@ -289,6 +302,8 @@ def restore_lies(r: Any) -> Iterator[Any]:
     yield paid_stays_paid, "a hop is not paid", (first, dict(state="refunded"))
     yield paid_stays_paid, "a repeat got another answer", (answer, dict(state="refused"))
     yield paid_stays_paid, "a repeat got no receipt, or another", (answer, dict(receipt=None))
+    yield told_as_before, "a hop was told as a plain transfer", (answer, dict(sender=f"{out['ledger']}:{out['payer']}"))
+    yield told_as_before, "paid, and then not", (answer, dict(state="refunded"))
     yield unpaid_stays_unpaid, "charged after all", (told[id]["payment"], dict(state="refunded"))
     yield paid_once, "the sender was charged twice", (r.due, {first["terms"]["deadline"]: [first, first]})
     yield paid_once, "the receiver was paid twice", (r.due, {first["terms"]["deadline"]: [last, last]})
@@ -334,7 +349,8 @@ def judge(record: Json) -> bool:
 
     theirs = {e["terms"]["deadline"] for e in whole.escrows if aside(e["payer"]) or aside(e["payee"])}
     theirs |= {micros(p["deadline"]) for p, _, _ in whole.views() if aside(p["sender"]) and "deadline" in p}
-    rest = unheard(without(record, lambda e: e["terms"]["deadline"] in theirs), lambda p: aside(p["sender"]) or aside(p["receiver"]) or p["sender"].endswith(":suspense"))
+    transferors = {"suspense", *whole.connectors} if restored else set()  # `told_as_before` has judged those of connectors.
+    rest = unheard(without(record, lambda e: e["terms"]["deadline"] in theirs), lambda p: aside(p["sender"]) or aside(p["receiver"]) or p["sender"].split(":")[1] in transferors)
     if restored:
         checks += OF_CUSTOMERS
         ordinary = Index(rest)
