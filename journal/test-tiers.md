@@ -1,0 +1,63 @@
+# Three tiers of tests
+
+**The problem.** `go test ./...` took 12 minutes on two cores, and CI 23 on 32. Verdicts that rest on the machine's speed were mixed with those that do not,
+so CI gave every command eight cores, and ran four at a time. Three checks failed for a mere refactoring: planted patches had to apply, a fixed bug's test had to keep its name,
+and each open bug's test had to fail. One test had failed on a port that was in use.
+
+**The decision.** A test says which tier it is in, by one call in its own body. `.ci/run` and `lab/long` are lists of jobs, each with a number of cores, and one small program runs them.
+[docs/testing.md](../docs/testing.md) has the rules. No limit, seed or workload of any test was changed, and no test was deleted.
+
+| `go test ./...` on two cores, once compiled | Wall time | CPU |
+|---|---|---|
+| Before | 12 min | |
+| Tests of over 2.6 s, or 4.5 s of CPU, are marked | 4 min 4 s | 370 s |
+| Those of over 1.5 s too | not timed, since one package hung for another reason | 284 s |
+| An hour later, with the tests of eras, rows, reconciling and membership | 3 min 31 s | 345 s |
+
+Other programs kept the rest of the machine busy in all three runs. In the last, `TestStories` failed on one line of `backlog`, where a retry falls at the very moment of healing. Almost any change moves that line.
+
+## How the tests were sorted
+
+We ran each of the 1,650 tests in a process of its own, and took its wall time and CPU time. None failed, though the machine was overloaded. Of those outside `lab/attacks`, 1,408 took under 1.5 s each, and 200 s of CPU together.
+
+- **By cost,** for `slow.Test`. The stories, the fixed seeds, the doctored histories, `TestNothingConfirmedIsLost`, the demo and `TestEveryKindOfNodeComesBack` stay in the first tier whatever they cost.
+- **By reading,** for `slow.Timed`. A test is timed if it fails when something takes over a few seconds of real time. That is 14 tests outside `lab/attacks`, and two of those had been in `go test ./...`:
+  `TestASignatureThatReachesBusyMembersInTimeExecutes` and `TestABusyAccountDoesNotHoldUpTheReadingOfAnIdleOne`. Limits in simulated time do not count.
+- **Of the attacks, 15 stay in CI:** those that forge, replay, steal a key or wake an old process. The others race a claim or a refund against a flood. Even where they report a theft, their verdict rests on who gets the CPU, so they are timed.
+
+Reading can miss a test that rests on speed, and a few in CI wait 5 to 30 s for something that takes milliseconds. We have not run the first two tiers on a starved machine to look for more.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Build tags | `go vet` and editors stop seeing the file, and a file often holds tests of two tiers. |
+| `-short` | It gives two tiers, and the default is the long one. |
+| A list of names in a file | A renamed test falls out of its tier in silence. |
+| A mark in a helper, as the attacks had | No tool can tell which tests it skips. `lab/tiers` now refuses one, in a test of the first tier. |
+| One job for each package | The longest package sets the time. A job for each test costs a second or two of linking, and its line can be pasted into a shell. |
+| The race detector on every slow test | The slow tests that had never had it take over 800 s of CPU without it, and it costs five to ten times that. So those of over 10 s are `slow.Heavy`. The other 33 now have it, and passed. |
+
+A wrong guess: we first let `slow.Wanted` follow `RELAY_SLOW` alone. A test that is slow with 12 seeds and wants 100 in CI would then have run all 100 under the race detector. It is now false there.
+
+## Ports
+
+We did not catch the failure again, so these causes are from reading. All three are closed.
+
+1. **`relay init` lets go of its ports when it ends,** and the test starts the nodes later. Any other test could take the block meanwhile. In `lab/e2e` and the Python connector's test, each network now gets a block that the test holds.
+2. **The guides' test listened on all 64 ports of a block to see if they were free,** even after the first had shown that the block was another test's. That could keep the other's node out.
+3. **A port was tried by listening on it.** A child that is being started holds a copy of every socket until it calls `exec`, so the port could outlive its closing. It is now tried by binding alone, which keeps nobody out.
+
+A network namespace for each test would be simpler, but needs privileges that a contributor may lack, and Linux.
+
+## What is not measured
+
+Neither `.ci/run` nor `lab/long` had been timed as a whole when this was written: only four cores were free. The attacks took 2,100 s one after another, which is under 9 minutes on four sets of eight cores.
+A planted bug of the consensus adversary runs all its 1,000 schedules, and one had not ended after 290 s on two cores. If `lab/long` is too long, have those stop at the first breach.
+
+## The simulator's constructors
+
+The simulator built wallets, connectors and notaries with `New`, and so skipped all that their programs then recall from the data folder: penalties, listings, ledgers' heads, parties' records, seats.
+Each role now has `Open`, which the program and the simulator both call. To give a simulated wallet a disk that survives would have made the old tests easier, since they lost everything at each crash.
+So stories, and seeds with even numbers, still do, and odd seeds keep the folder as the crash left it. 200 new seeds of each of four kinds passed. One story lost a line, a retry that falls at the moment of healing.
+What stands round a wallet's core is still not simulated: its HTTP server, webhooks and Open Payments.
