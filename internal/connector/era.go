@@ -88,7 +88,7 @@ func (c *Connector) newEra(a *account) {
 		f.release()
 		c.endAllotment(f, false)
 		if again {
-			f.adopted, f.outHeld = nil, false
+			f.again, f.adopted, f.outHeld = f.adopted == nil, nil, false
 			a.whenRebuilt(func() { c.resume(f) })
 		} else {
 			c.untrack(f)

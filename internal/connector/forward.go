@@ -27,6 +27,7 @@ type forward struct {
 	tracing   bool    // It waits for the other ledgers to say that none has the slot filled. See trace.
 	outHeld   bool    // We have seen the outgoing escrow prepared,
 	aborted   bool    // and the incoming one refunded.
+	again     bool    // We had prepared it, and its ledger has begun a new era since.
 
 	advance  *liquidity.Advance // If we locked early.
 	unproven protocol.Amount    // What it counts for in its origin's share of such.
@@ -253,7 +254,7 @@ func (c *Connector) secure(f *forward, key proposalKey, in protocol.Hop) protoco
 	if agreed != nil {
 		pair, f.allotment = agreed.pair, agreed.allotment
 	}
-	refusal := c.judge(key.origin, terms, in, out, pair, agreed != nil)
+	refusal := c.judge(key.origin, terms, in, out, pair, agreed != nil || f.again) // Later hops may be held, and a ledger that is just back looks slow.
 	// A thief of our own key can write a letter in any wallet's name, but cannot propose or lock on that wallet's link.
 	forgeable := agreed == nil && !f.advance.Unbacked() && c.config.Self().Firm.Stolen(f.keys.Reader, protocol.Never)
 	if refusal == protocol.OK && (forgeable || c.revoked(f)) {

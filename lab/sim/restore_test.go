@@ -356,3 +356,36 @@ func TestANewOrderAsksNothingMoreAfterManyRestores(t *testing.T) {
 		t.Errorf("it sends %d probes, and %d if there has been no restore", requests[1], requests[0])
 	}
 }
+
+// The receivers are paid while the middle ledger is down, and the deadline passes. The senders' escrows are still held, and must not be handed back.
+func TestUniversalPaymentsThatArriveDuringAnOutageAreNotHandedBack(t *testing.T) {
+	for _, walletIsLate := range []bool{false, true} {
+		counts := rehearse(t, func(d *disaster) {
+			for range 5 {
+				d.send(time.Second, client.Universal, workload.Accept, 2*time.Second)
+			}
+			d.lose("B", 0, 1500*ms, 2*time.Second)
+			if walletIsLate {
+				d.at(3*time.Second, d.named["A/wallet"].pause)
+				d.at(5*time.Second, d.named["A/wallet"].resume)
+			}
+		})
+		if counts["orders, paid"] != 5 || counts["breaks, unpaid "] > 0 {
+			t.Errorf("the wallet is late: %v, and the run had %v", walletIsLate, counts)
+		}
+	}
+}
+
+// The origin's ledger has lost nothing, so the restored one does not wait long for that wallet.
+func TestAnotherLedgersWalletCannotKeepARestoredOneShut(t *testing.T) {
+	rehearse(t, func(d *disaster) {
+		d.send(time.Second, client.Universal, workload.Accept, 2*time.Second)
+		d.lose("B", 0, 1500*ms, 2*time.Second)
+		d.at(3*time.Second, d.named["A/wallet"].pause)
+		d.runUntil(d.now.Add(15 * time.Second))
+		if b := d.do("B", &protocol.GetBreaks{}).Body.(*protocol.Breaks); !b.Open {
+			t.Errorf("it still waits for %v", b.Awaited)
+		}
+		d.named["A/wallet"].resume()
+	})
+}

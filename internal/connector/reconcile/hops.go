@@ -87,7 +87,7 @@ func (a *audit) tellOrigin(h *hop, e *protocol.Evidence, origin string, stub []b
 		return
 	}
 	*told = true
-	a.replay(&protocol.Replay{Terms: e.Terms, Stub: stub, Proof: proofOf(e), Charter: charter}, done)
+	a.replay(origin, &protocol.Replay{Terms: e.Terms, Stub: stub, Proof: proofOf(e), Charter: charter}, done)
 }
 
 func (a *audit) checkIncoming(h *hop, in *protocol.Evidence, charter *protocol.Charter, done func()) {
@@ -229,11 +229,12 @@ func (a *audit) collect(h *hop, out *protocol.Evidence, before *trail.Trail, in 
 		return
 	}
 	h.listed = true
-	// The hops before the lost one may still be held. Their origin can claim them, and nothing here waits for it.
-	if b.Kind == protocol.Unpaid && out.Terms.Mode == protocol.Universal && before.Origin != a.wallet() && a.config.Network.Is(before.Origin, config.Wallet) {
-		a.out.Send(before.Origin, &protocol.Replay{Terms: out.Terms, Stub: before.Stub, Proof: proofOf(out)})
+	// The hops before the lost one may still be held. Their origin must claim them before the ledger opens, and they are handed back.
+	if b.Kind == protocol.Unpaid && out.Terms.Mode == protocol.Universal && !h.toldExecuted && len(before.Stub) > 0 && a.config.Network.Is(before.Origin, config.Wallet) {
+		a.replay(before.Origin, &protocol.Replay{Terms: out.Terms, Stub: before.Stub, Proof: proofOf(out)}, func() { a.list(b, done) })
+	} else {
+		a.list(b, done)
 	}
-	a.list(b, done)
 }
 
 // takeBack withdraws the breaks that we have listed on another ledger for payouts which the restored one has now lost.

@@ -23,6 +23,8 @@ const (
 	lookEvery = 500 * time.Millisecond
 	// replayAgain is how long an origin has to answer. It may have restarted.
 	replayAgain = 2 * time.Second
+	// maxSilences is how often we repeat replays to another ledger's wallet. It must not keep the restored one shut.
+	maxSilences = 3
 	// logEvery is the time between words of what a pass is waiting for.
 	logEvery = 10 * time.Second
 	// atOnce is how many payments under way are looked into together.
@@ -78,8 +80,8 @@ func (r *Reconciler) Step(now protocol.Instant, from string, input any) {
 			r.asked(r.config.Network.Member(from).Ledger, m)
 		}
 	case *protocol.Replayed:
-		if r.config.Network.Is(from, config.Wallet) {
-			if a := r.audits[r.config.Network.Member(from).Ledger]; a != nil {
+		for _, a := range r.audits { // Only one has the tag.
+			if sent := a.replays[m.Tag]; sent != nil && sent.to == from {
 				a.replayed(m.Tag)
 			}
 		}
@@ -98,7 +100,7 @@ func (r *Reconciler) asked(ledger string, m *protocol.Reconcile) {
 	}
 	if a == nil {
 		slog.Warn("a ledger has been restored, so the payments that it may have lost are checked", "ledger", ledger, "lost_since", m.Kept.Time())
-		a = &audit{Reconciler: r, ledger: ledger, replays: map[uint64]*replay{}}
+		a = &audit{Reconciler: r, ledger: ledger, replays: map[uint64]*replay{}, silences: map[string]int{}}
 		a.awaited, a.passed, a.watching = map[string]int{}, map[string]uint64{}, map[place]*hop{}
 		r.audits[ledger], r.tag = a, max(r.tag, uint64(r.now)) // An answer to an earlier process must match no tag.
 	}
@@ -119,6 +121,7 @@ type audit struct {
 	busy       int    // Requests and replays that have no answer.
 	awaited    map[string]int
 	replays    map[uint64]*replay
+	silences   map[string]int    // By wallet.
 	passed     map[string]uint64 // The cursor up to which each ledger's settled hops have been read.
 	watched    []*hop
 	watching   map[place]*hop // The same.
@@ -332,27 +335,42 @@ func (a *audit) find(ledger string, id protocol.EscrowID, done func(*protocol.Ev
 	})
 }
 
-// A replay is a stub on its way to the restored ledger's wallet.
+// A replay is a stub on its way to its origin.
 type replay struct {
 	*protocol.Replay
+	to       string
 	sent     protocol.Instant
 	answered func()
 }
 
 func (a *audit) wallet() string { return a.config.Network.Ledger(a.ledger).Wallet }
 
-func (a *audit) replay(m *protocol.Replay, done func()) {
+// replay waits for the restored ledger's wallet however long that takes. Any other has a few tries, and is not waited for again.
+func (a *audit) replay(origin string, m *protocol.Replay, done func()) {
 	a.tag++
 	m.Tag = a.tag
-	a.replays[m.Tag] = &replay{m, a.now, a.await(a.wallet(), done)}
-	a.out.Send(a.wallet(), m)
+	a.out.Send(origin, m)
+	if a.silences[origin] >= maxSilences {
+		done()
+		return
+	}
+	a.replays[m.Tag] = &replay{m, origin, a.now, a.await(origin, done)}
 }
 
 func (a *audit) repeatReplays() {
+	silent := map[string]bool{}
 	for _, tag := range slices.Sorted(maps.Keys(a.replays)) {
-		if r := a.replays[tag]; a.now.Sub(r.sent).Abs() >= replayAgain {
-			r.sent = a.now
-			a.out.Send(a.wallet(), r.Replay)
+		switch r := a.replays[tag]; {
+		case a.silences[r.to] >= maxSilences:
+			a.replayed(tag)
+		case a.now.Sub(r.sent).Abs() >= replayAgain:
+			r.sent, silent[r.to] = a.now, r.to != a.wallet()
+			a.out.Send(r.to, r.Replay)
+		}
+	}
+	for origin, foreign := range silent {
+		if foreign {
+			a.silences[origin]++
 		}
 	}
 }

@@ -54,10 +54,10 @@ func (d *Desk) Take(now protocol.Instant, connector string, m *protocol.Replay) 
 	tags[m.Tag] = true
 	reinstate := &protocol.Reinstate{Prepare: *first, Proof: m.Proof, Charter: m.Charter}
 	party := ledgerclient.Party{Member: connector}
-	d.ledgers.Of(d.home).DoFor(now, party, reinstate, func(*protocol.Reply) { answer() })
 	if m.Terms.Mode == protocol.Universal && m.Proof != nil && now < first.Expiry && m.Terms.Accepted(&m.Proof.Acceptance) {
 		d.claim(now, party, first, hops, m.Proof.Acceptance.Signature)
 	}
+	d.ledgers.Of(d.home).DoFor(now, party, reinstate, func(*protocol.Reply) { answer() })
 }
 
 // claim carries a signature past a lost hop, to those before it that are still held. They would
