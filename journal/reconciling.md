@@ -64,6 +64,7 @@ A reinstatement that lacks its money waits in the book, and goes through when th
 - The simulator's first 3,000 seeds had 13 failures. Three were that last case. In the others a sender was charged by the restore while a hop on a sound ledger was handed back, so that an honest connector kept the money in silence.
   The origin now claims the hops that are still held, and what is left is listed as `surplus`. With that, 3,400 seeds passed. They had 4,541 restores and some 18,500 reinstated hops, and left 126 breaks. A fifth of the seeds waive a connector.
 - Neither has amounts that cheat, poor customers, or an old disk that runs for a moment. An independent tester found bugs 1240 to 1243 there.
+  The check on real processes found bugs 1220 and 1221. The audit had taken the first for a fair break, and had not listened to receivers.
 - Five of six planted bugs are caught within 400 seeds. The sixth, no freezing, only turns into breaks that the audit accepts, and two scripted tests catch it.
 - Each recall first made a connector read everything again, and each reinstatement of a hop that stood was logged. On real processes, finishing then took up to 28 s under load. It now reads only what is new.
 

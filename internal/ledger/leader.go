@@ -34,7 +34,7 @@ type leader struct {
 	scratch   []byte
 	earliest  protocol.Instant // No entry may be dated before this, the latest expiry that has been queued.
 
-	concluded protocol.Conclude // The last that it has proposed.
+	concludeAt int // The tick before which it proposes no further Conclude.
 
 	reads        reads
 	watchers     watchers

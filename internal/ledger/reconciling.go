@@ -36,10 +36,10 @@ func (l *leader) tickReconciling() {
 		return
 	}
 	connectors := l.connectors()
-	if m := w.Conclusion(connectors); m != nil && *m != l.concluded {
-		l.concluded = *m
+	if m := w.Conclusion(max(l.group.Time(l.now), l.book.Now()), connectors); m != nil && l.ticks >= l.concludeAt {
+		l.concludeAt = l.ticks + askConnectorsEvery // The last may still be on its way, and another does no harm.
 		l.intake.queue.Push(&command{Command: book.Command{Body: m}, bare: true, size: book.Size(m), cost: book.Size(m)}, book.Size(m), "!conclusion")
-		slog.Info("every connector has reported or is waived, so the ledger takes new payments", "finished", m.Finished, "breaks", l.book.Breaks().Open())
+		slog.Info("the restored ledger takes new payments", "finished", m.Finished, "breaks", l.book.Breaks().Open())
 	}
 	if w.Shut() && l.ticks%logAwaitedEvery == 0 {
 		slog.Warn(`the ledger takes no new payments until these connectors have reported: see "relay ledger breaks"`, "awaited", l.progress().Awaited)

@@ -139,7 +139,8 @@ end:
 #define awaited(c) (c < N && c != CHEAT && unreported[at(i, c % N)])
 #endif
   :: d_step { shut[i] && !awaited(1) && !awaited(2) && !awaited(3) && !awaited(4) ->
-       shut[i] = false; if :: frozen[i] -> close(i) :: else fi }
+       shut[i] = false }
+  :: d_step { !shut[i] && frozen[i] -> close(i) }
   od
 }
 

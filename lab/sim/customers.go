@@ -132,6 +132,8 @@ func (p *process) hear(news any) {
 			p.told(o, news.Payment)
 		case news.Payment.State == client.Offered:
 			p.offered(o, news.Payment)
+		case p.disaster != nil && news.Payment.State.Final():
+			p.disaster.received[o] = append(p.disaster.received[o], news.Payment.State)
 		}
 	}
 }

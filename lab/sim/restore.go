@@ -24,6 +24,7 @@ import (
 type disaster struct {
 	*plot
 	confirmed  map[*order][]client.Payment // Each different answer of paid.
+	received   map[*order][]client.State   // The outcomes that its receiver was told of.
 	restored   []string
 	struck     bool                        // A ledger has been destroyed.
 	paidBefore map[protocol.PaymentID]bool // Its sender was told so before that.
@@ -62,6 +63,7 @@ func RunRestore(seed uint64, trace io.Writer) Result {
 
 func playDisaster(seed uint64, trace io.Writer, draw func(*disaster)) (result Result) {
 	d := &disaster{plot: &plot{world: newWorld(rand.New(rand.NewPCG(seed, 0)), trace), weather: rough}, confirmed: map[*order][]client.Payment{}}
+	d.received = map[*order][]client.State{}
 	d.disaster, d.paidBefore = d, map[protocol.PaymentID]bool{}
 	defer func() {
 		result = Result{Seed: seed, Err: asError(recover()), Digest: d.digest.Sum64(), Counts: d.counts}

@@ -389,3 +389,26 @@ func TestAnotherLedgersWalletCannotKeepARestoredOneShut(t *testing.T) {
 		d.named["A/wallet"].resume()
 	})
 }
+
+// C's backup holds the last hop, which can be put back only after the one on B. That comes just after C has opened, or long after.
+func TestAReceiverIsToldThatAPaymentWhichIsPutBackIsPaid(t *testing.T) {
+	for late, want := range map[time.Duration]string{0: "[paid paid]", time.Minute: "[paid refunded paid]"} {
+		var run *disaster
+		rehearse(t, func(d *disaster) {
+			d.send(time.Second, client.Universal, workload.Accept, 20*time.Second)
+			d.at(1300*ms, func() { d.command("C", &protocol.Open{Account: "later", Owner: d.named[operator].Identity()}, nil) })
+			d.at(1400*ms, func() { d.command("C", &protocol.Open{Account: "latest", Owner: d.named[operator].Identity()}, nil) })
+			d.lose("B", 0, 4*time.Second, time.Second)
+			d.lose("C", 1500*ms, 4*time.Second, time.Second)
+			d.keepAway(d.named["c0"], 4500*ms, 7*time.Second)
+			d.at(9*time.Second+late, func() {
+				d.gone = nil
+				d.named["c0"].start()
+			})
+			run = d
+		})
+		if got := fmt.Sprint(run.received[run.orders[0]]); got != want {
+			t.Errorf("c0 is %v late, and the receiver is told %s", late, got)
+		}
+	}
+}

@@ -36,7 +36,7 @@ func (b *Book) HoldsBack(command wire.Value) protocol.Refusal {
 			slot = &m.Slot
 		}
 	case *protocol.Claim:
-		if b.window.Shut() && b.Holds(m.Escrow) && b.window.Freezes(b.HeldEscrow(m.Escrow)) {
+		if b.window.Restored() && b.Holds(m.Escrow) && b.window.Freezes(b.HeldEscrow(m.Escrow)) {
 			return protocol.Busy
 		}
 	}
@@ -70,7 +70,7 @@ func (b *Book) reconcile(c *Command) protocol.Refusal {
 	return protocol.Malformed
 }
 
-// conclude opens the ledger. The escrows that are still frozen lapse, since no payer has spoken for them.
+// conclude opens the ledger. A little later the escrows that are still frozen lapse, since no payer has spoken for them.
 func (b *Book) conclude(m *protocol.Conclude) {
 	var frozen []protocol.EscrowID
 	for e := range b.Held(0) {
@@ -78,7 +78,9 @@ func (b *Book) conclude(m *protocol.Conclude) {
 			frozen = append(frozen, e.ID)
 		}
 	}
-	b.window.Conclude(m)
+	if b.window.Conclude(b.now, m); !b.window.Lapsed {
+		return
+	}
 	for _, id := range frozen {
 		b.settle(b.escrows.byID[id], protocol.Refunded, nil, nil)
 	}
@@ -202,6 +204,9 @@ func (b *Book) executeAgain(owner protocol.PublicKey, m *protocol.Reinstate) pro
 		ID: id, Prepare: m.Prepare, State: protocol.Executed, Cursor: b.cursor, PreparedAt: b.window.Dates(&m.Terms), SettledAt: b.now,
 		Acceptance: &m.Proof.Acceptance, Certificate: m.Proof.Certificate,
 	}}
+	if same { // Its receiver's record of the payment counts only if it is no older than the escrow.
+		r.PreparedAt = e.PreparedAt
+	}
 	b.store.Add(r)
 	b.changed(&r.Escrow)
 	b.recallPayee(&r.Escrow)

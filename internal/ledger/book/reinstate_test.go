@@ -67,7 +67,7 @@ func (r *ruin) restore() {
 }
 
 func (r *ruin) open() {
-	r.want(protocol.OK, protocol.PublicKey{}, &protocol.Conclude{Era: r.window.Era})
+	r.want(protocol.OK, protocol.PublicKey{}, &protocol.Conclude{Era: r.window.Era, Finished: true, Recalls: r.window.Recalls})
 }
 
 func (r *ruin) want(want protocol.Refusal, caller protocol.PublicKey, body wire.Value) {

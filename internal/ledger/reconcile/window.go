@@ -4,6 +4,7 @@
 package reconcile
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -17,6 +18,9 @@ const (
 	clockSlack = time.Minute
 	// longestDeadline is as far ahead as a wallet puts one.
 	longestDeadline = time.Hour
+	// lapseAfter is how long escrows stay frozen once the ledger is open. If the ledger before is restored too, a
+	// payer may still be waiting to be paid, and its payee should not be told of a refund that is then undone.
+	lapseAfter = 10 * time.Second
 )
 
 // A Window is the loss that is being made good. The zero value is that of a ledger which has never been restored.
@@ -25,15 +29,16 @@ type Window struct {
 	Since, Kept, Began protocol.Instant // As in protocol.Reconcile.
 	// An escrow that was closed after the cursor Floor may have executed before the restore. So may a universal one that is held up to Frozen.
 	Floor, Frozen uint64
-	Open          bool   // Every connector has reported, or is waived.
-	Finished      bool   // None has anything left to look at.
-	Recalls       uint64 // Counts the times that any was told to look again,
-	Alarms        uint64 // and that all were.
+	Opened        protocol.Instant // When every connector had reported or was waived. Zero until then.
+	Lapsed        bool             // Nothing is frozen any more.
+	Finished      bool             // None has anything left to look at.
+	Recalls       uint64           // Counts the times that any was told to look again,
+	Alarms        uint64           // and that all were.
 	Connectors    []Progress
 }
 
 func (w *Window) Code(c *wire.Coder) {
-	c.Fields(&w.Era, &w.Since, &w.Kept, &w.Began, &w.Floor, &w.Frozen, &w.Open, &w.Finished, &w.Recalls, &w.Alarms, wire.List(&w.Connectors))
+	c.Fields(&w.Era, &w.Since, &w.Kept, &w.Began, &w.Floor, &w.Frozen, &w.Opened, &w.Lapsed, &w.Finished, &w.Recalls, &w.Alarms, wire.List(&w.Connectors))
 }
 
 // Progress is one connector's.
@@ -63,7 +68,7 @@ func (w *Window) Begin(e *protocol.Era, now, oldestHeld protocol.Instant) {
 func (w *Window) Restored() bool { return w.Began != 0 }
 
 // Shut reports whether new payments must wait. A repeat of a lost order would otherwise take its slot, and pay twice.
-func (w *Window) Shut() bool { return w.Restored() && !w.Open }
+func (w *Window) Shut() bool { return w.Restored() && w.Opened == 0 }
 
 // Covers reports whether a payment could have had a hop in the lost window.
 func (w *Window) Covers(t *protocol.Terms) bool {
@@ -78,7 +83,7 @@ func (w *Window) Dates(t *protocol.Terms) protocol.Instant {
 // Freezes reports whether an escrow waits for its payer's word. Before the restore it may have been
 // executed, or refunded with the hops before it, so neither its expiry nor its payee's claim can be let decide.
 func (w *Window) Freezes(e *protocol.Escrow) bool {
-	return w.Shut() && e.State == protocol.Prepared && e.Terms.Mode == protocol.Universal && e.Cursor <= w.Frozen
+	return w.Restored() && !w.Lapsed && e.State == protocol.Prepared && e.Terms.Mode == protocol.Universal && e.Cursor <= w.Frozen
 }
 
 // Doubts reports whether what is in a slot may hide that a payment executed there before the restore.
@@ -123,7 +128,7 @@ func (w *Window) Ask(connector string) *protocol.Reconcile {
 	if !w.Restored() || w.Finished || p.Finished && p.Round == round {
 		return nil
 	}
-	return &protocol.Reconcile{Era: w.Era, Since: w.Since, Kept: w.Kept, Began: w.Began, Round: round, Open: w.Open}
+	return &protocol.Reconcile{Era: w.Era, Since: w.Since, Kept: w.Kept, Began: w.Began, Round: round, Open: !w.Shut()}
 }
 
 // Report takes a connector's word of how far it has come.
@@ -161,20 +166,23 @@ func (w *Window) RecallAll() {
 }
 
 // Conclusion is what a leader should log, given the connectors in its directory, or nil.
-func (w *Window) Conclusion(connectors []string) *protocol.Conclude {
+func (w *Window) Conclusion(now protocol.Instant, connectors []string) *protocol.Conclude {
 	if !w.Restored() || w.Finished || slices.ContainsFunc(connectors, w.Awaits) {
 		return nil
 	}
 	finished := !slices.ContainsFunc(connectors, func(name string) bool { return w.Ask(name) != nil })
-	if w.Open && !finished {
+	if !w.Shut() && !finished && (w.Lapsed || !w.lapses(now)) {
 		return nil
 	}
 	return &protocol.Conclude{Era: w.Era, Finished: finished, Recalls: w.Recalls}
 }
 
-// Conclude opens the ledger.
-func (w *Window) Conclude(m *protocol.Conclude) {
+func (w *Window) lapses(now protocol.Instant) bool { return now.Sub(w.Opened).Abs() >= lapseAfter }
+
+// Conclude opens the ledger, and ends the freeze if that is due. A connector does not finish while it has a frozen escrow.
+func (w *Window) Conclude(now protocol.Instant, m *protocol.Conclude) {
 	if m.Era == w.Era {
-		w.Open, w.Finished = true, m.Finished && m.Recalls == w.Recalls
+		w.Opened, w.Finished = cmp.Or(w.Opened, now), m.Finished && m.Recalls == w.Recalls
+		w.Lapsed = w.Lapsed || w.Finished || w.lapses(now)
 	}
 }
