@@ -3,15 +3,18 @@
 One page for each decision: the problem, what was tried, and what was measured. A page records how things were when it was
 written; [docs/](../docs/architecture.md) says how they are. Designs that lost are in the commits that the pages name.
 
+Begin with these five: [Two modes, one escrow](two-modes.md), [The restart rule](restart-rule.md), [One verdict, even if the log forks](forks.md), [Eras](eras.md) and [Reconciling](reconciling.md).
+
 | On | |
 |---|---|
 | Payments | [Two modes, one escrow](two-modes.md) · [Timeouts in universal mode](timeouts.md) · [The longest lock](longest-lock.md) · [Choosing a route and a committee](notary-selection.md) · [Choosing by delay](choosing-by-delay.md) · [One encoding, on plain TLS](encoding-and-links.md) · [Refunds after a restart](refunds-after-a-restart.md) · [Calling a payment off](withdrawals.md) · [Sharing a wallet](sharing-a-wallet.md) |
-| The protocol | [Designing protocol 2](protocol-2.md) · [Protocol 2, measured](protocol-2-runs.md) · [Which hops lock when](parallel-locking.md) · [Protobuf from the same list of fields](formats.md) |
+| The protocol | [Designing protocol 2](protocol-2.md) · [Protocol 2, measured](protocol-2-runs.md) · [Which hops lock when](parallel-locking.md) · [Protobuf from the same list of fields](formats.md) · [One break, with nothing lost](one-break.md) |
 | Sharing a node | [Serving peers in turn](taking-turns.md) · [The flood workload](flood.md) · [What the defences cost](cost-of-fairness.md) |
-| Ledgers | [The engine and its storage](ledger-engine.md) · [The restart rule](restart-rule.md) · [Partial cuts](partial-cuts.md) |
-| Notaries | [Embedding CometBFT](notary-engine.md) · [The log under an adversary](adversary.md) · [One notary's share of the log](log-shares.md) · [The unanimous path](unanimous-path.md) · [Votes straight to the ledgers](direct-votes.md) · [Faulty notaries, far apart](faulty-notaries-far-apart.md) · [Verdicts take turns](verdict-turns.md) · [A fixed share for work that nobody vouches for](fixed-shares.md) · [One verdict, even if the log forks](forks.md) · [The signature inside a verdict](signature-in-a-verdict.md) |
-| Connectors | [Rationing their money](liquidity.md) · [Locking early, under consents](consents.md) · [Standing consent and waiting one's turn](standing-consent.md) · [A letter that opens twice](letters.md) · [A claim behind dust](claims-under-dust.md) · [Reserving time for claims](reserved-claims.md) · [Stale and false prices](false-prices.md) |
+| Ledgers | [The engine and its storage](ledger-engine.md) · [The restart rule](restart-rule.md) · [Partial cuts](partial-cuts.md) · [Eras](eras.md) · [Reconciling](reconciling.md) · [Demoting a silent replica](demotion.md) · [Binding a disk to its place](bound-disks.md) · [Copying by offset](copy-by-offset.md) · [A lone replica's clock](lone-clock.md) |
+| Notaries | [Embedding CometBFT](notary-engine.md) · [The log under an adversary](adversary.md) · [One notary's share of the log](log-shares.md) · [The unanimous path](unanimous-path.md) · [Votes straight to the ledgers](direct-votes.md) · [Faulty notaries, far apart](faulty-notaries-far-apart.md) · [Verdicts take turns](verdict-turns.md) · [A fixed share for work that nobody vouches for](fixed-shares.md) · [One verdict, even if the log forks](forks.md) · [The signature inside a verdict](signature-in-a-verdict.md) · [Winding up a committee](winding-up.md) |
+| Connectors | [Rationing their money](liquidity.md) · [Locking early, under consents](consents.md) · [Standing consent and waiting one's turn](standing-consent.md) · [A letter that opens twice](letters.md) · [A claim behind dust](claims-under-dust.md) · [Reserving time for claims](reserved-claims.md) · [Stale and false prices](false-prices.md) · [A claim waits behind a bounded time](claims-on-a-line.md) · [What universal mode may lose](universal-exposure.md) · [Prices that are mistakes](price-checks.md) |
+| Wallets | [State as rows](rows.md) · [Open Payments on rows](open-payments-on-rows.md) · [An order is saved when it is answered](saved-when-answered.md) · [Streams and webhooks](following-outcomes.md) |
 | Speed | [Sleeping between rounds](pacing.md) · [From 14 to 30 million an hour](speed.md) · [The gate](gate.md) · [50,000 in flight](in-flight.md) · [What grows with history](history.md) · [On many machines](many-machines.md) · [Recovering under load](recovery.md) · [On a starved machine](starvation.md) · [What protocol 2 costs `meridian`](cost-of-protocol-2.md) |
-| Running it | [Changing a running network](operations.md) · [Identities, and keys that change](identity.md) · [Open Payments on an old disk](open-payments.md) · [The console](console.md) |
+| Running it | [Changing a running network](operations.md) · [Identities, and keys that change](identity.md) · [Open Payments on an old disk](open-payments.md) · [The console](console.md) · [Refusing by default](safe-defaults.md) · [Whether a node may stop](may-stop.md) |
 | Bugs | [Every known bug, fixed or open](bugs/README.md) · [What the fixes cost](cost-of-the-fixes.md) · [The gaps that had no page](known-gaps.md) · [What became of the old record](old-record.md) |
-| Checking it | [The driver and the audit](bench-and-audit.md) · [Faults on real processes](faults.md) · [Faults as harsh as the real ones](harsher-faults.md) · [Model checking](model-checking.md) · [The simulator](simulator.md) · [An independent check](independent-check.md) · [Checking the promises from outside](promises-checked.md) · [Reading it as an attacker](attack-review.md) · [The second attack review](second-attack-review.md) · [The third](third-attack-review.md) · [Full runs under faults](acceptance.md) · [The last fixes after the attacks](after-the-attacks.md) · [Tests that failed by chance](tests-that-failed-by-chance.md) |
+| Checking it | [The driver and the audit](bench-and-audit.md) · [Faults on real processes](faults.md) · [Faults as harsh as the real ones](harsher-faults.md) · [Model checking](model-checking.md) · [The simulator](simulator.md) · [An independent check](independent-check.md) · [Checking the promises from outside](promises-checked.md) · [Reading it as an attacker](attack-review.md) · [The second attack review](second-attack-review.md) · [The third](third-attack-review.md) · [Full runs under faults](acceptance.md) · [The last fixes after the attacks](after-the-attacks.md) · [Tests that failed by chance](tests-that-failed-by-chance.md) · [Three tiers of tests](test-tiers.md) · [The generator](generator.md) |
