@@ -117,7 +117,7 @@ func payable(x *protocol.Break) bool {
 func (o *operator) sayProgress(b *protocol.Breaks) {
 	switch {
 	case len(b.Awaited) > 0:
-		o.say("It takes no new payments until these connectors report, or you waive them: %s.", strings.Join(b.Awaited, ", "))
+		o.say("It takes no new payments until these members report, or you waive them: %s.", strings.Join(b.Awaited, ", "))
 	case len(b.Unfinished) > 0:
 		o.say("It takes new payments. These connectors may still put back a hop or list a break: %s.", strings.Join(b.Unfinished, ", "))
 	default:

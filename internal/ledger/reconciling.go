@@ -30,19 +30,24 @@ func (r *Replica) connectors() (names []string) {
 	return names
 }
 
+// awaitsWallet reports whether a shut ledger may not yet know of every connector. Those that the replicas had only heard of went with their disks.
+func (r *Replica) awaitsWallet() bool {
+	return !r.informed && r.directory.Signed != nil && r.ledger.Wallet != "" && r.book.Window().Awaits(r.ledger.Wallet)
+}
+
 func (l *leader) tickReconciling() {
 	w := l.book.Window()
-	if !w.Restored() || w.Finished {
+	if !w.Restored() || w.Finished && l.ticks%askConnectorsEvery != 0 {
 		return
 	}
 	connectors := l.connectors()
-	if m := w.Conclusion(max(l.group.Time(l.now), l.book.Now()), connectors); m != nil && l.ticks >= l.concludeAt {
+	if m := w.Conclusion(max(l.group.Time(l.now), l.book.Now()), connectors); m != nil && l.ticks >= l.concludeAt && !l.awaitsWallet() {
 		l.concludeAt = l.ticks + askConnectorsEvery // The last may still be on its way, and another does no harm.
 		l.intake.queue.Push(&command{Command: book.Command{Body: m}, bare: true, size: book.Size(m), cost: book.Size(m)}, book.Size(m), "!conclusion")
 		slog.Info("the restored ledger takes new payments", "finished", m.Finished, "breaks", l.book.Breaks().Open())
 	}
 	if w.Shut() && l.ticks%logAwaitedEvery == 0 {
-		slog.Warn(`the ledger takes no new payments until these connectors have reported: see "relay ledger breaks"`, "awaited", l.progress().Awaited)
+		slog.Warn(`the ledger takes no new payments until these members have reported: see "relay ledger breaks"`, "awaited", l.progress().Awaited)
 	}
 	for _, name := range connectors {
 		if m := w.Ask(name); m != nil && l.ticks%askConnectorsEvery == 0 {
@@ -177,6 +182,9 @@ func (l *leader) breaks(c *caller, m *protocol.GetBreaks, work *int) (wire.Value
 func (r *Replica) progress() *protocol.Breaks {
 	w := r.book.Window()
 	answer := &protocol.Breaks{Era: w.Era, Kept: w.Kept, Began: w.Began, Open: !w.Shut()}
+	if r.awaitsWallet() {
+		answer.Awaited = append(answer.Awaited, r.ledger.Wallet)
+	}
 	for _, name := range r.connectors() {
 		if w.Awaits(name) {
 			answer.Awaited = append(answer.Awaited, name)

@@ -44,6 +44,7 @@ type Replica struct {
 	fragile   bool   // What it last said of that, as a leader.
 	markUsed  bool   // It has looked for the mark of a first start, since the ledger had an era.
 	founded   bool   // And it found one.
+	informed  bool   // Its directory has been found to have every firm that the wallet knows.
 	// appliedTicks counts from this process's first entry, and so says for how long the ledger has surely had a leader.
 	appliedTicks int
 	revokedHeads uint64  // How many it has been shown, and lacked.
@@ -195,6 +196,8 @@ func (r *Replica) Step(now protocol.Instant, from string, input any) {
 		}
 	case node.Remembered:
 		r.group.KeptKeys(r.digestKeys(m.Network))
+	case node.Covered:
+		r.informed = r.informed || from == r.ledger.Wallet
 	case node.Strain:
 		r.strain = m
 	case node.Tick:

@@ -57,7 +57,7 @@ type Remembered struct{ Network *config.Directory }
 // Differs tells a notary that a peer has other entries, so its own directory may be about to grow.
 type Differs struct{}
 
-// Covered tells a notary that the directory which it has been given has every firm that a peer lists.
+// Covered tells a notary or a replica that the directory which it has been given has every firm that a peer lists.
 type Covered struct{}
 
 type directoryBuilt struct {
@@ -173,7 +173,7 @@ func (u *Updates) tellCovered(now protocol.Instant) {
 		return
 	}
 	for _, peer := range u.gossip.Covered() {
-		if u.config.Network.Is(u.config.Name, config.Notary) {
+		if u.config.Network.Is(u.config.Name, config.Notary) || u.config.Network.Is(u.config.Name, config.Replica) {
 			u.core.Step(now, peer, Covered{})
 		}
 	}

@@ -1,6 +1,8 @@
 package book
 
 import (
+	"strings"
+
 	"slices"
 
 	"example.com/relay/internal/ledger/rows"
@@ -54,7 +56,8 @@ func Check(command wire.Value) protocol.Refusal {
 		named := func(name string) bool { return name == "" || protocol.ValidName(name) }
 		return unless(m.Kind != protocol.Blocked && m.Amount.Valid() && named(m.Payer) && named(m.Payee) && named(m.Other), protocol.Malformed)
 	case *protocol.Waive:
-		return unless(protocol.ValidName(m.Connector), protocol.Malformed)
+		firm, node, wallet := strings.Cut(m.Connector, "/")
+		return unless(protocol.ValidName(firm) && (!wallet || protocol.ValidName(node)), protocol.Malformed)
 	case *protocol.Claim, *protocol.HandBack, *protocol.Reconciled, *protocol.Settle:
 		return protocol.OK
 	case *wire.Unrecognized:

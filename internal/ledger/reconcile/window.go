@@ -121,11 +121,11 @@ func (w *Window) change(connector string) *Progress {
 // Awaits reports whether a connector keeps the ledger shut.
 func (w *Window) Awaits(connector string) bool { return w.Shut() && !w.progress(connector).Excused }
 
-// Ask returns what to send a connector, or nil if it has finished.
+// Ask returns what to send a connector, or nil if it has finished. One that the ledger hears of late is asked too.
 func (w *Window) Ask(connector string) *protocol.Reconcile {
 	p := w.progress(connector)
 	round := p.Due + w.Alarms
-	if !w.Restored() || w.Finished || p.Finished && p.Round == round {
+	if !w.Restored() || p.Finished && p.Round == round {
 		return nil
 	}
 	return &protocol.Reconcile{Era: w.Era, Since: w.Since, Kept: w.Kept, Began: w.Began, Round: round, Open: !w.Shut()}
