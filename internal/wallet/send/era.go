@@ -73,11 +73,7 @@ func (s *Sender) Rebuild(terms *protocol.Terms, sealed []byte) (*protocol.Prepar
 	p.slot = protocol.SlotOf(p.Order.Sender, p.Order.Key)
 	p.slot.Attempt = st.attempt
 	if receiver := s.market.WalletOf(p.Order.Receiver.Ledger); receiver != nil {
-		if i := slices.IndexFunc(receiver.Firm.Grants, func(g protocol.Grant) bool {
-			return g.Gives(receiver.Identity(), terms.Signer(), terms.Deadline)
-		}); i >= 0 {
-			p.Grant = receiver.Firm.Grants[i]
-		}
+		p.Grant.Identity, p.Grant.Name, p.Grant.Use, p.Grant.Key = receiver.Identity(), receiver.Firm.Name, protocol.Signing, terms.Receiver
 	}
 	first := &protocol.Prepare{
 		Slot: p.slot, Payee: p.Hops[0].Payee, Amount: p.Hops[0].Amount, Terms: *terms, Expiry: p.Hops[0].Expiry, Note: wire.Encode(&p.note),

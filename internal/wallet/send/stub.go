@@ -17,4 +17,6 @@ func (s *stub) Code(c *wire.Coder) {
 	n := s.note
 	c.Fields(&s.attempt, &n.Order, &n.Order.MaxLock, &n.MaxLock, &n.Nonce, wire.List(&n.Hops))
 	wire.Enum(c, &n.Early, math.MaxUint8)
+	// A change of the receiver's key cuts its grant short in the directory, and the receipt needs the one that lasted to the deadline.
+	c.Fields(&n.Grant.From, &n.Grant.Until, &n.Grant.Signature)
 }
