@@ -103,10 +103,12 @@ type Reinstate struct {
 	// Short is the part of the amount that the payer will not pay, since its incoming escrow did not cover that.
 	Short Amount
 	By    string // The ledger fills in the caller's name.
+	// Unvouched says that a thief may have written the stub. No empty slot is then filled but on the operator's word.
+	Unvouched bool
 }
 
 func (m *Reinstate) Code(c *wire.Coder) {
-	c.Fields(&m.Prepare, wire.Optional(&m.Proof), wire.Optional(&m.Charter), &m.Short, &m.By)
+	c.Fields(&m.Prepare, wire.Optional(&m.Proof), wire.Optional(&m.Charter), &m.Short, &m.By, &m.Unvouched)
 }
 
 // Replay takes a payment's stub from a connector back to its origin, which reinstates the first hop if that is lost,

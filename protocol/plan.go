@@ -12,7 +12,8 @@ type Plan struct {
 	Legs    []Leg // One for each connector. Those with a Consent are asked to lock early.
 	// Readers are the keys that the letters are sealed to: each connector's, and then the receiver's wallet's.
 	Readers []PublicKey
-	Stub    wire.Value // If not nil, it is sealed into each Leg.
+	Stub    wire.Value // If not nil, it is sealed into each Leg,
+	StubBox *Postbox   // by this one to itself.
 }
 
 // An Attempt is all that a sender's wallet sends to carry out a Plan.
@@ -56,7 +57,7 @@ func (p *Postbox) Attempt(plan *Plan) *Attempt {
 	route := a.Route
 	var stub []byte
 	if plan.Stub != nil && last > 0 {
-		stub = p.SealOwn(payment, EscrowID{}, plan.Stub)
+		stub = plan.StubBox.SealOwn(payment, EscrowID{}, plan.Stub)
 	}
 	if len(stub) > MaxStub {
 		stub = nil // The payment can do without, and is a break if its first hop is lost.

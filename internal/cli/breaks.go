@@ -149,6 +149,7 @@ func (o *operator) explainBreak(x *protocol.Break) string {
 		protocol.InsufficientFunds: "the payer lacks the money",
 		protocol.PriceTooLow:       "the connector was not paid enough for it",
 		protocol.UnknownAccount:    "an account must be opened again",
+		protocol.Revoked:           "it was ordered under a key of the wallet's that is now revoked",
 		protocol.KeyReused:         "its key has paid again since",
 		protocol.AttemptOutOfOrder: "another attempt under its key is still held",
 	}[x.Cause], string(x.Cause))
@@ -184,7 +185,7 @@ The connector's claim is then a break, for the suspense account to pay.`,
 
 func settleCommand() *cobra.Command {
 	var o operator
-	var all, dismiss bool
+	var all, revoked, dismiss bool
 	cmd := &cobra.Command{
 		Use: "settle LEDGER [BREAK...]", Short: "Close breaks, by paying what is lacking from the suspense account", Args: cobra.MinimumNArgs(1),
 		Long: `Pay what is lacking for some breaks, from the operator's account "suspense".
@@ -193,13 +194,15 @@ If its hop is put back later, the suspense account gets its money back.`,
 		Example: "  relay open kenya:suspense --owner kenya/operator\n  relay issue kenya:suspense 5000\n  relay ledger settle kenya --all",
 	}
 	cmd.Flags().BoolVar(&all, "all", false, "settle every open break that money can mend")
+	cmd.Flags().BoolVar(&revoked, "revoked", false, "with --all, also charge customers for what was ordered under the wallet's revoked keys")
 	cmd.Flags().BoolVar(&dismiss, "dismiss", false, "close the breaks that are named, and pay nothing")
 	return o.ledgerCommand(cmd, func(b *protocol.Breaks, ids []string) error {
 		if all == (len(ids) > 0) || all && dismiss {
 			return refusal(protocol.Malformed, "name the breaks, or settle them with --all")
 		}
 		chosen := slices.DeleteFunc(slices.Clone(b.Breaks), func(x protocol.Break) bool {
-			return !all || x.Closed || !payable(&x) || x.Cause == protocol.UnknownAccount || x.Cause == protocol.AttemptOutOfOrder
+			return !all || x.Closed || !payable(&x) || x.Cause == protocol.UnknownAccount || x.Cause == protocol.AttemptOutOfOrder ||
+				x.Cause == protocol.Revoked && !revoked
 		})
 		for _, id := range ids {
 			named := slices.DeleteFunc(slices.Clone(b.Breaks), func(x protocol.Break) bool { return !strings.HasPrefix(x.ID().String(), id) })

@@ -100,7 +100,7 @@ func (a *audit) checkIncoming(h *hop, in *protocol.Evidence, charter *protocol.C
 		a.untraced.paidIn(in)
 	}
 	switch {
-	case len(in.Route.Letters) == 0 && in.State == protocol.Executed:
+	case !opened && in.State == protocol.Executed: // It has no letter, or we have lost the key to that.
 		a.traceIncoming(h, in, done)
 		return
 	case !opened || h.ledger != a.ledger && leg.Out.Ledger != a.ledger && origin.Name != a.wallet():

@@ -86,7 +86,7 @@ func (b *Book) settleBreak(c *Command, m *protocol.Settle) protocol.Refusal {
 		return protocol.OK
 	}
 	// Where only money is lacking, the payer is given that, and the hop executes. Otherwise its slot is gone, and the payee is paid directly.
-	funded := listed.Cause == protocol.InsufficientFunds || listed.Cause == protocol.PriceTooLow
+	funded := listed.Cause == protocol.InsufficientFunds || listed.Cause == protocol.PriceTooLow || listed.Cause == protocol.Revoked
 	to, amount := item.Payee, item.Amount
 	if funded {
 		to, amount = item.Payer, listed.Waiting.Short
@@ -112,7 +112,7 @@ func (b *Book) settleBreak(c *Command, m *protocol.Settle) protocol.Refusal {
 	b.breaks.Put(item)
 	if funded {
 		whole := *listed.Waiting
-		whole.Short = 0
+		whole.Short, whole.Unvouched = 0, false
 		if refusal := b.executeAgain(listed.Owner, &whole); refusal != protocol.OK {
 			// Its slot has been filled since it was last tried, in this same entry.
 			b.move(to, protocol.Suspense, amount)
@@ -149,8 +149,9 @@ func (b *Book) reviewBreaks() {
 }
 
 func (b *Book) retry(item *reconcile.Item) {
-	if item.Cause == protocol.InsufficientFunds && b.Balance(item.Payer).Available < item.Amount || item.Cause == protocol.PriceTooLow || item.Cause == protocol.KeyReused {
-		return // Only the operator can mend the last two, and a busy account would have them tried in every entry.
+	if item.Cause == protocol.InsufficientFunds && b.Balance(item.Payer).Available < item.Amount ||
+		item.Cause == protocol.PriceTooLow || item.Cause == protocol.KeyReused || item.Cause == protocol.Revoked {
+		return // Only the operator can mend the last three, and a busy account would have them tried in every entry.
 	}
 	switch refusal := b.executeAgain(item.Owner, item.Waiting); {
 	case refusal == item.Cause, refusal == protocol.OK:

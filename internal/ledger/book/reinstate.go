@@ -108,7 +108,7 @@ func (b *Book) reinstate(c *Command, m *protocol.Reinstate) protocol.Refusal {
 // blocks reports whether a refusal leaves a payee without money that it once had, and so is a break.
 func blocks(r protocol.Refusal) bool {
 	return slices.Contains([]protocol.Refusal{
-		protocol.InsufficientFunds, protocol.PriceTooLow, protocol.UnknownAccount, protocol.KeyReused, protocol.AttemptOutOfOrder,
+		protocol.InsufficientFunds, protocol.PriceTooLow, protocol.UnknownAccount, protocol.KeyReused, protocol.AttemptOutOfOrder, protocol.Revoked,
 	}, r)
 }
 
@@ -135,6 +135,8 @@ func (b *Book) holdAgain(owner protocol.PublicKey, m *protocol.Reinstate) protoc
 	switch refusal := b.soleAttempt(m.Slot); {
 	case refusal != protocol.OK:
 		return refusal
+	case m.Unvouched:
+		return protocol.Revoked
 	case b.Balance(m.Payer).Available < m.Amount:
 		return protocol.InsufficientFunds
 	case !b.escrows.room.Fits(string(owner[:]), Size(&m.Prepare), m.Payer), m.Terms.Mode == protocol.Atomic && b.hopsOf(owner, payment) >= protocol.MaxHops:
@@ -192,6 +194,8 @@ func (b *Book) executeAgain(owner protocol.PublicKey, m *protocol.Reinstate) pro
 		return refusal
 	case m.Short > 0:
 		return protocol.PriceTooLow
+	case m.Unvouched && !same:
+		return protocol.Revoked
 	}
 	b.closeEarlierAttempts(m.Slot) // That may free the money.
 	if b.Balance(m.Payer).Available < m.Amount {

@@ -27,6 +27,8 @@ const (
 type Window struct {
 	Era                protocol.EraID
 	Since, Kept, Began protocol.Instant // As in protocol.Reconcile.
+	// First is the Since of the ledger's first restore. A hop from that one's window may have been put back at any time, and lost again.
+	First protocol.Instant
 	// An escrow that was closed after the cursor Floor may have executed before the restore. So may a universal one that is held up to Frozen.
 	Floor, Frozen uint64
 	Opened        protocol.Instant // When every connector had reported or was waived. Zero until then.
@@ -38,7 +40,7 @@ type Window struct {
 }
 
 func (w *Window) Code(c *wire.Coder) {
-	c.Fields(&w.Era, &w.Since, &w.Kept, &w.Began, &w.Floor, &w.Frozen, &w.Opened, &w.Lapsed, &w.Finished, &w.Recalls, &w.Alarms, wire.List(&w.Connectors))
+	c.Fields(&w.Era, &w.Since, &w.Kept, &w.Began, &w.Floor, &w.Frozen, &w.Opened, &w.Lapsed, &w.Finished, &w.Recalls, &w.Alarms, wire.List(&w.Connectors), &w.First)
 }
 
 // Progress is one connector's.
@@ -61,6 +63,7 @@ func (w *Window) Begin(e *protocol.Era, now, oldestHeld protocol.Instant) {
 	if w.Restored() && !w.Finished { // What was reinstated since the backup is lost again, and is older than this window.
 		next.Since, next.Kept, next.Floor = min(next.Since, w.Since), min(next.Kept, w.Kept), min(next.Floor, w.Floor)
 	}
+	next.First = min(next.Since, cmp.Or(w.First, next.Since))
 	*w = next
 }
 
@@ -70,9 +73,9 @@ func (w *Window) Restored() bool { return w.Began != 0 }
 // Shut reports whether new payments must wait. A repeat of a lost order would otherwise take its slot, and pay twice.
 func (w *Window) Shut() bool { return w.Restored() && w.Opened == 0 }
 
-// Covers reports whether a payment could have had a hop in the lost window.
+// Covers reports whether a payment could have had a hop in a lost window.
 func (w *Window) Covers(t *protocol.Terms) bool {
-	return w.Restored() && w.Since <= t.Deadline && t.Deadline <= w.Began.Add(longestDeadline+clockSlack)
+	return w.Restored() && w.First <= t.Deadline && t.Deadline <= w.Began.Add(longestDeadline+clockSlack)
 }
 
 // Dates returns the time at which a reinstated escrow counts as prepared: the earliest at which it can have been.

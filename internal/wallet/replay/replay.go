@@ -13,8 +13,8 @@ import (
 // maxWaiting bounds one connector's replays. It sends any that are dropped again.
 const maxWaiting = 4096
 
-// Rebuild returns the first escrow and the route of the attempt that a stub was sealed for, or nil if it is not ours.
-type Rebuild func(terms *protocol.Terms, stub []byte) (*protocol.Prepare, []protocol.Hop)
+// Rebuild returns the command for the first escrow, with no proof, and the route of the attempt that a stub was sealed for, or nil if it is not ours.
+type Rebuild func(terms *protocol.Terms, stub []byte) (*protocol.Reinstate, []protocol.Hop)
 
 // A Desk takes connectors' replays.
 type Desk struct {
@@ -52,12 +52,12 @@ func (d *Desk) Take(now protocol.Instant, connector string, m *protocol.Replay) 
 		return
 	}
 	tags[m.Tag] = true
-	reinstate := &protocol.Reinstate{Prepare: *first, Proof: m.Proof, Charter: m.Charter}
+	first.Proof, first.Charter = m.Proof, m.Charter
 	party := ledgerclient.Party{Member: connector}
 	if m.Terms.Mode == protocol.Universal && m.Proof != nil && now < first.Expiry && m.Terms.Accepted(&m.Proof.Acceptance) {
-		d.claim(now, party, first, hops, m.Proof.Acceptance.Signature)
+		d.claim(now, party, &first.Prepare, hops, m.Proof.Acceptance.Signature)
 	}
-	d.ledgers.Of(d.home).DoFor(now, party, reinstate, func(*protocol.Reply) { answer() })
+	d.ledgers.Of(d.home).DoFor(now, party, first, func(*protocol.Reply) { answer() })
 }
 
 // claim carries a signature past a lost hop, to those before it that are still held. They would

@@ -61,13 +61,12 @@ func (s *Sender) passOver(e *protocol.Escrow) {
 	s.drop(p, protocol.Unavailable)
 }
 
-// Rebuild returns the first escrow and the route of the attempt that a stub was sealed for, or nil if it is not ours.
-func (s *Sender) Rebuild(terms *protocol.Terms, sealed []byte) (*protocol.Prepare, []protocol.Hop) {
+// Rebuild returns the command for the first escrow, with no proof, and the route of the attempt that a stub was sealed for, or nil if it is not ours.
+func (s *Sender) Rebuild(terms *protocol.Terms, sealed []byte) (*protocol.Reinstate, []protocol.Hop) {
 	p := &payment{note: note{Mode: terms.Mode, Deadline: terms.Deadline, Tidy: s.mark(0)}}
 	st := &stub{note: &p.note}
-	s.postbox.SetKeys(s.config.Writer(s.now), s.config.Held())
-	key, ok := s.postbox.OpenOwn(terms.ID(), protocol.EscrowID{}, sealed, st)
-	if !ok || s.config.Self().Firm.Stolen(key, protocol.Never) || len(p.Hops) == 0 { // A thief could write one for any account.
+	ok, vouched := s.stubs.open(s.config, terms.ID(), sealed, st)
+	if !ok || len(p.Hops) == 0 || len(p.Hops) > protocol.MaxHops {
 		return nil, nil
 	}
 	p.slot = protocol.SlotOf(p.Order.Sender, p.Order.Key)
@@ -75,9 +74,9 @@ func (s *Sender) Rebuild(terms *protocol.Terms, sealed []byte) (*protocol.Prepar
 	if receiver := s.market.WalletOf(p.Order.Receiver.Ledger); receiver != nil {
 		p.Grant.Identity, p.Grant.Name, p.Grant.Use, p.Grant.Key = receiver.Identity(), receiver.Firm.Name, protocol.Signing, terms.Receiver
 	}
-	first := &protocol.Prepare{
+	first := &protocol.Reinstate{Unvouched: !vouched, Prepare: protocol.Prepare{
 		Slot: p.slot, Payee: p.Hops[0].Payee, Amount: p.Hops[0].Amount, Terms: *terms, Expiry: p.Hops[0].Expiry, Note: wire.Encode(&p.note),
-	}
+	}}
 	// If a payee has left, or an early one has changed its key, the letters cannot be written again. A later hop that is lost too is then a break.
 	if a := s.attempt(p, *terms); a != nil && a.Terms == *terms && a.Route.Valid() {
 		first.Route = a.Route

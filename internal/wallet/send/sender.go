@@ -28,6 +28,7 @@ type Sender struct {
 	ledgers *ledgerclient.Set
 	market  *market.Market
 	postbox *protocol.Postbox
+	stubs   stubKeys
 	rows    *state.Store
 	serving bool
 	cursor  uint64 // Of the latest change that we have seen.

@@ -1,0 +1,194 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"example.com/relay/client"
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/node"
+	"example.com/relay/lab/bugs"
+	"example.com/relay/lab/slow"
+	"example.com/relay/lab/workload"
+	"example.com/relay/protocol"
+)
+
+// A replica, the sender's wallet or a connector is killed at each moment of reconciling.
+func TestReconcilingOutlivesACrashAtAnyMoment(t *testing.T) {
+	slow.Heavy(t)
+	for _, mode := range bothModes {
+		for _, victim := range []string{"A/0", "B/0", "A/wallet", "c0", "c1"} {
+			for at := time.Duration(0); at < 900*ms; at += 130 * ms {
+				t.Run(fmt.Sprint(mode, " ", victim, " ", at), func(t *testing.T) {
+					var run *disaster
+					counts := rehearse(t, func(d *disaster) {
+						o := d.send(time.Second, mode, workload.Accept, 20*time.Second)
+						d.lose("A", 0, 4*time.Second, time.Second)
+						d.lose("B", 1500*ms, 4*time.Second, time.Second)
+						d.at(5*time.Second, func() { d.order(o) })
+						d.at(5010*ms+at, func() { d.named[victim].kill(synced) })
+						d.at(5100*ms+at, d.named[victim].start)
+						run = d
+					})
+					paidOnce(t, counts, run.confirmed[run.orders[0]])
+				})
+			}
+		}
+	}
+}
+
+// loseKeys starts a member again with an empty disk and one new key, as after "relay keygen --replace".
+func (d *disaster) loseKeys(m *machine) {
+	m.kill(empty)
+	inherited := m.config.RowKeys()
+	d.rekey(m, true)
+	m.reload(func(next *config.Node) { next.Keys, next.Inherited = next.Keys[len(next.Keys)-1:], inherited })
+	m.start()
+}
+
+// A member changes its key between the payment and the restore.
+func TestAPaymentIsPutBackAfterAChangeOfKeys(t *testing.T) {
+	slow.Test(t)
+	for _, stolen := range []bool{false, true} {
+		for _, member := range []string{"A/wallet", "c0", "c1", "C/wallet"} {
+			for _, lost := range []string{"A", "AB", "BC"} {
+				if stolen && member == "A/wallet" && lost != "BC" {
+					continue // That takes the operator's word.
+				}
+				t.Run(fmt.Sprint(member, " stolen=", stolen, " ", lost), func(t *testing.T) {
+					var run *disaster
+					counts := rehearse(t, func(d *disaster) {
+						d.send(time.Second, client.Atomic, workload.Accept, time.Minute)
+						d.at(3*time.Second, func() { d.rekey(d.named[member], stolen) })
+						for _, id := range lost {
+							d.lose(string(id), 0, 6*time.Second, time.Second)
+						}
+						run = d
+					})
+					paidOnce(t, counts, run.confirmed[run.orders[0]])
+				})
+			}
+		}
+	}
+}
+
+// Its stubs may be a thief's, so nobody is charged until the operator says so. Meanwhile a repeat must not pay again.
+func TestAWalletWhoseKeysAreLostWithItsLedgerPaysNoKeyTwice(t *testing.T) {
+	fates := map[string]func(*disaster, *machine){"lost": (*disaster).loseKeys, "stolen": func(d *disaster, m *machine) { d.rekey(m, true) }}
+	for _, mode := range bothModes {
+		for fate, strike := range fates {
+			t.Run(fmt.Sprint(mode, " ", fate), func(t *testing.T) {
+				attack(t, func(d *disaster) {
+					o := d.send(time.Second, mode, workload.Accept, time.Minute)
+					d.at(4*time.Second, func() { strike(d, d.named["A/wallet"]) })
+					d.lose("A", 0, 4*time.Second, time.Second)
+					d.at(6*time.Second, func() { d.order(o) })
+					d.runUntil(d.now.Add(15 * time.Second))
+					b := d.readBooks()
+					if charged := customerBalance - d.available("A", "1"); charged != 0 || len(b.breaks["A"]) != 1 || b.breaks["A"][0].Cause != protocol.Revoked {
+						t.Fatalf("the sender is charged %d, with the breaks %+v", charged, b.breaks)
+					}
+					d.settleBreaks(b)
+					charged, received := customerBalance-d.available("A", "1"), d.available("C", "1")-customerBalance
+					if charged != 105 || received != 100 || len(d.confirmed[o]) != 1 || o.answer.State != client.Paid {
+						t.Errorf("it cost %d and delivered %d, as %d payments, and is %s", charged, received, len(d.confirmed[o]), o.answer.State)
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestAConnectorThatHasLostItsKeysListsWhatItCannotPutBack(t *testing.T) {
+	for _, lost := range []string{"B", "C"} {
+		for _, mode := range bothModes {
+			t.Run(fmt.Sprint(lost, " ", mode), func(t *testing.T) {
+				attack(t, func(d *disaster) {
+					d.send(time.Second, mode, workload.Accept, 20*time.Second)
+					d.at(3*time.Second, func() { d.loseKeys(d.named[map[string]string{"B": "c0", "C": "c1"}[lost]]) })
+					d.lose(lost, 0, 6*time.Second, time.Second)
+					d.runUntil(d.end)
+					b := d.awaitBooks()
+					for _, hops := range b.executed {
+						if len(hops) != 3 && len(b.breaks[lost]) == 0 {
+							t.Errorf("it is paid on %d of 3 hops, and there is no break", len(hops))
+						}
+					}
+				})
+			})
+		}
+	}
+}
+
+// The hop on B waits minutes for c0's lost deposit, so C gets its own back long after it has finished. C then loses that again.
+func TestAHopThatWasPutBackLateOutlivesASecondRestore(t *testing.T) {
+	attack(t, func(d *disaster) {
+		d.speak("c0", "B", &protocol.Transfer{Slot: protocol.SlotOf("c0", "all"), Payee: "2", Amount: 100_000})
+		d.speak("dear", "B", &protocol.Transfer{Slot: protocol.SlotOf("dear", "all"), Payee: "2", Amount: 100_000})
+		d.lose("B", 0, 14*time.Second, time.Second)
+		d.lose("C", 0, 14*time.Second, time.Second)
+		o := d.send(11*time.Second, client.Atomic, workload.Accept, 5*time.Second)
+		d.runUntil(d.now.Add(100 * ms))
+		d.issue("B", "c0", 1000)
+		d.runUntil(d.now.Add(3 * time.Minute))
+		d.issue("C", "2", 1)
+		d.lose("C", 0, 5*time.Second, time.Second)
+		d.runUntil(d.now.Add(100 * ms))
+		d.issue("B", "c0", 1000)
+		d.runUntil(d.now.Add(3 * time.Second))
+		first := d.available("C", "1") - customerBalance
+		d.runUntil(d.end)
+		b := d.awaitBooks()
+		if got := d.available("C", "1") - customerBalance; first != 100 || got != 100 {
+			t.Errorf("the order is %s, its receiver had %d and now has %d, and the breaks are %+v", o.answer.State, first, got, b.breaks)
+		}
+	})
+}
+
+// c1 has been paid on B. It tells C that it has finished, and does not pay the receiver again.
+func TestAPayoutThatItsConnectorWithholdsIsABreak(t *testing.T) {
+	bugs.Open(t, 1251, bugs.Always)
+	attack(t, func(d *disaster) {
+		d.listener = func(from *machine, e node.Envelope) {
+			if r, ok := e.Message.(*protocol.Request); ok && from.Name == "c1" {
+				if _, ok := r.Body.(*protocol.Reinstate); ok {
+					r.Body = &protocol.GetBalance{Account: "c1"}
+				}
+			}
+		}
+		d.send(time.Second, client.Atomic, workload.Accept, 20*time.Second)
+		d.lose("C", 0, 4*time.Second, time.Second)
+		d.runUntil(d.end)
+		if b := d.awaitBooks(); d.available("C", "1") == customerBalance && len(b.breaks["C"]) == 0 {
+			t.Error("the receiver has lost its 100, and there is no break")
+		}
+	})
+}
+
+// The payment is under way at the restore, and then expires. Long after, its receiver signs, and a connector brings that to the origin.
+func TestARefundAfterARestoreIsNotUndoneByALateSignature(t *testing.T) {
+	bugs.Open(t, 1252, bugs.Always)
+	attack(t, func(d *disaster) {
+		var replay protocol.Replay
+		d.listener = func(_ *machine, e node.Envelope) {
+			if m, ok := e.Message.(*protocol.Replay); ok {
+				replay = *m
+			}
+		}
+		o := d.send(time.Second, client.Universal, workload.Never, 10*time.Second)
+		d.lose("A", 0, 4*time.Second, time.Second)
+		d.runUntil(d.end)
+		d.awaitBooks()
+		told := o.answer.State
+		d.runUntil(d.now.Add(time.Minute))
+		replay.Proof = &protocol.Execution{Acceptance: protocol.Proof{Signature: keyOf("key of C/wallet").Sign(replay.Terms.ID().Acceptance())}}
+		p := d.named["c0"].process
+		p.send(node.Envelope{To: "A/wallet", Message: &replay})
+		p.roundBy(d.now)
+		d.runUntil(d.now.Add(time.Second))
+		if charged := customerBalance - d.available("A", "1"); told != client.Refunded || charged != 0 {
+			t.Errorf("the sender was told %s after the restore, and has since been charged %d", told, charged)
+		}
+	})
+}
