@@ -150,6 +150,7 @@ func (o *operator) explainBreak(x *protocol.Break) string {
 		protocol.PriceTooLow:       "the connector was not paid enough for it",
 		protocol.UnknownAccount:    "an account must be opened again",
 		protocol.Revoked:           "it was ordered under a key of the wallet's that is now revoked",
+		protocol.Busy:              "its payment is still under way, and its money cannot be held again",
 		protocol.KeyReused:         "its key has paid again since",
 		protocol.AttemptOutOfOrder: "another attempt under its key is still held",
 	}[x.Cause], string(x.Cause))
@@ -202,7 +203,7 @@ If its hop is put back later, the suspense account gets its money back.`,
 		}
 		chosen := slices.DeleteFunc(slices.Clone(b.Breaks), func(x protocol.Break) bool {
 			return !all || x.Closed || !payable(&x) || x.Cause == protocol.UnknownAccount || x.Cause == protocol.AttemptOutOfOrder ||
-				x.Cause == protocol.Revoked && !revoked
+				x.Cause == protocol.Busy || x.Cause == protocol.Revoked && !revoked
 		})
 		for _, id := range ids {
 			named := slices.DeleteFunc(slices.Clone(b.Breaks), func(x protocol.Break) bool { return !strings.HasPrefix(x.ID().String(), id) })

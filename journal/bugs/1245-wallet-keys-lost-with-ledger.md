@@ -4,7 +4,7 @@
 - Class: A
 - Takes: a restore, and a wallet's key that is replaced or revoked
 - Found by: the attack on eras
-- Tests: `TestAWalletWhoseKeysAreLostWithItsLedgerPaysNoKeyTwice`
+- Tests: `TestAWalletWhoseKeysAreLostWithItsLedgerPaysNoKeyTwice`, `TestALedgerAndItsWalletsKeysAreRecoveredByTheGuides`
 
 **How it showed.** The sender's ledger was restored, and its wallet's keys were revoked, as `relay keygen --replace` does after a fire that takes both. No lost payment was put back. Each was an `unpaid` break for the suspense account, and a repeat of its key made a new payment.
 
@@ -12,5 +12,3 @@
 
 **The fix.** Stubs are sealed under the keys of the wallet's rows, which a replacement inherits from the firm's identity. One under a revoked key is reinstated as `unvouched`.
 The ledger keeps that as a `blocked` break, which holds back its key, and charges the customer only when the operator settles it. `settle --all` needs `--revoked` for these.
-
-**What remains.** Such a payment that is still under way has no proof, and so no break. A repeat of its key before it ends is a new payment.

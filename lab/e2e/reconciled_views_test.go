@@ -191,3 +191,44 @@ func TestARestoredLedgerWaitsForAConnectorThatItHadOnlyHeardOf(test *testing.T) 
 	t.await("relay ledger breaks kenya --config kenya.operator/node.toml", "every connector has finished")
 	t.run("RELAY_TOKEN=$(cat japan.wallet/token) relay balance japan:ada --wallet http://127.0.0.1:"+t.port("7242"), "1,001,500")
 }
+
+// A fire takes the replicas' disks, and the wallet's with its key file. The first tries to restore are killed part of the way.
+func TestALedgerAndItsWalletsKeysAreRecoveredByTheGuides(test *testing.T) {
+	slow.Heavy(test)
+	t := reader{newTerminal(test), map[string]int{}}
+	t.follow("notary", "Start")
+	t.follow("ledger", "Start")
+	t.follow("ledger", "Start", "L=japan ASSET=JPY SCALE=0 PORT=7200")
+	t.follow("connector", "Start")
+	t.run("relay admin stop kenya.a/node.toml && cp -R kenya.a/data/replica backup")
+	t.start("relay ledger kenya.a/node.toml", "")
+	t.run("relay admin wait kenya.a/node.toml")
+	at := func(ledger, port, command string) string {
+		return "RELAY_TOKEN=$(cat " + ledger + ".wallet/token) relay " + command + " --wallet http://127.0.0.1:" + t.port(port)
+	}
+	pay := at("kenya", "7142", "pay kenya:ada japan:ada 1,500 --key once --mode atomic --receipt receipt.json")
+	t.run(pay)
+	t.run("relay admin stop kenya.[abc]/node.toml kenya.wallet/node.toml && rm -r kenya.[abc]/data kenya.wallet receipt.json")
+
+	for wait := time.Duration(0); wait < 200*time.Millisecond; wait += 10 * time.Millisecond {
+		restore := t.start("relay ledger restore kenya.a/node.toml backup", "")
+		time.Sleep(wait)
+		restore.stop(syscall.SIGKILL)
+	}
+	t.run("relay ledger restore kenya.a/node.toml backup")
+	t.run("relay keygen wallet kenya/wallet --address 127.0.0.1:" + t.port("7140") + " --trust accra,delhi,lima,oslo --replace >entry.json && relay directory add entry.json")
+	for _, r := range "abc" {
+		t.start("relay ledger kenya."+string(r)+"/node.toml", "")
+	}
+	t.start("relay wallet kenya.wallet/node.toml", "")
+	operator := " --config kenya.operator/node.toml"
+	t.await("relay ledger breaks kenya"+operator, "every connector has finished", "now revoked")
+	t.expect(1, pay, "unavailable")
+	t.run("relay open kenya:suspense --owner kenya/operator" + operator)
+	t.run("relay ledger settle kenya --all"+operator, "Closed 0")
+	t.run("relay ledger settle kenya --all --revoked"+operator, "Closed 1")
+	t.await(pay, "Paid")
+	t.run("relay directory pin trust.toml accra delhi lima oslo && relay verify receipt.json --trust trust.toml")
+	t.run(at("kenya", "7142", "balance kenya:ada"), "998,679.00")
+	t.run(at("japan", "7242", "balance japan:ada"), "1,001,500")
+}

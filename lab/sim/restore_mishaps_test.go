@@ -192,3 +192,49 @@ func TestARefundAfterARestoreIsNotUndoneByALateSignature(t *testing.T) {
 		}
 	})
 }
+
+// As below, but the receiver declines, so the key must be free again.
+func TestAKeyIsFreedWhenItsPaymentEndsUnpaid(t *testing.T) {
+	for _, mode := range bothModes {
+		attack(t, func(d *disaster) {
+			d.speak("A/wallet", "A", &protocol.Transfer{Slot: protocol.SlotOf("1", "all"), Payee: "2", Amount: customerBalance})
+			d.lose("A", 0, 4*time.Second, time.Second)
+			o := d.send(time.Second, mode, workload.Decline, time.Minute)
+			o.wait = 15 * time.Second
+			d.runUntil(d.now.Add(100 * ms))
+			d.issue("A", "1", 200)
+			d.runUntil(d.end)
+			if b := d.awaitBooks(); len(b.breaks["A"]) != 0 || len(b.executed) != 0 || o.answer.State == client.Paid {
+				t.Errorf("%s: it is %s, with the breaks %+v", mode, o.answer.State, b.breaks)
+			}
+		})
+	}
+}
+
+// Its first hop cannot be held again, since the deposit is lost too. The rest of its route stands, and its receiver then accepts.
+func TestAPaymentUnderWayThatWaitsForALostDepositIsNotCalledRefused(t *testing.T) {
+	for _, mode := range bothModes {
+		t.Run(string(mode), func(t *testing.T) {
+			attack(t, func(d *disaster) {
+				d.speak("A/wallet", "A", &protocol.Transfer{Slot: protocol.SlotOf("1", "all"), Payee: "2", Amount: customerBalance})
+				d.lose("A", 0, 4*time.Second, time.Second)
+				o := d.send(time.Second, mode, workload.Accept, time.Minute)
+				o.wait = 15 * time.Second
+				d.runUntil(d.now.Add(100 * ms))
+				d.issue("A", "1", 200)
+				d.runUntil(d.now.Add(12 * time.Second))
+				early := o.answer
+				d.runUntil(d.now.Add(12 * time.Second))
+				if received := d.available("C", "1") - customerBalance; early != nil && received > 0 {
+					t.Errorf("the sender was told %s, and its receiver has since had %d", early.State, received)
+				}
+				d.issue("A", "1", 200)
+				d.order(o)
+				d.awaitBooks()
+				if left := d.available("A", "1"); left != 95 || o.answer.State != client.Paid || len(d.confirmed[o]) != 1 {
+					t.Errorf("after the deposit the sender has %d, and was last told %s", left, o.answer.State)
+				}
+			})
+		})
+	}
+}

@@ -32,6 +32,19 @@ func (b *Book) block(c *Command, m *protocol.Reinstate, cause protocol.Refusal) 
 	return cause
 }
 
+// reserveKey follows a wallet's try to hold a first hop again. The rest of that route stands and may yet pay
+// the receiver, so if the hop cannot be held, it is a break that keeps its key from any other end.
+func (b *Book) reserveKey(c *Command, m *protocol.Reinstate, refusal protocol.Refusal) {
+	listed := b.breaks.Get((&protocol.Break{Escrow: m.On(b.ledger), Payment: m.Terms.ID(), Payee: m.Payee, Amount: m.Amount}).ID())
+	switch {
+	case !b.forCustomers(c.Caller):
+	case listed != nil && listed.Unproven() && refusal == protocol.OK:
+		b.breaks.Remove(listed.ID())
+	case listed == nil && blocks(refusal) && refusal != protocol.KeyReused && !b.window.Finished:
+		b.block(c, m, protocol.Busy)
+	}
+}
+
 // listBreak takes a connector's word that it is out of pocket, as far as that agrees with what is here.
 func (b *Book) listBreak(c *Command, m *protocol.Break) protocol.Refusal {
 	e, account := b.Escrow(m.Escrow, false), b.Holders(m.By)
@@ -49,7 +62,7 @@ func (b *Book) listBreak(c *Command, m *protocol.Break) protocol.Refusal {
 			b.breaks.Remove(m.ID())
 		}
 		return protocol.OK
-	case b.breaks.Get(m.ID()) != nil:
+	case b.breaks.Get(m.ID()) != nil && !b.breaks.Get(m.ID()).Unproven():
 		return protocol.OK
 	case m.Kind == protocol.Unpaid && ours && e.State == protocol.Executed:
 		return protocol.AlreadyExecuted
@@ -78,6 +91,11 @@ func (b *Book) settleBreak(c *Command, m *protocol.Settle) protocol.Refusal {
 		return protocol.NotFound
 	case listed.Closed:
 		return protocol.OK // A retry moves nothing.
+	case listed.Unproven() && m.Dismiss:
+		b.breaks.Remove(m.Break) // It must be listed again if a proof comes.
+		return protocol.OK
+	case listed.Unproven():
+		return listed.Cause
 	}
 	item := *listed
 	item.Closed, item.Waiting = true, nil
@@ -149,6 +167,12 @@ func (b *Book) reviewBreaks() {
 }
 
 func (b *Book) retry(item *reconcile.Item) {
+	if item.Unproven() {
+		if b.holdAgain(item.Owner, item.Waiting) == protocol.OK {
+			b.breaks.Remove(item.ID())
+		}
+		return
+	}
 	if item.Cause == protocol.InsufficientFunds && b.Balance(item.Payer).Available < item.Amount ||
 		item.Cause == protocol.PriceTooLow || item.Cause == protocol.KeyReused || item.Cause == protocol.Revoked {
 		return // Only the operator can mend the last three, and a busy account would have them tried in every entry.

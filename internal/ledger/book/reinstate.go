@@ -78,7 +78,10 @@ func (b *Book) conclude(m *protocol.Conclude) {
 			frozen = append(frozen, e.ID)
 		}
 	}
-	if b.window.Conclude(b.now, m); !b.window.Lapsed {
+	if b.window.Conclude(b.now, m); b.window.Finished {
+		b.breaks.DropUnproven() // Any of those payments that had executed would have its proof by now.
+	}
+	if !b.window.Lapsed {
 		return
 	}
 	for _, id := range frozen {
@@ -96,7 +99,9 @@ func (b *Book) reinstate(c *Command, m *protocol.Reinstate) protocol.Refusal {
 	case m.Charter != nil && b.adopt(m.Charter) != protocol.OK, m.Terms.Mode == protocol.Atomic && b.charters[m.Terms.Committee] == nil:
 		return protocol.NoCharter
 	case m.Proof == nil:
-		return b.holdAgain(c.Caller, m)
+		refusal := b.holdAgain(c.Caller, m)
+		b.reserveKey(c, m, refusal)
+		return refusal
 	}
 	refusal := b.executeAgain(c.Caller, m)
 	if blocks(refusal) {

@@ -27,6 +27,9 @@ func (i *Item) Code(c *wire.Coder) {
 	c.Fields(&i.Break, wire.Optional(&i.Waiting), &i.Owner, &i.Repays)
 }
 
+// Unproven reports whether it is a hop that could not be held again, of a payment that is still under way.
+func (i *Item) Unproven() bool { return i.Waiting != nil && i.Waiting.Proof == nil }
+
 // A List has a ledger's breaks. One that mends itself is removed. One that the operator
 // has closed stays, so that a connector which has lost its memory cannot have it paid again.
 type List struct {
@@ -120,6 +123,15 @@ func (l *List) count(item *Item, n int) {
 // Blocks reports whether a payment under a payer's key is waiting to be put back.
 func (l *List) Blocks(payer string, key protocol.Hash) bool {
 	return len(l.byKey) > 0 && l.byKey[payerKey{payer, key}] > 0
+}
+
+// DropUnproven removes all such breaks.
+func (l *List) DropUnproven() {
+	for id, item := range l.byID {
+		if item.Unproven() {
+			l.Remove(id)
+		}
+	}
 }
 
 // Stir takes note that an account has changed.
