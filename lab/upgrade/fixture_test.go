@@ -11,6 +11,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -19,6 +20,7 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/cli"
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/ledger"
 	"example.com/relay/internal/local/ports"
 	"example.com/relay/internal/node"
 	"example.com/relay/protocol"
@@ -33,6 +35,11 @@ func TestMain(m *testing.M) {
 	if err != nil {
 		slog.SetLogLoggerLevel(slog.LevelError)
 		os.Exit(m.Run())
+	}
+	// A flag chooses a runner that is not among these, and would leave that one replica on the real clock.
+	if i := slices.Index(os.Args, "--old-machines-off"); i >= 0 {
+		os.Args = slices.Delete(os.Args, i, i+1)
+		cli.Runners[config.Replica] = ledger.RunWith(ledger.Options{OldMachinesOff: true})
 	}
 	for role, run := range cli.Runners {
 		cli.Runners[role] = func(ctx context.Context, c *config.Node, w node.World) error {
