@@ -50,8 +50,8 @@ One piece of the old code stays, in 20 lines. A restore may keep a *tail* whose 
 
 Webhooks need no rule at all. Their rows are in the same log as the outcomes, and go back with them.
 
-**What is lost.** The old code also caught a cursor from a history whose clock was far ahead, after a later skip had passed over it (bug 667). Now the ledger lifts its cursors above every head that it is shown.
-A reader misses outcomes only if no member kept such a head, and the reader stays away for the whole of the next era.
+**A cursor of an abandoned era.** At first we left a cursor from a history whose clock was far ahead to the ledger, which lifts its cursors above every head that it is shown. With those heads lost, that brought [bug 667](bugs/667-wrong-cursor-inside-a-skip.md) back.
+Now a cursor that lies too far into the unused ones to be a lost change's goes back over every restore.
 
 ## Tests that went
 
@@ -82,4 +82,3 @@ Most of these pinned the wallet's guesses, on a ledger that went back without a 
 | `TestAnOpenStreamRepeatsNothingAfterSkipsThatLostNothing` | `TestAnOpenStreamGoesOnIntoANewEra` |
 | `TestAStreamThatWaitsOutTheRecoveryKeepsItsCursorBehindTheTail` | `TestAStreamThatWaitsOutARestoreMissesNothing` |
 | `TestALaterSkipDoesNotHideWhereTheWalletSawTheHistoriesPart` | `TestAStreamResumedByALostCursorGoesOnFromWhereTheErasPart` |
-| `TestAStreamResumedByAWrongCursorThatWasSkippedMissesNothing` | `TestAStreamResumedByACursorBeyondTheLedgersMissesNothing` |

@@ -4,7 +4,7 @@
 - Class: B
 - Takes: an operator's act, twice, after a wrong clock and with the wallet's disk lost
 - Found by: the developer of the fix of bug 665
-- Tests: `TestAStreamResumedByACursorBeyondTheLedgersMissesNothing`, `TestEveryReplicaHasTheSameErasAndHead`, `TestAReaderGetsEveryChangeThatItMayLackOnceFromAnyCursor`
+- Tests: `TestAStreamResumedByAWrongCursorThatWasSkippedMissesNothing`, `TestOnlyACursorOfAnAbandonedEraGoesBackOverEveryRestore`, `TestEveryReplicaHasTheSameErasAndHead`, `TestAReaderGetsEveryChangeThatItMayLackOnceFromAnyCursor`
 
 **How it showed.** A client has a cursor from a lost history that had skipped by a wrong clock ([bug 561](561-restore-by-a-wrong-clock.md)). The ledger settles some payments, and then skips to beyond that cursor.
 A stream that was only then resumed told of what followed the skip, and not of those payments. It showed in the test, with a made-up cursor.
@@ -25,3 +25,6 @@ A wrong cursor may also be taken for something else, which is what is left of bu
 Nearer to the skip's end than the ledger has had changes, it is taken for the cursor of a repeated event, and goes back only so far.
 
 **The tests.** The first showed the bug, fails without the fix, and passes with it. The second follows the record through a restart and a copy. The third checks the cursors of repeated events across three skips.
+
+**With eras** the bug came back, and its test had gone with the skips. [Restoring that test](../replaced-tests.md) showed it. `api/eras.go` now takes a cursor beyond the first sixteenth of the unused ones for an abandoned era's.
+The stream goes back to what every restore up to that one has kept, and gives its reader that place. The two things that a wrong cursor may be taken for remain, and each now takes the loss of every member's heads as well.

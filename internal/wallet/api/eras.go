@@ -39,3 +39,24 @@ func resumeAfter(eras protocol.Lineage, told uint64) uint64 {
 	}
 	return told
 }
+
+// nearShare is how much of the unused cursors below an era, from the bottom, the era before may have given to lost changes.
+// Those cursors number about the microseconds of that era's life, so this allows for 62,500 changes a second throughout.
+const nearShare = 16
+
+// abandonedAt is for a cursor that no era of the lineage can have given out. It is from an era that some restore gave up.
+// By a wrong clock that may have been any of the restores so far, so its reader surely has only what all of those kept.
+func abandonedAt(eras protocol.Lineage, told uint64) (kept uint64, abandoned bool) {
+	kept = told
+	for _, e := range eras {
+		if !e.Restored() {
+			continue
+		}
+		kept = min(kept, e.Kept.Cursor)
+		if e.Last < told && told < e.Cursor {
+			inTail := tailShift(&e) > 0 && e.Kept.Cursor+tailShift(&e) < told
+			return kept, !inTail && told-e.Last > (e.Cursor-e.Last)/nearShare
+		}
+	}
+	return kept, false
+}

@@ -34,3 +34,21 @@ func TestAReaderGetsEveryChangeThatItMayLackOnceFromAnyCursor(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyACursorOfAnAbandonedEraGoesBackOverEveryRestore(t *testing.T) {
+	eras := protocol.Lineage{
+		{},
+		{Kept: protocol.Head{Cursor: 3}, Last: 6, Cursor: 1000, Began: 1},
+		{Kept: protocol.Head{Cursor: 1002}, Last: 1004, Cursor: 2000, Began: 2},
+	}
+	for told, want := range map[uint64]bool{
+		0: false, 5: false, 1000: false, 1001: false, 1004: false, 2000: false, 2001: false, // These are the lineage's own,
+		1005: false, 1060: false, // these its lost changes',
+		999: false, 1999: false, // and these its tails'.
+		500: true, 1100: true, 1998: true,
+	} {
+		if kept, abandoned := abandonedAt(eras, told); abandoned != want || abandoned && kept != 3 {
+			t.Errorf("%d is abandoned: %v, at %d", told, abandoned, kept)
+		}
+	}
+}

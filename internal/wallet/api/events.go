@@ -223,6 +223,10 @@ func (t *telling) replay(told uint64, start opening) error {
 	}
 
 	after := resumeAfter(start.eras, told)
+	if kept, abandoned := abandonedAt(start.eras, told); abandoned && kept < after {
+		after = kept
+		t.out.place(kept)
+	}
 	if after > start.furthest {
 		// Only a page of history can have given this cursor out. If none has, it is of another ledger, and nothing says what its reader has had.
 		page, err := read(func() (wallet.Page, error) { return t.page(&reader, "", after-1, false) })

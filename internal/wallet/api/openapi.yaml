@@ -91,6 +91,7 @@ paths:
         Open offers are told at every call. So, on a provider's stream, is the receiver's side of a payment between
         two of its customers that ended at that very cursor. So read on until the cursor rises.
         If a restore of the ledger has lost that cursor, the stream goes back to the last point that is surely shared.
+        If it has lost a whole era with it, as when one backup is restored twice, that point is before the ledger's first restore.
         What it then tells again may carry other cursors than at first. A cursor that the ledger has not reached is taken for 0.
         Offers and pending payments do not wait for a long past to be told, and then carry the cursor that it has reached.
         Once a stream has told how a payment ended, it tells no earlier state of it.

@@ -267,3 +267,30 @@ func TestAStreamResumedByACursorBeyondTheLedgersMissesNothing(t *testing.T) {
 		t.Errorf("the stream had %q", keys)
 	}
 }
+
+// The cursor is from another history, which a wrong clock took an hour beyond this one. A later era then begins above it.
+func TestAStreamResumedByAWrongCursorThatWasSkippedMissesNothing(t *testing.T) {
+	n := pocket.New(t, local.Options{})
+	restore(n, n.Backup("A/0"))
+	refuse(n, "early", 1)
+	_, early := streamed(n, 0, "early0")
+	n.Nodes["A/0"].Flags.ClockIsRight = true
+	for _, node := range n.Nodes {
+		node.Ahead.Store(int64(2 * time.Hour))
+	}
+	restore(n, n.Backup("A/0"))
+	refuse(n, "late", 1)
+	place := early + uint64(time.Hour.Microseconds())
+	if keys, _ := streamed(n, place, "late0"); keys != "early0 late0 " {
+		t.Fatalf("the stream had %q", keys)
+	}
+	for _, next := range []string{"early0 ", "late0 "} { // A reader gets through it an event at a time, too.
+		stream, err := n.Wallet("A").Events(t.Context(), place)
+		n.Check(err)
+		if keys := readTo(n, stream, strings.TrimSpace(next)); keys != next {
+			t.Errorf("the stream from %d had %q, want %q", place, keys, next)
+		}
+		place = stream.Cursor()
+		n.Check(stream.Close())
+	}
+}
