@@ -15,3 +15,5 @@
 **The fix.** A payment of a period that is over is kept, and adds to no total. It costs nothing.
 
 **The tests.** The test fails without the fix, and passes with it. The case that first showed the bug was rerun once on real processes, and came out right.
+
+**With rows** the bug came back, and its test had gone with the store. [Restoring that test](../replaced-tests.md) showed it. A payment that reconciling had put back was charged to the grant's latest period, whenever it was made. `ChargeUnknown` now uses the payment's own.

@@ -94,13 +94,17 @@ func (g *Grant) limits() Limits {
 	return Limits{}
 }
 
-// spentAt also reports whether the grant's interval covers the time.
-func (g *Grant) spentAt(now time.Time) (Spending, bool) {
+// periodAt also reports whether the grant's interval covers the time.
+func (g *Grant) periodAt(now time.Time) (int64, bool) {
 	v, repeats := parseInterval(g.limits().Interval)
 	if !repeats {
-		return g.Spent, true
+		return g.Spent.Period, true
 	}
-	period, covered := v.periodAt(now)
+	return v.periodAt(now)
+}
+
+func (g *Grant) spentAt(now time.Time) (spent Spending, covered bool) {
+	period, covered := g.periodAt(now)
 	return g.Spent.in(period), covered
 }
 
@@ -134,9 +138,9 @@ func ChargeUnknown(t *state.Tx, account string, p Spend, at time.Time) {
 		if err != nil || g.Created.After(at) || !slices.Contains(g.access(records.Payments).Actions, "create") {
 			continue
 		}
-		spent, covered := g.spentAt(at)
+		period, covered := g.periodAt(at)
 		if to := g.limits().Receiver; covered && (to == "" || strings.HasSuffix(to, p.Receiver)) {
-			p.Period = spent.Period
+			p.Period = period
 			g.Spent.Add(p)
 			g.Spent.Settle(p, p.Debit.Value)
 			g.Save(t)

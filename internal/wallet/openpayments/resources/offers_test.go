@@ -355,3 +355,23 @@ func TestAReaderOfPagesDoesNotWaitForAnothersFlood(t *testing.T) {
 		}
 	})
 }
+
+// A connector that was waived may put its payments back long after the grant has been confirmed and used again.
+func TestAPaymentThatIsFoundLateCountsInItsOwnPeriod(t *testing.T) {
+	onBench(t, func(b *bench) {
+		made := time.Now()
+		g := &auth.Grant{Head: records.NewHead(records.Grants, "1", "app", made), State: auth.Issued}
+		hourly := &auth.Limits{Interval: "R/" + made.Add(-time.Minute).UTC().Format(time.RFC3339) + "/PT1H"}
+		g.Access = []auth.Access{{Type: records.Payments, Actions: []string{"create"}, Limits: hourly}}
+		if err := g.Spend(&auth.Spend{Debit: records.Amount{Value: 10}}, made.Add(time.Hour)); err != nil {
+			t.Fatal(err)
+		}
+		b.do(g.Save)
+		b.do(func(t *state.Tx) {
+			b.s.countUnknown(t, &client.Payment{Key: MemoPrefix + "1.lost", Sender: "B:1", State: client.Paid, Cost: 80, Deadline: made.Add(paymentTime)})
+		})
+		if g, err := auth.LoadGrant(b.s.rows.Peek(), g.ID); err != nil || g.Spent.Debit != 10 {
+			t.Errorf("the later period has %+v: %v", g.Spent, err)
+		}
+	})
+}
