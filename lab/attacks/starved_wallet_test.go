@@ -184,7 +184,7 @@ func acceptInALongRound(t *testing.T, mode client.Mode, unaware bool, accept fun
 
 // A wallet that does not know itself starved leaves an acceptance to its core. It must not say "sent" before it is.
 func TestAnAcceptanceIsNotAnsweredBeforeItsRoundHasEnded(t *testing.T) {
-	slow.Timed(t)
+	slow.Heavy(t)
 	var next atomic.Int64
 	_, a, b := startStarved(t, func(core node.Core) node.Core { return &longRound{Core: core, rest: &next, unaware: true} })
 	ctx := t.Context()
@@ -204,7 +204,7 @@ func TestAnAcceptanceIsNotAnsweredBeforeItsRoundHasEnded(t *testing.T) {
 
 // The core has yet to hear that its links to the notaries have ended.
 func TestAnAcceptanceIsNotCalledSentOnLinksThatHaveEnded(t *testing.T) {
-	slow.Timed(t)
+	slow.Heavy(t)
 	var next atomic.Int64
 	ctx := t.Context()
 	notaries, stop := context.WithCancel(ctx)

@@ -1,0 +1,59 @@
+package openpayments_test
+
+import (
+	"testing"
+
+	"example.com/relay/client"
+	"example.com/relay/lab/pocket"
+	"example.com/relay/lab/slow"
+)
+
+func TestAQuoteIsPaidOnceThoughItsGrantWasRevokedBeforeARestore(t *testing.T) {
+	slow.Test(t)
+	c := newApp(t)
+	first, second, quote := c.spender(nil), c.spender(nil), c.quote(c.bill(nil), "debitAmount", usd(55)).want(201)
+	c.spent(second).want(200)
+	old, backup := c.Backup("A/wallet"), c.Backup("A/0")
+	paid := c.outcome(first, c.pay(first, quote)).want(200, "failed=false")
+	c.revoke(first)
+	c.restore("A", backup, nil)
+	c.confirm("A", "grant/"+grantID(second))
+	c.startWith(old)
+	// The restore has lost which grant took the quote, so any that could have is shown its payment, and charged for it once.
+	c.outcome(second, c.pay(second, quote)).want(200, "id="+paid.at("id"), "failed=false")
+	c.spent(second).want(200, "spentDebitAmount.value=55")
+	c.spent(first).want(401)
+	c.wantDebited(55)
+}
+
+func TestALimitOutlivesARestoreAndAnOldDisk(t *testing.T) {
+	slow.Test(t)
+	c := newApp(t)
+	grant := c.spender(object{"debitAmount": usd(100)})
+	old, backup := c.Backup("A/wallet"), c.Backup("A/0")
+	c.outcome(grant, c.pay(grant, c.quoteFor(53))).want(200, "failed=false")
+	c.restore("A", backup, nil)
+	c.confirmAll("A")
+	c.pay(grant, c.quoteFor(53)).want(403, insufficient)
+	c.startWith(old)
+	c.pay(grant, c.quoteFor(53)).want(403, insufficient)
+	c.wantDebited(55)
+}
+
+func TestAKeyFromAfterARestoreOutlivesADiskFromBeforeIt(t *testing.T) {
+	slow.Test(t)
+	s := &story{app: newApp(t)}
+	publish := func() {
+		_, err := s.Wallet("A").PublishKey(t.Context(), "A:1", "again", client.Key{Type: "OKP", Curve: "Ed25519", X: s.public()})
+		s.Check(err)
+	}
+	older, backup := s.Backup("A/wallet"), s.Backup("A/0")
+	publish()
+	s.Check(s.Wallet("A").WithdrawKey(t.Context(), "A:1", "again"))
+	old := s.Backup("A/wallet")
+	s.restore("A", backup, func(w *pocket.Node) { w.Disk = older })
+	publish()
+	if s.startWith(old); !s.serves("again") {
+		t.Error("the key is lost")
+	}
+}
