@@ -4,7 +4,7 @@
 - Class: A
 - Takes: a rare fault
 - Found by: the opening review
-- Tests: `TestABackupOfAnEarlierLifeDoesNotReplaceTheLedger`, `TestADiskOfAnotherHistoryStaysOutEvenIfItIsVouchedFor`, `TestNobodyCopiesFromADiskOfAnotherHistory`, `TestReplicasThatStartAmidCrashesAreOfOneHistory`, `TestDisksOfAnEarlierReleaseTakeFoundersOneAtATime`, `TestAnOperatorGetsALedgerOutOfDoubtByTheGuide`, `TestACanaryThatWasPutBackIsOfTheSameHistory`
+- Tests: `TestABackupOfAnEarlierLifeDoesNotReplaceTheLedger`, `TestADiskOfAnotherHistoryStaysOutEvenIfItIsVouchedFor`, `TestNobodyCopiesFromADiskOfAnotherHistory`, `TestReplicasThatStartAmidCrashesAreOfOneHistory`, `TestAnOperatorGetsALedgerOutOfDoubtByTheGuide`, `TestMarkerFilesBecomeASuperblock`
 
 **How it showed.** After a trial, the operator emptied all three data folders and went live with the same keys. Later one replica was restored from a backup of the trial, and rejoined without a word. When it next led, a deposit was gone and the play money was real. If the trial had reached a higher term, the ledger hung.
 
@@ -22,3 +22,5 @@ Restoring a whole ledger from a backup also forks its history. The guide's steps
 
 **What a tester of the fix found.** A replica that was upgraded, put back and upgraded again kept founders that its peers had never heard of, and was taken for another history.
 A disk now takes founders only in a survey that no replica of the earlier release answers. The last test failed before that, and passes; so does the case on real processes of both releases.
+
+**Since then.** The mechanism of this fix has been replaced, and some of its tests went with it. The list above has [what covers the bug now](../replaced-tests.md).

@@ -4,7 +4,7 @@
 - Class: A
 - Takes: an ordinary fault
 - Found by: the opening review
-- Tests: `TestAConfirmedRefusalOfAutomaticAcceptanceOutlivesTheWalletsDisk`, `TestTheLastOfManyChoicesIsFoundWithAnEmptyDisk`, `TestAChoiceOnTheLedgerOverridesAnOldFile`
+- Tests: `TestAConfirmedRefusalOfAutomaticAcceptanceOutlivesTheWalletsDisk`, `TestTheLastOfManyChoicesIsFoundWithAnEmptyDisk`, `TestAnOldFolderChangesNoChoiceAfterTheUpgrade`
 
 **Seen at ccfae1d** (real nodes in one process): "auto_accept is true, and a payment that the customer never accepted is paid", with an old disk and an empty one; 1 of 1 run, 0.5 s. With its disk kept it passes.
 
@@ -26,3 +26,5 @@ The simulator's wallets still have their choices preset in memory, so it does no
 
 **The tests.** The first test failed without the fix with an old and with an empty disk, and passed 5 runs of 5 with it. So did the other two, which failed 3 of 3 without it.
 `TestAWalletCarriesOnFromACorruptDisk` expected the choice to be lost, and now expects it to be kept. `lab/check` no longer excuses a choice that went with a disk.
+
+**Since then.** The mechanism of this fix has been replaced, and some of its tests went with it. The list above has [what covers the bug now](../replaced-tests.md).

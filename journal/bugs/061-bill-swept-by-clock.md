@@ -4,7 +4,7 @@
 - Class: A
 - Takes: an ordinary fault
 - Found by: the opening review
-- Tests: `TestAnOpenBillOutlastsAClockThatIsAheadForAMoment`, `TestSweepingNeedsBothTheWalletsClockAndTheLedgers`
+- Tests: `TestAnOpenBillOutlastsAClockThatIsAheadForAMoment`
 
 **How it showed.** A wallet's clock was a year ahead for twelve seconds. Every open bill was deleted.
 
@@ -15,3 +15,5 @@
 **What it costs.** One small sync every 10 s, and one more entry in the store, `horizon`. After downtime, sweeping is late by that much until some payment ends.
 
 **The tests.** The first got 404 without the fix, and passes with it. The second, written with the fix, restarts with each clock wrong in turn, and checks that sweeping still happens when they agree.
+
+**Since then.** The mechanism of this fix has been replaced, and some of its tests went with it. The list above has [what covers the bug now](../replaced-tests.md).

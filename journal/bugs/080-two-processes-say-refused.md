@@ -4,7 +4,7 @@
 - Class: B
 - Takes: a rare fault
 - Found by: the opening review
-- Tests: `TestAnOrderThatAnotherLivingProcessLockedIsNotRefused`, `TestAVoidWaitsToLearnWhetherAnotherProcessHasLived`, `TestNoLockLeavesOnReadsThatOutliveTheirLink`
+- Tests: `TestAnOrderThatAnotherLivingProcessLockedIsNotRefused`, `TestNoLockLeavesOnReadsThatOutliveTheirLink`, `TestAPastTermFillsNoSlotAndStillSettles`, `TestAnOrderFromBeforeTheTermIsNotRefused`
 
 **How it showed.** A paused wallet is taken for dead, and a second is started. The first wakes, takes an order, sends its `Lock`s and dies. The second gets the repeat, and answered `refused` where `refunded` is right.
 The sender was not charged, so only the word was wrong.
@@ -24,3 +24,5 @@ The name takes 24 of the 64 bits of the secret in the note's mark, so the note's
 
 **The tests.** Without the fix the simulator's test said "is said to be refused, and its slots are map[voided:1]". It had to be ported: the woken process no longer sends a `Lock` for its first order, so the test now has it
 pay once before. That case passes. The old sequence is kept as a third case, in which no `Lock` may leave and `refused` is true.
+
+**Since then.** The mechanism of this fix has been replaced, and some of its tests went with it. The list above has [what covers the bug now](../replaced-tests.md).

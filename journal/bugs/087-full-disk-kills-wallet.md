@@ -4,7 +4,7 @@
 - Class: D
 - Takes: an ordinary fault
 - Found by: the opening review
-- Tests: `TestAWalletWithAFullDiskGoesOnPaying`, `TestAFullDiskStopsOnlyOpenPayments`
+- Tests: `TestAWalletWithAFullDiskGoesOnPaying`, `TestAFullDiskDoesNotStopOpenPayments`
 
 **How it showed.** Writes to a wallet's files began to fail. Within 10 s of an ordinary payment the process exited, though nobody used Open Payments.
 
@@ -15,3 +15,5 @@
 **What it costs.** Open Payments stays off until a restart, and offers to its bills go unanswered until they expire. The failed store's memory and files stay held until then.
 
 **The tests.** The first, with real processes, failed without the fix and passes with it. The second, written with the fix, also starts on a full disk, and checks that a confirmed bill is there afterwards.
+
+**Since then.** The mechanism of this fix has been replaced, and some of its tests went with it. The list above has [what covers the bug now](../replaced-tests.md).

@@ -4,7 +4,7 @@
 - Class: A
 - Takes: an ordinary fault
 - Found by: a tester of the fix of bug 56
-- Tests: `TestAChoiceFromAnEarlierReleaseOutlivesTheDisk`
+- Tests: `TestEveryChoiceOutlivesAnUpgradeThatIsKilledAgainAndAgain`
 
 **How it showed.** An earlier release's `choices.json` said off. The new wallet read it, later lost its disk, and signed for a payment unasked.
 
@@ -17,3 +17,5 @@
 **What it costs.** A read and a commit for each account in the file, in the background, and the reads again at each start until the file is removed. Not measured. A choice is safe from a lost disk only once it has been copied. One that the ledger refuses is logged, and tried at the next start.
 
 **The tests.** Without the fix the test gave up waiting for the copy. With it, it passed 5 runs of 5, for either default. On real processes the choice outlived the disk, in 1 run of 1.
+
+**Since then.** The mechanism of this fix has been replaced, and its test went with it. The list above has [what covers the bug now](../replaced-tests.md).

@@ -4,7 +4,7 @@
 - Class: E
 - Takes: a hostile customer
 - Found by: a tester of the fix of bug 60
-- Tests: `TestGrantsThatNobodyAllowedCostAListNoReadsOfTheLedger`
+- Tests: `TestNoAnswerChangesWhenADiskIsDeletedOrGoesBack`
 
 **How it showed.** A customer asked for 20,000 grants on another's account. After a restart, that account's list of outgoing payments got 504 for about 12 s, and its list of grants took as long.
 
@@ -15,3 +15,5 @@
 **What it costs.** One more inscription for each grant with consent, and an entry `roll/ACCOUNT` in the store. After a lost disk, an account's first new grant reads through its whole roll (not measured). A list still scans the strangers' grants on the local disk. Grants from an earlier release are on no roll, but an upgrade ends them (bug 294).
 
 **The tests.** Without the fix, 1,000 such grants cost a list 1,000 reads. With it, one. The tests of bugs 59 and 60 still pass. In a rerun with real processes, both lists were answered at the first try, in 0.9 and 1.3 s.
+
+**Since then.** The mechanism of this fix has been replaced, and its test went with it. The list above has [what covers the bug now](../replaced-tests.md).

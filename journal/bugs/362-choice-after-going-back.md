@@ -4,7 +4,7 @@
 - Class: A
 - Takes: an operator's act
 - Found by: a tester of the operator's tools
-- Tests: `TestAnEarlierReleaseIsKeptFromAWalletsFolder`
+- Tests: `TestAFolderIsMarkedOrRefused`
 
 **How it showed.** A wallet was upgraded from ccfae1d, put back, and upgraded again, with its disk kept. The earlier release ignored a choice that was made under the later, and the later ignored one that was made meanwhile. Each signed for a payment unasked, in 2 runs of 2 on real processes.
 
@@ -16,3 +16,5 @@
 `TestOpenPaymentsOpensNothingUnlessConfigured` now allows this file in the folder.
 
 **The tests.** The test failed without the fix, and passes with it. In one rerun of the case, ccfae1d refused to start: "this program is too old for the data".
+
+**Since then.** The mechanism of this fix has been replaced, and its test went with it. The list above has [what covers the bug now](../replaced-tests.md).

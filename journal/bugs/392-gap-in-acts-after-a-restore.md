@@ -4,7 +4,7 @@
 - Class: C
 - Takes: an operator's act
 - Found by: a tester of the clients
-- Tests: `TestARevocationOutlivesARestoreAndThenAnOldDisk`, `TestAGrantIsListedAfterARestoreAndThenAnOldDisk`
+- Tests: `TestARestoreRevivesNothing`
 
 **How it showed.** The sender's ledger was restored, a grant was revoked, and then the wallet's disk went back to an older copy. The revoked token spent money. Grants that could spend were also missing from their holder's list.
 
@@ -18,3 +18,5 @@ It fills each lost act with the grant's present token or its revocation, and enr
 **The tests.** Both failed without the fix, and pass with it. They run whole nodes in one process.
 
 **What is left.** See [bug 511](511-limit-after-restore-and-old-disk.md).
+
+**Since then.** The mechanism of this fix has been replaced, and its tests went with it. The list above has [what covers the bug now](../replaced-tests.md).

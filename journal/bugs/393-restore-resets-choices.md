@@ -4,7 +4,7 @@
 - Class: B
 - Takes: an operator's act
 - Found by: a tester of the clients
-- Tests: `TestAChoiceOutlivesARestoreOfTheLedger`
+- Tests: `TestNoWithdrawnChoiceComesBackToLifeInANewEra`, `TestInANewEraTheProviderConfirmsForLaterOffersAlone`
 
 **How it showed.** A customer turned `auto-accept` off after the backup was made. After the restore it was on again, and nothing said so.
 
@@ -17,3 +17,5 @@ An old copy of the file is earlier than the ledger, and so changes nothing.
 A choice is still lost if the ledger and the wallet's note of it are lost together: see [bug 398](398-restore-with-no-witness.md).
 
 **The tests.** The test failed without the fix, and passes with it. On real processes the choice was undone before the fix and kept after it, in one run each.
+
+**Since then.** The mechanism of this fix has been replaced, and its test went with it. The list above has [what covers the bug now](../replaced-tests.md).

@@ -4,7 +4,7 @@
 - Class: A
 - Takes: a rare fault
 - Found by: a tester of the ledger
-- Tests: `TestAnUpgradedLedgerSalvagesWithoutASecondRestart`, `TestAnUpgradedLedgerKnowsAMajorityOfNewDisksWithoutASecondRestart`
+- Tests: `TestMarkerFilesBecomeASuperblock`, `TestAnUpgradeKeepsEverything`
 
 **How it showed.** It was found by reading, and then shown in simulation. Replicas are upgraded in turn from a release without founders. If one of the first two then set a log aside, the ledger stopped as in [bug 434](434-damaged-founders.md).
 If it was the only one to keep its disk, two new disks joined it without the operator's word that the old machines were off, which [bug 286](286-two-frozen.md) needs.
@@ -18,3 +18,5 @@ Until the last replica has been upgraded, the ledger still lacks both protection
 
 **The tests.** Without the fix the first says "waited 30s for every replica to serve", and the second that L/1 "should wait because a majority of the replicas have new disks".
 On real processes, all three replicas had the same `founders` two seconds after an upgrade in turn (one run).
+
+**Since then.** The mechanism of this fix has been replaced, and its tests went with it. The list above has [what covers the bug now](../replaced-tests.md).

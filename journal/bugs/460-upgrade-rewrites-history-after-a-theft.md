@@ -4,7 +4,7 @@
 - Class: B
 - Takes: an operator's act
 - Found by: a tester of the clients
-- Tests: `TestWhatAnEarlierReleaseListedStandsDespiteATheft`, `TestAWalletRemembersWhereItFirstFollowedItsLedger`
+- Tests: `TestTheUnrecordedHistoryIsFixedOnceAtTheUpgrade`, `TestOnlyWhatWasListedBeforeRecordsStandsDespiteATheft`
 
 **How it showed.** Under the last release a wallet reported its key as stolen since a day ago. After the upgrade, that day's incoming payments had other IDs, the connector as their sender, and no memo.
 Those from a named account of the same wallet were gone, and so were the refunded ones. If it was the sender's wallet that had reported the theft, only the refunded ones were gone. It showed in 2 runs of 2 for each wallet, on real processes.
@@ -23,3 +23,5 @@ A wallet that is rolled back and upgraded again judges the payments in between b
 **What is left.** See [bug 515](515-never-paid-wallet-believes-forgery.md).
 
 **What is left.** See [bug 516](516-rollback-and-theft-rewrite-history.md).
+
+**Since then.** The mechanism of this fix has been replaced, and its tests went with it. The list above has [what covers the bug now](../replaced-tests.md).

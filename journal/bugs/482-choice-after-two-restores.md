@@ -4,7 +4,7 @@
 - Class: B
 - Takes: an operator's act
 - Found by: a tester of the fixes
-- Tests: `TestAChoiceOutlivesRestoresOfAnOlderBackupAndThenANewer`
+- Tests: `TestNoWithdrawnChoiceComesBackToLifeInANewEra`, `TestInANewEraTheProviderConfirmsForLaterOffersAlone`
 
 **How it showed.** A customer's third choice turned automatic acceptance off. After a restore the wallet saved it again as the first. A newer backup was then restored, whose second choice was to accept, and that one stood.
 
@@ -17,3 +17,5 @@
 **The tests.** The test failed without the fix, and passes with it. So did the case on real processes.
 
 **What is left.** See [bug 517](517-old-note-after-time-put-back.md).
+
+**Since then.** The mechanism of this fix has been replaced, and its test went with it. The list above has [what covers the bug now](../replaced-tests.md).

@@ -4,7 +4,7 @@
 - Class: D
 - Takes: an operator's act
 - Found by: a tester of the ledger
-- Tests: `TestAnUpgradeThatWasUndoneCanBeMadeAgainWithANewDisk`
+- Tests: `TestAFolderIsMarkedOrRefused`
 
 **How it showed.** Three replicas were upgraded, and put back to a release without incarnations. One got an empty disk, and was upgraded first. Each of the others then stayed out after its upgrade, saying that the first had been superseded. Nothing was lost. It showed in 2 runs of 2 on real processes.
 
@@ -15,3 +15,5 @@
 **What it costs.** One more sync and round trip at a start beside a replica of that release. No format changes.
 
 **The tests.** The test fails without the fix, and passes with it. One rerun on real processes passed.
+
+**Since then.** The mechanism of this fix has been replaced, and its test went with it. The list above has [what covers the bug now](../replaced-tests.md).

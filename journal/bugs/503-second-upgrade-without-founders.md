@@ -4,7 +4,7 @@
 - Class: A
 - Takes: an operator's act
 - Found by: a tester of the ledger
-- Tests: `TestANewDiskTakesFoundersInASecondUpgrade`
+- Tests: `TestAFolderIsMarkedOrRefused`
 
 **How it showed.** In the runs of [bug 502](502-second-upgrade-stops.md), the replica with the new disk never took founders. That left it open to the faults of [bug 435](435-upgraded-without-founders.md).
 
@@ -15,3 +15,5 @@
 **What it costs.** Nothing.
 
 **The tests.** The test fails without the fix, and passes with it. One rerun on real processes passed.
+
+**Since then.** The mechanism of this fix has been replaced, and its test went with it. The list above has [what covers the bug now](../replaced-tests.md).

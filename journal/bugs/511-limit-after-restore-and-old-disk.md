@@ -4,7 +4,7 @@
 - Class: B
 - Takes: an operator's act
 - Found by: a tester of the fixes
-- Tests: `TestALimitOutlivesARestoreAndAnOldDisk`, `TestEveryDiskCountsEachPaymentOnceAfterARestore`, `TestAPaymentCountsThoughTheBackupHasOnlyItsAct`, `TestATokenStaysEndedWhicheverOfTwoDisksEndedIt`, `TestAGrantIsListedThoughTheDiskKnowsItsPlaceAsAnothers`
+- Tests: `TestALimitOutlivesARestoreAndAnOldDisk`, `TestGrantsAndBillsCountWhatReconcilingPutsBack`, `TestARestoreRevivesNothing`
 
 **How it showed.** A grant that is limited to 100 is allowed two payments of 55, in either of two ways.
 
@@ -30,3 +30,5 @@ A payment that a restore gave back to the account still counts against its grant
 A payment that neither the ledger nor the disk has is [bug 642](642-ledger-and-disk-back-together.md), which is open.
 
 **The tests.** Each failed without the fix, and passes with it. They run whole nodes in one process. The case that first showed the bug was rerun once on real processes, and the second payment was refused. One more run upgraded from 7ff0a5e at a restore, went back, and upgraded again, and this release had the right total each time.
+
+**Since then.** The mechanism of this fix has been replaced, and some of its tests went with it. The list above has [what covers the bug now](../replaced-tests.md).

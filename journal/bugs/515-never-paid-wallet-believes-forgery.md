@@ -4,7 +4,7 @@
 - Class: B
 - Takes: a hostile member and a lost disk
 - Found by: a review of the known gaps
-- Tests: `TestAWalletThatWasNeverPaidBelievesNoForgeryAfterLosingItsDisk`, `TestAWalletWithNamedAccountsMarksItsLedgerOnceItKnowsOne`
+- Tests: `TestAWalletThatBeganOnAnEmptyLedgerBelievesNoForgeryAfterLosingItsDisk`
 
 **How it showed.** The wallet has run under this release, and has written no record. While it is down, a thief of its key settles an escrow with a forged letter. It starts with no disk, and lists that as a payment from the sender that the thief named.
 
@@ -21,3 +21,5 @@ A ledger whose wallet has run is no longer empty, so the benchmark allows that o
 **Later.** [Bug 641](641-named-accounts-leave-no-mark.md) has two more cases. A wallet that can write nothing is [bug 646](646-no-mark-and-a-lost-disk.md), which is open.
 
 **The tests.** The first failed without the fix, and passes with it. The second was written with the fix.
+
+**Since then.** The mechanism of this fix has been replaced, and its tests went with it. The list above has [what covers the bug now](../replaced-tests.md).

@@ -4,7 +4,7 @@
 - Class: B
 - Takes: an operator's act
 - Found by: a review of the known gaps
-- Tests: `TestWhatWasListedDuringARollbackStandsDespiteATheft`, `TestTheOperatorsWordOfARollbackIsNotedOnce`
+- Tests: `TestTheUnrecordedHistoryIsFixedOnceAtTheUpgrade`, `TestOnlyWhatWasListedBeforeRecordsStandsDespiteATheft`
 
 **How it showed.** A wallet is upgraded, rolled back, paid, and reports its key as stolen since before that payment. After the second upgrade the payment is no longer listed as one. The test stands in for the earlier release by a settled escrow that has no record.
 
@@ -20,3 +20,5 @@ It notes those cursors in `seen.json` and removes the file, so that the word cov
 **Later.** The wallet now notices a rollback in its own folder ([bug 643](643-rollback-goes-unnoticed.md)). One that it neither notices nor is told of is [bug 647](647-untold-rollback-in-another-folder.md), which is open.
 
 **The tests.** The first now supplies the operator's word, fails if the wallet ignores it, and checks that forgeries before and after are not believed. The second was written with the fix.
+
+**Since then.** The mechanism of this fix has been replaced, and its tests went with it. The list above has [what covers the bug now](../replaced-tests.md).

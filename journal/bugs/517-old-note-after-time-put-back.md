@@ -4,7 +4,7 @@
 - Class: B
 - Takes: an operator's act
 - Found by: a review of the known gaps
-- Tests: `TestAnOldNoteDoesNotOverruleAChoiceMadeAfterTheTimeWasPutBack`, `TestANoteOverrulesOnlyTheChoicesThatCameBeforeIt`, `TestAnEarlierReleasesNoteStillMendsARestore`
+- Tests: `TestNoWithdrawnChoiceComesBackToLifeInANewEra`, `TestInANewEraTheProviderConfirmsForLaterOffersAlone`
 
 **How it showed.** A customer's third choice turns automatic acceptance on, while the ledger's time is an hour ahead. A restore loses the choices, and the time is put back. The customer turns it off. The wallet starts with its old `chosen.json`, and turns it on again.
 
@@ -23,3 +23,5 @@ As first written, these caused bugs [552](552-restore-loses-choice-to-accept.md)
 **What it costs.** `chosen.json` has new fields, which an earlier release skips. The ledger's formats are the same. After a restore there is one commit for each choice that was lost.
 
 **The tests.** The first failed without the fix, and passes with it. The others were written with the fix. The case was not run on real processes, where putting the time back stops payments for two hours.
+
+**Since then.** The mechanism of this fix has been replaced, and its tests went with it. The list above has [what covers the bug now](../replaced-tests.md).

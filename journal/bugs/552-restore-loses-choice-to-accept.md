@@ -4,7 +4,7 @@
 - Class: B
 - Takes: an operator's act
 - Found by: a tester of the fixes
-- Tests: `TestAPlainRestoreLosesNoChoiceToAccept`
+- Tests: `TestNoWithdrawnChoiceComesBackToLifeInANewEra`, `TestInANewEraTheProviderConfirmsForLaterOffersAlone`
 
 **How it showed.** A customer chooses to be asked, and the ledger is backed up. It then chooses to accept 33 times, or once before an upgrade and once after. The ledger is restored, with the wallet's disk as it is. The customer is asked, and a payment is refunded. The last release kept the choice.
 
@@ -17,3 +17,5 @@
 **What it costs.** A field in `chosen.json`. An old note is then believed against such a choice, which widens [bug 554](554-note-and-choice-never-seen-together.md).
 
 **The tests.** Each of the test's four cases fails without the fix, and passes with it. Both first cases were rerun once on real processes, and the choice was kept.
+
+**Since then.** The mechanism of this fix has been replaced, and its test went with it. The list above has [what covers the bug now](../replaced-tests.md).

@@ -4,7 +4,7 @@
 - Class: E
 - Takes: a hostile customer and an operator's act
 - Found by: a tester of the fixes
-- Tests: `TestNothingWaitsForTheSlotsOfManyLostChoices`
+- Tests: `TestNoWithdrawnChoiceComesBackToLifeInANewEra`, `TestInANewEraTheProviderConfirmsForLaterOffersAlone`
 
 **How it showed.** A customer has an open offer in the backup, and makes 5,000 choices afterwards. After the restore the wallet is not ready, for anybody, for 20 s. The last release took 0.1 s.
 
@@ -17,3 +17,5 @@
 **What it costs.** Until the slots are filled, only the note's list and its time protect a new choice from an old copy of the note: see [bug 554](554-note-and-choice-never-seen-together.md).
 
 **The tests.** The test fails without the fix, and passes with it. On real processes the wallet was ready after 0.2 s, in one run.
+
+**Since then.** The mechanism of this fix has been replaced, and its test went with it. The list above has [what covers the bug now](../replaced-tests.md).

@@ -4,7 +4,7 @@
 - Class: B
 - Takes: an operator's act
 - Found by: a tester of the fixes
-- Tests: `TestARotatedTokenStaysDeadAfterTwoRestores`
+- Tests: `TestARestoreRevivesNothing`
 
 **How it showed.** One disk has token 1 and many payments. After a restore with an older disk, the client rotates to token 2. A second restore writes only token 2 again. The first disk then writes token 1 over it, and token 2 is dead.
 
@@ -18,3 +18,5 @@ A grant that an earlier release has given a token has no numbers. The later time
 **What it costs.** A JSON field in acts and stored grants, which an earlier release skips.
 
 **The tests.** The test fails without the fix, and passes with it. The case that first showed the bug was rerun once on real processes, and came out right.
+
+**Since then.** The mechanism of this fix has been replaced, and its test went with it. The list above has [what covers the bug now](../replaced-tests.md).

@@ -4,7 +4,7 @@
 - Class: B
 - Takes: plain use
 - Found by: a tester of the fixes
-- Tests: `TestAnUpgradeDoesNotCountASharedPaymentAgain`
+- Tests: `TestWhatOnlyTheLedgerKnowsOfOpenPaymentsStands`, `TestAnUpgradeKeepsEverything`
 
 **How it showed.** Under the last release two grants race for one quote of 40, and both show 40. After the upgrade the loser shows 80.
 
@@ -17,3 +17,5 @@
 **What it costs.** Nothing.
 
 **The tests.** The test fails if the note is not written, and passes with it. The case that first showed the bug was rerun once on real processes, and came out right.
+
+**Since then.** The mechanism of this fix has been replaced, and its test went with it. The list above has [what covers the bug now](../replaced-tests.md).

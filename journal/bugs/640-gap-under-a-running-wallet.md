@@ -4,7 +4,7 @@
 - Class: B
 - Takes: an operator's act
 - Found by: a tester of the fixes
-- Tests: `TestALedgerThatGoesBackUnderItsWalletLeavesNoGapInActs`, `TestALedgerThatGoesBackUnderItsWalletLeavesNoGapInTheRoll`
+- Tests: `TestARestoreRevivesNothing`
 
 **How it showed.** A tester saw it by reading, and the tests confirm it. The ledger goes back, as with a snapshot of its machine, and the wallet is not restarted. A grant is then revoked. After an old disk, its token works. In the same way a new grant is hidden from its holder.
 
@@ -17,3 +17,5 @@
 **What it costs.** One more read of the ledger for each payment, change of token and new grant. A grant that does nothing is still mended only at the next start: see [bug 642](642-ledger-and-disk-back-together.md).
 
 **The tests.** Both fail without the fix, and pass with it.
+
+**Since then.** The mechanism of this fix has been replaced, and its tests went with it. The list above has [what covers the bug now](../replaced-tests.md).

@@ -4,7 +4,7 @@
 - Class: B
 - Takes: a hostile member and a lost disk
 - Found by: a tester of the fixes
-- Tests: `TestAWalletMarksItsLedgerThoughNobodyUsesItsNamedAccounts`, `TestAWalletMarksItsLedgerOnceThatHasSpace`
+- Tests: `TestAWalletThatBeganOnAnEmptyLedgerBelievesNoForgeryAfterLosingItsDisk`
 
 **How it showed.** As [bug 515](515-never-paid-wallet-believes-forgery.md). The wallet has only named accounts, one of which is funded, and nobody has read a balance or ordered. It leaves no mark. By reading, it also gave up on its mark after one `disk_full`.
 
@@ -17,3 +17,5 @@
 **What it costs.** With no numbered accounts, a page of history and some balances at each start. One refused command a second while the ledger is full.
 
 **The tests.** Each fails without its part of the fix, and passes with it. The first case was rerun once on real processes, with an earlier release's payment in place of a forgery, and came out right.
+
+**Since then.** The mechanism of this fix has been replaced, and its tests went with it. The list above has [what covers the bug now](../replaced-tests.md).

@@ -4,7 +4,7 @@
 - Class: B
 - Takes: a hostile member and an operator's act
 - Found by: a tester of the fixes
-- Tests: `TestTheWordOfARollbackDoesNotCoverAllOfHistory`
+- Tests: `TestTheUnrecordedHistoryIsFixedOnceAtTheUpgrade`, `TestOnlyWhatWasListedBeforeRecordsStandsDespiteATheft`
 
 **How it showed.** A tester saw it by reading, and the test confirms it. With no note of the last cursor that it saw, the wallet took the rollback to have begun at cursor 0.
 
@@ -17,3 +17,5 @@
 **What it costs.** The payments of such a rollback are not protected: see [bug 647](647-untold-rollback-in-another-folder.md).
 
 **The tests.** The test fails without the fix, and passes with it.
+
+**Since then.** The mechanism of this fix has been replaced, and its test went with it. The list above has [what covers the bug now](../replaced-tests.md).

@@ -4,7 +4,7 @@
 - Class: B
 - Takes: an operator's act, after a cut and the loss of a majority of disks
 - Found by: a tester of the fix of bug 530
-- Tests: `TestAStreamGetsThroughATailAnEventAtATime`, `TestAReaderGetsEveryChangeThatItMayLackOnceFromAnyCursor`, `TestARunningWalletPostsATail`, `TestABillCountsAPaymentFromTheTailOfASurvivorsLog`
+- Tests: `TestAStreamGetsThroughATailAnEventAtATime`, `TestAReaderGetsEveryChangeThatItMayLackOnceFromAnyCursor`, `TestARunningWalletPostsATail`, `TestABillIsCountedAfterTheLedgerIsRestored`
 
 **How it first showed.** A leader was cut off with an uncommitted issue in its log, and died. The other two went on to cursor 63, lost their disks, and were replaced by the guide. The issue then committed, at cursor 5.
 It was in the history, but a stream that was resumed after 63 never told of it, whether or not the wallet kept its disk. It showed in 7 runs of 7 on real processes.
@@ -51,3 +51,5 @@ On real processes, a leader of three logged an issue while its followers were pa
 After 20,000 payments and a true vouch, 101 open streams repeated nothing and none was cut off, both when idle and under load. A new outcome was told within 0.1 s.
 
 With no skip there is no sign at all: see [bug 664](664-no-skip-beside-an-earlier-release.md). By reading, a leader of a release from before [bug 841](841-skip-waits-for-a-command.md) may let the stream go live ahead of the skip, and a stream can then still miss its tail.
+
+**Since then.** The mechanism of this fix has been replaced, and some of its tests went with it. The list above has [what covers the bug now](../replaced-tests.md).

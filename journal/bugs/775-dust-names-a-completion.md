@@ -4,7 +4,7 @@
 - Class: D
 - Takes: a hostile stranger
 - Found by: a tester of the fixes
-- Tests: `TestACompletionIsNotTakenForABillsTerms`, `TestOneOffersErrorDoesNotHoldUpTheNext`
+- Tests: `TestACompletionIsNotTakenForABillsTerms`, `TestAnAnswerThatFailsIsGivenAgain`
 
 **How it showed.** Somebody made a bill and completed it. Forty accounts then offered 1 JPY each with the memo `open-payments/ID completed`. All 42 honest payments to another account's bills were refunded at their deadlines. This came with the fix of [bug 773](773-bills-lost-with-the-disk.md), and is in no release.
 
@@ -19,3 +19,5 @@
 **The tests.** Each fails without its half of the fix, and passes with it.
 
 On real processes the same attack now leaves all 42 honest payments paid, the slowest in 0.24 s.
+
+**Since then.** The mechanism of this fix has been replaced, and some of its tests went with it. The list above has [what covers the bug now](../replaced-tests.md).

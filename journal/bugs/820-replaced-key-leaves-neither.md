@@ -4,7 +4,7 @@
 - Class: A
 - Takes: an ordinary fault
 - Found by: a reader of the code
-- Tests: `TestAReplacementThatFailedButLandedLeavesAKey`, `TestAWithdrawalComesAfterAReplacementThatLandsLate`
+- Tests: `TestAFailedTurnChangesNothing`, `TestNoAnswerChangesWhenADiskIsDeletedOrGoesBack`
 
 **How it showed.** A key was replaced. The change's mark reached the ledger, but its answer was lost, so the call failed and the disk kept the old key. After a restart the account had neither key.
 
@@ -16,3 +16,5 @@
 Since slots now differ, a change that finds another in its slot goes on to the next. Otherwise a withdrawal could be confirmed by a replacement that landed late.
 
 **The tests.** The first fails without the fix. The second guards the fix itself. Both use a stand-in for the ledger: the lost answer was not tried on real processes.
+
+**Since then.** The mechanism of this fix has been replaced, and its tests went with it. The list above has [what covers the bug now](../replaced-tests.md).

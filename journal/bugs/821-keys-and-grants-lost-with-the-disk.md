@@ -4,7 +4,7 @@
 - Class: A
 - Takes: an ordinary fault
 - Found by: a tester of the promises
-- Tests: `TestAKeyOutlivesTheWalletsDisk`, `TestAGrantWithConsentOutlivesTheWalletsDisk`, `TestAHolderListsAndRevokesAGrantThatTheDiskLost`, `TestABillsMetadataOutlivesTheWalletsDisk`, `TestAPaymentsMetadataOutlivesTheWalletsDisk`, `TestAnEarlierReleasesKeysAndGrantsOutliveTheDisk`, `TestTheLedgerBringsBackNoGrantThatAnEarlierTokenAllowed`
+- Tests: `TestAKeyOutlivesTheWalletsDisk`, `TestAGrantWithConsentOutlivesTheWalletsDisk`, `TestAHolderListsAndRevokesAGrantThatTheDiskLost`, `TestABillsMetadataOutlivesTheWalletsDisk`, `TestAPaymentsMetadataOutlivesTheWalletsDisk`, `TestTheLedgerBringsBackNoGrantThatAnEarlierTokenAllowed`, `TestWhatOnlyTheLedgerKnowsOfOpenPaymentsStands`
 
 **How it showed.** After an old or empty disk, newer keys and grants got 401, those grants' payments could not be read, and bills and payments came back without their metadata. This was part of [bug 774](774-open-payments-state-lost-with-the-disk.md).
 
@@ -29,3 +29,5 @@ The fix also brought bugs [823](823-long-series-locks-out.md), [824](824-withdra
 If the provider goes back to an earlier token, a disk that never saw the change takes back what that token allowed.
 
 **The tests.** The last guards the fix itself, and the one before calls code that the fix added. The others fail without the fix. On real processes, keys, grants, their spending and metadata came back after an old disk and an empty one, also after upgrades from the last two releases.
+
+**Since then.** The mechanism of this fix has been replaced, and some of its tests went with it. The list above has [what covers the bug now](../replaced-tests.md).

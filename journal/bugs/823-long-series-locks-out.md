@@ -4,7 +4,7 @@
 - Class: D
 - Takes: plain use
 - Found by: a tester of the fixes
-- Tests: `TestATokenEndsInTimeAfterThousandsOfOthers`, `TestAKeyIsServedInTimeAfterThousandsOfOthers`
+- Tests: `TestNoAnswerChangesWhenADiskIsDeletedOrGoesBack`
 
 **How it showed.** With 50 ms each way to the ledger, every rotation and revocation of a token without consent got 504 after the 45th, for good.
 With 100 ms, an account that had had six key IDs got 504 after a restart, for its keys and for every request that they signed.
@@ -21,3 +21,5 @@ If the disk has no good hint, the search keeps its place in memory, and the next
 After a lost disk or a restore there is still one search, of up to about 65 reads. Open Payments' first answer waits for that of the serial numbers, and the first requests for an account with many past key IDs can get 504 on a distant ledger.
 
 **The tests.** Each gives a request nine calls to the ledger, after 5,000 slots. Both fail without the fix. On real processes at 100 ms, rotations now take 1.2 s however many came before, and an account with 200 past key IDs has its keys served in 2.2 s after a restart.
+
+**Since then.** The mechanism of this fix has been replaced, and its tests went with it. The list above has [what covers the bug now](../replaced-tests.md).

@@ -4,7 +4,7 @@
 - Class: B
 - Takes: an operator's act
 - Found by: a tester of the fixes
-- Tests: `TestAWithdrawalOutlivesALostDiskAndThenARestore`
+- Tests: `TestARestoreRevivesNothing`
 
 **How it showed.** The ledger was backed up, a key was withdrawn and another published. The wallet lost its disk, and served the right keys. Then the ledger was restored, with the wallet's folder kept, and the withdrawn key was served again.
 The fix of [bug 821](821-keys-and-grants-lost-with-the-disk.md) brought this.
@@ -20,3 +20,5 @@ The fix of [bug 821](821-keys-and-grants-lost-with-the-disk.md) brought this.
 **What it does not cover.** IDs that have dropped off the list, and accounts that nobody uses between the two faults, were [bug 825](825-lost-disk-then-a-restore.md).
 
 **The test** fails without the fix.
+
+**Since then.** The mechanism of this fix has been replaced, and its test went with it. The list above has [what covers the bug now](../replaced-tests.md).

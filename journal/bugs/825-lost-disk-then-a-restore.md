@@ -4,7 +4,7 @@
 - Class: B
 - Takes: an operator's act, after the wallet's disk was lost
 - Found by: a tester of the fixes
-- Tests: `TestAnIdleAccountsRevocationOutlivesALostDiskAndThenARestore`
+- Tests: `TestARestoreRevivesNothing`
 
 **How it showed.** The ledger is backed up, and a grant is revoked or a key withdrawn. The wallet loses its disk and serves on, but nobody uses that account's grants or keys. Then the ledger is restored, with the wallet's folder kept. The grant pays again, and the key is served.
 In an account that was used, the same goes for a key whose ID had dropped off its list of 31 ([bug 824](824-withdrawn-key-left-off-the-list.md)).
@@ -27,3 +27,5 @@ In any of these cases the provider can change its token, which ends every key an
 
 **The test** fails without the fix. It now lets the wallet serve for two seconds between the faults, and covers an ID that has dropped off its list.
 The case with no time between them is a test of bug 642. On real processes, with three seconds between the faults, all 300 accounts' withdrawn keys came back without the fix, and none with it.
+
+**Since then.** The mechanism of this fix has been replaced, and its test went with it. The list above has [what covers the bug now](../replaced-tests.md).

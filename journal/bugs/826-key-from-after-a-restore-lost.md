@@ -4,7 +4,7 @@
 - Class: A
 - Takes: an operator's act, and the wallet's disk going back twice
 - Found by: a tester of the fixes
-- Tests: `TestAKeyFromAfterARestoreOutlivesADiskFromBeforeIt`, `TestTheLatestChangeOfAKeyStandsWhateverIsPutBack`, `TestAnEarlierReleasesWithdrawalOutranksAKeyWithALaterTime`, `TestAWithdrawalThatFollowsAKeyOnTheLedgerOutranksIt`
+- Tests: `TestAKeyFromAfterARestoreOutlivesADiskFromBeforeIt`, `TestNoAnswerChangesWhenADiskIsDeletedOrGoesBack`
 
 **How it showed.** A key ID is published and withdrawn. The ledger is restored to before that, and the wallet runs with a disk that does not know of those changes either. The holder publishes a key under the same ID, which is confirmed.
 Then a disk from before the restore is put back. The key is no longer served, and must be published again.
@@ -28,3 +28,5 @@ With such a clock that can now happen even where the numbers were right by chanc
 **The tests.** The first two fail without the fix, and the others guard the fix itself. The second puts disks and ledgers back at random, half the time under a random clock.
 On real processes the key was lost without the fix and kept with it. Keys were also right after an upgrade from the release before, a return to it, a restore and a second upgrade.
 With 100 ms each way to the ledger, a withdrawal took 1.2 s, against 2.1 to 2.9 s in the release before.
+
+**Since then.** The mechanism of this fix has been replaced, and some of its tests went with it. The list above has [what covers the bug now](../replaced-tests.md).

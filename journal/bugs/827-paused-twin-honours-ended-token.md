@@ -4,7 +4,7 @@
 - Class: B
 - Takes: an operator's act
 - Found by: a tester of the fixes
-- Tests: `TestAPausedWalletRefusesATokenWithoutConsentThatItsTwinRevoked`, `TestAWokenWalletsOwnSerialNumbersDoNotHideItsTwins`, `TestAWalletsOwnLateSerialNumberEndsNoToken`
+- Tests: `TestAPausedWalletHonoursNothingThatItsTwinEnded`
 
 **How it showed.** A wallet is paused, and a copy of it is started. The copy confirms the revocation of a token without consent. The first wakes, and that token works there, given its client's key.
 It cannot spend: a token with consent gets 401.
@@ -26,3 +26,5 @@ A key that the copy withdrew is [bug 828](828-paused-twin-honours-withdrawn-key.
 
 **The tests.** The first fails without the fix. The others call code that the fix added.
 On real processes the woken wallet answered 200 without the fix and 401 with it. A good token was never refused in 2,296 answers, while six clients rotated theirs and the wallet or the ledger was killed twelve times.
+
+**Since then.** The mechanism of this fix has been replaced, and its tests went with it. The list above has [what covers the bug now](../replaced-tests.md).

@@ -4,7 +4,7 @@
 - Class: D
 - Takes: an ordinary fault
 - Found by: a tester of the clients
-- Tests: `TestOffersToOlderBillsDoNotWaitForEachOthersReads`, `TestThePassOverOneAccountsGrantsDelaysNoOtherBill`, `TestThoseWhoWaitForACountShareTheNext`, `TestOffersThatAreAnsweredTogetherDoNotOverpayABill`
+- Tests: `TestOffersThatAreAnsweredTogetherDoNotOverpayABill`, `TestDustDelaysNoOtherBill`
 
 **How it showed.** A wallet and its ledger's replicas were 30 ms apart. It made 600 bills and restarted, and they were then paid at 30 a second. Over 300 were refunded at their deadlines, in 3 runs of 3. No money was lost.
 This came with the fix of [bug 771](771-completed-bill-opens-again.md). That of [bug 821](821-keys-and-grants-lost-with-the-disk.md) also made every bill's offers wait while one account's grants were read back.
@@ -23,3 +23,5 @@ An account's first offer after a start also needs the history counted. Those who
 No offer is answered until the ledger's history has been counted to its end, which is [bug 874](874-busy-ledger-stops-all-bills.md).
 
 **The tests.** The first three fail without the fix and pass with it. The last guards the fix itself. On real processes the same case now pays all 600 bills, the slowest in under a second.
+
+**Since then.** The mechanism of this fix has been replaced, and some of its tests went with it. The list above has [what covers the bug now](../replaced-tests.md).

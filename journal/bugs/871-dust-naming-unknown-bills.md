@@ -4,7 +4,7 @@
 - Class: D
 - Takes: a hostile stranger
 - Found by: a tester of the clients
-- Tests: `TestDustThatNamesUnknownBillsDelaysNoOtherBill`
+- Tests: `TestDustDelaysNoOtherBill`
 
 **How it showed.** A wallet and its ledger's replicas were 30 ms apart. One customer sent 40 orders of 1 JPY a second, whose memo named a bill that did not exist. Honest payments to other accounts' bills took up to 28 s, against 0.5 s without the dust.
 This came with the fix of [bug 773](773-bills-lost-with-the-disk.md).
@@ -30,3 +30,5 @@ This came with the fix of [bug 773](773-bills-lost-with-the-disk.md).
 In the last row, the first two runs paid one bill after another, and the third started one every second.
 The cause is probably [bug 874](874-busy-ledger-stops-all-bills.md): dust is now declined at once, so the history grows at once, where before it grew only as the dust expired. That [bug 875](875-history-read-one-page-at-a-time.md)'s fix removes most of the delay supports this.
 Bills under this load are still slower than in bd3c8e13's shorter run, and more dust should still reach the limit of bug 874, which is open.
+
+**Since then.** The mechanism of this fix has been replaced, and its test went with it. The list above has [what covers the bug now](../replaced-tests.md).

@@ -4,7 +4,7 @@
 - Class: A
 - Takes: an operator's act
 - Found by: a tester of the fixes
-- Tests: `TestAKeyOutlivesARollbackWithTheDiskFromBeforeTheUpgrade`, `TestAnUpgradedKeyOutlivesTheDiskAndNotItsEnd`
+- Tests: `TestAFolderIsMarkedOrRefused`
 
 **How it showed.** The operator copies the wallet's folder, upgrades from the last release, and then goes back to that release with the copy. No key has changed, but every account's `jwks.json` is empty, and its clients get 401.
 A second upgrade does not bring the keys back. An empty disk later does. Without the upgrade the same copy keeps them, and so does going back with the folder as it is.
@@ -21,3 +21,5 @@ A key from before changes were numbered has none. Its copy is taken only by a di
 **What it does not cover.** If a key is published again after the upgrade, the last release with the older folder drops it, as it does after any old disk. That folder does not get it back at a second upgrade: publish it again.
 
 **The tests.** Both fail without the fix. On real processes the case above keeps its key. So did 211 random steps of publishing, withdrawing, changing release, and old or empty disks, in which no ended key came back.
+
+**Since then.** The mechanism of this fix has been replaced, and its tests went with it. The list above has [what covers the bug now](../replaced-tests.md).

@@ -4,7 +4,7 @@
 - Class: C
 - Takes: a hostile member
 - Found by: a tester of the fixes
-- Tests: `TestTheLedgerCannotTellThatTwoBillsHaveTheSameMetadata`, `TestTheLedgerCannotHaveMetadataReadOutToAStranger`
+- Tests: `TestTheLedgerCanNeitherMatchAValueNorMoveItToAnotherRow`
 
 **How it showed.** A shop makes a bill with the metadata `{"patient": N}`. The ledger's operator makes a bill for each guess, as any stranger can, with a bare key and at another account. In its replica's files, the right guess has the same sealed text as the shop's bill.
 300 guesses took 1.2 s. With no guess at all, it sees which bills have equal metadata. By reading, the same holds for an outgoing payment's.
@@ -21,3 +21,5 @@ For the same reason a sealed text opened anywhere. A ledger could answer for a b
 **What it does not cover.** The ledger still sees how long a sealed text is.
 
 **The tests.** Both fail without the fix. On real processes, none of the 300 guesses now matches.
+
+**Since then.** The mechanism of this fix has been replaced, and its tests went with it. The list above has [what covers the bug now](../replaced-tests.md).

@@ -4,7 +4,7 @@
 - Class: A
 - Takes: an ordinary fault
 - Found by: a tester of the fixes
-- Tests: `TestAnOldDiskBringsBackNoTokenAtAWalletWithNamedAccounts`, `TestANamedAccountKeepsTheSerialNumberOfTokens`, `TestASerialNumberIsWrittenOnceThereIsAnAnchor`, `TestAnOldDiskBringsBackNoTokenThatAnEarlierReleaseEnded`
+- Tests: `TestAnOldDiskBringsBackNoTokenAtAWalletWithNoHistory`
 
 **How it showed.** Accounts are opened by name, as in the ledger's guide, so there is no account 0. A token without consent is revoked, and gets 401. After an old disk it gets 200 again. With an account 0 it stays at 401. The last release did the same, with or without one.
 The application's guide warned of it, but no step of the ledger's guide opens that account.
@@ -25,3 +25,5 @@ If the earlier release had ended a token in the day before the upgrade, a disk f
 **What it does not cover.** A wallet with no anchor is [bug 898](898-no-anchor-yet.md). So is a token that the earlier release ends after a rollback, on a disk that has a serial number already.
 
 **The tests.** Each fails without the fix. On real processes with named accounts, the revoked token got 200 after an old disk, and now gets 401.
+
+**Since then.** The mechanism of this fix has been replaced, and its tests went with it. The list above has [what covers the bug now](../replaced-tests.md).

@@ -4,7 +4,7 @@
 - Class: A
 - Takes: an operator's act, and later a lost disk
 - Found by: a tester of the clients
-- Tests: `TestABillOutlivesARestoreAndThenTheWalletsDisk`, `TestABillThatIsWrittenAgainIsNotOverpaid`
+- Tests: `TestARestoreRevivesNothing`, `TestABillStaysClosedThoughARestoreUndidItsPay`, `TestGrantsAndBillsCountWhatReconcilingPutsBack`
 
 **How it showed.** A bill is made after the ledger's backup. The ledger is restored as the guide says, and the wallet goes on serving the bill, through a restart too. Then it loses its disk. The bill's URL answers 404, and a payment to it is refunded.
 Without the restore it comes back and is paid. The last release did the same.
@@ -24,3 +24,5 @@ A bill that comes back counts the payments that the ledger has, and not those th
 
 **The tests.** Both fail without the fix. On real processes the bill got 404 and its payment was refunded. Now it is found and paid.
 At 100 ms each way, 40 bills of the last release were all there 11 s after a restore, for an empty disk of either release.
+
+**Since then.** The mechanism of this fix has been replaced, and its tests went with it. The list above has [what covers the bug now](../replaced-tests.md).

@@ -4,7 +4,7 @@
 - Class: A
 - Takes: an operator's act, and later an old disk
 - Found by: a tester of the clients
-- Tests: `TestAWithdrawalIsWrittenAgainOnceItsAccountIsReopened`, `TestKeysAndBillsAreMendedOnceTheirAccountIsReopened`
+- Tests: `TestARestoreRevivesNothing`
 
 **How it showed.** An account is opened after the ledger's backup. Its holder withdraws one key and publishes another. The ledger is restored as the guide says, the account is opened again, and the wallet serves the right key.
 Then the wallet comes back with an old disk: it serves the withdrawn key, and the good one is gone. If it has been restarted once since the reopening, all is right. The last release served the withdrawn key too.
@@ -21,3 +21,5 @@ Then the wallet comes back with an old disk: it serves the withdrawn key, and th
 By reading, the copy of a key that an earlier release published ([bug 890](890-rollback-drops-every-key.md)) is written again only at the next start.
 
 **The tests.** The first fails without the fix, and the second calls code that the fix added. On real processes the old disk served the withdrawn key, and now serves the good one.
+
+**Since then.** The mechanism of this fix has been replaced, and its tests went with it. The list above has [what covers the bug now](../replaced-tests.md).

@@ -4,7 +4,7 @@
 - Class: B
 - Takes: plain use
 - Found by: a tester of the clients
-- Tests: `TestAKeyWhoseIDIsNotUTF8CanBeWithdrawnAndNotPublished`
+- Tests: `TestAKeyIsKeptShortAndItsIDIsText`
 
 **How it showed.** A key was published as `%FF`. Withdrawing `%FF` answered 200, and `jwks.json` still had the key. The last release did the same.
 
@@ -15,3 +15,5 @@
 **What it costs.** An ID that was taken before is now refused.
 
 **The test** fails without the fix. On real processes, a key that the last release had published as `%FF` was withdrawn, and stayed so after an old disk and an empty one.
+
+**Since then.** The mechanism of this fix has been replaced, and its test went with it. The list above has [what covers the bug now](../replaced-tests.md).

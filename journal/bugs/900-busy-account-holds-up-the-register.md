@@ -4,7 +4,7 @@
 - Class: B
 - Takes: an operator's act, after the wallet's disk was lost
 - Found by: a tester of the fixes
-- Tests: `TestABusyAccountDoesNotHoldUpTheReadingOfAnIdleOne`, `TestALongRegisterIsReadInSeconds`
+- Tests: `TestARestoreRevivesNothing`
 
 **How it showed.** The ledger is 20 ms away each way, and one account has made 600 payments under a grant. The ledger is backed up. One idle account then revokes a grant, and another withdraws a key.
 The wallet loses its disk and serves for a minute, and the ledger is restored. The key is served, and the revoked token pays. Without the 600 payments, ten seconds were enough for both to stay ended.
@@ -22,3 +22,5 @@ Sixteen busy accounts hold up the grants of later ones, though not their keys. S
 Within an account, grants are read one after another, and a revocation after all of its grant's earlier acts.
 
 **The tests** fail without the fix. On real processes, with three seconds between the faults, the key and the token came back with only the fix of bug 895, and neither did with both fixes. With ten seconds the fix of bug 895 was enough.
+
+**Since then.** The mechanism of this fix has been replaced, and its tests went with it. The list above has [what covers the bug now](../replaced-tests.md).

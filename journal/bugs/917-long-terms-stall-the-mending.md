@@ -4,7 +4,7 @@
 - Class: A
 - Takes: a stranger, an operator's act, and later a lost disk
 - Found by: a tester of the fixes
-- Tests: `TestBillsThatFitInNoSlotHoldUpNoOthers`
+- Tests: `TestARestoreRevivesNothing`
 
 **How it showed.** This was found by reading, and shown with a stand-in for the ledger. JSON writes `&` in six bytes, so a client whose URL has some 490 of them makes a bill's terms longer than a slot. The request for such a bill fails, but the bill stays on the disk.
 With four of them, the pass of [bug 893](893-bill-not-written-again.md) never got to the bills that come after them. A restore and then a lost disk would lose those, as before that fix.
@@ -19,3 +19,5 @@ By reading, one was enough to stop the mending of reopened accounts ([bug 894](8
 **What it costs.** Nothing. No format changes.
 
 **The test.** It fails without the fix. It was not shown on real processes, where such a client needs a public https host.
+
+**Since then.** The mechanism of this fix has been replaced, and its test went with it. The list above has [what covers the bug now](../replaced-tests.md).

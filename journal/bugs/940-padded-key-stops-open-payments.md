@@ -4,7 +4,7 @@
 - Class: E
 - Takes: a hostile customer
 - Found by: a tester of the clients
-- Tests: `TestLineFeedsCannotMakeAPublishedKeyLong`, `TestAKeyThatWasStoredWithLineFeedsIsTrimmedAndStillBacksItsBills`
+- Tests: `TestAKeyIsKeptShortAndItsIDIsText`
 
 **How it showed.** A customer publishes two keys whose `x` ends in 500,000 line feeds, and keeps 128 reads of its `jwks.json` under way, which need no token.
 On real processes with two cores, another customer's every request for a bill then got 504, while a balance was still read in under a second. With the same reads and no padding, 95 bills of 95 were made, each in about 10 ms.
@@ -25,3 +25,5 @@ We also published two such keys with the last release, and upgraded. They were s
 Those bills keep their long copy of the key, and are slow to read, as in [bug 942](942-long-records-slow-open-payments.md).
 
 **The tests** publish a padded key, and start from a disk and a ledger that already have one. Both fail without the fix.
+
+**Since then.** The mechanism of this fix has been replaced, and its tests went with it. The list above has [what covers the bug now](../replaced-tests.md).

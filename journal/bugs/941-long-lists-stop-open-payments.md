@@ -4,7 +4,7 @@
 - Class: E
 - Takes: a stranger
 - Found by: a tester of the clients
-- Tests: `TestAStrangersListDecodesLittleWhileOthersWait`, `TestAPassDecodesNothingWhileOthersWait`, `TestAReaderOfPagesDoesNotWaitForAnothersFlood`
+- Tests: `TestAReaderOfPagesDoesNotWaitForAnothersFlood`
 
 **How it showed.** A stranger with a bare key and no account makes 100 bills, each with 7,900 of `<` as its metadata. That takes half a second. From one address it then keeps 128 requests for their list under way, some 35 a second.
 On real processes with two cores, a customer's every request for a bill got 504, and three outgoing payments of four got 503 or 504. A balance was still read in under a second.
@@ -31,3 +31,5 @@ These figures are of the first fix, which copied the page in the store's turn, a
 **Cost.** See bug 944. A flood of reads of one long record still slows others: that is [bug 942](942-long-records-slow-open-payments.md).
 
 **The tests** count what is decoded in the store's turn, and check the order in which waiting readers are served. The first two fail without the fix, and the third fails if all readers share one name.
+
+**Since then.** The mechanism of this fix has been replaced, and some of its tests went with it. The list above has [what covers the bug now](../replaced-tests.md).

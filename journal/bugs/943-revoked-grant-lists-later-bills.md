@@ -4,7 +4,7 @@
 - Class: C
 - Takes: a hostile app that had a grant to list
 - Found by: a tester of the fix of bug 941
-- Tests: `TestAListThatWaitedShowsNothingFromAfterItsGrantEnded`, `TestAListIsRefusedIfItsGrantEndsBeforeItsTurn`, `TestAWaitingPageIsReadAsOfItsTurnThoughTheStoreIsClosing`
+- Tests: `TestAReadShowsNothingOnceItsPassHasEnded`
 
 **How it showed.** An app has a holder's consent to `list-all`. It sends 120 requests for a long page of its own, and then one for the holder's bills.
 The holder revokes the grant and gets 200, and a new list gets 401. Half a second later the holder makes a bill. The queued list then returns that bill with its metadata, 2 to 3 s after the revocation.
@@ -22,3 +22,5 @@ That left [bug 976](976-revoked-grant-lists-later-state.md), whose fix moved the
 
 **The tests.** The first holds the turn at pages while a grant ends and a bill is made. Its grant needs no consent, but takes the same path.
 The second ends the grant just after it is authorized. The third changes and closes the store while a reader waits.
+
+**Since then.** The mechanism of this fix has been replaced, and its tests went with it. The list above has [what covers the bug now](../replaced-tests.md).

@@ -4,7 +4,7 @@
 - Class: E
 - Takes: a stranger, and a wallet that is short of CPU
 - Found by: a tester of the fix of bug 941
-- Tests: `TestAReaderOfPagesDoesNotKeepOthersWaitingWhileItWaitsForTheStore`
+- Tests: `TestAReaderOfPagesDoesNotWaitForAnothersFlood`
 
 **How it showed.** A stranger keeps 128 signed reads of one long bill under way, with a long grant, as in [bug 942](942-long-records-slow-open-payments.md). Sixty apps, each at its own address, list one short bill once a second. All share two cores.
 
@@ -27,3 +27,5 @@ In three runs the median list took 0.3 s and the slowest 0.5 s, as before the fi
 **Cost.** Until a waiting page is read, the store keeps the old versions of what has changed, and closing it waits.
 
 **The test** shows only that a reader has both locks.
+
+**Since then.** The mechanism of this fix has been replaced, and its test went with it. The list above has [what covers the bug now](../replaced-tests.md).

@@ -4,7 +4,7 @@
 - Class: C
 - Takes: a hostile app that had a grant to list, and a restart or a lost disk
 - Found by: a tester of the fix of bug 943
-- Tests: `TestAListThatWaitedShowsNoCompletionFromAfterItsGrantEnded`
+- Tests: `TestAReadShowsNothingOnceItsPassHasEnded`
 
 **How it showed.** The wallet is restarted. An app with a holder's consent to `list-all` queues its list behind 115 long ones, as in [bug 943](943-revoked-grant-lists-later-bills.md).
 The holder revokes the grant and gets 200, and a new list gets 401. Half a second later a bill from before the restart is completed. The queued list shows it as completed, some 2 s after the revocation.
@@ -21,3 +21,5 @@ On real processes each did so in three tries of three. Neither did without the 1
 **Cost.** A list takes one more turn at the store. One that is under way when its token is rotated or expires gets 401.
 
 **The test** holds the turn at pages while a grant ends and an inherited bill is completed. It fails without the fix.
+
+**Since then.** The mechanism of this fix has been replaced, and its test went with it. The list above has [what covers the bug now](../replaced-tests.md).

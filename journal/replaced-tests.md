@@ -1,0 +1,53 @@
+# Tests that were replaced
+
+Eras, reconciling, rows, demotion and the window on a line each replaced a mechanism, and 233 of the tests of 701b10d5 went with those. A test may go only if another covers its promise as strictly, about the money and the answers.
+A reviewer who wrote none of the changes checked that. **Two fixed bugs had come back, unseen because their tests were gone.** Both tests are restored, and both bugs are fixed again.
+
+| Found | What was done |
+|---|---|
+| [Bug 667](bugs/667-wrong-cursor-inside-a-skip.md) was back: a stream missed a whole era's outcomes. Its author had called the replacement weaker. | The test is restored, with declared restores, and now also reads an event at a time. The bug is fixed. |
+| [Bug 559](bugs/559-late-payment-in-wrong-period.md) was back: a payment that was put back counted in a grant's later period. The replacement tested `Add`, and the caller chose the period. | The test is restored, through that caller. The bug is fixed. |
+| Nothing checked that the ledger cannot match or move sealed values (bug 891). | `TestTheLedgerCanNeitherMatchAValueNorMoveItToAnotherRow`. It passed. |
+| No replacement had a restore and *then* an old disk, for a limit, a quote or a new key (bugs 511, 556, 826). | The three tests are restored. The limit's confirms its grant first, and it and the key's passed. The quote's is described below. |
+| Two attacks had left CI as timed, though they only want a call to take *at least* a round. | They are back in CI. |
+| 62 pages of fixed bugs named tests that were gone. | They name the successors, and `lab/bugs/list check` now refuses a missing test on any page. |
+| The changelog did not tell of four things that are weaker by design. | It does. |
+
+Most deleted tests were some bug's, and a list of those bugs says better than a list of names what a replacement must cover.
+
+## How it was checked
+
+We listed every `Test` function that had gone, and compared the body of every test and helper that had kept its name. We read the changes to `lab/check`, `lab/audit`, `lab/attacks`, `lab/sim`, `lab/models/check`, `.ci` and both lists of promises.
+The authors' own lists accounted for every deleted test. No story, planted bug or check of a model has gone.
+We did not read every deleted test beside its successor. We did so for the bugs of classes A and B that looked least covered, and judged the rest by family.
+
+## Verdicts
+
+| Family | Verdict |
+|---|---|
+| A connector's payouts, takings and setbacks | Stricter about money: a lost hop must be paid again or be a break, where a line in the log used to do. Earnings are **weaker by design**, and start again in a new era. |
+| A repeated key after a restore | Stricter: it must find its payment on any route or attempt. |
+| Skips of a ledger's cursors | As strict, through declared restores. A silent loss must now stop the ledger. |
+| Running beside an earlier release, and rolling back | Gone with the feature, as the changelog says. `lab/upgrade` opens both releases' folders. |
+| Restarts beside a lost replica | Stricter, but for one case that is **weaker by design**: [a voter is lost before a demoted replica is back](demotion.md#what-no-rule-can-do). Promise 8 says so, and the refusal and the way out are tested. |
+| A frozen majority | **Weaker by design** in [one case](bound-disks.md#what-is-left-and-why), which takes a false word or a clone. Five tests of safety that used to pass became two. |
+| A lone replica's clock | As strict. The old tests run unchanged where there is no notary, and bug 1200 is open for that case. |
+| Claims on a line | Stricter. The test of a line that has become slow is not weaker, as its author feared: in the old one, too, the fast traffic had long ended. A line that collapses in use is beyond the bounds, and no test had that. |
+| A starved connector (bug 862) | **Weaker by design**, as P60 now says. Both sides of the bound are tested. |
+| Streams and webhooks | As strict, with bug 667's test restored. |
+| Choices of `auto-accept` | As strict that nobody is paid unasked. **Weaker by design** in that a lost choice to accept is not put back. |
+| Open Payments on an old or lost disk | Stricter: a seeded model checks every answer after every call. |
+| Open Payments after a restore | As strict that nothing ended works, and that no limit is exceeded. **Weaker by design** in that the wallet's disk puts nothing back. A second grant that asks to pay a quote whose payment was put back is shown that payment, where it got 409. The money moves once. |
+| An acceptance for a bill on a starved wallet | The test is unchanged, and fails. That is open bug 1101. |
+| `lab/check` | As strict, with two exceptions that follow the product. A `pending` order may have no route yet, but must then end. And `auto` may be universal within one ledger in an outage, so **P22 is narrower than it was**, as the changelog says. |
+| `lab/audit`, the attacks and the models | No limit, seed or assertion is changed. Attacks that are judged on time moved to `lab/long`, and with them most of the thefts from a connector. |
+| The simulator's `settle`, which waits up to 1 s for a loss to be reported | As strict. A loss that is never reported still fails the story. |
+| The story `connector-restarts`, and the tests of a paused twin | As strict. Each change removes a race in the test, or a step that the fence now forbids. |
+| The two fixes to the wallet's property test | Sound. It leaves out only refunded attempts that were never offered, and still compares each order's end and the balances. |
+
+No fixture of an upgrade has two grants that raced for one quote, which was bug 558's case.
+
+## The story of a backlog
+
+Its sender kept asking while the committee was healed, so whether one more refusal was printed depended on the draw. The sender is now paused across the healing. The story has the same times and outcomes, and also wants no refusal after the verdict.
+With 200 other seeds for the simulator's draws, the old story failed 48 times, and the new one never.
