@@ -22,7 +22,7 @@ The model, `lab/models/reconcile.pml`, decided which parts there are. It holds w
 | Breaks; those for an outage; and taking one back | The list differs from what connectors lack. | `NO_CLAIM`, `NO_OUTAGE_CLAIM`, `NO_TAKING_BACK` |
 | A proof with each reinstatement | A cheat charges a sender for nothing. | `NO_PROOF` |
 
-It holds for three ledgers and three restores (4.7 million states in atomic mode, and 6.7 in universal), for two restores with either connector cheating, and for four ledgers and one restore.
+It holds for three ledgers and three restores (4.7 million states in atomic mode, and 7.0 in universal), for two restores with either connector cheating, and for four ledgers and one restore.
 Four ledgers and two restores ran out of memory in atomic mode. In universal mode that search found a payment, never confirmed, whose hops expire during the gate while its receiver is paid. The suspense account pays for it, and a repeat pays again.
 The model now excepts that case, and the search was not repeated.
 One part is not needed for any promise: a connector thawing its frozen payout (`NO_THAW` holds). It is kept because the command exists anyway, and without it every universal offer in a backup would be refunded.
@@ -65,6 +65,7 @@ A reinstatement that lacks its money waits in the book, and goes through when th
   The origin now claims the hops that are still held, and what is left is listed as `surplus`. With that, 3,400 seeds passed. They had 4,541 restores and some 18,500 reinstated hops, and left 126 breaks. A fifth of the seeds waive a connector.
 - Neither has amounts that cheat, poor customers, or an old disk that runs for a moment. An independent tester found bugs 1240 to 1243 there.
   The check on real processes found bugs 1220 and 1221. The audit had taken the first for a fair break, and had not listened to receivers.
+- After those fixes, 2,000 new seeds passed, and the test on real processes passed again.
 - Five of six planted bugs are caught within 400 seeds. The sixth, no freezing, only turns into breaks that the audit accepts, and two scripted tests catch it.
 - Each recall first made a connector read everything again, and each reinstatement of a hop that stood was logged. On real processes, finishing then took up to 28 s under load. It now reads only what is new.
 
@@ -86,6 +87,7 @@ All 5,017 orders were paid once on every hop, with no break. The later rounds ar
 - A first hop that is still in flight, and whose sender's deposit is lost, is not held again. A repeat may then be refused, and turn into paid.
 - A receipt after a restore is for the same payment, but its certificate may be another ledger's copy of the verdict.
 - A replica that replays its log after an unfinished copy does not see the first record of a slot that is written over later. A repeated command for that slot, in between, could then be applied differently there. This is by reading.
+- A frozen escrow that lapses, and is put back more than 10 s after its ledger has opened, is told as `refunded` and then as `paid`. That wait is a timer, where the true condition is that no payer is still waiting to be paid.
 - The Python connector does not answer `Reconcile`, and must be waived.
 
 ## Tests that were replaced
