@@ -117,6 +117,8 @@ type peer struct {
 	emptyTick  int              // When it was last sent an append with no entries.
 	counted    uint64           // The last entry that it acknowledged before that was committed.
 	acked      raftlog.Position // The last entry that it acknowledged, and the term in which it did.
+	owed       uint64           // The commit index,
+	levelTick  int              // when it had last acknowledged all that it owed before.
 	preVote    *Raft            // What it asked while we were loyal to the leader.
 	standing   *Standing
 	lending    *lending

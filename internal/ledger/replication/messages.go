@@ -41,12 +41,13 @@ type Raft struct {
 	Incarnations []uint64
 	Roster       raftlog.Position // Of the last record that the sender knows to be committed.
 	Place        uint64           // The sender's, except in an append and its answer.
+	Places       []uint64         // In a heartbeat: where the leader last heard each follower, since they do not hear each other.
 	Demoted      bool             // In a heartbeat: the receiver does not count. It may lack the record that says so.
 }
 
 func (m *Raft) Code(c *wire.Coder) {
 	wire.Enum(c, &m.Type, uint8(pb.MsgPreVoteResp))
-	c.Fields(&m.Term, &m.At, wire.List(&m.Entries), &m.Commit, &m.Reject, &m.Hint, &m.Reads, &m.Clock, &m.Incarnations, &m.Roster, &m.Place, &m.Demoted)
+	c.Fields(&m.Term, &m.At, wire.List(&m.Entries), &m.Commit, &m.Reject, &m.Hint, &m.Reads, &m.Clock, &m.Incarnations, &m.Roster, &m.Place, &m.Places, &m.Demoted)
 }
 
 func (m *Raft) kind() pb.MessageType { return pb.MessageType(m.Type) }
@@ -131,12 +132,12 @@ type Standing struct {
 	Vouched      bool     // The sender waits to rejoin on an operator's word.
 	Sure         bool     // The sender is in raft, and has no pause to account for.
 	Heard        uint64   // The incarnation under the asker's name that it has lately heard in raft, or zero.
-	RanAt        uint64   // The place from which it last heard that name in raft, or zero.
+	Places       []uint64 // By ID less one: its own place, and where each peer last took part in raft, or zero.
 }
 
 func (m *Standing) Code(c *wire.Coder) {
 	c.Fields(&m.Nonce, &m.Life, &m.Genesis, &m.Term, &m.End, &m.Leading, &m.Keys, &m.Past, &m.FirstStart, &m.SetAside, &m.Remains, &m.View,
-		&m.Incarnations, &m.Vouched, &m.Sure, &m.Heard, &m.RanAt)
+		&m.Incarnations, &m.Vouched, &m.Sure, &m.Heard, &m.Places)
 }
 
 // Fetch asks for a Piece of a stream, and opens the stream if the offset is zero. That has the Stretches of log

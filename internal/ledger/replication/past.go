@@ -20,7 +20,7 @@ var (
 	ErrOtherHistory = errors.New(`one of the disks is from another history of this ledger: see "Empty a disk of another history" in the ledger's guide`)
 	ErrSetAside     = errors.New(`what was set aside as corrupt goes further than the data that is left: see "Put corrupt disks back" in the ledger's guide`)
 	ErrNotWhole     = errors.New(`too few replicas have their own logs to show that nothing is lost: put their disks back, or begin a new era with "relay ledger restore"`)
-	ErrMoved        = errors.New(`this disk is new or was moved, and the old machines could still make a ledger of their own: once they are off for good, start it with --old-machines-off`)
+	ErrMoved        = errors.New(`this disk is new or was moved, or its replica has since run elsewhere, and the other machines could still make a ledger of their own: once they are off for good, start it with --old-machines-off`)
 	ErrNeedsVouch   = errors.New(`the ledger needs a silent replica back, or a vouch: see "Vouch for a disk" in the ledger's guide`)
 )
 
@@ -138,21 +138,6 @@ func (g *Group) loss(c *census) error {
 		return ErrNotWhole
 	}
 	return nil
-}
-
-// mayHaveRivals reports whether this disk has moved, and too few of the peers that vote have stayed to keep the old
-// machines out. Those may only be cut off, and would then go on, or answer the survey of a peer that has lost its disk.
-func (g *Group) mayHaveRivals(c *census) bool {
-	ranAt := func(here bool) int {
-		return c.count(func(id uint64, m *Standing) bool {
-			return c.view.Counts(id) && m.RanAt != 0 && (m.RanAt == g.block.Place) == here
-		})
-	}
-	if !g.block.Past.Moved || ranAt(true) > 0 && ranAt(false) == 0 {
-		return false // Its earlier process held the same lock.
-	}
-	stayed := c.count(func(id uint64, m *Standing) bool { return !m.Past.Moved && c.view.Counts(id) })
-	return g.majority(len(g.Replicas) - stayed)
 }
 
 // hesitate notes why this replica stays out, and tells the operator now and then.

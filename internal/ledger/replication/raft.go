@@ -139,7 +139,7 @@ func (g *Group) sendRaft(to *peer, m *Raft) {
 	}
 	switch end := g.Log.End(); {
 	case kind == pb.MsgHeartbeat:
-		m.Clock, m.Demoted = g.read(g.agreed, g.now), !g.view.Counts(to.id)
+		m.Clock, m.Demoted, m.Places = g.read(g.agreed, g.now), !g.view.Counts(to.id), g.block.Places
 	case kind == pb.MsgAppResp && !m.Reject && end.Term == m.Term:
 		// Only this leader made that entry, so the whole log is its own. It need not send again what was copied.
 		m.At.Index = max(m.At.Index, end.Index)
@@ -212,9 +212,7 @@ func (g *Group) stepRaft(from *peer, m *Raft) {
 	}
 	from.spokeTick, from.spokeAs = g.ticks, of(m.Incarnations, from.id)
 	g.raisePeers(m.Incarnations)
-	if m.Place != 0 && m.Place != of(g.block.Places, from.id) {
-		g.block.Places, g.blockDirty = with(g.block.Places, from.id, m.Place), true
-	}
+	g.hearPlaces(from, m)
 	g.hearRoster(m.Roster)
 	g.hearClock(from, m)
 	if raft.IsResponseMsg(m.kind()) && !g.counts(from.id) {

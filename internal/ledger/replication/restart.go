@@ -96,7 +96,7 @@ func (g *Group) answerSurvey(p *peer, m *Survey) {
 		g.raise(p.id, m.Incarnation)
 	}
 	standing := g.standing()
-	standing.Nonce, standing.Heard, standing.RanAt = m.Nonce, g.heard(p), of(g.block.Places, p.id)
+	standing.Nonce, standing.Heard = m.Nonce, g.heard(p)
 	g.afterSync(func() { g.Out.Send(p.name, standing) })
 }
 
@@ -105,6 +105,7 @@ func (g *Group) standing() *Standing {
 		Life: g.life, Genesis: g.Genesis, Term: g.Term(), End: g.Log.End(), Leading: g.leading, Keys: g.keptKeys,
 		Past: g.block.Past, FirstStart: g.FirstStart && g.applied.Index == 0, SetAside: g.setAside(), Remains: g.bestRemains().End(), View: g.view,
 		Incarnations: g.block.Incarnations, Vouched: g.Vouched, Sure: g.raft != nil && g.waking == nil,
+		Places: with(g.block.Places, g.id, g.block.Place),
 	}
 }
 

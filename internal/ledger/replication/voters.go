@@ -51,10 +51,16 @@ func (g *Group) Voters() []string {
 	return slices.DeleteFunc(slices.Clone(g.Replicas), func(name string) bool { return slices.Contains(demoted, name) })
 }
 
-// Fragile reports whether demotions have left no voter to spare, so that each restart is an outage.
+// Fragile reports whether this leader has no voter to spare, so that each restart is an outage.
+// One that is far behind, as after its promotion, can no more stand in than one that is demoted.
 func (g *Group) Fragile() bool {
-	demoted := len(g.Demoted())
-	return demoted > 0 && !g.majority(len(g.Replicas)-demoted-1)
+	out := 0
+	for _, p := range g.peers {
+		if !g.view.Counts(p.id) || g.ticks-max(p.levelTick, g.ledTick) >= demoteTicks {
+			out++
+		}
+	}
+	return out > 0 && !g.majority(len(g.Replicas)-out-1)
 }
 
 func (g *Group) majority(replicas int) bool { return 2*replicas > len(g.Replicas) }
@@ -124,6 +130,9 @@ func (g *Group) tickRoster() {
 		if present(p) && g.view.Counts(p.id) {
 			voting++
 		}
+		if p.acked.Index >= p.owed {
+			p.owed, p.levelTick = g.commit, g.ticks
+		}
 	}
 	if len(g.view.Pending) > 0 {
 		return
@@ -133,6 +142,9 @@ func (g *Group) tickRoster() {
 		return
 	}
 	g.overruled = g.overruled && !g.majority(voting)
+	if g.deaf() {
+		return // A demotion could not be committed, and would still keep out the replica that comes back.
+	}
 	for _, p := range g.peers {
 		// On an idle ledger it owed no answer until it was asked.
 		silentSince := max(p.answerTick, min(p.spokeTick, p.answerTick+rollTicks), g.ledTick)

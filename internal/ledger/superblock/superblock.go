@@ -36,7 +36,7 @@ type Block struct {
 
 	Incarnations []uint64 // The latest that is known of each replica, by ID less one.
 	Confirmed    uint64   // The last of this replica's own that a peer said it had.
-	Places       []uint64 // Where each peer last spoke from in raft, likewise.
+	Places       []uint64 // Where each peer last took part in raft, likewise.
 	Roster       roster.Record
 }
 
