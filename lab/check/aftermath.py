@@ -173,6 +173,8 @@ def paid_stays_paid(r: Any) -> Breaches:
         for c in r.pays[p["key"]] if not incoming else ():
             if c["sent"] > got and c["status"] == 200:
                 a, wallet = c["answer"], r.members[p["receiver"].split(":")[0] + "/wallet"]["identity"]
+                if a["state"] == "pending" and a.get("id", id) == id and any(p["sender"].split(":")[0] in x["ledgers"] and x["stopped"] < c["got"] and c["sent"] < x["opened"] for x in r.restores):
+                    continue  # An order waits while its ledger reconciles.
                 if (a["state"], a.get("id")) != ("paid", id):
                     yield "a repeat got another answer", (got, id, c)
                 elif not (a.get("receipt") and wire.valid_receipt(a["receipt"], wallet) and wire.payment_id(a["receipt"]["terms"]) == id
@@ -284,7 +286,7 @@ def lies(r: Any) -> Iterator[Any]:
 
 def revived(r: Any) -> list[Json]:
     """The hops that a restore lost, and that came back."""
-    return [e for e in r.escrows if e["state"] == "executed" and any(e["ledger"] in x["ledgers"] and e["prepared"] < x["stopped"] and x["started"] - SECOND < e["settled"] for x in r.restores)]
+    return [e for e in r.escrows if e["state"] == "executed" and any(e["ledger"] in x["ledgers"] and e["prepared"] < x["started"] - SECOND < e["settled"] for x in r.restores)]
 
 
 def restore_lies(r: Any) -> Iterator[Any]:

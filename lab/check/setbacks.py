@@ -329,7 +329,17 @@ async def settle(net: Firms, ledgers: list[str], notes: Json) -> None:
         await asyncio.sleep(1)
 
 
-async def restore(net: Firms, ledgers: list[str], outage: int, rng: random.Random) -> None:
+async def by_the_guide(net: Firms, groups: list[list[Any]], copies: list[list[pathlib.Path]]) -> None:
+    for group, old in zip(groups, copies):
+        for n in group:
+            shutil.rmtree(n.disk / "right", ignore_errors=True)
+            aside = tempfile.mkdtemp(prefix="given-up.", dir=n.folder)
+            for path in (n.disk / "data").glob("replica*"):
+                shutil.move(path, aside)
+        await net.relay("ledger", "restore", group[0].folder / "node.toml", *old)
+
+
+async def restore(net: Firms, ledgers: list[str], outage: int, twist: str, rng: random.Random) -> None:
     groups, people = [net.select("ledger", id) for id in ledgers], net.customers
     replicas = [n for group in groups for n in group]
     sessions = [Session(net, "restore", id, next(far for far in NEAREST[id] if far not in ledgers)) for id in ledgers]
@@ -345,6 +355,10 @@ async def restore(net: Firms, ledgers: list[str], outage: int, rng: random.Rando
     patient = [people.between(a, b, rng, 120, "accept") for a, b in ways * 2]
     await asyncio.gather(*(people.pay(order, tries=1) for order in patient), asyncio.sleep(rng.uniform(3, 5)), *(stage(s, s.spend_a_gift) for s in sessions))
     held = held[1::2] + await offers(net, ways, 4, rng)  # These are accepted while the ledger is down.
+    for n in net.nodes if twist == "rekey" else ():  # What they sealed in the lost window is then under an earlier key.
+        if n.role == "wallet" and n.ledger in ledgers or n.name in aftermath.trading(net.record, ledgers):
+            await net.rekey(n, False)
+            await net.reload(n)
     await asyncio.gather(*(stage(s, s.end) for s in sessions))
 
     forgetful = [rng.choice([n for n in net.select("connector") if n.name in aftermath.trading(net.record, ledgers)])]
@@ -359,13 +373,13 @@ async def restore(net: Firms, ledgers: list[str], outage: int, rng: random.Rando
             if notes["silent"]:
                 await asyncio.gather(*(put_back_silently(net, id, old) for id, old in zip(ledgers, copies)))
             await asyncio.sleep(notes["outage"])
-            for group, old in zip(groups, copies):
-                for n in group:
-                    shutil.rmtree(n.disk / "right", ignore_errors=True)
-                    aside = tempfile.mkdtemp(prefix="given-up.", dir=n.folder)
-                    for path in (n.disk / "data").glob("replica*"):
-                        shutil.move(path, aside)
-                await net.relay("ledger", "restore", group[0].folder / "node.toml", *old)
+            await by_the_guide(net, groups, copies)
+        if twist == "twice":  # The first restore is itself lost, with all that it had put back.
+            for n in forgetful:
+                net.start(n)
+            await asyncio.sleep(rng.uniform(3, 10))
+            with dead(replicas):
+                await by_the_guide(net, groups, copies)
         notes["started"] = now()
         early = [people.spawn(people.pay(order)) for order in patient[::2]]
         await asyncio.sleep(rng.choice([0, 4]))  # The ledger is to wait for the connector.
@@ -379,7 +393,7 @@ async def restore(net: Firms, ledgers: list[str], outage: int, rng: random.Rando
     fault["end"] = notes.setdefault("opened", now())
     notes["settled"] = now()
     await asyncio.gather(*early, *(stage(s, functools.partial(s.try_all, restored=True)) for s in sessions))
-    repeats = {c["body"]["key"]: c["body"] for c in net.record["calls"] if c["kind"] == "pay" and c["status"] == 200 and notes["copied"] - 5 * SECOND < c["sent"] < notes["stopped"]}
+    repeats = {c["body"]["key"]: c["body"] for c in net.record["calls"] if c["kind"] == "pay" and c["status"] == 200 and notes["copied"] - 5 * SECOND < c["sent"] < notes["started"]}
     for some in (list(repeats.values())[i:i + 20] for i in range(0, len(repeats), 20)):
         await asyncio.gather(*map(people.pay, some))
     await settle(net, ledgers, notes)
@@ -393,10 +407,10 @@ async def lanes(net: Firms, seed: int, seconds: int, only: list[str] | None) -> 
         for i, word in enumerate(itertools.cycle(menu)):
             if i >= len(menu) and now() > until:
                 return
-            do, _, named = word.partition(":")
+            do, named = word.partition(":")[::2]
             if do == "restore":
-                named, _, outage = named.partition(":")
-                await restore(net, named.split("+") if named else rng.sample(sorted(NEAREST), rng.choice([1, 1, 2])), int(outage or rng.choice([0, 2, 40])), rng)
+                named, outage, twist, *_ = named.split(":") + ["", ""]
+                await restore(net, named.split("+") if named else rng.sample(sorted(NEAREST), rng.choice([1, 1, 2])), int(outage or rng.choice([0, 2, 40])), twist, rng)
                 continue
             fits = {id for id in named or NEAREST if do != "gone" or len(net.select("ledger", id)) > 1}
             while not fits & free:
