@@ -1,6 +1,8 @@
 # Checking the promises from outside
 
-[The list of promises](../lab/check/PROMISES.md) ended with eight kinds of fault that no outside check covered. We taught [lab/check](../lab/check/README.md)
+The latest check is [that of eras, rows and reconciling](#eras-rows-and-reconciling). The rest of this page is in order of time.
+
+[The first check](#the-first-check-at-ccfae1d) of [the promises](../lab/check/PROMISES.md) ended with eight kinds of fault that no outside check covered. We taught [lab/check](../lab/check/README.md)
 most of kinds 3 to 6 and 8, and the commands `pay` and `verify` of kind 7. Then we ran the old and the new checks on new seeds.
 **Promises were broken, and known bugs account for every breach that we traced.** No run split an atomic payment or failed `money_conserved`.
 
@@ -18,6 +20,45 @@ most of kinds 3 to 6 and 8, and the commands `pay` and `verify` of kind 7. Then 
 | P17; P30; P52; P34 | A refused order was taken again; a stream omitted an issue; abandoned waits; a bad bit in the webhooks' cursor. | 44; 50; 51; 62 |
 
 The two in bold are worse than their bugs' pages say.
+
+## The first check, at ccfae1d
+
+Every run that was started, one at a time on 12 cores, with disks in memory. All scripts are in lab/check. operate.py and known.py are not in that commit. known.py is operate.py with some of the requests and faults behind the known bugs.
+
+| Command | Seed | Paid, of orders | Result |
+|---|---|---|---|
+| `run.py` | 7001; 7002 | 8,052 of 11,898; 8,058 of 12,920 | Passed |
+| `run.py --distance 30 --cheat` | 7003 | 7,418 of 12,998 | Passed |
+| `run.py --flood 10000` | 7004 | 6,325 of 42,145 | Passed |
+| `peak.py`, `meridian`, 2 million/h, 300 s, 467 nodes | 7005 | 151,601 of 176,192 | Passed. It excused 1,443 late escrows, and 2 universal losses beyond the bounds |
+| `operate.py`; `--blackout` | 7101; 7102 | 5,032 of 7,278; 5,071 of 7,262 | Passed |
+| `operate.py --distance 30`; `--lanes 2`; all three | 7103; 7104; 7105 | 4,603 of 6,790; 4,995 of 7,486; 4,444 of 6,952 | Passed |
+| `operate.py --rate 150 --lanes 3` | 7107 | 9,508 of 16,717 | Passed |
+| `operate.py --lanes 2 --only outage stolen replace vouch` | 7106 | 4,039 of 7,191 | **P17, P31, P65:** after 16 or more changes of a wallet's key, 455 payments were missing from histories. **P19, P65:** hasty changes cut a wallet off for up to 10 s; a timely accept was refunded, and 6 orders ended late |
+| `known.py`, kills, cuts and lost disks | 7201 | | Not judged: a mistake in known.py, since mended |
+| The same | 7202; 7209 | 3,892 of 5,483; 2,711 of 3,820 | **Three breaches, also in every run below. P17:** an order refused before its account is opened is taken when sent again. **P30:** an open stream omits an issue. **P52:** after abandoned waits a repeat is `busy` |
+| The same, with keys and distance | 7211 | 4,773 of 7,519 | **P14:** a saved `auto-accept` is lost with the wallet's disk |
+| `known.py --only leap` (a clock 1 h ahead for 1 s) | 7203 | 2,118 of 3,677 | **P12, P38:** one wallet refused every later payment to its customers as `ledger_slow`. One more breach was the checker's, since mended |
+| `--only twin` (a paused connector wakes beside its successor) | 7204; 7210 | 2,573 of 3,407; 5,583 of 7,641 | Nothing more: 43 tries missed the known race |
+| `--only full` (no file can be written) | 7205 | 2,756 of 3,656 | **P41:** wallets exited, 3 times |
+| `--only churn` (17 changes of key) | 7206 | 2,970 of 3,911 | **P17, P30, P31, P34, P65:** 401 payments missing from histories; 42 accounts' books differ |
+| `--only cursor` (a bit of webhooks.json) | 7207 | 2,594 of 3,376 | **P34:** 3,154 outcomes were never sent |
+| `--only rot` (a bit of a lone replica's log) | 7208 | 2,652 of 3,574 | **P5, P13, P14:** 322 confirmed changes were lost in silence; then P2, P3, P6, P15, P16, P17, P29 and more fell |
+
+No run split an atomic payment or failed `money_conserved`. Known bugs explain every breach but that of the hasty changes of key, which is new. **A pass of run.py or peak.py says little about the known bugs:** they met none.
+
+**No outside check covers** P10, P11, P33, P35, P36, P46, P51, P53 to P55, P57 to P59, P61 to P63, P69, P72 or P73. P3, P7, P8, P39, P40 and P48 are checked only with seconds of slack, and so miss the known bugs at their edges.
+
+**What lab/check must learn,** gravest first:
+
+1. **Hostile members with real keys.** A wallet that pays itself through a connector, claims at the last instant, and parks dust before a restart. A ledger that publishes long bounds or makes up escrows. A member that passes on a dial or replays old entries. A connector with decoy prices, or false `Progress` (P3, P21, P33, P51, P53, P55, P61).
+2. **Notaries that lie inside their committee's log,** with a backlog or a restart: hidden and late locks, withheld blocks, false skips (P8, P45, P46).
+3. **Faults aimed at a connector's claim:** one silent cut to a leader on an idle or starved connector; a failover during an outage, with commits at their bound; a power cut that sends no reset, under a standby; a woken twin at the right instant (P3, P40, P48, P50).
+4. **Membership changes together with lost disks:** a notary expelled and another wiped; notaries wiped in turn as soon as `/readyz` says so; a replaced replica whose old machine lives on; a ledger known only from peers (P13, P14, P47, P69).
+5. **More disk faults:** hung; full on a replica or notary; damage on a lone replica's store, or on every replica (P14, P39, P41, P42).
+6. **Clocks wrong by hours or years,** one after another, and orders with no deadline of their own (P9, P16, P43).
+7. **Open Payments, the commands for people and the console,** with lost answers, old disks and a false directory (P28, P35 to P37, P63, P72).
+8. **Overload with faults:** a blackout or a cut at several times what the machine can carry (P7, P30, P60).
 
 ## Every run
 
@@ -593,3 +634,59 @@ No other rule was broken. These runs restore no backups, and provoke few of the 
 | The same, on as many cores as at e067180a | 32 | Passed, with every mark. |
 
 The benches were not repeated after the fix of bug 983. The README's test command failed on two cores at 53dd2ce0, by bug 982, which has been fixed since.
+
+## Eras, rows and reconciling
+
+The documents now promise what happens when data *is* lost: P74 to P84. The checker could not judge that, since its rules took every confirmed change to be kept.
+So we wrote [setbacks.py](../lab/check/README.md#lost-data), from the guides and without reading the product's code. It judges the orders that a restore touched by new rules, and all the others by the old ones.
+
+**No run lost a customer's or a connector's money, split an atomic payment, or brought a revoked thing back.** It found three bugs, all after a restore.
+
+| Bug | What happened | Promise |
+|---|---|---|
+| [1221](bugs/1221-reinstated-hop-told-as-a-transfer.md) | **A wrong answer.** A receiver that had been told `paid` was told `refunded`, and its money came back as a plain transfer. | P17, P79 |
+| [1220](bugs/1220-handed-back-while-reconciling.md) | A sender was refunded for a payment that had arrived, while there was still time to claim it. The operator paid. No rule fails on that: we saw it in the report of breaks. | P76 |
+| [1222](bugs/1222-lost-refund-repeated-as-refused.md) | A repeat of an order that was refunded in the lost window was told `refused`. | P17, P18 |
+
+### Where the check was changed
+
+Each of these rules failed a run, and the documents allow what it saw. Their author made these changes, and nobody else has yet reviewed them.
+
+| Rule | It now allows | What keeps it strict |
+|---|---|---|
+| `told_the_truth` | `pending` with no ID or hops, as an answer to paying | The order must then end on the ledger. `answered_orders_end` is new, and also covers batches. |
+| `auto_prefers_atomic` | A universal payment within one ledger | Only if its wallet or a quorum of notaries had a fault while it waited, or in the 2 s before. |
+| `settled_by_proof`, after a restore | Execution after expiry | Only for a hop on a restored ledger that dates from before the restore, and settled after it. |
+| `books_agree`, after a restore | The later of `refunded` and `refused` | That is bug 1222. |
+| `paid_stays_paid` | `pending`, for a repeat | Only if it was sent before the sender's ledger opened again. |
+| `never_back_unannounced` | A lone replica on an empty disk that exits | It must exit with an error, and with the guide's reason. |
+
+known.py's fault `cursor` damaged a file that no longer exists. It now flips a bit in every file of the wallet's disk.
+
+### Every run
+
+All had four cores of a busy machine, as a rule two runs at once, and disks in memory. setbacks.py had `--seconds 1 --rate 30`, unless the row says otherwise. A kind with no script is its `--only`.
+
+| Program | Command | Seed | Paid | Result |
+|---|---|---|---|---|
+| 29c38fc2 | `run.py --seconds 60` | 1 | 5,190 | **Failed** the first two rules above. The same record passes now. |
+| 29c38fc2 | `known.py --seconds 60 --blackout` | 2 | 3,809 | The same. |
+| 29c54eeb | `restore:B`, and the six other kinds | 1 | | Not judged. Our client took an empty answer for none. We stopped the second run. |
+| Before 30e95b5d | `wiped reverted twin silent` | 1 | 800 | Passed |
+| The same | `restore:B restore:B+C` | 1 | 879 | **Failed:** bug 1222, and the third rule above. |
+| The same | `gone:A gone:B blank wiped twin` | 2 | 2,724 | **Failed:** empty replicas refused to serve, but not in the guide's words. They have used those since. |
+| The same | `restore:B:40 restore:A+C:2` | 3 | 1,602 | Failed, since we had misnamed a field of the report. The same record passes, with 13 breaks. |
+| 30e95b5d | `wiped reverted twin silent blank` | 4 | 1,638 | **Failed** the last rule above. |
+| 30e95b5d | `restore:B+C:2 restore:A:0` | 5 | 1,767 | Passed, but its breaks showed bug 1220. |
+| 30e95b5d | `wiped reverted twin silent:B blank:D blank:A` | 6 | 2,116 | Passed |
+| 6da47af5 | `restore:C:2 restore:D+E:40`, `--distance 30` | 11 | 2,762 | Passed |
+| 6da47af5 | `restore:A+B:0 restore:D:0 restore:C+E:0` | 12 | 2,348 | **Failed:** bug 1221, five times. |
+| 6da47af5 | `wiped reverted twin silent blank` | 3 | 1,068 | Passed |
+| 6da47af5 | `restore:B+C:2` | 4 | 374 | Passed |
+| 1f52b602 | `restore:E:2 restore:A:40 restore:C:0`, `--rate 50` | 13 | 5,258 | **Failed** the fifth rule above, twice. The same record passes now. |
+| 1f52b602 | All but restores, `--seconds 100` | 14 | 3,058 | **Failed** `outlives_a_replica`: a ledger served 2.4 s after a survivor's return. It had a leader after 1.4 s. The machine was too busy to keep the published bounds for 34 s, that moment included. |
+| 1f52b602 | `gone:A gone:C gone:B gone:E`, alone on its cores | 15 | 2,511 | Passed. Ledgers of three served within 1.1 s, in six restarts. One of five paused for at most 0.2 s, in four. |
+| 1f52b602 | `restore:B:2:twice restore:E:0:twice` | 16 | 1,697 | Passed |
+| 1f52b602 | `restore:C:2:rekey restore:A:0:rekey` | 17 | 1,278 | Passed |
+| 0848c677 | `known.py --seconds 50 --rate 40 --only cursor twin full rot replace vouch empty old` | 21 | 2,302 | Passed. It drew no `twin`. |
+| 0848c677 | `ordeal.py --seconds 60 --rate 20 --only in_turn ghost damaged dark` | 22 | 2,333 | Passed |
