@@ -640,12 +640,12 @@ The benches were not repeated after the fix of bug 983. The README's test comman
 The documents now promise what happens when data *is* lost: P74 to P84. The checker could not judge that, since its rules took every confirmed change to be kept.
 So we wrote [setbacks.py](../lab/check/README.md#lost-data), from the guides and without reading the product's code. It judges the orders that a restore touched by new rules, and all the others by the old ones.
 
-**No run lost a customer's or a connector's money, split an atomic payment, or brought a revoked thing back.** It found three bugs, all after a restore.
+**No run lost a customer's or a connector's money, split an atomic payment, or brought a revoked thing back.** It found three bugs, all after a restore. The first two are fixed.
 
 | Bug | What happened | Promise |
 |---|---|---|
 | [1221](bugs/1221-reinstated-hop-told-as-a-transfer.md) | **A wrong answer.** A receiver that had been told `paid` was told `refunded`, and its money came back as a plain transfer. | P17, P79 |
-| [1220](bugs/1220-handed-back-while-reconciling.md) | A sender was refunded for a payment that had arrived, while there was still time to claim it. The operator paid. No rule fails on that: we saw it in the report of breaks. | P76 |
+| [1220](bugs/1220-handed-back-while-reconciling.md) | A sender was refunded for a payment that had arrived, while there was still time to claim it. The operator paid. We saw it in the report of breaks, and then wrote `claimed_in_time`. | P76 |
 | [1222](bugs/1222-lost-refund-repeated-as-refused.md) | A repeat of an order that was refunded in the lost window was told `refused`. | P17, P18 |
 
 ### Where the check was changed
@@ -690,3 +690,5 @@ All had four cores of a busy machine, as a rule two runs at once, and disks in m
 | 1f52b602 | `restore:C:2:rekey restore:A:0:rekey` | 17 | 1,278 | Passed |
 | 0848c677 | `known.py --seconds 50 --rate 40 --only cursor twin full rot replace vouch empty old` | 21 | 2,302 | Passed. It drew no `twin`. |
 | 0848c677 | `ordeal.py --seconds 60 --rate 20 --only in_turn ghost damaged dark` | 22 | 2,333 | Passed |
+| c6d51402, with the fixes | `restore:B+C:2 restore:A:0` | 5 | 1,866 | Passed, with no `unpaid` break. |
+| c6d51402 | `restore:A+B:0 restore:D:0 restore:C+E:0` | 12 | 2,670 | Passed |

@@ -213,6 +213,16 @@ def paid_once(r: Any) -> Breaches:
             yield "the receiver was paid twice", key
 
 
+def claimed_in_time(r: Any) -> Breaches:
+    """If a receiver was paid, a sender's escrow that outlives the restore is claimed. Else the operator pays for what the sender got free."""
+    for id, hops in r.hops.items():
+        first = next((e for e in hops if e["payer"] not in r.connectors), None)
+        if first and first["state"] == "refunded" and r.last.get(id, first)["state"] == "executed":
+            away = r.troubles(lambda m, f, ledger=first["ledger"]: m.get("ledger") == ledger and f["do"] != "copy")
+            if any(first["prepared"] < x["stopped"] < first["settled"] and x["opened"] + P.TIMELY < first["expiry"] for x in r.restores) and not P.covered(away, first["prepared"], first["settled"]):
+                yield "handed back, though it had arrived", first
+
+
 def breaks_match_accounts(r: Any) -> Breaches:
     """Each connector is whole, if need be from a suspense account, and the report lists that and nothing else."""
     listed = {(b["payment"], b["payee"]): b for b in breaks(r) if b["kind"] in ("unpaid", "stranded") and b.get("from_suspense")}
@@ -256,7 +266,7 @@ def outcomes_delivered(r: Any) -> Breaches:
 
 
 CHECKS = [ended_stays_ended, confirmed_stays_confirmed, limits_hold, faults_were_tried, answers_outlive_the_disk, old_twin_exits, never_back_unannounced, outlives_a_replica]
-AFTER_RESTORES = [reconciles, paid_stays_paid, told_as_before, unpaid_stays_unpaid, paid_once, breaks_match_accounts, balances_add_up, nothing_left_held, proved, P.one_outcome]
+AFTER_RESTORES = [reconciles, paid_stays_paid, told_as_before, unpaid_stays_unpaid, paid_once, claimed_in_time, breaks_match_accounts, balances_add_up, nothing_left_held, proved, P.one_outcome]
 OF_CUSTOMERS = [P.streams_complete, P.books_agree, outcomes_delivered]  # After restores, on every order, touched or not.
 
 
@@ -309,6 +319,7 @@ def restore_lies(r: Any) -> Iterator[Any]:
     yield unpaid_stays_unpaid, "charged after all", (told[id]["payment"], dict(state="refunded"))
     yield paid_once, "the sender was charged twice", (r.due, {first["terms"]["deadline"]: [first, first]})
     yield paid_once, "the receiver was paid twice", (r.due, {first["terms"]["deadline"]: [last, last]})
+    yield claimed_in_time, "handed back, though it had arrived", (first, dict(state="refunded", prepared=0, settled=2**61, expiry=2**62)), (top, dict(faults=[]))
     yield breaks_match_accounts, "a connector is out of pocket", (first, dict(state="refunded"))
     yield breaks_match_accounts, "made good with the wrong amount", (first, dict(state="refunded")), (report, dict(breaks=[entry | dict(from_suspense=10 * first["amount"])]))
     yield breaks_match_accounts, "paid for a break that the accounts lack", (report, dict(breaks=[entry]))
