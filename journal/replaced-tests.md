@@ -7,6 +7,7 @@ A reviewer who wrote none of the changes checked that. **Two fixed bugs had come
 |---|---|
 | [Bug 667](bugs/667-wrong-cursor-inside-a-skip.md) was back: a stream missed a whole era's outcomes. Its author had called the replacement weaker. | The test is restored, with declared restores, and now also reads an event at a time. The bug is fixed. |
 | [Bug 559](bugs/559-late-payment-in-wrong-period.md) was back: a payment that was put back counted in a grant's later period. The replacement tested `Add`, and the caller chose the period. | The test is restored, through that caller. The bug is fixed. |
+| [Bug 946](bugs/946-replay-gets-unpaid-events.md) had been closed, and its test still failed on busy cores. | The path that was missed is fixed. The test is unchanged. |
 | Nothing checked that the ledger cannot match or move sealed values (bug 891). | `TestTheLedgerCanNeitherMatchAValueNorMoveItToAnotherRow`. It passed. |
 | No replacement had a restore and *then* an old disk, for a limit, a quote or a new key (bugs 511, 556, 826). | The three tests are restored. The limit's confirms its grant first, and it and the key's passed. The quote's is described below. |
 | Two attacks had left CI as timed, though they only want a call to take *at least* a round. | They are back in CI. |

@@ -19,3 +19,6 @@ The deeper a token is in debt, the longer its streams wait for their pages, and 
 **The fix.** Every event is paid for before it is encoded, whether it is live, news during a replay, or from a page. Events have an allowance of their own. So they never wait for pages of history, which was [bug 68](068-offers-wait-for-history.md), and a token gets 10,000 a second however many streams it has.
 
 **The test** counts the events that 60 replaying streams get, against the token's allowance. It needs a machine that can write well over 10,000 a second.
+
+**The first fix missed one path.** A stream begins with the offers that are waiting, and those cost only the quarter of a unit that a list does. A stream whose call had waited until there were thousands got them nearly free.
+On busy cores the test failed in 3 runs of 8, which were just those in which a stream had begun with offers. They are now paid for like any other event, and the unchanged test passed 16 runs of 16.

@@ -91,6 +91,9 @@ func (t *telling) run(after uint64) (err error) {
 		node.Sleep(r.Context(), askAgain) // The feed is about to hear of it.
 		return errNewEra
 	}
+	if err := t.pay(len(start.offers)); err != nil {
+		return err
+	}
 	for _, e := range start.offers {
 		t.out.overtake(e)
 	}
