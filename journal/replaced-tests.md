@@ -11,7 +11,7 @@ A reviewer who wrote none of the changes checked that. **Two fixed bugs had come
 | Nothing checked that the ledger cannot match or move sealed values (bug 891). | `TestTheLedgerCanNeitherMatchAValueNorMoveItToAnotherRow`. It passed. |
 | No replacement had a restore and *then* an old disk, for a limit, a quote or a new key (bugs 511, 556, 826). | The three tests are restored. The limit's confirms its grant first, and it and the key's passed. The quote's is described below. |
 | Two attacks had left CI as timed, though they only want a call to take *at least* a round. | They are back in CI. |
-| 62 pages of fixed bugs named tests that were gone. | They name the successors, and `lab/bugs/list check` now refuses a missing test on any page. |
+| 62 pages of fixed bugs named tests that were gone. | They name the successors. CI does not insist on that, since it would punish every renaming. |
 | The changelog did not tell of four things that are weaker by design. | It does. |
 
 Most deleted tests were some bug's, and a list of those bugs says better than a list of names what a replacement must cover.

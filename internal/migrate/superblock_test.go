@@ -49,7 +49,7 @@ func TestMarkerFilesBecomeASuperblock(t *testing.T) {
 		check(disk.MkdirAll("replica", 0o700))
 		check(files.Touch(disk, "replica/log-0"))
 		for marker, data := range test.markers {
-			check(files.Replace(disk, "replica/"+marker, data))
+			check(files.Replace(disk, "replica/"+marker, slices.Clone(data))) // Under the race detector, this disk garbles what it is given.
 		}
 		for range 2 {
 			check(foldMarkersIn(disk, "replica", 3))

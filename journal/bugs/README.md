@@ -176,7 +176,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [270](270-a-universal-acceptance-waits-for-a-long-round.md) | B | A universal acceptance waits for a starved wallet's round, and can miss its expiry | a developer of the wallet | fixed | `TestAUniversalAcceptanceThatIsGivenInGoodTimeIsPaid` |
 | [275](275-choices-hold-up-prompt-payments.md) | E | A customer can hold up its prompt payments for seconds by repeating "auto-accept on" | a tester of the fix of bug 56 | fixed | `TestAChoiceThatIsBeingSavedDoesNotHoldUpAPromptPayment` |
 | [276](276-no-webhooks-after-a-restore.md) | A | After a ledger is restored from a backup, the wallet silently posts no webhook for new payments | a tester of the fix of bug 62 | fixed | `TestWebhooksGoOnInANewEra` |
-| [277](277-choice-from-before-an-upgrade.md) | A | A choice about auto-accept that was made before an upgrade is still lost with the wallet's disk | a tester of the fix of bug 56 | fixed | `TestAChoiceFromAnEarlierReleaseOutlivesTheDisk` |
+| [277](277-choice-from-before-an-upgrade.md) | A | A choice about auto-accept that was made before an upgrade is still lost with the wallet's disk | a tester of the fix of bug 56 | fixed | `TestEveryChoiceOutlivesAnUpgradeThatIsKilledAgainAndAgain` |
 | [278](278-upgrade-repeats-webhooks.md) | B | An upgrade posts every old webhook again, some under new IDs, so the endpoint counts the money twice | a tester of the fix of bug 62 | fixed | `TestAnUpgradeRepeatsNoWebhookAndLosesNone` |
 | [279](279-restart-after-a-stolen-key.md) | B | Waiting offers are lost at a restart if their sender's wallet has since reported its key stolen | a tester of the fix of bug 53 | fixed | `TestARestartDoesNotDecideAnOfferUnderAStolenKey` |
 | [280](280-webhook-ids-after-a-restore.md) | A | After a ledger is restored from a backup, new outcomes come under the webhook IDs of lost ones | a tester of the fix of bug 62 | fixed | `TestWebhooksGoOnInANewEra` |
@@ -188,11 +188,11 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [289](289-slow-after-idle.md) | E | A committee with slow disks or links fails five to seven rounds after every idle half minute | a tester of the fix of bug 222 | fixed | `TestASlowCommitteeIsNoSlowerAfterAPause` |
 | [290](290-crowded-proposer.md) | E | Two faulty notaries of seven can spend the last honest proposer's whole allowance | a tester of the fix of bug 114 | fixed | `TestFaultyAuthorsAloneCannotSpendAProposersAllowance` |
 | [291](291-far-liars-get-turns.md) | E | With two lying notaries of seven on four continents, payments miss their mark for speed | a tester of the fix of bug 220 | fixed | `TestKnownSpoilersFarAwayDelayFewEntries` |
-| [294](294-upgrade-keeps-thief.md) | A | A thief's Open Payments grant outlives the change of token if the store comes from an earlier release | a tester of the fix of bug 245 | fixed | `TestAStoreWithNoFingerprintKeepsNoConsent` |
+| [294](294-upgrade-keeps-thief.md) | A | A thief's Open Payments grant outlives the change of token if the store comes from an earlier release | a tester of the fix of bug 245 | fixed | `TestAnUpgradeSuspendsWhatItCannotVouchFor` |
 | [295](295-stale-accept-blocks-bill.md) | E | An accept that is cut short leaves a half-paid bill open, and unpayable for good | a tester of the fix of bug 246 | fixed | `TestALateAcceptTakesNoRoomInABill` |
-| [296](296-batch-of-bills.md) | E | A batch that accepts offers to bills is signed one offer at a time, so timely accepts are refunded | a tester of the fix of bug 246 | fixed | `TestABatchOfAcceptsSharesOneSyncAndOneTurn` |
+| [296](296-batch-of-bills.md) | E | A batch that accepts offers to bills is signed one offer at a time, so timely accepts are refunded | a tester of the fix of bug 246 | fixed | `TestABatchOfAcceptsSharesItsCommitsAndOneTurn` |
 | [297](297-thiefs-bill.md) | C | After a leaked token is changed, the thief's bill still makes the wallet sign for a customer with auto-accept off | a tester of the fix of bug 247 | fixed | `TestABillDoesNotSignOnTheWordOfALeakedToken` |
-| [298](298-grant-flood.md) | E | Grants that nobody allowed put another customer's lists out of service after each restart | a tester of the fix of bug 60 | fixed | `TestGrantsThatNobodyAllowedCostAListNoReadsOfTheLedger` |
+| [298](298-grant-flood.md) | E | Grants that nobody allowed put another customer's lists out of service after each restart | a tester of the fix of bug 60 | fixed | `TestNoAnswerChangesWhenADiskIsDeletedOrGoesBack` |
 | [299](299-dots-under-our-url.md) | C | Another firm's entry can aim a wallet at other paths of the wallet's own private host | a tester of the fix of bug 83 | fixed | `TestOnlyOurOwnBillsAreExemptFromTheGuardOnFetches` |
 | [301](301-pair-put-back.md) | A | A connector whose missing pair is put back by a reload says that it has drained while it is still owed | a tester of the fix of bug 261 | fixed | `TestAConnectorCountsWhatItIsOwedOnAPairThatIsPutBack` |
 | [302](302-burst-on-a-lacking-pair.md) | A | A standby or a restarted connector whose file lacks a pair loses part of a burst | a tester of the fix of bug 260 | fixed | `TestABurstIsClaimedAtOnceOnAPairThatTheFileLacks` |
@@ -218,7 +218,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [353](353-full-disk-hangs-replica.md) | D | A replica whose disk fills during a large checkpoint hangs in silence, instead of stopping with the error | a developer of the ledger | fixed | `TestAStoreWhoseDiskFillsDuringALargeCheckpointCanBeClosed` |
 | [360](360-offers-of-another-account.md) | B | `relay offers` says that nothing is waiting for an account that its token cannot see | a tester of the clients | fixed | `TestOffersDoesNotSayThatNothingWaitsForAnAccountThatItCannotSee` |
 | [361](361-readmitted-ledger.md) | A | A ledger that is expelled and admitted again is never heard by its wallet or connectors, and a connector loses a payment | a tester of the operator's tools | fixed | `TestWhatWasSentToAPeerWithNoAddressIsReportedLostWhenItHasOne` |
-| [362](362-choice-after-going-back.md) | A | A wallet that goes back a release ignores a confirmed "auto-accept off", and signs unasked | a tester of the operator's tools | fixed | `TestAnEarlierReleaseIsKeptFromAWalletsFolder` |
+| [362](362-choice-after-going-back.md) | A | A wallet that goes back a release ignores a confirmed "auto-accept off", and signs unasked | a tester of the operator's tools | fixed | `TestAFolderIsMarkedOrRefused` |
 | [363](363-restart-storm.md) | A | Connectors that restart together lose money, and a large network does not come back from a power cut | a tester of the promises | fixed | `TestARestartedConnectorDialsOnlyItsOwnLedgersAndThoseThatGreetIt` |
 | [364](364-second-restore.md) | A | Following the guide's restore a second time starts the ledger from genesis | a tester of the operator's tools | fixed | `TestAnOperatorGetsALedgerOutOfDoubtByTheGuide` |
 | [365](365-stolen-operators-key.md) | C | After the guide's steps for a stolen operator's key, the thief can still issue money | a tester of the operator's tools | fixed | `TestAThiefCannotIssueAfterTheGuidesStepsForAnOperatorsKey` |
@@ -236,8 +236,8 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [384](384-loss-left-by-an-earlier-run.md) | E | A connector never logs a loss that an earlier run had no time to look into, if that run traded much afterwards | a developer of the connector | fixed | `TestALossThatAnEarlierRunLeftUnreportedIsReported` |
 | [390](390-bill-uncounted-after-a-restore.md) | B | After its ledger is restored from a backup, a bill that is paid says for good that it has received nothing | a tester of the clients | fixed | `TestABillIsCountedAfterTheLedgerIsRestored` |
 | [391](391-stream-skips-after-a-restore.md) | B | A stream that is resumed by a cursor from before a restore silently skips later outcomes | a tester of the clients | fixed | `TestAStreamResumedByALostCursorGoesOnFromWhereTheErasPart` |
-| [392](392-gap-in-acts-after-a-restore.md) | C | A restore leaves a gap in a grant's acts, so that an old disk of the wallet brings a revoked token back | a tester of the clients | fixed | `TestARevocationOutlivesARestoreAndThenAnOldDisk` |
-| [393](393-restore-resets-choices.md) | B | A restore of the ledger undoes customers' later choices about automatic acceptance | a tester of the clients | fixed | `TestAChoiceOutlivesARestoreOfTheLedger` |
+| [392](392-gap-in-acts-after-a-restore.md) | C | A restore leaves a gap in a grant's acts, so that an old disk of the wallet brings a revoked token back | a tester of the clients | fixed | `TestARestoreRevivesNothing` |
+| [393](393-restore-resets-choices.md) | B | A restore of the ledger undoes customers' later choices about automatic acceptance | a tester of the clients | fixed | `TestNoWithdrawnChoiceComesBackToLifeInANewEra` |
 | [394](394-batch-from-a-watched-account.md) | E | A batch takes an order from an account that the wallet only watches, and nothing more is ever heard of it | a tester of the clients | fixed | `TestABatchRefusesAnOrderFromAnAccountThatTheWalletOnlyWatches` |
 | [395](395-default-accepts-older-offers.md) | B | Turning the wallet's default of `auto_accept` on accepts older offers at the next start | a tester of the clients | fixed | `TestARestartDoesNotAcceptAnOfferFromBeforeTheDefaultWasTurnedOn` |
 | [396](396-refused-accept-keeps-its-room.md) | E | An accept that is refused keeps its room in a bill | a tester of the clients | fixed | `TestAnAcceptKeepsItsRoomInABillOnlyIfItMayHaveBeenSigned` |
@@ -266,7 +266,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [432](432-only-connector-far-behind.md) | D | If a lone replica's only connector has a clock that is hours behind, a restart after a long idle time waits a sixtieth of that | a tester of the ledger | fixed | `TestALoneReplicaIsNotHeldUpByItsOnlyConnectorsClock` |
 | [433](433-frozen-pair-and-empty-third.md) | A | Two frozen replicas take the word of an empty third disk that they were not replaced, and serve without a confirmed transfer | a tester of the ledger | fixed | `TestTwoReplicasThatFrozeTogetherDoNotMakeASecondLedger` |
 | [434](434-damaged-founders.md) | D | One bad bit in a replica's `founders`, with a power cut, stops all three replicas | a tester of the ledger | fixed | `TestDamageToOneReplicasFoundersDoesNotStopTheLedger` |
-| [435](435-upgraded-without-founders.md) | A | After an upgrade, all but one replica lack founders until they restart again, so the ledger neither salvages a log nor notices a majority of new disks | a tester of the ledger | fixed | `TestAnUpgradedLedgerSalvagesWithoutASecondRestart` |
+| [435](435-upgraded-without-founders.md) | A | After an upgrade, all but one replica lack founders until they restart again, so the ledger neither salvages a log nor notices a majority of new disks | a tester of the ledger | fixed | `TestMarkerFilesBecomeASuperblock` |
 | [436](436-log-of-unknown-history.md) | D | If a replica's superblock is wholly destroyed in a power cut, and its log has no entry to compare, the ledger waits for an operator | a developer of the ledger | **open** | `TestALedgerOutlastsALogThatNothingTiesToItsHistory` |
 | [437](437-distant-rivals.md) | E | Between replicas that are 400 ms apart, one election in thirty takes up to twice as long as the documents say | a run of the tests with more seeds | fixed | `TestDistantRivalsDoNotBothMakeWay` |
 | [438](438-five-replicas-one-down.md) | E | With one replica of five down, restarts of two others stop the ledger, however far apart they are | a tester of the ledger | fixed | `TestFiveReplicasOutlastRestartsInTurnWhileOneIsDown` |
@@ -286,15 +286,15 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [457](457-lost-disk-and-a-pause.md) | D | If one replica has lost its disk and both others pause for 2 s, the ledger waits for an operator | a tester of the fix of bug 433 | fixed | `TestALedgerOutlivesALostDiskAndAPauseOfTheOthers` |
 | [458](458-name-of-a-hung-peer-moves.md) | A | Callers stay linked to a hung node whose host name now leads to its successor, and a standby misses its claim | a tester of the fix of bug 455 | fixed | `TestALinkToASilentPeerEndsOnceItsNameLeadsElsewhere` |
 | [459](459-name-moved-early.md) | A | A good link is ended for good if its peer's name is pointed at a machine where nothing runs yet | a tester of the fix of bug 458 | fixed | `TestALinkToASilentPeerEndsOnceItsNameLeadsElsewhere` |
-| [460](460-upgrade-rewrites-history-after-a-theft.md) | B | The upgrade rewrites a receiver's history if a wallet's key was ever reported stolen | a tester of the clients | fixed | `TestWhatAnEarlierReleaseListedStandsDespiteATheft` |
+| [460](460-upgrade-rewrites-history-after-a-theft.md) | B | The upgrade rewrites a receiver's history if a wallet's key was ever reported stolen | a tester of the clients | fixed | `TestTheUnrecordedHistoryIsFixedOnceAtTheUpgrade` |
 | [461](461-own-payment-lost-for-named-accounts.md) | B | Bug 330 was fixed only for numbered accounts | a tester of the clients | fixed | `TestAPaymentBetweenOurCustomersOutlastsOurKeysGrant` |
 | [462](462-saved-listing-under-an-old-key.md) | B | Bug 340 comes back if the connector changed its key just before the outage | a tester of the clients | fixed | `TestASavedListingOutlastsAChangeOfKey` |
 | [463](463-dearer-connector-for-good.md) | E | A wallet pays a dearer connector for good, because a committee is already running for it | a tester of the promises | fixed | `TestStories` |
 | [464](464-record-makes-offer-stale.md) | B | A busy wallet never shows an offer that was held up only by its own record | a tester of the clients | fixed | `TestTheWaitForItsRecordDoesNotMakeAnOfferStale` |
 | [470](470-two-short-links-delay-revocation.md) | C | Thousands of large two-faced firms delay a revocation if two links in a row end while it is being offered | a developer of the directory | fixed | `TestALinkThatFollowsTwoShortOnesCarriesEveryChange` |
 | [480](480-claim-for-a-lost-escrow.md) | A | A connector that runs on through a ledger's restore closes its pair, and misses other payments' claims | a tester of the fixes | fixed | `TestAForwardsClaimNamesItsPayment` |
-| [481](481-lost-choice-waits-for-use.md) | B | A choice that a restore has lost is saved again only when its account is next used | a tester of the fixes | fixed | `TestALostChoiceIsSavedAgainThoughItsAccountIsNotUsed` |
-| [482](482-choice-after-two-restores.md) | B | Restoring an older backup and then a newer one undoes a customer's choice | a tester of the fixes | fixed | `TestAChoiceOutlivesRestoresOfAnOlderBackupAndThenANewer` |
+| [481](481-lost-choice-waits-for-use.md) | B | A choice that a restore has lost is saved again only when its account is next used | a tester of the fixes | fixed | `TestNoWithdrawnChoiceComesBackToLifeInANewEra` |
+| [482](482-choice-after-two-restores.md) | B | Restoring an older backup and then a newer one undoes a customer's choice | a tester of the fixes | fixed | `TestNoWithdrawnChoiceComesBackToLifeInANewEra` |
 | [483](483-default-and-offers-with-no-record.md) | B | Turning the default of `auto_accept` on accepts older offers that have no record | a tester of the fixes | fixed | `TestTheDefaultDoesNotCoverAnOlderOfferThatHasNoRecord` |
 | [484](484-light-room-grows.md) | E | The room for light payments takes a corridor past its limit, and further at each restart | a tester of the fixes | fixed | `TestARestartMakesNoMoreRoomForLightPayments` |
 | [485](485-paid-receiver-and-a-silent-ledger.md) | B | A ledger's outage is blamed on a connector, or is told to the sender as if the receiver had not signed | a tester of the fixes | fixed | `TestStories` |
@@ -306,16 +306,16 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [494](494-ration-unknown-after-a-restart.md) | D | A replica that leads before it has heard of a ration lets dust use that up | a developer of the ledger | **open** | `TestALoneReplicaKeepsToItsRationAfterARestart` |
 | [500](500-standby-has-no-say.md) | A | A standby has no say on a lone replica's clock, so a connector that is down for a minute loses money | a tester of the fix of bug 456 | fixed | `TestALoneReplicaHearsAStandbyInPlaceOfItsConnector` |
 | [501](501-third-lost-its-incarnations.md) | A | Two frozen replicas believe a third that has lost only its incarnations, and a confirmed transfer is lost | a tester of the fix of bug 433 | fixed | `TestTwoReplicasThatFrozeTogetherDoNotMakeASecondLedger` |
-| [502](502-second-upgrade-stops.md) | D | An upgrade that is undone, and made again after a disk was replaced, stops the ledger | a tester of the ledger | fixed | `TestAnUpgradeThatWasUndoneCanBeMadeAgainWithANewDisk` |
-| [503](503-second-upgrade-without-founders.md) | A | After an upgrade that was undone and made again, a new disk lacks founders until it restarts | a tester of the ledger | fixed | `TestANewDiskTakesFoundersInASecondUpgrade` |
+| [502](502-second-upgrade-stops.md) | D | An upgrade that is undone, and made again after a disk was replaced, stops the ledger | a tester of the ledger | fixed | `TestAFolderIsMarkedOrRefused` |
+| [503](503-second-upgrade-without-founders.md) | A | After an upgrade that was undone and made again, a new disk lacks founders until it restarts | a tester of the ledger | fixed | `TestAFolderIsMarkedOrRefused` |
 | [510](510-repeat-after-restore-blames-connector.md) | B | A universal order that is repeated after a restore, while its old offer is open, is blamed on the honest connector | a tester of the fixes | fixed | `TestAConnectorIsNotBlamedForAnOrderThatIsRepeatedAfterARestore` |
 | [511](511-limit-after-restore-and-old-disk.md) | B | After a restore of the ledger and an old disk of the wallet, a grant can spend more than its limit | a tester of the fixes | fixed | `TestALimitOutlivesARestoreAndAnOldDisk` |
 | [512](512-outage-until-the-expiry.md) | B | A connector that misses its claim because a ledger is down until about the expiry is blamed for it | a review of the known gaps | fixed | `TestAConnectorIsNotBlamedForAnOutageThatEndsAtTheExpiry` |
 | [513](513-new-leader-forgets-refused-void.md) | B | If a ledger's shortage of space ends and its leader changes before the wallet looks, an honest connector is blamed | a review of the known gaps | fixed | `TestANewLeaderShowsThatItCannotKnowWhatAConnectorWasRefused` |
 | [514](514-five-wallets-take-every-seat.md) | E | Five hostile wallets can take all of a notary's seats for good, so that it joins no new committee until its operator raises the limit | a review of the known gaps | **open** | `TestFiveWalletsCannotTakeAllOfANotarysSeatsForGood` |
-| [515](515-never-paid-wallet-believes-forgery.md) | B | A wallet that has never been paid, and has lost its disk, lists a forgery made with its stolen key as a payment | a review of the known gaps | fixed | `TestAWalletThatWasNeverPaidBelievesNoForgeryAfterLosingItsDisk` |
-| [516](516-rollback-and-theft-rewrite-history.md) | B | Payments that were received during a rollback change in history at the next upgrade, if a theft of a key that covers them was reported | a review of the known gaps | fixed | `TestWhatWasListedDuringARollbackStandsDespiteATheft` |
-| [517](517-old-note-after-time-put-back.md) | B | An old disk of the wallet can undo a customer's choice about `auto-accept`, after a restore that also put the ledger's time back | a review of the known gaps | fixed | `TestAnOldNoteDoesNotOverruleAChoiceMadeAfterTheTimeWasPutBack` |
+| [515](515-never-paid-wallet-believes-forgery.md) | B | A wallet that has never been paid, and has lost its disk, lists a forgery made with its stolen key as a payment | a review of the known gaps | fixed | `TestAWalletThatBeganOnAnEmptyLedgerBelievesNoForgeryAfterLosingItsDisk` |
+| [516](516-rollback-and-theft-rewrite-history.md) | B | Payments that were received during a rollback change in history at the next upgrade, if a theft of a key that covers them was reported | a review of the known gaps | fixed | `TestTheUnrecordedHistoryIsFixedOnceAtTheUpgrade` |
+| [517](517-old-note-after-time-put-back.md) | B | An old disk of the wallet can undo a customer's choice about `auto-accept`, after a restore that also put the ledger's time back | a review of the known gaps | fixed | `TestNoWithdrawnChoiceComesBackToLifeInANewEra` |
 | [518](518-old-note-of-the-default.md) | B | With an old disk, turning the default of `auto_accept` back on accepts an older offer that has no record | a review of the known gaps | fixed | `TestAnOldDiskDoesNotHaveTheDefaultCoverAnOfferThatHasNoRecord` |
 | [519](519-own-payment-with-lost-key.md) | B | A payment between one wallet's customers is missing from the receiver's history, if it has no record and its key has left the key file | a tester of the clients | fixed | `TestAnUnrecordedPaymentBetweenOurCustomersIsListedThoughItsKeyIsLost` |
 | [520](520-paid-receivers-ledger-down.md) | B | If a paid receiver's ledger is down until after the refund, the sender gets `deadline_passed`, as if nobody had signed | a review of the known gaps | fixed | `TestAPaidReceiverWhoseLedgerIsDownIsNotSaidToHaveMissedTheDeadline` |
@@ -323,13 +323,13 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [530](530-replaced-majority-reuses-cursors.md) | B | After a majority of replicas are replaced and changes are lost, a wallet that is not restarted on its own disk omits new outcomes | a tester of the fix of bug 398 | fixed | `TestOneBackupMayBeRestoredTwice` |
 | [550](550-restart-refunds-automatic-payments.md) | E | A wallet's restart refunds payments to accounts that accept automatically | a tester of the fixes | fixed | `TestTheDefaultCoversAnOfferThatCameDuringARestart` |
 | [551](551-default-off-and-nowhere-to-write.md) | B | An old disk has the default of `auto_accept` accept an unanswered offer, if the wallet could write nothing on its ledger while the default was off | a tester of the fixes | fixed | `TestAnOldDiskAcceptsNoUnansweredOfferThoughTheWalletCouldWriteNothing` |
-| [552](552-restore-loses-choice-to-accept.md) | B | A plain restore loses a confirmed choice to accept automatically | a tester of the fixes | fixed | `TestAPlainRestoreLosesNoChoiceToAccept` |
-| [553](553-lost-choices-hold-up-the-start.md) | E | After a restore, one customer's lost choices keep the whole wallet from starting | a tester of the fixes | fixed | `TestNothingWaitsForTheSlotsOfManyLostChoices` |
+| [552](552-restore-loses-choice-to-accept.md) | B | A plain restore loses a confirmed choice to accept automatically | a tester of the fixes | fixed | `TestNoWithdrawnChoiceComesBackToLifeInANewEra` |
+| [553](553-lost-choices-hold-up-the-start.md) | E | After a restore, one customer's lost choices keep the whole wallet from starting | a tester of the fixes | fixed | `TestNoWithdrawnChoiceComesBackToLifeInANewEra` |
 | [554](554-note-and-choice-never-seen-together.md) | B | After a restore that put the ledger's time back, an old disk of the wallet can still undo a choice about `auto-accept` that it cannot place | a tester of the fixes | fixed | `TestNoWithdrawnChoiceComesBackToLifeInANewEra` |
-| [555](555-unopened-account-stops-mending.md) | B | After a restore, a grant on an account that the backup lacks stops the mending of all later grants | a tester of the fixes | fixed | `TestAnAccountThatTheBackupLacksStopsNoOtherFromBeingMended` |
+| [555](555-unopened-account-stops-mending.md) | B | After a restore, a grant on an account that the backup lacks stops the mending of all later grants | a tester of the fixes | fixed | `TestARestoreRevivesNothing` |
 | [556](556-revoked-grants-quote-paid-twice.md) | B | After a restore and an old disk, a quote is paid twice if the grant that paid it was revoked | a tester of the fixes | fixed | `TestAQuoteIsPaidOnceThoughItsGrantWasRevokedBeforeARestore` |
-| [557](557-rotated-token-after-two-restores.md) | B | After two restores, an old disk with many acts brings a rotated token back | a tester of the fixes | fixed | `TestARotatedTokenStaysDeadAfterTwoRestores` |
-| [558](558-upgrade-counts-shared-payment-twice.md) | B | The upgrade counts a payment twice against a grant that lost a race for its quote | a tester of the fixes | fixed | `TestAnUpgradeDoesNotCountASharedPaymentAgain` |
+| [557](557-rotated-token-after-two-restores.md) | B | After two restores, an old disk with many acts brings a rotated token back | a tester of the fixes | fixed | `TestARestoreRevivesNothing` |
+| [558](558-upgrade-counts-shared-payment-twice.md) | B | The upgrade counts a payment twice against a grant that lost a race for its quote | a tester of the fixes | fixed | `TestWhatOnlyTheLedgerKnowsOfOpenPaymentsStands` |
 | [559](559-late-payment-in-wrong-period.md) | B | A payment that is found after a restore is charged to the present period, though it was made in an earlier one | a tester of the fixes | fixed | `TestAPaymentThatIsFoundLateCountsInItsOwnPeriod` |
 | [560](560-restore-after-time-set-back.md) | B | A second restore gives the same cursors out again, if the time in the backup is ahead | a developer of the ledger | fixed | `TestASecondRestoreSkipsFurtherThoughTheLogsTimeIsAhead` |
 | [561](561-restore-by-a-wrong-clock.md) | B | After a restore by a clock that was ahead, a restore of an older backup does not skip the lost cursors | a developer of the ledger | fixed | `TestARestoreSkipsWhatFollowedARestoreByAWrongClock` |
@@ -366,31 +366,31 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [620](620-notaries-begin-their-log-again.md) | A | Bad bits in old pages make a committee discard its stores in turn, begin its log again, and contradict a verdict | a tester of the core | fixed | `TestMembersThatHaveLostTheLogDoNotBeginItAgain` |
 | [621](621-unready-after-two-keys.md) | E | After two members' keys are replaced, a notary that restarts is unready for two hours | a tester of the core | fixed | `TestAMemberDoesNotWaitForACommitteeThatHasLostTwoKeys` |
 | [622](622-loss-on-a-forgotten-ledger.md) | E | A connector that starts without its disk and without a pair never logs that pair's losses | a tester of the core | fixed | `TestALossOnALedgerThatItHasForgottenIsReported` |
-| [623](623-loss-on-a-silent-forgotten-ledger.md) | E | A connector never logs a loss on a ledger that it has forgotten, if that ledger is silent until its next restart | a developer of the connector | **open** | `TestALossOnAForgottenLedgerThatWasSilentIsReported` |
+| [623](623-loss-on-a-silent-forgotten-ledger.md) | E | A connector never logs a loss on a ledger that it has forgotten, if that ledger is silent until its next restart | a developer of the connector | fixed | `TestALossOnAForgottenLedgerThatWasSilentIsReported` |
 | [624](624-damaged-page-strands-an-escrow.md) | A | One bad bit in a notary's old page, with another member down, leaves an escrow locked | a tester of the fix of bug 620 | fixed | `TestADamagedPageIsFetchedAgain` |
 | [625](625-restore-gives-up-on-short-pieces.md) | A | A snapshot is never whole if its sources have many damaged pages | a tester of the fix of bug 620, by reading | fixed | `TestARestoreGoesOnWhileShortPiecesBringPages` |
 | [626](626-late-founder-counts-as-lost.md) | A | A member that was killed during the founding counts as a lost disk, so one real lost disk stops the committee | a tester of the fix of bug 620 | fixed | `TestAMemberThatWasDownSinceTheFoundingHasLostNothing` |
 | [627](627-ready-on-an-old-directory.md) | A | A wiped notary with an old directory file says that it is ready too soon, and replacing disks in turn then stops the committee for good | a tester of the fix of bug 621 | fixed | `TestOnlyAnExpulsionShowsThatAMemberHasLeft` |
 | [628](628-ready-before-any-directory.md) | A | A wiped notary whose directory file lists none of its committee can say that it is ready before it has heard of them | a developer of the notary | fixed | `TestAWipedNotaryWhoseFileListsNoOtherIsNotReady` |
 | [630](630-third-ledger-stalls-resumed-payments.md) | E | While a third ledger is down or lies, a restarted connector drops payments between two healthy ledgers, and is blamed | a tester of the promises | fixed | `TestAThirdLedgerCannotKeepAnOlderEscrowFromBeingForwarded` |
-| [640](640-gap-under-a-running-wallet.md) | B | A ledger that goes back under a running wallet leaves a gap in a grant's acts, and an old disk then misses a revocation | a tester of the fixes | fixed | `TestALedgerThatGoesBackUnderItsWalletLeavesNoGapInActs` |
-| [641](641-named-accounts-leave-no-mark.md) | B | A wallet whose named accounts nobody has used, or whose ledger was full at its start, still believes a forgery after losing its disk | a tester of the fixes | fixed | `TestAWalletMarksItsLedgerThoughNobodyUsesItsNamedAccounts` |
+| [640](640-gap-under-a-running-wallet.md) | B | A ledger that goes back under a running wallet leaves a gap in a grant's acts, and an old disk then misses a revocation | a tester of the fixes | fixed | `TestARestoreRevivesNothing` |
+| [641](641-named-accounts-leave-no-mark.md) | B | A wallet whose named accounts nobody has used, or whose ledger was full at its start, still believes a forgery after losing its disk | a tester of the fixes | fixed | `TestAWalletThatBeganOnAnEmptyLedgerBelievesNoForgeryAfterLosingItsDisk` |
 | [642](642-ledger-and-disk-back-together.md) | B | If the ledger and the wallet's disk both go back, a grant's later payments and its revocation are forgotten | a tester of the fixes | fixed | `TestARevocationOutlivesTheLedgerAndTheDiskGoingBackTogether` |
-| [643](643-rollback-goes-unnoticed.md) | B | A wallet does not notice a rollback that its data folder shows, so a theft's report changes history | a tester of the fixes | fixed | `TestAWalletNoticesARollbackByItself` |
-| [644](644-rollback-covers-all-history.md) | B | The file `rolled-back` in a folder with no `seen.json` has the wallet believe every forgery in its history | a tester of the fixes | fixed | `TestTheWordOfARollbackDoesNotCoverAllOfHistory` |
+| [643](643-rollback-goes-unnoticed.md) | B | A wallet does not notice a rollback that its data folder shows, so a theft's report changes history | a tester of the fixes | fixed | `TestTheUnrecordedHistoryIsFixedOnceAtTheUpgrade` |
+| [644](644-rollback-covers-all-history.md) | B | The file `rolled-back` in a folder with no `seen.json` has the wallet believe every forgery in its history | a tester of the fixes | fixed | `TestTheUnrecordedHistoryIsFixedOnceAtTheUpgrade` |
 | [646](646-no-mark-and-a-lost-disk.md) | B | A wallet that has left no record on its ledger, and has lost its disk, lists a forgery made with its stolen key as a payment | a tester of the fixes | fixed | `TestAWalletThatBeganOnAnEmptyLedgerBelievesNoForgeryAfterLosingItsDisk` |
 | [647](647-untold-rollback-in-another-folder.md) | B | Payments that were received during a rollback change in history after a theft, if the wallet's folder does not show the rollback | a tester of the fixes | fixed | `TestTheUnrecordedHistoryIsFixedOnceAtTheUpgrade` |
-| [648](648-quotes-stall-after-a-restart.md) | E | After a restart, the quotes of an account with many grants stall and time out | a tester of the fixes | fixed | `TestRequestsAfterAStartShareOnePassOverAnAccountsGrants` |
+| [648](648-quotes-stall-after-a-restart.md) | E | After a restart, the quotes of an account with many grants stall and time out | a tester of the fixes | fixed | `TestNoAnswerChangesWhenADiskIsDeletedOrGoesBack` |
 | [650](650-standby-remembers-a-lost-escrow.md) | A | After a restore, a standby takes a new escrow for the lost one that had its ID, and does not claim | a tester of the ledger | fixed | `TestAStandbyClaimsAnEscrowThatHasALostOnesID` |
 | [651](651-standby-unlisted-pair-after-restore.md) | A | After a restore, a standby does not claim again on a pair that its file lacks | a tester of the ledger | fixed | `TestAStandbyClaimsAgainOnAPairThatItsFileLacks` |
 | [652](652-prepare-for-a-lost-escrow.md) | A | A connector pays out for an escrow that it has seen a restore lose | a tester of the ledger | fixed | `TestAWaitingPrepareIsNotSentForAnEscrowThatIsGone` |
-| [653](653-second-restore-unnoticed.md) | A | A connector does not notice a second restore within 17 seconds of the first | a tester of the ledger | fixed | `TestASecondRestoreIsNoticedHoweverSoon` |
-| [654](654-lost-atomic-escrow-keeps-from-draining.md) | E | A connector can never drain once a restore has lost an atomic escrow that it paid out for | a tester of the ledger | fixed | `TestAnAtomicEscrowThatIsGoneIsALossAndNotAwaited` |
+| [653](653-second-restore-unnoticed.md) | A | A connector does not notice a second restore within 17 seconds of the first | a tester of the ledger | fixed | `TestAClaimThatARestoreHasLostIsMadeAgain` |
+| [654](654-lost-atomic-escrow-keeps-from-draining.md) | E | A connector can never drain once a restore has lost an atomic escrow that it paid out for | a tester of the ledger | fixed | `TestAConnectorWithoutItsDiskListsAndReportsWhatARestoreTakesBack` |
 | [655](655-earnings-count-twice.md) | B | A payment counts twice in the earnings when its ledger is read again | a tester of the ledger | fixed | `TestAPaymentIsBookedOnceThoughItsLedgerIsReadAgain` |
 | [656](656-second-reading-has-no-room.md) | A | A ledger that is read again may find its room used up, and then misses claims | a tester of the ledger | fixed | `TestAClaimIsMadeAgainThoughTheFirstReadingFilledItsRoom` |
 | [657](657-given-up-forward-redone.md) | C | A ledger that lies and then goes back crashes a connector | a tester of the connector | fixed | `TestAForwardThatWasGivenUpIsNotRedone` |
-| [658](658-false-write-offs.md) | B | After a true vouch, a connector writes off escrows that paid it | a tester of the connector | fixed | `TestAnEscrowThatSettlesWhileItsLedgerIsReadAgainIsNoLoss` |
-| [659](659-restarts-use-up-setbacks.md) | A | Plain restarts use up a ledger's setbacks, and a real restore is then put off until a claim is too late | a tester of the connector | fixed | `TestRestartsDoNotUseUpTheReadingsThatARestoreNeeds` |
+| [658](658-false-write-offs.md) | B | After a true vouch, a connector writes off escrows that paid it | a tester of the connector | fixed | `TestRestoreSeeds` |
+| [659](659-restarts-use-up-setbacks.md) | A | Plain restarts use up a ledger's setbacks, and a real restore is then put off until a claim is too late | a tester of the connector | fixed | `TestAClaimThatARestoreHasLostIsMadeAgain` |
 | [660](660-old-and-corrupt-third.md) | A | Two frozen replicas take the word of a third disk that is both old and corrupt, and serve without a confirmed transfer | a tester of the ledger | fixed | `TestTwoReplicasThatFrozeTogetherDoNotMakeASecondLedger` |
 | [661](661-disputed-leap.md) | A | A lone replica believes a leap of ten minutes after ten seconds, though the payee disputes it, and the connector loses money | a tester of the fix of bug 500 | fixed | `TestALeapThatLastsCutsShortNoEscrowWhosePayeeDisputesIt` |
 | [662](662-tail-of-a-former-leader.md) | B | After a majority of replicas are replaced, a stream misses outcomes from the tail of the survivor's log if its cursor is one that the tail has too | a tester of the fix of bug 530 | fixed | `TestAStreamGetsThroughATailAnEventAtATime` |
@@ -398,7 +398,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [664](664-no-skip-beside-an-earlier-release.md) | B | If replicas of an earlier release cannot be done without after disks are lost, lost cursors are given out again | a tester of the fix of bug 530 | fixed | `TestAFalseVouchIsExposedByAHead` |
 | [665](665-cursor-of-another-history.md) | B | A stream that is resumed by a cursor far beyond the ledger's is accepted, and tells of nothing that has ended | a tester of the ledger | fixed | `TestAStreamResumedByACursorBeyondTheLedgersMissesNothing` |
 | [666](666-streams-stall-after-a-skip.md) | B | After any skip, resumed streams make no progress, open ones miss offers, and one customer can stall the rest | a tester of the fixes of bugs 662 and 665 | fixed | `TestAStreamResumedByALostCursorGoesOnFromWhereTheErasPart` |
-| [667](667-wrong-cursor-inside-a-skip.md) | B | A stream that is resumed by a cursor of another history misses outcomes, once the ledger has skipped over that cursor | the developer of the fix of bug 665 | fixed | `TestAStreamResumedByACursorBeyondTheLedgersMissesNothing` |
+| [667](667-wrong-cursor-inside-a-skip.md) | B | A stream that is resumed by a cursor of another history misses outcomes, once the ledger has skipped over that cursor | the developer of the fix of bug 665 | fixed | `TestAStreamResumedByAWrongCursorThatWasSkippedMissesNothing` |
 | [668](668-leap-under-a-minute.md) | A | A lone replica believes a leap of under a minute at once, and the connector loses money | a tester of the fix of bug 661 | fixed | `TestALeapOfUnderAMinuteCutsShortNoEscrow` |
 | [670](670-other-node-ends-dispute.md) | C | Revoking another node's keys ends a dispute, and leaves a thief's key listed | a tester of the fixes | fixed | `TestRevokingAnotherNodesKeysDuringADisputeLeavesNoLostKeyListed` |
 | [671](671-second-replacement-unseen.md) | C | A second replacement of one key is taken by `directory add` and `admin reload` without a word | a tester of the fixes | fixed | `TestASecondReplacementOfOneKeyIsRefusedUntilItIsMended` |
@@ -418,11 +418,11 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [686](686-cycled-pages-take-a-core.md) | E | One faulty member's requests for old endorsements take a core from each of the others | a tester of the notaries | **open** | `TestAMemberThatAsksForEveryPageInTurnHasFewRead` |
 | [690](690-commands-wait-for-all-offers.md) | E | With the wallet's own token, `relay offers` and `relay accept` wait for dust to other customers after a restart | a developer of the wallet | fixed | `TestOneAccountsOffersDoNotWaitForEverybodys` |
 | [700](700-stall-on-a-forgotten-prevote.md) | A | A notary that loses its disk in the middle of a height stalls on its own old prevote | a tester of the notaries | fixed | `TestAMemberGoesOnFromVotesThatItHasForgotten` |
-| [705](705-repeated-order-hides-a-loss.md) | B | After a restore, a repeated order hides a connector's loss | a tester of the connector | fixed | `TestARepeatedOrderDoesNotHideALoss` |
-| [706](706-both-ledgers-restored.md) | B | A connector logs a loss for a payment that both ledgers have lost | a tester of the connector | fixed | `TestAPaymentThatBothLedgersHaveLostIsNoLoss` |
-| [707](707-wrong-cause-after-a-restore.md) | B | A loss that a restore brings is put down to a slow claim | a tester of the connector | fixed | `TestALossThatARestoreBringsIsPutDownToIt` |
-| [708](708-completed-payment-taken-back.md) | B | A connector logs no loss when a restore takes back a payment that it has just completed | a tester of the connector | fixed | `TestACompletedPaymentThatARestoreTakesBackIsALoss` |
-| [709](709-older-payments-taken-back.md) | B | A connector logs no loss when a restore takes back a payment from before its start, or from thousands of payments ago | a developer of the connector | fixed | `TestARestartedConnectorReportsWhatARestoreTakesBack` |
+| [705](705-repeated-order-hides-a-loss.md) | B | After a restore, a repeated order hides a connector's loss | a tester of the connector | fixed | `TestAConnectorWithoutItsDiskListsAndReportsWhatARestoreTakesBack` |
+| [706](706-both-ledgers-restored.md) | B | A connector logs a loss for a payment that both ledgers have lost | a tester of the connector | fixed | `TestRestoreSeeds` |
+| [707](707-wrong-cause-after-a-restore.md) | B | A loss that a restore brings is put down to a slow claim | a tester of the connector | fixed | `TestAConnectorWithoutItsDiskListsAndReportsWhatARestoreTakesBack` |
+| [708](708-completed-payment-taken-back.md) | B | A connector logs no loss when a restore takes back a payment that it has just completed | a tester of the connector | fixed | `TestAConnectorWithoutItsDiskListsAndReportsWhatARestoreTakesBack` |
+| [709](709-older-payments-taken-back.md) | B | A connector logs no loss when a restore takes back a payment from before its start, or from thousands of payments ago | a developer of the connector | fixed | `TestAConnectorWithoutItsDiskListsAndReportsWhatARestoreTakesBack` |
 | [710](710-breaks-shield-a-stall.md) | E | While a ledger keeps pausing, short orders never go round a stalled connector | a tester of the fixes | fixed | `TestBreaksLeaveAnOrderTimeForAnotherConnector` |
 | [711](711-dispute-in-one-copy.md) | C | A dispute that outlasts a revocation is known only to the copy of the offline folder that signed it | a developer of the directory | **open** | `TestADisputeThatOutlastsARevocationShowsInEveryCopy` |
 | [712](712-short-order-passes-over.md) | E | A ledger's pause during a short order has an honest connector passed over | a developer of the wallet | **open** | `TestOnePauseDuringAShortOrderHasNoConnectorPassedOver` |
@@ -457,13 +457,13 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [775](775-dust-names-a-completion.md) | D | Dust whose memo names a bill's completion stops every bill of a wallet | a tester of the fixes | fixed | `TestACompletionIsNotTakenForABillsTerms` |
 | [776](776-bills-bury-a-history.md) | E | A stranger's bills bury an account's history under empty pages | a tester of the fixes | fixed | `TestBillsLeaveNoEmptyPagesInAnAccountsHistory` |
 | [777](777-restart-declines-an-offer-that-fits.md) | E | After a wallet's restart, accepting one offer to a bill can decline another that would still fit | a tester of the fixes | fixed | `TestAfterARestartTheHolderStillChoosesAmongOffersThatFit` |
-| [780](780-unwritten-payments-taken-back.md) | B | A connector logs no loss when a restore takes back a payment that its own disk does not have | a developer of the connector | **open** | `TestAConnectorWithoutItsDiskReportsWhatARestoreTakesBack` |
+| [780](780-unwritten-payments-taken-back.md) | B | A connector logs no loss when a restore takes back a payment that its own disk does not have | a developer of the connector | fixed | `TestAConnectorWithoutItsDiskListsAndReportsWhatARestoreTakesBack` |
 | [781](781-stop-waits-for-a-hung-disk.md) | A | A connector that is stopped while its disk hangs neither claims nor exits, and loses money | a tester of the fix of bug 709 | fixed | `TestAShellThatMayAbandonItsJobsStopsThoughOneHangs` |
 | [790](790-slot-voided-after-a-restore.md) | A | After both ledgers are restored, a connector voids the slot that the repeated order needs | a tester of the operator's tools | fixed | `TestTheSlotOfAPaymentThatBothLedgersHaveLostIsLeftForItsRepeat` |
 | [791](791-repeat-settled-by-a-lost-verdict.md) | A | An order that is repeated after both ledgers are restored is settled by the lost payment's verdict | a tester of the operator's tools | fixed | `TestARepeatedOrderIsANewPaymentOnlyIfBothLedgersHaveLostIt` |
-| [792](792-held-in-one-backup-only.md) | A | If both ledgers are restored, and only the incoming escrow survives, the connector keeps the money | a tester of the operator's tools | **open** | `TestAPayoutThatARestoreHasLostIsMadeAgainIfWeArePaidForIt` |
-| [793](793-silence-pays-a-repeat-twice.md) | A | After the sender's ledger is restored, a pause of the receiver's has repeated orders paid twice | a tester of the fix of bug 791 | fixed | `TestARepeatHasALostPaymentsTermsOnlyIfTheReceiversLedgerHasIt` |
-| [794](794-repeat-after-two-skips.md) | A | An order that was taken within an hour after one skip, and is repeated after a restore, pays its receiver twice | a tester of the fix of bug 791 | fixed | `TestARepeatFindsALostPaymentThatWasMadeSoonAfterAnEarlierSkip` |
+| [792](792-held-in-one-backup-only.md) | A | If both ledgers are restored, and only the incoming escrow survives, the connector keeps the money | a tester of the operator's tools | fixed | `TestAnEscrowThatIsHeldInOneBackupOnlyIsPassedOn` |
+| [793](793-silence-pays-a-repeat-twice.md) | A | After the sender's ledger is restored, a pause of the receiver's has repeated orders paid twice | a tester of the fix of bug 791 | fixed | `TestAConfirmedPaymentIsPaidOnceOnEveryHopAfterARestore` |
+| [794](794-repeat-after-two-skips.md) | A | An order that was taken within an hour after one skip, and is repeated after a restore, pays its receiver twice | a tester of the fix of bug 791 | fixed | `TestAConfirmedPaymentIsPaidOnceOnEveryHopAfterARestore` |
 | [800](800-batch-to-a-distant-lone-replica.md) | B | A batch to a distant ledger of one replica is nearly all refunded, and an honest connector is blamed | a tester of the clients | fixed | `TestABatchToADistantLoneReplicaIsPaid` |
 | [801](801-batch-against-a-universal-payment.md) | B | A batch to a distant ledger of one replica is mostly refunded, and its connector blamed, while a universal payment comes the other way | a developer | fixed | `TestABatchToADistantLoneReplicaIsPaidWhileAUniversalPaymentComesTheOtherWay` |
 | [810](810-convicted-while-linking-again.md) | B | Just after a ledger restarts, a distant honest connector is convicted | a tester of the clients | fixed | `TestAMissingHopIsBlamedOnlyIfItsLedgersShowThatItCouldHaveBeenMade` |
@@ -471,32 +471,32 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [812](812-late-answer-starts-a-new-wait.md) | E | An order can still end over 5 s after its refund, if the last ledger answers late | a tester of the clients | fixed | `TestAnOrderEndsWithin5sOfItsRefundThoughTheLastLedgerAnswersLate` |
 | [813](813-demo-blames-a-ledger.md) | B | The demo says that a healthy ledger is slow, when its connector has been killed | the console's test in a browser | fixed | `TestAConnectorThatHasCarriedAPaymentSinceABreakNeedsNoTimeToLink` |
 | [814](814-silent-watchers-make-up-a-break.md) | E | While a ledger's wallet is down, silent connectors make up breaks, and a stalling connector is not named | a tester of the fix of bug 811 | fixed | `TestSilentWatchersMakeUpNoBreakAtABusyLedger` |
-| [820](820-replaced-key-leaves-neither.md) | A | A replacement of an Open Payments key that fails can leave neither key | a reader of the code | fixed | `TestAReplacementThatFailedButLandedLeavesAKey` |
+| [820](820-replaced-key-leaves-neither.md) | A | A replacement of an Open Payments key that fails can leave neither key | a reader of the code | fixed | `TestAFailedTurnChangesNothing` |
 | [821](821-keys-and-grants-lost-with-the-disk.md) | A | Open Payments' keys, grants with consent and metadata are lost with the wallet's disk | a tester of the promises | fixed | `TestAKeyOutlivesTheWalletsDisk` |
 | [822](822-token-without-consent-comes-back.md) | A | An old disk brings back a token without consent that was rotated or revoked | a tester of the promises | fixed | `TestAnOldDiskBringsBackNoTokenWithoutConsent` |
-| [823](823-long-series-locks-out.md) | D | On a distant ledger, tokens without consent can no longer be ended, and a restart locks out an account's keys | a tester of the fixes | fixed | `TestATokenEndsInTimeAfterThousandsOfOthers` |
-| [824](824-withdrawn-key-left-off-the-list.md) | B | After a lost disk and then a restore, a withdrawn key comes back if a new key ID was published since | a tester of the fixes | fixed | `TestAWithdrawalOutlivesALostDiskAndThenARestore` |
-| [825](825-lost-disk-then-a-restore.md) | B | After a lost disk, a later restore brings back an idle account's revoked grant or withdrawn key | a tester of the fixes | fixed | `TestAnIdleAccountsRevocationOutlivesALostDiskAndThenARestore` |
+| [823](823-long-series-locks-out.md) | D | On a distant ledger, tokens without consent can no longer be ended, and a restart locks out an account's keys | a tester of the fixes | fixed | `TestNoAnswerChangesWhenADiskIsDeletedOrGoesBack` |
+| [824](824-withdrawn-key-left-off-the-list.md) | B | After a lost disk and then a restore, a withdrawn key comes back if a new key ID was published since | a tester of the fixes | fixed | `TestARestoreRevivesNothing` |
+| [825](825-lost-disk-then-a-restore.md) | B | After a lost disk, a later restore brings back an idle account's revoked grant or withdrawn key | a tester of the fixes | fixed | `TestARestoreRevivesNothing` |
 | [826](826-key-from-after-a-restore-lost.md) | A | A key that is published after a restore is lost if the wallet's disk from before the restore is put back | a tester of the fixes | fixed | `TestAKeyFromAfterARestoreOutlivesADiskFromBeforeIt` |
-| [827](827-paused-twin-honours-ended-token.md) | B | A paused wallet that wakes still honours a token without consent that its twin has ended | a tester of the fixes | fixed | `TestAPausedWalletRefusesATokenWithoutConsentThatItsTwinRevoked` |
+| [827](827-paused-twin-honours-ended-token.md) | B | A paused wallet that wakes still honours a token without consent that its twin has ended | a tester of the fixes | fixed | `TestAPausedWalletHonoursNothingThatItsTwinEnded` |
 | [828](828-paused-twin-honours-withdrawn-key.md) | B | A paused wallet that wakes still serves a key that its twin has withdrawn | a developer | fixed | `TestAPausedWalletHonoursNothingThatItsTwinEnded` |
-| [830](830-lost-payout-not-made-again.md) | A | A connector keeps the money for a payout that a restore has lost, if only that ledger is restored or the deadline has passed | a developer of the connector | **open** | `TestAPayoutIsMadeAgainThoughOnlyItsOwnLedgerIsRestored` |
-| [831](831-restart-taken-for-a-restore.md) | A | A connector takes a restart of the incoming ledger for its restore, pays again, and loses the money | a tester of the fix of bug 792 | fixed | `TestASetbackOfTheIncomingLedgerIsNoReasonToPayAgain` |
-| [832](832-payout-made-again-drains-the-pool.md) | E | Payouts that are made again have other customers refused as over the limit | a tester of the fix of bug 792 | fixed | `TestASetbackOfTheIncomingLedgerIsNoReasonToPayAgain` |
-| [833](833-log-has-an-operator-pay-twice.md) | A | A connector logs a payout as owed and then makes it, so an operator who follows the guide pays twice | a tester of the fix of bug 792 | fixed | `TestAPayoutThatIsForwardedAgainIsNeverReported` |
-| [834](834-held-payout-refunded-in-silence.md) | E | A universal payout that a restore holds again, and that then expires, is never logged | a tester of the fix of bug 792 | fixed | `TestAPayoutThatIsHeldAgainAndExpiresIsReported` |
-| [835](835-false-loss-at-the-next-connector.md) | B | A connector reports losses that it does not have, once the one before it pays again | a tester of the fix of bug 792 | fixed | `TestASetbackOfTheIncomingLedgerIsNoReasonToPayAgain` |
-| [836](836-loss-outlives-its-payout.md) | B | A connector's earnings keep a loss after a later restore has taken the payout back too | a developer of the connector | fixed | `TestALossIsTakenOffTheBooksIfItsPayoutIsLostLater` |
-| [837](837-lost-payout-counted-as-paid.md) | B | After a restore, a connector's earnings count lost payouts as paid, omit some receipts, and count some payments twice | a tester of the core | fixed | `TestALostPayoutCountsOnlyWhileItsLedgerHasIt` |
-| [838](838-refunded-payout-paid-after-a-restore.md) | A | If a restore holds a refunded universal payout again and it is accepted, the connector loses the money | a developer of the connector | **open** | `TestARefundedPayoutThatARestoreHasPaidCostsNothing` |
-| [840](840-repeat-is-prompt.md) | A | After the sender's ledger is restored, a repeat that differs only in being prompt pays its receiver twice | a tester of the fix of bug 791, and a tester of the core | fixed | `TestARepeatFindsALostPaymentThatWasMadeInAnotherWay` |
+| [830](830-lost-payout-not-made-again.md) | A | A connector keeps the money for a payout that a restore has lost, if only that ledger is restored or the deadline has passed | a developer of the connector | fixed | `TestAConfirmedPaymentIsPaidOnceOnEveryHopAfterARestore` |
+| [831](831-restart-taken-for-a-restore.md) | A | A connector takes a restart of the incoming ledger for its restore, pays again, and loses the money | a tester of the fix of bug 792 | fixed | `TestAConfirmedPaymentIsPaidOnceOnEveryHopAfterARestore` |
+| [832](832-payout-made-again-drains-the-pool.md) | E | Payouts that are made again have other customers refused as over the limit | a tester of the fix of bug 792 | fixed | `TestAConfirmedPaymentIsPaidOnceOnEveryHopAfterARestore` |
+| [833](833-log-has-an-operator-pay-twice.md) | A | A connector logs a payout as owed and then makes it, so an operator who follows the guide pays twice | a tester of the fix of bug 792 | fixed | `TestAConfirmedPaymentIsPaidOnceOnEveryHopAfterARestore` |
+| [834](834-held-payout-refunded-in-silence.md) | E | A universal payout that a restore holds again, and that then expires, is never logged | a tester of the fix of bug 792 | fixed | `TestAConfirmedPaymentIsPaidOnceOnEveryHopAfterARestore` |
+| [835](835-false-loss-at-the-next-connector.md) | B | A connector reports losses that it does not have, once the one before it pays again | a tester of the fix of bug 792 | fixed | `TestAConfirmedPaymentIsPaidOnceOnEveryHopAfterARestore` |
+| [836](836-loss-outlives-its-payout.md) | B | A connector's earnings keep a loss after a later restore has taken the payout back too | a developer of the connector | fixed | `TestAConnectorsEarningsStartAgainInANewEra` |
+| [837](837-lost-payout-counted-as-paid.md) | B | After a restore, a connector's earnings count lost payouts as paid, omit some receipts, and count some payments twice | a tester of the core | fixed | `TestAConnectorsEarningsStartAgainInANewEra` |
+| [838](838-refunded-payout-paid-after-a-restore.md) | A | If a restore holds a refunded universal payout again and it is accepted, the connector loses the money | a developer of the connector | fixed | `TestARefundedPayoutThatARestoreHoldsAgainCostsNothing` |
+| [840](840-repeat-is-prompt.md) | A | After the sender's ledger is restored, a repeat that differs only in being prompt pays its receiver twice | a tester of the fix of bug 791, and a tester of the core | fixed | `TestAConfirmedPaymentIsPaidOnceOnEveryHopAfterARestore` |
 | [841](841-skip-waits-for-a-command.md) | A | A restored ledger with several replicas tells its wallet of the skip only after the first repeat | the developer of the fix of bug 794, and a tester of the core | fixed | `TestAClientHearsOfAnEraBeforeAnythingInIt` |
-| [842](842-late-answer-to-a-recall.md) | E | For an hour after a skip, every order with a deadline of its own to a distant ledger is refused | a tester of the core | fixed | `TestAnAnswerAboutALostPaymentCountsHoweverLateItComes` |
-| [843](843-going-back-soon-after-a-skip.md) | A | If both ledgers go back with no skip, within an hour after one, a repeat is settled by the lost payment's verdict | the developer of the fix of bug 794 | fixed | `TestARepeatIsANewPaymentIfBothLedgersGoBackSoonAfterASkip` |
-| [844](844-repeat-cannot-find-its-payment.md) | A | After the sender's ledger is restored, a repeat that cannot work out the lost payment's terms pays its receiver twice | the developer of the fixes of bugs 794 and 840 | **open** | `TestARepeatFindsALostPaymentThoughNothingRemembersItsSkip` |
+| [842](842-late-answer-to-a-recall.md) | E | For an hour after a skip, every order with a deadline of its own to a distant ledger is refused | a tester of the core | fixed | `TestAConfirmedPaymentIsPaidOnceOnEveryHopAfterARestore` |
+| [843](843-going-back-soon-after-a-skip.md) | A | If both ledgers go back with no skip, within an hour after one, a repeat is settled by the lost payment's verdict | the developer of the fix of bug 794 | fixed | `TestARepeatIsANewPaymentIfBothLedgersGoBackUnderARunningWallet` |
+| [844](844-repeat-cannot-find-its-payment.md) | A | After the sender's ledger is restored, a repeat that cannot work out the lost payment's terms pays its receiver twice | the developer of the fixes of bugs 794 and 840 | fixed | `TestARepeatFindsAPaymentOfALaterAttemptOnAnotherRoute` |
 | [845](845-going-back-unseen.md) | A | If both ledgers go back with no skip, and the sender's wallet does not act on it, a repeat is settled by the lost payment's verdict | the developer of the fix of bug 794 | fixed | `TestARepeatIsANewPaymentIfTheWalletsDiskGoesBackWithBothLedgers` |
-| [846](846-guesses-overload-the-wallet.md) | E | In the hour after its ledger has skipped several times, a wallet writes letters for every guess, and refuses part of a burst | a tester of the fixes | fixed | `TestAGuessCostsFarLessThanAnAttempt` |
-| [847](847-guesses-grow-with-skips.md) | E | In the hour after its ledger has skipped several times, a wallet refuses part of a large burst that the last release paid | the developer of the fix of bug 846 | **open** | `TestANewOrderAsksNoMoreAfterManySkipsThanAfterOne` |
+| [846](846-guesses-overload-the-wallet.md) | E | In the hour after its ledger has skipped several times, a wallet writes letters for every guess, and refuses part of a burst | a tester of the fixes | fixed | `TestANewOrderAsksNothingMoreAfterManyRestores` |
+| [847](847-guesses-grow-with-skips.md) | E | In the hour after its ledger has skipped several times, a wallet refuses part of a large burst that the last release paid | the developer of the fix of bug 846 | fixed | `TestANewOrderAsksNothingMoreAfterManyRestores` |
 | [851](851-wide-link-on-a-slow-line.md) | A | A wide link lets one hostile member rob a connector on a line of under 1 Mbit/s | a tester of the fix of bug 801 | fixed | `TestAClaimCrossesASlowLineInTime` |
 | [852](852-long-routes-on-a-slow-line.md) | A | Escrows with long routes keep a claim from a lone replica, on a line of 250 kbit/s | a tester of the fix of bug 801 | fixed | `TestAClaimCrossesASlowLineInTime` |
 | [853](853-slower-line-still.md) | A | A connector can lose a universal payment if its line to a lone replica is under about 80 kbit/s with long routes, or about 10 in plain use | a developer | fixed | `TestAClaimCrossesAShapedLineInTime` |
@@ -506,51 +506,51 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [861](861-starved-failover.md) | E | A ledger that is short of CPU takes longer to replace its leader than it publishes | a tester of the old record | **open** | `TestAStarvedLedgerKeepsItsPublishedFailover` |
 | [862](862-starved-connector-loses.md) | A | If the machine is starved for longer than a universal payment's gap, its connector can lose the payment | a tester of the old record | fixed | `TestAConnectorThatIsStarvedWithinItsGapLosesNothing` |
 | [863](863-peer-that-does-not-ask.md) | E | A node cannot dial a peer that does not ask for its certificate, though the protocol allows that | a tester of the old record | fixed | `TestAPeerThatDoesNotAskWhoCallsIsReached` |
-| [870](870-older-bills-answered-one-at-a-time.md) | D | After a wallet's restart, offers to older bills are answered one for each read of the ledger, and many are refunded | a tester of the clients | fixed | `TestOffersToOlderBillsDoNotWaitForEachOthersReads` |
-| [871](871-dust-naming-unknown-bills.md) | D | One customer's dust that names an unknown bill delays everybody's bills | a tester of the clients | fixed | `TestDustThatNamesUnknownBillsDelaysNoOtherBill` |
+| [870](870-older-bills-answered-one-at-a-time.md) | D | After a wallet's restart, offers to older bills are answered one for each read of the ledger, and many are refunded | a tester of the clients | fixed | `TestOffersThatAreAnsweredTogetherDoNotOverpayABill` |
+| [871](871-dust-naming-unknown-bills.md) | D | One customer's dust that names an unknown bill delays everybody's bills | a tester of the clients | fixed | `TestDustDelaysNoOtherBill` |
 | [872](872-notary-sync-fails-as-it-stops.md) | E | A notary exits with 0, and logs nothing, if a sync that is under way at SIGTERM fails | a tester of the clients | fixed | `TestASyncThatFailsAsTheNodeStopsIsReported` |
 | [873](873-wallet-with-a-hung-disk-does-not-stop.md) | E | A wallet whose syncs hang does not exit at SIGTERM | a tester of the clients | fixed | `TestAWalletStopsThoughItsDiskHangs` |
 | [874](874-busy-ledger-stops-all-bills.md) | D | On a very busy ledger that is not near, every payment to an Open Payments bill is refunded, and webhooks fall behind | a tester of the clients | fixed | `TestABillIsPaidOnALedgerThatOutrunsItsReader` |
 | [875](875-history-read-one-page-at-a-time.md) | D | Bills and webhooks read one page of history at a time, and fall ever further behind a busy ledger | a tester of the clients | fixed | `TestABillIsPaidWhileEachReadFallsAPageBehind` |
 | [877](877-woken-wallet-overpays-a-bill.md) | A | A paused wallet that wakes accepts a second payment to a bill that its twin has had paid | a tester of the fixes | fixed | `TestAWokenWalletDoesNotOverpayABillThatItsTwinFilled` |
 | [885](885-one-name-given-twice.md) | C | If a thief of the keeper's key gives one name to two identities, some nodes cannot start on the directory that mends the theft | a tester of the core | **open** | `TestANewKeepersFileIsTakenThoughAThiefGaveANameTwice` |
-| [886](886-unanswered-payout-not-logged.md) | E | A connector never logs a lost payout if the ledger's answer to it was lost too | a tester of the fix of bug 833 | fixed | `TestALostPayoutIsReportedThoughItsLedgerNeverAnswered` |
+| [886](886-unanswered-payout-not-logged.md) | E | A connector never logs a lost payout if the ledger's answer to it was lost too | a tester of the fix of bug 833 | fixed | `TestAConfirmedPaymentIsPaidOnceOnEveryHopAfterARestore` |
 | [887](887-expelled-firms-fill-the-directory.md) | E | Once a thief of the keeper's key has filled the directory, no new firm spreads, even after the theft is mended | a tester of the core | **open** | `TestANewFirmSpreadsThoughManyHaveBeenExpelled` |
-| [890](890-rollback-drops-every-key.md) | A | Going back a release with the wallet's folder from before the upgrade withdraws every Open Payments key | a tester of the fixes | fixed | `TestAKeyOutlivesARollbackWithTheDiskFromBeforeTheUpgrade` |
-| [891](891-metadata-can-be-guessed.md) | C | A ledger's operator can find out a bill's metadata by trying guesses | a tester of the fixes | fixed | `TestTheLedgerCannotTellThatTwoBillsHaveTheSameMetadata` |
-| [892](892-no-account-zero.md) | A | At a wallet with only named accounts, an old disk brings back a revoked token without consent | a tester of the fixes | fixed | `TestAnOldDiskBringsBackNoTokenAtAWalletWithNamedAccounts` |
-| [893](893-bill-not-written-again.md) | A | A bill that a restore has taken from the ledger is not written there again, and is lost with the wallet's disk | a tester of the clients | fixed | `TestABillOutlivesARestoreAndThenTheWalletsDisk` |
-| [894](894-reopened-accounts-keys.md) | A | If a restore has taken an account, its keys' changes are not written again when it is reopened, and an old disk brings back a withdrawn key | a tester of the clients | fixed | `TestAWithdrawalIsWrittenAgainOnceItsAccountIsReopened` |
-| [895](895-lost-acts-read-one-at-a-time.md) | E | After a lost disk, an account cannot pay a quote for minutes, even under a new grant | a tester of the clients | fixed | `TestALostDiskReadsHundredsOfActsInSeconds` |
-| [896](896-key-id-not-utf8.md) | B | Withdrawing a key whose ID is not UTF-8 is confirmed, and leaves the key | a tester of the clients | fixed | `TestAKeyWhoseIDIsNotUTF8CanBeWithdrawnAndNotPublished` |
+| [890](890-rollback-drops-every-key.md) | A | Going back a release with the wallet's folder from before the upgrade withdraws every Open Payments key | a tester of the fixes | fixed | `TestAFolderIsMarkedOrRefused` |
+| [891](891-metadata-can-be-guessed.md) | C | A ledger's operator can find out a bill's metadata by trying guesses | a tester of the fixes | fixed | `TestTheLedgerCanNeitherMatchAValueNorMoveItToAnotherRow` |
+| [892](892-no-account-zero.md) | A | At a wallet with only named accounts, an old disk brings back a revoked token without consent | a tester of the fixes | fixed | `TestAnOldDiskBringsBackNoTokenAtAWalletWithNoHistory` |
+| [893](893-bill-not-written-again.md) | A | A bill that a restore has taken from the ledger is not written there again, and is lost with the wallet's disk | a tester of the clients | fixed | `TestARestoreRevivesNothing` |
+| [894](894-reopened-accounts-keys.md) | A | If a restore has taken an account, its keys' changes are not written again when it is reopened, and an old disk brings back a withdrawn key | a tester of the clients | fixed | `TestARestoreRevivesNothing` |
+| [895](895-lost-acts-read-one-at-a-time.md) | E | After a lost disk, an account cannot pay a quote for minutes, even under a new grant | a tester of the clients | fixed | `TestNoAnswerChangesWhenADiskIsDeletedOrGoesBack` |
+| [896](896-key-id-not-utf8.md) | B | Withdrawing a key whose ID is not UTF-8 is confirmed, and leaves the key | a tester of the clients | fixed | `TestAKeyIsKeptShortAndItsIDIsText` |
 | [898](898-no-anchor-yet.md) | A | At a wallet whose named accounts have no history yet, an old disk brings back a revoked token without consent | a developer | fixed | `TestAnOldDiskBringsBackNoTokenAtAWalletWithNoHistory` |
-| [900](900-busy-account-holds-up-the-register.md) | B | After a lost disk, one busy account holds up the reading of all later ones, and a restore brings back their revoked grants and withdrawn keys | a tester of the fixes | fixed | `TestABusyAccountDoesNotHoldUpTheReadingOfAnIdleOne` |
+| [900](900-busy-account-holds-up-the-register.md) | B | After a lost disk, one busy account holds up the reading of all later ones, and a restore brings back their revoked grants and withdrawn keys | a tester of the fixes | fixed | `TestARestoreRevivesNothing` |
 | [901](901-hanging-up-floods-the-reads.md) | E | Strangers who flood one account and hang up have every token without consent refused | a tester of the fixes | fixed | `TestCallersWhoHangUpKeepTheirSourcesShare` |
 | [902](902-revocation-while-the-ledger-is-down.md) | E | A token without consent cannot be revoked while the ledger is down | a tester of the fixes | fixed | `TestATokenWithoutConsentEndsThoughTheLedgerIsDown` |
 | [905](905-replay-crosses-a-skip.md) | B | A stream that is resumed while its ledger is being recovered can pass the skip before it tells of the tail | a tester of the fix of bug 662 | fixed | `TestAStreamThatWaitsOutARestoreMissesNothing` |
-| [906](906-loss-outlives-a-later-backup.md) | B | A connector's earnings keep a loss after a later backup has brought back the escrow that paid it | a tester of the fix of bug 836 | fixed | `TestALossIsTakenOffTheBooksIfALaterBackupHasItsIncomingEscrow` |
+| [906](906-loss-outlives-a-later-backup.md) | B | A connector's earnings keep a loss after a later backup has brought back the escrow that paid it | a tester of the fix of bug 836 | fixed | `TestABackupOfAnAbandonedEraIsRefused` |
 | [907](907-one-event-at-a-time.md) | D | A provider that takes only one event at each call of the stream never gets past a payment between two of its customers | a tester of the fixes | **open** | `TestAStreamGetsPastAnIncomingPaymentAnEventAtATime` |
-| [908](908-brought-back-after-its-slot-was-reused.md) | B | A connector's earnings leave out a payment that later backups bring back after another has used its slot | the developer of the fix of bug 906 | **open** | `TestAPaymentCountsIfLaterBackupsBringItBackAfterItsSlotWasUsedAgain` |
-| [911](911-unmade-payouts-crowd-out-real-ones.md) | E | Payouts that were never made push real ones out of a connector's memory, so it logs fewer lost ones than its guide says | a tester of the fix of bug 886 | fixed | `TestUnansweredPayoutsLeaveRoomForThoseThatWereMade` |
-| [915](915-anchor-search-holds-up-open-payments.md) | E | At a wallet that watches many named accounts, Open Payments is down for half a minute after each start | a tester of the fixes | fixed | `TestTheAnchorIsFoundInAFewRoundTrips` |
-| [916](916-every-request-reads-ahead.md) | E | After an old disk, many requests under one grant each read its acts ahead, and others get 429 | a tester of the fixes | fixed | `TestManyRequestsUnderALostGrantLeaveRoomForOtherReads` |
-| [917](917-long-terms-stall-the-mending.md) | A | Four bills whose terms fit in no slot stop the wallet from writing others again after a restore | a tester of the fixes | fixed | `TestBillsThatFitInNoSlotHoldUpNoOthers` |
+| [908](908-brought-back-after-its-slot-was-reused.md) | B | A connector's earnings leave out a payment that later backups bring back after another has used its slot | the developer of the fix of bug 906 | fixed | `TestAConnectorsEarningsStartAgainInANewEra` |
+| [911](911-unmade-payouts-crowd-out-real-ones.md) | E | Payouts that were never made push real ones out of a connector's memory, so it logs fewer lost ones than its guide says | a tester of the fix of bug 886 | fixed | `TestLedgersReconcileUnderLoad` |
+| [915](915-anchor-search-holds-up-open-payments.md) | E | At a wallet that watches many named accounts, Open Payments is down for half a minute after each start | a tester of the fixes | fixed | `TestNoAnswerChangesWhenADiskIsDeletedOrGoesBack` |
+| [916](916-every-request-reads-ahead.md) | E | After an old disk, many requests under one grant each read its acts ahead, and others get 429 | a tester of the fixes | fixed | `TestNoAnswerChangesWhenADiskIsDeletedOrGoesBack` |
+| [917](917-long-terms-stall-the-mending.md) | A | Four bills whose terms fit in no slot stop the wallet from writing others again after a restore | a tester of the fixes | fixed | `TestARestoreRevivesNothing` |
 | [918](918-bill-reopens-after-a-restore-and-a-lost-disk.md) | B | A bill that was completed partly by a payment that a restore undid opens again after a lost disk | a tester of the fixes | fixed | `TestABillStaysClosedThoughARestoreUndidItsPay` |
-| [920](920-brought-back-but-not-written.md) | B | A restarted connector logs no loss of a payment that a later backup had brought back | a tester of the fix of bug 906 | fixed | `TestARestartedConnectorReportsTheLossOfWhatABackupHadBroughtBack` |
-| [921](921-payout-comes-back-alone.md) | B | A connector logs no loss when a later backup brings back a payout that both ledgers had lost | a tester of the fix of bug 906 | **open** | `TestAPayoutThatComesBackWithoutItsIncomingEscrowIsALoss` |
-| [925](925-declines-hide-lost-payouts.md) | B | A receiver that declines thousands of payments makes a connector forget the payouts that it has made | a tester of the fixes | fixed | `TestDeclinedPayoutsHideNoneThatIsLost` |
-| [926](926-unheard-payouts-dropped-for-older-ones.md) | B | A connector forgets some of its latest payouts if over 1,024 were unanswered, and gives no warning | a tester of the fix of bug 925 | fixed | `TestTheLatestPayoutsAreRememberedThoughUnanswered` |
+| [920](920-brought-back-but-not-written.md) | B | A restarted connector logs no loss of a payment that a later backup had brought back | a tester of the fix of bug 906 | fixed | `TestABackupOfAnAbandonedEraIsRefused` |
+| [921](921-payout-comes-back-alone.md) | B | A connector logs no loss when a later backup brings back a payout that both ledgers had lost | a tester of the fix of bug 906 | fixed | `TestABackupOfAnAbandonedEraIsRefused` |
+| [925](925-declines-hide-lost-payouts.md) | B | A receiver that declines thousands of payments makes a connector forget the payouts that it has made | a tester of the fixes | fixed | `TestLedgersReconcileUnderLoad` |
+| [926](926-unheard-payouts-dropped-for-older-ones.md) | B | A connector forgets some of its latest payouts if over 1,024 were unanswered, and gives no warning | a tester of the fix of bug 925 | fixed | `TestLedgersReconcileUnderLoad` |
 | [930](930-starting-node-said-to-be-elsewhere.md) | B | `relay admin reload` can say of a starting node that it runs at another address | a tester of the promises | fixed | `TestAReloadDoesNotTakeAStartingNodeForOneAtAnotherAddress` |
 | [935](935-copy-on-a-slow-line.md) | D | A replica on a line of under 1.4 Mbit/s never catches up after a restart | a tester of the core | fixed | `TestACopyOverASlowLineEnds` |
 | [936](936-outages-taken-for-slowness.md) | E | After short outages of a committee, one paused notary can delay refunds by seconds | a tester of the core | **open** | `TestOutagesAreNotTakenForSlowness` |
-| [937](937-notary-snapshot-on-a-slow-line.md) | E | A restarted notary on a line of 600 kbit/s takes minutes to catch up | a tester of the core | **open** | `TestANotarysSnapshotCrossesASlowLine` |
+| [937](937-notary-snapshot-on-a-slow-line.md) | E | A restarted notary on a line of 600 kbit/s takes minutes to catch up | a tester of the core | fixed | `TestANotarysSnapshotCrossesASlowLine` |
 | [938](938-probes-repeat-the-copy.md) | E | A replica that has copied over a slow line is sent the same entries again, many times | the developer of the fix of bug 935 | fixed | `TestAReplicaOnASlowLineIsNotSentItsCopyAgain` |
 | [939](939-large-entry-on-a-slow-line.md) | D | A restarted replica never catches up if one entry that it lacks takes its line over 3 s | the developer of the fix of bug 935 | fixed | `TestALargeEntryIsCopiedOverASlowLine` |
-| [940](940-padded-key-stops-open-payments.md) | E | One customer's key, padded with line feeds, stops Open Payments for everybody at its wallet | a tester of the clients | fixed | `TestLineFeedsCannotMakeAPublishedKeyLong` |
-| [941](941-long-lists-stop-open-payments.md) | E | A stranger that lists its own long bills stops Open Payments for everybody at a wallet | a tester of the clients | fixed | `TestAStrangersListDecodesLittleWhileOthersWait` |
+| [940](940-padded-key-stops-open-payments.md) | E | One customer's key, padded with line feeds, stops Open Payments for everybody at its wallet | a tester of the clients | fixed | `TestAKeyIsKeptShortAndItsIDIsText` |
+| [941](941-long-lists-stop-open-payments.md) | E | A stranger that lists its own long bills stops Open Payments for everybody at a wallet | a tester of the clients | fixed | `TestAReaderOfPagesDoesNotWaitForAnothersFlood` |
 | [942](942-long-records-slow-open-payments.md) | E | A stranger that floods a wallet with reads of one long record slows others' Open Payments calls to a second or two | a developer, looking for siblings of bug 941 | fixed | `TestABillIsNoLongerInTheStoreThanItsRequest` |
-| [943](943-revoked-grant-lists-later-bills.md) | C | An app that queues its list reads bills that were made after its grant was revoked | a tester of the fix of bug 941 | fixed | `TestAListThatWaitedShowsNothingFromAfterItsGrantEnded` |
-| [944](944-lists-wait-for-the-store-in-single-file.md) | E | While a stranger keeps the store busy, everybody's lists wait for it one after another, and take seconds | a tester of the fix of bug 941 | fixed | `TestAReaderOfPagesDoesNotKeepOthersWaitingWhileItWaitsForTheStore` |
+| [943](943-revoked-grant-lists-later-bills.md) | C | An app that queues its list reads bills that were made after its grant was revoked | a tester of the fix of bug 941 | fixed | `TestAReadShowsNothingOnceItsPassHasEnded` |
+| [944](944-lists-wait-for-the-store-in-single-file.md) | E | While a stranger keeps the store busy, everybody's lists wait for it one after another, and take seconds | a tester of the fix of bug 941 | fixed | `TestAReaderOfPagesDoesNotWaitForAnothersFlood` |
 | [945](945-hanging-up-gets-unpaid-events.md) | E | A customer that hangs up on its streams stalls its wallet for seconds | CI, in `TestOneCustomerCannotSlowTheOthers` | fixed | `TestHangingUpGetsNoEventsThatAreNotPaidFor` |
 | [946](946-replay-gets-unpaid-events.md) | E | A customer whose streams are replaying gets events without paying, and slows its wallet | a tester of the fix of bug 945 | fixed | `TestAReplayGetsNoEventsThatAreNotPaidFor` |
 | [950](950-fetched-while-saved.md) | E | A notary asks for f+1 more copies of a block that it is saving | CI | fixed | `TestABlockThatIsBeingSavedIsNotFetched` |
@@ -565,8 +565,8 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [973](973-asked-forgeries.md) | E | A wallet's false consents are checked in spite of its debt if its ledger asks about their payments | a tester of the fix of bug 960 | **open** | `TestAQuestionDoesNotPayForAWalletsForgeries` |
 | [974](974-debt-outlasts-the-thief.md) | E | Forgeries that a thief left at the notaries slow a wallet's payments for minutes after its key is revoked | a tester of the fix of bug 960 | fixed | `TestAWalletIsSoonItselfAgainAfterAThiefHasGone` |
 | [975](975-start-between-two-looks-at-the-lock.md) | B | A `relay admin reload` that is held up can still say of a starting node that it runs at another address | a tester of the fix of bug 930 | fixed | `TestAReloadIsNotMisledByANodeThatStartsBetweenItsLooksAtTheLock` |
-| [976](976-revoked-grant-lists-later-state.md) | C | After a restart, an app that queues its list sees what became of old bills after its grant was revoked | a tester of the fix of bug 943 | fixed | `TestAListThatWaitedShowsNoCompletionFromAfterItsGrantEnded` |
-| [977](977-withdrawn-key-lists-later-state.md) | C | After a restart, an app that queues its list sees what became of old bills after its key was withdrawn | a tester of the fix of bug 976 | fixed | `TestAListThatWaitedShowsNoCompletionFromAfterItsKeyWasWithdrawn` |
+| [976](976-revoked-grant-lists-later-state.md) | C | After a restart, an app that queues its list sees what became of old bills after its grant was revoked | a tester of the fix of bug 943 | fixed | `TestAReadShowsNothingOnceItsPassHasEnded` |
+| [977](977-withdrawn-key-lists-later-state.md) | C | After a restart, an app that queues its list sees what became of old bills after its key was withdrawn | a tester of the fix of bug 976 | fixed | `TestAReadShowsNothingOnceItsPassHasEnded` |
 | [979](979-large-entry-shares-its-stretch.md) | D | A copy stops for good if a large entry and the small ones before it take the line over 3 s | a tester of the fix of bug 970 | fixed | `TestALargeEntryIsNotHeldBackByTheRestOfItsStretch` |
 | [982](982-guide-pays-before-wallets-have-heard.md) | E | The connector's guide can pay before the wallets have heard of the connector | a run of the README's test command on two cores | fixed | `TestTheGuidePaysThroughAConnectorThatIsSlowToStart` |
 | [983](983-no-route-while-prices-are-awaited.md) | B | A wallet that still awaits a connector's prices says that no route exists | a tester of the fix of bug 982 | fixed | `TestAWalletThatAwaitsPricesDoesNotSayThatThereIsNoRoute` |
@@ -576,5 +576,25 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [1101](1101-bill-waits-for-a-long-round.md) | E | On a starved wallet, an acceptance of a payment to a bill waits for the wallet's round | a developer | **open** | `TestAnAcceptanceForABillDoesNotWaitForALongRound` |
 | [1102](1102-upgrade-lacks-a-bill-that-the-disk-lost.md) | E | An upgrade does not carry over a bill that the old release's disk had lost | a developer, by reading | **open** |  |
 | [1200](1200-no-notary-no-clock.md) | A | In a network with no notary, a lone replica believes a leap of under a minute at once | the developer of the fix of bug 668 | **open** | `TestWithNoNotaryALeapOfUnderAMinuteCutsShortNoEscrow` |
+| [1220](1220-handed-back-while-reconciling.md) | E | A connector hands back a paid universal payment while the next ledger reconciles, at that operator's cost | the independent check | fixed | `TestUniversalPaymentsThatArriveDuringAnOutageAreNotHandedBack` |
+| [1221](1221-reinstated-hop-told-as-a-transfer.md) | B | After a restore a receiver that was paid is told `refunded`, and its money comes as a plain transfer | the independent check | fixed | `TestAReceiverIsToldThatAPaymentWhichIsPutBackIsPaid` |
+| [1222](1222-lost-refund-repeated-as-refused.md) | E | After a restore, a repeat of an order that was refunded in the lost window is told `refused` | the independent check | **open** |  |
+| [1240](1240-hop-put-back-altered.md) | A | A cheat puts back a connector's incoming hop for less, and no break is listed | a tester of reconciling, before its release | fixed | `TestAConnectorIsNotCheatedByAHopThatIsPutBackAltered` |
+| [1241](1241-blocked-key-is-free.md) | A | A key whose payment waits for a lost deposit is called failed, or pays again | a tester of reconciling, before its release | fixed | `TestAPaymentThatWaitsForALostDepositIsNotCalledFailed` |
+| [1242](1242-break-swapped-for-a-larger-one.md) | A | A break can be swapped for a larger one before the operator settles it | a tester of reconciling, before its release | fixed | `TestABreakIsSettledForNoMoreThanTheOperatorSaw` |
+| [1243](1243-expired-on-an-old-disk.md) | A | A universal escrow that expires on an old disk, before the ledger is stopped, is not put back | a tester of reconciling, before its release | fixed | `TestAnEscrowThatExpiredOnAnOldDiskIsPutBackByTheRestore` |
+| [1244](1244-reinstated-receipt-lacks-grant.md) | B | The receipt of a reinstated payment does not verify if its receiver's wallet has changed its key | the attack on eras | fixed | `TestAPaymentIsPutBackAfterAChangeOfKeys` |
+| [1245](1245-wallet-keys-lost-with-ledger.md) | A | A wallet whose keys are lost with its ledger gets none of its payments back, and their keys pay twice | the attack on eras | fixed | `TestAWalletWhoseKeysAreLostWithItsLedgerPaysNoKeyTwice` |
+| [1246](1246-confirmed-before-counted.md) | A | A grant or a bill that is confirmed soon after a restore is spent or paid twice | the attack on eras | fixed | `TestGrantsAndBillsCountWhatReconcilingPutsBack` |
+| [1247](1247-lost-payment-counted-twice.md) | B | A lost outgoing payment that is asked for again counts twice against its grant | the attack on eras | fixed | `TestGrantsAndBillsCountWhatReconcilingPutsBack` |
+| [1248](1248-restored-ledger-forgets-a-connector.md) | A | A restored ledger opens without a connector that it had only heard of, and a key pays twice | the attack on eras | fixed | `TestARestoredLedgerWaitsForAConnectorThatItHadOnlyHeardOf` |
+| [1249](1249-connector-keys-lost.md) | A | A connector that has lost its key file keeps a lost payout, and lists no break | the attack on eras | fixed | `TestAConnectorThatHasLostItsKeysListsWhatItCannotPutBack` |
+| [1250](1250-late-hop-lost-again.md) | A | A hop that was put back late is lost for good by a second restore | the attack on eras | fixed | `TestAHopThatWasPutBackLateOutlivesASecondRestore` |
+| [1251](1251-withheld-payout.md) | A | A last connector that withholds a lost payout keeps it, and no break shows that | the attack on eras | **open** | `TestAPayoutThatItsConnectorWithholdsIsABreak` |
+| [1252](1252-late-signature-undoes-refund.md) | A | After a restore, a receiver and a connector can together undo a refund | the attack on eras | **open** | `TestARefundAfterARestoreIsNotUndoneByALateSignature` |
+| [1253](1253-under-way-called-refunded.md) | B | A payment under way whose deposit is lost is called refunded, and then pays its receiver | the attack on eras | fixed | `TestAPaymentUnderWayThatWaitsForALostDepositIsNotCalledRefused` |
+| [1300](1300-old-machines-come-back.md) | A | Old machines that are switched on again make a second ledger, with no word from anybody | a tester of bound disks | fixed | `TestOldMachinesThatComeBackDoNotMakeASecondLedger` |
+| [1301](1301-fragile-while-copying.md) | A | A ledger withdraws its longer failover while its third replica is still copying | a tester of demotion | fixed | `TestALedgerIsFragileUntilItsThirdReplicaHasCaughtUp` |
+| [1302](1302-lone-leader-demotes.md) | D | A leader that is alone demotes the replica that then comes back, and the ledger stops | a tester of demotion | fixed | `TestALeaderThatIsAloneDemotesNobody` |
 
 <!-- lab/bugs/list ends here. -->
