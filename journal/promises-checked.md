@@ -655,7 +655,7 @@ Each of these rules failed a run, and the documents allow what it saw. Their aut
 | Rule | It now allows | What keeps it strict |
 |---|---|---|
 | `told_the_truth` | `pending` with no ID or hops, as an answer to paying | The order must then end on the ledger. `answered_orders_end` is new, and also covers batches. |
-| `auto_prefers_atomic` | A universal payment within one ledger | Only if its wallet or a quorum of notaries had a fault while it waited, or in the 2 s before. |
+| `auto_prefers_atomic` | A universal payment within one ledger | Only if its wallet or a quorum of notaries had a fault, or its wallet changed its key, while it waited or in the 2 s before. The documents say "while its notaries are down", and a wallet cannot tell that from its own lost links. |
 | `settled_by_proof`, after a restore | Execution after expiry | Only for a hop on a restored ledger that dates from before the restore, and settled after it. |
 | `books_agree`, after a restore | The later of `refunded` and `refused` | That is bug 1222. |
 | `paid_stays_paid` | `pending`, for a repeat | Only if it was sent before the sender's ledger opened again. |
@@ -692,3 +692,7 @@ All had four cores of a busy machine, as a rule two runs at once, and disks in m
 | 0848c677 | `ordeal.py --seconds 60 --rate 20 --only in_turn ghost damaged dark` | 22 | 2,333 | Passed |
 | c6d51402, with the fixes | `restore:B+C:2 restore:A:0` | 5 | 1,866 | Passed, with no `unpaid` break. |
 | c6d51402 | `restore:A+B:0 restore:D:0 restore:C+E:0` | 12 | 2,670 | Passed |
+| ce218c37 | `known.py --seconds 60 --blackout`, in CI | 2 | | **Failed** `auto_prefers_atomic` once, while that wallet changed its key. The same record passes now. |
+| 99346b82 | The same | 2 | 3,805 | **Failed** alike: the order came 0.25 s after the wallet's reload. The same record passes now. |
+| 99346b82 | `run.py --seconds 60` | 1 | 3,800 | Passed |
+| 99346b82 | `restore:B+C:2`, twice | 4 | 1,136; 1,416 | Passed |

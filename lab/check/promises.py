@@ -290,7 +290,10 @@ def false_letters_go_no_further(r):
 @check
 def auto_prefers_atomic(r):
     """A payment that stays on one ledger cannot split, and may be universal while its wallet cannot reach a quorum of notaries, or is dialling them again."""
-    down = {id: [(start, end + REDIAL) for start, end in r.troubles(lambda m, f: m["role"] == "notary" and f["severe"] or m["name"] == id + "/wallet")] for id in r.ledgers}
+    def cuts_off(f, wallet):  # A change of the wallet's key ends all its links too.
+        return wallet in f["nodes"] or f.get("on") == wallet and f["do"] in ("rekey", "stolen", "churn") or f["severe"] and any(r.members[n]["role"] == "notary" for n in f["nodes"])
+
+    down = {id: sorted((f["start"], f["end"] + REDIAL) for f in r.faults if cuts_off(f, id + "/wallet")) for id in r.ledgers}
     for key, slots in r.attempts.items():
         o, *rivals = r.orders[key]["versions"]
         if (o["mode"] == "auto" and not rivals and o["max_cost"] > 2 * o["amount"] and any(e["terms"]["mode"] == "universal" for e in slots)
