@@ -7,7 +7,7 @@
 - Tests: none
 
 **How it would show.** Each takes about 1.5 KB, and up to 8 KB more with metadata. So a quota of 4 GiB holds some three million, or half a million that a customer pads and pays to itself.
-After that the wallet refuses whatever needs a new row, with 503. Revocations, settings and the counting of payments go on, in the reserve. Nothing is lost, and the ledger's operator can raise the quota.
+After that the wallet refuses whatever needs a new row, with 503. Revocations, settings and the counting of payments go on, in the reserve. Nothing is lost. The quota is a constant, so only a new build can raise it.
 The wallet also has all its rows in memory, and reads them at each start.
 
 **Cause.** These records used to be on the wallet's disk, with no bound but its size. Only records that perish are charged to whoever made them.

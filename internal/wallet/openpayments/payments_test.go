@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/url"
 	"path"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -33,6 +34,9 @@ func TestARemittance(t *testing.T) {
 	c.quote(bill, "receiveAmount", yen(301)).want(400)
 	c.quote(bill, "receiveAmount", usd(1)).want(400)
 	c.quote(bill, "debitAmount", usd(2)).want(400, "error.code=too_expensive")
+	if told := c.quote(bill, "debitAmount", usd(2)).at("error.description"); !strings.Contains(told, "the least is 3,") {
+		t.Errorf("it does not name the least debit: %s", told)
+	}
 	c.quote(c.bill(nil), "debitAmount", nil).want(400)
 	c.quote("https://elsewhere.example/incoming-payments/1.a", "receiveAmount", yen(1)).want(400)
 

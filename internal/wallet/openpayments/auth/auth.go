@@ -10,6 +10,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/hex"
+	"encoding/json"
 	"log/slog"
 	"strings"
 
@@ -91,32 +92,48 @@ func (s *Server) Begin(ctx context.Context) error {
 	} else if theirs == ours {
 		return nil
 	}
-	var ended []string
-	for _, prefix := range []string{allowedPrefix, keysPrefix} {
-		for row := range view.Scan(prefix, "", false) {
-			if theirs == ours {
-				break
-			}
-			ended = append(ended, row.Key)
+	if theirs != ours {
+		ended, err := s.endOldPowers(ctx, view)
+		if err != nil {
+			return err
+		} else if found && ended > 0 {
+			slog.Warn("the provider's token has changed, so Open Payments' grants with consent and published keys have ended")
 		}
-	}
-	err := records.Each(ctx, s.rows, ended, func(t *state.Tx, key string) {
-		t.Vital()
-		if id, isGrant := strings.CutPrefix(key, allowedPrefix); !isGrant {
-			t.Delete(key)
-		} else if g, err := LoadGrant(t.View, id); err == nil {
-			g.end(t, s.site.Now())
-		}
-	})
-	if err != nil {
-		return err
-	}
-	if found && len(ended) > 0 {
-		slog.Warn("the provider's token has changed, so Open Payments' grants with consent and published keys have ended")
 	}
 	return s.rows.Do(ctx, func(t *state.Tx) error {
 		t.Vital()
 		t.Set(state.Row{Key: TokensKey, Value: call.Encode(ours)})
 		return nil
+	})
+}
+
+// endOldPowers goes by the rows themselves, and believes neither their indexes nor their stages.
+// A change of token also follows the theft of the wallet's key, with which any row could be written.
+func (s *Server) endOldPowers(ctx context.Context, view state.View) (ended int, _ error) {
+	var changes []func(*state.Tx)
+	for row := range view.Scan(keysPrefix, "", false) {
+		changes = append(changes, func(t *state.Tx) { t.Delete(row.Key) })
+	}
+	for row := range view.Scan(records.Grants.Key(""), "", false) {
+		g := new(Grant)
+		switch err := json.Unmarshal(row.Value, g); {
+		case err != nil, g.Kind != records.Grants, g.Kind.Key(g.ID) != row.Key, g.Token != "" && g.State != Issued,
+			g.Account() == "" && g.access(records.Payments).Actions != nil:
+			changes = append(changes, func(t *state.Tx) { t.Delete(row.Key) }) // We never write such a grant.
+		case g.allowed():
+			g.Doubted = row.Doubted
+			changes = append(changes, func(t *state.Tx) { g.end(t, s.site.Now()) })
+		}
+	}
+	ended = len(changes)
+	for row := range view.Scan(records.PendingPrefix, "", false) {
+		if payment, found := view.Get(records.Payments.Key(strings.TrimPrefix(row.Key, records.PendingPrefix))); found {
+			payment.Doubted = true // So it goes on only if its order has been placed.
+			changes = append(changes, func(t *state.Tx) { t.Set(payment) })
+		}
+	}
+	return ended, records.Each(ctx, s.rows, changes, func(t *state.Tx, change func(*state.Tx)) {
+		t.Vital()
+		change(t)
 	})
 }

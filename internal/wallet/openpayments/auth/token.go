@@ -219,7 +219,7 @@ func (g *Grant) access(k records.Kind) Access {
 func (p *Pass) Permit(k records.Kind, action, account, maker string) error {
 	a := p.Grant.access(k)
 	allowed := slices.Contains(a.Actions, action+"-all") || slices.Contains(a.Actions, action) && maker == p.Grant.Client
-	if !allowed || a.Identifier != "" && a.Identifier != p.server.site.WalletAddress(account) {
+	if !allowed || k == records.Payments && p.Grant.Account() != account || a.Identifier != "" && a.Identifier != p.server.site.WalletAddress(account) {
 		return call.Forbidden("the grant does not allow %s on this %s", action, k)
 	}
 	return nil

@@ -40,6 +40,9 @@ const (
 	Quotes   Kind = "quote"
 )
 
+// PendingPrefix and an ID name the row which says that an outgoing payment has not ended.
+const PendingPrefix = "op/pending/"
+
 // Grace is how long a record that perishes can still be read after its last use.
 const Grace = 24 * time.Hour
 

@@ -13,8 +13,6 @@ import (
 	"example.com/relay/internal/wallet/state"
 )
 
-const pendingPrefix = "op/pending/"
-
 // A Payment is an outgoing one. It has the ID of its quote, and so has its idempotency key.
 // Without a quote the ID comes from the signed request, so a replay pays nothing.
 type Payment struct {
@@ -40,7 +38,7 @@ func LoadPayment(v state.View, id string) (*Payment, error) {
 // Save writes a payment. One that is pending will be sent.
 func (p *Payment) Save(t *state.Tx) {
 	records.Save(t, p)
-	p.Index(t, pendingPrefix+p.ID, !p.State.Final(), nil)
+	p.Index(t, records.PendingPrefix+p.ID, !p.State.Final(), nil)
 }
 
 // Spend is how it counts against its grant.

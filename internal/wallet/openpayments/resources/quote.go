@@ -189,6 +189,9 @@ func (s *Server) mostFor(ctx context.Context, o client.Order, budget int64) (int
 	if err != nil {
 		return 0, err
 	}
+	if q.Cost > budget {
+		return 0, customer.Refuse(protocol.TooExpensive, "the debitAmount delivers nothing: the least is %d, which is %v", q.Cost, s.site.Asset().Of(q.Cost))
+	}
 	o.Mode = q.Mode // With a max_cost, a quote would fall back on a price that it has reason to doubt.
 	fits, exceeds := int64(1), int64(protocol.MaxAmount)+1
 	for exceeds-fits > 1 {

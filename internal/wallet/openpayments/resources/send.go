@@ -13,6 +13,7 @@ import (
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/openpayments/auth"
 	"example.com/relay/internal/wallet/openpayments/call"
+	"example.com/relay/internal/wallet/openpayments/records"
 	"example.com/relay/internal/wallet/openpayments/site"
 	"example.com/relay/internal/wallet/state"
 	"example.com/relay/protocol"
@@ -35,8 +36,8 @@ func (s *Server) send(ctx context.Context) {
 	defer work.Wait()
 	var running sync.Map
 	for ; ctx.Err() == nil; s.unsent.Await(ctx, retryTime) {
-		for row := range s.rows.Peek().Scan(pendingPrefix, "", false) {
-			id := strings.TrimPrefix(row.Key, pendingPrefix)
+		for row := range s.rows.Peek().Scan(records.PendingPrefix, "", false) {
+			id := strings.TrimPrefix(row.Key, records.PendingPrefix)
 			if _, already := running.LoadOrStore(id, true); already {
 				continue
 			}
@@ -58,6 +59,9 @@ func (s *Server) pursue(ctx context.Context, id string) error {
 	o := p.order(s.site)
 	end, err := s.wallet.Payment(ctx, o.Sender, o.Key, true)
 	if call.Refused(err, protocol.NotFound) {
+		if p.Doubted { // It may have failed in what a restore has lost, or be a thief's.
+			o.Deadline = s.site.Now().Add(-paymentTime)
+		}
 		if end, err = s.wallet.Pay(ctx, o); err == nil && !end.State.Final() {
 			end, err = s.wallet.Payment(ctx, o.Sender, o.Key, true)
 		}
@@ -74,9 +78,9 @@ func (s *Server) settleEnded(ctx context.Context) error {
 	var lookups errgroup.Group
 	lookups.SetLimit(width)
 	view := s.rows.Peek()
-	for row := range view.Scan(pendingPrefix, "", false) {
+	for row := range view.Scan(records.PendingPrefix, "", false) {
 		lookups.Go(func() error {
-			p, err := LoadPayment(view, strings.TrimPrefix(row.Key, pendingPrefix))
+			p, err := LoadPayment(view, strings.TrimPrefix(row.Key, records.PendingPrefix))
 			if err != nil {
 				return err
 			}

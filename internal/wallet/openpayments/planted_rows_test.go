@@ -1,0 +1,107 @@
+package openpayments_test
+
+import (
+	"crypto/ed25519"
+	"encoding/base64"
+	"path"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"example.com/relay/client"
+	"example.com/relay/internal/node"
+	"example.com/relay/internal/wallet"
+	"example.com/relay/internal/wallet/openpayments/auth"
+	"example.com/relay/internal/wallet/openpayments/records"
+	"example.com/relay/internal/wallet/openpayments/resources"
+	"example.com/relay/internal/wallet/state"
+	"example.com/relay/lab/bugs"
+	"example.com/relay/lab/pocket"
+)
+
+// plant writes to A's rows, as a thief of its wallet's key could. The provider then changes its token, as the guide says after a theft.
+func (c app) plant(f func(*state.Tx)) {
+	var rows atomic.Pointer[state.Store]
+	c.Restart("A/wallet", func(n *pocket.Node) {
+		n.Wrap = func(core node.Core) node.Core { rows.Store(core.(*wallet.Wallet).Rows()); return core }
+	})
+	c.Check(rows.Load().Do(c.Context(), func(t *state.Tx) error { f(t); return nil }))
+	c.changeToken("A/wallet")
+}
+
+// No index lists these grants, so the account's holder cannot see them. The second claims to need no consent.
+func TestNoGrantThatAThiefPlantedSpendsAfterTheRemedy(t *testing.T) {
+	for _, account := range []string{"1", ""} {
+		c := newApp(t)
+		g := &auth.Grant{
+			Head:   records.NewHead(records.Grants, account, "thief", time.Now()),
+			Party:  auth.Party{Key: &client.Key{Type: "OKP", Curve: "Ed25519", ID: "k", X: base64.RawURLEncoding.EncodeToString(c.key.Public().(ed25519.PublicKey))}},
+			Access: []auth.Access{{Type: records.Payments, Actions: []string{"create"}}},
+		}
+		token := g.ID + "~secret"
+		g.SetToken(records.Digest(token), time.Now())
+		c.plant(func(t *state.Tx) { records.Save(t, g) })
+		body := object{"walletAddress": c.sender(), "quoteId": c.quoteFor(100).at("id")}
+		if paid := c.call("POST", c.a+"/outgoing-payments", token, body); paid.status != 401 {
+			t.Errorf("the grant of account %q spends: %d %s", account, paid.status, paid.body)
+		}
+	}
+}
+
+// The payment is dated ahead, so it waits until long after the theft has been dealt with.
+func TestNoPaymentThatAThiefPlantedIsSentAfterTheRemedy(t *testing.T) {
+	c := newApp(t)
+	p := &resources.Payment{Head: records.NewHead(records.Payments, "1", "thief", time.Now().Add(3*time.Hour)), State: client.Pending}
+	p.Address, p.Debit.Value, p.Receive.Value = "A:2", 100, 100
+	c.plant(p.Save)
+	c.token(c.a, "quote", "create")
+	c.Restart("A/wallet", func(n *pocket.Node) {
+		c.Stop("A/0")
+		n.Ahead.Store(int64(3 * time.Hour))
+		c.Nodes["A/0"].Ahead.Store(int64(3 * time.Hour))
+		c.Nodes["A/0"].Flags.ClockIsRight = true
+		c.Start("A/0")
+	})
+	c.awaitEnd(p.ID)
+	c.wantDebited(0)
+}
+
+func TestNoRowThatAThiefWroteIsBelievedAfterTheRemedy(t *testing.T) {
+	bugs.Open(t, 1268, bugs.Always)
+	c := newApp(t)
+	bill := &resources.Bill{Head: records.NewHead(records.Bills, "1", "thief", time.Now()), Expires: time.Now().Add(time.Hour), Received: 100}
+	c.plant(bill.Save)
+	if shown := c.fetch(c.a + "/incoming-payments/" + bill.ID); shown.at("receivedAmount.value") == "100" && shown.at("relay.inDoubt") != "true" {
+		t.Errorf("a bill that nobody has paid shows %s", shown.body)
+	}
+}
+
+// The backup has the payment as pending. It fails in the lost time, and its application is told so.
+func TestARestoreDoesNotSendAPaymentAgainThatHadFailed(t *testing.T) {
+	c := newApp(t).as("A:8") // B serves no keys while it is down.
+	grant := c.spender(nil)
+	c.Check(c.Wallet("B").SetAutoAccept(t.Context(), "B:2", false))
+	quote := c.quoteFor(100)
+	c.Stop("B/wallet")
+	c.Eventually("the news of that", func() bool { info, _ := c.Wallet("A").Info(t.Context()); return info.Unheard > 0 })
+	payment := c.pay(grant, quote).want(201)
+	backup := c.Backup("A/0")
+	c.Start("B/wallet")
+	c.Eventually("the decline", func() bool {
+		offers, _ := c.Wallet("B").Offers(t.Context())
+		return len(offers) > 0 && c.Wallet("B").Decline(t.Context(), offers[0].ID) == nil
+	})
+	c.outcome(grant, payment).want(200, "failed=true")
+	c.Check(c.Wallet("B").SetAutoAccept(t.Context(), "B:2", true))
+	c.Restart("A/0", func(*pocket.Node) { c.Restore("A/0", backup) })
+	c.awaitEnd(path.Base(payment.at("id")))
+	c.wantDebited(0)
+}
+
+// awaitEnd waits until A's ledger has the end of an outgoing payment's order.
+func (c app) awaitEnd(id string) {
+	c.Eventually("its end", func() bool {
+		p, _ := c.Wallet("A").Payment(c.Context(), "A:1", resources.MemoPrefix+id)
+		return p.State.Final()
+	})
+}
