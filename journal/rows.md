@@ -103,8 +103,6 @@ The tests of marks and rollbacks became `TestOnlyWhatWasListedBeforeRecordsStand
 
 ## What is left
 
-- The list of offers, and the state of a payment under way, come from memory with no check of the term. A twin that cannot reach the ledger shows them as they were, like any wallet that is cut off.
-- A twin that is given an accept signs it before it learns that it is deposed. It does not answer 200.
-- A twin that sleeps through both its successor's start and a restore takes a term in the new era, and so deposes the successor. Only one serves.
+- A twin that is given an accept signs it before it learns that it is deposed. [The attack on rows](attack-on-rows.md) has what came of that, and of the other weak points that were listed here.
 - The upgrade reads the ledger's whole history once, a page at a time, before the wallet serves. We did not measure that on a long history.
 - The record of an incoming payment is still a voided slot.

@@ -41,6 +41,17 @@ func unsaved(err error) *client.Error {
 	return Refuse(protocol.Unavailable, "the wallet has lost its place on its ledger, and cannot tell whether this took effect: ask again")
 }
 
+// Confirm answers once the ledger has shown that no other process had taken over by now.
+func (w *Wallet) Confirm(done Answer[struct{}]) {
+	w.rows.Confirm(func(err error) {
+		if err != nil {
+			done(struct{}{}, customer.Explain(protocol.Unavailable, ""))
+		} else {
+			done(struct{}{}, nil)
+		}
+	})
+}
+
 // AfterReload calls f at once, unless a new era has the wallet reading its rows again. Then f waits for that.
 func (w *Wallet) AfterReload(f func()) { w.rows.AfterReload(f) }
 

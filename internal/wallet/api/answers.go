@@ -1,8 +1,11 @@
 package api
 
 import (
+	"slices"
+
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet"
+	"example.com/relay/protocol"
 )
 
 // answerOffers gives a batch's answers, and returns the refusals of each list by their places.
@@ -11,7 +14,19 @@ func (s *server) answerOffers(r *request, accept, decline []string) (unaccepted,
 	if unaccepted, undeclined, err = s.sendAnswers(r, accept, decline); err != nil {
 		return nil, nil, err
 	}
-	return unaccepted, undeclined, s.core.saved(r.Context(), append(unrefused(accept, unaccepted), unrefused(decline, undeclined)...)...)
+	thwarted, err := s.core.saved(r.Context(), append(unrefused(accept, unaccepted), unrefused(decline, undeclined)...)...)
+	for i, offer := range decline {
+		if undeclined[i] == nil && among(thwarted, offer) {
+			undeclined[i] = errPaidAnyway
+		}
+	}
+	return unaccepted, undeclined, err
+}
+
+var errPaidAnyway = wallet.Refuse(protocol.KeyReused, "this offer already had the opposite answer, and has been paid")
+
+func among(ids []protocol.PaymentID, offer string) bool {
+	return len(ids) > 0 && slices.ContainsFunc(paymentIDs(offer), func(id protocol.PaymentID) bool { return slices.Contains(ids, id) })
 }
 
 func unrefused(offers []string, refused map[int]*client.Error) (rest []string) {
@@ -23,18 +38,26 @@ func unrefused(offers []string, refused map[int]*client.Error) (rest []string) {
 	return rest
 }
 
-func (s *server) accept(r *request) (any, error) { return s.answerOffer(r, s.sendAcceptance) }
-
-func (s *server) decline(r *request) (any, error) {
-	return s.answerOffer(r, func(r *request, id string) error { return s.core.Decide(r.Context(), id, r.customer, false) })
-}
-
-func (s *server) answerOffer(r *request, send func(r *request, id string) error) (any, error) {
+// accept promises only that the answer stands. One that comes too late is not paid.
+func (s *server) accept(r *request) (any, error) {
 	id := r.PathValue("id")
-	if err := send(r, id); err != nil {
+	if err := s.sendAcceptance(r, id); err != nil {
 		return nil, err
 	}
-	return struct{}{}, s.core.saved(r.Context(), id)
+	_, err := s.core.saved(r.Context(), id)
+	return struct{}{}, err
+}
+
+func (s *server) decline(r *request) (any, error) {
+	id := r.PathValue("id")
+	if err := s.core.Decide(r.Context(), id, r.customer, false); err != nil {
+		return nil, err
+	}
+	thwarted, err := s.core.saved(r.Context(), id)
+	if len(thwarted) > 0 {
+		return nil, errPaidAnyway
+	}
+	return struct{}{}, err
 }
 
 // sendAnswers is answerOffers, but returns before they are saved.

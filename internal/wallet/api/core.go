@@ -135,18 +135,25 @@ func (c core) Decide(ctx context.Context, offer, customer string, accept bool) e
 	return err
 }
 
-// saved returns once no crash could take back the answers that some offers have been given.
-func (c core) saved(ctx context.Context, offers ...string) error {
+// saved returns once no crash could take back the answers that some offers have been given. It names those that have ended the other way.
+func (c core) saved(ctx context.Context, offers ...string) (thwarted []protocol.PaymentID, _ error) {
 	if len(offers) == 0 {
-		return nil
+		return nil, nil
 	}
-	unsaved, err := askAnyway(ctx, c, func(w *wallet.Wallet, done wallet.Answer[error]) {
-		w.WhenSaved(paymentIDs(offers...), func(err error) { done(err, nil) })
+	type result struct {
+		thwarted []protocol.PaymentID
+		unsaved  error
+	}
+	ids := paymentIDs(offers...)
+	got, err := askAnyway(ctx, c, func(w *wallet.Wallet, done wallet.Answer[result]) {
+		w.WhenSaved(ids, func(err error) {
+			done(result{slices.DeleteFunc(slices.Clone(ids), func(id protocol.PaymentID) bool { return !w.Thwarted(id) }), err}, nil)
+		})
 	})
-	if unsaved != nil { // This is no refusal, since the answers have left.
-		return fmt.Errorf("saving answers to offers: %s", unsaved.Error())
+	if got.unsaved != nil { // This is no refusal, since the answers have left.
+		return nil, fmt.Errorf("saving answers to offers: %s", got.unsaved.Error())
 	}
-	return err
+	return got.thwarted, err
 }
 
 // Answer gives Open Payments' answers. It returns once those that a caller awaits have left.

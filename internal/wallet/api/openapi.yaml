@@ -141,7 +141,7 @@ paths:
   /v1/offers/{id}/decline:
     post:
       summary: Refuse an offer, which refunds every hop.
-      description: It has ended only when an event says refunded. After a 200 the offer is never shown again, even if the wallet crashes.
+      description: It has ended only when an event says refunded. After a 200 the offer is never shown again, even if the wallet crashes. If an earlier accept got no answer and is paid all the same, this gets key_reused.
       parameters: [{$ref: "#/components/parameters/id"}]
       responses:
         "200": {description: Sent and saved.}

@@ -1,9 +1,11 @@
 package receive
 
 import (
+	"crypto/sha256"
 	"slices"
 	"time"
 
+	"example.com/relay/internal/flow"
 	"example.com/relay/internal/wallet/state"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -15,6 +17,8 @@ import (
 const (
 	answerKeys = "answers/"
 	maxInRow   = 4096
+	// maxThwarted is far more than can end between a call's answers and its wait for them.
+	maxThwarted = 1 << 14
 	// A row that a process leaves behind lasts this much longer than its escrows should.
 	answerMargin = time.Hour
 )
@@ -36,6 +40,8 @@ type answers struct {
 	earlier map[protocol.PaymentID]bool // Whether each was accepted, before we started or in an earlier era.
 	unsaved []*offer                    // For the end of this round.
 	spent   []string                    // The keys of the rows whose offers have all ended. They go with the next row.
+
+	thwarted flow.Recent[protocol.PaymentID, bool] // The offers that have ended against their answers.
 }
 
 // An answerRow is one that this process has written.
@@ -46,18 +52,28 @@ type answerRow struct {
 }
 
 // WhenSaved calls done once no crash could take back the answers that some offers have. After an error one still could.
+// Some may be Thwarted by then.
 func (r *Receiver) WhenSaved(offers []protocol.PaymentID, done func(error)) {
 	r.learnAccepted()
 	left := 1
 	passed := func(err error) {
 		if left--; left == 0 || left > 0 && err != nil {
 			left = 0
-			done(err)
+			if err == nil && slices.ContainsFunc(offers, r.Thwarted) {
+				r.rows.Confirm(done) // It may have been our successor that gave the other answer.
+			} else {
+				done(err)
+			}
 		}
 	}
 	for _, id := range offers {
 		o := r.offers[id]
-		if o == nil || !o.answering() || o.row != nil && o.row.saved {
+		if _, lost := r.answers.earlier[id]; o == nil && lost { // It went with its era, and has not ended.
+			left++
+			passed(protocol.Unavailable)
+			return
+		}
+		if o == nil || !o.answering() || o.row != nil && o.row.saved && !r.contestable(o) {
 			continue
 		}
 		if o.row == nil {
@@ -68,6 +84,15 @@ func (r *Receiver) WhenSaved(offers []protocol.PaymentID, done func(error)) {
 		o.awaitingRow = append(o.awaitingRow, passed)
 	}
 	passed(nil)
+}
+
+// Thwarted reports whether an offer has lately ended against the answer that we gave it.
+func (r *Receiver) Thwarted(id protocol.PaymentID) bool { return r.answers.thwarted.Get(id) }
+
+// contestable reports whether an offer's decline stands only once the offer has ended. An earlier
+// process may have left the notaries an acceptance that it never saved, and they heed whichever comes first.
+func (r *Receiver) contestable(o *offer) bool {
+	return !o.answer.Accept && o.terms.Mode == protocol.Atomic && r.mayBeInherited(o.escrow)
 }
 
 func (o *offer) release(err error) {
@@ -87,13 +112,15 @@ func (r *Receiver) saveAnswers() {
 	open := slices.DeleteFunc(a.unsaved, func(o *offer) bool { return r.offers[o.id] != o })
 	a.unsaved = nil
 	for offers := range slices.Chunk(open, maxInRow) {
-		row := &answerRow{key: answerKeys + offers[0].id.String(), open: len(offers)}
+		row := &answerRow{open: len(offers)}
 		var saved savedAnswers
 		var last protocol.Instant
 		for _, o := range offers {
 			o.row, last = row, max(last, o.terms.Deadline, o.escrow.Expiry)
 			saved.Answers = append(saved.Answers, savedAnswer{o.id, o.answer.Accept})
 		}
+		value := wire.Encode(&saved)
+		row.key = answerKeys + protocol.Hash(sha256.Sum256(value)).String() // It must replace no row that has other answers.
 		spent := a.spent[:min(len(a.spent), maxInRow)]
 		a.spent = a.spent[len(spent):]
 		r.rows.Update(func(t *state.Tx) error {
@@ -101,14 +128,16 @@ func (r *Receiver) saveAnswers() {
 				t.Delete(key)
 			}
 			t.Vital()
-			t.Set(state.Row{Key: row.key, Value: wire.Encode(&saved), Expires: last.Add(answerMargin)})
+			t.Set(state.Row{Key: row.key, Value: value, Expires: last.Add(answerMargin)})
 			return nil
 		}, func(err error) {
 			row.saved = err == nil
 			for _, o := range offers {
-				if err == nil || err == protocol.Deposed {
+				switch {
+				case err == nil && r.contestable(o):
+				case err == nil, err == protocol.Deposed:
 					o.release(err)
-				} else {
+				default:
 					o.row = nil // The next call tries again.
 				}
 			}

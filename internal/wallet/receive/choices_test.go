@@ -199,3 +199,45 @@ func TestAnOfferThatWasAcceptedUnaskedStaysSoThoughItsCustomerChoosesAgain(t *te
 		t.Errorf("accepted: %v, and then %v, with %d offers listed", first.hasAccepted(e), c.hasAccepted(e), len(c.Offers("")))
 	}
 }
+
+// The first process dies with its acceptance on the way to the notaries, and in no row.
+func TestAnAtomicDeclineOfAnInheritedOfferIsConfirmedOnlyByItsEnd(t *testing.T) {
+	for _, end := range []protocol.State{protocol.Executed, protocol.Refunded} {
+		p, confirmed := newParallel(t), false
+		p.Show(p.escrow)
+		p.consent("honest", "cheap")
+		id := p.escrow.Terms.ID()
+		p.escrow.Consents = p.offers[id].consents
+		c := p.restarted()
+		c.Round("B/wallet", wallettest.Charter(clock.Add(time.Hour)))
+		c.Show(p.escrow)
+		c.inherited = max(p.escrow.Cursor, 1)
+		if refusal := c.Decide(id, "", false); refusal != nil {
+			t.Fatal(refusal)
+		}
+		c.WhenSaved([]protocol.PaymentID{id}, func(err error) { confirmed = err == nil })
+		if c.settle(); confirmed {
+			t.Fatal("the decline is confirmed, though the notaries may yet have an acceptance")
+		}
+		c.Show(settled(p.escrow, end))
+		if c.settle(); !confirmed || c.Thwarted(id) != (end == protocol.Executed) {
+			t.Errorf("once it is %v, confirmed: %v, and thwarted: %v", end, confirmed, c.Thwarted(id))
+		}
+	}
+}
+
+// A twin may see the refund that its successor's decline has caused, before it hears that it is deposed.
+func TestAnAnswerThatItsOfferEndsAgainstWaitsForTheTerm(t *testing.T) {
+	c, e, confirmed := newCounter(t), universal(5), false
+	c.Show(e)
+	c.Rows.Paused = true
+	c.Decide(e.Terms.ID(), "", true)
+	c.WhenSaved([]protocol.PaymentID{e.Terms.ID()}, func(err error) { confirmed = err == nil })
+	if c.Show(settled(e, protocol.Refunded)); confirmed {
+		t.Fatal("an accept is confirmed by a refund alone")
+	}
+	c.Rows.Paused = false
+	if c.settle(); !confirmed {
+		t.Error("a late accept is never answered")
+	}
+}

@@ -10,6 +10,9 @@ import (
 
 // offerEnded tells of the end of an offer.
 func (r *Receiver) offerEnded(o *offer, settled protocol.Escrow) {
+	if o.answer != nil && o.answer.Accept != (settled.State == protocol.Executed) {
+		r.answers.thwarted.Put(o.id, true)
+	}
 	r.forget(o)
 	if o.submits > 0 {
 		r.settling.Took(r.now, r.now.Sub(o.answered))

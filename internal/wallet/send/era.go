@@ -21,6 +21,8 @@ func (s *Sender) followEra() {
 	for _, key := range slices.SortedFunc(maps.Keys(s.payments), byKey) {
 		if p := s.payments[key]; p != nil && (p.stage >= preparing || p.saved != nil) {
 			s.startAgain(p)
+		} else if p != nil && p.keeping == kept {
+			p.keeping = writing // Its row may have been lost.
 		}
 	}
 	// The backup may end between a refund and its sequel.

@@ -212,6 +212,7 @@ func (s *Sender) Serving(serving bool) {
 		return
 	}
 	var found []*payment
+	doubted := map[*payment]bool{}
 	for row := range s.rows.Peek().Scan(keptPrefix, "", false) {
 		var k keptOrder
 		if err := wire.Decode(row.Value, &k); err != nil {
@@ -222,7 +223,7 @@ func (s *Sender) Serving(serving bool) {
 		switch p := s.payments[paymentKey{slot.Payer, slot.Key}]; {
 		case p == nil:
 			p = s.take(slot, note{Order: k.Order, Deadline: k.Deadline, MaxLock: k.MaxLock})
-			p.keeping, found = writing, append(found, p)
+			p.keeping, found, doubted[p] = writing, append(found, p), row.Doubted
 		case p.saved == nil && p.Order == k.Order:
 			p.keeping = kept
 			s.answerWaiters(p)
@@ -232,7 +233,11 @@ func (s *Sender) Serving(serving bool) {
 	}
 	s.vet(found, func(free []*payment) {
 		for _, p := range free {
-			if p.unplaced() {
+			switch {
+			case !p.unplaced():
+			case doubted[p]: // It may have ended unpaid in the lost time, and its sender have paid some other way since.
+				s.close(p, failure{protocol.Unavailable, s.home.Ledger.ID})
+			default:
 				p.keeping = kept
 				s.answerWaiters(p)
 				s.admit(p)

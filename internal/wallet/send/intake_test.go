@@ -176,6 +176,10 @@ func TestASingleOrderThatWaitsLongIsCalledPending(t *testing.T) {
 	c.Trace(nil, "A:0", "0", tell)
 	c.At(keepOrderAfter)
 	c.find(keepOrderAfter)
+	if len(told) != 1 {
+		t.Errorf("before the ledger has confirmed the term, they are told %v", told)
+	}
+	c.shelf.commit()
 	if !slices.Equal(told, slices.Repeat([]client.State{client.Pending}, 3)) || c.shelf.kept() != 1 {
 		t.Errorf("the order, a read and a trace are told %v, with %d rows", told, c.shelf.kept())
 	}

@@ -38,6 +38,7 @@ type payment struct {
 	unattended  bool // A caller has been told that it was taken, and waits only for events.
 	keeping     keeping
 	reading     bool           // For waiters.
+	confirming  bool           // Our term, for waiters.
 	refused     []*market.Peer // Connectors not to ask again for this payment.
 
 	// These count changes of slot, hops or terms, and entries into a stage, for tickets.
@@ -137,7 +138,8 @@ func (s *Sender) take(slot protocol.Slot, n note) *payment {
 }
 
 func (s *Sender) wait(p *payment, wt waiter) {
-	if s.answer(p, wt) {
+	onlyKept := p.keeping == kept && !wt.batched
+	if !onlyKept && s.answer(p, wt) {
 		return
 	}
 	p.waiters = slices.DeleteFunc(p.waiters, func(wt waiter) bool { return wt.gone != nil && wt.gone() })
@@ -147,6 +149,7 @@ func (s *Sender) wait(p *payment, wt waiter) {
 	}
 	p.waiters = append(p.waiters, wt)
 	s.readFor(p)
+	s.confirmFor(p)
 }
 
 // answer reports whether what we remember of a payment has answered a waiter.
@@ -196,6 +199,27 @@ func (s *Sender) readFor(p *payment) {
 		})
 		p.reading = false
 		s.readFor(p)
+	})
+}
+
+// confirmFor is readFor for an order that has only a row. Another process may have taken over, and ended it.
+func (s *Sender) confirmFor(p *payment) {
+	if p.keeping != kept || p.confirming {
+		return
+	}
+	for i := range p.waiters {
+		wt := &p.waiters[i]
+		wt.read = !wt.final && p.unplaced()
+		p.confirming = p.confirming || wt.read
+	}
+	if !p.confirming {
+		return
+	}
+	s.rows.Confirm(func(err error) {
+		if p.confirming = false; err == nil { // Otherwise they wait for the rows to be read again, or for its slot.
+			p.waiters = slices.DeleteFunc(p.waiters, func(wt waiter) bool { return wt.read && s.answer(p, wt) })
+			s.confirmFor(p)
+		}
 	})
 }
 

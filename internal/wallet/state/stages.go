@@ -2,7 +2,6 @@ package state
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -115,15 +114,20 @@ func (s *Store) ask() {
 }
 
 func (s *Store) lead(last *protocol.Tenure) {
+	era := uint8(len(s.ledger.Eras()))
+	if s.terms.supersededBy(last.Term, era) {
+		s.depose()
+		return
+	}
 	s.enter(leading)
-	random := protocol.Digest("term", &s.settings.Keys[0], &s.now, &last.Term)
-	term := last.Term + 1 + binary.BigEndian.Uint64(random[:])%protocol.MaxTermStep
+	term := s.terms.next(last.Term, era, protocol.Digest("term", &s.settings.Keys[0], &s.now, &last.Term))
 	demand(s, &protocol.Lead{After: last.Term, Term: term}, func(t *protocol.Tenure) {
 		if t.Term != term { // A process that has died may have asked just before us.
 			s.lead(t)
 			return
 		}
 		s.enter(loading)
+		s.terms.held = term
 		s.load = &load{term: term, era: s.ledger.Eras().Current()}
 		s.ledger.Fence(term, s.doubt)
 		s.list(nil)
@@ -226,9 +230,7 @@ func (s *Store) serve() {
 func (s *Store) holds(t *protocol.Tenure) bool {
 	switch {
 	case t.Term > s.load.term:
-		s.drop(protocol.Deposed, deposed)
-		s.out.Notify(Deposed{})
-		s.endReload()
+		s.depose()
 	case t.Term < s.load.term:
 		s.Restart()
 	default:
@@ -236,6 +238,12 @@ func (s *Store) holds(t *protocol.Tenure) bool {
 		return true
 	}
 	return false
+}
+
+func (s *Store) depose() {
+	s.drop(protocol.Deposed, deposed)
+	s.out.Notify(Deposed{})
+	s.endReload()
 }
 
 // Restart drops the rows, and takes a term again. It is for a new era.

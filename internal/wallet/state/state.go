@@ -59,6 +59,7 @@ type Store struct {
 	load     *load // Only the core uses these.
 	swept    protocol.Instant
 	refused  refused
+	terms    terms
 
 	loads     int
 	reloading bool
