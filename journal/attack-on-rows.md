@@ -32,7 +32,7 @@
 We read the limits of grants, the room in bills, the sealing of quotes and the webhooks' stretches, and found no way to exceed or lose any of them. That is reading, and not a test.
 **We did not try** a full disk or a full quota on processes. The quota is a constant of 4 GiB, and both have only unit tests. Nor did we try a ledger of several replicas.
 
-A quote for too small a `debitAmount` did not say the least that can be sent. It now does.
+A quote for too small a `debitAmount` did not say the least that can be sent. It now does. An existing test of streams failed on busy cores, which was [bug 1269](bugs/1269-opening-offers-are-not-paid-for.md).
 
 ## Choices
 
