@@ -1,6 +1,6 @@
 # 1222. After a restore, a repeat of an order that was refunded in the lost window is told `refused`
 
-- State: open
+- State: fixed
 - Class: E
 - Takes: a restore of the sender's ledger, and a repeat of an order that had ended unpaid in the lost window
 - Found by: the independent check
@@ -11,4 +11,4 @@ A repeat of the order was told `refused`, for `too_little_time`, though E still 
 
 That follows from the loss that the operator declared, since reconciling puts back only hops that stand. But [the guide's table](../../docs/guides/reconciling.md) has no row for a payment that had ended unpaid, and promise 7 names no exception.
 
-**A way to fix it.** Say in both that such an order is forgotten, like one with no hop left. The check already lets the last of the two words count.
+**The fix** is to the documents. Both now say that such an order is forgotten, like one with no hop left. The check already lets the last of the two words count.

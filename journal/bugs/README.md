@@ -578,7 +578,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [1200](1200-no-notary-no-clock.md) | A | In a network with no notary, a lone replica believes a leap of under a minute at once | the developer of the fix of bug 668 | **open** | `TestWithNoNotaryALeapOfUnderAMinuteCutsShortNoEscrow` |
 | [1220](1220-handed-back-while-reconciling.md) | E | A connector hands back a paid universal payment while the next ledger reconciles, at that operator's cost | the independent check | fixed | `TestUniversalPaymentsThatArriveDuringAnOutageAreNotHandedBack` |
 | [1221](1221-reinstated-hop-told-as-a-transfer.md) | B | After a restore a receiver that was paid is told `refunded`, and its money comes as a plain transfer | the independent check | fixed | `TestAReceiverIsToldThatAPaymentWhichIsPutBackIsPaid` |
-| [1222](1222-lost-refund-repeated-as-refused.md) | E | After a restore, a repeat of an order that was refunded in the lost window is told `refused` | the independent check | **open** |  |
+| [1222](1222-lost-refund-repeated-as-refused.md) | E | After a restore, a repeat of an order that was refunded in the lost window is told `refused` | the independent check | fixed |  |
 | [1240](1240-hop-put-back-altered.md) | A | A cheat puts back a connector's incoming hop for less, and no break is listed | a tester of reconciling, before its release | fixed | `TestAConnectorIsNotCheatedByAHopThatIsPutBackAltered` |
 | [1241](1241-blocked-key-is-free.md) | A | A key whose payment waits for a lost deposit is called failed, or pays again | a tester of reconciling, before its release | fixed | `TestAPaymentThatWaitsForALostDepositIsNotCalledFailed` |
 | [1242](1242-break-swapped-for-a-larger-one.md) | A | A break can be swapped for a larger one before the operator settles it | a tester of reconciling, before its release | fixed | `TestABreakIsSettledForNoMoreThanTheOperatorSaw` |
@@ -593,6 +593,16 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [1251](1251-withheld-payout.md) | A | A last connector that withholds a lost payout keeps it, and no break shows that | the attack on eras | **open** | `TestAPayoutThatItsConnectorWithholdsIsABreak` |
 | [1252](1252-late-signature-undoes-refund.md) | A | After a restore, a receiver and a connector can together undo a refund | the attack on eras | **open** | `TestARefundAfterARestoreIsNotUndoneByALateSignature` |
 | [1253](1253-under-way-called-refunded.md) | B | A payment under way whose deposit is lost is called refunded, and then pays its receiver | the attack on eras | fixed | `TestAPaymentUnderWayThatWaitsForALostDepositIsNotCalledRefused` |
+| [1260](1260-repeated-answer-erases-others.md) | A | A repeated answer erases those that were saved with it, and a declined offer is paid | the attack on rows | fixed | `TestARepeatedAnswerDoesNotEraseThoseThatWereSavedWithIt` |
+| [1261](1261-decline-after-unsaved-accept.md) | B | An atomic offer whose decline got 200 is paid, if an earlier process had signed for it | the attack on rows | fixed | `TestAnAtomicDeclineOfAnInheritedOfferIsConfirmedOnlyByItsEnd` |
+| [1262](1262-twin-confirms-an-accept.md) | B | A woken twin gives 200 to an accept of an offer that its successor has declined | the attack on rows | fixed | `TestAnAnswerThatItsOfferEndsAgainstWaitsForTheTerm` |
+| [1263](1263-twin-shows-what-has-ended.md) | B | A woken twin lists offers, and calls orders pending, that its successor has ended | the attack on rows | fixed | `TestAWokenTwinShowsNoOfferOrOrderThatItsSuccessorHasEnded` |
+| [1264](1264-restore-sends-ended-order.md) | A | A restore has the wallet send and pay an order again that had ended unpaid | the attack on rows | fixed | `TestARestoreDoesNotSendAnOrderAgainThatHadEnded` |
+| [1265](1265-twin-deposes-after-restore.md) | D | A twin that sleeps through a restore takes over again, and its successor exits | the attack on rows | fixed | `TestATwinThatSleepsThroughARestoreLeavesItsSuccessorInPlace` |
+| [1266](1266-planted-grant-outlives-theft.md) | A | A thief of a wallet's key can plant a grant or a payment that spends after the theft has been dealt with | the attack on rows | fixed | `TestNoGrantThatAThiefPlantedSpendsAfterTheRemedy` |
+| [1267](1267-universal-decline-after-late-claim.md) | B | A universal offer whose decline got 200 is paid, if an earlier process's claim reaches the ledger between the decline's row and its hand-back | the attack on rows | **open** | `TestAUniversalDeclineThatGot200StandsThoughAnEarlierProcessHadSigned` |
+| [1268](1268-rows-outlive-a-theft.md) | C | Rows that a thief of a wallet's key wrote, deleted or put back are believed after its revocation | the attack on rows | **open** | `TestNoRowThatAThiefWroteIsBelievedAfterTheRemedy` |
+| [1269](1269-opening-offers-are-not-paid-for.md) | E | The offers that a stream begins with are not paid for as events, so a token gets more than its allowance | the attack on rows | fixed | `TestAReplayGetsNoEventsThatAreNotPaidFor` |
 | [1300](1300-old-machines-come-back.md) | A | Old machines that are switched on again make a second ledger, with no word from anybody | a tester of bound disks | fixed | `TestOldMachinesThatComeBackDoNotMakeASecondLedger` |
 | [1301](1301-fragile-while-copying.md) | A | A ledger withdraws its longer failover while its third replica is still copying | a tester of demotion | fixed | `TestALedgerIsFragileUntilItsThirdReplicaHasCaughtUp` |
 | [1302](1302-lone-leader-demotes.md) | D | A leader that is alone demotes the replica that then comes back, and the ledger stops | a tester of demotion | fixed | `TestALeaderThatIsAloneDemotesNobody` |
