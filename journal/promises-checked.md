@@ -692,7 +692,7 @@ All had four cores of a busy machine, as a rule two runs at once, and disks in m
 | 0848c677 | `ordeal.py --seconds 60 --rate 20 --only in_turn ghost damaged dark` | 22 | 2,333 | Passed |
 | c6d51402, with the fixes | `restore:B+C:2 restore:A:0` | 5 | 1,866 | Passed, with no `unpaid` break. |
 | c6d51402 | `restore:A+B:0 restore:D:0 restore:C+E:0` | 12 | 2,670 | Passed |
-| ce218c37 | `known.py --seconds 60 --blackout`, in CI | 2 | | **Failed** `auto_prefers_atomic` once, while that wallet changed its key. The same record passes now. |
+| ce218c37 | `known.py --seconds 60 --blackout`, in CI | 2 | | **Failed** `auto_prefers_atomic` once, while that wallet changed its key. The record has no breach now, but still fails, since the checker stalled for just over its 5 s. |
 | 99346b82 | The same | 2 | 3,805 | **Failed** alike: the order came 0.25 s after the wallet's reload. The same record passes now. |
 | 99346b82 | `run.py --seconds 60` | 1 | 3,800 | Passed |
 | 99346b82 | `restore:B+C:2`, twice | 4 | 1,136; 1,416 | Passed |
