@@ -696,3 +696,5 @@ All had four cores of a busy machine, as a rule two runs at once, and disks in m
 | 99346b82 | The same | 2 | 3,805 | **Failed** alike: the order came 0.25 s after the wallet's reload. The same record passes now. |
 | 99346b82 | `run.py --seconds 60` | 1 | 3,800 | Passed |
 | 99346b82 | `restore:B+C:2`, twice | 4 | 1,136; 1,416 | Passed |
+| e3c4970b | `run.py --seconds 60 --distance 30 --cheat` | 31 | 5,009 | Passed |
+| e3c4970b | `peak.py` | 32 | 16,461 | Passed |
