@@ -73,6 +73,7 @@ type Mesh struct {
 	peers      map[string]*peer
 	sending    sync.Map // Each peer's first connection, by its firm's identity.
 	arriving   sync.Map // Each arrival that the owner has yet to hear of.
+	elders     sync.Map // By address, the attempt that a dial has left to the next.
 	watchdog   watchdog
 	versions   versions
 	unsent     []*peer

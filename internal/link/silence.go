@@ -1,8 +1,6 @@
 package link
 
 import (
-	"context"
-	"net"
 	"slices"
 	"sync"
 	"time"
@@ -13,13 +11,8 @@ import (
 // silent for up to as long again, and a signature has half a second to get through.
 // So a connection ends once it has gone silent, and dialling does not back off.
 
-const (
-	// checkEvery is how often the kernel is asked about data that has been written.
-	checkEvery = 200 * time.Millisecond
-	// While nothing answers, a dial makes another attempt every dialEvery, until dialTimeout.
-	dialEvery   = 250 * time.Millisecond
-	dialTimeout = 2 * time.Second
-)
+// checkEvery is how often the kernel is asked about data that has been written.
+const checkEvery = 200 * time.Millisecond
 
 // A delivery is how a socket's data is getting on. It is the peer's kernel that
 // acknowledges data, so a peer that is paused or slow to read is not silent.
@@ -65,33 +58,4 @@ func (c *conn) checkDelivery() (done bool) {
 	}
 	c.watched = state == underWay || state == acknowledged && c.writing
 	return !c.watched
-}
-
-// connectSoon returns the first of its attempts to end. The earlier ones go on, since the peer may only be far away.
-func connectSoon(ctx context.Context, dialer *net.Dialer, address string) (net.Conn, error) {
-	type result struct {
-		net.Conn
-		err error
-	}
-	attempts, stop := context.WithTimeout(ctx, dialTimeout)
-	defer stop()
-	results, returned := make(chan result), make(chan struct{})
-	defer close(returned)
-	for {
-		go func() {
-			c, err := dialer.DialContext(attempts, "tcp", address)
-			select {
-			case results <- result{c, err}:
-			case <-returned:
-				if err == nil {
-					c.Close()
-				}
-			}
-		}()
-		select {
-		case r := <-results:
-			return r.Conn, r.err
-		case <-time.After(dialEvery):
-		}
-	}
 }

@@ -253,8 +253,7 @@ func (m *Mesh) call(ctx context.Context, want *config.Member, address, version s
 		}
 		return nil
 	}
-	began := time.Now()
-	raw, err := connectSoon(ctx, &dialer, address)
+	raw, began, err := m.connectSoon(ctx, &dialer, address)
 	if err != nil {
 		return nil, err
 	}

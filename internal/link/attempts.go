@@ -1,0 +1,104 @@
+package link
+
+import (
+	"context"
+	"net"
+	"time"
+)
+
+// A dial cannot tell a cut from a long queue. For a cut it must keep trying, and give up soon. But on a slow line the attempts
+// of a few dials are themselves a queue, and if each gave up before its answer came, that would last for ever.
+// So a dial that gives up leaves its first attempt to the next.
+
+const (
+	// While nothing answers, a dial makes another attempt every dialEvery, until dialTimeout.
+	dialEvery   = 250 * time.Millisecond
+	dialTimeout = 2 * time.Second
+	// briefAttempt is how long those others last. It ends before the kernel would repeat them.
+	briefAttempt = 900 * time.Millisecond
+	// firstAttempt is how long the first lasts, and heirTime how long its answer waits for the next dial.
+	firstAttempt = 10 * time.Second
+	heirTime     = time.Second
+)
+
+// An answer is how an attempt has ended, unless that was by its time.
+type answer struct {
+	net.Conn
+	err error
+}
+
+// An elder is a dial's first attempt.
+type elder struct {
+	ctx    context.Context // It is done once the attempt can give no answer.
+	end    context.CancelFunc
+	answer chan answer
+	began  time.Time
+}
+
+// knock tries to connect, and offers its answer until ctx is done, or for heirTime.
+func knock(ctx context.Context, dialer *net.Dialer, address string, answers chan<- answer) {
+	c, err := dialer.DialContext(ctx, "tcp", address)
+	if timeout, ok := err.(net.Error); ok && timeout.Timeout() {
+		return
+	}
+	select {
+	case answers <- answer{c, err}:
+		return
+	case <-ctx.Done():
+	case <-time.After(heirTime):
+	}
+	if err == nil {
+		c.Close()
+	}
+}
+
+// elderFor takes the attempt that the last dial of an address has left, or makes one.
+func (m *Mesh) elderFor(dialer *net.Dialer, address string) (e *elder, inherited bool) {
+	if left, ok := m.elders.LoadAndDelete(address); ok && left.(*elder).ctx.Err() == nil {
+		return left.(*elder), true
+	}
+	e = &elder{answer: make(chan answer), began: time.Now()}
+	e.ctx, e.end = context.WithTimeout(m.ctx, firstAttempt)
+	go func() {
+		knock(e.ctx, dialer, address, e.answer)
+		e.end()
+		m.elders.CompareAndDelete(address, e)
+	}()
+	return e, false
+}
+
+// connectSoon returns the first of its attempts to be answered, and since when that answer has been awaited.
+func (m *Mesh) connectSoon(ctx context.Context, dialer *net.Dialer, address string) (c net.Conn, since time.Time, err error) {
+	first, inherited := m.elderFor(dialer, address)
+	dial, stop := context.WithTimeout(ctx, dialTimeout)
+	defer stop()
+	others, next := make(chan answer), time.NewTicker(dialEvery)
+	defer next.Stop()
+	try := func() {
+		brief, end := context.WithTimeout(dial, briefAttempt)
+		defer end()
+		knock(brief, dialer, address, others)
+	}
+	if inherited {
+		go try()
+	}
+	for {
+		var a answer
+		select {
+		case a = <-first.answer:
+		case a = <-others:
+		case <-next.C:
+			go try()
+			continue
+		case <-dial.Done():
+			if a.err = dial.Err(); ctx.Err() == nil {
+				if old, crossed := m.elders.Swap(address, first); crossed {
+					old.(*elder).end()
+				}
+				return nil, first.began, a.err
+			}
+		}
+		first.end()
+		return a.Conn, first.began, a.err
+	}
+}
