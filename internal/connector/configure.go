@@ -45,6 +45,7 @@ func (c *Connector) Configure(now protocol.Instant, next *config.Node) error {
 			c.choose(a)
 		}
 	}
+	c.timeLines()
 	if c.restarted {
 		c.watchTheRest() // A lost disk may have taken part of the directory with it.
 	}

@@ -19,6 +19,7 @@ const claimSize = 512
 type exposure struct {
 	money  protocol.Amount // Paid out of it, or set aside for that.
 	claims flow.Room       // The payments into it or out of it, by origin.
+	within time.Duration   // The time in which its line must carry their claims.
 	lagged protocol.Instant
 }
 
@@ -61,7 +62,7 @@ func (c *Connector) judgeExposure(origin string, from, to *account, amount proto
 		return protocol.LedgerSlow
 	case amount > c.universalLeft(to):
 		return protocol.OverLimit
-	case !from.claimRoom(gap).Fits(origin, 1) || !to.claimRoom(gap).Fits(origin, 1):
+	case !from.claimRoom().Fits(origin, 1) || !to.claimRoom().Fits(origin, 1):
 		return protocol.OverLimit
 	}
 	return protocol.OK
@@ -72,14 +73,27 @@ func (c *Connector) overcommitted(s *stake) bool {
 	if s == nil {
 		return false
 	}
-	gap := gap(&s.from.venue, &s.to.venue, c.settings.Downtime.Duration)
-	from, to := s.from.claimRoom(gap), s.to.claimRoom(gap)
+	from, to := s.from.claimRoom(), s.to.claimRoom()
 	return from.Total() > from.Size || to.Total() > to.Size
 }
 
-func (a *account) claimRoom(gap time.Duration) *flow.Room {
+// timeLines gives each account's line the shortest gap of its pairs, since all their news takes one queue.
+// What a gap has for a long downtime, or for a fragile ledger, may be spent on just that, and is left out.
+func (c *Connector) timeLines() {
+	timed, downtime := map[*account]bool{}, min(c.settings.Downtime.Duration, time.Second)
+	for _, p := range c.listing.Pairs {
+		gap := protocol.SafeGap(c.config.Network.Ledger(p.From).Bounds(), c.config.Network.Ledger(p.To).Bounds(), downtime)
+		for _, a := range []*account{c.accounts[p.From], c.accounts[p.To]} {
+			if !timed[a] || gap < a.exposure.within {
+				a.exposure.within, timed[a] = gap, true
+			}
+		}
+	}
+}
+
+func (a *account) claimRoom() *flow.Room {
 	room := &a.exposure.claims
-	room.Size = a.ledger.Carries(gap, (room.Total()+1)*claimSize) / claimSize
+	room.Size = a.ledger.Carries(a.exposure.within, (room.Total()+1)*claimSize) / claimSize
 	return room
 }
 

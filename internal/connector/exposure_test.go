@@ -92,3 +92,47 @@ func TestAConnectorThatLagsTakesNoMoreForAGap(t *testing.T) {
 		})
 	}
 }
+
+// What a gap has for an outage, or for another pair's slow ledger, is no time for the line.
+func TestALongerGapGivesALineNoMoreClaims(t *testing.T) {
+	room := func(change func(*desk)) int {
+		d := newDesk(t, vfs.NewMem())
+		change(d)
+		d.propose(1, 1000, 100, protocol.OK)
+		return d.accounts["B"].exposure.claims.Size
+	}
+	withDowntime := func(downtime time.Duration) func(*desk) {
+		return func(d *desk) {
+			s := settings(1)
+			s.Downtime.Duration = downtime
+			if err := d.configure(s); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	if usual, got := room(withDowntime(time.Second)), room(withDowntime(10*time.Minute)); got != usual {
+		t.Errorf("with a long downtime the line has room for %d, and not %d", got, usual)
+	}
+	usual := room(func(*desk) {})
+	if got := room(func(d *desk) { d.step("A/0", &protocol.Leading{Term: 1, Fragile: true}); d.show("A") }); got != usual {
+		t.Errorf("while a ledger is fragile the line has room for %d, and not %d", got, usual)
+	}
+	beside := func(commitMS int) func(*desk) {
+		return func(d *desk) {
+			network := &config.Directory{Format: config.Format, Members: slices.Clone(d.config.Network.Members)}
+			network.Ledgers = []config.Ledger{{ID: "A", CommitMS: 1e5}, {ID: "B", CommitMS: 1e5}, {ID: "Q", CommitMS: commitMS}}
+			network.Members = append(network.Members, config.Member{Name: "Q/0", Role: config.Replica, Key: receiver.Public(), Ledger: "Q"})
+			if err := network.Index(); err != nil {
+				t.Fatal(err)
+			}
+			s := settings(1)
+			d.config.Network, s.Pairs = network, append(s.Pairs, config.Pair{From: "Q", To: "B", Rate: [2]uint64{1, 1}})
+			if err := d.configure(s); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	if got := room(beside(100)); got >= usual {
+		t.Errorf("news for a pair with a shorter gap would wait behind that of %d others, and the usual room is %d", got, usual)
+	}
+}
