@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/ledger/replication"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/memdisk"
 	"example.com/relay/protocol"
 )
@@ -56,6 +57,52 @@ func TestOldMachinesThatComeBackDoNotMakeASecondLedger(t *testing.T) {
 			oldSite.startWith(moved(oldSite)[0], Options{OldMachinesOff: true})
 			oldSite.wantAgreement(len(left) + 1)
 		}
+	}
+}
+
+// The third replica is cut off as soon as it has answered the second successor, so it never hears that one in raft.
+func TestOldMachinesWaitThoughTheThirdHasOnlyAnsweredASuccessor(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(*seeds) {
+		c := newCluster(t, 3, seed).up()
+		a, b, third := c.replicas[0], c.replicas[1], c.replicas[2]
+		left := c.moveInTurn([]*host{a})
+		c.kill(b)
+		left, b.place = append(left, b.backUp()), "the new site"
+		c.pay(1)
+		c.start(b)
+		c.await("it to rejoin", 5*time.Second, b.serving)
+		c.sever(third)
+		c.pay(1)
+		c.comeBack(left, third)
+		c.wantWaiting(replication.ErrMoved, a, b)
+	}
+}
+
+// comeBack has the old machines of the first two replicas take their names, beside a third that was cut off.
+func (c *cluster) comeBack(left []*memdisk.Disk, third *host) {
+	for _, h := range c.replicas[:2] {
+		c.kill(h)
+	}
+	c.heal(third)
+	clear(c.leaders)
+	for i, h := range c.replicas[:2] {
+		h.place = ""
+		c.restart(h, left[i])
+	}
+}
+
+// Nobody that the old machines can reach knows of the moves.
+func TestOldMachinesWaitThoughTheThirdHasLostItsDisk(t *testing.T) {
+	bugs.Open(t, 1303, bugs.Always)
+	c := newCluster(t, 3, 0).up()
+	left, third := c.moveInTurn(c.replicas[:2]), c.replicas[2]
+	c.kill(third)
+	c.kill(c.hosts["wallet"]) // It stays with the new site, and its heads with it.
+	c.comeBack(left, third)
+	c.restart(third, memdisk.New())
+	if c.pass(10 * time.Second); c.leader() != nil && c.leader().replica.Status().HaltedBy == "" {
+		t.Error("the old machines serve")
 	}
 }
 

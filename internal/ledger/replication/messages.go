@@ -106,10 +106,11 @@ type Survey struct {
 	Incarnation uint64 // The sender's.
 	Vouched     bool   // If so, the incarnation is taken only in place of one that Lineage accounts for.
 	Lineage
+	Place uint64 // The sender's, with an incarnation.
 }
 
 func (m *Survey) Code(c *wire.Coder) {
-	c.Fields(&m.Nonce, &m.Incarnation, &m.Vouched, &m.Confirmed, &m.Previous)
+	c.Fields(&m.Nonce, &m.Incarnation, &m.Vouched, &m.Confirmed, &m.Previous, &m.Place)
 }
 
 // A Standing answers a Survey. What it reports is synced.

@@ -3,6 +3,16 @@ package replication
 // A replica that starts in another place than it last ran in may have left a process behind. That holds for a copy
 // of its disk, and just as well for the disk that stayed in an old machine, of which only its peers can tell.
 
+// several stands for a replica's place from its start in another, until it is heard in raft. A real place is odd.
+const several = 2
+
+// hearStart notes that a peer is starting somewhere else. It may go on without our ever hearing from it again.
+func (g *Group) hearStart(from *peer, m *Survey) {
+	if was := of(g.block.Places, from.id); m.Place != 0 && was != 0 && was != m.Place && was != several {
+		g.block.Places, g.blockDirty = with(g.block.Places, from.id, several), true
+	}
+}
+
 // hearPlaces notes where the sender runs, and what a leader knows of the other followers.
 func (g *Group) hearPlaces(from *peer, m *Raft) {
 	for _, p := range g.peers {
@@ -10,7 +20,8 @@ func (g *Group) hearPlaces(from *peer, m *Raft) {
 		if p != from {
 			place = of(m.Places, p.id)
 		}
-		if place != 0 && place != of(g.block.Places, p.id) && (p == from || m.Term >= g.Term()) {
+		current := p == from || m.Term >= g.Term() && !g.superseded(p, of(m.Incarnations, p.id))
+		if place != 0 && place != of(g.block.Places, p.id) && current {
 			g.block.Places, g.blockDirty = with(g.block.Places, p.id, place), true
 		}
 	}

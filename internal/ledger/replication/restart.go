@@ -48,7 +48,7 @@ func (g *Group) askAll(lives []uint64) {
 
 // ask waits for the incarnation to be synced, so that the next start from this disk takes a higher one.
 func (g *Group) ask(p *peer) {
-	m := &Survey{Nonce: g.survey.nonce, Incarnation: g.incarnation(), Vouched: g.Vouched, Lineage: g.lineage}
+	m := &Survey{Nonce: g.survey.nonce, Incarnation: g.incarnation(), Vouched: g.Vouched, Lineage: g.lineage, Place: g.block.Place}
 	g.afterSync(func() {
 		if g.waking == nil {
 			g.Out.Send(p.name, m)
@@ -95,6 +95,7 @@ func (g *Group) answerSurvey(p *peer, m *Survey) {
 	if !m.Vouched || m.accountsFor(g.known(p.id)) {
 		g.raise(p.id, m.Incarnation)
 	}
+	g.hearStart(p, m)
 	standing := g.standing()
 	standing.Nonce, standing.Heard = m.Nonce, g.heard(p)
 	g.afterSync(func() { g.Out.Send(p.name, standing) })
