@@ -133,3 +133,29 @@ func TestALedgerOutlivesALostReplicaUnderLoad(t *testing.T) {
 func waitFor(n *local.Network, name string) error {
 	return exec.Command(n.Executable, "admin", "wait", n.Path(name, local.ConfigFile)).Run()
 }
+
+// The money is locked under the usual gap. The ledger then loses a replica, and another is down for as long as a restart may take.
+func TestAPaymentFromBeforeADemotionOutlastsARestart(t *testing.T) {
+	slow.Timed(t)
+	n := create(t, spec, local.Options{AutoAccept: true})
+	run(t, n, "H")
+	a, b, deadline := must(n.Client("A")), must(n.Client("B")), time.Now().Add(14*time.Second)
+	must(0, b.SetAutoAccept(t.Context(), "B:1", false))
+	order := client.Order{Key: "prize", Sender: "A:1", Receiver: "B:1", Amount: 100, MaxCost: 200, Mode: client.Universal, Deadline: deadline}
+	must(a.Batch(t.Context(), client.Batch{Orders: []client.Order{order}}))
+	time.Sleep(2 * time.Second)
+	offers := must(b.OffersTo(t.Context(), "B:1"))
+	if len(offers) != 1 {
+		t.Fatal("set-up: C did not forward")
+	}
+	n.Kill("A/0")
+	time.Sleep(time.Until(deadline.Add(-300 * time.Millisecond)))
+	n.Kill("A/1")
+	must(b.Batch(t.Context(), client.Batch{Accept: []string{offers[0].ID}}))
+	time.Sleep(protocol.ReplicaRestart)
+	must(0, n.Start("A/1"))
+	p := must(a.Wait(t.Context(), "A:1", "prize"))
+	if received := must(b.Account(t.Context(), "B:1")).Available - 1_000_000; received != 100 || p.State != client.Paid {
+		t.Errorf("C paid out %d, and the sender's payment is %s", received, p.State)
+	}
+}

@@ -25,7 +25,12 @@ type slowLine struct {
 }
 
 func onASlowLine(t *testing.T, ledger string, replicas int, body func(*slowLine)) {
-	shaped.Run(t, []string{"C"}, []string{ledger + "/0", ledger + "/1", ledger + "/2"}, func(line *shaped.Line) {
+	behindALine(t, []string{ledger + "/0", ledger + "/1", ledger + "/2"}, replicas, body)
+}
+
+// behindALine has C reach some nodes by the line, and all others at full speed.
+func behindALine(t *testing.T, far []string, replicas int, body func(*slowLine)) {
+	shaped.Run(t, []string{"C"}, far, func(line *shaped.Line) {
 		network := strings.NewReplacer(
 			`"replicas": 3`, fmt.Sprint(`"replicas": `, replicas),
 			`{"A": 0, "B": 100000000}, "pairs": [`, `{"A": 100000000, "B": 100000000}, "pairs": [{"from": "B", "to": "A", "rate": [1, 1], "fee": 2}, `,

@@ -1,0 +1,16 @@
+# 1305. A connector loses a claim if its line collapses while it is in heavy use
+
+- State: open
+- Class: A
+- Takes: a line that falls from full speed to 56 kbit/s under load, within a gap of a universal payment's deadline
+- Found by: a tester of claims on a line
+- Tests: `TestAClaimCrossesALineThatCollapsesInHeavyUse`
+
+**How it shows.** A connector carries 500 payments a second, and its line falls to 56 kbit/s. A receiver accepts 1.5 s later. The router then held 65 KB from the connector, which is 9 s, and the claim was lost.
+After a fall to 200 kbit/s it was paid in 2.1 s. Each is one run, on real processes and real TCP.
+
+**Promise broken.** None that is published: a message then takes far longer than `message_ms`, which P60 excepts. It is listed because it loses money.
+
+**Cause.** The window that the fast line had proven was in the router before anything could show that it was slow. No connection can overtake those bytes.
+
+**What limits it.** Only [the cap on universal money](../universal-exposure.md). Payments that were taken on while the line was fast, and are all accepted after it has slowed, are at risk in the same way.
