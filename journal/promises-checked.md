@@ -650,7 +650,7 @@ So we wrote [setbacks.py](../lab/check/README.md#lost-data), from the guides and
 
 ### Where the check was changed
 
-Each of these rules failed a run, and the documents allow what it saw. Their author made these changes, and nobody else has yet reviewed them.
+Each of these rules failed a run, and the documents allow what it saw. Their author made these changes, and [a reviewer](replaced-tests.md) has read them.
 
 | Rule | It now allows | What keeps it strict |
 |---|---|---|

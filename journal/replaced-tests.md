@@ -41,6 +41,9 @@ We did not read every deleted test beside its successor. We did so for the bugs 
 | Open Payments after a restore | As strict that nothing ended works, and that no limit is exceeded. **Weaker by design** in that the wallet's disk puts nothing back. A second grant that asks to pay a quote whose payment was put back is shown that payment, where it got 409. The money moves once. |
 | An acceptance for a bill on a starved wallet | The test is unchanged, and fails. That is open bug 1101. |
 | `lab/check` | As strict, with two exceptions that follow the product. A `pending` order may have no route yet, but must then end. And `auto` may be universal within one ledger in an outage, so **P22 is narrower than it was**, as the changelog says. |
+| [The checker's six changed rules](promises-checked.md#where-the-check-was-changed) | Sound. Two are those above. The excuse for `auto` is wider than the documents were, since it takes any fault of the wallet and a change of its key, so they now speak of the wallet's reach. It never excuses a payment through a connector. Three others apply only after a restore, and the last only to a loud refusal. |
+| A proof that comes after a restored ledger has opened (bug 1252) | As strict. Nothing may move until the operator settles, and the balances must then be the same as before. |
+| The clocks in `lab/upgrade` | Judged by its author's account alone, which is that no assertion changed. |
 | `lab/audit`, the attacks and the models | No limit, seed or assertion is changed. Attacks that are judged on time moved to `lab/long`, and with them most of the thefts from a connector. |
 | The simulator's `settle`, which waits up to 1 s for a loss to be reported | As strict. A loss that is never reported still fails the story. |
 | The story `connector-restarts`, and the tests of a paused twin | As strict. Each change removes a race in the test, or a step that the fence now forbids. |
