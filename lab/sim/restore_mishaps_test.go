@@ -238,3 +238,55 @@ func TestAPaymentUnderWayThatWaitsForALostDepositIsNotCalledRefused(t *testing.T
 		})
 	}
 }
+
+// c1's payout has no note, as if from before the upgrade, and c1 looks before c0 has paid it again.
+func TestAnUntracedBreakEndsWhenItsHopIsPutBack(t *testing.T) {
+	attack(t, func(d *disaster) {
+		d.listener = func(from *machine, e node.Envelope) {
+			if r, ok := e.Message.(*protocol.Request); ok && from.Name == "c1" {
+				if p, ok := r.Body.(*protocol.Prepare); ok {
+					p.Note = nil
+				}
+			}
+		}
+		d.send(time.Second, client.Universal, workload.Accept, 20*time.Second)
+		d.lose("B", 0, 4*time.Second, time.Second)
+		d.at(4500*ms, d.named["c0"].pause)
+		d.at(8*time.Second, d.named["c0"].resume)
+		d.runUntil(d.end)
+		if b := d.awaitBooks(); d.available("B", "c1") != 100_103 || len(b.breaks["B"]) != 0 {
+			t.Errorf("c1 has %d, and the ledger lists %+v", d.available("B", "c1"), b.breaks["B"])
+		}
+	})
+}
+
+// The guide's "relay ledger settle --all" settles each open break, as settleBreaks does.
+func TestSettlingEveryBreakPaysNoneThatIsMadeUp(t *testing.T) {
+	bugs.Open(t, 1255, bugs.Always)
+	attack(t, func(d *disaster) {
+		d.lose("B", 0, time.Second, time.Second)
+		d.runUntil(d.end)
+		d.awaitBooks()
+		d.speak("c1", "B", &protocol.Break{Kind: protocol.Unpaid, Payment: protocol.PaymentID{1}, Escrow: protocol.EscrowID{1}, Payer: "c0", Payee: "c1", Amount: 5000, Other: "C"})
+		d.settleBreaks(d.awaitBooks())
+		if gained := d.available("B", "c1") - 100_000; gained != 0 {
+			t.Errorf("no payment was ever made, and c1 has gained %d", gained)
+		}
+	})
+}
+
+// Both connectors lose their key files, and so can read no stub.
+func TestAKeyWhoseLostPaymentHasNoStubDoesNotPayAgain(t *testing.T) {
+	bugs.Open(t, 1257, bugs.Always)
+	attack(t, func(d *disaster) {
+		o := d.send(time.Second, client.Atomic, workload.Accept, time.Minute)
+		d.at(3*time.Second, func() { d.loseKeys(d.named["c0"]); d.loseKeys(d.named["c1"]) })
+		d.lose("A", 0, 6*time.Second, time.Second)
+		d.at(12*time.Second, func() { d.order(o) })
+		d.runUntil(d.end)
+		d.awaitBooks()
+		if got := d.available("C", "1") - customerBalance; got != 100 {
+			t.Errorf("one key has paid its receiver %d", got)
+		}
+	})
+}

@@ -136,6 +136,10 @@ func (a *audit) payOnward(h *hop, in *protocol.Evidence, leg *protocol.Leg, char
 			paid := protocol.Hop{Ledger: h.ledger, Amount: in.Amount}
 			m.Short = to.Amount - a.trader.Covered(paid, to, in.PreparedAt, min(cmp.Or(in.SettledAt, a.ask.Began), a.ask.Began))
 		}
+		if ours && agreed == nil && m.Short == 0 && h.ledger == a.ledger && in.State == protocol.Executed && a.predates(in) && a.ask.Began <= in.SettledAt {
+			// Its payout has no note, so we may have looked for this escrow before it was put back.
+			a.list(&protocol.Break{Kind: protocol.Untraced, Payment: in.Terms.ID(), Escrow: out.ID, Payee: out.Payer, Amount: out.Amount, Closed: true}, func() {})
+		}
 		needed := true
 		switch {
 		case in.State == protocol.Prepared:

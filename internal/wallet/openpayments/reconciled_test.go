@@ -129,3 +129,13 @@ func TestGrantsAndBillsCountWhatReconcilingPutsBack(t *testing.T) {
 		c.wantDebited(102)
 	})
 }
+
+func TestAnOutgoingPaymentThatIsPutBackIsNotCalledUnknown(t *testing.T) {
+	c := newApp(t)
+	grant, backup := c.spender(nil), c.Backup("A/0")
+	lost := c.outcome(grant, c.pay(grant, c.quoteFor(100))).want(200, "failed=false")
+	c.restore("A", backup, nil)
+	c.confirmAll("A")
+	c.wantDebited(102)
+	c.call("GET", lost.at("id"), grant.at("access_token.value"), nil).want(410, "error.code=already_paid")
+}

@@ -75,7 +75,25 @@ func members(metadata json.RawMessage) map[string]json.RawMessage {
 }
 
 func (s *Server) getPayment(r *call.Request) (any, error) {
-	return get(s, r, records.Payments, LoadPayment)
+	return get(s, r, records.Payments, func(v state.View, id string) (*Payment, error) {
+		p, err := LoadPayment(v, id)
+		if err != nil && paidUnrecorded(v, id) {
+			return nil, errRecordLost
+		}
+		return p, err
+	})
+}
+
+// errRecordLost must not be taken for a payment that was never made. Only a payment's maker has its ID, so it tells no stranger anything.
+var errRecordLost = &call.Problem{
+	Status: http.StatusGone, Code: "already_paid",
+	Description: "this outgoing payment has been paid, and its record was lost when the ledger was restored: do not make it again",
+}
+
+// paidUnrecorded reports whether reconciling put a payment back while it had no row.
+func paidUnrecorded(v state.View, id string) bool {
+	_, paid := v.Get(PaidPrefix + MemoPrefix + id)
+	return paid
 }
 
 func (s *Server) listPayments(r *call.Request) (any, error) {
@@ -139,10 +157,13 @@ func (s *Server) createPayment(r *call.Request) (any, error) {
 		if first, err := LoadPayment(t.View, p.ID); err == nil {
 			p = first
 			return s.checkRepeat(first, pass.Grant)
-		} else if unpriced != nil {
-			return unpriced
 		}
-		if _, p.Counted = t.Get(PaidPrefix + p.order(s.site).Key); p.Counted {
+		switch p.Counted = paidUnrecorded(t.View, p.ID); {
+		case unpriced != nil && p.Counted:
+			return errRecordLost
+		case unpriced != nil:
+			return unpriced
+		case p.Counted:
 			p.Save(t) // Its key has been paid, so this only finds that payment.
 			return nil
 		}
