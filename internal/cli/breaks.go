@@ -151,6 +151,7 @@ func (o *operator) explainBreak(x *protocol.Break) string {
 		protocol.UnknownAccount:    "an account must be opened again",
 		protocol.Revoked:           "it was ordered under a key of the wallet's that is now revoked",
 		protocol.Busy:              "its payment is still under way, and its money cannot be held again",
+		protocol.Expired:           "its proof came after the ledger opened, so it may have been refunded",
 		protocol.KeyReused:         "its key has paid again since",
 		protocol.AttemptOutOfOrder: "another attempt under its key is still held",
 	}[x.Cause], string(x.Cause))
@@ -186,7 +187,7 @@ The connector's claim is then a break, for the suspense account to pay.`,
 
 func settleCommand() *cobra.Command {
 	var o operator
-	var all, revoked, dismiss bool
+	var all, unvouched, dismiss bool
 	cmd := &cobra.Command{
 		Use: "settle LEDGER [BREAK...]", Short: "Close breaks, by paying what is lacking from the suspense account", Args: cobra.MinimumNArgs(1),
 		Long: `Pay what is lacking for some breaks, from the operator's account "suspense".
@@ -195,7 +196,7 @@ If its hop is put back later, the suspense account gets its money back.`,
 		Example: "  relay open kenya:suspense --owner kenya/operator\n  relay issue kenya:suspense 5000\n  relay ledger settle kenya --all",
 	}
 	cmd.Flags().BoolVar(&all, "all", false, "settle every open break that money can mend")
-	cmd.Flags().BoolVar(&revoked, "revoked", false, "with --all, also charge customers for what was ordered under the wallet's revoked keys")
+	cmd.Flags().BoolVar(&unvouched, "unvouched", false, "with --all, also charge customers for payments under a revoked key, or with a late proof")
 	cmd.Flags().BoolVar(&dismiss, "dismiss", false, "close the breaks that are named, and pay nothing")
 	return o.ledgerCommand(cmd, func(b *protocol.Breaks, ids []string) error {
 		if all == (len(ids) > 0) || all && dismiss {
@@ -203,7 +204,7 @@ If its hop is put back later, the suspense account gets its money back.`,
 		}
 		chosen := slices.DeleteFunc(slices.Clone(b.Breaks), func(x protocol.Break) bool {
 			return !all || x.Closed || !payable(&x) || x.Cause == protocol.UnknownAccount || x.Cause == protocol.AttemptOutOfOrder ||
-				x.Cause == protocol.Busy || x.Cause == protocol.Revoked && !revoked
+				x.Cause == protocol.Busy || (x.Cause == protocol.Revoked || x.Cause == protocol.Expired) && !unvouched
 		})
 		for _, id := range ids {
 			named := slices.DeleteFunc(slices.Clone(b.Breaks), func(x protocol.Break) bool { return !strings.HasPrefix(x.ID().String(), id) })

@@ -11,4 +11,4 @@
 **Cause.** A stub was sealed under the node's own key, and the wallet passed over any under a revoked one, since a thief could write it for any account.
 
 **The fix.** Stubs are sealed under the keys of the wallet's rows, which a replacement inherits from the firm's identity. One under a revoked key is reinstated as `unvouched`.
-The ledger keeps that as a `blocked` break, which holds back its key, and charges the customer only when the operator settles it. `settle --all` needs `--revoked` for these.
+The ledger keeps that as a `blocked` break, which holds back its key, and charges the customer only when the operator settles it. `settle --all` needs `--unvouched` for these.

@@ -226,7 +226,7 @@ func TestALedgerAndItsWalletsKeysAreRecoveredByTheGuides(test *testing.T) {
 	t.expect(1, pay, "unavailable")
 	t.run("relay open kenya:suspense --owner kenya/operator" + operator)
 	t.run("relay ledger settle kenya --all"+operator, "Closed 0")
-	t.run("relay ledger settle kenya --all --revoked"+operator, "Closed 1")
+	t.run("relay ledger settle kenya --all --unvouched"+operator, "Closed 1")
 	t.await(pay, "Paid")
 	t.run("relay directory pin trust.toml accra delhi lima oslo && relay verify receipt.json --trust trust.toml")
 	t.run(at("kenya", "7142", "balance kenya:ada"), "998,679.00")

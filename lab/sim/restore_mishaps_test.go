@@ -168,7 +168,6 @@ func TestAPayoutThatItsConnectorWithholdsIsABreak(t *testing.T) {
 
 // The payment is under way at the restore, and then expires. Long after, its receiver signs, and a connector brings that to the origin.
 func TestARefundAfterARestoreIsNotUndoneByALateSignature(t *testing.T) {
-	bugs.Open(t, 1252, bugs.Always)
 	attack(t, func(d *disaster) {
 		var replay protocol.Replay
 		d.listener = func(_ *machine, e node.Envelope) {
@@ -287,6 +286,35 @@ func TestAKeyWhoseLostPaymentHasNoStubDoesNotPayAgain(t *testing.T) {
 		d.awaitBooks()
 		if got := d.available("C", "1") - customerBalance; got != 100 {
 			t.Errorf("one key has paid its receiver %d", got)
+		}
+	})
+}
+
+// The payment expires in the lost window. Its receiver signs while the ledger is shut, and a connector brings that to the origin.
+func TestARefundThatWasLostIsNotUndoneByALateSignature(t *testing.T) {
+	bugs.Open(t, 1258, bugs.Always)
+	attack(t, func(d *disaster) {
+		var replay protocol.Replay
+		d.listener = func(from *machine, e node.Envelope) {
+			if r, ok := e.Message.(*protocol.Request); ok && from.Name == "A/wallet" && replay.Stub == nil {
+				if p, ok := r.Body.(*protocol.Prepare); ok {
+					var leg protocol.Leg
+					protocol.NewPostbox(keyOf("key of c0")).OpenFrom(from.Firm, &protocol.Escrow{ID: p.On("A"), Prepare: *p}, &leg)
+					replay.Terms, replay.Stub = p.Terms, leg.Stub
+				}
+			}
+		}
+		o := d.send(time.Second, client.Universal, workload.Never, 2*time.Second)
+		d.lose("A", 0, 20*time.Second, time.Second)
+		d.at(20*time.Second, d.named["c1"].pause)
+		d.runUntil(d.now.Add(23 * time.Second))
+		replay.Proof = &protocol.Execution{Acceptance: protocol.Proof{Signature: keyOf("key of C/wallet").Sign(replay.Terms.ID().Acceptance())}}
+		told, p := o.answer.State, d.named["c0"].process
+		p.send(node.Envelope{To: "A/wallet", Message: &replay})
+		p.roundBy(d.now)
+		d.runUntil(d.now.Add(time.Second))
+		if charged := customerBalance - d.available("A", "1"); charged != 0 {
+			t.Errorf("the sender was told %s, and has since been charged %d", told, charged)
 		}
 	})
 }

@@ -32,10 +32,20 @@ func (b *Book) block(c *Command, m *protocol.Reinstate, cause protocol.Refusal) 
 	return cause
 }
 
+// listed returns a hop's break, or nil.
+func (b *Book) listed(m *protocol.Reinstate) *reconcile.Item {
+	return b.breaks.Get((&protocol.Break{Escrow: m.On(b.ledger), Payment: m.Terms.ID(), Payee: m.Payee, Amount: m.Amount}).ID())
+}
+
+// needsWord reports whether a blocked hop waits only for the operator to say that its customer may be charged.
+func needsWord(cause protocol.Refusal) bool {
+	return cause == protocol.Revoked || cause == protocol.Expired
+}
+
 // reserveKey follows a wallet's try to hold a first hop again. The rest of that route stands and may yet pay
 // the receiver, so if the hop cannot be held, it is a break that keeps its key from any other end.
 func (b *Book) reserveKey(c *Command, m *protocol.Reinstate, refusal protocol.Refusal) {
-	listed := b.breaks.Get((&protocol.Break{Escrow: m.On(b.ledger), Payment: m.Terms.ID(), Payee: m.Payee, Amount: m.Amount}).ID())
+	listed := b.listed(m)
 	switch {
 	case !b.forCustomers(c.Caller):
 	case listed != nil && listed.Unproven() && refusal == protocol.OK:
@@ -104,7 +114,7 @@ func (b *Book) settleBreak(c *Command, m *protocol.Settle) protocol.Refusal {
 		return protocol.OK
 	}
 	// Where only money is lacking, the payer is given that, and the hop executes. Otherwise its slot is gone, and the payee is paid directly.
-	funded := listed.Cause == protocol.InsufficientFunds || listed.Cause == protocol.PriceTooLow || listed.Cause == protocol.Revoked
+	funded := listed.Cause == protocol.InsufficientFunds || listed.Cause == protocol.PriceTooLow || needsWord(listed.Cause)
 	to, amount := item.Payee, item.Amount
 	if funded {
 		to, amount = item.Payer, listed.Waiting.Short
@@ -174,8 +184,8 @@ func (b *Book) retry(item *reconcile.Item) {
 		return
 	}
 	if item.Cause == protocol.InsufficientFunds && b.Balance(item.Payer).Available < item.Amount ||
-		item.Cause == protocol.PriceTooLow || item.Cause == protocol.KeyReused || item.Cause == protocol.Revoked {
-		return // Only the operator can mend the last three, and a busy account would have them tried in every entry.
+		item.Cause == protocol.PriceTooLow || item.Cause == protocol.KeyReused || needsWord(item.Cause) {
+		return // Only the operator can mend the others, and a busy account would have them tried in every entry.
 	}
 	switch refusal := b.executeAgain(item.Owner, item.Waiting); {
 	case refusal == item.Cause, refusal == protocol.OK:

@@ -103,11 +103,31 @@ func (b *Book) reinstate(c *Command, m *protocol.Reinstate) protocol.Refusal {
 		b.reserveKey(c, m, refusal)
 		return refusal
 	}
+	late := !m.Unvouched && b.comesLate(c, m)
+	if late {
+		m = new(*m)
+		m.Unvouched = true
+	}
 	refusal := b.executeAgain(c.Caller, m)
+	if late && refusal == protocol.Revoked {
+		return b.block(c, m, protocol.Expired)
+	}
 	if blocks(refusal) {
 		return b.block(c, m, refusal)
 	}
 	return refusal
+}
+
+// comesLate reports whether a customer's universal hop may have been refunded, and its proof made since: a signature has no date.
+// Every honest connector that was not waived has brought its proofs before the ledger opens, unless its payment was still under way.
+func (b *Book) comesLate(c *Command, m *protocol.Reinstate) bool {
+	if b.window.Shut() || m.Terms.Mode != protocol.Universal || !b.forCustomers(c.Caller) {
+		return false
+	}
+	if listed := b.listed(m); listed != nil && listed.Waiting != nil {
+		return listed.Waiting.Unvouched || listed.Unproven() && b.now >= m.Expiry
+	}
+	return true
 }
 
 // blocks reports whether a refusal leaves a payee without money that it once had, and so is a break.
@@ -199,7 +219,7 @@ func (b *Book) executeAgain(owner protocol.PublicKey, m *protocol.Reinstate) pro
 		return refusal
 	case m.Short > 0:
 		return protocol.PriceTooLow
-	case m.Unvouched && !same:
+	case m.Unvouched:
 		return protocol.Revoked
 	}
 	b.closeEarlierAttempts(m.Slot) // That may free the money.

@@ -128,7 +128,11 @@ func TestARefundIsFinalUnlessTheRestoreMayHaveCausedIt(t *testing.T) {
 		r.want(protocol.AlreadyRefunded, walletKey, m)
 		r.want(protocol.NotFound, connectorKey, claimFor(m))
 	}
-	r.want(protocol.OK, walletKey, frozen)
+	for range 2 { // The ledger is open, so its proof may have been made since it lapsed.
+		r.want(protocol.Expired, walletKey, frozen)
+		r.has("100 0 1000 1")
+	}
+	r.want(protocol.OK, operatorKey, &protocol.Settle{Break: claimFor(frozen).ID()})
 	r.has("90 10 1000 0")
 	if e := r.Latest(frozen.Find()); e.State != protocol.Executed {
 		t.Errorf("the key whose escrow lapsed has %+v", e)
