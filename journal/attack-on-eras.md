@@ -42,7 +42,7 @@ Each has [a page](bugs/README.md), and a test.
 |---|---|---|
 | One backup restored twice, and each order of two ledgers, 0.3 to 100 s apart, in both modes, backed up before and while the escrow was held: 180 cases | simulator | Paid once on every hop, with no break |
 | A restored replica, the sender's wallet or a connector loses power at seven moments of reconciling: 70 cases | simulator | The same |
-| 500 new seeds of `RunRestore`, from 50,001, before the fix of 1252 | simulator | None failed |
+| 500 new seeds of `RunRestore`, from 50,001, and the first 350 again after the fix of 1252 | simulator | None failed |
 | `TestLedgersReconcileUnderLoad`, with six more kills of replicas, the wallet and connectors in the first two seconds of each of its six rounds | processes, once | 6,545 of 6,545 orders paid once, with no break |
 | `relay ledger restore` killed 20 times, from 0 to 190 ms in, and then run whole | processes | It restored, with the right window |
 | Both ends restored twice from the same backups; then webhooks that were owed, a stream kept open throughout, a new stream, history, statements and receipts | processes | Each had every payment, under its first ID |
