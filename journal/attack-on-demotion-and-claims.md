@@ -33,6 +33,12 @@ A tester who wrote none of it tried to break [demotion](demotion.md), [bound dis
 - A copy that is resumed after the asker has been back in Raft, or after its source has restarted. A stream that has had no byte is never resumed, and stale entries cannot displace any.
 - A vouch that overrules a demotion allows the loss that [the swap](demotion.md#what-no-rule-can-do) would. It takes a silent replica that was not off for good, which the guide rules out.
 
+## After the fixes
+
+Each of these was run once more, and passed: the load test with a lost replica (6,796 and 7,202 paid, none failed, serving within 0.96 s), the four shaped cases at 56 kbit/s with one ledger, two cases of the gauge,
+the shared lines of 200 kbit/s and 1 Mbit/s, the partial cuts, and the guide's steps for disks. A first run of the last two was void, since the machine's disk was full.
+The fixes of 1300 to 1302 were shown only in the seeded harness, and nobody independent has attacked any of the five.
+
 ## Wrong guesses
 
 - We took the loss on a shared line for two windows' worth of queue. That is only 1.2 s. The logs showed that no link could be made again. On quiet cores five runs of five were paid, so one green run says little here.

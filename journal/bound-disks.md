@@ -22,6 +22,8 @@ The last takes a false word or a clone, and with either of those a pair that was
 
 We thought of deleting the question after a pause altogether. But a hung hypervisor is the likeliest reason for a false word, and the old pair could then confirm a transfer in the millisecond before the third fenced it. So it stays, with a bound of 1.5 s.
 
+An old machine that is switched on again was a third way, which took neither: see bugs [1300](bugs/1300-old-machines-come-back.md) and [1303](bugs/1303-nobody-knows-of-the-move.md).
+
 ## Demoted replicas count as moved
 
 With Z demoted, suppose that Y is started elsewhere, and X later loses its disk. X's survey may reach the old Y, and no third would contradict it. The model shows that with `TWIN NO_WORD`. So one of two voters moves only on the word.

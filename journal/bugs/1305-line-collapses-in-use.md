@@ -7,7 +7,7 @@
 - Tests: `TestAClaimCrossesALineThatCollapsesInHeavyUse`
 
 **How it shows.** A connector carries 500 payments a second, and its line falls to 56 kbit/s. A receiver accepts 1.5 s later. The router then held 65 KB from the connector, which is 9 s, and the claim was lost.
-After a fall to 200 kbit/s it was paid in 2.1 s. Each is one run, on real processes and real TCP.
+After a fall to 200 kbit/s it was paid in 2.1 s, and in a second run in 5.9 s. These are real processes and real TCP.
 
 **Promise broken.** None that is published: a message then takes far longer than `message_ms`, which P60 excepts. It is listed because it loses money.
 
