@@ -21,6 +21,7 @@ Most deleted tests were some bug's, and a list of those bugs says better than a 
 We listed every `Test` function that had gone, and compared the body of every test and helper that had kept its name. We read the changes to `lab/check`, `lab/audit`, `lab/attacks`, `lab/sim`, `lab/models/check`, `.ci` and both lists of promises.
 The authors' own lists accounted for every deleted test. No story, planted bug or check of a model has gone.
 We did not read every deleted test beside its successor. We did so for the bugs of classes A and B that looked least covered, and judged the rest by family.
+The pages of classes A and B that were newly fixed named 77 tests, and all exist. We ran 75, which passed. The two on a shaped line are judged on time, and we did not run them.
 
 ## Verdicts
 
@@ -43,6 +44,7 @@ We did not read every deleted test beside its successor. We did so for the bugs 
 | `lab/check` | As strict, with two exceptions that follow the product. A `pending` order may have no route yet, but must then end. And `auto` may be universal within one ledger in an outage, so **P22 is narrower than it was**, as the changelog says. |
 | [The checker's six changed rules](promises-checked.md#where-the-check-was-changed) | Sound. Two are those above. The excuse for `auto` is wider than the documents were, since it takes any fault of the wallet and a change of its key, so they now speak of the wallet's reach. It never excuses a payment through a connector. Three others apply only after a restore, and the last only to a loud refusal. |
 | A proof that comes after a restored ledger has opened (bug 1252) | As strict. Nothing may move until the operator settles, and the balances must then be the same as before. |
+| A waiting order that is called pending (bug 1263) | Stricter: the same answers, and none to a read before the term is confirmed. |
 | The clocks in `lab/upgrade` | Judged by its author's account alone, which is that no assertion changed. |
 | `lab/audit`, the attacks and the models | No limit, seed or assertion is changed. Attacks that are judged on time moved to `lab/long`, and with them most of the thefts from a connector. |
 | The simulator's `settle`, which waits up to 1 s for a loss to be reported | As strict. A loss that is never reported still fails the story. |
