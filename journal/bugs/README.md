@@ -591,8 +591,13 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [1249](1249-connector-keys-lost.md) | A | A connector that has lost its key file keeps a lost payout, and lists no break | the attack on eras | fixed | `TestAConnectorThatHasLostItsKeysListsWhatItCannotPutBack` |
 | [1250](1250-late-hop-lost-again.md) | A | A hop that was put back late is lost for good by a second restore | the attack on eras | fixed | `TestAHopThatWasPutBackLateOutlivesASecondRestore` |
 | [1251](1251-withheld-payout.md) | A | A last connector that withholds a lost payout keeps it, and no break shows that | the attack on eras | **open** | `TestAPayoutThatItsConnectorWithholdsIsABreak` |
-| [1252](1252-late-signature-undoes-refund.md) | A | After a restore, a receiver and a connector can together undo a refund | the attack on eras | **open** | `TestARefundAfterARestoreIsNotUndoneByALateSignature` |
+| [1252](1252-late-signature-undoes-refund.md) | A | After a restore, a receiver and a connector can together undo a refund | the attack on eras | fixed | `TestARefundAfterARestoreIsNotUndoneByALateSignature` |
 | [1253](1253-under-way-called-refunded.md) | B | A payment under way whose deposit is lost is called refunded, and then pays its receiver | the attack on eras | fixed | `TestAPaymentUnderWayThatWaitsForALostDepositIsNotCalledRefused` |
+| [1254](1254-untraced-break-outlives-its-hop.md) | B | An untraced break stays listed after its hop has been put back | the attack on eras | fixed | `TestAnUntracedBreakEndsWhenItsHopIsPutBack` |
+| [1255](1255-settle-all-pays-a-made-up-break.md) | A | The guide's `settle --all` pays a break that a connector has made up | the attack on eras | **open** | `TestSettlingEveryBreakPaysNoneThatIsMadeUp` |
+| [1256](1256-lost-outgoing-payment-not-found.md) | B | An outgoing payment that reconciling has charged is said not to exist | the attack on eras | fixed | `TestAnOutgoingPaymentThatIsPutBackIsNotCalledUnknown` |
+| [1257](1257-no-stub-pays-twice.md) | A | A key pays twice if no stub of its lost payment can be read | the attack on eras | **open** | `TestAKeyWhoseLostPaymentHasNoStubDoesNotPayAgain` |
+| [1258](1258-lost-refund-undone-while-shut.md) | A | A receiver and a connector can together undo a refund that a restore has lost | the attack on eras | **open** | `TestARefundThatWasLostIsNotUndoneByALateSignature` |
 | [1260](1260-repeated-answer-erases-others.md) | A | A repeated answer erases those that were saved with it, and a declined offer is paid | the attack on rows | fixed | `TestARepeatedAnswerDoesNotEraseThoseThatWereSavedWithIt` |
 | [1261](1261-decline-after-unsaved-accept.md) | B | An atomic offer whose decline got 200 is paid, if an earlier process had signed for it | the attack on rows | fixed | `TestAnAtomicDeclineOfAnInheritedOfferIsConfirmedOnlyByItsEnd` |
 | [1262](1262-twin-confirms-an-accept.md) | B | A woken twin gives 200 to an accept of an offer that its successor has declined | the attack on rows | fixed | `TestAnAnswerThatItsOfferEndsAgainstWaitsForTheTerm` |
@@ -606,5 +611,11 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [1300](1300-old-machines-come-back.md) | A | Old machines that are switched on again make a second ledger, with no word from anybody | a tester of bound disks | fixed | `TestOldMachinesThatComeBackDoNotMakeASecondLedger` |
 | [1301](1301-fragile-while-copying.md) | A | A ledger withdraws its longer failover while its third replica is still copying | a tester of demotion | fixed | `TestALedgerIsFragileUntilItsThirdReplicaHasCaughtUp` |
 | [1302](1302-lone-leader-demotes.md) | D | A leader that is alone demotes the replica that then comes back, and the ledger stops | a tester of demotion | fixed | `TestALeaderThatIsAloneDemotesNobody` |
+| [1303](1303-nobody-knows-of-the-move.md) | A | Old machines make a second ledger if the replica that stayed has lost what it knew of their moves | a tester of bound disks | **open** | `TestOldMachinesWaitThoughTheThirdHasLostItsDisk` |
+| [1304](1304-shared-slow-line.md) | A | A connector loses a claim on a line of 56 kbit/s that several ledgers, or wallets, share | a tester of claims on a line | **open** | `TestAClaimCrossesAVerySlowLineThatIsShared` |
+| [1305](1305-line-collapses-in-use.md) | A | A connector loses a claim if its line collapses while it is in heavy use | a tester of claims on a line | **open** | `TestAClaimCrossesALineThatCollapsesInHeavyUse` |
+| [1306](1306-dials-keep-a-line-full.md) | A | Dials keep a slow line full, so that none is answered in time, and a connector loses its claim | a tester of claims on a line | fixed | `TestALinkIsMadeThoughEveryAnswerIsLaterThanADialWaits` |
+| [1307](1307-long-gap-overfills-a-line.md) | A | A long gap lets a connector take on more claims than its line has time for | a tester of claims on a line | fixed | `TestALongerGapGivesALineNoMoreClaims` |
+| [1308](1308-status-hides-a-moved-disk.md) | E | After a network's folder is moved, `relay up --only` and `relay status` do not say why its replicas wait | a tester of bound disks | **open** |  |
 
 <!-- lab/bugs/list ends here. -->
