@@ -35,7 +35,7 @@ On the real code, `TestNoWindingUpContradictsACertificate` forks the log at rand
 
 - **Testimony must be true at one instant.** A member can testify, lose its disk, forget that it was frozen, catch up with those that are not yet, and endorse a page. This is the muster's trap again, and has the same answer: a word counts only from a life that was known to be frozen before the round began. It costs one round of a second.
 - **Half a snapshot can overwrite the index** with a page of another branch. A member says nothing of such a payment.
-- **An old disk can hold an observation that the log has overruled.** The member now writes the log's word over it. The model has no such disk, so this was found by reading, and no test covers it.
+- **An old disk can hold an observation that the log has overruled.** The member writes the log's word over it, but only once it has caught up: to do so at once gave [two certificates](attack-on-winding-up.md). The model has no such disk.
 - **A wrong guess.** We expected the model to fail unless a filed execute also counts as a yes, since filing drops the observation. With two blocks it holds either way. The code counts it, by the argument above.
 
 ## What stays locked

@@ -23,6 +23,8 @@ type rejoining struct {
 	asked   uint64 // The life that the member last asked to begin.
 	awaited uint64 // The page whose seal will show that it has caught up.
 	serving bool   // It has.
+
+	correcting bool // It waits only for a sync of the observations that the log has overruled.
 }
 
 // joined reports whether the log has taken the entry that begins this life.
@@ -51,16 +53,21 @@ func (s *seat) flushed() bool {
 
 // catchUp gathers the seal of the page that marks those flushes.
 func (s *seat) catchUp(chores bool) {
-	if s.serving || !s.flushed() {
+	if s.serving || s.correcting || !s.flushed() {
 		return
 	}
 	s.awaited = cmp.Or(s.awaited, s.count.Marker)
-	if s.desk.Gather(s.clock, s.awaited, chores) {
-		s.serving = true
-		s.filled()
-		s.wakeAt(s.clock) // For the observations that have waited.
-		slog.Info("caught up", "committee", s.id, "height", s.count.Height)
+	if !s.desk.Gather(s.clock, s.awaited, chores) {
+		return
 	}
+	if s.correcting = s.observer.Correct(); s.correcting {
+		s.afterSync(func() { s.correcting = false })
+		return
+	}
+	s.serving = true
+	s.filled()
+	s.wakeAt(s.clock) // For the observations that have waited.
+	slog.Info("caught up", "committee", s.id, "height", s.count.Height)
 }
 
 // askToJoin asks again whenever catching up shows that it guessed its life wrong.

@@ -2,6 +2,7 @@ package notary
 
 import (
 	"fmt"
+	"slices"
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/standing"
@@ -12,7 +13,7 @@ import (
 func (n *Notary) AskPeers(poll protocol.Hash) {
 	n.poll.Begin(poll)
 	for _, s := range n.seats {
-		n.poll.Ask(&n.out, s.id, s.others())
+		n.poll.Ask(&n.out, s.group(), s.others())
 	}
 }
 
@@ -33,14 +34,37 @@ func (n *Notary) MayStop() error {
 			return fmt.Errorf("committee %.8s %w", s.id, err)
 		}
 	}
+	// These come last, since an operator who knows that no escrow is left may disregard them.
+	for _, s := range n.seats {
+		if !s.frozen {
+			continue
+		}
+		if err := n.poll.Short(s.group(), s.others(), s.committee.Quorum()); err != nil {
+			return fmt.Errorf("committee %.8s is wound up, and while any ledger holds an escrow under it, it %w", s.id, err)
+		}
+	}
 	return nil
 }
 
 func (n *Notary) answerStanding(from string, m *standing.Question) {
 	if n.network.Is(from, config.Notary) {
-		s := n.seat(m.Group)
-		n.out.Send(from, &standing.Answer{Question: *m, CaughtUp: s != nil && s.observing()})
+		caughtUp := slices.ContainsFunc(n.seats, func(s *seat) bool {
+			return m.Group == s.id && s.observing() || m.Group == s.stores() && (s.serving || s.frozen && !s.unfilled)
+		})
+		n.out.Send(from, &standing.Answer{Question: *m, CaughtUp: caughtUp})
 	}
+}
+
+// group is what the member asks the others about. Once it is frozen it needs only their stores, and not their log.
+func (s *seat) group() protocol.CommitteeID {
+	if s.frozen {
+		return s.stores()
+	}
+	return s.id
+}
+
+func (s *seat) stores() protocol.CommitteeID {
+	return protocol.CommitteeID(protocol.Digest("stores of a committee", &s.id))
 }
 
 // others names the other members that are still in the directory.

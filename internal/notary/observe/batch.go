@@ -40,7 +40,7 @@ func (o *Observer) Promise(b *Batch) {
 		}
 		p.signed = true
 		o.emit(Event{Kind: Promised, Payment: p, By: Source{b.From, Answers}})
-		if p.stored {
+		if p.stored && !p.overruled {
 			rows = append(rows, o.row(store.Observations, p, wire.Encode((*observationRow)(p))))
 		}
 	}

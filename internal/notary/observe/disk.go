@@ -85,11 +85,26 @@ func (o *Observer) SavedAcceptance(id protocol.PaymentID, deadline protocol.Inst
 	return nil
 }
 
-// overrule puts the log's word for the member's observation in place of an old disk's, which a winding up would read.
+// overrule puts the log's word for the member's observation in place of the disk's, but only in memory.
+// This branch may be one that has lost, and a vote may rest on the row.
 func (o *Observer) overrule(p *Payment, observation tally.Observation) {
-	if p.observation = observation; p.stored {
-		o.member.Disk.Write(o.row(store.Observations, p, wire.Encode((*observationRow)(p))))
+	p.observation, p.overruled = observation, true
+}
+
+// Correct writes the log's word over an old disk's, which a winding up would read, and reports whether it wrote anything.
+// It is for a member that knows its branch to be the sealed one, and has yet to vote on it.
+func (o *Observer) Correct() bool {
+	var changes []store.Change
+	for _, p := range o.Payments() {
+		if p.overruled && p.stored {
+			changes = append(changes, o.row(store.Observations, p, wire.Encode((*observationRow)(p))))
+		}
+		p.overruled = false
 	}
+	if len(changes) > 0 {
+		o.member.Disk.Write(changes...)
+	}
+	return len(changes) > 0
 }
 
 func decodeRow(row []byte) *Payment {

@@ -41,6 +41,7 @@ type Payment struct {
 	stood       bool // It was saved or counted before the payment was filed.
 	signed      bool // The member may vote for a batch on the strength of it, so a flush must cover it.
 	stored      bool // The observation has a row.
+	overruled   bool // The log has another word of this member's than that row.
 	held        bool // It has a row among the held acceptances.
 
 	sources   []Source // The callers that want its verdict. With none, it is a rumour.

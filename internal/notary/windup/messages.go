@@ -27,7 +27,7 @@ type Testimony struct {
 	Life      protocol.Hash // The nonce of the sender's.
 
 	Lost       bool            // Its store lacks what it once had, so the rest says nothing.
-	Filed      bool            // One of its pages has a verdict.
+	Filed      bool            // It has ruled, or one of its pages has a verdict.
 	Acceptance *protocol.Proof // If that is to execute, or it has none and observed yes.
 
 	Signature *protocol.Signature // On its own ruling, once it has one.

@@ -100,18 +100,33 @@ func (w *Winding) take(caller string, terms *protocol.Terms) *matter {
 	m := &matter{id: id, terms: *terms, opener: caller, signatures: make([]*protocol.Signature, len(w.Names))}
 	w.open[id], w.queue = m, append(w.queue, m)
 	w.held[caller]++
-	if row := w.Disk.Get(w.key(m)); row != nil {
-		r := new(ruling)
-		if err := wire.Decode(row, r); err != nil {
-			panic(err) // The member stored it itself, under the store's checksums.
-		}
+	if r := w.load(id, terms.Deadline); r != nil {
 		w.adopt(m, r)
 	}
 	return m
 }
 
-func (w *Winding) key(m *matter) []byte {
-	return store.Rulings.PaymentKey(w.id, m.id, m.terms.Deadline)
+// load returns the member's ruling on a payment, or nil.
+func (w *Winding) load(id protocol.PaymentID, deadline protocol.Instant) *ruling {
+	row := w.Disk.Get(store.Rulings.PaymentKey(w.id, id, deadline))
+	if row == nil {
+		return nil
+	}
+	r := new(ruling)
+	if err := wire.Decode(row, r); err != nil {
+		panic(err) // The member stored it itself, under the store's checksums.
+	}
+	return r
+}
+
+// testify counts a ruling as a page. One with a seal is on f+1 sound disks too, and those who rule later must follow it,
+// though a disk that it rested on has been lost. No sound member's ruling contradicts a certificate, so that is safe.
+func (w *Winding) testify(id protocol.PaymentID, deadline protocol.Instant) *Testimony {
+	t := w.Holds(id, deadline)
+	if r := w.load(id, deadline); r != nil && (t == nil || !t.Lost) {
+		return &Testimony{Filed: true, Acceptance: r.Acceptance}
+	}
+	return t
 }
 
 func (w *Winding) close(m *matter) {
@@ -176,7 +191,7 @@ func (w *Winding) Inquire(steady protocol.Instant, from int, q *Inquiry) {
 		return
 	}
 	id := q.Terms.ID()
-	m, t := w.take(w.Names[from], &q.Terms), w.Holds(id, q.Terms.Deadline)
+	m, t := w.take(w.Names[from], &q.Terms), w.testify(id, q.Terms.Deadline)
 	if t == nil {
 		return
 	}
@@ -220,7 +235,7 @@ func (w *Winding) deliberate(m *matter) {
 			r.Acceptance = t.Acceptance
 		}
 	}
-	w.Disk.Write(store.Change{Key: w.key(m), Value: wire.Encode(r)})
+	w.Disk.Write(store.Change{Key: store.Rulings.PaymentKey(w.id, m.id, m.terms.Deadline), Value: wire.Encode(r)})
 	w.adopt(m, r)
 }
 

@@ -1,0 +1,50 @@
+package notary_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/relay/lab/bugs"
+	"example.com/relay/protocol"
+)
+
+func TestWalletsAreNotShownAWoundUpCommittee(t *testing.T) {
+	bugs.Open(t, 1327, bugs.Always)
+	f := newForest(t, 4, nobody)
+	f.windUp(0, 1, 2, 3)
+	f.grow(time.Second)
+	if shown := f.charters(1).Charters; len(shown) > 0 {
+		t.Errorf("it shows a charter with %v left", shown[0].Until.Sub(f.now))
+	}
+}
+
+func TestLockedPaymentsKeepOutNoneThatCanBeDecided(t *testing.T) {
+	bugs.Open(t, 1328, bugs.Always)
+	f := newForest(t, 4, nobody)
+	f.stall()
+	var locked []protocol.Terms
+	var answers []*protocol.Submit
+	for range 5000 {
+		p := f.due("one saw it")
+		locked, answers = append(locked, p), append(answers, f.submit(p, true))
+	}
+	for i, batch := range f.cast.batches(answers, false, 0) {
+		f.send("ledger", f.names[i%3], batch)
+	}
+	last := f.due("none saw it")
+	f.grow(3 * time.Second)
+	f.kill(3)
+	f.windUp(0, 1, 2)
+	f.grow(time.Second)
+	for some := range slices.Chunk(locked, protocol.MaxAsk) {
+		for _, name := range f.names {
+			f.send("ledger", name, ask(some...))
+		}
+		f.grow(time.Second)
+	}
+	f.grow(5 * time.Second)
+	if !f.certifies(last, 30*time.Second) {
+		t.Error("a payment that needs no word of n3's has no certificate")
+	}
+}
