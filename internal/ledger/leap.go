@@ -43,7 +43,9 @@ type leapGuard struct {
 	vouched  bool             // The operator says that the clock is right at this start.
 	started  bool             // It has believed some reading.
 	believed protocol.Instant // The latest time that it has believed, aged by ticks.
+	ticked   protocol.Instant // What that was after the last tick.
 	doubt    *leapDoubt
+	drift    drift
 }
 
 type leapDoubt struct {
@@ -81,7 +83,7 @@ func (r *Replica) trustsClock() bool {
 		limit = max(g.believed, min(d.reached, r.clock)).Add(margin)
 	}
 	switch {
-	case g.vouched, !g.started && r.book.Now() == 0, r.clock <= limit:
+	case g.vouched, !g.started && r.book.Now() == 0, r.clock <= limit && !g.drift.excessive:
 		g.believe(r.clock)
 	case g.doubt == nil:
 		r.askTimekeepers()
@@ -91,7 +93,7 @@ func (r *Replica) trustsClock() bool {
 }
 
 func (g *leapGuard) believe(now protocol.Instant) {
-	*g = leapGuard{started: true, believed: max(g.believed, now)}
+	g.vouched, g.started, g.believed, g.doubt = false, true, max(g.believed, now), nil
 }
 
 // setTimeBack undoes a wrong time in the log, as far as is safe. Callers have been told that escrows were
@@ -107,7 +109,11 @@ func (r *Replica) setTimeBack() {
 // tickLeap polls the callers' clocks, if the time that the machine has counted does not explain a leap.
 func (r *Replica) tickLeap(passed time.Duration) {
 	g := &r.leap
-	g.believed = g.believed.Add(cmp.Or(passed, TickEvery))
+	passed = cmp.Or(passed, TickEvery)
+	// What it has come to believe since the last tick may be the same pause, which must not take it beyond its clock.
+	g.believed = min(g.believed.Add(passed), max(g.ticked.Add(passed), g.believed.Add(TickEvery), r.clock))
+	g.ticked = g.believed
+	r.tickDrift(passed)
 	d := g.doubt
 	if d != nil && r.timekeepers.any {
 		r.tickTimekeepers(d)

@@ -48,6 +48,25 @@ func (r *Replica) clockSlack() time.Duration {
 	return b.Message + 2*b.Skew + TickEvery
 }
 
+// A drift adds up the steps of a clock that are each too small to be a leap.
+type drift struct {
+	counted   protocol.Instant // A reading that was believed, plus the uptime since. Zero until the next tick takes one.
+	excessive bool
+}
+
+// tickDrift compares the clock with the uptime, which is known only at a tick.
+func (r *Replica) tickDrift(passed time.Duration) {
+	switch g, d := &r.leap, &r.leap.drift; {
+	case !r.timekeepers.any:
+		*d = drift{}
+	case d.counted != 0:
+		d.counted = d.counted.Add(passed)
+		d.excessive = r.clock > d.counted.Add(r.clockSlack())
+	case g.started && g.doubt == nil:
+		d.counted = r.clock
+	}
+}
+
 func (r *Replica) askTimekeepers() {
 	for _, name := range r.timekeepers.names {
 		r.out.Send(name, &protocol.Echo{})
@@ -81,7 +100,13 @@ func (r *Replica) hearTimekeeper(d *leapDoubt, from string, clock protocol.Insta
 	for _, name := range k.names {
 		clocks = append(clocks, d.notaries[name])
 	}
-	if slices.Sort(clocks); len(clocks) > k.f {
-		r.leap.believed = max(r.leap.believed, min(clocks[len(clocks)-1-k.f], r.clock))
+	if len(clocks) <= k.f {
+		return
+	}
+	slices.Sort(clocks)
+	reached := clocks[len(clocks)-1-k.f]
+	r.leap.believed = max(r.leap.believed, min(reached, r.clock))
+	if r.clock <= reached.Add(r.clockSlack()) {
+		r.leap.drift = drift{}
 	}
 }
