@@ -28,3 +28,9 @@ Each ran once, audited, at 2 million an hour on the same kind of machine. They a
 | `chaos` | c6d51402 | 40121 | 120 | No breach, every mark met | 53, 273 | 29.9 | 43.9 |
 | `meridian` | c6d51402 | 40122 | 120 | No breach, every mark met | 38, 82 | 25.4 | 44.0 |
 | `universal` | c6d51402 | 40123 | 120 | No breach, every mark met | 32, 65 | 16.2 | 27.5 |
+| `amnesia` | 9fc7d66d | 40124 | 120 | No breach, every mark met | 80, 8,250 | 31.1 | 35.7 |
+| `treachery` | 9fc7d66d | 40125 | 120 | No breach, every mark met | 45, 959 | 20.8 | 28.3 |
+| `slow-ledger` | 9fc7d66d | 40127 | 60 | No breach, every mark met | 38, 5,738 | 19.1 | 27.0 |
+| `world` | 9fc7d66d | 40126 | 60 | No breach, and **one mark missed:** 96.7% were paid within 1,337 ms, and 99% must be | 657, 1,498 | 34.7 | 41.9 |
+
+701b10d5 was not run on that seed of `world`. In an earlier run its p50 was 731 ms and its p99 1,564, so the miss is probably not new. `grief` was not run.
