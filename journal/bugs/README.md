@@ -617,5 +617,14 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [1306](1306-dials-keep-a-line-full.md) | A | Dials keep a slow line full, so that none is answered in time, and a connector loses its claim | a tester of claims on a line | fixed | `TestALinkIsMadeThoughEveryAnswerIsLaterThanADialWaits` |
 | [1307](1307-long-gap-overfills-a-line.md) | A | A long gap lets a connector take on more claims than its line has time for | a tester of claims on a line | fixed | `TestALongerGapGivesALineNoMoreClaims` |
 | [1308](1308-status-hides-a-moved-disk.md) | E | After a network's folder is moved, `relay up --only` and `relay status` do not say why its replicas wait | a tester of bound disks | **open** |  |
+| [1320](1320-losing-branch-rewrites-a-vote.md) | A | A branch that has lost rewrites a member's observation, and a winding up then contradicts a fast seal | an independent tester of winding up and the lone replica's clock | fixed | `TestABranchThatLosesCannotChangeWhatAMemberHasVotedOn` |
+| [1321](1321-sealed-ruling-and-a-lost-disk.md) | A | After a ruling has its seal, one lost disk leaves the payment half done for good | an independent tester of winding up and the lone replica's clock | fixed | `TestARulingThatHasASealOutlivesALostDisk` |
+| [1322](1322-may-stop-ignores-a-wound-up-committee.md) | B | `may-stop` lets the members of a wound-up committee be wiped one after another | an independent tester of winding up and the lone replica's clock | fixed | `TestAMemberOfAWoundUpCommitteeMayStopOnlyIfAQuorumOfStoresIsLeft` |
+| [1323](1323-pause-counted-twice.md) | A | A lone replica counts a pause twice, and then believes a leap of that length | an independent tester of winding up and the lone replica's clock | fixed | `TestAPauseDoesNotExcuseALaterLeap` |
+| [1324](1324-many-small-steps.md) | A | A lone replica believes any number of small steps of its clock | an independent tester of winding up and the lone replica's clock | fixed | `TestManySmallStepsOfALoneClockCutShortNoEscrow` |
+| [1325](1325-distant-notaries-never-confirm.md) | D | A lone replica whose notaries are far away never serves after a restart | an independent tester of winding up and the lone replica's clock | **open** | `TestALoneReplicaRestartsThoughItsNotariesAreFarAway` |
+| [1326](1326-stall-unseats-a-lone-leader.md) | E | A stall of a second makes a lone replica drop its callers' requests and streams | an independent tester of winding up and the lone replica's clock | **open** | `TestAStallOfASecondDoesNotUnseatALoneLeader` |
+| [1327](1327-wallets-use-a-wound-up-committee.md) | E | Wallets go on using a committee that is wound up | an independent tester of winding up and the lone replica's clock | **open** | `TestWalletsAreNotShownAWoundUpCommittee` |
+| [1328](1328-locked-payments-crowd-out-the-rest.md) | A | 4,096 locked payments keep a wound-up committee from deciding any other for that replica | an independent tester of winding up and the lone replica's clock | **open** | `TestLockedPaymentsKeepOutNoneThatCanBeDecided` |
 
 <!-- lab/bugs/list ends here. -->

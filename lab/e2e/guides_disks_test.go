@@ -70,6 +70,7 @@ func TestAnOperatorGetsALedgerOutOfDoubtByTheGuide(test *testing.T) {
 	t.follow("ledger", "Vouch for a disk")
 	issue("fourth")
 	start("c")
+	t.run("relay admin wait kenya.c/node.toml")
 	wantDeposits(2)
 }
 
