@@ -640,7 +640,7 @@ The benches were not repeated after the fix of bug 983. The README's test comman
 The documents now promise what happens when data *is* lost: P74 to P84. The checker could not judge that, since its rules took every confirmed change to be kept.
 So we wrote [setbacks.py](../lab/check/README.md#lost-data), from the guides and without reading the product's code. It judges the orders that a restore touched by new rules, and all the others by the old ones.
 
-**No run lost a customer's or a connector's money, split an atomic payment, or brought a revoked thing back.** It found three bugs, all after a restore. The first two are fixed.
+**No run lost a customer's or a connector's money, split an atomic payment, or brought a revoked thing back.** It found three bugs, all after a restore. The first two are fixed, and the documents now state the third.
 
 | Bug | What happened | Promise |
 |---|---|---|
@@ -698,3 +698,13 @@ All had four cores of a busy machine, as a rule two runs at once, and disks in m
 | 99346b82 | `restore:B+C:2`, twice | 4 | 1,136; 1,416 | Passed |
 | e3c4970b | `run.py --seconds 60 --distance 30 --cheat` | 31 | 5,009 | Passed |
 | e3c4970b | `peak.py` | 32 | 16,461 | Passed |
+| 8e2bba1f | `restore:A+B:2 restore:C:40` | 41 | 2,241 | Passed, with 21 breaks. |
+| 8e2bba1f | `restore:C+E:0 restore:B:2:twice`, `--distance 30` | 42 | 2,888 | **Failed** `consents_under_any_key`, twice: see below. |
+| 8e2bba1f | `wiped reverted twin silent blank`, `--seconds 60` | 43 | 2,125 | Passed |
+| 8e2bba1f | `run.py --seconds 60` | 44 | 4,685 | Passed |
+| 8e2bba1f | `known.py --seconds 60 --blackout` | 45 | 4,581 | Passed |
+| 8e2bba1f | `gone:A gone:B gone:C` | 46 | 2,175 | Passed. Ledgers of three served within 1.9 s, in four restarts. |
+
+In seed 42, two hops with no consents were dated 1 ms before their incoming escrows, on another ledger. Both have one date on C, away from any restore, and both payments executed on every hop.
+The first was offered 0.8 s after that date, and the machine was overloaded a moment later. A log's time [lags on a starved machine](../docs/ledger.md), so we believe that the dates are wrong, and that nothing locked early.
+The record cannot prove it, since nobody watches the ledgers in a run with restores. The rule is unchanged.
