@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/ledger/reconcile"
 	"example.com/relay/protocol"
 )
 
@@ -115,9 +116,13 @@ func payable(x *protocol.Break) bool {
 }
 
 func (o *operator) sayProgress(b *protocol.Breaks) {
+	members := slices.DeleteFunc(slices.Clone(b.Awaited), func(name string) bool { return name == reconcile.UnknownKeys })
 	switch {
+	case len(members) > 0:
+		o.say("It takes no new payments until these members report, or you waive them: %s.", strings.Join(members, ", "))
 	case len(b.Awaited) > 0:
-		o.say("It takes no new payments until these members report, or you waive them: %s.", strings.Join(b.Awaited, ", "))
+		o.say("It takes no new payments, since it cannot tell the keys of some that it has lost, and a repeat of one would pay again.")
+		o.say("Find the unpaid and untraced breaks in your own records, and stop their repeats. Then run: relay ledger waive %s --unknown-keys", o.ledger.ID)
 	case len(b.Unfinished) > 0:
 		o.say("It takes new payments. These connectors may still put back a hop or list a break: %s.", strings.Join(b.Unfinished, ", "))
 	default:
@@ -159,13 +164,18 @@ func (o *operator) explainBreak(x *protocol.Break) string {
 
 func waiveCommand() *cobra.Command {
 	var o operator
+	var unknownKeys bool
 	cmd := &cobra.Command{
-		Use: "waive LEDGER CONNECTOR...", Short: "Let a restored ledger take new payments without a connector's report", Args: cobra.MinimumNArgs(2),
+		Use: "waive LEDGER {CONNECTOR... | --unknown-keys}", Short: "Let a restored ledger take new payments without a connector's report", Args: cobra.MinimumNArgs(1),
 		Long: `Stop waiting for connectors that are down. Until one of them reports, a lost payment
 that it carried is not found, and a repeat of that order pays its receiver again.
 The connector's claim is then a break, for the suspense account to pay.`,
 	}
+	cmd.Flags().BoolVar(&unknownKeys, "unknown-keys", false, "open although the keys of some lost payments are unknown, so that a repeat of one pays again")
 	return o.ledgerCommand(cmd, func(b *protocol.Breaks, connectors []string) error {
+		if len(connectors) == 0 && !unknownKeys {
+			return refusal(protocol.Malformed, "name the connectors, or give --unknown-keys")
+		}
 		if b.Began == 0 {
 			return refusal(protocol.NotFound, "%s has never been restored", o.ledger.ID)
 		}
@@ -173,6 +183,9 @@ The connector's claim is then a break, for the suspense account to pay.`,
 			if !o.config.Network.Is(name, config.Connector) && !slices.Contains(b.Awaited, name) {
 				return refusal(protocol.NotFound, "the directory has no connector %q", name)
 			}
+		}
+		if unknownKeys {
+			connectors = append(connectors, reconcile.UnknownKeys)
 		}
 		for _, name := range connectors {
 			if err := o.do(&protocol.Waive{Era: b.Era, Connector: name}); err != nil {

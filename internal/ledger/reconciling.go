@@ -7,6 +7,7 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/ledger/book"
+	"example.com/relay/internal/ledger/reconcile"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -35,6 +36,14 @@ func (r *Replica) awaitsWallet() bool {
 	return !r.informed && r.directory.Signed != nil && r.ledger.Wallet != "" && r.book.Window().Awaits(r.ledger.Wallet)
 }
 
+// awaitsOperator reports whether a shut ledger has lost a payment whose key it cannot hold back. Only the operator can take that risk.
+func (r *Replica) awaitsOperator() bool {
+	return r.book.Window().Awaits(reconcile.UnknownKeys) &&
+		r.book.Breaks().HidesKeys(func(b *protocol.Break) bool {
+			return b.Payer != "" && !r.directory.Is(b.Payer, config.Connector) && r.book.Escrow(b.Escrow, false) == nil
+		})
+}
+
 func (l *leader) tickReconciling() {
 	w := l.book.Window()
 	if !w.Restored() || w.Finished && l.ticks%askConnectorsEvery != 0 {
@@ -43,11 +52,13 @@ func (l *leader) tickReconciling() {
 	connectors := l.connectors()
 	if m := w.Conclusion(max(l.group.Time(l.now), l.book.Now()), connectors); m != nil && l.ticks >= l.concludeAt && !l.awaitsWallet() {
 		l.concludeAt = l.ticks + askConnectorsEvery // The last may still be on its way, and another does no harm.
-		l.intake.queue.Push(&command{Command: book.Command{Body: m}, bare: true, size: book.Size(m), cost: book.Size(m)}, book.Size(m), "!conclusion")
-		slog.Info("the restored ledger takes new payments", "finished", m.Finished, "breaks", l.book.Breaks().Open())
+		if !l.awaitsOperator() {
+			l.intake.queue.Push(&command{Command: book.Command{Body: m}, bare: true, size: book.Size(m), cost: book.Size(m)}, book.Size(m), "!conclusion")
+			slog.Info("the restored ledger takes new payments", "finished", m.Finished, "breaks", l.book.Breaks().Open())
+		}
 	}
 	if w.Shut() && l.ticks%logAwaitedEvery == 0 {
-		slog.Warn(`the ledger takes no new payments until these members have reported: see "relay ledger breaks"`, "awaited", l.progress().Awaited)
+		slog.Warn(`the ledger takes no new payments until these have reported or are waived: see "relay ledger breaks"`, "awaited", l.progress().Awaited)
 	}
 	for _, name := range connectors {
 		if m := w.Ask(name); m != nil && l.ticks%askConnectorsEvery == 0 {
@@ -184,6 +195,9 @@ func (r *Replica) progress() *protocol.Breaks {
 	answer := &protocol.Breaks{Era: w.Era, Kept: w.Kept, Began: w.Began, Open: !w.Shut()}
 	if r.awaitsWallet() {
 		answer.Awaited = append(answer.Awaited, r.ledger.Wallet)
+	}
+	if r.awaitsOperator() {
+		answer.Awaited = append(answer.Awaited, reconcile.UnknownKeys)
 	}
 	for _, name := range r.connectors() {
 		if w.Awaits(name) {

@@ -596,8 +596,9 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [1254](1254-untraced-break-outlives-its-hop.md) | B | An untraced break stays listed after its hop has been put back | the attack on eras | fixed | `TestAnUntracedBreakEndsWhenItsHopIsPutBack` |
 | [1255](1255-settle-all-pays-a-made-up-break.md) | A | The guide's `settle --all` pays a break that a connector has made up | the attack on eras | **open** | `TestSettlingEveryBreakPaysNoneThatIsMadeUp` |
 | [1256](1256-lost-outgoing-payment-not-found.md) | B | An outgoing payment that reconciling has charged is said not to exist | the attack on eras | fixed | `TestAnOutgoingPaymentThatIsPutBackIsNotCalledUnknown` |
-| [1257](1257-no-stub-pays-twice.md) | A | A key pays twice if no stub of its lost payment can be read | the attack on eras | **open** | `TestAKeyWhoseLostPaymentHasNoStubDoesNotPayAgain` |
+| [1257](1257-no-stub-pays-twice.md) | A | A key pays twice if no stub of its lost payment can be read | the attack on eras | fixed | `TestAKeyWhoseLostPaymentHasNoStubDoesNotPayAgain` |
 | [1258](1258-lost-refund-undone-while-shut.md) | A | A receiver and a connector can together undo a refund that a restore has lost | the attack on eras | **open** | `TestARefundThatWasLostIsNotUndoneByALateSignature` |
+| [1259](1259-no-stub-and-no-break.md) | A | A key may pay twice if its lost payment has no stub, and no break is listed before the ledger opens | reading, while fixing bug 1257 | **open** |  |
 | [1260](1260-repeated-answer-erases-others.md) | A | A repeated answer erases those that were saved with it, and a declined offer is paid | the attack on rows | fixed | `TestARepeatedAnswerDoesNotEraseThoseThatWereSavedWithIt` |
 | [1261](1261-decline-after-unsaved-accept.md) | B | An atomic offer whose decline got 200 is paid, if an earlier process had signed for it | the attack on rows | fixed | `TestAnAtomicDeclineOfAnInheritedOfferIsConfirmedOnlyByItsEnd` |
 | [1262](1262-twin-confirms-an-accept.md) | B | A woken twin gives 200 to an accept of an offer that its successor has declined | the attack on rows | fixed | `TestAnAnswerThatItsOfferEndsAgainstWaitsForTheTerm` |

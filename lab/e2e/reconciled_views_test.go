@@ -224,6 +224,7 @@ func TestALedgerAndItsWalletsKeysAreRecoveredByTheGuides(test *testing.T) {
 	operator := " --config kenya.operator/node.toml"
 	t.await("relay ledger breaks kenya"+operator, "every connector has finished", "now revoked")
 	t.expect(1, pay, "unavailable")
+	t.run("relay ledger waive kenya --unknown-keys"+operator, "no longer waits for (unknown keys)")
 	t.run("relay open kenya:suspense --owner kenya/operator" + operator)
 	t.run("relay ledger settle kenya --all"+operator, "Closed 0")
 	t.run("relay ledger settle kenya --all --unvouched"+operator, "Closed 1")

@@ -2,11 +2,13 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/ledger/reconcile"
 	"example.com/relay/internal/node"
 	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/slow"
@@ -276,18 +278,32 @@ func TestSettlingEveryBreakPaysNoneThatIsMadeUp(t *testing.T) {
 
 // Both connectors lose their key files, and so can read no stub.
 func TestAKeyWhoseLostPaymentHasNoStubDoesNotPayAgain(t *testing.T) {
-	bugs.Open(t, 1257, bugs.Always)
-	attack(t, func(d *disaster) {
-		o := d.send(time.Second, client.Atomic, workload.Accept, time.Minute)
-		d.at(3*time.Second, func() { d.loseKeys(d.named["c0"]); d.loseKeys(d.named["c1"]) })
-		d.lose("A", 0, 6*time.Second, time.Second)
-		d.at(12*time.Second, func() { d.order(o) })
-		d.runUntil(d.end)
-		d.awaitBooks()
-		if got := d.available("C", "1") - customerBalance; got != 100 {
-			t.Errorf("one key has paid its receiver %d", got)
+	for _, mode := range bothModes {
+		for _, wayOut := range []string{"waive", "dismiss"} {
+			t.Run(fmt.Sprint(mode, " ", wayOut), func(t *testing.T) {
+				attack(t, func(d *disaster) {
+					o := d.send(time.Second, mode, workload.Accept, time.Minute)
+					d.at(3*time.Second, func() { d.loseKeys(d.named["c0"]); d.loseKeys(d.named["c1"]) })
+					d.lose("A", 0, 6*time.Second, time.Second)
+					d.at(12*time.Second, func() { d.order(o) })
+					d.runUntil(d.end.Add(2 * time.Minute))
+					if got := d.available("C", "1") - customerBalance; got != 100 {
+						t.Errorf("one key has paid its receiver %d", got)
+					}
+					shut := d.do("A", &protocol.GetBreaks{}).Body.(*protocol.Breaks)
+					if shut.Open || !slices.Equal(shut.Awaited, []string{reconcile.UnknownKeys}) || len(shut.Breaks) != 1 {
+						t.Fatalf("the operator is told %+v", shut)
+					}
+					if wayOut == "waive" {
+						d.do("A", &protocol.Waive{Era: shut.Era, Connector: reconcile.UnknownKeys})
+					} else {
+						d.do("A", &protocol.Settle{Break: shut.Breaks[0].ID(), Dismiss: true})
+					}
+					d.awaitBooks() // It fails unless the ledger opens.
+				})
+			})
 		}
-	})
+	}
 }
 
 // The payment expires in the lost window. Its receiver signs while the ledger is shut, and a connector brings that to the origin.

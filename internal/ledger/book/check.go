@@ -5,6 +5,7 @@ import (
 
 	"slices"
 
+	"example.com/relay/internal/ledger/reconcile"
 	"example.com/relay/internal/ledger/rows"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -57,7 +58,7 @@ func Check(command wire.Value) protocol.Refusal {
 		return unless(m.Kind != protocol.Blocked && m.Amount.Valid() && named(m.Payer) && named(m.Payee) && named(m.Other), protocol.Malformed)
 	case *protocol.Waive:
 		firm, node, wallet := strings.Cut(m.Connector, "/")
-		return unless(protocol.ValidName(firm) && (!wallet || protocol.ValidName(node)), protocol.Malformed)
+		return unless(m.Connector == reconcile.UnknownKeys || protocol.ValidName(firm) && (!wallet || protocol.ValidName(node)), protocol.Malformed)
 	case *protocol.Claim, *protocol.HandBack, *protocol.Reconciled, *protocol.Settle:
 		return protocol.OK
 	case *wire.Unrecognized:

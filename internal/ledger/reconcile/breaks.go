@@ -125,6 +125,25 @@ func (l *List) Blocks(payer string, key protocol.Hash) bool {
 	return len(l.byKey) > 0 && l.byKey[payerKey{payer, key}] > 0
 }
 
+// UnknownKeys stands among the members that a shut ledger awaits while its list HidesKeys, and is waived as they are. No member can have this name.
+const UnknownKeys = "(unknown keys)"
+
+// HidesKey reports whether a break may be a customer's payment that has reached its receiver. Nothing names its key, so a repeat would pay again.
+// The caller knows whether an Unpaid one is a customer's, whose slot is empty.
+func HidesKey(b *protocol.Break, vacated func(*protocol.Break) bool) bool {
+	return !b.Closed && (b.Kind == protocol.Untraced && b.Payee != "" || b.Kind == protocol.Unpaid && vacated(b))
+}
+
+// HidesKeys reports whether any break does.
+func (l *List) HidesKeys(vacated func(*protocol.Break) bool) bool {
+	for _, item := range l.byID {
+		if HidesKey(&item.Break, vacated) {
+			return true
+		}
+	}
+	return false
+}
+
 // DropUnproven removes all such breaks.
 func (l *List) DropUnproven() {
 	for id, item := range l.byID {
