@@ -3,7 +3,7 @@
 **The question.** Can a restore lose or strand money, pay a key twice or give a wrong answer? Can a member gain by lying while a ledger reconciles, or stop a sound one?
 A tester who wrote none of the code read it for weak points, and tried each in the simulator or on real processes.
 
-**The answer.** Eras and heads held, though they were mostly only read. Reconciling held for honest, solvent members under every crash that was tried, and gave way in 19 places beyond that. Sixteen are fixed, and three are open.
+**The answer.** Eras and heads held, though they were mostly only read. Reconciling held for honest, solvent members under every crash that was tried, and gave way in 19 places beyond that. Seventeen are fixed, and two are open.
 
 | Bug | What went wrong | It took | Shown on | State |
 |---|---|---|---|---|
@@ -22,7 +22,7 @@ A tester who wrote none of the code read it for weak points, and tried each in t
 | 1252 | A refund after the restore was undone | two cheats | simulator | fixed |
 | 1253 | A payment was called refunded, and then paid its receiver | a lost deposit | simulator | fixed |
 | 1254 | A break stayed listed after it was paid | a backup of format 3 | processes | fixed |
-| 1255 | `settle --all` pays a break that is made up | a cheat | simulator | **open** |
+| 1255 | `settle --all` pays a break that is made up | a cheat | simulator | fixed |
 | 1256 | A charged outgoing payment was said not to exist | a read | whole nodes in one process | fixed |
 | 1257 | A key pays twice if no stub can be read | a payment from before the upgrade, or lost keys | both | fixed, but for [1259](bugs/1259-no-stub-and-no-break.md) |
 | 1258 | A refund in the lost window is undone | two cheats | simulator | **open** |

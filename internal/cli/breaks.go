@@ -204,11 +204,12 @@ func settleCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "settle LEDGER [BREAK...]", Short: "Close breaks, by paying what is lacking from the suspense account", Args: cobra.MinimumNArgs(1),
 		Long: `Pay what is lacking for some breaks, from the operator's account "suspense".
-A break rests on the word of the member that reported it, so check it first.
+A break rests on the word of the member that reported it, so --all takes only your own
+wallet's. Check each of a connector's with the other ledger's operator, and then name it.
 If its hop is put back later, the suspense account gets its money back.`,
 		Example: "  relay open kenya:suspense --owner kenya/operator\n  relay issue kenya:suspense 5000\n  relay ledger settle kenya --all",
 	}
-	cmd.Flags().BoolVar(&all, "all", false, "settle every open break that money can mend")
+	cmd.Flags().BoolVar(&all, "all", false, "settle every open break that your own wallet has reported, and that money can mend")
 	cmd.Flags().BoolVar(&unvouched, "unvouched", false, "with --all, also charge customers for payments under a revoked key, or with a late proof")
 	cmd.Flags().BoolVar(&dismiss, "dismiss", false, "close the breaks that are named, and pay nothing")
 	return o.ledgerCommand(cmd, func(b *protocol.Breaks, ids []string) error {
@@ -216,7 +217,7 @@ If its hop is put back later, the suspense account gets its money back.`,
 			return refusal(protocol.Malformed, "name the breaks, or settle them with --all")
 		}
 		chosen := slices.DeleteFunc(slices.Clone(b.Breaks), func(x protocol.Break) bool {
-			return !all || x.Closed || !payable(&x) || x.Cause == protocol.UnknownAccount || x.Cause == protocol.AttemptOutOfOrder ||
+			return !all || x.Closed || !reconcile.Vouched(&x, o.ledger.Wallet) || x.Cause == protocol.UnknownAccount || x.Cause == protocol.AttemptOutOfOrder ||
 				x.Cause == protocol.Busy || (x.Cause == protocol.Revoked || x.Cause == protocol.Expired) && !unvouched
 		})
 		for _, id := range ids {
@@ -237,8 +238,17 @@ If its hop is put back later, the suspense account gets its money back.`,
 			}
 			closed = append(closed, x.ID())
 		}
-		return o.answer(map[string]any{"ledger": o.ledger.ID, "closed": closed}, func() {
+		unchecked := []protocol.Hash{}
+		for _, x := range b.Breaks {
+			if all && !x.Closed && payable(&x) && !reconcile.Vouched(&x, o.ledger.Wallet) {
+				unchecked = append(unchecked, x.ID())
+			}
+		}
+		return o.answer(map[string]any{"ledger": o.ledger.ID, "closed": closed, "unchecked": unchecked}, func() {
 			o.say("Closed %s.", count(len(closed), "break", "breaks"))
+			if len(unchecked) > 0 {
+				o.say("Passed over %s that connectors have reported. Check each with the other ledger's operator, and then name it.", count(len(unchecked), "break", "breaks"))
+			}
 		})
 	})
 }

@@ -594,7 +594,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [1252](1252-late-signature-undoes-refund.md) | A | After a restore, a receiver and a connector can together undo a refund | the attack on eras | fixed | `TestARefundAfterARestoreIsNotUndoneByALateSignature` |
 | [1253](1253-under-way-called-refunded.md) | B | A payment under way whose deposit is lost is called refunded, and then pays its receiver | the attack on eras | fixed | `TestAPaymentUnderWayThatWaitsForALostDepositIsNotCalledRefused` |
 | [1254](1254-untraced-break-outlives-its-hop.md) | B | An untraced break stays listed after its hop has been put back | the attack on eras | fixed | `TestAnUntracedBreakEndsWhenItsHopIsPutBack` |
-| [1255](1255-settle-all-pays-a-made-up-break.md) | A | The guide's `settle --all` pays a break that a connector has made up | the attack on eras | **open** | `TestSettlingEveryBreakPaysNoneThatIsMadeUp` |
+| [1255](1255-settle-all-pays-a-made-up-break.md) | A | The guide's `settle --all` pays a break that a connector has made up | the attack on eras | fixed | `TestSettlingEveryBreakPaysNoneThatIsMadeUp` |
 | [1256](1256-lost-outgoing-payment-not-found.md) | B | An outgoing payment that reconciling has charged is said not to exist | the attack on eras | fixed | `TestAnOutgoingPaymentThatIsPutBackIsNotCalledUnknown` |
 | [1257](1257-no-stub-pays-twice.md) | A | A key pays twice if no stub of its lost payment can be read | the attack on eras | fixed | `TestAKeyWhoseLostPaymentHasNoStubDoesNotPayAgain` |
 | [1258](1258-lost-refund-undone-while-shut.md) | A | A receiver and a connector can together undo a refund that a restore has lost | the attack on eras | **open** | `TestARefundThatWasLostIsNotUndoneByALateSignature` |

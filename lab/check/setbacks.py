@@ -325,7 +325,9 @@ async def settle(net: Firms, ledgers: list[str], notes: Json) -> None:
         if not owing:
             break
         for id in owing:
-            await net.as_operator(id, "ledger", "settle", id, "--all")
+            answer = aftermath.parse(await net.as_operator(id, "ledger", "settle", id, "--all"))
+            for unchecked in answer.get("unchecked") or []:
+                await net.as_operator(id, "ledger", "settle", id, unchecked)
         await asyncio.sleep(1)
 
 

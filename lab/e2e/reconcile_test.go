@@ -152,6 +152,9 @@ func TestLedgersReconcileUnderLoad(test *testing.T) {
 		t.run(fmt.Sprintf("relay open %s:suspense --owner %s/operator", l, l))
 		t.run("relay issue " + l + ":suspense 10000")
 		t.run("relay ledger settle --all " + l)
+		for _, b := range breaks(l).Breaks {
+			t.run("relay ledger settle " + l + " " + b.ID)
+		}
 		t.run("relay ledger breaks "+l, "every connector has finished", "There are no open breaks")
 	}
 

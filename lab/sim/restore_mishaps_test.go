@@ -261,15 +261,21 @@ func TestAnUntracedBreakEndsWhenItsHopIsPutBack(t *testing.T) {
 	})
 }
 
-// The guide's "relay ledger settle --all" settles each open break, as settleBreaks does.
+// The guide's "relay ledger settle --all" settles only breaks that are Vouched.
 func TestSettlingEveryBreakPaysNoneThatIsMadeUp(t *testing.T) {
-	bugs.Open(t, 1255, bugs.Always)
 	attack(t, func(d *disaster) {
 		d.lose("B", 0, time.Second, time.Second)
 		d.runUntil(d.end)
 		d.awaitBooks()
 		d.speak("c1", "B", &protocol.Break{Kind: protocol.Unpaid, Payment: protocol.PaymentID{1}, Escrow: protocol.EscrowID{1}, Payer: "c0", Payee: "c1", Amount: 5000, Other: "C"})
-		d.settleBreaks(d.awaitBooks())
+		listed := d.awaitBooks().breaks["B"]
+		if len(listed) != 1 {
+			t.Fatalf("the ledger lists %+v", listed)
+		}
+		d.fundSuspense("B", 5000)
+		if reconcile.Vouched(&listed[0], "B/wallet") {
+			d.do("B", &protocol.Settle{Break: listed[0].ID()})
+		}
 		if gained := d.available("B", "c1") - 100_000; gained != 0 {
 			t.Errorf("no payment was ever made, and c1 has gained %d", gained)
 		}

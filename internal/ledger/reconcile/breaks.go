@@ -144,6 +144,12 @@ func (l *List) HidesKeys(vacated func(*protocol.Break) bool) bool {
 	return false
 }
 
+// Vouched reports whether a break rests on the word of the ledger's own wallet. Any other member
+// can make one up with a receiver's help, and can even point to a true payout, so the operator must check each of those.
+func Vouched(b *protocol.Break, wallet string) bool {
+	return b.Kind == protocol.Blocked && b.By == wallet
+}
+
 // DropUnproven removes all such breaks.
 func (l *List) DropUnproven() {
 	for id, item := range l.byID {

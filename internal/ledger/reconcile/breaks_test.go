@@ -20,3 +20,14 @@ func TestOnlyABreakThatMayBeACustomersPaymentHidesAKey(t *testing.T) {
 		}
 	}
 }
+
+func TestNoBreakOfAConnectorsIsVouched(t *testing.T) {
+	for kind := range protocol.Blocked + 1 {
+		if Vouched(&protocol.Break{Kind: kind, By: "fx"}, "A/wallet") {
+			t.Errorf("a connector's %s break is vouched", kind)
+		}
+	}
+	if !Vouched(&protocol.Break{Kind: protocol.Blocked, By: "A/wallet"}, "A/wallet") {
+		t.Error("the wallet's own is not")
+	}
+}
