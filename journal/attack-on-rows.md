@@ -2,7 +2,7 @@
 
 **Problem.** A wallet's state had just moved to [fenced rows](rows.md), with [Open Payments](open-payments-on-rows.md), [orders and answers](saved-when-answered.md) and [webhooks](following-outcomes.md) on top. Only its authors had tested it.
 
-**Result.** Somebody who wrote none of it read it, and tried each suspicion. The fence held: no deposed process wrote anything, and no key paid twice. Nine faults were found in what is built on it. Seven are fixed.
+**Result.** Somebody who wrote none of it read it, and tried each suspicion. The fence held: no deposed process wrote anything, and no key paid twice. Nine faults were found in what is built on it. Eight are fixed.
 
 | Bug | What happened | Shown on | Now |
 |---|---|---|---|
@@ -13,7 +13,7 @@
 | [1264](bugs/1264-restore-sends-ended-order.md) | A restore paid an order that had been refunded | processes, both modes | fixed |
 | [1265](bugs/1265-twin-deposes-after-restore.md) | A twin slept through a restore, and deposed its successor | processes | fixed, but for one order of events |
 | [1266](bugs/1266-planted-grant-outlives-theft.md) | A thief's hidden grant spent after the remedy | one process | fixed |
-| [1267](bugs/1267-universal-decline-after-late-claim.md) | Bug 1261 in universal mode | one process, with a ledger that reorders | open |
+| [1267](bugs/1267-universal-decline-after-late-claim.md) | Bug 1261 in universal mode | one process, with a ledger that reorders | fixed |
 | [1268](bugs/1268-rows-outlive-a-theft.md) | A thief's other rows are believed | one process | open |
 
 "Processes" is a line of three ledgers of one replica each, four notaries and two connectors on loopback, driven over HTTP and with signals. Each case ran once before its fix and once after, and none under load.

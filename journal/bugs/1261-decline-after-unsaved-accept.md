@@ -10,4 +10,4 @@
 
 **Cause.** A signature leaves before its row is written, so the lack of a row does not show that nobody signed.
 
-**The fix.** The decline of an atomic offer that an earlier process may have seen is answered only when the offer has ended. Any decline whose offer ends paid gets `key_reused`. [Bug 1267](1267-universal-decline-after-late-claim.md) is what remains in universal mode.
+**The fix.** The decline of an atomic offer that an earlier process may have seen is answered only when the offer has ended. Any decline whose offer ends paid gets `key_reused`. [Bug 1267](1267-universal-decline-after-late-claim.md) was the same in universal mode.

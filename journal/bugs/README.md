@@ -606,7 +606,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [1264](1264-restore-sends-ended-order.md) | A | A restore has the wallet send and pay an order again that had ended unpaid | the attack on rows | fixed | `TestARestoreDoesNotSendAnOrderAgainThatHadEnded` |
 | [1265](1265-twin-deposes-after-restore.md) | D | A twin that sleeps through a restore takes over again, and its successor exits | the attack on rows | fixed | `TestATwinThatSleepsThroughARestoreLeavesItsSuccessorInPlace` |
 | [1266](1266-planted-grant-outlives-theft.md) | A | A thief of a wallet's key can plant a grant or a payment that spends after the theft has been dealt with | the attack on rows | fixed | `TestNoGrantThatAThiefPlantedSpendsAfterTheRemedy` |
-| [1267](1267-universal-decline-after-late-claim.md) | B | A universal offer whose decline got 200 is paid, if an earlier process's claim reaches the ledger between the decline's row and its hand-back | the attack on rows | **open** | `TestAUniversalDeclineThatGot200StandsThoughAnEarlierProcessHadSigned` |
+| [1267](1267-universal-decline-after-late-claim.md) | B | A universal offer whose decline got 200 is paid, if an earlier process's claim reaches the ledger between the decline's row and its hand-back | the attack on rows | fixed | `TestAUniversalDeclineThatGot200StandsThoughAnEarlierProcessHadSigned` |
 | [1268](1268-rows-outlive-a-theft.md) | C | Rows that a thief of a wallet's key wrote, deleted or put back are believed after its revocation | the attack on rows | **open** | `TestNoRowThatAThiefWroteIsBelievedAfterTheRemedy` |
 | [1269](1269-opening-offers-are-not-paid-for.md) | E | The offers that a stream begins with are not paid for as events, so a token gets more than its allowance | the attack on rows | fixed | `TestAReplayGetsNoEventsThatAreNotPaidFor` |
 | [1300](1300-old-machines-come-back.md) | A | Old machines that are switched on again make a second ledger, with no word from anybody | a tester of bound disks | fixed | `TestOldMachinesThatComeBackDoNotMakeASecondLedger` |

@@ -86,7 +86,15 @@ func (v *visitor) call() {
 	switch on, pick := v.random.IntN(2) == 0, v.random.IntN(14); {
 	case pick < 3 || len(v.orders) == 0:
 		v.pay(account)
+		if len(v.orders)%3 == 0 { // The process that saw the offer arrive confirms a decline by its row alone.
+			v.held.Store(true)
+			v.answer(v.orders[len(v.orders)-1], false)
+		}
 	case pick < 6:
+		if !on { // A later one waits for the offer to end.
+			v.held.Store(false)
+			v.settle()
+		}
 		v.answer(order, on)
 	case pick < 8:
 		v.note(b.SetAutoAccept(ctx, account, on), "choose", account, on)

@@ -12,26 +12,25 @@ import (
 	"example.com/relay/internal/local"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/pocket"
 	"example.com/relay/protocol"
 )
 
-// Two declines share a row. Their caller repeats the first after a crash, and then there is another.
+// Two accepts share a row. Their caller repeats the first after a crash, and then there is another.
 func TestARepeatedAnswerDoesNotEraseThoseThatWereSavedWithIt(t *testing.T) {
 	v := newVisitor(t, 1)
 	v.pay("B:1")
 	v.pay("B:2")
 	v.held.Store(true)
-	_, err := v.Wallet("B").Batch(t.Context(), client.Batch{Decline: []string{v.offers["k0"], v.offers["k1"]}})
+	_, err := v.Wallet("B").Batch(t.Context(), client.Batch{Accept: []string{v.offers["k0"], v.offers["k1"]}})
 	v.Check(err)
 	v.Restart("B/wallet", nil)
-	v.Check(v.Wallet("B").Decline(t.Context(), v.offers["k0"]))
+	v.Check(v.Wallet("B").Accept(t.Context(), v.offers["k0"]))
 	v.Restart("B/wallet", nil)
 	offers, err := v.Wallet("B").Offers(t.Context())
 	v.Check(err)
-	if err := v.Wallet("B").Accept(t.Context(), v.offers["k1"]); len(offers) > 0 || wallet.RefusalOf(err) != protocol.KeyReused {
-		t.Errorf("%d offers have come back, and to accept one that was declined gets %v", len(offers), err)
+	if err := v.Wallet("B").Decline(t.Context(), v.offers["k1"]); len(offers) > 0 || wallet.RefusalOf(err) != protocol.KeyReused {
+		t.Errorf("%d offers have come back, and to decline one that was accepted gets %v", len(offers), err)
 	}
 }
 
@@ -180,7 +179,6 @@ func (s *lateSettler) Step(now protocol.Instant, from string, input any) {
 }
 
 func TestAUniversalDeclineThatGot200StandsThoughAnEarlierProcessHadSigned(t *testing.T) {
-	bugs.Open(t, 1267, bugs.Always)
 	v := newVisitor(t, 1)
 	var losing atomic.Bool
 	v.Restart("B/0", func(l *pocket.Node) {

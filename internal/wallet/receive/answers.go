@@ -90,9 +90,9 @@ func (r *Receiver) WhenSaved(offers []protocol.PaymentID, done func(error)) {
 func (r *Receiver) Thwarted(id protocol.PaymentID) bool { return r.answers.thwarted.Get(id) }
 
 // contestable reports whether an offer's decline stands only once the offer has ended. An earlier
-// process may have left the notaries an acceptance that it never saved, and they heed whichever comes first.
+// process may have left the notaries or the ledger an acceptance that it never saved, and they heed whichever comes first.
 func (r *Receiver) contestable(o *offer) bool {
-	return !o.answer.Accept && o.terms.Mode == protocol.Atomic && r.mayBeInherited(o.escrow)
+	return !o.answer.Accept && r.mayBeInherited(o.escrow)
 }
 
 func (o *offer) release(err error) {
