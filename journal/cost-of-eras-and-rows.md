@@ -17,7 +17,7 @@ These are `meridian`, seed 40117, at 6 million an hour for 20 s, from one folder
 | Kept, without logs | not reported | 37.6, 38.9, 39.6 |
 
 The host took CPU away for 70 and 123 s in the first pair, counted over all cores, and for under 13 s in each of the rest. The second figure includes the run of `chaos` below.
-We have not traced the 18 kB more on the ledgers. A run of 33,500 payments cannot tell a cost for each payment from one of 5 MB for each replica, and its stores are not yet compacted.
+We have not traced the 18 kB more on the ledgers. The likeliest cause is [the evidence for reconciling](reconciling.md), which is 3.4 kB for a route of four ledgers, and is on three replicas of each, in both log and store. A run of 33,500 payments cannot tell a cost for each payment from one of 5 MB for each replica, and its stores are not yet compacted.
 
 ## Other workloads
 
