@@ -72,6 +72,7 @@ func TestALeaderWhoseRoundsAreShorterThanAHeartbeatIsNotDeposed(t *testing.T) {
 				must(t, err)
 				file := config.File{Name: m.Name, Directory: path, Data: filepath.Join(folder, fmt.Sprint(i)), Listen: m.Address, Ledger: &model.genesis}
 				c, world := &config.Node{File: file, Key: keyOf(m.Name), Network: directory}, node.Real()
+				must(t, MarkFirstStart(world.Disk, file.Data))
 				run := func(ctx context.Context) error {
 					world.Wrap = func(core node.Core) node.Core { return laboured{core, round, busy, term} }
 					return Run(ctx, c, world)
