@@ -57,3 +57,17 @@ No fixture of an upgrade has two grants that raced for one quote, which was bug 
 
 Its sender kept asking while the committee was healed, so whether one more refusal was printed depended on the draw. The sender is now paused across the healing. The story has the same times and outcomes, and also wants no refusal after the verdict.
 With 200 other seeds for the simulator's draws, the old story failed 48 times, and the new one never.
+
+## The tests that changed with the fixes of bugs 1255, 1257 and 1267
+
+A reviewer who wrote none of them read 30fcf9a7, 294ec099, b9ef0136, 43d81492 and 1b6c8cc2, and ran the first two rows with faults planted in the wallet. The rest were only read.
+
+| Test | Verdict |
+|---|---|
+| `TestARepeatedAnswerDoesNotErase…` (run) | It passes, and still catches bug 1260, **but by hanging**. With that fix undone, the erased offer comes back, and the last `Decline` waits for it to end, so the test times out before its assertion. It should check the list first, or bound that call. It no longer covers declines, which were the bug's harm. A scratch test showed that an erased answer of either kind comes back without the fix, and neither with it. |
+| The two `TestNoAnswerChanges…` (run) | Both pass, with the same seeds, counts and comparison. **Narrower by design**: a decline of an older offer is never made while the ledger is held, since it would now wait. On two planted faults they are stricter. A wallet that forgets saved declines passed all of the old workload, and fails seed 11 of the new. One that forgets saved accepts failed seed 12 of the old, and fails 10 and 11 of the new. Both of those runs of the new were cut off at 65 s, before their last seeds. The quick test catches neither fault, with either workload. |
+| `TestAKeyWhoseLostPaymentHasNoStub…` | As strict while the ledger is shut, and now in both modes. The balance is not checked again after the waiver or the dismissal. |
+| `TestSettlingEveryBreakPaysNone…` | The same assertion, but **it proves less**: it asks `Vouched` and so settles nothing. No test was found that fails if the command `settle --all` pays a connector's break again. |
+| `TestLedgersReconcileUnderLoad`, `lab/check/setbacks.py` | As strict about the money. The first now names every break that is left, so it no longer shows that `--all` closes any. |
+| `TestALedgerAndItsWalletsKeysAreRecoveredByTheGuides` | As strict. It gains the waiver that the ledger now needs. |
+| `TestAnOperatorGetsALedgerOutOfDoubtByTheGuide`, `TestALeaderWhoseRoundsAreShorter…` | As strict. Each gains one line of set-up, and no limit or assertion changes. |
