@@ -708,3 +708,18 @@ All had four cores of a busy machine, as a rule two runs at once, and disks in m
 In seed 42, two hops with no consents were dated 1 ms before their incoming escrows, on another ledger. Both have one date on C, away from any restore, and both payments executed on every hop.
 The first was offered 0.8 s after that date, and the machine was overloaded a moment later. A log's time [lags on a starved machine](../docs/ledger.md), so we believe that the dates are wrong, and that nothing locked early.
 The record cannot prove it, since nobody watches the ledgers in a run with restores. The rule is unchanged.
+
+### After the last fixes, at 1b6c8cc2
+
+Six runs on new seeds, each made once. **All passed.** In the two with restores the machine was too busy to keep the published bounds for about a minute each.
+
+| Command | Seed | Paid | What it met |
+|---|---|---|---|
+| `restore:A+B:2 restore:C:40` | 51 | 2,437 | 327 hops were put back, and 16 breaks matched the accounts. |
+| `restore:C+E:0 restore:B:2:twice` | 52 | 2,586 | 383 hops were put back, and 3 breaks matched. |
+| `wiped reverted twin silent blank` | 53 | 1,160 | 90 tries of grants, keys, bills and choices, and 32 last answers to offers. |
+| `run.py --seconds 60` | 54 | 5,155 | 52 faults and a blackout. |
+| `known.py --seconds 60 --blackout` | 55 | 3,713 | 59 faults and actions, and a blackout. |
+| `gone:A gone:B` | 56 | 1,381 | A ledger of three served within 0.5 s, in two restarts. One of five paused for at most 0.2 s, in four. |
+
+The run with `--distance` that failed was not repeated. No outside check covers P85 to P87, a waiver, a cheat during a restore, or the winding up of a committee.
