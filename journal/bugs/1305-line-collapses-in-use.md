@@ -2,12 +2,12 @@
 
 - State: open
 - Class: A
-- Takes: a line that falls from full speed to 56 kbit/s under load, within a gap of a universal payment's deadline
+- Takes: a line that falls from full speed to 200 kbit/s or less under load, within a gap of a universal payment's deadline
 - Found by: a tester of claims on a line
-- Tests: `TestAClaimCrossesALineThatCollapsesInHeavyUse`
+- Tests: `TestAClaimCrossesALineThatCollapsesInHeavyUse`, `TestAClaimCrossesALineThatSlowsInHeavyUse`
 
 **How it shows.** A connector carries 500 payments a second, and its line falls to 56 kbit/s. A receiver accepts 1.5 s later. The router then held 65 KB from the connector, which is 9 s, and the claim was lost.
-After a fall to 200 kbit/s it was paid in 2.1 s, and in a second run in 5.9 s. These are real processes and real TCP.
+After a fall to 200 kbit/s it was paid in 2.1 s, and in a second run in 5.9 s. In a third, on eight quiet cores, the router held 249 KB and the claim was lost. These are real processes and real TCP.
 
 **Promise broken.** None that is published: a message then takes far longer than `message_ms`, which P60 excepts. It is listed because it loses money.
 

@@ -84,6 +84,7 @@ func TestAConnectorThatRestartsOnASlowLineClaimsInTime(t *testing.T) {
 }
 
 func TestAClaimCrossesALineThatSlowsInHeavyUse(t *testing.T) {
+	bugs.Open(t, 1305, bugs.Sometimes)
 	slow.Timed(t)
 	onASlowLine(t, "A", 3, func(s *slowLine) { s.collapse(200) })
 }

@@ -29,8 +29,11 @@ func TestARepeatedAnswerDoesNotEraseThoseThatWereSavedWithIt(t *testing.T) {
 	v.Restart("B/wallet", nil)
 	offers, err := v.Wallet("B").Offers(t.Context())
 	v.Check(err)
-	if err := v.Wallet("B").Decline(t.Context(), v.offers["k1"]); len(offers) > 0 || wallet.RefusalOf(err) != protocol.KeyReused {
-		t.Errorf("%d offers have come back, and to decline one that was accepted gets %v", len(offers), err)
+	if len(offers) > 0 {
+		t.Fatalf("%d offers have come back", len(offers))
+	}
+	if err := v.Wallet("B").Decline(t.Context(), v.offers["k1"]); wallet.RefusalOf(err) != protocol.KeyReused {
+		t.Errorf("to decline an offer that was accepted gets %v", err)
 	}
 }
 
