@@ -52,8 +52,22 @@ A network namespace for each test would be simpler, but needs privileges that a 
 
 ## What is not measured
 
-Neither `.ci/run` nor `lab/long` had been timed as a whole when this was written: only four cores were free. The attacks took 2,100 s one after another, which is under 9 minutes on four sets of eight cores.
+`lab/long` has not been timed as a whole. The attacks took 2,100 s one after another, which is under 9 minutes on four sets of eight cores.
 A planted bug of the consensus adversary runs all its 1,000 schedules, and one had not ended after 290 s on two cores. If `lab/long` is too long, have those stop at the first breach.
+
+## The first runs
+
+`.ci/run` took 14 minutes at c3d76286, on 32 cores that other programs were using too. Its jobs add up to 12.4 minutes of the whole machine, so it has little room under its 12.
+One job failed there, a test that asked a replica for its status before that had started. In two earlier runs that were far more crowded, a partition came too late to drop a packet in `TestPromisesHoldUnderCrashesAndBadNetworks`, and `known.py` stalled past its own limit. So those two still rest on speed.
+
+`lab/long` ran only in part, at c6fe6549.
+
+| Part | Result |
+|---|---|
+| `timed` | 53 of 54 jobs ran, in 17 minutes on 24 cores, and 51 passed. One failed because its set-up did not found its ledger, and passes now that it does. One lost a claim on a line that slowed to 200 kbit/s, which is [bug 1305](bugs/1305-line-collapses-in-use.md). |
+| `bugs` | The 38 tests that are marked as always failing did fail. Those that fail only sometimes were not run. |
+| `planted` | Three were run, and were caught. [Eight more](replaced-tests.md) had been run by hand. |
+| `seeds` | Not run. |
 
 ## The simulator's constructors
 
