@@ -57,7 +57,7 @@ A planted bug of the consensus adversary runs all its 1,000 schedules, and one h
 
 ## The first runs
 
-`.ci/run` took 14 minutes at c3d76286, on 32 cores that other programs were using too. Its jobs add up to 12.4 minutes of the whole machine, so it has little room under its 12.
+`.ci/run` took 14 minutes at c3d76286, on 32 cores that other programs were using too. Its jobs add up to 12.4 minutes of the whole machine, which is just over the aim of 12.
 One job failed there, a test that asked a replica for its status before that had started. In two earlier runs that were far more crowded, a partition came too late to drop a packet in `TestPromisesHoldUnderCrashesAndBadNetworks`, and `known.py` stalled past its own limit. So those two still rest on speed.
 
 `lab/long` ran only in part, at c6fe6549.

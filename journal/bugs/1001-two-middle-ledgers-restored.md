@@ -12,6 +12,7 @@ and another connector kept the money with no break to say so. The rules `paid_st
 
 It failed once, at e3140f2b. The same command passed in CI at two earlier commits, so it needs a race.
 
-**Cause.** Not traced. The guess is that the origin claimed the first hop, on the last connector's `Replay`, after the first connector had looked at that hop and found it held, and that nothing made that connector look again.
+**Cause.** Not traced. In the end the first hop had executed on D, the second was refunded on C, B had none, and the last had executed on A.
+The guess is that the first connector put its payout back as held, the second handed that back because it knew of no onward hop, and the origin claimed the first hop on the last connector's `Replay` without that refund being undone.
 
 **What was tried.** Nothing. The command was one of CI's jobs. Like the test of any open bug it now runs in `lab/long`, unchanged, and should go back with the fix.
