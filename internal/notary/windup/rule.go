@@ -3,6 +3,7 @@ package windup
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -30,6 +31,8 @@ func rule(f int, names []string, said []*Testimony) (execute bool, err error) {
 			yes++
 		}
 	}
+	slices.Sort(silent) // Members are in order of key, which means nothing to an operator.
+	slices.Sort(lost)
 	switch unknown := len(silent); {
 	case len(lost) > f:
 		return false, fmt.Errorf("more than f members have lost their stores: %s", strings.Join(lost, ", "))
