@@ -34,6 +34,7 @@ const HashDomain = "relay/2"
 // Digest is H: it hashes a tag and the canonical encoding of some fields. Each use
 // has its own tag, so that nothing hashed or signed for one serves another.
 func Digest(tag string, fields ...any) Hash {
+	digests.Add(1)
 	buf := scratch.Get().(*[]byte)
 	defer scratch.Put(buf)
 	*buf = append((*buf)[:0], byte(len(HashDomain)+1+len(tag)))
@@ -41,6 +42,11 @@ func Digest(tag string, fields ...any) Hash {
 	*buf = wire.AppendCanonical(*buf, fields...)
 	return sha256.Sum256(*buf)
 }
+
+var digests atomic.Uint64
+
+// DigestsTaken counts the digests that this program has taken, those within Merkle trees included.
+func DigestsTaken() uint64 { return digests.Load() }
 
 var scratch = sync.Pool{New: func() any { return new([]byte) }}
 

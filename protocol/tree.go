@@ -60,6 +60,7 @@ func parent(a, b Hash) Hash {
 	if a.Compare(b) > 0 {
 		a, b = b, a
 	}
+	digests.Add(1)
 	var buf [65]byte
 	copy(buf[1:], a[:])
 	copy(buf[33:], b[:])

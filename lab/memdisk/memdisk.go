@@ -18,6 +18,9 @@ type Disk struct {
 // New returns an empty disk.
 func New() *Disk { return &Disk{MemFS: vfs.NewCrashableMem()} }
 
+// Powered returns an empty disk whose power is never cut. Its syncs copy nothing.
+func Powered() *Disk { return &Disk{MemFS: vfs.NewMem()} }
+
 // CrashClone returns the disk as a power cut might leave it.
 func (d *Disk) CrashClone(loss vfs.CrashCloneCfg) *Disk {
 	d.twice.Lock()

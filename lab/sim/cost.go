@@ -22,7 +22,9 @@ var modest = costs{input: 5 * time.Microsecond, byte: 100 * time.Nanosecond, sig
 // program, so only one world with costs may run at a time, and nothing beside it.
 func (p *process) work(bytes int, do func()) time.Duration {
 	c, before := p.spec.costs, protocol.SignaturesChecked()
+	payer := p.meter.Charge(p.Role)
 	do()
+	p.meter.Charge(payer)
 	took := c.input + c.byte*time.Duration(bytes) + c.signature*time.Duration(protocol.SignaturesChecked()-before)
 	if p.Name == operator || p.Name == flooder {
 		return 0

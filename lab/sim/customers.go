@@ -139,6 +139,7 @@ func (p *process) hear(news any) {
 }
 
 func (w *world) told(o *order, answer client.Payment) {
+	defer w.meter.Charge(w.meter.Charge(""))
 	if w.disaster != nil {
 		w.disaster.told(o, answer)
 		return

@@ -26,6 +26,7 @@ const (
 type network struct {
 	troubles []*trouble
 	blocked  []*conn // Those with packets that a partition or a pause is holding back.
+	scratch  []byte
 }
 
 // A trouble cuts or delays what some machines send to some others.
@@ -120,7 +121,11 @@ func (p *process) send(e node.Envelope) {
 	if _, room := e.Message.(*protocol.Room); p.named[e.To] == nil || room && p.spec.roomless {
 		return
 	}
-	to, data := p.peer(p.named[e.To]), wire.EncodeMessage(e.Message)
+	payer := p.meter.Charge(p.Role)
+	p.network.scratch = wire.AppendMessage(p.network.scratch[:0], e.Message)
+	p.meter.Charge(payer)
+	to, data := p.peer(p.named[e.To]), slices.Clone(p.network.scratch)
+	p.meter.Sent(p.Role, len(data), commandsIn(e.Message))
 	if to.Name != operator {
 		p.work(len(data), func() {})
 	}

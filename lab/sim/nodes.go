@@ -87,10 +87,13 @@ type disk interface {
 	crash(f fate, luck uint64)
 }
 
-func newDisk(role config.Role) disk {
+func (s *spec) newDisk(role config.Role) disk {
 	switch role {
 	case config.Replica:
 		d := &ledgerDisk{memdisk.New(), memdisk.New()}
+		if s.powered {
+			d.Disk = memdisk.Powered()
+		}
 		if err := ledger.MarkFirstStart(d.Disk, "/data"); err != nil {
 			panic(err)
 		}

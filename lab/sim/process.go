@@ -43,14 +43,15 @@ type process struct {
 	tickEvery time.Duration
 	close     func()
 
-	inbox   node.Inbox[func() time.Duration]
-	freeAt  protocol.Instant // When it will have done the work that it has begun.
-	roundAt protocol.Instant // When the next round is due, or zero.
-	jobs    []*node.Job      // Started, and not yet done.
-	peers   map[string]*peer
-	unsent  []*peer
-	logs    []*logEnd
-	hangUps []func() // What its customers do when it dies.
+	inbox      node.Inbox[func() time.Duration]
+	freeAt     protocol.Instant // When it will have done the work that it has begun.
+	restsUntil protocol.Instant
+	roundAt    protocol.Instant // When the next round is due, or zero.
+	jobs       []*node.Job      // Started, and not yet done.
+	peers      map[string]*peer
+	unsent     []*peer
+	logs       []*logEnd
+	hangUps    []func() // What its customers do when it dies.
 }
 
 // overheard is a process's core, with the audit listening to its messages before any detour hides them.
@@ -58,13 +59,16 @@ type overheard struct{ *process }
 
 func (o overheard) Step(now protocol.Instant, from string, input any) {
 	if message, ok := input.(wire.Value); ok && from != "" {
+		payer := o.meter.Charge("")
 		o.audit.delivered(o.process, o.named[from], message)
+		o.meter.Charge(payer)
 	}
 	o.core.Step(now, from, input)
 }
 
 func (o overheard) Ready(now protocol.Instant) node.Effects {
 	effects := o.core.Ready(now)
+	defer o.meter.Charge(o.meter.Charge(""))
 	for i := range effects.Send {
 		e := &effects.Send[i]
 		e.Message = o.mischief(e.Message)
@@ -170,7 +174,7 @@ func (p *process) receive(from *peer, ahead bool, size int, step func()) {
 }
 
 func (p *process) roundBy(t protocol.Instant) {
-	t = max(t, p.now, p.freeAt)
+	t = max(t, p.now, p.freeAt, p.restsUntil)
 	if p.roundAt != 0 && p.roundAt <= t {
 		return
 	}
@@ -188,6 +192,7 @@ func (p *process) round() {
 	var effects node.Effects
 	p.work(0, func() { effects = p.detours.Ready(p.clock()) })
 	p.inbox.Favour(effects.Favoured)
+	p.restsUntil = p.now.Add(p.spec.pace)
 	for _, job := range effects.Jobs {
 		p.do(job)
 	}

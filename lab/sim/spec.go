@@ -28,7 +28,9 @@ type spec struct {
 	sync    time.Duration // Any job.
 	block   time.Duration // A turn in a committee's log.
 
+	pace    time.Duration // The least time between a node's rounds, as on a busy machine.
 	costs   costs
+	powered bool // No replica is killed.
 	flooded bool // The flooder is a member.
 
 	lossy           bool // A connection that ends may lose the last of what was written.

@@ -17,6 +17,7 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/node"
+	"example.com/relay/lab/cost"
 	"example.com/relay/protocol"
 )
 
@@ -45,6 +46,7 @@ type world struct {
 	audit     *audit
 	disaster  *disaster // Nil unless ledgers are restored in this run.
 
+	meter    *cost.Meter // Nil unless costs are being counted.
 	digest   hash.Hash64 // Of every message, with its time.
 	trace    io.Writer   // Nil unless someone is reading.
 	counts   map[string]int
@@ -68,7 +70,7 @@ func (w *world) open(s *spec) {
 	w.spec = s
 	w.enrol()
 	for _, m := range w.machines {
-		m.disk = newDisk(m.Role)
+		m.disk = s.newDisk(m.Role)
 		m.start()
 	}
 }

@@ -26,6 +26,9 @@ func Heavy(t testing.TB) {
 // Wanted is for a test that does a little as a rule, and more where slow tests run without the race detector.
 func Wanted() bool { return os.Getenv("RELAY_SLOW") != "" && !racing }
 
+// Racing reports whether the race detector is on.
+func Racing() bool { return racing }
+
 var racing bool
 
 // Timed marks a test that is judged on real time.

@@ -1,0 +1,72 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+
+	"example.com/relay/client"
+	"example.com/relay/lab/cost"
+	"example.com/relay/lab/workload"
+	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
+)
+
+// Meter plays payments of four hops, 4,000 a second, on a calm network, and charges them to a meter. All must be paid.
+func Meter(meter *cost.Meter, mode client.Mode, payments int) error {
+	return play(1, nil, func(p *plot) {
+		p.weather = calm
+		p.open(meteredSpec())
+		p.runUntil(p.now.Add(warmUp))
+		p.pour(mode, 200) // These make the links and found the committee.
+		p.meter = meter
+		p.pour(mode, payments)
+		p.meter = nil
+	}).Err
+}
+
+func meteredSpec() *spec {
+	s := &spec{
+		bounds:   protocol.Bounds{Message: 100 * ms, Commit: 250 * ms, Failover: 1500 * ms, Skew: 50 * ms},
+		downtime: time.Second, latency: ms, sync: 4 * ms, block: 60 * ms, pace: 10 * ms, powered: true,
+		notaries: []string{"N0", "N1", "N2", "N3"},
+	}
+	all := trust{s.notaries, 1}
+	for i, id := range []string{"A", "B", "C", "D"} {
+		s.ledgers = append(s.ledgers, ledgerSpec{id: id, replicas: 3, trust: all})
+		if i > 0 {
+			s.connectors = append(s.connectors, connectorSpec{
+				name: fmt.Sprint("c", i), ledgers: []string{s.ledgers[i-1].id, id}, trust: all, rate: [2]uint64{1, 1}, fee: 1, money: 1_000_000_000,
+			})
+		}
+	}
+	return s
+}
+
+// pour orders payments from each end of the chain to the other, and returns when the last has been answered.
+func (p *plot) pour(mode client.Mode, payments int) {
+	first := len(p.orders)
+	for i := first; i < first+payments; i++ {
+		at, ends := p.now.Time().UnixMilli(), []string{"A", "D"}
+		key := fmt.Sprintf("%08x-%04x-7000-8000-%012x", at>>16, at&0xffff, i)
+		o := &order{action: workload.Accept, sure: true, Order: client.Order{
+			Key: key, Memo: key, Sender: fmt.Sprintf("%s:%d", ends[i%2], i%customers), Receiver: fmt.Sprintf("%s:%d", ends[1-i%2], i/2%customers),
+			Amount: int64(10 + i%10), MaxCost: 100, Mode: mode, Deadline: p.now.Add(5 * time.Second).Time(),
+		}}
+		p.place(o, o.Order)
+		p.runUntil(p.now.Add(250 * time.Microsecond))
+	}
+	for _, o := range p.orders[first:] {
+		p.await(recovery, func() bool { return o.waiting == 0 })
+	}
+}
+
+// commandsIn counts what a message asks a ledger to log.
+func commandsIn(m wire.Value) int {
+	if r, ok := m.(*protocol.Request); ok {
+		switch r.Body.(type) {
+		case *protocol.Prepare, *protocol.Void, *protocol.Claim, *protocol.HandBack, *protocol.Bar, *protocol.Offered, *protocol.Write:
+			return 1
+		}
+	}
+	return 0
+}
