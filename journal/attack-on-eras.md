@@ -18,7 +18,7 @@ A tester who wrote none of the code read it for weak points, and tried each in t
 | 1248 | The ledger opened without a connector, and a key paid twice | an old `directory.json` | processes | fixed |
 | 1249 | A payout was lost with no break | a connector's lost keys | simulator | fixed |
 | 1250 | A late hop was lost again for good | three restores | simulator | fixed |
-| 1251 | The last connector keeps a payout, with no break | a cheat | simulator | **open** |
+| 1251 | The last connector keeps a payout, with no break | a cheat | simulator | fixed |
 | 1252 | A refund after the restore was undone | two cheats | simulator | fixed |
 | 1253 | A payment was called refunded, and then paid its receiver | a lost deposit | simulator | fixed |
 | 1254 | A break stayed listed after it was paid | a backup of format 3 | processes | fixed |

@@ -29,6 +29,7 @@ const Suspense = "suspense"
 
 // Reconcile asks a connector to check its hops against a restored ledger. The leader
 // sends it to every connector in the directory, again and again until that has finished.
+// After the connectors it asks every other ledger's wallet, which checks that its customers' payments have arrived.
 type Reconcile struct {
 	Era   EraID
 	Since Instant // Every hop of a payment that the ledger may have lost settled after this, or is held.
@@ -43,7 +44,7 @@ func (m *Reconcile) Code(c *wire.Coder) {
 	c.Fields(&m.Era, &m.Since, &m.Kept, &m.Began, &m.Round, &m.Open)
 }
 
-// Reconciled is a connector's command to record that it has checked every hop, and done what each called for.
+// Reconciled is a connector's or a wallet's command to record that it has checked every hop, and done what each called for.
 type Reconciled struct {
 	Era       EraID
 	Connector string // The ledger fills in the caller's name.
@@ -144,16 +145,18 @@ const (
 	Surplus
 	// Blocked is a Reinstate with a proof, which the ledger cannot carry out yet.
 	Blocked
+	// Undelivered is another ledger's wallet's word that its customer has been charged, and that the last hop here has not executed.
+	Undelivered
 )
 
-var breakNames = []string{"unpaid", "stranded", "untraced", "surplus", "blocked"}
+var breakNames = []string{"unpaid", "stranded", "untraced", "surplus", "blocked", "undelivered"}
 
-func (k *BreakKind) Code(c *wire.Coder)              { wire.Enum(c, k, Blocked) }
+func (k *BreakKind) Code(c *wire.Coder)              { wire.Enum(c, k, Undelivered) }
 func (k BreakKind) String() string                   { return breakNames[k] }
 func (k BreakKind) MarshalText() ([]byte, error)     { return []byte(k.String()), nil }
 func (k *BreakKind) UnmarshalText(text []byte) error { return parseName(k, breakNames, text) }
 
-// A Break is a hop that reconciling has not made good. It is also a connector's command to list one that is not Blocked.
+// A Break is a hop that reconciling has not made good. It is also the command to list one that is not Blocked.
 type Break struct {
 	Kind    BreakKind `json:"kind"`
 	Payment PaymentID `json:"payment"`
@@ -216,8 +219,9 @@ type Breaks struct {
 	Unfinished  []string // Those that may yet reinstate a hop or list a break.
 	Breaks      []Break
 	More        bool
+	Unchecked   []string // The wallets that may yet list an Undelivered break.
 }
 
 func (m *Breaks) Code(c *wire.Coder) {
-	c.Fields(&m.Era, &m.Kept, &m.Began, &m.Open, &m.Awaited, &m.Unfinished, wire.List(&m.Breaks), &m.More)
+	c.Fields(&m.Era, &m.Kept, &m.Began, &m.Open, &m.Awaited, &m.Unfinished, wire.List(&m.Breaks), &m.More, &m.Unchecked)
 }

@@ -82,6 +82,7 @@ Many mend themselves, so wait until every connector has finished before you sett
 		result := map[string]any{
 			"ledger": o.ledger.ID, "restored": b.Began != 0, "open": b.Open, "finished": finished, "breaks": list,
 			"awaited": append([]string{}, b.Awaited...), "unfinished": append([]string{}, b.Unfinished...), "owed": owed, "from_suspense": advanced,
+			"unfinished_wallets": append([]string{}, b.Unchecked...),
 		}
 		return o.answer(result, func() {
 			if b.Began == 0 {
@@ -128,6 +129,9 @@ func (o *operator) sayProgress(b *protocol.Breaks) {
 	default:
 		o.say("It takes new payments, and every connector has finished.")
 	}
+	if b.Open && len(b.Unchecked) > 0 {
+		o.say("These wallets have yet to check that their customers' payments are here: %s.", strings.Join(b.Unchecked, ", "))
+	}
 }
 
 func (o *operator) amountOf(x *protocol.Break) string {
@@ -147,6 +151,8 @@ func (o *operator) explainBreak(x *protocol.Break) string {
 		return "it paid here, and says that its incoming escrow on " + x.Other + " expired in the outage"
 	case x.Kind == protocol.Surplus:
 		return "it was paid here, and its outgoing escrow on " + x.Other + " was refunded"
+	case x.Kind == protocol.Undelivered:
+		return "it says that the sender has been charged, and this last hop has not been paid"
 	case x.Kind == protocol.Untraced:
 		return "its hop on " + x.Other + " has no evidence, and the other half is missing"
 	}
@@ -247,7 +253,7 @@ If its hop is put back later, the suspense account gets its money back.`,
 		return o.answer(map[string]any{"ledger": o.ledger.ID, "closed": closed, "unchecked": unchecked}, func() {
 			o.say("Closed %s.", count(len(closed), "break", "breaks"))
 			if len(unchecked) > 0 {
-				o.say("Passed over %s that connectors have reported. Check each with the other ledger's operator, and then name it.", count(len(unchecked), "break", "breaks"))
+				o.say("Passed over %s that other firms have reported. Check each with the other ledger's operator, and then name it.", count(len(unchecked), "break", "breaks"))
 			}
 		})
 	})
@@ -260,6 +266,8 @@ func (o *operator) whyUnsettled(x *protocol.Break, r protocol.Refusal) string {
 		return fmt.Sprintf("the operator has no suspense account: relay open %s --owner %s", suspense, o.ledger.Operator)
 	case protocol.InsufficientFunds:
 		return fmt.Sprintf("it needs up to %s, which %s lacks", o.amountOf(x), suspense)
+	case protocol.UnknownAccount:
+		return "an account must be opened again"
 	case protocol.Unsupported:
 		return "the suspense account cannot mend it. Agree on it with " + x.By + ", and then use --dismiss"
 	}

@@ -56,6 +56,7 @@ type caller struct {
 	operator  bool
 	connector bool
 	wallet    bool // This ledger's own.
+	origin    bool // Another ledger's wallet.
 	gone      bool
 
 	stream  *stream
@@ -177,6 +178,7 @@ func (l *leader) caller(m *config.Member) *caller {
 	if c == nil {
 		c = &caller{name: m.Name, key: m.Identity(), link: m.Key, operator: m.Name == l.ledger.Operator, connector: m.Role == config.Connector}
 		c.wallet = m.Role == config.Wallet && m.Ledger == l.ledger.ID
+		c.origin = m.Role == config.Wallet && !c.wallet
 		l.callers[m.Identity()], l.heads.told[m.Name] = c, told{}
 	}
 	return c

@@ -31,6 +31,17 @@ func (r *Replica) connectors() (names []string) {
 	return names
 }
 
+// unchecked are the other ledgers' wallets that have yet to check that their customers' payments are here.
+func (r *Replica) unchecked() (names []string) {
+	for i := range r.directory.Members {
+		m := &r.directory.Members[i]
+		if m.Role == config.Wallet && m.Ledger != r.ledger.ID && r.book.Window().AskWallet(m.Name) != nil {
+			names = append(names, m.Name)
+		}
+	}
+	return names
+}
+
 // awaitsWallet reports whether a shut ledger may not yet know of every connector. Those that the replicas had only heard of went with their disks.
 func (r *Replica) awaitsWallet() bool {
 	return !r.informed && r.directory.Signed != nil && r.ledger.Wallet != "" && r.book.Window().Awaits(r.ledger.Wallet)
@@ -65,6 +76,11 @@ func (l *leader) tickReconciling() {
 			l.out.Send(name, m)
 		}
 	}
+	if w.Lapsed && l.ticks%askConnectorsEvery == 0 {
+		for _, name := range l.unchecked() {
+			l.out.Send(name, w.AskWallet(name))
+		}
+	}
 }
 
 // authorize checks who gives a command of reconciling, and names that member in it. The book knows no names.
@@ -74,9 +90,11 @@ func (c *caller) authorize(command wire.Value) protocol.Refusal {
 	case *protocol.Reinstate:
 		allowed, m.By = c.connector || c.wallet, c.name
 	case *protocol.Break:
-		allowed, m.By = c.connector, c.name
+		if allowed, m.By = c.connector, c.name; m.Kind == protocol.Undelivered {
+			allowed = c.origin
+		}
 	case *protocol.Reconciled:
-		allowed, m.Connector = c.connector, c.name
+		allowed, m.Connector = c.connector || c.origin, c.name
 	case *protocol.Waive, *protocol.Settle:
 		allowed = c.operator
 	}
@@ -192,7 +210,7 @@ func (l *leader) breaks(c *caller, m *protocol.GetBreaks, work *int) (wire.Value
 // progress is Breaks with none listed.
 func (r *Replica) progress() *protocol.Breaks {
 	w := r.book.Window()
-	answer := &protocol.Breaks{Era: w.Era, Kept: w.Kept, Began: w.Began, Open: !w.Shut()}
+	answer := &protocol.Breaks{Era: w.Era, Kept: w.Kept, Began: w.Began, Open: !w.Shut(), Unchecked: r.unchecked()}
 	if r.awaitsWallet() {
 		answer.Awaited = append(answer.Awaited, r.ledger.Wallet)
 	}

@@ -12,6 +12,7 @@ import (
 	"example.com/relay/internal/ledgerclient"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet/customer"
+	"example.com/relay/internal/wallet/delivery"
 	"example.com/relay/internal/wallet/market"
 	"example.com/relay/internal/wallet/receive"
 	"example.com/relay/internal/wallet/replay"
@@ -48,6 +49,7 @@ type Wallet struct {
 	sender   *send.Sender
 	receiver *receive.Receiver
 	replays  *replay.Desk
+	arrivals *delivery.Checker
 }
 
 // New returns a wallet that knows only its configuration.
@@ -66,6 +68,7 @@ func New(c *config.Node, now protocol.Instant) (*Wallet, error) {
 	w.market = market.New(c, &w.out, now)
 	w.sender = send.New(c, &w.out, w.home, w.ledgers, w.market, postbox, w.rows)
 	w.replays = replay.New(c.Self().Ledger, w.ledgers, &w.out, w.sender.Rebuild)
+	w.arrivals = delivery.New(c.Self().Ledger, w.ledgers, w.sender)
 	w.receiver = receive.New(c, &w.out, w.home, w.market, postbox, w.rows)
 	w.receiver.Untaken, w.receiver.Ordered = w.untaken, w.sender.Details
 	w.setTime(now)
@@ -78,6 +81,7 @@ func (w *Wallet) setTime(now protocol.Instant) {
 	w.market.SetTime(now)
 	w.sender.SetTime(now)
 	w.receiver.SetTime(now)
+	w.arrivals.SetTime(now)
 }
 
 // Step implements node.Core.
@@ -97,6 +101,10 @@ func (w *Wallet) Step(now protocol.Instant, from string, input any) {
 		w.reload(m.Config)
 	case *protocol.Listing:
 		w.market.ListedAtHome(from, m)
+	case *protocol.Reconcile:
+		if w.rebuilt && w.config.Network.Is(from, config.Replica) {
+			w.arrivals.Asked(w.config.Network.Member(from).Ledger, m)
+		}
 	case *protocol.Replay:
 		if w.config.Network.Is(from, config.Connector) {
 			w.replays.Take(now, from, m)

@@ -83,12 +83,21 @@ func (d *disaster) underWay() string {
 			return o.Key + " has no final answer"
 		}
 	}
+	var unchecked []string
+	mayCharge := map[string]bool{}
 	for _, l := range d.spec.ledgers {
 		r := d.do(l.id, &protocol.GetBreaks{}).Body.(*protocol.Breaks)
+		absent := len(r.Unfinished) > 0
 		unfinished := slices.DeleteFunc(r.Unfinished, func(name string) bool { return d.named[name] == d.gone })
 		if !r.Open || len(unfinished) > 0 {
 			return fmt.Sprintf("%s waits for %v and %v", l.id, r.Awaited, unfinished)
 		}
+		// A wallet goes on checking for as long as its own ledger may charge a customer.
+		mayCharge[l.id+"/wallet"] = absent || slices.ContainsFunc(r.Breaks, func(x protocol.Break) bool { return !x.Closed && x.By == l.id+"/wallet" })
+		unchecked = append(unchecked, r.Unchecked...)
+	}
+	if i := slices.IndexFunc(unchecked, func(wallet string) bool { return !mayCharge[wallet] }); i >= 0 {
+		return unchecked[i] + " has not checked its deliveries"
 	}
 	return ""
 }
@@ -174,6 +183,14 @@ func (d *disaster) checkBreaks(b *books) {
 			d.breach("the breaks equal the accounts", "%s paid %s for nothing, and has the breaks %+v", c.Name, describe(&out.Escrow), found)
 		case found[0].Kind == protocol.Stranded && found[0].Amount != out.Amount, found[0].Kind != protocol.Stranded && found[0].Amount != price(c, out):
 			d.breach("the breaks equal the accounts", "%s paid %s, and has the break %+v", c.Name, describe(&out.Escrow), found[0])
+		}
+	}
+	for _, l := range d.spec.ledgers {
+		for _, x := range b.breaks[l.id] {
+			charged := slices.ContainsFunc(b.executed[x.Payment], func(e *entry) bool { return d.named[e.Payer] == nil })
+			if x.Kind == protocol.Undelivered && charged && !slices.Contains(b.executed[x.Payment], b.byID[x.Escrow]) {
+				explained[x.ID()] = true
+			}
 		}
 	}
 	for loss := range d.audit.reported {

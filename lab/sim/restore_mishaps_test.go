@@ -150,7 +150,6 @@ func TestAHopThatWasPutBackLateOutlivesASecondRestore(t *testing.T) {
 
 // c1 has been paid on B. It tells C that it has finished, and does not pay the receiver again.
 func TestAPayoutThatItsConnectorWithholdsIsABreak(t *testing.T) {
-	bugs.Open(t, 1251, bugs.Always)
 	attack(t, func(d *disaster) {
 		d.listener = func(from *machine, e node.Envelope) {
 			if r, ok := e.Message.(*protocol.Request); ok && from.Name == "c1" {

@@ -94,6 +94,33 @@ func (b *Book) listBreak(c *Command, m *protocol.Break) protocol.Refusal {
 	return protocol.OK
 }
 
+// isCustomer reports whether the wallet can take payments for an account.
+func (b *Book) isCustomer(account string) bool {
+	h := b.Holders(account)
+	return h != nil && (b.forCustomers(h.Owner) || h.Watcher != protocol.PublicKey{} && b.forCustomers(h.Watcher))
+}
+
+// listUndelivered takes a sender's wallet's word that a customer here has not had a payment. The account may be lost too.
+func (b *Book) listUndelivered(m *protocol.Break) protocol.Refusal {
+	e := b.Escrow(m.Escrow, false)
+	switch {
+	case !b.window.Restored():
+		return protocol.Expired
+	case m.Closed, m.Payee == "", b.Holders(m.Payee) != nil && !b.isCustomer(m.Payee):
+		return protocol.NotAuthorized
+	case e != nil && e.State == protocol.Executed && e.Payee == m.Payee && e.Amount >= m.Amount && e.Terms.ID() == m.Payment:
+		return protocol.AlreadyExecuted
+	case b.breaks.Get(m.ID()) != nil:
+		return protocol.OK
+	case !b.breaks.HasRoomFor(m.By):
+		return protocol.OverLimit
+	}
+	item := reconcile.Item{Break: *m}
+	item.Cause, item.Advanced = protocol.OK, 0
+	b.breaks.Put(item)
+	return protocol.OK
+}
+
 func (b *Book) settleBreak(c *Command, m *protocol.Settle) protocol.Refusal {
 	listed, suspense := b.breaks.Get(m.Break), b.Holders(protocol.Suspense)
 	switch {
@@ -129,6 +156,8 @@ func (b *Book) settleBreak(c *Command, m *protocol.Settle) protocol.Refusal {
 		return protocol.Unsupported // The amount of one is in another ledger's asset, and the other is owed to the operator.
 	case item.Cause == protocol.UnknownAccount, item.Cause == protocol.AttemptOutOfOrder:
 		return item.Cause // It goes through by itself once the account is open, or the other attempt has ended.
+	case b.Holders(to) == nil:
+		return protocol.UnknownAccount
 	case suspense == nil || suspense.Owner != c.Caller:
 		return protocol.NotAuthorized
 	case b.Balance(protocol.Suspense).Available < amount:
@@ -192,6 +221,10 @@ func (b *Book) retry(item *reconcile.Item) {
 	case blocks(refusal):
 		next := *item
 		next.Cause = refusal
+		b.breaks.Put(next)
+	case b.isCustomer(item.Payee): // Its payer must not end the break by spoiling the slot. A connector would list its own.
+		next := *item
+		next.Kind, next.Cause, next.Waiting = protocol.Undelivered, protocol.OK, nil
 		b.breaks.Put(next)
 	default:
 		b.breaks.Remove(item.ID())

@@ -56,6 +56,9 @@ func (b *Book) reconcile(c *Command) protocol.Refusal {
 	case *protocol.Reinstate:
 		return b.reinstate(c, m)
 	case *protocol.Break:
+		if m.Kind == protocol.Undelivered {
+			return b.listUndelivered(m)
+		}
 		return b.listBreak(c, m)
 	case *protocol.Reconciled:
 		return b.window.Report(m)

@@ -43,16 +43,20 @@ func (w *Window) Code(c *wire.Coder) {
 	c.Fields(&w.Era, &w.Since, &w.Kept, &w.Began, &w.Floor, &w.Frozen, &w.Opened, &w.Lapsed, &w.Finished, &w.Recalls, &w.Alarms, wire.List(&w.Connectors), &w.First)
 }
 
-// Progress is one connector's.
+// Progress is one connector's, or another ledger's wallet's.
 type Progress struct {
 	Name     string
 	Excused  bool   // It has reported or is waived, so it does not keep the ledger shut.
 	Due      uint64 // The cursor of the latest reinstated escrow that pays it.
 	Finished bool
 	Round    uint64 // In which it finished.
+	// Since is how far back a wallet must check, if not to First. It covers every loss that the wallet has yet to finish with.
+	Since protocol.Instant
 }
 
-func (p *Progress) Code(c *wire.Coder) { c.Fields(&p.Name, &p.Excused, &p.Due, &p.Finished, &p.Round) }
+func (p *Progress) Code(c *wire.Coder) {
+	c.Fields(&p.Name, &p.Excused, &p.Due, &p.Finished, &p.Round, &p.Since)
+}
 
 // Begin shuts the ledger for a new era. The book's time and its oldest held universal escrow are as the backup left them.
 func (w *Window) Begin(e *protocol.Era, now, oldestHeld protocol.Instant) {
@@ -64,6 +68,12 @@ func (w *Window) Begin(e *protocol.Era, now, oldestHeld protocol.Instant) {
 		next.Since, next.Kept, next.Floor = min(next.Since, w.Since), min(next.Kept, w.Kept), min(next.Floor, w.Floor)
 	}
 	next.First = min(next.Since, cmp.Or(w.First, next.Since))
+	for _, p := range w.Connectors {
+		if p.Finished {
+			p.Since = next.Since
+		}
+		next.Connectors = append(next.Connectors, Progress{Name: p.Name, Since: min(p.Since, next.Since)})
+	}
 	*w = next
 }
 
@@ -132,6 +142,15 @@ func (w *Window) Ask(connector string) *protocol.Reconcile {
 		return nil
 	}
 	return &protocol.Reconcile{Era: w.Era, Since: w.Since, Kept: w.Kept, Began: w.Began, Round: round, Open: !w.Shut()}
+}
+
+// AskWallet is Ask for another ledger's wallet. Its turn comes when the connectors have had theirs, and nothing waits for it.
+func (w *Window) AskWallet(wallet string) *protocol.Reconcile {
+	p := w.progress(wallet)
+	if !w.Restored() || p.Finished {
+		return nil
+	}
+	return &protocol.Reconcile{Era: w.Era, Since: cmp.Or(p.Since, w.First), Kept: w.Kept, Began: w.Began, Open: !w.Shut()}
 }
 
 // Report takes a connector's word of how far it has come.
