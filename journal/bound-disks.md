@@ -22,7 +22,30 @@ The last takes a false word or a clone, and with either of those a pair that was
 
 We thought of deleting the question after a pause altogether. But a hung hypervisor is the likeliest reason for a false word, and the old pair could then confirm a transfer in the millisecond before the third fenced it. So it stays, with a bound of 1.5 s.
 
+## Old machines
+
 An old machine that is switched on again was a third way, which took neither: see bugs [1300](bugs/1300-old-machines-come-back.md) and [1303](bugs/1303-nobody-knows-of-the-move.md).
+The rule is now that **no survey rests on a moved replica's answer, unless a majority that have stayed are running, or the operator gives the word.**
+
+| Option | Stops old A and B beside an empty or older C | Price |
+|---|---|---|
+| Ask the operator after a power cut that cost a disk | not if C is older | An ordinary fault needs an operator. |
+| Ask at every move, or at each that leaves a majority behind | no: it only makes the word false | A flag on routine work, which operators would script. |
+| A command that marks the old disk as given away | only after planned moves | A command and a state. Deleting the folder does the same. |
+| **The rule above** | yes | A move during a general stop needs the word. |
+
+Only the last was built. A move with no word has been answered by running peers, which synced it first. So when A and then B have moved, B's old disk knows that A's was left.
+Every survey at the old site needs A's answer. No majority is running there, since only B can be: a running C has passed a survey, or knows of both moves.
+The price cannot be avoided. A power cut with a move of A reads just as B's old disk, an older C and a further copy of A would.
+
+The first fix believed a peer about places only if its log was not behind. A follower that lagged was then not believed, and on an idle ledger an old disk could be.
+A count of moves orders the reports exactly. It also replaced the superblock's `Place` and `Moved`, and the mark for a replica that had been seen in several places.
+
+**What no replica can see.** Suppose that B's old disk has itself been replaced, by an older or an empty one, and C's too. Then no disk at the site is from after the first move, and each reads just what it would after a power cut on that day.
+That is a majority of disks put back without a word, whether or not anything has moved. The ledger waits for its members' heads as it starts, stops before it answers, and says who showed that it has gone back.
+The way out is the guide's: the right disks, or a restore. `TestASiteThatIsPutBackToBeforeAnyMoveStopsAtAMembersHead` shows the stop, and `TestALedgerOnOldDisksServesNobodyAndStopsUntilItIsRestored` the way out.
+
+The Spin model has the earlier rule, which the new one only narrows. It does not model old machines that start again.
 
 ## Demoted replicas count as moved
 

@@ -32,8 +32,9 @@ func (d *disk) recall(lone bool) (superblock.Block, error) {
 	b, err := d.readBlock()
 	empty := d.log.End().Index == 0
 	switch lost := errors.Is(err, fs.ErrNotExist) || errors.Is(err, superblock.ErrDamaged); {
-	case lost && (empty || lone):
-		b.Past.Moved = !empty // A lone replica has lost nothing but its place.
+	case lost && empty:
+	case lost && lone:
+		b.Stays = []uint64{replication.LostStay} // It has lost nothing else.
 	case lost:
 		return b, fmt.Errorf("%w: %w", store.ErrCorrupt, err)
 	case err != nil:
@@ -41,24 +42,20 @@ func (d *disk) recall(lone bool) (superblock.Block, error) {
 	}
 	if empty {
 		// An empty log is of no history, whatever founders an earlier start took.
-		b.Past, b.Roster = superblock.Past{Unfilled: true, Moved: b.Past.Moved || b.Place == 0}, roster.Record{}
+		b.Past, b.Roster = superblock.Past{Unfilled: true}, roster.Record{}
 	}
 	if lone {
-		b.Past.Unfilled, b.Past.Moved = false, b.Past.Moved && !empty
+		b.Past.Unfilled = false
+	}
+	if lone && empty {
+		b.Stays = nil
 	}
 	return b, nil
 }
 
-// bind notes the settings and the place of this start.
-func (d *disk) bind(b *superblock.Block, genesis protocol.Hash, place string) error {
+func digestPlace(place string) uint32 {
 	digest := protocol.Digest("replica's place", &place)
-	here := binary.BigEndian.Uint64(digest[:]) | 1
-	if b.Place != 0 && b.Place != here {
-		slog.Warn("this disk was last used on another machine, or in another folder", "folder", d.root)
-		b.Past.Moved = true
-	}
-	b.Genesis, b.Place = genesis, here
-	return d.saveBlock(b)
+	return max(binary.BigEndian.Uint32(digest[:]), 1)
 }
 
 // beginHistory ends the log with an entry that no leader made. Empty replicas may then fill from this disk,

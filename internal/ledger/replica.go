@@ -75,7 +75,7 @@ func Open(c *config.Node, fs vfs.FS, o Options) (*Replica, error) {
 	genesis := digestGenesis(r.ledger, r.genesis)
 	var remains []replication.Remains
 	var first bool
-	block, err := r.load(genesis, o)
+	block, err := r.load(genesis)
 	if err == nil && block.Past.Unfilled {
 		remains, err = r.readSetAside()
 	}
@@ -94,7 +94,7 @@ func Open(c *config.Node, fs vfs.FS, o Options) (*Replica, error) {
 	bounds := r.ledger.Bounds()
 	r.group = replication.New(replication.Options{
 		Self: c.Name, Replicas: slices.Sorted(slices.Values(r.ledger.Replicas)), Genesis: genesis,
-		Keys: r.digestKeys(c.Network), Block: block, SaveBlock: r.saveBlock, Remains: remains,
+		Keys: r.digestKeys(c.Network), Place: digestPlace(o.Place), Block: block, SaveBlock: r.saveBlock, Remains: remains,
 		Log: r.log, Store: r.store, Machine: machine{r}, Out: &r.out, Random: rand.New(rand.NewChaCha8(o.Seed)),
 		FirstStart: first, Vouched: o.Vouched, OldMachinesOff: o.OldMachinesOff,
 		CheckpointBytes: cmp.Or(o.CheckpointBytes, defaultCheckpointBytes), ChunkBytes: r.chunk,
@@ -112,8 +112,8 @@ func (r *Replica) digestKeys(d *config.Directory) protocol.Hash {
 	return protocol.Digest("replicas' keys", keys...)
 }
 
-// load opens the disk, or an empty one in its place if it is corrupt, and binds it.
-func (r *Replica) load(genesis protocol.Hash, o Options) (b superblock.Block, err error) {
+// load opens the disk, or an empty one in its place if it is corrupt.
+func (r *Replica) load(genesis protocol.Hash) (b superblock.Block, err error) {
 	if err := r.acquire(); err != nil {
 		return b, err
 	}
@@ -144,13 +144,14 @@ func (r *Replica) load(genesis protocol.Hash, o Options) (b superblock.Block, er
 	if err != nil {
 		return b, err
 	}
-	return b, r.bind(&b, genesis, o.Place)
+	b.Genesis = genesis
+	return b, r.saveBlock(&b)
 }
 
-// startAfresh sets a corrupt disk aside. The empty one has only its place.
+// startAfresh sets a corrupt disk aside. The empty one keeps only where the replicas ran.
 func (r *Replica) startAfresh(genesis protocol.Hash, cause error) (b superblock.Block, err error) {
-	old, _ := r.readBlock() // If that is the damage, the new disk counts as moved.
-	b.Place, b.Past = old.Place, superblock.Past{Unfilled: true, Moved: old.Past.Moved || old.Place == 0}
+	old, _ := r.readBlock() // If that is the damage, the peers will say.
+	b.Stays, b.Past = old.Stays, superblock.Past{Unfilled: true}
 	if err := r.setAside(cause); err != nil {
 		return b, err
 	}

@@ -1,11 +1,11 @@
 package ledger
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"example.com/relay/internal/ledger/replication"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/memdisk"
 	"example.com/relay/protocol"
 )
@@ -92,9 +92,9 @@ func (c *cluster) comeBack(left []*memdisk.Disk, third *host) {
 	}
 }
 
-// Nobody that the old machines can reach knows of the moves.
+// Only the disk that was left last knows of a move.
 func TestOldMachinesWaitThoughTheThirdHasLostItsDisk(t *testing.T) {
-	bugs.Open(t, 1303, bugs.Always)
+	t.Parallel()
 	c := newCluster(t, 3, 0).up()
 	left, third := c.moveInTurn(c.replicas[:2]), c.replicas[2]
 	c.kill(third)
@@ -103,6 +103,129 @@ func TestOldMachinesWaitThoughTheThirdHasLostItsDisk(t *testing.T) {
 	c.restart(third, memdisk.New())
 	if c.pass(10 * time.Second); c.leader() != nil && c.leader().replica.Status().HaltedBy == "" {
 		t.Error("the old machines serve")
+	}
+}
+
+// A majority were moved in turn, and the replicas that stayed have forgotten it. The last of the old machines may only have been frozen.
+func TestOldMachinesWaitWhateverTheOthersHaveForgotten(t *testing.T) {
+	t.Parallel()
+	for _, replicas := range []int{3, 5} {
+		for _, others := range []string{"empty", "older"} {
+			for _, lastRanOn := range []bool{false, true} {
+				t.Run(fmt.Sprint(replicas, " ", others, " ", lastRanOn), func(t *testing.T) {
+					c := newCluster(t, replicas, 0).up()
+					c.pass(time.Second)
+					moved, stayed := c.replicas[:replicas/2+1], c.replicas[replicas/2+1:]
+					disks, last := map[*host]*memdisk.Disk{}, moved[len(moved)-1]
+					for _, h := range stayed {
+						if disks[h] = h.backUp(); others == "empty" {
+							disks[h] = memdisk.New()
+						}
+					}
+					for i, left := range c.moveInTurn(moved[:len(moved)-1]) {
+						disks[moved[i]] = left
+					}
+					process := c.freeze(last)
+					disks[last], last.disk, last.place = last.backUp(), last.backUp(), "the new site"
+					c.up().pay(1)
+
+					c.kill(c.hosts["wallet"])
+					for _, h := range c.replicas {
+						c.kill(h)
+					}
+					c.pass(100 * ms)
+					clear(c.leaders)
+					c.thaw(last, process)
+					for _, h := range c.replicas {
+						if h.place = ""; h != last || !lastRanOn {
+							c.restart(h, disks[h])
+						}
+					}
+					if c.until(10*time.Second, func() bool { return c.leader() != nil && c.leader().replica != process.replica }) {
+						t.Fatal("the old machines have elected a leader")
+					}
+					c.wantWaiting(replication.ErrMoved, c.without(last)...)
+
+					c.kill(moved[0]) // The new site has burnt down.
+					c.startWith(moved[0], Options{OldMachinesOff: true})
+					c.wantAgreement(len(moved) - 1)
+				})
+			}
+		}
+	}
+}
+
+// What a peer knows of a move counts, though its log is behind the disk that was left.
+func TestAnOldMachineIsExposedByAPeerThatLagged(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 0).up()
+	c.pass(time.Second)
+	a := c.leader()
+	b, third := c.without(a)[0], c.without(a)[1]
+	c.link(a, b).held = true
+	c.pay(3)
+	endA := a.replica.log.End()
+	c.kill(a)
+	c.link(a, b).held, c.link(a, b).queue = false, nil
+	leftA := a.backUp()
+	a.place = "the new site"
+	c.start(a)
+	c.pass(20 * ms)
+	leftB := b.backUp()
+	if !b.replica.log.End().Behind(endA) {
+		t.Fatal("it has caught up, so this tests nothing")
+	}
+	for _, h := range append(c.without(), c.hosts["wallet"]) {
+		c.kill(h)
+	}
+	a.place = ""
+	c.restart(a, leftA)
+	c.restart(b, leftB)
+	c.restart(third, memdisk.New())
+	c.wantWaiting(replication.ErrMoved, c.replicas...)
+}
+
+// The others cannot tell a power cut from having been left behind themselves.
+func TestAMoveWhileTheOthersAreDownNeedsTheOperatorsWord(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 0).up()
+	c.pay(1)
+	for _, h := range c.replicas {
+		c.kill(h)
+	}
+	h := c.replicas[0]
+	h.place = "elsewhere"
+	for _, h := range c.replicas {
+		c.start(h)
+	}
+	c.wantWaiting(replication.ErrMoved, c.replicas...)
+	c.kill(h)
+	c.startWith(h, Options{OldMachinesOff: true})
+	c.wantAgreement(1)
+}
+
+// No disk at the old site is from after the first move, so it is a ledger that has gone back, and only a member can tell.
+func TestASiteThatIsPutBackToBeforeAnyMoveStopsAtAMembersHead(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 0).up()
+	c.pay(1)
+	old := c.backUp()
+	c.moveInTurn(c.replicas[:2])
+	c.pass(2 * time.Second)
+	for _, h := range c.replicas {
+		c.kill(h)
+	}
+	clear(c.leaders)
+	for i, h := range c.replicas {
+		h.place = ""
+		c.restart(h, old[i])
+	}
+	unanswered := c.unanswered("wallet", "1")
+	c.pass(10 * time.Second)
+	for _, h := range c.replicas {
+		if h.replica.Status().HaltedBy != "wallet" || !unanswered() {
+			t.Fatalf("%s has not stopped before it answered", h.name)
+		}
 	}
 }
 

@@ -14,4 +14,4 @@ They copied from the third and served, while the new site went on as well. In th
 **Cause.** A disk counted as moved only if it was started in another place than its own superblock named. The disk in an old machine is exactly where it always was.
 
 **The fix.** A starting replica also counts as moved if a voter, whose log is not behind its own, last knew it elsewhere. Each answer to a survey has all the places that its sender knows of, so two such replicas see that of each other.
-Followers do not hear each other, so the leader's heartbeats carry their places, and a survey from a new place counts until the replica is heard in Raft. What is left is [bug 1303](1303-nobody-knows-of-the-move.md).
+Followers do not hear each other, so the leader's heartbeats carry their places, and a survey from a new place counts until the replica is heard in Raft. [Bug 1303](1303-nobody-knows-of-the-move.md) was left, and its fix replaced the comparison of logs by a count of moves.

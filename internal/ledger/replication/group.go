@@ -37,6 +37,7 @@ type Options struct {
 	Replicas []string // In the same order on every replica.
 	Genesis  protocol.Hash
 	Keys     protocol.Hash // A digest of the replicas' keys.
+	Place    uint32        // A digest of the machine and the folder. It is not zero.
 
 	Block     superblock.Block
 	SaveBlock func(*superblock.Block) error // It runs in a job.
@@ -148,6 +149,7 @@ func New(o Options) *Group {
 		g.lineage = Lineage{Confirmed: g.block.Confirmed, Previous: g.incarnation()}
 		g.supersede(g.incarnation())
 	}
+	g.arrive(0)
 	g.startSurvey()
 	return g
 }

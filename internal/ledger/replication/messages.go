@@ -40,14 +40,13 @@ type Raft struct {
 	// The latest that the sender knows of, by ID less one. A message with nothing else tells a process that it is superseded.
 	Incarnations []uint64
 	Roster       raftlog.Position // Of the last record that the sender knows to be committed.
-	Place        uint64           // The sender's, except in an append and its answer.
-	Places       []uint64         // In a heartbeat: where the leader last heard each follower, since they do not hear each other.
+	Stays        []uint64         // The latest that the sender knows of, except in an append and its answer.
 	Demoted      bool             // In a heartbeat: the receiver does not count. It may lack the record that says so.
 }
 
 func (m *Raft) Code(c *wire.Coder) {
 	wire.Enum(c, &m.Type, uint8(pb.MsgPreVoteResp))
-	c.Fields(&m.Term, &m.At, wire.List(&m.Entries), &m.Commit, &m.Reject, &m.Hint, &m.Reads, &m.Clock, &m.Incarnations, &m.Roster, &m.Place, &m.Places, &m.Demoted)
+	c.Fields(&m.Term, &m.At, wire.List(&m.Entries), &m.Commit, &m.Reject, &m.Hint, &m.Reads, &m.Clock, &m.Incarnations, &m.Roster, &m.Stays, &m.Demoted)
 }
 
 func (m *Raft) kind() pb.MessageType { return pb.MessageType(m.Type) }
@@ -106,11 +105,11 @@ type Survey struct {
 	Incarnation uint64 // The sender's.
 	Vouched     bool   // If so, the incarnation is taken only in place of one that Lineage accounts for.
 	Lineage
-	Place uint64 // The sender's, with an incarnation.
+	Stay uint64 // The sender's, with an incarnation.
 }
 
 func (m *Survey) Code(c *wire.Coder) {
-	c.Fields(&m.Nonce, &m.Incarnation, &m.Vouched, &m.Confirmed, &m.Previous, &m.Place)
+	c.Fields(&m.Nonce, &m.Incarnation, &m.Vouched, &m.Confirmed, &m.Previous, &m.Stay)
 }
 
 // A Standing answers a Survey. What it reports is synced.
@@ -133,12 +132,12 @@ type Standing struct {
 	Vouched      bool     // The sender waits to rejoin on an operator's word.
 	Sure         bool     // The sender is in raft, and has no pause to account for.
 	Heard        uint64   // The incarnation under the asker's name that it has lately heard in raft, or zero.
-	Places       []uint64 // By ID less one: its own place, and where each peer last took part in raft, or zero.
+	Stays        []uint64 // The latest that it knows of, by ID less one. Its own is where it runs.
 }
 
 func (m *Standing) Code(c *wire.Coder) {
 	c.Fields(&m.Nonce, &m.Life, &m.Genesis, &m.Term, &m.End, &m.Leading, &m.Keys, &m.Past, &m.FirstStart, &m.SetAside, &m.Remains, &m.View,
-		&m.Incarnations, &m.Vouched, &m.Sure, &m.Heard, &m.Places)
+		&m.Incarnations, &m.Vouched, &m.Sure, &m.Heard, &m.Stays)
 }
 
 // Fetch asks for a Piece of a stream, and opens the stream if the offset is zero. That has the Stretches of log

@@ -114,8 +114,8 @@ func (g *Group) misgiving(c *census) error {
 		if why := g.loss(c); why != nil {
 			return why
 		}
-		if g.mayHaveRivals(c) && !g.OldMachinesOff {
-			return ErrMoved
+		if why := g.rivals(c); why != nil && !g.OldMachinesOff {
+			return why
 		}
 	}
 	return g.awaitSalvage(c.best)

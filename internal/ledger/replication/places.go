@@ -1,51 +1,101 @@
 package replication
 
-// A replica that starts in another place than it last ran in may have left a process behind. That holds for a copy
-// of its disk, and just as well for the disk that stayed in an old machine, of which only its peers can tell.
+import (
+	"fmt"
+	"log/slog"
+)
 
-// several stands for a replica's place from its start in another, until it is heard in raft. A real place is odd.
-const several = 2
+// A replica that starts in another place than it last ran in may have left a process or a disk behind. That holds
+// for a copy of its disk, and just as well for the disk that stayed in an old machine, of which only its peers can tell.
+//
+// So every replica keeps the latest stay of each: a count in the upper half of a number, and the place in the lower.
+// The count is odd from a start in a new place, and even once that move has been allowed. The higher stay is the later.
 
-// hearStart notes that a peer is starting somewhere else. It may go on without our ever hearing from it again.
-func (g *Group) hearStart(from *peer, m *Survey) {
-	if was := of(g.block.Places, from.id); m.Place != 0 && was != 0 && was != m.Place && was != several {
-		g.block.Places, g.blockDirty = with(g.block.Places, from.id, several), true
+const oneMove = 1 << 32
+
+// LostStay is that of a replica which cannot tell where it last ran.
+const LostStay = oneMove
+
+func placeOf(stay uint64) uint32 { return uint32(stay) }
+
+func pending(stay uint64) bool { return stay&oneMove != 0 }
+
+// allowed returns a stay as it is once its move has been allowed. A count of zero is a new disk's guess, which any other overrides.
+func allowed(stay uint64) uint64 {
+	count := stay / oneMove
+	return max(count+count%2, 2)*oneMove | uint64(placeOf(stay))
+}
+
+// movedTo returns the stay that a start in some place leads to.
+func movedTo(stay uint64, place uint32) uint64 {
+	switch {
+	case stay == 0:
+		return uint64(place)
+	case placeOf(stay) == place:
+		return stay
+	}
+	return (allowed(stay)/oneMove+1)*oneMove | uint64(place)
+}
+
+func (g *Group) stay() uint64 { return of(g.block.Stays, g.id) }
+
+func (g *Group) raiseStay(id, stay uint64) {
+	if stay > of(g.block.Stays, id) {
+		g.block.Stays, g.blockDirty = with(g.block.Stays, id, stay), true
 	}
 }
 
-// hearPlaces notes where the sender runs, and what a leader knows of the other followers.
-func (g *Group) hearPlaces(from *peer, m *Raft) {
+// hearStays learns what another replica of this history knows of the peers.
+func (g *Group) hearStays(stays []uint64) {
 	for _, p := range g.peers {
-		place := m.Place
-		if p != from {
-			place = of(m.Places, p.id)
-		}
-		current := p == from || m.Term >= g.Term() && !g.superseded(p, of(m.Incarnations, p.id))
-		if place != 0 && place != of(g.block.Places, p.id) && current {
-			g.block.Places, g.blockDirty = with(g.block.Places, p.id, place), true
-		}
+		g.raiseStay(p.id, of(stays, p.id))
 	}
 }
 
-// moved reports whether an earlier process of a replica may still run in another place.
-func (c *census) moved(id uint64, m *Standing) bool {
-	witnesses := func(here bool, believed func(*Standing) bool) int {
-		return c.count(func(peer uint64, w *Standing) bool {
-			ranAt := of(w.Places, id)
-			return peer != id && c.view.Counts(peer) && ranAt != 0 && (ranAt == of(m.Places, id)) == here && believed(w)
-		})
+// arrive puts this replica's stay here, and no earlier than one that is known. It reports whether the peers must be told of a move.
+func (g *Group) arrive(known uint64) (moved bool) {
+	known = max(known, g.stay())
+	g.raiseStay(g.id, movedTo(known, g.Place))
+	if moved = known != 0 && placeOf(known) != g.Place; moved {
+		slog.Warn("this replica last ran on another machine, or in another folder")
 	}
-	if m.Past.Moved {
-		anybody := func(*Standing) bool { return true }
-		return witnesses(true, anybody) == 0 || witnesses(false, anybody) > 0 // Otherwise its earlier process held the same lock.
-	}
-	// A peer whose log is behind this disk's may only have missed a move to here.
-	return !m.Sure && witnesses(false, func(w *Standing) bool { return !w.End.Behind(m.End) }) > 0
+	return moved
 }
 
-// mayHaveRivals reports whether this replica has moved, and too few of the peers that vote have stayed to keep the old
-// machines out. Those may only be cut off, and would then go on, or answer the survey of a peer that has lost its disk.
-func (g *Group) mayHaveRivals(c *census) bool {
-	stayed := c.count(func(id uint64, m *Standing) bool { return !m.Past.Moved && !c.moved(id, m) && c.view.Counts(id) })
-	return c.moved(g.id, c.disks[g.id-1]) && g.majority(len(g.Replicas)-stayed)
+// stay is that of a replica which has answered, by all that the census shows.
+func (c *census) stay(id uint64) (latest uint64) {
+	for _, m := range c.disks {
+		if m != nil {
+			latest = max(latest, of(m.Stays, id))
+		}
+	}
+	return movedTo(latest, placeOf(of(c.disks[id-1].Stays, id)))
+}
+
+// rivals says why there may be machines that the survey has not reached, or is nil. No survey rests on a moved replica's
+// answer, unless a majority that have stayed are running. So each disk that is left behind knows of all the moves before its own,
+// and of a majority of such disks the last exposes the others.
+func (g *Group) rivals(c *census) error {
+	if g.majority(c.count(func(id uint64, m *Standing) bool { return m.Sure && c.view.Counts(id) && !pending(c.stay(id)) })) {
+		return nil
+	}
+	if pending(c.stay(g.id)) {
+		return ErrMoved
+	}
+	for _, p := range g.answered() {
+		if pending(c.stay(p.id)) && !c.view.Skips(p.id) {
+			return fmt.Errorf("comparing with %s: %w", p.name, ErrMoved)
+		}
+	}
+	return nil
+}
+
+// allowMoves ends a survey. The operator's word is for every replica that has answered.
+func (g *Group) allowMoves(c *census) {
+	g.raiseStay(g.id, allowed(g.stay()))
+	if g.OldMachinesOff {
+		for _, p := range g.answered() {
+			g.raiseStay(p.id, allowed(c.stay(p.id)))
+		}
+	}
 }

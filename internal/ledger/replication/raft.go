@@ -135,11 +135,11 @@ func (g *Group) sendRaft(to *peer, m *Raft) {
 	kind := m.kind()
 	m.Incarnations, m.Roster = g.block.Incarnations, g.view.Settled.At
 	if kind != pb.MsgApp && kind != pb.MsgAppResp {
-		m.Place = g.block.Place
+		m.Stays = g.block.Stays
 	}
 	switch end := g.Log.End(); {
 	case kind == pb.MsgHeartbeat:
-		m.Clock, m.Demoted, m.Places = g.read(g.agreed, g.now), !g.view.Counts(to.id), g.block.Places
+		m.Clock, m.Demoted = g.read(g.agreed, g.now), !g.view.Counts(to.id)
 	case kind == pb.MsgAppResp && !m.Reject && end.Term == m.Term:
 		// Only this leader made that entry, so the whole log is its own. It need not send again what was copied.
 		m.At.Index = max(m.At.Index, end.Index)
@@ -212,7 +212,7 @@ func (g *Group) stepRaft(from *peer, m *Raft) {
 	}
 	from.spokeTick, from.spokeAs = g.ticks, of(m.Incarnations, from.id)
 	g.raisePeers(m.Incarnations)
-	g.hearPlaces(from, m)
+	g.hearStays(m.Stays)
 	g.hearRoster(m.Roster)
 	g.hearClock(from, m)
 	if raft.IsResponseMsg(m.kind()) && !g.counts(from.id) {

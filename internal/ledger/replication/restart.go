@@ -48,7 +48,7 @@ func (g *Group) askAll(lives []uint64) {
 
 // ask waits for the incarnation to be synced, so that the next start from this disk takes a higher one.
 func (g *Group) ask(p *peer) {
-	m := &Survey{Nonce: g.survey.nonce, Incarnation: g.incarnation(), Vouched: g.Vouched, Lineage: g.lineage, Place: g.block.Place}
+	m := &Survey{Nonce: g.survey.nonce, Incarnation: g.incarnation(), Vouched: g.Vouched, Lineage: g.lineage, Stay: g.stay()}
 	g.afterSync(func() {
 		if g.waking == nil {
 			g.Out.Send(p.name, m)
@@ -95,7 +95,7 @@ func (g *Group) answerSurvey(p *peer, m *Survey) {
 	if !m.Vouched || m.accountsFor(g.known(p.id)) {
 		g.raise(p.id, m.Incarnation)
 	}
-	g.hearStart(p, m)
+	g.raiseStay(p.id, m.Stay)
 	standing := g.standing()
 	standing.Nonce, standing.Heard = m.Nonce, g.heard(p)
 	g.afterSync(func() { g.Out.Send(p.name, standing) })
@@ -106,7 +106,7 @@ func (g *Group) standing() *Standing {
 		Life: g.life, Genesis: g.Genesis, Term: g.Term(), End: g.Log.End(), Leading: g.leading, Keys: g.keptKeys,
 		Past: g.block.Past, FirstStart: g.FirstStart && g.applied.Index == 0, SetAside: g.setAside(), Remains: g.bestRemains().End(), View: g.view,
 		Incarnations: g.block.Incarnations, Vouched: g.Vouched, Sure: g.raft != nil && g.waking == nil,
-		Places: with(g.block.Places, g.id, g.block.Place),
+		Stays: g.block.Stays,
 	}
 }
 
@@ -133,14 +133,18 @@ func (g *Group) countStanding(p *peer, m *Standing) {
 		return
 	}
 	known := m.incarnationOf(g.id)
-	if known > g.incarnation() {
+	moved, behind := g.arrive(of(m.Stays, g.id)), known > g.incarnation()
+	if behind {
 		g.supersede(known)
+	}
+	if moved || behind {
 		g.askAll(nil)
 		return
 	}
 	if known > g.block.Confirmed {
 		g.block.Confirmed, g.blockDirty = known, true
 	}
+	g.hearStays(m.Stays)
 	p.standing = m
 	g.concludeSurvey()
 }
@@ -173,6 +177,7 @@ func (g *Group) concludeVouched() {
 		g.overruled = false // A voter may only be slower to answer.
 		return
 	}
+	g.allowMoves(&c)
 	g.rejoin(false)
 }
 
@@ -236,6 +241,7 @@ func (g *Group) makeGood(c *census) {
 		}
 	}
 	g.doubt = nil
+	g.allowMoves(c)
 	g.adopt(term)
 	g.view.Settle(c.view.Settled)
 	if g.Log.End().Behind(c.best) {
@@ -264,8 +270,8 @@ func (g *Group) rejoin(leaderless bool) {
 		}
 		g.Remains = nil
 		g.joinedAt, g.Vouched, g.doubt = g.Log.End(), false, nil
-		if past := &g.block.Past; past.Unfilled || past.Moved {
-			past.Unfilled, past.Moved, g.blockDirty = false, false, true
+		if g.block.Past.Unfilled {
+			g.block.Past.Unfilled, g.blockDirty = false, true
 		}
 	}
 	g.join(leaderless)

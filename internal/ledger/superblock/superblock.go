@@ -6,8 +6,8 @@
 //   - It is replaced whole, after the log's sync in the same job. So it never speaks of entries that are not durable,
 //     and nothing that waits for a sync leaves the replica before it is durable too.
 //   - Founders are set once, before the first entry. Only a restore, or an empty log, changes them.
-//   - Unfilled, Moved and Restored are set only while the replica is stopped. A running one only clears them.
-//   - Incarnations, Confirmed and the index of Roster never go down. Confirmed is at most the replica's own incarnation.
+//   - Unfilled and Restored are set only while the replica is stopped. A running one only clears them.
+//   - Incarnations, Confirmed, Stays and the index of Roster never go down. Confirmed is at most the replica's own incarnation.
 //   - No checkpoint passes a record of the roster until Roster is that record, or a later one.
 package superblock
 
@@ -31,30 +31,28 @@ const Name = "superblock"
 // A Block is the file's contents. Its slices are replaced and never written to, so a copy can be saved while the replica runs on.
 type Block struct {
 	Genesis protocol.Hash // The digest of the settings, as the store has it. A running replica has its store locked.
-	Place   uint64        // The machine and folder that the disk is bound to. If zero, the next start binds it.
 	Past    Past
 
 	Incarnations []uint64 // The latest that is known of each replica, by ID less one.
 	Confirmed    uint64   // The last of this replica's own that a peer said it had.
-	Places       []uint64 // Where each peer last took part in raft, likewise.
+	Stays        []uint64 // Where each replica last ran, with a count of its moves, likewise.
 	Roster       roster.Record
 }
 
 func init() { wire.Stored[Block]("ledger replica's superblock", 1) }
 
 func (b *Block) Code(c *wire.Coder) {
-	c.Fields(&b.Genesis, &b.Place, &b.Past, &b.Incarnations, &b.Confirmed, &b.Places, &b.Roster)
+	c.Fields(&b.Genesis, &b.Past, &b.Incarnations, &b.Confirmed, &b.Stays, &b.Roster)
 }
 
 // A Past is what a replica tells its peers of its disk.
 type Past struct {
 	Founders []uint64 // Which history of the ledger it is of.
 	Unfilled bool     // It began empty, and has not yet caught up.
-	Moved    bool     // It is new or was bound to another place, and has not rejoined since. An earlier process may run elsewhere.
 	Restored bool     // Its operator has begun an era on it, which a majority have yet to copy.
 }
 
-func (p *Past) Code(c *wire.Coder) { c.Fields(&p.Founders, &p.Unfilled, &p.Moved, &p.Restored) }
+func (p *Past) Code(c *wire.Coder) { c.Fields(&p.Founders, &p.Unfilled, &p.Restored) }
 
 // ErrDamaged means that neither of the file's two copies is sound.
 var ErrDamaged = errors.New("the superblock fails its checksum")
