@@ -299,9 +299,11 @@ func (m *Find) Code(c *wire.Coder) { c.Fields(&m.Payer, &m.Key, &m.Time, &m.Stal
 type Probe struct {
 	Escrow  EscrowID
 	Payment PaymentID
+	// Deadline is the payment's, or zero. Without it an empty slot is never InDoubt.
+	Deadline Instant
 }
 
-func (m *Probe) Code(c *wire.Coder) { c.Fields(&m.Escrow, &m.Payment) }
+func (m *Probe) Code(c *wire.Coder) { c.Fields(&m.Escrow, &m.Payment, &m.Deadline) }
 
 // A Sighting is what a ledger tells those who follow a payment.
 type Sighting struct {
@@ -322,10 +324,12 @@ type Sighting struct {
 	Since Instant
 	// Filled is when the slot was filled, if it is not Found and its payer has lately come up against what is there.
 	Filled Instant
+	// InDoubt says that a restore may have lost what became of the hop, so the rest shows nothing either way.
+	InDoubt bool
 }
 
 func (m *Sighting) Code(c *wire.Coder) {
-	c.Fields(&m.Now, &m.Found, &m.State, &m.Payee, &m.Amount, &m.Expiry, &m.Route, &m.PreparedAt, &m.SettledAt, &m.Crowded, &m.Unvoided, &m.Since, &m.Filled)
+	c.Fields(&m.Now, &m.Found, &m.State, &m.Payee, &m.Amount, &m.Expiry, &m.Route, &m.PreparedAt, &m.SettledAt, &m.Crowded, &m.Unvoided, &m.Since, &m.Filled, &m.InDoubt)
 }
 
 // History reads a Page of settled escrows, with proofs, in order of cursor.

@@ -106,10 +106,13 @@ type Reinstate struct {
 	By    string // The ledger fills in the caller's name.
 	// Unvouched says that a thief may have written the stub. No empty slot is then filled but on the operator's word.
 	Unvouched bool
+	// Unconfirmed says that the later hops of a universal payment do not show that it stands. It may have
+	// been refunded, and signed for since. No empty or frozen slot is then filled but on the operator's word.
+	Unconfirmed bool
 }
 
 func (m *Reinstate) Code(c *wire.Coder) {
-	c.Fields(&m.Prepare, wire.Optional(&m.Proof), wire.Optional(&m.Charter), &m.Short, &m.By, &m.Unvouched)
+	c.Fields(&m.Prepare, wire.Optional(&m.Proof), wire.Optional(&m.Charter), &m.Short, &m.By, &m.Unvouched, &m.Unconfirmed)
 }
 
 // Replay takes a payment's stub from a connector back to its origin, which reinstates the first hop if that is lost,

@@ -162,7 +162,7 @@ func (o *operator) explainBreak(x *protocol.Break) string {
 		protocol.UnknownAccount:    "an account must be opened again",
 		protocol.Revoked:           "it was ordered under a key of the wallet's that is now revoked",
 		protocol.Busy:              "its payment is still under way, and its money cannot be held again",
-		protocol.Expired:           "its proof came after the ledger opened, so it may have been refunded",
+		protocol.Expired:           "its proof may have been made late, so it may have been refunded",
 		protocol.KeyReused:         "its key has paid again since",
 		protocol.AttemptOutOfOrder: "another attempt under its key is still held",
 	}[x.Cause], string(x.Cause))

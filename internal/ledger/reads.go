@@ -195,15 +195,16 @@ func (l *leader) read(c *caller, request wire.Value, now protocol.Instant, work 
 
 func sight(b *book.Book, m *protocol.Probe, now protocol.Instant) *protocol.Sighting {
 	e := b.Escrow(m.Escrow, false)
+	inDoubt := e == nil && b.Window().Covers(&protocol.Terms{Deadline: m.Deadline}) || e != nil && b.Window().Doubts(e, m.Payment)
 	if e == nil || e.Terms.Mode == protocol.Plain || e.Terms.ID() != m.Payment {
 		if b.Barred(m.Payment) {
 			return &protocol.Sighting{Now: now, State: protocol.Voided}
 		}
-		return &protocol.Sighting{Now: now}
+		return &protocol.Sighting{Now: now, InDoubt: inDoubt}
 	}
 	s := &protocol.Sighting{
 		Now: now, Found: true, State: e.State, Payee: e.Payee, Amount: e.Amount, Expiry: e.Expiry,
-		PreparedAt: e.PreparedAt, SettledAt: e.SettledAt,
+		PreparedAt: e.PreparedAt, SettledAt: e.SettledAt, InDoubt: inDoubt,
 	}
 	if e.State != protocol.Executed {
 		s.Route = e.Route.Digest()

@@ -80,6 +80,7 @@ func (w *Wallet) setTime(now protocol.Instant) {
 	w.rows.SetTime(now)
 	w.market.SetTime(now)
 	w.sender.SetTime(now)
+	w.replays.SetTime(now)
 	w.receiver.SetTime(now)
 	w.arrivals.SetTime(now)
 }

@@ -10,7 +10,6 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/ledger/reconcile"
 	"example.com/relay/internal/node"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/slow"
 	"example.com/relay/lab/workload"
 	"example.com/relay/protocol"
@@ -313,7 +312,6 @@ func TestAKeyWhoseLostPaymentHasNoStubDoesNotPayAgain(t *testing.T) {
 
 // The payment expires in the lost window. Its receiver signs while the ledger is shut, and a connector brings that to the origin.
 func TestARefundThatWasLostIsNotUndoneByALateSignature(t *testing.T) {
-	bugs.Open(t, 1258, bugs.Always)
 	attack(t, func(d *disaster) {
 		var replay protocol.Replay
 		d.listener = func(from *machine, e node.Envelope) {

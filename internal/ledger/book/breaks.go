@@ -169,7 +169,7 @@ func (b *Book) settleBreak(c *Command, m *protocol.Settle) protocol.Refusal {
 	b.breaks.Put(item)
 	if funded {
 		whole := *listed.Waiting
-		whole.Short, whole.Unvouched = 0, false
+		whole.Short, whole.Unvouched, whole.Unconfirmed = 0, false, false
 		if refusal := b.executeAgain(listed.Owner, &whole); refusal != protocol.OK {
 			// Its slot has been filled since it was last tried, in this same entry.
 			b.move(to, protocol.Suspense, amount)

@@ -112,7 +112,7 @@ func (b *Book) reinstate(c *Command, m *protocol.Reinstate) protocol.Refusal {
 		m.Unvouched = true
 	}
 	refusal := b.executeAgain(c.Caller, m)
-	if late && refusal == protocol.Revoked {
+	if (late || !m.Unvouched) && refusal == protocol.Revoked { // Its stub is sound, and its proof may have been made late.
 		return b.block(c, m, protocol.Expired)
 	}
 	if blocks(refusal) {
@@ -155,6 +155,8 @@ func (b *Book) holdAgain(owner protocol.PublicKey, m *protocol.Reinstate) protoc
 		return protocol.Expired
 	case b.Barred(m.Terms.ID()):
 		return protocol.Withdrawn
+	case e != nil && m.Unconfirmed:
+		return protocol.Revoked
 	case e != nil:
 		b.release(b.escrows.byID[id])
 		b.hold(*e, owner)
@@ -163,7 +165,7 @@ func (b *Book) holdAgain(owner protocol.PublicKey, m *protocol.Reinstate) protoc
 	switch refusal := b.soleAttempt(m.Slot); {
 	case refusal != protocol.OK:
 		return refusal
-	case m.Unvouched:
+	case m.Unvouched, m.Unconfirmed:
 		return protocol.Revoked
 	case b.Balance(m.Payer).Available < m.Amount:
 		return protocol.InsufficientFunds
@@ -206,6 +208,8 @@ func (b *Book) executeAgain(owner protocol.PublicKey, m *protocol.Reinstate) pro
 		return protocol.OK // Its verdict will settle it.
 	case same && e.State == protocol.Prepared && m.Short > 0:
 		return protocol.PriceTooLow
+	case same && m.Unconfirmed && b.window.Freezes(e):
+		return protocol.Revoked
 	case same && e.State == protocol.Prepared:
 		b.settle(b.escrows.byID[id], protocol.Executed, &m.Proof.Acceptance, nil)
 		b.recallPayee(b.Escrow(id, false))
@@ -222,7 +226,7 @@ func (b *Book) executeAgain(owner protocol.PublicKey, m *protocol.Reinstate) pro
 		return refusal
 	case m.Short > 0:
 		return protocol.PriceTooLow
-	case m.Unvouched:
+	case m.Unvouched, m.Unconfirmed:
 		return protocol.Revoked
 	}
 	b.closeEarlierAttempts(m.Slot) // That may free the money.

@@ -22,23 +22,31 @@ type Desk struct {
 	ledgers *ledgerclient.Set
 	out     *node.Outbox
 	rebuild Rebuild
-	waiting map[string]map[uint64]bool // Tags, by connector.
+	now     protocol.Instant
+	waiting map[string]map[uint64]*inquiry // By connector and tag.
 }
 
 // New returns one for the wallet of a ledger.
 func New(home string, ledgers *ledgerclient.Set, out *node.Outbox, rebuild Rebuild) *Desk {
-	return &Desk{home: home, ledgers: ledgers, out: out, rebuild: rebuild, waiting: map[string]map[uint64]bool{}}
+	return &Desk{home: home, ledgers: ledgers, out: out, rebuild: rebuild, waiting: map[string]map[uint64]*inquiry{}}
 }
+
+// SetTime comes before each step of the wallet.
+func (d *Desk) SetTime(now protocol.Instant) { d.now = now }
 
 // Take acts on a connector's replay. The stub shows that the customer ordered the payment, and the ledger checks the proof
 // that it was made. So a connector that lies can charge nobody for a payment that has no receipt, and nobody twice.
 func (d *Desk) Take(now protocol.Instant, connector string, m *protocol.Replay) {
 	tags := d.waiting[connector]
 	if tags == nil {
-		tags = map[uint64]bool{}
+		tags = map[uint64]*inquiry{}
 		d.waiting[connector] = tags
 	}
-	if tags[m.Tag] || len(tags) >= maxWaiting {
+	if q := tags[m.Tag]; q != nil {
+		q.reinstate(false) // A ledger is slow to answer. The key must be safe, and the connector free to go on, without it.
+		return
+	}
+	if len(tags) >= maxWaiting {
 		return
 	}
 	answer := func() {
@@ -51,13 +59,13 @@ func (d *Desk) Take(now protocol.Instant, connector string, m *protocol.Replay) 
 		answer()
 		return
 	}
-	tags[m.Tag] = true
 	first.Proof, first.Charter = m.Proof, m.Charter
 	party := ledgerclient.Party{Member: connector}
 	if m.Terms.Mode == protocol.Universal && m.Proof != nil && now < first.Expiry && m.Terms.Accepted(&m.Proof.Acceptance) {
 		d.claim(now, party, &first.Prepare, hops, m.Proof.Acceptance.Signature)
 	}
-	d.ledgers.Of(d.home).DoFor(now, party, first, func(*protocol.Reply) { answer() })
+	tags[m.Tag] = &inquiry{desk: d, party: party, first: first, hops: hops, answer: answer}
+	tags[m.Tag].begin()
 }
 
 // claim carries a signature past a lost hop, to those before it that are still held. They would
