@@ -38,10 +38,11 @@ type Reconcile struct {
 	// Round grows when an escrow that pays the connector is reinstated. The connector must then look again.
 	Round uint64
 	Open  bool // The ledger takes new payments again.
+	Heard bool // Every connector has reported, if only provisionally, or is waived.
 }
 
 func (m *Reconcile) Code(c *wire.Coder) {
-	c.Fields(&m.Era, &m.Since, &m.Kept, &m.Began, &m.Round, &m.Open)
+	c.Fields(&m.Era, &m.Since, &m.Kept, &m.Began, &m.Round, &m.Open, &m.Heard)
 }
 
 // Reconciled is a connector's or a wallet's command to record that it has checked every hop, and done what each called for.
@@ -50,9 +51,13 @@ type Reconciled struct {
 	Connector string // The ledger fills in the caller's name.
 	Round     uint64 // Of the Reconcile on which it began to look.
 	Finished  bool   // None of those payments is still under way.
+	// Provisional asks the ledger to stay shut until the connector has looked again, which it does once all are Heard.
+	Provisional bool
 }
 
-func (m *Reconciled) Code(c *wire.Coder) { c.Fields(&m.Era, &m.Connector, &m.Round, &m.Finished) }
+func (m *Reconciled) Code(c *wire.Coder) {
+	c.Fields(&m.Era, &m.Connector, &m.Round, &m.Finished, &m.Provisional)
+}
 
 // ReadHops reads the Hops that an account paid or is paid by: one, or a page of the held ones, or a page of the settled ones.
 type ReadHops struct {
@@ -130,9 +135,12 @@ func (m *Replay) Code(c *wire.Coder) {
 }
 
 // Replayed says that the origin has done all that it can about a Replay, and that its ledger has committed that.
-type Replayed struct{ Tag uint64 }
+type Replayed struct {
+	Tag    uint64
+	Unread bool // It could not open the stub.
+}
 
-func (m *Replayed) Code(c *wire.Coder) { c.Fields(&m.Tag) }
+func (m *Replayed) Code(c *wire.Coder) { c.Fields(&m.Tag, &m.Unread) }
 
 // A BreakKind says why somebody is out of pocket.
 type BreakKind uint8

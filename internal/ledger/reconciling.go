@@ -71,8 +71,10 @@ func (l *leader) tickReconciling() {
 	if w.Shut() && l.ticks%logAwaitedEvery == 0 {
 		slog.Warn(`the ledger takes no new payments until these have reported or are waived: see "relay ledger breaks"`, "awaited", l.progress().Awaited)
 	}
+	heard := !slices.ContainsFunc(connectors, w.Unheard) && !l.awaitsWallet()
 	for _, name := range connectors {
 		if m := w.Ask(name); m != nil && l.ticks%askConnectorsEvery == 0 {
+			m.Heard = heard
 			l.out.Send(name, m)
 		}
 	}
@@ -217,8 +219,9 @@ func (r *Replica) progress() *protocol.Breaks {
 	if r.awaitsOperator() {
 		answer.Awaited = append(answer.Awaited, reconcile.UnknownKeys)
 	}
+	heard := !slices.ContainsFunc(r.connectors(), w.Unheard) && !r.awaitsWallet()
 	for _, name := range r.connectors() {
-		if w.Awaits(name) {
+		if w.Unheard(name) || heard && w.Awaits(name) { // The operator must not waive one that only waits for another.
 			answer.Awaited = append(answer.Awaited, name)
 		} else if w.Ask(name) != nil {
 			answer.Unfinished = append(answer.Unfinished, name)

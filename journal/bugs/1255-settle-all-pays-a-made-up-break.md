@@ -4,7 +4,7 @@
 - Class: A
 - Takes: a restore, a hostile member, and an operator who does not check
 - Found by: the attack on eras
-- Tests: `TestSettlingEveryBreakPaysNoneThatIsMadeUp`, `TestNoBreakOfAConnectorsIsVouched`
+- Tests: `TestSettleAllPaysNoBreakThatAConnectorHasMadeUp`, `TestSettlingEveryBreakPaysNoneThatIsMadeUp`, `TestNoBreakOfAConnectorsIsVouched`
 
 **How it showed.** A connector lists an `unpaid` break of 5,000 for a payment that never was. The operator runs the guide's three commands, and the suspense account pays it.
 `--all` reads the list afresh, so it also pays a break that was listed after the operator looked. Any member can likewise have an honest connector list a `blocked` one, by a letter that asks for a fortune.

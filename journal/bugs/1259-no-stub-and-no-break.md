@@ -1,19 +1,24 @@
 # 1259. A key may pay twice if its lost payment has no stub, and no break is listed before the ledger opens
 
-- State: open
+- State: fixed
 - Class: A
 - Takes: a restore of the sender's ledger, a payment with no readable stub, and either a second lost ledger or a payment still in flight
 - Found by: reading, while fixing bug 1257
-- Tests: none
+- Tests: `TestAKeyWhosePaymentIsInFlightWithNoStubDoesNotPayAgain`, `TestAKeyWhoseOnlyHopIsFarAwayWithNoStubDoesNotPayAgain`, `TestAKeyWithNoStubDoesNotPayAgainIfASecondLedgerIsLostBetweenTwoReports`, `TestAKeyWhoseSlotIsFilledInTheBackupDoesNotPayAgain`, `TestAKeyWhoseConnectorsLockedEarlyWithNoStubDoesNotPayAgain`, `TestALedgerOpensWhenAPaymentWithNoStubEndsUnpaid`
 
-**How it would show.** It has not been run. [Bug 1257](1257-no-stub-pays-twice.md)'s fix keeps the ledger shut for a break, and there is none in two cases.
-The first connector's payout may still be held when it reports, and execute later. Or that payout is lost too, with the second ledger, and only a later hop is left, whose connector does not trade on the first. The ledger opens, and a repeat pays again.
+**How it showed.** [Bug 1257](1257-no-stub-pays-twice.md)'s fix keeps the ledger shut for a break, and there was none if the first connector's payout was still held, or was lost with the second ledger.
+The ledger opened, and a repeat paid the receiver 200 for an order of 100. The stories show that in both modes, and for four ways to lack a stub: lost key files, a long order,
+a payment from before the upgrade, and a stub that its origin cannot open. The last was not known, and neither was the loss of the second ledger between two connectors' reports.
 
-Two kinds of `unpaid` break do not keep it shut either. One names no payer, because its connector locked early; middle ledgers list such breaks in ordinary restores.
-The other's slot is filled, as by a frozen universal escrow of a backup from before the upgrade. A repeat meets that escrow, and we did not test whether it can go on to another attempt.
+Where the backup held the universal first hop, the ledger opened and that escrow lapsed. The key did not pay again in the story, since the wallet first reads the receiver's ledger.
 
-**Cause.** Only a stub names the key, and only an executed payout of the first connector's makes a break on the sender's ledger.
+**Cause.** Only a stub names the key, and only an executed payout of the first connector's made a break on the sender's ledger.
 
-**Ways round it.** Take a new backup straight after the upgrade to format 4. If connectors have lost their key files too, keep customers out until every connector has finished, and match the breaks of all the restored ledgers with your own records.
+**The fix** is one rule, in `connector/reconcile/keys.go`. Every hop but the first is a connector's payout. If a payout stands, has no stub that its origin reads, may be from the restored ledger, and has no incoming hop that stands,
+its payer lists it there as `untraced`. It does so whether or not it trades there, and whether the payout is held or has executed. It takes the break back if the payout is refunded, or its incoming hop returns.
+A connector that passes over a payout because the hop before it stands reports only provisionally, and looks again once every connector has reported.
 
-**A way to fix it,** not built. A connector could put off its report while it has a held payout with no stub, and list any hop without a stub on every restored ledger.
+To list every hop without a stub would have needed no second look. But a hop from before the upgrade does not name its origin, so the operator would have had every payment in the network to look through.
+To put off the report while a payout is held would have kept the ledger shut with nothing on its list to say why.
+
+The ledger still pays a repeat again after its operator's waiver, as after any waiver.

@@ -35,7 +35,9 @@ type place struct {
 type hop struct {
 	place
 	toldHeld, toldExecuted bool // The origin has had its stub.
+	unread                 bool // It could not open that.
 	listed                 bool
+	holding                *protocol.Break // By which it keeps the restored ledger shut.
 }
 
 // stands reports whether an escrow has executed, or still may.
@@ -66,6 +68,9 @@ func (a *audit) predates(e *protocol.Evidence) bool { return e.PreparedAt <= a.a
 func (a *audit) check(h *hop, e *protocol.Evidence, page *protocol.Hops, done func()) {
 	switch {
 	case !e.Terms.Valid() || e.State != protocol.Prepared && e.State != protocol.Executed:
+		if !e.InDoubt {
+			a.releaseKey(h)
+		}
 		done()
 	case h.incoming:
 		a.checkIncoming(h, e, charterOf(e, page), done)
@@ -87,7 +92,9 @@ func (a *audit) tellOrigin(h *hop, e *protocol.Evidence, origin string, stub []b
 		return
 	}
 	*told = true
-	a.replay(origin, &protocol.Replay{Terms: e.Terms, Stub: stub, Proof: proofOf(e), Charter: charter}, done)
+	m := &protocol.Replay{Terms: e.Terms, Stub: stub, Proof: proofOf(e), Charter: charter}
+	a.replay(origin, m, done)
+	a.replays[m.Tag].hop = h
 }
 
 func (a *audit) checkIncoming(h *hop, in *protocol.Evidence, charter *protocol.Charter, done func()) {
@@ -96,8 +103,8 @@ func (a *audit) checkIncoming(h *hop, in *protocol.Evidence, charter *protocol.C
 	if origin != nil {
 		_, opened = a.postbox.OpenFrom(origin.Firm, &in.Escrow, &leg)
 	}
-	if len(leg.Stub) == 0 && a.trades() {
-		a.untraced.paidIn(in)
+	if len(leg.Stub) == 0 && !a.madeUp(h) {
+		a.untraced.paidIn(h.ledger, in)
 	}
 	switch {
 	case !opened && in.State == protocol.Executed: // It has no letter, or we have lost the key to that.
@@ -182,17 +189,17 @@ func (a *audit) checkOutgoing(h *hop, out *protocol.Evidence, charter *protocol.
 	case before != nil && h.ledger != a.ledger && before.Ledger != a.ledger && before.Origin != a.wallet():
 		done()
 		return
-	case before == nil && out.State == protocol.Executed:
-		a.traceOutgoing(h, out, done)
-		return
 	case out.State == protocol.Prepared:
 		a.watch(h)
 	}
 	if before == nil {
-		done()
+		a.traceOutgoing(h, out, done)
 		return
 	}
 	a.tellOrigin(h, out, before.Origin, before.Stub, charter, func() {
+		if before.Origin == a.wallet() && (len(before.Stub) == 0 || h.unread) {
+			a.search(h, out, func(string) protocol.EscrowID { return before.Escrow }, func(ledger string, in *protocol.Evidence) { a.guardKey(h, out, ledger, in) })
+		}
 		if out.State != protocol.Executed || h.ledger != a.ledger && before.Ledger != a.ledger || !a.reaches(before.Ledger) {
 			done()
 			return
@@ -242,6 +249,7 @@ func (a *audit) collect(h *hop, out *protocol.Evidence, before *trail.Trail, in 
 }
 
 // takeBack withdraws the breaks that we have listed on another ledger for payouts which the restored one has now lost.
+// On the restored one, it takes up those that keep it shut.
 func (a *audit) takeBack(ledger string, after protocol.Hash) {
 	a.do(ledger, &protocol.GetBreaks{After: after}, func(r *protocol.Reply) {
 		page, ok := r.Body.(*protocol.Breaks)
@@ -254,6 +262,10 @@ func (a *audit) takeBack(ledger string, after protocol.Hash) {
 			}
 		})
 		for _, b := range page.Breaks {
+			if ledger == a.ledger {
+				a.resumeKey(b)
+				continue
+			}
 			if b.Kind != protocol.Unpaid || b.Closed || b.Other != a.ledger {
 				continue
 			}

@@ -82,6 +82,9 @@ func (r *Reconciler) Step(now protocol.Instant, from string, input any) {
 	case *protocol.Replayed:
 		for _, a := range r.audits { // Only one has the tag.
 			if sent := a.replays[m.Tag]; sent != nil && sent.to == from {
+				if sent.hop != nil {
+					sent.hop.unread = m.Unread
+				}
 				a.replayed(m.Tag)
 			}
 		}
@@ -116,20 +119,22 @@ type audit struct {
 	opened    protocol.Instant   // When we first heard that the ledger is open.
 	abandoned bool
 
-	passes     int
-	round      uint64 // In which the latest pass began.
-	busy       int    // Requests and replays that have no answer.
-	awaited    map[string]int
-	replays    map[uint64]*replay
-	silences   map[string]int    // By wallet.
-	passed     map[string]uint64 // The cursor up to which each ledger's settled hops have been read.
-	watched    []*hop
-	watching   map[place]*hop // The same.
-	overflowed bool           // Some did not fit.
-	untraced   untraced
-	looked     protocol.Instant // When the latest pass or look began,
-	logged     protocol.Instant // and when we last said that it goes on.
-	reported   *protocol.Reconciled
+	passes      int
+	round       uint64 // In which the latest pass began.
+	busy        int    // Requests and replays that have no answer.
+	awaited     map[string]int
+	replays     map[uint64]*replay
+	silences    map[string]int    // By wallet.
+	passed      map[string]uint64 // The cursor up to which each ledger's settled hops have been read.
+	watched     []*hop
+	watching    map[place]*hop // The same.
+	overflowed  bool           // Some did not fit.
+	untraced    untraced
+	provisional bool             // Our report rests on a hop whose payer may not have looked yet.
+	last        bool             // Everybody had when the latest pass began.
+	looked      protocol.Instant // When the latest pass or look began,
+	logged      protocol.Instant // and when we last said that it goes on.
+	reported    *protocol.Reconciled
 }
 
 // step is the only timer, since the ledger asks several times a second.
@@ -142,7 +147,7 @@ func (a *audit) step(m *protocol.Reconcile) {
 	case a.busy > 0:
 		a.repeatReplays()
 		a.logWait()
-	case a.passes == 0 || a.round != m.Round:
+	case a.passes == 0 || a.round != m.Round || m.Heard && a.provisional:
 		a.pass()
 	case a.now.Sub(a.looked).Abs() < lookEvery:
 	case a.overflowed:
@@ -188,11 +193,15 @@ func (a *audit) reached() []string {
 func (a *audit) pass() {
 	a.passes++
 	a.round, a.looked = a.ask.Round, a.now
+	if a.last = a.ask.Heard; a.last && a.provisional {
+		a.provisional, a.untraced = false, untraced{}
+		clear(a.passed)
+	}
 	all := join(a.matchUntraced)
 	for _, ledger := range a.reached() {
 		// The held ones come first, so that one which settles in between is seen twice and not missed.
 		a.scan(ledger, protocol.ReadHops{Account: a.config.Name, Held: true}, a.passed[ledger], all.part())
-		if ledger != a.ledger && a.passes == 1 {
+		if a.passes == 1 && (ledger != a.ledger || !a.ask.Open) {
 			a.takeBack(ledger, protocol.Hash{})
 		}
 	}
@@ -277,7 +286,8 @@ func (a *audit) lookAt(due []*hop) {
 }
 
 func (a *audit) report() {
-	m := protocol.Reconciled{Era: a.ask.Era, Round: a.round, Finished: len(a.watched) == 0 && !a.overflowed}
+	m := protocol.Reconciled{Era: a.ask.Era, Round: a.round, Finished: len(a.watched) == 0 && !a.overflowed && !a.provisional}
+	m.Provisional = a.provisional
 	if a.reported == nil || *a.reported != m {
 		a.reported, a.looked = &m, a.now
 		a.do(a.ledger, new(m), func(*protocol.Reply) {})
@@ -341,6 +351,7 @@ type replay struct {
 	to       string
 	sent     protocol.Instant
 	answered func()
+	hop      *hop // If its origin is the restored ledger's wallet.
 }
 
 func (a *audit) wallet() string { return a.config.Network.Ledger(a.ledger).Wallet }
@@ -354,7 +365,7 @@ func (a *audit) replay(origin string, m *protocol.Replay, done func()) {
 		done()
 		return
 	}
-	a.replays[m.Tag] = &replay{m, origin, a.now, a.await(origin, done)}
+	a.replays[m.Tag] = &replay{m, origin, a.now, a.await(origin, done), nil}
 }
 
 func (a *audit) repeatReplays() {

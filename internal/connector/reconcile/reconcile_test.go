@@ -121,15 +121,18 @@ func TestAHopWithNoEvidenceIsABreakOnlyIfItsOtherHalfIsLost(t *testing.T) {
 	for _, consents := range []bool{false, true} {
 		in, out := bare("rent", consents)
 		ins, outs := []protocol.Evidence{in}, []protocol.Evidence{out}
+		fromA := out
+		fromA.Route.Origin = "A/wallet"
 		cases := []struct {
 			restored string
 			a, b     []protocol.Evidence
 			want     string
 		}{
-			{"A", ins, outs, ""}, {"B", ins, outs, ""}, {"X", nil, outs, ""}, {"X", ins, nil, ""},
+			{"A", ins, outs, ""}, {"B", ins, outs, ""}, {"X", nil, []protocol.Evidence{fromA}, ""}, {"X", ins, nil, ""},
+			{"X", nil, outs, "X: untraced >C 100"}, // For all that it shows, X may be its sender's ledger.
 			{"A", nil, outs, "A: untraced >C 100"},
 			{"B", ins, nil, "B: untraced C> 102"},
-			{"A", frozen(in), outs, "A: unpaid 1>C 102"},
+			{"A", frozen(in), outs, "A: untraced >C 100, A: unpaid 1>C 102"},
 			{"B", ins, frozen(out), "B: reinstate 100"},
 		}
 		if consents { // An atomic escrow is never frozen.

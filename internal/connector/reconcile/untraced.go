@@ -10,24 +10,40 @@ import (
 
 // untraced matches such escrows by their payment, where an outgoing one's slot hides the incoming one's ID.
 type untraced struct {
-	paid    map[protocol.PaymentID]bool
-	payouts []*protocol.Break // To be listed unless they are paid.
+	paid    map[protocol.PaymentID]string // The incoming one's ledger.
+	payouts []payout
 }
 
-func (u *untraced) paidIn(in *protocol.Evidence) {
+// A payout waits to be matched until all the incoming escrows have been read.
+type payout struct {
+	*hop
+	*protocol.Break
+	loss, hidesKey bool // What it is if it has no match.
+}
+
+func (u *untraced) paidIn(ledger string, in *protocol.Evidence) {
 	if in.Terms.NeedsConsents() && len(u.paid) < maxWatched {
 		if u.paid == nil {
-			u.paid = map[protocol.PaymentID]bool{}
+			u.paid = map[protocol.PaymentID]string{}
 		}
-		u.paid[in.Terms.ID()] = true
+		u.paid[in.Terms.ID()] = ledger
 	}
 }
 
+// madeUp reports whether a hop is on a restored ledger where we have never traded, which could fill our memory with them.
+func (a *audit) madeUp(h *hop) bool { return h.ledger == a.ledger && !a.trades() }
+
 // matchUntraced ends a pass or a look.
 func (a *audit) matchUntraced() {
-	for _, b := range a.untraced.payouts {
-		if !a.untraced.paid[b.Payment] {
-			a.list(b, func() {})
+	for _, p := range a.untraced.payouts {
+		ledger, paid := a.untraced.paid[p.Payment]
+		if paid && p.hidesKey {
+			a.leaveKeyTo(p.hop, ledger)
+		} else if p.hidesKey {
+			a.holdKey(p.hop, p.Break)
+		}
+		if !paid && p.loss && p.holding == nil {
+			a.list(p.Break, func() {})
 		}
 	}
 	a.untraced.payouts = nil
@@ -71,24 +87,27 @@ func (a *audit) traceIncoming(h *hop, in *protocol.Evidence, done func()) {
 }
 
 func (a *audit) traceOutgoing(h *hop, out *protocol.Evidence, done func()) {
-	if !a.trades() {
+	b, paid := untracedPayout(h, out), a.trades() && out.State == protocol.Executed
+	if !paid && !a.mayHideKey(h, out) {
 		done()
 		return
 	}
-	b := &protocol.Break{Kind: protocol.Untraced, Payment: out.Terms.ID(), Escrow: out.ID, Payee: out.Payer, Amount: out.Amount, Other: h.ledger}
 	if out.Terms.NeedsConsents() {
+		if len(a.untraced.payouts) >= maxWatched {
+			a.matchUntraced() // A break too many is better than a key that pays twice.
+		}
 		// An older one's incoming escrow may have settled before the pass's beginning.
-		if h.ledger != a.ledger && out.SettledAt >= a.ask.Kept.Add(-slack) && len(a.untraced.payouts) < maxWatched {
-			a.untraced.payouts = append(a.untraced.payouts, b)
+		if out.State == protocol.Prepared || out.SettledAt >= a.ask.Kept.Add(-slack) {
+			a.untraced.payouts = append(a.untraced.payouts, payout{h, b, paid && h.ledger != a.ledger, a.mayHideKey(h, out)})
 		}
 		done()
 		return
 	}
 	a.search(h, out, func(string) protocol.EscrowID { return protocol.EscrowID(out.Key) }, func(ledger string, in *protocol.Evidence) {
-		switch {
-		case in != nil:
+		switch a.guardKey(h, out, ledger, in); {
+		case paid && in != nil:
 			a.collect(h, out, &trail.Trail{Ledger: ledger, Escrow: in.ID, Payer: in.Payer, Amount: in.Amount}, in, done)
-		case h.ledger != a.ledger:
+		case paid && h.ledger != a.ledger && h.holding == nil:
 			a.list(b, done)
 		default:
 			done()

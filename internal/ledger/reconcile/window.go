@@ -50,12 +50,13 @@ type Progress struct {
 	Due      uint64 // The cursor of the latest reinstated escrow that pays it.
 	Finished bool
 	Round    uint64 // In which it finished.
+	Heard    bool   // It has reported, if only provisionally.
 	// Since is how far back a wallet must check, if not to First. It covers every loss that the wallet has yet to finish with.
 	Since protocol.Instant
 }
 
 func (p *Progress) Code(c *wire.Coder) {
-	c.Fields(&p.Name, &p.Excused, &p.Due, &p.Finished, &p.Round, &p.Since)
+	c.Fields(&p.Name, &p.Excused, &p.Due, &p.Finished, &p.Round, &p.Since, &p.Heard)
 }
 
 // Begin shuts the ledger for a new era. The book's time and its oldest held universal escrow are as the backup left them.
@@ -134,6 +135,11 @@ func (w *Window) change(connector string) *Progress {
 // Awaits reports whether a connector keeps the ledger shut.
 func (w *Window) Awaits(connector string) bool { return w.Shut() && !w.progress(connector).Excused }
 
+// Unheard reports whether it does, and has not even reported provisionally.
+func (w *Window) Unheard(connector string) bool {
+	return w.Awaits(connector) && !w.progress(connector).Heard
+}
+
 // Ask returns what to send a connector, or nil if it has finished. One that the ledger hears of late is asked too.
 func (w *Window) Ask(connector string) *protocol.Reconcile {
 	p := w.progress(connector)
@@ -159,7 +165,8 @@ func (w *Window) Report(m *protocol.Reconciled) protocol.Refusal {
 		return protocol.Expired
 	}
 	p := w.change(m.Connector)
-	p.Excused, p.Finished, p.Round = true, m.Finished, m.Round
+	p.Heard, p.Excused = true, p.Excused || !m.Provisional
+	p.Finished, p.Round = m.Finished && !m.Provisional, m.Round
 	return protocol.OK
 }
 

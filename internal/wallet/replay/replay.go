@@ -56,7 +56,7 @@ func (d *Desk) Take(now protocol.Instant, connector string, m *protocol.Replay) 
 	first, hops := d.rebuild(&m.Terms, m.Stub)
 	if first == nil {
 		slog.Warn("a connector has brought back a stub that this wallet cannot read", "connector", connector, "payment", m.Terms.ID())
-		answer()
+		d.out.Send(connector, &protocol.Replayed{Tag: m.Tag, Unread: true})
 		return
 	}
 	first.Proof, first.Charter = m.Proof, m.Charter

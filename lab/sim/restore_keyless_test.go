@@ -1,0 +1,210 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/relay/client"
+	"example.com/relay/internal/ledger/reconcile"
+	"example.com/relay/internal/node"
+	"example.com/relay/lab/slow"
+	"example.com/relay/lab/workload"
+	"example.com/relay/protocol"
+)
+
+// withoutStubs are the ways in which a payment that locks in the first two seconds comes to have no stub that its origin can read.
+var withoutStubs = map[string]func(*disaster){
+	"lost keys": func(d *disaster) {
+		d.at(3*time.Second, func() { d.loseKeys(d.named["c0"]); d.loseKeys(d.named["c1"]) })
+	},
+	"a long order":       func(d *disaster) { d.leaveOutStubs(true) },
+	"before the upgrade": func(d *disaster) { d.leaveOutStubs(false) },
+	"a stub that its origin cannot open": func(d *disaster) {
+		d.listener = func(_ *machine, e node.Envelope) {
+			if m, ok := e.Message.(*protocol.Replay); ok {
+				m.Stub = []byte("under another key")
+			}
+		}
+	},
+}
+
+// leaveOutStubs takes them out of the letters that A's wallet writes to c0 and c1.
+func (d *disaster) leaveOutStubs(trails bool) {
+	rewrite := func(from *machine, terms protocol.Terms, route *protocol.Route, id protocol.EscrowID, payee string) {
+		route.Letters = slices.Clone(route.Letters)
+		for rest := *route; len(rest.Letters) > 1; rest = rest.Rest() {
+			var leg protocol.Leg
+			key := keyOf("key of " + payee)
+			if _, ok := protocol.NewPostbox(key).OpenFrom(from.Firm, &protocol.Escrow{ID: id, Prepare: protocol.Prepare{Terms: terms, Route: rest}}, &leg); !ok {
+				panic("the letter to " + payee + " does not open")
+			}
+			leg.Stub = nil
+			rest.Letters[0] = protocol.NewPostbox(keyOf("key of A/wallet")).Seal(key.Public(), terms.ID(), id, &leg)
+			id, payee = terms.Onward(id, payee).On(leg.Out.Ledger), leg.Out.Payee
+		}
+	}
+	d.listener = func(from *machine, e node.Envelope) {
+		switch m := e.Message.(type) {
+		case *protocol.Lock:
+			rewrite(from, m.Terms, &m.Route, m.Incoming, m.In.Payee)
+		case *protocol.Request:
+			if p, ok := m.Body.(*protocol.Prepare); ok && from.Name == "A/wallet" {
+				rewrite(from, p.Terms, &p.Route, p.On("A"), p.Payee)
+			} else if ok && !trails {
+				p.Note = nil
+			}
+		case *protocol.Reply:
+			if page, ok := m.Body.(*protocol.Hops); ok && !trails { // Nor did a settled escrow keep its route.
+				for i := range page.Hops {
+					if page.Hops[i].State != protocol.Prepared {
+						page.Hops[i].Route = protocol.Route{}
+					}
+				}
+			}
+		}
+	}
+}
+
+func forEachLackOfStubs(t *testing.T, story func(*testing.T, *disaster, client.Mode)) {
+	for _, mode := range bothModes {
+		for how, arrange := range withoutStubs {
+			t.Run(fmt.Sprint(mode, ", ", how), func(t *testing.T) {
+				attack(t, func(d *disaster) {
+					arrange(d)
+					story(t, d, mode)
+				})
+			})
+		}
+	}
+}
+
+// staysShut repeats an order whose first hop A has lost. Its receiver must be paid once, and A must wait for its operator and then open.
+func (d *disaster) staysShut(t *testing.T, o *order) {
+	t.Helper()
+	d.at(12*time.Second, func() { d.order(o) })
+	d.runUntil(d.end.Add(30 * time.Second))
+	if got := d.available("C", "1") - customerBalance; got != 100 {
+		t.Errorf("one key has paid its receiver %d", got)
+	}
+	shut := d.do("A", &protocol.GetBreaks{}).Body.(*protocol.Breaks)
+	if shut.Open || !slices.Equal(shut.Awaited, []string{reconcile.UnknownKeys}) {
+		t.Fatalf("the operator is told %+v", shut)
+	}
+	d.do("A", &protocol.Waive{Era: shut.Era, Connector: reconcile.UnknownKeys})
+	d.runUntil(d.now.Add(time.Second))
+	if b := d.do("A", &protocol.GetBreaks{}).Body.(*protocol.Breaks); !b.Open {
+		t.Errorf("after the waiver the operator is told %+v", b)
+	}
+}
+
+// The later hops are held when the connectors report, and the receiver accepts after that.
+func TestAKeyWhosePaymentIsInFlightWithNoStubDoesNotPayAgain(t *testing.T) {
+	forEachLackOfStubs(t, func(t *testing.T, d *disaster, mode client.Mode) {
+		o := d.send(time.Second, mode, workload.Accept, 5*time.Minute)
+		o.wait = 15 * time.Second
+		d.lose("A", 0, 6*time.Second, time.Second)
+		d.staysShut(t, o)
+	})
+}
+
+// The receiver declines instead, and so the ledger needs no word from its operator. The connectors forget what they had listed.
+func TestALedgerOpensWhenAPaymentWithNoStubEndsUnpaid(t *testing.T) {
+	slow.Test(t)
+	forEachLackOfStubs(t, func(t *testing.T, d *disaster, mode client.Mode) {
+		d.send(time.Second, mode, workload.Decline, 30*time.Second).wait = 15 * time.Second
+		d.lose("A", 0, 6*time.Second, time.Second)
+		d.at(10*time.Second, func() {
+			d.named["c0"].kill(empty)
+			d.named["c0"].start()
+		})
+		d.runUntil(d.end)
+		if b := d.awaitBooks(); len(b.breaks["A"]) != 0 || len(b.executed) != 0 {
+			t.Errorf("%d payments have executed, and the breaks are %+v", len(b.executed), b.breaks)
+		}
+	})
+}
+
+// Only c1's payout is left, and c1 does not trade on A. B's operator opens B.
+func TestAKeyWhoseOnlyHopIsFarAwayWithNoStubDoesNotPayAgain(t *testing.T) {
+	forEachLackOfStubs(t, func(t *testing.T, d *disaster, mode client.Mode) {
+		o := d.send(time.Second, mode, workload.Accept, 5*time.Minute)
+		d.lose("A", 0, 6*time.Second, time.Second)
+		d.lose("B", 0, 6*time.Second, time.Second)
+		d.waiveKeys("B", 10*time.Second)
+		d.staysShut(t, o)
+	})
+}
+
+func (d *disaster) waiveKeys(ledger string, wait time.Duration) {
+	d.at(wait, func() {
+		d.command(ledger, &protocol.GetBreaks{}, func(r *protocol.Reply) {
+			d.command(ledger, &protocol.Waive{Era: r.Body.(*protocol.Breaks).Era, Connector: reconcile.UnknownKeys}, nil)
+		})
+	})
+}
+
+// When c1 looks, c0's payout stands, so it is for c0 to speak. B loses that before c0 has looked.
+func TestAKeyWithNoStubDoesNotPayAgainIfASecondLedgerIsLostBetweenTwoReports(t *testing.T) {
+	slow.Test(t)
+	forEachLackOfStubs(t, func(t *testing.T, d *disaster, mode client.Mode) {
+		o := d.send(time.Second, mode, workload.Accept, 5*time.Minute)
+		d.lose("A", 0, 6*time.Second, time.Second)
+		d.at(6500*ms, d.named["c0"].pause)
+		d.lose("B", 0, 10*time.Second, time.Second)
+		d.at(11500*ms, d.named["c0"].resume)
+		d.waiveKeys("B", 14*time.Second)
+		d.staysShut(t, o)
+	})
+}
+
+// The backup holds the first hop. An atomic one executes by its verdict. A universal one would lapse, and free its key.
+func TestAKeyWhoseSlotIsFilledInTheBackupDoesNotPayAgain(t *testing.T) {
+	slow.Test(t)
+	forEachLackOfStubs(t, func(t *testing.T, d *disaster, mode client.Mode) {
+		o := d.send(time.Second, mode, workload.Accept, 5*time.Minute)
+		d.lose("A", 1500*ms, 6*time.Second, time.Second)
+		if mode == client.Universal {
+			d.staysShut(t, o)
+		}
+		d.runUntil(d.end)
+		d.order(o)
+		d.runUntil(d.now.Add(40 * time.Second))
+		open := d.do("A", &protocol.GetBreaks{}).Body.(*protocol.Breaks).Open
+		if got := d.available("C", "1") - customerBalance; got != 100 || !open {
+			t.Errorf("one key has paid its receiver %d, and the ledger is open: %v", got, open)
+		}
+	})
+}
+
+// A connector that locked early does not know who was to pay it.
+func TestAKeyWhoseConnectorsLockedEarlyWithNoStubDoesNotPayAgain(t *testing.T) {
+	slow.Test(t)
+	for how, arrange := range withoutStubs {
+		t.Run(how, func(t *testing.T) {
+			attack(t, func(d *disaster) {
+				d.spec.sync = 100 * ms
+				for range 4 { // Until the wallet has learned that commits are slow.
+					d.send(0, client.Atomic, workload.Accept, 20*time.Second).Receiver = "C:2"
+					d.runUntil(d.now.Add(25 * time.Second))
+				}
+				arrange(d)
+				locks, listener := 0, d.listener
+				d.listener = func(from *machine, e node.Envelope) {
+					if _, ok := e.Message.(*protocol.Lock); ok {
+						locks++
+					}
+					if listener != nil {
+						listener(from, e)
+					}
+				}
+				o := d.send(time.Second, client.Atomic, workload.Accept, 19*time.Second)
+				d.lose("A", 0, 6*time.Second, time.Second)
+				if d.staysShut(t, o); locks == 0 {
+					t.Error("set-up: the payment did not lock in parallel")
+				}
+			})
+		})
+	}
+}
