@@ -275,11 +275,12 @@ type Balance struct {
 	Watched   bool   // In answer to GetBalance: the caller is only its watcher.
 	// Shown, in answer to GetBalance and unless zero, names the caller's stream. It has been sent
 	// all the older escrows that pay this account, though it may not be Complete.
-	Shown uint64
+	Shown    uint64
+	Standing Standing
 }
 
 func (m *Balance) Code(c *wire.Coder) {
-	c.Fields(&m.Account, &m.Available, &m.Held, &m.Watched, &m.Shown)
+	c.Fields(&m.Account, &m.Available, &m.Held, &m.Watched, &m.Shown, &m.Standing)
 }
 
 // Find reads the payer's Escrow with the latest attempt under a key, with its Proof.

@@ -150,7 +150,7 @@ func (l *leader) step(now protocol.Instant, from string, input any) {
 	case *protocol.Request:
 		switch c := l.caller(member); m.Body.(type) {
 		case *protocol.GetBalance, *protocol.Find, *protocol.Probe, *protocol.History, *protocol.Executions, *protocol.GetTenure, *protocol.List,
-			*protocol.ReadHops, *protocol.GetBreaks:
+			*protocol.ReadHops, *protocol.GetBreaks, *protocol.ListAccounts:
 			l.queueRead(c, m)
 		default:
 			l.queueCommand(c, m)

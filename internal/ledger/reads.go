@@ -22,6 +22,8 @@ const (
 	readsPerRound = 240
 	pageCost      = 32 // What a page pays in advance.
 	maxProbeCost  = 8
+
+	accountsPerPage = 1000
 )
 
 // pages is the turn that all pages share, but the wallet's own. A payment may be waiting
@@ -180,6 +182,12 @@ func (l *leader) read(c *caller, request wire.Value, now protocol.Instant, work 
 			return nil, refusal
 		}
 		return l.hops(m, work), protocol.OK
+	case *protocol.ListAccounts:
+		if !c.wallet {
+			return nil, protocol.NotAuthorized
+		}
+		*work += pageCost
+		return l.book.Owned(c.key, m.After, accountsPerPage), protocol.OK
 	case *protocol.GetBreaks:
 		return l.breaks(c, m, work)
 	case *protocol.Executions:
@@ -268,10 +276,12 @@ func (c *caller) mayRead(account string, b *book.Book) protocol.Refusal {
 	switch holders := b.Holders(account); {
 	case holders == nil && !(c.operator && account == protocol.Mint):
 		return protocol.UnknownAccount
-	case !c.operator && !holders.Include(c.key):
-		return protocol.NotAuthorized
+	case c.operator || holders.Include(c.key):
+		return protocol.OK
+	case b.Balance(account).Standing == protocol.Closed:
+		return protocol.UnknownAccount
 	}
-	return protocol.OK
+	return protocol.NotAuthorized
 }
 
 // A party says which sides of an escrow a caller may see. The operator may see both.

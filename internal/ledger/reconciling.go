@@ -99,6 +99,8 @@ func (c *caller) authorize(command wire.Value) protocol.Refusal {
 		allowed, m.Connector = c.connector || c.origin, c.name
 	case *protocol.Waive, *protocol.Settle:
 		allowed = c.operator
+	case *protocol.Administer, *protocol.Pool:
+		allowed = c.wallet
 	}
 	if !allowed {
 		return protocol.NotAuthorized

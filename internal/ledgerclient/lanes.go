@@ -59,7 +59,7 @@ func classify(body wire.Value) (lane, cost int) {
 		return commands, small + len(m.Note)
 	case *protocol.GetBalance, *protocol.Find, *protocol.Probe, *protocol.GetTenure:
 		return reads, record
-	case *protocol.History, *protocol.List:
+	case *protocol.History, *protocol.List, *protocol.ListAccounts:
 		return reads, page
 	}
 	return commands, small

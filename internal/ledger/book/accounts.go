@@ -1,6 +1,7 @@
 package book
 
 import (
+	"cmp"
 	"fmt"
 	"strconv"
 
@@ -24,6 +25,7 @@ type account struct {
 type funds struct {
 	available, held protocol.Amount
 	used, unsaved   bool // A customer's funds mean nothing until they are used.
+	standing        protocol.Standing
 }
 
 // Customers are many and differ only in their funds, which are kept in pages, by number.
@@ -43,7 +45,7 @@ func (b *Book) Holders(name string) *Holders {
 	if _, ok := b.customer(name); ok {
 		return b.customers
 	}
-	if a := b.accounts[name]; a != nil {
+	if a := b.named(name); a != nil {
 		return a.Holders
 	}
 	return nil
@@ -57,17 +59,17 @@ func (b *Book) Balance(name string) protocol.Balance {
 		if page := b.pages[n/perPage]; page != nil && page[n%perPage].used {
 			f = page[n%perPage]
 		}
-	} else if a := b.accounts[name]; a != nil {
+	} else if a := b.named(name); a != nil {
 		f = a.funds
 	}
-	return protocol.Balance{Account: name, Available: f.available, Held: f.held}
+	return protocol.Balance{Account: name, Available: f.available, Held: f.held, Standing: f.standing}
 }
 
 // use returns the funds of an account that exists.
 func (b *Book) use(name string) *funds {
 	n, ok := b.customer(name)
 	if !ok {
-		return &b.accounts[name].funds
+		return &b.named(name).funds
 	}
 	page := b.pages[n/perPage]
 	if page == nil {
@@ -101,7 +103,10 @@ func (b *Book) adjust(name string, available, held protocol.Amount) {
 		panic(fmt.Sprintf("book: account %s has %d available and %d held", name, f.available, f.held))
 	}
 	b.breaks.Stir(name)
+	if len(b.pools) > 0 && b.isPool(name) {
+		b.breaks.StirAll() // Money that is put in the pool is there for every name in it.
+	}
 	if !f.unsaved {
-		f.unsaved, b.unsaved.accounts = true, append(b.unsaved.accounts, name)
+		f.unsaved, b.unsaved.accounts = true, append(b.unsaved.accounts, cmp.Or(b.poolOf(name), name))
 	}
 }

@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"math"
 
+	"github.com/google/btree"
+
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/ledger/era"
 	"example.com/relay/internal/ledger/reconcile"
@@ -38,6 +40,8 @@ type Book struct {
 	issued        protocol.Amount
 	wallet        protocol.PublicKey // Zero until the log has named it.
 	accounts      map[string]*account
+	names         *btree.BTreeG[string] // Of those accounts.
+	pools         []protocol.Pool
 	lookalikes    lookalikes
 	pages         map[int]*[perPage]funds // The customers'.
 	charters      map[protocol.CommitteeID]*protocol.Charter
@@ -79,6 +83,7 @@ func (b *Book) openAccounts() error {
 	if g.Customers < 0 || g.CustomerBalance < 0 || g.Customers > 0 && int64(g.CustomerBalance) > math.MaxInt64/int64(g.Customers) {
 		return tooMuch
 	}
+	b.names = btree.NewOrderedG[string](32)
 	b.issued = g.CustomerBalance * protocol.Amount(g.Customers)
 	for _, a := range g.Accounts {
 		if !validAccount(a.Name) || b.Holders(a.Name) != nil {

@@ -19,6 +19,10 @@ func Check(command wire.Value) protocol.Refusal {
 		return Check((*protocol.Open)(m))
 	case *protocol.Open:
 		return unless(validAccount(m.Account) && m.Owner != protocol.PublicKey{}, protocol.Malformed)
+	case *protocol.Administer:
+		return unless(validSlot(m.Slot, m.Note) && m.Attempt == 0 && validAccount(m.Account) && m.Act <= protocol.CloseAccount, protocol.Malformed)
+	case *protocol.Pool:
+		return unless(validAccount(m.Account) && protocol.ValidName(m.Prefix) && !strings.HasPrefix(m.Account, m.Prefix), protocol.Malformed)
 	case *protocol.Transfer:
 		if !validSlot(m.Slot, m.Note) || !protocol.ValidName(m.Payee) || m.Payer == protocol.Mint && m.Payee == protocol.Mint {
 			return protocol.Malformed
@@ -100,6 +104,8 @@ func Size(v wire.Value) int {
 	const fixed, grant = 640, 256
 	switch m := v.(type) {
 	case *protocol.Transfer:
+		return fixed + len(m.Note)
+	case *protocol.Administer:
 		return fixed + len(m.Note)
 	case *protocol.Void:
 		return fixed + len(m.Note)

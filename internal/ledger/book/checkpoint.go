@@ -10,17 +10,19 @@ import (
 	"example.com/relay/protocol/wire"
 )
 
-// The keys of the live state. Accounts sort, and so load, before the escrows that name them.
+// The keys of the live state. Accounts and pools sort, and so load, before the escrows that name them.
 const (
-	accountKey = 'a' // Name: a savedAccount.
-	barKey     = 'b' // The ID of a barred payment: its deadline.
-	charterKey = 'c' // Committee ID: its Charter.
-	escrowKey  = 'e' // Cursor: a held Escrow.
-	historyKey = 'h' // The rows of the era.History.
-	offerKey   = 'o' // The ID of a held escrow: its Offered.
-	totalsKey  = 't' // The totals. With walletRow after it: a savedWallet.
-	windowKey  = 'w' // The reconcile.Window, if the ledger has been restored.
-	breakKey   = 'x' // The ID of a break: its reconcile.Item.
+	accountKey  = 'a' // Name: a savedAccount.
+	barKey      = 'b' // The ID of a barred payment: its deadline.
+	charterKey  = 'c' // Committee ID: its Charter.
+	poolKey     = 'd' // A prefix: the name of the account that it draws on.
+	escrowKey   = 'e' // Cursor: a held Escrow.
+	historyKey  = 'h' // The rows of the era.History.
+	offerKey    = 'o' // The ID of a held escrow: its Offered.
+	standingKey = 's' // Name: a byte of protocol.Standing, unless that has never changed.
+	totalsKey   = 't' // The totals. With walletRow after it: a savedWallet.
+	windowKey   = 'w' // The reconcile.Window, if the ledger has been restored.
+	breakKey    = 'x' // The ID of a break: its reconcile.Item.
 
 	walletRow = "wallet"
 )
@@ -30,6 +32,7 @@ const (
 type unsaved struct {
 	after    uint64 // The checkpoint's cursor.
 	accounts []string
+	provider []store.Pair // Pools and standings, in order.
 	window   bool
 	bars     []protocol.PaymentID // Made or lifted.
 	charters []protocol.CommitteeID
@@ -68,6 +71,7 @@ func (b *Book) Save() func() []store.Pair {
 	}
 	pairs = append(pairs, b.history.Save(historyKey)...)
 	pairs = append(pairs, b.saveReconciling()...)
+	pairs = append(pairs, b.unsaved.provider...)
 	cursorKey := func(cursor uint64) []byte { return binary.BigEndian.AppendUint64([]byte{escrowKey}, cursor) }
 	for _, name := range b.unsaved.accounts {
 		f := b.use(name)
@@ -136,6 +140,15 @@ func (b *Book) restore(kind byte, name, value []byte) bool {
 		}
 		f := b.use(string(name))
 		f.available, f.held = saved.Available, saved.Held
+		return true
+	case poolKey:
+		b.pools = append(b.pools, protocol.Pool{Account: string(value), Prefix: string(name)})
+		return b.accounts[string(value)] != nil
+	case standingKey:
+		if b.Holders(string(name)) == nil || len(value) != 1 || value[0] > byte(protocol.Closed) {
+			return false
+		}
+		b.use(string(name)).standing = protocol.Standing(value[0])
 		return true
 	case barKey:
 		if len(name) != len(protocol.PaymentID{}) || len(value) != 8 {

@@ -71,6 +71,10 @@ func (b *Book) Apply(c *Command) Result {
 		return Result{Refusal: b.open(c, m)}
 	case *protocol.OpenAlike:
 		return Result{Refusal: b.open(c, (*protocol.Open)(m))}
+	case *protocol.Administer:
+		return b.administer(c, m)
+	case *protocol.Pool:
+		return Result{Refusal: b.pool(c, m)}
 	case *protocol.Transfer:
 		return b.transfer(c, m)
 	case *protocol.Prepare:
@@ -119,6 +123,14 @@ func (b *Book) TurnAway(c *Command) (r Result) {
 		}
 	case *protocol.Void:
 		_, r = b.slot(c, m.Slot)
+	case *protocol.Administer:
+		if m.Payer != m.Account || b.Holders(m.Payer) != nil {
+			_, r = b.slot(c, m.Slot)
+		}
+	case *protocol.Pool:
+		if slices.Contains(b.pools, *m) {
+			return Result{Refusal: b.pool(c, m)}
+		}
 	case *protocol.Bar:
 		done = b.Barred(m.Terms.ID())
 	case *protocol.Offered:
@@ -186,6 +198,7 @@ func (b *Book) transfer(c *Command, t *protocol.Transfer) Result {
 	issuing, redeeming := m.Payer == protocol.Mint, m.Payee == protocol.Mint
 	id, slot := b.slot(c, m.Slot)
 	issued, fits := b.issued.Plus(m.Amount)
+	hindered := hindrance(b.Balance(m.Payer).Standing, b.Balance(m.Payee).Standing)
 	switch {
 	case slot.Escrow != nil:
 		return repeat(slot.Escrow, &m)
@@ -195,6 +208,8 @@ func (b *Book) transfer(c *Command, t *protocol.Transfer) Result {
 		return Result{Refusal: protocol.NotAuthorized}
 	case !redeeming && b.Holders(m.Payee) == nil:
 		return Result{Refusal: protocol.UnknownAccount}
+	case hindered != protocol.OK:
+		return Result{Refusal: hindered}
 	case issuing && !fits:
 		return Result{Refusal: protocol.Overflow}
 	case !issuing && b.Balance(m.Payer).Available < m.Amount:
@@ -224,7 +239,8 @@ func (b *Book) void(c *Command, m *protocol.Void) Result {
 func (b *Book) prepare(c *Command, m *protocol.Prepare) Result {
 	id, slot := b.slot(c, m.Slot)
 	atomic, charter := m.Terms.Mode == protocol.Atomic, b.charters[m.Terms.Committee]
-	payment := paymentOf(&m.Terms)
+	payment, payer := paymentOf(&m.Terms), b.Balance(m.Payer)
+	hindered := hindrance(payer.Standing, b.Balance(m.Payee).Standing)
 	switch {
 	case slot.Escrow != nil:
 		return repeat(slot.Escrow, m)
@@ -232,13 +248,15 @@ func (b *Book) prepare(c *Command, m *protocol.Prepare) Result {
 		return slot
 	case b.Holders(m.Payee) == nil:
 		return Result{Refusal: protocol.UnknownAccount}
+	case hindered != protocol.OK:
+		return Result{Refusal: hindered}
 	case atomic && b.now > m.Terms.Deadline, !atomic && b.now >= m.Expiry:
 		return Result{Refusal: protocol.Expired}
 	case len(b.bars) > 0 && b.Barred(m.Terms.ID()):
 		return Result{Refusal: protocol.Withdrawn}
 	case atomic && (charter == nil || charter.Until < m.Terms.Deadline):
 		return Result{Refusal: protocol.NoCharter}
-	case b.Balance(m.Payer).Available < m.Amount:
+	case payer.Available < m.Amount:
 		return Result{Refusal: protocol.InsufficientFunds}
 	case !b.escrows.room.Fits(string(c.Caller[:]), Size(m), m.Payer), !b.hasTimeFor(m):
 		return Result{Refusal: protocol.OverLimit}

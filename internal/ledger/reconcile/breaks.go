@@ -166,6 +166,13 @@ func (l *List) Stir(account string) {
 	}
 }
 
+// StirAll is Stir for every account that a break waits for.
+func (l *List) StirAll() {
+	for _, account := range slices.Sorted(maps.Keys(l.byAccount)) {
+		l.Stir(account)
+	}
+}
+
 // Stirred returns the waiting breaks of the next account that has changed, and whether there was one.
 func (l *List) Stirred() ([]*Item, bool) {
 	if len(l.stirred) == 0 {
