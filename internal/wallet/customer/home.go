@@ -36,6 +36,8 @@ type Gone func() bool
 type Home struct {
 	*ledgerclient.Client
 	NotifyOutcomes bool // Announce also notifies an Outcome, where a payment has ended.
+	// Pooled, if set before the first step, picks the accounts whose payments need an Approval.
+	Pooled func(account string) bool
 
 	out       *node.Outbox
 	now       protocol.Instant
@@ -102,11 +104,15 @@ func (h *Home) BeforeHolds() uint64 {
 // Knows reports whether we know, without asking, that an account is ours to act for.
 func (h *Home) Knows(account string) bool {
 	n, err := strconv.Atoi(account)
-	return h.customers[account] || err == nil && 0 <= n && n < h.numbered && strconv.Itoa(n) == account
+	return h.customers[account] || err == nil && 0 <= n && n < h.numbered && strconv.Itoa(n) == account || h.InPool(account)
 }
 
 // Learn notes that our ledger has shown us an account.
-func (h *Home) Learn(account string) { h.customers[account] = true }
+func (h *Home) Learn(account string) {
+	if !h.InPool(account) { // A pool has names without end.
+		h.customers[account] = true
+	}
+}
 
 // LearnFrom is Learn for a reply to GetBalance, which also says whether we only watch the account.
 func (h *Home) LearnFrom(account string, reply wire.Value) {

@@ -113,7 +113,7 @@ func (r *Receiver) fromFirstReturning(offers []*offer) []*offer {
 	return nil
 }
 
-// returning reports whether an offer is on its way back to the list. Only we and our ledger can hold that up:
+// returning reports whether an offer is on its way back to the list. Only we, our ledger and our bank's core can hold that up:
 // one whose consents the ledger lacks was never shown.
 func (r *Receiver) returning(o *offer) bool {
 	switch {
@@ -122,5 +122,5 @@ func (r *Receiver) returning(o *offer) bool {
 	case o.gathering != nil:
 		return o.kept && !o.gathering.forged
 	}
-	return !o.choiceRead || o.record == nil
+	return !o.choiceRead || o.record == nil || r.unapproved(o)
 }

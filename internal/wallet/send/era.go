@@ -48,7 +48,7 @@ func (s *Sender) startAgain(old *payment) {
 		p.keeping = writing // Its row may have been lost, so its callers wait for its slot.
 	}
 	p.waiters, old.waiters = old.waiters, nil
-	s.admit(p)
+	s.start(p)
 }
 
 // passOver follows a slot that the ledger voided to make way for a later attempt, which is waiting for its money.

@@ -53,11 +53,14 @@ func (s *Sender) readFunds(p *payment, read readFunds) {
 func (s *Sender) funded(p *payment, read readFunds, r *protocol.Reply) {
 	sender, cost := p.Order.Sender, read.cost
 	switch balance, ok := r.Body.(*protocol.Balance); {
-	case read.stale && (!ok || balance.Available < cost):
+	case read.stale && (!ok || balance.Available < cost || balance.Standing == protocol.Frozen):
 		s.readFunds(p, readFunds{cost: cost}) // No order is refused on a stale word.
 	case !ok:
 		s.shares.doubted.add(s.now, sender)
 		s.close(p, failure{cmp.Or(r.Refusal, protocol.Unavailable), s.home.Ledger.ID})
+	case balance.Standing == protocol.Frozen:
+		s.shares.doubted.add(s.now, sender)
+		s.close(p, failure{protocol.AccountFrozen, s.home.Ledger.ID})
 	case balance.Available < cost:
 		s.shares.doubted.add(s.now, sender)
 		s.close(p, failure{protocol.InsufficientFunds, s.home.Ledger.ID})

@@ -240,7 +240,7 @@ func (s *Sender) Serving(serving bool) {
 			default:
 				p.keeping = kept
 				s.answerWaiters(p)
-				s.admit(p)
+				s.start(p)
 			}
 		}
 	})

@@ -102,7 +102,7 @@ func (s *Sender) readBeforeLocking(p *payment) {
 // covers reports whether a balance is enough for all the sender's unanswered commands, this one included.
 func (s *Sender) covers(p *payment, r *protocol.Reply) bool {
 	balance, ok := r.Body.(*protocol.Balance)
-	return ok && balance.Available >= s.covered[p.Order.Sender]
+	return ok && balance.Standing == protocol.Active && balance.Available >= s.covered[p.Order.Sender]
 }
 
 // vacant reports whether the payment's slot is the next under its key. Otherwise a customer could replay an old order, and lock money for nothing.

@@ -193,6 +193,8 @@ func (s *Sender) attribute(n *note, why failure) failure {
 	switch {
 	case why == failure{Refusal: protocol.Busy}:
 		why.By = s.config.Name
+	case why == failure{protocol.InsufficientFunds, s.home.Ledger.ID} && s.home.InPool(n.Order.Sender):
+		why.Refusal = customer.PoolShort
 	case backlogged, why == failure{Refusal: protocol.Unavailable}, why == failure{Refusal: protocol.NoCharter}:
 		if missing := s.market.Missing(n.limits(), n.Mode, n.Deadline); missing != nil {
 			slices.Sort(missing)

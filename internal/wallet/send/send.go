@@ -91,7 +91,7 @@ func (s *Sender) order(in client.Order, wt waiter, call *intake) *client.Error {
 		}
 		p = s.take(slot, s.newNote(o))
 		p.ordered = s.now
-		defer s.admit(p)
+		defer s.start(p)
 	case p.Order != o && p.saved == nil && wt.done != nil:
 		s.arbitrate(in, o, wt.done)
 		return nil

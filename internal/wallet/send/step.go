@@ -20,6 +20,7 @@ type stage uint8
 
 const (
 	queued    stage = iota // A place in the admission window.
+	approving              // Its bank's core, before that, if its sender is pooled.
 	funding                // The sender's balance, before a proposal.
 	proposing              // Answers to a proposal.
 	pausing                // The end of a passing obstacle.
@@ -32,7 +33,7 @@ const (
 )
 
 func (s stage) String() string {
-	return [...]string{"queued", "funding", "proposing", "pausing", "waiting", "preparing", "held", "refunded", "closing", "ended"}[s]
+	return [...]string{"queued", "approving", "funding", "proposing", "pausing", "waiting", "preparing", "held", "refunded", "closing", "ended"}[s]
 }
 
 const (
@@ -45,7 +46,8 @@ const (
 // successors has, for each stage, the set of those that may follow it. Nothing is planned while
 // an escrow is held, or once a payment is closing: either could pay the order twice.
 var successors = [...]uint{
-	queued:    filled | planning,
+	queued:    filled | planning | 1<<approving,
+	approving: filled | 1<<queued | 1<<closing,
 	funding:   filled | planning,
 	proposing: filled | planning,
 	pausing:   filled | planning | 1<<queued,
@@ -94,6 +96,7 @@ func (t ticket) stale() bool {
 type (
 	admitted struct{}
 	timeout  struct{}
+	approval protocol.Refusal
 	// An answer is a connector's or a receiver's, to a proposal.
 	answer struct {
 		question
@@ -151,6 +154,8 @@ func (s *Sender) step(t ticket, event any) {
 		} else {
 			s.propose(p) // It gave up its place while it paused.
 		}
+	case approval:
+		s.approved(p, protocol.Refusal(e))
 	case timeout:
 		s.timedOut(p)
 	case answer:

@@ -1,0 +1,27 @@
+package customer
+
+import (
+	"example.com/relay/client"
+	"example.com/relay/protocol"
+)
+
+// An Approval is notified for each payment of a pooled account: before an outgoing one locks anything,
+// and before an incoming one is shown or accepted. The payment waits until Decide is called, once, in the core's turn.
+type Approval struct {
+	// Order is that of an outgoing payment, exactly as a repeat must give it.
+	Order *client.Order
+	// Offer is an incoming payment, and Escrow is its last hop.
+	Offer  *client.Payment
+	Escrow protocol.EscrowID
+
+	Decide func(protocol.Refusal)
+}
+
+// InPool reports whether an account's balance is kept in its bank's own core.
+func (h *Home) InPool(account string) bool { return h.Pooled != nil && h.Pooled(account) }
+
+// Core is how a refusal names that.
+func (h *Home) Core() string { return h.Ledger.ID + "/core" }
+
+// PoolShort is why a pooled account's payment fails when its core has agreed, and the ledger finds too little in the pool.
+const PoolShort protocol.Refusal = "pool_short"
