@@ -11,6 +11,7 @@ func init() {
 	wire.Register[Turn](62)
 	wire.Register[Relayed](63)
 	wire.Register[Echo](64)
+	wire.Register[Narrow](65)
 }
 
 // A Ping travels among the other messages, and its answer shows that they arrive.
@@ -31,6 +32,20 @@ type Echo struct {
 }
 
 func (m *Echo) Code(c *wire.Coder) { c.Fields(&m.Number, &m.Answer, &m.Clock, &m.Padding) }
+
+// Narrow is a connector's word that it has universal money at stake, and that its news must not wait behind much.
+// It asks a leader or a wallet to keep no more than Bytes on their way to it, until the link ends. Zero lifts that.
+type Narrow struct{ Bytes uint64 }
+
+func (m *Narrow) Code(c *wire.Coder) { c.Fields(&m.Bytes) }
+
+// Limit is Bytes, or zero if that is too many to be a limit.
+func (m *Narrow) Limit() int {
+	if m.Bytes > 1<<30 {
+		return 0
+	}
+	return int(m.Bytes)
+}
 
 // A Seek tries a route, and is answered by the same route.
 type Seek struct {

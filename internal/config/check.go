@@ -132,6 +132,7 @@ func (r *review) connector(c *ConnectorSettings) {
 	r.need(c.Downtime.Duration >= 0, "connector.downtime", "downtime must not be negative: '5s' allows for a restart")
 	r.need(c.MaxHold.Duration > 0, "connector.max_hold", "say how long one payment may lock money, as in max_hold = '1h'")
 	r.need(len(c.Pairs) <= protocol.MaxPairs, "connector.pairs", "wallets ignore a list of more than %d pairs", protocol.MaxPairs)
+	r.need(c.SlowestLineKbit >= 0 && c.SlowestLineKbit <= 10_000_000, "connector.slowest_line_kbit", "write a speed in kbit/s, from 1 to 10000000")
 	r.need(c.UniversalPercent >= 0 && c.UniversalPercent <= 100, "connector.universal_percent", "write a percentage from 1 to 100, or set atomic_only = true")
 	r.need(c.PriceBand >= 0 && c.PriceBand <= 10_000, "connector.price_band", "write a percentage from 1 to 10000")
 	err := c.Limits.Check()

@@ -146,6 +146,7 @@ type ConnectorSettings struct {
 	Limits   Limits   `toml:"limits" comment:"How much of its money a corridor may lock, in percent of what is still free."`
 
 	UniversalPercent int `toml:"universal_percent" comment:"How much of an account's money may be paid out in universal payments at once, and so be lost if a ledger breaks its bounds."`
+	SlowestLineKbit  int `toml:"slowest_line_kbit" comment:"The least, in kbit/s, to which its line may suddenly fall. While universal money is at stake, the line holds no more than it could then carry in time."`
 	// AtomicOnly removes the one way in which a connector can lose money. It is off because universal mode is the only one
 	// between parties that share no notaries. Turn it on if no loss is acceptable. See journal/universal-exposure.md.
 	AtomicOnly bool `toml:"atomic_only" comment:"It takes no payment in universal mode."`
@@ -157,7 +158,15 @@ type ConnectorSettings struct {
 	LowLiquidity map[string]protocol.Amount `toml:"low_liquidity,omitempty" comment:"By ledger, the balance below which its webhook is told."`
 }
 
-const defaultUniversalPercent = 50
+const (
+	defaultUniversalPercent = 50
+	defaultSlowestLineKbit  = 56
+)
+
+// SlowestLine is SlowestLineKbit or its default, in bytes a second.
+func (c *ConnectorSettings) SlowestLine() int {
+	return cmp.Or(c.SlowestLineKbit, defaultSlowestLineKbit) * (1000 / 8)
+}
 
 // UniversalShare is UniversalPercent, or its default.
 func (c *ConnectorSettings) UniversalShare() int {
@@ -168,7 +177,7 @@ func (c *ConnectorSettings) UniversalShare() int {
 func NewConnectorSettings(downtime time.Duration) *ConnectorSettings {
 	return &ConnectorSettings{
 		Downtime: Duration{downtime}, MaxHold: Duration{time.Hour}, Limits: Limits{}.OrDefaults(),
-		UniversalPercent: defaultUniversalPercent, PriceBand: defaultPriceBand,
+		UniversalPercent: defaultUniversalPercent, SlowestLineKbit: defaultSlowestLineKbit, PriceBand: defaultPriceBand,
 	}
 }
 

@@ -70,7 +70,7 @@ func (c *Connector) adopt(f *forward, out *locked) {
 	f.adopted, f.place.second = out, secondOf(out.expiry)
 	f.allotment = f.to.pool.Adopt(f.in.PreparedAt, c.requestOf(f))
 	f.take(&f.to.room)
-	f.stake = stakeOf(&f.in.Terms, f.from, f.to, f.in.Route.Origin, out.amount)
+	f.stake = c.stakeOf(&f.in.Terms, f.from, f.to, f.in.Route.Origin, out.amount, out.expiry)
 }
 
 // requestOf describes a forward to its pool.

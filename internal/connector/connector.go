@@ -55,6 +55,7 @@ type Connector struct {
 	ledgers  *ledgerclient.Set
 	accounts map[string]*account // By ledger.
 	venues   venues
+	lines    lines
 	// restarted says that there may have been an earlier run.
 	restarted bool
 
@@ -118,14 +119,18 @@ func (c *Connector) Step(now protocol.Instant, from string, input any) {
 		c.watchers[from] = true
 		c.out.Send(from, c.offered)
 		c.subscribe(from)
+		c.lines.meet(from, &c.out)
 	case node.Down:
 		delete(c.watchers, from)
 		c.unsubscribe(from)
+		c.lines.lose(from)
 	case *protocol.Charter:
 		c.addCharter(from, m)
 	case *protocol.Propose:
+		c.lines.hear(now, from, &c.out)
 		c.propose(from, m)
 	case *protocol.Lock:
+		c.lines.hear(now, from, &c.out)
 		c.lock(from, m)
 	case *protocol.Remind:
 		c.consents.remind(from, m.Payment)
@@ -156,6 +161,7 @@ func (c *Connector) Ready(now protocol.Instant) node.Effects {
 	c.saveLossMarks()
 	c.venues.save(&c.out)
 	c.venues.ready(&c.now, c.settings.Downtime.Duration, &c.out)
+	c.lines.narrow(now, c.settings.SlowestLine(), c.venues.all, &c.out)
 	c.ledgers.Ready(now)
 	return c.out.Take()
 }

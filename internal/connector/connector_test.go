@@ -21,6 +21,7 @@ const (
 // A desk is one connector between ledgers A and B. The test plays both, and the wallet.
 type desk struct {
 	*Connector
+	narrowed map[string]int
 	t        *testing.T
 	clock    protocol.Instant
 	balance  protocol.Amount // On B.
@@ -50,7 +51,7 @@ func newDesk(t *testing.T, disk vfs.FS) *desk {
 	for name, role := range map[string]config.Role{"A/0": config.Replica, "B/0": config.Replica, wallet: config.Wallet, "C": config.Connector} {
 		network.Members = append(network.Members, config.Member{Name: name, Role: role, Key: key(name).Public(), Ledger: name[:1]})
 	}
-	d := &desk{t: t, clock: 1e15, balance: money, postbox: protocol.NewPostbox(key(wallet)), streams: map[string]uint64{}}
+	d := &desk{t: t, clock: 1e15, balance: money, postbox: protocol.NewPostbox(key(wallet)), streams: map[string]uint64{}, narrowed: map[string]int{}}
 	err := network.Index()
 	if err == nil {
 		d.Connector, err = New(&config.Node{File: config.File{Name: "C", Data: "data", Connector: settings(1)}, Key: key("C"), Network: network}, d.clock)
@@ -75,6 +76,8 @@ func (d *desk) step(from string, input any) {
 		switch m := e.Message.(type) {
 		case *protocol.Echo:
 			echoes = append(echoes, node.Envelope{To: e.To, Message: &protocol.Echo{Number: m.Number, Answer: true}})
+		case *protocol.Narrow:
+			d.narrowed[e.To] = m.Limit()
 		case *protocol.Watch:
 			d.streams[e.To] = m.Stream
 		case *protocol.Answer:

@@ -28,23 +28,26 @@ type stake struct {
 	from, to *account
 	origin   string
 	amount   protocol.Amount
+	second   protocol.Instant // In which its outgoing escrow expires.
+	lines    *lines
 	ended    bool
 }
 
 // stakeOf counts a payment, and returns nil if it is not universal.
-func stakeOf(terms *protocol.Terms, from, to *account, origin string, amount protocol.Amount) *stake {
+func (c *Connector) stakeOf(terms *protocol.Terms, from, to *account, origin string, amount protocol.Amount, expiry protocol.Instant) *stake {
 	if terms.Mode != protocol.Universal {
 		return nil
 	}
 	to.exposure.money += amount
 	from.exposure.claims.Take(origin, 1)
 	to.exposure.claims.Take(origin, 1)
-	return &stake{from: from, to: to, origin: origin, amount: amount}
+	return &stake{from: from, to: to, origin: origin, amount: amount, lines: &c.lines, second: c.lines.stake(c.now, expiry)}
 }
 
 func (s *stake) end() {
 	if s != nil && !s.ended {
 		s.ended = true
+		s.lines.unstake(s.second)
 		s.to.exposure.money -= s.amount
 		s.from.exposure.claims.Free(s.origin, 1)
 		s.to.exposure.claims.Free(s.origin, 1)
@@ -62,7 +65,7 @@ func (c *Connector) judgeExposure(origin string, from, to *account, amount proto
 		return protocol.LedgerSlow
 	case amount > c.universalLeft(to):
 		return protocol.OverLimit
-	case !from.claimRoom().Fits(origin, 1) || !to.claimRoom().Fits(origin, 1):
+	case !c.claimRoom(from).Fits(origin, 1) || !c.claimRoom(to).Fits(origin, 1):
 		return protocol.OverLimit
 	}
 	return protocol.OK
@@ -73,7 +76,7 @@ func (c *Connector) overcommitted(s *stake) bool {
 	if s == nil {
 		return false
 	}
-	from, to := s.from.claimRoom(), s.to.claimRoom()
+	from, to := c.claimRoom(s.from), c.claimRoom(s.to)
 	return from.Total() > from.Size || to.Total() > to.Size
 }
 
@@ -81,8 +84,11 @@ func (c *Connector) overcommitted(s *stake) bool {
 // What a gap has for a long downtime, or for a fragile ledger, may be spent on just that, and is left out.
 func (c *Connector) timeLines() {
 	timed, downtime := map[*account]bool{}, min(c.settings.Downtime.Duration, time.Second)
-	for _, p := range c.listing.Pairs {
+	for i, p := range c.listing.Pairs {
 		gap := protocol.SafeGap(c.config.Network.Ledger(p.From).Bounds(), c.config.Network.Ledger(p.To).Bounds(), downtime)
+		if i == 0 || gap < c.lines.gap {
+			c.lines.gap = gap
+		}
 		for _, a := range []*account{c.accounts[p.From], c.accounts[p.To]} {
 			if !timed[a] || gap < a.exposure.within {
 				a.exposure.within, timed[a] = gap, true
@@ -91,9 +97,10 @@ func (c *Connector) timeLines() {
 	}
 }
 
-func (a *account) claimRoom() *flow.Room {
-	room := &a.exposure.claims
-	room.Size = a.ledger.Carries(a.exposure.within, (room.Total()+1)*claimSize) / claimSize
+// claimRoom allows for all our ledgers being behind one line. Each payment counts on two of them.
+func (c *Connector) claimRoom(a *account) *flow.Room {
+	room, size := &a.exposure.claims, claimSize*max(len(c.venues.all), 2)/2
+	room.Size = a.ledger.Carries(a.exposure.within, (room.Total()+1)*size) / size
 	return room
 }
 

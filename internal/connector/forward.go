@@ -285,7 +285,7 @@ func (c *Connector) secure(f *forward, key proposalKey, in protocol.Hop) protoco
 		f.allotment = d.Allotment
 	}
 	f.allotment.Lock(c.now)
-	f.stake = stakeOf(terms, f.from, f.to, key.origin, out.Amount)
+	f.stake = c.stakeOf(terms, f.from, f.to, key.origin, out.Amount, out.Expiry)
 	if unproven {
 		f.unproven = out.Amount
 		f.to.unproven.Take(key.origin, f.unproven)

@@ -61,7 +61,7 @@ func (c *Connector) agree(origin string, m *protocol.Propose, allotment *liquidi
 	h.terms, h.place = m.Terms, placeOf(origin, &m.Leg, 0)
 	c.room.proposed.Take(origin, 1)
 	c.room.take(h.place)
-	h.stake = stakeOf(&m.Terms, c.accounts[m.In.Ledger], h.account, origin, out.Amount)
+	h.stake = c.stakeOf(&m.Terms, c.accounts[m.In.Ledger], h.account, origin, out.Amount, out.Expiry)
 	c.lapses.Add(c.now, h)
 }
 

@@ -33,6 +33,8 @@ type Window struct {
 	Trip time.Duration
 	// Lag is how long either end may wait for a CPU. That is not taken for a slow line.
 	Lag time.Duration
+	// Most, unless zero, bounds the window whatever the line has shown. It is for a line that may slow at any moment.
+	Most int
 
 	sent, marked, read uint64
 	batches            []batch // Those that are unread or recent.
@@ -63,7 +65,11 @@ func (w *Window) Size(now protocol.Instant) int {
 	case age >= proofLasts:
 		w.proven, w.since = [2]int{0, w.proven[0]}, w.since.Add(proofLasts)
 	}
-	return max(LeastWindow, w.proven[0], w.proven[1])
+	size := max(LeastWindow, w.proven[0], w.proven[1])
+	if w.Most > 0 {
+		return min(size, w.Most)
+	}
+	return size
 }
 
 // Send counts a message, and returns the place of its end.
@@ -77,7 +83,7 @@ func (w *Window) Send(now protocol.Instant, bytes int) (place uint64) {
 
 // Mark reports whether the other end should now be asked to acknowledge, and what. That is so after each half of the window.
 func (w *Window) Mark(now protocol.Instant) (place uint64, due bool) {
-	if due = int(w.sent-max(w.marked, w.read)) >= w.Size(now)/2; due {
+	if due = int(w.sent-max(w.marked, w.read)) >= (w.Size(now)+1)/2; due {
 		w.marked = w.sent
 	}
 	return w.sent, due

@@ -123,11 +123,18 @@ func (l *leader) taken(c *caller, m *protocol.Taken) {
 			b.kept = true
 			b.line.Send(l.now, int(b.sent)) // Its places are those of the Takens.
 		}
-		b.line.Trip, b.line.Lag = 2*l.ledger.Bounds().Message, l.strain.Lag()
+		b.line.Trip, b.line.Lag, b.line.Most = 2*l.ledger.Bounds().Message, l.strain.Lag(), c.narrow
 		b.line.Read(l.now, b.taken)
 		if b.taken-b.takenBefore >= uint64(windowChunks*l.chunk) {
 			b.since, b.takenBefore = l.now, b.taken
 		}
+	}
+}
+
+// setNarrow bounds the window of a caller's stream, and of any that it begins later.
+func (c *caller) setNarrow(bytes int) {
+	if c.narrow = bytes; c.stream != nil {
+		c.stream.backlog.line.Most = bytes
 	}
 }
 

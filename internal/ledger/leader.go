@@ -58,6 +58,7 @@ type caller struct {
 	wallet    bool // This ledger's own.
 	origin    bool // Another ledger's wallet.
 	gone      bool
+	narrow    int // What its last Narrow asked for.
 
 	stream  *stream
 	replies []reply
@@ -141,6 +142,8 @@ func (l *leader) step(now protocol.Instant, from string, input any) {
 		l.lister.meter.Hear(now, from, m)
 	case *protocol.Taken:
 		l.taken(l.caller(member), m)
+	case *protocol.Narrow:
+		l.caller(member).setNarrow(m.Limit())
 	case *protocol.Verdicts:
 		l.hearVerdicts(l.bearer(member), m)
 	case *protocol.Votes:

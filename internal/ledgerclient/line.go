@@ -26,6 +26,7 @@ const (
 type line struct {
 	kept   bool        // See KeepClear.
 	window flow.Window // Of the requests that are not pressing. If those counted, a steady stream of claims would keep all else out.
+	told   int         // The bound on that which the leader has been asked to keep to.
 
 	held flow.Queue[*request] // Those that are pending, and wait for the window, by member.
 	next int                  // Whose turn that is: a lane's, or after the last lane, that of the held.
@@ -41,6 +42,9 @@ type laterClaim struct {
 
 // KeepClear is for a member that loses money if its claim is late. It has the client keep to a window.
 func (c *Client) KeepClear() { c.line.kept = true }
+
+// Narrow bounds the bytes in the line each way, however fast that has been. Zero lifts the bound.
+func (c *Client) Narrow(bytes int) { c.line.window.Most = bytes }
 
 // lineHasRoom reports whether one more request may be put ahead of the next claim.
 func (c *Client) lineHasRoom() bool { return !c.line.kept || c.line.window.Open(c.now) }
@@ -122,6 +126,10 @@ func (c *Client) press(r *request) bool {
 // fill has the lanes and the held requests take turns, until the line or the lanes' windows are full.
 func (c *Client) fill(now protocol.Instant) {
 	l := &c.line
+	if l.told != l.window.Most && c.live {
+		l.told = l.window.Most
+		c.out.Send(c.leader, &protocol.Narrow{Bytes: uint64(l.told)})
+	}
 	for idle := 0; idle <= lanes && c.lineHasRoom(); l.next = (l.next + 1) % (lanes + 1) {
 		idle++
 		if l.next == lanes && c.sendHeld() || l.next < lanes && c.startWaiting(now, &c.lanes[l.next]) {
@@ -153,6 +161,7 @@ func (c *Client) restartLine() {
 		r, _ := l.held.Pop()
 		r.held = false
 	}
+	l.told = 0
 	l.window.Restart()
 	l.window.Trip = 2 * c.Ledger.Bounds().Message
 	c.gauge.awaited, c.gauge.padding = false, 0

@@ -224,6 +224,23 @@ func TestAClaimCrossesALineThatHasBecomeSlowInTime(t *testing.T) {
 	w.wantClaimsInTime(t)
 }
 
+func TestANarrowLineCarriesAClaimAfterItCollapsesInHeavyUse(t *testing.T) {
+	const bound = 56_000 / 8 * 3 // Three seconds of the slowest line.
+	for _, c := range []struct {
+		narrow, kbits int
+		inTime        bool
+	}{{bound, 56, true}, {bound, 200, true}, {bound, 14, false}, {0, 200, false}} {
+		w := newWired(3)
+		w.Narrow(c.narrow)
+		w.batch(20_000, 1, 256)
+		w.run(5 * round)
+		w.kbits = c.kbits
+		if w.run(5 * time.Second); w.longest <= usualGap/2 != c.inTime {
+			t.Errorf("%+v: a claim could wait %v for the line", c, w.longest)
+		}
+	}
+}
+
 func TestANewLinkIsNotTakenToBeAsFastAsTheLast(t *testing.T) {
 	w := newWired(1)
 	w.batch(2000, 1, protocol.MaxLetter)

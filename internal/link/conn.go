@@ -33,16 +33,17 @@ const (
 // A conn is one connection. It always has a goroutine reading, and has one
 // writing only while there is something to write: most links are idle.
 type conn struct {
-	mesh    *Mesh
-	peer    string
-	key     protocol.PublicKey
-	events  chan<- Event
-	window  int64
-	inbound bool
-	second  bool // See ahead.go.
-	paced   bool
-	ctx     context.Context
-	close   context.CancelFunc
+	mesh     *Mesh
+	peer     string
+	key      protocol.PublicKey
+	events   chan<- Event
+	window   int64
+	inbound  bool
+	second   bool // See ahead.go.
+	paced    bool
+	mayQueue bool // See doubt.
+	ctx      context.Context
+	close    context.CancelFunc
 
 	skipping sync.Once     // Warns of the first message that we do not know.
 	heard    bool          // A message has been read.
@@ -59,6 +60,7 @@ type conn struct {
 	// certificate is the peer's, which each of its processes makes afresh. A dial has none until it is about to show ours.
 	certificate *x509.Certificate
 	watched     bool // The mesh's watchdog has it.
+	silence     silence
 }
 
 func (m *Mesh) newConn(peer *config.Member, inbound bool) *conn {
@@ -71,6 +73,7 @@ func (m *Mesh) newConn(peer *config.Member, inbound bool) *conn {
 	}
 	// A ledger's log and streams carry everybody's payments. A replica or a wallet has those of only its own.
 	c.paced = peer.Role != config.Replica || m.role == config.Notary || m.ledger != "" && m.ledger != peer.Ledger
+	c.mayQueue = m.role == config.Connector && peer.Role == config.Replica || m.role == config.Replica && peer.Role == config.Connector
 	c.ctx, c.close = context.WithCancel(m.ctx)
 	return c
 }

@@ -13,6 +13,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -428,6 +429,43 @@ func TestALinkEndsInAPartitionAndIsDialledAfterIt(t *testing.T) {
 	board.Set(nil)
 	client.send("server", &protocol.Leading{Term: 3})
 	server.expect("client", &protocol.Leading{Term: 2}, Down{}, &protocol.Leading{Term: 3})
+}
+
+// Sockets that were open before the silence stay deaf. A queue delays a later knock too, and a cut that has healed does not.
+func TestAConnectorsSilentLinkToAReplicaEndsOnlyOnceAKnockOvertakesIt(t *testing.T) {
+	slow.Test(t)
+	if !drop.Possible {
+		t.Skip("a partition needs Linux")
+	}
+	t.Parallel()
+	d := &config.Directory{Format: config.Format, Ledgers: []config.Ledger{{ID: "L"}}, Members: []config.Member{
+		{Name: "server", Role: config.Replica, Ledger: "L", Key: key("server").Public(), Address: loopback.Address(t)},
+		{Name: "client", Role: config.Connector, Key: key("client").Public()},
+	}}
+	if err := d.Index(); err != nil {
+		t.Fatal(err)
+	}
+	server, client := start(t, "server", d, true), start(t, "client", d, false)
+	board := drop.NewBoard(func(int, string, int64) {})
+	var sockets atomic.Int32
+	client.Socket = func(peer string, fd syscall.RawConn) {
+		if sockets.Add(1) <= 2 { // The link's, and the first knock's.
+			board.Add(peer, fd)
+		}
+	}
+	client.send("server", &protocol.Hello{})
+	server.expect("client", &protocol.Hello{})
+	board.Set([]drop.Cut{{Deaf: []string{"server"}}})
+	began := time.Now()
+	client.send("server", &protocol.Hello{})
+	select {
+	case <-client.Urgent():
+	case <-time.After(time.Minute):
+		t.Fatal("the link has not ended")
+	}
+	if sockets.Load() < 3 && time.Since(began) < longestQueue {
+		t.Error("the link ended though no knock was answered")
+	}
 }
 
 func TestAPeerThatIsSlowToReadIsNotSilent(t *testing.T) {

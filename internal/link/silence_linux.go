@@ -4,14 +4,16 @@ import "golang.org/x/sys/unix"
 
 // deliveryOf calls a socket silent once two retransmissions in a row, or three probes
 // of a full window, have gone unanswered. So the time that it takes grows with the round trip.
-func deliveryOf(fd uintptr) delivery {
+func deliveryOf(fd uintptr) (state delivery, acked uint64) {
 	const slackMS = 50
 	info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
 	switch {
-	case err != nil || info.Unacked == 0 && info.Notsent_bytes == 0:
-		return acknowledged
+	case err != nil:
+		return acknowledged, 0
+	case info.Unacked == 0 && info.Notsent_bytes == 0:
+		return acknowledged, info.Bytes_acked
 	case info.Retransmits >= 2 && min(info.Last_data_sent, info.Last_ack_recv) > 2*info.Rtt/1000+slackMS, info.Probes >= 3:
-		return silent
+		return silent, info.Bytes_acked
 	}
-	return underWay
+	return underWay, info.Bytes_acked
 }

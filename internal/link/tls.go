@@ -246,14 +246,7 @@ func (c *conn) dial(want *config.Member, pause time.Duration) {
 // Otherwise the member that we dialled could pass the bytes on to another, which would end our real link with it for this one.
 // Once the answerer has proved that it holds the member's key, goOn is given its certificate, and says whether to go on.
 func (m *Mesh) call(ctx context.Context, want *config.Member, address, version string, goOn func(*x509.Certificate) bool) (*tls.Conn, error) {
-	dialer := net.Dialer{KeepAliveConfig: keepAlive}
-	dialer.Control = func(_, _ string, fd syscall.RawConn) error {
-		if m.Socket != nil {
-			m.Socket(want.Name, fd)
-		}
-		return nil
-	}
-	raw, began, err := m.connectSoon(ctx, &dialer, address)
+	raw, began, err := m.connectSoon(ctx, m.dialer(want.Name), address)
 	if err != nil {
 		return nil, err
 	}
@@ -295,4 +288,13 @@ func (m *Mesh) call(ctx context.Context, want *config.Member, address, version s
 		return nil, err
 	}
 	return socket, nil
+}
+
+func (m *Mesh) dialer(peer string) *net.Dialer {
+	return &net.Dialer{KeepAliveConfig: keepAlive, Control: func(_, _ string, fd syscall.RawConn) error {
+		if m.Socket != nil {
+			m.Socket(peer, fd)
+		}
+		return nil
+	}}
 }

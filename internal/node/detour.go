@@ -39,11 +39,12 @@ type Detours struct {
 	now, clock protocol.Instant
 	next       protocol.Instant // No path needs tending before then. Zero if none will.
 
-	named  map[string]*path // Nil for a member that cannot be reached by a detour.
-	paths  []*path
-	relays []relay
-	limit  flow.Limit    // Of each outsider, with each ledger.
-	lag    time.Duration // Is added to the wait for a ping, since a search costs a starved peer far more than the ping did.
+	named   map[string]*path // Nil for a member that cannot be reached by a detour.
+	paths   []*path
+	relays  []relay
+	straits straits
+	limit   flow.Limit    // Of each outsider, with each ledger.
+	lag     time.Duration // Is added to the wait for a ping, since a search costs a starved peer far more than the ping did.
 }
 
 // WithDetours wraps the core of the configured node.
@@ -59,6 +60,9 @@ func (d *Detours) Step(now protocol.Instant, from string, input any) {
 	d.advance(now)
 	if r := d.relayTo(from); r != nil {
 		r.hear(input)
+	}
+	if d.self != nil && d.self.Role == config.Wallet && d.straits.hear(d, from, input) {
+		return
 	}
 	switch m := input.(type) {
 	case Reload:
@@ -119,6 +123,8 @@ func (d *Detours) Ready(now protocol.Instant) Effects {
 	for _, e := range effects.Send {
 		if p := d.path(e.To); p != nil {
 			p.send(e)
+		} else if s := d.straits[e.To]; s != nil {
+			s.send(d, e)
 		} else {
 			d.out.effects.Send = append(d.out.effects.Send, e)
 		}

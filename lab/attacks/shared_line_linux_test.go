@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"example.com/relay/client"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/slow"
 )
 
@@ -33,7 +32,6 @@ func TestAClaimCrossesAConnectorsOnlyLine(t *testing.T) {
 }
 
 func TestAClaimCrossesAVerySlowLineThatIsShared(t *testing.T) {
-	bugs.Open(t, 1304, bugs.Sometimes)
 	slow.Timed(t)
 	for name, far := range map[string][]string{"by-two-ledgers": bothLedgers, "by-everybody": everybody} {
 		t.Run(name, func(t *testing.T) {
@@ -84,13 +82,11 @@ func TestAConnectorThatRestartsOnASlowLineClaimsInTime(t *testing.T) {
 }
 
 func TestAClaimCrossesALineThatSlowsInHeavyUse(t *testing.T) {
-	bugs.Open(t, 1305, bugs.Sometimes)
 	slow.Timed(t)
 	onASlowLine(t, "A", 3, func(s *slowLine) { s.collapse(200) })
 }
 
 func TestAClaimCrossesALineThatCollapsesInHeavyUse(t *testing.T) {
-	bugs.Open(t, 1305, bugs.Sometimes)
 	slow.Timed(t)
 	onASlowLine(t, "A", 3, func(s *slowLine) { s.collapse(56) })
 }
@@ -102,4 +98,26 @@ func (s *slowLine) collapse(kbits int) {
 	time.AfterFunc(time.Until(deadline.Add(-2*time.Second)), func() { s.Rate(kbits) })
 	s.stream(s.b, "B", "A", client.Atomic, 200*time.Millisecond, 100, deadline.Add(-500*time.Millisecond))
 	s.t.Logf("C was paid %v after the receiver accepted", s.accept(offers, 1).Round(10*time.Millisecond))
+}
+
+// The line falls to a fourteenth of the slowest that C has stated. Its universal payment may be lost, and no atomic one.
+func TestALineThatFallsBelowTheStatedSlowestCostsOnlyWhatWasAtStake(t *testing.T) {
+	slow.Timed(t)
+	onASlowLine(t, "A", 3, func(s *slowLine) {
+		deadline := time.Now().Add(10 * time.Second)
+		offers := s.prize(deadline)
+		time.AfterFunc(time.Until(deadline.Add(-2*time.Second)), func() { s.Rate(4) })
+		s.stream(s.b, "B", "A", client.Atomic, 200*time.Millisecond, 100, deadline.Add(-500*time.Millisecond))
+		must(s.b.Batch(t.Context(), client.Batch{Accept: []string{offers[0].ID}}))
+		t.Logf("the universal payment is %s", must(s.a.Wait(t.Context(), "A:1", "prize0")).State)
+		s.Rate(100_000)
+		time.Sleep(20 * time.Second)
+		received, charged := must(s.a.Account(t.Context(), "A:2")).Available-1_000_000, 0
+		for i := range 8 {
+			charged += int(1_000_000 - must(s.b.Account(t.Context(), fmt.Sprint("B:", 2+i))).Available)
+		}
+		if received == 0 || charged != 3*int(received) {
+			t.Errorf("C paid out %d atomic payments of 1, and was paid %d at 3 each", received, charged)
+		}
+	})
 }
