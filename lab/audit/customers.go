@@ -48,7 +48,7 @@ func (a *auditor) readWallet(ledger int32) error {
 		}
 		return exchange{x, a.readReceipt(x.Row, x.At, &x.Event.Payment)}
 	}
-	_, err := history.ScanWith(a.folder, history.WalletFile(id), withReceipt, func(x exchange) {
+	return history.ScanWith(a.folder, history.WalletFile(id), nil, withReceipt, func(x exchange) {
 		incoming := x.Offer != "" || x.Event != nil && x.Event.Payment.Incoming
 		switch {
 		case x.Row == history.NoRow && x.Event != nil && a.flooding(x.Event.Payment.Sender, a.Zero, x.At) != nil:
@@ -65,7 +65,6 @@ func (a *auditor) readWallet(ledger int32) error {
 			a.breaches.add(DriverStrayed, "row %d is no business of %s", x.Row, id)
 		}
 	})
-	return err
 }
 
 func (a *auditor) readSender(x exchange) {

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"slices"
 	"strconv"
 	"sync/atomic"
@@ -40,7 +41,8 @@ func (h *hop) String() string { return h.ledger.ID + " escrow " + h.id.String()[
 
 // readLedger checks all that can be checked of one ledger by itself.
 func (a *auditor) readLedger(l *ledger) error {
-	escrows, err := history.ScanWith(a.folder, history.EscrowsFile(l.ID), func(e *history.Escrow) *hop { return a.readEscrow(l, e) }, a.list)
+	escrows := sha256.New()
+	err := history.ScanWith(a.folder, history.EscrowsFile(l.ID), escrows, func(e *history.Escrow) *hop { return a.readEscrow(l, e) }, a.list)
 	if err != nil {
 		return err
 	}
@@ -54,7 +56,7 @@ func (a *auditor) readLedger(l *ledger) error {
 		return err
 	}
 	issued := a.replay(l, exported)
-	read := a.checkReplicas(l, replicas, issued, escrows, balances)
+	read := a.checkReplicas(l, replicas, issued, protocol.Hash(escrows.Sum(nil)), balances)
 	_, err = history.Scan(a.folder, history.ShownFile(l.ID), func(s *history.Shown) {
 		if s.At <= read.At || s.Cursor <= read.Cursor { // Otherwise it is news since the export.
 			a.checkShown(l, s)

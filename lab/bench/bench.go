@@ -48,6 +48,7 @@ type Options struct {
 	Executable string    // The relay program, if not this one.
 	Faults     Faults    // If nil, a workload with events is unusable.
 	Set        []string  // Settings for the nodes, as in local.Options.
+	Plain      bool      // Send each order and each answer in a request of its own.
 	KeepData   bool      // Leave the nodes' data in Out.
 	Profile    bool      // Write a CPU profile of the driver.
 	Progress   io.Writer // For people to watch.
@@ -75,7 +76,7 @@ type run struct {
 
 // Run runs the workload in a folder. A run that fails its marks is not an error.
 func Run(ctx context.Context, folder string, options Options) (*Report, error) {
-	r := &run{Options: options, screen: newScreen(options.Progress), proofs: history.NewProofs(), report: Report{Settings: options.Set, Crashes: []string{}}}
+	r := &run{Options: options, screen: newScreen(options.Progress), proofs: history.NewProofs(), report: Report{Settings: options.Set, Plain: options.Plain, Crashes: []string{}}}
 	if err := r.prepare(folder); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnusable, err)
 	}

@@ -3,12 +3,9 @@ package bench
 import (
 	"context"
 	"errors"
-	"net"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"example.com/relay/client"
 	"example.com/relay/internal/node"
@@ -21,6 +18,7 @@ const (
 	// inFlight is the most batches of orders, and of answers, on their way to one wallet. A batch of orders is answered
 	// after a commit, which can take half a second, and an order should not wait for others' commits.
 	inFlight       = 32
+	plainInFlight  = 4096 // The same for requests with one item each.
 	quotesInFlight = 4
 	maxGap         = 20 * time.Millisecond
 	retryPause     = 50 * time.Millisecond
@@ -43,6 +41,7 @@ type customers struct {
 	log    *history.Writer[history.Exchange]
 	rows   []int // Those that they send.
 	zero   atomic.Int64
+	plain  bool // Each order and answer has a request of its own.
 
 	quotes chan struct{}
 
@@ -55,6 +54,7 @@ type customers struct {
 // A queue is the items that are due, of one kind.
 type queue struct {
 	items []*item
+	rows  []int // Those that have yet to start, and need no quote. Each joins the items when it is due.
 	wake  node.Bell
 }
 
@@ -79,27 +79,46 @@ func newCustomers(w *workload.Workload, p *progress, wallet *client.Client, log 
 // play starts each row at its time, whatever has become of earlier ones.
 func (c *customers) play(ctx context.Context, zero protocol.Instant) {
 	c.zero.Store(int64(zero))
+	var quoted []int
+	c.mu.Lock()
+	for _, i := range c.rows {
+		if q := &c.queues[orderQueue]; c.Rows[i].Mode == client.Auto {
+			quoted = append(quoted, i)
+		} else {
+			q.rows = append(q.rows, i)
+		}
+	}
+	c.mu.Unlock()
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	for i := range c.queues {
-		tasks.Go(func() { c.deliver(ctx, &c.queues[i]) })
+		if c.plain {
+			tasks.Go(func() { c.deliverSingly(ctx, &c.queues[i]) })
+		} else {
+			tasks.Go(func() { c.deliver(ctx, &c.queues[i]) })
+		}
 	}
-	for _, i := range c.rows {
-		row := &c.Rows[i]
-		if !node.Sleep(ctx, row.StartMS.After(zero).Sub(now())) {
+	for _, i := range quoted {
+		if !node.Sleep(ctx, c.start(i).Sub(now())) {
 			return
 		}
-		c.started.Add(1)
-		order := client.Order{
-			Key: workload.Key(i, row.StartMS.After(zero)), Memo: workload.Memo(i),
-			Sender: c.Address(row.Sender).String(), Receiver: c.Address(row.Receiver).String(),
-			Amount: int64(row.Amount), MaxCost: int64(row.MaxCost), Mode: row.Mode, Deadline: row.Deadline(zero).Time(),
-		}
-		if row.Mode == client.Auto {
-			tasks.Go(func() { c.quoteThenOrder(ctx, i, order) })
-		} else {
-			c.order(i, order)
-		}
+		order := c.begin(i)
+		tasks.Go(func() { c.quoteThenOrder(ctx, i, order) })
+	}
+}
+
+func (c *customers) start(row int) protocol.Instant {
+	return c.Rows[row].StartMS.After(protocol.Instant(c.zero.Load()))
+}
+
+// begin returns a row's order.
+func (c *customers) begin(i int) client.Order {
+	c.started.Add(1)
+	row := &c.Rows[i]
+	return client.Order{
+		Key: workload.Key(i, c.start(i)), Memo: workload.Memo(i),
+		Sender: c.Address(row.Sender).String(), Receiver: c.Address(row.Receiver).String(),
+		Amount: int64(row.Amount), MaxCost: int64(row.MaxCost), Mode: row.Mode, Deadline: row.Deadline(protocol.Instant(c.zero.Load())).Time(),
 	}
 }
 
@@ -138,8 +157,14 @@ func (c *customers) quoteThenOrder(ctx context.Context, row int, order client.Or
 func (c *customers) order(row int, order client.Order) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.orders[row] = &item{Exchange: history.Exchange{Kind: history.Order, Row: row, Order: &order}}
-	c.send(c.orders[row], 0)
+	c.send(c.newOrder(row, order), 0)
+}
+
+// newOrder returns a row's item. The caller holds mu.
+func (c *customers) newOrder(row int, order client.Order) *item {
+	it := &item{Exchange: history.Exchange{Kind: history.Order, Row: row, Order: &order}}
+	c.orders[row] = it
+	return it
 }
 
 // send queues an item after a delay, unless it is waiting already. The caller holds mu.
@@ -153,113 +178,21 @@ func (c *customers) send(it *item, delay time.Duration) {
 		q = &c.queues[answerQueue]
 		c.answers.Add(1)
 	}
-	add := func() { q.items = append(q.items, it); q.wake.Ring() }
 	if delay <= 0 {
-		add()
+		q.add(it)
 		return
 	}
 	time.AfterFunc(delay, func() {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		add()
+		q.add(it)
 	})
 }
 
-// take removes a batch's worth from a queue.
-func (c *customers) take(q *queue) (items []*item) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	n := min(len(q.items), client.MaxBatch)
-	for _, it := range q.items[:n] {
-		it.waiting = false
-		if !it.ended {
-			it.through++
-			items = append(items, it)
-		}
-	}
-	if q.items = q.items[n:]; len(q.items) > 0 {
+func (q *queue) add(it *item) {
+	if q.items = append(q.items, it); len(q.items) == 1 {
 		q.wake.Ring()
 	}
-	return items
-}
-
-// deliver sends a queue's items in batches, with a gap after each, which is less as the batch is fuller. The gap follows the time that the wallet takes to answer,
-// so a slow one gets fewer and larger batches. The wait counts towards the payments' latency.
-func (c *customers) deliver(ctx context.Context, q *queue) {
-	var calls errgroup.Group
-	defer calls.Wait()
-	calls.SetLimit(inFlight)
-	var gap atomic.Int64
-	for {
-		select {
-		case <-q.wake:
-		case <-ctx.Done():
-			return
-		}
-		items := c.take(q)
-		if len(items) == 0 {
-			continue
-		}
-		calls.Go(func() error {
-			began := time.Now()
-			answered := c.batch(ctx, items)
-			if took := time.Since(began); answered {
-				gap.Store(int64(max(min(took*3/2, maxGap), took/inFlight)))
-			} else {
-				gap.Store(int64(retryPause))
-			}
-			return nil
-		})
-		node.Sleep(ctx, time.Duration(gap.Load())*time.Duration(client.MaxBatch-len(items))/client.MaxBatch)
-	}
-}
-
-// batch reports whether the wallet answered.
-func (c *customers) batch(ctx context.Context, items []*item) bool {
-	var batch client.Batch
-	for _, it := range items {
-		switch c.record(it.Exchange); it.Kind {
-		case history.Order:
-			batch.Orders = append(batch.Orders, *it.Order)
-		case history.Accept:
-			batch.Accept = append(batch.Accept, it.Offer)
-		default:
-			batch.Decline = append(batch.Decline, it.Offer)
-		}
-	}
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	result, err := c.wallet.Batch(ctx, batch)
-	whole, refused := errors.AsType[*client.Error](err)
-	if err != nil && !refused {
-		c.broken(err)
-	}
-
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	refusals := map[history.Kind]map[int]*client.Error{
-		history.Order: result.Orders, history.Accept: result.Accept, history.Decline: result.Decline,
-	}
-	places := map[history.Kind]int{}
-	for _, it := range items {
-		refusal := refusals[it.Kind][places[it.Kind]]
-		places[it.Kind]++
-		switch {
-		case refusal != nil:
-			c.rejected(it, refusal)
-		case refused:
-			c.rejected(it, whole)
-		case err != nil:
-			if op, ok := errors.AsType[*net.OpError](err); ok && op.Op == "dial" {
-				it.through--
-			}
-			c.send(it, 0)
-		}
-		if it.Order == nil {
-			c.answers.Add(-1)
-		}
-	}
-	return err == nil
 }
 
 // rejected deals with a copy of an item that was not taken in. That is a

@@ -19,6 +19,8 @@ const (
 	patience = time.Minute
 	// exportTries bounds how often a ledger is read again because it changed meanwhile.
 	exportTries = 3
+	// usualLine is more than most escrows take, in bytes.
+	usualLine = 2 << 10
 )
 
 // export writes what a ledger's replicas hold. The first to be read is written
@@ -117,10 +119,11 @@ func (o *operator) read(ctx context.Context, name string, status *protocol.Statu
 	return r, err
 }
 
-func (o *operator) readEscrows(ctx context.Context, replica string, to *history.Writer[history.Escrow]) error {
+func (o *operator) readEscrows(ctx context.Context, replica string, to *history.Writer[history.Escrow]) (err error) {
+	pages := history.NewPipeline(func(text []byte) error { to.AddText(text); return nil })
+	defer func() { err = errors.Join(err, pages.Wait()) }()
 	for page := (&protocol.Page{More: true}); page.More; {
 		request, cancel := context.WithTimeout(ctx, patience)
-		var err error
 		page, err = ask[protocol.Page](request, o, replica, &protocol.Export{After: page.Next})
 		cancel()
 		if err != nil {
@@ -129,9 +132,14 @@ func (o *operator) readEscrows(ctx context.Context, replica string, to *history.
 		for _, charter := range page.Charters {
 			o.proofs.Committee(charter.Committee)
 		}
-		for i := range page.Escrows {
-			to.Add(o.proofs.Escrow(&page.Escrows[i]))
-		}
+		escrows := page.Escrows
+		pages.Go(func() (text []byte, err error) {
+			text = make([]byte, 0, usualLine*len(escrows))
+			for i := 0; i < len(escrows) && err == nil; i++ {
+				text, err = history.AppendLine(text, o.proofs.Escrow(&escrows[i]))
+			}
+			return text, err
+		})
 	}
 	return nil
 }

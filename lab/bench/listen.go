@@ -3,10 +3,9 @@ package bench
 import (
 	"bytes"
 	"context"
-	"encoding/json"
-	"fmt"
-	"slices"
 	"strconv"
+
+	"github.com/segmentio/encoding/json"
 
 	"example.com/relay/client"
 	"example.com/relay/internal/node"
@@ -17,6 +16,7 @@ import (
 
 // listen follows the wallet's events until ctx ends. It calls listening each time the stream opens.
 func (c *customers) listen(ctx context.Context, listening func()) {
+	var event gist
 	for cursor := uint64(0); ctx.Err() == nil; node.Sleep(ctx, retryPause) {
 		stream, err := c.wallet.Events(ctx, cursor)
 		if err == nil {
@@ -24,7 +24,7 @@ func (c *customers) listen(ctx context.Context, listening func()) {
 			listening()
 			for text := []byte(nil); err == nil; {
 				if text, err = stream.NextJSON(); err == nil {
-					err = c.hear(text)
+					err = c.hear(text, &event)
 				}
 			}
 			cursor = stream.Cursor()
@@ -54,24 +54,26 @@ type gist struct {
 		Memo     string       `json:"memo"`
 		Key      string       `json:"key"`
 	} `json:"payment"`
+
+	scratch []byte
 }
 
 // skim reads an event without its hops and receipt, which are most of it and come last.
-func skim(text []byte) (g gist, err error) {
+func (g *gist) skim(text []byte) error {
+	*g = gist{scratch: g.scratch}
 	if head, _, cut := bytes.Cut(text, []byte(`,"hops":`)); cut {
-		if json.Unmarshal(slices.Concat(head, []byte("}}")), &g) == nil && g.Payment.Key != "" && g.Payment.State != "" {
-			return g, nil
+		g.scratch = append(append(g.scratch[:0], head...), "}}"...)
+		if json.Unmarshal(g.scratch, g) == nil && g.Payment.Key != "" && g.Payment.State != "" {
+			return nil
 		}
 	}
-	err = json.Unmarshal(text, &g)
-	return g, err
+	return json.Unmarshal(text, g)
 }
 
 // hear records an event as it was sent, and acts on it.
-func (c *customers) hear(text []byte) error {
+func (c *customers) hear(text []byte, event *gist) error {
 	at := now()
-	event, err := skim(text)
-	if err != nil {
+	if err := event.skim(text); err != nil {
 		return err
 	}
 	p := &event.Payment
@@ -82,7 +84,10 @@ func (c *customers) hear(text []byte) error {
 	if err != nil || row < 0 || row >= len(c.Rows) {
 		row = history.NoRow
 	}
-	c.log.Splice(fmt.Appendf(nil, `{"at":%d,"kind":%q,"row":%d,"event":`, at, history.Event, row), text)
+	opening := strconv.AppendInt(append(event.scratch[:0], `{"at":`...), int64(at), 10)
+	opening = strconv.AppendInt(append(opening, `,"kind":"`+history.Event+`","row":`...), int64(row), 10)
+	event.scratch = append(opening, `,"event":`...)
+	c.log.AddText(event.scratch, text, []byte("}\n"))
 
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -54,7 +54,7 @@ type question struct {
 func newOperator(c *config.Node, ledger string, folder history.Folder, proofs *history.Proofs, p *progress) *operator {
 	o := &operator{
 		progress: p, ledger: c.Network.Ledger(ledger), shell: node.NewShell(c, node.Real()), proofs: proofs,
-		log:     history.Create[history.Shown](folder, history.ShownFile(ledger)),
+		log:     history.Log[history.Shown](folder, history.ShownFile(ledger)),
 		holding: map[protocol.EscrowID]struct{}{}, questions: map[uint64]*question{},
 		tag:  1 << 62, // Clear of the client's own tags.
 		view: view{committees: map[protocol.CommitteeID]protocol.Committee{}, escrows: map[protocol.CommitteeID]int{}},
@@ -110,9 +110,11 @@ func (o *operator) changes(m *protocol.Changes) {
 		o.proofs.Committee(charter.Committee)
 		o.view.committees[charter.Committee.ID()] = charter.Committee
 	}
+	line := &history.Shown{At: at}
 	for i := range m.Escrows {
 		e := &m.Escrows[i]
-		o.log.Add(&history.Shown{At: at, Change: history.ChangeOf(e)})
+		line.Change = history.ChangeOf(e)
+		o.log.Add(line)
 		o.view.cursor = max(o.view.cursor, e.Cursor)
 		o.view.used = true
 		o.view.escrows[e.Terms.Committee]++

@@ -19,6 +19,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"example.com/relay/internal/local"
 	"example.com/relay/internal/node"
 	"example.com/relay/lab/history"
@@ -63,11 +65,12 @@ func (r *run) record(ctx context.Context) (err error) {
 		exports.Go(func() { failures[i] = o.export(observing, r.folder) })
 	}
 	exports.Wait()
+	failures = append(failures, finish())
 	r.report.ExportS = round(time.Since(began).Seconds())
 
 	plain := history.Folder{Path: r.folder.Path}
 	directory, err := json.MarshalIndent(r.network.Directory, "", "  ")
-	err = errors.Join(err, errors.Join(failures...), finish(), r.proofs.Write(r.folder),
+	err = errors.Join(err, errors.Join(failures...), r.proofs.Write(r.folder),
 		history.Write(plain, history.FaultsFile, faults...),
 		os.WriteFile(filepath.Join(plain.Path, history.DirectoryFile), directory, 0o644))
 	if err != nil {
@@ -98,10 +101,11 @@ func (r *run) connect() error {
 		}
 		wallet.HTTP = &http.Client{Transport: &http.Transport{
 			TLSClientConfig: trust,
-			DialContext:     dial, MaxIdleConnsPerHost: 2*inFlight + quotesInFlight, DisableCompression: true,
+			DialContext:     dial, MaxIdleConnsPerHost: 2*plainInFlight + quotesInFlight, DisableCompression: true,
 		}}
-		log := history.Create[history.Exchange](r.folder, history.WalletFile(l.ID))
-		r.customers = append(r.customers, newCustomers(r.Workload, &r.progress, wallet, log))
+		log := history.Log[history.Exchange](r.folder, history.WalletFile(l.ID))
+		people := newCustomers(r.Workload, &r.progress, wallet, log)
+		people.plain, r.customers = r.Plain, append(r.customers, people)
 	}
 	for i := range r.Rows {
 		c := r.customers[r.Rows[i].Sender.Ledger]
@@ -124,15 +128,16 @@ func (r *run) awaitOperators(ctx context.Context) error {
 	return nil
 }
 
-func (r *run) closeLogs() (err error) {
+func (r *run) closeLogs() error {
+	var closing errgroup.Group
 	for _, o := range r.operators {
-		err = errors.Join(err, o.log.Close())
+		closing.Go(o.log.Close)
 	}
 	for _, c := range r.customers {
 		c.wallet.HTTP.CloseIdleConnections()
-		err = errors.Join(err, c.log.Close())
+		closing.Go(c.log.Close)
 	}
-	return err
+	return closing.Wait()
 }
 
 // play runs from time zero to the end of the run.
@@ -195,7 +200,7 @@ func (r *run) tune() (restore func(), err error) {
 			return nil, errors.Join(err, profile.Close())
 		}
 	}
-	const paymentsPerThread = 1000 // A second.
+	const paymentsPerThread = 3000 // A second.
 	threads := runtime.GOMAXPROCS(0)
 	if len(r.Rows) > 0 && r.Net == "" {
 		seconds := 1 + int(r.Rows[len(r.Rows)-1].StartMS/1000)

@@ -24,6 +24,7 @@ type Report struct {
 	Cores       int      `json:"cores"`
 	Elsewhere   bool     `json:"started_elsewhere"`
 	Settings    []string `json:"settings,omitempty"` // Those that were changed from the defaults.
+	Plain       bool     `json:"plain_requests,omitempty"`
 	StartupS    float64  `json:"startup_s"`
 	RunS        float64  `json:"run_s"`
 	ExportS     float64  `json:"export_s"`

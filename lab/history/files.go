@@ -1,10 +1,8 @@
 package history
 
 import (
-	"bufio"
 	"cmp"
 	"crypto/sha256"
-	"encoding/json"
 	"hash"
 	"io"
 	"os"
@@ -12,7 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/klauspost/compress/gzip"
+	"github.com/segmentio/encoding/json"
 
 	"example.com/relay/protocol"
 )
@@ -25,82 +23,102 @@ type Folder struct {
 	BytesRead *atomic.Int64 // If set, it counts what Scan reads from the disk.
 }
 
+// chunkSize is how many bytes of whole lines are written, compressed or decoded together.
+const chunkSize = 256 << 10
+
 // A Writer appends lines to one file. It is safe for concurrent use. Its first
 // error is kept for Close, so that the run need not check every line.
 type Writer[T any] struct {
-	mu      sync.Mutex
-	encoder *json.Encoder
-	buffer  *bufio.Writer
-	digest  hash.Hash
-	closers []io.Closer
-	err     error
+	mu     sync.Mutex
+	text   []byte
+	to     io.WriteCloser // It is given whole lines. Nil if nothing is kept.
+	digest hash.Hash      // Nil for a Log.
+	err    error
 }
 
 // Create starts a file of the history.
 func Create[T any](f Folder, name string) *Writer[T] {
+	w := &Writer[T]{digest: sha256.New()}
+	w.to, w.err = f.create(name)
+	return w
+}
+
+// Log is Create for a file that is written while the nodes need the CPU. It is gzipped only when it is closed, and has no Digest.
+func Log[T any](f Folder, name string) *Writer[T] {
+	w := new(Writer[T])
+	if w.to, w.err = f.create(name); w.err == nil && f.Gzip {
+		w.to, w.err = newSpool(f.Path, w.to)
+	}
+	return w
+}
+
+// Discard returns a writer that keeps nothing but the Digest.
+func Discard[T any]() *Writer[T] { return &Writer[T]{digest: sha256.New()} }
+
+func (f Folder) create(name string) (io.WriteCloser, error) {
 	path := filepath.Join(f.Path, name)
 	if f.Gzip {
 		path += ".gz"
 	}
-	err := os.MkdirAll(filepath.Dir(path), 0o755)
-	if err != nil {
-		return newWriter[T](io.Discard, err)
+	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+		return nil, err
 	}
-	file, err := os.Create(path)
-	if err != nil {
-		return newWriter[T](io.Discard, err)
+	switch file, err := os.Create(path); {
+	case err != nil:
+		return nil, err
+	case f.Gzip:
+		return newZipper(file), nil
+	default:
+		return file, nil
 	}
-	if !f.Gzip {
-		return newWriter[T](file, nil, file)
-	}
-	buffer := bufio.NewWriterSize(file, bufferSize)       // The compressor writes a few hundred bytes at a time.
-	zip, _ := gzip.NewWriterLevel(buffer, gzip.BestSpeed) // It fails only for a bad level.
-	return newWriter[T](zip, nil, zip, flusher{buffer}, file)
 }
 
-type flusher struct{ *bufio.Writer }
-
-func (f flusher) Close() error { return f.Flush() }
-
-// Discard returns a writer that keeps nothing but the Digest.
-func Discard[T any]() *Writer[T] { return newWriter[T](io.Discard, nil) }
-
-const bufferSize = 64 << 10
-
-func newWriter[T any](to io.Writer, err error, closers ...io.Closer) *Writer[T] {
-	w := &Writer[T]{digest: sha256.New(), closers: closers, err: err}
-	w.buffer = bufio.NewWriterSize(io.MultiWriter(to, w.digest), bufferSize)
-	w.encoder = json.NewEncoder(w.buffer)
-	return w
+// AppendLine encodes a line, for AddText.
+func AppendLine[T any](text []byte, line *T) ([]byte, error) {
+	text, err := json.Append(text, line, json.EscapeHTML|json.SortMapKeys)
+	return append(text, '\n'), err
 }
 
 // Add appends a line.
 func (w *Writer[T]) Add(line *T) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.err = cmp.Or(w.err, w.encoder.Encode(line))
+	var err error
+	w.text, err = AppendLine(w.text, line)
+	w.err = cmp.Or(w.err, err)
+	w.flush(chunkSize)
 }
 
-// Splice appends a line that is a JSON object already, but for one field's value.
-// Encoding that value again would cost a pass over it.
-func (w *Writer[T]) Splice(opening, value []byte) {
+// AddText appends parts that make whole lines, and are encoded already.
+func (w *Writer[T]) AddText(parts ...[]byte) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	// The buffer keeps any error for Close.
-	_, _ = w.buffer.Write(opening)
-	_, _ = w.buffer.Write(value)
-	_, _ = w.buffer.WriteString("}\n")
+	for _, part := range parts {
+		w.text = append(w.text, part...)
+	}
+	w.flush(chunkSize)
+}
+
+func (w *Writer[T]) flush(least int) {
+	if len(w.text) < least {
+		return
+	}
+	if w.digest != nil {
+		w.digest.Write(w.text)
+	}
+	if w.to != nil && w.err == nil {
+		_, w.err = w.to.Write(w.text)
+	}
+	w.text = w.text[:0]
 }
 
 // Close ends the file, and reports whether all of it was written.
 func (w *Writer[T]) Close() error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.err = cmp.Or(w.err, w.buffer.Flush())
-	for _, c := range w.closers {
-		w.err = cmp.Or(w.err, c.Close())
+	if w.flush(1); w.to != nil {
+		w.err, w.to = cmp.Or(w.err, w.to.Close()), nil
 	}
-	w.closers = nil
 	return w.err
 }
 

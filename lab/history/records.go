@@ -53,6 +53,7 @@ const (
 	Quoted   Kind = "quoted"   // The answer to a quote: Quote or Error.
 	Refused  Kind = "refused"  // An order was not taken in, and no other copy can have been.
 	Rejected Kind = "rejected" // This copy of an order or answer was not taken in.
+	Taken    Kind = "taken"    // The answer to an order that was sent by itself, as an Event with no cursor.
 	Event    Kind = "event"
 	Broken   Kind = "broken" // A request or the stream of events failed.
 )

@@ -7,13 +7,14 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"hash"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"github.com/klauspost/compress/gzip"
@@ -22,77 +23,104 @@ import (
 	"example.com/relay/protocol"
 )
 
-const (
-	chunkSize = 256 << 10
-	maxLine   = 4 << 20
-)
+const maxLine = 4 << 20
 
 // Decode is json.Unmarshal, and five times as fast. The result shares no memory with the text.
 func Decode(text []byte, into any) error { return json.Unmarshal(text, into) }
 
 // A chunk is some whole lines of a file, which a goroutine of its own decodes.
 type chunk[R any] struct {
-	decoded chan struct{}
-	lines   []R
-	err     error // That of the line after those.
+	text  *bytes.Buffer
+	lines []R
+	err   error // That of the line after those.
 }
 
-func decode[T, R any](c *chunk[R], text []byte, prepare func(*T) R) {
-	defer close(c.decoded)
-	for text := range bytes.Lines(text) {
+var texts = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+func decode[T, R any](part []byte, zipped bool, prepare func(*T) R) (c chunk[R], err error) {
+	c.text = texts.Get().(*bytes.Buffer)
+	if c.text.Reset(); !zipped {
+		c.text.Write(part)
+	} else if err := unzipMember(c.text, part); err != nil {
+		return c, err
+	}
+	for text := range bytes.Lines(c.text.Bytes()) {
 		line := new(T)
 		if c.err = Decode(text, line); c.err != nil {
-			return
+			break
 		}
 		c.lines = append(c.lines, prepare(line))
 	}
+	return c, nil
 }
 
 // Scan calls each with every line of a file, in order, and returns the SHA-256 of them all.
 func Scan[T any](f Folder, name string, each func(*T)) (protocol.Hash, error) {
-	return ScanWith(f, name, func(line *T) *T { return line }, each)
+	digest := sha256.New()
+	err := ScanWith(f, name, digest, func(line *T) *T { return line }, each)
+	return protocol.Hash(digest.Sum(nil)), err
 }
 
 // ScanWith first gives each line to prepare, on all cores and in no order, since one wallet's file may be most of a history.
-// Then it calls each with what that returned, in the order of the lines.
-func ScanWith[T, R any](f Folder, name string, prepare func(*T) R, each func(R)) (protocol.Hash, error) {
-	path := filepath.Join(f.Path, name)
-	from, file, err := f.open(path)
+// Then it calls each with what that returned, in the order of the lines. It copies their text to a digest, unless that is nil.
+func ScanWith[T, R any](f Folder, name string, digest hash.Hash, prepare func(*T) R, each func(R)) error {
+	path, zipped := filepath.Join(f.Path, name), false
+	file, err := os.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		if other, missing := os.Open(path + ".gz"); missing == nil {
+			file, zipped, err = other, true, nil
+		}
+	}
 	if err != nil {
-		return protocol.Hash{}, err
+		return err
 	}
 	defer file.Close()
 
-	digest := sha256.New()
-	texts := bufio.NewScanner(io.TeeReader(from, digest))
-	texts.Buffer(make([]byte, chunkSize), maxLine)
-	texts.Split(wholeLines)
-	chunks, failed := make(chan *chunk[R], runtime.GOMAXPROCS(0)), new(atomic.Bool)
-	go func() {
-		defer close(chunks)
-		for !failed.Load() && texts.Scan() {
-			c := &chunk[R]{decoded: make(chan struct{})}
-			chunks <- c
-			go decode(c, slices.Clone(texts.Bytes()), prepare)
+	count, where := 0, path
+	chunks := NewPipeline(func(c chunk[R]) error {
+		if digest != nil {
+			digest.Write(c.text.Bytes())
 		}
-	}()
-	count := 0
-	for c := range chunks {
-		if <-c.decoded; err != nil {
-			continue
-		}
+		texts.Put(c.text)
 		for _, line := range c.lines {
 			each(line)
 		}
 		if count += len(c.lines); c.err != nil {
-			err = fmt.Errorf("%s:%d: %w", path, count+1, c.err)
-			failed.Store(true)
+			where = fmt.Sprintf("%s:%d", path, count+1)
+		}
+		return c.err
+	})
+	err = split(bufio.NewReader(counter{file, f.BytesRead}), zipped, func(part []byte, zipped bool) bool {
+		return chunks.Go(func() (chunk[R], error) { return decode(part, zipped, prepare) })
+	})
+	if err = cmp.Or(chunks.Wait(), err); err != nil {
+		return fmt.Errorf("%s: %w", where, err)
+	}
+	return nil
+}
+
+// split yields a file in parts of whole lines. Our own gzip members are left as they are, and any others are unzipped here.
+func split(file *bufio.Reader, zipped bool, yield func(part []byte, zipped bool) bool) (err error) {
+	var from io.Reader = file
+	if zipped {
+		for n := memberLength(file); n > 0; n = memberLength(file) {
+			member := make([]byte, n)
+			if _, err := io.ReadFull(file, member); err != nil || !yield(member, true) {
+				return err
+			}
+		}
+		if from, err = gzip.NewReader(file); err == io.EOF {
+			return nil
+		} else if err != nil {
+			return err
 		}
 	}
-	if texts.Err() != nil {
-		err = cmp.Or(err, fmt.Errorf("%s: %w", path, texts.Err()))
+	parts := bufio.NewScanner(from)
+	parts.Buffer(make([]byte, chunkSize), maxLine)
+	parts.Split(wholeLines)
+	for parts.Scan() && yield(slices.Clone(parts.Bytes()), false) {
 	}
-	return protocol.Hash(digest.Sum(nil)), err
+	return parts.Err()
 }
 
 // wholeLines splits off all the whole lines of a full buffer.
@@ -107,23 +135,6 @@ func wholeLines(text []byte, atEnd bool) (int, []byte, error) {
 		return 0, nil, nil
 	}
 	return size, text[:size], nil
-}
-
-// open takes a file as it is, or else compressed.
-func (f Folder) open(path string) (io.Reader, io.Closer, error) {
-	file, err := os.Open(path)
-	if err == nil {
-		return counter{file, f.BytesRead}, file, nil
-	}
-	zipped, missing := os.Open(path + ".gz")
-	if !errors.Is(err, fs.ErrNotExist) || missing != nil {
-		return nil, nil, err
-	}
-	from, err := gzip.NewReader(bufio.NewReaderSize(counter{zipped, f.BytesRead}, bufferSize))
-	if err != nil {
-		zipped.Close()
-	}
-	return from, zipped, err
 }
 
 type counter struct {

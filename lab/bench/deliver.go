@@ -1,0 +1,193 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/relay/client"
+	"example.com/relay/internal/node"
+	"example.com/relay/lab/history"
+)
+
+// take removes a batch's worth from a queue.
+func (c *customers) take(q *queue) (items []*item) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for at := now(); len(q.rows) > 0 && len(q.items) < client.MaxBatch && c.start(q.rows[0]) <= at; q.rows = q.rows[1:] {
+		q.items = append(q.items, c.newOrder(q.rows[0], c.begin(q.rows[0])))
+	}
+	n := min(len(q.items), client.MaxBatch)
+	items = make([]*item, 0, n)
+	for _, it := range q.items[:n] {
+		it.waiting = false
+		if !it.ended {
+			it.through++
+			items = append(items, it)
+		}
+	}
+	if q.items = q.items[n:]; len(q.items) > 0 {
+		q.wake.Ring()
+	}
+	return items
+}
+
+// await is take, but waits for an item. It returns none when ctx has ended.
+func (c *customers) await(ctx context.Context, q *queue) []*item {
+	for ctx.Err() == nil {
+		if items := c.take(q); len(items) > 0 {
+			return items
+		}
+		wait := time.Hour
+		if len(q.rows) > 0 { // Only this goroutine changes them.
+			wait = c.start(q.rows[0]).Sub(now())
+		}
+		q.wake.Await(ctx, wait)
+	}
+	return nil
+}
+
+// deliver sends a queue's items in batches, with a gap after each, which is less as the batch is fuller. The gap follows the time that the wallet takes to answer,
+// so a slow one gets fewer and larger batches. The wait counts towards the payments' latency.
+func (c *customers) deliver(ctx context.Context, q *queue) {
+	var calls errgroup.Group
+	defer calls.Wait()
+	calls.SetLimit(inFlight)
+	var gap atomic.Int64
+	for {
+		items := c.await(ctx, q)
+		if len(items) == 0 {
+			return
+		}
+		calls.Go(func() error {
+			began := time.Now()
+			answered := c.batch(ctx, items)
+			if took := time.Since(began); answered {
+				gap.Store(int64(max(min(took*3/2, maxGap), took/inFlight)))
+			} else {
+				gap.Store(int64(retryPause))
+			}
+			return nil
+		})
+		node.Sleep(ctx, time.Duration(gap.Load())*time.Duration(client.MaxBatch-len(items))/client.MaxBatch)
+	}
+}
+
+// batch reports whether the wallet answered.
+func (c *customers) batch(ctx context.Context, items []*item) bool {
+	var batch client.Batch
+	for _, it := range items {
+		switch c.record(it.Exchange); it.Kind {
+		case history.Order:
+			batch.Orders = append(batch.Orders, *it.Order)
+		case history.Accept:
+			batch.Accept = append(batch.Accept, it.Offer)
+		default:
+			batch.Decline = append(batch.Decline, it.Offer)
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	result, err := c.wallet.Batch(ctx, batch)
+	c.noteBreak(err)
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var orders, accepts, declines int
+	next := func(refusals map[int]*client.Error, place *int) error {
+		refusal := refusals[*place]
+		if *place++; refusal != nil {
+			return refusal
+		}
+		return err
+	}
+	for _, it := range items {
+		switch it.Kind {
+		case history.Order:
+			c.answered(it, next(result.Orders, &orders))
+		case history.Accept:
+			c.answered(it, next(result.Accept, &accepts))
+		default:
+			c.answered(it, next(result.Decline, &declines))
+		}
+	}
+	return err == nil
+}
+
+// deliverSingly sends each item in a request of its own, as soon as it is due.
+func (c *customers) deliverSingly(ctx context.Context, q *queue) {
+	var callers sync.WaitGroup
+	defer callers.Wait()
+	work, count := make(chan *item), 0
+	defer close(work)
+	for items := c.await(ctx, q); len(items) > 0; items = c.await(ctx, q) {
+		for _, it := range items {
+			select {
+			case work <- it:
+				continue
+			default:
+			}
+			if count++; count <= plainInFlight {
+				callers.Go(func() {
+					for it := range work {
+						c.single(ctx, it)
+					}
+				})
+			}
+			work <- it
+		}
+	}
+}
+
+func (c *customers) single(ctx context.Context, it *item) {
+	c.record(it.Exchange)
+	request, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	var err error
+	switch it.Kind {
+	case history.Order:
+		var p client.Payment
+		if p, err = c.wallet.Pay(request, *it.Order); err == nil {
+			c.record(history.Exchange{Kind: history.Taken, Row: it.Row, Event: &client.Event{Payment: p}})
+		}
+	case history.Accept:
+		err = c.wallet.Accept(request, it.Offer)
+	default:
+		err = c.wallet.Decline(request, it.Offer)
+	}
+	if c.noteBreak(err) {
+		node.Sleep(ctx, retryPause)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.answered(it, err)
+}
+
+// noteBreak records an error unless it is a refusal, and reports whether it did.
+func (c *customers) noteBreak(err error) bool {
+	if _, refused := errors.AsType[*client.Error](err); err == nil || refused {
+		return false
+	}
+	c.broken(err)
+	return true
+}
+
+// answered acts on the end of one copy of an item. The caller holds mu.
+func (c *customers) answered(it *item, err error) {
+	if refusal, refused := errors.AsType[*client.Error](err); refused {
+		c.rejected(it, refusal)
+	} else if err != nil {
+		if op, ok := errors.AsType[*net.OpError](err); ok && op.Op == "dial" {
+			it.through--
+		}
+		c.send(it, 0)
+	}
+	if it.Order == nil {
+		c.answers.Add(-1)
+	}
+}
