@@ -135,7 +135,7 @@ func (o *operator) sayProgress(b *protocol.Breaks) {
 }
 
 func (o *operator) amountOf(x *protocol.Break) string {
-	if x.Kind == protocol.Untraced {
+	if x.Kind == protocol.Untraced || x.Kind == protocol.Surplus {
 		return o.money.format(x.Other, int64(x.Amount))
 	}
 	return o.money.format(o.ledger.ID, int64(x.Amount))
@@ -150,7 +150,7 @@ func (o *operator) explainBreak(x *protocol.Break) string {
 	case x.Kind == protocol.Stranded:
 		return "it paid here, and says that its incoming escrow on " + x.Other + " expired in the outage"
 	case x.Kind == protocol.Surplus:
-		return "it was paid here, and its outgoing escrow on " + x.Other + " was refunded"
+		return "it was paid on " + x.Other + ", and its outgoing escrow was refunded"
 	case x.Kind == protocol.Undelivered:
 		return "it says that the sender has been charged, and this last hop has not been paid"
 	case x.Kind == protocol.Untraced:

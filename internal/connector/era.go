@@ -42,6 +42,12 @@ func (v *venue) onEra(afresh func()) {
 	}
 }
 
+// restoredSince reports whether a ledger may have lost what we did there after a time on another's clock.
+func (v *venue) restoredSince(t protocol.Instant, clock *venue) bool {
+	era := v.ledger.Eras().Current()
+	return era.Restored() && t <= era.Began.Add(v.ledger.Bounds().Skew+clock.ledger.Bounds().Skew)
+}
+
 // startAfresh forgets what a ledger has shown, and has claims made there as on one that we have only now come to watch.
 // The proof of a lie is kept, or a liar could shed it.
 func (vs *venues) startAfresh(now protocol.Instant, v *venue) {

@@ -12,7 +12,7 @@ import (
 	"example.com/relay/protocol"
 )
 
-// B refuses a Prepare that it has carried out, shows the escrow to the Void, and then goes back.
+// B refuses a Prepare that it has carried out, shows the escrow to the Void, and then goes back. The lost escrow may have been passed on, so nothing is handed back.
 func TestAForwardThatWasGivenUpIsNotRedone(t *testing.T) {
 	d := newDesk(t, vfs.NewMem())
 	in, out := d.heldAndPaid("rent")
@@ -28,7 +28,7 @@ func TestAForwardThatWasGivenUpIsNotRedone(t *testing.T) {
 	}
 	l.change("A", in)
 	l.lie = nil
-	if l.restore("B", nil); !slices.Equal(l.commands, []string{"B Void", "A HandBack"}) {
+	if l.restore("B", nil); !slices.Equal(l.commands, []string{"B Void"}) {
 		t.Errorf("it sends %q", l.commands)
 	}
 }

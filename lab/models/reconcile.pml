@@ -71,11 +71,16 @@ byte restores;
 #else
 #define mustHold(l, c) (l == 0 && (live(c) || live(c-1)) && (st[0] == NONE || frozen[0]) && !expired[0])
 #endif
-#define unpaid(l, c) (l == c - 1 && (inDoubt(c-1) || st[c-1] == OTHER))
+#ifdef ANEW_IS_LOST
+#define lost(i) inDoubt(i)
+#else
+#define lost(i) (inDoubt(i) && !anew[i])
+#endif
+#define unpaid(l, c) (l == c - 1 && (lost(c-1) || st[c-1] == OTHER))
 #ifdef NO_OUTAGE_CLAIM
 #define stranded(l, c) false
 #else
-#define stranded(l, c) (l == c && st[c-1] == BACK && !inDoubt(c-1))
+#define stranded(l, c) (l == c && st[c-1] == BACK && !lost(c-1))
 #endif
 #ifdef NO_CLAIM
 #define mustClaim(l, c) false
@@ -104,7 +109,17 @@ inline pay(i) {
   if :: i < N - 1 -> listed[i+1] = false :: else fi /* If the suspense account has paid, it is paid back. */
 }
 
-inline close(i) { st[i] = BACK; frozen[i] = false; lapsed[i] = restored[i] && !anew[i] }
+#ifdef ANEW_IS_FINAL
+#define mayHide(i) (restored[i] && !anew[i])
+#else
+#define mayHide(i) (restored[i] && (!anew[i] || !atomicMode))
+#endif
+inline close(i) { st[i] = BACK; frozen[i] = false; lapsed[i] = mayHide(i) }
+
+/* An unpaid connector sends its proof to the origin, which claims the hops that are held. */
+inline claimHeld() {
+  for (k : 0 .. N - 2) { if :: !atomicMode && live(k) -> pay(k) :: else fi }; k = 0
+}
 
 /* A ledger has a connector look again when it reinstates an escrow that pays it. */
 inline recall(i) {
@@ -144,6 +159,12 @@ end:
   od
 }
 
+#ifdef HAND_BACK_IN_DOUBT
+#define mayHandBack(c) true
+#else
+#define mayHandBack(c) (!restored[c] || anew[c-1]) /* Only one that was prepared anew can be younger than the onward ledger's era. */
+#endif
+
 proctype Connector(byte c) {
 end:
   do
@@ -151,7 +172,7 @@ end:
   :: d_step { live(c-1) && st[c] == NONE && !shut[c] -> close(c) }
   :: d_step { atomicMode && live(c-1) && !consented[c] -> consented[c] = true }
   :: d_step { !atomicMode && st[c] == PAID && live(c-1) -> pay(c-1) }
-  :: d_step { !atomicMode && st[c] == BACK && st[c-1] == HELD -> close(c-1) }
+  :: d_step { !atomicMode && st[c] == BACK && st[c-1] == HELD && mayHandBack(c) -> close(c-1) }
   od
 }
 
@@ -163,7 +184,7 @@ end:
   :: d_step { auditing[at(l, c)] && mustThaw(l, c) -> hold(c); recall(c) }
   :: d_step { auditing[at(l, c)] && mustCharge(l, c) -> pay(0); recall(0) }
   :: d_step { auditing[at(l, c)] && mustHold(l, c) -> hold(0); recall(0) }
-  :: d_step { auditing[at(l, c)] && c != CHEAT && mustClaim(l, c) -> if :: l == c -> listedOut[c] = true :: else -> listed[c] = true; recallAll(l) fi }
+  :: d_step { auditing[at(l, c)] && c != CHEAT && mustClaim(l, c) -> if :: l == c -> listedOut[c] = true :: else -> listed[c] = true; claimHeld(); recallAll(l) fi }
   :: d_step { auditing[at(l, c)] && mustTakeBack(l, c) -> listed[c] = false }
   :: d_step { unreported[at(l, c)] && (idle(l, c) || c == CHEAT) -> unreported[at(l, c)] = false }
   :: d_step { auditing[at(l, c)] && !unreported[at(l, c)] && (idle(l, c) && !inFlight(c) || c == CHEAT) -> auditing[at(l, c)] = false }
@@ -239,5 +260,6 @@ init {
     /* No key pays twice. But a universal payment whose hops expired in an outage is the suspense account's, and no longer the sender's. */
     assert(st[0] != OTHER || honestPaid == 0 || !atomicMode && !confirmed && N > 3 && st[1] == BACK);
     assert(CHEAT > 0 || !(confirmed || atomicMode) || paid == 0 || paid == N); /* Every hop is paid, or none survives. */
+    assert(CHEAT > 0 || expired[N-1] || paid == 0 || paid == N);               /* So too for one in flight, unless a hop has expired. */
   }
 }

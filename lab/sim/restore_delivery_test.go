@@ -120,7 +120,7 @@ func TestAConnectorCannotEndTheBreakOfAPayoutThatItWithholds(t *testing.T) {
 		d.runUntil(d.now.Add(9 * time.Second))
 		d.named["C/wallet"].pause()
 		trifle := payout.Prepare
-		trifle.Amount, payout.By = 1, "c1"
+		trifle.Amount, trifle.Note, payout.By = 1, nil, "c1" // With no trail, its refund is final.
 		d.speak("c1", "C", &trifle)
 		d.runUntil(d.now.Add(time.Second))
 		d.speak("c1", "C", &payout)

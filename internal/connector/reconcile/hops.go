@@ -65,6 +65,11 @@ func charterOf(e *protocol.Evidence, page *protocol.Hops) *protocol.Charter {
 // predates reports whether an escrow is from before the restored ledger's era.
 func (a *audit) predates(e *protocol.Evidence) bool { return e.PreparedAt <= a.ask.Began.Add(slack) }
 
+// spans reports whether an escrow is universal, and was held when that era began. Its origin may claim it for a hop that was lost further on.
+func (a *audit) spans(e *protocol.Evidence) bool {
+	return e.Terms.Mode == protocol.Universal && e.PreparedAt <= a.ask.Began && (e.State == protocol.Prepared || a.ask.Began <= e.SettledAt)
+}
+
 func (a *audit) check(h *hop, e *protocol.Evidence, page *protocol.Hops, done func()) {
 	switch {
 	case !e.Terms.Valid() || e.State != protocol.Prepared && e.State != protocol.Executed:
@@ -106,18 +111,19 @@ func (a *audit) checkIncoming(h *hop, in *protocol.Evidence, charter *protocol.C
 	if len(leg.Stub) == 0 && !a.madeUp(h) {
 		a.untraced.paidIn(h.ledger, in)
 	}
+	affected := h.ledger == a.ledger || leg.Out.Ledger == a.ledger || a.spans(in)
 	switch {
 	case !opened && in.State == protocol.Executed: // It has no letter, or we have lost the key to that.
 		a.traceIncoming(h, in, done)
 		return
-	case !opened || h.ledger != a.ledger && leg.Out.Ledger != a.ledger && origin.Name != a.wallet():
+	case !opened || !affected && origin.Name != a.wallet():
 		done()
 		return
 	case in.State == protocol.Prepared:
 		a.watch(h)
 	}
 	a.tellOrigin(h, in, origin.Name, leg.Stub, charter, func() {
-		if !stands(in) || h.ledger != a.ledger && leg.Out.Ledger != a.ledger || !a.reaches(leg.Out.Ledger) {
+		if !stands(in) || !affected || !a.reaches(leg.Out.Ledger) {
 			done()
 			return
 		}
@@ -154,8 +160,8 @@ func (a *audit) payOnward(h *hop, in *protocol.Evidence, leg *protocol.Leg, char
 			needed = agreed != nil && m.Short == 0 && in.Expiry >= agreed.Expiry && out.State == protocol.Prepared && out.InDoubt
 		case out != nil && !stands(out) && !out.InDoubt && (ours || out.State == protocol.Voided):
 			// Its refund is final. If we have been paid for it only through the restore, the operator must know who has the money.
-			if h.ledger == a.ledger && in.PreparedAt <= a.ask.Began && a.ask.Began <= in.SettledAt {
-				a.list(&protocol.Break{Kind: protocol.Surplus, Payment: in.Terms.ID(), Escrow: in.ID, Payer: in.Payee, Amount: in.Amount, Other: to.Ledger}, done)
+			if a.spans(in) || h.ledger == a.ledger && a.predates(in) && a.ask.Began <= in.SettledAt {
+				a.list(&protocol.Break{Kind: protocol.Surplus, Payment: in.Terms.ID(), Escrow: in.ID, Payer: in.Payee, Amount: in.Amount, Other: h.ledger}, done)
 				return
 			}
 			needed = false
@@ -208,13 +214,19 @@ func (a *audit) checkOutgoing(h *hop, out *protocol.Evidence, charter *protocol.
 	})
 }
 
+// anew reports whether an escrow was prepared in its ledger's present era. Its payer may pay it over its refund, but that ledger has not lost it.
+func (a *audit) anew(ledger string, e *protocol.Evidence) bool {
+	era := a.ledgers.Of(ledger).Eras().Current()
+	return era.Restored() && e.PreparedAt > max(era.Began, era.Kept.Time)
+}
+
 // collect lists a break if the incoming escrow, which may be nil, of an outgoing one that has executed will not pay us.
 func (a *audit) collect(h *hop, out *protocol.Evidence, before *trail.Trail, in *protocol.Evidence, done func()) {
 	if in != nil && (in.Terms != out.Terms || in.Payee != out.Payer || in.Amount < before.Amount) {
 		in = nil // A repeat of the order has taken the slot, or a cheat has put less in it.
 	}
 	b := &protocol.Break{Payment: out.Terms.ID(), Payee: a.config.Name}
-	switch lost := in == nil || in.InDoubt; {
+	switch lost := in == nil || in.InDoubt && !a.anew(before.Ledger, in); {
 	case stands(in):
 		if in.State == protocol.Prepared {
 			a.watch(h)

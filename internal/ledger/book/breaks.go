@@ -65,7 +65,7 @@ func (b *Book) listBreak(c *Command, m *protocol.Break) protocol.Refusal {
 	switch {
 	case !b.window.Restored():
 		return protocol.Expired
-	case m.Kind != protocol.Untraced && (account == nil || account.Owner != c.Caller), m.Payee != m.By && (m.Payee != "" || m.Payer != m.By || m.Kind < protocol.Untraced):
+	case m.Kind != protocol.Untraced && m.Kind != protocol.Surplus && (account == nil || account.Owner != c.Caller), m.Payee != m.By && (m.Payee != "" || m.Payer != m.By || m.Kind < protocol.Untraced):
 		return protocol.NotAuthorized
 	case m.Closed:
 		if item := b.breaks.Get(m.ID()); item != nil && (item.Kind == protocol.Unpaid || item.Kind == protocol.Untraced) && item.By == m.By && !item.Closed {

@@ -110,7 +110,8 @@ func (w *Window) Doubts(e *protocol.Escrow, payment protocol.PaymentID) bool {
 	case e.State == protocol.Voided || e.Terms.ID() != payment:
 		return true
 	}
-	return e.Terms.Mode == protocol.Universal && e.PreparedAt <= w.Began // Any other refund is this era's own, and final.
+	// A connector may have prepared its lost hop anew, and had it back. Any other refund of this era's is final.
+	return e.Terms.Mode == protocol.Universal && (e.PreparedAt <= w.Began || e.HasTrail() && w.Covers(&e.Terms))
 }
 
 func (w *Window) place(connector string) (int, bool) {
