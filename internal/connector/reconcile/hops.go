@@ -99,7 +99,9 @@ func (a *audit) tellOrigin(h *hop, e *protocol.Evidence, origin string, stub []b
 	*told = true
 	m := &protocol.Replay{Terms: e.Terms, Stub: stub, Proof: proofOf(e), Charter: charter}
 	a.replay(origin, m, done)
-	a.replays[m.Tag].hop = h
+	if sent := a.replays[m.Tag]; sent != nil {
+		sent.hop = h
+	}
 }
 
 func (a *audit) checkIncoming(h *hop, in *protocol.Evidence, charter *protocol.Charter, done func()) {
