@@ -75,6 +75,8 @@ The tests of those mechanisms went with them. `TestAClaimCrossesASlowLineInTime`
 
 ## What remains
 
+The first two of these were [dealt with later](slowest-line.md).
+
 - **A line that collapses in heavy use.** A window that was proven on a fast line stands for up to two seconds. No window can both fill a fast line and be short on the same line a moment later. A shaper with a large burst misleads it in the same way, by up to four times the burst.
 - **Each ledger has its own window.** Several ledgers behind one slow line put up to 3 KB each in it, and each gauge takes the line for its own. Traffic with wallets has no window.
 - **Replies are outside the leader's window.** A page of history after a start is 50 escrows, which by arithmetic is over 3 s at 56 kbit/s.

@@ -1,10 +1,15 @@
 # 1304. A connector loses a claim on a line of 56 kbit/s that several ledgers, or wallets, share
 
-- State: open
+- State: fixed
 - Class: A
 - Takes: a very slow line to two ledgers, a batch of ordinary payments, and a busy machine
 - Found by: a tester of claims on a line
-- Tests: `TestAClaimCrossesAVerySlowLineThatIsShared`
+- Tests: `TestAClaimCrossesAVerySlowLineThatIsShared`, `TestAWalletKeepsToTheWindowThatAConnectorAsksFor`, `TestAConnectorsSilentLinkToAReplicaEndsOnlyOnceAKnockOvertakesIt`
+
+**The fix.** While universal money is at stake, a connector's ledgers share one bound on the bytes in its line, and wallets keep to a window too. A silent link to a replica ends only once a later knock is answered first, or after 4 s.
+The test is unchanged. It passed in 23 runs of 23, seven or eight networks at once on four cores, and the slowest claim took 2.95 s. [The journal](../slowest-line.md) has what each part gains, and what remains.
+
+The rest of this page is from before the fix.
 
 **How it shows.** A connector has one line of 56 kbit/s. A batch of 1,000 crosses it, and a receiver accepts a universal payment. These are real processes and real TCP, six networks at once on four busy cores, after the fix of [bug 1306](1306-dials-keep-a-line-full.md).
 
