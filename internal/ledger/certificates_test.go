@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"example.com/relay/internal/ledger/book"
+	"example.com/relay/internal/ledger/intake"
+	"example.com/relay/internal/ledger/questions"
 	"example.com/relay/protocol"
 )
 
@@ -53,7 +55,7 @@ func TestCopiesOfAVerdictDoNotQueue(t *testing.T) {
 			leader.core.Step(c.now, name, m)
 		}
 	}
-	if load := leader.replica.leader.intake.rooms[releases].Total(); load != once {
+	if load := leader.replica.leader.intake.Room(intake.Releases).Total(); load != once {
 		t.Errorf("%d bytes wait for the log, and one copy of each is %d", load, once)
 	}
 	c.pass(time.Second)
@@ -86,7 +88,7 @@ func questionsTo(notary *member) map[protocol.PaymentID]bool {
 
 func TestDustDelaysNobodyElsesQuestion(t *testing.T) {
 	t.Parallel()
-	const dust = questionRoom/2 + 500
+	const dust = protocol.MaxQuestions/2 + 500
 	for name, payer := range map[string]struct {
 		owner  string
 		dust   func(*protocol.Prepare)
@@ -114,7 +116,7 @@ func TestDustDelaysNobodyElsesQuestion(t *testing.T) {
 			owner.ok(victim)
 			c.pass(deadline.Sub(c.now) + 150*time.Millisecond)
 			asked := questionsTo(notary)
-			if bulk, ok := asked[victim.Terms.ID()]; !ok || bulk || !asked[first[0].ID()] || len(asked) != questionRoom/2+1 {
+			if bulk, ok := asked[victim.Terms.ID()]; !ok || bulk || !asked[first[0].ID()] || len(asked) != protocol.MaxQuestions/2+1 {
 				t.Fatalf("of %d questions the victim's was one: %v; in bulk: %v", len(asked), ok, bulk)
 			}
 			owner.ok(ours.decide(false, first[:600]...))
@@ -157,7 +159,7 @@ func TestACommitteeThatNeverAnswersIsAskedLittleUntilItDoes(t *testing.T) {
 
 func TestNotariesAreToldHowManyPaymentsHaveArrived(t *testing.T) {
 	t.Parallel()
-	const arrived = 3 * leastArrivals
+	const arrived = 3 * questions.LeastArrivals
 	c := newCluster(t, 1, 0).up()
 	wallet, notary := c.member("wallet"), c.member("n3")
 	wallet.ok(ours.charter(c.now.Add(time.Hour)))
@@ -174,7 +176,7 @@ func TestNotariesAreToldHowManyPaymentsHaveArrived(t *testing.T) {
 		return payments
 	}
 	before := told()
-	if before > arrived || before <= arrived-leastArrivals {
+	if before > arrived || before <= arrived-questions.LeastArrivals {
 		t.Errorf("it was told of %d, and %d arrived", before, arrived)
 	}
 	c.hangUp(c.leader(), c.hosts["n3"])
@@ -216,9 +218,9 @@ func TestAConnectorsVoidOfAHeldEscrowRaisesAQuestion(t *testing.T) {
 	carol.ok(ours.charter(c.now.Add(time.Hour)))
 	p := escrow(protocol.Atomic, slot("carol", 0), "3", c.now.Add(time.Minute))
 	carol.ok(p)
-	for voids := range maxPrompts + 2 {
+	for voids := range questions.MaxPrompts + 2 {
 		c.pass(time.Second)
-		if asked := len(heard[*protocol.Ask](notary)); asked != min(voids, maxPrompts) {
+		if asked := len(heard[*protocol.Ask](notary)); asked != min(voids, questions.MaxPrompts) {
 			t.Errorf("%d questions after %d voids", asked, voids)
 		}
 		carol.ask(&protocol.Void{Slot: p.Slot})

@@ -26,18 +26,3 @@ func (r *Replica) inEra() bool {
 	}
 	return history.Begun() && history.Halted() == nil
 }
-
-// newEntry returns one with no content.
-func (l *leader) newEntry(logTime protocol.Instant) *book.Entry {
-	return &book.Entry{Reign: l.reign, Committed: l.book.History().Head().Index, Now: logTime}
-}
-
-// enter proposes an entry, which has those of some commands that are not turned away, and returns its index.
-func (l *leader) enter(now protocol.Instant, e *book.Entry, commands []*command) uint64 {
-	l.scratch = wire.Append(l.scratch[:0], e)
-	e.Commands = nil
-	index := l.group.Propose(l.scratch)
-	l.proposals = append(l.proposals, proposal{index, now, e, commands})
-	l.paced = l.paced.Add(l.entryGap())
-	return index
-}

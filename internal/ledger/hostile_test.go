@@ -9,6 +9,7 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/ledger/book"
+	"example.com/relay/internal/ledger/intake"
 	"example.com/relay/internal/node"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -31,7 +32,8 @@ func TestNewLinksGainNoTurns(t *testing.T) {
 		r.Step(c.now, "mallory", &protocol.Request{Body: &protocol.Claim{}})
 		r.Step(c.now, "mallory", node.Down{})
 	}
-	if queue := &r.leader.intake.queue; queue.Len("mallory") != queue.Len() || r.leader.intake.rooms[claims].Held("mallory") != 100*book.Size(&protocol.Claim{}) {
+	r.leader.intake.Enter(c.now)
+	if queue := r.leader.intake; queue.Len("mallory") != queue.Len() || r.leader.intake.Room(intake.Claims).Held("mallory") != 100*book.Size(&protocol.Claim{}) {
 		t.Error("one member has more than one turn, or more than one part of the room")
 	}
 	c.pay(1)
@@ -40,12 +42,12 @@ func TestNewLinksGainNoTurns(t *testing.T) {
 func TestNewLinksGainNoLoadAfterAPause(t *testing.T) {
 	c := newCluster(t, 3, 0).up()
 	r, later := c.leader().replica, c.now.Add(time.Second)
-	for range laneRoom / 100 {
+	for range intake.LaneRoom / 100 {
 		r.Step(later, "mallory", &protocol.Request{Body: &protocol.Claim{}})
 		r.Step(later, "mallory", node.Down{})
 	}
-	if waiting := r.leader.intake.arrived; len(waiting)*waiting[0].size > laneRoom/2 {
-		t.Errorf("one member has %d commands waiting", len(waiting))
+	if waiting := r.leader.intake.Room(intake.Claims).Total(); waiting == 0 || waiting > intake.LaneRoom/2 {
+		t.Errorf("one member has %d bytes of commands waiting", waiting)
 	}
 }
 
@@ -134,7 +136,7 @@ func TestLargeCommandsDoNotThrottleOthersClaims(t *testing.T) {
 	for range 15 {
 		r.leader.takeCommands()
 	}
-	if left := r.leader.intake.queue.Len("carol"); left > 0 {
+	if left := r.leader.intake.Len("carol"); left > 0 {
 		t.Errorf("after 15 entries, %d of %d claims still wait", left, claims)
 	}
 }
@@ -167,7 +169,7 @@ func TestAVerdictDoesNotWaitBehindWhatItsBearerQueued(t *testing.T) {
 			if name == "commands" {
 				next = append(next, r.leader.takeCommands()...) // The first entry is their turn.
 			}
-			if !slices.ContainsFunc(next, func(m *command) bool { return reflect.DeepEqual(m.Body, verdict) }) {
+			if !slices.ContainsFunc(next, func(m *intake.Command) bool { return reflect.DeepEqual(m.Body, verdict) }) {
 				t.Error("it is still waiting")
 			}
 		})
@@ -252,7 +254,7 @@ func TestOthersCommandsLeaveAConnectorsClaimsMostOfTheLog(t *testing.T) {
 	taken := map[string]int{}
 	for taken["carol"] < each {
 		for _, m := range r.leader.takeCommands() {
-			taken[m.caller.name]++
+			taken[m.Member]++
 		}
 	}
 	if taken["mallory"] > each/4 {
@@ -267,7 +269,13 @@ func TestAnotherLedgersReplicasGetNoTurns(t *testing.T) {
 	c.hosts["X/0"] = &host{name: "X/0"}
 	must(t, c.directory.Index())
 	r := c.leader().replica
-	if r.Step(c.now, "X/0", &protocol.Request{Body: &protocol.Claim{}}); r.leader.intake.rooms[claims].Total() > 0 {
+	if r.Step(c.now, "X/0", &protocol.Request{Body: &protocol.Claim{}}); r.leader.intake.Room(intake.Claims).Total() > 0 {
 		t.Error("its command waits for the log")
 	}
+}
+
+// takeCommands takes those of the next entry.
+func (l *leader) takeCommands() []*intake.Command {
+	l.answer(l.intake.Enter(l.now))
+	return l.intake.Take()
 }

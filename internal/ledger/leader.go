@@ -6,9 +6,11 @@ import (
 	"time"
 
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/delay"
-	"example.com/relay/internal/ledger/book"
-	"example.com/relay/internal/ledger/raftlog"
+	"example.com/relay/internal/ledger/intake"
+	"example.com/relay/internal/ledger/listing"
+	"example.com/relay/internal/ledger/proofs"
+	"example.com/relay/internal/ledger/questions"
+	"example.com/relay/internal/ledger/verdicts"
 	"example.com/relay/internal/node"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -25,24 +27,25 @@ type leader struct {
 	callers map[protocol.PublicKey]*caller // By identity.
 	owed    []*caller                      // Those with something to be sent.
 
-	intake    intake
-	reserved  reserved
+	intake   *intake.Queue
+	checker  *proofs.Checker
+	verdicts *verdicts.Desk
+	asker    *questions.Asker
+	lister   *listing.Lister
+
 	refusals  refusals
 	proposals []proposal       // In the log and not yet applied, in order.
 	paced     protocol.Instant // The entries so far are paid for, at one per entryGap, by then.
 	applying  *caller          // Whose command is being applied.
 	scratch   []byte
-	earliest  protocol.Instant // No entry may be dated before this, the latest expiry that has been queued.
 
 	concludeAt int // The tick before which it proposes no further Conclude.
 
-	reads        reads
-	watchers     watchers
-	certificates certificates
-	lister       lister
-	service      service
-	heads        heads
-	witnesses    witnesses
+	reads     reads
+	watchers  watchers
+	service   service
+	heads     heads
+	witnesses witnesses
 
 	absent map[string]int // The tick at which the link ended with each connector that has an account.
 }
@@ -73,24 +76,16 @@ type reply struct {
 	asPayee bool
 }
 
-type proposal struct {
-	index    uint64
-	began    protocol.Instant // By our own clock.
-	entry    *book.Entry      // Without its commands.
-	commands []*command
-}
-
 func newLeader(r *Replica) *leader {
-	l := &leader{Replica: r, term: r.group.Term(), callers: map[protocol.PublicKey]*caller{}, intake: newIntake(), watchers: newWatchers()}
+	l := &leader{Replica: r, term: r.group.Term(), callers: map[protocol.PublicKey]*caller{}, watchers: newWatchers()}
 	_, l.reign = draw(r.seed, l.term)
 	l.absent = map[string]int{}
-	l.reserved.used = map[protocol.EscrowID]bool{}
 	l.heads.told, l.witnesses = map[string]told{}, l.newWitnesses()
-	r.book.ResetExpired()
-	r.book.OnChange, r.book.OnCharter = l.publish, l.adopted
-	l.startVerdicts()
-	l.lister = lister{key: r.key, out: &r.out, meter: delay.NewMeter(protocol.Digest("ledger echoes", &r.seed, &l.term), &r.out), issued: r.clock}
-	l.lister.attendance = map[string]*delay.Attendance{}
+	l.intake, l.checker = intake.New(r.book, r.group, r.chunk), proofs.New(r.book)
+	l.asker = questions.New(r.book, &r.out, &r.shortages, r.directory, l.term)
+	l.verdicts = verdicts.NewDesk(r.book, l.checker, l.intake, l.asker, r.directory)
+	l.lister = listing.New(r.clock, r.key, protocol.Digest("ledger echoes", &r.seed, &l.term), &r.out)
+	r.book.OnChange, r.book.OnCharter = l.changed, l.adopted
 	return l
 }
 
@@ -101,15 +96,14 @@ func (l *leader) step(now protocol.Instant, from string, input any) {
 		l.tickStreams()
 		l.tickHeads()
 		l.reads.first.tick(l.ticks)
-		l.tickVerdicts()
+		l.asker.Tick()
 		l.callAbsent()
 		l.tickReconciling()
 		l.soundCallers(now)
 	}
 	if _, ok := input.(node.Reload); ok {
 		l.review()
-		l.lister.key = l.key
-		l.lister.meet(now, l.directory)
+		l.lister.Reload(now, l.key, l.directory)
 	}
 	member := l.directory.Member(from)
 	if member == nil || member.Role == config.Replica { // Another ledger would have a turn for each of its replicas.
@@ -128,7 +122,7 @@ func (l *leader) step(now protocol.Instant, from string, input any) {
 	switch m := input.(type) {
 	case node.Down:
 		l.forget(member.Identity())
-		l.loseNotary(from)
+		l.asker.Lose(from)
 		if l.hasConnector(from) {
 			l.absent[from] = l.ticks
 		}
@@ -137,19 +131,21 @@ func (l *leader) step(now protocol.Instant, from string, input any) {
 		l.sendSignedHead(from)
 	case *protocol.Watch:
 		l.watch(l.caller(member), m)
-		l.lister.watched(now, l.caller(member), l.directory)
+		if c := l.caller(member); c.wallet || c.connector {
+			l.lister.Watched(now, c.name, c.wallet, l.directory)
+		}
 	case *protocol.Echo:
-		l.lister.meter.Hear(now, from, m)
+		l.lister.Meter.Hear(now, from, m)
 	case *protocol.Taken:
 		l.taken(l.caller(member), m)
 	case *protocol.Narrow:
 		l.caller(member).setNarrow(m.Limit())
 	case *protocol.Verdicts:
-		l.hearVerdicts(l.bearer(member), m)
+		l.verdicts.Verdicts(now, member, m)
 	case *protocol.Votes:
-		l.hearVotes(member, m)
+		l.verdicts.Votes(now, member, m)
 	case *protocol.Leaves:
-		l.hearLeaves(member, m)
+		l.verdicts.Leaves(now, member, m)
 	case *protocol.Request:
 		switch c := l.caller(member); m.Body.(type) {
 		case *protocol.GetBalance, *protocol.Find, *protocol.Probe, *protocol.History, *protocol.Executions, *protocol.GetTenure, *protocol.List,
@@ -193,7 +189,7 @@ func (l *leader) forget(identity protocol.PublicKey) {
 		l.unwatch(c)
 		l.witnesses.forget(c.name)
 		delete(l.heads.told, c.name)
-		l.lister.meter.Forget(c.name)
+		l.lister.Meter.Forget(c.name)
 		l.reads.queue.Drop(c.name)
 		l.reads.queue.Drop(pages, c.name)
 		delete(l.callers, identity)
@@ -207,9 +203,8 @@ func (l *leader) review() {
 			l.forget(identity)
 		}
 	}
-	for _, charter := range l.book.Charters() {
-		l.meet(&charter.Committee)
-	}
+	l.asker.Reload(l.directory)
+	l.verdicts.Reload(l.directory)
 }
 
 func (l *leader) ready(now protocol.Instant) {
@@ -220,22 +215,22 @@ func (l *leader) ready(now protocol.Instant) {
 	}
 	l.noteBreak(now, logTime)
 	// Votes wait for the next entry, since to count them sooner would settle nothing sooner, and signatures are cheaper by the batch.
-	if !l.certificates.tally.Heard() || l.mayPropose(now) {
+	if !l.verdicts.Heard() || l.mayPropose(now) {
 		l.countVotes()
 	}
-	l.enterQueue()
+	l.answer(l.intake.Enter(logTime))
 	if !l.awaitingWitnesses() {
 		l.queueExpired(now, logTime)
 	}
-	l.propose(now, max(logTime, l.earliest))
+	l.propose(now, max(logTime, l.intake.Earliest()))
 	l.serveReads(logTime)
 	if !l.awaitingWitnesses() {
-		l.ask(now)
+		l.asker.Ask(now, l.group.Time(now))
 	}
 	l.catchUp(now)
 	l.drainBacklogs()
 	l.giveNotices()
-	l.lister.ready(now, l.strain)
+	l.lister.Ready(now, l.strain)
 	for _, c := range l.owed {
 		c.isOwed = false
 		l.flush(c)
@@ -243,74 +238,21 @@ func (l *leader) ready(now protocol.Instant) {
 	l.owed = l.owed[:0]
 }
 
-func (l *leader) entryGap() time.Duration { return max(entryGap, roundsPerEntry*l.strain.Period()) }
-
-// mayPropose reports whether the log would take an entry now. If not, another round comes when it may.
-func (l *leader) mayPropose(now protocol.Instant) bool {
-	if l.group.Syncing() {
-		return false // Its end brings the round.
-	}
-	gap := l.entryGap()
-	l.paced = min(max(l.paced, now), now.Add(entryBurst*gap))
-	at := l.paced.Add(-(entryBurst - 1) * gap)
-	if at > now {
-		l.out.WakeAt(at)
-	}
-	return at <= now
-}
-
-// propose puts the next commands in one entry.
-func (l *leader) propose(now, logTime protocol.Instant) {
-	if l.intake.queue.Len() == 0 || !l.mayPropose(now) {
-		return
-	}
-	commands := l.takeCommands()
-	commands = l.verify(commands)
-	if len(commands) == 0 {
-		l.out.WakeAt(now.Add(time.Microsecond))
-		return
-	}
-	e, level := l.newEntry(logTime), l.spaceLevel()
-	e.Wallet, e.Commands = l.walletToName(), make([]book.Command, 0, len(commands))
-	for _, c := range commands {
-		c.turnedAway = !l.hasSpaceFor(c, level)
-		if !c.turnedAway {
-			e.Commands = append(e.Commands, c.Logged())
+func (l *leader) countVotes() {
+	rolls, wake := l.verdicts.Count(l.now, time.Duration(l.strain))
+	for _, roll := range rolls {
+		if l.book.Awaiting(roll.Payment) > 0 {
+			l.lister.Voted(l.now, l.directory, roll, l.book.FirstAwaiting(roll.Payment).Terms.Receiver)
 		}
 	}
-	l.enter(now, e, commands)
+	l.out.WakeAt(wake)
 }
 
-// walletToName is the wallet's identity, if the book lacks it.
-func (l *leader) walletToName() *protocol.PublicKey {
-	if wallet := l.directory.Member(l.ledger.Wallet); wallet != nil && !l.book.Named() {
-		return new(wallet.Identity())
+func (l *leader) queueExpired(now, logTime protocol.Instant) {
+	l.intake.Expire(logTime)
+	if next := l.book.NextExpiry(); next != 0 {
+		l.out.WakeAt(now.Add(max(next.Sub(logTime), time.Microsecond)))
 	}
-	return nil
-}
-
-// apply carries out an entry, and answers its commands, if this leader proposed it.
-func (l *leader) apply(at raftlog.Position, data []byte) bool {
-	if len(l.proposals) == 0 || at != (raftlog.Position{Index: l.proposals[0].index, Term: l.term}) {
-		return false
-	}
-	p := l.proposals[0]
-	l.proposals[0], l.proposals = proposal{}, l.proposals[1:]
-	if !onlyRows(p.commands) {
-		l.lister.committed(l.clock, l.clock.Sub(p.began))
-	}
-	l.book.Enter(p.entry)
-	for _, c := range p.commands {
-		l.applying = c.caller
-		if c.turnedAway {
-			l.finish(c, l.book.TurnAway(&c.Command))
-		} else {
-			l.finish(c, l.book.Apply(&c.Command))
-		}
-	}
-	l.applying = nil
-	l.book.Leave(at.Index, p.entry, data)
-	return true
 }
 
 // reply answers a request, after any changes so far.

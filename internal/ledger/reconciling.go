@@ -64,7 +64,7 @@ func (l *leader) tickReconciling() {
 	if m := w.Conclusion(max(l.group.Time(l.now), l.book.Now()), connectors); m != nil && l.ticks >= l.concludeAt && !l.awaitsWallet() {
 		l.concludeAt = l.ticks + askConnectorsEvery // The last may still be on its way, and another does no harm.
 		if !l.awaitsOperator() {
-			l.intake.queue.Push(&command{Command: book.Command{Body: m}, bare: true, size: book.Size(m), cost: book.Size(m)}, book.Size(m), "!conclusion")
+			l.intake.Own(m, book.Size(m), "!conclusion")
 			slog.Info("the restored ledger takes new payments", "finished", m.Finished, "breaks", l.book.Breaks().Open())
 		}
 	}
@@ -104,47 +104,6 @@ func (c *caller) authorize(command wire.Value) protocol.Refusal {
 	}
 	if !allowed {
 		return protocol.NotAuthorized
-	}
-	return protocol.OK
-}
-
-// reinstated reports whether a command is a Reinstate that would change nothing, as most are. It is not worth checking or logging.
-func (l *leader) reinstated(command wire.Value) bool {
-	m, ok := command.(*protocol.Reinstate)
-	return ok && l.book.Reinstated(m)
-}
-
-// verifyReinstate checks a proof as a Claim's or a verdict's would be. It leaves out a charter that the book has.
-func (l *leader) verifyReinstate(m *protocol.Reinstate) protocol.Refusal {
-	if !l.book.Window().Covers(&m.Terms) {
-		return protocol.Expired
-	}
-	charter := l.book.Charter(m.Terms.Committee)
-	if m.Charter != nil {
-		refusal, needed := l.verifyCharter(m.Charter)
-		if refusal != protocol.OK {
-			return refusal
-		}
-		if charter = m.Charter; !needed {
-			m.Charter = nil
-		}
-	}
-	if m.Terms.Mode == protocol.Atomic && charter == nil {
-		return protocol.NoCharter
-	}
-	if m.Proof == nil {
-		return protocol.OK
-	}
-	verdict := protocol.Verdict{Payment: m.Terms.ID(), Execute: true}
-	accepted, ok := verdict.Answered(m.Terms.Signer(), &m.Proof.Acceptance)
-	if !ok || !l.certificates.verified.All([]protocol.Check{accepted}) {
-		return protocol.BadSignature
-	}
-	if c := m.Proof.Certificate; c != nil {
-		root, folded := protocol.Fold(verdict.Leaf(), c.Path)
-		if checks, ok := c.Seal.Checks(root, &charter.Committee); !folded || !ok || !l.certificates.verified.All(checks) {
-			return protocol.BadCertificate
-		}
 	}
 	return protocol.OK
 }

@@ -8,6 +8,8 @@ import (
 
 	"example.com/relay/internal/flow"
 	"example.com/relay/internal/ledger/book"
+	"example.com/relay/internal/ledger/intake"
+	"example.com/relay/internal/ledger/proofs"
 	"example.com/relay/internal/node"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -82,15 +84,15 @@ func TestAReservedClaimWaitsOnlyForThoseThatExpireSooner(t *testing.T) {
 			l, entries := c.leader().replica.leader, 0
 			for left := len(owed); left > 0; entries++ {
 				for _, m := range l.takeCommands() {
-					if m.caller.name == "carol" && m.Body.(*protocol.Claim).Payment == nil {
+					if m.Member == "carol" && m.Body.(*protocol.Claim).Payment == nil {
 						left--
 					}
 				}
 			}
-			if most := (len(owed)+len(colluders))/(l.chunk/reservedBytes) + 1; entries > most {
+			if most := (len(owed)+len(colluders))/(l.chunk/intake.ReservedBytes) + 1; entries > most {
 				t.Errorf("carol's claims took %d entries, not %d", entries, most)
 			}
-			if n := l.intake.queue.Len(flow.Urgent, "carol"); n > 0 {
+			if n := l.intake.Len(flow.Urgent, "carol"); n > 0 {
 				t.Errorf("%d that have been taken still wait for a turn", n)
 			}
 		})
@@ -102,8 +104,8 @@ func TestAReservedClaimNeedsNoRoomAndNoCleanRecord(t *testing.T) {
 	c := newCluster(t, 1, 0).up()
 	p := c.member("wallet").prepareMany(1, "1", "carol", c.now.Add(time.Hour))[0]
 	l, began := c.leader().replica.leader, c.now
-	l.intake.rooms[claims].Take("others", laneRoom)
-	l.intake.forgeries.Charge(c.now, "carol", 100*forgeryBurst)
+	l.intake.Room(intake.Claims).Take("others", intake.LaneRoom)
+	l.checker.Forged(c.now, "carol", 100*proofs.ForgeryBurst)
 	if c.member("carol").ok(claim(p)); c.now.Sub(began) > 20*ms {
 		t.Errorf("it took %v", c.now.Sub(began))
 	}

@@ -3,6 +3,7 @@ package ledger
 import (
 	"slices"
 
+	"example.com/relay/internal/ledger/intake"
 	"example.com/relay/internal/ledger/rows"
 	"example.com/relay/internal/space"
 	"example.com/relay/protocol"
@@ -21,8 +22,8 @@ func concernsRows(command wire.Value) bool {
 }
 
 // onlyRows reports whether an entry is a wallet's housekeeping. A ledger with no payments must not pass for busy.
-func onlyRows(commands []*command) bool {
-	return len(commands) > 0 && !slices.ContainsFunc(commands, func(m *command) bool { return !concernsRows(m.Body) })
+func onlyRows(commands []*intake.Command) bool {
+	return len(commands) > 0 && !slices.ContainsFunc(commands, func(m *intake.Command) bool { return !concernsRows(m.Body) })
 }
 
 // rowLimits are the leader's to apply, like all that depends on a disk.

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"example.com/relay/internal/ledger/proofs"
+	"example.com/relay/internal/ledger/questions"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -486,7 +488,7 @@ func TestAFloodOfForgeriesIsNotAllChecked(t *testing.T) {
 	for _, reply := range heard[*protocol.Reply](mallory) {
 		answers[reply.Refusal]++
 	}
-	if checked := answers[protocol.BadSignature]; checked > 2*forgeryBurst || checked+answers[protocol.Busy] != 2000 {
+	if checked := answers[protocol.BadSignature]; checked > 2*proofs.ForgeryBurst || checked+answers[protocol.Busy] != 2000 {
 		t.Fatalf("the answers are %v", answers)
 	}
 }
@@ -527,7 +529,7 @@ func TestAClockThatIsBehindNeitherPutsOffTheQuestionNorRepeatsIt(t *testing.T) {
 	wallet.ok(escrow(protocol.Atomic, slot("1", 1), "carol", deadline))
 	c.pass(2 * time.Second)
 	c.leader().skew, notary.heard = -20*time.Second, nil
-	c.pass(deadline.Sub(c.now) + 10*askAgain)
+	c.pass(deadline.Sub(c.now) + 10*questions.AskAgain)
 	if n := len(heard[*protocol.Ask](notary)); n < 5 || n > 11 {
 		t.Fatalf("the ledger has asked %d times, and should have about 10", n)
 	}

@@ -1,6 +1,11 @@
 // Package ledger is one replica of a ledger.
 //
 //	ledger       who is asking, what they may see, and the leader's own duties
+//	intake       the commands that wait for the log, and their turns
+//	proofs       the checking of their signatures
+//	verdicts     notaries' votes, made into certificates
+//	questions    asking for the verdicts that are late
+//	listing      the delays that the ledger publishes
 //	book         the money rules
 //	replication  raft, the restart rule, checkpoints and the time in the log
 //	roster       which replicas count
@@ -14,7 +19,6 @@ package ledger
 import (
 	"context"
 	"crypto/rand"
-	"time"
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/ledger/replication"
@@ -49,13 +53,6 @@ type Options struct {
 const (
 	defaultCheckpointBytes = 4 << 20
 	defaultChunkBytes      = 512 << 10
-
-	// An entry costs a sync and two wake-ups on every replica however little is
-	// in it. So a leader makes a short burst at once, and then one per entryGap,
-	// or fewer when the machine is short of CPU.
-	roundsPerEntry = 7
-	entryGap       = 4 * time.Millisecond
-	entryBurst     = 4
 )
 
 // Run runs a replica until ctx ends or its disk fails.

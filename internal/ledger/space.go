@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/ledger/intake"
 	"example.com/relay/internal/space"
 	"example.com/relay/protocol"
 )
@@ -22,9 +23,7 @@ func (r *Replica) readSpace(reading space.Reading) {
 	r.shortages.Age()
 	var notaries []string
 	if r.leader != nil && r.shortages.Any() {
-		for _, n := range r.leader.certificates.notaries {
-			notaries = append(notaries, n.name)
-		}
+		notaries = r.leader.asker.Notaries()
 	}
 	for _, name := range r.shortages.Rationing() {
 		if r.directory.Is(name, config.Notary) && !slices.Contains(notaries, name) {
@@ -33,14 +32,14 @@ func (r *Replica) readSpace(reading space.Reading) {
 	}
 	r.shortages.Sound(&r.out, notaries)
 	if r.leader != nil {
-		r.leader.reviseRation()
+		r.leader.asker.ReviseRation()
 	}
 }
 
 func (r *Replica) hearShortage(from string, m *protocol.Shortage) {
 	r.shortages.Hear(from, m)
 	if r.leader != nil {
-		r.leader.hearRation(from, m.Ration)
+		r.leader.asker.HearRation(from, m.Ration)
 	}
 }
 
@@ -63,7 +62,7 @@ func (l *leader) spaceLevel() space.Level {
 }
 
 // hasSpaceFor reports whether a command may be logged.
-func (l *leader) hasSpaceFor(c *command, level space.Level) bool {
+func (l *leader) hasSpaceFor(c *intake.Command, level space.Level) bool {
 	switch m := c.Body.(type) {
 	case *protocol.Claim, *protocol.HandBack, *protocol.Verdicts, *protocol.Offered:
 		return true // Each changes a held escrow, or nothing. The log's own files are used again.
@@ -76,7 +75,7 @@ func (l *leader) hasSpaceFor(c *command, level space.Level) bool {
 	case *protocol.Bar:
 		return level < space.AtFloor || l.book.Awaiting(m.Terms.ID()) > 0
 	case *protocol.Void:
-		return level == space.Ample || c.caller.wallet && (l.followsRefund(m.Slot) || l.recordsOffer(m.Slot))
+		return level == space.Ample || c.Asker.(*caller).wallet && (l.followsRefund(m.Slot) || l.recordsOffer(m.Slot))
 	case *protocol.Prepare:
 		return level == space.Ample && !l.closed(m.Terms.Committee)
 	}

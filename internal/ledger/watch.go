@@ -197,10 +197,6 @@ func (l *leader) audience(payer, payee *book.Holders) iter.Seq2[*caller, party] 
 
 // publish gives a change to the current streams that should see it.
 func (l *leader) publish(e *protocol.Escrow, payer, payee *book.Holders) {
-	if roll := l.certificates.changed(e); roll != nil {
-		l.lister.voted(l.clock, l.directory, roll, e.Terms.Receiver)
-	}
-	l.reserved.changed(e)
 	for c, p := range l.audience(payer, payee) {
 		l.noticeLate(c, p, e)
 		switch s := c.stream; {
@@ -224,7 +220,7 @@ func (l *leader) publish(e *protocol.Escrow, payer, payee *book.Holders) {
 }
 
 func (l *leader) adopted(charter *protocol.Charter) {
-	l.meet(&charter.Committee)
+	l.asker.Meet(&charter.Committee)
 	for _, c := range l.watchers.all {
 		if s := c.stream; len(s.charters) > 0 {
 			s.charters = append(s.charters, *charter)

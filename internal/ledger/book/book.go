@@ -104,6 +104,9 @@ func (b *Book) openAccounts() error {
 
 func validAccount(name string) bool { return protocol.ValidName(name) && name != protocol.Mint }
 
+// Ledger is its ID.
+func (b *Book) Ledger() string { return b.ledger }
+
 // Now is the time in the log.
 func (b *Book) Now() protocol.Instant { return b.now }
 

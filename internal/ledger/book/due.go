@@ -71,6 +71,14 @@ func (b *Book) Reserves(p *protocol.Prepare) bool {
 	return payee != nil && !b.forCustomers(payee.Owner)
 }
 
+// Reserving returns the held escrow that a claim is for, if that has a reserved claim.
+func (b *Book) Reserving(claim *protocol.Claim) *protocol.Escrow {
+	if e := b.HeldEscrow(claim.Escrow); e != nil && b.Reserves(&e.Prepare) && claim.IsFor(&e.Terms) {
+		return e
+	}
+	return nil
+}
+
 // payerOf is whom an escrow's place is charged to.
 func (b *Book) payerOf(p *protocol.Prepare) (key string, customer []string) {
 	owner := b.Holders(p.Payer).Owner

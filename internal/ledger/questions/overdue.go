@@ -1,4 +1,4 @@
-package ledger
+package questions
 
 import (
 	"strings"
@@ -18,7 +18,7 @@ const (
 	fewQuestions = 32
 	// A notary remembers who asked, so repeats are only for questions that were lost. The more are open,
 	// the rarer they are, or they would bury a committee that is behind. They also grow rarer as the escrow grows later.
-	askAgain   = 500 * time.Millisecond
+	AskAgain   = 500 * time.Millisecond
 	askEach    = 2 * time.Millisecond
 	askAtLeast = 3 * time.Second
 	// A committee that has answered nothing for silentAfter may never answer. Until it does, it gets only a few repeats at a time.
@@ -73,7 +73,7 @@ func (qs *questions) next(now protocol.Instant) protocol.Instant {
 	case qs.stirred && qs.waiting.Len() > 0:
 		return now
 	case next != 0 && qs.silent(now):
-		return max(next, qs.repeated.Add(askAgain))
+		return max(next, qs.repeated.Add(AskAgain))
 	default:
 		return next
 	}
@@ -86,7 +86,7 @@ func (qs *questions) take(now protocol.Instant, held func(protocol.EscrowID) boo
 	}
 	for _, q := range append(qs.fresh(held, r), qs.overdue(now)...) {
 		owed := qs.room.Held(q.payer) + qs.waiting.Len(q.path...)
-		wait := max(askAgain, askEach*time.Duration(len(qs.open)), now.Sub(q.Terms.Deadline))
+		wait := max(AskAgain, askEach*time.Duration(len(qs.open)), now.Sub(q.Terms.Deadline))
 		qs.repeats.Add(now.Add(min(wait, askAtLeast)), q)
 		if owed <= fewQuestions {
 			few = append(few, q.Terms)
@@ -128,7 +128,7 @@ func (qs *questions) overdue(now protocol.Instant) (due []*question) {
 	limit := askLimit
 	if qs.silent(now) {
 		limit = fewQuestions
-		if now.Sub(qs.repeated) < askAgain {
+		if now.Sub(qs.repeated) < AskAgain {
 			return nil
 		}
 	}

@@ -1,4 +1,5 @@
-package ledger
+// Package listing measures and publishes the delays of a ledger, by which wallets choose routes.
+package listing
 
 import (
 	"slices"
@@ -26,12 +27,12 @@ const (
 	listingGap = 500 * time.Millisecond
 )
 
-// A lister publishes the delays that a leader waits for: its commits, its round trips to
+// A Lister publishes the delays that a leader waits for: its commits, its round trips to
 // notaries and account holders, and missing votes. Wallets choose routes by them. The ledger's own wallet passes them on.
-type lister struct {
+type Lister struct {
 	key   protocol.PrivateKey
 	out   *node.Outbox
-	meter *delay.Meter
+	Meter *delay.Meter
 
 	commit   delay.Least
 	quickest time.Duration    // Of the commits since the last sample. Zero if there were none.
@@ -46,40 +47,49 @@ type lister struct {
 }
 
 // meet starts measuring every notary, since wallets need the delays of committees that they have yet to found.
-func (l *lister) meet(now protocol.Instant, directory *config.Directory) {
+func (l *Lister) meet(now protocol.Instant, directory *config.Directory) {
 	for i := range directory.Members {
 		if m := &directory.Members[i]; m.Role == config.Notary {
-			l.meter.Measure(now, m.Name)
+			l.Meter.Measure(now, m.Name)
 		}
 	}
 }
 
-// watched takes note of an account holder that has started to watch.
-func (l *lister) watched(now protocol.Instant, c *caller, directory *config.Directory) {
-	if c.wallet {
-		l.reader, l.stale = c.name, true
-		l.meet(now, directory)
-	}
-	if c.wallet || c.connector {
-		l.meter.Measure(now, c.name)
-	}
+// New returns one for a leader's term.
+func New(now protocol.Instant, key protocol.PrivateKey, seed protocol.Hash, out *node.Outbox) *Lister {
+	return &Lister{key: key, out: out, Meter: delay.NewMeter(seed, out), attendance: map[string]*delay.Attendance{}, issued: now}
 }
 
-// committed takes the time from an entry's proposal to its commit.
-func (l *lister) committed(now protocol.Instant, took time.Duration) {
-	l.meter.Busy()
+// Reload takes a new key and directory.
+func (l *Lister) Reload(now protocol.Instant, key protocol.PrivateKey, directory *config.Directory) {
+	l.key = key
+	l.meet(now, directory)
+}
+
+// Watched takes note that the wallet or a connector has started to watch.
+func (l *Lister) Watched(now protocol.Instant, member string, wallet bool, directory *config.Directory) {
+	if wallet {
+		l.reader, l.stale = member, true
+		l.meet(now, directory)
+	}
+	l.Meter.Measure(now, member)
+}
+
+// Committed takes the time from an entry's proposal to its commit.
+func (l *Lister) Committed(now protocol.Instant, took time.Duration) {
+	l.Meter.Busy()
 	if took > 0 && (l.quickest == 0 || took < l.quickest) {
 		l.quickest = took
 	}
 	if l.quickest > 0 && now.Sub(l.sampled).Abs() >= commitSample {
-		l.stale = l.commit.Add(l.quickest, l.meter.Strain) || l.stale
+		l.stale = l.commit.Add(l.quickest, l.Meter.Strain) || l.stale
 		l.quickest, l.sampled = 0, now
 	}
 }
 
-// voted takes note of who voted for a receiver's batch. No vote can be further behind the others
+// Voted takes note of who voted for a receiver's batch. No vote can be further behind the others
 // by distance than our round trip to its notary, so one that is much later counts as missing.
-func (l *lister) voted(now protocol.Instant, directory *config.Directory, roll *verdicts.Roll, receiver protocol.Key) {
+func (l *Lister) Voted(now protocol.Instant, directory *config.Directory, roll *verdicts.Roll, receiver protocol.Key) {
 	if l.loaded(directory, roll) {
 		return
 	}
@@ -95,7 +105,7 @@ func (l *lister) voted(now protocol.Instant, directory *config.Directory, roll *
 			a = new(delay.Attendance)
 			l.attendance[notary.Name] = a
 		}
-		if roundTrip, _ := l.meter.RoundTrip(notary.Name); late > roundTrip+voteSlack+slackPerStrain*time.Duration(l.meter.Strain) {
+		if roundTrip, _ := l.Meter.RoundTrip(notary.Name); late > roundTrip+voteSlack+slackPerStrain*time.Duration(l.Meter.Strain) {
 			a.Missed(now, wallet)
 		} else {
 			a.Voted(now, wallet)
@@ -105,17 +115,17 @@ func (l *lister) voted(now protocol.Instant, directory *config.Directory, roll *
 
 // loaded reports whether this machine or the notaries are too busy for lateness to mean anything. The sign
 // of the latter is that even a quorum's votes come further apart than distance explains.
-func (l *lister) loaded(directory *config.Directory, roll *verdicts.Roll) bool {
+func (l *Lister) loaded(directory *config.Directory, roll *verdicts.Roll) bool {
 	var furthest time.Duration
 	for _, member := range roll.Committee.Members {
 		if notary := directory.Identified(member.Identity); notary != nil {
-			roundTrip, _ := l.meter.RoundTrip(notary.Name)
+			roundTrip, _ := l.Meter.RoundTrip(notary.Name)
 			furthest = max(furthest, roundTrip)
 		}
 	}
 	excess := min(max(-slices.Min(roll.Late)-furthest, 0), voteSlack)
 	l.spread += (excess - l.spread) / 8
-	return l.meter.Strain > overloaded || max(l.spread, excess) > mostSpread
+	return l.Meter.Strain > overloaded || max(l.spread, excess) > mostSpread
 }
 
 // walletWith names the wallet that has a signing key, if any. Keys cost nothing, so one wallet could otherwise pass for many.
@@ -129,8 +139,8 @@ func walletWith(directory *config.Directory, key protocol.Key) string {
 }
 
 // delays are the meter's, and the missing votes.
-func (l *lister) delays(now protocol.Instant) []protocol.Delay {
-	delays := l.meter.Delays()
+func (l *Lister) delays(now protocol.Instant) []protocol.Delay {
+	delays := l.Meter.Delays()
 	for i, d := range delays {
 		if a := l.attendance[d.Peer]; a != nil {
 			delays[i].Missing = a.Missing(now)
@@ -139,14 +149,14 @@ func (l *lister) delays(now protocol.Instant) []protocol.Delay {
 	return delays
 }
 
-// ready needs no timer, since a leader has a round at every tick.
-func (l *lister) ready(now protocol.Instant, strain node.Strain) {
-	l.meter.Strain = strain
-	l.meter.Ready(now)
+// Ready needs no timer, since a leader has a round at every tick.
+func (l *Lister) Ready(now protocol.Instant, strain node.Strain) {
+	l.Meter.Strain = strain
+	l.Meter.Ready(now)
 	if commit, _ := l.commit.Value(); commit > 0 && now.Sub(l.sampled) > commitMemory {
 		l.commit, l.stale = delay.Least{}, true
 	}
-	l.stale = l.meter.Changed() || l.stale
+	l.stale = l.Meter.Changed() || l.stale
 	for _, a := range l.attendance {
 		l.stale = a.Changed(now) || l.stale
 	}

@@ -1,10 +1,10 @@
-package ledger
+package listing
 
 import (
 	"testing"
 	"time"
 
-	"example.com/relay/internal/delay"
+	"example.com/relay/internal/config"
 	"example.com/relay/internal/ledger/verdicts"
 	"example.com/relay/internal/node"
 	"example.com/relay/protocol"
@@ -13,8 +13,16 @@ import (
 // To list a notary has wallets found a committee without it. Under load that only adds to the load.
 func TestALeaderAccusesNoNotaryUnderLoad(t *testing.T) {
 	t.Parallel()
-	directory := newCluster(t, 1, 0).up().leader().replica.directory
-	suspect := directory.Identified(ours.Members[3].Identity).Name
+	const ms, suspect = time.Millisecond, "n3"
+	directory, committee := &config.Directory{Format: config.Format}, protocol.Committee{}
+	for _, name := range []string{"n0", "n1", "n2", suspect} {
+		key := protocol.KeyFromSeed(protocol.KeyOf(name)).Public()
+		directory.Members = append(directory.Members, config.Member{Name: name, Role: config.Notary, Key: key})
+		committee.Members = append(committee.Members, protocol.Member{Identity: key, Key: key})
+	}
+	if err := directory.Index(); err != nil {
+		t.Fatal(err)
+	}
 	for _, test := range []struct {
 		name         string
 		strain       time.Duration
@@ -27,13 +35,13 @@ func TestALeaderAccusesNoNotaryUnderLoad(t *testing.T) {
 		{name: "the leader is short of CPU", strain: 3 * ms, late: time.Second},
 		{name: "all the notaries are slow", spread: 50 * ms, late: time.Second},
 	} {
-		l := lister{meter: delay.NewMeter([32]byte{}, new(node.Outbox)), attendance: map[string]*delay.Attendance{}}
-		l.meter.Strain = node.Strain(test.strain)
+		l := New(0, protocol.PrivateKey{}, protocol.Hash{}, new(node.Outbox))
+		l.Meter.Strain = node.Strain(test.strain)
 		now := protocol.Instant(0).Add(time.Hour)
 		for range 100 {
 			now = now.Add(20 * ms)
-			roll := &verdicts.Roll{Committee: &ours.Committee, Late: []time.Duration{-test.spread, 0, 0, test.late}}
-			l.voted(now, directory, roll, protocol.Key{})
+			roll := &verdicts.Roll{Committee: &committee, Late: []time.Duration{-test.spread, 0, 0, test.late}}
+			l.Voted(now, directory, roll, protocol.Key{})
 		}
 		if a := l.attendance[suspect]; (a != nil && a.Missing(now) > 0) != test.listed {
 			t.Errorf("%s: listed is %v", test.name, !test.listed)

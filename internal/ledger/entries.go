@@ -1,0 +1,130 @@
+package ledger
+
+import (
+	"time"
+
+	"example.com/relay/internal/ledger/book"
+	"example.com/relay/internal/ledger/intake"
+	"example.com/relay/internal/ledger/raftlog"
+	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
+)
+
+// This file is how a leader makes the log's entries, and applies its own.
+
+const (
+	// An entry costs a sync and two wake-ups on every replica however little is
+	// in it. So a leader makes a short burst at once, and then one per entryGap,
+	// or fewer when the machine is short of CPU.
+	roundsPerEntry = 7
+	entryGap       = 4 * time.Millisecond
+	entryBurst     = 4
+)
+
+type proposal struct {
+	index    uint64
+	began    protocol.Instant // By our own clock.
+	entry    *book.Entry      // Without its commands.
+	commands []*intake.Command
+}
+
+func (l *leader) entryGap() time.Duration { return max(entryGap, roundsPerEntry*l.strain.Period()) }
+
+// mayPropose reports whether the log would take an entry now. If not, another round comes when it may.
+func (l *leader) mayPropose(now protocol.Instant) bool {
+	if l.group.Syncing() {
+		return false // Its end brings the round.
+	}
+	gap := l.entryGap()
+	l.paced = min(max(l.paced, now), now.Add(entryBurst*gap))
+	at := l.paced.Add(-(entryBurst - 1) * gap)
+	if at > now {
+		l.out.WakeAt(at)
+	}
+	return at <= now
+}
+
+// propose puts the next commands in one entry.
+func (l *leader) propose(now, logTime protocol.Instant) {
+	if l.intake.Len() == 0 || !l.mayPropose(now) {
+		return
+	}
+	commands, answered := l.intake.Verify(now, l.checker, l.directory, l.intake.Take())
+	l.answer(answered)
+	if len(commands) == 0 {
+		l.out.WakeAt(now.Add(time.Microsecond))
+		return
+	}
+	e, level := l.newEntry(logTime), l.spaceLevel()
+	e.Wallet, e.Commands = l.walletToName(), make([]book.Command, 0, len(commands))
+	for _, c := range commands {
+		c.TurnedAway = !l.hasSpaceFor(c, level)
+		if !c.TurnedAway {
+			e.Commands = append(e.Commands, c.Logged())
+		}
+	}
+	l.enter(now, e, commands)
+}
+
+// walletToName is the wallet's identity, if the book lacks it.
+func (l *leader) walletToName() *protocol.PublicKey {
+	if wallet := l.directory.Member(l.ledger.Wallet); wallet != nil && !l.book.Named() {
+		return new(wallet.Identity())
+	}
+	return nil
+}
+
+// apply carries out an entry, and answers its commands, if this leader proposed it.
+func (l *leader) apply(at raftlog.Position, data []byte) bool {
+	if len(l.proposals) == 0 || at != (raftlog.Position{Index: l.proposals[0].index, Term: l.term}) {
+		return false
+	}
+	p := l.proposals[0]
+	l.proposals[0], l.proposals = proposal{}, l.proposals[1:]
+	if !onlyRows(p.commands) {
+		l.lister.Committed(l.clock, l.clock.Sub(p.began))
+	}
+	l.book.Enter(p.entry)
+	for _, c := range p.commands {
+		l.applying, _ = c.Asker.(*caller)
+		if c.TurnedAway {
+			l.finish(c, l.book.TurnAway(&c.Command))
+		} else {
+			l.finish(c, l.book.Apply(&c.Command))
+		}
+	}
+	l.applying = nil
+	l.book.Leave(at.Index, p.entry, data)
+	return true
+}
+
+// newEntry returns one with no content.
+func (l *leader) newEntry(logTime protocol.Instant) *book.Entry {
+	return &book.Entry{Reign: l.reign, Committed: l.book.History().Head().Index, Now: logTime}
+}
+
+// enter proposes an entry, which has those of some commands that are not turned away, and returns its index.
+func (l *leader) enter(now protocol.Instant, e *book.Entry, commands []*intake.Command) uint64 {
+	l.scratch = wire.Append(l.scratch[:0], e)
+	e.Commands = nil
+	index := l.group.Propose(l.scratch)
+	l.proposals = append(l.proposals, proposal{index, now, e, commands})
+	l.paced = l.paced.Add(l.entryGap())
+	return index
+}
+
+// changed tells the leader's parts of a change to an escrow.
+func (l *leader) changed(e *protocol.Escrow, payer, payee *book.Holders) {
+	switch atomic := e.Terms.Mode == protocol.Atomic; {
+	case atomic && e.State == protocol.Prepared:
+		l.asker.Held(e, e.Terms.ID())
+	case atomic:
+		l.asker.Settled(e)
+		if roll := l.verdicts.Settled(e.Terms.ID()); roll != nil {
+			l.lister.Voted(l.clock, l.directory, roll, e.Terms.Receiver)
+		}
+	case e.State != protocol.Prepared:
+		l.intake.Settled(e.ID)
+	}
+	l.publish(e, payer, payee)
+}

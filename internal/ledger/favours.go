@@ -1,0 +1,52 @@
+package ledger
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/node"
+)
+
+// This file has a replica read first what claims wait for.
+
+const (
+	// Those whose escrows expire within dueSoon, or as dueWithin says, share dueTime of each round, so that their claims are read as fast as they fall due.
+	dueSoon = 4 * time.Second
+	dueTime = 8 * time.Millisecond
+	// maxDueWithin bounds the periods that are looked through, if a ledger publishes very long bounds.
+	maxDueWithin = 3 * time.Minute
+	// replicaTime is the same for each other replica: no claim counts until the log has carried it.
+	replicaTime = 6 * time.Millisecond
+)
+
+// dueWithin reaches as far as a claim is pressing, or one that earned no time yet could be in the way of one that is due.
+func (r *Replica) dueWithin() time.Duration {
+	return min(max(dueSoon, r.ledger.Bounds().Pressing()), maxDueWithin)
+}
+
+// favourPayees shares dueTime among those who may soon need to claim, by how many claims they may have.
+func (r *Replica) favourPayees() {
+	payees, total := r.book.FallingDue(r.clock, r.dueWithin())
+	r.favoured = r.favoured[:0]
+	for _, account := range slices.Sorted(maps.Keys(payees)) {
+		holders := r.book.Holders(account)
+		for _, m := range []*config.Member{r.directory.Identified(holders.Owner), r.directory.Identified(holders.Watcher)} {
+			if m != nil && r.greeted[m.Name] && payees[account] > 0 {
+				r.favoured = append(r.favoured, node.Favour{Sender: m.Name, Time: dueTime * time.Duration(payees[account]) / time.Duration(total)})
+			}
+		}
+	}
+}
+
+// favour asks that the next round read what claims wait for, whoever else has sent anything.
+func (r *Replica) favour() {
+	for _, name := range r.ledger.Replicas {
+		r.out.Favour(node.Favour{Sender: name, Time: replicaTime})
+	}
+	r.out.Favour(r.favoured...)
+	if r.leader != nil {
+		r.leader.asker.Favour()
+	}
+}

@@ -1,0 +1,84 @@
+package intake
+
+import (
+	"slices"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/ledger/proofs"
+	"example.com/relay/protocol"
+)
+
+// Verify checks the commands' signatures, once for all the replicas. It returns
+// those that need logging, and the rest with their answers.
+func (q *Queue) Verify(now protocol.Instant, c *proofs.Checker, directory *config.Directory, commands []*Command) (logged, answered []*Command) {
+	forged := q.verifyClaims(now, c, commands)
+	logged = slices.DeleteFunc(commands, func(m *Command) bool {
+		if m.bare() {
+			return false
+		}
+		refusal, needed := protocol.OK, true
+		if forged[m] {
+			refusal = protocol.BadSignature
+		} else if m.signed() && !m.Verified && c.Forging(now, m.Member) {
+			refusal = protocol.Busy
+		} else if !m.Verified && q.Misdirected(m) {
+			refusal = protocol.NotFound
+		} else if charter, ok := m.Body.(*protocol.Charter); ok {
+			refusal, needed = c.Charter(directory, charter)
+		} else if verdicts, ok := m.Body.(*protocol.Verdicts); ok {
+			refusal = c.Verdicts(now, m.Member, verdicts)
+		} else if reinstate, ok := m.Body.(*protocol.Reinstate); ok && q.book.Reinstated(reinstate) {
+			needed = false // Most would change nothing.
+		} else if ok {
+			refusal = c.Reinstate(directory, reinstate)
+		}
+		if refusal == protocol.OK && needed {
+			return false
+		}
+		m.Refusal, answered = refusal, append(answered, m)
+		return true
+	})
+	return logged, answered
+}
+
+func (q *Queue) verifyClaims(now protocol.Instant, c *proofs.Checker, commands []*Command) (forged map[*Command]bool) {
+	var claims []*Command
+	var checks []protocol.Check
+	for _, m := range commands {
+		if claim, ok := m.Body.(*protocol.Claim); ok && (m.reserved || !c.Forging(now, m.Member)) {
+			switch e := q.book.Escrow(claim.Escrow, false); {
+			case e == nil || e.Terms.Mode != protocol.Universal || !claim.IsFor(&e.Terms):
+			case e.Acceptance != nil && e.Terms.Mode == protocol.Universal && e.Acceptance.Signature == claim.Signature:
+				m.Verified = true
+			default:
+				claims = append(claims, m)
+				checks = append(checks, protocol.Check{Key: e.Terms.Signer(), Hash: e.Terms.ID().Acceptance(), Signature: claim.Signature})
+			}
+		}
+	}
+	forged = map[*Command]bool{}
+	for i, valid := range protocol.VerifyEach(checks) {
+		claims[i].Verified, forged[claims[i]] = valid, !valid
+	}
+	return forged
+}
+
+// Misdirected reports whether a command is a claim that names another payment than its escrow's. That is no forgery:
+// a ledger that is restored from a backup gives out the IDs of the escrows that it lost again.
+func (q *Queue) Misdirected(m *Command) bool {
+	claim, ok := m.Body.(*protocol.Claim)
+	if !ok || claim.Payment == nil {
+		return false
+	}
+	e := q.book.Escrow(claim.Escrow, false)
+	return e != nil && !claim.IsFor(&e.Terms)
+}
+
+// signed reports whether a command has signatures to check.
+func (m *Command) signed() bool {
+	switch m.Body.(type) {
+	case *protocol.Claim, *protocol.Charter, *protocol.Verdicts, *protocol.Reinstate:
+		return true
+	}
+	return false
+}
