@@ -23,7 +23,8 @@ The last row is tested, and the others are reasoned. The first also misses an es
 **No timer waits for a silent ledger.** A connector repeats its `Replay` after 2 s. On that repeat the origin lists the break and answers, so one dead ledger does not stop a connector's other payments from coming back.
 The probes stay open, and mend the break if they confirm it. If the wallet restarts in between, the break stays for the operator.
 
-**A payment in flight needs the same evidence** before it is held again, or the cheats would have it held and then claim it. There a hop that is missing counts neither way, since it may be yet to come.
+**A payment in flight needs the same evidence** before it is held again, or the cheats would have it held and then claim it. At first a missing hop counted neither way there, since it may be yet to come.
+A reviewer saw that the first connector could then lock one hop during the outage, for a payment that it had handed back. Now such a payment only holds its key, and is put back when its proof comes.
 
 **The rule for proofs that come after the ledger has opened stays** (bug 1252). It is stricter, and costs only a waived connector anything.
 
@@ -32,6 +33,6 @@ The probes stay open, and mend the break if they confirm it. If the wallet resta
 Take two runs in which the later hops stand. In one the first connector claims its incoming escrow, or is about to. In the other it lets that expire, or hands it back, and pays out of its own pocket.
 They differ only on the sender's ledger, and the restore loses that difference. Whatever charges the sender in the first run charges it in the second, and to refuse both would leave every universal payment to the operator.
 
-So a refund can still become a charge, but only for a payment that a connector has really paid onward, in time and as agreed, on a ledger that shows it. The sender then has what it ordered, at its price, with a receipt.
+So a refund can still become a charge, but only for a payment that connectors have really paid or locked all the way, in time and as agreed, on the ledgers that are left. The sender then has a receipt, at the price that it ordered.
 Such a sender was never told that the receiver is unpaid: [the guide](../docs/guides/application.md) says to ask before paying again, unless the answer is `deadline_passed`.
 That answer rests on the last ledger's word, and the same word now keeps it from being undone, unless that ledger has lost the payment too.

@@ -96,3 +96,30 @@ func TestAPaymentIsPutBackWhenASilentLedgerConfirmsIt(t *testing.T) {
 	})
 	paidOnce(t, counts, run.confirmed[run.orders[0]])
 }
+
+// c0 hands the payment back, and A loses that. c0 then locks the next hop, so as to have the first held again and claim it.
+func TestAPaymentThatWasHandedBackIsNotHeldAgainOnOneHop(t *testing.T) {
+	attack(t, func(d *disaster) {
+		var onward *protocol.Prepare
+		d.listener = func(from *machine, e node.Envelope) {
+			if r, ok := e.Message.(*protocol.Request); ok && from.Name == "c0" && onward == nil {
+				if onward, ok = r.Body.(*protocol.Prepare); ok {
+					r.Body = &protocol.GetBalance{Account: "c0"}
+				}
+			}
+		}
+		d.send(time.Second, client.Universal, workload.Never, time.Minute)
+		d.lose("A", 0, 1500*ms, 2*time.Second)
+		d.runUntil(d.now.Add(1200 * ms))
+		d.named["dear"].pause()
+		d.named["c1"].pause()
+		d.speak("c0", "A", &protocol.HandBack{Escrow: protocol.EscrowID(onward.Key)})
+		d.runUntil(d.now.Add(time.Second))
+		d.speak("c0", "B", onward)
+		d.runUntil(d.now.Add(5 * time.Second))
+		listed := d.do("A", &protocol.GetBreaks{}).Body.(*protocol.Breaks)
+		if held := customerBalance - d.available("A", "1"); held != 0 || len(listed.Breaks) != 1 {
+			t.Errorf("%d of the sender's is held again, and the operator is told %+v", held, listed)
+		}
+	})
+}

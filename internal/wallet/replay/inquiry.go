@@ -13,7 +13,7 @@ type inquiry struct {
 	party  ledgerclient.Party
 	first  *protocol.Reinstate
 	hops   []protocol.Hop
-	answer func() // To the connector. Nil once our ledger has been sent a command.
+	answer func(protocol.Refusal) // To the connector. Nil once our ledger has been sent a command.
 
 	missing int // Later hops that have not been shown, or that speak against it.
 	stands  bool
@@ -51,25 +51,23 @@ func (q *inquiry) sighted(hop int, r *protocol.Reply) {
 	case !ok, hop == 0 && !seen.InDoubt: // Our own ledger has lost nothing, so nothing need wait for the others.
 		q.reinstate(false)
 	case hop == 0:
-	case q.weigh(seen, q.hops[hop]) == against:
+	case weigh(seen, q.hops[hop]) == against:
 		q.reinstate(false)
 	default:
-		q.stands = q.stands || q.weigh(seen, q.hops[hop]) == standing
+		q.stands = q.stands || weigh(seen, q.hops[hop]) == standing
 		if q.missing--; q.missing == 0 {
 			q.reinstate(q.stands)
 		}
 	}
 }
 
-func (q *inquiry) weigh(seen *protocol.Sighting, want protocol.Hop) testimony {
+func weigh(seen *protocol.Sighting, want protocol.Hop) testimony {
 	switch {
 	case seen.InDoubt:
 		return neither
-	case seen.State == protocol.Refunded, seen.State == protocol.Voided:
+	case !seen.Found, seen.State == protocol.Refunded: // If the hop is yet to come, so is a proof.
 		return against
-	case !seen.Found && q.first.Proof == nil:
-		return neither // The payment has yet to come so far.
-	case !seen.Found, seen.Payee != want.Payee, seen.Amount != want.Amount, seen.Expiry != want.Expiry:
+	case seen.Payee != want.Payee, seen.Amount != want.Amount, seen.Expiry != want.Expiry:
 		return against
 	case seen.SettledAt >= seen.Expiry:
 		return neither // It was put back on the same acceptance, and so cannot date that.
@@ -85,9 +83,9 @@ func (q *inquiry) reinstate(confirmed bool) {
 	}
 	command := *q.first
 	command.Unconfirmed, q.answer = !confirmed, nil
-	q.desk.ledgers.Of(q.desk.home).DoFor(q.desk.now, q.party, &command, func(*protocol.Reply) {
+	q.desk.ledgers.Of(q.desk.home).DoFor(q.desk.now, q.party, &command, func(r *protocol.Reply) {
 		if answer != nil {
-			answer()
+			answer(r.Refusal)
 		}
 	})
 }

@@ -49,9 +49,11 @@ func (d *Desk) Take(now protocol.Instant, connector string, m *protocol.Replay) 
 	if len(tags) >= maxWaiting {
 		return
 	}
-	answer := func() {
+	answer := func(refusal protocol.Refusal) {
 		delete(tags, m.Tag)
-		d.out.Send(connector, &protocol.Replayed{Tag: m.Tag})
+		if refusal != protocol.OverLimit { // Then nothing holds the key, so the connector must keep the ledger shut, and try again.
+			d.out.Send(connector, &protocol.Replayed{Tag: m.Tag})
+		}
 	}
 	first, hops := d.rebuild(&m.Terms, m.Stub)
 	if first == nil {
