@@ -26,7 +26,9 @@ The probes stay open, and mend the break if they confirm it. If the wallet resta
 **A payment in flight needs the same evidence** before it is held again, or the cheats would have it held and then claim it. At first a missing hop counted neither way there, since it may be yet to come.
 A reviewer saw that the first connector could then lock one hop during the outage, for a payment that it had handed back. Now such a payment only holds its key, and is put back when its proof comes.
 
-**The rule for proofs that come after the ledger has opened stays** (bug 1252). It is stricter, and costs only a waived connector anything.
+**The rule for proofs that come after the ledger has opened stays only for a key whose last slot is closed** (bug 1252), since its customer may have had a final answer in the new era.
+We first kept all of it. Restore seed 134 then met a waived connector's payment whose key a repeat was holding: the repeat was refunded, and its order stayed pending until the operator spoke.
+The operator's check was to see that the last hop had executed, and the wallet now does that.
 
 ## What no rule can tell apart
 

@@ -13,6 +13,6 @@ A minute later the receiver's wallet signs for it, and a connector sends that in
 
 **The fix.** Once the ledger is open, such a proof charges nobody. It is a `blocked` break, which `settle --all` leaves out unless it is given `--unvouched`. A hop that is still held is paid as before.
 
-**What it costs.** The universal payments of a connector that was waived need the operator's word when it comes back.
+**What it cost.** The universal payments of a connector that was waived needed the operator's word when it came back. Since bug 1258's fix they do so only if their slots are closed.
 
 **What remains** is [bug 1258](1258-lost-refund-undone-while-shut.md).

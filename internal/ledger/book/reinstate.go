@@ -121,10 +121,13 @@ func (b *Book) reinstate(c *Command, m *protocol.Reinstate) protocol.Refusal {
 	return refusal
 }
 
-// comesLate reports whether a customer's universal hop may have been refunded, and its proof made since: a signature has no date.
+// comesLate reports whether a customer's universal hop has a key whose last slot is closed, so that its customer may have had a final answer since the restore.
 // Every honest connector that was not waived has brought its proofs before the ledger opens, unless its payment was still under way.
 func (b *Book) comesLate(c *Command, m *protocol.Reinstate) bool {
 	if b.window.Shut() || m.Terms.Mode != protocol.Universal || !b.forCustomers(c.Caller) {
+		return false
+	}
+	if e := b.Latest(m.Find()); e == nil || e.State == protocol.Prepared {
 		return false
 	}
 	if listed := b.listed(m); listed != nil && listed.Waiting != nil {
