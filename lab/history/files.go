@@ -10,8 +10,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/segmentio/encoding/json"
-
 	"example.com/relay/protocol"
 )
 
@@ -71,12 +69,6 @@ func (f Folder) create(name string) (io.WriteCloser, error) {
 	default:
 		return file, nil
 	}
-}
-
-// AppendLine encodes a line, for AddText.
-func AppendLine[T any](text []byte, line *T) ([]byte, error) {
-	text, err := json.Append(text, line, json.EscapeHTML|json.SortMapKeys)
-	return append(text, '\n'), err
 }
 
 // Add appends a line.
