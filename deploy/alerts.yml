@@ -128,6 +128,15 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.job }} has little room left for rows on its ledger. Without any, it makes no new grants or bills."}
+      - alert: RelayBankCoreFailing
+        expr: rate(relay_wallet_bank_requests_total{result="failed"}[2m]) > 0
+        for: 3m
+        labels: {severity: page}
+        annotations: {summary: "The bank's core does not answer {{ $labels.job }}, so its customers can neither pay nor be paid."}
+      - alert: RelayBankBreak
+        expr: increase(relay_wallet_bank_breaks_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "The bank's core has posted a payment that a restore of the ledger has lost. The log of {{ $labels.job }} names it."}
       - alert: RelayWebhooksOwed
         expr: time() - (relay_wallet_webhook_owed_since_seconds > 0) > 900
         labels: {severity: ticket}

@@ -25,7 +25,7 @@ var rules = []rule{
 	},
 	{
 		why:      "another module must be able to use these, and all of their types",
-		packages: []string{"client", "protocol/"}, forbidden: []string{"internal/", "lab/"}, indirect: true,
+		packages: []string{"client/", "protocol/"}, forbidden: []string{"internal/", "lab/"}, indirect: true,
 	},
 	{
 		why:      "the consensus engine can be replaced",

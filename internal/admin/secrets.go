@@ -31,7 +31,7 @@ func (s *server) readToken(c *config.Node) error {
 
 // startingSecrets are those that a node reads only as it starts. Much rests on a provider's token, such as every
 // open stream and each customer's token, and to start afresh is the one way to be sure that nothing still does.
-type startingSecrets struct{ provider, webhook string }
+type startingSecrets struct{ provider, webhook, bank string }
 
 func startingSecretsOf(c *config.Node) (s startingSecrets) {
 	if c.Wallet != nil {
@@ -40,6 +40,10 @@ func startingSecretsOf(c *config.Node) (s startingSecrets) {
 	if c.Webhook != nil {
 		secret, _ := c.WebhookSecret()
 		s.webhook = string(secret)
+	}
+	if c.Bank != nil {
+		secret, _ := config.ReadSecret(c.Resolve(c.Bank.SecretFile))
+		s.bank = string(secret)
 	}
 	return s
 }

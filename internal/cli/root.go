@@ -26,6 +26,7 @@ import (
 const (
 	GroupNetwork  = "network"
 	GroupPayments = "payments"
+	GroupProvider = "provider"
 	GroupOperator = "operator"
 	GroupNodes    = "nodes"
 	GroupFirms    = "firms"
@@ -69,6 +70,7 @@ func Main(more ...*cobra.Command) int {
 	root.AddGroup(
 		&cobra.Group{ID: GroupNetwork, Title: "A network on this machine:"},
 		&cobra.Group{ID: GroupPayments, Title: "For customers:"},
+		&cobra.Group{ID: GroupProvider, Title: "For a wallet's provider:"},
 		&cobra.Group{ID: GroupOperator, Title: "For a ledger's operator:"},
 		&cobra.Group{ID: GroupFirms, Title: "For a firm with nodes of its own:"},
 		&cobra.Group{ID: GroupNodes, Title: "One node:"},
@@ -77,6 +79,7 @@ func Main(more ...*cobra.Command) int {
 	root.AddCommand(payCommand(), quoteCommand(), balanceCommand(), historyCommand(), statementCommand())
 	root.AddCommand(offersCommand(), acceptCommand(), declineCommand(), autoAcceptCommand(), receiptCommand(), verifyCommand())
 	root.AddCommand(suspendedCommand(), confirmCommand())
+	root.AddCommand(bankCommand())
 	root.AddCommand(openCommand(), issueCommand(), redeemCommand(), transferCommand())
 	root.AddCommand(keygenCommand(), keysCommand(), directoryCommand(), checkCommand(), adminCommand(), liquidityCommand(), versionCommand())
 	root.AddCommand(nodeCommands()...)

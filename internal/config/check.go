@@ -72,6 +72,9 @@ func (n *Node) check(text []byte) error {
 	if n.Wallet != nil {
 		r.wallet(n.Wallet)
 	}
+	if n.Bank != nil {
+		r.bank(n.Bank)
+	}
 	if n.Webhook != nil {
 		r.webhook(n.Webhook)
 	}

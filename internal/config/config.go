@@ -40,6 +40,7 @@ type File struct {
 	Connector *ConnectorSettings `toml:"connector,omitempty"`
 	Wallet    *WalletSettings    `toml:"wallet,omitempty"`
 	Webhook   *Webhook           `toml:"webhook,omitempty" comment:"Where a wallet posts offers and outcomes, or a connector its warnings."`
+	Bank      *Bank              `toml:"bank,omitempty" comment:"The core that has the balances of a wallet's pooled accounts."`
 }
 
 // Admin is a node's endpoint for its own operator.

@@ -36,10 +36,17 @@ func (r *review) exposure() {
 			"tokens would cross the network in the clear: give cert_file and cert_key_file, "+orPlainHTTP)
 	}
 	if w := r.Webhook; w != nil {
-		u, err := url.Parse(w.URL)
-		r.need(err != nil || u.Scheme != "http" || w.PlainHTTP || Loopback(u.Hostname()), "webhook.url",
-			"customers' payments would cross the network in the clear: use https://, "+orPlainHTTP)
+		r.encrypted("webhook.url", w.URL, w.PlainHTTP)
 	}
+	if b := r.Bank; b != nil {
+		r.encrypted("bank.url", b.URL, b.PlainHTTP)
+	}
+}
+
+func (r *review) encrypted(setting, address string, plainHTTP bool) {
+	u, err := url.Parse(address)
+	r.need(err != nil || u.Scheme != "http" || plainHTTP || Loopback(u.Hostname()), setting,
+		"customers' payments would cross the network in the clear: use https://, "+orPlainHTTP)
 }
 
 // private allows a group, which is how a service is usually given a file that root owns.
@@ -59,6 +66,9 @@ func (n *Node) CheckSecrets() error {
 
 func (r *review) secrets() {
 	r.private("key_file", r.KeyFile)
+	if r.Bank != nil {
+		r.private("bank.secret_file", r.Bank.SecretFile)
+	}
 	if r.Webhook != nil {
 		r.private("webhook.secret_file", r.Webhook.SecretFile)
 	}

@@ -115,6 +115,7 @@ func (n *Node) Reread() (*Node, error) {
 		{"[ledger]", n.Ledger, next.Ledger},
 		{"[wallet]", n.Wallet, next.Wallet},
 		{"[webhook]", n.Webhook, next.Webhook},
+		{"[bank]", n.Bank, next.Bank},
 	} {
 		if !reflect.DeepEqual(fixed.was, fixed.is) {
 			return nil, fmt.Errorf("%s: %s has changed, which takes a restart", n.Path, fixed.setting)

@@ -160,11 +160,13 @@ func ReadToken(path string) (string, error) {
 }
 
 // WebhookSecret reads the key with which the node signs its webhooks.
-func (n *Node) WebhookSecret() ([]byte, error) {
-	path := n.Resolve(n.Webhook.SecretFile)
+func (n *Node) WebhookSecret() ([]byte, error) { return ReadSecret(n.Resolve(n.Webhook.SecretFile)) }
+
+// ReadSecret reads a key for signatures in the format of Standard Webhooks.
+func ReadSecret(path string) ([]byte, error) {
 	text, err := ReadText(path)
 	if err != nil {
-		return nil, fmt.Errorf("reading the webhook's secret: %w", err)
+		return nil, fmt.Errorf("reading the secret: %w", err)
 	}
 	secret, err := base64.StdEncoding.DecodeString(strings.TrimPrefix(strings.TrimSpace(string(text)), "whsec_"))
 	if err != nil || len(secret) < minWebhookSecret {

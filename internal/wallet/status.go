@@ -24,6 +24,7 @@ type Status struct {
 	Latency  Histogram               `json:"latency"` // Of those paid, from order to receipt.
 
 	Webhooks client.WebhookStatus `json:"webhooks,omitzero"`
+	Bank     *client.BankStatus   `json:"bank,omitempty"`
 }
 
 // Unready says why the wallet cannot answer every call at once, or is nil.
@@ -58,6 +59,9 @@ func (w *Wallet) Status(now protocol.Instant) Status {
 	s.Unheard, s.Avoiding = w.market.Troubles(now)
 	if w.Webhooks != nil {
 		s.Webhooks = w.Webhooks()
+	}
+	if w.Bank != nil {
+		s.Bank = new(w.Bank())
 	}
 	return s
 }

@@ -31,6 +31,8 @@ type Call func(*Wallet)
 type Wallet struct {
 	// Webhooks, if set before the first step, says how those are faring.
 	Webhooks func() client.WebhookStatus
+	// Bank likewise says how its core is.
+	Bank func() client.BankStatus
 
 	config   *config.Node
 	out      node.Outbox

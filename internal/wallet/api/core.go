@@ -9,6 +9,7 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet"
+	"example.com/relay/internal/wallet/bank"
 	"example.com/relay/internal/wallet/openpayments"
 	"example.com/relay/internal/wallet/outcomes"
 	"example.com/relay/internal/wallet/state"
@@ -24,6 +25,7 @@ type core struct {
 
 	outcomes *outcomes.Source
 	rows     *state.Store
+	bank     *bank.Desk // Nil unless it is configured.
 }
 
 // ask runs f in the core's turn, if the wallet is serving, and waits for its answer.
@@ -74,7 +76,11 @@ func (c core) untilServing(ctx context.Context) {
 }
 
 func (c core) Account(ctx context.Context, address string) (client.Account, error) {
-	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[client.Account]) { w.Account(address, done) })
+	a, err := ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[client.Account]) { w.Account(address, done) })
+	if err == nil && c.bank != nil {
+		return c.bankAccount(ctx, a)
+	}
+	return a, err
 }
 
 func (c core) Quote(ctx context.Context, o client.Order) (client.Quote, error) {

@@ -29,14 +29,18 @@ func (s *server) keepRows(ctx context.Context, c *config.Node, world node.World)
 	})
 	group.Go(func() error {
 		return s.core.rows.Import(ctx, func(ctx context.Context, do state.Importer) error {
-			m := &migrate.Rows{Config: c, Disk: world.Disk, Dir: c.Resolve(c.Data), Import: do, Peek: s.core.rows.Peek, Ask: s.core.askLedger}
-			return m.Fill(ctx)
+			m := &migrate.Rows{Config: c, Disk: world.Disk, Dir: c.Resolve(c.Data), Import: do, Peek: s.core.rows.Peek, Ask: s.core.AskLedger}
+			if err := m.Fill(ctx); err != nil {
+				return err
+			}
+			return poolOf(c).Found(ctx, s.core, s.core.rows.Peek(), do)
 		})
 	})
 	return group.Wait()
 }
 
-func (c core) askLedger(ctx context.Context, read wire.Value) (*protocol.Reply, error) {
+// AskLedger sends a request until it is answered, whether or not the wallet is serving.
+func (c core) AskLedger(ctx context.Context, read wire.Value) (*protocol.Reply, error) {
 	return askAnyway(ctx, c, func(w *wallet.Wallet, done wallet.Answer[*protocol.Reply]) {
 		w.Ask(read, func(r *protocol.Reply) { done(r, nil) })
 	})

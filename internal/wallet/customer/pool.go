@@ -20,8 +20,11 @@ type Approval struct {
 // InPool reports whether an account's balance is kept in its bank's own core.
 func (h *Home) InPool(account string) bool { return h.Pooled != nil && h.Pooled(account) }
 
-// Core is how a refusal names that.
-func (h *Home) Core() string { return h.Ledger.ID + "/core" }
+// CoreOf is how a refusal names that core.
+func CoreOf(ledger string) string { return ledger + "/core" }
+
+// NotApproved is a core's refusal for a reason of its own.
+const NotApproved protocol.Refusal = "not_approved"
 
 // PoolShort is why a pooled account's payment fails when its core has agreed, and the ledger finds too little in the pool.
 const PoolShort protocol.Refusal = "pool_short"

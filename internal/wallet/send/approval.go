@@ -26,7 +26,7 @@ func (s *Sender) start(p *payment) {
 
 func (s *Sender) approved(p *payment, refusal protocol.Refusal) {
 	if refusal != protocol.OK {
-		s.close(p, failure{refusal, s.home.Core()})
+		s.close(p, failure{refusal, customer.CoreOf(s.home.Ledger.ID)})
 		return
 	}
 	s.enter(p, queued)

@@ -1,0 +1,131 @@
+package books
+
+import (
+	"context"
+	_ "embed"
+	"maps"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"example.com/relay/client/banking"
+)
+
+//go:embed schema.sql
+var schema string
+
+// Postgres is a banking.Core. Any number of them may share a database.
+type Postgres struct{ *pgxpool.Pool }
+
+// Open connects to a database, and makes the tables that it lacks.
+func Open(ctx context.Context, url string) (Postgres, error) {
+	config, err := pgxpool.ParseConfig(url)
+	if err != nil {
+		return Postgres{}, err
+	}
+	maps.Copy(config.ConnConfig.RuntimeParams, map[string]string{
+		"synchronous_commit":                  "on",
+		"idle_in_transaction_session_timeout": "10s", // A core that hangs must not keep its locks from the next.
+		"enable_seqscan":                      "off", // A plan that was made while the tables were empty is kept as they grow.
+		"jit":                                 "off",
+	})
+	pool, err := pgxpool.NewWithConfig(ctx, config)
+	if err != nil {
+		return Postgres{}, err
+	}
+	if _, err := pool.Exec(ctx, schema); err != nil {
+		pool.Close()
+		return Postgres{}, err
+	}
+	return Postgres{pool}, nil
+}
+
+// Do carries out all the calls in one transaction, so that they share its sync.
+func (p Postgres) Do(ctx context.Context, calls []banking.Call) ([]banking.Answer, error) {
+	conn, err := p.Acquire(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Release()
+	// A commit that is cancelled while it waits for a standby reports success, and can be gone after a failover.
+	ctx = context.WithoutCancel(ctx)
+	answers := make([]banking.Answer, len(calls))
+	err = pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
+		round, err := read(ctx, tx, calls)
+		if err != nil {
+			return err
+		}
+		before := maps.Clone(round.Reservations)
+		for i, c := range calls {
+			answers[i] = round.Do(c)
+		}
+		maps.DeleteFunc(round.Reservations, func(id string, r Reservation) bool { return r == before[id] })
+		return write(ctx, tx, round)
+	})
+	return answers, err
+}
+
+// read locks all that some calls may change. Rounds take turns by the mirror's row. They
+// write it, so that one which only repeats an answer still waits until the standbys have that.
+func read(ctx context.Context, tx pgx.Tx, calls []banking.Call) (*Round, error) {
+	round := &Round{Accounts: map[string]*Account{}, Reservations: map[string]Reservation{}}
+	names := append(column(calls, func(c banking.Call) string { return c.Account }), Mirror, Suspense)
+	ids := column(calls, func(c banking.Call) string { return c.ID })
+	var batch pgx.Batch
+	batch.Queue(`UPDATE accounts SET balance = balance WHERE name = $1`, Mirror)
+	batch.Queue(`SELECT name, balance, reserved, frozen FROM accounts WHERE name = ANY($1) ORDER BY name FOR UPDATE`, names).Query(func(rows pgx.Rows) error {
+		var name string
+		var a Account
+		_, err := pgx.ForEachRow(rows, []any{&name, &a.Balance, &a.Reserved, &a.Frozen}, func() error { round.Accounts[name] = new(a); return nil })
+		return err
+	})
+	batch.Queue(`SELECT id, state, account, amount, ticket FROM reservations WHERE id = ANY($1)`, ids).Query(func(rows pgx.Rows) error {
+		var id string
+		var r Reservation
+		_, err := pgx.ForEachRow(rows, []any{&id, &r.State, &r.Account, &r.Amount, &r.Ticket}, func() error { round.Reservations[id] = r; return nil })
+		return err
+	})
+	return round, tx.SendBatch(ctx, &batch).Close()
+}
+
+func write(ctx context.Context, tx pgx.Tx, r *Round) error {
+	var batch pgx.Batch
+	names, ids := slices.Collect(maps.Keys(r.Accounts)), slices.Collect(maps.Keys(r.Reservations))
+	batch.Queue(`UPDATE accounts a SET balance = n.balance, reserved = n.reserved
+		FROM unnest($1::text[], $2::bigint[], $3::bigint[]) n (name, balance, reserved)
+		WHERE a.name = ANY($1) AND a.name = n.name AND (a.balance, a.reserved) <> (n.balance, n.reserved)`, names,
+		column(names, func(name string) int64 { return r.Accounts[name].Balance }),
+		column(names, func(name string) int64 { return r.Accounts[name].Reserved }))
+	batch.Queue(`INSERT INTO reservations SELECT * FROM unnest($1::text[], $2::text[], $3::text[], $4::bigint[], $5::text[])
+		ON CONFLICT (id) DO UPDATE SET state = excluded.state, amount = excluded.amount, ticket = excluded.ticket`, ids,
+		column(ids, func(id string) string { return string(r.Reservations[id].State) }),
+		column(ids, func(id string) string { return r.Reservations[id].Account }),
+		column(ids, func(id string) int64 { return r.Reservations[id].Amount }),
+		column(ids, func(id string) string { return r.Reservations[id].Ticket }))
+	batch.Queue(`INSERT INTO postings (id, debit, credit, amount, counterparty, memo, key, payment)
+		SELECT * FROM unnest($1::text[], $2::text[], $3::text[], $4::bigint[], $5::text[], $6::text[], $7::text[], $8::text[])`,
+		column(r.Postings, func(p Posting) string { return p.ID }),
+		column(r.Postings, func(p Posting) string { return p.Debit }),
+		column(r.Postings, func(p Posting) string { return p.Credit }),
+		column(r.Postings, func(p Posting) int64 { return p.Amount }),
+		column(r.Postings, func(p Posting) string { return p.Counterparty }),
+		column(r.Postings, func(p Posting) string { return p.Memo }),
+		column(r.Postings, func(p Posting) string { return p.Key }),
+		column(r.Postings, func(p Posting) string { return p.Payment }))
+	return tx.SendBatch(ctx, &batch).Close()
+}
+
+func column[R, V any](rows []R, of func(R) V) []V {
+	values := make([]V, len(rows))
+	for i, row := range rows {
+		values[i] = of(row)
+	}
+	return values
+}
+
+// Reservations lists the open ones.
+func (p Postgres) Reservations(ctx context.Context, after string) ([]banking.Reservation, error) {
+	rows, _ := p.Query(ctx, `SELECT id, ticket FROM reservations WHERE state = 'reserved' AND id > $1 ORDER BY id LIMIT $2`, after, banking.MaxCalls)
+	return pgx.CollectRows(rows, pgx.RowToStructByPos[banking.Reservation]) // It reports the query's error.
+}

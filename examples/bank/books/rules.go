@@ -1,0 +1,97 @@
+// Package books is the reference core of a bank: double-entry tables in PostgreSQL, behind the contract of package banking.
+// This file has the money rules, and postgres.go makes them durable.
+package books
+
+import "example.com/relay/client/banking"
+
+// The accounts of the general ledger that the rules post to. schema.sql describes them.
+const (
+	Mirror   = "gl relay"
+	Suspense = "gl suspense"
+)
+
+// An Account is a customer's, or one of the general ledger.
+type Account struct {
+	Balance, Reserved int64
+	Frozen            bool
+}
+
+// A Reservation is where one ID stands.
+type Reservation struct {
+	State   banking.State
+	Account string
+	Amount  int64 // What is set aside.
+	Ticket  string
+}
+
+// A Posting moves a call's amount between two accounts.
+type Posting struct {
+	banking.Call
+	Debit, Credit string
+}
+
+// A Round has the accounts and reservations that some calls name, and what the calls have posted.
+type Round struct {
+	Accounts     map[string]*Account
+	Reservations map[string]Reservation
+	Postings     []Posting
+}
+
+// Do carries out one call.
+func (r *Round) Do(c banking.Call) banking.Answer {
+	a, was := r.Accounts[c.Account], r.Reservations[c.ID]
+	switch {
+	case c.Do == banking.LookUp && a == nil:
+		return banking.Answer{Refusal: banking.UnknownAccount}
+	case c.Do == banking.LookUp:
+		return banking.Answer{Available: a.Balance - a.Reserved, Reserved: a.Reserved}
+	case c.Do == banking.Reserve:
+		return r.reserve(c, a, was)
+	case was.State == banking.Committed:
+		return banking.Answer{State: banking.Committed}
+	}
+	if was.State == banking.Reserved {
+		r.Accounts[was.Account].Reserved -= was.Amount
+	}
+	end := banking.Released
+	if c.Do == banking.Commit {
+		end = banking.Committed
+		r.post(c)
+	}
+	r.Reservations[c.ID] = Reservation{State: end, Account: c.Account}
+	return banking.Answer{State: end}
+}
+
+func (r *Round) reserve(c banking.Call, a *Account, was Reservation) banking.Answer {
+	switch {
+	case was.State == banking.Reserved && was.Ticket != c.Ticket:
+		return banking.Answer{Refusal: banking.KeyReused}
+	case was.State != "":
+		return banking.Answer{State: was.State}
+	case a == nil:
+		return banking.Answer{Refusal: banking.UnknownAccount}
+	case a.Frozen:
+		return banking.Answer{Refusal: banking.Frozen}
+	case c.Incoming:
+		c.Amount = 0
+	case a.Balance-a.Reserved < c.Amount:
+		return banking.Answer{Refusal: banking.InsufficientFunds}
+	}
+	a.Reserved += c.Amount
+	r.Reservations[c.ID] = Reservation{banking.Reserved, c.Account, c.Amount, c.Ticket}
+	return banking.Answer{State: banking.Reserved}
+}
+
+// post cannot fail, since the ledger has moved the money already.
+func (r *Round) post(c banking.Call) {
+	p := Posting{Call: c, Debit: c.Account, Credit: Mirror}
+	if r.Accounts[c.Account] == nil {
+		p.Debit = Suspense
+	}
+	if c.Incoming {
+		p.Debit, p.Credit = p.Credit, p.Debit
+	}
+	r.Accounts[p.Debit].Balance -= c.Amount
+	r.Accounts[p.Credit].Balance += c.Amount
+	r.Postings = append(r.Postings, p)
+}

@@ -1,0 +1,45 @@
+-- An account's balance is its credits less its debits, so all the balances add up to zero.
+CREATE TABLE IF NOT EXISTS accounts (
+    name     text COLLATE "C" PRIMARY KEY,
+    balance  bigint NOT NULL DEFAULT 0,
+    reserved bigint NOT NULL DEFAULT 0 CHECK (reserved >= 0),
+    frozen   boolean NOT NULL DEFAULT false
+) WITH (fillfactor = 50);
+
+-- No address has a space, so no payment can name the last three.
+INSERT INTO accounts (name) VALUES
+    ('pool'),        -- The bank's own share of its pooled account.
+    ('gl relay'),    -- Mirrors the pooled account: its debits less its credits are what the ledger has there.
+    ('gl suspense'), -- Money that the ledger moved for a name that is no customer's.
+    ('gl cash')
+ON CONFLICT DO NOTHING;
+
+-- Each posting is one debit and one credit. None is ever changed.
+CREATE TABLE IF NOT EXISTS postings (
+    id           text COLLATE "C" NOT NULL,
+    at           timestamptz NOT NULL DEFAULT now(),
+    debit        text NOT NULL,
+    credit       text NOT NULL,
+    amount       bigint NOT NULL CHECK (amount > 0),
+    counterparty text NOT NULL DEFAULT '',
+    memo         text NOT NULL DEFAULT '',
+    key          text NOT NULL DEFAULT '',
+    payment      text NOT NULL DEFAULT ''
+);
+
+-- Where each of the wallet's IDs stands. A row is kept for good, since a call may be repeated at any time.
+CREATE TABLE IF NOT EXISTS reservations (
+    id      text COLLATE "C" PRIMARY KEY,
+    state   text NOT NULL CHECK (state IN ('reserved', 'released', 'committed')),
+    account text NOT NULL,
+    amount  bigint NOT NULL, -- What is set aside.
+    ticket  text NOT NULL
+);
+CREATE INDEX IF NOT EXISTS open_reservations ON reservations (id) WHERE state = 'reserved';
+
+-- Cash over the counter. It opens the account if there is none.
+CREATE OR REPLACE PROCEDURE deposit(account text, sum bigint) LANGUAGE sql AS $$
+    INSERT INTO accounts (name, balance) VALUES (account, sum), ('gl cash', -sum)
+        ON CONFLICT (name) DO UPDATE SET balance = accounts.balance + excluded.balance;
+    INSERT INTO postings (id, debit, credit, amount, memo) VALUES (gen_random_uuid(), 'gl cash', account, sum, 'cash');
+$$;

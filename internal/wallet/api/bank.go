@@ -1,0 +1,55 @@
+package api
+
+import (
+	"context"
+	"strconv"
+
+	"example.com/relay/client"
+	"example.com/relay/client/banking"
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/wallet"
+	"example.com/relay/internal/wallet/bank"
+)
+
+func poolOf(c *config.Node) bank.Pool {
+	if c.Bank == nil {
+		return nil
+	}
+	return c.Bank.Prefixes
+}
+
+// openBank returns nil if the configuration names no core. It must be called before the wallet's first step.
+func openBank(c *config.Node, w *wallet.Wallet, from core) (*bank.Desk, error) {
+	if c.Bank == nil {
+		return nil, nil
+	}
+	secret, err := config.ReadSecret(c.Resolve(c.Bank.SecretFile))
+	if err != nil {
+		return nil, err
+	}
+	desk := bank.New(banking.NewClient(c.Bank.URL, secret), from, w.Rows(), c.Self().Ledger, poolOf(c))
+	w.Pool(poolOf(c).Has)
+	w.NotifyOutcomes()
+	w.Bank = desk.Status
+	return desk, nil
+}
+
+// InTurn has f run in the core's turn.
+func (c core) InTurn(ctx context.Context, f func()) error {
+	return c.shell.Post(ctx, wallet.Call(func(*wallet.Wallet) { f() }))
+}
+
+// bankAccount gives a pooled customer its own balance. The ledger knows only the whole pool's.
+func (c core) bankAccount(ctx context.Context, a client.Account) (client.Account, error) {
+	name, pooled := c.bank.Account(a.Account)
+	if !pooled || name == banking.Pool {
+		return a, nil
+	}
+	own, err := c.bank.LookUp(ctx, name)
+	if err != nil {
+		return client.Account{}, err
+	}
+	a.Available, a.Held = own.Available, own.Reserved
+	a.AvailableText, a.HeldText = strconv.FormatInt(a.Available, 10), strconv.FormatInt(a.Held, 10)
+	return a, nil
+}

@@ -1,0 +1,167 @@
+package bank
+
+import (
+	"cmp"
+	"context"
+	"strings"
+	"sync"
+	"time"
+
+	"example.com/relay/client/banking"
+	"example.com/relay/internal/flow"
+	"example.com/relay/internal/node"
+	"example.com/relay/internal/wallet"
+	"example.com/relay/internal/wallet/customer"
+	"example.com/relay/protocol"
+)
+
+const (
+	// askers is how many requests of reserves and look-ups may be with the core. Each takes all that
+	// has gathered, so few make for large transactions, and more than one lets the rest pass one that is lost.
+	askers = 3
+	// answerTime is for one such request. A question is repeated for patience, and then no answer means no.
+	answerTime = 3 * time.Second
+	patience   = 10 * time.Second
+)
+
+// A question is a call that somebody waits for. Its answer is given in the wallet's turn.
+type question struct {
+	approval *wallet.Approval // Nil for a look-up.
+	call     banking.Call     // An approval's is made when it is first sent.
+	sender   string           // An address, or empty for a look-up.
+	deadline time.Time        // The payment's, if it has one. It is asked once even after that, so that the core is not blamed.
+	giveUp   time.Time
+	answer   func(banking.Answer)
+}
+
+// questions take turns by who caused them, so that dust delays only its own sender.
+type questions struct {
+	*sync.Mutex
+	queue flow.Queue[*question]
+	news  node.Bell
+}
+
+func newQuestions() questions { return questions{Mutex: new(sync.Mutex), news: node.NewBell()} }
+
+func (qs *questions) push(q *question) {
+	ledger, _, _ := strings.Cut(q.sender, ":")
+	qs.Lock()
+	defer qs.Unlock()
+	qs.queue.Push(q, 1, ledger, cmp.Or(q.sender, q.call.Account))
+	qs.news.Ring()
+}
+
+func (qs *questions) take() (some []*question) {
+	qs.Lock()
+	defer qs.Unlock()
+	for len(some) < banking.MaxCalls && qs.queue.Len() > 0 {
+		q, _ := qs.queue.Pop()
+		some = append(some, q)
+	}
+	if qs.queue.Len() > 0 {
+		qs.news.Ring()
+	}
+	return some
+}
+
+// Notify takes the news of a round, in the core's turn.
+func (d *Desk) Notify(news []any) {
+	for _, item := range news {
+		if a, ok := item.(wallet.Approval); ok {
+			d.approve(a)
+		}
+	}
+}
+
+func (d *Desk) approve(a wallet.Approval) {
+	q := &question{approval: &a, giveUp: time.Now().Add(patience), answer: func(got banking.Answer) { a.Decide(verdict(got)) }}
+	if a.Order != nil {
+		q.sender, q.deadline = a.Order.Sender, a.Order.Deadline
+	} else {
+		q.sender, q.deadline = a.Offer.Sender, a.Offer.Deadline
+	}
+	d.questions.push(q)
+}
+
+var unanswered = banking.Answer{Refusal: string(protocol.Unavailable)}
+
+// verdict lets a payment go on only while its money is reserved. An ID that has ended is a repeat's, whose slot then gives the true answer.
+func verdict(a banking.Answer) protocol.Refusal {
+	switch a.Refusal {
+	case banking.UnknownAccount, banking.InsufficientFunds, banking.Frozen, banking.KeyReused, unanswered.Refusal:
+		return protocol.Refusal(a.Refusal)
+	case "":
+		if a.State == banking.Reserved {
+			return protocol.OK
+		}
+		return protocol.KeyReused
+	}
+	return customer.NotApproved
+}
+
+// LookUp reads a pooled account from the core.
+func (d *Desk) LookUp(ctx context.Context, account string) (banking.Answer, error) {
+	answered := make(chan banking.Answer, 1)
+	d.questions.push(&question{
+		call: banking.Call{Do: banking.LookUp, Account: account}, giveUp: time.Now().Add(answerTime), answer: func(a banking.Answer) { answered <- a },
+	})
+	select {
+	case a := <-answered:
+		if a.Refusal != "" {
+			return a, customer.Explain(verdict(a), customer.CoreOf(d.ledger))
+		}
+		return a, nil
+	case <-ctx.Done():
+		return banking.Answer{}, ctx.Err()
+	}
+}
+
+// ask puts questions to the core until ctx ends.
+func (d *Desk) ask(ctx context.Context) {
+	for {
+		select {
+		case <-d.questions.news:
+		case <-ctx.Done():
+			return
+		}
+		var asked, dropped []*question
+		var calls []banking.Call
+		for _, q := range d.questions.take() {
+			if q.call.Do == "" {
+				q.call = d.reserve(q.approval)
+			}
+			if _, forgone := d.forgone.Load(q.call.ID); forgone || time.Now().After(q.giveUp) {
+				dropped = append(dropped, q)
+			} else {
+				asked, calls = append(asked, q), append(calls, q.call)
+			}
+		}
+		d.answer(ctx, dropped, func(int) banking.Answer { return unanswered })
+		if len(calls) == 0 {
+			continue
+		}
+		answers, err := try(ctx, d, answerTime, func(ctx context.Context) ([]banking.Answer, error) { return d.core.Do(ctx, calls) })
+		if err == nil {
+			d.answer(ctx, asked, func(i int) banking.Answer { return answers[i] })
+			continue
+		}
+		for _, q := range asked {
+			if !q.deadline.IsZero() && q.deadline.Before(q.giveUp) {
+				q.giveUp = q.deadline
+			}
+			d.questions.push(q)
+		}
+		node.Sleep(ctx, tryAgain)
+	}
+}
+
+func (d *Desk) answer(ctx context.Context, some []*question, answerTo func(int) banking.Answer) {
+	if len(some) == 0 {
+		return
+	}
+	_ = d.wallet.InTurn(ctx, func() { // It fails only if the wallet is stopping.
+		for i, q := range some {
+			q.answer(answerTo(i))
+		}
+	})
+}

@@ -1,0 +1,86 @@
+package bank
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strconv"
+	"time"
+
+	"example.com/relay/client"
+	"example.com/relay/client/banking"
+	"example.com/relay/internal/node"
+	"example.com/relay/internal/wallet/state"
+)
+
+const (
+	// cursorRow says how far the core has answered for every end. It may lag, since calls are safe to repeat.
+	cursorRow = "bank/cursor"
+	saveEvery = time.Second
+	// longestPost is the most that a request of ends is given, however slow the core has been.
+	longestPost = time.Minute
+)
+
+func saveCursor(t *state.Tx, cursor uint64) {
+	t.Vital()
+	t.Set(state.Row{Key: cursorRow, Value: strconv.AppendUint(nil, cursor, 10)})
+}
+
+// postEnds tells the core of each movement of the pool, and each payment that has failed, in the ledger's order, until ctx ends.
+func (d *Desk) postEnds(ctx context.Context) {
+	row, _ := d.rows.Peek().Get(cursorRow)
+	after, _ := strconv.ParseUint(string(row.Value), 10, 64) // Without one, all the history is told again.
+	concerns := func(p *client.Payment) bool { debits, credits := d.sides(p); return debits || credits }
+	saved := time.Now()
+	_ = d.wallet.Follow(ctx, after, concerns, func(ended []client.Event, through uint64) error {
+		var calls []banking.Call
+		for i := range ended {
+			calls = d.appendEnds(calls, &ended[i].Payment)
+		}
+		if err := d.post(ctx, calls); err != nil {
+			return err
+		}
+		d.count(func(s *client.BankStatus) { s.Posted = through })
+		if time.Since(saved) >= saveEvery {
+			_ = d.rows.Do(ctx, func(t *state.Tx) error { saveCursor(t, through); return nil }) // If this fails, the next will do.
+			saved = time.Now()
+		}
+		return nil
+	})
+}
+
+// post repeats commits and releases until the core has taken them all, or ctx ends.
+func (d *Desk) post(ctx context.Context, all []banking.Call) error {
+	for calls := range slices.Chunk(all, banking.MaxCalls) {
+		once := func(ctx context.Context) ([]banking.Answer, error) {
+			answers, err := d.core.Do(ctx, calls)
+			for i := 0; err == nil && i < len(calls); i++ {
+				if a := answers[i]; a.State != banking.Committed && (a.State != banking.Released || calls[i].Do == banking.Commit) {
+					err = fmt.Errorf("the core must take the %s of %s, and answers %+v", calls[i].Do, calls[i].ID, a)
+				}
+			}
+			return answers, err
+		}
+		for limit := answerTime; ; limit = min(2*limit, longestPost) {
+			if answers, err := try(ctx, d, limit, once); err == nil {
+				d.noteBreaks(calls, answers)
+				break
+			}
+			if !node.Sleep(ctx, tryAgain) {
+				return ctx.Err()
+			}
+		}
+	}
+	return nil
+}
+
+// noteBreaks reports the payments that the core has as paid, and the ledger as failed. Only a restore of the ledger can cause that.
+func (d *Desk) noteBreaks(calls []banking.Call, answers []banking.Answer) {
+	for i, call := range calls {
+		if call.Do == banking.Release && answers[i].State == banking.Committed {
+			d.count(func(s *client.BankStatus) { s.Breaks++ })
+			slog.Error("the bank's core has committed a payment that the ledger now has as failed", "id", call.ID, "account", call.Account)
+		}
+	}
+}
