@@ -41,6 +41,7 @@ type seat struct {
 	fork      fork
 	frozen    bool            // Its operator has wound the committee up.
 	winding   *windup.Winding // Nil until that is durable.
+	rulings   observe.Ration  // Of its winding.
 	verified  protocol.Verified
 
 	executed, aborted uint64 // Verdicts counted in this life.

@@ -9,6 +9,7 @@ import (
 	"example.com/relay/internal/notary/archive"
 	"example.com/relay/internal/notary/store"
 	"example.com/relay/internal/notary/windup"
+	"example.com/relay/internal/space"
 	"example.com/relay/protocol"
 )
 
@@ -36,7 +37,7 @@ func (s *seat) freeze() {
 	s.afterSync(func() {
 		s.winding = windup.New(windup.Member{
 			Committee: s.committee, Names: s.names, Place: s.me, Key: s.key, Life: s.nonce,
-			Disk: s.disk, Out: &s.out, AfterSync: s.afterSync, Holds: s.holds,
+			Disk: s.disk, Out: &s.out, AfterSync: s.afterSync, Holds: s.holds, Affords: s.affords,
 		})
 	})
 }
@@ -66,4 +67,14 @@ func (s *seat) holds(id protocol.PaymentID, deadline protocol.Instant) *windup.T
 	}
 	line := slices.IndexFunc(page.Lines, func(l archive.Line) bool { return l.Verdict.Payment == id })
 	return &windup.Testimony{Filed: true, Acceptance: page.Lines[line].Acceptance}
+}
+
+// affords lets each ledger have its share of the ration, once the disk is at its floor. A ledger can make payments up.
+func (s *seat) affords(replica string) bool {
+	if s.gauge.Level != space.AtFloor {
+		s.rulings.Renew()
+		return true
+	}
+	s.rulings.SetSize(int(s.gauge.Last.Floor() / verdictBytes))
+	return s.rulings.Take(s.network, replica)
 }

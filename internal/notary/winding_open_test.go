@@ -5,7 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"example.com/relay/internal/notary/store"
+	"example.com/relay/internal/notary/windup"
 	"example.com/relay/lab/bugs"
+	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 )
 
@@ -20,7 +23,7 @@ func TestWalletsAreNotShownAWoundUpCommittee(t *testing.T) {
 }
 
 func TestLockedPaymentsKeepOutNoneThatCanBeDecided(t *testing.T) {
-	bugs.Open(t, 1328, bugs.Always)
+	slow.Test(t)
 	f := newForest(t, 4, nobody)
 	f.stall()
 	var locked []protocol.Terms
@@ -47,4 +50,25 @@ func TestLockedPaymentsKeepOutNoneThatCanBeDecided(t *testing.T) {
 	if !f.certifies(last, 30*time.Second) {
 		t.Error("a payment that needs no word of n3's has no certificate")
 	}
+}
+
+// Every ruling is a row on the disk for good.
+func TestAMemberCannotHaveTheOthersRuleOnMadeUpPayments(t *testing.T) {
+	f := newForest(t, 4, 0)
+	f.stall()
+	p := f.due("made up")
+	f.grow(3 * time.Second)
+	f.windUp(1, 2, 3)
+	for range 6 {
+		f.grow(time.Second)
+		for _, name := range f.names[1:] {
+			f.send("n0", name, &windup.Inquiry{Terms: p})
+		}
+	}
+	for i, m := range f.members[1:] {
+		if m.disk.Get(store.Rulings.PaymentKey(p.Committee, p.ID(), p.Deadline)) != nil {
+			t.Errorf("n%d has ruled", i+1)
+		}
+	}
+	f.wantCertified(p, "abort")
 }

@@ -23,6 +23,8 @@ const (
 	askAtLeast = 3 * time.Second
 	// A committee that has answered nothing for silentAfter may never answer. Until it does, it gets only a few repeats at a time.
 	silentAfter = 10 * time.Second
+	// A question that has been open for yieldAfter makes way for one that waits. A wound-up committee may never answer it.
+	yieldAfter = time.Minute
 )
 
 // questions are a leader's overdue escrows under one committee.
@@ -40,8 +42,9 @@ type questions struct {
 
 type question struct {
 	*protocol.Escrow
-	path  []string // Whose it is, from the payer's key down to the sender.
-	payer string   // The same, as one name.
+	path   []string // Whose it is, from the payer's key down to the sender.
+	payer  string   // The same, as one name.
+	opened protocol.Instant
 }
 
 func newQuestions(committee protocol.CommitteeID) *questions {
@@ -50,7 +53,7 @@ func newQuestions(committee protocol.CommitteeID) *questions {
 
 // add takes an escrow that has become overdue.
 func (qs *questions) add(e *protocol.Escrow, path []string) {
-	qs.waiting.Push(&question{e, path, strings.Join(path, "/")}, 1, path...)
+	qs.waiting.Push(&question{e, path, strings.Join(path, "/"), 0}, 1, path...)
 	qs.stirred = qs.stirred || !qs.withheld
 }
 
@@ -84,7 +87,7 @@ func (qs *questions) take(now protocol.Instant, held func(protocol.EscrowID) boo
 	if len(qs.open) == 0 {
 		qs.heard = now
 	}
-	for _, q := range append(qs.fresh(held, r), qs.overdue(now)...) {
+	for _, q := range append(qs.fresh(now, held, r), qs.overdue(now)...) {
 		owed := qs.room.Held(q.payer) + qs.waiting.Len(q.path...)
 		wait := max(AskAgain, askEach*time.Duration(len(qs.open)), now.Sub(q.Terms.Deadline))
 		qs.repeats.Add(now.Add(min(wait, askAtLeast)), q)
@@ -98,7 +101,7 @@ func (qs *questions) take(now protocol.Instant, held func(protocol.EscrowID) boo
 }
 
 // fresh opens questions for each payer in turn, as far as there is room.
-func (qs *questions) fresh(held func(protocol.EscrowID) bool, r space.Ration) (opened []*question) {
+func (qs *questions) fresh(now protocol.Instant, held func(protocol.EscrowID) bool, r space.Ration) (opened []*question) {
 	if !qs.stirred {
 		return nil
 	}
@@ -112,7 +115,7 @@ func (qs *questions) fresh(held func(protocol.EscrowID) bool, r space.Ration) (o
 		if held(q.ID) {
 			r.Take(q.path)
 			qs.room.Take(q.payer, 1)
-			qs.open[q.ID] = q
+			qs.open[q.ID], q.opened = q, now
 			opened = append(opened, q)
 		}
 		if full := !qs.room.Fits("", 1); full || len(opened) == askLimit {
@@ -132,12 +135,21 @@ func (qs *questions) overdue(now protocol.Instant) (due []*question) {
 			return nil
 		}
 	}
+	crowd := qs.waiting.Len()
 	for q := range qs.repeats.Due(now) {
-		if qs.open[q.ID] == q {
-			due = append(due, q)
-			qs.repeated = now
+		if qs.open[q.ID] != q {
+			continue
 		}
-		if len(due) == limit {
+		qs.repeated = now
+		if crowd > 0 && !qs.withheld && now.Sub(q.opened) > yieldAfter {
+			crowd--
+			delete(qs.open, q.ID)
+			qs.room.Free(q.payer, 1)
+			qs.add(q.Escrow, q.path)
+		} else {
+			due = append(due, q)
+		}
+		if limit--; limit == 0 {
 			break
 		}
 	}

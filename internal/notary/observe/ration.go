@@ -17,6 +17,16 @@ func (r *Ration) Left(network *config.Directory, caller string) int {
 	return r.used.Left(holder(network, caller))
 }
 
+// Take charges a caller for one payment, and reports whether it had that left.
+func (r *Ration) Take(network *config.Directory, caller string) bool {
+	name := holder(network, caller)
+	if !r.used.Fits(name, 1) {
+		return false
+	}
+	r.used.Take(name, 1)
+	return true
+}
+
 // Renew forgets what has been used.
 func (r *Ration) Renew() { r.used = flow.Room{} }
 

@@ -37,6 +37,9 @@ func (m *Testimony) Code(c *wire.Coder) {
 	c.Fields(&m.Committee, &m.Payment, &m.Round, &m.Life, &m.Lost, &m.Filed, wire.Optional(&m.Acceptance), wire.Optional(&m.Signature))
 }
 
+// known reports whether a member's own disk holds anything of the payment. Its testimony is nil if it cannot read that.
+func (t *Testimony) known() bool { return t == nil || t.Filed || t.Acceptance != nil }
+
 // A ruling is the one verdict that a member will ever sign for a payment, outside its pages.
 type ruling struct {
 	Acceptance *protocol.Proof // Nil for an abort.

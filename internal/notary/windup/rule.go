@@ -7,7 +7,11 @@ import (
 	"strings"
 )
 
-var errForked = errors.New("f+1 members have filed each verdict")
+var (
+	errForked   = errors.New("f+1 members have filed each verdict")
+	errUnsigned = errors.New("too few other members have signed the same verdict")
+	errNoSpace  = errors.New("this member's disk is too full to record a verdict")
+)
 
 // rule returns the verdict that no certificate can contradict, given what each member has testified, or nil where it has not.
 //

@@ -7,6 +7,7 @@
 package windup
 
 import (
+	"cmp"
 	"log/slog"
 	"maps"
 	"slices"
@@ -24,7 +25,7 @@ const (
 	roundTime = time.Second
 	// perRound bounds the payments that a member inquires into at once. Each may cost every other the reading of a page.
 	perRound = 512
-	// perCaller bounds the payments that are open on one caller's account. It asks again for the rest.
+	// perCaller bounds the payments that are open on one caller's account. Beyond that, a new one takes the place of one that is locked.
 	perCaller = 4096
 	// maxNamed bounds the payments that Locked names.
 	maxNamed = 1000
@@ -43,6 +44,8 @@ type Member struct {
 	AfterSync func(func())
 	// Holds returns what the frozen disk has of a payment, or nil if that cannot be read.
 	Holds func(id protocol.PaymentID, deadline protocol.Instant) *Testimony
+	// Affords charges a replica for a row about a payment that it may have made up, and reports whether there is space.
+	Affords func(replica string) bool
 }
 
 // A Winding is one frozen seat's, for one life.
@@ -53,6 +56,8 @@ type Winding struct {
 	open      map[protocol.PaymentID]*matter
 	queue     []*matter // Those that are open, in the order of their turns, among some that are not.
 	held      map[string]int
+	spent     map[string][]*matter // By opener: those that were locked when this round began, the longest open first.
+	opened    uint64
 	rounds    uint64
 	nextRound protocol.Instant
 	answers   flow.Limit
@@ -63,13 +68,14 @@ type matter struct {
 	id     protocol.PaymentID
 	terms  protocol.Terms
 	opener string
+	number uint64 // In order of opening.
 	askers []string
 
-	round protocol.Hash
-	lives []protocol.Hash // As they were when the round began.
-	said  []*Testimony
-	stuck error // Why a whole round gave no verdict.
-	begun int   // Rounds.
+	round           protocol.Hash
+	lives           []protocol.Hash // As they were when the round began.
+	said            []*Testimony
+	stuck           error // Why a whole round gave no verdict.
+	begun, reviewed int   // Rounds.
 
 	ruling     *ruling
 	signatures []*protocol.Signature // Those that are good. Its own is there once the ruling is durable.
@@ -94,16 +100,36 @@ func (w *Winding) Ask(replica string, terms *protocol.Terms) {
 // take returns the matter of a payment, or nil if it is new and the caller has too many.
 func (w *Winding) take(caller string, terms *protocol.Terms) *matter {
 	id := terms.ID()
-	if m := w.open[id]; m != nil || w.held[caller] >= perCaller {
+	if m := w.open[id]; m != nil || !w.makeRoom(caller) {
 		return m
 	}
-	m := &matter{id: id, terms: *terms, opener: caller, signatures: make([]*protocol.Signature, len(w.Names))}
+	w.opened++
+	m := &matter{id: id, terms: *terms, opener: caller, number: w.opened, signatures: make([]*protocol.Signature, len(w.Names))}
 	w.open[id], w.queue = m, append(w.queue, m)
 	w.held[caller]++
 	if r := w.load(id, terms.Deadline); r != nil {
 		w.adopt(m, r)
 	}
 	return m
+}
+
+// makeRoom reports whether a caller may open another matter. To close one loses nothing, since its ledger asks again.
+func (w *Winding) makeRoom(caller string) bool {
+	for w.held[caller] >= perCaller && len(w.spent[caller]) > 0 {
+		if m := w.spent[caller][0]; m.locked() != nil {
+			w.close(m)
+		}
+		w.spent[caller] = w.spent[caller][1:]
+	}
+	return w.held[caller] < perCaller
+}
+
+// locked says why a matter that has had time to get a seal has none, or is nil.
+func (m *matter) locked() error {
+	if m.ruling != nil && m.begun > 4 {
+		return errUnsigned
+	}
+	return m.stuck
 }
 
 // load returns the member's ruling on a payment, or nil.
@@ -147,6 +173,7 @@ func (w *Winding) Chores(steady, wall protocol.Instant) {
 	w.nextRound = steady.Add(roundTime)
 	var waiting, taken []*matter
 	for _, m := range w.queue {
+		w.review(m)
 		switch {
 		case m.askers == nil && m.signatures[w.Place] != nil && m.begun > 2: // The member that asked has had its chance.
 			w.close(m)
@@ -158,17 +185,29 @@ func (w *Winding) Chores(steady, wall protocol.Instant) {
 			waiting = append(waiting, m)
 		}
 	}
-	w.queue = append(waiting, taken...)
+	w.queue, w.spent = append(waiting, taken...), map[string][]*matter{}
+	for _, m := range slices.SortedFunc(slices.Values(w.queue), func(a, b *matter) int { return cmp.Compare(a.number, b.number) }) {
+		if m.locked() != nil {
+			w.spent[m.opener] = append(w.spent[m.opener], m)
+		}
+	}
+}
+
+// review takes note if a matter's last round gave no verdict. A first round may only have shown who is frozen.
+func (w *Winding) review(m *matter) {
+	if m.ruling != nil || m.begun == m.reviewed || m.begun == 1 && !slices.Equal(m.lives, w.lives) {
+		return
+	}
+	_, why := rule(w.Committee.F(), w.Names, m.said)
+	why = cmp.Or(why, errNoSpace)
+	if m.reviewed == 0 && m.askers != nil {
+		slog.Error("a payment of a committee that is wound up stays locked", "committee", w.id, "payment", m.id, "cause", why)
+	}
+	m.stuck, m.reviewed = why, m.begun
 }
 
 func (w *Winding) beginRound(m *matter) {
-	if m.begun++; m.begun > 2 && m.ruling == nil { // The first round may only have shown who is frozen.
-		_, why := rule(w.Committee.F(), w.Names, m.said)
-		if m.stuck == nil && m.askers != nil {
-			slog.Error("a payment of a committee that is wound up stays locked", "committee", w.id, "payment", m.id, "cause", why)
-		}
-		m.stuck = why
-	}
+	m.begun++
 	w.rounds++
 	m.round, m.lives = protocol.Digest("round of inquiry", &w.Life, &w.rounds), slices.Clone(w.lives)
 	m.said = make([]*Testimony, len(w.Names))
@@ -185,13 +224,17 @@ func (w *Winding) beginRound(m *matter) {
 	}
 }
 
-// Inquire answers another member, who will need this one's signature too.
+// Inquire answers another member, who will need this one's signature too. But it may have made the payment up,
+// and a ruling costs a row. So one of which the disk holds nothing is taken up only when a ledger asks.
 func (w *Winding) Inquire(steady protocol.Instant, from int, q *Inquiry) {
 	if !w.answers.Allow(steady, w.Names[from], 1) {
 		return
 	}
 	id := q.Terms.ID()
-	m, t := w.take(w.Names[from], &q.Terms), w.testify(id, q.Terms.Deadline)
+	m, t := w.open[id], w.testify(id, q.Terms.Deadline)
+	if t.known() {
+		m = w.take(w.Names[from], &q.Terms)
+	}
 	if t == nil {
 		return
 	}
@@ -227,6 +270,9 @@ func (w *Winding) Hear(steady protocol.Instant, from int, t *Testimony) {
 func (w *Winding) deliberate(m *matter) {
 	execute, err := rule(w.Committee.F(), w.Names, m.said)
 	if err != nil {
+		return
+	}
+	if !m.said[w.Place].known() && !w.Affords(m.opener) {
 		return
 	}
 	r := new(ruling)
@@ -280,12 +326,8 @@ type Locked struct {
 // Locked names the first few of those that have had time to get one.
 func (w *Winding) Locked() (locked []Locked) {
 	for _, id := range slices.SortedFunc(maps.Keys(w.open), protocol.PaymentID.Compare) {
-		switch m := w.open[id]; {
-		case m.askers == nil || len(locked) == maxNamed:
-		case m.stuck != nil:
-			locked = append(locked, Locked{id, m.stuck.Error()})
-		case m.ruling != nil && m.begun > 4:
-			locked = append(locked, Locked{id, "too few other members have signed the same verdict"})
+		if m := w.open[id]; m.askers != nil && m.locked() != nil && len(locked) < maxNamed {
+			locked = append(locked, Locked{id, m.locked().Error()})
 		}
 	}
 	return locked
