@@ -263,6 +263,9 @@ func (c *Connector) secure(f *forward, key proposalKey, in protocol.Hop) protoco
 	if refusal == protocol.OK && !f.in.Route.Valid() { // Only a lying ledger shows one, and it could end our link to the next.
 		refusal = protocol.Malformed
 	}
+	if b := f.from.ledger.Ledger.Bounds(); refusal == protocol.OK && terms.Mode == protocol.Universal && f.in.PreparedAt > c.now.Add(b.Message+2*b.Skew) {
+		refusal = protocol.TooLittleTime // That ledger's clock is ahead of ours beyond its bounds, so the gap is not what it seems.
+	}
 	if refusal == protocol.OK && f.givenUp() { // While a reading of its slot was on its way.
 		refusal = protocol.LedgerSlow
 	}

@@ -42,3 +42,17 @@ func TestALongerGapIsListedAtOnceAndRequiredOnceWalletsHaveHeard(t *testing.T) {
 		t.Errorf("it still lists a gap of %v", d.shown.Pairs[0].Gap)
 	}
 }
+
+// A lone replica with no notary believes a leap of its clock while no escrow is at stake, and would refund the next one early.
+func TestNoUniversalPaymentIsTakenFromALedgerWhoseClockIsAhead(t *testing.T) {
+	for ahead, forwards := range map[time.Duration]bool{0: true, 5 * time.Second: false} {
+		d := newDesk(t, vfs.NewMem())
+		m := d.propose(1, 1000, 100, protocol.OK)
+		in := onA(m.Terms.ID(), protocol.Prepare{Payee: "C", Amount: m.In.Amount, Terms: m.Terms, Expiry: m.In.Expiry})
+		in.PreparedAt = d.clock.Add(ahead)
+		in.Route = protocol.Route{Origin: wallet, Letters: [][]byte{d.postbox.Seal(d.config.Key.Public(), m.Terms.ID(), in.ID, &m.Leg)}}
+		if d.show("A", in); (d.prepare != nil) != forwards {
+			t.Errorf("with the ledger %v ahead it prepared %+v", ahead, d.prepare)
+		}
+	}
+}

@@ -17,10 +17,10 @@ import (
 // until notaries have confirmed it (timekeepers.go). It cannot go on with the old time meanwhile: after a real pause
 // that would make late claims timely.
 //
-// In a network with no notaries it has only its callers' clocks, and waits until most of them have reached its time,
-// or that has lasted. The constants are for that.
+// In a network with no notaries it has only its callers' clocks. Every connector that could lose by the leap must bear it out.
+// A long leap also waits until most callers have reached its time, or that has lasted. The constants are for that.
 const (
-	// maxLeap is believed at once. It is longer than any pause that a ledger's bounds should allow for.
+	// maxLeap is believed at once, if no connector could lose by it. It is longer than any pause that a ledger's bounds should allow for.
 	maxLeap = time.Minute
 	// leapRatio lets a longer leap be believed once it has lasted a second for each minute, in case it is the callers who are wrong.
 	// That does not hold against a payee who would lose by it.
@@ -30,13 +30,11 @@ const (
 	// answerMessages lets a distant party answer, or a near one that shares the replica's clock would always decide.
 	// It is a round trip each to find that a link is dead, for TCP, for TLS and for the question.
 	answerMessages = 8
-	// payeePatience is for a connector whose escrow the leap would refund. It may be down for a while, and still be owed its claim.
-	payeePatience = time.Minute
 	// horizon is the furthest that a wallet puts an expiry: an hour to the deadline, and the longest lock after it.
 	horizon = time.Hour + config.LongestLock
 )
 
-var errLeap = errors.New("its clock has leapt ahead, and its callers' clocks have not: put the clock right, or if it is right, restart the replica with --clock-is-right")
+var errLeap = errors.New("its clock has leapt ahead, and its callers have not confirmed that: put the clock right, or if it is right, restart the replica with --clock-is-right")
 
 // A leapGuard watches a lone replica's clock.
 type leapGuard struct {
@@ -46,6 +44,7 @@ type leapGuard struct {
 	ticked   protocol.Instant // What that was after the last tick.
 	doubt    *leapDoubt
 	drift    drift
+	boot     bootClock
 }
 
 type leapDoubt struct {
@@ -55,11 +54,11 @@ type leapDoubt struct {
 	reached protocol.Instant // By most of the callers' clocks, at the last tick. Only the rest of the leap is in doubt.
 	// What the callers' clocks last said: those of the wallet and the holders of accounts, and the rest.
 	parties, others map[string]protocol.Instant
-	// How long the wallet and each connector count against the leap if they are silent.
-	awaited  map[string]time.Duration
+
+	awaited  []string                    // The wallet and the connectors, who count against the leap until they have had time to answer.
 	standbys map[string]string           // By connector: the watcher of its account.
 	owed     map[string]protocol.Instant // By connector: the last expiry of the universal escrows that are held for it.
-	disputed bool                        // Callers have answered, and did not bear it out.
+	disputed bool                        // Callers have had time to answer, and did not bear it out.
 }
 
 // trustsClock reports whether a replica that has applied its whole log may lead with its clock as it is.
@@ -72,24 +71,37 @@ func (r *Replica) trustsClock() bool {
 		r.setTimeBack()
 	}
 	g.believed = max(g.believed, r.book.Now())
-	limit := g.believed.Add(maxLeap)
-	if r.timekeepers.any {
-		limit = g.believed.Add(r.clockSlack())
-	} else if d := g.doubt; d != nil {
-		margin := maxLeap
-		if !r.payeeObjects() {
-			margin = max(maxLeap, leapRatio*d.lasted)
-		}
-		limit = max(g.believed, min(d.reached, r.clock)).Add(margin)
+	if r.clock > g.believed.Add(r.clockSlack()) {
+		g.believed = max(g.believed, min(g.boot.now(), r.clock))
 	}
 	switch {
-	case g.vouched, !g.started && r.book.Now() == 0, r.clock <= limit && !g.drift.excessive:
+	case g.vouched, !g.started && r.book.Now() == 0, r.clock <= g.believed.Add(r.clockSlack()) && !g.drift.excessive:
 		g.believe(r.clock)
 	case g.doubt == nil:
-		r.askTimekeepers()
-		g.doubt = &leapDoubt{parties: map[string]protocol.Instant{}, others: map[string]protocol.Instant{}}
+		r.beginDoubt()
+	}
+	if g.doubt != nil && !r.timekeepers.any && r.callersAllowLeap() {
+		g.drift = drift{}
+		g.believe(r.clock)
 	}
 	return g.doubt == nil && !r.group.Saving()
+}
+
+func (r *Replica) beginDoubt() {
+	d := &leapDoubt{parties: map[string]protocol.Instant{}, others: map[string]protocol.Instant{}}
+	r.leap.doubt = d
+	if r.timekeepers.any {
+		r.askTimekeepers()
+		return
+	}
+	d.awaited, d.owed = r.awaitedParties()
+	d.standbys = r.standbysOf(d.awaited)
+}
+
+// callersAllowLeap is the rule for a network with no notaries.
+func (r *Replica) callersAllowLeap() bool {
+	d := r.leap.doubt
+	return !r.payeeObjects() && r.clock.Add(-max(maxLeap, leapRatio*d.lasted)) <= max(r.leap.believed, d.reached)
 }
 
 func (g *leapGuard) believe(now protocol.Instant) {
@@ -119,24 +131,22 @@ func (r *Replica) tickLeap(passed time.Duration) {
 		r.tickTimekeepers(d)
 		return
 	}
-	if d == nil || r.clock <= g.believed.Add(maxLeap) {
+	if d == nil {
 		return
-	}
-	if d.awaited == nil {
-		d.awaited, d.owed = r.awaitedParties()
-		d.standbys = r.standbysOf(d.awaited)
 	}
 	due := d.lasted%pollTime == 0
-	d.reached = d.count()
 	overdue := d.lasted >= r.answerTime()
+	d.reached = d.count(overdue)
 	d.lasted += TickEvery
-	if r.clock.Add(-maxLeap) <= d.reached {
-		g.believe(r.clock)
-		return
+	for _, clocks := range []map[string]protocol.Instant{d.parties, d.others} {
+		for name := range clocks {
+			clocks[name] = clocks[name].Add(TickEvery) // Or near and distant payees might never agree at one instant.
+		}
 	}
-	if overdue && len(d.parties)+len(d.others) > 0 && !d.disputed {
+	if overdue && !d.disputed && !r.callersAllowLeap() && (len(d.parties)+len(d.others) > 0 || r.payeeObjects()) {
 		d.disputed = true
-		slog.Error(errLeap.Error(), "from", g.believed.Time(), "to", r.clock.Time())
+		payees := slices.DeleteFunc(slices.Sorted(maps.Keys(d.owed)), func(payee string) bool { return !r.objects(payee) })
+		slog.Error(errLeap.Error(), "from", g.believed.Time(), "to", r.clock.Time(), "connectors_that_could_lose", payees)
 	}
 	if !due {
 		return
@@ -151,12 +161,12 @@ func (r *Replica) answerTime() time.Duration {
 	return max(pollTime, answerMessages*r.ledger.Bounds().Message)
 }
 
-// awaitedParties says how long to wait for the wallet and for each connector, and until when each is owed an escrow.
-func (r *Replica) awaitedParties() (awaited map[string]time.Duration, owed map[string]protocol.Instant) {
-	awaited, owed = map[string]time.Duration{}, map[string]protocol.Instant{}
+// awaitedParties names the wallet and the connectors, and says until when each is owed an escrow.
+func (r *Replica) awaitedParties() (awaited []string, owed map[string]protocol.Instant) {
+	owed = map[string]protocol.Instant{}
 	for i := range r.directory.Members {
 		if name := r.directory.Members[i].Name; name == r.ledger.Wallet || r.hasConnector(name) {
-			awaited[name] = r.answerTime()
+			awaited = append(awaited, name)
 		}
 	}
 	for e := range r.book.Held(0) {
@@ -164,9 +174,6 @@ func (r *Replica) awaitedParties() (awaited map[string]time.Duration, owed map[s
 			continue
 		}
 		owed[e.Payee] = max(owed[e.Payee], e.Expiry)
-		if e.Expiry <= r.clock {
-			awaited[e.Payee] = max(payeePatience, r.answerTime())
-		}
 	}
 	return awaited, owed
 }
@@ -191,18 +198,15 @@ func (r *Replica) objects(payee string) bool {
 	}
 	clock, answered := d.parties[payee]
 	if !answered {
-		clock, answered = d.others[d.standbys[payee]]
+		clock = d.others[d.standbys[payee]]
 	}
-	if !answered {
-		return d.lasted < d.awaited[payee]
-	}
-	return clock < min(expiry, r.clock.Add(-maxLeap))
+	return clock < min(expiry, r.clock.Add(-r.clockSlack()))
 }
 
 // standbysOf names the watcher of each party's account, if it has one.
-func (r *Replica) standbysOf(parties map[string]time.Duration) map[string]string {
+func (r *Replica) standbysOf(parties []string) map[string]string {
 	standbys := map[string]string{}
-	for name := range parties {
+	for _, name := range parties {
 		if holders := r.book.Holders(name); holders != nil {
 			if watcher := r.directory.Identified(holders.Watcher); watcher != nil {
 				standbys[name] = watcher.Name
@@ -215,14 +219,14 @@ func (r *Replica) standbysOf(parties map[string]time.Duration) map[string]string
 // count returns the latest time that most of the callers' clocks have reached. A party that may yet answer has reached none.
 // A standby speaks for a connector that stays silent, but does not cut the wait short: it may share the replica's clock.
 // Any member may call, so the others count only if none of the ledger's own parties has answered.
-func (d *leapDoubt) count() protocol.Instant {
+func (d *leapDoubt) count(overdue bool) protocol.Instant {
 	clocks := slices.Collect(maps.Values(d.parties))
-	for name, patience := range d.awaited {
+	for _, name := range d.awaited {
 		_, answered := d.parties[name]
 		standbyClock, standbyAnswered := d.others[d.standbys[name]]
 		switch {
 		case answered:
-		case d.lasted < patience:
+		case !overdue:
 			clocks = append(clocks, 0)
 		case standbyAnswered:
 			clocks = append(clocks, standbyClock)

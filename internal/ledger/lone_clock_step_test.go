@@ -10,7 +10,6 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/node"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
 
@@ -263,19 +262,6 @@ func TestALoneReplicaHearsItsConnectorBeforeItBelievesItsWallet(t *testing.T) {
 	}
 }
 
-func TestALoneReplicaWaitsOnlyAMinuteForAConnectorThatIsGone(t *testing.T) {
-	t.Parallel()
-	c := loneWithoutNotaries(t)
-	h, p := c.leader(), escrow(protocol.Universal, slot("1", 1), "carol", c.now.Add(time.Hour))
-	c.member("wallet").ok(p)
-	c.kill(c.hosts["wallet"])
-	c.kill(h)
-	c.pass(24 * time.Hour)
-	c.member("wallet")
-	c.start(h)
-	c.await("it to lead", time.Minute+time.Second, func() bool { return c.leader() != nil })
-}
-
 // startWithASlowConnector starts a lone replica after a day. Only the connector's clock is wrong.
 func startWithASlowConnector(c *cluster, slow time.Duration) {
 	c.pay(1)
@@ -372,7 +358,6 @@ func TestALeapOfUnderAMinuteCutsShortNoEscrow(t *testing.T) {
 }
 
 func TestWithNoNotaryALeapOfUnderAMinuteCutsShortNoEscrow(t *testing.T) {
-	bugs.Open(t, 1200, bugs.Always)
 	t.Parallel()
 	claimAfterAShortLeap(loneWithoutNotaries(t))
 }

@@ -86,6 +86,7 @@ func Open(c *config.Node, fs vfs.FS, o Options) (*Replica, error) {
 		_ = r.Close() // The first error is the one that matters.
 		return nil, fmt.Errorf("opening %s: %w", r.root, err)
 	}
+	r.leap.boot = r.recallBoot(o.Boot)
 	r.store.Retention = c.Retention.Duration
 	if o.Vouched && block.Past.Unfilled {
 		slog.Warn("a disk that began empty cannot be vouched for until it has caught up")
@@ -184,6 +185,9 @@ func (r *Replica) Step(now protocol.Instant, from string, input any) {
 		return
 	}
 	r.clock = now
+	if tick, ok := input.(node.Tick); ok {
+		r.tickLeap(tick.Passed) // Before the clock is judged, since it may account for a stall.
+	}
 	r.group.Step(now, from, input)
 	r.checkLeading()
 	switch m := input.(type) {
@@ -203,7 +207,6 @@ func (r *Replica) Step(now protocol.Instant, from string, input any) {
 		r.strain = m
 	case node.Tick:
 		r.appliedTicks += min(r.appliedTicks, 1)
-		r.tickLeap(m.Passed)
 		r.favourPayees()
 	case space.Reading:
 		r.readSpace(m)

@@ -44,6 +44,8 @@ type Options struct {
 	OldMachinesOff bool
 	// ClockIsRight is an operator's word for a lone replica's clock, against all other clocks and the time in its log.
 	ClockIsRight bool
+	// Boot is the machine's own count of time, against which a lone replica checks its clock.
+	Boot Boot
 
 	// Tests make these small. Zero means the default.
 	CheckpointBytes int // How much log to apply between checkpoints.
@@ -67,6 +69,7 @@ func RunWith(o Options) func(context.Context, *config.Node, node.World) error {
 func run(ctx context.Context, c *config.Node, w node.World, o Options) error {
 	rand.Read(o.Seed[:])
 	o.Place = machineid.Place(c.Resolve(c.Data))
+	o.Boot = Boot{machineid.Boot(), node.Uptime}
 	replica, err := Open(c, w.Disk, o)
 	if err != nil {
 		return err

@@ -57,13 +57,15 @@ type drift struct {
 // tickDrift compares the clock with the uptime, which is known only at a tick.
 func (r *Replica) tickDrift(passed time.Duration) {
 	switch g, d := &r.leap, &r.leap.drift; {
-	case !r.timekeepers.any:
-		*d = drift{}
 	case d.counted != 0:
 		d.counted = d.counted.Add(passed)
 		d.excessive = r.clock > d.counted.Add(r.clockSlack())
-	case g.started && g.doubt == nil:
-		d.counted = r.clock
+		if !r.timekeepers.any && r.clock < d.counted.Add(-r.clockSlack()) {
+			// The clock has been put back. What was believed may have been wrong, and must not excuse a second leap.
+			g.believed, g.ticked, d.counted = r.clock, r.clock, r.noteBoot()
+		}
+	case g.started && g.doubt == nil && r.clock <= g.believed.Add(r.clockSlack()):
+		d.counted = r.noteBoot()
 	}
 }
 

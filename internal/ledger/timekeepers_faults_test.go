@@ -66,9 +66,8 @@ func TestALoneReplicaRestartsThoughItsNotariesAreFarAway(t *testing.T) {
 	}
 }
 
-// Its uptime accounts for the stall, but it learns that only at the next tick.
+// Its uptime accounts for the stall.
 func TestAStallOfASecondDoesNotUnseatALoneLeader(t *testing.T) {
-	bugs.Open(t, 1326, bugs.Always)
 	t.Parallel()
 	c := loneWithPins(t)
 	h := c.leader()
