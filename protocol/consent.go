@@ -54,6 +54,14 @@ type Consent struct {
 
 func (m *Consent) Code(c *wire.Coder) { c.Fields(&m.Key, &m.Link, &m.Proof) }
 
+// SizeOfConsents is at least their encoded size.
+func SizeOfConsents(consents []Consent) (size int) {
+	for i := range consents {
+		size += 144 + 34*len(consents[i].Proof.Path)
+	}
+	return size
+}
+
 const consentsTag = "consents"
 
 func (m *Consent) leaf(payment PaymentID) Hash { return Digest("consent", &payment, &m.Link) }

@@ -26,6 +26,8 @@ func init() {
 	wire.Register[Claim](14)
 	wire.Register[HandBack](15)
 	wire.Register[Bar](16)
+	wire.Register[Receive](38)
+	wire.Register[Received](39)
 	wire.Register[Offered](28)
 
 	wire.Register[GetBalance](20)
@@ -246,7 +248,38 @@ const MaxBars = 1 << 20
 
 func (m *Bar) Code(c *wire.Coder) { c.Fields(&m.Terms) }
 
-// Offered is the command of the ledger's wallet to keep a payment's consents for as long as its last escrow is held.
+// Receive is the one command in which a ledger's wallet leaves with it what a later process must know of some incoming payments.
+// Its reply has no body if all was done, and otherwise a Received.
+type Receive struct {
+	Records []Void
+	Offers  []Offered
+}
+
+// MaxReceived bounds each of those lists, and MaxRecord a record's note.
+const MaxReceived, MaxRecord = 512, 128
+
+func (m *Receive) Code(c *wire.Coder) { c.Fields(wire.List(&m.Records), wire.List(&m.Offers)) }
+
+// Size is at least its encoded size.
+func (m *Receive) Size() (size int) {
+	for i := range m.Records {
+		size += 64 + len(m.Records[i].Payer) + len(m.Records[i].Note)
+	}
+	for i := range m.Offers {
+		size += 40 + SizeOfConsents(m.Offers[i].Consents)
+	}
+	return size
+}
+
+// Received has the exceptions to a Receive.
+type Received struct {
+	Filled []Escrow   // What was already in the slots of some records.
+	Unkept []EscrowID // Of the offers whose escrows are not held, or pay no account that the wallet owns.
+}
+
+func (m *Received) Code(c *wire.Coder) { c.Fields(wire.List(&m.Filled), wire.List(&m.Unkept)) }
+
+// Offered has a ledger keep a payment's consents for as long as its last escrow is held.
 type Offered struct {
 	Escrow   EscrowID
 	Consents []Consent

@@ -37,7 +37,7 @@ func (m *Lead) Code(c *wire.Coder) { c.Fields(&m.After, &m.Term) }
 // No command that settles an escrow is fenced.
 func Fenced(command wire.Value) bool {
 	switch command.(type) {
-	case *Prepare, *Void, *Transfer, *Bar, *Administer:
+	case *Prepare, *Void, *Transfer, *Bar, *Receive, *Administer:
 		return true
 	}
 	return false

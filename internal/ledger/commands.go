@@ -23,7 +23,7 @@ func (l *leader) queueCommand(c *caller, m *protocol.Request) {
 	if bar, ok := m.Body.(*protocol.Bar); ok && !l.receives(c, &bar.Terms) {
 		refusal = protocol.NotAuthorized // A bar costs its maker nothing, so a stranger could use them all up.
 	}
-	if _, offer := m.Body.(*protocol.Offered); offer && !c.wallet {
+	if _, offer := m.Body.(*protocol.Receive); offer && !c.wallet {
 		refusal = protocol.NotAuthorized // It takes the payer's room.
 	}
 	if concernsRows(m.Body) && !c.wallet {
@@ -108,6 +108,9 @@ func (l *leader) finish(m *intake.Command, result book.Result) {
 		l.asker.Prompt(l.book.HeldEscrow(again.On(l.ledger.ID))) // Its verdict may have come and gone.
 	}
 	r := reply{Reply: &protocol.Reply{Tag: m.Tag, Refusal: result.Refusal}}
+	if result.Received != nil {
+		r.Body = result.Received
+	}
 	if result.Escrow != nil {
 		r.Body = new(c.view(result.Escrow, l.book))
 		l.showAhead(c, result.Escrow)

@@ -232,6 +232,21 @@ func TestABarMarksAHeldEscrowThatNeedsConsents(t *testing.T) {
 	}
 }
 
+func receive(offers ...protocol.Offered) *protocol.Receive { return &protocol.Receive{Offers: offers} }
+
+func TestOnlyTheFirstRecordOfAPaymentIsKept(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 0).up()
+	record := func(key, note string) protocol.Void { return protocol.Void{Slot: slot("1", key), Note: []byte(note)} }
+	if told := c.member("wallet").ok(&protocol.Receive{Records: []protocol.Void{record("a", "first")}}); told != nil {
+		t.Errorf("for a new record, the wallet is told %+v", told)
+	}
+	r, _ := c.member("wallet").ok(&protocol.Receive{Records: []protocol.Void{record("b", "new"), record("a", "second")}}).(*protocol.Received)
+	if r == nil || len(r.Filled) != 1 || r.Filled[0].Slot != slot("1", "a") || string(r.Filled[0].Note) != "first" {
+		t.Errorf("the wallet is told %+v", r)
+	}
+}
+
 func TestAnOffersConsentsLastAsLongAsItsEscrow(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, 0).up()
@@ -239,10 +254,10 @@ func TestAnOffersConsentsLastAsLongAsItsEscrow(t *testing.T) {
 	p := escrow(protocol.Atomic, slot("carol", "offered"), "1", epoch.Add(time.Minute))
 	p.Terms.Consents[0] = 1
 	c.member("carol").ok(p)
-	offer := &protocol.Offered{Escrow: p.On("L"), Consents: []protocol.Consent{{Link: protocol.Hash{7}}}}
-	c.member("carol").want(protocol.NotAuthorized, offer)
-	c.member("wallet").want(protocol.Malformed, &protocol.Offered{Escrow: offer.Escrow, Consents: make([]protocol.Consent, protocol.MaxHops)})
-	c.member("wallet").ok(offer)
+	offer := protocol.Offered{Escrow: p.On("L"), Consents: []protocol.Consent{{Link: protocol.Hash{7}}}}
+	c.member("carol").want(protocol.NotAuthorized, receive(offer))
+	c.member("wallet").want(protocol.Malformed, receive(protocol.Offered{Escrow: offer.Escrow, Consents: make([]protocol.Consent, protocol.MaxHops)}))
+	c.member("wallet").ok(receive(offer))
 	restart := func() {
 		c.pay(200) // Past a checkpoint.
 		c.powerOff(c.replicas[0], 0)
@@ -255,7 +270,9 @@ func TestAnOffersConsentsLastAsLongAsItsEscrow(t *testing.T) {
 	}
 	c.member("wallet").ok(ours.decide(false, p.Terms))
 	restart()
-	c.member("wallet").want(protocol.NotFound, offer)
+	if r, _ := c.member("wallet").ok(receive(offer)).(*protocol.Received); r == nil || len(r.Unkept) != 1 {
+		t.Errorf("for an escrow that has settled, the wallet is told %+v", r)
+	}
 }
 
 func TestTheOperatorIssuesAndRedeems(t *testing.T) {

@@ -64,8 +64,10 @@ func (l *leader) spaceLevel() space.Level {
 // hasSpaceFor reports whether a command may be logged.
 func (l *leader) hasSpaceFor(c *intake.Command, level space.Level) bool {
 	switch m := c.Body.(type) {
-	case *protocol.Claim, *protocol.HandBack, *protocol.Verdicts, *protocol.Offered:
+	case *protocol.Claim, *protocol.HandBack, *protocol.Verdicts:
 		return true // Each changes a held escrow, or nothing. The log's own files are used again.
+	case *protocol.Receive:
+		return true // It adds a little to escrows that the ledger had space for.
 	case *protocol.Lead:
 		return true // It replaces one row, and the wallet settles nothing without it.
 	case *protocol.Write:
@@ -75,7 +77,7 @@ func (l *leader) hasSpaceFor(c *intake.Command, level space.Level) bool {
 	case *protocol.Bar:
 		return level < space.AtFloor || l.book.Awaiting(m.Terms.ID()) > 0
 	case *protocol.Void:
-		return level == space.Ample || c.Asker.(*caller).wallet && (l.followsRefund(m.Slot) || l.recordsOffer(m.Slot))
+		return level == space.Ample || c.Asker.(*caller).wallet && l.followsRefund(m.Slot)
 	case *protocol.Prepare:
 		return level == space.Ample && !l.closed(m.Terms.Committee)
 	}
@@ -90,11 +92,6 @@ func (l *leader) followsRefund(s protocol.Slot) bool {
 	s.Attempt--
 	e := l.book.Escrow(s.On(l.ledger.ID), false)
 	return e != nil && e.State == protocol.Refunded
-}
-
-// recordsOffer reports whether a slot's void would be the wallet's record of an atomic payment that is held. Its key is the payment's ID.
-func (l *leader) recordsOffer(s protocol.Slot) bool {
-	return s.Attempt == 0 && l.book.Awaiting(protocol.PaymentID(s.Key)) > 0
 }
 
 // closed reports whether a committee is too short of space for new payments. It must decide

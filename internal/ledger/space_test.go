@@ -145,8 +145,8 @@ func TestALedgerAtItsFloorTakesWhatAHeldPaymentNeeds(t *testing.T) {
 	free[c.leader()] = atFloor
 	c.pass(time.Second)
 
-	wallet.want(protocol.OK, &protocol.Offered{Escrow: held.On("L"), Consents: []protocol.Consent{{Link: protocol.Hash{7}}}})
-	wallet.want(protocol.OK, record("2", held))
+	wallet.want(protocol.OK, receive(protocol.Offered{Escrow: held.On("L"), Consents: []protocol.Consent{{Link: protocol.Hash{7}}}}))
+	wallet.want(protocol.OK, &protocol.Receive{Records: []protocol.Void{*record("2", held)}})
 	wallet.want(protocol.OK, &protocol.Bar{Terms: held.Terms})
 	wallet.want(protocol.DiskFull, record("2", other))
 	wallet.want(protocol.DiskFull, &protocol.Bar{Terms: other.Terms})

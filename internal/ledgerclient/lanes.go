@@ -53,8 +53,8 @@ func classify(body wire.Value) (lane, cost int) {
 		return reconciling, record
 	case *protocol.Prepare:
 		return commands, small + len(m.Note) + m.Route.Size()
-	case *protocol.Offered:
-		return commands, small * (1 + len(m.Consents))
+	case *protocol.Receive:
+		return commands, small + m.Size()
 	case *protocol.Void:
 		return commands, small + len(m.Note)
 	case *protocol.GetBalance, *protocol.Find, *protocol.Probe, *protocol.GetTenure:

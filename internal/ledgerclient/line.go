@@ -86,6 +86,8 @@ func sizeOf(body wire.Value) int {
 	switch m := body.(type) {
 	case *protocol.Prepare:
 		return leastRequest + len(m.Note) + m.Route.Size()
+	case *protocol.Receive:
+		return leastRequest + m.Size()
 	case *protocol.Claim, *protocol.Void, *protocol.HandBack, *protocol.Find:
 		return leastRequest
 	}

@@ -136,6 +136,11 @@ func (c *entryConverter) convert(data []byte) ([]byte, error) {
 	if data[0] != oldBatch && !e.naming || wire.Decode(data[1:], &e) != nil {
 		return nil, errors.New("an entry of the log does not decode")
 	}
+	for i := range e.Commands {
+		if m, ok := e.Commands[i].Body.(*protocol.Offered); ok {
+			e.Commands[i].Body = &protocol.Receive{Offers: []protocol.Offered{*m}}
+		}
+	}
 	if c.now = max(c.now, e.Now); c.skipDue {
 		e.Floor, c.skipDue = uint64(c.now), false
 	}

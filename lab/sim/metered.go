@@ -64,7 +64,7 @@ func (p *plot) pour(mode client.Mode, payments int) {
 func commandsIn(m wire.Value) int {
 	if r, ok := m.(*protocol.Request); ok {
 		switch r.Body.(type) {
-		case *protocol.Prepare, *protocol.Void, *protocol.Claim, *protocol.HandBack, *protocol.Bar, *protocol.Offered, *protocol.Write:
+		case *protocol.Prepare, *protocol.Void, *protocol.Claim, *protocol.HandBack, *protocol.Bar, *protocol.Receive, *protocol.Write:
 			return 1
 		}
 	}

@@ -52,7 +52,7 @@ func locksInParallel(message wire.Value) bool {
 	switch m := message.(type) {
 	case *protocol.Request:
 		return locksInParallel(m.Body)
-	case *protocol.Lock, *protocol.Consented, *protocol.Withdraw, *protocol.Bar, *protocol.Offered, *protocol.Progress, *protocol.Prepare:
+	case *protocol.Lock, *protocol.Consented, *protocol.Withdraw, *protocol.Bar, *protocol.Receive, *protocol.Progress, *protocol.Prepare:
 		return true
 	}
 	return false

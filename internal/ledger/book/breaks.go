@@ -154,7 +154,7 @@ func (b *Book) settleBreak(c *Command, m *protocol.Settle) protocol.Refusal {
 	switch {
 	case item.Kind == protocol.Untraced, item.Kind == protocol.Surplus:
 		return protocol.Unsupported // The amount of one is in another ledger's asset, and the other is owed to the operator.
-	case item.Cause == protocol.UnknownAccount, item.Cause == protocol.AttemptOutOfOrder:
+	case item.Cause == protocol.UnknownAccount, item.Cause == protocol.AttemptOutOfOrder && !b.isCustomer(item.Payee):
 		return item.Cause // It goes through by itself once the account is open, or the other attempt has ended.
 	case b.Holders(to) == nil:
 		return protocol.UnknownAccount

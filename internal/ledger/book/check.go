@@ -42,10 +42,8 @@ func Check(command wire.Value) protocol.Refusal {
 		return unless(validSlot(m.Slot, m.Note), protocol.Malformed)
 	case *protocol.Bar:
 		return m.Terms.Check()
-	case *protocol.Offered:
-		tooLong := func(c protocol.Consent) bool { return len(c.Proof.Path) > protocol.MaxPath }
-		n := len(m.Consents)
-		return unless(0 < n && n <= protocol.MaxConsents && !slices.ContainsFunc(m.Consents, tooLong), protocol.Malformed)
+	case *protocol.Receive:
+		return unless(validReceive(m), protocol.Malformed)
 	case *protocol.Charter:
 		n := len(m.Committee.Members)
 		return unless(m.Committee.Valid() && len(m.Grants) <= n && len(m.Founders) <= n && len(m.Renewers) <= n, protocol.BadCertificate)
@@ -99,6 +97,15 @@ func validSlot(s protocol.Slot, note []byte) bool {
 	return protocol.ValidName(s.Payer) && s.Time >= 0 && 0 <= s.Attempt && s.Attempt < protocol.MaxAttempts && len(note) <= protocol.MaxNote
 }
 
+func validReceive(m *protocol.Receive) bool {
+	tooLong := func(c protocol.Consent) bool { return len(c.Proof.Path) > protocol.MaxPath }
+	badRecord := func(v protocol.Void) bool { return !validSlot(v.Slot, v.Note) || len(v.Note) > protocol.MaxRecord }
+	badOffer := func(o protocol.Offered) bool {
+		return len(o.Consents) == 0 || len(o.Consents) > protocol.MaxConsents || slices.ContainsFunc(o.Consents, tooLong)
+	}
+	return max(len(m.Records), len(m.Offers)) <= protocol.MaxReceived && !slices.ContainsFunc(m.Records, badRecord) && !slices.ContainsFunc(m.Offers, badOffer)
+}
+
 // Size is at least the encoded size of a value that passed Check, and about what it takes in memory.
 func Size(v wire.Value) int {
 	const fixed, grant = 640, 256
@@ -120,8 +127,8 @@ func Size(v wire.Value) int {
 			return Size(&e) + Size(m.Charter)
 		}
 		return Size(&e)
-	case *protocol.Offered:
-		return fixed + consentsSize(m.Consents)
+	case *protocol.Receive:
+		return fixed + m.Size()
 	case *protocol.Write:
 		return fixed + rows.Size(m)
 	case *protocol.Escrow:

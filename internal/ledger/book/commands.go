@@ -23,8 +23,9 @@ func (m *Command) Code(c *wire.Coder) {
 
 // A Result is the answer to a command.
 type Result struct {
-	Refusal protocol.Refusal
-	Escrow  *protocol.Escrow // Or nil.
+	Received *protocol.Received
+	Refusal  protocol.Refusal
+	Escrow   *protocol.Escrow // Or nil.
 }
 
 // A new charter must have a member that is named in fewer than maxSeats, which
@@ -87,8 +88,8 @@ func (b *Book) Apply(c *Command) Result {
 		return Result{Refusal: b.handBack(c, m)}
 	case *protocol.Bar:
 		return Result{Refusal: b.bar(m)}
-	case *protocol.Offered:
-		return Result{Refusal: b.offered(c, m)}
+	case *protocol.Receive:
+		return b.receive(c, m)
 	case *protocol.Charter:
 		return Result{Refusal: b.adopt(m)}
 	case *protocol.Verdicts:
@@ -133,10 +134,6 @@ func (b *Book) TurnAway(c *Command) (r Result) {
 		}
 	case *protocol.Bar:
 		done = b.Barred(m.Terms.ID())
-	case *protocol.Offered:
-		if !b.Holds(m.Escrow) || b.Consents(m.Escrow) != nil {
-			return Result{Refusal: b.offered(c, m)}
-		}
 	case *protocol.Charter:
 		adopted := b.charters[m.Committee.ID()]
 		done = adopted != nil && adopted.Until >= m.Until
@@ -188,9 +185,9 @@ func (b *Book) slot(c *Command, s protocol.Slot) (protocol.EscrowID, Result) {
 // repeat answers a command whose slot was already filled.
 func repeat(e *protocol.Escrow, m *protocol.Prepare) Result {
 	if e.Payee != m.Payee || e.Amount != m.Amount || e.Terms != m.Terms || e.Expiry != m.Expiry {
-		return Result{protocol.KeyReused, e}
+		return Result{Refusal: protocol.KeyReused, Escrow: e}
 	}
-	return Result{protocol.OK, e}
+	return Result{Refusal: protocol.OK, Escrow: e}
 }
 
 func (b *Book) transfer(c *Command, t *protocol.Transfer) Result {

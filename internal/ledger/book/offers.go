@@ -13,6 +13,29 @@ func (b *Book) Consents(id protocol.EscrowID) []protocol.Consent {
 	return nil
 }
 
+func (b *Book) receive(c *Command, m *protocol.Receive) Result {
+	var except protocol.Received
+	for i := range m.Records {
+		v := &m.Records[i]
+		if id, slot := b.slot(c, v.Slot); slot.Escrow != nil {
+			except.Filled = append(except.Filled, protocol.Escrow{
+				ID: id, Prepare: protocol.Prepare{Slot: v.Slot, Note: slot.Escrow.Note}, State: slot.Escrow.State, SettledAt: slot.Escrow.SettledAt,
+			})
+		} else if slot.Refusal == protocol.OK {
+			b.record(id, &protocol.Prepare{Slot: v.Slot, Note: v.Note}, protocol.Voided)
+		}
+	}
+	for i := range m.Offers {
+		if b.offered(c, &m.Offers[i]) != protocol.OK {
+			except.Unkept = append(except.Unkept, m.Offers[i].Escrow)
+		}
+	}
+	if except.Filled == nil && except.Unkept == nil {
+		return Result{}
+	}
+	return Result{Received: new(except)}
+}
+
 func (b *Book) offered(c *Command, m *protocol.Offered) protocol.Refusal {
 	switch h := b.escrows.byID[m.Escrow]; {
 	case h == nil:

@@ -35,6 +35,8 @@ func (b *Book) HoldsBack(command wire.Value) protocol.Refusal {
 		if len(m.Note) == 0 || m.Note[0] != protocol.InscriptionMark {
 			slot = &m.Slot
 		}
+	case *protocol.Receive:
+		return unless(!b.window.Shut(), protocol.Busy)
 	case *protocol.Claim:
 		if b.window.Restored() && b.Holds(m.Escrow) && b.window.Freezes(b.HeldEscrow(m.Escrow)) {
 			return protocol.Busy

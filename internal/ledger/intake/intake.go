@@ -112,7 +112,7 @@ func (q *Queue) Admit(m *Command) protocol.Refusal {
 	switch m.Body.(type) {
 	case *protocol.Claim:
 		m.lane = Claims
-	case *protocol.HandBack, *protocol.Verdicts:
+	case *protocol.HandBack, *protocol.Verdicts, *protocol.Receive:
 		m.lane = Releases
 	}
 	room := &q.rooms[m.lane]

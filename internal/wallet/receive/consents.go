@@ -78,8 +78,8 @@ func (r *Receiver) keepConsents(o *offer, show func()) {
 		show()
 		return
 	}
-	r.home.DoFor(r.now, o.party(), &protocol.Offered{Escrow: o.escrow.ID, Consents: o.consents}, func(reply *protocol.Reply) {
-		if reply.Refusal == protocol.OK && r.waits(o) {
+	r.home.DoFor(r.now, o.party(), &protocol.Receive{Offers: []protocol.Offered{{Escrow: o.escrow.ID, Consents: o.consents}}}, func(reply *protocol.Reply) {
+		if reply.Refusal == protocol.OK && reply.Body == nil && r.waits(o) {
 			show()
 		}
 	})

@@ -54,7 +54,7 @@ func TestAnOfferIsListedOnceTheLedgerHasItsConsents(t *testing.T) {
 		p := newParallel(t)
 		p.Show(p.escrow)
 		p.consent("honest", "cheap")
-		commands := requests[*protocol.Offered](p.counter)
+		commands := requests[*protocol.Receive](p.counter)
 		if len(commands) != 1 || len(p.Offers("")) > 0 {
 			t.Fatalf("it sent %d commands, and lists %d offers before any answer", len(commands), len(p.Offers("")))
 		}
@@ -205,7 +205,7 @@ func TestARoundTakesOnlyAFewLongConsents(t *testing.T) {
 		escrows = append(escrows, e)
 	}
 	c.Round("A/0", &protocol.Changes{Stream: 1, Live: true, Escrows: escrows})
-	if n := len(requests[*protocol.Offered](c)); n == 0 || n > few {
+	if n := len(requests[*protocol.Receive](c)); n == 0 || n > few {
 		t.Errorf("one round checked %d", n)
 	}
 	for range pieces / 10 {
