@@ -104,3 +104,23 @@ func (m *Market) Quotable(o *Order, mode protocol.Mode, deadline protocol.Instan
 	}
 	return cheapest
 }
+
+// A Carriage is a paid attempt. Its connectors were in touch with their ledgers at some time between these two.
+type Carriage struct{ Prepared, Settled protocol.Instant }
+
+// Carried notes one.
+func (m *Market) Carried(hops []protocol.Hop, paid Carriage) {
+	for i := 1; i < len(hops); i++ {
+		if c := m.peers[hops[i-1].Payee]; c != nil && m.joins(&protocol.Pair{From: hops[i-1].Ledger, To: hops[i].Ledger}) {
+			c.open(hops[i-1].Ledger).carried, c.open(hops[i].Ledger).carried = paid, paid
+		}
+	}
+}
+
+// LastCarriage is the latest that a connector has made by way of a ledger.
+func (m *Market) LastCarriage(connector, ledger string) Carriage {
+	if c := m.peers[connector]; c != nil && c.account(ledger) != nil {
+		return c.account(ledger).carried
+	}
+	return Carriage{}
+}

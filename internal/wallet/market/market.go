@@ -68,7 +68,7 @@ func (m *Market) Step(p *Peer, input any) {
 	switch msg := input.(type) {
 	case node.Down:
 		clear(p.shown)
-		clear(p.accounts)
+		p.forgetRooms()
 		m.watch(p)
 	case *protocol.Room:
 		m.roomed(p, msg)

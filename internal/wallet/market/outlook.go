@@ -10,17 +10,46 @@ import (
 // An outlook is what we know of whether a peer would agree to a payment that it was not asked about.
 // A no that comes after money was locked costs a bar, a verdict and a refund, so we want to be fairly sure.
 type outlook struct {
-	accounts map[string]*account // A connector's, by ledger, as it has told us on this link.
-	doubted  protocol.Instant    // Until then we ask it first.
-	lateNos  int                 // In a row, each soon after we had stopped asking.
-	withheld map[string]penalty  // It is not asked to lock early for payments to these ledgers.
+	accounts []*account         // A connector's. It has few.
+	doubted  protocol.Instant   // Until then we ask it first.
+	lateNos  int                // In a row, each soon after we had stopped asking.
+	withheld map[string]penalty // It is not asked to lock early for payments to these ledgers.
 }
 
-// An account is one from which a connector pays out.
+// An account is a connector's on one ledger of the directory.
 type account struct {
 	protocol.Room
-	sent protocol.Amount // Through it, lately enough that Room may not show it. It falls away over sentTime.
-	at   protocol.Instant
+	told    bool            // It has sent that Room on this link.
+	heeded  room            // What its latest answer said.
+	sent    protocol.Amount // Through it, lately enough that Room may not show it. It falls away over sentTime.
+	at      protocol.Instant
+	carried Carriage // The latest.
+}
+
+// account returns nil if we know nothing of it.
+func (o *outlook) account(ledger string) *account {
+	for _, a := range o.accounts {
+		if a.Ledger == ledger {
+			return a
+		}
+	}
+	return nil
+}
+
+func (o *outlook) open(ledger string) *account {
+	a := o.account(ledger)
+	if a == nil {
+		a = &account{Room: protocol.Room{Ledger: ledger}}
+		o.accounts = append(o.accounts, a)
+	}
+	return a
+}
+
+// forgetRooms follows the end of a link.
+func (o *outlook) forgetRooms() {
+	for _, a := range o.accounts {
+		a.told = false
+	}
 }
 
 const (
@@ -36,13 +65,8 @@ func (m *Market) roomed(p *Peer, msg *protocol.Room) {
 	if p.Role != config.Connector || m.config.Network.Ledger(msg.Ledger) == nil {
 		return
 	}
-	if p.accounts == nil {
-		p.accounts = map[string]*account{}
-	}
-	if p.accounts[msg.Ledger] == nil {
-		p.accounts[msg.Ledger] = new(account)
-	}
-	p.accounts[msg.Ledger].Room = *msg
+	a := p.open(msg.Ledger)
+	a.Room, a.told = *msg, true
 }
 
 func (a *account) recent(now protocol.Instant) protocol.Amount {
@@ -52,15 +76,15 @@ func (a *account) recent(now protocol.Instant) protocol.Amount {
 
 // Spend notes that a payment is on its way to take some of a connector's money.
 func (o *outlook) Spend(now protocol.Instant, ledger string, amount protocol.Amount) {
-	if a := o.accounts[ledger]; a != nil {
+	if a := o.account(ledger); a != nil {
 		a.sent, a.at = min(a.recent(now)+amount, protocol.MaxAmount), now
 	}
 }
 
 // Sure reports whether we can expect a connector to pay out an amount without being asked first.
 func (o *outlook) Sure(now protocol.Instant, ledger string, amount protocol.Amount, prompt bool) bool {
-	a := o.accounts[ledger]
-	if a == nil || o.Doubted(now) {
+	a := o.account(ledger)
+	if a == nil || !a.told || o.Doubted(now) {
 		return false
 	}
 	share := a.Share
@@ -68,12 +92,6 @@ func (o *outlook) Sure(now protocol.Instant, ledger string, amount protocol.Amou
 		share = a.Prompt
 	}
 	return margin*(amount+a.recent(now)) <= share
-}
-
-// lacks reports whether a connector has said that it has less than an amount free.
-func (o *outlook) lacks(ledger string, amount protocol.Amount) bool {
-	a := o.accounts[ledger]
-	return a != nil && 2*a.Room.Room <= amount // It rounds down to a power of two.
 }
 
 // Doubted reports whether the peer has lately refused us, or let us down.

@@ -64,13 +64,16 @@ func (p *Peer) Linked() bool { return p.linked }
 // Promising reports whether the connector has room, as far as we know.
 func (p *Peer) Promising(now protocol.Instant, l Lane, out protocol.Amount) bool {
 	fits := func(r room) bool { return now >= r.until || out <= r.amount }
-	return !p.lacks(l.Ledger, out) && fits(p.rooms[Lane{Ledger: l.Ledger}]) && fits(p.rooms[l])
+	if a := p.account(l.Ledger); a != nil && (!fits(a.heeded) || a.told && 2*a.Room.Room <= out) { // It rounds down to a power of two.
+		return false
+	}
+	return len(p.rooms) == 0 || fits(p.rooms[l])
 }
 
 // Heed notes how much room a connector has. A refusal of one customer steers
 // no other, since neither number depends on who asked.
 func (p *Peer) Heed(now protocol.Instant, l Lane, msg *protocol.Answer) {
-	p.rooms[Lane{Ledger: l.Ledger}] = room{msg.Room, now.Add(roomTime)}
+	p.open(l.Ledger).heeded = room{msg.Room, now.Add(roomTime)}
 	if msg.Share < msg.Room {
 		p.rooms[l] = room{msg.Share, now.Add(roomTime)}
 	} else {
@@ -86,8 +89,12 @@ func (p *Peer) Relisting() bool { return p.unread != nil }
 
 // Free is what a connector last said that it could pay out on a ledger.
 func (p *Peer) Free(ledger string) protocol.Amount {
-	if a := p.accounts[ledger]; a != nil {
+	switch a := p.account(ledger); {
+	case a == nil:
+		return 0
+	case a.told:
 		return a.Room.Room
+	default:
+		return a.heeded.amount
 	}
-	return p.rooms[Lane{Ledger: ledger}].amount
 }

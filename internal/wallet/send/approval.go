@@ -20,7 +20,11 @@ func (s *Sender) start(p *payment) {
 			Key: o.Key, Sender: s.home.Address(o.Sender).String(), Receiver: o.Receiver.String(), Amount: int64(o.Amount), MaxCost: int64(o.MaxCost),
 			Mode: o.Mode, Deadline: timeOf(o.Deadline), Memo: o.Memo, MaxLockMS: o.MaxLock.Milliseconds(), Urgency: new(o.Urgency),
 		},
-		Decide: func(refusal protocol.Refusal) { s.step(t, approval(refusal)) },
+		Decide: func(refusal protocol.Refusal) {
+			if !t.stale() {
+				s.approved(p, refusal)
+			}
+		},
 	})
 }
 

@@ -17,7 +17,8 @@ func (s *Sender) rewind(by time.Duration) {
 	s.intakes.Rewind(by)
 	var misdated []*payment
 	for _, p := range s.payments {
-		for _, t := range []*protocol.Instant{&p.letIn, &p.queuedAt, &p.queuedUntil, &p.began, &p.giveUp, &p.turn.until} {
+		p.place.Rewind(by)
+		for _, t := range []*protocol.Instant{&p.queuedUntil, &p.began, &p.giveUp, &p.turn.until} {
 			if *t != 0 {
 				*t = t.Add(-by)
 			}

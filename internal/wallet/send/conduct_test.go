@@ -71,7 +71,7 @@ func (b *bazaar) order(sender string, maxCost int64) (payee string, took time.Du
 			}
 		}
 	}
-	if b.park(p); p.stage != preparing {
+	if b.gate.Park(&p.place); p.stage != preparing {
 		return "", b.clock.Sub(began)
 	}
 	return p.Hops[0].Payee, b.clock.Sub(began)

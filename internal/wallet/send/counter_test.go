@@ -1,7 +1,9 @@
 package send
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	"example.com/relay/client"
 	"example.com/relay/internal/node"
@@ -49,4 +51,29 @@ func (c *counter) Ready(now protocol.Instant) node.Effects { return c.Counter.Re
 func (c *counter) balance(address string, refused func(*client.Error)) {
 	ask := func(account string) wire.Value { return &protocol.GetBalance{Account: account} }
 	customer.Read(c.Home, address, ask, func(_ int, refusal *client.Error) { refused(refusal) }, func(*protocol.Balance) {})
+}
+
+// join puts a payment that has no order in the gate's queue.
+func (c *counter) join(sender string) *payment {
+	p := new(payment)
+	c.gate.Open(&p.place, p, sender)
+	c.gate.Join(c.now, &p.place)
+	return p
+}
+
+// next lets one payment through the gate, and does nothing with it.
+func (c *counter) next() *payment {
+	for range c.gate.Stuck(c.now) {
+	}
+	p, _ := c.gate.Next(c.now)
+	return p
+}
+
+// narrow gives the gate a window that it will not open by itself, with some of the places taken.
+func (c *counter) narrow(window, taken int) {
+	c.gate.StartSlowly(clock.Add(time.Hour), window)
+	for i := range taken {
+		c.join(fmt.Sprint("other", i))
+		c.next()
+	}
 }

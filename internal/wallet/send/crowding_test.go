@@ -9,6 +9,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/node"
+	"example.com/relay/internal/wallet/admission"
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/protocol"
 )
@@ -17,23 +18,23 @@ func TestAFewAccountsCannotFillANarrowWindow(t *testing.T) {
 	for _, accounts := range []int{1, 2, 3, 4, 8} {
 		c := newCounter(t)
 		c.List("A/wallet")
-		c.startSlowly()
+		c.gate.StartSlowly(c.now, admission.Headroom)
 		c.Round("B/wallet", node.Down{}) // So their payments cannot move on.
 		for account := range accounts {
-			for i := range headroom {
+			for i := range admission.Headroom {
 				c.pay(fmt.Sprint("A:", account), fmt.Sprint(i), "B:0")
 			}
 		}
 		c.pay("A:8", "k", "A:9")
 		if c.Round(""); len(sent[*protocol.Invite](c)) != 1 {
-			t.Errorf("%d accounts have %d of %.0f places, and another sender waits", accounts, c.moving, c.window)
+			t.Errorf("%d accounts have %d of %d places, and another sender waits", accounts, c.gate.Moving(), c.gate.Size())
 		}
 	}
 }
 
 func TestAPaymentThatWaitedInLineIsForgottenSoonAfterItEnds(t *testing.T) {
 	c := newCounter(t)
-	c.window, c.adjusted = 2, clock
+	c.narrow(2, 0)
 	var ended []weak.Pointer[payment]
 	for _, key := range []string{"let in at once", "waited in line"} {
 		c.Pay(client.Order{Key: key, Sender: "A:0", Receiver: "B:0", Amount: 10, MaxCost: 20, Deadline: clock.Add(customer.MaxDeadline).Time()}, nil)
@@ -59,13 +60,13 @@ func (c *counter) void(p *payment) {
 
 func TestPaymentsThatPausedGoOnOnlyAsTheWindowAllows(t *testing.T) {
 	c := newCounter(t)
-	c.startSlowly()
+	c.gate.StartSlowly(c.now, admission.Headroom)
 	c.Round("B/wallet", node.Down{})
-	for i := range 2 * headroom {
+	for i := range 2 * admission.Headroom {
 		c.pay(fmt.Sprint("A:", i%10), fmt.Sprint(i), "B:0")
 	}
 	c.List("B/wallet")
-	if c.At(2 * pause); len(sent[*protocol.Propose](c)) != headroom {
+	if c.At(2 * pause); len(sent[*protocol.Propose](c)) != admission.Headroom {
 		t.Errorf("%d went on at once", len(sent[*protocol.Propose](c)))
 	}
 }

@@ -33,9 +33,6 @@ func (s *Sender) followEra() {
 
 func (s *Sender) startAgain(old *payment) {
 	s.release(old, nil)
-	if old.saved == nil {
-		s.shares.saved(old.slot.Payer)
-	}
 	s.enter(old, ended)
 	old.attempts++
 	s.forget(old)

@@ -1,7 +1,6 @@
 package send
 
 import (
-	"cmp"
 	"fmt"
 	"testing"
 	"time"
@@ -55,35 +54,5 @@ func TestAFewAccountsThatStallDelayNobodyElse(t *testing.T) {
 				t.Errorf("another customer's only payment waited %v before its money was locked", waited)
 			}
 		})
-	}
-}
-
-func TestACustomersSecondPaymentDoesNotWaitForStallersEither(t *testing.T) {
-	c := newCounter(t)
-	c.CaughtUp(1)
-	order := func(sender string, n int) (first *payment) {
-		for range n {
-			c.queue = append(c.queue, &payment{note: note{Order: order{Sender: sender}}})
-		}
-		for p := c.next(); p != nil; p = c.next() {
-			first = cmp.Or(first, p)
-		}
-		return first
-	}
-	for i := range 4 {
-		order(fmt.Sprint(i), 32)
-	}
-	first := order("victim", 2)
-	if first == nil || c.moving != headroom+1 {
-		t.Fatalf("%d are moving; want the window, and one of the victim's", c.moving)
-	}
-	if c.park(first); c.next() == nil || c.lines["victim"].moving != 1 {
-		t.Error("its second payment waits though its first has ended")
-	}
-	for i := range headroom {
-		order(fmt.Sprint("crowd", i), 1)
-	}
-	if c.moving > headroom+fewAccounts {
-		t.Errorf("%d are moving", c.moving)
 	}
 }

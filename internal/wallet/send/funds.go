@@ -27,10 +27,7 @@ func (s *Sender) needsCover(p *payment, plan *market.Plan) bool {
 	if len(plan.Edges) == 0 || p.slot.Attempt > 0 || p.covered >= plan.Cost() {
 		return false
 	}
-	atOnce := protocol.Amount(1)
-	if l := s.lines[p.Order.Sender]; l != nil {
-		atOnce = protocol.Amount(max(l.moving, 1))
-	}
+	atOnce := protocol.Amount(max(p.place.Account.Moving(), 1))
 	for i, e := range plan.Edges {
 		if free := e.Connector.Free(e.Pair.To); plan.Amounts[i+1] > free/much/atOnce {
 			return true
@@ -41,7 +38,7 @@ func (s *Sender) needsCover(p *payment, plan *market.Plan) bool {
 
 func (s *Sender) checkFunds(p *payment, cost protocol.Amount) {
 	s.enter(p, funding)
-	s.cover(p, 0)
+	p.cover(0)
 	s.readFunds(p, readFunds{cost: cost, stale: true})
 }
 
@@ -64,24 +61,17 @@ func (s *Sender) funded(p *payment, read readFunds, r *protocol.Reply) {
 	case balance.Available < cost:
 		s.shares.doubted.add(s.now, sender)
 		s.close(p, failure{protocol.InsufficientFunds, s.home.Ledger.ID})
-	case balance.Available-cost < s.covered[sender]:
+	case balance.Available-cost < p.place.Account.Covered:
 		// The others may fail, or may be in the balance already.
 		s.await(p, failure{protocol.InsufficientFunds, s.home.Ledger.ID})
 	default:
-		s.cover(p, cost)
+		p.cover(cost)
 		s.propose(p)
 	}
 }
 
 // cover sets how much of its sender's balance a payment counts on.
-func (s *Sender) cover(p *payment, amount protocol.Amount) {
-	if amount == p.covered {
-		return
-	}
-	sender := p.Order.Sender
-	s.covered[sender] += amount - p.covered
+func (p *payment) cover(amount protocol.Amount) {
+	p.place.Account.Covered += amount - p.covered
 	p.covered = amount
-	if s.covered[sender] == 0 {
-		delete(s.covered, sender)
-	}
 }

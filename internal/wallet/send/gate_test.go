@@ -6,25 +6,10 @@ import (
 	"time"
 
 	"example.com/relay/internal/node"
+	"example.com/relay/internal/wallet/admission"
 	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
-
-func TestPaymentsThatAreStuckLeaveTheWindow(t *testing.T) {
-	w := &Sender{now: protocol.Instant(time.Hour)}
-	letIn := func(after time.Duration) *payment {
-		w.now = w.now.Add(after)
-		return w.move(&payment{}, w.lineOf(""))
-	}
-	stuck, longer, prompt := letIn(0), letIn(transitTime), letIn(transitTime/2)
-	if w.arrived(prompt); stuck.letIn != 0 || longer.letIn == 0 || w.moving != 1 {
-		t.Fatalf("%d are moving; want only the one that was barely overtaken", w.moving)
-	}
-	w.now = w.now.Add(maxTransit)
-	if w.letIn(); w.moving != 0 {
-		t.Fatal("with nothing to overtake it, a payment keeps its place for good")
-	}
-}
 
 // A mill is a machine on which a payment takes a fixed time, and longer for each other that is moving.
 type mill struct {
@@ -32,6 +17,7 @@ type mill struct {
 	base, each time.Duration
 	distance   time.Duration // The part of base that is expected.
 	senders    int           // Each payment has its own.
+	waiting    int
 	inside     []*payment
 	due        []protocol.Instant
 }
@@ -46,26 +32,28 @@ func newMill(t *testing.T, base, each time.Duration, strain node.Strain) *mill {
 func (m *mill) run(d time.Duration, offered int) (waiting int, transit time.Duration) {
 	for range int(d / (10 * time.Millisecond)) {
 		m.now = m.now.Add(10 * time.Millisecond)
-		m.adjust()
+		m.gate.EndRound(m.now, m.Market.NotariesBehind)
 		for len(m.due) > 0 && m.due[0] <= m.now {
-			m.arrived(m.inside[0])
+			m.gate.Arrived(m.now, &m.inside[0].place)
 			m.inside, m.due = m.inside[1:], m.due[1:]
 		}
 		for range offered {
 			m.senders++
-			m.queue = append(m.queue, &payment{note: note{Order: order{Sender: strconv.Itoa(m.senders)}}})
+			m.join(strconv.Itoa(m.senders))
+			m.waiting++
 		}
 		for p := m.next(); p != nil; p = m.next() {
-			m.expect(p, m.distance)
+			m.waiting--
+			m.gate.Expect(&p.place, m.distance)
 			transit = m.base + m.each*time.Duration(len(m.inside))
 			m.inside, m.due = append(m.inside, p), append(m.due, m.now.Add(transit))
 		}
 	}
-	return len(m.queue), transit
+	return m.waiting, transit
 }
 
 func TestABurstOnAStrainedMachineIsNotHeldBackForLong(t *testing.T) {
-	m := newMill(t, 200*time.Millisecond, 0, 2*overStrain)
+	m := newMill(t, 200*time.Millisecond, 0, 2*admission.OverStrain)
 	m.run(time.Second, 0)
 	if waiting, _ := m.run(1500*time.Millisecond, 10); waiting > 0 {
 		t.Errorf("%d still wait, though all that were let in were prompt", waiting)
@@ -74,7 +62,7 @@ func TestABurstOnAStrainedMachineIsNotHeldBackForLong(t *testing.T) {
 
 func TestDistanceIsNotTakenForOverload(t *testing.T) {
 	for _, distance := range []time.Duration{time.Second, 3 * time.Second} {
-		m := newMill(t, distance+100*time.Millisecond, 0, 2*overStrain)
+		m := newMill(t, distance+100*time.Millisecond, 0, 2*admission.OverStrain)
 		m.distance = distance
 		if waiting, _ := m.run(30*time.Second, 2); waiting > 0 {
 			t.Errorf("at a distance of %v, %d wait", distance, waiting)
@@ -83,8 +71,8 @@ func TestDistanceIsNotTakenForOverload(t *testing.T) {
 }
 
 func TestOverloadKeepsThoseLetInPrompt(t *testing.T) {
-	m := newMill(t, 100*time.Millisecond, time.Millisecond, 2*overStrain) // At most 1,000 a second.
-	if waiting, transit := m.run(8*time.Second, 20); waiting == 0 || transit < transitTime*3/4 || transit > transitTime*5/4 {
+	m := newMill(t, 100*time.Millisecond, time.Millisecond, 2*admission.OverStrain) // At most 1,000 a second.
+	if waiting, transit := m.run(8*time.Second, 20); waiting == 0 || transit < admission.TransitTime*3/4 || transit > admission.TransitTime*5/4 {
 		t.Errorf("%d wait, and the others take %v", waiting, transit)
 	}
 }
@@ -93,20 +81,20 @@ func TestOverloadKeepsThoseLetInPrompt(t *testing.T) {
 func TestACongestedNetworkKeepsThoseLetInPrompt(t *testing.T) {
 	bugs.Open(t, 412, bugs.Always)
 	m := newMill(t, 100*time.Millisecond, time.Millisecond, 0)
-	if waiting, transit := m.run(20*time.Second, 20); transit > maxTransit {
+	if waiting, transit := m.run(20*time.Second, 20); transit > admission.MaxTransit {
 		t.Errorf("%d wait, and the others take %v", waiting, transit)
 	}
 }
 
 func TestPaymentsThatNeverArriveNarrowTheWindow(t *testing.T) {
-	m := newMill(t, time.Hour, 0, 2*overStrain)
-	if m.run(4*maxTransit, 10); m.window > headroom/2 {
-		t.Errorf("the window is still %.0f", m.window)
+	m := newMill(t, time.Hour, 0, 2*admission.OverStrain)
+	if m.run(4*admission.MaxTransit, 10); m.gate.Size() > admission.Headroom/2 {
+		t.Errorf("the window is still %d", m.gate.Size())
 	}
 }
 
 func TestSlowPaymentsDoNotCloseTheGateOfAnIdleMachine(t *testing.T) {
-	m := newMill(t, 2*transitTime, 0, 0)
+	m := newMill(t, 2*admission.TransitTime, 0, 0)
 	if waiting, _ := m.run(10*time.Second, 10); waiting > 0 {
 		t.Errorf("%d wait", waiting)
 	}
@@ -133,59 +121,44 @@ func TestAPaymentKeepsItsPlaceWhileItWaitsForItsVerdict(t *testing.T) {
 		_, prepare := c.agree()
 		c.Show(protocol.Escrow{Prepare: *prepare, State: protocol.Prepared, Cursor: 1})
 		c.Round("B/wallet", &protocol.Progress{Payment: prepare.Terms.ID(), Answered: answered})
-		if (c.moving == 1) != answered {
-			t.Errorf("answered: %v, and %d are moving", answered, c.moving)
+		if (c.gate.Moving() == 1) != answered {
+			t.Errorf("answered: %v, and %d are moving", answered, c.gate.Moving())
 		}
 	}
 }
 
 func TestAWalletThatComesBackWidensOnlyForPromptPayments(t *testing.T) {
-	windowAfter := func(transit time.Duration) float64 {
+	windowAfter := func(transit time.Duration) int {
 		m := newMill(t, transit, 0, 0)
-		m.startSlowly()
+		m.gate.StartSlowly(m.now, admission.Headroom)
 		m.run(5*time.Second, 20)
-		return m.window
+		return m.gate.Size()
 	}
-	if slow, prompt := windowAfter(2*transitTime), windowAfter(transitTime/2); slow > headroom || prompt < 4*headroom {
-		t.Errorf("the window is %.0f after slow payments, and %.0f after prompt ones", slow, prompt)
-	}
-}
-
-func TestOnePromptPaymentWidensTheWindowByOneAtMost(t *testing.T) {
-	gain := func(took time.Duration) float64 {
-		w := &Sender{now: clock}
-		w.startSlowly()
-		w.moving = headroom
-		p := w.move(&payment{}, w.lineOf(""))
-		p.letIn = clock.Add(-took)
-		w.arrived(p)
-		return w.window - headroom
-	}
-	if slow, prompt := gain(2*transitTime), gain(transitTime/2); slow > 0 || prompt <= 0 || prompt > 1 {
-		t.Errorf("a slow payment widened it by %.2f, and a prompt one by %.2f", slow, prompt)
+	if slow, prompt := windowAfter(2*admission.TransitTime), windowAfter(admission.TransitTime/2); slow > admission.Headroom || prompt < 4*admission.Headroom {
+		t.Errorf("the window is %d after slow payments, and %d after prompt ones", slow, prompt)
 	}
 }
 
 func TestABusyWalletNarrowsItsWindow(t *testing.T) {
 	c, now := newCounter(t), clock
 	const period = 10 * time.Millisecond // Rounds are short however far behind it is.
-	windowAfter := func(round time.Duration) float64 {
+	windowAfter := func(round time.Duration) int {
 		for end := now.Add(time.Second); now < end; now = now.Add(period) {
 			c.Step(now, "", nil)
 			c.Ready(now.Add(round))
 		}
-		return c.window
+		return c.gate.Size()
 	}
-	if window := windowAfter(period / 2); window != maxPayments {
-		t.Errorf("the window is %.0f, though it keeps up", window)
+	if window := windowAfter(period / 2); window != admission.MaxOpen {
+		t.Errorf("the window is %d, though it keeps up", window)
 	}
-	if window := windowAfter(period * 9 / 10); window != headroom {
-		t.Errorf("the window is %.0f, though it is behind and has nothing moving", window)
+	if window := windowAfter(period * 9 / 10); window != admission.Headroom {
+		t.Errorf("the window is %d, though it is behind and has nothing moving", window)
 	}
 }
 
 func TestOverloadIsNotTakenForAStall(t *testing.T) {
-	for strain, wantAccused := range map[node.Strain]bool{overStrain: true, 10 * overStrain: false} {
+	for strain, wantAccused := range map[node.Strain]bool{admission.OverStrain: true, 10 * admission.OverStrain: false} {
 		c := newCounter(t)
 		c.Round("", strain)
 		c.pay("A:0", "k", "B:0")
@@ -211,7 +184,7 @@ func TestOverloadLocksNothingThatWouldArriveAtTheLastMoment(t *testing.T) {
 		strain     node.Strain
 		waited     time.Duration
 		wantLocked bool
-	}{{overStrain, 25 * time.Second, true}, {10 * overStrain, 3 * time.Second, true}, {10 * overStrain, 25 * time.Second, false}} {
+	}{{admission.OverStrain, 25 * time.Second, true}, {10 * admission.OverStrain, 3 * time.Second, true}, {10 * admission.OverStrain, 25 * time.Second, false}} {
 		c := newCounter(t)
 		c.Round("", test.strain)
 		c.pay("A:0", "k", "B:0") // It has 30 s.

@@ -70,7 +70,7 @@ func TestAConnectorCannotMakeUpAFailuresCode(t *testing.T) {
 	c.pay("A:0", "locked", "B:0")
 	_, prepare := c.agree()
 	c.Round("honest", &protocol.Progress{Payment: prepare.Terms.ID(), Refusal: "made_up"})
-	if why := c.attempts[prepare.Terms.ID()].excuse("honest"); why != protocol.Malformed {
+	if why := c.attempts[prepare.Terms.ID()].Excuse("honest"); why != protocol.Malformed {
 		t.Errorf("a refused escrow is noted as %q", why)
 	}
 }
@@ -189,7 +189,7 @@ func TestAReceiverCannotFrameAConnectorByChangingItsKey(t *testing.T) {
 	c.Rekey("B/wallet")
 	first := &protocol.Sighting{Found: true, Route: prepare.Route.Digest()}
 	second := &protocol.Sighting{Found: true, Payee: "0", Amount: 10, Expiry: p.Hops[1].Expiry, Route: rest.Digest()}
-	if c.blame(p, []*protocol.Sighting{first, second}) != 0 {
+	if c.wrongHop(p, []*protocol.Sighting{first, second}) != 0 {
 		t.Error("the connector passed the letter on intact, and is blamed")
 	}
 }

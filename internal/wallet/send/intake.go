@@ -196,7 +196,7 @@ func (s *Sender) keep(orders []*payment) {
 
 // placed follows the first slot of an order, or its ledger's word that it can have none.
 func (s *Sender) placed(p *payment) {
-	s.shares.saved(p.slot.Payer)
+	s.gate.Saved(&p.place)
 	if p.keeping >= writing {
 		// If this is lost, the next start finds the slot, and deletes the row then.
 		s.rows.Update(func(t *state.Tx) error { t.Delete(p.rowKey()); return nil }, nil)

@@ -22,6 +22,8 @@ const (
 // locking is what an attempt has yet to do about its Locks, and what it has done.
 type locking struct {
 	how     market.Locking
+	writer  protocol.Key   // Of its letters. Zero if it was made before we started.
+	agreed  []*market.Edge // Those whose connectors said yes to a proposal.
 	unsent  []*protocol.Lock
 	unread  int              // Reads of our ledger that must come out well before they may leave.
 	sent    bool             // Some have left.
@@ -102,7 +104,7 @@ func (s *Sender) readBeforeLocking(p *payment) {
 // covers reports whether a balance is enough for all the sender's unanswered commands, this one included.
 func (s *Sender) covers(p *payment, r *protocol.Reply) bool {
 	balance, ok := r.Body.(*protocol.Balance)
-	return ok && balance.Standing == protocol.Active && balance.Available >= s.covered[p.Order.Sender]
+	return ok && balance.Standing == protocol.Active && balance.Available >= p.place.Account.Covered
 }
 
 // vacant reports whether the payment's slot is the next under its key. Otherwise a customer could replay an old order, and lock money for nothing.

@@ -155,7 +155,7 @@ func tooNew(e *protocol.Escrow) bool {
 // notes of any account that we were made the watcher of, and those are a stranger's.
 func (s *Sender) noteOf(e *protocol.Escrow) *note {
 	n := new(note)
-	if len(e.Note) == 0 || wire.Decode(e.Note, n) != nil || n.Order.Sender != e.Payer {
+	if len(e.Note) == 0 || wire.Decode(e.Note, n) != nil || n.Order.Sender != e.Payer || len(n.Hops) > protocol.MaxHops {
 		return nil
 	}
 	if e.State != protocol.Voided && (len(n.Hops) == 0 || e.State == protocol.Executed && e.Acceptance == nil) {

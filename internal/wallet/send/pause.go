@@ -29,7 +29,7 @@ func passing(r protocol.Refusal) bool {
 
 // lastChance is when a payment that begins to wait now must stop.
 func (s *Sender) lastChance(p *payment) protocol.Instant {
-	return p.Deadline.Add(-min(reserve+2*s.usual, p.Deadline.Sub(s.now)/2))
+	return p.Deadline.Add(-min(reserve+2*s.gate.Usual(), p.Deadline.Sub(s.now)/2))
 }
 
 // canWait reports whether an attempt that has not waited long may wait so much more by choice, and have ample time left.
@@ -56,7 +56,7 @@ func (s *Sender) await(p *payment, why failure) {
 		return
 	}
 	s.enter(p, pausing)
-	s.park(p) // Or a few accounts that pay a wallet which is down could fill the window.
+	s.gate.Park(&p.place) // Or a few accounts that pay a wallet which is down could fill the window.
 	p.away, p.rounds = nil, 0
 	s.endHesitations()
 	h := hesitation{class: strconv.FormatBool(p.prompt), sender: p.Order.Sender}
@@ -88,7 +88,7 @@ func (s *Sender) noRoom(o *order) *client.Error {
 	fits := func(class string) bool { return s.shares.hesitating.Fits(class, 1, o.Sender) }
 	busy := failure{protocol.Busy, s.config.Name}
 	switch stuck := &s.shares.stuck; {
-	case !s.shares.roomFor(o.Sender):
+	case !s.gate.RoomFor(o.Sender):
 		return busy.again()
 	case stuck.Total() >= stuck.Size && stuck.Held(o.Receiver.Ledger) > 0 && !(fits("true") && fits("false")):
 		refusal := busy.again()

@@ -140,7 +140,7 @@ func (s *Sender) worthInviting(p *payment) bool {
 	case p.welcome:
 		return false
 	}
-	return s.wary(p) || s.siege.besieged(s.now, p.Order.Receiver.Ledger) || p.Nonce[0]%invitedShare == 0
+	return s.wary(p) || s.gate.Siege.Besieged(s.now, p.Order.Receiver.Ledger) || p.Nonce[0]%invitedShare == 0
 }
 
 // draft works out the details and terms of an attempt on a plan.
@@ -294,7 +294,9 @@ func (s *Sender) hangUp(p *payment) {
 func (s *Sender) hear(from *market.Peer, m *protocol.Answer) {
 	if q, ok := s.questions[m.Tag]; ok && q.to == from {
 		delete(s.questions, m.Tag)
-		s.step(q.ticket, answer{q, m})
+		if !q.stale() {
+			s.answered(q.payment, q, m)
+		}
 	}
 }
 

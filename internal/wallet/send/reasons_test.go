@@ -63,6 +63,7 @@ func TestAMistypedReceiverIsNotItsWalletsFault(t *testing.T) {
 		c := newCounter(t)
 		p := c.hold("A:0", "k")
 		p.welcome = vouched
+		p.pursue()
 		c.accused(p, readPayee{hop: 1}, &protocol.Reply{Refusal: protocol.UnknownAccount})
 		c.Round("")
 		if c.Market.Peer("B/wallet").Shunned(clock) != vouched || p.cause() != (failure{protocol.UnknownAccount, "B/wallet"}) || len(sent[*protocol.Withdraw](c)) != 1 {

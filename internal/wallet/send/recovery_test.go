@@ -10,6 +10,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/node"
+	"example.com/relay/internal/wallet/admission"
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -87,11 +88,11 @@ func TestAnOrderWaitsForAPlaceWhileItsDeadlineAllows(t *testing.T) {
 	p := c.payments[paymentKey{"0", protocol.KeyOf("k")}]
 	c.enter(p, pausing)
 	c.enter(p, queued)
-	c.park(p)
-	c.window, c.warm = 0, clock.Add(time.Hour)
+	c.gate.Park(&p.place)
+	c.narrow(0, 0)
 	c.admit(p)
 	for at := time.Duration(0); p.stage == queued; at += time.Second {
-		c.window = 0
+		c.narrow(0, 0)
 		if c.At(at); p.stage != queued && (at < defaultDeadline-reserve || p.Failure != failure{protocol.Busy, "A/wallet"}) {
 			t.Fatalf("after %v it is %v, for %+v", at, p.stage, p.Failure)
 		}
@@ -102,10 +103,10 @@ func TestAWalletThatComesBackStartsSlowly(t *testing.T) {
 	c := newCounter(t)
 	c.CaughtUp(1)
 	c.Round("A/0", &protocol.Changes{Stream: 1, Live: true, Cursor: 1})
-	for i := range 2 * headroom {
+	for i := range 2 * admission.Headroom {
 		c.pay(fmt.Sprint("A:", i%10), fmt.Sprint(i), "B:0")
 	}
-	if c.Round(""); len(sent[*protocol.Propose](c)) != headroom {
+	if c.Round(""); len(sent[*protocol.Propose](c)) != admission.Headroom {
 		t.Errorf("it began %d payments at once", len(sent[*protocol.Propose](c)))
 	}
 }
@@ -113,7 +114,7 @@ func TestAWalletThatComesBackStartsSlowly(t *testing.T) {
 // A follower that could not resume would send all its orders again, and so keep the wallet full.
 func TestAWalletThatIsFullOfOrdersStillReads(t *testing.T) {
 	c := newCounter(t)
-	for range maxStarting + 1 {
+	for range admission.MaxStarting + 1 {
 		c.home.Do(clock, &protocol.Void{}, nil)
 	}
 	refused := 0

@@ -2,9 +2,9 @@ package send
 
 import (
 	"slices"
-	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/wallet/admission"
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/market"
 	"example.com/relay/protocol"
@@ -26,9 +26,7 @@ type payment struct {
 	terms       protocol.Terms
 	id          protocol.PaymentID
 	stage       stage
-	letIn       protocol.Instant // Zero unless it is in the gate's window.
-	distance    time.Duration    // The part of its time in the window that load has no bearing on.
-	queuedAt    protocol.Instant
+	place       admission.Place[*payment]
 	queuedUntil protocol.Instant // When it is turned away, if it is still waiting for a place.
 	ordered     protocol.Instant // Zero if that was before we started.
 	covered     protocol.Amount  // Of the sender's balance, until the ledger has locked it. Zero unless we looked.
@@ -51,8 +49,10 @@ type payment struct {
 
 	proposal
 	locking
-	pursuit
+	*pursuit // Nil while the attempt goes well.
 }
+
+func (p *payment) key() paymentKey { return paymentKey{p.slot.Payer, p.slot.Key} }
 
 type waiter struct {
 	order   *order // If not nil, what the waiter believes was ordered.
@@ -133,7 +133,7 @@ func (s *Sender) arbitrate(in client.Order, o order, done customer.Answer[client
 func (s *Sender) take(slot protocol.Slot, n note) *payment {
 	p := &payment{note: n, slot: slot, visits: 1}
 	s.payments[paymentKey{slot.Payer, slot.Key}] = p
-	s.shares.opened(slot.Payer)
+	s.gate.Open(&p.place, p, slot.Payer)
 	return p
 }
 
@@ -226,14 +226,14 @@ func (s *Sender) confirmFor(p *payment) {
 // setHops makes stale every reply about other hops, which would be read against these.
 func (p *payment) setHops(hops []protocol.Hop) {
 	if !slices.Equal(hops, p.Hops) {
-		p.Hops = hops
+		p.Hops, p.pursuit = hops, nil
 		p.attempts++
 	}
 }
 
 func (s *Sender) setTerms(p *payment, terms protocol.Terms) {
 	delete(s.attempts, p.id)
-	p.terms, p.id = terms, terms.ID()
+	p.terms, p.id, p.pursuit = terms, terms.ID(), nil
 	p.attempts++
 	s.attempts[p.id] = p
 }

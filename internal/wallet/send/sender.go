@@ -13,6 +13,7 @@ import (
 	"example.com/relay/internal/flow"
 	"example.com/relay/internal/ledgerclient"
 	"example.com/relay/internal/node"
+	"example.com/relay/internal/wallet/admission"
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/market"
 	"example.com/relay/internal/wallet/state"
@@ -35,25 +36,24 @@ type Sender struct {
 
 	diskFull protocol.Instant // When our ledger last refused a slot for want of space.
 
-	carried flow.Recent[connectorAt, carriage] // The latest of each.
-
 	era protocol.EraID // Of our ledger, as of the last round.
 
 	payments  map[paymentKey]*payment
 	attempts  map[protocol.PaymentID]*payment
 	questions map[uint64]question // Proposals that await an answer, by tag.
 	tag       uint64
-	covered   map[string]protocol.Amount // The sum of payment.covered, by sender.
 	timers    node.Timers[timer]
 	woken     flow.Queue[timer] // Those that have fallen due, by sender.
 	traces    node.Timers[*trace]
 	intakes   node.Timers[*intake]
+	// Whose part each payment has that waits for a passing obstacle, until it looks again.
+	hesitations node.Timers[hesitation]
 
 	standing flow.Recent[protocol.Address, bool] // Receivers that lately accepted automatically.
 
 	tenure
 	sweeping
-	gate
+	gate     *admission.Gate[*payment]
 	shares   shares
 	counts   counts
 	receipts receipts
@@ -64,10 +64,9 @@ func New(c *config.Node, out *node.Outbox, home *customer.Home, ledgers *ledgerc
 	s := &Sender{
 		config: c, out: out, home: home, ledgers: ledgers, market: m, postbox: postbox, rows: rows,
 		payments: map[paymentKey]*payment{}, attempts: map[protocol.PaymentID]*payment{}, questions: map[uint64]question{},
-		covered: map[string]protocol.Amount{}, sweeping: sweeping{loose: map[paymentKey]uint64{}},
+		sweeping: sweeping{loose: map[paymentKey]uint64{}},
 		standing: flow.Recent[protocol.Address, bool]{Size: maxStanding},
-		carried:  flow.Recent[connectorAt, carriage]{Size: maxCarried},
-		gate:     gate{window: maxPayments}, shares: newShares(), counts: newCounts(),
+		gate:     admission.New[*payment](), shares: newShares(), counts: newCounts(),
 	}
 	s.tidy = s.mark(0)
 	return s
@@ -87,10 +86,7 @@ func (s *Sender) Reload(c *config.Node) { s.config = c }
 
 // Step takes every input of the wallet, and acts on those that are for a sender. from is nil unless it is a peer's.
 func (s *Sender) Step(from *market.Peer, input any) {
-	s.began = cmp.Or(s.began, s.now)
-	if strain, ok := input.(node.Strain); ok {
-		s.strain = strain
-	}
+	s.gate.Step(s.now, input)
 	if from == nil {
 		return
 	}
@@ -99,7 +95,7 @@ func (s *Sender) Step(from *market.Peer, input any) {
 		s.hear(from, m)
 	case *protocol.Progress:
 		if p := s.attempts[m.Payment]; p != nil {
-			s.step(p.ticket(), progress{from, m})
+			s.progressed(p, from, m)
 		}
 	}
 }
@@ -116,7 +112,7 @@ func (s *Sender) CaughtUp(cursor uint64) {
 	s.sweep(&sweep{from: cursor + 1, later: map[paymentKey]bool{}})
 	s.started, s.first = s.now, cursor == 0
 	if cursor > 0 { // Otherwise the ledger is new, and nobody has been waiting.
-		s.startSlowly()
+		s.gate.StartSlowly(s.now, admission.Headroom)
 	}
 }
 
@@ -126,8 +122,7 @@ func (s *Sender) Followed(cursor uint64) { s.cursor = cursor }
 // Ready ends a round, and returns when the next timer falls due, or zero.
 func (s *Sender) Ready() protocol.Instant {
 	s.followEra()
-	s.timeRound()
-	s.adjust()
+	s.gate.EndRound(s.now, s.market.NotariesBehind)
 	s.wakePayments()
 	s.letIn()
 	s.keepOverdue()

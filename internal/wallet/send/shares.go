@@ -2,16 +2,12 @@ package send
 
 import (
 	"example.com/relay/internal/flow"
+	"example.com/relay/internal/wallet/admission"
 	"example.com/relay/protocol"
 )
 
-// All our customers spend the same wallet's room and rate limits: in our memory, and with
-// each ledger, connector and notary. Shares divide those among the accounts, so that
-// one which asks for too much is told that we are busy, and nobody else is.
+// Shares divide the room for payments that are held up, so that no account takes it all.
 type shares struct {
-	open       flow.Room // Payments under way.
-	bulk       flow.Room // Of those, each account's beyond its first fewPayments.
-	starting   flow.Room // Of those, the ones that the ledger has yet to save.
 	hesitating flow.Room // By whether they are prompt, and then by account.
 	stuck      flow.Room // Those that pause beyond that room, by their receivers' ledgers.
 	// Those that wait their turn at a connector, by whether they are prompt, which a griefer's cannot be.
@@ -30,51 +26,20 @@ type shares struct {
 }
 
 const (
-	maxPayments = 1 << 20
-	// A connector carries some 90,000 payments for one wallet, and a committee takes a second to abort
-	// 10,000 that share a deadline. So one account may have half of maxBulk open, and all heavy ones
-	// together stay far below the first number.
-	fewPayments = 256
-	maxBulk     = 1 << 14
-	maxStarting = 8192
 	// Those that hesitate all go at once when the way clears. Too many would block it
 	// again, and as many more would gather behind them, without end.
 	maxHesitating = 1024
 	// Those that wait their turn are among the starting ones, and must leave room for new orders.
-	maxWaiting = maxStarting / 4
-	maxStuck   = maxStarting / 4
+	maxWaiting = admission.MaxStarting / 4
+	maxStuck   = admission.MaxStarting / 4
 	maxProbing = 8192 // For each ledger.
 )
 
 func newShares() shares {
 	return shares{
-		open: flow.Room{Size: maxPayments}, bulk: flow.Room{Size: maxBulk}, starting: flow.Room{Size: maxStarting},
 		hesitating: flow.Room{Size: 2 * maxHesitating}, stuck: flow.Room{Size: maxStuck},
 		waiting: map[bool]*flow.Room{false: {Size: maxWaiting}, true: {Size: maxWaiting}},
 		probing: map[string]*flow.Room{}, spurned: newMemory(), doubted: newMemory(), stalling: newMemory(),
-	}
-}
-
-// roomFor reports whether an account may order another payment.
-func (s *shares) roomFor(account string) bool {
-	light := s.open.Held(account) < fewPayments
-	return s.open.Fits(account, 1) && s.starting.Fits(account, 1) && (light || s.bulk.Fits(account, 1))
-}
-
-func (s *shares) opened(account string) {
-	if s.open.Held(account) >= fewPayments {
-		s.bulk.Take(account, 1)
-	}
-	s.open.Take(account, 1)
-	s.starting.Take(account, 1)
-}
-
-func (s *shares) saved(account string) { s.starting.Free(account, 1) }
-
-func (s *shares) ended(account string) {
-	s.open.Free(account, 1)
-	if s.open.Held(account) >= fewPayments {
-		s.bulk.Free(account, 1)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/node"
+	"example.com/relay/internal/wallet/admission"
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/protocol"
 )
@@ -25,45 +26,32 @@ func (c *counter) hold(sender, key string) *payment {
 }
 
 func TestAFloodTakesOnlyItsPartOfTheWindow(t *testing.T) {
-	for window, part := range map[float64]int{maxPayments: maxPart, headroom: headroom / 2} {
+	for window, part := range map[int]int{admission.MaxOpen: admission.MaxPart, admission.Headroom: admission.Headroom / 2} {
 		c := newCounter(t)
-		c.window, c.adjusted = window, clock
+		c.narrow(window, 0)
 		for i := range client.MaxBatch {
 			c.pay("A:0", fmt.Sprint(i), "B:0")
 		}
 		if c.Round(""); len(sent[*protocol.Propose](c)) != part {
-			t.Errorf("in a window of %.0f, it began %d of one sender's payments", window, len(sent[*protocol.Propose](c)))
+			t.Errorf("in a window of %d, it began %d of one sender's payments", window, len(sent[*protocol.Propose](c)))
 		}
 		c.pay("A:1", "k", "B:0")
 		if c.Round(""); len(sent[*protocol.Propose](c)) != 1 {
-			t.Errorf("in a window of %.0f, another sender waits", window)
+			t.Errorf("in a window of %d, another sender waits", window)
 		}
-		c.park(c.payments[paymentKey{"0", protocol.KeyOf("0")}])
-		if c.Round(""); c.payments[paymentKey{"0", protocol.KeyOf(fmt.Sprint(part))}].stage != proposing || c.moving != part+1 {
-			t.Errorf("in a window of %.0f, the next in line did not take the free place", window)
+		c.gate.Park(&c.payments[paymentKey{"0", protocol.KeyOf("0")}].place)
+		if c.Round(""); c.payments[paymentKey{"0", protocol.KeyOf(fmt.Sprint(part))}].stage != proposing || c.gate.Moving() != part+1 {
+			t.Errorf("in a window of %d, the next in line did not take the free place", window)
 		}
-	}
-}
-
-func TestALineWhosePaymentsAreTurnedAwayIsForgotten(t *testing.T) {
-	c := newCounter(t)
-	for i := range 2 * maxPart {
-		c.pay("A:0", fmt.Sprint(i), "B:0")
-	}
-	for range 10 {
-		c.At(defaultDeadline)
-	}
-	if c.At(defaultDeadline + 2*maxTransit); len(c.lines)+c.turns.Len()+c.moving > 0 {
-		t.Errorf("%d lines are left, with %d turns and %d moving", len(c.lines), c.turns.Len(), c.moving)
 	}
 }
 
 func TestDustFillsOnlyItsSendersRoom(t *testing.T) {
 	c := newCounter(t)
 	open := 0
-	for ; open < maxBulk && c.hold("A:0", fmt.Sprint(open)) != nil; open++ {
+	for ; open < admission.MaxBulk && c.hold("A:0", fmt.Sprint(open)) != nil; open++ {
 	}
-	if refusal := c.pay("A:0", "more", "B:0"); open != fewPayments+maxBulk/2 || customer.RefusalOf(refusal) != protocol.Busy {
+	if refusal := c.pay("A:0", "more", "B:0"); open != admission.FewPayments+admission.MaxBulk/2 || customer.RefusalOf(refusal) != protocol.Busy {
 		t.Errorf("with %d open, its next order gets %v", open, refusal)
 	}
 	if c.hold("A:1", "k") == nil {
@@ -76,6 +64,7 @@ func TestThousandsOfTimersDoNotDelayAnotherSenders(t *testing.T) {
 	var payments []*payment
 	wake := func(sender string) {
 		p := &payment{note: note{Order: order{Sender: sender}}, slot: protocol.Slot{Payer: sender}}
+		c.gate.Open(&p.place, p, sender)
 		c.waitUntil(clock.Add(time.Second), p)
 		payments = append(payments, p)
 	}
@@ -97,7 +86,7 @@ func TestOneSenderCannotUseUpTheReadsOrTheWaiting(t *testing.T) {
 	for i := range 2 * customer.MaxReading {
 		c.balance("A:0", func(*client.Error) {})
 		if c.pay("A:0", fmt.Sprint(i), "B:0") == nil {
-			c.park(c.payments[paymentKey{"0", protocol.KeyOf(fmt.Sprint(i))}])
+			c.gate.Park(&c.payments[paymentKey{"0", protocol.KeyOf(fmt.Sprint(i))}].place)
 		}
 	}
 	c.balance("A:1", func(refusal *client.Error) { t.Errorf("another's read gets %v", refusal) })

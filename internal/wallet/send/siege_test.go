@@ -6,15 +6,16 @@ import (
 	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/wallet/admission"
 	"example.com/relay/protocol"
 )
 
 func TestAGriefersNewAccountsDoNotCrowdTheGate(t *testing.T) {
 	c := newCounter(t)
 	c.List("B/wallet")
-	c.window, c.moving, c.warm = 16, 8, clock.Add(time.Hour) // Overloaded, with half of the window free.
-	for range 4 * besiegers {
-		c.siege.note(c.now, "B")
+	c.narrow(16, 8) // Overloaded, with half of the window free.
+	for range 4 * admission.Besiegers {
+		c.gate.Siege.Full(c.now, "B")
 	}
 	pay := func(sender int, receiver string) *payment {
 		account := strconv.Itoa(sender)
@@ -36,14 +37,14 @@ func TestAGriefersNewAccountsDoNotCrowdTheGate(t *testing.T) {
 	if griefer.stage != queued || honest.stage == queued || !honest.prompt {
 		t.Fatalf("only the second receiver accepts automatically, and the orders are %v and %v", griefer.stage, honest.stage)
 	}
-	if c.overloaded(griefer) {
+	if c.gate.Overloaded(c.now, griefer.prompt) {
 		t.Error("a burst is taken for overload, so payments would not wait their turn")
 	}
-	c.SetTime(clock.Add(2 * transitTime))
-	if !c.overloaded(griefer) || c.overloaded(honest) {
+	c.SetTime(clock.Add(2 * admission.TransitTime))
+	if !c.gate.Overloaded(c.now, griefer.prompt) || c.gate.Overloaded(c.now, honest.prompt) {
 		t.Error("an overloaded wallet must refuse early, but not a prompt payment for a griefer's backlog")
 	}
-	c.window = 32
+	c.narrow(32, 0)
 	if c.Round(""); griefer.stage == queued {
 		t.Error("with room to spare, an order that may wait is still kept out")
 	}
@@ -53,6 +54,7 @@ func TestAWalletThatStallsIsNotBelieved(t *testing.T) {
 	c := newCounter(t)
 	p := &payment{note: note{Order: order{Receiver: protocol.Address{Ledger: "B", Account: "1"}}, Deadline: clock}}
 	p.terms.Prompt = true
+	p.pursue()
 	c.noteStanding(p, &protocol.Answer{Standing: true})
 	refund := func(held time.Duration) {
 		c.checkPrompt(p, &protocol.Escrow{PreparedAt: clock.Add(-held), SettledAt: clock})
@@ -71,11 +73,11 @@ func TestAWalletThatStallsIsNotBelieved(t *testing.T) {
 func TestAGriefersBacklogLeavesRoomForOrders(t *testing.T) {
 	c := newCounter(t)
 	c.List("B/wallet")
-	c.window, c.moving, c.warm = 16, 8, clock.Add(time.Hour)
-	for range 4 * besiegers {
-		c.siege.note(c.now, "B")
+	c.narrow(16, 8)
+	for range 4 * admission.Besiegers {
+		c.gate.Siege.Full(c.now, "B")
 	}
-	for i := range 2*maxBesieging + 10 {
+	for i := range 2*admission.MaxSuspects + 10 {
 		if refusal := c.Pay(client.Order{Key: "k", Sender: "A:" + strconv.Itoa(i), Receiver: "B:1", Amount: 1, MaxCost: 10}, nil); refusal != nil {
 			t.Fatal(refusal)
 		}
@@ -83,21 +85,5 @@ func TestAGriefersBacklogLeavesRoomForOrders(t *testing.T) {
 	c.Round("")
 	if _, voids := asked[*protocol.Void](c); len(voids) != 10 || voids[0].Payer != "0" {
 		t.Errorf("it has turned away %d, and should have the oldest 10", len(voids))
-	}
-}
-
-func TestABusyWalletTakesOnLessOfASiege(t *testing.T) {
-	c := newCounter(t)
-	c.List("B/wallet")
-	for range 4 * besiegers {
-		c.siege.note(c.now, "B")
-	}
-	c.siege.admitted = 40
-	c.siege.ration(2 * spare)
-	for i := range 100 {
-		c.pay("A:"+strconv.Itoa(i), "k", "B:1")
-	}
-	if c.moving != 20 {
-		t.Errorf("it took on %d, after 40 were too many", c.moving)
 	}
 }

@@ -1,10 +1,12 @@
 package send
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/wallet/admission"
 	"example.com/relay/internal/wallet/market"
 	"example.com/relay/protocol"
 )
@@ -43,16 +45,13 @@ func (s *Sender) prepare(p *payment, terms protocol.Terms) {
 func (s *Sender) lock(p *payment, a *protocol.Attempt) {
 	s.enter(p, preparing)
 	s.market.Chosen(p.plan)
-	s.expect(p, p.plan.Delay.Locked[p.how]+p.plan.Delay.Receipt)
+	s.gate.Expect(&p.place, p.plan.Delay.Locked[p.how]+p.plan.Delay.Receipt)
 	s.setTerms(p, a.Terms)
-	s.cover(p, p.plan.Cost())
+	p.cover(p.plan.Cost())
 	p.unsent = a.Locks
-	p.Failure, p.pursuit = failure{}, pursuit{writer: s.config.Self().Reader(s.now).Key()}
+	p.Failure, p.writer, p.agreed = failure{}, s.config.Self().Reader(s.now).Key(), p.asked
 	for i, e := range p.plan.Edges {
 		e.Connector.Spend(s.now, e.Pair.To, p.plan.Amounts[i+1])
-	}
-	for _, e := range p.asked {
-		p.agreed = append(p.agreed, e.Connector.Name)
 	}
 	if p.how == market.AtOnce {
 		s.readBeforeLocking(p)
@@ -104,17 +103,6 @@ func (s *Sender) noAccount(p *payment, senderHasOne bool) {
 	}
 }
 
-// escrows lists the IDs that the current attempt's escrows must have.
-func (p *payment) escrows() []protocol.EscrowID { return p.terms.Escrows(p.slot, p.Hops) }
-
-func (s *Sender) invitation(p *payment) *protocol.Invitation {
-	in := &protocol.Invitation{Details: s.details(&p.note), Ledgers: make([]string, len(p.Hops))}
-	for i, hop := range p.Hops {
-		in.Ledgers[i] = hop.Ledger
-	}
-	return in
-}
-
 // close ends a payment by voiding its next slot. Even a refusal waits for that:
 // the key may have been used before a crash that we remember nothing of.
 func (s *Sender) close(p *payment, why failure) {
@@ -145,7 +133,7 @@ func (s *Sender) voided(p *payment, r *protocol.Reply) {
 	// An order that was taken must still end unasked. Nor may we forget Locks that have left, unless mayPredate
 	// would tell a repeat of them. Its callers wait for that end, since an error would say that nothing has changed.
 	if r.Refusal == protocol.DiskFull && (p.saved != nil || p.unattended || p.keeping >= writing || p.Locked && !s.mayPredate(p)) {
-		s.park(p)
+		s.gate.Park(&p.place)
 		s.after(voidAgain, p)
 		return
 	}
@@ -169,13 +157,6 @@ func (s *Sender) drop(p *payment, why protocol.Refusal) {
 // shortOfSpace reports whether our ledger has lately had no space for a slot.
 func (s *Sender) shortOfSpace() bool {
 	return s.diskFull != 0 && s.now.Sub(s.diskFull).Abs() < shortFor
-}
-
-func (s *Sender) forget(p *payment) {
-	s.park(p)
-	s.shares.ended(p.slot.Payer)
-	delete(s.payments, paymentKey{p.slot.Payer, p.slot.Key})
-	delete(s.attempts, p.id)
 }
 
 // inSlot acts on the attempt that a reply found in a slot, if it found one.
@@ -213,7 +194,7 @@ func (s *Sender) sent(e *protocol.Escrow, n *note) {
 	if p == nil {
 		p = s.take(e.Slot, *n) // From before we started.
 	}
-	s.step(p.ticket(), record{e, n})
+	s.recorded(p, e, n)
 }
 
 func (s *Sender) recorded(p *payment, e *protocol.Escrow, n *note) {
@@ -245,43 +226,16 @@ func (s *Sender) recorded(p *payment, e *protocol.Escrow, n *note) {
 	delete(s.loose, paymentKey{e.Payer, e.Key})
 	switch e.State {
 	case protocol.Prepared:
-		s.enter(p, held)
-		s.after(s.patience(p), p)
-		if p.refusal.Refusal != protocol.OK {
-			s.callOff(p) // The no has overtaken our ledger.
-		} else {
-			s.sendLocks(p)
-		}
+		s.held(p)
 	case protocol.Refunded:
-		s.enter(p, refunded)
-		s.checkPrompt(p, e)
-		s.loose[paymentKey{e.Payer, e.Key}] = e.Cursor
-		s.reconsider(p)
+		s.refunded(p, e)
 	default:
-		s.enter(p, ended)
-		if e.Cursor > s.cursor { // Otherwise this only answers a repeated order.
-			s.count(p)
-		}
-		if e.State == protocol.Executed {
-			s.timed(p)
-			s.noteCarried(p, carriage{e.PreparedAt, e.SettledAt})
-			s.arrived(p)
-		}
-		s.forget(p)
+		s.end(p, e)
 	}
 }
 
-// nextSlot leaves a refunded attempt behind.
-func (s *Sender) nextSlot(p *payment) {
-	delete(s.attempts, p.id)
-	p.slot.Attempt++
-	p.attempts++
-	p.Last, p.previous, p.pursuit, p.locking = p.id, new(p.note), pursuit{}, locking{}
-}
-
-// timed tells the market how long a paid attempt took, if it waited for nothing but its route.
-func (s *Sender) timed(p *payment) {
-	if p.started != 0 && p.plan != nil {
-		s.market.Timed(p.plan, p.how, p.Order.Sender, s.now.Sub(p.started))
-	}
+// outOfTime reports whether overload has held a payment up, and might now bring it to its receiver at the last
+// moment. A signature then would be in good time, and yet could be too late, so it is better to lock nothing.
+func (s *Sender) outOfTime(p *payment) bool {
+	return s.now.Sub(cmp.Or(p.ordered, p.place.Joined())) > admission.MaxTransit && max(p.Deadline.Sub(s.now), 0) < 2*s.gate.Lag()
 }

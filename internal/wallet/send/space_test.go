@@ -7,6 +7,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet/customer"
+	"example.com/relay/internal/wallet/send/blame"
 	"example.com/relay/protocol"
 )
 
@@ -90,10 +91,11 @@ func TestAConnectorIsNotBlamedForALedgerThatHasNoSpace(t *testing.T) {
 			c.Round("A/0", &protocol.Reply{Tag: tag, Body: &protocol.Escrow{Prepare: *prepare, PreparedAt: clock}})
 			p := c.attempts[prepare.Terms.ID()]
 			if test.excuse != protocol.OK {
-				p.quitters = []failure{{test.excuse, "honest"}}
+				p.pursue()
+				p.Quit("honest", test.excuse)
 			}
 			see := func(out protocol.Sighting) {
-				l := &look{clock, []*protocol.Sighting{{Found: true, PreparedAt: clock}, nil}}
+				l := &blame.Look{Asked: clock, Sightings: []*protocol.Sighting{{Found: true, PreparedAt: clock}, nil}}
 				c.sighted(p, l, 1, &protocol.Reply{Body: &out})
 				c.Round("B/0", &protocol.Leading{Term: 1})
 				for tag := range requests[*protocol.GetBalance](c) {

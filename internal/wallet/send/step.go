@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/wallet/customer"
-	"example.com/relay/internal/wallet/market"
+	"example.com/relay/internal/wallet/send/blame"
 	"example.com/relay/protocol"
 )
 
@@ -68,10 +68,11 @@ func (s *Sender) enter(p *payment, next stage) {
 		s.shares.waiting[p.prompt].Free(p.Order.Sender, 1)
 	}
 	p.stage, p.wake = next, 0
+	p.place.Leave()
 	p.visits++
 	s.hangUp(p)
 	if next > preparing {
-		s.cover(p, 0)
+		p.cover(0)
 	}
 }
 
@@ -92,32 +93,6 @@ func (t ticket) stale() bool {
 	return t.attempt != t.payment.attempts || t.visit != 0 && t.visit != t.payment.visits
 }
 
-// The events of a payment.
-type (
-	admitted struct{}
-	timeout  struct{}
-	approval protocol.Refusal
-	// An answer is a connector's or a receiver's, to a proposal.
-	answer struct {
-		question
-		*protocol.Answer
-	}
-	progress struct {
-		from *market.Peer
-		*protocol.Progress
-	}
-	// A record is our ledger's word about one of the payment's slots.
-	record struct {
-		escrow *protocol.Escrow
-		note   *note
-	}
-	// A reply is a ledger's to a request, which is one of the types below.
-	reply struct {
-		request any
-		*protocol.Reply
-	}
-)
-
 // The requests that a payment makes of ledgers.
 type (
 	readFunds struct {
@@ -130,7 +105,7 @@ type (
 	readSender  struct{} // Does it have an account?
 	voidSlot    struct{}
 	readHop     struct {
-		look *look
+		look *blame.Look
 		hop  int
 	}
 	// readPayee asks whether the payee of a missing hop has an account.
@@ -140,36 +115,6 @@ type (
 	}
 	readReceiver struct{} // Was it paid?
 )
-
-// step takes one event of a payment, unless the payment has moved on since the ticket was made.
-func (s *Sender) step(t ticket, event any) {
-	if t.stale() {
-		return
-	}
-	p := t.payment
-	switch e := event.(type) {
-	case admitted:
-		if p.giveUp == 0 {
-			s.begin(p)
-		} else {
-			s.propose(p) // It gave up its place while it paused.
-		}
-	case approval:
-		s.approved(p, protocol.Refusal(e))
-	case timeout:
-		s.timedOut(p)
-	case answer:
-		s.answered(p, e.question, e.Answer)
-	case progress:
-		s.progressed(p, e.from, e.Progress)
-	case record:
-		s.recorded(p, e.escrow, e.note)
-	case reply:
-		s.replied(p, e.request, e.Reply)
-	default:
-		panic(fmt.Sprintf("a payment has no event %T", event))
-	}
-}
 
 func (s *Sender) timedOut(p *payment) {
 	switch p.stage {
@@ -227,7 +172,11 @@ func (s *Sender) replied(p *payment, request any, r *protocol.Reply) {
 
 // replyTo is what a ledger's client calls with the reply to a request.
 func (s *Sender) replyTo(t ticket, request any) func(*protocol.Reply) {
-	return func(r *protocol.Reply) { s.step(t, reply{request, r}) }
+	return func(r *protocol.Reply) {
+		if !t.stale() {
+			s.replied(t.payment, request, r)
+		}
+	}
 }
 
 // A timer is stale too once its payment has set another.
@@ -254,7 +203,7 @@ func (s *Sender) wakePayments() {
 	for range min(s.woken.Len(), customer.MaxChores) {
 		if t, _ := s.woken.Pop(); !t.stale() {
 			t.payment.wake = 0
-			s.step(t.ticket, timeout{})
+			s.timedOut(t.payment)
 		}
 	}
 	if s.woken.Len() > 0 {

@@ -14,7 +14,7 @@ func TestNothingIsPlannedWhileAnEscrowIsHeld(t *testing.T) {
 			t.Error("it began a second attempt")
 		}
 	}()
-	c.step(p.ticket(), admitted{})
+	c.admitted(p)
 }
 
 func TestAReplyForAnEarlierStageIsDropped(t *testing.T) {

@@ -71,8 +71,8 @@ func (s *Sender) awaitTurn(p *payment, why failure) bool {
 	if !limit || len(places) == 0 {
 		return false
 	}
-	s.siege.note(s.now, p.Order.Receiver.Ledger)
-	if s.overloaded(p) || !s.shares.waiting[p.prompt].Fits(p.Order.Sender, 1) || p.turn.waits >= maxTurns {
+	s.gate.Siege.Full(s.now, p.Order.Receiver.Ledger)
+	if s.gate.Overloaded(s.now, p.prompt) || !s.shares.waiting[p.prompt].Fits(p.Order.Sender, 1) || p.turn.waits >= maxTurns {
 		return false
 	}
 	t := &p.turn
@@ -92,8 +92,8 @@ func (s *Sender) awaitTurn(p *payment, why failure) bool {
 	s.doubt(p)
 	s.enter(p, waiting)
 	s.shares.waiting[p.prompt].Take(p.Order.Sender, 1)
-	s.cover(p, 0)
-	s.park(p)
+	p.cover(0)
+	s.gate.Park(&p.place)
 	if rest > 0 {
 		s.after(rest, p)
 	} else {

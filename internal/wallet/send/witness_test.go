@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/relay/internal/wallet/send/blame"
 	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
@@ -35,7 +36,7 @@ func TestAMissingHopIsBlamedOnlyIfItsLedgersShowThatItCouldHaveBeenMade(t *testi
 			tag, prepare := c.agree()
 			c.Round("A/0", &protocol.Reply{Tag: tag, Body: &protocol.Escrow{Prepare: *prepare, PreparedAt: clock}})
 			p := c.attempts[prepare.Terms.ID()]
-			l := &look{clock, []*protocol.Sighting{{Found: true, PreparedAt: clock, Since: test.inSince}, nil}}
+			l := &blame.Look{Asked: clock, Sightings: []*protocol.Sighting{{Found: true, PreparedAt: clock, Since: test.inSince}, nil}}
 			c.sighted(p, l, 1, &protocol.Reply{Body: &protocol.Sighting{Now: clock.Add(10 * time.Second), Since: test.outSince, Filled: test.filled}})
 			c.Round("B/0", &protocol.Leading{Term: 1})
 			for tag := range requests[*protocol.GetBalance](c) {
@@ -67,7 +68,7 @@ func TestAConnectorHasItsLeewayAgainAfterALedgersBreak(t *testing.T) {
 	p, woke := c.attempts[prepare.Terms.ID()], clock.Add(10*time.Second)
 	for served, want := range map[time.Duration]int{0: 0, 10 * time.Second: 1} {
 		in := &protocol.Sighting{Found: true, State: protocol.Prepared, PreparedAt: clock}
-		if hop := c.blame(p, []*protocol.Sighting{in, {Now: woke.Add(served), Since: woke}}); hop != want {
+		if hop := c.wrongHop(p, []*protocol.Sighting{in, {Now: woke.Add(served), Since: woke}}); hop != want {
 			t.Errorf("%v after the break, the hop that is overdue is %d", served, hop)
 		}
 	}
@@ -81,9 +82,9 @@ func TestAConnectorHasTimeToLinkAgainAfterALedgersRestart(t *testing.T) {
 	c.Round("A/0", &protocol.Reply{Tag: tag, Body: &protocol.Escrow{Prepare: *prepare, PreparedAt: clock}})
 	p := c.attempts[prepare.Terms.ID()]
 	in := &protocol.Sighting{Found: true, State: protocol.Prepared, PreparedAt: clock, Since: clock.Add(-time.Millisecond)}
-	leeway := c.leeway(p.Hops[0], p.Hops[1])
+	leeway := c.judge().Leeway(p.Hops[0], p.Hops[1])
 	for beyond, want := range map[time.Duration]int{400 * time.Millisecond: 0, 5 * time.Second: 1} {
-		if hop := c.blame(p, []*protocol.Sighting{in, {Now: clock.Add(leeway + beyond)}}); hop != want {
+		if hop := c.wrongHop(p, []*protocol.Sighting{in, {Now: clock.Add(leeway + beyond)}}); hop != want {
 			t.Errorf("%v beyond the leeway, the hop that is overdue is %d", beyond, hop)
 		}
 	}
@@ -97,9 +98,9 @@ func overdueOnWaking(t *testing.T, deadline, woke time.Duration) int {
 	tag, prepare := c.agree()
 	c.Round("A/0", &protocol.Reply{Tag: tag, Body: &protocol.Escrow{Prepare: *prepare, PreparedAt: clock}})
 	p := c.attempts[prepare.Terms.ID()]
-	p.Deadline = clock.Add(deadline)
+	p.terms.Deadline = clock.Add(deadline)
 	in := &protocol.Sighting{Found: true, State: protocol.Prepared, PreparedAt: clock}
-	return c.blame(p, []*protocol.Sighting{in, {Now: clock.Add(woke), Since: clock.Add(woke)}})
+	return c.wrongHop(p, []*protocol.Sighting{in, {Now: clock.Add(woke), Since: clock.Add(woke)}})
 }
 
 func TestBreaksLeaveAnOrderTimeForAnotherConnector(t *testing.T) {
@@ -135,7 +136,9 @@ func TestAConnectorThatHasCarriedAPaymentSinceABreakNeedsNoTimeToLink(t *testing
 		paid := &protocol.Escrow{Prepare: *prepare, PreparedAt: clock, SettledAt: clock.Add(test.settled), State: protocol.Executed, Acceptance: new(protocol.Proof)}
 		c.Round("A/0", &protocol.Reply{Tag: tag, Body: paid})
 		next := &protocol.Sighting{Found: true, PreparedAt: clock.Add(100 * ms)}
-		if why := c.hindrance(p, 1, next, &protocol.Sighting{Since: clock.Add(test.since)}); why.Refusal != test.want {
+		p.pursue()
+		p.NoteHindrances(c.judge(), []*protocol.Sighting{next, {Since: clock.Add(test.since)}})
+		if why, _ := p.Hindered(1); why.Refusal != test.want {
 			t.Errorf("%s: the next payment is hindered by %+v", name, why)
 		}
 	}

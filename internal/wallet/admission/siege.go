@@ -1,0 +1,88 @@
+package admission
+
+import (
+	"iter"
+
+	"example.com/relay/internal/flow"
+	"example.com/relay/protocol"
+)
+
+// A Siege is the part of the gate that deals with a griefer. Its accounts are new each time, so
+// sharing by account does not slow it, and in overload its orders would crowd out everybody's. But they go
+// where connectors are full, and cannot be prompt. Such orders are suspects: they go last, and into half of the window.
+type Siege struct {
+	full flow.Limit // Of the payments to each ledger that find every route full. It has no rate until one has.
+
+	// Most suspects fail before they count against the window, so they have a rate of their own.
+	admitted, most int // Since the window was last adjusted. There is no most while it is zero.
+}
+
+const (
+	// spare is how busy a wallet may be and still take on more of a siege. It is well short of swamped, or everybody would wait.
+	spare = swamped * 2 / 3
+	// A destination is besieged while more payments than this find it full each second, and for two seconds after.
+	Besiegers = 8
+	// MaxSuspects bounds their queue. They are among the starting ones, and must leave room for new orders.
+	MaxSuspects = MaxStarting / 4
+)
+
+// Full notes that a payment has found every route to a destination full.
+func (s *Siege) Full(now protocol.Instant, destination string) {
+	s.full.PerSecond, s.full.Burst = Besiegers, 4*Besiegers
+	s.full.Allow(now, destination, 1)
+}
+
+// Besieged reports whether many lately have.
+func (s *Siege) Besieged(now protocol.Instant, destination string) bool {
+	return s.full.PerSecond > 0 && s.full.Wait(now, destination, 2*Besiegers) > 0
+}
+
+// ration halves the rate while the wallet is too busy, and lets it grow otherwise.
+func (s *Siege) ration(busy float64) {
+	const least = 8
+	switch {
+	case busy > spare:
+		s.most = max(s.admitted/2, least)
+	case s.most < MaxSuspects:
+		s.most += s.most / 4
+	default:
+		s.most = 0
+	}
+	s.admitted = 0
+}
+
+// Suspect is Join for a payment that may be part of a siege. Call Evict first.
+func (g *Gate[P]) Suspect(now protocol.Instant, p *Place[P]) {
+	p.waits, p.joined = true, now
+	g.suspects = append(g.suspects, p)
+}
+
+// Clear lets a suspect wait with the others.
+func (g *Gate[P]) Clear(p *Place[P]) { g.queue = append(g.queue, p) }
+
+// Evict makes room for a suspect, and yields those that lose their places. They are the oldest, which would go last.
+// While the oldest may yet be cleared, the queue may grow to twice its size first.
+func (g *Gate[P]) Evict(mayBeCleared func(P) bool) iter.Seq[P] {
+	return func(yield func(P) bool) {
+		for len(g.suspects) >= MaxSuspects {
+			oldest := g.suspects[0]
+			if oldest.waits && mayBeCleared(oldest.payment) && len(g.suspects) < 2*MaxSuspects {
+				return
+			}
+			if shift(&g.suspects); oldest.waits && !yield(oldest.payment) {
+				return
+			}
+		}
+	}
+}
+
+func (g *Gate[P]) nextSuspect() *Place[P] {
+	if len(g.suspects) == 0 || g.Siege.most != 0 && g.Siege.admitted >= g.Siege.most {
+		return nil
+	}
+	p := g.newest(&g.suspects, int(g.size)/2, false)
+	if p != nil {
+		g.Siege.admitted++
+	}
+	return p
+}

@@ -1,0 +1,82 @@
+package send
+
+import "example.com/relay/protocol"
+
+// admit has a payment wait at the gate, which as a rule lets it through at once.
+func (s *Sender) admit(p *payment) {
+	suspect := s.gate.Siege.Besieged(s.now, p.Order.Receiver.Ledger) && !s.mayBePrompt(p)
+	if suspect {
+		s.besiege(p)
+	} else {
+		s.gate.Join(s.now, &p.place)
+	}
+	s.letIn()
+	if suspect && p.stage == queued && p.turn.waits == 0 {
+		s.askStanding(p)
+	}
+	if p.stage == queued && p.wake == 0 {
+		s.waitUntil(s.lastChance(p), p)
+	}
+}
+
+func (s *Sender) letIn() {
+	for p := range s.gate.Stuck(s.now) {
+		if p.plan != nil {
+			p.plan.Receiver.Doubt(s.now) // It may know that its ledger or the committee is behind.
+		}
+	}
+	for p, ok := s.gate.Next(s.now); ok; p, ok = s.gate.Next(s.now) {
+		s.admitted(p)
+	}
+	s.out.WakeAt(s.gate.Wake())
+}
+
+func (s *Sender) admitted(p *payment) {
+	if p.giveUp == 0 {
+		s.begin(p)
+	} else {
+		s.propose(p) // It gave up its place while it paused.
+	}
+}
+
+func (s *Sender) turnAway(p *payment) {
+	if s.now < p.queuedUntil {
+		s.waitUntil(p.queuedUntil, p)
+	} else {
+		s.close(p, failure{Refusal: protocol.Busy})
+	}
+}
+
+// waitUntil sets only short timers. A timer keeps its payment in memory until it falls due, even if that has ended.
+func (s *Sender) waitUntil(at protocol.Instant, p *payment) {
+	p.queuedUntil = at
+	s.after(min(at.Sub(s.now), waitTime), p)
+}
+
+// besiege has a payment wait as a suspect, and turns away any that it displaces.
+func (s *Sender) besiege(p *payment) {
+	for oldest := range s.gate.Evict(func(p *payment) bool { return p.open > 0 && !s.mayBePrompt(p) }) {
+		if !s.mayBePrompt(oldest) {
+			s.waitUntil(s.now, oldest)
+		}
+	}
+	s.gate.Suspect(s.now, &p.place)
+}
+
+// askStanding invites the receiver of a suspect, which has no route yet. Universal terms need no committee, and an invitation binds nobody.
+func (s *Sender) askStanding(p *payment) {
+	ledger, wallet := s.config.Network.Ledger(p.Order.Receiver.Ledger), s.market.WalletOf(p.Order.Receiver.Ledger)
+	if wallet == nil || !wallet.Linked() {
+		return
+	}
+	details := s.details(&p.note)
+	terms := protocol.Terms{Mode: protocol.Universal, Deadline: p.Deadline, Receiver: wallet.SigningGrant(p.Deadline).Key, Details: details.Digest()}
+	s.out.Send(wallet.Name, &protocol.Invite{Tag: s.ask(p, wallet, 0), Terms: terms, Details: details, Expiry: p.Deadline.Add(ledger.Bounds().Worst())})
+}
+
+func (s *Sender) standingHeard(p *payment, m *protocol.Answer) {
+	s.noteStanding(p, m)
+	if s.mayBePrompt(p) {
+		s.gate.Clear(&p.place)
+	}
+}

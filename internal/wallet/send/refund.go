@@ -1,0 +1,146 @@
+package send
+
+import (
+	"cmp"
+	"time"
+
+	"example.com/relay/protocol"
+)
+
+// This file decides what follows a refund: another attempt, or the payment's end.
+
+const (
+	withdrawTime = time.Second
+	minRetryTime = time.Second // The least time left for another attempt to be worth making.
+	// maxWaits is how many times we wait for the last ledger to say whether the receiver was paid.
+	// They cover a failover and the making of a new link, and still end an order within 5 s of its refund.
+	maxWaits = 4
+)
+
+// An aftermath is what the last ledger has shown of a refunded universal attempt.
+type aftermath struct {
+	unpaid bool // Since the refund, it has shown that the receiver was not paid.
+	paid   bool
+	asking bool // It has our question about that.
+	waits  int  // For its answer.
+	// lastWait is when all waiting after the refund ends.
+	lastWait protocol.Instant
+}
+
+func (s *Sender) refunded(p *payment, e *protocol.Escrow) {
+	s.enter(p, refunded)
+	p.pursue()
+	s.checkPrompt(p, e)
+	s.loose[p.key()] = e.Cursor
+	s.reconsider(p)
+}
+
+// reconsider decides what follows a refund. The refund means that this attempt
+// can no longer charge the sender. Another also needs the receiver's word that
+// it will not sign for this one. In universal mode it may have been paid already
+// at some connector's expense, and have forgotten, so its ledger is asked too.
+func (s *Sender) reconsider(p *payment) {
+	final := p.Deadline.Sub(s.now) < minRetryTime || s.outOfTime(p) || p.slot.Attempt+1 >= maxAttempts
+	mayBePaid := p.Mode == protocol.Universal && !p.unpaid
+	switch {
+	case p.outcome == protocol.Declined, p.outcome == protocol.UnknownAccount:
+		s.abandon(p)
+	case final && mayBePaid && p.culprit == "" && len(p.Hops) > 1:
+		s.readReceiver(p) // A sender that is wrongly told that nobody signed would pay again.
+	case final:
+		s.abandon(p)
+	case p.outcome == protocol.Withdrawn && mayBePaid:
+		s.readReceiver(p)
+	case p.outcome == protocol.Withdrawn:
+		p.Failure = p.cause()
+		s.nextSlot(p)
+		s.begin(p)
+	default:
+		s.linger(s.withdrawal(p), p)
+		s.investigate(p)
+	}
+}
+
+// withdrawal is how long to wait for the receiver's word after a refund.
+func (s *Sender) withdrawal(p *payment) time.Duration {
+	if receiver := s.market.WalletOf(p.Order.Receiver.Ledger); receiver != nil {
+		return withdrawTime + s.market.RoundTrip(receiver)
+	}
+	return withdrawTime
+}
+
+// linger has a refunded payment wait, but all its waits together last no longer than those for a silent ledger.
+func (s *Sender) linger(d time.Duration, p *payment) {
+	p.lastWait = cmp.Or(p.lastWait, s.now.Add(s.withdrawal(p)+(maxWaits-1)*withdrawTime))
+	s.after(min(d, max(p.lastWait.Sub(s.now), 0)), p)
+}
+
+// readReceiver asks the last ledger whether the receiver was paid. Unless it was not, the payment waits for the timer.
+func (s *Sender) readReceiver(p *payment) {
+	wait := withdrawTime
+	if p.waits == 0 {
+		wait = s.withdrawal(p) // The question stays open through the later waits, so its round trip counts once.
+	}
+	s.linger(wait, p)
+	p.waits++
+	if !p.asking {
+		last := len(p.Hops) - 1
+		question := &protocol.Probe{Escrow: p.escrows()[last], Payment: p.id}
+		p.asking = s.probe(p.Order.Sender, p.Hops[last].Ledger, question, s.replyTo(p.attemptTicket(), readReceiver{}))
+	}
+}
+
+func (s *Sender) receiverRead(p *payment, r *protocol.Reply) {
+	p.asking = false
+	switch hop, ok := r.Body.(*protocol.Sighting); {
+	case !ok, p.stage != refunded:
+	case !hop.Found || hop.State == protocol.Refunded:
+		p.unpaid = true
+		s.reconsider(p)
+	case hop.State == protocol.Executed:
+		p.paid = true
+		s.linger(s.withdrawal(p), p)
+		s.investigate(p) // Some connector did not claim, or could not.
+	}
+}
+
+// inDoubt reports whether a refunded attempt may have paid its receiver at the expense of a connector that was
+// too late to claim, for all that the last ledger has shown. That cannot be before the deadline, when nothing has expired.
+func (s *Sender) inDoubt(p *payment) bool {
+	explained := p.paid || p.unpaid || p.culprit != "" || p.outcome == protocol.Declined || p.outcome == protocol.UnknownAccount
+	return p.Mode == protocol.Universal && len(p.Hops) > 1 && !explained && s.now >= p.Deadline
+}
+
+// abandon ends a payment whose last attempt was refunded.
+func (s *Sender) abandon(p *payment) {
+	why := p.cause()
+	switch {
+	case s.inDoubt(p):
+		why = failure{Refusal: protocol.Stalled}
+	case why.By == "" && !p.paid && s.now >= p.Deadline:
+		why.Refusal = protocol.DeadlinePassed
+	}
+	s.nextSlot(p)
+	s.close(p, why)
+}
+
+// cause is why an attempt was refunded, as far as we know.
+func (p *payment) cause() failure {
+	switch {
+	case p.outcome == protocol.Declined:
+		return failure{protocol.Declined, p.Order.Receiver.String()}
+	case p.outcome == protocol.UnknownAccount:
+		return p.refusal
+	case p.culprit != "", p.paid:
+		return failure{protocol.Stalled, p.culprit}
+	}
+	return cmp.Or(p.refusal, failure{Refusal: protocol.Withdrawn})
+}
+
+// nextSlot leaves a refunded attempt behind.
+func (s *Sender) nextSlot(p *payment) {
+	delete(s.attempts, p.id)
+	p.slot.Attempt++
+	p.attempts++
+	p.Last, p.previous, p.pursuit, p.locking = p.id, new(p.note), nil, locking{}
+}
