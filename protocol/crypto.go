@@ -35,20 +35,15 @@ const HashDomain = "relay/2"
 // has its own tag, so that nothing hashed or signed for one serves another.
 func Digest(tag string, fields ...any) Hash {
 	digests.Add(1)
-	buf := scratch.Get().(*[]byte)
-	defer scratch.Put(buf)
-	*buf = append((*buf)[:0], byte(len(HashDomain)+1+len(tag)))
-	*buf = append(append(*buf, HashDomain+" "...), tag...)
-	*buf = wire.AppendCanonical(*buf, fields...)
-	return sha256.Sum256(*buf)
+	buf := append(make([]byte, 0, 640), byte(len(HashDomain)+1+len(tag))) // Nearly all fit on the stack.
+	buf = append(append(buf, HashDomain+" "...), tag...)
+	return sha256.Sum256(wire.AppendCanonical(buf, fields...))
 }
 
 var digests atomic.Uint64
 
 // DigestsTaken counts the digests that this program has taken, those within Merkle trees included.
 func DigestsTaken() uint64 { return digests.Load() }
-
-var scratch = sync.Pool{New: func() any { return new([]byte) }}
 
 // A PrivateKey signs for one member. It prints as its public half.
 type PrivateKey struct{ key ed25519.PrivateKey }
@@ -64,7 +59,7 @@ func (k PrivateKey) Format(f fmt.State, _ rune) { fmt.Fprintf(f, "private key of
 // Secret derives a value that only the key's holder can compute.
 func (k PrivateKey) Secret(tag string, fields ...any) Hash {
 	seed := Hash(k.Seed())
-	return Digest(tag, append([]any{&seed}, fields...)...)
+	return Digest(tag, append(append(make([]any, 0, 8), &seed), fields...)...)
 }
 
 // Every node judges signatures by ZIP 215, under which checking one alone and

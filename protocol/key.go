@@ -32,10 +32,7 @@ type Key struct {
 	Value [32]byte // A shorter value is followed by zeros.
 }
 
-func (k *Key) Code(c *wire.Coder) {
-	k.Kind.Code(c)
-	c.Sized(k.Value[:kindSizes[k.Kind]])
-}
+func (k *Key) Code(c *wire.Coder) { wire.Kinded(c, &k.Kind, k.Value[:], kindSizes[:]) }
 
 // Key gives an Ed25519 key its kind.
 func (k PublicKey) Key() Key { return Key{Ed25519, k} }

@@ -73,11 +73,6 @@ const (
 )
 
 // Code takes a name that is too long for Malformed, since refusals are kept and passed on.
-func (r *Refusal) Code(c *wire.Coder) {
-	wire.String(c, r)
-	if len(*r) > MaxName {
-		*r = Malformed
-	}
-}
+func (r *Refusal) Code(c *wire.Coder) { wire.Short(c, r, MaxName, Malformed) }
 
 func (r Refusal) Error() string { return string(r) }

@@ -124,6 +124,8 @@ func (e *oldEntry) Code(c *wire.Coder) {
 	c.Fields(&e.Now, wire.List(&e.Commands))
 }
 
+func (*oldEntry) Varies() {}
+
 func (c *entryConverter) convert(data []byte) ([]byte, error) {
 	switch {
 	case !isOldEntry(data):

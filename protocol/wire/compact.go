@@ -2,141 +2,163 @@ package wire
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
-	"maps"
 	"math"
 	"math/bits"
 	"reflect"
-	"slices"
-	"strings"
+	"unsafe"
 )
 
-// This file is the two encodings in which a structure is just its fields in order. In the compact
-// one, integers and lengths are shortest-form varints. In the canonical one, they take 8 bytes and 4.
-
-// AppendCanonical adds the canonical encoding of some fields to buf.
-func AppendCanonical(buf []byte, fields ...any) []byte {
-	c := lend(Coder{buf: buf, encoding: canonical})
-	c.Fields(fields...)
-	return c.finish()
-}
-
-// ErrTooNew says that a later release wrote some data. The data is not damaged, and must not be discarded.
-var ErrTooNew = errors.New("this program is too old for the data: upgrade it")
-
-// A Format is a type that is stored, or kept in a replicated log.
-type Format struct {
-	Name    string
-	Version uint8
-	New     func() Value
-}
-
-var formats = map[reflect.Type]Format{}
-
-// Stored declares a Format. Its compact encoding then begins with its version, and
-// a golden vector pins it. Raise the version with any change. Call it from init.
-func Stored[T any, P Pointer[T]](name string, version uint8) {
-	if version == 0 || formats[reflect.TypeFor[P]()].Version != 0 {
-		panic(fmt.Sprintf("wire: %s has no version, or two", name))
-	}
-	formats[reflect.TypeFor[P]()] = Format{name, version, func() Value { return P(new(T)) }}
-}
-
-// Formats returns all that have been declared, in order of name.
-func Formats() []Format {
-	return slices.SortedFunc(maps.Values(formats), func(a, b Format) int { return strings.Compare(a.Name, b.Name) })
-}
+// This file is the compact encoding: a structure's fields in order, with integers and lengths as shortest-form varints.
 
 // Append adds the compact encoding of v to buf.
 func Append(buf []byte, v Value) []byte {
-	c := lend(Coder{buf: buf})
-	if f, stored := formats[reflect.TypeOf(v)]; stored {
-		c.buf = append(c.buf, f.Version)
+	p := planOf(v)
+	if p.version != 0 {
+		buf = append(buf, p.version)
 	}
-	v.Code(c)
-	return c.finish()
+	return appendCompact(buf, p.fields, pointerIn(v))
 }
 
 // Encode returns the compact encoding of v.
 func Encode(v Value) []byte { return Append(make([]byte, 0, 128), v) }
 
 // Decode fills the zero value v from all of data, which is its compact encoding, and keeps no reference to data.
-func Decode(data []byte, v Value) error {
-	if f, stored := formats[reflect.TypeOf(v)]; stored {
+func Decode(data []byte, v Value) error { return decode(data, v, false) }
+
+// DecodeInPlace is Decode, but each []byte in v is part of data, which must not change afterwards.
+func DecodeInPlace(data []byte, v Value) error { return decode(data, v, true) }
+
+func decode(data []byte, v Value, inPlace bool) error {
+	p := planOf(v)
+	if p.version != 0 {
 		switch {
-		case len(data) > 0 && data[0] > f.Version:
-			return fmt.Errorf("%w (a %s has version %d, and it knows only %d)", ErrTooNew, f.Name, data[0], f.Version)
-		case len(data) == 0 || data[0] != f.Version:
+		case len(data) > 0 && data[0] > p.version:
+			return fmt.Errorf("%w (a %s has version %d, and it knows only %d)", ErrTooNew, formats[p.of].Name, data[0], p.version)
+		case len(data) == 0 || data[0] != p.version:
 			return ErrMalformed
 		}
 		data = data[1:]
 	}
-	c := Coder{buf: data, reading: true, left: budget{items: len(data), work: math.MaxInt}}
-	v.Code(&c)
-	if c.bad || len(c.buf) > 0 {
-		return ErrMalformed
-	}
-	return nil
+	r := lendReader(data, budget{items: len(data), work: math.MaxInt})
+	r.inPlace = inPlace
+	r.compact(p.fields, pointerIn(v))
+	_, err := r.finish()
+	return err
 }
 
-func counted[T any](c *Coder, items *[]T, code func(*T)) {
-	n := c.length(len(*items))
-	if c.reading && n > 0 && c.spend(n, 0) {
-		// The length is a stranger's claim: take room in proportion to the bytes, until items really decode.
-		*items = make([]T, 0, min(n, 16+2*len(c.buf)/max(sizeOf[T](), 1)))
-	}
-	for i := 0; i < n && !c.bad; i++ {
-		if c.reading {
-			var zero T
-			*items = append(*items, zero)
+func appendCompact(buf []byte, fields []field, base unsafe.Pointer) []byte {
+	for i := range fields {
+		f := &fields[i]
+		switch p := unsafe.Add(base, f.at); f.shape {
+		case unsigned:
+			buf = binary.AppendUvarint(buf, *(*uint64)(p))
+		case signed, duration:
+			buf = binary.AppendVarint(buf, *(*int64)(p))
+		case small:
+			buf = binary.AppendUvarint(buf, uint64(*(*uint8)(p)))
+		case text:
+			buf = appendCounted(buf, *(*string)(p))
+		case blob:
+			buf = appendCounted(buf, *(*[]byte)(p))
+		case array, sized, publicKey:
+			buf = append(buf, f.bytesAt(p)...)
+		case structure:
+			buf = appendCompact(buf, f.of.fields, p)
+		case list:
+			first, n := itemsAt(p)
+			buf = binary.AppendUvarint(buf, uint64(n))
+			for j := range uintptr(n) {
+				buf = appendCompact(buf, f.of.fields, unsafe.Add(first, j*f.of.size))
+			}
+		case optional:
+			if p := *(*unsafe.Pointer)(p); p != nil {
+				buf = appendCompact(append(buf, 1), f.of.fields, p)
+			} else {
+				buf = append(buf, 0)
+			}
+		case message:
+			kind, fields, p := unpack(*(*Value)(p))
+			buf = appendCompact(binary.AppendUvarint(buf, kind), fields, p)
+		case varying:
+			c := Coder{buf: buf}
+			f.of.valueAt(p).Code(&c)
+			buf = c.buf
 		}
-		code(&(*items)[i])
 	}
+	return buf
 }
 
-func (c *Coder) uint(v *uint64) {
-	switch {
-	case c.encoding == protobuf:
-		c.varint(v)
-	case c.encoding == canonical:
-		c.buf = binary.BigEndian.AppendUint64(c.buf, *v)
-	case !c.reading:
-		c.buf = binary.AppendUvarint(c.buf, *v)
-	default:
-		n, size := binary.Uvarint(c.buf)
-		if c.require(size == (bits.Len64(n|1)+6)/7) {
-			*v, c.buf = n, c.buf[size:]
+func (p *plan) valueAt(at unsafe.Pointer) Value {
+	return reflect.NewAt(p.of.Elem(), at).Interface().(Value)
+}
+
+func appendCounted[T string | []byte](buf []byte, data T) []byte {
+	return append(binary.AppendUvarint(buf, uint64(len(data))), data...)
+}
+
+func (r *reader) compact(fields []field, base unsafe.Pointer) {
+	for i := 0; i < len(fields) && !r.bad; i++ {
+		f := &fields[i]
+		switch p := unsafe.Add(base, f.at); f.shape {
+		case unsigned:
+			*(*uint64)(p) = r.shortest()
+		case signed, duration:
+			n := r.shortest()
+			*(*uint64)(p) = n>>1 ^ -(n & 1)
+		case small:
+			if n := r.shortest(); r.require(n <= uint64(f.n)) {
+				*(*uint8)(p) = uint8(n)
+			}
+		case text:
+			setText(f, p, r.take(r.shortest()))
+		case blob:
+			r.setBlob(p, r.take(r.shortest()))
+		case array, sized, publicKey:
+			b := f.bytesAt(p)
+			copy(b, r.take(uint64(len(b))))
+		case structure:
+			r.compact(f.of.fields, p)
+		case list:
+			r.compactList(f, p)
+		case optional:
+			if n := r.shortest(); r.require(n <= 1) && n == 1 {
+				f.grow(p, 1)
+				r.compact(f.of.fields, *(*unsafe.Pointer)(p))
+			}
+		case message:
+			if kind := r.shortest(); kind != 0 && r.require(makers[kind] != nil) {
+				r.compact(r.enter(kind, (*Value)(p)))
+				r.depth--
+			}
+		case varying:
+			f.of.valueAt(p).Code(&Coder{reader: r})
 		}
 	}
 }
 
-func (c *Coder) length(have int) int {
-	if c.encoding == canonical {
-		c.buf = binary.BigEndian.AppendUint32(c.buf, uint32(have))
-		return have
+// compactList takes room in proportion to the bytes, until items really decode: the length is a stranger's claim.
+func (r *reader) compactList(f *field, p unsafe.Pointer) {
+	claimed := r.shortest()
+	if !r.require(claimed <= uint64(len(r.buf))) || !r.spend(int(claimed), 0) {
+		return
 	}
-	n := uint64(have)
-	c.uint(&n)
-	if c.reading && !c.require(n <= uint64(len(c.buf))) {
+	for n, room, i := int(claimed), 0, 0; i < n && !r.bad; i++ {
+		if i == room {
+			room = min(n, 2*room+16+2*len(r.buf)/max(int(f.of.size), 1))
+			f.grow(p, room)
+		}
+		first, _ := itemsAt(p)
+		r.compact(f.of.fields, unsafe.Add(first, uintptr(i)*f.of.size))
+	}
+}
+
+// shortest reads a varint, and refuses one that could be shorter.
+func (r *reader) shortest() uint64 {
+	n, size := binary.Uvarint(r.buf)
+	if !r.require(size == 1 || size == (bits.Len64(n|1)+6)/7) {
 		return 0
 	}
-	return int(n)
-}
-
-func writeBytes[T string | []byte](c *Coder, data T) {
-	if c.encoding == protobuf {
-		c.writeLength(len(data))
-	} else {
-		c.length(len(data))
-	}
-	c.buf = append(c.buf, data...)
-}
-
-// readBytes returns part of the input itself.
-func (c *Coder) readBytes() []byte {
-	if c.encoding == protobuf {
-		return c.delimited()
-	}
-	return c.take(c.length(0))
+	r.buf = r.buf[size:]
+	return n
 }

@@ -3,32 +3,31 @@ package wire
 import (
 	"fmt"
 	"reflect"
-
-	"google.golang.org/protobuf/encoding/protowire"
+	"unsafe"
 )
 
 // maxDepth stops a message that nests messages without end from using up the stack.
 const maxDepth = 4
 
 var (
-	kinds = map[reflect.Type]uint64{}
-	types = map[uint64]reflect.Type{}
+	kinds  = map[reflect.Type]uint64{}
+	makers = map[uint64]func() Value{}
 )
 
 // Register gives a message type its number in the Envelope, for good. Call it from init.
 func Register[T any, P Pointer[T]](kind uint64) {
-	if kind == 0 || types[kind] != nil {
+	if kind == 0 || makers[kind] != nil {
 		panic(fmt.Sprintf("wire: kind %d is taken", kind))
 	}
-	kinds[reflect.TypeFor[P]()] = kind
-	types[kind] = reflect.TypeFor[T]()
+	kinds[unplanned[P]()] = kind
+	makers[kind] = func() Value { return P(new(T)) }
 }
 
 // Registered returns a new message of each type, by its number.
 func Registered() map[uint64]Value {
 	all := map[uint64]Value{}
-	for kind, t := range types {
-		all[kind] = reflect.New(t).Interface().(Value)
+	for kind, maker := range makers {
+		all[kind] = maker()
 	}
 	return all
 }
@@ -38,11 +37,13 @@ type Unrecognized struct{ Number uint64 }
 
 func (*Unrecognized) Code(*Coder) {}
 
-// AppendMessage adds an Envelope to buf.
+// AppendMessage adds an Envelope to buf. That is a protobuf message with one oneof, so it has at most one record.
 func AppendMessage(buf []byte, m Value) []byte {
-	c := lend(Coder{buf: buf, encoding: protobuf})
-	c.envelop(m)
-	return c.finish()
+	if m == nil {
+		return buf
+	}
+	kind, fields, p := unpack(m)
+	return appendNested(buf, kind, fields, p, true)
 }
 
 // EncodeMessage returns an Envelope.
@@ -61,84 +62,65 @@ func DecodeCounting(data []byte) (v Value, items int, err error) {
 }
 
 func decodeEnvelope(data []byte, start budget) (v Value, items int, err error) {
-	items, err = unmarshal(data, envelope{&v}, start)
+	r := lendReader(nil, start)
+	r.envelope(data, &v)
+	left, err := r.finish()
 	if err != nil || v == nil {
 		return nil, 0, ErrMalformed
 	}
-	return v, items, nil
+	return v, start.items - left.items + max(0, start.work-left.work-2*len(data))/itemSize, nil
 }
 
 // Message adapts a field that holds any registered type, or nil, to Fields. In
 // protobuf it is an Envelope. Otherwise it is the type's number, or 0, and then the value.
-func Message(v *Value) Value { return message{v} }
+func Message(v *Value) Value { return messageIn{v} }
 
-type message struct{ v *Value }
+type messageIn struct{ v *Value }
 
-func (m message) Code(c *Coder) {
-	switch {
-	case c.lists(m.v):
-	case c.encoding == protobuf:
-		c.nested(envelope(m))
-	default:
-		kind := kindOf(*m.v)
-		c.uint(&kind)
-		if kind != 0 && (!c.reading || c.require(types[kind] != nil) && c.build(kind, m.v)) {
-			c.depth++
-			(*m.v).Code(c)
-			c.depth--
-		}
+func (m messageIn) Code(c *Coder) { c.Fields(m) }
+func (m messageIn) target() any   { return m.v }
+func (messageIn) field() field    { return field{shape: message} }
+
+// unpack returns a message's number and fields, which are zero for nil.
+func unpack(m Value) (kind uint64, _ []field, _ unsafe.Pointer) {
+	switch m := m.(type) {
+	case nil:
+		return 0, nil, nil
+	case *Unrecognized:
+		return m.Number, nil, nil
 	}
+	p := planOf(m)
+	if p.kind == 0 {
+		panic("wire: " + p.of.String() + " is not registered")
+	}
+	return p.kind, p.fields, pointerIn(m)
 }
 
-// An envelope is a protobuf message with one oneof. So it has at most one record.
-type envelope struct{ v *Value }
-
-func (e envelope) Code(c *Coder) {
-	if !c.reading {
-		c.envelop(*e.v)
+func (r *reader) envelope(data []byte, v *Value) {
+	if len(data) == 0 {
 		return
 	}
-	if len(c.buf) == 0 {
-		return
-	}
-	number, _, _ := protowire.ConsumeTag(c.buf)
-	if c.require(number.IsValid()) && c.build(uint64(number), e.v) {
-		c.field = number - 1
-		records := c.delimited()
-		c.require(len(c.buf) == 0)
-		c.depth++
-		c.within(records, *e.v)
-		c.depth--
+	rest := r.buf
+	r.buf = data
+	tag := r.varint()
+	if records := r.delimited(tag); r.require(!r.bad && len(r.buf) == 0 && validNumber(tag>>3)) {
+		r.buf = rest
+		fields, p := r.enter(tag>>3, v)
+		r.records(records, fields, p)
+		r.depth--
 	}
 }
 
-func (c *Coder) envelop(m Value) {
-	if m != nil {
-		c.field = protowire.Number(kindOf(m))
-		c.writeNested(m)
-	}
-}
-
-func kindOf(v Value) uint64 {
-	if u, ok := v.(*Unrecognized); ok {
-		return u.Number
-	}
-	kind := kinds[reflect.TypeOf(v)]
-	if kind == 0 && v != nil {
-		panic(fmt.Sprintf("wire: %T is not registered", v))
-	}
-	return kind
-}
-
-// build makes an empty message to read into.
-func (c *Coder) build(kind uint64, v *Value) bool {
-	t := types[kind]
-	switch {
-	case !c.require(c.depth < maxDepth):
-	case t == nil:
+// enter goes one level deeper, and makes an empty message to read into.
+func (r *reader) enter(kind uint64, v *Value) ([]field, unsafe.Pointer) {
+	r.depth++
+	if maker := makers[kind]; maker != nil {
+		*v = maker()
+	} else {
 		*v = &Unrecognized{kind}
-	case c.spend(0, int(t.Size())):
-		*v = reflect.New(t).Interface().(Value)
 	}
-	return !c.bad
+	p := planOf(*v)
+	r.require(r.depth <= maxDepth)
+	r.spend(0, int(p.size))
+	return p.fields, pointerIn(*v)
 }

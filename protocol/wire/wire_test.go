@@ -195,7 +195,7 @@ func FuzzAPeerPaysForWhatItMakesUsAllocate(f *testing.F) {
 	for _, times := range []uint16{1, 100, 3000, 6000, 65535} {
 		for _, records := range []string{"2a00", "2a020a00", "3200", "32002a00", "2a00321e" + strings.Repeat("61", 30), "7800", "320161"} {
 			f.Add(unhex(records), times, []byte{})
-			f.Add(unhex(records), times, unhex("2001")) // Out of order, and so read twice.
+			f.Add(unhex(records), times, unhex("2001")) // Out of order.
 		}
 	}
 	f.Fuzz(func(t *testing.T, records []byte, times uint16, rest []byte) {
@@ -215,22 +215,62 @@ func FuzzAPeerPaysForWhatItMakesUsAllocate(f *testing.F) {
 	})
 }
 
-// allocated returns the bytes that a decoder took for each of its two passes.
+// allocated returns the bytes that a decoder took.
 func allocated(decode func()) int {
 	const slack = 64 << 10 // For the test's own goroutines.
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
 	decode()
 	runtime.ReadMemStats(&after)
-	return (int(after.TotalAlloc-before.TotalAlloc) - slack) / 2
+	return int(after.TotalAlloc-before.TotalAlloc) - slack
 }
 
-func TestFieldsOutOfOrderCostMore(t *testing.T) {
+func TestRecordsThatAreSteppedOverAreCharged(t *testing.T) {
 	junk := bytes.Repeat(unhex("7800"), 10000)
-	_, ordered, _ := DecodeCounting(protowire.AppendBytes([]byte{0x12}, slices.Concat(unhex("2001"), junk)))
-	_, searched, err := DecodeCounting(protowire.AppendBytes([]byte{0x12}, slices.Concat(junk, unhex("2001"))))
-	if err != nil || searched < ordered+1000 {
-		t.Errorf("%d items in order, and %d out of order (%v)", ordered, searched, err)
+	_, items, err := DecodeCounting(protowire.AppendBytes([]byte{0x12}, slices.Concat(unhex("2a00 3200"), junk)))
+	if err != nil || items < 1000 {
+		t.Errorf("three passes counted as %d items (%v)", items, err)
+	}
+}
+
+func TestFieldsComeInAnyOrder(t *testing.T) {
+	m, err := DecodeMessage(unhex("0a0e 2a0107 22026869 2a0108 0805 3a00"))
+	if want := (&sample{Count: 5, Name: "hi", Parts: [][]byte{{7}, {8}}, Next: new(sample)}); !reflect.DeepEqual(m, want) {
+		t.Errorf("got %+v, %v", m, err)
+	}
+}
+
+type choice struct {
+	Named bool
+	Name  string
+}
+
+func (*choice) Varies() {}
+
+func (m *choice) Code(c *Coder) {
+	if c.Fields(&m.Named); m.Named {
+		c.Fields(&m.Name)
+	}
+}
+
+func TestWhatVariesIsAskedEachTime(t *testing.T) {
+	want := []choice{{}, {true, "hi"}}
+	var got []choice
+	data := Encode(List(&want))
+	if err := Decode(data, List(&got)); err != nil || !slices.Equal(got, want) || !bytes.Equal(data, unhex("02 00 01026869")) {
+		t.Errorf("got %+v from %x, %v", got, data, err)
+	}
+}
+
+func TestOnlyDecodingInPlaceSharesTheBytes(t *testing.T) {
+	data := Encode(&sample{Parts: [][]byte{{7}}})
+	var own, shared sample
+	if err := errors.Join(Decode(data, &own), DecodeInPlace(data, &shared)); err != nil {
+		t.Fatal(err)
+	}
+	clear(data)
+	if own.Parts[0][0] != 7 || shared.Parts[0][0] != 0 || cap(shared.Parts[0]) != 1 {
+		t.Errorf("%v and %v", own.Parts, shared.Parts)
 	}
 }
 

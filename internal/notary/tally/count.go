@@ -392,6 +392,8 @@ func (c *Count) Code(w *wire.Coder) {
 	}
 }
 
+func (*Count) Varies() {}
+
 func (m *Standing) Code(c *wire.Coder) {
 	c.Fields(&m.Life, &m.Nonce, &m.Joined, &m.Flushed, &m.Wish, &m.Open, &m.Distrusted)
 }

@@ -62,9 +62,9 @@ func (s *Sender) passOver(e *protocol.Escrow) {
 
 // Rebuild returns the command for the first escrow, with no proof, and the route of the attempt that a stub was sealed for, or nil if it is not ours.
 func (s *Sender) Rebuild(terms *protocol.Terms, sealed []byte) (*protocol.Reinstate, []protocol.Hop) {
-	p := &payment{note: note{Mode: terms.Mode, Deadline: terms.Deadline, Tidy: s.mark(0)}}
-	st := &stub{note: &p.note}
+	st := &stub{note: note{Mode: terms.Mode, Deadline: terms.Deadline, Tidy: s.mark(0)}}
 	ok, vouched := s.stubs.open(s.config, terms.ID(), sealed, st)
+	p := &payment{note: st.note}
 	if !ok || len(p.Hops) == 0 || len(p.Hops) > protocol.MaxHops {
 		return nil, nil
 	}

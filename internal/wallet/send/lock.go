@@ -200,7 +200,7 @@ func (s *Sender) seal(p *payment, plan *protocol.Plan) *protocol.Attempt {
 		plan.Legs[i] = s.leg(p, i)
 		plan.Legs[i].Consent = outlined.Consent
 	}
-	plan.Stub, plan.StubBox = &stub{p.slot.Attempt, &p.note}, s.stubs.sealer(s.config, s.now)
+	plan.Stub, plan.StubBox = &stub{p.slot.Attempt, p.note}, s.stubs.sealer(s.config, s.now)
 	s.postbox.SetKeys(s.config.Writer(s.now), s.config.Held())
 	return s.postbox.Attempt(plan)
 }

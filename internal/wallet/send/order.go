@@ -146,6 +146,8 @@ func (n *note) Code(c *wire.Coder) {
 	wire.Enum(c, &n.Early, math.MaxUint8)
 }
 
+func (*note) Varies() {}
+
 // tooNew reports whether a later release wrote an escrow's note. Such a payment exists, though we cannot describe it.
 func tooNew(e *protocol.Escrow) bool {
 	return errors.Is(wire.Decode(e.Note, new(note)), wire.ErrTooNew)

@@ -12,15 +12,14 @@ import (
 // connector's letter, so that any hop which survives a restore of our ledger can bring the payment back.
 type stub struct {
 	attempt int
-	note    *note
+	note    note
 }
 
 func (s *stub) Code(c *wire.Coder) {
-	n := s.note
-	c.Fields(&s.attempt, &n.Order, &n.Order.MaxLock, &n.MaxLock, &n.Nonce, wire.List(&n.Hops))
-	wire.Enum(c, &n.Early, math.MaxUint8)
+	c.Fields(&s.attempt, &s.note.Order, &s.note.Order.MaxLock, &s.note.MaxLock, &s.note.Nonce, wire.List(&s.note.Hops))
+	wire.Enum(c, &s.note.Early, math.MaxUint8)
 	// A change of the receiver's key cuts its grant short in the directory, and the receipt needs the one that lasted to the deadline.
-	c.Fields(&n.Grant.From, &n.Grant.Until, &n.Grant.Signature)
+	c.Fields(&s.note.Grant.From, &s.note.Grant.Until, &s.note.Grant.Signature)
 }
 
 // stubKeys seal stubs under the keys of the wallet's rows, since those outlive a key file that is lost with the ledger.
