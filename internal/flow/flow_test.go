@@ -92,8 +92,8 @@ func TestEndlessNewNamesStarveNobodyAndAreForgotten(t *testing.T) {
 		}
 		old += served(&q, 1)["old"]
 	}
-	if old < 2000 || len(q.root.children) > 10 {
-		t.Errorf("the old name had %d turns of 9000, and %d names are remembered", old, len(q.root.children))
+	if old < 2000 || len(q.root.order) > 10 {
+		t.Errorf("the old name had %d turns of 9000, and %d names are remembered", old, len(q.root.order))
 	}
 }
 

@@ -7,7 +7,6 @@
 package flow
 
 import (
-	"container/heap"
 	"fmt"
 	"iter"
 	"slices"
@@ -29,7 +28,10 @@ const urgentShare = 8
 // This is start-time fair queueing (Goyal, Vin and Cheng). Unlike deficit round
 // robin, it does not make a light sender wait for a whole round of heavy ones.
 // The zero value is an empty queue. It has no bound: callers check Cost first.
-type Queue[T any] struct{ root class[T] }
+type Queue[T any] struct {
+	root   class[T]
+	spares spares[class[T]]
+}
 
 // A class is all that is under one path.
 type class[T any] struct {
@@ -39,9 +41,10 @@ type class[T any] struct {
 	index     int    // In its parent's order.
 	len, cost int    // Of all that is waiting.
 
-	items []entry[T] // Only at the end of a path.
+	items Ring[entry[T]] // Only at the end of a path.
 
-	children map[string]*class[T]
+	inner    bool // Some path goes on from here.
+	children names[class[T]]
 	order    byTurn[T] // An idle child stays until its turn comes, so that pausing cancels no debt.
 	busy     int       // Children with items waiting.
 	clock    int64
@@ -56,8 +59,13 @@ type entry[T any] struct {
 // Push adds an item.
 func (q *Queue[T]) Push(item T, cost int, path ...string) {
 	cost = max(cost, 1)
-	c := q.grow(1, cost, path)
-	c.items = append(c.items, entry[T]{item, cost})
+	q.grow(1, cost, path).items.Push(entry[T]{item, cost})
+}
+
+// PushFront adds an item ahead of its path's others. It is for what is left of one that was popped.
+func (q *Queue[T]) PushFront(item T, cost int, path ...string) {
+	cost = max(cost, 1)
+	q.grow(1, cost, path).items.PushFront(entry[T]{item, cost})
 }
 
 // grow counts some more items along a path, and returns its end.
@@ -66,13 +74,13 @@ func (q *Queue[T]) grow(items, cost int, path []string) *class[T] {
 	c.len, c.cost = c.len+items, c.cost+cost
 	for _, name := range path {
 		parent := c
-		c = parent.child(name)
+		c = q.child(parent, name)
 		if c.len == 0 {
 			parent.busy++
 		}
 		c.len, c.cost = c.len+items, c.cost+cost
 	}
-	if c.children != nil {
+	if c.inner {
 		panic("flow: a path is a prefix of another")
 	}
 	return c
@@ -83,17 +91,16 @@ func (q *Queue[T]) Pop() (item T, ok bool) {
 	if q.root.len == 0 {
 		return item, false
 	}
-	return q.root.pop().item, true
+	return q.pop(&q.root).item, true
 }
 
 // First returns a path's first item. There must be one.
-func (q *Queue[T]) First(path ...string) T { return q.find(path).items[0].item }
+func (q *Queue[T]) First(path ...string) T { return q.find(path).items.At(0).item }
 
 // Take takes that item out of turn, and charges nobody.
 func (q *Queue[T]) Take(path ...string) T {
 	end := q.find(path)
-	e := end.items[0]
-	end.items[0], end.items = entry[T]{}, end.items[1:]
+	e := end.items.Pop()
 	q.shrink(1, e.cost, path)
 	end.len, end.cost = end.len-1, end.cost-e.cost
 	return e.item
@@ -106,8 +113,8 @@ func (q *Queue[T]) Round(quantum int) iter.Seq[T] {
 		if q.root.len == 0 {
 			return
 		}
-		end := max(q.root.clock, q.root.next().turn) + int64(quantum)*urgentShare
-		for q.root.len > 0 && q.root.next().turn < end && yield(q.root.pop().item) {
+		end := max(q.root.clock, q.next(&q.root).turn) + int64(quantum)*urgentShare
+		for q.root.len > 0 && q.next(&q.root).turn < end && yield(q.pop(&q.root).item) {
 		}
 	}
 }
@@ -117,21 +124,21 @@ func (q *Queue[T]) Round(quantum int) iter.Seq[T] {
 func (q *Queue[T]) Serve(ready func(T) bool) iter.Seq[T] {
 	return func(yield func(T) bool) {
 		var passed []aside[T]
-		var path []string
+		path := make([]string, 0, 4)
 		for q.root.len > 0 {
 			c := &q.root
-			for path = path[:0]; c.children != nil; path = append(path, c.name) {
-				c = c.next()
+			for path = path[:0]; c.inner; path = append(path, c.name) {
+				c = q.next(c)
 			}
-			if !ready(c.items[0].item) {
+			if !ready(c.items.At(0).item) {
 				passed = append(passed, aside[T]{slices.Clone(path), c.items, c.cost})
 				q.Drop(path...)
-			} else if !yield(q.root.pop().item) {
+			} else if !yield(q.pop(&q.root).item) {
 				break
 			}
 		}
 		for _, a := range passed {
-			q.grow(len(a.items), a.cost, a.path).items = a.items
+			q.grow(a.items.Len(), a.cost, a.path).items = a.items
 		}
 	}
 }
@@ -139,7 +146,7 @@ func (q *Queue[T]) Serve(ready func(T) bool) iter.Seq[T] {
 // An aside is the items of a path that Serve has passed over.
 type aside[T any] struct {
 	path  []string
-	items []entry[T]
+	items Ring[entry[T]]
 	cost  int
 }
 
@@ -147,7 +154,7 @@ type aside[T any] struct {
 func (q *Queue[T]) Charge(cost int, path ...string) {
 	c := &q.root
 	for _, name := range path {
-		child := c.child(name)
+		child := q.child(c, name)
 		c.charge(child, cost)
 		c = child
 	}
@@ -168,10 +175,11 @@ func (q *Queue[T]) shrink(n, cost int, path []string) {
 	c := &q.root
 	for _, name := range path {
 		c.len, c.cost = c.len-n, c.cost-cost
-		if c.children[name].len == n {
+		child := c.children.get(name)
+		if child.len == n {
 			c.busy--
 		}
-		c = c.children[name]
+		c = child
 	}
 }
 
@@ -194,44 +202,60 @@ func (q *Queue[T]) Cost(path ...string) int {
 func (q *Queue[T]) find(path []string) *class[T] {
 	c := &q.root
 	for i := 0; c != nil && i < len(path); i++ {
-		c = c.children[path[i]]
+		c = c.children.get(path[i])
 	}
 	return c
 }
 
-func (c *class[T]) child(name string) *class[T] {
-	if child := c.children[name]; child != nil {
+func (q *Queue[T]) child(c *class[T], name string) *class[T] {
+	if child := c.children.get(name); child != nil {
 		return child
 	}
-	if len(c.items) > 0 {
+	if c.items.Len() > 0 {
 		panic(fmt.Sprintf("flow: the path that ends in %q is a prefix of another", c.name))
 	}
-	if c.children == nil {
-		c.children = map[string]*class[T]{}
-	}
+	c.inner = true
 	c.tickets++
-	child := &class[T]{name: name, turn: c.clock, ticket: c.tickets}
-	c.children[name] = child
-	heap.Push(&c.order, child)
+	child := q.spares.get()
+	child.name, child.turn, child.ticket, child.index = name, c.clock, c.tickets, len(c.order)
+	c.children.add(name, child)
+	c.order = append(c.order, child)
+	c.order.fix(child)
 	return child
 }
 
 // next returns the busy child whose turn it is, and forgets the idle ones before it.
-func (c *class[T]) next() *class[T] {
+func (q *Queue[T]) next(c *class[T]) *class[T] {
 	for c.order[0].len == 0 {
-		delete(c.children, heap.Pop(&c.order).(*class[T]).name)
+		idle := c.order.pop()
+		c.children.remove(idle.name)
+		q.recycle(idle)
 	}
 	return c.order[0]
 }
 
-func (c *class[T]) pop() (e entry[T]) {
-	if c.children == nil {
-		e, c.items[0] = c.items[0], e
-		c.items = c.items[1:]
+// recycle keeps an idle class, and those within it, for names that are yet to come. One that has been large is left to the collector.
+func (q *Queue[T]) recycle(c *class[T]) {
+	if cap(c.order) > maxSpares || len(c.items.slots) > maxSpares {
+		return
+	}
+	for _, child := range c.order {
+		q.recycle(child)
+	}
+	clear(c.order)
+	clear(c.children.few)
+	clear(c.children.more)
+	*c = class[T]{items: c.items, order: c.order[:0], children: names[class[T]]{c.children.few[:0], c.children.more}}
+	q.spares.put(c)
+}
+
+func (q *Queue[T]) pop(c *class[T]) (e entry[T]) {
+	if !c.inner {
+		e = c.items.Pop()
 	} else {
-		child := c.next()
+		child := q.next(c)
 		c.clock = max(c.clock, child.turn)
-		e = child.pop()
+		e = q.pop(child)
 		c.charge(child, e.cost)
 		if child.len == 0 {
 			c.busy--
@@ -252,30 +276,42 @@ func (c *class[T]) charge(child *class[T], cost int) {
 	c.clock += (span + int64(c.busy)) / int64(c.busy+1)
 	c.tickets++
 	child.ticket = c.tickets
-	heap.Fix(&c.order, child.index)
+	c.order.fix(child)
 }
 
+func (c *class[T]) before(other *class[T]) bool {
+	return c.turn < other.turn || c.turn == other.turn && c.ticket < other.ticket
+}
+
+// byTurn is a binary heap.
 type byTurn[T any] []*class[T]
 
-func (h byTurn[T]) Len() int { return len(h) }
-
-func (h byTurn[T]) Less(i, j int) bool {
-	return h[i].turn < h[j].turn || h[i].turn == h[j].turn && h[i].ticket < h[j].ticket
+// fix moves a class to its place.
+func (h byTurn[T]) fix(c *class[T]) {
+	i := c.index
+	move := func(from int) { h[i], h[from].index, i = h[from], i, from }
+	for i > 0 && c.before(h[(i-1)/2]) {
+		move((i - 1) / 2)
+	}
+	for child := 2*i + 1; child < len(h); child = 2*i + 1 {
+		if child+1 < len(h) && h[child+1].before(h[child]) {
+			child++
+		}
+		if c.before(h[child]) {
+			break
+		}
+		move(child)
+	}
+	h[i], c.index = c, i
 }
 
-func (h byTurn[T]) Swap(i, j int) {
-	h[i], h[j] = h[j], h[i]
-	h[i].index, h[j].index = i, j
-}
-
-func (h *byTurn[T]) Push(c any) {
-	c.(*class[T]).index = len(*h)
-	*h = append(*h, c.(*class[T]))
-}
-
-func (h *byTurn[T]) Pop() any {
-	last := len(*h) - 1
-	c := (*h)[last]
-	(*h)[last], *h = nil, (*h)[:last]
-	return c
+func (h *byTurn[T]) pop() *class[T] {
+	n := len(*h) - 1
+	first, last := (*h)[0], (*h)[n]
+	(*h)[n], *h = nil, (*h)[:n]
+	if n > 0 {
+		last.index = 0
+		h.fix(last)
+	}
+	return first
 }

@@ -16,35 +16,41 @@ type Room struct {
 	// of what it shares, out of a reserve of a further quarter, which takes 256 names to use up.
 	Reserve bool
 
+	all    part
+	spares spares[part]
+}
+
+// A part is what a name holds. Its size is not kept, since that depends on all the others.
+type part struct {
 	total int
-	parts map[string]*Room // Their sizes are not kept, since they depend on all the others.
+	parts names[part]
 }
 
 // Fits reports whether a name may take n more.
 func (r *Room) Fits(name string, n int, within ...string) bool {
-	size, part := r.limit(r.Size, name, r.Reserve)
+	size, part := r.all.limit(r.Size, name, r.Reserve)
 	for _, name := range within {
 		size, part = part.limit(size, name, r.Reserve)
 	}
-	return part.Total()+n <= size
+	return part.held()+n <= size
 }
 
 // Left is how much more a name may take.
 func (r *Room) Left(name string) int {
-	most, part := r.limit(r.Size, name, r.Reserve)
-	return max(most-part.Total(), 0)
+	most, part := r.all.limit(r.Size, name, r.Reserve)
+	return max(most-part.held(), 0)
 }
 
 // limit returns the most that a name may hold, which as a rule is half of what the others leave, and its part.
-func (r *Room) limit(size int, name string, reserve bool) (most int, part *Room) {
-	if r != nil {
-		part = r.parts[name]
+func (p *part) limit(size int, name string, reserve bool) (most int, own *part) {
+	if p != nil {
+		own = p.parts.get(name)
 	}
-	left := size - r.Total() + part.Total()
+	left := size - p.held() + own.held()
 	if reserve {
-		return max(left/2, min(size/1024, left+size/4)), part
+		return max(left/2, min(size/1024, left+size/4)), own
 	}
-	return left / 2, part
+	return left / 2, own
 }
 
 // Take gives a name n more, whether or not that fits.
@@ -52,44 +58,63 @@ func (r *Room) Take(name string, n int, within ...string) {
 	if n == 0 {
 		return
 	}
-	part := r.parts[name]
-	if part == nil {
-		if r.parts == nil {
-			r.parts = map[string]*Room{}
-		}
-		part = new(Room)
-		r.parts[name] = part
+	r.all.total += n
+	p := r.take(&r.all, name, n)
+	for _, name := range within {
+		p = r.take(p, name, n)
 	}
-	r.total += n
-	if len(within) > 0 {
-		part.Take(within[0], n, within[1:]...)
-	} else {
-		part.total += n
+}
+
+func (r *Room) take(whole *part, name string, n int) *part {
+	p := whole.parts.get(name)
+	if p == nil {
+		p = r.spares.get()
+		whole.parts.add(name, p)
 	}
+	p.total += n
+	return p
 }
 
 // Free takes back n that a name holds.
 func (r *Room) Free(name string, n int, within ...string) {
-	switch held := r.Held(name); {
-	case n > held:
-		panic(fmt.Sprintf("flow: %q holds %d, and frees %d", name, held, n))
-	case n == held:
-		delete(r.parts, name)
-	case len(within) > 0:
-		r.parts[name].Free(within[0], n, within[1:]...)
-	default:
-		r.parts[name].total -= n
+	if n == 0 {
+		return
 	}
-	r.total -= n
+	r.free(&r.all, name, n, within)
+	r.all.total -= n
+}
+
+func (r *Room) free(whole *part, name string, n int, within []string) {
+	p := whole.parts.get(name)
+	if n > p.held() {
+		panic(fmt.Sprintf("flow: %q holds %d, and frees %d", name, p.held(), n))
+	}
+	// A name may free all that it holds without saying who had what.
+	if len(within) > 0 && (n < p.total || p.parts.get(within[0]).held() == n) {
+		r.free(p, within[0], n, within[1:])
+	}
+	if p.total -= n; p.total == 0 {
+		whole.parts.remove(name)
+		clear(p.parts.few)
+		p.parts = names[part]{few: p.parts.few[:0]}
+		r.spares.put(p)
+	}
 }
 
 // Held is what a name holds.
-func (r *Room) Held(name string) int { return r.parts[name].Total() }
+func (r *Room) Held(name string) int { return r.all.parts.get(name).held() }
 
 // Total is what all names hold.
 func (r *Room) Total() int {
 	if r == nil {
 		return 0
 	}
-	return r.total
+	return r.all.total
+}
+
+func (p *part) held() int {
+	if p == nil {
+		return 0
+	}
+	return p.total
 }

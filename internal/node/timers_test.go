@@ -28,8 +28,8 @@ func TestTimersFallDueByTimeAndThenInOrder(t *testing.T) {
 		t.Errorf("got %v", got)
 	}
 	timers.Add(1, "again")
-	if got = slices.Collect(timers.Due(3)); !slices.Equal(got, []string{"again", "f"}) || timers.Next() != 0 || len(timers.items) > 0 {
-		t.Errorf("got %v, and %v are left", got, timers.items)
+	if got = slices.Collect(timers.Due(3)); !slices.Equal(got, []string{"again", "f"}) || timers.Next() != 0 || len(timers.heap) > 0 {
+		t.Errorf("got %v, and %v are left", got, timers.heap)
 	}
 }
 
@@ -46,5 +46,15 @@ func TestTimersAddedWhileFallingDueTakeTheirPlace(t *testing.T) {
 	}
 	if !slices.Equal(got, []int{2, 1, 2, 3, 4, 5, 6, 7}) {
 		t.Errorf("got %v", got)
+	}
+}
+
+// Ten thousand are waiting, for a mix of a short time and a long one.
+func BenchmarkTimers(b *testing.B) {
+	var t Timers[int]
+	for now := protocol.Instant(1); b.Loop(); now++ {
+		t.Add(now+1000+now%2*18_000, 0)
+		for range t.Due(now) {
+		}
 	}
 }
