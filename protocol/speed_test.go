@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"fmt"
 	"testing"
 
 	"example.com/relay/protocol/wire"
@@ -41,4 +42,27 @@ func BenchmarkEscrow(b *testing.B) {
 			}
 		})
 	}
+}
+
+// BenchmarkSignatures reports the time for each, in batches by a few keys.
+func BenchmarkSignatures(b *testing.B) {
+	for _, size := range [][2]int{{1, 1}, {2, 2}, {4, 4}, {16, 4}, {16, 16}, {64, 16}, {256, 16}} {
+		checks := make([]Check, size[0])
+		for i := range checks {
+			key, h := KeyFromSeed([32]byte{byte(i % size[1])}), Digest("test", &i)
+			checks[i] = Check{key.Public(), h, key.Sign(h)}
+		}
+		b.Run(fmt.Sprintf("%d-by-%d", size[0], size[1]), func(b *testing.B) {
+			b.ReportAllocs()
+			for i := 0; i < b.N; i += len(checks) {
+				verifyBatch(checks)
+			}
+		})
+	}
+	key := KeyFromSeed([32]byte{})
+	b.Run("sign", func(b *testing.B) {
+		for b.Loop() {
+			key.Sign(Hash{})
+		}
+	})
 }
