@@ -16,6 +16,7 @@ import (
 	_ "example.com/relay/internal/connector"
 	_ "example.com/relay/internal/ledger"
 	_ "example.com/relay/internal/notary"
+	_ "example.com/relay/internal/segment"
 	_ "example.com/relay/internal/wallet"
 	_ "example.com/relay/internal/wallet/hooks/owed"
 )

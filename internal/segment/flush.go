@@ -1,0 +1,190 @@
+package segment
+
+import (
+	"errors"
+	"io/fs"
+	"maps"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/relay/internal/files"
+)
+
+// A batch is one segment's share of a flush.
+type batch struct {
+	part    *part
+	summary Summary // As it will be, but for the digests.
+	blocks  []Block
+	full    bool
+}
+
+// Flush returns a job that makes all the blocks so far durable. The job must be run, and must end before the next Flush.
+// If it fails, the log can only be closed.
+func (l *Log) Flush() func() (End, error) {
+	// Merges must outrun what is added, and go on when little is.
+	const mergeRatio, leastMerge = 3, 1 << 14
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	var batches []batch
+	for _, p := range l.parts {
+		batches = append(batches, batch{p, p.Summary, slices.Clip(p.unwritten), p != l.open()})
+	}
+	for ; l.removed < l.saved; l.removed++ {
+		l.garbage = append(l.garbage, l.name(l.removed, extraSuffix))
+	}
+	end, garbage, pairs := End{Shed: l.shed}, l.garbage, mergeRatio*l.added+leastMerge
+	l.saved, l.garbage, l.added = l.shed, nil, 0
+	return func() (End, error) {
+		err := l.remove(garbage)
+		for i := 0; i < len(batches) && err == nil; i++ {
+			b := &batches[i]
+			if err = l.write(b); err == nil && b.full {
+				err = l.closeSegment(b.part)
+			}
+			end.Summary = b.summary
+		}
+		if err == nil {
+			err = l.mergeSome(pairs)
+		}
+		return end, err
+	}
+}
+
+// remove is durable, since the names may be used again.
+func (d folder) remove(names []string) error {
+	if len(names) == 0 {
+		return nil
+	}
+	for _, name := range names {
+		if err := d.disk.Remove(d.path(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return files.SyncDir(d.disk, d.dir)
+}
+
+// write appends a batch's blocks to their segment.
+func (l *Log) write(b *batch) error {
+	p, s := b.part, &b.summary
+	s.Previous, s.Digest = p.Previous, p.Digest
+	if len(b.blocks) == 0 && !b.full {
+		return nil
+	}
+	if err := l.makeWritable(p, s); err != nil {
+		return err
+	}
+	at, extraAt := s.Size, s.Extra
+	for _, block := range b.blocks {
+		at, extraAt = at-uint64(frameSize(len(block.Data), len(block.Extra))), extraAt-uint64(len(block.Extra))
+	}
+	var frame []byte
+	hasExtras := extraAt < s.Extra
+	for _, block := range b.blocks {
+		frame = appendFrame(frame[:0], &block, extraAt)
+		s.Digest = chain(s.Digest, frame)
+		_, err := p.data.WriteAt(frame, int64(at))
+		if err == nil && len(block.Extra) > 0 {
+			_, err = p.extra.WriteAt(block.Extra, int64(extraAt))
+		}
+		if err != nil {
+			return err
+		}
+		at, extraAt = at+uint64(len(frame)), extraAt+uint64(len(block.Extra))
+	}
+	if hasExtras {
+		if err := p.extra.SyncData(); err != nil {
+			return err
+		}
+	}
+	if !b.full { // Closing it will.
+		if err := p.data.SyncData(); err != nil {
+			return err
+		}
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	p.Digest, p.unwritten = s.Digest, append([]Block(nil), p.unwritten[len(b.blocks):]...)
+	return nil
+}
+
+// makeWritable gives a part the files that it needs.
+func (l *Log) makeWritable(p *part, s *Summary) (err error) {
+	path := l.path(s.name(openSuffix))
+	if p.reopened && p.path != path { // It had been closed, and its owner never stored that.
+		if err := l.rename(s.name(closedSuffix), s.name(openSuffix)); err != nil {
+			return err
+		}
+	}
+	for _, want := range []struct {
+		file *vfs.File
+		path string
+		size uint64
+	}{{&p.data, path, s.Size}, {&p.extra, l.path(s.name(extraSuffix)), s.Extra}} {
+		if want.size == 0 || *want.file != nil && !p.reopened {
+			continue
+		}
+		f, err := l.disk.OpenReadWrite(want.path, vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		l.mu.Lock()
+		closeAll(want.file)
+		*want.file, p.path = f, path
+		l.mu.Unlock()
+		if err := files.SyncDir(l.disk, l.dir); err != nil {
+			return err
+		}
+	}
+	p.reopened = false
+	return nil
+}
+
+// closeSegment is for a part that is full and written, and so no longer changes.
+func (l *Log) closeSegment(p *part) error {
+	info, err := p.data.Stat()
+	if err != nil {
+		return err
+	}
+	// A crash may have left more in the file. It cannot be cut off, and the footer must come last.
+	at := max(p.Size, uint64(info.Size()))
+	if at > p.Size {
+		if _, err := p.data.WriteAt(make([]byte, at-p.Size), int64(p.Size)); err != nil {
+			return err
+		}
+	}
+	if err := p.writeIndexes(p.data, at); err != nil {
+		return err
+	}
+	if err := l.rename(p.name(openSuffix), p.name(closedSuffix)); err != nil {
+		return err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	p.close()
+	l.afters, l.parts = append(l.afters, p.After), slices.Delete(l.parts, 0, 1)
+	l.parts[0].Previous, l.parts[0].Digest = p.Digest, p.Digest
+	l.coverRest()
+	return nil
+}
+
+func (p *part) writeIndexes(to vfs.File, at uint64) (err error) {
+	f, frames := footer{Summary: p.Summary}, tableWriter{pager: pager{extent: extent{At: at}, to: to}}
+	for _, frame := range p.frames {
+		frames.add(frame)
+	}
+	if f.Frames, err = frames.finish(); err != nil {
+		return err
+	}
+	keys := slices.AppendSeq(make([]uint64, 0, len(p.heads)), maps.Keys(p.heads))
+	slices.Sort(keys)
+	index := newIndexWriter(to, f.Frames.end(), uint64(len(keys)), p.After)
+	var numbers []uint64
+	for _, key := range keys {
+		numbers = p.numbers(key, 0, numbers[:0])
+		for _, number := range slices.Backward(numbers) {
+			index.add(pair{key, number})
+		}
+	}
+	return index.finish(f)
+}

@@ -1,0 +1,229 @@
+// Package segment keeps a history that only grows: numbered blocks, in files that are closed by size or by age.
+//
+// A closed segment never changes. It has its own index and filter, every part of it has a checksum, and its digest covers all the
+// segments before it. A block is written once. Only indexes are written again, eight into one, so a look-up asks few filters.
+//
+// The log has no commit of its own. Its owner stores the End that a flush returns, and after a crash opens the log as of that.
+package segment
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
+)
+
+// ErrDamaged means that a file is missing, or is not what was written. The other files can still be read.
+var ErrDamaged = errors.New("a file of the history is damaged")
+
+// A Block is what is written, checked and read as one.
+type Block struct {
+	Number uint64 // Above zero, and above that of the block before.
+	Time   protocol.Instant
+	Keys   []uint64 // By which Lookup finds it. Read leaves them out.
+	Data   []byte
+	Extra  []byte // Optional. It is kept in a file of its own, until that is shed.
+}
+
+// Key makes one from a hash. Others may share it, so a reader must check what it finds.
+func Key(hash []byte) uint64 { return binary.BigEndian.Uint64(hash) }
+
+// An End says how far a log is durable. The zero value is an empty log's.
+type End struct {
+	Summary        // Of the open segment, which may be empty.
+	Shed    uint64 // How many segments have lost their extras.
+}
+
+func (e *End) Code(c *wire.Coder) { c.Fields(&e.Summary, &e.Shed) }
+
+// Limits say when a segment is closed. A start reads all the open one, and its index is in memory.
+type Limits struct {
+	Bytes uint64
+	Span  time.Duration
+}
+
+// DefaultLimits make that about a tenth of a second, and 15 MB.
+var DefaultLimits = Limits{Bytes: 32 << 20, Span: time.Hour}
+
+// extraRatio is how many times larger than the limit a segment's extras may grow.
+const extraRatio = 8
+
+// A Log is safe for concurrent use. No reader waits for a write.
+type Log struct {
+	folder
+
+	mu      sync.Mutex
+	limits  Limits
+	afters  []uint64 // For each closed segment, the number of the last block before it.
+	parts   []*part  // The segments that are not yet closed on disk. All but the last are full.
+	runs    []*run   // The indexes of the closed segments, in order.
+	opened  []*file  // Closed segments that were read lately, the latest first.
+	shed    uint64
+	removed uint64   // How many segments' extras have been named as garbage,
+	saved   uint64   // and how many the last flush gave up.
+	garbage []string // Files for the next flush to remove.
+	added   int      // Keys, since the last flush.
+	cursor  cursor
+	numbers []uint64
+
+	merges []*merge // Only a flush's job uses them.
+}
+
+// SetLimits applies to the open segment too.
+func (l *Log) SetLimits(limits Limits) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.limits = limits
+}
+
+func (l *Log) open() *part { return l.parts[len(l.parts)-1] }
+
+// Last is the number of the last block, or zero.
+func (l *Log) Last() uint64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.open().Last
+}
+
+// Add appends a block, which can be read at once, and is durable after the next flush. It keeps Data and Extra.
+func (l *Log) Add(b Block) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	p := l.open()
+	if b.Number <= p.Last {
+		panic(fmt.Sprintf("segment: block %d follows block %d", b.Number, p.Last))
+	}
+	if b.Time.Sub(p.Earliest).Abs() >= l.limits.Span {
+		l.seal()
+	}
+	p, l.added = l.open(), l.added+len(b.Keys)
+	if p.add(b); p.Size >= l.limits.Bytes || p.Extra >= extraRatio*l.limits.Bytes {
+		l.seal()
+	}
+}
+
+// Seal has the next block begin a segment.
+func (l *Log) Seal() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.seal()
+}
+
+func (l *Log) seal() {
+	if p := l.open(); p.Size > 0 {
+		l.parts = append(l.parts, newPart(p.next()))
+	}
+}
+
+// Ends returns the last numbers of the full segments that come after a block.
+func (l *Log) Ends(after uint64) (ends []uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	i, _ := slices.BinarySearch(l.afters, after+1)
+	ends = slices.Clone(l.afters[i:])
+	for _, p := range l.parts {
+		if p.After > after {
+			ends = append(ends, p.After)
+		}
+	}
+	return ends
+}
+
+// Drop forgets all that follows a block, which must be the last of all or of its segment. No flush may be under way.
+func (l *Log) Drop(after uint64) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.open().Last == after {
+		return nil
+	}
+	keep := slices.IndexFunc(l.parts, func(p *part) bool { return p.After == after })
+	start := l.parts[max(keep, 0)].Summary
+	if keep < 0 {
+		index, found := slices.BinarySearch(l.afters, after)
+		if !found {
+			panic(fmt.Sprintf("segment: block %d does not end a segment", after))
+		}
+		f, err := l.segment(uint64(index))
+		if err != nil {
+			return err
+		}
+		keep, start = 0, f.Summary
+		l.dropClosed(start.Index)
+	}
+	for _, p := range l.parts[keep:] {
+		p.close()
+		l.garbage = append(l.garbage, p.name(openSuffix), p.name(extraSuffix))
+	}
+	l.parts = append(l.parts[:keep], newPart(Summary{Index: start.Index, After: after, Last: after, Previous: start.Previous, Digest: start.Previous}))
+	return nil
+}
+
+func (l *Log) dropClosed(from uint64) {
+	l.closeFiles()
+	l.runs = slices.DeleteFunc(l.runs, func(r *run) bool {
+		if r.end() > from && r.count > 1 {
+			l.garbage = append(l.garbage, r.name)
+		}
+		return r.end() > from
+	})
+	for index := from; index < uint64(len(l.afters)); index++ {
+		l.garbage = append(l.garbage, l.name(index, closedSuffix), l.name(index, extraSuffix))
+	}
+	l.afters = l.afters[:from]
+	l.coverRest()
+}
+
+// Shed gives up the extras of the closed segments whose blocks are all older than a time.
+// Their files go in the flush after the next, by when the owner must have stored an End that says so.
+func (l *Log) Shed(before protocol.Instant) error {
+	const atOnce = 16
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for limit := min(l.shed+atOnce, uint64(len(l.afters))); l.shed < limit; l.shed++ {
+		f, err := l.segment(l.shed)
+		if err != nil || f.Latest >= before {
+			return err
+		}
+		closeAll(&f.extra)
+	}
+	return nil
+}
+
+// Close releases the files, and saves nothing. No flush may be under way.
+func (l *Log) Close() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.closeFiles()
+	for _, p := range l.parts {
+		p.close()
+	}
+}
+
+func (l *Log) closeFiles() {
+	for _, f := range l.opened {
+		f.close()
+	}
+	for _, r := range l.runs {
+		r.close()
+	}
+	for _, m := range l.merges {
+		m.close()
+	}
+	l.opened, l.merges = nil, nil
+}
+
+// closeAll reports no error, since all that matters in the files has been synced.
+func closeAll(files ...*vfs.File) {
+	for _, f := range files {
+		if *f != nil {
+			_, *f = (*f).Close(), nil
+		}
+	}
+}

@@ -1,0 +1,219 @@
+package segment
+
+import (
+	"errors"
+	"log/slog"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/relay/internal/files"
+)
+
+const (
+	// fanIn is how many indexes are merged into one. Each key is written again once for each eightfold growth of the history.
+	fanIn = 8
+	// filterRoom bounds the filters in memory, and is enough for 100 million keys. The rest are left to the system's cache.
+	filterRoom = 256 << 20
+)
+
+// A run is the index of some closed segments in a row. That of one is in its own file. The others can be deleted, and are made again.
+type run struct {
+	first, count uint64
+	name         string
+	file         *file   // Nil until it is needed.
+	filter       []*page // Those that have been read. It is nil if there is no room for them.
+}
+
+func (r *run) end() uint64 { return r.first + r.count }
+
+func mergedRun(first, count uint64) *run {
+	return &run{first: first, count: count, name: nameOf(first, count, indexSuffix)}
+}
+
+func (r *run) close() {
+	if r.file != nil {
+		r.file.close()
+	}
+	r.file, r.filter = nil, nil
+}
+
+func (r *run) mayHave(key uint64, scratch *page) (bool, error) {
+	n, offset := lineOf(key, r.file.Filter.Pages)
+	if r.filter != nil && r.filter[n] != nil {
+		return r.filter[n].mayHave(offset, key), nil
+	}
+	if err := r.file.readPage(&r.file.Filter, n, scratch); err != nil {
+		return false, err
+	}
+	if r.filter != nil {
+		r.filter[n] = new(*scratch)
+	}
+	return scratch.mayHave(offset, key), nil
+}
+
+// shareFilterRoom favours the latest runs. They are the smallest, and are asked as often as any.
+func (l *Log) shareFilterRoom() {
+	left := uint64(filterRoom / pageSize)
+	for _, r := range slices.Backward(l.runs) {
+		if r.file == nil || r.file.Filter.Pages > left {
+			r.filter = nil
+			continue
+		}
+		if left -= r.file.Filter.Pages; r.filter == nil {
+			r.filter = make([]*page, r.file.Filter.Pages)
+		}
+	}
+}
+
+// covered is how many segments the runs cover.
+func (l *Log) covered() uint64 {
+	if len(l.runs) == 0 {
+		return 0
+	}
+	return l.runs[len(l.runs)-1].end()
+}
+
+// coverRest gives a run to each closed segment that is in none.
+func (l *Log) coverRest() {
+	for index := l.covered(); index < uint64(len(l.afters)); index++ {
+		l.runs = append(l.runs, l.ownRun(index))
+	}
+}
+
+func (l *Log) ownRun(index uint64) *run {
+	return &run{first: index, count: 1, name: l.name(index, closedSuffix)}
+}
+
+// A merge makes one run of several, a little at each flush. There is at most one for each size of run, and a restart begins it again.
+type merge struct {
+	*run
+	inputs   []*cursor
+	to       vfs.File // Nil if it has been given up.
+	index    *indexWriter
+	unsynced int
+}
+
+// mergeSome moves each merge on by so many pairs, and begins those that are due.
+func (l *Log) mergeSome(pairs int) error {
+	for count := uint64(fanIn); count <= l.covered(); count *= fanIn {
+		for left := pairs; left > 0; {
+			i := slices.IndexFunc(l.merges, func(m *merge) bool { return m.count == count })
+			var err error
+			if i < 0 {
+				inputs := l.mergeable(count)
+				if inputs == nil {
+					break
+				}
+				i, l.merges = len(l.merges), append(l.merges, &merge{run: mergedRun(inputs[0].first, count)})
+				err = l.begin(l.merges[i], inputs)
+			}
+			m := l.merges[i]
+			if err == nil && m.to == nil {
+				break
+			}
+			if err == nil {
+				left, err = m.advance(left)
+			}
+			if err == nil && left > 0 {
+				err, l.merges = l.finish(m), slices.Delete(l.merges, i, i+1)
+			}
+			if errors.Is(err, ErrDamaged) {
+				slog.Error("the history's indexes cannot be merged, so look-ups will get slower", "cause", err)
+				m.close()
+			} else if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// mergeable returns the first runs that make one of so many segments, or nil.
+func (l *Log) mergeable(count uint64) []*run {
+	for i := 0; i+fanIn <= len(l.runs); i++ {
+		if runs := l.runs[i : i+fanIn]; runs[0].first%count == 0 && !slices.ContainsFunc(runs, func(r *run) bool { return r.count != count/fanIn }) {
+			return runs
+		}
+	}
+	return nil
+}
+
+func (l *Log) begin(m *merge, inputs []*run) (err error) {
+	keys := uint64(0)
+	for _, r := range inputs {
+		f, err := l.openClosed(r.name)
+		if err != nil {
+			return err
+		}
+		c := new(cursor)
+		m.inputs, keys = append(m.inputs, c), keys+f.KeyCount
+		if c.seek(f, &f.Keys, pair{}, false); c.err != nil {
+			return c.err
+		}
+	}
+	if m.to, err = l.disk.Create(l.path(m.name+newSuffix), vfs.WriteCategoryUnspecified); err == nil {
+		m.index = newIndexWriter(m.to, 0, keys, m.inputs[0].table.Base)
+	}
+	return err
+}
+
+// advance returns how many of the pairs that it was allowed are left, which is none unless it is done.
+func (m *merge) advance(pairs int) (left int, err error) {
+	const syncEvery = 1 << 20 // So that no flush has to sync all of a large index.
+	live := slices.DeleteFunc(slices.Clone(m.inputs), func(c *cursor) bool { return !c.valid() })
+	for left = pairs; left > 0 && len(live) > 0; left-- {
+		least := 0
+		for i, c := range live {
+			if c.pair().key < live[least].pair().key { // An earlier run has the lower values.
+				least = i
+			}
+		}
+		c := live[least]
+		m.index.add(c.pair())
+		if c.step(false); c.err != nil {
+			return 0, c.err
+		} else if !c.valid() {
+			live = slices.Delete(live, least, least+1)
+		}
+	}
+	if m.unsynced += pairs - left; m.unsynced >= syncEvery {
+		m.unsynced, err = 0, m.to.SyncData()
+	}
+	return left, err
+}
+
+func (l *Log) finish(m *merge) error {
+	defer m.close()
+	if err := m.index.finish(footer{Summary: m.inputs[fanIn-1].file.Summary}); err != nil {
+		return err
+	}
+	if err := l.rename(m.name+newSuffix, m.name); err != nil {
+		return err
+	}
+	l.mu.Lock()
+	i := slices.IndexFunc(l.runs, func(r *run) bool { return r.first == m.first })
+	for _, r := range l.runs[i : i+fanIn] {
+		if r.close(); r.count > 1 {
+			l.garbage = append(l.garbage, r.name)
+		}
+	}
+	l.runs = slices.Replace(l.runs, i, i+fanIn, m.run)
+	l.mu.Unlock()
+	return nil
+}
+
+func (m *merge) close() {
+	for _, c := range m.inputs {
+		c.file.close()
+	}
+	closeAll(&m.to)
+	m.inputs, m.index = nil, nil
+}
+
+func (d folder) rename(from, to string) error {
+	if err := d.disk.Rename(d.path(from), d.path(to)); err != nil {
+		return err
+	}
+	return files.SyncDir(d.disk, d.dir)
+}
