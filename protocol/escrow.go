@@ -92,7 +92,7 @@ type Escrow struct {
 	PreparedAt Instant // By the time in the ledger's log.
 	SettledAt  Instant
 	// Barred says that it needs consents, and that its receiver barred it while it was held. It is set in
-	// the Changes that show the escrow to its payee from then on, and is not itself a change.
+	// the Changes that show the escrow to its payee from then on, unless that is a connector, and is not itself a change.
 	Barred      bool
 	Acceptance  *Proof       // The receiver's, if it executed.
 	Certificate *Certificate // Of the verdict, if atomic and settled.
@@ -112,12 +112,31 @@ func (e *Escrow) IsInscription() bool {
 	return e.State == Voided && len(e.Note) > 0 && e.Note[0] == InscriptionMark
 }
 
+// RecordMark starts the note of a slot that a wallet voids to record an incoming payment.
+const RecordMark = 0xfd
+
+// IsRecord reports whether a slot is of that kind. No stream shows it, since its wallet has it from the reply.
+func (e *Escrow) IsRecord() bool {
+	return e.State == Voided && len(e.Note) > 0 && e.Note[0] == RecordMark
+}
+
 // TrailMark starts a connector's note of the hop before. A ledger keeps that for reconciling, and shows it only in Hops.
 const TrailMark = 0xfe
 
 // HasTrail reports whether an escrow's note is of that kind.
 func (p *Prepare) HasTrail() bool {
 	return len(p.Note) > 0 && p.Note[0] == TrailMark && p.Terms.Mode != Plain
+}
+
+// Conceal removes what is not shown to a party, which may be the escrow's payer, its payee or both.
+func (e *Escrow) Conceal(payer, payee bool) {
+	if !payer || e.HasTrail() {
+		e.Note = nil
+	}
+	// A refunded escrow's route shows whether its payee was given a letter that it could read. An executed one's is only for reconciling.
+	if !payee || e.State == Executed && len(e.Route.Letters) != 1 {
+		e.Route = Route{}
+	}
 }
 
 // Verdict is what the Certificate of a settled atomic escrow proves.

@@ -73,9 +73,12 @@ type Request struct {
 	// The caller's own clock may be ahead, and the money would then stay locked for that much longer.
 	Within time.Duration
 	Term   uint64 // The caller's, from Lead, if its command is Fenced. Zero if it asks for no fence.
+	Kept   bool   // The caller keeps this Prepare until it is answered, so its stream may name the escrow by the tag.
 }
 
-func (m *Request) Code(c *wire.Coder) { c.Fields(&m.Tag, wire.Message(&m.Body), &m.Within, &m.Term) }
+func (m *Request) Code(c *wire.Coder) {
+	c.Fields(&m.Tag, wire.Message(&m.Body), &m.Within, &m.Term, &m.Kept)
+}
 
 // A Reply answers the Request with the same Tag. A command's reply follows its
 // commit, and follows the Changes that it caused.
@@ -99,15 +102,23 @@ type Watch struct {
 	Held    bool   // Also send the escrows still held that were prepared before After.
 	Proofs  bool   // Include certificates, for escrows that the caller paid.
 	Account string // Report this account's balance, if not empty.
+	// Places is how many held escrows the caller can keep, of which the ledger uses MaxPlaces at most. Unless it is zero, Changes may have Briefs and Done.
+	Places int
+	Bare   bool // Leave out routes, notes and proofs.
 }
+
+// MaxPlaces bounds what a ledger remembers for one stream.
+const MaxPlaces = 1 << 16
 
 // Present, as a cursor, is wherever the ledger has got to.
 const Present = ^uint64(0)
 
-func (m *Watch) Code(c *wire.Coder) { c.Fields(&m.Stream, &m.After, &m.Held, &m.Proofs, &m.Account) }
+func (m *Watch) Code(c *wire.Coder) {
+	c.Fields(&m.Stream, &m.After, &m.Held, &m.Proofs, &m.Account, &m.Places, &m.Bare)
+}
 
 // Changes is the next stretch of a Watch. All of it is committed. A payer is
-// shown an escrow's Note, and a payee its Route.
+// shown an escrow's Note and proofs, and a payee its Route.
 type Changes struct {
 	Stream   uint64
 	Charters []Charter // All of them at first, then each as it is adopted.
@@ -124,6 +135,34 @@ type Changes struct {
 	Due []Notice
 	// Settled names such escrows, due or not, that are no longer held, if the change that says so must wait its turn.
 	Settled []EscrowID
+
+	Briefs []Brief // In order of Cursor, by which they are merged with Escrows.
+	Seals  []Seal
+	// Done has tags, as varints. Each stands for a Reply with no refusal and no body, which follows these changes.
+	Done []byte
+}
+
+// A Brief is a change that the watcher can fill in from what it has kept. It is one of three things:
+//
+//   - Prepared, with a Tag: the watcher's own Kept request has made the escrow.
+//   - Prepared, with no Tag: the escrow is the one in Escrows with the same cursor.
+//   - Executed or Refunded: the escrow is the one in Place, which is then empty.
+//
+// A prepared one is to be kept in Place, unless that is zero. Places count from 1, and are first used in order.
+type Brief struct {
+	Cursor     uint64
+	State      State
+	Place      int
+	At         Instant // When it was prepared or settled.
+	Tag        uint64
+	Escrow     EscrowID // With a Tag.
+	Acceptance *Proof
+	Seal       int // Which of Seals its certificate has, from 1.
+	Path       []Hash
+}
+
+func (m *Brief) Code(c *wire.Coder) {
+	c.Fields(&m.Cursor, &m.State, &m.Place, &m.At, &m.Tag, &m.Escrow, wire.Optional(&m.Acceptance), &m.Seal, wire.List(&m.Path))
 }
 
 // A Notice is what a payee must know of a held escrow, to tell whether a claim for it is true and cannot wait.
@@ -143,7 +182,7 @@ func (m *Changes) Complete() bool { return m.Live && m.Older == 0 }
 
 func (m *Changes) Code(c *wire.Coder) {
 	c.Fields(&m.Stream, wire.List(&m.Charters), wire.List(&m.Escrows), &m.Cursor, &m.Live, &m.Balance, &m.Older,
-		wire.List(&m.Due), wire.List(&m.Settled))
+		wire.List(&m.Due), wire.List(&m.Settled), wire.List(&m.Briefs), wire.List(&m.Seals), &m.Done)
 }
 
 // Taken is a stream's flow control. A caller turns that on by sending one, with

@@ -53,6 +53,8 @@ type claim struct {
 	protocol.Claim
 	expiry protocol.Instant      // Of its escrow, unless it is hearsay.
 	done   func(*protocol.Reply) // If it is a forward's.
+	queue  *claims
+	ledger *ledgerclient.Client
 }
 
 func (v *venue) claimsFor(paidOn *venue) *claims {
@@ -123,15 +125,18 @@ func (q *claims) take(queue *node.Timers[*claim]) (first *claim) {
 
 func (q *claims) send(now protocol.Instant, ledger *ledgerclient.Client, next *claim, pressing protocol.Instant) {
 	q.sent++
-	ledger.ClaimNow(now, q.paidOn.name(), &next.Claim, pressing, func(r *protocol.Reply) {
-		q.sent--
-		if next.done != nil {
-			next.done(r)
-		}
-		if r.Refusal == protocol.BadSignature {
-			q.close(ledger)
-		}
-	})
+	next.queue, next.ledger = q, ledger
+	ledger.ClaimNow(now, q.paidOn.name(), &next.Claim, pressing, next)
+}
+
+func (c *claim) Replied(r *protocol.Reply) {
+	c.queue.sent--
+	if c.done != nil {
+		c.done(r)
+	}
+	if r.Refusal == protocol.BadSignature {
+		c.queue.close(c.ledger)
+	}
 }
 
 // An execution is a ledger's word that one of our escrows there has executed, when we know of no such forward.

@@ -59,6 +59,7 @@ func (c *Connector) Configure(now protocol.Instant, next *config.Node) error {
 
 // choose takes up a ledger on which an earlier run may have traded.
 func (c *Connector) choose(a *account) {
+	a.ledger.KeepHeld(keptEscrows)
 	if slices.Contains(c.venues.rest, &a.venue) { // We have passed over all that it holds, but for claims.
 		a.rebuilt = false
 		a.ledger.ShowHeldAgain()

@@ -226,21 +226,32 @@ func (c *Connector) forward(f *forward) {
 
 // payOut fills a forward's slot, or voids it if we might be unable to claim.
 func (c *Connector) payOut(f *forward, prepare *protocol.Prepare) {
-	withdrawn, eras := false, f.from.eras+f.to.eras
-	withdraw := func() bool { // In a new era of either ledger, nothing may pay us for it any more.
-		withdrawn = f.from.eras+f.to.eras != eras || c.overcommitted(f.stake)
-		return withdrawn
+	f.to.ledger.SubmitPrepare(c.now, f.place.Party, prepare, 0, c.charters[prepare.Terms.Committee], &payout{c: c, f: f, eras: f.from.eras + f.to.eras})
+}
+
+type payout struct {
+	c         *Connector
+	f         *forward
+	eras      int
+	withdrawn bool
+}
+
+// Withdrawn is true in a new era of either ledger, when nothing may pay us for it any more.
+func (p *payout) Withdrawn() bool {
+	p.withdrawn = p.f.from.eras+p.f.to.eras != p.eras || p.c.overcommitted(p.f.stake)
+	return p.withdrawn
+}
+
+func (p *payout) Replied(r *protocol.Reply) {
+	c, f := p.c, p.f
+	f.release()
+	e, _ := r.Body.(*protocol.Escrow)
+	if p.withdrawn && e != nil && e.State == protocol.Voided {
+		c.tellOrigin(f, protocol.LedgerSlow)
 	}
-	f.to.ledger.PrepareFor(c.now, f.place.Party, prepare, c.charters[prepare.Terms.Committee], withdraw, func(r *protocol.Reply) {
-		f.release()
-		e, _ := r.Body.(*protocol.Escrow)
-		if withdrawn && e != nil && e.State == protocol.Voided {
-			c.tellOrigin(f, protocol.LedgerSlow)
-		}
-		if !c.found(f, e) && r.Refusal != protocol.OK {
-			c.giveUp(f, r.Refusal)
-		}
-	})
+	if !c.found(f, e) && r.Refusal != protocol.OK {
+		c.giveUp(f, r.Refusal)
+	}
 }
 
 // secure sets the money aside for a forward. What was agreed stands, and
@@ -411,7 +422,7 @@ func (c *Connector) handBack(f *forward) {
 }
 
 func (c *Connector) claim(f *forward, paidOn *venue, out *protocol.Escrow, due *receivable) {
-	heard := c.now
+	heard, out := c.now, new(*out)
 	c.timeClaim(f.to, f.stake, out.SettledAt)
 	if f.in.State == protocol.Executed {
 		due.close(true)
@@ -420,7 +431,7 @@ func (c *Connector) claim(f *forward, paidOn *venue, out *protocol.Escrow, due *
 	// It names its payment, since a ledger that has been restored from a backup may have given the ID to another escrow.
 	m := protocol.Claim{Escrow: f.in.ID, Signature: out.Acceptance.Signature, Payment: new(f.in.Terms.ID())}
 	f.from.losses.await(f.in.Expiry)
-	f.from.claimsFor(paidOn).add(&claim{m, f.in.Expiry, func(r *protocol.Reply) {
+	f.from.claimsFor(paidOn).add(&claim{Claim: m, expiry: f.in.Expiry, done: func(r *protocol.Reply) {
 		f.from.losses.answered(f.in.Expiry)
 		c.timeClaim(f.from, f.stake, heard)
 		due.close(r.Refusal == protocol.OK)

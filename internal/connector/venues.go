@@ -145,12 +145,16 @@ type venues struct {
 	saved  int // How many of all have their file.
 }
 
+// keptEscrows is how many held ones a ledger on which we trade may have us keep, so that it can send their settlements in brief.
+const keptEscrows = 1 << 14
+
 const venueFile = "ledger-"
 
 func (vs *venues) add(v *venue) {
 	if !v.chosen {
 		vs.addToRest(v)
 		v.ledger.Wake()
+		v.ledger.KeepHeld(keptEscrows)
 		v.chosen = true
 		vs.all, vs.rest = append(vs.all, v), slices.DeleteFunc(vs.rest, func(other *venue) bool { return other == v })
 	}

@@ -185,7 +185,7 @@ func (l *leader) offer(c *caller, p party, e *protocol.Escrow) {
 
 // overtake answers a claim at once, with its change, if the caller's stream is behind, and
 // reports whether it did. The caller's next claims wait for that answer.
-func (l *leader) overtake(c *caller, id protocol.EscrowID, reply *protocol.Reply) bool {
+func (l *leader) overtake(c *caller, id protocol.EscrowID, reply protocol.Reply) bool {
 	s := c.stream
 	if s == nil || !s.backlog.windowed || s.current && s.backlog.queue.Len() == 0 {
 		return false
@@ -194,7 +194,7 @@ func (l *leader) overtake(c *caller, id protocol.EscrowID, reply *protocol.Reply
 		l.show(c, c.party(e, l.book), e)
 	}
 	l.changes(c, true)
-	s.overtaking = append(s.overtaking, reply)
+	s.overtaking = append(s.overtaking, new(reply))
 	return true
 }
 

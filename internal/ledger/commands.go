@@ -53,7 +53,7 @@ func (l *leader) queueCommand(c *caller, m *protocol.Request) {
 func (l *leader) admit(c *caller, r *protocol.Request) protocol.Refusal {
 	m := &intake.Command{
 		Command: book.Command{Caller: c.key, Operator: c.operator, Body: r.Body, Term: r.Term},
-		Member:  c.name, Connector: c.connector, Asker: c, Tag: r.Tag, Within: r.Within,
+		Member:  c.name, Connector: c.connector, Asker: c, Tag: r.Tag, KeptTag: keptTag(r), Within: r.Within,
 	}
 	if len(c.replies)+len(c.asPayee) >= maxReplies && !l.intake.Reserved(m) {
 		return protocol.Busy
@@ -107,7 +107,7 @@ func (l *leader) finish(m *intake.Command, result book.Result) {
 	if again, ok := m.Body.(*protocol.Reinstate); ok && l.book.Holds(again.On(l.ledger.ID)) {
 		l.asker.Prompt(l.book.HeldEscrow(again.On(l.ledger.ID))) // Its verdict may have come and gone.
 	}
-	r := reply{Reply: &protocol.Reply{Tag: m.Tag, Refusal: result.Refusal}}
+	r := reply{Reply: protocol.Reply{Tag: m.Tag, Refusal: result.Refusal}}
 	if result.Received != nil {
 		r.Body = result.Received
 	}
@@ -116,7 +116,7 @@ func (l *leader) finish(m *intake.Command, result book.Result) {
 		l.showAhead(c, result.Escrow)
 	}
 	if concernsRows(m.Body) {
-		l.addTenure(c, r.Reply)
+		l.addTenure(c, &r.Reply)
 	}
 	if claim, ok := m.Body.(*protocol.Claim); ok && l.overtake(c, claim.Escrow, r.Reply) {
 		return

@@ -87,6 +87,7 @@ func (l *leader) apply(at raftlog.Position, data []byte) bool {
 	l.book.Enter(p.entry)
 	for _, c := range p.commands {
 		l.applying, _ = c.Asker.(*caller)
+		l.keptTag = c.KeptTag
 		if c.TurnedAway {
 			l.finish(c, l.book.TurnAway(&c.Command))
 		} else {

@@ -37,6 +37,7 @@ type leader struct {
 	proposals []proposal       // In the log and not yet applied, in order.
 	paced     protocol.Instant // The entries so far are paid for, at one per entryGap, by then.
 	applying  *caller          // Whose command is being applied.
+	keptTag   uint64           // That command's tag, if it is a Prepare that the caller has Kept.
 	scratch   []byte
 
 	concludeAt int // The tick before which it proposes no further Conclude.
@@ -70,7 +71,7 @@ type caller struct {
 }
 
 type reply struct {
-	*protocol.Reply
+	protocol.Reply
 	lazy bool
 	// asPayee says that it speaks of escrows that pay the caller, and so must follow all that the stream has yet to catch up with.
 	asPayee bool
@@ -275,6 +276,7 @@ func (l *leader) owe(c *caller) {
 }
 
 func (l *leader) flush(c *caller) {
+	c.foldReplies()
 	l.sendChanges(c)
 	if c.stream != nil && c.stream.catchingUp() {
 		return // The changes that the replies must follow are still to come.
@@ -286,7 +288,7 @@ func (l *leader) flush(c *caller) {
 		if r.asPayee && c.stream != nil && c.stream.incomplete() {
 			c.asPayee = append(c.asPayee, r)
 		} else {
-			l.send(c, r.Reply, r.lazy)
+			l.send(c, new(r.Reply), r.lazy)
 		}
 	}
 	clear(c.replies)

@@ -297,12 +297,6 @@ func (c *caller) view(e *protocol.Escrow, b *book.Book) protocol.Escrow { return
 
 func (p party) view(e *protocol.Escrow) protocol.Escrow {
 	view := *e
-	if !p.payer || e.HasTrail() {
-		view.Note = nil
-	}
-	// A refunded escrow's route shows whether its payee was given a letter that it could read. An executed one's is only for reconciling.
-	if !p.payee || e.State == protocol.Executed && len(e.Route.Letters) != 1 {
-		view.Route = protocol.Route{}
-	}
+	view.Conceal(p.payer, p.payee)
 	return view
 }

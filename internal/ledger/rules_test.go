@@ -404,7 +404,7 @@ func TestEachPartySeesOnlyItsOwnSide(t *testing.T) {
 	wallet := c.member("wallet")
 	wallet.ok(ours.charter(c.now.Add(time.Hour)))
 	var last *protocol.Changes
-	payer := wallet.watch(protocol.Watch{Proofs: true, Account: "1"}, func(m *protocol.Changes) { last = m })
+	payer := wallet.watch(protocol.Watch{Proofs: true, Account: "1"}, func(m *protocol.Changes) { last = new(*m) })
 	payee := c.member("standby").watch(protocol.Watch{Proofs: true}, nil)
 	stranger := c.member("mallory").watch(protocol.Watch{Held: true, Account: "1"}, func(m *protocol.Changes) {
 		if m.Balance != 0 {
@@ -430,7 +430,7 @@ func TestEachPartySeesOnlyItsOwnSide(t *testing.T) {
 
 	wallet.ok(ours.decide(true, p.Terms))
 	c.pass(50 * ms)
-	if payer[id].Certificate == nil || payee[id].Certificate != nil || payee[id].Acceptance == nil || payee[id].Route.Letters != nil {
+	if payer[id].Certificate == nil || payee[id].Certificate != nil || payer[id].Acceptance == nil || payee[id].Acceptance != nil || payee[id].Route.Letters != nil {
 		t.Fatalf("the payer sees %+v and the payee %+v", payer[id], payee[id])
 	}
 	if page := c.member("mallory").ok(&protocol.History{}).(*protocol.Page); len(stranger)+len(page.Escrows) > 0 {

@@ -231,7 +231,7 @@ func TestHeldDustDoesNotDelayItsPayeesStart(t *testing.T) {
 			carol.ok(own)
 			wallet.ok(honest)
 			var last *protocol.Changes
-			seen := carol.watch(protocol.Watch{After: protocol.Present, Held: true}, func(m *protocol.Changes) { last = m })
+			seen := carol.watch(protocol.Watch{After: protocol.Present, Held: true}, func(m *protocol.Changes) { last = new(*m) })
 			c.await("the stream", time.Minute, carol.client.Live)
 			if _, ok := seen[own.On("L")]; !ok || len(seen) > dust/4 || last.Older < c.wantState(honest, protocol.Prepared).Cursor {
 				t.Fatalf("it was live after %d escrows, with those up to %d to come; its own was among them: %v", len(seen), last.Older, ok)

@@ -2,11 +2,14 @@ package ledger
 
 import (
 	"cmp"
+	"encoding/binary"
 	"iter"
 	"slices"
 
+	"example.com/relay/internal/abridge"
 	"example.com/relay/internal/flow"
 	"example.com/relay/internal/ledger/book"
+	"example.com/relay/internal/node"
 	"example.com/relay/protocol"
 )
 
@@ -45,7 +48,8 @@ type stream struct {
 	noticed protocol.Instant // It has had notice of the escrows that expire before this.
 
 	next    *protocol.Changes // What there is to send, or nil,
-	escrows []protocol.Escrow // except for these, which gather here to be copied once.
+	escrows []abridge.Change  // except for these, which must be put in order first.
+	writer  abridge.Writer
 	size    int
 	urgent  bool
 
@@ -63,6 +67,7 @@ func (l *leader) watch(c *caller, m *protocol.Watch) {
 	queued := c.stream != nil && c.stream.barrier == barrierWanted
 	l.unwatch(c)
 	c.stream = &stream{Watch: *m, barrier: barrierWanted, charters: l.book.Charters(), cursor: m.After}
+	c.stream.writer.Places = min(max(m.Places, 0), protocol.MaxPlaces)
 	if m.After == protocol.Present {
 		c.stream.After, c.stream.cursor = l.book.Cursor(), l.book.Cursor()
 	}
@@ -135,9 +140,12 @@ func (l *leader) sendChanges(c *caller) {
 			s.next.Balance = l.book.Balance(s.Account).Available
 		}
 	}
-	s.next.Escrows = slices.Clone(s.escrows)
-	slices.SortFunc(s.next.Escrows, func(a, b protocol.Escrow) int { return cmp.Compare(a.Cursor, b.Cursor) })
-	s.next.Escrows = slices.CompactFunc(s.next.Escrows, func(a, b protocol.Escrow) bool { return a.Cursor == b.Cursor })
+	s.writer.Write(s.next, s.inOrder())
+	if len(s.next.Briefs) > 0 && node.Tracing() {
+		for i := range s.escrows {
+			node.TraceChange("to", c.name, &s.escrows[i].Escrow)
+		}
+	}
 	l.send(c, s.next, !s.urgent)
 	for _, reply := range s.overtaking {
 		l.out.Send(c.name, reply)
@@ -148,30 +156,62 @@ func (l *leader) sendChanges(c *caller) {
 	s.next, s.escrows, s.size, s.urgent = nil, s.escrows[:0], 0, false
 }
 
-// show adds an escrow to a caller's next message, and returns its size.
+// inOrder returns each of the changes for the next message once, by cursor. Most come so.
+func (s *stream) inOrder() []abridge.Change {
+	for i := 1; i < len(s.escrows); i++ {
+		if s.escrows[i].Cursor <= s.escrows[i-1].Cursor {
+			slices.SortStableFunc(s.escrows, func(a, b abridge.Change) int { return cmp.Compare(a.Cursor, b.Cursor) })
+			s.escrows = slices.CompactFunc(s.escrows, func(a, b abridge.Change) bool { return a.Cursor == b.Cursor })
+			break
+		}
+	}
+	return s.escrows
+}
+
+// keptTag is the tag by which a stream may name the escrow that a request prepares, or zero.
+func keptTag(m *protocol.Request) uint64 {
+	if _, prepare := m.Body.(*protocol.Prepare); prepare && m.Kept {
+		return m.Tag
+	}
+	return 0
+}
+
+// briefSize is what a Brief counts for in a window, without its proofs. That is several times its bytes, for the watcher's work.
+const briefSize = 128
+
+// show adds an escrow to a caller's next message, and returns what it takes of the window.
 func (l *leader) show(c *caller, p party, e *protocol.Escrow) int {
+	s, window := c.stream, l.book.Window()
 	// A payee must not act on a frozen escrow. It is shown when it thaws or settles.
-	if p.payee = p.payee && !l.book.Window().Freezes(e) || c.operator; !p.any() {
+	if p.payee = p.payee && !window.Freezes(e) || c.operator; !p.any() || e.IsRecord() {
 		return 0
 	}
-	view := p.view(e)
-	if !p.payer || !c.stream.Proofs {
+	s.escrows = append(s.escrows, abridge.Change{})
+	view := &s.escrows[len(s.escrows)-1]
+	view.Escrow, view.Unsure = *e, window.Restored() && e.PreparedAt <= window.Began
+	view.Conceal(p.payer && !s.Bare, p.payee && !s.Bare)
+	if !p.payer || !s.Proofs || s.Bare {
 		view.Certificate = nil
 	}
-	if c.connector && e.Terms.Mode == protocol.Atomic {
-		view.Acceptance = nil // It has nothing to claim.
+	if !p.payer || s.Bare || c.connector && e.Terms.Mode == protocol.Atomic {
+		view.Acceptance = nil // It has no receipt to make, and nothing to claim.
 	}
-	if p.payee && e.State == protocol.Prepared && e.Terms.NeedsConsents() {
+	switch {
+	case e.State != protocol.Prepared || s.Bare:
+	case p.payee && e.Terms.NeedsConsents() && !c.connector:
 		view.Barred, view.Consents = l.book.Barred(e.Terms.ID()), l.book.Consents(e.ID)
+	case !p.payee && c == l.applying && s.writer.Places > 0:
+		view.Tag = l.keptTag
 	}
 	// A payment waits on a connector to forward an escrow, or to claim with a
 	// signature. All its other news can share a wake-up.
 	urgent := !c.connector || p.payee && e.State == protocol.Prepared ||
 		p.payer && e.State != protocol.Prepared && e.Terms.Mode == protocol.Universal
 	l.changes(c, urgent)
-	size := book.Size(&view)
-	c.stream.escrows = append(c.stream.escrows, view)
-	c.stream.size += size
+	size := book.Size(&view.Escrow)
+	if s.size += size; s.writer.Shortens(view) {
+		size += briefSize - book.Size(&view.Prepare)
+	}
 	return size
 }
 
@@ -240,4 +280,19 @@ func (l *leader) tickStreams() {
 			l.changes(c, false)
 		}
 	}
+}
+
+// foldReplies moves those that say only that a command worked into the stream's next message, if they may follow it.
+func (c *caller) foldReplies() {
+	s := c.stream
+	if s == nil || s.next == nil || s.writer.Places == 0 || s.catchingUp() {
+		return
+	}
+	c.replies = slices.DeleteFunc(c.replies, func(r reply) bool {
+		if r.Refusal != protocol.OK || r.Body != nil || r.asPayee {
+			return false
+		}
+		s.next.Done, s.urgent = binary.AppendUvarint(s.next.Done, r.Tag), s.urgent || !r.lazy
+		return true
+	})
 }

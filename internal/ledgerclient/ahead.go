@@ -3,7 +3,7 @@ package ledgerclient
 import (
 	"maps"
 
-	"example.com/relay/protocol"
+	"example.com/relay/internal/abridge"
 )
 
 // maxAhead is twice the longest backlog that a ledger keeps, so only one that lies reaches it.
@@ -17,30 +17,31 @@ type ahead struct {
 	pruneAt int
 }
 
-// sift returns a stretch of the stream without the changes that have been seen.
-func (a *ahead) sift(m *protocol.Changes) *protocol.Changes {
-	sifted := *m
+// sift drops the changes that have been seen from a stretch of the stream, which has come to a cursor.
+func (a *ahead) sift(r *abridge.Reader, through uint64) {
 	if len(a.cursors) > 0 {
-		sifted.Escrows = nil
-		for i := range m.Escrows {
-			if !a.cursors[m.Escrows[i].Cursor] {
-				sifted.Escrows = append(sifted.Escrows, m.Escrows[i])
+		n := 0
+		for i := range r.Escrows {
+			if !a.cursors[r.Escrows[i].Cursor] {
+				r.Escrows[n], r.Payments[n] = r.Escrows[i], r.Payments[i]
+				n++
 			}
 		}
+		clear(r.Escrows[n:])
+		r.Escrows, r.Payments = r.Escrows[:n], r.Payments[:n]
 	}
-	if m.Cursor >= a.last {
+	if through >= a.last {
 		*a = ahead{}
 	} else if len(a.cursors) >= a.pruneAt {
-		maps.DeleteFunc(a.cursors, func(cursor uint64, _ bool) bool { return cursor <= m.Cursor })
+		maps.DeleteFunc(a.cursors, func(cursor uint64, _ bool) bool { return cursor <= through })
 		a.pruneAt = 2*len(a.cursors) + 1024
 	}
-	for i := range sifted.Escrows {
-		if cursor := sifted.Escrows[i].Cursor; cursor > m.Cursor && len(a.cursors) < maxAhead {
+	for i := range r.Escrows {
+		if cursor := r.Escrows[i].Cursor; cursor > through && len(a.cursors) < maxAhead {
 			if a.cursors == nil {
 				a.cursors = map[uint64]bool{}
 			}
 			a.cursors[cursor], a.last = true, max(a.last, cursor)
 		}
 	}
-	return &sifted
 }

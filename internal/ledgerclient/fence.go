@@ -17,7 +17,7 @@ func (c *Client) Fence(term uint64, doubt func()) {
 
 func (c *Client) fencedPending() bool {
 	for _, r := range c.pending {
-		if protocol.Fenced(r.Body) {
+		if protocol.Fenced(r.body) {
 			return true
 		}
 	}
@@ -25,18 +25,18 @@ func (c *Client) fencedPending() bool {
 }
 
 func (f *fence) holds(r *request) bool {
-	return f.doubt != nil && f.term == 0 && protocol.Fenced(r.Body)
+	return f.doubt != nil && f.term == 0 && protocol.Fenced(r.body)
 }
 
 func (f *fence) termFor(r *request) uint64 {
-	if protocol.Fenced(r.Body) {
+	if protocol.Fenced(r.body) {
 		return f.term
 	}
 	return 0
 }
 
 func (f *fence) refuses(r *request, m *protocol.Reply) bool {
-	if f.doubt == nil || m.Refusal != protocol.Deposed || !protocol.Fenced(r.Body) {
+	if f.doubt == nil || m.Refusal != protocol.Deposed || !protocol.Fenced(r.body) {
 		return false
 	}
 	f.doubt()

@@ -28,8 +28,7 @@ const window = 4 << 20
 
 type lane struct {
 	waiting flow.Queue[*request]
-	sent    int // The cost of those in the window,
-	pending int // and their number, with the claims that have passed it.
+	sent    int // The cost of those in the window.
 }
 
 // classify gives a request's lane, and its cost: about the bytes of it and its answer.
@@ -69,13 +68,13 @@ func classify(body wire.Value) (lane, cost int) {
 // send voids and hand-backs by the thousand, and the ledger serves all else past them.
 // Executions are asked for whenever there is no leader, as before a ledger has first started.
 func (r *request) timed() bool {
-	_, void := r.Body.(*protocol.Void)
+	_, void := r.body.(*protocol.Void)
 	return !void && r.lane != handBacks && r.lane != executions && r.lane != reconciling && !r.unsure()
 }
 
 // unsure reports whether a request is a claim that names its payment. That rests on another ledger's word alone, which can make up any number.
 func (r *request) unsure() bool {
-	claim, ok := r.Body.(*protocol.Claim)
+	claim, ok := r.body.(*protocol.Claim)
 	return ok && claim.Payment != nil
 }
 

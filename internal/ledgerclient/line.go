@@ -57,13 +57,13 @@ func (c *Client) sendWhenClear(r *request) {
 		c.send(r)
 	default:
 		r.held = true
-		c.line.held.Push(r, r.cost, r.member)
+		c.line.held.Push(r, r.cost, r.party.Member)
 	}
 }
 
 // overtakes is false for a claim that would earn us no time at the ledger, and so be in the way of those that do.
 func (c *Client) overtakes(r *request) bool {
-	claim, ok := r.Body.(*protocol.Claim)
+	claim, ok := r.body.(*protocol.Claim)
 	return r.pressing && (!ok || c.Holds == nil || c.Holds(claim.Escrow))
 }
 
@@ -73,7 +73,7 @@ func (c *Client) transmit(r *request, m *protocol.Request) {
 	switch w := &c.line.window; {
 	case !c.line.kept:
 	case !c.overtakes(r):
-		r.place = w.Send(c.now, sizeOf(r.Body))
+		r.place = w.Send(c.now, sizeOf(r.body))
 	case w.Unread() > shortQueue:
 		c.out.SendAhead(c.leader, m)
 		return
@@ -132,7 +132,7 @@ func (c *Client) fill(now protocol.Instant) {
 		l.told = l.window.Most
 		c.out.Send(c.leader, &protocol.Narrow{Bytes: uint64(l.told)})
 	}
-	for idle := 0; idle <= lanes && c.lineHasRoom(); l.next = (l.next + 1) % (lanes + 1) {
+	for idle := 0; idle <= lanes && c.queued+l.held.Len() > 0 && c.lineHasRoom(); l.next = (l.next + 1) % (lanes + 1) {
 		idle++
 		if l.next == lanes && c.sendHeld() || l.next < lanes && c.startWaiting(now, &c.lanes[l.next]) {
 			idle = 0

@@ -108,7 +108,7 @@ func (o *operated) Step(now protocol.Instant, from string, input any) {
 
 func (o *operated) Ready(now protocol.Instant) Effects {
 	effects := o.Core.Ready(now)
-	o.tracing = tracing()
+	o.tracing = Tracing()
 	if o.tracing {
 		for _, e := range effects.Send {
 			trace("to", e.To, e.Message)

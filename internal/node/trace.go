@@ -7,7 +7,8 @@ import (
 	"example.com/relay/protocol"
 )
 
-func tracing() bool { return slog.Default().Enabled(context.Background(), slog.LevelDebug) }
+// Tracing reports whether each step of a payment is to be logged.
+func Tracing() bool { return slog.Default().Enabled(context.Background(), slog.LevelDebug) }
 
 // trace logs a message once for each payment that it names. Every step of a
 // payment is a message, so cores need no logging of their own for ordinary
@@ -38,10 +39,8 @@ func trace(direction, peer string, message any) {
 	case *protocol.Prepare:
 		log("prepare", m.Terms.ID(), "payer", m.Payer, "payee", m.Payee, "amount", m.Amount)
 	case *protocol.Changes:
-		for i := range m.Escrows {
-			if e := &m.Escrows[i]; e.Terms.Mode != protocol.Plain {
-				log(e.State.String(), e.Terms.ID(), "escrow", e.ID)
-			}
+		for i := 0; i < len(m.Escrows) && len(m.Briefs) == 0; i++ {
+			TraceChange(direction, peer, &m.Escrows[i])
 		}
 	case *protocol.Progress:
 		log("progress", m.Payment, "refusal", m.Refusal)
@@ -63,5 +62,12 @@ func trace(direction, peer string, message any) {
 		for _, p := range m.Leaves {
 			log("verdict", p.Payment, "execute", p.Execute)
 		}
+	}
+}
+
+// TraceChange logs one change. Where a message has Briefs, only the two ends of its stream know what changes it has, and they call this.
+func TraceChange(direction, peer string, e *protocol.Escrow) {
+	if e.Terms.Mode != protocol.Plain {
+		slog.Debug(e.State.String(), "payment", e.Terms.ID(), direction, peer, "escrow", e.ID)
 	}
 }

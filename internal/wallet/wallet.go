@@ -6,6 +6,7 @@ package wallet
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
@@ -64,7 +65,7 @@ func New(c *config.Node, now protocol.Instant) (*Wallet, error) {
 	postbox.SetKeys(c.Key, c.Held())
 	w.ledgers = ledgerclient.NewSet(c.Network, &w.out)
 	w.home = customer.NewHome(c, w.ledgers.Of(c.Self().Ledger), &w.out)
-	w.home.Watch(protocol.Watch{After: protocol.Present, Held: true, Proofs: true}, w.changed)
+	w.home.Watch(protocol.Watch{After: protocol.Present, Held: true, Proofs: true, Places: protocol.MaxPlaces}, w.changed)
 	w.rows = state.New(rowSettings(c), w.home, &w.out)
 	w.home.OnEra = w.eraBegan
 	w.market = market.New(c, &w.out, now)
@@ -155,6 +156,7 @@ func coarse(t protocol.Instant) protocol.Instant {
 
 func (w *Wallet) changed(m *protocol.Changes) {
 	w.market.Record(m.Charters)
+	m.Escrows = slices.Clone(m.Escrows) // Some of what follows keeps pointers to them.
 	// The stream's cursor is past all of these already, and what came ahead of its turn may be told before them.
 	releases := make([]func(), len(m.Escrows))
 	for i := range m.Escrows {

@@ -60,7 +60,7 @@ func newOperator(c *config.Node, ledger string, folder history.Folder, proofs *h
 		view: view{committees: map[protocol.CommitteeID]protocol.Committee{}, escrows: map[protocol.CommitteeID]int{}},
 	}
 	o.client = ledgerclient.New(o.ledger, &o.out)
-	o.client.Watch(protocol.Watch{}, o.changes)
+	o.client.Watch(protocol.Watch{Places: protocol.MaxPlaces, Bare: true}, o.changes)
 	return o
 }
 

@@ -1,6 +1,7 @@
 package cheats
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -17,7 +18,8 @@ const ownTags = 1 << 63
 // first sees the incoming escrow or a Lock, and keeps to that for good.
 func Connector(core node.Core, c *config.Node, will Will) node.Core {
 	return &connector{
-		core: core, config: c, will: will,
+		places: map[place]protocol.Hash{},
+		core:   core, config: c, will: will,
 		incoming: map[protocol.Hash]How{}, withheld: map[protocol.PaymentID]bool{}, forged: map[protocol.EscrowID]bool{},
 		committees: map[protocol.CommitteeID]protocol.Committee{},
 	}
@@ -39,6 +41,7 @@ type connector struct {
 	recent     [2]protocol.CommitteeID
 	signature  *protocol.Signature
 	proven     *protocol.Escrow
+	places     map[place]protocol.Hash // The onward keys of the incoming escrows.
 }
 
 func (c *connector) Step(now protocol.Instant, from string, input any) {
@@ -69,6 +72,7 @@ func (c *connector) sift(now protocol.Instant, leader string, m protocol.Changes
 			c.recent = [2]protocol.CommitteeID{id, c.recent[0]}
 		}
 	}
+	c.readBriefs(leader, &m)
 	m.Escrows = slices.DeleteFunc(slices.Clone(m.Escrows), func(e protocol.Escrow) bool {
 		if e.Acceptance != nil {
 			c.signature = &e.Acceptance.Signature
@@ -94,6 +98,32 @@ func (c *connector) sift(now protocol.Instant, leader string, m protocol.Changes
 		return how == Stall || how == Forge
 	})
 	return &m
+}
+
+// readBriefs takes proofs to replay from a message, and forgets the honest payments that have ended.
+func (c *connector) readBriefs(leader string, m *protocol.Changes) {
+	for _, b := range m.Briefs {
+		at := place{leader, b.Place}
+		if b.Acceptance != nil {
+			c.signature = &b.Acceptance.Signature
+			if b.Seal > 0 {
+				c.proven = &protocol.Escrow{Acceptance: b.Acceptance, Certificate: &protocol.Certificate{Seal: m.Seals[b.Seal-1], Path: b.Path}}
+			}
+		}
+		if key, ok := c.places[at]; ok && b.State != protocol.Prepared && c.incoming[key] == "" {
+			delete(c.incoming, key)
+		}
+		delete(c.places, at)
+		if i, whole := slices.BinarySearchFunc(m.Escrows, b.Cursor, func(e protocol.Escrow, cursor uint64) int { return cmp.Compare(e.Cursor, cursor) }); whole {
+			c.places[at] = m.Escrows[i].Terms.Onward(m.Escrows[i].ID, c.config.Name).Key
+		}
+	}
+}
+
+// A place is where a ledger has had the core keep an escrow.
+type place struct {
+	leader string
+	number int
 }
 
 func (c *connector) choose(now protocol.Instant, terms *protocol.Terms, incoming protocol.EscrowID) How {
@@ -166,7 +196,8 @@ func (c *connector) rewrite(e node.Envelope) wire.Value {
 		var escrow protocol.EscrowID
 		switch body := m.Body.(type) {
 		case *protocol.Prepare:
-			return &protocol.Request{Tag: m.Tag, Body: c.spoil(*body)}
+			spoilt := c.spoil(*body)
+			return &protocol.Request{Tag: m.Tag, Body: spoilt, Kept: m.Kept && c.incoming[body.Key] == ""}
 		case *protocol.Claim:
 			escrow = body.Escrow
 		case *protocol.HandBack:

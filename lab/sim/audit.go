@@ -15,6 +15,7 @@ import (
 // An audit checks the promises as the run goes. It looks inside no core: it
 // knows only what nodes have sent, and what customers were told.
 type audit struct {
+	taps taps
 	*world
 	*inspector
 

@@ -72,7 +72,7 @@ func (o overheard) Ready(now protocol.Instant) node.Effects {
 	for i := range effects.Send {
 		e := &effects.Send[i]
 		e.Message = o.mischief(e.Message)
-		o.audit.overhear(o.machine, e.Message)
+		o.audit.overhear(o.machine, o.audit.taps.restore(o.machine, *e))
 		o.audit.asked(o.process, *e)
 		if o.listener != nil {
 			o.listener(o.machine, *e)

@@ -63,7 +63,7 @@ func momentous(message wire.Value) bool {
 	case *protocol.Request:
 		return momentous(m.Body)
 	case *protocol.Changes:
-		return len(m.Escrows) > 0
+		return len(m.Escrows)+len(m.Briefs) > 0
 	case *protocol.Prepare, *protocol.Void, *protocol.Receive, *protocol.Claim, *protocol.Submit, *protocol.Votes, *protocol.Verdicts, *tally.Entry:
 		return true
 	case *replication.Fetch, *replication.Standing, *statesync.Fetch:

@@ -44,10 +44,11 @@ type Command struct {
 	Member    string // Whose turn and room it takes. Empty for the leader's own.
 	Connector bool
 	// Asker and Tag say whom to answer. Asker is nil if the command is bare: the leader's own, or verdicts that are verified already.
-	Asker  any
-	Tag    uint64
-	Within time.Duration // As in its Request.
-	Bulk   bool          // Bare verdicts for a sender that has many waiting. Together they get only one caller's share.
+	Asker   any
+	Tag     uint64
+	KeptTag uint64        // The same, if its asker's stream may name the escrow by that. Otherwise zero.
+	Within  time.Duration // As in its Request.
+	Bulk    bool          // Bare verdicts for a sender that has many waiting. Together they get only one caller's share.
 	// TurnedAway says that there is no space for it. It is left out of its entry, and answered when that is applied.
 	TurnedAway bool
 	// Refusal answers one that is returned as not to be logged.
