@@ -42,10 +42,10 @@ func (v *venue) onEra(afresh func()) {
 	}
 }
 
-// restoredSince reports whether a ledger may have lost what we did there after a time on another's clock.
-func (v *venue) restoredSince(t protocol.Instant, clock *venue) bool {
+// restoredSince reports whether a ledger may have lost what we did there after a time. A restore takes far longer than clocks differ by.
+func (v *venue) restoredSince(t protocol.Instant) bool {
 	era := v.ledger.Eras().Current()
-	return era.Restored() && t <= era.Began.Add(v.ledger.Bounds().Skew+clock.ledger.Bounds().Skew)
+	return era.Restored() && t <= era.Began
 }
 
 // startAfresh forgets what a ledger has shown, and has claims made there as on one that we have only now come to watch.

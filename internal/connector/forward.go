@@ -398,7 +398,7 @@ func (c *Connector) outgoingChanged(f *forward, e *protocol.Escrow) {
 		if paid {
 			c.awaitVerdict(f, e, due)
 		}
-	case !paid && f.to.restoredSince(f.in.PreparedAt, &f.from.venue):
+	case !paid && f.to.restoredSince(f.in.PreparedAt):
 		// A lost escrow in that slot may have been passed on, and its receiver paid. If so, the origin claims the incoming one.
 	case !paid:
 		c.handBack(f)
