@@ -7,7 +7,6 @@ import (
 	"example.com/relay/internal/ledger/intake"
 	"example.com/relay/internal/ledger/raftlog"
 	"example.com/relay/protocol"
-	"example.com/relay/protocol/wire"
 )
 
 // This file is how a leader makes the log's entries, and applies its own.
@@ -56,11 +55,11 @@ func (l *leader) propose(now, logTime protocol.Instant) {
 		return
 	}
 	e, level := l.newEntry(logTime), l.spaceLevel()
-	e.Wallet, e.Commands = l.walletToName(), make([]book.Command, 0, len(commands))
+	e.Wallet = l.walletToName()
 	for _, c := range commands {
 		c.TurnedAway = !l.hasSpaceFor(c, level)
 		if !c.TurnedAway {
-			e.Commands = append(e.Commands, c.Logged())
+			l.writer.Add(&c.Command)
 		}
 	}
 	l.enter(now, e, commands)
@@ -106,22 +105,20 @@ func (l *leader) newEntry(logTime protocol.Instant) *book.Entry {
 
 // enter proposes an entry, which has those of some commands that are not turned away, and returns its index.
 func (l *leader) enter(now protocol.Instant, e *book.Entry, commands []*intake.Command) uint64 {
-	l.scratch = wire.Append(l.scratch[:0], e)
-	e.Commands = nil
-	index := l.group.Propose(l.scratch)
+	index := l.group.Propose(l.writer.Finish(*e))
 	l.proposals = append(l.proposals, proposal{index, now, e, commands})
 	l.paced = l.paced.Add(l.entryGap())
 	return index
 }
 
 // changed tells the leader's parts of a change to an escrow.
-func (l *leader) changed(e *protocol.Escrow, payer, payee *book.Holders) {
+func (l *leader) changed(e *protocol.Escrow, payment protocol.PaymentID, payer, payee *book.Holders) {
 	switch atomic := e.Terms.Mode == protocol.Atomic; {
 	case atomic && e.State == protocol.Prepared:
-		l.asker.Held(e, e.Terms.ID())
+		l.asker.Held(e, payment)
 	case atomic:
 		l.asker.Settled(e)
-		if roll := l.verdicts.Settled(e.Terms.ID()); roll != nil {
+		if roll := l.verdicts.Settled(payment); roll != nil {
 			l.lister.Voted(l.clock, l.directory, roll, e.Terms.Receiver)
 		}
 	case e.State != protocol.Prepared:

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/ledger/book"
 	"example.com/relay/internal/ledger/intake"
 	"example.com/relay/internal/ledger/listing"
 	"example.com/relay/internal/ledger/proofs"
@@ -38,7 +39,7 @@ type leader struct {
 	paced     protocol.Instant // The entries so far are paid for, at one per entryGap, by then.
 	applying  *caller          // Whose command is being applied.
 	keptTag   uint64           // That command's tag, if it is a Prepare that the caller has Kept.
-	scratch   []byte
+	writer    book.Writer
 
 	concludeAt int // The tick before which it proposes no further Conclude.
 
@@ -242,8 +243,8 @@ func (l *leader) ready(now protocol.Instant) {
 func (l *leader) countVotes() {
 	rolls, wake := l.verdicts.Count(l.now, time.Duration(l.strain))
 	for _, roll := range rolls {
-		if l.book.Awaiting(roll.Payment) > 0 {
-			l.lister.Voted(l.now, l.directory, roll, l.book.FirstAwaiting(roll.Payment).Terms.Receiver)
+		if h := l.book.Awaiting(roll.Payment); h != nil {
+			l.lister.Voted(l.now, l.directory, roll, h.Terms.Receiver)
 		}
 	}
 	l.out.WakeAt(wake)

@@ -341,12 +341,7 @@ func (r *Replica) applyEntry(index uint64, data []byte) *book.Entry {
 	if len(data) == 0 {
 		return nil
 	}
-	e := new(book.Entry)
-	if !r.store.Decode(data, e) {
-		return nil
-	}
-	r.book.Replay(index, e, data)
-	return e
+	return r.book.Replay(index, data)
 }
 
 func (m machine) Save() (uint64, func() []store.Pair) { return m.book.Cursor(), m.book.Save() }

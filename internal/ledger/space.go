@@ -75,7 +75,7 @@ func (l *leader) hasSpaceFor(c *intake.Command, level space.Level) bool {
 	case *protocol.Reconciled, *protocol.Conclude, *protocol.Waive, *protocol.Settle, *protocol.Reinstate, *protocol.Break:
 		return true // The ledger had space for what it lost, and must not go on without that.
 	case *protocol.Bar:
-		return level < space.AtFloor || l.book.Awaiting(m.Terms.ID()) > 0
+		return level < space.AtFloor || l.book.Awaiting(m.Terms.ID()) != nil
 	case *protocol.Void:
 		return level == space.Ample || c.Asker.(*caller).wallet && l.followsRefund(m.Slot)
 	case *protocol.Prepare:

@@ -113,7 +113,14 @@ func (c *entryConverter) recall(state *store.Store) {
 
 type oldEntry struct {
 	book.Entry
-	naming bool
+	commands []oldCommand
+	naming   bool
+}
+
+type oldCommand book.Command
+
+func (m *oldCommand) Code(c *wire.Coder) {
+	c.Fields(&m.Caller, &m.Operator, &m.Verified, wire.Message(&m.Body))
 }
 
 func (e *oldEntry) Code(c *wire.Coder) {
@@ -121,7 +128,7 @@ func (e *oldEntry) Code(c *wire.Coder) {
 		e.Wallet = new(protocol.PublicKey)
 		c.Fields(e.Wallet)
 	}
-	c.Fields(&e.Now, wire.List(&e.Commands))
+	c.Fields(&e.Now, wire.List(&e.commands))
 }
 
 func (*oldEntry) Varies() {}
@@ -138,13 +145,17 @@ func (c *entryConverter) convert(data []byte) ([]byte, error) {
 	if data[0] != oldBatch && !e.naming || wire.Decode(data[1:], &e) != nil {
 		return nil, errors.New("an entry of the log does not decode")
 	}
-	for i := range e.Commands {
-		if m, ok := e.Commands[i].Body.(*protocol.Offered); ok {
-			e.Commands[i].Body = &protocol.Receive{Offers: []protocol.Offered{*m}}
+	for i := range e.commands {
+		if m, ok := e.commands[i].Body.(*protocol.Offered); ok {
+			e.commands[i].Body = &protocol.Receive{Offers: []protocol.Offered{*m}}
 		}
 	}
 	if c.now = max(c.now, e.Now); c.skipDue {
 		e.Floor, c.skipDue = uint64(c.now), false
 	}
-	return wire.Encode(&e.Entry), nil
+	var w book.Writer // A new one, since what it has seen decides the bytes.
+	for i := range e.commands {
+		w.Add((*book.Command)(&e.commands[i]))
+	}
+	return w.Finish(e.Entry), nil
 }

@@ -25,7 +25,7 @@ func TestReplicasConvertTheirLogsAlikeWhateverTheyHadCheckpointed(t *testing.T) 
 	wallet := protocol.PublicKey{7}
 	batch := func(version byte, now protocol.Instant) []byte {
 		issue := &protocol.Transfer{Slot: protocol.Slot{Payer: protocol.Mint, Time: now}, Payee: "1", Amount: 1}
-		e := oldEntry{Entry: book.Entry{Now: now, Commands: []book.Command{{Operator: true, Body: issue}}}}
+		e := oldEntry{Entry: book.Entry{Now: now}, commands: []oldCommand{{Operator: true, Body: issue}}}
 		if version == oldNamingBatch {
 			return append(append([]byte{version}, wallet[:]...), wire.Encode(&e)...)
 		}
@@ -66,8 +66,8 @@ func TestReplicasConvertTheirLogsAlikeWhateverTheyHadCheckpointed(t *testing.T) 
 		check(err)
 		entries := log.After(checkpoint, 1<<20)
 		for i, e := range entries {
-			if entry := new(book.Entry); len(e.Data) > 0 && state.Decode(e.Data, entry) {
-				b.Replay(checkpoint+1+uint64(i), entry, e.Data)
+			if len(e.Data) > 0 {
+				b.Replay(checkpoint+1+uint64(i), e.Data)
 			}
 		}
 		if checkpoint == 0 {

@@ -228,8 +228,11 @@ func (v *vectors) addStored() {
 		}
 		for _, number := range slices.Sorted(maps.Keys(messages)) {
 			if isCommand(messages[number]) {
-				batch.Commands[0].Body = sampleOf(messages[number])
-				add(format.Name+" with "+reflect.TypeOf(messages[number]).Elem().Name(), format.Version, batch)
+				var w book.Writer
+				body := sampleOf(messages[number])
+				w.Add(&book.Command{Caller: protocol.PublicKey{1}, Operator: true, Verified: true, Term: 2, Body: body})
+				name := fmt.Sprintf("stored %s with %s, version %d", format.Name, reflect.TypeOf(body).Elem().Name(), format.Version)
+				v.add(name, line("value", "%s", describe(reflect.ValueOf(body))), line("bytes", "%x", w.Finish(*batch)))
 			}
 		}
 	}

@@ -4,12 +4,21 @@ import (
 	"cmp"
 	"fmt"
 	"strconv"
+	"unique"
 
 	"example.com/relay/protocol"
 )
 
 // Holders are the keys with authority over an account.
-type Holders struct{ Owner, Watcher protocol.PublicKey }
+type Holders struct {
+	Owner, Watcher protocol.PublicKey
+	name           string // The Owner's, in a flow.Room.
+}
+
+func (h *Holders) named() *Holders {
+	h.name = unique.Make(string(h.Owner[:])).Value()
+	return h
+}
 
 // Include reports whether a key may read the account.
 func (h *Holders) Include(key protocol.PublicKey) bool {

@@ -22,7 +22,8 @@ import (
 type Book struct {
 	// OnChange, if set, sees each escrow just after it changes, and must copy
 	// what it keeps. A party that is no account, such as the mint, has no Holders.
-	OnChange func(e *protocol.Escrow, payer, payee *Holders)
+	// The payment's ID is given if it is atomic.
+	OnChange func(e *protocol.Escrow, payment protocol.PaymentID, payer, payee *Holders)
 	// OnCharter, if set, sees each charter that is adopted.
 	OnCharter func(*protocol.Charter)
 
@@ -52,12 +53,16 @@ type Book struct {
 	window        reconcile.Window
 	breaks        *reconcile.List
 	unsaved       unsaved
+
+	// These are used again and again, so that a command allocates little.
+	reader  reader
+	settled store.Record
 }
 
 // New returns the book as of the store's last checkpoint, or else at genesis.
 func New(ledger string, genesis *config.LedgerSettings, s *store.Store) (*Book, error) {
 	b := &Book{
-		ledger: ledger, genesis: genesis, customers: &Holders{Owner: genesis.CustomerOwner}, store: s,
+		ledger: ledger, genesis: genesis, customers: (&Holders{Owner: genesis.CustomerOwner}).named(), store: s,
 		accounts: map[string]*account{}, pages: map[int]*[perPage]funds{},
 		charters: map[protocol.CommitteeID]*protocol.Charter{}, escrows: newEscrows(), due: due{}, bars: bars{},
 		settledLately: settledLately{}, Rows: rows.New(s), breaks: reconcile.NewList(),

@@ -31,6 +31,7 @@ const (
 // prepared and settled between two, and are never saved as held.
 type unsaved struct {
 	after    uint64 // The checkpoint's cursor.
+	detached uint64 // That of the one before.
 	accounts []string
 	provider []store.Pair // Pools and standings, in order.
 	window   bool
@@ -104,8 +105,14 @@ func (b *Book) Save() func() []store.Pair {
 	for _, cursor := range b.unsaved.released {
 		pairs = append(pairs, store.Pair{Key: cursorKey(cursor)})
 	}
+	// Those that have outlasted a whole checkpoint may last for long.
+	for _, e := range b.escrows.from(b.unsaved.detached + 1) {
+		if e.Held != nil && e.cursor <= b.unsaved.after {
+			e.detach()
+		}
+	}
 	held := slices.Collect(b.Held(b.unsaved.after))
-	b.unsaved = unsaved{after: b.cursor}
+	b.unsaved = unsaved{after: b.cursor, detached: b.unsaved.after}
 	return func() []store.Pair {
 		for _, e := range held {
 			pairs = append(pairs, store.Pair{Key: cursorKey(e.Cursor), Value: wire.Append(make([]byte, 0, Size(e)), e)})
@@ -116,7 +123,7 @@ func (b *Book) Save() func() []store.Pair {
 
 func (b *Book) load() error {
 	b.cursor = b.store.Mark().Cursor
-	b.unsaved.after = b.cursor
+	b.unsaved.after, b.unsaved.detached = b.cursor, b.cursor
 	for key, value := range b.store.Live {
 		if len(key) == 0 || !b.restore(key[0], key[1:], value) {
 			b.store.Corrupt("the live state does not decode")
@@ -162,13 +169,12 @@ func (b *Book) restore(kind byte, name, value []byte) bool {
 		b.charters[charter.Committee.ID()] = charter
 		return ok
 	case escrowKey:
-		h := new(held)
+		h := new(Held)
 		if !b.store.Decode(value, &h.Escrow) || b.Holders(h.Payer) == nil {
 			return false
 		}
 		h.payment = paymentOf(&h.Terms)
-		b.escrows.add(h, b.Holders(h.Payer).Owner)
-		b.reserve(h)
+		b.add(h)
 		return true
 	case historyKey:
 		return b.history.Load(b.store, name, value)

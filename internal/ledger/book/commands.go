@@ -14,11 +14,11 @@ type Command struct {
 	Operator bool
 	Verified bool // A claim's signature. The leader cannot verify it if it has yet to see the escrow.
 	Body     wire.Value
-	Term     uint64 // As in its Request. See Logged.
+	Term     uint64 // As in its Request.
 }
 
-func (m *Command) Code(c *wire.Coder) {
-	c.Fields(&m.Caller, &m.Operator, &m.Verified, wire.Message(&m.Body))
+func (b *Book) deposed(c *Command) bool {
+	return c.Term != 0 && protocol.Fenced(c.Body) && c.Term != b.Rows.Term(c.Caller)
 }
 
 // A Result is the answer to a command.
@@ -58,8 +58,6 @@ func (b *Book) Apply(c *Command) Result {
 		return Result{Refusal: refusal}
 	}
 	switch m := c.Body.(type) {
-	case *fenced:
-		return b.Apply(m.command(c))
 	case *protocol.Lead:
 		b.Rows.Lead(c.Caller, m)
 		return Result{}
@@ -145,11 +143,11 @@ func (b *Book) TurnAway(c *Command) (r Result) {
 }
 
 func (b *Book) open(c *Command, m *protocol.Open) protocol.Refusal {
-	holders := Holders{m.Owner, m.Watcher}
+	holders := Holders{Owner: m.Owner, Watcher: m.Watcher}
 	switch existing := b.Holders(m.Account); {
 	case !c.Operator:
 		return protocol.NotAuthorized
-	case existing != nil && *existing == holders:
+	case existing != nil && existing.Owner == m.Owner && existing.Watcher == m.Watcher:
 		return protocol.OK
 	case existing != nil:
 		return protocol.AccountExists
@@ -255,17 +253,16 @@ func (b *Book) prepare(c *Command, m *protocol.Prepare) Result {
 		return Result{Refusal: protocol.NoCharter}
 	case payer.Available < m.Amount:
 		return Result{Refusal: protocol.InsufficientFunds}
-	case !b.escrows.room.Fits(string(c.Caller[:]), Size(m), m.Payer), !b.hasTimeFor(m):
+	case !b.escrows.room.Fits(b.Holders(m.Payer).name, Size(m), m.Payer), !b.hasTimeFor(m):
 		return Result{Refusal: protocol.OverLimit}
 	case atomic && b.hopsOf(c.Caller, payment) >= protocol.MaxHops:
 		return Result{Refusal: protocol.OverLimit} // One verdict settles them all at once.
 	}
 	b.adjust(m.Payer, -m.Amount, m.Amount)
 	b.cursor++
-	h := &held{Escrow: protocol.Escrow{ID: id, Prepare: *m, Cursor: b.cursor, PreparedAt: b.now}, payment: payment}
-	b.escrows.add(h, c.Caller)
-	b.reserve(h)
-	b.changed(&h.Escrow)
+	h := &Held{Escrow: protocol.Escrow{ID: id, Prepare: *m, Cursor: b.cursor, PreparedAt: b.now}, payment: payment}
+	b.add(h)
+	b.announce(&h.Escrow, payment, h.payer, h.payee)
 	return Result{}
 }
 
@@ -336,16 +333,12 @@ func (b *Book) hasSeatLeft(notary protocol.Member) bool {
 // decide settles every escrow that waits for one of the verdicts.
 func (b *Book) decide(m *protocol.Verdicts) {
 	sealAt := b.cursor + 1
-	for _, p := range m.Leaves {
-		// Committees overlap, and one must not speak for another.
-		if !b.Awaits(p.Payment, m.Seal.Committee) {
-			continue
-		}
+	for p, h := range b.Awaited(m) {
 		state := protocol.Refunded
 		if p.Execute {
 			state = protocol.Executed
 		}
-		for _, h := range b.escrows.byPayment[p.Payment] {
+		for ; h != nil; h = h.sibling {
 			b.settle(h, state, p.Acceptance, &proof{protocol.Certificate{Seal: m.Seal, Path: p.Path}, sealAt})
 		}
 	}

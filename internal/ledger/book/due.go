@@ -31,7 +31,7 @@ type due map[int64]*dueTogether
 type dueTogether struct {
 	payers    flow.Room // By key, and for the wallet by customer.
 	customers flow.Room // The wallet's again, against its own part.
-	payees    map[string]map[*held]bool
+	payees    map[string]map[*Held]bool
 }
 
 // settledLately counts such escrows by the period in which they settled, and by payee. It decides nothing in the book, and is not saved.
@@ -73,19 +73,27 @@ func (b *Book) Reserves(p *protocol.Prepare) bool {
 
 // Reserving returns the held escrow that a claim is for, if that has a reserved claim.
 func (b *Book) Reserving(claim *protocol.Claim) *protocol.Escrow {
-	if e := b.HeldEscrow(claim.Escrow); e != nil && b.Reserves(&e.Prepare) && claim.IsFor(&e.Terms) {
-		return e
+	if h := b.Claimed(claim); h != nil && !b.forCustomers(h.payee.Owner) {
+		return &h.Escrow
+	}
+	return nil
+}
+
+// Claimed returns the held universal escrow that a claim is for, or nil.
+func (b *Book) Claimed(claim *protocol.Claim) *Held {
+	if h := b.escrows.byID[claim.Escrow]; h != nil && h.Terms.Mode == protocol.Universal && (claim.Payment == nil || *claim.Payment == h.Payment()) {
+		return h
 	}
 	return nil
 }
 
 // payerOf is whom an escrow's place is charged to.
 func (b *Book) payerOf(p *protocol.Prepare) (key string, customer []string) {
-	owner := b.Holders(p.Payer).Owner
-	if b.forCustomers(owner) {
+	payer := b.Holders(p.Payer)
+	if b.forCustomers(payer.Owner) {
 		customer = []string{p.Payer}
 	}
-	return string(owner[:]), customer
+	return payer.name, customer
 }
 
 // hasTimeFor reports whether an escrow's claim would fit among those that fall due with it.
@@ -105,14 +113,14 @@ func (b *Book) hasTimeFor(p *protocol.Prepare) bool {
 	return fits && total+max(keptForWallet-d.customers.Total(), 0) < mostDue
 }
 
-func (b *Book) reserve(h *held) {
+func (b *Book) reserve(h *Held) {
 	p := &h.Prepare
 	if !b.Reserves(p) {
 		return
 	}
 	d := b.due[periodOf(p.Expiry)]
 	if d == nil {
-		d = &dueTogether{payers: flow.Room{Size: MaxDue, Reserve: true}, payees: map[string]map[*held]bool{}}
+		d = &dueTogether{payers: flow.Room{Size: MaxDue, Reserve: true}, payees: map[string]map[*Held]bool{}}
 		d.customers = flow.Room{Size: customersDue, Reserve: true}
 		b.due[periodOf(p.Expiry)] = d
 	}
@@ -122,12 +130,12 @@ func (b *Book) reserve(h *held) {
 		d.customers.Take(p.Payer, 1)
 	}
 	if d.payees[p.Payee] == nil {
-		d.payees[p.Payee] = map[*held]bool{}
+		d.payees[p.Payee] = map[*Held]bool{}
 	}
 	d.payees[p.Payee][h] = true
 }
 
-func (b *Book) unreserve(h *held) {
+func (b *Book) unreserve(h *Held) {
 	p := &h.Prepare
 	if !b.Reserves(p) {
 		return

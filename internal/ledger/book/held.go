@@ -2,51 +2,78 @@ package book
 
 import (
 	"cmp"
-	"container/heap"
-	"math"
+	"iter"
 	"slices"
 
 	"example.com/relay/internal/flow"
 	"example.com/relay/internal/ledger/store"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 // heldRoom bounds the memory taken by held escrows. Keys share it, and so do each key's
 // accounts: one account alone may hold a quarter, which is some 400,000 ordinary escrows.
 const heldRoom = 1536 << 20
 
-// never is when an escrow is due once Expired or Overdue has returned it.
-const never protocol.Instant = math.MaxInt64
-
-// held is an escrow that has yet to settle.
-type held struct {
+// A Held is an escrow that has yet to settle. Only the book may change it.
+type Held struct {
 	protocol.Escrow
-	payment protocol.PaymentID // Atomic mode only.
-	due     protocol.Instant   // Its expiry or its deadline, until Expired or Overdue has returned it.
-	place   int                // In its queue.
+	payment      protocol.PaymentID // Zero in universal mode, until it is asked for.
+	payer, payee *Holders
+	sibling      *Held // The next that waits for the same verdict.
+	size         int
+	place        int    // In its queue's heap, from 1.
+	sifted       uint64 // See Awaited.
 
 	consents []protocol.Consent // If its payee has offered it.
 }
 
+// Payment is the ID of its terms, which are hashed only once.
+func (h *Held) Payment() protocol.PaymentID {
+	if h.payment == (protocol.PaymentID{}) {
+		h.payment = h.Terms.ID()
+	}
+	return h.payment
+}
+
+// Work is the Size of the escrows that one verdict would settle, of which this is the first.
+func (h *Held) Work() (size int) {
+	for ; h != nil; h = h.sibling {
+		size += h.size
+	}
+	return size
+}
+
+// detach gives an escrow its own copy of the bytes that it has borrowed from its entry, which it would otherwise keep in memory.
+func (h *Held) detach() {
+	var own protocol.Prepare
+	if err := wire.Decode(wire.Append(make([]byte, 0, h.size), &h.Prepare), &own); err != nil {
+		panic("book: a held escrow does not decode")
+	}
+	h.Prepare = own
+}
+
 // escrows are the held escrows, in each order in which they are needed.
 type escrows struct {
-	byID      map[protocol.EscrowID]*held
-	byPayment map[protocol.PaymentID][]*held // The atomic ones.
+	byID      map[protocol.EscrowID]*Held
+	byPayment map[protocol.PaymentID]*Held // The first of each atomic payment.
 	byCursor  []cursorEntry
 	expiries  queue     // The universal ones,
 	deadlines queue     // and the atomic ones. Their order decides nothing in the book.
 	room      flow.Room // By the payer's key, and then the payer.
+	sifts     uint64
 }
 
 // A cursorEntry outlasts its escrow for a while, which makes removal cheap.
 type cursorEntry struct {
 	cursor uint64
-	*held
+	*Held
 }
 
 func newEscrows() escrows {
 	return escrows{
-		byID: map[protocol.EscrowID]*held{}, byPayment: map[protocol.PaymentID][]*held{}, room: flow.Room{Size: heldRoom, Reserve: true},
+		byID: map[protocol.EscrowID]*Held{}, byPayment: map[protocol.PaymentID]*Held{}, room: flow.Room{Size: heldRoom, Reserve: true},
+		expiries: queue{mode: protocol.Universal}, deadlines: queue{mode: protocol.Atomic},
 	}
 }
 
@@ -58,32 +85,42 @@ func paymentOf(terms *protocol.Terms) protocol.PaymentID {
 	return terms.ID()
 }
 
-func (s *escrows) add(h *held, owner protocol.PublicKey) {
+// add puts an escrow among the held ones, and moves no money.
+func (b *Book) add(h *Held) {
+	s := &b.escrows
+	h.payer, h.payee, h.size = b.Holders(h.Payer), b.Holders(h.Payee), Size(&h.Prepare)
 	s.byID[h.ID] = h
 	s.byCursor = append(s.byCursor, cursorEntry{h.Cursor, h})
-	s.room.Take(string(owner[:]), Size(&h.Prepare), h.Payer)
-	if h.Terms.Mode == protocol.Atomic {
-		h.due = h.Terms.Deadline
-		s.byPayment[h.payment] = append(s.byPayment[h.payment], h)
-		heap.Push(&s.deadlines, h)
-	} else {
-		h.due = h.Expiry
-		heap.Push(&s.expiries, h)
+	s.room.Take(h.payer.name, h.size, h.Payer)
+	if h.Terms.Mode != protocol.Atomic {
+		s.expiries.add(h)
+		b.reserve(h)
+		return
 	}
+	s.deadlines.add(h)
+	last := s.byPayment[h.payment]
+	if last == nil {
+		s.byPayment[h.payment] = h
+		return
+	}
+	for last.sibling != nil {
+		last = last.sibling
+	}
+	last.sibling = h
 }
 
-func (s *escrows) remove(h *held, owner protocol.PublicKey) {
+func (s *escrows) remove(h *Held) {
 	delete(s.byID, h.ID)
-	s.from(h.Cursor)[0].held = nil
+	s.from(h.Cursor)[0].Held = nil
 	if len(s.byCursor) > 2*len(s.byID)+1024 {
-		s.byCursor = slices.DeleteFunc(s.byCursor, func(e cursorEntry) bool { return e.held == nil })
+		s.byCursor = slices.DeleteFunc(s.byCursor, func(e cursorEntry) bool { return e.Held == nil })
 	}
-	s.room.Free(string(owner[:]), Size(&h.Prepare), h.Payer)
+	s.room.Free(h.payer.name, h.size, h.Payer)
 	if h.Terms.Mode == protocol.Atomic {
 		delete(s.byPayment, h.payment) // A payment's escrows all settle together.
-		heap.Remove(&s.deadlines, h.place)
+		s.deadlines.remove(h)
 	} else {
-		heap.Remove(&s.expiries, h.place)
+		s.expiries.remove(h)
 	}
 }
 
@@ -100,8 +137,8 @@ type proof struct {
 }
 
 // release takes an escrow out of the held ones, and moves no money.
-func (b *Book) release(h *held) {
-	b.escrows.remove(h, b.Holders(h.Payer).Owner)
+func (b *Book) release(h *Held) {
+	b.escrows.remove(h)
 	b.unreserve(h)
 	b.dropConsents(h)
 	if h.Cursor <= b.unsaved.after {
@@ -110,7 +147,7 @@ func (b *Book) release(h *held) {
 }
 
 // settle ends a held escrow.
-func (b *Book) settle(h *held, state protocol.State, acceptance *protocol.Proof, p *proof) {
+func (b *Book) settle(h *Held, state protocol.State, acceptance *protocol.Proof, p *proof) {
 	b.release(h)
 	if state == protocol.Executed {
 		b.adjust(h.Payer, 0, -h.Amount)
@@ -119,7 +156,8 @@ func (b *Book) settle(h *held, state protocol.State, acceptance *protocol.Proof,
 		b.adjust(h.Payer, h.Amount, -h.Amount)
 	}
 	b.cursor++
-	r := &store.Record{Escrow: h.Escrow}
+	r := &b.settled
+	*r = store.Record{Escrow: h.Escrow}
 	r.State, r.Cursor, r.SettledAt, r.Acceptance = state, b.cursor, b.now, acceptance
 	if p != nil && p.sealAt == r.Cursor {
 		r.Certificate = &p.Certificate
@@ -130,7 +168,7 @@ func (b *Book) settle(h *held, state protocol.State, acceptance *protocol.Proof,
 	if p != nil {
 		r.Certificate = &p.Certificate
 	}
-	b.changed(&r.Escrow)
+	b.announce(&r.Escrow, h.payment, h.payer, h.payee)
 }
 
 // record fills a slot with an escrow that was never held.
@@ -145,121 +183,52 @@ func (b *Book) record(id protocol.EscrowID, m *protocol.Prepare, state protocol.
 }
 
 func (b *Book) changed(e *protocol.Escrow) {
+	b.announce(e, paymentOf(&e.Terms), b.Holders(e.Payer), b.Holders(e.Payee))
+}
+
+func (b *Book) announce(e *protocol.Escrow, payment protocol.PaymentID, payer, payee *Holders) {
 	b.breaks.Changed(e)
 	if b.OnChange != nil {
-		b.OnChange(e, b.Holders(e.Payer), b.Holders(e.Payee))
+		b.OnChange(e, payment, payer, payee)
 	}
 }
+
+// Awaiting returns the first escrow that waits for a payment's verdict, or nil.
+func (b *Book) Awaiting(payment protocol.PaymentID) *Held { return b.escrows.byPayment[payment] }
 
 // Awaits reports whether any escrow waits for a committee's verdict on a payment.
 func (b *Book) Awaits(payment protocol.PaymentID, committee protocol.CommitteeID) bool {
-	waiting := b.escrows.byPayment[payment]
-	return len(waiting) > 0 && waiting[0].Terms.Committee == committee
+	return b.Awaiting(payment).under(committee)
 }
 
-// Awaiting is the size of the escrows that a payment's verdict would settle.
-func (b *Book) Awaiting(payment protocol.PaymentID) (size int) {
-	for _, h := range b.escrows.byPayment[payment] {
-		size += Size(&h.Prepare)
+// under reports whether an escrow, which may be nil, is for a committee to decide. Committees overlap, and one must not speak for another.
+func (h *Held) under(committee protocol.CommitteeID) bool {
+	return h != nil && h.Terms.Committee == committee
+}
+
+// Awaited yields the first verdict for each payment that some escrow waits for, with the first such escrow.
+func (b *Book) Awaited(m *protocol.Verdicts) iter.Seq2[*protocol.Leaf, *Held] {
+	return func(yield func(*protocol.Leaf, *Held) bool) {
+		b.escrows.sifts++
+		for i := range m.Leaves {
+			if h := b.Awaiting(m.Leaves[i].Payment); h.under(m.Seal.Committee) && h.sifted != b.escrows.sifts {
+				if h.sifted = b.escrows.sifts; !yield(&m.Leaves[i], h) {
+					return
+				}
+			}
+		}
 	}
-	return size
-}
-
-// FirstAwaiting returns the first of those, which must exist.
-func (b *Book) FirstAwaiting(payment protocol.PaymentID) *protocol.Escrow {
-	return &b.escrows.byPayment[payment][0].Escrow
 }
 
 // hopsOf counts the atomic escrows that a key has prepared for a payment.
 func (b *Book) hopsOf(owner protocol.PublicKey, payment protocol.PaymentID) (n int) {
-	for _, h := range b.escrows.byPayment[payment] {
-		if b.Holders(h.Payer).Owner == owner {
+	for h := b.Awaiting(payment); h != nil; h = h.sibling {
+		if h.payer.Owner == owner {
 			n++
 		}
 	}
 	return n
 }
 
-// NextExpiry is when Expired will next return something, or zero.
-func (b *Book) NextExpiry() protocol.Instant { return b.escrows.expiries.next() }
-
-// Expired returns a universal escrow that is still held past its expiry, or nil.
-// It returns each only once. Anyone's HandBack will refund it.
-func (b *Book) Expired(now protocol.Instant) *protocol.Escrow { return b.escrows.expiries.take(now) }
-
-// ResetExpired forgets which escrows Expired has returned.
-func (b *Book) ResetExpired() {
-	for _, h := range b.escrows.expiries {
-		h.due = h.Expiry
-	}
-	heap.Init(&b.escrows.expiries)
-}
-
-// NextOverdue is when Overdue will next return something, or zero.
-func (b *Book) NextOverdue() protocol.Instant { return b.escrows.deadlines.next() }
-
-// Overdue returns an atomic escrow that is still held past its deadline, or nil. It returns each one once.
-func (b *Book) Overdue(now protocol.Instant) *protocol.Escrow { return b.escrows.deadlines.take(now) }
-
 // Holds reports whether an escrow has yet to settle.
 func (b *Book) Holds(id protocol.EscrowID) bool { return b.escrows.byID[id] != nil }
-
-// ResetOverdue forgets which escrows Overdue has returned.
-func (b *Book) ResetOverdue() {
-	for _, h := range b.escrows.deadlines {
-		h.due = h.Terms.Deadline
-	}
-	heap.Init(&b.escrows.deadlines)
-}
-
-// A queue is a heap. Ties go by cursor, so that the order does not depend on how
-// the heap was built, which differs from replica to replica.
-type queue []*held
-
-func (q queue) first() *held {
-	if len(q) == 0 {
-		return nil
-	}
-	return q[0]
-}
-
-// next is when take will next return something, or zero.
-func (q queue) next() protocol.Instant {
-	if len(q) == 0 || q[0].due == never {
-		return 0
-	}
-	return q[0].due
-}
-
-// take returns an escrow that is due, or nil. It stays in the queue, but is not due again.
-func (q *queue) take(now protocol.Instant) *protocol.Escrow {
-	h := q.first()
-	if h == nil || h.due > now {
-		return nil
-	}
-	h.due = never
-	heap.Fix(q, 0)
-	return &h.Escrow
-}
-
-func (q queue) Len() int { return len(q) }
-
-func (q queue) Less(i, j int) bool {
-	return q[i].due < q[j].due || q[i].due == q[j].due && q[i].Cursor < q[j].Cursor
-}
-
-func (q queue) Swap(i, j int) {
-	q[i], q[j] = q[j], q[i]
-	q[i].place, q[j].place = i, j
-}
-
-func (q *queue) Push(x any) {
-	h := x.(*held)
-	h.place, *q = len(*q), append(*q, h)
-}
-
-func (q *queue) Pop() any {
-	last := len(*q) - 1
-	(*q)[last], *q = nil, (*q)[:last]
-	return nil
-}

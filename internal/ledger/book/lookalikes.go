@@ -7,6 +7,7 @@ type lookalikes [2]map[string]bool
 
 // addAccount makes one that has a name of its own.
 func (b *Book) addAccount(name string, a *account) {
+	a.named()
 	b.accounts[name] = a
 	b.names.ReplaceOrInsert(name)
 	for kind, likeness := range protocol.Likenesses(name) {

@@ -50,14 +50,14 @@ func (b *Book) offered(c *Command, m *protocol.Offered) protocol.Refusal {
 }
 
 // keep counts consents against the room of the escrow's payer, which then has less for new escrows.
-func (b *Book) keep(h *held, consents []protocol.Consent) {
+func (b *Book) keep(h *Held, consents []protocol.Consent) {
 	h.consents = consents
-	b.escrows.room.Take(string(b.Holders(h.Payer).Owner[:]), consentsSize(consents), h.Payer)
+	b.escrows.room.Take(h.payer.name, consentsSize(consents), h.Payer)
 }
 
-func (b *Book) dropConsents(h *held) {
+func (b *Book) dropConsents(h *Held) {
 	if h.consents != nil {
-		b.escrows.room.Free(string(b.Holders(h.Payer).Owner[:]), consentsSize(h.consents), h.Payer)
+		b.escrows.room.Free(h.payer.name, consentsSize(h.consents), h.Payer)
 		b.unsaved.offers = append(b.unsaved.offers, h.ID)
 	}
 }

@@ -54,7 +54,7 @@ func (b *Book) Latest(m *protocol.Find) (latest *protocol.Escrow) {
 func (b *Book) Held(after uint64) iter.Seq[*protocol.Escrow] {
 	return func(yield func(*protocol.Escrow) bool) {
 		for _, e := range b.escrows.from(min(after, b.cursor) + 1) {
-			if e.held != nil && !yield(&e.Escrow) {
+			if e.Held != nil && !yield(&e.Escrow) {
 				return
 			}
 		}
@@ -67,7 +67,7 @@ func (b *Book) Changes(after uint64) iter.Seq[*store.Record] {
 		rest := b.escrows.from(min(after, b.cursor) + 1)
 		heldBefore := func(cursor uint64) bool {
 			for ; len(rest) > 0 && rest[0].cursor < cursor; rest = rest[1:] {
-				if rest[0].held != nil && !yield(&store.Record{Escrow: rest[0].Escrow}) {
+				if rest[0].Held != nil && !yield(&store.Record{Escrow: rest[0].Escrow}) {
 					return false
 				}
 			}

@@ -17,8 +17,10 @@ func (b *Book) Window() *reconcile.Window { return &b.window }
 // beginReconciling follows the start of an era that declares a loss.
 func (b *Book) beginReconciling(e *protocol.Era) {
 	oldest := protocol.Never
-	for _, h := range b.escrows.expiries {
-		oldest = min(oldest, h.PreparedAt)
+	for e := range b.Held(0) {
+		if e.Terms.Mode == protocol.Universal {
+			oldest = min(oldest, e.PreparedAt)
+		}
 	}
 	b.window.Begin(e, b.now, oldest)
 	b.unsaved.window = true
@@ -164,7 +166,7 @@ func (b *Book) holdAgain(owner protocol.PublicKey, m *protocol.Reinstate) protoc
 		return protocol.Revoked
 	case e != nil:
 		b.release(b.escrows.byID[id])
-		b.hold(*e, owner)
+		b.hold(*e)
 		return protocol.OK
 	}
 	switch refusal := b.soleAttempt(m.Slot); {
@@ -179,17 +181,16 @@ func (b *Book) holdAgain(owner protocol.PublicKey, m *protocol.Reinstate) protoc
 	}
 	b.closeEarlierAttempts(m.Slot)
 	b.adjust(m.Payer, -m.Amount, m.Amount)
-	b.hold(protocol.Escrow{ID: id, Prepare: m.Prepare, PreparedAt: b.window.Dates(&m.Terms)}, owner)
+	b.hold(protocol.Escrow{ID: id, Prepare: m.Prepare, PreparedAt: b.window.Dates(&m.Terms)})
 	return protocol.OK
 }
 
 // hold puts an escrow among the held ones at a new cursor, which is beyond those that are frozen. Its money is locked already.
-func (b *Book) hold(e protocol.Escrow, owner protocol.PublicKey) {
+func (b *Book) hold(e protocol.Escrow) {
 	b.cursor++
 	e.Cursor = b.cursor
-	h := &held{Escrow: e, payment: paymentOf(&e.Terms)}
-	b.escrows.add(h, owner)
-	b.reserve(h)
+	h := &Held{Escrow: e, payment: paymentOf(&e.Terms)}
+	b.add(h)
 	b.changed(&h.Escrow)
 	b.recallPayee(&h.Escrow)
 }

@@ -42,11 +42,11 @@ func newRuin(t *testing.T) *ruin {
 	return r
 }
 
-func (r *ruin) enter(e *Entry) (refusal protocol.Refusal) {
+func (r *ruin) enter(e *Entry, commands ...Command) (refusal protocol.Refusal) {
 	r.index++
 	r.Enter(e)
-	for i := range e.Commands {
-		refusal = r.Apply(&e.Commands[i]).Refusal
+	for i := range commands {
+		refusal = r.Apply(&commands[i]).Refusal
 	}
 	r.Leave(r.index, e, nil)
 	mark := store.Mark{Index: r.index, Cursor: r.Cursor()}
@@ -73,7 +73,7 @@ func (r *ruin) open() {
 func (r *ruin) want(want protocol.Refusal, caller protocol.PublicKey, body wire.Value) {
 	r.Helper()
 	c := Command{Caller: caller, Operator: caller == operatorKey, Verified: true, Body: body}
-	if got := r.enter(&Entry{Commands: []Command{c}}); got != want {
+	if got := r.enter(new(Entry), c); got != want {
 		r.Fatalf("%T gets %q, and should %q", body, got, want)
 	}
 }

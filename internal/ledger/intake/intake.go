@@ -209,7 +209,7 @@ func (q *Queue) appraise(m *Command) (account string, work int) {
 		return "", checkCost * (len(body.Grants) + len(body.Founders) + len(body.Renewers))
 	case *protocol.Verdicts:
 		for _, p := range body.Leaves {
-			work += q.book.Awaiting(p.Payment)
+			work += q.book.Awaiting(p.Payment).Work()
 		}
 		if !m.bare() {
 			work += checkCost * (len(body.Seal.Votes) + len(body.Leaves))

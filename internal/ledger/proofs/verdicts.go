@@ -43,7 +43,7 @@ func (c *Checker) Signatures(m *protocol.Verdicts) (checks []protocol.Check) {
 	for _, leaf := range m.Leaves {
 		a := leaf.Acceptance
 		if leaf.Execute && a != nil && a.Signature != last && len(a.Path) <= protocol.MaxAnswerPath && c.book.Awaits(leaf.Payment, m.Seal.Committee) {
-			check, _ := leaf.Verdict().Answered(c.book.FirstAwaiting(leaf.Payment).Terms.Signer(), a)
+			check, _ := leaf.Verdict().Answered(c.book.Awaiting(leaf.Payment).Terms.Signer(), a)
 			checks, last = append(checks, check), a.Signature
 		}
 	}
@@ -70,7 +70,7 @@ func (c *Checker) sift(m *protocol.Verdicts) (leaves []protocol.Leaf, forged int
 		case leaf.Acceptance == nil || len(leaf.Acceptance.Path) > protocol.MaxAnswerPath:
 			forged++
 		default:
-			check, _ := leaf.Verdict().Answered(c.book.FirstAwaiting(leaf.Payment).Terms.Signer(), leaf.Acceptance)
+			check, _ := leaf.Verdict().Answered(c.book.Awaiting(leaf.Payment).Terms.Signer(), leaf.Acceptance)
 			doubted, checks = append(doubted, leaf), append(checks, check)
 		}
 	}

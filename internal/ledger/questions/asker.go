@@ -349,11 +349,8 @@ func (a *Asker) AskAbout(payments []protocol.PaymentID) {
 	for _, n := range a.notaries {
 		var its []protocol.Terms
 		for _, id := range payments {
-			if a.book.Awaiting(id) == 0 {
-				continue
-			}
-			if terms := a.book.FirstAwaiting(id).Terms; a.sits(n, terms.Committee) {
-				its = append(its, terms)
+			if h := a.book.Awaiting(id); h != nil && a.sits(n, h.Terms.Committee) {
+				its = append(its, h.Terms)
 			}
 		}
 		a.sendAsk(n, its, true)

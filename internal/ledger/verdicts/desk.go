@@ -165,7 +165,7 @@ func (d *Desk) reserve(leaves []protocol.Leaf) (light, bulk []protocol.Leaf) {
 		if _, repeated := d.queued[id]; repeated {
 			continue
 		}
-		b := burden{questions.SenderOf(d.book, d.directory, d.book.FirstAwaiting(id)), d.book.Awaiting(id)}
+		b := burden{questions.SenderOf(d.book, d.directory, &d.book.Awaiting(id).Escrow), d.book.Awaiting(id).Work()}
 		d.queued[id] = b
 		d.burdens[b.sender] += b.size
 		if d.burdens[b.sender] <= maxLightBurden {

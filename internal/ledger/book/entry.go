@@ -21,11 +21,11 @@ type Entry struct {
 	// directory, which replicas learn of at different times, and its genesis need not say.
 	Wallet *protocol.PublicKey
 
-	Commands []Command
+	Words, Commands []byte // As a Writer makes them.
 }
 
 func (e *Entry) Code(c *wire.Coder) {
-	c.Fields(&e.Reign, &e.Committed, &e.Now, wire.Optional(&e.Era), wire.Optional(&e.Halt), &e.Floor, wire.Optional(&e.Wallet), wire.List(&e.Commands))
+	c.Fields(&e.Reign, &e.Committed, &e.Now, wire.Optional(&e.Era), wire.Optional(&e.Halt), &e.Floor, wire.Optional(&e.Wallet), &e.Words, &e.Commands)
 }
 
 // History names the book's own. Only the book may change it.
@@ -34,13 +34,27 @@ func (b *Book) History() *era.History { return &b.history }
 // Eras returns the ledger's, which are none until it is founded.
 func (b *Book) Eras() protocol.Lineage { return b.history.Lineage() }
 
-// Replay carries out a whole entry, given its place in the log and its bytes.
-func (b *Book) Replay(index uint64, e *Entry, data []byte) {
+// Replay carries out a whole entry, given its place in the log and its bytes, which must never change.
+// If they do not decode, it fails the store and returns nil.
+func (b *Book) Replay(index uint64, data []byte) *Entry {
+	e, r := new(Entry), &b.reader
+	if wire.DecodeInPlace(data, e) != nil {
+		b.store.Decode(data, new(Entry)) // That says why.
+		return nil
+	}
 	b.Enter(e)
-	for i := range e.Commands {
-		b.Apply(&e.Commands[i])
+	r.words, r.rest = e.Words, e.Commands
+	for c := r.next(); c != nil; c = r.next() {
+		if b.Apply(c); b.OnChange != nil { // That may keep a verdict's proofs.
+			*r = reader{words: r.words, rest: r.rest}
+		}
+	}
+	if r.bad {
+		b.store.Corrupt("an entry's commands do not decode")
+		return nil
 	}
 	b.Leave(index, e, data)
+	return e
 }
 
 // Enter carries out all of an entry that comes before its commands.
