@@ -136,7 +136,11 @@ func (c *Client) History(ctx context.Context, account string, before uint64) (Hi
 // just before another. Either may be zero. After an error, what was written is incomplete.
 func (c *Client) Statement(ctx context.Context, account string, from, until time.Time, to io.Writer) error {
 	query := url.Values{"from": {from.Format(time.RFC3339Nano)}, "until": {until.Format(time.RFC3339Nano)}}
-	response, err := c.do(ctx, "GET", accountPath(account)+"/statement?"+query.Encode(), nil)
+	return c.download(ctx, accountPath(account)+"/statement", query, to)
+}
+
+func (c *Client) download(ctx context.Context, path string, query url.Values, to io.Writer) error {
+	response, err := c.do(ctx, "GET", path+"?"+query.Encode(), nil)
 	if err != nil {
 		return err
 	}

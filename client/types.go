@@ -158,6 +158,7 @@ type Account struct {
 	Available  int64  `json:"available"`
 	Held       int64  `json:"held"` // Locked in outgoing payments.
 	AutoAccept bool   `json:"auto_accept"`
+	Standing   string `json:"standing"` // active, frozen or closed.
 
 	// The same two in digits. A balance is the one number that can pass 2^53, beyond which JavaScript rounds.
 	AvailableText string `json:"available_text"`

@@ -3,6 +3,7 @@ package cli
 import (
 	"bytes"
 	"cmp"
+	"io"
 	"math"
 	"time"
 
@@ -79,15 +80,20 @@ func statementCommand() *cobra.Command {
 	cmd.Flags().TimeVar(&from, "from", time.Time{}, layouts, "start with this `day` in UTC, such as 2027-01-01")
 	cmd.Flags().TimeVar(&until, "until", time.Time{}, layouts, "stop before this `day`")
 	s.account(cmd, func(wallet *client.Client, args []string) error {
-		if !onTerminal {
-			return wallet.Statement(s.ctx, args[0], from, until, s.out)
-		}
-		var whole bytes.Buffer
-		if err := wallet.Statement(s.ctx, args[0], from, until, &whole); err != nil {
-			return err
-		}
-		return printCSV(s.out, &whole)
+		return s.showCSV(func(to io.Writer) error { return wallet.Statement(s.ctx, args[0], from, until, to) })
 	})
 	cmd.Flag("json").Hidden = true
 	return cmd
+}
+
+// showCSV prints what write writes. For a terminal it first makes every cell printable.
+func (s *session) showCSV(write func(io.Writer) error) error {
+	if !onTerminal {
+		return write(s.out)
+	}
+	var whole bytes.Buffer
+	if err := write(&whole); err != nil {
+		return err
+	}
+	return printCSV(s.out, &whole)
 }

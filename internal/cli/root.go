@@ -79,7 +79,7 @@ func Main(more ...*cobra.Command) int {
 	root.AddCommand(payCommand(), quoteCommand(), balanceCommand(), historyCommand(), statementCommand())
 	root.AddCommand(offersCommand(), acceptCommand(), declineCommand(), autoAcceptCommand(), receiptCommand(), verifyCommand())
 	root.AddCommand(suspendedCommand(), confirmCommand())
-	root.AddCommand(bankCommand())
+	root.AddCommand(accountsCommand(), depositCommand(), withdrawCommand(), tokensCommand(), exportCommand(), auditCommand(), bankCommand())
 	root.AddCommand(openCommand(), issueCommand(), redeemCommand(), transferCommand())
 	root.AddCommand(keygenCommand(), keysCommand(), directoryCommand(), checkCommand(), adminCommand(), liquidityCommand(), versionCommand())
 	root.AddCommand(nodeCommands()...)

@@ -13,16 +13,13 @@ import (
 
 // suspendedAt reaches the wallet of an account or of a whole ledger, and lists what is suspended there.
 func (s *session) suspendedAt(where string) (*client.Client, []client.Suspended, error) {
-	account, reach := where, where
+	account, reach := where, s.wallet
 	if !strings.Contains(where, ":") {
-		account, reach = "", where+":0"
+		account, reach = "", s.walletOf
 	}
-	wallet, err := s.wallet(reach)
+	wallet, err := reach(where)
 	if err != nil {
 		return nil, nil, err
-	}
-	if info, err := wallet.Info(s.ctx); err == nil && account == "" && info.Ledger != where {
-		return nil, nil, refusal(protocol.UnknownAccount, "this wallet serves %s, not %s", info.Ledger, where)
 	}
 	list, err := wallet.Suspended(s.ctx, account)
 	return wallet, list, err

@@ -33,6 +33,7 @@ func (w *Wallet) Account(address string, done Answer[client.Account]) {
 			done(client.Account{
 				Account: address, Asset: w.home.Ledger.Asset, Scale: w.home.Ledger.Scale,
 				Available: int64(balance.Available), Held: int64(balance.Held), AutoAccept: w.receiver.AutoAccepts(balance.Account),
+				Standing:      balance.Standing.String(),
 				AvailableText: strconv.FormatInt(int64(balance.Available), 10), HeldText: strconv.FormatInt(int64(balance.Held), 10),
 			}, nil)
 		}
@@ -135,15 +136,7 @@ func (w *Wallet) ends(e *protocol.Escrow, in *client.Payment) (ends []client.Pay
 		ends = append(ends, *in)
 	}
 	if !sent && in == nil && e.State == protocol.Executed {
-		ends = append(ends, w.transfer(e))
+		ends = append(ends, customer.Transfer(w.home.Ledger.ID, e))
 	}
 	return ends
-}
-
-// transfer describes an executed escrow that is neither a payment of our customers' nor one to them: a plain transfer, or an issue.
-func (w *Wallet) transfer(e *protocol.Escrow) client.Payment {
-	return client.Payment{
-		ID: e.ID.String(), State: client.Paid, Amount: int64(e.Amount), Updated: customer.Updated(e),
-		Sender: w.home.Address(e.Payer).String(), Receiver: w.home.Address(e.Payee).String(),
-	}
 }

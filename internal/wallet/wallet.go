@@ -186,7 +186,7 @@ func (w *Wallet) changed(m *protocol.Changes) {
 // untaken tells of an executed escrow that is no payment to our customers, unless it is one of theirs.
 func (w *Wallet) untaken(e *protocol.Escrow) {
 	if !w.sender.Made(e) {
-		w.home.Announce(e, w.transfer(e))
+		w.home.Announce(e, customer.Transfer(w.home.Ledger.ID, e))
 	}
 }
 

@@ -20,9 +20,9 @@ func Check(command wire.Value) protocol.Refusal {
 	case *protocol.Open:
 		return unless(validAccount(m.Account) && m.Owner != protocol.PublicKey{}, protocol.Malformed)
 	case *protocol.Administer:
-		return unless(validSlot(m.Slot, m.Note) && m.Attempt == 0 && validAccount(m.Account) && m.Act <= protocol.CloseAccount, protocol.Malformed)
+		return unless(validSlot(m.Slot, m.Note) && m.Attempt == 0 && walletMayOwn(m.Account) && m.Act <= protocol.CloseAccount, protocol.Malformed)
 	case *protocol.Pool:
-		return unless(validAccount(m.Account) && protocol.ValidName(m.Prefix) && !strings.HasPrefix(m.Account, m.Prefix), protocol.Malformed)
+		return unless(walletMayOwn(m.Account) && protocol.ValidName(m.Prefix) && !strings.HasPrefix(m.Account, m.Prefix), protocol.Malformed)
 	case *protocol.Transfer:
 		if !validSlot(m.Slot, m.Note) || !protocol.ValidName(m.Payee) || m.Payer == protocol.Mint && m.Payee == protocol.Mint {
 			return protocol.Malformed

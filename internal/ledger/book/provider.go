@@ -14,6 +14,8 @@ import (
 // maxAccounts bounds the named accounts, beyond which only the operator can open more. Each is in memory.
 const maxAccounts = 1 << 24
 
+func walletMayOwn(name string) bool { return validAccount(name) && name != protocol.Suspense }
+
 func (b *Book) administer(c *Command, m *protocol.Administer) Result {
 	holders := b.Holders(m.Account)
 	opening := holders == nil && m.Act == protocol.OpenAccount

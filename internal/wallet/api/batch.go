@@ -39,6 +39,9 @@ func (s *server) readBatch(r *request, open int) (b client.Batch, err error) {
 	if items := len(b.Orders) + len(b.Accept) + len(b.Decline); items > client.MaxBatch {
 		return b, wallet.Refuse(protocol.Malformed, "a batch holds at most %d items, and this has %d", client.MaxBatch, items)
 	}
+	if err := r.mayHandOver(len(b.Orders), len(b.Accept)+len(b.Decline)); err != nil {
+		return b, err
+	}
 	return b, r.spend(orderCost*len(b.Orders) + eventCost*(len(b.Accept)+len(b.Decline)))
 }
 
@@ -46,9 +49,9 @@ func (s *server) readBatch(r *request, open int) (b client.Batch, err error) {
 func (s *server) takeOrders(r *request, open int, orders []client.Order) (map[int]*client.Error, error) {
 	spared, leave := s.spare(r, open, orders)
 	defer leave()
-	return askOrShed(r.Context(), s.core, spared, func(w *wallet.Wallet, done wallet.Answer[map[int]*client.Error]) {
+	return askOrShed(r.Context(), s.core, spared, unlessHalted(func(w *wallet.Wallet, done wallet.Answer[map[int]*client.Error]) {
 		w.Take(gone(r.Context()), orders, r.mayUse, func(refused map[int]*client.Error) { done(refused, nil) })
-	})
+	}))
 }
 
 // conclude makes one answer of a batch's two parts. An error answer says that nothing

@@ -29,6 +29,9 @@ func decodeBody(body []byte, into any) error {
 	if err == nil {
 		return nil
 	}
+	if _, isToken := into.(*client.TokenRequest); isToken {
+		return wallet.Refuse(protocol.Malformed, "the token: %s", strings.Replace(plainly(err), "deadline must", "expires must", 1))
+	}
 	if _, isBatch := into.(*client.Batch); isBatch {
 		if row, bad := badOrder(body); bad != nil {
 			return wallet.Refuse(protocol.Malformed, "orders[%d]: %s", row, plainly(bad))

@@ -42,6 +42,7 @@ func TestTheDocumentHasTheRoutesAndTheClientsFields(t *testing.T) {
 	for _, value := range []any{
 		client.Order{}, client.Quote{}, client.Hop{}, client.Payment{}, client.Event{},
 		client.Account{}, client.Info{}, client.Error{}, client.Key{}, client.Grant{}, client.Suspended{},
+		client.AccountChange{}, client.ListedAccount{}, client.Cash{}, client.TokenRequest{}, client.AuditEntry{},
 	} {
 		var names []string
 		kind := reflect.TypeOf(value)
@@ -50,5 +51,13 @@ func TestTheDocumentHasTheRoutesAndTheClientsFields(t *testing.T) {
 			names = append(names, name)
 		}
 		agree(kind.Name(), names, slices.Collect(maps.Keys(document.Components.Schemas[kind.Name()].Properties)))
+	}
+}
+
+func TestEachScopeIsForARouteThatExists(t *testing.T) {
+	for route := range scopesFor {
+		if new(server).handlers()[route] == nil {
+			t.Errorf("there is no route %s", route)
+		}
 	}
 }

@@ -295,9 +295,104 @@ webhooks:
                 data: {$ref: "#/components/schemas/Payment"}
       responses:
         2XX: {description: "Delivered. After any other answer, or none in 20 s, it is sent again. 410 pauses all webhooks for an hour, and so does a 429 or 503 for as long as its Retry-After says."}
+  /v1/accounts:
+    get:
+      summary: List the accounts that the wallet owns. Like all the calls below, it is refused to a customer's token.
+      parameters: [{name: after, in: query, schema: {type: string}, description: The next of the page before.}]
+      responses:
+        "200":
+          description: A page of up to 1000.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  accounts: {type: array, items: {$ref: "#/components/schemas/ListedAccount"}}
+                  next: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      summary: Open, freeze, unfreeze or close up to 1000 accounts.
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/AccountChange"}}}}
+      responses:
+        "200":
+          description: The ledger has saved every change but those that are refused, as lookalike, name_taken, not_empty, frozen or unknown_account, for example.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  refused: {type: object, additionalProperties: {$ref: "#/components/schemas/Error"}, description: "By place in the list, from 0."}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/accounts/{account}/deposits:
+    parameters: [{$ref: "#/components/parameters/account"}]
+    post:
+      summary: Move money from the account provider-float to this one.
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Cash"}}}}
+      responses:
+        "200": {$ref: "#/components/responses/Payment"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/accounts/{account}/withdrawals:
+    parameters: [{$ref: "#/components/parameters/account"}]
+    post:
+      summary: Move money from this account to provider-float.
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Cash"}}}}
+      responses:
+        "200": {$ref: "#/components/responses/Payment"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/export:
+    get:
+      summary: Close a period, with each account's opening and closing balance and every entry between them.
+      parameters:
+        - {name: from, in: query, schema: {type: string}, description: "The first day in UTC, or an RFC 3339 time."}
+        - {name: until, in: query, schema: {type: string}, description: The first day or time that is left out. The present if absent.}
+        - {name: after, in: query, schema: {type: integer}, description: "In place of from, the closing cursor of the export before."}
+        - {name: through, in: query, schema: {type: integer}, description: "In place of until, the cursor to close at."}
+      responses:
+        "200":
+          description: |
+            CSV, with the columns line, cursor, account, opening, debit, credit, closing, asset, time, id, counterparty, key and memo.
+            A line is a balance or an entry. The last is the total, without which the export is incomplete.
+          content: {text/csv: {schema: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/audit:
+    get:
+      summary: Read what the provider and its staff did, newest first.
+      parameters: [{name: before, in: query, schema: {type: integer}, description: From the page before.}]
+      responses:
+        "200":
+          description: A page. It may be empty though it has a before.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  entries: {type: array, items: {$ref: "#/components/schemas/AuditEntry"}}
+                  before: {type: integer}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tokens:
+    get:
+      summary: List the named tokens. Only the provider's own token may list, issue or revoke them.
+      parameters: [{name: after, in: query, schema: {type: string}, description: The last name of the page before.}]
+      responses:
+        "200": {description: "Up to 1000, by name, and none only at the end.", content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/NamedToken"}}}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      summary: Issue a named token.
+      description: An active token's name is refused as name_taken. So if the answer is lost, revoke the name and ask again.
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/TokenRequest"}}}}
+      responses:
+        "200": {description: "The token, with its secret.", content: {application/json: {schema: {$ref: "#/components/schemas/NamedToken"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tokens/{name}:
+    parameters: [{name: name, in: path, required: true, schema: {type: string}}]
+    delete:
+      summary: Revoke a named token. Its open calls and streams end within a second.
+      responses:
+        "200": {description: It is revoked., content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Error"}
 components:
   securitySchemes:
-    token: {type: http, scheme: bearer, description: "The provider's token, or one customer's."}
+    token: {type: http, scheme: bearer, description: "The provider's token, one customer's, or a named one that has the scope for the call."}
   parameters:
     account: {name: account, in: path, required: true, schema: {type: string}, example: "L00:7"}
     key: {name: key, in: path, required: true, schema: {type: string}}
@@ -396,8 +491,58 @@ components:
         available: {type: integer}
         held: {type: integer, description: Locked in outgoing payments.}
         auto_accept: {type: boolean}
+        standing: {type: string, enum: [active, frozen, closed], description: "On the ledger. A bank's core does not show its own freezes here."}
         available_text: {type: string, description: "The same as available, in digits. A balance can pass 2^53, beyond which JavaScript rounds a number."}
         held_text: {type: string, description: "The same as held, in digits."}
+    ListedAccount:
+      type: object
+      properties:
+        account: {type: string}
+        standing: {type: string, enum: [active, frozen, closed]}
+        available: {type: integer}
+        held: {type: integer}
+    AccountChange:
+      type: object
+      additionalProperties: false
+      required: [action, accounts]
+      properties:
+        action: {type: string, enum: [open, freeze, unfreeze, close], description: "A frozen account can be paid, but can neither pay nor withdraw. Only an empty one that is not frozen can be closed, and open undoes that."}
+        accounts: {type: array, minItems: 1, maxItems: 1000, items: {type: string}}
+        reason: {type: string, x-maxBytes: 256, description: For the audit log. At most 256 bytes in UTF-8.}
+    Cash:
+      type: object
+      additionalProperties: false
+      required: [key, amount]
+      properties:
+        key: {type: string, x-maxBytes: 128, description: "An account has at most one deposit, and one withdrawal, for each key. At most 128 bytes in UTF-8."}
+        amount: {type: integer, minimum: 1}
+        reference: {type: string, x-maxBytes: 256, description: "The memo in statements, events and webhooks. At most 256 bytes in UTF-8."}
+    TokenRequest:
+      type: object
+      required: [name, scopes]
+      properties:
+        name: {type: string, pattern: "^[A-Za-z0-9_-]{1,64}$"}
+        scopes: {type: array, minItems: 1, items: {type: string, enum: [read, pay, receive, accounts, freeze, cash, audit]}}
+        account: {type: string, description: "The one that it acts for, with only the first three scopes. All if absent."}
+        expires: {type: string, format: date-time, description: Within five years. In 90 days if absent.}
+    NamedToken:
+      allOf:
+        - $ref: "#/components/schemas/TokenRequest"
+        - type: object
+          properties:
+            state: {type: string, enum: [active, expired, suspended], description: It is suspended once the ledger has been restored or the provider's token has changed. Issue it again then.}
+            secret: {type: string, description: What its holder sends. It is shown only when it is issued.}
+    AuditEntry:
+      type: object
+      properties:
+        cursor: {type: integer}
+        time: {type: string, format: date-time}
+        by: {type: string, description: "A token's name, or provider."}
+        action: {type: string, enum: [open, freeze, unfreeze, close, deposit, withdraw, issue-token, revoke-token, confirm]}
+        subject: {type: string, description: "An account, a token's name, or what was confirmed."}
+        amount: {type: integer}
+        key: {type: string}
+        text: {type: string, description: "The reason, the reference, or what a token may do."}
     Info:
       type: object
       properties:

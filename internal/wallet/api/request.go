@@ -29,7 +29,8 @@ type request struct {
 	*http.Request
 	response http.ResponseWriter
 	usage    *usage
-	customer string // The one address that the caller may act for. Empty for the provider.
+	customer string             // The one address that the caller may act for. Empty for the provider.
+	token    *client.NamedToken // Nil unless it has a named one.
 }
 
 // A handler returns what to answer, or nil if it has answered by itself.
@@ -40,7 +41,7 @@ func (s *server) serve(h handler) http.HandlerFunc {
 		call := &request{Request: r, response: w, usage: s.usage}
 		result, err := s.admit(call, h)
 		switch refusal, refused := errors.AsType[*client.Error](err); {
-		case refused && refusal.Code == string(protocol.Busy) && call.fromEventSource():
+		case refused && (refusal.Code == string(protocol.Busy) || refusal.Code == string(protocol.Unavailable)) && call.fromEventSource():
 			panic(http.ErrAbortHandler) // It tries again after a broken connection, and never after a refusal.
 		case refused:
 			answer(w, status(refusal), refusal)
@@ -58,11 +59,12 @@ func (s *server) serve(h handler) http.HandlerFunc {
 
 // admit runs a handler, if the caller's token allows it.
 func (s *server) admit(r *request, h handler) (any, error) {
-	var genuine bool
-	r.customer, genuine = s.tokens.holder(bearer(r.Header.Get("Authorization")))
-	if !genuine {
+	if genuine, err := s.identify(r); !genuine || err != nil {
 		s.usage.trySpend(r.Context(), sourceOf(r.RemoteAddr), strangerCost)
-		return nil, wallet.Refuse(unauthenticated, "send the header Authorization: Bearer TOKEN, with a token of this wallet")
+		if err != nil {
+			return nil, err
+		}
+		return nil, wallet.Refuse(unauthenticated, "send the header Authorization: Bearer TOKEN, with a token of this wallet that has not expired or been revoked")
 	}
 	s.conns.claim(r.Request, r.customer)
 	if r.customer != "" {

@@ -43,6 +43,16 @@ func (s *server) handlers() map[string]handler {
 		"DELETE /v1/accounts/{account}/grants/{id}": s.forHolder(s.revokeGrant),
 		"GET /v1/suspended":                         s.suspended,
 		"POST /v1/suspended/confirm":                s.confirm,
+
+		"GET /v1/accounts":                        forProvider(s.listAccounts),
+		"POST /v1/accounts":                       forProvider(s.changeAccounts),
+		"POST /v1/accounts/{account}/deposits":    forProvider(s.deposit),
+		"POST /v1/accounts/{account}/withdrawals": forProvider(s.withdraw),
+		"GET /v1/export":                          forProvider(s.export),
+		"GET /v1/audit":                           forProvider(s.audit),
+		"GET /v1/tokens":                          forProvider(s.listTokens),
+		"POST /v1/tokens":                         forProvider(s.issueNamedToken),
+		"DELETE /v1/tokens/{name}":                forProvider(s.revokeToken),
 	}
 }
 

@@ -5,12 +5,12 @@ import (
 	"cmp"
 	"io"
 	"net/http"
-	"regexp"
 	"strconv"
 	"strings"
 	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/sheet"
 	"example.com/relay/internal/wallet"
 	"example.com/relay/protocol"
 )
@@ -93,24 +93,7 @@ func statementLine(p *client.Payment, a client.Account) string {
 		debit = client.Decimal(cmp.Or(p.Cost, p.Amount), a.Scale) // A plain transfer costs its amount.
 	}
 	return strings.Join([]string{
-		p.Updated.Format(time.RFC3339Nano), p.ID, string(p.State), textCell(counterparty),
-		debit, credit, textCell(a.Asset), textCell(p.Key), textCell(p.Memo), failure,
+		p.Updated.Format(time.RFC3339Nano), p.ID, string(p.State), sheet.Cell(counterparty),
+		debit, credit, sheet.Cell(a.Asset), sheet.Cell(p.Key), sheet.Cell(p.Memo), failure,
 	}, ",") + "\n"
-}
-
-// formula matches where a spreadsheet may find one in a stranger's text. A reader that splits lines at semicolons or tabs,
-// as most of Europe's do, takes no notice of quotation marks in the middle of its cell. So a cell may begin after any of those.
-var formula = regexp.MustCompile(`(^|[;\t\r\n])([\pZ"]*[-=+@＝＋－＠])`)
-
-// textCell writes text so that a spreadsheet runs none of it: what could begin a formula follows an apostrophe.
-// Text that is more than a plain name is quoted. Package csv would quote only for a reader that splits at commas.
-func textCell(text string) string {
-	text = formula.ReplaceAllString(text, "$1'$2")
-	if strings.IndexAny(strings.TrimLeft(text, " "), "\t\r\n") == 0 {
-		text = "'" + text
-	}
-	if strings.ContainsAny(text, ",;\"\t\r\n |") {
-		return `"` + strings.ReplaceAll(text, `"`, `""`) + `"`
-	}
-	return text
 }

@@ -6,6 +6,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet"
+	"example.com/relay/internal/wallet/accounts"
 	"example.com/relay/internal/wallet/choices"
 	"example.com/relay/internal/wallet/state"
 	"example.com/relay/protocol"
@@ -54,6 +55,9 @@ func (s *server) suspended(r *request) (any, error) {
 			if choices.Suspended(v) {
 				page.Items = append([]client.Suspended{suspendedChoices}, page.Items...)
 			}
+			if accounts.Halted(v) != nil {
+				page.Items = append([]client.Suspended{accounts.SuspendedFreezes}, page.Items...)
+			}
 			return nil
 		})
 	}
@@ -72,7 +76,7 @@ func (s *server) confirm(r *request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	found, others := 0, slices.DeleteFunc(slices.Clone(ids), func(id string) bool { return id == suspendedChoices.ID })
+	found, others := 0, slices.DeleteFunc(slices.Clone(ids), func(id string) bool { return id == suspendedChoices.ID || id == accounts.SuspendedFreezes.ID })
 	if s.openPayments != nil {
 		if found, err = s.openPayments.Confirm(r.Context(), account, others); err != nil {
 			return nil, err
@@ -80,6 +84,10 @@ func (s *server) confirm(r *request) (any, error) {
 	}
 	if account == "" && slices.Contains(ids, suspendedChoices.ID) {
 		_, err = ask(r.Context(), s.core, (*wallet.Wallet).ConfirmChoices)
+		found++
+	}
+	if account == "" && err == nil && slices.Contains(ids, accounts.SuspendedFreezes.ID) {
+		err = s.office.ConfirmFreezes(r.Context())
 		found++
 	}
 	return found, err

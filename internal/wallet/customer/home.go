@@ -146,12 +146,17 @@ func (h *Home) Address(account string) protocol.Address {
 
 // Account reads the address of an account on our ledger.
 func (h *Home) Account(address string) (string, *client.Error) {
+	return AccountOn(h.Ledger.ID, address)
+}
+
+// AccountOn is Account for a wallet of that ledger.
+func AccountOn(ledger, address string) (string, *client.Error) {
 	a, err := protocol.ParseAddress(address)
 	if err != nil {
 		return "", Refuse(protocol.Malformed, "%v", err)
 	}
-	if a.Ledger != h.Ledger.ID {
-		return "", Refuse(protocol.UnknownAccount, "this wallet serves %s, not %s", h.Ledger.ID, a.Ledger)
+	if a.Ledger != ledger {
+		return "", Refuse(protocol.UnknownAccount, "this wallet serves %s, not %s", ledger, a.Ledger)
 	}
 	return a.Account, nil
 }

@@ -1,0 +1,226 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"example.com/relay/client"
+	"example.com/relay/internal/sheet"
+	"example.com/relay/protocol"
+)
+
+// walletOf reaches a ledger's wallet.
+func (s *session) walletOf(ledger string) (*client.Client, error) {
+	if !protocol.ValidName(ledger) {
+		return nil, refusal(protocol.Malformed, "%q is not the name of a ledger, such as kenya", ledger)
+	}
+	wallet, err := s.wallet(ledger + ":0")
+	if err != nil {
+		return nil, err
+	}
+	if info, err := wallet.Info(s.ctx); err == nil && info.Ledger != ledger {
+		return nil, refusal(protocol.UnknownAccount, "this wallet serves %s, not %s", info.Ledger, ledger)
+	}
+	return wallet, nil
+}
+
+// provider is customer for a command whose first argument is a ledger, or an account on it. A subcommand is in no group.
+func (s *session) provider(cmd *cobra.Command, run func(wallet *client.Client, args []string) error) *cobra.Command {
+	group := cmd.GroupID
+	s.customer(cmd, func(args []string) error {
+		ledger, _, _ := strings.Cut(args[0], ":")
+		wallet, err := s.walletOf(ledger)
+		if err != nil {
+			return err
+		}
+		return run(wallet, args)
+	})
+	cmd.GroupID = group
+	return cmd
+}
+
+// unhurried takes the usual limit off a command whose time grows with its work.
+func (s *session) unhurried(cmd *cobra.Command) *cobra.Command {
+	s.timeout, cmd.Flag("timeout").DefValue = 0, "0s"
+	return cmd
+}
+
+func accountsCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "accounts", Short: "List, open, freeze and close customers' accounts", GroupID: GroupProvider}
+	cmd.AddCommand(
+		listAccountsCommand(),
+		changeAccountsCommand(client.Open, "Opened", "Open accounts, or reopen closed ones"),
+		changeAccountsCommand(client.Freeze, "Froze", "Keep money from leaving some accounts"),
+		changeAccountsCommand(client.Unfreeze, "Unfroze", "Lift their freezes"),
+		changeAccountsCommand(client.Close, "Closed", "Close empty accounts, so that nobody can pay them"),
+	)
+	return cmd
+}
+
+func listAccountsCommand() *cobra.Command {
+	var s session
+	cmd := &cobra.Command{Use: "list LEDGER", Short: "List the accounts, with their balances", Args: cobra.ExactArgs(1)}
+	return s.unhurried(s.provider(cmd, func(wallet *client.Client, _ []string) (err error) {
+		all := []client.ListedAccount{}
+		for page, more := (client.AccountPage{}), true; more; more = page.Next != "" {
+			if page, err = wallet.Accounts(s.ctx, page.Next); err != nil {
+				return err
+			}
+			all = append(all, page.Accounts...)
+		}
+		return s.answer(all, func() {
+			var rows [][]string
+			for _, a := range all {
+				rows = append(rows, []string{a.Account, a.Standing, s.money.format(a.Account, a.Available), s.money.format(a.Account, a.Held)})
+			}
+			s.table("llrr", []string{"account", "standing", "available", "held"}, rows)
+		})
+	}))
+}
+
+func changeAccountsCommand(action client.Action, did, short string) *cobra.Command {
+	var s session
+	var file, reason string
+	cmd := &cobra.Command{
+		Use: string(action) + " {ACCOUNT... | LEDGER --file FILE}", Short: short,
+		Args: func(_ *cobra.Command, args []string) error {
+			if len(args) == 0 || file != "" && (len(args) > 1 || strings.Contains(args[0], ":")) {
+				return errors.New("name some accounts, or else a ledger and a --file")
+			}
+			return nil
+		},
+	}
+	cmd.Flags().StringVar(&file, "file", "", "take the accounts from the column \"account\" of this CSV `file`")
+	cmd.Flags().StringVar(&reason, "reason", "", "why, for the audit log")
+	return s.unhurried(s.provider(cmd, func(wallet *client.Client, accounts []string) (err error) {
+		if file != "" {
+			if accounts, err = readAccounts(file, accounts[0]); err != nil {
+				return err
+			}
+		}
+		changed, failures := 0, map[string]*client.Error{}
+		for some := range slices.Chunk(accounts, client.MaxBatch) {
+			result, err := wallet.ChangeAccounts(s.ctx, client.AccountChange{Action: action, Accounts: some, Reason: reason})
+			if err != nil {
+				s.say("%s %s so far. It is safe to repeat the command.", did, count(changed, "account", "accounts"))
+				return err
+			}
+			for i, account := range some {
+				if why := result.Refused[i]; why != nil {
+					failures[account] = why
+					s.say("%s %s: %s (%s).", red.of("Refused"), printable(account), why.Message, why.Code)
+				}
+			}
+			changed += len(some) - len(result.Refused)
+		}
+		err = s.answer(map[string]any{"changed": changed, "refused": failures}, func() { s.say("%s %s.", did, count(changed, "account", "accounts")) })
+		if err == nil && len(failures) > 0 {
+			return &ExitError{Status: 1}
+		}
+		return err
+	}))
+}
+
+// readAccounts takes addresses, or bare names on one ledger.
+func readAccounts(file, ledger string) (accounts []string, _ error) {
+	table, err := sheet.Open(file, []sheet.Column{{Names: []string{"account"}, Required: true}})
+	if err != nil {
+		return nil, refusal(protocol.Malformed, "%v", err)
+	}
+	for _, row := range table.Rows {
+		address := row.Cells[0]
+		if !strings.Contains(address, ":") {
+			address = ledger + ":" + address
+		}
+		if _, err := protocol.ParseAddress(address); err != nil {
+			return nil, refusal(protocol.Malformed, "%s, line %d: %v", file, row.Line, err)
+		}
+		accounts = append(accounts, address)
+	}
+	return accounts, nil
+}
+
+func depositCommand() *cobra.Command {
+	return cashCommand("deposit", "Credit a customer with cash, from the provider's float", "Deposited %s to %s.", (*client.Client).Deposit)
+}
+
+func withdrawCommand() *cobra.Command {
+	return cashCommand("withdraw", "Debit a customer for cash, to the provider's float", "Withdrew %s from %s.", (*client.Client).Withdraw)
+}
+
+func cashCommand(name, short, did string, move func(*client.Client, context.Context, string, client.Cash) (client.Payment, error)) *cobra.Command {
+	var s session
+	var cash client.Cash
+	cmd := &cobra.Command{Use: name + " ACCOUNT AMOUNT", Short: short, Args: cobra.MinimumNArgs(2), GroupID: GroupProvider}
+	cmd.Flags().StringVar(&cash.Key, "key", "", "a name for it: repeating it never moves money twice (default: a new one)")
+	cmd.Flags().StringVar(&cash.Reference, "reference", "", "a note for statements and webhooks, such as the number of a till's slip")
+	return s.provider(cmd, func(wallet *client.Client, args []string) (err error) {
+		if cash.Amount, err = s.money.parse(args[0], args[1:]...); err != nil {
+			return err
+		}
+		cash.Key = cmp.Or(cash.Key, client.NewKey())
+		p, err := move(wallet, s.ctx, args[0], cash)
+		if _, named := errors.AsType[*client.Error](err); named {
+			return err
+		} else if err != nil {
+			return &unknownOutcome{refusal(protocol.Unavailable,
+				"the wallet did not answer, and may or may not have done it: repeat the command with --key %s", printable(cash.Key)), cash.Key}
+		}
+		return s.answer(p, func() { s.say(did, bold.of(s.money.format(args[0], p.Amount)), args[0]) })
+	})
+}
+
+func exportCommand() *cobra.Command {
+	var s session
+	var period client.Period
+	cmd := &cobra.Command{
+		Use: "export LEDGER", Short: "Close a period: print every balance and entry as CSV", Args: cobra.ExactArgs(1), GroupID: GroupProvider,
+		Example: "  relay export kenya --from 2027-01-08 --until 2027-01-09\n  relay export kenya --after 81442",
+	}
+	layouts := []string{time.DateOnly, time.RFC3339}
+	cmd.Flags().TimeVar(&period.From, "from", time.Time{}, layouts, "start with this `day` in UTC, or at a time such as 2027-01-08T00:00:00+03:00")
+	cmd.Flags().TimeVar(&period.Until, "until", time.Time{}, layouts, "stop before this `day` or time")
+	cmd.Flags().Uint64Var(&period.After, "after", 0, "start after this `cursor`, from the last line of the export before")
+	cmd.Flags().Uint64Var(&period.Through, "through", 0, "stop at this `cursor`")
+	s.provider(cmd, func(wallet *client.Client, _ []string) error {
+		return s.showCSV(func(to io.Writer) error { return wallet.Export(s.ctx, period, to) })
+	})
+	cmd.Flag("json").Hidden = true
+	return s.unhurried(cmd)
+}
+
+func auditCommand() *cobra.Command {
+	var s session
+	var limit uint
+	cmd := &cobra.Command{Use: "audit-log LEDGER", Short: "List what the provider and its staff did, newest first", Args: cobra.ExactArgs(1), GroupID: GroupProvider}
+	cmd.Flags().UintVar(&limit, "limit", 20, "the most entries to list; 0 for all")
+	return s.provider(cmd, func(wallet *client.Client, args []string) (err error) {
+		entries, limit := []client.AuditEntry{}, cmp.Or(limit, math.MaxUint)
+		for page, more := (client.AuditPage{}), true; more && uint(len(entries)) < limit; more = page.Before != 0 {
+			if page, err = wallet.Audit(s.ctx, page.Before); err != nil {
+				return err
+			}
+			entries = append(entries, page.Entries...)
+		}
+		entries = entries[:min(limit, uint(len(entries)))]
+		return s.answer(entries, func() {
+			var rows [][]string
+			for _, e := range entries {
+				amount := ""
+				if e.Amount != 0 {
+					amount = s.money.format(args[0], e.Amount)
+				}
+				rows = append(rows, []string{e.Time.Local().Format(time.DateTime), printable(e.By), printable(e.Action), printable(e.Subject), amount, memoOf(e.Text)})
+			}
+			s.table("llllrl", []string{"when", "by", "action", "subject", "amount", "text"}, rows)
+		})
+	})
+}

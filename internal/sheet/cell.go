@@ -1,0 +1,24 @@
+// Package sheet reads tables as people save them from a spreadsheet, and writes cells that a spreadsheet takes for text.
+package sheet
+
+import (
+	"regexp"
+	"strings"
+)
+
+// formula matches where a spreadsheet may find one in a stranger's text. A reader that splits lines at semicolons or tabs,
+// as most of Europe's do, takes no notice of quotation marks in the middle of its cell. So a cell may begin after any of those.
+var formula = regexp.MustCompile(`(^|[;\t\r\n])([\pZ"]*[-=+@＝＋－＠])`)
+
+// Cell writes text so that a spreadsheet runs none of it: what could begin a formula follows an apostrophe.
+// Text that is more than a plain name is quoted. Package csv would quote only for a reader that splits at commas.
+func Cell(text string) string {
+	text = formula.ReplaceAllString(text, "$1'$2")
+	if strings.IndexAny(strings.TrimLeft(text, " "), "\t\r\n") == 0 {
+		text = "'" + text
+	}
+	if strings.ContainsAny(text, ",;\"\t\r\n |") {
+		return `"` + strings.ReplaceAll(text, `"`, `""`) + `"`
+	}
+	return text
+}

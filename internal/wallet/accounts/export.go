@@ -1,0 +1,201 @@
+package accounts
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"io"
+	"strconv"
+	"strings"
+	"time"
+
+	"example.com/relay/client"
+	"example.com/relay/internal/sheet"
+	"example.com/relay/internal/wallet"
+	"example.com/relay/internal/wallet/customer"
+	"example.com/relay/protocol"
+)
+
+// The ledger keeps no old balances. So an export reads the present ones, a page at a time while payments
+// go on, and takes off what has executed since. A balance here includes what is held in payments under way.
+
+// A Day is a period whose totals have been read, and which is ready to be written.
+type Day struct {
+	*Office
+	after, through uint64 // Its cursors.
+	seen           uint64 // Every movement from its start up to here is in moved.
+	moved          map[string]*movement
+}
+
+// A movement is what one account has paid and been paid.
+type movement struct {
+	debit, credit int64 // In the period.
+	since         int64 // Its gain after that.
+	ours          bool
+}
+
+// Close finds a period's cursors and totals. It takes time in proportion to all that has happened since the period began.
+func (o *Office) Close(ctx context.Context, p client.Period) (*Day, error) {
+	switch {
+	case p.After != 0 && !p.From.IsZero(), p.Through != 0 && !p.Until.IsZero():
+		return nil, wallet.Refuse(protocol.Malformed, "give from or after, and until or through, but not both of either")
+	case p.Through != 0 && p.Through < p.After, !p.Until.IsZero() && p.Until.Before(p.From):
+		return nil, wallet.Refuse(protocol.Malformed, "the period ends before it begins")
+	}
+	present, err := ask[*protocol.Balances](ctx, o, new(protocol.ListAccounts))
+	if err != nil {
+		return nil, err
+	}
+	if max(p.After, p.Through) > present.Cursor {
+		return nil, wallet.Refuse(protocol.Malformed, "the ledger has come only to the cursor %d", present.Cursor)
+	}
+	d := &Day{Office: o, after: p.After, through: p.Through, seen: present.Cursor, moved: map[string]*movement{}}
+	if p.Through == 0 && p.Until.IsZero() {
+		d.through = d.seen
+	}
+	err = d.executed(ctx, d.seen+1, true, func(e *protocol.Escrow) bool {
+		at := e.SettledAt.Time()
+		if d.through == 0 && at.Before(p.Until) {
+			d.through = e.Cursor
+		}
+		if at.Before(p.From) {
+			d.after = e.Cursor
+		}
+		if e.Cursor > d.after {
+			d.add(e)
+		}
+		return e.Cursor > d.after
+	})
+	d.through = max(d.through, d.after)
+	return d, err
+}
+
+// executed passes on the escrows that have moved money, from beyond a cursor, for as long as more wants them.
+func (d *Day) executed(ctx context.Context, from uint64, backward bool, more func(*protocol.Escrow) bool) error {
+	for page := (&protocol.Page{Next: from, More: true}); page.More; {
+		var err error
+		if page, err = ask[*protocol.Page](ctx, d.Office, &protocol.History{From: page.Next, Backward: backward, Limit: customer.PageSize}); err != nil {
+			return err
+		}
+		for i := range page.Escrows {
+			if e := &page.Escrows[i]; e.State == protocol.Executed && !more(e) {
+				return nil
+			}
+		}
+	}
+	return nil
+}
+
+// of counts the pooled accounts as one, as the ledger does.
+func (d *Day) of(account string) *movement {
+	if d.pooled(account) {
+		account = ""
+	}
+	if d.moved[account] == nil {
+		d.moved[account] = new(movement)
+	}
+	return d.moved[account]
+}
+
+func (d *Day) add(e *protocol.Escrow) {
+	payer, payee, amount := d.of(e.Payer), d.of(e.Payee), int64(e.Amount)
+	if e.Cursor <= d.through {
+		payer.debit += amount
+		payee.credit += amount
+	} else {
+		payer.since -= amount
+		payee.since += amount
+	}
+}
+
+// Write writes the export as CSV: the balances, the entries, and last the totals.
+func (d *Day) Write(ctx context.Context, to io.Writer) error {
+	out := bufio.NewWriter(to) // Flush reports the error of any write.
+	line := func(cells ...string) { _, _ = out.WriteString(strings.Join(cells, ",") + "\n") }
+	line("line", "cursor", "account", "opening", "debit", "credit", "closing", "asset", "time", "id", "counterparty", "key", "memo")
+	sums := func(kind, account string, m movement, closing int64) {
+		line(kind, strconv.FormatUint(d.through, 10), sheet.Cell(account),
+			d.money(closing+m.debit-m.credit), d.money(m.debit), d.money(m.credit), d.money(closing), sheet.Cell(d.ledger.Asset), ",,,,")
+	}
+	var total movement
+	var all int64
+	err := d.balances(ctx, func(account string, m movement, closing int64) {
+		total.debit, total.credit, all = total.debit+m.debit, total.credit+m.credit, all+closing
+		sums("balance", d.address(account), m, closing)
+	})
+	if err == nil {
+		err = d.entries(ctx, line)
+	}
+	if err == nil {
+		sums("total", "", total, all)
+	}
+	return cmp.Or(err, out.Flush())
+}
+
+func (d *Day) money(amount int64) string { return client.Decimal(amount, d.ledger.Scale) }
+
+// balances passes on each account that had money at the end, or moved any.
+func (d *Day) balances(ctx context.Context, take func(account string, m movement, closing int64)) error {
+	for after := ""; ; {
+		page, err := ask[*protocol.Balances](ctx, d.Office, &protocol.ListAccounts{After: after})
+		if err != nil {
+			return err
+		}
+		err = d.executed(ctx, d.seen, false, func(e *protocol.Escrow) bool {
+			if e.Cursor <= page.Cursor {
+				d.add(e)
+			}
+			return e.Cursor < page.Cursor
+		})
+		if d.seen = page.Cursor; err != nil {
+			return err
+		}
+		for _, b := range page.Accounts {
+			var m movement
+			if after = b.Account; d.moved[after] != nil || d.pooled(after) {
+				d.of(after).ours = true
+				m = *d.of(after)
+			}
+			if closing := int64(b.Available+b.Held) - m.since; closing != 0 || m.debit != 0 || m.credit != 0 {
+				take(after, m, closing)
+			}
+		}
+		if !page.More {
+			return nil
+		}
+	}
+}
+
+// entries writes a line for each of our ends of each movement. The amounts are the ledger's own, and the rest is what a statement shows.
+func (d *Day) entries(ctx context.Context, line func(...string)) (failure error) {
+	views := wallet.Page{Next: d.after, More: true}
+	err := d.executed(ctx, d.after, false, func(e *protocol.Escrow) bool {
+		if e.Cursor > d.through {
+			return false
+		}
+		out := customer.Transfer(d.ledger.ID, e)
+		in := out
+		for failure == nil && (len(views.Events) > 0 && views.Events[0].Cursor <= e.Cursor || len(views.Events) == 0 && views.More) {
+			if len(views.Events) == 0 {
+				views, failure = d.wallet.History(ctx, "", views.Next, false)
+				continue
+			}
+			if view := &views.Events[0]; view.Cursor == e.Cursor && view.Payment.Incoming {
+				in = view.Payment
+			} else if view.Cursor == e.Cursor {
+				out = view.Payment
+			}
+			views.Events = views.Events[1:]
+		}
+		entry := func(account, debit, credit, counterparty string, p *client.Payment) {
+			if d.of(account).ours && failure == nil {
+				line("entry", strconv.FormatUint(e.Cursor, 10), sheet.Cell(d.address(account)), "", debit, credit, "", sheet.Cell(d.ledger.Asset),
+					e.SettledAt.Time().Format(time.RFC3339Nano), p.ID, sheet.Cell(counterparty), sheet.Cell(p.Key), sheet.Cell(p.Memo))
+			}
+		}
+		entry(e.Payer, d.money(int64(e.Amount)), "", out.Receiver, &out)
+		entry(e.Payee, "", d.money(int64(e.Amount)), in.Sender, &in)
+		return failure == nil
+	})
+	return cmp.Or(err, failure)
+}
