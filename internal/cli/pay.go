@@ -12,6 +12,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/node"
+	"example.com/relay/internal/payroll"
 	"example.com/relay/protocol"
 )
 
@@ -34,9 +35,9 @@ func (f *orderFlags) addTo(cmd *cobra.Command) {
 		"how long after the deadline a universal payment may keep the money locked (default: the wallet's limit)")
 }
 
-// order reads SENDER RECEIVER AMOUNT.
-func (s *session) order(args []string, f orderFlags) (o client.Order, err error) {
-	o = client.Order{Sender: args[0], Receiver: args[1], Mode: client.Mode(f.mode), Deadline: time.Now().Add(f.within)}
+// order begins one that has yet to name its receiver.
+func (f orderFlags) order(sender string) (client.Order, error) {
+	o := client.Order{Sender: sender, Mode: client.Mode(f.mode), Deadline: time.Now().Add(f.within)}
 	if o.Mode != client.Atomic && o.Mode != client.Universal && o.Mode != client.Auto {
 		return o, refusal(protocol.Malformed, "the mode is atomic, universal or auto, not %q", f.mode)
 	}
@@ -44,6 +45,15 @@ func (s *session) order(args []string, f orderFlags) (o client.Order, err error)
 		return o, refusal(protocol.Malformed, "--max-lock must be at least 1ms")
 	}
 	o.MaxLockMS, o.Urgency = f.maxLock.Milliseconds(), &f.urgency
+	return o, nil
+}
+
+// order reads SENDER RECEIVER AMOUNT.
+func (s *session) order(args []string, f orderFlags) (o client.Order, err error) {
+	if o, err = f.order(args[0]); err != nil {
+		return o, err
+	}
+	o.Receiver = args[1]
 	if _, err = parseAddress(o.Receiver); err != nil {
 		return o, err
 	}
@@ -90,12 +100,14 @@ func payCommand() *cobra.Command {
 	var flags orderFlags
 	var key, memo, receipt string
 	var noWait bool
+	var many payrollFlags
 	cmd := &cobra.Command{
-		Use:   "pay SENDER RECEIVER AMOUNT",
+		Use:   "pay SENDER {RECEIVER AMOUNT | --file FILE --key NAME}",
 		Short: "Pay someone on any ledger",
 		Long:  "Pay someone on any ledger. AMOUNT is exactly what the receiver gets, in the receiver's asset.",
 		Example: `  relay pay kenya:1 japan:2 1500 JPY
-  relay pay japan:2 kenya:1 12.50 KES --mode universal --max-cost 40 --key rent-01`,
+  relay pay japan:2 kenya:1 12.50 KES --mode universal --max-cost 40 --key rent-01
+  relay pay kenya:1 --file wages.csv --key wages-2027-01 --dry-run`,
 	}
 	flags.addTo(cmd)
 	cmd.Flags().StringVar(&key, "key", "", "a name for the payment: repeating it never pays twice (default: a new one)")
@@ -103,7 +115,11 @@ func payCommand() *cobra.Command {
 	cmd.Flags().StringVar(&receipt, "receipt", "", "save the receipt in this `file`")
 	cmd.Flags().BoolVar(&noWait, "no-wait", false, "return once the payment has started")
 	cmd.MarkFlagsMutuallyExclusive("no-wait", "receipt")
+	many.addTo(cmd, &key)
 	return s.account(cmd, func(wallet *client.Client, args []string) error {
+		if many.file != "" {
+			return s.payFile(cmd.Context(), wallet, args[0], key, flags, many)
+		}
 		o, err := s.order(args, flags)
 		if err != nil {
 			return err
@@ -146,8 +162,7 @@ func (s *session) start(wallet *client.Client, o client.Order) (client.Payment, 
 		if err != nil {
 			return client.Payment{}, err
 		}
-		// The margin lets the wallet go round a connector that refuses or stalls.
-		o.Mode, o.MaxCost = q.Mode, min(q.Cost+q.Cost/100, int64(protocol.MaxAmount))
+		o.Mode, o.MaxCost = q.Mode, payroll.Limit(q.Cost)
 	}
 	s.say("Paying %s to %s for at most %s, as %s.",
 		s.money.format(o.Receiver, o.Amount), o.Receiver, s.money.format(o.Sender, o.MaxCost), o.Key)

@@ -25,10 +25,12 @@ const (
 	yellow style = 33
 )
 
-var onTerminal = func() bool {
-	info, err := os.Stdout.Stat()
+var onTerminal = isTerminal(os.Stdout)
+
+func isTerminal(file *os.File) bool {
+	info, err := file.Stat()
 	return err == nil && info.Mode()&os.ModeCharDevice != 0
-}()
+}
 
 var colourful = onTerminal && os.Getenv("NO_COLOR") == "" && os.Getenv("TERM") != "dumb"
 

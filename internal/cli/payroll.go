@@ -1,0 +1,189 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"example.com/relay/client"
+	"example.com/relay/internal/payroll"
+	"example.com/relay/protocol"
+)
+
+// payrollFlags are what pay asks when it pays from a file.
+type payrollFlags struct {
+	file, results string
+	dry, retry    bool
+}
+
+func (f *payrollFlags) addTo(cmd *cobra.Command, key *string) {
+	cmd.Flags().StringVar(&f.file, "file", "", "pay each row of this CSV `file`, which has the columns receiver, amount and perhaps memo")
+	cmd.Flags().BoolVar(&f.dry, "dry-run", false, "with --file: check and price every row, and send nothing")
+	cmd.Flags().BoolVar(&f.retry, "retry-failed", false, "with --file: send again the rows that failed in an earlier run")
+	cmd.Flags().StringVar(&f.results, "results", "", "with --file: write each row's outcome to this `file` (default: beside it, as NAME.results.csv)")
+	for _, single := range []string{"memo", "receipt", "no-wait", "max-cost"} {
+		cmd.MarkFlagsMutuallyExclusive("file", single)
+	}
+	forOne := cmd.Args
+	cmd.Args = func(cmd *cobra.Command, args []string) error {
+		switch {
+		case f.file == "" && *f != payrollFlags{}:
+			return errors.New("--dry-run, --retry-failed and --results go with --file: to price one payment, use \"relay quote\"")
+		case f.file == "":
+			return forOne(cmd, args)
+		case len(args) != 1:
+			return errors.New("with --file, name only the sender")
+		case !protocol.ValidName(*key):
+			return errors.New("name the run with letters, digits, - and _, as in --key wages-2027-01: under one name, nobody is paid twice")
+		}
+		return nil
+	}
+}
+
+// payFile is "relay pay --file". The command's timeout is for each call, and not for the whole run.
+func (s *session) payFile(ctx context.Context, wallet *client.Client, sender, name string, flags orderFlags, f payrollFlags) (err error) {
+	s.ctx = ctx
+	run := &payroll.Run{Name: name, Wallet: keepAlive(wallet), Within: flags.within, Retry: f.retry, Patience: s.timeout}
+	if run.Order, err = flags.order(sender); err != nil {
+		return err
+	}
+	reader := payroll.Reader{Sender: sender, Ledgers: s.money, Amount: func(ledger, text string) (int64, error) { return s.money.parse(ledger, text) }}
+	var ignored []string
+	if run.Rows, ignored, err = reader.Read(f.file); err != nil {
+		return refusal(protocol.Malformed, "nothing was sent, because of %v", err)
+	}
+	if len(ignored) > 0 {
+		s.say("These columns are ignored: %s.", printable(strings.Join(ignored, ", ")))
+	}
+	if err := withProgress(ctx, "Checking", run, run.Survey); err != nil {
+		return err
+	}
+	if !f.dry {
+		f.results = cmp.Or(f.results, filepath.Join(filepath.Dir(f.file), name+".results.csv"))
+	}
+	save := func() error { return saveResults(f.results, reader.Results(run.Rows)) }
+	if err := s.checkCover(wallet, run); err != nil {
+		return err
+	}
+	if err := save(); err != nil { // It must not turn out afterwards that this cannot be done.
+		return err
+	}
+	var stopped error
+	if !f.dry {
+		stopped = errors.Join(withProgress(ctx, "Paying", run, run.Pay), save())
+	}
+	sum := payroll.Summarize(run.Rows)
+	err = s.answer(map[string]any{"summary": sum, "rows": run.Rows}, func() { s.printRun(run, sum, f) })
+	if err == nil && (stopped != nil || sum.Failed.Rows > 0) {
+		return &ExitError{1, stopped}
+	}
+	return err
+}
+
+// keepAlive lets a client keep a connection for each of its calls. Otherwise a long run would use up the machine's ports.
+func keepAlive(wallet *client.Client) *client.Client {
+	if usual, ok := cmp.Or(wallet.HTTP.Transport, http.DefaultTransport).(*http.Transport); ok {
+		transport := usual.Clone()
+		transport.MaxIdleConnsPerHost = 100
+		wallet.HTTP = &http.Client{Transport: transport}
+	}
+	return wallet
+}
+
+// checkCover keeps a run from paying some of its rows, and then running out of money.
+func (s *session) checkCover(wallet *client.Client, run *payroll.Run) error {
+	sender, unsent := run.Order.Sender, payroll.Summarize(run.Rows).Unsent
+	switch a, err := wallet.Account(s.ctx, sender); {
+	case err != nil, unsent.Rows == 0:
+		return err
+	case a.Standing == protocol.Frozen.String():
+		return refusal(protocol.AccountFrozen, "nothing was sent, because %s is frozen", sender)
+	case a.Available < unsent.Cost:
+		return refusal(protocol.InsufficientFunds, "nothing was sent, because %s would cost %s, and %s has %s",
+			count(unsent.Rows, "payment", "payments"), s.money.format(sender, unsent.Cost), sender, s.money.format(sender, a.Available))
+	}
+	return nil
+}
+
+func saveResults(path string, results []byte) error {
+	if path == "" {
+		return nil
+	}
+	if info, err := os.Stat(path); err == nil && info.Size() > 0 {
+		if old, err := os.ReadFile(path); err != nil || !payroll.AreResults(old) {
+			return fmt.Errorf("%s is not a file of results, so it is left alone: name another with --results", path)
+		}
+	}
+	return os.WriteFile(path, results, 0o600)
+}
+
+func (s *session) printRun(run *payroll.Run, sum payroll.Summary, f payrollFlags) {
+	const most = 20
+	sender, listed := run.Order.Sender, 0
+	var rows [][]string
+	for _, row := range run.Rows {
+		if row.State == client.Paid {
+			continue
+		}
+		if listed++; listed <= most {
+			cells := []string{fmt.Sprint(row.Line), row.Receiver, s.money.format(row.Receiver, row.Amount), memoOf(row.Memo), stateOf(row.State), ""}
+			if row.Failure != nil {
+				cells[5] = printable(row.Failure.Message)
+			}
+			rows = append(rows, cells)
+		}
+	}
+	if listed > 0 {
+		s.table("rlrlll", []string{"line", "receiver", "amount", "memo", "state", ""}, rows)
+	}
+	if listed > most {
+		s.say("  and %d more", listed-most)
+	}
+	tell := func(t payroll.Tally, text string) {
+		if t.Rows > 0 {
+			s.say("%s", strings.NewReplacer("ROWS", count(t.Rows, "row", "rows"), "COST", bold.of(s.money.format(sender, t.Cost))).Replace(text))
+		}
+	}
+	tell(sum.PaidEarlier, "An earlier run with this --key has paid ROWS, for COST. Those are not paid again.")
+	tell(sum.Paid, green.of("Paid")+" ROWS, for COST.")
+	tell(sum.Failed, "ROWS "+red.of("failed")+", and cost nothing. To send those again, add --retry-failed.")
+	tell(sum.Unfinished, "ROWS may still be paid. To find out, run the same command again.")
+	if f.dry {
+		tell(sum.Unsent, "It would pay ROWS, for COST and at most 1% more.")
+		s.say("This was a dry run, so nothing was sent.")
+	} else {
+		tell(sum.Unsent, "It stopped before ROWS. To send those, run the same command again.")
+	}
+	if f.results != "" {
+		s.say("Each row's outcome is in %s.", f.results)
+	}
+}
+
+// withProgress draws a bar while a step runs, if somebody is watching.
+func withProgress(ctx context.Context, doing string, run *payroll.Run, step func(context.Context) error) error {
+	if !isTerminal(os.Stderr) {
+		return step(ctx)
+	}
+	const width = 30
+	ended := make(chan error)
+	go func() { ended <- step(ctx) }()
+	for ticks, line := time.Tick(100*time.Millisecond), ""; ; {
+		select {
+		case err := <-ended:
+			fmt.Fprintf(os.Stderr, "\r%*s\r", len(line), "")
+			return err
+		case <-ticks:
+			done, all := run.Done(), len(run.Rows)
+			line = fmt.Sprintf("%s [%-*s] %d of %d", doing, width, strings.Repeat("#", width*done/all), done, all)
+			fmt.Fprint(os.Stderr, "\r", line)
+		}
+	}
+}

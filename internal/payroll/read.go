@@ -1,0 +1,228 @@
+// Package payroll pays many receivers from one spreadsheet. It keeps nothing itself: each row's key is
+// made from the run's name and the receiver, so the wallet knows what an earlier run has paid.
+package payroll
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"example.com/relay/client"
+	"example.com/relay/internal/sheet"
+	"example.com/relay/protocol"
+)
+
+// The places of the columns.
+const (
+	receiverColumn = iota
+	amountColumn
+	assetColumn
+	memoColumn
+	senderColumn
+)
+
+var columns = []sheet.Column{
+	receiverColumn: {Names: []string{"receiver", "recipient", "payee", "account", "to"}, Required: true},
+	amountColumn:   {Names: []string{"amount"}, Required: true},
+	assetColumn:    {Names: []string{"asset", "currency"}},
+	memoColumn:     {Names: []string{"memo", "reference"}},
+	senderColumn:   {Names: []string{"sender"}},
+}
+
+// A Row is one payment of a file, and how far it has come.
+type Row struct {
+	Line     int    `json:"line"`
+	Receiver string `json:"receiver"`
+	Amount   int64  `json:"amount"`
+	Memo     string `json:"memo,omitempty"`
+
+	State   client.State  `json:"state"`
+	Earlier bool          `json:"earlier,omitempty"` // An earlier run sent it.
+	Key     string        `json:"key,omitempty"`
+	ID      string        `json:"id,omitempty"`
+	Cost    int64         `json:"cost,omitempty"` // As quoted, until it is sent.
+	Failure *client.Error `json:"failure,omitempty"`
+
+	mode client.Mode // As quoted.
+}
+
+// A row may be in these states too.
+const (
+	Unsent  client.State = "unsent"
+	Unknown client.State = "unknown" // The wallet did not answer. It may yet be paid.
+)
+
+// A Reader reads the files of one sender.
+type Reader struct {
+	Sender  string
+	Ledgers []client.Ledger
+	// Amount reads one of a ledger that is written with a decimal point, and perhaps with its asset.
+	Amount func(ledger, text string) (int64, error)
+}
+
+// Read returns a file's rows, and the headings that it has ignored. If any row is wrong it returns none.
+func (r Reader) Read(path string) (rows []*Row, ignored []string, _ error) {
+	table, err := sheet.Open(path, columns)
+	if err != nil {
+		return nil, nil, err
+	}
+	f := file{Reader: r, Table: table, mark: decimalMark(table), lines: map[string]int{}}
+	var wrong problems
+	for i, cells := range table.Rows {
+		if i > 0 && i == len(table.Rows)-1 && total.MatchString(cells.Cells[receiverColumn]) {
+			if len(wrong) == 0 {
+				wrong.add(cells.Line, f.checkTotal(cells, rows))
+			}
+			break
+		}
+		row, err := f.row(cells)
+		wrong.add(cells.Line, err)
+		rows = append(rows, row)
+	}
+	if len(wrong) > 0 {
+		return nil, nil, fmt.Errorf("%s:\n%w", path, wrong)
+	}
+	return rows, table.Ignored, nil
+}
+
+// problems are what is wrong with some rows.
+type problems []string
+
+func (p *problems) add(line int, err error) {
+	if refusal, ok := errors.AsType[*client.Error](err); ok {
+		err = errors.New(refusal.Message)
+	}
+	if err != nil {
+		*p = append(*p, fmt.Sprintf("  line %d: %v", line, err))
+	}
+}
+
+func (p problems) Error() string {
+	const most = 20
+	if len(p) > most {
+		p = append(p[:most:most], fmt.Sprintf("  and %d more", len(p)-most))
+	}
+	return strings.Join(p, "\n")
+}
+
+type file struct {
+	Reader
+	*sheet.Table
+	mark  string         // Before decimals, if the file shows which it uses.
+	lines map[string]int // By receiver, in lower case.
+}
+
+func (f *file) row(from sheet.Row) (*Row, error) {
+	cells := from.Cells
+	receiver, err := protocol.ParseAddress(cells[receiverColumn])
+	if err != nil {
+		return nil, err
+	}
+	ledger, err := f.ledger(receiver.Ledger)
+	receiver.Ledger = ledger.ID
+	row := &Row{Line: from.Line, Receiver: receiver.String(), Memo: cells[memoColumn], State: Unsent}
+	name := strings.ToLower(row.Receiver)
+	switch sender := cells[senderColumn]; {
+	case err != nil:
+		return nil, err
+	case row.Receiver == f.Sender:
+		return nil, fmt.Errorf("%s is the sender", row.Receiver)
+	case sender != "" && !strings.EqualFold(sender, f.Sender):
+		return nil, fmt.Errorf("its sender is %q, and this run pays from %s", sender, f.Sender)
+	case f.lines[name] != 0:
+		return nil, fmt.Errorf("%s is on line %d too: add the two up, or pay one in a run of its own", row.Receiver, f.lines[name])
+	case len(row.Memo) > protocol.MaxMemo:
+		return nil, fmt.Errorf("its memo is longer than %d bytes", protocol.MaxMemo)
+	}
+	f.lines[name] = row.Line
+	for _, asset := range []string{cells[assetColumn], f.Units[amountColumn]} {
+		if asset != "" && !strings.EqualFold(asset, ledger.Asset) {
+			return nil, fmt.Errorf("the amount must be in %s, which is what %s gets, and not in %q", ledger.Asset, row.Receiver, asset)
+		}
+	}
+	row.Amount, err = f.amount(ledger.ID, cells[amountColumn])
+	return row, err
+}
+
+func (r Reader) ledger(name string) (client.Ledger, error) {
+	alike := slices.DeleteFunc(slices.Clone(r.Ledgers), func(l client.Ledger) bool { return !strings.EqualFold(l.ID, name) })
+	if len(alike) > 1 {
+		alike = slices.DeleteFunc(alike, func(l client.Ledger) bool { return l.ID != name })
+	}
+	if len(alike) == 0 {
+		return client.Ledger{}, fmt.Errorf("the network has no ledger %q", name)
+	}
+	return alike[0], nil
+}
+
+var total = regexp.MustCompile(`(?i)^((grand )?totals?|sum|):?$`)
+
+// checkTotal lets a last line pass that has no receiver, if it only adds up the rest.
+func (f *file) checkTotal(last sheet.Row, rows []*Row) error {
+	ledger, _, _ := strings.Cut(rows[0].Receiver, ":")
+	sum, err := f.amount(ledger, last.Cells[amountColumn])
+	for _, row := range rows {
+		sum -= row.Amount
+	}
+	if err != nil || sum != 0 || len(rows) == 1 && last.Cells[receiverColumn] == "" {
+		return errors.New("it has no receiver, and is not the total of the lines above: correct it, or remove it")
+	}
+	return nil
+}
+
+var (
+	lastMark = regexp.MustCompile(`([.,])(\d+)\D*$`)
+	// In half of the world 5.000 is five thousand, and 5,000 is five.
+	twoReadings = regexp.MustCompile(`^\D*[1-9]\d{0,2}[.,]\d{3}\D*$`)
+	otherMark   = strings.NewReplacer(".", ",", ",", ".")
+	apostrophes = strings.NewReplacer("'", " ", "’", " ")
+)
+
+// markOf returns the decimal mark that an amount shows its writer to use, or "" if it could be either.
+func markOf(amount string) string {
+	switch last := lastMark.FindStringSubmatch(amount); {
+	case last == nil, twoReadings.MatchString(amount):
+		return ""
+	case strings.Count(amount, last[1]) > 1:
+		return otherMark.Replace(last[1])
+	default:
+		return last[1]
+	}
+}
+
+// decimalMark is markOf for all of a table's amounts, which must agree.
+func decimalMark(t *sheet.Table) (mark string) {
+	for _, row := range t.Rows {
+		own := markOf(row.Cells[amountColumn])
+		if mark = cmp.Or(mark, own); own != "" && own != mark {
+			return ""
+		}
+	}
+	return mark
+}
+
+func (f *file) amount(ledger, text string) (int64, error) {
+	number := apostrophes.Replace(text)
+	if cmp.Or(markOf(text), f.mark) == "," {
+		number = otherMark.Replace(number)
+	}
+	switch {
+	case text == "":
+		return 0, errors.New("it has no amount")
+	case !twoReadings.MatchString(text):
+	case f.mark == "":
+		return 0, fmt.Errorf("%q can be read in two ways: write it with no mark between thousands, and not with just three decimals", text)
+	default:
+		number = threeDecimals.ReplaceAllString(strings.ReplaceAll(number, ",", ""), "${0}0")
+	}
+	amount, err := f.Amount(ledger, number)
+	if refusal, ok := errors.AsType[*client.Error](err); ok && number != text {
+		err = fmt.Errorf("the amount %q: %s", text, refusal.Message)
+	}
+	return amount, err
+}
+
+var threeDecimals = regexp.MustCompile(`\.\d{3}`)

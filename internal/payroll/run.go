@@ -1,0 +1,211 @@
+package payroll
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/relay/client"
+	"example.com/relay/internal/node"
+	"example.com/relay/internal/wallet/customer"
+	"example.com/relay/protocol"
+)
+
+const (
+	// atOnce is within the calls that a customer's token may have open.
+	atOnce = 60
+	pause  = 250 * time.Millisecond
+)
+
+// A Wallet is the sender's, as a client.Client has it.
+type Wallet interface {
+	Quote(context.Context, client.Order) (client.Quote, error)
+	Pay(context.Context, client.Order) (client.Payment, error)
+	Payment(ctx context.Context, sender, key string) (client.Payment, error)
+	Wait(ctx context.Context, sender, key string) (client.Payment, error)
+}
+
+// A Run pays each of its receivers at most once, however often it is repeated under one name, and however its file is changed.
+type Run struct {
+	Name   string // A protocol.ValidName.
+	Rows   []*Row
+	Wallet Wallet
+	// Order has the sender, and what else all the orders share. Each has Within for its receiver to sign.
+	Order  client.Order
+	Within time.Duration
+	// Retry sends again the rows that an earlier run saw fail.
+	Retry bool
+	// Patience is how long the wallet may leave one call unanswered, beyond a payment's own time. Zero is for ever.
+	Patience time.Duration
+
+	done   atomic.Int64
+	quotes sync.Map // Of functions that return one, by ledger and amount.
+}
+
+// Done is how many rows the present step has finished with. Any goroutine may ask.
+func (r *Run) Done() int { return int(r.done.Load()) }
+
+// each stops at the first error.
+func (r *Run) each(ctx context.Context, do func(context.Context, int, *Row) error) error {
+	r.done.Store(0)
+	group, rest := errgroup.WithContext(ctx)
+	group.SetLimit(atOnce)
+	for i := 0; i < len(r.Rows) && rest.Err() == nil; i++ {
+		group.Go(func() error { defer r.done.Add(1); return do(rest, i, r.Rows[i]) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return ctx.Err()
+}
+
+// insist repeats a call while the wallet is busy or does not answer.
+func insist[T any](ctx context.Context, limit time.Duration, call func(context.Context) (T, error)) (T, error) {
+	if limit > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, limit)
+		defer cancel()
+	}
+	for {
+		result, err := call(ctx)
+		if err == nil || lasting(err) != nil || !node.Sleep(ctx, pause) {
+			return result, err
+		}
+	}
+}
+
+// lasting returns the refusal in an error, unless a repeat may be taken.
+func lasting(err error) *client.Error {
+	if code := customer.RefusalOf(err); code == protocol.Busy || code == protocol.Unavailable {
+		return nil
+	}
+	refusal, _ := errors.AsType[*client.Error](err)
+	return refusal
+}
+
+// key has nothing that an edit of the file could change, but the receiver. A try is made only once the one before has failed.
+func (r *Run) key(row *Row, try int) string {
+	const longest = 58 // With the name and the try, that is within a key's 128 bytes.
+	receiver := strings.ToLower(row.Receiver)
+	if len(receiver) > longest {
+		receiver = protocol.KeyOf(receiver).String()[:longest]
+	}
+	return fmt.Sprintf("%s/%s/%d", r.Name, receiver, try)
+}
+
+// Survey finds what earlier runs have done, and quotes the rest. It moves no money.
+func (r *Run) Survey(ctx context.Context) error {
+	faults := make([]error, len(r.Rows))
+	err := r.each(ctx, func(ctx context.Context, i int, row *Row) error {
+		last, err := r.lastTry(ctx, row)
+		switch {
+		case err != nil:
+			return err
+		case last.State == "", failed(&last) && r.Retry:
+			q, err := r.quote(ctx, row)
+			if row.Cost, row.mode, faults[i] = q.Cost, q.Mode, err; lasting(err) == nil {
+				return err
+			}
+		case last.Amount != row.Amount && !failed(&last):
+			faults[i] = fmt.Errorf("the run %s has already sent %s another amount: put that back, and pay any difference in a run of its own", r.Name, row.Receiver)
+		default:
+			row.Earlier = true
+			row.show(&last)
+		}
+		return nil
+	})
+	var wrong problems
+	for i, fault := range faults {
+		wrong.add(r.Rows[i].Line, fault)
+	}
+	if err == nil && len(wrong) > 0 {
+		return fmt.Errorf("nothing was sent, because of these rows:\n%w", wrong)
+	}
+	return err
+}
+
+// failed reports whether a payment has surely not reached its receiver.
+func failed(p *client.Payment) bool {
+	return p.State.Final() && p.State != client.Paid && (p.Mode != client.Universal || p.Failure.Code != string(protocol.Stalled))
+}
+
+// lastTry returns a row's latest payment, if it has one, and leaves it with the key of the next.
+func (r *Run) lastTry(ctx context.Context, row *Row) (last client.Payment, _ error) {
+	for try := 1; try == 1 || failed(&last); try++ {
+		row.Key = r.key(row, try)
+		p, err := insist(ctx, r.Patience, func(ctx context.Context) (client.Payment, error) {
+			return r.Wallet.Payment(ctx, r.Order.Sender, row.Key)
+		})
+		if customer.RefusalOf(err) == protocol.NotFound {
+			break
+		} else if err != nil {
+			return p, err
+		}
+		last = p
+	}
+	return last, nil
+}
+
+func (r *Run) order(row *Row) client.Order {
+	o := r.Order
+	o.Key, o.Receiver, o.Amount, o.Memo, o.Deadline = row.Key, row.Receiver, row.Amount, row.Memo, time.Now().Add(r.Within)
+	return o
+}
+
+func (r *Run) quote(ctx context.Context, row *Row) (client.Quote, error) {
+	ledger, _, _ := strings.Cut(row.Receiver, ":")
+	quote, _ := r.quotes.LoadOrStore(fmt.Sprint(ledger, " ", row.Amount), sync.OnceValues(func() (client.Quote, error) {
+		return insist(ctx, r.Patience, func(ctx context.Context) (client.Quote, error) { return r.Wallet.Quote(ctx, r.order(row)) })
+	}))
+	return quote.(func() (client.Quote, error))()
+}
+
+func (row *Row) show(p *client.Payment) {
+	row.State, row.Key, row.ID, row.Cost, row.Failure = p.State, p.Key, p.ID, p.Cost, p.Failure
+}
+
+// Pay sends the rows that Survey has left unsent, and waits for every row to end. It stops if the wallet will not answer, or take orders.
+func (r *Run) Pay(ctx context.Context) error {
+	return r.each(ctx, func(ctx context.Context, _ int, row *Row) error {
+		if row.State == Unsent && ctx.Err() == nil {
+			if err := r.send(ctx, row); err != nil {
+				return err
+			}
+		}
+		if row.State.Final() || row.State == Unsent {
+			return nil
+		}
+		limit := r.Patience
+		if limit > 0 {
+			limit += r.Within
+		}
+		p, err := insist(ctx, limit, func(ctx context.Context) (client.Payment, error) { return r.Wallet.Wait(ctx, r.Order.Sender, row.Key) })
+		if err == nil && p.Amount != row.Amount {
+			return fmt.Errorf("line %d: another run named %s has just sent %s another amount", row.Line, r.Name, row.Receiver)
+		} else if err == nil {
+			row.show(&p)
+		}
+		return err
+	})
+}
+
+func (r *Run) send(ctx context.Context, row *Row) error {
+	o := r.order(row)
+	o.Mode, o.MaxCost, row.State = row.mode, Limit(row.Cost), Unknown
+	p, err := insist(ctx, r.Patience, func(ctx context.Context) (client.Payment, error) { return r.Wallet.Pay(ctx, o) })
+	if err == nil {
+		row.show(&p)
+	} else if customer.RefusalOf(err) == protocol.KeyReused { // The same command has got there first.
+		return nil
+	}
+	return err
+}
+
+// Limit is the most to pay for what was quoted at some cost. The margin lets the wallet go round a connector that refuses or stalls.
+func Limit(quoted int64) int64 { return min(quoted+quoted/100, int64(protocol.MaxAmount)) }

@@ -1,0 +1,109 @@
+package payroll_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"example.com/relay/client"
+	"example.com/relay/internal/local"
+	"example.com/relay/internal/payroll"
+	"example.com/relay/lab/pocket"
+)
+
+func wages() (rows []*payroll.Row) {
+	for i := range 10 {
+		rows = append(rows, &payroll.Row{Line: i + 2, Receiver: fmt.Sprint("B:", i), Amount: 100, State: payroll.Unsent})
+	}
+	return rows
+}
+
+func play(ctx context.Context, wallet payroll.Wallet, rows []*payroll.Row, retry bool) (payroll.Summary, error) {
+	run := &payroll.Run{Name: "january", Rows: rows, Wallet: wallet, Order: client.Order{Sender: "A:1"}, Within: time.Minute, Retry: retry}
+	err := run.Survey(ctx)
+	if err == nil {
+		err = run.Pay(ctx)
+	}
+	return payroll.Summarize(rows), err
+}
+
+func wantSpent(n *pocket.Network, want int64) {
+	n.Helper()
+	if a, err := n.Wallet("A").Account(n.Context(), "A:1"); err != nil || 100_000-a.Available != want {
+		n.Errorf("the sender has spent %d, and not %d: %v", 100_000-a.Available, want, err)
+	}
+}
+
+// A dying wallet takes four orders and answers none, and then the command is interrupted.
+type dying struct {
+	*client.Client
+	sent, taken atomic.Int32
+	interrupt   func()
+}
+
+func (d *dying) Pay(ctx context.Context, o client.Order) (client.Payment, error) {
+	if d.sent.Add(1) <= 4 {
+		if d.Client.Pay(ctx, o); d.taken.Add(1) == 4 {
+			d.interrupt()
+		}
+	}
+	<-ctx.Done()
+	return client.Payment{}, errors.New("the connection broke")
+}
+
+func TestRunsOfOneNamePayEachReceiverOnce(t *testing.T) {
+	n := pocket.New(t, local.Options{AutoAccept: true})
+	ctx, interrupt := context.WithCancel(t.Context())
+	if sum, err := play(ctx, &dying{Client: n.Wallet("A"), interrupt: interrupt}, wages(), false); err == nil || sum.Unfinished.Rows < 4 {
+		t.Fatalf("an interrupted run ends with %+v, %v", sum, err)
+	}
+	var both sync.WaitGroup
+	for range 2 {
+		both.Go(func() {
+			rows := wages()
+			slices.Reverse(rows)
+			if sum, err := play(t.Context(), n.Wallet("A"), rows, false); err != nil || sum.PaidEarlier.Rows < 4 || sum.Paid.Rows+sum.PaidEarlier.Rows != 10 {
+				t.Errorf("a repeat ends with %+v, %v", sum, err)
+			}
+		})
+	}
+	both.Wait()
+	wantSpent(n, 1020)
+
+	edited := append(wages(), &payroll.Row{Line: 12, Receiver: "A:2", Amount: 5, State: payroll.Unsent})
+	edited[3].Amount++
+	if _, err := play(t.Context(), n.Wallet("A"), edited, true); err == nil || !strings.Contains(err.Error(), "line 5: the run january has already sent B:3 another amount") {
+		t.Errorf("an edited amount gets %v", err)
+	}
+	wantSpent(n, 1020)
+}
+
+func TestAFailedRowIsSentAgainOnlyIfAsked(t *testing.T) {
+	n := pocket.New(t, local.Options{AutoAccept: true})
+	again := func(retry bool) (payroll.Summary, string) {
+		rows := []*payroll.Row{{Line: 2, Receiver: "B:kenji", Amount: 100, Memo: "=1+1", State: payroll.Unsent}}
+		sum, err := play(t.Context(), n.Wallet("A"), rows, retry)
+		n.Check(err)
+		info, _ := n.Wallet("A").Info(t.Context())
+		return sum, string(payroll.Reader{Sender: "A:1", Ledgers: info.Ledgers}.Results(rows))
+	}
+	if sum, results := again(false); sum.Failed.Rows != 1 || !strings.Contains(results, ",unknown_account,") {
+		t.Fatalf("a row for nobody ends with %+v\n%s", sum, results)
+	}
+	_, err := n.Wallet("B").ChangeAccounts(t.Context(), client.AccountChange{Action: client.Open, Accounts: []string{"B:kenji"}})
+	n.Check(err)
+	again(false)
+	wantSpent(n, 0)
+	again(true)
+	again(true)
+	if sum, results := again(false); sum.PaidEarlier.Rows != 1 || !strings.Contains(results, "\n2,B:kenji,100,JPY,'=1+1,paid,1.02,USD,january/b:kenji/2,") {
+		t.Errorf("at last it has %+v\n%s", sum, results)
+	}
+	wantSpent(n, 102)
+}
