@@ -278,23 +278,6 @@ paths:
       responses:
         "200": {description: "How many of them still exist, and are now in force.", content: {application/json: {schema: {type: integer}}}}
         default: {$ref: "#/components/responses/Error"}
-webhooks:
-  payment:
-    post:
-      summary: An offer or an outcome, posted to the endpoint in the wallet's configuration.
-      description: Signed as Standard Webhooks specifies. It may come twice, with the same webhook-id, and in any order.
-      security: []
-      requestBody:
-        content:
-          application/json:
-            schema:
-              type: object
-              properties:
-                type: {enum: [incoming.offered, incoming.paid, incoming.refunded, outgoing.paid, outgoing.refunded, outgoing.refused, transfer.paid]}
-                timestamp: {type: string, format: date-time}
-                data: {$ref: "#/components/schemas/Payment"}
-      responses:
-        2XX: {description: "Delivered. After any other answer, or none in 20 s, it is sent again. 410 pauses all webhooks for an hour, and so does a 429 or 503 for as long as its Retry-After says."}
   /v1/accounts:
     get:
       summary: List the accounts that the wallet owns. Like all the calls below, it is refused to a customer's token.
@@ -390,6 +373,23 @@ webhooks:
       responses:
         "200": {description: It is revoked., content: {application/json: {schema: {type: object}}}}
         default: {$ref: "#/components/responses/Error"}
+webhooks:
+  payment:
+    post:
+      summary: An offer or an outcome, posted to the endpoint in the wallet's configuration.
+      description: Signed as Standard Webhooks specifies. It may come twice, with the same webhook-id, and in any order.
+      security: []
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                type: {enum: [incoming.offered, incoming.paid, incoming.refunded, outgoing.paid, outgoing.refunded, outgoing.refused, transfer.paid]}
+                timestamp: {type: string, format: date-time}
+                data: {$ref: "#/components/schemas/Payment"}
+      responses:
+        2XX: {description: "Delivered. After any other answer, or none in 20 s, it is sent again. 410 pauses all webhooks for an hour, and so does a 429 or 503 for as long as its Retry-After says."}
 components:
   securitySchemes:
     token: {type: http, scheme: bearer, description: "The provider's token, one customer's, or a named one that has the scope for the call."}
