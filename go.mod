@@ -10,6 +10,7 @@ require (
 	github.com/cometbft/cometbft v0.38.27
 	github.com/cosmos/gogoproto v1.7.0
 	github.com/dunglas/httpsfv v1.1.2
+	github.com/go-json-experiment/json v1.27.2
 	github.com/google/btree v1.1.3
 	github.com/jackc/pgx/v5 v5.14.1
 	github.com/klauspost/compress v1.20.1

@@ -27,6 +27,8 @@ import (
 // A Client calls one wallet. It is safe for concurrent use.
 type Client struct {
 	HTTP *http.Client
+	// Tickets has streams show offers one commit sooner. See Event.Ticket.
+	Tickets bool
 
 	base, token string
 }
@@ -92,7 +94,7 @@ func (c *Client) OffersTo(ctx context.Context, account string) ([]Payment, error
 	return call[[]Payment](ctx, c, "GET", "/offers?account="+url.QueryEscape(account), nil)
 }
 
-// Accept signs for an offer. The money has arrived only when an event says Paid.
+// Accept signs for an offer, given its ID or its ticket. The money has arrived only when an event says Paid.
 func (c *Client) Accept(ctx context.Context, id string) error {
 	return c.tell(ctx, "POST", "/offers/"+segment(id)+"/accept", nil)
 }

@@ -9,8 +9,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/url"
 	"os"
 	"strconv"
+	"strings"
 	"time"
 )
 
@@ -84,10 +86,14 @@ func (s *Stream) Close() error {
 
 // open makes one call.
 func (s *Stream) open() error {
-	path := "/events"
+	query := url.Values{}
 	if s.cursor != Now {
-		path += "?after=" + strconv.FormatUint(s.cursor, 10)
+		query.Set("after", strconv.FormatUint(s.cursor, 10))
 	}
+	if s.client.Tickets {
+		query.Set("tickets", "true")
+	}
+	path := strings.TrimSuffix("/events?"+query.Encode(), "?")
 	ctx, cancel := context.WithCancelCause(s.ctx)
 	alarm := time.AfterFunc(3*Heartbeat, func() { cancel(errSilent) })
 	response, err := s.client.do(ctx, "GET", path, nil)
@@ -102,7 +108,7 @@ func (s *Stream) open() error {
 	s.hangUp = func() { cancel(nil) }
 	context.AfterFunc(ctx, func() { response.Body.Close() })
 	s.lines, s.id = bufio.NewScanner(impatient{response.Body}), s.cursor
-	s.lines.Buffer(make([]byte, 32<<10), 1<<20)
+	s.lines.Buffer(make([]byte, 64<<10), 1<<20)
 	s.lines.Split(func(data []byte, _ bool) (int, []byte, error) {
 		return bufio.ScanLines(data, false) // A line that was cut off is no event.
 	})

@@ -128,7 +128,9 @@ func (e *Error) Error() string { return e.Code + ": " + e.Message }
 
 // An Event is one change to a payment.
 type Event struct {
-	Cursor  uint64  `json:"cursor"`
+	Cursor uint64 `json:"cursor"`
+	// Ticket comes with an offer that is shown ahead of the wallet's ledger. Keep it, and accept by it in place of the ID.
+	Ticket  string  `json:"ticket,omitempty"`
 	Payment Payment `json:"payment"`
 }
 
@@ -136,7 +138,7 @@ type Event struct {
 // result does not name has been saved, and its outcome will arrive as an event.
 type Batch struct {
 	Orders  []Order  `json:"orders,omitempty"`
-	Accept  []string `json:"accept,omitempty"` // IDs of offers.
+	Accept  []string `json:"accept,omitempty"` // IDs of offers, or their tickets.
 	Decline []string `json:"decline,omitempty"`
 }
 

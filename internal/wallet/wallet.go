@@ -162,14 +162,13 @@ func (w *Wallet) changed(m *protocol.Changes) {
 	for i := range m.Escrows {
 		releases[i] = w.home.HoldCursor(&m.Escrows[i])
 	}
-	w.receiver.LearnRecords(m.Escrows)
 	for i := range m.Escrows {
 		releases[i]()
 		w.market.Busy()
 		e := &m.Escrows[i]
 		w.furthest = max(w.furthest, e.Cursor)
 		w.sender.Changed(e)
-		w.receiver.Changed(e)
+		w.receiver.PaymentChanged(e, w.home.Payments()[i])
 	}
 	if m.Live && !w.rebuilt {
 		w.rebuilt = true

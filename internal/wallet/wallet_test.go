@@ -29,9 +29,8 @@ func TestAConnectorCannotTakeACustomersName(t *testing.T) {
 					reply.Tag = r.Tag
 					round("A/0", reply)
 				}
-				if void, ok := r.Body.(*protocol.Void); ok {
-					kept := &protocol.Escrow{Prepare: protocol.Prepare{Slot: void.Slot, Note: void.Note}, State: protocol.Voided}
-					round("A/0", &protocol.Reply{Tag: r.Tag, Body: kept})
+				if _, ok := r.Body.(*protocol.Receive); ok {
+					round("A/0", &protocol.Reply{Tag: r.Tag})
 				}
 			} else if e.To == "A/wallet" {
 				round(e.To, e.Message)

@@ -49,6 +49,7 @@ type Options struct {
 	Faults     Faults    // If nil, a workload with events is unusable.
 	Set        []string  // Settings for the nodes, as in local.Options.
 	Plain      bool      // Send each order and each answer in a request of its own.
+	ByID       bool      // Ask for no tickets, and so wait for each offer until its ledger has it.
 	KeepData   bool      // Leave the nodes' data in Out.
 	Profile    bool      // Write a CPU profile of the driver.
 	Progress   io.Writer // For people to watch.
@@ -76,7 +77,7 @@ type run struct {
 
 // Run runs the workload in a folder. A run that fails its marks is not an error.
 func Run(ctx context.Context, folder string, options Options) (*Report, error) {
-	r := &run{Options: options, screen: newScreen(options.Progress), proofs: history.NewProofs(), report: Report{Settings: options.Set, Plain: options.Plain, Crashes: []string{}}}
+	r := &run{Options: options, screen: newScreen(options.Progress), proofs: history.NewProofs(), report: Report{Settings: options.Set, Plain: options.Plain, ByID: options.ByID, Crashes: []string{}}}
 	if err := r.prepare(folder); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnusable, err)
 	}

@@ -63,9 +63,10 @@ const answerQueue, orderQueue = 0, 1
 // An item is an order, or an answer to an offer. It is sent until it is taken in.
 type item struct {
 	history.Exchange
-	waiting bool // For its time, or in the queue.
-	ended   bool // An order with an outcome.
-	through int  // How many copies of an order may have been taken in.
+	ticket  string // To accept by, if the offer came with one.
+	waiting bool   // For its time, or in the queue.
+	ended   bool   // An order with an outcome.
+	through int    // How many copies of an order may have been taken in.
 }
 
 func newCustomers(w *workload.Workload, p *progress, wallet *client.Client, log *history.Writer[history.Exchange]) *customers {

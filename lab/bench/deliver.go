@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -15,6 +16,9 @@ import (
 	"example.com/relay/lab/history"
 )
 
+// maxTickets is how many bytes of them leave a batch well within what a wallet reads.
+const maxTickets = 896 << 10
+
 // take removes a batch's worth from a queue.
 func (c *customers) take(q *queue) (items []*item) {
 	c.mu.Lock()
@@ -22,7 +26,10 @@ func (c *customers) take(q *queue) (items []*item) {
 	for at := now(); len(q.rows) > 0 && len(q.items) < client.MaxBatch && c.start(q.rows[0]) <= at; q.rows = q.rows[1:] {
 		q.items = append(q.items, c.newOrder(q.rows[0], c.begin(q.rows[0])))
 	}
-	n := min(len(q.items), client.MaxBatch)
+	n := 0
+	for size := 0; n < min(len(q.items), client.MaxBatch) && size < maxTickets; n++ {
+		size += len(q.items[n].ticket)
+	}
 	items = make([]*item, 0, n)
 	for _, it := range q.items[:n] {
 		it.waiting = false
@@ -74,7 +81,12 @@ func (c *customers) deliver(ctx context.Context, q *queue) {
 			}
 			return nil
 		})
-		node.Sleep(ctx, time.Duration(gap.Load())*time.Duration(client.MaxBatch-len(items))/client.MaxBatch)
+		size := 0
+		for _, it := range items {
+			size += len(it.ticket)
+		}
+		room := client.MaxBatch - max(len(items), size*client.MaxBatch/maxTickets)
+		node.Sleep(ctx, time.Duration(gap.Load())*time.Duration(room)/client.MaxBatch)
 	}
 }
 
@@ -86,7 +98,7 @@ func (c *customers) batch(ctx context.Context, items []*item) bool {
 		case history.Order:
 			batch.Orders = append(batch.Orders, *it.Order)
 		case history.Accept:
-			batch.Accept = append(batch.Accept, it.Offer)
+			batch.Accept = append(batch.Accept, cmp.Or(it.ticket, it.Offer))
 		default:
 			batch.Decline = append(batch.Decline, it.Offer)
 		}
@@ -156,7 +168,7 @@ func (c *customers) single(ctx context.Context, it *item) {
 			c.record(history.Exchange{Kind: history.Taken, Row: it.Row, Event: &client.Event{Payment: p}})
 		}
 	case history.Accept:
-		err = c.wallet.Accept(request, it.Offer)
+		err = c.wallet.Accept(request, cmp.Or(it.ticket, it.Offer))
 	default:
 		err = c.wallet.Decline(request, it.Offer)
 	}

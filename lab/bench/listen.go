@@ -47,6 +47,7 @@ func (c *customers) resubmit() {
 
 // A gist is as much of an event as the driver acts on.
 type gist struct {
+	Ticket  string `json:"ticket"`
 	Payment struct {
 		ID       string       `json:"id"`
 		Incoming bool         `json:"incoming"`
@@ -94,7 +95,7 @@ func (c *customers) hear(text []byte, event *gist) error {
 	switch {
 	case row == history.NoRow:
 	case p.State == client.Offered:
-		c.answer(row, p.ID, at)
+		c.answer(row, p.ID, event.Ticket, at)
 	case !p.State.Final():
 	case p.Incoming:
 		delete(c.offers, p.ID)
@@ -108,7 +109,7 @@ func (c *customers) hear(text []byte, event *gist) error {
 
 // answer does the receiver's action. An offer that is shown again is answered
 // again, but waited for only once. The caller holds mu.
-func (c *customers) answer(i int, offer string, seen protocol.Instant) {
+func (c *customers) answer(i int, offer, ticket string, seen protocol.Instant) {
 	row := &c.Rows[i]
 	if row.Action == workload.Never || row.Action == workload.Unasked {
 		return
@@ -119,7 +120,7 @@ func (c *customers) answer(i int, offer string, seen protocol.Instant) {
 	}
 	it := &item{Exchange: history.Exchange{Kind: history.Decline, Row: i, Offer: offer}}
 	if row.Action.Signs() {
-		it.Kind = history.Accept
+		it.Kind, it.ticket = history.Accept, ticket
 	}
 	c.offers[offer] = it
 	c.send(it, row.Due(protocol.Instant(c.zero.Load()), seen).Sub(now()))

@@ -92,6 +92,7 @@ func (r *run) connect() error {
 		if err != nil {
 			return err
 		}
+		wallet.Tickets = !r.ByID
 		dial := func(ctx context.Context, _, address string) (net.Conn, error) {
 			return r.injector.Dial(ctx, local.Wallet(l.ID), address)
 		}

@@ -25,6 +25,7 @@ type Report struct {
 	Elsewhere   bool     `json:"started_elsewhere"`
 	Settings    []string `json:"settings,omitempty"` // Those that were changed from the defaults.
 	Plain       bool     `json:"plain_requests,omitempty"`
+	ByID        bool     `json:"accepts_by_id,omitempty"`
 	StartupS    float64  `json:"startup_s"`
 	RunS        float64  `json:"run_s"`
 	ExportS     float64  `json:"export_s"`

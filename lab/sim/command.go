@@ -41,7 +41,7 @@ func Sweep(ctx context.Context, run func(uint64, io.Writer) Result, first, count
 func Command() *cobra.Command {
 	var first, count uint64
 	var parallel, failures int
-	var trace, flooded, forking, rekeying, locking, restoring bool
+	var trace, flooded, forking, rekeying, locking, tickets, restoring bool
 	cmd := &cobra.Command{
 		Use: "sim", Short: "Run whole networks on virtual time, under seeded faults and cheats",
 		Long: `Run whole networks of real cores on virtual time, and check every promise. Each seed
@@ -64,6 +64,8 @@ The exit status is 0 if every seed passes, and 1 if any does not.`,
 				run = RunKeys
 			} else if locking {
 				run = RunParallel
+			} else if tickets {
+				run = RunTickets
 			} else if restoring {
 				run = RunRestore
 			}
@@ -87,6 +89,7 @@ The exit status is 0 if every seed passes, and 1 if any does not.`,
 	cmd.Flags().BoolVar(&flooded, "flood", false, "give work a cost, and have some parties send all that they can; one seed at a time")
 	cmd.Flags().BoolVar(&rekeying, "keys", false, "have firms change and revoke their keys")
 	cmd.Flags().BoolVar(&forking, "fork", false, "make the committees' logs fork")
+	cmd.Flags().BoolVar(&tickets, "tickets", false, "as --locks, with receivers that accept by ticket")
 	cmd.Flags().BoolVar(&locking, "locks", false, "have wallets lock hops in parallel, with faults at each step of that")
 	cmd.Flags().BoolVar(&restoring, "restore", false, "restore ledgers from backups, and audit how they reconcile")
 	return cmd

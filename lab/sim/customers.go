@@ -122,6 +122,12 @@ func (p *process) hear(news any) {
 	case connector.Loss:
 		p.say("%s reports a loss: %s", p.Name, news.Cause)
 		p.audit.reported[deed{p.Name, news.Payment}] = news.Cause
+	case *wallet.Early:
+		if o := p.byKey[news.Payment.Memo]; o == nil {
+			p.hear(news.Event)
+		} else if news.Ticket != nil {
+			p.offered(o, news.Payment, string(news.Ticket.Append(nil)))
+		}
 	case client.Event:
 		o := p.byKey[news.Payment.Memo]
 		switch {
@@ -131,7 +137,7 @@ func (p *process) hear(news any) {
 		case !news.Payment.Incoming:
 			p.told(o, news.Payment)
 		case news.Payment.State == client.Offered:
-			p.offered(o, news.Payment)
+			p.offered(o, news.Payment, "")
 		case p.disaster != nil && news.Payment.State.Final():
 			p.disaster.received[o] = append(p.disaster.received[o], news.Payment.State)
 		}
@@ -154,7 +160,7 @@ func (w *world) told(o *order, answer client.Payment) {
 	}
 }
 
-func (w *world) offered(o *order, offer client.Payment) {
+func (w *world) offered(o *order, offer client.Payment, ticket string) {
 	wait := o.wait
 	if o.action == workload.AtDeadline {
 		wait += protocol.InstantOf(offer.Deadline).Sub(w.now)
@@ -169,6 +175,7 @@ func (w *world) offered(o *order, offer client.Payment) {
 	}
 	w.after(max(wait, 0), func() {
 		w.walletFor(o.Receiver).call(func(_ *process, core *wallet.Wallet) {
+			core.Redeem(id, o.Receiver, ticket)
 			refusal := core.Decide(id, o.Receiver, o.action.Signs())
 			w.say("%s does %s on %s: %v", o.Receiver, o.action, o.Key, refusal)
 		})

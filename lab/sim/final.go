@@ -151,6 +151,7 @@ func (a *audit) checkOrder(o *order) {
 
 // checkReplicas expects every replica to have all that was ever shown, and the balances that follow from it.
 func (a *audit) checkReplicas() {
+	unshown := map[place]bool{}
 	behind := a.all(config.Replica)
 	for _, replica := range a.all(config.Replica) {
 		ask(replica, &protocol.ExportBalances{}, func(m *protocol.Balances) bool {
@@ -159,7 +160,14 @@ func (a *audit) checkReplicas() {
 					return false
 				}
 			}
-			if _, shown := a.places[place{replica.Ledger, m.Cursor}]; !shown && m.Cursor > 0 {
+			if _, shown := a.places[place{replica.Ledger, m.Cursor}]; !shown && m.Cursor > 0 && !unshown[place{replica.Ledger, m.Cursor}] {
+				// No stream shows a wallet's records, so it has ended if nothing else follows.
+				ask(replica, &protocol.Export{After: a.ledgers.Of(replica.Ledger).Cursor()}, func(rest *protocol.Page) bool {
+					if !rest.More && !slices.ContainsFunc(rest.Escrows, func(e protocol.Escrow) bool { return !e.IsRecord() }) {
+						unshown[place{replica.Ledger, rest.Next}] = true
+					}
+					return true
+				})
 				return false
 			}
 			a.checkBalances(replica, m)

@@ -42,6 +42,9 @@ func (p *process) boot() (err error) {
 		p.core = cheats.Notary(p.notary, p.config, p.will())
 	case p.Role == config.Wallet:
 		p.core, _, err = wallet.Open(p.config, p.clock(), p.dataFolder())
+		if err == nil && p.tickets {
+			p.core.(*wallet.Wallet).Gauge().TicketHolders.Add(1)
+		}
 	case p.Role == config.Connector:
 		p.connector, _, err = connector.Open(p.config, p.clock(), p.dataFolder())
 		p.core = cheats.Connector(p.connector, p.config, p.will())

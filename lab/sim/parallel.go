@@ -14,8 +14,14 @@ import (
 
 // RunParallel plays a seed in which wallets know that commits are slow, and so lock hops in parallel. Most other
 // seeds end before they have learned that. Faults wait for the steps that only such payments take.
-func RunParallel(seed uint64, trace io.Writer) Result {
+func RunParallel(seed uint64, trace io.Writer) Result { return runParallel(seed, trace, false) }
+
+// RunTickets is RunParallel with receivers that accept by ticket.
+func RunTickets(seed uint64, trace io.Writer) Result { return runParallel(seed, trace, true) }
+
+func runParallel(seed uint64, trace io.Writer, tickets bool) Result {
 	return play(seed, trace, func(p *plot) {
+		p.tickets = tickets
 		p.weather = pick(p.world, []weather{calm, rough, rough, storm, storm})
 		p.span, p.parallel = p.between(time.Second, 3*time.Second), true
 		p.listener = func(from *machine, e node.Envelope) {

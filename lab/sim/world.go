@@ -29,6 +29,7 @@ const ms = time.Millisecond
 // A world is one run.
 type world struct {
 	keepsFiles bool // Wallets and connectors may have their data folders after a crash.
+	tickets    bool // Customers keep them.
 
 	now    protocol.Instant // The true time, which no node knows.
 	agenda node.Timers[func()]

@@ -1,102 +1,173 @@
 package api
 
 import (
+	"context"
+	"errors"
+	"fmt"
 	"slices"
+	"strings"
 
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet"
+	"example.com/relay/internal/wallet/openpayments"
 	"example.com/relay/protocol"
 )
 
-// answerOffers gives a batch's answers, and returns the refusals of each list by their places.
-// If it returns a refusal of its own, none of them has had any effect.
-func (s *server) answerOffers(r *request, accept, decline []string) (unaccepted, undeclined map[int]*client.Error, err error) {
-	if unaccepted, undeclined, err = s.sendAnswers(r, accept, decline); err != nil {
-		return nil, nil, err
+// A decision is a customer's answer to one offer, and what became of it.
+type decision struct {
+	offer   protocol.PaymentID
+	ticket  string // What followed the ID, if anything.
+	accept  bool
+	refusal *client.Error
+	// bill is the offer, if that is to an Open Payments bill. Only that package knows whether the bill has room, and it must commit that first.
+	bill *client.Payment
+}
+
+// read takes an offer's ID or its ticket.
+func (d *decision) read(offer string, accept bool) {
+	id, ticket, _ := strings.Cut(offer, ".")
+	d.ticket, d.accept = ticket, accept
+	if err := d.offer.UnmarshalText([]byte(id)); err != nil {
+		d.refusal = wallet.Refuse(protocol.Malformed, "the offer's ID: %v", err)
 	}
-	thwarted, err := s.core.saved(r.Context(), append(unrefused(accept, unaccepted), unrefused(decline, undeclined)...)...)
-	for i, offer := range decline {
-		if undeclined[i] == nil && among(thwarted, offer) {
-			undeclined[i] = errPaidAnyway
-		}
-	}
-	return unaccepted, undeclined, err
 }
 
 var errPaidAnyway = wallet.Refuse(protocol.KeyReused, "this offer already had the opposite answer, and has been paid")
 
-func among(ids []protocol.PaymentID, offer string) bool {
-	return len(ids) > 0 && slices.ContainsFunc(paymentIDs(offer), func(id protocol.PaymentID) bool { return slices.Contains(ids, id) })
-}
-
-func unrefused(offers []string, refused map[int]*client.Error) (rest []string) {
-	for i, offer := range offers {
-		if refused[i] == nil {
-			rest = append(rest, offer)
-		}
-	}
-	return rest
-}
-
 // accept promises only that the answer stands. One that comes too late is not paid.
-func (s *server) accept(r *request) (any, error) {
-	id := r.PathValue("id")
-	if err := s.sendAcceptance(r, id); err != nil {
+func (s *server) accept(r *request) (any, error)  { return s.answerOffer(r, true) }
+func (s *server) decline(r *request) (any, error) { return s.answerOffer(r, false) }
+
+// answerOffer also waits for its answer to have left.
+func (s *server) answerOffer(r *request, accept bool) (any, error) {
+	one, sent := make([]decision, 1), make(chan struct{})
+	one[0].read(r.PathValue("id"), accept)
+	if err := s.decide(r, one, func() { close(sent) }); err != nil {
 		return nil, err
 	}
-	_, err := s.core.saved(r.Context(), id)
-	return struct{}{}, err
+	if one[0].refusal != nil {
+		return nil, one[0].refusal
+	}
+	select {
+	case <-sent:
+		return struct{}{}, nil
+	case <-r.Context().Done():
+		return nil, r.Context().Err()
+	}
 }
 
-func (s *server) decline(r *request) (any, error) {
-	id := r.PathValue("id")
-	if err := s.core.Decide(r.Context(), id, r.customer, false); err != nil {
-		return nil, err
+// answerOffers gives a batch's answers, and returns the refusals of each list by their places.
+func (s *server) answerOffers(r *request, accept, decline []string) (unaccepted, undeclined map[int]*client.Error, _ error) {
+	all := make([]decision, len(accept)+len(decline))
+	for i, offer := range slices.Concat(accept, decline) {
+		all[i].read(offer, i < len(accept))
 	}
-	thwarted, err := s.core.saved(r.Context(), id)
-	if len(thwarted) > 0 {
-		return nil, errPaidAnyway
+	if err := s.decide(r, all, nil); err != nil {
+		return nil, nil, err
 	}
-	return struct{}{}, err
+	refusal := func(d decision) *client.Error { return d.refusal }
+	return refusals(all[:len(accept)], refusal), refusals(all[len(accept):], refusal), nil
 }
 
-// sendAnswers is answerOffers, but returns before they are saved.
-func (s *server) sendAnswers(r *request, accept, decline []string) (unaccepted, undeclined map[int]*client.Error, err error) {
-	haste := wallet.Haste{Offers: paymentIDs(accept...), Customer: r.customer}
-	hurried := s.hurry(r.Context(), haste)
-	if hurried.covers(accept) && len(decline) == 0 {
-		return nil, nil, nil
-	}
-	backup := s.backUp(r.Context(), haste)
-	var awaitPassed func(refused map[int]*client.Error) error
-	result, err := ask(r.Context(), s.core, func(w *wallet.Wallet, done wallet.Answer[client.BatchResult]) {
-		var result client.BatchResult
-		var passed []*client.Payment // One for each answer that accepts.
-		result.Accept = refusals(accept, func(id string) *client.Error {
-			offer, refusal := s.acceptOrPass(w, id, r.customer)
-			passed = append(passed, offer)
-			return refusal
-		})
-		w.WhenSent(backup.cancel)
-		awaitPassed = s.acceptPassed(r.Context(), passed)
-		result.Decline = refusals(decline, func(id string) *client.Error { return decide(w, id, r.customer, false) })
-		done(result, nil)
+// decide gives some answers, and returns once no crash could take them back. That is one visit to the core, unless some are to bills.
+// If it returns a refusal, none of them has had any effect.
+func (s *server) decide(r *request, all []decision, sent wallet.Sent) error {
+	ctx := r.Context()
+	var bills []*decision
+	unsaved, err := ask(ctx, s.core, func(w *wallet.Wallet, done wallet.Answer[error]) {
+		for i := range all {
+			if s.give(w, &all[i], r.customer); all[i].bill != nil {
+				bills = append(bills, &all[i])
+			}
+		}
+		if sent != nil {
+			w.WhenSent(sent, all[0].offer)
+		}
+		if len(bills) > 0 {
+			done(nil, nil)
+		} else {
+			whenSaved(w, all, done)
+		}
 	})
-	if err == nil {
-		err = awaitPassed(result.Accept)
-	}
-	var unsent []string // They may yet need the backup.
-	if err == nil {
-		unsent = unrefused(accept, result.Accept)
-	}
-	backup.report(hurried, unsent...)
-	if refusal, ok := err.(*client.Error); ok && len(hurried) > 0 {
-		result.Accept, result.Decline, err = refuseAll(accept, refusal), refuseAll(decline, refusal), nil
-	}
-	for i, offer := range accept {
-		if hurried.accepted(offer) {
-			delete(result.Accept, i)
+	if err == nil && len(bills) > 0 {
+		if err = s.acceptBills(ctx, bills); err == nil {
+			unsaved, err = askAnyway(ctx, s.core, func(w *wallet.Wallet, done wallet.Answer[error]) { whenSaved(w, all, done) })
 		}
 	}
-	return result.Accept, result.Decline, err
+	if unsaved != nil { // This is no refusal, since the answers have left.
+		return fmt.Errorf("saving answers to offers: %s", unsaved.Error())
+	}
+	return err
+}
+
+// give runs in the core's turn.
+func (s *server) give(w *wallet.Wallet, d *decision, customer string) {
+	if d.refusal != nil {
+		return
+	}
+	if d.ticket != "" {
+		w.Redeem(d.offer, customer, d.ticket)
+	}
+	if d.accept && s.openPayments != nil {
+		if p, open := w.Unanswered(d.offer, customer); open && openpayments.Ours(p.Memo) {
+			d.bill = new(p)
+			return
+		}
+	}
+	d.refusal = w.Decide(d.offer, customer, d.accept)
+}
+
+func (s *server) acceptBills(ctx context.Context, bills []*decision) error {
+	offers := make([]*client.Payment, len(bills))
+	for i, d := range bills {
+		offers[i] = d.bill
+	}
+	refused, err := s.openPayments.Accept(ctx, offers...)
+	if all, ok := errors.AsType[*client.Error](err); ok {
+		refused, err = slices.Repeat([]*client.Error{all}, len(bills)), nil
+	}
+	for i := 0; i < len(bills) && err == nil; i++ {
+		bills[i].refusal = refused[i]
+	}
+	return err
+}
+
+// whenSaved runs in the core's turn. It refuses the declines whose offers have been paid after all.
+func whenSaved(w *wallet.Wallet, all []decision, done wallet.Answer[error]) {
+	given := make([]protocol.PaymentID, 0, len(all))
+	for i := range all {
+		if all[i].refusal == nil {
+			given = append(given, all[i].offer)
+		}
+	}
+	w.WhenSaved(given, func(unsaved error) {
+		for i := range all {
+			if d := &all[i]; !d.accept && d.refusal == nil && w.Thwarted(d.offer) {
+				d.refusal = errPaidAnyway
+			}
+		}
+		done(unsaved, nil)
+	})
+}
+
+// Answer gives Open Payments' answers. It returns once those that a caller awaits have left.
+func (c core) Answer(ctx context.Context, answers []openpayments.Answer) ([]*client.Error, error) {
+	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[[]*client.Error]) {
+		var refusals []*client.Error
+		var awaited []protocol.PaymentID
+		for _, a := range answers {
+			var d decision
+			if d.read(a.Offer, a.Accept); d.refusal == nil {
+				d.refusal = w.Decide(d.offer, a.Receiver, d.accept)
+			}
+			if refusals = append(refusals, d.refusal); a.Awaited {
+				awaited = append(awaited, d.offer)
+			}
+		}
+		if slices.Contains(refusals, nil) {
+			w.WhenSent(func() { done(refusals, nil) }, awaited...)
+		} else {
+			done(refusals, nil)
+		}
+	})
 }

@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
@@ -13,6 +14,8 @@ import (
 	"unicode/utf16"
 	"unicode/utf8"
 
+	strict "github.com/go-json-experiment/json"
+
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/wallet"
@@ -22,13 +25,19 @@ import (
 // decodeBody reads one JSON value, or says in the caller's own terms what is wrong with it and where.
 func decodeBody(body []byte, into any) error {
 	body = bytes.TrimPrefix(body, []byte("\ufeff")) // Editors on Windows begin a file with that.
+	// A proxy that checks orders must read the same one, so a name may not come twice or in another case, and text must be whole.
+	if err := strict.Unmarshal(body, into, strict.RejectUnknownMembers(true)); err != nil {
+		return explainBody(body, into, err)
+	}
+	return nil
+}
+
+// explainBody reads a bad body again, with a slower decoder whose errors can be put in plain words.
+func explainBody(body []byte, into any, err error) error {
 	if !isText(body) {
 		return wallet.Refuse(protocol.Malformed, "the body is not UTF-8, or has half a surrogate pair")
 	}
-	err := decodeValue(body, into)
-	if err == nil {
-		return nil
-	}
+	err = cmp.Or(decodeValue(body, into), err)
 	if _, isToken := into.(*client.TokenRequest); isToken {
 		return wallet.Refuse(protocol.Malformed, "the token: %s", strings.Replace(plainly(err), "deadline must", "expires must", 1))
 	}
@@ -134,30 +143,21 @@ func isText(data []byte) bool {
 	return utf8.Valid(data)
 }
 
-// fewValues refuses JSON that has too many values, before any is decoded. A bound
-// on bytes is not enough: three bytes make an order, and cost us hundreds.
-type fewValues struct {
-	from            io.Reader
-	commas          int
-	quoted, escaped bool
-}
-
-func (f *fewValues) Read(p []byte) (int, error) {
-	n, err := f.from.Read(p)
-	for _, b := range p[:n] {
-		switch {
-		case f.escaped:
-			f.escaped = false
+// tooManyValues is asked before any is decoded. A bound on bytes is not enough: three bytes make an order, and cost us hundreds.
+func tooManyValues(body []byte) bool {
+	if bytes.Count(body, []byte(",")) <= maxValues {
+		return false
+	}
+	commas, quoted := 0, false
+	for i := 0; i < len(body); i++ {
+		switch b := body[i]; {
 		case b == '\\':
-			f.escaped = true
+			i++
 		case b == '"':
-			f.quoted = !f.quoted
-		case b == ',' && !f.quoted:
-			f.commas++
+			quoted = !quoted
+		case b == ',' && !quoted:
+			commas++
 		}
 	}
-	if f.commas > maxValues {
-		return 0, fmt.Errorf("it has more than %d values", maxValues)
-	}
-	return n, err
+	return commas > maxValues
 }

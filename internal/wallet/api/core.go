@@ -2,15 +2,12 @@ package api
 
 import (
 	"context"
-	"fmt"
-	"slices"
 	"time"
 
 	"example.com/relay/client"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet"
 	"example.com/relay/internal/wallet/bank"
-	"example.com/relay/internal/wallet/openpayments"
 	"example.com/relay/internal/wallet/outcomes"
 	"example.com/relay/internal/wallet/state"
 	"example.com/relay/protocol"
@@ -19,9 +16,9 @@ import (
 // A core is the wallet's core as plain calls. A refusal is a *client.Error.
 // After any other error, the call may yet take effect.
 type core struct {
-	shell   *node.Shell
-	express *wallet.Express
-	now     func() protocol.Instant
+	shell *node.Shell
+	gauge *wallet.Gauge
+	now   func() protocol.Instant
 
 	outcomes *outcomes.Source
 	rows     *state.Store
@@ -127,88 +124,6 @@ func (c core) countOffers(ctx context.Context, address string) (int, error) {
 
 func (c core) offersTo(ctx context.Context, address string) ([]client.Event, error) {
 	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[[]client.Event]) { done(w.Offers(address), nil) })
-}
-
-// Decide answers an offer for a customer, or for whichever it is made to if that is empty. It returns once the answer has left.
-func (c core) Decide(ctx context.Context, offer, customer string, accept bool) error {
-	_, err := ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[struct{}]) {
-		if refusal := decide(w, offer, customer, accept); refusal != nil {
-			done(struct{}{}, refusal)
-		} else {
-			w.WhenSent(func() { done(struct{}{}, nil) }, paymentIDs(offer)...)
-		}
-	})
-	return err
-}
-
-// saved returns once no crash could take back the answers that some offers have been given. It names those that have ended the other way.
-func (c core) saved(ctx context.Context, offers ...string) (thwarted []protocol.PaymentID, _ error) {
-	if len(offers) == 0 {
-		return nil, nil
-	}
-	type result struct {
-		thwarted []protocol.PaymentID
-		unsaved  error
-	}
-	ids := paymentIDs(offers...)
-	got, err := askAnyway(ctx, c, func(w *wallet.Wallet, done wallet.Answer[result]) {
-		w.WhenSaved(ids, func(err error) {
-			done(result{slices.DeleteFunc(slices.Clone(ids), func(id protocol.PaymentID) bool { return !w.Thwarted(id) }), err}, nil)
-		})
-	})
-	if got.unsaved != nil { // This is no refusal, since the answers have left.
-		return nil, fmt.Errorf("saving answers to offers: %s", got.unsaved.Error())
-	}
-	return got.thwarted, err
-}
-
-// Answer gives Open Payments' answers. It returns once those that a caller awaits have left.
-func (c core) Answer(ctx context.Context, answers []openpayments.Answer) ([]*client.Error, error) {
-	var all, accepts, awaited []string
-	for _, a := range answers {
-		all = append(all, a.Offer)
-		if a.Accept {
-			accepts = append(accepts, a.Offer)
-		}
-		if a.Awaited {
-			awaited = append(awaited, a.Offer)
-		}
-	}
-	haste := wallet.Haste{Offers: paymentIDs(accepts...), Agreed: true}
-	hurried := c.hurry(haste)
-	if hurried.covers(all) {
-		return make([]*client.Error, len(answers)), nil
-	}
-	backup := startBackup(haste, c.hurry)
-	refusals, err := ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[[]*client.Error]) {
-		var refusals []*client.Error
-		for _, a := range answers {
-			refusals = append(refusals, decide(w, a.Offer, a.Receiver, a.Accept))
-		}
-		if slices.Contains(refusals, nil) {
-			w.WhenSent(func() { done(refusals, nil) }, paymentIDs(awaited...)...)
-		} else {
-			done(refusals, nil)
-		}
-	})
-	backup.report(hurried)
-	if refusal, ok := err.(*client.Error); ok && len(hurried) > 0 {
-		refusals, err = slices.Repeat([]*client.Error{refusal}, len(answers)), nil
-	}
-	for i := range refusals {
-		if hurried.accepted(answers[i].Offer) {
-			refusals[i] = nil
-		}
-	}
-	return refusals, err
-}
-
-func decide(w *wallet.Wallet, offer, customer string, accept bool) *client.Error {
-	var id protocol.PaymentID
-	if err := id.UnmarshalText([]byte(offer)); err != nil {
-		return wallet.Refuse(protocol.Malformed, "the offer's ID: %v", err)
-	}
-	return w.Decide(id, customer, accept)
 }
 
 func (c core) History(ctx context.Context, address string, from uint64, backward bool) (wallet.Page, error) {

@@ -66,6 +66,11 @@ func (t *telling) run(after uint64) (err error) {
 		return cmp.Or[error](r.spend(callCost), wallet.Refuse(protocol.Busy, "too many streams are open"))
 	}
 	defer t.feed.leave(t.to)
+	if r.query("tickets") == "true" {
+		t.feed.giveTickets(t.to)
+		t.core.gauge.TicketHolders.Add(1)
+		defer t.core.gauge.TicketHolders.Add(-1)
+	}
 	fromNow := after == protocol.Present
 	if fromNow {
 		// Nothing is sent until there is a place: a reader that had seen the stream open, and lost it, could not resume.
@@ -95,7 +100,7 @@ func (t *telling) run(after uint64) (err error) {
 		return err
 	}
 	for _, e := range start.offers {
-		t.out.overtake(e)
+		t.out.overtake(news{Event: &e})
 	}
 	if !fromNow {
 		if err := t.replay(after, start); err != nil {
@@ -172,8 +177,11 @@ func (t *telling) live() error {
 			return err
 		}
 		for _, e := range events {
-			if !t.out.told.supersede(e) {
-				t.out.add(*e)
+			if !t.out.told.supersede(e.Event) {
+				t.out.add(e)
+			}
+			if t.out.Len() >= flushAt && !t.out.flush() {
+				return errGone
 			}
 		}
 		if !t.out.flush() {
@@ -209,7 +217,7 @@ func (t *telling) replay(told uint64, start opening) error {
 	defer end(nil)
 	reader := *t.request
 	reader.Request = reader.WithContext(ctx)
-	var outcomes []client.Event
+	var outcomes []news
 	attend := func() {
 		if err := t.attend(&outcomes); err != nil {
 			end(err)
@@ -254,25 +262,27 @@ func (t *telling) replay(told uint64, start opening) error {
 		}
 		for _, e := range page.Events {
 			e.Cursor = toldAs(start.eras, e.Cursor)
-			t.out.add(e)
+			t.out.add(news{Event: &e})
 		}
 		t.out.told.note(page.Events, start.through)
 		if !page.More || page.Next >= start.furthest {
 			if err := t.pay(len(outcomes)); err != nil {
 				return err
 			}
-			t.out.add(outcomes...)
+			for _, e := range outcomes {
+				t.out.add(e)
+			}
 			return nil
 		}
 	}
 }
 
 // attend tells the feed's news during a replay, and puts its outcomes by.
-func (t *telling) attend(outcomes *[]client.Event) error {
+func (t *telling) attend(outcomes *[]news) error {
 	events, err := t.feed.take(t.to)
-	events = slices.DeleteFunc(events, func(e *client.Event) bool {
+	events = slices.DeleteFunc(events, func(e news) bool {
 		if e.Payment.State.Final() {
-			*outcomes = append(*outcomes, *e)
+			*outcomes = append(*outcomes, e)
 		}
 		return e.Payment.State.Final()
 	})
@@ -280,14 +290,14 @@ func (t *telling) attend(outcomes *[]client.Event) error {
 		return err
 	}
 	for _, e := range events {
-		if !t.out.told.supersede(e) {
-			t.out.overtake(*e)
+		if !t.out.told.supersede(e.Event) {
+			t.out.overtake(e)
 		}
 	}
 	switch {
 	case !t.out.flush():
 		return errGone
-	case len(*outcomes) > maxBacklog:
+	case len(*outcomes) > t.to.most():
 		return errBehind
 	}
 	return nil

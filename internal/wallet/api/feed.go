@@ -1,6 +1,7 @@
 package api
 
 import (
+	"math"
 	"slices"
 	"sync"
 
@@ -12,7 +13,8 @@ import (
 
 const (
 	maxFollowers = 4096
-	maxBacklog   = 1 << 15 // Events that a follower may fall behind, before it is cut off to resume later.
+	// A follower that falls so many events behind is cut off, to resume later. For the provider that is a few seconds at the top rate.
+	maxBacklog, providersBacklog = 1 << 15, 1 << 18
 )
 
 // A feed hands the core's events to those who follow them.
@@ -21,24 +23,36 @@ type feed struct {
 	followers map[string][]*follower // By customer. The provider's are under "".
 	room      flow.Room
 	place     *wallet.Place // Nil until the wallet has caught up.
+	early     uint64        // The number of the latest offer that came with a ticket.
+}
+
+// news is an event for one follower.
+type news struct {
+	*client.Event
+	ticket *wallet.Ticket
 }
 
 type follower struct {
 	customer string
 	from     *wallet.Place // Its backlog has all that the wallet has told since. Nil until the feed has a place.
-	backlog  []*client.Event
-	broken   bool // A new era has begun, so it must resume from its cursor.
+	backlog  []news
+	tickets  uint64 // It has had a ticket for each early offer beyond this number.
+	broken   bool   // A new era has begun, so it must resume from its cursor.
 	wake     node.Bell
 }
 
 // publish runs in the core's turn, so an event must cost nothing for the followers whom it does not concern.
-func (f *feed) publish(news []any) {
+func (f *feed) publish(items []any) {
 	f.Lock()
 	defer f.Unlock()
-	for _, item := range news {
+	for _, item := range items {
 		switch item := item.(type) {
 		case wallet.Place:
 			f.move(&item)
+		case *wallet.Early:
+			f.early = max(f.early, item.Number)
+			f.handEarly(item, "")
+			f.handEarly(item, item.Payment.Receiver)
 		case client.Event:
 			f.hand(&item, "")
 			if customer := wallet.Party(&item.Payment); customer != "" {
@@ -55,11 +69,41 @@ func (f *feed) publish(news []any) {
 
 func (f *feed) hand(e *client.Event, customer string) {
 	for _, to := range f.followers[customer] {
-		if len(to.backlog) <= maxBacklog {
-			to.backlog = append(to.backlog, e)
-			to.wake.Ring()
+		to.add(news{Event: e})
+	}
+}
+
+// handEarly gives each follower one of an early offer's two events.
+func (f *feed) handEarly(e *wallet.Early, customer string) {
+	for _, to := range f.followers[customer] {
+		if (e.Number > to.tickets) == (e.Ticket != nil) {
+			to.add(news{&e.Event, e.Ticket})
 		}
 	}
+}
+
+func (to *follower) add(e news) {
+	if len(to.backlog) == 0 {
+		to.wake.Ring()
+	}
+	if len(to.backlog) <= to.most() {
+		to.backlog = append(to.backlog, e)
+	}
+}
+
+// most is how many events a follower may fall behind.
+func (to *follower) most() int {
+	if to.customer == "" {
+		return providersBacklog
+	}
+	return maxBacklog
+}
+
+// giveTickets has a follower told of offers as soon as they come with tickets.
+func (f *feed) giveTickets(to *follower) {
+	f.Lock()
+	defer f.Unlock()
+	to.tickets = f.early
 }
 
 func (f *feed) move(at *wallet.Place) {
@@ -87,7 +131,7 @@ func (f *feed) follow(customer string) *follower {
 	if customer != "" && !f.room.Fits(customer, 1) {
 		return nil
 	}
-	to := &follower{customer: customer, from: f.place, wake: node.NewBell()}
+	to := &follower{customer: customer, from: f.place, tickets: math.MaxUint64, wake: node.NewBell()}
 	f.followers[customer] = append(f.followers[customer], to)
 	f.room.Take(customer, 1)
 	return to
@@ -111,15 +155,15 @@ func (f *feed) begun(to *follower) *wallet.Place {
 }
 
 // take returns a follower's backlog, unless events are missing from it.
-func (f *feed) take(to *follower) (events []*client.Event, err error) {
+func (f *feed) take(to *follower) (events []news, err error) {
 	f.Lock()
 	defer f.Unlock()
 	switch {
 	case to.broken:
 		return nil, errNewEra
-	case len(to.backlog) > maxBacklog:
+	case len(to.backlog) > to.most():
 		return nil, errBehind
 	}
-	events, to.backlog = to.backlog, nil
+	events, to.backlog = to.backlog, make([]news, 0, min(len(to.backlog), 1024))
 	return events, nil
 }

@@ -75,7 +75,7 @@ func BenchmarkPublish(b *testing.B) {
 	}
 }
 
-func taken(f *feed, to *follower) []*client.Event {
+func taken(f *feed, to *follower) []news {
 	events, _ := f.take(to)
 	return events
 }

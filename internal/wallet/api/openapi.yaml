@@ -64,7 +64,7 @@ paths:
               type: object
               properties:
                 orders: {type: array, items: {$ref: "#/components/schemas/Order"}}
-                accept: {type: array, items: {type: string}, description: IDs of offers.}
+                accept: {type: array, items: {type: string}, description: "IDs of offers, or their tickets."}
                 decline: {type: array, items: {type: string}}
       responses:
         "200":
@@ -96,7 +96,9 @@ paths:
         Offers and pending payments do not wait for a long past to be told, and then carry the cursor that it has reached.
         Once a stream has told how a payment ended, it tells no earlier state of it.
         A comment line comes every second. Treat three seconds of silence as a break.
-      parameters: [{name: after, in: query, schema: {type: integer}, description: A cursor. Absent for now; 0 for the beginning.}]
+      parameters:
+        - {name: after, in: query, schema: {type: integer}, description: A cursor. Absent for now; 0 for the beginning.}
+        - {name: tickets, in: query, schema: {type: boolean}, description: "Show offers one commit sooner, with tickets. Keep each until you have answered, since after a crash the wallet may not list that offer again."}
       responses:
         "200": {description: An Event in each data line., content: {text/event-stream: {schema: {$ref: "#/components/schemas/Event"}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -133,7 +135,7 @@ paths:
   /v1/offers/{id}/accept:
     post:
       summary: Sign for an offer.
-      description: The money has arrived only when an event says paid. The signature leaves at once, and the call returns when no crash of the wallet could lose it.
+      description: Give its ticket in place of its ID, if it came with one. The money has arrived only when an event says paid. The signature leaves at once, and the call returns when no crash of the wallet could lose it.
       parameters: [{$ref: "#/components/parameters/id"}]
       responses:
         "200": {description: "Signed, sent and saved."}
@@ -481,6 +483,7 @@ components:
       type: object
       properties:
         cursor: {type: integer}
+        ticket: {type: string, description: "Of an offer, on a stream that asked for tickets. Accept by it in place of the ID. It can be 12,000 characters long, and none needs escaping."}
         payment: {$ref: "#/components/schemas/Payment"}
     Account:
       type: object

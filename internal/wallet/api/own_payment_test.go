@@ -27,6 +27,9 @@ func (r recordless) Step(now protocol.Instant, from string, input any) {
 			void.Key[0]++
 			void.Note = nil
 		}
+		if filing, ok := m.Body.(*protocol.Receive); ok {
+			filing.Records = nil
+		}
 	}
 	r.Core.Step(now, from, input)
 }

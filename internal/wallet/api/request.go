@@ -18,6 +18,8 @@ import (
 
 const (
 	maxBody = 1 << 20
+	// usualBody is as much room as is made on a caller's mere word.
+	usualBody = 64 << 10
 	// maxValues leaves room for every field of a full batch.
 	maxValues = 16 * client.MaxBatch
 
@@ -115,10 +117,17 @@ func (s *server) forStrangers(h func(w http.ResponseWriter, r *http.Request, sou
 }
 
 func answer(w http.ResponseWriter, status int, v any) {
-	w.Header().Set("Content-Type", "application/json")
+	w.Header()["Content-Type"] = jsonType
 	w.WriteHeader(status)
-	_ = json.NewEncoder(w).Encode(v) // It fails only if the caller has gone.
+	// Writing fails only if the caller has gone.
+	if p, ok := v.(client.Payment); ok {
+		_, _ = w.Write(append(appendPayment(make([]byte, 0, 1024+len(p.Receipt)), &p), '\n'))
+	} else {
+		_ = json.NewEncoder(w).Encode(v)
+	}
 }
+
+var jsonType = []string{"application/json"}
 
 func status(refusal *client.Error) int {
 	switch protocol.Refusal(refusal.Code) {
@@ -166,7 +175,8 @@ func (r *request) decode(into any) error {
 // decodeUnless gives refuse a look at the body before the cost of decoding it.
 func (r *request) decodeUnless(into any, refuse func(body []byte) error) error {
 	var body bytes.Buffer
-	_, err := body.ReadFrom(&fewValues{from: http.MaxBytesReader(r.response, r.Body, maxBody)})
+	body.Grow(int(min(max(r.ContentLength, 0), usualBody)) + bytes.MinRead)
+	_, err := body.ReadFrom(http.MaxBytesReader(r.response, r.Body, maxBody))
 	if errors.Is(err, os.ErrDeadlineExceeded) { // It may be we who were slow.
 		return err
 	}
@@ -175,6 +185,9 @@ func (r *request) decodeUnless(into any, refuse func(body []byte) error) error {
 	}
 	if err := refuse(body.Bytes()); err != nil {
 		return err
+	}
+	if tooManyValues(body.Bytes()) {
+		return wallet.Refuse(protocol.Malformed, "the body cannot be read: it has more than %d values", maxValues)
 	}
 	if tooLong, ok := errors.AsType[*http.MaxBytesError](err); ok {
 		return wallet.Refuse(protocol.Malformed, "the body is longer than %d bytes", tooLong.Limit)
@@ -217,4 +230,9 @@ func parseTime(name, text string) (time.Time, error) {
 	return time.Time{}, wallet.Refuse(protocol.Malformed, "%s must be a day in UTC such as 2027-01-31, or an RFC 3339 time", name)
 }
 
-func (r *request) query(name string) string { return r.URL.Query().Get(name) }
+func (r *request) query(name string) string {
+	if r.URL.RawQuery == "" {
+		return ""
+	}
+	return r.URL.Query().Get(name)
+}

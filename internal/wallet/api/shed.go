@@ -80,17 +80,17 @@ func (w *waitingRoom) free(orders []client.Order) {
 // spare says for how long a batch's orders may wait for a starved core. Call leave when the wait is over.
 // The token has so many batches open, with this one.
 func (s *server) spare(r *request, open int, orders []client.Order) (spared func() bool, leave func()) {
-	if s.core.express.Lag() < shedLag {
+	if s.core.gauge.Lag() < shedLag {
 		return nil, func() {}
 	}
 	anothers := func(o client.Order) bool { return r.mayUse(o.Sender) != nil } // It must not take that sender's places.
 	few, began := len(orders) <= fewOrders, time.Now()
 	seated := few && !slices.ContainsFunc(orders, anothers) && s.waiting.enter(orders)
 	spared = func() bool {
-		if few && open == 1 && r.customer != "" && !s.core.express.Awaits(r.customer) {
+		if few && open == 1 && r.customer != "" && !s.core.gauge.Awaits(r.customer) {
 			return true // A customer with no offer has no acceptance that its call could hold up.
 		}
-		return seated && time.Since(began) < longestSpared && !s.core.express.Pressed(r.customer, s.core.now(), pressing)
+		return seated && time.Since(began) < longestSpared && !s.core.gauge.Pressed(r.customer, s.core.now(), pressing)
 	}
 	return spared, func() {
 		if seated {

@@ -2,19 +2,21 @@ package api
 
 import (
 	"bytes"
-	"encoding/json"
 	"fmt"
 	"net/http"
 	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/jsonout"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet"
 )
 
 const (
 	writeTimeout = 30 * time.Second
-	heartbeat    = ":\n\n" // A comment, which followers skip.
+	// A long backlog is written in parts of flushAt bytes, so that its reader can begin, and its text stays in the cache.
+	flushAt   = 128 << 10
+	heartbeat = ":\n\n" // A comment, which followers skip.
 )
 
 // A stream is the answer to one call for server-sent events.
@@ -40,34 +42,17 @@ func (s *stream) place(cursor uint64) {
 	s.WriteByte('\n')
 }
 
-func (s *stream) add(events ...client.Event) {
-	for i := range events {
-		if e := &events[i]; wallet.Concerns(&e.Payment, s.customer) {
-			s.cursor = max(s.cursor, e.Cursor)
-			fmt.Fprintf(s, "id: %d\ndata: ", s.cursor)
-			s.encode(*e)
-			s.WriteByte('\n')
-		}
-	}
-}
-
-// encode writes an event as one line of JSON. A receipt is most of it, and comes last. The
-// wallet has encoded that already, so it is copied in: the encoder would parse it all again.
-func (s *stream) encode(e client.Event) {
-	const end = "}}\n"
-	receipt := e.Payment.Receipt
-	e.Payment.Receipt = nil
-	_ = json.NewEncoder(s).Encode(&e) // Every field can be encoded.
-	if len(receipt) > 0 {
-		s.Truncate(s.Len() - len(end))
-		s.WriteString(`,"receipt":`)
-		s.Write(receipt)
-		s.WriteString(end)
+func (s *stream) add(e news) {
+	if wallet.Concerns(&e.Payment, s.customer) {
+		s.cursor = max(s.cursor, e.Cursor)
+		text := append(jsonout.Uint(s.AvailableBuffer(), "id: ", s.cursor), "\ndata: "...)
+		s.Write(append(appendEvent(text, e), "\n\n"...))
 	}
 }
 
 // overtake shows news ahead of the past that has yet to be told, so it must not move the cursor.
-func (s *stream) overtake(e client.Event) {
+func (s *stream) overtake(e news) {
+	e.Event = new(*e.Event)
 	e.Cursor = min(e.Cursor, s.cursor)
 	s.add(e)
 }

@@ -71,10 +71,15 @@ func (h *Home) Reload(c *config.Node) { h.numbered = c.Wallet.Customers }
 // Announce tells the front end of a change. A customer resumes from the highest cursor that
 // it has seen, so a change that has come before its turn must not move that.
 func (h *Home) Announce(e *protocol.Escrow, view client.Payment) {
-	h.out.Notify(client.Event{Cursor: min(e.Cursor, h.Cursor(), h.BeforeHolds()), Payment: view})
+	h.out.Notify(h.Event(e, view))
 	if h.NotifyOutcomes && view.State.Final() {
 		h.out.Notify(Outcome{Cursor: e.Cursor, Payment: view})
 	}
+}
+
+// Event is what Announce tells.
+func (h *Home) Event(e *protocol.Escrow, view client.Payment) client.Event {
+	return client.Event{Cursor: min(e.Cursor, h.Cursor(), h.BeforeHolds()), Payment: view}
 }
 
 // An Outcome is a payment that has ended, with the cursor that it has in the ledger's history.

@@ -14,6 +14,12 @@ const ledgerRetry = time.Second
 
 // choosing is what a receiver keeps beside the rows of choices.
 type choosing struct {
+	loads   int      // How many times the rows had been loaded when we last read them.
+	forRows []func() // See withRows.
+
+	tickets       ticketsStage
+	ticketsBefore protocol.Instant // An earlier process may have given one for an escrow that was prepared by then.
+
 	furthest uint64 // No escrow that we have been shown has a higher cursor.
 	// someAsk says that an account has chosen to be asked. It stays so, or a customer could have us list again and again.
 	someAsk bool
@@ -29,12 +35,14 @@ func (r *Receiver) next() uint64 { return max(r.choosing.furthest, r.home.Cursor
 
 // withRows calls f once the rows can be acted on. Those that wait keep their order.
 func (r *Receiver) withRows(f func()) {
-	if len(r.forRows) == 0 && r.hasRows() {
+	if r.mayUseRows() {
 		f()
 	} else {
-		r.forRows = append(r.forRows, f)
+		r.choosing.forRows = append(r.choosing.forRows, f)
 	}
 }
+
+func (r *Receiver) mayUseRows() bool { return len(r.choosing.forRows) == 0 && r.hasRows() }
 
 // hasRows waits for the default too. If that is off, a later process must be able to tell that we asked.
 func (r *Receiver) hasRows() bool {
@@ -48,11 +56,12 @@ func (r *Receiver) readRows() bool {
 	if !r.rows.Serving() {
 		return false
 	}
-	if r.loads != r.rows.Loads() {
-		r.loads = r.rows.Loads()
+	if r.choosing.loads != r.rows.Loads() {
+		r.choosing.loads = r.rows.Loads()
 		v := r.rows.Peek()
 		r.choosing.someAsk = choices.AnyAsks(v)
-		r.readAnswers(v)
+		r.answers.Read(v)
+		r.readTicketsRow(v)
 		if choices.Suspended(v) {
 			slog.Warn("the ledger has been restored, so offers wait for an answer until their customers choose again, or the provider confirms auto-accept: see relay suspended")
 		}
@@ -66,9 +75,10 @@ func (r *Receiver) attendRows() {
 		return
 	}
 	r.saveDefault()
-	if len(r.forRows) > 0 && r.hasRows() {
-		waiting := r.forRows
-		r.forRows = nil
+	r.saveTicketsRow()
+	if len(r.choosing.forRows) > 0 && r.hasRows() {
+		waiting := r.choosing.forRows
+		r.choosing.forRows = nil
 		for _, f := range waiting {
 			f()
 		}
@@ -112,7 +122,7 @@ func (r *Receiver) AutoAccepts(account string) bool {
 // wrong, that customer's first prompt payment is declined and tried again, and then we know.
 func (r *Receiver) AllAutomatic() bool {
 	if !r.config.Wallet.AutoAccept || !r.readRows() {
-		return r.config.Wallet.AutoAccept && r.loads == 0
+		return r.config.Wallet.AutoAccept && r.choosing.loads == 0
 	}
 	return !r.choosing.someAsk && (choices.Default(r.rows.Peek()).On || r.defaultIsComing())
 }

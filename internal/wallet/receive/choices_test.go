@@ -33,7 +33,7 @@ func (c *counter) settle() {
 
 func (c *counter) hasAccepted(e protocol.Escrow) bool {
 	o := c.offers[e.Terms.ID()]
-	return o.answer != nil && o.answer.Accept
+	return o.answer == accepted
 }
 
 // The two runs differ only in whether a process ran in between, with the default off and a ledger that had no space.

@@ -46,7 +46,7 @@ func (p *parallel) consent(names ...string) {
 // offered reports whether it is listed, or will be as soon as the ledger has its consents.
 func (p *parallel) offered() bool {
 	o := p.offers[p.escrow.Terms.ID()]
-	return len(p.Offers("")) > 0 || o != nil && o.consents != nil
+	return len(p.Offers("")) > 0 || o != nil && (o.in(answerable) || o.answer == accepted)
 }
 
 func TestAnOfferIsListedOnceTheLedgerHasItsConsents(t *testing.T) {
@@ -59,7 +59,11 @@ func TestAnOfferIsListedOnceTheLedgerHasItsConsents(t *testing.T) {
 			t.Fatalf("it sent %d commands, and lists %d offers before any answer", len(commands), len(p.Offers("")))
 		}
 		for tag := range commands {
-			p.Round("A/0", &protocol.Reply{Tag: tag, Refusal: refusal})
+			reply := &protocol.Reply{Tag: tag}
+			if refusal != protocol.OK {
+				reply.Body = &protocol.Received{Unkept: []protocol.EscrowID{p.escrow.ID}}
+			}
+			p.Round("A/0", reply)
 		}
 		if listed := len(p.Offers("")) > 0; listed != (refusal == protocol.OK) {
 			t.Errorf("the ledger answered %q; listed: %v", refusal, listed)
@@ -205,7 +209,11 @@ func TestARoundTakesOnlyAFewLongConsents(t *testing.T) {
 		escrows = append(escrows, e)
 	}
 	c.Round("A/0", &protocol.Changes{Stream: 1, Live: true, Escrows: escrows})
-	if n := len(requests[*protocol.Receive](c)); n == 0 || n > few {
+	n := 0
+	for _, m := range requests[*protocol.Receive](c) {
+		n += len(m.Offers)
+	}
+	if n == 0 || n > few {
 		t.Errorf("one round checked %d", n)
 	}
 	for range pieces / 10 {

@@ -76,11 +76,18 @@ func (c *counter) recordReply(m wire.Value) *protocol.Reply {
 	}
 	var slot protocol.Slot
 	switch body := request.Body.(type) {
+	case *protocol.Receive:
+		except := new(protocol.Received)
+		for _, v := range body.Records {
+			if first := c.slots[v.Slot]; first != nil {
+				except.Filled = append(except.Filled, *first)
+			}
+			c.void(&v)
+		}
+		return &protocol.Reply{Tag: request.Tag, Body: except}
 	case *protocol.Void:
 		slot = body.Slot
-		if c.slots[slot] == nil {
-			c.slots[slot] = &protocol.Escrow{Prepare: protocol.Prepare{Slot: slot, Note: body.Note}, State: protocol.Voided, SettledAt: clock}
-		}
+		c.void(body)
 	case *protocol.Find:
 		slot = protocol.Slot{Payer: body.Payer, Key: body.Key}
 	default:
@@ -90,6 +97,12 @@ func (c *counter) recordReply(m wire.Value) *protocol.Reply {
 		return &protocol.Reply{Tag: request.Tag, Refusal: protocol.NotFound}
 	}
 	return &protocol.Reply{Tag: request.Tag, Body: c.slots[slot]}
+}
+
+func (c *counter) void(v *protocol.Void) {
+	if c.slots[v.Slot] == nil {
+		c.slots[v.Slot] = &protocol.Escrow{Prepare: protocol.Prepare{Slot: v.Slot, Note: v.Note}, State: protocol.Voided, SettledAt: clock}
+	}
 }
 
 const clock = wallettest.Clock

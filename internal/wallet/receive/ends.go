@@ -3,35 +3,78 @@ package receive
 import (
 	"example.com/relay/client"
 	"example.com/relay/internal/ledgerclient"
+	"example.com/relay/internal/wallet/receive/letter"
 	"example.com/relay/protocol"
 )
 
 // This file says what a settled escrow was to our customers. The stream and the history both go by its record, so they agree.
 
-// offerEnded tells of the end of an offer.
-func (r *Receiver) offerEnded(o *offer, settled protocol.Escrow) {
-	if o.answer != nil && o.answer.Accept != (settled.State == protocol.Executed) {
-		r.answers.thwarted.Put(o.id, true)
+// A settlement is the end of an offer, while that waits for its record.
+type settlement struct {
+	protocol.Escrow
+	release func() // Its cursor.
+}
+
+// offerEnded tells of the end of an offer, once it has a record.
+func (r *Receiver) offerEnded(o *offer, settled *protocol.Escrow) {
+	if o.stage == answered && (o.answer == accepted) != (settled.State == protocol.Executed) {
+		r.answers.Thwart(o.id)
 	}
-	r.forget(o)
 	if o.submits > 0 {
-		r.settling.Took(r.now, r.now.Sub(o.answered))
+		r.answering.settling.Took(r.now, r.now.Sub(o.answered))
 	}
-	release := r.home.HoldCursor(&settled)
-	o.whenRecorded(func() {
-		release()
-		if o.record.names(&settled) {
-			r.tell(&settled, new(r.incoming(&settled, &o.Invitation)))
-		} else {
-			r.tell(&settled, nil)
-		}
-	})
+	if o.recorded {
+		r.forget(o, gone)
+		r.tellSettled(o, settled)
+		return
+	}
+	r.forget(o, ending)
+	o.settled = &settlement{*settled, r.home.HoldCursor(settled)}
+	r.file(o)
+}
+
+func (r *Receiver) tellEnd(o *offer) {
+	r.enter(o, gone)
+	named := o.record.names(&o.settled.Escrow)
+	if named {
+		r.tellUnasked(o)
+	}
+	if o.settled.release(); named {
+		r.tellSettled(o, &o.settled.Escrow)
+	} else {
+		r.tell(&o.settled.Escrow, nil)
+	}
+}
+
+func (r *Receiver) tellSettled(o *offer, settled *protocol.Escrow) {
+	o.escrow.State, o.escrow.PreparedAt, o.escrow.SettledAt = settled.State, settled.PreparedAt, settled.SettledAt
+	view := o.view()
+	r.tell(settled, &view)
+}
+
+// forget drops an offer that cannot come again.
+func (r *Receiver) forget(o *offer, next stage) {
+	r.answers.Forget(o.id)
+	r.drop(o, next, nil)
+}
+
+// drop is forget, but if the offer has not ended it says why those who wait for its answer to be saved do so in vain.
+func (r *Receiver) drop(o *offer, next stage, why error) {
+	if r.enter(o, next); next == gone {
+		r.releaseStart(o)
+	}
+	delete(r.offers, o.id)
+	r.answers.End(&o.saving, why)
+	if o.overdue {
+		r.origins.of(o.origin()).countOverdue(o, -1)
+	}
 }
 
 // otherEnded tells of a settled escrow that we had no offer for.
 func (r *Receiver) otherEnded(settled protocol.Escrow) {
 	party := payerOf(&settled)
-	if settled.State == protocol.Refunded && r.home.Queued(party.Member, party.Account) >= maxHandingBack && r.letterIn(&settled) == nil {
+	if settled.State == protocol.Refunded && r.home.Queued(party.Member, party.Account) >= maxHandingBack &&
+		r.letters.Open(&settled, new(letter.Letter)) != letter.Believed {
 		return // It is part of a flood of junk.
 	}
 	release := r.home.HoldCursor(&settled)
@@ -60,22 +103,22 @@ func (r *Receiver) view(party ledgerclient.Party, e *protocol.Escrow, use func(*
 			use(r.viewBy(e, rec))
 			return
 		}
-		l, believed := r.openLetter(e)
-		if l == nil {
+		l := new(letter.Letter)
+		finding := r.letters.Open(e, l)
+		if finding == letter.Junk {
 			l = r.notedLetter(e)
-			believed = l != nil
 		}
 		judged := func(payment bool) {
 			if payment {
-				r.keepRecord(party, e, l, func(rec *record) { use(r.viewBy(e, rec)) })
+				r.keepRecord(party, e, l.Writer, func(rec *record) { use(r.viewBy(e, rec)) })
 			} else {
 				use(nil)
 			}
 		}
-		if l != nil && !believed {
+		if finding == letter.Doubted {
 			r.wasUnrecorded(e, judged)
 		} else {
-			judged(believed)
+			judged(l != nil)
 		}
 	})
 }
@@ -84,33 +127,43 @@ func (r *Receiver) viewBy(e *protocol.Escrow, rec *record) *client.Payment {
 	if !rec.names(e) {
 		return nil
 	}
-	if l := r.reopen(e, rec); l != nil {
-		return new(r.incoming(e, &l.Invitation))
+	l := r.reopen(e, rec)
+	if l == nil {
+		l = r.notedLetter(e)
 	}
-	if l := r.notedLetter(e); l != nil {
-		return new(r.incoming(e, &l.Invitation))
+	// If its sender and memo went with our key, it is still the same payment.
+	d := protocol.Details{Sender: r.home.Address(e.Payer), Receiver: r.home.Address(e.Payee), Amount: e.Amount}
+	if l != nil {
+		d = l.Details
 	}
-	// Its sender and memo went with our key. It is still the same payment.
-	known := protocol.Details{Sender: r.home.Address(e.Payer), Receiver: r.home.Address(e.Payee), Amount: e.Amount}
-	return new(r.incoming(e, &protocol.Invitation{Details: known}))
+	return new(viewOf(e, &d, namesOf(e.Terms.ID(), &d)))
+}
+
+// notedLetter stands in for the letter of a settled payment from one of our customers to another, or
+// returns nil. It needs no key: the sender's note has the same details, and the terms have their digest.
+func (r *Receiver) notedLetter(e *protocol.Escrow) *letter.Letter {
+	if r.Ordered == nil || e.Route.Origin != r.config.Name {
+		return nil
+	}
+	d, ours := r.Ordered(e)
+	l := &letter.Letter{Invitation: protocol.Invitation{Details: d}, Writer: e.Terms.Signer()}
+	if !ours || !r.letters.Describes(&l.Invitation, e) {
+		return nil
+	}
+	return l
 }
 
 // Views finds the payments to our customers that a page of history ended: one for each of its escrows, or nil.
 // The page was read for an account, or for all if that is empty.
 func (r *Receiver) Views(account string, page []protocol.Escrow, done func([]*client.Payment)) {
-	records := map[protocol.Slot]*record{} // Most are in the same page as their escrows.
-	for i := range page {
-		if rec := recordIn(&page[i]); rec != nil {
-			records[page[i].Slot] = rec
-		}
-	}
+	records := recordsAmong(page) // Most are in the same page as their escrows.
 	views, missing := make([]*client.Payment, len(page)), 0
 	for i := range page {
 		e := &page[i]
-		if !hasLastLetter(e) {
+		if !letter.IsLast(e) {
 			continue
 		}
-		if rec := records[recordSlot(e)]; rec != nil {
+		if rec := records[recordSlot(e, e.Terms.ID())]; rec != nil {
 			views[i] = r.viewBy(e, rec)
 			continue
 		}

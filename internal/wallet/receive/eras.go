@@ -9,22 +9,21 @@ import (
 
 // NewEra forgets every escrow, since the ledger may have lost it. The stream will show those that are held once more.
 func (r *Receiver) NewEra() {
-	r.learnAccepted()
 	for _, id := range slices.SortedFunc(maps.Keys(r.offers), protocol.PaymentID.Compare) {
 		o := r.offers[id]
-		if o.escrow == nil {
+		if !o.in(held) {
 			continue // It was withdrawn, and our decline stands.
 		}
-		if o.answer != nil {
-			r.answers.earlier[id] = o.answer.Accept
+		if o.stage == answered {
+			r.answers.Remember(id, o.answer == accepted)
 		}
-		r.drop(o, protocol.Unavailable)
+		r.drop(o, gone, protocol.Unavailable)
 	}
 	clear(r.unread)
-	r.answers.spent = nil
+	r.answers.NewEra()
 	r.seenAll, r.relisting.offers, r.relisting.payees = false, nil, nil
 	r.choosing.furthest = 0
-	if r.sweep.done { // The ledger may have kept a payment, and lost its record.
-		r.sweep, r.tidy = sweep{}, 0
+	if r.records.sweep.done { // The ledger may have kept a payment, and lost its record.
+		r.records.sweep, r.records.tidy = sweep{}, 0
 	}
 }

@@ -64,7 +64,7 @@ func (o *origin) backlogged(committee protocol.CommitteeID, sender string) bool 
 }
 
 func (o *origin) countOverdue(answered *offer, n int) {
-	committee, sender := answered.terms.Committee, answered.sender()
+	committee, sender := answered.terms().Committee, answered.sender()
 	if o.overdue[committee] == nil {
 		o.overdue[committee] = map[string]int{}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet/wallettest"
+	"example.com/relay/protocol"
 )
 
 func TestAStarvedWalletAsksForNoAnswerThatItMightDeliverLate(t *testing.T) {
@@ -73,4 +74,18 @@ func TestTheWaitForItsRecordDoesNotMakeAnOfferStale(t *testing.T) {
 			t.Errorf("%+v: there are %d offers", test, len(c.Offers("")))
 		}
 	}
+}
+
+// starvedWithOffer returns a starved wallet that has listed one offer.
+func starvedWithOffer(t *testing.T) (*counter, protocol.PaymentID) {
+	c := newCounter(t)
+	c.Round("B/wallet", wallettest.Charter(clock.Add(time.Hour)))
+	c.SetAutoAccept("0", false)
+	c.Strain(node.Strain(20 * time.Millisecond))
+	c.Serving(true)
+	terms, details := madeUp("0")
+	escrow := lastHop(terms, details)
+	escrow.PreparedAt = clock
+	c.Show(escrow)
+	return c, terms.ID()
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/relay/internal/wallet/receive/submit"
 	"example.com/relay/internal/wallet/wallettest"
 	"example.com/relay/protocol"
 )
@@ -26,7 +27,7 @@ func TestDustDoesNotUseUpAWalletsRationAtTheFloor(t *testing.T) {
 		takeUp()
 		c.Show(escrows...)
 		takeUp()
-		now += 2 * longestGap
+		now += 2 * submit.LongestGap
 		c.At(now)
 		takeUp()
 	}
@@ -43,7 +44,7 @@ func TestDustDoesNotUseUpAWalletsRationAtTheFloor(t *testing.T) {
 	}
 
 	last := flood[dust-1]
-	for at := rationLasts + time.Second; at < 2*rationLasts; at += 100 * time.Millisecond {
+	for at := submit.RationLasts + time.Second; at < 2*submit.RationLasts; at += 100 * time.Millisecond {
 		if c.At(at); slices.ContainsFunc(submitted(c), func(m protocol.Response) bool { return m.Terms == last.Terms }) {
 			return
 		}

@@ -2,9 +2,10 @@ package receive
 
 import (
 	"bytes"
-	"slices"
+	"cmp"
 
 	"example.com/relay/internal/ledgerclient"
+	"example.com/relay/internal/wallet/receive/letter"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -12,9 +13,6 @@ import (
 // Keys, members, trust and bounds all change, so an escrow that was judged afresh at each reading would not keep its
 // meaning. We judge it once, and leave a record of that with the ledger: the note of a voided slot of the receiver's
 // account, whose key is the payment's ID. A slot is filled only once, so an ID names one escrow for good.
-
-// recordMark starts such a note. No version of an attempt's note is this high.
-const recordMark = 0xfd
 
 // A record says which escrow is an incoming payment. It has nothing from the letter, which the ledger must not see.
 type record struct {
@@ -36,8 +34,8 @@ func (rec *record) names(e *protocol.Escrow) bool {
 	return rec != nil && rec.Escrow == e.ID && rec.written >= e.PreparedAt
 }
 
-func recordSlot(e *protocol.Escrow) protocol.Slot {
-	return protocol.Slot{Payer: e.Payee, Key: protocol.Hash(e.Terms.ID())}
+func recordSlot(e *protocol.Escrow, id protocol.PaymentID) protocol.Slot {
+	return protocol.Slot{Payer: e.Payee, Key: protocol.Hash(id)}
 }
 
 // recordIn returns the record that a ledger has shown, or nil if it has shown something else.
@@ -47,141 +45,46 @@ func recordIn(shown wire.Value) *record {
 		return nil
 	}
 	rec := &record{written: e.SettledAt}
-	if text, marked := bytes.CutPrefix(e.Note, []byte{recordMark}); !marked || wire.Decode(text, rec) != nil {
+	if text, marked := bytes.CutPrefix(e.Note, []byte{protocol.RecordMark}); !marked || wire.Decode(text, rec) != nil {
 		return nil
 	}
 	return rec
 }
 
+// recordsAmong picks the records out of some escrows.
+func recordsAmong(escrows []protocol.Escrow) map[protocol.Slot]*record {
+	records := map[protocol.Slot]*record{}
+	for i := range escrows {
+		if rec := recordIn(&escrows[i]); rec != nil {
+			records[escrows[i].Slot] = rec
+		}
+	}
+	return records
+}
+
+func (r *Receiver) newRecord(e *protocol.Escrow, writer protocol.PublicKey) record {
+	return record{e.ID, writer, r.records.tidy, !r.automatic(e), e.PreparedAt}
+}
+
 // findRecord reads the record under an escrow's terms, which may be nil.
 func (r *Receiver) findRecord(party ledgerclient.Party, e *protocol.Escrow, use func(*record)) {
-	r.home.DoFor(r.now, party, recordSlot(e).Find(), func(reply *protocol.Reply) { use(recordIn(reply.Body)) })
+	r.home.DoFor(r.now, party, recordSlot(e, e.Terms.ID()).Find(), func(reply *protocol.Reply) { use(recordIn(reply.Body)) })
 }
 
-// keepRecord records an escrow unless its terms have a record already, and passes on the one that stands.
-func (r *Receiver) keepRecord(party ledgerclient.Party, e *protocol.Escrow, l *letter, use func(*record)) {
-	ours := &record{e.ID, l.writer, r.tidy, !r.automatic(e), e.PreparedAt}
-	void := &protocol.Void{Slot: recordSlot(e), Note: wire.Append([]byte{recordMark}, ours)}
+// keepRecord records a settled escrow that was no offer of ours, unless its terms have a record already. It passes on the one that stands.
+func (r *Receiver) keepRecord(party ledgerclient.Party, e *protocol.Escrow, writer protocol.PublicKey, use func(*record)) {
+	ours := new(r.newRecord(e, writer))
+	void := &protocol.Void{Slot: recordSlot(e, e.Terms.ID()), Note: wire.Append([]byte{protocol.RecordMark}, ours)}
 	r.home.DoFor(r.now, party, void, func(reply *protocol.Reply) {
-		r.sweep.gap = r.sweep.gap || reply.Refusal == protocol.DiskFull
-		if first := recordIn(reply.Body); first != nil {
-			use(first)
-		} else {
-			use(ours) // The ledger has no space, we only watch the account, or a later release wrote the record. The payment must still end.
-		}
+		r.records.sweep.gap = r.records.sweep.gap || reply.Refusal == protocol.DiskFull
+		use(cmp.Or(recordIn(reply.Body), ours))
 	})
 }
 
-// LearnRecords takes the records among some changes, before Changed has them. A claim and
-// its payment's record often commit together, and the end can then be told in its turn.
-func (r *Receiver) LearnRecords(changes []protocol.Escrow) {
-	for i := range changes {
-		e := &changes[i]
-		if rec, o := recordIn(e), r.offers[protocol.PaymentID(e.Key)]; rec != nil && o != nil && o.escrow != nil && o.escrow.Payee == e.Payer {
-			r.recorded(o, rec)
-		}
+// reopen reads the letter of an escrow by its record. It returns nil if the record is not this escrow's, or we have lost the key.
+func (r *Receiver) reopen(e *protocol.Escrow, rec *record) *letter.Letter {
+	if !rec.names(e) {
+		return nil
 	}
-}
-
-// recordOffer begins the record of a new offer. Nothing is told to its receiver until the ledger has that.
-func (r *Receiver) recordOffer(o *offer) {
-	done := r.holdStart()
-	r.withRows(func() {
-		if r.offers[o.id] != o && len(o.untold) == 0 { // It went with its era.
-			done()
-			return
-		}
-		o.automatic = r.automatic(o.escrow)
-		r.keepRecord(o.party(), o.escrow, &o.letter, func(rec *record) {
-			r.recorded(o, rec)
-			done()
-		})
-	})
-}
-
-// recorded acts on the record under an offer's terms.
-func (r *Receiver) recorded(o *offer, rec *record) {
-	if o.record != nil {
-		return
-	}
-	o.record = rec
-	if !rec.names(o.escrow) && r.offers[o.id] == o {
-		r.forget(o)
-		if o.answer == nil {
-			r.handBack(o.escrow)
-		}
-	}
-	for _, next := range o.untold {
-		next()
-	}
-	o.untold = nil
-}
-
-// whenRecorded calls next once we have the record under an offer's terms. Those that wait keep their order.
-func (o *offer) whenRecorded(next func()) {
-	if o.record != nil {
-		next()
-	} else {
-		o.untold = append(o.untold, next)
-	}
-}
-
-// recollect deals with a held escrow that we would turn away, but that an earlier process may have taken.
-func (r *Receiver) recollect(e *protocol.Escrow, id protocol.PaymentID) {
-	u := &unread{escrow: *e, serial: r.serialOf(e.Route.Origin), asking: true, stale: !r.rebuilt}
-	r.unread[id] = append(r.unread[id], u)
-	done := r.holdStart()
-	part := r.relisting.of(e.Payee)
-	r.relisting.reading++
-	part.reading++
-	r.findRecord(payerOf(e), e, func(rec *record) {
-		r.findMark(&u.escrow, rec, func(rec *record) {
-			defer done()
-			if slices.Contains(r.unread[id], u) { // Or else it has settled, or has been shown again.
-				r.dropUnread(&u.escrow, id)
-				r.recollected(u, id, rec)
-			}
-			r.relisting.reading--
-			part.reading--
-		})
-	})
-}
-
-func (r *Receiver) recollected(u *unread, id protocol.PaymentID, rec *record) {
-	e := &u.escrow
-	if o := r.offers[id]; rec.names(e) && o != nil && o.escrow != nil {
-		r.recorded(o, rec) // Its twin was shown to us first.
-	}
-	if l := r.reopen(e, rec); l != nil && !r.spokenFor(id) && r.canAnswer(&e.Terms) {
-		r.arrived(e, l, id, u.stale)
-		return
-	}
-	switch l, refusal := r.assess(e, id); {
-	case refusal == protocol.OK: // Our directory has changed while we asked.
-		r.arrived(e, l, id, u.stale)
-	case l != nil || !r.keepUnread(e, id):
-		r.turnAway(e, id, refusal)
-	}
-}
-
-// canAnswer reports whether we have the key, and know the committee, that an answer needs.
-func (r *Receiver) canAnswer(terms *protocol.Terms) bool {
-	return r.signsWith(terms) && (terms.Mode == protocol.Universal || r.market.Recorded(terms.Committee) != nil)
-}
-
-// findMark passes on an escrow's record. Releases that kept none marked the offers
-// whose committees they had ceased to trust, and such a mark will do in its place, unless it is older than the escrow.
-func (r *Receiver) findMark(e *protocol.Escrow, rec *record, use func(*record)) {
-	l := r.letterIn(e)
-	if rec != nil || l == nil || r.market.Trusts(&e.Terms) {
-		use(rec)
-		return
-	}
-	mark := protocol.Slot{Payer: e.Payee, Key: protocol.Digest("trusted", &e.ID)}
-	r.home.DoFor(r.now, payerOf(e), mark.Find(), func(reply *protocol.Reply) {
-		if found, ok := reply.Body.(*protocol.Escrow); ok && found.State == protocol.Voided {
-			rec = &record{Escrow: e.ID, Writer: l.writer, written: found.SettledAt}
-		}
-		use(rec)
-	})
+	return r.letters.Reopen(e, rec.Writer)
 }

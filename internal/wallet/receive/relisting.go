@@ -10,6 +10,48 @@ import (
 // thousand. An offer that it showed in its last life is listed again only when it has read the escrow, its record and
 // its receiver's choice, and has verified the consents that it left with the ledger. Until then the list is not whole.
 
+// start is how far a receiver has caught up with its ledger.
+type start struct {
+	rebuilt   bool   // The stream has been live,
+	seenAll   bool   // and has shown every escrow that was held when we started.
+	inherited uint64 // Once seenAll: no earlier process can have seen an escrow beyond this cursor.
+	recalling int    // Counts the escrows that came before the stream was live, and wait for their records.
+	relisting relisting
+
+	unread   map[protocol.PaymentID][]*unread
+	reloaded bool // In this round, so some unread letters may now open.
+}
+
+// CaughtUp says that Changed now has new escrows as they come. Older ones may follow.
+func (r *Receiver) CaughtUp() {
+	if !r.rebuilt {
+		r.rebuilt, r.choosing.from = true, r.next()
+	}
+}
+
+// SeenAll says that Changed has had every escrow that was held when we started.
+func (r *Receiver) SeenAll() {
+	if !r.seenAll {
+		r.seenAll, r.inherited = true, r.home.Cursor()
+		r.checkOlderConsents(r.relisting.offers)
+	}
+}
+
+// mayBeInherited reports whether an earlier process can have seen an escrow. None has, on a new ledger.
+func (r *Receiver) mayBeInherited(e *protocol.Escrow) bool {
+	return !r.seenAll || r.inherited != 0 && e.Cursor <= r.inherited
+}
+
+// Recalled reports whether no escrow that came before CaughtUp still waits for its record.
+func (r *Receiver) Recalled() bool { return r.recalling == 0 }
+
+func (r *Receiver) releaseStart(o *offer) {
+	if o.holdsStart {
+		o.holdsStart = false
+		r.recalling--
+	}
+}
+
 // relisting has what was held when we started, and may yet be listed.
 type relisting struct {
 	offers  []*offer
@@ -43,8 +85,14 @@ func (r *Receiver) seenAllTo(account string) bool {
 
 // awaitOffer has the lists wait for an offer, if an earlier process may have shown it.
 func (r *Receiver) awaitOffer(o *offer) {
+	if o.holdsStart = !r.rebuilt; o.holdsStart {
+		r.recalling++
+	}
+	if r.mayBeInherited(&o.escrow) {
+		r.file(o)
+	}
 	l, payee := &r.relisting, o.escrow.Payee
-	if !r.seenAll || l.reading > 0 && r.mayBeInherited(o.escrow) {
+	if !r.seenAll || l.reading > 0 && r.mayBeInherited(&o.escrow) {
 		l.offers = append(l.offers, o)
 		if p := l.of(payee); !r.seenAllTo(payee) || p.reading > 0 {
 			p.offers = append(p.offers, o)
@@ -89,9 +137,7 @@ func (r *Receiver) Relisted() bool {
 // checkOlderConsents takes up the offers whose consents had to wait for SeenAll.
 func (r *Receiver) checkOlderConsents(offers []*offer) {
 	for _, o := range offers {
-		if o.gathering != nil && r.waits(o) {
-			r.checkConsents(o)
-		}
+		r.checkConsents(o)
 	}
 }
 
@@ -116,11 +162,5 @@ func (r *Receiver) fromFirstReturning(offers []*offer) []*offer {
 // returning reports whether an offer is on its way back to the list. Only we, our ledger and our bank's core can hold that up:
 // one whose consents the ledger lacks was never shown.
 func (r *Receiver) returning(o *offer) bool {
-	switch {
-	case !r.waits(o) || o.withdrawn:
-		return false
-	case o.gathering != nil:
-		return o.kept && !o.gathering.forged
-	}
-	return !o.choiceRead || o.record == nil || r.unapproved(o)
+	return o.in(incomplete) && o.kept || o.stage == complete || o.in(answerable) && !o.recorded
 }

@@ -9,6 +9,7 @@ import (
 	"weak"
 
 	"example.com/relay/internal/wallet/customer"
+	"example.com/relay/internal/wallet/receive/submit"
 	"example.com/relay/internal/wallet/wallettest"
 	"example.com/relay/protocol"
 )
@@ -36,21 +37,21 @@ func accepting(t *testing.T) *counter {
 func TestDustIsSignedForInItsTurnAndWithinOurQuota(t *testing.T) {
 	c := accepting(t)
 	var escrows []protocol.Escrow
-	for i := range 4 * customer.MaxChores {
+	for i := range 4 * roundWork {
 		dust, _ := incoming("flood", i)
 		escrows = append(escrows, dust)
 	}
 	other, _ := incoming("other", 0)
-	c.submits.Charge(clock, "", submitBurst-1)
+	c.submits.Charge(clock, submit.Burst-1, 0)
 	c.Show(append(escrows, other)...)
 	submits := submitted(c)
-	if len(submits) != customer.MaxChores || !slices.ContainsFunc(submits, func(m protocol.Response) bool { return m.Terms == other.Terms }) {
-		t.Errorf("the first round signed for %d, which should be %d with the other sender's among them", len(submits), customer.MaxChores)
+	if len(submits) != roundWork || !slices.ContainsFunc(submits, func(m protocol.Response) bool { return m.Terms == other.Terms }) {
+		t.Errorf("the first round signed for %d, which should be %d with the other sender's among them", len(submits), roundWork)
 	}
 	if c.Round(""); len(c.Sent) > 0 {
 		t.Error("it goes on beyond its quota")
 	}
-	if c.At(100 * time.Millisecond); len(submitted(c)) != customer.MaxChores {
+	if c.At(100 * time.Millisecond); len(submitted(c)) != roundWork {
 		t.Error("it does not go on once it has quota again")
 	}
 }
@@ -137,7 +138,7 @@ func TestAWalletGainsNoWithdrawalsByInventingSenders(t *testing.T) {
 		c.answerBars(protocol.OK)
 		submits += len(submitted(c))
 	}
-	c.At(longestGap) // The last batch.
+	c.At(submit.LongestGap) // The last batch.
 	if submits += len(submitted(c)); submits != withdrawalBurst {
 		t.Errorf("it spent %d of its quota with the notary", submits)
 	}
@@ -150,14 +151,14 @@ func TestDustThatIsAnsweredByACallWaitsItsTurn(t *testing.T) {
 		c.SetAutoAccept("0", automatic)
 		c.NeverAutoAccept = func(string) bool { return true }
 		var escrows []protocol.Escrow
-		for i := range 4 * customer.MaxChores {
+		for i := range 4 * roundWork {
 			dust, _ := incoming("flood", i)
 			escrows = append(escrows, dust)
 		}
 		other, _ := incoming("other", 0)
 		escrows = append(escrows, other)
 		c.Show(escrows...)
-		c.bytes.Charge(clock, "", submitBytesBurst)
+		c.submits.Charge(clock, 0, submit.BytesBurst)
 		for _, e := range escrows {
 			if refusal := c.Decide(e.Terms.ID(), "", true); refusal != nil {
 				t.Fatal(refusal)
@@ -188,7 +189,7 @@ func TestDustThatIsAnsweredByACallWaitsItsTurn(t *testing.T) {
 		if !slices.ContainsFunc(answers, func(a protocol.Response) bool { return a.Terms == other.Terms }) || !told["other"] || told["flood"] {
 			t.Errorf("%d were sent, which should include the other sender's; callers were told: %v", len(answers), told)
 		}
-		for later := 100 * time.Millisecond; !told["flood"] && later < time.Minute; later += longestGap {
+		for later := 100 * time.Millisecond; !told["flood"] && later < time.Minute; later += submit.LongestGap {
 			round(later)
 		}
 		if !told["flood"] || len(answers) < len(escrows) {

@@ -25,17 +25,17 @@ const sweepRest = 100 * time.Millisecond
 
 // Sweep begins that reading, unless it has begun. The stream must be live, so that no change falls between the two.
 func (r *Receiver) Sweep() {
-	if !r.sweep.begun {
-		r.sweep.begun, r.sweep.next = true, r.now.Add(sweepRest)
+	if !r.records.sweep.begun {
+		r.records.sweep.begun, r.records.sweep.next = true, r.now.Add(sweepRest)
 	}
 }
 
 // sweepOn reads the next page when that is due, or when the clock has gone back.
 func (r *Receiver) sweepOn() {
-	switch s := &r.sweep; {
+	switch s := &r.records.sweep; {
 	case s.gap:
 	case s.done:
-		r.tidy = min(r.home.Cursor(), r.home.BeforeHolds())
+		r.records.tidy = min(r.home.Cursor(), r.home.BeforeHolds())
 	case s.next == 0:
 	case r.now < s.next && s.next <= r.now.Add(sweepRest):
 		r.out.WakeAt(s.next)
@@ -50,7 +50,7 @@ func (r *Receiver) sweepPage(reply *protocol.Reply) {
 	if !ok {
 		return
 	}
-	s, untidy := &r.sweep, 0
+	s, untidy := &r.records.sweep, 0
 	for ; untidy < len(page.Escrows) && page.Escrows[untidy].Cursor > s.tidy; untidy++ {
 		e := &page.Escrows[untidy]
 		if rec := recordIn(e); rec != nil {

@@ -3,6 +3,7 @@ package receive
 import (
 	"testing"
 
+	"example.com/relay/internal/wallet/wallettest"
 	"example.com/relay/protocol"
 )
 
@@ -27,10 +28,10 @@ func TestAStartingWalletRecordsThePaymentsThatHaveNoRecord(t *testing.T) {
 	c.sweepThrough(protocol.Escrow{Cursor: 50}, old)
 
 	next := lastHop(madeUp("0"))
-	c.keepRecord(payerOf(&next), &next, c.letterIn(&next), func(*record) {})
+	c.keepRecord(payerOf(&next), &next, wallettest.Key("B/wallet").Public(), func(*record) {})
 	c.Round("")
 	c.keepRecords()
-	latest := *c.slots[recordSlot(&next)]
+	latest := *c.slots[recordSlot(&next, next.Terms.ID())]
 	latest.Cursor = 52
 
 	c = c.restarted()
@@ -47,7 +48,7 @@ func TestARecordClaimsNothingUntilTheSweepHasEnded(t *testing.T) {
 	c, e := newCounter(t), universal(1)
 	c.Round("A/0", &protocol.Changes{Stream: 1, Live: true, Cursor: 50})
 	c.Sweep()
-	if c.Show(e); recordIn(c.slots[recordSlot(&e)]).Tidy != 0 {
+	if c.Show(e); recordIn(c.slots[recordSlot(&e, e.Terms.ID())]).Tidy != 0 {
 		t.Error("after a restart, the rest of the history would never be read")
 	}
 }
@@ -56,11 +57,11 @@ func TestARecordThatFindsNoSpaceIsLeftToTheNextSweep(t *testing.T) {
 	c := newCounter(t)
 	c.sweepThrough(protocol.Escrow{Cursor: 1})
 	c.Counter.Show(universal(2))
-	for tag := range requests[*protocol.Void](c) {
+	for tag := range requests[*protocol.Receive](c) {
 		c.Round("A/0", &protocol.Reply{Tag: tag, Refusal: protocol.DiskFull})
 	}
 	c.Round("A/0", &protocol.Changes{Stream: 1, Live: true, Cursor: 50})
-	if len(c.Offers("")) != 1 || c.tidy != 0 {
-		t.Errorf("it lists %d offers, and its next record would vouch for all up to %d", len(c.Offers("")), c.tidy)
+	if len(c.Offers("")) != 1 || c.records.tidy != 0 {
+		t.Errorf("it lists %d offers, and its next record would vouch for all up to %d", len(c.Offers("")), c.records.tidy)
 	}
 }

@@ -25,7 +25,7 @@ func TestWhatItCannotCheckIsRefusedByName(t *testing.T) {
 		if answers := sent[*protocol.Answer](c); len(answers) != 1 || answers[0].Refusal != protocol.Unsupported {
 			t.Errorf("%s: the answers are %+v", name, answers)
 		}
-		if c.Show(lastHop(terms, details)); len(c.offers) > 0 && c.offers[terms.ID()].answer == nil {
+		if c.Show(lastHop(terms, details)); len(c.offers) > 0 && c.offers[terms.ID()].answer == unanswered {
 			t.Errorf("%s: it was offered", name)
 		}
 	}

@@ -8,8 +8,8 @@ import (
 	"example.com/relay/protocol"
 )
 
-// withdrawing returns a wallet that has just been asked, twice, to decline a payment that has not arrived.
-func withdrawing(t *testing.T) (*counter, *protocol.Withdraw) {
+// withdrawals returns a wallet that has just been asked, twice, to decline a payment that has not arrived.
+func withdrawals(t *testing.T) (*counter, *protocol.Withdraw) {
 	c := newCounter(t)
 	c.Round("B/wallet", wallettest.Charter(clock.Add(time.Hour)))
 	terms, details := madeUp("0")
@@ -29,7 +29,7 @@ func (c *counter) answerBars(refusal protocol.Refusal) {
 }
 
 func TestAWithdrawnPaymentIsDeclinedOnlyOnceItIsBarred(t *testing.T) {
-	c, m := withdrawing(t)
+	c, m := withdrawals(t)
 	if len(c.Sent) != 1 || len(c.Offers("")) > 0 {
 		t.Errorf("before the ledger answered, it sent %d messages and offered %d payments", len(c.Sent), len(c.Offers("")))
 	}
@@ -46,7 +46,7 @@ func TestAWithdrawnPaymentIsDeclinedOnlyOnceItIsBarred(t *testing.T) {
 }
 
 func TestAnEscrowThatIsAheadOfItsBarIsOffered(t *testing.T) {
-	c, m := withdrawing(t)
+	c, m := withdrawals(t)
 	bar := c.Sent
 	c.Show(lastHop(m.Terms, m.Invitation.Details))
 	c.Sent = bar
@@ -56,7 +56,7 @@ func TestAnEscrowThatIsAheadOfItsBarIsOffered(t *testing.T) {
 }
 
 func TestWithdrawalsDoNotPileUpOnOurLedger(t *testing.T) {
-	c, first := withdrawing(t)
+	c, first := withdrawals(t)
 	pending := c.home.Pending()
 	withdraw := func(step time.Duration) int {
 		for i := range 2 * maxBarring {
@@ -75,7 +75,7 @@ func TestWithdrawalsDoNotPileUpOnOurLedger(t *testing.T) {
 }
 
 func TestAFewSendersCannotUseUpAWalletsWithdrawals(t *testing.T) {
-	c, first := withdrawing(t)
+	c, first := withdrawals(t)
 	room := &c.origins.of("B/wallet").withdrawn
 	for _, sender := range "abcdefghijklmnopqrst" {
 		for room.Fits(string(sender), 1) {

@@ -1,0 +1,59 @@
+package api
+
+import (
+	"example.com/relay/client"
+	out "example.com/relay/internal/jsonout"
+)
+
+// appendEvent writes an event as encoding/json would. The wallet has encoded its receipt already, so that is copied in.
+func appendEvent(text []byte, e news) []byte {
+	text = out.SomeString(out.Uint(text, `{"cursor":`, e.Cursor), `,"ticket":`, e.Ticket)
+	if e.ticket != nil {
+		text = append(append(append(text, `,"ticket":"`...), e.Payment.ID...), '.')
+		text = append(e.ticket.Append(text), '"')
+	}
+	return append(appendPayment(append(text, `,"payment":`...), &e.Payment), '}')
+}
+
+func appendPayment(text []byte, p *client.Payment) []byte {
+	if text = out.SomeString(append(text, '{'), `"id":`, p.ID); p.ID != "" {
+		text = append(text, ',')
+	}
+	if p.Incoming {
+		text = append(text, `"incoming":true,`...)
+	}
+	text = out.String(text, `"state":`, p.State)
+	text = out.String(text, `,"sender":`, p.Sender)
+	text = out.String(text, `,"receiver":`, p.Receiver)
+	text = out.Int(text, `,"amount":`, p.Amount)
+	text = out.SomeString(text, `,"mode":`, p.Mode)
+	text = out.SomeTime(text, `,"deadline":`, p.Deadline)
+	text = out.SomeString(text, `,"memo":`, p.Memo)
+	text = out.SomeTime(text, `,"updated":`, p.Updated)
+	text = out.SomeString(text, `,"key":`, p.Key)
+	text = out.SomeInt(text, `,"cost":`, p.Cost)
+	text = out.SomeInt(text, `,"attempt":`, p.Attempt)
+	before := `,"hops":[{"ledger":`
+	for i := range p.Hops {
+		h := &p.Hops[i]
+		text, before = out.String(text, before, h.Ledger), `,{"ledger":`
+		text = out.String(text, `,"payee":`, h.Payee)
+		text = out.Int(text, `,"amount":`, h.Amount)
+		text = out.SomeTime(text, `,"expiry":`, h.Expiry)
+		text = out.SomeString(text, `,"state":`, h.State)
+		text = out.SomeTime(text, `,"prepared_at":`, h.PreparedAt)
+		text = append(out.SomeTime(text, `,"settled_at":`, h.SettledAt), '}')
+	}
+	if len(p.Hops) > 0 {
+		text = append(text, ']')
+	}
+	if f := p.Failure; f != nil {
+		text = out.String(text, `,"failure":{"code":`, f.Code)
+		text = out.String(text, `,"message":`, f.Message)
+		text = append(out.SomeString(text, `,"by":`, f.By), '}')
+	}
+	if len(p.Receipt) > 0 {
+		text = append(append(text, `,"receipt":`...), p.Receipt...)
+	}
+	return append(text, '}')
+}

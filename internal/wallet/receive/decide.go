@@ -1,0 +1,260 @@
+package receive
+
+import (
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"example.com/relay/client"
+	"example.com/relay/internal/flow"
+	"example.com/relay/internal/wallet/customer"
+	"example.com/relay/internal/wallet/receive/answers"
+	"example.com/relay/internal/wallet/receive/submit"
+	"example.com/relay/protocol"
+)
+
+// This file takes an offer's answer to the notaries or the ledger.
+
+const (
+	// An answer is repeated after twice as long as escrows have lately taken to settle, within these. Every member
+	// answers a repeat with whole certificates for every ledger, so one that is only early makes a slow committee slower.
+	submitAgain  = 500 * time.Millisecond
+	submitLatest = 2 * time.Second
+	// Near the deadline the first few repeats come sooner, but no sooner than submitSoonest.
+	lastChances   = 2
+	submitSoonest = 100 * time.Millisecond
+	// verdictTime is how long a committee may take, before its ledger's own delays.
+	verdictTime = 1500 * time.Millisecond
+	// signedTogether is the fewest claims that are worth another goroutine.
+	signedTogether = 16
+)
+
+// submitting is how far an offer's answer has got.
+type submitting struct {
+	answered protocol.Instant
+	submits  int
+	reported bool            // Its sender has been told that it is here.
+	overdue  bool            // Its verdict is.
+	unsent   []*answers.Call // See WhenSent.
+}
+
+// answering is what all offers share of that.
+type answering struct {
+	settling flow.Timeout
+	claims   []*offer // To be signed at the end of this round.
+}
+
+// isTo reports whether an offer is to an address. All are to the empty one.
+func (o *offer) isTo(address string) bool {
+	ledger, account, _ := strings.Cut(address, ":")
+	return address == "" || o.Details.Receiver == protocol.Address{Ledger: ledger, Account: account}
+}
+
+// Unanswered returns an offer that Decide could still accept for a receiver's address, or for any if that is empty.
+func (r *Receiver) Unanswered(id protocol.PaymentID, receiver string) (client.Payment, bool) {
+	o := r.offers[id]
+	if o == nil || !o.in(answerable) || !r.readRows() || r.answerAgain(o) || r.unapproved(o) {
+		return client.Payment{}, false
+	}
+	return o.view(), o.isTo(receiver)
+}
+
+// Decide accepts or declines an offer, which must be to the receiver's address unless that is empty.
+func (r *Receiver) Decide(id protocol.PaymentID, receiver string, accept bool) *client.Error {
+	o := r.offers[id]
+	switch arrived := o != nil && o.in(held); {
+	case !arrived && !r.seenAll:
+		return customer.Refuse(protocol.Unavailable, "the wallet is still reading older offers from its ledger")
+	case o == nil && r.unread[id] != nil:
+		return customer.Refuse(protocol.Unavailable, "the wallet has yet to learn whether this payment was offered before it started")
+	case !arrived || o.stage == withdrawing || o.answer == withdrawn || !o.isTo(receiver):
+		return customer.Refuse(protocol.NotFound, "there is no such offer, or it has ended")
+	case o.in(incomplete): // We may have offered it before we started.
+		return customer.Refuse(protocol.Unavailable, "the wallet is still waiting for a connector's consent to this payment")
+	case !r.readRows():
+		return customer.Refuse(protocol.Unavailable, "the wallet is still reading earlier answers from its ledger")
+	case r.answerAgain(o) && o.answer != answerOf(accept):
+		return customer.Refuse(protocol.KeyReused, "this offer already has the opposite answer")
+	case o.stage == answered:
+	case accept && r.unapproved(o):
+		return customer.Refuse(protocol.Unavailable, "the wallet is still waiting for the bank's core to agree to this payment")
+	case accept && r.tooLateToClaim(o):
+		return customer.Refuse(protocol.TooLittleTime, "the escrow would expire before the signature reached it")
+	default:
+		r.decide(o, answerOf(accept), protocol.Declined)
+	}
+	return nil
+}
+
+func answerOf(accept bool) answer {
+	if accept {
+		return accepted
+	}
+	return declined
+}
+
+// tooLateToClaim is never so in atomic mode, where it is for the notaries, not our clock, to say what is too late.
+func (r *Receiver) tooLateToClaim(o *offer) bool {
+	if o.terms().Mode != protocol.Universal {
+		return false
+	}
+	bounds := r.home.Ledger.Bounds()
+	return r.now > o.escrow.Expiry.Add(-bounds.Message-bounds.Skew)
+}
+
+// answerAgain gives an offer the answer that it had before, if it had one, and reports whether it now has one.
+func (r *Receiver) answerAgain(o *offer) bool {
+	if accept, had := r.answers.Earlier(o.id); had && o.stage != answered {
+		r.decide(o, answerOf(accept), protocol.Declined)
+	}
+	return o.stage == answered
+}
+
+func (r *Receiver) decide(o *offer, a answer, orElse protocol.Refusal) {
+	if a != accepted {
+		r.out.Send(o.origin(), &protocol.Progress{Payment: o.id, Refusal: orElse})
+	}
+	if o.answer, o.answered = a, r.now; o.stage != forestalled {
+		r.enter(o, answered)
+		r.file(o)
+	}
+	switch atomic := o.terms().Mode == protocol.Atomic; {
+	case atomic && !r.turns.attending && (r.turns.backlog.Len() > 0 || r.submits.Wait(r.now) > 0 || o.weight() > 1):
+		// Sent at once, dust that is accepted by hand would make a backlog in the links, where everybody else's answers would wait behind it.
+		r.inTurn(o, submitChore)
+	case atomic:
+		r.submit(o)
+	case a == accepted:
+		r.answering.claims = append(r.answering.claims, o)
+	case o.stage == answered:
+		r.handBack(&o.escrow)
+	}
+}
+
+func (r *Receiver) submitInTurn(o *offer) {
+	if o.stage == answered && o.submits == 0 { // Or a reminder has come first.
+		o.answered = r.now
+		r.submit(o)
+	}
+	for _, call := range o.unsent {
+		call.Pass(nil)
+	}
+	o.unsent = nil
+}
+
+// submit puts the receiver's answer in the next batch for its committee.
+func (r *Receiver) submit(o *offer) {
+	wait := submitAgain << 2
+	if o.submits > 0 || r.submits.TakeRation(o.terms().Committee, o.origin(), o.sender()) {
+		m := protocol.Response{Terms: *o.terms(), Accept: o.answer == accepted, Ledgers: o.Ledgers}
+		if home := r.home.Ledger.ID; !fitToSubmit(m.Ledgers) || !slices.Contains(m.Ledgers, home) {
+			m.Ledgers = []string{home} // The sender must not be able to keep the verdict from us.
+		}
+		if m.Accept {
+			m.Consents = o.consents
+		}
+		r.submits.Add(r.now, o.id, &m, o.repeat || o.submits > 0)
+		// Notaries that are behind must not be buried in repeats.
+		wait = min(max(submitAgain, r.answering.settling.Value())<<min(o.submits, 3), submitAgain<<3)
+		if left := o.terms().Deadline.Sub(r.now); o.submits < lastChances && left > 2*submitSoonest {
+			wait = min(wait, left/2) // A link may have ended with it, and a repeat must still be in time.
+		}
+		o.submits++
+	}
+	if o.stage == answered {
+		r.remindAfter(wait, o)
+	}
+}
+
+func (r *Receiver) submitAgain(o *offer) {
+	if !o.overdue && r.now.Sub(o.answered) > verdictTime+r.home.Ledger.Bounds().Worst() {
+		o.overdue = true
+		r.origins.of(o.origin()).countOverdue(o, 1)
+	}
+	r.submit(o)
+}
+
+// fitToSubmit reports whether we can keep a sender's list of ledgers, and send it to every notary.
+func fitToSubmit(ledgers []string) bool {
+	invalid := func(ledger string) bool { return !protocol.ValidName(ledger) }
+	return len(ledgers) <= protocol.MaxHops && !slices.ContainsFunc(ledgers, invalid)
+}
+
+// signClaims signs a round's universal acceptances on all our cores, since each needs a signature of its own.
+func (r *Receiver) signClaims() {
+	offers := r.answering.claims
+	if len(offers) == 0 {
+		return
+	}
+	claims, share := make([]protocol.Claim, len(offers)), max(signedTogether, len(offers)/runtime.GOMAXPROCS(0)+1)
+	sign := func(from int) {
+		for i, o := range offers[from:min(from+share, len(offers))] {
+			if key, held := r.config.Holding(o.terms().Signer()); held { // Or its operator has removed it since.
+				claims[from+i] = protocol.Claim{Escrow: o.escrow.ID, Signature: key.Sign(o.id.Acceptance())}
+			}
+		}
+	}
+	var others sync.WaitGroup
+	for from := share; from < len(offers); from += share {
+		others.Go(func() { sign(from) })
+	}
+	sign(0)
+	others.Wait()
+	for i, o := range offers {
+		if claims[i].Escrow == o.escrow.ID {
+			r.home.DoFor(r.now, o.party(), &claims[i], nil)
+		}
+	}
+	clear(offers)
+	r.answering.claims = offers[:0]
+}
+
+// Sent is news that some answers have left. The front end calls it once the round's messages are with their links.
+type Sent = submit.Sent
+
+// WhenSent has sent notified with the round that sends the last of the answers given so far.
+// Of those that are waiting their turn, it waits only for the offers named.
+func (r *Receiver) WhenSent(sent Sent, offers ...protocol.PaymentID) {
+	call := answers.NewCall(func(error) { r.submits.WhenSent(sent) })
+	for _, id := range offers {
+		if o := r.offers[id]; o != nil && o.awaits(submitChore) {
+			o.unsent = append(o.unsent, call.More())
+		}
+	}
+	call.Pass(nil)
+}
+
+// WhenSaved calls done once no crash could take back the answers that some offers have. After an error one still could.
+// Some may be Thwarted by then.
+func (r *Receiver) WhenSaved(offers []protocol.PaymentID, done func(error)) {
+	call := answers.NewCall(func(err error) {
+		if err == nil && slices.ContainsFunc(offers, r.Thwarted) {
+			r.rows.Confirm(done) // It may have been our successor that gave the other answer.
+		} else {
+			done(err)
+		}
+	})
+	for _, id := range offers {
+		if o := r.offers[id]; o != nil && o.stage == answered {
+			r.answers.Await(call, &o.saving, id, o.answer == accepted, max(o.terms().Deadline, o.escrow.Expiry), r.needsMoreThanARow(o))
+		} else if _, lost := r.answers.Earlier(id); o == nil && lost { // It went with its era, and has not ended.
+			call.Pass(protocol.Unavailable)
+			return
+		}
+	}
+	call.Pass(nil)
+}
+
+// needsMoreThanARow reports whether an answer could be undone although it is saved. An acceptance needs its consents to be filed.
+// A decline stands only once its offer has ended, if an earlier process may have left the notaries or the ledger an acceptance that it never saved.
+func (r *Receiver) needsMoreThanARow(o *offer) bool {
+	if o.answer == accepted {
+		return o.underWay
+	}
+	return r.mayBeInherited(&o.escrow)
+}
+
+// Thwarted reports whether an offer has lately ended against the answer that we gave it.
+func (r *Receiver) Thwarted(id protocol.PaymentID) bool { return r.answers.Thwarted(id) }

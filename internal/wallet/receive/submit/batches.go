@@ -1,0 +1,104 @@
+package submit
+
+import (
+	"slices"
+	"time"
+
+	"example.com/relay/internal/flow"
+	"example.com/relay/protocol"
+)
+
+const (
+	// Each batch costs every notary a signature to check, and the log and each ledger a seal
+	// to keep. So a wallet with busyRate answers a second leaves LongestGap between batches.
+	LongestGap = 30 * time.Millisecond
+	busyRate   = 200
+	// lateMargin allows for an answer's way to the farthest member, and for that member's clock.
+	lateMargin = 500 * time.Millisecond
+)
+
+// batches gathers answers until they are signed.
+//
+// Members vote for a whole batch or not at all. So an answer that one of them may already have observed
+// otherwise is kept out of the fast batches, or its sender could spoil them for everyone else.
+type batches struct {
+	queues  []*queue
+	added   uint64 // Counts the fast answers.
+	waiters []waiter
+	strain  time.Duration
+}
+
+// A queue is the answers for one committee, under one of our keys.
+type queue struct {
+	committee  protocol.CommitteeID
+	key        protocol.PublicKey
+	fast, slow []protocol.Response
+	before     uint64 // How many had been added before the first of the fast ones.
+	batcher    flow.Batcher
+}
+
+// A waiter waits for so many of the fast answers to have left.
+type waiter struct {
+	sent  Sent
+	added uint64
+}
+
+func (b *batches) await(sent Sent) { b.waiters = append(b.waiters, waiter{sent, b.added}) }
+
+// passed returns the waiters whose answers have all been flushed, and forgets them.
+func (b *batches) passed() []waiter {
+	left, n := b.added, 0
+	for _, q := range b.queues {
+		if len(q.fast) > 0 {
+			left = min(left, q.before)
+		}
+	}
+	for n < len(b.waiters) && b.waiters[n].added <= left {
+		n++
+	}
+	passed := b.waiters[:n]
+	b.waiters = b.waiters[n:]
+	return passed
+}
+
+func (b *batches) add(now protocol.Instant, answer *protocol.Response, repeat bool) {
+	terms := &answer.Terms
+	i := slices.IndexFunc(b.queues, func(q *queue) bool { return q.committee == terms.Committee && q.key == terms.Signer() })
+	if i < 0 {
+		i = len(b.queues)
+		b.queues = append(b.queues, &queue{committee: terms.Committee, key: terms.Signer(), batcher: flow.Batcher{Longest: LongestGap, Busy: busyRate, Strained: 2 * LongestGap}})
+	}
+	q := b.queues[i]
+	if repeat || terms.Deadline.Sub(now) < lateMargin {
+		q.slow = append(q.slow, *answer)
+		return
+	}
+	if len(q.fast) == 0 {
+		q.before = b.added
+	}
+	b.added++
+	q.fast = append(q.fast, *answer)
+}
+
+// flush sends the batches that are due, and returns when the next will be, or zero. Late answers and repeats never wait.
+func (b *batches) flush(now protocol.Instant, send func(answers []protocol.Response, fast bool)) (wake protocol.Instant) {
+	for _, q := range b.queues {
+		q.batcher.Strain(b.strain)
+		switch next := q.batcher.Next(now); {
+		case len(q.fast) == 0:
+		case next <= now:
+			q.batcher.Left(now, len(q.fast))
+			for some := range slices.Chunk(q.fast, protocol.MaxAnswers) {
+				send(some, true)
+			}
+			q.fast = make([]protocol.Response, 0, min(len(q.fast)*5/4, 4096)) // The messages keep the last.
+		case wake == 0 || next < wake:
+			wake = next
+		}
+		for some := range slices.Chunk(q.slow, protocol.MaxAnswers) {
+			send(some, false)
+		}
+		q.slow = nil
+	}
+	return wake
+}

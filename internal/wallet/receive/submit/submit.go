@@ -1,0 +1,109 @@
+// Package submit takes a wallet's atomic answers to their committees: in signed batches, and within what notaries allow.
+package submit
+
+import (
+	"cmp"
+	"time"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/flow"
+	"example.com/relay/internal/node"
+	"example.com/relay/internal/wallet/market"
+	"example.com/relay/protocol"
+)
+
+const (
+	// A notary allows us only so many answers. We keep within that, so that it is we who choose whose wait.
+	Rate  = 100_000
+	Burst = 25_000
+	// Its link also reads only so many bytes, and a sender chooses how long an answer's consents are.
+	// These are half of the least that a link allows (link/pace.go).
+	Bytes      = 8 << 20
+	BytesBurst = 4 << 20
+
+	// Members take turns of carrierTurn at being the carrier, since one member's share of the log would
+	// not hold every seal. All wallets name the same one, so that the seals go in few entries.
+	carrierTurn = 250 * time.Millisecond
+)
+
+// A Desk has the answers that have yet to leave.
+type Desk struct {
+	config *config.Node
+	out    *node.Outbox
+	market *market.Market
+
+	answers, bytes flow.Limit
+	batches        batches
+	rations        rations
+}
+
+// New returns an empty one.
+func New(c *config.Node, out *node.Outbox, m *market.Market) *Desk {
+	return &Desk{
+		config: c, out: out, market: m,
+		answers: flow.Limit{PerSecond: Rate, Burst: Burst}, bytes: flow.Limit{PerSecond: Bytes, Burst: BytesBurst},
+	}
+}
+
+// Reload adopts a new configuration.
+func (d *Desk) Reload(c *config.Node) { d.config = c }
+
+// Strain says how long the process has lately had to wait for a CPU.
+func (d *Desk) Strain(s node.Strain) { d.batches.strain = time.Duration(s) }
+
+// Add puts an answer in the next batch for its committee. It is a repeat if any member may have had an answer to its payment before.
+func (d *Desk) Add(now protocol.Instant, id protocol.PaymentID, answer *protocol.Response, repeat bool) {
+	const terms = 160
+	size := terms + protocol.SizeOfConsents(answer.Consents)
+	for _, ledger := range answer.Ledgers {
+		size += 2 + len(ledger)
+	}
+	d.Charge(now, 1, size)
+	d.batches.add(now, answer, repeat)
+}
+
+// Charge counts some answers against the notaries' limits.
+func (d *Desk) Charge(now protocol.Instant, answers, bytes int) {
+	d.answers.Charge(now, "", answers)
+	d.bytes.Charge(now, "", bytes)
+}
+
+// Wait is how long it will be until we are within the notaries' limits again.
+func (d *Desk) Wait(now protocol.Instant) time.Duration {
+	return max(d.answers.Wait(now, "", 0), d.bytes.Wait(now, "", 0))
+}
+
+// Sent is news that some answers have left. The front end calls it once the round's messages are with their links.
+type Sent func()
+
+// WhenSent has sent notified with the round that sends the last of the answers added so far.
+func (d *Desk) WhenSent(sent Sent) { d.batches.await(sent) }
+
+// Ready ends a round.
+func (d *Desk) Ready(now protocol.Instant) {
+	d.out.WakeAt(d.batches.flush(now, func(answers []protocol.Response, fast bool) { d.send(now, answers, fast) }))
+	for _, w := range d.batches.passed() {
+		d.out.Notify(w.sent)
+	}
+}
+
+// send signs some answers, and sends every member of their committee the same Submit.
+func (d *Desk) send(now protocol.Instant, answers []protocol.Response, fast bool) {
+	key, held := d.config.Holding(answers[0].Terms.Signer())
+	if !held {
+		return // Its operator has removed it since.
+	}
+	m := key.Submit(answers...)
+	committee := &d.charter(m.Committee).Committee
+	m.Fast, m.Carrier = fast && d.market.Whole(committee), int(now.Sub(0)/carrierTurn)%len(committee.Members)
+	for i := range committee.Members {
+		if member := d.config.Network.Identified(committee.Members[i].Identity); member != nil {
+			d.out.Send(member.Name, m)
+		}
+	}
+}
+
+// charter returns that of a committee, which we may have ceased to trust, or nil.
+func (d *Desk) charter(id protocol.CommitteeID) *protocol.Charter {
+	return cmp.Or(d.market.Charter(id), d.market.Recorded(id))
+}
