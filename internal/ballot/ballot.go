@@ -11,6 +11,7 @@ import (
 type Ballot struct {
 	votes   protocol.Votes
 	tree    protocol.Tree
+	signed  protocol.Hash
 	checked bool
 	forged  bool
 }
@@ -33,9 +34,12 @@ func Sign(m *protocol.Votes, key protocol.PrivateKey, verified *protocol.Verifie
 }
 
 func (b *Ballot) check(key protocol.PublicKey) protocol.Check {
-	b.tree = b.votes.Tree()
-	seal := b.votes.Seal()
-	return protocol.Check{Key: key, Hash: seal.Statement(b.tree.Root()), Signature: b.votes.Signature}
+	if b.tree == nil {
+		seal := b.votes.Seal()
+		b.tree = b.votes.Tree()
+		b.signed = seal.Statement(b.tree.Root())
+	}
+	return protocol.Check{Key: key, Hash: b.signed, Signature: b.votes.Signature}
 }
 
 // Roots are those that it is for: none if it is nil, or has been found to be forged.
@@ -75,6 +79,17 @@ func Seal(c *protocol.Committee, root protocol.Hash, ballots []*Ballot, verified
 		}
 		return &seal, forgers
 	}
+}
+
+// Doubts adds the signatures that Seal would have to verify, so that those of many seals can be verified together. It reports whether there may be a seal.
+func Doubts(checks *[]protocol.Check, c *protocol.Committee, root protocol.Hash, ballots []*Ballot) bool {
+	chosen := choose(c, root, ballots)
+	for _, b := range chosen {
+		if b.tree == nil {
+			*checks = append(*checks, b.check(c.Members[b.votes.Member].Key))
+		}
+	}
+	return chosen != nil
 }
 
 // choose returns just enough ballots for a seal, none of which is known to be forged, or nil.

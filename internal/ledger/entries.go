@@ -34,6 +34,9 @@ func (l *leader) mayPropose(now protocol.Instant) bool {
 	if l.group.Syncing() {
 		return false // Its end brings the round.
 	}
+	if l.intake.Full() {
+		return true // To wait would not make it any cheaper, and would bound the ledger's rate.
+	}
 	gap := l.entryGap()
 	l.paced = min(max(l.paced, now), now.Add(entryBurst*gap))
 	at := l.paced.Add(-(entryBurst - 1) * gap)

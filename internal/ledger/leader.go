@@ -216,11 +216,12 @@ func (l *leader) ready(now protocol.Instant) {
 		return
 	}
 	l.noteBreak(now, logTime)
+	l.answer(l.intake.Enter(logTime))
 	// Votes wait for the next entry, since to count them sooner would settle nothing sooner, and signatures are cheaper by the batch.
 	if !l.verdicts.Heard() || l.mayPropose(now) {
 		l.countVotes()
+		l.answer(l.intake.Enter(logTime))
 	}
-	l.answer(l.intake.Enter(logTime))
 	if !l.awaitingWitnesses() {
 		l.queueExpired(now, logTime)
 	}

@@ -12,6 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/ledger/book"
+	"example.com/relay/internal/ledger/proofs"
 	"example.com/relay/internal/ledger/verdicts"
 	"example.com/relay/internal/link"
 	"example.com/relay/internal/node"
@@ -108,7 +110,7 @@ func proofOf(m *protocol.Submit) *protocol.Proof { return &protocol.Proof{Signat
 
 // newTally returns that of a ledger which holds every payment.
 func newTally() *verdicts.Tally {
-	return verdicts.New(func(protocol.PaymentID, protocol.CommitteeID) bool { return true }, new(protocol.Verified))
+	return verdicts.New(func(protocol.PaymentID, protocol.CommitteeID) *book.Held { return new(book.Held) }, proofs.New(nil))
 }
 
 // addUp reports whether a message was for a ledger's tally.

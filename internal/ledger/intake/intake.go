@@ -54,10 +54,11 @@ type Command struct {
 	// Refusal answers one that is returned as not to be logged.
 	Refusal protocol.Refusal
 
-	lane    Lane
-	size    int
-	cost    int // Its size, and the work that it asks for, in bytes.
-	arrival replication.Moment
+	lane            Lane
+	holder, account string // Whose room it takes, and for whom.
+	size            int
+	cost            int // Its size, and the work that it asks for, in bytes.
+	arrival         replication.Moment
 
 	// A reserved claim waits both for its caller's turn and by its escrow's expiry, and is taken by whichever comes first.
 	reserved, taken bool
@@ -66,9 +67,9 @@ type Command struct {
 
 func (m *Command) bare() bool { return m.Asker == nil }
 
-// holder is whose room a command takes. Only the first copy of a verdict is kept, so its bearer
+// holderName is whose room a command takes. Only the first copy of a verdict is kept, so its bearer
 // must not be able to shut it out, or put it behind commands of its own.
-func (m *Command) holder() string {
+func (m *Command) holderName() string {
 	switch {
 	case m.Bulk:
 		return m.Member + " as bearer of bulk"
@@ -91,7 +92,8 @@ type Queue struct {
 	chunk int // The bytes of an entry.
 
 	arrived  []*Command           // Those that the time in the log may not have caught up with.
-	turns    flow.Queue[*Command] // By member, then lane, then account.
+	next     entry                // All the others, while they fit in one entry.
+	turns    flow.Queue[*Command] // Or else they are here, by member, then lane, then account.
 	rooms    [lanes]flow.Room     // By member's name, so that a new link gains nothing.
 	reserved reserved
 	earliest protocol.Instant
@@ -109,7 +111,7 @@ func New(b *book.Book, clock Clock, chunk int) *Queue {
 
 // Admit takes a member's command, which must have passed book.Check. It holds its room until Done.
 func (q *Queue) Admit(m *Command) protocol.Refusal {
-	m.size, m.lane = book.Size(m.Body), Ordinary
+	m.size, m.lane, m.holder = book.Size(m.Body), Ordinary, m.holderName()
 	switch m.Body.(type) {
 	case *protocol.Claim:
 		m.lane = Claims
@@ -123,10 +125,10 @@ func (q *Queue) Admit(m *Command) protocol.Refusal {
 		m.size = 0 // It needs no room, which others could have filled.
 	case m.size > maxCommand:
 		return protocol.Malformed
-	case !room.Fits(m.holder(), m.size):
+	case !room.Fits(m.holder, m.size):
 		return protocol.Busy
 	}
-	room.Take(m.holder(), m.size)
+	room.Take(m.holder, m.size)
 	m.arrival = q.clock.Moment()
 	q.arrived = append(q.arrived, m)
 	return protocol.OK
@@ -135,7 +137,7 @@ func (q *Queue) Admit(m *Command) protocol.Refusal {
 // Done frees the room of a command that has been applied or refused.
 func (q *Queue) Done(m *Command) {
 	if m.Member != "" {
-		q.rooms[m.lane].Free(m.holder(), m.size)
+		q.rooms[m.lane].Free(m.holder, m.size)
 	}
 }
 
@@ -143,7 +145,15 @@ func (q *Queue) Done(m *Command) {
 func (q *Queue) Room(l Lane) *flow.Room { return &q.rooms[l] }
 
 // Len counts the commands that wait for an entry, under a path or in all.
-func (q *Queue) Len(path ...string) int { return q.turns.Len(path...) }
+func (q *Queue) Len(path ...string) int {
+	if len(path) > 0 {
+		q.spill()
+	}
+	return len(q.next.commands) + q.turns.Len(path...)
+}
+
+// Full reports whether they would fill an entry.
+func (q *Queue) Full() bool { return q.turns.Cost() >= q.chunk || !q.next.open(q.chunk) }
 
 // Enter lets commands wait for an entry once that could not be dated before they arrived,
 // which would let a late claim pass for timely. It returns those that it refuses.
@@ -159,21 +169,43 @@ func (q *Queue) Enter(logTime protocol.Instant) (refused []*Command) {
 			continue
 		}
 		account, work := q.appraise(m)
-		m.cost = m.size + work
-		if m.reserved {
-			q.reserved.queue.Add(m.expiry, m)
-		}
-		switch {
-		case m.Bulk:
-			q.turns.Push(m, m.cost, "!bulk", m.Member)
-		case m.bare(), m.reserved:
-			q.turns.Push(m, m.cost, flow.Urgent, m.Member)
-		default:
-			q.turns.Push(m, m.cost, m.Member, laneNames[m.lane], account)
-		}
+		m.account, m.cost = account, m.size+work
+		q.wait(m)
 	}
 	q.arrived = slices.Delete(q.arrived, 0, entered)
 	return refused
+}
+
+// wait has a command wait for an entry. While all fit in the next, their turns would decide nothing, and so they take none.
+func (q *Queue) wait(m *Command) {
+	if q.turns.Len() == 0 && q.next.open(q.chunk) {
+		q.next.add(m)
+	} else {
+		q.spill()
+		q.takeTurn(m)
+	}
+}
+
+// spill has all that wait take turns.
+func (q *Queue) spill() {
+	for _, m := range q.next.commands {
+		q.takeTurn(m)
+	}
+	q.next = entry{}
+}
+
+func (q *Queue) takeTurn(m *Command) {
+	if m.reserved {
+		q.reserved.queue.Add(m.expiry, m)
+	}
+	switch {
+	case m.Bulk:
+		q.turns.Push(m, m.cost, "!bulk", m.Member)
+	case m.bare(), m.reserved:
+		q.turns.Push(m, m.cost, flow.Urgent, m.Member)
+	default:
+		q.turns.Push(m, m.cost, m.Member, laneNames[m.lane], m.account)
+	}
 }
 
 // tooFarOff reports whether a new escrow's deadline is further off than its payer means it to be.
@@ -228,6 +260,7 @@ func Client(connector bool, p *protocol.Prepare) string {
 
 // Own queues a command of the leader's, which takes its turn under a path.
 func (q *Queue) Own(body wire.Value, cost int, path ...string) {
+	q.spill()
 	q.turns.Push(&Command{Command: book.Command{Body: body}, size: book.Size(body), cost: cost}, cost, path...)
 }
 
@@ -247,14 +280,30 @@ func (q *Queue) Expire(logTime protocol.Instant) {
 // Earliest is the latest expiry that has been queued. No entry may be dated before it.
 func (q *Queue) Earliest() protocol.Instant { return q.earliest }
 
-// Take takes the next entry's commands: reserved claims, and then a chunk of bytes, or what takes as long as two.
+// An entry is the commands of one: a chunk of bytes, or what takes as long as two.
+type entry struct {
+	commands   []*Command
+	size, cost int
+}
+
+func (e *entry) open(chunk int) bool { return e.size < chunk && e.cost < 2*chunk }
+
+func (e *entry) add(m *Command) {
+	e.commands, e.size, e.cost = append(e.commands, m), e.size+m.size, e.cost+m.cost
+}
+
+// Take takes the next entry's commands. Claims come first, and reserved ones never wait for its space.
 func (q *Queue) Take() []*Command {
-	commands := q.takeReserved(q.chunk / ReservedBytes)
-	for size, cost := 0, 0; size < q.chunk && cost < 2*q.chunk && q.turns.Len() > 0; {
-		m, _ := q.turns.Pop()
-		if !m.taken {
-			m.taken, commands, size, cost = true, append(commands, m), size+m.size, cost+m.cost
+	e := q.next
+	if q.next = (entry{}); e.commands == nil {
+		e.commands = q.takeReserved(q.chunk / ReservedBytes)
+	}
+	for e.open(q.chunk) && q.turns.Len() > 0 {
+		if m, _ := q.turns.Pop(); !m.taken {
+			m.taken = true
+			e.add(m)
 		}
 	}
-	return commands
+	slices.SortStableFunc(e.commands, func(a, b *Command) int { return int(min(a.lane, Releases)) - int(min(b.lane, Releases)) })
+	return e.commands
 }

@@ -11,14 +11,14 @@ import (
 // Verify checks the commands' signatures, once for all the replicas. It returns
 // those that need logging, and the rest with their answers.
 func (q *Queue) Verify(now protocol.Instant, c *proofs.Checker, directory *config.Directory, commands []*Command) (logged, answered []*Command) {
-	forged := q.verifyClaims(now, c, commands)
+	q.verifyClaims(now, c, commands)
 	logged = slices.DeleteFunc(commands, func(m *Command) bool {
 		if m.bare() {
 			return false
 		}
 		refusal, needed := protocol.OK, true
-		if forged[m] {
-			refusal = protocol.BadSignature
+		if m.Refusal != protocol.OK {
+			refusal = m.Refusal
 		} else if m.signed() && !m.Verified && c.Forging(now, m.Member) {
 			refusal = protocol.Busy
 		} else if !m.Verified && q.Misdirected(m) {
@@ -41,26 +41,32 @@ func (q *Queue) Verify(now protocol.Instant, c *proofs.Checker, directory *confi
 	return logged, answered
 }
 
-func (q *Queue) verifyClaims(now protocol.Instant, c *proofs.Checker, commands []*Command) (forged map[*Command]bool) {
+// verifyClaims marks each claim that it can check as Verified, or refuses it.
+func (q *Queue) verifyClaims(now protocol.Instant, c *proofs.Checker, commands []*Command) {
 	var claims []*Command
 	var checks []protocol.Check
 	for _, m := range commands {
-		if claim, ok := m.Body.(*protocol.Claim); ok && (m.reserved || !c.Forging(now, m.Member)) {
-			switch e := q.book.Escrow(claim.Escrow, false); {
-			case e == nil || e.Terms.Mode != protocol.Universal || !claim.IsFor(&e.Terms):
-			case e.Acceptance != nil && e.Terms.Mode == protocol.Universal && e.Acceptance.Signature == claim.Signature:
-				m.Verified = true
-			default:
-				claims = append(claims, m)
-				checks = append(checks, protocol.Check{Key: e.Terms.Signer(), Hash: e.Terms.ID().Acceptance(), Signature: claim.Signature})
-			}
+		claim, ok := m.Body.(*protocol.Claim)
+		if !ok || !m.reserved && c.Forging(now, m.Member) {
+			continue
+		}
+		check := protocol.Check{Signature: claim.Signature}
+		if h := q.book.Claimed(claim); h != nil {
+			check.Key, check.Hash = h.Terms.Signer(), h.Payment().Acceptance()
+		} else if e := q.book.Escrow(claim.Escrow, false); e == nil || e.Terms.Mode != protocol.Universal || !claim.IsFor(&e.Terms) {
+			continue
+		} else if m.Verified = e.Acceptance != nil && e.Acceptance.Signature == claim.Signature; m.Verified {
+			continue
+		} else {
+			check.Key, check.Hash = e.Terms.Signer(), e.Terms.ID().Acceptance()
+		}
+		claims, checks = append(claims, m), append(checks, check)
+	}
+	for i, valid := range protocol.VerifyEach(checks) {
+		if claims[i].Verified = valid; !valid {
+			claims[i].Refusal = protocol.BadSignature
 		}
 	}
-	forged = map[*Command]bool{}
-	for i, valid := range protocol.VerifyEach(checks) {
-		claims[i].Verified, forged[claims[i]] = valid, !valid
-	}
-	return forged
 }
 
 // Misdirected reports whether a command is a claim that names another payment than its escrow's. That is no forgery:

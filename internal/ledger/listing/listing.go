@@ -39,6 +39,7 @@ type Lister struct {
 	sampled  protocol.Instant // When that was.
 
 	attendance map[string]*delay.Attendance // By notary.
+	wallets    map[protocol.Key]string      // What walletWith has found.
 	spread     time.Duration                // A moving average of how far a quorum's votes are apart, beyond distance.
 
 	reader string // The wallet, while it watches.
@@ -57,12 +58,13 @@ func (l *Lister) meet(now protocol.Instant, directory *config.Directory) {
 
 // New returns one for a leader's term.
 func New(now protocol.Instant, key protocol.PrivateKey, seed protocol.Hash, out *node.Outbox) *Lister {
-	return &Lister{key: key, out: out, Meter: delay.NewMeter(seed, out), attendance: map[string]*delay.Attendance{}, issued: now}
+	return &Lister{key: key, out: out, Meter: delay.NewMeter(seed, out), attendance: map[string]*delay.Attendance{}, wallets: map[protocol.Key]string{}, issued: now}
 }
 
 // Reload takes a new key and directory.
 func (l *Lister) Reload(now protocol.Instant, key protocol.PrivateKey, directory *config.Directory) {
 	l.key = key
+	clear(l.wallets)
 	l.meet(now, directory)
 }
 
@@ -93,7 +95,12 @@ func (l *Lister) Voted(now protocol.Instant, directory *config.Directory, roll *
 	if l.loaded(directory, roll) {
 		return
 	}
-	wallet := walletWith(directory, receiver)
+	wallet := l.wallets[receiver]
+	if wallet == "" {
+		if wallet = walletWith(directory, receiver); wallet != "" {
+			l.wallets[receiver] = wallet
+		}
+	}
 	for i, late := range roll.Late {
 		identity := roll.Committee.Members[i].Identity
 		notary := directory.Identified(identity)

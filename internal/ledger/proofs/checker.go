@@ -27,6 +27,11 @@ type Checker struct {
 
 	book      *book.Book
 	forgeries flow.Limit // By member's name.
+
+	folder        Folder
+	root, answers protocol.Hash // The last root of acceptances, and what is signed of it.
+	checks        []protocol.Check
+	needs         []int
 }
 
 // New returns one that reads a book, and never changes it.

@@ -37,7 +37,7 @@ type burden struct {
 func NewDesk(b *book.Book, c *proofs.Checker, in *intake.Queue, a *questions.Asker, directory *config.Directory) *Desk {
 	d := &Desk{book: b, checker: c, intake: in, asker: a, directory: directory}
 	d.queued, d.burdens = map[protocol.PaymentID]burden{}, map[questions.Sender]int{}
-	d.tally = New(d.awaits, &c.Verified)
+	d.tally = New(d.awaiting, c)
 	return d
 }
 
@@ -99,14 +99,9 @@ func (d *Desk) Count(now protocol.Instant, strain time.Duration) ([]*Roll, proto
 			d.checker.Forged(now, m.Name, proofs.SealForgery)
 		}
 	}
-	var acceptances []protocol.Check
 	for _, made := range news.Certified {
-		acceptances = append(acceptances, d.checker.Signatures(made.Verdicts)...)
-	}
-	d.checker.Verified.Each(acceptances) // Each seal has one as a rule. They are checked together here, and remembered.
-	for _, made := range news.Certified {
-		bearer, m := d.member(made.Bearer), d.wanted(made.Verdicts)
-		if bearer != nil && m != nil && d.checker.Acceptances(now, bearer.Name, m) == protocol.OK {
+		bearer, m := d.member(made.Bearer), made.Verdicts
+		if bearer != nil && d.checker.Acceptances(now, bearer.Name, m, made.Root) == protocol.OK {
 			d.take(bearer, m)
 		}
 	}
@@ -124,13 +119,17 @@ func (d *Desk) Settled(id protocol.PaymentID) *Roll { return d.tally.Settled(id)
 // take queues some verdicts that have been verified.
 func (d *Desk) take(bearer *config.Member, m *protocol.Verdicts) {
 	light, bulk := d.reserve(m.Leaves)
-	d.queue(bearer, &protocol.Verdicts{Seal: m.Seal, Leaves: light}, false)
-	d.queue(bearer, &protocol.Verdicts{Seal: m.Seal, Leaves: bulk}, true)
+	d.queue(bearer, &m.Seal, light, false)
+	d.queue(bearer, &m.Seal, bulk, true)
 }
 
-func (d *Desk) queue(bearer *config.Member, m *protocol.Verdicts, bulk bool) {
+func (d *Desk) queue(bearer *config.Member, seal *protocol.Seal, leaves []protocol.Leaf, bulk bool) {
+	if len(leaves) == 0 {
+		return
+	}
+	m := &protocol.Verdicts{Seal: *seal, Leaves: leaves}
 	command := book.Command{Caller: bearer.Identity(), Body: m}
-	if len(m.Leaves) > 0 && d.intake.Admit(&intake.Command{Command: command, Member: bearer.Name, Bulk: bulk}) != protocol.OK {
+	if d.intake.Admit(&intake.Command{Command: command, Member: bearer.Name, Bulk: bulk}) != protocol.OK {
 		d.Release(m)
 	}
 }
@@ -140,7 +139,7 @@ func (d *Desk) queue(bearer *config.Member, m *protocol.Verdicts, bulk bool) {
 func (d *Desk) wanted(m *protocol.Verdicts) *protocol.Verdicts {
 	var leaves []protocol.Leaf
 	for _, p := range m.Leaves {
-		if d.awaits(p.Payment, m.Seal.Committee) {
+		if d.awaiting(p.Payment, m.Seal.Committee) != nil {
 			leaves = append(leaves, p)
 		}
 	}
@@ -150,10 +149,16 @@ func (d *Desk) wanted(m *protocol.Verdicts) *protocol.Verdicts {
 	return &protocol.Verdicts{Seal: m.Seal, Leaves: leaves}
 }
 
-// awaits reports whether a committee's verdict would settle something, and none is queued already.
-func (d *Desk) awaits(id protocol.PaymentID, committee protocol.CommitteeID) bool {
-	_, queued := d.queued[id]
-	return !queued && d.book.Awaits(id, committee)
+// awaiting returns an escrow that a committee's verdict would settle, unless one is queued already.
+func (d *Desk) awaiting(id protocol.PaymentID, committee protocol.CommitteeID) *book.Held {
+	h := d.book.Awaiting(id)
+	if h == nil || h.Terms.Committee != committee {
+		return nil
+	}
+	if _, queued := d.queued[id]; queued {
+		return nil
+	}
+	return h
 }
 
 // reserve takes note that verdicts are queued, and drops repeats, which would be padding. It sets apart
@@ -165,7 +170,8 @@ func (d *Desk) reserve(leaves []protocol.Leaf) (light, bulk []protocol.Leaf) {
 		if _, repeated := d.queued[id]; repeated {
 			continue
 		}
-		b := burden{questions.SenderOf(d.book, d.directory, &d.book.Awaiting(id).Escrow), d.book.Awaiting(id).Work()}
+		h := d.book.Awaiting(id)
+		b := burden{questions.SenderOf(d.book, d.directory, &h.Escrow), h.Work()}
 		d.queued[id] = b
 		d.burdens[b.sender] += b.size
 		if d.burdens[b.sender] <= maxLightBurden {

@@ -13,6 +13,8 @@ import (
 
 	"example.com/relay/internal/ballot"
 	"example.com/relay/internal/flow"
+	"example.com/relay/internal/ledger/book"
+	"example.com/relay/internal/ledger/proofs"
 	"example.com/relay/internal/node"
 	"example.com/relay/protocol"
 )
@@ -27,12 +29,14 @@ const (
 
 // A Tally is one leader's.
 type Tally struct {
-	awaits   func(protocol.PaymentID, protocol.CommitteeID) bool
-	verified *protocol.Verified
+	awaiting func(protocol.PaymentID, protocol.CommitteeID) *book.Held
+	checker  *proofs.Checker
 
 	payments map[protocol.PaymentID]*payment
-	touched  []*payment     // Since the last Ready.
-	rolled   *ballot.Ballot // The first of the last roll.
+	touched  []*payment                    // Since the last Ready.
+	rolled   *ballot.Ballot                // The first of the last roll.
+	called   *payment                      // The last whose roll was taken.
+	made     map[origin]*protocol.Verdicts // In this round.
 	timers   node.Timers[*payment]
 	timeout  flow.Timeout
 }
@@ -40,24 +44,27 @@ type Tally struct {
 // A payment is what the members have said of one that is held.
 type payment struct {
 	id        protocol.PaymentID
+	terms     *protocol.Terms
 	committee *protocol.Committee
 	under     protocol.CommitteeID
 	began     protocol.Instant
 	ballots   []*ballot.Ballot // The latest from each member.
 	leaves    []offer          // One from each member at most.
+	leaf      [1]offer         // Room for the usual number.
 	fast      []fastVote       // By member.
 	root      protocol.Hash    // Of the first leaf that came.
-	voters    uint64           // The set of members that have sent a ballot.
-	unasked   uint64           // Those that have since the committee was last asked.
+	unasked   uint64           // The set of members that have sent a ballot since the committee was last asked.
 	touched   bool
 	rolled    bool
 	served    bool // It has a certificate, or has been asked about without a wait.
 }
 
+func (p *payment) remembered() bool { return p.terms != nil }
+
 // lacksOnlyLeaf reports whether every member has voted for the payment's batch, to no
 // effect. The carrier sends its leaves ahead of its vote, so there is nothing more to wait for.
 func (p *payment) lacksOnlyLeaf() bool {
-	return !p.served && p.fast != nil && !slices.ContainsFunc(p.fast, func(v fastVote) bool { return v.ballot == nil })
+	return !p.served && p.remembered() && !slices.ContainsFunc(p.fast, func(v fastVote) bool { return v.ballot == nil })
 }
 
 // An offer is a leaf, and the root that it is said to lead to.
@@ -65,6 +72,7 @@ type offer struct {
 	protocol.Leaf
 	root   protocol.Hash
 	member int
+	backed bool // There were votes enough for a seal on that root, when they were last counted.
 }
 
 // A Voter is a member of a committee.
@@ -76,6 +84,7 @@ type Voter struct {
 // Certified is some verdicts whose seal is genuine. Their bearer sent the leaves, and answers for the acceptances in them.
 type Certified struct {
 	Bearer   Voter
+	Root     protocol.Hash
 	Verdicts *protocol.Verdicts
 }
 
@@ -88,11 +97,11 @@ type News struct {
 	Wake      protocol.Instant
 }
 
-// New returns an empty tally. Awaits reports whether a verdict from that committee would settle anything.
-func New(awaits func(protocol.PaymentID, protocol.CommitteeID) bool, verified *protocol.Verified) *Tally {
+// New returns an empty tally. Awaiting returns an escrow that a verdict from that committee would settle, or nil.
+func New(awaiting func(protocol.PaymentID, protocol.CommitteeID) *book.Held, checker *proofs.Checker) *Tally {
 	return &Tally{
-		awaits: awaits, verified: verified,
-		payments: map[protocol.PaymentID]*payment{}, timeout: flow.Timeout{Least: leastWait, Most: mostWait},
+		awaiting: awaiting, checker: checker,
+		payments: map[protocol.PaymentID]*payment{}, made: map[origin]*protocol.Verdicts{}, timeout: flow.Timeout{Least: leastWait, Most: mostWait},
 	}
 }
 
@@ -111,7 +120,6 @@ func (t *Tally) Votes(now protocol.Instant, from Voter, m *protocol.Votes) {
 			if m.Fast && p.fast[from.Place].ballot == nil {
 				p.fast[from.Place] = fastVote{b, now}
 			}
-			p.voters |= 1 << from.Place
 			p.unasked |= 1 << from.Place
 		}
 	}
@@ -119,14 +127,18 @@ func (t *Tally) Votes(now protocol.Instant, from Voter, m *protocol.Votes) {
 
 // Leaves takes a member's.
 func (t *Tally) Leaves(now protocol.Instant, from Voter, m *protocol.Leaves) {
-	for _, leaf := range m.Leaves {
+	for i := range m.Leaves {
+		leaf := &m.Leaves[i]
 		if len(leaf.Path) > protocol.MaxPath || leaf.Acceptance != nil && len(leaf.Acceptance.Path) > protocol.MaxAnswerPath {
+			continue
+		}
+		if t.awaiting(leaf.Payment, m.Committee) == nil {
 			continue
 		}
 		if p := t.touch(now, leaf.Payment, m.Committee, from.Committee); p != nil {
 			p.drop(from.Place)
 			p.root = cmp.Or(p.root, m.Root)
-			p.leaves = append(p.leaves, offer{leaf, m.Root, from.Place})
+			p.leaves = append(p.leaves, offer{*leaf, m.Root, from.Place, false})
 		}
 	}
 }
@@ -142,14 +154,19 @@ func (p *payment) drop(member int) {
 
 // touch returns nil unless the payment is awaited.
 func (t *Tally) touch(now protocol.Instant, id protocol.PaymentID, under protocol.CommitteeID, c *protocol.Committee) *payment {
-	if !t.awaits(id, under) {
-		return nil
-	}
 	p := t.payments[id]
 	if p == nil {
-		p = &payment{id: id, committee: c, under: under, began: now, ballots: make([]*ballot.Ballot, len(c.Members)), fast: make([]fastVote, len(c.Members))}
+		h := t.awaiting(id, under)
+		if h == nil {
+			return nil
+		}
+		p = &payment{id: id, terms: &h.Terms, committee: c, under: under, began: now}
+		p.ballots, p.fast, p.leaves = make([]*ballot.Ballot, len(c.Members)), make([]fastVote, len(c.Members)), p.leaf[:0]
 		t.payments[id] = p
 		t.timers.Add(now.Add(t.timeout.Value()), p)
+	}
+	if p.under != under {
+		return nil
 	}
 	if !p.touched {
 		p.touched, t.touched = true, append(t.touched, p)
@@ -169,7 +186,7 @@ func (t *Tally) Settled(id protocol.PaymentID) *Roll {
 
 func (t *Tally) forget(p *payment) {
 	delete(t.payments, p.id)
-	p.ballots, p.leaves, p.fast = nil, nil, nil // Its timer outlasts it.
+	p.terms, p.ballots, p.leaves, p.leaf = nil, nil, nil, [1]offer{} // Its timer outlasts it.
 }
 
 // Heard reports whether anything has been said of a held payment since the last Ready.
@@ -177,22 +194,23 @@ func (t *Tally) Heard() bool { return len(t.touched) > 0 }
 
 // Ready makes the certificates that it can, and finds the payments that have waited too long for theirs.
 func (t *Tally) Ready(now protocol.Instant) (news News) {
-	made := map[origin]*protocol.Verdicts{}
+	t.verify()
+	clear(t.made)
 	for _, p := range t.touched {
 		p.touched = false
-		t.certify(now, p, made, &news)
-		if p.lacksOnlyLeaf() {
+		t.certify(now, p, &news)
+		if p.lacksOnlyLeaf() && t.awaiting(p.id, p.under) != nil {
 			p.unasked, p.served, news.Overdue = 0, true, append(news.Overdue, p.id)
 		}
 	}
 	clear(t.touched)
 	t.touched = t.touched[:0]
 	for p := range t.timers.Due(now) {
-		if t.payments[p.id] != p {
+		if !p.remembered() {
 			continue
 		}
 		// One member's word is not enough, or it could have the ledger ask about all that it holds.
-		if bits.OnesCount64(p.unasked) > p.committee.F() && t.awaits(p.id, p.under) {
+		if bits.OnesCount64(p.unasked) > p.committee.F() && t.awaiting(p.id, p.under) != nil {
 			p.unasked, news.Overdue = 0, append(news.Overdue, p.id)
 		}
 		if now.Sub(p.began) >= rollTime {
@@ -206,7 +224,7 @@ func (t *Tally) Ready(now protocol.Instant) (news News) {
 			t.timers.Add(now.Add(t.timeout.Value()), p)
 		}
 	}
-	news.Wake = t.timers.Next()
+	news.Wake = t.timers.NextThat((*payment).remembered)
 	return news
 }
 
@@ -217,33 +235,62 @@ type origin struct {
 	bearer    int
 }
 
-// certify passes on every leaf of the payment that has a seal, and not only the first: its acceptance may be false.
-func (t *Tally) certify(now protocol.Instant, p *payment, made map[origin]*protocol.Verdicts, news *News) {
-	if bits.OnesCount64(p.voters) < p.committee.Quorum() {
-		return
-	}
-	waiting := p.leaves[:0]
-	for _, o := range p.leaves {
-		from, bearer := origin{p.under, o.root, o.member}, Voter{p.committee, o.member}
-		if made[from] == nil {
-			seal, forgers := ballot.Seal(p.committee, o.root, p.ballots, t.verified)
-			for _, member := range forgers {
-				news.Forgers = append(news.Forgers, Voter{p.committee, member})
-			}
-			if seal == nil {
-				waiting = append(waiting, o)
+// verify finds the leaves that may now have a seal, and checks all the signatures that they need in one batch. The checker remembers those.
+func (t *Tally) verify() {
+	var checks []protocol.Check
+	var last *offer
+	var ballots []*ballot.Ballot
+	for _, p := range t.touched {
+		for i := range p.leaves {
+			o := &p.leaves[i]
+			if last != nil && o.root == last.root && slices.Equal(p.ballots, ballots) {
+				o.backed = last.backed // A batch's payments come one after another.
 				continue
 			}
-			made[from] = &protocol.Verdicts{Seal: *seal}
-			news.Certified = append(news.Certified, Certified{bearer, made[from]})
-			t.timeout.Took(now, now.Sub(p.began))
+			last, ballots = o, p.ballots
+			if o.backed = ballot.Doubts(&checks, p.committee, o.root, p.ballots); o.backed && o.Execute {
+				if check, ok := t.checker.Acceptance(&o.Leaf, o.root, p.terms); ok {
+					checks = append(checks, check)
+				}
+			}
 		}
-		if root, ok := o.Root(); ok && root == o.root {
-			made[from].Leaves = append(made[from].Leaves, o.Leaf)
-			p.served = true
-		} else {
-			news.Forgers = append(news.Forgers, bearer)
+	}
+	if len(checks) > 0 {
+		t.checker.Verified.Each(checks)
+	}
+}
+
+// certify passes on every leaf of the payment that has a seal, and not only the first: its acceptance may be false.
+func (t *Tally) certify(now protocol.Instant, p *payment, news *News) {
+	waiting := p.leaves[:0]
+	for _, o := range p.leaves {
+		switch m := t.seal(now, p, o, news); {
+		case m == nil:
+			waiting = append(waiting, o)
+		case t.checker.Under(&o.Leaf, o.root):
+			m.Leaves, p.served = append(m.Leaves, o.Leaf), true
+		default:
+			news.Forgers = append(news.Forgers, Voter{p.committee, o.member})
 		}
 	}
 	p.leaves = waiting
+}
+
+// seal returns the round's Verdicts that a leaf belongs in, or nil if its root has no seal yet.
+func (t *Tally) seal(now protocol.Instant, p *payment, o offer, news *News) *protocol.Verdicts {
+	from := origin{p.under, o.root, o.member}
+	if m := t.made[from]; m != nil || !o.backed {
+		return m
+	}
+	seal, forgers := ballot.Seal(p.committee, o.root, p.ballots, &t.checker.Verified)
+	for _, member := range forgers {
+		news.Forgers = append(news.Forgers, Voter{p.committee, member})
+	}
+	if seal == nil {
+		return nil
+	}
+	m := &protocol.Verdicts{Seal: *seal}
+	t.made[from], news.Certified = m, append(news.Certified, Certified{Voter{p.committee, o.member}, o.root, m})
+	t.timeout.Took(now, now.Sub(p.began))
+	return m
 }
