@@ -99,7 +99,8 @@ func Open(c *config.Node, fs vfs.FS, o Options) (*Replica, error) {
 		Log: r.log, Store: r.store, Machine: machine{r}, Out: &r.out, Random: rand.New(rand.NewChaCha8(o.Seed)),
 		FirstStart: first, Vouched: o.Vouched, OldMachinesOff: o.OldMachinesOff,
 		CheckpointBytes: cmp.Or(o.CheckpointBytes, defaultCheckpointBytes), ChunkBytes: r.chunk,
-		ClockSlack: bounds.Message + 2*bounds.Skew, CommitBound: bounds.Commit,
+		MostUnsaved: cmp.Or(o.CheckpointBytes, mostUnsavedBytes),
+		ClockSlack:  bounds.Message + 2*bounds.Skew, CommitBound: bounds.Commit,
 	})
 	return r, nil
 }
@@ -345,6 +346,12 @@ func (r *Replica) applyEntry(index uint64, data []byte) *book.Entry {
 }
 
 func (m machine) Save() (uint64, func() []store.Pair) { return m.book.Cursor(), m.book.Save() }
+
+// Passing allows for both of the log's files, and the history that waits for the checkpoint.
+func (m machine) Passing() (bytes, room int) {
+	disk := m.gauge.Last
+	return m.book.UnsavedHeldBytes(), int(disk.Free-min(2*disk.Floor(), disk.Free)) / 3
+}
 
 func (m machine) Load() {
 	// Genesis passed at start, so any error is the store's, and Ready will find it.

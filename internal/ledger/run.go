@@ -54,6 +54,7 @@ type Options struct {
 
 const (
 	defaultCheckpointBytes = 4 << 20
+	mostUnsavedBytes       = 64 << 20 // A start applies that much again in a fraction of a second.
 	defaultChunkBytes      = 512 << 10
 )
 

@@ -32,6 +32,7 @@ const (
 type unsaved struct {
 	after    uint64 // The checkpoint's cursor.
 	detached uint64 // That of the one before.
+	held     int    // The Size of the held escrows that it lacks.
 	accounts []string
 	provider []store.Pair // Pools and standings, in order.
 	window   bool
@@ -61,6 +62,9 @@ func (t *totals) Code(c *wire.Coder) { c.Fields(&t.now, &t.issued) }
 type savedWallet struct{ Identity protocol.PublicKey }
 
 func (w *savedWallet) Code(c *wire.Coder) { c.Fields(&w.Identity) }
+
+// UnsavedHeldBytes is the Size of the held escrows that Save would return.
+func (b *Book) UnsavedHeldBytes() int { return b.unsaved.held }
 
 // Save returns the changes to live state since it was last called, for a checkpoint.
 // They are fixed now, and finished by the function, which may run beside the book:

@@ -89,6 +89,9 @@ func paymentOf(terms *protocol.Terms) protocol.PaymentID {
 func (b *Book) add(h *Held) {
 	s := &b.escrows
 	h.payer, h.payee, h.size = b.Holders(h.Payer), b.Holders(h.Payee), Size(&h.Prepare)
+	if h.Cursor > b.unsaved.after {
+		b.unsaved.held += h.size
+	}
 	s.byID[h.ID] = h
 	s.byCursor = append(s.byCursor, cursorEntry{h.Cursor, h})
 	s.room.Take(h.payer.name, h.size, h.Payer)
@@ -143,6 +146,8 @@ func (b *Book) release(h *Held) {
 	b.dropConsents(h)
 	if h.Cursor <= b.unsaved.after {
 		b.unsaved.released = append(b.unsaved.released, h.Cursor)
+	} else {
+		b.unsaved.held -= h.size
 	}
 }
 

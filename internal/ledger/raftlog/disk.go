@@ -14,17 +14,10 @@ import (
 	"example.com/relay/protocol/wire"
 )
 
-// disk is the log's two files. Each sync adds one record to the current file.
-// After a checkpoint, what is left of the log becomes the first record of the
-// other. Writing over old bytes spares a sync the file system's own journal.
+// disk is what of the log is durable, and how more is made so.
 type disk struct {
-	files      [2]vfs.File
-	sizes      [2]int64
-	generation uint64 // The current file is files[generation%2].
-	offset     int64
-	checksum   uint32 // Each record's continues the last one's, so leftovers never pass.
-	buffer     []byte
-	witness    witness
+	writer
+	witness witness
 
 	checkpoint Position
 	dirty      bool
@@ -47,10 +40,7 @@ func (r *record) Code(c *wire.Coder) {
 	c.Fields(&r.Generation, &r.Term, &r.Vote, &r.After, wire.List(&r.Entries))
 }
 
-const (
-	headerSize = 8
-	maxAhead   = 256 << 10
-)
+const headerSize = 8
 
 // ErrDamaged means that the log, or the checkpoint before it, lacks something that was synced.
 var ErrDamaged = errors.New("data that was synced is missing")
@@ -91,6 +81,9 @@ func (l *Log) open(disk vfs.FS, dir string, checkpoint Position) (err error) {
 	for i := range l.files {
 		if l.files[i], err = disk.OpenReadWrite(disk.PathJoin(dir, fileName(uint64(i))), vfs.WriteCategoryUnspecified); err != nil {
 			return err
+		}
+		if l.unit = max(l.unit, 1); disk == vfs.Default { // Any other may read and write the file in its own way.
+			l.unit = max(l.unit, bypassCache(l.files[i].Fd()))
 		}
 	}
 	if l.witness.file, err = disk.OpenReadWrite(disk.PathJoin(dir, witnessFile), vfs.WriteCategoryUnspecified); err != nil {
@@ -174,34 +167,17 @@ func (l *Log) Synced() uint64 { return l.synced }
 // Sync returns a job that makes the log, as it is now, durable. Call Done when
 // the job has ended, and start no other till then.
 func (l *Log) Sync() func() error {
-	if l.rewrite {
-		l.generation, l.offset, l.checksum, l.written = l.generation+1, 0, 0, l.checkpoint.Index
+	first := l.rewrite
+	if first {
+		l.written = l.checkpoint.Index
 	}
 	term, _ := l.Term(l.written)
-	r := record{l.generation, l.term, l.vote, Position{l.written, term}, l.After(l.written, math.MaxInt)}
-	data := wire.Append(append(l.buffer[:0], make([]byte, headerSize)...), &r)
-	l.checksum = crc32.Update(l.checksum, castagnoli, data[headerSize:])
-	binary.BigEndian.PutUint32(data, uint32(len(data)-headerSize))
-	binary.BigEndian.PutUint32(data[4:], l.checksum)
-
-	file, offset := l.files[l.generation%2], l.offset
-	l.offset += int64(len(data))
-	end := extent{l.generation, l.offset}
-	if l.offset > l.sizes[l.generation%2] {
-		// A sync that lengthens a file must also write its inode, so let few of them.
-		ahead := min(l.offset, maxAhead)
-		data, l.sizes[l.generation%2] = append(data, make([]byte, ahead)...), l.offset+ahead
-	}
+	r := &record{Term: l.term, Vote: l.vote, After: Position{l.written, term}, Entries: l.After(l.written, math.MaxInt)}
 	l.written, l.dirty, l.rewrite = l.End().Index, false, false
-	if cap(data) <= 256<<10 {
-		l.buffer = data
-	}
 	return func() error {
-		if _, err := file.WriteAt(data, offset); err != nil {
-			return fmt.Errorf("writing the log: %w", err)
-		}
-		if err := file.SyncData(); err != nil {
-			return fmt.Errorf("syncing the log: %w", err)
+		end, err := l.write(r, first)
+		if err != nil {
+			return err
 		}
 		return l.witness.write(end)
 	}

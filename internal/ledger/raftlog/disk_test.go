@@ -4,6 +4,9 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -89,5 +92,29 @@ func TestATornWriteIsNotDamage(t *testing.T) {
 		if must(t, reopened.Close()); reopened.End().Index != 6 {
 			t.Fatalf("with %d bytes of the seventh entry, the log ends at %v", end-start, reopened.End())
 		}
+	}
+}
+
+// On Linux these writes bypass the cache, and so must be of whole sectors.
+func TestRecordsOfAnySizeComeBackFromARealDisk(t *testing.T) {
+	folder, random := t.TempDir(), rand.NewChaCha8([32]byte{})
+	var want []Entry
+	for _, sizes := range [][]int{{0, 1, 480, 511, 512, 513, 4096, 100_000, 7}, {2 * maxBuffer, 3, 3}, {1}} {
+		l, err := Open(vfs.Default, folder, Position{})
+		must(t, err)
+		for _, size := range sizes {
+			e := Entry{Term: 1, Data: make([]byte, size)}
+			_, _ = random.Read(e.Data) // It never fails.
+			want = append(want, e)
+			l.Append(Raft(l.End().Index, []Entry{e}))
+			must(t, l.Sync()())
+			l.Done()
+			read, err := Read(vfs.Default, folder)
+			same := func(a, b Entry) bool { return bytes.Equal(a.Data, b.Data) }
+			if must(t, err); !slices.EqualFunc(read.After(0, math.MaxInt), want, same) {
+				t.Fatalf("after an entry of %d bytes, the log has %d of %d, or has changed one", size, read.End().Index, len(want))
+			}
+		}
+		must(t, l.Close())
 	}
 }

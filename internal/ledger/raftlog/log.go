@@ -69,6 +69,9 @@ func (l *Log) End() Position {
 // Size is how much memory the entries take.
 func (l *Log) Size() int { return l.size }
 
+// SizeAfter is the Size of those after an index, which must not be before the base.
+func (l *Log) SizeAfter(index uint64) int { return total(l.entries[index-l.base.Index:]) }
+
 // Has reports whether p is the base or one of the entries.
 func (l *Log) Has(p Position) bool {
 	term, err := l.Term(p.Index)

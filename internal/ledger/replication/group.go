@@ -27,6 +27,9 @@ type Machine interface {
 	Apply(at raftlog.Position, data []byte)
 	// Save returns the cursor, and the changes to live state since the last Save or Load.
 	Save() (cursor uint64, changes func() []store.Pair)
+	// Passing is about how many bytes a checkpoint would now write of state that will soon be gone,
+	// and how much log the disk has space for if the checkpoint is put off.
+	Passing() (bytes, room int)
 	// Load replaces the state with the store's checkpoint.
 	Load()
 }
@@ -52,6 +55,7 @@ type Options struct {
 	Vouched         bool          // The disk has all that this replica ever synced.
 	OldMachinesOff  bool          // No earlier process is left of the replicas whose disks are new or moved.
 	CheckpointBytes int           // How much log to apply between checkpoints.
+	MostUnsaved     int           // And how much at most, if checkpoints that often would be wasteful.
 	ChunkBytes      int           // How much of a log or snapshot to send at once.
 	ClockSlack      time.Duration // How far a good clock can seem to be ahead of another.
 	CommitBound     time.Duration // The longest that a commit should take.
@@ -104,6 +108,7 @@ type Group struct {
 	thisSync, nextSync []func() // What waits for the sync under way, and for the one after.
 	storing            bool     // A job is writing to the store.
 	unsaved            int      // Bytes of log applied since the last checkpoint began.
+	rewritten          int      // Bytes of log that came during the last checkpoint, and so were written twice.
 	checkpointTick     int
 	owed, saving       bool // A checkpoint that Save asked for has yet to begin, or to end.
 }
@@ -318,6 +323,9 @@ func (g *Group) do(job func() error, then finished) {
 // idleCheckpointTicks lets a quiet ledger give back its memory in the end.
 const idleCheckpointTicks = int(2 * time.Minute / TickEvery)
 
+// logPerWaste is how many bytes of log there should be for each that a checkpoint writes again.
+const logPerWaste = 16
+
 // Save asks for a checkpoint of the machine as it is now.
 func (g *Group) Save() { g.owed = true }
 
@@ -325,9 +333,11 @@ func (g *Group) Save() { g.owed = true }
 func (g *Group) Saving() bool { return g.owed || g.saving }
 
 func (g *Group) checkpoint() {
-	// A checkpoint rewrites the log that is not yet applied. When commits are
-	// slow that is long, and they must be rarer for the cost to stay in proportion.
-	due := g.owed || g.unsaved >= g.CheckpointBytes && g.unsaved >= g.Log.Size()/3 ||
+	// A checkpoint saves the payments under way, and rewrites the log that follows it. When the rate is
+	// high or commits are slow that is much, and checkpoints must be rarer for the cost to stay in proportion.
+	passing, room := g.Machine.Passing()
+	enough := max(g.CheckpointBytes, min(logPerWaste*(g.rewritten+passing), room, g.MostUnsaved))
+	due := g.owed || g.unsaved >= enough && g.unsaved >= g.Log.Size()/3 ||
 		g.unsaved > 0 && g.ticks-g.checkpointTick >= idleCheckpointTicks
 	if !due || g.storing || g.blockDirty || g.savingBlock || g.raft == nil || g.Store.Err() != nil {
 		return
@@ -345,6 +355,7 @@ func (g *Group) checkpoint() {
 		g.storing, g.saving = false, false
 		g.Store.Saved(mark)
 		g.Log.Checkpointed(position(mark))
+		g.rewritten = g.Log.SizeAfter(mark.Index)
 		g.Log.Trim(g.retain(saved))
 		g.fetch()
 	})

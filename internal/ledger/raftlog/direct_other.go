@@ -1,0 +1,5 @@
+//go:build !linux
+
+package raftlog
+
+func bypassCache(uintptr) (unit int) { return 1 }
