@@ -45,7 +45,7 @@ func (m *Mesh) flushAhead() {
 	m.overtaking = m.overtaking[:0]
 }
 
-// handleSecond is Handle for an event of a second connection.
+// handleSecond is handleChange for a second connection.
 func (m *Mesh) handleSecond(p *peer, e Event, deliver func(from string, message any)) {
 	switch {
 	case e.accepted != nil:
@@ -56,10 +56,6 @@ func (m *Mesh) handleSecond(p *peer, e Event, deliver func(from string, message 
 		m.drop(p, deliver)
 	case e.ended: // A dial that has failed has lost nothing, and a caller knows what it has lost.
 		p.endSecond()
-	case e.conn.inbound:
-		for _, message := range e.messages {
-			deliver(p.name, Ahead{message.value})
-		}
 	}
 }
 

@@ -2,12 +2,10 @@ package link
 
 import (
 	"context"
+	"crypto/tls"
 	"crypto/x509"
-	"encoding/binary"
-	"fmt"
 	"log/slog"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -15,7 +13,6 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/protocol"
-	"example.com/relay/protocol/wire"
 )
 
 const (
@@ -30,8 +27,7 @@ const (
 	messageWeight = 64
 )
 
-// A conn is one connection. It always has a goroutine reading, and has one
-// writing only while there is something to write: most links are idle.
+// A conn is one connection.
 type conn struct {
 	mesh     *Mesh
 	peer     string
@@ -45,28 +41,36 @@ type conn struct {
 	ctx      context.Context
 	close    context.CancelFunc
 
-	skipping sync.Once     // Warns of the first message that we do not know.
-	heard    bool          // A message has been read.
-	waiting  atomic.Int64  // The weight of what has been read and not yet handled.
-	handled  chan struct{} // Says that this is back within the window.
+	link     *peer     // For the mesh's owner, once it has looked that up.
+	skipping sync.Once // Warns of the first message that we do not know.
 
-	wrote, answered atomic.Bool // Since followName last looked. An answer undoes wrote.
+	// For whoever reads it.
+	heard   bool   // A message has been read.
+	owing   bool   // The peer may have sent more than its rate.
+	partial []byte // The start of the next message.
+	pumping pumping
+
+	waiting atomic.Int64  // The weight of what has been read and not yet handled.
+	handled chan struct{} // Tells stream that this is back within the window.
+	named   *named        // Nil unless it was dialled by a host name.
 
 	mu           sync.Mutex
 	socket       net.Conn        // Nil until the handshake is done.
-	fd           syscall.RawConn // Of that socket.
+	carrier      *carrier        // Beneath that,
+	fd           syscall.RawConn // and beneath that.
 	queue, spare []byte
 	writing      bool
 	// certificate is the peer's, which each of its processes makes afresh. A dial has none until it is about to show ours.
 	certificate *x509.Certificate
 	watched     bool // The mesh's watchdog has it.
 	silence     silence
+	backlog     backlog
 }
 
 func (m *Mesh) newConn(peer *config.Member, inbound bool) *conn {
 	c := &conn{
 		mesh: m, peer: peer.Name, key: peer.Identity(), events: m.events, window: window, inbound: inbound,
-		handled: make(chan struct{}, 1),
+		owing: true,
 	}
 	if IsUrgent(m.role, peer.Role) {
 		c.events, c.window = m.urgent, urgentWindow
@@ -89,6 +93,7 @@ func (c *conn) post(e Event) {
 	e.conn = c
 	select {
 	case c.events <- e:
+		c.mesh.Wake()
 	case <-c.mesh.ctx.Done():
 	}
 }
@@ -126,128 +131,123 @@ func (c *conn) giveWay(accepted *conn) bool {
 	return true
 }
 
-// serve runs an authenticated connection until it ends.
-func (c *conn) serve(socket, raw net.Conn) {
-	// Closing TLS politely could block on a peer that does not read.
-	context.AfterFunc(c.ctx, func() { raw.Close() })
-	if c.mesh.Tap != nil {
-		socket = c.mesh.Tap(c.peer, socket)
+// serve starts an authenticated connection, and returns at once.
+func (c *conn) serve(secured *tls.Conn) {
+	m, k, socket := c.mesh, secured.NetConn().(*carrier), net.Conn(secured)
+	fd := fdOf(k.Conn)
+	if m.Tap != nil {
+		socket = m.Tap(c.peer, socket)
+	} else if m.pump != nil && k.detach() == nil {
+		fd = descriptor{k}
+	}
+	if m.Socket != nil && (c.inbound || k.detached) {
+		m.Socket(c.peer, fd)
 	}
 	c.mu.Lock()
-	c.socket, c.fd = socket, fdOf(raw)
+	c.socket, c.carrier, c.fd, c.pumping.number = socket, k, fd, k.fd
 	c.mu.Unlock()
+	// Closing TLS politely could block on a peer that does not read.
+	if k.detached {
+		context.AfterFunc(c.ctx, func() {
+			k.Close()
+			m.pump.poke(c)
+			c.post(Event{ended: true})
+		})
+		m.pump.poke(c)
+	} else {
+		c.handled = make(chan struct{}, 1)
+		context.AfterFunc(c.ctx, func() { k.Close() })
+		go func() {
+			c.end(c.stream())
+			c.post(Event{ended: true})
+		}()
+	}
 	c.write(nil)
-	slog.Debug("link ended", "peer", c.peer, "cause", c.read(socket))
+}
+
+func (c *conn) end(cause error) {
+	slog.Debug("link ended", "peer", c.peer, "cause", cause)
 	c.close()
-	c.post(Event{ended: true})
 }
 
-// read blocks while the mesh's owner is behind, so a flood slows only its sender.
-func (c *conn) read(socket net.Conn) error {
-	buf := make([]byte, 0, 512)
-	for cost := 0; ; {
-		if err := c.pace(cost); err != nil {
-			return err
-		}
-		n, err := socket.Read(buf[len(buf):cap(buf)])
-		if err != nil {
-			return err
-		}
-		c.wrote.Store(false)
-		c.answered.Store(true)
-		buf = buf[:len(buf)+n]
-		e, extra, rest, err := c.split(buf)
-		if err != nil {
-			slog.Warn("hanging up", "peer", c.peer, "cause", err)
-			c.charge(malformedCost)
-			return err
-		}
-		cost = n + extra
-		if len(e.messages) > 0 {
-			if c.mesh.Now != nil {
-				e.read = c.mesh.Now()
-			}
-			c.waiting.Add(int64(e.Weight()))
-			c.post(e)
-		}
-		for c.waiting.Load() >= c.window {
-			select {
-			case <-c.handled:
-			case <-c.ctx.Done():
-				return c.ctx.Err()
-			}
-		}
-		full := len(buf) == cap(buf)
-		if len(rest) < len(buf) {
-			buf = append(reuse(buf), rest...)
-		}
-		if cap(buf)-len(buf) < 256 || full && cap(buf) < 32<<10 {
-			buf = slices.Grow(buf, max(2*cap(buf)-len(buf), 512))
-		}
+// release takes the weight of messages that have been handled off the window.
+func (c *conn) release(weight int) {
+	switch left := c.waiting.Add(-int64(weight)); {
+	case left >= c.window || left+int64(weight) < c.window:
+	case c.carrier.detached:
+		c.mesh.pump.poke(c)
+	default:
+		signal(c.handled)
 	}
 }
 
-// split decodes the whole messages at the start of buf, and returns those that are for the mesh's owner, and what all of them cost beyond their bytes.
-func (c *conn) split(buf []byte) (e Event, extra int, rest []byte, err error) {
-	for len(buf) >= headerSize {
-		size := int(binary.BigEndian.Uint32(buf))
-		if size > MaxMessage {
-			return Event{}, 0, nil, fmt.Errorf("a message of %d bytes is too large", size)
-		}
-		if len(buf) < headerSize+size {
-			break
-		}
-		value, items, err := wire.DecodeCounting(buf[headerSize : headerSize+size])
-		if err != nil {
-			return Event{}, 0, nil, err
-		}
-		// The owner gets a connection's first, which tells it that the peer is back.
-		if take := c.mesh.Shortcut; !c.heard || c.second || take == nil || !take(c.key, value) {
-			e.messages = append(e.messages, message{value, headerSize + size + messageWeight + items*itemCost})
-		}
-		c.heard = true
-		extra += messageCost + items*itemCost
-		buf = buf[headerSize+size:]
-	}
-	return e, extra, buf, nil
-}
-
+// write sends a batch, and never blocks.
 func (c *conn) write(batch []byte) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.ctx.Err() != nil || len(c.queue)+len(batch) > maxQueue {
-		c.close()
-		return
-	}
-	c.queue = append(c.queue, batch...)
-	if c.socket != nil && !c.writing && len(c.queue) > 0 {
-		c.writing = true
+	if c.offer(batch, false) {
 		go c.drain()
 	}
+}
+
+// offer sends a batch at once if it can, unless that is to be done later. Otherwise it queues it, and reports whether drain must now be called.
+func (c *conn) offer(batch []byte, later bool) (drain bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	unsent := len(c.queue) + len(batch)
+	if c.ctx.Err() != nil || unsent > maxQueue || c.socket != nil && unsent+int(c.carrier.pending.Load()) > maxQueue {
+		c.close()
+		return false
+	}
+	if c.socket == nil || unsent == 0 {
+		c.queue = append(c.queue, batch...)
+		return false
+	}
+	if !c.watched && c.mesh.pump != nil {
+		c.watched = true
+		c.mesh.watch(c)
+	}
+	if c.named != nil {
+		c.named.ask()
+	}
+	if c.carrier.detached && !later && !c.writing && len(c.queue) == 0 {
+		c.transmit(batch)
+		return false
+	}
+	c.queue = append(c.queue, batch...)
+	if c.writing {
+		return false
+	}
+	if c.writing = true; !c.carrier.detached {
+		go c.drain() // It may block.
+	}
+	return c.carrier.detached
 }
 
 func (c *conn) drain() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if !c.watched {
-		c.watched = true
-		c.mesh.watchdog.watch(c)
-	}
-	for len(c.queue) > 0 {
+	for len(c.queue) > 0 && c.ctx.Err() == nil {
 		batch := c.queue
 		c.queue = c.spare
 		c.mu.Unlock()
-		c.wrote.Store(true)
-		err := c.socket.SetWriteDeadline(time.Now().Add(writeTimeout))
-		if err == nil {
-			_, err = c.socket.Write(batch)
-		}
+		c.transmit(batch)
 		c.mu.Lock()
 		c.spare = reuse(batch)
-		if err != nil {
-			c.close()
-			return
-		}
 	}
 	c.writing = false
+}
+
+func (c *conn) transmit(batch []byte) {
+	var err error
+	if !c.carrier.detached {
+		err = c.socket.SetWriteDeadline(time.Now().Add(writeTimeout))
+	}
+	if err == nil {
+		_, err = c.socket.Write(batch)
+	}
+	if err == nil && c.carrier.detached {
+		err = c.carrier.flush()
+	}
+	if err != nil {
+		c.end(err)
+	}
 }

@@ -37,6 +37,8 @@ const (
 	minBackoff = 20 * time.Millisecond
 	maxBackoff = 500 * time.Millisecond
 
+	maxSpareBatches = 128
+
 	// notaryEvents lets a notary's links go on reading through a long round, since a signature has arrived only once it is read.
 	notaryEvents = 1 << 14
 )
@@ -45,12 +47,12 @@ const (
 // to the peer again dials again, after a pause that grows with each failure.
 type Down struct{}
 
-// A Mesh is one member's links. One goroutine owns it, and passes every value
-// from Urgent and Events to Handle, keeping each peer's in order.
+// A Mesh is one member's links. One goroutine owns it, and passes every event to Handle,
+// keeping each peer's in order. A node's shell takes them with Wait and Gather. A simpler owner may read Urgent and Events.
 type Mesh struct {
 	// Tap, if set before Listen or Send, wraps each connection once its peer is known.
 	Tap func(peer string, c net.Conn) net.Conn
-	// Socket, if set before Listen or Send, is given each socket before it dials, or once its caller is known.
+	// Socket, if set before Listen or Send, is given each socket before it dials, and again if it has another descriptor once its peer is known.
 	Socket func(peer string, c syscall.RawConn)
 	// Shortcut, if set before Listen or Send, has the first look at what arrives.
 	Shortcut Shortcut
@@ -59,22 +61,24 @@ type Mesh struct {
 	// Introduce, if set before Listen or Send, is given a later entry that has come in a handshake. It returns once the directory has that.
 	Introduce func(context.Context, *protocol.Entry)
 
-	ctx        context.Context
-	lookUp     func(ctx context.Context, network, host string) ([]netip.Addr, error)
-	own        atomic.Pointer[credentials]
-	role       config.Role // Of its own member,
-	ledger     string      // and that member's, if it is a replica or a wallet.
-	directory  atomic.Pointer[config.Directory]
-	unlisten   func() // Nil unless it listens.
-	rateMu     sync.Mutex
-	rate       flow.Limit // Of what each peer sends.
-	urgent     chan Event
-	events     chan Event
-	peers      map[string]*peer
-	sending    sync.Map // Each peer's first connection, by its firm's identity.
-	arriving   sync.Map // Each arrival that the owner has yet to hear of.
-	elders     sync.Map // By address, the attempt that a dial has left to the next.
-	watchdog   watchdog
+	ctx       context.Context
+	lookUp    func(ctx context.Context, network, host string) ([]netip.Addr, error)
+	own       atomic.Pointer[credentials]
+	role      config.Role // Of its own member,
+	ledger    string      // and that member's, if it is a replica or a wallet.
+	directory atomic.Pointer[config.Directory]
+	unlisten  func() // Nil unless it listens.
+	rateMu    sync.Mutex
+	rate      flow.Limit // Of what each peer sends.
+	urgent    chan Event
+	events    chan Event
+	peers     map[string]*peer
+	sending   sync.Map // Each peer's first connection, by its firm's identity.
+	arriving  sync.Map // Each arrival that the owner has yet to hear of.
+	elders    sync.Map // By address, the attempt that a dial has left to the next.
+	watchdog  watchdog
+	driver
+	batches    [][]byte // Spare ones. The last to be used is the likeliest to be in the cache.
 	versions   versions
 	unsent     []*peer
 	overtaking []*peer    // Those with something for their second connections.
@@ -96,12 +100,13 @@ type peer struct {
 	ahead  []byte // Its batch.
 }
 
-// An Event is news from a connection's goroutine.
+// An Event is news of a connection.
 type Event struct {
 	conn     *conn
 	accepted *config.Member
 	ended    bool
 	messages []message
+	weight   int
 	read     protocol.Instant
 }
 
@@ -122,37 +127,19 @@ func (e Event) From() (peer string, urgent bool) { return e.conn.peer, e.conn.wi
 // Ahead reports whether the event is of a second connection, and so need not wait for the peer's others.
 func (e Event) Ahead() bool { return e.conn.second }
 
-// First returns the event's first message, or nil, and when that was read.
-func (e Event) First() (wire.Value, protocol.Instant) {
-	if len(e.messages) == 0 {
-		return nil, 0
-	}
-	return e.messages[0].value, e.read
-}
+// Len is the number of the event's messages.
+func (e Event) Len() int { return len(e.messages) }
+
+// Message returns one of those, and when it was read.
+func (e Event) Message(i int) (wire.Value, protocol.Instant) { return e.messages[i].value, e.read }
 
 // Weight is roughly the work of reading the event's messages: their bytes, and something for each.
-func (e Event) Weight() (weight int) {
-	for _, m := range e.messages {
-		weight += m.weight
-	}
-	return weight
-}
-
-// Split yields events that together are the same as e, and have at most one message each.
-func (e Event) Split(yield func(Event) bool) {
-	for len(e.messages) > 1 {
-		if !yield(Event{conn: e.conn, messages: e.messages[:1], read: e.read}) {
-			return
-		}
-		e.messages = e.messages[1:]
-	}
-	yield(e)
-}
+func (e Event) Weight() int { return e.weight }
 
 // New returns a mesh whose connections last no longer than ctx.
 func New(ctx context.Context, key protocol.PrivateKey, directory *config.Directory) (*Mesh, error) {
 	own, err := newCredentials(key, directory)
-	m := &Mesh{ctx: ctx, urgent: make(chan Event, 1024), events: make(chan Event, 64), peers: map[string]*peer{}}
+	m := &Mesh{ctx: ctx, urgent: make(chan Event, 512), events: make(chan Event, 512), peers: map[string]*peer{}}
 	m.lookUp = net.DefaultResolver.LookupNetIP
 	m.rate = flow.Limit{PerSecond: peerRate(runtime.GOMAXPROCS(0)), Burst: peerBurst}
 	m.own.Store(own)
@@ -166,6 +153,16 @@ func New(ctx context.Context, key protocol.PrivateKey, directory *config.Directo
 			m.ledger = self.Ledger
 		}
 	}
+	m.bell, m.retired, m.alarm = make(chan struct{}, 1), make(chan struct{}, 1), time.NewTimer(0)
+	if err == nil && canPoll {
+		var p *pump
+		if p, err = newPump(m); err == nil {
+			m.pump = p
+			context.AfterFunc(ctx, p.poller.close)
+		}
+	}
+	m.SetHelp(HelpReading)
+	context.AfterFunc(ctx, m.Wake)
 	return m, err
 }
 
@@ -227,13 +224,39 @@ func (m *Mesh) Events() <-chan Event { return m.events }
 
 // Handle passes on an event's messages, and any Down, to deliver.
 func (m *Mesh) Handle(e Event, deliver func(from string, message any)) {
-	if weight := int64(e.Weight()); e.conn.waiting.Add(-weight)+weight >= e.conn.window {
-		signal(e.conn.handled)
+	m.HandleWhile(e, deliver, func(wire.Value) bool { return true })
+}
+
+// HandleWhile is Handle, but asks after each message whether to go on, even if that was lost with its link.
+// It returns an event with the messages that are left, which must be handled before any later one of the connection.
+func (m *Mesh) HandleWhile(e Event, deliver func(from string, message any), goOn func(wire.Value) bool) (rest Event) {
+	c, weight := e.conn, e.weight
+	if c.link == nil {
+		c.link = m.peer(c.peer)
 	}
+	if len(e.messages) == 0 {
+		m.handleChange(c.link, e, deliver)
+		return Event{}
+	}
+	for more := true; more && len(e.messages) > 0; {
+		next := e.messages[0]
+		e.messages[0], e.messages, e.weight = message{}, e.messages[1:], e.weight-next.weight
+		if c == c.link.second && c.inbound {
+			deliver(c.peer, Ahead{next.value})
+		} else if slices.Contains(c.link.conns, c) { // Or it is left over from a link whose end was already reported.
+			m.handle(c, next.value, deliver)
+		}
+		more = goOn(next.value)
+	}
+	c.release(weight - e.weight)
+	return e
+}
+
+// handleChange takes the arrival or the end of a connection.
+func (m *Mesh) handleChange(p *peer, e Event, deliver func(from string, message any)) {
 	if e.accepted != nil {
 		m.arriving.Delete(arrival{e.conn.peer, e.conn.second})
 	}
-	p := m.peer(e.conn.peer)
 	switch {
 	case e.accepted != nil && !same(e.accepted, m.directory.Load().Member(p.name)):
 		e.conn.close() // The directory changed during its handshake.
@@ -248,20 +271,14 @@ func (m *Mesh) Handle(e Event, deliver func(from string, message any)) {
 			m.drop(p, deliver)
 		}
 		m.add(p, e.conn)
-	case !slices.Contains(p.conns, e.conn):
-		// Left over from a link whose end was already reported.
-	case e.ended:
+	case slices.Contains(p.conns, e.conn):
 		m.drop(p, deliver)
-	default:
-		p.backoff = 0
-		for _, message := range e.messages {
-			m.handle(e.conn, message.value, deliver)
-		}
 	}
 }
 
 // handle skips a message that a later release has added, so that such a one can be rolled out.
 func (m *Mesh) handle(c *conn, message wire.Value, deliver func(from string, message any)) {
+	c.link.backoff = 0
 	if unknown, ok := message.(*wire.Unrecognized); ok {
 		c.skipping.Do(func() {
 			slog.Warn("skipping a message that this release does not know", "peer", c.peer, "number", unknown.Number)
@@ -294,6 +311,9 @@ func (m *Mesh) drop(p *peer, deliver func(string, any)) {
 func (m *Mesh) Send(to string, message wire.Value, lazy bool) {
 	p := m.peer(to)
 	if len(p.batch) == 0 {
+		if n := len(m.batches) - 1; n >= 0 {
+			p.batch, m.batches = m.batches[n], m.batches[:n]
+		}
 		m.unsent = append(m.unsent, p)
 		if lazy {
 			p.due = time.Now().Add(LazyDelay)
@@ -330,8 +350,12 @@ func appendFrame(batch []byte, message wire.Value) []byte {
 // when to call it again, or the zero time if nothing is waiting.
 func (m *Mesh) Flush() (next time.Time) {
 	m.flushAhead()
-	now := time.Now()
 	m.outgoing, m.framed = nil, nil
+	if len(m.unsent) == 0 {
+		return next
+	}
+	now := time.Now()
+	var queued []*conn
 	m.unsent = slices.DeleteFunc(m.unsent, func(p *peer) bool {
 		if len(p.batch) > 0 && p.due.After(now) {
 			if next.IsZero() || p.due.Before(next) {
@@ -339,13 +363,25 @@ func (m *Mesh) Flush() (next time.Time) {
 			}
 			return false
 		}
-		if len(p.batch) > 0 && m.connect(p) {
-			p.conns[0].write(p.batch)
+		if len(p.batch) > 0 && m.connect(p) && p.conns[0].offer(p.batch, m.help == HelpBothWays) {
+			queued = append(queued, p.conns[0])
 		}
-		p.batch = reuse(p.batch)
+		if spare := reuse(p.batch); spare != nil && len(m.batches) < maxSpareBatches {
+			m.batches = append(m.batches, spare)
+		}
+		p.batch = nil
 		return true
 	})
+	if queued != nil {
+		go drainAll(queued)
+	}
 	return next
+}
+
+func drainAll(conns []*conn) {
+	for _, c := range conns {
+		c.drain()
+	}
 }
 
 // connect reports whether the peer has a connection, if only one being dialled.

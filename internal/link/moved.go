@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"sync"
 	"time"
 
 	"example.com/relay/internal/config"
@@ -18,26 +19,63 @@ import (
 // lookEvery is the least time for which a peer must have left something unanswered before its name is looked up again.
 const lookEvery = 500 * time.Millisecond
 
-// followName ends a dialled connection once its peer is silent, and the name that was dialled leads to its successor.
+// named is the state of a connection that was dialled by a host name. It has a timer only while it is in use.
+type named struct {
+	mu       sync.Mutex
+	asked    time.Time // Of the first write since the last read. Zero if there is none.
+	timer    *time.Timer
+	watching bool
+}
+
+func (n *named) ask() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.asked.IsZero() {
+		n.asked = time.Now()
+	}
+	if !n.watching {
+		n.watching = true
+		n.timer.Reset(lookEvery)
+	}
+}
+
+func (n *named) hear() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.asked = time.Time{}
+}
+
+// look reports whether the peer is silent and has moved. If it is only silent, the next write has it looked for again.
+func (n *named) look(moved func() bool) bool {
+	n.mu.Lock()
+	asked := n.asked
+	n.mu.Unlock()
+	silent := !asked.IsZero() && time.Since(asked) >= lookEvery
+	gone := silent && moved()
+
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	silent = silent && n.asked.Equal(asked) // A probe may take seconds, in which the peer may answer after all.
+	if n.watching = !silent && !n.asked.IsZero(); n.watching {
+		n.timer.Reset(lookEvery - time.Since(n.asked))
+	}
+	return gone && silent
+}
+
+// followName has a dialled connection ended once its peer is silent, and the name that was dialled leads to its successor.
 func (c *conn) followName(member *config.Member, reached netip.Addr, process *x509.Certificate) {
 	if host, _, _ := net.SplitHostPort(member.Address); !isName(host) {
 		return
 	}
-	ticker := time.NewTicker(lookEvery)
-	defer ticker.Stop()
-	for asked := false; ; asked = c.wrote.Swap(false) {
-		c.answered.Store(false)
-		select {
-		case <-c.ctx.Done():
-			return
-		case <-ticker.C:
-		}
-		// A probe may take seconds, in which the peer may answer after all.
-		if asked && !c.answered.Load() && c.mesh.hasMoved(c.ctx, member, reached.Unmap(), process) && !c.answered.Load() {
+	n := new(named)
+	n.timer = time.AfterFunc(time.Hour, func() {
+		if c.ctx.Err() == nil && n.look(func() bool { return c.mesh.hasMoved(c.ctx, member, reached.Unmap(), process) }) {
 			slog.Info("a silent peer's name now leads to another machine", "peer", c.peer)
 			c.close()
 		}
-	}
+	})
+	n.timer.Stop()
+	c.named = n
 }
 
 // hasMoved is false unless the member itself answers where its name now leads, since a link that is ended could not be made again.

@@ -22,24 +22,13 @@ const (
 func peerRate(threads int) int { return threadRate * max(threads, 2) }
 
 // charge returns how long the peer will take to pay for all that it has sent, over any connection.
-func (c *conn) charge(cost int) time.Duration {
+func (c *conn) charge(cost int) time.Duration { return c.chargeAt(time.Now(), cost) }
+
+func (c *conn) chargeAt(now time.Time, cost int) time.Duration {
 	if !c.paced {
 		return 0
 	}
 	c.mesh.rateMu.Lock()
 	defer c.mesh.rateMu.Unlock()
-	return c.mesh.rate.Charge(protocol.InstantOf(time.Now()), c.peer, cost)
-}
-
-// pace charges the peer, and waits until it has paid.
-func (c *conn) pace(cost int) error {
-	debt := c.charge(cost)
-	if debt == 0 {
-		return nil
-	}
-	select {
-	case <-time.After(debt):
-	case <-c.ctx.Done():
-	}
-	return c.ctx.Err()
+	return c.mesh.rate.Charge(protocol.InstantOf(now), c.peer, cost)
 }

@@ -8,7 +8,7 @@ import (
 // This file is a way round the mesh's owner, for messages that must not wait while it is busy.
 // They keep no order with the rest, and may be lost with no Down.
 
-// A Shortcut is offered each message that arrives, on its connection's goroutine, and
+// A Shortcut is offered each message that arrives, on whichever goroutine reads it, and
 // reports whether it took it. It must not block, and must bound what it keeps.
 type Shortcut func(from protocol.PublicKey, message wire.Value) bool
 
@@ -17,6 +17,9 @@ func (m *Mesh) SendNow(to protocol.PublicKey, message wire.Value) bool {
 	c, ok := m.sending.Load(to)
 	if ok {
 		c.(*conn).write(appendFrame(nil, message))
+		if !m.helped.Load() {
+			m.Wake() // For the watchdog.
+		}
 	}
 	return ok
 }

@@ -3,7 +3,6 @@ package link
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -14,7 +13,8 @@ import (
 // silent for up to as long again, and a signature has half a second to get through.
 // So a connection ends once it has gone silent, and dialling does not back off.
 
-// checkEvery is how often the kernel is asked about data that has been written.
+// checkEvery is how often the kernel is asked about data that it has had to send again. Silence takes three times
+// that to show, so other data is asked about half as often, or sooner if the process is awake anyway.
 const checkEvery = 200 * time.Millisecond
 
 // A delivery is how a socket's data is getting on. It is the peer's kernel that
@@ -24,45 +24,93 @@ type delivery int
 const (
 	acknowledged delivery = iota
 	underWay
+	repeated
 	silent
 )
 
-// A watchdog has one timer for all the connections whose data may not have arrived.
+// A watchdog has the connections whose data may not have arrived. The pump runs it.
 type watchdog struct {
-	mu    sync.Mutex
-	conns []*conn
+	mu          sync.Mutex
+	conns       []*conn
+	early, late time.Time // Between which the next check is made. Zero if there are none.
+	spare       []*conn
 }
 
-func (w *watchdog) watch(conns ...*conn) {
+func (m *Mesh) watch(c *conn) {
+	if m.watchdog.add(time.Now(), 2*checkEvery, c) && m.helped.Load() {
+		m.pump.wake() // It may be asleep with no alarm.
+	}
+}
+
+// add reports whether it has brought the next check forward.
+func (w *watchdog) add(now time.Time, within time.Duration, c *conn) (sooner bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if len(w.conns) == 0 && len(conns) > 0 {
-		time.AfterFunc(checkEvery, w.check)
+	w.conns = append(w.conns, c)
+	if sooner = w.late.IsZero() || now.Add(within).Before(w.late); sooner {
+		w.early, w.late = now.Add(within*3/4), now.Add(within)
 	}
-	w.conns = append(w.conns, conns...)
+	return sooner
 }
 
-func (w *watchdog) check() {
+func (w *watchdog) due() time.Time {
 	w.mu.Lock()
-	conns := w.conns
-	w.conns = nil
-	w.mu.Unlock()
-	w.watch(slices.DeleteFunc(conns, (*conn).checkDelivery)...)
+	defer w.mu.Unlock()
+	return w.late
 }
 
-// checkDelivery ends a connection that is silent, and reports whether it needs no more watching.
-func (c *conn) checkDelivery() (done bool) {
+func (w *watchdog) checkIfDue(now time.Time) {
+	w.mu.Lock()
+	if w.early.IsZero() || now.Before(w.early) {
+		w.mu.Unlock()
+		return
+	}
+	conns := w.conns
+	w.conns, w.early, w.late = w.spare, time.Time{}, time.Time{}
+	w.mu.Unlock()
+	for _, c := range conns {
+		switch c.checkDelivery(now) {
+		case underWay:
+			w.add(now, 2*checkEvery, c)
+		case repeated:
+			w.add(now, checkEvery, c)
+		}
+	}
+	clear(conns)
+	w.spare = conns[:0]
+}
+
+// checkDelivery ends a connection that is silent, or whose peer has stopped reading.
+func (c *conn) checkDelivery(now time.Time) delivery {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	state, acked := c.delivery()
-	if state == silent && c.mayQueue && c.ctx.Err() == nil && c.doubt(acked) {
+	switch taken, offered := c.carrier.progress(); {
+	case c.backlog.stuck(now, taken, offered):
+		state = silent
+	case state == silent && c.mayQueue && c.ctx.Err() == nil && c.doubt(acked):
+		state = repeated
+	case state == acknowledged && (c.writing || taken < offered):
 		state = underWay
 	}
 	if state == silent {
 		c.close()
 	}
-	c.watched = state == underWay || state == acknowledged && c.writing
-	return !c.watched
+	c.watched = state == underWay || state == repeated
+	return state
+}
+
+// A backlog is what a socket had been offered at some time. It must take that within writeTimeout.
+type backlog struct {
+	offered uint64
+	since   time.Time
+}
+
+func (b *backlog) stuck(now time.Time, taken, offered uint64) bool {
+	if taken >= b.offered {
+		*b = backlog{offered, now}
+	}
+	return now.Sub(b.since) > writeTimeout
 }
 
 // delivery also returns how many bytes the peer has acknowledged in all.

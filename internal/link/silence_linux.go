@@ -1,19 +1,27 @@
 package link
 
-import "golang.org/x/sys/unix"
+import (
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
 
 // deliveryOf calls a socket silent once two retransmissions in a row, or three probes
 // of a full window, have gone unanswered. So the time that it takes grows with the round trip.
 func deliveryOf(fd uintptr) (state delivery, acked uint64) {
 	const slackMS = 50
-	info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
+	var info unix.TCPInfo
+	size := uint32(unsafe.Sizeof(info))
+	_, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, fd, unix.IPPROTO_TCP, unix.TCP_INFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
 	switch {
-	case err != nil:
+	case errno != 0:
 		return acknowledged, 0
 	case info.Unacked == 0 && info.Notsent_bytes == 0:
 		return acknowledged, info.Bytes_acked
 	case info.Retransmits >= 2 && min(info.Last_data_sent, info.Last_ack_recv) > 2*info.Rtt/1000+slackMS, info.Probes >= 3:
 		return silent, info.Bytes_acked
+	case info.Retransmits > 0 || info.Probes > 0:
+		return repeated, info.Bytes_acked
 	}
 	return underWay, info.Bytes_acked
 }

@@ -174,7 +174,7 @@ func (m *Mesh) StopListening() {
 // accept makes the handshake on a new connection. It leaves the lobby once it has shown a member's ticket or key.
 func (m *Mesh) accept(evicted context.Context, raw net.Conn, host string, leave func()) {
 	own := m.own.Load()
-	socket := tls.Server(raw, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	socket := tls.Server(&carrier{Conn: raw}, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		member := own.redeem(hello.ServerName, m.directory.Load())
 		m.versions.offered(member, host, hello.SupportedProtos)
 		if member != nil {
@@ -200,13 +200,10 @@ func (m *Mesh) accept(evicted context.Context, raw net.Conn, host string, leave 
 		raw.Close()
 		return
 	}
-	if m.Socket != nil {
-		m.Socket(member.Name, fdOf(raw))
-	}
 	c := m.newConn(member, true)
 	c.second, c.certificate = second, socket.ConnectionState().PeerCertificates[0]
 	c.post(Event{accepted: member})
-	go c.serve(socket, raw) // On a new stack: the handshake has swollen this one.
+	c.serve(socket)
 }
 
 func fdOf(raw net.Conn) syscall.RawConn {
@@ -230,10 +227,10 @@ func (c *conn) dial(want *config.Member, pause time.Duration) {
 			slog.Debug("could not reach a peer", "peer", want.Name, "cause", err)
 			return false
 		}
-		go c.serve(socket, socket.NetConn())
 		if !c.second { // Nothing answers on that.
-			go c.followName(want, socket.RemoteAddr().(*net.TCPAddr).AddrPort().Addr(), socket.ConnectionState().PeerCertificates[0])
+			c.followName(want, socket.RemoteAddr().(*net.TCPAddr).AddrPort().Addr(), socket.ConnectionState().PeerCertificates[0])
 		}
+		c.serve(socket)
 		return true
 	})
 	if !linked {
@@ -278,7 +275,7 @@ func (m *Mesh) call(ctx context.Context, want *config.Member, address, version s
 		}
 		return &own.Certificates[0], nil
 	}
-	socket := tls.Client(raw, settings)
+	socket := tls.Client(&carrier{Conn: raw}, settings)
 	err = socket.HandshakeContext(ctx)
 	if err == nil && !shown && !goOn(answerer) { // It has proved its key, and need not ask for ours.
 		err = context.Canceled

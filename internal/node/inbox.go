@@ -10,6 +10,8 @@ const (
 	// quantum is how much of a round one sender may take. Each flood lengthens every
 	// round by this much, and a payment waits for several rounds at each node.
 	quantum = 2 * time.Millisecond
+	// slice is how long a batch of messages is stepped before its sender is charged, and the next may have its turn.
+	slice = quantum / 16
 	// urgentShare is how many quanta an urgent sender gets. Logs and verdicts come from
 	// a few peers, and must outpace the escrows that all the others ask for.
 	urgentShare = 3
@@ -21,11 +23,12 @@ const (
 
 // An Inbox holds a core's inputs, and deals them out in rounds in which their
 // senders take turns. Each sender's inputs keep their order. So an input waits
-// for its own sender's backlog, and for at most a quantum and one input of each other's.
+// for its own sender's backlog, and for at most a quantum, a slice and one input of each other's.
 // The shell and the simulator share it.
 type Inbox[T any] struct {
 	queue    flow.Queue[arrival[T]]
 	favoured []Favour
+	current  arrival[T] // The one that is being stepped.
 }
 
 type arrival[T any] struct {
@@ -55,6 +58,7 @@ func (b *Inbox[T]) Favour(f []Favour) { b.favoured = append(b.favoured[:0], f...
 func (b *Inbox[T]) Round(step func(T) time.Duration) {
 	spent := time.Duration(0)
 	for a := range b.queue.Round(int(quantum)) {
+		b.current = a
 		// An overrun ends its sender's round, and no more: the cause may be that the process lost its CPU.
 		took := min(max(step(a.input), 0)/time.Duration(a.share), quantum)
 		b.queue.Charge(int(took), a.from)
@@ -68,10 +72,19 @@ func (b *Inbox[T]) Round(step func(T) time.Duration) {
 		for _, name := range [...]string{AheadOf(f.Sender), f.Sender} {
 			for left > 0 && b.queue.Len(name) > 0 {
 				a := b.queue.Take(name)
+				b.current = a
 				left -= max(step(a.input), 0) + time.Duration(a.size)*byteTime
 			}
 		}
 	}
+	b.current = arrival[T]{}
+}
+
+// PutBack is for a step whose input is a batch, of which it has taken only a slice. The rest is its sender's next input.
+func (b *Inbox[T]) PutBack(rest T) {
+	a := b.current
+	a.input, a.size = rest, 0
+	b.queue.PushFront(a, 0, a.from)
 }
 
 // Len is the number of inputs that are waiting: those of one sender, or with none, all.

@@ -39,8 +39,12 @@ const (
 	maxPeriod    = 6 * time.Millisecond
 	burst        = 4 // Rounds that need not wait, so that a lone payment never does.
 	strainEvery  = 100 * time.Millisecond
-	sampleEvery  = 20 * time.Millisecond
+	sampleEvery  = 50 * time.Millisecond
 	strainMemory = 200 * time.Millisecond
+
+	calm            = Strain(500 * time.Microsecond)
+	calmSampleEvery = 500 * time.Millisecond
+	sampleWork      = 2 * time.Millisecond
 )
 
 // A pacer spaces a node's rounds when CPU is scarce. Waking a process costs far
@@ -51,19 +55,19 @@ type pacer struct {
 	strain            Strain
 	paid              time.Time // The rounds so far are paid for, at one a period, by then.
 	sampled, reported time.Time
+	worked            time.Duration // Since the last sample.
 }
 
 // newPacer paces only a process that has been given a single thread: with more,
 // the others would go on waking for each message. One with two only measures.
 func newPacer() *pacer { return &pacer{shared: ration > 0, paced: ration == 1} }
 
-// rest ends a round.
-func (p *pacer) rest() {
+// rest ends a round that has taken some time, and reports whether it slept.
+func (p *pacer) rest(now time.Time, took time.Duration) bool {
 	if !p.shared {
-		return
+		return false
 	}
-	runtime.Gosched() // The round's writes and jobs go first.
-	now, period := time.Now(), time.Duration(0)
+	period := time.Duration(0)
 	if p.paced {
 		period = p.strain.Period()
 	}
@@ -72,15 +76,23 @@ func (p *pacer) rest() {
 	}
 	p.paid = p.paid.Add(period)
 	d := p.paid.Sub(now) - burst*period
-	if d <= 0 && now.Sub(p.sampled) < sampleEvery {
-		return
+	if p.worked += took; d <= 0 && !p.wantsSample(now) {
+		return false
 	}
+	runtime.Gosched() // The round's jobs go first.
 	d = min(max(d, time.Microsecond), period+time.Microsecond)
 	// A pause of the process, or of the machine, is not scarcity.
 	late := min(doze(d), 4*time.Duration(p.strain)+5*time.Millisecond)
 	weight := min(float64(now.Sub(p.sampled))/float64(strainMemory), 0.25)
 	p.strain += Strain(weight * float64(late-time.Duration(p.strain)))
-	p.sampled = now
+	p.sampled, p.worked = now, 0
+	return true
+}
+
+// wantsSample is sparing with a node that has little to do on a calm machine, since a sample costs as much as a round.
+func (p *pacer) wantsSample(now time.Time) bool {
+	age := now.Sub(p.sampled)
+	return age >= calmSampleEvery || age >= sampleEvery && (p.worked >= sampleWork || p.strain >= calm)
 }
 
 // report gives the core its Strain, if that is due.

@@ -5,6 +5,8 @@ import (
 	"runtime"
 	"sync"
 	"time"
+
+	"example.com/relay/internal/link"
 )
 
 // ration is the threads that a process is given on a crowded machine: one, or two for a notary. Otherwise it is zero.
@@ -64,4 +66,26 @@ func (l *loan) end() {
 		l.until = time.Time{}
 		ReturnThread()
 	}
+}
+
+// A load is how much of its time a node spends in rounds. Above a half, its links move to other threads, if it has any. Below a fifth they come back.
+type load struct {
+	least  link.Help
+	since  time.Time
+	worked time.Duration
+}
+
+const judgeEvery = 100 * time.Millisecond
+
+// judge takes note of a round, and now and then says how much help the links should have.
+func (l *load) judge(began, ended time.Time) (help link.Help, judged bool) {
+	worked, passed := l.worked+ended.Sub(began), ended.Sub(l.since)
+	if l.worked = worked; passed < judgeEvery {
+		return 0, false
+	}
+	l.since, l.worked = ended, 0
+	if worked < passed/5 || runtime.GOMAXPROCS(0) == 1 {
+		return l.least, true
+	}
+	return link.HelpBothWays, worked > passed/2
 }

@@ -1,0 +1,26 @@
+//go:build !linux
+
+package link
+
+import (
+	"errors"
+	"syscall"
+	"time"
+)
+
+// On other systems every connection is streamed, and nothing here is called.
+const canPoll = false
+
+type poller struct{}
+
+func newPoller() (*poller, error)                { return nil, errors.ErrUnsupported }
+func (*poller) close()                           {}
+func (*poller) add(int) error                    { return errors.ErrUnsupported }
+func (*poller) setDeadline(time.Time)            {}
+func (*poller) wait() bool                       { return false }
+func (*poller) yield()                           {}
+func (*poller) each(func(int, readiness))        {}
+func duplicate(syscall.RawConn) (int, error)     { return 0, errors.ErrUnsupported }
+func closeFD(int)                                {}
+func receiveFD(int, []byte) (int, syscall.Errno) { return 0, syscall.ENOTSUP }
+func sendFD(int, []byte) (int, syscall.Errno)    { return 0, syscall.ENOTSUP }

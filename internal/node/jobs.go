@@ -1,0 +1,68 @@
+package node
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// maxIdleWorkers is how many goroutines are kept for later jobs. A new one must first grow its stack.
+const maxIdleWorkers = 2
+
+// jobs runs a core's jobs, each at once.
+type jobs struct {
+	shell   *Shell
+	running sync.WaitGroup
+	next    chan Job
+	idle    atomic.Int32
+	failure atomic.Pointer[error] // The first.
+}
+
+func newJobs(s *Shell) *jobs { return &jobs{shell: s, next: make(chan Job)} }
+
+func (j *jobs) start(ctx context.Context, job Job) {
+	select {
+	case j.next <- job:
+	default:
+		j.running.Go(func() { j.work(ctx, job) })
+	}
+}
+
+func (j *jobs) work(ctx context.Context, job Job) {
+	for job != nil {
+		if result, err := job(); err != nil {
+			j.fail(err)
+		} else if result != nil {
+			_ = j.shell.Post(ctx, result) // It fails only when the node is stopping.
+		}
+		job = nil
+		if j.idle.Add(1) <= maxIdleWorkers {
+			job = <-j.next
+		}
+		j.idle.Add(-1)
+	}
+}
+
+func (j *jobs) fail(err error) {
+	j.failure.CompareAndSwap(nil, &err)
+	j.shell.wake()
+}
+
+// await returns once no job is running, or after some time unless that is zero. None may start afterwards.
+func (j *jobs) await(longest time.Duration) {
+	close(j.next)
+	if longest == 0 {
+		j.running.Wait()
+		return
+	}
+	done := make(chan struct{})
+	go func() {
+		j.running.Wait()
+		close(done)
+	}()
+	select {
+	case <-done:
+	case <-time.After(longest):
+	}
+}
