@@ -505,7 +505,7 @@ func withThreads(t *testing.T, threads int) {
 
 func TestAPeersRateGrowsWithTheNodesThreads(t *testing.T) {
 	d := directory(t)
-	for threads, want := range map[int]int{1: 16 << 20, 2: 16 << 20, 16: 128 << 20} {
+	for threads, want := range map[int]int{1: 16 << 20, 2: 16 << 20, 4: 64 << 20, 16: 128 << 20} {
 		withThreads(t, threads)
 		if got := start(t, "server", d, false).rate.PerSecond; got != want {
 			t.Errorf("with %d threads the rate is %d, and should be %d", threads, got, want)

@@ -19,7 +19,13 @@ const (
 )
 
 // peerRate is in bytes a second. On a crowded machine, where a node has one thread or two, it is the same for all.
-func peerRate(threads int) int { return threadRate * max(threads, 2) }
+// Any other node allows what eight threads would, so that a busy sender can count on that.
+func peerRate(threads int) int {
+	if threads <= 2 {
+		return 2 * threadRate
+	}
+	return threadRate * max(threads, 8)
+}
 
 // charge returns how long the peer will take to pay for all that it has sent, over any connection.
 func (c *conn) charge(cost int) time.Duration { return c.chargeAt(time.Now(), cost) }
