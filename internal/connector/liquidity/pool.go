@@ -87,47 +87,10 @@ var quiet = [...]protocol.Amount{Origin: 32, Destination: 8, NextHop: 8, Everyon
 // That is never more than one part in keptOfLimit of their limit, and never takes a bucket past the known parties' limit.
 const keptLight, keptOfLimit = 16, 8
 
-// A key names a bucket or a party. Pseudonyms count only within their origin, so
-// a wallet that lies can harm none but its own customers.
-type key struct {
-	name, to  string
-	pseudonym uint64
-	kind      Kind
-	class     Class
-}
-
-func (p *Pool) keys(now protocol.Instant, r *Request) [kinds]key {
-	class, proposals := p.Class(now, r), Brief
-	if class == Prompt {
-		proposals = Prompt // A griefer's orders must not spoil its wallet's prompt proposals.
-	}
-	return [kinds]key{
-		Corridor:    {kind: Corridor, class: class, name: r.Origin, to: r.Destination},
-		Origin:      {kind: Origin, class: class, name: r.Origin},
-		Destination: {kind: Destination, class: class, name: r.Destination},
-		NextHop:     {kind: NextHop, class: class, name: r.NextHop},
-		Everyone:    {kind: Everyone, class: class},
-		Proposals:   {kind: Proposals, class: proposals, name: r.Origin},
-		Sender:      {kind: Sender, name: r.Origin, pseudonym: r.Sender},
-		Receiver:    {kind: Receiver, name: r.Origin, pseudonym: r.Receiver},
-	}
-}
-
-// A holding is what one bucket or party has now.
-type holding struct {
-	amount     protocol.Amount
-	heavy      protocol.Amount // The part that was let in for parties who were neither light nor known.
-	allotments int
-	risk       float64 // The value × time that its allotments could cost at worst.
-}
-
-func (h *holding) light() protocol.Amount { return h.amount - h.heavy }
-
 // A Pool rations one account. It does not know the balance: callers say what is free.
 type Pool struct {
-	limits    config.Limits
-	holdings  map[key]*holding // Bounded by the allotments that are open.
-	spare     []*holding
+	limits config.Limits
+	buckets
 	held      [Classes]protocol.Amount
 	money     protocol.Amount // Free or held, at the last request.
 	unweighed []*Allotment    // See weigh.
@@ -138,7 +101,10 @@ type Pool struct {
 
 // New returns a pool in which nobody has a record. Records that it saves are good only under the same secret.
 func New(limits config.Limits, secret protocol.Hash) *Pool {
-	return &Pool{limits: limits.OrDefaults(), holdings: map[key]*holding{}, prompt: newStanding(), records: newRecords(secret)}
+	return &Pool{
+		limits: limits.OrDefaults(), prompt: newStanding(), records: newRecords(secret),
+		buckets: buckets{map[laneKey]*lane{}, map[bucketKey]*holding{}, map[party]holding{}},
+	}
 }
 
 // SetLimits changes the limits for requests from now on.
@@ -170,36 +136,32 @@ func (p *Pool) Admit(now protocol.Instant, r Request, free protocol.Amount) Deci
 		d.Share = max(d.Share, share)
 	}
 	if d.Allotment == nil && !r.Repeated {
-		p.asked.add(now, p.keys(now, &r)[Sender], float64(r.Amount))
+		p.asked.add(now, partyOf(&p.secret, Sender, 0, r.Origin, r.Sender), float64(r.Amount))
 	}
 	return d
 }
 
 func (p *Pool) admit(now protocol.Instant, r *Request, free protocol.Amount) Decision {
-	keys := p.keys(now, r)
-	free = p.freeFor(now, keys[Everyone].class, free)
-	var held [kinds]holding
-	var found [kinds]*holding
-	for kind, k := range keys {
-		found[kind] = p.holdings[k]
-		if found[kind] != nil {
-			held[kind] = *found[kind]
-		}
-	}
+	a := p.draft(now, r)
+	free = p.freeFor(now, a.class, free)
 	d := Decision{Share: free}
 	if !p.limits.Off {
-		d = p.judge(now, r, &keys, &held, free)
+		d = p.judge(now, &a, free)
 		if d.Full != kinds {
 			return d
 		}
 	}
-	heavy := d.Reputation == Heavy || d.Reputation == Newcomer && r.Amount > free/lightness
-	d.Allotment = p.allot(now, r, &keys, &found, heavy)
-	d.Allotment.onSendersWord = d.Reputation == knownSender
+	a.heavy, a.onSendersWord = d.Reputation == Heavy || d.Reputation == Newcomer && r.Amount > free/lightness, d.Reputation == knownSender
+	d.Allotment = new(a)
+	p.count(d.Allotment, 1)
 	return d
 }
 
-func (p *Pool) judge(now protocol.Instant, r *Request, keys *[kinds]key, held *[kinds]holding, free protocol.Amount) Decision {
+func (p *Pool) judge(now protocol.Instant, a *Allotment, free protocol.Amount) Decision {
+	held := &[kinds]holding{Sender: p.parties[a.sender], Receiver: p.parties[a.receiver]}
+	for kind, h := range a.buckets {
+		held[kind] = *h
+	}
 	room := func(s Reputation, light bool) (least protocol.Amount, full Kind) {
 		least = protocol.MaxAmount
 		for kind, w := range width {
@@ -224,21 +186,21 @@ func (p *Pool) judge(now protocol.Instant, r *Request, keys *[kinds]key, held *[
 	if held[Corridor].allotments > 0 {
 		light = min(light, free/lightness)
 	}
-	d := Decision{Share: max(heavy, light, 0), Reputation: p.reputation(now, r, keys, held, free)}
-	if !p.mayPropose(now, r, keys[Proposals], &held[Proposals], free) {
+	d := Decision{Share: max(heavy, light, 0), Reputation: p.reputation(now, a, held, free)}
+	if !p.mayPropose(now, a, free) {
 		d.Full = Proposals
 		return d
 	}
-	left, full := room(d.Reputation, d.Reputation == Newcomer && r.Amount <= free/lightness)
-	if r.Amount > left {
+	left, full := room(d.Reputation, d.Reputation == Newcomer && a.amount <= free/lightness)
+	if a.amount > left {
 		// A record is put at stake only when the payment needs it.
-		if s, ok := p.vouch(now, r, keys, held, d.Reputation); ok {
+		if s, ok := p.vouch(now, a, held, d.Reputation); ok {
 			d.Reputation = s
 			left, full = room(s, false)
 		}
 	}
 	d.Full = kinds
-	if r.Amount > left {
+	if a.amount > left {
 		d.Full = full
 	}
 	return d
@@ -257,7 +219,7 @@ func (p *Pool) Room(now protocol.Instant, origin string, free protocol.Amount) (
 		}
 		// No corridor holds more than its origin, and no destination or next hop more than everyone.
 		own := protocol.Amount(0)
-		if h := p.holdings[key{kind: Origin, class: class, name: origin}]; h != nil {
+		if h := p.shared[bucketKey{kind: Origin, class: class, name: origin}]; h != nil {
 			own = h.amount
 		}
 		return max(min(limit-own, 2*limit-p.held[class], free, protocol.MaxAmount), 0)
@@ -276,12 +238,12 @@ func (p *Pool) Passing(amount, free protocol.Amount) bool {
 func (p *Pool) Held() protocol.Amount { return p.held[Brief] + p.held[Long] + p.held[Prompt] }
 
 // mayPropose bounds what a wallet can set aside without locking anything of its own.
-func (p *Pool) mayPropose(now protocol.Instant, r *Request, k key, h *holding, free protocol.Amount) bool {
-	s := Newcomer
-	if p.debt.get(now, k) > penalty*lapses*float64(free) {
+func (p *Pool) mayPropose(now protocol.Instant, a *Allotment, free protocol.Amount) bool {
+	s, h := Newcomer, a.buckets[Proposals]
+	if p.debt.get(now, a.proposer) > penalty*lapses*float64(free) {
 		s = Suspect
 	}
-	return h.allotments < maxProposals && h.amount+r.Amount <= percent(free, p.percentage(s))
+	return h.allotments < maxProposals && h.amount+a.amount <= percent(free, p.percentage(s))
 }
 
 func (p *Pool) percentage(s Reputation) uint64 {
@@ -295,9 +257,11 @@ const mostLimit = math.MaxInt64 / 2
 // percent rounds up. A limit is on a sum of payments, so it may be more than one payment can move.
 func percent(a protocol.Amount, n uint64) protocol.Amount {
 	hi, lo := bits.Mul64(uint64(max(a, 0)), n)
+	quotient, remainder := lo/100, lo%100
 	if hi >= 100 {
 		return mostLimit
+	} else if hi > 0 {
+		quotient, remainder = bits.Div64(hi, lo, 100)
 	}
-	quotient, remainder := bits.Div64(hi, lo, 100)
 	return protocol.Amount(min(quotient, mostLimit-1) + min(remainder, 1))
 }

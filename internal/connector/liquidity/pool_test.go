@@ -2,6 +2,7 @@ package liquidity
 
 import (
 	"bytes"
+	"fmt"
 	"math"
 	"reflect"
 	"testing"
@@ -98,9 +99,26 @@ func TestASiegeStaysInItsCorridor(t *testing.T) {
 	slow := a.stranger("W", "L", 100)
 	slow.Wait = time.Minute
 	a.expect(t, true, "a long deadline on that corridor", slow)
-	if a.settle(0, false); len(a.holdings) != 0 {
-		t.Errorf("%d holdings outlived their allotments", len(a.holdings))
+	if a.settle(0, false); len(a.parties) != 0 {
+		t.Errorf("%d holdings outlived their allotments", len(a.parties))
 	}
+	for k, h := range a.shared {
+		if h.amount != 0 || h.heavy != 0 || h.allotments != 0 {
+			t.Errorf("%+v is left with %+v", k, h)
+		}
+	}
+}
+
+func TestBucketsThatHoldNothingAreForgotten(t *testing.T) {
+	a := newAccount()
+	near(t, "fresh accounts", a.besiege("W", "L"), 37)
+	for i := range 3 * maxLanes {
+		a.Admit(a.now, a.stranger("V", fmt.Sprint("M", i), 1), a.free).Allotment.End(a.now, false)
+	}
+	if len(a.shared) > 3*maxLanes {
+		t.Errorf("it has %d buckets", len(a.shared))
+	}
+	a.expect(t, false, "a newcomer on the besieged corridor", a.stranger("W", "L", 100))
 }
 
 func TestWiderBuckets(t *testing.T) {
@@ -246,7 +264,7 @@ func TestRecordsSurviveAndStayBounded(t *testing.T) {
 
 func TestNumbersFadeAndAreThenForgotten(t *testing.T) {
 	fading, start := tally{halfLife: time.Second}, protocol.Instant(1e15)
-	old, busy := key{kind: Sender, pseudonym: 1}, key{kind: Receiver, pseudonym: 1}
+	old, busy := party(1), party(2)
 	fading.add(start, old, 1<<20)
 	for i := range 18 {
 		now, want := start.Add(time.Duration(i)*time.Second), float64(int(1)<<(20-i))

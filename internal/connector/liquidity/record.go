@@ -43,6 +43,7 @@ const (
 // Each record is a table of its own, so that what is free to come by, a
 // refusal or a debt, cannot push out credit that was paid for.
 type records struct {
+	secret       protocol.Hash
 	credit, debt tally
 	asked        tally // The value that each sender was just refused.
 	changed      bool  // Since the last snapshot.
@@ -50,9 +51,10 @@ type records struct {
 
 func newRecords(secret protocol.Hash) records {
 	return records{
-		credit: tally{secret: secret, halfLife: 24 * time.Hour},
-		debt:   tally{secret: secret, halfLife: 2 * time.Minute},
-		asked:  tally{secret: secret, halfLife: 2 * time.Second},
+		secret: secret,
+		credit: tally{halfLife: 24 * time.Hour},
+		debt:   tally{halfLife: 2 * time.Minute},
+		asked:  tally{halfLife: 2 * time.Second},
 	}
 }
 
@@ -60,14 +62,14 @@ func (r *Request) risk() float64 { return penalty * float64(r.Amount) * r.Wait.S
 
 // reputation ranks a payment by what its parties have done wrong. Refusals count
 // only against the sender, since anyone can propose to pay a receiver.
-func (rs *records) reputation(now protocol.Instant, r *Request, keys *[kinds]key, held *[kinds]holding, free protocol.Amount) Reputation {
-	sender := float64(held[Sender].amount) + rs.asked.get(now, keys[Sender])
+func (rs *records) reputation(now protocol.Instant, a *Allotment, held *[kinds]holding, free protocol.Amount) Reputation {
+	sender := float64(held[Sender].amount) + rs.asked.get(now, a.sender)
 	switch {
-	case rs.debt.get(now, keys[Receiver]) > penalty*tolerance*float64(free/lightness):
+	case rs.debt.get(now, a.receiver) > penalty*tolerance*float64(free/lightness):
 		return Suspect
 	case held[Corridor].allotments == 0 && sender == 0:
 		// With nobody to make way for, a payment is not held to be heavy by its size alone.
-	case max(sender, float64(held[Receiver].amount)) > float64(free/lightness-r.Amount):
+	case max(sender, float64(held[Receiver].amount)) > float64(free/lightness-a.amount):
 		return Heavy
 	}
 	return Newcomer
@@ -75,47 +77,46 @@ func (rs *records) reputation(now protocol.Instant, r *Request, keys *[kinds]key
 
 // vouch looks for a party whose credit covers the worst that this payment and
 // its others could cost. No sender's credit is spent on a suspect receiver.
-func (rs *records) vouch(now protocol.Instant, r *Request, keys *[kinds]key, held *[kinds]holding, s Reputation) (Reputation, bool) {
-	covers := func(party Kind) bool { return rs.credit.get(now, keys[party]) >= held[party].risk+r.risk() }
-	if covers(Receiver) {
+func (rs *records) vouch(now protocol.Instant, a *Allotment, held *[kinds]holding, s Reputation) (Reputation, bool) {
+	if rs.credit.get(now, a.receiver) >= held[Receiver].risk+a.risk {
 		return knownReceiver, true
 	}
-	return knownSender, s != Suspect && covers(Sender)
+	return knownSender, s != Suspect && rs.credit.get(now, a.sender) >= held[Sender].risk+a.risk
 }
 
 // enter records how an allotment ended. It is the receiver that keeps a payment
 // waiting, so only a receiver can fall into debt. A sender loses at most the
 // credit that it staked, or a receiver could ruin everyone who pays it.
-func (rs *records) enter(now protocol.Instant, a *Allotment, locked, executed bool) {
+func (rs *records) enter(now protocol.Instant, a *Allotment, executed bool) {
 	rs.changed = true
 	rs.asked.age(now) // Refusals may have stopped.
 	amount, took := float64(a.amount), a.took(now)
-	if !locked {
-		rs.charge(now, a.keys[Proposals], penalty*amount*max(now.Sub(a.since), 0).Seconds())
+	if !a.locked {
+		rs.charge(now, a.proposer, penalty*amount*max(now.Sub(a.since), 0).Seconds())
 		return
 	}
 	cost := penalty * amount * max(took-grace, 0).Seconds()
 	if a.onSendersWord {
-		rs.credit.take(now, a.keys[Sender], cost)
+		rs.credit.take(now, a.sender, cost)
 	}
-	if !executed && a.class() == Prompt {
-		rs.credit.take(now, a.keys[Receiver], cost) // No customer can delay it, so its way bears the rest.
+	if !executed && a.class == Prompt {
+		rs.credit.take(now, a.receiver, cost) // No customer can delay it, so its way bears the rest.
 		return
 	}
 	if !executed {
-		rs.charge(now, a.keys[Receiver], cost)
+		rs.charge(now, a.receiver, cost)
 		return
 	}
 	// A slow payment is no offence, but it earns less than it uses up. Otherwise
 	// signing at the last moment would pay for itself.
 	earned := amount * earning * float64(grace) / float64(max(took, grace))
-	rs.credit.add(now, a.keys[Sender], max(earned-cost, 0))
-	for _, kind := range [...]Kind{Receiver, Proposals} {
-		rs.credit.add(now, a.keys[kind], rs.debt.take(now, a.keys[kind], earned))
+	rs.credit.add(now, a.sender, max(earned-cost, 0))
+	for _, who := range [...]party{a.receiver, a.proposer} {
+		rs.credit.add(now, who, rs.debt.take(now, who, earned))
 	}
-	rs.credit.take(now, a.keys[Receiver], cost)
+	rs.credit.take(now, a.receiver, cost)
 }
 
-func (rs *records) charge(now protocol.Instant, k key, cost float64) {
+func (rs *records) charge(now protocol.Instant, k party, cost float64) {
 	rs.debt.add(now, k, rs.credit.take(now, k, cost))
 }

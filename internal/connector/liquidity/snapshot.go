@@ -38,19 +38,17 @@ func (p *Pool) Snapshot() *Snapshot {
 		return nil
 	}
 	p.changed = false
-	return &Snapshot{p.credit.secret, p.credit.sheet(), p.debt.sheet()}
+	return &Snapshot{p.secret, p.credit.sheet(), p.debt.sheet()}
 }
 
 func (t *tally) sheet() sheet {
-	n := 0
+	lines := make([]byte, 0, t.parties*lineSize)
 	for _, p := range t.pages {
-		n += len(p.parties)
-	}
-	lines := make([]byte, 0, n*lineSize)
-	for _, p := range t.pages {
-		for i, party := range p.parties {
-			lines = binary.BigEndian.AppendUint64(lines, party)
-			lines = binary.BigEndian.AppendUint32(lines, math.Float32bits(p.values[i]))
+		for _, l := range p.lines {
+			if l.party() != 0 {
+				lines = binary.BigEndian.AppendUint64(lines, uint64(l.party()))
+				lines = binary.BigEndian.AppendUint32(lines, math.Float32bits(l.value))
+			}
 		}
 	}
 	return sheet{t.at, lines}
@@ -72,7 +70,7 @@ func checksum(secret protocol.Hash, data []byte) []byte {
 // Restore gives a new pool encoded records, or none of them if they are damaged.
 func (p *Pool) Restore(data []byte) error {
 	end := max(len(data)-sha256.Size, 0)
-	if !bytes.Equal(checksum(p.credit.secret, data[:end]), data[end:]) {
+	if !bytes.Equal(checksum(p.secret, data[:end]), data[end:]) {
 		return errors.New("the checksum is wrong")
 	}
 	var s Snapshot
@@ -87,6 +85,6 @@ func (p *Pool) Restore(data []byte) error {
 func (t *tally) restore(s sheet) {
 	t.at = s.at
 	for l := s.lines; len(l) >= lineSize; l = l[lineSize:] {
-		t.insert(binary.BigEndian.Uint64(l), math.Float32frombits(binary.BigEndian.Uint32(l[8:])))
+		t.insert(party(binary.BigEndian.Uint64(l)), math.Float32frombits(binary.BigEndian.Uint32(l[8:])))
 	}
 }

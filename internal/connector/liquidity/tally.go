@@ -10,64 +10,123 @@ import (
 	"example.com/relay/protocol"
 )
 
-// A tally has this many pages, of this many parties: 384 kB at most. When a page
-// is full, its smaller half is forgotten.
+// A party names a sender, a receiver or a wallet's proposals in the records. It is never zero.
+type party uint64
+
+// partyOf depends on a secret, or a wallet could choose pseudonyms that fill one page. Pseudonyms count only
+// within their origin, so a wallet that lies can harm none but its own customers.
+func partyOf(secret *protocol.Hash, kind Kind, class Class, origin string, pseudonym uint64) party {
+	data := append(make([]byte, 0, 128), secret[:]...)
+	data = binary.BigEndian.AppendUint64(append(data, byte(kind), byte(class)), pseudonym)
+	sum := sha256.Sum256(append(data, origin...))
+	return party(max(binary.BigEndian.Uint64(sum[:]), 1))
+}
+
+// A tally has this many pages, of this many parties: 480 kB at most. When a page is full, its smaller half is forgotten.
 const pages, perPage = 64, 512
 
 // A tally keeps a number for each party, which fades with time. The numbers
 // rank parties and are never money, so they need not be exact.
 type tally struct {
-	secret   protocol.Hash // Or a wallet could choose pseudonyms that fill one page.
 	halfLife time.Duration
 	at       protocol.Instant // Each value is kept as what it would have been then.
-	pages    [pages]page
+	parties  int
+
+	faded   time.Duration // The last time since then that was asked about,
+	remains float64       // and what is left of one after it.
+
+	pages [pages]page
 }
 
+// A page is a hash table with linear probing, at most four fifths full.
 type page struct {
-	parties []uint64
-	values  []float32
+	lines []line
+	used  int
 }
 
-func (t *tally) party(k key) uint64 {
-	data := append(make([]byte, 0, 128), t.secret[:]...)
-	data = binary.BigEndian.AppendUint64(append(data, byte(k.kind), byte(k.class)), k.pseudonym)
-	sum := sha256.Sum256(append(data, k.name...))
-	return binary.BigEndian.Uint64(sum[:])
+// A line is empty if its party is zero. That is in halves, so that a line takes 12 bytes.
+type line struct {
+	high, low uint32
+	value     float32
+}
+
+func (l *line) party() party { return party(l.high)<<32 | party(l.low) }
+
+// probe returns a party's line, or the empty one in which it would go.
+func (p *page) probe(who party) *line {
+	for i := int(uint64(who>>32) * uint64(len(p.lines)) >> 32); ; i++ {
+		if i == len(p.lines) {
+			i = 0
+		}
+		if l := &p.lines[i]; l.party() == who || l.party() == 0 {
+			return l
+		}
+	}
+}
+
+// refill scales the values, keeps those that are then above some least, and leaves room for so many parties.
+func (p *page) refill(room int, scale, least float32) {
+	var space [perPage]line
+	kept := space[:0]
+	for _, l := range p.lines {
+		if l.value *= scale; l.party() != 0 && l.value > least {
+			kept = append(kept, l)
+		}
+	}
+	if len(p.lines) != room*5/4 {
+		p.lines = make([]line, room*5/4)
+	}
+	clear(p.lines)
+	for _, l := range kept {
+		*p.probe(l.party()) = l
+	}
+	p.used = len(kept)
+}
+
+func (p *page) room() int { return len(p.lines) * 4 / 5 }
+
+func (p *page) median() float32 {
+	values := make([]float32, 0, perPage)
+	for _, l := range p.lines {
+		if l.party() != 0 {
+			values = append(values, l.value)
+		}
+	}
+	slices.Sort(values)
+	return values[len(values)/2]
 }
 
 // worth is what is left by now of a value of one.
 func (t *tally) worth(now protocol.Instant) float64 {
-	return math.Exp2(-float64(max(now.Sub(t.at), 0)) / float64(t.halfLife))
+	if faded := max(now.Sub(t.at), 0); faded != t.faded || t.remains == 0 {
+		t.faded, t.remains = faded, math.Exp2(-float64(faded)/float64(t.halfLife))
+	}
+	return t.remains
 }
 
 // find returns a party's value, or nil.
-func (t *tally) find(party uint64) *float32 {
-	p := &t.pages[party%pages]
-	if i := slices.Index(p.parties, party); i >= 0 {
-		return &p.values[i]
+func (t *tally) find(who party) *float32 {
+	if t.parties == 0 || t.pages[who%pages].used == 0 {
+		return nil
+	}
+	if l := t.pages[who%pages].probe(who); l.party() != 0 {
+		return &l.value
 	}
 	return nil
 }
 
-func (t *tally) insert(party uint64, value float32) {
-	p := &t.pages[party%pages]
-	if p.parties == nil {
-		*p = page{make([]uint64, 0, perPage), make([]float32, 0, perPage)}
-	} else if len(p.parties) == perPage {
-		p.keepAbove(slices.Sorted(slices.Values(p.values))[perPage/2])
+func (t *tally) insert(who party, value float32) {
+	p := &t.pages[who%pages]
+	t.parties -= p.used
+	switch p.used {
+	case perPage:
+		p.refill(perPage, 1, p.median())
+	case p.room():
+		p.refill(max(4*p.used, 8), 1, -1)
 	}
-	p.parties, p.values = append(p.parties, party), append(p.values, value)
-}
-
-// keepAbove forgets the other parties.
-func (p *page) keepAbove(least float32) {
-	kept := page{p.parties[:0], p.values[:0]}
-	for i, value := range p.values {
-		if value > least {
-			kept = page{append(kept.parties, p.parties[i]), append(kept.values, value)}
-		}
-	}
-	*p = kept
+	*p.probe(who) = line{uint32(who >> 32), uint32(who), value}
+	p.used++
+	t.parties += p.used
 }
 
 // age brings the values up to date once in a few half-lives, and forgets those that have faded away.
@@ -76,45 +135,45 @@ func (t *tally) age(now protocol.Instant) {
 		return
 	}
 	worth := float32(t.worth(now))
-	t.at = now
+	t.at, t.parties = now, 0
 	for i := range t.pages {
 		p := &t.pages[i]
-		for j := range p.values {
-			p.values[j] *= worth
+		if p.used > 0 {
+			p.refill(p.room(), worth, 1)
 		}
-		if p.keepAbove(1); len(p.parties) == 0 {
+		if t.parties += p.used; p.used == 0 {
 			*p = page{}
 		}
 	}
 }
 
-func (t *tally) get(now protocol.Instant, k key) float64 {
-	if v := t.find(t.party(k)); v != nil {
+func (t *tally) get(now protocol.Instant, who party) float64 {
+	if v := t.find(who); v != nil {
 		return float64(*v) * t.worth(now)
 	}
 	return 0
 }
 
-func (t *tally) add(now protocol.Instant, k key, value float64) {
+func (t *tally) add(now protocol.Instant, who party, value float64) {
 	if value <= 0 {
 		return
 	}
 	t.age(now)
-	party, more := t.party(k), float32(value/t.worth(now))
-	if v := t.find(party); v != nil {
+	more := float32(value / t.worth(now))
+	if v := t.find(who); v != nil {
 		*v += more
 	} else {
-		t.insert(party, more)
+		t.insert(who, more)
 	}
 }
 
 // take subtracts as much of a value as there is, and returns the rest.
-func (t *tally) take(now protocol.Instant, k key, value float64) (rest float64) {
+func (t *tally) take(now protocol.Instant, who party, value float64) (rest float64) {
 	if value <= 0 {
 		return 0
 	}
 	t.age(now)
-	v := t.find(t.party(k))
+	v := t.find(who)
 	if v == nil {
 		return value
 	}
