@@ -12,6 +12,7 @@ import (
 	"example.com/relay/internal/admin"
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/connector"
+	"example.com/relay/internal/connector/prices"
 	"example.com/relay/internal/ledger"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/notary"
@@ -103,7 +104,7 @@ func nodeCommand(role config.Role, short string, variants ...variant) *cobra.Com
 
 // checkStart makes the checks of a start that come after loading.
 func checkStart(c *config.Node) error {
-	err := errors.Join(c.CheckLedgers(), c.CheckPrices(connector.LastRates(vfs.Default, c)), c.CheckSecrets(), admin.CheckData(c.Resolve(c.Data)), checkListen(c, c.Listen))
+	err := errors.Join(c.CheckLedgers(), c.CheckPrices(prices.LastRates(vfs.Default, c)), c.CheckSecrets(), admin.CheckData(c.Resolve(c.Data)), checkListen(c, c.Listen))
 	if c.Admin != nil {
 		err = errors.Join(err, checkListen(c, c.Admin.Listen))
 	}

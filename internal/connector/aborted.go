@@ -27,10 +27,6 @@ func newDoubts() doubts {
 
 // outgoingHeld takes note that a forward's outgoing escrow has been prepared.
 func (d *doubts) outgoingHeld(now protocol.Instant, f *forward) {
-	if f.outHeld {
-		return
-	}
-	f.outHeld = true
 	d.incomingSettled(now, f)
 	if f.advance.Unbacked() {
 		d.unbacked.Add(now, f)
@@ -53,12 +49,12 @@ func (c *Connector) promptLedgers() {
 			c.prompt(f)
 		}
 	}
-	c.out.WakeAt(c.doubts.refunded.Next())
-	c.out.WakeAt(c.doubts.unbacked.Next())
+	c.out.WakeAt(c.doubts.refunded.NextThat(func(f *forward) bool { return f.stage != ended }))
+	c.out.WakeAt(c.doubts.unbacked.NextThat(func(f *forward) bool { return f.advance.Unbacked() }))
 }
 
 func (c *Connector) prompt(f *forward) {
-	if c.forwards[f.key] == f && c.now < f.in.Terms.Deadline && !f.to.swamped(f.place.Party) {
+	if f.stage != ended && c.now < f.in.Terms.Deadline && !f.to.swamped(f.place.Party) {
 		f.to.ledger.DoFor(c.now, f.place.Party, &protocol.Void{Slot: f.slot()}, nil)
 	}
 }

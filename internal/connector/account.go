@@ -3,7 +3,6 @@ package connector
 import (
 	"math/bits"
 
-	"example.com/relay/internal/config"
 	"example.com/relay/internal/connector/liquidity"
 	"example.com/relay/protocol"
 )
@@ -11,11 +10,11 @@ import (
 // An account is the connector's money on one ledger.
 type account struct {
 	venue
-	balance  protocol.Amount           // As of the latest change that we have seen.
-	reserved protocol.Amount           // Promised out of the balance, and not yet in an escrow.
-	low      bool                      // The operator has been warned.
-	outgoing map[protocol.Hash]*locked // By the keys of our slots that hold an escrow here.
-	room     room                      // For every forward to this ledger, until it says that the slot has settled.
+	balance  protocol.Amount          // As of the latest change that we have seen.
+	reserved protocol.Amount          // Promised out of the balance, and not yet in an escrow.
+	low      bool                     // The operator has been warned.
+	outgoing map[protocol.Hash]locked // Our escrows here, by their slots' keys, but for some that a forward follows.
+	room     room                     // For every forward to this ledger, until it says that the slot has settled.
 	owed     owed
 	losses   losses
 	traced   map[protocol.EscrowID]*protocol.Escrow // Old atomic escrows, to look for on any ledger that we choose later.
@@ -34,31 +33,27 @@ type locked struct {
 	amount           protocol.Amount
 	deadline, expiry protocol.Instant
 	prompt           bool
-	nextHop          string // Empty unless it pays a connector.
+	payee            string
 }
 
-func (c *Connector) lockedIn(out *protocol.Escrow) *locked {
-	l := &locked{amount: min(max(out.Amount, 0), protocol.MaxAmount), deadline: out.Terms.Deadline, expiry: out.Expiry, prompt: out.Terms.Prompt}
-	l.payment = out.Terms.ID()
-	if c.config.Network.Is(out.Payee, config.Connector) {
-		l.nextHop = out.Payee
+func lockedIn(out *protocol.Escrow, payment protocol.PaymentID) locked {
+	l := locked{payment: payment, amount: min(max(out.Amount, 0), protocol.MaxAmount), deadline: out.Terms.Deadline, expiry: out.Expiry, prompt: out.Terms.Prompt}
+	if len(out.Payee) <= protocol.MaxName {
+		l.payee = out.Payee
 	}
 	return l
 }
 
-// A hold keeps money aside from a proposal until it is in an escrow.
-type hold struct {
-	key       proposalKey
-	account   *account
-	pair      *protocol.Pair // The price agreed, which stands even if our list changes.
-	out       protocol.Hop
-	allotment *liquidity.Allotment
+func (a *account) noteOutgoing(key protocol.Hash, out locked) {
+	if len(a.outgoing) < maxOutgoing {
+		a.outgoing[key] = out
+	}
+}
 
-	// If it is for a proposal:
-	terms  protocol.Terms
-	lapses protocol.Instant
-	stake  *stake
-	place  place // Among the escrows that expire together. Its bytes are not yet known.
+// hasFilled reports whether one of our slots that no forward follows holds an escrow.
+func (a *account) hasFilled(key protocol.Hash) bool {
+	_, filled := a.outgoing[key]
+	return filled
 }
 
 // open returns our account on a ledger, which is watched from when we choose it or it greets us.
@@ -66,17 +61,25 @@ func (c *Connector) open(ledger string) *account {
 	if a := c.accounts[ledger]; a != nil {
 		return a
 	}
-	a := &account{outgoing: map[protocol.Hash]*locked{}, room: newRoom(), owed: owed{}}
+	a := &account{outgoing: map[protocol.Hash]locked{}, room: newRoom(), owed: owed{}}
 	a.open(c.ledgers.Dormant(ledger))
 	a.traced = map[protocol.EscrowID]*protocol.Escrow{}
 	a.pool = liquidity.New(c.settings.Limits, c.config.Secret("records"))
-	a.poll = poll{account: c.config.Name, executed: func(e *protocol.Escrow) { c.paid(a, e) }}
+	a.poll = poll{account: c.config.Name, executed: func(e *protocol.Escrow) { c.outgoingChanged(a, e, e.Terms.ID()) }}
 	a.onEra(func() { c.newEra(a) })
 	a.ledger.OnBounds = c.relist
 	c.accounts[ledger] = a
 	watch := protocol.Watch{After: protocol.Present, Held: true, Account: c.config.Name}
 	a.ledger.Watch(watch, func(m *protocol.Changes) { c.changed(a, m) })
 	return a
+}
+
+// trade adds an account to those on whose ledgers we have, or had, a pair.
+func (c *Connector) trade(a *account) {
+	if !a.chosen {
+		c.venues.add(&a.venue)
+		c.traded = append(c.traded, a)
+	}
 }
 
 func (c *Connector) tradesOn(ledger string) bool {
@@ -105,40 +108,40 @@ func (c *Connector) watchTheRest() {
 
 // heldElsewhere takes an escrow that pays us on a ledger where we do not trade. An earlier run may have forwarded it.
 func (c *Connector) heldElsewhere(a *account, e *protocol.Escrow) {
-	if e.State == protocol.Prepared && e.Terms.Mode == protocol.Universal && a.old(e) {
+	if e.Terms.Mode == protocol.Universal && a.old(e) {
 		a.show(c.now)
-		a.seek(&c.now, e, c.venues.watched())
+		a.seek(&c.now, e, c.venues.watched)
 	}
 }
 
 func (c *Connector) changed(a *account, m *protocol.Changes) {
 	for i := range m.Charters {
-		c.addCharter(a.name(), &m.Charters[i])
+		c.addCharter(a.name, &m.Charters[i])
 	}
 	if m.Live {
 		a.balance = m.Balance
 		c.warn(a)
 	}
-	a.hear(c.now, m, c.config.Name)
-	for i := range m.Escrows {
+	a.hearDue(c.now, m.Due)
+	for i, payment := range a.ledger.Payments() {
 		e := &m.Escrows[i]
 		if a.old(e) && e.Terms.Mode != protocol.Plain {
 			c.watchEveryLedger()
 		}
 		if e.Payer == c.config.Name {
-			c.paid(a, e)
+			c.outgoingChanged(a, e, payment)
 		}
 		// We are both payer and payee when a route takes two of our pairs in a row.
-		switch {
-		case e.Payee != c.config.Name || !a.has(e):
-		case !a.chosen:
+		switch held := a.hear(e, payment, c.config.Name); {
+		case held && a.chosen:
+			c.incomingPrepared(a, e, payment)
+		case held:
 			c.heldElsewhere(a, e)
-		case e.State == protocol.Prepared:
-			c.incomingChanged(a, e)
-		default:
+		case a.chosen && e.State != protocol.Prepared && e.Payee == c.config.Name:
 			c.incomingSettled(a, e)
 		}
 	}
+	a.hearSettled(m.Settled)
 	if m.Live && !a.rebuilt {
 		a.older = m.Older
 		a.setRebuilt()
@@ -149,41 +152,8 @@ func (c *Connector) changed(a *account, m *protocol.Changes) {
 	}
 }
 
-// paid acts on a change to one of our outgoing escrows.
-func (c *Connector) paid(a *account, e *protocol.Escrow) {
-	f := c.forwards[e.Key]
-	forwarded := f != nil && f.to == a && f.outID == e.ID
-	if !forwarded && !a.chosen {
-		a.executed(e) // Nobody chose that ledger, so we take only a signature from it.
-		return
-	}
-	if e.State != protocol.Prepared {
-		delete(a.outgoing, e.Key)
-	} else if len(a.outgoing) < maxOutgoing {
-		a.outgoing[e.Key] = c.lockedIn(e)
-	}
-	if forwarded {
-		c.outgoingChanged(f, e)
-		return
-	}
-	a.executed(e) // A claim rests on no letter.
-}
-
 func (a *account) free() protocol.Amount { return max(a.balance-a.reserved, 0) }
 
 // roughly rounds down to a power of two: enough for a wallet to steer by, and
 // less than it could learn by making proposals.
 func roughly(a protocol.Amount) protocol.Amount { return 1 << bits.Len64(uint64(a)) >> 1 }
-
-func (a *account) reserve(key proposalKey, pair *protocol.Pair, out protocol.Hop, allotment *liquidity.Allotment) *hold {
-	a.reserved += out.Amount
-	return &hold{key: key, account: a, pair: pair, out: out, allotment: allotment}
-}
-
-// covers reports whether a proposal was for this payment. Only the consents may have changed since.
-func (h *hold) covers(terms protocol.Terms, out protocol.Hop) bool {
-	terms.Consents = h.terms.Consents
-	return h.terms == terms && h.out == out
-}
-
-func (h *hold) release() { h.account.reserved -= h.out.Amount }

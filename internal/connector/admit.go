@@ -1,9 +1,6 @@
 package connector
 
 import (
-	"fmt"
-	"slices"
-
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/connector/liquidity"
 	"example.com/relay/protocol"
@@ -53,32 +50,35 @@ func (c *Connector) admit(terms *protocol.Terms, ledger string, r liquidity.Requ
 	return d
 }
 
-// adopt counts money that another run locked. We have only the outgoing ledger's word for that, so it takes only that
-// ledger's room. If it shows more than we could have carried, we forget the forward. A claim needs none.
-func (c *Connector) adopt(f *forward, out *locked) {
-	c.doubts.outgoingHeld(c.now, f)
-	if f.allotment != nil {
+// adopt takes note that a forward's outgoing escrow is held, and counts the money if another run locked it. We have only the outgoing ledger's
+// word for that, so it takes only that ledger's room. If it shows more than we could have carried, we forget the forward. A claim needs none.
+func (c *Connector) adopt(f *forward, out locked) {
+	if !f.outHeld {
+		f.out, f.outHeld = out, true
+		c.doubts.outgoingHeld(c.now, f)
+	}
+	if f.enter(funded); f.allotment != nil {
 		return
 	}
-	if out.payment != f.in.Terms.ID() || out.amount != f.leg.Out.Amount {
+	if out.payment != f.payment || out.amount != f.leg.Out.Amount {
 		c.showSpent(f)
 	}
 	if !f.to.room.couldHold(f.place) {
 		c.untrack(f)
 		return
 	}
-	f.adopted, f.place.second = out, secondOf(out.expiry)
+	f.adopted, f.out, f.place.second = true, out, secondOf(out.expiry)
 	f.allotment = f.to.pool.Adopt(f.in.PreparedAt, c.requestOf(f))
-	f.take(&f.to.room)
+	f.to.room.enter(f.place, &f.outRoom)
 	f.stake = c.stakeOf(&f.in.Terms, f.from, f.to, f.in.Route.Origin, out.amount, out.expiry)
 }
 
 // requestOf describes a forward to its pool.
 func (c *Connector) requestOf(f *forward) liquidity.Request {
 	terms, leg := f.in.Terms, f.leg
-	if out := f.adopted; out != nil {
+	if out := &f.out; f.adopted {
 		terms.Deadline, terms.Prompt = out.deadline, out.prompt
-		leg.Out.Amount, leg.Out.Expiry, leg.Out.Payee = out.amount, out.expiry, out.nextHop
+		leg.Out.Amount, leg.Out.Expiry, leg.Out.Payee = out.amount, out.expiry, out.payee
 	}
 	return c.request(f.in.Route.Origin, &terms, &leg)
 }
@@ -86,26 +86,9 @@ func (c *Connector) requestOf(f *forward) liquidity.Request {
 // fits reports whether there is room for one more payment out of an account.
 func (c *Connector) fits(to *account, p place) bool { return c.room.fits(p) && to.room.fits(p) }
 
-// take gives a forward its place in a room.
-func (f *forward) take(r *room) {
-	if slices.Contains(f.rooms, r) {
-		panic(fmt.Sprintf("connector: the forward of escrow %s takes a second place in one room", f.in.ID))
-	}
-	f.rooms = append(f.rooms, r)
-	r.take(f.place)
-}
-
-// leave gives up a forward's place in a room, if it has one.
-func (f *forward) leave(r *room) {
-	if i := slices.Index(f.rooms, r); i >= 0 {
-		f.rooms = slices.Delete(f.rooms, i, i+1)
-		r.free(f.place)
-	}
-}
-
 func (c *Connector) endAllotment(f *forward, executed bool) {
-	f.leave(&c.room)
-	f.leave(&f.to.room)
+	c.room.leave(f.place, &f.inRoom)
+	f.to.room.leave(f.place, &f.outRoom)
 	f.prove()
 	f.stake.end()
 	if f.advance != nil {

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"example.com/relay/internal/ledgerclient"
 	"example.com/relay/internal/node"
 	"example.com/relay/protocol"
 )
@@ -36,8 +35,8 @@ const (
 // claims are those to be made on one ledger for what we paid on another. Each such other has its own, since it could make
 // up any number. Those that the ledger has itself proven are kept as if they had been paid there.
 type claims struct {
-	paidOn *venue
-	due    node.Timers[*claim] // Those yet to be sent for escrows that we have seen, by their expiry.
+	on, paidOn *venue
+	due        node.Timers[*claim] // Those yet to be sent for escrows that we have seen, by their expiry.
 	// hearsay is the unanswered claims for escrows that we have not seen. They are never pressing, and are proven if the escrow is shown.
 	hearsay       map[protocol.EscrowID]*claim
 	unsent        node.Timers[*claim] // Of those, by the outgoing escrow's expiry.
@@ -51,17 +50,20 @@ type claims struct {
 
 type claim struct {
 	protocol.Claim
-	expiry protocol.Instant      // Of its escrow, unless it is hearsay.
-	done   func(*protocol.Reply) // If it is a forward's.
-	queue  *claims
-	ledger *ledgerclient.Client
+	expiry    protocol.Instant // Of its escrow, unless it is hearsay.
+	collector collector        // If it is a forward's.
+	queue     *claims          // Once it has been sent.
+	hearsay   bool
 }
+
+// A collector is told whether its claim was paid.
+type collector interface{ collected(paid bool) }
 
 func (v *venue) claimsFor(paidOn *venue) *claims {
 	i := slices.IndexFunc(v.claims, func(q *claims) bool { return q.paidOn == paidOn })
 	if i < 0 {
 		i = len(v.claims)
-		v.claims = append(v.claims, &claims{paidOn: paidOn, hearsay: map[protocol.EscrowID]*claim{}})
+		v.claims = append(v.claims, &claims{on: v, paidOn: paidOn, hearsay: map[protocol.EscrowID]*claim{}})
 	}
 	return v.claims[i]
 }
@@ -82,7 +84,7 @@ func (v *venue) claimFor(paidOn *venue, x *execution, place protocol.Instant) {
 		v.prove(x.Claim)
 	} else if q := v.claimsFor(paidOn); q.hasRoom() && q.hearsay[x.Escrow] == nil {
 		q.waiting++
-		q.hearsay[x.Escrow] = &claim{Claim: x.Claim}
+		q.hearsay[x.Escrow] = &claim{Claim: x.Claim, hearsay: true}
 		q.unsent.Add(max(place, 1), q.hearsay[x.Escrow])
 	}
 }
@@ -98,18 +100,14 @@ func (v *venue) sendClaims(now protocol.Instant, q *claims) (wake protocol.Insta
 		if q.sent >= maxClaiming+maxPressing {
 			break
 		}
-		if next := q.take(&q.due); next.done != nil || v.holds(next.Escrow) {
-			q.send(now, v.ledger, next, pressing)
+		if next := q.take(&q.due); next.collector != nil || v.holds(next.Escrow) {
+			q.send(now, next, pressing)
 		}
 	}
 	for q.unsent.Len() > 0 && q.sent < maxClaiming && (q.paidOn.chosen || q.sentHearsay < maxUnchosen) {
 		if next := q.take(&q.unsent); q.hearsay[next.Escrow] == next {
 			q.sentHearsay++
-			next.done = func(*protocol.Reply) {
-				q.sentHearsay--
-				delete(q.hearsay, next.Escrow)
-			}
-			q.send(now, v.ledger, next, never)
+			q.send(now, next, never)
 		}
 	}
 	return wake
@@ -123,19 +121,23 @@ func (q *claims) take(queue *node.Timers[*claim]) (first *claim) {
 	return first
 }
 
-func (q *claims) send(now protocol.Instant, ledger *ledgerclient.Client, next *claim, pressing protocol.Instant) {
+func (q *claims) send(now protocol.Instant, next *claim, pressing protocol.Instant) {
 	q.sent++
-	next.queue, next.ledger = q, ledger
-	ledger.ClaimNow(now, q.paidOn.name(), &next.Claim, pressing, next)
+	next.queue = q
+	q.on.ledger.ClaimNow(now, q.paidOn.name, &next.Claim, pressing, next)
 }
 
+// Replied implements ledgerclient.Waiter.
 func (c *claim) Replied(r *protocol.Reply) {
-	c.queue.sent--
-	if c.done != nil {
-		c.done(r)
+	q := c.queue
+	if q.sent--; c.hearsay {
+		q.sentHearsay--
+		delete(q.hearsay, c.Escrow)
+	} else if c.collector != nil {
+		c.collector.collected(r.Refusal == protocol.OK)
 	}
 	if r.Refusal == protocol.BadSignature {
-		c.queue.close(c.ledger)
+		q.close()
 	}
 }
 
@@ -193,15 +195,15 @@ func (v *venue) genuine(batch []*execution) []*execution {
 	if i < 0 {
 		return batch
 	}
-	slog.Error("a ledger has lied about a signature, and we pay out nothing more there in universal mode", "ledger", v.ledger.Ledger.ID)
+	slog.Error("a ledger has lied about a signature, and we pay out nothing more there in universal mode", "ledger", v.id)
 	v.forged, v.unchecked, v.history.page = true, node.Timers[*execution]{}, nil
 	return batch[:i]
 }
 
-func (q *claims) close(ledger *ledgerclient.Client) {
-	slog.Error("a ledger has lied about a signature, and this pair is closed", "from", ledger.Ledger.ID, "to", q.paidOn.ledger.Ledger.ID)
-	*q = claims{paidOn: q.paidOn, forged: true}
-	ledger.Abandon(q.paidOn.name())
+func (q *claims) close() {
+	slog.Error("a ledger has lied about a signature, and this pair is closed", "from", q.on.id, "to", q.paidOn.id)
+	*q = claims{on: q.on, paidOn: q.paidOn, forged: true}
+	q.on.ledger.Abandon(q.paidOn.name)
 }
 
 // A poll reads what a connector's outgoing escrows have done while its stream is not live: after

@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/connector/prices"
+	"example.com/relay/internal/connector/trail"
 	"example.com/relay/protocol"
 )
 
@@ -14,7 +16,7 @@ import (
 // Proposals that we have agreed to keep their price. On an error nothing changes.
 func (c *Connector) Configure(now protocol.Instant, next *config.Node) error {
 	settings := next.Connector
-	listing, err := newListing(next, now)
+	listing, err := prices.ListingOf(next, now)
 	if err != nil {
 		return err
 	}
@@ -24,19 +26,15 @@ func (c *Connector) Configure(now protocol.Instant, next *config.Node) error {
 	if err := c.checkDropped(listing); err != nil {
 		return fmt.Errorf("%s: %w", next.Path, err)
 	}
-	if err := c.checkPrices(next); err != nil {
+	if err := c.prices.Check(next); err != nil {
 		return err
 	}
-	c.now, c.config, c.settings, c.listing = now, next, settings, listing
+	c.now, c.config, c.settings = now, next, settings
+	c.trails = trail.NewSealer(next.Key, next.Held())
 	c.postbox.SetKeys(next.Key, next.Held())
 	c.ledgers.SetDirectory(next.Network)
 	c.reconciler.Reload(next)
-	c.setGaps(listing.Pairs)
-	c.notePrices(settings, listing)
-	offered := c.offer(settings, listing)
-	// A new directory makes every connector reload at once, and most have nothing to tell.
-	news := c.offered == nil || !slices.Equal(offered.Pairs, c.offered.Pairs) || !offered.Trust.Equal(c.offered.Trust)
-	c.issue(offered)
+	news := c.prices.Adopt(now, next, listing, c.boundsOf)
 	for _, ledger := range ledgersOf(listing) {
 		a := c.open(ledger)
 		a.pool.SetLimits(settings.Limits)
@@ -49,12 +47,31 @@ func (c *Connector) Configure(now protocol.Instant, next *config.Node) error {
 	if c.restarted {
 		c.watchTheRest() // A lost disk may have taken part of the directory with it.
 	}
-	for _, wallet := range slices.Sorted(maps.Keys(c.watchers)) {
-		if news {
-			c.out.Send(wallet, offered)
-		}
+	if news {
+		c.tellWatchers()
 	}
 	return nil
+}
+
+// boundsOf is what a ledger says now. One that we have yet to open has said nothing beyond its entry.
+func (c *Connector) boundsOf(ledger string) protocol.Bounds {
+	if a := c.accounts[ledger]; a != nil {
+		return a.ledger.Bounds()
+	}
+	return c.config.Network.Ledger(ledger).Bounds()
+}
+
+// relist follows a change of a ledger's failover.
+func (c *Connector) relist() {
+	if c.prices.FollowBounds(c.now, c.boundsOf) {
+		c.tellWatchers()
+	}
+}
+
+func (c *Connector) tellWatchers() {
+	for _, wallet := range slices.Sorted(maps.Keys(c.watchers)) {
+		c.out.Send(wallet, c.prices.Offered())
+	}
 }
 
 // choose takes up a ledger on which an earlier run may have traded.
@@ -64,24 +81,14 @@ func (c *Connector) choose(a *account) {
 		a.rebuilt = false
 		a.ledger.ShowHeldAgain()
 	}
-	for _, v := range c.venues.all {
-		from := c.accounts[v.ledger.Ledger.ID]
+	for _, from := range c.traded {
 		for _, id := range slices.SortedFunc(maps.Keys(from.traced), func(x, y protocol.EscrowID) int { return bytes.Compare(x[:], y[:]) }) {
 			a.findOnward(&c.now, from.traced[id], func(out *protocol.Escrow) { from.owed.note(id, out) })
 		}
 	}
 	c.inquireAll(&a.venue)
-	c.venues.add(&a.venue)
+	c.trade(a)
 	a.ledger.Measure()
-}
-
-// issue dates a listing later than all before it, even if the clock was set back.
-// Wallets that pass listings on have only that date to tell the latest by.
-func (c *Connector) issue(l *protocol.Listing) {
-	c.issued = max(c.now, c.issued+1)
-	l.Issued = c.issued
-	l.Signature = c.config.Signer(c.now).Sign(l.Statement())
-	c.offered = l
 }
 
 // checkDropped keeps a pair in the configuration while payments use it. If we
@@ -99,7 +106,10 @@ func (c *Connector) checkDropped(listing *protocol.Listing) error {
 	for _, p := range listing.Pairs {
 		delete(busy, direction{p.From, p.To})
 	}
-	for _, p := range c.listing.Pairs {
+	if len(busy) == 0 {
+		return nil
+	}
+	for _, p := range c.prices.Listing().Pairs {
 		if busy[direction{p.From, p.To}] {
 			return fmt.Errorf("payments are under way from %s to %s: set closed = true on that pair, "+
 				"and remove it when they have settled", p.From, p.To)
@@ -110,4 +120,4 @@ func (c *Connector) checkDropped(listing *protocol.Listing) error {
 
 type direction struct{ from, to string }
 
-func (f *forward) direction() direction { return direction{f.from.ledger.Ledger.ID, f.leg.Out.Ledger} }
+func (f *forward) direction() direction { return direction{f.from.id, f.leg.Out.Ledger} }

@@ -5,13 +5,16 @@ package connector
 
 import (
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/connector/consents"
+	"example.com/relay/internal/connector/earnings"
+	"example.com/relay/internal/connector/prices"
 	"example.com/relay/internal/connector/reconcile"
+	"example.com/relay/internal/connector/trail"
 	"example.com/relay/internal/flow"
 	"example.com/relay/internal/ledgerclient"
 	"example.com/relay/internal/node"
@@ -41,49 +44,48 @@ type Connector struct {
 	out      node.Outbox
 	now      protocol.Instant
 	postbox  *protocol.Postbox
+	trails   *trail.Sealer
 	stopping bool
 
 	settings *config.ConnectorSettings
-	listing  *protocol.Listing // Of every pair.
-	offered  *protocol.Listing // Of those that are open. Wallets see this one.
-	issued   protocol.Instant  // The latest date that we have put on one.
-	prices   prices
+	prices   prices.Desk
 	watchers map[string]bool
 	charters protocol.Chartered
 	forged   flow.Limit // Of each wallet's or ledger's forged charters.
 
 	ledgers  *ledgerclient.Set
 	accounts map[string]*account // By ledger.
+	traded   []*account          // Those of venues.all.
 	venues   venues
 	lines    lines
 	// restarted says that there may have been an earlier run.
 	restarted bool
 
-	proposals map[proposalKey]*hold
+	proposals map[proposalKey]*proposal
 	waiters   map[proposalKey]*waiter
-	lapses    node.Delays[*hold]
+	lapses    node.Delays[*proposal]
 	forwards  map[protocol.Hash]*forward // By the key of the onward slot.
 	searches  node.Delays[*search]
 	doubts    doubts
-	consents  consents
+	consents  consents.Giver
 	room      room // For the payments that we have admitted, until their incoming escrows settle.
 
 	reconciler *reconcile.Reconciler
-	priceLists []*protocol.Listing // The latest, of every pair, in order.
 
-	books   books
-	archive archive
+	earnings earnings.Book
+	books    books
+	archive  archive
 }
 
 // New returns a connector that knows only its configuration.
 func New(c *config.Node, now protocol.Instant) (*Connector, error) {
 	cn := &Connector{
-		config: c, postbox: protocol.NewPostbox(c.Key), prices: prices{last: config.Rates{}},
-		books: newBooks(now), listing: &protocol.Listing{}, watchers: map[string]bool{}, charters: protocol.Chartered{},
+		config: c, postbox: protocol.NewPostbox(c.Key),
+		books: newBooks(now), watchers: map[string]bool{}, charters: protocol.Chartered{},
 		accounts: map[string]*account{}, forged: flow.Limit{PerSecond: 1, Burst: 1},
-		proposals: map[proposalKey]*hold{}, forwards: map[protocol.Hash]*forward{}, room: newRoom(),
-		consents: consents{given: map[protocol.PaymentID][]*consent{}}, waiters: map[proposalKey]*waiter{},
-		lapses: node.Delays[*hold]{Wait: holdTime}, searches: node.Delays[*search]{Wait: thirdLedgerTime}, doubts: newDoubts(),
+		proposals: map[proposalKey]*proposal{}, forwards: map[protocol.Hash]*forward{}, room: newRoom(),
+		waiters: map[proposalKey]*waiter{},
+		lapses:  node.Delays[*proposal]{Wait: holdTime}, searches: node.Delays[*search]{Wait: thirdLedgerTime}, doubts: newDoubts(),
 	}
 	cn.ledgers = ledgerclient.NewSet(c.Network, &cn.out)
 	cn.reconciler = reconcile.New(c, trader{cn}, &cn.out, cn.ledgers, cn.postbox)
@@ -96,15 +98,10 @@ func New(c *config.Node, now protocol.Instant) (*Connector, error) {
 // Step implements node.Core.
 func (c *Connector) Step(now protocol.Instant, from string, input any) {
 	c.now = now
-	// A lapse matters only to the next input, so it is not worth waking for.
-	for h := range c.lapses.Due(now) {
-		if c.proposals[h.key] == h {
-			c.forget(h.key)
-		}
-	}
+	c.endLapsed()
 	switch m := input.(type) {
-	case ratesSaved:
-		c.prices.saving = false
+	case prices.Saved:
+		c.prices.EndSave()
 	case archived:
 		c.archive.busy = false
 	case node.Reload:
@@ -117,7 +114,7 @@ func (c *Connector) Step(now protocol.Instant, from string, input any) {
 	switch m := input.(type) {
 	case *protocol.WatchListing:
 		c.watchers[from] = true
-		c.out.Send(from, c.offered)
+		c.out.Send(from, c.prices.Offered())
 		c.subscribe(from)
 		c.lines.meet(from, &c.out)
 	case node.Down:
@@ -133,7 +130,7 @@ func (c *Connector) Step(now protocol.Instant, from string, input any) {
 		c.lines.hear(now, from, &c.out)
 		c.lock(from, m)
 	case *protocol.Remind:
-		c.consents.remind(from, m.Payment)
+		c.consents.Remind(from, m.Payment)
 	case *protocol.Release:
 		c.release(proposalKey{from, m.Details, m.Ledger})
 	}
@@ -141,7 +138,7 @@ func (c *Connector) Step(now protocol.Instant, from string, input any) {
 
 // addCharter checks one forgery a second for each source, since that costs far more than to send one.
 func (c *Connector) addCharter(source string, m *protocol.Charter) {
-	if c.forged.Wait(c.now, source, 1) == 0 && c.charters.Add(*m, c.listing.Trust) {
+	if c.forged.Wait(c.now, source, 1) == 0 && c.charters.Add(*m, c.prices.Listing().Trust) {
 		c.forged.Charge(c.now, source, 1)
 	}
 }
@@ -153,9 +150,8 @@ func (c *Connector) Ready(now protocol.Instant) node.Effects {
 	c.serveWaiters()
 	c.promptLedgers()
 	c.announceRoom()
-	c.consents.send(&c.out)
-	c.saveIssued()
-	c.savePrices()
+	c.consents.Send(&c.out)
+	c.prices.Save(&c.out)
 	c.saveRecords()
 	c.askLatecomers()
 	c.saveLossMarks()
@@ -164,28 +160,6 @@ func (c *Connector) Ready(now protocol.Instant) node.Effects {
 	c.lines.narrow(now, c.settings.SlowestLine(), c.venues.all, &c.out)
 	c.ledgers.Ready(now)
 	return c.out.Take()
-}
-
-func newListing(c *config.Node, now protocol.Instant) (*protocol.Listing, error) {
-	if c.Connector == nil {
-		return nil, fmt.Errorf("%s: a connector needs a [connector] section", c.Path)
-	}
-	listing := &protocol.Listing{Issued: now, Trust: c.Trust.Keys()}
-	for _, p := range c.Connector.Pairs {
-		in, out := c.Network.Ledger(p.From), c.Network.Ledger(p.To)
-		if in == nil || out == nil {
-			continue // We may have heard of it, and lost the disk. It comes back with a later directory.
-		}
-		if in == out || p.Rate[0] == 0 || p.Rate[1] == 0 || p.Fee < 0 {
-			return nil, fmt.Errorf("%s: the pair from %q to %q needs two different ledgers, "+
-				"a positive rate and a fee of at least 0", c.Path, p.From, p.To)
-		}
-		listing.Pairs = append(listing.Pairs, protocol.Pair{
-			From: p.From, To: p.To, Num: p.Rate[0], Den: p.Rate[1], Fee: p.Fee,
-			Gap: protocol.SafeGap(in.Bounds(), out.Bounds(), c.Connector.Downtime.Duration),
-		})
-	}
-	return listing, nil
 }
 
 // gap is the safe one between two ledgers, by the bounds that they publish now.
@@ -199,13 +173,4 @@ func ledgersOf(listing *protocol.Listing) []string {
 		set[p.From], set[p.To] = true, true
 	}
 	return slices.Sorted(maps.Keys(set))
-}
-
-func (c *Connector) pair(from, to string) *protocol.Pair {
-	for i := range c.offered.Pairs {
-		if p := &c.offered.Pairs[i]; p.From == from && p.To == to {
-			return p
-		}
-	}
-	return nil
 }

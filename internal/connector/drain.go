@@ -19,13 +19,12 @@ func (c *Connector) underWay() int {
 			n++
 		}
 	}
-	for _, v := range c.venues.all { // Any other ledger matters only while it has a forward.
-		if v.left() {
+	for _, a := range c.traded { // Any other ledger matters only while it has a forward.
+		if a.left() {
 			continue
 		}
-		a := c.accounts[v.ledger.Ledger.ID]
 		n += a.ledger.Pending() // A claim outlasts its forward.
-		for _, q := range v.claims {
+		for _, q := range a.claims {
 			if !q.paidOn.chosen { // A ledger that nobody chose could keep those coming for ever.
 				n -= q.sent
 			}
@@ -42,7 +41,7 @@ func (c *Connector) underWay() int {
 // stranded reports whether a forward waits only for a ledger that has left, and no money can come of it on one that has not.
 // We keep it all the same, since that ledger may be admitted again.
 func (c *Connector) stranded(f *forward) bool {
-	unanswered := f.to.left() || f.tracing && f.allotment == nil && slices.ContainsFunc(c.venues.all, (*venue).left)
+	unanswered := f.to.left() || f.stage == tracing && slices.ContainsFunc(c.venues.all, (*venue).left)
 	unfunded := f.advance.Unbacked() && f.in.Terms.Deadline < c.now
 	return unanswered && (f.in.State != protocol.Prepared || unfunded || f.from.left())
 }
@@ -54,7 +53,7 @@ func (c *Connector) awaited() (n int) {
 		if v.left() {
 			continue
 		}
-		n += c.accounts[v.ledger.Ledger.ID].owed.count()
+		n += c.accounts[v.id].owed.count()
 		if !v.ledger.Complete() { // An escrow that it has yet to show may be one that we have paid out for.
 			n++
 		}
@@ -67,9 +66,9 @@ func (c *Connector) awaited() (n int) {
 type owed map[protocol.EscrowID]bool
 
 // follow takes a forward's incoming escrow on until it settles. Only a ledger that never settles them reaches the bound.
-func (o owed) follow(f *forward) {
+func (o owed) follow(f *forward, paidOut bool) {
 	if in := &f.in; in.Terms.Mode == protocol.Atomic && in.State == protocol.Prepared && !o[in.ID] && len(o) < maxOutgoing {
-		o[in.ID] = false
+		o[in.ID] = paidOut
 	}
 }
 

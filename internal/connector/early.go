@@ -1,6 +1,7 @@
 package connector
 
 import (
+	"bytes"
 	"slices"
 
 	"example.com/relay/internal/config"
@@ -12,18 +13,18 @@ import (
 // Whenever we let a Lock be, the payment goes on hop by hop.
 
 func (c *Connector) lock(origin string, m *protocol.Lock) {
-	f := &forward{from: c.accounts[m.In.Ledger]}
+	f := &forward{from: c.accounts[m.In.Ledger], payment: m.Terms.ID(), key: m.Terms.Onward(m.Incoming, m.In.Payee).Key}
 	f.in = protocol.Escrow{ID: m.Incoming, PreparedAt: c.now, Prepare: protocol.Prepare{
 		Payee: m.In.Payee, Amount: m.In.Amount, Terms: m.Terms, Expiry: m.In.Expiry, Route: m.Route,
 	}}
 	if refusal := c.checkLock(origin, m, f); refusal != protocol.OK {
-		c.out.Send(origin, &protocol.Progress{Payment: m.Terms.ID(), Refusal: refusal})
+		c.out.Send(origin, &protocol.Progress{Payment: f.payment, Refusal: refusal})
 		return
 	}
 	f.place = placeOf(origin, &f.leg, escrowSize+m.Route.Size())
-	key, to := f.slot().Key, c.accounts[f.leg.Out.Ledger]
+	to := c.accounts[f.leg.Out.Ledger]
 	switch {
-	case c.forwards[key] != nil, to.outgoing[key] != nil:
+	case c.forwards[f.key] != nil, to.hasFilled(f.key):
 		return // The slot is filled, or about to be.
 	case c.stopping, !f.from.rebuilt, !to.rebuilt, to.swamped(f.place.Party):
 		return
@@ -40,7 +41,7 @@ func (c *Connector) lock(origin string, m *protocol.Lock) {
 	if f.advance != nil {
 		f.advance.Until(m.Terms.Deadline)
 		c.track(f, to)
-		c.forward(f)
+		c.payOut(f)
 	}
 }
 
@@ -51,7 +52,7 @@ func (c *Connector) checkLock(origin string, m *protocol.Lock, f *forward) proto
 		return protocol.NotAuthorized
 	case !m.Route.Valid() || len(m.Requirements) > protocol.MaxConsents:
 		return protocol.Malformed
-	case !c.openLetter(&f.in, f):
+	case !c.openLetter(f):
 		return protocol.BadLetter
 	case !m.Terms.Valid():
 		return m.Terms.Check()
@@ -61,9 +62,10 @@ func (c *Connector) checkLock(origin string, m *protocol.Lock, f *forward) proto
 		return protocol.BadTerms
 	case m.In.Payee != c.config.Name || !c.signsWith(f.leg.Consent):
 		return protocol.BadTerms
-	case !c.config.Self().Firm.Current(protocol.Signing, f.leg.Consent.Key(), c.now):
-		return protocol.Revoked // Whoever else has that key could consent for us.
-	case !slices.Contains(m.Requirements, protocol.Require(*f.leg.Consent, protocol.Link(m.Incoming, m.In, f.leg.Out))):
+	}
+	f.linked = protocol.Link(m.Incoming, m.In, f.leg.Out)
+	switch {
+	case !slices.Contains(m.Requirements, protocol.Require(*f.leg.Consent, f.linked)):
 		return protocol.BadTerms
 	case !c.tradesOn(m.In.Ledger) || !c.tradesOn(f.leg.Out.Ledger):
 		return protocol.NoSuchPair
@@ -73,7 +75,7 @@ func (c *Connector) checkLock(origin string, m *protocol.Lock, f *forward) proto
 	return protocol.OK
 }
 
-// signsWith reports whether we hold a key, and may begin new business under it.
+// signsWith reports whether we hold a key, and may begin new business under it. Whoever else has a revoked one could consent for us.
 func (c *Connector) signsWith(key *protocol.PublicKey) bool {
 	if key == nil {
 		return false
@@ -84,33 +86,38 @@ func (c *Connector) signsWith(key *protocol.PublicKey) bool {
 
 // back takes the incoming escrow of a slot that we filled early. If it is not the one that the Lock
 // promised, the slot is spent all the same. No consent to that Lock will ever exist, so its money comes back.
-func (c *Connector) back(early, arrived *forward, opened bool) {
-	refusal := protocol.OK
-	switch {
-	case !opened:
-		refusal = protocol.BadLetter
-	case arrived.in.Amount < early.in.Amount:
-		refusal = protocol.PriceTooLow
-	case arrived.in.Terms != early.in.Terms || arrived.link() != early.link():
-		refusal = protocol.BadTerms
+func (c *Connector) back(early *forward, a *account, e *protocol.Escrow, payment protocol.PaymentID) {
+	// A letter has one meaning, so the one that the Lock had need not be opened again.
+	arrived := early
+	if payment != early.payment || e.ID != early.in.ID || !sameLetter(&e.Route, &early.in.Route) {
+		arrived = c.read(a, e, payment, early.key)
 	}
-	if refusal != protocol.OK {
-		c.tellOrigin(early, refusal)
-	} else {
-		early.advance.Back(c.now, arrived.in.PreparedAt)
-		early.consent = c.consent(arrived)
-		if !c.unproven(arrived) {
+	switch {
+	case arrived.givenUp():
+		c.tellOrigin(early, protocol.BadLetter)
+	case e.Amount < early.in.Amount:
+		c.tellOrigin(early, protocol.PriceTooLow)
+	case payment != early.payment || e.ID != early.in.ID || hopOf(a, e) != early.inHop() || arrived.leg.Out != early.leg.Out:
+		c.tellOrigin(early, protocol.BadTerms)
+	default:
+		early.advance.Back(c.now, e.PreparedAt)
+		c.consent(arrived)
+		if early.consent = arrived.consent; !c.unproven(early, e.Payer) {
 			early.prove()
 		}
 	}
-	if arrived.in.Route.Origin != early.in.Route.Origin || arrived.in.Terms != early.in.Terms {
+	if e.Route.Origin != early.in.Route.Origin || payment != early.payment {
 		c.tellOrigin(arrived, protocol.KeyReused) // The Lock was another wallet's, or its own from before a crash. We must not be blamed for that.
 	}
 }
 
+func sameLetter(a, b *protocol.Route) bool {
+	return a.Origin == b.Origin && len(a.Letters) > 0 && len(b.Letters) > 0 && bytes.Equal(a.Letters[0], b.Letters[0])
+}
+
 // unproven reports whether, for all that we can see, a forward's origin has locked nothing. Another connector's escrow is no proof: that may have locked early.
-func (c *Connector) unproven(f *forward) bool {
-	return f.advance.Unbacked() || f.in.Terms.NeedsConsents() && c.config.Network.Is(f.in.Payer, config.Connector)
+func (c *Connector) unproven(f *forward, payer string) bool {
+	return f.advance.Unbacked() || f.in.Terms.NeedsConsents() && c.config.Network.Is(payer, config.Connector)
 }
 
 // fitsUnproven is told whether the pool has the amount already, for a proposal.
@@ -124,6 +131,8 @@ func (a *account) fitsUnproven(origin string, amount protocol.Amount, allotted b
 
 // prove takes a forward out of its origin's share of unproven ones.
 func (f *forward) prove() {
-	f.to.unproven.Free(f.in.Route.Origin, f.unproven)
-	f.unproven = 0
+	if f.unproven != 0 {
+		f.to.unproven.Free(f.in.Route.Origin, f.unproven)
+		f.unproven = 0
+	}
 }

@@ -16,7 +16,7 @@ func earlyDesk(t *testing.T) *desk {
 	d := newDesk(t, vfs.NewMem())
 	notary := protocol.KeyFromSeed([32]byte{1}).Public()
 	committee := protocol.Committee{Members: firms.Members(notary)}
-	d.listing.Trust.Notaries = []protocol.PublicKey{notary}
+	d.prices.Listing().Trust.Notaries = []protocol.PublicKey{notary}
 	d.charters[committee.ID()] = &protocol.Charter{Committee: committee, Until: d.clock.Add(1000 * time.Hour)}
 	d.step("B/0", &protocol.Changes{Stream: d.streams["B/0"], Live: true, Balance: money, Charters: []protocol.Charter{*d.charters[committee.ID()]}})
 	for _, r := range d.requests { // Unanswered, they would make the ledgers seem slow.
@@ -147,7 +147,7 @@ func TestAConsentFollowsTheIncomingEscrowThroughALostDisk(t *testing.T) {
 		}
 		d.execute(held[0])
 		d.refund(held[1])
-		if d.step(wallet, remind); len(d.consented) != 3 || len(d.consents.given)+len(d.forwards) > 0 {
+		if d.step(wallet, remind); len(d.consented) != 3 || d.consents.Len()+len(d.forwards) > 0 {
 			t.Error("it keeps something of payments that have settled")
 		}
 	}
@@ -248,7 +248,7 @@ func TestAnAgreementCoversNewConsentsAndNothingElse(t *testing.T) {
 		d := earlyDesk(t)
 		p := d.plan(100)
 		d.step(wallet, &protocol.Propose{Terms: p.Terms, In: p.First, Leg: p.Legs[0]})
-		d.offered.Pairs = nil // Only the agreement can let it through.
+		d.prices.Offered().Pairs = nil // Only the agreement can let it through.
 		if otherNotaries {
 			p.Terms.Committee[0]++
 		}

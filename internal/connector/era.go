@@ -5,9 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
-	"sort"
 
-	"example.com/relay/internal/config"
 	"example.com/relay/internal/flow"
 	"example.com/relay/protocol"
 )
@@ -24,14 +22,16 @@ type reading struct {
 	// oldestSought is when the oldest escrow that we have sought on other ledgers was prepared, or zero.
 	oldestSought protocol.Instant
 	// The universal escrows that pay us here, and the last to have settled, in two generations.
-	held    map[protocol.EscrowID]*heldEscrow
+	held    map[protocol.EscrowID]heldEscrow
 	settled [2]map[protocol.EscrowID]bool
 	// shown is when we began to claim here, if that was after the start: in a new era, or when a ledger where
 	// we do not trade first showed an escrow that we may have to claim. Otherwise it is zero.
 	shown protocol.Instant
 }
 
-func newReading() reading { return reading{held: map[protocol.EscrowID]*heldEscrow{}} }
+func newReading() reading {
+	return reading{held: map[protocol.EscrowID]heldEscrow{}, settled: [2]map[protocol.EscrowID]bool{{}, {}}}
+}
 
 // onEra has a function called when a ledger's era changes.
 func (v *venue) onEra(afresh func()) {
@@ -51,7 +51,7 @@ func (v *venue) restoredSince(t protocol.Instant) bool {
 // startAfresh forgets what a ledger has shown, and has claims made there as on one that we have only now come to watch.
 // The proof of a lie is kept, or a liar could shed it.
 func (vs *venues) startAfresh(now protocol.Instant, v *venue) {
-	slog.Warn("a ledger has begun a new era, so its escrows are read again", "ledger", v.ledger.Ledger.ID)
+	slog.Warn("a ledger has begun a new era, so its escrows are read again", "ledger", v.id)
 	last := v.reading
 	v.reading = newReading()
 	if vs.backlog() > maxQueued { // The last reading may still be using that memory.
@@ -68,7 +68,7 @@ func (vs *venues) startAfresh(now protocol.Instant, v *venue) {
 
 // backlog is how much waits for any ledger to be read, or to have room for a request.
 func (vs *venues) backlog() (n int) {
-	for _, v := range vs.watched() {
+	for _, v := range vs.watched {
 		n += len(v.waiting) + v.ledger.Queued()
 	}
 	return n
@@ -77,13 +77,12 @@ func (vs *venues) backlog() (n int) {
 func (c *Connector) newEra(a *account) {
 	c.venues.startAfresh(c.now, &a.venue)
 	a.eras++
-	clear(a.outgoing)
 	clear(a.owed)
 	clear(a.traced)
-	c.books.forget(a.ledger.Ledger.ID)
+	c.earnings.Forget(a.id)
 	var touched []*forward
 	for _, f := range c.forwards {
-		if f.from == a && !f.advance.Unbacked() || f.to == a && f.allotment != nil && f.hold == nil {
+		if f.from == a && !f.advance.Unbacked() || f.to == a && f.stage == funded {
 			touched = append(touched, f)
 		}
 	}
@@ -91,29 +90,16 @@ func (c *Connector) newEra(a *account) {
 	for _, f := range touched {
 		// The stream shows an incoming escrow again if it is still held. Another ledger's will not, so that forward is taken up from here.
 		again := f.from != a && !f.advance.Unbacked() && f.in.State == protocol.Prepared
-		f.release()
 		c.endAllotment(f, false)
 		if again {
-			f.again, f.adopted, f.outHeld = f.adopted == nil, nil, false
+			f.again, f.adopted, f.outHeld = !f.adopted, false, false
+			f.enter(waiting)
 			a.whenRebuilt(func() { c.resume(f) })
 		} else {
 			c.untrack(f)
 		}
 	}
-}
-
-// maxPriceLists is how many of its latest a connector remembers. A payment at a price that it has forgotten, and that was lower, is a break.
-const maxPriceLists = 256
-
-// notePrices remembers a listing, but for any price that is too doubtful to be offered.
-func (c *Connector) notePrices(settings *config.ConnectorSettings, listing *protocol.Listing) {
-	doubted := settings.DoubtedPrices(c.prices.last)
-	pairs := slices.DeleteFunc(slices.Clone(listing.Pairs), func(pair protocol.Pair) bool {
-		return doubted[slices.IndexFunc(settings.Pairs, func(p config.Pair) bool { return p.From == pair.From && p.To == pair.To })] != nil
-	})
-	if n := len(c.priceLists); n == 0 || !slices.Equal(pairs, c.priceLists[n-1].Pairs) {
-		c.priceLists = append(c.priceLists[max(n+1-maxPriceLists, 0):], &protocol.Listing{Issued: listing.Issued, Pairs: pairs})
-	}
+	clear(a.outgoing)
 }
 
 // trader is the connector as reconciling sees it.
@@ -121,32 +107,13 @@ type trader struct{ *Connector }
 
 func (t trader) Traded() (ledgers []string) {
 	for _, v := range t.venues.all {
-		ledgers = append(ledgers, v.ledger.Ledger.ID)
+		ledgers = append(ledgers, v.id)
 	}
 	return ledgers
 }
 
-func (t trader) Covered(in, out protocol.Hop, from, until protocol.Instant) (covered protocol.Amount) {
-	for i, listing := range t.priceLists {
-		replaced := i+1 < len(t.priceLists) && t.priceLists[i+1].Issued < from.Add(-holdTime)
-		if replaced || i > 0 && listing.Issued > until && i+1 < len(t.priceLists) {
-			continue
-		}
-		for _, pair := range listing.Pairs {
-			if pair.From == in.Ledger && pair.To == out.Ledger {
-				covered = max(covered, buys(&pair, in.Amount, out.Amount))
-			}
-		}
-	}
-	return covered
-}
-
-// buys is the most that a pair pays out for an amount, up to a limit.
-func buys(pair *protocol.Pair, in, limit protocol.Amount) protocol.Amount {
-	return protocol.Amount(sort.Search(int(limit), func(less int) bool {
-		price, ok := pair.Price(protocol.Amount(less + 1))
-		return !ok || price > in
-	}))
+func (t trader) Covered(in, out protocol.Hop, from, until protocol.Instant) protocol.Amount {
+	return t.prices.Covered(in, out, from.Add(-holdTime), until)
 }
 
 func (t trader) Unpaid(restored string, b *protocol.Break) {

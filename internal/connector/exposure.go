@@ -33,19 +33,19 @@ type stake struct {
 	ended    bool
 }
 
-// stakeOf counts a payment, and returns nil if it is not universal.
-func (c *Connector) stakeOf(terms *protocol.Terms, from, to *account, origin string, amount protocol.Amount, expiry protocol.Instant) *stake {
+// stakeOf counts a payment, and returns the zero stake if it is not universal.
+func (c *Connector) stakeOf(terms *protocol.Terms, from, to *account, origin string, amount protocol.Amount, expiry protocol.Instant) stake {
 	if terms.Mode != protocol.Universal {
-		return nil
+		return stake{}
 	}
 	to.exposure.money += amount
 	from.exposure.claims.Take(origin, 1)
 	to.exposure.claims.Take(origin, 1)
-	return &stake{from: from, to: to, origin: origin, amount: amount, lines: &c.lines, second: c.lines.stake(c.now, expiry)}
+	return stake{from: from, to: to, origin: origin, amount: amount, lines: &c.lines, second: c.lines.stake(c.now, expiry)}
 }
 
 func (s *stake) end() {
-	if s != nil && !s.ended {
+	if s.to != nil && !s.ended {
 		s.ended = true
 		s.lines.unstake(s.second)
 		s.to.exposure.money -= s.amount
@@ -73,7 +73,7 @@ func (c *Connector) judgeExposure(origin string, from, to *account, amount proto
 
 // overcommitted reports whether a line has turned out too slow for the payments that we have taken on since it was last measured.
 func (c *Connector) overcommitted(s *stake) bool {
-	if s == nil {
+	if s.to == nil {
 		return false
 	}
 	from, to := c.claimRoom(s.from), c.claimRoom(s.to)
@@ -84,7 +84,7 @@ func (c *Connector) overcommitted(s *stake) bool {
 // What a gap has for a long downtime, or for a fragile ledger, may be spent on just that, and is left out.
 func (c *Connector) timeLines() {
 	timed, downtime := map[*account]bool{}, min(c.settings.Downtime.Duration, time.Second)
-	for i, p := range c.listing.Pairs {
+	for i, p := range c.prices.Listing().Pairs {
 		gap := protocol.SafeGap(c.config.Network.Ledger(p.From).Bounds(), c.config.Network.Ledger(p.To).Bounds(), downtime)
 		if i == 0 || gap < c.lines.gap {
 			c.lines.gap = gap
@@ -126,12 +126,12 @@ func (c *Connector) freeFor(a *account, mode protocol.Mode) protocol.Amount {
 
 // timeClaim takes note of how long a ledger needed for the news of an execution, or for a claim.
 func (c *Connector) timeClaim(a *account, s *stake, since protocol.Instant) {
-	if s == nil {
+	if s.to == nil {
 		return // It had executed when we took it up, so the time is that of our absence.
 	}
 	if gap, took := gap(&s.from.venue, &s.to.venue, c.settings.Downtime.Duration), c.now.Sub(since); took > gap/2 {
 		if !a.lags(c.now, gap) {
-			slog.Warn("a claim has used over half of its time, so we pause in universal mode", "ledger", a.ledger.Ledger.ID, "took", took, "pause", gap)
+			slog.Warn("a claim has used over half of its time, so we pause in universal mode", "ledger", a.id, "took", took, "pause", gap)
 		}
 		a.exposure.lagged = c.now
 	}

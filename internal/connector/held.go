@@ -21,31 +21,42 @@ type heldEscrow struct {
 	proven  bool // We have its signature, and have queued the claim.
 }
 
-func (v *venue) holds(id protocol.EscrowID) bool { return v.held[id] != nil }
+func (v *venue) holds(id protocol.EscrowID) bool {
+	_, held := v.held[id]
+	return held
+}
 
 // knows reports whether an escrow is on this ledger. No liar can say so of another's, since an ID names its ledger.
 func (v *venue) knows(id protocol.EscrowID) bool {
 	return v.holds(id) || v.settled[0][id] || v.settled[1][id]
 }
 
-// hear takes note of what a stretch of the stream says of the universal escrows that pay an account.
-func (v *venue) hear(now protocol.Instant, m *protocol.Changes, account string) {
-	for _, n := range m.Due {
-		v.hold(n.On(v.ledger.Ledger.ID), n, maxHeld)
+// hearDue comes before the changes of its message.
+func (v *venue) hearDue(now protocol.Instant, due []protocol.Notice) {
+	for _, n := range due {
+		v.hold(n.On(v.id), n, maxHeld)
 		if !v.chosen {
 			v.show(now)
 		}
 	}
-	for i := range m.Escrows {
-		switch e := &m.Escrows[i]; {
-		case e.Terms.Mode != protocol.Universal || e.Payee != account && !v.holds(e.ID) || !v.has(e):
-		case e.State == protocol.Prepared:
-			v.hold(e.ID, e.Notice(), maxShown)
-		default:
-			v.settle(e.ID)
-		}
+}
+
+// hear takes note of a change, and reports whether it shows an escrow that is held here for an account.
+func (v *venue) hear(e *protocol.Escrow, payment protocol.PaymentID, account string) (held bool) {
+	held = e.State == protocol.Prepared && e.Payee == account && v.has(e)
+	switch {
+	case e.Terms.Mode != protocol.Universal:
+	case held:
+		v.hold(e.ID, protocol.Notice{Payment: payment, Expiry: e.Expiry}, maxShown)
+	case e.State != protocol.Prepared && (v.holds(e.ID) || e.Payee == account && v.has(e)):
+		v.settle(e.ID)
 	}
-	for _, id := range m.Settled {
+	return held
+}
+
+// hearSettled comes after the changes of its message.
+func (v *venue) hearSettled(settled []protocol.EscrowID) {
+	for _, id := range settled {
 		if v.holds(id) { // A bare ID could be another ledger's.
 			v.settle(id)
 		}
@@ -57,7 +68,7 @@ func (v *venue) hold(id protocol.EscrowID, n protocol.Notice, most int) {
 	if v.holds(id) || len(v.held) >= most {
 		return
 	}
-	v.held[id] = &heldEscrow{payment: n.Payment, expiry: n.Expiry}
+	v.held[id] = heldEscrow{payment: n.Payment, expiry: n.Expiry}
 	for _, q := range v.claims {
 		if waiting := q.hearsay[id]; waiting != nil {
 			delete(q.hearsay, id)
@@ -68,8 +79,9 @@ func (v *venue) hold(id protocol.EscrowID, n protocol.Notice, most int) {
 
 func (v *venue) settle(id protocol.EscrowID) {
 	delete(v.held, id)
-	if v.settled[0] == nil || len(v.settled[0]) == maxSettled {
-		v.settled[0], v.settled[1] = map[protocol.EscrowID]bool{}, v.settled[0]
+	if len(v.settled[0]) == maxSettled {
+		v.settled[0], v.settled[1] = v.settled[1], v.settled[0]
+		clear(v.settled[0])
 	}
 	v.settled[0][id] = true
 }
@@ -77,8 +89,9 @@ func (v *venue) settle(id protocol.EscrowID) {
 // prove queues a claim whose signature is good for the payment that it names, if that is a held escrow's. It does so once for
 // each escrow, in this ledger's own queue. So it does not matter who told us the signature, or what else that ledger says.
 func (v *venue) prove(m protocol.Claim) {
-	if h := v.held[m.Escrow]; h != nil && !h.proven && h.payment == *m.Payment {
+	if h, held := v.held[m.Escrow]; held && !h.proven && h.payment == *m.Payment {
 		h.proven = true
+		v.held[m.Escrow] = h
 		v.claimsFor(v).add(&claim{Claim: m, expiry: h.expiry})
 	}
 }

@@ -137,7 +137,7 @@ func TestALiarCannotUseUpAnEscrowsProof(t *testing.T) {
 		lie.Expiry = s.now.Add(24 * time.Hour)
 		s.tell("X", protocol.Changes{Escrows: append(lies, lie)})
 		if c, ok := s.core.(*Connector); ok {
-			c.accounts["A"].claimsFor(&c.accounts["X"].venue).close(c.accounts["A"].ledger)
+			c.accounts["A"].claimsFor(&c.accounts["X"].venue).close()
 		}
 		s.tell("B", protocol.Changes{Escrows: []protocol.Escrow{out}})
 		s.pass(time.Hour - 10*time.Second)

@@ -84,7 +84,7 @@ func asked[T any](d *desk) *protocol.Request {
 func TestAForgersChartersAreIgnoredForAWhile(t *testing.T) {
 	d, notary := newDesk(t, vfs.NewMem()), protocol.KeyFromSeed([32]byte{1})
 	genuine := protocol.Charter{Committee: protocol.Committee{Members: firms.Members(notary.Public())}}
-	d.listing.Trust.Notaries = genuine.Committee.Identities()
+	d.prices.Listing().Trust.Notaries = genuine.Committee.Identities()
 	d.step(wallet, new(genuine))
 	genuine.Grants = firms.Grants(notary)
 	genuine.Founders = []protocol.Vote{{Signature: notary.Sign(genuine.Committee.ID().Founding())}}
@@ -244,7 +244,7 @@ func TestALiarsChartersAreNotAllChecked(t *testing.T) {
 	d, notary := newDesk(t, vfs.NewMem()), protocol.KeyFromSeed([32]byte{1}).Public()
 	d.withLiar()
 	forged := protocol.Charter{Committee: protocol.Committee{Members: firms.Members(notary)}, Founders: make([]protocol.Vote, 1)}
-	d.listing.Trust.Notaries = forged.Committee.Identities()
+	d.prices.Listing().Trust.Notaries = forged.Committee.Identities()
 	before := protocol.SignaturesChecked()
 	d.step("X/0", &protocol.Changes{Stream: d.streams["X/0"], Charters: slices.Repeat([]protocol.Charter{forged}, 1000)})
 	if n := protocol.SignaturesChecked() - before; n != 1 {

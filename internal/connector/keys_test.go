@@ -29,7 +29,7 @@ func TestAStolenKeyStartsNoPayment(t *testing.T) {
 			d.join("N", config.Notary, notary)
 			m := d.propose(1, 102, 100, protocol.OK)
 			charter := &protocol.Charter{Committee: protocol.Committee{Members: firms.Members(notary.Public())}, Until: 2 * d.clock}
-			d.charters[charter.Committee.ID()], d.listing.Trust.Notaries = charter, charter.Committee.Identities()
+			d.charters[charter.Committee.ID()], d.prices.Listing().Trust.Notaries = charter, charter.Committee.Identities()
 			m.Terms.Mode, m.Terms.Committee, m.Terms.Receiver, m.Leg.Out.Expiry = protocol.Atomic, charter.Committee.ID(), receiver.Public().Key(), 0
 
 			d.rekey(name, next, stolen)
@@ -52,7 +52,7 @@ func TestALetterToOurOldKeyStillOpens(t *testing.T) {
 	if err := d.configure(d.settings); err != nil {
 		t.Fatal(err)
 	}
-	if !next.Public().Signed(d.offered.Statement(), d.offered.Signature) {
+	if !next.Public().Signed(d.prices.Offered().Statement(), d.prices.Offered().Signature) {
 		t.Error("it signs its prices with the stolen key")
 	}
 	d.config.Key = old // Which is what fund seals to.

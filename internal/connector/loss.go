@@ -19,24 +19,24 @@ type Loss struct {
 }
 
 // reportLoss reports a universal escrow that we could not claim.
-func (c *Connector) reportLoss(from *account, in *protocol.Escrow, to *venue, out *protocol.Escrow) {
+func (c *Connector) reportLoss(from *account, in *protocol.Escrow, to *venue, executed protocol.Instant) {
 	if era := from.ledger.Eras().Current(); era.Restored() && in.PreparedAt <= era.Began && era.Kept.Time <= in.Expiry {
 		return // It may yet be reinstated. If not, reconciling reports it.
 	}
-	loss := Loss{Payment: in.Terms.ID(), Ledger: from.ledger.Ledger.ID, Amount: in.Amount}
-	window := in.Expiry.Sub(out.SettledAt)
+	loss := Loss{Payment: in.Terms.ID(), Ledger: from.id, Amount: in.Amount}
+	window := in.Expiry.Sub(executed)
 	switch started := c.books.since; {
 	case from.claimsFor(to).forged:
-		loss.Cause = fmt.Sprintf("%s or %s has lied about a signature, and the claims between them were dropped", loss.Ledger, to.ledger.Ledger.ID)
-	case started > out.SettledAt:
+		loss.Cause = fmt.Sprintf("%s or %s has lied about a signature, and the claims between them were dropped", loss.Ledger, to.id)
+	case started > executed:
 		loss.Cause = fmt.Sprintf("this connector was down or cut off, last started %v after its outgoing escrow executed, and had %v to claim",
-			started.Sub(out.SettledAt), window)
+			started.Sub(executed), window)
 	default:
 		loss.Cause = fmt.Sprintf("the news from %s and the claim on %s took %v, and had %v",
-			to.ledger.Ledger.ID, loss.Ledger, c.now.Sub(out.SettledAt), window)
+			to.id, loss.Ledger, c.now.Sub(executed), window)
 	}
 	if !to.chosen {
-		loss.Cause += fmt.Sprintf("; that is by the word of %s, on which it has no pair", to.ledger.Ledger.ID)
+		loss.Cause += fmt.Sprintf("; that is by the word of %s, on which it has no pair", to.id)
 	}
 	c.report(from, in.ID, loss)
 }
@@ -168,7 +168,7 @@ func (c *Connector) checkForLoss(a *account, e *protocol.Escrow) {
 			s.lookups--
 			s.answered(in.Expiry)
 			if paysFor(in, out) {
-				c.reportLoss(a, in, v, out)
+				c.reportLoss(a, in, v, out.SettledAt)
 			}
 			if resume := s.paused; resume != nil {
 				s.paused = nil
@@ -195,8 +195,8 @@ func paysFor(in, out *protocol.Escrow) bool {
 
 // inquireAll asks a ledger about the expired escrows that were looked into without it.
 func (c *Connector) inquireAll(v *venue) {
-	for _, from := range c.venues.all {
-		c.inquire(c.accounts[from.ledger.Ledger.ID], v)
+	for _, from := range c.traded {
+		c.inquire(from, v)
 	}
 }
 
@@ -215,7 +215,7 @@ func (c *Connector) inquire(a *account, v *venue) {
 	v.findOnward(&c.now, in, func(out *protocol.Escrow) {
 		q.next, q.busy = q.next+1, false
 		if paysFor(in, out) {
-			c.reportLoss(a, in, v, out)
+			c.reportLoss(a, in, v, out.SettledAt)
 		}
 		c.inquire(a, v)
 	})

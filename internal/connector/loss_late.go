@@ -9,7 +9,7 @@ import (
 // Each that does has a mark of its own, and is asked about the escrows that expired between the two.
 
 func (c *Connector) lateMarkPath(a *account, v *venue) string {
-	return c.lossMarkPath(a) + "." + v.ledger.Ledger.ID
+	return c.lossMarkPath(a) + "." + v.id
 }
 
 // askLatecomers starts that for each such ledger that has answered since the last round.
@@ -18,8 +18,7 @@ func (c *Connector) askLatecomers() {
 		if !v.rebuilt || c.archive.disk == nil {
 			continue
 		}
-		for _, from := range c.venues.all {
-			a := c.accounts[from.ledger.Ledger.ID]
+		for _, a := range c.traded {
 			if q := a.losses.inquiry(v); a.losses.begun && !q.begun {
 				q.begun, q.saved = true, c.recallMark(c.lateMarkPath(a, v))
 				c.askLatecomer(a, v, protocol.Present)
@@ -49,7 +48,7 @@ func (c *Connector) askLatecomer(a *account, v *venue, from uint64) {
 				left++
 				v.findOnward(&c.now, in, func(out *protocol.Escrow) {
 					if paysFor(in, out) {
-						c.reportLoss(a, in, v, out)
+						c.reportLoss(a, in, v, out.SettledAt)
 					}
 					answered()
 				})

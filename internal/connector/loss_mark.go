@@ -47,7 +47,7 @@ func (s *losses) answered(expiry protocol.Instant) {
 }
 
 func (c *Connector) lossMarkPath(a *account) string {
-	return c.dataPath("losses-" + a.ledger.Ledger.ID)
+	return c.dataPath("losses-" + a.id)
 }
 
 // recallMark returns the zero mark if there is none that can be read.

@@ -68,8 +68,7 @@ func (c *Connector) unsubscribe(wallet string) {
 
 // announceRoom sends each wallet a Room for every account on which its own has changed.
 func (c *Connector) announceRoom() {
-	for _, v := range c.venues.all {
-		a := c.accounts[v.ledger.Ledger.ID]
+	for _, a := range c.traded {
 		n, free, held := &a.news, c.offerable(a), a.pool.Held()
 		moved := max(free-n.free, n.free-free, held-n.held, n.held-held)
 		if moved > n.slack || n.due != 0 && n.due <= c.now || c.now.Sub(n.reviewed).Abs() > reviewEvery {
@@ -92,7 +91,7 @@ func (c *Connector) offerable(a *account) protocol.Amount {
 
 func (c *Connector) tell(a *account, r *reader, free protocol.Amount) {
 	share, prompt := a.pool.Room(c.now, r.wallet, min(free, c.freeFor(a, protocol.Universal))) // A share must hold in either mode.
-	room := protocol.Room{Ledger: a.ledger.Ledger.ID, Room: roughly(free), Share: roughly(share), Prompt: roughly(prompt)}
+	room := protocol.Room{Ledger: a.id, Room: roughly(free), Share: roughly(share), Prompt: roughly(prompt)}
 	kept := room
 	kept.Room, kept.Share, kept.Prompt = min(room.Room, r.told.Room), min(room.Share, r.told.Share), min(room.Prompt, r.told.Prompt)
 

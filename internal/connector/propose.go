@@ -20,6 +20,26 @@ type proposalKey struct {
 	ledger  string        // Of the incoming hop: a route may pass through us twice.
 }
 
+// A proposal is one that we have agreed to. It keeps money aside until its escrow comes.
+type proposal struct {
+	key       proposalKey
+	account   *account
+	pair      *protocol.Pair // The price agreed, which stands even if our list changes.
+	out       protocol.Hop
+	terms     protocol.Terms
+	allotment *liquidity.Allotment
+	lapses    protocol.Instant
+	stake     stake
+	place     place // Among the escrows that expire together. Its bytes are not yet known.
+	ended     bool
+}
+
+// covers reports whether a proposal was for this payment. Only the consents may have changed since.
+func (p *proposal) covers(terms protocol.Terms, out protocol.Hop) bool {
+	terms.Consents = p.terms.Consents
+	return p.terms == terms && p.out == out
+}
+
 // propose answers a proposal, unless it is to wait its turn.
 func (c *Connector) propose(origin string, m *protocol.Propose) {
 	c.release(proposalKey{origin, m.Terms.Details, m.In.Ledger}) // A wallet proposes again when another part of its route changes.
@@ -39,7 +59,7 @@ func (c *Connector) propose(origin string, m *protocol.Propose) {
 
 // consider makes every check of a proposal but that of its share of the money.
 func (c *Connector) consider(origin string, m *protocol.Propose) protocol.Refusal {
-	refusal := c.judge(origin, &m.Terms, m.In, m.Leg.Out, c.pair(m.In.Ledger, m.Leg.Out.Ledger), false)
+	refusal := c.judge(origin, &m.Terms, m.In, m.Leg.Out, c.prices.Pair(m.In.Ledger, m.Leg.Out.Ledger), false)
 	switch {
 	case c.stopping:
 		return protocol.Unavailable
@@ -55,14 +75,17 @@ func (c *Connector) consider(origin string, m *protocol.Propose) protocol.Refusa
 
 // agree keeps the money aside for a proposal that has been admitted.
 func (c *Connector) agree(origin string, m *protocol.Propose, allotment *liquidity.Allotment) {
-	key, out := proposalKey{origin, m.Terms.Details, m.In.Ledger}, m.Leg.Out
-	h := c.accounts[out.Ledger].reserve(key, c.pair(m.In.Ledger, out.Ledger), out, allotment)
-	c.proposals[key], h.lapses = h, c.now.Add(holdTime)
-	h.terms, h.place = m.Terms, placeOf(origin, &m.Leg, 0)
+	out := m.Leg.Out
+	p := &proposal{
+		key: proposalKey{origin, m.Terms.Details, m.In.Ledger}, account: c.accounts[out.Ledger], pair: c.prices.Pair(m.In.Ledger, out.Ledger),
+		out: out, terms: m.Terms, allotment: allotment, lapses: c.now.Add(holdTime), place: placeOf(origin, &m.Leg, 0),
+	}
+	c.proposals[p.key] = p
+	p.account.reserved += out.Amount
 	c.room.proposed.Take(origin, 1)
-	c.room.take(h.place)
-	h.stake = c.stakeOf(&m.Terms, c.accounts[m.In.Ledger], h.account, origin, out.Amount, out.Expiry)
-	c.lapses.Add(c.now, h)
+	c.room.take(p.place)
+	p.stake = c.stakeOf(&m.Terms, c.accounts[m.In.Ledger], p.account, origin, out.Amount, out.Expiry)
+	c.lapses.Add(c.now, p)
 }
 
 func (c *Connector) answer(origin string, m *protocol.Propose, d admission) {
@@ -75,28 +98,53 @@ func (c *Connector) answer(origin string, m *protocol.Propose, d admission) {
 
 // release ends a proposal, whether it was agreed or is waiting.
 func (c *Connector) release(key proposalKey) {
-	c.forget(key)
+	if p := c.proposals[key]; p != nil {
+		c.forget(p)
+	}
 	delete(c.waiters, key)
 }
 
-// take ends a proposal and returns what it had agreed, with the allotment still open.
-func (c *Connector) take(key proposalKey) *hold {
-	h := c.proposals[key]
-	if h != nil {
-		delete(c.proposals, key)
-		c.room.proposed.Free(key.origin, 1)
-		c.room.free(h.place)
-		h.stake.end()
-		h.release()
+// endLapsed forgets the proposals whose time is up. That matters only to the next input, so it is not worth waking for.
+func (c *Connector) endLapsed() {
+	c.lapses.NextThat(func(p *proposal) bool { return !p.ended })
+	for p := range c.lapses.Due(c.now) {
+		if !p.ended {
+			c.forget(p)
+		}
 	}
-	return h
+}
+
+// takeAgreed ends a forward's proposal and returns it, with the allotment still open, or nil if there is none for this very payment.
+func (c *Connector) takeAgreed(f *forward) *proposal {
+	switch p := c.proposals[proposalKey{f.in.Route.Origin, f.in.Terms.Details, f.from.id}]; {
+	case p == nil:
+	case p.covers(f.in.Terms, f.leg.Out):
+		c.end(p)
+		return p
+	default:
+		c.forget(p)
+	}
+	return nil
+}
+
+func (c *Connector) end(p *proposal) {
+	p.ended = true
+	delete(c.proposals, p.key)
+	c.room.proposed.Free(p.key.origin, 1)
+	c.room.free(p.place)
+	p.stake.end()
+	p.account.reserved -= p.out.Amount
 }
 
 // forget ends a proposal that came to nothing.
-func (c *Connector) forget(key proposalKey) {
-	if h := c.take(key); h != nil {
-		h.allotment.End(min(c.now, h.lapses), false)
-	}
+func (c *Connector) forget(p *proposal) {
+	c.end(p)
+	p.allotment.End(min(c.now, p.lapses), false)
+}
+
+// leastGap is the shortest that we take. A payment that was under way when a ledger's failover grew is no fault of its sender's.
+func (c *Connector) leastGap(from, to *account) time.Duration {
+	return protocol.SafeGap(from.ledger.BoundsInForce(c.now), to.ledger.BoundsInForce(c.now), c.settings.Downtime.Duration)
 }
 
 // judge decides whether one hop is worth paying out for another. It runs on the
@@ -106,7 +154,7 @@ func (c *Connector) judge(origin string, terms *protocol.Terms, in, out protocol
 		return protocol.NoSuchPair
 	}
 	// What was agreed stands, even if our trust has changed since.
-	if refusal := c.charters.Check(terms, c.listing.Trust); refusal != protocol.OK && !agreed {
+	if refusal := c.charters.Check(terms, c.prices.Listing().Trust); refusal != protocol.OK && !agreed {
 		return refusal
 	}
 	price, ok := pair.Price(out.Amount)

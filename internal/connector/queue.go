@@ -70,8 +70,8 @@ func (c *Connector) enqueue(m *protocol.Propose, r liquidity.Request, refusal pr
 func (w *waiter) key() proposalKey { return proposalKey{w.origin, w.Terms.Details, w.In.Ledger} }
 
 func (c *Connector) serveWaiters() {
-	for _, v := range c.venues.all {
-		q := &c.accounts[v.ledger.Ledger.ID].queue
+	for _, a := range c.traded {
+		q := &a.queue
 		if q.turns.Len() > 0 && (q.due <= c.now || q.due.Sub(c.now) > serveEvery) {
 			q.due = c.now.Add(serveEvery)
 			c.serve(q)

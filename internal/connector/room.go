@@ -86,6 +86,23 @@ func (r *room) free(p place) {
 	}
 }
 
+// enter is take for a forward, which keeps note of whether it is in the room.
+func (r *room) enter(p place, inside *bool) {
+	if *inside {
+		panic("connector: a forward takes a second place in one room")
+	}
+	*inside = true
+	r.take(p)
+}
+
+// leave gives up a forward's place, if it has one.
+func (r *room) leave(p place, inside *bool) {
+	if *inside {
+		*inside = false
+		r.free(p)
+	}
+}
+
 // stranger is whom an escrow is charged to until its letter has shown who sent it.
 func stranger(in *protocol.Escrow) ledgerclient.Party { return ledgerclient.Party{Account: in.Payer} }
 

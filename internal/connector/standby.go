@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/connector/prices"
 	"example.com/relay/internal/ledgerclient"
 	"example.com/relay/internal/node"
 	"example.com/relay/protocol"
@@ -47,7 +48,7 @@ func NewStandby(c *config.Node, now protocol.Instant) (*Standby, error) {
 }
 
 func (s *Standby) configure(now protocol.Instant, c *config.Node) error {
-	listing, err := newListing(c, now)
+	listing, err := prices.ListingOf(c, now)
 	if err != nil {
 		return err
 	}
@@ -80,10 +81,12 @@ func (s *Standby) watch(ledger string) *venue {
 	v.onEra(func() { s.venues.startAfresh(s.now, v) })
 	v.poll = poll{account: s.connector, executed: v.executed}
 	v.ledger.Watch(protocol.Watch{After: protocol.Present, Held: true}, func(m *protocol.Changes) {
-		v.hear(s.now, m, s.connector)
-		for i := range m.Escrows {
+		v.hearDue(s.now, m.Due)
+		for i, payment := range v.ledger.Payments() {
+			v.hear(&m.Escrows[i], payment, s.connector)
 			s.changed(v, &m.Escrows[i])
 		}
+		v.hearSettled(m.Settled)
 		if m.Live && !v.rebuilt {
 			v.setRebuilt()
 			if v.chosen {

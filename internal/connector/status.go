@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/relay/internal/connector/earnings"
 	"example.com/relay/internal/connector/liquidity"
 	"example.com/relay/internal/ledgerclient"
 	"example.com/relay/protocol"
@@ -44,19 +45,8 @@ type Holder struct {
 	Until    time.Time       `json:"until"` // The latest deadline or expiry.
 }
 
-// Earnings are one pair's trade, since the start or either ledger's new era. The two amounts are in different assets.
-type Earnings struct {
-	From     string          `json:"from"`
-	To       string          `json:"to"`
-	Executed uint64          `json:"executed"`
-	Refunded uint64          `json:"refunded"`
-	Received protocol.Amount `json:"received"` // On From. A universal payment counts once it is claimed.
-	Paid     protocol.Amount `json:"paid"`     // On To.
-	// Margin is what was received beyond the worth of what was paid, on From. It
-	// takes the true rate to be midway between our two, and without a reverse
-	// pair it is only the fees. A claim that is refused counts against it.
-	Margin protocol.Amount `json:"margin"`
-}
+// Earnings are one pair's trade.
+type Earnings = earnings.Pair
 
 // Refused is one refusal, and its reason.
 type Refused struct {
@@ -79,7 +69,6 @@ const (
 
 type books struct {
 	since    protocol.Instant
-	earnings map[direction]*Earnings
 	refusals map[protocol.Refusal]uint64
 	recent   [maxRecent]refusal
 	count    int
@@ -96,7 +85,7 @@ type refusal struct {
 }
 
 func newBooks(now protocol.Instant) books {
-	return books{since: now, earnings: map[direction]*Earnings{}, refusals: map[protocol.Refusal]uint64{}}
+	return books{since: now, refusals: map[protocol.Refusal]uint64{}}
 }
 
 func (b *books) refused(now protocol.Instant, payment protocol.PaymentID, ledger string, r liquidity.Request, d admission) {
@@ -106,65 +95,6 @@ func (b *books) refused(now protocol.Instant, payment protocol.PaymentID, ledger
 	b.refusals[d.refusal]++
 	b.recent[b.count%maxRecent] = refusal{now, payment, ledger, r, d}
 	b.count++
-}
-
-// enter books a forward whose outgoing escrow has settled, and returns what we are owed for it, or nil.
-func (c *Connector) enter(f *forward, out *protocol.Escrow) *receivable {
-	if out.State == protocol.Voided {
-		return nil
-	}
-	if out.State != protocol.Executed {
-		c.books.of(f.direction()).Refunded++
-		return nil
-	}
-	return c.book(f.direction(), f.in.Amount, out.Amount)
-}
-
-// forget starts the earnings of a ledger's pairs again, since its new era may lack payments that they count.
-func (b *books) forget(ledger string) {
-	maps.DeleteFunc(b.earnings, func(d direction, _ *Earnings) bool { return d.from == ledger || d.to == ledger })
-}
-
-func (b *books) of(d direction) *Earnings {
-	if b.earnings[d] == nil {
-		b.earnings[d] = &Earnings{From: d.from, To: d.to}
-	}
-	return b.earnings[d]
-}
-
-// book counts a payout, and returns what we are owed for it.
-func (c *Connector) book(d direction, in, out protocol.Amount) *receivable {
-	e := c.books.of(d)
-	e.Executed++
-	e.Paid += out
-	due := &receivable{pair: e, amount: in, worth: in}
-	if pair := c.pair(d.from, d.to); pair != nil {
-		due.worth, _ = out.ScaleUp(pair.Num, pair.Den)
-		if back := c.pair(d.to, d.from); back != nil {
-			bid, _ := out.ScaleUp(back.Den, back.Num)
-			due.worth = (due.worth + bid) / 2
-		}
-	}
-	return due
-}
-
-// A receivable is an incoming escrow that we have paid out for. It is earned once a verdict or a claim has made it ours.
-type receivable struct {
-	pair   *Earnings
-	amount protocol.Amount
-	worth  protocol.Amount // Of what we paid, on the incoming ledger. With no open pair to say, it is the amount.
-}
-
-// close books the outcome. It does nothing for nil.
-func (r *receivable) close(received bool) {
-	if r == nil {
-		return
-	}
-	r.pair.Margin -= r.worth
-	if received {
-		r.pair.Received += r.amount
-		r.pair.Margin += r.amount
-	}
 }
 
 // Status takes time in proportion to the payments under way.
@@ -178,10 +108,7 @@ func (c *Connector) Status() Status {
 			s.Accounts = append(s.Accounts, c.accountStatus(a))
 		}
 	}
-	for _, e := range b.earnings {
-		s.Earnings = append(s.Earnings, *e)
-	}
-	slices.SortFunc(s.Earnings, func(a, b Earnings) int { return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To)) })
+	s.Earnings = c.earnings.Pairs()
 	for i := b.count - 1; i >= max(b.count-maxRecent, 0); i-- {
 		r := &b.recent[i%maxRecent]
 		shown := Refused{
@@ -200,11 +127,11 @@ func corridor(origin, destination string) string   { return origin + ">" + desti
 func party(origin string, pseudonym uint64) string { return fmt.Sprintf("%s#%016x", origin, pseudonym) }
 
 func (c *Connector) accountStatus(a *account) AccountStatus {
-	s := AccountStatus{Ledger: a.ledger.Ledger.ID, Free: a.free(), Reserved: a.reserved}
+	s := AccountStatus{Ledger: a.id, Free: a.free(), Reserved: a.reserved}
 	kinds := [...]liquidity.Kind{liquidity.Corridor, liquidity.NextHop, liquidity.Sender, liquidity.Receiver}
 	holders := [len(kinds)]map[string]Holder{{}, {}, {}, {}}
 	for _, f := range c.forwards {
-		if f.to != a || f.allotment == nil || f.hold != nil {
+		if f.to != a || f.stage != funded {
 			continue
 		}
 		r := c.requestOf(f)
@@ -234,7 +161,7 @@ func (c *Connector) accountStatus(a *account) AccountStatus {
 
 // Unready says why the connector cannot trade on all its pairs, or is nil. One that is draining needs no ledger that has left.
 func (c *Connector) Unready() error {
-	return unready(c.ledgers, slices.DeleteFunc(ledgersOf(c.listing), func(ledger string) bool {
+	return unready(c.ledgers, slices.DeleteFunc(ledgersOf(c.prices.Listing()), func(ledger string) bool {
 		return c.settings.Draining && c.ledgers.Of(ledger).Ledger.Expelled
 	}))
 }

@@ -21,7 +21,9 @@ import (
 // A venue is a ledger on which a connector's escrows are watched.
 type venue struct {
 	ledger *ledgerclient.Client
-	chosen bool // We have, or had, a pair here.
+	id     string
+	name   string // One that no member could have.
+	chosen bool   // We have, or had, a pair here.
 	reading
 	waiting []func() // For it to be rebuilt.
 
@@ -36,18 +38,16 @@ type venue struct {
 // open ties a venue to its ledger.
 func (v *venue) open(ledger *ledgerclient.Client) {
 	v.ledger, v.reading = ledger, newReading()
+	v.id, v.name = ledger.Ledger.ID, "ledger "+ledger.Ledger.ID
 	ledger.Holds = v.holds
 }
-
-// name is one that no member could have.
-func (v *venue) name() string { return "ledger " + v.ledger.Ledger.ID }
 
 // left reports whether the ledger has left the directory, so that it is in vain to wait for it.
 func (v *venue) left() bool { return v.ledger.Ledger.Expelled }
 
 // has reports whether an escrow can be on this ledger. One that lies might speak of another's, or pad what we would keep.
 func (v *venue) has(e *protocol.Escrow) bool {
-	return max(len(e.Payer), len(e.Route.Origin)) <= protocol.MaxName && len(e.Route.Letters) <= protocol.MaxHops && e.ID == e.On(v.ledger.Ledger.ID)
+	return max(len(e.Payer), len(e.Route.Origin)) <= protocol.MaxName && len(e.Route.Letters) <= protocol.MaxHops && e.ID == e.On(v.id)
 }
 
 // recovers reports whether there is memory for looking into one more escrow from before we started.
@@ -138,11 +138,12 @@ func (v *venue) findOnward(now *protocol.Instant, in *protocol.Escrow, done func
 // The pairs and the files may both be out of date, so the rest of the directory's ledgers can be watched too.
 // Nobody chose those, and they serve for claims alone: nothing is forwarded, refused, saved or waited for on their word.
 type venues struct {
-	all    []*venue
-	rest   []*venue
-	disk   vfs.FS // Nil if none is remembered.
-	folder string
-	saved  int // How many of all have their file.
+	all     []*venue
+	rest    []*venue
+	watched []*venue // Both of those.
+	disk    vfs.FS   // Nil if none is remembered.
+	folder  string
+	saved   int // How many of all have their file.
 }
 
 // keptEscrows is how many held ones a ledger on which we trade may have us keep, so that it can send their settlements in brief.
@@ -157,24 +158,18 @@ func (vs *venues) add(v *venue) {
 		v.ledger.KeepHeld(keptEscrows)
 		v.chosen = true
 		vs.all, vs.rest = append(vs.all, v), slices.DeleteFunc(vs.rest, func(other *venue) bool { return other == v })
+		vs.watched = slices.Concat(vs.all, vs.rest)
 	}
 }
 
 func (vs *venues) addToRest(v *venue) {
 	if !v.chosen && !slices.Contains(vs.rest, v) {
 		v.ledger.KeepClear()
-		for _, other := range vs.watched() { // What they sought was not sought here, so its history must go back that far.
+		for _, other := range vs.watched { // What they sought was not sought here, so its history must go back that far.
 			other.skipped = earlier(other.skipped, other.oldestSought)
 		}
-		vs.rest = append(vs.rest, v)
+		vs.rest, vs.watched = append(vs.rest, v), append(vs.watched, v)
 	}
-}
-
-func (vs *venues) watched() []*venue {
-	if len(vs.rest) == 0 {
-		return vs.all
-	}
-	return slices.Concat(vs.all, vs.rest)
 }
 
 // claimedOn returns those on which an incoming escrow may be. The others need not hear of our payments.
@@ -190,7 +185,7 @@ func (vs *venues) claimedOn() []*venue {
 
 // ready does what is due on each ledger to get claims made. It is called before the clients' own.
 func (vs *venues) ready(now *protocol.Instant, downtime time.Duration, out *node.Outbox) {
-	watched, claimedOn := vs.watched(), vs.claimedOn()
+	watched, claimedOn := vs.watched, vs.claimedOn()
 	for _, v := range watched {
 		if v.unchecked.Len() > 0 {
 			v.checkExecutions(watched, claimedOn)
@@ -236,7 +231,7 @@ func (vs *venues) recall(disk vfs.FS, c *config.Node) (ledgers []string) {
 
 func (vs *venues) save(out *node.Outbox) {
 	for ; vs.disk != nil && vs.saved < len(vs.all); vs.saved++ {
-		disk, folder, ledger := vs.disk, vs.folder, vs.all[vs.saved].ledger.Ledger.ID
+		disk, folder, ledger := vs.disk, vs.folder, vs.all[vs.saved].id
 		out.Do(func() (any, error) {
 			path := disk.PathJoin(folder, venueFile+ledger)
 			if _, err := disk.Stat(path); err == nil {

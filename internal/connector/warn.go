@@ -26,7 +26,7 @@ type Liquidity struct {
 // one which hovers there does not make news with every payment. Nothing is
 // saved: a connector that starts low says so again.
 func (c *Connector) warn(a *account) {
-	ledger := a.ledger.Ledger.ID
+	ledger := a.id
 	mark := c.settings.LowLiquidity[ledger]
 	if low := a.balance < mark || a.low && a.balance-mark < mark/4; low != a.low {
 		a.low = low

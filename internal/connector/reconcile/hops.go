@@ -145,7 +145,7 @@ func (a *audit) payOnward(h *hop, in *protocol.Evidence, leg *protocol.Leg, char
 		// Its payer can also put it back for less than it was. So unless our own note shows that we agreed to this one, we pay only what it buys.
 		var agreed *trail.Trail
 		if ours {
-			agreed = trail.Open(a.postbox, &out.Escrow)
+			agreed = a.trails.Open(&out.Escrow)
 		}
 		if agreed == nil || in.Amount < agreed.Amount {
 			paid := protocol.Hop{Ledger: h.ledger, Amount: in.Amount}
@@ -177,8 +177,8 @@ func (a *audit) payOnward(h *hop, in *protocol.Evidence, leg *protocol.Leg, char
 			done()
 			return
 		}
-		before := trail.Trail{Ledger: h.ledger, Escrow: in.ID, Payer: in.Payer, Amount: in.Amount, Expiry: in.Expiry, Origin: in.Route.Origin, Stub: leg.Stub}
-		m.Note = before.Seal(a.postbox, in.Terms.ID(), slot.On(to.Ledger))
+		before := trail.Trail{Ledger: h.ledger, Escrow: in.ID, Payer: in.Payer, Amount: in.Amount, Expiry: in.Expiry, Stub: leg.Stub}
+		m.Note = a.trails.Seal(&before, in.Terms.ID(), slot.On(to.Ledger), &m.Prepare)
 		a.do(to.Ledger, m, func(r *protocol.Reply) {
 			if r.Refusal == protocol.Expired && in.State == protocol.Executed && out != nil && out.State == protocol.Prepared {
 				a.watch(h) // That ledger has lost nothing, so the escrow there runs its course.
@@ -192,9 +192,9 @@ func (a *audit) payOnward(h *hop, in *protocol.Evidence, leg *protocol.Leg, char
 }
 
 func (a *audit) checkOutgoing(h *hop, out *protocol.Evidence, charter *protocol.Charter, done func()) {
-	before := trail.Open(a.postbox, &out.Escrow)
+	before := a.trails.Open(&out.Escrow)
 	switch {
-	case before != nil && h.ledger != a.ledger && before.Ledger != a.ledger && before.Origin != a.wallet():
+	case before != nil && h.ledger != a.ledger && before.Ledger != a.ledger && out.Route.Origin != a.wallet():
 		done()
 		return
 	case out.State == protocol.Prepared:
@@ -204,8 +204,8 @@ func (a *audit) checkOutgoing(h *hop, out *protocol.Evidence, charter *protocol.
 		a.traceOutgoing(h, out, done)
 		return
 	}
-	a.tellOrigin(h, out, before.Origin, before.Stub, charter, func() {
-		if before.Origin == a.wallet() && (len(before.Stub) == 0 || h.unread) {
+	a.tellOrigin(h, out, out.Route.Origin, before.Stub, charter, func() {
+		if out.Route.Origin == a.wallet() && (len(before.Stub) == 0 || h.unread) {
 			a.search(h, out, func(string) protocol.EscrowID { return before.Escrow }, func(ledger string, in *protocol.Evidence) { a.guardKey(h, out, ledger, in) })
 		}
 		if out.State != protocol.Executed || h.ledger != a.ledger && before.Ledger != a.ledger || !a.reaches(before.Ledger) {
@@ -255,8 +255,8 @@ func (a *audit) collect(h *hop, out *protocol.Evidence, before *trail.Trail, in 
 	}
 	h.listed = true
 	// The hops before the lost one may still be held. Their origin must claim them before the ledger opens, and they are handed back.
-	if b.Kind == protocol.Unpaid && out.Terms.Mode == protocol.Universal && !h.toldExecuted && len(before.Stub) > 0 && a.config.Network.Is(before.Origin, config.Wallet) {
-		a.replay(before.Origin, &protocol.Replay{Terms: out.Terms, Stub: before.Stub, Proof: proofOf(out)}, func() { a.list(b, done) })
+	if b.Kind == protocol.Unpaid && out.Terms.Mode == protocol.Universal && !h.toldExecuted && len(before.Stub) > 0 && a.config.Network.Is(out.Route.Origin, config.Wallet) {
+		a.replay(out.Route.Origin, &protocol.Replay{Terms: out.Terms, Stub: before.Stub, Proof: proofOf(out)}, func() { a.list(b, done) })
 	} else {
 		a.list(b, done)
 	}

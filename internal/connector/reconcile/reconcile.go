@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/connector/trail"
 	"example.com/relay/internal/flow"
 	"example.com/relay/internal/ledgerclient"
 	"example.com/relay/internal/node"
@@ -53,6 +54,7 @@ type Reconciler struct {
 	out     *node.Outbox
 	ledgers *ledgerclient.Set
 	postbox *protocol.Postbox
+	trails  *trail.Sealer
 	now     protocol.Instant
 
 	audits map[string]*audit // By the restored ledger.
@@ -64,12 +66,12 @@ type Reconciler struct {
 func New(c *config.Node, t Trader, out *node.Outbox, ledgers *ledgerclient.Set, postbox *protocol.Postbox) *Reconciler {
 	return &Reconciler{
 		config: c, trader: t, out: out, ledgers: ledgers, postbox: postbox, audits: map[string]*audit{},
-		eras: flow.Limit{PerSecond: 1, Burst: eraBurst * eraSeconds},
+		trails: trail.NewSealer(c.Key, c.Held()), eras: flow.Limit{PerSecond: 1, Burst: eraBurst * eraSeconds},
 	}
 }
 
 // Reload adopts a new configuration.
-func (r *Reconciler) Reload(c *config.Node) { r.config = c }
+func (r *Reconciler) Reload(c *config.Node) { r.config, r.trails = c, trail.NewSealer(c.Key, c.Held()) }
 
 // Step takes every input of the connector, before its ledgers' clients do.
 func (r *Reconciler) Step(now protocol.Instant, from string, input any) {

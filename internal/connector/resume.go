@@ -3,8 +3,70 @@ package connector
 import (
 	"time"
 
+	"example.com/relay/internal/connector/earnings"
 	"example.com/relay/protocol"
 )
+
+// This file takes up an escrow whose onward slot we cannot assume to be empty. No healthy payment comes here.
+
+// takeUp takes an escrow on which an earlier run may have acted.
+func (c *Connector) takeUp(f *forward, in *protocol.Escrow) {
+	switch to := c.accounts[f.leg.Out.Ledger]; {
+	case !f.from.recovers(in, f.place.Party, f.place.size):
+	case to == nil: // We may have forwarded it before its origin changed its key or left the directory.
+		c.trace(f, nil)
+		f.from.seek(&c.now, in, c.venues.rest)
+	default:
+		c.track(f, to)
+		f.enter(waiting)
+		to.whenRebuilt(func() { c.resume(f) })
+	}
+}
+
+// awaitLedger keeps a new escrow until the outgoing ledger's stream has caught up. That may never be, so the wait takes its room.
+func (c *Connector) awaitLedger(f *forward, to *account) {
+	if place := f.place; to.room.fits(place) {
+		c.track(f, to)
+		f.enter(waiting)
+		to.room.take(place)
+		to.whenRebuilt(func() {
+			to.room.free(place)
+			c.resume(f)
+		})
+	}
+}
+
+// resume reads a forward's outgoing slot first, because a claim may be due and a read is quicker than a commit.
+func (c *Connector) resume(f *forward) {
+	if f.stage == ended {
+		return
+	}
+	if out, filled := f.to.outgoing[f.key]; filled {
+		c.adopt(f, out)
+		return
+	}
+	f.to.findOnward(&c.now, &f.in, func(out *protocol.Escrow) {
+		if out != nil && out.State != protocol.Voided {
+			c.found(f, out)
+			return
+		}
+		if f.stage == waiting {
+			f.enter(tracing)
+		}
+		c.trace(f, func(elsewhere bool) {
+			if f.stage == tracing {
+				f.enter(waiting)
+			}
+			switch {
+			case f.stage != waiting: // A Prepare from before we started has come in.
+			case elsewhere:
+				c.untrack(f)
+			case !c.found(f, out):
+				c.payOut(f)
+			}
+		})
+	})
+}
 
 // thirdLedgerTime is how long an older escrow waits for ledgers that are neither its own nor the one that its letter names.
 // Safety does not rest on their answers: a letter has one meaning, so no run of ours has forwarded it there. What a Lock
@@ -32,7 +94,7 @@ func (s *search) endIfDue() {
 // if that has executed, however late the answer comes. It tells done, unless that is nil, whether any was filled.
 // Such an escrow is never handed back, or one ledger's lie could cost us money on two others.
 func (c *Connector) trace(f *forward, done func(elsewhere bool)) {
-	f.from.owed.follow(f)
+	f.from.owed.follow(f, false)
 	if _, followed := f.from.owed[f.in.ID]; followed {
 		f.from.traced[f.in.ID] = &f.in
 	}
@@ -50,7 +112,7 @@ func (c *Connector) trace(f *forward, done func(elsewhere bool)) {
 		v.findOnward(&c.now, &f.in, func(out *protocol.Escrow) {
 			f.from.owed.note(f.in.ID, out)
 			if claimable(out) && f.in.Terms.Accepted(&protocol.Proof{Signature: out.Acceptance.Signature}) {
-				c.claim(f, v, out, nil)
+				c.collect(f, v, out, earnings.Receivable{})
 			}
 			if third { // The question does not show it the terms, so it cannot make up such an escrow.
 				s.thirds--

@@ -1,0 +1,118 @@
+package connector
+
+import (
+	"example.com/relay/internal/connector/earnings"
+	"example.com/relay/protocol"
+)
+
+// outgoingChanged acts on a change to one of our outgoing escrows.
+func (c *Connector) outgoingChanged(a *account, e *protocol.Escrow, payment protocol.PaymentID) {
+	f := c.forwards[e.Key]
+	forwarded := f != nil && f.to == a && f.outID == e.ID
+	switch {
+	case !forwarded && !a.chosen: // Nobody chose that ledger, so we take only a signature from it.
+	case e.State != protocol.Prepared:
+		delete(a.outgoing, e.Key)
+	case !forwarded || !f.decides():
+		a.noteOutgoing(e.Key, lockedIn(e, payment))
+	}
+	if forwarded {
+		c.slotFilled(f, e, payment)
+	} else {
+		a.executed(e) // A claim rests on no letter.
+	}
+}
+
+// found acts on the outgoing escrow that a reply has shown, and reports whether there is one.
+func (c *Connector) found(f *forward, e *protocol.Escrow) bool {
+	if e != nil && f.stage != ended {
+		c.slotFilled(f, e, e.Terms.ID())
+	}
+	return e != nil
+}
+
+// slotFilled acts on what is in a forward's slot.
+func (c *Connector) slotFilled(f *forward, e *protocol.Escrow, payment protocol.PaymentID) {
+	// Another Lock may have spent the slot, or a payment that the incoming ledger lost when it was restored from a backup.
+	spent := e.State != protocol.Voided && payment != f.payment
+	if spent && (f.in.Terms.NeedsConsents() || e.State == protocol.Executed) {
+		c.tellOrigin(f, protocol.KeyReused)
+	}
+	switch {
+	case !f.decides():
+		c.untrack(f) // The incoming escrow waits for its verdict or its expiry.
+	case e.State == protocol.Prepared:
+		c.adopt(f, lockedIn(e, payment))
+	default:
+		c.slotSettled(f, e, spent)
+	}
+}
+
+// slotSettled ends a forward, and collects what we are owed for it.
+func (c *Connector) slotSettled(f *forward, e *protocol.Escrow, spent bool) {
+	unbacked, paid := f.advance.Unbacked(), e.State == protocol.Executed && !spent
+	f.outHeld = false
+	c.untrack(f)
+	if c.endAllotment(f, paid && !unbacked); unbacked {
+		return // If it executed, this Lock was an old one, sent again to earn a reputation.
+	}
+	var due earnings.Receivable
+	if from, to := f.from.id, f.to.id; paid {
+		due = c.earnings.PaidOut(from, to, f.in.Amount, e.Amount, c.prices.Worth(from, to, f.in.Amount, e.Amount))
+	} else if e.State == protocol.Refunded && !spent {
+		c.earnings.Refunded(from, to)
+	}
+	switch {
+	case f.in.Terms.Mode != protocol.Universal && paid:
+		// The verdict that settled this settles the incoming escrow too, but may reach its ledger much later.
+		due.Close(true)
+		f.from.owed.follow(f, true)
+	case f.in.Terms.Mode != protocol.Universal:
+	case !paid && f.to.restoredSince(f.in.PreparedAt):
+		// A lost escrow in that slot may have been passed on, and its receiver paid. If so, the origin claims the incoming one.
+	case !paid:
+		c.handBack(f)
+	case e.Acceptance != nil:
+		c.collect(f, &f.to.venue, e, due)
+	}
+}
+
+func (c *Connector) handBack(f *forward) {
+	f.mustDecide("handing back")
+	if !f.from.swamped(f.place.Party) {
+		f.from.ledger.DoFor(c.now, f.place.Party, &protocol.HandBack{Escrow: f.in.ID}, nil)
+	}
+}
+
+// A collection is a forward's claim, until that is answered.
+type collection struct {
+	claim
+	c               *Connector
+	f               *forward
+	paidOn          *venue
+	executed, heard protocol.Instant // The outgoing escrow's execution, and our news of it.
+	due             earnings.Receivable
+}
+
+// collect claims a forward's incoming escrow, with the signature that has executed its outgoing one.
+func (c *Connector) collect(f *forward, paidOn *venue, out *protocol.Escrow, due earnings.Receivable) {
+	c.timeClaim(f.to, &f.stake, out.SettledAt)
+	if f.in.State == protocol.Executed {
+		due.Close(true)
+		return // Such a claim earns no time at that ledger, and would only be in the way of others.
+	}
+	k := &collection{c: c, f: f, paidOn: paidOn, executed: out.SettledAt, heard: c.now, due: due}
+	// It names its payment, since a ledger that has been restored from a backup may have given the ID to another escrow.
+	k.claim = claim{Claim: protocol.Claim{Escrow: f.in.ID, Signature: out.Acceptance.Signature, Payment: &f.payment}, expiry: f.in.Expiry, collector: k}
+	f.from.losses.await(f.in.Expiry)
+	f.from.claimsFor(paidOn).add(&k.claim)
+}
+
+func (k *collection) collected(paid bool) {
+	c, f := k.c, k.f
+	f.from.losses.answered(f.in.Expiry)
+	c.timeClaim(f.from, &f.stake, k.heard)
+	if k.due.Close(paid); !paid {
+		c.reportLoss(f.from, &f.in, k.paidOn, k.executed)
+	}
+}

@@ -1,0 +1,201 @@
+// Package prices keeps a connector's price list: what it is configured to trade, what it offers wallets, and what it has listed before.
+// Every change of a price goes through Desk.Adopt.
+package prices
+
+import (
+	"fmt"
+	"log/slog"
+	"reflect"
+	"slices"
+	"sort"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/protocol"
+)
+
+// maxLists is how many of its latest a desk remembers. A lost payment at a price that it has forgotten, and that was lower, is a break.
+const maxLists = 256
+
+// Bounds returns a ledger's, by what it says now.
+type Bounds func(ledger string) protocol.Bounds
+
+// A Desk has one connector's prices. The zero value has none.
+type Desk struct {
+	config  *config.Node
+	listing *protocol.Listing
+	offered *protocol.Listing
+	issued  protocol.Instant    // The latest date that we have put on one.
+	lists   []*protocol.Listing // The latest, of every pair, in order.
+	// last has the rates that we last offered, which the next must be near. They are saved, or a restart would let any through.
+	last  config.Rates
+	saved saved
+}
+
+// Listing has every pair, open or not.
+func (d *Desk) Listing() *protocol.Listing { return d.listing }
+
+// Offered has the pairs that are open. Wallets see this one.
+func (d *Desk) Offered() *protocol.Listing { return d.offered }
+
+// Pair returns one that is open, or nil. It does not change.
+func (d *Desk) Pair(from, to string) *protocol.Pair {
+	for i := range d.offered.Pairs {
+		if p := &d.offered.Pairs[i]; p.From == from && p.To == to {
+			return p
+		}
+	}
+	return nil
+}
+
+// Worth is that of a payout on the ledger that pays for it, midway between our two rates. With no open pair to say, it is what was paid for it.
+func (d *Desk) Worth(from, to string, in, out protocol.Amount) protocol.Amount {
+	pair := d.Pair(from, to)
+	if pair == nil {
+		return in
+	}
+	worth, _ := out.ScaleUp(pair.Num, pair.Den)
+	if back := d.Pair(to, from); back != nil {
+		bid, _ := out.ScaleUp(back.Den, back.Num)
+		worth = (worth + bid) / 2
+	}
+	return worth
+}
+
+// ListingOf returns the pairs of a configuration.
+func ListingOf(c *config.Node, now protocol.Instant) (*protocol.Listing, error) {
+	if c.Connector == nil {
+		return nil, fmt.Errorf("%s: a connector needs a [connector] section", c.Path)
+	}
+	listing := &protocol.Listing{Issued: now, Trust: c.Trust.Keys()}
+	for _, p := range c.Connector.Pairs {
+		in, out := c.Network.Ledger(p.From), c.Network.Ledger(p.To)
+		if in == nil || out == nil {
+			continue // We may have heard of it, and lost the disk. It comes back with a later directory.
+		}
+		if in == out || p.Rate[0] == 0 || p.Rate[1] == 0 || p.Fee < 0 {
+			return nil, fmt.Errorf("%s: the pair from %q to %q needs two different ledgers, "+
+				"a positive rate and a fee of at least 0", c.Path, p.From, p.To)
+		}
+		listing.Pairs = append(listing.Pairs, protocol.Pair{
+			From: p.From, To: p.To, Num: p.Rate[0], Den: p.Rate[1], Fee: p.Fee,
+			Gap: protocol.SafeGap(in.Bounds(), out.Bounds(), c.Connector.Downtime.Duration),
+		})
+	}
+	return listing, nil
+}
+
+// Check refuses a change of the prices, unless they are then all in order.
+// A start is never refused, since there may be claims to make: a doubtful pair is only not offered.
+func (d *Desk) Check(next *config.Node) error {
+	if d.config == nil || reflect.DeepEqual(d.config.Connector.Pairs, next.Connector.Pairs) {
+		return nil // Other changes, such as a revocation, must not wait for a price to be mended.
+	}
+	return next.CheckPrices(d.last)
+}
+
+// Adopt takes a configuration and its listing, and reports whether the wallets must be told.
+// A new directory makes every connector reload at once, and most have nothing to tell.
+func (d *Desk) Adopt(now protocol.Instant, c *config.Node, listing *protocol.Listing, bounds Bounds) (news bool) {
+	d.config, d.listing = c, listing
+	d.setGaps(bounds)
+	d.remember()
+	offered := d.offer()
+	news = d.offered == nil || !slices.Equal(offered.Pairs, d.offered.Pairs) || !offered.Trust.Equal(d.offered.Trust)
+	d.issue(now, offered)
+	return news
+}
+
+// FollowBounds reports whether a ledger's failover has changed, and our gaps with it.
+func (d *Desk) FollowBounds(now protocol.Instant, bounds Bounds) (news bool) {
+	if news = d.setGaps(bounds); news {
+		d.issue(now, d.offer())
+	}
+	return news
+}
+
+func (d *Desk) setGaps(bounds Bounds) (changed bool) {
+	for i, p := range d.listing.Pairs {
+		safe := protocol.SafeGap(bounds(p.From), bounds(p.To), d.config.Connector.Downtime.Duration)
+		d.listing.Pairs[i].Gap, changed = safe, changed || safe != p.Gap
+	}
+	return changed
+}
+
+// setting returns a pair's, and why its price is too doubtful to be offered, if it is.
+func (d *Desk) setting(pair protocol.Pair) (_ *config.Pair, doubt error) {
+	settings := d.config.Connector
+	i := slices.IndexFunc(settings.Pairs, func(p config.Pair) bool { return p.From == pair.From && p.To == pair.To })
+	return &settings.Pairs[i], settings.DoubtedPrices(d.last)[i]
+}
+
+// offer returns the part of the listing that wallets are to see.
+func (d *Desk) offer() *protocol.Listing {
+	offered, settings := &protocol.Listing{Trust: d.listing.Trust}, d.config.Connector
+	var open []*config.Pair
+	for _, pair := range d.listing.Pairs {
+		p, doubt := d.setting(pair)
+		if doubt != nil {
+			slog.Error("a pair is not offered until its price is corrected", "pair", p.Direction(), "cause", doubt)
+		}
+		if p.Closed || settings.Draining || doubt != nil {
+			continue
+		}
+		if settings.AtomicOnly {
+			pair.Gap = config.LongestLock // No universal route has the time for that.
+		}
+		offered.Pairs, open = append(offered.Pairs, pair), append(open, p)
+	}
+	if d.last == nil {
+		d.last = config.Rates{}
+	}
+	for _, p := range open {
+		if d.last[p.Direction()] != p.Rate {
+			d.last[p.Direction()], d.saved.stale = p.Rate, true
+		}
+	}
+	return offered
+}
+
+// issue dates a listing later than all before it, even if the clock was set back.
+// Wallets that pass listings on have only that date to tell the latest by.
+func (d *Desk) issue(now protocol.Instant, l *protocol.Listing) {
+	d.issued = max(now, d.issued+1)
+	l.Issued = d.issued
+	l.Signature = d.config.Signer(now).Sign(l.Statement())
+	d.offered = l
+}
+
+// remember keeps the listing, but for any price that is too doubtful to be offered.
+func (d *Desk) remember() {
+	pairs := slices.DeleteFunc(slices.Clone(d.listing.Pairs), func(pair protocol.Pair) bool {
+		_, doubt := d.setting(pair)
+		return doubt != nil
+	})
+	if n := len(d.lists); n == 0 || !slices.Equal(pairs, d.lists[n-1].Pairs) {
+		d.lists = append(d.lists[max(n+1-maxLists, 0):], &protocol.Listing{Issued: d.listing.Issued, Pairs: pairs})
+	}
+}
+
+// Covered is how much of an outgoing amount an incoming one paid for, at the best price that was listed between two times.
+func (d *Desk) Covered(in, out protocol.Hop, from, until protocol.Instant) (covered protocol.Amount) {
+	for i, listing := range d.lists {
+		replaced := i+1 < len(d.lists) && d.lists[i+1].Issued < from
+		if replaced || i > 0 && listing.Issued > until && i+1 < len(d.lists) {
+			continue
+		}
+		for _, pair := range listing.Pairs {
+			if pair.From == in.Ledger && pair.To == out.Ledger {
+				covered = max(covered, buys(&pair, in.Amount, out.Amount))
+			}
+		}
+	}
+	return covered
+}
+
+// buys is the most that a pair pays out for an amount, up to a limit.
+func buys(pair *protocol.Pair, in, limit protocol.Amount) protocol.Amount {
+	return protocol.Amount(sort.Search(int(limit), func(less int) bool {
+		price, ok := pair.Price(protocol.Amount(less + 1))
+		return !ok || price > in
+	}))
+}

@@ -1,0 +1,39 @@
+package trail
+
+import (
+	"bytes"
+	"reflect"
+	"testing"
+
+	"example.com/relay/protocol"
+)
+
+func TestANoteOpensOnlyForItsWriterAndItsEscrow(t *testing.T) {
+	old, next := protocol.KeyFromSeed([32]byte{1}), protocol.KeyFromSeed([32]byte{2})
+	before := &Trail{Ledger: "L03", Escrow: protocol.EscrowID{7}, Payer: "C042", Amount: 123_456, Expiry: 1e15 + 8e6}
+	for key, most := range map[protocol.Hash]int{{7}: 40, {8}: 72} {
+		out := protocol.Escrow{Prepare: protocol.Prepare{Slot: protocol.Slot{Payer: "C007", Key: key}, Terms: protocol.Terms{Mode: protocol.Universal}, Expiry: 1e15}}
+		out.ID = out.On("L04")
+		out.Note = NewSealer(old, nil).Seal(before, out.Terms.ID(), out.ID, &out.Prepare)
+		reader := NewSealer(next, []protocol.PrivateKey{old, next})
+		if got := reader.Open(&out); !reflect.DeepEqual(got, before) || len(out.Note) > most || bytes.Contains(out.Note, []byte("C042")) {
+			t.Errorf("the note %q opens as %+v", out.Note, got)
+		}
+		if NewSealer(next, nil).Open(&out) != nil {
+			t.Error("it opens under another key")
+		}
+		moved, otherTerms := out, out
+		moved.ID[0]++
+		otherTerms.Terms.Deadline++
+		if reader.Open(&moved) != nil || reader.Open(&otherTerms) != nil {
+			t.Error("it opens in another escrow")
+		}
+		for i := range out.Note {
+			altered, cut := out, out
+			altered.Note, cut.Note = bytes.Clone(out.Note), out.Note[:i]
+			if altered.Note[i]++; reader.Open(&altered) != nil || reader.Open(&cut) != nil {
+				t.Errorf("it opens though it is altered or cut at byte %d", i)
+			}
+		}
+	}
+}
