@@ -4,7 +4,6 @@ package trail
 
 import (
 	"crypto/subtle"
-	"slices"
 
 	"golang.org/x/crypto/chacha20"
 
@@ -45,20 +44,22 @@ type key struct{ tag, cipher protocol.Hash }
 
 // A Sealer writes and reads one connector's notes.
 type Sealer struct {
-	keys []key // It writes with the first.
-	text text
-	buf  []byte
+	writer key
+	keys   []key // Those that it reads with.
+	text   text
+	buf    []byte
 }
 
 // NewSealer is told which key to write with, and which to read with.
 func NewSealer(writer protocol.PrivateKey, held []protocol.PrivateKey) *Sealer {
-	s := new(Sealer)
-	for _, k := range append([]protocol.PrivateKey{writer}, held...) {
-		s.keys = append(s.keys, key{k.Secret("trail tag"), k.Secret("trail cipher")})
+	s := &Sealer{writer: keyOf(writer)}
+	for _, k := range held {
+		s.keys = append(s.keys, keyOf(k))
 	}
-	s.keys = slices.Compact(s.keys)
 	return s
 }
+
+func keyOf(k protocol.PrivateKey) key { return key{k.Secret("trail tag"), k.Secret("trail cipher")} }
 
 func (k *key) tagOf(payment protocol.PaymentID, out protocol.EscrowID, plain []byte) [tagSize]byte {
 	sum := protocol.Digest("trail", &k.tag, &payment, &out, &plain)
@@ -77,10 +78,10 @@ func (s *Sealer) Seal(t *Trail, payment protocol.PaymentID, id protocol.EscrowID
 		s.text.escrow = append(s.text.escrow, t.Escrow[:]...)
 	}
 	s.buf = wire.Append(s.buf[:0], &s.text)
-	tag, note := s.keys[0].tagOf(payment, id, s.buf), make([]byte, 1+tagSize+len(s.buf))
+	tag, note := s.writer.tagOf(payment, id, s.buf), make([]byte, 1+tagSize+len(s.buf))
 	note[0] = protocol.TrailMark
 	copy(note[1:], tag[:])
-	s.keys[0].xor(tag[:], note[1+tagSize:], s.buf)
+	s.writer.xor(tag[:], note[1+tagSize:], s.buf)
 	return note
 }
 
