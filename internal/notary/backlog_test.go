@@ -80,7 +80,7 @@ func TestALateSealSparesTheLogWhatStillWaitsForIt(t *testing.T) {
 	sealed, published := false, 0
 	m.tamper = func(_, _ string, message wire.Value) wire.Value {
 		if message, ok := message.(*tally.Entry); ok {
-			if slices.ContainsFunc(message.Observations, func(o tally.Observation) bool { return o.Details == late.Details }) {
+			if slices.ContainsFunc(message.Said(), func(o tally.Observation) bool { return o.Details == late.Details }) {
 				published++
 			}
 		}
@@ -102,7 +102,7 @@ func TestPromptPaymentsDoNotPassALapseForEver(t *testing.T) {
 	m.backlog(8000)
 	lapses := map[string]bool{}
 	m.tamper = func(from, _ string, message wire.Value) wire.Value {
-		if e, ok := message.(*tally.Entry); ok && slices.ContainsFunc(e.Observations, func(o tally.Observation) bool { return o.Finding == tally.Lapsed }) {
+		if e, ok := message.(*tally.Entry); ok && slices.ContainsFunc(e.Said(), func(o tally.Observation) bool { return o.Finding == tally.Lapsed }) {
 			lapses[from] = true
 		}
 		return message
@@ -121,7 +121,7 @@ func (m *model) published() *int {
 	count := new(int)
 	m.tamper = func(from, to string, message wire.Value) wire.Value {
 		if e, ok := message.(*tally.Entry); ok && to == m.names[(e.Member+1)%len(m.names)] {
-			*count += len(e.Observations)
+			*count += len(e.Said())
 		}
 		return message
 	}
@@ -267,7 +267,7 @@ func TestOnlyItsCarrierLogsASeal(t *testing.T) {
 	logged, observations := map[string]int{}, 0
 	m.tamper = func(from, to string, message wire.Value) wire.Value {
 		if e, ok := message.(*tally.Entry); ok && to == m.names[(e.Member+1)%4] {
-			logged[from], observations = logged[from]+len(e.Sealed), observations+len(e.Observations)
+			logged[from], observations = logged[from]+len(e.Seals()), observations+len(e.Said())
 		}
 		return message
 	}
@@ -288,7 +288,7 @@ func TestASealThatTheLogHasOvertakenIsNotLogged(t *testing.T) {
 	sealed, logged := false, false
 	m.tamper = func(_, _ string, message wire.Value) wire.Value {
 		if message, ok := message.(*tally.Entry); ok {
-			logged = logged || len(message.Sealed) > 0
+			logged = logged || len(message.Seals()) > 0
 		}
 		return message
 	}
@@ -318,7 +318,7 @@ func TestASlowMemberIsWaitedForOnlyWhileTheLogIsNoQuicker(t *testing.T) {
 		slow, published := s.terms(s.now.Add(time.Minute)), false
 		s.tamper = func(_, _ string, m wire.Value) wire.Value {
 			if e, ok := m.(*tally.Entry); ok {
-				published = published || slices.ContainsFunc(e.Observations, func(o tally.Observation) bool { return o.Details == slow.Details })
+				published = published || slices.ContainsFunc(e.Said(), func(o tally.Observation) bool { return o.Details == slow.Details })
 			}
 			return m
 		}

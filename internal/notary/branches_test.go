@@ -168,13 +168,11 @@ func (f *forest) overhear(from int, message wire.Value) {
 		if err := wire.Decode(f.members[from].disk.Get(store.Pages.Key(m.Committee, m.Page)), &page); err != nil {
 			f.t.Fatalf("n%d endorsed page %d, which it has not written: %v", from, m.Page, err)
 		}
+		page.Open(m.Committee)
 		seal := protocol.Seal{Committee: m.Committee, Height: page.Height}
 		statement := seal.Statement(page.Tree().Root())
 		if f.motions[statement] == nil {
-			f.motions[statement] = &motion{seal: seal}
-			for _, l := range page.Lines {
-				f.motions[statement].verdicts = append(f.motions[statement].verdicts, l.Verdict)
-			}
+			f.motions[statement] = &motion{seal: seal, verdicts: page.Verdicts()}
 		}
 		f.check(from, statement, m.Signature)
 		if f.tally(statement, from) && f.liar != nobody {

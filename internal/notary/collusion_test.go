@@ -104,7 +104,7 @@ func TestAMarkOnAnOlderObservationOutlivesARestart(t *testing.T) {
 		s.run(modelBlock)
 		var block [][]byte
 		for _, data := range s.pool {
-			if e := new(tally.Entry); wire.Decode(data, e) == nil && e.Observations == nil {
+			if e := new(tally.Entry); wire.Decode(data, e) == nil && e.Said() == nil {
 				block = append(block, data)
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/node"
+	"example.com/relay/internal/notary/batch"
 	"example.com/relay/internal/notary/tally"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -28,11 +29,10 @@ var floods = map[string]flood{
 		return []wire.Value{c.signed(member, tally.Entry{Observations: forged})}
 	},
 	"padding": func(c *cast, member int, madeUp []*protocol.Submit) []wire.Value {
-		junk := tally.Sealed{Observations: observations(madeUp)}
-		for len(junk.Observations) < 3800 {
-			junk.Observations = append(junk.Observations, junk.Observations[0])
-		}
-		return []wire.Value{c.signed(member, tally.Entry{Sealed: []tally.Sealed{junk}})}
+		answers, _ := batch.Of(madeUp[0])
+		answers.Answers = slices.Repeat(answers.Answers[:1], protocol.MaxAnswers)
+		junk := tally.Batched{Part: batch.Part{Batch: *answers, Lines: batch.All(protocol.MaxAnswers)}, Seal: new(protocol.Seal)}
+		return []wire.Value{c.signed(member, tally.Entry{Batches: slices.Repeat([]tally.Batched{junk}, 44)})}
 	},
 	"submits": func(_ *cast, _ int, madeUp []*protocol.Submit) (messages []wire.Value) {
 		for _, m := range madeUp {
@@ -78,7 +78,7 @@ func (m *model) passedOn() *int {
 	count := new(int)
 	m.tamper = func(from, to string, message wire.Value) wire.Value {
 		if e, ok := message.(*tally.Entry); ok && from == "n1" && to == "n2" {
-			*count += len(e.Observations)
+			*count += len(e.Said())
 		}
 		return message
 	}

@@ -25,7 +25,9 @@ type limits struct {
 }
 
 const (
-	callRate = 10_000 // More than any one wallet needs.
+	callRate = 10_000
+	// creditedPerToken is how many answers a token buys for a wallet whose ledger has counted its payments.
+	creditedPerToken = 16
 	// oddCost is the price of a payment from a caller whose role gives it no cause to send many.
 	oddCost = 100
 )
@@ -54,6 +56,8 @@ func (n *Notary) maySubmit(caller string, answers int) bool {
 	switch m := n.network.Member(caller); {
 	case m == nil || m.Role == config.Notary, answers == 0 || answers > protocol.MaxAnswers:
 		return false
+	case n.credit.Granted(caller):
+		return n.allow(caller, (answers+creditedPerToken-1)/creditedPerToken)
 	case m.Role == config.Wallet || m.Role == config.Replica:
 		return n.allow(caller, answers)
 	}
@@ -72,11 +76,19 @@ func (n *Notary) mayAsk(caller string) bool {
 	return n.allow(caller, oddCost)
 }
 
-// entryCost is the tokens for putting another member's entry in line.
-func entryCost(e *tally.Entry) int {
-	observations := len(e.Observations)
-	for _, sealed := range e.Sealed {
-		observations += len(sealed.Observations) + len(sealed.Seal.Votes)
+// mayOffer charges another member for putting its entry in line. A batch that this member has had already costs it little to count.
+func (s *seat) mayOffer(member string, e *tally.Entry) bool {
+	cost, unheard := 10+len(e.Observations)/2, 0
+	for i := range e.Batches {
+		b := &e.Batches[i].Part.Batch
+		if s.batches.Has(b) {
+			cost += 1 + len(b.Answers)/creditedPerToken
+		} else if cost += 4 + len(b.Answers)/2; e.Batches[i].Seal == nil {
+			unheard += len(b.Answers)
+		}
+		if seal := e.Batches[i].Seal; seal != nil {
+			cost += len(seal.Votes) / 2
+		}
 	}
-	return 10 + observations/2 + 4*len(e.Sealed)
+	return len(e.Sealed) == 0 && s.limits.entries.Allow(s.clock, member, cost) && s.limits.unheard.Allow(s.clock, member, unheard+s.observer.Unheard(e))
 }

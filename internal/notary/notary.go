@@ -22,7 +22,7 @@
 //	behind              asking wallets to hold back
 //	space               keeping its disk from filling
 //
-// Package observe checks Submits and makes the member's one observation, publish puts observations into the log,
+// Package batch is a receiver's answers as members keep them. Package observe checks Submits and makes the member's one observation, publish puts observations into the log,
 // fastpath signs and adds up votes, tally counts the log, archive keeps verdicts for good,
 // deliver gets them to the ledgers, statesync fetches snapshots, muster finds the pages that a quorum has,
 // and windup decides from frozen disks.
@@ -86,6 +86,7 @@ type Notary struct {
 	ledgers  deliver.Ledgers
 	credit   observe.Credit
 	unread   observe.Unread
+	rounds   observe.Rounds
 	limits   limits
 
 	gauge     space.Gauge
@@ -106,7 +107,7 @@ func New(c *config.Node, disk store.Store, openLog OpenLog, nonce protocol.Hash)
 		name: c.Name,
 		disk: disk, openLog: openLog, nonce: nonce, clock: firstClock,
 		roll:   rollCall{shared: map[string][]protocol.CommitteeID{}, unsure: map[string]bool{}},
-		limits: newLimits(), credit: observe.NewCredit(), unread: observe.NewUnread(), seating: openSeating(disk),
+		limits: newLimits(), credit: observe.NewCredit(), unread: observe.NewUnread(), rounds: observe.NewRounds(), seating: openSeating(disk),
 	}
 	n.configure(c)
 	disk.Scan([]byte{byte(store.Seats)}, func(row []byte) {
@@ -137,8 +138,8 @@ func (n *Notary) Step(now protocol.Instant, from string, input any) {
 			n.stale.kept = m.Network.Signed
 		}
 	case node.Strain:
+		n.rounds.Strain(time.Duration(m))
 		for _, s := range n.seats {
-			s.observer.Strain(time.Duration(m))
 			s.fast.Strain(time.Duration(m))
 		}
 	case node.Reload:
@@ -227,6 +228,7 @@ func (n *Notary) Ready(now protocol.Instant) node.Effects {
 	for _, s := range n.seats {
 		s.ready(chores)
 	}
+	n.rounds.End(n.clock)
 	if n.syncing == nil && n.unsynced != nil {
 		n.syncing, n.unsynced = n.unsynced, nil
 		n.out.Do(func() (any, error) { return synced{}, n.disk.Sync() })

@@ -38,8 +38,6 @@ func (s *seat) route() {
 			s.publisher.Decided(p)
 		case observe.Closed:
 			s.publisher.Filed(p)
-		case observe.Forgotten:
-			s.publisher.Forget(p)
 		case observe.Forgery:
 			s.limits.calls.Charge(s.clock, e.By.Name, observe.ForgeryCost)
 		}
@@ -47,7 +45,7 @@ func (s *seat) route() {
 }
 
 func (s *seat) submit(from string, m *protocol.Submit) {
-	fast := m.Fast && 0 <= m.Carrier && m.Carrier < len(s.names) && s.fast.Admit(s.clock, from)
+	fast := m.Fast && 0 <= m.Carrier && m.Carrier < len(s.names) && (len(m.Responses) == protocol.MaxAnswers || s.fast.Admit(s.clock, from))
 	s.observer.Submit(s.time(), from, m, fast)
 	s.route()
 }
@@ -78,7 +76,7 @@ func (s *seat) saveObservations() {
 		}
 		return
 	}
-	written := s.observer.Save()
+	written := s.observer.Save(s.time())
 	s.afterSync(func() {
 		s.observer.Synced(written)
 		s.route()
@@ -105,21 +103,23 @@ func (s *seat) notice(tallies []*tally.Tally) {
 // decided acts on a page that the log has added.
 func (s *seat) decided(page *archive.Page) {
 	sheet := s.desk.Filed(s.clock, page)
+	news := s.observer.File(s.time(), page, sheet) || len(page.Verdicts()) == 0
+	s.route()
 	if s.joined() { // Otherwise these are old news, and it has not caught up.
 		s.afterSync(func() {
 			s.desk.Synced(page.Number)
-			s.desk.Endorse(sheet, s.observer.WaitingLedgers)
+			if news { // A page of verdicts that all have fast seals is endorsed only on request.
+				s.desk.Endorse(sheet, s.observer.WaitingLedgers)
+			}
 		})
 	}
-	for _, l := range page.Lines {
-		if l.Verdict.Execute {
+	for _, v := range page.Verdicts() {
+		if v.Execute {
 			s.executed++
 		} else {
 			s.aborted++
 		}
 	}
-	s.observer.File(s.time(), page, sheet)
-	s.route()
 }
 
 // show sends the others the answers that reached too few members to decide their payments.

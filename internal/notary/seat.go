@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"example.com/relay/internal/notary/archive"
+	"example.com/relay/internal/notary/batch"
 	"example.com/relay/internal/notary/deliver"
 	"example.com/relay/internal/notary/fastpath"
 	"example.com/relay/internal/notary/muster"
@@ -43,6 +44,8 @@ type seat struct {
 	winding   *windup.Winding // Nil until that is durable.
 	rulings   observe.Ration  // Of its winding.
 	verified  protocol.Verified
+	batches   batch.Cache
+	aged      protocol.Instant // When that was last aged.
 
 	executed, aborted uint64 // Verdicts counted in this life.
 
@@ -68,23 +71,23 @@ func openSeat(n *Notary, charter protocol.Charter) *seat {
 	id := charter.Committee.ID()
 	s := &seat{
 		Notary: n, id: id, within: Within{id}, charter: charter, committee: &charter.Committee,
-		archive: archive.Open(n.disk, id),
 	}
 	s.names = make([]string, len(s.committee.Members))
 	s.learnNames()
 	s.me = s.committee.Place(n.config.Self().Identity())
 	s.key, _ = keyOn(s.committee, n.config)
 	s.renewals = make([]Renewal, len(s.names))
+	s.loadCheckpoint()
+	s.archive = s.snapshots.Archive()
 	member := deliver.Member{Committee: s.committee, Names: s.names, Place: s.me, Key: s.key, Endorses: s.endorses, Missing: s.missing}
 	s.desk = deliver.New(member, s.archive, &n.ledgers, &n.limits.loads, &n.out)
 	s.fast = fastpath.New[*observe.Batch](s.committee, s.me, s.key, &s.verified)
 	s.muster, s.opened = muster.New(s.committee), n.clock
 	s.unfilled = n.disk.Get(store.Unfilled.Key(id)) != nil
-	s.loadCheckpoint()
 	s.observer = observe.New(observe.Member{
 		Committee: id, Place: s.me, Name: n.name, Reach: reach,
 		Count: s.count, Archive: s.archive, Disk: n.disk, Desk: s.desk, Ledgers: &n.ledgers,
-		Credit: &n.credit, Ration: &n.ration, Unread: n.unread, Verified: &s.verified, Pushes: &n.limits.pushes, Out: &n.out,
+		Credit: &n.credit, Ration: &n.ration, Unread: n.unread, Verified: &s.verified, Batches: &s.batches, Rounds: &n.rounds, Pushes: &n.limits.pushes, Out: &n.out,
 	})
 	s.publisher = publish.New(publish.Member{
 		Committee: s.committee, Names: s.names, Place: s.me, Name: n.name, Credit: &n.credit, Undecided: s.observer.Undecided, Part: s.observer.Part,
@@ -130,7 +133,7 @@ func (s *seat) step(from string, input any) {
 	case *tally.Entry:
 		s.compare(member, m.Seen, m.History)
 		// One that we will not propose waits for its author's turn.
-		if s.limits.entries.Allow(s.clock, from, entryCost(m)) && s.limits.unheard.Allow(s.clock, from, s.observer.Unheard(m)) {
+		if s.mayOffer(from, m) {
 			s.log.Offer(member, wire.Encode(m))
 		}
 	case *deliver.Endorsement:
@@ -205,6 +208,10 @@ func (s *seat) ready(chores bool) {
 	s.remember()
 	s.desk.Ready(s.clock)
 	if chores {
+		if s.clock.Sub(s.aged) >= 2*logEvery {
+			s.aged = s.clock
+			s.batches.Age()
+		}
 		s.show()
 		s.callMuster()
 		if s.winding != nil {

@@ -87,7 +87,7 @@ func TestOldEntriesDoNotSilenceTheirAuthors(t *testing.T) {
 		m.kill(0)
 		old := map[string][]byte{}
 		m.tamper = func(from, _ string, message wire.Value) wire.Value {
-			if e, ok := message.(*tally.Entry); ok && len(e.Observations) > 300 && old[from] == nil {
+			if e, ok := message.(*tally.Entry); ok && len(e.Said()) > 300 && old[from] == nil {
 				old[from] = wire.Encode(e)
 			}
 			return message

@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"example.com/relay/internal/notary/batch"
 	"example.com/relay/internal/notary/deliver"
 	"example.com/relay/internal/notary/fastpath"
 	"example.com/relay/internal/notary/observe"
-	"example.com/relay/internal/notary/publish"
 	"example.com/relay/internal/notary/tally"
 	"example.com/relay/protocol"
 )
@@ -18,6 +18,8 @@ import (
 const (
 	// logEvery is how long a carrier's seals gather before they go into the log.
 	logEvery = 250 * time.Millisecond
+	// sealedEntry is the weight at which they go sooner. It makes an entry of 100 to 250 KB.
+	sealedEntry = 2048
 	// backlogGrace is added to the wait for votes while the log is behind, if a seal has beaten it within gracePeriod.
 	backlogGrace = 400 * time.Millisecond
 	gracePeriod  = 2 * time.Second
@@ -31,6 +33,7 @@ type voting struct {
 	durable  []*candidate     // Those whose observations have been synced.
 	useful   protocol.Instant // When a seal last brought most of its verdicts before the log did.
 	unlogged []*candidate     // Sealed, with this member as their carrier.
+	carried  int              // Their weight.
 	nextLog  protocol.Instant
 }
 
@@ -143,8 +146,13 @@ func (s *seat) carry(c *candidate) {
 	if len(s.unlogged) == 0 {
 		s.nextLog = s.clock.Add(logEvery)
 	}
-	s.unlogged = append(s.unlogged, c)
+	if s.unlogged, s.carried = append(s.unlogged, c), s.carried+weigh(c); s.carried >= sealedEntry {
+		s.nextLog = s.clock
+	}
 }
+
+// weigh is about the size of a sealed batch in the log, in answers.
+func weigh(c *candidate) int { return len(c.Of.Payments) + 4*len(c.Seal.Votes) }
 
 // logSeals hands the log those that it still needs. If they are lost on the way, the members' own observations follow.
 func (s *seat) logSeals() {
@@ -156,17 +164,12 @@ func (s *seat) logSeals() {
 	})
 	e, size := &tally.Entry{}, 0
 	for i, c := range needed {
-		sealed := tally.Sealed{Seal: *c.Seal, Signature: c.Of.Signature}
-		for _, sub := range c.Of.Submissions {
-			bare := sub.Observation
-			bare.Proof = nil
-			sealed.Observations = append(sealed.Observations, bare)
-		}
-		e.Sealed, size = append(e.Sealed, sealed), size+len(sealed.Observations)+len(sealed.Seal.Votes)
-		if size >= publish.MaxEntry || i == len(needed)-1 {
+		all := batch.Part{Batch: *c.Of.Answers, Lines: batch.All(len(c.Of.Payments))}
+		e.Batches, size = append(e.Batches, tally.Batched{Part: all, Seal: c.Seal}), size+weigh(c)
+		if size >= sealedEntry || i == len(needed)-1 {
 			s.enter(e)
 			e, size = &tally.Entry{}, 0
 		}
 	}
-	s.unlogged = nil
+	s.unlogged, s.carried = nil, 0
 }

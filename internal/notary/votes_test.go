@@ -107,10 +107,10 @@ func TestACarrierCannotFileAFalseAcceptance(t *testing.T) {
 	forged := false
 	s.censored[3] = true
 	s.tamper = func(_, _ string, m wire.Value) wire.Value {
-		if e, ok := m.(*tally.Entry); ok && len(e.Sealed) > 0 {
-			sealed := e.Sealed[0]
-			sealed.Signature[0]++
-			s.pool, forged = append(s.pool, s.forge(3, tally.Entry{Sealed: []tally.Sealed{sealed}})), true
+		if e, ok := m.(*tally.Entry); ok && len(e.Seals()) > 0 {
+			sealed := e.Seals()[0]
+			sealed.Part.Batch.Signature[0]++
+			s.pool, forged = append(s.pool, s.forge(3, tally.Entry{Batches: []tally.Batched{sealed}})), true
 			return nil
 		}
 		return m
@@ -131,7 +131,7 @@ func TestMembersWaitForVotesAsLongAsTheyTake(t *testing.T) {
 	later, landing, published := map[protocol.Instant][]func(){}, false, 0
 	s.tamper = func(from, to string, m wire.Value) wire.Value {
 		if e, ok := m.(*tally.Entry); ok {
-			published += len(e.Observations)
+			published += len(e.Said())
 		}
 		if landing || from != "n0" && to != "n0" {
 			return m

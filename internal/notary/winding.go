@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/notary/archive"
 	"example.com/relay/internal/notary/store"
 	"example.com/relay/internal/notary/windup"
 	"example.com/relay/internal/space"
@@ -65,8 +64,11 @@ func (s *seat) holds(id protocol.PaymentID, deadline protocol.Instant) *windup.T
 	if page == nil || number > s.lastPage() {
 		return nil
 	}
-	line := slices.IndexFunc(page.Lines, func(l archive.Line) bool { return l.Verdict.Payment == id })
-	return &windup.Testimony{Filed: true, Acceptance: page.Lines[line].Acceptance}
+	t := &windup.Testimony{Filed: true}
+	if line := slices.Index(page.Verdicts(), protocol.Verdict{Payment: id, Execute: true}); line >= 0 {
+		t.Acceptance = page.Acceptance(line)
+	}
+	return t
 }
 
 // affords lets each ledger have its share of the ration, once the disk is at its floor. A ledger can make payments up.

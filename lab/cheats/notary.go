@@ -93,7 +93,7 @@ func (n *crookedNotary) sift(now protocol.Instant, from string, input any) any {
 	case *tally.Entry:
 		// What never reaches its log is missing from the blocks that it proposes. That costs it its
 		// turns, so until its links have censored a block it leaves them something to censor.
-		if !n.will.biding(m.Committee) && slices.ContainsFunc(m.Observations, func(o tally.Observation) bool {
+		if !n.will.biding(m.Committee) && slices.ContainsFunc(m.Said(), func(o tally.Observation) bool {
 			return o.Finding == tally.Accepted && n.how(now, o.Payment(m.Committee)) == Censor
 		}) {
 			n.will.Count("entries_censored")
@@ -203,7 +203,7 @@ func (n *crookedNotary) learn(peer string, entry *tally.Entry) {
 }
 
 func (n *crookedNotary) sign(e tally.Entry, observations []tally.Observation) *tally.Entry {
-	e.Observations = observations
+	e.Observations, e.Batches = observations, e.Seals()
 	e.Signature = n.config.Key.Sign(e.Digest())
 	return &e
 }
@@ -212,11 +212,11 @@ func (n *crookedNotary) sign(e tally.Entry, observations []tally.Observation) *t
 func (n *crookedNotary) rewrite(e node.Envelope) wire.Value {
 	switch m := e.Message.(type) {
 	case *tally.Entry:
-		kept := slices.DeleteFunc(slices.Clone(m.Observations), func(o tally.Observation) bool {
+		kept := slices.DeleteFunc(slices.Clone(m.Said()), func(o tally.Observation) bool {
 			how := n.payments[o.Payment(m.Committee)]
 			return how != "" && (how != Censor || o.Finding == tally.Accepted)
 		})
-		if len(kept) < len(m.Observations) {
+		if len(kept) < len(m.Said()) {
 			return n.sign(*m, kept)
 		}
 	case *protocol.Verdicts:

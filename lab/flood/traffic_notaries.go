@@ -12,6 +12,7 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/notary"
+	answers "example.com/relay/internal/notary/batch"
 	"example.com/relay/internal/notary/deliver"
 	"example.com/relay/internal/notary/statesync"
 	"example.com/relay/internal/notary/tally"
@@ -116,7 +117,8 @@ func (a *aim) batches() source {
 		e := &tally.Entry{Committee: a.within().Committee, Member: me, Life: uint64(32 * (a.Event + 1)), Seen: a.height.Load()}
 		if n%3 == 2 {
 			seal := protocol.Seal{Committee: a.committee, Fast: true, Votes: a.forgedVotes()}
-			e.Sealed = []tally.Sealed{{Seal: seal, Observations: observations(batch), Signature: batch.Signature}}
+			logged, _ := answers.Of(batch)
+			e.Batches = []tally.Batched{{Part: answers.Part{Batch: *logged, Lines: answers.All(len(batch.Responses))}, Seal: &seal}}
 			e.Signature = a.Key.Sign(e.Digest())
 		}
 		return []wire.Value{votes, leaves, e}[n%3]

@@ -2,6 +2,7 @@
 package memstore
 
 import (
+	"iter"
 	"maps"
 	"slices"
 	"strings"
@@ -14,7 +15,8 @@ import (
 type Store struct {
 	mu       sync.Mutex
 	rows     map[string][]byte
-	unsynced [][]store.Change // How to undo each Write since the last Sync.
+	stems    map[string]map[string]bool // The keys by their first stemBytes. Nil until it is needed.
+	unsynced [][]store.Change           // How to undo each Write since the last Sync.
 }
 
 // New returns an empty store.
@@ -46,17 +48,57 @@ func (m *Store) Try(key []byte) []byte { return m.Get(key) }
 func (m *Store) Damaged() bool { return false }
 
 func (m *Store) Scan(prefix []byte, visit func([]byte)) {
-	var keys []string
-	m.mu.Lock()
-	for key := range m.rows {
-		if strings.HasPrefix(key, string(prefix)) {
-			keys = append(keys, key)
+	for _, key := range slices.Sorted(m.under(string(prefix))) {
+		visit(m.Get([]byte(key)))
+	}
+}
+
+func (m *Store) Any(prefix []byte) bool {
+	for range m.under(string(prefix)) {
+		return true
+	}
+	return false
+}
+
+// stemBytes is the shortest prefix by which the archive's index is read, at nearly every round.
+const stemBytes = 39
+
+// under yields the keys that have a prefix, with the lock held.
+func (m *Store) under(prefix string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		if m.stems == nil {
+			m.stems = map[string]map[string]bool{}
+			for key := range m.rows {
+				m.note(key, true)
+			}
+		}
+		keys := maps.Keys(m.rows)
+		if len(prefix) >= stemBytes {
+			keys = maps.Keys(m.stems[prefix[:stemBytes]])
+		}
+		for key := range keys {
+			if strings.HasPrefix(key, prefix) && !yield(key) {
+				return
+			}
 		}
 	}
-	m.mu.Unlock()
-	slices.Sort(keys)
-	for _, key := range keys {
-		visit(m.Get([]byte(key)))
+}
+
+func (m *Store) note(key string, present bool) {
+	if m.stems == nil || len(key) < stemBytes {
+		return
+	}
+	switch stem := key[:stemBytes]; {
+	case present && m.stems[stem] == nil:
+		m.stems[stem] = map[string]bool{key: true}
+	case present:
+		m.stems[stem][key] = true
+	default:
+		if delete(m.stems[stem], key); len(m.stems[stem]) == 0 {
+			delete(m.stems, stem)
+		}
 	}
 }
 
@@ -72,6 +114,7 @@ func (m *Store) Write(changes ...store.Change) {
 }
 
 func (m *Store) set(c store.Change) {
+	m.note(string(c.Key), c.Value != nil)
 	if c.Value == nil {
 		delete(m.rows, string(c.Key))
 	} else {

@@ -108,7 +108,7 @@ func (d *Desk) LookUp(now protocol.Instant, caller string, id protocol.PaymentID
 	if s == nil {
 		return Place{}, true
 	}
-	return s.At(slices.IndexFunc(s.lines, func(l archive.Line) bool { return l.Verdict.Payment == id })), true
+	return s.At(slices.IndexFunc(s.verdicts, func(v protocol.Verdict) bool { return v.Payment == id })), true
 }
 
 func (d *Desk) page(now protocol.Instant, caller string, number uint64) *Sheet {
@@ -138,7 +138,7 @@ func (d *Desk) cache(now protocol.Instant, p *archive.Page) *Sheet {
 			clear(d.pages)
 		}
 	}
-	s := &Sheet{lines: p.Lines, tree: p.Tree(), page: p, votes: make([]*protocol.Signature, len(d.member.Names)), used: now}
+	s := &Sheet{verdicts: p.Verdicts(), page: p, votes: make([]*protocol.Signature, len(d.member.Names)), used: now}
 	d.pages[p.Number] = s
 	return s
 }
@@ -189,7 +189,7 @@ func (d *Desk) Endorse(s *Sheet, waiting func(Place) (ledgers []string)) {
 	m := d.endorsement(s, false)
 	d.broadcast(m)
 	var notices Notices
-	for i := range s.lines {
+	for i := range s.verdicts {
 		if ledgers := waiting(s.At(i)); ledgers != nil {
 			notices.Add(s.At(i), ledgers, d.OnDuty(s.At(i)))
 		}

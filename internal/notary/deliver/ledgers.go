@@ -61,7 +61,9 @@ func (l *Ledgers) Replicas() (names []string) {
 
 // Known returns the ledgers that exist among those that a Submit names, once each.
 func (l *Ledgers) Known(hints []string) (ledgers []string) {
-	for _, id := range hints[:min(len(hints), MaxLedgers)] {
+	hints = hints[:min(len(hints), MaxLedgers)]
+	ledgers = make([]string, 0, len(hints))
+	for _, id := range hints {
 		if known := l.Network.Ledger(id); known != nil && !slices.Contains(ledgers, id) {
 			ledgers = append(ledgers, known.ID)
 		}

@@ -2,14 +2,16 @@ package deliver
 
 import (
 	"example.com/relay/internal/notary/archive"
+	"example.com/relay/internal/notary/batch"
 	"example.com/relay/protocol"
 )
 
 // A Sheet is the verdicts under one root: a page of the archive, or a receiver's batch.
 type Sheet struct {
-	lines []archive.Line
-	tree  protocol.Tree
-	seal  *protocol.Seal // Nil until there are enough votes.
+	verdicts []protocol.Verdict
+	batch    *batch.Batch
+	tree     protocol.Tree  // A page has none until one is needed.
+	seal     *protocol.Seal // Nil until there are enough votes.
 
 	orders []order
 	wanted map[order]bool
@@ -29,20 +31,17 @@ type order struct {
 }
 
 // Batch returns the sheet of a Submit's answers.
-func Batch(m *protocol.Submit) *Sheet {
-	verdicts := m.Verdicts()
-	s := &Sheet{lines: make([]archive.Line, len(verdicts)), tree: protocol.NewTree(verdicts)}
-	for i, v := range verdicts {
-		s.lines[i] = archive.Line{Deadline: m.Responses[i].Terms.Deadline, Verdict: v}
-		if v.Execute {
-			s.lines[i].Acceptance = &protocol.Proof{Path: s.tree.Path(i), Signature: m.Signature}
-		}
+func Batch(b *batch.Batch) *Sheet { return &Sheet{verdicts: b.Verdicts(), batch: b, tree: b.Tree()} }
+
+func (s *Sheet) grown() protocol.Tree {
+	if s.tree == nil {
+		s.tree = s.page.Tree()
 	}
-	return s
+	return s.tree
 }
 
 // Root is what members vote for.
-func (s *Sheet) Root() protocol.Hash { return s.tree.Root() }
+func (s *Sheet) Root() protocol.Hash { return s.grown().Root() }
 
 // Sealed gives a batch its fast seal.
 func (s *Sheet) Sealed(seal *protocol.Seal) { s.seal = seal }
@@ -63,12 +62,15 @@ func (p Place) Known() bool { return p.sheet != nil }
 func (p Place) Fast() bool { return p.sheet.page == nil }
 
 // Verdict is what is here.
-func (p Place) Verdict() protocol.Verdict { return p.sheet.lines[p.line].Verdict }
-
-// Path leads from it to its sheet's root.
-func (p Place) Path() []protocol.Hash { return p.sheet.tree.Path(p.line) }
+func (p Place) Verdict() protocol.Verdict { return p.sheet.verdicts[p.line] }
 
 func (p Place) leaf() protocol.Leaf {
-	l := &p.sheet.lines[p.line]
-	return protocol.Leaf{Payment: l.Verdict.Payment, Execute: l.Verdict.Execute, Path: p.Path(), Acceptance: l.Acceptance}
+	s, v := p.sheet, p.Verdict()
+	l := protocol.Leaf{Payment: v.Payment, Execute: v.Execute, Path: s.grown().Path(p.line)}
+	if v.Execute && p.Fast() {
+		l.Acceptance = &protocol.Proof{Path: l.Path, Signature: s.batch.Signature}
+	} else if v.Execute {
+		l.Acceptance = s.page.Acceptance(p.line)
+	}
+	return l
 }

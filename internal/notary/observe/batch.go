@@ -3,11 +3,11 @@ package observe
 import (
 	"slices"
 
+	"example.com/relay/internal/notary/batch"
 	"example.com/relay/internal/notary/deliver"
 	"example.com/relay/internal/notary/store"
 	"example.com/relay/internal/notary/tally"
 	"example.com/relay/protocol"
-	"example.com/relay/protocol/wire"
 )
 
 // This file is whether a member's observations let it vote for a receiver's batch.
@@ -15,13 +15,17 @@ import (
 // A Batch is a Submit in progress.
 type Batch struct {
 	Sheet       *deliver.Sheet // Nil if it was never fit for the fast path.
-	Signature   protocol.Signature
+	Answers     *batch.Batch
 	From        string
 	Carrier     int
-	Submissions []*Submission
+	Submissions []Submission
 	Payments    []*Payment // By line, once all are checked. One that found no room, or was long decided, is nil.
 	fast        bool       // The member may yet vote for it.
 	unchecked   int
+	signed      protocol.Check   // The receiver's signature.
+	sources     []Source         // Its caller alone, for payments to share.
+	at          protocol.Instant // When it reached the notary.
+	queued      protocol.Instant // When it was put in line.
 }
 
 // Votable reports whether the member has observed all of a batch's payments, and a vote could still decide one.
@@ -41,7 +45,7 @@ func (o *Observer) Promise(b *Batch) {
 		p.signed = true
 		o.emit(Event{Kind: Promised, Payment: p, By: Source{b.From, Answers}})
 		if p.stored && !p.overruled {
-			rows = append(rows, o.row(store.Observations, p, wire.Encode((*observationRow)(p))))
+			rows = append(rows, o.rewrite(p))
 		}
 	}
 	if rows != nil {
@@ -52,7 +56,7 @@ func (o *Observer) Promise(b *Batch) {
 // Backs reports whether the member stands by every line of a batch for good.
 func (o *Observer) Backs(b *Batch) bool {
 	for i, p := range b.Payments {
-		if o.payments[p.id] != p || !o.standsBy(p, b.Sheet.At(i).Verdict().Execute) {
+		if p.forgotten || !o.standsBy(p, b.Sheet.At(i).Verdict().Execute) {
 			return false
 		}
 	}

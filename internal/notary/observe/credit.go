@@ -48,26 +48,42 @@ func (c *Credit) Grant(sender string, m *protocol.Arrivals) {
 }
 
 // Granted reports whether a caller is a wallet that has some of its ledger's word left.
-func (c *Credit) Granted(caller string) bool { return c.granted(c.Network.Member(caller)) }
-
-func (c *Credit) granted(caller *config.Member) bool {
+func (c *Credit) Granted(name string) bool {
+	caller := c.Network.Member(name)
 	return caller != nil && caller.Role == config.Wallet && c.byLedger[caller.Ledger] > 0
 }
 
+// A purse is what one caller can pay with at one instant.
+type purse struct {
+	*Credit
+	now     protocol.Instant
+	caller  *config.Member // Nil if it has left the directory, and so can send no more.
+	keep    int            // How much of its ledger's word it may not spend.
+	blocked bool           // It has yet to pay for its forgeries.
+}
+
+// purse has stale answers leave some credit, since a ledger reports a payment a moment before its wallet submits it.
+func (c *Credit) purse(now protocol.Instant, name string, stale bool) purse {
+	p := purse{Credit: c, now: now, caller: c.Network.Member(name)}
+	p.blocked = c.trust.Wait(now, name, 0) > 0 || stale && c.backlog.Wait(now, name, 0) > 0
+	if stale {
+		p.keep = trustBurst
+	}
+	return p
+}
+
 // spend charges for a payment, and reports whether the caller could pay, and whether with its ledger's word.
-// A stale one leaves some credit, since a ledger reports a payment a moment before its wallet submits it.
-func (c *Credit) spend(now protocol.Instant, name string, stale bool) (paid, credited bool) {
-	caller := c.Network.Member(name)
+func (p purse) spend() (paid, credited bool) {
 	switch {
-	case caller == nil:
-		return true, false // It has left the directory since, and can send no more.
-	case c.trust.Wait(now, caller.Name, 0) > 0, stale && c.backlog.Wait(now, caller.Name, 0) > 0:
-		return false, false // It has yet to pay for its forgeries.
-	case c.granted(caller) && (!stale || c.byLedger[caller.Ledger] > trustBurst):
-		c.byLedger[caller.Ledger]--
+	case p.caller == nil:
+		return true, false
+	case p.blocked:
+		return false, false
+	case p.caller.Role == config.Wallet && p.byLedger[p.caller.Ledger] > p.keep:
+		p.byLedger[p.caller.Ledger]--
 		return true, true
 	}
-	return c.trust.Allow(now, caller.Name, 1), false
+	return p.trust.Allow(p.now, p.caller.Name, 1), false
 }
 
 // forfeit charges for the checks that a forgery wasted. A ledger's word cannot pay for them, since a lying ledger has any amount of that.

@@ -1,6 +1,7 @@
 package observe
 
 import (
+	"math"
 	"slices"
 
 	"example.com/relay/internal/notary/store"
@@ -16,14 +17,13 @@ func (o *Observer) Unsaved() bool { return len(o.unsaved) > 0 }
 
 // Save writes the new observations, and returns their payments for Synced. They must be durable
 // before anyone sees them, or a member that restarted could observe one payment both ways.
-func (o *Observer) Save() []*Payment {
+func (o *Observer) Save(now Time) []*Payment {
 	written := slices.DeleteFunc(o.unsaved, func(p *Payment) bool { return p.stage != Held })
 	o.unsaved, o.looked = nil, 0
-	changes := make([]store.Change, len(written))
-	for i, p := range written {
-		p.stage, p.stored, changes[i] = Written, true, o.row(store.Observations, p, wire.Encode((*observationRow)(p)))
+	for _, p := range written {
+		p.stage, p.stored = Written, true
 	}
-	o.member.Disk.Write(changes...)
+	o.member.Disk.Write(o.tie(now.Steady, written)...)
 	return written
 }
 
@@ -32,7 +32,7 @@ func (o *Observer) Save() []*Payment {
 func (o *Observer) Hold() bool {
 	var changes []store.Change
 	for _, p := range o.unsaved[o.looked:] {
-		if p.stage == Held && p.observation.Finding == tally.Accepted && !p.held {
+		if p.detach(); p.stage == Held && p.observation.Finding == tally.Accepted && !p.held {
 			p.held, changes = true, append(changes, o.row(store.Held, p, wire.Encode((*observationRow)(p))))
 		}
 	}
@@ -75,6 +75,7 @@ func (o *Observer) Recall() {
 
 // SavedAcceptance returns the receiver's signature, if the member's observation on the disk is a yes.
 func (o *Observer) SavedAcceptance(id protocol.PaymentID, deadline protocol.Instant) *protocol.Proof {
+	o.untieUpTo(math.MaxInt64)
 	row := o.member.Disk.Get(store.Observations.PaymentKey(o.member.Committee, id, deadline))
 	if row == nil {
 		return nil
@@ -88,7 +89,7 @@ func (o *Observer) SavedAcceptance(id protocol.PaymentID, deadline protocol.Inst
 // overrule puts the log's word for the member's observation in place of the disk's, but only in memory.
 // This branch may be one that has lost, and a vote may rest on the row.
 func (o *Observer) overrule(p *Payment, observation tally.Observation) {
-	p.observation, p.overruled = observation, true
+	p.observation, p.batch, p.overruled = observation, nil, true
 }
 
 // Correct writes the log's word over an old disk's, which a winding up would read, and reports whether it wrote anything.
@@ -97,7 +98,7 @@ func (o *Observer) Correct() bool {
 	var changes []store.Change
 	for _, p := range o.Payments() {
 		if p.overruled && p.stored {
-			changes = append(changes, o.row(store.Observations, p, wire.Encode((*observationRow)(p))))
+			changes = append(changes, o.rewrite(p))
 		}
 		p.overruled = false
 	}
@@ -139,9 +140,10 @@ func (o *Observer) ArchiveChanged(now Time) { o.restored = now.Steady }
 // Restored is for when a snapshot has replaced the count. Blocks since the last page may have been of another
 // branch, so it drops what they counted, for Recall to take from the disk again.
 func (o *Observer) Restored() {
+	o.untieUpTo(math.MaxInt64)
 	for _, p := range o.Payments() {
 		if p.stage >= Counted || o.member.Archive.Holds(p.id, p.observation.Deadline, o.member.Count.Pages) {
-			o.file(p)
+			o.file(nil, p)
 			o.forget(p)
 		}
 	}

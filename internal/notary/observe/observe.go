@@ -31,18 +31,23 @@ func (o *Observer) Ask(now Time, by Source, terms *protocol.Terms) {
 		p.listeners = remember(p.listeners, len(p.listeners)+1, from)
 	default:
 		o.want(p, by)
-		if p.stage == Waiting && terms.Deadline < now.Wall && len(o.timely[id]) > 0 {
+		if p.stage == Waiting && terms.Deadline < now.Wall && o.timely[id] != nil {
 			o.lapseAtDeadline(now, p) // The signatures that hold it back may now go in this caller's turn.
 		}
 	}
 }
 
-// want notes that a caller wants a payment's verdict.
-func (o *Observer) want(p *Payment, by Source) {
+// want notes that a caller wants a payment's verdict. The payment may keep the slice, so that a batch's can share one.
+func (o *Observer) want(p *Payment, alone ...Source) {
+	by := alone[0]
 	if slices.Contains(p.sources, by) {
 		return
 	}
-	p.sources = append(p.sources, by)
+	if len(p.sources) == 0 {
+		p.sources = alone[:1:1]
+	} else {
+		p.sources = append(p.sources, by)
+	}
 	o.owe(p, Waiting < p.stage && p.stage < Filed && !p.verdict.Known())
 	o.emit(Event{Kind: Wanted, Payment: p, By: by, First: len(p.sources) == 1})
 }
@@ -79,9 +84,9 @@ func (o *Observer) fireDeadlines(now Time) {
 
 // accept acts on a submission that is genuine.
 func (o *Observer) accept(now Time, sub *Submission) {
-	p := o.payments[sub.id]
+	p, answer := o.payments[sub.id], tally.Line(sub.batch.Answers, sub.line)
 	if p == nil && !o.answerFromArchive(now, sub) {
-		p = o.track(Source{sub.batch.From, Answers}, sub.id, sub.Observation)
+		p = o.track(Source{sub.batch.From, Answers}, sub.id, answer)
 	}
 	if p == nil {
 		return
@@ -90,23 +95,28 @@ func (o *Observer) accept(now Time, sub *Submission) {
 	if !slices.Contains(p.sources, by) {
 		most += len(p.ledgers) // Whoever has seen the signature can submit it with other ledgers.
 	}
-	o.want(p, by)
+	sub.payment = p
+	o.want(p, sub.batch.sources...)
 	if p.verdict.Known() && p.submitted {
 		o.pushAgain(now, sub, p.verdict)
 	} else if p.verdict.Known() && o.member.Desk.OnDuty(p.verdict) {
 		o.member.Desk.Push(p.verdict, sub.Ledgers) // It did not know whom to send its vote.
 	}
-	p.ledgers = remember(p.ledgers, most, sub.Ledgers...)
+	if p.ledgers == nil {
+		p.ledgers = slices.Clip(sub.Ledgers)
+	} else {
+		p.ledgers = remember(p.ledgers, most, sub.Ledgers...)
+	}
 	p.submitted, p.credited = true, p.credited || sub.credited
-	o.observeAnswer(now, p, Evidence{sub.Observation, sub.consents}, sub.at, sub.batch)
+	o.observeAnswer(now, p, Evidence{answer, sub.consents}, sub.batch.at, sub)
 }
 
 // observeAnswer takes one whose signatures have all been checked. Nothing else leads to a yes.
-func (o *Observer) observeAnswer(now Time, p *Payment, e Evidence, at protocol.Instant, b *Batch) {
+func (o *Observer) observeAnswer(now Time, p *Payment, e Evidence, at protocol.Instant, sub *Submission) {
 	if p.stage == Waiting && at <= e.Observation.Deadline {
 		p.consents = e.Consents
 	}
-	o.observe(now, p, e.Observation, at, b)
+	o.observe(now, p, e.Observation, at, sub)
 }
 
 // pushAgain answers a repeated Submit: the wallet is still waiting, so someone has failed it.
@@ -117,21 +127,23 @@ func (o *Observer) pushAgain(now Time, sub *Submission, verdict deliver.Place) {
 	}
 }
 
-// observe makes the member's observation, if it has none, from what it held at a time. The batch is nil unless a Submit brought that.
-func (o *Observer) observe(now Time, p *Payment, evidence tally.Observation, at protocol.Instant, b *Batch) {
+// observe makes the member's observation, if it has none, from what it held at a time. If a Submit brought that, its submission stands for the proof.
+func (o *Observer) observe(now Time, p *Payment, evidence tally.Observation, at protocol.Instant, sub *Submission) {
 	if p.stage != Waiting {
 		return
 	}
 	if at <= evidence.Deadline || evidence.Finding == tally.Declined {
-		p.observation = evidence
+		if p.observation = evidence; sub != nil && sub.loose == nil {
+			p.batch, p.line = sub.batch.Answers, uint8(sub.line)
+		}
 	} else if o.mayBeTimely(now, p) {
 		return
 	}
 	p.stage, o.unsaved = Held, append(o.unsaved, p)
 	o.owe(p, !p.verdict.Known() && len(p.sources) > 0)
 	e := Event{Kind: Observed, Payment: p}
-	if b != nil && b.fast && o.member.Count.Tally(p.id) == nil { // With a tally, another member has given up on the fast path.
-		e.By, e.Fast = Source{b.From, Answers}, true
+	if sub != nil && sub.batch.fast && o.member.Count.Tally(p.id) == nil { // With a tally, another member has given up on the fast path.
+		e.By, e.Fast = sub.batch.sources[0], true
 	}
 	o.emit(e)
 }

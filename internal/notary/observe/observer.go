@@ -13,6 +13,7 @@ import (
 	"example.com/relay/internal/flow"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/notary/archive"
+	"example.com/relay/internal/notary/batch"
 	"example.com/relay/internal/notary/deliver"
 	"example.com/relay/internal/notary/store"
 	"example.com/relay/internal/notary/tally"
@@ -52,6 +53,8 @@ type Member struct {
 	Ration   *Ration
 	Unread   Unread
 	Verified *protocol.Verified
+	Batches  *batch.Cache
+	Rounds   *Rounds
 	Pushes   *flow.Limit  // Of verdicts that are sent to ledgers again, by caller.
 	Out      *node.Outbox // Only to ask for a round.
 }
@@ -62,15 +65,17 @@ type Observer struct {
 	events []Event
 
 	payments  map[protocol.PaymentID]*Payment
-	undecided flow.Room             // Those without a verdict, by the caller that started them.
-	kept      flow.Room             // Those of wallets that found no room there. It only counts them.
-	owed      int                   // Those that are observed, and have no verdict.
-	unsaved   []*Payment            // Observed, but not yet written.
-	looked    int                   // How many of those Hold has seen.
-	deadlines node.Timers[*Payment] // On the wall clock.
-	lingering node.Timers[*Payment] // Filed, and soon to be forgotten.
-	showings  []showing             // In order.
-	restored  protocol.Instant      // When a snapshot last changed the archive.
+	undecided flow.Room               // Those without a verdict, by the caller that started them.
+	kept      flow.Room               // Those of wallets that found no room there. It only counts them.
+	owed      int                     // Those that are observed, and have no verdict.
+	unsaved   []*Payment              // Observed, but not yet written.
+	looked    int                     // How many of those Hold has seen.
+	deadlines node.Timers[*Payment]   // On the wall clock.
+	bundles   []*bundle               // In order, from the oldest that has a row.
+	bundled   uint64                  // How many it has made.
+	lingering node.Timers[[]*Payment] // Filed, and soon to be forgotten.
+	showings  []showing               // In order.
+	restored  protocol.Instant        // When a snapshot last changed the archive.
 
 	rationed bool // The committee is short of space.
 
@@ -91,27 +96,25 @@ type Kind uint8
 
 // The kinds of event.
 const (
-	Wanted    Kind = iota // By wants the verdict.
-	Observed              // The member has made its observation.
-	Durable               // That has been synced.
-	Promised              // The member may vote on it, on By's account.
-	Needed                // The fast path will not decide it, so the log must.
-	Decided               // It has a verdict.
-	Closed                // The log has the verdict.
-	Forgotten             // It has left memory.
-	Forgery               // By submitted a false signature.
+	Wanted   Kind = iota // By wants the verdict.
+	Observed             // The member has made its observation.
+	Durable              // That has been synced.
+	Promised             // The member may vote on it, on By's account.
+	Needed               // The fast path will not decide it, so the log must.
+	Decided              // It has a verdict.
+	Closed               // The log has the verdict.
+	Forgery              // By submitted a false signature.
 )
 
 // New returns an observer that has yet to Recall what its disk holds.
 func New(m Member) *Observer {
-	return &Observer{
+	o := &Observer{
 		member: m, payments: map[protocol.PaymentID]*Payment{},
 		undecided: flow.Room{Size: undecidedRoom, Reserve: true},
-		checking: checking{
-			timely: map[protocol.PaymentID][]*Submission{},
-			rounds: flow.Batcher{Longest: longestRound, Busy: busyRate, Strained: strainedRound},
-		},
+		checking:  checking{timely: map[protocol.PaymentID]*Submission{}},
 	}
+	o.untieEarlier()
+	return o
 }
 
 // Drain hands over what has happened since the last call, in order. The handler must not change the observer.
@@ -138,11 +141,12 @@ func (o *Observer) Payments() []*Payment {
 
 // Tidy forgets the payments that have lingered long enough, and asks for a round when the next timer is due. It follows Check in each round.
 func (o *Observer) Tidy(now Time) {
-	for p := range o.lingering.Due(now.Steady) {
-		if p.stage == Filed && o.payments[p.id] == p {
+	for page := range o.lingering.Due(now.Steady) {
+		for _, p := range page {
 			o.forget(p)
 		}
 	}
+	o.untieUpTo(now.Steady.Add(-bundleLife))
 	o.member.Out.WakeAt(o.deadlines.Next())
 	o.wakeAt(now, o.lingering.Next())
 }
@@ -174,8 +178,10 @@ func (o *Observer) track(by Source, id protocol.PaymentID, terms tally.Observati
 }
 
 func (o *Observer) forget(p *Payment) {
-	delete(o.payments, p.id)
-	o.emit(Event{Kind: Forgotten, Payment: p})
+	if !p.forgotten {
+		p.forgotten = true
+		delete(o.payments, p.id)
+	}
 }
 
 // owe notes whether a payment has been observed, and still lacks its verdict.

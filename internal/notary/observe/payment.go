@@ -2,6 +2,7 @@ package observe
 
 import (
 	"example.com/relay/internal/flow"
+	"example.com/relay/internal/notary/batch"
 	"example.com/relay/internal/notary/deliver"
 	"example.com/relay/internal/notary/tally"
 	"example.com/relay/protocol"
@@ -31,17 +32,21 @@ const (
 	Bulk      = "bulk" // Questions that say so, and observations that already have a seal.
 )
 
-// A Payment is one that this member is working on, or lately was. Other packages can only read it.
+// A Payment is one that this member is working on, or lately was. Other packages can only read it, but for its Progress.
 type Payment struct {
 	id          protocol.PaymentID
 	observation tally.Observation  // While waiting, just the terms.
+	batch       *batch.Batch       // If set, the observation is a line of this, which has its proof.
+	bundle      *bundle            // The row that it shares, if any.
 	consents    []protocol.Consent // Of an acceptance, until it is filed.
+	line        uint8
 	stage       Stage
 	owed        bool // It counts as the member's backlog.
 	stood       bool // It was saved or counted before the payment was filed.
 	signed      bool // The member may vote for a batch on the strength of it, so a flush must cover it.
 	stored      bool // The observation has a row.
 	overruled   bool // The log has another word of this member's than that row.
+	forgotten   bool // It has left memory.
 	held        bool // It has a row among the held acceptances.
 
 	sources   []Source // The callers that want its verdict. With none, it is a rumour.
@@ -51,13 +56,43 @@ type Payment struct {
 	ledgers   []string
 	listeners []string      // Replicas of those that have had some votes, and no certificate.
 	verdict   deliver.Place // Where it is, once there is one.
+
+	Progress
+}
+
+// Progress is how far an observation has got on the way to the log. It belongs to package publish.
+type Progress struct {
+	Due       protocol.Instant // When to publish the observation. Zero for never.
+	Deferred  protocol.Instant // When it was first put off as a spare.
+	Spared    protocol.Instant // It has a seal, which the log is given until then to take instead.
+	Tellers   uint64           // The set of members that have spoken of it.
+	Publisher string           // Who holds room for it among the published,
+	Promisee  string           // and among those voted for.
+	Urgent    bool             // It is not to be put off, unless it gets a seal.
+	Queued    bool             // It is waiting for its turn in an entry.
+	Flushing  bool             // A flush is waiting for it.
 }
 
 // ID is the payment's.
 func (p *Payment) ID() protocol.PaymentID { return p.id }
 
 // Observation is the member's, or just the terms while the payment is Waiting.
-func (p *Payment) Observation() tally.Observation { return p.observation }
+func (p *Payment) Observation() tally.Observation {
+	o := p.observation
+	if p.batch != nil {
+		o.Proof = p.batch.Proof(int(p.line))
+	}
+	return o
+}
+
+// Finding is that of the observation.
+func (p *Payment) Finding() tally.Finding { return p.observation.Finding }
+
+// Line returns the answer that the observation was made from, for as long as its batch is kept.
+func (p *Payment) Line() (b *batch.Batch, line int) { return p.batch, int(p.line) }
+
+// detach lets go of the batch.
+func (p *Payment) detach() { p.observation, p.batch = p.Observation(), nil }
 
 // Stage is how far the observation has got.
 func (p *Payment) Stage() Stage { return p.stage }

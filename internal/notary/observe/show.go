@@ -48,7 +48,7 @@ func (o *Observer) Show(now Time) (answers []Evidence) {
 		p := o.showings[0].Payment
 		o.showings[0] = showing{}
 		o.showings = append(o.showings[1:], showing{p, now.Steady.Add(showAfter)})
-		answers, signatures = append(answers, Evidence{p.observation, p.consents}), signatures+1+len(p.consents)
+		answers, signatures = append(answers, Evidence{p.Observation(), p.consents}), signatures+1+len(p.consents)
 	}
 	return answers
 }

@@ -13,6 +13,7 @@ const lookAgain = 10 * time.Millisecond
 // One holds back the lapse of only the payments that it names, so a flood of them delays nobody else's refund.
 type Unread struct {
 	arrivals map[*protocol.Submit]protocol.Instant
+	unlisted map[*protocol.Submit]bool // Those whose payments are not in timely. Most are read before any deadline asks.
 	timely   map[mention]int
 }
 
@@ -23,22 +24,24 @@ type mention struct {
 }
 
 // NewUnread returns an empty set.
-func NewUnread() Unread { return Unread{map[*protocol.Submit]protocol.Instant{}, map[mention]int{}} }
+func NewUnread() Unread {
+	return Unread{map[*protocol.Submit]protocol.Instant{}, map[*protocol.Submit]bool{}, map[mention]int{}}
+}
 
 // Add notes when a Submit arrived.
 func (u Unread) Add(m *protocol.Submit, at protocol.Instant) {
 	if len(m.Responses) <= protocol.MaxAnswers {
-		u.arrivals[m] = at
-		u.count(m, at, 1)
+		u.arrivals[m], u.unlisted[m] = at, true
 	}
 }
 
 // Remove forgets a Submit that has been taken, or lost.
 func (u Unread) Remove(m *protocol.Submit) {
-	if at, ok := u.arrivals[m]; ok {
-		delete(u.arrivals, m)
+	if at, ok := u.arrivals[m]; ok && !u.unlisted[m] {
 		u.count(m, at, -1)
 	}
+	delete(u.arrivals, m)
+	delete(u.unlisted, m)
 }
 
 func (u Unread) count(m *protocol.Submit, at protocol.Instant, n int) {
@@ -63,5 +66,9 @@ func (u Unread) arrival(m *protocol.Submit, now protocol.Instant) protocol.Insta
 
 // names reports whether a Submit that came by a payment's deadline may hold its answer.
 func (u Unread) names(p *Payment) bool {
+	for m := range u.unlisted {
+		u.count(m, u.arrivals[m], 1)
+		delete(u.unlisted, m)
+	}
 	return u.timely[mention{p.observation.Deadline, p.observation.Details}] > 0
 }

@@ -2,6 +2,7 @@ package observe
 
 import (
 	"example.com/relay/internal/notary/archive"
+	"example.com/relay/internal/notary/batch"
 	"example.com/relay/internal/notary/deliver"
 	"example.com/relay/internal/notary/store"
 	"example.com/relay/internal/notary/tally"
@@ -10,27 +11,33 @@ import (
 
 // This file is what becomes of a payment once it is decided.
 
-// File acts on a page that the log has added.
-func (o *Observer) File(now Time, page *archive.Page, sheet *deliver.Sheet) {
+// File acts on a page that the log has added, and reports whether any of its verdicts is one that no fast seal had brought.
+func (o *Observer) File(now Time, page *archive.Page, sheet *deliver.Sheet) (news bool) {
 	var rows []store.Change
-	for i, l := range page.Lines {
-		p := o.payments[l.Verdict.Payment]
+	filed, deadlines := make([]*Payment, len(page.Verdicts())), page.Deadlines()
+	for i, v := range page.Verdicts() {
+		p := o.payments[v.Payment]
 		if p == nil {
-			p = o.track(Source{}, l.Verdict.Payment, tally.Observation{Deadline: l.Deadline})
+			p = o.track(Source{}, v.Payment, tally.Observation{Deadline: deadlines[i]})
 		}
-		rows = append(rows, o.file(p)...)
-		o.lingering.Add(now.Steady.Add(linger), p)
+		rows, filed[i], news = o.file(rows, p), p, news || !p.verdict.Known()
 		o.Settle(p, sheet.At(i))
 	}
+	o.lingering.Add(now.Steady.Add(linger), filed)
 	o.member.Disk.Write(rows...)
+	return news
 }
 
-// file notes that the log has a payment's verdict, and returns the change that drops its observation.
-func (o *Observer) file(p *Payment) (changes []store.Change) {
+// file notes that the log has a payment's verdict, and adds any change that drops its observation.
+func (o *Observer) file(changes []store.Change, p *Payment) []store.Change {
 	if b := p.berth; b.room != nil { // Not at the seal, which a faulty carrier can keep from the log.
 		b.room.Free(b.holder, 1)
 	}
-	if p.stored {
+	if row := p.bundle; row != nil {
+		if row.left--; row.left == 0 {
+			changes = append(changes, o.drop(row))
+		}
+	} else if p.stored {
 		changes = append(changes, o.row(store.Observations, p, nil))
 	}
 	if p.held {
@@ -38,6 +45,7 @@ func (o *Observer) file(p *Payment) (changes []store.Change) {
 	}
 	p.stood = p.stood || p.stage == Saved || p.stage == Counted
 	p.stage, p.berth, p.stored, p.held, p.consents = Filed, berth{}, false, false, nil
+	p.bundle, p.batch = nil, nil
 	o.owe(p, false)
 	o.emit(Event{Kind: Closed, Payment: p})
 	return changes
@@ -73,6 +81,9 @@ func (o *Observer) WaitingLedgers(verdict deliver.Place) []string {
 
 // Signatures implements tally.Memory.
 func (o *Observer) Signatures() *protocol.Verified { return o.member.Verified }
+
+// Batches implements tally.Memory.
+func (o *Observer) Batches() *batch.Cache { return o.member.Batches }
 
 // Filed implements tally.Memory. After a restart or half a snapshot the archive is ahead of the count.
 func (o *Observer) Filed(id protocol.PaymentID, deadline protocol.Instant, pages uint64) bool {

@@ -10,7 +10,7 @@ import (
 // They wait for no room and no pace, since the members who would free those may be waiting for the flush.
 type flush struct {
 	epoch   uint64
-	pending []*item
+	pending []*observe.Payment
 	sent    bool
 }
 
@@ -35,10 +35,9 @@ func (pub *Publisher) startFlush(now protocol.Instant, payments []*observe.Payme
 	pub.flush = flush{epoch: pub.count.Epoch}
 	for _, p := range payments {
 		if p.Signed() && (p.Stage() == observe.Written || p.Stage() == observe.Saved) {
-			it := pub.item(p)
-			pub.flush.pending, it.flushing = append(pub.flush.pending, it), true
-			if it.queued {
-				pub.queueFlush(it)
+			pub.flush.pending, p.Flushing = append(pub.flush.pending, p), true
+			if p.Queued {
+				pub.queueFlush(p)
 			}
 			pub.Expedite(now, p)
 		}

@@ -6,12 +6,11 @@
 // among its own. It also waits under every member that has spoken of it, as a rumour. Rumours must be
 // decided like any other payment, but they are the costliest to make up, and go at a slow pace.
 //
-// The package reads payments and the count, and changes neither. It returns entries, which its seat signs and sends.
+// The package reads payments and the count, and changes only a payment's Progress. It returns entries, which its seat signs and sends.
 // All its instants are on the clock that never goes back.
 package publish
 
 import (
-	"math"
 	"time"
 
 	"example.com/relay/internal/flow"
@@ -59,8 +58,6 @@ const (
 
 	// A member that has published nothing in the last quietBlocks with observations is passed over.
 	quietBlocks = 3
-
-	never protocol.Instant = math.MaxInt64
 )
 
 // A Member is what a publisher needs to know of its seat.
@@ -81,8 +78,7 @@ type Publisher struct {
 	member Member
 	count  *tally.Count
 
-	items     map[*observe.Payment]*item
-	timers    node.Timers[*item]
+	timers    node.Timers[*observe.Payment]
 	turns     flow.Queue[turn]
 	published flow.Room
 	promised  flow.Room
@@ -97,24 +93,10 @@ type Publisher struct {
 	flush     flush
 }
 
-// An item is a payment, and how far its observation has got on the way to the log.
-type item struct {
-	*observe.Payment
-	due       protocol.Instant // When to publish the observation.
-	urgent    bool             // It is not to be put off, unless it gets a seal.
-	queued    bool             // It is waiting for its turn in an entry.
-	flushing  bool             // A flush is waiting for it.
-	deferred  protocol.Instant // When it was first put off as a spare.
-	spared    protocol.Instant // It has a seal, which the log is given until then to take instead.
-	tellers   uint64           // The set of members that have spoken of it.
-	publisher string           // Who holds room for it among the published,
-	promisee  string           // and among those voted for.
-}
-
 // New returns a publisher with nothing to publish.
 func New(m Member, count *tally.Count) *Publisher {
 	return &Publisher{
-		member: m, count: count, items: map[*observe.Payment]*item{},
+		member: m, count: count,
 		published: flow.Room{Size: publishedRoom},
 		promised:  flow.Room{Size: promisedRoom},
 		pace:      flow.Limit{PerSecond: rumourRate, Burst: rumourRate / 8},
@@ -122,23 +104,11 @@ func New(m Member, count *tally.Count) *Publisher {
 	}
 }
 
-// item keeps no new one for a payment that is filed, which has nothing to publish and may have been forgotten already.
-func (pub *Publisher) item(p *observe.Payment) *item {
-	it := pub.items[p]
-	if it == nil {
-		it = &item{Payment: p, due: never}
-		if p.Stage() != observe.Filed {
-			pub.items[p] = it
-		}
-	}
-	return it
-}
-
 // Promise keeps room in the count for a payment that the member votes for, since a flush may have to open its tally, and leave it open.
 func (pub *Publisher) Promise(p *observe.Payment, caller string) {
 	if !p.Decided() {
 		pub.promised.Take(caller, 1)
-		pub.item(p).promisee = caller
+		p.Promisee = caller
 	}
 }
 
@@ -150,20 +120,17 @@ func (pub *Publisher) MayPromise(caller string, payments int) bool {
 
 // Decided frees the room of a promise, since the payment has a verdict.
 func (pub *Publisher) Decided(p *observe.Payment) {
-	if it := pub.items[p]; it != nil && it.promisee != "" {
-		pub.promised.Free(it.promisee, 1)
-		it.promisee = ""
+	if p.Promisee != "" {
+		pub.promised.Free(p.Promisee, 1)
+		p.Promisee = ""
 	}
 }
 
 // Filed frees all of a payment's room, since the log has its verdict.
 func (pub *Publisher) Filed(p *observe.Payment) {
-	if it := pub.items[p]; it != nil && it.publisher != "" {
-		pub.published.Free(it.publisher, 1)
-		it.publisher = ""
+	if p.Publisher != "" {
+		pub.published.Free(p.Publisher, 1)
+		p.Publisher = ""
 	}
 	pub.Decided(p)
 }
-
-// Forget drops a payment that has been filed.
-func (pub *Publisher) Forget(p *observe.Payment) { delete(pub.items, p) }

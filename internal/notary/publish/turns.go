@@ -3,6 +3,7 @@ package publish
 import (
 	"slices"
 
+	"example.com/relay/internal/notary/batch"
 	"example.com/relay/internal/notary/observe"
 	"example.com/relay/internal/notary/tally"
 	"example.com/relay/protocol"
@@ -23,12 +24,12 @@ func ofMember(by observe.Source) bool {
 
 // A turn is a payment's place in one source's queue.
 type turn struct {
-	*item
+	*observe.Payment
 	observe.Source
 	vouched bool // As it was when the payment left the queue.
 }
 
-func (t turn) stale() bool { return !t.queued || t.Stage() != observe.Saved }
+func (t turn) stale() bool { return !t.Queued || t.Stage() != observe.Saved }
 
 // A flight is an entry of observations that is on its way into the log.
 type flight struct {
@@ -40,27 +41,27 @@ type flight struct {
 	height uint64
 }
 
-func (pub *Publisher) queue(it *item, by observe.Source) {
-	if it.Decided() && !ofMember(by) {
+func (pub *Publisher) queue(p *observe.Payment, by observe.Source) {
+	if p.Decided() && !ofMember(by) {
 		by.Lane = observe.Bulk
 	}
-	pub.turns.Push(turn{item: it, Source: by}, 1, by.Name, by.Lane)
+	pub.turns.Push(turn{Payment: p, Source: by}, 1, by.Name, by.Lane)
 }
 
-func (pub *Publisher) queueFlush(it *item) {
-	if it.flushing {
-		pub.queue(it, observe.Source{Name: pub.member.Name, Lane: flushes})
+func (pub *Publisher) queueFlush(p *observe.Payment) {
+	if p.Flushing {
+		pub.queue(p, observe.Source{Name: pub.member.Name, Lane: flushes})
 	}
 }
 
-func (pub *Publisher) queueRumour(it *item, tellers uint64) {
+func (pub *Publisher) queueRumour(p *observe.Payment, tellers uint64) {
 	lane := rumours
-	if len(it.Sources()) == 0 {
+	if len(p.Sources()) == 0 {
 		lane = hearsay
 	}
 	for member, name := range pub.member.Names {
 		if tellers&(1<<member) != 0 && member != pub.member.Place {
-			pub.queue(it, observe.Source{Name: name, Lane: lane})
+			pub.queue(p, observe.Source{Name: name, Lane: lane})
 		}
 	}
 }
@@ -71,8 +72,15 @@ func (pub *Publisher) Ready(now protocol.Instant) (entries []*tally.Entry, again
 	pub.land(now, func(f flight) bool { return f.lost <= now && f.height < pub.count.Height })
 	if pub.turns.Len() > 0 && pub.nextEntry <= now {
 		pub.nextEntry = now.Add(minEntryGap)
-		for some := range slices.Chunk(pub.choose(now), MaxEntry) {
-			entries = append(entries, pub.launch(now, some))
+		for groups := byBatch(pub.choose(now)); len(groups) > 0; {
+			e := new(tally.Entry)
+			var turns []turn
+			for ; len(groups) > 0 && len(turns)+len(groups[0]) <= MaxEntry; groups = groups[1:] {
+				say(e, groups[0])
+				turns = append(turns, groups[0]...)
+			}
+			pub.launch(now, e, turns)
+			entries = append(entries, e)
 		}
 	}
 	if pub.turns.Len() > 0 {
@@ -81,47 +89,78 @@ func (pub *Publisher) Ready(now protocol.Instant) (entries []*tally.Entry, again
 	return entries, again
 }
 
-func (pub *Publisher) launch(now protocol.Instant, turns []turn) *tally.Entry {
-	e := new(tally.Entry)
-	for _, t := range turns {
+// byBatch groups the observations that were made from one batch. Any other is alone.
+func byBatch(turns []turn) (groups [][]turn) {
+	places := map[*batch.Batch]int{}
+	for i, t := range turns {
+		b, _ := t.Line()
+		if place, ok := places[b]; ok {
+			groups[place] = append(groups[place], t)
+			continue
+		}
+		if groups = append(groups, turns[i:i+1:i+1]); b != nil {
+			places[b] = len(groups) - 1
+			groups[len(groups)-1] = append(make([]turn, 0, min(len(b.Answers), len(turns)-i)), t)
+		}
+	}
+	return groups
+}
+
+// say puts such a group in an entry.
+func say(e *tally.Entry, group []turn) {
+	var part batch.Part
+	if b, _ := group[0].Line(); b != nil {
+		part.Batch = *b
+		for _, t := range group {
+			_, line := t.Line()
+			part.Lines.Add(line)
+		}
+	}
+	if part.Dense() {
+		e.Batches = append(e.Batches, tally.Batched{Part: part})
+		return
+	}
+	for _, t := range group {
 		e.Observations = append(e.Observations, t.Observation())
 	}
+}
+
+func (pub *Publisher) launch(now protocol.Instant, e *tally.Entry, turns []turn) {
 	pub.flights = append(pub.flights, flight{e, turns, now, now.Add(lostAfter), pub.count.Height})
 	pub.nextEntry = now.Add(min(max(now.Sub(pub.flights[0].sent)/gapsPerWait, minEntryGap), maxEntryGap))
-	return e
 }
 
 // choose takes observations from each source in turn.
 func (pub *Publisher) choose(now protocol.Instant) (chosen []turn) {
-	var spared []*item
+	var spared []*observe.Payment
 	for t := range pub.turns.Serve(func(t turn) bool { return pub.mayGo(now, t) }) {
 		if t.stale() {
 			continue
 		}
-		it := t.item
-		it.queued = false
-		if pub.spares(now, it) {
-			spared = append(spared, it)
+		p := t.Payment
+		p.Queued = false
+		if pub.spares(now, p) {
+			spared = append(spared, p)
 			continue
 		}
-		if !ofMember(t.Source) && !it.Decided() && it.publisher == "" {
+		if !ofMember(t.Source) && !p.Decided() && p.Publisher == "" {
 			pub.published.Take(t.Name, 1)
-			it.publisher = t.Name
+			p.Publisher = t.Name
 		}
 		t.vouched = pub.vouched(t)
 		chosen = append(chosen, t)
 		pub.fly(t, 1)
 	}
-	for _, it := range spared {
-		it.urgent = false
-		pub.publishAfter(now, it, it.spared.Sub(now))
+	for _, p := range spared {
+		p.Urgent = false
+		pub.publishAfter(now, p, p.Spared.Sub(now))
 	}
 	return chosen
 }
 
 // spares reports whether the log may yet take a payment's seal in place of its observations.
-func (pub *Publisher) spares(now protocol.Instant, it *item) bool {
-	return now < it.spared && len(pub.flush.pending) == 0
+func (pub *Publisher) spares(now protocol.Instant, p *observe.Payment) bool {
+	return now < p.Spared && len(pub.flush.pending) == 0
 }
 
 // vouched reports whether a turn is for a payment that a ledger has counted, or one that an honest ledger could
@@ -150,19 +189,19 @@ func (pub *Publisher) mayGo(now protocol.Instant, t turn) bool {
 	full := pub.flying >= size || pub.unvouched >= size/unvouchedPart && !pub.vouched(t)
 	light := !ofMember(t.Source) && pub.turns.Len(t.Name, t.Lane) <= few
 	switch {
-	case t.stale() || pub.spares(now, t.item):
+	case t.stale() || pub.spares(now, t.Payment):
 		return true
 	case pub.flying >= size+tally.Reserve, full && !light:
 		return false
 	case t.Lane == flushes:
 		return true
-	case !pub.mayOpen() && t.promisee == "" && pub.count.Tally(t.ID()) == nil:
+	case !pub.mayOpen() && t.Promisee == "" && pub.count.Tally(t.ID()) == nil:
 		return false
 	case t.Lane == hearsay && pub.idle.Wait(now, t.Name, 1) > 0:
 		return false
 	case ofMember(t.Source):
 		return pub.pace.Allow(now, t.Name, 1) && (t.Lane == rumours || pub.idle.Allow(now, t.Name, 1))
-	case t.Decided() || t.publisher != "":
+	case t.Decided() || t.Publisher != "":
 		return true // It takes no more room.
 	}
 	// The reserve is measured from the caller's part, or a few light callers could overfill the room and shut out every busy one.
@@ -210,7 +249,7 @@ func (pub *Publisher) land(now protocol.Instant, over func(flight) bool) {
 		}
 		for _, t := range f.turns {
 			pub.fly(t, -1)
-			pub.publishAfter(now, t.item, spareWait)
+			pub.publishAfter(now, t.Payment, spareWait)
 		}
 		return true
 	})

@@ -124,6 +124,9 @@ func Open(m Member, disk store.Store, limit *flow.Limit, out *node.Outbox) (s *S
 	return s, last
 }
 
+// Archive is where it files the pages of a snapshot.
+func (s *Sync) Archive() archive.Archive { return s.archive }
+
 // Save keeps a checkpoint, and returns the height below which blocks may go. It needs no sync: the store
 // keeps writes in order, so the log cannot lose a block without the checkpoint that replaces it being there.
 func (s *Sync) Save(now protocol.Instant, height uint64, row []byte) (keep uint64) {

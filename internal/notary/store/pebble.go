@@ -114,11 +114,11 @@ func (p *Pebble) get(key []byte) ([]byte, error) {
 func (p *Pebble) Scan(prefix []byte, visit func([]byte)) {
 	var values [][]byte
 	p.use(func() error {
-		rows, err := p.db.NewIter(&pebble.IterOptions{LowerBound: prefix})
+		rows, err := p.db.NewIter(within(prefix))
 		if err != nil {
 			return err
 		}
-		for rows.First(); rows.Valid() && bytes.HasPrefix(rows.Key(), prefix); rows.Next() {
+		for rows.First(); rows.Valid(); rows.Next() {
 			values = append(values, bytes.Clone(rows.Value()))
 		}
 		return rows.Close()
@@ -126,6 +126,29 @@ func (p *Pebble) Scan(prefix []byte, visit func([]byte)) {
 	for _, value := range values {
 		visit(value)
 	}
+}
+
+func (p *Pebble) Any(prefix []byte) (found bool) {
+	p.use(func() error {
+		rows, err := p.db.NewIter(within(prefix))
+		if err != nil {
+			return err
+		}
+		found = rows.First()
+		return rows.Close()
+	})
+	return found
+}
+
+// within bounds an iterator on both sides, or it would read on through deleted rows, and into tables that may be damaged.
+func within(prefix []byte) *pebble.IterOptions {
+	end := bytes.Clone(prefix)
+	for i := len(end) - 1; i >= 0; i-- {
+		if end[i]++; end[i] != 0 {
+			return &pebble.IterOptions{LowerBound: prefix, UpperBound: end[:i+1]}
+		}
+	}
+	return &pebble.IterOptions{LowerBound: prefix}
 }
 
 func (p *Pebble) Write(changes ...Change) {

@@ -17,6 +17,7 @@ type Store interface {
 	Try(key []byte) []byte
 	Damaged() bool // Try has met such a row.
 	Scan(prefix []byte, visit func(value []byte))
+	Any(prefix []byte) bool  // Some key begins so.
 	Write(changes ...Change) // All or none.
 	Sync() error
 	Err() error
@@ -37,7 +38,9 @@ const (
 	Pages        Table = 'p' // Verdicts, by page number.
 	Mended       Table = 'm' // Other members' copies of pages that are damaged here.
 	Seals        Table = 'e' // Assembled seals, by page number.
-	Index        Table = 'i' // The page of each payment.
+	Index        Table = 'i' // The page of each payment that is in no run.
+	Runs         Table = 'x' // The payments of each page, by span of deadlines.
+	Bundles      Table = 'a' // Observations again, a round's in one row.
 	Checkpoints  Table = 'c' // The state of the count, by height.
 	Blocks       Table = 'b' // The log's recent blocks, by height.
 	Ends         Table = 'n' // The heights of the first and last of those.

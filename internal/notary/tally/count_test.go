@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"example.com/relay/internal/notary/batch"
 	"example.com/relay/lab/firms"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -14,7 +15,9 @@ import (
 func TestMembersWithNoRoomStillDecideWhatIsOpen(t *testing.T) {
 	c := NewCount(&protocol.Committee{Members: make([]protocol.Member, 7)})
 	say := func(member, payment int) (*Tally, bool) {
-		return c.add(testimony{member, protocol.PaymentID(protocol.Digest("test", &payment)), new(Observation)})
+		b := block{Count: c, decided: map[protocol.PaymentID]struct{}{}}
+		open, _ := b.add(&testimony{member: member, id: protocol.PaymentID(protocol.Digest("test", &payment)), loose: new(Observation)})
+		return open, len(b.verdicts) > 0
 	}
 	for payment := range 7 * MaxOpen {
 		say(payment%7, payment)
@@ -32,6 +35,7 @@ func TestMembersWithNoRoomStillDecideWhatIsOpen(t *testing.T) {
 type nosy struct{}
 
 func (*nosy) Filed(protocol.PaymentID, protocol.Instant, uint64) bool { return false }
+func (*nosy) Batches() *batch.Cache                                   { return new(batch.Cache) }
 func (*nosy) Signatures() *protocol.Verified                          { return new(protocol.Verified) }
 
 func TestALiarBuysFewChecks(t *testing.T) {
@@ -49,6 +53,10 @@ func TestALiarBuysFewChecks(t *testing.T) {
 	}
 	if n := checks(Entry{Sealed: slices.Repeat([]Sealed{{Seal: seal, Observations: []Observation{forged}}}, 100)}); n != 2*5 {
 		t.Errorf("%d checks of false seals in one block, and one has 5 signatures", n)
+	}
+	part := batch.Part{Batch: batch.Batch{Receiver: forged.Receiver, Answers: make([]batch.Answer, 1)}, Lines: batch.All(1)}
+	if n := checks(Entry{Batches: slices.Repeat([]Batched{{part, &seal}}, 100)}); n != 2*5 {
+		t.Errorf("%d checks of false seals on batches in one block", n)
 	}
 	c.Members[0].Open = MaxOpen - 2
 	var many []Observation

@@ -3,15 +3,17 @@ package tally
 import (
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 
+	"example.com/relay/internal/notary/batch"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
 
 func init() {
 	wire.Register[Entry](114)
-	wire.Stored[Entry]("notary log entry", 1)
+	wire.Stored[Entry]("notary log entry", 2)
 	wire.Stored[Count]("notary checkpoint", 1)
 }
 
@@ -50,11 +52,34 @@ func (f *Finding) Code(c *wire.Coder) { wire.Enum(c, f, Declined) }
 
 // Observe pairs terms with a finding.
 func Observe(t *protocol.Terms, finding Finding, proof *protocol.Proof) Observation {
-	o := Observation{Deadline: t.Deadline, Receiver: t.Receiver, Details: t.Details, Finding: finding, Proof: proof}
-	if options := (Options{t.Parties, t.Consents, t.Prompt}); options != (Options{}) {
-		o.Options = new(options)
+	return Observation{t.Deadline, t.Receiver, t.Details, optionsOf(t.Parties, t.Consents, t.Prompt), finding, proof}
+}
+
+// Line is the observation of an answer in a batch, as yet without its proof.
+func Line(b *batch.Batch, line int) Observation {
+	a := &b.Answers[line]
+	return Observation{a.Deadline, b.Receiver, a.Details, optionsOf(a.Options()), findingOf(a.Accept), nil}
+}
+
+func findingOf(accept bool) Finding {
+	if accept {
+		return Accepted
 	}
-	return o
+	return Declined
+}
+
+// onlyPrompt is shared, since most payments have it and nothing changes it.
+var onlyPrompt = &Options{Prompt: true}
+
+func optionsOf(parties, consents protocol.Hash, prompt bool) *Options {
+	switch options := (Options{parties, consents, prompt}); options {
+	case Options{}:
+		return nil
+	case *onlyPrompt:
+		return onlyPrompt
+	default:
+		return new(options)
+	}
 }
 
 // Payment names the payment that was observed.
@@ -126,15 +151,41 @@ type Entry struct {
 	Renew        protocol.Instant // How far the member would have the charter reach.
 	Flushed      uint64           // The log has counted all that the member had observed when this epoch began.
 	Observations []Observation
-	Sealed       []Sealed
+	Sealed       []Sealed // Only an earlier release has any.
+	Batches      []Batched
 
 	Signature protocol.Signature
 }
 
-func (e *Entry) Code(c *wire.Coder) { c.Fields((*unsigned)(e), &e.Signature) }
+func (e *Entry) Code(c *wire.Coder) { c.Fields((*unsigned)(e), wire.List(&e.Batches), &e.Signature) }
 
 // Digest is what the entry's author signs.
-func (e *Entry) Digest() protocol.Hash { return protocol.Digest("log entry", (*unsigned)(e)) }
+func (e *Entry) Digest() protocol.Hash {
+	digest := protocol.Digest("log entry", (*unsigned)(e))
+	if len(e.Batches) == 0 {
+		return digest
+	}
+	return protocol.Digest("log entry with batches", &digest, wire.List(&e.Batches))
+}
+
+// Said lists the author's observations, each by itself.
+func (e *Entry) Said() []Observation {
+	said := slices.Clone(e.Observations)
+	for i := range e.Batches {
+		if part := e.Batches[i].Part; e.Batches[i].Seal == nil && part.Dense() {
+			part.Batch.Open(e.Committee)
+			for line := range part.Lines.Each() {
+				said = append(said, (&testimony{part: &part, line: line}).observation())
+			}
+		}
+	}
+	return said
+}
+
+// Seals lists the batches that have one.
+func (e *Entry) Seals() []Batched {
+	return slices.DeleteFunc(slices.Clone(e.Batches), func(b Batched) bool { return b.Seal == nil })
+}
 
 type unsigned Entry
 
@@ -142,20 +193,19 @@ func (e *unsigned) Code(c *wire.Coder) {
 	c.Fields(&e.Committee, &e.Member, &e.Life, &e.Nonce, &e.Seen, &e.History, &e.Renew, &e.Flushed, wire.List(&e.Observations), wire.List(&e.Sealed))
 }
 
-// Sealed is a fast seal with the batch that it covers, as it goes into the log.
-type Sealed struct {
-	Seal         protocol.Seal
-	Observations []Observation      // With no proofs,
-	Signature    protocol.Signature // since those follow from the receiver's on the root.
+// Batched is some lines of a receiver's batch. With a fast seal on the batch they are verdicts, and otherwise the author's observations.
+type Batched struct {
+	Part batch.Part
+	Seal *protocol.Seal
 }
 
-func (s *Sealed) Code(c *wire.Coder) { c.Fields(&s.Seal, wire.List(&s.Observations), &s.Signature) }
+func (b *Batched) Code(c *wire.Coder) { c.Fields(&b.Part, wire.Optional(&b.Seal)) }
 
 var warnOfVersion sync.Once
 
 // decodeEntry does not stop at an entry that is too new, or one faulty member could stop all the others.
 func decodeEntry(data []byte, e *Entry) bool {
-	err := wire.Decode(data, e)
+	err := wire.Decode(current(data), e)
 	if errors.Is(err, wire.ErrTooNew) {
 		warnOfVersion.Do(func() { slog.Warn("skipping entries in a committee's log: unless a member is faulty, " + err.Error()) })
 	}
