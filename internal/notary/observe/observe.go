@@ -84,7 +84,7 @@ func (o *Observer) fireDeadlines(now Time) {
 
 // accept acts on a submission that is genuine.
 func (o *Observer) accept(now Time, sub *Submission) {
-	p, answer := o.payments[sub.id], tally.Line(sub.batch.Answers, sub.line)
+	p, answer := o.payments[sub.id], sub.answer()
 	if p == nil && !o.answerFromArchive(now, sub) {
 		p = o.track(Source{sub.batch.From, Answers}, sub.id, answer)
 	}
