@@ -38,14 +38,20 @@ Upgraded networks have no pins on their replicas.
 Such a network believed any leap of under a minute ([bug 1200](bugs/1200-no-notary-no-clock.md)), because every restart looked like a leap, and to let payees dispute those let one stop the ledger at every restart.
 But nobody sets the kernel's uptime. The replica notes the boot's name and time in a file, and a restart of the process is then no leap at all, with notaries or without. What is left is a reboot, a step of the clock, or a suspended virtual machine.
 
-For those there is truly no other clock, as bug 668's page argues. Only the payee of a universal escrow loses by a time that is ahead, so its word that the time has come is safe to take, and nobody else's is. The replica therefore waits for each connector that is owed one, and for no other.
-The wait ends when the connector or its standby answers with such a clock, when the clock is put right, when the uptime alone shows that the escrow has expired, or on `--clock-is-right`.
-A lying payee can so prolong a reboot's outage until its escrow's expiry, and other claims can become late meanwhile. The log names it. That is the price, and one notary removes it.
+For those there is truly no other clock, as bug 668's page argues. Only the payee of a universal escrow loses by a time that is ahead, so its word that the time has come is safe to take, and nobody else's is.
 
+| Under a minute | A wrong clock, and the escrow comes later | A right clock after a reboot, and a lying payee |
+|---|---|---|
+| Wait for each connector that is owed an escrow (8102d5ab) | refunded early | others' claims run out |
+| **Serve with both times** (`lag.go`) | claim paid | claims paid, and the liar's is refused |
+
+The first was our guess, and a reviewer's two tests refuted it. In the second the log has the time that the connectors have reached, and a claim must be timely by the replica's clock too. Its price is that records can be dated up to a minute early.
+A connector that was down and owed nothing is not asked, so it also refuses any universal escrow that is dated ahead of its own clock.
+
+A longer leap is beyond any ledger's bounds. The replica then waits for each connector that is owed an escrow, and names it in its log.
+The wait ends when the connector or its standby bears the time out, when the clock is put right, when the uptime alone shows that the escrow has expired, or on `--clock-is-right`.
 Two older rules went. A silent connector was waited for only a minute, and a majority of callers could overrule a payee. Either let a wrong clock cut its escrow short.
-A leap with no escrow at stake is still believed, so the ledger may run up to a minute ahead. A connector sees that in the next escrow's `prepared_at`, and refuses a universal payment from such a ledger.
-Another design served with both times meanwhile, and so never waited, but it misdated records by up to a minute.
-`TestALoneReplicaWaitsOnlyAMinuteForAConnectorThatIsGone` went with the first rule, and the tests in `boot_test.go` replace it.
+`TestALoneReplicaWaitsOnlyAMinuteForAConnectorThatIsGone` went with the first, and the tests in `boot_test.go` replace it.
 
 ## What was not done
 

@@ -52,7 +52,7 @@ func (r *Replica) noteBoot() protocol.Instant {
 	if counted := b.now(); counted != 0 && r.clock.Sub(counted).Abs() <= r.clockSlack() {
 		return counted
 	}
-	if b.Name != "" {
+	if b.Name != "" && r.lag.clocks == nil {
 		b.began = r.clock.Add(-b.Uptime())
 		if err := files.ReplaceUnsynced(r.fs, r.path(bootFile), fmt.Appendf(nil, "%s %d\n", b.Name, int64(b.began))); err != nil {
 			slog.Warn("cannot note when the machine booted, so the next start must have its clock confirmed", "error", err)

@@ -59,9 +59,7 @@ func TestWithNoNotaryNoLeapCutsAnEscrowShort(t *testing.T) {
 			c, h, p := owingCarol(t, 2*time.Minute)
 			leap(c, h)
 			c.pass(p.Expiry.Sub(c.now) - 2*time.Second)
-			if err := h.replica.Unready(); !errors.Is(err, errLeap) {
-				t.Errorf("it says: %v", err)
-			}
+			c.pay(1)
 			c.setClocks(0)
 			c.member("carol").ok(claim(p))
 		})

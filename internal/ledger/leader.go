@@ -84,6 +84,7 @@ func newLeader(r *Replica) *leader {
 	l.absent = map[string]int{}
 	l.heads.told, l.witnesses = map[string]told{}, l.newWitnesses()
 	l.intake, l.checker = intake.New(r.book, r.group, r.chunk), proofs.New(r.book)
+	l.intake.Undatable = l.between
 	l.asker = questions.New(r.book, &r.out, &r.shortages, r.directory, l.term)
 	l.verdicts = verdicts.NewDesk(r.book, l.checker, l.intake, l.asker, r.directory)
 	l.lister = listing.New(r.clock, r.key, protocol.Digest("ledger echoes", &r.seed, &l.term), &r.out)
@@ -210,7 +211,7 @@ func (l *leader) review() {
 }
 
 func (l *leader) ready(now protocol.Instant) {
-	logTime := max(l.group.Time(now), l.book.Now())
+	logTime := max(l.lagTime(l.group.Time(now)), l.book.Now())
 	l.now = now
 	if !l.judgeHeads(now) {
 		return

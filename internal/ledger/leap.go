@@ -17,10 +17,10 @@ import (
 // until notaries have confirmed it (timekeepers.go). It cannot go on with the old time meanwhile: after a real pause
 // that would make late claims timely.
 //
-// In a network with no notaries it has only its callers' clocks. Every connector that could lose by the leap must bear it out.
-// A long leap also waits until most callers have reached its time, or that has lasted. The constants are for that.
+// In a network with no notaries it has only its callers' clocks. A long leap then waits for every connector that could lose by it,
+// and until most callers have reached its time, or that has lasted. The constants are for that.
 const (
-	// maxLeap is believed at once, if no connector could lose by it. It is longer than any pause that a ledger's bounds should allow for.
+	// maxLeap causes no wait, only a lag (lag.go). It is longer than any pause that a ledger's bounds should allow for.
 	maxLeap = time.Minute
 	// leapRatio lets a longer leap be believed once it has lasted a second for each minute, in case it is the callers who are wrong.
 	// That does not hold against a payee who would lose by it.
@@ -70,6 +70,7 @@ func (r *Replica) trustsClock() bool {
 	if g.vouched {
 		r.setTimeBack()
 	}
+	r.startLag(g.vouched)
 	g.believed = max(g.believed, r.book.Now())
 	if r.clock > g.believed.Add(r.clockSlack()) {
 		g.believed = max(g.believed, min(g.boot.now(), r.clock))
@@ -84,7 +85,7 @@ func (r *Replica) trustsClock() bool {
 		g.drift = drift{}
 		g.believe(r.clock)
 	}
-	return g.doubt == nil && !r.group.Saving()
+	return g.doubt == nil && !r.group.Saving() && !r.awaitsConnectors()
 }
 
 func (r *Replica) beginDoubt() {
@@ -101,7 +102,7 @@ func (r *Replica) beginDoubt() {
 // callersAllowLeap is the rule for a network with no notaries.
 func (r *Replica) callersAllowLeap() bool {
 	d := r.leap.doubt
-	return !r.payeeObjects() && r.clock.Add(-max(maxLeap, leapRatio*d.lasted)) <= max(r.leap.believed, d.reached)
+	return r.clock <= r.lag.sure.Add(maxLeap) || !r.payeeObjects() && r.clock.Add(-max(maxLeap, leapRatio*d.lasted)) <= max(r.leap.believed, d.reached)
 }
 
 func (g *leapGuard) believe(now protocol.Instant) {
@@ -125,6 +126,7 @@ func (r *Replica) tickLeap(passed time.Duration) {
 	// What it has come to believe since the last tick may be the same pause, which must not take it beyond its clock.
 	g.believed = min(g.believed.Add(passed), max(g.ticked.Add(passed), g.believed.Add(TickEvery), r.clock))
 	g.ticked = g.believed
+	r.tickLag(passed)
 	r.tickDrift(passed)
 	d := g.doubt
 	if d != nil && r.timekeepers.any {
@@ -170,7 +172,7 @@ func (r *Replica) awaitedParties() (awaited []string, owed map[string]protocol.I
 		}
 	}
 	for e := range r.book.Held(0) {
-		if e.Terms.Mode != protocol.Universal || e.Expiry <= r.leap.believed || !r.hasConnector(e.Payee) {
+		if e.Terms.Mode != protocol.Universal || e.Expiry <= r.lag.sure || !r.hasConnector(e.Payee) {
 			continue
 		}
 		owed[e.Payee] = max(owed[e.Payee], e.Expiry)
@@ -193,14 +195,14 @@ func (r *Replica) payeeObjects() bool {
 func (r *Replica) objects(payee string) bool {
 	d := r.leap.doubt
 	expiry := d.owed[payee]
-	if expiry <= r.leap.believed || d.lasted >= horizon {
+	if expiry <= r.lag.sure || d.lasted >= horizon {
 		return false
 	}
 	clock, answered := d.parties[payee]
 	if !answered {
 		clock = d.others[d.standbys[payee]]
 	}
-	return clock < min(expiry, r.clock.Add(-r.clockSlack()))
+	return clock < min(expiry, r.clock.Add(-maxLeap))
 }
 
 // standbysOf names the watcher of each party's account, if it has one.
@@ -243,6 +245,7 @@ func (d *leapDoubt) count(overdue bool) protocol.Instant {
 }
 
 func (r *Replica) hearClock(from string, clock protocol.Instant) {
+	r.hearLag(from, clock)
 	d := r.leap.doubt
 	if d != nil && r.timekeepers.any {
 		r.hearTimekeeper(d, from, clock)

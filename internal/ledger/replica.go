@@ -52,6 +52,7 @@ type Replica struct {
 	favoured     []node.Favour
 	strain       node.Strain
 	leap         leapGuard
+	lag          lag
 	timekeepers  timekeepers
 	poll         standing.Poll
 	gauge        space.Gauge

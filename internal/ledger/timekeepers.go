@@ -62,7 +62,7 @@ func (r *Replica) tickDrift(passed time.Duration) {
 		d.excessive = r.clock > d.counted.Add(r.clockSlack())
 		if !r.timekeepers.any && r.clock < d.counted.Add(-r.clockSlack()) {
 			// The clock has been put back. What was believed may have been wrong, and must not excuse a second leap.
-			g.believed, g.ticked, d.counted = r.clock, r.clock, r.noteBoot()
+			g.believed, g.ticked, d.counted = r.clock, r.clock, 0
 		}
 	case g.started && g.doubt == nil && r.clock <= g.believed.Add(r.clockSlack()):
 		d.counted = r.noteBoot()

@@ -87,6 +87,9 @@ type Clock interface {
 
 // A Queue is one leader's.
 type Queue struct {
+	// Undatable, if set, reports whether it is not yet known that a command is timely, or that it is late.
+	Undatable func(wire.Value) bool
+
 	book  *book.Book
 	clock Clock
 	chunk int // The bytes of an entry.

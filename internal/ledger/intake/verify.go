@@ -19,7 +19,7 @@ func (q *Queue) Verify(now protocol.Instant, c *proofs.Checker, directory *confi
 		refusal, needed := protocol.OK, true
 		if m.Refusal != protocol.OK {
 			refusal = m.Refusal
-		} else if m.signed() && !m.Verified && c.Forging(now, m.Member) {
+		} else if m.signed() && !m.Verified && c.Forging(now, m.Member) || q.Undatable != nil && q.Undatable(m.Body) {
 			refusal = protocol.Busy
 		} else if !m.Verified && q.Misdirected(m) {
 			refusal = protocol.NotFound
