@@ -146,29 +146,44 @@ func (e *Escrow) Verdict() Verdict { return Verdict{e.Terms.ID(), e.State == Exe
 type Route struct {
 	Origin  string   // The sender's wallet, which sealed the letters.
 	Letters [][]byte // One for each payee from here on: a Leg, or last of all the Invitation.
+	// Stub is the origin's sealed record of the order, which a Replay takes back to it. A Leg opens only beside the same stub.
+	Stub []byte
 }
 
-func (r *Route) Code(c *wire.Coder) { c.Fields(&r.Origin, &r.Letters) }
+func (r *Route) Code(c *wire.Coder) { c.Fields(&r.Origin, &r.Letters, &r.Stub) }
 
 // Digest lets a sender see whether a route was passed on intact.
-func (r *Route) Digest() Hash { return Digest("route", r) }
+func (r *Route) Digest() Hash {
+	if len(r.Stub) == 0 {
+		return Digest("route", &r.Origin, &r.Letters)
+	}
+	return Digest("route with a stub", r)
+}
 
 // Valid reports whether the route is within the limits.
 func (r *Route) Valid() bool {
 	tooLong := func(letter []byte) bool { return len(letter) > MaxLetter }
-	return len(r.Origin) <= MaxName && len(r.Letters) <= MaxHops && !slices.ContainsFunc(r.Letters, tooLong)
+	return len(r.Origin) <= MaxName && len(r.Letters) <= MaxHops && len(r.Stub) <= MaxStub && !slices.ContainsFunc(r.Letters, tooLong)
 }
 
-// Size is the bytes in its letters.
+// Size is the bytes in its letters and its stub.
 func (r *Route) Size() (size int) {
 	for _, letter := range r.Letters {
 		size += len(letter)
 	}
-	return size
+	return size + len(r.Stub)
+}
+
+// bound is the stub that the first letter commits to. The last letter outlasts the stub, and commits to none.
+func (r *Route) bound() []byte {
+	if len(r.Letters) < 2 {
+		return nil
+	}
+	return r.Stub
 }
 
 // Rest is the route that the payee passes on.
-func (r *Route) Rest() Route { return Route{r.Origin, r.Letters[1:]} }
+func (r *Route) Rest() Route { return Route{r.Origin, r.Letters[1:], r.Stub} }
 
 // A Hop is one escrow as planned.
 type Hop struct {
@@ -188,10 +203,8 @@ type Leg struct {
 	Destination      string
 	Sender, Receiver uint64
 	Consent          *PublicKey // The connector's, if the terms require its consent.
-	// Stub is the origin's sealed record of the order, which a Replay takes back to it. A proposal has none.
-	Stub []byte
 }
 
 func (l *Leg) Code(c *wire.Coder) {
-	c.Fields(&l.Out, &l.Destination, &l.Sender, &l.Receiver, wire.Optional(&l.Consent), &l.Stub)
+	c.Fields(&l.Out, &l.Destination, &l.Sender, &l.Receiver, wire.Optional(&l.Consent))
 }

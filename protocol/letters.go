@@ -49,12 +49,17 @@ func (p *Postbox) SetKeys(writer PrivateKey, held []PrivateKey) { p.key, p.held 
 
 // Seal writes a letter.
 func (p *Postbox) Seal(to PublicKey, payment PaymentID, escrow EscrowID, content wire.Value) []byte {
+	return p.sealBeside(nil, to, payment, escrow, content)
+}
+
+// sealBeside commits a letter to a stub too, so that no connector can change that for the next.
+func (p *Postbox) sealBeside(stub []byte, to PublicKey, payment PaymentID, escrow EscrowID, content wire.Value) []byte {
 	k := p.between(p.key.Public(), to, p.key, to)
 	if k == nil {
 		return nil
 	}
 	plain := wire.Marshal(content)
-	commitment := k.commitment(payment, escrow, plain)
+	commitment := k.commitment(payment, escrow, append(plain, stub...))
 	letter := append(make([]byte, 0, len(commitment)+len(plain)+k.Overhead()), commitment[:]...)
 	return k.Seal(letter, commitment[:nonceSize], plain, slices.Concat(payment[:], escrow[:]))
 }
@@ -67,7 +72,7 @@ func (p *Postbox) SealOwn(payment PaymentID, escrow EscrowID, content wire.Value
 // OpenOwn reads what SealOwn wrote, and returns the key that it was written with.
 func (p *Postbox) OpenOwn(payment PaymentID, escrow EscrowID, letter []byte, content wire.Value) (_ Key, ok bool) {
 	for _, own := range slices.Backward(p.held) {
-		if key := own.Public(); p.between(key, key, own, key).read(payment, escrow, letter, content) {
+		if key := own.Public(); p.between(key, key, own, key).read(payment, escrow, letter, nil, content) {
 			return key.Key(), true
 		}
 	}
@@ -107,10 +112,10 @@ func (p *Postbox) OpenFrom(firm *Entry, e *Escrow, content wire.Value) (LetterKe
 }
 
 func (k *letterKey) open(e *Escrow, content wire.Value) bool {
-	return len(e.Route.Letters) > 0 && k.read(e.Terms.ID(), e.ID, e.Route.Letters[0], content)
+	return len(e.Route.Letters) > 0 && k.read(e.Terms.ID(), e.ID, e.Route.Letters[0], e.Route.bound(), content)
 }
 
-func (k *letterKey) read(payment PaymentID, escrow EscrowID, letter []byte, content wire.Value) bool {
+func (k *letterKey) read(payment PaymentID, escrow EscrowID, letter, stub []byte, content wire.Value) bool {
 	if k == nil || len(letter) < len(Hash{}) {
 		return false
 	}
@@ -118,7 +123,7 @@ func (k *letterKey) read(payment PaymentID, escrow EscrowID, letter []byte, cont
 	if err != nil {
 		return false
 	}
-	commitment := k.commitment(payment, escrow, plain)
+	commitment := k.commitment(payment, escrow, append(plain, stub...))
 	return subtle.ConstantTimeCompare(commitment[:], letter[:len(commitment)]) == 1 && wire.Unmarshal(plain, content) == nil
 }
 

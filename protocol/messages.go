@@ -7,6 +7,6 @@ import "example.com/relay/protocol/wire"
 func init() {
 	// Ledgers and notaries keep these as rows of their own.
 	wire.Stored[Charter]("charter", 1)
-	wire.Stored[Escrow]("held escrow", 1)
+	wire.Stored[Escrow]("held escrow", 2)
 	wire.Stored[Seal]("seal", 1)
 }

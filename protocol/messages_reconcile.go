@@ -21,7 +21,7 @@ func init() {
 	wire.Register[Breaks](162)
 }
 
-// MaxStub bounds the stub in a Leg, so that the longest Leg still fits in a letter.
+// MaxStub bounds a route's stub.
 const MaxStub = 900
 
 // Suspense names the operator's account from which breaks are settled.

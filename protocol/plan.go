@@ -12,7 +12,7 @@ type Plan struct {
 	Legs    []Leg // One for each connector. Those with a Consent are asked to lock early.
 	// Readers are the keys that the letters are sealed to: each connector's, and then the receiver's wallet's.
 	Readers []PublicKey
-	Stub    wire.Value // If not nil, it is sealed into each Leg,
+	Stub    wire.Value // If not nil, it is sealed into the route,
 	StubBox *Postbox   // by this one to itself.
 }
 
@@ -54,17 +54,15 @@ func (p *Postbox) Attempt(plan *Plan) *Attempt {
 	payment, last := a.Terms.ID(), len(plan.Legs)
 	a.Route = Route{Origin: plan.Origin, Letters: make([][]byte, len(hops))}
 	a.Route.Letters[last] = p.Seal(plan.Readers[last], payment, a.Escrows[last], &a.Invitation)
-	route := a.Route
-	var stub []byte
 	if plan.Stub != nil && last > 0 {
-		stub = plan.StubBox.SealOwn(payment, EscrowID{}, plan.Stub)
+		a.Route.Stub = plan.StubBox.SealOwn(payment, EscrowID{}, plan.Stub)
 	}
-	if len(stub) > MaxStub {
-		stub = nil // The payment can do without, and is a break if its first hop is lost.
+	if len(a.Route.Stub) > MaxStub {
+		a.Route.Stub = nil // The payment can do without, and is a break if its first hop is lost.
 	}
+	route := a.Route
 	for i, leg := range plan.Legs {
-		leg.Stub = stub
-		a.Route.Letters[i] = p.Seal(plan.Readers[i], payment, a.Escrows[i], &leg)
+		a.Route.Letters[i] = p.sealBeside(route.Stub, plan.Readers[i], payment, a.Escrows[i], &leg)
 		if plan.Legs[i].Consent != nil {
 			a.Locks = append(a.Locks, &Lock{Terms: a.Terms, Incoming: a.Escrows[i], In: hops[i], Route: route, Requirements: requirements})
 		}

@@ -243,8 +243,8 @@ func FuzzMessages(f *testing.F) {
 	b := newBench(1, 4)
 	r, verdict := b.receipt(testKey(0))
 	for _, m := range []wire.Value{
-		&Request{Tag: 1, Body: &Prepare{Terms: r.Terms, Route: Route{"w", [][]byte{make([]byte, 40)}}}},
-		&Escrow{Prepare: Prepare{Terms: r.Terms, Route: Route{"w", [][]byte{make([]byte, 40)}}}, Certificate: r.Certificate},
+		&Request{Tag: 1, Body: &Prepare{Terms: r.Terms, Route: Route{Origin: "w", Letters: [][]byte{make([]byte, 40)}}}},
+		&Escrow{Prepare: Prepare{Terms: r.Terms, Route: Route{Origin: "w", Letters: [][]byte{make([]byte, 40)}}}, Certificate: r.Certificate},
 		&Charter{Committee: b.Committee, Founders: b.votes(b.ID().Founding(), 4)},
 		&Verdicts{r.Certificate.Seal, []Leaf{{verdict.Payment, true, r.Certificate.Path, &r.Acceptance}}},
 		&Listing{Pairs: make([]Pair, 2)}, &Changes{Escrows: make([]Escrow, 1)}, &Withdraw{}, &Propose{},

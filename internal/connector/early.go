@@ -112,7 +112,7 @@ func (c *Connector) back(early *forward, a *account, e *protocol.Escrow, payment
 }
 
 func sameLetter(a, b *protocol.Route) bool {
-	return a.Origin == b.Origin && len(a.Letters) > 0 && len(b.Letters) > 0 && bytes.Equal(a.Letters[0], b.Letters[0])
+	return a.Origin == b.Origin && len(a.Letters) > 0 && len(b.Letters) > 0 && bytes.Equal(a.Letters[0], b.Letters[0]) && bytes.Equal(a.Stub, b.Stub)
 }
 
 // unproven reports whether, for all that we can see, a forward's origin has locked nothing. Another connector's escrow is no proof: that may have locked early.

@@ -32,7 +32,7 @@ func (c *Connector) payOut(f *forward) {
 		Slot: f.slot(), Payee: out.Payee, Amount: out.Amount, Terms: in.Terms, Expiry: out.Expiry,
 		Route: in.Route.Rest(), Sender: f.leg.Sender % senderBuckets,
 	}}
-	before := trail.Trail{Ledger: f.from.id, Escrow: in.ID, Payer: in.Payer, Amount: in.Amount, Expiry: in.Expiry, Stub: f.leg.Stub}
+	before := trail.Trail{Ledger: f.from.id, Escrow: in.ID, Payer: in.Payer, Amount: in.Amount, Expiry: in.Expiry}
 	p.Note = c.trails.Seal(&before, f.payment, f.outID, &p.Prepare)
 	f.to.ledger.SubmitPrepare(c.now, f.place.Party, &p.Prepare, 0, c.charters[in.Terms.Committee], p)
 }

@@ -16,6 +16,7 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/ledger/replication"
 	"example.com/relay/internal/node"
+	"example.com/relay/internal/segment"
 	"example.com/relay/lab/memdisk"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -103,7 +104,7 @@ func newCluster(t testing.TB, replicas int, seed uint64) *cluster {
 	c := &cluster{
 		t: t, random: rand.New(rand.NewPCG(seed, 0)), now: epoch, trip: ms, sync: ms, trace: sha256.New(),
 		hosts: map[string]*host{}, links: map[[2]string]*wireLink{}, leaders: map[uint64]string{},
-		options:   Options{CheckpointBytes: 16 << 10, ChunkBytes: 4 << 10},
+		options:   Options{CheckpointBytes: 16 << 10, ChunkBytes: 4 << 10, Segments: segment.Limits{Bytes: 24 << 10, Span: time.Minute}},
 		directory: &config.Directory{Format: config.Format},
 		genesis: config.LedgerSettings{Customers: 100, CustomerBalance: opening, CustomerOwner: pub("wallet"),
 			Accounts: []config.Account{{Name: "carol", Owner: pub("carol"), Watcher: new(pub("standby")), Balance: opening}}},

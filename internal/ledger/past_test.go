@@ -136,7 +136,7 @@ func TestAMajorityOfCorruptDisksAreCopiedAfreshOnlyFromOneThatHasEverything(t *t
 // Each replica has a bad bit in its history. Their operator puts the disks back, and mends them from backups.
 func TestDisksThatArePutBackHaveAllThatWasConfirmed(t *testing.T) {
 	t.Parallel()
-	const transfers, state = 200, "/data/replica/state/"
+	const transfers, state = 200, "/data/replica/state/history/"
 	c := newCluster(t, 3, 0).up()
 	c.payWithLongNotes(transfers)
 	c.pass(time.Second)
@@ -155,8 +155,8 @@ func TestDisksThatArePutBackHaveAllThatWasConfirmed(t *testing.T) {
 			if h.core != nil {
 				continue
 			}
-			if number := strings.TrimSuffix(rotten[h], ".sst"); !strings.Contains(h.err.Error(), number) {
-				t.Errorf("%s does not name the file %s: %v", h.name, number, h.err)
+			if !strings.Contains(h.err.Error(), rotten[h]) {
+				t.Errorf("%s does not name the file %s: %v", h.name, rotten[h], h.err)
 			}
 			c.start(h)
 		}

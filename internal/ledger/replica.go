@@ -89,6 +89,7 @@ func Open(c *config.Node, fs vfs.FS, o Options) (*Replica, error) {
 	}
 	r.leap.boot = r.recallBoot(o.Boot)
 	r.store.Retention = c.Retention.Duration
+	r.store.SetLimits(o.Segments)
 	if o.Vouched && block.Past.Unfilled {
 		slog.Warn("a disk that began empty cannot be vouched for until it has caught up")
 		o.Vouched = false

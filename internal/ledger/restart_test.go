@@ -316,7 +316,7 @@ func scribble(t *testing.T, h *host, dir, suffix string) {
 	names, err := h.disk.List(dir)
 	must(t, err)
 	for _, name := range names {
-		if strings.HasSuffix(name, suffix) {
+		if strings.HasSuffix(name, suffix) && name != store.HistoryDir {
 			file, err := h.disk.OpenReadWrite(dir+"/"+name, vfs.WriteCategoryUnspecified)
 			must(t, err)
 			_, err = file.WriteAt([]byte("not what was written"), 40)

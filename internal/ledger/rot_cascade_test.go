@@ -14,13 +14,12 @@ import (
 
 // rotHistory flips one bit in the nth of a replica's files of history, which no start and no payment reads, and returns its name.
 func rotHistory(t *testing.T, h *host, nth int) (name string) {
-	const dir = "/data/replica/state/"
+	const dir = "/data/replica/state/history/"
 	names, err := h.disk.List(dir)
 	must(t, err)
 	slices.Sort(names)
 	for _, name := range names {
-		// History has files of its own. Here they are the large ones, because of the notes.
-		if info, err := h.disk.Stat(dir + name); err != nil || !strings.HasSuffix(name, ".sst") || info.Size() < 16<<10 {
+		if !strings.HasSuffix(name, ".seg") {
 			continue
 		}
 		if nth--; nth >= 0 {

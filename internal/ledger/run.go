@@ -24,6 +24,7 @@ import (
 	"example.com/relay/internal/ledger/replication"
 	"example.com/relay/internal/machineid"
 	"example.com/relay/internal/node"
+	"example.com/relay/internal/segment"
 	"example.com/relay/internal/space"
 )
 
@@ -50,6 +51,7 @@ type Options struct {
 	// Tests make these small. Zero means the default.
 	CheckpointBytes int // How much log to apply between checkpoints.
 	ChunkBytes      int // How much to put in one entry, page or part of a snapshot.
+	Segments        segment.Limits
 }
 
 const (

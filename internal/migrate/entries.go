@@ -120,8 +120,31 @@ type oldEntry struct {
 type oldCommand book.Command
 
 func (m *oldCommand) Code(c *wire.Coder) {
-	c.Fields(&m.Caller, &m.Operator, &m.Verified, wire.Message(&m.Body))
+	var kind uint64
+	if m.Body != nil {
+		c.Fields(&m.Caller, &m.Operator, &m.Verified, wire.Message(&m.Body))
+		return
+	}
+	if c.Fields(&m.Caller, &m.Operator, &m.Verified, &kind); oldBodies[kind] == nil {
+		return // The rest is left over, and so does not decode.
+	}
+	m.Body = oldBodies[kind]()
+	if p, ok := m.Body.(*protocol.Prepare); ok {
+		c.Fields((*oldPrepare)(p))
+	} else {
+		c.Fields(m.Body)
+	}
 }
+
+func (*oldCommand) Varies() {}
+
+// oldBodies are the commands of format 3, by number.
+var oldBodies = map[uint64]func() wire.Value{
+	9: body[protocol.Open], 11: body[protocol.Transfer], 12: body[protocol.Prepare], 13: body[protocol.Void], 14: body[protocol.Claim],
+	15: body[protocol.HandBack], 16: body[protocol.Bar], 28: body[protocol.Offered], 40: body[protocol.Charter], 47: body[protocol.Verdicts],
+}
+
+func body[T any, P wire.Pointer[T]]() wire.Value { return P(new(T)) }
 
 func (e *oldEntry) Code(c *wire.Coder) {
 	if e.naming {

@@ -38,6 +38,7 @@ type step struct {
 
 // steps run in this order.
 var steps = []step{
+	{config.Replica, "the history", convertHistory},
 	{config.Replica, "the log's entries", convertEntries}, // It finds its work by the superblock that the next step makes.
 	{config.Replica, "the marker files", foldMarkers},
 	{config.Connector, "the copies of its latest payments", dropTakings},

@@ -19,6 +19,18 @@ type batch struct {
 	full    bool
 }
 
+// Unflushed says how many bytes the next flush would write, and whether it would close a segment.
+func (l *Log) Unflushed() (bytes int, closes bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, p := range l.parts {
+		for _, b := range p.unwritten {
+			bytes += len(b.Data) + len(b.Extra)
+		}
+	}
+	return bytes, len(l.parts) > 1
+}
+
 // Flush returns a job that makes all the blocks so far durable. The job must be run, and must end before the next Flush.
 // If it fails, the log can only be closed.
 func (l *Log) Flush() func() (End, error) {

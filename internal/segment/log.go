@@ -7,6 +7,7 @@
 package segment
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -76,11 +77,11 @@ type Log struct {
 	merges []*merge // Only a flush's job uses them.
 }
 
-// SetLimits applies to the open segment too.
+// SetLimits applies to the open segment too. Zero means the default.
 func (l *Log) SetLimits(limits Limits) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.limits = limits
+	l.limits = Limits{cmp.Or(limits.Bytes, DefaultLimits.Bytes), cmp.Or(limits.Span, DefaultLimits.Span)}
 }
 
 func (l *Log) open() *part { return l.parts[len(l.parts)-1] }

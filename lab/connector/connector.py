@@ -250,7 +250,7 @@ class Connector:
             with contextlib.suppress(InvalidTag, ValueError, LookupError):
                 key = letter_key(self.key.private_bytes_raw(), grant["key"], self.public)
                 content = AESGCM(key).decrypt(letter[:12], letter[32:], ids)
-                commitment = wire.H("letter commitment", raw(wire.H("letter secret", key)), ids, canonical("bytes", content))
+                commitment = wire.H("letter commitment", raw(wire.H("letter secret", key)), ids, canonical("bytes", content + e["stub"]))
                 leg = reader("Leg")(content)
                 if grant["use"] == "letter" and letter[:32] == raw(commitment) and leg["out"]:
                     return leg, grant["key"]
@@ -303,7 +303,7 @@ class Connector:
         if not refusal and e["terms"]["mode"] == "atomic":
             refusal, _ = await ledger.request(charter=self.charters[e["terms"]["committee"]])
         if not refusal:
-            route = dict(origin=e["origin"], letters=e["letters"][1:])
+            route = dict(origin=e["origin"], letters=e["letters"][1:], stub=e.get("stub", b""))
             refusal, out = await ledger.request(prepare=leg["out"] | dict(slot=slot, terms=e["terms"], route=route, sender=leg["sender"] % 16384))
             if not refusal:
                 return out

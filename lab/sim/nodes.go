@@ -10,6 +10,7 @@ import (
 	"example.com/relay/internal/connector"
 	"example.com/relay/internal/ledger"
 	"example.com/relay/internal/notary"
+	"example.com/relay/internal/segment"
 	"example.com/relay/internal/wallet"
 	"example.com/relay/lab/cheats"
 	"example.com/relay/lab/memdisk"
@@ -32,6 +33,7 @@ func (p *process) boot() (err error) {
 		var replica *ledger.Replica
 		replica, err = ledger.Open(p.config, p.disk.(*ledgerDisk).Disk, ledger.Options{
 			Seed: nonce, CheckpointBytes: p.spec.checkpointBytes, ChunkBytes: p.spec.chunkBytes,
+			Segments: segment.Limits{Bytes: uint64(p.spec.checkpointBytes)},
 		})
 		if err == nil {
 			p.core, p.tickEvery, p.close = cheats.SlowCommit(replica, p.commitDelay), ledger.TickEvery, func() { _ = replica.Close() }

@@ -40,10 +40,10 @@ func (d *disaster) leaveOutStubs(trails bool) {
 			if _, ok := protocol.NewPostbox(key).OpenFrom(from.Firm, &protocol.Escrow{ID: id, Prepare: protocol.Prepare{Terms: terms, Route: rest}}, &leg); !ok {
 				panic("the letter to " + payee + " does not open")
 			}
-			leg.Stub = nil
 			rest.Letters[0] = protocol.NewPostbox(keyOf("key of A/wallet")).Seal(key.Public(), terms.ID(), id, &leg)
 			id, payee = terms.Onward(id, payee).On(leg.Out.Ledger), leg.Out.Payee
 		}
+		route.Stub = nil
 	}
 	d.listener = func(from *machine, e node.Envelope) {
 		switch m := e.Message.(type) {

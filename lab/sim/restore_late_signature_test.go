@@ -36,9 +36,7 @@ func TestALateSignatureChargesNobodyButOnTheOperatorsWord(t *testing.T) {
 					}
 					switch p, ok := r.Body.(*protocol.Prepare); {
 					case ok && from.Name == "A/wallet" && replay.Stub == nil:
-						var leg protocol.Leg
-						protocol.NewPostbox(keyOf("key of c0")).OpenFrom(from.Firm, &protocol.Escrow{ID: p.On("A"), Prepare: *p}, &leg)
-						replay.Terms, replay.Stub = p.Terms, leg.Stub
+						replay.Terms, replay.Stub = p.Terms, p.Route.Stub
 					case ok && from.Name == "c0" && c.unforwarded:
 						r.Body = &protocol.GetBalance{Account: "c0"}
 					case ok && from.Name == "c1":

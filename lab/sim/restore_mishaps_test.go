@@ -317,9 +317,7 @@ func TestARefundThatWasLostIsNotUndoneByALateSignature(t *testing.T) {
 		d.listener = func(from *machine, e node.Envelope) {
 			if r, ok := e.Message.(*protocol.Request); ok && from.Name == "A/wallet" && replay.Stub == nil {
 				if p, ok := r.Body.(*protocol.Prepare); ok {
-					var leg protocol.Leg
-					protocol.NewPostbox(keyOf("key of c0")).OpenFrom(from.Firm, &protocol.Escrow{ID: p.On("A"), Prepare: *p}, &leg)
-					replay.Terms, replay.Stub = p.Terms, leg.Stub
+					replay.Terms, replay.Stub = p.Terms, p.Route.Stub
 				}
 			}
 		}

@@ -110,7 +110,7 @@ func (a *audit) checkIncoming(h *hop, in *protocol.Evidence, charter *protocol.C
 	if origin != nil {
 		_, opened = a.postbox.OpenFrom(origin.Firm, &in.Escrow, &leg)
 	}
-	if len(leg.Stub) == 0 && !a.madeUp(h) {
+	if (!opened || len(in.Route.Stub) == 0) && !a.madeUp(h) {
 		a.untraced.paidIn(h.ledger, in)
 	}
 	affected := h.ledger == a.ledger || leg.Out.Ledger == a.ledger || a.spans(in)
@@ -124,7 +124,7 @@ func (a *audit) checkIncoming(h *hop, in *protocol.Evidence, charter *protocol.C
 	case in.State == protocol.Prepared:
 		a.watch(h)
 	}
-	a.tellOrigin(h, in, origin.Name, leg.Stub, charter, func() {
+	a.tellOrigin(h, in, origin.Name, in.Route.Stub, charter, func() {
 		if !stands(in) || !affected || !a.reaches(leg.Out.Ledger) {
 			done()
 			return
@@ -177,7 +177,7 @@ func (a *audit) payOnward(h *hop, in *protocol.Evidence, leg *protocol.Leg, char
 			done()
 			return
 		}
-		before := trail.Trail{Ledger: h.ledger, Escrow: in.ID, Payer: in.Payer, Amount: in.Amount, Expiry: in.Expiry, Stub: leg.Stub}
+		before := trail.Trail{Ledger: h.ledger, Escrow: in.ID, Payer: in.Payer, Amount: in.Amount, Expiry: in.Expiry}
 		m.Note = a.trails.Seal(&before, in.Terms.ID(), slot.On(to.Ledger), &m.Prepare)
 		a.do(to.Ledger, m, func(r *protocol.Reply) {
 			if r.Refusal == protocol.Expired && in.State == protocol.Executed && out != nil && out.State == protocol.Prepared {
@@ -204,8 +204,8 @@ func (a *audit) checkOutgoing(h *hop, out *protocol.Evidence, charter *protocol.
 		a.traceOutgoing(h, out, done)
 		return
 	}
-	a.tellOrigin(h, out, out.Route.Origin, before.Stub, charter, func() {
-		if out.Route.Origin == a.wallet() && (len(before.Stub) == 0 || h.unread) {
+	a.tellOrigin(h, out, out.Route.Origin, out.Route.Stub, charter, func() {
+		if out.Route.Origin == a.wallet() && (len(out.Route.Stub) == 0 || h.unread) {
 			a.search(h, out, func(string) protocol.EscrowID { return before.Escrow }, func(ledger string, in *protocol.Evidence) { a.guardKey(h, out, ledger, in) })
 		}
 		if out.State != protocol.Executed || h.ledger != a.ledger && before.Ledger != a.ledger || !a.reaches(before.Ledger) {
@@ -255,8 +255,8 @@ func (a *audit) collect(h *hop, out *protocol.Evidence, before *trail.Trail, in 
 	}
 	h.listed = true
 	// The hops before the lost one may still be held. Their origin must claim them before the ledger opens, and they are handed back.
-	if b.Kind == protocol.Unpaid && out.Terms.Mode == protocol.Universal && !h.toldExecuted && len(before.Stub) > 0 && a.config.Network.Is(out.Route.Origin, config.Wallet) {
-		a.replay(out.Route.Origin, &protocol.Replay{Terms: out.Terms, Stub: before.Stub, Proof: proofOf(out)}, func() { a.list(b, done) })
+	if b.Kind == protocol.Unpaid && out.Terms.Mode == protocol.Universal && !h.toldExecuted && len(out.Route.Stub) > 0 && a.config.Network.Is(out.Route.Origin, config.Wallet) {
+		a.replay(out.Route.Origin, &protocol.Replay{Terms: out.Terms, Stub: out.Route.Stub, Proof: proofOf(out)}, func() { a.list(b, done) })
 	} else {
 		a.list(b, done)
 	}

@@ -189,11 +189,11 @@ func TestLedgersThatLieCannotCrashUs(t *testing.T) {
 			for range r.IntN(3) {
 				in, out := bare("rent", r.IntN(2) == 0)
 				e := []protocol.Evidence{in, out}[r.IntN(2)]
-				leg := &protocol.Leg{Out: protocol.Hop{Ledger: []string{"A", "B", "nowhere"}[r.IntN(3)], Amount: protocol.Amount(r.Int64() - 1<<62)}, Stub: []byte{1}}
+				leg := &protocol.Leg{Out: protocol.Hop{Ledger: []string{"A", "B", "nowhere"}[r.IntN(3)], Amount: protocol.Amount(r.Int64() - 1<<62)}}
 				e.ID, e.State, e.InDoubt, e.Cursor = e.On(ledger), protocol.State(r.IntN(4)), r.IntN(2) == 0, r.Uint64()
 				if r.IntN(2) == 0 {
 					letter := protocol.NewPostbox(protocol.KeyFromSeed(protocol.KeyOf("B/wallet"))).Seal(b.config.Key.Public(), e.Terms.ID(), e.ID, leg)
-					e.Route, e.Note, e.Acceptance = protocol.Route{Origin: "B/wallet", Letters: [][]byte{letter}}, []byte{protocol.TrailMark}, nil
+					e.Route, e.Note, e.Acceptance = protocol.Route{Origin: "B/wallet", Letters: [][]byte{letter}, Stub: []byte{1}}, []byte{protocol.TrailMark}, nil
 				}
 				page.Hops = append(page.Hops, e)
 			}

@@ -18,7 +18,6 @@ type Trail struct {
 	Payer  string // Empty if the connector locked early.
 	Amount protocol.Amount
 	Expiry protocol.Instant
-	Stub   []byte // The origin's, from the connector's letter.
 }
 
 // A text is a trail without what its outgoing escrow shows. Every replica of a ledger keeps one for each payout.
@@ -27,13 +26,12 @@ type text struct {
 	amount        protocol.Amount
 	gap           protocol.Instant // From the outgoing expiry to the incoming one.
 	escrow        []byte           // Empty if that is the slot's key.
-	stub          []byte
 }
 
 func init() { wire.Stored[text]("connector's trail", 1) }
 
 func (t *text) Code(c *wire.Coder) {
-	c.Fields(&t.ledger, &t.payer, &t.amount, &t.gap, &t.escrow, &t.stub)
+	c.Fields(&t.ledger, &t.payer, &t.amount, &t.gap, &t.escrow)
 }
 
 // A note is the mark, a tag and the encrypted text. The tag is a keyed hash of the text and of the escrow that it is for,
@@ -73,7 +71,7 @@ func (k *key) xor(tag, to, from []byte) {
 
 // Seal returns the note for an outgoing escrow, which has some ID and is of some payment. Its ledger can neither read the note nor move it to another.
 func (s *Sealer) Seal(t *Trail, payment protocol.PaymentID, id protocol.EscrowID, out *protocol.Prepare) []byte {
-	s.text = text{t.Ledger, t.Payer, t.Amount, t.Expiry - out.Expiry, s.text.escrow[:0], t.Stub}
+	s.text = text{t.Ledger, t.Payer, t.Amount, t.Expiry - out.Expiry, s.text.escrow[:0]}
 	if protocol.Hash(t.Escrow) != out.Key {
 		s.text.escrow = append(s.text.escrow, t.Escrow[:]...)
 	}
@@ -96,7 +94,7 @@ func (s *Sealer) Open(out *protocol.Escrow) *Trail {
 		k.xor(tag, plain, sealed)
 		var x text
 		if want := k.tagOf(out.Terms.ID(), out.ID, plain); subtle.ConstantTimeCompare(tag, want[:]) == 1 && wire.Decode(plain, &x) == nil {
-			t := &Trail{x.ledger, protocol.EscrowID(out.Key), x.payer, x.amount, out.Expiry + x.gap, x.stub}
+			t := &Trail{x.ledger, protocol.EscrowID(out.Key), x.payer, x.amount, out.Expiry + x.gap}
 			copy(t.Escrow[:], x.escrow)
 			return t
 		}

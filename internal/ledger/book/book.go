@@ -56,7 +56,7 @@ type Book struct {
 
 	// These are used again and again, so that a command allocates little.
 	reader  reader
-	settled store.Record
+	settled protocol.Escrow
 }
 
 // New returns the book as of the store's last checkpoint, or else at genesis.
@@ -67,6 +67,7 @@ func New(ledger string, genesis *config.LedgerSettings, s *store.Store) (*Book, 
 		charters: map[protocol.CommitteeID]*protocol.Charter{}, escrows: newEscrows(), due: due{}, bars: bars{},
 		settledLately: settledLately{}, Rows: rows.New(s), breaks: reconcile.NewList(),
 	}
+	s.SetLedger(ledger)
 	if err := b.openAccounts(); err != nil {
 		return nil, fmt.Errorf("the ledger's genesis: %w", err)
 	}

@@ -332,14 +332,13 @@ func (b *Book) hasSeatLeft(notary protocol.Member) bool {
 
 // decide settles every escrow that waits for one of the verdicts.
 func (b *Book) decide(m *protocol.Verdicts) {
-	sealAt := b.cursor + 1
 	for p, h := range b.Awaited(m) {
 		state := protocol.Refunded
 		if p.Execute {
 			state = protocol.Executed
 		}
 		for ; h != nil; h = h.sibling {
-			b.settle(h, state, p.Acceptance, &proof{protocol.Certificate{Seal: m.Seal, Path: p.Path}, sealAt})
+			b.settle(h, state, p.Acceptance, &protocol.Certificate{Seal: m.Seal, Path: p.Path})
 		}
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"example.com/relay/internal/flow"
-	"example.com/relay/internal/ledger/store"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -133,12 +132,6 @@ func (s *escrows) from(cursor uint64) []cursorEntry {
 	return s.byCursor[i:]
 }
 
-// A proof is a certificate, and the cursor of the first escrow that its seal settled.
-type proof struct {
-	protocol.Certificate
-	sealAt uint64
-}
-
 // release takes an escrow out of the held ones, and moves no money.
 func (b *Book) release(h *Held) {
 	b.escrows.remove(h)
@@ -152,7 +145,7 @@ func (b *Book) release(h *Held) {
 }
 
 // settle ends a held escrow.
-func (b *Book) settle(h *Held, state protocol.State, acceptance *protocol.Proof, p *proof) {
+func (b *Book) settle(h *Held, state protocol.State, acceptance *protocol.Proof, certificate *protocol.Certificate) {
 	b.release(h)
 	if state == protocol.Executed {
 		b.adjust(h.Payer, 0, -h.Amount)
@@ -161,30 +154,20 @@ func (b *Book) settle(h *Held, state protocol.State, acceptance *protocol.Proof,
 		b.adjust(h.Payer, h.Amount, -h.Amount)
 	}
 	b.cursor++
-	r := &b.settled
-	*r = store.Record{Escrow: h.Escrow}
-	r.State, r.Cursor, r.SettledAt, r.Acceptance = state, b.cursor, b.now, acceptance
-	if p != nil && p.sealAt == r.Cursor {
-		r.Certificate = &p.Certificate
-	} else if p != nil {
-		r.SealAt, r.Path = p.sealAt, p.Path
-	}
-	b.store.Add(r)
-	if p != nil {
-		r.Certificate = &p.Certificate
-	}
-	b.announce(&r.Escrow, h.payment, h.payer, h.payee)
+	e := &b.settled
+	*e = h.Escrow
+	e.State, e.Cursor, e.SettledAt, e.Acceptance, e.Certificate = state, b.cursor, b.now, acceptance, certificate
+	b.store.Add(e)
+	b.announce(e, h.payment, h.payer, h.payee)
 }
 
 // record fills a slot with an escrow that was never held.
 func (b *Book) record(id protocol.EscrowID, m *protocol.Prepare, state protocol.State) Result {
 	b.cursor++
-	r := &store.Record{Escrow: protocol.Escrow{
-		ID: id, Prepare: *m, State: state, Cursor: b.cursor, PreparedAt: b.now, SettledAt: b.now,
-	}}
-	b.store.Add(r)
-	b.changed(&r.Escrow)
-	return Result{Escrow: &r.Escrow}
+	e := &protocol.Escrow{ID: id, Prepare: *m, State: state, Cursor: b.cursor, PreparedAt: b.now, SettledAt: b.now}
+	b.store.Add(e)
+	b.changed(e)
+	return Result{Escrow: e}
 }
 
 func (b *Book) changed(e *protocol.Escrow) {

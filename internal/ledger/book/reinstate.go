@@ -249,7 +249,7 @@ func (b *Book) executeAgain(owner protocol.PublicKey, m *protocol.Reinstate) pro
 	if same { // Its receiver's record of the payment counts only if it is no older than the escrow.
 		r.PreparedAt = e.PreparedAt
 	}
-	b.store.Add(r)
+	b.store.Add(&r.Escrow)
 	b.changed(&r.Escrow)
 	b.recallPayee(&r.Escrow)
 	return protocol.OK

@@ -49,7 +49,7 @@ func (g *Group) startCopy(source *peer, target raftlog.Position, leaderless bool
 }
 
 func (g *Group) openStream(source *peer, after raftlog.Position) {
-	stream := Fetch{Stream: g.nonce(), After: after, Until: g.copy.target, Cursor: g.Store.Mark().Cursor, Founders: g.block.Past.Founders}
+	stream := Fetch{Stream: g.nonce(), After: after, Until: g.copy.target, Reach: g.Store.Reach(), Founders: g.block.Past.Founders}
 	g.progress = &progress{transfer: transfer{stream: stream}, source: source, tick: g.ticks, after: after}
 }
 
@@ -184,8 +184,11 @@ func (g *Group) storeStretch(p *progress, m *Stretch) bool {
 
 func (g *Group) storePart(p *progress, m *Snapshot) bool {
 	at := position(m.Chunk.Mark)
+	if m.Chunk.Mark.Genesis != g.Genesis || !p.after.Behind(at) || at.Index <= g.applied.Index {
+		return false
+	}
 	receive, err := g.Store.Receive(&m.Chunk)
-	if err != nil || m.Chunk.Mark.Genesis != g.Genesis || !p.after.Behind(at) || at.Index <= g.applied.Index {
+	if err != nil {
 		return false
 	}
 	p.live, p.inSnapshot = append(p.live, m.Chunk.Live...), true

@@ -36,7 +36,7 @@ func (g *Group) lend(p *peer, m *Fetch) {
 		p.stopLending()
 		p.lending = &lending{stream: m.Stream, after: m.After, until: m.Until}
 		if m.After.Index < g.Log.Base().Index {
-			p.lending.snapshot = g.Store.Snapshot(m.Cursor)
+			p.lending.snapshot = g.Store.Snapshot(m.Reach)
 		}
 	}
 	l := p.lending

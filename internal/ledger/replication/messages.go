@@ -7,6 +7,7 @@ import (
 
 	"example.com/relay/internal/ledger/raftlog"
 	"example.com/relay/internal/ledger/roster"
+	"example.com/relay/internal/ledger/settled"
 	"example.com/relay/internal/ledger/store"
 	"example.com/relay/internal/ledger/superblock"
 	"example.com/relay/protocol"
@@ -145,14 +146,14 @@ func (m *Standing) Code(c *wire.Coder) {
 type Fetch struct {
 	Stream       uint64 // Chosen at random.
 	After, Until raftlog.Position
-	Cursor       uint64 // The asker has the history up to here.
+	Reach        settled.Reach // How much of the history the asker has.
 	Founders     []uint64
 	Received     uint64 // It will not ask again for the bytes before this.
 	Offset, Size uint64
 }
 
 func (m *Fetch) Code(c *wire.Coder) {
-	c.Fields(&m.Stream, &m.After, &m.Until, &m.Cursor, &m.Founders, &m.Received, &m.Offset, &m.Size)
+	c.Fields(&m.Stream, &m.After, &m.Until, &m.Reach, &m.Founders, &m.Received, &m.Offset, &m.Size)
 }
 
 // A Piece answers a Fetch. One that begins beyond the end of the stream gets no answer.

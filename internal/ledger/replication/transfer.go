@@ -47,6 +47,9 @@ func (t *transfer) ask(now protocol.Instant) *Fetch {
 	}
 	m, size := t.stream, min(max(t.window.Size(now)/piecesPerWindow, minPiece), maxPiece)
 	m.Received, m.Offset, m.Size = t.received, t.asked, uint64(size)
+	if m.Offset > 0 {
+		m.Reach.Copied = nil // The stream is open.
+	}
 	t.asked += m.Size
 	t.flights = append(t.flights, flight{t.asked, t.window.Send(now, size), now})
 	return &m

@@ -1,6 +1,7 @@
 package store
 
 import (
+	cryptorand "crypto/rand"
 	"fmt"
 	"math/rand/v2"
 	"runtime"
@@ -13,43 +14,6 @@ import (
 
 	"example.com/relay/protocol"
 )
-
-func TestCacheGrowsWithHistory(t *testing.T) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	s, err := Open(vfs.NewMem(), "")
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer s.Close()
-	const note = 2 << 10
-	for cursor := range uint64(24 << 20 / note) {
-		r := new(Record)
-		r.Cursor, r.Note = cursor+1, make([]byte, note)
-		s.Add(r)
-	}
-	cachedAt := func(cursor uint64) int64 {
-		if err := s.Checkpoint(Mark{Cursor: cursor})(nil); err != nil {
-			t.Fatal(err)
-		}
-		s.Saved(Mark{Cursor: cursor})
-		// Now, or it would drop from the cache what is read next.
-		if err := s.db.Compact(t.Context(), []byte{historyKeys}, []byte{slotKeys + 1}, false); err != nil {
-			t.Fatal(err)
-		}
-		for range s.History("", 0, false) {
-		}
-		return s.cache.Size()
-	}
-	if n := cachedAt(1 << 20); n > cachePerThread+2<<20 {
-		t.Errorf("a young ledger caches %d bytes", n)
-	}
-	if s.Saved(Mark{Cursor: 1 << 20}); s.cache.Size() > 1<<20 {
-		t.Errorf("after a checkpoint it still caches %d bytes", s.cache.Size())
-	}
-	if n := cachedAt(1 << 40); n < 16<<20 {
-		t.Errorf("an old ledger caches %d bytes", n)
-	}
-}
 
 func TestACheckpointLeavesNothingInMemory(t *testing.T) {
 	s, err := Open(vfs.Default, t.TempDir())
@@ -69,8 +33,9 @@ func TestACheckpointLeavesNothingInMemory(t *testing.T) {
 	for range 4 {
 		for range records {
 			cursor++
-			r := new(Record)
+			r := new(protocol.Escrow)
 			r.Cursor, r.Note = cursor, make([]byte, note)
+			cryptorand.Read(r.Note)
 			s.Add(r)
 		}
 		if err := s.Checkpoint(Mark{Cursor: cursor})(nil); err != nil {
@@ -106,10 +71,10 @@ func grow(b *testing.B, accounts int) {
 	began, cursor := cpuTime(), uint64(0)
 	for done := 1; done <= b.N; done++ {
 		cursor += 2
-		r := &Record{SealAt: 1, Path: make([]protocol.Hash, 6)}
-		r.Cursor, r.Payer, r.Payee = cursor, strconv.Itoa(random.IntN(accounts)), strconv.Itoa(random.IntN(100))
-		r.Acceptance = new(protocol.Proof)
-		source.Read(r.ID[:])
+		r := &protocol.Escrow{Cursor: cursor, Acceptance: new(protocol.Proof), Certificate: &protocol.Certificate{Path: make([]protocol.Hash, 6)}}
+		r.Payer, r.Payee = strconv.Itoa(random.IntN(accounts)), strconv.Itoa(random.IntN(100))
+		source.Read(r.Key[:])
+		r.ID = r.On("")
 		start := time.Now()
 		if s.Find(r.ID) != nil {
 			b.Fatal("a fresh slot is full")
@@ -133,8 +98,8 @@ func grow(b *testing.B, accounts int) {
 		}
 		if each := b.N / slices; each >= perCheckpoint && done%each == 0 {
 			m := s.db.Metrics()
-			fmt.Printf("%9d records: %5d ns of CPU each; %5d ns to find a slot empty; %4d MB kept, %5d MB compacted\n", done,
-				int(cpuTime()-began)/each, int(finding)/each, m.DiskSpaceUsage()>>20, m.Total().TableBytesCompacted>>20)
+			fmt.Printf("%9d records: %5d ns of CPU each; %5d ns to find a slot empty; %5d MB compacted\n", done,
+				int(cpuTime()-began)/each, int(finding)/each, m.Total().TableBytesCompacted>>20)
 			began, finding = cpuTime(), 0
 		}
 	}

@@ -33,7 +33,7 @@ func TestASnapshotReplacesEveryRow(t *testing.T) {
 	}
 	source, reader := open(), open()
 	receive := func() Mark {
-		snapshot := source.Snapshot(0)
+		snapshot := source.Snapshot(reader.Reach())
 		defer snapshot.Close()
 		for {
 			chunk := snapshot.Next(1)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"example.com/relay/internal/ledger/settled"
 	"example.com/relay/protocol/wire"
 )
 
@@ -14,15 +15,16 @@ import (
 // what its reader has, and costs little more than what the reader has missed.
 type Chunk struct {
 	Mark    Mark
-	History [][]byte // Records, in order.
-	Live    []Pair   // These come after all the history.
+	History []settled.Part
+	Through uint64 // The cursor of the last record of all.
+	Live    []Pair // These come after all the history.
 	Last    bool
 	Rows    []Pair // These come last of all.
 	NewRows bool   // The rows begin in this chunk, if there are any.
 }
 
 func (m *Chunk) Code(c *wire.Coder) {
-	c.Fields(&m.Mark, &m.History, wire.List(&m.Live), &m.Last, wire.List(&m.Rows), &m.NewRows)
+	c.Fields(&m.Mark, wire.List(&m.History), &m.Through, wire.List(&m.Live), &m.Last, wire.List(&m.Rows), &m.NewRows)
 }
 
 // A Source reads out the last checkpoint, whatever happens to the store meanwhile.
@@ -31,12 +33,13 @@ type Source struct {
 	it    *pebble.Iterator
 	mark  Mark
 
-	bank   byte
-	atRows bool
+	after, through uint64 // The history that is left.
+	bank           byte
+	atRows         bool
 }
 
-// Snapshot starts on a snapshot for a reader that has the history up to a cursor.
-func (s *Store) Snapshot(after uint64) *Source {
+// Snapshot starts on a snapshot for a reader that has some of the history.
+func (s *Store) Snapshot(reach settled.Reach) *Source {
 	it, err := s.db.NewIter(nil)
 	source := &Source{store: s, it: it}
 	if s.check(err) {
@@ -48,22 +51,28 @@ func (s *Store) Snapshot(after uint64) *Source {
 		if it.SeekPrefixGE([]byte{bankKey}) {
 			source.bank = 1
 		}
-		it.SeekGE(historyKey(min(after, source.mark.Cursor) + 1))
+		var end savedEnd
+		if it.SeekPrefixGE([]byte{endKey}) {
+			s.Decode(it.Value(), &end)
+		}
+		source.after, source.through = s.Resume(reach, end.End.Last), end.End.Last
+		it.SeekGE([]byte{liveKeys})
 	}
 	return source
 }
 
 // Next reads about size bytes more.
 func (s *Source) Next(size int) Chunk {
-	chunk, end := Chunk{Mark: s.mark}, historyKey(s.mark.Cursor)
+	chunk := Chunk{Mark: s.mark, Through: s.through}
+	for s.after < s.through && size > 0 {
+		part, last, ok := s.store.PartAfter(s.after)
+		if !ok {
+			return chunk
+		}
+		chunk.History, s.after, size = append(chunk.History, part), last, size-len(part.Kept)-len(part.Evidence)
+	}
 	for s.it != nil && s.it.Valid() && size > 0 {
 		switch key, value := s.it.Key(), s.it.Value(); {
-		case bytes.Compare(key, end) <= 0:
-			chunk.History = append(chunk.History, bytes.Clone(value))
-			size -= len(value)
-			s.it.Next()
-		case key[0] < liveKeys:
-			s.it.SeekGE([]byte{liveKeys})
 		case key[0] == liveKeys:
 			chunk.Live = append(chunk.Live, Pair{bytes.Clone(key[1:]), bytes.Clone(value)})
 			size -= len(key) + len(value)
@@ -94,22 +103,21 @@ func (s *Source) Close() {
 
 // Receive returns a job that stores a snapshot's history and rows. They stay out of sight until it is installed.
 func (s *Store) Receive(chunk *Chunk) (job func() error, err error) {
-	records, writeRows := chunk.History, s.rows.receive(chunk)
-	history, last := make([]settled, len(records)), uint64(0)
-	for i, data := range records {
-		var r Record
-		err := wire.Decode(data, &r)
-		if errors.Is(err, wire.ErrTooNew) {
-			s.fail(err) // No other replica's copy will be older.
-		}
-		if err != nil || r.Cursor <= last {
-			return nil, wire.ErrMalformed
-		}
-		history[i], last = summarize(&r, data), r.Cursor
+	flush, err := s.Records.Receive(chunk.History, chunk.Last, chunk.Through)
+	if errors.Is(err, wire.ErrTooNew) {
+		s.Fail(err) // No other replica's copy will be older.
 	}
-	return func() error {
-		batch := s.newBatch(history, nil)
-		writeHistory(batch, history)
+	if err != nil {
+		return nil, err
+	}
+	writeRows := s.rows.receive(chunk)
+	return func() (err error) {
+		if flush != nil {
+			if s.copied, err = flush(); !s.check(err) {
+				return fmt.Errorf("saving a snapshot: %w", err)
+			}
+		}
+		batch := s.newBatch(nil)
 		writeRows(batch)
 		if err := s.guard(s.failed, func() error { return batch.Commit(pebble.NoSync) }); err != nil {
 			return fmt.Errorf("saving a snapshot: %w", err)
@@ -122,9 +130,9 @@ func (s *Store) Receive(chunk *Chunk) (job func() error, err error) {
 func (s *Store) Install(mark Mark, live []Pair) func() error {
 	turnBanks := s.rows.install()
 	return func() error {
-		batch := s.newBatch(nil, live)
+		batch := s.newBatch(live)
 		_ = batch.DeleteRange([]byte{liveKeys}, []byte{liveKeys + 1}, nil)
 		turnBanks(batch)
-		return s.commit(batch, mark, live)
+		return s.commit(batch, mark, s.copied, live)
 	}
 }

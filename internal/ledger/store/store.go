@@ -1,13 +1,10 @@
-// Package store keeps a ledger's state on disk, in Pebble: its history of
-// settled escrows, which only grows, and a checkpoint of everything else.
+// Package store keeps a ledger's state on disk: a checkpoint in Pebble, and beside it the settled escrows.
 //
-// It has no write-ahead log of its own, because the raft log is one. Between
-// checkpoints new history stays in memory, and each checkpoint is one atomic
-// batch, so after a crash the store is exactly as of some log entry.
+// It has no write-ahead log of its own, because the raft log is one. A checkpoint syncs the new history, and
+// then commits one atomic batch that says where that ends. So after a crash the store is exactly as of some log entry.
 package store
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"sync"
@@ -18,25 +15,37 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/files"
+	"example.com/relay/internal/ledger/settled"
+	"example.com/relay/internal/segment"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
 
 // A key's first byte says what it is.
 const (
-	historyKeys = 'h' // Cursor: a Record.
-	accountKeys = 'i' // Account, 0, cursor: the account's cursors up to that one, since its last key.
-	liveKeys    = 'l' // Whatever the book saves at a checkpoint.
-	markKey     = 'm' // The Mark.
-	bankKey     = 'n' // Which bank has the rows. It is in no snapshot.
-	prunedKey   = 'p' // A Mark of how far this replica has pruned. It is in no snapshot.
-	rowKeys     = 'r' // Bank, key: the value of a row.
-	slotKeys    = 's' // The first half of an escrow's ID: its cursor.
+	endKey   = 'e' // Where the history ends. It is in no snapshot.
+	liveKeys = 'l' // Whatever the book saves at a checkpoint.
+	markKey  = 'm' // The Mark.
+	bankKey  = 'n' // Which bank has the rows. It is in no snapshot.
+	rowKeys  = 'r' // Bank, key: the value of a row.
 )
 
 func init() {
-	wire.Stored[Mark]("ledger checkpoint mark", 1)
-	wire.Stored[Record]("ledger history row", 1)
+	wire.Stored[Mark]("ledger checkpoint mark", 2)
+	wire.Stored[savedEnd]("end of a ledger's history", 1)
+}
+
+// HistoryDir is the folder of the segments, within the store's.
+const HistoryDir = "history"
+
+type savedEnd struct{ End segment.End }
+
+func (e *savedEnd) Code(c *wire.Coder) { c.Fields(&e.End) }
+
+// SetMark adds to a batch what makes it a checkpoint. Adding to a batch without an index cannot fail.
+func SetMark(batch *pebble.Batch, mark Mark, end segment.End) {
+	_ = batch.Set([]byte{markKey}, wire.Encode(&mark), nil)
+	_ = batch.Set([]byte{endKey}, wire.Encode(&savedEnd{end}), nil)
 }
 
 // ErrCorrupt means that what is on the disk is not what was written there.
@@ -56,6 +65,9 @@ type Pair struct{ Key, Value []byte }
 
 func (p *Pair) Code(c *wire.Coder) { c.Fields(&p.Key, &p.Value) }
 
+// A Record is a settled escrow.
+type Record = settled.Record
+
 // A Store belongs to one core. Only the jobs that it returns run beside that.
 //
 // Reads report no errors, which keeps the money rules plain. A read that fails
@@ -64,17 +76,13 @@ func (p *Pair) Code(c *wire.Coder) { c.Fields(&p.Key, &p.Value) }
 type Store struct {
 	Retention time.Duration // If not zero, checkpoints prune the records that are older.
 
-	db    *pebble.DB
-	cache cache
-	mark  Mark
-	slots *pebble.Iterator // Kept open between checkpoints: every Prepare uses it.
+	*settled.Records
 
-	recent    []settled // History beyond the mark, in order of cursor.
-	byID      map[protocol.EscrowID]uint64
-	byAccount map[string][]uint64 // Their cursors, under the same names as on disk.
-	rows      rows
-	scratch   []byte
-	sources   map[*Source]bool
+	db      *pebble.DB
+	mark    Mark
+	rows    rows
+	copied  segment.End // Of a snapshot that has all been received.
+	sources map[*Source]bool
 
 	once, onceStuck sync.Once
 	err             error
@@ -86,10 +94,8 @@ type Store struct {
 
 // Open opens the store in a folder, or creates it.
 func Open(disk vfs.FS, dir string) (*Store, error) {
-	s := &Store{byID: map[protocol.EscrowID]uint64{}, sources: map[*Source]bool{}, rows: newRows()}
+	s := &Store{sources: map[*Source]bool{}, rows: newRows()}
 	s.failed, s.stuck = make(chan struct{}), make(chan struct{})
-	s.cache = newCache()
-	defer s.cache.Unref() // Pebble takes its own reference.
 	err := s.guard(s.stuck, func() (err error) {
 		s.db, err = files.OpenPebble(disk, dir, s.options())
 		return err
@@ -101,8 +107,13 @@ func Open(disk vfs.FS, dir string) (*Store, error) {
 		return nil, err
 	}
 	var mark Mark
+	var end savedEnd
 	s.get([]byte{markKey}, &mark)
-	s.Saved(mark)
+	s.get([]byte{endKey}, &end)
+	if s.Saved(mark); s.Err() == nil {
+		s.Records, err = settled.Open(disk, disk.PathJoin(dir, HistoryDir), end.End, s)
+		s.check(err)
+	}
 	if err := s.Err(); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
@@ -121,53 +132,37 @@ func (s *Store) Live(yield func(key, value []byte) bool) {
 // Checkpoint returns a job that saves the new history, the changes to live
 // state, and the mark. Call Saved when it is done, and start no other till then.
 func (s *Store) Checkpoint(mark Mark) func(changes []Pair) error {
-	history, retention, writeRows := s.recent, s.Retention, s.rows.checkpoint()
-	s.cache.fit(mark.Cursor, s.cache.room+batchRoom)
+	flush, writeRows := s.Flush(s.Retention), s.rows.checkpoint()
 	return func(changes []Pair) error {
-		batch := s.newBatch(history, changes)
-		writeHistory(batch, history)
-		writeRows(batch)
-		if err := s.commit(batch, mark, changes); err != nil || retention == 0 || len(history) == 0 {
-			return err
+		end, err := flush()
+		if !s.check(err) {
+			return fmt.Errorf("saving the history: %w", err)
 		}
-		// Twice as fast as history grows, so that a backlog ends and no checkpoint is long.
-		return s.prune(mark, history[len(history)-1].at.Add(-retention), 2*len(history)+1024)
+		batch := s.newBatch(changes)
+		writeRows(batch)
+		return s.commit(batch, mark, end, changes)
 	}
 }
 
 // Saved takes note that a job has made a checkpoint durable.
 func (s *Store) Saved(mark Mark) {
-	n := s.search(mark.Cursor + 1)
-	for _, r := range s.recent[:n] {
-		if s.byID[r.id] == r.cursor { // A slot that was reinstated has a later record.
-			delete(s.byID, r.id)
-		}
+	if s.rows.installing {
+		s.Adopt()
 	}
-	s.mark, s.recent = mark, append([]settled(nil), s.recent[n:]...)
-	s.byAccount = indexAccounts(s.recent)
+	s.mark = mark
 	s.rowsSaved()
-	s.cache.sweep(mark.Cursor)
-	if s.slots != nil {
-		s.check(s.slots.Close())
-	}
-	var err error
-	s.slots, err = s.db.NewIter(&pebble.IterOptions{LowerBound: []byte{slotKeys}, UseL6Filters: true})
-	s.check(err)
 }
 
-func (s *Store) newBatch(history []settled, live []Pair) *pebble.Batch {
+func (s *Store) newBatch(live []Pair) *pebble.Batch {
 	size := 1024
-	for _, r := range history {
-		size += len(r.data) + 96
-	}
 	for _, p := range live {
 		size += len(p.Key) + len(p.Value) + 8
 	}
 	return s.db.NewBatchWithSize(size)
 }
 
-// commit finishes a checkpoint. Adding to a batch without an index cannot fail.
-func (s *Store) commit(batch *pebble.Batch, mark Mark, live []Pair) error {
+// commit finishes a checkpoint.
+func (s *Store) commit(batch *pebble.Batch, mark Mark, end segment.End, live []Pair) error {
 	var key []byte
 	for _, p := range live {
 		key = append(append(key[:0], liveKeys), p.Key...)
@@ -177,7 +172,7 @@ func (s *Store) commit(batch *pebble.Batch, mark Mark, live []Pair) error {
 			_ = batch.Set(key, p.Value, nil)
 		}
 	}
-	_ = batch.Set([]byte{markKey}, wire.Encode(&mark), nil)
+	SetMark(batch, mark, end)
 	if err := s.flush(batch); err != nil {
 		return fmt.Errorf("saving a checkpoint: %w", err)
 	}
@@ -189,8 +184,8 @@ func (s *Store) Close() error {
 	for source := range s.sources {
 		source.Close()
 	}
-	if s.slots != nil {
-		s.check(s.slots.Close())
+	if s.Records != nil {
+		s.Records.Close()
 	}
 	return s.guard(s.stuck, func() error {
 		s.writes.Wait()
@@ -209,11 +204,12 @@ func (s *Store) Err() error {
 }
 
 // Corrupt reports that something read back made no sense.
-func (s *Store) Corrupt(what string) { s.fail(fmt.Errorf("%w: %s", ErrCorrupt, what)) }
+func (s *Store) Corrupt(what string) { s.Fail(fmt.Errorf("%w: %s", ErrCorrupt, what)) }
 
-func (s *Store) fail(err error) {
+// Fail takes note of a failure to read or write.
+func (s *Store) Fail(err error) {
 	s.once.Do(func() {
-		if pebble.IsCorruptionError(err) {
+		if pebble.IsCorruptionError(err) || errors.Is(err, segment.ErrDamaged) {
 			err = fmt.Errorf("%w: %w", ErrCorrupt, err)
 		}
 		s.err = err
@@ -223,7 +219,7 @@ func (s *Store) fail(err error) {
 
 func (s *Store) check(err error) bool {
 	if err != nil {
-		s.fail(err)
+		s.Fail(err)
 	}
 	return err == nil
 }
@@ -256,7 +252,7 @@ func (s *Store) get(key []byte, into wire.Value) bool {
 func (s *Store) Decode(data []byte, into wire.Value) bool {
 	err := wire.Decode(data, into)
 	if errors.Is(err, wire.ErrTooNew) {
-		s.fail(err)
+		s.Fail(err)
 	} else if err != nil {
 		s.Corrupt(fmt.Sprintf("a %T does not decode", into))
 	}
@@ -285,6 +281,17 @@ func (s *Store) scan(low, high []byte, backward bool, yield func(key, value []by
 	return true
 }
 
-func historyKey(cursor uint64) []byte {
-	return binary.BigEndian.AppendUint64(append(make([]byte, 0, 9), historyKeys), cursor)
+// flush applies a batch and makes it durable.
+func (s *Store) flush(batch *pebble.Batch) error {
+	s.writes.Add(1)
+	s.writing.Store(true)
+	return s.guard(s.failed, func() error {
+		defer s.writes.Done()
+		defer s.writing.Store(false)
+		if err := batch.Commit(pebble.NoSync); err != nil {
+			return err
+		}
+		// Pebble holds on to a large batch until the flush after its own.
+		return errors.Join(batch.Close(), s.db.Flush(), s.db.Flush())
+	})
 }
