@@ -59,7 +59,10 @@ func (r *room) fits(p place) bool {
 	return r.fitsBytes(p) && (expiring == nil || expiring.Fits(p.Member, 1, p.Account))
 }
 
-func (r *room) fitsBytes(p place) bool { return r.carried.Fits(p.Member, p.size, p.Account) }
+// fitsBytes need not look at the shares of a room that is less than an eighth full, since each sender's is then larger than that.
+func (r *room) fitsBytes(p place) bool {
+	return r.carried.Total()+p.size <= allCarried/8 || r.carried.Fits(p.Member, p.size, p.Account)
+}
 
 // couldHold reports whether the room and its reserve have the bytes, whatever the shares.
 func (r *room) couldHold(p place) bool { return r.carried.Total()+p.size <= allCarried*5/4 }

@@ -49,6 +49,9 @@ func (l *leader) tickHeads() {
 	for _, c := range l.watchers.all {
 		if l.heads.told[c.name].signed < l.signedHead().Index {
 			l.sendSignedHead(c.name)
+			if c.stream.next != nil { // It is woken anyway.
+				l.changes(c, true)
+			}
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(l.heads.told)) {

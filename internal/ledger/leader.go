@@ -279,7 +279,9 @@ func (l *leader) owe(c *caller) {
 }
 
 func (l *leader) flush(c *caller) {
-	c.foldReplies()
+	if c.foldReplies(); l.mayWait(c) {
+		return
+	}
 	l.sendChanges(c)
 	if c.stream != nil && c.stream.catchingUp() {
 		return // The changes that the replies must follow are still to come.

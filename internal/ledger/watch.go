@@ -52,6 +52,7 @@ type stream struct {
 	writer  abridge.Writer
 	size    int
 	urgent  bool
+	quiet   quiet
 
 	overtaking []*protocol.Reply // These follow it.
 }
@@ -111,9 +112,9 @@ func (l *leader) confirmStreams(passed bool) {
 func (l *leader) changes(c *caller, urgent bool) *protocol.Changes {
 	s := c.stream
 	if s.next == nil {
-		s.next = &protocol.Changes{Stream: s.Stream}
-		l.owe(c)
+		s.next, s.quiet = &protocol.Changes{Stream: s.Stream}, quiet{since: l.ticks}
 	}
+	l.owe(c)
 	s.urgent = s.urgent || urgent
 	return s.next
 }
@@ -208,6 +209,7 @@ func (l *leader) show(c *caller, p party, e *protocol.Escrow) int {
 	urgent := !c.connector || p.payee && e.State == protocol.Prepared ||
 		p.payer && e.State != protocol.Prepared && e.Terms.Mode == protocol.Universal
 	l.changes(c, urgent)
+	s.quiet.add(e)
 	size := book.Size(&view.Escrow)
 	if s.size += size; s.writer.Shortens(view) {
 		size += briefSize - book.Size(&view.Prepare)
@@ -276,7 +278,7 @@ func (l *leader) adopted(charter *protocol.Charter) {
 
 func (l *leader) tickStreams() {
 	for _, c := range l.watchers.all {
-		if c.stream.current && l.book.Cursor()-c.stream.cursor >= quietCursors {
+		if c.stream.next != nil || c.stream.current && l.book.Cursor()-c.stream.cursor >= quietCursors {
 			l.changes(c, false)
 		}
 	}

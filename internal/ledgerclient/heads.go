@@ -147,7 +147,7 @@ func (s *Set) saveHeads(now protocol.Instant) {
 			s.out.Do(func() (any, error) { write(); return nil, nil })
 		}
 	case slices.ContainsFunc(s.all, func(c *Client) bool { return c.history.unsaved }):
-		s.out.WakeAt(k.saved.Add(saveEvery))
+		s.out.WakeAt(k.saved.Add(saveEvery + time.Second + time.Second/4)) // A busy ledger's next signed head brings a round before that.
 	}
 }
 
