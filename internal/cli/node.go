@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
@@ -84,6 +85,7 @@ func nodeCommand(role config.Role, short string, variants ...variant) *cobra.Com
 					useHugeHeap()
 				}
 				c, err := config.Load(args[0])
+				time.AfterFunc(startTime, paceCollector)
 				if err == nil && c.Self().Role != role {
 					return nil, fmt.Errorf("%s: the directory lists %s as a %s, and this command is for a %s",
 						args[0], c.Name, c.Self().Role, role)

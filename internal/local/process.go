@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"net"
 	"os"
 	"os/exec"
 	"runtime"
@@ -93,38 +92,16 @@ func (n *Network) command(name string, flags []string) (*exec.Cmd, error) {
 	n.ports.Keep(member.Address)
 	n.ports.Keep(member.API[strings.LastIndex(member.API, "/")+1:])
 	cmd.Env = append(os.Environ(), lifeline+"=1")
-	if n.crowded(name) && member.Role == config.Notary {
-		cmd.Env = append(cmd.Env, "GOMAXPROCS=2") // It sees every payment, and its log must not wait for its core.
-		// Notaries are few, so their memory matters little, and collecting a flood's garbage took an eighth of their time.
-		cmd.Env = append(cmd.Env, "GOGC=200")
-	} else if n.crowded(name) {
-		cmd.Env = append(cmd.Env, "GOMAXPROCS=1") // Which also has the node pace itself.
-		// Pebble's blocks come from malloc, which would keep the most that each thread ever had.
-		cmd.Env = append(cmd.Env, "MALLOC_ARENA_MAX=1")
+	if err := checkSharedMachine(); err != nil {
+		return nil, err
+	}
+	if n.crowded(name) {
+		cmd.Env = append(cmd.Env, crowdedEnv(member.Role)...)
 	}
 	// In a group of its own a child misses the terminal's Ctrl-C, and is stopped by us alone.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	killWithParent(cmd.SysProcAttr)
 	return cmd, nil
-}
-
-// crowded reports whether a node's host has more nodes than this machine has cores.
-// Threads that spin or wake each other then cost more than the work.
-func (n *Network) crowded(name string) bool { return n.neighbours(name) > runtime.NumCPU() }
-
-// neighbours counts the nodes on a node's host.
-func (n *Network) neighbours(name string) int {
-	host, _, _ := net.SplitHostPort(n.Directory.Member(strings.TrimSuffix(name, Standby(""))).Address)
-	neighbours, _ := n.Select(host)
-	return len(neighbours)
-}
-
-// favoured reports whether a node needs more than an equal share of a crowded host.
-// A notary handles every payment. A hub's replica handles a third, and wallets on
-// other machines cannot feel that it is short of CPU, and so do not hold back.
-func (n *Network) favoured(name string) bool {
-	role := n.Directory.Member(name).Role
-	return role == config.Notary || role == config.Replica && n.neighbours(name) < len(n.Spec.Nodes())
 }
 
 func (n *Network) run(name string, p *process, started chan<- error) {

@@ -178,6 +178,9 @@ func (r *run) start(ctx context.Context) (err error) {
 		return err
 	}
 	r.say("Starting %d processes.", len(r.Network.Nodes()))
+	if r.report.Tuned = r.network.Tuned(); r.report.Tuned {
+		r.say("They are tuned to share a machine. %s=off would leave that out.", local.SharedMachine)
+	}
 	return r.network.Up(ctx)
 }
 

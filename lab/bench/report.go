@@ -22,6 +22,7 @@ type Report struct {
 	Usage
 	DriverCPUMS float64  `json:"driver_cpu_ms_per_payment"`
 	Cores       int      `json:"cores"`
+	Tuned       bool     `json:"shared_machine"` // The nodes had the tuning for one. False if they were started elsewhere.
 	Elsewhere   bool     `json:"started_elsewhere"`
 	Settings    []string `json:"settings,omitempty"` // Those that were changed from the defaults.
 	Plain       bool     `json:"plain_requests,omitempty"`

@@ -1,0 +1,28 @@
+package cli
+
+import (
+	"testing"
+	"time"
+)
+
+func TestTheCollectorsRoomFollowsTheGarbageWithinItsBound(t *testing.T) {
+	const mb = 1 << 20
+	c := &collector{percent: usualPercent, most: 32 * mb}
+	now, allocated := time.Time{}, uint64(0)
+	for _, load := range []struct{ live, perSecond, least, most uint64 }{
+		{5 * mb, mb, 5 * mb, 5 * mb},
+		{5 * mb, 20 * mb, 13 * mb, 30 * mb},
+		{5 * mb, 1000 * mb, 21 * mb, 32 * mb},
+		{500 * mb, 1000 * mb, 500 * mb, 500 * mb},
+		{5 * mb, mb, 5 * mb, 5 * mb},
+	} {
+		room := func() uint64 { return load.live * uint64(c.percent) / 100 }
+		for range 10 {
+			now, allocated = now.Add(time.Duration(room())*time.Second/time.Duration(load.perSecond)), allocated+room()
+			c.review(now, load.live, allocated)
+		}
+		if room() < load.least || room() > load.most {
+			t.Errorf("under %+v it has room for %d MB", load, room()/mb)
+		}
+	}
+}
