@@ -29,7 +29,7 @@ func (m *Mesh) SendAhead(to string, message wire.Value) {
 	}
 	if p.second != nil {
 		if len(p.ahead) == 0 {
-			m.overtaking = append(m.overtaking, p)
+			m.overtaking, p.ahead = append(m.overtaking, p), borrow()
 		}
 		p.ahead = appendFrame(p.ahead, message)
 	}
@@ -40,7 +40,7 @@ func (m *Mesh) flushAhead() {
 		if p.second != nil {
 			p.second.write(p.ahead)
 		}
-		p.ahead = reuse(p.ahead)
+		p.ahead = nil
 	}
 	m.overtaking = m.overtaking[:0]
 }

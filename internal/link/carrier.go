@@ -19,9 +19,9 @@ type carrier struct {
 	fd   int          // Negative once it is closed.
 
 	mu      sync.Mutex
-	out     *[]byte // Nil if there is nothing to send.
-	from    int     // How much of that has been sent.
-	sent    uint64  // In all.
+	out     []byte // Nil if there is nothing to send.
+	from    int    // How much of that has been sent.
+	sent    uint64 // In all.
 	pending atomic.Int64
 }
 
@@ -29,9 +29,6 @@ type carrier struct {
 var errDrained error = syscall.EAGAIN
 
 var errUnread = errors.New("the peer has left too much unread")
-
-// buffers hold bytes on their way out. A link has one only while it does, since most links are idle.
-var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // detach takes the socket away from Go.
 func (k *carrier) detach() (err error) {
@@ -64,9 +61,9 @@ func (k *carrier) Write(data []byte) (int, error) {
 		return 0, errUnread
 	}
 	if k.out == nil {
-		k.out = buffers.Get().(*[]byte)
+		k.out = borrow()
 	}
-	*k.out = append(*k.out, data...)
+	k.out = append(k.out, data...)
 	return len(data), nil
 }
 
@@ -97,22 +94,20 @@ func (k *carrier) flush() error {
 	k.open.RLock()
 	defer k.open.RUnlock()
 	for k.out != nil {
-		out := *k.out
+		out := k.out
 		n, errno := sendFD(k.fd, out[k.from:])
 		k.from, k.sent = k.from+n, k.sent+uint64(n)
 		k.pending.Add(-int64(n))
 		switch {
 		case errno == syscall.EAGAIN:
 			if k.from > len(out)/2 {
-				*k.out, k.from = append(out[:0], out[k.from:]...), 0
+				k.out, k.from = append(out[:0], out[k.from:]...), 0
 			}
 			return nil
 		case errno != 0:
 			return errno
 		case k.from == len(out):
-			*k.out = reuse(out)
-			buffers.Put(k.out)
-			k.out, k.from = nil, 0
+			k.out, k.from = giveBack(out), 0
 		}
 	}
 	return nil

@@ -17,6 +17,8 @@ import (
 
 const (
 	headerSize = 4 // Each message follows its length, big-endian.
+	// writeSize is how much is encrypted before the socket is offered it, so that it is still in the cache.
+	writeSize = 128 << 10
 	// writeTimeout ends a link whose peer has stopped reading.
 	writeTimeout = 20 * time.Second
 	// A connection is not read while this weight of its messages waits for the mesh's
@@ -54,12 +56,12 @@ type conn struct {
 	handled chan struct{} // Tells stream that this is back within the window.
 	named   *named        // Nil unless it was dialled by a host name.
 
-	mu           sync.Mutex
-	socket       net.Conn        // Nil until the handshake is done.
-	carrier      *carrier        // Beneath that,
-	fd           syscall.RawConn // and beneath that.
-	queue, spare []byte
-	writing      bool
+	mu      sync.Mutex
+	socket  net.Conn        // Nil until the handshake is done.
+	carrier *carrier        // Beneath that,
+	fd      syscall.RawConn // and beneath that.
+	queue   []byte
+	writing bool
 	// certificate is the peer's, which each of its processes makes afresh. A dial has none until it is about to show ours.
 	certificate *x509.Certificate
 	watched     bool // The mesh's watchdog has it.
@@ -181,7 +183,7 @@ func (c *conn) release(weight int) {
 	}
 }
 
-// write sends a batch, and never blocks.
+// write sends a batch, which it keeps, and never blocks.
 func (c *conn) write(batch []byte) {
 	if c.offer(batch, false) {
 		go c.drain()
@@ -198,7 +200,7 @@ func (c *conn) offer(batch []byte, later bool) (drain bool) {
 		return false
 	}
 	if c.socket == nil || unsent == 0 {
-		c.queue = append(c.queue, batch...)
+		c.enqueue(batch)
 		return false
 	}
 	if !c.watched && c.mesh.pump != nil {
@@ -212,7 +214,7 @@ func (c *conn) offer(batch []byte, later bool) (drain bool) {
 		c.transmit(batch)
 		return false
 	}
-	c.queue = append(c.queue, batch...)
+	c.enqueue(batch)
 	if c.writing {
 		return false
 	}
@@ -222,32 +224,40 @@ func (c *conn) offer(batch []byte, later bool) (drain bool) {
 	return c.carrier.detached
 }
 
+func (c *conn) enqueue(batch []byte) {
+	if len(c.queue) == 0 {
+		c.queue = batch
+		return
+	}
+	c.queue = extend(c.queue, batch)
+	giveBack(batch)
+}
+
 func (c *conn) drain() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for len(c.queue) > 0 && c.ctx.Err() == nil {
 		batch := c.queue
-		c.queue = c.spare
+		c.queue = nil
 		c.mu.Unlock()
 		c.transmit(batch)
 		c.mu.Lock()
-		c.spare = reuse(batch)
 	}
 	c.writing = false
 }
 
 func (c *conn) transmit(batch []byte) {
 	var err error
-	if !c.carrier.detached {
-		err = c.socket.SetWriteDeadline(time.Now().Add(writeTimeout))
-	}
-	if err == nil {
+	if c.carrier.detached {
+		for rest := batch; len(rest) > 0 && err == nil; rest = rest[min(len(rest), writeSize):] {
+			if _, err = c.socket.Write(rest[:min(len(rest), writeSize)]); err == nil {
+				err = c.carrier.flush()
+			}
+		}
+	} else if err = c.socket.SetWriteDeadline(time.Now().Add(writeTimeout)); err == nil {
 		_, err = c.socket.Write(batch)
 	}
-	if err == nil && c.carrier.detached {
-		err = c.carrier.flush()
-	}
-	if err != nil {
+	if giveBack(batch); err != nil {
 		c.end(err)
 	}
 }

@@ -37,8 +37,6 @@ const (
 	minBackoff = 20 * time.Millisecond
 	maxBackoff = 500 * time.Millisecond
 
-	maxSpareBatches = 128
-
 	// notaryEvents lets a notary's links go on reading through a long round, since a signature has arrived only once it is read.
 	notaryEvents = 1 << 14
 )
@@ -78,7 +76,6 @@ type Mesh struct {
 	elders    sync.Map // By address, the attempt that a dial has left to the next.
 	watchdog  watchdog
 	driver
-	batches    [][]byte // Spare ones. The last to be used is the likeliest to be in the cache.
 	versions   versions
 	unsent     []*peer
 	overtaking []*peer    // Those with something for their second connections.
@@ -311,9 +308,7 @@ func (m *Mesh) drop(p *peer, deliver func(string, any)) {
 func (m *Mesh) Send(to string, message wire.Value, lazy bool) {
 	p := m.peer(to)
 	if len(p.batch) == 0 {
-		if n := len(m.batches) - 1; n >= 0 {
-			p.batch, m.batches = m.batches[n], m.batches[:n]
-		}
+		p.batch = borrow()
 		m.unsent = append(m.unsent, p)
 		if lazy {
 			p.due = time.Now().Add(LazyDelay)
@@ -366,9 +361,6 @@ func (m *Mesh) Flush() (next time.Time) {
 		if len(p.batch) > 0 && m.connect(p) && p.conns[0].offer(p.batch, m.help == HelpBothWays) {
 			queued = append(queued, p.conns[0])
 		}
-		if spare := reuse(p.batch); spare != nil && len(m.batches) < maxSpareBatches {
-			m.batches = append(m.batches, spare)
-		}
 		p.batch = nil
 		return true
 	})
@@ -411,12 +403,4 @@ func (m *Mesh) peer(name string) *peer {
 		m.peers[name] = p
 	}
 	return p
-}
-
-// reuse empties a buffer, but lets go of one that a burst has swollen.
-func reuse(buf []byte) []byte {
-	if cap(buf) > 256<<10 {
-		return nil
-	}
-	return buf[:0]
 }

@@ -27,7 +27,8 @@ func (c *conn) take(b *batch, data []byte) error {
 	}
 	kept := len(c.partial) > 0
 	if kept {
-		data = append(c.partial, data...)
+		c.partial = extend(c.partial, data)
+		data = c.partial
 	}
 	rest, err := c.split(b, data)
 	switch {
@@ -35,13 +36,11 @@ func (c *conn) take(b *batch, data []byte) error {
 		slog.Warn("hanging up", "peer", c.peer, "cause", err)
 		c.charge(malformedCost)
 	case len(rest) == 0:
-		c.partial = nil
+		c.partial = giveBack(c.partial)
 	case !kept:
-		c.partial = append(make([]byte, 0, len(rest)+plainSize), rest...)
+		c.partial = append(borrow(), rest...)
 	case len(rest) < len(data):
-		c.partial = append(reuse(data), rest...)
-	default:
-		c.partial = slices.Grow(data, min(len(data), plainSize))
+		c.partial = append(data[:0], rest...)
 	}
 	return err
 }

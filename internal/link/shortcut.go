@@ -16,7 +16,7 @@ type Shortcut func(from protocol.PublicKey, message wire.Value) bool
 func (m *Mesh) SendNow(to protocol.PublicKey, message wire.Value) bool {
 	c, ok := m.sending.Load(to)
 	if ok {
-		c.(*conn).write(appendFrame(nil, message))
+		c.(*conn).write(appendFrame(borrow(), message))
 		if !m.helped.Load() {
 			m.Wake() // For the watchdog.
 		}
