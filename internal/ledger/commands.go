@@ -74,9 +74,6 @@ func (l *leader) answer(commands []*intake.Command) {
 func (l *leader) finish(m *intake.Command, result book.Result) {
 	l.intake.Done(m)
 	c, asked := m.Asker.(*caller)
-	if v, ok := m.Body.(*protocol.Verdicts); ok && !asked {
-		l.verdicts.Release(v)
-	}
 	if !asked {
 		return
 	}
@@ -99,13 +96,13 @@ func (l *leader) finish(m *intake.Command, result book.Result) {
 		l.asker.Barred()
 	}
 	if _, void := m.Body.(*protocol.Void); void && c.connector && result.Escrow != nil {
-		l.asker.Prompt(result.Escrow)
+		l.asker.Prompt(result.Escrow.ID)
 		if result.Escrow.State != protocol.Voided {
 			l.noteFilled(c, result.Escrow)
 		}
 	}
-	if again, ok := m.Body.(*protocol.Reinstate); ok && l.book.Holds(again.On(l.ledger.ID)) {
-		l.asker.Prompt(l.book.HeldEscrow(again.On(l.ledger.ID))) // Its verdict may have come and gone.
+	if again, ok := m.Body.(*protocol.Reinstate); ok {
+		l.asker.Prompt(again.On(l.ledger.ID)) // Its verdict may have come and gone.
 	}
 	r := reply{Reply: protocol.Reply{Tag: m.Tag, Refusal: result.Refusal}}
 	if result.Received != nil {

@@ -115,17 +115,16 @@ func (l *leader) enter(now protocol.Instant, e *book.Entry, commands []*intake.C
 }
 
 // changed tells the leader's parts of a change to an escrow.
-func (l *leader) changed(e *protocol.Escrow, payment protocol.PaymentID, payer, payee *book.Holders) {
-	switch atomic := e.Terms.Mode == protocol.Atomic; {
-	case atomic && e.State == protocol.Prepared:
-		l.asker.Held(e, payment)
-	case atomic:
+func (l *leader) changed(e *protocol.Escrow, h *book.Held, payer, payee *book.Holders) {
+	switch {
+	case h == nil || e.Terms.Mode != protocol.Atomic:
+	case e.State == protocol.Prepared:
+		l.asker.Held(e, h.Payment())
+	default:
 		l.asker.Settled(e)
-		if roll := l.verdicts.Settled(payment); roll != nil {
+		if roll := l.verdicts.Settled(h); roll != nil {
 			l.lister.Voted(l.clock, l.directory, roll, e.Terms.Receiver)
 		}
-	case e.State != protocol.Prepared:
-		l.intake.Settled(e.ID)
 	}
 	l.publish(e, payer, payee)
 }

@@ -83,6 +83,7 @@ func newLeader(r *Replica) *leader {
 	_, l.reign = draw(r.seed, l.term)
 	l.absent = map[string]int{}
 	l.heads.told, l.witnesses = map[string]told{}, l.newWitnesses()
+	r.book.ClearMarks()
 	l.intake, l.checker = intake.New(r.book, r.group, r.chunk), proofs.New(r.book)
 	l.intake.Undatable = l.between
 	l.asker = questions.New(r.book, &r.out, &r.shortages, r.directory, l.term)

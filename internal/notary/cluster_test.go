@@ -28,6 +28,7 @@ import (
 // A cast is some notaries, named in the order of their keys, and one replica,
 // "ledger", which also does the talking for the receiver. "wallet" founds committees.
 type cast struct {
+	escrows   map[protocol.PaymentID]*book.Held
 	network   *config.Directory
 	keys      map[string]protocol.PrivateKey
 	names     []string
@@ -109,8 +110,17 @@ func idOf(m *protocol.Submit) protocol.PaymentID { return m.Responses[0].Terms.I
 func proofOf(m *protocol.Submit) *protocol.Proof { return &protocol.Proof{Signature: m.Signature} }
 
 // newTally returns that of a ledger which holds every payment.
-func newTally() *verdicts.Tally {
-	return verdicts.New(func(protocol.PaymentID, protocol.CommitteeID) *book.Held { return new(book.Held) }, proofs.New(nil))
+func (c *cast) newTally() *verdicts.Tally { return verdicts.New(c.escrowOf, proofs.New(nil)) }
+
+func (c *cast) escrowOf(id protocol.PaymentID) *book.Held {
+	if c.escrows == nil {
+		c.escrows = map[protocol.PaymentID]*book.Held{}
+	}
+	if c.escrows[id] == nil {
+		c.escrows[id] = new(book.Held)
+		c.escrows[id].Terms.Committee = c.committee.ID()
+	}
+	return c.escrows[id]
 }
 
 // addUp reports whether a message was for a ledger's tally.
@@ -165,7 +175,7 @@ func newCluster(t testing.TB, members int) *cluster {
 	for range members {
 		c.disks, c.dirs = append(c.disks, memdisk.New()), append(c.dirs, "/data")
 	}
-	c.tally = newTally()
+	c.tally = c.newTally()
 	var err error
 	if c.mesh, err = link.New(t.Context(), c.keys["ledger"], c.network); err != nil {
 		t.Fatal(err)

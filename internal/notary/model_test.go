@@ -93,7 +93,8 @@ func newTampered(t testing.TB, members int, tamper func(from, to string, m wire.
 
 // newUnfounded returns notaries that have just started, with no seat.
 func newUnfounded(t testing.TB, members int) *model {
-	m := &model{cast: newCast(t, members, func() string { return "" }), t: t, now: dawn, tally: newTally()}
+	m := &model{cast: newCast(t, members, func() string { return "" }), t: t, now: dawn}
+	m.tally = m.newTally()
 	m.clock = func() protocol.Instant { return m.now }
 	for i := range members {
 		m.members = append(m.members, &member{model: m})
@@ -148,7 +149,7 @@ func (m *model) send(from, to string, message wire.Value) {
 
 func (m *model) settle(v *protocol.Verdicts) {
 	for _, leaf := range v.Leaves {
-		m.tally.Settled(leaf.Payment)
+		m.tally.Settled(m.escrowOf(leaf.Payment))
 	}
 }
 

@@ -22,8 +22,8 @@ import (
 type Book struct {
 	// OnChange, if set, sees each escrow just after it changes, and must copy
 	// what it keeps. A party that is no account, such as the mint, has no Holders.
-	// The payment's ID is given if it is atomic.
-	OnChange func(e *protocol.Escrow, payment protocol.PaymentID, payer, payee *Holders)
+	// If the escrow is held, or was until now, h is not nil.
+	OnChange func(e *protocol.Escrow, h *Held, payer, payee *Holders)
 	// OnCharter, if set, sees each charter that is adopted.
 	OnCharter func(*protocol.Charter)
 

@@ -191,7 +191,7 @@ func (b *Book) restore(kind byte, name, value []byte) bool {
 		if !b.store.Decode(value, &m) || !b.Holds(m.Escrow) {
 			return false
 		}
-		b.keep(b.escrows.byID[m.Escrow], m.Consents)
+		b.keep(b.Holding(m.Escrow), m.Consents)
 		return true
 	case totalsKey:
 		if string(name) == walletRow {

@@ -44,7 +44,7 @@ func (b *Book) SetBack(now protocol.Instant) { b.now = min(b.now, now) }
 
 // expire refunds an escrow if it has expired. Every command that could release it does this first.
 func (b *Book) expire(id protocol.EscrowID) {
-	if h := b.escrows.byID[id]; h != nil && h.Terms.Mode == protocol.Universal && h.Expiry <= b.now && !b.window.Freezes(&h.Escrow) {
+	if h := b.Holding(id); h != nil && h.Terms.Mode == protocol.Universal && h.Expiry <= b.now && !b.window.Freezes(&h.Escrow) {
 		b.settle(h, protocol.Refunded, nil, nil)
 	}
 }
@@ -262,7 +262,7 @@ func (b *Book) prepare(c *Command, m *protocol.Prepare) Result {
 	b.cursor++
 	h := &Held{Escrow: protocol.Escrow{ID: id, Prepare: *m, Cursor: b.cursor, PreparedAt: b.now}, payment: payment}
 	b.add(h)
-	b.announce(&h.Escrow, payment, h.payer, h.payee)
+	b.announce(&h.Escrow, h, h.payer, h.payee)
 	return Result{}
 }
 
@@ -280,7 +280,7 @@ func (b *Book) claim(c *Command, m *protocol.Claim) protocol.Refusal {
 	case e.State == protocol.Refunded:
 		return protocol.AlreadyRefunded // As is every escrow that has expired.
 	}
-	b.settle(b.escrows.byID[m.Escrow], protocol.Executed, &protocol.Proof{Signature: m.Signature}, nil)
+	b.settle(b.Holding(m.Escrow), protocol.Executed, &protocol.Proof{Signature: m.Signature}, nil)
 	return protocol.OK
 }
 
@@ -298,7 +298,7 @@ func (b *Book) handBack(c *Command, m *protocol.HandBack) protocol.Refusal {
 	case e.State == protocol.Executed:
 		return protocol.AlreadyExecuted
 	}
-	b.settle(b.escrows.byID[m.Escrow], protocol.Refunded, nil, nil)
+	b.settle(b.Holding(m.Escrow), protocol.Refunded, nil, nil)
 	return protocol.OK
 }
 

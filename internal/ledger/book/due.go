@@ -51,8 +51,10 @@ func (b *Book) NameWallet(identity protocol.PublicKey) {
 		return
 	}
 	b.wallet, b.due = identity, due{}
-	for _, h := range b.escrows.byID {
-		b.reserve(h)
+	for _, e := range b.escrows.byCursor {
+		if e.Held != nil {
+			b.reserve(e.Held)
+		}
 	}
 }
 
@@ -72,16 +74,16 @@ func (b *Book) Reserves(p *protocol.Prepare) bool {
 }
 
 // Reserving returns the held escrow that a claim is for, if that has a reserved claim.
-func (b *Book) Reserving(claim *protocol.Claim) *protocol.Escrow {
+func (b *Book) Reserving(claim *protocol.Claim) *Held {
 	if h := b.Claimed(claim); h != nil && !b.forCustomers(h.payee.Owner) {
-		return &h.Escrow
+		return h
 	}
 	return nil
 }
 
 // Claimed returns the held universal escrow that a claim is for, or nil.
 func (b *Book) Claimed(claim *protocol.Claim) *Held {
-	if h := b.escrows.byID[claim.Escrow]; h != nil && h.Terms.Mode == protocol.Universal && (claim.Payment == nil || *claim.Payment == h.Payment()) {
+	if h := b.Holding(claim.Escrow); h != nil && h.Terms.Mode == protocol.Universal && (claim.Payment == nil || *claim.Payment == h.Payment()) {
 		return h
 	}
 	return nil

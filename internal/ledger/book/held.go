@@ -14,18 +14,39 @@ import (
 // accounts: one account alone may hold a quarter, which is some 400,000 ordinary escrows.
 const heldRoom = 1536 << 20
 
-// A Held is an escrow that has yet to settle. Only the book may change it.
+// A Held is an escrow that has yet to settle. Only the book may change it, but for its Marks.
 type Held struct {
 	protocol.Escrow
 	payment      protocol.PaymentID // Zero in universal mode, until it is asked for.
 	payer, payee *Holders
 	sibling      *Held // The next that waits for the same verdict.
 	size         int
+	at           int    // In byCursor.
 	place        int    // In its queue's heap, from 1.
 	sifted       uint64 // See Awaited.
 
 	consents []protocol.Consent // If its payee has offered it.
+	Marks
 }
+
+// Marks are what a leader notes of a held escrow, which spares it tables of its own. They decide nothing in the book.
+type Marks struct {
+	Claimed  bool  // Its reserved claim has come, true or false.
+	Prompts  uint8 // How often its payer has had the notaries asked about it.
+	Progress any   // How far its verdict has come. Only a payment's first escrow has this.
+}
+
+// ClearMarks is for a new leader.
+func (b *Book) ClearMarks() {
+	for _, e := range b.escrows.byCursor {
+		if e.Held != nil {
+			e.Marks = Marks{}
+		}
+	}
+}
+
+// Owner is the key of its payer.
+func (h *Held) Owner() protocol.PublicKey { return h.payer.Owner }
 
 // Payment is the ID of its terms, which are hashed only once.
 func (h *Held) Payment() protocol.PaymentID {
@@ -54,8 +75,8 @@ func (h *Held) detach() {
 
 // escrows are the held escrows, in each order in which they are needed.
 type escrows struct {
-	byID      map[protocol.EscrowID]*Held
-	byPayment map[protocol.PaymentID]*Held // The first of each atomic payment.
+	byID      index
+	byPayment index // The first of each atomic payment.
 	byCursor  []cursorEntry
 	expiries  queue     // The universal ones,
 	deadlines queue     // and the atomic ones. Their order decides nothing in the book.
@@ -71,8 +92,10 @@ type cursorEntry struct {
 
 func newEscrows() escrows {
 	return escrows{
-		byID: map[protocol.EscrowID]*Held{}, byPayment: map[protocol.PaymentID]*Held{}, room: flow.Room{Size: heldRoom, Reserve: true},
-		expiries: queue{mode: protocol.Universal}, deadlines: queue{mode: protocol.Atomic},
+		byID:      newIndex(func(h *Held) *protocol.Hash { return (*protocol.Hash)(&h.ID) }),
+		byPayment: newIndex(func(h *Held) *protocol.Hash { return (*protocol.Hash)(&h.payment) }),
+		room:      flow.Room{Size: heldRoom, Reserve: true},
+		expiries:  queue{mode: protocol.Universal}, deadlines: queue{mode: protocol.Atomic},
 	}
 }
 
@@ -91,7 +114,8 @@ func (b *Book) add(h *Held) {
 	if h.Cursor > b.unsaved.after {
 		b.unsaved.held += h.size
 	}
-	s.byID[h.ID] = h
+	s.byID.add(h)
+	h.at = len(s.byCursor)
 	s.byCursor = append(s.byCursor, cursorEntry{h.Cursor, h})
 	s.room.Take(h.payer.name, h.size, h.Payer)
 	if h.Terms.Mode != protocol.Atomic {
@@ -100,9 +124,9 @@ func (b *Book) add(h *Held) {
 		return
 	}
 	s.deadlines.add(h)
-	last := s.byPayment[h.payment]
+	last := b.Awaiting(h.payment)
 	if last == nil {
-		s.byPayment[h.payment] = h
+		s.byPayment.add(h)
 		return
 	}
 	for last.sibling != nil {
@@ -112,14 +136,17 @@ func (b *Book) add(h *Held) {
 }
 
 func (s *escrows) remove(h *Held) {
-	delete(s.byID, h.ID)
-	s.from(h.Cursor)[0].Held = nil
-	if len(s.byCursor) > 2*len(s.byID)+1024 {
+	s.byID.remove(h)
+	s.byCursor[h.at].Held = nil
+	if len(s.byCursor) > 2*s.byID.len+1024 {
 		s.byCursor = slices.DeleteFunc(s.byCursor, func(e cursorEntry) bool { return e.Held == nil })
+		for i, e := range s.byCursor {
+			e.at = i
+		}
 	}
 	s.room.Free(h.payer.name, h.size, h.Payer)
 	if h.Terms.Mode == protocol.Atomic {
-		delete(s.byPayment, h.payment) // A payment's escrows all settle together.
+		s.byPayment.remove(h) // A payment's escrows all settle together.
 		s.deadlines.remove(h)
 	} else {
 		s.expiries.remove(h)
@@ -158,7 +185,7 @@ func (b *Book) settle(h *Held, state protocol.State, acceptance *protocol.Proof,
 	*e = h.Escrow
 	e.State, e.Cursor, e.SettledAt, e.Acceptance, e.Certificate = state, b.cursor, b.now, acceptance, certificate
 	b.store.Add(e)
-	b.announce(e, h.payment, h.payer, h.payee)
+	b.announce(e, h, h.payer, h.payee)
 }
 
 // record fills a slot with an escrow that was never held.
@@ -171,18 +198,20 @@ func (b *Book) record(id protocol.EscrowID, m *protocol.Prepare, state protocol.
 }
 
 func (b *Book) changed(e *protocol.Escrow) {
-	b.announce(e, paymentOf(&e.Terms), b.Holders(e.Payer), b.Holders(e.Payee))
+	b.announce(e, nil, b.Holders(e.Payer), b.Holders(e.Payee))
 }
 
-func (b *Book) announce(e *protocol.Escrow, payment protocol.PaymentID, payer, payee *Holders) {
+func (b *Book) announce(e *protocol.Escrow, h *Held, payer, payee *Holders) {
 	b.breaks.Changed(e)
 	if b.OnChange != nil {
-		b.OnChange(e, payment, payer, payee)
+		b.OnChange(e, h, payer, payee)
 	}
 }
 
 // Awaiting returns the first escrow that waits for a payment's verdict, or nil.
-func (b *Book) Awaiting(payment protocol.PaymentID) *Held { return b.escrows.byPayment[payment] }
+func (b *Book) Awaiting(payment protocol.PaymentID) *Held {
+	return b.escrows.byPayment.get((*protocol.Hash)(&payment))
+}
 
 // Awaits reports whether any escrow waits for a committee's verdict on a payment.
 func (b *Book) Awaits(payment protocol.PaymentID, committee protocol.CommitteeID) bool {
@@ -218,5 +247,8 @@ func (b *Book) hopsOf(owner protocol.PublicKey, payment protocol.PaymentID) (n i
 	return n
 }
 
+// Holding returns an escrow if it is held, and otherwise nil.
+func (b *Book) Holding(id protocol.EscrowID) *Held { return b.escrows.byID.get((*protocol.Hash)(&id)) }
+
 // Holds reports whether an escrow has yet to settle.
-func (b *Book) Holds(id protocol.EscrowID) bool { return b.escrows.byID[id] != nil }
+func (b *Book) Holds(id protocol.EscrowID) bool { return b.Holding(id) != nil }

@@ -7,7 +7,7 @@ import "example.com/relay/protocol"
 
 // Consents returns those that are kept for a held escrow, if any.
 func (b *Book) Consents(id protocol.EscrowID) []protocol.Consent {
-	if h := b.escrows.byID[id]; h != nil {
+	if h := b.Holding(id); h != nil {
 		return h.consents
 	}
 	return nil
@@ -37,7 +37,7 @@ func (b *Book) receive(c *Command, m *protocol.Receive) Result {
 }
 
 func (b *Book) offered(c *Command, m *protocol.Offered) protocol.Refusal {
-	switch h := b.escrows.byID[m.Escrow]; {
+	switch h := b.Holding(m.Escrow); {
 	case h == nil:
 		return protocol.NotFound
 	case b.Holders(h.Payee).Owner != c.Caller || !h.Terms.NeedsConsents():

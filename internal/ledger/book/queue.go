@@ -43,14 +43,14 @@ func (q *queue) next() protocol.Instant {
 }
 
 // take returns an escrow that is due, or nil. It returns each only once.
-func (q *queue) take(all *escrows, now protocol.Instant) *protocol.Escrow {
+func (q *queue) take(all *escrows, now protocol.Instant) *Held {
 	if q.soonest != 0 && q.soonest <= now {
 		q.sort(all)
 	}
 	if len(q.sorted) == 0 || q.sorted[0].due() > now {
 		return nil
 	}
-	return &heap.Pop(&q.sorted).(*Held).Escrow
+	return heap.Pop(&q.sorted).(*Held)
 }
 
 func (q *queue) sort(all *escrows) {
@@ -73,7 +73,7 @@ func (b *Book) NextExpiry() protocol.Instant { return b.escrows.expiries.next() 
 
 // Expired returns a universal escrow that is still held past its expiry, or nil.
 // It returns each only once. Anyone's HandBack will refund it.
-func (b *Book) Expired(now protocol.Instant) *protocol.Escrow {
+func (b *Book) Expired(now protocol.Instant) *Held {
 	return b.escrows.expiries.take(&b.escrows, now)
 }
 
@@ -84,7 +84,7 @@ func (b *Book) ResetExpired() { b.escrows.expiries.reset(&b.escrows) }
 func (b *Book) NextOverdue() protocol.Instant { return b.escrows.deadlines.next() }
 
 // Overdue returns an atomic escrow that is still held past its deadline, or nil. It returns each one once.
-func (b *Book) Overdue(now protocol.Instant) *protocol.Escrow {
+func (b *Book) Overdue(now protocol.Instant) *Held {
 	return b.escrows.deadlines.take(&b.escrows, now)
 }
 

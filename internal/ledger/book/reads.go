@@ -15,7 +15,7 @@ import (
 
 // Escrow returns the one with an ID, or nil.
 func (b *Book) Escrow(id protocol.EscrowID, withProof bool) *protocol.Escrow {
-	if h := b.escrows.byID[id]; h != nil {
+	if h := b.Holding(id); h != nil {
 		return &h.Escrow
 	}
 	r := b.store.Find(id)
@@ -30,7 +30,7 @@ func (b *Book) Escrow(id protocol.EscrowID, withProof bool) *protocol.Escrow {
 
 // HeldEscrow returns the one with an ID if it is held, and otherwise nil. It reads no disk.
 func (b *Book) HeldEscrow(id protocol.EscrowID) *protocol.Escrow {
-	if h := b.escrows.byID[id]; h != nil {
+	if h := b.Holding(id); h != nil {
 		return &h.Escrow
 	}
 	return nil
@@ -108,7 +108,7 @@ func (b *Book) Balances(after string, limit int) *protocol.Balances {
 }
 
 // HeldCount is the number of held escrows.
-func (b *Book) HeldCount() int { return len(b.escrows.byID) }
+func (b *Book) HeldCount() int { return b.escrows.byID.len }
 
 // Totals adds up every account afresh, so that it is a real check of conservation.
 func (b *Book) Totals() (issued, available, held protocol.Amount) {

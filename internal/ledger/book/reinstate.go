@@ -92,7 +92,7 @@ func (b *Book) conclude(m *protocol.Conclude) {
 		return
 	}
 	for _, id := range frozen {
-		b.settle(b.escrows.byID[id], protocol.Refunded, nil, nil)
+		b.settle(b.Holding(id), protocol.Refunded, nil, nil)
 	}
 }
 
@@ -165,7 +165,7 @@ func (b *Book) holdAgain(owner protocol.PublicKey, m *protocol.Reinstate) protoc
 	case e != nil && m.Unconfirmed:
 		return protocol.Revoked
 	case e != nil:
-		b.release(b.escrows.byID[id])
+		b.release(b.Holding(id))
 		b.hold(*e)
 		return protocol.OK
 	}
@@ -217,7 +217,7 @@ func (b *Book) executeAgain(owner protocol.PublicKey, m *protocol.Reinstate) pro
 	case same && m.Unconfirmed && b.window.Freezes(e):
 		return protocol.Revoked
 	case same && e.State == protocol.Prepared:
-		b.settle(b.escrows.byID[id], protocol.Executed, &m.Proof.Acceptance, nil)
+		b.settle(b.Holding(id), protocol.Executed, &m.Proof.Acceptance, nil)
 		b.recallPayee(b.Escrow(id, false))
 		return protocol.OK
 	case e.State == protocol.Prepared:
@@ -313,7 +313,7 @@ func (b *Book) closeEarlierAttempts(s protocol.Slot) {
 	for attempt := range s.Attempt {
 		s.Attempt = attempt
 		id := s.On(b.ledger)
-		if h := b.escrows.byID[id]; h != nil {
+		if h := b.Holding(id); h != nil {
 			b.settle(h, protocol.Refunded, nil, nil)
 		} else if b.Escrow(id, false) == nil {
 			b.record(id, &protocol.Prepare{Slot: s}, protocol.Voided)

@@ -9,6 +9,7 @@ import (
 	"example.com/relay/internal/flow"
 	"example.com/relay/internal/ledger/book"
 	"example.com/relay/internal/ledger/replication"
+	"example.com/relay/internal/node"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -49,6 +50,7 @@ type Command struct {
 	KeptTag uint64        // The same, if its asker's stream may name the escrow by that. Otherwise zero.
 	Within  time.Duration // As in its Request.
 	Bulk    bool          // Bare verdicts for a sender that has many waiting. Together they get only one caller's share.
+	Work    int           // Of bare verdicts: the Size of the escrows that they settle.
 	// TurnedAway says that there is no space for it. It is left out of its entry, and answered when that is applied.
 	TurnedAway bool
 	// Refusal answers one that is returned as not to be logged.
@@ -94,17 +96,17 @@ type Queue struct {
 	clock Clock
 	chunk int // The bytes of an entry.
 
-	arrived  []*Command           // Those that the time in the log may not have caught up with.
-	next     entry                // All the others, while they fit in one entry.
-	turns    flow.Queue[*Command] // Or else they are here, by member, then lane, then account.
-	rooms    [lanes]flow.Room     // By member's name, so that a new link gains nothing.
-	reserved reserved
+	arrived  []*Command            // Those that the time in the log may not have caught up with.
+	next     entry                 // All the others, while they fit in one entry.
+	turns    flow.Queue[*Command]  // Or else they are here, by member, then lane, then account.
+	rooms    [lanes]flow.Room      // By member's name, so that a new link gains nothing.
+	reserved node.Timers[*Command] // The reserved claims among those, by their escrows' expiry.
 	earliest protocol.Instant
 }
 
 // New returns an empty one.
 func New(b *book.Book, clock Clock, chunk int) *Queue {
-	q := &Queue{book: b, clock: clock, chunk: chunk, reserved: reserved{used: map[protocol.EscrowID]bool{}}}
+	q := &Queue{book: b, clock: clock, chunk: chunk}
 	for i := range q.rooms {
 		q.rooms[i].Size = LaneRoom
 	}
@@ -199,7 +201,7 @@ func (q *Queue) spill() {
 
 func (q *Queue) takeTurn(m *Command) {
 	if m.reserved {
-		q.reserved.queue.Add(m.expiry, m)
+		q.reserved.Add(m.expiry, m)
 	}
 	switch {
 	case m.Bulk:
@@ -243,12 +245,13 @@ func (q *Queue) appraise(m *Command) (account string, work int) {
 	case *protocol.Charter:
 		return "", checkCost * (len(body.Grants) + len(body.Founders) + len(body.Renewers))
 	case *protocol.Verdicts:
+		if m.bare() {
+			return "", m.Work
+		}
 		for _, p := range body.Leaves {
 			work += q.book.Awaiting(p.Payment).Work()
 		}
-		if !m.bare() {
-			work += checkCost * (len(body.Seal.Votes) + len(body.Leaves))
-		}
+		work += checkCost * (len(body.Seal.Votes) + len(body.Leaves))
 	}
 	return "", work
 }
@@ -275,7 +278,7 @@ func (q *Queue) Expire(logTime protocol.Instant) {
 		if e == nil {
 			break
 		}
-		q.Own(&protocol.HandBack{Escrow: e.ID}, book.Size(e), "!expired", string(q.book.Holders(e.Payer).Owner[:]), e.Payer, e.Route.Origin)
+		q.Own(&protocol.HandBack{Escrow: e.ID}, book.Size(&e.Escrow), "!expired", string(q.book.Holders(e.Payer).Owner[:]), e.Payer, e.Route.Origin)
 		q.earliest = max(q.earliest, e.Expiry)
 	}
 }

@@ -4,7 +4,7 @@ import (
 	"math"
 
 	"example.com/relay/internal/flow"
-	"example.com/relay/internal/node"
+	"example.com/relay/internal/ledger/book"
 	"example.com/relay/protocol"
 )
 
@@ -19,19 +19,13 @@ const (
 	ReservedBytes = 256
 )
 
-// reserved holds the reserved claims that have yet to be taken for an entry.
-type reserved struct {
-	used  map[protocol.EscrowID]bool // The held escrows whose claims have come in this term, true or false.
-	queue node.Timers[*Command]      // By their escrows' expiry.
-}
-
 // reserving returns the held escrow whose reserved claim a command is, or nil.
-func (q *Queue) reserving(m *Command) *protocol.Escrow {
+func (q *Queue) reserving(m *Command) *book.Held {
 	claim, ok := m.Body.(*protocol.Claim)
-	if !ok || q.reserved.used[claim.Escrow] {
+	if !ok {
 		return nil
 	}
-	if e := q.book.Reserving(claim); e != nil && q.book.Holders(e.Payee).Include(m.Caller) {
+	if e := q.book.Reserving(claim); e != nil && !e.Claimed && q.book.Holders(e.Payee).Include(m.Caller) {
 		return e
 	}
 	return nil
@@ -41,14 +35,14 @@ func (q *Queue) reserving(m *Command) *protocol.Escrow {
 func (q *Queue) redeem(m *Command) bool {
 	e := q.reserving(m)
 	if e != nil {
-		q.reserved.used[e.ID], m.expiry = true, e.Expiry
+		e.Claimed, m.expiry = true, e.Expiry
 	}
 	return e != nil
 }
 
 // takeReserved returns at most n claims, from those that expire first. One that is too late already is left to its caller's turn.
 func (q *Queue) takeReserved(n int) (commands []*Command) {
-	for m := range q.reserved.queue.Due(math.MaxInt64) {
+	for m := range q.reserved.Due(math.MaxInt64) {
 		if m.taken || m.expiry <= q.book.Now() {
 			continue
 		}
@@ -65,6 +59,3 @@ func (q *Queue) takeReserved(n int) (commands []*Command) {
 
 // Reserved reports whether Admit would take a command as its escrow's reserved claim.
 func (q *Queue) Reserved(m *Command) bool { return q.reserving(m) != nil }
-
-// Settled takes note of an escrow that has ended.
-func (q *Queue) Settled(id protocol.EscrowID) { delete(q.reserved.used, id) }

@@ -55,8 +55,7 @@ type Asker struct {
 	rationed flow.Room // The questions that committees have rationed, by sender. Each use sets its size.
 	foremost string    // Who last brought a verdict that nobody else had.
 	strays   strays
-	missed   []protocol.PaymentID      // The strays that have come since the last round, and those that were prompted.
-	prompted map[protocol.EscrowID]int // How often each held escrow's payer has had us ask about it.
+	missed   []protocol.PaymentID // The strays that have come since the last round, and those that were prompted.
 }
 
 // strays are payments that were said to be decided, and had no escrow here. One that is locked early may yet come.
@@ -89,7 +88,7 @@ type notary struct {
 
 // New returns one for a term, which has greeted the notaries.
 func New(b *book.Book, out *node.Outbox, shortages *space.Shortages, directory *config.Directory, term uint64) *Asker {
-	a := &Asker{book: b, out: out, shortages: shortages, term: term, prompted: map[protocol.EscrowID]int{}}
+	a := &Asker{book: b, out: out, shortages: shortages, term: term}
 	limit := flow.Limit{PerSecond: strayRate, Burst: strayRate}
 	a.strays.Size, a.strays.aborts, a.strays.executes = strayKept, limit, limit
 	b.ResetOverdue()
@@ -167,10 +166,10 @@ func (a *Asker) Tick() {
 
 // Prompt takes note that a connector has tried to void a slot that holds an escrow. It does so when it
 // has reason to think that the payment is aborted, and that we were never told, or only before the escrow came.
-func (a *Asker) Prompt(e *protocol.Escrow) {
-	if e.State == protocol.Prepared && e.Terms.Mode == protocol.Atomic && a.prompted[e.ID] < MaxPrompts {
-		a.prompted[e.ID]++
-		a.missed = append(a.missed, e.Terms.ID())
+func (a *Asker) Prompt(id protocol.EscrowID) {
+	if h := a.book.Holding(id); h != nil && h.Terms.Mode == protocol.Atomic && h.Prompts < MaxPrompts {
+		h.Prompts++
+		a.missed = append(a.missed, h.Payment())
 	}
 }
 
@@ -225,13 +224,13 @@ func (a *Asker) sortOverdue(now protocol.Instant) {
 			qs = newQuestions(e.Terms.Committee)
 			a.overdue = append(a.overdue, qs)
 		}
-		qs.add(e, SenderOf(a.book, a.directory, e).path())
+		qs.add(&e.Escrow, SenderOf(a.directory, e).path())
 	}
 }
 
 // SenderOf returns that of a held escrow.
-func SenderOf(b *book.Book, directory *config.Directory, e *protocol.Escrow) Sender {
-	owner := b.Holders(e.Payer).Owner
+func SenderOf(directory *config.Directory, e *book.Held) Sender {
+	owner := e.Owner()
 	if m := directory.Identified(owner); m != nil && m.Role == config.Connector {
 		return Sender{owner, e.Route.Origin, e.Sender}
 	}
@@ -262,7 +261,6 @@ func (a *Asker) Settled(e *protocol.Escrow) {
 	if qs := a.under(e.Terms.Committee); qs != nil {
 		qs.answered(a.asked, e.ID)
 	}
-	delete(a.prompted, e.ID)
 }
 
 func (a *Asker) askOverdue(now protocol.Instant) {

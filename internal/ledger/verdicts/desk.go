@@ -1,6 +1,7 @@
 package verdicts
 
 import (
+	"hash/maphash"
 	"time"
 
 	"example.com/relay/internal/config"
@@ -23,21 +24,24 @@ type Desk struct {
 	directory *config.Directory
 
 	tally   *Tally
-	queued  map[protocol.PaymentID]burden // Verdicts that wait for the log,
-	burdens map[questions.Sender]int      // and the bytes of the escrows that they will settle.
+	burdens map[uint64]int // By sender, of the verdicts that wait for the log.
 }
 
-// A burden is the work that one verdict will make.
+// A burden is the work that a queued verdict will make.
 type burden struct {
-	sender questions.Sender
-	size   int
+	sender uint64 // A hash, since a payment would otherwise keep a long name.
+	size   int    // Of the escrows that it settles.
 }
+
+func (b *burden) queued() bool { return b.size > 0 }
+
+var seed = maphash.MakeSeed()
 
 // NewDesk returns one for a leader's term.
 func NewDesk(b *book.Book, c *proofs.Checker, in *intake.Queue, a *questions.Asker, directory *config.Directory) *Desk {
 	d := &Desk{book: b, checker: c, intake: in, asker: a, directory: directory}
-	d.queued, d.burdens = map[protocol.PaymentID]burden{}, map[questions.Sender]int{}
-	d.tally = New(d.awaiting, c)
+	d.burdens = map[uint64]int{}
+	d.tally = New(b.Awaiting, c)
 	return d
 }
 
@@ -113,25 +117,55 @@ func (d *Desk) member(v Voter) *config.Member {
 	return d.directory.Identified(v.Committee.Members[v.Place].Identity)
 }
 
-// Settled forgets a payment, and returns who voted for its batch, if that is news.
-func (d *Desk) Settled(id protocol.PaymentID) *Roll { return d.tally.Settled(id) }
-
-// take queues some verdicts that have been verified.
-func (d *Desk) take(bearer *config.Member, m *protocol.Verdicts) {
-	light, bulk := d.reserve(m.Leaves)
-	d.queue(bearer, &m.Seal, light, false)
-	d.queue(bearer, &m.Seal, bulk, true)
+// Settled takes an atomic escrow that has ended, and returns who voted for its batch, if that is news.
+func (d *Desk) Settled(h *book.Held) *Roll {
+	if p, ok := h.Progress.(*payment); ok {
+		d.release(p)
+	}
+	return d.tally.Settled(h)
 }
 
-func (d *Desk) queue(bearer *config.Member, seal *protocol.Seal, leaves []protocol.Leaf, bulk bool) {
+// take queues some verdicts that have been verified, less any that are queued already, which would be padding. It sets
+// apart those of senders that have many waiting: one page holds everyone's, and dust may be slow to settle.
+func (d *Desk) take(bearer *config.Member, m *protocol.Verdicts) {
+	var bulk []protocol.Leaf
+	light, lightWork, bulkWork := m.Leaves[:0], 0, 0
+	for _, leaf := range m.Leaves {
+		p := d.tally.awaited(leaf.Payment, m.Seal.Committee)
+		if p == nil {
+			continue
+		}
+		p.burden = burden{maphash.Comparable(seed, questions.SenderOf(d.directory, p.held)), p.held.Work()}
+		if d.burdens[p.sender] += p.size; d.burdens[p.sender] <= maxLightBurden {
+			light, lightWork = append(light, leaf), lightWork+p.size
+		} else {
+			bulk, bulkWork = append(bulk, leaf), bulkWork+p.size
+		}
+	}
+	d.queue(intake.Command{Member: bearer.Name, Work: lightWork}, &m.Seal, light)
+	d.queue(intake.Command{Member: bearer.Name, Work: bulkWork, Bulk: true}, &m.Seal, bulk)
+}
+
+func (d *Desk) queue(c intake.Command, seal *protocol.Seal, leaves []protocol.Leaf) {
 	if len(leaves) == 0 {
 		return
 	}
-	m := &protocol.Verdicts{Seal: *seal, Leaves: leaves}
-	command := book.Command{Caller: bearer.Identity(), Body: m}
-	if d.intake.Admit(&intake.Command{Command: command, Member: bearer.Name, Bulk: bulk}) != protocol.OK {
-		d.Release(m)
+	if c.Body = (&protocol.Verdicts{Seal: *seal, Leaves: leaves}); d.intake.Admit(new(c)) != protocol.OK {
+		for _, leaf := range leaves {
+			d.release(d.book.Awaiting(leaf.Payment).Progress.(*payment))
+		}
 	}
+}
+
+// release takes note that a payment's verdict has been applied, or dropped.
+func (d *Desk) release(p *payment) {
+	if !p.queued() {
+		return
+	}
+	if d.burdens[p.sender] -= p.size; d.burdens[p.sender] == 0 {
+		delete(d.burdens, p.sender)
+	}
+	p.burden = burden{}
 }
 
 // wanted returns the verdicts that would settle something, or nil. Several
@@ -139,7 +173,7 @@ func (d *Desk) queue(bearer *config.Member, seal *protocol.Seal, leaves []protoc
 func (d *Desk) wanted(m *protocol.Verdicts) *protocol.Verdicts {
 	var leaves []protocol.Leaf
 	for _, p := range m.Leaves {
-		if d.awaiting(p.Payment, m.Seal.Committee) != nil {
+		if d.tally.awaited(p.Payment, m.Seal.Committee) != nil {
 			leaves = append(leaves, p)
 		}
 	}
@@ -147,50 +181,4 @@ func (d *Desk) wanted(m *protocol.Verdicts) *protocol.Verdicts {
 		return nil
 	}
 	return &protocol.Verdicts{Seal: m.Seal, Leaves: leaves}
-}
-
-// awaiting returns an escrow that a committee's verdict would settle, unless one is queued already.
-func (d *Desk) awaiting(id protocol.PaymentID, committee protocol.CommitteeID) *book.Held {
-	h := d.book.Awaiting(id)
-	if h == nil || h.Terms.Committee != committee {
-		return nil
-	}
-	if _, queued := d.queued[id]; queued {
-		return nil
-	}
-	return h
-}
-
-// reserve takes note that verdicts are queued, and drops repeats, which would be padding. It sets apart
-// those of senders that have many waiting: one page holds everyone's, and dust may be slow to settle.
-func (d *Desk) reserve(leaves []protocol.Leaf) (light, bulk []protocol.Leaf) {
-	light = leaves[:0]
-	for _, p := range leaves {
-		id := p.Payment
-		if _, repeated := d.queued[id]; repeated {
-			continue
-		}
-		h := d.book.Awaiting(id)
-		b := burden{questions.SenderOf(d.book, d.directory, &h.Escrow), h.Work()}
-		d.queued[id] = b
-		d.burdens[b.sender] += b.size
-		if d.burdens[b.sender] <= maxLightBurden {
-			light = append(light, p)
-		} else {
-			bulk = append(bulk, p)
-		}
-	}
-	return light, bulk
-}
-
-// Release takes note that queued verdicts have been applied, or dropped.
-func (d *Desk) Release(m *protocol.Verdicts) {
-	for _, p := range m.Leaves {
-		b := d.queued[p.Payment]
-		delete(d.queued, p.Payment)
-		d.burdens[b.sender] -= b.size
-		if d.burdens[b.sender] == 0 {
-			delete(d.burdens, b.sender)
-		}
-	}
 }

@@ -31,10 +31,10 @@ func (t *Tally) roll(p *payment, absent protocol.Instant) *Roll {
 		return nil
 	}
 	p.rolled = true
-	if last := t.called; last != nil && last.root == p.root && slices.Equal(last.fast, p.fast) {
+	if t.called.root == p.root && slices.Equal(t.called.fast, p.fast) {
 		return nil
 	}
-	t.called = p
+	t.called = p.hearing
 	// A liar may name the payment and vote for something else, so a vote counts only for a root that a quorum has.
 	root, ok := commonRoot(p)
 	if !ok {

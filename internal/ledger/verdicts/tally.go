@@ -29,42 +29,60 @@ const (
 
 // A Tally is one leader's.
 type Tally struct {
-	awaiting func(protocol.PaymentID, protocol.CommitteeID) *book.Held
+	awaiting func(protocol.PaymentID) *book.Held
 	checker  *proofs.Checker
 
-	payments map[protocol.PaymentID]*payment
-	touched  []*payment                    // Since the last Ready.
-	rolled   *ballot.Ballot                // The first of the last roll.
-	called   *payment                      // The last whose roll was taken.
-	made     map[origin]*protocol.Verdicts // In this round.
-	timers   node.Timers[*payment]
-	timeout  flow.Timeout
+	touched []*payment                    // Since the last Ready.
+	made    map[origin]*protocol.Verdicts // In this Ready.
+	rolled  *ballot.Ballot                // The first of the last roll.
+	called  hearing                       // Of the last payment whose roll was taken.
+	timers  node.Timers[*payment]
+	timeout flow.Timeout
 }
 
-// A payment is what the members have said of one that is held.
+// A payment is how far the verdict of a held one has come. It is kept in its first escrow's marks.
 type payment struct {
-	id        protocol.PaymentID
-	terms     *protocol.Terms
+	id      protocol.PaymentID
+	held    *book.Held // Nil once it has settled.
+	touched bool
+	hearing
+	burden
+}
+
+// A hearing is what the members have said of a payment. It is zero until they speak, and again once that is forgotten.
+type hearing struct {
 	committee *protocol.Committee
-	under     protocol.CommitteeID
 	began     protocol.Instant
 	ballots   []*ballot.Ballot // The latest from each member.
 	leaves    []offer          // One from each member at most.
-	leaf      [1]offer         // Room for the usual number.
 	fast      []fastVote       // By member.
 	root      protocol.Hash    // Of the first leaf that came.
 	unasked   uint64           // The set of members that have sent a ballot since the committee was last asked.
-	touched   bool
 	rolled    bool
 	served    bool // It has a certificate, or has been asked about without a wait.
 }
 
-func (p *payment) remembered() bool { return p.terms != nil }
+func (p *payment) heard() bool { return p.committee != nil }
+
+// awaited returns a payment that a committee's verdict would settle, or nil if there is none or a verdict is queued already.
+func (t *Tally) awaited(id protocol.PaymentID, committee protocol.CommitteeID) *payment {
+	h := t.awaiting(id)
+	if h == nil || h.Terms.Committee != committee {
+		return nil
+	}
+	if h.Progress == nil {
+		h.Progress = &payment{id: id, held: h}
+	}
+	if p := h.Progress.(*payment); !p.queued() {
+		return p
+	}
+	return nil
+}
 
 // lacksOnlyLeaf reports whether every member has voted for the payment's batch, to no
 // effect. The carrier sends its leaves ahead of its vote, so there is nothing more to wait for.
 func (p *payment) lacksOnlyLeaf() bool {
-	return !p.served && p.remembered() && !slices.ContainsFunc(p.fast, func(v fastVote) bool { return v.ballot == nil })
+	return !p.served && p.heard() && !slices.ContainsFunc(p.fast, func(v fastVote) bool { return v.ballot == nil })
 }
 
 // An offer is a leaf, and the root that it is said to lead to.
@@ -97,12 +115,9 @@ type News struct {
 	Wake      protocol.Instant
 }
 
-// New returns an empty tally. Awaiting returns an escrow that a verdict from that committee would settle, or nil.
-func New(awaiting func(protocol.PaymentID, protocol.CommitteeID) *book.Held, checker *proofs.Checker) *Tally {
-	return &Tally{
-		awaiting: awaiting, checker: checker,
-		payments: map[protocol.PaymentID]*payment{}, made: map[origin]*protocol.Verdicts{}, timeout: flow.Timeout{Least: leastWait, Most: mostWait},
-	}
+// New returns an empty tally. Awaiting is the book's.
+func New(awaiting func(protocol.PaymentID) *book.Held, checker *proofs.Checker) *Tally {
+	return &Tally{awaiting: awaiting, checker: checker, made: map[origin]*protocol.Verdicts{}, timeout: flow.Timeout{Least: leastWait, Most: mostWait}}
 }
 
 // Strain says how long the process has lately had to wait for a CPU.
@@ -132,9 +147,6 @@ func (t *Tally) Leaves(now protocol.Instant, from Voter, m *protocol.Leaves) {
 		if len(leaf.Path) > protocol.MaxPath || leaf.Acceptance != nil && len(leaf.Acceptance.Path) > protocol.MaxAnswerPath {
 			continue
 		}
-		if t.awaiting(leaf.Payment, m.Committee) == nil {
-			continue
-		}
 		if p := t.touch(now, leaf.Payment, m.Committee, from.Committee); p != nil {
 			p.drop(from.Place)
 			p.root = cmp.Or(p.root, m.Root)
@@ -154,19 +166,13 @@ func (p *payment) drop(member int) {
 
 // touch returns nil unless the payment is awaited.
 func (t *Tally) touch(now protocol.Instant, id protocol.PaymentID, under protocol.CommitteeID, c *protocol.Committee) *payment {
-	p := t.payments[id]
+	p := t.awaited(id, under)
 	if p == nil {
-		h := t.awaiting(id, under)
-		if h == nil {
-			return nil
-		}
-		p = &payment{id: id, terms: &h.Terms, committee: c, under: under, began: now}
-		p.ballots, p.fast, p.leaves = make([]*ballot.Ballot, len(c.Members)), make([]fastVote, len(c.Members)), p.leaf[:0]
-		t.payments[id] = p
-		t.timers.Add(now.Add(t.timeout.Value()), p)
-	}
-	if p.under != under {
 		return nil
+	}
+	if !p.heard() {
+		p.hearing = hearing{committee: c, began: now, ballots: make([]*ballot.Ballot, len(c.Members)), fast: make([]fastVote, len(c.Members))}
+		t.timers.Add(now.Add(t.timeout.Value()), p)
 	}
 	if !p.touched {
 		p.touched, t.touched = true, append(t.touched, p)
@@ -175,18 +181,16 @@ func (t *Tally) touch(now protocol.Instant, id protocol.PaymentID, under protoco
 }
 
 // Settled forgets a payment, and returns who voted for its batch, if that is news.
-func (t *Tally) Settled(id protocol.PaymentID) *Roll {
-	p := t.payments[id]
-	if p == nil {
+func (t *Tally) Settled(h *book.Held) (roll *Roll) {
+	p, ok := h.Progress.(*payment)
+	if !ok {
 		return nil
 	}
-	defer t.forget(p)
-	return t.roll(p, math.MaxInt64)
-}
-
-func (t *Tally) forget(p *payment) {
-	delete(t.payments, p.id)
-	p.terms, p.ballots, p.leaves, p.leaf = nil, nil, nil, [1]offer{} // Its timer outlasts it.
+	if p.heard() {
+		roll = t.roll(p, math.MaxInt64)
+	}
+	h.Progress, p.held, p.hearing = nil, nil, hearing{} // Its timer outlasts it.
+	return roll
 }
 
 // Heard reports whether anything has been said of a held payment since the last Ready.
@@ -199,18 +203,18 @@ func (t *Tally) Ready(now protocol.Instant) (news News) {
 	for _, p := range t.touched {
 		p.touched = false
 		t.certify(now, p, &news)
-		if p.lacksOnlyLeaf() && t.awaiting(p.id, p.under) != nil {
+		if p.lacksOnlyLeaf() && !p.queued() {
 			p.unasked, p.served, news.Overdue = 0, true, append(news.Overdue, p.id)
 		}
 	}
 	clear(t.touched)
 	t.touched = t.touched[:0]
 	for p := range t.timers.Due(now) {
-		if !p.remembered() {
+		if !p.heard() {
 			continue
 		}
 		// One member's word is not enough, or it could have the ledger ask about all that it holds.
-		if bits.OnesCount64(p.unasked) > p.committee.F() && t.awaiting(p.id, p.under) != nil {
+		if bits.OnesCount64(p.unasked) > p.committee.F() && !p.queued() {
 			p.unasked, news.Overdue = 0, append(news.Overdue, p.id)
 		}
 		if now.Sub(p.began) >= rollTime {
@@ -219,12 +223,12 @@ func (t *Tally) Ready(now protocol.Instant) (news News) {
 			}
 		}
 		if now.Sub(p.began) >= life {
-			t.forget(p)
+			p.hearing = hearing{}
 		} else {
 			t.timers.Add(now.Add(t.timeout.Value()), p)
 		}
 	}
-	news.Wake = t.timers.NextThat((*payment).remembered)
+	news.Wake = t.timers.NextThat((*payment).heard)
 	return news
 }
 
@@ -249,7 +253,7 @@ func (t *Tally) verify() {
 			}
 			last, ballots = o, p.ballots
 			if o.backed = ballot.Doubts(&checks, p.committee, o.root, p.ballots); o.backed && o.Execute {
-				if check, ok := t.checker.Acceptance(&o.Leaf, o.root, p.terms); ok {
+				if check, ok := t.checker.Acceptance(&o.Leaf, o.root, &p.held.Terms); ok {
 					checks = append(checks, check)
 				}
 			}
@@ -278,7 +282,7 @@ func (t *Tally) certify(now protocol.Instant, p *payment, news *News) {
 
 // seal returns the round's Verdicts that a leaf belongs in, or nil if its root has no seal yet.
 func (t *Tally) seal(now protocol.Instant, p *payment, o offer, news *News) *protocol.Verdicts {
-	from := origin{p.under, o.root, o.member}
+	from := origin{p.held.Terms.Committee, o.root, o.member}
 	if m := t.made[from]; m != nil || !o.backed {
 		return m
 	}
