@@ -14,13 +14,16 @@ import (
 	"example.com/relay/protocol"
 )
 
-// BenchmarkBatches offers a committee of four the batches of one busy wallet, or of many, on real disks and links.
+// BenchmarkBatches offers a committee the batches of one busy wallet, as in corridor, or of many, as in meridian, on real disks and links.
 // The CPU is that of the whole process, whose wallets only send what was signed beforehand, and whose ledgers only count.
 func BenchmarkBatches(b *testing.B) {
 	const seconds, gap = 6, 30 * time.Millisecond
-	for _, load := range []struct{ wallets, rate, dead int }{{1, 8000, 0}, {1, 8000, 1}, {1, 40_000, 0}, {1, 40_000, 1}, {32, 8000, 0}, {32, 8000, 1}, {32, 30_000, 0}, {32, 30_000, 1}} {
-		b.Run(fmt.Sprintf("wallets=%d/rate=%d/dead=%d", load.wallets, load.rate, load.dead), func(b *testing.B) {
-			c := newCluster(b, 4)
+	for _, load := range []struct{ members, wallets, rate, dead int }{
+		{4, 1, 8000, 0}, {4, 1, 8000, 1}, {4, 1, 40_000, 0}, {4, 1, 40_000, 1},
+		{7, 32, 8000, 0}, {7, 32, 8000, 1}, {7, 32, 30_000, 0}, {7, 32, 30_000, 1},
+	} {
+		b.Run(fmt.Sprintf("members=%d/rate=%d/dead=%d", load.members, load.rate, load.dead), func(b *testing.B) {
+			c := newCluster(b, load.members)
 			c.addLedgers(load.wallets)
 			for i := range c.disks {
 				c.disks[i], c.dirs[i] = vfs.Default, b.TempDir()
