@@ -50,6 +50,9 @@ func (b *Ballot) Roots() []protocol.Hash {
 	return b.votes.Roots
 }
 
+// Votes are what it was made from, but for their payments.
+func (b *Ballot) Votes() *protocol.Votes { return &b.votes }
+
 // Backs reports whether one of its Roots is that.
 func (b *Ballot) Backs(root protocol.Hash) bool { return slices.Contains(b.Roots(), root) }
 
@@ -61,24 +64,37 @@ func (b *Ballot) Agrees(other *Ballot) bool {
 // Seal returns the seal on a root that some ballots make, or nil. They are by member, and nil where there is none.
 // It also returns the members whose signatures it has just found false.
 func Seal(c *protocol.Committee, root protocol.Hash, ballots []*Ballot, verified *protocol.Verified) (_ *protocol.Seal, forgers []int) {
+	chosen, forgers := Gather(c, root, ballots, verified)
+	if chosen == nil {
+		return nil, forgers
+	}
+	return Join(root, chosen), forgers
+}
+
+// Gather is Seal, but returns the ballots for Join.
+func Gather(c *protocol.Committee, root protocol.Hash, ballots []*Ballot, verified *protocol.Verified) (_ []*Ballot, forgers []int) {
 	for {
 		chosen := choose(c, root, ballots)
 		if chosen == nil {
 			return nil, forgers
 		}
-		found := verify(c, chosen, verified)
+		found := Verify(c, chosen, verified)
 		forgers = append(forgers, found...)
-		if len(found) > 0 {
-			continue
+		if len(found) == 0 {
+			return chosen, forgers
 		}
-		seal := chosen[0].votes.Seal()
-		seal.Votes = make([]protocol.Vote, len(chosen))
-		for i, b := range chosen {
-			path := b.tree.Path(slices.Index(b.votes.Roots, root))
-			seal.Votes[i] = protocol.Vote{Member: b.votes.Member, Path: path, Signature: b.votes.Signature}
-		}
-		return &seal, forgers
 	}
+}
+
+// Join returns the seal of the ballots that Gather has chosen.
+func Join(root protocol.Hash, chosen []*Ballot) *protocol.Seal {
+	seal := chosen[0].votes.Seal()
+	seal.Votes = make([]protocol.Vote, len(chosen))
+	for i, b := range chosen {
+		path := b.tree.Path(slices.Index(b.votes.Roots, root))
+		seal.Votes[i] = protocol.Vote{Member: b.votes.Member, Path: path, Signature: b.votes.Signature}
+	}
+	return &seal
 }
 
 // Doubts adds the signatures that Seal would have to verify, so that those of many seals can be verified together. It reports whether there may be a seal.
@@ -114,7 +130,8 @@ func choose(c *protocol.Committee, root protocol.Hash, ballots []*Ballot) []*Bal
 	return nil
 }
 
-func verify(c *protocol.Committee, ballots []*Ballot, verified *protocol.Verified) (forgers []int) {
+// Verify checks some ballots, and returns the members whose signatures it has just found false.
+func Verify(c *protocol.Committee, ballots []*Ballot, verified *protocol.Verified) (forgers []int) {
 	var doubted []*Ballot
 	var checks []protocol.Check
 	for _, b := range ballots {

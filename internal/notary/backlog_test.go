@@ -267,7 +267,7 @@ func TestOnlyItsCarrierLogsASeal(t *testing.T) {
 	logged, observations := map[string]int{}, 0
 	m.tamper = func(from, to string, message wire.Value) wire.Value {
 		if e, ok := message.(*tally.Entry); ok && to == m.names[(e.Member+1)%4] {
-			logged[from], observations = logged[from]+len(e.Seals()), observations+len(e.Said())
+			logged[from], observations = logged[from]+len(e.Carried.Batches), observations+len(e.Said())
 		}
 		return message
 	}
@@ -288,7 +288,7 @@ func TestASealThatTheLogHasOvertakenIsNotLogged(t *testing.T) {
 	sealed, logged := false, false
 	m.tamper = func(_, _ string, message wire.Value) wire.Value {
 		if message, ok := message.(*tally.Entry); ok {
-			logged = logged || len(message.Seals()) > 0
+			logged = logged || len(message.Carried.Batches) > 0
 		}
 		return message
 	}

@@ -9,14 +9,38 @@ import (
 // time. They cannot tell by themselves: to them a full committee looks like a slow
 // ledger or a long way, for which holding back would only lose payments.
 const (
-	maxOwed = 4096
+	// A seat is behind if it owes more than maxOwed verdicts, and more than it reaches in owedTime.
+	maxOwed  = 4096
+	owedTime = 400 * time.Millisecond
 	// behindFor keeps the word in force while wallets are the ones holding the backlog.
 	behindFor = 2 * time.Second
 )
 
+// busyRate is the answers a second beyond which a committee saves work for its log, rather than time.
+const busyRate = 1000
+
+// A pace is how often something has happened over the last few chores.
+type pace struct {
+	perSecond float64
+	since     int // The last chore.
+}
+
+func (p *pace) measure() {
+	p.perSecond, p.since = p.perSecond+(float64(p.since)/choreEvery.Seconds()-p.perSecond)/4, 0
+}
+
+// busy does not wait for a chore to notice a surge.
+func (s *seat) busy() bool { return s.answers.perSecond+float64(s.answers.since) > busyRate }
+
 func (n *Notary) weighBacklog() {
 	was := n.behindUntil != 0
-	if slices.ContainsFunc(n.seats, func(s *seat) bool { return s.observer.Owed() > maxOwed }) {
+	for _, s := range n.seats {
+		s.answers.measure()
+		s.executions.measure()
+	}
+	if slices.ContainsFunc(n.seats, func(s *seat) bool {
+		return s.observer.Owed() > max(maxOwed, int(s.executions.perSecond*owedTime.Seconds()))
+	}) {
 		n.behindUntil = n.clock.Add(behindFor)
 	} else if n.behindUntil <= n.clock {
 		n.behindUntil = 0

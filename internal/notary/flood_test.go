@@ -31,8 +31,7 @@ var floods = map[string]flood{
 	"padding": func(c *cast, member int, madeUp []*protocol.Submit) []wire.Value {
 		answers, _ := batch.Of(madeUp[0])
 		answers.Answers = slices.Repeat(answers.Answers[:1], protocol.MaxAnswers)
-		junk := tally.Batched{Part: batch.Part{Batch: *answers, Lines: batch.All(protocol.MaxAnswers)}, Seal: new(protocol.Seal)}
-		return []wire.Value{c.signed(member, tally.Entry{Batches: slices.Repeat([]tally.Batched{junk}, 44)})}
+		return []wire.Value{c.signed(member, tally.Entry{Carried: tally.Carried{Batches: slices.Repeat([]batch.Batch{*answers}, 44)}})}
 	},
 	"submits": func(_ *cast, _ int, madeUp []*protocol.Submit) (messages []wire.Value) {
 		for _, m := range madeUp {

@@ -3,6 +3,7 @@ package notary
 import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/flow"
+	"example.com/relay/internal/notary/batch"
 	"example.com/relay/internal/notary/deliver"
 	"example.com/relay/internal/notary/observe"
 	"example.com/relay/internal/notary/statesync"
@@ -78,17 +79,22 @@ func (n *Notary) mayAsk(caller string) bool {
 
 // mayOffer charges another member for putting its entry in line. A batch that this member has had already costs it little to count.
 func (s *seat) mayOffer(member string, e *tally.Entry) bool {
-	cost, unheard := 10+len(e.Observations)/2, 0
-	for i := range e.Batches {
-		b := &e.Batches[i].Part.Batch
-		if s.batches.Has(b) {
-			cost += 1 + len(b.Answers)/creditedPerToken
-		} else if cost += 4 + len(b.Answers)/2; e.Batches[i].Seal == nil {
+	cost, unheard := 10+len(e.Observations)/2+len(e.Carried.Votes), 0
+	known := func(b *batch.Batch) bool {
+		if !s.batches.Has(b) {
+			cost += 4 + len(b.Answers)/2
+			return false
+		}
+		cost += 1 + len(b.Answers)/creditedPerToken
+		return true
+	}
+	for i := range e.Parts {
+		if b := &e.Parts[i].Batch; !known(b) {
 			unheard += len(b.Answers)
 		}
-		if seal := e.Batches[i].Seal; seal != nil {
-			cost += len(seal.Votes) / 2
-		}
+	}
+	for i := range e.Carried.Batches {
+		known(&e.Carried.Batches[i])
 	}
 	return len(e.Sealed) == 0 && s.limits.entries.Allow(s.clock, member, cost) && s.limits.unheard.Allow(s.clock, member, unheard+s.observer.Unheard(e))
 }

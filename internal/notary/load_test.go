@@ -52,7 +52,7 @@ func BenchmarkBatches(b *testing.B) {
 			}
 			time.Sleep(time.Second)
 			began, cpu := time.Now(), cpuTime()
-			for paid() < offered && time.Since(began) < 2*seconds*time.Second {
+			for paid() < offered && time.Since(began) < (seconds+1)*time.Second {
 				time.Sleep(10 * time.Millisecond)
 			}
 			b.ReportMetric(0, "ns/op")

@@ -45,7 +45,10 @@ func (s *seat) route() {
 }
 
 func (s *seat) submit(from string, m *protocol.Submit) {
-	fast := m.Fast && 0 <= m.Carrier && m.Carrier < len(s.names) && (len(m.Responses) == protocol.MaxAnswers || s.fast.Admit(s.clock, from))
+	if s.credit.Granted(from) {
+		s.answers.since += len(m.Responses)
+	}
+	fast := (m.Fast || s.busy()) && 0 <= m.Carrier && m.Carrier < len(s.names) && (len(m.Responses) == protocol.MaxAnswers || s.fast.Admit(s.clock, from))
 	s.observer.Submit(s.time(), from, m, fast)
 	s.route()
 }
@@ -116,6 +119,7 @@ func (s *seat) decided(page *archive.Page) {
 	for _, v := range page.Verdicts() {
 		if v.Execute {
 			s.executed++
+			s.executions.since++
 		} else {
 			s.aborted++
 		}

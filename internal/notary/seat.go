@@ -48,11 +48,14 @@ type seat struct {
 	aged      protocol.Instant // When that was last aged.
 
 	executed, aborted uint64 // Verdicts counted in this life.
+	answers           pace   // From wallets whose ledgers vouch for them.
+	executions        pace
 
 	filling
 	rejoining
 	stranding
 	voting
+	carrying
 }
 
 // votes holds at most one signature for each member of a committee.
@@ -201,7 +204,7 @@ func (s *seat) ready(chores bool) {
 		s.catchUp(chores)
 		s.signCharter(chores)
 		s.publish(chores)
-		s.logSeals()
+		s.logCarried()
 	} else if !s.fork.halted {
 		s.askToJoin(chores)
 	}

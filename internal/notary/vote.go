@@ -4,11 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"example.com/relay/internal/notary/batch"
 	"example.com/relay/internal/notary/deliver"
 	"example.com/relay/internal/notary/fastpath"
 	"example.com/relay/internal/notary/observe"
-	"example.com/relay/internal/notary/tally"
 	"example.com/relay/protocol"
 )
 
@@ -16,10 +14,9 @@ import (
 // depends on the fast path: each member publishes its observations to the log once it has waited long enough.
 
 const (
-	// logEvery is how long a carrier's seals gather before they go into the log.
-	logEvery = 250 * time.Millisecond
-	// sealedEntry is the weight at which they go sooner. It makes an entry of 100 to 250 KB.
-	sealedEntry = 2048
+	// relayWait is added to the wait for votes in a busy committee, for the carrier to have the log decide without a seal.
+	// Where few payments pass, members publish for themselves at once, which is a message quicker and needs no carrier.
+	relayWait = 300 * time.Millisecond
 	// backlogGrace is added to the wait for votes while the log is behind, if a seal has beaten it within gracePeriod.
 	backlogGrace = 400 * time.Millisecond
 	gracePeriod  = 2 * time.Second
@@ -29,12 +26,9 @@ type candidate = fastpath.Batch[*observe.Batch]
 
 // voting is the part of a seat that feeds the fast path.
 type voting struct {
-	fast     *fastpath.Path[*observe.Batch]
-	durable  []*candidate     // Those whose observations have been synced.
-	useful   protocol.Instant // When a seal last brought most of its verdicts before the log did.
-	unlogged []*candidate     // Sealed, with this member as their carrier.
-	carried  int              // Their weight.
-	nextLog  protocol.Instant
+	fast    *fastpath.Path[*observe.Batch]
+	durable []*candidate     // Those whose observations have been synced.
+	useful  protocol.Instant // When a seal last brought most of its verdicts before the log did.
 }
 
 // patience is how long a new observation is kept from the log.
@@ -42,6 +36,10 @@ func (s *seat) patience(e observe.Event) time.Duration {
 	switch {
 	case !e.Fast:
 		return 0
+	case s.busy() && s.behindUntil != 0:
+		return s.fast.Patience(e.By.Name) + relayWait + backlogGrace
+	case s.busy():
+		return s.fast.Patience(e.By.Name) + relayWait
 	case s.behindUntil != 0 && s.clock.Sub(s.useful) < gracePeriod:
 		// Full blocks slow every member, and to give up on a slow one would keep them full, for no gain.
 		return max(fastpath.MostWait+backlogGrace, s.fast.Patience(e.By.Name))
@@ -73,7 +71,7 @@ func (s *seat) voteWhenSynced(batches []*observe.Batch) {
 	began := s.clock
 	s.afterSync(func() {
 		for _, b := range batches {
-			s.durable = append(s.durable, &candidate{Of: b, Root: b.Sheet.Root(), Caller: b.From, Began: began})
+			s.durable = append(s.durable, &candidate{Of: b, Root: b.Sheet.Root(), Caller: b.From, Began: began, Quiet: b.Quiet})
 		}
 	})
 }
@@ -92,14 +90,24 @@ func (s *seat) vote() {
 	for round := range slices.Chunk(backed, protocol.MaxRoots) {
 		m := s.fast.Vote(s.count.EpochHistory, round)
 		var notices deliver.Notices
+		var carriers uint64 // The set of members that wait for the votes, to put them into the log.
 		for _, c := range round {
-			for i, sub := range c.Of.Submissions {
-				notices.Add(c.Of.Sheet.At(i), sub.Ledgers, c.Of.Carrier == s.me)
+			for i := 0; i < len(c.Of.Submissions) && !c.Quiet; i++ {
+				notices.Add(c.Of.Sheet.At(i), c.Of.Submissions[i].Ledgers, c.Of.Carrier == s.me)
+			}
+			switch carrier := s.fast.Carrier(c.Of.Carrier); {
+			case !c.Quiet && !s.busy():
+			case carrier == s.me:
+				s.unsealed = append(s.unsealed, c)
+			case c.Quiet || s.fast.Patience(c.Caller) == 0:
+				carriers |= 1 << carrier
 			}
 		}
 		s.ledgers.Announce(&s.out, m, notices)
 		for member, name := range s.names {
-			if member != s.me {
+			if carriers&(1<<member) != 0 {
+				s.out.Send(name, m)
+			} else if member != s.me {
 				s.out.SendLazily(name, m) // No payment waits for another member's seal.
 			}
 		}
@@ -120,7 +128,9 @@ func (s *seat) gatherSeals() {
 		s.limits.votes.Charge(s.clock, s.names[member], observe.ForgeryCost)
 	}
 	for _, c := range s.fast.GivenUp() {
-		s.release(c.Of)
+		if !s.busy() {
+			s.release(c.Of)
+		}
 	}
 	for _, c := range sealed {
 		b, news := c.Of, 0
@@ -136,40 +146,8 @@ func (s *seat) gatherSeals() {
 		if 2*news > len(b.Payments) {
 			s.useful = s.clock
 		}
-		if b.Carrier == s.me {
-			s.carry(c)
+		if b.Carrier == s.me && !c.Carried {
+			s.carry(c, s.clock.Add(logEvery))
 		}
 	}
-}
-
-func (s *seat) carry(c *candidate) {
-	if len(s.unlogged) == 0 {
-		s.nextLog = s.clock.Add(logEvery)
-	}
-	if s.unlogged, s.carried = append(s.unlogged, c), s.carried+weigh(c); s.carried >= sealedEntry {
-		s.nextLog = s.clock
-	}
-}
-
-// weigh is about the size of a sealed batch in the log, in answers.
-func weigh(c *candidate) int { return len(c.Of.Payments) + 4*len(c.Seal.Votes) }
-
-// logSeals hands the log those that it still needs. If they are lost on the way, the members' own observations follow.
-func (s *seat) logSeals() {
-	if len(s.unlogged) == 0 || !s.due(s.nextLog) {
-		return
-	}
-	needed := slices.DeleteFunc(s.unlogged, func(c *candidate) bool {
-		return !slices.ContainsFunc(c.Of.Payments, func(p *observe.Payment) bool { return p.Stage() != observe.Filed })
-	})
-	e, size := &tally.Entry{}, 0
-	for i, c := range needed {
-		all := batch.Part{Batch: *c.Of.Answers, Lines: batch.All(len(c.Of.Payments))}
-		e.Batches, size = append(e.Batches, tally.Batched{Part: all, Seal: c.Seal}), size+weigh(c)
-		if size >= sealedEntry || i == len(needed)-1 {
-			s.enter(e)
-			e, size = &tally.Entry{}, 0
-		}
-	}
-	s.unlogged, s.carried = nil, 0
 }

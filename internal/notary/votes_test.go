@@ -1,6 +1,7 @@
 package notary_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -107,10 +108,10 @@ func TestACarrierCannotFileAFalseAcceptance(t *testing.T) {
 	forged := false
 	s.censored[3] = true
 	s.tamper = func(_, _ string, m wire.Value) wire.Value {
-		if e, ok := m.(*tally.Entry); ok && len(e.Seals()) > 0 {
-			sealed := e.Seals()[0]
-			sealed.Part.Batch.Signature[0]++
-			s.pool, forged = append(s.pool, s.forge(3, tally.Entry{Batches: []tally.Batched{sealed}})), true
+		if e, ok := m.(*tally.Entry); ok && len(e.Carried.Batches) > 0 {
+			carried := tally.Carried{Batches: slices.Clone(e.Carried.Batches), Votes: e.Carried.Votes}
+			carried.Batches[0].Signature[0]++
+			s.pool, forged = append(s.pool, s.forge(3, tally.Entry{Carried: carried})), true
 			return nil
 		}
 		return m

@@ -203,7 +203,7 @@ func (n *crookedNotary) learn(peer string, entry *tally.Entry) {
 }
 
 func (n *crookedNotary) sign(e tally.Entry, observations []tally.Observation) *tally.Entry {
-	e.Observations, e.Batches = observations, e.Seals()
+	e.Observations, e.Parts = observations, nil
 	e.Signature = n.config.Key.Sign(e.Digest())
 	return &e
 }

@@ -116,9 +116,11 @@ func (a *aim) batches() source {
 		batch := a.repeatable(n / 3)
 		e := &tally.Entry{Committee: a.within().Committee, Member: me, Life: uint64(32 * (a.Event + 1)), Seen: a.height.Load()}
 		if n%3 == 2 {
-			seal := protocol.Seal{Committee: a.committee, Fast: true, Votes: a.forgedVotes()}
 			logged, _ := answers.Of(batch)
-			e.Batches = []tally.Batched{{Part: answers.Part{Batch: *logged, Lines: answers.All(len(batch.Responses))}, Seal: &seal}}
+			e.Carried.Batches = []answers.Batch{*logged}
+			for _, v := range a.forgedVotes() {
+				e.Carried.Votes = append(e.Carried.Votes, tally.Vote{Member: v.Member, Roots: []protocol.Hash{logged.Tree().Root()}, Signature: v.Signature})
+			}
 			e.Signature = a.Key.Sign(e.Digest())
 		}
 		return []wire.Value{votes, leaves, e}[n%3]

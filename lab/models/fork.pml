@@ -314,6 +314,8 @@ inline restart(m) { d_step { stop(m); join(m) } }
 /* A liar's observation is counted when it tips the scale. */
 #define TIPS(side) (!NEW.verdict && SIZE(side) + LIARS >= EVIDENCE)
 #define TIPPED(side) (!NEW.verdict && SIZE(side) >= EVIDENCE)
+/* A carrier brings others' votes. It may do so just ahead of a join in the same block. */
+#define CARRIED(parent) (log[log[parent].epoch].voters & ~log[parent].no)
 inline decide(v) { NEW.verdict = v; NEW.yes = 0; NEW.no = 0; NEW.mayYes = 0; NEW.mayNo = 0 }
 inline count(side, v, m) {
 	ADD(side, m); DROP(NEW.mayYes, m); DROP(NEW.mayNo, m);
@@ -363,6 +365,7 @@ end:
 		if
 		:: TIPS(NEW.yes) -> decide(YES)
 		:: TIPS(NEW.no) -> decide(NO)
+		:: TIPS(CARRIED(k)) -> decide(YES)
 		:: true
 		fi;
 #endif

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/relay/internal/ballot"
 	"example.com/relay/internal/flow"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/notary/archive"
@@ -246,6 +247,9 @@ func (d *Desk) Certified(p Place) bool { return d.certified(p.sheet) }
 // certified makes a page's seal if it has the votes. Only a member that needs one goes to the cost of checking them.
 func (d *Desk) certified(s *Sheet) bool {
 	c := d.member.Committee
+	if s.seal == nil && s.ballots != nil {
+		s.seal = ballot.Join(s.Root(), s.ballots)
+	}
 	for s.seal == nil {
 		var votes []protocol.Vote
 		for member, signature := range s.votes {

@@ -1,6 +1,7 @@
 package deliver
 
 import (
+	"example.com/relay/internal/ballot"
 	"example.com/relay/internal/notary/archive"
 	"example.com/relay/internal/notary/batch"
 	"example.com/relay/protocol"
@@ -11,7 +12,8 @@ type Sheet struct {
 	verdicts []protocol.Verdict
 	batch    *batch.Batch
 	tree     protocol.Tree  // A page has none until one is needed.
-	seal     *protocol.Seal // Nil until there are enough votes.
+	seal     *protocol.Seal // Nil until there are enough votes, and it is needed.
+	ballots  []*ballot.Ballot
 
 	orders []order
 	wanted map[order]bool
@@ -43,8 +45,8 @@ func (s *Sheet) grown() protocol.Tree {
 // Root is what members vote for.
 func (s *Sheet) Root() protocol.Hash { return s.grown().Root() }
 
-// Sealed gives a batch its fast seal.
-func (s *Sheet) Sealed(seal *protocol.Seal) { s.seal = seal }
+// Sealed gives a batch the ballots of its fast seal.
+func (s *Sheet) Sealed(ballots []*ballot.Ballot) { s.ballots = ballots }
 
 // At returns the i-th verdict.
 func (s *Sheet) At(i int) Place { return Place{s, i} }

@@ -29,6 +29,9 @@ const (
 	// severalCallers is more than are likely to hide their batches together.
 	severalCallers = 5
 
+	// A member that has missed absentRounds of this one's is passed over as a carrier.
+	absentRounds = 12
+
 	// A batch costs the log and every ledger a seal, however small it is. An honest wallet makes under 100 a second.
 	batchRate  = 200
 	batchBurst = 1024
@@ -47,6 +50,8 @@ type Path[B any] struct {
 	heard   []flow.Recent[protocol.Hash, *ballot.Ballot] // By member, and then by root.
 	down    uint64                                       // The set of members whose links have ended since they last voted.
 	open    map[protocol.Hash]*Batch[B]
+	rounds  int                       // In which this member has voted.
+	voted   [protocol.MaxNotaries]int // What that was when each member was last heard to.
 	touched []*Batch[B]
 	timers  node.Timers[*Batch[B]]
 	// Each caller has its own, so that one which keeps its batches from some members spoils nothing for the rest.
@@ -67,11 +72,14 @@ type caller struct {
 
 // A Batch is one that the member votes for.
 type Batch[B any] struct {
-	Of     B
-	Root   protocol.Hash
-	Caller string
-	Began  protocol.Instant // When the member observed it.
-	Seal   *protocol.Seal
+	Of      B
+	Root    protocol.Hash
+	Caller  string
+	Began   protocol.Instant // When the member observed it.
+	Quiet   bool             // No seal is made of its votes, since the ledgers are not sent them.
+	Seal    []*ballot.Ballot // Of every member, once they have all voted.
+	Backing []*ballot.Ballot // Of f+1 members, for the log.
+	Carried bool             // It is on its way there.
 
 	touched bool
 }
@@ -136,8 +144,13 @@ func (p *Path[B]) Vote(epoch protocol.Hash, batches []*Batch[B]) *protocol.Votes
 	for _, b := range batches {
 		m.Roots = append(m.Roots, b.Root)
 		p.open[b.Root] = b
-		p.timers.Add(b.Began.Add(max(MostWait, p.caller(b.Caller).timeout.Value())), b)
+		wait := life
+		if !b.Quiet {
+			wait = max(MostWait, p.caller(b.Caller).timeout.Value())
+		}
+		p.timers.Add(b.Began.Add(wait), b)
 	}
+	p.rounds++
 	p.file(m, ballot.Sign(m, p.key, p.verified))
 	return m
 }
@@ -151,9 +164,10 @@ func (p *Path[B]) Hear(member int, m *protocol.Votes) {
 }
 
 func (p *Path[B]) file(m *protocol.Votes, cast *ballot.Ballot) {
+	p.voted[m.Member] = p.rounds
 	for _, root := range m.Roots {
 		p.heard[m.Member].Put(root, cast)
-		if b := p.open[root]; b != nil && !b.touched {
+		if b := p.open[root]; b != nil && !b.touched && !b.Quiet {
 			b.touched, p.touched = true, append(p.touched, b)
 		}
 	}
@@ -221,8 +235,43 @@ func (p *Path[B]) seal(b *Batch[B]) (forgers []int) {
 			return nil
 		}
 	}
-	b.Seal, forgers = ballot.Seal(p.committee, b.Root, ballots, p.verified)
+	b.Seal, forgers = ballot.Gather(p.committee, b.Root, ballots, p.verified)
+	if b.Seal != nil && b.Backing == nil {
+		b.Backing = b.Seal[:p.committee.F()+1]
+	}
 	return forgers
+}
+
+// Open reports whether votes for a batch are still being gathered.
+func (p *Path[B]) Open(b *Batch[B]) bool { return p.open[b.Root] == b }
+
+// Back gives an open batch its Backing, and reports whether there are votes enough for that.
+func (p *Path[B]) Back(b *Batch[B]) bool {
+	own := p.heard[p.me].Get(b.Root)
+	for own != nil && b.Backing == nil {
+		var buffer [protocol.MaxNotaries]*ballot.Ballot
+		chosen := buffer[:0]
+		for i := 0; i < len(p.heard) && len(chosen) <= p.committee.F(); i++ {
+			if cast := p.heard[(p.me+i)%len(p.heard)].Get(b.Root); cast.Roots() != nil && cast.Agrees(own) {
+				chosen = append(chosen, cast)
+			}
+		}
+		if len(chosen) <= p.committee.F() {
+			break
+		}
+		if ballot.Verify(p.committee, chosen, p.verified) == nil {
+			b.Backing = slices.Clone(chosen)
+		}
+	}
+	return b.Backing != nil
+}
+
+// Carrier is the member that a Submit has named, or the next that is voting. Members may differ on that, which costs only time.
+func (p *Path[B]) Carrier(named int) int {
+	for named != p.me && (p.down&(1<<named) != 0 || p.rounds-p.voted[named] > absentRounds) {
+		named = (named + 1) % len(p.heard)
+	}
+	return named
 }
 
 func (p *Path[B]) close(b *Batch[B]) {

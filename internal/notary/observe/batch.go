@@ -17,6 +17,7 @@ type Batch struct {
 	Sheet       *deliver.Sheet // Nil if it was never fit for the fast path.
 	Answers     *batch.Batch
 	From        string
+	Quiet       bool // Its wallet expects no seal, so votes for it are only for the log.
 	Carrier     int
 	Submissions []Submission
 	Payments    []*Payment // By line, once all are checked. One that found no room, or was long decided, is nil.

@@ -139,7 +139,7 @@ func (o *Observer) Payments() []*Payment {
 	return slices.SortedFunc(maps.Values(o.payments), func(a, b *Payment) int { return a.id.Compare(b.id) })
 }
 
-// Tidy forgets the payments that have lingered long enough, and asks for a round when the next timer is due. It follows Check in each round.
+// Tidy forgets the payments that have lingered long enough, and asks for a round when the next deadline is due. It follows Check in each round.
 func (o *Observer) Tidy(now Time) {
 	for page := range o.lingering.Due(now.Steady) {
 		for _, p := range page {
@@ -147,8 +147,7 @@ func (o *Observer) Tidy(now Time) {
 		}
 	}
 	o.untieUpTo(now.Steady.Add(-bundleLife))
-	o.member.Out.WakeAt(o.deadlines.Next())
-	o.wakeAt(now, o.lingering.Next())
+	o.member.Out.WakeAt(o.deadlines.NextThat(func(p *Payment) bool { return p.stage == Waiting }))
 }
 
 // wakeAt asks for a round at an instant of the steady clock, unless that is zero.

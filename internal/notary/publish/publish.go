@@ -39,9 +39,9 @@ const (
 	publishedRoom = 1 << 13
 	// promisedRoom is shared among the callers' payments that the member has voted for, and that have no verdict.
 	// A wallet can keep a batch from the other members, and its payments then stay here until their deadlines.
-	promisedRoom = 1 << 13
+	promisedRoom = 1 << 16
 	// So a further keptPromises is divided equally among the wallets, and each may hold its part however full that room is.
-	keptPromises = promisedRoom / 4
+	keptPromises = 1 << 11
 	// Each member's rumours go at rumourRate. Those that no caller wants keep that up only for a while.
 	rumourRate  = 800
 	hearsayRate = 100
@@ -78,7 +78,8 @@ type Publisher struct {
 	member Member
 	count  *tally.Count
 
-	timers    node.Timers[*observe.Payment]
+	timers    node.Timers[*alarm]
+	latest    *alarm // Nil once it has left the timers.
 	turns     flow.Queue[turn]
 	published flow.Room
 	promised  flow.Room

@@ -73,29 +73,57 @@ func (pub *Publisher) Heard(p *observe.Payment, t *tally.Tally) {
 func (pub *Publisher) publishAfter(now protocol.Instant, p *observe.Payment, wait time.Duration) {
 	if p.Stage() < observe.Counted {
 		p.Due = now.Add(wait)
-		pub.timers.Add(p.Due, p)
+		if pub.latest == nil || pub.latest.at != p.Due {
+			pub.latest = &alarm{at: p.Due}
+			pub.timers.Add(p.Due, pub.latest)
+		}
+		pub.latest.payments = append(pub.latest.payments, p)
 	}
 }
 
+// An alarm is one timer for the payments of a batch or a round.
+type alarm struct {
+	at       protocol.Instant
+	payments []*observe.Payment
+}
+
+// matters drops the first payments that no longer wait for the alarm, and reports whether any is left.
+func (a *alarm) matters() bool {
+	for len(a.payments) > 0 && (a.payments[0].Due != a.at || a.payments[0].Stage() >= observe.Counted) {
+		a.payments = a.payments[1:]
+	}
+	return len(a.payments) > 0
+}
+
 // Next is when Tick is next needed, or zero.
-func (pub *Publisher) Next() protocol.Instant { return pub.timers.Next() }
+func (pub *Publisher) Next() protocol.Instant {
+	pub.latest = nil
+	return pub.timers.NextThat((*alarm).matters)
+}
 
 // Tick queues the observations that have fallen due.
 func (pub *Publisher) Tick(now protocol.Instant) {
-	for p := range pub.timers.Due(now) {
-		switch {
-		case p.Due == 0, p.Due > now, p.Stage() != observe.Saved, p.Queued:
-		case pub.canWait(now, p):
-			p.Deferred, p.Urgent = cmp.Or(p.Deferred, now), true
-			pub.publishAfter(now, p, spareLag*time.Duration(pub.rank(p)))
-		default:
-			p.Due, p.Urgent, p.Queued = 0, true, true
-			for _, by := range p.Sources() {
-				pub.queue(p, by)
-			}
-			pub.queueRumour(p, p.Tellers)
-			pub.queueFlush(p)
+	for a := range pub.timers.Due(now) {
+		pub.latest = nil
+		for _, p := range a.payments {
+			pub.fallDue(now, p)
 		}
+	}
+}
+
+func (pub *Publisher) fallDue(now protocol.Instant, p *observe.Payment) {
+	switch {
+	case p.Due == 0, p.Due > now, p.Stage() != observe.Saved, p.Queued:
+	case pub.canWait(now, p):
+		p.Deferred, p.Urgent = cmp.Or(p.Deferred, now), true
+		pub.publishAfter(now, p, spareLag*time.Duration(pub.rank(p)))
+	default:
+		p.Due, p.Urgent, p.Queued = 0, true, true
+		for _, by := range p.Sources() {
+			pub.queue(p, by)
+		}
+		pub.queueRumour(p, p.Tellers)
+		pub.queueFlush(p)
 	}
 }
 

@@ -117,7 +117,7 @@ func say(e *tally.Entry, group []turn) {
 		}
 	}
 	if part.Dense() {
-		e.Batches = append(e.Batches, tally.Batched{Part: part})
+		e.Parts = append(e.Parts, part)
 		return
 	}
 	for _, t := range group {

@@ -57,9 +57,10 @@ func (v *testimony) verdict() archive.Line {
 type block struct {
 	*Count
 	memory   Memory
+	maxOpen  []int // By member.
 	decided  map[protocol.PaymentID]struct{}
 	verdicts []testimony // What decided each of those, in order.
-	news     []testimony // Room for one seal's.
+	news     []testimony // Room for one entry's.
 }
 
 // Apply counts a block. Whatever is wrong in it is skipped, and harms nobody but its author.
@@ -71,17 +72,21 @@ func (c *Count) Apply(data [][]byte, m Memory) (result Effect) {
 	before := slices.Clone(c.Members)
 
 	entries := c.authentic(data)
-	observed, sealed := c.ration(entries)
-	expected := sealed + observed/(c.committee.F()+1)
+	observed, carried := c.ration(entries)
+	expected := carried + observed/(c.committee.F()+1)
 	b := &block{Count: c, memory: m, decided: make(map[protocol.PaymentID]struct{}, expected), verdicts: make([]testimony, 0, expected)}
+	b.maxOpen = slices.Repeat([]int{MaxOpen}, len(c.Members))
 	said := make([]testimony, 0, observed)
-	falseSeal := make([]bool, len(c.Members)) // Whose seals are not worth checking, in the rest of this block.
+	forger := make([]bool, len(c.Members)) // Whose votes for others are not worth checking, in the rest of this block.
 	for _, e := range entries {
 		result.Entries = append(result.Entries, e.Signature)
 		if !c.admit(e) {
 			continue
 		}
-		falseSeal[e.Member] = falseSeal[e.Member] || !b.takeSeals(e)
+		forger[e.Member] = forger[e.Member] || !b.takeSeals(e) || !b.takeCarried(&e.Carried)
+		if e.earlier {
+			b.maxOpen[e.Member] = earlierMaxOpen
+		}
 		had := len(said)
 		if said = b.hear(said, e); len(said) > had {
 			result.Spoke |= 1 << e.Member
@@ -119,8 +124,8 @@ func (c *Count) authentic(block [][]byte) (entries []*Entry) {
 
 // ration cuts each member's observations in a block down to what an honest one has on their way, so that a faulty one
 // cannot make a block long to count. A proposer can repeat anyone's entries, so copies get nothing, and the newest come first.
-// It returns how many observations are left, and how many lines under seals.
-func (c *Count) ration(entries []*Entry) (observed, sealed int) {
+// It returns how many observations are left, and how many lines are carried.
+func (c *Count) ration(entries []*Entry) (observed, carried int) {
 	taken, copied := make([]int, len(c.Members)), map[protocol.Signature]bool{}
 	for _, e := range slices.SortedStableFunc(slices.Values(entries), func(a, b *Entry) int { return cmp.Compare(b.Seen, a.Seen) }) {
 		most := Window(c.committee) + Reserve - taken[e.Member]
@@ -129,21 +134,20 @@ func (c *Count) ration(entries []*Entry) (observed, sealed int) {
 		}
 		e.Observations = e.Observations[:min(len(e.Observations), most)]
 		n := len(e.Observations)
-		e.Batches = slices.DeleteFunc(e.Batches, func(b Batched) bool {
-			switch lines := b.Part.Lines.Len(); {
-			case !b.Part.Dense(), b.Seal == nil && n+lines > most:
+		e.Parts = slices.DeleteFunc(e.Parts, func(p batch.Part) bool {
+			if !p.Dense() || n+p.Lines.Len() > most {
 				return true
-			case b.Seal == nil:
-				n += lines
-			default:
-				sealed += lines
 			}
+			n += p.Lines.Len()
 			return false
 		})
+		for i := range e.Carried.Batches {
+			carried += len(e.Carried.Batches[i].Answers)
+		}
 		taken[e.Member], observed = taken[e.Member]+n, observed+n
 		copied[e.Signature] = true
 	}
-	return observed, sealed
+	return observed, carried
 }
 
 // admit reports whether an entry is of this log and of its author's present life, and notes its standing.
@@ -179,60 +183,17 @@ func (b *block) decide(v *testimony) {
 	}
 }
 
-// takeSeals takes the verdicts under an entry's seals, until one is false.
-func (b *block) takeSeals(e *Entry) (genuine bool) {
-	for i := range e.Sealed {
-		if !b.unsealEarlier(&e.Sealed[i]) {
-			return false
-		}
-	}
-	for i := range e.Batches {
-		if s := &e.Batches[i]; s.Seal != nil && !b.unseal(&s.Part, s.Seal) {
-			return false
-		}
-	}
-	return true
-}
-
-// unseal takes the verdicts that a fast seal is the first to bring, or reports that it is false.
-func (b *block) unseal(part *batch.Part, seal *protocol.Seal) bool {
-	b.memory.Batches().Open(&part.Batch, b.id)
-	b.news = b.news[:0]
-	for line := range part.Lines.Each() {
-		if v := (testimony{id: part.Batch.Verdicts()[line].Payment, part: part, line: line}); b.undecided(v.id, v.deadline()) {
-			b.news = append(b.news, v)
-		}
-	}
-	return seal.Fast && b.takeSealed(b.news, seal, part.Batch.Tree().Root(), part.Batch.Check())
-}
-
-// takeSealed does not check a seal that brings no news. No vote covers the receiver's signature,
-// and with a false one on file no ledger would ever execute.
-func (b *block) takeSealed(news []testimony, seal *protocol.Seal, root protocol.Hash, signed protocol.Check) bool {
-	if len(news) == 0 {
-		return true
-	}
-	if checks, ok := seal.Checks(root, b.committee); !ok || !b.memory.Signatures().All(append(checks, signed)) {
-		return false
-	}
-	for i := range news {
-		b.decide(&news[i])
-	}
-	return true
-}
-
 // hear adds an entry's observations to what has been said.
 func (b *block) hear(said []testimony, e *Entry) []testimony {
 	for i := range e.Observations {
 		o := &e.Observations[i]
 		said = append(said, testimony{member: e.Member, id: o.Payment(b.id), loose: o})
 	}
-	for i := range e.Batches {
-		if part := &e.Batches[i].Part; e.Batches[i].Seal == nil {
-			b.memory.Batches().Open(&part.Batch, b.id)
-			for line := range part.Lines.Each() {
-				said = append(said, testimony{member: e.Member, id: part.Batch.Verdicts()[line].Payment, part: part, line: line})
-			}
+	for i := range e.Parts {
+		part := &e.Parts[i]
+		b.memory.Batches().Open(&part.Batch, b.id)
+		for line := range part.Lines.Each() {
+			said = append(said, testimony{member: e.Member, id: part.Batch.Verdicts()[line].Payment, part: part, line: line})
 		}
 	}
 	return said
@@ -251,7 +212,7 @@ func (b *block) countable(said []testimony) []testimony {
 		switch {
 		case before&member != 0, v.loose != nil && !v.loose.wellFormed(), v.finding() != Lapsed && b.Height <= m.Distrusted:
 			continue
-		case before == 0 && m.Open+opened[v.member] >= MaxOpen:
+		case before == 0 && m.Open+opened[v.member] >= b.maxOpen[v.member]:
 			continue
 		case before == 0 && !b.undecided(v.id, v.deadline()):
 			continue
@@ -332,7 +293,7 @@ func (b *block) add(v *testimony) (open *Tally, evident bool) {
 	case bits.OnesCount64(*side) == b.committee.F():
 		b.decide(v)
 		return nil, false
-	case first && b.Members[v.member].Open >= MaxOpen:
+	case first && b.Members[v.member].Open >= b.maxOpen[v.member]:
 		return nil, false
 	case first:
 		b.Members[v.member].Open++

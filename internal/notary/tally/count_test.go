@@ -15,7 +15,7 @@ import (
 func TestMembersWithNoRoomStillDecideWhatIsOpen(t *testing.T) {
 	c := NewCount(&protocol.Committee{Members: make([]protocol.Member, 7)})
 	say := func(member, payment int) (*Tally, bool) {
-		b := block{Count: c, decided: map[protocol.PaymentID]struct{}{}}
+		b := block{Count: c, maxOpen: slices.Repeat([]int{MaxOpen}, 7), decided: map[protocol.PaymentID]struct{}{}}
 		open, _ := b.add(&testimony{member: member, id: protocol.PaymentID(protocol.Digest("test", &payment)), loose: new(Observation)})
 		return open, len(b.verdicts) > 0
 	}
@@ -54,9 +54,11 @@ func TestALiarBuysFewChecks(t *testing.T) {
 	if n := checks(Entry{Sealed: slices.Repeat([]Sealed{{Seal: seal, Observations: []Observation{forged}}}, 100)}); n != 2*5 {
 		t.Errorf("%d checks of false seals in one block, and one has 5 signatures", n)
 	}
-	part := batch.Part{Batch: batch.Batch{Receiver: forged.Receiver, Answers: make([]batch.Answer, 1)}, Lines: batch.All(1)}
-	if n := checks(Entry{Batches: slices.Repeat([]Batched{{part, &seal}}, 100)}); n != 2*5 {
-		t.Errorf("%d checks of false seals on batches in one block", n)
+	answers := batch.Batch{Receiver: forged.Receiver, Answers: make([]batch.Answer, 1)}
+	answers.Open(c.id)
+	roots := []protocol.Hash{answers.Tree().Root()}
+	if n := checks(Entry{Carried: Carried{slices.Repeat([]batch.Batch{answers}, 100), []Vote{{Member: 0, Roots: roots}, {Member: 1, Roots: roots}}}}); n > 2*3 {
+		t.Errorf("%d checks of false votes in one block", n)
 	}
 	c.Members[0].Open = MaxOpen - 2
 	var many []Observation

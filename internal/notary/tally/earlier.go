@@ -19,17 +19,25 @@ type Sealed struct {
 
 func (s *Sealed) Code(c *wire.Coder) { c.Fields(&s.Seal, wire.List(&s.Observations), &s.Signature) }
 
-// current gives such an entry its empty list of batches.
+// current gives such an entry its three empty lists.
 func current(data []byte) []byte {
 	signature := len(data) - len(protocol.Signature{})
 	if signature < 1 || data[0] != 1 {
 		return data
 	}
-	return slices.Concat([]byte{2}, data[1:signature], []byte{0}, data[signature:])
+	return slices.Concat([]byte{2}, data[1:signature], []byte{0, 0, 0}, data[signature:])
 }
 
-// unsealEarlier is unseal, but each verdict is a line by itself.
-func (b *block) unsealEarlier(s *Sealed) bool {
+// earlierMaxOpen was their MaxOpen.
+const earlierMaxOpen = 24 << 10
+
+// takeSeals takes the verdicts under an entry's seals, until one is false.
+func (b *block) takeSeals(e *Entry) (genuine bool) {
+	return !slices.ContainsFunc(e.Sealed, func(s Sealed) bool { return !b.unseal(&s) })
+}
+
+// unseal takes the verdicts that a fast seal is the first to bring, or reports that it is false. One that brings none is not checked.
+func (b *block) unseal(s *Sealed) bool {
 	if !s.Seal.Fast || len(s.Observations) == 0 || len(s.Observations) > protocol.MaxAnswers {
 		return false
 	}
@@ -45,5 +53,7 @@ func (b *block) unsealEarlier(s *Sealed) bool {
 			news = append(news, testimony{id: id, loose: &o})
 		}
 	}
-	return b.takeSealed(news, &s.Seal, tree.Root(), protocol.Check{Key: s.Observations[0].Receiver.Value, Hash: protocol.Answers(tree.Root()), Signature: s.Signature})
+	signed := protocol.Check{Key: s.Observations[0].Receiver.Value, Hash: protocol.Answers(tree.Root()), Signature: s.Signature}
+	checks, ok := s.Seal.Checks(tree.Root(), b.committee)
+	return news == nil || ok && b.takeNews(news, append(checks, signed))
 }

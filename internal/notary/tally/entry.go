@@ -151,28 +151,33 @@ type Entry struct {
 	Renew        protocol.Instant // How far the member would have the charter reach.
 	Flushed      uint64           // The log has counted all that the member had observed when this epoch began.
 	Observations []Observation
-	Sealed       []Sealed // Only an earlier release has any.
-	Batches      []Batched
+	Sealed       []Sealed     // Only an earlier release has any.
+	Parts        []batch.Part // More observations, by the batch.
+	Carried      Carried
 
 	Signature protocol.Signature
+
+	earlier bool // It is of version 1.
 }
 
-func (e *Entry) Code(c *wire.Coder) { c.Fields((*unsigned)(e), wire.List(&e.Batches), &e.Signature) }
+func (e *Entry) Code(c *wire.Coder) {
+	c.Fields((*unsigned)(e), wire.List(&e.Parts), &e.Carried, &e.Signature)
+}
 
 // Digest is what the entry's author signs.
 func (e *Entry) Digest() protocol.Hash {
 	digest := protocol.Digest("log entry", (*unsigned)(e))
-	if len(e.Batches) == 0 {
+	if len(e.Parts)+len(e.Carried.Batches)+len(e.Carried.Votes) == 0 {
 		return digest
 	}
-	return protocol.Digest("log entry with batches", &digest, wire.List(&e.Batches))
+	return protocol.Digest("log entry with batches", &digest, wire.List(&e.Parts), &e.Carried)
 }
 
 // Said lists the author's observations, each by itself.
 func (e *Entry) Said() []Observation {
 	said := slices.Clone(e.Observations)
-	for i := range e.Batches {
-		if part := e.Batches[i].Part; e.Batches[i].Seal == nil && part.Dense() {
+	for _, part := range e.Parts {
+		if part.Dense() {
 			part.Batch.Open(e.Committee)
 			for line := range part.Lines.Each() {
 				said = append(said, (&testimony{part: &part, line: line}).observation())
@@ -182,24 +187,11 @@ func (e *Entry) Said() []Observation {
 	return said
 }
 
-// Seals lists the batches that have one.
-func (e *Entry) Seals() []Batched {
-	return slices.DeleteFunc(slices.Clone(e.Batches), func(b Batched) bool { return b.Seal == nil })
-}
-
 type unsigned Entry
 
 func (e *unsigned) Code(c *wire.Coder) {
 	c.Fields(&e.Committee, &e.Member, &e.Life, &e.Nonce, &e.Seen, &e.History, &e.Renew, &e.Flushed, wire.List(&e.Observations), wire.List(&e.Sealed))
 }
-
-// Batched is some lines of a receiver's batch. With a fast seal on the batch they are verdicts, and otherwise the author's observations.
-type Batched struct {
-	Part batch.Part
-	Seal *protocol.Seal
-}
-
-func (b *Batched) Code(c *wire.Coder) { c.Fields(&b.Part, wire.Optional(&b.Seal)) }
 
 var warnOfVersion sync.Once
 
@@ -209,5 +201,6 @@ func decodeEntry(data []byte, e *Entry) bool {
 	if errors.Is(err, wire.ErrTooNew) {
 		warnOfVersion.Do(func() { slog.Warn("skipping entries in a committee's log: unless a member is faulty, " + err.Error()) })
 	}
+	e.earlier = err == nil && data[0] == 1
 	return err == nil
 }
