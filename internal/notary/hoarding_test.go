@@ -94,7 +94,7 @@ func votersBesideCrooks(t *testing.T, crooks, payments int) map[string]bool {
 	m := newModel(t, 4)
 	for i := range crooks {
 		wallet := m.addCrook(fmt.Sprint("X", i, "-"))
-		for left := 1 << 12 >> i; left > 0; left -= protocol.MaxAnswers {
+		for left := 1 << 14 >> i; left > 0; left -= protocol.MaxAnswers {
 			batch := m.farBatch(min(left, protocol.MaxAnswers))
 			batch.Fast = true
 			m.send(wallet, "n0", batch)

@@ -39,7 +39,7 @@ const (
 	publishedRoom = 1 << 13
 	// promisedRoom is shared among the callers' payments that the member has voted for, and that have no verdict.
 	// A wallet can keep a batch from the other members, and its payments then stay here until their deadlines.
-	promisedRoom = 1 << 16
+	promisedRoom = 1 << 15
 	// So a further keptPromises is divided equally among the wallets, and each may hold its part however full that room is.
 	keptPromises = 1 << 11
 	// Each member's rumours go at rumourRate. Those that no caller wants keep that up only for a while.

@@ -76,6 +76,7 @@ func (c *Count) Apply(data [][]byte, m Memory) (result Effect) {
 	expected := carried + observed/(c.committee.F()+1)
 	b := &block{Count: c, memory: m, decided: make(map[protocol.PaymentID]struct{}, expected), verdicts: make([]testimony, 0, expected)}
 	b.maxOpen = slices.Repeat([]int{MaxOpen}, len(c.Members))
+	b.news = make([]testimony, 0, min(carried, checksAtOnce*protocol.MaxAnswers))
 	said := make([]testimony, 0, observed)
 	forger := make([]bool, len(c.Members)) // Whose votes for others are not worth checking, in the rest of this block.
 	for _, e := range entries {

@@ -16,7 +16,7 @@ import (
 // A member that has opened MaxOpen of the tallies may open no more, and if honest tries again. It may still add to
 // those that are open, or members that were all full would stay so. An honest member keeps room for all that it has
 // voted for, since whoever could decide its other payments may be waiting for its flush.
-const MaxOpen = 80 << 10
+const MaxOpen = 48 << 10
 
 const (
 	// blockLoad is the observations that all members together keep on their way into the log, at most: one block of lapses.
