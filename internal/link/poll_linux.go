@@ -115,6 +115,12 @@ func duplicate(socket syscall.RawConn) (twin int, err error) {
 	return twin, errors.Join(closed, err)
 }
 
+// hungUp reports whether a socket's peer has ended it, whatever is still unread.
+func hungUp(fd int) bool {
+	n, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}, 0)
+	return n > 0
+}
+
 func closeFD(fd int) { unix.Close(fd) }
 
 func writeFD(fd int, data []byte) (int, syscall.Errno) { return transfer(unix.SYS_WRITE, fd, data, 0) }

@@ -24,3 +24,4 @@ func duplicate(syscall.RawConn) (int, error)     { return 0, errors.ErrUnsupport
 func closeFD(int)                                {}
 func receiveFD(int, []byte) (int, syscall.Errno) { return 0, syscall.ENOTSUP }
 func sendFD(int, []byte) (int, syscall.Errno)    { return 0, syscall.ENOTSUP }
+func hungUp(int) bool                            { return false }

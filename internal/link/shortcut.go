@@ -34,5 +34,9 @@ func (m *Mesh) Linked(to protocol.PublicKey) bool {
 	c := found.(*conn)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.socket != nil && c.ctx.Err() == nil
+	open := c.socket != nil && c.ctx.Err() == nil
+	if open && !m.helped.Load() { // Nobody reads it while the owner is busy.
+		_ = c.fd.Control(func(fd uintptr) { open = !hungUp(int(fd)) })
+	}
+	return open
 }

@@ -238,3 +238,29 @@ func TestAShellThatMayAbandonItsJobsStopsThoughOneHangs(t *testing.T) {
 		t.Error("it is still waiting for the job")
 	}
 }
+
+func TestABatchThatIsPutBackKeepsItsPlaceAndTakesOnlyItsTurn(t *testing.T) {
+	type batch struct{ from, to int }
+	var inbox Inbox[batch]
+	inbox.Add(batch{0, 100}, "flood", false, 0)
+	inbox.Add(batch{100, 200}, "flood", false, 0)
+	for next := 0; inbox.Len() > 0; {
+		inbox.Add(batch{}, "connector", false, 0)
+		first := next
+		inbox.Round(func(b batch) time.Duration {
+			if b == (batch{}) {
+				return 0
+			}
+			if b.from != next {
+				t.Fatalf("message %d comes in place %d", b.from, next)
+			}
+			if next++; next < b.to {
+				inbox.PutBack(batch{next, b.to})
+			}
+			return slice
+		})
+		if took := time.Duration(next-first) * slice; took > 2*quantum || inbox.Len("connector") > 0 {
+			t.Fatalf("the flood took %v of a round, and %d claims wait", took, inbox.Len("connector"))
+		}
+	}
+}

@@ -4,6 +4,8 @@ import (
 	"runtime"
 	"testing"
 	"time"
+
+	"example.com/relay/internal/link"
 )
 
 func TestASecondThreadLastsUntilTheLastBorrowerReturnsIt(t *testing.T) {
@@ -37,6 +39,25 @@ func TestALoanLastsWhileRoundsAreLong(t *testing.T) {
 		now = began.Add(round.took)
 		if l.review(began, now); runtime.GOMAXPROCS(0) != round.threads {
 			t.Errorf("after round %d it has %d threads", i, runtime.GOMAXPROCS(0))
+		}
+	}
+}
+
+func TestOnlyABusyNodeWithThreadsToSpareHasItsLinksServedBesideIt(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
+	now, help := time.Now(), link.NoHelp
+	l := load{since: now}
+	for i, c := range []struct {
+		threads, percent int
+		want             link.Help
+	}{{4, 40, link.NoHelp}, {4, 60, link.HelpBothWays}, {4, 30, link.HelpBothWays}, {4, 10, link.NoHelp}, {1, 100, link.NoHelp}} {
+		runtime.GOMAXPROCS(c.threads)
+		now = now.Add(judgeEvery)
+		if next, judged := l.judge(now.Add(-judgeEvery*time.Duration(c.percent)/100), now); judged {
+			help = next
+		}
+		if help != c.want {
+			t.Errorf("after stretch %d its help is %d, and should be %d", i, help, c.want)
 		}
 	}
 }
