@@ -177,7 +177,7 @@ async def damaged(net, n, rng):
         with n.dead():
             data, sound = n.disk / "data", n.disk / "sound"
             shutil.copytree(data, sound)
-            path = rng.choice(sorted(p for p in (data / "replica/state").iterdir() if p.name.endswith(".sst") or "manifest" in p.name.lower()))
+            path = rng.choice(sorted(p for p in (data / "replica/state").rglob("*") if p.suffix in (".sst", ".open", ".seg", ".extra") or "manifest" in p.name.lower()))
             content = bytearray(path.read_bytes())
             if content:
                 content[rng.randrange(len(content))] ^= 1

@@ -44,7 +44,8 @@ func TestAReplicaComesBackFromOneBadBit(t *testing.T) {
 		place, back   int // Which of those files, counting from the last if negative; and how far from its end.
 	}{
 		{"none", "", 0, 0},
-		{"filter", "*.sst", 2, 2000},      // Of the first checkpoint's index of slots, which no start reads, and every transfer does.
+		{"history", "history/*.open", 0, 2000},
+		{"state", "*.sst", -1, 60},
 		{"manifest", "MANIFEST-*", -1, 3}, // Its last record, which alone holds the sequence number.
 	} {
 		t.Run(c.name, func(test *testing.T) {
@@ -62,7 +63,7 @@ func TestAReplicaComesBackFromOneBadBit(t *testing.T) {
 			b.check(b.net.Up(b.Context()))
 			b.wait(bankReplicas...)
 			b.run("relay issue A:1 1,000,000")
-			for len(files("*.sst")) < 5 { // Two checkpoints.
+			for len(files("*.sst")) < 3 { // The founding, and two checkpoints.
 				transfers(1)
 			}
 			transfers(2)

@@ -153,7 +153,7 @@ func copyFiles(from, to string, files map[string]fileState) error {
 		case err != nil:
 		case f.folder:
 			err = os.MkdirAll(to+name, 0o700)
-		case filepath.Ext(name) == ".sst": // Never changed once it is in use, and most of the data.
+		case filepath.Ext(name) == ".sst", filepath.Ext(name) == ".index": // Never changed once it is in use.
 			err = os.Link(from+name, to+name)
 		default:
 			err = copyFile(from+name, to+name)

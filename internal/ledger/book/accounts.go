@@ -25,19 +25,14 @@ func (h *Holders) Include(key protocol.PublicKey) bool {
 	return h != nil && (key == h.Owner || key == h.Watcher)
 }
 
-// An account is one that has a name and holders of its own.
-type account struct {
-	*Holders
-	funds
-}
-
 type funds struct {
 	available, held protocol.Amount
 	used, unsaved   bool // A customer's funds mean nothing until they are used.
 	standing        protocol.Standing
+	holders         uint32 // Their place in the book's list.
 }
 
-// Customers are many and differ only in their funds, which are kept in pages, by number.
+// Funds are kept in pages: a customer's by its number, and any other account's by that of its name.
 const perPage = 256
 
 // customer reads a name as the number of a customer.
@@ -54,8 +49,8 @@ func (b *Book) Holders(name string) *Holders {
 	if _, ok := b.customer(name); ok {
 		return b.customers
 	}
-	if a := b.named(name); a != nil {
-		return a.Holders
+	if f := b.named(name); f != nil {
+		return b.holders[f.holders]
 	}
 	return nil
 }
@@ -69,7 +64,7 @@ func (b *Book) Balance(name string) protocol.Balance {
 			f = page[n%perPage]
 		}
 	} else if a := b.named(name); a != nil {
-		f = a.funds
+		f = *a
 	}
 	return protocol.Balance{Account: name, Available: f.available, Held: f.held, Standing: f.standing}
 }
@@ -78,7 +73,7 @@ func (b *Book) Balance(name string) protocol.Balance {
 func (b *Book) use(name string) *funds {
 	n, ok := b.customer(name)
 	if !ok {
-		return &b.named(name).funds
+		return b.named(name)
 	}
 	page := b.pages[n/perPage]
 	if page == nil {
@@ -92,22 +87,54 @@ func (b *Book) use(name string) *funds {
 	return f
 }
 
-// usedCustomers yields the customers whose accounts have been used, in no order.
-func (b *Book) usedCustomers(yield func(n int, f funds) bool) {
-	for number, page := range b.pages {
-		for i, f := range page {
-			if f.used && !yield(number*perPage+i, f) {
-				return
-			}
+// addAccount makes one that has a name of its own, or gives it its holders again.
+func (b *Book) addAccount(name string, holders Holders) *funds {
+	holders.name = ""
+	place, known := b.holderPlaces[holders]
+	if !known {
+		place = uint32(len(b.holders))
+		b.holderPlaces[holders] = place
+		b.holders = append(b.holders, new(holders).named())
+	}
+	n := b.names.Add(name)
+	if n/perPage == len(b.accounts) {
+		b.accounts = append(b.accounts, new([perPage]funds))
+	}
+	b.numbered(n).holders = place
+	return b.numbered(n)
+}
+
+func (b *Book) numbered(n int) *funds { return &b.accounts[n/perPage][n%perPage] }
+
+// account returns the funds of one that has this very name, or nil.
+func (b *Book) account(name string) *funds {
+	if n, found := b.names.Find(name); found {
+		return b.numbered(n)
+	}
+	return nil
+}
+
+// mistakable reports whether a name that is free can be mistaken for an account's, or the mint's.
+func (b *Book) mistakable(name string) bool {
+	for kind, likeness := range protocol.Likenesses(name) {
+		if b.names.HasLikeness(kind, likeness) || b.Holders(likeness) != nil || likeness == protocol.Mint {
+			return true
 		}
 	}
+	return false
+}
+
+// setFunds is the only way in which a balance changes.
+func (b *Book) setFunds(f *funds, available, held protocol.Amount) {
+	b.available, b.held = b.available+available-f.available, b.held+held-f.held
+	f.available, f.held = available, held
 }
 
 // adjust changes the balances of an account that exists. No sum can overflow,
 // because none is more than was issued.
 func (b *Book) adjust(name string, available, held protocol.Amount) {
 	f := b.use(name)
-	f.available, f.held = f.available+available, f.held+held
+	b.setFunds(f, f.available+available, f.held+held)
 	if f.available < 0 || f.held < 0 {
 		panic(fmt.Sprintf("book: account %s has %d available and %d held", name, f.available, f.held))
 	}
@@ -116,6 +143,6 @@ func (b *Book) adjust(name string, available, held protocol.Amount) {
 		b.breaks.StirAll() // Money that is put in the pool is there for every name in it.
 	}
 	if !f.unsaved {
-		f.unsaved, b.unsaved.accounts = true, append(b.unsaved.accounts, cmp.Or(b.poolOf(name), name))
+		f.unsaved, b.unsaved.accounts = true, append(b.unsaved.accounts, changedAccount{cmp.Or(b.poolOf(name), name), f})
 	}
 }

@@ -8,10 +8,9 @@ import (
 	"fmt"
 	"math"
 
-	"github.com/google/btree"
-
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/ledger/era"
+	"example.com/relay/internal/ledger/names"
 	"example.com/relay/internal/ledger/reconcile"
 	"example.com/relay/internal/ledger/rows"
 	"example.com/relay/internal/ledger/store"
@@ -35,24 +34,26 @@ type Book struct {
 	customers *Holders
 	store     *store.Store
 
-	now           protocol.Instant
-	cursor        uint64
-	history       era.History
-	issued        protocol.Amount
-	wallet        protocol.PublicKey // Zero until the log has named it.
-	accounts      map[string]*account
-	names         *btree.BTreeG[string] // Of those accounts.
-	pools         []protocol.Pool
-	lookalikes    lookalikes
-	pages         map[int]*[perPage]funds // The customers'.
-	charters      map[protocol.CommitteeID]*protocol.Charter
-	escrows       escrows
-	due           due
-	settledLately settledLately
-	bars          bars
-	window        reconcile.Window
-	breaks        *reconcile.List
-	unsaved       unsaved
+	now             protocol.Instant
+	cursor          uint64
+	history         era.History
+	issued          protocol.Amount
+	wallet          protocol.PublicKey // Zero until the log has named it.
+	available, held protocol.Amount    // In all the accounts.
+	accounts        []*[perPage]funds
+	holders         []*Holders // The customers' come first.
+	holderPlaces    map[Holders]uint32
+	names           *names.Table
+	pools           []protocol.Pool
+	pages           map[int]*[perPage]funds // The customers'.
+	charters        map[protocol.CommitteeID]*protocol.Charter
+	escrows         escrows
+	due             due
+	settledLately   settledLately
+	bars            bars
+	window          reconcile.Window
+	breaks          *reconcile.List
+	unsaved         unsaved
 
 	// These are used again and again, so that a command allocates little.
 	reader  reader
@@ -63,7 +64,7 @@ type Book struct {
 func New(ledger string, genesis *config.LedgerSettings, s *store.Store) (*Book, error) {
 	b := &Book{
 		ledger: ledger, genesis: genesis, customers: (&Holders{Owner: genesis.CustomerOwner}).named(), store: s,
-		accounts: map[string]*account{}, pages: map[int]*[perPage]funds{},
+		pages:    map[int]*[perPage]funds{},
 		charters: map[protocol.CommitteeID]*protocol.Charter{}, escrows: newEscrows(), due: due{}, bars: bars{},
 		settledLately: settledLately{}, Rows: rows.New(s), breaks: reconcile.NewList(),
 	}
@@ -76,7 +77,7 @@ func New(ledger string, genesis *config.LedgerSettings, s *store.Store) (*Book, 
 
 // CheckGenesis says why no book can begin with some settings, or is nil.
 func CheckGenesis(genesis *config.LedgerSettings) error {
-	b := &Book{genesis: genesis, customers: new(Holders), accounts: map[string]*account{}}
+	b := &Book{genesis: genesis, customers: new(Holders)}
 	if err := b.openAccounts(); err != nil {
 		return fmt.Errorf("the ledger's genesis: %w", err)
 	}
@@ -89,13 +90,14 @@ func (b *Book) openAccounts() error {
 	if g.Customers < 0 || g.CustomerBalance < 0 || g.Customers > 0 && int64(g.CustomerBalance) > math.MaxInt64/int64(g.Customers) {
 		return tooMuch
 	}
-	b.names = btree.NewOrderedG[string](32)
+	b.names, b.holders, b.holderPlaces = names.New(), []*Holders{b.customers}, map[Holders]uint32{}
 	b.issued = g.CustomerBalance * protocol.Amount(g.Customers)
+	b.available = b.issued
 	for _, a := range g.Accounts {
 		if !validAccount(a.Name) || b.Holders(a.Name) != nil {
 			return fmt.Errorf("account %q: the name must be unique, not %q, and made of letters, digits, - and _", a.Name, protocol.Mint)
 		}
-		holders := &Holders{Owner: a.Owner}
+		holders := Holders{Owner: a.Owner}
 		if a.Watcher != nil {
 			holders.Watcher = *a.Watcher
 		}
@@ -103,7 +105,7 @@ func (b *Book) openAccounts() error {
 		if b.issued, ok = b.issued.Plus(a.Balance); !ok {
 			return tooMuch
 		}
-		b.addAccount(a.Name, &account{holders, funds{available: a.Balance}})
+		b.setFunds(b.addAccount(a.Name, holders), a.Balance, 0)
 	}
 	return nil
 }

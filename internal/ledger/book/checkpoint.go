@@ -33,13 +33,18 @@ type unsaved struct {
 	after    uint64 // The checkpoint's cursor.
 	detached uint64 // That of the one before.
 	held     int    // The Size of the held escrows that it lacks.
-	accounts []string
+	accounts []changedAccount
 	provider []store.Pair // Pools and standings, in order.
 	window   bool
 	bars     []protocol.PaymentID // Made or lifted.
 	charters []protocol.CommitteeID
 	offers   []protocol.EscrowID // Whose consents were kept or dropped.
 	released []uint64            // The cursors of escrows that it has as held.
+}
+
+type changedAccount struct {
+	name  string
+	funds *funds
 }
 
 type savedAccount struct {
@@ -78,14 +83,9 @@ func (b *Book) Save() func() []store.Pair {
 	pairs = append(pairs, b.saveReconciling()...)
 	pairs = append(pairs, b.unsaved.provider...)
 	cursorKey := func(cursor uint64) []byte { return binary.BigEndian.AppendUint64([]byte{escrowKey}, cursor) }
-	for _, name := range b.unsaved.accounts {
-		f := b.use(name)
-		saved := savedAccount{b.Holders(name), f.available, f.held}
-		f.unsaved = false
-		if saved.Holders == b.customers {
-			saved.Holders = nil
-		}
-		pairs = append(pairs, store.Pair{Key: append([]byte{accountKey}, name...), Value: wire.Append(nil, &saved)})
+	accounts, balances, holders := b.unsaved.accounts, make([]funds, len(b.unsaved.accounts)), b.holders
+	for i, a := range accounts {
+		balances[i], a.funds.unsaved = *a.funds, false
 	}
 	slices.SortFunc(b.unsaved.bars, protocol.PaymentID.Compare)
 	for _, id := range slices.Compact(b.unsaved.bars) {
@@ -118,11 +118,30 @@ func (b *Book) Save() func() []store.Pair {
 	held := slices.Collect(b.Held(b.unsaved.after))
 	b.unsaved = unsaved{after: b.cursor, detached: b.unsaved.after}
 	return func() []store.Pair {
+		pairs = appendAccounts(slices.Grow(pairs, len(accounts)+len(held)), accounts, balances, holders)
 		for _, e := range held {
 			pairs = append(pairs, store.Pair{Key: cursorKey(e.Cursor), Value: wire.Append(make([]byte, 0, Size(e)), e)})
 		}
 		return pairs
 	}
+}
+
+func appendAccounts(pairs []store.Pair, accounts []changedAccount, balances []funds, holders []*Holders) []store.Pair {
+	const roomBytes, longest = 64 << 10, 512
+	var room []byte
+	var saved savedAccount
+	for i, f := range balances {
+		if saved = (savedAccount{nil, f.available, f.held}); f.holders != 0 {
+			saved.Holders = holders[f.holders]
+		}
+		if cap(room) < longest {
+			room = make([]byte, 0, min(roomBytes, longest*len(balances)))
+		}
+		key := append(append(room, accountKey), accounts[i].name...)
+		value := wire.Append(key[len(key):], &saved)
+		pairs, room = append(pairs, store.Pair{Key: key, Value: value}), value[len(value):]
+	}
+	return pairs
 }
 
 func (b *Book) load() error {
@@ -146,15 +165,15 @@ func (b *Book) restore(kind byte, name, value []byte) bool {
 		var saved savedAccount
 		if _, customer := b.customer(string(name)); !b.store.Decode(value, &saved) || customer != (saved.Holders == nil) {
 			return false
-		} else if !customer {
-			b.addAccount(string(name), &account{Holders: saved.Holders})
+		} else if customer {
+			b.setFunds(b.use(string(name)), saved.Available, saved.Held)
+		} else {
+			b.setFunds(b.addAccount(string(name), *saved.Holders), saved.Available, saved.Held)
 		}
-		f := b.use(string(name))
-		f.available, f.held = saved.Available, saved.Held
 		return true
 	case poolKey:
 		b.pools = append(b.pools, protocol.Pool{Account: string(value), Prefix: string(name)})
-		return b.accounts[string(value)] != nil
+		return b.account(string(value)) != nil
 	case standingKey:
 		if b.Holders(string(name)) == nil || len(value) != 1 || value[0] > byte(protocol.Closed) {
 			return false

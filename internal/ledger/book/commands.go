@@ -152,7 +152,7 @@ func (b *Book) open(c *Command, m *protocol.Open) protocol.Refusal {
 	case existing != nil:
 		return protocol.AccountExists
 	}
-	b.addAccount(m.Account, &account{Holders: &holders})
+	b.addAccount(m.Account, holders)
 	b.adjust(m.Account, 0, 0)
 	return protocol.OK
 }

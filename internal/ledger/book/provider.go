@@ -29,7 +29,7 @@ func (b *Book) administer(c *Command, m *protocol.Administer) Result {
 		return slot
 	case opening && b.mistakable(m.Account):
 		return Result{Refusal: protocol.Lookalike}
-	case opening && len(b.accounts) >= maxAccounts:
+	case opening && b.names.Len() >= maxAccounts:
 		return Result{Refusal: protocol.OverLimit}
 	case opening:
 	case holders == nil:
@@ -47,7 +47,7 @@ func (b *Book) administer(c *Command, m *protocol.Administer) Result {
 	}
 	switch {
 	case opening:
-		b.addAccount(m.Account, &account{Holders: &Holders{Owner: c.Caller}})
+		b.addAccount(m.Account, Holders{Owner: c.Caller})
 		b.adjust(m.Account, 0, 0)
 	case m.Act == protocol.Freeze:
 		b.setStanding(m.Account, protocol.Frozen)
@@ -89,7 +89,7 @@ func (b *Book) pool(c *Command, m *protocol.Pool) protocol.Refusal {
 	}
 	b.pools = append(b.pools, *m)
 	if holders == nil {
-		b.addAccount(m.Account, &account{Holders: &Holders{Owner: c.Caller}})
+		b.addAccount(m.Account, Holders{Owner: c.Caller})
 		b.adjust(m.Account, 0, 0)
 	}
 	b.unsaved.provider = append(b.unsaved.provider, store.Pair{Key: append([]byte{poolKey}, m.Prefix...), Value: []byte(m.Account)})
@@ -98,10 +98,10 @@ func (b *Book) pool(c *Command, m *protocol.Pool) protocol.Refusal {
 
 // anyBegins reports whether a name that is taken, or kept for the ledger's own use, begins with a prefix.
 func (b *Book) anyBegins(prefix string) (taken bool) {
-	b.names.AscendGreaterOrEqual(prefix, func(name string) bool {
-		taken = strings.HasPrefix(name, prefix)
-		return false
-	})
+	for name := range b.names.From(prefix) {
+		taken = strings.HasPrefix(string(name), prefix)
+		break
+	}
 	within := func(p protocol.Pool) bool { return strings.HasPrefix(p.Prefix, prefix) }
 	// If a customer's number begins with it, it is a customer's number itself.
 	return taken || b.Holders(prefix) != nil || slices.ContainsFunc(b.pools, within) ||
@@ -123,11 +123,11 @@ func (b *Book) isPool(name string) bool {
 }
 
 // named returns the account that has a name's money, or nil. It knows nothing of the numbered customers.
-func (b *Book) named(name string) *account {
-	if a := b.accounts[name]; a != nil || len(b.pools) == 0 {
+func (b *Book) named(name string) *funds {
+	if a := b.account(name); a != nil || len(b.pools) == 0 {
 		return a
 	}
-	return b.accounts[b.poolOf(name)]
+	return b.account(b.poolOf(name))
 }
 
 // Owned returns up to limit of an owner's accounts, in the order of protocol.ListAccounts.
@@ -149,8 +149,10 @@ func (b *Book) Owned(owner protocol.PublicKey, after string, limit int) *protoco
 			}
 		}
 	}
-	b.names.AscendGreaterOrEqual(after, func(name string) bool {
-		return name == after || b.accounts[name].Owner != owner || add(name)
-	})
+	for name, n := range b.names.From(after) {
+		if string(name) != after && b.holders[b.numbered(n).holders].Owner == owner && !add(string(name)) {
+			break
+		}
+	}
 	return page
 }

@@ -94,11 +94,13 @@ func (b *Book) Charters() []protocol.Charter {
 // Balances returns up to limit accounts after a name, in order. It leaves out
 // customers whose accounts have never been used.
 func (b *Book) Balances(after string, limit int) *protocol.Balances {
-	names := slices.Collect(maps.Keys(b.accounts))
-	for n := range b.usedCustomers {
-		names = append(names, strconv.Itoa(n))
+	names := b.usedAfter(after, limit+1)
+	most := len(names) + limit + 1
+	for name := range b.names.From(after + "\x00") {
+		if names = append(names, string(name)); len(names) == most {
+			break
+		}
 	}
-	names = slices.DeleteFunc(names, func(name string) bool { return name <= after })
 	slices.Sort(names)
 	page := &protocol.Balances{Cursor: b.cursor, More: len(names) > limit}
 	for _, name := range names[:min(limit, len(names))] {
@@ -107,17 +109,30 @@ func (b *Book) Balances(after string, limit int) *protocol.Balances {
 	return page
 }
 
+// usedAfter returns, for each length of name, the first so many used customers after a name. Those of one length sort as their numbers do.
+func (b *Book) usedAfter(after string, limit int) (names []string) {
+	taken := map[int]int{}
+	for _, number := range slices.Sorted(maps.Keys(b.pages)) {
+		first, last := strconv.Itoa(number*perPage), strconv.Itoa(number*perPage+perPage-1)
+		if len(first) == len(last) && (last <= after || taken[len(last)] == limit) {
+			continue
+		}
+		for i, f := range b.pages[number] {
+			if !f.used {
+				continue
+			}
+			if name := strconv.Itoa(number*perPage + i); name > after && taken[len(name)] < limit {
+				names, taken[len(name)] = append(names, name), taken[len(name)]+1
+			}
+		}
+	}
+	return names
+}
+
 // HeldCount is the number of held escrows.
 func (b *Book) HeldCount() int { return b.escrows.byID.len }
 
-// Totals adds up every account afresh, so that it is a real check of conservation.
+// Totals follow each change of a balance, and know nothing of the command that made it. So they are a real check of conservation.
 func (b *Book) Totals() (issued, available, held protocol.Amount) {
-	unused := b.genesis.Customers
-	for _, a := range b.accounts {
-		available, held = available+a.available, held+a.held
-	}
-	for _, f := range b.usedCustomers {
-		available, held, unused = available+f.available, held+f.held, unused-1
-	}
-	return b.issued, available + protocol.Amount(unused)*b.genesis.CustomerBalance, held
+	return b.issued, b.available, b.held
 }

@@ -32,7 +32,6 @@ type progress struct {
 	useful bool             // The stream has had an item.
 
 	inSnapshot bool
-	live       []store.Pair
 }
 
 func (g *Group) startCopy(source *peer, target raftlog.Position, leaderless bool) {
@@ -191,8 +190,7 @@ func (g *Group) storePart(p *progress, m *Snapshot) bool {
 	if err != nil {
 		return false
 	}
-	p.live, p.inSnapshot = append(p.live, m.Chunk.Live...), true
-	g.storing = true
+	p.inSnapshot, g.storing = true, true
 	g.do(receive, func() {
 		if !m.Chunk.Last {
 			g.storing = false
@@ -209,7 +207,7 @@ func (g *Group) storePart(p *progress, m *Snapshot) bool {
 }
 
 func (g *Group) install(p *progress, mark store.Mark) {
-	g.do(g.Store.Install(mark, p.live), func() {
+	g.do(g.Store.Install(mark), func() {
 		slog.Info("installed a snapshot", "from", p.source.name, "index", mark.Index)
 		g.applied, g.unsaved, g.storing = position(mark), 0, false
 		if !g.Log.Has(g.applied) {
@@ -219,7 +217,7 @@ func (g *Group) install(p *progress, mark store.Mark) {
 		g.Store.Saved(mark)
 		g.Log.Checkpointed(g.applied)
 		g.Machine.Load()
-		p.live, p.inSnapshot, p.after = nil, false, g.applied
+		p.inSnapshot, p.after = false, g.applied
 		g.fetch()
 	})
 }

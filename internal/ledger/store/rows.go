@@ -10,8 +10,8 @@ import (
 	"github.com/google/btree"
 )
 
-// Rows are live state that is too large to be held in memory, or installed in one batch. So the disk has two banks
-// of them. One is in use, a snapshot's are received into the other, and installing the snapshot swaps the two.
+// Rows are live state that is too large to be held in memory. Neither they nor the accounts can be installed in one batch, so the
+// disk has two banks of both. One is in use, a snapshot is received into the other, and installing the snapshot swaps the two.
 type rows struct {
 	bank        byte
 	changes     *btree.BTreeG[change] // Those that no checkpoint has made durable.
@@ -121,14 +121,12 @@ func (s *Store) rowsSaved() {
 
 func clearBank(batch *pebble.Batch, bank byte) {
 	_ = batch.DeleteRange(rowKey(bank, nil), rowKey(bank+1, nil), nil)
+	_ = batch.DeleteRange([]byte{liveKey(bank)}, []byte{liveKey(bank) + 1}, nil)
 }
 
 func (r *rows) receive(chunk *Chunk) func(*pebble.Batch) {
 	spare := 1 - r.bank
 	return func(batch *pebble.Batch) {
-		if chunk.NewRows {
-			clearBank(batch, spare) // It may have part of a snapshot that was given up.
-		}
 		for _, p := range chunk.Rows {
 			_ = batch.Set(rowKey(spare, p.Key), p.Value, nil)
 		}

@@ -58,7 +58,7 @@ func TestASnapshotReplacesEveryRow(t *testing.T) {
 		source.SetRow([]byte("deleted"), nil)
 		save(source)
 		mark := receive()
-		check(reader.Install(mark, nil)())
+		check(reader.Install(mark)())
 		if reader.Saved(mark); rows(reader) != fmt.Sprintf("kept=%d ", round) {
 			t.Fatalf("in round %d the rows are %s", round, rows(reader))
 		}

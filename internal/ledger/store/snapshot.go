@@ -20,11 +20,11 @@ type Chunk struct {
 	Live    []Pair // These come after all the history.
 	Last    bool
 	Rows    []Pair // These come last of all.
-	NewRows bool   // The rows begin in this chunk, if there are any.
+	First   bool
 }
 
 func (m *Chunk) Code(c *wire.Coder) {
-	c.Fields(&m.Mark, wire.List(&m.History), &m.Through, wire.List(&m.Live), &m.Last, wire.List(&m.Rows), &m.NewRows)
+	c.Fields(&m.Mark, wire.List(&m.History), &m.Through, wire.List(&m.Live), &m.Last, wire.List(&m.Rows), &m.First)
 }
 
 // A Source reads out the last checkpoint, whatever happens to the store meanwhile.
@@ -35,7 +35,7 @@ type Source struct {
 
 	after, through uint64 // The history that is left.
 	bank           byte
-	atRows         bool
+	begun, atRows  bool
 }
 
 // Snapshot starts on a snapshot for a reader that has some of the history.
@@ -56,14 +56,15 @@ func (s *Store) Snapshot(reach settled.Reach) *Source {
 			s.Decode(it.Value(), &end)
 		}
 		source.after, source.through = s.Resume(reach, end.End.Last), end.End.Last
-		it.SeekGE([]byte{liveKeys})
+		it.SeekGE([]byte{liveKey(source.bank)})
 	}
 	return source
 }
 
 // Next reads about size bytes more.
 func (s *Source) Next(size int) Chunk {
-	chunk := Chunk{Mark: s.mark, Through: s.through}
+	chunk := Chunk{Mark: s.mark, Through: s.through, First: !s.begun}
+	s.begun = true
 	for s.after < s.through && size > 0 {
 		part, last, ok := s.store.PartAfter(s.after)
 		if !ok {
@@ -73,12 +74,12 @@ func (s *Source) Next(size int) Chunk {
 	}
 	for s.it != nil && s.it.Valid() && size > 0 {
 		switch key, value := s.it.Key(), s.it.Value(); {
-		case key[0] == liveKeys:
+		case key[0] == liveKey(s.bank):
 			chunk.Live = append(chunk.Live, Pair{bytes.Clone(key[1:]), bytes.Clone(value)})
 			size -= len(key) + len(value)
 			s.it.Next()
 		case !s.atRows:
-			s.atRows, chunk.NewRows = true, true
+			s.atRows = true
 			s.it.SeekGE(rowKey(s.bank, nil))
 		case key[0] == rowKeys && key[1] == s.bank:
 			chunk.Rows = append(chunk.Rows, Pair{bytes.Clone(key[2:]), bytes.Clone(value)})
@@ -101,7 +102,7 @@ func (s *Source) Close() {
 	}
 }
 
-// Receive returns a job that stores a snapshot's history and rows. They stay out of sight until it is installed.
+// Receive returns a job that stores part of a snapshot. That stays out of sight until it is installed.
 func (s *Store) Receive(chunk *Chunk) (job func() error, err error) {
 	flush, err := s.Records.Receive(chunk.History, chunk.Last, chunk.Through)
 	if errors.Is(err, wire.ErrTooNew) {
@@ -110,29 +111,40 @@ func (s *Store) Receive(chunk *Chunk) (job func() error, err error) {
 	if err != nil {
 		return nil, err
 	}
-	writeRows := s.rows.receive(chunk)
+	writeRows, spare := s.rows.receive(chunk), 1-s.rows.bank
 	return func() (err error) {
 		if flush != nil {
 			if s.copied, err = flush(); !s.check(err) {
 				return fmt.Errorf("saving a snapshot: %w", err)
 			}
 		}
-		batch := s.newBatch(nil)
-		writeRows(batch)
-		if err := s.guard(s.failed, func() error { return batch.Commit(pebble.NoSync) }); err != nil {
-			return fmt.Errorf("saving a snapshot: %w", err)
+		if chunk.First {
+			batch := s.db.NewBatch()
+			clearBank(batch, spare) // It may have part of a snapshot that was given up.
+			if err := s.write(batch); err != nil {
+				return err
+			}
 		}
-		return batch.Close()
+		batch := s.newBatch(spare, chunk.Live)
+		writeRows(batch)
+		return s.write(batch)
 	}, nil
 }
 
-// Install is like Checkpoint, for a snapshot whose history has all been received.
-func (s *Store) Install(mark Mark, live []Pair) func() error {
+// write applies a batch of a snapshot, which its installation makes durable.
+func (s *Store) write(batch *pebble.Batch) error {
+	if err := s.guard(s.failed, func() error { return batch.Commit(pebble.NoSync) }); err != nil {
+		return fmt.Errorf("saving a snapshot: %w", err)
+	}
+	return batch.Close()
+}
+
+// Install is like Checkpoint, for a snapshot that has all been received.
+func (s *Store) Install(mark Mark) func() error {
 	turnBanks := s.rows.install()
 	return func() error {
-		batch := s.newBatch(live)
-		_ = batch.DeleteRange([]byte{liveKeys}, []byte{liveKeys + 1}, nil)
+		batch := s.db.NewBatch()
 		turnBanks(batch)
-		return s.commit(batch, mark, s.copied, live)
+		return s.commit(batch, mark, s.copied)
 	}
 }

@@ -24,9 +24,9 @@ import (
 // A key's first byte says what it is.
 const (
 	endKey   = 'e' // Where the history ends. It is in no snapshot.
-	liveKeys = 'l' // Whatever the book saves at a checkpoint.
+	liveKeys = 'l' // Whatever the book saves at a checkpoint. In the second bank it is the letter before.
 	markKey  = 'm' // The Mark.
-	bankKey  = 'n' // Which bank has the rows. It is in no snapshot.
+	bankKey  = 'n' // Which bank has the live state and the rows. It is in no snapshot.
 	rowKeys  = 'r' // Bank, key: the value of a row.
 )
 
@@ -126,21 +126,21 @@ func (s *Store) Mark() Mark { return s.mark }
 // Live yields the live state as of the last checkpoint, in order of key. The
 // slices are valid only until the next.
 func (s *Store) Live(yield func(key, value []byte) bool) {
-	s.scan([]byte{liveKeys}, []byte{liveKeys + 1}, false, func(key, value []byte) bool { return yield(key[1:], value) })
+	s.scan([]byte{liveKey(s.rows.bank)}, []byte{liveKey(s.rows.bank) + 1}, false, func(key, value []byte) bool { return yield(key[1:], value) })
 }
 
 // Checkpoint returns a job that saves the new history, the changes to live
 // state, and the mark. Call Saved when it is done, and start no other till then.
 func (s *Store) Checkpoint(mark Mark) func(changes []Pair) error {
-	flush, writeRows := s.Flush(s.Retention), s.rows.checkpoint()
+	flush, writeRows, bank := s.Flush(s.Retention), s.rows.checkpoint(), s.rows.bank
 	return func(changes []Pair) error {
 		end, err := flush()
 		if !s.check(err) {
 			return fmt.Errorf("saving the history: %w", err)
 		}
-		batch := s.newBatch(changes)
+		batch := s.newBatch(bank, changes)
 		writeRows(batch)
-		return s.commit(batch, mark, end, changes)
+		return s.commit(batch, mark, end)
 	}
 }
 
@@ -153,25 +153,27 @@ func (s *Store) Saved(mark Mark) {
 	s.rowsSaved()
 }
 
-func (s *Store) newBatch(live []Pair) *pebble.Batch {
+func liveKey(bank byte) byte { return liveKeys - bank }
+
+// newBatch begins one with some changes to a bank's live state.
+func (s *Store) newBatch(bank byte, live []Pair) *pebble.Batch {
 	size := 1024
 	for _, p := range live {
 		size += len(p.Key) + len(p.Value) + 8
 	}
-	return s.db.NewBatchWithSize(size)
-}
-
-// commit finishes a checkpoint.
-func (s *Store) commit(batch *pebble.Batch, mark Mark, end segment.End, live []Pair) error {
-	var key []byte
+	batch, key := s.db.NewBatchWithSize(size), []byte{liveKey(bank)}
 	for _, p := range live {
-		key = append(append(key[:0], liveKeys), p.Key...)
-		if len(p.Value) == 0 {
+		if key = append(key[:1], p.Key...); len(p.Value) == 0 {
 			_ = batch.Delete(key, nil)
 		} else {
 			_ = batch.Set(key, p.Value, nil)
 		}
 	}
+	return batch
+}
+
+// commit finishes a checkpoint.
+func (s *Store) commit(batch *pebble.Batch, mark Mark, end segment.End) error {
 	SetMark(batch, mark, end)
 	if err := s.flush(batch); err != nil {
 		return fmt.Errorf("saving a checkpoint: %w", err)

@@ -1,0 +1,121 @@
+// Package names numbers the names of a ledger's accounts, of which there may be a hundred million.
+// Its tables have no pointer for each name, so they cost the garbage collector next to nothing.
+package names
+
+import (
+	"bytes"
+	"hash/maphash"
+	"iter"
+	"math"
+
+	"github.com/google/btree"
+
+	"example.com/relay/protocol"
+)
+
+const perPage = 256
+
+type page struct {
+	text []byte
+	ends [perPage + 1]uint16
+}
+
+// A Table gives numbers from zero, in the order in which names are added. They mean nothing to another replica.
+type Table struct {
+	pages  []*page
+	count  uint32
+	seed   maphash.Seed
+	byName index
+	// byLikeness has each kind of likeness, unless that is the name itself. So numbers take no room.
+	byLikeness [2]index
+	ordered    *btree.BTreeG[uint32]
+	sought     []byte
+}
+
+// An index is by hash. Where two clash, the later takes the next hash that is free.
+type index map[uint32]uint32
+
+// sought is the number of a name that is not in the table, and is being compared with those that are.
+const sought = math.MaxUint32
+
+// New returns an empty table.
+func New() *Table {
+	t := &Table{seed: maphash.MakeSeed(), byName: index{}, byLikeness: [2]index{{}, {}}}
+	t.ordered = btree.NewG(128, func(a, b uint32) bool { return bytes.Compare(t.text(a), t.text(b)) < 0 })
+	return t
+}
+
+// Len is how many names there are.
+func (t *Table) Len() int { return int(t.count) }
+
+func (t *Table) text(n uint32) []byte {
+	if n == sought {
+		return t.sought
+	}
+	p := t.pages[n/perPage]
+	return p.text[p.ends[n%perPage]:p.ends[n%perPage+1]]
+}
+
+// search returns the number under a key, or else the hash under which to put one.
+func (t *Table) search(in index, key string, is func(n uint32) bool) (uint32, bool) {
+	for hash := uint32(maphash.String(t.seed, key)); ; hash++ {
+		if n, taken := in[hash]; !taken {
+			return hash, false
+		} else if is(n) {
+			return n, true
+		}
+	}
+}
+
+func (t *Table) searchName(name string) (uint32, bool) {
+	return t.search(t.byName, name, func(n uint32) bool { return string(t.text(n)) == name })
+}
+
+func (t *Table) searchLikeness(kind int, likeness string) (uint32, bool) {
+	return t.search(t.byLikeness[kind], likeness, func(n uint32) bool { return protocol.Likenesses(string(t.text(n)))[kind] == likeness })
+}
+
+// Find returns a name's number.
+func (t *Table) Find(name string) (int, bool) {
+	n, found := t.searchName(name)
+	return int(n), found
+}
+
+// HasLikeness reports whether some other name has a likeness of a kind.
+func (t *Table) HasLikeness(kind int, likeness string) bool {
+	_, found := t.searchLikeness(kind, likeness)
+	return found
+}
+
+// Add returns the number of a valid name, which it may have already.
+func (t *Table) Add(name string) int {
+	hash, found := t.searchName(name)
+	if found {
+		return int(hash)
+	}
+	n := t.count
+	if t.count++; n%perPage == 0 {
+		t.pages = append(t.pages, &page{text: make([]byte, 0, perPage*len(name))})
+	}
+	p := t.pages[n/perPage]
+	p.text = append(p.text, name...)
+	p.ends[n%perPage+1], t.byName[hash] = uint16(len(p.text)), n
+	t.ordered.ReplaceOrInsert(n)
+	for kind, likeness := range protocol.Likenesses(name) {
+		if likeness == name {
+			continue
+		}
+		if hash, found := t.searchLikeness(kind, likeness); !found {
+			t.byLikeness[kind][hash] = n
+		}
+	}
+	return int(n)
+}
+
+// From yields the names from one on, in order, with their numbers. Each is valid only until the next.
+func (t *Table) From(name string) iter.Seq2[[]byte, int] {
+	return func(yield func([]byte, int) bool) {
+		t.sought = append(t.sought[:0], name...)
+		t.ordered.AscendGreaterOrEqual(sought, func(n uint32) bool { return yield(t.text(n), int(n)) })
+	}
+}
