@@ -15,9 +15,9 @@ import (
 	"example.com/relay/protocol"
 )
 
-// withLedgerCommands adds those that an operator runs on a replica that is stopped.
+// withLedgerCommands adds those that an operator runs beside a replica.
 func withLedgerCommands(cmd *cobra.Command) *cobra.Command {
-	cmd.AddCommand(foundCommand(), restoreCommand())
+	cmd.AddCommand(foundCommand(), restoreCommand(), backupCommand(), verifyHistoryCommand())
 	cmd.AddCommand(reconcileCommands()...)
 	return cmd
 }

@@ -79,6 +79,28 @@ func Restore(c *config.Node, fs vfs.FS, o RestoreOptions) (began protocol.Era, e
 	return began, d.replaceWith(best.path(currentDir))
 }
 
+// ErrBehindBackup keeps a replica that is behind, or has gone back, from replacing a better backup.
+var ErrBehindBackup = errors.New("the replica lacks changes that the last backup has, so that is kept: let the replica catch up, or name a new folder")
+
+// CheckBackup opens a copy of a data folder as a restore would. It must have an earlier backup's head, or have declared its loss.
+// It returns how far the copy goes, and how far that is known to be committed.
+func CheckBackup(c *config.Node, fs vfs.FS, folder string, earlier protocol.Head) (end, sure protocol.Head, err error) {
+	if err := checkSettings(c); err != nil {
+		return end, sure, err
+	}
+	b, err := openBackup(c, fs, folder)
+	if err != nil {
+		return end, sure, err
+	}
+	switch history := b.book.History(); {
+	case !history.Begun():
+		err = errors.New("the replica has yet to take part in its ledger")
+	case earlier.Index > 0 && history.Lacks(earlier):
+		err = ErrBehindBackup
+	}
+	return b.end(), b.sure, errors.Join(err, b.Close())
+}
+
 // readCandidates fails for a backup that the operator has named. The replica's own folder may well be unusable.
 func (d *disk) readCandidates(c *config.Node, o RestoreOptions) (all []*candidate, err error) {
 	if err := d.undoInterrupted(); err != nil {

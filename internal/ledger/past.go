@@ -66,6 +66,7 @@ func (d *disk) beginHistory(founder uint64, entry []byte) error {
 		return err
 	}
 	term, _ := d.log.Vote()
+	term = max(term, d.log.End().Term) // A backup's checkpoint may be later than its log.
 	d.log.SetVote(term+1, 0)
 	d.log.Append(raftlog.Raft(d.log.End().Index, []raftlog.Entry{{Term: term + 1, Data: entry}}))
 	if err := d.log.Sync()(); err != nil {

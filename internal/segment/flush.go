@@ -180,7 +180,7 @@ func (l *Log) closeSegment(p *part) error {
 	return nil
 }
 
-func (p *part) writeIndexes(to vfs.File, at uint64) (err error) {
+func (p *part) writeIndexes(to sink, at uint64) (err error) {
 	f, frames := footer{Summary: p.Summary}, tableWriter{pager: pager{extent: extent{At: at}, to: to}}
 	for _, frame := range p.frames {
 		frames.add(frame)

@@ -205,7 +205,7 @@ func TestNoDamagePassesForAnAnswer(t *testing.T) {
 		return (&model{l, m.blocks, m.random}).compare(t)
 	}
 	for _, name := range must(disk.List(dir)) {
-		path := dir + "/" + name
+		path, closed := dir+"/"+name, !strings.HasPrefix(name, end.name(""))
 		sound := must(files.Read(disk, path))
 		harms := [][]byte{nil, bytes.Clone(sound[:len(sound)-1]), make([]byte, len(sound)), must(files.Read(disk, dir+"/"+m.name(uint64(name[7]&1^1), closedSuffix)))}
 		sure := len(harms) + 1 // A merged index stands in for parts of the segments.
@@ -219,12 +219,21 @@ func TestNoDamagePassesForAnAnswer(t *testing.T) {
 			if err := try(); err == nil && i < sure || err != nil && !(errors.Is(err, ErrDamaged) && strings.Contains(err.Error(), name)) {
 				t.Fatalf("harm %d to %s gives %v", i, name, err)
 			}
+			if _, err := Verify(disk, dir, keysIn, nil); closed && (err == nil || !strings.Contains(err.Error(), name)) {
+				t.Fatalf("after harm %d to %s, Verify gives %v", i, name, err)
+			}
 		}
 		check(disk.Remove(path))
 		if err := try(); errors.Is(err, ErrDamaged) == strings.HasSuffix(name, indexSuffix) {
 			t.Fatalf("without %s: %v", name, err)
 		}
+		if r, err := Verify(disk, dir, keysIn, nil); closed && (err == nil && r.Shed == 0) != strings.HasSuffix(name, indexSuffix) {
+			t.Fatalf("without %s, Verify gives %v", name, err)
+		}
 		check(files.Replace(disk, path, sound))
+	}
+	if r, err := Verify(disk, dir, keysIn, nil); err != nil || r.Digest != end.Previous || r.Last != end.After {
+		t.Errorf("of a sound log, Verify gives %+v and %v", r, err)
 	}
 }
 

@@ -6,8 +6,6 @@ import (
 	"math"
 	"math/bits"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"example.com/relay/protocol/wire"
 )
 
@@ -41,7 +39,7 @@ func (f *file) readPage(e *extent, n uint64, into *page) error {
 // A pager writes an extent. It keeps its first error for the end.
 type pager struct {
 	extent
-	to      vfs.File
+	to      sink
 	current page
 	full    []byte
 	err     error
@@ -222,7 +220,7 @@ type indexWriter struct {
 }
 
 // newIndexWriter takes the most keys that there may be, and the least value.
-func newIndexWriter(to vfs.File, at, keys, base uint64) *indexWriter {
+func newIndexWriter(to sink, at, keys, base uint64) *indexWriter {
 	w := &indexWriter{filterPages: keys/keysPerPage + 1}
 	w.filter.to, w.filter.At = to, at
 	w.keys.to, w.keys.At, w.keys.Base = to, at+w.filterPages*pageSize, base

@@ -13,6 +13,7 @@ import (
 	"example.com/relay/protocol/wire"
 
 	// These declare the formats that they store, and the messages among their members.
+	_ "example.com/relay/internal/backup"
 	_ "example.com/relay/internal/connector"
 	_ "example.com/relay/internal/ledger"
 	_ "example.com/relay/internal/notary"

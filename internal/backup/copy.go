@@ -1,0 +1,163 @@
+package backup
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/relay/internal/files"
+	"example.com/relay/internal/ledger/raftlog"
+)
+
+var errChanged = errors.New("the replica's files changed each time that they were read, or are damaged")
+
+// A copier makes one try at a copy. It links the files that an earlier copy has already.
+type copier struct {
+	from, to, earlier string
+	linked            map[string]bool
+	copied, kept      int64
+}
+
+func (c *copier) hadAlready(name string) bool { return c.linked[filepath.Join(historyDir, name)] }
+
+func (c *copier) run() error {
+	if err := errors.Join(os.RemoveAll(c.to), os.MkdirAll(filepath.Join(c.to, historyDir), 0o700)); err != nil {
+		return err
+	}
+	for _, step := range []func() error{c.copyLog, c.copyCheckpoint, c.copyHistory} {
+		if err := step(); errors.Is(err, fs.ErrNotExist) || errors.Is(err, raftlog.ErrDamaged) {
+			return fmt.Errorf("%w: %w", errChanged, err)
+		} else if err != nil {
+			return err
+		}
+	}
+	for _, dir := range []string{historyDir, stateDir, "."} {
+		if err := files.SyncDir(vfs.Default, filepath.Join(c.to, dir)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// list returns the paths, within the replica's folder, of the files in one part of it.
+func (c *copier) list(dir string) (names []string, err error) {
+	entries, err := os.ReadDir(filepath.Join(c.from, dir))
+	for _, e := range entries {
+		if !e.IsDir() && e.Name() != "LOCK" && !strings.HasSuffix(e.Name(), ".new") {
+			names = append(names, filepath.Join(dir, e.Name()))
+		}
+	}
+	return names, err
+}
+
+func (c *copier) copyLog() error {
+	names, err := c.list(".")
+	// The witness comes before the log's files, so that it says no more than they have.
+	for _, logs := range []bool{false, true} {
+		for _, name := range names {
+			if err == nil && strings.HasPrefix(name, "log-") == logs {
+				err = c.copyFile(name)
+			}
+		}
+	}
+	if err == nil {
+		_, err = raftlog.Read(vfs.Default, c.to)
+	}
+	return err
+}
+
+// copyCheckpoint opens all Pebble's files at a moment when none is made or removed. An open table can be read even after it is removed.
+func (c *copier) copyCheckpoint() error {
+	names, err := c.list(stateDir)
+	if err != nil {
+		return err
+	}
+	opened, contents := make([]*os.File, len(names)), make([]io.Reader, len(names))
+	for i, name := range names {
+		if opened[i], err = os.Open(filepath.Join(c.from, name)); err != nil {
+			return err
+		}
+		defer opened[i].Close()
+		if contents[i] = opened[i]; !immutable(name) {
+			data, err := io.ReadAll(opened[i])
+			if contents[i] = bytes.NewReader(data); err != nil {
+				return err
+			}
+		}
+	}
+	if again, err := c.list(stateDir); err != nil || !slices.Equal(names, again) {
+		return errors.Join(err, errChanged)
+	}
+	for i, name := range names {
+		if err := c.put(name, opened[i], contents[i]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// copyHistory takes the files that there are now. A segment that is open is copied as that, though it is closed meanwhile.
+func (c *copier) copyHistory() error {
+	names, err := c.list(historyDir)
+	if again, _ := c.list(historyDir); err != nil || !slices.Equal(names, again) {
+		return errors.Join(err, errChanged)
+	}
+	for _, name := range names {
+		source, err := os.Open(filepath.Join(c.from, name))
+		if stem, open := strings.CutSuffix(name, ".open"); open && errors.Is(err, fs.ErrNotExist) {
+			source, err = os.Open(filepath.Join(c.from, stem+".seg"))
+		} else if filepath.Ext(name) == ".index" && errors.Is(err, fs.ErrNotExist) {
+			continue // It has been merged again, and nothing needs it.
+		}
+		if err == nil {
+			err = errors.Join(c.put(name, source, source), source.Close())
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// immutable reports whether nothing that opens a backup writes to a file.
+func immutable(name string) bool {
+	return slices.Contains([]string{".sst", ".seg", ".extra", ".index"}, filepath.Ext(name))
+}
+
+func (c *copier) copyFile(name string) error {
+	source, err := os.Open(filepath.Join(c.from, name))
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	return c.put(name, source, source)
+}
+
+// put takes a file with the same name, size and time of change for the same.
+func (c *copier) put(name string, source *os.File, contents io.Reader) error {
+	info, err := source.Stat()
+	if err != nil {
+		return err
+	}
+	path, earlier := filepath.Join(c.to, name), filepath.Join(c.earlier, name)
+	had, err := os.Stat(earlier)
+	if err == nil && immutable(name) && had.Size() == info.Size() && had.ModTime().Equal(info.ModTime()) && os.Link(earlier, path) == nil {
+		c.linked[name], c.kept = true, c.kept+info.Size()
+		return nil
+	}
+	target, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	n, err := io.Copy(target, contents)
+	c.copied += n
+	return errors.Join(err, target.Sync(), target.Close(), os.Chtimes(path, info.ModTime(), info.ModTime()))
+}

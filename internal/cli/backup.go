@@ -1,0 +1,61 @@
+package cli
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"example.com/relay/internal/backup"
+)
+
+func backupCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "backup CONFIG FOLDER", Short: "Back up a replica while it runs, copying little but what is new",
+		Long: `Make a backup of a replica in FOLDER, or bring the one there up to date. Run it
+on the replica's machine, as its user. The replica may be running or stopped.
+
+The backup has all that the replica had when the command began. The earlier one
+is replaced only once the new one has been checked. "relay ledger restore" takes FOLDER.`,
+		Example: "  relay ledger backup kenya.b/node.toml /mnt/backups/kenya",
+		Args:    cobra.ExactArgs(2),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			c, err := loadReplica(args[0])
+			if err != nil {
+				return err
+			}
+			r, err := backup.Take(c, args[1])
+			if err == nil {
+				fmt.Fprintf(cmd.OutOrStdout(), "%s goes to cursor %d, at %s. Copied %.1f MB, and kept %.1f MB that it had.\n",
+					args[1], r.Head.Cursor, stamp(r.Head.Time), float64(r.Copied)/1e6, float64(r.Kept)/1e6)
+			}
+			return err
+		},
+	}
+}
+
+func verifyHistoryCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "verify FOLDER", Short: "Check the closed files of a ledger's history for damage",
+		Long: `Read every closed file of the history in a backup, in a stopped replica's data
+folder, or in a copy of its folder "history". It names the first file that is
+changed, missing or out of place. It needs no configuration, and writes nothing.
+
+The files are not signed. To detect a rewriting of them all, keep the digest that
+this prints somewhere else, and compare it later.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			r, err := backup.Verify(args[0])
+			switch out := cmd.OutOrStdout(); {
+			case err != nil:
+			case r.Segments == 0:
+				fmt.Fprintln(out, "No segment has been closed yet, so nothing was checked.")
+			default:
+				fmt.Fprintf(out, "Closed segments: %d, all sound, from %s to %s.\nUp to cursor %d their digest is %s.\n", r.Segments, stamp(r.Earliest), stamp(r.Latest), r.Last, r.Digest)
+				if r.Shed > 0 {
+					fmt.Fprintf(out, "The evidence of the first %d is gone, as it is after retention.\n", r.Shed)
+				}
+			}
+			return err
+		},
+	}
+}

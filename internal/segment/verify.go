@@ -1,0 +1,145 @@
+package segment
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/relay/protocol"
+)
+
+// A Report is what Verify found.
+type Report struct {
+	Segments         uint64
+	Shed             uint64 // So many of the first have no extras left.
+	Last             uint64
+	Earliest, Latest protocol.Instant
+	Digest           protocol.Hash // It covers every byte of every block, and of every extra.
+}
+
+// Verify checks the closed segments of a folder against each other, and needs nothing else. It returns the first fault, which names the file.
+// Of a file for which known, if given, is true, it reads only the footer.
+func Verify(disk vfs.FS, dir string, keysOf KeysOf, known func(name string) bool) (r Report, err error) {
+	d := folder{disk, dir}
+	found, err := d.list()
+	if err != nil {
+		return r, err
+	}
+	wanted := func(name string) bool { return found.spare[name] && (known == nil || !known(name)) }
+	count, merged := found.reach()
+	var next Summary
+	hadExtras := false
+	for ; r.Segments < count; r.Segments++ {
+		f, err := d.openClosed(next.name(closedSuffix))
+		if err != nil {
+			return r, err
+		}
+		extra := next.name(extraSuffix)
+		switch shed := f.Extra > 0 && !found.spare[extra]; {
+		case f.Index != next.Index || f.After != next.After || f.Previous != next.Previous:
+			err = damaged(f.path, "does not follow the segment before it, so one of the two is out of place or from another history")
+		case shed && hadExtras:
+			err = damaged(d.path(extra), "is missing")
+		case wanted(next.name(closedSuffix)) || wanted(extra):
+			err = d.verifySegment(f, keysOf, !shed)
+		}
+		f.close()
+		for _, name := range merged[f.Index] {
+			if err == nil && wanted(name) {
+				err = d.verifyMerged(name, f.Digest)
+			}
+		}
+		if err != nil {
+			return r, err
+		}
+		if hadExtras = hadExtras || found.spare[extra]; f.Extra > 0 && !hadExtras {
+			r.Shed = f.Index + 1
+		}
+		if f.Index == 0 {
+			r.Earliest = f.Earliest
+		}
+		next, r.Last, r.Latest, r.Digest = f.next(), f.Last, f.Latest, f.Digest
+	}
+	return r, nil
+}
+
+// reach says how many segments the names show to be closed, and which merged indexes end with each.
+func (found listing) reach() (count uint64, merged map[uint64][]string) {
+	merged = map[uint64][]string{}
+	for _, name := range slices.Sorted(maps.Keys(found.spare)) {
+		switch a, b, suffix, _ := parseName(name); suffix {
+		case closedSuffix:
+			count = max(count, a+1)
+		case indexSuffix:
+			count, merged[a+b-1] = max(count, a+b), append(merged[a+b-1], name)
+		default:
+			count = max(count, a)
+		}
+	}
+	return count, merged
+}
+
+// verifySegment makes the indexes again from the blocks, and compares them with those in the file.
+func (d folder) verifySegment(f *file, keysOf KeysOf, extras bool) error {
+	p := newPart(f.Summary)
+	err := f.scan(func(at uint64, header frame, body []byte, b *Block) error {
+		keys, err := keysOf(b.Data)
+		if p.index(b.Number, at, keys); err != nil || !extras || header.extraSize() == 0 {
+			return err
+		}
+		if err := d.readExtra(f, header, b); err != nil {
+			return err
+		}
+		if digest := sha256.Sum256(b.Extra); !bytes.HasSuffix(body, digest[:]) {
+			return damaged(d.path(f.name(extraSuffix)), fmt.Sprint("does not match its digest at byte ", header.extraAt()))
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return p.writeIndexes(comparer{f}, f.Frames.At)
+}
+
+// A sink is where indexes are written.
+type sink interface {
+	io.WriterAt
+	Sync() error
+}
+
+// A comparer takes only what its file has already.
+type comparer struct{ *file }
+
+func (c comparer) Sync() error { return nil }
+
+func (c comparer) WriteAt(want []byte, at int64) (int, error) {
+	have := make([]byte, len(want))
+	err := c.read(have, uint64(at))
+	if err == nil && !bytes.Equal(have, want) {
+		err = damaged(c.path, "has an index that does not match its blocks")
+	}
+	return len(want), err
+}
+
+func (d folder) verifyMerged(name string, digest protocol.Hash) error {
+	f, err := d.openClosed(name)
+	if err != nil {
+		return err
+	}
+	defer f.close()
+	if f.Digest != digest {
+		return damaged(f.path, "is out of place or from another history")
+	}
+	var p page
+	for _, e := range []*extent{&f.Filter, &f.Keys} {
+		for n := uint64(0); n < e.Pages && err == nil; n++ {
+			err = f.readPage(e, n, &p)
+		}
+	}
+	return err
+}
