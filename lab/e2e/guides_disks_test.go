@@ -31,6 +31,7 @@ func TestAnOperatorGetsALedgerOutOfDoubtByTheGuide(test *testing.T) {
 	}
 	wantDeposits(0)
 	backUp("backup")
+	t.follow("ledger", "Back up a ledger")
 	issue("first")
 
 	// A read that finds a store corrupt leaves this file.
@@ -47,6 +48,7 @@ func TestAnOperatorGetsALedgerOutOfDoubtByTheGuide(test *testing.T) {
 	t.follow("ledger", "Restore a ledger from a backup")
 	wantDeposits(0)
 	issue("third")
+	t.run("rm -r backup && mv nightly backup")
 	t.follow("ledger", "Restore a ledger from a backup") // As when the first backup turns out to be bad.
 	wantDeposits(0)
 	issue("third")

@@ -87,8 +87,13 @@ func (b *Book) use(name string) *funds {
 	return f
 }
 
-// addAccount makes one that has a name of its own, or gives it its holders again.
+// addAccount makes one that has a name of its own.
 func (b *Book) addAccount(name string, holders Holders) *funds {
+	return b.setHolders(b.names.Add(name), holders)
+}
+
+// setHolders takes the number of a name, which may be new.
+func (b *Book) setHolders(n int, holders Holders) *funds {
 	holders.name = ""
 	place, known := b.holderPlaces[holders]
 	if !known {
@@ -96,7 +101,6 @@ func (b *Book) addAccount(name string, holders Holders) *funds {
 		b.holderPlaces[holders] = place
 		b.holders = append(b.holders, new(holders).named())
 	}
-	n := b.names.Add(name)
 	if n/perPage == len(b.accounts) {
 		b.accounts = append(b.accounts, new([perPage]funds))
 	}

@@ -2,13 +2,16 @@ package book
 
 import (
 	"runtime"
+	"slices"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/ledger/store"
+	"example.com/relay/protocol"
 )
 
 func TestCustomersTakeNoMoreMemoryOnceUsed(t *testing.T) {
@@ -47,6 +50,16 @@ func TestCustomersTakeNoMoreMemoryOnceUsed(t *testing.T) {
 		if got := b.Balance(name).Available; int(got) != want {
 			t.Errorf("after a restart, %s has %d and not %d", name, got, want)
 		}
+	}
+	var listed []string
+	for page := (&protocol.Balances{More: true}); page.More; {
+		page = b.Balances(strings.Join(listed[max(len(listed)-1, 0):], ""), 3000)
+		for _, a := range page.Accounts {
+			listed = append(listed, a.Account)
+		}
+	}
+	if !slices.IsSorted(listed) || len(slices.Compact(listed)) != 50_000 {
+		t.Errorf("page by page, %d accounts are listed", len(listed))
 	}
 	if used := len(b.Balances("", genesis.Customers).Accounts); used != 50_000 {
 		t.Errorf("%d accounts are listed as used", used)

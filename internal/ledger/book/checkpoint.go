@@ -153,6 +153,7 @@ func (b *Book) load() error {
 			break
 		}
 	}
+	b.names.Index()
 	if issued, available, held := b.Totals(); issued != available+held {
 		b.store.Corrupt("the balances do not add up to what was issued")
 	}
@@ -168,7 +169,7 @@ func (b *Book) restore(kind byte, name, value []byte) bool {
 		} else if customer {
 			b.setFunds(b.use(string(name)), saved.Available, saved.Held)
 		} else {
-			b.setFunds(b.addAccount(string(name), *saved.Holders), saved.Available, saved.Held)
+			b.setFunds(b.setHolders(b.names.Load(string(name)), *saved.Holders), saved.Available, saved.Held)
 		}
 		return true
 	case poolKey:

@@ -7,6 +7,7 @@ import (
 	"hash/maphash"
 	"iter"
 	"math"
+	"sort"
 
 	"github.com/google/btree"
 
@@ -30,6 +31,10 @@ type Table struct {
 	byLikeness [2]index
 	ordered    *btree.BTreeG[uint32]
 	sought     []byte
+
+	// A start loads names in order, so those need no tree, and their index is made in one pass. Neither of the above has them.
+	loadedFrom, loaded uint32
+	slots              []uint64 // A hash, and a number plus one. Nil until it is needed.
 }
 
 // An index is by hash. Where two clash, the later takes the next hash that is free.
@@ -41,9 +46,11 @@ const sought = math.MaxUint32
 // New returns an empty table.
 func New() *Table {
 	t := &Table{seed: maphash.MakeSeed(), byName: index{}, byLikeness: [2]index{{}, {}}}
-	t.ordered = btree.NewG(128, func(a, b uint32) bool { return bytes.Compare(t.text(a), t.text(b)) < 0 })
+	t.ordered = btree.NewG(128, t.less)
 	return t
 }
+
+func (t *Table) less(a, b uint32) bool { return bytes.Compare(t.text(a), t.text(b)) < 0 }
 
 // Len is how many names there are.
 func (t *Table) Len() int { return int(t.count) }
@@ -77,8 +84,49 @@ func (t *Table) searchLikeness(kind int, likeness string) (uint32, bool) {
 
 // Find returns a name's number.
 func (t *Table) Find(name string) (int, bool) {
-	n, found := t.searchName(name)
-	return int(n), found
+	if n, found := t.searchName(name); found || t.loaded == 0 {
+		return int(n), found
+	}
+	t.Index()
+	hash := maphash.String(t.seed, name)
+	for at := t.home(hash); t.slots[at] != 0; at = (at + 1) % len(t.slots) {
+		if slot := t.slots[at]; uint32(slot>>32) == uint32(hash) && string(t.text(uint32(slot)-1)) == name {
+			return int(uint32(slot) - 1), true
+		}
+	}
+	return 0, false
+}
+
+func (t *Table) home(hash uint64) int { return int(hash >> 32 * uint64(len(t.slots)) >> 32) }
+
+// Index ends the loading.
+func (t *Table) Index() {
+	if t.slots != nil {
+		return
+	}
+	t.slots = make([]uint64, int(t.loaded)*3/2+1)
+	for n := t.loadedFrom; n < t.loadedFrom+t.loaded; n++ {
+		hash := maphash.Bytes(t.seed, t.text(n))
+		at := t.home(hash)
+		for t.slots[at] != 0 {
+			at = (at + 1) % len(t.slots)
+		}
+		t.slots[at] = hash<<32 | uint64(n+1)
+	}
+}
+
+// Load is Add for the names of a checkpoint, which come together and in order.
+func (t *Table) Load(name string) int {
+	if n, found := t.searchName(name); found {
+		return int(n)
+	}
+	if t.loaded == 0 {
+		t.loadedFrom = t.count
+	} else if t.loadedFrom+t.loaded != t.count || t.slots != nil || string(t.text(t.count-1)) >= name {
+		panic("names: " + name + " is loaded out of turn")
+	}
+	t.loaded++
+	return int(t.push(name))
 }
 
 // HasLikeness reports whether some other name has a likeness of a kind.
@@ -89,18 +137,24 @@ func (t *Table) HasLikeness(kind int, likeness string) bool {
 
 // Add returns the number of a valid name, which it may have already.
 func (t *Table) Add(name string) int {
-	hash, found := t.searchName(name)
-	if found {
-		return int(hash)
+	if n, found := t.Find(name); found {
+		return n
 	}
+	hash, _ := t.searchName(name)
+	n := t.push(name)
+	t.byName[hash] = n
+	t.ordered.ReplaceOrInsert(n)
+	return int(n)
+}
+
+func (t *Table) push(name string) uint32 {
 	n := t.count
 	if t.count++; n%perPage == 0 {
 		t.pages = append(t.pages, &page{text: make([]byte, 0, perPage*len(name))})
 	}
 	p := t.pages[n/perPage]
 	p.text = append(p.text, name...)
-	p.ends[n%perPage+1], t.byName[hash] = uint16(len(p.text)), n
-	t.ordered.ReplaceOrInsert(n)
+	p.ends[n%perPage+1] = uint16(len(p.text))
 	for kind, likeness := range protocol.Likenesses(name) {
 		if likeness == name {
 			continue
@@ -109,13 +163,25 @@ func (t *Table) Add(name string) int {
 			t.byLikeness[kind][hash] = n
 		}
 	}
-	return int(n)
+	return n
 }
 
 // From yields the names from one on, in order, with their numbers. Each is valid only until the next.
 func (t *Table) From(name string) iter.Seq2[[]byte, int] {
 	return func(yield func([]byte, int) bool) {
 		t.sought = append(t.sought[:0], name...)
-		t.ordered.AscendGreaterOrEqual(sought, func(n uint32) bool { return yield(t.text(n), int(n)) })
+		next := t.loadedFrom + uint32(sort.Search(int(t.loaded), func(i int) bool { return !t.less(t.loadedFrom+uint32(i), sought) }))
+		more := true
+		loadedWhile := func(wanted func() bool) bool {
+			for ; more && next < t.loadedFrom+t.loaded && wanted(); next++ {
+				more = yield(t.text(next), int(next))
+			}
+			return more
+		}
+		t.ordered.AscendGreaterOrEqual(sought, func(n uint32) bool {
+			more = loadedWhile(func() bool { return t.less(next, n) }) && yield(t.text(n), int(n))
+			return more
+		})
+		loadedWhile(func() bool { return true })
 	}
 }

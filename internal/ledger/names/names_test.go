@@ -9,11 +9,18 @@ import (
 
 // Among so many, some hashes clash.
 func TestEveryNameIsFoundAndListedInOrder(t *testing.T) {
-	const count = 200_000
+	const count = 300_000
 	table, all := New(), make([]string, count)
 	for i := range all {
 		all[i] = fmt.Sprint("Al_", i*7919%count)
-		table.Add(all[i])
+	}
+	slices.Sort(all[100 : count/2])
+	for i, name := range all {
+		if i >= 100 && i < count/2 {
+			table.Load(name)
+		} else {
+			table.Add(name)
+		}
 	}
 	for i, name := range all {
 		if n, found := table.Find(name); !found || n != i || table.Add(name) != i {
