@@ -116,7 +116,7 @@ func (c *Connector) heldElsewhere(a *account, e *protocol.Escrow) {
 
 func (c *Connector) changed(a *account, m *protocol.Changes) {
 	for i := range m.Charters {
-		c.addCharter(a.name, &m.Charters[i])
+		c.addCharter("ledger "+a.id, &m.Charters[i])
 	}
 	if m.Live {
 		a.balance = m.Balance

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/relay/internal/connector/claims"
 	"example.com/relay/internal/node"
 	"example.com/relay/protocol"
 )
@@ -34,7 +35,7 @@ func claimed(d *desk, out protocol.Escrow) bool {
 func TestTheClaimThatExpiresFirstGoesFirst(t *testing.T) {
 	d := newDesk(t, vfs.NewMem())
 	var dust []protocol.Escrow
-	for i := range 3 * maxClaiming {
+	for i := range 3 * claims.Window {
 		dust = append(dust, executed(i+1, d.clock.Add(time.Minute)))
 	}
 	d.show("B", dust...)
@@ -49,7 +50,7 @@ func TestTheClaimThatExpiresFirstGoesFirst(t *testing.T) {
 func TestAPressingClaimDoesNotWaitForAPlace(t *testing.T) {
 	d := newDesk(t, vfs.NewMem())
 	gap := d.config.Network.Ledger("A").Bounds().Pressing()
-	for i := range 3 * maxClaiming {
+	for i := range 3 * claims.Window {
 		d.show("B", d.notice(i+1, d.clock.Add(time.Minute+gap)))
 	}
 	pressing := d.notice(0, d.clock.Add(time.Second+gap))

@@ -23,12 +23,8 @@ func (c *Connector) underWay() int {
 		if a.left() {
 			continue
 		}
-		n += a.ledger.Pending() // A claim outlasts its forward.
-		for _, q := range a.claims {
-			if !q.paidOn.chosen { // A ledger that nobody chose could keep those coming for ever.
-				n -= q.sent
-			}
-		}
+		// A claim outlasts its forward. A ledger that nobody chose could keep those coming for ever.
+		n += a.ledger.Pending() - a.claims.Unchosen()
 		for key := range a.outgoing {
 			if c.forwards[key] == nil { // We can no longer read its letter, or locked it early before we started.
 				n++

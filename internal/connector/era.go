@@ -21,16 +21,9 @@ type reading struct {
 	skipped           protocol.Instant // When the oldest universal one that did not fit there was prepared, or zero.
 	// oldestSought is when the oldest escrow that we have sought on other ledgers was prepared, or zero.
 	oldestSought protocol.Instant
-	// The universal escrows that pay us here, and the last to have settled, in two generations.
-	held    map[protocol.EscrowID]heldEscrow
-	settled [2]map[protocol.EscrowID]bool
 	// shown is when we began to claim here, if that was after the start: in a new era, or when a ledger where
 	// we do not trade first showed an escrow that we may have to claim. Otherwise it is zero.
 	shown protocol.Instant
-}
-
-func newReading() reading {
-	return reading{held: map[protocol.EscrowID]heldEscrow{}, settled: [2]map[protocol.EscrowID]bool{{}, {}}}
 }
 
 // onEra has a function called when a ledger's era changes.
@@ -53,15 +46,16 @@ func (v *venue) restoredSince(t protocol.Instant) bool {
 func (vs *venues) startAfresh(now protocol.Instant, v *venue) {
 	slog.Warn("a ledger has begun a new era, so its escrows are read again", "ledger", v.id)
 	last := v.reading
-	v.reading = newReading()
+	v.reading = reading{}
+	v.claims.ForgetEscrows()
 	if vs.backlog() > maxQueued { // The last reading may still be using that memory.
 		v.recovered, v.sought = last.recovered, last.sought
 	}
 	if v.chosen || last.shown != 0 {
 		v.shown = now
 	}
-	for _, q := range v.claims {
-		q.read = bookmark{}
+	for _, mark := range v.bookmarks {
+		*mark = bookmark{}
 	}
 	v.poll.after, v.poll.covered = 0, false
 }

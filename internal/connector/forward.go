@@ -3,6 +3,7 @@ package connector
 import (
 	"fmt"
 
+	"example.com/relay/internal/connector/claims"
 	"example.com/relay/internal/connector/consents"
 	"example.com/relay/internal/connector/liquidity"
 	"example.com/relay/protocol"
@@ -84,8 +85,8 @@ func (f *forward) enter(next stage) {
 func (c *Connector) track(f *forward, to *account) {
 	f.to, f.outID = to, f.slot().On(to.id)
 	c.forwards[f.key] = f
-	if f.in.Terms.Mode == protocol.Universal && !f.from.knows(f.in.ID) {
-		f.from.hold(f.in.ID, protocol.Notice{Payment: f.payment, Expiry: f.in.Expiry}, maxHeld)
+	if f.in.Terms.Mode == protocol.Universal && !f.from.claims.Knows(f.in.ID) {
+		f.from.claims.Hold(f.in.ID, f.payment, f.in.Expiry, claims.MaxHeld)
 	}
 	if !f.advance.Unbacked() {
 		c.consent(f)

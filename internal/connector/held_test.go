@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/connector/claims"
 	"example.com/relay/protocol"
 )
 
@@ -137,7 +138,7 @@ func TestALiarCannotUseUpAnEscrowsProof(t *testing.T) {
 		lie.Expiry = s.now.Add(24 * time.Hour)
 		s.tell("X", protocol.Changes{Escrows: append(lies, lie)})
 		if c, ok := s.core.(*Connector); ok {
-			c.accounts["A"].claimsFor(&c.accounts["X"].venue).close()
+			c.accounts["A"].claims.For(&c.accounts["X"].venue).Close()
 		}
 		s.tell("B", protocol.Changes{Escrows: []protocol.Escrow{out}})
 		s.pass(time.Hour - 10*time.Second)
@@ -154,8 +155,8 @@ func TestParkedDustKeepsNoEscrowFromBeingKnown(t *testing.T) {
 		case *Standby:
 			a = core.watched["A"]
 		}
-		for i := range maxShown {
-			a.hold(protocol.EscrowID(executed(i, 0).Key), protocol.Notice{}, maxShown)
+		for i := range claims.MaxShown {
+			a.claims.Hold(protocol.EscrowID(executed(i, 0).Key), protocol.PaymentID{}, 0, claims.MaxShown)
 		}
 		notice, out := dueOnA(0, s.now.Add(5*time.Second))
 		_, lies := dust(s.now)

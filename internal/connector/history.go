@@ -1,7 +1,6 @@
 package connector
 
 import (
-	"math"
 	"time"
 
 	"example.com/relay/protocol"
@@ -10,9 +9,6 @@ import (
 // History is the executions from before a start that are too old for the poll. Nearly all were claimed long ago, and another
 // ledger's word decides how many we look through. So they are read newest first, a page at a time, and checked when nothing else waits.
 // Each incoming ledger has its own reading, which goes as far back as that ledger needs, and as fast as it answers.
-
-// never is when hearsay becomes pressing, and its place in the queue once its gap has passed.
-const never = protocol.Instant(math.MaxInt64)
 
 // A history is the page of one ledger's executions that is being read or checked.
 type history struct {
@@ -50,10 +46,14 @@ func (v *venue) readHistory(now *protocol.Instant, readers []*venue, downtime ti
 		if reader == v {
 			continue
 		}
-		q, since := reader.claimsFor(v), reader.owedSince(v, downtime)
-		if done := q.read.since != 0 && q.read.since <= since; !done && !q.forged && q.waiting < maxClaiming {
+		mark, since := reader.bookmarks[v], reader.owedSince(v, downtime)
+		if mark == nil {
+			mark = new(bookmark)
+			reader.bookmarks[v] = mark
+		}
+		if done := mark.since != 0 && mark.since <= since; !done && reader.claims.For(v).WantsMore() {
 			h.reading, h.reader = true, reader
-			v.readPage(*now, &q.read, since)
+			v.readPage(*now, mark, since)
 			return
 		}
 	}
@@ -100,8 +100,8 @@ func (v *venue) checkHistory(now protocol.Instant, downtime time.Duration) {
 	for _, x := range v.genuine(batch) {
 		place := x.expiry
 		if now.Sub(x.expiry) > gap(h.reader, v, downtime) {
-			place = never
+			place = protocol.Never // Its gap has passed.
 		}
-		h.reader.claimFor(v, x, place)
+		h.reader.claims.Hear(v, x.Claim, place)
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/relay/internal/connector/claims"
 	"example.com/relay/internal/node"
 	"example.com/relay/protocol"
 )
@@ -30,7 +31,7 @@ func TestHistoryIsReadBackToTheOldestSkippedEscrow(t *testing.T) {
 		for _, v := range vs.all {
 			v.recovered.Take("others", 2*allCarried)
 		}
-		const history, owed, apart = 3 * maxClaiming, 1000, time.Second
+		const history, owed, apart = 3 * claims.Window, 1000, time.Second
 		settled := func(cursor uint64) protocol.Instant { return d.clock.Add(-time.Duration(history+1-cursor) * apart) }
 		incoming := func(ledger string, at protocol.Instant) []protocol.Escrow {
 			p := protocol.Prepare{Slot: protocol.Slot{Payer: "0"}, Payee: "C", Terms: dustTerms}

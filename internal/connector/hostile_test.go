@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/connector/claims"
 	"example.com/relay/internal/link"
 	"example.com/relay/lab/firms"
 	"example.com/relay/protocol"
@@ -157,7 +158,7 @@ func TestALiarsClaimsDelayNoOthers(t *testing.T) {
 	d.withLiar()
 	honest := d.fund(d.propose(1, 102, 100, protocol.OK))
 	honest.Acceptance, d.requests = new(protocol.Proof), nil
-	d.show("X", slices.Repeat([]protocol.Escrow{executed(1, 1)}, 2*maxClaiming)...)
+	d.show("X", slices.Repeat([]protocol.Escrow{executed(1, 1)}, 2*claims.Window)...)
 	forgeries := d.requests
 	d.requests = nil
 	if d.execute(honest); !claimed(d, honest) {
@@ -180,7 +181,7 @@ func TestALiarCannotWasteAnEscrowsReservedClaim(t *testing.T) {
 	forged := executed(1, 1)
 	forged.Key, forged.Acceptance = honest.Key, &protocol.Proof{Signature: protocol.Signature{63: 1}}
 	d.show("X", forged)
-	if n := d.accounts["A"].claimsFor(&d.accounts["X"].venue).sent; n > 0 {
+	if n := d.accounts["A"].claims.For(&d.accounts["X"].venue).Sent(); n > 0 {
 		t.Error("it claims with a signature that it could have seen was false")
 	}
 }

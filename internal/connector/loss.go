@@ -3,7 +3,6 @@ package connector
 import (
 	"fmt"
 	"log/slog"
-	"slices"
 
 	"example.com/relay/internal/flow"
 	"example.com/relay/protocol"
@@ -26,7 +25,7 @@ func (c *Connector) reportLoss(from *account, in *protocol.Escrow, to *venue, ex
 	loss := Loss{Payment: in.Terms.ID(), Ledger: from.id, Amount: in.Amount}
 	window := in.Expiry.Sub(executed)
 	switch started := c.books.since; {
-	case from.claimsFor(to).forged:
+	case from.claims.For(to).Closed():
 		loss.Cause = fmt.Sprintf("%s or %s has lied about a signature, and the claims between them were dropped", loss.Ledger, to.id)
 	case started > executed:
 		loss.Cause = fmt.Sprintf("this connector was down or cut off, last started %v after its outgoing escrow executed, and had %v to claim",
@@ -143,7 +142,7 @@ func (c *Connector) lookForLosses(a *account, l lookback) {
 
 // mayBeUnclaimed reports whether we could have paid out for an incoming escrow, and have neither a forward nor a claim for it.
 func (c *Connector) mayBeUnclaimed(a *account, in *protocol.Escrow) bool {
-	return in.PreparedAt <= max(c.books.since, a.shown).Add(a.ledger.Ledger.Bounds().Skew) || slices.ContainsFunc(a.claims, func(q *claims) bool { return q.forged })
+	return in.PreparedAt <= max(c.books.since, a.shown).Add(a.ledger.Ledger.Bounds().Skew) || a.claims.AnyClosed()
 }
 
 // checkForLoss reports an escrow if it has expired without paying us, and we have paid out for it.

@@ -71,7 +71,11 @@ func (c *Connector) announceRoom() {
 	for _, a := range c.traded {
 		n, free, held := &a.news, c.offerable(a), a.pool.Held()
 		moved := max(free-n.free, n.free-free, held-n.held, n.held-held)
-		if moved > n.slack || n.due != 0 && n.due <= c.now || c.now.Sub(n.reviewed).Abs() > reviewEvery {
+		every := reviewEvery
+		if moved == 0 && held == 0 { // Only good news can have come.
+			every = idleGoodNewsEvery
+		}
+		if moved > n.slack || n.due != 0 && n.due <= c.now || c.now.Sub(n.reviewed).Abs() > every {
 			n.free, n.held, n.slack, n.reviewed, n.due = free, held, free/16, c.now, 0
 			for i := range n.readers {
 				c.tell(a, &n.readers[i], free)

@@ -1,6 +1,7 @@
 package connector
 
 import (
+	"example.com/relay/internal/connector/claims"
 	"example.com/relay/internal/connector/earnings"
 	"example.com/relay/protocol"
 )
@@ -86,7 +87,7 @@ func (c *Connector) handBack(f *forward) {
 
 // A collection is a forward's claim, until that is answered.
 type collection struct {
-	claim
+	claim           claims.Claim
 	c               *Connector
 	f               *forward
 	paidOn          *venue
@@ -103,12 +104,13 @@ func (c *Connector) collect(f *forward, paidOn *venue, out *protocol.Escrow, due
 	}
 	k := &collection{c: c, f: f, paidOn: paidOn, executed: out.SettledAt, heard: c.now, due: due}
 	// It names its payment, since a ledger that has been restored from a backup may have given the ID to another escrow.
-	k.claim = claim{Claim: protocol.Claim{Escrow: f.in.ID, Signature: out.Acceptance.Signature, Payment: &f.payment}, expiry: f.in.Expiry, collector: k}
+	k.claim = claims.Claim{Claim: protocol.Claim{Escrow: f.in.ID, Signature: out.Acceptance.Signature, Payment: &f.payment}, Expiry: f.in.Expiry, Collector: k}
 	f.from.losses.await(f.in.Expiry)
-	f.from.claimsFor(paidOn).add(&k.claim)
+	f.from.claims.For(paidOn).Add(&k.claim)
 }
 
-func (k *collection) collected(paid bool) {
+// Collected implements claims.Collector.
+func (k *collection) Collected(paid bool) {
 	c, f := k.c, k.f
 	f.from.losses.answered(f.in.Expiry)
 	c.timeClaim(f.from, &f.stake, k.heard)

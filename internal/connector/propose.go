@@ -177,7 +177,7 @@ func (c *Connector) judge(origin string, terms *protocol.Terms, in, out protocol
 		return protocol.TooMuchTime
 	case !agreed && (from.ledger.Slow(c.now) || to.ledger.Slow(c.now)):
 		return protocol.LedgerSlow
-	case universal && (to.forged || from.claimsFor(&to.venue).forged):
+	case universal && (to.forged || from.claims.For(&to.venue).Closed()):
 		return protocol.NoSuchPair
 	case out.Amount > to.free():
 		return protocol.NoLiquidity

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/connector/claims"
 	"example.com/relay/internal/files"
 	"example.com/relay/internal/flow"
 	"example.com/relay/internal/ledgerclient"
@@ -22,14 +23,14 @@ import (
 type venue struct {
 	ledger *ledgerclient.Client
 	id     string
-	name   string // One that no member could have.
-	chosen bool   // We have, or had, a pair here.
+	chosen bool // We have, or had, a pair here.
 	reading
 	waiting []func() // For it to be rebuilt.
 
-	claims  []*claims
-	poll    poll
-	history history
+	claims    *claims.Claimer
+	bookmarks map[*venue]*bookmark // In each other ledger's history.
+	poll      poll
+	history   history
 
 	unchecked node.Timers[*execution] // By expiry.
 	forged    bool                    // It has shown us one with a false signature.
@@ -37,10 +38,13 @@ type venue struct {
 
 // open ties a venue to its ledger.
 func (v *venue) open(ledger *ledgerclient.Client) {
-	v.ledger, v.reading = ledger, newReading()
-	v.id, v.name = ledger.Ledger.ID, "ledger "+ledger.Ledger.ID
-	ledger.Holds = v.holds
+	v.ledger, v.id, v.bookmarks = ledger, ledger.Ledger.ID, map[*venue]*bookmark{}
+	v.claims = claims.New(ledger, v, claims.Limits{Pressing: maxPressing, Waiting: maxClaims})
 }
+
+// ID and Chosen implement claims.Source.
+func (v *venue) ID() string   { return v.id }
+func (v *venue) Chosen() bool { return v.chosen }
 
 // left reports whether the ledger has left the directory, so that it is in vain to wait for it.
 func (v *venue) left() bool { return v.ledger.Ledger.Expelled }
@@ -197,9 +201,7 @@ func (vs *venues) ready(now *protocol.Instant, downtime time.Duration, out *node
 	}
 	for _, v := range watched {
 		out.WakeAt(v.pollExecutions(now, downtime))
-		for _, q := range v.claims {
-			out.WakeAt(v.sendClaims(*now, q))
-		}
+		v.claims.Send(*now, out)
 	}
 	for _, v := range vs.all {
 		out.Favour(node.Favour{Sender: v.ledger.Leader(), Time: newsTime})

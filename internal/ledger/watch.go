@@ -191,6 +191,9 @@ func (l *leader) show(c *caller, p party, e *protocol.Escrow) int {
 	view := &s.escrows[len(s.escrows)-1]
 	view.Escrow, view.Unsure = *e, window.Restored() && e.PreparedAt <= window.Began
 	view.Conceal(p.payer && !s.Bare, p.payee && !s.Bare)
+	if len(view.Route.Letters) == 1 && !c.operator {
+		view.Route.Stub = nil // Only a connector passes that on.
+	}
 	if !p.payer || !s.Proofs || s.Bare {
 		view.Certificate = nil
 	}

@@ -72,10 +72,12 @@ func (o overheard) Ready(now protocol.Instant) node.Effects {
 	for i := range effects.Send {
 		e := &effects.Send[i]
 		e.Message = o.mischief(e.Message)
-		o.audit.overhear(o.machine, o.audit.taps.restore(o.machine, *e))
+		whole := *e
+		whole.Message = o.audit.taps.restore(o.machine, *e)
+		o.audit.overhear(o.machine, whole.Message)
 		o.audit.asked(o.process, *e)
 		if o.listener != nil {
-			o.listener(o.machine, *e)
+			o.listener(o.machine, whole)
 		}
 	}
 	return effects

@@ -9,7 +9,7 @@ import (
 	"example.com/relay/protocol/wire"
 )
 
-// taps follow each ledger's streams as they are sent, so that the audit sees whole escrows where a watcher is sent briefs.
+// taps follow each ledger's streams as they are sent, so that the audit and listeners see whole escrows where a watcher is sent briefs.
 type taps map[[2]string]*tap // By replica and watcher.
 
 type tap struct {
@@ -30,7 +30,7 @@ func (ts *taps) between(replica, watcher string) *tap {
 	return (*ts)[key]
 }
 
-// restore returns a message that is being sent, with no briefs in it. A new stream fills each place before it names it, so one reader serves them all.
+// restore returns a message that is being sent, with every change among its escrows. A new stream fills each place before it names it, so one reader serves them all.
 func (ts *taps) restore(from *machine, e node.Envelope) wire.Value {
 	switch m := e.Message.(type) {
 	case *protocol.Request:
@@ -46,7 +46,9 @@ func (ts *taps) restore(from *machine, e node.Envelope) wire.Value {
 		if t.ledger, t.briefs = from.Ledger, m.Briefs; !t.reader.Read(m, t) {
 			from.breach("a stream can be read", "%s tells %s of a request that it never made", from.Name, e.To)
 		}
-		return &protocol.Changes{Escrows: t.reader.Escrows}
+		whole := *m
+		whole.Escrows = t.reader.Escrows
+		return &whole
 	}
 	return e.Message
 }
