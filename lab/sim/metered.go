@@ -27,7 +27,7 @@ func Meter(meter *cost.Meter, mode client.Mode, payments int) error {
 func meteredSpec() *spec {
 	s := &spec{
 		bounds:   protocol.Bounds{Message: 100 * ms, Commit: 250 * ms, Failover: 1500 * ms, Skew: 50 * ms},
-		downtime: time.Second, latency: ms, sync: 4 * ms, block: 60 * ms, pace: 10 * ms, powered: true,
+		downtime: time.Second, latency: ms, sync: 4 * ms, block: 60 * ms, pace: 10 * ms, powered: true, honest: true,
 		notaries: []string{"N0", "N1", "N2", "N3"},
 	}
 	all := trust{s.notaries, 1}

@@ -49,7 +49,9 @@ func (p *process) boot() (err error) {
 		}
 	case p.Role == config.Connector:
 		p.connector, _, err = connector.Open(p.config, p.clock(), p.dataFolder())
-		p.core = cheats.Connector(p.connector, p.config, p.will())
+		if p.core = p.connector; !p.spec.honest {
+			p.core = cheats.Connector(p.connector, p.config, p.will())
+		}
 	default:
 		p.core, _, err = connector.OpenStandby(p.config, p.clock(), p.dataFolder())
 	}

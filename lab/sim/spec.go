@@ -13,6 +13,8 @@ import (
 
 // A spec describes a network, and what its world is like when nothing is wrong.
 type spec struct {
+	honest bool // No connector can cheat, so none is charged for the wrapper that would do that.
+
 	ledgers    []ledgerSpec
 	connectors []connectorSpec
 	notaries   []string
