@@ -113,6 +113,11 @@ func TestSmokeWorkloadOnRealProcesses(t *testing.T) {
 }
 
 // Its marks for speed are left to a quiet machine, so the exit status may be either verdict.
+func TestSmokeWorkloadInPlainRequests(t *testing.T) {
+	slow.Test(t)
+	relay(t, 0, "PASSED smoke", "bench", smoke, "--plain", "--out", t.TempDir())
+}
+
 func TestANamedWorkloadOnRealProcesses(t *testing.T) {
 	slow.Test(t)
 	out := t.TempDir()

@@ -38,6 +38,7 @@ type customers struct {
 	*workload.Workload
 	*progress
 	wallet *client.Client
+	calls  *caller // For orders and answers.
 	log    *history.Writer[history.Exchange]
 	rows   []int // Those that they send.
 	zero   atomic.Int64

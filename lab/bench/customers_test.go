@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -58,7 +59,7 @@ func newPuppet(t *testing.T) *puppet {
 
 	folder := history.Folder{Path: t.TempDir()}
 	c := newCustomers(must(workload.Read(smoke)), new(progress), client.New(server.URL, ""), history.Create[history.Exchange](folder, "log"))
-	c.rows = []int{0}
+	c.rows, c.calls = []int{0}, must(newCaller(server.URL, "", nil, new(net.Dialer).DialContext))
 	var tasks sync.WaitGroup
 	tasks.Go(func() { c.listen(ctx, sync.OnceFunc(func() { tasks.Go(func() { c.play(ctx, now()) }) })) })
 	<-p.cursors

@@ -1,8 +1,10 @@
 package bench
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"net"
 	"sync"
@@ -12,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/jsonout"
 	"example.com/relay/internal/node"
 	"example.com/relay/lab/history"
 )
@@ -90,22 +93,35 @@ func (c *customers) deliver(ctx context.Context, q *queue) {
 	}
 }
 
-// batch reports whether the wallet answered.
-func (c *customers) batch(ctx context.Context, items []*item) bool {
-	var batch client.Batch
-	for _, it := range items {
-		switch c.record(it.Exchange); it.Kind {
-		case history.Order:
-			batch.Orders = append(batch.Orders, *it.Order)
-		case history.Accept:
-			batch.Accept = append(batch.Accept, cmp.Or(it.ticket, it.Offer))
-		default:
-			batch.Decline = append(batch.Decline, it.Offer)
+var bodies = sync.Pool{New: func() any { return new([]byte) }}
+
+// appendBatch records some items, and encodes them as a client.Batch.
+func (c *customers) appendBatch(text []byte, items []*item) []byte {
+	opening := "{"
+	for _, list := range [...][2]history.Kind{{history.Order, "orders"}, {history.Accept, "accept"}, {history.Decline, "decline"}} {
+		before := opening + `"` + string(list[1]) + `":[`
+		for _, it := range items {
+			if it.Kind != list[0] {
+				continue
+			}
+			if c.record(it.Exchange); it.Order != nil {
+				text = history.AppendOrder(append(text, before...), it.Order)
+			} else {
+				text = jsonout.String(text, before, cmp.Or(it.ticket, it.Offer))
+			}
+			before, opening = ",", "],"
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	result, err := c.wallet.Batch(ctx, batch)
+	return append(text, "]}"...)
+}
+
+// batch reports whether the wallet answered.
+func (c *customers) batch(ctx context.Context, items []*item) bool {
+	var result client.BatchResult
+	body := bodies.Get().(*[]byte)
+	*body = c.appendBatch((*body)[:0], items)
+	err := c.calls.post(ctx, "/v1/batch", *body, func(answer []byte) error { return json.Unmarshal(answer, &result) })
+	bodies.Put(body)
 	c.noteBreak(err)
 
 	c.mu.Lock()
@@ -133,44 +149,27 @@ func (c *customers) batch(ctx context.Context, items []*item) bool {
 
 // deliverSingly sends each item in a request of its own, as soon as it is due.
 func (c *customers) deliverSingly(ctx context.Context, q *queue) {
-	var callers sync.WaitGroup
-	defer callers.Wait()
-	work, count := make(chan *item), 0
-	defer close(work)
+	var calls errgroup.Group
+	defer calls.Wait()
+	calls.SetLimit(plainInFlight)
 	for items := c.await(ctx, q); len(items) > 0; items = c.await(ctx, q) {
 		for _, it := range items {
-			select {
-			case work <- it:
-				continue
-			default:
-			}
-			if count++; count <= plainInFlight {
-				callers.Go(func() {
-					for it := range work {
-						c.single(ctx, it)
-					}
-				})
-			}
-			work <- it
+			calls.Go(func() error { c.single(ctx, it); return nil })
 		}
 	}
 }
 
 func (c *customers) single(ctx context.Context, it *item) {
-	c.record(it.Exchange)
-	request, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
 	var err error
-	switch it.Kind {
-	case history.Order:
-		var p client.Payment
-		if p, err = c.wallet.Pay(request, *it.Order); err == nil {
-			c.record(history.Exchange{Kind: history.Taken, Row: it.Row, Event: &client.Event{Payment: p}})
-		}
-	case history.Accept:
-		err = c.wallet.Accept(request, cmp.Or(it.ticket, it.Offer))
-	default:
-		err = c.wallet.Decline(request, it.Offer)
+	if c.record(it.Exchange); it.Order == nil {
+		err = c.calls.post(ctx, "/v1/offers/"+cmp.Or(it.ticket, it.Offer)+"/"+string(it.Kind), nil, func([]byte) error { return nil })
+	} else {
+		text := history.AppendOrder(make([]byte, 0, 256), it.Order)
+		err = c.calls.post(ctx, "/v1/payments", text, func(payment []byte) error {
+			text = append(appendOpening(text[:0], now(), history.Taken, it.Row), `{"cursor":0,"payment":`...)
+			c.log.AddText(text, bytes.TrimSpace(payment), []byte("}}\n"))
+			return nil
+		})
 	}
 	if c.noteBreak(err) {
 		node.Sleep(ctx, retryPause)

@@ -8,6 +8,7 @@ import (
 	"github.com/segmentio/encoding/json"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/jsonout"
 	"example.com/relay/internal/node"
 	"example.com/relay/lab/history"
 	"example.com/relay/lab/workload"
@@ -85,9 +86,7 @@ func (c *customers) hear(text []byte, event *gist) error {
 	if err != nil || row < 0 || row >= len(c.Rows) {
 		row = history.NoRow
 	}
-	opening := strconv.AppendInt(append(event.scratch[:0], `{"at":`...), int64(at), 10)
-	opening = strconv.AppendInt(append(opening, `,"kind":"`+history.Event+`","row":`...), int64(row), 10)
-	event.scratch = append(opening, `,"event":`...)
+	event.scratch = appendOpening(event.scratch[:0], at, history.Event, row)
 	c.log.AddText(event.scratch, text, []byte("}\n"))
 
 	c.mu.Lock()
@@ -105,6 +104,12 @@ func (c *customers) hear(text []byte, event *gist) error {
 		c.end(row, &c.failed)
 	}
 	return nil
+}
+
+// appendOpening begins a line whose event is encoded already.
+func appendOpening(text []byte, at protocol.Instant, kind history.Kind, row int) []byte {
+	text = jsonout.String(jsonout.Int(text, `{"at":`, at), `,"kind":`, kind)
+	return append(jsonout.Int(text, `,"row":`, row), `,"event":`...)
 }
 
 // answer does the receiver's action. An offer that is shown again is answered

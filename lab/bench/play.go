@@ -102,11 +102,18 @@ func (r *run) connect() error {
 		}
 		wallet.HTTP = &http.Client{Transport: &http.Transport{
 			TLSClientConfig: trust,
-			DialContext:     dial, MaxIdleConnsPerHost: 2*plainInFlight + quotesInFlight, DisableCompression: true,
+			DialContext:     dial, MaxIdleConnsPerHost: quotesInFlight, DisableCompression: true,
 		}}
 		log := history.Log[history.Exchange](r.folder, history.WalletFile(l.ID))
 		people := newCustomers(r.Workload, &r.progress, wallet, log)
 		people.plain, r.customers = r.Plain, append(r.customers, people)
+		url, token, err := r.network.API(l.ID)
+		if err == nil {
+			people.calls, err = newCaller(url, token, trust, dial)
+		}
+		if err != nil {
+			return err
+		}
 	}
 	for i := range r.Rows {
 		c := r.customers[r.Rows[i].Sender.Ledger]

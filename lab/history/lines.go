@@ -3,6 +3,7 @@ package history
 import (
 	"encoding/json"
 
+	"example.com/relay/client"
 	out "example.com/relay/internal/jsonout"
 	"example.com/relay/protocol"
 )
@@ -68,18 +69,23 @@ func (x *Exchange) append(text []byte) []byte {
 	text = out.Int(text, `{"at":`, x.At)
 	text = out.String(text, `,"kind":`, x.Kind)
 	text = out.Int(text, `,"row":`, x.Row)
-	if o := x.Order; o != nil {
-		if text = out.SomeString(append(text, `,"order":{`...), `"key":`, o.Key); o.Key != "" {
-			text = append(text, ',')
-		}
-		text = out.String(text, `"sender":`, o.Sender)
-		text = out.String(text, `,"receiver":`, o.Receiver)
-		text = out.Int(text, `,"amount":`, o.Amount)
-		text = out.SomeInt(text, `,"max_cost":`, o.MaxCost)
-		text = out.SomeString(text, `,"mode":`, o.Mode)
-		text = out.SomeTime(text, `,"deadline":`, o.Deadline)
-		text = out.SomeString(text, `,"memo":`, o.Memo)
-		text = append(out.SomeInt(text, `,"max_lock_ms":`, o.MaxLockMS), '}')
+	if x.Order != nil {
+		text = AppendOrder(append(text, `,"order":`...), x.Order)
 	}
 	return append(out.SomeString(text, `,"offer":`, x.Offer), "}\n"...)
+}
+
+// AppendOrder encodes an order that has no urgency.
+func AppendOrder(text []byte, o *client.Order) []byte {
+	if text = out.SomeString(append(text, '{'), `"key":`, o.Key); o.Key != "" {
+		text = append(text, ',')
+	}
+	text = out.String(text, `"sender":`, o.Sender)
+	text = out.String(text, `,"receiver":`, o.Receiver)
+	text = out.Int(text, `,"amount":`, o.Amount)
+	text = out.SomeInt(text, `,"max_cost":`, o.MaxCost)
+	text = out.SomeString(text, `,"mode":`, o.Mode)
+	text = out.SomeTime(text, `,"deadline":`, o.Deadline)
+	text = out.SomeString(text, `,"memo":`, o.Memo)
+	return append(out.SomeInt(text, `,"max_lock_ms":`, o.MaxLockMS), '}')
 }

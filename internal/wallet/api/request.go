@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"io"
 	"log/slog"
 	"net/http"
 	"os"
@@ -122,6 +123,8 @@ func answer(w http.ResponseWriter, status int, v any) {
 	// Writing fails only if the caller has gone.
 	if p, ok := v.(client.Payment); ok {
 		_, _ = w.Write(append(appendPayment(make([]byte, 0, 1024+len(p.Receipt)), &p), '\n'))
+	} else if _, nothing := v.(struct{}); nothing {
+		_, _ = io.WriteString(w, "{}\n")
 	} else {
 		_ = json.NewEncoder(w).Encode(v)
 	}

@@ -28,7 +28,11 @@ func init() { wire.Stored[Choice]("wallet's choice about automatic acceptance", 
 func (c *Choice) Code(coder *wire.Coder) { coder.Fields(&c.On, &c.Since) }
 
 // in takes a row that it cannot read for a choice to be asked.
-func in(r state.Row) (c Choice) {
+func in(r state.Row) Choice {
+	if r.Value == nil {
+		return Choice{}
+	}
+	var c Choice
 	if wire.Decode(r.Value, &c) != nil {
 		return Choice{}
 	}

@@ -6,6 +6,7 @@ import (
 	"iter"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/google/btree"
 
@@ -94,10 +95,14 @@ func (v View) Now() protocol.Instant { return v.now }
 // Restored reports whether rows may have been lost, so that the lack of one proves nothing.
 func (v View) Restored() bool { return v.restored }
 
+var probes = sync.Pool{New: func() any { return new(item) }}
+
 // Get reads one row.
 func (v View) Get(key string) (Row, bool) {
-	it, found := v.table.byKey.Get(&item{Row: Row{Key: key}})
-	if !found {
+	probe := probes.Get().(*item)
+	probe.Key = key
+	it, found := v.table.byKey.Get(probe)
+	if probes.Put(probe); !found {
 		return Row{}, false
 	}
 	return it.Row, true
