@@ -13,7 +13,7 @@ Two more causes showed under load. A caller that sends one batch at a time could
 
 **The fix.**
 
-- A starved wallet's API signs and sends an atomic acceptance itself (`receive/express.go`). Whoever would answer an offer must first take it from under one lock, so it has one answer. The core does the repeats, and sends at once whatever found no link.
+- A starved wallet's API signs and sends an atomic acceptance itself (now `receive/rescue.go`, and [only after 250 ms](../receiving.md)). Whoever would answer an offer must first take it from under one lock, so it has one answer. The core does the repeats, and sends at once whatever found no link.
 - Otherwise a call for one offer returns only when the answer has gone to the links. A batch still says only that its items were taken in.
 - With 2 s of lag or more, a batch's orders are refused as `busy` if the core has not come to them in 0.5 s. A batch of orders alone is refused undecoded if its token has another open, since decoding took most of what CPU there was.
 - A starved wallet judges an offer at the end of the round.

@@ -72,7 +72,7 @@ func (s *server) answerOffers(r *request, accept, decline []string) (unaccepted,
 // decide gives some answers, and returns once no crash could take them back. That is one visit to the core, unless some are to bills.
 // If it returns a refusal, none of them has had any effect.
 func (s *server) decide(r *request, all []decision, sent wallet.Sent) error {
-	ctx := r.Context()
+	ctx, rescue := r.Context(), s.core.startRescue(all, r.customer)
 	var bills []*decision
 	unsaved, err := ask(ctx, s.core, func(w *wallet.Wallet, done wallet.Answer[error]) {
 		for i := range all {
@@ -80,7 +80,7 @@ func (s *server) decide(r *request, all []decision, sent wallet.Sent) error {
 				bills = append(bills, &all[i])
 			}
 		}
-		if sent != nil {
+		if w.WhenSent(rescue.stop); sent != nil {
 			w.WhenSent(sent, all[0].offer)
 		}
 		if len(bills) > 0 {
@@ -95,9 +95,9 @@ func (s *server) decide(r *request, all []decision, sent wallet.Sent) error {
 		}
 	}
 	if unsaved != nil { // This is no refusal, since the answers have left.
-		return fmt.Errorf("saving answers to offers: %s", unsaved.Error())
+		err = fmt.Errorf("saving answers to offers: %s", unsaved.Error())
 	}
-	return err
+	return rescue.conclude(all, err)
 }
 
 // give runs in the core's turn.

@@ -11,14 +11,16 @@ import (
 	"example.com/relay/internal/wallet/outcomes"
 	"example.com/relay/internal/wallet/state"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 // A core is the wallet's core as plain calls. A refusal is a *client.Error.
 // After any other error, the call may yet take effect.
 type core struct {
-	shell *node.Shell
-	gauge *wallet.Gauge
-	now   func() protocol.Instant
+	shell  *node.Shell
+	gauge  *wallet.Gauge
+	rescue func(protocol.Instant, []protocol.PaymentID, string, func(protocol.PublicKey, wire.Value)) []protocol.PaymentID
+	now    func() protocol.Instant
 
 	outcomes *outcomes.Source
 	rows     *state.Store

@@ -157,7 +157,8 @@ func (r *Receiver) arrived(o *offer) {
 		r.forgetWithdrawn(overtaken)
 	}
 	o.escrow.Route.Letters, o.escrow.Note = nil, nil
-	r.offers[o.id], o.repeat = o, r.seen.again(o.id)
+	o.repeat = r.seen.again(o.id)
+	r.put(o)
 	r.awaitOffer(o)
 	if !o.terms().NeedsConsents() {
 		r.completed(o)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/config"
 	"example.com/relay/internal/flow"
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/receive/answers"
@@ -33,11 +34,12 @@ const (
 
 // submitting is how far an offer's answer has got.
 type submitting struct {
-	answered protocol.Instant
-	submits  int
-	reported bool            // Its sender has been told that it is here.
-	overdue  bool            // Its verdict is.
-	unsent   []*answers.Call // See WhenSent.
+	answered  protocol.Instant
+	submits   int
+	reported  bool                // Its sender has been told that it is here.
+	overdue   bool                // Its verdict is.
+	committee *protocol.Committee // For a rescue.
+	unsent    []*answers.Call     // See WhenSent.
 }
 
 // answering is what all offers share of that.
@@ -75,17 +77,25 @@ func (r *Receiver) Decide(id protocol.PaymentID, receiver string, accept bool) *
 		return customer.Refuse(protocol.Unavailable, "the wallet is still waiting for a connector's consent to this payment")
 	case !r.readRows():
 		return customer.Refuse(protocol.Unavailable, "the wallet is still reading earlier answers from its ledger")
-	case r.answerAgain(o) && o.answer != answerOf(accept):
+	case r.hasAnswer(o, accept) && o.answer != answerOf(accept):
 		return customer.Refuse(protocol.KeyReused, "this offer already has the opposite answer")
 	case o.stage == answered:
 	case accept && r.unapproved(o):
 		return customer.Refuse(protocol.Unavailable, "the wallet is still waiting for the bank's core to agree to this payment")
-	case accept && r.tooLateToClaim(o):
+	case accept && o.tooLateToClaim(r.now, r.home.Ledger):
 		return customer.Refuse(protocol.TooLittleTime, "the escrow would expire before the signature reached it")
 	default:
 		r.decide(o, answerOf(accept), protocol.Declined)
 	}
 	return nil
+}
+
+// hasAnswer is answerAgain for an offer that is about to be given one. No rescue can follow a decline.
+func (r *Receiver) hasAnswer(o *offer, accept bool) bool {
+	if !accept && o.stage != answered {
+		o.rescue.CompareAndSwap(rescuable, notRescuable)
+	}
+	return r.answerAgain(o)
 }
 
 func answerOf(accept bool) answer {
@@ -96,17 +106,22 @@ func answerOf(accept bool) answer {
 }
 
 // tooLateToClaim is never so in atomic mode, where it is for the notaries, not our clock, to say what is too late.
-func (r *Receiver) tooLateToClaim(o *offer) bool {
+func (o *offer) tooLateToClaim(now protocol.Instant, ledger *config.Ledger) bool {
 	if o.terms().Mode != protocol.Universal {
 		return false
 	}
-	bounds := r.home.Ledger.Bounds()
-	return r.now > o.escrow.Expiry.Add(-bounds.Message-bounds.Skew)
+	bounds := ledger.Bounds()
+	return now > o.escrow.Expiry.Add(-bounds.Message-bounds.Skew)
 }
 
 // answerAgain gives an offer the answer that it had before, if it had one, and reports whether it now has one.
 func (r *Receiver) answerAgain(o *offer) bool {
-	if accept, had := r.answers.Earlier(o.id); had && o.stage != answered {
+	switch accept, had := r.answers.Earlier(o.id); {
+	case o.stage == answered:
+	case o.rescue.Load() == rescued:
+		r.decide(o, accepted, protocol.OK)
+	case had:
+		o.rescue.Store(notRescuable)
 		r.decide(o, answerOf(accept), protocol.Declined)
 	}
 	return o.stage == answered
@@ -148,14 +163,8 @@ func (r *Receiver) submitInTurn(o *offer) {
 func (r *Receiver) submit(o *offer) {
 	wait := submitAgain << 2
 	if o.submits > 0 || r.submits.TakeRation(o.terms().Committee, o.origin(), o.sender()) {
-		m := protocol.Response{Terms: *o.terms(), Accept: o.answer == accepted, Ledgers: o.Ledgers}
-		if home := r.home.Ledger.ID; !fitToSubmit(m.Ledgers) || !slices.Contains(m.Ledgers, home) {
-			m.Ledgers = []string{home} // The sender must not be able to keep the verdict from us.
-		}
-		if m.Accept {
-			m.Consents = o.consents
-		}
-		r.submits.Add(r.now, o.id, &m, o.repeat || o.submits > 0)
+		m := o.response(o.answer == accepted, r.home.Ledger.ID)
+		r.submits.Add(r.now, &m, o.repeat || o.submits > 0 || o.rescue.Load() == rescued)
 		// Notaries that are behind must not be buried in repeats.
 		wait = min(max(submitAgain, r.answering.settling.Value())<<min(o.submits, 3), submitAgain<<3)
 		if left := o.terms().Deadline.Sub(r.now); o.submits < lastChances && left > 2*submitSoonest {
@@ -166,6 +175,21 @@ func (r *Receiver) submit(o *offer) {
 	if o.stage == answered {
 		r.remindAfter(wait, o)
 	}
+}
+
+func (o *offer) response(accept bool, home string) protocol.Response {
+	m := protocol.Response{Terms: *o.terms(), Accept: accept, Ledgers: o.Ledgers}
+	if !fitToSubmit(m.Ledgers) || !slices.Contains(m.Ledgers, home) {
+		m.Ledgers = []string{home} // The sender must not be able to keep the verdict from us.
+	}
+	if accept {
+		m.Consents = o.consents
+	}
+	return m
+}
+
+func (o *offer) claim(key protocol.PrivateKey) protocol.Claim {
+	return protocol.Claim{Escrow: o.escrow.ID, Signature: key.Sign(o.id.Acceptance())}
 }
 
 func (r *Receiver) submitAgain(o *offer) {
@@ -192,7 +216,7 @@ func (r *Receiver) signClaims() {
 	sign := func(from int) {
 		for i, o := range offers[from:min(from+share, len(offers))] {
 			if key, held := r.config.Holding(o.terms().Signer()); held { // Or its operator has removed it since.
-				claims[from+i] = protocol.Claim{Escrow: o.escrow.ID, Signature: key.Sign(o.id.Acceptance())}
+				claims[from+i] = o.claim(key)
 			}
 		}
 	}

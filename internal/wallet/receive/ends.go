@@ -63,7 +63,7 @@ func (r *Receiver) drop(o *offer, next stage, why error) {
 	if r.enter(o, next); next == gone {
 		r.releaseStart(o)
 	}
-	delete(r.offers, o.id)
+	r.remove(o)
 	r.answers.End(&o.saving, why)
 	if o.overdue {
 		r.origins.of(o.origin()).countOverdue(o, -1)

@@ -14,8 +14,8 @@ func (r *Receiver) NewEra() {
 		if !o.in(held) {
 			continue // It was withdrawn, and our decline stands.
 		}
-		if o.stage == answered {
-			r.answers.Remember(id, o.answer == accepted)
+		if signed := o.rescue.Swap(notRescuable) == rescued; signed || o.stage == answered {
+			r.answers.Remember(id, signed || o.answer == accepted)
 		}
 		r.drop(o, gone, protocol.Unavailable)
 	}

@@ -62,4 +62,9 @@ func (r *Receiver) Serving(serving bool) {
 		lag = r.lag()
 	}
 	r.Gauge.lag.Store(int64(lag))
+	r.shared.Lock()
+	defer r.shared.Unlock()
+	if r.shared.config = nil; serving && !r.submits.Rationed() { // The core decides who has a ration.
+		r.shared.config = r.config
+	}
 }

@@ -3,6 +3,7 @@ package receive
 import (
 	"encoding/hex"
 	"fmt"
+	"sync/atomic"
 
 	"example.com/relay/client"
 	"example.com/relay/internal/ledgerclient"
@@ -95,6 +96,7 @@ type offer struct {
 	showing
 	submitting
 	saving answers.Entry
+	rescue atomic.Uint32
 
 	wake, timer protocol.Instant // When it is next due a reminder, and when its earliest timer fires.
 }

@@ -132,7 +132,7 @@ func (r *Receiver) answerUnasked(o *offer) {
 	case !o.automatic: // Connectors have let it use their reserve on the word that no customer can hold it up.
 		r.decide(o, declined, protocol.NeedsApproval)
 	case r.answerAgain(o):
-	case r.tooLateToClaim(o): // The receiver may still decline.
+	case o.tooLateToClaim(r.now, r.home.Ledger): // The receiver may still decline.
 		r.enter(o, unshown)
 		o.unasked, r.display.due = false, append(r.display.due, o)
 	default:
@@ -150,6 +150,7 @@ func (r *Receiver) showOffers() {
 		case o.filed():
 			r.show(o)
 		case tickets && o.early == 0 && !o.repeat && !r.mayBeInherited(&o.escrow) && !r.answeredElsewhere(o):
+			r.allowRescue(o)
 			d.early++
 			o.early = d.early
 			r.out.Notify(&Early{Event: r.home.Event(&o.escrow, o.view()), Number: o.early, Ticket: &Ticket{o.consents}})
@@ -187,6 +188,7 @@ func (r *Receiver) lag() time.Duration {
 }
 
 func (r *Receiver) show(o *offer) {
+	r.allowRescue(o)
 	if o.early == 0 {
 		r.home.Announce(&o.escrow, o.view())
 	} else {

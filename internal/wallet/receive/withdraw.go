@@ -92,7 +92,7 @@ func (r *Receiver) bar(origin *origin, o *offer) {
 	})
 	if asked {
 		r.enter(o, barring)
-		r.offers[o.id] = o
+		r.put(o)
 		origin.withdrawn.Take(o.sender(), 1)
 		origin.barring.Take(o.sender(), 1)
 	}
@@ -100,7 +100,7 @@ func (r *Receiver) bar(origin *origin, o *offer) {
 
 func (r *Receiver) forgetWithdrawn(o *offer) {
 	r.enter(o, gone)
-	delete(r.offers, o.id)
+	r.remove(o)
 	r.origins.of(o.origin()).withdrawn.Free(o.sender(), 1)
 }
 

@@ -99,3 +99,6 @@ func (d *Desk) TakeRation(committee protocol.CommitteeID, origin, sender string)
 	ration.Take(path)
 	return true
 }
+
+// Rationed reports whether any committee's answers are.
+func (d *Desk) Rationed() bool { return len(d.rations.sizes) > 0 }

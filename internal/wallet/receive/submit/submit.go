@@ -20,6 +20,8 @@ const (
 	// These are half of the least that a link allows (link/pace.go).
 	Bytes      = 8 << 20
 	BytesBurst = 4 << 20
+	// The first usualSize bytes of an answer count for less. Ordinary answers reach that limit only at a rate for which a notary needs several threads, and then it reads 64 MB a second.
+	usualSize, usualDiscount = 1536, 7
 
 	// Members take turns of carrierTurn at being the carrier, since one member's share of the log would
 	// not hold every seal. All wallets name the same one, so that the seals go in few entries.
@@ -52,13 +54,13 @@ func (d *Desk) Reload(c *config.Node) { d.config = c }
 func (d *Desk) Strain(s node.Strain) { d.batches.strain = time.Duration(s) }
 
 // Add puts an answer in the next batch for its committee. It is a repeat if any member may have had an answer to its payment before.
-func (d *Desk) Add(now protocol.Instant, id protocol.PaymentID, answer *protocol.Response, repeat bool) {
+func (d *Desk) Add(now protocol.Instant, answer *protocol.Response, repeat bool) {
 	const terms = 160
 	size := terms + protocol.SizeOfConsents(answer.Consents)
 	for _, ledger := range answer.Ledgers {
 		size += 2 + len(ledger)
 	}
-	d.Charge(now, 1, size)
+	d.Charge(now, 1, max(size/usualDiscount, size-usualSize+usualSize/usualDiscount))
 	d.batches.add(now, answer, repeat)
 }
 
@@ -93,14 +95,26 @@ func (d *Desk) send(now protocol.Instant, answers []protocol.Response, fast bool
 	if !held {
 		return // Its operator has removed it since.
 	}
-	m := key.Submit(answers...)
-	committee := &d.charter(m.Committee).Committee
-	m.Fast, m.Carrier = fast && d.market.Whole(committee), int(now.Sub(0)/carrierTurn)%len(committee.Members)
+	committee := d.Committee(answers[0].Terms.Committee)
+	m := Sign(now, key, committee, answers)
+	m.Fast = fast && d.market.Whole(committee)
 	for i := range committee.Members {
 		if member := d.config.Network.Identified(committee.Members[i].Identity); member != nil {
 			d.out.Send(member.Name, m)
 		}
 	}
+}
+
+// Sign makes one batch of some answers for a committee.
+func Sign(now protocol.Instant, key protocol.PrivateKey, committee *protocol.Committee, answers []protocol.Response) *protocol.Submit {
+	m := key.Submit(answers...)
+	m.Carrier = int(now.Sub(0)/carrierTurn) % len(committee.Members)
+	return m
+}
+
+// Committee returns that of an offer.
+func (d *Desk) Committee(id protocol.CommitteeID) *protocol.Committee {
+	return &d.charter(id).Committee
 }
 
 // charter returns that of a committee, which we may have ceased to trust, or nil.

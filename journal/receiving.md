@@ -1,0 +1,83 @@
+# Receiving: one stage, one command a round, and tickets
+
+**The problem.** An incoming payment was a struct with ten booleans and a chain of closures. It cost its wallet two ledger commands, and was shown only when both had committed.
+On `world` that commit takes 150 ms, which put the median at 700 ms where the aim is 575.
+
+**The decision.** An offer has a named stage (`receive/offer.go`). One `Receive` command files a round's records and consents. A client that asks for *tickets* is shown the offer at once,
+with its consents, and hands them back to accept. The way round the core for acceptances is kept, but only for one that is 250 ms late.
+
+`world` at 2 million an hour, on 32 cores, seed 1463, three runs of 20 s each, by turns:
+
+| Receivers accept | p50, ms | p99, ms | Its marks |
+|---|---|---|---|
+| by ID | 689, 702, 705 | 1,562, 1,565, 1,567 | missed |
+| by ticket | 544, 548, 548 | 1,223, 1,225, 1,241 | met |
+
+So the p99 is at its target of 1,230, with no margin. **A client that accepts by ID gains nothing in distance,** and nor do webhooks or Open Payments. `bench` uses tickets unless it is given `--by-id`.
+
+The rewrite by itself, as `lab/cost` counts a wallet's two sides together:
+
+| For a payment | Atomic, before | after | Universal, before | after |
+|---|---|---|---|---|
+| Allocations | 454 | 253 | 337 | 200 |
+| Digests | 80 | 70 | 35 | 30 |
+| Messages | 8.1 | 6.1 | 3 | 2 |
+| Ledger commands | 3 | 1.0 | 3 | 2.0 |
+
+The first column is the budget as it then stood, so some of the fall in allocations may be from other changes of the same hour.
+
+## Tickets
+
+Bug 74 is that a shown offer must stand though the wallet loses its disk and a connector is down. Somebody must hold the consents, and the only party that can without a round trip is the customer.
+Consents prove themselves, so a ticket needs no seal, and the wallet reads one only if it lacks them. Three rules keep the rest:
+
+- **No withdrawal of what an earlier process may have shown.** A row, written before the first ticket, says that this wallet gives them. A later process then bars no inherited escrow, even for a forged consent. Such a payment waits for its deadline.
+- **A ticket is given only under a term that the ledger has confirmed on this link,** so no successor has seen the escrow.
+- **An acceptance is called saved only when its consents are filed too,** since the customer may then drop the ticket.
+
+Bug 52 stays closed because an end is still told only after its record. Two things are weaker for a ticket, and the guide says so. If the wallet dies within that one commit, and a key is revoked before it is back, the offer is gone.
+And a cheating sender's wallet can have an old ID offered again, if the wallet no longer remembers it. Automatic acceptance has always had both.
+
+## Why each payment still has a record
+
+The plan was to put the keys that a wallet believes in rows, and keep no record. We worked through these, and built none:
+
+| Design | Why not |
+|---|---|
+| Believed keys in rows | It gives bug 52, but not bug 79: that one ID names one escrow for good needs an index by payment ID. It also cannot tell an offer that was shown from one that was forged while the wallet was down, without a lease that is renewed all day. |
+| A mark on the held escrow | The same lack of an index. An escrow may also settle before its mark, and settled records never change. |
+| Terms that commit to the last escrow's ID | That ID depends on the terms. To bind the first hop and the route would show the receiver every connector. |
+
+The record is that index entry: a voided slot with a note of 70 bytes, in no stream, and with no command or reply of its own.
+
+## Express was deleted, and part of it came back
+
+Express lent the API a copy of every listed offer, in three maps, and on a starved wallet signed each call as a batch of its own. Commit 8eb65133 has none of it.
+
+| Test | With Express | With nothing | With the rescue |
+|---|---|---|---|
+| A wallet that is really starved, with 1,000 orders a second: timely acceptances left unpaid, in two runs | 0 of 40, twice | 0 of 40, twice | not run |
+| A round that is held for 5 s, in three cases | not run again | all refunded | all paid |
+
+We first took the top row for the answer, and landed the deletion. The tests of the second row are in the timed tier, and we found them only when we read bug 64's page for this entry.
+Real rounds may no longer last so long, but nothing bounds them. The rescue (`receive/rescue.go`) reads the core's own map under a lock, so an offer costs it two uncontended locks and an atomic store.
+It acts only after 250 ms, and the call still goes to the core, so there is no second way to learn of an answer.
+
+## Smaller choices
+
+- **Fairness only under a backlog.** Chores and filings are done in order of arrival if a round can do them all, and otherwise go into the fair queue.
+- **One timer an offer.** A later reminder moves a field, and the timer is set again only if it fires.
+- **Universal acceptances are signed at the round's end, on all the wallet's cores.** A job would cost a second round. The gain on a wallet with many cores was not measured.
+- **An answer is one visit to the core,** where it was two.
+- **Bodies are decoded by one strict library call.** The old decoder, with its second pass for repeated names, now only words the refusal.
+- **Events are encoded by hand,** and a test compares them with `encoding/json` on random values.
+
+## Limits that a higher rate will meet
+
+A wallet submits at most 100,000 answers a second, and about 56 MB of ordinary ones. Each connector may have 8,192 consents ahead of their escrows. A provider's stream is cut at 262,144 events behind, and then replays from the ledger, which is far dearer.
+Both ends of a stream are one goroutine. Tickets add about 1 KB to an offer and to its acceptance, and what that costs at the top rate was not measured.
+
+## Tests that changed
+
+`TestAnEventIsAsEncodingJSONWritesIt` replaces `TestAnEventIsWrittenAsTheEncoderWouldWriteIt`. Express's three unit tests now drive the rescue. Two tests of dust follow the round's budget, which went from 256 chores to 1,024.
+The simulator's last check lets a ledger's history end in records, which no stream shows.
