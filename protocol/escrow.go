@@ -1,9 +1,10 @@
 package protocol
 
 import (
-	"regexp"
+	"encoding/binary"
+	"encoding/hex"
 	"slices"
-	"strconv"
+	"strings"
 
 	"example.com/relay/protocol/wire"
 )
@@ -44,15 +45,22 @@ func KeyOf(key string) Hash { return Digest("key", &key) }
 // SlotOf returns a sender's first slot for an idempotency key.
 func SlotOf(payer, key string) Slot { return Slot{Payer: payer, Key: KeyOf(key), Time: timeOf(key)} }
 
-var uuid7 = regexp.MustCompile(`^[0-9a-f]{8}-[0-9a-f]{4}-7[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}$`)
-
 // timeOf is zero unless the key is a UUIDv7 in lower case.
 func timeOf(key string) Instant {
-	if !uuid7.MatchString(key) {
+	uuid, ok := ParseUUID(key)
+	if !ok || uuid[6]>>4 != 7 || uuid[8]>>6 != 0b10 {
 		return 0
 	}
-	ms, _ := strconv.ParseInt(key[:8]+key[9:13], 16, 64) // They are 12 hex digits.
-	return Instant(ms * 1000)
+	return Instant(binary.BigEndian.Uint64(uuid[:]) >> 16 * 1000)
+}
+
+// ParseUUID reads a UUID that has its hyphens and is in lower case. Any other spelling is another key.
+func ParseUUID(key string) (uuid [16]byte, ok bool) {
+	if len(key) != 36 || key[8] != '-' || key[13] != '-' || key[18] != '-' || key[23] != '-' || strings.ContainsAny(key, "ABCDEF") {
+		return uuid, false
+	}
+	_, err := hex.Decode(uuid[:], []byte(key[:8]+key[9:13]+key[14:18]+key[19:23]+key[24:]))
+	return uuid, err == nil
 }
 
 // Find asks for the latest attempt under the slot's key.

@@ -23,6 +23,10 @@ type Postbox struct {
 	key    PrivateKey                  // The one that it writes with.
 	held   []PrivateKey                // All that it reads with, the oldest first.
 	shared map[[2]PublicKey]*letterKey // By writer and reader.
+
+	// Space for what is being sealed or opened.
+	buf []byte
+	leg Leg
 }
 
 type letterKey struct {
@@ -41,7 +45,7 @@ const (
 
 // NewPostbox returns the postbox of a key's holder.
 func NewPostbox(key PrivateKey) *Postbox {
-	return &Postbox{key, []PrivateKey{key}, map[[2]PublicKey]*letterKey{}}
+	return &Postbox{key: key, held: []PrivateKey{key}, shared: map[[2]PublicKey]*letterKey{}}
 }
 
 // SetKeys says which key to write with, and which to read with.
@@ -58,10 +62,11 @@ func (p *Postbox) sealBeside(stub []byte, to PublicKey, payment PaymentID, escro
 	if k == nil {
 		return nil
 	}
-	plain := wire.Marshal(content)
+	ids := p.begin(payment, escrow, MaxLetter)
+	plain := wire.AppendMarshalled(ids[len(ids):], content)
 	commitment := k.commitment(payment, escrow, append(plain, stub...))
 	letter := append(make([]byte, 0, len(commitment)+len(plain)+k.Overhead()), commitment[:]...)
-	return k.Seal(letter, commitment[:nonceSize], plain, slices.Concat(payment[:], escrow[:]))
+	return k.Seal(letter, commitment[:nonceSize], plain, ids)
 }
 
 // SealOwn writes a letter to its own writer, for another party to keep.
@@ -72,7 +77,7 @@ func (p *Postbox) SealOwn(payment PaymentID, escrow EscrowID, content wire.Value
 // OpenOwn reads what SealOwn wrote, and returns the key that it was written with.
 func (p *Postbox) OpenOwn(payment PaymentID, escrow EscrowID, letter []byte, content wire.Value) (_ Key, ok bool) {
 	for _, own := range slices.Backward(p.held) {
-		if key := own.Public(); p.between(key, key, own, key).read(payment, escrow, letter, nil, content) {
+		if key := own.Public(); p.read(p.between(key, key, own, key), payment, escrow, letter, nil, content) {
 			return key.Key(), true
 		}
 	}
@@ -81,13 +86,13 @@ func (p *Postbox) OpenOwn(payment PaymentID, escrow EscrowID, letter []byte, con
 
 // Open reads the first letter of an escrow's route, and reports whether it is genuine.
 func (p *Postbox) Open(from PublicKey, e *Escrow, content wire.Value) bool {
-	_, ok := p.open(from, e, content)
+	_, ok := p.open(from, e.Terms.ID(), e, content)
 	return ok
 }
 
-func (p *Postbox) open(from PublicKey, e *Escrow, content wire.Value) (reader Key, ok bool) {
+func (p *Postbox) open(from PublicKey, payment PaymentID, e *Escrow, content wire.Value) (reader Key, ok bool) {
 	for _, own := range slices.Backward(p.held) {
-		if p.between(from, own.Public(), own, from).open(e, content) {
+		if len(e.Route.Letters) > 0 && p.read(p.between(from, own.Public(), own, from), payment, e.ID, e.Route.Letters[0], e.Route.bound(), content) {
 			return own.Public().Key(), true
 		}
 	}
@@ -100,31 +105,39 @@ type LetterKeys struct{ Writer, Reader Key }
 // OpenFrom is Open with each key for letters that a firm has granted, even if that is no longer current: an escrow
 // must be understood in order to be settled. A letter opens under one pair of keys at most, so it still has one meaning.
 func (p *Postbox) OpenFrom(firm *Entry, e *Escrow, content wire.Value) (LetterKeys, bool) {
+	return p.OpenFor(e.Terms.ID(), firm, e, content)
+}
+
+// OpenFor is OpenFrom for a caller that has the ID of the escrow's terms.
+func (p *Postbox) OpenFor(payment PaymentID, firm *Entry, e *Escrow, content wire.Value) (LetterKeys, bool) {
 	for _, g := range slices.Backward(firm.Grants) {
 		if g.Use != Letters {
 			continue
 		}
-		if reader, ok := p.open(g.Key.Value, e, content); ok {
+		if reader, ok := p.open(g.Key.Value, payment, e, content); ok {
 			return LetterKeys{g.Key, reader}, true
 		}
 	}
 	return LetterKeys{}, false
 }
 
-func (k *letterKey) open(e *Escrow, content wire.Value) bool {
-	return len(e.Route.Letters) > 0 && k.read(e.Terms.ID(), e.ID, e.Route.Letters[0], e.Route.bound(), content)
-}
-
-func (k *letterKey) read(payment PaymentID, escrow EscrowID, letter, stub []byte, content wire.Value) bool {
+func (p *Postbox) read(k *letterKey, payment PaymentID, escrow EscrowID, letter, stub []byte, content wire.Value) bool {
 	if k == nil || len(letter) < len(Hash{}) {
 		return false
 	}
-	plain, err := k.Open(nil, letter[:nonceSize], letter[len(Hash{}):], slices.Concat(payment[:], escrow[:]))
+	ids := p.begin(payment, escrow, len(letter))
+	plain, err := k.Open(ids[len(ids):], letter[:nonceSize], letter[len(Hash{}):], ids)
 	if err != nil {
 		return false
 	}
 	commitment := k.commitment(payment, escrow, append(plain, stub...))
 	return subtle.ConstantTimeCompare(commitment[:], letter[:len(commitment)]) == 1 && wire.Unmarshal(plain, content) == nil
+}
+
+// begin returns a letter's associated data, with room for so much content after it.
+func (p *Postbox) begin(payment PaymentID, escrow EscrowID, room int) []byte {
+	p.buf = slices.Grow(append(append(p.buf[:0], payment[:]...), escrow[:]...), room)
+	return p.buf
 }
 
 // between returns nil if the peer's key is not one that anybody can hold.

@@ -27,7 +27,7 @@ import (
 // which must not block either.
 type Call func(*Wallet)
 
-// A Wallet is the core of one wallet. Its Effects notify a client.Event for
+// A Wallet is the core of one wallet. Its Effects notify an *Event for
 // each change to a payment, and the *config.Directory at each reload.
 type Wallet struct {
 	// Webhooks, if set before the first step, says how those are faring.

@@ -66,7 +66,7 @@ func TestNoEventsCursorPassesAChangeThatIsYetToBeTold(t *testing.T) {
 	w.Step(wallettest.Clock, "A/0", &protocol.Changes{Stream: 1, Live: true, Cursor: 13, Escrows: []protocol.Escrow{gift(20), gift(11), gift(12)}})
 	var cursors []uint64
 	for _, item := range w.Ready(wallettest.Clock).Notify {
-		if e, ok := item.(client.Event); ok {
+		if e, ok := item.(*Event); ok {
 			cursors = append(cursors, e.Cursor)
 		}
 	}

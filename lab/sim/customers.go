@@ -124,18 +124,18 @@ func (p *process) hear(news any) {
 		p.audit.reported[deed{p.Name, news.Payment}] = news.Cause
 	case *wallet.Early:
 		if o := p.byKey[news.Payment.Memo]; o == nil {
-			p.hear(news.Event)
+			p.hear(&wallet.Event{Event: news.Event})
 		} else if news.Ticket != nil {
 			p.offered(o, news.Payment, string(news.Ticket.Append(nil)))
 		}
-	case client.Event:
+	case *wallet.Event:
 		o := p.byKey[news.Payment.Memo]
 		switch {
 		case wallet.TransferTo(&news.Payment, news.Payment.Receiver) && !p.audit.carriesAnOrder(news.Payment.ID): // A cheat or a thief may give its own money away.
 		case o == nil:
 			p.breach("a payment has an order", "%s tells of %+v", p.Name, news.Payment)
 		case !news.Payment.Incoming:
-			p.told(o, news.Payment)
+			p.told(o, news.Whole())
 		case news.Payment.State == client.Offered:
 			p.offered(o, news.Payment, "")
 		case p.disaster != nil && news.Payment.State.Final():

@@ -5,14 +5,18 @@ import (
 	out "example.com/relay/internal/jsonout"
 )
 
-// appendEvent writes an event as encoding/json would. The wallet has encoded its receipt already, so that is copied in.
+// appendEvent writes an event as encoding/json would.
 func appendEvent(text []byte, e news) []byte {
 	text = out.SomeString(out.Uint(text, `{"cursor":`, e.Cursor), `,"ticket":`, e.Ticket)
 	if e.ticket != nil {
 		text = append(append(append(text, `,"ticket":"`...), e.Payment.ID...), '.')
 		text = append(e.ticket.Append(text), '"')
 	}
-	return append(appendPayment(append(text, `,"payment":`...), &e.Payment), '}')
+	text = appendPayment(append(text, `,"payment":`...), &e.Payment)
+	if e.receipt != nil { // It is the payment's last field.
+		text = append(e.receipt.AppendJSON(append(text[:len(text)-1], `,"receipt":`...)), '}')
+	}
+	return append(text, '}')
 }
 
 func appendPayment(text []byte, p *client.Payment) []byte {

@@ -9,6 +9,7 @@ import (
 	"example.com/relay/internal/flow"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet"
+	"example.com/relay/internal/wallet/receipt"
 )
 
 const (
@@ -29,7 +30,8 @@ type feed struct {
 // news is an event for one follower.
 type news struct {
 	*client.Event
-	ticket *wallet.Ticket
+	ticket  *wallet.Ticket
+	receipt *receipt.Draft
 }
 
 type follower struct {
@@ -53,13 +55,13 @@ func (f *feed) publish(items []any) {
 			f.early = max(f.early, item.Number)
 			f.handEarly(item, "")
 			f.handEarly(item, item.Payment.Receiver)
-		case client.Event:
-			f.hand(&item, "")
+		case *wallet.Event:
+			f.hand(item, "")
 			if customer := wallet.Party(&item.Payment); customer != "" {
-				f.hand(&item, customer)
+				f.hand(item, customer)
 			}
 			if wallet.TransferTo(&item.Payment, item.Payment.Receiver) {
-				incoming := item
+				incoming := *item
 				incoming.Payment.Incoming = true
 				f.hand(&incoming, item.Payment.Receiver)
 			}
@@ -67,9 +69,9 @@ func (f *feed) publish(items []any) {
 	}
 }
 
-func (f *feed) hand(e *client.Event, customer string) {
+func (f *feed) hand(e *wallet.Event, customer string) {
 	for _, to := range f.followers[customer] {
-		to.add(news{Event: e})
+		to.add(news{Event: &e.Event, receipt: e.Receipt})
 	}
 }
 
@@ -77,7 +79,7 @@ func (f *feed) hand(e *client.Event, customer string) {
 func (f *feed) handEarly(e *wallet.Early, customer string) {
 	for _, to := range f.followers[customer] {
 		if (e.Number > to.tickets) == (e.Ticket != nil) {
-			to.add(news{&e.Event, e.Ticket})
+			to.add(news{Event: &e.Event, ticket: e.Ticket})
 		}
 	}
 }

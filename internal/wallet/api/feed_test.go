@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/wallet"
 )
 
 // crowd has customers open all the streams that they may, two each for as long as there is room.
@@ -34,7 +35,7 @@ func TestAnEventGoesToItsCustomerAndTheProvider(t *testing.T) {
 		t.Error("there is no limit")
 	}
 	f.leave(followers[2])
-	f.publish([]any{client.Event{Payment: client.Payment{Sender: "A:0", Receiver: "A:1", Incoming: true}}})
+	f.publish([]any{&wallet.Event{Event: client.Event{Payment: client.Payment{Sender: "A:0", Receiver: "A:1", Incoming: true}}}})
 	for i, to := range followers {
 		if got, want := len(taken(&f, to)), map[int]int{3: 1, len(followers) - 1: 1}[i]; got != want {
 			t.Errorf("follower %d, of %q, got %d events", i, to.customer, got)
@@ -48,7 +49,7 @@ func TestAnEventGoesToItsCustomerAndTheProvider(t *testing.T) {
 func TestATransferGoesOnceToEachOfItsAccounts(t *testing.T) {
 	var f feed
 	provider, payer, payee := f.follow(""), f.follow("A:0"), f.follow("A:1")
-	f.publish([]any{client.Event{Payment: client.Payment{State: client.Paid, Sender: "A:0", Receiver: "A:1"}}})
+	f.publish([]any{&wallet.Event{Event: client.Event{Payment: client.Payment{State: client.Paid, Sender: "A:0", Receiver: "A:1"}}}})
 	for _, to := range []*follower{provider, payer, payee} {
 		if got := taken(&f, to); len(got) != 1 || got[0].Payment.Incoming != (to == payee) {
 			t.Errorf("the follower of %q got %+v", to.customer, got)
@@ -59,7 +60,7 @@ func TestATransferGoesOnceToEachOfItsAccounts(t *testing.T) {
 func TestATransferToItsOwnAccountGoesOutAndComesIn(t *testing.T) {
 	var f feed
 	to := f.follow("A:0")
-	f.publish([]any{client.Event{Payment: client.Payment{State: client.Paid, Sender: "A:0", Receiver: "A:0"}}})
+	f.publish([]any{&wallet.Event{Event: client.Event{Payment: client.Payment{State: client.Paid, Sender: "A:0", Receiver: "A:0"}}}})
 	if got := taken(&f, to); len(got) != 2 || got[0].Payment.Incoming || !got[1].Payment.Incoming {
 		t.Errorf("its follower got %+v", got)
 	}
@@ -69,7 +70,7 @@ func TestATransferToItsOwnAccountGoesOutAndComesIn(t *testing.T) {
 func BenchmarkPublish(b *testing.B) {
 	var f feed
 	crowd(&f)
-	news := []any{client.Event{Payment: client.Payment{Sender: "A:someone"}}}
+	news := []any{&wallet.Event{Event: client.Event{Payment: client.Payment{Sender: "A:someone"}}}}
 	for b.Loop() {
 		f.publish(news)
 	}

@@ -13,6 +13,7 @@ import (
 	"example.com/relay/internal/flow"
 	"example.com/relay/internal/ledgerclient"
 	"example.com/relay/internal/node"
+	"example.com/relay/internal/wallet/receipt"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -68,18 +69,41 @@ func (h *Home) SetTime(now protocol.Instant) { h.now = now }
 // Reload adopts a new configuration.
 func (h *Home) Reload(c *config.Node) { h.numbered = c.Wallet.Customers }
 
-// Announce tells the front end of a change. A customer resumes from the highest cursor that
-// it has seen, so a change that has come before its turn must not move that.
+// Announce tells the front end of a change.
 func (h *Home) Announce(e *protocol.Escrow, view client.Payment) {
-	h.out.Notify(h.Event(e, view))
-	if h.NotifyOutcomes && view.State.Final() {
-		h.out.Notify(Outcome{Cursor: e.Cursor, Payment: view})
+	h.Tell(e, &Event{Event: client.Event{Payment: view}})
+}
+
+// Tell is Announce for an event that has all but its cursor, and must not be changed afterwards. A customer resumes
+// from the highest cursor that it has seen, so a change that has come before its turn must not move that.
+func (h *Home) Tell(e *protocol.Escrow, news *Event) {
+	news.Cursor = h.cursorOf(e)
+	h.out.Notify(news)
+	if h.NotifyOutcomes && news.Payment.State.Final() {
+		h.out.Notify(Outcome{Cursor: e.Cursor, Payment: news.Whole()})
 	}
 }
 
 // Event is what Announce tells.
 func (h *Home) Event(e *protocol.Escrow, view client.Payment) client.Event {
-	return client.Event{Cursor: min(e.Cursor, h.Cursor(), h.BeforeHolds()), Payment: view}
+	return client.Event{Cursor: h.cursorOf(e), Payment: view}
+}
+
+func (h *Home) cursorOf(e *protocol.Escrow) uint64 { return min(e.Cursor, h.Cursor(), h.BeforeHolds()) }
+
+// An Event is news of a payment. Its receipt is written only by whoever needs it.
+type Event struct {
+	client.Event
+	Receipt *receipt.Draft
+}
+
+// Whole returns the payment with its receipt, if it has one.
+func (e *Event) Whole() client.Payment {
+	p := e.Payment
+	if e.Receipt != nil {
+		p.Receipt = e.Receipt.JSON()
+	}
+	return p
 }
 
 // An Outcome is a payment that has ended, with the cursor that it has in the ledger's history.

@@ -8,6 +8,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/wallettest"
 	"example.com/relay/lab/firms"
 	"example.com/relay/protocol"
@@ -50,7 +51,7 @@ func (c *counter) told(escrows ...protocol.Escrow) (news []string) {
 			}
 		}
 		for _, item := range effects.Notify {
-			news = append(news, string(item.(client.Event).Payment.State))
+			news = append(news, string(item.(*customer.Event).Payment.State))
 		}
 	}
 	return news
@@ -145,7 +146,7 @@ func TestAnEndThatWaitsForItsRecordHoldsTheCursor(t *testing.T) {
 	waiting := c.Sent
 	announced := func() uint64 {
 		c.Home.Announce(&protocol.Escrow{Cursor: 19}, client.Payment{})
-		return c.Counter.Ready(clock).Notify[0].(client.Event).Cursor
+		return c.Counter.Ready(clock).Notify[0].(*customer.Event).Cursor
 	}
 	if cursor := announced(); cursor != 14 {
 		t.Errorf("a customer that resumed from %d would never hear of the payment", cursor)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/wallettest"
 	"example.com/relay/protocol"
 )
@@ -59,7 +60,7 @@ func TestAnIncomingPaymentHasOneFinalState(t *testing.T) {
 					}
 				}
 				for _, news := range effects.Notify {
-					if e, ok := news.(client.Event); ok && e.Payment.State.Final() && e.Payment.ID == terms.ID().String() {
+					if e, ok := news.(*customer.Event); ok && e.Payment.State.Final() && e.Payment.ID == terms.ID().String() {
 						finals = append(finals, e.Payment.State)
 					}
 				}

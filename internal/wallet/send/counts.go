@@ -32,8 +32,8 @@ func newCounts() counts {
 // count notes a payment that has just ended.
 func (s *Sender) count(p *payment) {
 	c := &s.counts
-	c.sent[p.saved.State]++
-	if why := p.saved.Failure; why != nil {
+	c.sent[p.saved.Payment.State]++
+	if why := p.saved.Payment.Failure; why != nil {
 		c.failures[why.Code]++
 	} else if p.ordered != 0 {
 		took := max(s.now.Sub(p.ordered), 0)

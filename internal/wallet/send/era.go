@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"example.com/relay/protocol"
-	"example.com/relay/protocol/wire"
 )
 
 // followEra drops what we knew of our ledger if it has begun a new era. Each order under way starts again as its repeat would,
@@ -62,19 +61,17 @@ func (s *Sender) passOver(e *protocol.Escrow) {
 
 // Rebuild returns the command for the first escrow, with no proof, and the route of the attempt that a stub was sealed for, or nil if it is not ours.
 func (s *Sender) Rebuild(terms *protocol.Terms, sealed []byte) (*protocol.Reinstate, []protocol.Hop) {
-	st := &stub{note: note{Mode: terms.Mode, Deadline: terms.Deadline, Tidy: s.mark(0)}}
-	ok, vouched := s.stubs.open(s.config, terms.ID(), sealed, st)
-	p := &payment{note: st.note}
-	if !ok || len(p.Hops) == 0 || len(p.Hops) > protocol.MaxHops {
+	attempt, n, vouched := s.scribe.OpenStub(terms, sealed)
+	if n == nil || len(n.Hops) == 0 || len(n.Hops) > protocol.MaxHops {
 		return nil, nil
 	}
-	p.slot = protocol.SlotOf(p.Order.Sender, p.Order.Key)
-	p.slot.Attempt = st.attempt
+	p := &payment{note: *n, slot: protocol.SlotOf(n.Order.Sender, n.Order.Key)}
+	p.Tidy, p.slot.Attempt = s.mark(0), attempt
 	if receiver := s.market.WalletOf(p.Order.Receiver.Ledger); receiver != nil {
 		p.Grant.Identity, p.Grant.Name, p.Grant.Use, p.Grant.Key = receiver.Identity(), receiver.Firm.Name, protocol.Signing, terms.Receiver
 	}
 	first := &protocol.Reinstate{Unvouched: !vouched, Prepare: protocol.Prepare{
-		Slot: p.slot, Payee: p.Hops[0].Payee, Amount: p.Hops[0].Amount, Terms: *terms, Expiry: p.Hops[0].Expiry, Note: wire.Encode(&p.note),
+		Slot: p.slot, Payee: p.Hops[0].Payee, Amount: p.Hops[0].Amount, Terms: *terms, Expiry: p.Hops[0].Expiry, Note: s.writer.Note(&p.note),
 	}}
 	// If a payee has left, or an early one has changed its key, the letters cannot be written again. A later hop that is lost too is then a break.
 	if a := s.attempt(p, *terms); a != nil && a.Terms == *terms && a.Route.Valid() {

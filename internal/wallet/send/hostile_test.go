@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/wallet/notes"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -56,9 +57,10 @@ func TestAConnectorCannotMakeUpAFailuresCode(t *testing.T) {
 		c.Step(clock, q.to.Name, &protocol.Answer{Tag: tag, Refusal: "made_up"})
 	}
 	c.Round("")
-	var n note
+	var n *note
+	var err error
 	for _, void := range requests[*protocol.Void](c) {
-		if err := wire.Decode(void.Note, &n); err != nil {
+		if n, err = notes.Read(void.Note); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -88,7 +90,7 @@ func TestAnswersAboutAnotherRouteAreDropped(t *testing.T) {
 
 	// The slot was filled before the wallet started, by way of one more connector.
 	n.Hops = append(n.Hops[:2:2], n.Hops[1])
-	prepare.Note = wire.Encode(&n)
+	prepare.Note = new(notes.Writer).Note(&n)
 	c.Show(protocol.Escrow{Prepare: *prepare})
 	c.Round("A/0", &protocol.Reply{Tag: probe.Tag, Body: &protocol.Sighting{Found: true}})
 	if len(c.Sent) > 0 {
@@ -198,7 +200,7 @@ func TestAForgedNoteIsNoPayment(t *testing.T) {
 	c := newCounter(t)
 	transfer := protocol.Escrow{State: protocol.Executed, Prepare: protocol.Prepare{Slot: protocol.Slot{Payer: "watched"}, Amount: 1}}
 	for _, hops := range [][]protocol.Hop{nil, {{}}} {
-		transfer.Note = wire.Encode(&note{Order: order{Sender: "watched", Amount: 1000}, Hops: hops})
+		transfer.Note = new(notes.Writer).Note(&note{Order: order{Sender: "watched", Amount: 1000}, Hops: hops})
 		c.Show(transfer)
 		if view, ours := c.View(&transfer); ours {
 			t.Errorf("it shows %+v", view)

@@ -1,262 +1,127 @@
 package send
 
 import (
-	"errors"
-	"log/slog"
-	"time"
-
 	"example.com/relay/client"
-	"example.com/relay/internal/ledgerclient"
 	"example.com/relay/internal/wallet/customer"
-	"example.com/relay/internal/wallet/state"
 	"example.com/relay/protocol"
-	"example.com/relay/protocol/wire"
-)
-
-// An order is saved when its call is answered. It goes ahead at once, and only the answer waits: as a rule for the
-// order's slot to be filled, which costs no further write. One that is still waiting for its turn or its route a moment
-// later is kept in a row until its slot is filled, and a wallet that starts takes up whatever rows it finds.
-
-const (
-	keptPrefix = "orders/"
-	// keepBatchAfter is a round or two. The caller's next batch may be waiting for this one's answer.
-	keepBatchAfter = 50 * time.Millisecond
-	// keepOrderAfter is longer, since a single order's answer is worth more once it has a route.
-	keepOrderAfter = 2 * time.Second
-)
-
-// A keeping is how far an order is from having a row.
-type keeping uint8
-
-const (
-	unkept  keeping = iota
-	vetting         // Our ledger is being asked whether its key is free, and its account ours to spend from.
-	writing
-	kept
 )
 
 // An intake is a call that waits for its orders to be saved.
 type intake struct {
-	gone   customer.Gone
-	orders []paymentKey
-	left   int // Those that have no answer yet.
+	gone    customer.Gone
+	orders  []entry
+	left    int // Those that have no answer yet.
+	refused map[int]*client.Error
+	done    func(refused map[int]*client.Error) // Nil unless it is a batch.
+}
+
+type entry struct {
+	order
+	key paymentKey // Zero unless the call waits for this one's payment.
+}
+
+func (call *intake) answered(index int, refusal *client.Error) {
+	if refusal != nil && call.done != nil {
+		call.refused[index] = refusal
+	}
+	if index < len(call.orders) {
+		call.orders[index].key = paymentKey{}
+	}
+	if call.left--; call.left == 0 {
+		if call.orders = nil; call.done != nil {
+			call.done(call.refused)
+		}
+	}
 }
 
 // Take takes a batch's orders, whose outcomes will come as events. Once the rest are saved, it names those
 // that it has not taken, by their places. mayUse may refuse an order for its sender.
 func (s *Sender) Take(gone customer.Gone, orders []client.Order, mayUse func(sender string) *client.Error, done func(refused map[int]*client.Error)) {
-	call, refused := &intake{gone: gone, left: len(orders) + 1}, map[int]*client.Error{}
-	answered := func() {
-		if call.left--; call.left == 0 {
-			call.orders = nil
-			done(refused)
-		}
-	}
+	call := &intake{gone: gone, orders: make([]entry, len(orders)), left: len(orders) + 1, refused: map[int]*client.Error{}, done: done}
 	for i := range orders {
-		taken := func(_ client.Payment, refusal *client.Error) {
-			if refusal != nil {
-				refused[i] = refusal
-			}
-			answered()
-		}
 		refusal := mayUse(orders[i].Sender)
 		if refusal == nil {
-			refusal = s.order(orders[i], waiter{batched: true, gone: gone, done: taken}, call)
+			refusal = s.order(&orders[i], &call.orders[i], waiter{gone: gone, call: call, index: i})
 		}
 		if refusal != nil {
-			taken(client.Payment{}, refusal)
+			call.answered(i, refusal)
 		}
 	}
-	answered()
+	call.answered(len(orders), nil)
 	s.keepAfter(keepBatchAfter, call)
 }
 
 // Order is Pay for a caller that is told pending, if the order has to wait long for its route.
 func (s *Sender) Order(gone customer.Gone, in client.Order, saved customer.Answer[client.Payment]) {
-	call := &intake{gone: gone, left: 1}
-	done := func(p client.Payment, refusal *client.Error) {
-		call.left, call.orders = 0, nil
-		saved(p, refusal)
-	}
-	if refusal := s.order(in, waiter{gone: gone, done: done}, call); refusal != nil {
-		done(client.Payment{}, refusal)
+	call := &intake{gone: gone, orders: make([]entry, 1), left: 1}
+	wt := waiter{gone: gone, done: saved, call: call}
+	if refusal := s.order(&in, &call.orders[0], wt); refusal != nil {
+		wt.tell(client.Payment{}, refusal)
 	}
 	s.keepAfter(keepOrderAfter, call)
 }
 
-func (s *Sender) keepAfter(d time.Duration, call *intake) {
-	if call.left > 0 && (call.gone == nil || !call.gone()) {
-		s.intakes.Add(s.now.Add(d), call)
-	}
+// Pay takes an order, unless it returns a refusal. It calls saved, if that is
+// not nil, once the ledger has the payment or its failure.
+func (s *Sender) Pay(in client.Order, saved customer.Answer[client.Payment]) *client.Error {
+	return s.PayFor(nil, in, saved)
 }
 
-// keepOverdue starts to keep the orders whose calls have waited long enough, unless their slots are about to be filled.
-func (s *Sender) keepOverdue() {
-	var calls []*intake
-	for call := range s.intakes.Due(s.now) {
-		calls = append(calls, call)
-	}
-	for _, call := range calls {
-		var waiting []*payment
-		for _, key := range call.orders {
-			if p := s.payments[key]; p != nil && p.keeping == unkept && p.unplaced() {
-				p.keeping, waiting = vetting, append(waiting, p)
-			}
-		}
-		s.vet(waiting, s.keep)
-		s.keepAfter(keepBatchAfter, call) // The ledger may refuse a slot, or a row.
-	}
+// PayFor is Pay for a caller that may give up.
+func (s *Sender) PayFor(gone customer.Gone, in client.Order, saved customer.Answer[client.Payment]) *client.Error {
+	return s.order(&in, new(entry), waiter{gone: gone, done: saved})
 }
 
-// unplaced reports whether an order is neither in a slot nor on its way to one.
-func (p *payment) unplaced() bool { return p.saved == nil && p.stage < preparing }
-
-// vet asks our ledger what filling some orders' slots would show. It passes on those whose keys are free.
-// The rest end now: as repeats, as another order's key, or for their accounts.
-func (s *Sender) vet(orders []*payment, use func(free []*payment)) {
-	var free []*payment
-	left := len(orders)
-	for _, p := range orders {
-		s.vetOne(p, func(refusal protocol.Refusal) {
-			switch {
-			case p.saved != nil, p.stage == ended:
-			case refusal == protocol.OK:
-				free = append(free, p)
-			case p.unplaced():
-				s.release(p, nil)
-				s.giveUpTurn(p)
-				s.close(p, failure{refusal, s.home.Ledger.ID})
-			}
-			if left--; left == 0 {
-				use(free)
-			}
-		})
+// order reads an order into an entry and takes it for a waiter, unless it returns a refusal.
+func (s *Sender) order(in *client.Order, e *entry, wt waiter) (refusal *client.Error) {
+	if e.order, refusal = s.parse(in); refusal != nil {
+		return refusal
 	}
-}
-
-func (s *Sender) vetOne(p *payment, done func(protocol.Refusal)) {
-	sender := p.Order.Sender
-	s.home.IsCustomer(ledgerclient.Party{Account: sender}, sender, func(refusal protocol.Refusal) {
-		if refusal == protocol.OK && s.home.Watches(sender) {
-			refusal = protocol.NotAuthorized
+	o, slot := &e.order, protocol.SlotOf(e.Sender, e.Key)
+	p, attended := s.payments[paymentKey{slot.Payer, slot.Key}], wt.done != nil || wt.call != nil
+	wt.order, wt.first = o, p == nil
+	switch {
+	case p == nil:
+		if refusal := s.noRoom(o); refusal != nil {
+			return refusal
 		}
-		if refusal != protocol.OK {
-			done(refusal)
-			return
-		}
-		s.home.Do(s.now, p.slot.Find(), func(r *protocol.Reply) {
-			switch e, filled := r.Body.(*protocol.Escrow); {
-			case !filled && r.Refusal == protocol.NotFound:
-				done(protocol.OK)
-			case !filled:
-				done(r.Refusal)
-			default:
-				if n := s.noteOf(e); n != nil && p.unplaced() { // Otherwise its own command will show that.
-					s.release(p, nil)
-					s.giveUpTurn(p)
-					s.sent(e, n)
-				}
-				done(protocol.KeyReused)
-			}
-		})
-	})
-}
-
-// keep writes a row for each of some orders that still lacks a slot, all in one commit, and then answers their callers.
-func (s *Sender) keep(orders []*payment) {
-	var keeping []*payment
-	for _, p := range orders {
-		if p.saved == nil && p.stage != ended {
-			p.keeping, keeping = writing, append(keeping, p)
-		}
-	}
-	if len(keeping) == 0 {
-		return
-	}
-	s.rows.Update(func(t *state.Tx) error {
-		for _, p := range keeping {
-			t.Set(state.Row{Key: p.rowKey(), Value: wire.Encode(&keptOrder{p.Order, p.Deadline, p.MaxLock})})
-		}
+		p = s.take(slot, s.newNote(*o))
+		p.ordered = s.now
+	case p.Order != *o && p.saved == nil && attended:
+		s.arbitrate(in.Sender, wt)
 		return nil
-	}, func(err error) {
-		for _, p := range keeping {
-			switch {
-			case p.keeping != writing:
-			case err == nil:
-				p.keeping = kept
-				s.answerWaiters(p)
-			case errors.Is(err, protocol.OverLimit), errors.Is(err, protocol.DiskFull):
-				p.keeping = vetting // There is no row, and no room for one. Its callers wait for its slot.
-			default:
-				p.keeping, p.unattended = unkept, true // There may be a row, so it must not be forgotten.
+	case p.Order != *o:
+		return failure{Refusal: protocol.KeyReused}.explain()
+	}
+	if e.key = p.key(); attended {
+		s.wait(p, wt)
+	} else {
+		p.unattended = true
+	}
+	if wt.first {
+		s.start(p)
+	}
+	return nil
+}
+
+// arbitrate answers an order whose key another, unsaved order has here. This one may be the key's true owner, paid long ago.
+func (s *Sender) arbitrate(sender string, wt waiter) {
+	o, done := *wt.order, wt.tell
+	reused := failure{Refusal: protocol.KeyReused}.explain()
+	failed := func(none client.Payment, refusal *client.Error) {
+		if customer.RefusalOf(refusal) == protocol.NotFound {
+			refusal = reused
+		}
+		done(none, refusal)
+	}
+	s.find(sender, o.Key, failed, func(e *protocol.Escrow, n *note) {
+		if view := s.outgoing(e, n); n.Order == o {
+			if view.State.Final() {
+				s.home.Announce(e, view) // As for any repeat.
 			}
+			done(view, nil)
+		} else {
+			done(client.Payment{}, reused)
 		}
 	})
-}
-
-// placed follows the first slot of an order, or its ledger's word that it can have none.
-func (s *Sender) placed(p *payment) {
-	s.gate.Saved(&p.place)
-	if p.keeping >= writing {
-		// If this is lost, the next start finds the slot, and deletes the row then.
-		s.rows.Update(func(t *state.Tx) error { t.Delete(p.rowKey()); return nil }, nil)
-	}
-	p.keeping = unkept
-}
-
-// Serving says whether the wallet answers calls. Before it begins to, the orders that have rows are taken up.
-func (s *Sender) Serving(serving bool) {
-	s.noticeTerm()
-	began := serving && !s.serving
-	if s.serving = serving; !began {
-		return
-	}
-	var found []*payment
-	doubted := map[*payment]bool{}
-	for row := range s.rows.Peek().Scan(keptPrefix, "", false) {
-		var k keptOrder
-		if err := wire.Decode(row.Value, &k); err != nil {
-			slog.Error("the wallet cannot read an order that it has kept", "row", row.Key, "error", err)
-			continue
-		}
-		slot := protocol.SlotOf(k.Order.Sender, k.Order.Key)
-		switch p := s.payments[paymentKey{slot.Payer, slot.Key}]; {
-		case p == nil:
-			p = s.take(slot, note{Order: k.Order, Deadline: k.Deadline, MaxLock: k.MaxLock})
-			p.keeping, found, doubted[p] = writing, append(found, p), row.Doubted
-		case p.saved == nil && p.Order == k.Order:
-			p.keeping = kept
-			s.answerWaiters(p)
-		default:
-			s.rows.Update(func(t *state.Tx) error { t.Delete(row.Key); return nil }, nil)
-		}
-	}
-	s.vet(found, func(free []*payment) {
-		for _, p := range free {
-			switch {
-			case !p.unplaced():
-			case doubted[p]: // It may have ended unpaid in the lost time, and its sender have paid some other way since.
-				s.close(p, failure{protocol.Unavailable, s.home.Ledger.ID})
-			default:
-				p.keeping = kept
-				s.answerWaiters(p)
-				s.start(p)
-			}
-		}
-	})
-}
-
-func (p *payment) rowKey() string { return keptPrefix + p.slot.Payer + "/" + p.slot.Key.String() }
-
-// A keptOrder is an order, and what was settled when it was taken.
-type keptOrder struct {
-	Order    order
-	Deadline protocol.Instant
-	MaxLock  time.Duration
-}
-
-func init() { wire.Stored[keptOrder]("wallet kept order", 1) }
-
-func (k *keptOrder) Code(c *wire.Coder) {
-	c.Fields(&k.Order, &k.Order.MaxLock, &k.Deadline, &k.MaxLock)
 }

@@ -159,48 +159,7 @@ func (s *Sender) withheld(p *payment) {
 	}
 }
 
-// attempt writes each payee's letter and each early connector's Lock. It returns nil if one of them has left the directory.
+// attempt writes the letters and Locks. It returns nil if a payee has left the directory.
 func (s *Sender) attempt(p *payment, terms protocol.Terms) *protocol.Attempt {
-	plan := s.outline(p, terms)
-	if plan == nil {
-		return nil
-	}
-	return s.seal(p, plan)
-}
-
-// outline plans an attempt as far as its IDs need. It returns nil if a payee has left the directory.
-func (s *Sender) outline(p *payment, terms protocol.Terms) *protocol.Plan {
-	last := len(p.Hops) - 1
-	plan := protocol.Plan{
-		Origin: s.config.Name, Terms: terms, Details: s.details(&p.note), Slot: p.slot, First: p.Hops[0],
-		Legs: make([]protocol.Leg, last), Readers: make([]protocol.PublicKey, last+1),
-	}
-	for i, hop := range p.Hops {
-		reader := s.market.Peer(hop.Payee)
-		if i == last {
-			reader = s.market.WalletOf(hop.Ledger)
-		}
-		if reader == nil {
-			return nil
-		}
-		plan.Readers[i] = reader.Reader(s.now)
-		if i < last {
-			plan.Legs[i].Out = p.Hops[i+1]
-		}
-		if i < last && p.Early>>i&1 == 1 {
-			plan.Legs[i].Consent = new(protocol.PublicKey(reader.SigningGrant(p.Deadline).Key.Value))
-		}
-	}
-	return &plan
-}
-
-// seal fills in an outline's legs, and writes its letters and Locks.
-func (s *Sender) seal(p *payment, plan *protocol.Plan) *protocol.Attempt {
-	for i, outlined := range plan.Legs {
-		plan.Legs[i] = s.leg(p, i)
-		plan.Legs[i].Consent = outlined.Consent
-	}
-	plan.Stub, plan.StubBox = &stub{p.slot.Attempt, p.note}, s.stubs.sealer(s.config, s.now)
-	s.postbox.SetKeys(s.config.Writer(s.now), s.config.Held())
-	return s.postbox.Attempt(plan)
+	return s.scribe.Attempt(s.now, &p.note, p.slot, &terms)
 }

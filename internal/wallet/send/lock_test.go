@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/wallet/notes"
 	"example.com/relay/protocol"
-	"example.com/relay/protocol/wire"
 )
 
 // newSlowCounter has a cheap connector with a long gap, and a dearer one with a short gap. B's bounds add 100 ms.
@@ -74,8 +74,7 @@ func TestTheCapOnALockOutlivesAnAttemptAndARestart(t *testing.T) {
 		c.nextSlot(p)
 		c.begin(p)
 		_, second := c.agree()
-		var n note
-		if err := wire.Decode(second.Note, &n); err != nil || second.Attempt != 1 || second.Payee != "honest" || n.MaxLock != 10*time.Second {
+		if n, err := notes.Read(second.Note); err != nil || second.Attempt != 1 || second.Payee != "honest" || n.MaxLock != 10*time.Second {
 			t.Errorf("attempt %d pays %s, with a limit of %v (%v)", second.Attempt, second.Payee, n.MaxLock, err)
 		}
 	}

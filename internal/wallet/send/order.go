@@ -3,15 +3,16 @@ package send
 import (
 	"cmp"
 	"errors"
-	"math"
 	"slices"
 	"time"
 	"unicode/utf8"
 
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/migrate/oldnotes"
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/market"
+	"example.com/relay/internal/wallet/notes"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -23,32 +24,20 @@ const (
 	clockSlack = time.Minute
 )
 
-// An order is what a customer asked for. A repeat must ask for the very same.
-type order struct {
-	Key      string
-	Sender   string // An account on our ledger.
-	Receiver protocol.Address
-	Amount   protocol.Amount
-	MaxCost  protocol.Amount
-	MaxLock  time.Duration // How long after the deadline a universal escrow may expire. Zero if the customer left it to us.
-	Mode     client.Mode
-	Deadline protocol.Instant // Zero if the customer left it to us.
-	Memo     string
-	Urgency  int
-}
-
-func (o *order) Code(c *wire.Coder) {
-	c.Fields(&o.Key, &o.Sender, &o.Receiver, &o.Amount, &o.MaxCost, &o.Deadline, &o.Memo, &o.Urgency)
-	wire.String(c, &o.Mode)
-}
+type (
+	order = notes.Order
+	note  = notes.Note
+)
 
 // parse checks the form of an order. Whether it can be met is another matter.
-func (s *Sender) parse(in client.Order) (order, *client.Error) {
+func (s *Sender) parse(in *client.Order) (order, *client.Error) {
 	o := order{
 		Key: in.Key, Amount: protocol.Amount(in.Amount), MaxCost: protocol.Amount(in.MaxCost), Mode: in.Mode, Memo: in.Memo,
 	}
 	o.MaxLock = time.Duration(in.MaxLockMS) * time.Millisecond
-	o.Urgency = *cmp.Or(in.Urgency, new(client.DefaultUrgency))
+	if o.Urgency = client.DefaultUrgency; in.Urgency != nil {
+		o.Urgency = *in.Urgency
+	}
 	if o.Mode == "" {
 		o.Mode = client.Auto
 	}
@@ -88,13 +77,6 @@ func (s *Sender) parse(in client.Order) (order, *client.Error) {
 	return o, nil
 }
 
-func (o *order) deadline(now protocol.Instant) protocol.Instant {
-	if o.Deadline == 0 {
-		return now.Add(defaultDeadline)
-	}
-	return o.Deadline
-}
-
 // horizon is how far beyond our ledger's time the deadline may be. Our own clock set it, or judged it, and may have been wrong.
 func (p *payment) horizon() time.Duration {
 	if p.ordered == 0 { // An attempt before we started has passed that test.
@@ -105,12 +87,12 @@ func (p *payment) horizon() time.Duration {
 
 // newNote settles what an order has left to us.
 func (s *Sender) newNote(o order) note {
-	return note{Order: o, Deadline: o.deadline(s.now), MaxLock: cmp.Or(o.MaxLock, s.config.Wallet.MaxLock.Duration, config.DefaultMaxLock)}
+	return note{Order: o, Deadline: cmp.Or(o.Deadline, s.now.Add(defaultDeadline)), MaxLock: cmp.Or(o.MaxLock, s.config.Wallet.MaxLock.Duration, config.DefaultMaxLock)}
 }
 
 // limits is the order with the limit on its lock filled in. That is in the note, so that a
 // later attempt keeps to it even after a restart with another default.
-func (n *note) limits() *market.Order {
+func limits(n *note) *market.Order {
 	o := &n.Order
 	return &market.Order{
 		Sender: o.Sender, Receiver: o.Receiver, Amount: o.Amount, MaxCost: o.MaxCost, Mode: o.Mode, Urgency: o.Urgency,
@@ -118,46 +100,20 @@ func (n *note) limits() *market.Order {
 	}
 }
 
-// A note is all that we need to know of an attempt. The ledger keeps it for us.
-type note struct {
-	Order    order
-	Mode     protocol.Mode
-	Deadline protocol.Instant
-	MaxLock  time.Duration
-	Nonce    protocol.Hash
-	Hops     []protocol.Hop
-	Early    uint8          // A bit for each hop whose payee is asked to lock early.
-	Locked   bool           // A Lock has left, or may have, so the order cannot be called refused.
-	Grant    protocol.Grant // Of the receiver's key, for the receipt. Its firm may drop it from the directory.
-	Tidy     mark           // Every refund up to here, of any payment, had its sequel.
-	// A voided slot ends a payment. Its note says why, and names the last attempt.
-	Failure failure
-	Last    protocol.PaymentID
-}
-
-func init() { wire.Stored[note]("wallet note", 1) }
-
-func (n *note) Code(c *wire.Coder) {
-	c.Fields(&n.Order, &n.Mode, &n.Deadline, &n.Nonce, wire.List(&n.Hops), &n.Grant, &n.Failure.Refusal)
-	if n.Failure.Refusal != protocol.OK {
-		c.Fields(&n.Failure.By, &n.Last)
-	}
-	c.Fields(&n.Tidy, &n.Order.MaxLock, &n.MaxLock, &n.Locked)
-	wire.Enum(c, &n.Early, math.MaxUint8)
-}
-
-func (*note) Varies() {}
-
 // tooNew reports whether a later release wrote an escrow's note. Such a payment exists, though we cannot describe it.
 func tooNew(e *protocol.Escrow) bool {
-	return errors.Is(wire.Decode(e.Note, new(note)), wire.ErrTooNew)
+	_, err := oldnotes.Read(e.Note)
+	return errors.Is(err, wire.ErrTooNew)
 }
 
 // noteOf returns nil unless the escrow is one of our attempts. We also see the
 // notes of any account that we were made the watcher of, and those are a stranger's.
 func (s *Sender) noteOf(e *protocol.Escrow) *note {
-	n := new(note)
-	if len(e.Note) == 0 || wire.Decode(e.Note, n) != nil || n.Order.Sender != e.Payer || len(n.Hops) > protocol.MaxHops {
+	if len(e.Note) == 0 {
+		return nil
+	}
+	n, err := oldnotes.Read(e.Note)
+	if err != nil || n.Order.Sender != e.Payer || len(n.Hops) > protocol.MaxHops {
 		return nil
 	}
 	if e.State != protocol.Voided && (len(n.Hops) == 0 || e.State == protocol.Executed && e.Acceptance == nil) {
@@ -166,10 +122,7 @@ func (s *Sender) noteOf(e *protocol.Escrow) *note {
 	return n
 }
 
-func (s *Sender) details(n *note) protocol.Details {
-	o := &n.Order
-	return protocol.Details{Sender: s.home.Address(o.Sender), Receiver: o.Receiver, Amount: o.Amount, Memo: o.Memo, Nonce: n.Nonce}
-}
+func (s *Sender) details(n *note) protocol.Details { return n.Details(s.home.Ledger.ID) }
 
 // A failure is why a payment was not made, and who is to thank for that.
 type failure struct {
@@ -198,7 +151,7 @@ func (s *Sender) attribute(n *note, why failure) failure {
 	case why == failure{protocol.InsufficientFunds, s.home.Ledger.ID} && s.home.InPool(n.Order.Sender):
 		why.Refusal = customer.PoolShort
 	case backlogged, why == failure{Refusal: protocol.Unavailable}, why == failure{Refusal: protocol.NoCharter}:
-		if missing := s.market.Missing(n.limits(), n.Mode, n.Deadline); missing != nil {
+		if missing := s.market.Missing(limits(n), n.Mode, n.Deadline); missing != nil {
 			slices.Sort(missing)
 			return failure{protocol.Unavailable, customer.Several(missing)}
 		}

@@ -1,7 +1,6 @@
 package send
 
 import (
-	"encoding/binary"
 	"maps"
 	"math/bits"
 	"slices"
@@ -19,6 +18,8 @@ const (
 	longestUnasked = time.Minute
 
 	invitedShare = 8 // One proposal in so many goes to the receiver for no other reason.
+
+	nonceSize = 16 // In bytes. No more can be guessed, and each is kept in a note and in every stub.
 
 	maxRounds = 32
 	fewRounds = 3 // For a sender that is spurned.
@@ -66,7 +67,8 @@ func (s *Sender) begin(p *payment) {
 	p.patience = bits.Len64(uint64(max(p.Deadline.Sub(s.now), 0) / time.Second))
 	p.prompt = s.mayBePrompt(p)
 	// It is fresh, so that a lost attempt's verdict or signature can settle no other.
-	p.Nonce = s.config.Key.Secret("nonce", &p.slot, &p.Order, &s.now, &s.era)
+	p.Nonce = s.config.Key.Secret("nonce", &p.slot, &s.now, &s.era)
+	clear(p.Nonce[nonceSize:])
 	if connector := s.market.Peer(p.Failure.By); connector != nil {
 		p.setSuspect(connector) // It turned the last attempt away, so another is tried first.
 	}
@@ -96,7 +98,7 @@ func (s *Sender) propose(p *payment) {
 	}
 	s.release(p, doubtful)
 	p.plan, p.asked, p.failed = plan, doubtful, false
-	p.setHops(s.market.Hops(plan, p.limits(), p.Mode, p.Deadline))
+	p.setHops(s.market.Hops(plan, limits(&p.note), p.Mode, p.Deadline))
 	p.rounds++
 	p.invited, p.turn.granted = 0, nil
 	for _, e := range plan.Edges {
@@ -109,12 +111,12 @@ func (s *Sender) propose(p *payment) {
 		return
 	}
 	s.enter(p, proposing)
-	s.setTerms(p, terms)
+	s.setTerms(p, &terms, protocol.PaymentID{})
 	farthest := s.market.RoundTrip(plan.Receiver)
 	for i, e := range plan.Edges {
 		if slices.Contains(doubtful, e) {
 			farthest = max(farthest, s.market.RoundTrip(e.Connector))
-			s.out.Send(e.Connector.Name, &protocol.Propose{Tag: s.ask(p, e.Connector, i), Terms: terms, In: p.Hops[i], Leg: s.leg(p, i)})
+			s.out.Send(e.Connector.Name, &protocol.Propose{Tag: s.ask(p, e.Connector, i), Terms: terms, In: p.Hops[i], Leg: s.scribe.Leg(&p.note, i)})
 		}
 	}
 	p.inviting, p.proposed = false, s.now
@@ -188,7 +190,7 @@ func (s *Sender) surer(p *payment, plan *market.Plan) *market.Plan {
 	if asking < market.Worthwhile || s.wary(p) || p.turn.granted != nil || plan.Receiver.WantsInvite(s.now) {
 		return plan
 	}
-	o := p.limits()
+	o := limits(&p.note)
 	other := s.market.Search(o, p.Mode, p.Deadline, func(e *market.Edge, out protocol.Amount) bool { return s.sure(p, e, out) })
 	if other != nil && (p.Mode == protocol.Universal || other.Charter != nil) && other.Beats(plan, asking, o) {
 		return other
@@ -198,7 +200,7 @@ func (s *Sender) surer(p *payment, plan *market.Plan) *market.Plan {
 
 // choose returns a plan that can be proposed now, or why there is none.
 func (s *Sender) choose(p *payment) (*market.Plan, failure) {
-	o := p.limits()
+	o := limits(&p.note)
 	if p.Deadline <= s.now {
 		return nil, failure{Refusal: protocol.TooLittleTime}
 	}
@@ -260,18 +262,6 @@ func (s *Sender) runnable(p *payment, o *market.Order, best *market.Plan, usable
 		s.market.Found(plan.Club)
 	}
 	return nil, failure{Refusal: protocol.NoCharter}
-}
-
-// leg is the part of the connector that is paid by the i-th hop.
-func (s *Sender) leg(p *payment, i int) protocol.Leg {
-	pseudonym := func(a protocol.Address) uint64 {
-		h := s.config.Secret("pseudonym", &a, &p.Hops[i].Payee)
-		return binary.BigEndian.Uint64(h[:])
-	}
-	return protocol.Leg{
-		Out: p.Hops[i+1], Destination: p.Order.Receiver.Ledger,
-		Sender: pseudonym(s.home.Address(p.Order.Sender)), Receiver: pseudonym(p.Order.Receiver),
-	}
 }
 
 // ask returns the tag for a question.
@@ -435,7 +425,7 @@ func (s *Sender) unquote(p *payment, possible market.Filter) {
 	if len(p.refused)+len(p.away) == 0 {
 		return
 	}
-	anyCost := p.limits()
+	anyCost := limits(&p.note)
 	anyCost.MaxCost = protocol.MaxAmount
 	if s.market.Search(anyCost, p.Mode, p.Deadline, possible) == nil {
 		return

@@ -22,17 +22,17 @@ func (s *Sender) Quote(in client.Order) (client.Quote, *client.Error) {
 	if in.MaxCost == 0 {
 		in.MaxCost = int64(protocol.MaxAmount)
 	}
-	o, refusal := s.parse(in)
+	o, refusal := s.parse(&in)
 	if refusal != nil {
 		return client.Quote{}, refusal
 	}
 	n := s.newNote(o)
-	mode, plan, why := s.market.Price(n.limits(), n.Deadline)
+	mode, plan, why := s.market.Price(limits(&n), n.Deadline)
 	if plan == nil {
 		return client.Quote{}, s.attribute(&n, failure{Refusal: why}).explain()
 	}
-	plan = s.market.Quotable(n.limits(), mode, n.Deadline, plan)
-	hops := s.market.Hops(plan, n.limits(), mode, n.Deadline)
+	plan = s.market.Quotable(limits(&n), mode, n.Deadline, plan)
+	hops := s.market.Hops(plan, limits(&n), mode, n.Deadline)
 	q := client.Quote{Mode: client.Mode(mode.String()), Cost: int64(plan.Cost()), Hops: hopViews(hops)}
 	q.DelayMS = plan.Delay.Total(plan.Delay.Quickest(market.AtOnce)).Milliseconds()
 	if mode == protocol.Universal {

@@ -16,6 +16,9 @@ import (
 	"example.com/relay/internal/wallet/admission"
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/market"
+	"example.com/relay/internal/wallet/notes"
+	"example.com/relay/internal/wallet/receipt"
+	"example.com/relay/internal/wallet/send/letters"
 	"example.com/relay/internal/wallet/state"
 	"example.com/relay/protocol"
 )
@@ -28,8 +31,8 @@ type Sender struct {
 	home    *customer.Home
 	ledgers *ledgerclient.Set
 	market  *market.Market
-	postbox *protocol.Postbox
-	stubs   stubKeys
+	scribe  *letters.Scribe
+	writer  notes.Writer
 	rows    *state.Store
 	serving bool
 	cursor  uint64 // Of the latest change that we have seen.
@@ -53,16 +56,16 @@ type Sender struct {
 
 	tenure
 	sweeping
-	gate     *admission.Gate[*payment]
-	shares   shares
-	counts   counts
-	receipts receipts
+	gate       *admission.Gate[*payment]
+	shares     shares
+	counts     counts
+	committees receipt.Committees
 }
 
 // New returns a sender that knows of no payment.
 func New(c *config.Node, out *node.Outbox, home *customer.Home, ledgers *ledgerclient.Set, m *market.Market, postbox *protocol.Postbox, rows *state.Store) *Sender {
 	s := &Sender{
-		config: c, out: out, home: home, ledgers: ledgers, market: m, postbox: postbox, rows: rows,
+		config: c, out: out, home: home, ledgers: ledgers, market: m, scribe: letters.New(c, home.Ledger.ID, m, postbox), rows: rows,
 		payments: map[paymentKey]*payment{}, attempts: map[protocol.PaymentID]*payment{}, questions: map[uint64]question{},
 		sweeping: sweeping{loose: map[paymentKey]uint64{}},
 		standing: flow.Recent[protocol.Address, bool]{Size: maxStanding},
@@ -82,7 +85,10 @@ func (s *Sender) SetTime(now protocol.Instant) {
 }
 
 // Reload adopts a new configuration. Payments under way keep the route and the committee that they have.
-func (s *Sender) Reload(c *config.Node) { s.config = c }
+func (s *Sender) Reload(c *config.Node) {
+	s.config = c
+	s.scribe.Reload(c)
+}
 
 // Step takes every input of the wallet, and acts on those that are for a sender. from is nil unless it is a peer's.
 func (s *Sender) Step(from *market.Peer, input any) {
@@ -102,7 +108,12 @@ func (s *Sender) Step(from *market.Peer, input any) {
 
 // Changed acts on a change to an escrow, if it is one of our attempts.
 func (s *Sender) Changed(e *protocol.Escrow) {
-	if n := s.noteOf(e); n != nil {
+	if len(e.Note) == 0 {
+		return
+	}
+	if p := s.payments[paymentKey{e.Payer, e.Key}]; p != nil && p.wrote(e) {
+		s.recorded(p, e, &p.note)
+	} else if n := s.noteOf(e); n != nil {
 		s.sent(e, n)
 	}
 }

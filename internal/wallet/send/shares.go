@@ -1,6 +1,9 @@
 package send
 
 import (
+	"maps"
+	"time"
+
 	"example.com/relay/internal/flow"
 	"example.com/relay/internal/wallet/admission"
 	"example.com/relay/protocol"
@@ -39,7 +42,7 @@ func newShares() shares {
 	return shares{
 		hesitating: flow.Room{Size: 2 * maxHesitating}, stuck: flow.Room{Size: maxStuck},
 		waiting: map[bool]*flow.Room{false: {Size: maxWaiting}, true: {Size: maxWaiting}},
-		probing: map[string]*flow.Room{}, spurned: newMemory(), doubted: newMemory(), stalling: newMemory(),
+		probing: map[string]*flow.Room{},
 	}
 }
 
@@ -51,14 +54,34 @@ func (s *shares) probesOf(ledger string) *flow.Room {
 }
 
 // A memory has who has lately done something: for half a minute each time, and a minute at most.
-type memory struct{ seconds flow.Limit }
+type memory struct {
+	until   map[string]protocol.Instant
+	sweepAt int // The size at which those who are forgotten are next dropped.
+}
 
-func newMemory() memory { return memory{flow.Limit{PerSecond: 1, Burst: 60}} }
+const remembered = 30 * time.Second
 
 func (m *memory) add(now protocol.Instant, name string) {
-	m.seconds.Allow(now, name, m.seconds.Burst/2)
+	if m.until == nil {
+		m.until = map[string]protocol.Instant{}
+	}
+	if len(m.until) >= m.sweepAt {
+		maps.DeleteFunc(m.until, func(_ string, until protocol.Instant) bool { return until <= now })
+		m.sweepAt = 2*len(m.until) + 64
+	}
+	if left := m.left(now, name); left <= remembered {
+		m.until[name] = now.Add(left + remembered)
+	}
 }
 
 func (m *memory) has(now protocol.Instant, name string) bool {
-	return m.seconds.Wait(now, name, m.seconds.Burst) > 0
+	return len(m.until) > 0 && m.left(now, name) > 0
+}
+
+func (m *memory) left(now protocol.Instant, name string) time.Duration {
+	left := max(m.until[name].Sub(now), 0)
+	if left > 2*remembered { // Our clock has gone back.
+		left, m.until[name] = 2*remembered, now.Add(2*remembered)
+	}
+	return left
 }

@@ -1,12 +1,14 @@
 package send
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"time"
 
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet/admission"
+	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/market"
 	"example.com/relay/protocol"
 )
@@ -23,7 +25,7 @@ func (s *Sender) prepare(p *payment, terms protocol.Terms) {
 		s.close(p, failure{Refusal: protocol.Busy})
 		return
 	}
-	if p.Hops[0].Expiry > p.Deadline.Add(p.limits().MaxLock) { // However the plan was come by.
+	if p.Hops[0].Expiry > p.Deadline.Add(limits(&p.note).MaxLock) { // However the plan was come by.
 		s.release(p, nil)
 		s.close(p, failure{Refusal: protocol.LockTooLong})
 		return
@@ -46,7 +48,7 @@ func (s *Sender) lock(p *payment, a *protocol.Attempt) {
 	s.enter(p, preparing)
 	s.market.Chosen(p.plan)
 	s.gate.Expect(&p.place, p.plan.Delay.Locked[p.how]+p.plan.Delay.Receipt)
-	s.setTerms(p, a.Terms)
+	s.setTerms(p, &a.Terms, a.ID)
 	p.cover(p.plan.Cost())
 	p.unsent = a.Locks
 	p.Failure, p.writer, p.agreed = failure{}, s.config.Self().Reader(s.now).Key(), p.asked
@@ -149,7 +151,7 @@ func (s *Sender) drop(p *payment, why protocol.Refusal) {
 	s.enter(p, ended)
 	s.forget(p)
 	for _, wt := range p.waiters {
-		wt.done(client.Payment{}, failure{why, s.home.Ledger.ID}.explain())
+		wt.tell(client.Payment{}, failure{why, s.home.Ledger.ID}.explain())
 	}
 	p.waiters = nil
 }
@@ -188,6 +190,12 @@ func (s *Sender) inSlot(r *protocol.Reply) bool {
 	return n != nil || overtaken
 }
 
+// wrote reports whether an escrow is the payment's present attempt, whose note we need not read since we still have it.
+func (p *payment) wrote(e *protocol.Escrow) bool {
+	return (p.stage == preparing || p.stage == held) && e.Attempt == p.slot.Attempt && bytes.Equal(e.Note, p.noted) && e.Terms == p.terms &&
+		(e.State != protocol.Executed || e.Acceptance != nil)
+}
+
 // sent acts on the ledger's word about one of our slots.
 func (s *Sender) sent(e *protocol.Escrow, n *note) {
 	p := s.payments[paymentKey{e.Payer, e.Key}]
@@ -209,17 +217,21 @@ func (s *Sender) recorded(p *payment, e *protocol.Escrow, n *note) {
 	if p.saved == nil {
 		s.placed(p)
 	}
-	view := s.outgoing(e, n)
 	if e.Slot != p.slot {
 		p.attempts++
 	}
 	p.setHops(n.Hops) // The slot may hold another route, from before we started.
-	p.note, p.slot, p.saved = *n, e.Slot, &view
-	if e.State != protocol.Voided && p.terms != e.Terms {
-		s.setTerms(p, e.Terms)
+	p.note, p.slot, p.noted = *n, e.Slot, e.Note
+	if e.State != protocol.Voided && (p.terms != e.Terms || p.id == protocol.PaymentID{}) {
+		s.setTerms(p, &e.Terms, e.Terms.ID())
+	}
+	if p.saved == nil || p.savedAt != p.attempts {
+		p.saved, p.savedAt = s.event(e, n, p.id), p.attempts
+	} else {
+		p.saved = s.conclude(&customer.Event{Event: client.Event{Payment: p.saved.Payment}}, e, n)
 	}
 	if !anothers {
-		s.home.Announce(e, view)
+		s.home.Tell(e, p.saved)
 	}
 	s.answerWaiters(p)
 	s.readFor(p)

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"example.com/relay/internal/wallet/customer"
+	"example.com/relay/internal/wallet/notes"
 	"example.com/relay/protocol"
-	"example.com/relay/protocol/wire"
 )
 
 // A refunded attempt is not an ending: the wallet has yet to make another, or to
@@ -21,17 +21,14 @@ type sweeping struct {
 	tidied protocol.Instant
 }
 
-// A mark is such a cursor. We also see the notes of accounts that we only watch, so it shows who made it,
-// by all but the last idleBits of Secret.
-type mark struct{ Cursor, Secret uint64 }
+// A mark is such a cursor. All but the last idleBits of its Secret show who made it.
+type mark = notes.Mark
 
 const idleBits = 24
 
-func (m *mark) Code(c *wire.Coder) { c.Fields(&m.Cursor, &m.Secret) }
-
 func (s *Sender) mark(cursor uint64) mark {
 	secret := s.config.Secret("tidy", &cursor)
-	return mark{cursor, binary.BigEndian.Uint64(secret[:])}
+	return mark{Cursor: cursor, Secret: binary.BigEndian.Uint64(secret[:])}
 }
 
 // A sweep is that reading, as far as it has come.
@@ -115,5 +112,6 @@ func (s *Sender) noteFor(p *payment) []byte {
 		s.tidy, s.tidied = s.mark(tidy), s.now
 	}
 	p.Tidy = s.tidy
-	return wire.Encode(&p.note)
+	p.noted = s.writer.Note(&p.note)
+	return p.noted
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/relay/internal/wallet/notes"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -21,7 +22,7 @@ func (p *past) add(slot protocol.Slot, note []byte, state protocol.State, at pro
 // refund adds an attempt that was refunded long ago.
 func (p *past) refund(key string) protocol.Escrow {
 	n := note{Order: order{Key: key, Sender: "0"}, Hops: make([]protocol.Hop, 1)}
-	return p.add(protocol.Slot{Payer: "0", Key: protocol.KeyOf(key)}, wire.Encode(&n), protocol.Refunded, clock.Add(-time.Hour))
+	return p.add(protocol.Slot{Payer: "0", Key: protocol.KeyOf(key)}, new(notes.Writer).Note(&n), protocol.Refunded, clock.Add(-time.Hour))
 }
 
 // act has the wallet fill a slot, of a payment that has no route.
@@ -100,14 +101,14 @@ func TestAStrangersNoteCannotEndASweep(t *testing.T) {
 	var p past
 	p.refund("old")
 	forged := note{Order: order{Sender: "watched"}, Tidy: mark{Cursor: 1 << 62}}
-	p.add(protocol.Slot{Payer: "watched"}, wire.Encode(&forged), protocol.Voided, clock)
+	p.add(protocol.Slot{Payer: "watched"}, new(notes.Writer).Note(&forged), protocol.Voided, clock)
 	if _, read := p.restart(t); read() != 1 {
 		t.Error("it believed the note")
 	}
 }
 
 func TestANoteThatIsTooNewIsNotTakenForAStrangers(t *testing.T) {
-	e := &protocol.Escrow{Prepare: protocol.Prepare{Note: wire.Encode(&note{})}}
+	e := &protocol.Escrow{Prepare: protocol.Prepare{Note: new(notes.Writer).Note(&note{})}}
 	if tooNew(e) {
 		t.Error("our own is too new")
 	}

@@ -63,7 +63,7 @@ func (s *Sender) worthAsking(p *payment, e *market.Edge, out protocol.Amount) bo
 // awaitTurn has a payment that has run out of routes wait at a connector, if that may help and we can afford it.
 func (s *Sender) awaitTurn(p *payment, why failure) bool {
 	places := slices.DeleteFunc(slices.Clone(p.turn.full), func(f fullHop) bool {
-		return !s.market.Allowed(f.plan, p.limits(), p.Mode) || slices.ContainsFunc(f.plan.Edges, func(e *market.Edge) bool {
+		return !s.market.Allowed(f.plan, limits(&p.note), p.Mode) || slices.ContainsFunc(f.plan.Edges, func(e *market.Edge) bool {
 			return !e.Connector.Reachable() || slices.Contains(p.refused, e.Connector) && !p.wasFull(e.Connector)
 		})
 	})
@@ -105,15 +105,15 @@ func (s *Sender) awaitTurn(p *payment, why failure) bool {
 func (s *Sender) joinQueue(p *payment) {
 	at, until := p.turn.at, p.turn.until
 	_, terms := s.draft(p, at.plan)
-	p.setHops(s.market.Hops(at.plan, p.limits(), p.Mode, p.Deadline))
+	p.setHops(s.market.Hops(at.plan, limits(&p.note), p.Mode, p.Deadline))
 	connector := at.edge().Connector
-	s.out.Send(connector.Name, &protocol.Propose{Tag: s.ask(p, connector, at.hop), Terms: terms, In: p.Hops[at.hop], Leg: s.leg(p, at.hop), Until: until})
+	s.out.Send(connector.Name, &protocol.Propose{Tag: s.ask(p, connector, at.hop), Terms: terms, In: p.Hops[at.hop], Leg: s.scribe.Leg(&p.note, at.hop), Until: until})
 	s.after(until.Sub(s.now)+answerTime, p)
 }
 
 // turnDue ends a payment's rest, or its wait for a connector that has not answered.
 func (s *Sender) turnDue(p *payment) {
-	if p.open == 0 && s.now < p.turn.until && s.market.Allowed(p.turn.at.plan, p.limits(), p.Mode) {
+	if p.open == 0 && s.now < p.turn.until && s.market.Allowed(p.turn.at.plan, limits(&p.note), p.Mode) {
 		s.joinQueue(p)
 	} else {
 		s.readmit(p)

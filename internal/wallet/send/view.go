@@ -5,34 +5,48 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet/customer"
+	"example.com/relay/internal/wallet/receipt"
 	"example.com/relay/protocol"
 )
 
 // This file turns what a ledger holds into what a customer sees.
 
 func (s *Sender) outgoing(e *protocol.Escrow, n *note) client.Payment {
-	o := &n.Order
-	p := client.Payment{
-		ID: e.Terms.ID().String(), State: client.Pending, Key: o.Key, Attempt: e.Attempt,
+	return s.event(e, n, e.Terms.ID()).Whole()
+}
+
+// event describes the attempt in a slot.
+func (s *Sender) event(e *protocol.Escrow, n *note, id protocol.PaymentID) *customer.Event {
+	o, news := &n.Order, new(customer.Event)
+	news.Payment = client.Payment{
+		ID: id.String(), State: client.Pending, Key: o.Key, Attempt: e.Attempt,
 		Sender: s.home.Address(o.Sender).String(), Receiver: o.Receiver.String(), Amount: int64(o.Amount), Memo: o.Memo,
-		Cost: int64(e.Amount), Hops: hopViews(n.Hops), Deadline: n.Deadline.Time(), Updated: customer.Updated(e),
+		Cost: int64(e.Amount), Hops: hopViews(n.Hops), Deadline: n.Deadline.Time(),
 	}
 	if n.Mode != protocol.Plain {
-		p.Mode = client.Mode(n.Mode.String())
+		news.Payment.Mode = client.Mode(n.Mode.String())
 	}
-	switch {
+	return s.conclude(news, e, n)
+}
+
+// conclude adds what has become of it to the description of a pending attempt.
+func (s *Sender) conclude(news *customer.Event, e *protocol.Escrow, n *note) *customer.Event {
+	p := &news.Payment
+	switch p.Updated = customer.Updated(e); {
 	case e.State == protocol.Executed:
-		receipt := protocol.Receipt{Terms: e.Terms, Details: s.details(n), Acceptance: *e.Acceptance, Grant: n.Grant}
-		p.State, p.Receipt = client.Paid, s.receipts.encode(receipt, s.market.Recorded(e.Terms.Committee), e.Certificate)
+		p.State, news.Receipt = client.Paid, &receipt.Draft{
+			Terms: e.Terms, Details: s.details(n), Acceptance: e.Acceptance, Grant: n.Grant,
+			Committee: s.committees.Of(s.market.Recorded(e.Terms.Committee)), Certificate: e.Certificate,
+		}
 	case e.State == protocol.Voided && e.Attempt == 0:
-		p.State, p.Failure, p.ID, p.Hops = client.Refused, n.Failure.final(), "", nil
+		p.State, p.Failure, p.ID, p.Hops = client.Refused, failure(n.Failure).final(), "", nil
 		if n.Locked {
 			p.State = client.Refunded
 		}
 	case e.State == protocol.Voided:
-		p.State, p.Failure, p.ID, p.Attempt = client.Refunded, n.Failure.final(), n.Last.String(), e.Attempt-1
+		p.State, p.Failure, p.ID, p.Attempt = client.Refunded, failure(n.Failure).final(), n.Last.String(), e.Attempt-1
 	}
-	return p
+	return news
 }
 
 func hopViews(hops []protocol.Hop) []client.Hop {

@@ -1,0 +1,82 @@
+package notes
+
+import (
+	"bytes"
+	"errors"
+	"reflect"
+	"testing"
+	"time"
+
+	"example.com/relay/client"
+	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
+)
+
+const deadline protocol.Instant = 1.8e15
+
+// usual is an atomic attempt of four hops.
+func usual() *Note {
+	return &Note{
+		Order: Order{
+			Key: "0199c0de-1234-7abc-8def-0123456789ab", Sender: "123456", Receiver: protocol.Address{Ledger: "L03", Account: "654321"},
+			Amount: 125_000, MaxCost: 130_000, Mode: client.Atomic, Deadline: deadline, Memo: "1234567", Urgency: client.DefaultUrgency,
+		},
+		Mode: protocol.Atomic, Deadline: deadline, MaxLock: 2 * time.Minute, Nonce: protocol.Hash{0: 1, 15: 1}, Tidy: Mark{1 << 30, 1 << 63},
+		Hops: []protocol.Hop{
+			{Ledger: "L00", Payee: "C001", Amount: 128_000}, {Ledger: "L01", Payee: "C002", Amount: 127_000},
+			{Ledger: "L02", Payee: "C003", Amount: 126_000}, {Ledger: "L03", Payee: "654321", Amount: 125_000},
+		},
+		Grant: protocol.Grant{Name: "L03", Key: protocol.PublicKey{1}.Key(), Until: deadline + 1, Signature: protocol.Signature{63: 7}},
+	}
+}
+
+func TestANoteAndAStubAreReadAsTheyWereWritten(t *testing.T) {
+	var w Writer
+	for name, change := range map[string]func(*Note){
+		"usual":                  func(*Note) {},
+		"a key in capitals":      func(n *Note) { n.Order.Key = "0199C0DE-1234-7ABC-8DEF-0123456789AB" },
+		"a key of 16 bytes":      func(n *Note) { n.Order.Key = "0123456789abcdef" },
+		"no deadline of its own": func(n *Note) { n.Order.Deadline, n.Order.Mode = 0, client.Auto },
+		"a lock of its own":      func(n *Note) { n.Order.MaxLock = n.MaxLock },
+		"a whole nonce":          func(n *Note) { n.Nonce[31] = 1 },
+		"every connector early":  func(n *Note) { n.Early = 0xff },
+		"another last hop":       func(n *Note) { n.Hops[3].Amount++ },
+		"refused":                func(n *Note) { n.Hops, n.Failure.Refusal, n.Failure.By = nil, protocol.NoRoute, "L00" },
+		"refunded":               func(n *Note) { n.Locked, n.Failure.Refusal, n.Last = true, protocol.Stalled, protocol.PaymentID{5: 1} },
+		"universal": func(n *Note) {
+			n.Mode, n.Order.Mode = protocol.Universal, client.Universal
+			for i := range n.Hops {
+				n.Hops[i].Expiry = deadline.Add(time.Duration(3-i) * time.Second)
+			}
+		},
+	} {
+		want := usual()
+		change(want)
+		if got, err := Read(w.Note(want)); err != nil || !reflect.DeepEqual(got, want) {
+			t.Errorf("%s: the note %+v is read as %+v (%v)", name, want, got, err)
+		}
+		attempt, got, err := ReadStub(w.Stub(2, want), &protocol.Terms{Mode: want.Mode, Deadline: deadline})
+		if err != nil {
+			t.Fatal(err)
+		}
+		got.Locked, got.Tidy, got.Failure, got.Last, got.Grant.Name, got.Grant.Key = want.Locked, want.Tidy, want.Failure, want.Last, want.Grant.Name, want.Grant.Key
+		if attempt != 2 || !reflect.DeepEqual(got, want) {
+			t.Errorf("%s: the stub of %+v is read as %+v", name, want, got)
+		}
+	}
+}
+
+func TestAUsualNoteIsSmallAndEndsWithItsGrant(t *testing.T) {
+	var w Writer
+	own, ends := bytes.CutSuffix(w.Note(usual()), wire.Encode(&usual().Grant))
+	stub := len(w.Stub(0, usual()))
+	if t.Logf("a note has %d bytes before its grant, and a stub %d", len(own), stub); !ends || len(own) > 150 || stub > 200 {
+		t.Fail()
+	}
+}
+
+func TestANoteWithExtrasIsTooNew(t *testing.T) {
+	if _, err := Read(wire.Encode(&packedNote{Attempt: packed{Extras: []byte{1}}})); !errors.Is(err, wire.ErrTooNew) {
+		t.Error(err)
+	}
+}
