@@ -6,7 +6,6 @@ package wallet
 import (
 	"cmp"
 	"fmt"
-	"slices"
 
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
@@ -156,14 +155,7 @@ func coarse(t protocol.Instant) protocol.Instant {
 
 func (w *Wallet) changed(m *protocol.Changes) {
 	w.market.Record(m.Charters)
-	m.Escrows = slices.Clone(m.Escrows) // Some of what follows keeps pointers to them.
-	// The stream's cursor is past all of these already, and what came ahead of its turn may be told before them.
-	releases := make([]func(), len(m.Escrows))
-	for i := range m.Escrows {
-		releases[i] = w.home.HoldCursor(&m.Escrows[i])
-	}
-	for i := range m.Escrows {
-		releases[i]()
+	for i := range w.home.InTurn(m.Escrows) {
 		w.market.Busy()
 		e := &m.Escrows[i]
 		w.furthest = max(w.furthest, e.Cursor)

@@ -92,7 +92,7 @@ const (
 	// and all heavy ones together stay far below the first number.
 	FewPayments = 256
 	MaxBulk     = 1 << 14
-	// MaxStarting bounds the payments that the ledger has yet to save.
+	// MaxStarting bounds the payments that the ledger has yet to save, beyond as many as the window has let in.
 	MaxStarting = 8192
 )
 
@@ -103,7 +103,7 @@ func (g *Gate[P]) RoomFor(sender string) bool {
 		open, starting = a.open, a.starting
 	}
 	fits := func(own, all, size int) bool { return own < (size-all+own)/2 }
-	return fits(open, g.open, MaxOpen) && fits(starting, g.starting, MaxStarting) && (open < FewPayments || fits(open-FewPayments, g.bulk, MaxBulk))
+	return fits(open, g.open, MaxOpen) && fits(starting, g.starting, MaxStarting+g.moving) && (open < FewPayments || fits(open-FewPayments, g.bulk, MaxBulk))
 }
 
 // Open gives a payment its place, whether or not there is room.

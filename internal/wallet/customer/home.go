@@ -4,6 +4,7 @@ package customer
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"strconv"
 	"time"
@@ -46,6 +47,7 @@ type Home struct {
 	customers map[string]bool // Accounts beyond the numbered ones that we know to be ours.
 	watched   map[string]bool // Those of them that we only watch.
 	reading   flow.Room       // Reads that our ledger has yet to answer.
+	unread    []uint64        // During InTurn: the lowest cursor of the changes still to come, for each number of those.
 	holds     []*hold         // By cursor. The first has not been released.
 }
 
@@ -122,12 +124,32 @@ func (h *Home) HoldCursor(e *protocol.Escrow) (release func()) {
 	}
 }
 
-// BeforeHolds is the last cursor that HoldCursor allows.
-func (h *Home) BeforeHolds() uint64 {
-	if len(h.holds) == 0 {
-		return protocol.Present
+// InTurn yields the places of a batch of changes. The stream's cursor is past them all already, and what
+// came ahead of its turn may be told before them. So each holds the cursor until its own turn.
+func (h *Home) InTurn(changes []protocol.Escrow) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		lowest := protocol.Present
+		for i := len(changes) - 1; i > 0; i-- {
+			lowest = min(lowest, changes[i].Cursor)
+			h.unread = append(h.unread, lowest)
+		}
+		for i := 0; i < len(changes) && yield(i); i++ {
+			h.unread = h.unread[:max(len(h.unread)-1, 0)]
+		}
+		h.unread = h.unread[:0]
 	}
-	return max(h.holds[0].cursor, 1) - 1
+}
+
+// BeforeHolds is the last cursor that HoldCursor and InTurn allow.
+func (h *Home) BeforeHolds() uint64 {
+	last := protocol.Present
+	if len(h.unread) > 0 {
+		last = max(h.unread[len(h.unread)-1], 1) - 1
+	}
+	if len(h.holds) > 0 {
+		last = min(last, max(h.holds[0].cursor, 1)-1)
+	}
+	return last
 }
 
 // Knows reports whether we know, without asking, that an account is ours to act for.

@@ -163,6 +163,9 @@ func (m *Market) recharge() {
 }
 
 func (t *timings) chargeOf(who party, destination string) time.Duration {
+	if t.lapse == 0 {
+		return 0 // Nobody has one.
+	}
 	if r := t.parties[who]; r != nil && (r.only == "" || r.only == destination) {
 		return r.charge
 	}

@@ -93,9 +93,11 @@ func (m *Market) adoptUnder(p *Peer, l *protocol.Listing, good func(protocol.Key
 		return false
 	}
 	m.keeper.relisted(p, l, signer)
-	p.listing, p.signer, p.club, m.edges = l, signer, route.ClubOf(l.Trust, m.listing.Trust.Notaries), nil
+	p.listing, p.signer, p.club = l, signer, route.ClubOf(l.Trust, m.listing.Trust.Notaries)
 	if p.Role == config.Wallet {
-		delete(m.atlas, p.Ledger)
+		delete(m.atlas, p.Ledger) // No edge rests on a wallet's word.
+	} else {
+		m.edges = nil
 	}
 	return true
 }

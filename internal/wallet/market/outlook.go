@@ -21,9 +21,8 @@ type account struct {
 	protocol.Room
 	told    bool            // It has sent that Room on this link.
 	heeded  room            // What its latest answer said.
-	sent    protocol.Amount // Through it, lately enough that Room may not show it. It falls away over sentTime.
-	at      protocol.Instant
-	carried Carriage // The latest.
+	unseen  protocol.Amount // In our payments that are on their way to it unasked, which Room may not show.
+	carried Carriage        // The latest.
 }
 
 // account returns nil if we know nothing of it.
@@ -54,7 +53,6 @@ func (o *outlook) forgetRooms() {
 
 const (
 	doubtTime = 10 * time.Second
-	sentTime  = time.Second
 	// margin is how many times over a payment must fit, since others use the same money.
 	margin = 2
 	// witnesses is how many destinations must lack a connector's consents at once, before none is asked of it.
@@ -69,15 +67,25 @@ func (m *Market) roomed(p *Peer, msg *protocol.Room) {
 	a.Room, a.told = *msg, true
 }
 
-func (a *account) recent(now protocol.Instant) protocol.Amount {
-	left := 1 - min(now.Sub(a.at).Abs().Seconds()/sentTime.Seconds(), 1)
-	return protocol.Amount(float64(a.sent) * left)
+// A Spending is some of a connector's money that a payment is on its way to take.
+type Spending struct {
+	account *account
+	amount  protocol.Amount
 }
 
-// Spend notes that a payment is on its way to take some of a connector's money.
-func (o *outlook) Spend(now protocol.Instant, ledger string, amount protocol.Amount) {
-	if a := o.account(ledger); a != nil {
-		a.sent, a.at = min(a.recent(now)+amount, protocol.MaxAmount), now
+// Spend begins one, for a payment that the connector was Sure of.
+func (o *outlook) Spend(ledger string, amount protocol.Amount) Spending {
+	a := o.open(ledger)
+	amount = min(amount, protocol.MaxAmount-a.unseen)
+	a.unseen += amount
+	return Spending{a, amount}
+}
+
+// End says that the connector's Room now allows for it. It does nothing the second time.
+func (s *Spending) End() {
+	if s.account != nil {
+		s.account.unseen -= s.amount
+		s.account = nil
 	}
 }
 
@@ -91,7 +99,7 @@ func (o *outlook) Sure(now protocol.Instant, ledger string, amount protocol.Amou
 	if prompt {
 		share = a.Prompt
 	}
-	return margin*(amount+a.recent(now)) <= share
+	return margin*(amount+a.unseen) <= share
 }
 
 // Doubted reports whether the peer has lately refused us, or let us down.

@@ -197,7 +197,11 @@ func (s *search) best(club *route.Club, committees []running) *Plan {
 		q.Urgency *= 2 // Each delay comes again on the way back.
 	}
 	for tries := 0; tries < 3 && cheapest != nil && r.Delay > 0 && q.Urgency > 0; tries++ {
-		if quick := s.graph(q.To).Cheapest(q); quick != nil && quick.Cost() <= s.order.MaxCost {
+		switch quick := s.graph(q.To).Cheapest(q); {
+		case quick == nil, quick.Cost() > s.order.MaxCost:
+		case slices.Equal(quick.Edges, r.Edges):
+			return cheapest
+		default:
 			return s.better(cheapest, s.plan(quick, committees))
 		}
 		q.Urgency /= 4

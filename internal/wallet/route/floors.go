@@ -15,6 +15,9 @@ type floor struct {
 	delay     time.Duration
 }
 
+// rounding keeps a floor below the truth, whatever floating point does.
+const rounding = 1 - 1e-12
+
 // floors has the floor of each ledger, for each number of edges that a way may have at most.
 type floors struct {
 	source int
@@ -41,7 +44,6 @@ func (g *Graph[C]) floorsFrom(source, hops int) floors {
 }
 
 func (f floor) then(p *protocol.Pair, delay time.Duration) floor {
-	const rounding = 1 - 1e-12
 	return floor{true, f.rate * float64(p.Num) / float64(p.Den) * rounding, (f.fee + f.rate*float64(p.Fee)) * rounding, f.delay + delay}
 }
 

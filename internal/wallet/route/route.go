@@ -44,6 +44,7 @@ type Edge[C any] struct {
 	Club      Club
 	Delay     time.Duration // What it adds to a payment's time.
 	from      int
+	rate      float64 // No more than the pair's.
 }
 
 // A Graph holds the edges. It is not safe for concurrent searches.
@@ -52,6 +53,11 @@ type Graph[C any] struct {
 	into    [][]*Edge[C]
 
 	floors floors // From the latest query's source.
+
+	// kept has the last route that was found between two ledgers. If it still serves, its score bounds the next search,
+	// which then passes over nearly every edge after one multiplication. The answer is as exact as without it.
+	kept  map[[2]int][]*Edge[C]
+	bound float64
 
 	labels []label[C] // Scratch space, kept from one search to the next.
 	at     [][]int    // For each ledger, its labels that nothing beats.
@@ -88,7 +94,7 @@ const (
 
 // Add adds an edge.
 func (g *Graph[C]) Add(e Edge[C]) {
-	e.from = g.index(e.Pair.From)
+	e.from, e.rate = g.index(e.Pair.From), float64(e.Pair.Num)/float64(e.Pair.Den)*rounding
 	to := g.index(e.Pair.To)
 	g.into[to], g.floors = append(g.into[to], &e), floors{}
 }
@@ -97,7 +103,7 @@ func (g *Graph[C]) index(ledger string) int {
 	i, ok := g.ledgers[ledger]
 	if !ok {
 		if g.ledgers == nil {
-			g.ledgers = map[string]int{}
+			g.ledgers, g.kept = map[string]int{}, map[[2]int][]*Edge[C]{}
 		}
 		i = len(g.into)
 		g.ledgers[ledger], g.into, g.at = i, append(g.into, nil), append(g.at, nil)
@@ -175,6 +181,7 @@ func (g *Graph[C]) search(q *Query[C]) *Route[C] {
 	for i := range g.at {
 		g.at[i] = g.at[i][:0]
 	}
+	g.bound = q.scoreOf(g.kept[[2]int{from, to}]) / rounding
 	g.keep(start, 1)
 	for len(g.open) > 0 {
 		i := g.open[len(g.open)-1]
@@ -182,17 +189,42 @@ func (g *Graph[C]) search(q *Query[C]) *Route[C] {
 		switch l := &g.labels[i]; {
 		case l.beaten:
 		case l.ledger == from:
-			return g.route(i)
+			r := g.route(i)
+			g.kept[[2]int{from, to}] = r.Edges
+			return r
 		case l.hops < q.MaxHops:
 			g.extend(q, i)
 		}
 	}
+	if !math.IsInf(g.bound, 1) { // The kept route was crowded out of some ledger's labels, so a dearer one must do.
+		delete(g.kept, [2]int{from, to})
+		return g.search(q)
+	}
 	return nil
 }
 
+// scoreOf is infinite unless some edges are a route that the query allows.
+func (q *Query[C]) scoreOf(edges []*Edge[C]) float64 {
+	cost, ok := q.Amount, 0 < len(edges) && len(edges) < q.MaxHops
+	var delay, gaps time.Duration
+	club := Club{Notaries: ^uint64(0)}
+	for i := len(edges) - 1; i >= 0 && ok; i-- {
+		e := edges[i]
+		if ok = q.Usable == nil || q.Usable(e, cost); ok {
+			cost, ok = e.Pair.Price(cost)
+		}
+		delay, gaps, club = delay+e.Delay, gaps+e.Pair.Gap, club.Join(e.Club)
+	}
+	if !ok || q.Club != nil && !club.Join(*q.Club).Viable() || q.MaxGaps != nil && gaps > *q.MaxGaps {
+		return math.Inf(1)
+	}
+	return Score(cost, delay, q.Urgency)
+}
+
 func (g *Graph[C]) route(best int) *Route[C] {
-	r := &Route[C]{Club: g.labels[best].club, Delay: g.labels[best].delay}
-	for l := g.labels[best]; ; l = g.labels[l.next] {
+	first := &g.labels[best]
+	r := &Route[C]{Edges: make([]*Edge[C], 0, first.hops-1), Amounts: make([]protocol.Amount, 0, first.hops), Club: first.club, Delay: first.delay}
+	for l := first; ; l = &g.labels[l.next] {
 		r.Amounts = append(r.Amounts, l.cost)
 		if l.edge == nil {
 			return r
@@ -205,7 +237,7 @@ func (g *Graph[C]) extend(q *Query[C], i int) {
 	l := g.labels[i]
 	rest := g.floors.within[q.MaxHops-l.hops-1]
 	for _, e := range g.into[l.ledger] {
-		if !rest[e.from].reached {
+		if f := &rest[e.from]; !f.reached || f.rate*e.rate*float64(l.cost)+f.fee > g.bound {
 			continue
 		}
 		next := label[C]{ledger: e.from, hops: l.hops + 1, delay: l.delay + e.Delay, edge: e, next: i}

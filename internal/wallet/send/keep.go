@@ -48,13 +48,19 @@ func (s *Sender) keepOverdue() {
 	for _, call := range calls {
 		var waiting []*payment
 		for i := range call.orders {
-			if p := s.payments[call.orders[i].key]; p != nil && p.keeping == unkept && p.unplaced() {
+			if p := s.payments[call.orders[i].key]; p != nil && p.keeping == unkept && p.unplaced() && !s.aboutToLock(p) {
 				p.keeping, waiting = vetting, append(waiting, p)
 			}
 		}
 		s.vet(waiting, s.keep)
 		s.keepAfter(keepBatchAfter, call) // The ledger may refuse a slot, or a row.
 	}
+}
+
+// aboutToLock reports whether an order has only just been taken, and waits for answers that are not overdue. Under load those take
+// longer than keepBatchAfter. To keep it would then add a read, a row and its deletion to each payment, just when there is no time for them.
+func (s *Sender) aboutToLock(p *payment) bool {
+	return (p.stage == funding || p.stage == proposing) && s.now.Sub(p.ordered).Abs() < answerTime
 }
 
 // unplaced reports whether an order is neither in a slot nor on its way to one.

@@ -3,6 +3,7 @@ package send
 import (
 	"slices"
 
+	"example.com/relay/internal/config"
 	"example.com/relay/internal/wallet/admission"
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/market"
@@ -51,7 +52,8 @@ type payment struct {
 
 	proposal
 	locking
-	*pursuit // Nil while the attempt goes well.
+	unseen   [config.MaxRoute - 1]market.Spending // What its connectors' Rooms may not yet show.
+	*pursuit                                      // Nil while the attempt goes well.
 }
 
 func (p *payment) key() paymentKey { return paymentKey{p.slot.Payer, p.slot.Key} }

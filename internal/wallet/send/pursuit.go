@@ -126,6 +126,7 @@ func (s *Sender) investigate(p *payment) {
 	if p.pursue(); p.stage == held {
 		s.after(s.patience(p)<<min(p.looks, 4), p)
 		p.looks++
+		p.seen() // Or one that is stuck would have every later payment proposed.
 	}
 	if !p.calledOff() && s.revoked(p) {
 		p.refusal = failure{protocol.Revoked, s.config.Name} // Another attempt will name the new keys.

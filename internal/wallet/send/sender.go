@@ -142,10 +142,8 @@ func (s *Sender) Ready() protocol.Instant {
 		t.finish()
 	}
 	s.out.WakeAt(s.traces.Next())
-	if next := s.intakes.Next(); next != 0 {
-		return min(next, cmp.Or(s.timers.Next(), next))
-	}
-	return s.timers.Next()
+	payment, call := s.timers.NextThat(func(t timer) bool { return !t.stale() }), s.intakes.NextThat(func(c *intake) bool { return c.left > 0 })
+	return min(cmp.Or(payment, call), cmp.Or(call, payment))
 }
 
 // Idle reports whether every payment has ended.

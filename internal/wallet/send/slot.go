@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/ledgerclient"
 	"example.com/relay/internal/wallet/admission"
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/market"
@@ -53,17 +54,32 @@ func (s *Sender) lock(p *payment, a *protocol.Attempt) {
 	p.unsent = a.Locks
 	p.Failure, p.writer, p.agreed = failure{}, s.config.Self().Reader(s.now).Key(), p.asked
 	for i, e := range p.plan.Edges {
-		e.Connector.Spend(s.now, e.Pair.To, p.plan.Amounts[i+1])
+		if !slices.Contains(p.agreed, e) { // One that has agreed has set the money aside already.
+			p.unseen[i] = e.Connector.Spend(e.Pair.To, p.plan.Amounts[i+1])
+		}
 	}
 	if p.how == market.AtOnce {
 		s.readBeforeLocking(p)
 	}
 	first := p.Hops[0]
-	prepare := &protocol.Prepare{
+	request := &preparation{s, p.ticket(), protocol.Prepare{
 		Slot: p.slot, Payee: first.Payee, Amount: first.Amount, Terms: p.terms, Expiry: first.Expiry,
 		Route: a.Route, Note: s.noteFor(p),
+	}}
+	s.home.SubmitPrepare(s.now, ledgerclient.Party{Account: p.slot.Payer}, &request.command, p.horizon(), p.plan.Charter, request)
+}
+
+// A preparation is the command for an attempt's first escrow, and waits for the reply.
+type preparation struct {
+	sender  *Sender
+	ticket  ticket
+	command protocol.Prepare
+}
+
+func (w *preparation) Replied(r *protocol.Reply) {
+	if !w.ticket.stale() {
+		w.sender.replied(w.ticket.payment, prepareSlot{}, r)
 	}
-	s.home.Prepare(s.now, prepare, p.horizon(), p.plan.Charter, s.replyTo(p.ticket(), prepareSlot{}))
 }
 
 func (s *Sender) prepared(p *payment, r *protocol.Reply) {

@@ -69,6 +69,9 @@ func (s *Sender) enter(p *payment, next stage) {
 	}
 	p.stage, p.wake = next, 0
 	p.place.Leave()
+	if next != held {
+		p.seen()
+	}
 	p.visits++
 	s.hangUp(p)
 	if next > preparing {
