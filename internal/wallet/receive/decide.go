@@ -1,15 +1,14 @@
 package receive
 
 import (
-	"runtime"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/flow"
+	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/receive/answers"
 	"example.com/relay/internal/wallet/receive/submit"
@@ -212,20 +211,12 @@ func (r *Receiver) signClaims() {
 	if len(offers) == 0 {
 		return
 	}
-	claims, share := make([]protocol.Claim, len(offers)), max(signedTogether, len(offers)/runtime.GOMAXPROCS(0)+1)
-	sign := func(from int) {
-		for i, o := range offers[from:min(from+share, len(offers))] {
-			if key, held := r.config.Holding(o.terms().Signer()); held { // Or its operator has removed it since.
-				claims[from+i] = o.claim(key)
-			}
+	claims := make([]protocol.Claim, len(offers))
+	node.Spread(len(offers), signedTogether, func(i int) {
+		if key, held := r.config.Holding(offers[i].terms().Signer()); held { // Or its operator has removed it since.
+			claims[i] = offers[i].claim(key)
 		}
-	}
-	var others sync.WaitGroup
-	for from := share; from < len(offers); from += share {
-		others.Go(func() { sign(from) })
-	}
-	sign(0)
-	others.Wait()
+	})
 	for i, o := range offers {
 		if claims[i].Escrow == o.escrow.ID {
 			r.home.DoFor(r.now, o.party(), &claims[i], nil)

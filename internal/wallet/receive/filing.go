@@ -47,7 +47,10 @@ func (o *offer) lacksConsents() bool {
 
 func (o *offer) filed() bool { return o.recorded && !o.lacksConsents() }
 
-func (o *offer) filingSize() int { return recordSize + protocol.SizeOfConsents(o.consents) }
+// filingSize counts long consents several times, so that dust which has them puts little ahead of anybody else's filing.
+func (o *offer) filingSize() int {
+	return (recordSize + protocol.SizeOfConsents(o.consents)) * min(o.weight(), 8)
+}
 
 // file has our ledger keep whatever it lacks of an offer.
 func (r *Receiver) file(o *offer) {
