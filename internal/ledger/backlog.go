@@ -15,6 +15,10 @@ import (
 const (
 	// windowChunks is 2 MB, which is 10 MB a second across a round trip of 200 ms.
 	windowChunks = 4
+	// walletChunks is the same for the ledger's wallet, whose stream has every payment that begins or ends here.
+	walletChunks = 16
+	// maxCopied is how long a backlog may be and still keep its executed escrows, which are otherwise read again from the disk.
+	maxCopied = 8192
 	// maxBacklog is in changes. A stream with more reads the rest from the book, in order.
 	maxBacklog = 1 << 20
 	// A watcher that takes longer than this over a window is as good as down.
@@ -44,10 +48,12 @@ type backlog struct {
 	older  map[string]int // By payee, how many are from before the stream came to the present.
 }
 
-// A change names an escrow, which is read again when its turn comes.
+// A change names an escrow, which is read again when its turn comes unless it is final.
 type change struct {
 	id     protocol.EscrowID
 	cursor uint64
+	held   bool
+	final  *protocol.Escrow
 	party  party
 	payee  string // If it counts among the older.
 	own    bool   // The watcher paid it, before the stream came to the present.
@@ -61,6 +67,9 @@ func path(owner protocol.PublicKey, p *protocol.Prepare) []string {
 
 func (b *backlog) push(c *caller, p party, e *protocol.Escrow, payer *book.Holders) {
 	next := &change{id: e.ID, cursor: e.Cursor, party: p, own: p.payer && (c.stream.present == 0 || b.unseen[e.ID])}
+	if next.held = e.State == protocol.Prepared; e.State == protocol.Executed && c.stream.current && len(b.order) < maxCopied {
+		next.final = new(p.view(e))
+	}
 	b.order = append(b.order, next)
 	if c.stream.present == 0 && e.Payee != "" {
 		if b.older == nil {
@@ -141,7 +150,7 @@ func (c *caller) setNarrow(bytes int) {
 // open reports whether a windowed stream's next message and its link have room.
 func (l *leader) open(s *stream) bool {
 	b := &s.backlog
-	return s.size < l.chunk && b.sent-b.taken < uint64(windowChunks*l.chunk) && (!b.kept || b.line.Open(l.now))
+	return s.size < l.chunk && b.sent-b.taken < s.window && (!b.kept || b.line.Open(l.now))
 }
 
 // count takes note of a change that has been let into the window.
@@ -240,13 +249,28 @@ func (l *leader) drainBacklogs() {
 		for end := work + maxPage; s.backlog.queue.Len() > 0 && l.open(s) && work < end; work++ {
 			next := s.backlog.pop()
 			l.changes(c, true)
-			// If it has changed again, that change has been sent or is still to come.
-			if e := l.book.Escrow(next.id, next.party.payer && s.Proofs); e != nil && e.Cursor == next.cursor {
+			if e := l.recall(next, s); e != nil {
 				s.backlog.count(l.now, l.show(c, next.party, e))
 			}
 			l.out.WakeAt(1)
 		}
 	}
+}
+
+// recall returns the escrow of a change, or nil if it has changed again. That later change has been sent, or is still to come.
+func (l *leader) recall(c *change, s *stream) (e *protocol.Escrow) {
+	switch {
+	case c.final != nil:
+		e, c.final = c.final, nil
+	case c.held:
+		e = l.book.HeldEscrow(c.id)
+	default:
+		e = l.book.Escrow(c.id, c.party.payer && s.Proofs)
+	}
+	if e == nil || e.Cursor != c.cursor {
+		return nil
+	}
+	return e
 }
 
 // crowds reports whether a command would pay someone who has yet to hear of too much from the same

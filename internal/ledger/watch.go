@@ -45,6 +45,7 @@ type stream struct {
 	// It is live once its backlog has none of the watcher's own from before that.
 	present uint64
 	backlog backlog
+	window  uint64           // In bytes.
 	noticed protocol.Instant // It has had notice of the escrows that expire before this.
 
 	next    *protocol.Changes // What there is to send, or nil,
@@ -69,6 +70,9 @@ func (l *leader) watch(c *caller, m *protocol.Watch) {
 	l.unwatch(c)
 	c.stream = &stream{Watch: *m, barrier: barrierWanted, charters: l.book.Charters(), cursor: m.After}
 	c.stream.writer.Places = min(max(m.Places, 0), protocol.MaxPlaces)
+	if c.stream.window = uint64(windowChunks * l.chunk); c.wallet {
+		c.stream.window = uint64(walletChunks * l.chunk)
+	}
 	if m.After == protocol.Present {
 		c.stream.After, c.stream.cursor = l.book.Cursor(), l.book.Cursor()
 	}
