@@ -33,7 +33,7 @@ func (c *Connector) read(a *account, e *protocol.Escrow, payment protocol.Paymen
 
 func (c *Connector) openLetter(f *forward) (opened bool) {
 	if origin := c.config.Network.Member(f.in.Route.Origin); origin != nil {
-		f.keys, opened = c.postbox.OpenFrom(origin.Firm, &f.in, &f.leg)
+		f.keys, opened = c.postbox.OpenFor(f.payment, origin.Firm, &f.in, &f.leg)
 	}
 	return opened
 }
