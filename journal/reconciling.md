@@ -24,7 +24,7 @@ The model, `lab/models/reconcile.pml`, decided which parts there are. It holds w
 
 It holds for three ledgers and three restores (4.7 million states in atomic mode, and 7.0 in universal), for two restores with either connector cheating, and for four ledgers and one restore.
 Four ledgers and two restores ran out of memory in atomic mode. In universal mode that search found a payment, never confirmed, whose hops expire during the gate while its receiver is paid. The suspense account pays for it, and a repeat pays again.
-The model now excepts that case, and the search was not repeated.
+The model now excepts that case, and [the search holds](in-flight-at-a-restore.md).
 One part is not needed for any promise: a connector thawing its frozen payout (`NO_THAW` holds). It is kept because the command exists anyway, and without it every universal offer in a backup would be refunded.
 
 ## Choices

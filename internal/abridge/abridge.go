@@ -127,7 +127,7 @@ type Reader struct {
 	// Escrows are the changes of the last message, and Payments has the ID of each one's terms, or zero if it has none.
 	Escrows  []protocol.Escrow
 	Payments []protocol.PaymentID
-	kept     []kept // By place, less one.
+	kept     []*kept // By place, less one.
 }
 
 type kept struct {
@@ -184,9 +184,9 @@ func (r *Reader) keep(b *protocol.Brief) {
 		return
 	}
 	if b.Place > len(r.kept) {
-		r.kept = append(r.kept, kept{})
+		r.kept = append(r.kept, new(kept))
 	}
-	k, last := &r.kept[b.Place-1], len(r.Escrows)-1
+	k, last := r.kept[b.Place-1], len(r.Escrows)-1
 	if last < 0 || r.Escrows[last].Cursor != b.Cursor || !withinLimits(&r.Escrows[last]) {
 		*k = kept{}
 		return
@@ -204,7 +204,7 @@ func (r *Reader) settle(b *protocol.Brief, seals []protocol.Seal) {
 	if b.Place < 1 || b.Place > len(r.kept) || r.kept[b.Place-1].Cursor == 0 {
 		return
 	}
-	k := &r.kept[b.Place-1]
+	k := r.kept[b.Place-1]
 	k.State, k.Cursor, k.SettledAt, k.Acceptance = b.State, b.Cursor, b.At, b.Acceptance
 	if 1 <= b.Seal && b.Seal <= len(seals) {
 		k.Certificate = &protocol.Certificate{Seal: seals[b.Seal-1], Path: b.Path}
