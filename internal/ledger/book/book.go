@@ -56,8 +56,9 @@ type Book struct {
 	unsaved         unsaved
 
 	// These are used again and again, so that a command allocates little.
-	reader  reader
-	settled protocol.Escrow
+	reader       reader
+	settled      protocol.Escrow
+	certificates []protocol.Certificate
 }
 
 // New returns the book as of the store's last checkpoint, or else at genesis.

@@ -332,13 +332,18 @@ func (b *Book) hasSeatLeft(notary protocol.Member) bool {
 
 // decide settles every escrow that waits for one of the verdicts.
 func (b *Book) decide(m *protocol.Verdicts) {
+	if b.certificates = b.certificates[:0]; b.OnChange != nil { // That may keep them.
+		b.certificates = make([]protocol.Certificate, 0, len(m.Leaves))
+		defer func() { b.certificates = nil }()
+	}
 	for p, h := range b.Awaited(m) {
+		b.certificates = append(b.certificates, protocol.Certificate{Seal: m.Seal, Path: p.Path})
 		state := protocol.Refunded
 		if p.Execute {
 			state = protocol.Executed
 		}
 		for ; h != nil; h = h.sibling {
-			b.settle(h, state, p.Acceptance, &protocol.Certificate{Seal: m.Seal, Path: p.Path})
+			b.settle(h, state, p.Acceptance, &b.certificates[len(b.certificates)-1])
 		}
 	}
 }

@@ -190,11 +190,16 @@ func (b *Book) settle(h *Held, state protocol.State, acceptance *protocol.Proof,
 
 // record fills a slot with an escrow that was never held.
 func (b *Book) record(id protocol.EscrowID, m *protocol.Prepare, state protocol.State) Result {
+	b.fill(id, m, state)
+	return Result{Escrow: new(b.settled)}
+}
+
+// fill is record, for a command whose answer leaves the escrow out.
+func (b *Book) fill(id protocol.EscrowID, m *protocol.Prepare, state protocol.State) {
 	b.cursor++
-	e := &protocol.Escrow{ID: id, Prepare: *m, State: state, Cursor: b.cursor, PreparedAt: b.now, SettledAt: b.now}
-	b.store.Add(e)
-	b.changed(e)
-	return Result{Escrow: e}
+	b.settled = protocol.Escrow{ID: id, Prepare: *m, State: state, Cursor: b.cursor, PreparedAt: b.now, SettledAt: b.now}
+	b.store.Add(&b.settled)
+	b.changed(&b.settled)
 }
 
 func (b *Book) changed(e *protocol.Escrow) {

@@ -22,7 +22,7 @@ func (b *Book) receive(c *Command, m *protocol.Receive) Result {
 				ID: id, Prepare: protocol.Prepare{Slot: v.Slot, Note: slot.Escrow.Note}, State: slot.Escrow.State, SettledAt: slot.Escrow.SettledAt,
 			})
 		} else if slot.Refusal == protocol.OK {
-			b.record(id, &protocol.Prepare{Slot: v.Slot, Note: v.Note}, protocol.Voided)
+			b.fill(id, &protocol.Prepare{Slot: v.Slot, Note: v.Note}, protocol.Voided)
 		}
 	}
 	for i := range m.Offers {
