@@ -11,10 +11,12 @@ These are `lab/cost`'s counts for one payment's three connectors, atomic and the
 |---|---|---|---|---|
 | Nothing | 367; 275 | 60,600; 47,600 | 90; 42 | 5,205; 4,137 |
 | This, with [small events](small-events.md) and [compiled encodings](compiled-fields.md) | 107; 70 | 35,800; 29,500 | 63; 24 | 5,058; 3,894 |
-| Later: one stub a hop, other roles' changes, and a meter that no longer charges the simulator's wrapper for cheats | 75; 62 | 22,300; 21,500 | 35; 21 | 3,191; 2,841 |
+| Later: one stub a hop, other roles' changes, and a meter that no longer charges the simulator's wrapper for cheats | 92; 60 | 21,600; 17,400 | 45; 18 | 3,834; 2,479 |
 
 Much of the last row is a correction of the meter, and no gain. **The aim of a fifth of the CPU was missed.** On `meridian` at 16 million an hour, on 32 cores, the connectors took 670 µs a payment after the second row.
 In their profile, system calls were 29%, the core 28%, the scheduler 12% and decoding 10%. The profile saw under half of what the kernel charged. A connector there has few payments in a round, and begins each with cold caches.
+
+The atomic counts depend on how many payments the wallets lock in parallel. A budget was once recorded when only half did, and had to be put back up. In these rows all do.
 
 ## Each part
 
