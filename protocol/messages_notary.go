@@ -54,7 +54,7 @@ type Submit struct {
 	Responses []Response
 	Signature Signature // Of the Answers of its tree's root.
 	Fast      bool      // Members should vote for the root, and not wait for the log.
-	Carrier   int       // The member who sends the ledgers their Leaves, and the log the seal.
+	Carrier   int       // The member who sends the ledgers their Leaves, and the log the batch.
 }
 
 func (m *Submit) Code(c *wire.Coder) {
@@ -221,6 +221,10 @@ type Leaves struct {
 	Committee CommitteeID
 	Root      Hash
 	Leaves    []Leaf
+	// Signature is the receiver's, if the root is that of its batch. With its path, that is the Acceptance of a leaf that has none.
+	Signature *Signature
 }
 
-func (m *Leaves) Code(c *wire.Coder) { c.Fields(&m.Committee, &m.Root, wire.List(&m.Leaves)) }
+func (m *Leaves) Code(c *wire.Coder) {
+	c.Fields(&m.Committee, &m.Root, wire.List(&m.Leaves), wire.Optional(&m.Signature))
+}

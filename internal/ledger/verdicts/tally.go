@@ -143,14 +143,17 @@ func (t *Tally) Votes(now protocol.Instant, from Voter, m *protocol.Votes) {
 // Leaves takes a member's.
 func (t *Tally) Leaves(now protocol.Instant, from Voter, m *protocol.Leaves) {
 	for i := range m.Leaves {
-		leaf := &m.Leaves[i]
+		leaf := m.Leaves[i]
 		if len(leaf.Path) > protocol.MaxPath || leaf.Acceptance != nil && len(leaf.Acceptance.Path) > protocol.MaxAnswerPath {
 			continue
 		}
 		if p := t.touch(now, leaf.Payment, m.Committee, from.Committee); p != nil {
 			p.drop(from.Place)
 			p.root = cmp.Or(p.root, m.Root)
-			p.leaves = append(p.leaves, offer{*leaf, m.Root, from.Place, false})
+			if leaf.Execute && leaf.Acceptance == nil && m.Signature != nil && len(leaf.Path) <= protocol.MaxAnswerPath {
+				leaf.Acceptance = &protocol.Proof{Path: leaf.Path, Signature: *m.Signature}
+			}
+			p.leaves = append(p.leaves, offer{leaf, m.Root, from.Place, false})
 		}
 	}
 }

@@ -94,7 +94,9 @@ type notice struct {
 // Add has some ledgers told of a verdict, and sent its leaf too if this member carries those. A sheet's verdicts must come together.
 func (ns *Notices) Add(p Place, ledgers []string, carries bool) {
 	var leaf protocol.Leaf
-	if carries {
+	if carries && p.Fast() {
+		leaf = p.bareLeaf()
+	} else if carries {
 		leaf = p.leaf()
 	}
 	for _, ledger := range ledgers {
@@ -108,7 +110,10 @@ func (ns *Notices) Add(p Place, ledgers []string, carries bool) {
 			continue
 		}
 		if root := p.sheet.Root(); len(n.leaves) == 0 || n.leaves[len(n.leaves)-1].Root != root {
-			n.leaves = append(n.leaves, &protocol.Leaves{Root: root})
+			m := &protocol.Leaves{Root: root}
+			if n.leaves = append(n.leaves, m); p.Fast() {
+				m.Signature = &p.sheet.batch.Signature
+			}
 		}
 		last := n.leaves[len(n.leaves)-1]
 		last.Leaves = append(last.Leaves, leaf)

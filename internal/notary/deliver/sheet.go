@@ -66,12 +66,17 @@ func (p Place) Fast() bool { return p.sheet.page == nil }
 // Verdict is what is here.
 func (p Place) Verdict() protocol.Verdict { return p.sheet.verdicts[p.line] }
 
+// bareLeaf has no acceptance.
+func (p Place) bareLeaf() protocol.Leaf {
+	v := p.Verdict()
+	return protocol.Leaf{Payment: v.Payment, Execute: v.Execute, Path: p.sheet.grown().Path(p.line)}
+}
+
 func (p Place) leaf() protocol.Leaf {
-	s, v := p.sheet, p.Verdict()
-	l := protocol.Leaf{Payment: v.Payment, Execute: v.Execute, Path: s.grown().Path(p.line)}
-	if v.Execute && p.Fast() {
+	s, l := p.sheet, p.bareLeaf()
+	if l.Execute && p.Fast() {
 		l.Acceptance = &protocol.Proof{Path: l.Path, Signature: s.batch.Signature}
-	} else if v.Execute {
+	} else if l.Execute {
 		l.Acceptance = s.page.Acceptance(p.line)
 	}
 	return l
