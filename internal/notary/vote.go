@@ -37,7 +37,7 @@ func (s *seat) patience(e observe.Event) time.Duration {
 	case !e.Fast:
 		return 0
 	case s.busy() && s.behindUntil != 0:
-		return s.fast.Patience(e.By.Name) + relayWait + backlogGrace
+		return max(fastpath.MostWait+backlogGrace, s.fast.Patience(e.By.Name)+relayWait)
 	case s.busy():
 		return s.fast.Patience(e.By.Name) + relayWait
 	case s.behindUntil != 0 && s.clock.Sub(s.useful) < gracePeriod:
