@@ -28,7 +28,7 @@ func (s *seat) loadCheckpoint() {
 }
 
 func (s *seat) saveCheckpoint() {
-	s.log.Checkpoint(s.count.Height, s.snapshots.Save(s.clock, s.count.Height, wire.Encode(s.count)))
+	s.log.Checkpoint(s.count.Height, s.snapshots.Save(s.clock, s.count.Height, s.count.Checkpoint()))
 }
 
 func (s *seat) piece(from int, m *statesync.Piece) {

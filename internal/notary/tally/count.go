@@ -141,9 +141,15 @@ func (c *Count) Tallies() []*Tally {
 	return slices.SortedFunc(maps.Values(c.tallies), func(a, b *Tally) int { return a.ID.Compare(b.ID) })
 }
 
+// Checkpoint returns the count's encoding. Faulty members can make that tens of megabytes, so its room is made at once.
+func (c *Count) Checkpoint() []byte {
+	const largestTally = 512
+	return wire.Append(make([]byte, 0, 16<<10+largestTally*len(c.tallies)), c)
+}
+
 // Code is the form of a checkpoint.
 func (c *Count) Code(w *wire.Coder) {
-	var tallies []Tally
+	tallies := slices.Grow([]Tally(nil), len(c.tallies))
 	for _, t := range c.Tallies() {
 		tallies = append(tallies, *t)
 	}
