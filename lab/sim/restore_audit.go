@@ -78,12 +78,8 @@ func (d *disaster) awaitBooks() *books {
 }
 
 func (d *disaster) underWay() string {
-	for _, o := range d.orders {
-		if o.waiting > 0 {
-			return o.Key + " has no final answer"
-		}
-	}
 	var unchecked []string
+	blocked := map[protocol.EscrowID]bool{}
 	mayCharge := map[string]bool{}
 	for _, l := range d.spec.ledgers {
 		r := d.do(l.id, &protocol.GetBreaks{}).Body.(*protocol.Breaks)
@@ -95,11 +91,29 @@ func (d *disaster) underWay() string {
 		// A wallet goes on checking for as long as its own ledger may charge a customer.
 		mayCharge[l.id+"/wallet"] = absent || slices.ContainsFunc(r.Breaks, func(x protocol.Break) bool { return !x.Closed && x.By == l.id+"/wallet" })
 		unchecked = append(unchecked, r.Unchecked...)
+		for _, x := range r.Breaks {
+			blocked[x.Escrow] = blocked[x.Escrow] || x.Kind == protocol.Blocked && !x.Closed
+		}
+	}
+	for _, o := range d.orders {
+		if o.waiting > 0 && !o.hasSlotAmong(blocked) { // Such an order waits until the operator has settled its break.
+			return o.Key + " has no final answer"
+		}
 	}
 	if i := slices.IndexFunc(unchecked, func(wallet string) bool { return !mayCharge[wallet] }); i >= 0 {
 		return unchecked[i] + " has not checked its deliveries"
 	}
 	return ""
+}
+
+func (o *order) hasSlotAmong(escrows map[protocol.EscrowID]bool) bool {
+	sender, _ := protocol.ParseAddress(o.Sender)
+	for slot := protocol.SlotOf(sender.Account, o.Key); slot.Attempt < protocol.MaxAttempts; slot.Attempt++ {
+		if escrows[slot.On(sender.Ledger)] {
+			return true
+		}
+	}
+	return false
 }
 
 func (d *disaster) readBooks() *books {
@@ -171,7 +185,9 @@ func (d *disaster) checkBreaks(b *books) {
 		if c == nil || c.Role != config.Connector || out.State != protocol.Executed || out.Terms.Mode == protocol.Plain || b.paidFor(out) {
 			continue
 		}
-		found := b.listed(d.spec.ledgers, out.Terms.ID(), c.Name)
+		found := slices.DeleteFunc(b.listed(d.spec.ledgers, out.Terms.ID(), c.Name), func(x protocol.Break) bool {
+			return x.Kind == protocol.Blocked && out.Terms.Onward(x.Escrow, c.Name) != out.Slot // It is on the route twice.
+		})
 		for _, x := range found {
 			explained[x.ID()] = true
 		}
@@ -265,7 +281,7 @@ func (d *disaster) settleBreaks(b *books) {
 				d.do(l.id, &protocol.Open{Account: protocol.Suspense, Owner: d.named[operator].Identity()})
 				d.do(l.id, &protocol.Transfer{Slot: protocol.SlotOf(protocol.Mint, x.ID().String()), Payee: protocol.Suspense, Amount: x.Amount})
 				// One that was blocked may have been mended by the last.
-				if r := d.do(l.id, &protocol.Settle{Break: x.ID(), Dismiss: x.Kind == protocol.Surplus}); r.Refusal != protocol.OK && r.Refusal != protocol.NotFound || round > protocol.MaxHops {
+				if r := d.do(l.id, &protocol.Settle{Break: x.ID(), Dismiss: x.Kind == protocol.Surplus || x.Cause == protocol.Busy && d.gone != nil}); r.Refusal != protocol.OK && r.Refusal != protocol.NotFound || round > protocol.MaxHops {
 					d.breach("a break can be settled", "%s answers %q for %+v", l.id, r.Refusal, x)
 				}
 				settled = true

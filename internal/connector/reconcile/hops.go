@@ -20,7 +20,7 @@ import (
 const (
 	// slack is far more than two ledgers' times differ by, or than a command is on its way.
 	slack = 10 * time.Second
-	// grace is how long others have to mend a break after the ledger has opened, before we call it a loss.
+	// grace is how long others have to mend a break once it is listed and the ledger has opened, before we call it a loss.
 	grace = 5 * time.Second
 )
 
@@ -34,10 +34,10 @@ type place struct {
 // A hop is such an escrow, and what has been done about it.
 type hop struct {
 	place
-	toldHeld, toldExecuted bool // The origin has had its stub.
-	unread                 bool // It could not open that.
-	listed                 bool
-	holding                *protocol.Break // By which it keeps the restored ledger shut.
+	toldHeld, toldExecuted bool             // The origin has had its stub.
+	unread                 bool             // It could not open that.
+	listed                 protocol.Instant // As a break, unless zero.
+	holding                *protocol.Break  // By which it keeps the restored ledger shut.
 }
 
 // stands reports whether an escrow has executed, or still may.
@@ -244,16 +244,16 @@ func (a *audit) collect(h *hop, out *protocol.Evidence, before *trail.Trail, in 
 		done() // Another ledger has lost it and will ask in turn, or it expired before this one was down.
 		return
 	}
-	if a.opened != 0 && a.now.Sub(a.opened).Abs() >= grace {
+	if a.opened != 0 && h.listed != 0 && a.now.Sub(max(a.opened, h.listed)).Abs() >= grace {
 		a.trader.Unpaid(a.ledger, b)
 	} else {
 		a.watch(h)
 	}
-	if h.listed {
+	if h.listed != 0 {
 		done()
 		return
 	}
-	h.listed = true
+	h.listed = a.now
 	// The hops before the lost one may still be held. Their origin must claim them before the ledger opens, and they are handed back.
 	if b.Kind == protocol.Unpaid && out.Terms.Mode == protocol.Universal && !h.toldExecuted && len(out.Route.Stub) > 0 && a.config.Network.Is(out.Route.Origin, config.Wallet) {
 		a.replay(out.Route.Origin, &protocol.Replay{Terms: out.Terms, Stub: out.Route.Stub, Proof: proofOf(out)}, func() { a.list(b, done) })

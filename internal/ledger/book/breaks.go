@@ -132,7 +132,7 @@ func (b *Book) settleBreak(c *Command, m *protocol.Settle) protocol.Refusal {
 		b.breaks.Remove(m.Break) // It must be listed again if a proof comes.
 		return protocol.OK
 	case listed.Unproven():
-		return listed.Cause
+		return protocol.Unsupported // Its cause is Busy, on which a client would ask again for ever.
 	}
 	item := *listed
 	item.Closed, item.Waiting = true, nil
