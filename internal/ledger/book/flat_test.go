@@ -7,6 +7,10 @@ import (
 	"testing"
 	"testing/quick"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/ledger/store"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -77,5 +81,31 @@ func TestAnEntryHasABatchsProofsOnce(t *testing.T) {
 	w.Add(&Command{Body: m})
 	if each := len(w.Finish(Entry{})) / n; each > 140 {
 		t.Errorf("a verdict takes %d bytes", each)
+	}
+}
+
+// Otherwise one parked escrow in each entry would keep the whole log in memory.
+func TestAnEscrowThatIsHeldForLongLetsGoOfItsEntry(t *testing.T) {
+	s, err := store.Open(vfs.NewMem(), "state")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
+	wallet := protocol.PublicKey{1}
+	b, err := New("L", &config.LedgerSettings{Customers: 2, CustomerBalance: 1, CustomerOwner: wallet}, s)
+	if err != nil {
+		t.Fatal(err)
+	}
+	p := &protocol.Prepare{Slot: protocol.Slot{Payer: "0"}, Payee: "1", Amount: 1, Terms: protocol.Terms{Mode: protocol.Universal}, Expiry: 1, Note: []byte("rent")}
+	p.Route.Letters = [][]byte{[]byte("a letter")}
+	w := new(Writer)
+	w.Add(&Command{Caller: wallet, Body: p})
+	entry := w.Finish(Entry{})
+	b.Replay(1, entry)
+	b.Save()()
+	b.Save()()
+	clear(entry)
+	if e := b.HeldEscrow(p.On("L")); e == nil || !bytes.Equal(wire.Encode(&e.Prepare), wire.Encode(p)) {
+		t.Errorf("it is now %+v", e)
 	}
 }
