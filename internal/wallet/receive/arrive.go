@@ -114,7 +114,7 @@ func (r *Receiver) judge(e *protocol.Escrow, id protocol.PaymentID, older bool) 
 // assess opens a held escrow's letter, and says whether we believe that, and would take the payment as things stand.
 func (r *Receiver) assess(o *offer) (believed bool, _ protocol.Refusal) {
 	switch {
-	case r.letters.Open(&o.escrow, &o.Letter) != letter.Believed:
+	case r.letters.Open(&o.escrow, o.id, &o.Letter) != letter.Believed:
 		return false, protocol.BadTerms
 	case r.spokenFor(o.id):
 		return true, protocol.KeyReused

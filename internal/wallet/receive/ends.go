@@ -74,7 +74,7 @@ func (r *Receiver) drop(o *offer, next stage, why error) {
 func (r *Receiver) otherEnded(settled protocol.Escrow) {
 	party := payerOf(&settled)
 	if settled.State == protocol.Refunded && r.home.Queued(party.Member, party.Account) >= maxHandingBack &&
-		r.letters.Open(&settled, new(letter.Letter)) != letter.Believed {
+		r.letters.Open(&settled, settled.Terms.ID(), new(letter.Letter)) != letter.Believed {
 		return // It is part of a flood of junk.
 	}
 	release := r.home.HoldCursor(&settled)
@@ -104,7 +104,7 @@ func (r *Receiver) view(party ledgerclient.Party, e *protocol.Escrow, use func(*
 			return
 		}
 		l := new(letter.Letter)
-		finding := r.letters.Open(e, l)
+		finding := r.letters.Open(e, e.Terms.ID(), l)
 		if finding == letter.Junk {
 			l = r.notedLetter(e)
 		}

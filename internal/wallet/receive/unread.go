@@ -71,7 +71,7 @@ func (r *Receiver) canAnswer(terms *protocol.Terms) bool {
 // whose committees they had ceased to trust, and such a mark will do in its place, unless it is older than the escrow.
 func (r *Receiver) findMark(e *protocol.Escrow, rec *record, use func(*record)) {
 	l := new(letter.Letter)
-	if rec != nil || r.letters.Open(e, l) != letter.Believed || r.market.Trusts(&e.Terms) {
+	if rec != nil || r.letters.Open(e, e.Terms.ID(), l) != letter.Believed || r.market.Trusts(&e.Terms) {
 		use(rec)
 		return
 	}

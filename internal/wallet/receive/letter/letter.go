@@ -49,13 +49,13 @@ func IsLast(e *protocol.Escrow) bool {
 	return e.Route.Origin != "" && len(e.Route.Letters) == 1 && e.State != protocol.Voided
 }
 
-// Open reads an escrow's letter into l.
-func (r *Reader) Open(e *protocol.Escrow, l *Letter) Finding {
+// Open reads an escrow's letter into l, given the ID of its terms.
+func (r *Reader) Open(e *protocol.Escrow, id protocol.PaymentID, l *Letter) Finding {
 	origin := r.market.Peer(e.Route.Origin)
 	if origin == nil || !IsLast(e) {
 		return Junk
 	}
-	keys, opened := r.postbox.OpenFrom(origin.Firm, e, &l.Invitation)
+	keys, opened := r.postbox.OpenFor(id, origin.Firm, e, &l.Invitation)
 	l.Writer = keys.Writer.Value
 	believed := opened && r.believes(origin.Firm, keys, e)
 	if !believed {
