@@ -65,6 +65,7 @@ It acts only after 250 ms, and the call still goes to the core, so there is no s
 
 ## Smaller choices
 
+- **Long consents count eight times in the window of filings.** `TestDustThatIsAcceptedByHandCostsNobodyElseAPayment` failed once without that, on cores that other tests were using, and passed its one run with it. So the cause is not proven.
 - **Fairness only under a backlog.** Chores and filings are done in order of arrival if a round can do them all, and otherwise go into the fair queue.
 - **One timer an offer.** A later reminder moves a field, and the timer is set again only if it fires.
 - **Universal acceptances are signed at the round's end, on all the wallet's cores.** A job would cost a second round. The gain on a wallet with many cores was not measured.

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net/http"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -121,11 +122,14 @@ func answer(w http.ResponseWriter, status int, v any) {
 	w.Header()["Content-Type"] = jsonType
 	w.WriteHeader(status)
 	// Writing fails only if the caller has gone.
-	if p, ok := v.(client.Payment); ok {
-		_, _ = w.Write(append(appendPayment(make([]byte, 0, 1024+len(p.Receipt)), &p), '\n'))
-	} else if _, nothing := v.(struct{}); nothing {
+	switch v := v.(type) {
+	case client.Payment:
+		_, _ = w.Write(append(appendPayment(make([]byte, 0, 1024+len(v.Receipt)), &v), '\n'))
+	case json.RawMessage: // The encoder would parse it all again.
+		_, _ = w.Write(append(slices.Clip(v), '\n'))
+	case struct{}:
 		_, _ = io.WriteString(w, "{}\n")
-	} else {
+	default:
 		_ = json.NewEncoder(w).Encode(v)
 	}
 }
