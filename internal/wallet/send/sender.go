@@ -28,6 +28,7 @@ type Sender struct {
 	config  *config.Node
 	out     *node.Outbox
 	now     protocol.Instant
+	latest  protocol.EscrowID // The last attempt that Changed has had, so that Made need not read its note.
 	home    *customer.Home
 	ledgers *ledgerclient.Set
 	market  *market.Market
@@ -112,6 +113,7 @@ func (s *Sender) Changed(e *protocol.Escrow) {
 		return
 	}
 	if p := s.payments[paymentKey{e.Payer, e.Key}]; p != nil && p.wrote(e) {
+		s.latest = e.ID
 		s.recorded(p, e, &p.note)
 	} else if n := s.noteOf(e); n != nil {
 		s.sent(e, n)

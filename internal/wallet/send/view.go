@@ -66,7 +66,9 @@ func timeOf(t protocol.Instant) time.Time {
 }
 
 // Made reports whether an escrow is an attempt at one of our payments.
-func (s *Sender) Made(e *protocol.Escrow) bool { return s.noteOf(e) != nil }
+func (s *Sender) Made(e *protocol.Escrow) bool {
+	return len(e.Note) > 0 && e.ID == s.latest || s.noteOf(e) != nil
+}
 
 // Details returns those of the payment whose attempt an escrow is, if it is one of ours.
 func (s *Sender) Details(e *protocol.Escrow) (protocol.Details, bool) {
