@@ -17,6 +17,14 @@ With one member dead, every other put each answer into the log, with its path. A
 These are single runs on four threads of a busy machine, and repeats differed by a quarter. All the members, wallets and ledgers share one process, so the last four rows are short of CPU.
 The first column also lacks the cheaper encoder, links and timers that came at the same time. In `lab/cost`, allocations fell from 252 to 74, with the same overlap.
 
+**At a low rate the gain is small,** since rounds and wake-ups cost more than payments. These are single runs of `corridor` at 7.2 million an hour, on the same four threads, with every role's changes.
+
+| All four notaries | CPU a payment | Disk a payment; without logs | p50 |
+|---|---|---|---|
+| Before, when the network could not keep up | 375 µs | 5,465; 1,816 bytes | 685 ms |
+| After | 299 µs | 799; 556 | 92 ms |
+| After, with one dead for 9 s of 15 | 436 µs | 1,046; 548 | 136 ms |
+
 ## One form
 
 Package `batch` has the receiver's key, its signature, and what differs in each payment's terms. It proves itself, since the IDs and the root follow from it, and it has the deadlines that closings will need.
