@@ -11,7 +11,7 @@ import (
 	"example.com/relay/protocol/wire"
 )
 
-// Meter plays payments of four hops, 4,000 a second, on a calm network, and charges them to a meter. All must be paid.
+// Meter plays payments of four hops, 12,500 a second, hop by hop on a calm network, and charges them to a meter. All must be paid.
 func Meter(meter *cost.Meter, mode client.Mode, payments int) error {
 	return play(1, nil, func(p *plot) {
 		p.weather = calm
@@ -27,7 +27,7 @@ func Meter(meter *cost.Meter, mode client.Mode, payments int) error {
 func meteredSpec() *spec {
 	s := &spec{
 		bounds:   protocol.Bounds{Message: 100 * ms, Commit: 250 * ms, Failover: 1500 * ms, Skew: 50 * ms},
-		downtime: time.Second, latency: ms, sync: 4 * ms, block: 60 * ms, pace: 10 * ms, powered: true, honest: true,
+		downtime: time.Second, latency: ms / 4, sync: ms, block: 60 * ms, pace: 3 * ms, powered: true, honest: true,
 		notaries: []string{"N0", "N1", "N2", "N3"},
 	}
 	all := trust{s.notaries, 1}
@@ -53,7 +53,7 @@ func (p *plot) pour(mode client.Mode, payments int) {
 			Amount: int64(10 + i%10), MaxCost: 100, Mode: mode, Deadline: p.now.Add(5 * time.Second).Time(),
 		}}
 		p.place(o, o.Order)
-		p.runUntil(p.now.Add(250 * time.Microsecond))
+		p.runUntil(p.now.Add(80 * time.Microsecond))
 	}
 	for _, o := range p.orders[first:] {
 		p.await(recovery, func() bool { return o.waiting == 0 })
