@@ -55,7 +55,7 @@ func TestAPayrollIsNeverGuessedAt(t *testing.T) {
 		"to;amount\nkenya:2;1,250\nkenya:3;1.5\nkenya:4;1,5": `line 2: "1,250" can be read in two ways`,
 		header + "kenya:2,0.005\n":                           "line 2: 0.005 is finer",
 		header + "kenya:2,-5\n":                              "line 2: \"-5\" is not an amount",
-		header + "kenya:2,1.25E+03\n":                        "line 2: ",
+		header + "kenya:2,1.25E+03\n":                        "has an exponent",
 		header + "\nkenya:2,\n":                              "line 3: it has no amount",
 		header + "kenya:a,1\nKENYA:A,1\n":                    "line 3: kenya:A is on line 2 too",
 		header + "mars:2,1\n":                                "line 2: the network has no ledger",

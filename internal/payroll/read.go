@@ -117,6 +117,9 @@ type file struct {
 
 func (f *file) row(from sheet.Row) (*Row, error) {
 	cells := from.Cells
+	if cells[receiverColumn] == "" {
+		return nil, errors.New("it has no receiver")
+	}
 	receiver, err := protocol.ParseAddress(cells[receiverColumn])
 	if err != nil {
 		return nil, err
@@ -168,7 +171,7 @@ func (f *file) checkTotal(last sheet.Row, rows []*Row) error {
 		sum -= row.Amount
 	}
 	if err != nil || sum != 0 || len(rows) == 1 && last.Cells[receiverColumn] == "" {
-		return errors.New("it has no receiver, and is not the total of the lines above: correct it, or remove it")
+		return errors.New("it has no receiver, and is not the total of the lines above in one asset: correct it, or remove it")
 	}
 	return nil
 }
@@ -176,9 +179,11 @@ func (f *file) checkTotal(last sheet.Row, rows []*Row) error {
 var (
 	lastMark = regexp.MustCompile(`([.,])(\d+)\D*$`)
 	// In half of the world 5.000 is five thousand, and 5,000 is five.
-	twoReadings = regexp.MustCompile(`^\D*[1-9]\d{0,2}[.,]\d{3}\D*$`)
-	otherMark   = strings.NewReplacer(".", ",", ",", ".")
-	apostrophes = strings.NewReplacer("'", " ", "’", " ")
+	twoReadings   = regexp.MustCompile(`^\D*[1-9]\d{0,2}[.,]\d{3}\D*$`)
+	threeDecimals = regexp.MustCompile(`\.\d{3}`)
+	exponent      = regexp.MustCompile(`\d[eE][-+]?\d+$`)
+	otherMark     = strings.NewReplacer(".", ",", ",", ".")
+	apostrophes   = strings.NewReplacer("'", " ", "’", " ")
 )
 
 // markOf returns the decimal mark that an amount shows its writer to use, or "" if it could be either.
@@ -212,6 +217,8 @@ func (f *file) amount(ledger, text string) (int64, error) {
 	switch {
 	case text == "":
 		return 0, errors.New("it has no amount")
+	case exponent.MatchString(text):
+		return 0, fmt.Errorf("%q has an exponent, so the spreadsheet may have rounded it: format the column as plain numbers", text)
 	case !twoReadings.MatchString(text):
 	case f.mark == "":
 		return 0, fmt.Errorf("%q can be read in two ways: write it with no mark between thousands, and not with just three decimals", text)
@@ -219,10 +226,8 @@ func (f *file) amount(ledger, text string) (int64, error) {
 		number = threeDecimals.ReplaceAllString(strings.ReplaceAll(number, ",", ""), "${0}0")
 	}
 	amount, err := f.Amount(ledger, number)
-	if refusal, ok := errors.AsType[*client.Error](err); ok && number != text {
+	if refusal, ok := errors.AsType[*client.Error](err); ok && !strings.Contains(refusal.Message, text) {
 		err = fmt.Errorf("the amount %q: %s", text, refusal.Message)
 	}
 	return amount, err
 }
-
-var threeDecimals = regexp.MustCompile(`\.\d{3}`)

@@ -21,6 +21,7 @@ info:
     bounds the answer is `busy`. Other accounts are not affected.
 
     A wallet may also speak Open Payments 1.3 under /op/, which has a specification of its own.
+servers: [{url: /, description: The wallet that serves this document.}]
 security: [{token: []}]
 paths:
   /v1/info:
