@@ -35,6 +35,13 @@ func BenchmarkPayments(b *testing.B) {
 				w.eventually(bank.unsettled)
 			}
 			b.StopTimer()
+			for _, bank := range all {
+				var posted int
+				w.check(bank.books.QueryRow(b.Context(), `SELECT count(*) FROM postings WHERE payment <> '' AND credit <> 'pool'`).Scan(&posted))
+				if posted != paid {
+					b.Fatalf("%d were paid, and the core of %s has posted %d", paid, bank.ledger, posted)
+				}
+			}
 			b.ReportMetric(float64(paid)/b.Elapsed().Seconds(), "paid/s")
 			b.ReportMetric(float64(b.N-paid), "unpaid")
 		})
@@ -55,7 +62,7 @@ func (w *world) flood(orders int, order func(n int) client.Order) int {
 		e, err := stream.Next()
 		for ; err == nil; e, err = stream.Next() {
 			p := &e.Payment
-			if !p.State.Final() || ended[p.Key] {
+			if !p.State.Final() || ended[p.Key] || p.Receiver == "A:pool" { // The funding's events may come late.
 				continue
 			}
 			if ended[p.Key] = true; p.State == client.Paid {

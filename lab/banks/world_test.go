@@ -143,6 +143,8 @@ func (w *world) up(all ...*bank) {
 			Key: "funding", Sender: b.ledger + ":0", Receiver: b.ledger + ":pool", Amount: funding, MaxCost: funding, Mode: client.Universal,
 		})
 		w.check(err)
+		_, err = w.wallet(b.ledger).Wait(ctx, b.ledger+":0", "funding")
+		w.check(err)
 		w.eventually(b.unsettled)
 	}
 }

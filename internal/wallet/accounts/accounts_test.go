@@ -3,8 +3,12 @@ package accounts_test
 import (
 	"context"
 	"encoding/csv"
+	"encoding/json"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -13,6 +17,7 @@ import (
 	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/config"
 	"example.com/relay/internal/local"
 	"example.com/relay/internal/wallet"
 	"example.com/relay/lab/pocket"
@@ -141,7 +146,8 @@ func TestAClosedAccountIsNotPaidFromAnotherLedger(t *testing.T) {
 	b.change(client.Close, "", "B:kenji")
 	f.pay("c", "A:1", "B:kenji", 5, "unknown_account")
 	f.pay("d", "A:1", "B:kenji", 5, "unknown_account")
-	f.pay("e", "A:1", "B:1", 5, "paid")
+	f.pay("e", "A:1", "B:kenji", 5, "refused") // By now its wallet is asked first, and knows.
+	f.pay("f", "A:1", "B:1", 5, "paid")
 }
 
 func TestCashMovesOnceForAKeyAndShowsItsReference(t *testing.T) {
@@ -180,6 +186,26 @@ func TestCashMovesOnceForAKeyAndShowsItsReference(t *testing.T) {
 	want := []string{"till withdraw A:amina 200", "till deposit A:amina 700", "provider issue-token till 0", "provider open A:amina 0", "provider open " + float + " 0"}
 	if !slices.Equal(deeds, want) || log.Entries[3].Text != "case 7" {
 		t.Errorf("the audit log is %+v", log)
+	}
+}
+
+func TestAWebhookHasADepositsKeyAndReference(t *testing.T) {
+	f, posted := newFirm(t), make(chan client.Webhook, 16)
+	endpoint := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		var hook client.Webhook
+		json.NewDecoder(r.Body).Decode(&hook)
+		if hook.Data.Sender == float {
+			posted <- hook
+		}
+	}))
+	defer endpoint.Close()
+	f.Restart("A/wallet", func(n *pocket.Node) {
+		n.Config.Webhook = &config.Webhook{URL: endpoint.URL, SecretFile: filepath.Join(t.TempDir(), "secret")}
+		f.Check(os.WriteFile(n.Config.Webhook.SecretFile, []byte(strings.Repeat("s", 32)), 0o600))
+	})
+	f.Check(second(f.api.Deposit(t.Context(), "A:amina", client.Cash{Key: "slip-1", Amount: 1, Reference: "agent 12"})))
+	if p := (<-posted).Data; p.Key != "slip-1" || p.Memo != "agent 12" || p.Receiver != "A:amina" {
+		t.Errorf("it has %+v", p)
 	}
 }
 

@@ -131,6 +131,21 @@ func TestAPaymentGoesFromOneBanksBooksToAnothers(t *testing.T) {
 	}
 }
 
+func TestTheBackOfficeLeavesPooledAccountsToTheCoreAndExportsThemAsOne(t *testing.T) {
+	w := newWorld(t)
+	w.pay("rent", "A:2541", "B:811", 100, "paid")
+	for _, account := range []string{"A:2541", "A:pool"} {
+		if _, err := w.Wallet("A").Withdraw(t.Context(), account, client.Cash{Key: "a", Amount: 2000}); err == nil || !strings.HasPrefix(err.Error(), "unsupported") {
+			t.Errorf("a withdrawal from %s gets %v", account, err)
+		}
+	}
+	var day strings.Builder
+	w.Check(w.Wallet("A").Export(t.Context(), client.Period{}, &day))
+	if text := day.String(); !strings.Contains(text, ",A:pool,0.00,1.02,50.00,48.98,") || !strings.Contains(text, ",A:2541,,1.02,,,") {
+		t.Errorf("the export is\n%s", text)
+	}
+}
+
 func TestAPaymentThatFailsLeavesBothBooksAsTheyWere(t *testing.T) {
 	w := newWorld(t)
 	w.b.With(func(r *books.Round) { r.Accounts["812"].Frozen = true })

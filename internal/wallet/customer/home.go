@@ -168,8 +168,11 @@ func (h *Home) Learn(account string) {
 // LearnFrom is Learn for a reply to GetBalance, which also says whether we only watch the account.
 func (h *Home) LearnFrom(account string, reply wire.Value) {
 	h.Learn(account)
-	if b, ok := reply.(*protocol.Balance); ok && b.Watched {
+	switch b, ok := reply.(*protocol.Balance); {
+	case ok && b.Watched:
 		h.watched[account] = true
+	case ok && b.Standing == protocol.Closed: // A sender would blame us for a yes that its ledger then belies.
+		delete(h.customers, account)
 	}
 }
 
@@ -186,7 +189,11 @@ func (h *Home) IsCustomer(asker ledgerclient.Party, account string, done func(pr
 		if r.Refusal == protocol.OK {
 			h.LearnFrom(account, r.Body)
 		}
-		done(r.Refusal)
+		if r.Refusal == protocol.OK && !h.Knows(account) {
+			done(protocol.UnknownAccount)
+		} else {
+			done(r.Refusal)
+		}
 	})
 }
 
@@ -238,5 +245,12 @@ func Read[R wire.Value, T any](h *Home, address string, ask func(account string)
 // Updated is when an escrow last changed.
 func Updated(e *protocol.Escrow) time.Time { return max(e.PreparedAt, e.SettledAt).Time() }
 
-// Ask is Do at the present time.
-func (h *Home) Ask(body wire.Value, done func(*protocol.Reply)) { h.Do(h.now, body, done) }
+// Ask is Do at the present time. It forgets an account that it may have closed.
+func (h *Home) Ask(body wire.Value, done func(*protocol.Reply)) {
+	h.Do(h.now, body, func(r *protocol.Reply) {
+		if m, ok := body.(*protocol.Administer); ok && m.Act == protocol.CloseAccount {
+			delete(h.customers, m.Account)
+		}
+		done(r)
+	})
+}
