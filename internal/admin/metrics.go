@@ -160,12 +160,11 @@ func (m *sheet) wallet(s *wallet.Status) {
 	m.counter("wallet_webhook_tries", tries, s.Webhooks.Delivered, "result", "delivered")
 	m.counter("wallet_webhook_tries", tries, s.Webhooks.Failed, "result", "failed")
 	m.gauge("wallet_webhook_owed_since_seconds", "When the oldest outcome ended that has been set aside, or 0.", float64(max(s.Webhooks.OwedSince.Unix(), 0)))
-	if b := s.Bank; b != nil {
-		const requests = "Requests to the bank's core."
-		m.counter("wallet_bank_requests", requests, b.Answered, "result", "answered")
-		m.counter("wallet_bank_requests", requests, b.Failed, "result", "failed")
-		m.counter("wallet_bank_breaks", "Payments that the bank's core has as paid, and a restored ledger as failed.", b.Breaks)
-	}
+	b := &s.Bank
+	const requests = "Requests to the bank's core."
+	m.counter("wallet_bank_requests", requests, b.Answered, "result", "answered")
+	m.counter("wallet_bank_requests", requests, b.Failed, "result", "failed")
+	m.counter("wallet_bank_breaks", "Payments that the bank's core has as paid, and a restored ledger as failed.", b.Breaks)
 	count, buckets := uint64(0), map[float64]uint64{}
 	for i, n := range s.Latency.Counts {
 		count += n

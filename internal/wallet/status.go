@@ -24,7 +24,7 @@ type Status struct {
 	Latency  Histogram               `json:"latency"` // Of those paid, from order to receipt.
 
 	Webhooks client.WebhookStatus `json:"webhooks,omitzero"`
-	Bank     *client.BankStatus   `json:"bank,omitempty"`
+	Bank     client.BankStatus    `json:"bank,omitzero"`
 }
 
 // Unready says why the wallet cannot answer every call at once, or is nil.
@@ -61,7 +61,7 @@ func (w *Wallet) Status(now protocol.Instant) Status {
 		s.Webhooks = w.Webhooks()
 	}
 	if w.Bank != nil {
-		s.Bank = new(w.Bank())
+		s.Bank = w.Bank()
 	}
 	return s
 }
