@@ -188,7 +188,11 @@ const briefSize = 128
 func (l *leader) show(c *caller, p party, e *protocol.Escrow) int {
 	s, window := c.stream, l.book.Window()
 	// A payee must not act on a frozen escrow. It is shown when it thaws or settles.
-	if p.payee = p.payee && !window.Freezes(e) || c.operator; !p.any() || s.writer.Places > 0 && c.wallet && e.IsRecord() {
+	if p.payee = p.payee && !window.Freezes(e) || c.operator; !p.any() {
+		return 0
+	}
+	if s.writer.Places > 0 && c.wallet && e.IsRecord() {
+		l.changes(c, true) // The wallet may read the record in its history, and wait for the stream's cursor to pass that.
 		return 0
 	}
 	s.escrows = append(s.escrows, abridge.Change{})
