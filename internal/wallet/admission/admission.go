@@ -13,8 +13,8 @@ import (
 // every timeout fires, and the repeats then take the CPU that would drain them.
 //
 // So a wallet that has reason for care keeps only as many payments moving as it can finish in time: see Window.
-// The rest wait, having cost nobody anything. A passing stall only delays them. If it lasts, the newest go first,
-// so that those which are paid are paid promptly, and the oldest are refused when their time runs out.
+// The rest wait. A passing stall only delays them. If it lasts, the newest go first,
+// so that those which are paid are paid promptly, and the door turns away the excess.
 //
 // No account gets more than a part of the window, however wide that is. Its other payments
 // wait in a line of its own, and go when nobody else is waiting. So a flood puts only so
@@ -22,6 +22,7 @@ import (
 type Gate[P any] struct {
 	Window
 	Siege Siege
+	door  door
 
 	accounts             map[string]*Account[P] // Those that have payments open.
 	open, bulk, starting int
@@ -103,7 +104,7 @@ func (g *Gate[P]) RoomFor(sender string) bool {
 		open, starting = a.open, a.starting
 	}
 	fits := func(own, all, size int) bool { return own < (size-all+own)/2 }
-	return fits(open, g.open, MaxOpen) && fits(starting, g.starting, MaxStarting+g.moving) && (open < FewPayments || fits(open-FewPayments, g.bulk, MaxBulk))
+	return !g.shut() && fits(open, g.open, MaxOpen) && fits(starting, g.starting, MaxStarting+g.moving) && (open < FewPayments || fits(open-FewPayments, g.bulk, MaxBulk))
 }
 
 // Open gives a payment its place, whether or not there is room.
@@ -158,8 +159,12 @@ func (g *Gate[P]) Step(now protocol.Instant, input any) {
 
 // EndRound follows the last of a round's steps. behind reports whether the notaries are.
 func (g *Gate[P]) EndRound(now protocol.Instant, behind func() bool) {
+	elapsed := now.Sub(g.adjusted).Abs()
 	if busy, due := g.timeRound(now); due {
 		g.Siege.ration(busy)
+		if now >= g.warm { // Until then the window is narrow by choice.
+			g.door.review(elapsed, busy, len(g.queue))
+		}
 		g.adjust(now, busy, behind())
 	}
 }

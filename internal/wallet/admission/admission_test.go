@@ -3,6 +3,7 @@ package admission
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -116,5 +117,45 @@ func TestABusyWalletTakesOnLessOfASiege(t *testing.T) {
 	}
 	if b.moving != 20 {
 		t.Errorf("it took on %d, after 40 were too many", b.moving)
+	}
+}
+
+// offer has so many orders come each 10 ms, to a strained wallet whose network finishes so many in that time. It returns how many are not taken.
+func (b *bench) offer(d time.Duration, orders, finished int) (refused int) {
+	for end := b.now.Add(d); b.now < end; b.now = b.now.Add(10 * time.Millisecond) {
+		b.Step(b.now, 2*OverStrain)
+		for i := range orders {
+			if sender := fmt.Sprint(b.now, i); b.RoomFor(sender) {
+				b.pay(sender, 1)
+			} else {
+				refused++
+			}
+		}
+		moving := slices.DeleteFunc(slices.Clone(b.through), func(p *Place[*payment]) bool { return p.letIn == 0 })
+		for _, p := range moving[:min(finished, len(moving))] {
+			b.Arrived(b.now, p)
+			b.Close(p)
+		}
+		b.EndRound(b.now, func() bool { return false })
+		b.letIn()
+	}
+	return refused
+}
+
+func TestALastingOverloadIsTurnedAwayBeforeItIsTaken(t *testing.T) {
+	b := newBench()
+	b.offer(10*time.Second, 20, 10)
+	if refused := b.offer(5*time.Second, 20, 10); refused < 4900 || refused > 5100 || len(b.queue) > 500 {
+		t.Errorf("of 5,000 too many, %d were not taken, and %d wait", refused, len(b.queue))
+	}
+	if b.offer(100*time.Millisecond, 5, 10); b.offer(3*time.Second, 5, 10) > 0 || len(b.queue) > 0 {
+		t.Error("orders are turned away or wait after the overload")
+	}
+}
+
+func TestAStallTurnsNoOrderAway(t *testing.T) {
+	b := newBench()
+	if refused := b.offer(time.Second, 7, 10) + b.offer(5*time.Second, 7, 0) + b.offer(20*time.Second, 7, 10); refused > 0 {
+		t.Errorf("%d were not taken", refused)
 	}
 }

@@ -19,6 +19,7 @@ const (
 func (g *Gate[P]) Join(now protocol.Instant, p *Place[P]) {
 	p.waits, p.joined = true, now
 	g.queue = append(g.queue, p)
+	g.door.growth++
 }
 
 // Overloaded reports whether payments are being kept waiting, and not only by a burst. Suspects hold up no prompt one.
@@ -58,6 +59,7 @@ func (g *Gate[P]) Next(now protocol.Instant) (payment P, ok bool) {
 	}
 	p.waits, p.letIn, g.through = false, now, append(g.through, p)
 	g.moving, a.moving = g.moving+1, a.moving+1
+	g.door.growth--
 	g.review(a)
 	return p.payment, true
 }
@@ -150,6 +152,7 @@ func (g *Gate[P]) Expect(p *Place[P], d time.Duration) {
 // and must not keep out payments that go another way.
 func (g *Gate[P]) Arrived(now protocol.Instant, p *Place[P]) {
 	if p.letIn != 0 {
+		g.door.arrivals = true
 		g.learn(now, now.Sub(p.letIn)-p.distance)
 		for overtaken := p.letIn.Add(-TransitTime - 2*g.usual); g.parkOlder(overtaken) != nil; {
 		}
