@@ -37,6 +37,11 @@ type Sender struct {
 	rows    *state.Store
 	serving bool
 	cursor  uint64 // Of the latest change that we have seen.
+	// recognized is the latest attempt whose note we did not have to read. The wallet asks about it next.
+	recognized struct {
+		escrow protocol.EscrowID
+		note   []byte
+	}
 
 	diskFull protocol.Instant // When our ledger last refused a slot for want of space.
 
@@ -114,6 +119,7 @@ func (s *Sender) Changed(e *protocol.Escrow) {
 	}
 	if p := s.payments[paymentKey{e.Payer, e.Key}]; p != nil && p.wrote(e) {
 		s.latest = e.ID
+		s.recognized.escrow, s.recognized.note = e.ID, e.Note
 		s.recorded(p, e, &p.note)
 	} else if n := s.noteOf(e); n != nil {
 		s.sent(e, n)

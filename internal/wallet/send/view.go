@@ -1,6 +1,7 @@
 package send
 
 import (
+	"bytes"
 	"time"
 
 	"example.com/relay/client"
@@ -67,7 +68,7 @@ func timeOf(t protocol.Instant) time.Time {
 
 // Made reports whether an escrow is an attempt at one of our payments.
 func (s *Sender) Made(e *protocol.Escrow) bool {
-	return len(e.Note) > 0 && e.ID == s.latest || s.noteOf(e) != nil
+	return len(e.Note) > 0 && bytes.Equal(e.Note, s.recognized.note) && e.ID == s.recognized.escrow || s.noteOf(e) != nil
 }
 
 // Details returns those of the payment whose attempt an escrow is, if it is one of ours.
