@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -159,13 +160,17 @@ func TestAKeyWithNoStubDoesNotPayAgainIfASecondLedgerIsLostBetweenTwoReports(t *
 	})
 }
 
-// The backup holds the first hop. An atomic one executes by its verdict. A universal one would lapse, and free its key.
+// The backup holds the first hop. An atomic one executes by its verdict. A universal one would lapse, and free its key,
+// unless it is put back. A connector that has lost its keys can still have that done, since the stub is outside its letter.
 func TestAKeyWhoseSlotIsFilledInTheBackupDoesNotPayAgain(t *testing.T) {
 	slow.Test(t)
 	forEachLackOfStubs(t, func(t *testing.T, d *disaster, mode client.Mode) {
 		o := d.send(time.Second, mode, workload.Accept, 5*time.Minute)
 		d.lose("A", 1500*ms, 6*time.Second, time.Second)
-		if mode == client.Universal {
+		whole := mode == client.Atomic || strings.HasSuffix(t.Name(), "lost_keys")
+		if whole {
+			d.at(12*time.Second, func() { d.order(o) })
+		} else {
 			d.staysShut(t, o)
 		}
 		d.runUntil(d.end)
@@ -174,6 +179,9 @@ func TestAKeyWhoseSlotIsFilledInTheBackupDoesNotPayAgain(t *testing.T) {
 		open := d.do("A", &protocol.GetBreaks{}).Body.(*protocol.Breaks).Open
 		if got := d.available("C", "1") - customerBalance; got != 100 || !open {
 			t.Errorf("one key has paid its receiver %d, and the ledger is open: %v", got, open)
+		}
+		if charged := customerBalance - d.available("A", "1"); whole && (charged != 105 || len(d.confirmed[o]) != 1 || len(d.awaitBooks().breaks["A"]) != 0) {
+			t.Errorf("it cost %d, as %d payments, or has left a break", charged, len(d.confirmed[o]))
 		}
 	})
 }
