@@ -20,7 +20,8 @@ const (
 	defaultLimit = 100
 	// readsPerRound is how many escrows are read in a round, of which a commit takes several. After a power cut each goes to the disk.
 	readsPerRound = 240
-	pageCost      = 32 // What a page pays in advance.
+	pageCost      = 32       // What a page pays in advance.
+	loadedPerRead = 32 << 10 // Bytes of blocks that cost as much as an escrow.
 	maxProbeCost  = 8
 
 	accountsPerPage = 1000
@@ -97,8 +98,9 @@ func (l *leader) serveReads(logTime protocol.Instant) {
 			return
 		}
 		r, _ := l.reads.queue.Pop()
-		reply, work := &protocol.Reply{Tag: r.request.Tag}, 0
+		reply, work, loaded := &protocol.Reply{Tag: r.request.Tag}, 0, l.store.Loaded()
 		reply.Body, reply.Refusal = l.read(r.caller, r.request.Body, logTime, &work)
+		work += (l.store.Loaded() - loaded) / loadedPerRead
 		l.out.Send(r.caller.name, reply)
 		if work > r.cost {
 			l.reads.queue.Charge(work-r.cost, r.path[:]...)

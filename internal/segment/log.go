@@ -31,6 +31,8 @@ type Block struct {
 	Keys   []uint64 // By which Lookup finds it. Read leaves them out.
 	Data   []byte
 	Extra  []byte // Optional. It is kept in a file of its own, until that is shed.
+
+	lent bool // Its slices are the log's.
 }
 
 // Key makes one from a hash. Others may share it, so a reader must check what it finds.
@@ -73,6 +75,7 @@ type Log struct {
 	added   int      // Keys, since the last flush.
 	cursor  cursor
 	numbers []uint64
+	touched byte // So that the compiler keeps those reads.
 
 	merges []*merge // Only a flush's job uses them.
 }

@@ -104,7 +104,7 @@ func bound(key, low, high uint64, backward bool) pair {
 	return pair{key, low}
 }
 
-// Read fills in the first block from a number on, and reports whether there is one. It uses the block's slices again.
+// Read fills in the first block from a number on, and reports whether there is one. It uses the block's slices again, and they must not be written to.
 func (l *Log) Read(number uint64, b *Block) (bool, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -116,8 +116,10 @@ func (l *Log) Read(number uint64, b *Block) (bool, error) {
 		return false, err
 	}
 	if u := unwritten; u != nil {
-		*b = Block{Number: u.Number, Time: u.Time, Data: append(b.Data[:0], u.Data...), Extra: append(b.Extra[:0], u.Extra...)}
+		*b = Block{Number: u.Number, Time: u.Time, Data: u.Data, Extra: u.Extra, lent: true}
 		return true, nil
+	} else if b.lent {
+		*b = Block{}
 	}
 	header, _, err := f.readFrame(at.value, b)
 	if err == nil && b.Number != at.key {
@@ -134,6 +136,7 @@ func (l *Log) Read(number uint64, b *Block) (bool, error) {
 func (l *Log) Lookup(key, low, high uint64, backward bool, into []uint64) (_ []uint64, err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.touched = l.touch(key)
 	all := len(l.runs) + len(l.parts)
 	for n := 0; n < all && len(into) < cap(into) && err == nil; n++ {
 		i := n

@@ -52,6 +52,16 @@ func (r *run) mayHave(key uint64, scratch *page) (bool, error) {
 	return scratch.mayHave(offset, key), nil
 }
 
+// touch reads a byte of each filter's line for a key. The processor can then wait for all of them at once.
+func (l *Log) touch(key uint64) (sum byte) {
+	for _, r := range l.runs {
+		if n, offset := lineOf(key, uint64(len(r.filter))); r.filter != nil && r.filter[n] != nil {
+			sum += r.filter[n][offset]
+		}
+	}
+	return sum
+}
+
 // shareFilterRoom favours the latest runs. They are the smallest, and are asked as often as any.
 func (l *Log) shareFilterRoom() {
 	left := uint64(filterRoom / pageSize)

@@ -22,6 +22,7 @@ type builder struct {
 	block
 	literals [1 << 12]place       // Where some string was written, by a hash of its end. A clash only loses a saving.
 	keys     [1 << 13 / 64]uint64 // A bit for each key.
+	listed   [1 << 9]uint16       // Where some key is among the block's, so that a busy account is mostly listed once.
 	seal     protocol.Seal        // The last,
 	sealAt   place                // and where that is.
 }
@@ -62,7 +63,9 @@ func (b *builder) add(e *protocol.Escrow) {
 
 	b.Time = max(b.Time, e.SettledAt)
 	eachKey(&e.ID, e.Payer, e.Payee, f, func(key uint64) {
-		b.Keys = append(b.Keys, key)
+		if at := &b.listed[key%uint64(len(b.listed))]; int(*at) >= len(b.Keys) || b.Keys[*at] != key {
+			*at, b.Keys = uint16(len(b.Keys)), append(b.Keys, key)
+		}
 		b.keys[key>>6%uint64(len(b.keys))] |= 1 << (key % 64)
 	})
 }

@@ -39,9 +39,12 @@ func (s *Records) block(cursor uint64) *block {
 	case !s.check(b.parse()):
 		return nil
 	}
-	s.cached = slices.Insert(s.cached, 0, b)
+	s.cached, s.loaded = slices.Insert(s.cached, 0, b), s.loaded+len(b.Data)+len(b.Extra)
 	return b
 }
+
+// Loaded is the bytes of all the blocks that reads have needed. One record may take a whole block.
+func (s *Records) Loaded() int { return s.loaded }
 
 // withKey visits the blocks that end from low to high and have a key, until told to stop. It reports whether it came to their end.
 func (s *Records) withKey(key, low, high uint64, backward bool, visit func(*block) bool) bool {

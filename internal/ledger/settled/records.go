@@ -35,6 +35,7 @@ type Records struct {
 	through uint64 // The last cursor that has happened here. An unfinished copy may have put more in the log.
 	open    builder
 	cached  []*block // The latest first.
+	loaded  int
 }
 
 // Open opens the records in a folder, as of a checkpoint.

@@ -66,7 +66,7 @@ func fill(random *rand.Rand, v reflect.Value) {
 // A model is some records beside a list of them.
 type model struct {
 	*Records
-	t      *testing.T
+	t      testing.TB
 	disk   vfs.FS
 	end    segment.End
 	all    []protocol.Escrow
@@ -308,5 +308,34 @@ func TestNoBlockMakesItsReaderPanic(t *testing.T) {
 	}
 	if refused == 0 {
 		t.Error("none was refused")
+	}
+}
+
+// BenchmarkHit times the reading of one record from a block that is not cached. Its records are about the size of a real hop.
+func BenchmarkHit(b *testing.B) {
+	for _, where := range []string{"memory", "disk"} {
+		b.Run(where, func(b *testing.B) {
+			m := &model{t: b, random: rand.New(rand.NewPCG(1, 0))}
+			var err error
+			m.Records, err = Open(vfs.Default, b.TempDir(), m.end, m)
+			m.must(err)
+			defer m.Close()
+			ids := make([]protocol.EscrowID, 100_000)
+			for i := range ids {
+				e := protocol.Escrow{Cursor: uint64(i + 1), State: protocol.Executed}
+				e.Slot, e.Route = protocol.SlotOf("1", fmt.Sprint(i)), protocol.Route{Letters: [][]byte{make([]byte, 380)}, Stub: make([]byte, 650)}
+				e.ID = e.On("")
+				ids[i] = e.ID
+				m.Add(&e)
+			}
+			if where == "disk" {
+				m.save(0)
+			}
+			for b.Loop() {
+				if m.Find(ids[m.random.IntN(len(ids))]) == nil {
+					b.Fatal("a record is lost")
+				}
+			}
+		})
 	}
 }
