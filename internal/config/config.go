@@ -24,9 +24,9 @@ type File struct {
 	Directory string `toml:"directory" comment:"The firms' signed entries. Later ones come from its peers."`
 	Data      string `toml:"data" comment:"The folder for all that it writes."`
 	Listen    string `toml:"listen,omitempty" comment:"Where other nodes reach it."`
-	// Retention shrank a record from 518 to 422 bytes (19%). It is off because old hops can then no longer be audited from the
+	// Retention shrinks a payment from 19 KB to 7 KB (61%). It is off because old hops can then no longer be audited from the
 	// ledger alone. Turn it on if disk matters more than that, with a time by which audits are over. See
-	// journal/operations.md.
+	// journal/segments.md.
 	Retention Duration `toml:"retention,omitempty" comment:"How long a ledger's replica keeps the evidence that no receipt needs. For ever if left out."`
 
 	Identities map[string]protocol.PublicKey `toml:"identities,omitempty" comment:"Firms' identities that you have confirmed with them. No directory can give these names to others."`

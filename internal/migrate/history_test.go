@@ -2,9 +2,11 @@ package migrate
 
 import (
 	"encoding/binary"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"reflect"
 	"slices"
 	"strings"
@@ -91,6 +93,16 @@ func TestTheHistoryIsConvertedThoughThePowerIsCutAtAnyStep(t *testing.T) {
 	})), stateDir, "L"))
 	for _, cut := range append(cuts, disk) {
 		wantConverted(t, cut, whole)
+	}
+}
+
+// These are the golden vectors of the last release of format 3.
+func TestTheOldLayoutsAreThoseThatWereReleased(t *testing.T) {
+	for name, into := range map[string]wire.Value{"held": new(oldHeld), "record": new(oldRecord)} {
+		text, err := os.ReadFile("testdata/" + name + ".hex")
+		succeed(t, err)
+		data, err := hex.DecodeString(strings.TrimSpace(string(text)))
+		succeed(t, errors.Join(err, wire.Decode(data, into)))
 	}
 }
 

@@ -41,7 +41,7 @@ func (s *Store) options() *pebble.Options {
 	for level := range o.TargetFileSizes {
 		o.TargetFileSizes[level] = 4 << 20
 	}
-	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone }) // Most of it is sealed.
+	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest }) // Accounts repeat their holders.
 	o.Experimental.ReadSamplingMultiplier = -1
 	o.Experimental.FileCacheShards = 1
 	return o

@@ -20,14 +20,16 @@ import (
 	"example.com/relay/internal/ledger/raftlog"
 	ledgerstore "example.com/relay/internal/ledger/store"
 	notarystore "example.com/relay/internal/notary/store"
+	"example.com/relay/internal/segment"
 	"example.com/relay/lab/slow"
+	"example.com/relay/protocol"
 )
 
 // A keeper opens a node's files and checks the numbered values in them. It
 // returns how many there are, and a way to add the next one durably.
 type keeper func(disk vfs.FS, dir string) (count uint64, add func(n uint64))
 
-var keepers = map[string]keeper{"replica": openReplica, "notary": openNotary}
+var keepers = map[string]keeper{"replica": openReplica, "notary": openNotary, "segments": openSegments}
 
 // value is from a few bytes to many of Pebble's blocks long.
 func value(n uint64) []byte {
@@ -72,6 +74,26 @@ func openReplica(disk vfs.FS, dir string) (count uint64, add func(uint64)) {
 		log.Append(raftlog.Raft(n-1, []raftlog.Entry{{Term: 1, Data: value(n)}}))
 		check(log.Sync()())
 		log.Done()
+	}
+}
+
+// openSegments keeps each value in a record, with a checkpoint of its own. Most close a segment.
+func openSegments(disk vfs.FS, dir string) (count uint64, add func(uint64)) {
+	state := must(ledgerstore.Open(disk, filepath.Join(dir, "state")))
+	state.SetLimits(segment.Limits{Bytes: 400})
+	slot := func(n uint64) protocol.Slot { return protocol.SlotOf("1", fmt.Sprint(n)) }
+	for r := range state.History("1", 0, false) {
+		count++
+		expect(count, r.Note)
+		expect(count, state.Find(slot(count).On("")).Route.Stub)
+	}
+	if check(state.Err()); count != state.Mark().Cursor {
+		panic(fmt.Sprintf("a checkpoint at %d has %d records", state.Mark().Cursor, count))
+	}
+	return count, func(n uint64) {
+		state.Add(&protocol.Escrow{ID: slot(n).On(""), Cursor: n, Prepare: protocol.Prepare{Slot: slot(n), Note: value(n), Route: protocol.Route{Stub: value(n)}}})
+		check(state.Checkpoint(ledgerstore.Mark{Cursor: n})(nil))
+		state.Saved(ledgerstore.Mark{Cursor: n})
 	}
 }
 
