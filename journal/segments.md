@@ -60,7 +60,8 @@ Memory does grow with history, by 2.5 bytes a key up to 256 MB. Beyond that, a m
 ## What a crash leaves
 
 The segments have no commit of their own. A checkpoint syncs them, and then stores their `End` in Pebble's batch. A start takes the log as of that, and ignores the rest. The file system that the simulator uses cannot truncate, so a torn tail is written over, and a footer goes beyond it.
-`TestThePowerIsCutBeforeEachWrite` covers every step of closing, merging and shedding.
+`TestThePowerIsCutBeforeEachWrite` covers every step of closing, merging and shedding, and `lab/faults/frail` does so for closing on a real disk.
+A build with segments of 256 KB passed `amnesia --on corridor --seed 3621` at 2 million an hour, with eight snapshots installed, and all nine replicas' files then verified.
 
 We considered cutting blocks by a rule that all replicas share, so that their files would be identical. A damaged file could then be taken from a peer, and a ledger could sign one digest.
 We gave it up, because the last partial block would have to live in Pebble, and replicas that pruned or were converted at different times would still differ. So a copy sends blocks as they are, and its reader makes the indexes. It does not send whole files.
@@ -69,10 +70,20 @@ We gave it up, because the last partial block would have to live in Pebble, and 
 
 `BenchmarkLargeBook` opens 10 million named accounts. These are single runs on the busy machine, so trust only the large ratios.
 
-LARGE
+| | Maps and pointers | Tables of numbers |
+|---|---|---|
+| Memory for an account | 211 bytes | 62 |
+| One garbage collection | 9,300 ms | 40 |
+| The core's share of a checkpoint of 30,000 accounts | 115 ms | 1.2 to 1.8 |
+| The totals, for status | 2,100 ms | 0 |
+| A page of an export | 12,600 ms | 57 |
+| CPU for a change of a balance, with compaction | 23 µs | 7.8 |
+| Loading at a start | 48 s | 12, and 25 before the names were indexed in one pass |
+
+The goal for a start is 10 s. On a quieter machine 4 million accounts loaded in 3.7 s, so it is at best just met. A third of that is Pebble's iterator, and a sixth the names' likenesses.
 
 Status used to add up every account, at each scrape of the metrics. The totals now follow each change, and are still checked against what was issued. A snapshot's accounts go into a second bank part by part, as rows did, and are never whole in memory.
-Pebble's compaction is most of what a change costs. An account's row repeats its holders' 64 bytes, which is the next thing to remove. We have not run the whole network with such a book.
+Pebble's compaction is most of what a change costs. An account's row repeats its holders' 64 bytes, so compressing every level cut the benchmark's writes from 5.1 GB to 0.7, for no more CPU. We have not run the whole network with such a book.
 
 ## Backups
 
