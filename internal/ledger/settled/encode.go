@@ -206,7 +206,7 @@ func (w writer) name(name string) span {
 }
 
 func (w writer) literal(data []byte) {
-	w.uint(uint64(len(data))<<2 | literal)
+	w.uint(uint64(len(data))<<2 + literal)
 	*w.to = append(*w.to, data...)
 }
 
