@@ -56,6 +56,7 @@ type customers struct {
 type queue struct {
 	items []*item
 	rows  []int // Those that have yet to start, and need no quote. Each joins the items when it is due.
+	lines int   // How many plain requests it may have under way.
 	wake  node.Bell
 }
 

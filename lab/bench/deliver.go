@@ -151,7 +151,7 @@ func (c *customers) batch(ctx context.Context, items []*item) bool {
 func (c *customers) deliverSingly(ctx context.Context, q *queue) {
 	var calls errgroup.Group
 	defer calls.Wait()
-	calls.SetLimit(plainInFlight)
+	calls.SetLimit(q.lines)
 	for items := c.await(ctx, q); len(items) > 0; items = c.await(ctx, q) {
 		for _, it := range items {
 			calls.Go(func() error { c.single(ctx, it); return nil })

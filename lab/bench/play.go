@@ -17,6 +17,7 @@ import (
 	"runtime/pprof"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -118,6 +119,26 @@ func (r *run) connect() error {
 	for i := range r.Rows {
 		c := r.customers[r.Rows[i].Sender.Ledger]
 		c.rows = append(c.rows, i)
+	}
+	return r.shareLines()
+}
+
+// shareLines divides the files that the driver may open among the wallets' orders and answers, by their traffic.
+// If slow orders could take them all, no acceptance would find a connection.
+func (r *run) shareLines() error {
+	var files syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files); err != nil {
+		return err
+	}
+	const least, ownUse = 4, 32 // For each ledger: its links, its logs, quotes, and the least for both queues.
+	spare := max(int(min(files.Cur, 1<<20))*3/4-ownUse*len(r.customers), 0)
+	received := make([]int, len(r.customers))
+	for i := range r.Rows {
+		received[r.Rows[i].Receiver.Ledger]++
+	}
+	share := func(rows int) int { return min(least+spare*rows/max(2*len(r.Rows), 1), plainInFlight) }
+	for i, c := range r.customers {
+		c.queues[orderQueue].lines, c.queues[answerQueue].lines = share(len(c.rows)), share(received[i])
 	}
 	return nil
 }
