@@ -42,3 +42,4 @@ To give idle watchers the head in turn would save perhaps a tenth of a core at 2
 - Rooms still take and free a place by two names, twice for each hop. That was 8% of a connector's CPU on `corridor`, of which a shortcut for a nearly empty room has removed the checks.
 - The search for executions and losses (`venues.go`, `history.go` and `loss*.go`) still uses closures, and is no part of its own.
 - One origin may have 4,096 universal payments that expire in the same second at one connector, which caps that pair's rate.
+- The simulator misses the planted bug `resume-from-present` in 1,500 seeds, as it did before this work. Four tests of the connector and its client catch it.

@@ -37,3 +37,13 @@ The second rule has a price. A universal payment that was in flight at a restore
 - The model had missed the bug for two reasons. It lacked the origin's claims, and it asked for every hop only of a payment that was confirmed before the restore. It now asks that of any payment none of whose hops has expired.
   It holds for four ledgers and two restores (7.2 million states), and for three ledgers and three (5.7 million).
 - The first fix put such a refund in doubt for its payee too. The sweep passed, and Spin refuted it in a second (`ANEW_IS_LOST`). For an hour after B's restore, a connector that a restore of C had stranded would have waited for B to ask, and listed nothing.
+- The second rule first allowed for the skew of clocks. A payment that began just after a restore then stayed locked until its expiry. A restore takes far longer than any skew, so the allowance went.
+
+## What to try next
+
+The second rule also keeps a connector from finishing until those escrows expire, which is bug 1340. Two ideas, neither built nor modelled:
+
+- A last connector could hand back at once, since no later hop can hold a signature.
+- Another could do so on the origin's word that the last hop is closed for good. The origin's probes already tell it that.
+
+It is not enough to stop watching such an escrow. The origin's claim could land after the connector's last look, and it would keep the money in silence.
