@@ -23,13 +23,10 @@ func shareCPU(role config.Role, favoured bool) {
 	if !favoured {
 		attr.Nice = min(attr.Nice+5, 19)
 	}
-	// The monitor frees a node's thread from a sync, so those that sync need it soon.
+	// The monitor frees a node's thread from a sync. A notary's log needs that soon. A replica gains less by it than the monitor's wake-ups cost.
 	slack := 25 * time.Millisecond
-	switch role {
-	case config.Notary:
+	if role == config.Notary {
 		slack = 250 * time.Microsecond
-	case config.Replica:
-		slack = 3 * time.Millisecond
 	}
 	_ = unix.SchedSetAttr(0, attr, 0)
 	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(slack), 0, 0, 0)
