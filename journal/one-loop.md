@@ -15,7 +15,24 @@ A node that is busy and has threads to spare hands the same pump to a goroutine 
 | A fair queue's item; a room's; a rate limit's charge; a timer | 501; 306; 288; 593 ns | 277; 230; 38; 122 ns |
 | Their allocations | 2; 1; 0; 2 | none |
 
-@@SWEEP@@
+## Pacing, on 32 cores
+
+`meridian` for 12 s, one run of each, in this order, with the other roles already rebuilt. A first run of the defaults on the fresh machine failed, with a p99 of 5 s, and is left out of the table.
+
+| At 40 million an hour | CPU a payment, ms | Of that, replicas | p50; p99, ms | Kept |
+|---|---|---|---|---|
+| The defaults | 2.03 | 0.94 | 294; 495 | |
+| Rounds up to 10 ms apart, in place of 6 | 2.02 | 0.95 | 226; 418 | no |
+| No extra round for a sync that has just ended | 2.12 | 1.05 | 203; 328 | yes, since it is simpler |
+| 25 ms of timer slack for a replica's monitor thread, in place of 3 | 1.98 | 0.88 | 279; 428 | yes |
+| Go's own pacing of the collector | 2.13 | 1.01 | 242; 420 | no |
+| No burst of rounds | 2.10 | 1.00 | 212; 340 | no |
+
+**These say little, and the reason matters.** The pacer sleeps only as much as it must, so it keeps about 23 cores busy at any rate from 16 million up. A saving then shows as a shorter delay, and the host's noise hides that. Tune it at the top rate.
+
+The slack was kept because it also won side by side, where replicas used 10% less. At 2 million an hour it gave 19.7 ms a payment and a p99 of 58 ms, against 20.0 and 74. **The goal there was 12 ms, and it is missed.**
+The collector now has room for a second's garbage, up to 32 MB a thread (`cli/collector.go`). Its gain above is within the noise.
+
 ## How it works
 
 - **TLS never waits.** After the handshake the socket is duplicated and Go's copy is closed. `crypto/tls` then reads from what the pump has put in a *carrier*, and gets a temporary error when that is empty. It writes to a buffer, which the socket takes when it can.

@@ -17,6 +17,9 @@ Between a connector and a replica, a silent connection ends only once a later kn
 After a collapse to 200 kbit/s the claim took 0.5 and 0.9 s. Six more runs of the bound alone are left out: a build starved them, and their lines were idle.
 Our first comparison showed no difference at all. These tests build the nodes from the tree, so all three columns had run the same program. Those runs are counted under "Both".
 
+**What it costs.** `corridor` in universal mode, at 4 million an hour on four cores, paid everything with the default and with the bound lifted. In two runs of each, the p99 was 176 and 216 ms against 248 and 180, and the CPU 2.1 ms a payment in all four.
+It has not been measured over a distance on real processes. In the simulator, the batches to a distant ledger are paid as before.
+
 ## Options
 
 - **A bound at all times** would cost every atomic payment over a distance. So it holds only while something is at stake, and it grows with the time left until the first outgoing expiry. A payment that is parked for an hour costs nothing until its last minutes, and bug 801's test passes as it was.

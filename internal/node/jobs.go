@@ -31,6 +31,7 @@ func (j *jobs) start(ctx context.Context, job Job) {
 
 func (j *jobs) work(ctx context.Context, job Job) {
 	for job != nil {
+		rouseMonitor()
 		if result, err := job(); err != nil {
 			j.fail(err)
 		} else if result != nil {

@@ -19,3 +19,7 @@ func doze(d time.Duration) (late time.Duration) {
 	_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&interval)), 0, 0) // A signal just ends it early.
 	return max(time.Since(start)-d-slack, 0)
 }
+
+// rouseMonitor makes a system call that Go knows of, which wakes its monitor thread. The loop makes none.
+// Without the monitor, a job that only computes would keep a node's one thread from its core until it ended.
+func rouseMonitor() { _, _, _ = unix.Syscall(unix.SYS_GETPID, 0, 0, 0) }

@@ -6,3 +6,5 @@ import "time"
 
 // doze finds no strain, so elsewhere nodes are not paced.
 func doze(time.Duration) (late time.Duration) { return 0 }
+
+func rouseMonitor() {}
