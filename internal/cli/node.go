@@ -86,7 +86,6 @@ func nodeCommand(role config.Role, short string, variants ...variant) *cobra.Com
 				}
 				c, err := config.Load(args[0])
 				time.AfterFunc(startTime, paceCollector)
-				time.AfterFunc(time.Second, gatherPages)
 				if err == nil && c.Self().Role != role {
 					return nil, fmt.Errorf("%s: the directory lists %s as a %s, and this command is for a %s",
 						args[0], c.Name, c.Self().Role, role)

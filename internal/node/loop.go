@@ -27,7 +27,6 @@ type loop struct {
 	wakeAt, tickAt, flushAt time.Time
 	ticked                  time.Duration
 
-	started   bool // The last round has started a job.
 	pacer     *pacer
 	load      load
 	loan      loan
@@ -67,7 +66,7 @@ func (l *loop) run(ctx context.Context) error {
 		l.gather(now)
 		switch {
 		case l.inbox.Len() > 0 || due(l.wakeAt, now) || due(l.tickAt, now):
-			now = l.rest(ctx, now, l.round(ctx, now))
+			now = l.round(ctx, now)
 		case due(l.flushAt, now):
 			l.flushAt = l.mesh.Flush()
 		}
@@ -88,10 +87,6 @@ func (l *loop) nextDue() (next time.Time) {
 // gather moves all that is waiting into the inbox.
 func (l *loop) gather(now time.Time) {
 	l.mesh.Gather(now, l.admit)
-	l.gatherLocal()
-}
-
-func (l *loop) gatherLocal() {
 	if n := len(l.posted); n > 0 {
 		for range min(n, maxPosted-l.inbox.Len("")) {
 			l.inbox.Add(input{local: <-l.posted}, "", true, 0)
@@ -132,19 +127,6 @@ func (l *loop) round(ctx context.Context, began time.Time) time.Time {
 	ended := time.Now()
 	l.setAlarm(ended, effects.Wake)
 	l.review(began, ended, behind)
-	return ended
-}
-
-// rest follows a round, and returns the time.
-func (l *loop) rest(ctx context.Context, began, ended time.Time) time.Time {
-	if l.pacer.paced && l.started && kFollow == 1 {
-		// On one thread a short sync is over when we next run. Whatever waits for it must not wait out the rest too.
-		runtime.Gosched()
-		if len(l.posted) > 0 {
-			l.gatherLocal()
-			ended = l.round(ctx, time.Now())
-		}
-	}
 	if l.pacer.rest(ended, ended.Sub(began)) {
 		return time.Now()
 	}
@@ -209,7 +191,6 @@ func (l *loop) act(ctx context.Context, began time.Time, effects *Effects) {
 	if len(effects.Notify) > 0 && l.Notify != nil {
 		l.Notify(effects.Notify)
 	}
-	l.started = len(effects.Jobs) > 0
 	for _, job := range effects.Jobs {
 		l.jobs.start(ctx, job)
 	}

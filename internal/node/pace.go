@@ -11,7 +11,7 @@ import (
 type Strain time.Duration
 
 // Period is the time that the shell leaves between rounds under this strain.
-func (s Strain) Period() time.Duration { return min(periodPerWait*time.Duration(s), maxPeriod) * time.Duration(kGap) / 6 }
+func (s Strain) Period() time.Duration { return min(periodPerWait*time.Duration(s), maxPeriod) }
 
 // Lag is how long a peer that shares the machine may be silent under this strain, though it is only waiting for a CPU.
 // It is zero until rounds are as far apart as they get.
@@ -69,13 +69,13 @@ func (p *pacer) rest(now time.Time, took time.Duration) bool {
 	}
 	period := time.Duration(0)
 	if p.paced {
-		period = max(min(time.Duration(kMul)*time.Duration(p.strain), time.Duration(kMax)*time.Millisecond), time.Duration(kFloor)*time.Millisecond)
+		period = p.strain.Period()
 	}
 	if p.paid.Before(now) {
 		p.paid = now
 	}
 	p.paid = p.paid.Add(period)
-	d := p.paid.Sub(now) - time.Duration(kBurst)*period
+	d := p.paid.Sub(now) - burst*period
 	if p.worked += took; d <= 0 && !p.wantsSample(now) {
 		return false
 	}
