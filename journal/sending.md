@@ -13,6 +13,7 @@ It gets a pursuit, and meets `send/blame`, only if it is late or refused.
 
 The last column includes other changes of the same hour, such as the stub's move out of the letters. **The goal of 20 µs on the deciding thread is not met.**
 On four shared cores, taking an order and following it took about 34 µs of that thread at 12 million an hour, against about 95 at 6 million before. The machine was busy, and the rates differ, so those are rough.
+On 32 cores `corridor` passed one run of 9 s at 70 million an hour, where all wallets together took 94 µs a payment. The busiest sent 15,000 and received 5,000 a second, and spent 53% of its time on inputs: 27 µs a payment, without `Ready`.
 
 ## What each change gains
 
