@@ -47,6 +47,8 @@ The way out is the guide's: the right disks, or a restore. `TestASiteThatIsPutBa
 
 The Spin model has the earlier rule, which the new one only narrows. It does not model old machines that start again.
 
+A reviewer noted that a disk which is both demoted and moved still counts among the majority that have their own logs. Neither of us found a schedule that makes two ledgers of that.
+
 ## Demoted replicas count as moved
 
 With Z demoted, suppose that Y is started elsewhere, and X later loses its disk. X's survey may reach the old Y, and no third would contradict it. The model shows that with `TWIN NO_WORD`. So one of two voters moves only on the word.

@@ -88,7 +88,9 @@ Pebble's compaction is most of what a change costs. An account's row repeats its
 ## Backups
 
 `relay ledger backup` reads a running replica's files, and needs nothing from its process. It reads the log, then the checkpoint, then the history, and tries again if Pebble made or removed a file at the wrong moment.
-To ask the replica for a snapshot instead would have needed an endpoint, and would not work on a replica that has stopped. We have not measured its effect on latency.
+To ask the replica for a snapshot instead would have needed an endpoint, and would not work on a replica that has stopped.
+In one pair of runs of `corridor` at 10 million an hour on four cores, four backups of 20 to 78 MB took 0.5 to 1.0 s each, and p99 was 213 ms with them and 218 without. No segment had been closed before the last, so each copied everything. Only a test shows the linking.
+Those runs' ledgers kept 6.9 KB for a payment of three hops.
 
 ## Wrong guesses
 
