@@ -7,4 +7,6 @@ type BankStatus struct {
 	LastError string `json:"last_error,omitempty"`
 	Posted    uint64 `json:"posted"` // The core has every payment that ended up to this cursor.
 	Breaks    uint64 `json:"breaks"` // Payments that the core has as paid, and a restored ledger as failed.
+	// Difference is how much more the core's books have in the pool than the ledger has.
+	Difference int64 `json:"difference"`
 }

@@ -64,6 +64,8 @@ type Cash struct {
 	Key       string `json:"key"` // An account's money moves at most once for each.
 	Amount    int64  `json:"amount"`
 	Reference string `json:"reference,omitempty"` // It is the memo in statements, events and webhooks.
+	// PaidOut marks the repeat of a withdrawal whose cash left before a restore of the ledger. It is taken while all else is halted.
+	PaidOut bool `json:"paid_out,omitempty"`
 }
 
 // Deposit moves money from the Float to an account.

@@ -179,6 +179,8 @@ type Info struct {
 	Ready   bool     `json:"ready"`   // It has caught up with its ledger.
 	Unheard int      `json:"unheard"` // Connectors, wallets and notaries that it has no link with.
 	Ledgers []Ledger `json:"ledgers"`
+	// Restored says that its ledger has at some time been restored from a backup, and so may have forgotten keys.
+	Restored bool `json:"restored,omitempty"`
 }
 
 // A Ledger says how to display a ledger's amounts.

@@ -137,6 +137,11 @@ groups:
         expr: increase(relay_wallet_bank_breaks_total[1h]) > 0
         labels: {severity: ticket}
         annotations: {summary: "The bank's core has posted a payment that a restore of the ledger has lost. The log of {{ $labels.job }} names it."}
+      - alert: RelayBankDiffers
+        expr: relay_wallet_bank_difference != 0
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "The books of the bank behind {{ $labels.job }} differ from its pooled account. One of the two has lost payments."}
       - alert: RelayWebhooksOwed
         expr: time() - (relay_wallet_webhook_owed_since_seconds > 0) > 900
         labels: {severity: ticket}

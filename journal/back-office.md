@@ -28,13 +28,12 @@ With 100,000 accounts and 120,000 payments it took 18 s on four busy cores. A da
 
 ## A restore
 
-Nothing can say which freeze was lost. So one row, written at the provider's first deed, halts orders and withdrawals while it is in doubt. A provider that never used the back office is not stopped,
-and so one whose very first deed fell in the lost window is not either. Writing the row at the first freeze would have made that gap far wider.
+Nothing can say which freeze was lost. So one row, written at the provider's first deed, halts orders and withdrawals while it is in doubt. A provider that never used the back office is not stopped.
+The row can itself be lost, so a freeze needs `freezes = true` in the configuration, which writes it at every load. [Bug 1520](bugs/1520-first-freeze-lost-in-silence.md) has the other options.
 
 ## What is not done
 
 - The token that is derived for a customer cannot be revoked alone. That needs a row for each revocation, and a check while the rows are loading.
 - Closing does not wait for incoming escrows, since the book does not count those for an account. One that was already held still arrives.
 - A sender may blame the wallet of a closed account that has a number from genesis, because that wallet says yes to such numbers without asking its ledger. The payment is refunded as `unknown_account`.
-- A freeze is refused while the ledger's disk is short, as new payments are.
 - No fault test covers these calls under load, and the console has no pages for them.

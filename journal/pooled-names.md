@@ -48,5 +48,5 @@ It was the pool's funding, whose two events could come after the stream had open
 ## What is not done
 
 - An invitation does not ask the core, so a payment to an unknown pooled name locks and is refunded. Name checks, and screening for accounts on the ledger, are not built.
-- A payment that a restore loses for good stays posted in the core. The mirror then differs from the pool, but nothing compares the two by itself, and the payment is named only if its key is repeated.
+- A payment that a restore loses for good stays posted in the core. The wallet reports how the mirror differs from the pool, but the payment is named only if its key is repeated.
 - The simulator has no pools, and the fault test neither fails a ledger nor fails PostgreSQL over to a standby.

@@ -90,6 +90,7 @@ type Answer struct {
 	State     State  `json:"state,omitempty"`
 	Available int64  `json:"available,omitempty"`
 	Reserved  int64  `json:"reserved,omitempty"`
+	Mirror    int64  `json:"mirror,omitempty"` // For a look-up of Pool: all that has been committed as incoming, less all as outgoing.
 }
 
 // A Reservation is an ID that has been reserved, and neither committed nor released.

@@ -165,6 +165,7 @@ func (m *sheet) wallet(s *wallet.Status) {
 	m.counter("wallet_bank_requests", requests, b.Answered, "result", "answered")
 	m.counter("wallet_bank_requests", requests, b.Failed, "result", "failed")
 	m.counter("wallet_bank_breaks", "Payments that the bank's core has as paid, and a restored ledger as failed.", b.Breaks)
+	m.gauge("wallet_bank_difference", "How much more the books of the bank's core have in the pool than the ledger has.", float64(b.Difference))
 	count, buckets := uint64(0), map[float64]uint64{}
 	for i, n := range s.Latency.Counts {
 		count += n

@@ -50,7 +50,7 @@ func demoCommand() *cobra.Command {
 			}
 			defer os.RemoveAll(d.net)
 		}
-		if d.Network, err = d.establish(spec, local.Options{AutoAccept: true, OpenPayments: true}); err != nil {
+		if d.Network, err = d.establish(spec, local.Options{AutoAccept: true, OpenPayments: true, Freezes: true}); err != nil {
 			return err
 		}
 		defer d.Close()

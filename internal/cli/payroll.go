@@ -82,7 +82,7 @@ func (s *session) payFile(ctx context.Context, wallet *client.Client, sender, na
 	}
 	sum := payroll.Summarize(run.Rows)
 	err = s.answer(map[string]any{"summary": sum, "rows": run.Rows}, func() { s.printRun(run, sum, f) })
-	if err == nil && (stopped != nil || sum.Failed.Rows > 0) {
+	if err == nil && (stopped != nil || sum.Failed.Rows+sum.Doubtful.Rows > 0) {
 		return &ExitError{1, stopped}
 	}
 	return err
@@ -155,6 +155,7 @@ func (s *session) printRun(run *payroll.Run, sum payroll.Summary, f payrollFlags
 	tell(sum.PaidEarlier, "An earlier run with this --key has paid ROWS, for COST. Those are not paid again.")
 	tell(sum.Paid, green.of("Paid")+" ROWS, for COST.")
 	tell(sum.Failed, "ROWS "+red.of("failed")+", and cost nothing. To send those again, add --retry-failed.")
+	tell(sum.Doubtful, "ROWS may have been paid all the same, and will not be sent again. Ask, and then pay what is missing by itself.")
 	tell(sum.Unfinished, "ROWS may still be paid. To find out, run the same command again.")
 	if f.dry {
 		tell(sum.Unsent, "It would pay ROWS, for COST and at most 1% more.")

@@ -162,9 +162,15 @@ func cashCommand(name, short, did string, move func(*client.Client, context.Cont
 	cmd := &cobra.Command{Use: name + " ACCOUNT AMOUNT", Short: short, Args: cobra.MinimumNArgs(2), GroupID: GroupProvider}
 	cmd.Flags().StringVar(&cash.Key, "key", "", "a name for it: repeating it never moves money twice (default: a new one)")
 	cmd.Flags().StringVar(&cash.Reference, "reference", "", "a note for statements and webhooks, such as the number of a till's slip")
+	if name == "withdraw" {
+		cmd.Flags().BoolVar(&cash.PaidOut, "paid-out", false, "its cash left before the ledger was restored: take it while all else is halted")
+	}
 	return s.provider(cmd, func(wallet *client.Client, args []string) (err error) {
 		if cash.Amount, err = s.money.parse(args[0], args[1:]...); err != nil {
 			return err
+		}
+		if cash.PaidOut && cash.Key == "" {
+			return refusal(protocol.Malformed, "--paid-out needs the --key that the withdrawal had, or one that survived would be made twice")
 		}
 		cash.Key = cmp.Or(cash.Key, client.NewKey())
 		p, err := move(wallet, s.ctx, args[0], cash)

@@ -219,6 +219,10 @@ type WalletSettings struct {
 	// committee may suit no route. Turn it on if all parties trust the same notaries. See journal/notary-engine.md.
 	FoundAhead bool `toml:"found_ahead" comment:"If no committee that it trusts is running when it starts, ask for one before any payment needs it."`
 
+	// Freezes lets the provider freeze accounts; there is no gain to measure. It is off because every restore of the ledger then
+	// stops all orders until the provider has confirmed its freezes. Turn it on before the first one. See journal/back-office.md.
+	Freezes bool `toml:"freezes" comment:"Let the provider freeze accounts. After a restore of the ledger, no money then leaves until it has confirmed them."`
+
 	AbandonRows string `toml:"abandon_rows,omitempty" comment:"Go on without the rows that none of its keys opens. Its log says what to write here."`
 
 	MaxLock Duration `toml:"max_lock,omitempty" comment:"How long after its deadline a universal payment may keep a sender's money locked, unless the order says. '2m' if left out."`

@@ -78,10 +78,21 @@ func (l *leader) hasSpaceFor(c *intake.Command, level space.Level) bool {
 		return level < space.AtFloor || l.book.Awaiting(m.Terms.ID()) != nil
 	case *protocol.Void:
 		return level == space.Ample || c.Asker.(*caller).wallet && l.followsRefund(m.Slot)
+	case *protocol.Administer:
+		return level == space.Ample || l.freezes(m, level)
 	case *protocol.Prepare:
 		return level == space.Ample && !l.closed(m.Terms.Committee)
 	}
 	return level == space.Ample
+}
+
+// freezes reports whether a command is a freeze, or opens the account that records those. Refused, it would
+// race the account's own orders when space came back. At the floor, each account can have only one.
+func (l *leader) freezes(m *protocol.Administer, level space.Level) bool {
+	if m.Act == protocol.OpenAccount {
+		return m.Account == m.Payer && l.book.Holders(m.Payer) == nil
+	}
+	return m.Act == protocol.Freeze && (level < space.AtFloor || l.book.Balance(m.Account).Standing == protocol.Active)
 }
 
 // followsRefund reports whether a slot's void would record the end of an order whose money has come back.

@@ -157,6 +157,20 @@ func TestALedgerAtItsFloorTakesWhatAHeldPaymentNeeds(t *testing.T) {
 }
 
 // The disks shrink by what the ledger records.
+func TestALedgerAtItsFloorStillFreezesAnAccount(t *testing.T) {
+	c := newCluster(t, 1, 0).up()
+	free, wallet := c.disks(), c.member("wallet")
+	free[c.leader()] = atFloor
+	c.pass(time.Second)
+	wallet.ok(&protocol.Administer{Slot: slot("float", "a"), Account: "float"})
+	wallet.ok(&protocol.Administer{Slot: slot("float", "b"), Account: "1", Act: protocol.Freeze})
+	wallet.want(protocol.DiskFull, &protocol.Administer{Slot: slot("float", "c"), Account: "1", Act: protocol.Freeze})
+	wallet.want(protocol.DiskFull, &protocol.Administer{Slot: slot("float", "d"), Account: "ada"})
+	free[c.leader()] = ample
+	c.pass(time.Second)
+	wallet.want(protocol.AccountFrozen, transfer("rent"))
+}
+
 func TestOneCustomersDustLeavesSpaceForTheOthers(t *testing.T) {
 	bugs.Open(t, 444, bugs.Always)
 	c := newCluster(t, 1, 0).up()

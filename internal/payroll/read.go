@@ -46,7 +46,8 @@ type Row struct {
 	Cost    int64         `json:"cost,omitempty"` // As quoted, until it is sent.
 	Failure *client.Error `json:"failure,omitempty"`
 
-	mode client.Mode // As quoted.
+	mode     client.Mode // As quoted.
+	doubtful bool
 }
 
 // A row may be in these states too.

@@ -22,6 +22,7 @@ type Summary struct {
 	Paid        Tally `json:"paid"`
 	PaidEarlier Tally `json:"paid_earlier"`
 	Failed      Tally `json:"failed"`
+	Doubtful    Tally `json:"doubtful"`   // Ended unpaid, though the receiver may have the money.
 	Unfinished  Tally `json:"unfinished"` // Pending or Unknown.
 }
 
@@ -36,6 +37,8 @@ func Summarize(rows []*Row) (s Summary) {
 			t = &s.PaidEarlier
 		case row.State == client.Paid:
 			t = &s.Paid
+		case row.State.Final() && row.doubtful:
+			t = &s.Doubtful
 		case row.State.Final():
 			t = &s.Failed
 		}

@@ -21,10 +21,13 @@ const (
 	// atOnce is within the calls that a customer's token may have open.
 	atOnce = 60
 	pause  = 250 * time.Millisecond
+	// maxTries bounds a row's keys, since after a restore each must be looked up.
+	maxTries = 5
 )
 
 // A Wallet is the sender's, as a client.Client has it.
 type Wallet interface {
+	Info(context.Context) (client.Info, error)
 	Quote(context.Context, client.Order) (client.Quote, error)
 	Pay(context.Context, client.Order) (client.Payment, error)
 	Payment(ctx context.Context, sender, key string) (client.Payment, error)
@@ -102,16 +105,24 @@ func (r *Run) key(row *Row, try int) string {
 // Survey finds what earlier runs have done, and quotes the rest. It moves no money.
 func (r *Run) Survey(ctx context.Context) error {
 	faults := make([]error, len(r.Rows))
-	err := r.each(ctx, func(ctx context.Context, i int, row *Row) error {
-		last, err := r.lastTry(ctx, row)
+	restored, err := insist(ctx, r.Patience, r.restored)
+	if err != nil {
+		return err
+	}
+	err = r.each(ctx, func(ctx context.Context, i int, row *Row) error {
+		last, err := r.lastTry(ctx, row, restored)
 		switch {
 		case err != nil:
 			return err
+		case failed(&last) && r.Retry && last.Key == r.key(row, maxTries):
+			faults[i] = fmt.Errorf("it has failed %d times: take it out, and pay it in a run of its own", maxTries)
 		case last.State == "", failed(&last) && r.Retry:
 			q, err := r.quote(ctx, row)
 			if row.Cost, row.mode, faults[i] = q.Cost, q.Mode, err; lasting(err) == nil {
 				return err
 			}
+		case last.Receiver != row.Receiver && !failed(&last):
+			faults[i] = fmt.Errorf("the run %s has already paid %s, which is not %s: put that back, or pay this one in a run of its own", r.Name, last.Receiver, row.Receiver)
 		case last.Amount != row.Amount && !failed(&last):
 			faults[i] = fmt.Errorf("the run %s has already sent %s another amount: put that back, and pay any difference in a run of its own", r.Name, row.Receiver)
 		default:
@@ -130,24 +141,44 @@ func (r *Run) Survey(ctx context.Context) error {
 	return err
 }
 
+func (r *Run) restored(ctx context.Context) (bool, error) {
+	// The wallet knows only once it serves, which any answer about a payment shows.
+	if _, err := r.Wallet.Payment(ctx, r.Order.Sender, r.Name); err != nil && customer.RefusalOf(err) != protocol.NotFound {
+		return false, err
+	}
+	info, err := r.Wallet.Info(ctx)
+	return info.Restored, err
+}
+
 // failed reports whether a payment has surely not reached its receiver.
-func failed(p *client.Payment) bool {
-	return p.State.Final() && p.State != client.Paid && (p.Mode != client.Universal || p.Failure.Code != string(protocol.Stalled))
+func failed(p *client.Payment) bool { return p.State.Final() && p.State != client.Paid && !doubtful(p) }
+
+// doubtful reports whether a payment has ended unpaid, though its receiver may have the money.
+func doubtful(p *client.Payment) bool {
+	if p.Failure == nil {
+		return false
+	}
+	why := protocol.Refusal(p.Failure.Code)
+	return why == customer.AlreadyDebited || why == protocol.Stalled && p.Mode == client.Universal
 }
 
 // lastTry returns a row's latest payment, if it has one, and leaves it with the key of the next.
-func (r *Run) lastTry(ctx context.Context, row *Row) (last client.Payment, _ error) {
-	for try := 1; try == 1 || failed(&last); try++ {
-		row.Key = r.key(row, try)
+// A restore forgets the tries that failed, and brings back the one that paid. So a missing one is then not the end.
+func (r *Run) lastTry(ctx context.Context, row *Row, restored bool) (last client.Payment, _ error) {
+	row.Key = r.key(row, 1)
+	for try := 1; try <= maxTries; try++ {
 		p, err := insist(ctx, r.Patience, func(ctx context.Context) (client.Payment, error) {
-			return r.Wallet.Payment(ctx, r.Order.Sender, row.Key)
+			return r.Wallet.Payment(ctx, r.Order.Sender, r.key(row, try))
 		})
-		if customer.RefusalOf(err) == protocol.NotFound {
-			break
-		} else if err != nil {
+		switch missing := customer.RefusalOf(err) == protocol.NotFound; {
+		case missing && restored:
+		case missing:
+			return last, nil
+		case err != nil, !failed(&p):
 			return p, err
+		default:
+			last, row.Key = p, r.key(row, try+1)
 		}
-		last = p
 	}
 	return last, nil
 }
@@ -168,6 +199,7 @@ func (r *Run) quote(ctx context.Context, row *Row) (client.Quote, error) {
 
 func (row *Row) show(p *client.Payment) {
 	row.State, row.Key, row.ID, row.Cost, row.Failure = p.State, p.Key, p.ID, p.Cost, p.Failure
+	row.doubtful = doubtful(p)
 }
 
 // Pay sends the rows that Survey has left unsent, and waits for every row to end. It stops if the wallet will not answer, or take orders.

@@ -15,6 +15,7 @@ import (
 	"example.com/relay/internal/local"
 	"example.com/relay/internal/payroll"
 	"example.com/relay/lab/pocket"
+	"example.com/relay/lab/slow"
 )
 
 func wages() (rows []*payroll.Row) {
@@ -104,6 +105,40 @@ func TestAFailedRowIsSentAgainOnlyIfAsked(t *testing.T) {
 	again(true)
 	if sum, results := again(false); sum.PaidEarlier.Rows != 1 || !strings.Contains(results, "\n2,B:kenji,100,JPY,'=1+1,paid,1.02,USD,january/b:kenji/2,") {
 		t.Errorf("at last it has %+v\n%s", sum, results)
+	}
+	wantSpent(n, 102)
+}
+
+func TestARowThatWasPaidAtItsSecondTryIsNotPaidAgainAfterARestore(t *testing.T) {
+	slow.Test(t)
+	n := pocket.New(t, local.Options{AutoAccept: true})
+	again := func(retry bool) payroll.Summary {
+		sum, err := play(t.Context(), n.Wallet("A"), []*payroll.Row{{Line: 2, Receiver: "B:kenji", Amount: 100, State: payroll.Unsent}}, retry)
+		n.Check(err)
+		return sum
+	}
+	backup := n.Backup("A/0")
+	again(false)
+	_, err := n.Wallet("B").ChangeAccounts(t.Context(), client.AccountChange{Action: client.Open, Accounts: []string{"B:kenji"}})
+	n.Check(err)
+	again(true)
+	wantSpent(n, 102)
+	n.Restart("A/0", func(*pocket.Node) { n.Restore("A/0", backup) })
+	if sum := again(false); sum.PaidEarlier.Rows != 1 {
+		t.Errorf("the run ends with %+v", sum)
+	}
+	wantSpent(n, 102)
+}
+
+func TestARowIsNotCalledPaidForANameInAnotherCase(t *testing.T) {
+	n := pocket.New(t, local.Options{AutoAccept: true})
+	_, err := n.Wallet("B").ChangeAccounts(t.Context(), client.AccountChange{Action: client.Open, Accounts: []string{"B:kenji"}})
+	n.Check(err)
+	for _, receiver := range []string{"B:kenji", "B:Kenji"} {
+		sum, err := play(t.Context(), n.Wallet("A"), []*payroll.Row{{Line: 2, Receiver: receiver, Amount: 100, State: payroll.Unsent}}, false)
+		if (err == nil) != (receiver == "B:kenji") {
+			t.Errorf("the run for %s ends with %+v, %v", receiver, sum, err)
+		}
 	}
 	wantSpent(n, 102)
 }

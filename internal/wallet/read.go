@@ -12,6 +12,7 @@ import (
 // Info describes the wallet.
 func (w *Wallet) Info() client.Info {
 	info := client.Info{Ledger: w.home.Ledger.ID, Ready: w.Serving() && w.home.Live() && !w.market.LacksCommittee(), Unheard: w.market.Unheard()}
+	info.Restored = w.Rows().Peek().Restored()
 	for _, l := range w.config.Network.Ledgers {
 		info.Ledgers = append(info.Ledgers, client.Ledger{ID: l.ID, Asset: l.Asset, Scale: l.Scale})
 	}

@@ -43,6 +43,8 @@ func (r *Round) Do(c banking.Call) banking.Answer {
 	switch {
 	case c.Do == banking.LookUp && a == nil:
 		return banking.Answer{Refusal: banking.UnknownAccount}
+	case c.Do == banking.LookUp && c.Account == banking.Pool:
+		return banking.Answer{Available: a.Balance - a.Reserved, Reserved: a.Reserved, Mirror: -r.Accounts[Mirror].Balance}
 	case c.Do == banking.LookUp:
 		return banking.Answer{Available: a.Balance - a.Reserved, Reserved: a.Reserved}
 	case c.Do == banking.Reserve:

@@ -23,10 +23,15 @@ type Wallet interface {
 	History(ctx context.Context, address string, from uint64, backward bool) (wallet.Page, error)
 	// Reopened refuses while a restored ledger is getting its lost payments back.
 	Reopened(ctx context.Context) (uint64, error)
+	// Resume returns a cursor itself, unless a restore has lost it. Then it returns the last that was kept.
+	Resume(ctx context.Context, after uint64) (uint64, error)
 }
 
 // An Office acts on one ledger. A refusal is a *client.Error. After any other error, a call may yet take effect.
 type Office struct {
+	// Freezes, if set before Found, lets accounts be frozen.
+	Freezes bool
+
 	wallet Wallet
 	rows   *state.Store
 	ledger client.Ledger
@@ -35,7 +40,7 @@ type Office struct {
 
 // New returns an office that leaves the pooled accounts to their bank's core.
 func New(w Wallet, rows *state.Store, ledger client.Ledger, pooled func(account string) bool) *Office {
-	return &Office{w, rows, ledger, pooled}
+	return &Office{wallet: w, rows: rows, ledger: ledger, pooled: pooled}
 }
 
 func (o *Office) address(account string) string { return o.ledger.ID + ":" + account }
@@ -60,6 +65,8 @@ func (o *Office) Change(ctx context.Context, by string, c client.AccountChange) 
 	switch {
 	case !known:
 		return result, wallet.Refuse(protocol.Malformed, "action must be open, freeze, unfreeze or close")
+	case act == protocol.Freeze && !o.Freezes:
+		return result, errNoFreezes
 	case len(c.Accounts) == 0 || len(c.Accounts) > client.MaxBatch:
 		return result, wallet.Refuse(protocol.Malformed, "name from 1 to %d accounts, and not %d", client.MaxBatch, len(c.Accounts))
 	case len(c.Reason) > protocol.MaxMemo:

@@ -49,6 +49,14 @@ func (o *Office) Close(ctx context.Context, p client.Period) (*Day, error) {
 	if max(p.After, p.Through) > present.Cursor {
 		return nil, wallet.Refuse(protocol.Malformed, "the ledger has come only to the cursor %d", present.Cursor)
 	}
+	for _, cursor := range []uint64{p.After, p.Through} {
+		if kept, err := o.wallet.Resume(ctx, cursor); err != nil {
+			return nil, err
+		} else if kept != cursor {
+			return nil, wallet.Refuse(protocol.NotFound,
+				"a restore of the ledger has lost the cursor %d: take back the entries that you have beyond %d, and export after that", cursor, kept)
+		}
+	}
 	d := &Day{Office: o, after: p.After, through: p.Through, seen: present.Cursor, moved: map[string]*movement{}}
 	if p.Through == 0 && p.Until.IsZero() {
 		d.through = d.seen

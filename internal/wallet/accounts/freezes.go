@@ -10,14 +10,14 @@ import (
 	"example.com/relay/protocol"
 )
 
-// A restore of the ledger may have lost a freeze, and nothing can say whose. So a provider that
-// has ever used its back office has a row, and while that is in doubt no money leaves any account.
+// A restore of the ledger may have lost a freeze, and nothing can say whose. So a provider that may freeze,
+// or has used its back office at all, has a row, and while that is in doubt no money leaves any account.
 const freezesRow = "accounts/freezes"
 
 // SuspendedFreezes is how the provider is asked to end that.
 var SuspendedFreezes = client.Suspended{
 	ID:          "freezes",
-	Description: "all orders and withdrawals, since the restore may have lost a freeze; first freeze again any account that was frozen in the lost time",
+	Description: "all orders and withdrawals, since the restore may have lost a freeze; first repeat the withdrawals and the freezes of the lost time",
 }
 
 func setFreezesRow(t *state.Tx) error {
@@ -25,6 +25,18 @@ func setFreezesRow(t *state.Tx) error {
 	t.Set(state.Row{Key: freezesRow, Value: []byte{1}})
 	return nil
 }
+
+// Found comes after each load of the rows. A restore can lose the row too, along with the wallet's disk,
+// so only the configuration can say that there may have been a freeze. On a restored ledger, the new row is in doubt.
+func (o *Office) Found(ctx context.Context, write state.Importer) error {
+	if _, noted := o.rows.Peek().Get(freezesRow); noted || !o.Freezes {
+		return nil
+	}
+	return write(ctx, setFreezesRow)
+}
+
+var errNoFreezes = wallet.Refuse(protocol.Unsupported,
+	"nothing was frozen: set freezes = true under [wallet] and restart the wallet, so that no restore of the ledger can undo a freeze in silence")
 
 func (o *Office) mayFreeze(ctx context.Context) error {
 	if _, noted := o.rows.Peek().Get(freezesRow); noted {

@@ -521,6 +521,7 @@ components:
         key: {type: string, x-maxBytes: 128, description: "An account has at most one deposit, and one withdrawal, for each key. At most 128 bytes in UTF-8."}
         amount: {type: integer, minimum: 1}
         reference: {type: string, x-maxBytes: 256, description: "The memo in statements, events and webhooks. At most 256 bytes in UTF-8."}
+        paid_out: {type: boolean, description: "Marks the repeat of a withdrawal whose cash left before a restore of the ledger. It is taken while all else is halted."}
     TokenRequest:
       type: object
       required: [name, scopes]
@@ -552,6 +553,7 @@ components:
       properties:
         ledger: {type: string}
         ready: {type: boolean}
+        restored: {type: boolean, description: "Its ledger has at some time been restored from a backup, and so may have forgotten keys."}
         unheard: {type: integer, description: "Connectors, wallets and notaries that it has no link with."}
         ledgers:
           type: array

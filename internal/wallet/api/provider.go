@@ -19,6 +19,7 @@ import (
 func (s *server) openOffice(c *config.Node) {
 	l := c.Network.Ledger(c.Self().Ledger)
 	s.office = accounts.New(s.core, s.core.rows, client.Ledger{ID: l.ID, Asset: l.Asset, Scale: l.Scale}, poolOf(c).Has)
+	s.office.Freezes = c.Wallet.Freezes
 	s.named = s.office.Tokens(s.tokens.provider, s.core.now)
 }
 

@@ -91,8 +91,11 @@ func verdict(a banking.Answer) protocol.Refusal {
 	case banking.UnknownAccount, banking.InsufficientFunds, banking.Frozen, banking.KeyReused, unanswered.Refusal:
 		return protocol.Refusal(a.Refusal)
 	case "":
-		if a.State == banking.Reserved {
+		switch a.State {
+		case banking.Reserved:
 			return protocol.OK
+		case banking.Committed:
+			return customer.AlreadyDebited
 		}
 		return protocol.KeyReused
 	}

@@ -2,6 +2,7 @@
 //
 // The core reserves before a payment locks or is accepted (approvals.go). It commits or releases only when the ledger has shown how
 // the payment ended (ends.go). Nothing is written before a reserve, so the core's own list finds what a crash left behind (sweep.go).
+// Either side may be restored from a backup, so their totals are compared (compare.go).
 package bank
 
 import (
@@ -73,7 +74,9 @@ func (d *Desk) Run(ctx context.Context) {
 			break
 		}
 		parts.Go(func() { d.sweep(life) })
-		d.postEnds(life)
+		posted := new(progress)
+		parts.Go(func() { d.compare(life, posted) })
+		d.postEnds(life, posted)
 	}
 	parts.Wait()
 }

@@ -28,7 +28,7 @@ func saveCursor(t *state.Tx, cursor uint64) {
 }
 
 // postEnds tells the core of each movement of the pool, and each payment that has failed, in the ledger's order, until ctx ends.
-func (d *Desk) postEnds(ctx context.Context) {
+func (d *Desk) postEnds(ctx context.Context, posted *progress) {
 	row, _ := d.rows.Peek().Get(cursorRow)
 	after, _ := strconv.ParseUint(string(row.Value), 10, 64) // Without one, all the history is told again.
 	concerns := func(p *client.Payment) bool { debits, credits := d.sides(p); return debits || credits }
@@ -38,7 +38,7 @@ func (d *Desk) postEnds(ctx context.Context) {
 		for i := range ended {
 			calls = d.appendEnds(calls, &ended[i].Payment)
 		}
-		if err := d.post(ctx, calls); err != nil {
+		if err := posted.advance(through, func() error { return d.post(ctx, calls) }); err != nil {
 			return err
 		}
 		d.count(func(s *client.BankStatus) { s.Posted = through })

@@ -28,3 +28,6 @@ const NotApproved protocol.Refusal = "not_approved"
 
 // PoolShort is why a pooled account's payment fails when its core has agreed, and the ledger finds too little in the pool.
 const PoolShort protocol.Refusal = "pool_short"
+
+// AlreadyDebited is why an order is refused whose key the core has committed, though the ledger has no such payment.
+const AlreadyDebited protocol.Refusal = "already_debited"

@@ -58,6 +58,7 @@ var explanations = map[protocol.Refusal]string{
 	protocol.InsufficientFunds:  "the sender's balance is too low",
 	protocol.AccountFrozen:      "the account is frozen, and only its provider can lift that",
 	NotApproved:                 "the sender's bank has not approved the payment",
+	AlreadyDebited:              "the sender was debited for a payment with this key, which a restore of the ledger has lost: ask the bank before you pay again",
 	PoolShort:                   "the sender's bank has too little money in its pooled account",
 	protocol.NoRoute:            "no chain of connectors joins the two ledgers",
 	protocol.BadAmount:          "the amount is too large: on every route it would cost more than one payment can move",

@@ -101,6 +101,11 @@ var rules = []struct {
 			t.want(released, of(account, t.call(banking.Release, fmt.Sprint("c", i), 0)))
 		}
 	}},
+	{"A look-up of the pool has the total of all commits.", func(t *trial) {
+		look := banking.Call{Do: banking.LookUp, Account: banking.Pool}
+		got := t.do(look, t.call(banking.Commit, "a", 10), t.call(banking.Commit, "b", -3), look)
+		t.require(got[3].Mirror == got[0].Mirror+7, "a credit of 10 and a debit of 3 take its mirror from %d to %d", got[0].Mirror, got[3].Mirror)
+	}},
 	{"A commit is taken whatever its memo says.", func(t *trial) {
 		call := t.call(banking.Commit, "a", 1)
 		call.Memo = `'); -- "\%_` + "\r\n\x1b\u202e給与" + strings.Repeat("😀", 58)
