@@ -56,7 +56,7 @@ Express lent the API a copy of every listed offer, in three maps, and on a starv
 
 | Test | With Express | With nothing | With the rescue |
 |---|---|---|---|
-| A wallet that is really starved, with 1,000 orders a second: timely acceptances left unpaid, in two runs | 0 of 40, twice | 0 of 40, twice | not run |
+| A wallet that is really starved, with 1,000 orders a second: timely acceptances left unpaid | 0 of 40, twice | 0 of 40, twice | 0 of 40, once |
 | A round that is held for 5 s, in three cases | not run again | all refunded | all paid |
 
 We first took the top row for the answer, and landed the deletion. The tests of the second row are in the timed tier, and we found them only when we read bug 64's page for this entry.
