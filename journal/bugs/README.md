@@ -571,12 +571,14 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [982](982-guide-pays-before-wallets-have-heard.md) | E | The connector's guide can pay before the wallets have heard of the connector | a run of the README's test command on two cores | fixed | `TestTheGuidePaysThroughAConnectorThatIsSlowToStart` |
 | [983](983-no-route-while-prices-are-awaited.md) | B | A wallet that still awaits a connector's prices says that no route exists | a tester of the fix of bug 982 | fixed | `TestAWalletThatAwaitsPricesDoesNotSayThatThereIsNoRoute` |
 | [984](984-old-forgeries-use-up-trust.md) | E | Short forgeries that a thief left at the notaries still slow a wallet's payments after its key is revoked | a tester of the fix of bug 974 | **open** | `TestAThiefsOldAnswersLeaveAWalletSomeTrust` |
-| [1001](1001-two-middle-ledgers-restored.md) | A | If two middle ledgers are restored under a universal payment in flight, its hops there may not be put back, and the operator pays | the outside check, in CI | **open** | `lab/check/setbacks.py --seed 4 --seconds 1 --rate 30 --only restore:B+C:2` |
+| [1001](1001-two-middle-ledgers-restored.md) | A | If two middle ledgers are restored under a universal payment in flight, its hops there may not be put back, and the operator pays | the outside check, in CI | fixed | `TestALostHopThatWasPreparedAgainAndHandedBackIsPutBack` |
+| [1002](1002-settle-hangs-on-a-payment-under-way.md) | D | Settling a break whose payment is still under way never ends | the simulator | fixed | `TestRestoreSeeds` |
+| [1003](1003-a-loss-that-mends.md) | E | After a restore, a connector may log a loss that then mends, and a wallet may list a break late | the simulator, in 2 of 3,000 seeds | **open** |  |
 | [1080](1080-rows-are-all-in-memory.md) | E | A wallet's start and its memory grow with its rows, and Open Payments stops when those reach 4 GiB | a developer of the wallet | **open** |  |
 | [1100](1100-paid-records-fill-the-rows.md) | D | Open Payments keeps every outgoing payment and paid bill in the wallet's rows for good, and they can fill its quota | a developer, by reading | **open** |  |
 | [1101](1101-bill-waits-for-a-long-round.md) | E | On a starved wallet, an acceptance of a payment to a bill waits for the wallet's round | a developer | **open** | `TestAnAcceptanceForABillDoesNotWaitForALongRound` |
 | [1102](1102-upgrade-lacks-a-bill-that-the-disk-lost.md) | E | An upgrade does not carry over a bill that the old release's disk had lost | a developer, by reading | **open** |  |
-| [1200](1200-no-notary-no-clock.md) | A | In a network with no notary, a lone replica believes a leap of under a minute at once | the developer of the fix of bug 668 | **open** | `TestWithNoNotaryALeapOfUnderAMinuteCutsShortNoEscrow` |
+| [1200](1200-no-notary-no-clock.md) | A | In a network with no notary, a lone replica believes a leap of under a minute at once | the developer of the fix of bug 668 | fixed | `TestWithNoNotaryALeapOfUnderAMinuteCutsShortNoEscrow` |
 | [1220](1220-handed-back-while-reconciling.md) | E | A connector hands back a paid universal payment while the next ledger reconciles, at that operator's cost | the independent check | fixed | `TestUniversalPaymentsThatArriveDuringAnOutageAreNotHandedBack` |
 | [1221](1221-reinstated-hop-told-as-a-transfer.md) | B | After a restore a receiver that was paid is told `refunded`, and its money comes as a plain transfer | the independent check | fixed | `TestAReceiverIsToldThatAPaymentWhichIsPutBackIsPaid` |
 | [1222](1222-lost-refund-repeated-as-refused.md) | E | After a restore, a repeat of an order that was refunded in the lost window is told `refused` | the independent check | fixed |  |
@@ -591,15 +593,15 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [1248](1248-restored-ledger-forgets-a-connector.md) | A | A restored ledger opens without a connector that it had only heard of, and a key pays twice | the attack on eras | fixed | `TestARestoredLedgerWaitsForAConnectorThatItHadOnlyHeardOf` |
 | [1249](1249-connector-keys-lost.md) | A | A connector that has lost its key file keeps a lost payout, and lists no break | the attack on eras | fixed | `TestAConnectorThatHasLostItsKeysListsWhatItCannotPutBack` |
 | [1250](1250-late-hop-lost-again.md) | A | A hop that was put back late is lost for good by a second restore | the attack on eras | fixed | `TestAHopThatWasPutBackLateOutlivesASecondRestore` |
-| [1251](1251-withheld-payout.md) | A | A last connector that withholds a lost payout keeps it, and no break shows that | the attack on eras | **open** | `TestAPayoutThatItsConnectorWithholdsIsABreak` |
+| [1251](1251-withheld-payout.md) | A | A last connector that withholds a lost payout keeps it, and no break shows that | the attack on eras | fixed | `TestAPayoutThatItsConnectorWithholdsIsABreak` |
 | [1252](1252-late-signature-undoes-refund.md) | A | After a restore, a receiver and a connector can together undo a refund | the attack on eras | fixed | `TestARefundAfterARestoreIsNotUndoneByALateSignature` |
 | [1253](1253-under-way-called-refunded.md) | B | A payment under way whose deposit is lost is called refunded, and then pays its receiver | the attack on eras | fixed | `TestAPaymentUnderWayThatWaitsForALostDepositIsNotCalledRefused` |
 | [1254](1254-untraced-break-outlives-its-hop.md) | B | An untraced break stays listed after its hop has been put back | the attack on eras | fixed | `TestAnUntracedBreakEndsWhenItsHopIsPutBack` |
-| [1255](1255-settle-all-pays-a-made-up-break.md) | A | The guide's `settle --all` pays a break that a connector has made up | the attack on eras | fixed | `TestSettlingEveryBreakPaysNoneThatIsMadeUp` |
+| [1255](1255-settle-all-pays-a-made-up-break.md) | A | The guide's `settle --all` pays a break that a connector has made up | the attack on eras | fixed | `TestSettleAllPaysNoBreakThatAConnectorHasMadeUp` |
 | [1256](1256-lost-outgoing-payment-not-found.md) | B | An outgoing payment that reconciling has charged is said not to exist | the attack on eras | fixed | `TestAnOutgoingPaymentThatIsPutBackIsNotCalledUnknown` |
 | [1257](1257-no-stub-pays-twice.md) | A | A key pays twice if no stub of its lost payment can be read | the attack on eras | fixed | `TestAKeyWhoseLostPaymentHasNoStubDoesNotPayAgain` |
-| [1258](1258-lost-refund-undone-while-shut.md) | A | A receiver and a connector can together undo a refund that a restore has lost | the attack on eras | **open** | `TestARefundThatWasLostIsNotUndoneByALateSignature` |
-| [1259](1259-no-stub-and-no-break.md) | A | A key may pay twice if its lost payment has no stub, and no break is listed before the ledger opens | reading, while fixing bug 1257 | **open** |  |
+| [1258](1258-lost-refund-undone-while-shut.md) | A | A receiver and a connector can together undo a refund that a restore has lost | the attack on eras | fixed | `TestARefundThatWasLostIsNotUndoneByALateSignature` |
+| [1259](1259-no-stub-and-no-break.md) | A | A key may pay twice if its lost payment has no stub, and no break is listed before the ledger opens | reading, while fixing bug 1257 | fixed | `TestAKeyWhosePaymentIsInFlightWithNoStubDoesNotPayAgain` |
 | [1260](1260-repeated-answer-erases-others.md) | A | A repeated answer erases those that were saved with it, and a declined offer is paid | the attack on rows | fixed | `TestARepeatedAnswerDoesNotEraseThoseThatWereSavedWithIt` |
 | [1261](1261-decline-after-unsaved-accept.md) | B | An atomic offer whose decline got 200 is paid, if an earlier process had signed for it | the attack on rows | fixed | `TestAnAtomicDeclineOfAnInheritedOfferIsConfirmedOnlyByItsEnd` |
 | [1262](1262-twin-confirms-an-accept.md) | B | A woken twin gives 200 to an accept of an offer that its successor has declined | the attack on rows | fixed | `TestAnAnswerThatItsOfferEndsAgainstWaitsForTheTerm` |
@@ -613,9 +615,9 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [1300](1300-old-machines-come-back.md) | A | Old machines that are switched on again make a second ledger, with no word from anybody | a tester of bound disks | fixed | `TestOldMachinesThatComeBackDoNotMakeASecondLedger` |
 | [1301](1301-fragile-while-copying.md) | A | A ledger withdraws its longer failover while its third replica is still copying | a tester of demotion | fixed | `TestALedgerIsFragileUntilItsThirdReplicaHasCaughtUp` |
 | [1302](1302-lone-leader-demotes.md) | D | A leader that is alone demotes the replica that then comes back, and the ledger stops | a tester of demotion | fixed | `TestALeaderThatIsAloneDemotesNobody` |
-| [1303](1303-nobody-knows-of-the-move.md) | A | Old machines make a second ledger if the replica that stayed has lost what it knew of their moves | a tester of bound disks | **open** | `TestOldMachinesWaitThoughTheThirdHasLostItsDisk` |
-| [1304](1304-shared-slow-line.md) | A | A connector loses a claim on a line of 56 kbit/s that several ledgers, or wallets, share | a tester of claims on a line | **open** | `TestAClaimCrossesAVerySlowLineThatIsShared` |
-| [1305](1305-line-collapses-in-use.md) | A | A connector loses a claim if its line collapses while it is in heavy use | a tester of claims on a line | **open** | `TestAClaimCrossesALineThatCollapsesInHeavyUse` |
+| [1303](1303-nobody-knows-of-the-move.md) | A | Old machines make a second ledger if the replica that stayed has lost what it knew of their moves | a tester of bound disks | fixed | `TestOldMachinesWaitThoughTheThirdHasLostItsDisk` |
+| [1304](1304-shared-slow-line.md) | A | A connector loses a claim on a line of 56 kbit/s that several ledgers, or wallets, share | a tester of claims on a line | fixed | `TestAClaimCrossesAVerySlowLineThatIsShared` |
+| [1305](1305-line-collapses-in-use.md) | A | A connector loses a claim if its line collapses while it is in heavy use | a tester of claims on a line | fixed | `TestAClaimCrossesALineThatCollapsesInHeavyUse` |
 | [1306](1306-dials-keep-a-line-full.md) | A | Dials keep a slow line full, so that none is answered in time, and a connector loses its claim | a tester of claims on a line | fixed | `TestALinkIsMadeThoughEveryAnswerIsLaterThanADialWaits` |
 | [1307](1307-long-gap-overfills-a-line.md) | A | A long gap lets a connector take on more claims than its line has time for | a tester of claims on a line | fixed | `TestALongerGapGivesALineNoMoreClaims` |
 | [1308](1308-status-hides-a-moved-disk.md) | E | After a network's folder is moved, `relay up --only` and `relay status` do not say why its replicas wait | a tester of bound disks | **open** |  |
@@ -625,8 +627,24 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [1323](1323-pause-counted-twice.md) | A | A lone replica counts a pause twice, and then believes a leap of that length | an independent tester of winding up and the lone replica's clock | fixed | `TestAPauseDoesNotExcuseALaterLeap` |
 | [1324](1324-many-small-steps.md) | A | A lone replica believes any number of small steps of its clock | an independent tester of winding up and the lone replica's clock | fixed | `TestManySmallStepsOfALoneClockCutShortNoEscrow` |
 | [1325](1325-distant-notaries-never-confirm.md) | D | A lone replica whose notaries are far away never serves after a restart | an independent tester of winding up and the lone replica's clock | **open** | `TestALoneReplicaRestartsThoughItsNotariesAreFarAway` |
-| [1326](1326-stall-unseats-a-lone-leader.md) | E | A stall of a second makes a lone replica drop its callers' requests and streams | an independent tester of winding up and the lone replica's clock | **open** | `TestAStallOfASecondDoesNotUnseatALoneLeader` |
+| [1326](1326-stall-unseats-a-lone-leader.md) | E | A stall of a second makes a lone replica drop its callers' requests and streams | an independent tester of winding up and the lone replica's clock | fixed | `TestAStallOfASecondDoesNotUnseatALoneLeader` |
 | [1327](1327-wallets-use-a-wound-up-committee.md) | E | Wallets go on using a committee that is wound up | an independent tester of winding up and the lone replica's clock | **open** | `TestWalletsAreNotShownAWoundUpCommittee` |
-| [1328](1328-locked-payments-crowd-out-the-rest.md) | A | 4,096 locked payments keep a wound-up committee from deciding any other for that replica | an independent tester of winding up and the lone replica's clock | **open** | `TestLockedPaymentsKeepOutNoneThatCanBeDecided` |
+| [1328](1328-locked-payments-crowd-out-the-rest.md) | A | 4,096 locked payments keep a wound-up committee from deciding any other for that replica | an independent tester of winding up and the lone replica's clock | fixed | `TestLockedPaymentsKeepOutNoneThatCanBeDecided` |
+| [1340](1340-reconciling-waits-for-an-expiry.md) | C | After a restore, a universal payment that cannot go on stays locked until its expiry, and reconciling waits for it | `TestLedgersReconcileUnderLoad`, which ran out of time in CI | **open** |  |
+| [1460](1460-a-ledger-has-a-wallet-read-its-history.md) | E | Any ledger can have another's wallet read its whole history, again and again | reading the fix of bug 1251 | **open** |  |
+| [1461](1461-a-break-is-counted-twice.md) | E | The outside check counts a settled break twice if its ledger is restored twice | a developer | **open** |  |
+| [1520](1520-first-freeze-lost-in-silence.md) | A | A restore that loses a provider's first deed undoes its freezes in silence | a tester | fixed | `TestARestoreThatLosesAProvidersFirstDeedStillHalts` |
+| [1521](1521-payroll-repaid-after-restore.md) | A | After a restore, a payroll pays again a row that was paid at its second try | a tester | fixed | `TestARowThatWasPaidAtItsSecondTryIsNotPaidAgainAfterARestore` |
+| [1522](1522-debited-and-called-failed.md) | A | After a restore, a payment that the bank's core has posted is called failed, and a payroll pays it again | a tester | fixed | `TestAPayrollWithinOneBankIsNotPaidAgainAfterARestore` |
+| [1523](1523-lost-withdrawal-spent-again.md) | A | After a restore, a customer can spend a lost withdrawal before the provider can repeat it | a tester | fixed | `TestALostWithdrawalIsMadeAgainBeforeItsMoneyCanBeSpent` |
+| [1524](1524-export-after-lost-cursor.md) | B | An export goes on from a cursor that a restore has lost, and does not open as the last one closed | a tester | fixed | `TestAnExportDoesNotGoOnFromACursorThatARestoreHasLost` |
+| [1525](1525-core-differs-in-silence.md) | B | A payment that a restore loses for good stays posted in the bank's core, and nothing says so | a tester | fixed | `TestAPaymentThatARestoreLosesForGoodIsReportedWhileOthersGoOn` |
+| [1526](1526-freeze-refused-for-space.md) | E | A freeze is refused while the ledger's disk is short | a tester | fixed | `TestALedgerAtItsFloorStillFreezesAnAccount` |
+| [1527](1527-money-in-a-closed-account.md) | E | An escrow that is already held can arrive in a closed account | a tester | **open** | `TestNoMoneyArrivesInAClosedAccount` |
+| [1528](1528-derived-token-cannot-be-revoked.md) | C | A customer's derived token cannot be revoked alone, and outlives the closing of its account | a tester | **open** | `TestTheTokenOfAClosedAccountDoesNotServeItsNextHolder` |
+| [1529](1529-export-reads-thrice.md) | E | The export reads its period's history three times | a tester | **open** |  |
+| [1530](1530-unknown-pooled-name-locks.md) | E | A payment to an unknown pooled name locks money, and is then refunded | a tester | **open** | `TestAPaymentToAnUnknownPooledNameLocksNothing` |
+| [1531](1531-one-row-a-receiver.md) | E | A payroll takes only one row for each receiver, and says nothing of a paid row that has left the file | a tester | **open** |  |
+| [1532](1532-paid-in-another-case.md) | B | A payroll calls a row paid if a name in another letter case was paid | a tester | fixed | `TestARowIsNotCalledPaidForANameInAnotherCase` |
 
 <!-- lab/bugs/list ends here. -->
