@@ -30,7 +30,12 @@ A node that is busy and has threads to spare hands the same pump to a goroutine 
 
 **These say little, and the reason matters.** The pacer sleeps only as much as it must, so it keeps about 23 cores busy at any rate from 16 million up. A saving then shows as a shorter delay, and the host's noise hides that. Tune it at the top rate.
 
-The slack was kept because it also won side by side, where replicas used 10% less. At 2 million an hour it gave 19.7 ms a payment and a p99 of 58 ms, against 20.0 and 74. **The goal there was 12 ms, and it is missed.**
+At 66 million an hour, after another failed first run, rounds up to 12 ms apart passed, with a p50 of 333 ms and a p99 of 554. With 6 ms the run failed: 97.9% were paid, and the p99 was 1,726 ms.
+That is one run of each, and the host was noisier in the second. `periodPerWait` and `maxPeriod` were left at 6, since the marks under floods and faults were not checked at 12. **Try that first.**
+All these runs but one had the extra round, which the product lacks. Commit f61382ff has it, with the other trials of pacing and of pages.
+
+The slack was kept because it also won side by side, where replicas used 10% less. At 2 million an hour it gave 19.7 ms a payment and a p99 of 58 ms, against 20.0 and 74.
+On one machine, by turns, that rate cost 17.5 ms with a p99 of 64, against 23.3 and 76 at 701b10d5, in one run each. **The goal was a half, and it is missed.**
 The collector now has room for a second's garbage, up to 32 MB a thread (`cli/collector.go`). Its gain above is within the noise.
 
 ## How it works

@@ -18,7 +18,8 @@ After a collapse to 200 kbit/s the claim took 0.5 and 0.9 s. Six more runs of th
 Our first comparison showed no difference at all. These tests build the nodes from the tree, so all three columns had run the same program. Those runs are counted under "Both".
 
 **What it costs.** `corridor` in universal mode, at 4 million an hour on four cores, paid everything with the default and with the bound lifted. In two runs of each, the p99 was 176 and 216 ms against 248 and 180, and the CPU 2.1 ms a payment in all four.
-It has not been measured over a distance on real processes. In the simulator, the batches to a distant ledger are paid as before.
+Six ledgers on two continents, at 250,000 an hour, had a median of 221 ms either way. `world-universal` at 2 million an hour, on 32 cores, had a p50 of 714 ms and a p99 of 1,499 with the default, against 849 and 1,854 at 701b10d5.
+Higher rates over a distance were not measured. In the simulator, the batches to a distant ledger are paid as before.
 
 ## Options
 
