@@ -140,7 +140,7 @@ func (*oldCommand) Varies() {}
 
 // oldBodies are the commands of format 3, by number.
 var oldBodies = map[uint64]func() wire.Value{
-	9: body[protocol.Open], 11: body[protocol.Transfer], 12: body[protocol.Prepare], 13: body[protocol.Void], 14: body[protocol.Claim],
+	10: body[protocol.Open], 11: body[protocol.Transfer], 12: body[protocol.Prepare], 13: body[protocol.Void], 14: body[protocol.Claim],
 	15: body[protocol.HandBack], 16: body[protocol.Bar], 28: body[protocol.Offered], 40: body[protocol.Charter], 47: body[protocol.Verdicts],
 }
 
@@ -169,8 +169,11 @@ func (c *entryConverter) convert(data []byte) ([]byte, error) {
 		return nil, errors.New("an entry of the log does not decode")
 	}
 	for i := range e.commands {
-		if m, ok := e.commands[i].Body.(*protocol.Offered); ok {
+		switch m := e.commands[i].Body.(type) {
+		case *protocol.Offered:
 			e.commands[i].Body = &protocol.Receive{Offers: []protocol.Offered{*m}}
+		case *protocol.Open: // It was carried out even if the name looked like another.
+			e.commands[i].Body = (*protocol.OpenAlike)(m)
 		}
 	}
 	if c.now = max(c.now, e.Now); c.skipDue {

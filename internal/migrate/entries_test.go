@@ -2,6 +2,7 @@ package migrate
 
 import (
 	"errors"
+	"os"
 	"slices"
 	"testing"
 
@@ -76,6 +77,33 @@ func TestReplicasConvertTheirLogsAlikeWhateverTheyHadCheckpointed(t *testing.T) 
 		same := slices.EqualFunc(entries, first[checkpoint:], func(a, b raftlog.Entry) bool { return slices.Equal(a.Data, b.Data) })
 		if check(errors.Join(state.Err(), state.Close())); !same || b.Cursor() != 9002 || b.Named() != (checkpoint < 2) {
 			t.Errorf("from a checkpoint at %d: the same entries: %v; the cursor: %d", checkpoint, same, b.Cursor())
+		}
+	}
+}
+
+// The release's own code encoded this entry, which has every kind of command. It opens "ada" and "Ada", as that release allowed,
+// and issues 100 to the second, which pays 30 to the first and locks 5.
+func TestAnOldEntryDoesWhatItDidInItsRelease(t *testing.T) {
+	old, err := os.ReadFile("testdata/entry-701b10d5")
+	if err != nil {
+		t.Fatal(err)
+	}
+	data, err := new(entryConverter).convert(old)
+	if err != nil {
+		t.Fatal(err)
+	}
+	state, err := store.Open(vfs.NewMem(), "state")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer state.Close()
+	b, err := book.New("L", new(config.LedgerSettings), state)
+	if err != nil || b.Replay(1, data) == nil {
+		t.Fatal(err, state.Err())
+	}
+	for _, want := range []protocol.Balance{{Account: "ada", Available: 30}, {Account: "Ada", Available: 65, Held: 5}} {
+		if got := b.Balance(want.Account); got != want {
+			t.Errorf("it has %+v, and had %+v", got, want)
 		}
 	}
 }
