@@ -208,7 +208,7 @@ func sight(b *book.Book, m *protocol.Probe, now protocol.Instant) *protocol.Sigh
 	inDoubt := e == nil && b.Window().Covers(&protocol.Terms{Deadline: m.Deadline}) || e != nil && b.Window().Doubts(e, m.Payment)
 	if e == nil || e.Terms.Mode == protocol.Plain || e.Terms.ID() != m.Payment {
 		if b.Barred(m.Payment) {
-			return &protocol.Sighting{Now: now, State: protocol.Voided}
+			return &protocol.Sighting{Now: now, State: protocol.Voided, InDoubt: inDoubt}
 		}
 		return &protocol.Sighting{Now: now, InDoubt: inDoubt}
 	}

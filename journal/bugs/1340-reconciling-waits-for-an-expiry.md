@@ -1,7 +1,7 @@
 # 1340. After a restore, a universal payment that cannot go on stays locked until its expiry, and reconciling waits for it
 
 - State: open
-- Class: C
+- Class: E
 - Takes: a restore of a later ledger of its route, while it is in flight
 - Found by: `TestLedgersReconcileUnderLoad`, which ran out of time in CI
 - Tests: none

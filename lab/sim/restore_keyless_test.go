@@ -160,28 +160,56 @@ func TestAKeyWithNoStubDoesNotPayAgainIfASecondLedgerIsLostBetweenTwoReports(t *
 	})
 }
 
-// The backup holds the first hop. An atomic one executes by its verdict. A universal one would lapse, and free its key,
-// unless it is put back. A connector that has lost its keys can still have that done, since the stub is outside its letter.
+// The backup holds the first hop. An atomic one executes by its verdict. A universal one lapses, and is a break,
+// unless a stub puts it back. A connector that has lost its keys still has that, since it is outside its letter.
 func TestAKeyWhoseSlotIsFilledInTheBackupDoesNotPayAgain(t *testing.T) {
 	slow.Test(t)
 	forEachLackOfStubs(t, func(t *testing.T, d *disaster, mode client.Mode) {
 		o := d.send(time.Second, mode, workload.Accept, 5*time.Minute)
 		d.lose("A", 1500*ms, 6*time.Second, time.Second)
 		whole := mode == client.Atomic || strings.HasSuffix(t.Name(), "lost_keys")
-		if whole {
-			d.at(12*time.Second, func() { d.order(o) })
-		} else {
-			d.staysShut(t, o)
-		}
-		d.runUntil(d.end)
+		d.at(12*time.Second, func() { d.order(o) })
+		d.runUntil(d.end.Add(30 * time.Second))
 		d.order(o)
-		d.runUntil(d.now.Add(40 * time.Second))
+		d.runUntil(d.now.Add(6 * time.Minute))
 		open := d.do("A", &protocol.GetBreaks{}).Body.(*protocol.Breaks).Open
 		if got := d.available("C", "1") - customerBalance; got != 100 || !open {
 			t.Errorf("one key has paid its receiver %d, and the ledger is open: %v", got, open)
 		}
 		if charged := customerBalance - d.available("A", "1"); whole && (charged != 105 || len(d.confirmed[o]) != 1 || len(d.awaitBooks().breaks["A"]) != 0) {
 			t.Errorf("it cost %d, as %d payments, or has left a break", charged, len(d.confirmed[o]))
+		}
+	})
+}
+
+// As above, but C has lost the last hop, which comes back only when c1's lost deposit does. Till then the receiver seems unpaid.
+func TestALapsedFirstHopWithNoStubIsNotTriedAgainWhileItsLastIsInDoubt(t *testing.T) {
+	attack(t, func(d *disaster) {
+		d.leaveOutStubs(true)
+		d.speak("c1", "C", &protocol.Transfer{Slot: protocol.SlotOf("c1", "all"), Payee: "2", Amount: 100_000})
+		d.lose("C", 0, 16*time.Second, time.Second)
+		d.lose("A", 11500*ms, 16*time.Second, time.Second)
+		o := d.send(11*time.Second, client.Universal, workload.Accept, 5*time.Minute)
+		d.runUntil(d.now.Add(100 * ms))
+		d.issue("C", "c1", 1000)
+		tried, listener := false, d.listener
+		d.listener = func(from *machine, e node.Envelope) {
+			listener(from, e)
+			if r, ok := e.Message.(*protocol.Request); ok && from.Name == "A/wallet" {
+				p, prepares := r.Body.(*protocol.Prepare)
+				tried = tried || prepares && p.Attempt > 0
+			} else if _, ok := e.Message.(*protocol.Propose); ok && d.struck {
+				tried = true
+			}
+		}
+		if d.runUntil(d.end.Add(time.Minute)); tried {
+			t.Error("the wallet has begun another attempt")
+		}
+		d.issue("C", "c1", 1000)
+		d.order(o)
+		d.runUntil(d.now.Add(6 * time.Minute))
+		if got := d.available("C", "1") - customerBalance; got != 100 {
+			t.Errorf("one key has paid its receiver %d", got)
 		}
 	})
 }

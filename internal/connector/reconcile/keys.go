@@ -4,7 +4,8 @@ import "example.com/relay/protocol"
 
 // Only a stub names a payment's key. If the sender's ledger has lost a payment that has none, a repeat would pay again,
 // so that ledger must stay shut. Every hop but the first is some connector's payout, and the payer of the earliest
-// that stands says so, with an Untraced break. It does that whether or not it trades there, and while the payout is still held.
+// that is left says so, with an Untraced break. It does that whether or not it trades there, and while the payout is still held.
+// A frozen hop counts as left: if it is the first, its ledger has the key, and its wallet reads the last before it tries again.
 
 // untracedPayout is the break for a payout whose incoming hop is missing.
 func untracedPayout(h *hop, out *protocol.Evidence) *protocol.Break {
@@ -13,14 +14,14 @@ func untracedPayout(h *hop, out *protocol.Evidence) *protocol.Break {
 
 // mayHideKey reports whether a payout with no stub may be part of a payment from the restored ledger.
 func (a *audit) mayHideKey(h *hop, out *protocol.Evidence) bool {
-	return stands(out) && h.ledger != a.ledger && (out.Route.Origin == "" || out.Route.Origin == a.wallet())
+	return (stands(out) || out.InDoubt) && h.ledger != a.ledger && (out.Route.Origin == "" || out.Route.Origin == a.wallet())
 }
 
 // guardKey acts on such a payout, given its incoming escrow, which may be nil, and that one's ledger.
 func (a *audit) guardKey(h *hop, out *protocol.Evidence, ledger string, in *protocol.Evidence) {
 	switch {
 	case !a.mayHideKey(h, out):
-	case in != nil && in.Terms == out.Terms && (stands(in) || ledger == a.ledger && !in.InDoubt):
+	case in != nil && in.Terms == out.Terms && (stands(in) || in.State == protocol.Prepared || ledger == a.ledger):
 		a.leaveKeyTo(h, ledger)
 	default:
 		a.holdKey(h, untracedPayout(h, out))
@@ -38,7 +39,7 @@ func (a *audit) holdKey(h *hop, b *protocol.Break) {
 	}
 }
 
-// leaveKeyTo is for a payout whose incoming hop stands. On any other ledger than the restored one, that hop's payer
+// leaveKeyTo is for a payout whose incoming hop is left. On any other ledger than the restored one, that hop's payer
 // must speak for it, and it could be lost before that payer has looked. So we look again when everybody has.
 func (a *audit) leaveKeyTo(h *hop, ledger string) {
 	if ledger == a.ledger || a.last {

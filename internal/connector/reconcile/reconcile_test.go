@@ -132,7 +132,7 @@ func TestAHopWithNoEvidenceIsABreakOnlyIfItsOtherHalfIsLost(t *testing.T) {
 			{"X", nil, outs, "X: untraced >C 100"}, // For all that it shows, X may be its sender's ledger.
 			{"A", nil, outs, "A: untraced >C 100"},
 			{"B", ins, nil, "B: untraced C> 102"},
-			{"A", frozen(in), outs, "A: untraced >C 100, A: unpaid 1>C 102"},
+			{"A", frozen(in), outs, "A: unpaid 1>C 102"},
 			{"B", ins, frozen(out), "B: reinstate 100"},
 		}
 		if consents { // An atomic escrow is never frozen.

@@ -63,7 +63,7 @@ func (q *inquiry) sighted(hop int, r *protocol.Reply) {
 
 func weigh(seen *protocol.Sighting, want protocol.Hop) testimony {
 	switch {
-	case seen.InDoubt:
+	case seen.InDoubt && seen.State != protocol.Voided:
 		return neither
 	case !seen.Found, seen.State == protocol.Refunded: // If the hop is yet to come, so is a proof.
 		return against

@@ -21,6 +21,7 @@ const (
 type aftermath struct {
 	unpaid bool // Since the refund, it has shown that the receiver was not paid.
 	paid   bool
+	lapsed bool // It was under way when our ledger was restored, so it may have executed here before that.
 	asking bool // It has our question about that.
 	waits  int  // For its answer.
 	// lastWait is when all waiting after the refund ends.
@@ -32,6 +33,8 @@ func (s *Sender) refunded(p *payment, e *protocol.Escrow) {
 	p.pursue()
 	s.checkPrompt(p, e)
 	s.loose[p.key()] = e.Cursor
+	era := s.home.Eras().Current()
+	p.lapsed = era.Restored() && e.PreparedAt <= era.Began
 	s.reconsider(p)
 }
 
@@ -85,7 +88,7 @@ func (s *Sender) readReceiver(p *payment) {
 	p.waits++
 	if !p.asking {
 		last := len(p.Hops) - 1
-		question := &protocol.Probe{Escrow: p.escrows()[last], Payment: p.id}
+		question := &protocol.Probe{Escrow: p.escrows()[last], Payment: p.id, Deadline: p.Deadline}
 		p.asking = s.probe(p.Order.Sender, p.Hops[last].Ledger, question, s.replyTo(p.attemptTicket(), readReceiver{}))
 	}
 }
@@ -94,6 +97,7 @@ func (s *Sender) receiverRead(p *payment, r *protocol.Reply) {
 	p.asking = false
 	switch hop, ok := r.Body.(*protocol.Sighting); {
 	case !ok, p.stage != refunded:
+	case p.lapsed && hop.InDoubt: // Its last hop may yet be put back, so another attempt could pay twice.
 	case !hop.Found || hop.State == protocol.Refunded:
 		p.unpaid = true
 		s.reconsider(p)
