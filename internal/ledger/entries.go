@@ -89,16 +89,22 @@ func (l *leader) apply(at raftlog.Position, data []byte) bool {
 	l.book.Enter(p.entry)
 	for _, c := range p.commands {
 		l.applying, _ = c.Asker.(*caller)
-		l.keptTag = c.KeptTag
-		if c.TurnedAway {
-			l.finish(c, l.book.TurnAway(&c.Command))
-		} else {
-			l.finish(c, l.book.Apply(&c.Command))
-		}
+		l.finish(c, l.carryOut(c))
 	}
 	l.applying = nil
 	l.book.Leave(at.Index, p.entry, data)
 	return true
+}
+
+// carryOut lets a command's tag name only the escrow that it makes. One that it finds in its slot may be of another payment.
+func (l *leader) carryOut(c *intake.Command) book.Result {
+	if c.TurnedAway {
+		return l.book.TurnAway(&c.Command)
+	}
+	l.keptTag = c.KeptTag
+	result := l.book.Apply(&c.Command)
+	l.keptTag = 0
+	return result
 }
 
 // newEntry returns one with no content.
