@@ -33,10 +33,14 @@ func (a *Answer) Code(c *wire.Coder) {
 	c.Fields(&a.Deadline, &a.Details, wire.Optional(&a.Parties), wire.Optional(&a.Consents), &a.Prompt, &a.Accept)
 }
 
+// equal reports whether two answers have the same encoding. The same meaning is not enough, since a batch goes on a page as it is,
+// and a faulty member can write out a hash of zeros.
 func (a Answer) equal(b Answer) bool {
 	return a.Deadline == b.Deadline && a.Details == b.Details && a.Prompt == b.Prompt && a.Accept == b.Accept &&
-		orZero(a.Parties) == orZero(b.Parties) && orZero(a.Consents) == orZero(b.Consents)
+		same(a.Parties, b.Parties) && same(a.Consents, b.Consents)
 }
+
+func same(a, b *protocol.Hash) bool { return a == b || a != nil && b != nil && *a == *b }
 
 func orZero(h *protocol.Hash) protocol.Hash {
 	if h == nil {
