@@ -189,7 +189,7 @@ func exportCommand() *cobra.Command {
 	var period client.Period
 	cmd := &cobra.Command{
 		Use: "export LEDGER", Short: "Close a period: print every balance and entry as CSV", Args: cobra.ExactArgs(1), GroupID: GroupProvider,
-		Example: "  relay export kenya --from 2027-01-08 --until 2027-01-09\n  relay export kenya --after 81442",
+		Example: "  relay export kenya --from 2027-01-04 --until 2027-01-05\n  relay export kenya --after 81442",
 	}
 	layouts := []string{time.DateOnly, time.RFC3339}
 	cmd.Flags().TimeVar(&period.From, "from", time.Time{}, layouts, "start with this `day` in UTC, or at a time such as 2027-01-08T00:00:00+03:00")

@@ -1,6 +1,7 @@
 package banks_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -20,6 +21,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/examples/bank/books"
+	"example.com/relay/internal/local"
 	"example.com/relay/internal/node"
 	"example.com/relay/lab/banks"
 	"example.com/relay/lab/slow"
@@ -174,6 +176,9 @@ func (w *world) audit(both []*bank, orders []*sent) {
 		w.Error("some kind of end never happened, so the test has shown too little")
 	}
 	for _, b := range both {
+		if text, err := os.ReadFile(w.net.Path(b.ledger+"/wallet", local.LogFile)); err != nil || bytes.Contains(text, []byte("pooled account differ")) {
+			w.Errorf("the wallet of %s has reported a difference, or its log is missing: %v", b.ledger, err)
+		}
 		want[entry{b.ledger + ":pool", "", funding}]++
 		var e entry
 		rows, _ := b.books.Query(w.Context(), `SELECT $1 || debit, memo, -amount FROM postings WHERE credit = $2

@@ -362,3 +362,8 @@ func TestEachExportOpensAsTheLastClosedWhileMoneyMoves(t *testing.T) {
 		closed, cursor = closing, next
 	}
 }
+
+func TestADayThatHasNotEndedIsNotClosed(t *testing.T) {
+	f := newFirm(t)
+	f.refuses("malformed", f.api.Export(t.Context(), client.Period{Until: time.Now().Add(3 * time.Hour)}, new(strings.Builder)))
+}

@@ -91,3 +91,13 @@ func TestAPaymentToAnUnknownPooledNameLocksNothing(t *testing.T) {
 	bugs.Open(t, 1530, bugs.Always)
 	newWorld(t).pay("a", "A:2541", "B:819", 100, "refused unknown_account")
 }
+
+func TestAPooledSenderCanSpendAllThatItHasOnAPayroll(t *testing.T) {
+	bugs.Open(t, 1534, bugs.Always)
+	w, row := newWorld(t), &payroll.Row{Line: 2, Receiver: "B:811", Amount: 998, State: payroll.Unsent}
+	run := &payroll.Run{Name: "january", Rows: []*payroll.Row{row}, Wallet: w.Wallet("A"), Order: client.Order{Sender: "A:2541"}, Within: time.Minute}
+	w.Check(run.Survey(t.Context()))
+	if w.Check(run.Pay(t.Context())); row.State != client.Paid {
+		t.Errorf("the row ends with %v", row.Failure)
+	}
+}
