@@ -147,7 +147,11 @@ def reconciles(r: Any) -> Breaches:
 
 
 def breaks(r: Any) -> list[Json]:
-    return [b | dict(ledger=id) for x in r.restores for id, report in x["report"].items() for b in report.get("breaks") or []]
+    """A ledger's report repeats the closed breaks of its earlier restores. Only a line that has not changed at all is taken for such a repeat."""
+    found: list[Json] = []
+    for x in r.restores:
+        found += [line for id, report in x["report"].items() for b in report.get("breaks") or [] if (line := b | dict(ledger=id)) not in found]
+    return found
 
 
 def may_be_gone(r: Any, p: Json, got: int) -> bool:

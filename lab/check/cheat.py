@@ -76,7 +76,7 @@ async def main(net, node, host="0.0.0.0"):
     def unseal(letter, e):
         key, ids = letter_key(e["origin"]), raw(wire.payment_id(e["terms"]) + e["id"])
         content = AESGCM(key).decrypt(letter[:12], letter[32:], ids)
-        commitment = raw(wire.H("letter commitment", raw(wire.H("letter secret", key)), ids, canonical("bytes", content)))
+        commitment = raw(wire.H("letter commitment", raw(wire.H("letter secret", key)), ids, canonical("bytes", content + e["stub"])))
         assert letter[:31] == commitment[:31], "a false commitment"  # Another cheat may have garbled the last byte.
         return reader("Leg")(content)
 
@@ -93,7 +93,7 @@ async def main(net, node, host="0.0.0.0"):
             with open(node.folder / "garbled", "a") as file:
                 print(wire.escrow_id(out["ledger"], **slot), file=file)
         terms = e["terms"] | (dict(receiver=members[node.name]["key"]) if way == "tamper" else {})
-        prepare = out | dict(slot=slot, amount=out["amount"] - (way == "underpay"), terms=terms, route=dict(origin=e["origin"], letters=rest))
+        prepare = out | dict(slot=slot, amount=out["amount"] - (way == "underpay"), terms=terms, route=dict(origin=e["origin"], letters=rest, stub=e["stub"]))
         for link in (link for replica, link in links.items() if replica.ledger == out["ledger"] and way != "stall" and not link.writer.is_closing()):
             link.send(request=dict(tag=1, body=dict(prepare=prepare)))
 

@@ -35,8 +35,10 @@ def draw(rng, weights):
 
 class Customers:
     styles, curiosity, hang_up = STYLES, 0.3, 0.005
+    by_ticket = False
 
     def __init__(self, net, record, seed):
+        self.tickets = {}  # By offer.
         self.record, self.seed, self.rng = record, seed, random.Random(f"{seed} orders")
         self.wallets = {w.ledger: w for w in net.select("wallet")}
         self.provider = {id: (w.folder / "token").read_text().strip() for id, w in self.wallets.items()}
@@ -60,6 +62,10 @@ class Customers:
             self.tokens[by] = token
         call = dict(kind=kind, account=account, path=path, body=body, by=by, sent=now(), status=0, answer=None, **notes)
         self.record["calls"].append(call)
+        if kind == "accept" and notes.get("offer") in self.tickets:  # The record names an offer by its ID, however it is accepted.
+            path, call["ticket"] = f"/offers/{self.tickets[notes['offer']]}/accept", True
+        elif kind == "batch" and "accept" in body:
+            body = body | dict(accept=[self.tickets.get(id, id) for id in body["accept"]])
         status, answer = await http(self.wallets[ledger].api, self.tokens[by] if by else self.provider[ledger], method, "/v1" + path, body)
         call.update(status=status, answer=answer, got=now())
         return status, answer
@@ -212,13 +218,16 @@ class Customers:
     async def follow(self, ledger, by=None):
         """Follows events, and hangs up at random, between any two of them, to resume from the highest cursor seen."""
         cursor, rng = 0, random.Random(f"{self.seed} {ledger} {by}")
+        query = "&tickets=true" * (self.by_ticket and not by)
         while True:
             try:
-                async with connect(self.wallets[ledger].api, self.tokens[by] if by else self.provider[ledger], "GET", f"/v1/events?after={cursor}") as reader:
+                async with connect(self.wallets[ledger].api, self.tokens[by] if by else self.provider[ledger], "GET", f"/v1/events?after={cursor}{query}") as reader:
                     while (line := await reader.readline()).endswith(b"\n"):
                         if line.startswith(b"data:"):
                             event = json.loads(line[5:])
                             cursor, p = max(cursor, event.get("cursor", 0)), event["payment"]
+                            if "ticket" in event:
+                                self.tickets[p["id"]], event["ticket"] = event["ticket"], True
                             self.record["events"].append(event | dict(ledger=ledger, by=by, got=now()))
                             if not by and p["state"] == "offered":
                                 self.spawn(self.receiver(p))

@@ -369,10 +369,12 @@ def main():
     parser.add_argument("--only", nargs="*", help="only these kinds of fault and action")
     parser.add_argument("--blackout", action="store_true", help="kill everything but the standbys at once, midway")
     parser.add_argument("--lanes", type=int, default=1, help="how many connectors, and how many wallets, are disturbed at once")
+    parser.add_argument("--tickets", action="store_true", help="receivers ask for tickets, and accept by them")
     parser.add_argument("--relay")
     parser.add_argument("--out", type=pathlib.Path)
     parser.add_argument("--judge", type=pathlib.Path)
     args = parser.parse_args()
+    run.Customers.by_ticket = args.tickets
     args.flood = 0
     gc.disable()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))

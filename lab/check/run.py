@@ -162,10 +162,12 @@ def main():
     parser.add_argument("--distance", type=int, default=0, help="ms each way between regions; fail unless hops lock in parallel")
     parser.add_argument("--cheat", action="store_true", help="play one connector ourselves, dishonestly")
     parser.add_argument("--tap", action="store_true", help="read the links between wallets and connectors, to see each Lock")
+    parser.add_argument("--tickets", action="store_true", help="receivers ask for tickets, and accept by them")
     parser.add_argument("--relay", help="the binary; built from this tree if absent")
     parser.add_argument("--out", type=pathlib.Path, help="a new folder for the record and logs; a temporary one is kept only on failure")
     parser.add_argument("--judge", type=pathlib.Path, help="check the record in this folder again, and run nothing")
     args = parser.parse_args()
+    Customers.by_ticket = args.tickets
     gc.disable()  # The record only grows, and collecting it would stall the customers.
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
 

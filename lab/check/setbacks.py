@@ -63,6 +63,13 @@ class Firms(operate.Firms):
         fault["end"] = now()
         return path
 
+    async def back_up(self, n: Any) -> pathlib.Path:
+        """By the guide, while the replica serves. A second call brings the first one's folder up to date."""
+        path: pathlib.Path = n.folder / "nightly"
+        await self.relay("ledger", "backup", n.folder / "node.toml", path)
+        await self.relay("ledger", "verify", path)
+        return path
+
     async def as_operator(self, ledger: str, *words: str) -> str:
         return str((await self.relay(*words, "--json", "--timeout", "20s", "--config", self.folder / f"nodes/{ledger}.operator/node.toml"))[1])
 
@@ -349,9 +356,11 @@ async def restore(net: Firms, ledgers: list[str], outage: int, twist: str, rng: 
     notes: Json = dict(ledgers=ledgers, copied=now())
     net.record["restores"].append(notes)
     ways = list(itertools.product(NEAREST, NEAREST))
+    for n in replicas if twist == "live" else ():
+        await net.back_up(n)
     held = await offers(net, ways, 15, rng)  # These are held in the backup.
     notes["copied"] = now()
-    copies = [[await net.copy(n) for n in group] for group in groups]
+    copies = [[await net.back_up(rng.choice(group))] if twist == "live" else [await net.copy(n) for n in group] for group in groups]
     accept(net, held[::2])
     # These still have time when they are repeated, so a repeat could pay again.
     patient = [people.between(a, b, rng, 120, "accept") for a, b in ways * 2]
@@ -368,7 +377,7 @@ async def restore(net: Firms, ledgers: list[str], outage: int, twist: str, rng: 
     fault, also = net.note("restore", replicas, True), net.note("empty", forgetful)
     with dead(forgetful):
         with dead(replicas):
-            notes.update(stopped=now(), forgetful=[n.name for n in forgetful], silent=rng.random() < 0.3, outage=outage)
+            notes.update(stopped=now(), forgetful=[n.name for n in forgetful], silent=rng.random() < 0.3 and twist != "live", outage=outage)
             for n in forgetful:
                 shutil.rmtree(n.disk / "data")
             accept(net, held)
