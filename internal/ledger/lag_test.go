@@ -69,7 +69,8 @@ func TestWithNoNotaryTheTimeIsRightAsSoonAsTheConnectorsHaveAnswered(t *testing.
 	c.member("carol")
 	c.kill(h)
 	c.pass(30 * time.Second)
-	c.up().await("carol to answer", pollTime+TickEvery, func() bool { return h.replica.lag.clocks == nil })
+	// It leads at the instant that it asks, and carol's link may be too new to carry her first answer.
+	c.up().await("carol to answer", pollTime+TickEvery, func() bool { return h.replica.lag.clocks == nil || h.replica.lag.clocks["carol"] != 0 })
 	c.pay(1)
 	if lag := c.now.Sub(h.replica.book.Now()); lag > 100*ms {
 		t.Errorf("the log's time is %v behind", lag)

@@ -46,6 +46,20 @@ func TestAFloodTakesOnlyItsPartOfTheWindow(t *testing.T) {
 	}
 }
 
+func TestASenderWhosePaymentsAreTurnedAwayLeavesTheGate(t *testing.T) {
+	c := newCounter(t)
+	for i := range 2 * admission.MaxPart {
+		c.pay("A:0", fmt.Sprint(i), "B:0")
+	}
+	account := c.payments[paymentKey{"0", protocol.KeyOf("0")}].place.Account
+	for range 10 {
+		c.At(defaultDeadline)
+	}
+	if c.At(defaultDeadline + 2*admission.MaxTransit); c.gate.Moving()+account.Moving() > 0 || c.next() != nil {
+		t.Errorf("%d are moving, or have just left the line", c.gate.Moving())
+	}
+}
+
 func TestDustFillsOnlyItsSendersRoom(t *testing.T) {
 	c := newCounter(t)
 	open := 0
