@@ -86,10 +86,12 @@ func (l *lone) step(from string, input any) (reply *protocol.Reply) {
 	return reply
 }
 
-func (l *lone) ask(body wire.Value) wire.Value {
+func (l *lone) ask(body wire.Value) wire.Value { return l.askAs("operator", body) }
+
+func (l *lone) askAs(caller string, body wire.Value) wire.Value {
 	l.now = l.now.Add(ledger.TickEvery)
 	l.step("", node.Tick{})
-	reply := l.step("operator", &protocol.Request{Tag: 1, Body: body})
+	reply := l.step(caller, &protocol.Request{Tag: 1, Body: body})
 	if reply == nil || reply.Refusal != protocol.OK {
 		panic(fmt.Sprintf("a %T is answered with %+v", body, reply))
 	}

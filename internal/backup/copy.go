@@ -32,7 +32,7 @@ func (c *copier) run() error {
 	if err := errors.Join(os.RemoveAll(c.to), os.MkdirAll(filepath.Join(c.to, historyDir), 0o700)); err != nil {
 		return err
 	}
-	for _, step := range []func() error{c.copyLog, c.copyCheckpoint, c.copyHistory} {
+	for _, step := range []func() error{c.copyLog, c.copyStore} {
 		if err := step(); errors.Is(err, fs.ErrNotExist) || errors.Is(err, raftlog.ErrDamaged) {
 			return fmt.Errorf("%w: %w", errChanged, err)
 		} else if err != nil {
@@ -74,8 +74,9 @@ func (c *copier) copyLog() error {
 	return err
 }
 
-// copyCheckpoint opens all Pebble's files at a moment when none is made or removed. An open table can be read even after it is removed.
-func (c *copier) copyCheckpoint() error {
+// copyStore opens all Pebble's files at a moment when none is made or removed. An open table can be read even after it is removed.
+// So the tables wait for the history, from which retention may soon remove evidence that this checkpoint needs.
+func (c *copier) copyStore() error {
 	names, err := c.list(stateDir)
 	if err != nil {
 		return err
@@ -95,6 +96,9 @@ func (c *copier) copyCheckpoint() error {
 	}
 	if again, err := c.list(stateDir); err != nil || !slices.Equal(names, again) {
 		return errors.Join(err, errChanged)
+	}
+	if err := c.copyHistory(); err != nil {
+		return err
 	}
 	for i, name := range names {
 		if err := c.put(name, opened[i], contents[i]); err != nil {

@@ -97,6 +97,8 @@ func CheckBackup(c *config.Node, fs vfs.FS, folder string, earlier protocol.Head
 		err = errors.New("the replica has yet to take part in its ledger")
 	case earlier.Index > 0 && history.Lacks(earlier):
 		err = ErrBehindBackup
+	default:
+		err = b.store.Check()
 	}
 	return b.end(), b.sure, errors.Join(err, b.Close())
 }

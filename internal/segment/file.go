@@ -17,7 +17,7 @@ import (
 )
 
 // A segment's file has a frame for each block. Closing it adds a table of the frames, a filter, a table of the keys, and a footer.
-// A merged index has only the last three. docs/formats.md has the bytes.
+// A merged index has no frames, and its first table has its segments' digests. docs/formats.md has the bytes.
 const (
 	openSuffix   = ".open"
 	closedSuffix = ".seg"
@@ -45,13 +45,16 @@ func (s *Summary) next() Summary {
 	return Summary{Index: s.Index + 1, After: s.Last, Last: s.Last, Previous: s.Digest, Digest: s.Digest}
 }
 
+// stamp is enough of the digest to tell this history from any other, unless that was forged.
+func (s *Summary) stamp() uint64 { return Key(s.Digest[:]) }
+
 func (s *Summary) name(suffix string) string { return nameOf(s.Index, s.After, suffix) }
 
 func nameOf(a, b uint64, suffix string) string { return fmt.Sprintf("%08d-%d%s", a, b, suffix) }
 
 // A footer's version is also that of the frames and the pages.
 type footer struct {
-	Summary              // In a merged index, of its last segment.
+	Summary              // In a merged index, of its last segment, but that After and Previous are of its first.
 	Frames, Filter, Keys extent
 	KeyCount             uint64
 }

@@ -181,16 +181,13 @@ func (l *Log) closeSegment(p *part) error {
 }
 
 func (p *part) writeIndexes(to sink, at uint64) (err error) {
-	f, frames := footer{Summary: p.Summary}, tableWriter{pager: pager{extent: extent{At: at}, to: to}}
-	for _, frame := range p.frames {
-		frames.add(frame)
-	}
-	if f.Frames, err = frames.finish(); err != nil {
+	f := footer{Summary: p.Summary}
+	if f.Frames, err = writeTable(to, p.stamp(), at, p.frames); err != nil {
 		return err
 	}
 	keys := slices.AppendSeq(make([]uint64, 0, len(p.heads)), maps.Keys(p.heads))
 	slices.Sort(keys)
-	index := newIndexWriter(to, f.Frames.end(), uint64(len(keys)), p.After)
+	index := newIndexWriter(to, p.stamp(), f.Frames.end(), uint64(len(keys)), p.After)
 	var numbers []uint64
 	for _, key := range keys {
 		numbers = p.numbers(key, 0, numbers[:0])

@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 )
@@ -22,7 +23,7 @@ func (l *Log) after(index uint64) uint64 {
 func (l *Log) segment(index uint64) (*file, error) {
 	i := slices.IndexFunc(l.opened, func(f *file) bool { return f.Index == index })
 	if i < 0 {
-		f, err := l.openEnding(l.name(index, closedSuffix), index)
+		f, err := l.openSegment(index)
 		if err != nil {
 			return nil, err
 		}
@@ -38,14 +39,70 @@ func (l *Log) segment(index uint64) (*file, error) {
 	return f, nil
 }
 
-// openEnding opens a file whose footer must be that of one of this log's segments.
-func (l *Log) openEnding(name string, index uint64) (*file, error) {
+// Another replica's files may have the same names and ranges as these, and other blocks, so that an index would lead to the wrong one.
+// So each file is tied to the End by digests: a run by the run after it, and a segment by its run.
+const misplaced = "belongs in another place, or to another history"
+
+// openSpan opens a file whose footer must be that of these of the log's segments.
+func (l *Log) openSpan(name string, first, end uint64) (*file, error) {
 	f, err := l.openClosed(name)
-	if err == nil && (f.Index != index || f.After != l.after(index) || f.Last != l.after(index+1)) {
+	if err == nil && (f.Index != end-1 || f.After != l.after(first) || f.Last != l.after(end)) {
 		f.close()
-		return nil, damaged(f.path, "belongs in another place, or to another history")
+		return nil, damaged(f.path, misplaced)
 	}
 	return f, err
+}
+
+// openRuns opens those from one on.
+func (l *Log) openRuns(from int) error {
+	if l.runs[from].file != nil {
+		return nil
+	}
+	defer l.shareFilterRoom()
+	digest := l.parts[0].Previous
+	for _, r := range slices.Backward(l.runs[from:]) {
+		if r.file == nil {
+			f, err := l.openSpan(r.name, r.first, r.end())
+			if err != nil {
+				return err
+			}
+			if f.Digest != digest {
+				f.close()
+				return damaged(f.path, misplaced)
+			}
+			r.file = f
+		}
+		digest = r.file.Previous
+	}
+	return nil
+}
+
+func (l *Log) openSegment(index uint64) (*file, error) {
+	i := slices.IndexFunc(l.runs, func(r *run) bool { return index < r.end() })
+	if err := l.openRuns(i); err != nil {
+		return nil, err
+	}
+	stamp, err := l.runs[i].file.stampOf(index, &l.cursor)
+	if err != nil {
+		return nil, err
+	}
+	f, err := l.openSpan(l.name(index, closedSuffix), index, index+1)
+	if err == nil && f.stamp() != stamp {
+		f.close()
+		return nil, damaged(f.path, misplaced)
+	}
+	return f, err
+}
+
+// stampOf returns that of one of a run's segments.
+func (f *file) stampOf(index uint64, c *cursor) (uint64, error) {
+	if index == f.Index {
+		return f.stamp(), nil
+	}
+	if c.seek(f, &f.Frames, pair{key: index}, false); !c.valid() {
+		return 0, cmp.Or(c.err, damaged(f.path, fmt.Sprint("lacks segment ", index)))
+	}
+	return c.pair().value, nil
 }
 
 // Locate returns the number of the first block from one on, or backward of the last up to it. It is zero if there is none.
@@ -146,7 +203,9 @@ func (l *Log) Lookup(key, low, high uint64, backward bool, into []uint64) (_ []u
 		if i >= len(l.runs) {
 			into = l.lookInPart(l.parts[i-len(l.runs)], key, low, high, backward, into)
 		} else if r := l.runs[i]; l.after(r.first) < high && low <= l.after(r.end()) {
-			into, err = l.lookInRun(r, key, low, high, backward, into)
+			if err = l.openRuns(i); err == nil {
+				into, err = l.lookInRun(r, key, low, high, backward, into)
+			}
 		}
 	}
 	return into, err
@@ -164,13 +223,7 @@ func (l *Log) lookInPart(p *part, key, low, high uint64, backward bool, into []u
 	return into
 }
 
-func (l *Log) lookInRun(r *run, key, low, high uint64, backward bool, into []uint64) (_ []uint64, err error) {
-	if r.file == nil {
-		if r.file, err = l.openEnding(r.name, r.end()-1); err != nil {
-			return into, err
-		}
-		l.shareFilterRoom()
-	}
+func (l *Log) lookInRun(r *run, key, low, high uint64, backward bool, into []uint64) ([]uint64, error) {
 	c := &l.cursor
 	if maybe, err := r.mayHave(key, &c.page); !maybe {
 		return into, err

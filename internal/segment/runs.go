@@ -99,6 +99,7 @@ func (l *Log) ownRun(index uint64) *run {
 type merge struct {
 	*run
 	inputs   []*cursor
+	footer   footer
 	to       vfs.File // Nil if it has been given up.
 	index    *indexWriter
 	unsynced int
@@ -150,21 +151,39 @@ func (l *Log) mergeable(count uint64) []*run {
 }
 
 func (l *Log) begin(m *merge, inputs []*run) (err error) {
-	keys := uint64(0)
-	for _, r := range inputs {
+	var keys uint64
+	var stamps []pair
+	for i, r := range inputs {
 		f, err := l.openClosed(r.name)
 		if err != nil {
 			return err
 		}
-		c := new(cursor)
+		c := &cursor{file: f}
 		m.inputs, keys = append(m.inputs, c), keys+f.KeyCount
-		if c.seek(f, &f.Keys, pair{}, false); c.err != nil {
+		if f.Index != r.end()-1 || i > 0 && f.Previous != m.footer.Digest {
+			return damaged(f.path, "does not follow the file before it, so one of the two "+misplaced)
+		}
+		if m.footer.Summary = f.Summary; r.count == 1 {
+			stamps = append(stamps, pair{f.Index, f.stamp()})
+		} else {
+			for c.seek(f, &f.Frames, pair{}, false); c.valid(); c.step(false) {
+				stamps = append(stamps, c.pair())
+			}
+		}
+		if c.err == nil {
+			c.seek(f, &f.Keys, pair{}, false)
+		}
+		if c.err != nil {
 			return c.err
 		}
 	}
-	if m.to, err = l.disk.Create(l.path(m.name+newSuffix), vfs.WriteCategoryUnspecified); err == nil {
-		m.index = newIndexWriter(m.to, 0, keys, m.inputs[0].table.Base)
+	f, first := &m.footer, m.inputs[0].file
+	f.After, f.Previous = first.After, first.Previous
+	if m.to, err = l.disk.Create(l.path(m.name+newSuffix), vfs.WriteCategoryUnspecified); err != nil {
+		return err
 	}
+	f.Frames, err = writeTable(m.to, f.stamp(), 0, stamps)
+	m.index = newIndexWriter(m.to, f.stamp(), f.Frames.end(), keys, f.After)
 	return err
 }
 
@@ -195,7 +214,7 @@ func (m *merge) advance(pairs int) (left int, err error) {
 
 func (l *Log) finish(m *merge) error {
 	defer m.close()
-	if err := m.index.finish(footer{Summary: m.inputs[fanIn-1].file.Summary}); err != nil {
+	if err := m.index.finish(m.footer); err != nil {
 		return err
 	}
 	if err := l.rename(m.name+newSuffix, m.name); err != nil {

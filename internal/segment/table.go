@@ -30,7 +30,7 @@ func (e *extent) end() uint64 { return e.At + e.Pages*pageSize }
 func (f *file) readPage(e *extent, n uint64, into *page) error {
 	at := e.At + n*pageSize
 	err := f.read(into[:], at)
-	if err == nil && checksum(into[:pageRoom])^uint32(n) != order.Uint32(into[pageRoom:]) {
+	if err == nil && checksum(into[:pageRoom])^uint32(n^f.stamp()) != order.Uint32(into[pageRoom:]) {
 		err = damaged(f.path, fmt.Sprint("fails its checksum at byte ", at))
 	}
 	return err
@@ -40,6 +40,7 @@ func (f *file) readPage(e *extent, n uint64, into *page) error {
 type pager struct {
 	extent
 	to      sink
+	stamp   uint64 // Of the file, so that no other's page passes for one of its own.
 	current page
 	full    []byte
 	err     error
@@ -47,7 +48,7 @@ type pager struct {
 
 func (w *pager) turn() {
 	const batch = 64 * pageSize
-	order.PutUint32(w.current[pageRoom:], checksum(w.current[:pageRoom])^uint32(w.Pages))
+	order.PutUint32(w.current[pageRoom:], checksum(w.current[:pageRoom])^uint32(w.Pages^w.stamp))
 	w.full, w.current, w.Pages = append(w.full, w.current[:]...), page{}, w.Pages+1
 	if len(w.full) >= batch {
 		w.write()
@@ -97,6 +98,14 @@ func (w *tableWriter) finish() (extent, error) {
 	}
 	w.write()
 	return w.extent, w.err
+}
+
+func writeTable(to sink, stamp, at uint64, pairs []pair) (extent, error) {
+	w := tableWriter{pager: pager{extent: extent{At: at}, to: to, stamp: stamp}}
+	for _, p := range pairs {
+		w.add(p)
+	}
+	return w.finish()
 }
 
 // A cursor is a place in a table.
@@ -220,9 +229,9 @@ type indexWriter struct {
 }
 
 // newIndexWriter takes the most keys that there may be, and the least value.
-func newIndexWriter(to sink, at, keys, base uint64) *indexWriter {
+func newIndexWriter(to sink, stamp, at, keys, base uint64) *indexWriter {
 	w := &indexWriter{filterPages: keys/keysPerPage + 1}
-	w.filter.to, w.filter.At = to, at
+	w.filter.to, w.filter.At, w.filter.stamp, w.keys.stamp = to, at, stamp, stamp
 	w.keys.to, w.keys.At, w.keys.Base = to, at+w.filterPages*pageSize, base
 	return w
 }

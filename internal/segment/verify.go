@@ -51,7 +51,7 @@ func Verify(disk vfs.FS, dir string, keysOf KeysOf, known func(name string) bool
 		f.close()
 		for _, name := range merged[f.Index] {
 			if err == nil && wanted(name) {
-				err = d.verifyMerged(name, f.Digest)
+				err = d.verifyMerged(name, f.Digest, found.afters)
 			}
 		}
 		if err != nil {
@@ -66,6 +66,31 @@ func Verify(disk vfs.FS, dir string, keysOf KeysOf, known func(name string) bool
 		next, r.Last, r.Latest, r.Digest = f.next(), f.Last, f.Latest, f.Digest
 	}
 	return r, nil
+}
+
+// Check reads what neither Open nor Verify does: that the closed segments lead to the End, that only the extras which
+// were shed are gone, and the extras of the open segment. No flush may be under way.
+func (l *Log) Check() error {
+	after, err := l.checkClosed()
+	for b, more := (Block{Number: after}), true; more && err == nil; {
+		more, err = l.Read(b.Number+1, &b)
+	}
+	return err
+}
+
+func (l *Log) checkClosed() (last uint64, _ error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for index := range uint64(len(l.afters)) {
+		f, err := l.segment(index)
+		if err == nil && index >= l.shed && f.Extra > 0 && f.extra == nil {
+			f.extra, err = l.openFile(f.name(extraSuffix))
+		}
+		if err != nil {
+			return 0, err
+		}
+	}
+	return l.parts[0].After, nil
 }
 
 // reach says how many segments the names show to be closed, and which merged indexes end with each.
@@ -126,17 +151,17 @@ func (c comparer) WriteAt(want []byte, at int64) (int, error) {
 	return len(want), err
 }
 
-func (d folder) verifyMerged(name string, digest protocol.Hash) error {
+func (d folder) verifyMerged(name string, digest protocol.Hash, afters map[uint64]uint64) error {
 	f, err := d.openClosed(name)
 	if err != nil {
 		return err
 	}
 	defer f.close()
-	if f.Digest != digest {
+	if first, _, _, _ := parseName(name); f.Digest != digest || f.After != afters[first] {
 		return damaged(f.path, "is out of place or from another history")
 	}
 	var p page
-	for _, e := range []*extent{&f.Filter, &f.Keys} {
+	for _, e := range []*extent{&f.Frames, &f.Filter, &f.Keys} {
 		for n := uint64(0); n < e.Pages && err == nil; n++ {
 			err = f.readPage(e, n, &p)
 		}

@@ -86,6 +86,9 @@ func (s *Records) Flush(retention time.Duration) func() (segment.End, error) {
 	return s.log.Flush()
 }
 
+// Check tells the owner of the damage that segment.Verify cannot find.
+func (s *Records) Check() { s.check(s.log.Check()) }
+
 // Close saves nothing.
 func (s *Records) Close() { s.log.Close() }
 

@@ -181,6 +181,14 @@ func (s *Store) commit(batch *pebble.Batch, mark Mark, end segment.End) error {
 	return nil
 }
 
+// Check reads all that neither a start nor segment.Verify does.
+func (s *Store) Check() error {
+	s.Records.Check()
+	for range s.RowsBeyond(nil) {
+	}
+	return s.Err()
+}
+
 // Close releases the store. It saves nothing.
 func (s *Store) Close() error {
 	for source := range s.sources {
