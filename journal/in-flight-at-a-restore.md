@@ -2,7 +2,7 @@
 
 **The problem.** [Bug 1001](bugs/1001-two-middle-ledgers-restored.md): the outside check once saw a connector keep a payment with no break, while an operator paid for it. Ordinary forwarding and reconciling both act on a lost hop, and they raced.
 
-**The decision.** What a connector finds in a slot of a restored ledger does not show that the payment stopped there. So it keeps its incoming escrow until that is claimed or expires, and once it is paid it may always pay the restored ledger's hop.
+**The decision.** What a connector finds in a slot of a restored ledger does not show that the payment stopped there. So it keeps its incoming escrow until that is claimed, disclaimed or expires, and once it is paid it may always pay the restored ledger's hop.
 
 The sweep plays one payment over four or five ledgers, with a deadline of 3 s. It has 11 sets and orders of lost ledgers, 14 outages from 0.2 to 40 s, two times for the receiver's answer, and restores that are together or 0.7 s apart.
 These rows are of the 616 runs. They have A, B, C and D, and lose B and then C.
@@ -24,7 +24,7 @@ The last row cannot be removed. A has lost nothing and must refund at the expiry
 | No hand-back of an escrow that is older than the onward ledger's era. | The third row. | `HAND_BACK_IN_DOUBT` |
 | A connector follows every universal escrow that was held when the era began, and lists a surplus even where it has no account. | The origin claims the first hop as the second expires on a sound ledger, and nothing says who has the money. | It has no surplus; a story covers it. |
 
-The second rule has a price. A universal payment that was in flight at a restore, and that fails, is refunded at its expiry and no sooner.
+The second rule had a price. A universal payment that was in flight at a restore, and that failed, was refunded at its expiry and no sooner. [The origin's word](#handing-back-on-the-origins-word) now frees it.
 
 ## Options
 
@@ -39,11 +39,22 @@ The second rule has a price. A universal payment that was in flight at a restore
 - The first fix put such a refund in doubt for its payee too. The sweep passed, and Spin refuted it in a second (`ANEW_IS_LOST`). For an hour after B's restore, a connector that a restore of C had stranded would have waited for B to ask, and listed nothing.
 - The second rule first allowed for the skew of clocks. A payment that began just after a restore then stayed locked until its expiry. A restore takes far longer than any skew, so the allowance went.
 
-## What to try next
+## Handing back on the origin's word
 
-The second rule also keeps a connector from finishing until those escrows expire, which is bug 1340. Two ideas, neither built nor modelled:
+The second rule also kept a connector from finishing until those escrows expired ([bug 1340](bugs/1340-reconciling-waits-for-an-expiry.md)). Its audit now sends the origin `Stuck` at each look.
+The origin probes the hops in order, and answers `Disclaim` if none has executed, none beyond the closed slot is held, and the last can never be filled. At its next look the connector reads its own slot again, and hands back.
 
-- A last connector could hand back at once, since no later hop can hold a signature.
-- Another could do so on the origin's word that the last hop is closed for good. The origin's probes already tell it that.
+That needs no new trust. The hand-back costs the connector nothing, and an origin that lies costs the operator only what it could by not claiming. Nothing waits for the answer, so a silent origin leaves things as they were.
 
-It is not enough to stop watching such an escrow. The origin's claim could land after the connector's last look, and it would keep the money in silence.
+| | Before | After |
+|---|---|---|
+| `TestLedgersReconcileUnderLoad` | over 10 minutes | 43 s, with rounds of 2.4 to 4.8 s |
+| The sweep above | passes | passes |
+| `sim --restore --seeds 2000` | seed 1655 fails (bug 1003); 29,583 orders are paid | the same seed; 29,673 are paid, since some have time for another attempt |
+| The model, for three ledgers and three restores | 5.7 million states | holds, 9.4 million |
+| The model, for four and two | 7.2 million states | holds, 14.1 million |
+
+**Wrong guesses.** Both first ideas were that only the later hops matter, so that a last connector could hand back at once. Spin refuted that (`LATER_HOPS_ONLY`): after two restores the first hop may have been put back from a last one that is lost since.
+It is not enough to stop watching such an escrow either. The origin's claim could land after the connector's last look, and it would keep the money in silence.
+
+The model's probes are separate steps, and the word may be used however late. It has no bars and no `Prepare` on its way, so the rule for an empty last slot rests on argument.

@@ -19,6 +19,8 @@ func init() {
 	wire.Register[Settle](160)
 	wire.Register[GetBreaks](161)
 	wire.Register[Breaks](162)
+	wire.Register[Stuck](163)
+	wire.Register[Disclaim](164)
 }
 
 // MaxStub bounds a route's stub.
@@ -141,6 +143,24 @@ type Replayed struct {
 }
 
 func (m *Replayed) Code(c *wire.Coder) { c.Fields(&m.Tag, &m.Unread) }
+
+// Stuck tells an origin that a connector holds a universal escrow whose onward slot is closed, but may hide a lost hop.
+type Stuck struct {
+	Escrow EscrowID
+	Terms  Terms
+	Stub   []byte
+}
+
+func (m *Stuck) Code(c *wire.Coder) { c.Fields(&m.Escrow, &m.Terms, &m.Stub) }
+
+// Disclaim answers Stuck if no hop has executed, and no later one can. The origin will then not claim that escrow.
+type Disclaim struct {
+	Ledger  string
+	Escrow  EscrowID
+	Payment PaymentID
+}
+
+func (m *Disclaim) Code(c *wire.Coder) { c.Fields(&m.Ledger, &m.Escrow, &m.Payment) }
 
 // A BreakKind says why somebody is out of pocket.
 type BreakKind uint8

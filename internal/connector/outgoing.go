@@ -70,7 +70,7 @@ func (c *Connector) slotSettled(f *forward, e *protocol.Escrow, spent bool) {
 		f.from.owed.follow(f, true)
 	case f.in.Terms.Mode != protocol.Universal:
 	case !paid && f.to.restoredSince(f.in.PreparedAt):
-		// A lost escrow in that slot may have been passed on, and its receiver paid. If so, the origin claims the incoming one.
+		// A lost escrow in that slot may have been passed on, and its receiver paid. Reconciling asks the origin.
 	case !paid:
 		c.handBack(f)
 	case e.Acceptance != nil:

@@ -112,6 +112,10 @@ func (w *Wallet) Step(now protocol.Instant, from string, input any) {
 		if w.config.Network.Is(from, config.Connector) {
 			w.replays.Take(now, from, m)
 		}
+	case *protocol.Stuck:
+		if w.config.Network.Is(from, config.Connector) {
+			w.replays.Stuck(from, m)
+		}
 	}
 	w.ledgers.Step(now, from, input)
 	p := w.market.Peer(from)

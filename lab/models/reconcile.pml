@@ -29,6 +29,7 @@ bool restored[N], shut[N], expired[N];
 bool late[N];                        /* It was held through an outage of its ledger or of the next. */
 bool anew[N], told[N];               /* An ordinary Prepare has filled it since the era began; and its payee has been recalled for that. */
 bool consented[N];
+byte cleared[N];                     /* How many hops the origin has probed for a stuck connector, and found to bring no signature. */
 bool unreported[N*N], auditing[N*N]; /* By ledger, and then connector. */
 bool listed[N], listedOut[N];        /* A connector has a break on its incoming ledger, or on its outgoing one. */
 bool begun, accepted, aborted, confirmed;
@@ -165,6 +166,17 @@ end:
 #define mayHandBack(c) (!restored[c] || anew[c-1]) /* Only one that was prepared anew can be younger than the onward ledger's era. */
 #endif
 
+/* The origin probes one hop at a time, and its word may be acted on however much later. The connector reads its own two. */
+#define nextProbe(c) (cleared[c] + 2 * (cleared[c] >= c - 1))
+#define isOver(i) (st[i] == BACK || st[i] == NONE && (i < N - 1 || expired[i]))
+#ifdef LATER_HOPS_ONLY
+#define clears(c, i) (i <= c || isOver(i))
+#elif defined HELD_IS_OVER
+#define clears(c, i) (st[i] != PAID)
+#else
+#define clears(c, i) (st[i] != PAID && (i <= c || isOver(i)))
+#endif
+
 proctype Connector(byte c) {
 end:
   do
@@ -172,7 +184,8 @@ end:
   :: d_step { live(c-1) && st[c] == NONE && !shut[c] -> close(c) }
   :: d_step { atomicMode && live(c-1) && !consented[c] -> consented[c] = true }
   :: d_step { !atomicMode && st[c] == PAID && live(c-1) -> pay(c-1) }
-  :: d_step { !atomicMode && st[c] == BACK && st[c-1] == HELD && mayHandBack(c) -> close(c-1) }
+  :: d_step { !atomicMode && st[c] == BACK && st[c-1] == HELD && (mayHandBack(c) || cleared[c] == N - 2 && live(c-1)) -> close(c-1); cleared[c] = 0 }
+  :: d_step { !atomicMode && (cleared[c] > 0 || st[c] == BACK && live(c-1) && !mayHandBack(c)) && cleared[c] < N - 2 && clears(c, nextProbe(c)) -> cleared[c]++ }
   od
 }
 

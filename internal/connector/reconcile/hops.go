@@ -16,6 +16,7 @@ import (
 //   - Any hop that stands sends its stub to the origin, if the origin's ledger is the restored one.
 //   - An incoming hop that stands has us reinstate the outgoing one.
 //   - An outgoing hop that has executed, and that nothing pays us for, is a break.
+//   - A universal incoming hop that can go no further is handed back, once its origin has disclaimed it.
 
 const (
 	// slack is far more than two ledgers' times differ by, or than a command is on its way.
@@ -38,6 +39,7 @@ type hop struct {
 	unread                 bool             // It could not open that.
 	listed                 protocol.Instant // As a break, unless zero.
 	holding                *protocol.Break  // By which it keeps the restored ledger shut.
+	question               *question        // To its origin, at the last look.
 }
 
 // stands reports whether an escrow has executed, or still may.
@@ -137,6 +139,7 @@ func (a *audit) checkIncoming(h *hop, in *protocol.Evidence, charter *protocol.C
 func (a *audit) payOnward(h *hop, in *protocol.Evidence, leg *protocol.Leg, charter *protocol.Charter, done func()) {
 	to, slot := leg.Out, in.Terms.Onward(in.ID, in.Payee)
 	a.find(to.Ledger, slot.On(to.Ledger), func(out *protocol.Evidence, _ *protocol.Hops) {
+		a.freeIfStuck(h, in, out)
 		ours := out != nil && out.Terms == in.Terms && out.Payee == to.Payee && out.Amount == to.Amount
 		m := &protocol.Reinstate{Proof: proofOf(in), Charter: charter, Prepare: protocol.Prepare{
 			Slot: slot, Payee: to.Payee, Amount: to.Amount, Terms: in.Terms, Expiry: to.Expiry, Route: in.Route.Rest(),

@@ -81,6 +81,10 @@ func (r *Reconciler) Step(now protocol.Instant, from string, input any) {
 		if r.config.Network.Is(from, config.Replica) {
 			r.asked(r.config.Network.Member(from).Ledger, m)
 		}
+	case *protocol.Disclaim:
+		for _, a := range r.audits {
+			a.disclaimed(from, m)
+		}
 	case *protocol.Replayed:
 		for _, a := range r.audits { // Only one has the tag.
 			if sent := a.replays[m.Tag]; sent != nil && sent.to == from {

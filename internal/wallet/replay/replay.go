@@ -24,11 +24,12 @@ type Desk struct {
 	rebuild Rebuild
 	now     protocol.Instant
 	waiting map[string]map[uint64]*inquiry // By connector and tag.
+	stuck   map[protocol.EscrowID]bool     // Those whose later hops are being probed.
 }
 
 // New returns one for the wallet of a ledger.
 func New(home string, ledgers *ledgerclient.Set, out *node.Outbox, rebuild Rebuild) *Desk {
-	return &Desk{home: home, ledgers: ledgers, out: out, rebuild: rebuild, waiting: map[string]map[uint64]*inquiry{}}
+	return &Desk{home: home, ledgers: ledgers, out: out, rebuild: rebuild, waiting: map[string]map[uint64]*inquiry{}, stuck: map[protocol.EscrowID]bool{}}
 }
 
 // SetTime comes before each step of the wallet.

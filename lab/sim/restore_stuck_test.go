@@ -1,0 +1,32 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"example.com/relay/lab/workload"
+	"example.com/relay/protocol"
+)
+
+// The ledgers are away until the deadline, and the receiver has declined or never seen the offer. No hop before the last is near its expiry.
+func TestAPaymentThatCannotGoOnAfterARestoreIsRefundedBeforeItsExpiry(t *testing.T) {
+	for _, loss := range [][2]string{{"ABC", "B"}, {"ABC", "C"}, {"ABCD", "BC"}, {"ABCD", "BCD"}, {"ABCD", "BD"}} {
+		t.Run(fmt.Sprint(loss), func(t *testing.T) {
+			flight{ledgers: loss[0], lost: loss[1], answer: 600 * ms, down: 500 * ms, outage: 2600 * ms}.play(t, func(d *disaster) {
+				d.orders[0].action = workload.Decline
+				d.runUntil(d.end.Add(5 * time.Second))
+				for _, e := range d.readBooks().all {
+					if e.State == protocol.Prepared || e.State == protocol.Refunded && d.named[e.Payee] != nil && e.SettledAt >= e.Expiry {
+						t.Errorf("%s has %s", e.ledger, describe(&e.Escrow))
+					}
+				}
+				for _, id := range d.restored {
+					if r := d.do(id, &protocol.GetBreaks{}).Body.(*protocol.Breaks); len(r.Unfinished)+len(r.Breaks) > 0 {
+						t.Errorf("the operator of %s is told %+v", id, r)
+					}
+				}
+			})
+		})
+	}
+}
