@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/relay/client"
 	"example.com/relay/lab/workload"
 	"example.com/relay/protocol"
 )
@@ -29,4 +30,24 @@ func TestAPaymentThatCannotGoOnAfterARestoreIsRefundedBeforeItsExpiry(t *testing
 			})
 		})
 	}
+}
+
+// The receiver is paid, and c3 has claimed. c2 is away until the first two hops have expired, and c3 until the sender has its answer.
+func TestASenderIsNotToldThatNobodySignedByALedgerThatHasLostTheHop(t *testing.T) {
+	flight{ledgers: "ABCD", lost: "D", answer: 600 * ms, down: time.Second, outage: time.Second}.play(t, func(d *disaster) {
+		d.unaudited = true
+		d.at(1500*ms, d.named["c2"].pause)
+		d.at(1500*ms, d.named["A/wallet"].pause)
+		d.at(2*time.Second, d.named["c3"].pause)
+		d.at(4*time.Second, d.named["A/wallet"].resume)
+		d.at(40*time.Second, d.named["c2"].resume)
+		d.at(40*time.Second, d.named["c3"].resume)
+		d.runUntil(d.end.Add(10 * time.Second))
+		if got := d.available("D", "1") - customerBalance; got != 100 {
+			t.Fatalf("set-up: the receiver has had %d", got)
+		}
+		if told := d.orders[0].answer; told.State != client.Refunded || string(told.Failure.Code) != string(protocol.Stalled) {
+			t.Errorf("the receiver is paid, and its sender is told %s: %s", told.State, told.Failure.Code)
+		}
+	})
 }

@@ -21,11 +21,11 @@ const (
 type aftermath struct {
 	unpaid bool // Since the refund, it has shown that the receiver was not paid.
 	paid   bool
-	lapsed bool // It was under way when our ledger was restored, so it may have executed here before that.
 	asking bool // It has our question about that.
 	waits  int  // For its answer.
 	// lastWait is when all waiting after the refund ends.
 	lastWait protocol.Instant
+	heldFrom protocol.Instant // When the first hop was prepared.
 }
 
 func (s *Sender) refunded(p *payment, e *protocol.Escrow) {
@@ -33,8 +33,7 @@ func (s *Sender) refunded(p *payment, e *protocol.Escrow) {
 	p.pursue()
 	s.checkPrompt(p, e)
 	s.loose[p.key()] = e.Cursor
-	era := s.home.Eras().Current()
-	p.lapsed = era.Restored() && e.PreparedAt <= era.Began
+	p.heldFrom = e.PreparedAt
 	s.reconsider(p)
 }
 
@@ -97,7 +96,7 @@ func (s *Sender) receiverRead(p *payment, r *protocol.Reply) {
 	p.asking = false
 	switch hop, ok := r.Body.(*protocol.Sighting); {
 	case !ok, p.stage != refunded:
-	case p.lapsed && hop.InDoubt: // Its last hop may yet be put back, so another attempt could pay twice.
+	case hop.InDoubt && s.mayBePutBack(p): // Another attempt could pay twice, as could a sender that is told that nobody signed.
 	case !hop.Found || hop.State == protocol.Refunded:
 		p.unpaid = true
 		s.reconsider(p)
@@ -106,6 +105,16 @@ func (s *Sender) receiverRead(p *payment, r *protocol.Reply) {
 		s.linger(s.withdrawal(p), p)
 		s.investigate(p) // Some connector did not claim, or could not.
 	}
+}
+
+// mayBePutBack reports whether a refunded attempt may have a hop that executed, from which the last ledger could get back one that it has lost.
+// That takes a restore of our own ledger under it, or an expiry after a restore of that one. Nobody hands back an escrow whose later hop stands.
+func (s *Sender) mayBePutBack(p *payment) bool {
+	restored := func(ledger string) bool {
+		era := s.ledgers.Of(ledger).Eras().Current()
+		return era.Restored() && p.heldFrom <= era.Began
+	}
+	return restored(p.Hops[0].Ledger) || s.now >= p.Deadline && restored(p.Hops[len(p.Hops)-1].Ledger)
 }
 
 // inDoubt reports whether a refunded attempt may have paid its receiver at the expense of a connector that was
