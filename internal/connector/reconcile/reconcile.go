@@ -205,8 +205,7 @@ func (a *audit) pass() {
 	}
 	all := join(a.matchUntraced)
 	for _, ledger := range a.reached() {
-		// The held ones come first, so that one which settles in between is seen twice and not missed.
-		a.scan(ledger, protocol.ReadHops{Account: a.config.Name, Held: true}, a.passed[ledger], all.part())
+		a.scan(ledger, a.passed[ledger], all.part())
 		if a.passes == 1 && (ledger != a.ledger || !a.ask.Open) {
 			a.takeBack(ledger, protocol.Hash{})
 		}
@@ -214,9 +213,19 @@ func (a *audit) pass() {
 	all.end()
 }
 
-// scan looks into one page of a ledger's hops at a time.
-func (a *audit) scan(ledger string, m protocol.ReadHops, passed uint64, done func()) {
+// scan looks into a ledger's hops. The held ones come first, so that one which settles in between is seen twice and not missed.
+func (a *audit) scan(ledger string, passed uint64, done func()) {
+	a.scanFrom(ledger, nil, protocol.ReadHops{Account: a.config.Name, Held: true}, passed, done)
+}
+
+// scanFrom takes one page at a time, and is given the era of the one before.
+func (a *audit) scanFrom(ledger string, was *protocol.EraID, m protocol.ReadHops, passed uint64, done func()) {
 	a.read(ledger, m, func(page *protocol.Hops) {
+		era := a.ledgers.Of(ledger).Era()
+		if was != nil && *was != era { // A hop that had settled may be held again, among those that we have passed.
+			a.scan(ledger, passed, done)
+			return
+		}
 		next, more := m, page.More
 		next.From = page.Next
 		if m.Held && !more {
@@ -224,7 +233,7 @@ func (a *audit) scan(ledger string, m protocol.ReadHops, passed uint64, done fun
 		}
 		checks := join(func() {
 			if more {
-				a.scan(ledger, next, passed, done)
+				a.scanFrom(ledger, &era, next, passed, done)
 			} else {
 				done()
 			}

@@ -207,3 +207,28 @@ func TestLedgersThatLieCannotCrashUs(t *testing.T) {
 		}
 	}
 }
+
+// B has a payout whose incoming hop A has lost. It had executed, but B is restored too after our first page, and then holds it again.
+func TestAHopIsNotMissedWhenItsLedgerIsRestoredBetweenTwoPages(t *testing.T) {
+	b := newBench(t)
+	_, out := bare("rent", true)
+	held := out
+	held.State, held.SettledAt = protocol.Prepared, 0
+	b.lie = func(ledger string, m *protocol.ReadHops) *protocol.Hops {
+		switch restored := b.ledgers.Of("B").Era() != (protocol.EraID{}); {
+		case ledger != "B" || !m.Held:
+		case m.From == 0 && restored:
+			return &protocol.Hops{Hops: []protocol.Evidence{held}, Next: held.Cursor}
+		case m.From == 0:
+			return &protocol.Hops{Next: held.Cursor + 1, More: true}
+		case !restored:
+			b.ledgers.Step(b.now, "B/0", &protocol.Leading{Term: 2, Era: protocol.EraID{9}})
+		}
+		return new(protocol.Hops)
+	}
+	b.ask("A", 1, 20)
+	b.lie, b.hops["B"], b.now = nil, []protocol.Evidence{out}, b.now.Add(lookEvery)
+	if b.ask("A", 1, 20); !slices.Contains(b.commands, "A: untraced >C 100") {
+		t.Errorf("it has paid for nothing, and sends %q", b.commands)
+	}
+}
