@@ -54,7 +54,7 @@ func (o *offer) filingSize() int {
 
 // file has our ledger keep whatever it lacks of an offer.
 func (r *Receiver) file(o *offer) {
-	if !o.underWay && !o.filed() {
+	if !o.underWay && !o.filed() && o.stage != gone {
 		o.underWay, r.records.fresh = true, append(r.records.fresh, o)
 	}
 }

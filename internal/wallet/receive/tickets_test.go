@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/wallet/wallettest"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
 
@@ -69,5 +70,37 @@ func TestAnAcceptanceByTicketIsNotCalledSavedBeforeItsConsentsAre(t *testing.T) 
 	p.Sent = filing
 	if p.keepRecords(); !saved {
 		t.Error("its customer is never told")
+	}
+}
+
+func TestAnOfferThatWentWithItsEraIsNotFiledForEver(t *testing.T) {
+	p, _ := shownEarly(t)
+	p.NewEra()
+	if p.Round("A/0", p.recordReply(p.Sent[0])); len(p.Sent) > 0 {
+		t.Errorf("it has no offer, and sends %+v", p.Sent[0].(*protocol.Request).Body)
+	}
+}
+
+func TestAnIDThatHasEndedIsNotOfferedAgainWithATicket(t *testing.T) {
+	bugs.Open(t, 1602, bugs.Always)
+	c := newCounter(t)
+	first, invite := incoming("0", 0)
+	c.Round("B/wallet", wallettest.Charter(clock.Add(time.Hour)))
+	c.Show(first)
+	first.State = protocol.Executed
+	c.Show(first)
+
+	c = c.restarted()
+	c.SeenAll()
+	c.Gauge.TicketHolders.Add(1)
+	c.Round("B/wallet", wallettest.Charter(clock.Add(time.Hour)))
+	c.settle()
+	twin, id := first, first.Terms.ID()
+	twin.State = protocol.Prepared
+	twin.ID[0]++
+	twin.Route.Letters = [][]byte{postboxOfB.Seal(twin.Terms.Signer(), id, twin.ID, &protocol.Invitation{Details: invite.Details})}
+	c.Step(clock, "A/0", &protocol.Changes{Stream: 1, Live: true, Escrows: []protocol.Escrow{twin}})
+	for _, news := range c.Counter.Ready(clock).Notify {
+		t.Errorf("after it was paid, its receiver is told that it is %s", news.(*Early).Payment.State)
 	}
 }
