@@ -165,6 +165,7 @@ func (c *conn) serve(secured *tls.Conn) {
 		}()
 	}
 	c.write(nil)
+	m.Wake() // For the watchdog, as in SendNow.
 }
 
 func (c *conn) end(cause error) {
