@@ -3,7 +3,6 @@ package link
 import (
 	"bytes"
 	"fmt"
-	"log"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -50,12 +49,10 @@ func (y *tally) hear(from string, input any) {
 	y.heard++
 }
 
-// warnings counts the links that hang up. A Down would otherwise hide bytes that were spoiled.
-type warnings struct{ atomic.Int32 }
-
-func (w *warnings) Write(line []byte) (int, error) {
-	w.Add(int32(bytes.Count(line, []byte("hanging up"))))
-	return len(line), nil
+func (l *logged) has(words string) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return bytes.Contains(l.lines.Bytes(), []byte(words))
 }
 
 // All the meshes share one pool of buffers and one table of descriptors. Small sockets make writes partial, and both ends keep ending links.
@@ -70,9 +67,7 @@ func TestLinksThatKeepEndingMixUpNothing(t *testing.T) {
 	if err := d.Index(); err != nil {
 		t.Fatal(err)
 	}
-	defer log.SetOutput(log.Writer())
-	var complaints warnings
-	log.SetOutput(&complaints)
+	log := captureLog(t)
 	var running sync.WaitGroup
 	var content atomic.Int32
 	run := func(name string, seed uint64) {
@@ -89,7 +84,7 @@ func TestLinksThatKeepEndingMixUpNothing(t *testing.T) {
 		done := sync.OnceFunc(func() { content.Add(1) })
 		running.Go(func() {
 			for end := time.Now().Add(3 * time.Minute); content.Load() <= clients && !t.Failed(); {
-				if complaints.Load() > 0 {
+				if log.has("hanging up") { // The Down that follows would hide spoiled bytes.
 					t.Error("a link has ended on a malformed message")
 				}
 				if time.Now().After(end) {
