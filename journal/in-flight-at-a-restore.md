@@ -58,3 +58,17 @@ That needs no new trust. The hand-back costs the connector nothing, and an origi
 It is not enough to stop watching such an escrow either. The origin's claim could land after the connector's last look, and it would keep the money in silence.
 
 The model's probes are separate steps, and the word may be used however late. It has no bars and no `Prepare` on its way, so the rule for an empty last slot rests on argument.
+
+## Where the fixes meet
+
+The fixes of bugs 1001, 1251, 1258, 1259 and 1340 were attacked together, by a random search in the simulator that is not kept. Each run had one universal payment over three to five ledgers, each lost with even chance, with its own backup and an outage of up to 40 s.
+The receiver accepted, declined or kept silent, the order was repeated, and half the runs paused or wiped a connector or a wallet.
+
+| Runs | What was added | What was checked | Found |
+|---|---|---|---|
+| 800 | Nothing, and no outage beyond 12 s | The whole audit | Nothing |
+| 1,000 | Three ways to lack a stub, and pauses of 30 s | No key pays twice, `refused` and `deadline_passed` are true, and a partly paid payment has a break | [Bug 1581](bugs/1581-a-frozen-hop-does-not-speak-for-a-key.md), twice |
+| 4,500, after its fix | Orders with no deadline | The same | In three, a first connector was paused past its expiry and lost its own money, which is its stated risk |
+| 700 | A connector that puts nothing back, and lists no surplus | The same | Nothing |
+
+[Bug 1580](bugs/1580-deadline-passed-on-a-lost-hop.md) was found by reading, and needs two connectors to be away. The search had no atomic payments, waivers, late signatures or second restores of one ledger.

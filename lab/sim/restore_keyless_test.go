@@ -244,3 +244,24 @@ func TestAKeyWhoseConnectorsLockedEarlyWithNoStubDoesNotPayAgain(t *testing.T) {
 		})
 	}
 }
+
+// The receiver is paid, and the hop before is in a second ledger's backup. Its payer must not be left to speak for the key:
+// it never learns that the stub is unread, or takes its own break back when the earlier hops expire.
+func TestAKeyDoesNotPayAgainIfItsLastPayoutFollowsAFrozenHop(t *testing.T) {
+	for how, ledgers := range map[string]string{"a stub that its origin cannot open": "ABC", "before the upgrade": "ABCDE"} {
+		t.Run(how, func(t *testing.T) {
+			flight{ledgers: ledgers, answer: 600 * ms}.play(t, func(d *disaster) {
+				withoutStubs[how](d)
+				o, last := d.orders[0], len(ledgers)-1
+				o.Deadline, d.unaudited = time.Time{}, true
+				d.lose("A", 0, 1330*ms, time.Second)
+				d.lose(ledgers[last-1:last], 1200*ms, 1330*ms, time.Second)
+				d.runUntil(d.end.Add(2 * time.Minute))
+				got, shut := d.available(ledgers[last:], "1")-customerBalance, d.do("A", &protocol.GetBreaks{}).Body.(*protocol.Breaks)
+				if got != 100 || !slices.Equal(shut.Awaited, []string{reconcile.UnknownKeys}) {
+					t.Errorf("one key has paid its receiver %d, and A waits for %v", got, shut.Awaited)
+				}
+			})
+		})
+	}
+}

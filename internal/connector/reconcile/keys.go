@@ -21,8 +21,12 @@ func (a *audit) mayHideKey(h *hop, out *protocol.Evidence) bool {
 func (a *audit) guardKey(h *hop, out *protocol.Evidence, ledger string, in *protocol.Evidence) {
 	switch {
 	case !a.mayHideKey(h, out):
-	case in != nil && in.Terms == out.Terms && (stands(in) || in.State == protocol.Prepared || ledger == a.ledger):
+	// A frozen hop's payer sends no stub, and so would never learn that it is unread.
+	case in != nil && in.Terms == out.Terms && (stands(in) || in.State == protocol.Prepared && !h.unread || ledger == a.ledger):
 		a.leaveKeyTo(h, ledger)
+		if in.State == protocol.Prepared && !a.ask.Open {
+			a.watch(h) // If that is refunded, ours is the earliest that is left.
+		}
 	default:
 		a.holdKey(h, untracedPayout(h, out))
 	}
