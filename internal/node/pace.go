@@ -34,9 +34,9 @@ func (s Strain) discount(took time.Duration) time.Duration {
 const (
 	starvedCharge = 50 * time.Microsecond
 	lagPerWait    = 500
-	periodPerWait = 6
+	periodPerWait = 12
 	// A six-hop payment waits for some forty rounds, and has a second.
-	maxPeriod    = 6 * time.Millisecond
+	maxPeriod    = 12 * time.Millisecond
 	burst        = 4 // Rounds that need not wait, so that a lone payment never does.
 	strainEvery  = 100 * time.Millisecond
 	sampleEvery  = 50 * time.Millisecond
