@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -311,5 +312,34 @@ func BenchmarkMiss(b *testing.B) {
 			}
 			b.ReportMetric(float64(len(m.runs)), "runs")
 		})
+	}
+}
+
+func TestNoWriteThatFailsIsOverlooked(t *testing.T) {
+	t.Parallel()
+	for failing, failed := 1, true; failed; failing++ {
+		disk, left := vfs.NewMem(), -1
+		m := newModel(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+				if left--; left == 0 {
+					return syscall.ENOSPC
+				}
+			}
+			return nil
+		})), 1, 250)
+		var stored End
+		for left, failed = failing, false; !failed && len(m.afters) < fanIn+1; {
+			m.add(3, 4)
+			end, err := m.Flush()()
+			if failed = left <= 0; failed != errors.Is(err, syscall.ENOSPC) || errors.Is(err, ErrDamaged) {
+				t.Fatalf("write %d gives %v", failing, err)
+			} else if !failed {
+				stored = end
+			}
+		}
+		m.Close()
+		again := m.reopen(disk, stored)
+		again.add(6, 2)
+		check(again.reopen(disk, must(again.Flush()())).compare(t))
 	}
 }

@@ -1,9 +1,8 @@
 package settled
 
 import (
+	"crypto/sha256"
 	"fmt"
-
-	"github.com/cespare/xxhash/v2"
 
 	"example.com/relay/internal/segment"
 	"example.com/relay/protocol"
@@ -135,11 +134,14 @@ type selection struct {
 	executions bool
 }
 
+// key must be hard to match. A page reads every block that has its key, until it finds a record of its own.
 func (s selection) key() uint64 {
+	var room [protocol.MaxName]byte
+	digest := sha256.Sum256(append(room[:0], s.account...))
 	if s.executions {
-		return ^xxhash.Sum64String(s.account)
+		return ^segment.Key(digest[:])
 	}
-	return xxhash.Sum64String(s.account)
+	return segment.Key(digest[:])
 }
 
 func (s selection) has(b *block, e *entry) bool {
