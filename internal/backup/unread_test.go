@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/ledger/store"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
 
@@ -71,5 +72,24 @@ func TestDamageThatAStartWouldNotReadKeepsTheLastBackup(t *testing.T) {
 				t.Error("a damaged copy has replaced the backup")
 			}
 		})
+	}
+}
+
+func TestABackupDoesNotKeepAFileThatHasRottedInIt(t *testing.T) {
+	bugs.Open(t, 1565, bugs.Always)
+	l, folder := newLone(t).start(), t.TempDir()
+	defer l.replica.Close()
+	l.pay(20)
+	must(Take(l.Node, folder))
+	rotten := must(filepath.Glob(filepath.Join(folder, currentDir, historyDir, "*.seg")))[0]
+	data, changed := must(os.ReadFile(rotten)), must(os.Stat(rotten)).ModTime()
+	data[500] ^= 1
+	check(os.WriteFile(rotten, data, 0o600))
+	check(os.Chtimes(rotten, changed, changed))
+	if _, err := Take(l.Node, folder); err != nil {
+		return
+	}
+	if _, err := Verify(folder); err != nil {
+		t.Errorf("the backup succeeded, and yet %v", err)
 	}
 }
