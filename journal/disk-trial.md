@@ -26,13 +26,13 @@ These were real processes, on `corridor` and four shared cores. The new build's 
 | `amnesia`, seed 15601, 300 s, with nine snapshots installed | No breach, and all nine histories verified. The run **failed** one mark: 94.2% within a second, of 95%. Tests were running on its cores, and we did not repeat it. |
 | `amnesia`, seed 15604, 100 s, on tmpfs | It passed. |
 | Ten power cuts of all nine replicas in 80 s, with a checkpoint every 128 KB of log | No breach, 85 files torn, 17 snapshots installed, and no disk set aside. All nine histories verified. |
+| Under load, one replica is given a peer's indexes, one has its closed files zeroed, and one loses two segments. Each is then restarted twice. | No breach. Each named the file, set its data aside and copied afresh. None stopped before its first restart, though two logged the damage. |
 | 69 backups under load, each after one that was killed at 0.1 to 0.5 s unless it had ended | All succeeded. The last of each ledger was restored, and each of its settled escrows was as in the final history. |
 | A backup of a restored replica into the same folder, and a second restore | The same escrows and balances. A replica of the earlier era was refused. |
 
 ## What was not tried
 
 - A disk that is really full. `TestNoWriteThatFailsIsOverlooked` fails each write of the segments in turn, on a simulated one.
-- Damage to a running process's files. Swapped files were tried on the segments alone.
 - `retention` on real processes, since its least is a day. By reading, no command uses what it sheds.
 - The fixes of bugs 1303 and 1200. We read part of each, and found nothing.
 - We did not measure what SHA-256 for accounts' keys costs. It is two or three short hashes a record.
