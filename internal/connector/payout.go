@@ -150,6 +150,7 @@ func (c *Connector) giveUp(f *forward, why protocol.Refusal) {
 		}
 		// The slot is still open, so the incoming escrow waits for its verdict or its expiry. If it is filled after all, we claim when that executes.
 		c.untrack(f)
+		c.endAllotment(f, false) // The ledger may have shown it filled meanwhile.
 		if r.Refusal == protocol.DiskFull {
 			c.tellOrigin(f, why)
 		} else {
