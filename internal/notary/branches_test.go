@@ -83,7 +83,7 @@ func (f *forest) grow(d time.Duration) {
 		for _, b := range f.branches {
 			block := slices.DeleteFunc(slices.Clone(f.pool), func(data []byte) bool {
 				var e tally.Entry
-				return wire.Decode(data, &e) != nil || !f.carries(b, e.Member)
+				return !tally.Decode(data, &e) || !f.carries(b, e.Member)
 			})
 			if len(block) > 0 && f.liar != nobody {
 				block = append(block, f.forge(f.liar, tally.Entry{Flushed: math.MaxUint64}))

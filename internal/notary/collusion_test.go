@@ -104,7 +104,7 @@ func TestAMarkOnAnOlderObservationOutlivesARestart(t *testing.T) {
 		s.run(modelBlock)
 		var block [][]byte
 		for _, data := range s.pool {
-			if e := new(tally.Entry); wire.Decode(data, e) == nil && e.Said() == nil {
+			if e := new(tally.Entry); tally.Decode(data, e) && e.Said() == nil {
 				block = append(block, data)
 			}
 		}

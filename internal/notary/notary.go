@@ -105,7 +105,7 @@ type synced struct{}
 func New(c *config.Node, disk store.Store, openLog OpenLog, nonce protocol.Hash) *Notary {
 	n := &Notary{
 		name: c.Name,
-		disk: disk, openLog: openLog, nonce: nonce, clock: firstClock,
+		disk: disk, openLog: openLog, nonce: tally.Nonce(nonce), clock: firstClock,
 		roll:   rollCall{shared: map[string][]protocol.CommitteeID{}, unsure: map[string]bool{}},
 		limits: newLimits(), credit: observe.NewCredit(), unread: observe.NewUnread(), rounds: observe.NewRounds(), seating: openSeating(disk),
 	}

@@ -137,7 +137,7 @@ func (s *seat) step(from string, input any) {
 		s.compare(member, m.Seen, m.History)
 		// One that we will not propose waits for its author's turn.
 		if s.mayOffer(from, m) {
-			s.log.Offer(member, wire.Encode(m))
+			s.log.Offer(member, m.Logged())
 		}
 	case *deliver.Endorsement:
 		s.compare(member, m.Height, m.History)
@@ -274,7 +274,7 @@ func (s *seat) enter(e *tally.Entry) {
 	}
 	e.Signature = s.key.Sign(e.Digest())
 	if s.disk.Err() == nil {
-		s.log.Offer(s.me, wire.Encode(e))
+		s.log.Offer(s.me, e.Logged())
 		s.broadcast(e)
 	}
 }

@@ -204,7 +204,7 @@ func (v *voter) propose(how How) []consensus.Message {
 func holdsAcceptance(data []byte) bool {
 	var e tally.Entry
 	accepted := func(o tally.Observation) bool { return o.Finding == tally.Accepted }
-	return wire.Decode(data, &e) == nil && (len(e.Carried.Batches) > 0 || slices.ContainsFunc(e.Said(), accepted))
+	return tally.Decode(data, &e) && (len(e.Carried.Batches) > 0 || slices.ContainsFunc(e.Said(), accepted))
 }
 
 // vote backs the block that this peer was given. Failing that, one that equivocates votes

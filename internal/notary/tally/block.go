@@ -57,7 +57,7 @@ func (v *testimony) verdict() archive.Line {
 type block struct {
 	*Count
 	memory   Memory
-	maxOpen  []int // By member.
+	maxOpen  int
 	decided  map[protocol.PaymentID]struct{}
 	verdicts []testimony // What decided each of those, in order.
 	news     []testimony // Room for one entry's.
@@ -75,7 +75,9 @@ func (c *Count) Apply(data [][]byte, m Memory) (result Effect) {
 	observed, carried := c.ration(entries)
 	expected := carried + observed/(c.committee.F()+1)
 	b := &block{Count: c, memory: m, decided: make(map[protocol.PaymentID]struct{}, expected), verdicts: make([]testimony, 0, expected)}
-	b.maxOpen = slices.Repeat([]int{MaxOpen}, len(c.Members))
+	if b.maxOpen = MaxOpen; c.earlier() {
+		b.maxOpen = earlierMaxOpen
+	}
 	b.news = make([]testimony, 0, min(carried, checksAtOnce*protocol.MaxAnswers))
 	said := make([]testimony, 0, observed)
 	forger := make([]bool, len(c.Members)) // Whose votes for others are not worth checking, in the rest of this block.
@@ -85,9 +87,6 @@ func (c *Count) Apply(data [][]byte, m Memory) (result Effect) {
 			continue
 		}
 		forger[e.Member] = forger[e.Member] || !b.takeSeals(e) || !b.takeCarried(&e.Carried)
-		if e.earlier {
-			b.maxOpen[e.Member] = earlierMaxOpen
-		}
 		had := len(said)
 		if said = b.hear(said, e); len(said) > had {
 			result.Spoke |= 1 << e.Member
@@ -108,9 +107,13 @@ func (c *Count) Apply(data [][]byte, m Memory) (result Effect) {
 // authentic returns the entries that a member of this committee signed.
 func (c *Count) authentic(block [][]byte) (entries []*Entry) {
 	var checks []protocol.Check
+	earlier := c.earlier()
 	for _, data := range block {
 		e := new(Entry)
-		if decodeEntry(data, e) && e.Committee == c.id && 0 <= e.Member && e.Member < len(c.Members) {
+		if !Decode(data, e) || earlier && (data[0] != 1 || e.hasBatches()) {
+			continue
+		}
+		if e.Committee == c.id && 0 <= e.Member && e.Member < len(c.Members) {
 			entries = append(entries, e)
 			checks = append(checks, protocol.Check{Key: c.committee.Members[e.Member].Key, Hash: e.Digest(), Signature: e.Signature})
 		}
@@ -213,7 +216,7 @@ func (b *block) countable(said []testimony) []testimony {
 		switch {
 		case before&member != 0, v.loose != nil && !v.loose.wellFormed(), v.finding() != Lapsed && b.Height <= m.Distrusted:
 			continue
-		case before == 0 && m.Open+opened[v.member] >= b.maxOpen[v.member]:
+		case before == 0 && m.Open+opened[v.member] >= b.maxOpen:
 			continue
 		case before == 0 && !b.undecided(v.id, v.deadline()):
 			continue
@@ -294,7 +297,7 @@ func (b *block) add(v *testimony) (open *Tally, evident bool) {
 	case bits.OnesCount64(*side) == b.committee.F():
 		b.decide(v)
 		return nil, false
-	case first && b.Members[v.member].Open >= b.maxOpen[v.member]:
+	case first && b.Members[v.member].Open >= b.maxOpen:
 		return nil, false
 	case first:
 		b.Members[v.member].Open++

@@ -27,7 +27,7 @@ func newHall() *hall {
 	for _, key := range h.keys {
 		committee.Members = append(committee.Members, firms.Member(key.Public()))
 	}
-	h.Count = NewCount(committee)
+	h.Count = upgraded(committee)
 	receiver := protocol.KeyFromSeed(protocol.Hash{9})
 	plain := protocol.Terms{Mode: protocol.Atomic, Committee: h.id, Deadline: 1, Receiver: receiver.Public().Key()}
 	full := plain

@@ -11,11 +11,20 @@ import (
 	"example.com/relay/protocol/wire"
 )
 
+// upgraded returns a count in which every member runs this release.
+func upgraded(committee *protocol.Committee) *Count {
+	c := NewCount(committee)
+	for i := range c.Members {
+		c.Members[i].Nonce = Nonce(protocol.Hash{})
+	}
+	return c
+}
+
 // Any caller can tell each member of payments that the others have not heard of, until it has no room in the count.
 func TestMembersWithNoRoomStillDecideWhatIsOpen(t *testing.T) {
-	c := NewCount(&protocol.Committee{Members: make([]protocol.Member, 7)})
+	c := upgraded(&protocol.Committee{Members: make([]protocol.Member, 7)})
 	say := func(member, payment int) (*Tally, bool) {
-		b := block{Count: c, maxOpen: slices.Repeat([]int{MaxOpen}, 7), decided: map[protocol.PaymentID]struct{}{}}
+		b := block{Count: c, maxOpen: MaxOpen, decided: map[protocol.PaymentID]struct{}{}}
 		open, _ := b.add(&testimony{member: member, id: protocol.PaymentID(protocol.Digest("test", &payment)), loose: new(Observation)})
 		return open, len(b.verdicts) > 0
 	}
@@ -40,7 +49,7 @@ func (*nosy) Signatures() *protocol.Verified                          { return n
 
 func TestALiarBuysFewChecks(t *testing.T) {
 	key := protocol.KeyFromSeed(protocol.Hash{1})
-	c := NewCount(&protocol.Committee{Members: firms.Members([]protocol.PublicKey{key.Public(), {255, 1}, {255, 2}, {255, 3}}...)})
+	c := upgraded(&protocol.Committee{Members: firms.Members([]protocol.PublicKey{key.Public(), {255, 1}, {255, 2}, {255, 3}}...)})
 	forged := Observe(&protocol.Terms{Receiver: key.Public().Key(), Deadline: -1}, Accepted, new(protocol.Proof))
 	seal := protocol.Seal{Committee: c.id, Fast: true, Votes: []protocol.Vote{{Member: 0}, {Member: 1}, {Member: 2}, {Member: 3}}}
 	// checks counts those beside the entry's own. One that fails in a batch is made again alone.
@@ -92,7 +101,7 @@ func (m *forgetful) Filed(protocol.PaymentID, protocol.Instant, uint64) bool {
 
 func TestAMemberWithNoRoomBuysNoSearchOfTheArchive(t *testing.T) {
 	key := protocol.KeyFromSeed(protocol.Hash{1})
-	c := NewCount(&protocol.Committee{Members: firms.Members([]protocol.PublicKey{key.Public(), {1}, {2}, {3}}...)})
+	c := upgraded(&protocol.Committee{Members: firms.Members([]protocol.PublicKey{key.Public(), {1}, {2}, {3}}...)})
 	c.Members[0].Open = MaxOpen - 2
 	e := Entry{Committee: c.id}
 	for deadline := range protocol.Instant(100) {

@@ -7,8 +7,8 @@ import (
 	"example.com/relay/protocol/wire"
 )
 
-// This file counts entries of version 1, which no member now makes. A quorum has signed the blocks that
-// hold them, so no migration can rewrite those, and after an upgrade they must give the same pages as before.
+// This file counts the blocks of an earlier release. A quorum has signed them,
+// so no migration can rewrite them, and after an upgrade they must give the same pages as before.
 
 // Sealed is a fast seal with the batch that it covers.
 type Sealed struct {
@@ -19,7 +19,7 @@ type Sealed struct {
 
 func (s *Sealed) Code(c *wire.Coder) { c.Fields(&s.Seal, wire.List(&s.Observations), &s.Signature) }
 
-// current gives such an entry its three empty lists.
+// current gives an entry of version 1 its three empty lists.
 func current(data []byte) []byte {
 	signature := len(data) - len(protocol.Signature{})
 	if signature < 1 || data[0] != 1 {
@@ -28,7 +28,37 @@ func current(data []byte) []byte {
 	return slices.Concat([]byte{2}, data[1:signature], []byte{0, 0, 0}, data[signature:])
 }
 
-// earlierMaxOpen was their MaxOpen.
+// Logged is the entry as it goes into the log. One with no batches has version 1, which counts even in a log that is earlier.
+func (e *Entry) Logged() []byte {
+	data := wire.Encode(e)
+	if signature := len(data) - len(e.Signature); !e.hasBatches() {
+		return slices.Concat([]byte{1}, data[1:signature-3], data[signature:])
+	}
+	return data
+}
+
+// mark begins the nonce of each life under a release that has batches.
+const mark = "batches!"
+
+// Nonce makes a life's of a random one.
+func Nonce(random protocol.Hash) protocol.Hash {
+	copy(random[:], mark)
+	return random
+}
+
+// earlier reports whether the next block may have been decided under the earlier release, which skipped entries of version 2.
+// A faulty member could have put some there. Once f+1 lives have the mark, an honest member has upgraded.
+func (c *Count) earlier() bool {
+	marked := 0
+	for i := range c.Members {
+		if string(c.Members[i].Nonce[:len(mark)]) == mark {
+			marked++
+		}
+	}
+	return marked <= c.committee.F()
+}
+
+// earlierMaxOpen was that release's MaxOpen.
 const earlierMaxOpen = 24 << 10
 
 // takeSeals takes the verdicts under an entry's seals, until one is false.

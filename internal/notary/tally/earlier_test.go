@@ -6,7 +6,6 @@ import (
 	"slices"
 	"testing"
 
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/firms"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -124,17 +123,17 @@ func TestOldBlocksCountAsTheyDid(t *testing.T) {
 
 // 701b10d5 skips this block, since its entry is of version 2. The replay after an upgrade must file no page for it either.
 func TestAnEntryThatTheLastReleaseSkippedIsSkippedAgain(t *testing.T) {
-	bugs.Open(t, 1542, bugs.Always)
 	l := newOldLog(0)
-	begin := func(member int, life uint64) []byte {
-		e := Entry{Committee: l.id, Member: member, Life: life, Nonce: protocol.Hash{1}}
+	begin := func(member int, life uint64, nonce protocol.Hash) []byte {
+		e := Entry{Committee: l.id, Member: member, Life: life, Nonce: nonce}
 		e.Signature = l.keys[member].Sign(e.Digest())
 		return wire.Encode(&e)
 	}
 	for member := range l.keys {
-		l.Apply([][]byte{asVersion1(begin(member, 1))}, new(nosy))
+		l.Apply([][]byte{asVersion1(begin(member, 1, protocol.Hash{1}))}, new(nosy))
 	}
-	if pages := l.Apply([][]byte{begin(3, 2)}, new(nosy)).Pages; len(pages) > 0 {
+	l.Apply([][]byte{asVersion1(begin(3, 2, Nonce(protocol.Hash{})))}, new(nosy)) // The liar says that it has upgraded.
+	if pages := l.Apply([][]byte{begin(3, 3, protocol.Hash{1})}, new(nosy)).Pages; len(pages) > 0 {
 		t.Error("the replay files a page that the disk does not have, so the next will contradict it")
 	}
 }

@@ -156,8 +156,6 @@ type Entry struct {
 	Carried      Carried
 
 	Signature protocol.Signature
-
-	earlier bool // It is of version 1.
 }
 
 func (e *Entry) Code(c *wire.Coder) {
@@ -167,10 +165,14 @@ func (e *Entry) Code(c *wire.Coder) {
 // Digest is what the entry's author signs.
 func (e *Entry) Digest() protocol.Hash {
 	digest := protocol.Digest("log entry", (*unsigned)(e))
-	if len(e.Parts)+len(e.Carried.Batches)+len(e.Carried.Votes) == 0 {
+	if !e.hasBatches() {
 		return digest
 	}
 	return protocol.Digest("log entry with batches", &digest, wire.List(&e.Parts), &e.Carried)
+}
+
+func (e *Entry) hasBatches() bool {
+	return len(e.Parts)+len(e.Carried.Batches)+len(e.Carried.Votes) > 0
 }
 
 // Said lists the author's observations, each by itself.
@@ -195,12 +197,11 @@ func (e *unsigned) Code(c *wire.Coder) {
 
 var warnOfVersion sync.Once
 
-// decodeEntry does not stop at an entry that is too new, or one faulty member could stop all the others.
-func decodeEntry(data []byte, e *Entry) bool {
+// Decode reads an entry of the log. It does not stop at an entry that is too new, or one faulty member could stop all the others.
+func Decode(data []byte, e *Entry) bool {
 	err := wire.Decode(current(data), e)
 	if errors.Is(err, wire.ErrTooNew) {
 		warnOfVersion.Do(func() { slog.Warn("skipping entries in a committee's log: unless a member is faulty, " + err.Error()) })
 	}
-	e.earlier = err == nil && data[0] == 1
 	return err == nil
 }
