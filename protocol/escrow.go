@@ -123,6 +123,9 @@ func (e *Escrow) IsInscription() bool {
 // RecordMark starts the note of a slot that a wallet voids to record an incoming payment.
 const RecordMark = 0xfd
 
+// Record is the slot of a payment's record.
+func (id PaymentID) Record(receiver string) Slot { return Slot{Payer: receiver, Key: Hash(id)} }
+
 // IsRecord reports whether a slot is of that kind. Its wallet has it from the reply, and is not shown it in a stream with Places.
 func (e *Escrow) IsRecord() bool {
 	return e.State == Voided && len(e.Note) > 0 && e.Note[0] == RecordMark

@@ -140,6 +140,8 @@ type Changes struct {
 	Seals  []Seal
 	// Done has tags, as varints. Each stands for a Reply with no refusal and no body, which follows these changes.
 	Done []byte
+	// Recorded tells the ledger's wallet which of these payments have a record already, if their last hops are held, and newer than the Watch's After.
+	Recorded []PaymentID
 }
 
 // A Brief is a change that the watcher can fill in from what it has kept. It is one of three things:
@@ -182,7 +184,7 @@ func (m *Changes) Complete() bool { return m.Live && m.Older == 0 }
 
 func (m *Changes) Code(c *wire.Coder) {
 	c.Fields(&m.Stream, wire.List(&m.Charters), wire.List(&m.Escrows), &m.Cursor, &m.Live, &m.Balance, &m.Older,
-		wire.List(&m.Due), wire.List(&m.Settled), wire.List(&m.Briefs), wire.List(&m.Seals), &m.Done)
+		wire.List(&m.Due), wire.List(&m.Settled), wire.List(&m.Briefs), wire.List(&m.Seals), &m.Done, wire.List(&m.Recorded))
 }
 
 // Taken is a stream's flow control. A caller turns that on by sending one, with

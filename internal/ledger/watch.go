@@ -219,7 +219,10 @@ func (l *leader) show(c *caller, p party, e *protocol.Escrow) int {
 	// signature. All its other news can share a wake-up.
 	urgent := !c.connector || p.payee && e.State == protocol.Prepared ||
 		p.payer && e.State != protocol.Prepared && e.Terms.Mode == protocol.Universal
-	l.changes(c, urgent)
+	m := l.changes(c, urgent)
+	if c.wallet && p.payee && e.State == protocol.Prepared && e.Cursor > s.After && l.book.HasRecord(e) {
+		m.Recorded = append(m.Recorded, e.Terms.ID())
+	}
 	s.quiet.add(e)
 	size := book.Size(&view.Escrow)
 	if s.size += size; s.writer.Shortens(view) {

@@ -159,6 +159,8 @@ func coarse(t protocol.Instant) protocol.Instant {
 
 func (w *Wallet) changed(m *protocol.Changes) {
 	w.market.Record(m.Charters)
+	w.receiver.Showing(m)
+	defer w.receiver.Showing(nil)
 	for i := range w.home.InTurn(m.Escrows) {
 		w.market.Busy()
 		e := &m.Escrows[i]

@@ -136,3 +136,8 @@ func (b *Book) HeldCount() int { return b.escrows.byID.len }
 func (b *Book) Totals() (issued, available, held protocol.Amount) {
 	return b.issued, b.available, b.held
 }
+
+// HasRecord reports whether an escrow's payee has recorded its payment, for this escrow or for another.
+func (b *Book) HasRecord(e *protocol.Escrow) bool {
+	return b.Escrow(e.Terms.ID().Record(e.Payee).On(b.ledger), false) != nil
+}

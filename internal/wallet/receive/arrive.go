@@ -100,7 +100,7 @@ func (r *Receiver) PaymentChanged(e *protocol.Escrow, id protocol.PaymentID) {
 
 // judge takes an escrow that is new to us, or turns it away.
 func (r *Receiver) judge(e *protocol.Escrow, id protocol.PaymentID, older bool) {
-	o := &offer{id: id, escrow: *e, stale: !r.rebuilt}
+	o := &offer{id: id, escrow: *e, stale: !r.rebuilt, first: r.hasNoRecord(id)}
 	switch _, refusal := r.assess(o); {
 	case refusal == protocol.OK:
 		r.arrived(o)

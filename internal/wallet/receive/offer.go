@@ -84,6 +84,8 @@ type offer struct {
 	chores uint8 // A bit for each kind that is waiting for its turn.
 	// repeat says that we have lately had its terms before.
 	repeat bool
+	// first says that our ledger had no record of its terms when it showed us this escrow.
+	first bool
 	// stale says that its escrow was shown before the stream was live, perhaps by a deposed leader that knew of no bar.
 	stale bool
 

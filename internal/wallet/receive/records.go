@@ -35,7 +35,7 @@ func (rec *record) names(e *protocol.Escrow) bool {
 }
 
 func recordSlot(e *protocol.Escrow, id protocol.PaymentID) protocol.Slot {
-	return protocol.Slot{Payer: e.Payee, Key: protocol.Hash(id)}
+	return id.Record(e.Payee)
 }
 
 // recordIn returns the record that a ledger has shown, or nil if it has shown something else.

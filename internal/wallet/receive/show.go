@@ -34,9 +34,10 @@ type showing struct {
 
 // display is the offers that are shown, or about to be.
 type display struct {
-	lists   map[string]list // By receiver.
-	due     []*offer        // At the end of this round.
-	early   uint64          // Counts those that were shown with a ticket.
+	lists   map[string]list   // By receiver.
+	due     []*offer          // At the end of this round.
+	early   uint64            // Counts those that were shown with a ticket.
+	changes *protocol.Changes // Those that we are being shown, if any.
 	strain  node.Strain
 	stalled protocol.Instant // When a long round last ended.
 }
@@ -149,7 +150,7 @@ func (r *Receiver) showOffers() {
 		case o.stage != unshown, d.strain != 0 && !o.automatic && r.outOfTime(o):
 		case o.filed():
 			r.show(o)
-		case tickets && o.early == 0 && !o.repeat && !r.mayBeInherited(&o.escrow) && !r.answeredElsewhere(o):
+		case tickets && o.early == 0 && o.first && !o.repeat && !r.mayBeInherited(&o.escrow) && !r.answeredElsewhere(o):
 			r.allowRescue(o)
 			d.early++
 			o.early = d.early

@@ -2,6 +2,7 @@ package receive
 
 import (
 	"encoding/base64"
+	"slices"
 	"time"
 
 	"example.com/relay/client"
@@ -48,6 +49,14 @@ const clockSlack = 2 * time.Second
 // givesTickets reports whether offers may be shown ahead of the ledger. No process that has taken over from us can have seen them yet.
 func (r *Receiver) givesTickets() bool {
 	return r.choosing.tickets == ticketsSaved && r.Gauge.TicketHolders.Load() > 0 && r.rows.Current()
+}
+
+// Showing says which message the next escrows come in, or with nil that it has ended.
+func (r *Receiver) Showing(m *protocol.Changes) { r.display.changes = m }
+
+// hasNoRecord reports whether our ledger has just told us so. Any other payment may have ended already, with another escrow.
+func (r *Receiver) hasNoRecord(id protocol.PaymentID) bool {
+	return r.display.changes != nil && !slices.Contains(r.display.changes.Recorded, id)
 }
 
 type ticketsStage uint8

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"example.com/relay/internal/wallet/wallettest"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
 
@@ -82,7 +81,6 @@ func TestAnOfferThatWentWithItsEraIsNotFiledForEver(t *testing.T) {
 }
 
 func TestAnIDThatHasEndedIsNotOfferedAgainWithATicket(t *testing.T) {
-	bugs.Open(t, 1602, bugs.Always)
 	c := newCounter(t)
 	first, invite := incoming("0", 0)
 	c.Round("B/wallet", wallettest.Charter(clock.Add(time.Hour)))
@@ -99,7 +97,7 @@ func TestAnIDThatHasEndedIsNotOfferedAgainWithATicket(t *testing.T) {
 	twin.State = protocol.Prepared
 	twin.ID[0]++
 	twin.Route.Letters = [][]byte{postboxOfB.Seal(twin.Terms.Signer(), id, twin.ID, &protocol.Invitation{Details: invite.Details})}
-	c.Step(clock, "A/0", &protocol.Changes{Stream: 1, Live: true, Escrows: []protocol.Escrow{twin}})
+	c.Step(clock, "A/0", &protocol.Changes{Stream: 1, Live: true, Escrows: []protocol.Escrow{twin}, Recorded: []protocol.PaymentID{id}})
 	for _, news := range c.Counter.Ready(clock).Notify {
 		t.Errorf("after it was paid, its receiver is told that it is %s", news.(*Early).Payment.State)
 	}

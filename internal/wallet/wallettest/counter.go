@@ -84,6 +84,10 @@ func New(t *testing.T) *Counter {
 }
 
 func (c *Counter) changed(m *protocol.Changes) {
+	if part, ok := c.Part.(interface{ Showing(*protocol.Changes) }); ok {
+		part.Showing(m)
+		defer part.Showing(nil)
+	}
 	for i := range m.Escrows {
 		c.Part.Changed(&m.Escrows[i])
 	}
