@@ -601,7 +601,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [1256](1256-lost-outgoing-payment-not-found.md) | B | An outgoing payment that reconciling has charged is said not to exist | the attack on eras | fixed | `TestAnOutgoingPaymentThatIsPutBackIsNotCalledUnknown` |
 | [1257](1257-no-stub-pays-twice.md) | A | A key pays twice if no stub of its lost payment can be read | the attack on eras | fixed | `TestAKeyWhoseLostPaymentHasNoStubDoesNotPayAgain` |
 | [1258](1258-lost-refund-undone-while-shut.md) | A | A receiver and a connector can together undo a refund that a restore has lost | the attack on eras | fixed | `TestARefundThatWasLostIsNotUndoneByALateSignature` |
-| [1259](1259-no-stub-and-no-break.md) | A | A key may pay twice if its lost payment has no stub, and no break is listed before the ledger opens | reading, while fixing bug 1257 | fixed | `TestAKeyWhosePaymentIsInFlightWithNoStubDoesNotPayAgain` |
+| [1259](1259-no-stub-and-no-break.md) | A | A key may pay twice if its lost payment has no stub, and no break is listed before the ledger opens | reading, while fixing bug 1257 | fixed | `TestALapsedFirstHopWithNoStubIsNotTriedAgainWhileItsLastIsInDoubt` |
 | [1260](1260-repeated-answer-erases-others.md) | A | A repeated answer erases those that were saved with it, and a declined offer is paid | the attack on rows | fixed | `TestARepeatedAnswerDoesNotEraseThoseThatWereSavedWithIt` |
 | [1261](1261-decline-after-unsaved-accept.md) | B | An atomic offer whose decline got 200 is paid, if an earlier process had signed for it | the attack on rows | fixed | `TestAnAtomicDeclineOfAnInheritedOfferIsConfirmedOnlyByItsEnd` |
 | [1262](1262-twin-confirms-an-accept.md) | B | A woken twin gives 200 to an accept of an offer that its successor has declined | the attack on rows | fixed | `TestAnAnswerThatItsOfferEndsAgainstWaitsForTheTerm` |
@@ -630,9 +630,9 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [1326](1326-stall-unseats-a-lone-leader.md) | E | A stall of a second makes a lone replica drop its callers' requests and streams | an independent tester of winding up and the lone replica's clock | fixed | `TestAStallOfASecondDoesNotUnseatALoneLeader` |
 | [1327](1327-wallets-use-a-wound-up-committee.md) | E | Wallets go on using a committee that is wound up | an independent tester of winding up and the lone replica's clock | **open** | `TestWalletsAreNotShownAWoundUpCommittee` |
 | [1328](1328-locked-payments-crowd-out-the-rest.md) | A | 4,096 locked payments keep a wound-up committee from deciding any other for that replica | an independent tester of winding up and the lone replica's clock | fixed | `TestLockedPaymentsKeepOutNoneThatCanBeDecided` |
-| [1340](1340-reconciling-waits-for-an-expiry.md) | C | After a restore, a universal payment that cannot go on stays locked until its expiry, and reconciling waits for it | `TestLedgersReconcileUnderLoad`, which ran out of time in CI | **open** |  |
+| [1340](1340-reconciling-waits-for-an-expiry.md) | E | After a restore, a universal payment that cannot go on stays locked until its expiry, and reconciling waits for it | `TestLedgersReconcileUnderLoad`, which ran out of time in CI | fixed | `TestAPaymentThatCannotGoOnAfterARestoreIsRefundedBeforeItsExpiry` |
 | [1460](1460-a-ledger-has-a-wallet-read-its-history.md) | E | Any ledger can have another's wallet read its whole history, again and again | reading the fix of bug 1251 | **open** |  |
-| [1461](1461-a-break-is-counted-twice.md) | E | The outside check counts a settled break twice if its ledger is restored twice | a developer | **open** |  |
+| [1461](1461-a-break-is-counted-twice.md) | E | The outside check counts a settled break twice if its ledger is restored twice | a developer | fixed |  |
 | [1520](1520-first-freeze-lost-in-silence.md) | A | A restore that loses a provider's first deed undoes its freezes in silence | a tester | fixed | `TestARestoreThatLosesAProvidersFirstDeedStillHalts` |
 | [1521](1521-payroll-repaid-after-restore.md) | A | After a restore, a payroll pays again a row that was paid at its second try | a tester | fixed | `TestARowThatWasPaidAtItsSecondTryIsNotPaidAgainAfterARestore` |
 | [1522](1522-debited-and-called-failed.md) | A | After a restore, a payment that the bank's core has posted is called failed, and a payroll pays it again | a tester | fixed | `TestAPayrollWithinOneBankIsNotPaidAgainAfterARestore` |
@@ -646,5 +646,24 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [1530](1530-unknown-pooled-name-locks.md) | E | A payment to an unknown pooled name locks money, and is then refunded | a tester | **open** | `TestAPaymentToAnUnknownPooledNameLocksNothing` |
 | [1531](1531-one-row-a-receiver.md) | E | A payroll takes only one row for each receiver, and says nothing of a paid row that has left the file | a tester | **open** |  |
 | [1532](1532-paid-in-another-case.md) | B | A payroll calls a row paid if a name in another letter case was paid | a tester | fixed | `TestARowIsNotCalledPaidForANameInAnotherCase` |
+| [1533](1533-day-closed-early.md) | B | An export of a day that has not ended passes for the whole day | a tester | fixed | `TestADayThatHasNotEndedIsNotClosed` |
+| [1534](1534-pooled-payroll-needs-more.md) | E | A pooled sender that has just enough for its payroll passes the check, and its last rows are refused | a tester | **open** | `TestAPooledSenderCanSpendAllThatItHasOnAPayroll` |
+| [1540](1540-refused-prepare-shown-as-executed.md) | B | A stream shows a refused payment as executed, in place of the one that its slot holds | reading the code of briefs | fixed | `TestARefusedPrepareIsNotShownInPlaceOfTheEscrowInItsSlot` |
+| [1541](1541-batch-spelled-another-way.md) | A | One lying notary gives honest members different pages, and halts its committee at their next restart | reading the code of batches | fixed | `TestABatchThatIsSpelledAnotherWayGivesEveryMemberTheSamePage` |
+| [1542](1542-new-entry-in-an-old-block.md) | A | An entry that the last release skipped counts after an upgrade, so the replay gives other pages | reading the code of batches | fixed | `TestAnEntryThatTheLastReleaseSkippedIsSkippedAgain` |
+| [1543](1543-refused-void-keeps-the-allotment.md) | E | A ledger that refuses a Void can leave a connector's money counted as held for good | `FuzzStages` | fixed | `FuzzStages` |
+| [1560](1560-old-open-does-not-decode.md) | A | A ledger whose log has the opening of an account cannot be upgraded, and the old release then refuses it too | a tester of the ledger's disk, with the released programs | fixed | `TestAnOldEntryDoesWhatItDidInItsRelease` |
+| [1561](1561-upgrade-loses-lookalike.md) | A | An upgrade loses an account whose name looks like another's, with every payment to it and from it | a tester of the ledger's disk, behind [bug 1560](1560-old-open-does-not-decode.md) | fixed | `TestAnOldEntryDoesWhatItDidInItsRelease` |
+| [1562](1562-peers-file-hides-slots.md) | A | Another replica's file, in place of one's own, makes filled slots seem empty | a tester of the ledger's disk | fixed | `TestAnotherReplicasFilesHideNoKey` |
+| [1563](1563-damaged-copy-replaces-backup.md) | A | A damaged copy replaces a sound backup | a tester of the ledger's disk | fixed | `TestDamageThatAStartWouldNotReadKeepsTheLastBackup` |
+| [1564](1564-chosen-name-reads-a-history.md) | D | An account with a chosen name has the leader read all a busy account's history for one empty page | a tester of the ledger's disk | fixed | `TestANameThatWasChosenToCollideDoesNotReadAnothersHistory` |
+| [1565](1565-backup-keeps-rotten-file.md) | E | A backup keeps a file that has rotted in it, and only `relay ledger verify` says so | a tester of the ledger's disk | **open** | `TestABackupDoesNotKeepAFileThatHasRottedInIt` |
+| [1566](1566-two-names-with-one-key.md) | D | A customer with two names of one key can have the leader read one's whole history for the other's empty page | a tester of the ledger's disk, by reading | **open** |  |
+| [1580](1580-deadline-passed-on-a-lost-hop.md) | B | A sender is told `deadline_passed` on the word of a ledger that has lost the last hop, which is then put back | an attack on the fixes of bugs 1001, 1258 and 1259 | fixed | `TestASenderIsNotToldThatNobodySignedByALedgerThatHasLostTheHop` |
+| [1581](1581-a-frozen-hop-does-not-speak-for-a-key.md) | A | A key with no readable stub may pay twice if a second ledger's backup holds the hop before its last payout | a random search of single payments, 2 runs of 1,000 | fixed | `TestAKeyDoesNotPayAgainIfItsLastPayoutFollowsAFrozenHop` |
+| [1600](1600-filed-for-ever.md) | E | After a restore, a wallet sends its ledger empty commands without end | the trial of the wallet and the loop | fixed | `TestAnOfferThatWentWithItsEraIsNotFiledForEver` |
+| [1601](1601-shut-ledger-hides-records.md) | E | While a restored ledger is shut, its wallet neither lists nor ends the offers that the backup has | the trial of the wallet and the loop | **open** | `TestAShutLedgerStillShowsARecordThatItHas` |
+| [1602](1602-twin-offered-with-a-ticket.md) | B | A merchant that asks for tickets can be offered an ID that has ended, and is never told that this offer is over | the trial of the wallet and the loop | fixed | `TestAnIDThatHasEndedIsNotOfferedAgainWithATicket` |
+| [1603](1603-scan-across-a-restore.md) | A | If a second ledger is restored while a connector reads its hops, the connector can pay for nothing, and no break says so | the trial of the wallet and the loop | fixed | `TestAHopIsNotMissedWhenItsLedgerIsRestoredBetweenTwoPages` |
 
 <!-- lab/bugs/list ends here. -->
