@@ -151,7 +151,7 @@ func (a *audit) checkOrder(o *order) {
 
 // checkReplicas expects every replica to have all that was ever shown, and the balances that follow from it.
 func (a *audit) checkReplicas() {
-	unshown := map[place]bool{}
+	unshown, reached := map[place]bool{}, map[*machine]uint64{}
 	behind := a.all(config.Replica)
 	for _, replica := range a.all(config.Replica) {
 		ask(replica, &protocol.ExportBalances{}, func(m *protocol.Balances) bool {
@@ -170,6 +170,7 @@ func (a *audit) checkReplicas() {
 				})
 				return false
 			}
+			reached[replica] = m.Cursor
 			a.checkBalances(replica, m)
 			a.checkHistory(replica, 0, map[protocol.EscrowID]bool{}, m.Cursor, func() {
 				behind = slices.DeleteFunc(behind, func(other *machine) bool { return other == replica })
@@ -179,6 +180,19 @@ func (a *audit) checkReplicas() {
 	}
 	if !a.await(recovery, func() bool { return len(behind) == 0 }) {
 		a.breach("every replica catches up", "%s has not", behind[0].Name)
+	}
+	for _, replica := range a.all(config.Replica) { // Only its peers show that it lacks a wallet's last records.
+		for _, peer := range a.replicas(replica.Ledger) {
+			if want := reached[peer]; reached[replica] < want {
+				ask(replica, &protocol.ExportBalances{}, func(m *protocol.Balances) bool {
+					reached[replica] = m.Cursor
+					return m.Cursor >= want
+				})
+				if !a.await(recovery, func() bool { return reached[replica] >= want }) {
+					a.breach("every replica catches up", "%s lacks records that %s has", replica.Name, peer.Name)
+				}
+			}
+		}
 	}
 }
 

@@ -203,7 +203,11 @@ func (d *disaster) checkBreaks(b *books) {
 	}
 	for _, l := range d.spec.ledgers {
 		for _, x := range b.breaks[l.id] {
-			charged := slices.ContainsFunc(b.executed[x.Payment], func(e *entry) bool { return d.named[e.Payer] == nil })
+			charged := slices.ContainsFunc(b.executed[x.Payment], func(e *entry) bool {
+				return d.named[e.Payer] == nil && slices.ContainsFunc(d.orders, func(o *order) bool {
+					return e.Key == protocol.KeyOf(o.Key) && o.Amount == int64(x.Amount) && o.Receiver == l.id+":"+x.Payee
+				})
+			})
 			if x.Kind == protocol.Undelivered && charged && !slices.Contains(b.executed[x.Payment], b.byID[x.Escrow]) {
 				explained[x.ID()] = true
 			}
