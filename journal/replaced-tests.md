@@ -71,3 +71,30 @@ A reviewer who wrote none of them read 30fcf9a7, 294ec099, b9ef0136, 43d81492 an
 | `TestLedgersReconcileUnderLoad`, `lab/check/setbacks.py` | As strict about the money. The first now names every break that is left, so it no longer shows that `--all` closes any. |
 | `TestALedgerAndItsWalletsKeysAreRecoveredByTheGuides` | As strict. It gains the waiver that the ledger now needs. |
 | `TestAnOperatorGetsALedgerOutOfDoubtByTheGuide`, `TestALeaderWhoseRoundsAreShorter…` | As strict. Each gains one line of set-up, and no limit or assertion changes. |
+
+## The tests that changed with the data path
+
+A reviewer who wrote none of them read the difference of every test under `internal` and `protocol` that changed between f9aad36b and d3d1e0a4, and those of the driver, the audits and the outside check. Later changes were read only where the table names them.
+Four test functions have gone, and the authors' lists had all four. The rows marked *run* were tried; the rest were only read. [The runs of that check](checking-the-data-path.md) have their own page.
+
+| Test | Verdict |
+|---|---|
+| `TestWithNoNotaryTheTimeIsRightAsSoonAsTheConnectorsHaveAnswered` (run) gained a wait of 400 ms | The first version was wrong: it paid at the instant that the replica asked, and no answer had come 13 ms later, when it judged. But the new one waited for its own conclusion. **Made strict again:** it waits for the answer. A replica that hears the answer and does not judge it at once now fails. |
+| `TestALineWhosePaymentsAreTurnedAwayIsForgotten` (run) moved to the gate | It closed its payments itself, so nothing showed that the sender gives their places back. **Restored** as `TestASenderWhosePaymentsAreTurnedAwayLeavesTheGate`, which passes. The four other moved tests have the same assertions. |
+| `lab/check/cheat.py` (run) | **It had stopped working,** unseen, when the stub moved into the route: it could open no letter. CI does not run `--cheat`. It is ported. |
+| `aftermath.breaks` (run) | The check was wrong: [bug 1461](bugs/1461-a-break-is-counted-twice.md). |
+| The simulator's restore audit: a `blocked` break counts only for its own hop | As strict. Each unpaid payout still needs exactly one break with its amount, and another hop's no longer stands in for it. |
+| The same: an order may wait behind an open `blocked` break | Weaker by design, as the guide says, but only until the operator settles. Then no break may be open, and every call must have ended. |
+| The same: the operator dismisses an unproven break if a connector is gone | It follows the guide, and only then. The checks of money and answers come afterwards, unchanged. |
+| The same: an `undelivered` break is explained if the sender was charged and that hop has not executed (run) | A new kind of break, which passed with any amount or payee. **Made strict:** both must be the order's. |
+| The simulator's "every replica catches up" accepts a tail of records (run) | It no longer showed that a follower has a wallet's last records, since no stream shows those. **Made strict again:** each replica must reach its peers' cursors. |
+| `TestAReplicaComesBackFromOneBadBit/filter` became `history` and `state` | **Weaker in one way:** a start finds both. Damage that a running replica finds is now tried on simulated disks. |
+| `TestCacheGrowsWithHistory`, `TestFieldsOutOfOrderCostMore` | Gone with their mechanisms. The limit on a decoder's allocations is now twice as strict. |
+| `TestAnEventIsWrittenAsTheEncoderWouldWriteIt` | Its successor makes the same comparison on random events. |
+| `TestALoneReplicaWaitsOnlyAMinuteForAConnectorThatIsGone` | It pinned the cause of bug 1200. Stricter about money, and weaker by design about how soon a rebooted ledger serves. |
+| `TestAForwardThatWasGivenUpIsNotRedone`, `TestAHopWithNoEvidenceIsABreak…`, `TestEachPartySeesOnlyItsOwnSide` | Each still wants an exact result. The first two had pinned bugs 1001 and 1259. |
+| `TestAKeyWhoseSlotIsFilledInTheBackupDoesNotPayAgain` no longer wants the ledger shut | Stricter about money: two repeats, past the deadline, pay the receiver once. The sender's charge is checked only where no break is left. |
+| `TestASiegeStaysInItsCorridor`, the three tests of `Express`, `TestWhatCouldSpoilABatch…`, `rotHistory`, `TestNewLinksGainNoLoadAfterAPause` | As strict. |
+| Two tests of dust, `votersBesideCrooks`, the `padding` flood | Their sizes follow limits that grew, with the same assertions. A round may now sign for four times as much dust. |
+| The driver of `bench` | The workloads, the marks and the audit's rules are unchanged, and latency still runs from each row's start. **It differs in ways that help a score:** receivers accept by ticket unless `--by-id` is given, and it takes less CPU from the nodes. So a comparison with 701b10d5 includes the driver's gain. |
+| The network of `lab/cost` changed in 44e6c8c9 | Budgets from before and after that commit cannot be compared. |

@@ -1,0 +1,14 @@
+# 1500. A wallet that restarts with thousands of offers open turns away timely acceptances while it catches up
+
+- State: open
+- Class: E
+- Takes: a wallet's restart under load, and a receiver that signs half a second before its deadline
+- Found by: an independent check
+- Tests: none
+
+**How it showed.** `relay-lab bench brink --on corridor --seed 1507 --rate 5000000 --seconds 40`, on four cores, had 127 breaches of `timely_unpaid`. The wallets were started again at 25.75 s, with some 13,000 payments open.
+The one that we traced answered `unavailable` for the next 0.4 s or more, and showed its offers again at 26.34 s. Just 127 unpaid payments were first accepted between 25.75 and 26.05 s. None was split, and nobody was told anything false.
+
+**Cause.** A wallet answers no call until it has caught up with its ledger, and the audit excuses it only until its process starts. We did not profile that time.
+
+It is not new: 701b10d5 had 390 such breaches on the same workload, which we did not trace. At 2 million an hour there were none. It is a matter of real time, so it has no test.
