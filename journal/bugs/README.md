@@ -633,6 +633,8 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [1340](1340-reconciling-waits-for-an-expiry.md) | E | After a restore, a universal payment that cannot go on stays locked until its expiry, and reconciling waits for it | `TestLedgersReconcileUnderLoad`, which ran out of time in CI | fixed | `TestAPaymentThatCannotGoOnAfterARestoreIsRefundedBeforeItsExpiry` |
 | [1460](1460-a-ledger-has-a-wallet-read-its-history.md) | E | Any ledger can have another's wallet read its whole history, again and again | reading the fix of bug 1251 | **open** |  |
 | [1461](1461-a-break-is-counted-twice.md) | E | The outside check counts a settled break twice if its ledger is restored twice | a developer | fixed |  |
+| [1500](1500-restarted-wallet-misses-timely-accepts.md) | E | A wallet that restarts with thousands of offers open turns away timely acceptances while it catches up | an independent check | **open** |  |
+| [1501](1501-busy-after-an-outage.md) | E | On a busy machine, a failover or a power cut has a wallet refuse orders that it should only delay | an independent check | **open** |  |
 | [1520](1520-first-freeze-lost-in-silence.md) | A | A restore that loses a provider's first deed undoes its freezes in silence | a tester | fixed | `TestARestoreThatLosesAProvidersFirstDeedStillHalts` |
 | [1521](1521-payroll-repaid-after-restore.md) | A | After a restore, a payroll pays again a row that was paid at its second try | a tester | fixed | `TestARowThatWasPaidAtItsSecondTryIsNotPaidAgainAfterARestore` |
 | [1522](1522-debited-and-called-failed.md) | A | After a restore, a payment that the bank's core has posted is called failed, and a payroll pays it again | a tester | fixed | `TestAPayrollWithinOneBankIsNotPaidAgainAfterARestore` |
