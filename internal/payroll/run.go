@@ -159,7 +159,8 @@ func doubtful(p *client.Payment) bool {
 		return false
 	}
 	why := protocol.Refusal(p.Failure.Code)
-	return why == customer.AlreadyDebited || why == protocol.Stalled && p.Mode == client.Universal
+	// A bank's core refuses a key as reused if a restore has lost that try, and perhaps a later one that paid.
+	return why == customer.AlreadyDebited || why == protocol.KeyReused || why == protocol.Stalled && p.Mode == client.Universal
 }
 
 // lastTry returns a row's latest payment, if it has one, and leaves it with the key of the next.

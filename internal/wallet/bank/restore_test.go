@@ -87,6 +87,29 @@ func TestAPayrollWithinOneBankIsNotPaidAgainAfterARestore(t *testing.T) {
 	}
 }
 
+func TestARowThatWasPaidAtItsSecondTryIsNotCalledFailedAfterARestore(t *testing.T) {
+	slow.Test(t)
+	w := newWorld(t)
+	backup := w.Backup("A/0")
+	play := func(amount int64) payroll.Summary {
+		run := &payroll.Run{
+			Name: "january", Rows: []*payroll.Row{{Line: 2, Receiver: "A:2541", Amount: amount, State: payroll.Unsent}},
+			Wallet: w.Wallet("A"), Order: client.Order{Sender: "A:2542"}, Within: time.Minute, Retry: true,
+		}
+		w.Check(run.Survey(t.Context()))
+		w.Check(run.Pay(t.Context()))
+		return payroll.Summarize(run.Rows)
+	}
+	if first, second := play(20_000), play(100); first.Failed.Rows != 1 || second.Paid.Rows != 1 {
+		t.Fatalf("the tries end with %+v and %+v", first, second)
+	}
+	w.agree(w.a, "A", map[string]int64{"2541": 1100, "2542": 8900})
+	w.restore("A", backup)
+	if sum := play(100); sum.Doubtful.Rows != 1 {
+		t.Errorf("the run ends with %+v", sum)
+	}
+}
+
 func TestAPaymentToAnUnknownPooledNameLocksNothing(t *testing.T) {
 	bugs.Open(t, 1530, bugs.Always)
 	newWorld(t).pay("a", "A:2541", "B:819", 100, "refused unknown_account")
