@@ -69,6 +69,17 @@ One job failed there, a test that asked a replica for its status before that had
 | `planted` | Three were run, and were caught. [Eight more](replaced-tests.md) had been run by hand. |
 | `seeds` | Not run. |
 
+## After the new data path
+
+| Run | Result |
+|---|---|
+| `.ci/run` at 3dcc3236, on a machine with four times its load | 17 jobs failed. Three were the outside check, since a stream had begun to hide records. Three hung, and one more was stopped as too slow. The quick tier had caught only an import. |
+| `.ci/run` at d4e9a088, likewise crowded | One build lost a file from its cache. The restore of an old backup hung, which 9b7cb3c4 mended, and the run was stopped there. |
+| `lab/long timed` at 221504a7, on a machine with twice its load | 55 of 57 passed. In `TestDustThroughAConnectorDelaysNobody` and `TestMadeUpPaymentsDelayNobody`, a tenth of the payments took 1.1 to 1.6 s. |
+| Those two at 848e7d36, on cores that were nearly quiet | Both passed, with no payment over 0.8 s. The load is the likely cause, but the pace of rounds had changed in between too. |
+
+Each role had landed after its own packages' tests and the simulator's. That was too little: the slow tests of restores and the outside check should run before a change to a stream or to reconciling lands.
+
 ## The simulator's constructors
 
 The simulator built wallets, connectors and notaries with `New`, and so skipped all that their programs then recall from the data folder: penalties, listings, ledgers' heads, parties' records, seats.
