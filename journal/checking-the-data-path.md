@@ -1,7 +1,7 @@
 # Checking the promises after the data path was rewritten
 
 Nearly every role's path for a payment was rewritten after f9aad36b. Someone who wrote none of it recorded what clients sent and got back while nodes failed, and checked that against [the promises](../lab/check/PROMISES.md), of which P88 to P96 are new.
-**No run lost money or gave a wrong answer.** Four runs of this code were late or refused orders, and two bugs are filed for that. Three others failed by faults of the check itself. [The changed tests](replaced-tests.md#the-tests-that-changed-with-the-data-path) were reviewed too.
+**No run lost money or gave a wrong answer.** Five runs of this code were late or refused orders, and two bugs are filed for that. Three others failed by faults of the check itself. [The changed tests](replaced-tests.md#the-tests-that-changed-with-the-data-path) were reviewed too.
 
 Every run had four cores of a busy machine. Those marked * shared them with another run. Rates are a second for the scripts, and an hour for `bench`, whose runs took 40 s on `corridor` unless the row says otherwise.
 
@@ -31,6 +31,12 @@ Every run had four cores of a busy machine. Those marked * shared them with anot
 | fed87aca | `amnesia`, again, to see whether the shared cores explained its misses | 1521 | 6 million | Passed. The bug stays open. |
 | fed87aca | `run.py --tickets`, 45 s | 1530 | 150 | Passed. |
 | 17ea0a21 | `setbacks.py restore:A+C:2:live` | 1531 | 40 | Passed. |
+| 6531e8c5 | `setbacks.py --tickets restore:B+C:2 restore:A:2:live` | 1540 | 50 | Passed. |
+| 6531e8c5 | `run.py --tickets`, 60 s | 1541 | 200 | Passed. |
+| 6531e8c5 | `setbacks.py restore:C+D:20:rekey` | 1542 | 50 | Passed. |
+| 6531e8c5 | `amnesia` | 1543 | 6 million | No breach, but **missed five marks:** bug 1501. |
+| 6531e8c5 | `treachery` | 1544 | 6 million | Passed. |
+| 6531e8c5 | The simulator: 400 restores | from 153001 | | Passed. |
 
 Two commands were refused and ran nothing: `blackout` cannot be put on `corridor`, and 701b10d5 has no `--on`.
 
@@ -42,6 +48,7 @@ We take that for the machine's lateness, but did not show it on more cores.
 ## What this does not show
 
 - Nothing ran above 10 million payments an hour, so no fault met the rates at which the new design is meant to run.
+- The runs of 6531e8c5 have the fixes of bugs 1340, 1580, 1581, 1602 and 1603, but no fault was aimed at their cases.
 - We did not check that any run closed a segment, or merged an index.
 - A bank's core, the back office, payrolls and the lone replica with no notary have no check from outside. `peak.py` and `ordeal.py` were not run.
 - CI runs neither `--cheat` nor `--tickets` nor a `live` restore, so they can break unseen, as the first did.

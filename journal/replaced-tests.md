@@ -98,3 +98,5 @@ Four test functions have gone, and the authors' lists had all four. The rows mar
 | Two tests of dust, `votersBesideCrooks`, the `padding` flood | Their sizes follow limits that grew, with the same assertions. A round may now sign for four times as much dust. |
 | The driver of `bench` | The workloads, the marks and the audit's rules are unchanged, and latency still runs from each row's start. **It differs in ways that help a score:** receivers accept by ticket unless `--by-id` is given, and it takes less CPU from the nodes. So a comparison with 701b10d5 includes the driver's gain. |
 | The network of `lab/cost` changed in 44e6c8c9 | Budgets from before and after that commit cannot be compared. |
+| `TestAnIDThatHasEndedIsNotOfferedAgainWithATicket`: its made-up ledger now sends `recorded` | As strict, together with `TestAWalletIsToldWhichPaymentsItHasRecorded`, which shows that a real one does. No test joins the two. A ledger omits it for escrows up to the watch's `after`, but by our reading a wallet has seen those or takes them as inherited, and gives them no ticket. |
+| `TestAnEntryThatTheLastReleaseSkippedIsSkippedAgain` | The same assertion, and its liar now also claims to have upgraded. |
