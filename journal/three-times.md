@@ -2,9 +2,62 @@
 
 **The problem.** The new data path had to reach three times the top rate of 701b10d5, on the same machine.
 
+**The answer: for 20 s on `meridian`, yes. For 60 s it is not confirmed, and on `corridor` it is missed.**
+
+| Million an hour: passed; failed | 701b10d5 | New | Ratio of the passes | What the gaps allow |
+|---|---|---|---|---|
+| `meridian`, 20 s | 16; 18 | 66; 75 | 4.1 | 3.7 to 4.7 |
+| `meridian`, 60 s | 16, twice; no higher tried | no lower tried; 60 and 66 | none | under 3.75 |
+| `universal`, 20 s | 20; no higher tried | 66; 84 | 3.3, which may flatter us | under 4.2 |
+| `corridor`, 20 s | 30; 40 | 78; 105 | 2.6 | 2.0 to 3.5 |
+
+## Every run
+
+*Old* is 701b10d5. *New* is 221504a7 with the change of fe1571d2, and lacks the fixes made after 221504a7. It ran with `--by-id`, since the old code has no tickets.
+They ran in this order on one VM of 32 cores, an AMD EPYC of family 25, after 108 GiB of its memory had been written to. The first run only warmed the machine. All were audited, and none had a breach or a crash.
+
+Both sides' folders came from the older generator in Python. In the search each step of the rate had its own seed, so two top rates need not share one.
+*Waited* is how long the VM's CPUs waited for the host's, summed over a turn. A run with no figure shares its turn with the run above it. The old code does not report what is kept.
+
+| Code | Workload, million/h, seconds | Seed | Passed | Honest paid, % | Within 1 s, % | In the worst 10 s, % | p50; p99, ms | CPU a payment, ms | Driver's | Disk, KB | Kept, KB | Waited, s |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| new | `meridian` 40, 5 | 16299 | yes | 100 | 100 | 100 | 212; 350 | 2.11 | 0.15 | 26.3 | 11.9 |  |
+| old | `corridor` 30, 20 | 16305 | yes | 100 | 100 | 100 | 194; 370 | 1.57 | 0.13 | 14.1 |  | 4 |
+| old | `meridian` 18, 20 | 16305 | no | 100 | 98.75 | 97.41 | 362; 1,014 | 4.93 | 0.35 | 32.8 |  |  |
+| new | `corridor` 78, 20 | 16305 | yes | 100 | 100 | 100 | 178; 276 | 0.44 | 0.05 | 10.3 | 7.6 | 2 |
+| new | `meridian` 54, 20 | 16305 | yes | 100 | 100 | 100 | 325; 558 | 1.57 | 0.11 | 20.0 | 14.0 |  |
+| old | `corridor` 40, 20 | 16307 | no | 81.74 | 58.73 | 51.92 | 600; 4,874 | 1.66 | 0.13 | 15.0 |  | 2 |
+| old | `meridian` 14, 20 | 16303 | yes | 100 | 100 | 100 | 239; 638 | 6.12 | 0.44 | 36.9 |  |  |
+| new | `corridor` 105, 20 | 16307 | no | 44.10 | 18.96 | 11.44 | 615; 3,217 | 0.69 | 0.06 | 13.1 | 8.1 | 2 |
+| new | `meridian` 66, 20 | 16307 | yes | 100 | 99.98 | 99.97 | 435; 730 | 1.32 | 0.09 | 19.8 | 13.6 |  |
+| old | `meridian` 16, 20 | 16304 | yes | 100 | 100 | 100 | 287; 549 | 5.48 | 0.39 | 35.6 |  | 1 |
+| old | `universal` 16, 20 | 16304 | yes | 100 | 100 | 100 | 126; 272 | 5.02 | 0.53 | 12.4 |  |  |
+| new | `meridian` 84, 20 | 16309 | no | 88.07 | 64.35 | 62.43 | 816; 3,383 | 1.26 | 0.08 | 22.3 | 13.6 | 2 |
+| new | `universal` 66, 20 | 16307 | yes | 100 | 100 | 100 | 328; 593 | 1.28 | 0.10 | 15.9 | 11.2 |  |
+| old | `universal` 20, 20 | 16306 | yes | 100 | 100 | 100 | 191; 365 | 4.14 | 0.43 | 12.7 |  | 0 |
+| new | `meridian` 75, 20 | 16308 | no | 99.11 | 88.45 | 76.67 | 640; 2,119 | 1.24 | 0.08 | 21.6 | 13.8 | 1 |
+| new | `universal` 84, 20 | 16309 | no | 98.70 | 89.75 | 78.94 | 600; 1,649 | 1.09 | 0.08 | 18.5 | 11.5 |  |
+| old | `meridian` 16, 60 | 16341 | yes | 100 | 100 | 99.99 | 330; 709 | 5.41 | 0.41 | 29.2 |  | 1 |
+| new | `meridian` 66, 60 | 16341 | no | 93.81 | 82.64 | 66.20 | 699; 2,114 | 1.40 | 0.09 | 17.3 | 14.0 | 36 |
+| old | `meridian` 16, 60 | 16342 | yes | 100 | 99.97 | 99.90 | 337; 812 | 5.40 | 0.41 | 29.6 |  | 2 |
+| new | `meridian` 60, 60 | 16342 | no | 93.98 | 80.32 | 0.98 | 545; 10,564 | 1.65 | 0.10 | 18.0 | 14.2 | 13 |
+
+## A wrong guess, and what is left
+
+We expected the top rate of 20 s to hold for 60 s, or to need one step down. It needed more, and we ran out of time before the third pair, which would have tried 54 million.
+We should have begun at 48 million, which is three times 16. **Run that first.**
+
+**The run at 60 million failed worse than the one at 66, and we do not know why.** For ten seconds almost nothing was paid within a second. Senders were told `busy` 55,801 times and `ledger_slow` 2,704 times, where at 66 million none was told `ledger_slow`.
+That looks like a stall more than a lack of CPU. The disk is one suspect, since [version 1's fell behind](earlier-figures.md#what-these-figures-do-not-show) in long runs. Checkpoints and the closing of segments are another.
+The host was also somewhat busier in the new code's two long runs than in the old code's. We kept only these totals, so the next run should print its seconds.
+
+Offered 105 million, `corridor` paid 46 million an hour, and 20 million within a second. So [it still collapses](collapse.md#the-second-cause-at-full-speed).
+
+We did not run `universal` or `corridor` for 60 s, the old `universal` at a rate that fails, `--plain`, or `meridian` at 2 million an hour.
+
 ## Rounds 6 or 12 ms apart
 
-[One run](one-loop.md#pacing-on-32-cores) had suggested doubling `periodPerWait` and `maxPeriod`. We ran 7e2f9955 by turns with and without that change, in this order, on 32 cores of an AMD EPYC of family 25. Receivers accepted by ticket.
+[One run](one-loop.md#pacing-on-32-cores) had suggested doubling `periodPerWait` and `maxPeriod`. We ran 7e2f9955 by turns with and without that change, in this order, on another VM of the same kind. Receivers accepted by ticket.
 *Waited* is how long the VM's CPUs waited for the host's, summed over a turn. A run of `chaos` or `flood` shares its turn with the run above it.
 
 | Workload, million/h, seconds | Seed | Period | Passed | Honest paid | Within 1 s | p50; p99, ms | CPU a payment, ms | Waited, s |
@@ -21,7 +74,7 @@
 | `meridian` 70, 20 | 16203 | 12 | no | 96.10% | 87.67% | 611; 2,331 | 1.33 | 2 |
 | `flood` 10, 35 | 16203 | 12 | no | 100% | | 127; 4,201 | 7.64 | |
 
-**We chose 12.** The pair of seed 16202 says nothing, since the host was busy for one side only. In the other two a payment cost 16% and 11% less, and more were paid. The price is a longer delay at a middling load, as `chaos` shows.
+**We chose 12,** in fe1571d2. The pair of seed 16202 says nothing, since the host was busy for one side only. In the other two a payment cost 16% and 11% less, and more were paid. The price is a longer delay at a middling load, as `chaos` shows.
 
 With 12, `flood` met all eleven marks. With 6 it missed two, with 89.74% and 98.39%. Both runs failed their audit, with 4 breaches at 6 and 5 at 12, all of them `attack_missed`: some of the attackers' traffic was never answered.
 Each attack lasted 5 s in place of 30, which may be why. We did not check that at full length.
