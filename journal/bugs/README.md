@@ -667,5 +667,6 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [1601](1601-shut-ledger-hides-records.md) | E | While a restored ledger is shut, its wallet neither lists nor ends the offers that the backup has | the trial of the wallet and the loop | **open** | `TestAShutLedgerStillShowsARecordThatItHas` |
 | [1602](1602-twin-offered-with-a-ticket.md) | B | A merchant that asks for tickets can be offered an ID that has ended, and is never told that this offer is over | the trial of the wallet and the loop | fixed | `TestAnIDThatHasEndedIsNotOfferedAgainWithATicket` |
 | [1603](1603-scan-across-a-restore.md) | A | If a second ledger is restored while a connector reads its hops, the connector can pay for nothing, and no break says so | the trial of the wallet and the loop | fixed | `TestAHopIsNotMissedWhenItsLedgerIsRestoredBetweenTwoPages` |
+| [1620](1620-a-minute-at-the-top-rate-stalls.md) | E | `meridian` passes for 20 s at rates at which it fails for 60 s | a benchmark | **open** |  |
 
 <!-- lab/bugs/list ends here. -->
