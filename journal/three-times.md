@@ -78,3 +78,14 @@ We did not run `universal` or `corridor` for 60 s, the old `universal` at a rate
 
 With 12, `flood` met all eleven marks. With 6 it missed two, with 89.74% and 98.39%. Both runs failed their audit, with 4 breaches at 6 and 5 at 12, all of them `attack_missed`: some of the attackers' traffic was never answered.
 Each attack lasted 5 s in place of 30, which may be why. We did not check that at full length.
+
+## A minute at 48 million an hour
+
+By turns on another machine of the same kind, with seeds 2901 to 2903. All six runs passed, with no breach.
+
+| | Offered | p99, ms | CPU a payment, ms | Disk a payment |
+|---|---|---|---|---|
+| 701b10d5 | 18 million an hour for 20 s | 969; 574; 823 | 4.87–4.97 | 33 KB |
+| 6eadf2b1, `--by-id` | 48 million an hour for 60 s | 434; 490; 491 | 1.71–1.73 | 17 KB |
+
+The new code did not stall in any second. The old code passed 18 here, so three times its rate is 54 or more, and that is still to be shown for a minute.
