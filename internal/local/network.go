@@ -45,6 +45,8 @@ type Network struct {
 
 	// Executable is the relay program: this one, unless changed before Start.
 	Executable string
+	// Cores, if set before Start, keeps the nodes to the first so many of this process's.
+	Cores int
 	// Launch, if set, may change each command before it starts, all but its
 	// Stdin. The command's ExtraFiles are closed once the child has them.
 	Launch func(name string, cmd *exec.Cmd) error

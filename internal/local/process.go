@@ -108,6 +108,9 @@ func (n *Network) run(name string, p *process, started chan<- error) {
 	// To Linux, a child's parent is the thread that started it.
 	// The child also inherits its scheduling, so the thread ends with this goroutine.
 	runtime.LockOSThread()
+	if n.Cores > 0 {
+		confine(n.Cores)
+	}
 	if n.crowded(name) {
 		shareCPU(n.Directory.Member(name).Role, n.favoured(name))
 	}

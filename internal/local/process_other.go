@@ -3,6 +3,7 @@
 package local
 
 import (
+	"errors"
 	"syscall"
 
 	"example.com/relay/internal/config"
@@ -13,3 +14,8 @@ import (
 func killWithParent(*syscall.SysProcAttr) {}
 
 func shareCPU(config.Role, bool) {}
+
+func confine(int) {}
+
+// LeaveCores needs Linux.
+func LeaveCores(int) error { return errors.ErrUnsupported }

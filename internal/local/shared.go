@@ -1,6 +1,7 @@
 package local
 
 import (
+	"cmp"
 	"fmt"
 	"net"
 	"os"
@@ -34,7 +35,7 @@ func (n *Network) crowded(name string) bool {
 	if setting := os.Getenv(SharedMachine); setting != "" {
 		return setting == "on"
 	}
-	return n.neighbours(name) > runtime.NumCPU()
+	return n.neighbours(name) > cmp.Or(n.Cores, runtime.NumCPU())
 }
 
 // crowdedEnv is what such a node has in its environment.

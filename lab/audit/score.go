@@ -28,6 +28,7 @@ type Result struct {
 	Breached []Finding            `json:"breached"`
 	Warnings []Finding            `json:"warnings"`
 	Marks    []MarkResult         `json:"marks"`
+	Surge    *Surge               `json:"surge,omitempty"`
 	Failures map[string]int       `json:"failures"` // What senders were told, by code.
 	Classes  map[string]Tally     `json:"classes"`
 	Zero     protocol.Instant     `json:"zero"`
@@ -70,7 +71,7 @@ func (a *auditor) score(fates []fate) *Result {
 	}
 	r.Breached, r.Breaches = a.breaches.list()
 	r.Warnings, _ = a.warnings.list()
-	r.Passed = r.Breaches == 0
+	r.Passed, r.Surge = r.Breaches == 0, a.scoreSurge(fates)
 	for _, mark := range a.Marks.Marks {
 		result := scoreMark(mark, a.Rows, fates)
 		r.Marks, r.Passed = append(r.Marks, result), r.Passed && result.Met
@@ -160,6 +161,9 @@ func (r *Result) Explain(w io.Writer) {
 			where = fmt.Sprintf(" in the worst slice, at %v", m.SliceMS.Duration())
 		}
 		fmt.Fprintf(w, "%s  %s: %.3f%% (%d of %d)%s\n", word, m.Mark, m.Percent(), m.Hits, m.Rows, where)
+	}
+	if r.Surge != nil {
+		fmt.Fprintln(w, "surge  ", r.Surge)
 	}
 	for _, code := range slices.Sorted(maps.Keys(r.Failures)) {
 		fmt.Fprintf(w, "unpaid  %s: %d\n", code, r.Failures[code])

@@ -50,6 +50,7 @@ type Options struct {
 	Set        []string  // Settings for the nodes, as in local.Options.
 	Plain      bool      // Send each order and each answer in a request of its own.
 	ByID       bool      // Ask for no tickets, and so wait for each offer until its ledger has it.
+	NodeCores  int       // If set, the nodes have so many cores, and the driver has the rest.
 	KeepData   bool      // Leave the nodes' data in Out.
 	Profile    bool      // Write a CPU profile of the driver.
 	Progress   io.Writer // For people to watch.
@@ -92,6 +93,7 @@ func Run(ctx context.Context, folder string, options Options) (*Report, error) {
 		return nil, err
 	}
 	r.report.AuditS, r.report.Cores, r.report.Elsewhere = round(time.Since(began).Seconds()), runtime.NumCPU(), r.Net != ""
+	r.report.Reads = r.reads.total()
 	r.report.account(&r.meter, r.before, r.after)
 	return &r.report, errors.Join(r.report.write(r.Out), r.report.writePage(r.Out))
 }
@@ -102,6 +104,8 @@ func (r *run) prepare(folder string) (err error) {
 		return err
 	}
 	switch {
+	case r.NodeCores < 0 || r.NodeCores >= runtime.NumCPU():
+		return fmt.Errorf("the nodes cannot have %d cores: there are %d, and the driver needs one", r.NodeCores, runtime.NumCPU())
 	case len(r.Events) == 0:
 		r.injector = calm{}
 	case r.Net != "":
@@ -165,6 +169,7 @@ func (r *run) start(ctx context.Context) (err error) {
 	if r.network, err = local.Create(filepath.Join(r.Out, networkFolder), r.Network, local.Options{Set: r.Set}); err != nil {
 		return err
 	}
+	r.network.Cores, r.report.NodeCores = r.NodeCores, r.NodeCores
 	if r.Executable != "" {
 		r.network.Executable = r.Executable
 	}

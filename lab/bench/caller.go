@@ -59,11 +59,19 @@ func newCaller(base, token string, trust *tls.Config, dial func(ctx context.Cont
 
 // post gives use the body of a success, which it must not keep. A refusal is a *client.Error.
 func (c *caller) post(run context.Context, path string, body []byte, use func([]byte) error) error {
+	return c.call(run, "POST ", path, body, use)
+}
+
+func (c *caller) get(run context.Context, path string, use func([]byte) error) error {
+	return c.call(run, "GET ", path, nil, use)
+}
+
+func (c *caller) call(run context.Context, method, path string, body []byte, use func([]byte) error) error {
 	l, err := c.take(run)
 	if err != nil {
 		return err
 	}
-	l.request = append(append(append(l.request[:0], "POST "...), path...), c.headers...)
+	l.request = append(append(append(l.request[:0], method...), path...), c.headers...)
 	l.request = append(append(strconv.AppendInt(l.request, int64(len(body)), 10), "\r\n\r\n"...), body...)
 	response, err := l.exchange()
 	if err != nil {
@@ -74,7 +82,7 @@ func (c *caller) post(run context.Context, path string, body []byte, use func([]
 	if refusal := new(client.Error); response.StatusCode < 300 {
 		err = use(l.answer.Bytes())
 	} else if err = refusal; json.Unmarshal(l.answer.Bytes(), refusal) != nil || refusal.Code == "" {
-		err = fmt.Errorf("POST %.80s: %s", path, response.Status)
+		err = fmt.Errorf("%s%.80s: %s", method, path, response.Status)
 	}
 	if response.Close {
 		l.close()

@@ -31,6 +31,7 @@ type progress struct {
 	answers               atomic.Int64 // Those that receivers have yet to hand over.
 	held                  atomic.Int64
 	changed               atomic.Int64 // The instant of the latest change on any ledger.
+	reads                 readCounts
 }
 
 // customers plays the part of all of one wallet's customers, through its public API.
@@ -42,6 +43,7 @@ type customers struct {
 	log    *history.Writer[history.Exchange]
 	rows   []int // Those that they send.
 	zero   atomic.Int64
+	polls  int  // How many connections each round of reads may have.
 	plain  bool // Each order and answer has a request of its own.
 
 	quotes chan struct{}
@@ -99,6 +101,11 @@ func (c *customers) play(ctx context.Context, zero protocol.Instant) {
 			tasks.Go(func() { c.deliverSingly(ctx, &c.queues[i]) })
 		} else {
 			tasks.Go(func() { c.deliver(ctx, &c.queues[i]) })
+		}
+	}
+	if c.Surge != nil {
+		for _, after := range c.Surge.ReadsMS {
+			tasks.Go(func() { c.poll(ctx, after.Duration()) })
 		}
 	}
 	for _, i := range quoted {

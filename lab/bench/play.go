@@ -139,6 +139,7 @@ func (r *run) shareLines() error {
 	share := func(rows int) int { return min(least+spare*rows/max(2*len(r.Rows), 1), plainInFlight) }
 	for i, c := range r.customers {
 		c.queues[orderQueue].lines, c.queues[answerQueue].lines = share(len(c.rows)), share(received[i])
+		c.polls = least + pollsInFlight*len(c.rows)/max(len(r.Rows), 1)
 	}
 	return nil
 }
@@ -190,6 +191,12 @@ func (r *run) play(parent context.Context) (times history.Run, faults []history.
 		return times, nil, err
 	}
 	defer restore()
+	if r.NodeCores > 0 {
+		if err := local.LeaveCores(r.NodeCores); err != nil {
+			return times, nil, fmt.Errorf("keeping off the nodes' cores: %w", err)
+		}
+		defer local.LeaveCores(0)
+	}
 
 	r.meter = meter{network: r.network, nodes: r.Network.Nodes()}
 	if r.Net != "" {
@@ -231,9 +238,11 @@ func (r *run) tune() (restore func(), err error) {
 	}
 	const paymentsPerThread = 3000 // A second.
 	threads := runtime.GOMAXPROCS(0)
-	if len(r.Rows) > 0 && r.Net == "" {
+	if len(r.Rows) > 0 && r.Net == "" && r.NodeCores == 0 {
 		seconds := 1 + int(r.Rows[len(r.Rows)-1].StartMS/1000)
 		runtime.GOMAXPROCS(min(threads, 2+len(r.Rows)/seconds/paymentsPerThread))
+	} else {
+		runtime.GOMAXPROCS(max(threads-r.NodeCores, 1))
 	}
 	percent := debug.SetGCPercent(400)
 	return func() {

@@ -69,7 +69,7 @@ func choiceFlags(cmd *cobra.Command, choice *generate.Options) (given func() boo
 	flags.Int64Var(&choice.Seed, "seed", 1, "the same seed, rate and length give the same workload")
 	flags.Int64Var(&choice.Rate, "rate", 0, "ordinary `payments` an hour (default: the workload's own)")
 	flags.Int64Var(&choice.Seconds, "seconds", 0, "how long payments keep starting (default: the workload's own)")
-	flags.StringVar(&choice.On, "on", "", "put the faults of amnesia, treachery and the like on this calm `workload` (default meridian)")
+	flags.StringVar(&choice.On, "on", "", "put a surge, or the faults of amnesia and the like, on this calm `workload` (default meridian)")
 	cmd.PreRunE = func(*cobra.Command, []string) error {
 		if flags.Changed("rate") && choice.Rate < 1 || flags.Changed("seconds") && choice.Seconds < 1 {
 			return &cli.ExitError{Status: unusable, Err: errors.New("--rate and --seconds must be at least 1")}

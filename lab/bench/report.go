@@ -22,7 +22,8 @@ type Report struct {
 	Usage
 	DriverCPUMS float64  `json:"driver_cpu_ms_per_payment"`
 	Cores       int      `json:"cores"`
-	Tuned       bool     `json:"shared_machine"` // The nodes had the tuning for one. False if they were started elsewhere.
+	NodeCores   int      `json:"node_cores,omitempty"` // Those of them to which the nodes were kept.
+	Tuned       bool     `json:"shared_machine"`       // The nodes had the tuning for one. False if they were started elsewhere.
 	Elsewhere   bool     `json:"started_elsewhere"`
 	Settings    []string `json:"settings,omitempty"` // Those that were changed from the defaults.
 	Plain       bool     `json:"plain_requests,omitempty"`
@@ -32,6 +33,7 @@ type Report struct {
 	ExportS     float64  `json:"export_s"`
 	AuditS      float64  `json:"audit_s"`
 
+	Reads   Reads                 `json:"status_reads,omitzero"`
 	Kinds   map[config.Role]Usage `json:"kinds"`
 	Busiest []Busy                `json:"busiest"`
 	Crashes []string              `json:"crashes"` // Processes that ended when no event told them to.
@@ -117,6 +119,9 @@ func (r *Report) Explain(w io.Writer) {
 		fmt.Fprintln(w, "CRASH  ", crash)
 	}
 	r.Result.Explain(w)
+	if r.Reads != (Reads{}) {
+		fmt.Fprintf(w, "reads   %d answered, %d refused or broken, %d given up for want of a connection\n", r.Reads.Answered, r.Reads.Refused, r.Reads.Unsent)
+	}
 	fmt.Fprintln(w, r.Summary())
 }
 

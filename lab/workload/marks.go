@@ -23,7 +23,19 @@ type Marks struct {
 	RefundMS Millis      `json:"refund_ms,omitempty"`
 	Excused  [][2]Millis `json:"excused"`
 	Marks    []Mark      `json:"marks"`
+	Surge    *Surge      `json:"surge,omitempty"`
 }
+
+// A Surge is a time in which more is ordered than the network can carry. The workload's rate is then its top rate.
+type Surge struct {
+	FromMS Millis `json:"from_ms"`
+	ToMS   Millis `json:"to_ms"`
+	// ReadsMS are the times after its start at which the sender reads the status of each order of the class Surging.
+	ReadsMS []Millis `json:"reads_ms"`
+}
+
+// Surging is the class of a surge's own orders.
+const Surging = "surge"
 
 // An Outcome is what became of a payment.
 type Outcome string
@@ -99,6 +111,9 @@ func (m *Marks) check() error {
 	}
 	if !m.RefundMS.valid() {
 		return errors.New("refund_ms is out of range")
+	}
+	if s := m.Surge; s != nil && (!s.FromMS.valid() || !s.ToMS.valid() || s.FromMS >= s.ToMS || m.Rate < 1) {
+		return errors.New("a surge needs a rate, and from_ms before to_ms")
 	}
 	slices.SortFunc(m.Excused, func(a, b [2]Millis) int { return cmp.Compare(a[0], b[0]) })
 	for _, window := range m.Excused {

@@ -95,14 +95,18 @@ func tiny(w *world) {
 	w.paid("unwanted").never()
 }
 
-func corridor(w *world) {
+func (w *world) corridorNetwork() corridors {
 	w.addNotaries(4, 1)
 	var line []ledger
 	for _, c := range currencies[3:6] {
 		line = append(line, w.addLedger(c, 300_000))
 	}
 	w.addLine(line...)
-	w.traffic(w.corridors(client.Atomic, usualMix), 1, kind{})
+	return w.corridors(client.Atomic, usualMix)
+}
+
+func corridor(w *world) {
+	w.traffic(w.corridorNetwork(), 1, kind{})
 	w.fund(usualHeadroom)
 	w.standardMarks("honest")
 }

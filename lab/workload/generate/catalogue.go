@@ -7,7 +7,8 @@ type Recipe struct {
 
 	build  func(*world) // Makes the network and the payments, or is nil for faults that are added to a calm workload.
 	faults func(*world)
-	copies int // If set, the workload is a ring of so many, which share its rate.
+	load   func(*world, corridors) // In place of build: makes the payments, on the network of corridor or of meridian.
+	copies int                     // If set, the workload is a ring of so many, which share its rate.
 }
 
 const peak = 2_000_000
@@ -25,6 +26,11 @@ var Recipes = []Recipe{
 	{Name: "rush", Rate: peak, Seconds: 30, build: rush, About: "A payroll wants twice what its corridor can hold at once."},
 	{Name: "regional", Rate: 800_000, Seconds: 300, build: meridian, copies: 4, About: "Four Meridians in a ring: 160 ledgers and 1,200 connectors."},
 	{Name: "national", Rate: 100_000_000, Seconds: 300, build: meridian, copies: 10, About: "Ten Meridians in a ring: 400 ledgers and 3,000 connectors."},
+
+	{Name: "surge", Rate: peak, Seconds: 40, load: surge(2, "42.5"), About: "Twice the top rate for 20 s, with three reads of status for each order."},
+	{Name: "surge-five", Rate: peak, Seconds: 40, load: surge(5, "14"), About: "The same at five times the top rate."},
+	{Name: "surge-one", Rate: peak, Seconds: 40, load: surgeOfOne, About: "One customer orders twice the top rate, beside steady payments."},
+	{Name: "freeze", Rate: peak, Seconds: 40, load: twoThirds, faults: faulty(3, freeze), About: "At two thirds of the top rate, a hub's leader is frozen, and then a notary."},
 
 	{Name: "race", Rate: peak, Seconds: 120, build: race, About: "Half of all receivers sign around the deadline, and the notaries' clocks disagree."},
 	{Name: "slow-ledger", Rate: peak, Seconds: 300, build: slowLedger, About: "Universal mode while commits slow to 3 s, and then to 10 s, beyond the bounds."},

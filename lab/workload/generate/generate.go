@@ -34,11 +34,17 @@ func (r *Recipe) RateOn(calm string) int64 { return cmp.Or(Find(calm), r).Rate }
 // Make makes a workload, and some sentences that describe it.
 func (r *Recipe) Make(o Options) (*workload.Workload, []string, error) {
 	base, copies := r, int64(max(r.copies, 1))
-	if r.faults != nil {
+	if r.load != nil {
+		network := loadable[cmp.Or(o.On, "meridian")]
+		if network == nil {
+			return nil, nil, fmt.Errorf("%s can be put on corridor or meridian, and not on %s", r.Name, o.On)
+		}
+		base = &Recipe{Seconds: r.Seconds, build: func(w *world) { r.load(w, network(w)) }}
+	} else if r.faults != nil {
 		base = Find(cmp.Or(o.On, "meridian"))
 	}
 	notCalm := fmt.Errorf("%s needs a calm workload of one network, such as meridian or tiny, and %q is not one", r.Name, o.On)
-	if r.faults == nil && o.On != "" {
+	if r.build != nil && o.On != "" {
 		return nil, nil, fmt.Errorf("%s has a network of its own, and cannot be put on %s", r.Name, o.On)
 	} else if base == nil || base.build == nil || base != r && base.copies > 0 {
 		return nil, nil, notCalm

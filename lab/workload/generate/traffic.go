@@ -145,8 +145,9 @@ func (w *world) pay(start millis, sender, receiver workload.Customer, cents int,
 }
 
 // traffic adds ordinary payments, at a share of the rate: three small ones out for each large one back, so that value balances.
-func (w *world) traffic(c corridors, share float64, k kind) {
-	starts := w.starts(share)
+func (w *world) traffic(c corridors, share float64, k kind) { w.trafficAt(c, w.starts(share), k) }
+
+func (w *world) trafficAt(c corridors, starts []millis, k kind) {
 	w.payments = slices.Grow(w.payments, len(starts)+len(starts)/100)
 	for _, start := range starts {
 		l, cents := c.draw(w.dice), w.cents()

@@ -1,0 +1,75 @@
+package generate
+
+// In these workloads the rate is the network's top rate on the machine at hand, and what is offered is a multiple of it.
+
+import (
+	"encoding/json"
+
+	"example.com/relay/client"
+	"example.com/relay/lab/workload"
+)
+
+var loadable = map[string]func(*world) corridors{
+	"corridor": (*world).corridorNetwork,
+	"meridian": func(w *world) corridors { return w.meridianNetwork(client.Atomic) },
+}
+
+const (
+	surgeFrom, surgeTo = 10, 30
+	calmShare          = 0.5
+)
+
+// surge takes the share of the surge's orders that must be paid within a second.
+func surge(times float64, percent json.Number) func(*world, corridors) {
+	return func(w *world, c corridors) {
+		w.trafficAt(c, w.startsBetween(calmShare, 0, w.at(surgeFrom)), kind{})
+		w.trafficAt(c, w.startsBetween(times, w.at(surgeFrom), w.at(surgeTo)), kind{class: workload.Surging})
+		w.trafficAt(c, w.startsBetween(calmShare, w.at(surgeTo), w.end()), kind{})
+		w.paid(workload.Surging).within(1000).atLeast(percent)
+		w.surged()
+	}
+}
+
+// surgeOfOne has a customer of the busiest wallet pay along the busiest corridor. Its payments are small, since none comes back.
+func surgeOfOne(w *world, c corridors) {
+	w.traffic(c, calmShare, kind{})
+	l := c.links[0]
+	for i := range w.payments {
+		switch p := &w.payments[i]; {
+		case p.StartMS < w.at(surgeFrom) || p.StartMS >= w.at(surgeTo):
+		case p.Sender.Ledger == l.from:
+			p.Class = "neighbour"
+		case p.Receiver.Ledger == l.from:
+			p.Class = "inward"
+		}
+	}
+	for _, start := range w.startsBetween(2, w.at(surgeFrom), w.at(surgeTo)) {
+		w.pay(start, w.outsider(l.from, 0), w.customer(l.to, 0.9, 101), 100, kind{class: workload.Surging})
+	}
+	for _, class := range []string{"inward", "neighbour"} {
+		w.paid(class).atLeast("99")
+		w.paid(class).within(1000).atLeast("95")
+	}
+	w.surged()
+}
+
+// surged funds a surge, and wants the network to be prompt again 3 s after it.
+func (w *world) surged() {
+	w.Surge = &workload.Surge{FromMS: w.at(surgeFrom), ToMS: w.at(surgeTo), ReadsMS: []millis{250, 500, 1000}}
+	w.fund(usualHeadroom)
+	w.paid("honest").from(surgeTo + 3).within(1000).every(1000).atLeast("99")
+}
+
+func twoThirds(w *world, c corridors) {
+	w.traffic(c, 2.0/3, kind{})
+	w.fund(usualHeadroom)
+}
+
+func freeze(s stage) {
+	for i, target := range []string{s.leaders[0], "notaries/leader"} {
+		at := float64(10 + 15*i)
+		s.event(at, 5, pause(), target)
+		s.paid("honest").from(at).until(at + 5).within(1500).atLeast("99")
+	}
+	s.paid("honest").atLeast("99.9")
+}
