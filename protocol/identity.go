@@ -72,14 +72,14 @@ type Revocation struct {
 
 func (r *Revocation) Code(c *wire.Coder) { c.Fields(&r.Key, &r.Since) }
 
-// A Node is one of a firm's processes. To list it is to grant its link key.
+// A Node is one of a firm's processes. To list it is to grant its link key. A standby has none, since it uses its partner's.
 type Node struct {
 	Name    string    `json:"name"`
 	Address string    `json:"address,omitempty"` // For other nodes.
 	API     string    `json:"api,omitempty"`     // The URL of a wallet's public API.
-	Key     PublicKey `json:"key"`
+	Key     PublicKey `json:"key,omitzero"`
 	// Proof is by Key, on Possession. Without it, a firm could list another's key and be taken for it.
-	Proof Signature `json:"proof"`
+	Proof Signature `json:"proof,omitzero"`
 }
 
 func (n *Node) Code(c *wire.Coder) { c.Fields(&n.Name, &n.Address, &n.API, &n.Key, &n.Proof) }

@@ -93,9 +93,14 @@ func (r Row) Size() int {
 }
 
 // List reads some of the caller's firm's Rows, in order of key.
-type List struct{ After []byte }
+type List struct {
+	After []byte
+	// Since, unless it is zero, asks instead for the rows that Writes have changed since the one with this Sequence. Those that
+	// are deleted come empty. The answer's Sequence is that of the last Write that it covers. It is NotFound if the ledger has forgotten them.
+	Since uint64
+}
 
-func (m *List) Code(c *wire.Coder) { c.Fields(&m.After) }
+func (m *List) Code(c *wire.Coder) { c.Fields(&m.After, &m.Since) }
 
 // Rows answers List.
 type Rows struct {
