@@ -18,6 +18,7 @@ func init() {
 	wire.Register[Shortage](49)
 	wire.Register[Votes](70)
 	wire.Register[Leaves](71)
+	wire.Register[Unarchived](72)
 }
 
 // WatchCharters asks a notary for Charters, now and at every change.
@@ -31,10 +32,12 @@ type Charters struct {
 	Willing  bool // The notary would take another seat.
 	Draining bool // It is leaving, so its committees are for want of any other.
 	Behind   bool // It owes many verdicts, so wallets should take care.
+	// Ended are those that can execute no new payment, whatever their charters say. Believe it of more than f members.
+	Ended []CommitteeID
 }
 
 func (m *Charters) Code(c *wire.Coder) {
-	c.Fields(wire.List(&m.Charters), &m.Willing, &m.Draining, &m.Behind)
+	c.Fields(wire.List(&m.Charters), &m.Willing, &m.Draining, &m.Behind, wire.List(&m.Ended))
 }
 
 // Found asks each member of a committee to start it.
@@ -139,6 +142,15 @@ type Ask struct {
 }
 
 func (m *Ask) Code(c *wire.Coder) { c.Fields(wire.List(&m.Payments), &m.Bulk) }
+
+// Unarchived answers an Ask about payments whose deadlines are closed, when the notary cannot read their closing.
+// It is no verdict: the ledger keeps the escrows, raises an alarm, and goes on asking.
+type Unarchived struct {
+	Committee CommitteeID
+	Payments  []PaymentID
+}
+
+func (m *Unarchived) Code(c *wire.Coder) { c.Fields(&m.Committee, wire.List(&m.Payments)) }
 
 // Verdicts are some of the verdicts under one seal. Anyone may send them to a
 // ledger's leader, bare or as a Request.

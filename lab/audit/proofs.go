@@ -53,8 +53,8 @@ func (a *auditor) readProofs() error {
 }
 
 // proves reports whether a seal and a path are a committee's certificate of a verdict.
-func (p *proofs) proves(seal *protocol.Seal, path []protocol.Hash, v protocol.Verdict, c *protocol.Committee) bool {
-	root, ok := protocol.Fold(v.Leaf(), path)
+func (p *proofs) proves(seal *protocol.Seal, path []protocol.Hash, v protocol.Verdict, deadline protocol.Instant, c *protocol.Committee) bool {
+	root, ok := v.Root(deadline, path)
 	if !ok || c == nil {
 		return false
 	}
@@ -81,7 +81,7 @@ func (p *proofs) certified(e *history.Escrow) bool {
 		return false
 	}
 	verdict := protocol.Verdict{Payment: e.Payment, Execute: e.State == protocol.Executed}
-	return p.proves(&p.seals[e.Seal-1], e.Path, verdict, p.committees[e.Terms.Committee])
+	return p.proves(&p.seals[e.Seal-1], e.Path, verdict, e.Terms.Deadline, p.committees[e.Terms.Committee])
 }
 
 // note records that an escrow or a receipt has these terms, and perhaps a signature.

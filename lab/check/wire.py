@@ -77,6 +77,15 @@ def verdict(terms, execute):
     return H("verdict", raw(payment_id(terms)), bytes([execute]))
 
 
+def verdict_root(terms, execute, path):
+    """Where a path leads. An abort's may begin with a gap of a closing, in which the payment must lie."""
+    words = [raw(word) for word in (path or [])[:3]]
+    if execute or len(words) < 3 or words[0][:16] != b"relay/3 gap".ljust(16, b"\0"):
+        return fold(verdict(terms, execute), path)
+    low, high = words[0][16:24] + words[1], words[0][24:] + words[2]
+    return fold(H("gap", low, high), path[3:]) if low < uint(terms["deadline"]) + raw(payment_id(terms)) < high else raw(ZERO)
+
+
 def statement(seal, root, path=None):
     """What a member signs, for its vote in a seal."""
     if seal.get("fast"):
@@ -114,7 +123,7 @@ def voted(committee, votes, everyone, digest):
 def certifies(certificate, committee, terms, execute):
     if not certificate or not committee:
         return False
-    seal, root = certificate["seal"], fold(verdict(terms, execute), certificate.get("path"))
+    seal, root = certificate["seal"], verdict_root(terms, execute, certificate.get("path"))
     longest = max((len(v.get("path") or []) for v in seal["votes"]), default=0)
     return (seal["committee"] == terms["committee"] == committee_id(committee)
             and (not seal.get("height") and longest <= 6 if seal.get("fast") else seal.get("epoch", ZERO) == ZERO and not longest)

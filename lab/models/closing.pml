@@ -1,5 +1,5 @@
 /*
- * Protocol 2: one payment's verdict, by votes that a ledger adds up itself, by the log, and
+ * One payment's verdict, by votes that a ledger adds up itself, by the log, and
  * by absence from a closing, until the committee has forgotten it and retired.
  *
  * The receiver is hostile: it has signed both ways, and shows any member any batch. No member's
@@ -61,7 +61,7 @@ bool calm;      /* The liar has fallen silent. */
 #else
 #define MAY_CLOSE(m) (observed[m] != YES || HAS(yes, m) || verdict)
 #endif
-#ifdef OBSERVE_AFTER_CLOSE
+#ifdef VOTE_AFTER_CLOSE
 #define OPEN(m) true
 #else
 #define OPEN(m) (!HAS(closing, m))
@@ -101,14 +101,15 @@ inline wipe() {
 
 /* A member votes as soon as it may, which is the worst case. */
 inline vote() {
-	BALLOT(me) = BALLOT(me) | (SERVING && STANDS_BY_YES(me)) << me;
+	BALLOT(me) = BALLOT(me) | (SERVING && OPEN(me) && STANDS_BY_YES(me)) << me;
 	certify((SIZE(BALLOT(me)) + LIARS >= VOTES -> YES : NONE))
 }
 
 active [HONEST] proctype member() {
 end:
 	do
-	:: d_step { SERVING && !observed[me] && OPEN(me) -> observed[me] = YES; vote() }
+	/* A Close binds only its author's votes, so the log may still count a later yes. That costs too many states with two losses. */
+	:: d_step { SERVING && !observed[me] && (OPEN(me) || LOSSES < 2) -> observed[me] = YES; vote() }
 	/* A NO from a member that keeps its disk would rule out the fast path, unless a liar helps. */
 	:: d_step { SERVING && !observed[me] && OPEN(me) && (me < LOSSES || LIARS) -> observed[me] = NO; vote() }
 	:: d_step { COUNTING && observed[me] == YES -> ADD(yes, me); tally(NONE) }

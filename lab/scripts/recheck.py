@@ -126,7 +126,12 @@ def faults_of(e, ledger, seals, committees):
         yield "it executed without the receiver's acceptance"
     if terms["mode"] == "atomic" and e["state"] != "prepared":
         seal = seals[e["seal"] - 1] if "seal" in e else {}
-        if seal.get("committee") != terms["committee"] or not sealed(seal, committees[digest(terms["committee"])], fold(leaf, e.get("path"))):
+        path = e.get("path") or []
+        if not executed and len(path) >= 3 and digest(path[0])[:16] == b"relay/3 gap".ljust(16, b"\0"):  # An abort by absence from a closing.
+            low, high = digest(path[0])[16:24] + digest(path[1]), digest(path[0])[24:] + digest(path[2])
+            if low < uint(terms["deadline"]) + payment_id(terms) < high:
+                leaf, path = H("gap", low, high), path[3:]
+        if seal.get("committee") != terms["committee"] or not sealed(seal, committees[digest(terms["committee"])], fold(leaf, path)):
             yield "it settled without its committee's certificate"
 
 

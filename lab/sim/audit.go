@@ -27,6 +27,7 @@ type audit struct {
 	probes   map[probe]protocol.State // What had been shown when each was sent.
 	caughtUp map[*machine]catchUp
 
+	deadlines  map[protocol.PaymentID]protocol.Instant // The deadlines that notaries were asked about.
 	committees map[protocol.CommitteeID]*protocol.Committee
 	deeds      map[deed]cheats.How // The payments that a node chose to cheat on.
 	losses     []deed              // Those that were excused.
@@ -88,6 +89,7 @@ type facts struct {
 func newAudit(w *world) *audit {
 	return &audit{
 		world: w, escrows: map[protocol.EscrowID]*entry{}, places: map[place]change{}, payments: map[protocol.PaymentID]*facts{},
+		deadlines:  map[protocol.PaymentID]protocol.Instant{},
 		committees: map[protocol.CommitteeID]*protocol.Committee{}, deeds: map[deed]cheats.How{}, reported: map[deed]string{},
 		probes: map[probe]protocol.State{}, caughtUp: map[*machine]catchUp{}, early: newEarly(),
 	}
@@ -126,7 +128,14 @@ func (a *audit) overhear(from *machine, message wire.Value) {
 		a.overhear(from, m.Body)
 	case *protocol.Verdicts:
 		for _, p := range m.Leaves {
+			if gap, path, carried := protocol.GapIn(p.Path); carried {
+				a.absent(gap, &protocol.Certificate{Seal: m.Seal, Path: path}, p.Payment)
+			}
 			a.certified(p.Verdict(), &protocol.Certificate{Seal: m.Seal, Path: p.Path})
+		}
+	case *protocol.Ask:
+		for _, terms := range m.Payments {
+			a.deadlines[terms.ID()] = terms.Deadline
 		}
 	case *protocol.Submit:
 		a.submitted(from, m)
@@ -348,6 +357,16 @@ func (a *audit) certified(v protocol.Verdict, proof *protocol.Certificate) {
 	f, committee := a.facts(v.Payment), a.committees[proof.Seal.Committee]
 	if (f.verdict == nil || *f.verdict != v.Execute) && committee != nil && proof.Proves(v, committee) {
 		a.decided(f, v.Execute)
+	}
+}
+
+// absent takes note of an abort by absence from a closing, if its certificate is genuine.
+func (a *audit) absent(gap protocol.Gap, proof *protocol.Certificate, id protocol.PaymentID) {
+	f, committee := a.facts(id), a.committees[proof.Seal.Committee]
+	root, _ := protocol.Fold(gap.Leaf(), proof.Path)
+	if committee != nil && gap.Covers(protocol.Rank{Deadline: a.deadlines[id], Payment: id}) && proof.Seal.Genuine(root, committee) {
+		a.counts["aborts by absence from a closing"]++
+		a.decided(f, false)
 	}
 }
 

@@ -2,6 +2,7 @@ package book
 
 import (
 	"slices"
+	"time"
 
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -31,7 +32,11 @@ type Result struct {
 // A new charter must have a member that is named in fewer than maxSeats, which
 // bounds them all. If every member had to be, a faulty notary could found committees
 // of its own without end, and so shut out each honest committee that it sits on.
-const maxSeats = 256
+// Committees retire and are founded again, so against a charter that is running, one that ended seatTime ago does not count.
+const (
+	maxSeats = 256
+	seatTime = 30 * 24 * time.Hour
+)
 
 // Advance moves the time in the log forward.
 func (b *Book) Advance(now protocol.Instant) {
@@ -307,7 +312,7 @@ func (b *Book) adopt(m *protocol.Charter) protocol.Refusal {
 	switch existing := b.charters[id]; {
 	case existing != nil && existing.Until >= m.Until:
 		return protocol.OK
-	case existing == nil && !slices.ContainsFunc(m.Committee.Members, b.hasSeatLeft):
+	case existing == nil && !slices.ContainsFunc(m.Committee.Members, func(notary protocol.Member) bool { return b.hasSeatLeft(notary, m.Until) }):
 		return protocol.OverLimit
 	}
 	b.charters[id] = m
@@ -320,10 +325,10 @@ func (b *Book) adopt(m *protocol.Charter) protocol.Refusal {
 	return protocol.OK
 }
 
-func (b *Book) hasSeatLeft(notary protocol.Member) bool {
+func (b *Book) hasSeatLeft(notary protocol.Member, until protocol.Instant) bool {
 	seats := 0
 	for _, charter := range b.charters {
-		if charter.Committee.Place(notary.Identity) >= 0 {
+		if charter.Committee.Place(notary.Identity) >= 0 && (until < b.now || b.now.Sub(charter.Until) < seatTime) {
 			seats++
 		}
 	}

@@ -31,8 +31,16 @@ func (f *Folder) Fold(node protocol.Hash, path []protocol.Hash) (root protocol.H
 
 // Under reports whether a verdict's path leads to a root.
 func (c *Checker) Under(leaf *protocol.Leaf, root protocol.Hash) bool {
-	found, ok := c.folder.Fold(leaf.Verdict().Leaf(), leaf.Path)
+	found, ok := c.rootOf(leaf)
 	return ok && found == root
+}
+
+// rootOf starts from a path's gap, if it has one. Acceptances checks that the gap is the payment's, since that takes its terms.
+func (c *Checker) rootOf(leaf *protocol.Leaf) (root protocol.Hash, ok bool) {
+	if gap, path, carried := protocol.GapIn(leaf.Path); carried && !leaf.Execute {
+		return c.folder.Fold(gap.Leaf(), path)
+	}
+	return c.folder.Fold(leaf.Verdict().Leaf(), leaf.Path)
 }
 
 // Verdicts checks a seal and all that is under it, and leaves in the message only what may be logged.
@@ -44,7 +52,7 @@ func (c *Checker) Verdicts(now protocol.Instant, sender string, m *protocol.Verd
 	if len(m.Leaves) == 0 {
 		return protocol.BadCertificate
 	}
-	root, _ := c.folder.Fold(m.Leaves[0].Verdict().Leaf(), m.Leaves[0].Path)
+	root, _ := c.rootOf(&m.Leaves[0])
 	stray := func(leaf protocol.Leaf) bool { return !c.Under(&leaf, root) }
 	checks, ok := m.Seal.Checks(root, &charter.Committee)
 	if !ok || slices.ContainsFunc(m.Leaves, stray) || !c.Verified.All(checks) {
@@ -69,12 +77,16 @@ func (c *Checker) Acceptance(leaf *protocol.Leaf, root protocol.Hash, terms *pro
 }
 
 // Acceptances takes verdicts that are known to be under a root. It keeps the first for each payment that an escrow waits for, less
-// those that would execute without the receiver's acceptance. So no committee, however many of it lie, pays a receiver that did not sign.
+// those that would abort on another's gap, or execute without the receiver's acceptance. So no committee, however many of it lie, pays a receiver that did not sign.
 // A verdict that is ahead of its escrow cannot be checked, and must not be logged: the escrow might be there by then.
 func (c *Checker) Acceptances(now protocol.Instant, sender string, m *protocol.Verdicts, root protocol.Hash) protocol.Refusal {
 	leaves, forged := make([]protocol.Leaf, 0, len(m.Leaves)), 0
 	checks, needs := c.checks[:0], c.needs[:0] // Each leaf needs one of the checks, from 1, or none.
 	for leaf, h := range c.book.Awaited(m) {
+		if gap, _, carried := protocol.GapIn(leaf.Path); carried && !gap.Covers(protocol.Rank{Deadline: h.Terms.Deadline, Payment: leaf.Payment}) {
+			forged++
+			continue
+		}
 		if !leaf.Execute {
 			leaves, needs = append(leaves, protocol.Leaf{Payment: leaf.Payment, Path: leaf.Path}), append(needs, 0)
 			continue
