@@ -142,6 +142,9 @@ type Changes struct {
 	Done []byte
 	// Recorded tells the ledger's wallet which of these payments have a record already, if their last hops are held, and newer than the Watch's After.
 	Recorded []PaymentID
+	// Missed says that the stream's cursor was beyond the horizon. It has skipped to the floor, and shows every held escrow again.
+	// An escrow that the watcher took for held may have settled, and no change will say so.
+	Missed bool
 }
 
 // A Brief is a change that the watcher can fill in from what it has kept. It is one of three things:
@@ -184,7 +187,7 @@ func (m *Changes) Complete() bool { return m.Live && m.Older == 0 }
 
 func (m *Changes) Code(c *wire.Coder) {
 	c.Fields(&m.Stream, wire.List(&m.Charters), wire.List(&m.Escrows), &m.Cursor, &m.Live, &m.Balance, &m.Older,
-		wire.List(&m.Due), wire.List(&m.Settled), wire.List(&m.Briefs), wire.List(&m.Seals), &m.Done, wire.List(&m.Recorded))
+		wire.List(&m.Due), wire.List(&m.Settled), wire.List(&m.Briefs), wire.List(&m.Seals), &m.Done, wire.List(&m.Recorded), &m.Missed)
 }
 
 // Taken is a stream's flow control. A caller turns that on by sending one, with
@@ -255,9 +258,12 @@ func (m *Prepare) Code(c *wire.Coder) {
 type Void struct {
 	Slot
 	Note []byte
+	// Deadline, unless zero, is that of the payment that the slot is for. A ledger forgets the slots that are
+	// no order's, so once its floor has passed this it answers TooOld, and does not take the slot for empty.
+	Deadline Instant
 }
 
-func (m *Void) Code(c *wire.Coder) { c.Fields(&m.Slot, &m.Note) }
+func (m *Void) Code(c *wire.Coder) { c.Fields(&m.Slot, &m.Note, &m.Deadline) }
 
 // Claim executes a universal escrow. Anyone may send it, and repeating one
 // that succeeded succeeds.
@@ -364,10 +370,13 @@ type Find struct {
 	Time  Instant
 	Stale bool // As in GetBalance.
 	// Sure asks for Unavailable in place of NotFound while a restored ledger may yet get the payment back.
-	Sure bool
+	Sure     bool
+	Deadline Instant // As in Void. Once the floor has passed it, the ledger looks in its archive too.
 }
 
-func (m *Find) Code(c *wire.Coder) { c.Fields(&m.Payer, &m.Key, &m.Time, &m.Stale, &m.Sure) }
+func (m *Find) Code(c *wire.Coder) {
+	c.Fields(&m.Payer, &m.Key, &m.Time, &m.Stale, &m.Sure, &m.Deadline)
+}
 
 // Probe reads a Sighting of the escrow in one slot. Any member may ask, but
 // learns only of a payment whose ID it knows.
@@ -412,10 +421,11 @@ type History struct {
 	Account  string // Empty for all that a Watch by the caller would show. Otherwise inscriptions may be left out.
 	From     uint64 // The cursor to start beyond.
 	Backward bool
-	Limit    int // The ledger may send fewer.
+	Limit    int     // The ledger may send fewer, or none, and still have More.
+	Since    Instant // Backward, the ledger need not go into its archive for what settled before this.
 }
 
-func (m *History) Code(c *wire.Coder) { c.Fields(&m.Account, &m.From, &m.Backward, &m.Limit) }
+func (m *History) Code(c *wire.Coder) { c.Fields(&m.Account, &m.From, &m.Backward, &m.Limit, &m.Since) }
 
 // Executions reads a Page of the universal escrows that an account paid and that
 // executed, the latest first, without their notes or routes. It is how a connector

@@ -67,10 +67,12 @@ type ReadHops struct {
 	Escrow  *EscrowID
 	Held    bool
 	From    uint64 // The cursor to start beyond. Held ones come oldest first, and settled ones latest first, from Present.
+	// Since is as in History. With an Escrow it is the payment's deadline, as in Find.
+	Since Instant
 }
 
 func (m *ReadHops) Code(c *wire.Coder) {
-	c.Fields(&m.Account, wire.Optional(&m.Escrow), &m.Held, &m.From)
+	c.Fields(&m.Account, wire.Optional(&m.Escrow), &m.Held, &m.From, &m.Since)
 }
 
 // Hops are escrows with all their evidence: routes, proofs, and the notes of those that the account paid.

@@ -27,6 +27,12 @@ const (
 	DiskFull       Refusal = "disk_full" // A ledger or a committee is short of space. The same request may succeed later.
 )
 
+// Refusals that concern what is beyond a node's horizon. Neither is an outcome: the payment may have been made long ago.
+const (
+	TooOld   Refusal = "too_old"  // The node will do nothing about it, or cannot tell what became of it.
+	Archived Refusal = "archived" // The answer is in a part of the archive that the node cannot reach.
+)
+
 // Refusals by a ledger.
 const (
 	UnknownAccount    Refusal = "unknown_account"

@@ -56,8 +56,12 @@ func (n *Node) check(text []byte) error {
 		r.need(!has || role == self.Role || standby, string(role),
 			"the directory lists %s as a %s, so remove the [%s] section", n.Name, self.Role, role)
 	}
-	r.need(n.Retention.Duration == 0 || self.Role == Replica && n.Retention.Duration >= minRetention, "retention",
+	r.need(n.Retention.Duration == 0 || self.Role == Replica && n.Retention.Duration >= min(minRetention, n.KeepsFor()), "retention",
 		"only a ledger's replica has a retention, and it must be at least '24h': remove this line to keep everything")
+	keeps := self.Role == Replica || self.Role == Notary
+	r.need(n.Horizon.Duration == 0 || keeps && n.Horizon.Duration >= minHorizon, "horizon",
+		"only a ledger's replica or a notary has a horizon, and it must be at least '1s': remove this line to keep a day at hand")
+	r.need(n.Archive == "" || keeps, "archive", "only a ledger's replica or a notary has an archive: remove this line")
 	if t := n.Trust; t != nil {
 		r.need(t.F >= 0, "trust.f", "f must not be negative: with f = 1, a committee has four members")
 		r.need(len(t.Notaries) <= protocol.MaxNotaries, "trust.notaries", "name at most %d notaries", protocol.MaxNotaries)

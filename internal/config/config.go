@@ -28,6 +28,8 @@ type File struct {
 	// ledger alone. Turn it on if disk matters more than that, with a time by which audits are over. See
 	// journal/segments.md.
 	Retention Duration `toml:"retention,omitempty" comment:"How long a ledger's replica keeps the evidence that no receipt needs. For ever if left out."`
+	Horizon   Duration `toml:"horizon,omitempty" comment:"How long a ledger's replica or a notary keeps its history at hand. A day if left out."`
+	Archive   string   `toml:"archive,omitempty" comment:"The folder to which it moves what is older. If left out, that is 'archive' in the data folder."`
 
 	Identities map[string]protocol.PublicKey `toml:"identities,omitempty" comment:"Firms' identities that you have confirmed with them. No directory can give these names to others."`
 	Addresses  map[string]string             `toml:"addresses,omitempty" comment:"Where to reach some nodes, in place of the addresses in their entries."`

@@ -131,6 +131,8 @@ func (m *oldCommand) Code(c *wire.Coder) {
 	m.Body = oldBodies[kind]()
 	if p, ok := m.Body.(*protocol.Prepare); ok {
 		c.Fields((*oldPrepare)(p))
+	} else if v, ok := m.Body.(*protocol.Void); ok {
+		c.Fields(&v.Slot, &v.Note)
 	} else {
 		c.Fields(m.Body)
 	}

@@ -35,15 +35,23 @@ type Summary struct {
 	Earliest, Latest protocol.Instant
 	Size, Extra      uint64        // The bytes of its frames, and of its extras.
 	Previous, Digest protocol.Hash // Of the chain of frames, before it and with it.
+	Hole             uint64        // Where the last hole before it ends, or zero.
 }
 
 func (s *Summary) Code(c *wire.Coder) {
-	c.Fields(&s.Index, &s.After, &s.Last, &s.Earliest, &s.Latest, &s.Size, &s.Extra, &s.Previous, &s.Digest)
+	c.Fields(&s.Index, &s.After, &s.Last, &s.Earliest, &s.Latest, &s.Size, &s.Extra, &s.Previous, &s.Digest, &s.Hole)
 }
 
 func (s *Summary) next() Summary {
-	return Summary{Index: s.Index + 1, After: s.Last, Last: s.Last, Previous: s.Digest, Digest: s.Digest}
+	next := Summary{Index: s.Index + 1, After: s.Last, Last: s.Last, Previous: s.Digest, Digest: s.Digest, Hole: s.Hole}
+	if s.isHole() {
+		next.Hole = s.Last
+	}
+	return next
 }
+
+// isHole reports whether a full segment only stands for blocks that the log never had. It has one block, with no data.
+func (s *Summary) isHole() bool { return s.Size == headerSize }
 
 // stamp is enough of the digest to tell this history from any other, unless that was forged.
 func (s *Summary) stamp() uint64 { return Key(s.Digest[:]) }
@@ -54,7 +62,7 @@ func nameOf(a, b uint64, suffix string) string { return fmt.Sprintf("%08d-%d%s",
 
 // A footer's version is also that of the frames and the pages.
 type footer struct {
-	Summary              // In a merged index, of its last segment, but that After and Previous are of its first.
+	Summary              // In a merged index, of its last segment, but that After, Earliest and Previous are of its first.
 	Frames, Filter, Keys extent
 	KeyCount             uint64
 }

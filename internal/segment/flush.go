@@ -45,8 +45,8 @@ func (l *Log) Flush() func() (End, error) {
 	for ; l.removed < l.saved; l.removed++ {
 		l.garbage = append(l.garbage, l.name(l.removed, extraSuffix))
 	}
-	end, garbage, pairs := End{Shed: l.shed}, l.garbage, mergeRatio*l.added+leastMerge
-	l.saved, l.garbage, l.added = l.shed, nil, 0
+	end, garbage, pairs := End{Shed: l.shed, First: l.first}, l.garbage, mergeRatio*l.added+leastMerge
+	l.saved, l.garbage, l.left, l.added = l.shed, l.left, nil, 0
 	return func() (End, error) {
 		err := l.remove(garbage)
 		for i := 0; i < len(batches) && err == nil; i++ {

@@ -3,6 +3,8 @@
 // A closed segment never changes. It has its own index and filter, every part of it has a checksum, and its digest covers all the
 // segments before it. A block is written once. Only indexes are written again, eight into one, so a look-up asks few filters.
 //
+// The oldest segments can leave for an Archive, where they are signed, and can still be read.
+//
 // The log has no commit of its own. Its owner stores the End that a flush returns, and after a crash opens the log as of that.
 package segment
 
@@ -42,18 +44,23 @@ func Key(hash []byte) uint64 { return binary.BigEndian.Uint64(hash) }
 type End struct {
 	Summary        // Of the open segment, which may be empty.
 	Shed    uint64 // How many segments have lost their extras.
+	First   uint64 // How many have left for the archive.
 }
 
-func (e *End) Code(c *wire.Coder) { c.Fields(&e.Summary, &e.Shed) }
+func (e *End) Code(c *wire.Coder) { c.Fields(&e.Summary, &e.Shed, &e.First) }
 
 // Limits say when a segment is closed. A start reads all the open one, and its index is in memory.
 type Limits struct {
 	Bytes uint64
 	Span  time.Duration
+	// Horizon, unless zero, is about how long blocks stay before they leave. Segments and merged indexes
+	// leave whole, so they are kept to a small part of that.
+	Horizon time.Duration
+	Filters uint64 // The most bytes of filters to keep in memory. The rest are left to the system's cache.
 }
 
-// DefaultLimits make that about a tenth of a second, and 15 MB.
-var DefaultLimits = Limits{Bytes: 32 << 20, Span: time.Hour}
+// DefaultLimits make that about a tenth of a second, and 15 MB. They have room for the filters of 100 million keys.
+var DefaultLimits = Limits{Bytes: 32 << 20, Span: time.Hour, Filters: 256 << 20}
 
 // extraRatio is how many times larger than the limit a segment's extras may grow.
 const extraRatio = 8
@@ -64,15 +71,18 @@ type Log struct {
 
 	mu      sync.Mutex
 	limits  Limits
-	afters  []uint64 // For each closed segment, the number of the last block before it.
+	first   uint64   // How many segments have left.
+	afters  []uint64 // For each closed segment from there on, the number of the last block before it.
 	parts   []*part  // The segments that are not yet closed on disk. All but the last are full.
 	runs    []*run   // The indexes of the closed segments, in order.
 	opened  []*file  // Closed segments that were read lately, the latest first.
 	shed    uint64
-	removed uint64   // How many segments' extras have been named as garbage,
-	saved   uint64   // and how many the last flush gave up.
-	garbage []string // Files for the next flush to remove.
-	added   int      // Keys, since the last flush.
+	removed uint64    // How many segments' extras have been named as garbage,
+	saved   uint64    // and how many the last flush gave up.
+	garbage []string  // Files for the next flush to remove,
+	left    []string  // and for the one after it.
+	sure    [2]uint64 // How many segments had been closed at the last two Releases. No start can open one of the earlier again.
+	added   int       // Keys, since the last flush.
 	cursor  cursor
 	numbers []uint64
 	touched byte // So that the compiler keeps those reads.
@@ -84,7 +94,28 @@ type Log struct {
 func (l *Log) SetLimits(limits Limits) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.limits = Limits{cmp.Or(limits.Bytes, DefaultLimits.Bytes), cmp.Or(limits.Span, DefaultLimits.Span)}
+	d := DefaultLimits
+	if limits.Horizon != 0 {
+		d.Span = min(d.Span, limits.Horizon/segmentsPerHorizon)
+	}
+	l.limits = Limits{cmp.Or(limits.Bytes, d.Bytes), cmp.Or(limits.Span, d.Span), limits.Horizon, cmp.Or(limits.Filters, d.Filters)}
+}
+
+// closed is how many segments have been closed, with those that have left.
+func (l *Log) closed() uint64 { return l.first + uint64(len(l.afters)) }
+
+// From is the number of the last block that has left, or is in a hole. The log has all that follow it.
+func (l *Log) From() uint64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return max(l.after(l.first), l.open().Hole)
+}
+
+// Skip adds a hole, for the blocks up to a number, which had left the log that this one copies.
+func (l *Log) Skip(last uint64) {
+	l.Seal()
+	l.Add(Block{Number: last})
+	l.Seal()
 }
 
 func (l *Log) open() *part { return l.parts[len(l.parts)-1] }
@@ -154,7 +185,7 @@ func (l *Log) Drop(after uint64) error {
 		if !found {
 			panic(fmt.Sprintf("segment: block %d does not end a segment", after))
 		}
-		f, err := l.segment(uint64(index))
+		f, err := l.segment(l.first + uint64(index))
 		if err != nil {
 			return err
 		}
@@ -165,7 +196,7 @@ func (l *Log) Drop(after uint64) error {
 		p.close()
 		l.garbage = append(l.garbage, p.name(openSuffix), p.name(extraSuffix))
 	}
-	l.parts = append(l.parts[:keep], newPart(Summary{Index: start.Index, After: after, Last: after, Previous: start.Previous, Digest: start.Previous}))
+	l.parts = append(l.parts[:keep], newPart(Summary{Index: start.Index, After: after, Last: after, Previous: start.Previous, Digest: start.Previous, Hole: start.Hole}))
 	return nil
 }
 
@@ -177,10 +208,10 @@ func (l *Log) dropClosed(from uint64) {
 		}
 		return r.end() > from
 	})
-	for index := from; index < uint64(len(l.afters)); index++ {
+	for index := from; index < l.closed(); index++ {
 		l.garbage = append(l.garbage, l.name(index, closedSuffix), l.name(index, extraSuffix))
 	}
-	l.afters = l.afters[:from]
+	l.afters, l.sure = l.afters[:from-l.first], [2]uint64{min(l.sure[0], from), min(l.sure[1], from)}
 	l.coverRest()
 }
 
@@ -190,7 +221,7 @@ func (l *Log) Shed(before protocol.Instant) error {
 	const atOnce = 16
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for limit := min(l.shed+atOnce, uint64(len(l.afters))); l.shed < limit; l.shed++ {
+	for limit := min(l.shed+atOnce, l.closed()); l.shed < limit; l.shed++ {
 		f, err := l.segment(l.shed)
 		if err != nil || f.Latest >= before {
 			return err

@@ -51,7 +51,7 @@ var common = []uint64{0, 7, 1 << 63, math.MaxUint64}
 
 func newModel(disk vfs.FS, seed, size uint64) *model {
 	m := &model{Log: must(Open(disk, dir, End{}, keysIn)), random: rand.New(rand.NewPCG(seed, 0))}
-	m.SetLimits(Limits{size, time.Hour})
+	m.SetLimits(Limits{Bytes: size, Span: time.Hour})
 	return m
 }
 
@@ -252,7 +252,7 @@ func TestWholeSegmentsBeyondTheEndAreKeptUntilTheyAreDropped(t *testing.T) {
 	}
 	check(m.Drop(ends[fanIn+2])) // That is within a merged index.
 	m.blocks = slices.DeleteFunc(m.blocks, func(b Block) bool { return b.Number > ends[fanIn+2] })
-	m.SetLimits(Limits{200, time.Hour})
+	m.SetLimits(Limits{Bytes: 200, Span: time.Hour})
 	m.add(30, 3)
 	check(m.reopen(disk, must(m.Flush()())).compare(t))
 }
@@ -300,7 +300,7 @@ func BenchmarkMiss(b *testing.B) {
 		b.Run(fmt.Sprint(segments), func(b *testing.B) {
 			m := &model{Log: must(Open(vfs.NewMem(), dir, End{}, keysIn)), random: rand.New(rand.NewPCG(1, 0))}
 			defer m.Close()
-			m.SetLimits(Limits{1, time.Hour})
+			m.SetLimits(Limits{Bytes: 1, Span: time.Hour})
 			for range segments {
 				m.add(1, 8000)
 				must(m.Flush()())

@@ -22,7 +22,7 @@ type KeysOf func(data []byte) ([]uint64, error)
 // If the End is at the start of a segment, whole segments beyond it are kept, so that a copy can go on from them.
 // An owner that does not want them must Drop them.
 func Open(disk vfs.FS, dir string, end End, keysOf KeysOf) (*Log, error) {
-	l := &Log{folder: folder{disk, dir}, limits: DefaultLimits, shed: end.Shed, removed: end.Shed, saved: end.Shed}
+	l := &Log{folder: folder{disk, dir}, limits: DefaultLimits, first: end.First, sure: [2]uint64{end.Index, end.Index}, shed: end.Shed, removed: end.Shed, saved: end.Shed}
 	found, err := l.list()
 	if errors.Is(err, fs.ErrNotExist) && end.Last > 0 {
 		return nil, damaged(dir, "is missing")
@@ -89,7 +89,7 @@ func (found listing) take(name string) bool {
 }
 
 func (l *Log) findClosed(found listing, count uint64) error {
-	for index := range count {
+	for index := l.first; index < count; index++ {
 		after, there := found.afters[index]
 		if !there {
 			return damaged(l.path(fmt.Sprintf("%08d-*%s", index, closedSuffix)), "is missing")
@@ -100,7 +100,7 @@ func (l *Log) findClosed(found listing, count uint64) error {
 }
 
 func (l *Log) keepClosed(found listing, after uint64) {
-	index := uint64(len(l.afters))
+	index := l.closed()
 	l.afters = append(l.afters, after)
 	if found.take(l.name(index, closedSuffix)); index >= l.shed {
 		found.take(l.name(index, extraSuffix))
@@ -151,9 +151,9 @@ func (l *Log) findAhead(found listing) error {
 
 // findRuns takes the largest merged indexes that there are.
 func (l *Log) findRuns(found listing) {
-	for first := uint64(0); first < uint64(len(l.afters)); first = l.covered() {
+	for first := l.first; first < l.closed(); first = l.covered() {
 		r := l.ownRun(first)
-		for count := uint64(fanIn); first%count == 0 && first+count <= uint64(len(l.afters)); count *= fanIn {
+		for count := uint64(fanIn); first%count == 0 && first+count <= l.closed(); count *= fanIn {
 			if merged := mergedRun(first, count); found.spare[merged.name] {
 				r = merged
 			}

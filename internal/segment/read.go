@@ -9,14 +9,14 @@ import (
 // maxOpened bounds the closed segments that are kept open.
 const maxOpened = 32
 
-func (l *Log) name(index uint64, suffix string) string { return nameOf(index, l.afters[index], suffix) }
+func (l *Log) name(index uint64, suffix string) string { return nameOf(index, l.after(index), suffix) }
 
 // after is the number of the last block before a segment that is closed, or is the first that is not.
 func (l *Log) after(index uint64) uint64 {
-	if index == uint64(len(l.afters)) {
+	if index == l.closed() {
 		return l.parts[0].After
 	}
-	return l.afters[index]
+	return l.afters[index-l.first]
 }
 
 // segment returns a closed one. It stays open until the next call, at least.
@@ -53,11 +53,16 @@ func (l *Log) openSpan(name string, first, end uint64) (*file, error) {
 	return f, err
 }
 
-// openRuns opens those from one on.
+// openRuns opens one, unless it is open.
 func (l *Log) openRuns(from int) error {
 	if l.runs[from].file != nil {
 		return nil
 	}
+	return l.openAll(from)
+}
+
+// openAll opens the runs from one on.
+func (l *Log) openAll(from int) error {
 	defer l.shareFilterRoom()
 	digest := l.parts[0].Previous
 	for _, r := range slices.Backward(l.runs[from:]) {
@@ -109,14 +114,15 @@ func (f *file) stampOf(index uint64, c *cursor) (uint64, error) {
 func (l *Log) Locate(number uint64, backward bool) (uint64, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	left := l.after(l.first)
 	switch last := l.open().Last; {
-	case backward && (number >= last || number == 0):
-		return min(number, last), nil
-	case number > last || last == 0:
+	case last == left, backward && number <= left, !backward && number > last:
 		return 0, nil
+	case backward && number >= last:
+		return last, nil
 	}
-	f, _, at, err := l.locate(max(number, 1), backward)
-	if err == nil && at.key == 0 {
+	f, _, at, err := l.locate(max(number, left+1), backward)
+	if err == nil && at.key == 0 && f.After > left {
 		return f.After, nil
 	}
 	return at.key, err
@@ -141,7 +147,7 @@ func (l *Log) locate(number uint64, backward bool) (f *file, unwritten *Block, f
 		return &p.file, unwritten, frame, nil
 	}
 	index, _ := slices.BinarySearch(l.afters, number)
-	if f, err = l.segment(uint64(index - 1)); err != nil {
+	if f, err = l.segment(l.first + uint64(index-1)); err != nil {
 		return nil, nil, frame, err
 	}
 	c := &l.cursor
@@ -165,7 +171,7 @@ func bound(key, low, high uint64, backward bool) pair {
 func (l *Log) Read(number uint64, b *Block) (bool, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if number = max(number, 1); number > l.open().Last {
+	if number = max(number, l.after(l.first)+1); number > l.open().Last {
 		return false, nil
 	}
 	f, unwritten, at, err := l.locate(number, false)

@@ -13,8 +13,10 @@ import (
 const (
 	// fanIn is how many indexes are merged into one. Each key is written again once for each eightfold growth of the history.
 	fanIn = 8
-	// filterRoom bounds the filters in memory, and is enough for 100 million keys. The rest are left to the system's cache.
-	filterRoom = 256 << 20
+	// A segment, and a merged index, span at most these parts of the horizon.
+	segmentsPerHorizon, runsPerHorizon = 8, 4
+	// mostOverdue is how many segments may be merged whatever their span, once they are all beyond the horizon.
+	mostOverdue = 512
 )
 
 // A run is the index of some closed segments in a row. That of one is in its own file. The others can be deleted, and are made again.
@@ -23,7 +25,17 @@ type run struct {
 	name         string
 	file         *file   // Nil until it is needed.
 	filter       []*page // Those that have been read. It is nil if there is no room for them.
+	fate         fate
 }
+
+// A fate is what is being done with a run. The log's lock guards it.
+type fate uint8
+
+const (
+	staying fate = iota
+	leaving
+	archived
+)
 
 func (r *run) end() uint64 { return r.first + r.count }
 
@@ -64,7 +76,7 @@ func (l *Log) touch(key uint64) (sum byte) {
 
 // shareFilterRoom favours the latest runs. They are the smallest, and are asked as often as any.
 func (l *Log) shareFilterRoom() {
-	left := uint64(filterRoom / pageSize)
+	left := l.limits.Filters / pageSize
 	for _, r := range slices.Backward(l.runs) {
 		if r.file == nil || r.file.Filter.Pages > left {
 			r.filter = nil
@@ -79,14 +91,14 @@ func (l *Log) shareFilterRoom() {
 // covered is how many segments the runs cover.
 func (l *Log) covered() uint64 {
 	if len(l.runs) == 0 {
-		return 0
+		return l.first
 	}
 	return l.runs[len(l.runs)-1].end()
 }
 
 // coverRest gives a run to each closed segment that is in none.
 func (l *Log) coverRest() {
-	for index := l.covered(); index < uint64(len(l.afters)); index++ {
+	for index := l.covered(); index < l.closed(); index++ {
 		l.runs = append(l.runs, l.ownRun(index))
 	}
 }
@@ -107,6 +119,9 @@ type merge struct {
 
 // mergeSome moves each merge on by so many pairs, and begins those that are due.
 func (l *Log) mergeSome(pairs int) error {
+	if err := l.remove(l.dropOvertaken()); err != nil {
+		return err
+	}
 	for count := uint64(fanIn); count <= l.covered(); count *= fanIn {
 		for left := pairs; left > 0; {
 			i := slices.IndexFunc(l.merges, func(m *merge) bool { return m.count == count })
@@ -142,12 +157,47 @@ func (l *Log) mergeSome(pairs int) error {
 
 // mergeable returns the first runs that make one of so many segments, or nil.
 func (l *Log) mergeable(count uint64) []*run {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	unfit := func(r *run) bool { return r.count != count/fanIn || r.fate != staying }
 	for i := 0; i+fanIn <= len(l.runs); i++ {
-		if runs := l.runs[i : i+fanIn]; runs[0].first%count == 0 && !slices.ContainsFunc(runs, func(r *run) bool { return r.count != count/fanIn }) {
+		if runs := l.runs[i : i+fanIn]; runs[0].first%count == 0 && !slices.ContainsFunc(runs, unfit) && l.mayLeaveTogether(i, count) {
 			return runs
 		}
 	}
 	return nil
+}
+
+// mayLeaveTogether judges the runs from one on. It leaves damage for the merge to report.
+func (l *Log) mayLeaveTogether(i int, count uint64) bool {
+	horizon := l.limits.Horizon
+	if horizon == 0 && l.open().Hole == 0 || l.openAll(i) != nil {
+		return true
+	}
+	first, last := l.runs[i].file, l.runs[i+fanIn-1].file
+	latest := max(l.open().Latest, l.runs[len(l.runs)-1].file.Latest)
+	overdue := count <= mostOverdue && latest.Sub(last.Latest) >= horizon
+	return last.next().Hole <= first.After && (horizon == 0 || overdue || last.Latest.Sub(first.Earliest) <= horizon/runsPerHorizon)
+}
+
+// overtaken reports whether a merge's runs have begun to leave, which they do from the first on.
+func (l *Log) overtaken(m *merge) bool {
+	return !slices.ContainsFunc(l.runs, func(r *run) bool { return r.first == m.first && r.fate == staying })
+}
+
+// dropOvertaken returns the files of the merges that it gives up.
+func (l *Log) dropOvertaken() (names []string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.merges = slices.DeleteFunc(l.merges, func(m *merge) bool {
+		if !l.overtaken(m) {
+			return false
+		}
+		m.close()
+		names = append(names, m.name+newSuffix)
+		return true
+	})
+	return names
 }
 
 func (l *Log) begin(m *merge, inputs []*run) (err error) {
@@ -178,7 +228,7 @@ func (l *Log) begin(m *merge, inputs []*run) (err error) {
 		}
 	}
 	f, first := &m.footer, m.inputs[0].file
-	f.After, f.Previous = first.After, first.Previous
+	f.After, f.Earliest, f.Previous = first.After, first.Earliest, first.Previous
 	if m.to, err = l.disk.Create(l.path(m.name+newSuffix), vfs.WriteCategoryUnspecified); err != nil {
 		return err
 	}
@@ -221,6 +271,10 @@ func (l *Log) finish(m *merge) error {
 		return err
 	}
 	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.overtaken(m) {
+		return l.disk.Remove(l.path(m.name))
+	}
 	i := slices.IndexFunc(l.runs, func(r *run) bool { return r.first == m.first })
 	for _, r := range l.runs[i : i+fanIn] {
 		if r.close(); r.count > 1 {
@@ -228,7 +282,6 @@ func (l *Log) finish(m *merge) error {
 		}
 	}
 	l.runs = slices.Replace(l.runs, i, i+fanIn, m.run)
-	l.mu.Unlock()
 	return nil
 }
 

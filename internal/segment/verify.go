@@ -15,7 +15,8 @@ import (
 
 // A Report is what Verify found.
 type Report struct {
-	Segments         uint64
+	Segments         uint64 // With those that have left.
+	After            uint64 // The last block of those.
 	Shed             uint64 // So many of the first have no extras left.
 	Last             uint64
 	Earliest, Latest protocol.Instant
@@ -24,15 +25,46 @@ type Report struct {
 
 // Verify checks the closed segments of a folder against each other, and needs nothing else. It returns the first fault, which names the file.
 // Of a file for which known, if given, is true, it reads only the footer.
-func Verify(disk vfs.FS, dir string, keysOf KeysOf, known func(name string) bool) (r Report, err error) {
-	d := folder{disk, dir}
+func Verify(disk vfs.FS, dir string, keysOf KeysOf, known func(name string) bool) (Report, error) {
+	return folder{disk, dir}.verify(keysOf, known, false)
+}
+
+// VerifyRest is Verify for a log whose first segments may have left. Only Open can tell whether too many have.
+func VerifyRest(disk vfs.FS, dir string, keysOf KeysOf, known func(name string) bool) (Report, error) {
+	return folder{disk, dir}.verify(keysOf, known, true)
+}
+
+// beginning describes the first closed segment that a folder has, as far as the one before it would.
+func (d folder) beginning(found listing) (Summary, error) {
+	if _, whole := found.afters[0]; whole || len(found.afters) == 0 {
+		count, _ := found.reach()
+		if whole {
+			count = 0
+		}
+		return Summary{Index: count}, nil
+	}
+	index := slices.Min(slices.Collect(maps.Keys(found.afters)))
+	f, err := d.openClosed(nameOf(index, found.afters[index], closedSuffix))
+	if err != nil {
+		return Summary{}, err
+	}
+	f.close()
+	return Summary{Index: index, After: found.afters[index], Previous: f.Previous}, nil
+}
+
+func (d folder) verify(keysOf KeysOf, known func(name string) bool, rest bool) (r Report, err error) {
+	var next Summary
 	found, err := d.list()
+	if err == nil && rest {
+		next, err = d.beginning(found)
+	}
 	if err != nil {
 		return r, err
 	}
+	first := next.Index
+	r.Segments, r.After = first, next.After
 	wanted := func(name string) bool { return found.spare[name] && (known == nil || !known(name)) }
 	count, merged := found.reach()
-	var next Summary
 	hadExtras := false
 	for ; r.Segments < count; r.Segments++ {
 		f, err := d.openClosed(next.name(closedSuffix))
@@ -50,7 +82,7 @@ func Verify(disk vfs.FS, dir string, keysOf KeysOf, known func(name string) bool
 		}
 		f.close()
 		for _, name := range merged[f.Index] {
-			if err == nil && wanted(name) {
+			if from, _, _, _ := parseName(name); err == nil && wanted(name) && from >= first {
 				err = d.verifyMerged(name, f.Digest, found.afters)
 			}
 		}
@@ -60,7 +92,7 @@ func Verify(disk vfs.FS, dir string, keysOf KeysOf, known func(name string) bool
 		if hadExtras = hadExtras || found.spare[extra]; f.Extra > 0 && !hadExtras {
 			r.Shed = f.Index + 1
 		}
-		if f.Index == 0 {
+		if r.Earliest == 0 {
 			r.Earliest = f.Earliest
 		}
 		next, r.Last, r.Latest, r.Digest = f.next(), f.Last, f.Latest, f.Digest
@@ -71,17 +103,17 @@ func Verify(disk vfs.FS, dir string, keysOf KeysOf, known func(name string) bool
 // Check reads what neither Open nor Verify does: that the closed segments lead to the End, that only the extras which
 // were shed are gone, and the extras of the open segment. No flush may be under way.
 func (l *Log) Check() error {
-	after, err := l.checkClosed()
+	after, err := l.checkChain()
 	for b, more := (Block{Number: after}), true; more && err == nil; {
 		more, err = l.Read(b.Number+1, &b)
 	}
 	return err
 }
 
-func (l *Log) checkClosed() (last uint64, _ error) {
+func (l *Log) checkChain() (last uint64, _ error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for index := range uint64(len(l.afters)) {
+	for index := l.first; index < l.closed(); index++ {
 		f, err := l.segment(index)
 		if err == nil && index >= l.shed && f.Extra > 0 && f.extra == nil {
 			f.extra, err = l.openFile(f.name(extraSuffix))
@@ -152,19 +184,10 @@ func (c comparer) WriteAt(want []byte, at int64) (int, error) {
 }
 
 func (d folder) verifyMerged(name string, digest protocol.Hash, afters map[uint64]uint64) error {
-	f, err := d.openClosed(name)
-	if err != nil {
-		return err
-	}
-	defer f.close()
-	if first, _, _, _ := parseName(name); f.Digest != digest || f.After != afters[first] {
-		return damaged(f.path, "is out of place or from another history")
-	}
-	var p page
-	for _, e := range []*extent{&f.Frames, &f.Filter, &f.Keys} {
-		for n := uint64(0); n < e.Pages && err == nil; n++ {
-			err = f.readPage(e, n, &p)
+	return d.checkClosed(name, func(f *file) error {
+		if first, _, _, _ := parseName(name); f.Digest != digest || f.After != afters[first] {
+			return damaged(f.path, "is out of place or from another history")
 		}
-	}
-	return err
+		return nil
+	})
 }
