@@ -59,6 +59,24 @@ It is not enough to stop watching such an escrow either. The origin's claim coul
 
 The model's probes are separate steps, and the word may be used however late. It has no bars and no `Prepare` on its way, so the rule for an empty last slot rests on argument.
 
+## The last copy of a signature
+
+[Bug 1004](bugs/1004-paid-before-the-signature-had-left.md): a receiver hears `paid` when its own ledger executes, and the signature then takes a few commits to reach the first hop. If the ledgers that have it are lost meanwhile,
+the hops that are left are only held, and were refunded. The simulator's audit and the model had both taken "confirmed" to mean that the sender was told.
+
+| Option | Why, or why not |
+|---|---|
+| Tell the receiver only once another ledger has the signature | Its balance shows the money at once, and a connector that never claims would hold the news back. |
+| Send every signature to its origin | One more message for each universal payment. |
+| Have the wallet answer for its signatures in the new era | The first hop expires within a minute, and a real restore takes longer. It would have passed the check, and helped nobody. |
+| **Send the latest ones when the ledger's stream ends** | Chosen. It costs a payment 120 bytes of a ring, and a failover a few claims that connectors are making anyway. |
+
+The model holds if the claims come before the last ledger acts in its new era. It fails if they may come at any time (`SIGNED_ANY_TIME`), since the receiver can then decline a thawed escrow first.
+It makes the origin's claims in one step. If one of those ledgers is down past its expiry, a connector keeps the money, and the origin lists an `undelivered` break.
+
+**What remains.** If the wallet dies with its ledger, every copy of the signature may be gone. What is left is then the same, byte for byte, as if the receiver had never answered, so no rule can pay the one and refund the other.
+The restore names its window, as for a payment with no hop left. The signatures are sent once, so an origin that is away misses them, and an idle wallet may notice a silent loss too late.
+
 ## Where the fixes meet
 
 The fixes of bugs 1001, 1251, 1258, 1259 and 1340 were attacked together, by a random search in the simulator that is not kept. Each run had one universal payment over three to five ledgers, each lost with even chance, with its own backup and an outage of up to 40 s.

@@ -21,6 +21,7 @@ func init() {
 	wire.Register[Breaks](162)
 	wire.Register[Stuck](163)
 	wire.Register[Disclaim](164)
+	wire.Register[Signed](165)
 }
 
 // MaxStub bounds a route's stub.
@@ -163,6 +164,22 @@ type Disclaim struct {
 }
 
 func (m *Disclaim) Code(c *wire.Coder) { c.Fields(&m.Ledger, &m.Escrow, &m.Payment) }
+
+// MaxSigned bounds the payments in one Signed.
+const MaxSigned = 256
+
+// Signed goes from a receiver's wallet that has lost its ledger to the origin of universal payments which had executed there.
+type Signed struct{ Payments []PaymentSignature }
+
+func (m *Signed) Code(c *wire.Coder) { c.Fields(wire.List(&m.Payments)) }
+
+// A PaymentSignature is a universal payment's acceptance.
+type PaymentSignature struct {
+	Payment   PaymentID
+	Signature Signature
+}
+
+func (m *PaymentSignature) Code(c *wire.Coder) { c.Fields(&m.Payment, &m.Signature) }
 
 // A BreakKind says why somebody is out of pocket.
 type BreakKind uint8

@@ -112,6 +112,11 @@ func (w *Wallet) Step(now protocol.Instant, from string, input any) {
 		if w.config.Network.Is(from, config.Connector) {
 			w.replays.Take(now, from, m)
 		}
+	case *protocol.Signed:
+		for _, signed := range m.Payments[:min(len(m.Payments), protocol.MaxSigned)] {
+			first, hops := w.sender.Unclaimed(from, signed.Payment)
+			w.replays.Signed(from, &first, hops, signed.Signature)
+		}
 	case *protocol.Stuck:
 		if w.config.Network.Is(from, config.Connector) {
 			w.replays.Stuck(from, m)

@@ -156,7 +156,14 @@ def breaks(r: Any) -> list[Json]:
 
 def may_be_gone(r: Any, p: Json, got: int) -> bool:
     """Whether it was told in the lost window of a restore that took all its ledgers. Answers still on their way at the stop count too."""
-    return any(crossed(r, p) <= set(x["ledgers"]) and x["copied"] < got < x["started"] + SECOND for x in r.restores)
+    return any((crossed(r, p) <= set(x["ledgers"]) or took_every_signature(r, x, p)) and x["copied"] < got < x["started"] + SECOND for x in r.restores)
+
+
+def took_every_signature(r: Any, restore: Json, p: Json) -> bool:
+    """Whether a universal payment's last ledger and its wallet died together, before any other ledger had its signature."""
+    home = p["receiver"].split(":")[0]
+    together = home in restore["ledgers"] and home + "/wallet" in restore["forgetful"]
+    return bool(together and p.get("incoming") and p.get("mode") == "universal" and all(e["state"] != "executed" for e in r.hops.get(p["id"], [])))
 
 
 def paid_stays_paid(r: Any) -> Breaches:

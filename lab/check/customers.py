@@ -39,6 +39,7 @@ class Customers:
 
     def __init__(self, net, record, seed):
         self.tickets = {}  # By offer.
+        self.deadlines = set()
         self.record, self.seed, self.rng = record, seed, random.Random(f"{seed} orders")
         self.wallets = {w.ledger: w for w in net.select("wallet")}
         self.provider = {id: (w.folder / "token").read_text().strip() for id, w in self.wallets.items()}
@@ -94,7 +95,12 @@ class Customers:
     # Senders.
 
     def deadline(self, key, seconds):
-        return now() + int(seconds * 1e6)
+        """The checks know an order's escrows by their deadline, so no two orders may have the same."""
+        due = now() + int(seconds * 1e6)
+        while due in self.deadlines:
+            due += 1
+        self.deadlines.add(due)
+        return due
 
     def order(self, key, sender, receiver, amount, mode, seconds, action="accept", max_cost=None):
         order = dict(key=key, memo=key, sender=sender, receiver=receiver, amount=amount, max_cost=max_cost or 2 * amount + 100,

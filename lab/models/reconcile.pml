@@ -222,6 +222,13 @@ inline restore(i, state) {
 
 #define everyConsent (consented[1] && (N < 3 || consented[2 % N]) && (N < 4 || consented[3 % N]) && (N < 5 || consented[4 % N]))
 
+/* A receiver's wallet sends its signature when it loses its ledger, and so before it can act in a new era there. */
+#ifdef SIGNED_ANY_TIME
+#define maySendSignature true
+#else
+#define maySendSignature (st[N-1] == PAID || restores == 1 && shut[N-1] && (st[N-1] == NONE || frozen[N-1]))
+#endif
+
 /* What nobody is bound to do. Once it has stopped, the others must finish. */
 proctype World() {
   byte i;
@@ -231,6 +238,7 @@ proctype World() {
   :: atomic { atomicMode && begun && restores == 0 -> select (i : 1 .. N - 1); if :: st[i] == NONE -> hold(i) :: else fi; i = 0 } /* A Lock. */
   :: d_step { atomicMode && live(N-1) && everyConsent && !aborted && !accepted -> accepted = true }
   :: d_step { !atomicMode && live(N-1) -> accepted = true; pay(N-1) }
+  :: d_step { !atomicMode && accepted && !expired[N-2] && maySendSignature -> claimHeld() }
   :: d_step { !atomicMode && live(N-1) -> close(N-1) } /* The receiver declines. */
   :: d_step { atomicMode && begun && !accepted && !aborted -> aborted = true }
   :: atomic { begun && restores < RESTORES -> select (i : 0 .. N - 1);

@@ -121,6 +121,9 @@ func (p *process) send(e node.Envelope) {
 	if _, room := e.Message.(*protocol.Room); p.named[e.To] == nil || room && p.spec.roomless {
 		return
 	}
+	if _, signed := e.Message.(*protocol.Signed); signed && p.spec.signedLost {
+		return
+	}
 	payer := p.meter.Charge(p.Role)
 	p.network.scratch = wire.AppendMessage(p.network.scratch[:0], e.Message)
 	p.meter.Charge(payer)

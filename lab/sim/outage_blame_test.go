@@ -21,6 +21,7 @@ const loneLedgers = "ledger A replicas=1\nledger B replicas=1\nconnector c0 on=(
 func failureAfterAnOutage(t *testing.T, how, ledger string, beyondExpiry time.Duration) *client.Error {
 	s := newStory(t, lines(t, loneLedgers))
 	defer s.close()
+	s.spec.signedLost = true
 	s.playAll("beyond-bounds\npay k mode=universal deadline=4s after=1500ms\nuntil c0 sends=Prepare\nwait 600ms")
 	if ledger == "B" { // It dies before the connector has heard of the execution.
 		s.playAll("until B/wallet sends=Request\ncut B c0\nwait 30ms")
@@ -73,6 +74,7 @@ func TestAPaidReceiverWhoseLedgerIsDownIsNotSaidToHaveMissedTheDeadline(t *testi
 func TestABriefOutageExcusesNoConnectorThatWillNotClaim(t *testing.T) {
 	s := newStory(t, lines(t, loneLedgers))
 	defer s.close()
+	s.spec.signedLost = true
 	s.playAll("cheat c0 withhold\npay k mode=universal deadline=4s after=1500ms\nwait 2s\nreboot A\nreboot B\nsettle")
 	if why := s.byKey["k"].answer.Failure; why.Code != string(protocol.Stalled) || why.By != "c0" {
 		t.Errorf("the order ends as %s by %q", why.Code, why.By)

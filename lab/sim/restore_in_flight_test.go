@@ -3,11 +3,13 @@ package sim
 import (
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/config"
 	"example.com/relay/lab/slow"
 	"example.com/relay/lab/workload"
 	"example.com/relay/protocol"
@@ -121,5 +123,34 @@ func TestAConnectorListsWhatItKeepsThoughItsOwnLedgersLostNothing(t *testing.T) 
 	})
 	if counts["orders, paid"] != 1 || counts["breaks, surplus "] != 1 || counts["breaks, unpaid "] != 1 {
 		t.Errorf("the run had %v", counts)
+	}
+}
+
+// The receiver hears that it is paid before the signature has reached a ledger that survives, and the connectors forget it.
+func TestAReceiverThatWasToldOfAPaymentKeepsItWhileAnyHopIsLeft(t *testing.T) {
+	for _, loss := range [][2]string{{"AB", "B"}, {"ABC", "BC"}, {"ABCD", "CD"}} {
+		toldFirst := 0
+		for down := 100 * ms; down < 160*ms; down += 2 * ms {
+			told := false
+			_, counts := flight{ledgers: loss[0], lost: loss[1], answer: 100 * ms, down: down, outage: flightDeadline + time.Second}.play(t, func(d *disaster) {
+				d.at(time.Second+90*ms, d.named["c1"].pause)
+				d.at(time.Second+down, func() {
+					for _, m := range d.all(config.Connector) {
+						m.kill(empty)
+						m.start()
+					}
+				})
+				d.at(2*time.Second, func() { told = slices.Contains(d.received[d.orders[0]], client.Paid) })
+			})
+			if told {
+				toldFirst++
+			}
+			if told && counts["orders, paid"] != 1 {
+				t.Errorf("%s loses %s at %v: the receiver was told that it was paid, and the run had %v", loss[0], loss[1], down, counts)
+			}
+		}
+		if toldFirst == 0 {
+			t.Errorf("%s: the receiver was never told before the loss", loss[0])
+		}
 	}
 }

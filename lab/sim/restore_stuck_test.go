@@ -35,7 +35,7 @@ func TestAPaymentThatCannotGoOnAfterARestoreIsRefundedBeforeItsExpiry(t *testing
 // The receiver is paid, and c3 has claimed. c2 is away until the first two hops have expired, and c3 until the sender has its answer.
 func TestASenderIsNotToldThatNobodySignedByALedgerThatHasLostTheHop(t *testing.T) {
 	flight{ledgers: "ABCD", lost: "D", answer: 600 * ms, down: time.Second, outage: time.Second}.play(t, func(d *disaster) {
-		d.unaudited = true
+		d.unaudited, d.spec.signedLost = true, true
 		d.at(1500*ms, d.named["c2"].pause)
 		d.at(1500*ms, d.named["A/wallet"].pause)
 		d.at(2*time.Second, d.named["c3"].pause)

@@ -22,6 +22,7 @@ type spec struct {
 	autoAccept bool
 	foundAhead bool
 	roomless   bool          // Connectors do not tell their room, so every payment is proposed.
+	signedLost bool          // No Signed arrives, so only connectors claim.
 	downtime   time.Duration // What every connector allows itself.
 
 	// Each is drawn afresh every time, up to this much.

@@ -219,6 +219,7 @@ func (r *Receiver) signClaims() {
 	})
 	for i, o := range offers {
 		if claims[i].Escrow == o.escrow.ID {
+			o.signature = &claims[i].Signature
 			r.home.DoFor(r.now, o.party(), &claims[i], nil)
 		}
 	}

@@ -20,6 +20,7 @@ func (r *Receiver) offerEnded(o *offer, settled *protocol.Escrow) {
 	if o.stage == answered && (o.answer == accepted) != (settled.State == protocol.Executed) {
 		r.answers.Thwart(o.id)
 	}
+	r.signatures.keep(r.now, o, settled)
 	if o.submits > 0 {
 		r.answering.settling.Took(r.now, r.now.Sub(o.answered))
 	}

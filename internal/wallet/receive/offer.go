@@ -99,6 +99,8 @@ type offer struct {
 	submitting
 	saving answers.Entry
 	rescue atomic.Uint32
+	// signature is the one with which we have claimed a universal offer.
+	signature *protocol.Signature
 
 	wake, timer protocol.Instant // When it is next due a reminder, and when its earliest timer fires.
 }

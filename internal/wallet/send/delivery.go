@@ -24,3 +24,20 @@ func (s *Sender) UnderWayTo(ledger string, by protocol.Instant) (n int) {
 	}
 	return n
 }
+
+// Unclaimed returns the first slot, the terms and the route of a universal attempt whose first hop is held, or no route.
+// It does so only for the receiver's wallet, and only once, so that one cannot have us check signatures without end.
+func (s *Sender) Unclaimed(receiver string, id protocol.PaymentID) (first protocol.Prepare, hops []protocol.Hop) {
+	p := s.attempts[id]
+	if p == nil || p.stage != held || p.terms.Mode != protocol.Universal {
+		return first, nil
+	}
+	if ledger := s.config.Network.Ledger(p.Order.Receiver.Ledger); ledger == nil || ledger.Wallet != receiver {
+		return first, nil
+	}
+	if p.pursue(); p.shownSignature {
+		return first, nil
+	}
+	p.shownSignature = true
+	return protocol.Prepare{Slot: p.slot, Terms: p.terms}, p.Hops
+}

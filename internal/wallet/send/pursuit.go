@@ -23,6 +23,8 @@ type pursuit struct {
 	// outcome is the receiver's word that it will never sign: Withdrawn at our
 	// request, or Declined by its own wish. It is UnknownAccount if there is no such receiver.
 	outcome protocol.Refusal
+	// shownSignature says that the receiver's wallet has sent us one for it.
+	shownSignature bool
 	aftermath
 }
 
