@@ -177,7 +177,7 @@ type History struct {
 type Info struct {
 	Ledger  string   `json:"ledger"`
 	Ready   bool     `json:"ready"`   // It has caught up with its ledger.
-	Unheard int      `json:"unheard"` // Connectors, wallets and notaries that it has no link with.
+	Unheard int      `json:"unheard"` // Connectors, wallets and notaries that it has tried in vain to reach, or knows nothing of.
 	Ledgers []Ledger `json:"ledgers"`
 	// Restored says that its ledger has at some time been restored from a backup, and so may have forgotten keys.
 	Restored bool `json:"restored,omitempty"`

@@ -19,8 +19,10 @@ func init() {
 	wire.Register[Release](55)
 	wire.Register[Withdraw](56)
 	wire.Register[Progress](57)
-	wire.Register[Inquiry](58)
+	wire.Register[WatchMarket](58)
 	wire.Register[Hearsay](59)
+	wire.Register[Informed](68)
+	wire.Register[Unwatch](69)
 }
 
 // WatchListing asks a connector or a wallet for its Listing, now and at every change.
@@ -66,14 +68,26 @@ const MaxDelays = 1024
 
 func (d *Delay) Code(c *wire.Coder) { c.Fields(&d.Peer, &d.RoundTrip, &d.Missing) }
 
-// An Inquiry asks another wallet for the listings of connectors that have never answered.
-type Inquiry struct{ Connectors []string }
+// WatchMarket asks another wallet for every listing that it has, as Hearsay, now and as they change.
+type WatchMarket struct{}
 
-func (m *Inquiry) Code(c *wire.Coder) { c.Fields(&m.Connectors) }
+func (*WatchMarket) Code(*wire.Coder) {}
 
-// Hearsay answers an Inquiry, once for each listing that the wallet has. It also passes on that of the wallet's ledger.
+// Informed follows the listings that a wallet had when it was sent a WatchMarket.
+type Informed struct{}
+
+func (*Informed) Code(*wire.Coder) {}
+
+// Unwatch undoes a WatchListing and a WatchMarket.
+type Unwatch struct {
+	HangUp bool // The sender has no other use for the link, and asks the receiver to end it.
+}
+
+func (m *Unwatch) Code(c *wire.Coder) { c.Fields(&m.HangUp) }
+
+// Hearsay is a listing that a wallet passes on. One that is sent a WatchListing passes on its ledger's.
 type Hearsay struct {
-	Lister  string // A connector, or the replica that signed.
+	Lister  string // A connector, a wallet, or the replica that signed.
 	Listing Listing
 }
 

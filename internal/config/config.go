@@ -207,6 +207,9 @@ const (
 	LongestLock = time.Hour
 )
 
+// DefaultLinkToAll is about 10 MB of a wallet's links. Each spares a first payment three round trips. See journal/sleeping-peers.md.
+const DefaultLinkToAll = 384
+
 // WalletSettings describe a wallet's public API.
 type WalletSettings struct {
 	Listen    string `toml:"listen" comment:"Where customers' applications reach it."`
@@ -224,6 +227,8 @@ type WalletSettings struct {
 	// Freezes lets the provider freeze accounts; there is no gain to measure. It is off because every restore of the ledger then
 	// stops all orders until the provider has confirmed its freezes. Turn it on before the first one. See journal/back-office.md.
 	Freezes bool `toml:"freezes" comment:"Let the provider freeze accounts. After a restore of the ledger, no money then leaves until it has confirmed them."`
+
+	LinkToAll int `toml:"link_to_all,omitempty" comment:"In a network of up to so many connectors and wallets, it links to them all ahead of any payment. In a larger one it links to those in use. 384 if left out."`
 
 	AbandonRows string `toml:"abandon_rows,omitempty" comment:"Go on without the rows that none of its keys opens. Its log says what to write here."`
 

@@ -117,7 +117,7 @@ func (c *Connector) Step(now protocol.Instant, from string, input any) {
 		c.out.Send(from, c.prices.Offered())
 		c.subscribe(from)
 		c.lines.meet(from, &c.out)
-	case node.Down:
+	case node.Down, *protocol.Unwatch:
 		delete(c.watchers, from)
 		c.unsubscribe(from)
 		c.lines.lose(from)

@@ -539,7 +539,7 @@ func TestEmptyItemsCostMoreThanTheirBytes(t *testing.T) {
 	withThreads(t, 2)
 	d := directory(t)
 	server, client, began := start(t, "server", d, true), start(t, "client", d, false), time.Now()
-	empties := &protocol.Inquiry{Connectors: make([]string, 1<<15)}
+	empties := &protocol.Compare{Names: make([]string, 1<<15)}
 	for range (peerBurst+peerRate(2)/2)/itemCost>>15 + 1 {
 		client.send("server", empties)
 		server.expect("client", empties)

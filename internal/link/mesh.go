@@ -283,6 +283,9 @@ func (m *Mesh) handle(c *conn, message wire.Value, deliver func(from string, mes
 		return
 	}
 	deliver(c.peer, message)
+	if last, ok := message.(*protocol.Unwatch); ok && last.HangUp {
+		m.drop(c.link, deliver)
+	}
 }
 
 func (m *Mesh) add(p *peer, c *conn) {

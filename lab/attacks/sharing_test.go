@@ -152,7 +152,6 @@ func TestOneWalletCannotSlowAnothersCustomers(t *testing.T) {
 	must(0, mesh.Listen(c.Listen))
 	defer mesh.StopListening()
 	send := func(m wire.Value) { mesh.Send("A/wallet", m, false) }
-	inquiry := &protocol.Inquiry{Connectors: slices.Repeat([]string{"C"}, 256)}
 	madeUp := func(i int) {
 		name := fmt.Sprint("nobody", i)
 		d := protocol.Details{Sender: protocol.Address{Ledger: "Z", Account: name}, Receiver: protocol.Address{Ledger: "A", Account: name}, Amount: 1}
@@ -164,7 +163,8 @@ func TestOneWalletCannotSlowAnothersCustomers(t *testing.T) {
 		send(&protocol.Withdraw{Terms: terms, Invitation: protocol.Invitation{Details: d, Ledgers: []string{"A", "B"}}})
 		send(&protocol.Progress{Payment: terms.ID()})
 		send(&protocol.Listing{Issued: terms.Deadline, Signature: protocol.Signature{1, byte(i)}})
-		send(inquiry)
+		send(&protocol.Unwatch{})
+		send(&protocol.WatchMarket{})
 	}
 	var answers atomic.Int64
 	work.Go(func() {

@@ -134,7 +134,7 @@ func (a *aim) empties() source { return a.once(a.emptyLists) }
 func (a *aim) emptyLists() (bursts []burst) {
 	for _, n := range []int{1 << 8, 1 << 12, 1 << 16, largest / 2} {
 		bursts = append(bursts,
-			cycle(&protocol.Inquiry{Connectors: make([]string, n)}),
+			cycle(&protocol.Compare{Names: make([]string, n)}),
 			cycle(a.request(&protocol.Prepare{Route: protocol.Route{Letters: make([][]byte, n)}})),
 			cycle(&protocol.Changes{Charters: make([]protocol.Charter, n/5)}))
 	}

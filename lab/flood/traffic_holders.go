@@ -95,12 +95,11 @@ func (m *member) listing(pairs int) *protocol.Listing {
 
 // listings are each newer than the last, so that the victim has to work out its routes again.
 func (a *aim) listings() source {
-	inquiry := &protocol.Inquiry{Connectors: slices.Repeat(a.Connectors, 128)}
 	return func() burst {
 		l := a.listing(protocol.MaxPairs)
 		forged := *l
 		forged.Issued, forged.Signature = 2*now(), a.forgery
-		return cycle(l, &forged, inquiry, &protocol.Hearsay{Lister: a.Connectors[0], Listing: forged}, &protocol.Progress{Refusal: protocol.Refusal(strings.Repeat("x", 64))})
+		return cycle(l, &forged, &protocol.Unwatch{}, &protocol.WatchMarket{}, &protocol.Hearsay{Lister: a.Connectors[0], Listing: forged}, &protocol.Progress{Refusal: protocol.Refusal(strings.Repeat("x", 64))})
 	}
 }
 

@@ -141,7 +141,7 @@ func (a *aim) watches() source {
 func (a *aim) detours() source {
 	var messages []wire.Value
 	for _, replica := range a.Network.Ledger(a.victim).Replicas {
-		for _, inner := range []wire.Value{&protocol.Seek{}, &protocol.Inquiry{Connectors: make([]string, 1<<12)}} {
+		for _, inner := range []wire.Value{&protocol.Seek{}, &protocol.Compare{Names: make([]string, 1<<12)}} {
 			messages = append(messages, &protocol.Relayed{From: a.Key.Public(), To: a.Network.Member(replica).Key, Message: wire.EncodeMessage(inner)})
 		}
 	}

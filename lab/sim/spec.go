@@ -21,6 +21,7 @@ type spec struct {
 	bounds     protocol.Bounds // What every ledger publishes.
 	autoAccept bool
 	foundAhead bool
+	sleepy     bool          // Wallets link only to the peers in use, as in a large network.
 	roomless   bool          // Connectors do not tell their room, so every payment is proposed.
 	signedLost bool          // No Signed arrives, so only connectors claim.
 	downtime   time.Duration // What every connector allows itself.
@@ -113,6 +114,9 @@ func (w *world) enrol() {
 		wallet := add(walletOf(l.id), config.Wallet, l.id)
 		wallet.Wallet = &config.WalletSettings{Customers: customers, AutoAccept: s.autoAccept, FoundAhead: s.foundAhead}
 		wallet.Trust = w.pin(l.trust)
+		if s.sleepy {
+			wallet.Wallet.LinkToAll = 1
+		}
 		for i := range l.replicas {
 			add(fmt.Sprintf("%s/%d", l.id, i), config.Replica, l.id).Ledger = w.genesis(l.id)
 		}

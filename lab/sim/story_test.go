@@ -149,6 +149,8 @@ func declare(s *spec, l line) {
 		}
 	case "roomless": // Connectors do not tell their room, so every payment is proposed.
 		s.roomless = true
+	case "sleepy": // Wallets link only to the peers in use.
+		s.sleepy = true
 	case "automatic": // Every account accepts automatically, until it chooses otherwise.
 		s.autoAccept = true
 	case "downtime": // DURATION

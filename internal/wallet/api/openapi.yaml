@@ -554,7 +554,7 @@ components:
         ledger: {type: string}
         ready: {type: boolean}
         restored: {type: boolean, description: "Its ledger has at some time been restored from a backup, and so may have forgotten keys."}
-        unheard: {type: integer, description: "Connectors, wallets and notaries that it has no link with."}
+        unheard: {type: integer, description: "Connectors, wallets and notaries that it has tried in vain to reach, or knows nothing of."}
         ledgers:
           type: array
           items: {type: object, properties: {id: {type: string}, asset: {type: string}, scale: {type: integer}}}

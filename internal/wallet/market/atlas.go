@@ -87,12 +87,23 @@ func (m *Market) site(ledger string) *site {
 // redraw drops what was made from listings.
 func (m *Market) redraw() { m.edges, m.atlas = nil, atlas{} }
 
+// reach is the delay from a site's wallet to another's ledger. If it does not measure that one's wallet, the way by a notary that both measure is no shorter.
+func (s *site) reach(other *site) time.Duration {
+	d := s.wallet.to(other.walletName) + other.toWallet
+	if _, measured := s.wallet.peers[other.walletName]; !measured {
+		for i, first := range s.wallet.notaries {
+			d = min(d, first+other.ledger.notaries[i])
+		}
+	}
+	return d
+}
+
 // between is the delay from a site's wallet to a connector, by way of whichever of its ledgers is quicker. For every
 // wallet to measure every connector would cost more than the payments do, and a good connector is beside a ledger.
 func (m *Market) between(s *site, connector string, pair *protocol.Pair) time.Duration {
 	via := func(ledger string) time.Duration {
 		l := m.site(ledger)
-		return s.wallet.to(l.walletName) + l.toWallet + l.ledger.to(connector)
+		return s.reach(l) + l.ledger.to(connector)
 	}
 	return min(via(pair.From), via(pair.To))
 }
@@ -114,6 +125,9 @@ func (m *Market) RoundTrip(p *Peer) time.Duration {
 	if d, ok := m.meter.RoundTrip(p.Name); ok {
 		return plausible(d)
 	}
+	if p.Role == config.Wallet && !p.kept {
+		return 2 * m.site(m.home.ID).reach(m.site(p.Ledger))
+	}
 	d := m.home.Bounds().Message
 	if p.Role == config.Connector && p.listing != nil {
 		for i := range p.listing.Pairs {
@@ -123,6 +137,14 @@ func (m *Market) RoundTrip(p *Peer) time.Duration {
 		}
 	}
 	return 2 * d
+}
+
+// AnswerTime is RoundTrip, and the two that it takes to make a link if there is none yet.
+func (m *Market) AnswerTime(p *Peer) time.Duration {
+	if !p.linked {
+		return 3 * m.RoundTrip(p)
+	}
+	return m.RoundTrip(p)
 }
 
 // joins reports whether a pair is between two ledgers of the directory.

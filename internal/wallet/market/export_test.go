@@ -6,7 +6,6 @@ import (
 
 const (
 	ListingBurst = listingBurst
-	MaxInquiry   = maxInquiry
 	FirstPenalty = firstPenalty
 	FoundingTime = foundingTime
 )

@@ -1,90 +1,174 @@
 package market
 
 import (
+	"cmp"
+	"math/rand/v2"
 	"slices"
 	"time"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/flow"
+	"example.com/relay/internal/wallet/hearsay"
 	"example.com/relay/protocol"
 )
 
-// The mode of an auto payment depends on every connector's prices, even those of one
-// that is down. Listings are signed, so a wallet that lacks one can have it from any
-// other. A connector that no wallet has heard from for half a minute is taken to
-// offer nothing, or it could stop every fallback by never saying a word.
+// Listings are signed, so a wallet has most of them from a few other wallets, its sources. Those cannot forge a price, but
+// could all withhold one. So it also visits the peers of which it has heard nothing, and now and then a connector at random.
+//
+// The mode of an auto payment depends on every connector's prices, even those of one that is down. A connector that no wallet
+// has heard from for half a minute is taken to offer nothing, or it could stop every fallback by never saying a word.
 const (
-	inquireEvery = 5 * time.Second
-	maxSought    = 6
-	// One wallet may show an old listing, so hearsay counts only when the rest have had an inquiry's time to answer.
-	minSought   = 2
-	maxInquiry  = 256 // Connectors.
-	inquiryCost = 3   // In seconds, until its sender may ask again.
+	reviewEvery = 5 * time.Second
+	maxSought   = 6
+	// One wallet may show an old listing, so hearsay counts only when all our sources have spoken, or have had so many reviews to.
+	minSought = 2
+	// maxVisits bounds those of one review, since while a whole network starts nearly every peer is unknown.
+	maxVisits   = 4
+	checkEvery  = 30 * time.Second // From one visit at random to the next.
+	redrawEvery = time.Second      // How long a price that is only hearsay may wait to be routed by.
 )
 
-func (p *Peer) unknown() bool { return p.Role == config.Connector && !p.firstHand }
+// hearing is the state of that.
+type hearing struct {
+	sources  []*Peer
+	informed protocol.Instant // When a source first finished telling us all that it knew, and that was every listing.
+	checks   flow.Limit       // Of signatures, by the wallet that passes them on.
+	random   *rand.Rand
 
-func (p *Peer) awaited() bool {
-	return p.unknown() && (p.sought < minSought || p.listing == nil && p.sought < maxSought)
+	reviewed protocol.Instant // Zero while every peer is kept and has spoken for itself.
+	checked  protocol.Instant
+	redraw   protocol.Instant // Since when the graph has lacked some hearsay. Zero if it does not.
 }
 
-func (m *Market) inquire() {
-	if m.listings.asked != 0 && m.now.Sub(m.listings.asked).Abs() >= inquireEvery {
-		m.listings.asked = 0
-		if slices.ContainsFunc(m.listers, (*Peer).unknown) {
-			m.listings.asked = m.now
-			m.askAround()
+// allow gives each wallet twice what an honest one can pass on.
+func (h *hearing) allow(firms int) {
+	h.checks.PerSecond, h.checks.Burst = listingRate+2*firms/int(hearsay.Gap/time.Second), listingBurst+2*firms*hearsay.Burst
+}
+
+// awaited reports whether a connector's prices may be yet to come.
+func (m *Market) awaited(p *Peer) bool { return p.Role == config.Connector && m.unsure(p) }
+
+// unsure reports whether we may soon hear of a listing of the peer's, or of a later one than an old one that we were shown.
+func (m *Market) unsure(p *Peer) bool {
+	switch {
+	case p.firstHand:
+		return false
+	case p.listing == nil:
+		return p.sought < maxSought
+	}
+	uninformed := func(source *Peer) bool { return !source.informed }
+	return p.sought < minSought && (p.kept || slices.ContainsFunc(m.hearing.sources, uninformed))
+}
+
+// review lets idle peers sleep, counts the time for which connectors have been sought, and pays visits.
+func (m *Market) review() {
+	h := &m.hearing
+	if h.reviewed != 0 && m.now.Sub(h.reviewed).Abs() >= reviewEvery {
+		h.reviewed = 0
+		inTouch := m.inTouch()
+		var strangers, sleepers []*Peer
+		for _, p := range m.listers {
+			if inTouch {
+				p.sought = min(p.sought+1, maxSought)
+			}
+			if !p.kept || m.unsure(p) {
+				h.reviewed = m.now
+			}
+			switch {
+			case p.kept:
+			case p.watched && (p.wanted <= m.now || p.wanted > m.now.Add(idleTime)):
+				p.wanted = 0
+				m.sleep(p)
+			case p.watched:
+			case p.listing == nil:
+				strangers = append(strangers, p)
+			case p.Role == config.Connector && m.now.Sub(h.checked).Abs() >= checkEvery:
+				sleepers = append(sleepers, p)
+			}
+		}
+		m.visit(strangers, maxVisits)
+		if m.visit(sleepers, 1); sleepers != nil {
+			h.checked = m.now
 		}
 	}
-	if m.listings.asked != 0 {
-		m.out.WakeAt(m.listings.asked.Add(inquireEvery))
+	if h.reviewed != 0 {
+		m.out.WakeAt(h.reviewed.Add(reviewEvery))
 	}
 }
 
-func (m *Market) askAround() {
-	inquiry, others, asked := new(protocol.Inquiry), 0, 0
+// inTouch reports whether we hear half of the wallets that we keep. If not, it may be we who are cut off, and then silence says nothing.
+func (m *Market) inTouch() bool {
+	others, linked := 0, 0
 	for _, p := range m.listers {
-		if p.unknown() && len(inquiry.Connectors) < maxInquiry {
-			inquiry.Connectors = append(inquiry.Connectors, p.Name)
-		}
-	}
-	for _, p := range m.listers {
-		if p.Role == config.Wallet && p.Name != m.config.Name {
-			others++
-			if p.linked {
-				asked++
-				m.out.SendLazily(p.Name, inquiry)
+		if p.Role == config.Wallet && p.watched && p.Name != m.config.Name {
+			if others++; p.linked {
+				linked++
 			}
 		}
 	}
-	if 2*asked < others {
-		return // It may be we who are cut off, and then the silence says nothing.
-	}
-	for _, name := range inquiry.Connectors {
-		m.peers[name].sought++
+	return 2*linked >= others
+}
+
+// visit wakes a few of some peers until the next review but one.
+func (m *Market) visit(peers []*Peer, most int) {
+	for ; most > 0 && len(peers) > 0; most-- {
+		i := m.hearing.random.IntN(len(peers))
+		m.wakeFor(peers[i], 3*reviewEvery/2)
+		peers[i], peers = peers[len(peers)-1], peers[:len(peers)-1]
 	}
 }
 
-func (m *Market) inquired(from *Peer, msg *protocol.Inquiry) {
-	if from.Role != config.Wallet || !m.listings.inquiries.Allow(m.now, from.Name, inquiryCost) {
+func (m *Market) informedBy(p *Peer) {
+	if !p.source || p.informed {
 		return
 	}
-	names := slices.Sorted(slices.Values(msg.Connectors[:min(len(msg.Connectors), maxInquiry)]))
-	for _, name := range slices.Compact(names) {
-		if p := m.peers[name]; p != nil && p.listing != nil {
-			m.out.SendLazily(from.Name, &protocol.Hearsay{Lister: name, Listing: *p.listing})
-		}
+	p.informed = true
+	if !slices.ContainsFunc(m.listers, func(p *Peer) bool { return p.listing == nil }) {
+		m.hearing.informed = cmp.Or(m.hearing.informed, m.now)
 	}
 }
 
-// overheard takes the latest listing that anyone shows, until the connector speaks for itself.
+// overheard takes the latest listing that any wallet shows, unless the lister is speaking for itself.
 func (m *Market) overheard(from *Peer, msg *protocol.Hearsay) {
-	if lister := m.config.Network.Member(msg.Lister); lister != nil && lister.Role == config.Replica {
-		m.relayed(from, lister, &msg.Listing)
+	if from.Role != config.Wallet {
 		return
 	}
-	p := m.peers[msg.Lister]
-	news := p != nil && p.unknown() && (p.listing == nil || p.listing.Issued < msg.Listing.Issued)
-	if news && from.Role == config.Wallet && wellFormed(&msg.Listing) && m.listings.hearsay.Allow(m.now, from.Name, 1) {
-		m.adopt(p, &msg.Listing)
+	p, l := m.peers[msg.Lister], &msg.Listing
+	if p == nil {
+		m.relayed(from, msg)
+		return
+	}
+	news := p.Role != config.Notary && !p.firstHand && (p.listing == nil || p.listing.Issued < l.Issued)
+	if news && wellFormed(l) && m.hearing.checks.Allow(m.now, from.Name, 1) {
+		m.adopt(p, l, from.Name)
+	}
+}
+
+// relayed takes a ledger's listing. Its own wallet may show one with an earlier date, since its leaders' clocks differ.
+func (m *Market) relayed(from *Peer, msg *protocol.Hearsay) {
+	replica, l := m.config.Network.Member(msg.Lister), &msg.Listing
+	if replica == nil || replica.Role != config.Replica || replica.Ledger == m.home.ID {
+		return
+	}
+	wallet := m.WalletOf(replica.Ledger)
+	if wallet == nil {
+		return
+	}
+	was := wallet.ledgers
+	news := was == nil || was.Issued < l.Issued || from == wallet && was.Signature != l.Signature
+	if news && wellFormed(l) && m.hearing.checks.Allow(m.now, from.Name, 1) && replica.Key.Signed(l.Statement(), l.Signature) {
+		wallet.ledgers = l
+		delete(m.atlas, replica.Ledger)
+		m.redrawEdges(from == wallet)
+		m.spreader.Tell(m.now, replica.Ledger, msg, from.Name)
+	}
+}
+
+// redrawEdges has the graph made again, at once or soon. That takes time in proportion to the network, and hearsay comes from all of it.
+func (m *Market) redrawEdges(atOnce bool) {
+	if atOnce {
+		m.edges = nil
+	} else {
+		m.hearing.redraw = cmp.Or(m.hearing.redraw, m.now)
 	}
 }

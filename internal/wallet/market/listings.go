@@ -20,22 +20,27 @@ const (
 // dropped. The latest is the last to come on its link, whatever its clock says.
 type listings struct {
 	limit   flow.Limit // By their lister.
-	hearsay flow.Limit // By the wallet that passes them on.
 	waiting []*Peer
 
 	home     *protocol.Hearsay // Our ledger's latest, as we pass it on.
 	stale    bool              // Our own lacks some change in a delay.
 	standing bool              // Every account of ours accepts automatically.
 
-	inquiries flow.Limit       // By the wallet that asks.
-	asked     protocol.Instant // When we last looked for connectors to ask about. Zero if none is unknown.
+	trusts []protocol.Trust // The latest few that differ. Most firms have one of a few, and it is most of a listing.
 }
 
 func newListings() listings {
-	return listings{
-		limit: flow.Limit{PerSecond: listingRate, Burst: listingBurst}, hearsay: flow.Limit{PerSecond: listingRate, Burst: maxInquiry},
-		inquiries: flow.Limit{PerSecond: 1, Burst: 2 * inquiryCost},
+	return listings{limit: flow.Limit{PerSecond: listingRate, Burst: listingBurst}}
+}
+
+// shared returns an equal list of trust, which other listings may have too.
+func (all *listings) shared(trust protocol.Trust) protocol.Trust {
+	const most = 32
+	if i := slices.IndexFunc(all.trusts, func(t protocol.Trust) bool { return t.F == trust.F && slices.Equal(t.Notaries, trust.Notaries) }); i >= 0 {
+		return all.trusts[i]
 	}
+	all.trusts = append(all.trusts[max(len(all.trusts)+1-most, 0):], trust)
+	return trust
 }
 
 // wellFormed bounds a listing's size, since we keep it and pass it on.
@@ -46,7 +51,7 @@ func wellFormed(l *protocol.Listing) bool {
 }
 
 func (m *Market) listed(p *Peer, l *protocol.Listing) {
-	if p.Role == config.Notary || !wellFormed(l) {
+	if p.Role == config.Notary || !p.watched || !wellFormed(l) {
 		return
 	}
 	m.setLinked(p, true)
@@ -74,32 +79,47 @@ func (m *Market) readListing(p *Peer) bool {
 		return false
 	}
 	p.unread = nil
-	if repeated || m.adopt(p, l) {
-		p.firstHand = true
+	if repeated || m.adopt(p, l, "") {
+		p.firstHand = p.watched
 		clear(p.shown) // It may have dropped a charter that it now trusts.
 	}
 	return true
 }
 
-// adopt takes a listing if its lister signed it.
-func (m *Market) adopt(p *Peer, l *protocol.Listing) bool {
-	return m.adoptUnder(p, l, func(key protocol.Key) bool { return p.Firm.Current(protocol.Signing, key, m.now) })
+// adopt takes a listing if its lister signed it. It is from the wallet named, if it is hearsay.
+func (m *Market) adopt(p *Peer, l *protocol.Listing, from string) bool {
+	return m.adoptUnder(p, l, from, func(key protocol.Key) bool { return p.Firm.Current(protocol.Signing, key, m.now) })
 }
 
 // adoptUnder takes a listing if it is signed with one of its lister's keys that is good enough.
-func (m *Market) adoptUnder(p *Peer, l *protocol.Listing, good func(protocol.Key) bool) bool {
+func (m *Market) adoptUnder(p *Peer, l *protocol.Listing, from string, good func(protocol.Key) bool) bool {
 	signer, signed := signerOf(p.Firm, l, good)
 	if !signed {
 		return false
 	}
-	m.keeper.relisted(p, l, signer)
-	p.listing, p.signer, p.club = l, signer, route.ClubOf(l.Trust, m.listing.Trust.Notaries)
+	rerouted := p.listing == nil || !sameRoutes(p.listing, l)
+	m.keeper.relisted(p, rerouted || signer != p.signer)
+	h := &protocol.Hearsay{Lister: p.Name, Listing: *l}
+	h.Listing.Trust = m.listings.shared(l.Trust)
+	p.listing, p.signer, p.club = &h.Listing, signer, route.ClubOf(l.Trust, m.listing.Trust.Notaries)
+	if m.peers[p.Name] != p {
+		return true // It has left while this waited its turn.
+	}
+	if m.spreader.Tell(m.now, p.Name, h, from); !p.watched {
+		m.setLost(p, false)
+	}
 	if p.Role == config.Wallet {
 		delete(m.atlas, p.Ledger) // No edge rests on a wallet's word.
 	} else {
-		m.edges = nil
+		m.redrawEdges(from == "" || rerouted)
 	}
 	return true
+}
+
+// sameRoutes reports whether two listings differ in nothing that decides whether there is a route, or in which mode.
+func sameRoutes(a, b *protocol.Listing) bool {
+	same := func(x, y protocol.Pair) bool { return x.From == y.From && x.To == y.To && x.Gap == y.Gap }
+	return a.Trust.Equal(b.Trust) && slices.EqualFunc(a.Pairs, b.Pairs, same)
 }
 
 func signerOf(firm *protocol.Entry, l *protocol.Listing, good func(protocol.Key) bool) (protocol.Key, bool) {
@@ -133,7 +153,7 @@ func (m *Market) relist() {
 	}
 	m.list(m.listing.Trust)
 	for _, p := range m.listers {
-		if p.Role == config.Wallet && p.linked {
+		if p.watching {
 			m.out.SendLazily(p.Name, m.listing)
 		}
 	}
@@ -146,8 +166,9 @@ func (m *Market) ListedAtHome(replica string, l *protocol.Listing) {
 	}
 	m.listings.home = &protocol.Hearsay{Lister: replica, Listing: *l}
 	m.redraw()
+	m.spreader.Tell(m.now, m.home.ID, m.listings.home, "")
 	for _, p := range m.listers {
-		if p.linked {
+		if p.watching {
 			m.relay(p)
 		}
 	}
@@ -163,16 +184,5 @@ func (m *Market) homeListing() *protocol.Listing {
 func (m *Market) relay(to *Peer) {
 	if m.listings.home != nil && to.Role == config.Wallet && to.Name != m.config.Name {
 		m.out.SendLazily(to.Name, m.listings.home)
-	}
-}
-
-// relayed takes a ledger's listing from its wallet, which can withhold it or show an old one, but cannot speak for the ledger.
-func (m *Market) relayed(from *Peer, replica *config.Member, l *protocol.Listing) {
-	if from.Role != config.Wallet || from.Ledger != replica.Ledger || !wellFormed(l) || !m.listings.hearsay.Allow(m.now, from.Name, 1) {
-		return
-	}
-	if replica.Key.Signed(l.Statement(), l.Signature) {
-		from.ledgers, m.edges = l, nil
-		delete(m.atlas, from.Ledger)
 	}
 }

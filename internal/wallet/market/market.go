@@ -5,12 +5,14 @@ package market
 import (
 	"cmp"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"time"
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/delay"
 	"example.com/relay/internal/node"
+	"example.com/relay/internal/wallet/hearsay"
 	"example.com/relay/internal/wallet/route"
 	"example.com/relay/protocol"
 )
@@ -31,6 +33,8 @@ type Market struct {
 	surveyed bool // It has heard from everyone, whoever has gone since.
 
 	listings listings
+	hearing  hearing
+	spreader *hearsay.Spreader
 	meter    *delay.Meter
 	atlas    atlas
 	timings  timings
@@ -40,11 +44,12 @@ type Market struct {
 	committees
 }
 
-// New starts watching every connector, wallet and trusted notary.
+// New starts watching the peers that it keeps.
 func New(c *config.Node, out *node.Outbox, now protocol.Instant) *Market {
 	m := &Market{config: c, home: c.Network.Ledger(c.Self().Ledger), out: out, now: now, started: now, listings: newListings()}
 	m.charters, m.records = protocol.Chartered{}, map[protocol.CommitteeID]*protocol.Charter{}
 	m.meter = delay.NewMeter(c.Key.Secret("echoes", &now), out)
+	m.spreader, m.hearing.checked, m.hearing.random = hearsay.New(out), now, rand.New(rand.NewChaCha8(c.Key.Secret("visits", &now)))
 	m.founding = map[string]*founding{}
 	m.timings.parties, m.demands.Size = map[party]*timing{}, 64
 	m.list(c.Trust.Keys())
@@ -69,6 +74,7 @@ func (m *Market) Step(p *Peer, input any) {
 	case node.Down:
 		clear(p.shown)
 		p.forgetRooms()
+		m.unwatched(p)
 		m.watch(p)
 	case *protocol.Room:
 		m.roomed(p, msg)
@@ -76,13 +82,20 @@ func (m *Market) Step(p *Peer, input any) {
 		m.listed(p, msg)
 	case *protocol.Echo:
 		m.meter.Hear(m.now, p.Name, msg)
-	case *protocol.Inquiry:
-		m.inquired(p, msg)
+	case *protocol.WatchMarket:
+		if p.Role == config.Wallet {
+			m.spreader.Add(m.now, p.Name)
+		}
+	case *protocol.Informed:
+		m.informedBy(p)
+	case *protocol.Unwatch:
+		m.unwatched(p)
 	case *protocol.Hearsay:
 		m.overheard(p, msg)
 	case *protocol.Charters:
 		m.chartered(p, msg)
 	case *protocol.WatchListing:
+		p.watching = p.Role == config.Wallet
 		m.out.Send(p.Name, m.listing)
 		m.relay(p)
 	case *protocol.Charter:
@@ -98,7 +111,7 @@ func (m *Market) Busy() { m.meter.Busy() }
 
 // Unlink notes that the link to a peer is down, and reports whether that is news.
 func (m *Market) Unlink(p *Peer) bool {
-	if !p.linked {
+	if p.lost || !p.watched {
 		return false
 	}
 	m.setLinked(p, false)
@@ -112,9 +125,13 @@ func (m *Market) Unlink(p *Peer) bool {
 func (m *Market) Ready() {
 	m.foundAhead()
 	m.foundSuccessors()
-	m.inquire()
+	m.review()
 	m.meter.Ready(m.now)
 	m.relist()
+	m.spreader.Ready(m.now)
+	if !m.Surveyed() && m.hearing.informed != 0 {
+		m.out.WakeAt(m.hearing.informed.Add(linkTime))
+	}
 	m.save()
 	m.keepListings()
 }
@@ -145,9 +162,10 @@ func (m *Market) Reload(c *config.Node) (gone []*Peer) {
 	for _, name := range slices.Sorted(maps.Keys(known)) {
 		switch p := known[name]; {
 		case m.peers[name] == nil:
-			p.linked, gone = false, append(gone, p)
+			p.linked, p.lost, p.watched, gone = false, true, false, append(gone, p)
+			m.unwatched(p)
 			m.meter.Forget(name)
-		case changed && p.Role == config.Wallet:
+		case changed && p.watching:
 			m.out.Send(name, m.listing)
 		case changed && p.Role == config.Notary:
 			m.watch(p) // For the charters that we would not keep before.
@@ -159,23 +177,28 @@ func (m *Market) Reload(c *config.Node) (gone []*Peer) {
 // Peer returns a connector, a wallet or a trusted notary, or nil.
 func (m *Market) Peer(name string) *Peer { return m.peers[name] }
 
-// Unheard is the number of peers that have not answered on their present links.
+// Unheard is the number of peers that we have tried in vain to reach, or of which we know nothing.
 func (m *Market) Unheard() int { return m.unheard }
 
 // surveyTime is how long a starting wallet waits for price lists before it
 // routes with those that it has.
 const surveyTime = 2 * time.Second
 
+// linkTime is how long it waits for the peers that it keeps, once a source has given it every listing.
+const linkTime = 100 * time.Millisecond
+
 // Surveyed reports whether we know enough to route.
-func (m *Market) Surveyed() bool { return m.surveyed || m.now.Sub(m.started).Abs() > surveyTime }
+func (m *Market) Surveyed() bool {
+	return m.surveyed || m.now.Sub(m.started).Abs() > surveyTime || m.hearing.informed != 0 && m.now.Sub(m.hearing.informed).Abs() >= linkTime
+}
 
 // Troubles names the peers that are out of reach, and those that some sender avoids.
 func (m *Market) Troubles(now protocol.Instant) (unheard, avoiding []string) {
 	unheard, avoiding = []string{}, []string{}
-	for _, member := range m.config.Network.Members {
-		if p := m.peers[member.Name]; p != nil && !p.Reachable() {
+	for _, name := range slices.Sorted(maps.Keys(m.peers)) {
+		if p := m.peers[name]; !p.Reachable() {
 			unheard = append(unheard, p.Name)
-		} else if p != nil && p.Shunned(now) {
+		} else if p.Shunned(now) {
 			avoiding = append(avoiding, p.Name)
 		}
 	}
@@ -186,16 +209,16 @@ func (m *Market) Troubles(now protocol.Instant) (unheard, avoiding []string) {
 func (m *Market) survey() {
 	network, known := m.config.Network, m.peers
 	m.peers = map[string]*Peer{}
-	m.listers, m.ordered, m.unheard, m.listings.asked = nil, nil, 0, cmp.Or(m.listings.asked, m.now)
+	m.listers, m.ordered, m.hearing.reviewed = nil, nil, cmp.Or(m.hearing.reviewed, m.now)
 	m.redraw()
+	m.unheard = 0
 	meet := func(member *config.Member) *Peer {
 		p := known[member.Name]
 		if p == nil {
-			p = &Peer{Member: member, shown: map[protocol.CommitteeID]protocol.Instant{}, rooms: map[Lane]room{}}
-			m.watch(p)
+			p = &Peer{Member: member, lost: true, shown: map[protocol.CommitteeID]protocol.Instant{}, rooms: map[Lane]room{}}
 		}
 		m.peers[p.Name], p.Member = p, member
-		if !p.linked {
+		if p.lost {
 			m.unheard++
 		}
 		return p
@@ -211,33 +234,24 @@ func (m *Market) survey() {
 			m.notaries[i] = meet(member)
 		}
 	}
-}
-
-func (m *Market) watch(p *Peer) {
-	if p.Role == config.Notary {
-		m.out.Send(p.Name, &protocol.WatchCharters{})
-	} else {
-		m.out.Send(p.Name, &protocol.WatchListing{})
-	}
-}
-
-func (m *Market) setLinked(p *Peer, linked bool) {
-	if linked && !p.linked {
-		if p.Role != config.Connector && p.Name != m.config.Name {
-			m.meter.Measure(m.now, p.Name)
+	m.hearing.allow(len(m.listers) + len(network.Ledgers))
+	kept := m.keep()
+	for _, p := range slices.Concat(m.listers, m.notaries) {
+		if p != nil {
+			if p.kept = kept[p] || p.Role == config.Notary; p.kept && !p.watched {
+				m.beginWatch(p)
+			}
 		}
-		m.unheard--
-		m.surveyed = m.surveyed || m.unheard == 0
-	} else if p.linked && !linked {
-		m.unheard++
 	}
-	p.linked = linked
 }
 
 // graph has the edges for a search to a destination. Those that have no charges of their own share one.
 func (m *Market) graph(destination string) *route.Graph[*Peer] {
 	if m.timings.lapse != 0 && m.timings.lapse <= m.now {
 		m.recharge()
+	}
+	if h := &m.hearing; h.redraw != 0 && (m.edges == nil || m.now.Sub(h.redraw).Abs() >= redrawEvery) {
+		m.edges, h.redraw = nil, 0
 	}
 	if !m.timings.singled[destination] {
 		destination = ""

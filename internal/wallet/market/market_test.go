@@ -66,10 +66,16 @@ func TestOneSendersComplaintsSteerOnlyItsOwnPayments(t *testing.T) {
 	}
 }
 
-func TestAnInquiryIsAnsweredOnceForEachConnector(t *testing.T) {
-	c := wallettest.New(t)
-	if c.Round("B/wallet", &protocol.Inquiry{Connectors: slices.Repeat([]string{"honest"}, market.MaxInquiry)}); len(c.Sent) != 1 {
-		t.Errorf("it sent %d price lists", len(c.Sent))
+func TestAWalletThatAsksAgainIsSentEachListingOnce(t *testing.T) {
+	c, sent := wallettest.New(t), map[string]int{}
+	for range 3 {
+		c.Round("B/wallet", slices.Repeat([]any{&protocol.WatchMarket{}}, 256)...)
+		for _, h := range wallettest.Sent[*protocol.Hearsay](c) {
+			sent[h.Lister]++
+		}
+	}
+	if len(sent) != 2 || sent["honest"] != 1 || sent["B/wallet"] != 1 {
+		t.Errorf("it sent %v", sent)
 	}
 }
 
@@ -87,7 +93,7 @@ func TestAConnectorCannotCutTheLinksBetweenWallets(t *testing.T) {
 		}
 		c := wallettest.New(t)
 		c.Round("cheap", l)
-		c.Round("B/wallet", &protocol.Inquiry{Connectors: []string{"cheap"}})
+		c.Round("B/wallet", &protocol.WatchMarket{})
 		for _, m := range c.Sent {
 			if n := len(wire.EncodeMessage(m)); n > link.MaxMessage {
 				t.Errorf("with %s, we send another wallet %d bytes", name, n)
@@ -96,16 +102,20 @@ func TestAConnectorCannotCutTheLinksBetweenWallets(t *testing.T) {
 	}
 }
 
-func TestNewEntriesDoNotPutOffInquiries(t *testing.T) {
-	c, inquiries := wallettest.New(t), 0
-	c.List("B/wallet")
-	for second := range 20 {
+func TestNewEntriesDoNotProlongTheWaitForPrices(t *testing.T) {
+	c := wallettest.New(t)
+	awaited := func() []string {
+		return c.Market.Missing(&market.Order{Receiver: protocol.Address{Ledger: "B"}}, protocol.Plain, 0)
+	}
+	for second := range 31 {
+		if len(awaited()) != 2 {
+			t.Fatalf("after %d s it awaits only %v", second, awaited())
+		}
 		c.At(time.Duration(second) * time.Second)
-		inquiries += len(wallettest.Sent[*protocol.Inquiry](c))
 		c.Market.Reload(c.Config)
 	}
-	if inquiries == 0 {
-		t.Error("it never asks about the connector that is down, so auto payments never fall back")
+	if awaited() != nil {
+		t.Errorf("it still awaits %v, which are down, so auto payments never fall back", awaited())
 	}
 }
 

@@ -27,7 +27,7 @@ func (m *Market) Missing(o *Order, mode protocol.Mode, deadline protocol.Instant
 	}
 	if mode == protocol.Plain {
 		for _, p := range m.listers {
-			note(p, p.awaited())
+			note(p, m.awaited(p))
 		}
 		return names
 	}

@@ -60,7 +60,7 @@ const (
 )
 
 func (m *Market) roomed(p *Peer, msg *protocol.Room) {
-	if p.Role != config.Connector || m.config.Network.Ledger(msg.Ledger) == nil {
+	if p.Role != config.Connector || !p.watched || m.config.Network.Ledger(msg.Ledger) == nil {
 		return
 	}
 	a := p.open(msg.Ledger)
@@ -144,5 +144,5 @@ func (o *outlook) MayHaveWithheld(now protocol.Instant, destination string) {
 
 // WantsInvite reports whether a wallet must be asked before money is locked for its customers.
 func (p *Peer) WantsInvite(now protocol.Instant) bool {
-	return p.Doubted(now) || p.listing != nil && p.listing.Invite
+	return !p.linked || p.Doubted(now) || p.listing != nil && p.listing.Invite
 }

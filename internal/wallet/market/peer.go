@@ -11,7 +11,13 @@ import (
 // A Peer is a connector, a wallet or a notary.
 type Peer struct {
 	*config.Member
+	kept     bool // We watch it whether or not it is in use.
+	source   bool // A wallet that we ask for every listing,
+	informed bool // and that has sent all that it had.
+	watched  bool // We want a link with it. Otherwise it sleeps.
+	watching bool // A wallet has a watch on us.
 	linked   bool // It has answered our watch, and the link has held since.
+	lost     bool // Its link has ended or could not be made, or it is kept and has yet to answer, or we know nothing of it.
 	silent   bool // It let a proposal time out, and has said nothing since.
 	willing  bool // A notary would take another seat.
 	draining bool // A notary is leaving.
@@ -23,7 +29,7 @@ type Peer struct {
 	ledgers   *protocol.Listing // The latest that a wallet has passed on from its ledger.
 	firstHand bool              // The listing is not hearsay.
 	club      route.Club
-	sought    int                                       // How often we have asked other wallets for its listing.
+	sought    int                                       // For how many reviews our sources have been asked for its listing.
 	shown     map[protocol.CommitteeID]protocol.Instant // The charters sent on this link.
 
 	rooms    map[Lane]room
@@ -33,6 +39,7 @@ type Peer struct {
 	conduct
 	outlook
 
+	wanted   protocol.Instant // Until when it is to be watched, if it is not kept.
 	unseated protocol.Instant // When we last asked in vain for a committee for one of its routes.
 	forged   protocol.Instant // When it last sent a forged charter.
 }
@@ -56,10 +63,13 @@ const (
 )
 
 // Reachable reports whether a question to the peer may be answered.
-func (p *Peer) Reachable() bool { return p.linked && !p.silent }
+func (p *Peer) Reachable() bool { return !p.lost && !p.silent }
 
-// Linked reports whether we have a link to the peer, however slow its answers are.
+// Linked reports whether the peer has answered on its present link, however slow its answers are.
 func (p *Peer) Linked() bool { return p.linked }
+
+// Lost reports whether it has no link, though we have tried for one.
+func (p *Peer) Lost() bool { return p.lost }
 
 // Promising reports whether the connector has room, as far as we know.
 func (p *Peer) Promising(now protocol.Instant, l Lane, out protocol.Amount) bool {

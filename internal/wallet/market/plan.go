@@ -80,7 +80,7 @@ func (m *Market) Price(o *Order, deadline protocol.Instant) (protocol.Mode, *Pla
 	least := anyCost
 	least.Amount = 1
 	switch {
-	case slices.ContainsFunc(m.listers, (*Peer).awaited) && m.Search(&least, protocol.Universal, deadline, nil) == nil:
+	case slices.ContainsFunc(m.listers, m.awaited) && m.Search(&least, protocol.Universal, deadline, nil) == nil:
 		return protocol.Plain, nil, protocol.Unavailable // The connector that joins the two may be one whose prices have yet to come.
 	case m.Search(&least, protocol.Universal, deadline, nil) == nil:
 		return protocol.Plain, nil, protocol.NoRoute
@@ -94,10 +94,10 @@ func (m *Market) Price(o *Order, deadline protocol.Instant) (protocol.Mode, *Pla
 	return protocol.Plain, nil, protocol.TooExpensive
 }
 
-// mayLackAtomicRoute reports whether a connector whose prices we still await
+// mayLackAtomicRoute reports whether a listing that we still await
 // could make a payment atomic. Falling back then would let an outage weaken it.
 func (m *Market) mayLackAtomicRoute(receiver *Peer) bool {
-	return m.withUs(receiver).Viable() && slices.ContainsFunc(m.listers, (*Peer).awaited)
+	return m.unsure(receiver) || m.withUs(receiver).Viable() && slices.ContainsFunc(m.listers, m.awaited)
 }
 
 // withUs is the club of a payment's two ends.

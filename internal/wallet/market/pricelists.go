@@ -2,7 +2,6 @@ package market
 
 import (
 	"log/slog"
-	"slices"
 	"time"
 
 	"example.com/relay/internal/config"
@@ -10,7 +9,7 @@ import (
 	"example.com/relay/protocol/wire"
 )
 
-// A changed listing is written so long after the last write at the latest. Delays change all
+// A changed listing is written so long after the last write at the latest. Prices and delays change all
 // the time and can wait. A new key cannot, since other wallets take no hearsay under the old one.
 const (
 	keepRoutes = time.Second
@@ -43,19 +42,19 @@ func (m *Market) RecallListings(saved []byte, write func([]byte) error) {
 		kept.All = nil
 	}
 	for i := range kept.All {
-		if p := m.peers[kept.All[i].Lister]; p != nil && p.unknown() {
+		if p := m.peers[kept.All[i].Lister]; p != nil && p.Role == config.Connector && !p.firstHand {
 			// Its key was current when we took it. Had we stayed up, we would keep it whatever has become of that key.
-			m.adoptUnder(p, &kept.All[i].Listing, func(protocol.Key) bool { return true })
+			m.adoptUnder(p, &kept.All[i].Listing, "", func(protocol.Key) bool { return true })
 		}
 	}
 	m.keeper = keeper{write: write}
 }
 
-// relisted notes that a listing is about to replace a peer's last.
-func (k *keeper) relisted(p *Peer, l *protocol.Listing, signer protocol.Key) {
-	switch was := p.listing; {
+// relisted notes that a listing is about to replace a peer's last, and whether it has other routes or another key.
+func (k *keeper) relisted(p *Peer, pressing bool) {
+	switch {
 	case p.Role != config.Connector:
-	case was == nil || !slices.Equal(was.Pairs, l.Pairs) || !was.Trust.Equal(l.Trust) || signer != p.signer:
+	case pressing:
 		k.gap = keepRoutes
 	case k.gap == 0:
 		k.gap = keepRest

@@ -66,9 +66,10 @@ func (s *Sender) besiege(p *payment) {
 // askStanding invites the receiver of a suspect, which has no route yet. Universal terms need no committee, and an invitation binds nobody.
 func (s *Sender) askStanding(p *payment) {
 	ledger, wallet := s.config.Network.Ledger(p.Order.Receiver.Ledger), s.market.WalletOf(p.Order.Receiver.Ledger)
-	if wallet == nil || !wallet.Linked() {
+	if wallet == nil || wallet.Lost() {
 		return
 	}
+	s.market.Wake(wallet)
 	details := s.details(&p.note)
 	terms := protocol.Terms{Mode: protocol.Universal, Deadline: p.Deadline, Receiver: wallet.SigningGrant(p.Deadline).Key, Details: details.Digest()}
 	s.out.Send(wallet.Name, &protocol.Invite{Tag: s.ask(p, wallet, 0), Terms: terms, Details: details, Expiry: p.Deadline.Add(ledger.Bounds().Worst())})

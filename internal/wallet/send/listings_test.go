@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet/wallettest"
 	"example.com/relay/protocol"
 )
@@ -55,11 +56,12 @@ func TestOldHearsayCannotMakeAPaymentUniversal(t *testing.T) {
 	if got := mode(); got != string(protocol.Unavailable) {
 		t.Errorf("before it has asked anyone else, the answer is %s", got)
 	}
-	asked := false
-	for _, e := range c.Ready(clock.Add(5 * time.Second)).Send {
-		_, inquiry := e.Message.(*protocol.Inquiry)
-		asked = asked || inquiry
+	c.Round("B/wallet", &protocol.Informed{})
+	if c.At(5 * time.Second); mode() != string(protocol.Unavailable) {
+		t.Errorf("on one wallet's word that it knows no more, the answer is %s", mode())
 	}
+	c.Round("B/wallet", node.Down{}, trusting("B/wallet", 1))
+	asked := len(wallettest.Sent[*protocol.WatchMarket](c.Counter)) == 1
 	if c.Round("B/wallet", &protocol.Hearsay{Lister: "cheap", Listing: *trusting("cheap", 2)}); !asked || mode() != "atomic" {
 		t.Errorf("it asked around: %v, and the answer is %s", asked, mode())
 	}

@@ -54,6 +54,7 @@ type question struct {
 	to      *market.Peer
 	hop     int
 	listing *protocol.Listing // The peer's, when we asked.
+	hearsay bool              // It had yet to confirm that.
 }
 
 func (p *payment) lane(ledger string) market.Lane {
@@ -88,7 +89,9 @@ func (s *Sender) propose(p *payment) {
 		}
 		return
 	}
+	s.market.Use(plan) // Even if a surer one is taken, or the cheapest would sleep for ever.
 	plan = s.surer(p, plan)
+	s.market.Use(plan)
 	details, terms := s.draft(p, plan)
 	doubtful := s.doubtful(p, plan)
 	if len(doubtful) > 0 && s.needsCover(p, plan) {
@@ -112,10 +115,10 @@ func (s *Sender) propose(p *payment) {
 	}
 	s.enter(p, proposing)
 	s.setTerms(p, &terms, protocol.PaymentID{})
-	farthest := s.market.RoundTrip(plan.Receiver)
+	farthest := s.market.AnswerTime(plan.Receiver)
 	for i, e := range plan.Edges {
 		if slices.Contains(doubtful, e) {
-			farthest = max(farthest, s.market.RoundTrip(e.Connector))
+			farthest = max(farthest, s.market.AnswerTime(e.Connector))
 			s.out.Send(e.Connector.Name, &protocol.Propose{Tag: s.ask(p, e.Connector, i), Terms: terms, In: p.Hops[i], Leg: s.scribe.Leg(&p.note, i)})
 		}
 	}
@@ -267,7 +270,7 @@ func (s *Sender) runnable(p *payment, o *market.Order, best *market.Plan, usable
 // ask returns the tag for a question.
 func (s *Sender) ask(p *payment, to *market.Peer, hop int) uint64 {
 	s.tag++
-	s.questions[s.tag] = question{p.ticket(), to, hop, to.Listing()}
+	s.questions[s.tag] = question{p.ticket(), to, hop, to.Listing(), !to.Linked()}
 	p.tags = append(p.tags, s.tag)
 	p.open++
 	return s.tag
@@ -325,6 +328,7 @@ func (s *Sender) answered(p *payment, q question, m *protocol.Answer) {
 	}
 	switch {
 	case m.Refusal == protocol.OK:
+		p.failed = p.failed || q.hearsay && !isReceiver && q.listing != from.Listing() // Its own price may be lower.
 	case q.listing != from.Listing() && p.rounds <= 2:
 		// Its new terms crossed our question, so plan again by them. It cannot keep that up.
 	case isReceiver:

@@ -32,6 +32,7 @@ func (s *Sender) Quote(in client.Order) (client.Quote, *client.Error) {
 		return client.Quote{}, s.attribute(&n, failure{Refusal: why}).explain()
 	}
 	plan = s.market.Quotable(limits(&n), mode, n.Deadline, plan)
+	s.market.Use(plan) // An order is likely to follow.
 	hops := s.market.Hops(plan, limits(&n), mode, n.Deadline)
 	q := client.Quote{Mode: client.Mode(mode.String()), Cost: int64(plan.Cost()), Hops: hopViews(hops)}
 	q.DelayMS = plan.Delay.Total(plan.Delay.Quickest(market.AtOnce)).Milliseconds()

@@ -1,0 +1,164 @@
+// Package hearsay passes the listings that a wallet has checked on to the wallets that have asked for them.
+// It is a part for a core, with no I/O of its own.
+package hearsay
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"example.com/relay/internal/flow"
+	"example.com/relay/internal/node"
+	"example.com/relay/protocol"
+)
+
+const (
+	// Every wallet in the network checks what is passed on. So one lister has Burst listings passed on at once, and then its latest in each Gap.
+	Burst = 4
+	Gap   = 5 * time.Second
+
+	// gather is how long news waits for more, so that a reader wakes once for many listings.
+	gather = 100 * time.Millisecond
+	// A reader's allowance, in bytes. The burst is well within what a link may queue, and is about 8,000 ordinary listings.
+	readerRate  = 1 << 20
+	readerBurst = 8 << 20
+)
+
+// A Spreader has the latest listing of each firm, and knows how far each reader has been told.
+type Spreader struct {
+	out     *node.Outbox
+	topics  map[string]*topic
+	waiting []*topic // Those with news that has no serial yet.
+	serial  uint64   // The latest.
+	readers []*reader
+	sent    flow.Limit       // By reader.
+	due     protocol.Instant // Zero if there is nothing to do.
+}
+
+// A topic is what one firm lists.
+type topic struct {
+	latest  *protocol.Hearsay
+	from    string // The wallet that showed us that, if any.
+	serial  uint64
+	paid    protocol.Instant // What has been passed on is paid for, at one a Gap, by then.
+	waiting bool
+}
+
+type reader struct {
+	name     string
+	told     uint64 // It has been sent every topic up to this serial.
+	informed bool
+}
+
+// New returns a spreader that has heard nothing.
+func New(out *node.Outbox) *Spreader {
+	return &Spreader{out: out, topics: map[string]*topic{}, sent: flow.Limit{PerSecond: readerRate, Burst: readerBurst}}
+}
+
+// Tell takes a firm's latest listing, which must not change afterwards.
+func (s *Spreader) Tell(now protocol.Instant, firm string, h *protocol.Hearsay, from string) {
+	t := s.topics[firm]
+	if t == nil {
+		t = new(topic)
+		s.topics[firm] = t
+	}
+	if t.latest, t.from = h, from; !t.waiting {
+		t.waiting, s.waiting = true, append(s.waiting, t)
+		s.dueBy(max(now.Add(gather), t.turn(now)))
+	}
+}
+
+// turn is when the topic may next be passed on, even if the clock has been set back.
+func (t *topic) turn(now protocol.Instant) protocol.Instant {
+	t.paid = min(t.paid, now.Add(Burst*Gap))
+	return t.paid.Add(-(Burst - 1) * Gap)
+}
+
+func (s *Spreader) dueBy(t protocol.Instant) { s.due = min(cmp.Or(s.due, t), t) }
+
+// Add has a wallet sent every listing, and then each change. To ask again on the same link earns nothing.
+func (s *Spreader) Add(now protocol.Instant, wallet string) {
+	if !s.Reads(wallet) {
+		s.readers = append(s.readers, &reader{name: wallet})
+		s.dueBy(now)
+	}
+}
+
+// Reads reports whether a wallet has been added, and not removed.
+func (s *Spreader) Reads(wallet string) bool {
+	return slices.ContainsFunc(s.readers, func(r *reader) bool { return r.name == wallet })
+}
+
+// Remove follows the end of a wallet's link, or of its interest.
+func (s *Spreader) Remove(wallet string) {
+	s.readers = slices.DeleteFunc(s.readers, func(r *reader) bool { return r.name == wallet })
+}
+
+// Ready ends a round.
+func (s *Spreader) Ready(now protocol.Instant) {
+	if s.due != 0 && (s.due <= now || s.due > now.Add(Gap)) {
+		s.due = 0
+		s.number(now)
+		for _, r := range s.readers {
+			s.serve(now, r)
+		}
+	}
+	s.out.WakeAt(s.due)
+}
+
+// number gives a serial to the news whose turn has come.
+func (s *Spreader) number(now protocol.Instant) {
+	s.waiting = slices.DeleteFunc(s.waiting, func(t *topic) bool {
+		if turn := t.turn(now); turn > now {
+			s.dueBy(max(turn, now.Add(gather)))
+			return false
+		}
+		s.serial++
+		t.serial, t.paid, t.waiting = s.serial, max(t.paid, now).Add(Gap), false
+		return true
+	})
+}
+
+func (s *Spreader) serve(now protocol.Instant, r *reader) {
+	for _, t := range s.after(r.told) {
+		if t.from != r.name || !r.informed { // It may have restarted since.
+			if wait := s.sent.Wait(now, r.name, 0); wait > 0 {
+				s.dueBy(now.Add(max(wait, gather)))
+				return
+			}
+			s.sent.Charge(now, r.name, size(&t.latest.Listing))
+			s.out.Send(r.name, t.latest)
+		}
+		r.told = t.serial
+	}
+	if !r.informed {
+		r.informed = true
+		s.out.Send(r.name, &protocol.Informed{})
+	}
+}
+
+// after returns the topics with later serials than one, in order.
+func (s *Spreader) after(serial uint64) (topics []*topic) {
+	if serial == s.serial {
+		return nil
+	}
+	for _, t := range s.topics {
+		if t.serial > serial {
+			topics = append(topics, t)
+		}
+	}
+	slices.SortFunc(topics, func(a, b *topic) int { return cmp.Compare(a.serial, b.serial) })
+	return topics
+}
+
+// size is at least a listing's bytes on a link.
+func size(l *protocol.Listing) int {
+	bytes := 256 + 40*len(l.Trust.Notaries)
+	for i := range l.Pairs {
+		bytes += 64 + len(l.Pairs[i].From) + len(l.Pairs[i].To)
+	}
+	for i := range l.Delays {
+		bytes += 32 + len(l.Delays[i].Peer)
+	}
+	return bytes
+}
