@@ -3,7 +3,6 @@ package protocol
 import (
 	"encoding/binary"
 	"encoding/hex"
-	"slices"
 	"strings"
 
 	"example.com/relay/protocol/wire"
@@ -11,10 +10,11 @@ import (
 
 // Limits on what an escrow carries.
 const (
-	MaxHops     = 8
-	MaxLetter   = 1280
-	MaxNote     = 2048
-	MaxAttempts = 16
+	MaxHops       = 8
+	MaxLetter     = 1280
+	MaxLastLetter = 4608 // The receiver's, which may have an Annex.
+	MaxNote       = 4608
+	MaxAttempts   = 16
 )
 
 // An EscrowID names an escrow on every ledger.
@@ -142,7 +142,7 @@ func (p *Prepare) HasTrail() bool {
 // Conceal removes what is not shown to a party, which may be the escrow's payer, its payee or both.
 func (e *Escrow) Conceal(payer, payee bool) {
 	if !payer || e.HasTrail() {
-		e.Note = nil
+		e.Note, e.Rider = nil, nil
 	}
 	// A refunded escrow's route shows whether its payee was given a letter that it could read. An executed one's is only for reconciling.
 	if !payee || e.State == Executed && len(e.Route.Letters) != 1 {
@@ -173,8 +173,12 @@ func (r *Route) Digest() Hash {
 
 // Valid reports whether the route is within the limits.
 func (r *Route) Valid() bool {
-	tooLong := func(letter []byte) bool { return len(letter) > MaxLetter }
-	return len(r.Origin) <= MaxName && len(r.Letters) <= MaxHops && len(r.Stub) <= MaxStub && !slices.ContainsFunc(r.Letters, tooLong)
+	for i, letter := range r.Letters {
+		if len(letter) > MaxLastLetter || len(letter) > MaxLetter && i < len(r.Letters)-1 {
+			return false
+		}
+	}
+	return len(r.Origin) <= MaxName && len(r.Letters) <= MaxHops && len(r.Stub) <= MaxStub && r.Size()-len(r.Stub) <= MaxHops*MaxLetter
 }
 
 // Size is the bytes in its letters and its stub.

@@ -231,8 +231,8 @@ func (m *Transfer) Code(c *wire.Coder) { c.Fields(&m.Slot, &m.Payee, &m.Amount, 
 
 // Prepare locks money in a slot. If it does so now, the reply has no body: the
 // escrow is in the caller's Changes. If the slot was already filled, the body
-// is the Escrow there, and the refusal is KeyReused unless payee, amount, terms
-// and expiry all match.
+// is the Escrow there, and the refusal is KeyReused unless payee, amount, terms,
+// expiry and rider all match.
 //
 // A refused Prepare leaves the slot open, and a copy still on its way could
 // fill it. To be sure that nothing will be locked, Void the slot.
@@ -247,10 +247,11 @@ type Prepare struct {
 	// Sender tells apart the senders for whom a connector pays, so that the ledger can serve them in turn.
 	// It is a number of the connector's choosing, and says nothing about who they are.
 	Sender uint64
+	Rider  *Rider // Only its payer is shown this.
 }
 
 func (m *Prepare) Code(c *wire.Coder) {
-	c.Fields(&m.Slot, &m.Payee, &m.Amount, &m.Terms, &m.Expiry, &m.Route, &m.Note, &m.Sender)
+	c.Fields(&m.Slot, &m.Payee, &m.Amount, &m.Terms, &m.Expiry, &m.Route, &m.Note, &m.Sender, wire.Optional(&m.Rider))
 }
 
 // Void closes a slot if it is still empty. The reply's body is the Escrow in

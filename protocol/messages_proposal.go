@@ -32,13 +32,12 @@ func (*WatchListing) Code(*wire.Coder) {}
 
 // A Listing is a connector's signed price list. A wallet's or a ledger's has no pairs, and says what it waits for.
 type Listing struct {
-	Issued   Instant
-	Trust    Trust
-	Pairs    []Pair
-	Standing bool // All of a wallet's accounts accept automatically, so payments to it may be prompt.
-	// These two are for screening, which no node of this release does. A wallet that overlooks them gets a refusal.
-	Invite    bool          // The wallet takes only payments that it was invited to.
-	Parties   bool          // The connector needs party data.
+	Issued    Instant
+	Trust     Trust
+	Pairs     []Pair
+	Standing  bool          // All of a wallet's accounts accept automatically, so payments to it may be prompt.
+	Invite    bool          // The wallet asks for a Confirm before each payment.
+	Parties   bool          // The connector needs party data. None of this release does.
 	Commit    time.Duration // The least that a ledger has lately taken.
 	Delays    []Delay
 	Signature Signature
@@ -99,7 +98,7 @@ type Pair struct {
 	Num, Den uint64
 	Fee      Amount
 	Gap      time.Duration // How much later than its outgoing escrow its incoming one must expire.
-	Firm     time.Duration // How long it honours this price after replacing it. A connector of this release offers no time.
+	Firm     time.Duration // How long it honours this price after replacing it.
 }
 
 func (p *Pair) Code(c *wire.Coder) { c.Fields(&p.From, &p.To, &p.Num, &p.Den, &p.Fee, &p.Gap, &p.Firm) }
@@ -130,10 +129,11 @@ type Invitation struct {
 	Details      Details
 	Ledgers      []string      // Of the route, for Submit.
 	Requirements []Requirement // In the order of the route.
+	Annex        *Annex
 }
 
 func (m *Invitation) Code(c *wire.Coder) {
-	c.Fields(&m.Details, &m.Ledgers, wire.List(&m.Requirements))
+	c.Fields(&m.Details, &m.Ledgers, wire.List(&m.Requirements), wire.Optional(&m.Annex))
 }
 
 // Invite asks the receiver's wallet whether it would take a payment.

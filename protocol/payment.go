@@ -115,6 +115,8 @@ type Receipt struct {
 	Committee   *Committee   `json:"committee,omitempty"`
 	Grants      []Grant      `json:"grants,omitempty"` // Of its members' keys, from its charter.
 	Certificate *Certificate `json:"certificate,omitempty"`
+	// Parties may be left out, for a reader who does not need them.
+	Parties *Parties `json:"parties,omitempty"`
 }
 
 // Verify checks the receipt against the verifier's own idea of the receiver's
@@ -124,7 +126,7 @@ func (r *Receipt) Verify(receiver PublicKey, trust Trust) Refusal {
 	switch {
 	case !r.Terms.Valid():
 		return r.Terms.Check()
-	case r.Terms.Details != r.Details.Digest():
+	case r.Terms.Details != r.Details.Digest(), r.Parties != nil && r.Terms.Parties != r.Parties.Digest():
 		return BadTerms
 	case !r.Grant.Gives(receiver, r.Terms.Signer(), r.Terms.Deadline) || !receiver.Signed(r.Grant.Statement(), r.Grant.Signature):
 		return WrongReceiver

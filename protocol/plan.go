@@ -5,6 +5,7 @@ type Plan struct {
 	Origin  string // The sender's wallet.
 	Terms   Terms  // But for Consents.
 	Details Details
+	Annex   *Annex
 	Slot    Slot  // The sender's.
 	First   Hop   // The sender's escrow.
 	Legs    []Leg // One for each connector. Those with a Consent are asked to lock early.
@@ -28,7 +29,7 @@ type Attempt struct {
 
 // outline is an attempt but for its letters and Locks.
 func (plan *Plan) outline(hops []Hop) (a *Attempt, requirements []Hash) {
-	a = &Attempt{Terms: plan.Terms, Invitation: Invitation{Details: plan.Details, Ledgers: make([]string, len(hops))}}
+	a = &Attempt{Terms: plan.Terms, Invitation: Invitation{Details: plan.Details, Annex: plan.Annex, Ledgers: make([]string, len(hops))}}
 	a.Terms.Consents = Hash{}
 	for i := range hops {
 		if a.Invitation.Ledgers[i] = hops[i].Ledger; i > 0 && plan.Legs[i-1].Consent != nil {

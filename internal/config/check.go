@@ -152,6 +152,7 @@ func (r *review) connector(c *ConnectorSettings) {
 		r.need(p.Rate[0] > 0 && p.Rate[1] > 0, at+"rate",
 			"write two positive integers: rate = [3, 2] asks 3 on 'from' for every 2 on 'to'")
 		r.need(p.Fee >= 0, at+"fee", "the fee must not be negative")
+		r.need(0 <= p.Firm.Duration && p.Firm.Duration <= time.Hour, at+"firm", "a price can be firm for at most an hour")
 	}
 }
 

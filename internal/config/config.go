@@ -190,6 +190,9 @@ type Pair struct {
 	To   string          `toml:"to"`
 	Rate [2]uint64       `toml:"rate"`
 	Fee  protocol.Amount `toml:"fee"`
+	// Firm is how long a price is still honoured after it has been replaced, so that wallets can give firm quotes. It is zero by
+	// default, since it gives every sender a free option on the rate. Set it where the spread covers that. See journal/remittance.md.
+	Firm Duration `toml:"firm,omitempty"`
 	// Was confirms that the rate is to jump from this one, by more than PriceBand. It allows no other jump.
 	Was *[2]uint64 `toml:"was,omitempty"`
 	// A closed pair takes no new payments, and sees those under way to their end. That lets a connector leave one

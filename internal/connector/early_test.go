@@ -86,7 +86,7 @@ func TestALockIsRefusedUnlessOurConsentGuardsIt(t *testing.T) {
 	}{
 		{name: "genuine"},
 		{name: "another origin", plan: func(p *protocol.Plan) { p.Origin = "C" }, want: protocol.NotAuthorized},
-		{name: "padded", lock: func(m *protocol.Lock) { m.Route.Letters[1] = make([]byte, protocol.MaxLetter+1) }, want: protocol.Malformed},
+		{name: "padded", lock: func(m *protocol.Lock) { m.Route.Letters[1] = make([]byte, protocol.MaxLastLetter+1) }, want: protocol.Malformed},
 		{name: "another escrow's letter", lock: func(m *protocol.Lock) { m.Incoming[0]++ }, want: protocol.BadLetter},
 		{name: "universal", plan: func(p *protocol.Plan) { p.Terms.Mode, p.Terms.Committee = protocol.Universal, protocol.CommitteeID{} }, want: protocol.BadTerms},
 		{name: "not the terms' requirements", lock: func(m *protocol.Lock) { m.Requirements = append(m.Requirements, protocol.Hash{}) }, want: protocol.BadTerms},

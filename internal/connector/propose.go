@@ -165,7 +165,7 @@ func (c *Connector) judge(origin string, terms *protocol.Terms, in, out protocol
 		return protocol.BadAmount
 	case !protocol.ValidName(out.Payee) || universal != (out.Expiry != 0):
 		return protocol.BadTerms
-	case in.Amount < price:
+	case in.Amount < price && !c.prices.Promised(c.now, in, out):
 		return protocol.PriceTooLow
 	case terms.Deadline <= c.now:
 		return protocol.TooLittleTime

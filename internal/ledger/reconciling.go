@@ -117,7 +117,7 @@ func (l *leader) hops(m *protocol.ReadHops, work *int) *protocol.Hops {
 		}
 		hop := protocol.Evidence{Escrow: *e, InDoubt: l.book.Window().Doubts(e, e.Terms.ID())}
 		if e.Payer != m.Account {
-			hop.Note = nil
+			hop.Note, hop.Rider = nil, nil
 		}
 		page.Hops, size = append(page.Hops, hop), size+book.Size(e)
 		known := func(c protocol.Charter) bool { return c.Committee.ID() == e.Terms.Committee }

@@ -29,6 +29,8 @@ type Desk struct {
 	// last has the rates that we last offered, which the next must be near. They are saved, or a restart would let any through.
 	last  config.Rates
 	saved saved
+
+	promises map[direction][]promise
 }
 
 // Listing has every pair, open or not.
@@ -77,7 +79,7 @@ func ListingOf(c *config.Node, now protocol.Instant) (*protocol.Listing, error) 
 				"a positive rate and a fee of at least 0", c.Path, p.From, p.To)
 		}
 		listing.Pairs = append(listing.Pairs, protocol.Pair{
-			From: p.From, To: p.To, Num: p.Rate[0], Den: p.Rate[1], Fee: p.Fee,
+			From: p.From, To: p.To, Num: p.Rate[0], Den: p.Rate[1], Fee: p.Fee, Firm: p.Firm.Duration,
 			Gap: protocol.SafeGap(in.Bounds(), out.Bounds(), c.Connector.Downtime.Duration),
 		})
 	}
@@ -159,6 +161,7 @@ func (d *Desk) offer() *protocol.Listing {
 // issue dates a listing later than all before it, even if the clock was set back.
 // Wallets that pass listings on have only that date to tell the latest by.
 func (d *Desk) issue(now protocol.Instant, l *protocol.Listing) {
+	d.promise(now, l)
 	d.issued = max(now, d.issued+1)
 	l.Issued = d.issued
 	l.Signature = d.config.Signer(now).Sign(l.Statement())
@@ -179,12 +182,12 @@ func (d *Desk) remember() {
 // Covered is how much of an outgoing amount an incoming one paid for, at the best price that was listed between two times.
 func (d *Desk) Covered(in, out protocol.Hop, from, until protocol.Instant) (covered protocol.Amount) {
 	for i, listing := range d.lists {
-		replaced := i+1 < len(d.lists) && d.lists[i+1].Issued < from
-		if replaced || i > 0 && listing.Issued > until && i+1 < len(d.lists) {
+		if i > 0 && listing.Issued > until && i+1 < len(d.lists) {
 			continue
 		}
 		for _, pair := range listing.Pairs {
-			if pair.From == in.Ledger && pair.To == out.Ledger {
+			replaced := i+1 < len(d.lists) && d.lists[i+1].Issued.Add(pair.Firm) < from
+			if pair.From == in.Ledger && pair.To == out.Ledger && !replaced {
 				covered = max(covered, buys(&pair, in.Amount, out.Amount))
 			}
 		}

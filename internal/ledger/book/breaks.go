@@ -146,7 +146,7 @@ func (b *Book) settleBreak(c *Command, m *protocol.Settle) protocol.Refusal {
 	if funded {
 		to, amount = item.Payer, listed.Waiting.Short
 		if !b.Holds(item.Escrow) {
-			amount = max(amount, item.Amount-b.Balance(item.Payer).Available)
+			amount = max(amount, listed.Waiting.Total()-b.Balance(item.Payer).Available)
 		}
 	} else if item.Repays {
 		amount = 0
@@ -212,7 +212,7 @@ func (b *Book) retry(item *reconcile.Item) {
 		}
 		return
 	}
-	if item.Cause == protocol.InsufficientFunds && b.Balance(item.Payer).Available < item.Amount ||
+	if item.Cause == protocol.InsufficientFunds && b.Balance(item.Payer).Available < item.Waiting.Total() ||
 		item.Cause == protocol.PriceTooLow || item.Cause == protocol.KeyReused || needsWord(item.Cause) {
 		return // Only the operator can mend the others, and a busy account would have them tried in every entry.
 	}

@@ -32,7 +32,7 @@ func Check(command wire.Value) protocol.Refusal {
 		switch {
 		case !validSlot(m.Slot, m.Note) || !validAccount(m.Payer) || !validAccount(m.Payee) || !m.Route.Valid():
 			return protocol.Malformed
-		case !m.Amount.Valid():
+		case !m.Amount.Valid(), m.Added().Fee < 0, m.Added().Fee > protocol.MaxAmount-m.Amount:
 			return protocol.BadAmount
 		case !m.Terms.Valid():
 			return m.Terms.Check()

@@ -116,6 +116,7 @@ func (b *Book) Save() func() []store.Pair {
 		}
 	}
 	held := slices.Collect(b.Held(b.unsaved.after))
+	b.escrows.payees = nil
 	b.unsaved = unsaved{after: b.cursor, detached: b.unsaved.after}
 	return func() []store.Pair {
 		pairs = appendAccounts(slices.Grow(pairs, len(accounts)+len(held)), accounts, balances, holders)

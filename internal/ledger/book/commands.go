@@ -187,7 +187,7 @@ func (b *Book) slot(c *Command, s protocol.Slot) (protocol.EscrowID, Result) {
 
 // repeat answers a command whose slot was already filled.
 func repeat(e *protocol.Escrow, m *protocol.Prepare) Result {
-	if e.Payee != m.Payee || e.Amount != m.Amount || e.Terms != m.Terms || e.Expiry != m.Expiry {
+	if e.Payee != m.Payee || e.Amount != m.Amount || e.Terms != m.Terms || e.Expiry != m.Expiry || e.Added() != m.Added() {
 		return Result{Refusal: protocol.KeyReused, Escrow: e}
 	}
 	return Result{Refusal: protocol.OK, Escrow: e}
@@ -241,6 +241,9 @@ func (b *Book) prepare(c *Command, m *protocol.Prepare) Result {
 	atomic, charter := m.Terms.Mode == protocol.Atomic, b.charters[m.Terms.Committee]
 	payment, payer := paymentOf(&m.Terms), b.Balance(m.Payer)
 	hindered := hindrance(payer.Standing, b.Balance(m.Payee).Standing)
+	if m.Rider != nil && slot == (Result{}) && hindered == protocol.OK {
+		hindered = b.checkRider(m)
+	}
 	switch {
 	case slot.Escrow != nil:
 		return repeat(slot.Escrow, m)
@@ -256,14 +259,14 @@ func (b *Book) prepare(c *Command, m *protocol.Prepare) Result {
 		return Result{Refusal: protocol.Withdrawn}
 	case atomic && (charter == nil || charter.Until < m.Terms.Deadline):
 		return Result{Refusal: protocol.NoCharter}
-	case payer.Available < m.Amount:
+	case payer.Available < m.Total():
 		return Result{Refusal: protocol.InsufficientFunds}
 	case !b.escrows.room.Fits(b.Holders(m.Payer).name, Size(m), m.Payer), !b.hasTimeFor(m):
 		return Result{Refusal: protocol.OverLimit}
 	case atomic && b.hopsOf(c.Caller, payment) >= protocol.MaxHops:
 		return Result{Refusal: protocol.OverLimit} // One verdict settles them all at once.
 	}
-	b.adjust(m.Payer, -m.Amount, m.Amount)
+	b.take(m, m.Total())
 	b.cursor++
 	h := &Held{Escrow: protocol.Escrow{ID: id, Prepare: *m, Cursor: b.cursor, PreparedAt: b.now}, payment: payment}
 	b.add(h)

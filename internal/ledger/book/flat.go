@@ -61,6 +61,10 @@ func (w *Writer) Add(c *Command) {
 	w.uint(c.Term)
 	switch m := c.Body.(type) {
 	case *protocol.Prepare:
+		if m.Rider != nil {
+			w.value(&anyBody{m})
+			break
+		}
 		w.commands[at] |= flatPrepare
 		w.value((*withoutTerms)(m))
 		w.terms(&m.Terms)

@@ -35,9 +35,11 @@ func TestAnEntryGivesBackItsCommands(t *testing.T) {
 		claim, verdicts := random[protocol.Claim](r), random[protocol.Verdicts](r)
 		claim.Payment = nil
 		prepare := random[protocol.Prepare](r)
-		prepare.Terms.Receiver.Kind = protocol.Ed25519
+		prepare.Terms.Receiver.Kind, prepare.Rider = protocol.Ed25519, nil
+		charged := new(*prepare)
+		charged.Terms.Mode, charged.Rider = protocol.Atomic, random[protocol.Rider](r)
 		var commands []Command
-		for i, body := range []wire.Value{prepare, verdicts, claim, verdicts, random[protocol.Void](r), new(protocol.Verdicts), new(protocol.Prepare)} {
+		for i, body := range []wire.Value{prepare, charged, verdicts, claim, verdicts, random[protocol.Void](r), new(protocol.Verdicts), new(protocol.Prepare)} {
 			commands = append(commands, Command{Caller: protocol.PublicKey{0, 0, byte(i / 2)}, Operator: i%2 == 0, Verified: i%3 == 0, Term: uint64(i), Body: body})
 			w.Add(&commands[i])
 		}

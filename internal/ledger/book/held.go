@@ -82,6 +82,8 @@ type escrows struct {
 	deadlines queue     // and the atomic ones. Their order decides nothing in the book.
 	room      flow.Room // By the payer's key, and then the payer.
 	sifts     uint64
+	returning map[protocol.EscrowID]returning // By their originals.
+	payees    map[string]int                  // How many pay each account. It is nil, and not kept up, unless an account has lately been closed.
 }
 
 // A cursorEntry outlasts its escrow for a while, which makes removal cheap.
@@ -94,6 +96,7 @@ func newEscrows() escrows {
 	return escrows{
 		byID:      newIndex(func(h *Held) *protocol.Hash { return (*protocol.Hash)(&h.ID) }),
 		byPayment: newIndex(func(h *Held) *protocol.Hash { return (*protocol.Hash)(&h.payment) }),
+		returning: map[protocol.EscrowID]returning{},
 		room:      flow.Room{Size: heldRoom, Reserve: true},
 		expiries:  queue{mode: protocol.Universal}, deadlines: queue{mode: protocol.Atomic},
 	}
@@ -115,6 +118,7 @@ func (b *Book) add(h *Held) {
 		b.unsaved.held += h.size
 	}
 	s.byID.add(h)
+	s.count(h, 1)
 	h.at = len(s.byCursor)
 	s.byCursor = append(s.byCursor, cursorEntry{h.Cursor, h})
 	s.room.Take(h.payer.name, h.size, h.Payer)
@@ -137,6 +141,7 @@ func (b *Book) add(h *Held) {
 
 func (s *escrows) remove(h *Held) {
 	s.byID.remove(h)
+	s.count(h, -1)
 	s.byCursor[h.at].Held = nil
 	if len(s.byCursor) > 2*s.byID.len+1024 {
 		s.byCursor = slices.DeleteFunc(s.byCursor, func(e cursorEntry) bool { return e.Held == nil })
@@ -151,6 +156,26 @@ func (s *escrows) remove(h *Held) {
 	} else {
 		s.expiries.remove(h)
 	}
+}
+
+// count adds an escrow to the tallies, or with -1 takes it away.
+func (s *escrows) count(h *Held, sign int) {
+	if s.countReturn(h, sign); s.payees != nil {
+		s.payees[h.Payee] += sign
+	}
+}
+
+// pays reports whether any of them pays an account.
+func (s *escrows) pays(account string) bool {
+	if s.payees == nil {
+		s.payees = map[string]int{}
+		for _, e := range s.byCursor {
+			if e.Held != nil {
+				s.payees[e.Payee]++
+			}
+		}
+	}
+	return s.payees[account] > 0
 }
 
 // from returns the entries at or beyond a cursor.
@@ -175,10 +200,10 @@ func (b *Book) release(h *Held) {
 func (b *Book) settle(h *Held, state protocol.State, acceptance *protocol.Proof, certificate *protocol.Certificate) {
 	b.release(h)
 	if state == protocol.Executed {
-		b.adjust(h.Payer, 0, -h.Amount)
+		b.adjust(h.Payer, 0, -h.Total())
 		b.adjust(h.Payee, h.Amount, 0)
 	} else {
-		b.adjust(h.Payer, h.Amount, -h.Amount)
+		b.adjust(h.Payer, h.Total(), -h.Total())
 	}
 	b.cursor++
 	e := &b.settled
@@ -186,6 +211,9 @@ func (b *Book) settle(h *Held, state protocol.State, acceptance *protocol.Proof,
 	e.State, e.Cursor, e.SettledAt, e.Acceptance, e.Certificate = state, b.cursor, b.now, acceptance, certificate
 	b.store.Add(e)
 	b.announce(e, h, h.payer, h.payee)
+	if h.Rider != nil && state == protocol.Executed {
+		b.executeRider(&h.Escrow)
+	}
 }
 
 // record fills a slot with an escrow that was never held.

@@ -36,13 +36,13 @@ func (b *Book) administer(c *Command, m *protocol.Administer) Result {
 		return Result{Refusal: protocol.UnknownAccount}
 	case holders.Owner != c.Caller:
 		return Result{Refusal: protocol.NotAuthorized}
-	case b.poolOf(m.Account) != "" || b.isPool(m.Account):
+	case b.poolOf(m.Account) != "" || b.isPool(m.Account), m.Act == protocol.CloseAccount && m.Account == protocol.Fees:
 		return Result{Refusal: protocol.Unsupported}
 	case was.Standing == protocol.Closed && (m.Act == protocol.Freeze || m.Act == protocol.Unfreeze):
 		return Result{Refusal: protocol.UnknownAccount}
 	case m.Act == protocol.CloseAccount && was.Standing == protocol.Frozen: // To reopen it would lift the freeze.
 		return Result{Refusal: protocol.AccountFrozen}
-	case m.Act == protocol.CloseAccount && was.Available+was.Held > 0:
+	case m.Act == protocol.CloseAccount && (was.Available+was.Held > 0 || b.escrows.pays(m.Account)):
 		return Result{Refusal: protocol.NotEmpty}
 	}
 	switch {

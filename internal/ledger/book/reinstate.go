@@ -101,7 +101,7 @@ func (b *Book) reinstate(c *Command, m *protocol.Reinstate) protocol.Refusal {
 	switch {
 	case !b.window.Covers(&m.Terms):
 		return protocol.Expired
-	case payer != nil && payer.Owner != c.Caller:
+	case payer != nil && payer.Owner != c.Caller, m.Rider != nil && !b.forCustomers(c.Caller):
 		return protocol.NotAuthorized
 	case m.Charter != nil && b.adopt(m.Charter) != protocol.OK, m.Terms.Mode == protocol.Atomic && b.charters[m.Terms.Committee] == nil:
 		return protocol.NoCharter
@@ -174,13 +174,13 @@ func (b *Book) holdAgain(owner protocol.PublicKey, m *protocol.Reinstate) protoc
 		return refusal
 	case m.Unvouched, m.Unconfirmed:
 		return protocol.Revoked
-	case b.Balance(m.Payer).Available < m.Amount:
+	case b.Balance(m.Payer).Available < m.Total():
 		return protocol.InsufficientFunds
 	case !b.escrows.room.Fits(string(owner[:]), Size(&m.Prepare), m.Payer), m.Terms.Mode == protocol.Atomic && b.hopsOf(owner, payment) >= protocol.MaxHops:
 		return protocol.OverLimit
 	}
 	b.closeEarlierAttempts(m.Slot)
-	b.adjust(m.Payer, -m.Amount, m.Amount)
+	b.take(&m.Prepare, m.Total())
 	b.hold(protocol.Escrow{ID: id, Prepare: m.Prepare, PreparedAt: b.window.Dates(&m.Terms)})
 	return protocol.OK
 }
@@ -236,10 +236,10 @@ func (b *Book) executeAgain(owner protocol.PublicKey, m *protocol.Reinstate) pro
 		return protocol.Revoked
 	}
 	b.closeEarlierAttempts(m.Slot) // That may free the money.
-	if b.Balance(m.Payer).Available < m.Amount {
+	if b.Balance(m.Payer).Available < m.Total() {
 		return protocol.InsufficientFunds
 	}
-	b.adjust(m.Payer, -m.Amount, 0)
+	b.take(&m.Prepare, 0)
 	b.adjust(m.Payee, m.Amount, 0)
 	b.cursor++
 	r := &store.Record{Escrow: protocol.Escrow{
@@ -252,6 +252,9 @@ func (b *Book) executeAgain(owner protocol.PublicKey, m *protocol.Reinstate) pro
 	b.store.Add(&r.Escrow)
 	b.changed(&r.Escrow)
 	b.recallPayee(&r.Escrow)
+	if m.Rider != nil {
+		b.executeRider(&r.Escrow)
+	}
 	return protocol.OK
 }
 

@@ -53,6 +53,7 @@ const (
 	routeIsEvidence
 	noteIsEvidence
 	hasStub
+	hasRider
 	hasEvidence = sealIsEvidence | routeIsEvidence | noteIsEvidence | hasStub
 )
 
@@ -75,6 +76,7 @@ func flagsOf(e *protocol.Escrow) flags {
 	f.set(routeIsEvidence, len(e.Route.Letters) > 1) // A last letter is the receiver's record of the payment.
 	f.set(noteIsEvidence, e.HasTrail())
 	f.set(hasStub, len(e.Route.Stub) > 0)
+	f.set(hasRider, e.Rider != nil)
 	return f
 }
 

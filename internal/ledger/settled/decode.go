@@ -52,6 +52,9 @@ func (b *block) decode(i int, into *Record) error {
 		t.Committee, t.Receiver.Value, t.Details, t.Parties, t.Consents = protocol.CommitteeID(r.hash()), r.hash(), r.hash(), r.hash(), r.hash()
 		t.Deadline, e.Expiry, e.PreparedAt, e.Sender = r.instant(entry.at), r.instant(entry.at), r.instant(entry.at), r.uint()
 	}
+	if f.any(hasRider) {
+		e.Rider = &protocol.Rider{Fee: protocol.Amount(r.uint()), Returns: protocol.EscrowID(r.hash())}
+	}
 	if f.any(accepted) {
 		e.Acceptance = &protocol.Proof{Path: r.path(), Signature: r.signature()}
 	}

@@ -101,6 +101,10 @@ func (w writer) body(e *protocol.Escrow, f flags) {
 		w.instant(e.PreparedAt, e.SettledAt)
 		w.uint(e.Sender)
 	}
+	if f.any(hasRider) {
+		w.uint(uint64(e.Rider.Fee))
+		w.hash(protocol.Hash(e.Rider.Returns))
+	}
 	if f.any(accepted) {
 		w.path(e.Acceptance.Path)
 		w.shared(e.Acceptance.Signature[:])

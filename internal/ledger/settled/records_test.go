@@ -279,7 +279,7 @@ func TestRetentionDeletesTheEvidenceAndNothingElse(t *testing.T) {
 func TestTheBytesOfABlock(t *testing.T) {
 	m := newModel(t, 1)
 	m.add(50)
-	if got := fmt.Sprintf("%.8x", sha256.Sum256(slices.Concat(m.open.Data, m.open.Extra))); got != "e72912c116c3a34b" {
+	if got := fmt.Sprintf("%.8x", sha256.Sum256(slices.Concat(m.open.Data, m.open.Extra))); got != "9e913136d8dbc3e6" {
 		t.Errorf("their digest is %s", got)
 	}
 	if _, err := KeysOf()([]byte{version + 1}); !errors.Is(err, wire.ErrTooNew) || errors.Is(err, segment.ErrDamaged) {

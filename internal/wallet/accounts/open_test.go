@@ -8,7 +8,6 @@ import (
 )
 
 func TestNoMoneyArrivesInAClosedAccount(t *testing.T) {
-	bugs.Open(t, 1527, bugs.Always)
 	f := newFirm(t)
 	f.Check(f.api.SetAutoAccept(t.Context(), "A:amina", false))
 	f.Check(second(f.api.Pay(t.Context(), order("a", "A:1", "A:amina", 5))))
