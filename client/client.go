@@ -12,6 +12,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -30,12 +31,14 @@ type Client struct {
 	// Tickets has streams show offers one commit sooner. See Event.Ticket.
 	Tickets bool
 
-	base, token string
+	nodes *nodes
+	token string
 }
 
 // New returns a client that acts with a provider's token or a customer's.
+// For a wallet with a standby give both URLs, with a comma between them. The client then follows each takeover.
 func New(baseURL, token string) *Client {
-	return &Client{HTTP: http.DefaultClient, base: strings.TrimSuffix(baseURL, "/") + "/v1", token: token}
+	return &Client{HTTP: http.DefaultClient, nodes: newNodes(baseURL), token: token}
 }
 
 // Info describes the wallet.
@@ -142,13 +145,16 @@ func (c *Client) Statement(ctx context.Context, account string, from, until time
 }
 
 func (c *Client) download(ctx context.Context, path string, query url.Values, to io.Writer) error {
-	response, err := c.do(ctx, "GET", path+"?"+query.Encode(), nil)
-	if err != nil {
+	var broken error // What has been written cannot be taken back, so that ends the call.
+	err := c.atActive(ctx, func(ctx context.Context, at *tenure, _ bool) error {
+		response, err := c.do(ctx, at, "GET", path+"?"+query.Encode(), nil)
+		if err == nil {
+			defer response.Body.Close()
+			_, broken = io.Copy(to, response.Body)
+		}
 		return err
-	}
-	defer response.Body.Close()
-	_, err = io.Copy(to, response.Body)
-	return err
+	}, false)
+	return cmp.Or(err, broken)
 }
 
 // PublishKey lets a key's holder act as an Open Payments client in an account's
@@ -187,7 +193,18 @@ func paymentPath(sender, key string) string {
 }
 
 func call[T any](ctx context.Context, c *Client, method, path string, body any) (result T, err error) {
-	response, err := c.do(ctx, method, path, body)
+	err = c.atActive(ctx, func(ctx context.Context, at *tenure, inDoubt bool) (err error) {
+		result, err = callAt[T](ctx, c, at, method, path, body)
+		if b, ok := any(&result).(*BatchResult); ok && inDoubt && len(b.Orders)+len(b.Accept)+len(b.Decline) > 0 {
+			*b, err = BatchResult{}, &Error{Code: "busy"} // Like any refusal of a repeat, it says nothing of the first try.
+		}
+		return err
+	}, method != "GET" && path != "/quotes")
+	return result, err
+}
+
+func callAt[T any](ctx context.Context, c *Client, at *tenure, method, path string, body any) (result T, err error) {
+	response, err := c.do(ctx, at, method, path, body)
 	if err != nil {
 		return result, err
 	}
@@ -205,7 +222,7 @@ func (c *Client) tell(ctx context.Context, method, path string, body any) error 
 	return err
 }
 
-func (c *Client) do(ctx context.Context, method, path string, body any) (*http.Response, error) {
+func (c *Client) do(ctx context.Context, at *tenure, method, path string, body any) (*http.Response, error) {
 	var data []byte
 	if body != nil {
 		var err error
@@ -213,7 +230,7 @@ func (c *Client) do(ctx context.Context, method, path string, body any) (*http.R
 			return nil, err
 		}
 	}
-	request, err := http.NewRequestWithContext(ctx, method, c.base+path, bytes.NewReader(data))
+	request, err := http.NewRequestWithContext(ctx, method, at.url+"/v1"+path, bytes.NewReader(data))
 	if err != nil {
 		return nil, err
 	}

@@ -37,6 +37,7 @@ type Stream struct {
 	cancel  context.CancelFunc
 	resumes bool
 
+	at     *tenure
 	lines  *bufio.Scanner
 	hangUp func()
 	cursor uint64
@@ -85,7 +86,9 @@ func (s *Stream) Close() error {
 }
 
 // open makes one call.
-func (s *Stream) open() error {
+func (s *Stream) open() error { return s.client.atActive(s.ctx, s.openAt, false) }
+
+func (s *Stream) openAt(_ context.Context, at *tenure, _ bool) error {
 	query := url.Values{}
 	if s.cursor != Now {
 		query.Set("after", strconv.FormatUint(s.cursor, 10))
@@ -95,8 +98,10 @@ func (s *Stream) open() error {
 	}
 	path := strings.TrimSuffix("/events?"+query.Encode(), "?")
 	ctx, cancel := context.WithCancelCause(s.ctx)
+	forget := context.AfterFunc(at, func() { cancel(errTakenOver) })
+	context.AfterFunc(ctx, func() { forget() })
 	alarm := time.AfterFunc(3*Heartbeat, func() { cancel(errSilent) })
-	response, err := s.client.do(ctx, "GET", path, nil)
+	response, err := s.client.do(ctx, at, "GET", path, nil)
 	alarm.Stop()
 	if err != nil {
 		cancel(err)
@@ -107,7 +112,11 @@ func (s *Stream) open() error {
 	}
 	s.hangUp = func() { cancel(nil) }
 	context.AfterFunc(ctx, func() { response.Body.Close() })
-	s.lines, s.id = bufio.NewScanner(impatient{response.Body}), s.cursor
+	var body io.Reader = impatient{response.Body}
+	if len(s.client.nodes.all) > 1 {
+		body = &watchful{Reader: body, client: s.client, at: at}
+	}
+	s.lines, s.id, s.at = bufio.NewScanner(body), s.cursor, at
 	s.lines.Buffer(make([]byte, 64<<10), 1<<20)
 	s.lines.Split(func(data []byte, _ bool) (int, []byte, error) {
 		return bufio.ScanLines(data, false) // A line that was cut off is no event.
@@ -134,9 +143,14 @@ func (s *Stream) resume(err error) error {
 		if refusal, ok := errors.AsType[*Error](err); !s.resumes || ok && refusal.Code != "busy" && refusal.Code != "unavailable" {
 			return err
 		}
+		var takenOver <-chan struct{}
+		if s.at != nil {
+			takenOver, s.at = s.at.Done(), nil
+		}
 		select {
 		case <-s.ctx.Done():
 			return s.ctx.Err()
+		case <-takenOver:
 		case <-time.After(resumePause):
 		}
 		err = s.open()
@@ -182,5 +196,26 @@ func (r impatient) Read(p []byte) (int, error) {
 	if !alarm.Stop() {
 		err = errSilent
 	}
+	return n, err
+}
+
+// watchful looks for a takeover when a stream that was busy falls quiet, or a quiet one misses its heartbeat.
+type watchful struct {
+	io.Reader
+	client *Client
+	at     *tenure
+	quiet  bool
+}
+
+func (r *watchful) Read(p []byte) (int, error) {
+	patience, began := suspectAfter, time.Now()
+	if r.quiet {
+		patience = Heartbeat + suspectAfter/2
+	}
+	reading, done := context.WithCancel(context.Background())
+	defer done()
+	defer time.AfterFunc(patience, func() { r.client.seek(reading, r.at, nil) }).Stop()
+	n, err := r.Reader.Read(p)
+	r.quiet = time.Since(began) > Heartbeat/2
 	return n, err
 }

@@ -57,9 +57,9 @@ func Serve(ctx context.Context, load func() (*config.Node, error), run runner) e
 	ctx, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	s := &server{ctx: ctx, stop: ask, started: time.Now()}
-	context.AfterFunc(asked, func() { s.quiesce(); stop() })
+	context.AfterFunc(asked, func() { s.handOver(); s.quiesce(); stop() })
 	s.adopt(c)
-	slog.Info("starting", "node", c.Name, "version", Version(), "pid", os.Getpid(), "listen", c.Listen)
+	slog.Info("starting", "node", c.Machine(), "version", Version(), "pid", os.Getpid(), "listen", c.Listen)
 	for _, warning := range c.Warnings() {
 		slog.Warn("check the configuration", "cause", warning)
 	}
@@ -86,7 +86,7 @@ func Serve(ctx context.Context, load func() (*config.Node, error), run runner) e
 	if err := run(ctx, c, world); err != nil {
 		return err
 	}
-	slog.Info("stopped", "node", c.Name)
+	slog.Info("stopped", "node", c.Machine())
 	return nil
 }
 
@@ -107,7 +107,7 @@ func abandoning(run runner) runner {
 		case err := <-ended:
 			return err
 		case <-time.After(diskWait):
-			slog.Warn("stopping without waiting any longer for the disk", "node", c.Name)
+			slog.Warn("stopping without waiting any longer for the disk", "node", c.Machine())
 			return nil
 		}
 	}
@@ -162,6 +162,9 @@ func (s *server) reload() error {
 	next, err := s.config.Load().Reread()
 	if err == nil {
 		err = shell.Reload(s.ctx, next)
+	}
+	for errors.Is(err, node.ErrEnded) && node.Sleep(s.ctx, 20*time.Millisecond) { // It is between two spells.
+		err = s.shell.Load().Reload(s.ctx, next)
 	}
 	if s.ctx.Err() != nil {
 		return errors.New("it is stopping")

@@ -61,6 +61,7 @@ func metrics(s *Status) *sheet {
 	m := new(sheet)
 	m.gauge("info", "What this node is.", 1, "node", s.Name, "role", string(s.Role), "version", s.Version)
 	m.flag("ready", "Whether it has caught up.", s.Ready)
+	m.flag("standing_by", "Whether it is one of two nodes, and not the active one.", s.StandingBy)
 	m.flag("reload_failed", "Whether it refused what its files say, and runs by older ones.", s.ReloadFailed != "")
 	m.gauge("clock_seconds", "Its wall clock.", float64(s.Now.UnixMicro())/1e6)
 	m.counter("signatures_checked", "Signatures that it has checked.", protocol.SignaturesChecked())

@@ -24,6 +24,7 @@ type Status struct {
 	Started      time.Time   `json:"started"`
 	Now          time.Time   `json:"now"` // By its own clock.
 	Ready        bool        `json:"ready"`
+	StandingBy   bool        `json:"standing_by,omitempty"`   // It is one of two nodes, and not the active one.
 	Unready      string      `json:"unready,omitempty"`       // Why not.
 	ReloadFailed string      `json:"reload_failed,omitempty"` // Why its files are not what is running.
 	Refuses      []string    `json:"refuses,omitempty"`       // The ledgers that lack what it saw of them.
@@ -51,13 +52,13 @@ func Version() string {
 
 func (s *server) status(ctx context.Context) (*Status, error) {
 	c := s.config.Load()
-	status := &Status{Name: c.Name, Role: c.Self().Role, Version: Version(), Started: s.started, Ready: true}
+	status := &Status{Name: c.Machine(), Role: c.Self().Role, Version: Version(), Started: s.started, Ready: true}
 	if why := s.reloadFailed.Load(); why != nil {
 		status.ReloadFailed = *why
 	}
 	return inspect(ctx, s, func(now protocol.Instant, core node.Core) *Status {
-		status.Now = now.Time()
-		if why := unready(now, core); why != nil {
+		status.Now, status.StandingBy = now.Time(), s.shell.Load().Waits()
+		if why := s.why(now, core); why != nil {
 			status.Ready, status.Unready = false, why.Error()
 		}
 		if caller, ok := core.(interface{ Ledgers() *ledgerclient.Set }); ok {
@@ -77,10 +78,16 @@ func (s *server) status(ctx context.Context) (*Status, error) {
 	})
 }
 
-func (s *server) unready(ctx context.Context) (why, err error) { return inspect(ctx, s, unready) }
+func (s *server) unready(ctx context.Context) (why, err error) { return inspect(ctx, s, s.why) }
 
-func unready(_ protocol.Instant, core node.Core) error {
-	return core.(interface{ Unready() error }).Unready()
+// why says why a node is unready, or is nil.
+func (s *server) why(_ protocol.Instant, core node.Core) error {
+	type judge interface{ Unready() error }
+	why := core.(judge).Unready()
+	if duty, ok := s.shell.Load().Duty().(judge); ok && why == nil {
+		return duty.Unready()
+	}
+	return why
 }
 
 func inspect[T any](ctx context.Context, s *server, f func(protocol.Instant, node.Core) T) (none T, err error) {

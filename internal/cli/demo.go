@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/config"
 	"example.com/relay/internal/local"
 )
 
@@ -50,6 +51,8 @@ func demoCommand() *cobra.Command {
 			}
 			defer os.RemoveAll(d.net)
 		}
+		earlier, err := local.Open(d.net)
+		spec.Ledgers[0].Standby = err != nil || earlier.Spec.Ledgers[0].Standby // A folder that has none carries on without.
 		if d.Network, err = d.establish(spec, local.Options{AutoAccept: true, OpenPayments: true, Freezes: true}); err != nil {
 			return err
 		}
@@ -80,7 +83,7 @@ func (d *demo) show() (err error) {
 	d.say("\n  kenya (KES) ── savanna ── europe (EUR) ── pacific ── japan (JPY)\n")
 	d.say("The ledgers know nothing of each other. The connectors savanna and pacific have")
 	d.say("accounts on two each, and nobody has to trust them.")
-	for _, scene := range []func() error{d.atomic, d.universal, d.crash} {
+	for _, scene := range []func() error{d.atomic, d.universal, d.crash, d.takeover} {
 		if err := scene(); err != nil {
 			return err
 		}
@@ -153,6 +156,38 @@ func (d *demo) crash() error {
 		return errors.New("the refund was not in full")
 	}
 	return d.revive()
+}
+
+func (d *demo) takeover() error {
+	if !d.Spec.Ledgers[0].Standby {
+		return nil
+	}
+	first := local.Wallet("kenya")
+	second := config.SecondOf(first)
+	d.scene("4. A wallet dies, and its standby takes over",
+		"kenya's wallet has a second node. The ledger finds the first one gone, and tells the",
+		"second to take over. The customer's client follows, and nobody is called.")
+	d.say("%s kill -9 %d (%s)", red.of("Now,"), d.PID(first), first)
+	d.Kill(first)
+	killed := time.Now()
+	ctx, cancel := context.WithTimeout(d.ctx, startTimeout)
+	defer cancel()
+	if err := d.WaitReady(ctx); err != nil {
+		return err
+	}
+	d.say("%s serves, after %s.", second, bold.of(brief(time.Since(killed))))
+	if _, err := d.pay(demoOrder(client.Atomic, 700, 30*time.Second), nil, client.Paid); err != nil {
+		return err
+	}
+	if err := errors.Join(d.Start(first), d.WaitFor(ctx, first)); err != nil {
+		return err
+	}
+	d.Stop(second)
+	if err := errors.Join(d.WaitReady(ctx), d.Start(second), d.WaitFor(ctx, second)); err != nil {
+		return err
+	}
+	d.say("\n%s is running again. The second node has handed back, and stands by. To do it yourself: kill -9 %d", first, d.PID(first))
+	return nil
 }
 
 // Ambush is the start of the third scene, for the console.

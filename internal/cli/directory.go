@@ -34,7 +34,12 @@ func directoryCommand() *cobra.Command {
 			}
 			table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
 			for _, m := range network.Members {
-				fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", m.Name, m.Role, m.Identity(), m.Address)
+				if m.For == "" {
+					fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", m.Name, m.Role, m.Identity(), m.Address)
+				}
+				if m.Standby != "" {
+					fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", config.SecondOf(m.Name), m.Role, m.Identity(), m.Standby)
+				}
 			}
 			return table.Flush()
 		},

@@ -36,6 +36,7 @@ type starter struct {
 	file   config.File
 	member protocol.Node
 	role   config.Role
+	first  *config.Node // Its partner, if it is a second node.
 }
 
 func keygenCommand() *cobra.Command {
@@ -52,11 +53,12 @@ KIND and NAME are one of:
   wallet    LEDGER/wallet
   notary    NAME
   connector NAME
-  standby   CONNECTOR/standby
+  standby   CONNECTOR/2 or LEDGER/wallet/2, with the --config of its first node: a second node, which takes over
+  standby   CONNECTOR/standby: one that only claims, with a key that cannot spend
 
 A node takes the port of --address for its peers, and the next one, on loopback,
-for its operator. A wallet takes the one after that for its API. A standby has
-no peers that call it, and takes only the operator's.`,
+for its operator. A wallet takes the one after that for its API. A standby that
+only claims has no peers that call it, and takes only the operator's.`,
 		Example: "  relay keygen notary accra --address accra.example:7000 > accra.json",
 		Args:    cobra.ExactArgs(2), ValidArgs: []string{"operator", "ledger", "wallet", "notary", "connector", "standby"},
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -65,14 +67,18 @@ no peers that call it, and takes only the operator's.`,
 			if err != nil {
 				return err
 			}
-			if err := s.plan(args[0], args[1], network); err != nil {
+			plan, write := s.plan, s.write
+			if args[0] == "standby" && strings.HasSuffix(args[1], directory.Second) {
+				plan, write = s.planSecond, s.writeSecond
+			}
+			if err := plan(args[0], args[1], network); err != nil {
 				return &ExitError{2, err}
 			}
 			if err := errors.Join(s.hear(s.node), os.MkdirAll(s.safe, 0o700)); err != nil {
 				return err
 			}
 			defer files.TakeTurn(s.safe)()
-			drafts, err := s.write()
+			drafts, err := write()
 			if err != nil {
 				return err
 			}
@@ -220,10 +226,17 @@ func ownAPI(n *protocol.Node) bool {
 	return n.API != "" && (err != nil || api.Scheme != "http" || api.Hostname() != host)
 }
 
+func (s *starter) checkFolder() error {
+	if present, _ := os.ReadDir(s.folder); len(present) > 0 {
+		return fmt.Errorf("%s is not empty, and a key is never written over: choose another --folder", s.folder)
+	}
+	return nil
+}
+
 // write makes the node's files, once it knows that the drafts that it returns are good.
 func (s *starter) write() (drafts []*directory.Draft, err error) {
-	if present, _ := os.ReadDir(s.folder); len(present) > 0 {
-		return nil, fmt.Errorf("%s is not empty, and a key is never written over: choose another --folder", s.folder)
+	if err := s.checkFolder(); err != nil {
+		return nil, err
 	}
 	d, err := s.draft()
 	if err == nil && s.role == config.Wallet && d.Partner == nil {

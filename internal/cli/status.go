@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.com/relay/internal/admin"
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/local"
 )
@@ -47,8 +49,9 @@ func statusCommand() *cobra.Command {
 type nodeStatus struct {
 	Name    string      `json:"name"`
 	Role    config.Role `json:"role"`
-	State   string      `json:"state"` // leader, follower, up, starting or down.
+	State   string      `json:"state"` // leader, follower, up, standby, starting or down.
 	Escrows int         `json:"escrows,omitempty"`
+	Partner string      `json:"partner,omitempty"` // The first node, if this is a second.
 	Unheard int         `json:"unheard,omitempty"`
 }
 
@@ -64,7 +67,7 @@ func (s *session) networkStatus() error {
 	var replicas []string
 	var asking sync.WaitGroup
 	for i, node := range nodes {
-		statuses[i] = nodeStatus{Name: node.Name, Role: node.Role, State: "down"}
+		statuses[i] = nodeStatus{Name: node.Name, Role: node.Role, State: "down", Partner: node.Partner}
 		if node.Role == config.Replica {
 			replicas = append(replicas, node.Name)
 		} else {
@@ -93,10 +96,21 @@ func (s *session) networkStatus() error {
 func (status *nodeStatus) ask(ctx context.Context, n *local.Network) {
 	ctx, cancel := context.WithTimeout(ctx, statusPatience)
 	defer cancel()
-	member := n.Directory.Member(status.Name)
-	if member.Role != config.Wallet {
-		if conn, err := new(net.Dialer).DialContext(ctx, "tcp", member.Address); err == nil {
-			conn.Close()
+	member := n.Directory.Member(cmp.Or(status.Partner, status.Name))
+	address := member.Address
+	if status.Partner != "" {
+		address = member.Standby
+	}
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err == nil {
+		conn.Close()
+	}
+	if err != nil && member.Standby != "" { // A node that waits does not listen, so only its own machine can tell.
+		if operator, err := admin.ClientOf(n.Path(status.Name, local.ConfigFile)); err == nil && operator.Running() && operator.Ready(ctx) == nil {
+			status.State = "standby"
+		}
+	} else if member.Role != config.Wallet {
+		if err == nil {
 			status.State = "up"
 		}
 	} else if wallet, err := n.CheckedClient(member.Ledger); err == nil {
@@ -132,7 +146,10 @@ func (s *session) printNetwork(n *local.Network, statuses []nodeStatus) {
 		}
 		wallet, api := "none", ""
 		if member := n.Directory.Member(l.Wallet); member != nil {
-			wallet, api = byName[l.Wallet].String(), member.API
+			wallet, api = byName[l.Wallet].String(), member.APIs()
+			if member.Standby != "" {
+				wallet += ", " + byName[config.SecondOf(l.Wallet)].String()
+			}
 		}
 		replicas, escrows := "", "?"
 		for _, name := range l.Replicas {

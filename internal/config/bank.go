@@ -33,3 +33,9 @@ func (r *review) bank(b *Bank) {
 		r.need(!slices.ContainsFunc(b.Prefixes[:i], overlaps), "bank.prefixes", "%q overlaps another prefix: keep the shorter", prefix)
 	}
 }
+
+// Pools reports whether the core must agree to an account's payments. It must for the pool's own too, since not all of that is the bank's.
+func (b *Bank) Pools(account string) bool {
+	pooled := func(prefix string) bool { return strings.HasPrefix(account, prefix) }
+	return len(b.Prefixes) > 0 && account == banking.Pool || slices.ContainsFunc(b.Prefixes, pooled)
+}

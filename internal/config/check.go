@@ -40,6 +40,7 @@ func (n *Node) check(text []byte) error {
 		return errors.Join(r.problems...)
 	}
 	r.need(n.ownIdentity(), "directory", "the directory lists %s under the identity %s, which its key has not agreed to", n.Name, self.Identity())
+	r.need(!n.Duty.Second || n.Partnered(), "name", "%s does not list %q: add its firm's new entry with \"relay directory add\"", n.Resolve(n.Directory), n.Machine())
 	r.need(n.Data != "", "data", "say where to write, as in data = 'data'")
 	if self.Role != Client {
 		r.address("listen", n.Listen)
@@ -165,6 +166,9 @@ func (n *Node) UnknownLedgers() map[string]string {
 	for i, p := range n.Connector.Pairs {
 		named[fmt.Sprintf("connector.pairs.%d.from", i)] = p.From
 		named[fmt.Sprintf("connector.pairs.%d.to", i)] = p.To
+	}
+	if home := n.Connector.Home; home != "" {
+		named["connector.home"] = home
 	}
 	for id := range n.Connector.LowLiquidity {
 		named["connector.low_liquidity."+id] = id

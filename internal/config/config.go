@@ -148,6 +148,8 @@ type ConnectorSettings struct {
 	Pairs    []Pair   `toml:"pairs,omitempty" comment:"To escrow x on 'to', it requires ceil(x * rate[0] / rate[1]) + fee on 'from'."`
 	Limits   Limits   `toml:"limits" comment:"How much of its money a corridor may lock, in percent of what is still free."`
 
+	Home string `toml:"home,omitempty" comment:"The ledger that chooses which of its two nodes is active. The 'from' of its first pair, if left out."`
+
 	UniversalPercent int `toml:"universal_percent" comment:"How much of an account's money may be paid out in universal payments at once, and so be lost if a ledger breaks its bounds."`
 	SlowestLineKbit  int `toml:"slowest_line_kbit" comment:"The least, in kbit/s, to which its line may suddenly fall. While universal money is at stake, the line holds no more than it could then carry in time."`
 	// AtomicOnly removes the one way in which a connector can lose money. It is off because universal mode is the only one

@@ -37,6 +37,8 @@ type Member struct {
 	Address string             `json:"address,omitempty"` // For other nodes.
 	Ledger  string             `json:"ledger,omitempty"`  // Of a replica or a wallet.
 	API     string             `json:"api,omitempty"`     // The URL of a wallet's public API.
+	Standby string             `json:"standby,omitempty"` // The address of a wallet's or a connector's second node.
+	For     string             `json:"for,omitempty"`     // The member for which this one waits. See standby.go.
 
 	// Firm has its identity and its other keys. Index makes a member without one a firm of a single key.
 	Firm  *protocol.Entry `json:"firm,omitempty"`
@@ -94,6 +96,7 @@ type Directory struct {
 func (d *Directory) Index() error {
 	d.ledgers, d.byName, d.byKey = map[string]*Ledger{}, map[string]*Member{}, map[protocol.PublicKey]*Member{}
 	d.byIdentity = map[protocol.PublicKey]*Member{}
+	d.listWaiting()
 	for i := range d.Ledgers {
 		if err := d.addLedger(&d.Ledgers[i]); err != nil {
 			return fmt.Errorf("ledger %q: %w", d.Ledgers[i].ID, err)

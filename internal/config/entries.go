@@ -107,7 +107,11 @@ func names(e, partner *protocol.Entry) bool {
 }
 
 func memberOf(e *protocol.Entry, n protocol.Node, role Role, ledger string) Member {
-	return Member{Name: n.Name, Role: role, Key: n.Key, Address: n.Address, Ledger: ledger, API: n.API, Firm: e, proof: n.Proof}
+	m := Member{Name: n.Name, Role: role, Key: n.Key, Address: n.Address, Ledger: ledger, API: n.API, Firm: e, proof: n.Proof}
+	if standby := directory.StandbyOf(e); standby != nil {
+		m.Standby = standby.Address
+	}
+	return m
 }
 
 // listLedger lists even one that has been expelled, since running nodes cannot forget a ledger. Its nodes then have no keys.
@@ -315,7 +319,7 @@ func (n *Node) With(r *directory.Register) *Node {
 		next.Keys = keys
 	}
 	if !next.adopt(r) {
-		slog.Error("this node's firm has given it a key that it does not hold, so its peers will refuse it", "key", next.Self().Key)
+		slog.Error("this node's firm has given it a key that it does not hold, so its peers will refuse it", "key", next.Principal().Key)
 	}
 	return &next
 }
@@ -324,11 +328,18 @@ func (n *Node) With(r *directory.Register) *Node {
 func (n *Node) adopt(r *directory.Register) (held bool) {
 	n.Network = directoryAt(n.Name, r, n.Network)
 	for name, address := range n.Addresses {
-		if m := n.Network.Member(name); m != nil {
+		switch m := n.Network.Member(name); {
+		case m == nil:
+		case m.For == "":
 			m.Address = address
+		case name == SecondOf(m.For):
+			n.Network.Member(m.For).Standby = address
 		}
 	}
-	if self := n.Self(); self != nil {
+	if n.waitsFor != "" {
+		*n = *n.Waiting() // Its firm may have given its standby up.
+	}
+	if self := n.Principal(); self != nil {
 		n.Key, held = n.Holding(self.Key)
 	}
 	return held

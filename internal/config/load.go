@@ -29,7 +29,10 @@ type Node struct {
 	// Remembered is what its data folder had of the directory.
 	Remembered *directory.Register
 
-	served *tls.Certificate // A wallet's, as it was when loaded.
+	Duty Duty
+
+	waitsFor string           // Its member's name, while it goes by another.
+	served   *tls.Certificate // A wallet's, as it was when loaded.
 }
 
 // Self is the node's own entry in the directory.
@@ -70,6 +73,7 @@ func read(path string) (n *Node, text []byte, err error) {
 		return nil, nil, err
 	}
 	n.Trust.fillIn(text)
+	n.readDuty()
 	if n.Format != Format {
 		return nil, nil, fmt.Errorf("%s:%d: format is %d, and this program reads only format = %d",
 			path, lineOf(text, "format"), n.Format, Format)
@@ -108,7 +112,7 @@ func (n *Node) Reread() (*Node, error) {
 		setting string
 		was, is any
 	}{
-		{"name", n.Name, next.Name},
+		{"name", n.Machine(), next.Machine()},
 		{"data", n.Data, next.Data},
 		{"listen", n.Listen, next.Listen},
 		{"[admin]", n.Admin, next.Admin},
@@ -129,6 +133,7 @@ func ReadSettings(path string) (*Node, error) {
 	n := &Node{Path: path}
 	text, err := readTOML(path, &n.File)
 	n.Trust.fillIn(text)
+	n.readDuty()
 	return n, err
 }
 

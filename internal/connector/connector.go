@@ -18,11 +18,19 @@ import (
 	"example.com/relay/internal/flow"
 	"example.com/relay/internal/ledgerclient"
 	"example.com/relay/internal/node"
+	"example.com/relay/internal/standby"
 	"example.com/relay/protocol"
 )
 
 // Run is a connector's whole life.
 func Run(ctx context.Context, c *config.Node, world node.World) error {
+	return standby.Run(ctx, c, world, runSpell)
+}
+
+func runSpell(ctx context.Context, c *config.Node, world node.World) error {
+	if c.Waits() {
+		return RunStandby(ctx, c, world)
+	}
 	core, save, err := Open(c, world.Now(), world.Disk)
 	if err != nil {
 		return err

@@ -11,18 +11,21 @@ import (
 	"example.com/relay/internal/connector/prices"
 	"example.com/relay/internal/ledgerclient"
 	"example.com/relay/internal/node"
+	"example.com/relay/internal/standby"
 	"example.com/relay/protocol"
 )
 
 // RunStandby claims for a connector, whether or not that is up. A standby named
-// C007/standby serves C007, and its key must be the watcher of C007's accounts.
+// C007/standby serves C007, and its key must be the watcher of C007's accounts. Each of a connector's two nodes does the same while it waits.
 func RunStandby(ctx context.Context, c *config.Node, world node.World) error {
 	core, save, err := OpenStandby(c, world.Now(), world.Disk)
 	if err != nil {
 		return err
 	}
 	defer save()
-	return node.NewShell(c, world).Run(ctx, core)
+	shell := node.NewShell(c, world)
+	shell.AbandonAfter = standby.DiskPatience
+	return shell.Run(ctx, core)
 }
 
 // A Standby carries signatures from a connector's outgoing escrows to its
@@ -42,7 +45,7 @@ type Standby struct {
 
 // NewStandby returns the core of a standby.
 func NewStandby(c *config.Node, now protocol.Instant) (*Standby, error) {
-	s := &Standby{connector: strings.TrimSuffix(c.Name, "/standby"), watched: map[string]*venue{}}
+	s := &Standby{connector: strings.TrimSuffix(c.Principal().Name, "/standby"), watched: map[string]*venue{}}
 	s.ledgers = ledgerclient.NewSet(c.Network, &s.out)
 	return s, s.configure(now, c)
 }
@@ -56,6 +59,9 @@ func (s *Standby) configure(now protocol.Instant, c *config.Node) error {
 	s.ledgers.SetDirectory(c.Network)
 	for _, ledger := range ledgersOf(listing) {
 		s.venues.add(s.watch(ledger))
+	}
+	if c.Waits() { // It looks at the rest when it takes over.
+		return nil
 	}
 	for _, ledger := range c.Network.Ledgers {
 		s.venues.addToRest(s.watch(ledger.ID))
@@ -140,3 +146,6 @@ func (s *Standby) Ready(now protocol.Instant) node.Effects {
 	s.ledgers.Ready(now)
 	return s.out.Take()
 }
+
+// Warm implements standby.Understudy. A connector has nothing to read ahead.
+func (s *Standby) Warm() bool { return true }

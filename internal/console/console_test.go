@@ -74,7 +74,7 @@ func header(name, value string) func(*http.Request) {
 func (c *Console) standIn(t *testing.T, name string, handler http.HandlerFunc) {
 	server := httptest.NewServer(handler)
 	t.Cleanup(server.Close)
-	c.admins[name] = admin.Client{URL: server.URL, Token: "admin secret"}
+	c.admins[name] = []admin.Client{{URL: server.URL, Token: "admin secret"}}
 	if ledger, ok := strings.CutSuffix(name, "/wallet"); ok {
 		c.wallets[ledger] = client.New(server.URL, "wallet secret")
 	}

@@ -13,7 +13,7 @@ import (
 // Credentials are all that a console can use. They hold tokens, and never a key.
 type Credentials struct {
 	directory *config.Directory
-	admins    map[string]admin.Client              // By node.
+	admins    map[string][]admin.Client            // By member, which may have two nodes.
 	wallets   map[string]*client.Client            // By ledger.
 	prices    map[string]*config.ConnectorSettings // By connector.
 }
@@ -22,7 +22,7 @@ type Credentials struct {
 // the directory as the first of those nodes knows it.
 func ReadCredentials(paths []string) (Credentials, error) {
 	c := Credentials{
-		admins: map[string]admin.Client{}, wallets: map[string]*client.Client{}, prices: map[string]*config.ConnectorSettings{},
+		admins: map[string][]admin.Client{}, wallets: map[string]*client.Client{}, prices: map[string]*config.ConnectorSettings{},
 	}
 	for _, path := range paths {
 		if err := c.add(path); err != nil {
@@ -57,9 +57,9 @@ func (c *Credentials) add(path string) error {
 	if err != nil {
 		return err
 	}
-	c.admins[n.Name], c.prices[n.Name] = *endpoint, n.Connector
+	c.admins[n.Name], c.prices[n.Name] = append(c.admins[n.Name], *endpoint), n.Connector
 	if n.Wallet != nil {
-		c.wallets[self.Ledger], err = local.ProviderOf(n, self.API)
+		c.wallets[self.Ledger], err = local.ProviderOf(n, self.APIs())
 	}
 	return err
 }

@@ -31,8 +31,9 @@ type watch struct {
 
 // A report is what came of the latest question to a node.
 type report struct {
-	*admin.Status      // Nil if it gave none.
-	answered      bool // If only to say that it cannot yet.
+	*admin.Status        // Nil if it gave none.
+	answered      bool   // If only to say that it cannot yet.
+	from          string // The URL that was asked.
 }
 
 func startWatch(ctx context.Context, c Credentials) *watch {
@@ -40,8 +41,10 @@ func startWatch(ctx context.Context, c Credentials) *watch {
 	// The default transport keeps too few connections for a large network.
 	asker := &http.Client{Transport: &http.Transport{}, Timeout: silence}
 	var polling sync.WaitGroup
-	for name := range c.admins {
-		polling.Go(func() { w.poll(ctx, asker, name) })
+	for name, endpoints := range c.admins {
+		for _, endpoint := range endpoints {
+			polling.Go(func() { w.poll(ctx, asker, name, endpoint) })
+		}
 	}
 	for ledger := range c.wallets {
 		go w.follow(ctx, ledger)
@@ -55,16 +58,22 @@ func startWatch(ctx context.Context, c Credentials) *watch {
 
 // poll asks at once, and then at the same point of every second. So the nodes
 // are not all woken together, and each answer accounts for one second of a chart.
-func (w *watch) poll(ctx context.Context, asker *http.Client, name string) {
-	endpoint, offset := w.admins[name], rand.N(round/2)
+func (w *watch) poll(ctx context.Context, asker *http.Client, name string, endpoint admin.Client) {
+	offset := rand.N(round / 2)
 	endpoint.HTTP = asker
 	var last *admin.Status
 	for ctx.Err() == nil {
 		asked := time.Now()
 		r := ask(ctx, endpoint)
 		w.Lock()
-		w.reports[name] = r
-		if r.Status != nil {
+		// Of a member's two nodes, the one that was last seen active speaks for it.
+		if shown, any := w.reports[name]; !any || shown.from == endpoint.URL || r.Status != nil && !r.StandingBy {
+			r.from = endpoint.URL
+			w.reports[name] = r
+		}
+		if r.Status != nil && r.StandingBy {
+			last = nil // Its counts will begin again.
+		} else if r.Status != nil {
 			w.tally.add(asked, last, r.Status)
 			last = r.Status
 		}
@@ -79,5 +88,5 @@ func ask(ctx context.Context, endpoint admin.Client) report {
 		refusal, ok := errors.AsType[*admin.Error](err)
 		return report{answered: ok && refusal.Code == http.StatusServiceUnavailable}
 	}
-	return report{status, true}
+	return report{Status: status, answered: true}
 }

@@ -49,7 +49,7 @@ func validNode(e *protocol.Entry, name string) bool {
 }
 
 func nodeNames(e *protocol.Entry) (names []string) {
-	for _, n := range e.Nodes {
+	for _, n := range keyed(e) {
 		names = append(names, n.Name)
 	}
 	slices.Sort(names)
@@ -69,12 +69,14 @@ func check(e *protocol.Entry) error {
 		return errors.New("it lists too much")
 	case !readsBack(e):
 		return errors.New("it has a value that the protocol does not know")
-	case len(e.Nodes) == 0 || len(slices.Compact(nodeNames(e))) < len(e.Nodes):
+	case len(e.Nodes) == 0 || len(slices.Compact(nodeNames(e))) < len(keyed(e)):
 		return errors.New("it must list a node, and each only once")
 	case (e.Abilities != nil) != (e.Role == protocol.LedgerRole):
 		return errors.New("a ledger must publish its abilities, and nobody else has any")
+	case StandbyOf(e) != nil && !validStandby(StandbyOf(e)):
+		return errors.New("its standby needs an address, a shorter name, and no key of its own")
 	}
-	for _, n := range e.Nodes {
+	for _, n := range keyed(e) {
 		if !validNode(e, n.Name) || long(n.Address) || long(n.API) {
 			return fmt.Errorf("it cannot have a node named %.64q, or one with such an address", n.Name)
 		}
@@ -92,7 +94,7 @@ func check(e *protocol.Entry) error {
 
 // checkKeys says which key an entry lacks.
 func checkKeys(e *protocol.Entry) error {
-	for _, n := range e.Nodes {
+	for _, n := range keyed(e) {
 		if n.Key == (protocol.PublicKey{}) || e.Revoked(n.Key.Key()) {
 			return fmt.Errorf("%s needs a key that is not revoked", n.Name)
 		}

@@ -26,6 +26,9 @@ func (l *leader) queueCommand(c *caller, m *protocol.Request) {
 	if _, offer := m.Body.(*protocol.Receive); offer && !c.wallet {
 		refusal = protocol.NotAuthorized // It takes the payer's room.
 	}
+	if _, claim := m.Body.(*protocol.Claim); c.waits && !claim {
+		refusal = protocol.NotAuthorized // Or a firm would have three shares of whatever is limited by member.
+	}
 	if concernsRows(m.Body) && !c.wallet {
 		refusal = protocol.NotAuthorized
 	}

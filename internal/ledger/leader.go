@@ -11,6 +11,7 @@ import (
 	"example.com/relay/internal/ledger/listing"
 	"example.com/relay/internal/ledger/proofs"
 	"example.com/relay/internal/ledger/questions"
+	"example.com/relay/internal/ledger/umpire"
 	"example.com/relay/internal/ledger/verdicts"
 	"example.com/relay/internal/node"
 	"example.com/relay/protocol"
@@ -25,14 +26,16 @@ type leader struct {
 	ticks int
 	now   protocol.Instant // Of the latest input or round, by our own clock.
 
-	callers map[protocol.PublicKey]*caller // By identity.
-	owed    []*caller                      // Those with something to be sent.
+	callers map[protocol.PublicKey]*caller   // By seatOf.
+	waiting map[protocol.PublicKey][]*caller // Those of them that are waiting nodes, by identity.
+	owed    []*caller                        // Those with something to be sent.
 
 	intake   *intake.Queue
 	checker  *proofs.Checker
 	verdicts *verdicts.Desk
 	asker    *questions.Asker
 	lister   *listing.Lister
+	umpire   *umpire.Umpire
 
 	refusals  refusals
 	proposals []proposal       // In the log and not yet applied, in order.
@@ -62,6 +65,7 @@ type caller struct {
 	connector bool
 	wallet    bool // This ledger's own.
 	origin    bool // Another ledger's wallet.
+	waits     bool // For a wallet or a connector. It may read as that does, and claim.
 	gone      bool
 	narrow    int // What its last Narrow asked for.
 
@@ -82,6 +86,7 @@ func newLeader(r *Replica) *leader {
 	l := &leader{Replica: r, term: r.group.Term(), callers: map[protocol.PublicKey]*caller{}, watchers: newWatchers()}
 	_, l.reign = draw(r.seed, l.term)
 	l.absent = map[string]int{}
+	l.umpire, l.waiting = umpire.New(&r.out, TickEvery), map[protocol.PublicKey][]*caller{}
 	l.heads.told, l.witnesses = map[string]told{}, l.newWitnesses()
 	r.book.ClearMarks()
 	l.intake, l.checker = intake.New(r.book, r.group, r.chunk), proofs.New(r.book)
@@ -104,6 +109,7 @@ func (l *leader) step(now protocol.Instant, from string, input any) {
 		l.callAbsent()
 		l.tickReconciling()
 		l.soundCallers(now)
+		l.umpire.Tick(now, l.ledger.Bounds(), l.strain.Lag())
 	}
 	if _, ok := input.(node.Reload); ok {
 		l.review()
@@ -113,8 +119,10 @@ func (l *leader) step(now protocol.Instant, from string, input any) {
 	if member == nil || member.Role == config.Replica { // Another ledger would have a turn for each of its replicas.
 		return
 	}
+	l.umpire.Step(now, member, input)
 	switch _, down := input.(node.Down); {
 	case from == l.ledger.Operator: // That mostly runs on a replica's own machine.
+	case member.For != "":
 	case !down:
 		l.service.hear(now, from, input)
 	case l.callers[member.Identity()] != nil:
@@ -125,7 +133,7 @@ func (l *leader) step(now protocol.Instant, from string, input any) {
 	}
 	switch m := input.(type) {
 	case node.Down:
-		l.forget(member.Identity())
+		l.forget(seatOf(member))
 		l.asker.Lose(from)
 		if l.hasConnector(from) {
 			l.absent[from] = l.ticks
@@ -176,13 +184,24 @@ func (l *leader) callAbsent() {
 	}
 }
 
+// seatOf is a member's identity, unless it is a waiting node, which shares that with its partner.
+func seatOf(m *config.Member) protocol.PublicKey {
+	if m.For != "" {
+		return m.Key
+	}
+	return m.Identity()
+}
+
 func (l *leader) caller(m *config.Member) *caller {
-	c := l.callers[m.Identity()]
+	c := l.callers[seatOf(m)]
 	if c == nil {
 		c = &caller{name: m.Name, key: m.Identity(), link: m.Key, operator: m.Name == l.ledger.Operator, connector: m.Role == config.Connector}
 		c.wallet = m.Role == config.Wallet && m.Ledger == l.ledger.ID
 		c.origin = m.Role == config.Wallet && !c.wallet
-		l.callers[m.Identity()], l.heads.told[m.Name] = c, told{}
+		l.callers[seatOf(m)], l.heads.told[m.Name] = c, told{}
+		if c.waits = m.For != ""; c.waits {
+			l.waiting[c.key] = append(l.waiting[c.key], c)
+		}
 	}
 	return c
 }
@@ -197,6 +216,9 @@ func (l *leader) forget(identity protocol.PublicKey) {
 		l.reads.queue.Drop(c.name)
 		l.reads.queue.Drop(pages, c.name)
 		delete(l.callers, identity)
+		if c.waits {
+			l.waiting[c.key] = slices.DeleteFunc(l.waiting[c.key], func(other *caller) bool { return other == c })
+		}
 	}
 }
 

@@ -254,6 +254,9 @@ func (r *Replica) hearClock(from string, clock protocol.Instant) {
 	if d == nil {
 		return
 	}
+	if m := r.directory.Member(from); m != nil {
+		from = m.Principal() // Neither of a firm's two nodes can become active until we serve.
+	}
 	// The operator is no party: its commands mostly run on the replica's own machine, and just when the ledger does not answer.
 	if from == r.ledger.Wallet || r.book.Holders(from) != nil {
 		d.parties[from] = clock

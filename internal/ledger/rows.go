@@ -45,12 +45,20 @@ func (l *leader) addTenure(c *caller, r *protocol.Reply) {
 }
 
 func (l *leader) readRows(c *caller, request wire.Value, now protocol.Instant, work *int) (wire.Value, protocol.Refusal) {
-	if !c.wallet {
+	if m := l.directory.Member(c.name); !c.wallet && (m == nil || !c.waits || m.For != l.ledger.Wallet) {
 		return nil, protocol.NotAuthorized
 	}
 	list, ok := request.(*protocol.List)
 	if !ok {
 		return l.tenure(c, now), protocol.OK
+	}
+	if list.Since != 0 {
+		page := l.book.Rows.Changes(c.key, *l.tenure(c, now), list.Since, l.chunk)
+		if page == nil {
+			return nil, protocol.NotFound
+		}
+		*work += len(page.Rows) / 4 // Most are still in memory.
+		return page, protocol.OK
 	}
 	page := l.book.Rows.List(c.key, list, l.chunk)
 	page.Tenure = *l.tenure(c, now)

@@ -234,10 +234,10 @@ func (l *leader) show(c *caller, p party, e *protocol.Escrow) int {
 // audience yields the callers with streams that should see an escrow, and what each is to it.
 func (l *leader) audience(payer, payee *book.Holders) iter.Seq2[*caller, party] {
 	return func(yield func(*caller, party) bool) {
-		callers := append(make([]*caller, 0, 5), l.watchers.operator)
+		callers := append(make([]*caller, 0, 9), l.watchers.operator)
 		for _, h := range []*book.Holders{payer, payee} {
 			if h != nil {
-				callers = append(callers, l.callers[h.Owner], l.callers[h.Watcher])
+				callers = append(append(callers, l.callers[h.Owner], l.callers[h.Watcher]), l.waiting[h.Owner]...)
 			}
 		}
 		for i, c := range callers {

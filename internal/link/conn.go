@@ -43,6 +43,9 @@ type conn struct {
 	ctx      context.Context
 	close    context.CancelFunc
 
+	machine string        // Which of the peer's nodes it is with,
+	rank    atomic.Uint64 // and that one's rank.
+
 	link     *peer     // For the mesh's owner, once it has looked that up.
 	skipping sync.Once // Warns of the first message that we do not know.
 
@@ -138,12 +141,12 @@ func (c *conn) serve(secured *tls.Conn) {
 	m, k, socket := c.mesh, secured.NetConn().(*carrier), net.Conn(secured)
 	fd := fdOf(k.Conn)
 	if m.Tap != nil {
-		socket = m.Tap(c.peer, socket)
+		socket = m.Tap(c.machine, socket)
 	} else if m.pump != nil && k.detach() == nil {
 		fd = descriptor{k}
 	}
 	if m.Socket != nil && (c.inbound || k.detached) {
-		m.Socket(c.peer, fd)
+		m.Socket(c.machine, fd)
 	}
 	c.mu.Lock()
 	c.socket, c.carrier, c.fd, c.pumping.number = socket, k, fd, k.fd

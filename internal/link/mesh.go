@@ -171,7 +171,7 @@ func (m *Mesh) SetDirectory(directory *config.Directory, deliver func(from strin
 	old := m.directory.Swap(directory)
 	for name, p := range m.peers {
 		was, is := old.Member(name), directory.Member(name)
-		moved := dialable(is) && (was == nil || was.Address != is.Address)
+		moved := dialable(is) && (was == nil || was.Address != is.Address || was.Standby != "" && was.Standby != is.Standby)
 		if moved || (len(p.conns) > 0 || p.second != nil) && !same(was, is) {
 			m.drop(p, deliver)
 		}
@@ -186,7 +186,7 @@ func (m *Mesh) SetKey(key protocol.PrivateKey, deliver func(from string, message
 	if entry := carried(key, directory); sameKey && (entry == nil || was.entry != nil && entry.Serial == was.entry.Serial) {
 		return
 	}
-	own, err := numberedCredentials(key, directory, was.serial)
+	own, err := numberedCredentials(key, directory, was.serial, was.subject)
 	if err != nil {
 		panic(err) // It has made one from the same template.
 	}
@@ -257,6 +257,7 @@ func (m *Mesh) handleChange(p *peer, e Event, deliver func(from string, message 
 	switch {
 	case e.accepted != nil && !same(e.accepted, m.directory.Load().Member(p.name)):
 		e.conn.close() // The directory changed during its handshake.
+	case e.accepted != nil && p.turnsAway(e.conn):
 	case e.conn.second:
 		m.handleSecond(p, e, deliver)
 	case e.accepted != nil:

@@ -64,7 +64,7 @@ func (n *named) look(moved func() bool) bool {
 
 // followName has a dialled connection ended once its peer is silent, and the name that was dialled leads to its successor.
 func (c *conn) followName(member *config.Member, reached netip.Addr, process *x509.Certificate) {
-	if host, _, _ := net.SplitHostPort(member.Address); !isName(host) {
+	if host, _, _ := net.SplitHostPort(member.Address); !isName(host) || c.machine != member.Name {
 		return
 	}
 	n := new(named)

@@ -203,7 +203,7 @@ func TestASlowPeerWithTwoAddressesKeepsItsLink(t *testing.T) {
 	go m.old.listen(m.listen("127.0.0.2"))
 	// It has made a certificate since the link's, as it does for a new entry.
 	was := m.old.own.Load()
-	renewed, _ := numberedCredentials(key("server"), m.directory, was.serial)
+	renewed, _ := numberedCredentials(key("server"), m.directory, was.serial, was.subject)
 	m.old.own.Store(renewed)
 	if !m.askUntil(func() bool { return m.looks.Load() > 2 }) {
 		t.Error("the link has ended")

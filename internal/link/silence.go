@@ -142,7 +142,9 @@ func (c *conn) doubt(acked uint64) bool {
 	}
 	address := c.socket.RemoteAddr().String()
 	if member := c.mesh.directory.Load().Member(c.peer); c.inbound && member != nil {
-		address = member.Address
+		if address = member.Address; c.machine != member.Name {
+			address = member.Standby
+		}
 	}
 	if address != "" && now.Sub(s.knocked) >= knockEvery {
 		s.knocked = now
@@ -154,7 +156,7 @@ func (c *conn) doubt(acked uint64) bool {
 func (c *conn) knockBeside(address string, acked uint64) {
 	ctx, cancel := context.WithTimeout(c.ctx, briefAttempt)
 	defer cancel()
-	answer, err := c.mesh.dialer(c.peer).DialContext(ctx, "tcp", address)
+	answer, err := c.mesh.dialer(c.machine).DialContext(ctx, "tcp", address)
 	if err == nil {
 		answer.Close()
 	}

@@ -39,8 +39,9 @@ var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 5 * time.Second, Interva
 type credentials struct {
 	*tls.Config
 	*handshakes
-	entry  *protocol.Entry // What the certificate carries, or nil.
-	serial *big.Int        // Random. By it peers tell our processes apart.
+	entry   *protocol.Entry // What the certificate carries, or nil.
+	serial  *big.Int        // Random. By it peers tell our processes apart.
+	subject pkix.Name       // See duty.go.
 }
 
 // entryExtension is in the arc that is set aside for examples and private use.
@@ -51,13 +52,13 @@ func newCredentials(key protocol.PrivateKey, directory *config.Directory) (*cred
 	if err != nil {
 		return nil, err
 	}
-	return numberedCredentials(key, directory, serial)
+	return numberedCredentials(key, directory, serial, pkix.Name{})
 }
 
-func numberedCredentials(key protocol.PrivateKey, directory *config.Directory, serial *big.Int) (*credentials, error) {
+func numberedCredentials(key protocol.PrivateKey, directory *config.Directory, serial *big.Int, subject pkix.Name) (*credentials, error) {
 	seed := key.Seed()
 	private := ed25519.NewKeyFromSeed(seed[:])
-	template := &x509.Certificate{SerialNumber: serial}
+	template := &x509.Certificate{SerialNumber: serial, Subject: subject}
 	entry := carried(key, directory)
 	if entry != nil {
 		template.ExtraExtensions = []pkix.Extension{{Id: entryExtension, Value: wire.Marshal(entry)}}
@@ -71,7 +72,7 @@ func numberedCredentials(key protocol.PrivateKey, directory *config.Directory, s
 		InsecureSkipVerify:          true, // identify checks the key instead.
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
-	}, newHandshakes(key), entry, serial}, err
+	}, newHandshakes(key), entry, serial, subject}, err
 }
 
 // sameProcess reports whether two certificates of one key were made by one process, which makes another for each new entry.
@@ -115,10 +116,10 @@ func (m *Mesh) identify(ctx context.Context, state tls.ConnectionState) (*config
 		return nil, errors.New("the peer does not speak " + Version)
 	}
 	if key, ok := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey); ok {
-		if m.directory.Load().Holder(protocol.PublicKey(key)) == nil {
+		if holder(m.directory.Load(), state.PeerCertificates[0], protocol.PublicKey(key)) == nil {
 			m.introduce(ctx, state.PeerCertificates[0], protocol.PublicKey(key))
 		}
-		if member := m.directory.Load().Holder(protocol.PublicKey(key)); member != nil {
+		if member := holder(m.directory.Load(), state.PeerCertificates[0], protocol.PublicKey(key)); member != nil {
 			return member, nil
 		}
 	}
@@ -202,6 +203,7 @@ func (m *Mesh) accept(evicted context.Context, raw net.Conn, host string, leave 
 	}
 	c := m.newConn(member, true)
 	c.second, c.certificate = second, socket.ConnectionState().PeerCertificates[0]
+	c.meet(member, c.certificate)
 	c.post(Event{accepted: member})
 	c.serve(socket)
 }
@@ -220,13 +222,14 @@ func (c *conn) dial(want *config.Member, pause time.Duration) {
 	if c.second {
 		version = secondVersion
 	}
-	linked := c.mesh.search(c.ctx, want.Address, func(ctx context.Context, address string) bool {
+	linked := c.mesh.searchNodes(c.ctx, want, func(ctx context.Context, address string) bool {
 		socket, err := c.mesh.call(ctx, want, address, version, c.show)
 		if err != nil {
 			c.mesh.versions.answered(want, err)
 			slog.Debug("could not reach a peer", "peer", want.Name, "cause", err)
 			return false
 		}
+		c.meet(want, socket.ConnectionState().PeerCertificates[0])
 		if !c.second { // Nothing answers on that.
 			c.followName(want, socket.RemoteAddr().(*net.TCPAddr).AddrPort().Addr(), socket.ConnectionState().PeerCertificates[0])
 		}
@@ -243,7 +246,7 @@ func (c *conn) dial(want *config.Member, pause time.Duration) {
 // Otherwise the member that we dialled could pass the bytes on to another, which would end our real link with it for this one.
 // Once the answerer has proved that it holds the member's key, goOn is given its certificate, and says whether to go on.
 func (m *Mesh) call(ctx context.Context, want *config.Member, address, version string, goOn func(*x509.Certificate) bool) (*tls.Conn, error) {
-	raw, began, err := m.connectSoon(ctx, m.dialer(want.Name), address)
+	raw, began, err := m.connectSoon(ctx, m.dialer(machineAt(ctx, want)), address)
 	if err != nil {
 		return nil, err
 	}

@@ -66,6 +66,13 @@ func (s *Spec) Check() error {
 		trusts("connector", c.ID, c.Trust)
 		c.check(&p, kinds)
 	}
+	if len(p) == 0 && len(s.Sites) > 0 {
+		unknown := maps.Clone(s.Sites)
+		for _, n := range s.Nodes() {
+			delete(unknown, n.Name)
+		}
+		p.unless(len(unknown) == 0, "sites: there is no node named %q", slices.Sorted(maps.Keys(unknown)))
+	}
 	return errors.Join(p...)
 }
 

@@ -99,6 +99,7 @@ func (c *creation) run() error {
 	for _, connector := range c.Spec.Connectors {
 		c.configureConnector(connector)
 	}
+	c.configureSeconds()
 	for name, file := range c.files {
 		for _, line := range c.Set {
 			if err := set(file, line); err != nil {
@@ -211,6 +212,9 @@ func (c *creation) enrol(node Node) (err error) {
 				return err
 			}
 		}
+	}
+	if node.Partner != "" {
+		return c.enrolSecond(node, member, file)
 	}
 	if node.Role == config.Connector || node.Role == config.Replica {
 		if err := os.WriteFile(filepath.Join(c.Path(node.Name, DataFolder), config.FirstRunFile), nil, 0o600); err != nil {

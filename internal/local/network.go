@@ -101,7 +101,7 @@ func (n *Network) API(ledger string) (url, token string, err error) {
 
 // Client returns a client that acts for all of a ledger's customers.
 func (n *Network) Client(ledger string) (*client.Client, error) {
-	url, _, err := n.API(ledger)
+	_, _, err := n.API(ledger)
 	if err != nil {
 		return nil, err
 	}
@@ -109,7 +109,7 @@ func (n *Network) Client(ledger string) (*client.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return ProviderOf(settings, url)
+	return ProviderOf(settings, n.Directory.Member(Wallet(ledger)).APIs())
 }
 
 // ProviderOf returns a client that acts with the token in a wallet's settings, and believes the certificates that the wallet does.
@@ -134,6 +134,9 @@ func (n *Network) Select(selector string) (names []string, err error) {
 	for _, m := range n.Directory.Members {
 		if host, _, _ := net.SplitHostPort(m.Address); m.Name == selector || host != "" && host == selector {
 			names = append(names, m.Name)
+		}
+		if host, _, _ := net.SplitHostPort(m.Standby); host != "" && host == selector {
+			names = append(names, config.SecondOf(m.Name))
 		}
 	}
 	if len(names) == 0 {
@@ -162,6 +165,9 @@ func (n *Network) hasLeft(name string) bool {
 // Up starts every node, and waits until the network is ready for payments.
 func (n *Network) Up(ctx context.Context) error {
 	for _, member := range n.Nodes() {
+		if member.Partner != "" {
+			continue
+		}
 		var flags []string
 		if n.Directory.Is(member.Name, config.Replica) {
 			// The folder may have been moved. Every node's address is ours now, so no earlier process can take part.
@@ -171,14 +177,17 @@ func (n *Network) Up(ctx context.Context) error {
 			return err
 		}
 	}
-	return n.WaitReady(ctx)
+	if err := n.WaitReady(ctx); err != nil {
+		return err
+	}
+	return n.startSeconds(ctx)
 }
 
 // WaitReady returns once every wallet, wherever it runs, has caught up with its
 // ledger and heard from everyone. It gives up if a process crashes.
 func (n *Network) WaitReady(ctx context.Context) error {
 	for _, member := range n.Nodes() {
-		if member.Role != config.Wallet {
+		if member.Role != config.Wallet || member.Partner != "" {
 			continue
 		} else if n.hasLeft(Replica(member.Ledger, 0)) {
 			slog.Warn("a wallet will never be ready, since its ledger has left the directory", "wallet", member.Name)
@@ -248,5 +257,5 @@ func (n *Network) CheckedClient(ledger string) (*client.Client, error) {
 	if wallet == nil {
 		return nil, fmt.Errorf("the directory of %s does not list it", settings.Path)
 	}
-	return ProviderOf(settings, wallet.API)
+	return ProviderOf(settings, wallet.APIs())
 }

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/directory"
 )
 
 const (
@@ -79,7 +80,7 @@ func (n *Network) start(name string, flags ...string) error {
 }
 
 func (n *Network) command(name string, flags []string) (*exec.Cmd, error) {
-	member, path := n.Directory.Member(name), n.Path(name, ConfigFile)
+	member, path := n.principal(name), n.Path(name, ConfigFile)
 	var cmd *exec.Cmd
 	switch {
 	case member != nil && member.Role != config.Client:
@@ -89,8 +90,12 @@ func (n *Network) command(name string, flags []string) (*exec.Cmd, error) {
 	default:
 		return nil, errors.New("the network has no such node")
 	}
-	n.ports.Keep(member.Address)
-	n.ports.Keep(member.API[strings.LastIndex(member.API, "/")+1:])
+	address, api := member.Address, member.API
+	if second := directory.StandbyOf(member.Firm); second != nil && second.Name == name {
+		address, api = second.Address, second.API
+	}
+	n.ports.Keep(address)
+	n.ports.Keep(api[strings.LastIndex(api, "/")+1:])
 	cmd.Env = append(os.Environ(), lifeline+"=1")
 	if err := checkSharedMachine(); err != nil {
 		return nil, err
@@ -112,7 +117,7 @@ func (n *Network) run(name string, p *process, started chan<- error) {
 		confine(n.Cores)
 	}
 	if n.crowded(name) {
-		shareCPU(n.Directory.Member(name).Role, n.favoured(name))
+		shareCPU(n.principal(name).Role, n.favoured(name))
 	}
 	log := n.Path(name, LogFile)
 	err := p.start(log)

@@ -3,6 +3,7 @@
 package local
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"strconv"
@@ -20,6 +21,7 @@ type Spec struct {
 	Notaries   []NotarySpec         `json:"notaries"`
 	Trust      map[string]TrustSpec `json:"trust"`
 	Connectors []ConnectorSpec      `json:"connectors"`
+	Sites      map[string]string    `json:"sites,omitempty"` // By name, those of the nodes that are not in their firm's.
 }
 
 // Bounds are the most that the world adds to the system's own delays.
@@ -40,6 +42,7 @@ type LedgerSpec struct {
 	Balance   protocol.Amount `json:"balance"`
 	Trust     string          `json:"trust"`
 	Site      string          `json:"site,omitempty"`
+	Standby   bool            `json:"standby,omitempty"` // Its wallet has a second node.
 }
 
 // A NotarySpec is a notary.
@@ -61,6 +64,7 @@ type ConnectorSpec struct {
 	Site     string                     `json:"site,omitempty"`
 	Accounts map[string]protocol.Amount `json:"accounts"`
 	Pairs    []PairSpec                 `json:"pairs"`
+	Standby  bool                       `json:"standby,omitempty"` // It has a second node.
 }
 
 // A PairSpec is a price for one direction.
@@ -73,11 +77,15 @@ type PairSpec struct {
 
 // A Node is one process of a network.
 type Node struct {
-	Name   string // L00/0, L00/wallet, N03 or C007.
-	Role   config.Role
-	Ledger string // Of a replica or a wallet.
-	Site   string
+	Name    string // L00/0, L00/wallet, N03 or C007. A second node is L00/wallet/2 or C007/2.
+	Role    config.Role
+	Ledger  string // Of a replica or a wallet.
+	Site    string
+	Partner string // The first node, if this is a second.
 }
+
+// Member is the node's name in the directory.
+func (n Node) Member() string { return cmp.Or(n.Partner, n.Name) }
 
 // Replica names a ledger's i-th replica.
 func Replica(ledger string, i int) string { return ledger + "/" + strconv.Itoa(i) }
@@ -100,17 +108,30 @@ const Monitor = "network/monitor"
 func (s *Spec) Nodes() (nodes []Node) {
 	for _, l := range s.Ledgers {
 		for i := range l.Replicas {
-			nodes = append(nodes, Node{Replica(l.ID, i), config.Replica, l.ID, l.Site})
+			nodes = append(nodes, Node{Replica(l.ID, i), config.Replica, l.ID, l.Site, ""})
 		}
 	}
 	for _, n := range s.Notaries {
-		nodes = append(nodes, Node{n.ID, config.Notary, "", n.Site})
+		nodes = append(nodes, Node{n.ID, config.Notary, "", n.Site, ""})
 	}
 	for _, c := range s.Connectors {
-		nodes = append(nodes, Node{c.ID, config.Connector, "", c.Site})
+		nodes = append(nodes, Node{c.ID, config.Connector, "", c.Site, ""})
 	}
 	for _, l := range s.Ledgers {
-		nodes = append(nodes, Node{Wallet(l.ID), config.Wallet, l.ID, l.Site})
+		nodes = append(nodes, Node{Wallet(l.ID), config.Wallet, l.ID, l.Site, ""})
+	}
+	for _, c := range s.Connectors {
+		if c.Standby {
+			nodes = append(nodes, Node{config.SecondOf(c.ID), config.Connector, "", c.Site, c.ID})
+		}
+	}
+	for _, l := range s.Ledgers {
+		if l.Standby {
+			nodes = append(nodes, Node{config.SecondOf(Wallet(l.ID)), config.Wallet, l.ID, l.Site, Wallet(l.ID)})
+		}
+	}
+	for i, n := range nodes {
+		nodes[i].Site = cmp.Or(s.Sites[n.Name], n.Site)
 	}
 	return nodes
 }

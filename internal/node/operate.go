@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/link"
@@ -22,6 +23,15 @@ func (r Reload) Refuse(why error) {
 	}
 }
 
+// Refused reports whether a core has.
+func (r Reload) Refused() bool { return r.refusal != nil && *r.refusal != nil }
+
+// Waits reports whether the shell is that of a node whose partner is to be the active one.
+func (s *Shell) Waits() bool { return s.config.Waits() }
+
+// Duty is what World.Duty has put round the core, or nil. It is for the core's turn.
+func (s *Shell) Duty() Core { return s.duty }
+
 // Inspect runs f in the core's turn, and waits for it. It must be brief.
 // If ctx ends first, f may still run.
 func (s *Shell) Inspect(ctx context.Context, f func(now protocol.Instant, core Core)) error {
@@ -32,6 +42,7 @@ func (s *Shell) Inspect(ctx context.Context, f func(now protocol.Instant, core C
 // links follow its directory from the same turn on.
 func (s *Shell) Reload(ctx context.Context, c *config.Node) error {
 	var refusal error
+	c = c.Like(s.config)
 	err := s.visit(ctx, func(now protocol.Instant, o *operated) {
 		o.Core.Step(now, "", Reload{c, &refusal})
 		if refusal == nil && c.Network.Signed == nil {
@@ -47,6 +58,9 @@ func (s *Shell) Reload(ctx context.Context, c *config.Node) error {
 	return refusal
 }
 
+// ErrEnded says that a shell has stopped. Its process may go on with another.
+var ErrEnded = errors.New("its core has stopped")
+
 // A visit is an input that the core never sees.
 type visit func(protocol.Instant, *operated)
 
@@ -56,6 +70,8 @@ func (s *Shell) visit(ctx context.Context, v visit) error {
 	select {
 	case <-done:
 		return nil
+	case <-s.ended:
+		return ErrEnded
 	case <-ctx.Done():
 		return ctx.Err()
 	}
@@ -73,6 +89,10 @@ func (s *Shell) operate(core Core, mesh *link.Mesh) Core {
 	o := &operated{Core: core, bare: core, mesh: mesh}
 	if s.world.Wrap != nil {
 		o.Core = s.world.Wrap(core)
+	}
+	if s.world.Duty != nil {
+		o.Core = s.world.Duty(o.Core)
+		s.duty = o.Core
 	}
 	o.Core = WithDetours(s.config, o.Core)
 	if s.config.Network.Signed != nil {

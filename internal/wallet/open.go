@@ -5,14 +5,17 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/files"
+	"example.com/relay/internal/wallet/state"
 	"example.com/relay/protocol"
 )
 
 // Open returns a wallet that has recalled what its data folder holds, and keeps that up to date. Call save after its last step.
-func Open(c *config.Node, now protocol.Instant, disk vfs.FS) (w *Wallet, save func(), err error) {
+// The rows are those that the node has read as a standby, or nil.
+func Open(c *config.Node, now protocol.Instant, disk vfs.FS, rows *state.Copy) (w *Wallet, save func(), err error) {
 	if w, err = New(c, now); err != nil {
 		return nil, nil, err
 	}
+	w.rows.Warm = rows
 	folder := c.Resolve(c.Data)
 	penalties, listings := disk.PathJoin(folder, "penalties.json"), disk.PathJoin(folder, "listings")
 	saved, _ := files.Read(disk, penalties) // Without it, every connector starts afresh.

@@ -13,11 +13,8 @@ type Place struct {
 	Era protocol.EraID
 }
 
-// An Outcome is notified for each payment that ends, with its own cursor, if NotifyOutcomes was called.
+// An Outcome is notified for each payment that ends, with its own cursor, if the wallet has webhooks, Open Payments or a bank.
 type Outcome = customer.Outcome
-
-// NotifyOutcomes must be called before the first step.
-func (w *Wallet) NotifyOutcomes() { w.home.NotifyOutcomes = true }
 
 // Eras returns those of the wallet's ledger. They must not be changed.
 func (w *Wallet) Eras() protocol.Lineage { return w.home.Eras() }

@@ -6,6 +6,7 @@ package wallet
 import (
 	"cmp"
 	"fmt"
+	"strings"
 
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
@@ -73,8 +74,21 @@ func New(c *config.Node, now protocol.Instant) (*Wallet, error) {
 	w.arrivals = delivery.New(c.Self().Ledger, w.ledgers, w.sender)
 	w.receiver = receive.New(c, &w.out, w.home, w.market, postbox, w.rows)
 	w.receiver.Untaken, w.receiver.Ordered = w.untaken, w.sender.Details
+	w.equip(c)
 	w.setTime(now)
 	return w, nil
+}
+
+// equip has the core serve whatever its configuration puts in front of it.
+func (w *Wallet) equip(c *config.Node) {
+	w.receiver.NotifyOffers = c.Webhook != nil || c.Wallet.OpenPayments
+	w.home.NotifyOutcomes = w.receiver.NotifyOffers || c.Bank != nil
+	if c.Wallet.OpenPayments {
+		w.receiver.NeverAutoAccept = func(memo string) bool { return strings.HasPrefix(memo, customer.BillPrefix) }
+	}
+	if c.Bank != nil {
+		w.home.Pooled = c.Bank.Pools
+	}
 }
 
 func (w *Wallet) setTime(now protocol.Instant) {

@@ -43,7 +43,7 @@ func (p *process) boot() (err error) {
 		p.notary, err = notary.Open(p.config, disk.Store, p.openLog, nonce, p.makeData(disk.files))
 		p.core = cheats.Notary(p.notary, p.config, p.will())
 	case p.Role == config.Wallet:
-		p.core, _, err = wallet.Open(p.config, p.clock(), p.dataFolder())
+		p.core, _, err = wallet.Open(p.config, p.clock(), p.dataFolder(), nil)
 		if err == nil && p.tickets {
 			p.core.(*wallet.Wallet).Gauge().TicketHolders.Add(1)
 		}

@@ -37,6 +37,7 @@ type Store interface {
 type Table struct {
 	store   Store
 	tenures map[protocol.PublicKey]tenure // Those that have been read.
+	recent  map[protocol.PublicKey]*recent
 }
 
 type tenure struct {
@@ -49,7 +50,9 @@ func init() { wire.Stored[tenure]("ledger tenure", 1) }
 func (t *tenure) Code(c *wire.Coder) { c.Fields(&t.Term, &t.Sequence, &t.Used) }
 
 // New returns the table that a store has.
-func New(s Store) *Table { return &Table{s, map[protocol.PublicKey]tenure{}} }
+func New(s Store) *Table {
+	return &Table{s, map[protocol.PublicKey]tenure{}, map[protocol.PublicKey]*recent{}}
+}
 
 func (t *Table) tenure(firm protocol.PublicKey) tenure {
 	if held, read := t.tenures[firm]; read {
@@ -132,6 +135,7 @@ func (t *Table) Write(firm protocol.PublicKey, m *protocol.Write) protocol.Refus
 		t.store.SetRow(keyOf(firm, r.Key), r.Value)
 	}
 	t.setTenure(firm, next)
+	t.remember(firm, m)
 	return protocol.OK
 }
 

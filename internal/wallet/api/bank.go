@@ -28,8 +28,6 @@ func openBank(c *config.Node, w *wallet.Wallet, from core) (*bank.Desk, error) {
 		return nil, err
 	}
 	desk := bank.New(banking.NewClient(c.Bank.URL, secret), from, w.Rows(), c.Self().Ledger, poolOf(c))
-	w.Pool(poolOf(c).Has)
-	w.NotifyOutcomes()
 	w.Bank = desk.Status
 	return desk, nil
 }

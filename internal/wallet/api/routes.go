@@ -65,6 +65,7 @@ func (s *server) routes() *http.ServeMux {
 		return nil, wallet.Refuse(protocol.NotFound, "there is no %s %s: see /v1/openapi.yaml", r.Method, r.URL.Path)
 	}))
 	mux.Handle("/", s.forStrangers(func(w http.ResponseWriter, r *http.Request, _ string) { http.NotFound(w, r) }))
+	mux.Handle("GET /readyz", s.forStrangers(s.ready))
 	mux.Handle("GET /v1/openapi.yaml", s.forStrangers(func(w http.ResponseWriter, _ *http.Request, _ string) {
 		w.Header().Set("Content-Type", "application/yaml")
 		_, _ = w.Write(openAPI)

@@ -8,7 +8,6 @@ package bank
 import (
 	"context"
 	"log/slog"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -17,6 +16,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/client/banking"
+	"example.com/relay/internal/config"
 	"example.com/relay/internal/wallet/state"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -36,10 +36,8 @@ type Wallet interface {
 // A Pool is the prefixes of the accounts whose balances the core has.
 type Pool []string
 
-// Has reports whether the core must agree to an account's payments. It must for the pool's own too, since not all of that is the bank's.
-func (p Pool) Has(account string) bool {
-	return len(p) > 0 && account == banking.Pool || slices.ContainsFunc(p, func(prefix string) bool { return strings.HasPrefix(account, prefix) })
-}
+// Has reports whether the core must agree to an account's payments.
+func (p Pool) Has(account string) bool { return (&config.Bank{Prefixes: p}).Pools(account) }
 
 // A Desk is a wallet's end of the contract.
 type Desk struct {

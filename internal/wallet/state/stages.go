@@ -130,7 +130,7 @@ func (s *Store) lead(last *protocol.Tenure) {
 		s.terms.held = term
 		s.load = &load{term: term, era: s.ledger.Eras().Current()}
 		s.ledger.Fence(term, s.doubt)
-		s.list(nil)
+		s.resume()
 	})
 }
 
@@ -139,7 +139,7 @@ func (s *Store) list(after []byte) {
 		if !s.holds(&page.Tenure) {
 			return
 		}
-		switch err := s.takePage(page.Rows); {
+		switch err := s.load.takePage(page.Rows, s.settings); {
 		case err != nil:
 			s.enter(locked)
 			s.load.problem = err
@@ -148,18 +148,17 @@ func (s *Store) list(after []byte) {
 		case page.More && len(page.Rows) > 0:
 			s.list(page.Rows[len(page.Rows)-1].Key)
 		default:
-			s.loaded(&page.Tenure)
+			s.loaded(tableOf(s.load.items), &page.Tenure)
 		}
 	})
 }
 
-func (s *Store) takePage(rows []protocol.Row) error {
-	l := s.load
+func (l *load) takePage(rows []protocol.Row, settings Settings) error {
 	if l.sealer == nil {
 		if len(rows) > 0 && bytes.Equal(rows[0].Key, keyringName) {
 			l.ring, rows = rows[0].Value, rows[1:]
 		}
-		if err := s.openKeyring(); err != nil {
+		if err := l.openKeyring(settings); err != nil {
 			return err
 		}
 	}
@@ -177,16 +176,15 @@ func (s *Store) takePage(rows []protocol.Row) error {
 }
 
 // openKeyring finds the secret of the rows, or makes one if they have none.
-func (s *Store) openKeyring() error {
-	l := s.load
+func (l *load) openKeyring(settings Settings) error {
 	var ring keyring
 	err := wire.Decode(l.ring, &ring)
-	secret, opened := ring.open(s.settings.Keys)
+	secret, opened := ring.open(settings.Keys)
 	switch {
 	case err == nil && opened:
 		l.afresh, l.ringOpens = ring.Afresh, true
-	case l.ring == nil, s.settings.Abandon == fingerprint(l.ring):
-		secret, l.afresh = protocol.Digest("secret of rows", &s.settings.Keys[0], &l.term), l.ring != nil
+	case l.ring == nil, settings.Abandon == fingerprint(l.ring):
+		secret, l.afresh = protocol.Digest("secret of rows", &settings.Keys[0], &l.term), l.ring != nil
 	case errors.Is(err, wire.ErrTooNew):
 		return err
 	default:
@@ -196,12 +194,12 @@ func (s *Store) openKeyring() error {
 	return nil
 }
 
-func (s *Store) loaded(t *protocol.Tenure) {
+func (s *Store) loaded(rows table, t *protocol.Tenure) {
 	l := s.load
 	if len(l.junk) > 0 {
 		slog.Warn("the wallet deletes rows that its secret does not open", "rows", len(l.junk))
 	}
-	view := View{tableOf(l.items), t.Now, l.afresh || l.era.Began != 0}
+	view := View{rows, t.Now, l.afresh || l.era.Began != 0}
 	s.mu.Lock()
 	s.queue = queue{sealer: l.sealer, latest: view.table.clone(), tenure: *t, sequence: t.Sequence}
 	s.committed.Store(&view)

@@ -50,6 +50,8 @@ type Store struct {
 	Wake func()
 	// AwaitImport, if set before the first step, keeps each load from use until Import has run.
 	AwaitImport bool
+	// Warm, if set before the first step, is what the node read of the rows while it stood by.
+	Warm *Copy
 
 	ledger   Ledger
 	out      *node.Outbox

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/openpayments/auth"
 	"example.com/relay/internal/wallet/openpayments/call"
 	"example.com/relay/internal/wallet/openpayments/records"
@@ -15,7 +16,7 @@ import (
 
 const (
 	// MemoPrefix starts the memo of a payment to a bill, and the key of an outgoing payment. Their IDs follow.
-	MemoPrefix = "open-payments/"
+	MemoPrefix = customer.BillPrefix
 
 	maxLifetime = 30 * 24 * time.Hour
 	maxAccepted = 256 // Offers under way to one bill.
