@@ -92,7 +92,11 @@ func (l *Log) write(b *batch) error {
 	}
 	var frame []byte
 	hasExtras := extraAt < s.Extra
+	data, extra := trickle{p.data, at}, trickle{p.extra, extraAt}
 	for _, block := range b.blocks {
+		if err := errors.Join(data.reached(at), extra.reached(extraAt)); err != nil {
+			return err
+		}
 		frame = appendFrame(frame[:0], &block, extraAt)
 		s.Digest = chain(s.Digest, frame)
 		_, err := p.data.WriteAt(frame, int64(at))

@@ -198,7 +198,7 @@ func (g *Group) Step(now protocol.Instant, from string, input any) {
 		g.tickCopies()
 		g.tickRoster()
 		if sync := g.Log.SyncWitness(); sync != nil {
-			g.do(sync, func() {})
+			g.Out.Do(func() (any, error) { return nil, sync() }) // Its end needs no round.
 		}
 	case node.Strain:
 		g.strained(time.Duration(m))
@@ -336,7 +336,9 @@ func (g *Group) checkpoint() {
 	// A checkpoint saves the payments under way, and rewrites the log that follows it. When the rate is
 	// high or commits are slow that is much, and checkpoints must be rarer for the cost to stay in proportion.
 	passing, room := g.Machine.Passing()
-	enough := max(g.CheckpointBytes, min(logPerWaste*(g.rewritten+passing), room, g.MostUnsaved))
+	enough := min(logPerWaste*(g.rewritten+passing), room, g.MostUnsaved)
+	// Replicas apply the same log. With one threshold they would all be slow at once, and so would every commit.
+	enough = max(g.CheckpointBytes, enough-enough/4*int(g.id-1)/len(g.Replicas))
 	due := g.owed || g.unsaved >= enough && g.unsaved >= g.Log.Size()/3 ||
 		g.unsaved > 0 && g.ticks-g.checkpointTick >= idleCheckpointTicks
 	if !due || g.storing || g.blockDirty || g.savingBlock || g.raft == nil || g.Store.Err() != nil {
