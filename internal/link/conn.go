@@ -13,6 +13,7 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 const (
@@ -58,12 +59,15 @@ type conn struct {
 	waiting atomic.Int64  // The weight of what has been read and not yet handled.
 	handled chan struct{} // Tells stream that this is back within the window.
 	named   *named        // Nil unless it was dialled by a host name.
+	owed    atomic.Int32  // Batches that are yet to be encoded.
+	pumped  atomic.Bool   // The handshake is done, and no write can block.
 
 	mu      sync.Mutex
 	socket  net.Conn        // Nil until the handshake is done.
 	carrier *carrier        // Beneath that,
 	fd      syscall.RawConn // and beneath that.
 	queue   []byte
+	later   []wire.Value // What follows that, and is yet to be encoded.
 	writing bool
 	// certificate is the peer's, which each of its processes makes afresh. A dial has none until it is about to show ours.
 	certificate *x509.Certificate
@@ -153,6 +157,7 @@ func (c *conn) serve(secured *tls.Conn) {
 	c.mu.Unlock()
 	// Closing TLS politely could block on a peer that does not read.
 	if k.detached {
+		c.pumped.Store(true)
 		context.AfterFunc(c.ctx, func() {
 			k.Close()
 			m.pump.poke(c)
@@ -189,13 +194,14 @@ func (c *conn) release(weight int) {
 
 // write sends a batch, which it keeps, and never blocks.
 func (c *conn) write(batch []byte) {
-	if c.offer(batch, false) {
+	if c.offer(batch, nil, false) {
 		go c.drain()
 	}
 }
 
-// offer sends a batch at once if it can, unless that is to be done later. Otherwise it queues it, and reports whether drain must now be called.
-func (c *conn) offer(batch []byte, later bool) (drain bool) {
+// offer sends a batch and some more messages. It does so at once if it can, unless that is
+// to be done beside the caller. Otherwise it queues them, and reports whether drain must now be called.
+func (c *conn) offer(batch []byte, later []wire.Value, beside bool) (drain bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	unsent := len(c.queue) + len(batch)
@@ -203,7 +209,7 @@ func (c *conn) offer(batch []byte, later bool) (drain bool) {
 		c.close()
 		return false
 	}
-	if c.socket == nil || unsent == 0 {
+	if c.socket == nil || unsent+len(later) == 0 {
 		c.enqueue(batch)
 		return false
 	}
@@ -214,11 +220,14 @@ func (c *conn) offer(batch []byte, later bool) (drain bool) {
 	if c.named != nil {
 		c.named.ask()
 	}
-	if c.carrier.detached && !later && !c.writing && len(c.queue) == 0 {
+	if c.carrier.detached && !beside && !c.writing && len(c.queue)+len(later) == 0 {
 		c.transmit(batch)
 		return false
 	}
-	c.enqueue(batch)
+	if c.enqueue(batch); len(later) > 0 {
+		c.later = append(c.later, later...)
+		c.owed.Add(1)
+	}
 	if c.writing {
 		return false
 	}
@@ -229,6 +238,12 @@ func (c *conn) offer(batch []byte, later bool) (drain bool) {
 }
 
 func (c *conn) enqueue(batch []byte) {
+	if len(batch) > 0 && len(c.later) > 0 {
+		if c.queue, c.later = encode(c.queue, c.later, maxQueue); len(c.later) > 0 {
+			c.close()
+			return
+		}
+	}
 	if len(c.queue) == 0 {
 		c.queue = batch
 		return
@@ -240,11 +255,13 @@ func (c *conn) enqueue(batch []byte) {
 func (c *conn) drain() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for len(c.queue) > 0 && c.ctx.Err() == nil {
-		batch := c.queue
-		c.queue = nil
+	for len(c.queue)+len(c.later) > 0 && c.ctx.Err() == nil {
+		batch, later, owed := c.queue, c.later, c.owed.Load()
+		c.queue, c.later = nil, nil
 		c.mu.Unlock()
 		c.transmit(batch)
+		c.transmitEach(later)
+		c.owed.Add(-owed)
 		c.mu.Lock()
 	}
 	c.writing = false

@@ -16,7 +16,7 @@ const (
 	NoHelp Help = iota
 	// HelpReading has a goroutine read, decrypt and decode, whatever the owner is doing. A new mesh has that.
 	HelpReading
-	// HelpBothWays also has one encrypt and write what each Flush sends.
+	// HelpBothWays also has others encode, encrypt and write what each Flush sends.
 	HelpBothWays
 )
 

@@ -89,13 +89,16 @@ type peer struct {
 	name    string
 	conns   []*conn
 	batch   []byte
-	due     time.Time // When the batch must leave.
+	later   []wire.Value // What follows that, and is yet to be encoded. See encode.go.
+	due     time.Time    // When the batch must leave.
 	backoff time.Duration
 	dialled time.Time // When the last dial began, after its pause.
 
 	second *conn  // See ahead.go.
 	ahead  []byte // Its batch.
 }
+
+func (p *peer) waiting() bool { return len(p.batch)+len(p.later) > 0 }
 
 // An Event is news of a connection.
 type Event struct {
@@ -300,7 +303,7 @@ func (m *Mesh) drop(p *peer, deliver func(string, any)) {
 		c.close()
 	}
 	p.endSecond()
-	p.conns, p.batch = nil, nil
+	p.conns, p.batch, p.later = nil, nil, nil
 	p.backoff = min(max(2*p.backoff, minBackoff), maxBackoff)
 	deliver(p.name, Down{})
 }
@@ -308,11 +311,10 @@ func (m *Mesh) drop(p *peer, deliver func(string, any)) {
 // Send adds a message to the peer's batch. It leaves at the next Flush, or, if
 // lazy, with the next message that is not or after LazyDelay. A peer with no
 // address cannot be dialled, so it gets nothing from its Down until it next speaks.
-// A message must not change until that Flush, if it is sent again.
+// A message must not change until that Flush, or with HelpBothWays at all.
 func (m *Mesh) Send(to string, message wire.Value, lazy bool) {
 	p := m.peer(to)
-	if len(p.batch) == 0 {
-		p.batch = borrow()
+	if !p.waiting() {
 		m.unsent = append(m.unsent, p)
 		if lazy {
 			p.due = time.Now().Add(LazyDelay)
@@ -321,8 +323,14 @@ func (m *Mesh) Send(to string, message wire.Value, lazy bool) {
 	if !lazy {
 		p.due = time.Time{}
 	}
+	if len(p.later) > 0 || m.help == HelpBothWays && len(p.conns) > 0 && p.conns[0].brisk() {
+		p.later = append(p.later, message)
+		return
+	}
 	start := len(p.batch)
-	if start > maxQueue {
+	if start == 0 {
+		p.batch = borrow()
+	} else if start > maxQueue {
 		return // Flush will end the link. Short questions must not buy answers without end.
 	}
 	if m.framed != nil && message == m.outgoing {
@@ -356,20 +364,20 @@ func (m *Mesh) Flush() (next time.Time) {
 	now := time.Now()
 	var queued []*conn
 	m.unsent = slices.DeleteFunc(m.unsent, func(p *peer) bool {
-		if len(p.batch) > 0 && p.due.After(now) {
+		if p.waiting() && p.due.After(now) {
 			if next.IsZero() || p.due.Before(next) {
 				next = p.due
 			}
 			return false
 		}
-		if len(p.batch) > 0 && m.connect(p) && p.conns[0].offer(p.batch, m.help == HelpBothWays) {
+		if p.waiting() && m.connect(p) && p.conns[0].offer(p.batch, p.later, m.help == HelpBothWays) {
 			queued = append(queued, p.conns[0])
 		}
-		p.batch = nil
+		p.batch, p.later = nil, nil
 		return true
 	})
-	if queued != nil {
-		go drainAll(queued)
+	for some := range slices.Chunk(queued, len(queued)/writers+1) {
+		go drainAll(some)
 	}
 	return next
 }

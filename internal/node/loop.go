@@ -224,5 +224,6 @@ func (l *loop) review(began, ended time.Time, behind bool) {
 	}
 	if help, judged := l.load.judge(began, ended); judged {
 		l.mesh.SetHelp(help)
+		SetBusy(help == link.HelpBothWays)
 	}
 }

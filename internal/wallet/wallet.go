@@ -69,7 +69,7 @@ func New(c *config.Node, now protocol.Instant) (*Wallet, error) {
 	w.rows = state.New(rowSettings(c), w.home, &w.out)
 	w.home.OnEra = w.eraBegan
 	w.market = market.New(c, &w.out, now)
-	w.sender = send.New(c, &w.out, w.home, w.ledgers, w.market, postbox, w.rows)
+	w.sender = send.New(c, &w.out, w.home, w.ledgers, w.market, w.rows)
 	w.replays = replay.New(c.Self().Ledger, w.ledgers, &w.out, w.sender.Rebuild)
 	w.arrivals = delivery.New(c.Self().Ledger, w.ledgers, w.sender)
 	w.receiver = receive.New(c, &w.out, w.home, w.market, postbox, w.rows)
@@ -105,6 +105,11 @@ func (w *Wallet) setTime(now protocol.Instant) {
 func (w *Wallet) Step(now protocol.Instant, from string, input any) {
 	w.setTime(now)
 	w.began = cmp.Or(w.began, now)
+	switch input.(type) {
+	case Call, *protocol.Answer:
+	default:
+		w.sender.Submit()
+	}
 	switch m := input.(type) {
 	case Call:
 		w.sender.Serving(w.Serving())
@@ -164,6 +169,7 @@ func (w *Wallet) Ready(now protocol.Instant) node.Effects {
 	w.receiver.Serving(w.Serving())
 	w.rows.Ready()
 	w.sender.Serving(w.Serving())
+	w.sender.Submit()
 	w.ledgers.Ready(now)
 	w.notifyPlace()
 	return w.out.Take()

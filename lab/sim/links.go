@@ -128,6 +128,7 @@ func (p *process) send(e node.Envelope) {
 	p.network.scratch = wire.AppendMessage(p.network.scratch[:0], e.Message)
 	p.meter.Charge(payer)
 	to, data := p.peer(p.named[e.To]), slices.Clone(p.network.scratch)
+	p.lately = append(p.lately, sentMessage{e.Message, data})
 	p.meter.Sent(p.Role, len(data), commandsIn(e.Message))
 	if to.Name != operator {
 		p.work(len(data), func() {})

@@ -35,6 +35,7 @@ type machine struct {
 
 // A process is one life of a node. It does for a core what node.Shell does.
 type process struct {
+	lately []sentMessage
 	*machine
 	core      node.Core
 	detours   node.Core            // Around the core, as in the shell.
@@ -198,6 +199,7 @@ func (p *process) round() {
 	for _, job := range effects.Jobs {
 		p.do(job)
 	}
+	p.checkSent()
 	for _, e := range effects.Send {
 		p.send(e)
 	}

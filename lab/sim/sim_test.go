@@ -5,6 +5,8 @@ import (
 	"os"
 	"runtime"
 	"testing"
+
+	"example.com/relay/internal/node"
 )
 
 func TestMain(m *testing.M) {
@@ -76,7 +78,8 @@ func TestSeedsThatLockInParallel(t *testing.T) {
 
 func TestASeedReplaysExactly(t *testing.T) {
 	digests := map[uint64]uint64{}
-	for range 2 {
+	for _, busy := range []bool{true, false} { // Whether or not belts run beside their cores.
+		node.SetBusy(busy)
 		Sweep(t.Context(), Run, 1001, 16, runtime.GOMAXPROCS(0), func(r Result) {
 			if seed, seen := digests[r.Digest]; seen && seed != r.Seed {
 				t.Errorf("seeds %d and %d gave the same run", seed, r.Seed)

@@ -24,7 +24,7 @@ func newCounter(t *testing.T) *counter { return newCounterWith(t, statetest.NewR
 
 func newCounterWith(t *testing.T, rows *statetest.Rows) *counter {
 	c, shelf := wallettest.New(t), newShelf(rows)
-	s := New(c.Config, &c.Out, c.Home, c.Ledgers, c.Market, protocol.NewPostbox(c.Config.Key), shelf.store)
+	s := New(c.Config, &c.Out, c.Home, c.Ledgers, c.Market, shelf.store)
 	s.SetTime(clock)
 	shelf.session = c.Home.Session
 	shelf.commit()

@@ -33,6 +33,7 @@ type Sender struct {
 	ledgers *ledgerclient.Set
 	market  *market.Market
 	scribe  *letters.Scribe
+	sealing sealing
 	writer  notes.Writer
 	rows    *state.Store
 	serving bool
@@ -69,15 +70,16 @@ type Sender struct {
 }
 
 // New returns a sender that knows of no payment.
-func New(c *config.Node, out *node.Outbox, home *customer.Home, ledgers *ledgerclient.Set, m *market.Market, postbox *protocol.Postbox, rows *state.Store) *Sender {
+func New(c *config.Node, out *node.Outbox, home *customer.Home, ledgers *ledgerclient.Set, m *market.Market, rows *state.Store) *Sender {
 	s := &Sender{
-		config: c, out: out, home: home, ledgers: ledgers, market: m, scribe: letters.New(c, home.Ledger.ID, m, postbox), rows: rows,
+		config: c, out: out, home: home, ledgers: ledgers, market: m, scribe: letters.New(c, home.Ledger.ID), rows: rows,
 		payments: map[paymentKey]*payment{}, attempts: map[protocol.PaymentID]*payment{}, questions: map[uint64]question{},
 		sweeping: sweeping{loose: map[paymentKey]uint64{}},
 		standing: flow.Recent[protocol.Address, bool]{Size: maxStanding},
 		gate:     admission.New[*payment](), shares: newShares(), counts: newCounts(),
 	}
 	s.tidy = s.mark(0)
+	s.sealing.init(letters.New(c, home.Ledger.ID))
 	return s
 }
 
@@ -94,6 +96,7 @@ func (s *Sender) SetTime(now protocol.Instant) {
 func (s *Sender) Reload(c *config.Node) {
 	s.config = c
 	s.scribe.Reload(c)
+	s.sealing.scribe.Reload(c)
 }
 
 // Step takes every input of the wallet, and acts on those that are for a sender. from is nil unless it is a peer's.
@@ -140,6 +143,7 @@ func (s *Sender) Followed(cursor uint64) { s.cursor = cursor }
 
 // Ready ends a round, and returns when the next timer falls due, or zero.
 func (s *Sender) Ready() protocol.Instant {
+	s.Submit()
 	s.followEra()
 	s.gate.EndRound(s.now, s.market.NotariesBehind)
 	s.wakePayments()

@@ -32,40 +32,31 @@ func (s *Sender) prepare(p *payment, terms protocol.Terms) {
 		return
 	}
 	s.chooseLocking(p)
-	a := s.attempt(p, terms)
-	if a != nil && p.Early != 0 && !a.Route.Valid() { // The requirements make the receiver's letter too long.
-		p.how, p.Early = market.HopByHop, 0
-		a = s.attempt(p, terms)
-	}
-	if a == nil {
-		s.propose(p) // Somebody has left the directory since it agreed.
-		return
-	}
-	s.lock(p, a)
-}
-
-// lock has our ledger make an attempt's first escrow.
-func (s *Sender) lock(p *payment, a *protocol.Attempt) {
 	s.enter(p, preparing)
-	s.market.Chosen(p.plan)
-	s.gate.Expect(&p.place, p.plan.Delay.Locked[p.how]+p.plan.Delay.Receipt)
-	s.setTerms(p, &a.Terms, a.ID)
 	p.cover(p.plan.Cost())
-	p.unsent = a.Locks
-	p.Failure, p.writer, p.agreed = failure{}, s.config.Self().Reader(s.now).Key(), p.asked
 	for i, e := range p.plan.Edges {
-		if !slices.Contains(p.agreed, e) { // One that has agreed has set the money aside already.
+		if !slices.Contains(p.asked, e) { // One that has agreed has set the money aside already.
 			p.unseen[i] = e.Connector.Spend(e.Pair.To, p.plan.Amounts[i+1])
 		}
 	}
+	s.seal(p, &terms)
+}
+
+// lock has our ledger make an attempt's first escrow.
+func (s *Sender) lock(p *payment, a *protocol.Attempt, request *preparation) {
+	s.market.Chosen(p.plan)
+	s.gate.Expect(&p.place, p.plan.Delay.Locked[p.how]+p.plan.Delay.Receipt)
+	s.setTerms(p, &a.Terms, a.ID)
+	p.unsent = a.Locks
+	p.Failure, p.writer, p.agreed = failure{}, s.config.Self().Reader(s.now).Key(), p.asked
 	if p.how == market.AtOnce {
 		s.readBeforeLocking(p)
 	}
 	first := p.Hops[0]
-	request := &preparation{s, p.ticket(), protocol.Prepare{
+	request.ticket, request.command = p.ticket(), protocol.Prepare{
 		Slot: p.slot, Payee: first.Payee, Amount: first.Amount, Terms: p.terms, Expiry: first.Expiry,
 		Route: a.Route, Note: s.noteFor(p),
-	}}
+	}
 	s.home.SubmitPrepare(s.now, ledgerclient.Party{Account: p.slot.Payer}, &request.command, p.horizon(), p.plan.Charter, request)
 }
 
@@ -73,6 +64,7 @@ func (s *Sender) lock(p *payment, a *protocol.Attempt) {
 type preparation struct {
 	sender  *Sender
 	ticket  ticket
+	attempt *protocol.Attempt // From when that is sealed until it is submitted.
 	command protocol.Prepare
 }
 

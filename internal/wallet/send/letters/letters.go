@@ -9,16 +9,14 @@ import (
 	"encoding/binary"
 
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/wallet/market"
 	"example.com/relay/internal/wallet/notes"
 	"example.com/relay/protocol"
 )
 
-// A Scribe writes for one wallet.
+// A Scribe writes for one wallet. It shares nothing with the wallet but the configuration, which never changes.
 type Scribe struct {
 	config  *config.Node
 	home    string
-	market  *market.Market
 	postbox *protocol.Postbox
 	stubs   stubs
 	namers  map[string]cipher.Block // They make pseudonyms, by connector.
@@ -28,8 +26,8 @@ type Scribe struct {
 }
 
 // New returns a scribe.
-func New(c *config.Node, home string, m *market.Market, postbox *protocol.Postbox) *Scribe {
-	s := &Scribe{home: home, market: m, postbox: postbox}
+func New(c *config.Node, home string) *Scribe {
+	s := &Scribe{home: home, postbox: protocol.NewPostbox(c.Key)}
 	s.Reload(c)
 	return s
 }
@@ -44,8 +42,8 @@ func (s *Scribe) Attempt(now protocol.Instant, n *notes.Note, slot protocol.Slot
 		Origin: s.config.Name, Terms: *terms, Details: n.Details(s.home), Slot: slot, First: n.Hops[0], Legs: plan.Legs[:0], Readers: plan.Readers[:0],
 	}
 	for i, hop := range n.Hops[:last] {
-		connector := s.market.Peer(hop.Payee)
-		if connector == nil {
+		connector := s.config.Network.Member(hop.Payee)
+		if connector == nil || connector.Role != config.Connector {
 			return nil
 		}
 		plan.Legs, plan.Readers = append(plan.Legs, s.leg(n, i, &ends)), append(plan.Readers, connector.Reader(now))
@@ -53,7 +51,10 @@ func (s *Scribe) Attempt(now protocol.Instant, n *notes.Note, slot protocol.Slot
 			plan.Legs[i].Consent = new(protocol.PublicKey(connector.SigningGrant(n.Deadline).Key.Value))
 		}
 	}
-	receiver := s.market.WalletOf(n.Hops[last].Ledger)
+	var receiver *config.Member
+	if ledger := s.config.Network.Ledger(n.Hops[last].Ledger); ledger != nil {
+		receiver = s.config.Network.Member(ledger.Wallet)
+	}
 	if receiver == nil {
 		return nil
 	}
