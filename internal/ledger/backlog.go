@@ -188,6 +188,7 @@ func (l *leader) offer(c *caller, p party, e *protocol.Escrow) {
 		b.count(l.now, l.show(c, p, e))
 	} else {
 		b.push(c, p, e, l.book.Holders(e.Payer))
+		l.watchers.unsettled = true
 		l.noticeSettled(c, p, e)
 	}
 }
@@ -239,6 +240,10 @@ func (l *leader) shownTo(c *caller, payee string) uint64 {
 // drainBacklogs reads a chunk for each stream that has room. If there are many they take turns, to keep the round short.
 func (l *leader) drainBacklogs() {
 	w, work := &l.watchers, 0
+	if !w.unsettled {
+		return
+	}
+	w.unsettled = false
 	for turns := len(w.all); turns > 0 && work < maxScan; turns-- {
 		w.drained = (w.drained + 1) % len(w.all)
 		c := w.all[w.drained]
@@ -254,6 +259,7 @@ func (l *leader) drainBacklogs() {
 			}
 			l.out.WakeAt(1)
 		}
+		w.unsettled = w.unsettled || work > 0 || s.backlog.queue.Len() > 0
 	}
 }
 

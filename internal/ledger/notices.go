@@ -15,6 +15,10 @@ const noticeSize = 128 + protocol.MaxName
 // giveNotices tells each stream of the escrows in the periods that have come near since it was last told.
 func (l *leader) giveNotices() {
 	until := book.EndOfPeriod(l.now.Add(l.dueWithin()))
+	if l.watchers.noticed == until {
+		return
+	}
+	l.watchers.noticed = until
 	for _, c := range l.watchers.all {
 		s := c.stream
 		// Before the barrier, our book might hold an escrow that another leader has shown as settled.
@@ -22,6 +26,7 @@ func (l *leader) giveNotices() {
 			continue
 		}
 		if s.noticed == 0 && !l.watchers.firstNotices.Allow(l.now, c.name, 1) {
+			l.watchers.noticed = 0
 			continue
 		}
 		from := max(s.noticed, l.now)

@@ -23,6 +23,9 @@ type watchers struct {
 	drained  int // Whose backlog, among all, was last read.
 	paged    protocol.Instant
 	scans    flow.Limit // Of the escrows read for each.
+	// unsettled says that some stream may have a backlog, or need a mark. Otherwise a round need not visit them all.
+	unsettled bool
+	noticed   protocol.Instant // Likewise, each stream that may have notices has had them up to this.
 	// firstNotices keeps a member from having all its notices worked out again and again, by watching anew.
 	firstNotices flow.Limit
 }
@@ -107,6 +110,7 @@ func (l *leader) confirmStreams(passed bool) {
 		case s.barrier == barrierRaised:
 			// A cursor that is still ahead of the book is not one of this ledger's.
 			s.barrier, s.cursor = barrierPassed, min(s.cursor, l.book.Cursor())
+			l.watchers.noticed = 0
 			l.changes(r.caller, true)
 		}
 	}
@@ -291,6 +295,7 @@ func (l *leader) adopted(charter *protocol.Charter) {
 }
 
 func (l *leader) tickStreams() {
+	l.watchers.unsettled = true
 	for _, c := range l.watchers.all {
 		if c.stream.next != nil || c.stream.current && l.book.Cursor()-c.stream.cursor >= quietCursors {
 			l.changes(c, false)
