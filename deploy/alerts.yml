@@ -89,6 +89,16 @@ groups:
         for: 2m
         labels: {severity: page}
         annotations: {summary: "Committee {{ $labels.committee }} is wound up, and has payments that it cannot decide. Its status names them. See 'Wind up a committee' in docs/guides/notary.md."}
+      - alert: RelayEscrowsStranded
+        expr: max by (ledger) (relay_ledger_escrows_stranded) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.ledger }} holds escrows whose notaries cannot read their closing. Its log names it. See 'The archive' in docs/guides/notary.md."}
+      - alert: RelayNotaryArchive
+        expr: relay_notary_archive_trouble == 1
+        for: 1m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.job }} cannot write or read a closing. Its status says which. See 'The archive' in docs/guides/notary.md."}
       - alert: RelayNotaryStoreDamaged
         expr: relay_notary_store_damaged == 1
         labels: {severity: ticket}

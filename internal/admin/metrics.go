@@ -90,6 +90,7 @@ func (m *sheet) ledger(s *ledger.Status) {
 	m.counter("ledger_revoked_heads", "Heads that it lacked, signed by a key that was revoked.", s.RevokedHeads, "ledger", s.ID)
 	m.gauge("ledger_awaited_connectors", "Connectors that must report before a restored ledger takes new payments.", float64(len(s.Awaited)), "ledger", s.ID)
 	m.gauge("ledger_breaks", "Hops that a restore has lost, and that are neither put back nor settled.", float64(s.Breaks), "ledger", s.ID)
+	m.gauge("ledger_escrows_stranded", "Escrows whose verdicts are only in a closing that their notaries cannot read.", float64(s.Stranded), "ledger", s.ID)
 	m.flag("ledger_conserved", "Whether what was issued is all either available or held.", s.Issued == s.Available+s.Held, "ledger", s.ID)
 	m.flag("disk_full", diskFull, s.DiskFull)
 	m.counter("ledger_terms", "Elections since genesis.", s.Term, "ledger", s.ID)
@@ -103,6 +104,7 @@ func (m *sheet) ledger(s *ledger.Status) {
 
 func (m *sheet) notary(s *notary.Status) {
 	m.flag("notary_willing", "Whether it would take another seat.", s.Willing)
+	m.flag("notary_archive_trouble", "Whether a closing cannot be written, moved to the archive, or read for a ledger.", s.Archive != "")
 	m.flag("notary_store_damaged", "Whether it has met an old page that it cannot read.", s.Damaged)
 	m.flag("disk_full", diskFull, s.DiskFull)
 	for _, seat := range s.Seats {
@@ -115,8 +117,8 @@ func (m *sheet) notary(s *notary.Status) {
 		m.flag("notary_lost_key", "Whether a member's key is revoked, and no successor runs yet.", seat.LostKey, "committee", id)
 		m.counter("notary_verdicts", "Verdicts counted.", seat.Executed, "committee", id, "verdict", "execute")
 		m.counter("notary_verdicts", "Verdicts counted.", seat.Aborted, "committee", id, "verdict", "abort")
-		if !seat.Charter.IsZero() {
-			m.gauge("notary_charter_seconds", "When the committee's charter runs out.", float64(seat.Charter.Unix()), "committee", id)
+		if !seat.Charter.IsZero() && !seat.Idle {
+			m.gauge("notary_charter_seconds", "When the committee's charter runs out, unless it is idle.", float64(seat.Charter.Unix()), "committee", id)
 		}
 	}
 }

@@ -156,6 +156,8 @@ func (l *leader) step(now protocol.Instant, from string, input any) {
 		l.verdicts.Verdicts(now, member, m)
 	case *protocol.Votes:
 		l.verdicts.Votes(now, member, m)
+	case *protocol.Unarchived:
+		l.asker.Unarchived(member, m)
 	case *protocol.Leaves:
 		l.verdicts.Leaves(now, member, m)
 	case *protocol.Request:

@@ -35,6 +35,8 @@ type Status struct {
 	// Awaited names the connectors that keep a restored ledger from taking new payments, and Breaks counts those that are open.
 	Awaited []string `json:"awaited,omitempty"`
 	Breaks  int      `json:"breaks,omitempty"`
+	// Stranded counts the escrows whose verdicts are only in a closing that their notaries cannot read. Only a leader knows.
+	Stranded int `json:"stranded,omitempty"`
 	// Conservation: Issued, net of what was redeemed, equals Available plus Held.
 	Issued    protocol.Amount `json:"issued"`
 	Available protocol.Amount `json:"available"`
@@ -55,6 +57,7 @@ func (r *Replica) Status() Status {
 	}
 	if r.leader != nil {
 		s.Lacks = r.leader.witnesses.refused()
+		s.Stranded = r.leader.asker.Stranded()
 		for _, c := range r.leader.watchers.behind {
 			s.Behind, s.Lag = s.Behind+1, max(s.Lag, s.Cursor-min(c.stream.cursor, s.Cursor))
 		}

@@ -18,9 +18,9 @@ const (
 )
 
 // willing reports whether the member would have its committee go on. A committee retires once a member has left the directory,
-// or it is compromised, and not on one member's word alone: a faulty one could then end a committee that has no successor.
+// or it is compromised, idle or ended, and not on one member's word alone: a faulty one could then end a committee that has no successor.
 func (s *seat) willing() bool {
-	return !s.draining && !slices.Contains(s.names, "") && !s.network.Compromised(&s.charter)
+	return !s.draining && !slices.Contains(s.names, "") && !s.network.Compromised(&s.charter) && !s.idle() && !s.ended()
 }
 
 // horizon is how far a charter should reach, by this member's clock.

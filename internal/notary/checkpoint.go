@@ -6,7 +6,6 @@ import (
 	"example.com/relay/internal/notary/statesync"
 	"example.com/relay/internal/notary/tally"
 	"example.com/relay/protocol"
-	"example.com/relay/protocol/wire"
 )
 
 // This file is checkpoints of the count, and starting from one.
@@ -16,19 +15,35 @@ func (s *seat) loadCheckpoint() {
 	committee := s.committee
 	read := func(row []byte) (statesync.Position, error) {
 		c := tally.NewCount(committee)
-		err := wire.Decode(row, c)
+		err := c.Restore(row)
 		return c.Position(), err
 	}
 	var last []byte
 	s.snapshots, last = statesync.Open(statesync.Member{Committee: committee, Names: s.names, Place: s.me, Read: read}, s.disk, &s.limits.pieces, &s.out)
 	s.count = tally.NewCount(committee)
 	if last != nil {
-		mustDecode(last, s.count)
+		s.restoreCount(last)
 	}
 }
 
+// restoreCount works in place, since the seat's parts read the count. The checkpoint has been read once already.
+func (s *seat) restoreCount(checkpoint []byte) {
+	if err := s.count.Restore(checkpoint); err != nil {
+		panic(err)
+	}
+	s.snapshots.Archive().SetFloor(s.count.Floor)
+}
+
+// position is how far the member has got on the branch of its disk. The count of one that has halted may be on another.
+func (s *seat) position() statesync.Position {
+	if s.fork.halted {
+		return s.unbroken
+	}
+	return s.count.Position()
+}
+
 func (s *seat) saveCheckpoint() {
-	s.log.Checkpoint(s.count.Height, s.snapshots.Save(s.clock, s.count.Height, s.count.Checkpoint()))
+	s.log.Checkpoint(s.count.Height, s.snapshots.Save(s.clock, s.count.Position(), s.count.Checkpoint()))
 }
 
 func (s *seat) piece(from int, m *statesync.Piece) {
@@ -44,14 +59,8 @@ func (s *seat) piece(from int, m *statesync.Piece) {
 	}
 }
 
-// missing has a damaged page fetched again. The count of a member that has halted may be on another branch than its disk.
-func (s *seat) missing(page uint64) {
-	at := s.count.Position()
-	if s.fork.halted {
-		at = s.unbroken
-	}
-	s.snapshots.Missing(at, page)
-}
+// missing has a damaged page fetched again.
+func (s *seat) missing(page uint64) { s.snapshots.Missing(s.position(), page) }
 
 // digest returns that of a page, or zero while it is missing.
 func (s *seat) digest(page uint64) protocol.Hash {
@@ -63,9 +72,8 @@ func (s *seat) digest(page uint64) protocol.Hash {
 }
 
 func (s *seat) restore(checkpoint []byte) {
-	*s.count = *tally.NewCount(s.committee) // In place, since the seat's parts read it.
 	s.publisher.Restored()
-	mustDecode(checkpoint, s.count)
+	s.restoreCount(checkpoint)
 	s.observer.Restored()
 	s.route()
 	s.saveCheckpoint()

@@ -74,8 +74,16 @@ func (n *Notary) names(c *protocol.Committee) (names []string) {
 	return names
 }
 
+// sitting returns the seats that count against the limit. Those that are dormant do only if they are very many.
+func (n *Notary) sitting() []*seat {
+	if len(n.seats) >= livesOfFoundings*n.maxSeats || !slices.ContainsFunc(n.seats, (*seat).dormant) {
+		return n.seats
+	}
+	return slices.DeleteFunc(slices.Clone(n.seats), (*seat).dormant)
+}
+
 func (n *Notary) willing() bool {
-	taken := n.seating.taken(idsOf(n.seats), n.maxSeats)
+	taken := n.seating.taken(idsOf(n.sitting()), n.maxSeats)
 	for _, p := range n.pledges {
 		if p.signed {
 			taken++
@@ -84,7 +92,7 @@ func (n *Notary) willing() bool {
 	return !n.retiring() && taken < n.maxSeats
 }
 
-// found answers a request to start a committee. Seats are for good, so only a
+// found answers a request to start a committee. Seats last a day at least, so only a
 // wallet's own request gets a signature: not a stranger's, nor a faulty member's.
 func (n *Notary) found(caller string, c protocol.Committee) {
 	names := n.names(&c)
@@ -93,9 +101,11 @@ func (n *Notary) found(caller string, c protocol.Committee) {
 	}
 	if n.seat(c.ID()) != nil {
 		n.out.Send(caller, n.charters(caller))
+	} else if n.retired.ids[c.ID()] {
+		n.refuseRetired(caller, &c)
 	} else if !n.foundsFor(caller) {
 		return
-	} else if !n.seating.hasShare(n.clock, caller, c.ID(), n.seats, n.roomFor(&c).seats) || n.restless(&c) {
+	} else if !n.seating.hasShare(n.clock, caller, c.ID(), n.sitting(), n.roomFor(&c).seats) || n.restless(&c) {
 		n.lackRoom(&c)
 	} else if p := n.pledge(caller, c); p != nil && p.repeat <= n.clock && (p.signed || n.willing()) {
 		n.seating.sign(n.clock, p.id, caller)
@@ -121,7 +131,7 @@ func (n *Notary) pledge(caller string, c protocol.Committee) *pledge {
 			held++
 		}
 	}
-	twin := slices.ContainsFunc(n.seats, func(s *seat) bool { return slices.Equal(s.committee.Members, c.Members) })
+	twin := n.retired.ids[id] || slices.ContainsFunc(n.sitting(), func(s *seat) bool { return slices.Equal(s.committee.Members, c.Members) && !s.lapsing() })
 	grants := n.grants(&c)
 	if twin || grants == nil || n.restless(&c) || held >= pledgesPerCaller || !n.willing() {
 		return nil
@@ -217,7 +227,11 @@ func (n *Notary) recoverGrants(c *protocol.Committee, shown []protocol.Grant) []
 // members' logs keep calling. It never decides alone that a committee is new,
 // for its log votes only once it is level with a quorum.
 func (n *Notary) askAbout(member string, id protocol.CommitteeID) {
-	if n.allow(member, callRate/10) {
+	switch {
+	case !n.allow(member, callRate/10):
+	case n.retired.ids[id]:
+		n.tellRetired(member, func(c *protocol.Committee) bool { return c.ID() == id })
+	default:
 		n.out.Send(member, &Stranger{Within{id}})
 	}
 }
@@ -226,7 +240,7 @@ func (n *Notary) askAbout(member string, id protocol.CommitteeID) {
 // even beyond its limit: the others may lock money under the committee without it, and
 // a faulty one could then strand that money by falling silent.
 func (n *Notary) sit(charter protocol.Charter) {
-	if len(charter.Founders) < len(charter.Committee.Members) || charter.Grants == nil {
+	if len(charter.Founders) < len(charter.Committee.Members) || charter.Grants == nil || n.retired.ids[charter.Committee.ID()] {
 		return
 	}
 	if charter.Until != 0 && !n.sawBeginning(charter.Committee.ID()) {
@@ -253,6 +267,7 @@ func (n *Notary) watchCharters(name string) {
 		n.watchers = append(n.watchers, name)
 	}
 	if n.allow(name, foundingCost) {
+		n.tellRetired(name, func(*protocol.Committee) bool { return true })
 		n.out.Send(name, n.charters(name))
 	}
 }
@@ -262,6 +277,9 @@ func (n *Notary) charters(to string) *protocol.Charters {
 	for _, s := range n.seats {
 		if s.charter.Until != 0 || n.network.Is(to, config.Notary) { // A wiped member needs every seat.
 			m.Charters = append(m.Charters, s.charter)
+		}
+		if s.ended() {
+			m.Ended = append(m.Ended, s.id)
 		}
 	}
 	return m

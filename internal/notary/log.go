@@ -18,6 +18,8 @@ type Log interface {
 	// Checkpoint says that the effect of every block up to applied is in the
 	// store, so those need not be delivered, and that those below keep may go.
 	Checkpoint(applied, keep uint64)
+	// Stop ends the log. The function that it returns waits until the log no longer uses the store.
+	Stop() (wait func())
 }
 
 // OpenLog starts this notary's end of a log, which delivers the blocks after applied.

@@ -14,6 +14,8 @@ func init() {
 	wire.Register[Renewal](112)
 	wire.Register[Packet](113)
 	wire.Register[Shown](116)
+	wire.Register[ClosingVote](123)
+	wire.Register[Retired](124)
 }
 
 // Within starts every message about a committee that is running.
@@ -53,6 +55,19 @@ type Shown struct {
 }
 
 func (m *Shown) Code(c *wire.Coder) { c.Fields(&m.Within, wire.List(&m.Answers)) }
+
+// A ClosingVote is the sender's signature on the latest closing.
+type ClosingVote struct {
+	Within
+	Signature protocol.Signature
+}
+
+func (m *ClosingVote) Code(c *wire.Coder) { c.Fields(&m.Within, &m.Signature) }
+
+// Retired says that a committee has closed every deadline, and that the sender has given up its seat.
+type Retired struct{ Charter protocol.Charter }
+
+func (m *Retired) Code(c *wire.Coder) { c.Fields(&m.Charter) }
 
 // A Packet is from one member's Log to another's.
 type Packet struct {

@@ -35,6 +35,8 @@ type model struct {
 	// The entries of censored members are hidden, and not put in the pool.
 	censored [protocol.MaxNotaries]bool
 	hidden   [][]byte
+	// open, if set, makes the cores in place of notary.New.
+	open func(member int, openLog notary.OpenLog, nonce protocol.Hash) *notary.Notary
 	// deliver, if set, replaces the one log that every member follows.
 	deliver func(member int) []input
 
@@ -73,6 +75,7 @@ func (m *member) Offer(author int, entry []byte) {
 }
 
 func (*member) Receive(int, []byte) {}
+func (m *member) Stop() func()      { m.seated = false; return func() {} }
 func (*member) Lost(int)            {}
 
 func (m *member) Checkpoint(applied, keep uint64) {
@@ -114,10 +117,15 @@ func (m *model) start(i int, disk *memstore.Store) {
 	m.starts++
 	it := m.members[i]
 	*it = member{model: m, disk: disk, wake: m.now}
-	it.core = notary.New(m.config(m.names[i]), disk, func(_ protocol.Committee, _ protocol.PrivateKey, applied uint64) notary.Log {
+	openLog := func(_ protocol.Committee, _ protocol.PrivateKey, applied uint64) notary.Log {
 		it.seated, it.delivered = true, applied
 		return it
-	}, protocol.Digest("nonce", &m.starts))
+	}
+	if nonce := protocol.Digest("nonce", &m.starts); m.open != nil {
+		it.core = m.open(i, openLog, nonce)
+	} else {
+		it.core = notary.New(m.config(m.names[i]), disk, openLog, nonce)
+	}
 }
 
 func (m *model) kill(i int) {

@@ -11,6 +11,7 @@
 //	observe             routing between the observer and the publisher
 //	vote                the usual way to a seal, ahead of the log
 //	limits              how fast each sender may make work
+//	closing, retire     forgetting its past, and in the end giving up the seat
 //	rollcall            finding the seats that its disk has forgotten
 //	stale               finding the notaries that its disk has forgotten
 //	standing            whether its committees can do without it
@@ -23,7 +24,8 @@
 //	space               keeping its disk from filling
 //
 // Package batch is a receiver's answers as members keep them. Package observe checks Submits and makes the member's one observation, publish puts observations into the log,
-// fastpath signs and adds up votes, tally counts the log, archive keeps verdicts for good,
+// fastpath signs and adds up votes, tally counts the log, archive keeps verdicts until
+// a closing takes their place, keeper looks after those,
 // deliver gets them to the ledgers, statesync fetches snapshots, muster finds the pages that a quorum has,
 // and windup decides from frozen disks.
 // Only run.go does I/O, with package comet as the log and package store as the disk.
@@ -37,6 +39,7 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/notary/deliver"
+	"example.com/relay/internal/notary/keeper"
 	"example.com/relay/internal/notary/muster"
 	"example.com/relay/internal/notary/observe"
 	"example.com/relay/internal/notary/statesync"
@@ -77,6 +80,9 @@ type Notary struct {
 	behindUntil protocol.Instant // Zero unless it is behind.
 
 	seats    []*seat
+	retired  retired
+	keeper   *keeper.Keeper  // Nil for a core with no folder, which closes nothing.
+	lost     map[string]bool // The notaries whose links have ended, and that have shown no charters since.
 	roll     rollCall
 	stale    *staleness // Nil unless it has lost the directory that it had.
 	poll     standing.Poll
@@ -107,12 +113,18 @@ func New(c *config.Node, disk store.Store, openLog OpenLog, nonce protocol.Hash)
 		name: c.Name,
 		disk: disk, openLog: openLog, nonce: tally.Nonce(nonce), clock: firstClock,
 		roll:   rollCall{shared: map[string][]protocol.CommitteeID{}, unsure: map[string]bool{}},
+		lost:   map[string]bool{},
 		limits: newLimits(), credit: observe.NewCredit(), unread: observe.NewUnread(), rounds: observe.NewRounds(), seating: openSeating(disk),
 	}
 	n.configure(c)
+	n.recallRetired()
 	disk.Scan([]byte{byte(store.Seats)}, func(row []byte) {
 		var charter protocol.Charter
 		mustDecode(row, &charter)
+		if id := charter.Committee.ID(); n.retired.ids[id] {
+			n.sweep(id)
+			return
+		}
 		if _, ok := keyOn(&charter.Committee, c); !ok {
 			slog.Error("the key of a seat is missing from the key file, so it stays empty", "committee", charter.Committee.ID())
 			return
@@ -158,6 +170,18 @@ func (n *Notary) Step(now protocol.Instant, from string, input any) {
 		for _, then := range done {
 			then()
 		}
+	case keeper.Done:
+		m()
+	case *keeper.Fetch:
+		if n.keeper != nil && n.network.Is(from, config.Notary) {
+			n.keeper.Fetched(from, m)
+		}
+	case *keeper.Chunk:
+		if n.keeper != nil {
+			n.keeper.Chunk(from, m)
+		}
+	case *Retired:
+		n.hearRetired(from, &m.Charter)
 	case *standing.Question:
 		n.answerStanding(from, m)
 	case *standing.Answer:
@@ -224,11 +248,17 @@ func (n *Notary) Ready(now protocol.Instant) node.Effects {
 		n.confirmDirectory()
 		n.expirePledges()
 		n.weighBacklog()
+		for i := len(n.seats) - 1; i >= 0; i-- { // It may remove that one.
+			n.seats[i].watchEnd()
+		}
 	}
 	for _, s := range n.seats {
 		s.ready(chores)
 	}
 	n.rounds.End(n.clock)
+	if n.keeper != nil {
+		n.wakeAt(n.keeper.Ready(n.clock, n.now))
+	}
 	if n.syncing == nil && n.unsynced != nil {
 		n.syncing, n.unsynced = n.unsynced, nil
 		n.out.Do(func() (any, error) { return synced{}, n.disk.Sync() })
@@ -299,6 +329,8 @@ func (n *Notary) ask(from string, m *protocol.Ask) {
 	for i := 0; i < len(payments) && n.mayAsk(from); i++ {
 		if s := n.seatFor(&payments[i]); s != nil {
 			s.ask(by, &payments[i])
+		} else if n.keeper != nil && payments[i].Valid() {
+			n.keeper.Ask(from, &payments[i], n.retired.ids[payments[i].Committee])
 		}
 	}
 }
@@ -306,6 +338,10 @@ func (n *Notary) ask(from string, m *protocol.Ask) {
 func (n *Notary) down(name string) {
 	n.watchers = slices.DeleteFunc(n.watchers, func(w string) bool { return w == name })
 	n.ledgers.Down(name)
+	if n.keeper != nil && n.network.Is(name, config.Notary) {
+		n.lost[name] = true
+		n.keeper.Lost(name)
+	}
 	for _, s := range n.seats {
 		if member := slices.Index(s.names, name); member >= 0 {
 			s.fast.Lost(member)

@@ -55,6 +55,7 @@ func (s *seat) submit(from string, m *protocol.Submit) {
 
 func (s *seat) ask(by observe.Source, terms *protocol.Terms) {
 	s.askWinding(by.Name, terms)
+	s.askClosing(by.Name, terms)
 	s.observer.Ask(s.time(), by, terms)
 	s.route()
 }
@@ -106,7 +107,7 @@ func (s *seat) notice(tallies []*tally.Tally) {
 // decided acts on a page that the log has added.
 func (s *seat) decided(page *archive.Page) {
 	sheet := s.desk.Filed(s.clock, page)
-	news := s.observer.File(s.time(), page, sheet) || len(page.Verdicts()) == 0
+	news := s.observer.File(s.time(), page, sheet) || len(page.Verdicts()) == 0 && page.Closes == 0
 	s.route()
 	if s.joined() { // Otherwise these are old news, and it has not caught up.
 		s.afterSync(func() {

@@ -56,7 +56,9 @@ func (s *seat) catchUp(chores bool) {
 	if s.serving || s.correcting || !s.flushed() {
 		return
 	}
-	s.awaited = cmp.Or(s.awaited, s.count.Marker)
+	if s.awaited = cmp.Or(s.awaited, s.count.Marker); s.awaited <= s.count.Floor {
+		s.awaited = s.count.Pages // The others may have dropped it, and any later page will do.
+	}
 	if !s.desk.Gather(s.clock, s.awaited, chores) {
 		return
 	}

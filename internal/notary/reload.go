@@ -9,6 +9,9 @@ import (
 func (n *Notary) configure(c *config.Node) {
 	n.config, n.network, n.draining, n.maxSeats, n.founders = c, c.Network, false, defaultSeats, nil
 	n.ledgers.Network, n.credit.Network = c.Network, c.Network
+	if n.keeper != nil {
+		n.keeper.Configure(c.KeepsFor(), c.ArchiveFolder())
+	}
 	if c.Notary != nil {
 		n.draining, n.maxSeats, n.founders = c.Notary.Draining, c.Notary.MaxCommittees, c.Notary.Founders
 	}

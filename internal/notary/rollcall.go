@@ -65,12 +65,16 @@ func (n *Notary) hearCharters(from string, m *protocol.Charters) {
 	if !n.network.Is(from, config.Notary) || !n.allow(from, foundingCost) {
 		return
 	}
+	delete(n.lost, from)
 	var shared []protocol.CommitteeID
 	for _, charter := range m.Charters {
 		if _, ok := keyOn(&charter.Committee, n.config); !ok {
 			continue
 		}
 		id := charter.Committee.ID()
+		if n.retired.ids[id] {
+			continue
+		}
 		if n.seat(id) == nil {
 			n.regain(charter)
 		}

@@ -17,7 +17,9 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/files"
 	"example.com/relay/internal/node"
+	"example.com/relay/internal/notary/closing"
 	"example.com/relay/internal/notary/comet"
+	"example.com/relay/internal/notary/keeper"
 	"example.com/relay/internal/notary/store"
 	"example.com/relay/internal/space"
 	"example.com/relay/protocol"
@@ -101,6 +103,11 @@ func run(parent context.Context, c *config.Node, w node.World, dir string) error
 // Open is New, and also recalls what the data folder holds beside the store. It returns the core even with an error, since its logs may have started.
 func Open(c *config.Node, disk store.Store, openLog OpenLog, nonce protocol.Hash, folder vfs.FS) (*Notary, error) {
 	core := New(c, disk, openLog, nonce)
+	core.keeper = keeper.New(closing.Shelf{Disk: folder, Hand: folder.PathJoin(c.Resolve(c.Data), closing.Dir)}, &core.out)
+	core.configure(c)
+	for _, charter := range core.retired.charters {
+		core.followRetired(charter)
+	}
 	if err := recallSeats(core, folder, c.Resolve(c.Data)); err != nil {
 		return core, fmt.Errorf("reading the seats beside the store: %w", err)
 	}
@@ -153,6 +160,9 @@ func recallSeats(core *Notary, disk vfs.FS, folder string) error {
 		if !strings.HasPrefix(name, seatFile) || strings.Contains(name, ".") { // A crash may leave half of a new one.
 			continue
 		}
+		if id := new(protocol.CommitteeID); id.UnmarshalText([]byte(name[len(seatFile):])) == nil && core.retired.ids[*id] {
+			continue // The file stays, since without the store it is all that keeps the member from beginning the log again.
+		}
 		data, err := files.Read(disk, disk.PathJoin(folder, name))
 		var charter protocol.Charter
 		if err != nil || wire.Decode(data, &charter) != nil || !charter.Genuine() {
@@ -198,8 +208,21 @@ func (l *logs) open(committee protocol.Committee, key protocol.PrivateKey, appli
 		Parted:  func() { post(&Parted{within}) },
 	})
 	l.byID.Store(within.Committee, log)
-	l.running.Go(func() { log.Run(l.ctx) })
-	return log
+	ctx, stop := context.WithCancel(l.ctx)
+	stopped := make(chan struct{})
+	l.running.Go(func() { log.Run(ctx); close(stopped) })
+	return runningLog{log, func() { l.byID.Delete(within.Committee); stop() }, stopped}
+}
+
+type runningLog struct {
+	*comet.Log
+	stop    func()
+	stopped chan struct{}
+}
+
+func (l runningLog) Stop() (wait func()) {
+	l.stop()
+	return func() { <-l.stopped }
 }
 
 // receive takes a member's packet for one of the logs.

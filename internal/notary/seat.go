@@ -56,6 +56,8 @@ type seat struct {
 	stranding
 	voting
 	carrying
+	closer
+	retirement
 }
 
 // votes holds at most one signature for each member of a committee.
@@ -79,7 +81,7 @@ func openSeat(n *Notary, charter protocol.Charter) *seat {
 	s.learnNames()
 	s.me = s.committee.Place(n.config.Self().Identity())
 	s.key, _ = keyOn(s.committee, n.config)
-	s.renewals = make([]Renewal, len(s.names))
+	s.renewals, s.signatures = make([]Renewal, len(s.names)), make(votes, len(s.names))
 	s.loadCheckpoint()
 	s.archive = s.snapshots.Archive()
 	member := deliver.Member{Committee: s.committee, Names: s.names, Place: s.me, Key: s.key, Endorses: s.endorses, Missing: s.missing}
@@ -160,6 +162,8 @@ func (s *seat) step(from string, input any) {
 		}
 	case *Shown:
 		s.shown(from, m)
+	case *ClosingVote:
+		s.signatures[member] = &m.Signature
 	case *statesync.Fetch:
 		s.snapshots.Fetched(member, m)
 	case *statesync.Piece:
@@ -217,6 +221,7 @@ func (s *seat) ready(chores bool) {
 		}
 		s.show()
 		s.callMuster()
+		s.closePast()
 		if s.winding != nil {
 			s.winding.Chores(s.clock, s.now)
 		}
@@ -256,6 +261,10 @@ func (s *seat) apply(entries [][]byte) {
 	for _, pg := range result.Pages {
 		s.archive.File(pg)
 		s.decided(pg)
+	}
+	if s.archive.SetFloor(s.count.Floor); s.count.Closed > before.Closed {
+		s.observer.Closed()
+		s.route()
 	}
 	s.notice(result.Open)
 	s.publisher.Carried(s.clock, result)

@@ -15,6 +15,9 @@ type Status struct {
 	Draining bool         `json:"draining"`
 	DiskFull bool         `json:"disk_full,omitempty"` // Its disk is short of space.
 	Damaged  bool         `json:"damaged,omitempty"`   // It has met an old page that it cannot read.
+	Archive  string       `json:"archive,omitempty"`   // What is wrong with its closings.
+	Copying  int          `json:"copying,omitempty"`   // The committees of whose closings it has yet to copy some.
+	Retired  int          `json:"retired,omitempty"`   // The committees on which it no longer sits.
 	Seats    []SeatStatus `json:"seats"`
 }
 
@@ -25,12 +28,14 @@ type SeatStatus struct {
 	F         int                  `json:"f"`
 	Charter   time.Time            `json:"charter_until,omitzero"`
 	CaughtUp  bool                 `json:"caught_up"`
-	Unfilled  bool                 `json:"unfilled,omitempty"` // The committee has a log, which this member has yet to copy.
-	Halted    bool                 `json:"halted,omitempty"`   // Its log contradicts its disk, so it decides nothing.
-	Forked    []string             `json:"forked,omitempty"`   // The members that have spoken from another branch of the log.
-	WoundUp   bool                 `json:"wound_up,omitempty"` // Its operator has ended it.
-	Locked    []windup.Locked      `json:"locked,omitempty"`   // The payments that it then cannot decide.
-	LostKey   bool                 `json:"lost_key,omitempty"` // A member's key is revoked, and no successor runs yet.
+	Unfilled  bool                 `json:"unfilled,omitempty"`    // The committee has a log, which this member has yet to copy.
+	Halted    bool                 `json:"halted,omitempty"`      // Its log contradicts its disk, so it decides nothing.
+	Forked    []string             `json:"forked,omitempty"`      // The members that have spoken from another branch of the log.
+	WoundUp   bool                 `json:"wound_up,omitempty"`    // Its operator has ended it.
+	Locked    []windup.Locked      `json:"locked,omitempty"`      // The payments that it then cannot decide.
+	LostKey   bool                 `json:"lost_key,omitempty"`    // A member's key is revoked, and no successor runs yet.
+	Idle      bool                 `json:"idle,omitempty"`        // It is unused, so this member lets its charter run out.
+	Closed    time.Time            `json:"closed_until,omitzero"` // Closings answer for the deadlines up to then.
 	Height    uint64               `json:"height"`
 	Payments  int                  `json:"payments"` // Undecided, or decided a moment ago.
 	Executed  uint64               `json:"executed"`
@@ -40,10 +45,13 @@ type SeatStatus struct {
 // Status takes time in proportion to the seats.
 func (n *Notary) Status() Status {
 	status := Status{Willing: n.willing(), Draining: n.draining, DiskFull: n.short(), Damaged: n.disk.Damaged(), Seats: []SeatStatus{}}
+	if status.Retired = len(n.retired.charters); n.keeper != nil {
+		status.Archive, status.Copying = n.keeper.Trouble(), n.keeper.Behind()
+	}
 	for _, s := range n.seats {
 		seat := SeatStatus{
 			Committee: s.id, Members: slices.Clone(s.names), F: s.committee.F(), CaughtUp: s.observing(), Unfilled: s.unfilled,
-			Halted: s.fork.halted, Forked: s.dissenters(), LostKey: s.awaitsSuccessor(),
+			Halted: s.fork.halted, Forked: s.dissenters(), LostKey: s.awaitsSuccessor(), Idle: s.idle(),
 			Height: s.count.Height, Payments: s.observer.Len(), Executed: s.executed, Aborted: s.aborted,
 		}
 		if s.winding != nil {
@@ -53,6 +61,9 @@ func (n *Notary) Status() Status {
 		}
 		if s.charter.Until != 0 {
 			seat.Charter = s.charter.Until.Time()
+		}
+		if sealed := s.position().Sealed; sealed != 0 && sealed != protocol.Never {
+			seat.Closed = sealed.Time()
 		}
 		if seat.LostKey && s.successorRefused {
 			status.Willing = false

@@ -40,7 +40,7 @@ func (s *seat) lastPage() uint64 {
 		*at = s.count.Position()
 	}
 	for p := s.archive.Load(at.Pages + 1); p != nil && p.Previous == at.Last; p = s.archive.Load(at.Pages + 1) {
-		at.Pages, at.Last = p.Number, p.Digest()
+		at.Pages, at.Last, at.Closed = p.Number, p.Digest(), max(at.Closed, p.Closes)
 	}
 	return at.Pages
 }
@@ -71,7 +71,7 @@ func (s *seat) callMuster() {
 	round := s.muster.Begin()
 	for member, name := range s.names {
 		if member != s.me {
-			page := s.muster.Next(member, s.goal)
+			page := s.muster.Next(member, s.unbroken.Floor, s.goal)
 			s.out.Send(name, &muster.Call{Committee: s.id, Caller: s.nonce, Round: round, Page: page, Digest: s.digest(page)})
 		}
 	}

@@ -7,7 +7,7 @@ import (
 	"example.com/relay/protocol"
 )
 
-// Wallets found a successor to a committee whenever a member has a new key, and a seat is for good. After a routine change
+// Wallets found a successor to a committee whenever a member has a new key, and the old seat lasts a day longer. After a routine change
 // the old committee is as sound as ever, and can go on if it gets none. With a key that is lost or stolen it is one fault
 // nearer to stranding money. So routine changes are held to less room than there is, and the rest is kept for mending.
 
@@ -30,7 +30,7 @@ func (n *Notary) roomFor(c *protocol.Committee) room {
 
 // seatsWith returns the seats that have a committee's members, under whatever keys.
 func (n *Notary) seatsWith(c *protocol.Committee) (seats []*seat) {
-	for _, s := range n.seats {
+	for _, s := range n.sitting() {
 		if slices.Equal(s.committee.Identities(), c.Identities()) {
 			seats = append(seats, s)
 		}
@@ -68,7 +68,7 @@ func (n *Notary) restless(c *protocol.Committee) bool {
 	limit := n.roomFor(c).keys
 	return slices.ContainsFunc(c.Members, func(m protocol.Member) bool {
 		keys := map[protocol.PublicKey]bool{}
-		for _, s := range n.seats {
+		for _, s := range n.sitting() {
 			if place := s.committee.Place(m.Identity); place >= 0 {
 				keys[s.committee.Members[place].Key] = true
 			}

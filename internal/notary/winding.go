@@ -43,7 +43,7 @@ func (s *seat) freeze() {
 
 // askWinding is for ledgers alone, since each payment costs a row.
 func (s *seat) askWinding(caller string, terms *protocol.Terms) {
-	if s.winding != nil && s.network.Is(caller, config.Replica) && terms.Deadline.Sub(s.now) < reach {
+	if sealed := s.position().Sealed; s.winding != nil && (sealed == 0 || terms.Deadline > sealed) && s.network.Is(caller, config.Replica) && terms.Deadline.Sub(s.now) < reach {
 		s.winding.Ask(caller, terms)
 	}
 }
@@ -53,15 +53,21 @@ func (s *seat) holds(id protocol.PaymentID, deadline protocol.Instant) *windup.T
 	if s.unfilled {
 		return &windup.Testimony{Lost: true}
 	}
-	number := s.archive.Find(id, deadline)
-	if number == 0 {
+	number, last := s.archive.Find(id, deadline), s.lastPage()
+	switch {
+	case number != 0:
+	case deadline <= s.position().Sealed && deadline > 0:
+		return nil // Its page may be gone, and its closing answers for it.
+	case deadline <= s.unbroken.Closed && deadline > 0:
+		return &windup.Testimony{Filed: true}
+	default:
 		return &windup.Testimony{Acceptance: s.observer.SavedAcceptance(id, deadline)}
 	}
 	page := s.archive.Load(number)
 	if page == nil {
 		s.missing(number)
 	}
-	if page == nil || number > s.lastPage() {
+	if page == nil || number > last {
 		return nil
 	}
 	t := &windup.Testimony{Filed: true}

@@ -7,18 +7,18 @@ import (
 
 	"example.com/relay/internal/notary/store"
 	"example.com/relay/internal/notary/windup"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 )
 
-func TestWalletsAreNotShownAWoundUpCommittee(t *testing.T) {
-	bugs.Open(t, 1327, bugs.Always)
+func TestWalletsAreToldThatACommitteeIsWoundUp(t *testing.T) {
 	f := newForest(t, 4, nobody)
 	f.windUp(0, 1, 2, 3)
 	f.grow(time.Second)
-	if shown := f.charters(1).Charters; len(shown) > 0 {
-		t.Errorf("it shows a charter with %v left", shown[0].Until.Sub(f.now))
+	for member := range f.members {
+		if !slices.Contains(f.charters(member).Ended, f.committee.ID()) {
+			t.Errorf("n%d does not say so", member)
+		}
 	}
 }
 

@@ -60,6 +60,32 @@ func (m *Store) Any(prefix []byte) bool {
 	return false
 }
 
+func (m *Store) Walk(from, to []byte, visit func(key, value []byte) bool) {
+	for _, key := range m.between(from, to) {
+		if !visit([]byte(key), m.Get([]byte(key))) {
+			return
+		}
+	}
+}
+
+func (m *Store) Drop(from, to []byte) {
+	var changes []store.Change
+	for _, key := range m.between(from, to) {
+		changes = append(changes, store.Change{Key: []byte(key)})
+	}
+	m.Write(changes...)
+}
+
+func (m *Store) between(from, to []byte) (keys []string) {
+	for key := range m.under("") {
+		if string(from) <= key && key < string(to) {
+			keys = append(keys, key)
+		}
+	}
+	slices.Sort(keys)
+	return keys
+}
+
 // stemBytes is the shortest prefix by which the archive's index is read, at nearly every round.
 const stemBytes = 39
 

@@ -30,6 +30,7 @@ type logEnd struct {
 	delivered uint64
 	keep      uint64
 	fetching  bool
+	stopped   bool
 }
 
 func (p *process) openLog(committee protocol.Committee, _ protocol.PrivateKey, applied uint64) notary.Log {
@@ -67,9 +68,15 @@ func (e *logEnd) Checkpoint(applied, keep uint64) {
 	e.delivered, e.keep = max(e.delivered, applied), keep
 }
 
+// Stop implements notary.Log.
+func (e *logEnd) Stop() (wait func()) {
+	e.owner.logs, e.stopped = slices.DeleteFunc(e.owner.logs, func(other *logEnd) bool { return other == e }), true
+	return func() {}
+}
+
 // heartbeat calls to the members that have no log, which is how one that lost its disk finds its seats.
 func (e *logEnd) heartbeat() {
-	if !e.owner.alive() {
+	if !e.owner.alive() || e.stopped {
 		return
 	}
 	for i, m := range e.members {

@@ -95,7 +95,7 @@ func (line snapshotLine) restore(t *testing.T, times time.Duration) {
 		}
 	}
 	for _, s := range syncs[:behind] {
-		s.Save(1, reach.Height, []byte("the count"))
+		s.Save(1, reach, []byte("the count"))
 	}
 
 	type parcel struct {

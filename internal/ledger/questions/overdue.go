@@ -38,13 +38,15 @@ type questions struct {
 	repeats   node.Timers[*question]
 	heard     protocol.Instant // When it last answered, or had nothing to answer.
 	repeated  protocol.Instant
+	alarmed   bool // An escrow has been found stranded.
 }
 
 type question struct {
 	*protocol.Escrow
-	path   []string // Whose it is, from the payer's key down to the sender.
-	payer  string   // The same, as one name.
-	opened protocol.Instant
+	path       []string // Whose it is, from the payer's key down to the sender.
+	payer      string   // The same, as one name.
+	opened     protocol.Instant
+	unarchived uint64 // The set of members that cannot read its closing.
 }
 
 func newQuestions(committee protocol.CommitteeID) *questions {
@@ -53,7 +55,7 @@ func newQuestions(committee protocol.CommitteeID) *questions {
 
 // add takes an escrow that has become overdue.
 func (qs *questions) add(e *protocol.Escrow, path []string) {
-	qs.waiting.Push(&question{e, path, strings.Join(path, "/"), 0}, 1, path...)
+	qs.waiting.Push(&question{Escrow: e, path: path, payer: strings.Join(path, "/")}, 1, path...)
 	qs.stirred = qs.stirred || !qs.withheld
 }
 

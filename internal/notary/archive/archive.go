@@ -1,4 +1,4 @@
-// Package archive keeps every verdict that a committee has reached, on numbered pages.
+// Package archive keeps a committee's verdicts on numbered pages, until closings take their place.
 package archive
 
 import (
@@ -19,7 +19,10 @@ func Open(disk store.Store, id protocol.CommitteeID) Archive {
 
 // Find returns the number of the page that holds a payment, or zero.
 func (a Archive) Find(id protocol.PaymentID, deadline protocol.Instant) uint64 {
-	return a.find(id, deadline)
+	if number := a.find(id, deadline); number > a.floor {
+		return number
+	}
+	return 0
 }
 
 // Holds reports whether a payment is on one of the first pages.

@@ -40,8 +40,9 @@ type span struct {
 }
 
 type index struct {
-	disk store.Store
-	id   protocol.CommitteeID
+	disk  store.Store
+	id    protocol.CommitteeID
+	floor uint64
 
 	young, old map[uint64]*span
 	size       int // Of the young.

@@ -25,12 +25,14 @@ type Page struct {
 	// The verdicts are the Lines and then those of the Batches. A payment has only one in a whole archive.
 	Lines   []Line
 	Batches []batch.Part
+	// Closes is set on a page with no verdicts. It aborts each payment with a deadline up to then that has none yet.
+	Closes protocol.Instant
 
 	verdicts []protocol.Verdict // Nil until it is open.
 }
 
 func (p *Page) Code(c *wire.Coder) {
-	c.Fields(&p.Number, &p.Previous, &p.Height, &p.History, wire.List(&p.Lines), wire.List(&p.Batches))
+	c.Fields(&p.Number, &p.Previous, &p.Height, &p.History, wire.List(&p.Lines), wire.List(&p.Batches), &p.Closes)
 }
 
 // A Line is one verdict by itself.
@@ -45,10 +47,10 @@ func (l *Line) Code(c *wire.Coder) { c.Fields(&l.Deadline, &l.Verdict, wire.Opti
 // Digest is what the next page holds of this one.
 func (p *Page) Digest() protocol.Hash {
 	digest := protocol.Digest("page", &p.Number, &p.Previous, &p.Height, &p.History, wire.List(&p.Lines))
-	if len(p.Batches) == 0 {
+	if len(p.Batches) == 0 && p.Closes == 0 {
 		return digest
 	}
-	return protocol.Digest("page with batches", &digest, wire.List(&p.Batches))
+	return protocol.Digest("page with batches", &digest, wire.List(&p.Batches), &p.Closes)
 }
 
 // Open computes the verdicts of a page, for the methods below.
@@ -113,10 +115,10 @@ func (p *Page) Tree() protocol.Tree {
 	return protocol.NewTree(p.Verdicts(), protocol.Digest("history", &p.History))
 }
 
-// current gives a row of version 1 its empty list of batches. That spares an upgrade from rewriting a committee's whole past.
+// current gives a row of version 1 its last two fields. That spares an upgrade from rewriting a committee's whole past.
 func current(row []byte) []byte {
 	if len(row) == 0 || row[0] != 1 {
 		return row
 	}
-	return slices.Concat([]byte{2}, row[1:], []byte{0})
+	return slices.Concat([]byte{2}, row[1:], []byte{0, 0})
 }

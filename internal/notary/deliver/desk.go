@@ -158,6 +158,9 @@ func (d *Desk) mayEndorse(s *Sheet) bool {
 	return s.page.Number <= d.agreed || s.page.Number <= d.synced && d.member.Endorses(s.page.Height)
 }
 
+// MayEndorse reports whether a member that has caught up may sign for a page.
+func (d *Desk) MayEndorse(number uint64) bool { return number <= d.synced }
+
 func (d *Desk) endorsement(s *Sheet, reply bool) *Endorsement {
 	if !d.mayEndorse(s) {
 		panic(fmt.Sprintf("endorsing page %d, with %d synced", s.page.Number, d.synced))

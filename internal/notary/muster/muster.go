@@ -64,10 +64,10 @@ func (m *Muster) Begin() uint64 {
 	return m.round
 }
 
-// Next returns the page to ask a member about, given this member's last. Archives may end in different pages, so it bisects.
-func (m *Muster) Next(member int, last uint64) uint64 {
+// Next returns the page to ask a member about, given this member's floor and its last. Archives may end in different pages, so it bisects.
+func (m *Muster) Next(member int, floor, last uint64) uint64 {
 	if w := &m.witnesses[member]; w.lacks != 0 {
-		return min((w.shared+w.lacks+1)/2, last)
+		return min((max(w.shared, floor)+w.lacks+1)/2, last)
 	}
 	return last
 }

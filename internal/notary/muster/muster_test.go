@@ -12,7 +12,7 @@ func ofFour() *Muster { return New(&protocol.Committee{Members: make([]protocol.
 func call(m *Muster, last uint64, life byte, shared map[int]uint64) {
 	round := m.Begin()
 	for member, pages := range shared {
-		page := m.Next(member, last)
+		page := m.Next(member, 0, last)
 		m.Hear(member, &Reply{Call{Round: round, Page: page}, protocol.Hash{life}, page <= pages})
 	}
 }

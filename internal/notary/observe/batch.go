@@ -57,7 +57,7 @@ func (o *Observer) Promise(b *Batch) {
 // Backs reports whether the member stands by every line of a batch for good.
 func (o *Observer) Backs(b *Batch) bool {
 	for i, p := range b.Payments {
-		if p.forgotten || !o.standsBy(p, b.Sheet.At(i).Verdict().Execute) {
+		if p.forgotten || !o.mayVote(p.observation.Deadline) || !o.standsBy(p, b.Sheet.At(i).Verdict().Execute) {
 			return false
 		}
 	}

@@ -208,6 +208,9 @@ func (o *Observer) dismiss(sub *Submission) {
 // answerFromArchive reports whether a payment that is not in memory was decided. The count relies on the answer, through
 // Filed. One look serves for a while, since whatever the log decides next lingers in memory, unless a snapshot brought it.
 func (o *Observer) answerFromArchive(now Time, sub *Submission) bool {
+	if o.member.Count.IsClosed(sub.deadline()) {
+		return true // Any ledger that still waits is asking.
+	}
 	if sub.absent > o.restored && now.Steady.Sub(sub.absent) < linger {
 		return false
 	}

@@ -122,7 +122,7 @@ func (o *Observer) scan(table store.Table, visit func(*Payment)) {
 		p := decodeRow(row)
 		p.sources = []Source{{Name: o.member.Name, Lane: Answers}}
 		p.id = p.observation.Payment(o.member.Committee)
-		if o.payments[p.id] == nil && o.member.Archive.Holds(p.id, p.observation.Deadline, o.member.Count.Pages) {
+		if o.payments[p.id] == nil && o.decided(p) {
 			o.member.Disk.Write(o.row(table, p, nil))
 		} else {
 			visit(p)
@@ -142,7 +142,7 @@ func (o *Observer) ArchiveChanged(now Time) { o.restored = now.Steady }
 func (o *Observer) Restored() {
 	o.untieUpTo(math.MaxInt64)
 	for _, p := range o.Payments() {
-		if p.stage >= Counted || o.member.Archive.Holds(p.id, p.observation.Deadline, o.member.Count.Pages) {
+		if p.stage >= Counted || o.decided(p) {
 			o.file(nil, p)
 			o.forget(p)
 		}

@@ -15,10 +15,10 @@ import (
 func (o *Observer) Ask(now Time, by Source, terms *protocol.Terms) {
 	id, from := terms.ID(), by.Name
 	p := o.payments[id]
-	if p == nil && o.hasRoom(by) {
+	if count := o.member.Count; p == nil && o.hasRoom(by) && (count.Sealed == 0 || terms.Deadline > count.Sealed) {
 		if verdict, decided := o.member.Desk.LookUp(now.Steady, from, id, terms.Deadline); decided {
 			o.member.Desk.Order(verdict, from)
-		} else if terms.Deadline.Sub(now.Wall) <= askEarly {
+		} else if terms.Deadline.Sub(now.Wall) <= askEarly && !count.IsClosed(terms.Deadline) {
 			p = o.await(now, by, id, tally.Observe(terms, tally.Lapsed, nil))
 		}
 	}
@@ -156,6 +156,8 @@ func (o *Observer) Notice(now Time, t *tally.Tally) *Payment {
 	// A lapse long before its deadline is a lie, and is left to weigh on its author.
 	me := uint64(1) << o.member.Place
 	premature := t.Evidence.Finding == tally.Lapsed && t.No&me == 0 && t.Evidence.Deadline.Sub(now.Wall) > askEarly
+	// So is any word of a deadline that no charter reaches, whose page would keep all later ones in the store.
+	premature = premature || (t.Yes|t.No)&me == 0 && t.Evidence.Deadline.Sub(now.Wall) > o.member.Reach+askEarly
 	wanted := !premature && ((t.Yes|t.No)&me != 0 || o.hasRation(Source{}))
 	if p == nil && wanted && o.member.Archive.Find(t.ID, t.Evidence.Deadline) == 0 {
 		p = o.await(now, Source{}, t.ID, t.Evidence)

@@ -77,7 +77,8 @@ type Observer struct {
 	showings  []showing               // In order.
 	restored  protocol.Instant        // When a snapshot last changed the archive.
 
-	rationed bool // The committee is short of space.
+	closing  protocol.Instant // The member votes on no deadline up to then.
+	rationed bool             // The committee is short of space.
 
 	checking
 }
@@ -136,7 +137,12 @@ func (o *Observer) Owed() int { return o.owed }
 
 // Payments returns all that are in memory, in the order of their IDs.
 func (o *Observer) Payments() []*Payment {
-	return slices.SortedFunc(maps.Values(o.payments), func(a, b *Payment) int { return a.id.Compare(b.id) })
+	return inOrder(slices.Collect(maps.Values(o.payments)))
+}
+
+func inOrder(payments []*Payment) []*Payment {
+	slices.SortFunc(payments, func(a, b *Payment) int { return a.id.Compare(b.id) })
+	return payments
 }
 
 // Tidy forgets the payments that have lingered long enough, and asks for a round when the next deadline is due. It follows Check in each round.

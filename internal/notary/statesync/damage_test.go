@@ -70,7 +70,7 @@ func TestASnapshotIsPiecedTogetherFromDamagedStores(t *testing.T) {
 		member := Member{committee, names, i, func([]byte) (Position, error) { return reach, nil }}
 		syncs[i], _ = Open(member, stores[i], &flow.Limit{PerSecond: 1 << 30, Burst: 1 << 30}, &outs[i])
 		if i < 3 {
-			syncs[i].Save(1, reach.Height, []byte("the count"))
+			syncs[i].Save(1, reach, []byte("the count"))
 		}
 	}
 
@@ -120,7 +120,7 @@ func TestARestoreGoesOnWhileShortPiecesBringPages(t *testing.T) {
 		}
 	}
 	for _, source := range syncs[:3] {
-		source.Save(1, reach.Height, []byte("the count"))
+		source.Save(1, reach, []byte("the count"))
 	}
 	for now := protocol.Instant(1); now.Sub(1) < time.Minute; now = now.Add(time.Millisecond) {
 		syncs[3].Start(now) // As the log has it do, whenever it has given up.

@@ -23,7 +23,7 @@ type gap struct {
 
 // Missing says that a page could not be read. The member's own chain of pages reaches at.
 func (s *Sync) Missing(at Position, number uint64) {
-	if number == 0 || number > at.Pages {
+	if number <= at.Floor || number > at.Pages {
 		return
 	}
 	found := gap{first: number, last: number, digest: at.Last}
@@ -45,7 +45,8 @@ func (s *Sync) Missing(at Position, number uint64) {
 
 // askToMend takes the gaps in turn, so that one which nobody can fill holds up no other.
 // It spares a restore's sources, since a member answers only the latest Fetch.
-func (s *Sync) askToMend(now protocol.Instant) {
+func (s *Sync) askToMend(now protocol.Instant, at Position) {
+	s.gaps = slices.DeleteFunc(s.gaps, func(g gap) bool { return g.last <= at.Floor })
 	if len(s.gaps) == 0 || now < s.nextMend {
 		return
 	}

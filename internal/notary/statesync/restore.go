@@ -30,6 +30,9 @@ type restore struct {
 	progressed protocol.Instant
 }
 
+// floor is the last page that is not to be fetched.
+func (r *restore) floor(at Position) uint64 { return max(at.Pages, r.reach.Floor) }
+
 // A source is another member, as a restore sees it.
 type source struct {
 	heard   bool // It has made its offer.
@@ -81,9 +84,9 @@ func (s *Sync) askForOffers(now protocol.Instant) {
 // ask asks a member for the piece that the restore needs next.
 func (s *Sync) ask(now protocol.Instant, at Position, member int) {
 	r, from := s.restore, &s.restore.sources[member]
-	from.pending = &Fetch{Committee: s.id, Page: r.next, After: at.Pages}
-	if r.reach == nil {
-		from.pending = &Fetch{Committee: s.id, Height: r.target.Height, After: uint64(len(from.data))}
+	from.pending = &Fetch{Committee: s.id, Height: r.target.Height, After: uint64(len(from.data))}
+	if r.reach != nil {
+		from.pending = &Fetch{Committee: s.id, Page: r.next, After: r.floor(at)}
 	}
 	s.probes++
 	from.probe, from.probed = Fetch{Committee: s.id, Page: s.probes, After: s.probes}, now
@@ -129,10 +132,11 @@ func (s *Sync) takePiece(now protocol.Instant, at Position, from int, m *Piece, 
 	case news.Forked:
 		s.Stop()
 	case r.target.Height <= at.Height:
-	case r.reach != nil && r.next <= at.Pages:
+	case r.reach != nil && r.next <= r.floor(at):
 		s.Stop()
 		s.patience = minPatience
-		news.Forked = r.reach.Pages < at.Pages || !s.archive.Has(r.next, r.digest)
+		// A floor lies below a closing that is sealed, so any other page up to there is of a branch that has lost.
+		news.Forked = r.reach.Pages < at.Pages || r.reach.Floor <= at.Pages && !s.archive.Has(r.next, r.digest)
 		if !news.Forked {
 			news.Restored = r.data
 		}
@@ -219,7 +223,7 @@ func (s *Sync) takePages(at Position, m *Piece, news *News) outcome {
 	overtaken := m.Page - r.next
 	for _, row := range m.Data[min(overtaken, uint64(len(m.Data))):] {
 		var page archive.Page
-		if r.next <= at.Pages || wire.Decode(row, &page) != nil || page.Digest() != r.digest {
+		if r.next <= r.floor(at) || wire.Decode(row, &page) != nil || page.Digest() != r.digest {
 			break
 		}
 		if s.archive.Contradicts(&page) {
@@ -230,7 +234,7 @@ func (s *Sync) takePages(at Position, m *Piece, news *News) outcome {
 		r.next, r.digest, size, news.Filed = r.next-1, page.Previous, size+len(row), true
 	}
 	switch {
-	case size >= MaxPiece, size >= MaxPiece/2 && overtaken > 0, r.next <= at.Pages:
+	case size >= MaxPiece, size >= MaxPiece/2 && overtaken > 0, r.next <= r.floor(at):
 		return whole
 	case news.Filed || overtaken > 0:
 		return partial

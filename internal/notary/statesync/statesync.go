@@ -1,9 +1,10 @@
 // Package statesync keeps a member's checkpoints, and catches it up from the others'. A snapshot is a checkpoint
-// that f+1 members vouch for, and the pages that the member lacks, fetched last first so that each vouches for the one before.
+// that f+1 members vouch for, and the pages above its floor that the member lacks, fetched last first so that each vouches for the one before.
 package statesync
 
 import (
 	"crypto/sha256"
+	"maps"
 	"slices"
 	"time"
 
@@ -71,6 +72,9 @@ func (k *Checkpoint) Code(c *wire.Coder) { c.Fields(&k.Height, &k.Size, &k.Diges
 type Position struct {
 	Height, Pages uint64
 	Last          protocol.Hash // The digest of the last page.
+	// The deadlines up to Closed are. Closings answer for those up to Sealed, so the pages up to Floor are not needed.
+	Closed, Sealed protocol.Instant
+	Floor          uint64
 }
 
 // A Member is what a Sync needs to know of its seat.
@@ -91,9 +95,11 @@ type Sync struct {
 	limit   *flow.Limit // Of bytes, by member.
 	out     *node.Outbox
 
-	checkpoints []Checkpoint // All that are on the disk, oldest first.
-	loans       []loan       // By member.
-	fetches     []*Fetch     // The latest from each member, until it is answered.
+	checkpoints []Checkpoint        // All that are on the disk, oldest first.
+	positions   map[uint64]Position // Of those, by height.
+	dropped     Position            // That of the oldest, which says what is gone from the archive.
+	loans       []loan              // By member.
+	fetches     []*Fetch            // The latest from each member, until it is answered.
 	restore     *restore
 	voucher     int // The first source of the last restore.
 	patience    time.Duration
@@ -112,13 +118,14 @@ type loan struct {
 // Open also returns the last checkpoint on the disk, or nil.
 func Open(m Member, disk store.Store, limit *flow.Limit, out *node.Outbox) (s *Sync, last []byte) {
 	id := m.Committee.ID()
-	s = &Sync{member: m, id: id, disk: disk, archive: archive.Open(disk, id), limit: limit, out: out, patience: minPatience}
+	s = &Sync{member: m, id: id, disk: disk, archive: archive.Open(disk, id), limit: limit, out: out, positions: map[uint64]Position{}, patience: minPatience}
 	s.fetches, s.loans = make([]*Fetch, len(m.Names)), make([]loan, len(m.Names))
 	disk.Scan(store.Checkpoints.Key(id), func(row []byte) {
 		at, err := m.Read(row)
 		if err != nil {
 			panic(err) // It stored this itself, under the store's checksums.
 		}
+		s.positions[at.Height] = at
 		s.checkpoints, last = append(s.checkpoints, Checkpoint{at.Height, len(row), sha256.Sum256(row)}), slices.Clone(row)
 	})
 	return s, last
@@ -129,7 +136,9 @@ func (s *Sync) Archive() archive.Archive { return s.archive }
 
 // Save keeps a checkpoint, and returns the height below which blocks may go. It needs no sync: the store
 // keeps writes in order, so the log cannot lose a block without the checkpoint that replaces it being there.
-func (s *Sync) Save(now protocol.Instant, height uint64, row []byte) (keep uint64) {
+func (s *Sync) Save(now protocol.Instant, at Position, row []byte) (keep uint64) {
+	height := at.Height
+	s.positions[height] = at
 	changes := []store.Change{{Key: store.Checkpoints.Key(s.id, height), Value: row}}
 	s.checkpoints = append(s.checkpoints, Checkpoint{height, len(row), sha256.Sum256(row)})
 	wanted := s.latest()
@@ -149,8 +158,23 @@ func (s *Sync) Save(now protocol.Instant, height uint64, row []byte) (keep uint6
 		return true
 	})
 	s.disk.Write(changes...)
+	if len(changes) > 1 {
+		s.drop()
+	}
 	return keep
 }
+
+// drop deletes the pages that no checkpoint on the disk needs.
+func (s *Sync) drop() {
+	if at := s.positions[s.checkpoints[0].Height]; at.Sealed > s.dropped.Sealed || at.Floor > s.dropped.Floor {
+		s.dropped = at
+		s.archive.Drop(at.Floor, at.Sealed)
+	}
+	maps.DeleteFunc(s.positions, func(height uint64, _ Position) bool { return height < s.checkpoints[0].Height })
+}
+
+// Dropped is how far the archive's index has been deleted in this life.
+func (s *Sync) Dropped() protocol.Instant { return s.dropped.Sealed }
 
 func (s *Sync) latest() []Checkpoint {
 	return slices.Clone(s.checkpoints[max(len(s.checkpoints)-Kept, 0):])
@@ -177,7 +201,7 @@ func (s *Sync) Fetched(member int, m *Fetch) {
 // allow: a short question buys a long answer. It returns when one of those may be answered, or zero.
 func (s *Sync) Ready(now protocol.Instant, at Position) (wake protocol.Instant) {
 	s.chase(now, at)
-	s.askToMend(now)
+	s.askToMend(now, at)
 	for member, m := range s.fetches {
 		if m == nil {
 			continue

@@ -140,6 +140,22 @@ func (p *Pebble) Any(prefix []byte) (found bool) {
 	return found
 }
 
+func (p *Pebble) Walk(from, to []byte, visit func(key, value []byte) bool) {
+	p.use(func() error {
+		rows, err := p.db.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
+		if err != nil {
+			return err
+		}
+		for rows.First(); rows.Valid() && visit(rows.Key(), rows.Value()); rows.Next() {
+		}
+		return rows.Close()
+	})
+}
+
+func (p *Pebble) Drop(from, to []byte) {
+	p.use(func() error { return p.db.DeleteRange(from, to, pebble.NoSync) })
+}
+
 // within bounds an iterator on both sides, or it would read on through deleted rows, and into tables that may be damaged.
 func within(prefix []byte) *pebble.IterOptions {
 	end := bytes.Clone(prefix)

@@ -19,6 +19,9 @@ type Store interface {
 	Scan(prefix []byte, visit func(value []byte))
 	Any(prefix []byte) bool  // Some key begins so.
 	Write(changes ...Change) // All or none.
+	// Walk visits the rows from one key up to another, in order, until told to stop. The visitor may neither keep them nor use the store.
+	Walk(from, to []byte, visit func(key, value []byte) (more bool))
+	Drop(from, to []byte) // A Write that deletes all of those.
 	Sync() error
 	Err() error
 }
@@ -49,7 +52,14 @@ const (
 	Frozen       Table = 'z' // Present once its operator has wound the committee up.
 	Rulings      Table = 'r' // The verdicts that it has signed since.
 	Unfilled     Table = 'u' // Present from when it takes a seat on a chartered committee until it has caught up.
+	Retired      Table = 't' // The charter of each committee that has retired, which has no other row.
 )
+
+// OfASeat are the tables that a committee leaves when it retires. Seats is last, so while that has its row some may be left.
+var OfASeat = []Table{
+	Foundings, Beginnings, Observations, Held, Pages, Mended, Seals, Index, Runs, Bundles,
+	Checkpoints, Blocks, Ends, Journal, LastSigned, Frozen, Rulings, Unfilled, Seats,
+}
 
 // Key names a committee's row. Rows sort by their numbers.
 func (t Table) Key(committee protocol.CommitteeID, numbers ...uint64) []byte {

@@ -75,7 +75,8 @@ func (c *Count) Apply(data [][]byte, m Memory) (result Effect) {
 	observed, carried := c.ration(entries)
 	expected := carried + observed/(c.committee.F()+1)
 	b := &block{Count: c, memory: m, decided: make(map[protocol.PaymentID]struct{}, expected), verdicts: make([]testimony, 0, expected)}
-	if b.maxOpen = MaxOpen; c.earlier() {
+	earlier, stances := c.earlier(), false
+	if b.maxOpen = MaxOpen; earlier {
 		b.maxOpen = earlierMaxOpen
 	}
 	b.news = make([]testimony, 0, min(carried, checksAtOnce*protocol.MaxAnswers))
@@ -85,6 +86,10 @@ func (c *Count) Apply(data [][]byte, m Memory) (result Effect) {
 		result.Entries = append(result.Entries, e.Signature)
 		if !c.admit(e) {
 			continue
+		}
+		if e.Stance != nil {
+			stances = true
+			c.takeStance(e.Member, e.Stance)
 		}
 		forger[e.Member] = forger[e.Member] || !b.takeSeals(e) || !b.takeCarried(&e.Carried)
 		had := len(said)
@@ -98,8 +103,20 @@ func (c *Count) Apply(data [][]byte, m Memory) (result Effect) {
 		result.Pages = append(result.Pages, new(archive.Page))
 		c.Marker = c.Pages + uint64(len(result.Pages))
 	}
+	if stances {
+		if page := c.closePast(); page != nil {
+			result.Pages, result.Open = append(result.Pages, page), slices.DeleteFunc(result.Open, func(t *Tally) bool { return t.closed })
+			c.ClosedOn = c.Pages + uint64(len(result.Pages))
+		}
+	}
 	for _, p := range result.Pages {
 		c.file(p)
+	}
+	if !earlier {
+		c.Latest = cmp.Or(c.Latest, max(c.Until(), 1))
+		for i := range b.verdicts {
+			c.Latest = max(c.Latest, b.verdicts[i].deadline())
+		}
 	}
 	return result
 }
@@ -110,7 +127,7 @@ func (c *Count) authentic(block [][]byte) (entries []*Entry) {
 	earlier := c.earlier()
 	for _, data := range block {
 		e := new(Entry)
-		if !Decode(data, e) || earlier && (data[0] != 1 || e.hasBatches()) {
+		if !Decode(data, e) || earlier && (data[0] != 1 || !e.plain()) {
 			continue
 		}
 		if e.Committee == c.id && 0 <= e.Member && e.Member < len(c.Members) {
@@ -177,7 +194,7 @@ func (b *block) isDecided(id protocol.PaymentID) bool {
 
 // undecided may read the disk.
 func (b *block) undecided(id protocol.PaymentID, deadline protocol.Instant) bool {
-	return b.tallies[id] != nil || !b.isDecided(id) && !b.memory.Filed(id, deadline, b.Pages)
+	return b.tallies[id] != nil || !b.IsClosed(deadline) && !b.isDecided(id) && !b.memory.Filed(id, deadline, b.Pages)
 }
 
 func (b *block) decide(v *testimony) {

@@ -50,6 +50,7 @@ type Count struct {
 	Pages   uint64        // How many pages of verdicts there are.
 	Last    protocol.Hash // The digest of the last.
 	Members []Standing
+	Closings
 	tallies map[protocol.PaymentID]*Tally
 
 	committee *protocol.Committee
@@ -98,7 +99,10 @@ type Effect struct {
 
 // NewCount returns the count of an empty log.
 func NewCount(c *protocol.Committee) *Count {
-	return &Count{committee: c, id: c.ID(), Members: make([]Standing, len(c.Members)), tallies: map[protocol.PaymentID]*Tally{}}
+	return &Count{
+		committee: c, id: c.ID(), tallies: map[protocol.PaymentID]*Tally{},
+		Members: make([]Standing, len(c.Members)), Closings: Closings{Stances: make([]Stance, len(c.Members))},
+	}
 }
 
 // History returns the digest of the log up to a height. It is zero unless that is recent.
@@ -133,7 +137,7 @@ func (c *Count) Tally(id protocol.PaymentID) *Tally { return c.tallies[id] }
 
 // Position is how far the count has got.
 func (c *Count) Position() statesync.Position {
-	return statesync.Position{Height: c.Height, Pages: c.Pages, Last: c.Last}
+	return statesync.Position{Height: c.Height, Pages: c.Pages, Last: c.Last, Floor: c.Floor, Closed: c.Closed, Sealed: c.Sealed}
 }
 
 // Tallies lists those that are open, in order.
@@ -144,7 +148,19 @@ func (c *Count) Tallies() []*Tally {
 // Checkpoint returns the count's encoding. Faulty members can make that tens of megabytes, so its room is made at once.
 func (c *Count) Checkpoint() []byte {
 	const largestTally = 512
-	return wire.Append(make([]byte, 0, 16<<10+largestTally*len(c.tallies)), c)
+	row := wire.Append(make([]byte, 0, 16<<10+largestTally*len(c.tallies)), c)
+	if c.Latest == 0 { // Members must agree on its bytes, and some may have stored it under the earlier release.
+		row[0], row = 1, row[:len(row)-len(wire.Encode(&c.Closings))]
+	}
+	return row
+}
+
+// Restore makes the count that of a checkpoint, in place.
+func (c *Count) Restore(row []byte) error {
+	if *c = *NewCount(c.committee); len(row) > 0 && row[0] == 1 {
+		row = slices.Concat([]byte{2}, row[1:], wire.Encode(&c.Closings))
+	}
+	return wire.Decode(row, c)
 }
 
 // Code is the form of a checkpoint.
@@ -153,7 +169,7 @@ func (c *Count) Code(w *wire.Coder) {
 	for _, t := range c.Tallies() {
 		tallies = append(tallies, *t)
 	}
-	w.Fields(&c.Height, wire.List(&c.Recent), &c.Epoch, &c.EpochHistory, &c.Marker, &c.Pages, &c.Last, wire.List(&c.Members), wire.List(&tallies))
+	w.Fields(&c.Height, wire.List(&c.Recent), &c.Epoch, &c.EpochHistory, &c.Marker, &c.Pages, &c.Last, wire.List(&c.Members), wire.List(&tallies), &c.Closings)
 	if len(c.tallies) == 0 { // Any that there are now were just decoded.
 		for i := range tallies {
 			tallies[i].ID = tallies[i].Evidence.Payment(c.id)

@@ -19,20 +19,20 @@ type Sealed struct {
 
 func (s *Sealed) Code(c *wire.Coder) { c.Fields(&s.Seal, wire.List(&s.Observations), &s.Signature) }
 
-// current gives an entry of version 1 its three empty lists.
+// current gives an entry of version 1 its three empty lists, and no stance.
 func current(data []byte) []byte {
 	signature := len(data) - len(protocol.Signature{})
 	if signature < 1 || data[0] != 1 {
 		return data
 	}
-	return slices.Concat([]byte{2}, data[1:signature], []byte{0, 0, 0}, data[signature:])
+	return slices.Concat([]byte{2}, data[1:signature], []byte{0, 0, 0, 0}, data[signature:])
 }
 
-// Logged is the entry as it goes into the log. One with no batches has version 1, which counts even in a log that is earlier.
+// Logged is the entry as it goes into the log. A plain one has version 1, which counts even in a log that is earlier.
 func (e *Entry) Logged() []byte {
 	data := wire.Encode(e)
-	if signature := len(data) - len(e.Signature); !e.hasBatches() {
-		return slices.Concat([]byte{1}, data[1:signature-3], data[signature:])
+	if signature := len(data) - len(e.Signature); e.plain() {
+		return slices.Concat([]byte{1}, data[1:signature-4], data[signature:])
 	}
 	return data
 }

@@ -90,10 +90,10 @@ func (l *oldLog) entry() []byte {
 	return asVersion1(wire.Encode(&e))
 }
 
-// asVersion1 drops an entry's three empty lists, unless it has that version already.
+// asVersion1 drops an entry's last four fields, unless it has that version already.
 func asVersion1(data []byte) []byte {
 	if signature := len(data) - len(protocol.Signature{}); data[0] != 1 {
-		return slices.Concat([]byte{1}, data[1:signature-3], data[signature:])
+		return slices.Concat([]byte{1}, data[1:signature-4], data[signature:])
 	}
 	return data
 }
@@ -112,7 +112,7 @@ func TestOldBlocksCountAsTheyDid(t *testing.T) {
 					memory.filed[line.Verdict.Payment] = true
 				}
 			}
-			sum = protocol.Digest("test", &sum, new(wire.Encode(l.Count)))
+			sum = protocol.Digest("test", &sum, new(l.Checkpoint()))
 		}
 		verdicts += len(memory.filed)
 	}

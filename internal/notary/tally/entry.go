@@ -14,7 +14,7 @@ import (
 func init() {
 	wire.Register[Entry](114)
 	wire.Stored[Entry]("notary log entry", 2)
-	wire.Stored[Count]("notary checkpoint", 1)
+	wire.Stored[Count]("notary checkpoint", 2)
 }
 
 // A Finding is what a member observed of a payment. Only Accepted is a yes.
@@ -154,25 +154,27 @@ type Entry struct {
 	Sealed       []Sealed     // Only an earlier release has any.
 	Parts        []batch.Part // More observations, by the batch.
 	Carried      Carried
+	Stance       *Stance // On closing the past.
 
 	Signature protocol.Signature
 }
 
 func (e *Entry) Code(c *wire.Coder) {
-	c.Fields((*unsigned)(e), wire.List(&e.Parts), &e.Carried, &e.Signature)
+	c.Fields((*unsigned)(e), wire.List(&e.Parts), &e.Carried, wire.Optional(&e.Stance), &e.Signature)
 }
 
 // Digest is what the entry's author signs.
 func (e *Entry) Digest() protocol.Hash {
 	digest := protocol.Digest("log entry", (*unsigned)(e))
-	if !e.hasBatches() {
+	if e.plain() {
 		return digest
 	}
-	return protocol.Digest("log entry with batches", &digest, wire.List(&e.Parts), &e.Carried)
+	return protocol.Digest("log entry with batches", &digest, wire.List(&e.Parts), &e.Carried, wire.Optional(&e.Stance))
 }
 
-func (e *Entry) hasBatches() bool {
-	return len(e.Parts)+len(e.Carried.Batches)+len(e.Carried.Votes) > 0
+// plain reports whether the entry has only what the earlier release knew of.
+func (e *Entry) plain() bool {
+	return len(e.Parts)+len(e.Carried.Batches)+len(e.Carried.Votes) == 0 && e.Stance == nil
 }
 
 // Said lists the author's observations, each by itself.

@@ -22,10 +22,11 @@ type committees struct {
 	// records has every committee that our ledger knows, trusted or not: a
 	// receipt must outlast a change of trust.
 	records    map[protocol.CommitteeID]*protocol.Charter
-	demands    flow.Recent[uint64, demand] // By members.
-	founding   map[string]*founding        // By its members' names. No new entry or key may start the wait for one afresh.
-	provided   bool                        // It needs no committee founded ahead.
-	notaryNews protocol.Instant            // When a link to a notary was last made or lost.
+	endings    map[string][]protocol.CommitteeID // What each notary last said has ended.
+	demands    flow.Recent[uint64, demand]       // By members.
+	founding   map[string]*founding              // By its members' names. No new entry or key may start the wait for one afresh.
+	provided   bool                              // It needs no committee founded ahead.
+	notaryNews protocol.Instant                  // When a link to a notary was last made or lost.
 
 	bargain *bargain         // Nil unless one is being founded.
 	letDown protocol.Instant // When the last began that failed.
@@ -43,11 +44,11 @@ func (m *Market) Record(charters []protocol.Charter) {
 	}
 }
 
-// running leaves out committees that are compromised.
+// running leaves out committees that are compromised, or have ended.
 func (m *Market) running() []running {
 	if m.ordered == nil {
 		for _, id := range slices.SortedFunc(maps.Keys(m.charters), protocol.CommitteeID.Compare) {
-			if c := m.charters[id]; !m.config.Network.Compromised(c) {
+			if c := m.charters[id]; !m.config.Network.Compromised(c) && !m.ended(&c.Committee) {
 				m.ordered = append(m.ordered, running{c, m.membersOf(&c.Committee), slices.ContainsFunc(c.Committee.Members, m.rekeyed)})
 			}
 		}
@@ -56,6 +57,17 @@ func (m *Market) running() []running {
 		m.counted, m.newest = len(m.ordered), m.now
 	}
 	return m.ordered
+}
+
+// ended reports whether so many members say that a committee can execute nothing more that one of them must be honest.
+func (m *Market) ended(c *protocol.Committee) bool {
+	id, members := c.ID(), 0
+	for i := range each(m.membersOf(c).Notaries) {
+		if p := m.notaries[i]; p != nil && slices.Contains(m.endings[p.Name], id) {
+			members++
+		}
+	}
+	return members > c.F()
 }
 
 func (m *Market) rekeyed(member protocol.Member) bool {
@@ -141,14 +153,14 @@ func (m *Market) Found(club route.Club) {
 }
 
 // AwaitsQuorum reports whether a committee is short of members that may be just
-// about to come back, as after a power cut. One founded in its place would stay for good.
+// about to come back, as after a power cut. One founded in its place would stay for a day.
 func (m *Market) AwaitsQuorum() bool {
 	if m.now.Sub(max(m.started, m.notaryNews)).Abs() > foundingTime {
 		return false
 	}
 	up, _ := m.notariesUp()
 	for _, charter := range m.charters {
-		if bits.OnesCount64(m.membersOf(&charter.Committee).Notaries&up) < charter.Committee.Quorum() {
+		if charter.Until > m.now && bits.OnesCount64(m.membersOf(&charter.Committee).Notaries&up) < charter.Committee.Quorum() {
 			return true
 		}
 	}
@@ -184,14 +196,16 @@ func (m *Market) foundAhead() {
 
 // foundSuccessors replaces each committee that our ledger has used once a member has a new key, without waiting for
 // a payment. The old key may be lost or stolen, and founding takes every member, so it must be done while all are up.
+// For the same reason a wallet that founds ahead replaces the last committee before it retires.
 func (m *Market) foundSuccessors() {
+	last := m.config.Wallet.FoundAhead && !slices.ContainsFunc(m.running(), func(c running) bool { return !m.lapsing(c.charter) })
 	for _, old := range m.running() {
 		trusted := old.members.Viable() // A member that we no longer trust is not in the club.
-		if !old.superseded || !trusted || old.charter.Until < m.now || m.records[old.charter.Committee.ID()] == nil {
+		if !trusted || old.charter.Until < m.now || !last && (!old.superseded || m.records[old.charter.Committee.ID()] == nil) {
 			continue
 		}
 		succeeds := func(c running) bool { return !c.superseded && c.members == old.members && c.charter.Until > m.now }
-		if _, willing := m.notariesUp(); old.members.Notaries&^willing == 0 && !slices.ContainsFunc(m.running(), succeeds) {
+		if _, willing := m.notariesUp(); old.members.Notaries&^willing == 0 && (last || !slices.ContainsFunc(m.running(), succeeds)) {
 			m.Found(old.members)
 			m.out.WakeAt(m.now.Add(foundAgain))
 		}
@@ -203,10 +217,15 @@ func (m *Market) committeeOf(members []*Peer) (c protocol.Committee) {
 		c.Members = append(c.Members, member.Seat(m.now))
 	}
 	slices.SortFunc(c.Members, protocol.Member.Compare)
-	for old := m.charters[c.ID()]; old != nil && old.Until < m.now.Add(customer.MaxDeadline); old = m.charters[c.ID()] {
-		c.Founded = c.Founded.Add(time.Hour) // That one has stopped renewing.
+	for m.lapsing(m.charters[c.ID()]) || m.ended(&c) {
+		c.Founded = c.Founded.Add(time.Hour)
 	}
 	return c
+}
+
+// lapsing reports whether a committee has stopped renewing its charter.
+func (m *Market) lapsing(c *protocol.Charter) bool {
+	return c != nil && c.Until < m.now.Add(customer.MaxDeadline)
 }
 
 func (m *Market) chartered(p *Peer, msg *protocol.Charters) {
@@ -217,7 +236,9 @@ func (m *Market) chartered(p *Peer, msg *protocol.Charters) {
 		m.notaryNews = m.now
 	}
 	p.willing, p.draining, p.behind = msg.Willing, msg.Draining, msg.Behind
-	m.setLinked(p, true)
+	if m.setLinked(p, true); !slices.Equal(m.endings[p.Name], msg.Ended) {
+		m.endings[p.Name], m.ordered = msg.Ended, nil
+	}
 	for _, charter := range msg.Charters {
 		m.shown(p, charter)
 	}

@@ -47,6 +47,7 @@ type Market struct {
 // New starts watching the peers that it keeps.
 func New(c *config.Node, out *node.Outbox, now protocol.Instant) *Market {
 	m := &Market{config: c, home: c.Network.Ledger(c.Self().Ledger), out: out, now: now, started: now, listings: newListings()}
+	m.endings = map[string][]protocol.CommitteeID{}
 	m.charters, m.records = protocol.Chartered{}, map[protocol.CommitteeID]*protocol.Charter{}
 	m.meter = delay.NewMeter(c.Key.Secret("echoes", &now), out)
 	m.spreader, m.hearing.checked, m.hearing.random = hearsay.New(out), now, rand.New(rand.NewChaCha8(c.Key.Secret("visits", &now)))

@@ -184,6 +184,9 @@ func (m *Market) named(notaries uint64) (names []string) {
 func (m *Market) seatedOn(seats int) (notaries uint64) {
 	var taken [protocol.MaxNotaries]int
 	for _, c := range m.running() {
+		if c.charter.Until < m.now {
+			continue
+		}
 		for i := range each(c.members.Notaries) {
 			taken[i]++
 			if taken[i] >= seats {

@@ -1,0 +1,192 @@
+package notary
+
+import (
+	"time"
+
+	"example.com/relay/internal/notary/archive"
+	"example.com/relay/internal/notary/closing"
+	"example.com/relay/internal/notary/keeper"
+	"example.com/relay/internal/notary/tally"
+	"example.com/relay/protocol"
+)
+
+// This file is a member's part in closing the committee's past, so that its store holds only the last few minutes.
+//
+//  1. It says how far it would close: up to a whole period that is past, if there is anything there.
+//  2. When f+1 would, and the log has its every yes up to there, it says Close. With a quorum's, the log closes those deadlines.
+//  3. It draws the closing from its pages, and signs that as it would the page that closed them.
+//  4. With a quorum's votes it puts the closing on its shelf, and says so. When a quorum has, the pages may go.
+//
+// The log takes one closing at a time. A member that misses one copies it from the others (package keeper).
+
+const (
+	// closeEvery is the period, unless the horizon is short. A deadline is closed one to two periods after it has passed.
+	closeEvery = time.Minute
+	// leastLag allows for the members' clocks, and for a restart, however short the horizon is.
+	leastLag = 5 * time.Second
+	// closingVerdicts bounds the memory that drawing a closing takes, to some 50 MB.
+	closingVerdicts = 1 << 17
+	// barePages are worth a closing though they have no verdicts. A faulty member can make them without end.
+	barePages = 1024
+)
+
+// closer is the part of a seat that closes its past.
+type closer struct {
+	stance     tally.Stance
+	planned    closing.Span     // The span that it last looked over.
+	working    bool             // A job is under way.
+	retry      protocol.Instant // When one that has failed may be run again.
+	draft      *closing.Draft
+	drawnFloor uint64 // The floor that the draft will allow.
+	signatures votes  // The latest from each member, not yet checked.
+}
+
+// closable is how far the member would let the log close, by its own clock.
+func (s *seat) closable() protocol.Instant {
+	period := min(s.config.KeepsFor()/4, closeEvery)
+	past := s.now.Add(-max(period, leastLag))
+	if s.finished(past) {
+		return protocol.Never
+	}
+	return archive.Edge(past - past%protocol.Instant(period.Microseconds()))
+}
+
+// closePast is a chore.
+func (s *seat) closePast() {
+	if s.keeper == nil {
+		return
+	}
+	s.follow()
+	if s.draft != nil && (s.draft.Until != s.count.Closed || s.keeper.Has(s.id, s.count.Closed)) {
+		s.draft = nil
+	}
+	if !s.observing() {
+		return
+	}
+	switch {
+	case s.working, s.clock < s.retry:
+	case s.draft != nil:
+		s.sealClosing()
+	case s.count.Closed != 0 && !s.keeper.Has(s.id, s.count.Closed) && s.count.Sealed < s.count.Closed:
+		s.drawClosing()
+	default:
+		s.planClosing()
+	}
+	logged := s.count.Stances[s.me]
+	if until := min(s.closable(), s.count.Past()); until > max(s.stance.Close, logged.Close, s.count.Closed) && s.observer.Close(until) {
+		s.stance.Close = until
+	}
+	if s.stance.Kept = logged.Kept; s.count.Closed != 0 && s.keeper.Has(s.id, s.count.Closed) {
+		s.stance.Kept = s.count.Closed
+	}
+	s.stance.Close, s.stance.Floor = max(s.stance.Close, logged.Close), max(s.stance.Floor, logged.Floor)
+	if s.stance.Past == 0 {
+		s.stance.Past = min(s.count.Closed, s.closable())
+	}
+	if s.stance != logged {
+		s.enter(&tally.Entry{Stance: new(s.stance)})
+	}
+}
+
+// follow tells the keeper what there is to copy.
+func (s *seat) follow() {
+	at := s.position()
+	if s.retirees != 0 {
+		at.Closed = protocol.Never
+	}
+	if at.Closed != 0 {
+		s.keeper.Follow(keeper.Committee{ID: s.id, Others: s.others(), Closed: at.Closed, Sealed: at.Sealed})
+	}
+}
+
+// beside runs a job that reads the store. What it has read counts only if the store has not failed, which looks like rows that are missing.
+func (s *seat) beside(work func() func()) {
+	s.working = true
+	disk := s.disk
+	s.out.Do(func() (any, error) {
+		then := work()
+		return keeper.Done(func() { s.working = false; then() }), disk.Err()
+	})
+}
+
+func (s *seat) planClosing() {
+	span, pages := closing.Span{From: s.count.Closed, Until: s.closable()}, s.archive
+	if s.planned == span {
+		return
+	}
+	if s.planned = span; span.Until <= span.From {
+		s.stance.Past = span.Until
+		return
+	}
+	anyway := span.Until == protocol.Never || s.count.Pages-s.count.ClosedOn > barePages
+	s.beside(func() func() {
+		until := pages.Cut(span, closingVerdicts)
+		if until == 0 && anyway {
+			until = span.Until
+		}
+		return func() { s.stance.Past = max(until, span.From) }
+	})
+}
+
+func (s *seat) drawClosing() {
+	count, charter, pages := s.count.Closings, s.charter, s.archive
+	if !s.desk.MayEndorse(count.ClosedOn) {
+		return
+	}
+	s.beside(func() func() {
+		span, last := closing.Span{From: count.From, Until: count.Closed}, pages.Load(count.ClosedOn)
+		executed, missing := pages.Executed(span, count.Floor, count.ClosedOn)
+		if last == nil {
+			missing = count.ClosedOn
+		}
+		if missing != 0 {
+			return func() { s.missing(missing); s.retry = s.clock.Add(time.Second) }
+		}
+		draft := closing.Draw(&charter, span, last.Height, last.History, executed)
+		floor, missing := pages.Floor(count.Floor, count.ClosedOn, count.Closed)
+		return func() {
+			if s.snapshots.Dropped() >= span.Until {
+				return // The index may have gone while it was being read.
+			}
+			s.missing(missing)
+			s.draft, s.drawnFloor, s.signatures[s.me] = draft, floor, new(s.key.Sign(draft.Statement))
+			s.sealClosing()
+		}
+	})
+}
+
+// sealClosing sends the member's vote, and keeps the closing once it has a quorum's.
+func (s *seat) sealClosing() {
+	if !s.observing() {
+		return
+	}
+	s.broadcast(&ClosingVote{s.within, *s.signatures[s.me]})
+	for _, v := range s.signatures.list() {
+		if !s.committee.Members[v.Member].Key.Signed(s.draft.Statement, v.Signature) {
+			s.signatures[v.Member] = nil
+		}
+	}
+	votes := s.signatures.list()
+	if len(votes) < s.committee.Quorum() {
+		return
+	}
+	s.working = true
+	s.keeper.Put(s.draft, votes[:s.committee.Quorum()], func(kept bool) {
+		if s.working = false; kept {
+			s.stance.Floor = max(s.stance.Floor, s.drawnFloor)
+		} else {
+			s.retry = s.clock.Add(time.Second)
+		}
+	})
+}
+
+// askClosing has the keeper answer for a deadline that is closed.
+func (s *seat) askClosing(caller string, terms *protocol.Terms) {
+	// A member that has no log may have closings beyond its count.
+	if at := s.position(); s.keeper != nil && (terms.Deadline <= at.Closed || s.stranded()) {
+		s.keeper.Ask(caller, terms, terms.Deadline <= at.Sealed)
+	}
+}
+
+// lacksClosings reports whether the member is still copying some, so that the others' copies are all that there are.
+func (s *seat) lacksClosings() bool { return s.keeper != nil && s.keeper.Behind() > 0 }
