@@ -40,6 +40,7 @@ func Sweep(ctx context.Context, run func(uint64, io.Writer) Result, first, count
 // Command is "relay-lab sim".
 func Command() *cobra.Command {
 	var first, count uint64
+	var closing bool
 	var parallel, failures int
 	var trace, flooded, forking, rekeying, locking, tickets, restoring bool
 	cmd := &cobra.Command{
@@ -58,6 +59,8 @@ The exit status is 0 if every seed passes, and 1 if any does not.`,
 				run, parallel = RunFlood, 1
 				debug.SetGCPercent(100) // A flood's world holds up to a gigabyte.
 				debug.SetGCPercent(100) // Its dust is large.
+			} else if closing {
+				run = RunClosings
 			} else if forking {
 				run = RunFork
 			} else if rekeying {
@@ -88,6 +91,7 @@ The exit status is 0 if every seed passes, and 1 if any does not.`,
 	cmd.Flags().BoolVar(&trace, "trace", false, "run only the first seed, and print all that happens")
 	cmd.Flags().BoolVar(&flooded, "flood", false, "give work a cost, and have some parties send all that they can; one seed at a time")
 	cmd.Flags().BoolVar(&rekeying, "keys", false, "have firms change and revoke their keys")
+	cmd.Flags().BoolVar(&closing, "closings", false, "have notaries close their past within seconds, while ledgers are away")
 	cmd.Flags().BoolVar(&forking, "fork", false, "make the committees' logs fork")
 	cmd.Flags().BoolVar(&tickets, "tickets", false, "as --locks, with receivers that accept by ticket")
 	cmd.Flags().BoolVar(&locking, "locks", false, "have wallets lock hops in parallel, with faults at each step of that")

@@ -25,19 +25,24 @@ func RunFork(seed uint64, trace io.Writer) Result {
 		p.drawCheats()
 		p.drawOrders()
 		notaries := p.all(config.Notary)
-		for range 1 + p.rand.IntN(2) {
-			p.during(3*time.Second, notaries, func() func() {
-				undo := p.crash(synced, notaries...)
-				for _, id := range slices.SortedFunc(maps.Keys(p.logs), func(a, b protocol.CommitteeID) int { return slices.Compare(a[:], b[:]) }) {
-					p.logs[id].forget(1 + p.rand.IntN(4))
-				}
-				return undo
-			})
-		}
+		p.drawForks()
 		// A ledger that misses a verdict asks for it again.
 		ledger := p.replicas(pick(p.world, s.ledgers).id)
 		p.during(2*p.span, notaries, func() func() { return p.partition(notaries, ledger, false) })
 	})
+}
+
+func (p *plot) drawForks() {
+	notaries := p.all(config.Notary)
+	for range 1 + p.rand.IntN(2) {
+		p.during(3*time.Second, notaries, func() func() {
+			undo := p.crash(synced, notaries...)
+			for _, id := range slices.SortedFunc(maps.Keys(p.logs), func(a, b protocol.CommitteeID) int { return slices.Compare(a[:], b[:]) }) {
+				p.logs[id].forget(1 + p.rand.IntN(4))
+			}
+			return undo
+		})
+	}
 }
 
 func (c *chain) forget(blocks int) {

@@ -35,6 +35,19 @@ func TestSeeds(t *testing.T) {
 	}
 }
 
+func TestSeedsWithClosings(t *testing.T) {
+	absent := 0
+	Sweep(t.Context(), RunClosings, 1, 20, runtime.GOMAXPROCS(0), func(r Result) {
+		if r.Err != nil {
+			t.Errorf("%v\nTo see it: go run ./cmd/relay-lab sim --closings --trace --seed %d", r.Err, r.Seed)
+		}
+		absent += r.Counts["aborts by absence from a closing"]
+	})
+	if absent == 0 {
+		t.Error("no ledger needed a closing")
+	}
+}
+
 func TestForkedSeeds(t *testing.T) {
 	alarms := 0
 	Sweep(t.Context(), RunFork, 1, 40, runtime.GOMAXPROCS(0), func(r Result) {

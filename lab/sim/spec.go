@@ -37,9 +37,10 @@ type spec struct {
 	powered bool // No replica is killed.
 	flooded bool // The flooder is a member.
 
-	lossy           bool // A connection that ends may lose the last of what was written.
-	fickleLog       bool // Even honest proposers meddle with blocks.
-	idleBlocks      int  // Each block is followed by fewer empty ones than this, which makes members checkpoint and prune.
+	lossy           bool          // A connection that ends may lose the last of what was written.
+	fickleLog       bool          // Even honest proposers meddle with blocks.
+	notaryHorizon   time.Duration // Zero for the default.
+	idleBlocks      int           // Each block is followed by fewer empty ones than this, which makes members checkpoint and prune.
 	checkpointBytes int
 	chunkBytes      int
 }
@@ -100,7 +101,7 @@ func (w *world) enrol() {
 		add(flooder, config.Connector, "")
 	}
 	for _, name := range s.notaries {
-		add(name, config.Notary, "")
+		add(name, config.Notary, "").Horizon.Duration = s.notaryHorizon
 	}
 	for _, c := range s.connectors {
 		own, standby := add(c.name, config.Connector, ""), new(config.Node)
