@@ -45,12 +45,12 @@ func nodeCommands() []*cobra.Command {
 			Flag: "clock-is-right", Role: config.Replica, Run: ledger.RunWith(ledger.Options{ClockIsRight: true}),
 			Usage: "give your word that a lone replica's clock is right, whatever other clocks or its log say",
 		})),
-		nodeCommand(config.Notary, "Run a notary", variant{
+		withNotaryCommands(nodeCommand(config.Notary, "Run a notary", variant{
 			// It is off because a false word makes a notary ready while it has forgotten a seat. Give it for one start, in a
 			// network with fewer than three notaries. See journal/may-stop.md.
 			Flag: "directory-is-current", Role: config.Notary, Run: notary.RunOnCurrentDirectory,
 			Usage: "give your word that the directory file lists every notary, so that a new data folder need not wait for others to confirm it",
-		}),
+		})),
 		nodeCommand(config.Connector, "Run a connector", variant{
 			// A standby claims while its connector is down; in one attack it did so in 64 ms. This is off because the process then
 			// forwards nothing. Turn it on for a second process, with a watcher's key, on another machine. See journal/claims-under-

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"example.com/relay/internal/config"
 	"example.com/relay/internal/files"
 	"example.com/relay/internal/notary"
 	"example.com/relay/internal/notary/closing"
@@ -47,8 +48,7 @@ func newAging(t *testing.T, members int) *aging {
 	a := &aging{model: newUnfounded(t, members), verdicts: map[protocol.PaymentID]bool{}, answered: map[protocol.PaymentID]protocol.Leaf{}}
 	a.heard = a.hear
 	a.open = func(i int, openLog notary.OpenLog, nonce protocol.Hash) *notary.Notary {
-		c := a.config(a.names[i])
-		c.Data, c.Archive, c.Horizon.Duration = "/data", "/archive", shortHorizon
+		c := a.settings(i)
 		err := errors.Join(a.folders[i].MkdirAll(c.Data, 0o700), files.SyncDir(a.folders[i], "/"))
 		core, failure := notary.Open(c, a.members[i].disk, openLog, nonce, errorfs.Wrap(a.folders[i], errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if a.before == nil || op.Kind.ReadOrWrite() != errorfs.OpIsWrite {
@@ -65,6 +65,12 @@ func newAging(t *testing.T, members int) *aging {
 	}
 	a.found()
 	return a
+}
+
+func (a *aging) settings(i int) *config.Node {
+	c := a.config(a.names[i])
+	c.Data, c.Archive, c.Horizon.Duration = "/data", "/archive", shortHorizon
+	return c
 }
 
 func (a *aging) check(err error) {

@@ -101,7 +101,7 @@ func (n *Notary) found(caller string, c protocol.Committee) {
 	}
 	if n.seat(c.ID()) != nil {
 		n.out.Send(caller, n.charters(caller))
-	} else if n.retired.ids[c.ID()] {
+	} else if n.retired.ids[c.ID()] || slices.Contains(n.retired.shelved, c.ID()) {
 		n.refuseRetired(caller, &c)
 	} else if !n.foundsFor(caller) {
 		return

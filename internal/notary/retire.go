@@ -29,6 +29,7 @@ type retired struct {
 	charters []*protocol.Charter
 	ids      map[protocol.CommitteeID]bool
 	claims   map[protocol.CommitteeID]uint64 // The retirees of each that it has no memory of.
+	shelved  []protocol.CommitteeID          // Those that had closings here at the start. Retired or not, they are not new.
 }
 
 // unused reports whether the committee has decided no deadline within this notary's horizon.
@@ -191,12 +192,13 @@ func (n *Notary) tellRetired(name string, wanted func(*protocol.Committee) bool)
 	}
 }
 
-// refuseRetired names to a wallet the retired committees that had some members, so that it asks for a later one.
+// refuseRetired tells a wallet that a committee is over, as are any later ones with its members, so that it asks for the next.
 func (n *Notary) refuseRetired(wallet string, c *protocol.Committee) {
 	const most = 256
 	m := n.charters(wallet)
+	m.Ended = append(m.Ended, c.ID())
 	for _, old := range n.retired.charters {
-		if old.Committee.Founded >= c.Founded && slices.Equal(old.Committee.Members, c.Members) && (len(m.Ended) < most || old.Committee.Founded == c.Founded) {
+		if old.Committee.Founded > c.Founded && slices.Equal(old.Committee.Members, c.Members) && len(m.Ended) < most {
 			m.Ended = append(m.Ended, old.Committee.ID())
 		}
 	}

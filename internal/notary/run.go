@@ -9,7 +9,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"slices"
-	"strings"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -17,7 +16,6 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/files"
 	"example.com/relay/internal/node"
-	"example.com/relay/internal/notary/closing"
 	"example.com/relay/internal/notary/comet"
 	"example.com/relay/internal/notary/keeper"
 	"example.com/relay/internal/notary/store"
@@ -25,6 +23,8 @@ import (
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
+
+const storeDir = "store"
 
 // aloneMark is a file beside the store, from when the notary first sits as a committee of one.
 const aloneMark = "sits-alone"
@@ -37,7 +37,7 @@ const seatFile = "seat-"
 
 // Run is a notary, until ctx ends or its disk fails.
 func Run(ctx context.Context, c *config.Node, w node.World) error {
-	dir := w.Disk.PathJoin(c.Resolve(c.Data), "store")
+	dir := w.Disk.PathJoin(c.Resolve(c.Data), storeDir)
 	err := run(ctx, c, w, dir)
 	if !errors.Is(err, store.ErrCorrupt) {
 		return err
@@ -103,7 +103,8 @@ func run(parent context.Context, c *config.Node, w node.World, dir string) error
 // Open is New, and also recalls what the data folder holds beside the store. It returns the core even with an error, since its logs may have started.
 func Open(c *config.Node, disk store.Store, openLog OpenLog, nonce protocol.Hash, folder vfs.FS) (*Notary, error) {
 	core := New(c, disk, openLog, nonce)
-	core.keeper = keeper.New(closing.Shelf{Disk: folder, Hand: folder.PathJoin(c.Resolve(c.Data), closing.Dir)}, &core.out)
+	core.keeper = keeper.New(shelfOf(c, folder), &core.out)
+	core.retired.shelved = shelfOf(c, folder).Committees()
 	core.configure(c)
 	for _, charter := range core.retired.charters {
 		core.followRetired(charter)
@@ -157,7 +158,7 @@ func recallSeats(core *Notary, disk vfs.FS, folder string) error {
 	}
 	slices.Sort(names)
 	for _, name := range names {
-		if !strings.HasPrefix(name, seatFile) || strings.Contains(name, ".") { // A crash may leave half of a new one.
+		if !isSeatFile(name) {
 			continue
 		}
 		if id := new(protocol.CommitteeID); id.UnmarshalText([]byte(name[len(seatFile):])) == nil && core.retired.ids[*id] {

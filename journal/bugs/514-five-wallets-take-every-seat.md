@@ -1,10 +1,10 @@
 # 514. Five hostile wallets can take all of a notary's seats for good, so that it joins no new committee until its operator raises the limit
 
-- State: open
+- State: fixed
 - Class: E
 - Takes: hostile members
 - Found by: a review of the known gaps
-- Tests: `TestFiveWalletsCannotTakeAllOfANotarysSeatsForGood`
+- Tests: `TestFiveWalletsCannotTakeAllOfANotarysSeatsForGood`, `TestAnIdleCommitteeRetiresAndCannotBeFoundedAgain`
 
 **How it shows.** Five wallets found 8, 4, 2, 1 and 1 committees that nobody needs. A day later an honest wallet gets no committee with that notary, which has all 16 seats taken. Running committees go on.
 
@@ -19,7 +19,7 @@
 
 Keeping every seat in that way would take 16 hostile wallets, but in a larger directory no honest wallet could then found a second committee.
 
-**A way to fix it.** No change to the sharing rule can be a fix. While seats are for good and a notary keeps to `max_committees`, that many wallets fill it with one founding each, and a notary cannot tell that a committee will not be needed.
+**Why it took more.** No change to the sharing rule can be a fix. While seats are for good and a notary keeps to `max_committees`, that many wallets fill it with one founding each, and a notary cannot tell that a committee will not be needed.
 A seat for each new wallet beyond the limit would pass the test, but the limit would then bound nothing.
 
-It takes two new mechanisms. A committee that has long decided nothing must stop renewing its charter, which today it renews for ever, used or not. And one with no charter must sleep on disk, not count as a seat, and wake for a question. Meanwhile a notary can list its `founders`, or raise `max_committees`.
+**The fix.** A committee that has decided nothing for a horizon stops renewing its charter, no longer counts as a seat once that has run out, and [retires](../closings.md). So no seat is for good. Wallets that go on making up payments can still hold seats, which is [bug 1720](1720-made-up-payments-keep-seats.md).

@@ -266,8 +266,9 @@ func (a *Asker) Settled(e *protocol.Escrow) {
 func (a *Asker) askOverdue(now protocol.Instant) {
 	for _, qs := range a.overdue {
 		few, bulk := qs.take(now, a.book.Holds, a.rationOf(qs.committee))
+		qs.deserted = qs.deserted || now.Sub(qs.heard) > desertedAfter
 		for _, n := range a.notaries {
-			if len(few)+len(bulk) > 0 && a.sits(n, qs.committee) {
+			if len(few)+len(bulk) > 0 && (qs.deserted || a.sits(n, qs.committee)) {
 				a.sendAsk(n, few, false)
 				a.sendAsk(n, bulk, true)
 			}

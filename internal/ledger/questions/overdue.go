@@ -23,6 +23,8 @@ const (
 	askAtLeast = 3 * time.Second
 	// A committee that has answered nothing for silentAfter may never answer. Until it does, it gets only a few repeats at a time.
 	silentAfter = 10 * time.Second
+	// After desertedAfter other notaries are asked too, since any that is given a copy of its closings can answer.
+	desertedAfter = 30 * time.Second
 	// A question that has been open for yieldAfter makes way for one that waits. A wound-up committee may never answer it.
 	yieldAfter = time.Minute
 )
@@ -38,6 +40,7 @@ type questions struct {
 	repeats   node.Timers[*question]
 	heard     protocol.Instant // When it last answered, or had nothing to answer.
 	repeated  protocol.Instant
+	deserted  bool
 	alarmed   bool // An escrow has been found stranded.
 }
 

@@ -174,7 +174,7 @@ func TestAPeerThatIsLostJustAfterTheStartStopsNothing(t *testing.T) {
 func TestNoCommitteeIsReplacedWhileLinksAreStillComing(t *testing.T) {
 	c := wallettest.New(t)
 	four := protocol.Committee{Members: firms.Members([]protocol.PublicKey{wallettest.Key("N").Public(), {1}, {2}, {3}}...)}
-	c.Market.Charters()[four.ID()] = &protocol.Charter{Committee: four}
+	c.Market.Charters()[four.ID()] = &protocol.Charter{Committee: four, Until: protocol.Never}
 	slowStart := clock.Add(3 * market.FoundingTime)
 	if c.Step(slowStart, "N", &protocol.Charters{}); !c.Market.AwaitsQuorum() {
 		t.Error("it does not wait for the others, though the first has only just answered")

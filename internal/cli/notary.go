@@ -1,0 +1,93 @@
+package cli
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/spf13/cobra"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/notary"
+)
+
+func withNotaryCommands(cmd *cobra.Command) *cobra.Command {
+	cmd.AddCommand(notaryBackupCommand(), notaryRestoreCommand())
+	return cmd
+}
+
+func loadNotary(path string) (*config.Node, error) {
+	c, err := config.Load(path)
+	if err == nil && c.Self().Role != config.Notary {
+		err = fmt.Errorf("%s is not a notary's configuration", path)
+	}
+	return c, err
+}
+
+func notaryBackupCommand() *cobra.Command {
+	var every time.Duration
+	cmd := &cobra.Command{
+		Use: "backup CONFIG FOLDER", Short: "Back up a notary while it runs, copying only what is new",
+		Long: `Copy a notary's seats and closings to FOLDER, or bring the backup there up to date.
+Run it on the notary's machine, as its user. The notary may be running or stopped.
+
+Each closing is checked before it is copied, and nothing in FOLDER is ever deleted.
+The notary's keys and settings are not copied. "relay notary restore" takes FOLDER.`,
+		Example: "  relay notary backup accra/node.toml /mnt/backups/accra --every 10s",
+		Args:    cobra.ExactArgs(2),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			c, err := loadNotary(args[0])
+			if err != nil {
+				return err
+			}
+			pass, err := notary.Backup(c, vfs.Default, args[1])
+			if err != nil {
+				return err
+			}
+			lock, err := vfs.Default.Lock(vfs.Default.PathJoin(args[1], "backup-lock"))
+			if err != nil {
+				return fmt.Errorf("is another backup being made in %s? %w", args[1], err)
+			}
+			defer lock.Close()
+			for {
+				copied, err := pass()
+				if err == nil && (copied > 0 || every <= 0) {
+					fmt.Fprintf(cmd.OutOrStdout(), "%s is up to date. New closings: %d.\n", args[1], copied)
+				}
+				if every <= 0 {
+					return err
+				} else if err != nil {
+					cmd.PrintErrln(err)
+				}
+				select {
+				case <-time.After(every):
+				case <-cmd.Context().Done():
+					return err
+				}
+			}
+		},
+	}
+	cmd.Flags().DurationVar(&every, "every", 0, "keep running, and bring it up to date this often")
+	return cmd
+}
+
+func notaryRestoreCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "restore CONFIG FOLDER", Short: "Give a notary that has lost its data folder what its backup holds",
+		Long: `Put back a notary's seats and closings. Then start it as usual. It signs nothing
+until it has caught up with the other members, so it cannot contradict what it signed
+after the backup was made.`,
+		Args: cobra.ExactArgs(2),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			c, err := loadNotary(args[0])
+			if err != nil {
+				return err
+			}
+			closings, err := notary.Restore(c, vfs.Default, args[1])
+			if err == nil {
+				fmt.Fprintf(cmd.OutOrStdout(), "Closings put back: %d. Start the notary, and it catches up with the other members.\n", closings)
+			}
+			return err
+		},
+	}
+}

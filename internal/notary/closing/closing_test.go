@@ -1,0 +1,128 @@
+package closing
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/relay/lab/firms"
+	"example.com/relay/protocol"
+)
+
+var key = protocol.KeyFromSeed(protocol.Hash{1})
+
+func charter() *protocol.Charter {
+	return &protocol.Charter{
+		Committee: protocol.Committee{Members: firms.Members(key.Public())},
+		Grants:    []protocol.Grant{*firms.Entry(key, key.Public()).GrantOf(protocol.Signing, key.Public().Key(), protocol.Never)},
+	}
+}
+
+func sealed(span Span, executed []Executed) []byte {
+	d := Draw(charter(), span, 1, protocol.Hash{1}, executed)
+	return d.Sealed([]protocol.Vote{{Signature: key.Sign(d.Statement)}})
+}
+
+// payments have deadlines from 1 to 100, and are accepted in batches.
+func payments(n, batch int) (all []Executed) {
+	for len(all) < n {
+		var leaves []protocol.Hash
+		for i := len(all); i < min(len(all)+batch, n); i++ {
+			leaves = append(leaves, protocol.Digest("test", &i))
+		}
+		for i, proof := range key.SignAll("test", leaves) {
+			rank := protocol.Rank{Deadline: protocol.Instant(1 + 100*len(all)/n), Payment: protocol.PaymentID(protocol.Digest("test", &leaves[i]))}
+			all = append(all, Executed{rank, proof})
+		}
+	}
+	return all
+}
+
+func TestAClosingProvesEachVerdictAndNeverTheOther(t *testing.T) {
+	for _, n := range []int{0, 1, blockPayments - 1, blockPayments, blockPayments + 1, 3 * blockPayments} {
+		all := payments(2*n+1, 16)
+		var executed []Executed
+		for i := 1; i < len(all); i += 2 {
+			executed = append(executed, all[i])
+		}
+		file := sealed(Span{0, 100}, executed)
+		r := must(Read(bytes.NewReader(file), int64(len(file))))
+		for i, p := range all {
+			leaf := must(r.Prove(p.Rank))
+			if root, ok := leaf.Verdict().Root(p.Deadline, leaf.Path); !ok || root != r.top.Root() || leaf.Execute != (i%2 == 1) {
+				t.Fatalf("of %d, payment %d has %+v", n, i, leaf)
+			}
+			if gap, _, carried := protocol.GapIn(leaf.Path); carried && slices.ContainsFunc(executed, func(e Executed) bool { return gap.Covers(e.Rank) }) {
+				t.Fatalf("of %d, a gap covers one that executed", n)
+			}
+			if leaf.Execute && leaf.Acceptance.Signature != p.Acceptance.Signature {
+				t.Fatalf("of %d, payment %d has another's acceptance", n, i)
+			}
+		}
+	}
+}
+
+func TestAPaymentTakesUnder200BytesInAnyBatch(t *testing.T) {
+	const n = 2 * blockPayments
+	for _, batch := range []int{1, 4, 32, protocol.MaxAnswers} {
+		size := len(sealed(Span{0, 100}, payments(n, batch))) / n
+		if t.Logf("%d bytes in batches of %d", size, batch); size >= 200 {
+			t.Fail()
+		}
+	}
+}
+
+func TestEveryByteOfAClosingIsChecked(t *testing.T) {
+	file, id := sealed(Span{0, 100}, payments(3, 2)), charter().Committee.ID()
+	for i := range file {
+		if file[i] ^= 1; Check(bytes.NewReader(file), int64(len(file)), id, Span{0, 100}) == nil {
+			t.Fatalf("byte %d is not", i)
+		}
+		file[i] ^= 1
+	}
+	// A forger mends the checksums too.
+	genuine, changed := Draw(charter(), Span{0, 100}, 1, protocol.Hash{}, payments(3, 2)), payments(3, 2)
+	changed[0].Acceptance.Signature[0]++
+	forged := Draw(charter(), Span{0, 100}, 1, protocol.Hash{}, changed)
+	forged.Blocks[0].Root = genuine.Blocks[0].Root
+	file = forged.Sealed([]protocol.Vote{{Signature: key.Sign(genuine.Statement)}})
+	if Check(bytes.NewReader(file), int64(len(file)), id, Span{0, 100}) == nil {
+		t.Error("an acceptance can be changed")
+	}
+}
+
+func TestVerifyNamesWhatIsWrongWithAnArchive(t *testing.T) {
+	id, spans := charter().Committee.ID(), []Span{{0, 100}, {100, 200}, {200, protocol.Never}}
+	for want, harm := range map[string]func(Shelf) error{
+		"":                            func(Shelf) error { return nil },
+		"from 0 to 100 are missing":   func(s Shelf) error { return s.Disk.Remove(s.path(s.Archive, id, spans[0])) },
+		"from 100 to 200 are missing": func(s Shelf) error { return s.Disk.Remove(s.path(s.Hand, id, spans[1])) },
+		"it is really":                func(s Shelf) error { return s.Put(id, spans[1], sealed(spans[2], nil)) },
+		"wrong length":                func(s Shelf) error { return s.Put(id, spans[1], append(sealed(spans[1], nil), 0)) },
+	} {
+		s := Shelf{vfs.NewMem(), "/hand", "/archive"}
+		for _, span := range spans {
+			must(0, s.Put(id, span, sealed(span, nil)))
+		}
+		must(0, s.Move(150))
+		must(0, harm(s))
+		reports, err := Verify(s.Disk, []string{s.Archive, s.Hand}, []protocol.PublicKey{key.Public()}, 0)
+		if want == "" && (err != nil || reports[0].Closings != 3) || want != "" && (err == nil || !strings.Contains(err.Error(), want)) {
+			t.Errorf("want %q, got %v and %v", want, reports, err)
+		}
+		if _, err := Verify(s.Disk, []string{s.Hand}, []protocol.PublicKey{{1}}, protocol.Never); err == nil {
+			t.Error("a stranger's closings pass")
+		}
+	}
+}
+
+func BenchmarkDraw(b *testing.B) {
+	all, c := payments(1<<15, 16), charter()
+	for b.Loop() {
+		Draw(c, Span{0, 100}, 1, protocol.Hash{}, slices.Clone(all))
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(all)), "ns/payment")
+}
