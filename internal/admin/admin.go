@@ -178,6 +178,6 @@ func (s *server) reload() error {
 		return err
 	}
 	s.reloadFailed.Store(nil)
-	slog.Info("reloaded", "members", len(next.Network.Members))
+	slog.Info("reloaded", "members", len(next.Network.All()))
 	return nil
 }

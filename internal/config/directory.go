@@ -78,24 +78,26 @@ func ceilMS(d time.Duration) int { return int((d + time.Millisecond - 1).Millise
 type Directory struct {
 	Format  int      `json:"format"`
 	Ledgers []Ledger `json:"ledgers,omitempty"`
+	// Members is empty in the directory of a running node. Its code uses Member, Names or All.
 	Members []Member `json:"members"`
 	// Signed is what all this follows from. It is nil in a directory that a test has made up.
 	Signed *directory.Register `json:"-"`
 
+	found
 	ledgers     map[string]*Ledger
-	byName      map[string]*Member
-	byKey       map[protocol.PublicKey]*Member
-	byIdentity  map[protocol.PublicKey]*Member
-	revocations bool // Some firm has made one.
+	revocations bool              // Some firm has made one.
+	addresses   map[string]string // Those that a node's settings give, in place of the entries'.
 
-	proofs map[keyClaim]bool // Whether each is good, for the keys that several members list.
-	thief  string            // Another member that has proved that it holds our own key.
+	// These are for the keys that several members list.
+	holders map[protocol.PublicKey]string // Empty if none can show that it holds the key.
+	proofs  map[keyClaim]bool             // Whether each is good.
+	thief   string                        // Another member that has proved that it holds our own key.
 }
 
 // Index checks the directory and makes it ready for look-ups.
 func (d *Directory) Index() error {
-	d.ledgers, d.byName, d.byKey = map[string]*Ledger{}, map[string]*Member{}, map[protocol.PublicKey]*Member{}
-	d.byIdentity = map[protocol.PublicKey]*Member{}
+	d.ledgers = map[string]*Ledger{}
+	d.forget(false)
 	d.listWaiting()
 	for i := range d.Ledgers {
 		if err := d.addLedger(&d.Ledgers[i]); err != nil {
@@ -130,7 +132,7 @@ func (d *Directory) addMember(m *Member) error {
 	if m.Identity() == (protocol.PublicKey{}) {
 		return errors.New("a key of zeros stands for nobody, and anybody can sign for it")
 	}
-	d.byName[m.Name] = m
+	d.byName[m.Name], d.byRole[m.Role] = m, append(d.byRole[m.Role], m.Name)
 	if m.Key != (protocol.PublicKey{}) {
 		d.byKey[m.Key] = m
 	}
@@ -156,19 +158,3 @@ func (d *Directory) addMember(m *Member) error {
 
 // Ledger returns nil if there is none with this ID.
 func (d *Directory) Ledger(id string) *Ledger { return d.ledgers[id] }
-
-// Member returns nil if there is none of this name.
-func (d *Directory) Member(name string) *Member { return d.byName[name] }
-
-// Holder returns the member with this link key, or nil.
-func (d *Directory) Holder(key protocol.PublicKey) *Member { return d.byKey[key] }
-
-// Identified returns the first member of the firm with this identity, or nil. Only a ledger has more than one.
-// If several firms share the identity, a notary comes first, since committees know their members by nothing else.
-func (d *Directory) Identified(identity protocol.PublicKey) *Member { return d.byIdentity[identity] }
-
-// Is reports whether name is a member with this role.
-func (d *Directory) Is(name string, role Role) bool {
-	m := d.byName[name]
-	return m != nil && m.Role == role
-}

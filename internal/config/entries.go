@@ -2,6 +2,7 @@ package config
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -75,31 +76,71 @@ func ReadMembers(path string) (*Directory, error) {
 }
 
 // DirectoryOf lists the members of the firms that are admitted.
-func DirectoryOf(r *directory.Register) *Directory { return directoryAt("", r, nil) }
+func DirectoryOf(r *directory.Register) *Directory { return directoryAt("", r, nil).whole() }
 
-// directoryAt is DirectoryOf as one member sees it. It checks no proof that an earlier directory, which may be nil, has checked.
+// directoryAt is a directory as one member sees it. It checks no proof that an earlier directory, which may be nil, has checked.
 func directoryAt(self string, r *directory.Register, earlier *Directory) *Directory {
-	d := &Directory{Format: Format, Signed: r}
-	for _, name := range r.Names() {
-		f := r.Firm(name)
-		switch e := f.Entry; {
-		case e.Role == protocol.LedgerRole:
-			d.listLedger(e, f.Admission.Admitted)
-		case !f.Admission.Admitted:
-		case e.Role != protocol.WalletRole:
-			d.Members = append(d.Members, memberOf(e, e.Nodes[0], Role(e.Role.String()), ""))
-		default:
-			id, _, _ := strings.Cut(name, "/")
-			if l := r.Firm(id).Entry; l != nil && l.Role == protocol.LedgerRole && names(l, e) && names(e, l) {
-				d.Members = append(d.Members, memberOf(e, e.Nodes[0], Wallet, id))
-			}
-		}
+	d := &Directory{Format: Format, Signed: r, ledgers: map[string]*Ledger{}, revocations: r.HasRevocations()}
+	d.forget(true)
+	ids := r.NamesOf(protocol.LedgerRole)
+	d.Ledgers = slices.Grow(d.Ledgers, len(ids))
+	for i, id := range ids {
+		d.Ledgers = append(d.Ledgers, d.describe(id))
+		d.ledgers[id] = &d.Ledgers[i]
 	}
 	d.settleKeys(self, earlier)
+	return d
+}
+
+// whole decodes all the members of a directory that is not yet in use.
+func (d *Directory) whole() *Directory {
+	d.Members = d.All()
 	if err := d.Index(); err != nil {
 		panic(fmt.Sprintf("config: entries that were checked make no directory: %v", err))
 	}
 	return d
+}
+
+// membersOf decodes those of some firms.
+func (d *Directory) membersOf(firms ...string) (members []Member) {
+	for _, name := range firms {
+		f := d.Signed.Firm(name)
+		switch e := f.Entry; {
+		case e == nil:
+		case e.Role == protocol.LedgerRole:
+			members = append(members, membersOfLedger(f)...)
+		case !f.Admission.Admitted:
+		case e.Role != protocol.WalletRole:
+			members = append(members, memberOf(e, e.Nodes[0], Role(e.Role.String()), ""))
+		case partners(d.Signed.Firm(ledgerOf(name)).Entry, e):
+			members = append(members, memberOf(e, e.Nodes[0], Wallet, ledgerOf(name)))
+		}
+	}
+	for _, m := range members {
+		members = append(members, m.waiting()...)
+	}
+	for i := range members {
+		m := &members[i]
+		if holder, contested := d.holders[m.Key]; contested && holder != m.Name {
+			m.Key = protocol.PublicKey{}
+		}
+		if address, given := d.addresses[m.Name]; given && m.For == "" {
+			m.Address = address
+		}
+		if m.Standby != "" {
+			m.Standby = cmp.Or(d.addresses[SecondOf(m.Name)], m.Standby)
+		}
+	}
+	return members
+}
+
+func ledgerOf(wallet string) string {
+	id, _, _ := strings.Cut(wallet, "/")
+	return id
+}
+
+func partners(ledger, wallet *protocol.Entry) bool {
+	return ledger != nil && wallet != nil && ledger.Role == protocol.LedgerRole && names(ledger, wallet) && names(wallet, ledger)
 }
 
 func names(e, partner *protocol.Entry) bool {
@@ -114,23 +155,37 @@ func memberOf(e *protocol.Entry, n protocol.Node, role Role, ledger string) Memb
 	return m
 }
 
-// listLedger lists even one that has been expelled, since running nodes cannot forget a ledger. Its nodes then have no keys.
-func (d *Directory) listLedger(e *protocol.Entry, admitted bool) {
-	a, operator := e.Abilities, e.Name+"/operator"
-	d.Ledgers = append(d.Ledgers, Ledger{
-		ID: e.Name, Asset: a.Asset, Scale: a.Scale, Operator: operator, Expelled: !admitted,
+// describe takes even a ledger that has been expelled, since running nodes cannot forget one. Its nodes then have no keys.
+func (d *Directory) describe(id string) Ledger {
+	f := d.Signed.Firm(id)
+	a := f.Entry.Abilities
+	l := Ledger{
+		ID: id, Asset: a.Asset, Scale: a.Scale, Operator: id + "/operator", Expelled: !f.Admission.Admitted,
 		MessageMS: ceilMS(a.Message), CommitMS: ceilMS(a.Commit), FailoverMS: ceilMS(a.Failover), SkewMS: ceilMS(a.Skew),
-	})
-	for _, n := range e.Nodes {
-		if !admitted {
-			n = protocol.Node{Name: n.Name}
-		}
-		if n.Name == operator {
-			d.Members = append(d.Members, memberOf(e, n, Client, ""))
-		} else {
-			d.Members = append(d.Members, memberOf(e, n, Replica, e.Name))
+	}
+	for _, m := range membersOfLedger(f) {
+		if m.Role == Replica {
+			l.Replicas = append(l.Replicas, m.Name)
 		}
 	}
+	if wallet := d.Signed.Firm(id + "/wallet"); partners(f.Entry, wallet.Entry) && wallet.Admission.Admitted {
+		l.Wallet = wallet.Entry.Name
+	}
+	return l
+}
+
+func membersOfLedger(f directory.Firm) (members []Member) {
+	for _, n := range f.Entry.Nodes {
+		if !f.Admission.Admitted {
+			n = protocol.Node{Name: n.Name}
+		}
+		if n.Name == f.Entry.Name+"/operator" {
+			members = append(members, memberOf(f.Entry, n, Client, ""))
+		} else {
+			members = append(members, memberOf(f.Entry, n, Replica, f.Entry.Name))
+		}
+	}
+	return members
 }
 
 // A keyClaim is a node's proof that it holds the key that it lists.
@@ -157,30 +212,31 @@ func (d *Directory) proven(m *Member, earlier *Directory) bool {
 // settleKeys leaves a link key that several members list to the first that can show that it holds it.
 // A node puts itself first, or a thief that listed its key would keep it from running, and so from revoking that.
 func (d *Directory) settleKeys(self string, earlier *Directory) {
-	listed := make(map[protocol.PublicKey]int, len(d.Members))
-	for _, m := range d.Members {
+	d.proofs = map[keyClaim]bool{}
+	holders := map[protocol.PublicKey]string{}
+	var firms []string
+	for _, key := range d.Signed.Contested() {
+		firms = append(firms, d.Signed.Listers(key)...)
+		holders[key] = ""
+	}
+	slices.Sort(firms)
+	members, listed := d.membersOf(slices.Compact(firms)...), map[protocol.PublicKey]int{}
+	for _, m := range members {
 		listed[m.Key]++
 	}
-	d.proofs = map[keyClaim]bool{}
-	holders := map[protocol.PublicKey]*Member{}
-	for i := range d.Members {
-		m := &d.Members[i]
-		switch holder := holders[m.Key]; {
-		case listed[m.Key] == 1 || m.Key == protocol.PublicKey{}:
-		case !d.proven(m, earlier):
-			m.Key = protocol.PublicKey{}
-		case holder == nil:
-			holders[m.Key] = m
+	for i := range members {
+		m := &members[i]
+		switch holder, contested := holders[m.Key]; {
+		case !contested, listed[m.Key] > 1 && m.For == "" && !d.proven(m, earlier):
+		case holder == "":
+			holders[m.Key] = m.Name
 		case m.Name == self:
-			holders[m.Key], d.thief = m, holder.Name
-			holder.Key = protocol.PublicKey{}
-		default:
-			if holder.Name == self {
-				d.thief = m.Name
-			}
-			m.Key = protocol.PublicKey{}
+			holders[m.Key], d.thief = self, holder
+		case holder == self:
+			d.thief = m.Name
 		}
 	}
+	d.holders = holders
 }
 
 // ReadNetwork returns the directory as the node would have it at a start, with its pins and its memory. It needs no key.
@@ -190,16 +246,23 @@ func (n *Node) ReadNetwork() (*Directory, error) {
 	if err != nil {
 		return nil, err
 	}
-	return directoryAt(n.Name, r, nil), nil
+	return directoryAt(n.Name, r, nil).whole(), nil
 }
 
 // readNetwork adds the directory's file to what the node remembers. So it checks only the
 // signatures that it has not seen, and no file can give a name away or bring an old entry back.
 func (n *Node) readNetwork() (*directory.Register, error) {
+	if n.Remembered = n.recallTable(); n.Remembered != nil {
+		return n.Remembered, nil
+	}
 	path := n.Resolve(n.Directory)
+	n.filed = hashOf(path)
 	file, err := ReadEntries(path)
 	if err != nil {
 		return nil, err
+	}
+	if !bytes.Equal(n.filed, hashOf(path)) {
+		n.filed = nil // It is being replaced.
 	}
 	remembered, err := n.recall()
 	if err == nil {
@@ -212,7 +275,8 @@ func (n *Node) readNetwork() (*directory.Register, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	return r, nil
+	n.Remembered = n.Remembered.Packed() // A large one is thus never what is returned, and the node will write its table.
+	return r.Packed(), nil
 }
 
 // Copies returns the entries in the node's directory file, and those that it remembers. It checks no signature.
@@ -281,7 +345,12 @@ func (n *Node) Remember(disk vfs.FS) error {
 	if err := disk.MkdirAll(n.Resolve(n.Data), 0o700); err != nil {
 		return err
 	}
-	return files.Replace(disk, n.memory(), append(sum[:], body...))
+	memory := append(sum[:], body...)
+	if err := files.Replace(disk, n.memory(), memory); err != nil {
+		return err
+	}
+	n.writeTable(disk, memory)
+	return nil
 }
 
 // maxEarlier is how many of its own firm's earlier entries a node remembers.
@@ -327,15 +396,7 @@ func (n *Node) With(r *directory.Register) *Node {
 // adopt reports whether the node is listed, with a key that it holds.
 func (n *Node) adopt(r *directory.Register) (held bool) {
 	n.Network = directoryAt(n.Name, r, n.Network)
-	for name, address := range n.Addresses {
-		switch m := n.Network.Member(name); {
-		case m == nil:
-		case m.For == "":
-			m.Address = address
-		case name == SecondOf(m.For):
-			n.Network.Member(m.For).Standby = address
-		}
-	}
+	n.Network.addresses = n.Addresses
 	if n.waitsFor != "" {
 		*n = *n.Waiting() // Its firm may have given its standby up.
 	}

@@ -32,6 +32,7 @@ type Node struct {
 	Duty Duty
 
 	waitsFor string           // Its member's name, while it goes by another.
+	filed    []byte           // The hash of its directory's file, as it was when loaded.
 	served   *tls.Certificate // A wallet's, as it was when loaded.
 }
 

@@ -10,10 +10,10 @@ func (r *review) privateWallets() {
 	if r.Wallet == nil || !r.Wallet.OpenPayments || r.Wallet.PrivateWallets {
 		return
 	}
-	for i := range r.Network.Members {
-		m := &r.Network.Members[i]
+	for _, name := range r.Network.Names(Wallet) {
+		m := r.Network.Member(name)
 		u, err := url.Parse(m.API)
-		if err != nil || m.Role != Wallet || m.Name == r.Name {
+		if err != nil || m.Name == r.Name {
 			continue
 		}
 		ip, _ := netip.ParseAddr(u.Hostname())

@@ -14,7 +14,7 @@ import (
 // A wallet or a connector with a standby is one member at two addresses. Whichever node is active goes by the member's name.
 // The other is a client meanwhile, under that name and its own number, so that it takes no link from its partner.
 
-const first, second = "/1", directory.Second
+const first, second = directory.First, directory.Second
 
 // A Duty says which of its member's nodes a process is, and since when it has been active.
 type Duty struct {
@@ -53,17 +53,24 @@ func (m *Member) APIs() string {
 	return m.API
 }
 
+// waiting returns the members that a member's two nodes are while they wait, if it has two.
+func (m *Member) waiting() (both []Member) {
+	if m.Standby == "" {
+		return nil
+	}
+	for _, n := range directory.Waiting(m.Name, m.Key) {
+		both = append(both, Member{Name: n.Name, Role: Client, Key: n.Key, For: m.Name, Firm: m.Firm})
+	}
+	return both
+}
+
 // listWaiting adds the members that waiting nodes are. Their keys only name them: nobody holds one, so another firm that lists it loses it.
 func (d *Directory) listWaiting() {
 	d.Members = slices.DeleteFunc(d.Members, func(m Member) bool { return m.For != "" })
 	listed, taken := len(d.Members), map[protocol.PublicKey]bool{}
 	for _, m := range d.Members {
-		if m.Standby == "" {
-			continue
-		}
-		for _, name := range []string{m.Name + first, m.Name + second} {
-			key := protocol.PublicKey(protocol.Digest("waiting node", &m.Key, &name))
-			d.Members, taken[key] = append(d.Members, Member{Name: name, Role: Client, Key: key, For: m.Name, Firm: m.Firm}), true
+		for _, w := range m.waiting() {
+			d.Members, taken[w.Key] = append(d.Members, w), true
 		}
 	}
 	for i := range listed {

@@ -61,7 +61,7 @@ func TestTheRevocationsOfBothRivalsHoldEverywhereUntilAnEntryFollowsBoth(t *test
 	c.pass(20 * time.Second)
 	for i, n := range c.nodes {
 		recalled, err := New(r.Keeper, nil).With(n.Held().All(), Self)
-		if err != nil || recalled.listing.Digest != n.Held().listing.Digest {
+		if err != nil || recalled.listing().Digest != n.Held().listing().Digest {
 			t.Errorf("node %d recalls another entry after a restart: %v", i, err)
 		}
 		for _, held := range []*Register{n.Held(), recalled} {

@@ -89,8 +89,8 @@ type Gossip struct {
 // digests are those of a peer's Compare.
 type digests struct{ entries, revoked protocol.Hash }
 
-func (d digests) agree(ours *protocol.Compare) bool {
-	return d.entries == ours.Digest && (d.revoked == ours.Revoked || d.revoked == protocol.Hash{})
+func (d digests) agree(ours digests) bool {
+	return d.entries == ours.entries && (d.revoked == ours.revoked || d.revoked == protocol.Hash{})
 }
 
 // A page is some firms' entries, or else their rivals.
@@ -119,7 +119,7 @@ func (g *Gossip) Held() *Register { return g.held }
 // Differs reports whether a message is a peer's comparison that shows other entries than those held.
 func (g *Gossip) Differs(message any) bool {
 	m, ok := message.(*protocol.Compare)
-	return ok && m.Digest != g.held.listing.Digest
+	return ok && m.Digest != g.held.digests.entries
 }
 
 // Covered returns the peers that have been found, since the last call, to list no firm that Held lacks, other than expelled ones.
@@ -185,7 +185,7 @@ func (g *Gossip) answerExpulsions(peer string, theirs []protocol.Admission) {
 // readmissions returns what the register holds that undoes any of some expulsions.
 func (r *Register) readmissions(expulsions []protocol.Admission) (undone []protocol.Admission) {
 	for i := range expulsions {
-		if a := r.firms[expulsions[i].Name].Admission; readmits(a, &expulsions[i]) {
+		if a := r.Firm(expulsions[i].Name).Admission; readmits(a, &expulsions[i]) {
 			undone = append(undone, *a)
 		}
 	}
@@ -200,7 +200,7 @@ func cost(m *protocol.Directory) (signatures int) {
 }
 
 func (g *Gossip) compare(now protocol.Instant, peer string) {
-	g.send(peer, &protocol.Compare{Digest: g.held.listing.Digest, Revoked: g.held.listing.Revoked})
+	g.send(peer, &protocol.Compare{Digest: g.held.digests.entries, Revoked: g.held.digests.revoked})
 	g.compareLater(now)
 }
 
@@ -211,18 +211,18 @@ func (g *Gossip) compareLater(now protocol.Instant) {
 }
 
 func (g *Gossip) compared(now protocol.Instant, from string, m *protocol.Compare) {
-	ours := &g.held.listing
 	g.peers[from] = digests{m.Digest, m.Revoked}
-	if m.Digest == ours.Digest {
+	if m.Digest == g.held.digests.entries {
 		g.covered[from] = true
 	}
-	if g.peers[from].agree(ours) {
+	if g.peers[from].agree(g.held.digests) {
 		return
 	}
 	g.compareLater(now)
 	if len(m.Names) != len(m.Serials) || len(m.Marks) != 0 && len(m.Marks) != len(m.Names) {
 		return
 	}
+	ours := g.held.listing()
 	if !g.work.Allow(now, from, 1+(len(ours.Names)+len(m.Names))/namesPerWork) && (len(m.Names) == 0 || !g.regular.Allow(now, from, regularCost)) {
 		return
 	}
@@ -232,7 +232,7 @@ func (g *Gossip) compared(now protocol.Instant, from string, m *protocol.Compare
 	}
 	// Digests are not enough, since a two-faced firm can keep them apart for ever.
 	lacked := func(name string) bool {
-		return g.held.firms[name].Entry == nil && !slices.Contains(g.expelled[from], name)
+		return !hasEntry(g.held.summary(name)) && !slices.Contains(g.expelled[from], name)
 	}
 	if !slices.ContainsFunc(m.Names, lacked) {
 		g.covered[from] = true
@@ -293,7 +293,7 @@ func (g *Gossip) missed(now protocol.Instant, peer string, lacking []string) (pa
 
 // pages returns those of some firms' entries, and then those of their rivals.
 func (g *Gossip) pages(now protocol.Instant, names []string) []page {
-	forked := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return g.held.branches[name] == nil })
+	forked := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return g.held.branchesOf(name) == nil })
 	return slices.Concat(inTurn(now, names, false), inTurn(now, forked, true))
 }
 
@@ -358,7 +358,7 @@ func (g *Gossip) Take(now protocol.Instant, from string, m *protocol.Directory) 
 	g.takeWaiting(now)
 	changes, newcomers := new(protocol.Directory), &protocol.Directory{Admissions: g.newAdmissions(now, m.Admissions)}
 	for _, e := range m.Entries {
-		switch held := g.held.firms[e.Name].Entry; {
+		switch held := g.held.Firm(e.Name).Entry; {
 		case held == nil:
 			newcomers.Entries = append(newcomers.Entries, e)
 		case e.Identity != held.Identity:
@@ -385,7 +385,7 @@ func (g *Gossip) noteExpelled(from string, admissions []protocol.Admission) {
 	const most = 256
 	for _, a := range admissions {
 		names := g.expelled[from]
-		if !a.Admitted && g.held.firms[a.Name].Entry == nil && len(a.Name) <= protocol.MaxName && len(names) < most && !slices.Contains(names, a.Name) {
+		if !a.Admitted && g.held.Firm(a.Name).Entry == nil && len(a.Name) <= protocol.MaxName && len(names) < most && !slices.Contains(names, a.Name) {
 			g.expelled[from] = append(names, a.Name)
 		}
 	}
@@ -397,7 +397,7 @@ func (g *Gossip) take(now protocol.Instant, from string, news *protocol.Director
 		return
 	}
 	next, err := g.held.With(news, Peer)
-	taken := later(&next.listing, &g.held.listing)
+	taken := later(next.listing(), g.held.listing())
 	if from != "" { // A handshake has paid for itself.
 		kept := new(protocol.Directory)
 		for _, name := range taken {
@@ -412,7 +412,7 @@ func (g *Gossip) take(now protocol.Instant, from string, news *protocol.Director
 		slog.Debug("refused some of a peer's directory", "from", from, "cause", err)
 	}
 	// Only what is genuine is charged to its signer, or a forger could hold up a firm's revocation.
-	g.admissions.Charge(now, "", len(next.firms)-len(g.held.firms))
+	g.admissions.Charge(now, "", next.count-g.held.count)
 	for _, name := range taken {
 		limit, bucket, tokens := g.ownAllowance(from, name)
 		limit.Allow(now, bucket, tokens)
@@ -425,8 +425,8 @@ func (g *Gossip) take(now protocol.Instant, from string, news *protocol.Director
 func (g *Gossip) newAdmissions(now protocol.Instant, offered []protocol.Admission) []protocol.Admission {
 	var fresh, rival []protocol.Admission
 	for _, a := range offered {
-		switch held := g.held.firms[a.Name].Admission; {
-		case held == nil && len(g.held.firms)+len(fresh) < maxFirms && g.admissions.Wait(now, "", 1+len(fresh)) == 0:
+		switch held := g.held.Firm(a.Name).Admission; {
+		case held == nil && g.held.count+len(fresh) < maxFirms && g.admissions.Wait(now, "", 1+len(fresh)) == 0:
 			fresh = append(fresh, a)
 		case readmits(&a, held):
 			fresh = append(fresh, a)
@@ -497,7 +497,7 @@ func (g *Gossip) Adopt(now protocol.Instant, next *Register) {
 			g.send(peer, &protocol.Directory{Admissions: page})
 		}
 	}
-	names := later(&next.listing, &was.listing)
+	names := later(next.listing(), was.listing())
 	if len(names) == 0 {
 		return
 	}
@@ -513,7 +513,7 @@ func (g *Gossip) Adopt(now protocol.Instant, next *Register) {
 			g.send(peer, m)
 		}
 		g.compare(now, peer)
-		if g.peers[peer].entries == next.listing.Digest { // It will not answer, since it agrees.
+		if g.peers[peer].entries == next.digests.entries { // It will not answer, since it agrees.
 			g.covered[peer] = true
 		}
 	}
@@ -526,8 +526,8 @@ func (g *Gossip) Ready(now protocol.Instant) protocol.Instant {
 	if due(now, g.next) {
 		g.next = 0
 		for _, peer := range slices.Sorted(maps.Keys(g.peers)) {
-			if !g.peers[peer].agree(&g.held.listing) {
-				g.send(peer, &g.held.listing)
+			if !g.peers[peer].agree(g.held.digests) {
+				g.send(peer, g.held.listing())
 				g.compareLater(now)
 			}
 		}

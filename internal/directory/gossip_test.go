@@ -77,7 +77,7 @@ func TestANodeThatWasAwayCatchesUpWhenItsLinkComesUp(t *testing.T) {
 	old, all := register(t, firms[0]), register(t, firms...)
 	for _, c := range []*chain{newChain(all, old), newChain(old, all)} {
 		for _, n := range c.nodes {
-			if n.Held().listing.Digest != all.listing.Digest {
+			if n.Held().listing().Digest != all.listing().Digest {
 				t.Errorf("it knows %d firms of %d", len(n.Held().Names()), len(firms))
 			}
 		}
@@ -217,7 +217,7 @@ func TestAPeerIsCoveredOnceAllItsFirmsAreHeld(t *testing.T) {
 	}
 
 	g := NewGossip(old, func(string, wire.Value) {})
-	g.Hear(1e15, "knows more", &all.listing)
+	g.Hear(1e15, "knows more", all.listing())
 	g.Hear(1e15, "differs", &protocol.Compare{Digest: protocol.Hash{1}, Names: []string{"A"}, Serials: []uint64{9}})
 	if got := g.Covered(); !slices.Equal(got, []string{"differs"}) {
 		t.Errorf("it has covered %v", got)

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"sync"
 
 	"example.com/relay/protocol"
 )
@@ -18,15 +19,20 @@ import (
 type Register struct {
 	Keeper protocol.PublicKey
 
-	pinned  map[string]protocol.PublicKey
-	firms   map[string]Firm
-	listing protocol.Compare
-	nodes   int
-	marks   map[*protocol.Entry]uint64 // The revokedMark of each that revokes anything.
+	pinned map[string]protocol.PublicKey
+	base   *Table // Nil if it is empty.
 
-	branches map[string][]protocol.Entry // What Signed returns, for the firms that have rivals.
+	// The firms that differ from the base's.
+	firms    map[string]Firm
+	branches map[string][]protocol.Entry // What Signed returns, for those that have rivals.
+	marks    map[*protocol.Entry]uint64  // The revokedMark of each that revokes anything.
+	handles  map[handle][]string
 
-	expulsions []protocol.Admission // In order of name.
+	count, nodes int
+	digests      digests
+	listOnce     sync.Once
+	listed       *protocol.Compare
+	expulsions   []protocol.Admission // In order of name.
 }
 
 // A Firm is what is known under one name.
@@ -38,7 +44,7 @@ type Firm struct {
 // New returns an empty register. Pinned has the identities that its owner has confirmed for itself, by name.
 func New(keeper protocol.PublicKey, pinned map[string]protocol.PublicKey) *Register {
 	r := &Register{Keeper: keeper, pinned: pinned, firms: map[string]Firm{}, branches: map[string][]protocol.Entry{}}
-	r.list()
+	r.index()
 	return r
 }
 
@@ -56,12 +62,12 @@ const (
 
 // With returns a register that also has whatever is good in some news, or r itself if nothing is. The error lists what was refused.
 func (r *Register) With(news *protocol.Directory, from Source) (*Register, error) {
-	next := &Register{Keeper: r.Keeper, pinned: r.pinned, firms: maps.Clone(r.firms), marks: r.marks, branches: maps.Clone(r.branches)}
+	next := &Register{Keeper: r.Keeper, pinned: r.pinned, base: r.base, firms: maps.Clone(r.firms), marks: r.marks, branches: maps.Clone(r.branches)}
 	err := errors.Join(next.admit(news.Admissions, from), next.enter(news.Entries, from))
 	if maps.Equal(next.firms, r.firms) {
 		return r, err
 	}
-	next.list()
+	next.index()
 	return next, err
 }
 
@@ -69,7 +75,7 @@ func (r *Register) With(news *protocol.Directory, from Source) (*Register, error
 func (r *Register) After(earlier *Register) (*Register, error) {
 	next, before := New(r.Keeper, r.pinned).With(earlier.All(), Self)
 	next, after := next.With(r.All(), Self)
-	return next, errors.Join(before, after)
+	return next.Packed(), errors.Join(before, after)
 }
 
 func refuse(name string, refusal protocol.Refusal, why any) error {
@@ -80,12 +86,12 @@ func (r *Register) admit(admissions []protocol.Admission, from Source) (refused 
 	var fresh []protocol.Admission
 	var checks [][]protocol.Check
 	for _, a := range admissions {
-		if held := r.firms[a.Name].Admission; held == nil || held.Identity != a.Identity || readmits(&a, held) || from != Peer && (a.Serial > held.Serial || r.supersedes(&a, held)) {
+		if held := r.Firm(a.Name).Admission; held == nil || held.Identity != a.Identity || readmits(&a, held) || from != Peer && (a.Serial > held.Serial || r.supersedes(&a, held)) {
 			fresh, checks = append(fresh, a), append(checks, []protocol.Check{{Key: r.Keeper, Hash: a.Statement(), Signature: a.Signature}})
 		}
 	}
 	for i, genuine := range verify(checks, from) {
-		a, f := fresh[i], r.firms[fresh[i].Name]
+		a, f := fresh[i], r.Firm(fresh[i].Name)
 		pin, pinned := r.pinned[a.Name]
 		switch {
 		case !genuine || len(a.Name) > protocol.MaxName:
@@ -93,7 +99,7 @@ func (r *Register) admit(admissions []protocol.Admission, from Source) (refused 
 		case pinned && pin != a.Identity, f.Admission != nil && f.Admission.Identity != a.Identity:
 			refused = errors.Join(refused, refuse(a.Name, protocol.NameTaken, "that name belongs to another identity, for good"))
 		case f.Admission == nil || r.supersedes(&a, f.Admission):
-			r.firms[a.Name] = Firm{&a, f.Entry}
+			r.set(a.Name, Firm{&a, f.Entry}, r.branchesOf(a.Name))
 		}
 	}
 	return refused
@@ -122,7 +128,7 @@ func (r *Register) enter(entries []protocol.Entry, from Source) (refused error) 
 	var checks [][]protocol.Check
 	for i := range entries {
 		e := &entries[i]
-		switch f := r.firms[e.Name]; {
+		switch f := r.Firm(e.Name); {
 		case f.Admission == nil || f.Admission.Identity != e.Identity:
 			refused = errors.Join(refused, refuse(e.Name, protocol.NotAuthorized, "its name and identity have no admission"))
 		case !r.IsNews(e) && !r.isRival(e):
@@ -140,17 +146,16 @@ func (r *Register) enter(entries []protocol.Entry, from Source) (refused error) 
 		checks = append(checks, signatures(&fresh[i]))
 	}
 	for i, genuine := range verify(checks, from) {
-		e, f := fresh[i], r.firms[fresh[i].Name]
+		e, f := fresh[i], r.Firm(fresh[i].Name)
 		flaw := follows(&e, f.Entry)
 		switch {
 		case !genuine:
 			refused = errors.Join(refused, refuse(e.Name, protocol.BadSignature, "its identity did not sign its entry"))
 		case r.IsNews(&e) && flaw == nil:
-			r.firms[e.Name] = Firm{f.Admission, &e}
-			delete(r.branches, e.Name)
+			r.set(e.Name, Firm{f.Admission, &e}, nil)
 		case from != Editor && r.isRival(&e):
-			r.branches[e.Name], f.Entry = r.withRival(&e)
-			r.firms[e.Name] = f
+			branches, joined := r.withRival(&e)
+			r.set(e.Name, Firm{f.Admission, joined}, branches)
 			if from != Self {
 				slog.Warn("a firm has signed entries that contradict each other, and the revocations of each hold", "firm", e.Name)
 			}
@@ -176,8 +181,8 @@ func verify(groups [][]protocol.Check, from Source) []bool {
 
 // IsNews reports whether an entry is later than the one that is held under its name.
 func (r *Register) IsNews(e *protocol.Entry) bool {
-	held := r.firms[e.Name].Entry
-	return held == nil || e.Serial > held.Serial
+	held := r.summary(e.Name)
+	return !hasEntry(held) || e.Serial > held.serial
 }
 
 // Introduces reports whether an entry lists a key, is later than that of a firm that is known or a rival of it, and is signed by it.
@@ -189,54 +194,26 @@ func (r *Register) Introduces(e *protocol.Entry, key protocol.PublicKey) bool {
 
 // signedBy reports whether an entry bears the signature of the identity that its name belongs to.
 func (r *Register) signedBy(e *protocol.Entry) bool {
-	a := r.firms[e.Name].Admission
+	a := r.Firm(e.Name).Admission
 	return a != nil && a.Identity == e.Identity && protocol.VerifyOnce(signatures(e)[:1])
 }
-
-func (r *Register) list() {
-	var l protocol.Compare
-	known := r.marks
-	r.expulsions, r.nodes, r.marks = nil, 0, map[*protocol.Entry]uint64{}
-	for _, name := range slices.Sorted(maps.Keys(r.firms)) {
-		if a := r.firms[name].Admission; !a.Admitted {
-			r.expulsions = append(r.expulsions, *a)
-		}
-		if e := r.firms[name].Entry; e != nil {
-			l.Names, l.Serials = append(l.Names, name), append(l.Serials, e.Serial)
-			r.nodes += len(e.Nodes)
-			mark, ok := known[e]
-			if !ok {
-				mark = revokedMark(e)
-			}
-			if mark != 0 {
-				r.marks[e] = mark
-			}
-			l.Marks = append(l.Marks, mark)
-		}
-	}
-	l.Digest = protocol.Digest("directory", &l.Names, &l.Serials)
-	l.Revoked = protocol.Digest("directory's revocations", &l.Marks)
-	r.listing = l
-}
-
-// Firm returns the zero Firm if nothing is known under a name.
-func (r *Register) Firm(name string) Firm { return r.firms[name] }
 
 // Expelled reports whether the keeper's last word on an identity is an expulsion. Of one that is unknown it is not.
 func (r *Register) Expelled(identity protocol.PublicKey) bool {
 	return slices.ContainsFunc(r.expulsions, func(a protocol.Admission) bool { return a.Identity == identity })
 }
 
-// Names are those of the firms with entries, in order, expelled or not.
-func (r *Register) Names() []string { return r.listing.Names }
-
 // Nodes is how many the entries list.
 func (r *Register) Nodes() int { return r.nodes }
 
 // All returns everything that the register holds, in order of name, and then the rivals.
 func (r *Register) All() *protocol.Directory {
-	all := r.some(slices.Sorted(maps.Keys(r.firms)))
-	for _, page := range r.rivals(r.Names()) {
+	var names []string
+	for name := range r.summaries(anyFirm) {
+		names = append(names, name)
+	}
+	all := r.some(names)
+	for _, page := range r.rivals(names) {
 		all.Entries = append(all.Entries, page.Entries...)
 	}
 	return all
@@ -246,7 +223,7 @@ func (r *Register) All() *protocol.Directory {
 func (r *Register) some(names []string) *protocol.Directory {
 	d := new(protocol.Directory)
 	for _, name := range names {
-		f := r.firms[name]
+		f := r.Firm(name)
 		d.Admissions = append(d.Admissions, *f.Admission)
 		if f.Entry != nil {
 			d.Entries = append(d.Entries, r.Signed(name)[0])
@@ -258,7 +235,7 @@ func (r *Register) some(names []string) *protocol.Directory {
 // Admission is the keeper's next word on a name.
 func (r *Register) Admission(keeper protocol.PrivateKey, name string, identity protocol.PublicKey, admitted bool) protocol.Admission {
 	a := protocol.Admission{Name: name, Identity: identity, Serial: 1, Admitted: admitted}
-	if held := r.firms[name].Admission; held != nil {
+	if held := r.Firm(name).Admission; held != nil {
 		a.Serial = held.Serial + 1
 	}
 	a.Signature = keeper.Sign(a.Statement())

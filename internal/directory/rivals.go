@@ -15,10 +15,10 @@ const maxRivals = 3
 
 // Signed returns a firm's entries as it signed them: the one that was taken as its latest, and then any rivals.
 func (r *Register) Signed(name string) []protocol.Entry {
-	if branches := r.branches[name]; branches != nil {
+	if branches := r.branchesOf(name); branches != nil {
 		return branches
 	}
-	if e := r.firms[name].Entry; e != nil {
+	if e := r.Firm(name).Entry; e != nil {
 		return []protocol.Entry{*e}
 	}
 	return nil
@@ -27,7 +27,7 @@ func (r *Register) Signed(name string) []protocol.Entry {
 // withRival returns a firm's signed entries with another, and what they come to together. Both are nil if it is
 // no rival, or there is no room. It checks no signature.
 func (r *Register) withRival(e *protocol.Entry) ([]protocol.Entry, *protocol.Entry) {
-	held := r.firms[e.Name].Entry
+	held := r.Firm(e.Name).Entry
 	if held == nil || held.Identity != e.Identity || held.Role != e.Role || len(e.Revocations) > maxRevocations || !revives(held, e) {
 		return nil, nil
 	}
@@ -63,7 +63,7 @@ func (r *Register) isRival(e *protocol.Entry) bool {
 // rivals returns those of some firms. Each page has one of a firm at most, so that none is larger than any other page.
 func (r *Register) rivals(names []string) (pages []*protocol.Directory) {
 	for _, name := range names {
-		for i, e := range r.branches[name] {
+		for i, e := range r.branchesOf(name) {
 			if i > len(pages) {
 				pages = append(pages, new(protocol.Directory))
 			}

@@ -9,6 +9,17 @@ import (
 // Second follows a wallet's or a connector's name in that of its standby.
 const Second = "/2"
 
+// First follows it in what the other node goes by while it waits.
+const First = "/1"
+
+// Waiting returns the names of a member's two nodes while they wait, and the keys that stand for them then, which nobody holds.
+func Waiting(member string, key protocol.PublicKey) (nodes [2]protocol.Node) {
+	for i, name := range []string{member + First, member + Second} {
+		nodes[i] = protocol.Node{Name: name, Key: protocol.PublicKey(protocol.Digest("waiting node", &key, &name))}
+	}
+	return nodes
+}
+
 // StandbyOf returns the second node of a wallet or a connector, or nil.
 func StandbyOf(e *protocol.Entry) *protocol.Node {
 	paired := e.Role == protocol.WalletRole || e.Role == protocol.ConnectorRole

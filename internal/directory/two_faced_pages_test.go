@@ -114,7 +114,7 @@ func fullest(role protocol.Role, serial uint64) *Register {
 		e.Name = fmt.Sprintf("C%04d", i)
 		r.firms[e.Name] = Firm{&protocol.Admission{Name: e.Name, Identity: e.Identity, Admitted: true}, &e}
 	}
-	r.list()
+	r.index()
 	return r
 }
 
@@ -131,7 +131,7 @@ type drawer struct {
 }
 
 func newDrawer() *drawer {
-	d := &drawer{list: &fullest(protocol.ClientRole, 1).listing, now: 1e15}
+	d := &drawer{list: fullest(protocol.ClientRole, 1).listing(), now: 1e15}
 	d.from = NewGossip(fullest(protocol.ConnectorRole, 2), func(_ string, m wire.Value) {
 		if ask, ok := m.(*protocol.PageSent); ok {
 			d.asked = append(d.asked, ask.Page)
@@ -190,7 +190,7 @@ func TestANewLinkCarriesEveryEntryOnceAndReconnectingDrawsLittleMore(t *testing.
 // change has every firm's entry replaced while the link is down, so any of them could be a revocation.
 func (d *drawer) change() {
 	d.from.Lost("peer")
-	d.from.Adopt(d.now, fullest(protocol.ConnectorRole, d.from.Held().listing.Serials[0]+1))
+	d.from.Adopt(d.now, fullest(protocol.ConnectorRole, d.from.Held().listing().Serials[0]+1))
 }
 
 func (d *drawer) wantEveryEntry(t *testing.T) {
@@ -271,7 +271,7 @@ func newOutage(t *testing.T) *outage {
 				f.Entry.Nodes = nil // So it is refused at a glance, and the test is short.
 			}
 		}
-		held.list()
+		held.index()
 	}
 	// By this clock it is the first page's turn, and the victim is on the last.
 	o := &outage{chain: &chain{now: protocol.Instant(0).Add((maxFirms/pageSize + 1) * 1e6 * CompareEvery)}, lacks: lacks}
@@ -294,7 +294,7 @@ func (o *outage) link(works bool, lasts time.Duration) {
 		o.nodes[1].Hear(o.now, "0", &protocol.Ping{})
 		o.pass(lasts)
 	} else {
-		o.nodes[0].Hear(o.now, "1", &o.last().listing)
+		o.nodes[0].Hear(o.now, "1", o.last().listing())
 		for end := o.now.Add(lasts); o.now < end; o.now = o.now.Add(time.Second) {
 			o.nodes[0].Ready(o.now)
 		}

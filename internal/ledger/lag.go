@@ -84,8 +84,8 @@ func (r *Replica) tickLag(passed time.Duration) {
 
 func (r *Replica) askConnectors() {
 	owed := map[string]bool{}
-	for i := range r.directory.Members {
-		if name := r.directory.Members[i].Name; r.hasConnector(name) {
+	for _, name := range r.listeners() {
+		if name != r.ledger.Wallet {
 			owed[name] = false
 			r.out.Send(name, &protocol.Echo{})
 		}

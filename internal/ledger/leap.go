@@ -165,12 +165,7 @@ func (r *Replica) answerTime() time.Duration {
 
 // awaitedParties names the wallet and the connectors, and says until when each is owed an escrow.
 func (r *Replica) awaitedParties() (awaited []string, owed map[string]protocol.Instant) {
-	owed = map[string]protocol.Instant{}
-	for i := range r.directory.Members {
-		if name := r.directory.Members[i].Name; name == r.ledger.Wallet || r.hasConnector(name) {
-			awaited = append(awaited, name)
-		}
-	}
+	awaited, owed = r.listeners(), map[string]protocol.Instant{}
 	for e := range r.book.Held(0) {
 		if e.Terms.Mode != protocol.Universal || e.Expiry <= r.lag.sure || !r.hasConnector(e.Payee) {
 			continue

@@ -22,21 +22,13 @@ const (
 )
 
 // connectors are all in the directory. Those with no account here count too: they may have the only hop that is left of a payment.
-func (r *Replica) connectors() (names []string) {
-	for i := range r.directory.Members {
-		if m := &r.directory.Members[i]; m.Role == config.Connector {
-			names = append(names, m.Name)
-		}
-	}
-	return names
-}
+func (r *Replica) connectors() []string { return r.directory.Names(config.Connector) }
 
 // unchecked are the other ledgers' wallets that have yet to check that their customers' payments are here.
 func (r *Replica) unchecked() (names []string) {
-	for i := range r.directory.Members {
-		m := &r.directory.Members[i]
-		if m.Role == config.Wallet && m.Ledger != r.ledger.ID && r.book.Window().AskWallet(m.Name) != nil {
-			names = append(names, m.Name)
+	for _, name := range r.directory.Names(config.Wallet) {
+		if name != r.ledger.Wallet && r.book.Window().AskWallet(name) != nil {
+			names = append(names, name)
 		}
 	}
 	return names

@@ -305,14 +305,24 @@ func (r *Replica) hasConnector(name string) bool {
 	return r.directory.Is(name, config.Connector) && r.book.Holders(name) != nil
 }
 
+// listeners names the connectors that have accounts here, and the wallet.
+func (r *Replica) listeners() (names []string) {
+	for _, name := range r.connectors() {
+		if r.book.Holders(name) != nil {
+			names = append(names, name)
+		}
+	}
+	if r.ledger.Wallet != "" {
+		names = append(names, r.ledger.Wallet)
+	}
+	return names
+}
+
 // greetListeners has a new leader announce itself to the wallet and the connectors, though they have not asked. If all the replicas
 // have lost power, those who only listen do not know it, and none is left to tell them.
 func (r *Replica) greetListeners() {
-	for i := range r.directory.Members {
-		m := &r.directory.Members[i]
-		if m.Name == r.ledger.Wallet || r.hasConnector(m.Name) {
-			r.greeted[m.Name] = true
-		}
+	for _, name := range r.listeners() {
+		r.greeted[name] = true
 	}
 }
 

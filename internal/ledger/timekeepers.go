@@ -29,10 +29,9 @@ type timekeepers struct {
 // so it then takes the word of any two, and no number of others can hold it up.
 func timekeepersOf(c *config.Node) (k timekeepers) {
 	trust := c.Trust.Keys()
-	for i := range c.Network.Members {
-		m := &c.Network.Members[i]
-		if m.Role == config.Notary && (len(trust.Notaries) == 0 || slices.Contains(trust.Notaries, m.Identity())) {
-			k.names = append(k.names, m.Name)
+	for _, name := range c.Network.Names(config.Notary) {
+		if len(trust.Notaries) == 0 || slices.Contains(trust.Notaries, c.Network.Member(name).Identity()) {
+			k.names = append(k.names, name)
 		}
 	}
 	k.f, k.any = trust.F, len(trust.Notaries)+len(k.names) > 0

@@ -44,10 +44,8 @@ func (l *leader) newWitnesses() witnesses {
 		return w // The operator says that nobody has seen the ledger, or it has had a leader for that long.
 	}
 	w.awaited, w.deferred = map[string]bool{}, map[string]bool{}
-	for i := range l.directory.Members {
-		if name := l.directory.Members[i].Name; name == l.ledger.Wallet || l.hasConnector(name) {
-			w.awaited[name] = true
-		}
+	for _, name := range l.listeners() {
+		w.awaited[name] = true
 	}
 	return w
 }

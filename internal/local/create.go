@@ -111,10 +111,10 @@ func (c *creation) run() error {
 		}
 	}
 	return errors.Join(
-		c.remember(),
 		c.writeVerifier(),
 		config.WriteJSON(filepath.Join(c.Dir, specFile), c.Spec),
-		config.WriteDirectory(filepath.Join(c.Dir, DirectoryFile), c.Directory.Signed))
+		config.WriteDirectory(filepath.Join(c.Dir, DirectoryFile), c.Directory.Signed),
+		c.remember())
 }
 
 // remember spares each node from checking the signatures that we have just made, which
@@ -126,8 +126,13 @@ func (c *creation) remember() (err error) {
 	}
 	data := func(n Node) string { return c.Path(n.Name, DataFolder) }
 	err = (&config.Node{File: config.File{Data: data(nodes[0])}, Network: c.Directory}).Remember(vfs.Default)
+	if first, unloaded := c.Config(nodes[0].Name); err == nil && unloaded == nil && c.Directory.Signed.Large() {
+		err = first.Remember(vfs.Default) // Having read the directory's file, it writes a table too.
+	}
 	for _, n := range nodes[1:] {
-		_ = os.Link(filepath.Join(data(nodes[0]), config.MemoryFile), filepath.Join(data(n), config.MemoryFile)) // It is only a saving.
+		for _, file := range []string{config.MemoryFile, config.TableFile} {
+			_ = os.Link(filepath.Join(data(nodes[0]), file), filepath.Join(data(n), file)) // It is only a saving.
+		}
 	}
 	return err
 }

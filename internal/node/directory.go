@@ -88,7 +88,7 @@ func (u *Updates) Step(now protocol.Instant, from string, input any) {
 	case directoryBuilt:
 		u.building = false
 		took := min(int(now.Sub(m.began)/perMember), rebuildRate*int(longestRest/time.Second))
-		u.rebuilds.Charge(now, "", max(took, len(m.next.Network.Members)))
+		u.rebuilds.Charge(now, "", max(took, m.next.Network.Signed.Nodes()))
 		if u.config == m.from { // Otherwise the operator's reload has come between, with all that this has.
 			u.adopt(now, m.next)
 		}
@@ -133,7 +133,7 @@ func (u *Updates) follow(now protocol.Instant) {
 		return
 	}
 	u.adopt(now, u.config.With(held))
-	u.rebuilds.Charge(now, "", len(u.config.Network.Members))
+	u.rebuilds.Charge(now, "", held.Nodes())
 }
 
 func (u *Updates) adopt(now protocol.Instant, c *config.Node) {
@@ -155,7 +155,7 @@ func (u *Updates) askAround(now protocol.Instant) {
 		u.knowsAll = u.config
 		return
 	}
-	members := u.config.Network.Members
+	members := u.config.Network.All()
 	for tried, asked := 0, 0; tried < len(members) && asked < askAtOnce; tried++ {
 		u.lastAsked = (u.lastAsked + 1) % len(members)
 		if m := &members[u.lastAsked]; m.Address != "" && m.Name != u.config.Name {

@@ -32,9 +32,9 @@ type rollCall struct {
 }
 
 func (n *Notary) silent() (names []string) {
-	for _, m := range n.network.Members {
-		if _, answered := n.roll.shared[m.Name]; m.Role == config.Notary && m.Name != n.name && !answered {
-			names = append(names, m.Name)
+	for _, name := range n.network.Names(config.Notary) {
+		if _, answered := n.roll.shared[name]; name != n.name && !answered {
+			names = append(names, name)
 		}
 	}
 	return names

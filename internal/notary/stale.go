@@ -47,13 +47,13 @@ func (n *Notary) covered(member string) {
 
 // uncovered returns the other notaries that may know of more firms, and counts those that do not.
 func (n *Notary) uncovered() (names []string, confirmers int) {
-	for _, m := range n.network.Members {
+	for _, name := range n.network.Names(config.Notary) {
 		switch {
-		case m.Role != config.Notary || m.Name == n.name:
-		case n.stale.covered[m.Name]:
+		case name == n.name:
+		case n.stale.covered[name]:
 			confirmers++
 		default:
-			names = append(names, m.Name)
+			names = append(names, name)
 		}
 	}
 	return names, confirmers
@@ -89,7 +89,7 @@ func (n *Notary) confirmDirectory() {
 	if _, confirmers := n.uncovered(); confirmers >= minConfirmers {
 		return
 	}
-	members := n.network.Members
+	members := n.network.All()
 	for tried, asked := 0, 0; tried < len(members) && asked < askAtOnce; tried++ {
 		s.asked = (s.asked + 1) % len(members)
 		if m := &members[s.asked]; m.Address != "" && m.Role != config.Notary && !s.covered[m.Name] {

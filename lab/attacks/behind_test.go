@@ -30,7 +30,7 @@ func babble(ctx context.Context, c *config.Node, messages map[string]wire.Value,
 			return
 		}
 		for replica, m := range messages {
-			for range 2_000_000 / len(c.Network.Members) {
+			for range 2_000_000 / len(c.Network.All()) {
 				mesh.Send(replica, m, false)
 			}
 		}

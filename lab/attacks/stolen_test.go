@@ -37,7 +37,7 @@ func admitting(ctx context.Context, stolen *config.Node, within time.Duration) (
 			names = append(names, from)
 		}
 	}, 20*time.Millisecond, func(int) {
-		for _, m := range stolen.Network.Members {
+		for _, m := range stolen.Network.All() {
 			if m.Name != stolen.Name && !slices.Contains(names, m.Name) {
 				mesh.Send(m.Name, &protocol.Echo{}, false)
 			}

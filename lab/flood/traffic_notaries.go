@@ -50,7 +50,7 @@ func (a *aim) repeatable(n int) *protocol.Submit { return a.acceptance(n % 2000)
 // foundings ask for new committees, and forge those of others.
 func (a *aim) foundings() source {
 	var keys []protocol.Member
-	for _, m := range a.Network.Members {
+	for _, m := range a.Network.All() {
 		if m.Role == config.Notary {
 			keys = append(keys, m.Seat(now()))
 		}

@@ -149,7 +149,7 @@ func attack(ctx context.Context, c *config.Node) {
 		case <-ticks:
 			round++
 			messages := arsenal(c, round)
-			for _, victim := range c.Network.Members {
+			for _, victim := range c.Network.All() {
 				for _, m := range messages {
 					if !slices.Contains(attackers, victim.Name) {
 						mesh.Send(victim.Name, m, false)

@@ -49,10 +49,8 @@ type Lister struct {
 
 // meet starts measuring every notary, since wallets need the delays of committees that they have yet to found.
 func (l *Lister) meet(now protocol.Instant, directory *config.Directory) {
-	for i := range directory.Members {
-		if m := &directory.Members[i]; m.Role == config.Notary {
-			l.Meter.Measure(now, m.Name)
-		}
+	for _, name := range directory.Names(config.Notary) {
+		l.Meter.Measure(now, name)
 	}
 }
 

@@ -27,7 +27,7 @@ type Market struct {
 	listing *protocol.Listing // Our own.
 
 	peers    map[string]*Peer
-	listers  []*Peer // Connectors and wallets, in the directory's order.
+	listers  []*Peer // Connectors and then wallets, in the directory's order.
 	notaries []*Peer // Those we trust, in the order of our trust. Nil if not in the directory.
 	unheard  int
 	surveyed bool // It has heard from everyone, whoever has gone since.
@@ -224,10 +224,8 @@ func (m *Market) survey() {
 		}
 		return p
 	}
-	for i := range network.Members {
-		if member := &network.Members[i]; member.Role == config.Connector || member.Role == config.Wallet {
-			m.listers = append(m.listers, meet(member))
-		}
+	for _, name := range slices.Concat(network.Names(config.Connector), network.Names(config.Wallet)) {
+		m.listers = append(m.listers, meet(network.Member(name)))
 	}
 	m.notaries = make([]*Peer, len(m.listing.Trust.Notaries))
 	for i, key := range m.listing.Trust.Notaries {
