@@ -9,10 +9,12 @@ import (
 	"time"
 )
 
-// Go collects whenever the heap has doubled. A node's heap is a few megabytes that hardly change, so a busy one
-// would go through all of them many times a second. It is given room for about a second's garbage instead. An idle one gets no more than before.
+// Go collects whenever the heap has doubled. A node's heap is a few megabytes that hardly change, so a busy one would go through
+// all of them many times a second. It is given room for about a second's garbage instead. A quiet one would take minutes to
+// fill its room, and would keep it for good. It is given less, since a machine may have thousands.
 const (
 	collectEvery = time.Second
+	quietEvery   = 15 * time.Second
 	// startTime is how long a node is left to Go's own rule, since its first seconds are a burst of handshakes.
 	startTime = 3 * time.Second
 	// roomPerThread bounds that room, and so the memory that it costs, up to mostRoom.
@@ -20,42 +22,86 @@ const (
 	mostRoom      = 256 << 20
 	// usualPercent is Go's own, and leastHeap what it takes that of in a smaller heap.
 	usualPercent = 100
+	leastPercent = 25
 	leastHeap    = 4 << 20
+	// smallHeap is the largest that is ever given less than the usual room. A larger one takes too long to collect when work comes suddenly.
+	smallHeap = 32 << 20
 )
 
-// paceCollector leaves the collector alone if the operator has set GOGC.
-var paceCollector = sync.OnceFunc(func() {
-	if os.Getenv("GOGC") == "" {
-		c := &collector{percent: usualPercent, last: time.Now(), most: min(runtime.GOMAXPROCS(0)*roomPerThread, mostRoom)}
-		c.awaitNext()
-	}
-})
+var pacing sync.Once
+
+// paceCollector leaves the collector alone if the operator has set GOGC. With huge, the heap is given huge pages once the node is busy.
+func paceCollector(huge bool) {
+	pacing.Do(func() {
+		c := &collector{percent: usualPercent, most: min(runtime.GOMAXPROCS(0)*roomPerThread, mostRoom), busy: func() {}}
+		if huge {
+			c.busy = sync.OnceFunc(reserveHugeHeap())
+		}
+		if os.Getenv("GOGC") != "" {
+			c.busy()
+			return
+		}
+		time.AfterFunc(startTime, func() {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			_, c.allocated = readHeap()
+			c.last, c.lull = time.Now(), time.AfterFunc(collectEvery, c.look)
+			c.awaitNext()
+		})
+	})
+}
 
 type collector struct {
+	mu        sync.Mutex
 	most      int
 	percent   int
 	last      time.Time
 	allocated uint64
+	lull      *time.Timer // For a look when there has been no collection.
+	busy      func()
 }
 
-func (c *collector) awaitNext() { runtime.AddCleanup(new(*byte), (*collector).collected, c) }
+func (c *collector) awaitNext() {
+	runtime.AddCleanup(new(*byte), func(c *collector) { c.look(); c.awaitNext() }, c)
+}
 
-func (c *collector) collected() {
+func readHeap() (live, allocated uint64) {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
 	metrics.Read(samples)
-	if c.review(time.Now(), samples[0].Value.Uint64(), samples[1].Value.Uint64()) {
-		debug.SetGCPercent(c.percent)
-	}
-	c.awaitNext()
+	return samples[0].Value.Uint64(), samples[1].Value.Uint64()
 }
 
-// review follows a collection, and reports whether the percentage has changed. It does so only by much, since that stops every thread.
+func (c *collector) look() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if live, allocated := readHeap(); c.review(time.Now(), live, allocated) {
+		debug.SetGCPercent(c.percent)
+	}
+	switch {
+	case c.percent > usualPercent:
+		c.busy()
+		c.lull.Reset(2 * quietEvery)
+	case c.percent > leastPercent:
+		c.lull.Reset(quietEvery / 3)
+	}
+}
+
+// review reports whether the percentage has changed. It does so only by much, since that stops every thread.
 func (c *collector) review(now time.Time, live, allocated uint64) bool {
-	room := min(float64(allocated-c.allocated)*float64(collectEvery)/float64(max(now.Sub(c.last), 1)), float64(c.most))
+	garbage := func(in time.Duration) float64 {
+		return float64(allocated-c.allocated) * float64(in) / float64(max(now.Sub(c.last), 1))
+	}
+	want := int(100 * min(garbage(collectEvery), float64(c.most)) / float64(max(live, leastHeap)))
+	if want < usualPercent {
+		want = usualPercent
+		if live < smallHeap {
+			want = int(min(max(100*garbage(quietEvery)/float64(max(live, 1)), leastPercent), usualPercent))
+		}
+	}
 	c.last, c.allocated = now, allocated
 	// It only doubles, so that one burst, such as reading the directory, leaves little behind.
-	want := min(max(int(100*room/float64(max(live, leastHeap))), usualPercent), 2*c.percent)
-	if want == c.percent || want != usualPercent && 3*want > 2*c.percent && 2*want < 3*c.percent {
+	want = min(want, max(2*c.percent, usualPercent))
+	if want == c.percent || want != usualPercent && want != leastPercent && 3*want > 2*c.percent && 2*want < 3*c.percent {
 		return false
 	}
 	c.percent = want

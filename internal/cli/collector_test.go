@@ -14,6 +14,8 @@ func TestTheCollectorsRoomFollowsTheGarbageWithinItsBound(t *testing.T) {
 		{5 * mb, 20 * mb, 13 * mb, 30 * mb},
 		{5 * mb, 1000 * mb, 21 * mb, 32 * mb},
 		{500 * mb, 1000 * mb, 500 * mb, 500 * mb},
+		{5 * mb, mb / 100, mb, 2 * mb},
+		{500 * mb, mb / 100, 500 * mb, 500 * mb},
 		{5 * mb, mb, 5 * mb, 5 * mb},
 	} {
 		room := func() uint64 { return load.live * uint64(c.percent) / 100 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
@@ -81,11 +80,8 @@ func nodeCommand(role config.Role, short string, variants ...variant) *cobra.Com
 				}
 			}
 			load := func() (*config.Node, error) {
-				if role != config.Connector && role != config.Client { // Those are many and small, and it would add a tenth to each.
-					useHugeHeap()
-				}
+				paceCollector(role != config.Connector && role != config.Client) // Those are many and small, and huge pages would add a tenth to each.
 				c, err := config.Load(args[0])
-				time.AfterFunc(startTime, paceCollector)
 				if err == nil && c.Self().Role != role {
 					return nil, fmt.Errorf("%s: the directory lists %s as a %s, and this command is for a %s",
 						args[0], c.Name, c.Self().Role, role)

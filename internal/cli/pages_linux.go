@@ -2,6 +2,7 @@ package cli
 
 import (
 	"runtime/debug"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -12,8 +13,14 @@ import (
 // hugeHeap is how much of the heap is put in huge pages. Addresses that are not used take no memory.
 const hugeHeap = 256 << 20
 
-// useHugeHeap marks a large allocation, and frees it. Go uses its lowest free addresses first, and so the heap grows into these.
-func useHugeHeap() {
-	_ = unix.Madvise(make([]byte, hugeHeap), unix.MADV_HUGEPAGE)
+// reserveHugeHeap makes a large allocation, and frees it. Go uses its lowest free addresses first, and so the heap
+// grows into these. It returns what marks them for huge pages, which would add a fifth to a node that has little to do.
+func reserveHugeHeap() (use func()) {
+	reserved = make([]byte, hugeHeap)
+	start := uintptr(unsafe.Pointer(&reserved[0]))
+	reserved = nil
 	debug.FreeOSMemory()
+	return func() { _, _, _ = unix.Syscall(unix.SYS_MADVISE, start, hugeHeap, unix.MADV_HUGEPAGE) }
 }
+
+var reserved []byte // It keeps the compiler from doing without the allocation.

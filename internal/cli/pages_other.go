@@ -2,4 +2,4 @@
 
 package cli
 
-func useHugeHeap() {}
+func reserveHugeHeap() (use func()) { return func() {} }

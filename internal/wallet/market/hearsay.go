@@ -25,7 +25,7 @@ const (
 	// maxVisits bounds those of one review, since while a whole network starts nearly every peer is unknown.
 	maxVisits   = 4
 	checkEvery  = 30 * time.Second // From one visit at random to the next.
-	redrawEvery = time.Second      // How long a price that is only hearsay may wait to be routed by.
+	redrawEvery = time.Second      // How long a delay, or a price that is only hearsay, may wait to be routed by.
 )
 
 // hearing is the state of that.
@@ -159,7 +159,7 @@ func (m *Market) relayed(from *Peer, msg *protocol.Hearsay) {
 	if news && wellFormed(l) && m.hearing.checks.Allow(m.now, from.Name, 1) && replica.Key.Signed(l.Statement(), l.Signature) {
 		wallet.ledgers = l
 		delete(m.atlas, replica.Ledger)
-		m.redrawEdges(from == wallet)
+		m.redrawEdges(was == nil)
 		m.spreader.Tell(m.now, replica.Ledger, msg, from.Name)
 	}
 }

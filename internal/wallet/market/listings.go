@@ -164,8 +164,9 @@ func (m *Market) ListedAtHome(replica string, l *protocol.Listing) {
 	if !slices.Contains(m.home.Replicas, replica) || !wellFormed(l) {
 		return
 	}
+	m.redrawEdges(m.listings.home == nil)
 	m.listings.home = &protocol.Hearsay{Lister: replica, Listing: *l}
-	m.redraw()
+	delete(m.atlas, m.home.ID)
 	m.spreader.Tell(m.now, m.home.ID, m.listings.home, "")
 	for _, p := range m.listers {
 		if p.watching {
