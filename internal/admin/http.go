@@ -37,6 +37,7 @@ func (s *server) routes() http.Handler {
 		why, err := s.unready(r.Context())
 		answer(w, errors.Join(why, err), http.StatusServiceUnavailable)
 	})
+	open.HandleFunc("/v1/", s.desk())
 	open.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		if s.admits(r.Header.Get("Authorization")) {
 			private.ServeHTTP(w, r)

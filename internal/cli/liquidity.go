@@ -26,7 +26,11 @@ func liquidityCommand() *cobra.Command {
 		GroupID: GroupFirms, Args: cobra.ExactArgs(1),
 	}
 	return s.request(cmd, func(args []string) error {
-		endpoint, err := s.connector(args[0])
+		c, err := s.connectorConfig(args[0])
+		if err != nil {
+			return err
+		}
+		endpoint, err := admin.ClientOf(c.Path)
 		if err != nil {
 			return err
 		}
@@ -45,8 +49,8 @@ func liquidityCommand() *cobra.Command {
 	})
 }
 
-// connector reaches one by the path of its configuration, or by its name in the network's folder.
-func (s *session) connector(which string) (*admin.Client, error) {
+// connectorConfig finds a connector by the path of its configuration, or by its name in the network's folder.
+func (s *session) connectorConfig(which string) (*config.Node, error) {
 	if protocol.ValidName(which) {
 		n, err := s.network()
 		if err != nil {
@@ -55,14 +59,13 @@ func (s *session) connector(which string) (*admin.Client, error) {
 		if !n.Directory.Is(which, config.Connector) {
 			return nil, refusal(protocol.NotFound, "the network has no connector %q", which)
 		}
-		return admin.ClientOf(n.Path(which, local.ConfigFile))
+		which = n.Path(which, local.ConfigFile)
 	}
 	c, err := config.Load(which)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		s.money = currenciesOf(c.Network)
 	}
-	s.money = currenciesOf(c.Network)
-	return admin.ClientOf(which)
+	return c, err
 }
 
 func (s *session) printAccounts(accounts []connector.AccountStatus, now time.Time) {

@@ -143,6 +143,15 @@ func (r *review) connector(c *ConnectorSettings) {
 	r.need(c.SlowestLineKbit >= 0 && c.SlowestLineKbit <= 10_000_000, "connector.slowest_line_kbit", "write a speed in kbit/s, from 1 to 10000000")
 	r.need(c.UniversalPercent >= 0 && c.UniversalPercent <= 100, "connector.universal_percent", "write a percentage from 1 to 100, or set atomic_only = true")
 	r.need(c.PriceBand >= 0 && c.PriceBand <= 10_000, "connector.price_band", "write a percentage from 1 to 10000")
+	if c.DeskTokenFile != "" {
+		r.token("connector.desk_token_file", c.DeskTokenFile)
+	}
+	for ledger, floor := range c.Floor {
+		r.need(floor >= 0, "connector.floor."+ledger, "a floor must not be negative")
+	}
+	for ledger, ceiling := range c.Ceiling {
+		r.need(ceiling > c.Floor[ledger] && ceiling.Valid(), "connector.ceiling."+ledger, "a ceiling must be an amount above the floor")
+	}
 	err := c.Limits.Check()
 	r.need(err == nil, "connector.limits", "%v", err)
 	for i, p := range c.Pairs {
@@ -152,6 +161,7 @@ func (r *review) connector(c *ConnectorSettings) {
 		r.need(!twin, at+"from", "there is already a pair from %s to %s: keep one", p.From, p.To)
 		r.need(p.Rate[0] > 0 && p.Rate[1] > 0, at+"rate",
 			"write two positive integers: rate = [3, 2] asks 3 on 'from' for every 2 on 'to'")
+		r.need(p.Largest >= 0, at+"largest", "the largest payment must not be negative")
 		r.need(p.Fee >= 0, at+"fee", "the fee must not be negative")
 		r.need(0 <= p.Firm.Duration && p.Firm.Duration <= time.Hour, at+"firm", "a price can be firm for at most an hour")
 	}
@@ -170,8 +180,10 @@ func (n *Node) UnknownLedgers() map[string]string {
 	if home := n.Connector.Home; home != "" {
 		named["connector.home"] = home
 	}
-	for id := range n.Connector.LowLiquidity {
-		named["connector.low_liquidity."+id] = id
+	for setting, amounts := range map[string]map[string]protocol.Amount{"low_liquidity": n.Connector.LowLiquidity, "floor": n.Connector.Floor, "ceiling": n.Connector.Ceiling} {
+		for id := range amounts {
+			named["connector."+setting+"."+id] = id
+		}
 	}
 	maps.DeleteFunc(named, func(_, id string) bool { return n.Network.Ledger(id) != nil })
 	return named

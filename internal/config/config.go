@@ -161,6 +161,10 @@ type ConnectorSettings struct {
 	AllowLoss bool `toml:"allow_loss,omitempty"`
 
 	LowLiquidity map[string]protocol.Amount `toml:"low_liquidity,omitempty" comment:"By ledger, the balance below which its webhook is told."`
+	Floor        map[string]protocol.Amount `toml:"floor,omitempty" comment:"By ledger, the balance below which it pays out nothing."`
+	Ceiling      map[string]protocol.Amount `toml:"ceiling,omitempty" comment:"By ledger, the balance above which it lets no payment take it."`
+
+	DeskTokenFile string `toml:"desk_token_file,omitempty" comment:"The secret by which its staff set prices and take money out. Without one, nobody can."`
 }
 
 const (
@@ -195,6 +199,11 @@ type Pair struct {
 	// Firm is how long a price is still honoured after it has been replaced, so that wallets can give firm quotes. It is zero by
 	// default, since it gives every sender a free option on the rate. Set it where the spread covers that. See journal/remittance.md.
 	Firm Duration `toml:"firm,omitempty"`
+	// Largest is the most that one payment may pay out on To, unless it is zero.
+	Largest protocol.Amount `toml:"largest,omitempty"`
+	// Fed has the pair offered only at a price that the desk has been given, and that has not expired. Rate is then the middle of its band.
+	// It gains no speed, and is off because the pair is shut without a feed. Turn it on for a rate that moves. See journal/desk.md.
+	Fed bool `toml:"fed,omitempty"`
 	// Was confirms that the rate is to jump from this one, by more than PriceBand. It allows no other jump.
 	Was *[2]uint64 `toml:"was,omitempty"`
 	// A closed pair takes no new payments, and sees those under way to their end. That lets a connector leave one

@@ -52,16 +52,12 @@ func (c *ConnectorSettings) checkJump(p Pair, was [2]uint64) error {
 	if was[0] == 0 || was[1] == 0 || p.Was != nil && *p.Was == was {
 		return nil
 	}
-	band := int64(cmp.Or(c.PriceBand, defaultPriceBand))
-	change := new(big.Rat).Quo(price(p.Rate), price(was))
-	if change.Cmp(big.NewRat(1, 1)) < 0 {
-		change.Inv(change)
-	}
-	if change.Cmp(big.NewRat(100+band, 100)) <= 0 {
+	change, within := c.compare(p.Rate, was)
+	if within {
 		return nil
 	}
 	return fmt.Errorf("the rate from %s would go from [%d, %d] to [%d, %d], a factor of %s, and price_band allows %d%%: "+
-		"if that is meant, add was = [%[2]d, %[3]d] to the pair", p.Direction(), was[0], was[1], p.Rate[0], p.Rate[1], change.FloatString(2), band)
+		"if that is meant, add was = [%[2]d, %[3]d] to the pair", p.Direction(), was[0], was[1], p.Rate[0], p.Rate[1], change.FloatString(2), c.band())
 }
 
 // losingCircle returns some of the pairs, in order, whose prices multiply to less than 1, or nil. It is Bellman and Ford's search.
@@ -120,4 +116,24 @@ func (n *Node) CheckPrices(last Rates) error {
 		said[doubted[i]] = true
 	}
 	return errors.Join(r.problems...)
+}
+
+// CheckBand refuses a fed rate that is too far from its pair's own.
+func (c *ConnectorSettings) CheckBand(p Pair, fed [2]uint64) error {
+	if change, within := c.compare(fed, p.Rate); !within {
+		return fmt.Errorf("[%d, %d] differs from the pair's rate of [%d, %d] by a factor of %s, and price_band allows %d%%: if that is meant, change the rate in the connector's file",
+			fed[0], fed[1], p.Rate[0], p.Rate[1], change.FloatString(2), c.band())
+	}
+	return nil
+}
+
+func (c *ConnectorSettings) band() int64 { return int64(cmp.Or(c.PriceBand, defaultPriceBand)) }
+
+// compare returns the larger of two rates over the smaller, and whether that is within the band.
+func (c *ConnectorSettings) compare(a, b [2]uint64) (change *big.Rat, within bool) {
+	change = new(big.Rat).Quo(price(a), price(b))
+	if change.Cmp(big.NewRat(1, 1)) < 0 {
+		change.Inv(change)
+	}
+	return change, change.Cmp(big.NewRat(100+c.band(), 100)) <= 0
 }

@@ -186,3 +186,11 @@ func (n *Node) Certificate() (*tls.Certificate, error) {
 	}
 	return &certificate, nil
 }
+
+// DeskToken reads the secret of a connector's desk.
+func (n *Node) DeskToken() (string, error) {
+	if n.Connector == nil || n.Connector.DeskTokenFile == "" {
+		return "", errors.New("it has no desk_token_file")
+	}
+	return ReadToken(n.Resolve(n.Connector.DeskTokenFile))
+}

@@ -10,8 +10,10 @@ import (
 // An account is the connector's money on one ledger.
 type account struct {
 	venue
-	balance  protocol.Amount          // As of the latest change that we have seen.
-	reserved protocol.Amount          // Promised out of the balance, and not yet in an escrow.
+	balance  protocol.Amount // As of the latest change that we have seen.
+	reserved protocol.Amount // Promised out of the balance, and not yet in an escrow.
+	leaving  protocol.Amount // In its staff's transfers that have no answer.
+	position position
 	low      bool                     // The operator has been warned.
 	outgoing map[protocol.Hash]locked // Our escrows here, by their slots' keys, but for some that a forward follows.
 	room     room                     // For every forward to this ledger, until it says that the slot has settled.
@@ -122,6 +124,9 @@ func (c *Connector) changed(a *account, m *protocol.Changes) {
 		a.balance = m.Balance
 		c.warn(a)
 	}
+	if m.Missed {
+		a.position.forget()
+	}
 	a.hearDue(c.now, m.Due)
 	for i, payment := range a.ledger.Payments() {
 		e := &m.Escrows[i]
@@ -152,7 +157,12 @@ func (c *Connector) changed(a *account, m *protocol.Changes) {
 	}
 }
 
-func (a *account) free() protocol.Amount { return max(a.balance-a.reserved, 0) }
+func (a *account) unpromised() protocol.Amount { return max(a.balance-a.reserved-a.leaving, 0) }
+
+// free is what payments may have.
+func (a *account) free() protocol.Amount {
+	return max(a.unpromised()-a.position.floor, 0)
+}
 
 // roughly rounds down to a power of two: enough for a wallet to steer by, and
 // less than it could learn by making proposals.

@@ -69,6 +69,7 @@ func (c *Connector) adopt(f *forward, out locked) {
 	}
 	f.adopted, f.out, f.place.second = true, out, secondOf(out.expiry)
 	f.allotment = f.to.pool.Adopt(f.in.PreparedAt, c.requestOf(f))
+	f.from.position.expect(&f.in)
 	f.to.room.enter(f.place, &f.outRoom)
 	f.stake = c.stakeOf(&f.in.Terms, f.from, f.to, f.in.Route.Origin, out.amount, out.expiry)
 }
@@ -89,6 +90,9 @@ func (c *Connector) fits(to *account, p place) bool { return c.room.fits(p) && t
 func (c *Connector) endAllotment(f *forward, executed bool) {
 	c.room.leave(f.place, &f.inRoom)
 	f.to.room.leave(f.place, &f.outRoom)
+	if !executed {
+		f.from.position.settle(f.in.ID)
+	}
 	f.prove()
 	f.stake.end()
 	if f.advance != nil {

@@ -38,6 +38,7 @@ func (c *Connector) Configure(now protocol.Instant, next *config.Node) error {
 	for _, ledger := range ledgersOf(listing) {
 		a := c.open(ledger)
 		a.pool.SetLimits(settings.Limits)
+		a.position.floor, a.position.ceiling = settings.Floor[ledger], settings.Ceiling[ledger]
 		a.news.due = now // Wallets that expect a yes must hear of tighter limits.
 		if !a.chosen {
 			c.choose(a)

@@ -107,6 +107,7 @@ func New(c *config.Node, now protocol.Instant) (*Connector, error) {
 func (c *Connector) Step(now protocol.Instant, from string, input any) {
 	c.now = now
 	c.endLapsed()
+	c.expirePrices()
 	switch m := input.(type) {
 	case prices.Saved:
 		c.prices.EndSave()
@@ -154,6 +155,7 @@ func (c *Connector) addCharter(source string, m *protocol.Charter) {
 // Ready implements node.Core.
 func (c *Connector) Ready(now protocol.Instant) node.Effects {
 	c.now = now
+	c.expirePrices()
 	c.endSearches()
 	c.serveWaiters()
 	c.promptLedgers()

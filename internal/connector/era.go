@@ -71,6 +71,7 @@ func (vs *venues) backlog() (n int) {
 func (c *Connector) newEra(a *account) {
 	c.venues.startAfresh(c.now, &a.venue)
 	a.eras++
+	a.position.forget()
 	clear(a.owed)
 	clear(a.traced)
 	c.earnings.Forget(a.id)

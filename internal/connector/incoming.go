@@ -73,6 +73,7 @@ func (c *Connector) turnAway(f *forward) {
 // incomingSettled frees what the outgoing ledger could otherwise keep from others for ever, since nothing is left to claim.
 // If we use that ledger we follow the slot to its end, because our money is there and we may have a loss to report.
 func (c *Connector) incomingSettled(a *account, e *protocol.Escrow) {
+	a.position.settle(e.ID)
 	delete(a.owed, e.ID)
 	delete(a.traced, e.ID)
 	f := c.forwards[e.Terms.Onward(e.ID, e.Payee).Key]

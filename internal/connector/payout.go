@@ -74,6 +74,7 @@ func (c *Connector) secure(f *forward) protocol.Refusal {
 		f.allotment = d.Allotment
 	}
 	f.allotment.Lock(c.now)
+	f.from.position.expect(&f.in)
 	f.stake = c.stakeOf(terms, f.from, f.to, origin, out.Amount, out.Expiry)
 	if unproven {
 		f.unproven = out.Amount

@@ -25,6 +25,8 @@ type proposal struct {
 	key       proposalKey
 	account   *account
 	pair      *protocol.Pair // The price agreed, which stands even if our list changes.
+	from      *account
+	in        protocol.Amount
 	out       protocol.Hop
 	terms     protocol.Terms
 	allotment *liquidity.Allotment
@@ -81,6 +83,8 @@ func (c *Connector) agree(origin string, m *protocol.Propose, allotment *liquidi
 		out: out, terms: m.Terms, allotment: allotment, lapses: c.now.Add(holdTime), place: placeOf(origin, &m.Leg, 0),
 	}
 	c.proposals[p.key] = p
+	p.from, p.in = c.accounts[m.In.Ledger], m.In.Amount
+	p.from.position.proposed += p.in
 	p.account.reserved += out.Amount
 	c.room.proposed.Take(origin, 1)
 	c.room.take(p.place)
@@ -133,6 +137,7 @@ func (c *Connector) end(p *proposal) {
 	c.room.proposed.Free(p.key.origin, 1)
 	c.room.free(p.place)
 	p.stake.end()
+	p.from.position.proposed -= p.in
 	p.account.reserved -= p.out.Amount
 }
 
@@ -179,6 +184,8 @@ func (c *Connector) judge(origin string, terms *protocol.Terms, in, out protocol
 		return protocol.LedgerSlow
 	case universal && (to.forged || from.claims.For(&to.venue).Closed()):
 		return protocol.NoSuchPair
+	case !agreed && c.beyondLimits(in, out):
+		return protocol.NoLiquidity
 	case out.Amount > to.free():
 		return protocol.NoLiquidity
 	case universal:

@@ -46,7 +46,7 @@ func (q *queue) pop() *waiter {
 // passing reports whether a proposal was refused only for what other payments hold.
 func (c *Connector) passing(m *protocol.Propose, refusal protocol.Refusal) bool {
 	a := c.accounts[m.Leg.Out.Ledger]
-	return (refusal == protocol.OverLimit || refusal == protocol.NoLiquidity) && a.pool.Passing(m.Leg.Out.Amount, a.free()) &&
+	return (refusal == protocol.OverLimit || refusal == protocol.NoLiquidity) && a.pool.Passing(m.Leg.Out.Amount, a.free()) && !c.beyondLimits(m.In, m.Leg.Out) &&
 		(m.Terms.Mode != protocol.Universal || m.Leg.Out.Amount <= c.universalCap(a))
 }
 

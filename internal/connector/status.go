@@ -127,7 +127,7 @@ func corridor(origin, destination string) string   { return origin + ">" + desti
 func party(origin string, pseudonym uint64) string { return fmt.Sprintf("%s#%016x", origin, pseudonym) }
 
 func (c *Connector) accountStatus(a *account) AccountStatus {
-	s := AccountStatus{Ledger: a.id, Free: a.free(), Reserved: a.reserved}
+	s := AccountStatus{Ledger: a.id, Free: a.unpromised(), Reserved: a.reserved}
 	kinds := [...]liquidity.Kind{liquidity.Corridor, liquidity.NextHop, liquidity.Sender, liquidity.Receiver}
 	holders := [len(kinds)]map[string]Holder{{}, {}, {}, {}}
 	for _, f := range c.forwards {

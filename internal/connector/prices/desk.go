@@ -1,5 +1,5 @@
 // Package prices keeps a connector's price list: what it is configured to trade, what it offers wallets, and what it has listed before.
-// Every change of a price goes through Desk.Adopt.
+// Every change of a price goes through Desk.Adopt or Desk.Feed.
 package prices
 
 import (
@@ -31,6 +31,7 @@ type Desk struct {
 	saved saved
 
 	promises map[direction][]promise
+	fed      map[direction]fedPrice
 }
 
 // Listing has every pair, open or not.
@@ -98,6 +99,7 @@ func (d *Desk) Check(next *config.Node) error {
 // Adopt takes a configuration and its listing, and reports whether the wallets must be told.
 // A new directory makes every connector reload at once, and most have nothing to tell.
 func (d *Desk) Adopt(now protocol.Instant, c *config.Node, listing *protocol.Listing, bounds Bounds) (news bool) {
+	d.dropFed(c.Connector)
 	d.config, d.listing = c, listing
 	d.setGaps(bounds)
 	d.remember()
@@ -123,6 +125,16 @@ func (d *Desk) setGaps(bounds Bounds) (changed bool) {
 	return changed
 }
 
+// settingOf returns nil if the configuration has no such pair.
+func (d *Desk) settingOf(from, to string) *config.Pair {
+	for i := range d.config.Connector.Pairs {
+		if p := &d.config.Connector.Pairs[i]; p.From == from && p.To == to {
+			return p
+		}
+	}
+	return nil
+}
+
 // setting returns a pair's, and why its price is too doubtful to be offered, if it is.
 func (d *Desk) setting(pair protocol.Pair) (_ *config.Pair, doubt error) {
 	settings := d.config.Connector
@@ -139,7 +151,7 @@ func (d *Desk) offer() *protocol.Listing {
 		if doubt != nil {
 			slog.Error("a pair is not offered until its price is corrected", "pair", p.Direction(), "cause", doubt)
 		}
-		if p.Closed || settings.Draining || doubt != nil {
+		if p.Closed || settings.Draining || doubt != nil || !d.priced(&pair) {
 			continue
 		}
 		if settings.AtomicOnly {
@@ -170,12 +182,15 @@ func (d *Desk) issue(now protocol.Instant, l *protocol.Listing) {
 
 // remember keeps the listing, but for any price that is too doubtful to be offered.
 func (d *Desk) remember() {
-	pairs := slices.DeleteFunc(slices.Clone(d.listing.Pairs), func(pair protocol.Pair) bool {
-		_, doubt := d.setting(pair)
-		return doubt != nil
-	})
+	var pairs []protocol.Pair
+	for _, pair := range d.listing.Pairs {
+		if _, doubt := d.setting(pair); doubt == nil && d.priced(&pair) {
+			pairs = append(pairs, pair)
+		}
+	}
 	if n := len(d.lists); n == 0 || !slices.Equal(pairs, d.lists[n-1].Pairs) {
 		d.lists = append(d.lists[max(n+1-maxLists, 0):], &protocol.Listing{Issued: d.listing.Issued, Pairs: pairs})
+		d.mergeFed()
 	}
 }
 

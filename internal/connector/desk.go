@@ -1,0 +1,81 @@
+package connector
+
+import (
+	"example.com/relay/client"
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/connector/trades"
+	"example.com/relay/internal/connector/trail"
+	"example.com/relay/internal/ledgerclient"
+	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
+)
+
+// This file is what a connector's own staff may have its core do, in the core's turn. Package desk puts it on HTTP.
+
+// staff takes one turn in a ledger's queue, under a name that no member can have.
+var staff = ledgerclient.Party{Member: "the desk"}
+
+// Feed sets some prices, or changes nothing.
+func (c *Connector) Feed(now protocol.Instant, feed *client.Feed) error {
+	err := c.prices.Feed(now, feed)
+	if err == nil {
+		c.tellWatchers()
+	}
+	return err
+}
+
+// Prices are those that are offered.
+func (c *Connector) Prices() []client.Price { return c.prices.Shown() }
+
+func (c *Connector) expirePrices() {
+	news, next := c.prices.Expire(c.now)
+	if c.out.WakeAt(next); news {
+		c.tellWatchers()
+	}
+}
+
+// Ask reads from a ledger.
+func (c *Connector) Ask(now protocol.Instant, ledger string, request wire.Value, done func(*protocol.Reply)) {
+	c.ledgers.Of(ledger).DoFor(now, staff, request, done)
+}
+
+// Transfer moves money out of one of our accounts, unless payments that we have agreed to need it.
+func (c *Connector) Transfer(now protocol.Instant, key string, to protocol.Address, amount protocol.Amount, done func(protocol.Refusal)) {
+	if !c.tradesOn(to.Ledger) {
+		done(protocol.UnknownLedger)
+		return
+	}
+	a, m := c.accounts[to.Ledger], &protocol.Transfer{Slot: protocol.SlotOf(c.config.Name, key), Payee: to.Account, Amount: amount}
+	c.Ask(now, to.Ledger, m.Find(), func(r *protocol.Reply) {
+		needed := amount
+		if _, repeat := r.Body.(*protocol.Escrow); repeat {
+			needed = 0
+		}
+		switch {
+		case !a.rebuilt:
+			done(protocol.Unavailable)
+		case needed > a.unpromised():
+			done(protocol.InsufficientFunds)
+		default:
+			a.leaving += needed
+			c.Ask(c.now, to.Ledger, m, func(r *protocol.Reply) {
+				a.leaving -= needed
+				done(r.Refusal)
+			})
+		}
+	})
+}
+
+// Trades returns a reader of our trades, which lacks only a way to ask. It shares nothing with the core.
+func (c *Connector) Trades() *trades.Reader {
+	r := &trades.Reader{Account: c.config.Name, Trails: trail.NewSealer(c.config.Key, c.config.Held())}
+	for _, v := range c.venues.all {
+		if !v.left() {
+			r.Ledgers = append(r.Ledgers, v.id)
+		}
+	}
+	return r
+}
+
+// Network is the directory in force. It does not change.
+func (c *Connector) Network() *config.Directory { return c.config.Network }

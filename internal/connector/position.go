@@ -1,0 +1,44 @@
+package connector
+
+import "example.com/relay/protocol"
+
+// A position keeps an account's money between its operator's floor and ceiling.
+type position struct {
+	floor, ceiling protocol.Amount // The ceiling is zero if there is none, and then nothing is counted.
+	proposed       protocol.Amount // What the proposals that we have agreed to would pay into it.
+	expected       protocol.Amount // The sum of the incoming escrows that we have taken on, until they settle.
+	escrows        map[protocol.EscrowID]protocol.Amount
+}
+
+func (p *position) expect(in *protocol.Escrow) {
+	if _, counted := p.escrows[in.ID]; p.ceiling == 0 || counted || in.State != protocol.Prepared {
+		return
+	}
+	if p.escrows == nil {
+		p.escrows = map[protocol.EscrowID]protocol.Amount{}
+	}
+	p.escrows[in.ID] = in.Amount
+	p.expected += in.Amount
+}
+
+func (p *position) settle(in protocol.EscrowID) {
+	p.expected -= p.escrows[in]
+	delete(p.escrows, in)
+}
+
+// forget is for when escrows may be gone without a word.
+func (p *position) forget() { p.escrows, p.expected = nil, 0 }
+
+// headroom is how much more may be paid into an account. What it has locked may come back, and so counts as its own.
+func (a *account) headroom() protocol.Amount {
+	if p := &a.position; p.ceiling != 0 {
+		return max(p.ceiling-(a.balance-a.reserved+a.pool.Held())-p.proposed-p.expected, 0)
+	}
+	return protocol.MaxAmount
+}
+
+// beyondLimits reports whether a payment is larger than its pair allows, or would take an account above its ceiling.
+func (c *Connector) beyondLimits(in, out protocol.Hop) bool {
+	from := c.accounts[in.Ledger]
+	return out.Amount > c.prices.Largest(in.Ledger, out.Ledger) || from != nil && from.position.ceiling != 0 && in.Amount > from.headroom()
+}

@@ -1,0 +1,183 @@
+package prices
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"example.com/relay/client"
+	"example.com/relay/internal/config"
+	"example.com/relay/protocol"
+)
+
+// A fed price is never stored, since none is safer than an old one. A connector that starts offers such a pair once it is fed again.
+
+const (
+	// LongestFeed bounds how long a fed price may stand.
+	LongestFeed = 10 * time.Minute
+	// fedTogether is how many fed prices are remembered as one, at their lowest.
+	fedTogether = time.Minute
+)
+
+type fedPrice struct {
+	rate         [2]uint64
+	fee, largest protocol.Amount
+	from, until  protocol.Instant
+}
+
+// Feed sets the prices of some pairs that are fed, or changes nothing. The wallets must then be told.
+func (d *Desk) Feed(now protocol.Instant, feed *client.Feed) error {
+	if feed.ForMS <= 0 || feed.ForMS > LongestFeed.Milliseconds() {
+		return fmt.Errorf("say how long the prices stand, with a for_ms from 1 to %d", LongestFeed.Milliseconds())
+	}
+	if len(feed.Prices) == 0 {
+		return errors.New("give at least one of the prices")
+	}
+	next, named := maps.Collect(maps.All(d.fed)), map[direction]bool{}
+	for _, p := range feed.Prices {
+		key, setting := direction{p.From, p.To}, d.settingOf(p.From, p.To)
+		if err := d.checkFed(&p, setting); err != nil {
+			return fmt.Errorf("the price from %q to %q: %w", p.From, p.To, err)
+		}
+		if named[key] {
+			return fmt.Errorf("there are two prices from %s: keep one", setting.Direction())
+		}
+		fee := *cmp.Or(p.Fee, new(int64(setting.Fee)))
+		until := now.Add(time.Duration(feed.ForMS) * time.Millisecond)
+		next[key], named[key] = fedPrice{[2]uint64(p.Rate), protocol.Amount(fee), protocol.Amount(p.Largest), now, until}, true
+	}
+	together := *d.config.Connector
+	together.Pairs = slices.Clone(together.Pairs)
+	for i, p := range together.Pairs {
+		if p.Fed {
+			together.Pairs[i].Rate = next[direction{p.From, p.To}].rate
+		}
+	}
+	doubted := together.DoubtedPrices(nil)
+	for i, p := range together.Pairs {
+		if doubted[i] != nil && p.Fed {
+			return doubted[i]
+		}
+	}
+	d.fed = next
+	d.reissue(now)
+	return nil
+}
+
+func (d *Desk) checkFed(p *client.Price, setting *config.Pair) error {
+	switch {
+	case setting == nil || !setting.Fed:
+		return errors.New("the connector's file has no such pair with fed = true")
+	case len(p.Rate) != 2 || p.Rate[0] == 0 || p.Rate[1] == 0:
+		return errors.New("write the rate as two positive integers: [3, 2] asks 3 for every 2 that are paid out")
+	case p.Fee != nil && (*p.Fee < 0 || *p.Fee > int64(protocol.MaxAmount)), p.Largest < 0:
+		return errors.New("the fee and the largest payment must be amounts, and not negative")
+	case !p.Expires.IsZero():
+		return errors.New("leave out expires, since for_ms says when it does")
+	}
+	return d.config.Connector.CheckBand(*setting, [2]uint64(p.Rate))
+}
+
+// Expire withdraws the fed prices whose time is up, and returns when the next will be, or zero.
+// A clock that has gone back ends them too.
+func (d *Desk) Expire(now protocol.Instant) (news bool, next protocol.Instant) {
+	if len(d.fed) == 0 {
+		return false, 0
+	}
+	for key, p := range d.fed {
+		if p.until <= now || now.Add(time.Second) < p.from {
+			delete(d.fed, key)
+			news = true
+		} else if next == 0 || p.until < next {
+			next = p.until
+		}
+	}
+	if news {
+		d.reissue(now)
+	}
+	return news, next
+}
+
+func (d *Desk) reissue(now protocol.Instant) {
+	d.listing.Issued = now
+	d.remember()
+	d.issue(now, d.offer())
+}
+
+// dropFed forgets the fed prices if their pairs' settings change, since they were checked against those.
+func (d *Desk) dropFed(next *config.ConnectorSettings) {
+	same := func(a, b config.Pair) bool {
+		return a.From == b.From && a.To == b.To && a.Rate == b.Rate && a.Fed == b.Fed && a.Closed == b.Closed
+	}
+	if was := d.config; was != nil && (!slices.EqualFunc(was.Connector.Pairs, next.Pairs, same) || was.Connector.PriceBand != next.PriceBand) {
+		clear(d.fed)
+	}
+}
+
+// priced gives a pair that is fed its price, and reports false if it has none.
+func (d *Desk) priced(pair *protocol.Pair) bool {
+	if !d.settingOf(pair.From, pair.To).Fed {
+		return true
+	}
+	p, fed := d.fed[direction{pair.From, pair.To}]
+	pair.Num, pair.Den, pair.Fee = p.rate[0], p.rate[1], p.fee
+	return fed
+}
+
+// mergeFed folds the latest remembered list into the one before if that is recent, and they differ only in fed prices.
+// Otherwise a feed would push out, within a minute, the prices that a restore must be judged by.
+func (d *Desk) mergeFed() {
+	n := len(d.lists)
+	if n < 3 || d.lists[n-2].Issued.Sub(d.lists[n-3].Issued) >= fedTogether {
+		return
+	}
+	fixed := func(l *protocol.Listing) []protocol.Pair {
+		return slices.DeleteFunc(slices.Clone(l.Pairs), func(p protocol.Pair) bool {
+			setting := d.settingOf(p.From, p.To)
+			return setting != nil && setting.Fed
+		})
+	}
+	into, replaced := d.lists[n-3], d.lists[n-2]
+	if !slices.Equal(fixed(into), fixed(replaced)) {
+		return
+	}
+	for _, p := range replaced.Pairs {
+		same := func(q protocol.Pair) bool { return q.From == p.From && q.To == p.To }
+		if !slices.ContainsFunc(into.Pairs, func(q protocol.Pair) bool { return same(q) && asLow(&q, &p) }) && len(into.Pairs) < 4*protocol.MaxPairs {
+			into.Pairs = append(slices.DeleteFunc(into.Pairs, func(q protocol.Pair) bool { return same(q) && asLow(&p, &q) }), p)
+		}
+	}
+	d.lists = slices.Delete(d.lists, n-2, n-1)
+}
+
+// Largest is the most that one payment on a pair may pay out.
+func (d *Desk) Largest(from, to string) protocol.Amount {
+	setting := d.settingOf(from, to)
+	if setting == nil {
+		return protocol.MaxAmount
+	}
+	largest := cmp.Or(setting.Largest, protocol.MaxAmount)
+	if setting.Fed {
+		largest = min(largest, cmp.Or(d.fed[direction{from, to}].largest, largest))
+	}
+	return largest
+}
+
+// Shown returns the prices that are offered, for the connector's own staff.
+func (d *Desk) Shown() []client.Price {
+	shown := []client.Price{}
+	for _, pair := range d.offered.Pairs {
+		p := client.Price{From: pair.From, To: pair.To, Rate: []uint64{pair.Num, pair.Den}, Fee: new(int64(pair.Fee))}
+		if largest := d.Largest(pair.From, pair.To); largest < protocol.MaxAmount {
+			p.Largest = int64(largest)
+		}
+		if fed, ok := d.fed[direction{pair.From, pair.To}]; ok {
+			p.Expires = fed.until.Time()
+		}
+		shown = append(shown, p)
+	}
+	return shown
+}

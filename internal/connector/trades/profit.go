@@ -1,0 +1,88 @@
+package trades
+
+import (
+	"cmp"
+	"math/big"
+	"slices"
+	"time"
+
+	"example.com/relay/client"
+	"example.com/relay/protocol"
+)
+
+// A Pair is a direction of trade.
+type Pair struct{ From, To string }
+
+// Rates say what one unit on a pair's To is worth on its From.
+type Rates map[Pair]*big.Rat
+
+type pairDay struct {
+	Pair
+	day string
+}
+
+// A Tally adds up trades by pair and day. The zero value has none.
+type Tally struct {
+	sums       map[pairDay]*client.Profit
+	overflowed bool
+}
+
+// Add passes over a movement that is not of a pair.
+func (t *Tally) Add(m Movement) {
+	if m.In.Ledger == "" || m.Out.Ledger == "" {
+		return
+	}
+	key := pairDay{Pair{m.In.Ledger, m.Out.Ledger}, m.At.Time().UTC().Format(time.DateOnly)}
+	if t.sums == nil {
+		t.sums = map[pairDay]*client.Profit{}
+	}
+	if t.sums[key] == nil {
+		t.sums[key] = &client.Profit{Day: key.day, From: key.From, To: key.To}
+	}
+	p := t.sums[key]
+	p.Trades++
+	p.Paid += int64(m.Out.Amount)
+	switch m.Kind {
+	case Traded:
+		p.Received += int64(m.In.Amount)
+	case Owed:
+		p.Owed += int64(m.In.Amount)
+	}
+	t.overflowed = t.overflowed || p.Paid < 0 || p.Received+p.Owed < 0
+}
+
+// Profit returns the sums in order, each valued at its given rate, or else midway between the day's two.
+func (t *Tally) Profit(given Rates) ([]client.Profit, error) {
+	all := []client.Profit{}
+	for key, p := range t.sums {
+		if rate := t.rate(key, given); rate != nil {
+			gain := new(big.Rat).Sub(big.NewRat(p.Received+p.Owed, 1), rate.Mul(rate, big.NewRat(p.Paid, 1)))
+			whole := new(big.Int).Div(gain.Num(), gain.Denom())
+			p.Profit, t.overflowed = new(whole.Int64()), t.overflowed || !whole.IsInt64()
+		}
+		all = append(all, *p)
+	}
+	if t.overflowed {
+		return nil, refusal(protocol.Overflow, "a day's sum is beyond 64 bits: add up its trades instead")
+	}
+	slices.SortFunc(all, func(a, b client.Profit) int {
+		return cmp.Or(cmp.Compare(a.Day, b.Day), cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To))
+	})
+	return all, nil
+}
+
+// rate returns a new number, or nil.
+func (t *Tally) rate(key pairDay, given Rates) *big.Rat {
+	reverse := Pair{key.To, key.From}
+	there, back := t.sums[key], t.sums[pairDay{reverse, key.day}]
+	switch {
+	case given[key.Pair] != nil:
+		return new(big.Rat).Set(given[key.Pair])
+	case given[reverse] != nil:
+		return new(big.Rat).Inv(given[reverse])
+	case back == nil || back.Received+back.Owed == 0 || there.Paid == 0:
+		return nil
+	}
+	sum := new(big.Rat).Add(big.NewRat(there.Received+there.Owed, there.Paid), big.NewRat(back.Paid, back.Received+back.Owed))
+	return sum.Quo(sum, big.NewRat(2, 1))
+}

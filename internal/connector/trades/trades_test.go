@@ -1,0 +1,128 @@
+package trades
+
+import (
+	"context"
+	"fmt"
+	"math/big"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/relay/internal/connector/trail"
+	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
+)
+
+var midnight = protocol.InstantOf(time.Date(2030, 1, 2, 0, 0, 0, 0, time.UTC))
+
+type ledgers struct {
+	Reader
+	escrows map[string][]protocol.Escrow
+	refusal protocol.Refusal
+}
+
+func newLedgers() *ledgers {
+	key := protocol.KeyFromSeed(protocol.KeyOf("c"))
+	l := &ledgers{escrows: map[string][]protocol.Escrow{}}
+	l.Reader = Reader{"c", []string{"A", "B"}, trail.NewSealer(key, []protocol.PrivateKey{key}), l.answer}
+	return l
+}
+
+func (l *ledgers) answer(_ context.Context, ledger string, request wire.Value) (*protocol.Reply, error) {
+	all := l.escrows[ledger]
+	slices.SortStableFunc(all, func(a, b protocol.Escrow) int { return int(a.SettledAt - b.SettledAt) })
+	if m, ok := request.(*protocol.History); ok {
+		end := min(m.From, uint64(len(all)))
+		page := &protocol.Page{Next: max(end, 2) - 2, More: end > 2}
+		page.Escrows = slices.DeleteFunc(slices.Clone(all[page.Next:end]), func(e protocol.Escrow) bool { return e.State == protocol.Prepared })
+		slices.Reverse(page.Escrows)
+		return &protocol.Reply{Body: page, Refusal: l.refusal}, nil
+	}
+	page := new(protocol.Hops)
+	for _, e := range all {
+		if e.ID == *request.(*protocol.ReadHops).Escrow {
+			page.Hops = append(page.Hops, protocol.Evidence{Escrow: e})
+		}
+	}
+	return &protocol.Reply{Body: page}, nil
+}
+
+type end struct {
+	ledger string
+	amount protocol.Amount
+	state  protocol.State
+	at     time.Duration
+}
+
+func (l *ledgers) trade(in, out end) {
+	n := uint64(len(l.escrows["A"]))
+	terms := protocol.Terms{Mode: protocol.Atomic, Details: protocol.Digest("test", &n), Consents: protocol.Hash{1}}
+	escrow := func(x end, slot protocol.Slot, payee string) protocol.Escrow {
+		return protocol.Escrow{ID: slot.On(x.ledger), State: x.state, SettledAt: midnight.Add(x.at), Prepare: protocol.Prepare{Slot: slot, Payee: payee, Amount: x.amount, Terms: terms}}
+	}
+	first := escrow(in, protocol.SlotOf("1", fmt.Sprint(n)), "c")
+	second := escrow(out, terms.Onward(first.ID, "c"), "2")
+	second.Note = l.Trails.Seal(&trail.Trail{Ledger: in.ledger, Escrow: first.ID, Amount: in.amount}, terms.ID(), second.ID, &second.Prepare)
+	l.escrows[in.ledger], l.escrows[out.ledger] = append(l.escrows[in.ledger], first), append(l.escrows[out.ledger], second)
+}
+
+func (l *ledgers) day(take func(Movement)) error {
+	return l.Read(context.Background(), midnight, midnight.Add(24*time.Hour), take)
+}
+
+const done = protocol.Executed
+
+func TestEachMovementIsOnItsPayoutsDayAndSaysWhetherItWasPaid(t *testing.T) {
+	l := newLedgers()
+	l.trade(end{"A", 11, done, time.Hour}, end{"B", 1, done, time.Hour})
+	l.trade(end{"A", 12, done, -time.Hour}, end{"B", 2, done, 0})
+	l.trade(end{"A", 13, done, 30 * time.Hour}, end{"B", 3, done, time.Hour})
+	l.trade(end{"A", 14, done, time.Second}, end{"B", 4, done, -time.Second})
+	l.trade(end{"A", 15, done, time.Second}, end{"B", 5, done, -time.Hour})
+	l.trade(end{"A", 16, done, time.Hour}, end{"B", 6, done, 24 * time.Hour})
+	l.trade(end{"A", 17, protocol.Prepared, 0}, end{"B", 7, done, time.Hour})
+	l.trade(end{"A", 18, protocol.Refunded, 2 * time.Hour}, end{"B", 8, done, time.Hour})
+	l.trade(end{"A", 19, done, time.Hour}, end{"B", 9, protocol.Refunded, time.Hour})
+	l.trade(end{"A", 20, protocol.Refunded, time.Hour}, end{"B", 10, protocol.Refunded, time.Hour})
+	var got []string
+	var tally Tally
+	err := l.day(func(m Movement) {
+		tally.Add(m)
+		got = append(got, fmt.Sprint(m.In.Amount, " ", m.Kind, " ", m.Out.Amount))
+	})
+	slices.Sort(got)
+	if want := []string{"11 trade 1", "12 trade 2", "13 trade 3", "17 owed 7", "18 lost 8", "19 kept 0"}; err != nil || !slices.Equal(got, want) {
+		t.Errorf("the day has %q (%v)", got, err)
+	}
+	days, _ := tally.Profit(Rates{{"B", "A"}: big.NewRat(1, 2)})
+	if d := days[0]; len(days) != 1 || d.Day != "2030-01-02" || d.Trades != 5 || d.Received != 36 || d.Owed != 17 || d.Paid != 21 || *d.Profit != 36+17-2*21 {
+		t.Errorf("its profit is %+v", days)
+	}
+}
+
+func TestProfitIsValuedMidwayOnlyIfBothDirectionsHaveTraded(t *testing.T) {
+	l := newLedgers()
+	profit := func() *int64 {
+		var tally Tally
+		if err := l.day(tally.Add); err != nil {
+			t.Fatal(err)
+		}
+		days, _ := tally.Profit(nil)
+		return days[0].Profit
+	}
+	l.trade(end{"A", 8800, done, 0}, end{"B", 100, done, 0})
+	if profit() != nil {
+		t.Error("a profit is made up from no rate")
+	}
+	l.trade(end{"B", 10, done, 0}, end{"A", 860, done, 0})
+	if got := profit(); got == nil || *got != 100 {
+		t.Errorf("the profit is %v", got)
+	}
+}
+
+func TestALedgerThatShowsNothingIsNotTakenForADayWithoutTrade(t *testing.T) {
+	l := newLedgers()
+	if l.refusal = protocol.Unavailable; l.day(func(Movement) {}) == nil {
+		t.Error("there is no error")
+	}
+}
