@@ -423,7 +423,7 @@ type History struct {
 	From     uint64 // The cursor to start beyond.
 	Backward bool
 	Limit    int     // The ledger may send fewer, or none, and still have More.
-	Since    Instant // Backward, the ledger need not go into its archive for what settled before this.
+	Since    Instant // The ledger need not go into its archive for what settled before this.
 }
 
 func (m *History) Code(c *wire.Coder) { c.Fields(&m.Account, &m.From, &m.Backward, &m.Limit, &m.Since) }

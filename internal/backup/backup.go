@@ -35,6 +35,7 @@ const (
 
 	stateDir   = "state"
 	historyDir = stateDir + "/" + store.HistoryDir
+	keysDir    = historyDir + "/" + settled.KeysDir
 )
 
 // A Result says what a backup holds, and what it took.
@@ -74,7 +75,7 @@ func Take(c *config.Node, folder string) (r Result, err error) {
 	if err != nil {
 		return r, err
 	}
-	if _, err := segment.Verify(vfs.Default, filepath.Join(copied.to, historyDir), settled.KeysOf(), copied.hadAlready); err != nil {
+	if _, err := verifyHistory(filepath.Join(copied.to, historyDir), copied.hadAlready); err != nil {
 		return r, fmt.Errorf("checking the copy: %w", err)
 	}
 	r = Result{Copied: copied.copied, Kept: copied.kept}
@@ -145,12 +146,25 @@ func replace(folder, with string) error {
 func Verify(folder string) (segment.Report, error) {
 	for _, within := range []string{filepath.Join(currentDir, historyDir), historyDir} {
 		if dir := filepath.Join(folder, within); exists(dir) {
-			return segment.Verify(vfs.Default, dir, settled.KeysOf(), nil)
+			return verifyHistory(dir, nothing)
 		}
 	}
-	r, err := segment.Verify(vfs.Default, folder, settled.KeysOf(), nil)
+	r, err := verifyHistory(folder, nothing)
 	if err == nil && r.Segments == 0 {
 		err = fmt.Errorf("%s has no ledger's history", folder)
 	}
 	return r, err
+}
+
+func nothing(string) bool { return false }
+
+// verifyHistory checks the records that have not left for the archive, and the digests of keys.
+func verifyHistory(dir string, known func(name string) bool) (segment.Report, error) {
+	if keys := filepath.Join(dir, settled.KeysDir); exists(keys) {
+		knownKeys := func(name string) bool { return known(filepath.Join(settled.KeysDir, name)) }
+		if _, err := segment.Verify(vfs.Default, keys, settled.KeysOfDigests, knownKeys); err != nil {
+			return segment.Report{}, err
+		}
+	}
+	return segment.VerifyRest(vfs.Default, dir, settled.KeysOf(), known)
 }

@@ -29,7 +29,7 @@ type copier struct {
 func (c *copier) hadAlready(name string) bool { return c.linked[filepath.Join(historyDir, name)] }
 
 func (c *copier) run() error {
-	if err := errors.Join(os.RemoveAll(c.to), os.MkdirAll(filepath.Join(c.to, historyDir), 0o700)); err != nil {
+	if err := errors.Join(os.RemoveAll(c.to), os.MkdirAll(filepath.Join(c.to, keysDir), 0o700)); err != nil {
 		return err
 	}
 	for _, step := range []func() error{c.copyLog, c.copyStore} {
@@ -39,7 +39,7 @@ func (c *copier) run() error {
 			return err
 		}
 	}
-	for _, dir := range []string{historyDir, stateDir, "."} {
+	for _, dir := range []string{keysDir, historyDir, stateDir, "."} {
 		if err := files.SyncDir(vfs.Default, filepath.Join(c.to, dir)); err != nil {
 			return err
 		}
@@ -97,7 +97,7 @@ func (c *copier) copyStore() error {
 	if again, err := c.list(stateDir); err != nil || !slices.Equal(names, again) {
 		return errors.Join(err, errChanged)
 	}
-	if err := c.copyHistory(); err != nil {
+	if err := errors.Join(c.copyHistory(historyDir), c.copyHistory(keysDir)); err != nil {
 		return err
 	}
 	for i, name := range names {
@@ -109,9 +109,9 @@ func (c *copier) copyStore() error {
 }
 
 // copyHistory takes the files that there are now. A segment that is open is copied as that, though it is closed meanwhile.
-func (c *copier) copyHistory() error {
-	names, err := c.list(historyDir)
-	if again, _ := c.list(historyDir); err != nil || !slices.Equal(names, again) {
+func (c *copier) copyHistory(dir string) error {
+	names, err := c.list(dir)
+	if again, _ := c.list(dir); err != nil || !slices.Equal(names, again) {
 		return errors.Join(err, errChanged)
 	}
 	for _, name := range names {

@@ -10,6 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/wallet/customer"
+	"example.com/relay/protocol"
 )
 
 func balanceCommand() *cobra.Command {
@@ -39,7 +41,10 @@ func historyCommand() *cobra.Command {
 		payments, limit := []client.Payment{}, cmp.Or(limit, math.MaxUint)
 		for before, more := uint64(0), true; more && uint(len(payments)) < limit; {
 			page, err := wallet.History(s.ctx, args[0], before)
-			if err != nil {
+			if customer.RefusalOf(err) == protocol.Archived && len(payments) > 0 {
+				cmd.PrintErrln("Any older payments are in a part of the ledger's archive that is out of reach (archived).")
+				break
+			} else if err != nil {
 				return err
 			}
 			for _, e := range page.Events {

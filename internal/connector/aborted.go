@@ -55,6 +55,6 @@ func (c *Connector) promptLedgers() {
 
 func (c *Connector) prompt(f *forward) {
 	if f.stage != ended && c.now < f.in.Terms.Deadline && !f.to.swamped(f.place.Party) {
-		f.to.ledger.DoFor(c.now, f.place.Party, &protocol.Void{Slot: f.slot()}, nil)
+		f.to.ledger.DoFor(c.now, f.place.Party, f.void(), nil)
 	}
 }

@@ -2,6 +2,7 @@ package connector
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -44,7 +45,7 @@ func (v *venue) restoredSince(t protocol.Instant) bool {
 // startAfresh forgets what a ledger has shown, and has claims made there as on one that we have only now come to watch.
 // The proof of a lie is kept, or a liar could shed it.
 func (vs *venues) startAfresh(now protocol.Instant, v *venue) {
-	slog.Warn("a ledger has begun a new era, so its escrows are read again", "ledger", v.id)
+	slog.Warn("a ledger has begun a new era, or has forgotten what we missed, so its escrows are read again", "ledger", v.id)
 	last := v.reading
 	v.reading = reading{}
 	v.claims.ForgetEscrows()
@@ -70,8 +71,11 @@ func (vs *venues) backlog() (n int) {
 
 func (c *Connector) newEra(a *account) {
 	c.venues.startAfresh(c.now, &a.venue)
-	a.eras++
 	a.position.forget()
+	if a.eras++; a.losses.lapses != a.ledger.Lapses() { // No change will tell of what has expired meanwhile.
+		s := &a.losses
+		s.lapses, s.begun, s.searched, s.recalled = a.ledger.Lapses(), false, false, cmp.Or(s.saved, s.recalled)
+	}
 	clear(a.owed)
 	clear(a.traced)
 	c.earnings.Forget(a.id)

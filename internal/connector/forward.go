@@ -132,6 +132,11 @@ func (f *forward) link() protocol.Hash {
 
 func (f *forward) slot() protocol.Slot { return protocol.Slot{Payer: f.in.Payee, Key: f.key} }
 
+// void has the ledger remember the slot for as long as a Prepare could fill it.
+func (f *forward) void() *protocol.Void {
+	return &protocol.Void{Slot: f.slot(), Deadline: max(f.in.Terms.Deadline, f.leg.Out.Expiry)}
+}
+
 func (f *forward) inHop() protocol.Hop { return hopOf(f.from, &f.in) }
 
 func hopOf(on *account, e *protocol.Escrow) protocol.Hop {

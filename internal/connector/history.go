@@ -1,6 +1,8 @@
 package connector
 
 import (
+	"cmp"
+	"log/slog"
 	"time"
 
 	"example.com/relay/protocol"
@@ -86,8 +88,10 @@ func (v *venue) readPage(now protocol.Instant, mark *bookmark, since protocol.In
 				v.history.page = append(v.history.page, executionOf(out))
 			}
 		}
-		if !page.More {
+		if v.reportArchived(r); !page.More {
 			mark.since = since
+		} else if goesBack(page, mark.before) {
+			mark.before = min(mark.before, cmp.Or(page.Next, mark.before))
 		}
 	})
 }
@@ -104,4 +108,16 @@ func (v *venue) checkHistory(now protocol.Instant, downtime time.Duration) {
 		}
 		h.reader.claims.Hear(v, x.Claim, place)
 	}
+}
+
+// reportArchived keeps a search from ending in silence at a part of the ledger's archive that is out of reach.
+func (v *venue) reportArchived(r *protocol.Reply) {
+	if r.Refusal == protocol.Archived || r.Refusal == protocol.TooOld {
+		slog.Warn("a ledger cannot show our escrows from beyond its horizon, so a loss among them would go unreported", "ledger", v.id, "refusal", r.Refusal)
+	}
+}
+
+// goesBack reports whether a page that was read back from a cursor is followed by another.
+func goesBack(page *protocol.Page, from uint64) bool {
+	return page.More && (len(page.Escrows) > 0 || 0 < page.Next && page.Next < from)
 }

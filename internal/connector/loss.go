@@ -72,7 +72,8 @@ type losses struct {
 	expired   []*protocol.Escrow
 	inquiries map[*venue]*inquiry
 
-	begun     bool                     // The history is read once in a run.
+	begun     bool                     // The history is read once in a run,
+	lapses    int                      // and again after each of these.
 	searched  bool                     // The history has been read as far back as it need be.
 	awaited   map[protocol.Instant]int // Lookups and claims that have no answer, by their escrows' expiries.
 	unchecked protocol.Instant         // The earliest expiry of those that had no room for a lookup, or zero.
@@ -115,7 +116,7 @@ func (c *Connector) lookForLosses(a *account, l lookback) {
 		a.losses.paused = func() { c.lookForLosses(a, l) }
 		return
 	}
-	history := &protocol.History{Account: c.config.Name, From: l.from, Backward: true, Limit: lossPage}
+	history := &protocol.History{Account: c.config.Name, From: l.from, Backward: true, Limit: lossPage, Since: l.mark.Before}
 	a.ledger.Do(c.now, history, func(r *protocol.Reply) {
 		page, passed := pageIn(r), false
 		for i := range page.Escrows {
@@ -132,7 +133,7 @@ func (c *Connector) lookForLosses(a *account, l lookback) {
 			passed = l.mark.passed(e) || l.mark == lossMark{} && e.SettledAt < l.alive
 		}
 		l.from, l.read = page.Next, l.read+len(page.Escrows)
-		if !page.More || len(page.Escrows) == 0 || l.read >= lossHistory && passed {
+		if a.reportArchived(r); !goesBack(page, history.From) || l.read >= lossHistory && passed {
 			a.losses.searched, c.archive.marked = true, 0
 		} else if !c.stopping {
 			c.lookForLosses(a, l)

@@ -141,7 +141,7 @@ func (c *Connector) giveUp(f *forward, why protocol.Refusal) {
 		f.enter(voiding)
 	}
 	f.in.Route = protocol.Route{Origin: f.in.Route.Origin} // Junk may wait long for its turn.
-	f.to.ledger.DoFor(c.now, f.place.Party, &protocol.Void{Slot: f.slot()}, func(r *protocol.Reply) {
+	f.to.ledger.DoFor(c.now, f.place.Party, f.void(), func(r *protocol.Reply) {
 		e, _ := r.Body.(*protocol.Escrow)
 		if e != nil && e.State == protocol.Voided {
 			c.tellOrigin(f, why)
@@ -164,6 +164,6 @@ func (c *Connector) giveUp(f *forward, why protocol.Refusal) {
 // A ledger that is restored from a backup may give an escrow's ID to a second payment, whose sender would blame us.
 func (c *Connector) showSpent(f *forward) {
 	if !f.in.Terms.NeedsConsents() && !f.to.swamped(f.place.Party) {
-		f.to.ledger.DoFor(c.now, f.place.Party, &protocol.Void{Slot: f.slot()}, nil)
+		f.to.ledger.DoFor(c.now, f.place.Party, f.void(), nil)
 	}
 }

@@ -126,9 +126,10 @@ func (v *venue) setRebuilt() {
 
 // findOnward reads the slot in which an incoming escrow is forwarded here. It gives nil for an empty one.
 func (v *venue) findOnward(now *protocol.Instant, in *protocol.Escrow, done func(out *protocol.Escrow)) {
-	party, find := stranger(in), &protocol.Find{Payer: in.Payee, Key: in.Terms.Onward(in.ID, in.Payee).Key} // The wait must not keep all of in.
+	party, find := stranger(in), &protocol.Find{Payer: in.Payee, Key: in.Terms.Onward(in.ID, in.Payee).Key, Deadline: in.Terms.Deadline} // The wait must not keep all of in.
 	v.whenRebuilt(func() {
 		v.ledger.DoFor(*now, party, find, func(r *protocol.Reply) {
+			v.reportArchived(r)
 			out, _ := r.Body.(*protocol.Escrow)
 			done(out)
 		})

@@ -256,6 +256,9 @@ func (l *leader) drainBacklogs() {
 			l.changes(c, true)
 			if e := l.recall(next, s); e != nil {
 				s.backlog.count(l.now, l.show(c, next.party, e))
+			} else if !next.held && next.cursor <= l.store.From() {
+				l.skipToFloor(c)
+				break
 			}
 			l.out.WakeAt(1)
 		}
@@ -271,7 +274,7 @@ func (l *leader) recall(c *change, s *stream) (e *protocol.Escrow) {
 	case c.held:
 		e = l.book.HeldEscrow(c.id)
 	default:
-		e = l.book.Escrow(c.id, c.party.payer && s.Proofs)
+		e = l.book.Kept(c.id, c.party.payer && s.Proofs)
 	}
 	if e == nil || e.Cursor != c.cursor {
 		return nil

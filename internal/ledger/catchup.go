@@ -28,6 +28,7 @@ func (l *leader) catchUp(now protocol.Instant) {
 	w.paged = min(w.paged, now)
 	if now >= w.paged.Add(pageGap) {
 		w.paged = now
+		l.skipForgotten()
 		l.takeTurns(now)
 	}
 	if len(w.behind) > 0 {

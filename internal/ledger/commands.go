@@ -61,6 +61,9 @@ func (l *leader) admit(c *caller, r *protocol.Request) protocol.Refusal {
 	if len(c.replies)+len(c.asPayee) >= maxReplies && !l.intake.Reserved(m) {
 		return protocol.Busy
 	}
+	if l.verifyVoid(c, m) {
+		return protocol.OK
+	}
 	return l.intake.Admit(m)
 }
 

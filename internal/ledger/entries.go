@@ -58,7 +58,7 @@ func (l *leader) propose(now, logTime protocol.Instant) {
 		return
 	}
 	e, level := l.newEntry(logTime), l.spaceLevel()
-	e.Wallet = l.walletToName()
+	e.Wallet, e.Mark = l.walletToName(), l.nextMark()
 	for _, c := range commands {
 		c.TurnedAway = !l.hasSpaceFor(c, level)
 		if !c.TurnedAway {

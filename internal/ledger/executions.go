@@ -64,7 +64,7 @@ func (l *leader) serveFirstReadings(logTime protocol.Instant) {
 		}
 		if r.caller.mayRead(m.Account, l.book) == protocol.OK && !r.caller.operator {
 			byOwner := l.book.Holders(m.Account).Owner == r.caller.key
-			page := l.executions(m, &work, func(e *store.Record) bool {
+			page := l.executions(m, source{}, &work, func(e *store.Record) bool {
 				return logTime.Sub(e.SettledAt) < recent && f.first(reading{e.Cursor, byOwner})
 			})
 			if len(page.Escrows) > 0 || !page.More {
@@ -77,9 +77,14 @@ func (l *leader) serveFirstReadings(logTime protocol.Instant) {
 }
 
 // executions reads an index of its own, so that nothing paid to the account lengthens it. The page ends before one that is not wanted.
-func (l *leader) executions(m *protocol.Executions, work *int, wanted func(*store.Record) bool) *protocol.Page {
+func (l *leader) executions(m *protocol.Executions, in source, work *int, wanted func(*store.Record) bool) *protocol.Page {
 	page := new(protocol.Page)
-	for r := range l.store.Executions(m.Account, m.Before) {
+	w, _ := walkOf(m)
+	for r := range in.walk(l.Replica, w) {
+		if r.Pause {
+			page.Next, page.More = r.Cursor, r.Cursor-1 > m.After && l.goesOn(w, r)
+			break
+		}
 		if r.Cursor <= m.After || r.SettledAt < m.Since {
 			break
 		}

@@ -252,6 +252,7 @@ func (l *leader) ready(now protocol.Instant) {
 		l.queueExpired(now, logTime)
 	}
 	l.propose(now, max(logTime, l.intake.Earliest()))
+	l.markTime(now, logTime)
 	l.serveReads(logTime)
 	if !l.awaitingWitnesses() {
 		l.asker.Ask(now, l.group.Time(now))

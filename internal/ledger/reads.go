@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/flow"
+	"example.com/relay/internal/ledger/archive"
 	"example.com/relay/internal/ledger/book"
 	"example.com/relay/internal/ledger/store"
 	"example.com/relay/protocol"
@@ -98,8 +99,12 @@ func (l *leader) serveReads(logTime protocol.Instant) {
 			return
 		}
 		r, _ := l.reads.queue.Pop()
+		if l.readArchive(r.caller, r.request) {
+			spent += r.cost
+			continue
+		}
 		reply, work, loaded := &protocol.Reply{Tag: r.request.Tag}, 0, l.store.Loaded()
-		reply.Body, reply.Refusal = l.read(r.caller, r.request.Body, logTime, &work)
+		reply.Body, reply.Refusal = l.read(r.caller, r.request.Body, source{}, logTime, &work)
 		work += (l.store.Loaded() - loaded) / loadedPerRead
 		l.out.Send(r.caller.name, reply)
 		if work > r.cost {
@@ -136,7 +141,7 @@ func (l *leader) passBarriers() {
 	}
 }
 
-func (l *leader) read(c *caller, request wire.Value, now protocol.Instant, work *int) (wire.Value, protocol.Refusal) {
+func (l *leader) read(c *caller, request wire.Value, in source, now protocol.Instant, work *int) (wire.Value, protocol.Refusal) {
 	*work++
 	switch m := request.(type) {
 	case *protocol.GetBalance:
@@ -151,7 +156,7 @@ func (l *leader) read(c *caller, request wire.Value, now protocol.Instant, work 
 		if refusal := c.mayRead(m.Payer, l.book); refusal != protocol.OK {
 			return nil, refusal
 		}
-		e := l.book.Latest(m)
+		e := in.one(l.book.LatestKept(m))
 		if m.Sure && (e == nil && l.book.Window().Shut() || l.book.Breaks().Blocks(m.Payer, m.Key) && (e == nil || e.State != protocol.Executed)) {
 			return nil, protocol.Unavailable
 		}
@@ -159,31 +164,35 @@ func (l *leader) read(c *caller, request wire.Value, now protocol.Instant, work 
 			*work += e.Attempt
 			return new(c.view(e, l.book)), protocol.OK
 		}
+		if !m.Sure && l.book.Floor().Passed(m.Time) {
+			return nil, protocol.TooOld // The slot is empty, and will stay so.
+		}
 		return nil, protocol.NotFound
 	case *protocol.Probe:
 		// Probes come in floods when a ledger is late. They give way only while CPU is scarce:
 		// those that pile up are refused and repeated, which costs more than answering.
 		*work += min(max(int(time.Duration(l.strain)/time.Millisecond), 1), maxProbeCost) - 1
-		s := sight(l.book, m, now)
+		s := sight(l.book, m, in.one(l.book.Kept(m.Escrow, false)), now)
 		s.Since = l.service.since
 		return l.refusals.explain(m, s, l.spaceLevel()), protocol.OK
 	case *protocol.History:
 		if refusal := c.mayRead(m.Account, l.book); m.Account != "" && refusal != protocol.OK {
 			return nil, refusal
 		}
-		from, limit := m.From, m.Limit
-		if m.Backward && from == 0 {
-			from = protocol.Present
+		w, _ := walkOf(m)
+		if !w.Backward && !in.recalled { // Any that it passes over are too early.
+			w.From = max(w.From, l.store.From())
 		}
+		limit := m.Limit
 		if limit <= 0 {
 			limit = defaultLimit
 		}
-		return l.page(c, l.store.History(m.Account, from, m.Backward), from, limit, maxPage, work), protocol.OK
+		return l.page(c, in.walk(l.Replica, w), w, limit, maxPage, work), protocol.OK
 	case *protocol.ReadHops:
 		if refusal := c.mayRead(m.Account, l.book); refusal != protocol.OK {
 			return nil, refusal
 		}
-		return l.hops(m, work), protocol.OK
+		return l.hops(m, in, work), protocol.OK
 	case *protocol.ListAccounts:
 		if !c.wallet {
 			return nil, protocol.NotAuthorized
@@ -196,15 +205,14 @@ func (l *leader) read(c *caller, request wire.Value, now protocol.Instant, work 
 		if refusal := c.mayRead(m.Account, l.book); refusal != protocol.OK {
 			return nil, refusal
 		}
-		return l.executions(m, work, func(*store.Record) bool { return true }), protocol.OK
+		return l.executions(m, in, work, func(*store.Record) bool { return true }), protocol.OK
 	case *protocol.GetTenure, *protocol.List:
 		return l.readRows(c, m, now, work)
 	}
 	return nil, protocol.Malformed
 }
 
-func sight(b *book.Book, m *protocol.Probe, now protocol.Instant) *protocol.Sighting {
-	e := b.Escrow(m.Escrow, false)
+func sight(b *book.Book, m *protocol.Probe, e *protocol.Escrow, now protocol.Instant) *protocol.Sighting {
 	inDoubt := e == nil && b.Window().Covers(&protocol.Terms{Deadline: m.Deadline}) || e != nil && b.Window().Doubts(e, m.Payment)
 	if e == nil || e.Terms.Mode == protocol.Plain || e.Terms.ID() != m.Payment {
 		if b.Barred(m.Payment) {
@@ -245,21 +253,24 @@ func (r *Replica) inspect(from string, request wire.Value) *protocol.Reply {
 	case !r.serving():
 		return &protocol.Reply{Refusal: protocol.Unavailable}
 	case escrows:
-		return &protocol.Reply{Body: r.page(&caller{operator: true}, r.book.Changes(m.After), m.After, maxScan, maxScan, new(0))}
+		return &protocol.Reply{Body: r.export(m, source{})}
 	}
 	return &protocol.Reply{Body: r.book.Balances(request.(*protocol.ExportBalances).After, maxBalances)}
 }
 
 // page takes what a caller may see of some records, with proofs.
-func (r *Replica) page(c *caller, records iter.Seq[*store.Record], from uint64, limit, scan int, work *int) *protocol.Page {
-	page, size, scanned := &protocol.Page{Next: from}, 0, 0
+func (r *Replica) page(c *caller, records iter.Seq[*store.Record], w archive.Walk, limit, scan int, work *int) *protocol.Page {
+	page, size, scanned := &protocol.Page{Next: w.From}, 0, 0
 	var committees []protocol.CommitteeID
 	for record := range records {
 		page.More = len(page.Escrows) >= limit || size >= r.chunk || scanned >= scan
 		if page.More {
 			break
 		}
-		page.Next, scanned = record.Cursor, scanned+1
+		if page.Next, scanned = record.Cursor, scanned+1; record.Pause {
+			page.More = r.goesOn(w, record)
+			break
+		}
 		if !c.party(&record.Escrow, r.book).any() {
 			continue
 		}

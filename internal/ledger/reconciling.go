@@ -101,7 +101,7 @@ func (c *caller) authorize(command wire.Value) protocol.Refusal {
 }
 
 // hops answers a ReadHops for an account that the caller may read.
-func (l *leader) hops(m *protocol.ReadHops, work *int) *protocol.Hops {
+func (l *leader) hops(m *protocol.ReadHops, in source, work *int) *protocol.Hops {
 	page, size := &protocol.Hops{Next: m.From}, 0
 	add := func(e *protocol.Escrow) {
 		if e == nil || e.Payer != m.Account && e.Payee != m.Account {
@@ -125,7 +125,7 @@ func (l *leader) hops(m *protocol.ReadHops, work *int) *protocol.Hops {
 	}
 	switch {
 	case m.Escrow != nil:
-		add(l.book.Escrow(*m.Escrow, true))
+		add(in.one(l.book.Kept(*m.Escrow, true)))
 	case m.Held:
 		for e := range l.book.Held(m.From) {
 			if full() {
@@ -135,8 +135,13 @@ func (l *leader) hops(m *protocol.ReadHops, work *int) *protocol.Hops {
 			page.Next = e.Cursor
 		}
 	default:
-		for r := range l.store.History(m.Account, m.From, true) {
+		w, _ := walkOf(m)
+		for r := range in.walk(l.Replica, w) {
 			if full() {
+				break
+			}
+			if r.Pause {
+				page.Next, page.More = r.Cursor, l.goesOn(w, r)
 				break
 			}
 			r.Certificate = l.store.Certificate(r)

@@ -8,10 +8,12 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/ledger/archive"
 	"example.com/relay/internal/ledger/book"
 	"example.com/relay/internal/ledger/raftlog"
 	"example.com/relay/internal/ledger/replication"
@@ -57,6 +59,8 @@ type Replica struct {
 	poll         standing.Poll
 	gauge        space.Gauge
 	shortages    space.Shortages // Of the other replicas, and of notaries.
+	ageing       ageing
+	archive      *archive.Keeper
 	stopped      bool
 }
 
@@ -89,7 +93,7 @@ func Open(c *config.Node, fs vfs.FS, o Options) (*Replica, error) {
 	}
 	r.leap.boot = r.recallBoot(o.Boot)
 	r.store.Retention = c.Retention.Duration
-	r.store.SetLimits(o.Segments)
+	r.startAgeing(c, o.Segments)
 	if o.Vouched && block.Past.Unfilled {
 		slog.Warn("a disk that began empty cannot be vouched for until it has caught up")
 		o.Vouched = false
@@ -101,8 +105,9 @@ func Open(c *config.Node, fs vfs.FS, o Options) (*Replica, error) {
 		Log: r.log, Store: r.store, Machine: machine{r}, Out: &r.out, Random: rand.New(rand.NewChaCha8(o.Seed)),
 		FirstStart: first, Vouched: o.Vouched, OldMachinesOff: o.OldMachinesOff,
 		CheckpointBytes: cmp.Or(o.CheckpointBytes, defaultCheckpointBytes), ChunkBytes: r.chunk,
-		MostUnsaved: cmp.Or(o.CheckpointBytes, mostUnsavedBytes),
-		ClockSlack:  bounds.Message + 2*bounds.Skew, CommitBound: bounds.Commit,
+		IdleCheckpoint: func() time.Duration { return r.ageing.horizon / checkpointsPerHorizon },
+		MostUnsaved:    cmp.Or(o.CheckpointBytes, mostUnsavedBytes),
+		ClockSlack:     bounds.Message + 2*bounds.Skew, CommitBound: bounds.Commit,
 	})
 	return r, nil
 }
@@ -193,11 +198,13 @@ func (r *Replica) Step(now protocol.Instant, from string, input any) {
 	}
 	r.group.Step(now, from, input)
 	r.checkLeading()
+	r.age(from, input)
 	switch m := input.(type) {
 	case node.Reload:
 		r.directory, r.ledger = m.Config.Network, m.Config.Network.Ledger(r.ledger.ID)
 		r.key, r.timekeepers = m.Config.Key, timekeepersOf(m.Config)
 		r.store.Retention = m.Config.Retention.Duration
+		r.setHorizon(m.Config)
 		r.group.SetKeys(r.digestKeys(r.directory))
 		if r.directory.Signed == nil { // It can have come only from the operator's file.
 			r.group.KeptKeys(r.digestKeys(r.directory))
@@ -231,6 +238,9 @@ func (r *Replica) Step(now protocol.Instant, from string, input any) {
 		r.greeted[from] = true
 		r.announce(from)
 	case *protocol.Request:
+		if r.exportArchive(from, m) {
+			return
+		}
 		if reply := r.inspect(from, m.Body); reply != nil {
 			reply.Tag = m.Tag
 			r.out.Send(from, reply)
@@ -357,7 +367,10 @@ func (r *Replica) applyEntry(index uint64, data []byte) *book.Entry {
 	return r.book.Replay(index, data)
 }
 
-func (m machine) Save() (uint64, func() []store.Pair) { return m.book.Cursor(), m.book.Save() }
+func (m machine) Save() (uint64, func() []store.Pair) {
+	m.ageing.floors = [2]uint64{m.ageing.floors[1], m.book.Floor().Cursor}
+	return m.book.Cursor(), m.book.Save()
+}
 
 // Passing allows for both of the log's files, and the history that waits for the checkpoint.
 func (m machine) Passing() (bytes, room int) {

@@ -37,6 +37,12 @@ type Status struct {
 	Breaks  int      `json:"breaks,omitempty"`
 	// Stranded counts the escrows whose verdicts are only in a closing that their notaries cannot read. Only a leader knows.
 	Stranded int `json:"stranded,omitempty"`
+	// Floor is the last cursor that is beyond the horizon, and Archived the last that has left this replica's own store.
+	Floor    uint64 `json:"floor"`
+	Archived uint64 `json:"archived"`
+	// ArchiveFault says why its archive cannot be written or read, and ArchiveLacks that there are volumes which that has never had.
+	ArchiveFault string `json:"archive_fault,omitempty"`
+	ArchiveLacks bool   `json:"archive_lacks,omitempty"`
 	// Conservation: Issued, net of what was redeemed, equals Available plus Held.
 	Issued    protocol.Amount `json:"issued"`
 	Available protocol.Amount `json:"available"`
@@ -47,6 +53,10 @@ type Status struct {
 func (r *Replica) Status() Status {
 	s := Status{ID: r.ledger.ID, Leading: r.leader != nil, Term: r.group.Term(), Cursor: r.book.Cursor(), Escrows: r.book.HeldCount()}
 	s.DiskFull = r.gauge.Level != space.Ample
+	s.Floor, s.Archived, s.ArchiveLacks = r.book.Floor().Cursor, r.store.From(), r.archive.Lacking()
+	if fault := r.archive.Fault(); fault != nil {
+		s.ArchiveFault = fault.Error()
+	}
 	s.Unfilled = r.group.Unfilled()
 	s.Demoted, s.NeedsVouch = r.group.Demoted(), errors.Is(r.group.Doubt(), replication.ErrNeedsVouch)
 	s.Issued, s.Available, s.Held = r.book.Totals()

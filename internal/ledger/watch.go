@@ -297,7 +297,7 @@ func (l *leader) adopted(charter *protocol.Charter) {
 func (l *leader) tickStreams() {
 	l.watchers.unsettled = true
 	for _, c := range l.watchers.all {
-		if c.stream.next != nil || c.stream.current && l.book.Cursor()-c.stream.cursor >= quietCursors {
+		if c.stream.next != nil || c.stream.current && (l.book.Cursor()-c.stream.cursor >= quietCursors || l.markedBeyond(c.stream)) {
 			l.changes(c, false)
 		}
 	}

@@ -154,7 +154,7 @@ func (c *Client) startWaiting(now protocol.Instant, l *lane) bool {
 func (c *Client) send(r *request) {
 	if p := r.prepare; p != nil && r.body == wire.Value(p) {
 		if w, ok := r.waiter.(Withdrawer); ok && w.Withdrawn() {
-			r.body = &protocol.Void{Slot: p.Slot}
+			r.body = &protocol.Void{Slot: p.Slot, Deadline: max(p.Terms.Deadline, p.Expiry)}
 		} else if r.era != c.Era() && r.era != (protocol.EraID{}) {
 			r.body = p.Find() // It may have been carried out and lost, and its verdict would then settle it with no other hop.
 		}

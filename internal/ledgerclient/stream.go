@@ -2,6 +2,7 @@ package ledgerclient
 
 import (
 	"encoding/binary"
+	"log/slog"
 
 	"example.com/relay/internal/abridge"
 	"example.com/relay/internal/node"
@@ -16,6 +17,7 @@ type stream struct {
 	watch     *protocol.Watch // As the next leader is to be sent it.
 	onChanges func(*protocol.Changes)
 	live      bool
+	lapses    int
 	ahead     ahead
 	reader    abridge.Reader
 	shown     protocol.Changes // What onChanges is being given.
@@ -64,6 +66,9 @@ func (c *Client) resume() {
 
 func (c *Client) hearChanges(from string, m *protocol.Changes) {
 	if c.watch != nil && from == c.leader && m.Stream == c.watch.Stream {
+		if m.Missed && c.lapse() {
+			return
+		}
 		if !c.reader.Read(m, (*sentPrepares)(c)) {
 			c.follow(c.leader, c.term) // A repeat of a Prepare was refused, and then the first was carried out.
 			return
@@ -114,4 +119,21 @@ func (s *sentPrepares) Prepared(tag uint64) *protocol.Prepare {
 		return r.prepare
 	}
 	return nil
+}
+
+// Lapses counts the times that the stream has fallen beyond the ledger's horizon. Each is told to OnEra as a change.
+func (c *Client) Lapses() int { return c.lapses }
+
+// lapse has a watcher that has missed some changes start afresh, from the present. It reports false if the watcher cannot, or the ledger says so too often to be believed.
+func (c *Client) lapse() bool {
+	h := &c.history
+	if h.changes.PerSecond, h.changes.Burst = 1, eraBurst*eraSeconds; c.OnEra == nil || !h.changes.Allow(c.now, "lapse", eraSeconds) {
+		return false
+	}
+	slog.Warn("we were out of touch with a ledger for longer than its horizon, so its escrows are read again", "ledger", c.Ledger.ID)
+	c.lapses++
+	c.watch.After = protocol.Present
+	c.startAfresh()
+	c.follow(c.leader, c.term)
+	return true
 }

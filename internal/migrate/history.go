@@ -142,7 +142,7 @@ func (h *historyConverter) scan(low, high []byte, each func(key, value []byte) e
 }
 
 // copyRecords stops at the checkpoint. An unfinished copy from a peer may have left rows beyond it.
-func (h *historyConverter) copyRecords(to string, through uint64) (end segment.End, err error) {
+func (h *historyConverter) copyRecords(to string, through uint64) (end settled.End, err error) {
 	if err := h.get(progressKey, &end); err != nil {
 		return end, err
 	}
@@ -152,6 +152,7 @@ func (h *historyConverter) copyRecords(to string, through uint64) (end segment.E
 	}
 	defer records.Close()
 	records.SetLedger(h.ledger)
+	records.SetLimits(segment.Limits{Horizon: config.DefaultHorizon}) // So that years of it leave in many volumes.
 	step := func() (err error) {
 		if end, err = records.Flush(0)(); err != nil || h.err != nil {
 			return errors.Join(err, h.err)
@@ -193,7 +194,7 @@ func (h *historyConverter) copyRecords(to string, through uint64) (end segment.E
 }
 
 // commit makes the store one of the present format.
-func (h *historyConverter) commit(mark store.Mark, end segment.End) error {
+func (h *historyConverter) commit(mark store.Mark, end settled.End) error {
 	batch := h.db.NewBatch()
 	err := h.scan([]byte(oldHeldKeys), []byte{oldHeldKeys[0], oldHeldKeys[1] + 1}, func(key, value []byte) error {
 		var h oldHeld

@@ -107,6 +107,9 @@ func (m *Rows) Slot(ctx context.Context, account string, key protocol.Hash) (*pr
 	if err != nil {
 		return nil, err
 	}
+	if reply.Refusal == protocol.Archived || reply.Refusal == protocol.TooOld {
+		return nil, fmt.Errorf("the upgrade needs volumes that the ledger's operator must bring back to its archive: %w", reply.Refusal)
+	}
 	e, _ := reply.Body.(*protocol.Escrow)
 	return e, nil
 }

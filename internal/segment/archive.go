@@ -136,15 +136,20 @@ func (d folder) readSeal(name string) (*seal, error) {
 	return s, nil
 }
 
-// Open returns a volume as a log that can only be read, and must be closed. It refuses one that another identity has sealed.
-func (a *Archive) Open(v Volume, identity protocol.PublicKey) (*Log, error) {
+func (a *Archive) ownSeal(d folder, name string, firm *protocol.Entry) (*seal, error) {
+	s, err := d.readSeal(name)
+	if err == nil && (s.Subject != a.subject || firm.Signature != protocol.Signature{} && s.identity() != firm.Identity) {
+		err = damaged(d.dir, "belongs to another history")
+	}
+	return s, err
+}
+
+// Open returns a volume as a log that can only be read, and must be closed. It refuses one that another firm has sealed, unless this one has no signed entry.
+func (a *Archive) Open(v Volume, firm *protocol.Entry) (*Log, error) {
 	d := a.within(v.Name)
-	s, err := d.readSeal(v.Name)
+	s, err := a.ownSeal(d, v.Name, firm)
 	if err != nil {
 		return nil, err
-	}
-	if s.Subject != a.subject || s.Firm.Identity != identity && s.identity() != s.Key {
-		return nil, damaged(d.dir, "belongs to another history")
 	}
 	names, err := d.disk.List(d.dir)
 	if err != nil {

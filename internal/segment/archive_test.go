@@ -55,7 +55,7 @@ func (m *model) compareAll(t *testing.T, a *Archive) {
 	}
 	part(m.Log, m.From(), m.Last())
 	for _, v := range must(a.Volumes()) {
-		l := must(a.Open(v, signer.Firm.Identity))
+		l := must(a.Open(v, signer.Firm))
 		part(l, v.After, v.Last)
 		l.Close()
 	}

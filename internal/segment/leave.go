@@ -272,3 +272,24 @@ func (l *Log) Release() {
 		return f.Index < l.first
 	})
 }
+
+// Archived is the number of the last block that has been put in the archive, though it may not have been released.
+func (l *Log) Archived() uint64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	i := slices.IndexFunc(l.runs, func(r *run) bool { return r.fate != archived })
+	if i < 0 {
+		return l.after(l.closed())
+	}
+	return l.after(l.runs[i].first)
+}
+
+// Earliest is the time of the first block of a volume.
+func (l *Log) Earliest() (protocol.Instant, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if err := l.openRuns(0); err != nil {
+		return 0, err
+	}
+	return l.runs[0].file.Earliest, nil
+}

@@ -145,7 +145,11 @@ func (found listing) reach() (count uint64, merged map[uint64][]string) {
 func (d folder) verifySegment(f *file, keysOf KeysOf, extras bool) error {
 	p := newPart(f.Summary)
 	err := f.scan(func(at uint64, header frame, body []byte, b *Block) error {
-		keys, err := keysOf(b.Data)
+		var keys []uint64
+		var err error
+		if !f.isHole() {
+			keys, err = keysOf(b.Data)
+		}
 		if p.index(b.Number, at, keys); err != nil || !extras || header.extraSize() == 0 {
 			return err
 		}

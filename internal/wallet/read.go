@@ -71,6 +71,21 @@ func (w *Wallet) History(address string, from uint64, backward bool, done Answer
 	})
 }
 
+// Start returns a cursor, at or beyond another, after which come all the payments that ended since a time.
+// It refuses if the ledger cannot reach them.
+func (w *Wallet) Start(address string, from uint64, since protocol.Instant, done Answer[uint64]) {
+	ask := func(account string) wire.Value {
+		return &protocol.History{Account: account, From: from, Limit: 1, Since: since}
+	}
+	customer.Read(w.home, address, ask, done, func(m *protocol.Page) {
+		if len(m.Escrows) > 0 {
+			done(m.Escrows[0].Cursor-1, nil)
+		} else {
+			done(m.Next, nil)
+		}
+	})
+}
+
 // Reopened gives a cursor that is beyond all that a restored ledger had put back when it began to take payments again.
 // It refuses until then.
 func (w *Wallet) Reopened(done Answer[uint64]) {

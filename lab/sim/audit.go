@@ -5,6 +5,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/ledger/archive"
 	"example.com/relay/internal/ledger/replication"
 	"example.com/relay/internal/node"
 	"example.com/relay/lab/cheats"
@@ -116,7 +117,12 @@ func (a *audit) overhear(from *machine, message wire.Value) {
 		a.lockSent(m)
 	case *protocol.Leading:
 		from.term = max(from.term, m.Term)
+	case *archive.Lent:
+		a.counts["archives, pieces lent"] += min(len(m.Piece.Data), 1)
 	case *protocol.Changes:
+		if m.Missed {
+			a.counts["streams beyond the horizon"]++
+		}
 		a.seeAll(from.Ledger, m.Escrows)
 	case *protocol.Page:
 		a.seeAll(from.Ledger, m.Escrows)

@@ -74,8 +74,19 @@ func (w *world) place(o *order, request client.Order) {
 				o.waiting--
 			}
 		}
+		again := func() {
+			if !over {
+				over = true
+				w.after(500*ms, func() { o.waiting--; w.place(o, request) })
+			}
+		}
 		refused := func(refusal *client.Error) {
-			w.audit.refused(o, refusal)
+			if w.awaitsArchive(o, refusal) {
+				again()
+				return
+			} else if !w.comesTooLate(o, refusal) {
+				w.audit.refused(o, refusal)
+			}
 			o.refusal = refusal
 			end()
 		}
@@ -93,7 +104,10 @@ func (w *world) place(o *order, request client.Order) {
 			w.told(o, saved)
 			p.post(wallet.Call(func(core *wallet.Wallet) {
 				core.Payment(o.Sender, o.Key, true, func(final client.Payment, refusal *client.Error) {
-					if refusal != nil {
+					if refusal != nil && w.awaitsArchive(o, refusal) {
+						again()
+						return
+					} else if refusal != nil {
 						w.breach("a saved payment can be read", "%s: %v", o.Key, refusal)
 					}
 					w.told(o, final)

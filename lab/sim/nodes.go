@@ -36,6 +36,7 @@ func (p *process) boot() (err error) {
 			Segments: segment.Limits{Bytes: uint64(p.spec.checkpointBytes)},
 		})
 		if err == nil {
+			p.replica = replica
 			p.core, p.tickEvery, p.close = cheats.SlowCommit(replica, p.commitDelay), ledger.TickEvery, func() { _ = replica.Close() }
 		}
 	case p.Role == config.Notary:

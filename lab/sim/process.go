@@ -6,6 +6,7 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/connector"
+	"example.com/relay/internal/ledger"
 	"example.com/relay/internal/link"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/notary"
@@ -38,7 +39,8 @@ type process struct {
 	lately []sentMessage
 	*machine
 	core      node.Core
-	detours   node.Core            // Around the core, as in the shell.
+	detours   node.Core // Around the core, as in the shell.
+	replica   *ledger.Replica
 	notary    *notary.Notary       // Within the core, if it is one. Only for its status.
 	connector *connector.Connector // Likewise.
 	tickEvery time.Duration

@@ -36,11 +36,16 @@ type disaster struct {
 }
 
 // RunRestore plays one seed in which one or two ledgers lose their latest changes.
-func RunRestore(seed uint64, trace io.Writer) Result {
+func RunRestore(seed uint64, trace io.Writer) Result { return runRestore(seed, trace, false) }
+
+func runRestore(seed uint64, trace io.Writer, forgetful bool) Result {
 	return playDisaster(seed, trace, func(d *disaster) {
 		d.span, d.parallel = d.between(3*time.Second, 8*time.Second), d.oneIn(3)
 		s := d.drawSpec()
 		d.uniform, s.autoAccept = true, false
+		if forgetful {
+			d.drawHorizon(s)
+		}
 		everybody := trust{s.notaries, (len(s.notaries) - 1) / 3}
 		for i := range s.ledgers {
 			s.ledgers[i].trust = everybody
@@ -73,6 +78,7 @@ func playDisaster(seed uint64, trace io.Writer, draw func(*disaster)) (result Re
 	d.runUntil(d.end)
 	if !d.unaudited {
 		d.finish()
+		d.countArchived()
 	}
 	return result
 }

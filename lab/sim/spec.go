@@ -43,6 +43,7 @@ type spec struct {
 	idleBlocks      int           // Each block is followed by fewer empty ones than this, which makes members checkpoint and prune.
 	checkpointBytes int
 	chunkBytes      int
+	horizon         time.Duration // Of every ledger. Zero means the default.
 }
 
 type ledgerSpec struct {
@@ -119,7 +120,8 @@ func (w *world) enrol() {
 			wallet.Wallet.LinkToAll = 1
 		}
 		for i := range l.replicas {
-			add(fmt.Sprintf("%s/%d", l.id, i), config.Replica, l.id).Ledger = w.genesis(l.id)
+			replica := add(fmt.Sprintf("%s/%d", l.id, i), config.Replica, l.id)
+			replica.Ledger, replica.Horizon.Duration = w.genesis(l.id), s.horizon
 		}
 		d.Ledgers = append(d.Ledgers, config.Ledger{
 			ID: l.id, Operator: operator, MessageMS: int(s.bounds.Message / ms), CommitMS: int((s.bounds.Commit + l.padding) / ms),

@@ -138,7 +138,7 @@ func (a *audit) checkIncoming(h *hop, in *protocol.Evidence, charter *protocol.C
 // payOnward puts back the outgoing hop of an incoming one that stands.
 func (a *audit) payOnward(h *hop, in *protocol.Evidence, leg *protocol.Leg, charter *protocol.Charter, done func()) {
 	to, slot := leg.Out, in.Terms.Onward(in.ID, in.Payee)
-	a.find(to.Ledger, slot.On(to.Ledger), func(out *protocol.Evidence, _ *protocol.Hops) {
+	a.find(to.Ledger, slot.On(to.Ledger), in.Terms.Deadline, func(out *protocol.Evidence, _ *protocol.Hops) {
 		a.freeIfStuck(h, in, out)
 		ours := out != nil && out.Terms == in.Terms && out.Payee == to.Payee && out.Amount == to.Amount
 		m := &protocol.Reinstate{Proof: proofOf(in), Charter: charter, Prepare: protocol.Prepare{
@@ -215,7 +215,7 @@ func (a *audit) checkOutgoing(h *hop, out *protocol.Evidence, charter *protocol.
 			done()
 			return
 		}
-		a.find(before.Ledger, before.Escrow, func(in *protocol.Evidence, _ *protocol.Hops) { a.collect(h, out, before, in, done) })
+		a.find(before.Ledger, before.Escrow, out.Terms.Deadline, func(in *protocol.Evidence, _ *protocol.Hops) { a.collect(h, out, before, in, done) })
 	})
 }
 
@@ -287,7 +287,7 @@ func (a *audit) takeBack(ledger string, after protocol.Hash) {
 				continue
 			}
 			done := checks.part()
-			a.find(a.ledger, b.Payout, func(out *protocol.Evidence, _ *protocol.Hops) {
+			a.find(a.ledger, b.Payout, max(page.Kept, 1), func(out *protocol.Evidence, _ *protocol.Hops) {
 				if b.Closed = !stands(out) || out.Terms.ID() != b.Payment; b.Closed {
 					a.do(ledger, &b, func(*protocol.Reply) { done() })
 				} else {

@@ -229,7 +229,7 @@ func (a *audit) scanFrom(ledger string, was *protocol.EraID, m protocol.ReadHops
 		next, more := m, page.More
 		next.From = page.Next
 		if m.Held && !more {
-			next, more = protocol.ReadHops{Account: m.Account, From: protocol.Present}, true
+			next, more = protocol.ReadHops{Account: m.Account, From: protocol.Present, Since: a.ask.Since}, true
 		}
 		checks := join(func() {
 			if more {
@@ -289,7 +289,7 @@ func (a *audit) lookAt(due []*hop) {
 	checks := join(func() { a.lookAt(due[len(now):]) })
 	for _, h := range now {
 		done := checks.part()
-		a.find(h.ledger, h.id, func(e *protocol.Evidence, page *protocol.Hops) {
+		a.find(h.ledger, h.id, a.ask.Began, func(e *protocol.Evidence, page *protocol.Hops) {
 			if e == nil {
 				done() // Its own ledger has been restored, and will ask in turn.
 			} else {
@@ -340,6 +340,12 @@ func (a *audit) do(ledger string, request wire.Value, done func(*protocol.Reply)
 func (a *audit) read(ledger string, m protocol.ReadHops, done func(*protocol.Hops)) {
 	a.do(ledger, &m, func(r *protocol.Reply) {
 		page, ok := r.Body.(*protocol.Hops)
+		if r.Refusal == protocol.Archived || r.Refusal == protocol.TooOld { // We make no report, and begin again when we are next asked.
+			slog.Error("a restored ledger's payments cannot be checked until a ledger's operator brings old volumes back to its archive",
+				"restored", a.ledger, "archive_of", ledger, "since", a.ask.Since.Time())
+			a.abandon()
+			return
+		}
 		if !ok {
 			page = new(protocol.Hops)
 		}
@@ -350,8 +356,8 @@ func (a *audit) read(ledger string, m protocol.ReadHops, done func(*protocol.Hop
 }
 
 // find gives nil for an empty slot.
-func (a *audit) find(ledger string, id protocol.EscrowID, done func(*protocol.Evidence, *protocol.Hops)) {
-	a.read(ledger, protocol.ReadHops{Account: a.config.Name, Escrow: &id}, func(page *protocol.Hops) {
+func (a *audit) find(ledger string, id protocol.EscrowID, deadline protocol.Instant, done func(*protocol.Evidence, *protocol.Hops)) {
+	a.read(ledger, protocol.ReadHops{Account: a.config.Name, Escrow: &id, Since: deadline}, func(page *protocol.Hops) {
 		if len(page.Hops) == 0 || page.Hops[0].ID != id {
 			done(nil, page)
 		} else {

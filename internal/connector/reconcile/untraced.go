@@ -59,7 +59,7 @@ func (a *audit) search(h *hop, e *protocol.Evidence, id func(ledger string) prot
 			continue
 		}
 		answered := all.part()
-		a.find(ledger, id(ledger), func(half *protocol.Evidence, _ *protocol.Hops) {
+		a.find(ledger, id(ledger), e.Terms.Deadline, func(half *protocol.Evidence, _ *protocol.Hops) {
 			if half != nil && half.Terms == e.Terms {
 				on, found = ledger, half
 			}

@@ -51,6 +51,7 @@ type Book struct {
 	due             due
 	settledLately   settledLately
 	bars            bars
+	horizon         horizon
 	window          reconcile.Window
 	breaks          *reconcile.List
 	unsaved         unsaved

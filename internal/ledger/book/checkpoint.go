@@ -17,6 +17,7 @@ const (
 	charterKey  = 'c' // Committee ID: its Charter.
 	poolKey     = 'd' // A prefix: the name of the account that it draws on.
 	escrowKey   = 'e' // Cursor: a held Escrow.
+	floorKey    = 'f' // The horizon.
 	historyKey  = 'h' // The rows of the era.History.
 	offerKey    = 'o' // The ID of a held escrow: its Offered.
 	standingKey = 's' // Name: a byte of protocol.Standing, unless that has never changed.
@@ -78,6 +79,9 @@ func (b *Book) Save() func() []store.Pair {
 	pairs := []store.Pair{{Key: []byte{totalsKey}, Value: wire.Encode(&totals{b.now, b.issued})}}
 	if b.Named() {
 		pairs = append(pairs, store.Pair{Key: append([]byte{totalsKey}, walletRow...), Value: wire.Encode(&savedWallet{b.wallet})})
+	}
+	if b.horizon.until != 0 {
+		pairs = append(pairs, store.Pair{Key: []byte{floorKey}, Value: wire.Encode(&b.horizon)})
 	}
 	pairs = append(pairs, b.history.Save(historyKey)...)
 	pairs = append(pairs, b.saveReconciling()...)
@@ -203,6 +207,8 @@ func (b *Book) restore(kind byte, name, value []byte) bool {
 		return true
 	case historyKey:
 		return b.history.Load(b.store, name, value)
+	case floorKey:
+		return b.store.Decode(value, &b.horizon)
 	case windowKey:
 		return b.store.Decode(value, &b.window)
 	case breakKey:

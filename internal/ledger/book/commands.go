@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/relay/internal/ledger/settled"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -13,7 +14,9 @@ import (
 type Command struct {
 	Caller   protocol.PublicKey
 	Operator bool
-	Verified bool // A claim's signature. The leader cannot verify it if it has yet to see the escrow.
+	// Verified is said of a claim's signature, which the leader cannot verify if it has yet to see the escrow.
+	// Of a Void, it says that nothing beyond the horizon stands in the way.
+	Verified bool
 	Body     wire.Value
 	Term     uint64 // As in its Request.
 }
@@ -45,7 +48,10 @@ func (b *Book) Advance(now protocol.Instant) {
 }
 
 // SetBack moves the time in the log back. No entry does that, so it is only for a lone replica.
-func (b *Book) SetBack(now protocol.Instant) { b.now = min(b.now, now) }
+func (b *Book) SetBack(now protocol.Instant) {
+	b.horizon.setBack(b.now)
+	b.now = min(b.now, now)
+}
 
 // expire refunds an escrow if it has expired. Every command that could release it does this first.
 func (b *Book) expire(id protocol.EscrowID) {
@@ -177,12 +183,9 @@ func (b *Book) slot(c *Command, s protocol.Slot) (protocol.EscrowID, Result) {
 		return id, Result{Escrow: e}
 	}
 	if s.Attempt > 0 {
-		s.Attempt--
-		if e := b.Escrow(s.On(b.ledger), false); e == nil || e.State != protocol.Refunded && e.State != protocol.Voided {
-			return id, Result{Refusal: protocol.AttemptOutOfOrder}
-		}
+		return id, Result{Refusal: b.follows(c, s)}
 	}
-	return id, Result{}
+	return id, Result{Refusal: b.opens(c, &s, id)}
 }
 
 // repeat answers a command whose slot was already filled.
@@ -233,6 +236,7 @@ func (b *Book) void(c *Command, m *protocol.Void) Result {
 	if slot != (Result{}) {
 		return slot
 	}
+	b.outlast(m.Deadline, settled.LockLead)
 	return b.record(id, &protocol.Prepare{Slot: m.Slot, Note: m.Note}, protocol.Voided)
 }
 

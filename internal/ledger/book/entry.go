@@ -20,12 +20,13 @@ type Entry struct {
 	// Wallet tells the book which identity is the ledger's wallet. The book may not read the
 	// directory, which replicas learn of at different times, and its genesis need not say.
 	Wallet *protocol.PublicKey
+	Mark   *Mark
 
 	Words, Commands []byte // As a Writer makes them.
 }
 
 func (e *Entry) Code(c *wire.Coder) {
-	c.Fields(&e.Reign, &e.Committed, &e.Now, wire.Optional(&e.Era), wire.Optional(&e.Halt), &e.Floor, wire.Optional(&e.Wallet), &e.Words, &e.Commands)
+	c.Fields(&e.Reign, &e.Committed, &e.Now, wire.Optional(&e.Era), wire.Optional(&e.Halt), &e.Floor, wire.Optional(&e.Wallet), wire.Optional(&e.Mark), &e.Words, &e.Commands)
 }
 
 // History names the book's own. Only the book may change it.
@@ -70,6 +71,9 @@ func (b *Book) Enter(e *Entry) {
 	}
 	if e.Now != 0 {
 		b.Advance(e.Now)
+	}
+	if e.Mark != nil {
+		b.mark(e.Mark)
 	}
 	if e.Floor > b.cursor {
 		if b.history.Begun() && b.Eras().Current().Cursor == b.cursor {

@@ -11,5 +11,6 @@ func init() {
 	wire.Stored[savedAccount]("ledger account", 1)
 	wire.Stored[reconcile.Window]("ledger lost window", 1)
 	wire.Stored[reconcile.Item]("ledger break", 1)
+	wire.Stored[horizon]("ledger horizon", 1)
 	wire.Stored[totals]("ledger totals", 1)
 }

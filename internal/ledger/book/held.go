@@ -236,6 +236,7 @@ func (b *Book) changed(e *protocol.Escrow) {
 
 func (b *Book) announce(e *protocol.Escrow, h *Held, payer, payee *Holders) {
 	b.breaks.Changed(e)
+	b.outlastTimesOf(e)
 	if b.OnChange != nil {
 		b.OnChange(e, h, payer, payee)
 	}

@@ -13,13 +13,22 @@ import (
 // The escrows that these methods return are whole, and must not be changed. Who
 // may see which part of them is for the caller to judge.
 
-// Escrow returns the one with an ID, or nil.
+// Escrow returns the one with an ID, or nil. It is the same on every replica, and so is never one from beyond the horizon.
 func (b *Book) Escrow(id protocol.EscrowID, withProof bool) *protocol.Escrow {
+	return b.escrowAbove(b.Floor().Cursor, id, withProof)
+}
+
+// Kept is Escrow for a read, which may have whatever this replica has yet to archive.
+func (b *Book) Kept(id protocol.EscrowID, withProof bool) *protocol.Escrow {
+	return b.escrowAbove(0, id, withProof)
+}
+
+func (b *Book) escrowAbove(floor uint64, id protocol.EscrowID, withProof bool) *protocol.Escrow {
 	if h := b.Holding(id); h != nil {
 		return &h.Escrow
 	}
 	r := b.store.Find(id)
-	if r == nil {
+	if r == nil || r.Cursor <= floor {
 		return nil
 	}
 	if withProof {
@@ -37,13 +46,19 @@ func (b *Book) HeldEscrow(id protocol.EscrowID) *protocol.Escrow {
 }
 
 // Latest returns a payer's last attempt under a key, with its proof, or nil.
-func (b *Book) Latest(m *protocol.Find) (latest *protocol.Escrow) {
-	for attempt := range protocol.MaxAttempts {
-		e := b.Escrow(protocol.Slot{Payer: m.Payer, Key: m.Key, Time: m.Time, Attempt: attempt}.On(b.ledger), true)
-		if e == nil {
+func (b *Book) Latest(m *protocol.Find) *protocol.Escrow { return b.latestAbove(b.Floor().Cursor, m) }
+
+// LatestKept is Latest for a read.
+func (b *Book) LatestKept(m *protocol.Find) *protocol.Escrow { return b.latestAbove(0, m) }
+
+func (b *Book) latestAbove(floor uint64, m *protocol.Find) (latest *protocol.Escrow) {
+	for slot := (protocol.Slot{Payer: m.Payer, Key: m.Key, Time: m.Time}); slot.Attempt < protocol.MaxAttempts; slot.Attempt++ {
+		id := slot.On(b.ledger)
+		e := b.escrowAbove(floor, id, true)
+		if e == nil && (latest != nil || slot.Attempt == 0 && !b.spent(&slot, id)) {
 			break
 		}
-		if latest = e; e.State == protocol.Executed { // If it was reinstated, a later slot may have been voided meanwhile.
+		if latest = e; e != nil && e.State == protocol.Executed { // If it was reinstated, a later slot may have been voided meanwhile.
 			break
 		}
 	}
@@ -63,6 +78,11 @@ func (b *Book) Held(after uint64) iter.Seq[*protocol.Escrow] {
 
 // Changes yields every escrow, held or settled, whose latest change is after a cursor, in order.
 func (b *Book) Changes(after uint64) iter.Seq[*store.Record] {
+	return b.ChangesAmong(after, b.store.History("", after, false))
+}
+
+// ChangesAmong is Changes, given the settled ones.
+func (b *Book) ChangesAmong(after uint64, records iter.Seq[*store.Record]) iter.Seq[*store.Record] {
 	return func(yield func(*store.Record) bool) {
 		rest := b.escrows.from(min(after, b.cursor) + 1)
 		heldBefore := func(cursor uint64) bool {
@@ -73,7 +93,7 @@ func (b *Book) Changes(after uint64) iter.Seq[*store.Record] {
 			}
 			return true
 		}
-		for r := range b.store.History("", after, false) {
+		for r := range records {
 			if !heldBefore(r.Cursor) || !yield(r) {
 				return
 			}
@@ -139,5 +159,5 @@ func (b *Book) Totals() (issued, available, held protocol.Amount) {
 
 // HasRecord reports whether an escrow's payee has recorded its payment, for this escrow or for another.
 func (b *Book) HasRecord(e *protocol.Escrow) bool {
-	return b.Escrow(e.Terms.ID().Record(e.Payee).On(b.ledger), false) != nil
+	return b.Kept(e.Terms.ID().Record(e.Payee).On(b.ledger), false) != nil
 }

@@ -103,6 +103,8 @@ func (b *Book) reinstate(c *Command, m *protocol.Reinstate) protocol.Refusal {
 		return protocol.Expired
 	case payer != nil && payer.Owner != c.Caller, m.Rider != nil && !b.forCustomers(c.Caller):
 		return protocol.NotAuthorized
+	case b.Floor().Cursor > 0 && b.Floor().Passed(m.Terms.Deadline) && b.Escrow(m.On(b.ledger), false) == nil:
+		return protocol.TooOld // It may have executed.
 	case m.Charter != nil && b.adopt(m.Charter) != protocol.OK, m.Terms.Mode == protocol.Atomic && b.charters[m.Terms.Committee] == nil:
 		return protocol.NoCharter
 	case m.Proof == nil:
@@ -296,6 +298,9 @@ func (b *Book) recallPayee(e *protocol.Escrow) {
 
 // soleAttempt checks that no other attempt under a slot's key has paid, or still may.
 func (b *Book) soleAttempt(s protocol.Slot) protocol.Refusal {
+	if b.Floor().Cursor > 0 && b.forgot(s) {
+		return protocol.KeyReused
+	}
 	own := s.Attempt
 	for s.Attempt = 0; s.Attempt < protocol.MaxAttempts; s.Attempt++ {
 		switch e := b.Escrow(s.On(b.ledger), false); {

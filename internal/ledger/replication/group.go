@@ -51,14 +51,15 @@ type Options struct {
 	Out       *node.Outbox
 	Random    *rand.Rand
 
-	FirstStart      bool          // The disk is marked for the ledger's founding.
-	Vouched         bool          // The disk has all that this replica ever synced.
-	OldMachinesOff  bool          // No earlier process is left of the replicas whose disks are new or moved.
-	CheckpointBytes int           // How much log to apply between checkpoints.
-	MostUnsaved     int           // And how much at most, if checkpoints that often would be wasteful.
-	ChunkBytes      int           // How much of a log or snapshot to send at once.
-	ClockSlack      time.Duration // How far a good clock can seem to be ahead of another.
-	CommitBound     time.Duration // The longest that a commit should take.
+	FirstStart      bool                 // The disk is marked for the ledger's founding.
+	Vouched         bool                 // The disk has all that this replica ever synced.
+	OldMachinesOff  bool                 // No earlier process is left of the replicas whose disks are new or moved.
+	CheckpointBytes int                  // How much log to apply between checkpoints.
+	IdleCheckpoint  func() time.Duration // The longest between checkpoints, if that is less than usual.
+	MostUnsaved     int                  // And how much at most, if checkpoints that often would be wasteful.
+	ChunkBytes      int                  // How much of a log or snapshot to send at once.
+	ClockSlack      time.Duration        // How far a good clock can seem to be ahead of another.
+	CommitBound     time.Duration        // The longest that a commit should take.
 }
 
 // A Group is one replica's part in replication. At any time it is either in
@@ -340,7 +341,7 @@ func (g *Group) checkpoint() {
 	// Replicas apply the same log. With one threshold they would all be slow at once, and so would every commit.
 	enough = max(g.CheckpointBytes, enough-enough/4*int(g.id-1)/len(g.Replicas))
 	due := g.owed || g.unsaved >= enough && g.unsaved >= g.Log.Size()/3 ||
-		g.unsaved > 0 && g.ticks-g.checkpointTick >= idleCheckpointTicks
+		g.unsaved > 0 && g.ticks-g.checkpointTick >= min(idleCheckpointTicks, 1+int(g.IdleCheckpoint()/TickEvery))
 	if !due || g.storing || g.blockDirty || g.savingBlock || g.raft == nil || g.Store.Err() != nil {
 		return
 	}

@@ -33,9 +33,10 @@ func (l *Landmark) Code(c *wire.Coder) { c.Fields(&l.Cursor, &l.ID, &l.At) }
 type Part struct {
 	After          uint64 // The cursor of the record before it.
 	Kept, Evidence []byte
+	Left           uint64 // Unless zero, there is no block, since the records up to this cursor have left.
 }
 
-func (p *Part) Code(c *wire.Coder) { c.Fields(&p.After, &p.Kept, &p.Evidence) }
+func (p *Part) Code(c *wire.Coder) { c.Fields(&p.After, &p.Kept, &p.Evidence, &p.Left) }
 
 // Reach has a few landmarks, ever further apart, since a peer's checkpoint may be behind the last.
 func (s *Records) Reach() Reach {
@@ -43,7 +44,7 @@ func (s *Records) Reach() Reach {
 	for back := 1; back <= len(ends); back *= 2 {
 		var b block
 		var r Record
-		if _, err := s.log.Read(ends[len(ends)-back], &b.Block); s.check(err) && s.check(b.parse()) && s.check(b.decode(len(b.entries)-1, &r)) {
+		if _, err := s.log.Read(ends[len(ends)-back], &b.Block); s.check(err) && len(b.Data) > 0 && s.check(b.parse()) && s.check(b.decode(len(b.entries)-1, &r)) {
 			reach.Copied = append(reach.Copied, Landmark{r.Cursor, r.ID, r.SettledAt})
 		}
 	}
@@ -68,18 +69,21 @@ func (s *Records) Resume(reach Reach, through uint64) uint64 {
 
 // PartAfter returns the next part of a copy, and its last cursor. There must be one, and it must have been flushed.
 func (s *Records) PartAfter(cursor uint64) (_ Part, last uint64, ok bool) {
+	if cursor < s.from {
+		return Part{After: cursor, Left: s.from}, s.from, true
+	}
 	var b block
 	if _, err := s.log.Read(cursor+1, &b.Block); !s.check(err) || !s.check(b.parse()) {
 		return Part{}, 0, false
 	}
 	if cursor < b.entries[0].cursor {
-		return Part{cursor, b.Data, b.Extra}, b.Number, true
+		return Part{After: cursor, Kept: b.Data, Evidence: b.Extra}, b.Number, true
 	}
 	rest := &builder{block: block{ledger: b.ledger}}
 	for r := range s.History("", cursor, false) {
 		r.Certificate = s.Certificate(r)
 		if rest.add(&r.Escrow); r.Cursor == b.Number {
-			return Part{cursor, rest.Data, rest.Extra}, b.Number, true
+			return Part{After: cursor, Kept: rest.Data, Evidence: rest.Extra}, b.Number, true
 		}
 	}
 	return Part{}, 0, false
@@ -89,9 +93,19 @@ func (s *Records) PartAfter(cursor uint64) (_ Part, last uint64, ok bool) {
 var errOutOfStep = errors.New("a copy does not follow on from the records here")
 
 // Receive takes the next parts of a copy that goes up to a cursor. The job writes them, and may be nil unless they are the last.
-func (s *Records) Receive(parts []Part, last bool, through uint64) (job func() (segment.End, error), err error) {
+func (s *Records) Receive(parts []Part, digests []Digests, first, last bool, through uint64) (job func() (End, error), err error) {
 	const syncBytes = 8 << 20
+	if err := s.receiveKeys(digests, first); err != nil {
+		return nil, err
+	}
 	for _, p := range parts {
+		if p.Left != 0 {
+			if p.Left <= p.After || !s.goOnFrom(p.After) {
+				return nil, errOutOfStep
+			}
+			s.log.Skip(p.Left)
+			continue
+		}
 		b := block{Block: segment.Block{Data: p.Kept, Extra: p.Evidence}}
 		if err := b.index(); err != nil {
 			return nil, err
@@ -107,8 +121,9 @@ func (s *Records) Receive(parts []Part, last bool, through uint64) (job func() (
 	if last && !s.goOnFrom(through) {
 		return nil, errOutOfStep
 	}
-	if bytes, closes := s.log.Unflushed(); bytes >= syncBytes || closes || last {
-		job = s.log.Flush()
+	_, closesKeys := s.keys.log.Unflushed()
+	if bytes, closes := s.log.Unflushed(); bytes >= syncBytes || closes || closesKeys || last {
+		job = s.flush()
 	}
 	return job, nil
 }
@@ -126,4 +141,6 @@ func (s *Records) goOnFrom(cursor uint64) bool {
 func (s *Records) dropCopy(after uint64) { s.check(s.log.Drop(after)) }
 
 // Adopt takes a whole copy as having happened here, once its End is stored.
-func (s *Records) Adopt() { s.through = s.log.Last() }
+func (s *Records) Adopt() {
+	s.from, s.through, s.keys.own = s.log.From(), s.log.Last(), s.keys.log.Last()
+}

@@ -11,6 +11,9 @@ import (
 // cachedBlocks is enough for a few readers that each take a page at a time.
 const cachedBlocks = 4
 
+// maxFruitless is how many blocks a walk reads in vain before it pauses. Another account may have the same key, by design.
+const maxFruitless = 16
+
 // block returns the first that ends at a cursor or later, or nil.
 func (s *Records) block(cursor uint64) *block {
 	if cursor > s.through {
@@ -86,7 +89,7 @@ func (s *Records) Find(id protocol.EscrowID) (found *Record) {
 		return true
 	}
 	if key := segment.Key(id[:]); s.owner.Err() == nil && (!s.open.mayHave(key) || search(&s.open.block)) {
-		s.withKey(key, 1, s.through, true, search)
+		s.withKey(key, s.from+1, s.through, true, search)
 	}
 	return found
 }
@@ -102,7 +105,7 @@ func (s *Records) decode(b *block, i int) *Record {
 // Certificate returns a record's, if it has one and that has not been shed.
 func (s *Records) Certificate(r *Record) *protocol.Certificate {
 	if r.proof == 0 {
-		return nil
+		return r.Certificate
 	}
 	b := s.block(r.Cursor)
 	if b == nil {
@@ -114,6 +117,7 @@ func (s *Records) Certificate(r *Record) *protocol.Certificate {
 }
 
 // History yields the records beyond a cursor, of one account or, if that is empty, of all.
+// An account's may end with a pause, and so does any walk that comes back to the records that have left.
 func (s *Records) History(account string, from uint64, backward bool) iter.Seq[*Record] {
 	return s.walk(selection{account: account}, from, backward)
 }
@@ -125,17 +129,19 @@ func (s *Records) Executions(payer string, before uint64) iter.Seq[*Record] {
 
 func (s *Records) walk(wanted selection, from uint64, backward bool) iter.Seq[*Record] {
 	return func(yield func(*Record) bool) {
-		low, high := min(from, s.through)+1, s.through
+		low, high := max(min(from, s.through), s.from)+1, s.through
 		if backward {
-			low, high = 1, min(max(from, 1)-1, s.through)
+			low, high = s.from+1, min(max(from, 1)-1, s.through)
 		}
+		stopped, fruitless := false, 0
 		// Each visit narrows the range, so a block may be visited twice.
 		visit := func(b *block) bool {
 			if b == nil || len(b.entries) == 0 {
 				return false
 			}
-			b.readers++
+			b.readers, fruitless = b.readers+1, fruitless+1
 			defer func() { b.readers-- }()
+			found := 0
 			for n := range b.entries {
 				i := n
 				if backward {
@@ -143,16 +149,24 @@ func (s *Records) walk(wanted selection, from uint64, backward bool) iter.Seq[*R
 				}
 				if e := &b.entries[i]; low <= e.cursor && e.cursor <= high && wanted.has(b, e) {
 					if r := s.decode(b, i); r == nil || !yield(r) {
+						stopped = true
 						return false
 					}
+					found = 1
 				}
 			}
+			passed := b.last().cursor
 			if backward {
 				high = min(high, b.entries[0].cursor-1)
+				passed = high + 1
 			} else {
-				low = b.last().cursor + 1
+				low = passed + 1
 			}
-			return low <= high
+			if fruitless -= found; fruitless >= maxFruitless && low <= high {
+				stopped = true
+				yield(PauseAt(passed))
+			}
+			return low <= high && !stopped
 		}
 		switch all := (wanted == selection{}); {
 		case low > high, s.owner.Err() != nil, backward && !visit(s.block(high)):
@@ -163,11 +177,14 @@ func (s *Records) walk(wanted selection, from uint64, backward bool) iter.Seq[*R
 		case backward:
 			for more := true; more; {
 				number, err := s.log.Locate(high, true)
-				more = s.check(err) && number != 0 && visit(s.block(number))
+				more = s.check(err) && number >= low && visit(s.block(number))
 			}
 		default:
 			for visit(s.block(low)) {
 			}
+		}
+		if backward && !stopped && s.from > 0 && from > 1 && !s.volume {
+			yield(PauseAt(min(from, s.from+1)))
 		}
 	}
 }

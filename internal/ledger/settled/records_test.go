@@ -68,7 +68,7 @@ type model struct {
 	*Records
 	t      testing.TB
 	disk   vfs.FS
-	end    segment.End
+	end    End
 	all    []protocol.Escrow
 	random *rand.Rand
 }
@@ -192,8 +192,8 @@ func (m *model) copyFrom(peer *model, parts int) (began uint64) {
 	began = peer.Resume(m.Reach(), peer.end.Last)
 	for after := began; parts > 0; parts-- {
 		part, last, _ := peer.PartAfter(after)
-		job, err := m.Receive([]Part{part}, last == peer.end.Last, peer.end.Last)
-		var end segment.End
+		job, err := m.Receive([]Part{part}, nil, after == began, last == peer.end.Last, peer.end.Last)
+		var end End
 		if m.must(err); job != nil {
 			end, err = job()
 			m.must(err)

@@ -21,10 +21,11 @@ type Chunk struct {
 	Last    bool
 	Rows    []Pair // These come last of all.
 	First   bool
+	Keys    []settled.Digests // These come between the history and the live state.
 }
 
 func (m *Chunk) Code(c *wire.Coder) {
-	c.Fields(&m.Mark, wire.List(&m.History), &m.Through, wire.List(&m.Live), &m.Last, wire.List(&m.Rows), &m.First)
+	c.Fields(&m.Mark, wire.List(&m.History), &m.Through, wire.List(&m.Live), &m.Last, wire.List(&m.Rows), &m.First, wire.List(&m.Keys))
 }
 
 // A Source reads out the last checkpoint, whatever happens to the store meanwhile.
@@ -34,6 +35,7 @@ type Source struct {
 	mark  Mark
 
 	after, through uint64 // The history that is left.
+	keysAfter      uint64
 	bank           byte
 	begun, atRows  bool
 }
@@ -56,6 +58,7 @@ func (s *Store) Snapshot(reach settled.Reach) *Source {
 			s.Decode(it.Value(), &end)
 		}
 		source.after, source.through = s.Resume(reach, end.End.Last), end.End.Last
+		source.keysAfter = reach.Cursor
 		it.SeekGE([]byte{liveKey(source.bank)})
 	}
 	return source
@@ -71,6 +74,13 @@ func (s *Source) Next(size int) Chunk {
 			return chunk
 		}
 		chunk.History, s.after, size = append(chunk.History, part), last, size-len(part.Kept)-len(part.Evidence)
+	}
+	for s.keysAfter < s.through && size > 0 {
+		if d, ok := s.store.DigestsAfter(s.keysAfter, s.through); ok {
+			chunk.Keys, s.keysAfter, size = append(chunk.Keys, d), d.Last, size-len(d.Data)
+		} else {
+			s.keysAfter = s.through
+		}
 	}
 	for s.it != nil && s.it.Valid() && size > 0 {
 		switch key, value := s.it.Key(), s.it.Value(); {
@@ -104,7 +114,7 @@ func (s *Source) Close() {
 
 // Receive returns a job that stores part of a snapshot. That stays out of sight until it is installed.
 func (s *Store) Receive(chunk *Chunk) (job func() error, err error) {
-	flush, err := s.Records.Receive(chunk.History, chunk.Last, chunk.Through)
+	flush, err := s.Records.Receive(chunk.History, chunk.Keys, chunk.First, chunk.Last, chunk.Through)
 	if errors.Is(err, wire.ErrTooNew) {
 		s.Fail(err) // No other replica's copy will be older.
 	}

@@ -38,12 +38,12 @@ func init() {
 // HistoryDir is the folder of the segments, within the store's.
 const HistoryDir = "history"
 
-type savedEnd struct{ End segment.End }
+type savedEnd struct{ End settled.End }
 
 func (e *savedEnd) Code(c *wire.Coder) { c.Fields(&e.End) }
 
 // SetMark adds to a batch what makes it a checkpoint. Adding to a batch without an index cannot fail.
-func SetMark(batch *pebble.Batch, mark Mark, end segment.End) {
+func SetMark(batch *pebble.Batch, mark Mark, end settled.End) {
 	_ = batch.Set([]byte{markKey}, wire.Encode(&mark), nil)
 	_ = batch.Set([]byte{endKey}, wire.Encode(&savedEnd{end}), nil)
 }
@@ -81,7 +81,7 @@ type Store struct {
 	db      *pebble.DB
 	mark    Mark
 	rows    rows
-	copied  segment.End // Of a snapshot that has all been received.
+	copied  settled.End // Of a snapshot that has all been received.
 	sources map[*Source]bool
 
 	once, onceStuck sync.Once
@@ -132,6 +132,9 @@ func (s *Store) Live(yield func(key, value []byte) bool) {
 // Checkpoint returns a job that saves the new history, the changes to live
 // state, and the mark. Call Saved when it is done, and start no other till then.
 func (s *Store) Checkpoint(mark Mark) func(changes []Pair) error {
+	if len(s.sources) == 0 { // A snapshot must have all that is above its own floor.
+		s.Release()
+	}
 	flush, writeRows, bank := s.Flush(s.Retention), s.rows.checkpoint(), s.rows.bank
 	return func(changes []Pair) error {
 		end, err := flush()
@@ -173,7 +176,7 @@ func (s *Store) newBatch(bank byte, live []Pair) *pebble.Batch {
 }
 
 // commit finishes a checkpoint.
-func (s *Store) commit(batch *pebble.Batch, mark Mark, end segment.End) error {
+func (s *Store) commit(batch *pebble.Batch, mark Mark, end settled.End) error {
 	SetMark(batch, mark, end)
 	if err := s.flush(batch); err != nil {
 		return fmt.Errorf("saving a checkpoint: %w", err)

@@ -22,8 +22,9 @@ import (
 // A Day is a period whose totals have been read, and which is ready to be written.
 type Day struct {
 	*Office
-	after, through uint64 // Its cursors.
-	seen           uint64 // Every movement from its start up to here is in moved.
+	after, through uint64           // Its cursors.
+	seen           uint64           // Every movement from its start up to here is in moved.
+	since          protocol.Instant // No page need go into the ledger's archive for what is earlier.
 	moved          map[string]*movement
 }
 
@@ -58,7 +59,7 @@ func (o *Office) Close(ctx context.Context, p client.Period) (*Day, error) {
 		}
 	}
 	d := &Day{Office: o, after: p.After, through: p.Through, seen: present.Cursor, moved: map[string]*movement{}}
-	if p.Through == 0 && p.Until.IsZero() {
+	if d.since = protocol.Instant(max(p.From.UnixMicro(), 0)); p.Through == 0 && p.Until.IsZero() {
 		d.through = d.seen
 	}
 	err = d.executed(ctx, d.seen+1, true, func(e *protocol.Escrow) bool {
@@ -82,13 +83,16 @@ func (o *Office) Close(ctx context.Context, p client.Period) (*Day, error) {
 func (d *Day) executed(ctx context.Context, from uint64, backward bool, more func(*protocol.Escrow) bool) error {
 	for page := (&protocol.Page{Next: from, More: true}); page.More; {
 		var err error
-		if page, err = ask[*protocol.Page](ctx, d.Office, &protocol.History{From: page.Next, Backward: backward, Limit: customer.PageSize}); err != nil {
+		if page, err = ask[*protocol.Page](ctx, d.Office, &protocol.History{From: page.Next, Backward: backward, Limit: customer.PageSize, Since: d.since}); err != nil {
 			return err
 		}
 		for i := range page.Escrows {
 			if e := &page.Escrows[i]; e.State == protocol.Executed && !more(e) {
 				return nil
 			}
+		}
+		if backward && page.Next-1 <= d.after {
+			return nil
 		}
 	}
 	return nil
@@ -185,7 +189,7 @@ func (d *Day) entries(ctx context.Context, line func(...string)) (failure error)
 		in := out
 		for failure == nil && (len(views.Events) > 0 && views.Events[0].Cursor <= e.Cursor || len(views.Events) == 0 && views.More) {
 			if len(views.Events) == 0 {
-				views, failure = d.wallet.History(ctx, "", views.Next, false)
+				views, failure = d.wallet.History(ctx, "", max(views.Next, e.Cursor-1), false)
 				continue
 			}
 			if view := &views.Events[0]; view.Cursor == e.Cursor && view.Payment.Incoming {

@@ -31,6 +31,13 @@ func (s *server) events(r *request) (any, error) {
 	if err != nil {
 		return nil, cmp.Or(r.spend(callCost), err)
 	}
+	if after < s.archived.Load() {
+		for _, from := range []uint64{max(after, 1) - 1, after} {
+			if _, err := s.page(r, r.customer, from, false); wallet.RefusalOf(err) == protocol.Archived {
+				return nil, err
+			}
+		}
+	}
 	out := &stream{to: r.response, customer: r.customer, standard: r.fromEventSource()}
 	ticks := time.Tick(client.Heartbeat)
 	for {
@@ -38,6 +45,9 @@ func (s *server) events(r *request) (any, error) {
 		switch err := t.run(after); {
 		case !out.begun && !errors.Is(err, errNewEra):
 			return nil, err
+		case wallet.RefusalOf(err) == protocol.Archived:
+			s.archived.Store(max(s.archived.Load(), out.cursor+1))
+			return nil, nil // Its reader is refused when it resumes.
 		case !errors.Is(err, errNewEra):
 			return nil, nil // It is too late for a refusal.
 		}
@@ -253,6 +263,10 @@ func (t *telling) replay(told uint64, start opening) error {
 		var err error
 		from := page.Next
 		page, err = read(func() (wallet.Page, error) { return t.page(&reader, reader.customer, from, false) })
+		if wallet.RefusalOf(err) == protocol.Archived && from >= after { // So that it resumes where the gap is.
+			t.out.place(from)
+			t.out.flush()
+		}
 		if err != nil {
 			return err
 		}

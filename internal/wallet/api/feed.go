@@ -110,7 +110,7 @@ func (f *feed) giveTickets(to *follower) {
 
 func (f *feed) move(at *wallet.Place) {
 	was := f.place
-	if f.place = at; was != nil && was.Era == at.Era {
+	if f.place = at; was != nil && was.Era == at.Era && was.Lapses == at.Lapses {
 		return
 	}
 	for _, followers := range f.followers {

@@ -2,9 +2,11 @@ package api
 
 import (
 	"context"
+	"time"
 
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet"
+	"example.com/relay/protocol"
 )
 
 // Follow is that of package outcomes.
@@ -25,4 +27,10 @@ func (c core) Reopened(ctx context.Context) (uint64, error) {
 // Resume returns the cursor that a reader who had come as far as another must go on from.
 func (c core) Resume(ctx context.Context, after uint64) (uint64, error) {
 	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[uint64]) { done(w.Eras().Resume(after), nil) })
+}
+
+// Start is that of the wallet.
+func (c core) Start(ctx context.Context, address string, from uint64, since time.Time) (uint64, error) {
+	at := protocol.Instant(max(since.UnixMicro(), 0))
+	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[uint64]) { w.Start(address, from, at, done) })
 }

@@ -15,6 +15,11 @@ info:
     `unavailable` or `disk_full`, send the same order again. A payment's `failure` is final,
     whatever its code, and another try needs a new key.
 
+    No key ever pays twice. A ledger keeps a day or more at hand, and answers for what is older
+    from its archive. If that part of the archive is out of reach, the error is `archived`. An order
+    whose key is a UUIDv7 from before then gets its first answer, or else the error `too_old`.
+    Neither error says that the order was not paid.
+
     A customer's token is paced: its calls wait once it asks for more than some 900 orders, 300
     quotes or 10 pages of history a second. It may have 64 calls and streams open. With any token,
     one account may have some 8,400 payments under way, 4,096 of them not yet saved. Beyond those
@@ -407,7 +412,7 @@ components:
     Error:
       description: |
         400 malformed or bad_amount; 401 unauthenticated; 403 not_authorized; 404 not_found or
-        unknown_account; 409 key_reused; 429 busy; 503 unavailable or disk_full; 422 any other refusal.
+        unknown_account; 409 key_reused; 410 too_old or archived; 429 busy; 503 unavailable or disk_full; 422 any other refusal.
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
   schemas:
     Order:

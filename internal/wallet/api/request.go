@@ -148,6 +148,8 @@ func status(refusal *client.Error) int {
 		return http.StatusNotFound
 	case protocol.KeyReused:
 		return http.StatusConflict
+	case protocol.TooOld, protocol.Archived:
+		return http.StatusGone
 	case protocol.Busy:
 		return http.StatusTooManyRequests
 	case protocol.Unavailable, protocol.DiskFull:

@@ -23,7 +23,11 @@ func (s *server) statement(r *request) (any, error) {
 	if err := cmp.Or(badFrom, badUntil, badAccount); err != nil {
 		return nil, err
 	}
-	st := statement{account: account, from: from, until: until, through: protocol.Present}
+	after, err := s.core.Start(r.Context(), account.Account, 0, from)
+	if err != nil {
+		return nil, err
+	}
+	st := statement{account: account, from: from, until: until, after: after, through: protocol.Present}
 	if !r.ProtoAtLeast(1, 1) {
 		// There are no chunks, so without a length a broken connection would look like the end.
 		// We read the statement twice, since to keep it would let a customer fill our memory.
@@ -42,18 +46,18 @@ func (s *server) statement(r *request) (any, error) {
 	return nil, nil
 }
 
-// A statement is of the payments that ended between two times, and by a cursor.
+// A statement is of the payments that ended between two times, and two cursors.
 type statement struct {
-	account     client.Account
-	from, until time.Time
-	through     uint64
+	account        client.Account
+	from, until    time.Time
+	after, through uint64
 }
 
 // writeStatement returns the cursor of the last line.
 func (s *server) writeStatement(r *request, st statement, to io.Writer) (last uint64, err error) {
 	out := bufio.NewWriter(to) // Flush reports the error of any write.
 	_, _ = out.WriteString("time,id,state,counterparty,debit,credit,asset,key,memo,failure\n")
-	for page := (wallet.Page{More: true}); page.More && page.Next <= st.through; {
+	for page := (wallet.Page{Next: st.after, More: true}); page.More && page.Next <= st.through; {
 		page, err = s.page(r, st.account.Account, page.Next, false)
 		_ = http.NewResponseController(r.response).SetWriteDeadline(time.Now().Add(writeTimeout))
 		for _, e := range page.Events {

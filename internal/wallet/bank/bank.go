@@ -30,6 +30,8 @@ type Wallet interface {
 	AskLedger(ctx context.Context, request wire.Value) (*protocol.Reply, error)
 	Pay(ctx context.Context, o client.Order) (client.Payment, error)
 	Payment(ctx context.Context, sender, key string, final bool) (client.Payment, error)
+	// Present is the cursor up to which the wallet has told of every outcome.
+	Present(ctx context.Context) (uint64, error)
 	Follow(ctx context.Context, after uint64, keep func(*client.Payment) bool, take func(ended []client.Event, through uint64) error) error
 }
 

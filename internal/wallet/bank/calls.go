@@ -51,7 +51,7 @@ func (d *Desk) reserve(a *wallet.Approval) banking.Call {
 		}
 	}
 	p := a.Offer
-	t := ticket{Offer: &protocol.Probe{Escrow: a.Escrow}, Sender: p.Sender, Memo: p.Memo, Payee: p.Receiver}
+	t := ticket{Offer: &protocol.Probe{Escrow: a.Escrow, Deadline: protocol.Instant(p.Deadline.UnixMicro())}, Sender: p.Sender, Memo: p.Memo, Payee: p.Receiver}
 	_ = t.Offer.Payment.UnmarshalText([]byte(p.ID)) // The core wrote it.
 	call := d.credit(p)
 	call.Do, call.Ticket = banking.Reserve, t.String()

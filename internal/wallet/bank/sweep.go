@@ -9,6 +9,7 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/client/banking"
 	"example.com/relay/internal/node"
+	"example.com/relay/internal/wallet"
 	"example.com/relay/protocol"
 )
 
@@ -67,10 +68,25 @@ func (d *Desk) findOrder(ctx context.Context, o *client.Order) client.Payment {
 	d.forgone.Store(id, true)
 	defer d.forgone.Delete(id)
 	p, err := d.wallet.Pay(ctx, *o)
+	if why := wallet.RefusalOf(err); (why == protocol.TooOld || why == protocol.Archived) && d.postedAll(ctx) {
+		// Nothing is held under the key, and nothing can be. If it had paid, the core would have had the commit.
+		return client.Payment{Sender: o.Sender, Receiver: o.Receiver, Key: o.Key, State: client.Refused}
+	}
 	if err != nil { // Another order may have the key.
 		p, _ = d.wallet.Payment(ctx, o.Sender, o.Key, false)
 	}
 	return p
+}
+
+// postedAll waits a while for the core to have been told of every payment that has ended by now.
+func (d *Desk) postedAll(ctx context.Context) (posted bool) {
+	ctx, cancel := context.WithTimeout(ctx, sweepEvery)
+	defer cancel()
+	present, err := d.wallet.Present(ctx)
+	for err == nil && !posted && node.Sleep(ctx, tryAgain) {
+		d.count(func(s *client.BankStatus) { posted = s.Posted >= present })
+	}
+	return posted
 }
 
 // findOffer takes an escrow that a restore has lost for refunded. If it comes back, its commit overrides the release.

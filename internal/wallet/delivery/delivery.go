@@ -106,7 +106,7 @@ func (a *audit) look(own *protocol.Breaks) {
 
 // read checks one page at a time, from the latest back to a cursor. The pass began in an era of our ledger's.
 func (a *audit) read(from, until uint64, era protocol.EraID) {
-	a.do(a.home, &protocol.History{From: from, Backward: true, Limit: customer.PageSize}, func(r *protocol.Reply) {
+	a.do(a.home, &protocol.History{From: from, Backward: true, Limit: customer.PageSize, Since: a.ask.Since}, func(r *protocol.Reply) {
 		page, ok := r.Body.(*protocol.Page)
 		if !ok {
 			a.doubts, a.passed = -1, until
@@ -132,7 +132,7 @@ func (a *audit) read(from, until uint64, era protocol.EraID) {
 			}
 			if b := a.orders.Delivery(e, a.ledger); b != nil {
 				left++
-				a.check(b, checked)
+				a.check(b, e.Terms.Deadline, checked)
 			}
 		}
 		checked()
@@ -140,8 +140,14 @@ func (a *audit) read(from, until uint64, era protocol.EraID) {
 }
 
 // check lists a break unless its hop has executed. The ledger ends the break if that happens later.
-func (a *audit) check(b *protocol.Break, done func()) {
-	a.do(a.ledger, &protocol.Probe{Escrow: b.Escrow, Payment: b.Payment}, func(r *protocol.Reply) {
+func (a *audit) check(b *protocol.Break, deadline protocol.Instant, done func()) {
+	a.do(a.ledger, &protocol.Probe{Escrow: b.Escrow, Payment: b.Payment, Deadline: deadline}, func(r *protocol.Reply) {
+		if r.Refusal == protocol.Archived || r.Refusal == protocol.TooOld {
+			slog.Error("a restored ledger can no longer show whether it has a payment that our customer was charged for",
+				"ledger", a.ledger, "payment", b.Payment, "amount", b.Amount, "refusal", r.Refusal)
+			done()
+			return
+		}
 		if s, ok := r.Body.(*protocol.Sighting); ok && s.Found && s.State == protocol.Executed && s.Payee == b.Payee && s.Amount >= b.Amount {
 			done()
 			return

@@ -2,6 +2,7 @@ package outcomes
 
 import (
 	"context"
+	"log/slog"
 	"slices"
 	"sync"
 
@@ -9,6 +10,7 @@ import (
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet"
 	"example.com/relay/internal/wallet/customer"
+	"example.com/relay/protocol"
 )
 
 // maxAhead is how many pages one reader asks for at once, which is as many as the ledger's client lets leave.
@@ -20,8 +22,12 @@ func (s *Source) Read(ctx context.Context, after, through uint64, take Take) err
 	read := func(from uint64) (wallet.Page, error) { return s.ledger.History(ctx, "", from, false) }
 	for after < through {
 		page, err := readAhead(after, through, read)
-		if err != nil {
-			if !node.Sleep(ctx, readAgain) {
+		if wait := readAgain; err != nil {
+			if customer.RefusalOf(err) == protocol.Archived {
+				wait = archiveAgain
+				slog.Error("outcomes are held back, and none is skipped, until the ledger's operator brings old volumes back to its archive", "after_cursor", after)
+			}
+			if !node.Sleep(ctx, wait) {
 				return ctx.Err()
 			}
 			continue

@@ -21,6 +21,8 @@ const (
 	// gatherTime lets one call of a follower serve many outcomes, under load.
 	gatherTime = 10 * time.Millisecond
 	readAgain  = 50 * time.Millisecond
+	// archiveAgain is the wait for volumes that the ledger's operator has moved away.
+	archiveAgain = 5 * time.Second
 )
 
 // A Ledger is the wallet's, as far as a follower needs it.
@@ -72,7 +74,7 @@ func (s *Source) Notify(news []any) {
 			}
 		case wallet.Place:
 			for _, t := range s.tails {
-				t.broken = t.broken || t.begun && item.Era != s.place.Era
+				t.broken = t.broken || t.begun && (item.Era != s.place.Era || item.Lapses != s.place.Lapses)
 				t.begin(item)
 				t.news.Ring()
 			}

@@ -68,13 +68,15 @@ func (r *Receiver) newRecord(e *protocol.Escrow, writer protocol.PublicKey) reco
 
 // findRecord reads the record under an escrow's terms, which may be nil.
 func (r *Receiver) findRecord(party ledgerclient.Party, e *protocol.Escrow, use func(*record)) {
-	r.home.DoFor(r.now, party, recordSlot(e, e.Terms.ID()).Find(), func(reply *protocol.Reply) { use(recordIn(reply.Body)) })
+	find := recordSlot(e, e.Terms.ID()).Find()
+	find.Deadline = e.Terms.Deadline
+	r.home.DoFor(r.now, party, find, func(reply *protocol.Reply) { use(recordIn(reply.Body)) })
 }
 
 // keepRecord records a settled escrow that was no offer of ours, unless its terms have a record already. It passes on the one that stands.
 func (r *Receiver) keepRecord(party ledgerclient.Party, e *protocol.Escrow, writer protocol.PublicKey, use func(*record)) {
 	ours := new(r.newRecord(e, writer))
-	void := &protocol.Void{Slot: recordSlot(e, e.Terms.ID()), Note: wire.Append([]byte{protocol.RecordMark}, ours)}
+	void := &protocol.Void{Slot: recordSlot(e, e.Terms.ID()), Note: wire.Append([]byte{protocol.RecordMark}, ours), Deadline: e.Terms.Deadline}
 	r.home.DoFor(r.now, party, void, func(reply *protocol.Reply) {
 		r.records.sweep.gap = r.records.sweep.gap || reply.Refusal == protocol.DiskFull
 		use(cmp.Or(recordIn(reply.Body), ours))

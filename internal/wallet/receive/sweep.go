@@ -48,6 +48,7 @@ func (r *Receiver) sweepOn() {
 func (r *Receiver) sweepPage(reply *protocol.Reply) {
 	page, ok := reply.Body.(*protocol.Page)
 	if !ok {
+		r.records.sweep.done = reply.Refusal == protocol.Archived // Any payment there that lacks a record gets one when it is read.
 		return
 	}
 	s, untidy := &r.records.sweep, 0

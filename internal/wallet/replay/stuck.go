@@ -16,6 +16,7 @@ type search struct {
 	hops      []protocol.Hop
 	escrows   []protocol.EscrowID
 	closed    int // The connector's onward hop.
+	deadline  protocol.Instant
 }
 
 // Stuck disclaims a connector's escrow if we can never have cause to claim it. Otherwise it says nothing, and the connector asks again.
@@ -30,7 +31,7 @@ func (d *Desk) Stuck(connector string, m *protocol.Stuck) {
 	escrows := m.Terms.Escrows(first.Slot, hops)
 	if in := slices.Index(escrows, m.Escrow); in >= 0 && hops[in].Payee == connector {
 		d.stuck[m.Escrow] = true
-		s := &search{d, connector, protocol.Disclaim{Ledger: hops[in].Ledger, Escrow: m.Escrow, Payment: m.Terms.ID()}, hops, escrows, in + 1}
+		s := &search{d, connector, protocol.Disclaim{Ledger: hops[in].Ledger, Escrow: m.Escrow, Payment: m.Terms.ID()}, hops, escrows, in + 1, m.Terms.Deadline}
 		s.probe(0)
 	}
 }
@@ -48,7 +49,7 @@ func (s *search) probe(hop int) {
 		delete(d.stuck, s.answer.Escrow)
 		return
 	}
-	ledger.DoFor(d.now, party, &protocol.Probe{Escrow: s.escrows[hop], Payment: s.answer.Payment}, func(r *protocol.Reply) {
+	ledger.DoFor(d.now, party, &protocol.Probe{Escrow: s.escrows[hop], Payment: s.answer.Payment, Deadline: s.deadline}, func(r *protocol.Reply) {
 		if seen, ok := r.Body.(*protocol.Sighting); ok && s.over(hop, seen) {
 			s.probe(hop + 1)
 		} else {

@@ -9,11 +9,12 @@ import (
 	"example.com/relay/protocol"
 )
 
-// followEra drops what we knew of our ledger if it has begun a new era. Each order under way starts again as its repeat would,
+// followEra drops what we knew of our ledger if it has begun a new era, or has forgotten what we missed.
+// Each order under way starts again as its repeat would,
 // and so finds whatever its slots have now. The ledger fills no empty slot until it has had its lost payments back.
 func (s *Sender) followEra() {
-	was := s.era
-	if s.era = s.home.Era(); was == s.era || was == (protocol.EraID{}) {
+	was, lapsed := s.era, s.lapses != s.home.Lapses()
+	if s.era, s.lapses = s.home.Era(), s.home.Lapses(); !lapsed && (was == s.era || was == (protocol.EraID{})) {
 		return
 	}
 	byKey := func(a, b paymentKey) int { return cmp.Or(strings.Compare(a.sender, b.sender), a.key.Compare(b.key)) }
@@ -26,7 +27,9 @@ func (s *Sender) followEra() {
 	}
 	// The backup may end between a refund and its sequel.
 	clear(s.loose)
-	s.swept, s.rests, s.tidy = false, nil, s.mark(0)
+	if s.swept, s.rests = false, nil; was != s.era {
+		s.tidy = s.mark(0)
+	}
 	s.sweep(&sweep{from: protocol.Present, later: map[paymentKey]bool{}})
 }
 

@@ -149,7 +149,7 @@ func (s *Sender) investigate(p *payment) {
 	}
 	l := &blame.Look{Asked: s.now, Sightings: make([]*protocol.Sighting, len(p.Hops))}
 	for i, id := range p.escrows() {
-		s.probe(p.Order.Sender, p.Hops[i].Ledger, &protocol.Probe{Escrow: id, Payment: p.id}, s.replyTo(p.attemptTicket(), readHop{l, i}))
+		s.probe(p.Order.Sender, p.Hops[i].Ledger, &protocol.Probe{Escrow: id, Payment: p.id, Deadline: p.Deadline}, s.replyTo(p.attemptTicket(), readHop{l, i}))
 	}
 }
 

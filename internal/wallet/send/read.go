@@ -130,7 +130,7 @@ func (s *Sender) Trace(gone customer.Gone, sender, key string, done customer.Ans
 		s.traces.Add(s.now.Add(traceTime), t)
 		for i, id := range p.escrows() {
 			view.Hops[i].State = "unknown"
-			s.probe(e.Payer, p.Hops[i].Ledger, &protocol.Probe{Escrow: id, Payment: p.id}, func(r *protocol.Reply) { t.hear(i, r) })
+			s.probe(e.Payer, p.Hops[i].Ledger, &protocol.Probe{Escrow: id, Payment: p.id, Deadline: p.Deadline}, func(r *protocol.Reply) { t.hear(i, r) })
 		}
 	})
 }

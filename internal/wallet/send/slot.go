@@ -134,6 +134,12 @@ func (s *Sender) voided(p *payment, r *protocol.Reply) {
 	if s.inSlot(r) {
 		return
 	}
+	if r.Refusal == protocol.TooOld {
+		find := p.slot.Find()
+		find.Sure = true
+		s.home.Do(s.now, find, s.replyTo(p.ticket(), recallSlot{}))
+		return
+	}
 	// We cannot use this slot at all, so nothing of ours can be locked in it.
 	if r.Body != nil { // Something else has filled it, for good.
 		p.Failure = failure{protocol.KeyReused, s.home.Ledger.ID}
@@ -149,6 +155,18 @@ func (s *Sender) voided(p *payment, r *protocol.Reply) {
 	}
 	// The slot is still free, and a repeat may find the account open, or space on the disk.
 	s.drop(p, r.Refusal)
+}
+
+// recalled ends an order whose key is beyond our ledger's horizon, with what the archive has of it.
+func (s *Sender) recalled(p *payment, r *protocol.Reply) {
+	switch e, _ := r.Body.(*protocol.Escrow); {
+	case e != nil && (e.Attempt >= p.slot.Attempt || e.State == protocol.Executed):
+		s.voided(p, r)
+	case r.Refusal == protocol.Unavailable, r.Refusal == protocol.Archived && p.slot.Time == 0:
+		s.drop(p, r.Refusal)
+	default:
+		s.drop(p, protocol.TooOld)
+	}
 }
 
 // drop forgets a payment with an error, which is no final answer.

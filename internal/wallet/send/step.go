@@ -107,6 +107,7 @@ type (
 	prepareSlot struct{}
 	readSender  struct{} // Does it have an account?
 	voidSlot    struct{}
+	recallSlot  struct{}
 	readHop     struct {
 		look *blame.Look
 		hop  int
@@ -162,6 +163,8 @@ func (s *Sender) replied(p *payment, request any, r *protocol.Reply) {
 		s.noAccount(p, r.Refusal == protocol.OK)
 	case voidSlot:
 		s.voided(p, r)
+	case recallSlot:
+		s.recalled(p, r)
 	case readHop:
 		s.sighted(p, request.look, request.hop, r)
 	case readPayee:

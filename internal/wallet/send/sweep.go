@@ -2,6 +2,7 @@ package send
 
 import (
 	"encoding/binary"
+	"log/slog"
 	"time"
 
 	"example.com/relay/internal/wallet/customer"
@@ -19,6 +20,7 @@ type sweeping struct {
 	rests  *sweep                // While it does.
 	tidy   mark
 	tidied protocol.Instant
+	lapses int // Of the stream. Each needs another sweep.
 }
 
 // A mark is such a cursor. All but the last idleBits of its Secret show who made it.
@@ -49,6 +51,10 @@ const (
 func (s *Sender) sweep(sw *sweep) {
 	s.home.Do(s.now, &protocol.History{From: sw.from, Backward: true, Limit: customer.PageSize}, func(r *protocol.Reply) {
 		page, ok := r.Body.(*protocol.Page)
+		if s.swept = r.Refusal == protocol.Archived; s.swept {
+			slog.Error("the ledger's archive lacks some history that this wallet has not read: an order that was refunded then ends only when it is asked for",
+				"after_cursor", s.tidy.Cursor, "before_cursor", sw.from)
+		}
 		if !ok {
 			return
 		}
@@ -72,7 +78,7 @@ func (s *Sender) sweep(sw *sweep) {
 			}
 		}
 		sw.from, sw.pages = page.Next, sw.pages+1
-		s.swept = !page.More
+		s.swept = !page.More || page.Next-1 <= s.tidy.Cursor
 		switch {
 		case s.swept:
 		case sw.pages < quickPages:

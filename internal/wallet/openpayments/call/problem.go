@@ -75,6 +75,8 @@ func problemOf(err error) *Problem {
 	switch protocol.Refusal(e.Code) {
 	case protocol.NotFound, protocol.UnknownAccount, protocol.NotAuthorized:
 		p.Status = http.StatusNotFound
+	case protocol.TooOld, protocol.Archived:
+		p.Status = http.StatusGone
 	case protocol.Busy:
 		p.Status = http.StatusTooManyRequests
 	case protocol.Unavailable, protocol.DiskFull:

@@ -1,0 +1,132 @@
+package archive
+
+import (
+	"slices"
+
+	"example.com/relay/internal/segment"
+	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
+)
+
+// A replica fetches the volumes that it never had from its peers, so that to replace each replica in turn loses none.
+// One small piece is on its way at a time, since the log shares the link.
+
+const (
+	pieceBytes = 64 << 10
+	pieceTicks = 300 // After which a peer is given up.
+	maxSpans   = 1024
+)
+
+func init() {
+	wire.Register[Want](230)
+	wire.Register[Lent](231)
+}
+
+// Want asks another replica for a piece of a volume. With no volume named, any will do that has some of what is lacking.
+type Want struct {
+	Nonce uint64
+	At    segment.Place
+	Lacks []span
+}
+
+func (m *Want) Code(c *wire.Coder) { c.Fields(&m.Nonce, &m.At, wire.List(&m.Lacks)) }
+func (s *span) Code(c *wire.Coder) { c.Fields(&s.After, &s.Last) }
+
+// Lent answers Want. The piece names no volume if there is none to be had.
+type Lent struct {
+	Nonce uint64
+	Piece segment.Piece
+}
+
+func (m *Lent) Code(c *wire.Coder) { c.Fields(&m.Nonce, &m.Piece) }
+
+// A fetch goes round the peers, and stays with each for as long as that has something.
+type fetch struct {
+	peers  []string // Those that are left. The first is being asked.
+	want   Want
+	waited int // In ticks.
+}
+
+// askPeer asks the present one. With none left, the keeper rests.
+func (k *Keeper) askPeer(at segment.Place) {
+	f := &k.fetch
+	if len(f.peers) == 0 {
+		k.stage, k.rest = resting, restTicks
+		k.complain("the archive has never had some cursors, and no other replica has them now: bring those volumes here, or if they are safe elsewhere, remove the file "+lacksFile, k.lacks)
+		return
+	}
+	k.stage, f.waited = fetching, 0
+	f.want = Want{Nonce: f.want.Nonce + 1, At: at}
+	if at.Volume == "" {
+		f.want.Lacks = k.lacks[:min(len(k.lacks), maxSpans)]
+	}
+	k.Out.Send(f.peers[0], new(f.want))
+}
+
+func (k *Keeper) nextPeer() {
+	k.fetch.peers = k.fetch.peers[1:]
+	k.askPeer(segment.Place{})
+}
+
+func (k *Keeper) awaits(peer string) bool { return k.stage == fetching && k.fetch.peers[0] == peer }
+
+// A stored is the result of the job that writes a piece.
+type stored struct {
+	next segment.Place
+	err  error
+}
+
+func (k *Keeper) hearLent(m *Lent) {
+	p, asked := &m.Piece, k.fetch.want.At
+	if m.Nonce != k.fetch.want.Nonce {
+		return
+	}
+	first, signer := asked.Volume == "", k.View().Signer
+	if p.Volume == "" || !first && p.Place != asked || first && p.Volume == k.fetched {
+		k.nextPeer()
+		return
+	}
+	k.stage = working
+	if p.Next.Volume == "" {
+		k.fetched = p.Volume
+	}
+	k.Out.Do(func() (any, error) { return stored{p.Next, k.shelf.Put(p, first, signer)}, nil })
+}
+
+func (k *Keeper) hearStored(m stored) {
+	switch {
+	case m.err != nil:
+		k.complain("a volume from another replica could not be added to the archive", m.err)
+		k.fetched = ""
+		k.nextPeer()
+	case m.next.Volume != "":
+		k.askPeer(m.next)
+	default:
+		k.tend()
+	}
+}
+
+func (k *Keeper) lend(peer string, m *Want) {
+	answer := &Lent{Nonce: m.Nonce}
+	k.Read(peer, func(r *Reader) protocol.Refusal {
+		at := m.At
+		if at.Volume == "" {
+			volumes, _ := list(r.shelf, r.view.Eras)
+			i := slices.IndexFunc(volumes, func(v segment.Volume) bool {
+				return slices.ContainsFunc(m.Lacks, func(s span) bool { return v.After < s.Last && s.After < v.Last })
+			})
+			if i < 0 {
+				return protocol.Archived
+			}
+			at.Volume = volumes[i].Name
+		}
+		answer.Piece, _ = r.shelf.Lend(at, pieceBytes) // It will ask another.
+		return protocol.OK
+	}, func(refusal protocol.Refusal) {
+		if refusal == protocol.OK {
+			k.Out.Send(peer, answer)
+		} else {
+			k.Out.Send(peer, &Lent{Nonce: m.Nonce})
+		}
+	})
+}

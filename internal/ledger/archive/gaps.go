@@ -1,0 +1,96 @@
+package archive
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strings"
+
+	"example.com/relay/internal/files"
+	"example.com/relay/internal/segment"
+)
+
+// An operator may move volumes away, so to be absent is not to be lost. But a replica that has copied its peer, or has been
+// restored, never had some. Two hidden files in the archive tell the one from the other.
+const (
+	// throughFile has the cursor up to which all has once been here, or else is in lacksFile.
+	throughFile = ".through"
+	// lacksFile has a line for each span that has never been here. An operator who has those elsewhere removes it.
+	lacksFile = ".lacks"
+)
+
+func (k *Keeper) readSpans(name string) (spans []span, _ error) {
+	text, err := files.Read(k.Disk, k.Disk.PathJoin(k.Folder, name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for line := range strings.Lines(string(text)) {
+		var s span
+		if _, err := fmt.Sscan(line, &s.After, &s.Last); err != nil {
+			return nil, fmt.Errorf("%s is damaged: remove it and %s, and the replica will look for every volume again", k.Disk.PathJoin(k.Folder, name), throughFile)
+		}
+		spans = append(spans, s)
+	}
+	return spans, err
+}
+
+func (k *Keeper) writeSpans(name string, were, spans []span) error {
+	if slices.Equal(were, spans) {
+		return nil
+	}
+	var text []byte
+	for _, s := range spans {
+		text = fmt.Appendln(text, s.After, s.Last)
+	}
+	return files.Replace(k.Disk, k.Disk.PathJoin(k.Folder, name), text)
+}
+
+// account brings those files up to date, in a job, and returns what is lacking.
+func (k *Keeper) account(v *View) (lacks []span, _ error) {
+	had, errHad := k.readSpans(throughFile)
+	lacked, err := k.readSpans(lacksFile)
+	if err := errors.Join(errHad, err); err != nil {
+		return nil, err
+	}
+	var through uint64
+	if lacks = slices.Clone(lacked); len(had) > 0 {
+		through = clip(had[0].Last, v.Eras)
+	}
+	if through < v.From {
+		lacks = append(lacks, span{through, v.From})
+	}
+	if len(lacks) > 0 {
+		volumes, err := list(k.shelf, v.Eras)
+		if err != nil {
+			return lacks, err
+		}
+		for i := range lacks {
+			lacks[i].Last = clip(lacks[i].Last, v.Eras)
+		}
+		lacks = uncovered(lacks, volumes)
+	}
+	if err := k.writeSpans(lacksFile, lacked, lacks); err != nil {
+		return lacks, err
+	}
+	return lacks, k.writeSpans(throughFile, had, []span{{0, max(through, v.From, v.Log.Archived())}})
+}
+
+// uncovered returns the parts of some spans that no volume has.
+func uncovered(spans []span, volumes []segment.Volume) (gaps []span) {
+	for _, s := range spans {
+		for _, v := range volumes {
+			if v.After >= s.Last {
+				break
+			}
+			if v.After > s.After {
+				gaps = append(gaps, span{s.After, v.After})
+			}
+			s.After = max(s.After, v.Last)
+		}
+		if s.After < s.Last {
+			gaps = append(gaps, s)
+		}
+	}
+	return gaps
+}

@@ -1,0 +1,204 @@
+// Package archive is a replica's end of its archive. It moves the segments that are beyond the floor there, reads them for
+// callers, and fetches from the other replicas the volumes that this one never had.
+//
+// All of that is done in jobs of its own. So an archive that is slow, full or gone holds up no payment, and stops no replica.
+package archive
+
+import (
+	"cmp"
+	"errors"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/relay/internal/files"
+	"example.com/relay/internal/node"
+	"example.com/relay/internal/segment"
+	"example.com/relay/protocol"
+)
+
+const (
+	restTicks     = 20  // Before what failed is tried again.
+	complainTicks = 600 // Between two lines in the log.
+	shedEvery     = time.Minute
+)
+
+// Options are a keeper's, for life.
+type Options struct {
+	Disk   vfs.FS
+	Folder string
+	Make   bool // The folder is the replica's own to make. One that the operator names may be where a disk should be mounted.
+	Ledger string
+	Out    *node.Outbox
+	View   func() View
+	// Damaged is told that a segment cannot leave, since it is not what was written.
+	Damaged func(error)
+}
+
+// A View is what a job needs to know of its replica.
+type View struct {
+	Log    *segment.Log
+	From   uint64 // The last cursor that is not at hand.
+	Eras   protocol.Lineage
+	Signer segment.Signer
+	Peers  []string
+}
+
+// Progress is how far the replica has come.
+type Progress struct {
+	Log        *segment.Log
+	Floor      uint64 // As of a durable checkpoint.
+	From       uint64
+	ShedBefore protocol.Instant // Zero unless there is a retention.
+}
+
+type stage uint8
+
+const (
+	idle     stage = iota
+	working        // A job is writing to the archive.
+	fetching       // A peer has been asked for a piece.
+	resting        // Something is amiss, and will be tried again.
+)
+
+// A Keeper belongs to one core.
+type Keeper struct {
+	Options
+	shelf *segment.Archive
+
+	stage       stage
+	rest, quiet int // In ticks: of resting, and before the next complaint.
+	now, tended Progress
+	fault       error
+	lacks       []span
+	fetch       fetch
+	fetched     string // The last volume. To be offered it again shows that it was no help.
+	reads       reads
+}
+
+// New touches no file.
+func New(o Options) *Keeper {
+	k := &Keeper{Options: o, shelf: segment.NewArchive(o.Disk, o.Folder, Subject(o.Ledger))}
+	if k.reads.reader.shelf = k.shelf; !o.Make {
+		k.stage = resting // So that a folder that is wrong is reported before it is needed.
+	}
+	return k
+}
+
+// Subject is what a ledger's volumes are sealed as.
+func Subject(ledger string) string { return "ledger " + ledger }
+
+// Fault says why the archive could not be written, or read, when that was last tried. It is nil if all is well.
+func (k *Keeper) Fault() error { return cmp.Or(k.fault, k.reads.fault) }
+
+// Lacking reports whether the archive has never had some part of the history.
+func (k *Keeper) Lacking() bool { return len(k.lacks) > 0 }
+
+// Tick comes ten times a second, while the replica serves.
+func (k *Keeper) Tick(p Progress) {
+	k.now, k.quiet = p, max(k.quiet-1, 0)
+	k.tickReads()
+	switch k.stage {
+	case idle:
+		if p.From != k.tended.From || p.Floor > 0 && p.Log.Due(p.Floor) || p.From > 0 && k.shedDue() {
+			k.tend()
+		}
+	case resting:
+		if k.rest--; k.rest <= 0 {
+			k.tend()
+		}
+	case fetching:
+		if k.fetch.waited++; k.fetch.waited >= pieceTicks {
+			k.nextPeer()
+		}
+	}
+}
+
+func (k *Keeper) shedDue() bool { return k.now.ShedBefore >= k.tended.ShedBefore.Add(shedEvery) }
+
+// Step takes any input of the core's.
+func (k *Keeper) Step(from string, input any) {
+	switch m := input.(type) {
+	case tended:
+		k.hearTended(m)
+	case stored:
+		k.hearStored(m)
+	case wasRead:
+		k.hearRead(m)
+	case *Want:
+		if slices.Contains(k.View().Peers, from) {
+			k.lend(from, m)
+		}
+	case *Lent:
+		if k.awaits(from) {
+			k.hearLent(m)
+		}
+	case node.Down:
+		if k.awaits(from) {
+			k.nextPeer()
+		}
+	}
+}
+
+// A tended is the result of the job that archives.
+type tended struct {
+	Progress
+	more         bool
+	lacks        []span
+	taken, other error
+}
+
+func (k *Keeper) tend() {
+	v, p, shed := k.View(), k.now, k.tended.ShedBefore
+	if k.stage, p.From = working, v.From; !k.shedDue() {
+		p.ShedBefore = shed
+	}
+	k.Out.Do(func() (any, error) {
+		node.BorrowThread()
+		defer node.ReturnThread()
+		m := tended{Progress: p}
+		if _, m.other = k.Disk.Stat(k.Folder); m.other != nil && k.Make {
+			m.other = errors.Join(k.Disk.MkdirAll(k.Folder, 0o700), files.SyncDir(k.Disk, k.Disk.PathDir(k.Folder)))
+		}
+		if m.other == nil && p.ShedBefore > shed { // First, since that makes space.
+			m.other = k.shelf.Shed(shed, p.ShedBefore)
+		}
+		if m.other != nil {
+			m.ShedBefore = shed
+		}
+		m.more, m.taken = k.shelf.Take(v.Log, p.Floor, v.Signer)
+		lacks, err := k.account(&v)
+		m.lacks, m.other = lacks, cmp.Or(m.other, err)
+		return m, nil
+	})
+}
+
+func (k *Keeper) hearTended(m tended) {
+	k.stage, k.tended, k.lacks, k.fault = idle, m.Progress, m.lacks, cmp.Or(m.taken, m.other)
+	if k.fault != nil {
+		k.complain("the archive cannot be written, so old history stays on the replica's own disk", k.fault)
+	}
+	if errors.Is(m.taken, segment.ErrDamaged) {
+		k.Damaged(m.taken)
+	}
+	switch {
+	case m.more:
+		k.tend()
+	case k.fault != nil:
+		k.stage, k.rest = resting, restTicks
+	case k.Lacking():
+		if len(k.fetch.peers) == 0 {
+			k.fetch.peers, k.fetched = k.View().Peers, ""
+		}
+		k.askPeer(segment.Place{})
+	}
+}
+
+func (k *Keeper) complain(what string, cause any) {
+	if k.quiet == 0 {
+		k.quiet = complainTicks
+		slog.Error(what, "archive", k.Folder, "cause", cause)
+	}
+}

@@ -1,0 +1,257 @@
+package archive
+
+import (
+	"cmp"
+	"errors"
+	"iter"
+	"slices"
+
+	"example.com/relay/internal/ledger/settled"
+	"example.com/relay/internal/segment"
+	"example.com/relay/protocol"
+)
+
+// A read looks into at most so many volumes, so that others get their turn.
+const (
+	volumesPerPage   = 32
+	volumesPerSearch = 1024
+)
+
+// A Reader reads an archive, for a job. It trusts no volume for more than its seal and its checksums show.
+type Reader struct {
+	shelf   *segment.Archive
+	view    View
+	volumes []segment.Volume // As last listed, and clipped.
+	listed  bool             // In this job.
+	err     error            // The first in this job.
+}
+
+// A span is the cursors above one, and up to another.
+type span struct{ After, Last uint64 }
+
+// clip lowers a cursor that a restore has given up to the last that it kept.
+func clip(cursor uint64, eras protocol.Lineage) uint64 {
+	for _, e := range eras {
+		if e.Restored() && e.Last < cursor && cursor <= e.Cursor {
+			return e.Last
+		}
+	}
+	return cursor
+}
+
+// list leaves out what the volumes have of a history that was abandoned.
+func list(shelf *segment.Archive, eras protocol.Lineage) ([]segment.Volume, error) {
+	volumes, err := shelf.Volumes()
+	for i := range volumes {
+		volumes[i].Last = clip(volumes[i].Last, eras)
+	}
+	return slices.DeleteFunc(volumes, func(v segment.Volume) bool { return v.Last <= v.After }), err
+}
+
+// try repeats a read that is refused, once it has listed the volumes again.
+func (r *Reader) try(read func() protocol.Refusal) protocol.Refusal {
+	refusal := read()
+	if refusal != protocol.Archived || r.listed {
+		return refusal
+	}
+	r.volumes, r.err = list(r.shelf, r.view.Eras)
+	r.listed = true
+	return read()
+}
+
+type failure struct{ err error }
+
+func (f *failure) Fail(err error) { f.err = cmp.Or(f.err, err) }
+func (f *failure) Err() error     { return f.err }
+
+// visit reads a volume that has a cursor, and another if that fails. It returns the one that served.
+func (r *Reader) visit(cursor uint64, read func(*settled.Records, segment.Volume)) (segment.Volume, bool) {
+	for _, v := range r.volumes {
+		if cursor <= v.After || cursor > v.Last {
+			continue
+		}
+		log, err := r.shelf.Open(v, r.view.Signer.Firm)
+		if v.Last = min(v.Last, r.view.From); err == nil {
+			var f failure
+			read(settled.InVolume(log, &f), v)
+			log.Close()
+			err = f.err
+		}
+		if err == nil {
+			return v, true
+		}
+		r.err = cmp.Or(r.err, err)
+	}
+	return segment.Volume{}, false
+}
+
+// A Walk is some records in order, beyond a cursor.
+type Walk struct {
+	From     uint64
+	Backward bool
+	Since    protocol.Instant // No volume is read that ends before this.
+	Limit    int
+	In       func(records *settled.Records, from uint64) iter.Seq[*settled.Record]
+}
+
+// Page returns the first records of a walk, with their certificates. Unless those are all, it ends with a pause.
+func (r *Reader) Page(w Walk) (page []*settled.Record, _ protocol.Refusal) {
+	refusal := r.try(func() (refusal protocol.Refusal) {
+		page, refusal = r.page(w)
+		return refusal
+	})
+	return page, refusal
+}
+
+func (r *Reader) page(w Walk) (page []*settled.Record, _ protocol.Refusal) {
+	if !w.Backward && w.Since != 0 {
+		w.From = max(w.From, r.before(w.Since))
+	}
+	for volumes := range volumesPerPage {
+		next, had := w.From+1, len(page)
+		if w.Backward {
+			next = w.From - 1
+		}
+		if next == 0 {
+			return page, protocol.OK
+		} else if next > r.view.From {
+			break
+		}
+		ended := false
+		v, ok := r.visit(next, func(records *settled.Records, v segment.Volume) {
+			page, ended = page[:had], w.Backward && records.Earliest() < w.Since
+			for record := range w.In(records, w.From) {
+				if record.Cursor > v.Last {
+					break
+				}
+				record.Certificate = records.Certificate(record)
+				if page = append(page, &settled.Record{Escrow: record.Escrow, Pause: record.Pause}); len(page) > w.Limit {
+					break
+				}
+			}
+		})
+		switch {
+		case !ok && volumes == 0:
+			return nil, protocol.Archived
+		case !ok:
+			return append(page[:had], settled.PauseAt(w.From)), protocol.OK
+		case len(page) > w.Limit, len(page) > 0 && page[len(page)-1].Pause:
+			return append(page, settled.PauseAt(page[len(page)-1].Cursor)), protocol.OK
+		case ended:
+			return page, protocol.OK
+		case w.Backward:
+			w.From = v.After + 1
+		default:
+			w.From = v.Last
+		}
+	}
+	return append(page, settled.PauseAt(w.From)), protocol.OK
+}
+
+// A Search is for the records of one slot, or of one key.
+type Search struct {
+	Slots []protocol.EscrowID // In order of attempt.
+	// Either none of the records is earlier than a time, or the last is at or soon before a cursor.
+	Since  protocol.Instant
+	Before uint64
+}
+
+// Find returns the record that executed, or else the latest, with its certificate. It is nil, with no refusal, only if the archive surely has none.
+func (r *Reader) Find(s Search) (found *protocol.Escrow, _ protocol.Refusal) {
+	refusal := r.try(func() (refusal protocol.Refusal) {
+		if s.Before != 0 {
+			found, refusal = r.findBack(s)
+		} else {
+			found, refusal = r.findOn(s)
+		}
+		return refusal
+	})
+	return found, refusal
+}
+
+// findIn looks in the volume that has a cursor, and goes on from what was found in earlier ones.
+func (r *Reader) findIn(cursor uint64, slots []protocol.EscrowID, earlier *protocol.Escrow) (found *protocol.Escrow, v segment.Volume, ok bool) {
+	v, ok = r.visit(cursor, func(records *settled.Records, v segment.Volume) {
+		found = earlier
+		for _, id := range slots {
+			record := records.Find(id)
+			if record != nil && record.Cursor <= v.Last && (found == nil || record.State == protocol.Executed || found.State != protocol.Executed && found.Attempt <= record.Attempt) {
+				record.Certificate = records.Certificate(record)
+				found = &record.Escrow
+			}
+		}
+	})
+	if !ok {
+		found = earlier
+	}
+	return found, v, ok
+}
+
+func (r *Reader) findBack(s Search) (*protocol.Escrow, protocol.Refusal) {
+	at := min(s.Before, r.view.From)
+	for volumes := 0; at > 0 && volumes < volumesPerSearch; volumes++ {
+		found, v, ok := r.findIn(at, s.Slots, nil)
+		if !ok {
+			return nil, protocol.Archived
+		} else if found != nil {
+			return found, protocol.OK
+		}
+		at = v.After
+	}
+	return nil, protocol.TooOld
+}
+
+// before returns a cursor up to which every record settled before a time, whether or not its volume is here.
+func (r *Reader) before(t protocol.Instant) (cursor uint64) {
+	for _, v := range r.volumes {
+		if v.Latest < t {
+			cursor = max(cursor, v.Last)
+			continue
+		}
+		if cursor < v.After {
+			r.visit(v.After+1, func(records *settled.Records, v segment.Volume) {
+				if earliest := records.Earliest(); earliest != 0 && earliest < t {
+					cursor = v.After
+				}
+			})
+		}
+		break
+	}
+	return min(cursor, r.view.From)
+}
+
+func (r *Reader) findOn(s Search) (found *protocol.Escrow, _ protocol.Refusal) {
+	at, doubt := r.before(s.Since), protocol.OK
+	for volumes := 0; at < r.view.From && !r.final(found, s); volumes++ {
+		if volumes == volumesPerSearch {
+			doubt = protocol.TooOld
+			break
+		}
+		var v segment.Volume
+		var ok bool
+		if found, v, ok = r.findIn(at+1, s.Slots, found); ok {
+			at = v.Last
+		} else if i := slices.IndexFunc(r.volumes, func(v segment.Volume) bool { return v.After > at }); i >= 0 {
+			at, doubt = r.volumes[i].After, protocol.Archived
+		} else {
+			at, doubt = r.view.From, protocol.Archived
+		}
+	}
+	if doubt != protocol.OK && !r.final(found, s) {
+		return nil, doubt
+	}
+	return found, protocol.OK
+}
+
+// final reports whether no later record could change the answer. A refund has a sequel, and a restore may reinstate what did not execute.
+func (r *Reader) final(e *protocol.Escrow, s Search) bool {
+	if e == nil || e.State == protocol.Executed {
+		return e != nil
+	}
+	near := func(era protocol.Era) bool {
+		return era.Restored() && era.Kept.Cursor < e.Cursor && s.Since <= era.Began.Add(settled.LockLead)
+	}
+	return (e.State == protocol.Voided || len(s.Slots) == 1) && !slices.ContainsFunc(r.view.Eras, near)
+}
+
+var errHung = errors.New("a read of the archive has not ended for some seconds")
