@@ -40,8 +40,8 @@ func verifyHistoryCommand() *cobra.Command {
 folder, or in a copy of its folder "history". It names the first file that is
 changed, missing or out of place. It needs no configuration, and writes nothing.
 
-The files are not signed. To detect a rewriting of them all, keep the digest that
-this prints somewhere else, and compare it later.`,
+These files are signed only when they move to the archive, which "relay archive
+verify" checks.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			r, err := backup.Verify(args[0])
@@ -51,6 +51,9 @@ this prints somewhere else, and compare it later.`,
 				fmt.Fprintln(out, "No segment has been closed yet, so nothing was checked.")
 			default:
 				fmt.Fprintf(out, "Closed segments: %d, all sound, from %s to %s.\nUp to cursor %d their digest is %s.\n", r.Segments, stamp(r.Earliest), stamp(r.Latest), r.Last, r.Digest)
+				if r.After > 0 {
+					fmt.Fprintf(out, "Those up to cursor %d are not here. They should be in the archive.\n", r.After)
+				}
 				if r.Shed > 0 {
 					fmt.Fprintf(out, "The evidence of the first %d is gone, as it is after retention.\n", r.Shed)
 				}

@@ -81,7 +81,7 @@ func Main(more ...*cobra.Command) int {
 	root.AddCommand(suspendedCommand(), confirmCommand())
 	root.AddCommand(accountsCommand(), depositCommand(), withdrawCommand(), tokensCommand(), exportCommand(), auditCommand(), bankCommand())
 	root.AddCommand(openCommand(), issueCommand(), redeemCommand(), transferCommand())
-	root.AddCommand(keygenCommand(), keysCommand(), directoryCommand(), checkCommand(), adminCommand(), liquidityCommand(), deskCommand(), versionCommand())
+	root.AddCommand(keygenCommand(), keysCommand(), directoryCommand(), checkCommand(), adminCommand(), archiveCommand(), liquidityCommand(), deskCommand(), versionCommand())
 	root.AddCommand(nodeCommands()...)
 	root.AddCommand(more...)
 

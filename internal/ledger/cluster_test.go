@@ -45,6 +45,7 @@ type cluster struct {
 	directory *config.Directory
 	genesis   config.LedgerSettings
 	options   Options
+	horizon   time.Duration
 	hosts     map[string]*host
 	replicas  []*host
 	links     map[[2]string]*wireLink
@@ -188,7 +189,7 @@ func (c *cluster) open(h *host, o Options) (*Replica, error) {
 	if h.wrap != nil {
 		disk = h.wrap(disk)
 	}
-	file := config.File{Name: h.name, Data: h.data, Ledger: new(c.genesis), Trust: c.trust}
+	file := config.File{Name: h.name, Data: h.data, Ledger: new(c.genesis), Trust: c.trust, Horizon: config.Duration{Duration: c.horizon}}
 	return Open(&config.Node{File: file, Key: h.key, Network: c.directory}, disk, o)
 }
 

@@ -60,7 +60,7 @@ func (l *leader) propose(now, logTime protocol.Instant) {
 	e, level := l.newEntry(logTime), l.spaceLevel()
 	e.Wallet, e.Mark = l.walletToName(), l.nextMark()
 	for _, c := range commands {
-		c.TurnedAway = !l.hasSpaceFor(c, level)
+		c.TurnedAway = !l.hasSpaceFor(c, l.levelFor(c, level))
 		if !c.TurnedAway {
 			l.writer.Add(&c.Command)
 		}

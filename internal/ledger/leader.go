@@ -51,6 +51,7 @@ type leader struct {
 	service   service
 	heads     heads
 	witnesses witnesses
+	lastSpace lastSpace
 
 	absent map[string]int // The tick at which the link ended with each connector that has an account.
 }

@@ -172,7 +172,6 @@ func TestALedgerAtItsFloorStillFreezesAnAccount(t *testing.T) {
 }
 
 func TestOneCustomersDustLeavesSpaceForTheOthers(t *testing.T) {
-	bugs.Open(t, 444, bugs.Always)
 	c := newCluster(t, 1, 0).up()
 	free, wallet := c.disks(), c.member("wallet")
 	for i := range 100 {

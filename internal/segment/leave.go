@@ -201,15 +201,40 @@ func (d folder) checkClosed(name string, rest func(*file) error) error {
 
 // put writes nothing if the archive is on the log's own file system.
 func (m *move) put(name string, to folder) error {
-	err := vfs.LinkOrCopy(to.disk, m.log.path(name), to.path(name))
-	if err != nil {
-		return err
+	if to.disk.Link(m.log.path(name), to.path(name)) != nil {
+		if err := m.log.copyTo(to, name); err != nil {
+			return err
+		}
 	}
 	sum, err := to.hash(name)
 	if err == nil {
 		m.seal.Files = append(m.seal.Files, sealedFile{name, sum})
 	}
 	return err
+}
+
+func (d folder) copyTo(to folder, name string) (err error) {
+	from, err := d.disk.Open(d.path(name))
+	if err != nil {
+		return err
+	}
+	defer from.Close()
+	f, err := to.disk.Create(to.path(name), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	t := trickle{file: f}
+	for at := uint64(0); err == nil; {
+		var n int64
+		if n, err = io.CopyN(f, from, trickleBytes); err == nil {
+			at += uint64(n)
+			err = t.reached(at)
+		}
+	}
+	if errors.Is(err, io.EOF) {
+		err = f.Sync()
+	}
+	return errors.Join(err, f.Close())
 }
 
 func (d folder) hash(name string) (sum protocol.Hash, err error) {

@@ -70,7 +70,7 @@ func (w *world) awaitsArchive(o *order, refusal *client.Error) bool {
 // comesTooLate reports whether a refusal is the right one for a key that never reached its ledger within the horizon.
 func (w *world) comesTooLate(o *order, refusal *client.Error) bool {
 	made := protocol.SlotOf("", o.Key).Time
-	return w.spec.horizon != 0 && refusal.Code == string(protocol.TooOld) && len(o.slots) == 0 && made != 0 && (w.now + w.audit.maxSkew).Sub(made) >= w.spec.horizon
+	return w.spec.horizon != 0 && refusal.Code == string(protocol.TooOld) && len(o.slots) == 0 && made != 0 && (w.now+w.audit.maxSkew).Sub(made) >= w.spec.horizon
 }
 
 func (w *world) countArchived() {

@@ -176,7 +176,7 @@ func (k *Keeper) tend() {
 }
 
 func (k *Keeper) hearTended(m tended) {
-	k.stage, k.tended, k.lacks, k.fault = idle, m.Progress, m.lacks, cmp.Or(m.taken, m.other)
+	k.stage, k.tended, k.lacks, k.fault = idle, m.Progress, m.lacks, cmp.Or(m.other, m.taken)
 	if k.fault != nil {
 		k.complain("the archive cannot be written, so old history stays on the replica's own disk", k.fault)
 	}

@@ -1,0 +1,70 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/spf13/cobra"
+
+	"example.com/relay/internal/segment"
+	"example.com/relay/protocol"
+)
+
+func archiveCommand() *cobra.Command {
+	group := &cobra.Command{Use: "archive", Short: "Check what a node has moved beyond its horizon", GroupID: GroupFirms, Args: cobra.NoArgs}
+	group.RunE = func(cmd *cobra.Command, _ []string) error { return cmd.Help() } // Or a misspelt task would pass for success.
+	group.AddCommand(verifyArchiveCommand())
+	return group
+}
+
+func verifyArchiveCommand() *cobra.Command {
+	var want segment.Expected
+	var trusted []string
+	var retention time.Duration
+	cmd := &cobra.Command{
+		Use: "verify FOLDER...", Short: "Check an archive, offline, against the identities that you trust",
+		Long: `Read every file of an archive, and name the first that is changed, missing or out
+of place. Name each folder to which parts of it have been moved, too. It needs no
+configuration and no network, and writes nothing.
+
+An archive cannot show that its last volumes are missing. To find that too, give
+--through the cursor that its replica's status has as "archived".`,
+		Example: "  relay archive verify kenya.a/data/archive /mnt/cold/kenya --trust kenya=5f0c...",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, folders []string) error {
+			for _, text := range trusted {
+				var identity protocol.PublicKey
+				if err := identity.UnmarshalText([]byte(text[strings.LastIndex(text, "=")+1:])); err != nil {
+					return fmt.Errorf("--trust %s: an identity is 64 hex digits, as in the directory", text)
+				}
+				want.Trusted = append(want.Trusted, identity)
+			}
+			if retention > 0 {
+				want.Shed = protocol.InstantOf(time.Now().Add(-retention))
+			}
+			found, err := segment.VerifyArchive(vfs.Default, folders, want)
+			if err != nil {
+				return err
+			}
+			if found.Volumes == 0 {
+				return errors.New("there is no archive there: name the folder that has the volumes")
+			}
+			out := cmd.OutOrStdout()
+			fmt.Fprintf(out, "The archive of %s is sound. Its %d volumes have the cursors from %d to %d, and go from %s to %s.\n",
+				found.Subject, found.Volumes, found.After+1, found.Last, stamp(found.Earliest), stamp(found.Latest))
+			if found.Chains > 1 {
+				fmt.Fprintf(out, "They form %d chains, as they do when they come from several replicas.\n", found.Chains)
+			}
+			return nil
+		},
+	}
+	cmd.Flags().StringArrayVar(&trusted, "trust", nil, "an `identity` that may have signed it, alone or as NAME=IDENTITY; give it once for each")
+	cmd.Flags().Uint64Var(&want.After, "after", 0, "the `cursor` up to which volumes are not expected to be here")
+	cmd.Flags().Uint64Var(&want.Through, "through", 0, "a `cursor` that the volumes must reach")
+	cmd.Flags().DurationVar(&retention, "retention", 0, "the ledger's retention, beyond which evidence is not expected to be here")
+	_ = cmd.MarkFlagRequired("trust")
+	return cmd
+}
