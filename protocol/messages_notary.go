@@ -33,11 +33,12 @@ type Charters struct {
 	Draining bool // It is leaving, so its committees are for want of any other.
 	Behind   bool // It owes many verdicts, so wallets should take care.
 	// Ended are those that can execute no new payment, whatever their charters say. Believe it of more than f members.
-	Ended []CommitteeID
+	Ended  []CommitteeID
+	Loaded bool // It has work enough that other committees should take a share.
 }
 
 func (m *Charters) Code(c *wire.Coder) {
-	c.Fields(wire.List(&m.Charters), &m.Willing, &m.Draining, &m.Behind, wire.List(&m.Ended))
+	c.Fields(wire.List(&m.Charters), &m.Willing, &m.Draining, &m.Behind, wire.List(&m.Ended), &m.Loaded)
 }
 
 // Found asks each member of a committee to start it.

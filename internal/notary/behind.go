@@ -3,6 +3,8 @@ package notary
 import (
 	"slices"
 	"time"
+
+	"example.com/relay/protocol"
 )
 
 // A notary that is behind says so, and wallets then send only what comes back in good
@@ -45,7 +47,39 @@ func (n *Notary) weighBacklog() {
 	} else if n.behindUntil <= n.clock {
 		n.behindUntil = 0
 	}
-	if was != (n.behindUntil != 0) {
+	if n.weighLoad() || was != (n.behindUntil != 0) {
 		n.announceCharters()
 	}
+}
+
+// A notary also says when it is loaded, and wallets then spread their payments over more committees (market/spread.go).
+const (
+	// loadedRate is the answers a second that take about a third of its core's thread. On a slow machine it is behind before that.
+	loadedRate = 6000
+	// It goes on saying so until its rate has stayed under one part in relief of that for loadedFor, or the spreading would undo itself.
+	relief    = 8
+	loadedFor = time.Minute
+)
+
+type load struct {
+	peak  float64 // The rate at which it became loaded. Zero if it is not.
+	until protocol.Instant
+}
+
+// weighLoad reports whether the notary's word on that has changed.
+func (n *Notary) weighLoad() bool {
+	l, rate := &n.load, 0.0
+	was := l.peak != 0
+	for _, s := range n.seats {
+		rate += s.answers.perSecond
+	}
+	if !was && (rate > loadedRate || rate > busyRate && n.behindUntil != 0) {
+		l.peak = rate
+	}
+	if rate > l.peak/relief {
+		l.until = n.clock.Add(loadedFor)
+	} else if l.until <= n.clock {
+		l.peak = 0
+	}
+	return was != (l.peak != 0)
 }

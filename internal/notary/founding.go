@@ -273,7 +273,7 @@ func (n *Notary) watchCharters(name string) {
 }
 
 func (n *Notary) charters(to string) *protocol.Charters {
-	m := &protocol.Charters{Willing: n.willing() && n.foundsFor(to), Draining: n.retiring(), Behind: n.behindUntil != 0}
+	m := &protocol.Charters{Willing: n.willing() && n.foundsFor(to), Draining: n.retiring(), Behind: n.behindUntil != 0, Loaded: n.load.peak != 0}
 	for _, s := range n.seats {
 		if s.charter.Until != 0 || n.network.Is(to, config.Notary) { // A wiped member needs every seat.
 			m.Charters = append(m.Charters, s.charter)

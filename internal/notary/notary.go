@@ -78,6 +78,7 @@ type Notary struct {
 	now, clock  protocol.Instant
 	nextChores  protocol.Instant
 	behindUntil protocol.Instant // Zero unless it is behind.
+	load        load
 
 	seats    []*seat
 	retired  retired

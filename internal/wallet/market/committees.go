@@ -235,7 +235,7 @@ func (m *Market) chartered(p *Peer, msg *protocol.Charters) {
 	if !p.linked {
 		m.notaryNews = m.now
 	}
-	p.willing, p.draining, p.behind = msg.Willing, msg.Draining, msg.Behind
+	p.willing, p.draining, p.behind, p.loaded = msg.Willing, msg.Draining, msg.Behind, msg.Loaded
 	if m.setLinked(p, true); !slices.Equal(m.endings[p.Name], msg.Ended) {
 		m.endings[p.Name], m.ordered = msg.Ended, nil
 	}

@@ -22,6 +22,7 @@ type Peer struct {
 	willing  bool // A notary would take another seat.
 	draining bool // A notary is leaving.
 	behind   bool // A notary owes many verdicts.
+	loaded   bool // It would have other committees take a share.
 
 	listing   *protocol.Listing // Kept while the peer is down.
 	signer    protocol.Key      // Of that.

@@ -84,14 +84,18 @@ func (p *Plan) verdict(members, unsound uint64) (settled, receipt time.Duration)
 // seat gives a plan the quickest of the committees that its parties trust, and reports whether there was one.
 // Of those that are about as quick it takes the first, since payments that share a committee share its batches.
 func (m *Market) seat(p *Plan, committees []running) bool {
-	unsound := m.unsound(p)
+	unsound, loaded := m.unsound(p), false
 	for _, c := range committees {
 		if !p.trusted.Join(c.members).Viable() {
 			continue
 		}
+		loaded = loaded || len(committees) > 1 && m.loaded(c.members)
 		if settled, receipt := p.verdict(c.members.Notaries, unsound); p.Charter == nil || settled+Worthwhile/2 < p.Delay.Settled {
 			p.Charter, p.Club, p.Delay.Settled, p.Delay.Receipt = c.charter, p.trusted.Join(c.members), settled, receipt
 		}
+	}
+	if loaded {
+		m.spread(p, committees, unsound)
 	}
 	return p.Charter != nil
 }
@@ -126,6 +130,9 @@ func (m *Market) missedAnywhere() (notaries uint64) {
 
 // Chosen takes note that a payment will use a plan, and founds a better committee for such plans when that would pay.
 func (m *Market) Chosen(p *Plan) {
+	if p.Charter != nil && m.loaded(p.Club) {
+		m.relieve(p)
+	}
 	if p.Charter == nil || p.Delay.Settled < Worthwhile {
 		return
 	}
