@@ -31,7 +31,10 @@ of place. Name each folder to which parts of it have been moved, too. It needs n
 configuration and no network, and writes nothing.
 
 An archive cannot show that its last volumes are missing. To find that too, give
---through the cursor that its replica's status has as "archived".`,
+--through the cursor that its replica's status has as "archived".
+
+For a notary's archive, trust each member of its committees. --after and --through
+then take deadlines, as they are in the names of its files.`,
 		Example: "  relay archive verify kenya.a/data/archive /mnt/cold/kenya --trust kenya=5f0c...",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, folders []string) error {
@@ -45,12 +48,21 @@ An archive cannot show that its last volumes are missing. To find that too, give
 			if retention > 0 {
 				want.Shed = protocol.InstantOf(time.Now().Add(-retention))
 			}
+			committees, err := verifyClosings(cmd.OutOrStdout(), folders, want)
+			if err != nil {
+				return err
+			}
+			if committees > 0 {
+				want.After, want.Through = 0, 0
+			}
 			found, err := segment.VerifyArchive(vfs.Default, folders, want)
 			if err != nil {
 				return err
 			}
-			if found.Volumes == 0 {
-				return errors.New("there is no archive there: name the folder that has the volumes")
+			if found.Volumes == 0 && committees > 0 {
+				return nil
+			} else if found.Volumes == 0 {
+				return errors.New("there is no archive there: name the folder that has the volumes or the closings")
 			}
 			out := cmd.OutOrStdout()
 			fmt.Fprintf(out, "The archive of %s is sound. Its %d volumes have the cursors from %d to %d, and go from %s to %s.\n",

@@ -2,6 +2,8 @@ package cli
 
 import (
 	"fmt"
+	"io"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -9,6 +11,9 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/notary"
+	"example.com/relay/internal/notary/closing"
+	"example.com/relay/internal/segment"
+	"example.com/relay/protocol"
 )
 
 func withNotaryCommands(cmd *cobra.Command) *cobra.Command {
@@ -90,4 +95,20 @@ after the backup was made.`,
 			return err
 		},
 	}
+}
+
+// verifyClosings checks those in some folders, and counts their committees.
+func verifyClosings(out io.Writer, folders []string, want segment.Expected) (int, error) {
+	reports, err := closing.Verify(vfs.Default, folders, want.Trusted, protocol.Instant(want.After))
+	if len(reports) > 0 && !slices.ContainsFunc(reports, func(r closing.Report) bool { return uint64(r.Until) >= want.Through }) {
+		return 0, fmt.Errorf("no closing reaches %d, so the last are missing", want.Through)
+	}
+	for _, r := range reports {
+		end := "its retirement"
+		if r.Until != protocol.Never {
+			end = stamp(r.Until)
+		}
+		fmt.Fprintf(out, "The archive of committee %s is sound. Its %d closings have %d executed payments, and go up to %s.\n", r.Committee, r.Closings, r.Executed, end)
+	}
+	return len(reports), err
 }

@@ -303,10 +303,13 @@ func (c *creation) trust(name string) *config.Trust {
 
 func (c *creation) key(name string) protocol.PublicKey { return c.Directory.Member(name).Identity() }
 
-// set changes one setting, given as a line of TOML. It does nothing to a file that lacks the section.
+// set changes one setting, given as a line of TOML. It does nothing to a file that lacks the section, or whose node has no horizon.
 func set(f *config.File, line string) error {
 	if err := toml.NewDecoder(strings.NewReader(line)).DisallowUnknownFields().Decode(new(config.File)); err != nil {
 		return fmt.Errorf("the setting %s: %w", line, err)
+	}
+	if strings.HasPrefix(line, "horizon") && (f.Ledger != nil || f.Notary != nil) {
+		return toml.Unmarshal([]byte(line), f)
 	}
 	section, _, _ := strings.Cut(line, ".")
 	text, err := toml.Marshal(f)
