@@ -91,7 +91,7 @@ func (s *Shell) operate(core Core, mesh *link.Mesh) Core {
 		o.Core = s.world.Wrap(core)
 	}
 	if s.world.Duty != nil {
-		o.Core = s.world.Duty(o.Core)
+		o.Core = s.world.Duty(core, o.Core)
 		s.duty = o.Core
 	}
 	o.Core = WithDetours(s.config, o.Core)

@@ -38,12 +38,12 @@ func (p *Post) Config() *config.Node {
 	return p.config
 }
 
-// Begin wraps the core of the next spell. It calls end, once, when that is over. The core has no step after that.
-func (p *Post) Begin(core node.Core, end func()) node.Core {
+// Begin wraps the core of the next spell, which it is also given bare. It calls end, once, when that is over. The core has no step after that.
+func (p *Post) Begin(bare, core node.Core, end func()) node.Core {
 	p.over = false
 	s := spell{post: p, end: end}
 	if p.config.Waits() {
-		return &waiting{spell: s, core: core.(Understudy)}
+		return &waiting{spell: s, core: core, bare: bare.(Understudy)}
 	}
 	a := &active{spell: s, core: core}
 	a.findHome()
@@ -105,7 +105,7 @@ func Run(ctx context.Context, c *config.Node, world node.World, run Runner) erro
 			return errUnlisted
 		}
 		living, end := context.WithCancel(ctx)
-		world.Duty = func(core node.Core) node.Core { return p.Begin(core, end) }
+		world.Duty = func(bare, core node.Core) node.Core { return p.Begin(bare, core, end) }
 		err := run(living, c, world)
 		end()
 		switch deposed := errors.Is(err, protocol.Deposed); {

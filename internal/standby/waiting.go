@@ -10,7 +10,6 @@ import (
 
 // An Understudy is the core of a node that waits.
 type Understudy interface {
-	node.Core
 	Ledgers() *ledgerclient.Set
 	// Warm reports whether to wait any longer would not shorten its takeover.
 	Warm() bool
@@ -19,7 +18,8 @@ type Understudy interface {
 // waiting offers its node to each leader of the home ledger.
 type waiting struct {
 	spell
-	core    Understudy
+	core    node.Core
+	bare    Understudy
 	offered *ledgerclient.Client // Where it last did so,
 	session uint64               // and in which of that client's sessions.
 }
@@ -30,7 +30,7 @@ func (w *waiting) home() *ledgerclient.Client {
 	if c.Network.Ledger(c.HomeLedger()) == nil {
 		return nil
 	}
-	home := w.core.Ledgers().Of(c.HomeLedger())
+	home := w.bare.Ledgers().Of(c.HomeLedger())
 	home.KeepSounding()
 	return home
 }
@@ -63,7 +63,7 @@ func (w *waiting) standsBy(home *ledgerclient.Client) bool {
 }
 
 func (w *waiting) Ready(now protocol.Instant) node.Effects {
-	if home := w.home(); home != nil && home.Leader() != "" && !w.standsBy(home) && w.core.Warm() {
+	if home := w.home(); home != nil && home.Leader() != "" && !w.standsBy(home) && w.bare.Warm() {
 		w.offered, w.session = home, home.Session()
 		w.out.Send(home.Leader(), &protocol.StandBy{})
 	}

@@ -118,8 +118,8 @@ func (a *auditor) readWorld() (err error) {
 		return err
 	}
 	for _, node := range a.Network.Nodes() {
-		if !a.directory.Is(node.Name, node.Role) {
-			return fmt.Errorf("%s does not list %s", history.DirectoryFile, node.Name)
+		if !a.directory.Is(node.Member(), node.Role) {
+			return fmt.Errorf("%s does not list %s", history.DirectoryFile, node.Member())
 		}
 	}
 	a.ledgers, a.connectors = map[string]*ledger{}, map[string]*local.ConnectorSpec{}
@@ -137,7 +137,9 @@ func (a *auditor) readWorld() (err error) {
 // checkEvents makes sure that no event was skipped, and none was made up.
 func (a *auditor) checkEvents() {
 	for i, e := range a.Events {
-		injected := func(f history.Fault) bool { return f.Event == i && len(f.Nodes) > 0 }
+		injected := func(f history.Fault) bool {
+			return f.Event == i && len(f.Nodes) > 0 && (f.Do != "roll" || f.Evidence["restarted"] == int64(len(f.Nodes)))
+		}
 		if e.AtMS < a.Workload.End() && !slices.ContainsFunc(a.faults, injected) {
 			a.breaches.add(EventMissed, "event %d (%s %v) never took effect", i, e.Do, e.Target)
 		}

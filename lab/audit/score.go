@@ -29,6 +29,8 @@ type Result struct {
 	Warnings []Finding            `json:"warnings"`
 	Marks    []MarkResult         `json:"marks"`
 	Surge    *Surge               `json:"surge,omitempty"`
+	Outage   *Outage              `json:"outage,omitempty"`
+	Slowing  *Slowing             `json:"slowing,omitempty"`
 	Failures map[string]int       `json:"failures"` // What senders were told, by code.
 	Classes  map[string]Tally     `json:"classes"`
 	Zero     protocol.Instant     `json:"zero"`
@@ -72,6 +74,8 @@ func (a *auditor) score(fates []fate) *Result {
 	r.Breached, r.Breaches = a.breaches.list()
 	r.Warnings, _ = a.warnings.list()
 	r.Passed, r.Surge = r.Breaches == 0, a.scoreSurge(fates)
+	r.Outage, r.Slowing = a.scoreOutage(fates), a.scoreSlowing(fates)
+	r.Passed = r.Passed && (r.Outage == nil || r.Outage.Met) && (r.Slowing == nil || r.Slowing.Met)
 	for _, mark := range a.Marks.Marks {
 		result := scoreMark(mark, a.Rows, fates)
 		r.Marks, r.Passed = append(r.Marks, result), r.Passed && result.Met
@@ -161,6 +165,13 @@ func (r *Result) Explain(w io.Writer) {
 			where = fmt.Sprintf(" in the worst slice, at %v", m.SliceMS.Duration())
 		}
 		fmt.Fprintf(w, "%s  %s: %.3f%% (%d of %d)%s\n", word, m.Mark, m.Percent(), m.Hits, m.Rows, where)
+	}
+	word := map[bool]string{true: "met    ", false: "MISSED "}
+	if r.Outage != nil {
+		fmt.Fprintln(w, word[r.Outage.Met], r.Outage)
+	}
+	if r.Slowing != nil {
+		fmt.Fprintln(w, word[r.Slowing.Met], r.Slowing)
 	}
 	if r.Surge != nil {
 		fmt.Fprintln(w, "surge  ", r.Surge)

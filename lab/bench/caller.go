@@ -22,6 +22,7 @@ import (
 type caller struct {
 	dial    func(context.Context) (net.Conn, error)
 	headers string
+	pair    *pair // If set, its callers are used instead.
 
 	mu   sync.Mutex
 	idle []*line // The latest is used first.
@@ -67,10 +68,17 @@ func (c *caller) get(run context.Context, path string, use func([]byte) error) e
 }
 
 func (c *caller) call(run context.Context, method, path string, body []byte, use func([]byte) error) error {
-	l, err := c.take(run)
+	if c.pair != nil {
+		return c.pair.call(run, method, path, body, use)
+	}
+	l, err := c.take(run, run)
 	if err != nil {
 		return err
 	}
+	return c.callOn(l, method, path, body, use)
+}
+
+func (c *caller) callOn(l *line, method, path string, body []byte, use func([]byte) error) error {
 	l.request = append(append(append(l.request[:0], method...), path...), c.headers...)
 	l.request = append(append(strconv.AppendInt(l.request, int64(len(body)), 10), "\r\n\r\n"...), body...)
 	response, err := l.exchange()
@@ -111,7 +119,7 @@ func (l *line) close() {
 	l.Close()
 }
 
-func (c *caller) take(run context.Context) (l *line, _ error) {
+func (c *caller) take(run, call context.Context) (l *line, _ error) {
 	c.mu.Lock()
 	if last := len(c.idle) - 1; last >= 0 {
 		l, c.idle = c.idle[last], c.idle[:last]
@@ -119,7 +127,7 @@ func (c *caller) take(run context.Context) (l *line, _ error) {
 	if c.mu.Unlock(); l != nil {
 		return l, nil
 	}
-	dialling, cancel := context.WithTimeout(run, requestTimeout)
+	dialling, cancel := context.WithTimeout(call, requestTimeout)
 	defer cancel()
 	conn, err := c.dial(dialling)
 	if err != nil {
@@ -136,4 +144,24 @@ func (c *caller) closeIdle() {
 	for _, l := range idle {
 		l.close()
 	}
+}
+
+// A pair calls whichever of a wallet's two nodes the Go client takes to be active.
+type pair struct {
+	wallet *client.Client
+	nodes  map[string]*caller // By URL.
+}
+
+func (p *pair) call(run context.Context, method, path string, body []byte, use func([]byte) error) error {
+	return p.wallet.AtActive(run, func(call context.Context, url string, inDoubt bool) error {
+		if inDoubt {
+			return new(client.Error) // The driver repeats it itself, so that the history has each copy.
+		}
+		l, err := p.nodes[url].take(run, call)
+		if err != nil {
+			return err
+		}
+		defer context.AfterFunc(call, func() { l.Close() })()
+		return p.nodes[url].callOn(l, method, path, body, use)
+	})
 }

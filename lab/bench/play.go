@@ -16,12 +16,14 @@ import (
 	"runtime/debug"
 	"runtime/pprof"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"example.com/relay/internal/directory"
 	"example.com/relay/internal/local"
 	"example.com/relay/internal/node"
 	"example.com/relay/lab/history"
@@ -94,7 +96,11 @@ func (r *run) connect() error {
 			return err
 		}
 		wallet.Tickets = !r.ByID
+		second := directory.StandbyOf(r.network.Directory.Member(local.Wallet(l.ID)).Firm)
 		dial := func(ctx context.Context, _, address string) (net.Conn, error) {
+			if second != nil && strings.HasSuffix(second.API, "/"+address) {
+				return r.injector.Dial(ctx, second.Name, address)
+			}
 			return r.injector.Dial(ctx, local.Wallet(l.ID), address)
 		}
 		var trust *tls.Config
@@ -111,6 +117,11 @@ func (r *run) connect() error {
 		url, token, err := r.network.API(l.ID)
 		if err == nil {
 			people.calls, err = newCaller(url, token, trust, dial)
+		}
+		if err == nil && second != nil {
+			both := &pair{wallet, map[string]*caller{url: people.calls}}
+			people.calls = &caller{pair: both}
+			both.nodes[second.API], err = newCaller(second.API, token, trust, dial)
 		}
 		if err != nil {
 			return err

@@ -132,6 +132,8 @@ func (in *injector) begin(f *fault) error {
 	}
 	f.lasting, f.record.From = true, in.stage.Now()
 	switch f.Do {
+	case "roll":
+		return in.roll(f)
 	case "kill":
 		if f.Disk == synced {
 			if err := in.each(f.record.Nodes, in.order); err != nil {

@@ -63,10 +63,10 @@ func (a *audit) live(p *process) {
 // That is so only of one that could lock in parallel, and whose deadline an earlier process could have taken for its time.
 func (a *audit) inDoubt(o *order) bool {
 	wallet := a.walletFor(o.Sender)
-	if wallet.lives == 1 || o.Mode == client.Universal || wallet == a.walletFor(o.Receiver) || o.Deadline.IsZero() {
+	if wallet.lives == 1 && wallet.partner == nil || o.Mode == client.Universal || wallet == a.walletFor(o.Receiver) || o.Deadline.IsZero() {
 		return false
 	}
-	return protocol.InstantOf(o.Deadline) <= a.caughtUp[wallet].at.Add(config.DefaultBrief+3*a.spec.bounds.Skew)
+	return protocol.InstantOf(o.Deadline) <= max(a.caughtUp[wallet].at, a.caughtUp[wallet.partner].at).Add(config.DefaultBrief+3*a.spec.bounds.Skew)
 }
 
 func (a *audit) checkReceipt(o *order, answer client.Payment) {

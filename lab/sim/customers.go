@@ -7,6 +7,7 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/connector"
 	"example.com/relay/internal/wallet"
+	"example.com/relay/internal/wallet/state"
 	"example.com/relay/lab/workload"
 	"example.com/relay/protocol"
 )
@@ -36,7 +37,7 @@ func (w *world) walletFor(address string) *machine {
 
 // call runs something in a wallet's turn, as its API would, trying until the wallet is serving.
 func (m *machine) call(do func(*process, *wallet.Wallet)) {
-	p, done := m.process, false
+	p, done := m.active().process, false
 	if p != nil {
 		p.post(wallet.Call(func(core *wallet.Wallet) {
 			done = core.Serving()
@@ -121,6 +122,7 @@ func (w *world) place(o *order, request client.Order) {
 		p.hangUps = append(p.hangUps, func() {
 			if !over {
 				end()
+				request := request // A process that was only paused may yet answer the first.
 				if o.fickle && w.oneIn(2) {
 					request.Amount++
 				}
@@ -133,6 +135,8 @@ func (w *world) place(o *order, request client.Order) {
 // hear takes a node's news, as a customer or an operator would.
 func (p *process) hear(news any) {
 	switch news := news.(type) {
+	case state.Deposed:
+		p.deposed()
 	case connector.Loss:
 		p.say("%s reports a loss: %s", p.Name, news.Cause)
 		p.audit.reported[deed{p.Name, news.Payment}] = news.Cause

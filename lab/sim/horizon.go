@@ -36,7 +36,7 @@ func RunHorizon(seed uint64, trace io.Writer) Result {
 
 // RunRestoreBeyondHorizon is RunRestore with backups that may be several horizons old.
 func RunRestoreBeyondHorizon(seed uint64, trace io.Writer) Result {
-	return runRestore(seed, trace, true)
+	return runRestore(seed, trace, true, (*plot).drawSpec)
 }
 
 func (p *plot) drawHorizon(s *spec) {

@@ -88,6 +88,7 @@ type peer struct {
 type conn struct {
 	owner    *process
 	peer     *peer
+	far      *machine // Which of the peer's machines it is with.
 	inbound  bool
 	other    *conn // Nil until the handshake is done.
 	dialled  bool
@@ -157,7 +158,7 @@ func (p *process) flush() (next protocol.Instant) {
 			return false
 		}
 		if len(to.batch) > 0 && len(to.conns) == 0 && to.Address != "" {
-			c := &conn{owner: p, peer: to}
+			c := &conn{owner: p, peer: to, far: to.machine}
 			to.conns = []*conn{c}
 			p.after(p.between(to.backoff/2, to.backoff), c.dial)
 		}
@@ -179,17 +180,17 @@ func (c *conn) dial() {
 
 // knock makes the handshake, which takes two round trips.
 func (c *conn) knock(timeout protocol.Instant) {
-	w, from, to := c.owner.world, c.owner.machine, c.peer.machine
+	w, from, to := c.owner.world, c.owner.machine, c.far
 	w.after(2*(w.latency(from, to)+w.latency(to, from)), func() {
-		switch {
+		switch to := to.answerer(from); {
 		case c.closed || !c.owner.alive():
-		case w.reaches(from, to):
+		case w.reaches(from, to) && to.listens():
 			p := to.process
-			other := &conn{owner: p, peer: p.peer(from), inbound: true, other: c}
-			c.other = other
+			other := &conn{owner: p, peer: p.peer(c.owner.face()), far: from, inbound: true, other: c}
+			c.other, c.far = other, to
 			other.receive(0, other.accepted)
 			c.write(c.queue)
-		case to.process == nil || w.now >= timeout:
+		case !to.listens() || w.now >= timeout:
 			c.receive(0, c.ended)
 		default:
 			w.after(250*ms, func() { c.knock(timeout) })
@@ -198,8 +199,11 @@ func (c *conn) knock(timeout protocol.Instant) {
 }
 
 func (c *conn) accepted() {
+	if c.outranked() {
+		return
+	}
 	// A peer dials only when it has no link, so it has lost an earlier one.
-	if slices.ContainsFunc(c.peer.conns, func(c *conn) bool { return c.inbound }) {
+	if slices.ContainsFunc(c.peer.conns, func(old *conn) bool { return old.inbound || old.other != nil && old.far != c.far }) {
 		c.drop()
 	}
 	for _, waiting := range c.peer.conns {
@@ -235,7 +239,7 @@ func (c *conn) pump() {
 		c.other.watch()
 	}
 	for len(c.incoming) > 0 && c.incoming[0].at <= w.now && !c.blocked {
-		if _, cut := w.path(c.peer.machine, c.owner.machine); cut {
+		if _, cut := w.path(c.far, c.owner.machine); cut {
 			c.blocked, w.network.blocked = true, append(w.network.blocked, c)
 			return
 		}
@@ -270,9 +274,9 @@ func (c *conn) watch() {
 
 // acknowledged reports whether what is written now gets an answer from the other machine, even if its process is paused.
 func (c *conn) acknowledged() bool {
-	_, there := c.owner.path(c.owner.machine, c.peer.machine)
-	_, back := c.owner.path(c.peer.machine, c.owner.machine)
-	return !there && !back && c.peer.process != nil
+	_, there := c.owner.path(c.owner.machine, c.far)
+	_, back := c.owner.path(c.far, c.owner.machine)
+	return !there && !back && c.far.process != nil
 }
 
 func (c *conn) receive(size int, step func()) { c.owner.receive(c.peer, false, size, step) }
@@ -345,8 +349,8 @@ func (p *process) abandonLinks(silently bool) {
 	}
 	// A connection that it had yet to hear of would otherwise stay open for good.
 	for _, m := range p.machines {
-		if q := m.process; q != nil && q.peers[p.Name] != nil {
-			for _, c := range q.peers[p.Name].conns {
+		if q := m.process; q != nil && q.peers[p.face().Name] != nil {
+			for _, c := range q.peers[p.face().Name].conns {
 				if c.other != nil && c.other.owner == p && !c.other.closed {
 					c.other.close(wait)
 				}

@@ -43,8 +43,10 @@ func (p *process) boot() (err error) {
 		disk := p.disk.(*notaryDisk)
 		p.notary, err = notary.Open(p.config, disk.Store, p.openLog, nonce, p.makeData(disk.files))
 		p.core = cheats.Notary(p.notary, p.config, p.will())
+	case p.waits():
+		err = p.bootToWait()
 	case p.Role == config.Wallet:
-		p.core, _, err = wallet.Open(p.config, p.clock(), p.dataFolder(), nil)
+		p.core, _, err = wallet.Open(p.config, p.clock(), p.dataFolder(), p.waited.Rows())
 		if err == nil && p.tickets {
 			p.core.(*wallet.Wallet).Gauge().TicketHolders.Add(1)
 		}

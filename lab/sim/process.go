@@ -22,6 +22,8 @@ type machine struct {
 	config *config.Node
 	disk   disk // Nil for a client that keeps nothing.
 
+	partner *machine // Its member's other node, or nil.
+
 	process    *process // Nil while it is down.
 	paused     bool
 	skew       time.Duration // Of its wall clock.
@@ -45,6 +47,7 @@ type process struct {
 	connector *connector.Connector // Likewise.
 	tickEvery time.Duration
 	close     func()
+	spell
 
 	inbox      node.Inbox[func() time.Duration]
 	freeAt     protocol.Instant // When it will have done the work that it has begun.
@@ -76,7 +79,7 @@ func (o overheard) Ready(now protocol.Instant) node.Effects {
 		e := &effects.Send[i]
 		e.Message = o.mischief(e.Message)
 		whole := *e
-		whole.Message = o.audit.taps.restore(o.machine, *e)
+		whole.Message = o.audit.taps.restore(o.face(), *e)
 		o.audit.overhear(o.machine, whole.Message)
 		o.audit.asked(o.process, *e)
 		if o.listener != nil {
@@ -95,13 +98,17 @@ func (m *machine) start() {
 		return
 	}
 	m.say("%s starts", m.Name)
-	p := &process{machine: m, peers: map[string]*peer{}, close: func() {}}
+	m.run(m.firstSpell())
+}
+
+func (m *machine) run(s spell) {
+	p := &process{machine: m, spell: s, peers: map[string]*peer{}, close: func() {}}
 	m.process, m.paused = p, false
 	m.lives++
 	if err := p.boot(); err != nil {
 		m.breach("a node starts", "%s: %v", m.Name, err)
 	}
-	p.detours = node.WithDetours(m.config, overheard{p})
+	p.detours = p.wrapped(overheard{p})
 	if p.tickEvery > 0 {
 		m.after(m.between(0, p.tickEvery), p.tick)
 	}

@@ -36,12 +36,14 @@ type disaster struct {
 }
 
 // RunRestore plays one seed in which one or two ledgers lose their latest changes.
-func RunRestore(seed uint64, trace io.Writer) Result { return runRestore(seed, trace, false) }
+func RunRestore(seed uint64, trace io.Writer) Result {
+	return runRestore(seed, trace, false, (*plot).drawSpec)
+}
 
-func runRestore(seed uint64, trace io.Writer, forgetful bool) Result {
+func runRestore(seed uint64, trace io.Writer, forgetful bool, drawSpec func(*plot) *spec) Result {
 	return playDisaster(seed, trace, func(d *disaster) {
 		d.span, d.parallel = d.between(3*time.Second, 8*time.Second), d.oneIn(3)
-		s := d.drawSpec()
+		s := drawSpec(d.plot)
 		d.uniform, s.autoAccept = true, false
 		if forgetful {
 			d.drawHorizon(s)
@@ -213,7 +215,7 @@ func (d *disaster) drawAbsences() {
 			}
 		})
 	}
-	if !d.oneIn(5) {
+	if !d.oneIn(5) || len(d.spec.paired) > 0 {
 		return
 	}
 	away := pick(d.world, d.all(config.Connector))

@@ -15,6 +15,7 @@ import (
 type spec struct {
 	honest bool // No connector can cheat, so none is charged for the wrapper that would do that.
 
+	paired     []string // The wallets and connectors that have two nodes.
 	ledgers    []ledgerSpec
 	connectors []connectorSpec
 	notaries   []string
@@ -93,6 +94,9 @@ func (w *world) enrol() {
 		if role != config.Client {
 			member.Address = name
 		}
+		if slices.Contains(s.paired, name) {
+			member.Standby = config.SecondOf(name)
+		}
 		m := &machine{world: w, Member: &member, config: c}
 		d.Members, w.machines, w.named[name] = append(d.Members, member), append(w.machines, m), m
 		return c
@@ -132,6 +136,7 @@ func (w *world) enrol() {
 		panic(err)
 	}
 	w.directory = d
+	w.enrolSeconds()
 }
 
 func (s *spec) settings(c connectorSpec) *config.ConnectorSettings {

@@ -24,6 +24,16 @@ type Marks struct {
 	Excused  [][2]Millis `json:"excused"`
 	Marks    []Mark      `json:"marks"`
 	Surge    *Surge      `json:"surge,omitempty"`
+	// OutMS, if set, is the longest for which the customers of any wallet may be out.
+	OutMS Millis `json:"out_ms,omitempty"`
+	Calm  *Calm  `json:"calm,omitempty"`
+}
+
+// A Calm is a time without faults. The p99 of the payments that start later may be only some times that of its own.
+type Calm struct {
+	FromMS   Millis  `json:"from_ms"`
+	ToMS     Millis  `json:"to_ms"`
+	MaxTimes float64 `json:"max_times"`
 }
 
 // A Surge is a time in which more is ordered than the network can carry. The workload's rate is then its top rate.
@@ -111,6 +121,9 @@ func (m *Marks) check() error {
 	}
 	if !m.RefundMS.valid() {
 		return errors.New("refund_ms is out of range")
+	}
+	if c := m.Calm; !m.OutMS.valid() || c != nil && (!c.FromMS.valid() || !c.ToMS.valid() || c.FromMS >= c.ToMS) {
+		return errors.New("out_ms, or a time of the calm, is out of range")
 	}
 	if s := m.Surge; s != nil && (!s.FromMS.valid() || !s.ToMS.valid() || s.FromMS >= s.ToMS || m.Rate < 1) {
 		return errors.New("a surge needs a rate, and from_ms before to_ms")

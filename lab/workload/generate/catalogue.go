@@ -32,6 +32,10 @@ var Recipes = []Recipe{
 	{Name: "surge-one", Rate: peak, Seconds: 40, load: surgeOfOne, About: "One customer orders twice the top rate, beside steady payments."},
 	{Name: "freeze", Rate: peak, Seconds: 40, load: twoThirds, faults: faulty(3, freeze), About: "At two thirds of the top rate, a hub's leader is frozen, and then a notary."},
 
+	{Name: "lost-site", Rate: peak, Seconds: 60, load: paired, faults: faulty(4, lostSite), About: "Four sites, with standbys, of which one falls silent for good."},
+	{Name: "rolling", Rate: peak, Seconds: 600, load: paired, faults: faulty(4, rolling), About: "The same network lacks a replica of each ledger, and every other node is restarted in turn."},
+	{Name: "rolling-whole", Rate: peak, Seconds: 600, load: paired, faults: faulty(4, rollingWhole), About: "The same restarts, with all nodes present."},
+
 	{Name: "race", Rate: peak, Seconds: 120, build: race, About: "Half of all receivers sign around the deadline, and the notaries' clocks disagree."},
 	{Name: "slow-ledger", Rate: peak, Seconds: 300, build: slowLedger, About: "Universal mode while commits slow to 3 s, and then to 10 s, beyond the bounds."},
 	{Name: "chaos", Rate: peak, Seconds: 300, build: chaos, About: "Replicas, notaries and connectors fail and cheat, a few at a time."},

@@ -1,0 +1,31 @@
+package sim
+
+import (
+	"runtime"
+	"testing"
+
+	"example.com/relay/lab/slow"
+)
+
+func TestSeedsWithStandbys(t *testing.T) {
+	counts, seeds := map[string]int{}, uint64(16)
+	if slow.Wanted() {
+		seeds = 120
+	}
+	Sweep(t.Context(), RunStandbys, 1, seeds, runtime.GOMAXPROCS(0), func(r Result) {
+		if r.Err != nil {
+			t.Errorf("%v\nTo see it: go run ./cmd/relay-lab sim --standbys --trace --seed %d", r.Err, r.Seed)
+		}
+		for what, n := range r.Counts {
+			counts[what] += n
+		}
+	})
+	for _, what := range []string{
+		"takeovers", "handovers", "links outranked", "pauses of an active node", "cuts between partners", "restarts of both nodes", "restores",
+		"orders, paid atomic", "orders, paid universal",
+	} {
+		if counts[what] == 0 {
+			t.Errorf("no seed had any of: %s", what)
+		}
+	}
+}
