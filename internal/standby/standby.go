@@ -60,6 +60,9 @@ type spell struct {
 	out  node.Outbox
 }
 
+// Partnered reports whether the node is one of two.
+func (s *spell) Partnered() bool { return s.post.config.Partnered() }
+
 // finish ends the spell, given the configuration of the next.
 func (s *spell) finish(next *config.Node) {
 	s.post.config, s.post.over = next, true

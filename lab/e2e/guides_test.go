@@ -176,7 +176,7 @@ func TestFirmsAssembleAndChangeANetworkByTheGuides(test *testing.T) {
 	t.follow("ledger", "Start", "L=japan ASSET=JPY SCALE=0 PORT=7200")
 	t.follow("connector", "Start")
 	t.follow("connector", "Pay through it")
-	t.follow("connector", "Run a standby")
+	t.follow("connector", "Run a standby that only claims")
 	c := t.crowd()
 	step := func(guide, heading string, firstLine ...string) {
 		t.Helper()

@@ -25,6 +25,8 @@ info:
     one account may have some 8,400 payments under way, 4,096 of them not yet saved. Beyond those
     bounds the answer is `busy`. Other accounts are not affected.
 
+    GET /readyz takes no token, and answers 200 only while this node serves. A wallet may have a second node, which then does not.
+
     A wallet may also speak Open Payments 1.3 under /op/, which has a specification of its own.
 servers: [{url: /, description: The wallet that serves this document.}]
 security: [{token: []}]

@@ -24,6 +24,8 @@ const (
 	freshTries = 5
 	// savePause is the least time between two writes of the rows, and so bounds what a crash repeats.
 	savePause = 50 * time.Millisecond
+	// restTime is how long a node that hands over waits for the deliveries that it has begun.
+	restTime = 500 * time.Millisecond
 )
 
 // A courier delivers outcomes, for as long as one load of the wallet's rows lasts.
@@ -35,6 +37,9 @@ type courier struct {
 
 	posting                  sync.WaitGroup
 	changed, setAside, freed node.Bell
+	awake                    sync.RWMutex // Each delivery holds it for reading. See rest.
+	saving                   sync.Mutex
+	over                     <-chan struct{} // Closed when its life ends.
 
 	mu           sync.Mutex
 	owed         *owed.Set
@@ -123,7 +128,9 @@ func (c *courier) post(ctx context.Context, e client.Event, lead owed.Span, room
 		if m.Tries = freshTries; room == &c.again {
 			m.Tries, m.Repeat = 1, true
 		}
+		c.awake.RLock()
 		delivered := c.endpoint.Deliver(ctx, m)
+		defer c.awake.RUnlock()
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		room.Free(e.Payment.Sender, 1)
@@ -140,25 +147,47 @@ func (c *courier) post(ctx context.Context, e client.Event, lead owed.Span, room
 func (c *courier) save(ctx context.Context) {
 	for failing := false; ctx.Err() == nil; node.Sleep(ctx, savePause) {
 		c.changed.Await(ctx, time.Hour)
-		c.mu.Lock()
-		rows := c.owed.Changes()
-		c.mu.Unlock()
-		if len(rows) == 0 {
-			continue
-		}
-		err := c.rows.Do(ctx, func(t *state.Tx) error { rows.Write(t); return nil })
+		err := c.saveNow(ctx)
 		if err != nil && ctx.Err() == nil {
 			if !failing {
 				slog.Warn("webhooks may be repeated after a restart, since the ledger has not saved how far they have got", "error", err)
 			}
-			c.mu.Lock()
-			c.owed.Unsaved(rows)
-			c.mu.Unlock()
 			c.changed.Ring()
 			node.Sleep(ctx, time.Second)
 		}
 		failing = err != nil
 	}
+}
+
+func (c *courier) saveNow(ctx context.Context) error {
+	c.saving.Lock()
+	defer c.saving.Unlock()
+	c.mu.Lock()
+	rows := c.owed.Changes()
+	c.mu.Unlock()
+	if len(rows) == 0 {
+		return nil
+	}
+	err := c.rows.Do(ctx, func(t *state.Tx) error { rows.Write(t); return nil })
+	if err != nil {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.owed.Unsaved(rows)
+	}
+	return err
+}
+
+// rest begins no more deliveries until the courier's life ends, and saves how far it has got.
+func (c *courier) rest(ctx context.Context) {
+	idle := node.NewBell()
+	go func() {
+		c.awake.Lock()
+		defer c.awake.Unlock()
+		idle.Ring()
+		<-c.over
+	}()
+	idle.Await(ctx, restTime)
+	_ = c.saveNow(ctx) // If it fails, some outcomes are sent again.
 }
 
 func (c *courier) owedSince() time.Time {

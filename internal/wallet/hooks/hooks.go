@@ -82,9 +82,17 @@ func (p *Poster) Run(ctx context.Context) error {
 			offers.Go(func() { p.postOffers(ctx, names) })
 		}
 		c := newCourier(p.endpoint, p.source, p.rows, names, set)
+		c.over = life.Done()
 		p.courier.Store(c)
 		c.run(life)
 		p.courier.Store(nil)
+	}
+}
+
+// Rest is for a node that is about to hand over, so that its partner sends no outcome again.
+func (p *Poster) Rest(ctx context.Context) {
+	if c := p.courier.Load(); c != nil {
+		c.rest(ctx)
 	}
 }
 
