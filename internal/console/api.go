@@ -3,6 +3,7 @@ package console
 import (
 	"context"
 	"encoding/json"
+	"maps"
 	"net/http"
 	"strings"
 
@@ -22,6 +23,7 @@ func (c *Console) handlers() map[string]handler {
 		"GET /api/payment": finding(c, c.trace),
 		"GET /api/receipt": finding(c, (*client.Client).Receipt),
 	}
+	maps.Copy(handlers, c.officeHandlers())
 	if c.demo != nil {
 		handlers["POST /api/demo/kill"] = c.onNode(func(name string) error { c.demo.Kill(name); return nil })
 		handlers["POST /api/demo/start"] = c.onNode(c.demo.Start)

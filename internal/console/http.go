@@ -66,6 +66,14 @@ func (c *Console) serve(h handler) http.HandlerFunc {
 		ctx, cancel := context.WithTimeout(r.Context(), walletTimeout)
 		defer cancel()
 		result, err := h(r.WithContext(ctx))
+		if write, ok := result.(sheet); ok && err == nil {
+			if err = writeSheet(r.Context(), w, write); err == nil {
+				return
+			}
+		}
+		if _, unreached := errors.AsType[*url.Error](err); unreached {
+			err = errors.New("the node does not answer: it may be down, or out of this console's reach")
+		}
 		if refusal, ok := errors.AsType[*client.Error](err); ok {
 			answer(w, http.StatusUnprocessableEntity, refusal)
 		} else if err != nil {

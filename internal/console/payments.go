@@ -66,7 +66,7 @@ func (w *watch) read(ctx context.Context, ledger string, after uint64) (busy boo
 		if time.Since(since) > round {
 			n, since = 0, time.Now()
 		}
-		if e.Payment.Key != "" { // Not incoming, nor a plain transfer.
+		if p := &e.Payment; p.Key != "" && (p.State != client.Paid || p.Mode != "") { // Not incoming, nor cash or another plain transfer.
 			w.list(e.Payment)
 		}
 	}

@@ -62,6 +62,7 @@ type pairView struct {
 	Num  uint64          `json:"num,string"`
 	Den  uint64          `json:"den,string"`
 	Fee  protocol.Amount `json:"fee"`
+	Fed  bool            `json:"fed,omitempty"`
 }
 
 type accountView struct {
@@ -185,7 +186,7 @@ func (w *watch) connector(name string, detailed bool) connectorView {
 	}
 	for _, p := range settings.Pairs {
 		if w.directory.Ledger(p.From) != nil && w.directory.Ledger(p.To) != nil && p.Rate[1] != 0 {
-			v.Pairs = append(v.Pairs, pairView{p.From, p.To, p.Rate[0], p.Rate[1], p.Fee})
+			v.Pairs = append(v.Pairs, pairView{p.From, p.To, p.Rate[0], p.Rate[1], p.Fee, p.Fed})
 		}
 	}
 	if r := w.reports[name]; r.Status != nil && r.Connector != nil {

@@ -90,3 +90,9 @@ func ask(ctx context.Context, endpoint admin.Client) report {
 	}
 	return report{Status: status, answered: true}
 }
+
+func (w *watch) activeURL(name string) string {
+	w.Lock()
+	defer w.Unlock()
+	return w.reports[name].from
+}

@@ -4,7 +4,7 @@
 import assert from 'node:assert/strict'
 import {execFileSync, spawn} from 'node:child_process'
 import {once} from 'node:events'
-import {mkdtempSync, rmSync} from 'node:fs'
+import {mkdtempSync, readFileSync, rmSync} from 'node:fs'
 import {tmpdir} from 'node:os'
 import {join} from 'node:path'
 import {after, afterEach, before, test} from 'node:test'
@@ -89,7 +89,7 @@ test('the pages show the network and the payments of the demo', async () => {
   assert.doesNotMatch(page.url(), /token/)
   assert.equal(await page.locator('.map .ledger').count(), 3)
   assert.equal(await page.locator('.map .corridor').count(), 2)
-  for (const [tab, text] of [['ledgers', '141,000,000.00 KES'], ['connectors', '159,996,100 JPY'], ['committees', 'can lose 1 more'], ['payments', 'pacific']]) {
+  for (const [tab, text] of [['ledgers', '141,000,000.00 KES'], ['connectors', '159,995,400 JPY'], ['committees', 'can lose 1 more'], ['payments', 'pacific']]) {
     await go(tab)
     await see(text)
     await shoot(tab)
@@ -112,7 +112,7 @@ test('a payment is quoted, paid once, drawn, and has a receipt that verifies', a
   await shoot('paid')
   const [download] = await Promise.all([page.waitForEvent('download'), press('Download the receipt')])
   assert.match(execFileSync(RELAY, ['verify', await download.path(), '--net', net], {encoding: 'utf8'}), /Valid.*1,250 JPY/)
-  assert.match(execFileSync(RELAY, ['balance', 'japan:2', '--net', net], {encoding: 'utf8'}), /105,150 JPY/)
+  assert.match(execFileSync(RELAY, ['balance', 'japan:2', '--net', net], {encoding: 'utf8'}), /105,850 JPY/)
   await go('payments')
   await see(memo)
   assert.equal(await page.locator('main img').count(), 0)
@@ -172,6 +172,64 @@ test('a definite refusal says that nothing was paid, and failures are counted', 
   await see('Too many orders. Nothing was paid.')
   await go('overview')
   assert.notEqual(await page.locator('.figure', {hasText: 'Failed'}).locator('strong').textContent(), '0')
+})
+
+const saved = async button => {
+  const [download] = await Promise.all([page.waitForEvent('download'), press(button)])
+  return readFileSync(await download.path(), 'utf8')
+}
+
+test('a provider opens an account, takes a deposit once, freezes it and closes the day', async () => {
+  await go('accounts')
+  await go('kenya')
+  await page.getByLabel('Names').fill('amina, baraka')
+  await press('Open')
+  await see('Opened 2 accounts')
+  execFileSync(RELAY, ['issue', 'kenya:provider-float', '900', '--net', net])
+  await go('kenya:amina')
+  await page.route('**/api/deposit*', async route => { await route.fetch(); await route.abort() }, {times: 1})
+  await page.getByLabel('Amount').fill('250')
+  await page.getByLabel('Reference').fill('till 4')
+  await press('Deposit')
+  await page.locator('p.bad').waitFor()
+  await press('Send it again')
+  await see('Deposited 250.00 KES')
+  assert.equal(balance('kenya:amina'), 25000)
+  await page.getByLabel('Reason').fill('court order')
+  await press('Freeze')
+  await page.getByRole('button', {name: 'Unfreeze'}).waitFor()
+  await see('till 4')
+  await shoot('account')
+  await page.goBack()
+  await see('court order')
+  assert.match(await saved('Export'), /kenya:amina.*250\.00/)
+  await shoot('accounts')
+})
+
+test('a connector sees its profit, and saves its trades', async () => {
+  await go('connectors')
+  await go('savanna')
+  await page.getByLabel('Since').fill('2020-01-01')
+  await press('Show the profit')
+  await see('needs a rate')
+  assert.match(await saved('Download the trades'), /,trade,.*kenya.*europe/)
+})
+
+test('on a phone no page is wider than the screen, and a payment shows each hop’s outcome', async () => {
+  await page.setViewportSize({width: 390, height: 800})
+  const fits = async (name, text) => {
+    await page.locator('main').getByText(text).locator('visible=true').first().waitFor()
+    const beyond = await page.evaluate(() => [...document.querySelectorAll('html, table')].filter(e => e.scrollWidth > 390).length)
+    assert.equal(beyond, 0, name)
+    await shoot('phone-' + name)
+  }
+  for (const [name, text] of [['overview', 'Network'], ['accounts', 'Open accounts'], ['connectors', 'savanna'], ['savanna', 'never'], ['words', 'Escrow'], ['payments', '1,250 JPY']]) {
+    await go(name)
+    await fits(name, text)
+  }
+  await page.locator('tr', {hasText: '1,250 JPY'}).getByRole('link').click()
+  await fits('payment', /^executed$/)
+  await page.setViewportSize({width: 1440, height: 900})
 })
 
 test('a connector is killed, the money comes back, and the connector is restarted', async () => {

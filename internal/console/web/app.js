@@ -7,9 +7,12 @@ import {connectors, connector} from './connectors.js'
 import {payments} from './payments.js'
 import {payment} from './payment.js'
 import {send} from './send.js'
+import {accounts} from './accounts.js'
+import {account} from './account.js'
+import {words} from './words.js'
 
-const tabs = {overview, payments, ledgers, connectors, committees}
-const pages = new Map(Object.entries({...tabs, payment, connector, send}))
+const tabs = {overview, payments, accounts, ledgers, connectors, committees, words}
+const pages = new Map(Object.entries({...tabs, payment, account, connector, send}))
 
 function health() {
   const nodes = Object.keys(store.net.nodes), down = nodes.filter(isDown), up = nodes.filter(isUp)

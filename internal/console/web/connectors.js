@@ -1,6 +1,7 @@
 import {h, card, table, badge, empty, path, muted, ledgerLink} from './dom.js'
 import {store, isDown} from './store.js'
 import {money, number, count, rate, clock} from './format.js'
+import {desk} from './desk.js'
 
 let filter = ''
 
@@ -21,7 +22,7 @@ function liquidity(list) {
   const rows = list.flatMap(c => (ledgersOf(c).length ? ledgersOf(c) : ['']).map((id, i) => [
     i === 0 && h('a', {href: path('connector', c.name)}, c.name), i === 0 && badge(store.net.nodes[c.name]), id && ledgerLink(id),
     ...funds(c.accounts?.find(a => a.ledger === id)),
-    (c.pairs ?? []).filter(p => p.to === id).map(p => h('div', muted(`from ${p.from} `), `${rate(p)} + ${money(p.from, p.fee)}`)),
+    (c.pairs ?? []).filter(p => p.to === id).map(p => h('div', muted(`from ${p.from} `), p.fed ? 'by its feed' : `${rate(p)} + ${money(p.from, p.fee)}`)),
   ]))
   return h('div.grouped', table(['Connector', 'State', 'Ledger', '#Free', '#Tied up', 'Share that is free', 'Price to pay out here'], rows))
 }
@@ -41,6 +42,7 @@ export function connector(name) {
   return [
     card(`Connector ${name}`, status?.losses > 0 && h('p.bad', `${count(status.losses, 'payment')} paid out and not claimed: see its log`), liquidity([c])),
     status && [
+      desk(name),
       list('Trade', `Since ${new Date(status.since).toLocaleString('en-GB')}`, ['Direction', '#Executed', '#Refunded', '#Received', '#Paid', '#Margin'],
         status.earnings?.map(e => [`${e.from} → ${e.to}`, number(e.executed), number(e.refunded), money(e.from, e.received), money(e.to, e.paid), money(e.from, e.margin)])),
       list('Who holds its money', 'The largest of each kind', ['Ledger', 'Kind', 'Name', '#Payments', '#Amount', '#Until'],

@@ -36,7 +36,7 @@ export const card = (title, aside, ...body) =>
 
 // In a table, a heading that starts with # is that of a column of numbers.
 export function table(headings, rows) {
-  const cell = (tag, content, i) => h(tag + (headings[i][0] === '#' ? '.number' : ''), content)
+  const cell = (tag, content, i) => h(tag + (headings[i][0] === '#' ? '.number' : ''), {'data-heading': headings[i].replace('#', '')}, content)
   return h('div.scroll', h('table',
     h('thead', h('tr', headings.map((text, i) => cell('th', text.replace('#', ''), i)))),
     h('tbody', rows.map(row => h('tr', row.map((content, i) => cell('td', content, i)))))))

@@ -17,7 +17,7 @@ export function duration(ms) {
 // money writes an amount of a ledger's smallest unit, with no arithmetic on fractions.
 export function money(where, amount) {
   const {asset, scale} = ledgerOf(where) ?? {asset: '', scale: 0}
-  const digits = String(Math.abs(amount)).padStart(scale + 1, '0'), point = digits.length - scale
+  const digits = String(amount).replace('-', '').padStart(scale + 1, '0'), point = digits.length - scale
   return `${amount < 0 ? '−' : ''}${number(BigInt(digits.slice(0, point)))}${scale ? '.' : ''}${digits.slice(point)} ${asset}`
 }
 

@@ -33,9 +33,9 @@ export function map() {
   }
   const at = id => placed.at[ids.indexOf(id)], busiest = Math.max(10, ...links.map(c => c.rate))
   return [
-    h('svg.map', {viewBox: `0 0 ${frame.join(' ')}`, class: roomy && 'roomy'},
+    h('div.scroll', h('svg.map', {viewBox: `0 0 ${frame.join(' ')}`, class: roomy && 'roomy'},
       links.map(c => corridor(c, c.ends.map(at), busiest, roomy)),
-      net.ledgers.map(l => ledger(l, at(l.id), box, roomy))),
+      net.ledgers.map(l => ledger(l, at(l.id), box, roomy)))),
     h('footer.key',
       h('span.chips', net.notaries.length > 0 && 'Notaries', net.notaries.map(name => chip(name))),
       h('span', '● replica   ◉ leader   ■ wallet   ━ traffic')),

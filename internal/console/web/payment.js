@@ -1,9 +1,10 @@
 // One payment's page.
 
 import {h, card, badge, empty, table} from './dom.js'
-import {store, api, request, ledgerOf} from './store.js'
+import {store, api, ledgerOf} from './store.js'
 import {money, duration, clock, list, rate, sentence} from './format.js'
 import {timeline, instant} from './timeline.js'
+import {download} from './remote.js'
 
 let shown = {}
 
@@ -34,8 +35,8 @@ export function payment(sender = '', key = '') {
     h('section.card.headline',
       h('div', badge(p.state), h('h1', money(p.receiver, p.amount), h('span.muted', ` from ${p.sender} to ${p.receiver}`)),
         h('p.story', story(p)), error && h('p.bad', sentence(error.message))),
-      p.state === 'paid' && h('button', {onclick: () => download(shown)}, 'Download the receipt')),
-    p.hops && card('Hops', 'Each as its own ledger tells it, by that ledger’s clock', timeline(p)),
+      p.state === 'paid' && h('button', {onclick: () => saveReceipt(shown)}, 'Download the receipt')),
+    p.hops && card('Hops', 'Each as its own ledger tells it, by that ledger’s clock', timeline(p), hopTable(p)),
     h('div.halves',
       p.hops && h('div.stack', card(p.mode === 'atomic' ? 'Verdict' : 'Signature', '', verdict(p)), p.hops.length > 1 && card('Fees', p.state === 'refunded' && 'As quoted. Nothing was charged.', fees(p.hops))),
       card('Details', '', h('dl', facts.filter(([, value]) => value).map(([name, value]) => [h('dt', name), h('dd', value)])))),
@@ -90,13 +91,10 @@ export function fees(hops) {
   }))
 }
 
-async function download(it) {
-  try {
-    const href = URL.createObjectURL(await (await request('receipt?' + it.query)).blob())
-    h('a', {href, download: `receipt-${it.payment.id.slice(0, 8)}.json`}).click()
-    setTimeout(() => URL.revokeObjectURL(href), 60_000)
-    it.error = null
-  } catch (error) {
-    it.error = error
-  }
+function saveReceipt(it) {
+  download('receipt?' + it.query, `receipt-${it.payment.id.slice(0, 8)}.json`).then(() => { it.error = null }, error => { it.error = error })
 }
+
+// hopTable stands in for the timeline on a narrow screen.
+const hopTable = p => h('div.narrow', table(['On', 'To', '#Amount', 'Outcome'],
+  p.hops.map(hop => [hop.ledger, hop.payee, money(hop.ledger, hop.amount), badge(hop.state ?? 'unknown')])))

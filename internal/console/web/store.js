@@ -6,12 +6,13 @@ if (given) {
   history.replaceState(null, '', '/')
 }
 
+/** @type {{net: any, ledgers: Map<string, any>, trouble: string | null, redraw: () => void}} */
 export const store = {net: null, ledgers: new Map(), trouble: null, redraw() {}}
 
-export async function request(path, body) {
+export async function request(path, body, patience = 20_000) {
   const response = await fetch('/api/' + path, {
     method: body ? 'POST' : 'GET', body: JSON.stringify(body),
-    headers: {Authorization: 'Bearer ' + localStorage.token}, signal: AbortSignal.timeout(20_000),
+    headers: {Authorization: 'Bearer ' + localStorage.token}, signal: AbortSignal.timeout(patience),
   })
   if (!response.ok) throw await response.json()
   return response

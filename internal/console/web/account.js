@@ -1,0 +1,76 @@
+// @ts-check
+// One customer's page.
+
+import {h, card, table, badge, empty, path} from './dom.js'
+import {api, newKey, ledgerOf} from './store.js'
+import {money, parseMoney} from './format.js'
+import {read, url, act, outcome, submitting} from './remote.js'
+import {change, dated, standingOf} from './accounts.js'
+
+/** @typedef {{action: string, key: string, amount: number, reference: string}} Cash */
+/** @typedef {{state: string, incoming?: boolean, sender: string, receiver: string, key?: string, mode?: string, amount: number, cost?: number, memo?: string, updated: string}} Payment */
+
+/** @type {Record<string, string[]>} */
+const actions = {active: ['Freeze', 'Close'], frozen: ['Unfreeze'], closed: ['Open']}
+
+/** @type {(at?: string) => unknown} */
+export function account(at = '') {
+  if (!ledgerOf(at)) return empty('There is no such account.')
+  return read(url('account', {at}), a => [
+    h('section.card.headline',
+      h('div', standingOf(a.standing), h('h1', money(at, a.available_text), h('span.muted', ` in ${a.account}`)),
+        a.held > 0 && h('p.muted', `Another ${money(at, a.held_text)} is locked in payments under way.`)),
+      h('div', h('form.inline', {onsubmit: submitting('standing', ({action, reason}) => change(action, [at], reason).then(() => 'Done.'))},
+        h('input', {name: 'reason', placeholder: 'Reason, for the audit log', 'aria-label': 'Reason', required: true}),
+        actions[a.standing]?.map(action => h('button', {name: 'action', value: action.toLowerCase()}, action))), outcome('standing'))),
+    card('Cash', 'To and from the provider’s float', cashForm(at), outcome('cash')),
+    card('Latest payments', '', read(url('history', {at}), history)),
+  ])
+}
+
+// Cash is in doubt from the click until the wallet has answered. Until then it can only be sent again, under the same key.
+
+/** @type {(at: string) => Cash | null} */
+const inDoubt = at => JSON.parse(sessionStorage.getItem('cash ' + at) ?? 'null')
+
+/** @type {(at: string, cash: Cash) => Promise<string>} */
+async function move(at, cash) {
+  const first = !inDoubt(at)
+  sessionStorage.setItem('cash ' + at, JSON.stringify(cash))
+  try {
+    await api(url(cash.action, {at}), cash)
+  } catch (/** @type {any} */ error) {
+    if (first && typeof error.code === 'string' && !['failed', 'unavailable'].includes(error.code)) sessionStorage.removeItem('cash ' + at)
+    throw error
+  }
+  sessionStorage.removeItem('cash ' + at)
+  return `${cash.action === 'deposit' ? 'Deposited' : 'Withdrew'} ${money(at, cash.amount)}.`
+}
+
+/** @type {(at: string) => unknown} */
+function cashForm(at) {
+  const cash = inDoubt(at)
+  if (cash) {
+    const leave = async () => { sessionStorage.removeItem('cash ' + at); return 'Look for it among the payments before you make it again.' }
+    return h('div', h('p', `The wallet has not yet answered for the order to ${cash.action} ${money(at, cash.amount)}. Sending it again cannot move the money twice.`),
+      h('p.chips', h('button.primary', {onclick: () => act('cash', () => move(at, cash))}, 'Send it again'), h('button', {onclick: () => act('cash', leave)}, 'Leave it')))
+  }
+  const onsubmit = submitting('cash', async ({action, amount, reference}) => {
+    const moving = move(at, {action, reference, key: newKey(), amount: parseMoney(at, amount)})
+    document.forms.namedItem('cash')?.reset() // A second click must not make another.
+    return moving
+  })
+  return h('form.inline', {name: 'cash', onsubmit},
+    h('input', {name: 'amount', placeholder: `Amount in ${ledgerOf(at).asset}`, 'aria-label': 'Amount', inputmode: 'decimal', required: true}),
+    h('input', {name: 'reference', placeholder: 'Reference', 'aria-label': 'Reference'}),
+    h('button', {disabled: true, hidden: true}), // So that Enter chooses neither.
+    h('button', {name: 'action', value: 'deposit'}, 'Deposit'), h('button', {name: 'action', value: 'withdraw'}, 'Withdraw'))
+}
+
+/** @type {(page: {events: {payment: Payment}[] | null}) => unknown} */
+const history = ({events}) => !events?.length ? empty('None yet.') : table(['Time', 'With', '#Amount', 'Outcome', 'Memo'], events.slice(0, 25).map(({payment: p}) => [
+  dated(p.updated),
+  p.incoming ? `from ${p.sender}` : p.key && p.mode ? h('a', {href: path('payment', p.sender, p.key)}, `to ${p.receiver}`) : `to ${p.receiver}`,
+  p.incoming ? money(p.receiver, p.amount) : p.state === 'paid' ? money(p.sender, -(p.cost ?? p.amount)) : '–',
+  badge(p.state), p.memo && h('span.note', p.memo),
+]))
