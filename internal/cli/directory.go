@@ -158,7 +158,7 @@ func (s *signing) remove(names []string) (*protocol.Directory, error) {
 	for _, name := range names {
 		held := known.Signed.Firm(name).Admission
 		if held == nil || !held.Admitted {
-			return nil, fmt.Errorf("%s is not a firm that is listed, and a ledger's nodes must keep their names", name)
+			return nil, fmt.Errorf(`%s is not a firm that is listed: to remove a replica, use "relay ledger replicas"`, name)
 		}
 		keeper, err := s.keeper()
 		if err != nil {

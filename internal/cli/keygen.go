@@ -28,10 +28,10 @@ const aboutF = "how many faulty members a committee must tolerate; with 0, one n
 // A starter is a new member of some firm's own: its files, and its public entry.
 type starter struct {
 	signing
-	folder, address, asset string
-	replace                bool
-	scale, f               int
-	trust                  []string
+	folder, address, asset   string
+	replace, spare, follower bool
+	scale, f                 int
+	trust                    []string
 
 	file   config.File
 	member protocol.Node
@@ -94,7 +94,10 @@ only claims has no peers that call it, and takes only the operator's.`,
 	// --replace lets a firm carry on when a node's key file is lost; there is no gain to measure. It is off because it revokes
 	// that node's keys for good. Turn it on only when the files cannot be had. See journal/identity.md.
 	flags.BoolVar(&s.replace, "replace", false, "take the place of a node whose files are lost, and revoke its keys")
-	flags.StringVar(&s.node, "config", "", aboutConfig)
+	flags.BoolVar(&s.spare, "spare", false, "list the replica as a spare, which votes in place of one that falls silent")
+	flags.BoolVar(&s.follower, "follower", false, "list the replica as a follower, which keeps a copy and never votes")
+	cmd.MarkFlagsMutuallyExclusive("spare", "follower")
+	flags.StringVar(&s.node, "config", "", aboutConfig+"; a replica takes that one's [ledger] settings too")
 	flags.StringSliceVar(&s.trust, "trust", nil,
 		"the `notaries` that a wallet or connector trusts, or that a lone replica asks for the time; their identities are copied from the directory")
 	flags.IntVar(&s.f, "f", config.DefaultF, aboutF)
@@ -134,6 +137,14 @@ func (s *starter) plan(kind, name string, network *config.Directory) (err error)
 		return fmt.Errorf("%q must be made of letters, digits, - and _", name)
 	} else if name != want {
 		return fmt.Errorf("name it %s", want)
+	}
+	if kind != "ledger" && (s.spare || s.follower) {
+		return errors.New("only a ledger's replica can be a spare or a follower")
+	}
+	if kind == "ledger" && s.node != "" {
+		if other, err := config.ReadSettings(s.node); err == nil && other.Ledger != nil && config.FirmOf(other.Name) == owner {
+			s.file.Ledger = other.Ledger
+		}
 	}
 	if kind == "connector" || kind == "standby" {
 		s.file.Connector = config.NewConnectorSettings(5 * time.Second)
@@ -266,6 +277,11 @@ func (s *starter) write() (drafts []*directory.Draft, err error) {
 		old.Address = s.member.Address
 		d.Replace(s.member.Name, key, protocol.InstantOf(time.Now()))
 	}
+	if s.spare {
+		d.SetDuty(s.member.Name, directory.Spare)
+	} else if s.follower {
+		d.SetDuty(s.member.Name, directory.Follower)
+	}
 	drafts = append(drafts, d)
 	for _, d := range drafts {
 		trial := directory.Edit(d.Entry, d.Signer()).Sign()
@@ -276,7 +292,9 @@ func (s *starter) write() (drafts []*directory.Draft, err error) {
 	if err := os.MkdirAll(s.folder, 0o700); err != nil {
 		return nil, err
 	}
-	if (s.role == config.Notary || s.role == config.Replica) && !s.replace {
+	listed := s.listed.Firm(d.Name).Entry
+	founds := s.role == config.Replica && (listed == nil || len(directory.Voters(listed)) == 0)
+	if (s.role == config.Notary || founds) && !s.replace {
 		data := filepath.Join(s.folder, s.file.Data)
 		if err := errors.Join(os.Mkdir(data, 0o700), os.WriteFile(filepath.Join(data, config.FirstRunFile), nil, 0o600)); err != nil {
 			return nil, err

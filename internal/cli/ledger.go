@@ -17,7 +17,7 @@ import (
 
 // withLedgerCommands adds those that an operator runs beside a replica.
 func withLedgerCommands(cmd *cobra.Command) *cobra.Command {
-	cmd.AddCommand(foundCommand(), restoreCommand(), backupCommand(), verifyHistoryCommand())
+	cmd.AddCommand(foundCommand(), replicasCommand(), restoreCommand(), backupCommand(), verifyHistoryCommand())
 	cmd.AddCommand(reconcileCommands()...)
 	return cmd
 }

@@ -248,7 +248,9 @@ type errand struct {
 }
 
 func (e *errand) Step(now protocol.Instant, from string, input any) {
-	switch input.(type) {
+	switch m := input.(type) {
+	case node.Reload:
+		e.Relist(m.Config.Network.Ledger(e.Ledger.ID))
 	case *protocol.Leading:
 		e.answered[from] = true
 	case node.Down:

@@ -131,7 +131,7 @@ func (s *session) stay(n *local.Network, err error) error {
 func census(spec *local.Spec) string {
 	replicas := 0
 	for _, l := range spec.Ledgers {
-		replicas += l.Replicas
+		replicas += l.Copies()
 	}
 	return fmt.Sprintf("%s (%s), %s, %s and %s",
 		count(len(spec.Ledgers), "ledger", "ledgers"), count(replicas, "replica", "replicas"),

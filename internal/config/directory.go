@@ -39,6 +39,7 @@ type Member struct {
 	API     string             `json:"api,omitempty"`     // The URL of a wallet's public API.
 	Standby string             `json:"standby,omitempty"` // The address of a wallet's or a connector's second node.
 	For     string             `json:"for,omitempty"`     // The member for which this one waits. See standby.go.
+	Duty    directory.Duty     `json:"duty,omitempty"`    // Of a replica.
 
 	// Firm has its identity and its other keys. Index makes a member without one a firm of a single key.
 	Firm  *protocol.Entry `json:"firm,omitempty"`

@@ -148,7 +148,7 @@ func names(e, partner *protocol.Entry) bool {
 }
 
 func memberOf(e *protocol.Entry, n protocol.Node, role Role, ledger string) Member {
-	m := Member{Name: n.Name, Role: role, Key: n.Key, Address: n.Address, Ledger: ledger, API: n.API, Firm: e, proof: n.Proof}
+	m := Member{Name: n.Name, Role: role, Key: n.Key, Address: n.Address, Ledger: ledger, API: n.API, Duty: directory.DutyOf(e, n.Name), Firm: e, proof: n.Proof}
 	if standby := directory.StandbyOf(e); standby != nil {
 		m.Standby = standby.Address
 	}
@@ -380,7 +380,7 @@ func (n *Node) With(r *directory.Register) *Node {
 	if thief := next.Network.thief; thief != "" && (n.Network == nil || thief != n.Network.thief) {
 		slog.Error(fmt.Sprintf(stolenKey, thief))
 	}
-	if held {
+	if held || next.Self() == nil { // A replica may have been removed.
 		return &next
 	}
 	// Its firm may have added the key to its file, and let the news go ahead of the reload.

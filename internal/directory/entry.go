@@ -136,8 +136,10 @@ func follows(e, was *protocol.Entry) error {
 		return errors.New("it has another role: give the newcomer a name of its own")
 	case was.Partner != nil && (e.Partner == nil || *e.Partner != *was.Partner):
 		return errors.New("a ledger and its wallet are partners for good")
-	case !slices.Equal(nodeNames(e), nodeNames(was)):
-		return fmt.Errorf("its nodes must keep their names, %v: give a replacement the name of the one it replaces", nodeNames(was))
+	case slices.Contains(nodeNames(was), e.Name+"/operator") && !slices.Contains(nodeNames(e), e.Name+"/operator"):
+		return errors.New("a ledger must keep its operator")
+	case len(Voters(e)) == 0 && len(Voters(was)) > 0:
+		return errors.New("a ledger must keep a replica that votes")
 	case e.Role == protocol.LedgerRole && (e.Abilities.Asset != was.Abilities.Asset || e.Abilities.Scale != was.Abilities.Scale):
 		return errors.New("it has another asset or scale: that is a new ledger, and needs a new name")
 	case revives(e, was):

@@ -116,7 +116,7 @@ func TestEntriesThatNoNodeTakes(t *testing.T) {
 		{"A", "longer than a day", func(d *Draft) { d.Abilities.Commit = 1 << 62 }}, // A connector's gap would wrap round.
 		{"A", "another asset", func(d *Draft) { d.Abilities.Asset = "KES" }},
 		{"A", "abilities", func(d *Draft) { d.Abilities = nil }},
-		{"A", "keep their names", func(d *Draft) { d.Add(protocol.Node{Name: "A/1"}, key("A/1")) }},
+		{"A", "a replica that votes", func(d *Draft) { d.SetDuty("A/0", Follower) }},
 		{"A", "a node named", func(d *Draft) { d.Nodes[0].Name = "B/0" }},
 		{"A", "a node named", func(d *Draft) { d.Nodes[0].Name = "A/wallet" }},
 		{"A", "partners for good", func(d *Draft) { d.Partner = nil }},

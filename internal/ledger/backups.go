@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/directory"
 	"example.com/relay/internal/files"
 	"example.com/relay/internal/ledger/raftlog"
 	"example.com/relay/protocol"
@@ -45,6 +46,9 @@ type candidate struct {
 func Restore(c *config.Node, fs vfs.FS, o RestoreOptions) (began protocol.Era, err error) {
 	if err := checkSettings(c); err != nil {
 		return began, err
+	}
+	if duty := c.Self().Duty; duty != directory.Voter {
+		return began, fmt.Errorf("%s is listed as a %s: restore a voter from this one's data folder, or list this one as a voter first", c.Name, duty)
 	}
 	d := &disk{fs: fs, root: c.Resolve(c.Data)}
 	if err := d.acquire(); err != nil {

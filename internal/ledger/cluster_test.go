@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"hash"
@@ -70,15 +71,16 @@ type host struct {
 	cut    bool             // Its links hold all that is sent on them.
 	err    error            // What stopped it.
 
-	replica  *Replica
-	disk     *memdisk.Disk
-	wrap     func(vfs.FS) vfs.FS
-	data     string
-	slowDisk time.Duration
-	line     int    // If set, each link to it carries so many bytes a second.
-	carried  int    // How many bytes those links have carried.
-	mute     bool   // As a notary, it tells no time.
-	place    string // Its machine and folder.
+	directory *config.Directory // If it has yet to hear of the latest.
+	replica   *Replica
+	disk      *memdisk.Disk
+	wrap      func(vfs.FS) vfs.FS
+	data      string
+	slowDisk  time.Duration
+	line      int    // If set, each link to it carries so many bytes a second.
+	carried   int    // How many bytes those links have carried.
+	mute      bool   // As a notary, it tells no time.
+	place     string // Its machine and folder.
 }
 
 // A wireLink is one direction of a link.
@@ -190,7 +192,7 @@ func (c *cluster) open(h *host, o Options) (*Replica, error) {
 		disk = h.wrap(disk)
 	}
 	file := config.File{Name: h.name, Data: h.data, Ledger: new(c.genesis), Trust: c.trust, Horizon: config.Duration{Duration: c.horizon}}
-	return Open(&config.Node{File: file, Key: h.key, Network: c.directory}, disk, o)
+	return Open(&config.Node{File: file, Key: h.key, Network: cmp.Or(h.directory, c.directory)}, disk, o)
 }
 
 func (c *cluster) start(h *host) { c.startWith(h, c.options) }

@@ -32,6 +32,7 @@ type storm struct {
 	backups   map[*host]*memdisk.Disk
 	amnesic   map[*host]bool             // Has lost its disk, and has not served since.
 	awayUntil map[*host]protocol.Instant // Other faults leave it alone till then.
+	needsDisk func(*host) bool           // If set, says whose disk the present members cannot do without.
 	pace      time.Duration              // The most between two commands.
 }
 
@@ -62,8 +63,12 @@ func runStorm(t *testing.T, seed uint64) (trace []byte) {
 }
 
 func newStorm(t *testing.T, replicas int, seed uint64) *storm {
+	return stormOver(newCluster(t, replicas, seed))
+}
+
+func stormOver(c *cluster) *storm {
 	s := &storm{
-		cluster: newCluster(t, replicas, seed), confirmed: map[protocol.EscrowID]*protocol.Prepare{},
+		cluster: c, confirmed: map[protocol.EscrowID]*protocol.Prepare{},
 		decided: map[protocol.PaymentID]bool{}, streams: map[string]map[protocol.EscrowID]protocol.Escrow{},
 		backups: map[*host]*memdisk.Disk{}, amnesic: map[*host]bool{}, awayUntil: map[*host]protocol.Instant{}, pace: 40 * ms,
 	}
@@ -215,7 +220,7 @@ func (s *storm) fault() {
 
 // loseDisk gives a replica an old or empty disk, unless a majority would then have done so.
 func (s *storm) loseDisk(h *host) {
-	if !s.amnesic[h] && 2*(len(s.amnesic)+1) > len(s.replicas) {
+	if !s.amnesic[h] && 2*(len(s.amnesic)+1) > len(s.replicas) || s.needsDisk != nil && s.needsDisk(h) {
 		return
 	}
 	s.kill(h)

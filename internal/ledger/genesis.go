@@ -1,11 +1,9 @@
 package ledger
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -14,10 +12,9 @@ import (
 	"example.com/relay/internal/ledger/raftlog"
 	"example.com/relay/internal/ledger/superblock"
 	"example.com/relay/protocol"
-	"example.com/relay/protocol/wire"
 )
 
-var errOtherSettings = errors.New("it was written under other [ledger] settings, or another list of replicas")
+var errOtherSettings = errors.New("it was written under other [ledger] settings")
 
 // Check makes a start's checks of a replica's settings. It writes nothing, and the replica may be running.
 func Check(c *config.Node, disks vfs.FS) error {
@@ -37,7 +34,7 @@ func Check(c *config.Node, disks vfs.FS) error {
 	} else if err != nil {
 		return err
 	}
-	if b.Genesis == (protocol.Hash{}) || b.Genesis == digestGenesis(c.Network.Ledger(c.Self().Ledger), c.Ledger) {
+	if b.Genesis == (protocol.Hash{}) || b.Genesis == book.DigestGenesis(c.Self().Ledger, c.Ledger) {
 		return nil
 	}
 	if log, err := raftlog.Read(d.fs, d.path(currentDir)); err == nil && log.End().Index == 0 {
@@ -51,14 +48,4 @@ func checkSettings(c *config.Node) error {
 		return fmt.Errorf("%s must be a ledger's replica in the directory, and have a [ledger] section", c.Name)
 	}
 	return book.CheckGenesis(c.Ledger)
-}
-
-func digestGenesis(ledger *config.Ledger, g *config.LedgerSettings) protocol.Hash {
-	replicas := slices.Sorted(slices.Values(ledger.Replicas))
-	fields := []any{&ledger.ID, &replicas, &g.Customers, &g.CustomerBalance, &g.CustomerOwner}
-	byName := func(a, b config.Account) int { return cmp.Compare(a.Name, b.Name) }
-	for _, a := range slices.SortedFunc(slices.Values(g.Accounts), byName) {
-		fields = append(fields, &a.Name, &a.Owner, wire.Optional(&a.Watcher), &a.Balance)
-	}
-	return protocol.Digest("genesis", fields...)
 }

@@ -63,7 +63,7 @@ type leapDoubt struct {
 
 // trustsClock reports whether a replica that has applied its whole log may lead with its clock as it is.
 func (r *Replica) trustsClock() bool {
-	if len(r.ledger.Replicas) > 1 {
+	if !r.group.Alone() {
 		return true
 	}
 	g := &r.leap

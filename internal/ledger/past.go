@@ -28,13 +28,13 @@ func (d *disk) saveBlock(b *superblock.Block) error {
 }
 
 // recall reads the superblock of a disk whose log is open.
-func (d *disk) recall(lone bool) (superblock.Block, error) {
+func (d *disk) recall(name string, lone bool) (superblock.Block, error) {
 	b, err := d.readBlock()
 	empty := d.log.End().Index == 0
 	switch lost := errors.Is(err, fs.ErrNotExist) || errors.Is(err, superblock.ErrDamaged); {
 	case lost && empty:
 	case lost && lone:
-		b.Stays = []uint64{replication.LostStay} // It has lost nothing else.
+		b.Stays = roster.WithNumber(nil, roster.ID(name), replication.LostStay) // It has lost nothing else.
 	case lost:
 		return b, fmt.Errorf("%w: %w", store.ErrCorrupt, err)
 	case err != nil:
@@ -59,8 +59,8 @@ func digestPlace(place string) uint32 {
 }
 
 // beginHistory ends the log with an entry that no leader made. Empty replicas may then fill from this disk,
-// all replicas vote, and no disk that was given up can be mixed with it. A crash on the way leaves a disk that no peer takes.
-func (d *disk) beginHistory(founder uint64, entry []byte) error {
+// the listed voters are the members, and no disk that was given up can be mixed with it. A crash on the way leaves a disk that no peer takes.
+func (d *disk) beginHistory(founder uint64, entry []byte, members roster.Roster) error {
 	b := superblock.Block{Genesis: d.store.Mark().Genesis, Past: superblock.Past{Founders: []uint64{founder}, Unfilled: true}}
 	if err := d.saveBlock(&b); err != nil {
 		return err
@@ -73,7 +73,7 @@ func (d *disk) beginHistory(founder uint64, entry []byte) error {
 		return err
 	}
 	d.log.Done()
-	b.Past.Unfilled, b.Past.Restored, b.Roster.At = false, true, d.log.End()
+	b.Past.Unfilled, b.Past.Restored, b.Roster = false, true, roster.Record{At: d.log.End(), Roster: members}
 	return d.saveBlock(&b)
 }
 

@@ -17,6 +17,7 @@ import (
 	"example.com/relay/internal/ledger/book"
 	"example.com/relay/internal/ledger/raftlog"
 	"example.com/relay/internal/ledger/replication"
+	"example.com/relay/internal/ledger/roster"
 	"example.com/relay/internal/ledger/store"
 	"example.com/relay/internal/ledger/superblock"
 	"example.com/relay/internal/node"
@@ -74,10 +75,11 @@ func Open(c *config.Node, fs vfs.FS, o Options) (*Replica, error) {
 		directory: c.Network, chunk: cmp.Or(o.ChunkBytes, defaultChunkBytes), greeted: map[string]bool{},
 		key: c.Key, seed: o.Seed, leap: leapGuard{vouched: o.ClockIsRight}, timekeepers: timekeepersOf(c),
 	}
-	if o.ClockIsRight && len(r.ledger.Replicas) > 1 {
+	listed := roster.Listed(c.Network, r.ledger.ID)
+	if o.ClockIsRight && len(listed.Voters) > 1 {
 		return nil, errors.New("--clock-is-right is for a ledger of one replica: this one goes by most of its replicas' clocks")
 	}
-	genesis := digestGenesis(r.ledger, r.genesis)
+	genesis := book.DigestGenesis(r.ledger.ID, r.genesis)
 	var remains []replication.Remains
 	var first bool
 	block, err := r.load(genesis)
@@ -100,7 +102,7 @@ func Open(c *config.Node, fs vfs.FS, o Options) (*Replica, error) {
 	}
 	bounds := r.ledger.Bounds()
 	r.group = replication.New(replication.Options{
-		Self: c.Name, Replicas: slices.Sorted(slices.Values(r.ledger.Replicas)), Genesis: genesis,
+		Self: c.Name, Listed: listed, Genesis: genesis,
 		Keys: r.digestKeys(c.Network), Place: digestPlace(o.Place), Block: block, SaveBlock: r.saveBlock, Remains: remains,
 		Log: r.log, Store: r.store, Machine: machine{r}, Out: &r.out, Random: rand.New(rand.NewChaCha8(o.Seed)),
 		FirstStart: first, Vouched: o.Vouched, OldMachinesOff: o.OldMachinesOff,
@@ -112,11 +114,11 @@ func Open(c *config.Node, fs vfs.FS, o Options) (*Replica, error) {
 	return r, nil
 }
 
-// digestKeys says which machines a directory takes for this ledger's replicas.
+// digestKeys says which machines a directory takes for this ledger's replicas, and what for.
 func (r *Replica) digestKeys(d *config.Directory) protocol.Hash {
 	var keys []any
 	for _, name := range slices.Sorted(slices.Values(d.Ledger(r.ledger.ID).Replicas)) {
-		keys = append(keys, &d.Member(name).Key)
+		keys = append(keys, &d.Member(name).Key, (*string)(&d.Member(name).Duty))
 	}
 	return protocol.Digest("replicas' keys", keys...)
 }
@@ -140,7 +142,7 @@ func (r *Replica) load(genesis protocol.Hash) (b superblock.Block, err error) {
 		err = r.checkFounded() // Its log may have been made only now.
 	}
 	if err == nil {
-		b, err = r.recall(lone)
+		b, err = r.recall(r.name, lone)
 	}
 	switch {
 	case !errors.Is(err, store.ErrCorrupt):
@@ -205,7 +207,7 @@ func (r *Replica) Step(now protocol.Instant, from string, input any) {
 		r.key, r.timekeepers = m.Config.Key, timekeepersOf(m.Config)
 		r.store.Retention = m.Config.Retention.Duration
 		r.setHorizon(m.Config)
-		r.group.SetKeys(r.digestKeys(r.directory))
+		r.group.SetListed(roster.Listed(r.directory, r.ledger.ID), r.digestKeys(r.directory))
 		if r.directory.Signed == nil { // It can have come only from the operator's file.
 			r.group.KeptKeys(r.digestKeys(r.directory))
 		}
@@ -284,6 +286,9 @@ func (r *Replica) Ready(now protocol.Instant) node.Effects {
 }
 
 func (r *Replica) checkLeading() {
+	if !r.group.Alone() { // It may have been, and may be again.
+		r.leap, r.lag = leapGuard{boot: r.leap.boot}, lag{}
+	}
 	leading := r.group.Leading() && r.inEra() && r.trustsClock()
 	// A follower announces each new term too: its callers' links to the winner may be dead.
 	if leading == (r.leader != nil) && r.announced == r.group.Term() {

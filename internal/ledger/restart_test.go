@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"example.com/relay/internal/ledger/replication"
+	"example.com/relay/internal/ledger/roster"
 	"example.com/relay/internal/ledger/store"
 	"example.com/relay/internal/node"
 	"example.com/relay/lab/bugs"
@@ -206,13 +207,13 @@ func TestAReturningReplicaSpendsItsVoteInTheHighestTerm(t *testing.T) {
 		c.link(candidate, other).held = true // This keeps the two of them from starting.
 		c.link(other, candidate).held = true
 		c.start(candidate)
-		candidate.replica.log.SetVote(7, uint64(place+1))
+		candidate.replica.log.SetVote(7, roster.ID(c.replicas[place].name))
 		c.start(other)
 		c.start(returning)
 		c.pass(time.Second)
 		c.powerOff(returning, 0)
 		c.start(returning) // No time passes, so it knows only what it had synced.
-		if term, vote := returning.replica.log.Vote(); term != 7 || vote != 1 {
+		if term, vote := returning.replica.log.Vote(); term != 7 || vote != roster.ID(returning.name) {
 			t.Errorf("with %s ahead, it is in term %d with the vote %d; want 7, and its own ID", candidate.name, term, vote)
 		}
 	}

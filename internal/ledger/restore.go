@@ -41,10 +41,10 @@ type backup struct {
 }
 
 func openBackup(c *config.Node, fs vfs.FS, folder string) (*backup, error) {
-	b := &backup{Replica: &Replica{disk: disk{fs: fs, root: folder}, ledger: c.Network.Ledger(c.Self().Ledger), genesis: c.Ledger}}
+	b := &backup{Replica: &Replica{disk: disk{fs: fs, root: folder}, ledger: c.Network.Ledger(c.Self().Ledger), genesis: c.Ledger, directory: c.Network}}
 	err := b.acquire()
 	if err == nil {
-		err = b.loadBook(digestGenesis(b.ledger, b.genesis))
+		err = b.loadBook(book.DigestGenesis(b.ledger.ID, b.genesis))
 	}
 	if err == nil {
 		err = b.replay()
@@ -59,9 +59,15 @@ func openBackup(c *config.Node, fs vfs.FS, folder string) (*backup, error) {
 // replay applies entries that may never have been committed too: they may as well have been, and confirmed.
 func (b *backup) replay() error {
 	heads, committed := []protocol.Head{b.end()}, uint64(0)
+	// All that a lone voter has written is committed.
+	lone, since := len(b.ledger.Replicas) == 1, uint64(0)
+	if block, _ := b.readBlock(); len(block.Roster.Roster.Members) > 0 {
+		lone, since = len(block.Roster.Roster.Members) == 1, block.Roster.At.Index
+	}
 	for index := b.store.Mark().Index + 1; index <= b.log.End().Index; index++ {
 		data := b.log.Entry(index).Data
 		if roster.IsEntry(data) {
+			lone = lone && index <= since
 			continue
 		}
 		e := b.applyEntry(index, data)
@@ -69,13 +75,13 @@ func (b *backup) replay() error {
 			continue
 		}
 		heads, committed = append(heads, b.end()), max(committed, e.Committed)
-		if e.Era != nil || len(b.ledger.Replicas) == 1 {
+		if e.Era != nil || lone && index >= since {
 			committed = index
 		}
 	}
 	b.sure = heads[0]
 	for _, head := range heads {
-		if head.Index <= committed && (head.Index > 0 || len(b.ledger.Replicas) == 1) {
+		if head.Index <= committed && (head.Index > 0 || lone) {
 			b.sure = head
 		}
 	}
@@ -148,5 +154,5 @@ const slowSkip = 256
 // begin adds an era to the log. That cannot be left to the next leader, which may be a replica that has only copied this one.
 func (b *backup) begin(e *era.Beginning, seed protocol.Hash) error {
 	_, reign := draw(seed, 0)
-	return b.beginHistory(binary.BigEndian.Uint64(seed[:]), wire.Encode(&book.Entry{Reign: reign, Era: e}))
+	return b.beginHistory(binary.BigEndian.Uint64(seed[:]), wire.Encode(&book.Entry{Reign: reign, Era: e}), roster.Listed(b.directory, b.ledger.ID).First())
 }

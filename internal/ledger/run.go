@@ -8,7 +8,7 @@
 //	listing      the delays that the ledger publishes
 //	book         the money rules
 //	replication  raft, the restart rule, checkpoints and the time in the log
-//	roster       which replicas count
+//	roster       which replicas vote
 //	raftlog      the log on disk
 //	superblock   what a replica knows of its disk and its peers
 //	store        the history and the checkpoints on disk
@@ -19,6 +19,7 @@ package ledger
 import (
 	"context"
 	"crypto/rand"
+	"time"
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/ledger/replication"
@@ -26,6 +27,7 @@ import (
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/segment"
 	"example.com/relay/internal/space"
+	"example.com/relay/protocol"
 )
 
 // TickEvery is how often a Replica needs a node.Tick.
@@ -81,9 +83,24 @@ func run(ctx context.Context, c *config.Node, w node.World, o Options) error {
 	shell.TickEvery, shell.Bottleneck = TickEvery, true
 	replica.readSpace(space.Read(w.Disk, replica.root)) // Before any command can come.
 	defer space.Watch(ctx, shell, w.Disk, replica.root)()
-	if err = shell.Run(ctx, replica); err != nil {
+	serving, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+	defer context.AfterFunc(ctx, func() { handOver(serving, shell, replica); stop() })()
+	if err = shell.Run(serving, replica); err != nil {
 		_ = replica.Close() // It would only say the same again.
 		return err
 	}
 	return replica.Close()
+}
+
+// handOver returns once the ledger will hardly notice that a replica stops, or that has taken as long as a failover would.
+func handOver(ctx context.Context, shell *node.Shell, r *Replica) {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	var relieved bool
+	err := shell.Inspect(ctx, func(protocol.Instant, node.Core) { r.group.Stop() })
+	for err == nil && !relieved {
+		time.Sleep(5 * time.Millisecond)
+		err = shell.Inspect(ctx, func(protocol.Instant, node.Core) { relieved = r.group.Relieved() })
+	}
 }

@@ -55,7 +55,7 @@ func (l *leader) spaceLevel() space.Level {
 		levels = append(levels, l.shortages.Level(name))
 	}
 	slices.Sort(levels)
-	if last := len(l.ledger.Replicas) / 2; last < len(levels) {
+	if last := l.group.Size() / 2; last < len(levels) {
 		return levels[last]
 	}
 	return worst // Nothing commits until some replica is back, and that may be the fullest.

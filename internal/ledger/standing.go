@@ -21,7 +21,7 @@ func (r *Replica) MayStop() error {
 		return fmt.Errorf("only a node that is ready can tell: %w", err)
 	}
 	others := r.otherVoters()
-	if err := r.poll.Short(protocol.CommitteeID{}, others, max(len(others), len(r.ledger.Replicas)/2+1)); err != nil {
+	if err := r.poll.Short(protocol.CommitteeID{}, others, max(len(others), r.group.Size()/2+1)); err != nil {
 		return fmt.Errorf("ledger %s %w", r.ledger.ID, err)
 	}
 	return nil

@@ -19,6 +19,9 @@ type Status struct {
 	DiskFull bool `json:"disk_full,omitempty"`
 	// Unfilled says that its disk began empty, and has not caught up.
 	Unfilled bool `json:"unfilled,omitempty"`
+	// Voters names the replicas whose votes count. They were chosen by the entry with this Serial, which is zero while they are changing.
+	Voters []string `json:"voters"`
+	Serial uint64   `json:"serial"`
 	// Demoted names the replicas that do not vote, since they fell silent.
 	Demoted []string `json:"demoted,omitempty"`
 	// NeedsVouch says that the ledger cannot serve until a silent replica is back, or its operator vouches for this disk.
@@ -57,6 +60,7 @@ func (r *Replica) Status() Status {
 	if fault := r.archive.Fault(); fault != nil {
 		s.ArchiveFault = fault.Error()
 	}
+	s.Voters, s.Serial = r.group.Voters(), r.group.Serial()
 	s.Unfilled = r.group.Unfilled()
 	s.Demoted, s.NeedsVouch = r.group.Demoted(), errors.Is(r.group.Doubt(), replication.ErrNeedsVouch)
 	s.Issued, s.Available, s.Held = r.book.Totals()

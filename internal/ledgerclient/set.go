@@ -1,6 +1,8 @@
 package ledgerclient
 
 import (
+	"slices"
+
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/node"
 	"example.com/relay/protocol"
@@ -24,8 +26,23 @@ func NewSet(network *config.Directory, out *node.Outbox) *Set {
 func (s *Set) SetDirectory(network *config.Directory) {
 	s.network = network
 	for _, c := range s.all {
-		c.Ledger = network.Ledger(c.Ledger.ID)
+		c.Relist(network.Ledger(c.Ledger.ID))
 	}
+}
+
+// Relist greets the replicas that have come, and forgets those that have gone.
+func (c *Client) Relist(ledger *config.Ledger) {
+	for _, name := range c.Ledger.Replicas {
+		if !slices.Contains(ledger.Replicas, name) {
+			c.lose(name)
+		}
+	}
+	for _, name := range ledger.Replicas {
+		if !c.dormant && !slices.Contains(c.Ledger.Replicas, name) {
+			c.out.Send(name, &protocol.Hello{})
+		}
+	}
+	c.Ledger = ledger
 }
 
 // Of returns the client of a ledger, which must be in the directory.

@@ -91,6 +91,7 @@ func (l *LedgerSpec) check(p *problems) {
 	p.unless(l.Asset != "", "ledger %s: it needs an asset", l.ID)
 	p.unless(0 <= l.Scale && l.Scale <= directory.MaxScale, "ledger %s: scale must be from 0 to %d", l.ID, directory.MaxScale)
 	p.unless(1 <= l.Replicas && l.Replicas <= 9, "ledger %s: replicas must be from 1 to 9", l.ID)
+	p.unless(min(l.Spares, l.Followers) >= 0 && max(l.Spares, l.Followers) <= 3, "ledger %s: spares and followers must each be from 0 to 3", l.ID)
 	p.unless(l.Customers >= 0, "ledger %s: customers is negative", l.ID)
 	p.unless(l.Balance == 0 || l.Balance.Valid(), "ledger %s: balance must be from 0 to 2^53-1", l.ID)
 }

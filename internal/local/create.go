@@ -77,6 +77,13 @@ func (c *creation) run() error {
 		ledger, wallet := c.firm(l.ID, config.Replica), c.firm(Wallet(l.ID), config.Wallet)
 		ledger.Partner, wallet.Partner = &wallet.Identity, &ledger.Identity
 		ledger.Abilities = directory.NewAbilities(l.Asset, l.Scale, c.bounds())
+		for i := range l.Spares + l.Followers {
+			if name := Replica(l.ID, l.Replicas+i); i < l.Spares {
+				ledger.SetDuty(name, directory.Spare)
+			} else {
+				ledger.SetDuty(name, directory.Follower)
+			}
+		}
 	}
 	for _, connector := range c.Spec.Connectors {
 		members = append(members, Node{Name: Standby(connector.ID), Role: config.Client})
@@ -252,7 +259,7 @@ func (c *creation) configureLedger(l LedgerSpec) {
 			})
 		}
 	}
-	for i := range l.Replicas {
+	for i := range l.Copies() {
 		c.files[Replica(l.ID, i)].Ledger = genesis
 	}
 	if l.Replicas == 1 {

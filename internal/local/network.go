@@ -152,9 +152,18 @@ func (n *Network) OnCrash(crashed func(name string, err error)) {
 	n.crashed = crashed
 }
 
-// Nodes are those of the spec whose firms have not left the directory.
+// Nodes are those of the spec whose firms have not left the directory, and the replicas that have since been added to the folder.
 func (n *Network) Nodes() []Node {
-	return slices.DeleteFunc(n.Spec.Nodes(), func(node Node) bool { return n.hasLeft(node.Name) })
+	nodes := slices.DeleteFunc(n.Spec.Nodes(), func(node Node) bool { return n.hasLeft(node.Name) })
+	for _, m := range n.Directory.Members {
+		if m.Role != config.Replica || n.hasLeft(m.Name) || slices.ContainsFunc(nodes, func(node Node) bool { return node.Name == m.Name }) {
+			continue
+		}
+		if _, err := os.Stat(n.Path(m.Name, ConfigFile)); err == nil {
+			nodes = slices.Insert(nodes, 0, Node{Name: m.Name, Role: m.Role, Ledger: m.Ledger})
+		}
+	}
+	return nodes
 }
 
 func (n *Network) hasLeft(name string) bool {
@@ -189,7 +198,7 @@ func (n *Network) WaitReady(ctx context.Context) error {
 	for _, member := range n.Nodes() {
 		if member.Role != config.Wallet || member.Partner != "" {
 			continue
-		} else if n.hasLeft(Replica(member.Ledger, 0)) {
+		} else if n.Directory.Ledger(member.Ledger).Expelled {
 			slog.Warn("a wallet will never be ready, since its ledger has left the directory", "wallet", member.Name)
 			continue
 		}

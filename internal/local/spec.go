@@ -38,12 +38,17 @@ type LedgerSpec struct {
 	Asset     string          `json:"asset"`
 	Scale     int             `json:"scale"`
 	Replicas  int             `json:"replicas"`
+	Spares    int             `json:"spares,omitempty"`    // These are numbered after the voters,
+	Followers int             `json:"followers,omitempty"` // and these after the spares.
 	Customers int             `json:"customers"`
 	Balance   protocol.Amount `json:"balance"`
 	Trust     string          `json:"trust"`
 	Site      string          `json:"site,omitempty"`
 	Standby   bool            `json:"standby,omitempty"` // Its wallet has a second node.
 }
+
+// Copies is how many replicas there are, with or without a vote.
+func (l LedgerSpec) Copies() int { return l.Replicas + l.Spares + l.Followers }
 
 // A NotarySpec is a notary.
 type NotarySpec struct {
@@ -107,7 +112,7 @@ const Monitor = "network/monitor"
 // Nodes lists the network's processes, each after those that it depends on.
 func (s *Spec) Nodes() (nodes []Node) {
 	for _, l := range s.Ledgers {
-		for i := range l.Replicas {
+		for i := range l.Copies() {
 			nodes = append(nodes, Node{Replica(l.ID, i), config.Replica, l.ID, l.Site, ""})
 		}
 	}

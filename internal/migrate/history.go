@@ -45,15 +45,17 @@ type oldMark struct {
 func (m *oldMark) Code(c *wire.Coder) { c.Fields(&m.Version, &m.Mark) }
 
 func convertHistory(c *config.Node, disk vfs.FS, folder string) error {
-	return convertHistoryIn(disk, disk.PathJoin(folder, "replica", "state"), c.Self().Ledger)
+	return convertHistoryIn(disk, disk.PathJoin(folder, "replica", "state"), c.Self().Ledger, func(old protocol.Hash) (protocol.Hash, error) {
+		return convertGenesis(c, disk, folder, old)
+	})
 }
 
 // convertHistoryIn leaves damage for the replica to find.
-func convertHistoryIn(disk vfs.FS, dir, ledger string) error {
+func convertHistoryIn(disk vfs.FS, dir, ledger string, genesis func(protocol.Hash) (protocol.Hash, error)) error {
 	if names, _ := disk.List(dir); len(names) == 0 || slices.Contains(names, store.HistoryDir) {
 		return nil
 	}
-	h := historyConverter{disk: disk, dir: dir, ledger: ledger, failed: make(chan error, 1)}
+	h := historyConverter{disk: disk, dir: dir, ledger: ledger, genesis: genesis, failed: make(chan error, 1)}
 	events := &pebble.EventListener{
 		DataCorruption: func(pebble.DataCorruptionInfo) {}, // The read returns it.
 		BackgroundError: func(err error) {
@@ -84,6 +86,7 @@ type historyConverter struct {
 	db          *pebble.DB
 	disk        vfs.FS
 	dir, ledger string
+	genesis     func(protocol.Hash) (protocol.Hash, error)
 	failed      chan error
 	err         error // Of the new records.
 	stuck       error // If so, the store cannot even be closed.
@@ -100,6 +103,10 @@ func (h *historyConverter) run() error {
 	}
 	building := h.disk.PathJoin(h.dir, newHistoryDir)
 	if mark.Version == 1 {
+		var err error
+		if mark.Mark.Genesis, err = h.genesis(mark.Mark.Genesis); err != nil {
+			return err
+		}
 		end, err := h.copyRecords(building, mark.Mark.Cursor)
 		if err == nil {
 			err = h.commit(mark.Mark, end)

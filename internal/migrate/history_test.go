@@ -58,7 +58,7 @@ func oldStore(t *testing.T) (disk *memdisk.Disk, whole []protocol.Escrow) {
 
 func wantConverted(t *testing.T, disk vfs.FS, whole []protocol.Escrow) {
 	t.Helper()
-	succeed(t, convertHistoryIn(disk, stateDir, "L"))
+	succeed(t, convertHistoryIn(disk, stateDir, "L", sameGenesis))
 	s, err := store.Open(disk, stateDir)
 	succeed(t, err)
 	var got []protocol.Escrow
@@ -90,7 +90,7 @@ func TestTheHistoryIsConvertedThoughThePowerIsCutAtAnyStep(t *testing.T) {
 			cuts = append(cuts, disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: len(cuts) % 3 * 50, RNG: random}))
 		}
 		return nil
-	})), stateDir, "L"))
+	})), stateDir, "L", sameGenesis))
 	for _, cut := range append(cuts, disk) {
 		wantConverted(t, cut, whole)
 	}
@@ -116,12 +116,14 @@ func TestADamagedHistoryIsLeftForItsOperatorToMend(t *testing.T) {
 		succeed(t, errors.Join(err, files.Replace(disk, path, data)))
 	}
 	flip()
-	succeed(t, convertHistoryIn(disk, stateDir, "L"))
+	succeed(t, convertHistoryIn(disk, stateDir, "L", sameGenesis))
 	if _, err := store.Open(disk, stateDir); !errors.Is(err, store.ErrCorrupt) {
 		t.Fatalf("opening it gives %v", err)
 	}
-	if flip(); !errors.Is(convertHistoryIn(disk, stateDir, "M"), errOtherLedger) {
+	if flip(); !errors.Is(convertHistoryIn(disk, stateDir, "M", sameGenesis), errOtherLedger) {
 		t.Error("it is converted as another ledger's")
 	}
 	wantConverted(t, disk, whole)
 }
+
+func sameGenesis(old protocol.Hash) (protocol.Hash, error) { return old, nil }

@@ -14,6 +14,7 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/files"
+	"example.com/relay/internal/ledger/roster"
 	"example.com/relay/internal/ledger/superblock"
 )
 
@@ -29,7 +30,7 @@ func foldMarkers(c *config.Node, disk vfs.FS, folder string) error {
 	slices.Sort(names)
 	for _, name := range names {
 		if name == "replica" || strings.HasPrefix(name, "replica.corrupt") {
-			if err := foldMarkersIn(disk, disk.PathJoin(folder, name), len(c.Network.Ledger(c.Self().Ledger).Replicas)); err != nil {
+			if err := foldMarkersIn(disk, disk.PathJoin(folder, name), roster.Listed(c.Network, c.Self().Ledger).All); err != nil {
 				return err
 			}
 		}
@@ -37,14 +38,14 @@ func foldMarkers(c *config.Node, disk vfs.FS, folder string) error {
 	return nil
 }
 
-func foldMarkersIn(disk vfs.FS, dir string, replicas int) error {
+func foldMarkersIn(disk vfs.FS, dir string, replicas []string) error {
 	names, err := disk.List(dir)
 	if err != nil {
 		return err
 	}
 	if slices.Contains(names, "log-0") && !slices.Contains(names, superblock.Name) {
 		b, sound, err := readMarkers(disk, dir, replicas)
-		if err == nil && !sound && replicas > 1 {
+		if err == nil && !sound && len(replicas) > 1 {
 			err = files.Touch(disk, disk.PathJoin(dir, "corrupt")) // The release that wrote them would have set the disk aside too.
 		}
 		if err != nil {
@@ -66,7 +67,7 @@ func foldMarkersIn(disk vfs.FS, dir string, replicas int) error {
 }
 
 // readMarkers leaves out the note of the settings, which every start takes from the store.
-func readMarkers(disk vfs.FS, dir string, replicas int) (b superblock.Block, sound bool, err error) {
+func readMarkers(disk vfs.FS, dir string, replicas []string) (b superblock.Block, sound bool, err error) {
 	sound = true
 	// Each file is a checksum, and then some numbers.
 	read := func(name string, sumSize int, sum func([]byte) []byte) (numbers []uint64) {
@@ -92,9 +93,12 @@ func readMarkers(disk vfs.FS, dir string, replicas int) (b superblock.Block, sou
 	slots := read("incarnations", crc32.Size, func(body []byte) []byte {
 		return binary.BigEndian.AppendUint32(nil, crc32.Checksum(body, crc32.MakeTable(crc32.Castagnoli)))
 	})
-	if sound {
-		slots = append(slots, make([]uint64, replicas+1)...)
-		b.Incarnations, b.Confirmed = slots[:replicas], slots[replicas]
+	if sound && len(slots) > 0 {
+		slots = append(slots, make([]uint64, len(replicas)+1)...)
+		for i, name := range replicas {
+			b.Incarnations = roster.WithNumber(b.Incarnations, roster.ID(name), slots[i])
+		}
+		b.Confirmed = slots[len(replicas)]
 	}
 	return b, sound, err
 }

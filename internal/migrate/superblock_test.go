@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/files"
+	"example.com/relay/internal/ledger/roster"
 	"example.com/relay/internal/ledger/superblock"
 )
 
@@ -29,10 +30,10 @@ func TestMarkerFilesBecomeASuperblock(t *testing.T) {
 		want    superblock.Block
 		corrupt bool
 	}{
-		"none": {want: superblock.Block{Incarnations: make([]uint64, 3)}},
+		"none": {want: superblock.Block{}},
 		"all": {
 			markers: map[string][]byte{"founders": founders, "incarnations": incarnations, "unfilled": nil, "genesis": nil},
-			want:    superblock.Block{Past: superblock.Past{Founders: []uint64{7, 8}, Unfilled: true}, Incarnations: []uint64{1, 2, 3}, Confirmed: 4},
+			want:    superblock.Block{Past: superblock.Past{Founders: []uint64{7, 8}, Unfilled: true}, Incarnations: []uint64{roster.ID("a"), 1, roster.ID("b"), 2, roster.ID("c"), 3}, Confirmed: 4},
 		},
 		"damaged": {
 			markers: map[string][]byte{"founders": founders[:len(founders)-1], "incarnations": incarnations},
@@ -52,7 +53,7 @@ func TestMarkerFilesBecomeASuperblock(t *testing.T) {
 			check(files.Replace(disk, "replica/"+marker, slices.Clone(data))) // Under the race detector, this disk garbles what it is given.
 		}
 		for range 2 {
-			check(foldMarkersIn(disk, "replica", 3))
+			check(foldMarkersIn(disk, "replica", []string{"a", "b", "c"}))
 		}
 		got, err := superblock.Read(disk, "replica")
 		if check(err); !reflect.DeepEqual(got, test.want) {

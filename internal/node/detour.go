@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -67,7 +68,7 @@ func (d *Detours) Step(now protocol.Instant, from string, input any) {
 	switch m := input.(type) {
 	case Reload:
 		if d.core.Step(now, from, input); m.refusal == nil || *m.refusal == nil {
-			d.self = m.Config.Self()
+			d.self = cmp.Or(m.Config.Self(), d.self) // A replica may have been removed.
 			d.reload(m.Config.Network)
 		}
 		return
@@ -171,8 +172,7 @@ func (d *Detours) path(name string) *path {
 			// Any ledger can have us answer it by a detour, and must not use up what we need for another.
 			replica, allowance = peer, "ledger "+peer.Ledger
 		}
-		others := slices.DeleteFunc(slices.Clone(d.directory.Ledger(replica.Ledger).Replicas), func(r string) bool { return r == replica.Name })
-		if len(others) > 0 {
+		if others := d.beside(replica); len(others) > 0 {
 			p = &path{Detours: d, peer: peer, allowance: allowance, others: others, open: true, patience: minPatience}
 			d.paths = append(d.paths, p)
 		}
@@ -181,13 +181,21 @@ func (d *Detours) path(name string) *path {
 	return p
 }
 
+// beside names the other replicas of a replica's ledger.
+func (d *Detours) beside(replica *config.Member) []string {
+	return slices.DeleteFunc(slices.Clone(d.directory.Ledger(replica.Ledger).Replicas), func(r string) bool { return r == replica.Name })
+}
+
 // reload ends the detours of members who have gone or changed their keys, as the mesh does their links.
 func (d *Detours) reload(directory *config.Directory) {
 	d.directory = directory
 	clear(d.named)
 	d.paths = slices.DeleteFunc(d.paths, func(p *path) bool {
 		if m := directory.Member(p.peer.Name); m != nil && m.Key == p.peer.Key {
-			d.named[m.Name] = p
+			if d.named[m.Name] = p; m.Role != config.Replica {
+				m = d.self
+			}
+			p.others = d.beside(m)
 		} else if p.via != "" {
 			d.core.Step(d.now, p.peer.Name, Down{})
 		}

@@ -22,6 +22,20 @@ import (
 
 // steadyLoad has eight senders on A pay B through C, in both modes. Its end checks every account against what they were told.
 func steadyLoad(t *testing.T, n *local.Network) (end func()) {
+	count := checkedLoad(t, n)
+	return func() {
+		payments, failures := count()
+		if payments < 1000 {
+			t.Error("that is too little load")
+		}
+		if failures > payments/1000 {
+			t.Error("that is over one in a thousand")
+		}
+	}
+}
+
+// checkedLoad is the part of that which does not rest on the machine's speed.
+func checkedLoad(t *testing.T, n *local.Network) (end func() (payments, failures int64)) {
 	const amount, fee, opening, senders = 10, 2, 1_000_000, 8
 	a, b := must(n.Client("A")), must(n.Client("B"))
 	var stop atomic.Bool
@@ -54,10 +68,9 @@ func steadyLoad(t *testing.T, n *local.Network) (end func()) {
 			}
 		})
 	}
-	return func() {
+	return func() (payments, failures int64) {
 		stop.Store(true)
 		all.Wait()
-		var payments, failures int64
 		for i := range senders {
 			payments, failures = payments+paid[i].Load(), failures+failed[i].Load()
 			sender, receiver := must(a.Account(t.Context(), fmt.Sprint("A:", i))), must(b.Account(t.Context(), fmt.Sprint("B:", i)))
@@ -65,12 +78,8 @@ func steadyLoad(t *testing.T, n *local.Network) (end func()) {
 				t.Errorf("sender %d was told of %d payments, and was charged %d, and C paid out %d", i, paid[i].Load(), charged, got)
 			}
 		}
-		if t.Logf("%d were paid, and %d failed", payments, failures); payments < 1000 {
-			t.Error("that is too little load")
-		}
-		if failures > payments/1000 {
-			t.Error("that is over one in a thousand")
-		}
+		t.Logf("%d were paid, and %d failed", payments, failures)
+		return payments, failures
 	}
 }
 

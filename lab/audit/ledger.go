@@ -177,7 +177,7 @@ func (a *auditor) moves(l *ledger, accounts map[string]*history.Balance) (moves 
 func (a *auditor) checkReplicas(l *ledger, replicas []history.Replica,
 	issued protocol.Amount, escrows, balances protocol.Hash) history.Replica {
 	var agreeing []history.Replica
-	for n := range l.Replicas {
+	for n := range l.Copies() {
 		name := local.Replica(l.ID, n)
 		i := slices.IndexFunc(replicas, func(r history.Replica) bool { return r.Name == name })
 		if i < 0 {

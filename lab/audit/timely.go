@@ -55,7 +55,7 @@ func (p *payment) cutOff(wallet string, o *offer, at protocol.Instant) bool {
 		})
 	}
 	ledger, replicas := p.a.Ledger(p.Receiver), 0
-	for i := range ledger.Replicas {
+	for i := range ledger.Copies() {
 		if reaches(local.Replica(ledger.ID, i)) {
 			replicas++
 		}

@@ -208,6 +208,9 @@ func TestFirmsAssembleAndChangeANetworkByTheGuides(test *testing.T) {
 	step("keys", "Change a key")
 	step("keys", "After a theft")
 	step("keys", "Change an entry")
+	step("ledger", "Add replicas")
+	step("ledger", "Keep a spare and a follower")
+	step("ledger", "Remove replicas")
 	step("ledger", "Replace a replica's machine")
 	// With another replica gone, nothing commits without the new one.
 	t.run("relay admin stop kenya.b/node.toml")

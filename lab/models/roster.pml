@@ -1,8 +1,8 @@
 /*
- * The restart rule, when a silent replica can be demoted and a survey skips it.
+ * The restart rule, when replicas come and go, and a silent one can be demoted so that a survey skips it.
  *
- * Raft's quorum stays a majority of all N replicas. A record in the log only says
- * whose votes and acknowledgements are not counted. restart.pml has the races
+ * A record in the log names the members, and those of them whose votes and acknowledgements are not counted.
+ * Raft's quorum is a majority of all the members. restart.pml has the races
  * within an election, an append and a copy, so here each of those is one step.
  *
  * Entries are numbered as they are written, and a log is the set of its entries.
@@ -23,8 +23,22 @@
 #ifndef QUIET
 #define QUIET 1 /* Only the last so many replicas are ever demoted. */
 #endif
+#ifndef DEMOTABLE
+#define DEMOTABLE (ALL >> N - QUIET << N - QUIET)
+#endif
 #ifndef SHAKY
 #define SHAKY N /* Only the first so many restart. */
+#endif
+
+/* A ledger begins with the members FIRST. A leader may change them to THEN or FINALLY, as often as it likes. Each is a set of bits. */
+#ifndef FIRST
+#define FIRST ALL
+#endif
+#ifndef THEN
+#define THEN FIRST
+#endif
+#ifndef FINALLY
+#define FINALLY THEN
 #endif
 
 /* With TWIN or CLONE, replica 0 may be started elsewhere, and its old process goes on as process N. */
@@ -38,7 +52,7 @@
 #define ALL ((1 << N) - 1)
 #define HAS(set, j) (set >> j & 1)
 #define SIZE(s) (HAS(s, 0) + HAS(s, 1) + HAS(s, 2) + HAS(s, 3) + HAS(s, 4))
-#define MAJORITY(set) (2 * SIZE((set)) > N)
+#define MOST(set, all) (2 * SIZE(((set) & all)) > SIZE(all))
 #define MAX(a, b) (a > b -> a : b)
 #define UPTO(l, e) (l & (2 << e) - 1)
 #define CONTAINS(l, prefix) ((l & prefix) == prefix)
@@ -57,6 +71,7 @@ byte fences;     /* The processes that know of the twin's successor, */
 byte since[P];   /* and the first entry that was written after each learnt of it. */
 
 byte written, records, away[8]; /* How many entries there are, which are records, and whom each leaves out. */
+byte members[8] = FIRST; /* Of each record. */
 byte committed;
 byte newest; /* The latest term. What a deposed leader writes is left out, to keep the numbers in order. */
 
@@ -77,17 +92,29 @@ bool moved;
 #define UNCOUNTED(p) (away[settled[p]] | away[LAST(PENDING(p))])
 #endif
 
+/* While a record is pending, an election or a commit needs a majority of the members before it, and of those after it. */
+#ifdef FORGET_OLD_MEMBERS
+#define OLD(p) NEW(p)
+#else
+#define OLD(p) members[settled[p]]
+#endif
+#ifdef IGNORE_NEW_MEMBERS
+#define NEW(p) OLD(p)
+#else
+#define NEW(p) members[MAX(settled[p], LAST(log[p] & records))]
+#endif
+
 #ifdef QUORUM_OF_VOTERS
 #define QUORUM(set) (2 * SIZE((set & ~out)) > N - SIZE(out))
 #else
-#define QUORUM(set) MAJORITY(set & ~out)
+#define QUORUM(set) (MOST(set & ~out, before) && MOST(set & ~out, after))
 #endif
 
 #define UP(p) (p < N || twin)
 #define RUNNING(p) (UP(p) && role[p] != STARTING)
 #define LINKED(p, q) (NAME(p) != NAME(q) && !(p == N && HAS(fences, q)) && !(q == N && HAS(fences, p)))
 
-hidden byte i, j, out, skipped;
+hidden byte i, j, out, skipped, before, after, backing;
 
 inline fence(p, learns) { since[p % P] = (learns && !HAS(fences, p) -> written + 1 : since[p % P]); fences = fences | learns << p }
 
@@ -107,7 +134,34 @@ inline write(isRecord, left) {
 #define COUNTED(p) (VOTES(p) && !HAS(UNCOUNTED(r), NAME(p)))
 #define CANDIDATE (written < ENTRIES && RUNNING(r) && MAY_STAND && terms < TERMS)
 inline win() { terms++; term[r] = written + 1; newest = term[r]; role[r] = LEADER; write(0, 0) }
-#if N == 3
+#if THEN != FIRST
+/* A survey may miss a member that is coming in or going out, so it must not stand. It may have the best log, so others copy that. */
+#if defined(OUTGOING_MAY_STAND)
+#define MAY_LEAD before
+#elif defined(INCOMING_MAY_STAND)
+#define MAY_LEAD after
+#else
+#define MAY_LEAD (before & after)
+#endif
+inline copy(p) {
+	d_step { p < P && UP(r) && role[r] == FOLLOWER && RUNNING(p % P) && LINKED(p, r) && log[p % P] > log[r] &&
+		HAS(OLD(p % P), NAME(p)) != HAS(NEW(p % P), NAME(p)) -> log[r] = log[p % P]; term[r] = MAX(term[r], term[p % P]); settled[r] = MAX(settled[r], settled[p % P]); fence(r, HAS(fences, p)) }
+}
+
+/* Any process may vote, whether or not it knows that it is a member. */
+inline elect(voters) {
+	d_step { CANDIDATE && voters < 1 << P && !HAS(voters, r) ->
+		before = OLD(r); after = NEW(r); out = UNCOUNTED(r); backing = 1 << NAME(r); j = 0;
+		for (i : 0 .. P - 1) { if :: HAS(voters, i) && VOTES(i) -> backing = backing | 1 << NAME(i); j = j | 1 << i :: else fi };
+		if
+		:: j == voters && HAS(MAY_LEAD, NAME(r)) && CONTAINS((before | after), backing) && QUORUM(backing) ->
+			win(); for (i : 0 .. P - 1) { if :: HAS(voters, i) -> follow(i, term[r]) :: else fi }
+		:: else
+		fi; skip }
+}
+#define FOUR(v) :: elect((v)) :: elect((v + 1)) :: elect((v + 2)) :: elect((v + 3))
+#define ELECTIONS FOUR(0) FOUR(4) FOUR(8) FOUR(12) FOUR(16) FOUR(20) FOUR(24) FOUR(28)
+#elif N == 3
 inline elect(p) { d_step { CANDIDATE && COUNTED(p) -> win(); follow(p % P, term[r]) } }
 #define ELECTIONS :: elect(0) :: elect(1) :: elect(2) :: elect(3)
 #else
@@ -125,8 +179,16 @@ inline elect(p, q) { d_step { CANDIDATE && COUNTED(p) && COUNTED(q) && LINKED(p,
 #define TOGGLED(z) (away[LAST(log[r] & records)] ^ 1 << z)
 inline propose(z) {
 	d_step { role[r] == LEADER && written < ENTRIES && term[r] >= newest && MAY_PROPOSE &&
-		z < N && z >= N - QUIET && z != NAME(r) && MAJORITY(ALL & ~TOGGLED(z)) ->
-		out = TOGGLED(z); write(1, out) }
+		z < N && HAS(DEMOTABLE, z) && z != NAME(r) ->
+		after = members[LAST(log[r] & records)]; out = TOGGLED(z);
+		if :: HAS(after, z) && MOST(~out, after) -> write(1, out); members[written] = after :: else fi }
+}
+
+/* One record may change any number of members, but not take out the leader that writes it. A newcomer need not have caught up. */
+inline change(to) {
+	d_step { role[r] == LEADER && written < ENTRIES && term[r] >= newest && MAY_PROPOSE && HAS(to, NAME(r)) ->
+		j = LAST(log[r] & records); out = away[j] & to;
+		if :: members[j] != to && MOST(~out, to) -> write(1, out); members[written] = to :: else fi }
 }
 
 /* Even a demoted replica may get entries, by copying them. */
@@ -154,10 +216,16 @@ inline restart() { restarts++; role[r] = STARTING; backers[r] = 0; forget(r) }
 #else
 #define MAY_LOSE true
 #endif
+/* The disks that are lost are a minority of the members, and of those that any later record would make. */
+inline mayLose() {
+	backing = (committed & records) != 0 || !MOST(lost | 1 << r, FIRST);
+	for (j : 1 .. ENTRIES) { if :: HAS(records, j) && (committed & records) >> j < 2 && MOST(lost | 1 << r, members[j]) -> backing = 0 :: else fi }
+}
 inline lose(e) {
-	d_step { MAY_RESTART && MAY_LOSE && !MAJORITY(lost | 1 << r) && (e == 0 || HAS(log[r], e)) ->
-		restart(); lost = lost | 1 << r; fences = fences & ~((e < since[r]) << r); log[r] = UPTO(log[r], e); term[r] = 0;
-		settled[r] = LAST(UPTO(log[r], settled[r]) & records) }
+	d_step { MAY_RESTART && MAY_LOSE && (e == 0 || HAS(log[r], e)) ->
+		mayLose();
+		if :: backing -> restart(); lost = lost | 1 << r; fences = fences & ~((e < since[r]) << r); log[r] = UPTO(log[r], e); term[r] = 0;
+			settled[r] = LAST(UPTO(log[r], settled[r]) & records) :: else fi }
 }
 
 #ifdef OWN_ROSTER
@@ -166,13 +234,18 @@ inline lose(e) {
 #define LEARN(p) known[r] = MAX(known[r], settled[p]); pending[r] = pending[r] | PENDING(p)
 #endif
 
-/* A survey skips a replica once its demotion is committed, and until a promotion is appended. */
+/* A survey skips a replica once its demotion or its removal is committed, and until a record that counts it is appended. */
+#define LEFT_OUT(e) (away[e] | ALL & ~members[e])
 inline conclude() {
-	known[r] = MAX(known[r], settled[r]); pending[r] = pending[r] | PENDING(r); skipped = away[known[r]];
+	known[r] = MAX(known[r], settled[r]); pending[r] = pending[r] | PENDING(r); skipped = LEFT_OUT(known[r]);
 #if defined(SKIP_ONCE_APPENDED)
-	for (j : known[r] + 1 .. ENTRIES) { skipped = (HAS(pending[r], j) -> away[j] : skipped) };
+	for (j : known[r] + 1 .. ENTRIES) { skipped = (HAS(pending[r], j) -> LEFT_OUT(j) : skipped) };
 #elif !defined(SKIP_UNTIL_COMMITTED)
-	for (j : known[r] + 1 .. ENTRIES) { skipped = (HAS(pending[r], j) -> skipped & away[j] : skipped) };
+	for (j : known[r] + 1 .. ENTRIES) { skipped = (HAS(pending[r], j) -> skipped & LEFT_OUT(j) : skipped) };
+#endif
+#ifndef ALONE_ASKS_NOBODY
+	/* No member can tell a lone one that its disk is old. So it also waits for those that its directory lists as voters. */
+	skipped = (members[known[r]] == 1 << r -> skipped & ~(THEN | FINALLY) : skipped);
 #endif
 #ifdef SKIP_ANY
 	skipped = 1 << N - 1;
@@ -183,7 +256,7 @@ inline conclude() {
 	:: !(HAS(twins, r) && HAS(fences, r)) && CONTAINS(skipped, out) ->
 #if defined(TWIN) && !defined(NO_WORD)
 		/* A moved disk that makes a majority with the demoted waits for word that its old machine is off. */
-		if :: r == 0 && moved && MAJORITY(away[known[r]] | away[LAST(pending[r] >> known[r] << known[r])] | 1) -> twin = false; follow(N, 0); log[N] = 0; settled[N] = 0 :: else fi;
+		if :: r == 0 && moved && MOST(away[known[r]] | away[LAST(pending[r] >> known[r] << known[r])] | 1, members[known[r]]) -> twin = false; follow(N, 0); log[N] = 0; settled[N] = 0 :: else fi;
 #endif
 		moved = moved && r != 0;
 		log[r] = MAX(log[r], best[r]); settled[r] = known[r]; role[r] = FOLLOWER;
@@ -213,8 +286,12 @@ end:
 	do
 	ELECTIONS
 	:: propose(0) :: propose(1) :: propose(2) :: propose(3) :: propose(4)
+#if THEN != FIRST
+	:: change(THEN) :: change(FINALLY)
+	:: copy(0) :: copy(1) :: copy(2) :: copy(3) :: copy(4)
+#endif
 	:: append(0) :: append(1) :: append(2) :: append(3) :: append(4) :: append(5)
-	:: d_step { role[r] == LEADER && backers[r] -> out = UNCOUNTED(r);
+	:: d_step { role[r] == LEADER && backers[r] -> out = UNCOUNTED(r); before = OLD(r); after = NEW(r);
 #ifdef AWAY_MAY_STAND
 		out = out & ~(1 << NAME(r));
 #endif
@@ -238,9 +315,12 @@ end:
 		role[N] = role[0]; log[N] = log[0]; term[N] = term[0]; settled[N] = settled[0]; backers[N] = backers[0];
 		restart(); twin = true; moved = true; fences = 1; lost = 1 }
 #endif
-#if N == 3
+#if N == 3 || defined(SLOW_SURVEY)
 	:: ask(0) :: ask(1) :: ask(2) :: ask(3)
 	:: d_step { role[r] == STARTING -> conclude(); skip }
+#elif THEN != FIRST
+#define EACH(v) :: askAllBut((v)) :: askAllBut((v + 1)) :: askAllBut((v + 2)) :: askAllBut((v + 3))
+	EACH(0) EACH(4) EACH(8) EACH(12) EACH(16) EACH(20) EACH(24) EACH(28)
 #else
 	:: askAllBut(0) :: askAllBut(8) :: askAllBut(16) :: askAllBut(24)
 #endif

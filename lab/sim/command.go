@@ -42,7 +42,7 @@ func Command() *cobra.Command {
 	var first, count uint64
 	var closing bool
 	var parallel, failures int
-	var trace, flooded, forking, rekeying, locking, tickets, restoring bool
+	var trace, flooded, forking, rekeying, locking, tickets, restoring, reshuffling bool
 	var forgetful, paired bool
 	cmd := &cobra.Command{
 		Use: "sim", Short: "Run whole networks on virtual time, under seeded faults and cheats",
@@ -74,6 +74,8 @@ The exit status is 0 if every seed passes, and 1 if any does not.`,
 				run = RunStandbys
 			} else if restoring {
 				run = RunRestore
+			} else if reshuffling {
+				run = RunMembers
 			}
 			if forgetful && restoring {
 				run = RunRestoreBeyondHorizon
@@ -100,6 +102,7 @@ The exit status is 0 if every seed passes, and 1 if any does not.`,
 	cmd.Flags().BoolVar(&flooded, "flood", false, "give work a cost, and have some parties send all that they can; one seed at a time")
 	cmd.Flags().BoolVar(&rekeying, "keys", false, "have firms change and revoke their keys")
 	cmd.Flags().BoolVar(&closing, "closings", false, "have notaries close their past within seconds, while ledgers are away")
+	cmd.Flags().BoolVar(&reshuffling, "members", false, "have ledgers change which of their replicas vote")
 	cmd.Flags().BoolVar(&forking, "fork", false, "make the committees' logs fork")
 	cmd.Flags().BoolVar(&tickets, "tickets", false, "as --locks, with receivers that accept by ticket")
 	cmd.Flags().BoolVar(&locking, "locks", false, "have wallets lock hops in parallel, with faults at each step of that")

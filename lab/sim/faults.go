@@ -27,7 +27,7 @@ func (w *world) crash(fate fate, machines ...*machine) (undo func()) {
 func (w *world) loseDisk(fate fate, m *machine) (undo func()) {
 	replicas := w.replicas(m.Ledger)
 	whole := slices.DeleteFunc(slices.Clone(replicas), func(r *machine) bool { return r == m || r.lostDisks > 0 })
-	if len(whole) <= len(replicas)/2 || m.process == nil {
+	if len(whole) <= len(replicas)/2 || len(replicas)-len(whole) > w.sparesDisks(m.Ledger) || m.process == nil {
 		return w.crash(kept, m)
 	}
 	m.lostDisks++

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/directory"
 	"example.com/relay/lab/firms"
 	"example.com/relay/protocol"
 )
@@ -50,6 +51,7 @@ type spec struct {
 type ledgerSpec struct {
 	id       string
 	replicas int
+	duties   []directory.Duty // Of its replicas at first, unless all vote.
 	trust    trust
 	padding  time.Duration // What it adds to the bound on a commit that it publishes.
 }
@@ -126,6 +128,9 @@ func (w *world) enrol() {
 		for i := range l.replicas {
 			replica := add(fmt.Sprintf("%s/%d", l.id, i), config.Replica, l.id)
 			replica.Ledger, replica.Horizon.Duration = w.genesis(l.id), s.horizon
+			if l.duties != nil {
+				d.Members[len(d.Members)-1].Duty = l.duties[i]
+			}
 		}
 		d.Ledgers = append(d.Ledgers, config.Ledger{
 			ID: l.id, Operator: operator, MessageMS: int(s.bounds.Message / ms), CommitMS: int((s.bounds.Commit + l.padding) / ms),

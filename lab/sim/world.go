@@ -28,6 +28,8 @@ const ms = time.Millisecond
 
 // A world is one run.
 type world struct {
+	fewestVoters map[string]int // Of each ledger whose members change.
+
 	keepsFiles bool // Wallets and connectors may have their data folders after a crash.
 	tickets    bool // Customers keep them.
 

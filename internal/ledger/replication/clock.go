@@ -79,19 +79,19 @@ func (g *Group) read(c clock, now protocol.Instant) protocol.Instant {
 	return c.reported.Add(min(max(now.Sub(c.heard), ticked-TickEvery, 0), ticked+TickEvery))
 }
 
-// readings are the replicas' times, our own first. That of a peer which has stopped reporting is zero:
+// readings are the members' times, our own first. That of a peer which has stopped reporting is zero:
 // it may have left a report from a bad clock, which has been mended since. Reports are judged
 // against the latest from a majority, so that a leader that is cut off keeps those.
 func (g *Group) readings(now protocol.Instant) []protocol.Instant {
 	ticks := append(make([]int, 0, 5), g.ticks)
-	for _, p := range g.peers {
+	for p := range g.members {
 		ticks = append(ticks, p.tick)
 	}
 	slices.Sort(ticks)
 	oldest := ticks[(len(ticks)-1)/2] - deafTicks
 
 	times := append(make([]protocol.Instant, 0, 5), now)
-	for _, p := range g.peers {
+	for p := range g.members {
 		if p.tick >= oldest {
 			times = append(times, g.read(p.clock, now))
 		} else {
@@ -104,7 +104,7 @@ func (g *Group) readings(now protocol.Instant) []protocol.Instant {
 // agreement is the earliest of a majority of times that are within ClockSlack of each other, or zero.
 // One bad clock cannot put it ahead.
 func (g *Group) agreement(times []protocol.Instant) (agreed protocol.Instant) {
-	times, others := slices.Sorted(slices.Values(times)), len(g.Replicas)/2
+	times, others := slices.Sorted(slices.Values(times)), len(times)/2
 	for i := range len(times) - others {
 		if times[i] != 0 && times[i+others].Sub(times[i]) <= g.ClockSlack {
 			agreed = times[i]

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"fmt"
 	"log/slog"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -111,6 +112,8 @@ func (g *Group) abandonCopy() {
 	switch {
 	case g.storing:
 		g.copy.failed = true // The job may be replacing the state.
+	case g.survey != nil && g.doubt != nil:
+		g.copy, g.survey.spent = nil, true
 	case g.survey != nil:
 		g.startSurvey()
 	default:
@@ -169,6 +172,9 @@ func (g *Group) storeStretch(p *progress, m *Stretch) bool {
 			continue
 		}
 		// Only a better log may displace entries. The source may have lost its disk since it was chosen, or the stream be an earlier attempt's.
+		if after < g.commit && g.survey != nil {
+			g.hesitate(fmt.Errorf("%s lacks what it committed, so %w", p.source.name, ErrOtherHistory))
+		}
 		if after < g.commit || after < g.Log.End().Index && m.End.Behind(g.copy.target) {
 			return false
 		}
@@ -183,7 +189,7 @@ func (g *Group) storeStretch(p *progress, m *Stretch) bool {
 
 func (g *Group) storePart(p *progress, m *Snapshot) bool {
 	at := position(m.Chunk.Mark)
-	if m.Chunk.Mark.Genesis != g.Genesis || !p.after.Behind(at) || at.Index <= g.applied.Index {
+	if m.Chunk.Mark.Genesis != g.Genesis || !p.after.Behind(at) || at.Index <= g.applied.Index || at.Index <= g.commit && !g.Log.Has(at) {
 		return false
 	}
 	receive, err := g.Store.Receive(&m.Chunk)

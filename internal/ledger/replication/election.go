@@ -56,8 +56,8 @@ func (g *Group) startElections(leaderless bool) {
 
 func (g *Group) standInTurn(ticks int, leader uint64) {
 	turn := 0
-	for id := uint64(1); id < g.id; id++ {
-		if id != leader && g.counts(id) {
+	for _, p := range g.peers {
+		if p.name < g.Self && p.id != leader && g.counts(p.id) {
 			turn++
 		}
 	}
@@ -73,10 +73,13 @@ func (g *Group) standByChance(ticks int) { g.standTick = g.ticks + ticks + g.Ran
 // has failed, or slow disks could keep every one from finishing.
 func (g *Group) patience(term uint64) int { return voteTicks << min(max(term-g.ledTerm, 1)-1, 4) }
 
+func (g *Group) mayStand() bool { return g.counts(g.id) && g.view.Stays(g.id) && !g.stopping }
+
 // stand asks for pre-votes. That disturbs nobody, so it can be repeated often.
 func (g *Group) stand() {
-	if !g.counts(g.id) {
+	if !g.mayStand() {
 		g.standByChance(1)
+		g.offerLog()
 		g.forgetLeader()
 		return
 	}
@@ -114,13 +117,7 @@ func (g *Group) strained(wait time.Duration) {
 // deaf reports whether this replica leads and has stopped hearing from a majority.
 // Its messages may still arrive, and would keep the others from replacing it.
 func (g *Group) deaf() bool {
-	heard := 1
-	for _, p := range g.peers {
-		if g.ticks-p.spokeTick < deafTicks+g.slack && g.counts(p.id) {
-			heard++
-		}
-	}
-	return g.leading && 2*heard <= len(g.Replicas)
+	return g.leading && !g.backed(func(p *peer) bool { return g.ticks-p.spokeTick < deafTicks+g.slack && g.counts(p.id) })
 }
 
 // Following names the replicas that have lately answered this leader, or have not yet had the time to.
@@ -135,13 +132,7 @@ func (g *Group) Following() (names []string) {
 
 // outrun reports whether enough followers have synced this leader's whole log to be a majority without it.
 func (g *Group) outrun() bool {
-	synced := 0
-	for _, p := range g.peers {
-		if p.acked == g.Log.End() {
-			synced++
-		}
-	}
-	return 2*synced > len(g.Replicas)
+	return g.view.Quorum(func(id uint64) bool { p := g.peer(id); return p != nil && p.acked == g.Log.End() })
 }
 
 // stuck reports whether this replica leads and its disk holds up a ledger that would do better without it.
@@ -153,7 +144,7 @@ func (g *Group) stuck() bool {
 
 func (g *Group) changeRole(s *raft.SoftState) {
 	if s.Lead != g.leader && s.Lead != raft.None {
-		slog.Info("new leader", "leader", g.Replicas[s.Lead-1], "term", g.Term())
+		slog.Info("new leader", "leader", g.name(s.Lead), "term", g.Term())
 	}
 	if s.Lead != raft.None {
 		g.ledTerm = g.Term()
@@ -162,8 +153,10 @@ func (g *Group) changeRole(s *raft.SoftState) {
 		g.standByChance(g.patience(g.Term()))
 	}
 	if s.RaftState == raft.StateLeader {
-		g.ledTick = g.ticks
+		g.ledTick, g.handedAt = g.ticks, 0
+		g.callFollowers()
 	}
+	g.heir = nil
 	g.role, g.leader, g.leading = s.RaftState, s.Lead, s.RaftState == raft.StateLeader
 }
 
@@ -214,10 +207,10 @@ func (g *Group) hearPreVote(rival *peer, m *Raft) bool {
 	case g.leader != raft.None:
 		rival.preVote = m
 	case m.Term != g.Term()+1 || g.role == raft.StateCandidate:
-	case (justStood || hopeful) && end == m.At && g.id < rival.id:
+	case (justStood || hopeful) && end == m.At && g.Self < rival.name:
 		return false
 	case m.At.Behind(end):
-		if !justStood && !g.yielded && g.counts(g.id) {
+		if !justStood && !g.yielded && g.mayStand() {
 			g.stand() // Its turn has come, since the rival cannot have its vote.
 		}
 	case !g.yielded:
@@ -232,7 +225,7 @@ func (g *Group) hearVote(rival *peer, m *Raft) {
 	switch end := g.Log.End(); {
 	case m.Term > g.Term() && !m.At.Behind(end):
 		g.standByChance(g.patience(m.Term))
-	case m.Term == g.Term() && g.role == raft.StateCandidate && (m.At.Behind(end) || m.At == end && g.id < rival.id):
+	case m.Term == g.Term() && g.role == raft.StateCandidate && (m.At.Behind(end) || m.At == end && g.Self < rival.name):
 		g.standTick = min(g.standTick, g.ticks+turnTicks)
 	}
 }

@@ -36,11 +36,11 @@ type Machine interface {
 
 // Options are a group's parts and settings.
 type Options struct {
-	Self     string
-	Replicas []string // In the same order on every replica.
-	Genesis  protocol.Hash
-	Keys     protocol.Hash // A digest of the replicas' keys.
-	Place    uint32        // A digest of the machine and the folder. It is not zero.
+	Self    string
+	Listed  roster.Listing
+	Genesis protocol.Hash
+	Keys    protocol.Hash // A digest of the replicas' keys and duties.
+	Place   uint32        // A digest of the machine and the folder. It is not zero.
 
 	Block     superblock.Block
 	SaveBlock func(*superblock.Block) error // It runs in a job.
@@ -69,7 +69,7 @@ type Group struct {
 
 	id    uint64
 	life  uint64
-	peers []*peer
+	peers []*peer // The other replicas that the directory or the roster has, in order of name.
 	now   protocol.Instant
 	ticks int
 	slack int // Ticks added to the waits for others, on a machine that is short of CPU.
@@ -80,6 +80,8 @@ type Group struct {
 
 	raft *raft.RawNode // Nil while catching up.
 	election
+	handover
+	quorums  quorums
 	leading  bool
 	commit   uint64
 	applied  raftlog.Position
@@ -126,6 +128,9 @@ type peer struct {
 	acked      raftlog.Position // The last entry that it acknowledged, and the term in which it did.
 	owed       uint64           // The commit index,
 	levelTick  int              // when it had last acknowledged all that it owed before.
+	levelTook  int              // How many ticks that took it.
+	fed        bool             // It has no vote, and this leader sends it the log.
+	lost       bool             // Its link has ended since it last spoke.
 	preVote    *Raft            // What it asked while we were loyal to the leader.
 	standing   *Standing
 	lending    *lending
@@ -140,21 +145,20 @@ func New(o Options) *Group {
 	mark := o.Store.Mark()
 	g := &Group{Options: o, applied: position(mark), commit: mark.Index, life: o.Random.Uint64(), keptKeys: o.Keys}
 	g.block, g.view = o.Block, roster.View{Settled: o.Block.Roster}
-	for i, name := range o.Replicas {
-		if id := uint64(i + 1); name == o.Self {
-			g.id = id
-		} else {
-			g.peers = append(g.peers, &peer{name: name, id: id, fetchTick: -lendTicks, answerTick: -demoteTicks})
-		}
+	g.id = roster.ID(o.Self)
+	if len(g.view.Settled.Roster.Members) == 0 {
+		g.view.Settled = roster.Record{Roster: o.Listed.First(), Guessed: true}
 	}
 	for i := g.Log.Base().Index + 1; i <= g.Log.End().Index; i++ {
 		e := g.Log.Entry(i)
 		g.readRecord(raftlog.Position{Index: i, Term: e.Term}, e.Data)
 	}
-	if len(g.peers) > 0 {
-		g.lineage = Lineage{Confirmed: g.block.Confirmed, Previous: g.incarnation()}
-		g.supersede(g.incarnation())
+	if g.Alone() && !g.view.Has(g.id) && len(g.view.Pending) == 0 && !g.view.Settled.Guessed && !g.Log.End().Behind(g.view.Settled.At) {
+		g.commit = g.Log.End().Index // A lone voter sends only what it has synced. If it goes back, it must not take this copy with it.
 	}
+	g.findPeers()
+	g.lineage = Lineage{Confirmed: g.block.Confirmed, Previous: g.incarnation()}
+	g.supersede(g.incarnation())
 	g.arrive(0)
 	g.startSurvey()
 	return g
@@ -177,7 +181,10 @@ func (g *Group) Term() uint64 {
 }
 
 // Leading reports whether this replica leads, and has applied every earlier leader's entries.
-func (g *Group) Leading() bool { return g.leading && g.applied.Term == g.Term() }
+// One that is handing over takes no more work.
+func (g *Group) Leading() bool {
+	return g.leading && g.applied.Term == g.Term() && g.heir == nil && g.applied.Index >= g.handedAt
+}
 
 // Step takes a Tick, the result of one of the group's jobs, or an input from a
 // replica. It ignores anything else.
@@ -197,6 +204,7 @@ func (g *Group) Step(now protocol.Instant, from string, input any) {
 		g.tickWaking()
 		g.tickSurvey()
 		g.tickCopies()
+		g.tickHandover()
 		g.tickRoster()
 		if sync := g.Log.SyncWitness(); sync != nil {
 			g.Out.Do(func() (any, error) { return nil, sync() }) // Its end needs no round.
@@ -227,9 +235,10 @@ func (g *Group) hear(p *peer, input any) {
 }
 
 func (g *Group) lose(p *peer) {
+	p.lost = true
 	if g.copy != nil && g.progress.source == p {
 		g.abandonCopy()
-	} else if g.survey != nil && g.copy == nil && p.standing == nil && !g.view.Skips(p.id) {
+	} else if g.survey != nil && g.copy == nil && p.standing == nil && !g.view.Skips(p.id) && slices.Contains(g.Listed.All, p.name) {
 		g.ask(p)
 	}
 	if g.raft != nil {
@@ -339,7 +348,8 @@ func (g *Group) checkpoint() {
 	passing, room := g.Machine.Passing()
 	enough := min(logPerWaste*(g.rewritten+passing), room, g.MostUnsaved)
 	// Replicas apply the same log. With one threshold they would all be slow at once, and so would every commit.
-	enough = max(g.CheckpointBytes, enough-enough/4*int(g.id-1)/len(g.Replicas))
+	place, _ := slices.BinarySearch(g.Listed.All, g.Self)
+	enough = max(g.CheckpointBytes, enough-enough/4*place/len(g.Listed.All))
 	due := g.owed || g.unsaved >= enough && g.unsaved >= g.Log.Size()/3 ||
 		g.unsaved > 0 && g.ticks-g.checkpointTick >= min(idleCheckpointTicks, 1+int(g.IdleCheckpoint()/TickEvery))
 	if !due || g.storing || g.blockDirty || g.savingBlock || g.raft == nil || g.Store.Err() != nil {

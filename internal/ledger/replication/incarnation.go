@@ -3,7 +3,8 @@ package replication
 import (
 	"errors"
 	"fmt"
-	"slices"
+
+	"example.com/relay/internal/ledger/roster"
 )
 
 // The restart rule takes it that a replica's earlier process has ended. It may only be frozen, and would thaw
@@ -19,39 +20,24 @@ var ErrVouchOutlived = errors.New("the vouch does not hold, since this replica h
 
 var errAnswerSuperseded = errors.New("the answer is from a process that a later start has superseded: if that is still running, stop it")
 
-// of returns a replica's number in a list that has them by ID, or zero.
-func of(list []uint64, id uint64) uint64 {
-	if id > uint64(len(list)) {
-		return 0
-	}
-	return list[id-1]
-}
-
-// with returns a copy of such a list with one number changed.
-func with(list []uint64, id, number uint64) []uint64 {
-	list = append(slices.Clone(list), make([]uint64, max(int(id)-len(list), 0))...)
-	list[id-1] = number
-	return list
-}
-
 // known is the latest incarnation of a replica that this one knows of.
-func (g *Group) known(id uint64) uint64 { return of(g.block.Incarnations, id) }
+func (g *Group) known(id uint64) uint64 { return roster.Number(g.block.Incarnations, id) }
 
 func (g *Group) incarnation() uint64 { return g.known(g.id) }
 
 // incarnationOf is the latest incarnation of a replica that the sender knows of.
-func (m *Standing) incarnationOf(id uint64) uint64 { return of(m.Incarnations, id) }
+func (m *Standing) incarnationOf(id uint64) uint64 { return roster.Number(m.Incarnations, id) }
 
 func (g *Group) raise(id, incarnation uint64) {
 	if incarnation > g.known(id) {
-		g.block.Incarnations, g.blockDirty = with(g.block.Incarnations, id, incarnation), true
+		g.block.Incarnations, g.blockDirty = roster.WithNumber(g.block.Incarnations, id, incarnation), true
 	}
 }
 
 // raisePeers learns what another replica of this history knows of the peers.
 func (g *Group) raisePeers(incarnations []uint64) {
 	for _, p := range g.peers {
-		g.raise(p.id, of(incarnations, p.id))
+		g.raise(p.id, roster.Number(incarnations, p.id))
 	}
 }
 
@@ -106,10 +92,10 @@ func (g *Group) doubtAnswer(p *peer, why error) {
 // Only a replica that is in raft may say so: the incarnations on a disk of another history mean nothing.
 func (g *Group) fenced(from *peer, m *Raft) bool {
 	switch {
-	case of(m.Incarnations, g.id) > g.incarnation():
+	case roster.Number(m.Incarnations, g.id) > g.incarnation():
 		g.leave()
 		g.hesitate(ErrSuperseded)
-	case g.superseded(from, of(m.Incarnations, from.id)):
+	case g.superseded(from, roster.Number(m.Incarnations, from.id)):
 		g.Out.Send(from.name, &Raft{Incarnations: g.block.Incarnations})
 	default:
 		return false

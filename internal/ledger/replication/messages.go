@@ -35,19 +35,20 @@ type Raft struct {
 	Commit  uint64
 	Reject  bool
 	Hint    uint64
+	Handed  bool             // In a request for a vote: the leader has asked the sender to stand. In MsgSnap: the sender offers its whole log.
 	Reads   uint64           // In a heartbeat and its answer: how many read barriers that confirms.
 	Clock   protocol.Instant // The sender's, or zero. In a heartbeat, the time on which the clocks agree.
 
-	// The latest that the sender knows of, by ID less one. A message with nothing else tells a process that it is superseded.
-	Incarnations []uint64
+	// The latest that the sender knows of. A message with nothing else tells a process that it is superseded.
+	Incarnations roster.Numbers
 	Roster       raftlog.Position // Of the last record that the sender knows to be committed.
-	Stays        []uint64         // The latest that the sender knows of, except in an append and its answer.
+	Stays        roster.Numbers   // The latest that the sender knows of, except in an append and its answer.
 	Demoted      bool             // In a heartbeat: the receiver does not count. It may lack the record that says so.
 }
 
 func (m *Raft) Code(c *wire.Coder) {
 	wire.Enum(c, &m.Type, uint8(pb.MsgPreVoteResp))
-	c.Fields(&m.Term, &m.At, wire.List(&m.Entries), &m.Commit, &m.Reject, &m.Hint, &m.Reads, &m.Clock, &m.Incarnations, &m.Roster, &m.Stays, &m.Demoted)
+	c.Fields(&m.Term, &m.At, wire.List(&m.Entries), &m.Commit, &m.Reject, &m.Hint, &m.Reads, &m.Clock, &m.Incarnations, &m.Roster, &m.Stays, &m.Demoted, &m.Handed)
 }
 
 func (m *Raft) kind() pb.MessageType { return pb.MessageType(m.Type) }
@@ -59,10 +60,13 @@ func IsAcknowledgement(message any) bool {
 	return ok && m.kind() == pb.MsgAppResp && !m.Reject
 }
 
+// handedContext is how raft marks a vote that may be granted though the leader is alive.
+const handedContext = "CampaignTransfer"
+
 func fromRaft(m *pb.Message) *Raft {
 	r := &Raft{
 		Type: uint8(m.GetType()), Term: m.GetTerm(), At: raftlog.Position{Index: m.GetIndex(), Term: m.GetLogTerm()},
-		Commit: m.GetCommit(), Reject: m.GetReject(), Hint: m.GetRejectHint(),
+		Commit: m.GetCommit(), Reject: m.GetReject(), Hint: m.GetRejectHint(), Handed: string(m.Context) == handedContext,
 		Entries: make([]raftlog.Entry, len(m.Entries)),
 	}
 	for i, e := range m.Entries {
@@ -82,7 +86,9 @@ func (m *Raft) toRaft(from, to uint64) *pb.Message {
 		Type: m.kind().Enum(), From: &from, To: &to, Term: &m.Term, Index: &m.At.Index, LogTerm: &m.At.Term,
 		Commit: &m.Commit, Reject: &m.Reject, RejectHint: &m.Hint, Entries: raftlog.Raft(m.At.Index, m.Entries),
 	}
-	if m.Reads != 0 {
+	if m.Handed && m.kind() == pb.MsgVote {
+		r.Context = []byte(handedContext)
+	} else if m.Reads != 0 {
 		r.Context = binary.LittleEndian.AppendUint64(nil, m.Reads)
 	}
 	return r
@@ -129,11 +135,11 @@ type Standing struct {
 	Remains    raftlog.Position // and how far the best can be read.
 	View       roster.View
 
-	Incarnations []uint64 // The latest that the sender knows of, by ID less one.
-	Vouched      bool     // The sender waits to rejoin on an operator's word.
-	Sure         bool     // The sender is in raft, and has no pause to account for.
-	Heard        uint64   // The incarnation under the asker's name that it has lately heard in raft, or zero.
-	Stays        []uint64 // The latest that it knows of, by ID less one. Its own is where it runs.
+	Incarnations roster.Numbers // The latest that the sender knows of.
+	Vouched      bool           // The sender waits to rejoin on an operator's word.
+	Sure         bool           // The sender is in raft, and has no pause to account for.
+	Heard        uint64         // The incarnation under the asker's name that it has lately heard in raft, or zero.
+	Stays        roster.Numbers // The latest that it knows of. Its own is where it runs.
 }
 
 func (m *Standing) Code(c *wire.Coder) {
@@ -177,7 +183,7 @@ type Stretch struct {
 	Term         uint64
 	End          raftlog.Position // Of the whole log.
 	Entries      []raftlog.Entry
-	Incarnations []uint64
+	Incarnations roster.Numbers
 }
 
 func (m *Stretch) Code(c *wire.Coder) {
@@ -187,7 +193,7 @@ func (m *Stretch) Code(c *wire.Coder) {
 // A Snapshot is the next part of a checkpoint.
 type Snapshot struct {
 	Chunk        store.Chunk
-	Incarnations []uint64
+	Incarnations roster.Numbers
 	Roster       roster.Record // No older than the checkpoint's.
 }
 

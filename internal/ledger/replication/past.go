@@ -26,7 +26,7 @@ var (
 
 // These pass by themselves, as a rule.
 var (
-	errOtherKeys = errors.New("the replicas' directories give them different keys: if a machine was replaced, stop the old one")
+	errOtherKeys = errors.New("the replicas' directories list different replicas or keys: if a machine was replaced, stop the old one")
 	errUnfilled  = errors.New("it has not caught up, so it cannot make a majority with a disk that is vouched for")
 	errSilent    = errors.New("it waits for every replica that votes to answer")
 )
@@ -58,55 +58,77 @@ func (g *Group) objection(m *Standing) error {
 
 // A census is what a round of answers shows, with this replica's own.
 type census struct {
-	disks []*Standing // By ID less one. A silent replica's is nil.
+	disks []disk
 	view  roster.View
 	best  raftlog.Position
 }
 
+type disk struct {
+	*Standing
+	id uint64
+}
+
 func (g *Group) census() census {
-	c := census{disks: make([]*Standing, len(g.Replicas))}
-	c.disks[g.id-1] = g.standing()
-	for _, p := range g.peers {
-		c.disks[p.id-1] = p.standing
+	c := census{disks: []disk{{g.standing(), g.id}}, view: g.view}
+	for _, p := range g.answered() {
+		c.disks, c.view = append(c.disks, disk{p.standing, p.id}), c.view.Merge(p.standing.View)
 	}
+	// A follower may be far away, and has nothing that a running member lacks for long.
+	running := c.running() > 0
 	for _, m := range c.disks {
-		if m != nil {
-			c.view = c.view.Merge(m.View)
-			if c.best.Behind(m.End) {
-				c.best = m.End
-			}
+		if c.best.Behind(m.End) && (c.view.Has(m.id) || !running) {
+			c.best = m.End
 		}
 	}
 	return c
 }
 
+// disk returns nil for a replica that has not answered.
+func (c *census) disk(id uint64) *Standing {
+	if i := slices.IndexFunc(c.disks, func(m disk) bool { return m.id == id }); i >= 0 {
+		return c.disks[i].Standing
+	}
+	return nil
+}
+
+// those picks the replicas that have answered, and meet a condition.
+func (c *census) those(meets func(id uint64, m *Standing) bool) func(id uint64) bool {
+	return func(id uint64) bool { return c.disk(id) != nil && meets(id, c.disk(id)) }
+}
+
 // count says how many of those that have answered meet a condition.
 func (c *census) count(meets func(id uint64, m *Standing) bool) (n int) {
-	for i, m := range c.disks {
-		if m != nil && meets(uint64(i+1), m) {
+	for _, m := range c.disks {
+		if meets(m.id, m.Standing) {
 			n++
 		}
 	}
 	return n
 }
 
-// running is how many of the replicas that vote are in raft.
-func (c *census) running() int {
-	return c.count(func(id uint64, m *Standing) bool { return m.Sure && !c.view.Skips(id) })
+// filled reports whether a majority have their own logs.
+func (c *census) filled() bool {
+	return c.view.Quorum(c.those(func(_ uint64, m *Standing) bool { return !m.Past.Unfilled }))
 }
+
+// running is how many of the replicas that vote are in raft.
+func (c *census) running() int { return c.count(c.runs) }
+
+func (c *census) runs(id uint64, m *Standing) bool { return m.Sure && !c.view.Skips(id) }
 
 // beginning reports whether the operator has said that a history begins here, so that empty disks are no loss.
 func (c *census) beginning() bool {
-	return c.count(func(_ uint64, m *Standing) bool { return m.FirstStart }) == len(c.disks) ||
+	return c.count(func(id uint64, m *Standing) bool { return m.FirstStart && c.view.Has(id) }) == len(c.view.Names()) &&
+		c.count(func(_ uint64, m *Standing) bool { return !m.FirstStart && m.End.Index > 0 }) == 0 ||
 		c.count(func(_ uint64, m *Standing) bool { return m.Past.Restored }) > 0
 }
 
 // misgiving says why a whole round of answers is not enough, or is nil.
 func (g *Group) misgiving(c *census) error {
 	for i, m := range c.disks {
-		for j, earlier := range c.disks[:i] {
-			if m != nil && earlier != nil && estranged(m.Past.Founders, earlier.Past.Founders) {
-				return fmt.Errorf("comparing %s with %s: %w", g.Replicas[j], g.Replicas[i], ErrOtherHistory)
+		for _, earlier := range c.disks[:i] {
+			if estranged(m.Past.Founders, earlier.Past.Founders) {
+				return fmt.Errorf("comparing %s with %s: %w", g.name(earlier.id), g.name(m.id), ErrOtherHistory)
 			}
 		}
 	}
@@ -124,17 +146,16 @@ func (g *Group) misgiving(c *census) error {
 // loss says why the disks may lack something that was confirmed, or is nil. The ledger is whole if a majority have their
 // own logs, even ones that they set aside. It is also whole if a voter is still running, and the empty ones were never a quorum by themselves.
 func (g *Group) loss(c *census) error {
-	filled := c.count(func(_ uint64, m *Standing) bool { return !m.Past.Unfilled })
-	emptyVoters := c.count(func(id uint64, m *Standing) bool { return m.Past.Unfilled && !c.view.Skips(id) })
-	setAside := c.count(func(_ uint64, m *Standing) bool { return m.Past.Unfilled && m.SetAside.Index > 0 })
+	emptyVoters := c.those(func(id uint64, m *Standing) bool { return m.Past.Unfilled && !c.view.Skips(id) })
+	withLogs := c.those(func(_ uint64, m *Standing) bool { return !m.Past.Unfilled || m.SetAside.Index > 0 })
 	switch {
-	case g.majority(filled), !g.majority(emptyVoters) && c.running() > 0:
+	case c.filled(), !c.view.AnyMajority(emptyVoters) && c.running() > 0:
 		return nil
 	case c.count(func(_ uint64, m *Standing) bool { return c.best.Behind(m.SetAside) }) > 0:
 		return ErrSetAside
 	case c.best.Index == 0:
 		return fmt.Errorf(`%w; none has any log, and nothing says that this is its first start: see "A replica finds no ledger" in the ledger's guide`, ErrNotWhole)
-	case !g.majority(filled + setAside):
+	case !c.view.Quorum(withLogs):
 		return ErrNotWhole
 	}
 	return nil
@@ -160,6 +181,8 @@ func (g *Group) complain(why error) {
 // Doubt says what keeps this replica from voting, if that is more than having to catch up.
 func (g *Group) Doubt() error {
 	switch w := g.waking; {
+	case !slices.Contains(g.Listed.All, g.Self):
+		return errRemoved
 	case g.doubt != nil:
 		return g.doubt
 	case w != nil && w.rivalled():
@@ -170,10 +193,12 @@ func (g *Group) Doubt() error {
 		return g.silence()
 	case g.stranded():
 		return fmt.Errorf("the peers that answer were demoted, so %w", ErrNeedsVouch)
-	case g.raft != nil && (!g.counts(g.id) || g.toldDemoted):
+	case g.raft != nil && (g.view.Has(g.id) && !g.counts(g.id) || g.toldDemoted):
 		return ErrDemoted
 	case g.raft != nil && g.ticks-g.ledByTick >= leaderlessTicks:
 		return errLeaderless
+	case g.raft != nil && !g.view.Settled.Roster.Has(g.id) && slices.Contains(g.Listed.Voters, g.Self):
+		return errNoVoteYet
 	}
 	return nil
 }
@@ -181,11 +206,11 @@ func (g *Group) Doubt() error {
 // silence names the peers that a survey waits for, and says whether anything but their return can end the wait.
 func (g *Group) silence() error {
 	c := g.census()
-	silent, filled := g.silent(&c), c.count(func(_ uint64, m *Standing) bool { return !m.Past.Unfilled })
+	silent, running := g.silent(&c), c.those(c.runs)
 	switch names := strings.Join(silent, ", "); {
 	case len(silent) == 0:
 		return nil
-	case !g.Vouched && !g.block.Past.Unfilled && g.majority(filled) && !g.majority(c.running()):
+	case !g.Vouched && !g.block.Past.Unfilled && c.filled() && !c.view.Quorum(running):
 		return fmt.Errorf("there is no answer from %s, so %w", names, ErrNeedsVouch)
 	default:
 		return fmt.Errorf("there is no answer from %s, and %w", names, errSilent)
@@ -196,9 +221,7 @@ func (g *Group) silence() error {
 func (g *Group) takeFounders(c *census) {
 	var founders []uint64
 	for _, m := range c.disks {
-		if m != nil {
-			founders = append(append(founders, m.Life), m.Past.Founders...)
-		}
+		founders = append(append(founders, m.Life), m.Past.Founders...)
 	}
 	slices.Sort(founders)
 	g.block.Past.Founders, g.blockDirty, g.founding = slices.Compact(founders), true, true

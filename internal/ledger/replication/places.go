@@ -3,6 +3,8 @@ package replication
 import (
 	"fmt"
 	"log/slog"
+
+	"example.com/relay/internal/ledger/roster"
 )
 
 // A replica that starts in another place than it last ran in may have left a process or a disk behind. That holds
@@ -37,18 +39,18 @@ func movedTo(stay uint64, place uint32) uint64 {
 	return (allowed(stay)/oneMove+1)*oneMove | uint64(place)
 }
 
-func (g *Group) stay() uint64 { return of(g.block.Stays, g.id) }
+func (g *Group) stay() uint64 { return roster.Number(g.block.Stays, g.id) }
 
 func (g *Group) raiseStay(id, stay uint64) {
-	if stay > of(g.block.Stays, id) {
-		g.block.Stays, g.blockDirty = with(g.block.Stays, id, stay), true
+	if stay > roster.Number(g.block.Stays, id) {
+		g.block.Stays, g.blockDirty = roster.WithNumber(g.block.Stays, id, stay), true
 	}
 }
 
 // hearStays learns what another replica of this history knows of the peers.
 func (g *Group) hearStays(stays []uint64) {
 	for _, p := range g.peers {
-		g.raiseStay(p.id, of(stays, p.id))
+		g.raiseStay(p.id, roster.Number(stays, p.id))
 	}
 }
 
@@ -65,18 +67,16 @@ func (g *Group) arrive(known uint64) (moved bool) {
 // stay is that of a replica which has answered, by all that the census shows.
 func (c *census) stay(id uint64) (latest uint64) {
 	for _, m := range c.disks {
-		if m != nil {
-			latest = max(latest, of(m.Stays, id))
-		}
+		latest = max(latest, roster.Number(m.Stays, id))
 	}
-	return movedTo(latest, placeOf(of(c.disks[id-1].Stays, id)))
+	return movedTo(latest, placeOf(roster.Number(c.disk(id).Stays, id)))
 }
 
 // rivals says why there may be machines that the survey has not reached, or is nil. No survey rests on a moved replica's
 // answer, unless a majority that have stayed are running. So each disk that is left behind knows of all the moves before its own,
 // and of a majority of such disks the last exposes the others.
 func (g *Group) rivals(c *census) error {
-	if g.majority(c.count(func(id uint64, m *Standing) bool { return m.Sure && c.view.Counts(id) && !pending(c.stay(id)) })) {
+	if c.view.Quorum(c.those(func(id uint64, m *Standing) bool { return m.Sure && c.view.Counts(id) && !pending(c.stay(id)) })) {
 		return nil
 	}
 	if pending(c.stay(g.id)) {

@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"example.com/relay/internal/ledger/raftlog"
+	"example.com/relay/internal/ledger/roster"
 )
 
 // storage shows raft the log as it is in memory. Raft takes that for durable, so
@@ -24,9 +25,10 @@ type storage struct {
 
 func (s storage) InitialState() (*pb.HardState, *pb.ConfState, error) {
 	term, vote := s.Vote()
-	members := new(pb.ConfState)
-	for i := range s.group.Replicas {
-		members.Voters = append(members.Voters, uint64(i+1))
+	q := s.group.quorums
+	members := &pb.ConfState{Voters: q.after}
+	if q.joint() {
+		members.VotersOutgoing = q.before
 	}
 	return &pb.HardState{Term: &term, Vote: &vote, Commit: new(s.group.commit)}, pb.EnsureConfState(members), nil
 }
@@ -43,6 +45,10 @@ var silent = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
 // join takes part in raft, with the log as it is.
 func (g *Group) join(leaderless bool) {
 	var err error
+	g.leading, g.quorums = false, quorumsOf(&g.view)
+	for _, p := range g.peers {
+		p.fed = false
+	}
 	g.raft, err = raft.NewRawNode(&raft.Config{
 		ID: g.id, Storage: storage{g.Log, g}, Applied: g.commit, Logger: silent,
 		HeartbeatTick: heartbeatTicks, ElectionTick: quorumTicks, PreVote: true, CheckQuorum: true,
@@ -55,6 +61,7 @@ func (g *Group) join(leaderless bool) {
 		panic(fmt.Sprintf("replication: raft refuses its settings: %v", err))
 	}
 	g.survey, g.copy = nil, nil
+	g.findPeers()
 	g.startElections(leaderless)
 }
 
@@ -109,10 +116,14 @@ func (g *Group) drainRaft() {
 			g.changeRole(ready.SoftState)
 		}
 		for _, read := range ready.ReadStates {
-			g.barriers.confirmed, g.barriers.index = binary.LittleEndian.Uint64(read.RequestCtx), read.Index
+			if barrier := binary.LittleEndian.Uint64(read.RequestCtx); barrier > g.barriers.confirmed {
+				g.barriers.confirmed, g.barriers.index = barrier, read.Index
+			}
 		}
 		for _, m := range ready.Messages {
-			g.sendRaft(g.peer(m.GetTo()), fromRaft(m))
+			if to := g.peer(m.GetTo()); to != nil {
+				g.sendRaft(to, fromRaft(m))
+			}
 		}
 		g.raft.Advance(ready)
 		for _, m := range ready.Messages {
@@ -122,13 +133,17 @@ func (g *Group) drainRaft() {
 			}
 		}
 	}
+	g.followRoster()
 }
 
+// peer returns nil for this replica's own ID, and for a stranger's.
 func (g *Group) peer(id uint64) *peer {
-	if id > g.id {
-		return g.peers[id-2]
+	for _, p := range g.peers {
+		if p.id == id {
+			return p
+		}
 	}
-	return g.peers[id-1]
+	return nil
 }
 
 func (g *Group) sendRaft(to *peer, m *Raft) {
@@ -139,14 +154,14 @@ func (g *Group) sendRaft(to *peer, m *Raft) {
 	}
 	switch end := g.Log.End(); {
 	case kind == pb.MsgHeartbeat:
-		m.Clock, m.Demoted = g.read(g.agreed, g.now), !g.view.Counts(to.id)
+		m.Clock, m.Demoted = g.read(g.agreed, g.now), !to.fed && !g.view.Counts(to.id)
 	case kind == pb.MsgAppResp && !m.Reject && end.Term == m.Term:
 		// Only this leader made that entry, so the whole log is its own. It need not send again what was copied.
 		m.At.Index = max(m.At.Index, end.Index)
 	}
 	switch {
 	case (kind == pb.MsgApp || kind == pb.MsgHeartbeat) && (g.deaf() || g.stuck()):
-	case (kind == pb.MsgApp || kind == pb.MsgSnap) && !g.counts(to.id):
+	case (kind == pb.MsgApp || kind == pb.MsgSnap) && !to.fed && !g.counts(to.id):
 	case kind == pb.MsgApp && g.heavyProbe(to, m):
 		m.Entries = nil
 		g.Out.Send(to.name, m)
@@ -158,9 +173,11 @@ func (g *Group) sendRaft(to *peer, m *Raft) {
 			to.emptyTick = g.ticks
 			g.Out.SendLazily(to.name, m)
 		}
-	case kind == pb.MsgHeartbeat && m.Reads == 0, kind == pb.MsgApp && g.spare(to):
+	case kind == pb.MsgApp && to.fed:
+		g.afterSync(func() { g.Out.SendLazily(to.name, m) })
+	case kind == pb.MsgHeartbeat && (m.Reads == 0 || to.fed), kind == pb.MsgApp && g.spare(to):
 		g.Out.SendLazily(to.name, m)
-	case kind == pb.MsgApp, kind == pb.MsgHeartbeat, kind == pb.MsgSnap:
+	case kind == pb.MsgApp, kind == pb.MsgHeartbeat, kind == pb.MsgSnap, kind == pb.MsgTimeoutNow:
 		g.Out.Send(to.name, m)
 	case kind == pb.MsgHeartbeatResp:
 		m.Clock = g.now
@@ -199,23 +216,23 @@ func (g *Group) heavyProbe(to *peer, m *Raft) (probing bool) {
 func (g *Group) spare(p *peer) bool {
 	ahead := 0
 	for _, other := range g.peers {
-		if other.counted > p.counted {
+		if other.counted > p.counted && !other.fed {
 			ahead++
 		}
 	}
-	return ahead >= len(g.Replicas)/2
+	return ahead >= g.Size()/2
 }
 
 func (g *Group) stepRaft(from *peer, m *Raft) {
-	if g.raft == nil || g.fenced(from, m) || g.waking != nil || !g.plausible(m) {
+	if g.raft == nil || g.outgrown(m) || g.fenced(from, m) || g.waking != nil || !g.plausible(m) {
 		return
 	}
-	from.spokeTick, from.spokeAs = g.ticks, of(m.Incarnations, from.id)
+	from.spokeTick, from.spokeAs, from.lost = g.ticks, roster.Number(m.Incarnations, from.id), false
 	g.raisePeers(m.Incarnations)
 	g.hearStays(m.Stays)
 	g.hearRoster(m.Roster)
 	g.hearClock(from, m)
-	if raft.IsResponseMsg(m.kind()) && !g.counts(from.id) {
+	if raft.IsResponseMsg(m.kind()) && !from.fed && !g.counts(from.id) {
 		return
 	}
 	if m.kind() == pb.MsgAppResp && !m.Reject {
@@ -225,6 +242,11 @@ func (g *Group) stepRaft(from *peer, m *Raft) {
 		from.acked = raftlog.Position{Index: m.At.Index, Term: m.Term}
 	}
 	switch kind, current := m.kind(), m.Term >= g.Term(); {
+	case kind == pb.MsgSnap && m.Handed:
+		if g.leader == raft.None && g.Log.End().Behind(m.At) {
+			g.startCopy(from, m.At, true)
+		}
+		return
 	case kind == pb.MsgSnap:
 		if current && !g.leading && m.At.Index > g.commit && !g.Log.Has(m.At) {
 			// Only an entry of the leader's own term shows that a log agrees with the leader's.
@@ -242,6 +264,8 @@ func (g *Group) stepRaft(from *peer, m *Raft) {
 				g.stepRaft(from, m)
 			}
 		})
+		return
+	case kind == pb.MsgTimeoutNow && !g.mayStand():
 		return
 	case kind == pb.MsgPreVote && !g.hearPreVote(from, m), kind == pb.MsgPreVoteResp && !m.Reject && !g.asking:
 		return
@@ -270,7 +294,7 @@ func (g *Group) plausible(m *Raft) bool {
 		return !ours || m.At.Index <= g.Log.End().Index
 	case pb.MsgHeartbeatResp:
 		return !ours || m.Reads <= g.barriers.raised
-	case pb.MsgHeartbeat, pb.MsgSnap, pb.MsgPreVote, pb.MsgPreVoteResp, pb.MsgVote, pb.MsgVoteResp:
+	case pb.MsgHeartbeat, pb.MsgSnap, pb.MsgPreVote, pb.MsgPreVoteResp, pb.MsgVote, pb.MsgVoteResp, pb.MsgTimeoutNow:
 		return true
 	}
 	return false

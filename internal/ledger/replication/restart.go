@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"slices"
 
+	"example.com/relay/internal/ledger/roster"
 	"example.com/relay/protocol"
 )
 
@@ -15,7 +16,7 @@ import (
 // made good the most that it could have promised. docs/ledger.md has the argument.
 
 // ErrGenesis stops a new replica whose settings are not those of its peers.
-var ErrGenesis = errors.New("the replicas' [ledger] settings, or their lists of replicas, differ")
+var ErrGenesis = errors.New("the replicas' [ledger] settings differ")
 
 const (
 	surveyTicks   = 5
@@ -56,10 +57,14 @@ func (g *Group) ask(p *peer) {
 	})
 }
 
-// SetKeys takes a new digest of the replicas' keys. A peer's name may now be another machine's, so the answers so far are void.
-func (g *Group) SetKeys(keys protocol.Hash) {
+// SetListed takes a new listing, and its digest. A peer's name may now be another machine's, so the answers so far are void.
+func (g *Group) SetListed(listed roster.Listing, keys protocol.Hash) {
 	changed := keys != g.Keys
-	g.Keys = keys
+	g.Listed, g.Keys = listed, keys
+	if g.view.Settled.Guessed {
+		g.view.Settled.Roster = listed.First()
+	}
+	g.findPeers()
 	if changed && g.survey != nil && g.copy == nil {
 		g.askAll(nil)
 	}
@@ -133,7 +138,7 @@ func (g *Group) countStanding(p *peer, m *Standing) {
 		return
 	}
 	known := m.incarnationOf(g.id)
-	moved, behind := g.arrive(of(m.Stays, g.id)), known > g.incarnation()
+	moved, behind := g.arrive(roster.Number(m.Stays, g.id)), known > g.incarnation()
 	if behind {
 		g.supersede(known)
 	}
@@ -144,9 +149,26 @@ func (g *Group) countStanding(p *peer, m *Standing) {
 	if known > g.block.Confirmed {
 		g.block.Confirmed, g.blockDirty = known, true
 	}
-	g.hearStays(m.Stays)
+	if slices.Contains(g.Listed.Voters, p.name) || related(g.block.Past.Founders, m.Past.Founders) {
+		g.hearStays(m.Stays)
+	}
+	g.survey.spent = g.survey.spent && p.standing != nil
 	p.standing = m
+	g.dropStrays()
 	g.concludeSurvey()
+}
+
+// dropStrays discards the answers of spares and followers that are of another history than a voter.
+// After a restore they may still be running, and must not keep an empty voter from joining.
+func (g *Group) dropStrays() {
+	for _, voter := range g.answered() {
+		for _, p := range g.answered() {
+			if slices.Contains(g.Listed.Voters, voter.name) && !slices.Contains(g.Listed.Voters, p.name) &&
+				!p.standing.View.Has(p.id) && estranged(voter.standing.Past.Founders, p.standing.Past.Founders) {
+				p.standing = nil
+			}
+		}
+	}
 }
 
 // answered returns the peers whose answers count.
@@ -156,23 +178,33 @@ func (g *Group) answered() []*peer {
 
 // silent names the peers that the survey cannot do without, and has no answer from.
 func (g *Group) silent(c *census) (names []string) {
-	for _, p := range g.peers {
-		if p.standing == nil && !c.view.Skips(p.id) {
-			names = append(names, p.name)
-		}
+	names = slices.DeleteFunc(c.view.Names(), func(name string) bool { return c.view.Skips(roster.ID(name)) })
+	if r := c.view.Settled.Roster; len(r.Members) == 1 && r.Has(g.id) {
+		// No member can tell a lone one that its disk is from before the ledger grew.
+		names = slices.Compact(slices.Sorted(slices.Values(append(names, g.Listed.Voters...))))
 	}
-	return names
+	return slices.DeleteFunc(names, func(name string) bool { return c.disk(roster.ID(name)) != nil })
+}
+
+// mayKnowBetter reports whether a silent peer that the survey can do without is worth a short wait.
+// If every voter has restarted, it may be the only one that could show their disks to be old.
+// If the directory lists it as a voter and nobody leads, their roster may be.
+func (g *Group) mayKnowBetter(c *census) bool {
+	led := c.count(func(_ uint64, m *Standing) bool { return m.Leading }) > 0
+	return slices.ContainsFunc(g.peers, func(p *peer) bool {
+		return p.standing == nil && (c.running() == 0 || !led && !c.view.Has(p.id) && c.view.Settled.Roster.Serial < g.Listed.Serial && slices.Contains(g.Listed.Voters, p.name))
+	})
 }
 
 // concludeVouched needs only a majority, as raft would. Their answers show that the disk is of the ledger's own history.
 func (g *Group) concludeVouched() {
 	g.siftAnswers()
 	c := g.census()
-	if !g.majority(1 + len(g.answered())) {
+	if !c.view.Quorum(func(id uint64) bool { return c.disk(id) != nil }) {
 		return
 	}
 	g.view.Settle(c.view.Settled)
-	g.overruled = !g.majority(c.count(func(id uint64, _ *Standing) bool { return g.view.Counts(id) }))
+	g.overruled = !c.view.Quorum(c.those(func(id uint64, _ *Standing) bool { return g.view.Counts(id) }))
 	if g.overruled && g.ticks-g.surveyTick < graceTicks {
 		g.overruled = false // A voter may only be slower to answer.
 		return
@@ -194,13 +226,13 @@ func (g *Group) concludeSurvey() {
 		return
 	}
 	// If every voter has restarted, a demoted peer may be the only one that could show their disks to be old.
-	if len(g.answered()) < len(g.peers) && c.running() == 0 && g.ticks-g.surveyTick < graceTicks {
+	if g.mayKnowBetter(&c) && g.ticks-g.surveyTick < graceTicks {
 		return
 	}
 	// Where two replicas may be empty at once, one peer can answer while empty and
 	// recover before the next is emptied. Two rounds with no restart between them
 	// show that there was a moment when all who answered were running.
-	if lives := g.lives(&c); len(g.Replicas) > 3 && !slices.Equal(lives, g.survey.lives) {
+	if lives := g.lives(&c); len(c.view.Names()) > 3 && !slices.Equal(lives, g.survey.lives) {
 		g.askAll(lives)
 		return
 	}
@@ -212,7 +244,7 @@ func (g *Group) concludeSurvey() {
 	switch {
 	case !g.siftAnswers():
 		g.concludeSurvey()
-	case len(g.block.Past.Founders) == 0 && len(g.peers) > 0:
+	case len(g.block.Past.Founders) == 0:
 		g.takeFounders(&c)
 	default:
 		g.makeGood(&c)
@@ -236,7 +268,7 @@ func (g *Group) makeGood(c *census) {
 	for _, p := range g.answered() {
 		term, leaderless = max(term, p.standing.Term), leaderless && !p.standing.Leading
 		// Of equal logs, one that was being copied is the best.
-		if p.standing.End == c.best && (source == nil || g.progress != nil && g.progress.source == p) {
+		if p.standing.End == c.best && (source == nil || !c.view.Has(source.id) || g.progress != nil && g.progress.source == p) {
 			source = p
 		}
 	}
@@ -268,7 +300,7 @@ func (g *Group) rejoin(leaderless bool) {
 			g.hesitate(ErrSetAside)
 			return
 		}
-		g.Remains = nil
+		g.Remains, g.view.Settled.Guessed = nil, false
 		g.joinedAt, g.Vouched, g.doubt = g.Log.End(), false, nil
 		if g.block.Past.Unfilled {
 			g.block.Past.Unfilled, g.blockDirty = false, true

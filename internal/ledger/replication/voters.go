@@ -10,7 +10,6 @@ import (
 
 	"example.com/relay/internal/ledger/raftlog"
 	"example.com/relay/internal/ledger/roster"
-	"example.com/relay/protocol/wire"
 )
 
 // A starting replica must hear from every peer that counts, so a leader demotes one that would not answer it.
@@ -35,35 +34,27 @@ var errLeaderless = errors.New("it has not heard from a leader for some seconds:
 // counts reports whether a replica's votes and acknowledgements do.
 func (g *Group) counts(id uint64) bool { return g.overruled || g.view.Counts(id) }
 
-// Demoted names the replicas that do not count.
-func (g *Group) Demoted() (names []string) {
-	for i, name := range g.Replicas {
-		if !g.view.Counts(uint64(i + 1)) {
-			names = append(names, name)
-		}
-	}
-	return names
+// Demoted names the members that do not count.
+func (g *Group) Demoted() []string {
+	return slices.DeleteFunc(g.view.Names(), func(name string) bool { return g.view.Counts(roster.ID(name)) })
 }
 
 // Voters names the others.
 func (g *Group) Voters() []string {
-	demoted := g.Demoted()
-	return slices.DeleteFunc(slices.Clone(g.Replicas), func(name string) bool { return slices.Contains(demoted, name) })
+	return slices.DeleteFunc(g.view.Names(), func(name string) bool { return !g.view.Counts(roster.ID(name)) })
 }
 
 // Fragile reports whether this leader has no voter to spare, so that each restart is an outage.
 // One that is far behind, as after its promotion, can no more stand in than one that is demoted.
 func (g *Group) Fragile() bool {
 	out := 0
-	for _, p := range g.peers {
+	for p := range g.members {
 		if !g.view.Counts(p.id) || g.ticks-max(p.levelTick, g.ledTick) >= demoteTicks {
 			out++
 		}
 	}
-	return out > 0 && !g.majority(len(g.Replicas)-out-1)
+	return out > 0 && 2*(g.Size()-out-1) <= g.Size()
 }
-
-func (g *Group) majority(replicas int) bool { return 2*replicas > len(g.Replicas) }
 
 // append adds to the log, in place of any entries at or after the first one's index.
 func (g *Group) append(entries []*pb.Entry) {
@@ -82,8 +73,8 @@ func (g *Group) readRecord(at raftlog.Position, data []byte) {
 		return
 	}
 	r, err := roster.Decode(data)
-	if err == nil && !r.IsOf(g.Replicas) {
-		err = wire.ErrTooNew
+	if err == nil && len(r.Members) == 0 {
+		err = errors.New("it has no members")
 	}
 	if err != nil {
 		g.do(func() error { return fmt.Errorf("reading the roster in entry %d: %w", at.Index, err) }, nil)
@@ -95,17 +86,18 @@ func (g *Group) readRecord(at raftlog.Position, data []byte) {
 // keepRoster sees that the last committed record outlasts a restart, and the log that has it.
 func (g *Group) keepRoster() {
 	g.view.Committed(g.commit)
-	if g.view.Settled.At == g.block.Roster.At {
+	if g.view.Settled.Guessed || g.view.Settled.At == g.block.Roster.At && len(g.block.Roster.Roster.Members) > 0 {
 		return
 	}
 	g.block.Roster, g.blockDirty = g.view.Settled, true
-	slog.Info("the roster has changed", "demoted", g.Demoted())
+	slog.Info("the roster has changed", "voters", g.Voters(), "demoted", g.Demoted())
 }
 
 // hearRoster learns of a commit from any peer, since the leader that made it may have died before it told us.
 func (g *Group) hearRoster(settled raftlog.Position) {
 	if p := g.view.Pending; len(p) > 0 && p[0].At == settled {
 		g.view.Settle(p[0])
+		g.followRoster()
 	}
 }
 
@@ -113,6 +105,7 @@ func (g *Group) hearRoster(settled raftlog.Position) {
 func (g *Group) hearRoll(p *peer, m *Standing) {
 	if m.Genesis == g.Genesis && g.objection(m) == nil && !g.superseded(p, m.incarnationOf(p.id)) {
 		p.answerTick = g.ticks
+		g.feed(p, p.fed || m.Sure && !g.view.Has(p.id))
 	}
 }
 
@@ -122,43 +115,42 @@ func (g *Group) tickRoster() {
 		return
 	}
 	present := func(p *peer) bool { return g.ticks-p.answerTick < rollTicks+2*surveyTicks }
-	voting := 1
 	for _, p := range g.peers {
-		if g.ticks-p.answerTick >= rollTicks && g.ticks%surveyTicks == 0 {
+		if (g.ticks-p.answerTick >= rollTicks || !p.fed && !g.view.Has(p.id)) && g.ticks%surveyTicks == 0 {
 			g.Out.Send(p.name, &Survey{})
 		}
-		if present(p) && g.view.Counts(p.id) {
-			voting++
-		}
+		g.feed(p, p.fed && present(p))
 		if p.acked.Index >= p.owed {
-			p.owed, p.levelTick = g.commit, g.ticks
+			p.owed, p.levelTick, p.levelTook = g.commit, g.ticks, g.ticks-p.levelTick
 		}
 	}
 	if len(g.view.Pending) > 0 {
 		return
 	}
-	if i := slices.IndexFunc(g.peers, func(p *peer) bool { return present(p) && !g.view.Counts(p.id) }); i >= 0 {
+	if i := slices.IndexFunc(g.peers, func(p *peer) bool { return present(p) && g.view.Has(p.id) && !g.view.Counts(p.id) }); i >= 0 {
 		g.proposeRoster(g.peers[i], false)
 		return
 	}
-	g.overruled = g.overruled && !g.majority(voting)
+	voting := g.backed(func(p *peer) bool { return present(p) && g.view.Counts(p.id) })
+	g.overruled = g.overruled && !voting
 	if g.deaf() {
 		return // A demotion could not be committed, and would still keep out the replica that comes back.
 	}
 	for _, p := range g.peers {
 		// On an idle ledger it owed no answer until it was asked.
 		silentSince := max(p.answerTick, min(p.spokeTick, p.answerTick+rollTicks), g.ledTick)
-		if g.view.Counts(p.id) && g.ticks-silentSince >= demoteTicks && g.majority(voting) {
+		if g.view.Counts(p.id) && g.ticks-silentSince >= demoteTicks && voting {
 			slog.Warn("demoting a replica that does not answer", "replica", p.name)
 			g.proposeRoster(p, true)
 			g.raft.ReportUnreachable(p.id)
 			return
 		}
 	}
+	g.changeMembers()
 }
 
 func (g *Group) proposeRoster(p *peer, demoted bool) {
-	g.Propose(roster.Of(g.Replicas, func(id uint64) bool { return id == p.id && demoted || id != p.id && !g.view.Counts(id) }).Entry())
+	g.Propose(g.view.Settled.Roster.Demote(p.id, demoted).Entry())
 }
 
 // stranded reports whether this replica could make a majority only with some that were demoted.
@@ -167,14 +159,6 @@ func (g *Group) stranded() bool {
 	if g.raft == nil || g.ticks-g.heardTick < quorumTicks {
 		return false
 	}
-	heard, counted := 1, 1
-	for _, p := range g.peers {
-		if g.ticks-p.spokeTick < quorumTicks {
-			heard++
-			if g.counts(p.id) {
-				counted++
-			}
-		}
-	}
-	return g.counts(g.id) && g.majority(heard) && !g.majority(counted)
+	heard := func(p *peer) bool { return g.ticks-p.spokeTick < quorumTicks }
+	return g.counts(g.id) && g.backed(heard) && !g.backed(func(p *peer) bool { return heard(p) && g.counts(p.id) })
 }

@@ -38,9 +38,18 @@ func (w *waking) rivalled() bool {
 	return slices.Contains(slices.Collect(maps.Values(w.answers)), true)
 }
 
+func (w *waking) heardFrom(p *peer) bool {
+	_, answered := w.answers[p]
+	return answered
+}
+
+func (g *Group) allAnswered() bool {
+	return !slices.ContainsFunc(g.peers, func(p *peer) bool { return g.view.Has(p.id) && !g.waking.heardFrom(p) })
+}
+
 // mayBeReplaced reports whether a gap between two readings of the clock calls for asking. A step of the clock looks the same.
 func (g *Group) mayBeReplaced(gap time.Duration) bool {
-	return len(g.peers) > 0 && (gap >= longPause || g.surveysAll() && gap >= startingPause)
+	return !g.Alone() && (gap >= longPause || g.surveysAll() && gap >= startingPause)
 }
 
 // surveysAll reports whether this is a start that will depose any other process. One that is vouched for deposes none.
@@ -63,7 +72,7 @@ func (g *Group) tickWaking() {
 	w := g.waking
 	switch {
 	case w == nil || (g.ticks-w.tick)%surveyTicks != 0:
-	case g.ticks-w.tick >= graceTicks && g.majority(1+len(w.answers)) && !w.rivalled():
+	case g.ticks-w.tick >= graceTicks && g.backed(w.heardFrom) && !w.rivalled():
 		g.goOn()
 	default:
 		if why := g.Doubt(); why != nil {
@@ -88,7 +97,7 @@ func (g *Group) hearWaking(p *peer, m *Standing) {
 	w.answers[p] = g.surveysAll() && known != g.incarnation() && !g.lineage.accountsFor(m.Heard)
 	// Followers do not hear each other, so a start must ask all its peers about a rival.
 	sure := m.Sure && g.view.Counts(p.id) && !g.superseded(p, m.incarnationOf(p.id)) && !g.surveysAll()
-	if (sure || len(w.answers) == len(g.peers)) && !w.rivalled() {
+	if (sure || g.allAnswered()) && !w.rivalled() {
 		g.goOn()
 	}
 }

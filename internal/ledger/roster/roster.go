@@ -1,46 +1,38 @@
-// Package roster says which of a ledger's replicas count. A leader demotes one that
-// has fallen silent, by a record in the log, and promotes it when it answers again.
+// Package roster says which replicas are a ledger's members, and which of those count. A leader changes
+// either by a record in the log. While a record is pending, both it and the one before it bind.
 //
-// Raft's quorum is always a majority of all the voters, demoted or not. A demotion only takes
+// Raft's quorum is a majority of all the members, demoted or not. A demotion only takes
 // some majorities out of use, so that a starting replica has one peer fewer to hear from.
 // lab/models/roster.pml checks the rules, and shows that each is needed.
 package roster
 
 import (
+	"hash/crc32"
 	"slices"
 
 	"example.com/relay/internal/ledger/raftlog"
 	"example.com/relay/protocol/wire"
 )
 
-// A Role is a member's part in raft. This release makes only voters, and stops at a roster with any other.
-type Role uint8
+// ID is raft's number for a replica. It follows from the name, so a newcomer knows its own before any record does.
+func ID(name string) uint64 { return uint64(crc32.ChecksumIEEE([]byte(name))) + 1 }
 
-const (
-	Voter    Role = iota
-	Learner       // It follows the log, as a spare or a newcomer does.
-	Incoming      // It votes only in the new half of a joint configuration,
-	Outgoing      // or only in the old.
-)
-
-// A Member is one replica.
+// A Member is a replica that has a vote.
 type Member struct {
-	ID      uint64 // Raft's. It is never given to another.
+	ID      uint64
 	Name    string
-	Role    Role
-	Demoted bool
+	Demoted bool // It fell silent, so its vote is not counted.
 }
 
-func (m *Member) Code(c *wire.Coder) {
-	c.Fields(&m.ID, &m.Name)
-	wire.Enum(c, &m.Role, Outgoing)
-	c.Fields(&m.Demoted)
+func (m *Member) Code(c *wire.Coder) { c.Fields(&m.ID, &m.Name, &m.Demoted) }
+
+// A Roster is the whole membership. Any other replica in the directory only follows the log.
+type Roster struct {
+	Members []Member // In order of name.
+	Serial  uint64   // Of the directory's entry by which they were chosen.
 }
 
-// A Roster is the whole membership. With no members it is the one that a ledger begins with, in which nobody is demoted.
-type Roster struct{ Members []Member }
-
-func (r *Roster) Code(c *wire.Coder) { c.Fields(wire.List(&r.Members)) }
+func (r *Roster) Code(c *wire.Coder) { c.Fields(wire.List(&r.Members), &r.Serial) }
 
 // version is the first byte of a record in the log. The book's entries have lower ones.
 const version = 128
@@ -64,31 +56,53 @@ func Decode(data []byte) (Roster, error) {
 	return e.Roster, err
 }
 
-// Of returns the roster of some voters, whose IDs are their places from 1.
-func Of(names []string, demoted func(id uint64) bool) (r Roster) {
-	for i, name := range names {
-		id := uint64(i + 1)
-		r.Members = append(r.Members, Member{ID: id, Name: name, Demoted: demoted(id)})
-	}
+// Demote returns the roster with a member demoted, or promoted.
+func (r Roster) Demote(id uint64, demoted bool) Roster {
+	r.Members = slices.Clone(r.Members)
+	r.member(id).Demoted = demoted
 	return r
 }
 
-// IsOf reports whether a roster has just these voters.
-func (r Roster) IsOf(names []string) bool {
-	return slices.Equal(r.Members, Of(names, r.demotes).Members)
+func (r Roster) member(id uint64) *Member {
+	for i := range r.Members {
+		if r.Members[i].ID == id {
+			return &r.Members[i]
+		}
+	}
+	return nil
 }
 
-func (r Roster) demotes(id uint64) bool {
-	return slices.ContainsFunc(r.Members, func(m Member) bool { return m.ID == id && m.Demoted })
+// Has reports whether a replica is a member.
+func (r Roster) Has(id uint64) bool { return r.member(id) != nil }
+
+func (r Roster) demotes(id uint64) bool { return r.Has(id) && r.member(id).Demoted }
+
+// IDs are those of the members.
+func (r Roster) IDs() (ids []uint64) {
+	for _, m := range r.Members {
+		ids = append(ids, m.ID)
+	}
+	return ids
 }
 
-// A Record is a roster with its place in the log.
+func (r Roster) majority(meets func(id uint64) bool) bool {
+	n := 0
+	for _, m := range r.Members {
+		if meets(m.ID) {
+			n++
+		}
+	}
+	return 2*n > len(r.Members)
+}
+
+// A Record is a roster with its place in the log. The one with which a ledger was founded has none.
 type Record struct {
-	At     raftlog.Position
-	Roster Roster
+	At      raftlog.Position
+	Roster  Roster
+	Guessed bool // The disk had no roster, and these are the directory's voters. They hold only if no peer knows better.
 }
 
-func (r *Record) Code(c *wire.Coder) { c.Fields(&r.At, &r.Roster) }
+func (r *Record) Code(c *wire.Coder) { c.Fields(&r.At, &r.Roster, &r.Guessed) }
 
 // A View is what one or more replicas know of the roster.
 type View struct {
@@ -98,21 +112,62 @@ type View struct {
 
 func (v *View) Code(c *wire.Coder) { c.Fields(&v.Settled, wire.List(&v.Pending)) }
 
+// Latest is the last record.
+func (v *View) Latest() *Record {
+	if n := len(v.Pending); n > 0 {
+		return &v.Pending[n-1]
+	}
+	return &v.Settled
+}
+
+// any reports whether some roster that binds meets a condition.
+func (v *View) any(meets func(Roster) bool) bool {
+	return meets(v.Settled.Roster) || slices.ContainsFunc(v.Pending, func(r Record) bool { return meets(r.Roster) })
+}
+
+// Has reports whether a replica is a member, or may be about to become one.
+func (v *View) Has(id uint64) bool { return v.any(func(r Roster) bool { return r.Has(id) }) }
+
+// Stays reports whether a replica is a member whether or not a pending record is committed. No other may
+// stand, since a survey may not reach it, and so miss what was promised to it.
+func (v *View) Stays(id uint64) bool { return !v.any(func(r Roster) bool { return !r.Has(id) }) }
+
+// Names are those of all the replicas that it Has, in order.
+func (v *View) Names() (names []string) {
+	for _, r := range append([]Record{v.Settled}, v.Pending...) {
+		for _, m := range r.Roster.Members {
+			names = append(names, m.Name)
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// Quorum reports whether a majority of each roster that binds meet a condition.
+func (v *View) Quorum(meets func(id uint64) bool) bool {
+	return !v.any(func(r Roster) bool { return !r.majority(meets) })
+}
+
+// AnyMajority reports whether a majority of some roster that binds meet a condition.
+func (v *View) AnyMajority(meets func(id uint64) bool) bool {
+	return v.any(func(r Roster) bool { return r.majority(meets) })
+}
+
 // Counts reports whether a replica's votes and acknowledgements count, and whether it may stand.
 // A demotion is obeyed once it is appended, and a promotion only once it is committed.
 func (v *View) Counts(id uint64) bool {
-	return !v.Settled.Roster.demotes(id) && !slices.ContainsFunc(v.Pending, func(r Record) bool { return r.Roster.demotes(id) })
+	return v.Has(id) && !v.any(func(r Roster) bool { return r.demotes(id) })
 }
 
 // Skips reports whether a survey can do without a replica. That is the other way round:
-// from when its demotion is committed, and only until a promotion is appended.
+// from when its demotion or its removal is committed, and only until a record that counts it is appended.
 func (v *View) Skips(id uint64) bool {
-	return v.Settled.Roster.demotes(id) && !slices.ContainsFunc(v.Pending, func(r Record) bool { return !r.Roster.demotes(id) })
+	return !v.any(func(r Roster) bool { return r.Has(id) && !r.demotes(id) })
 }
 
 // Settle takes note that a record is committed.
 func (v *View) Settle(r Record) {
-	if r.At.Index > v.Settled.At.Index {
+	if r.At.Index > v.Settled.At.Index || v.Settled.Guessed && !r.Guessed {
 		v.Settled = r
 	}
 	v.keep(func(r Record) bool { return r.At.Index > v.Settled.At.Index })

@@ -7,7 +7,8 @@
 //     and nothing that waits for a sync leaves the replica before it is durable too.
 //   - Founders are set once, before the first entry. Only a restore, or an empty log, changes them.
 //   - Unfilled and Restored are set only while the replica is stopped. A running one only clears them.
-//   - Incarnations, Confirmed, Stays and the index of Roster never go down. Confirmed is at most the replica's own incarnation.
+//   - Incarnations, Confirmed, Stays and the index of Roster never go down, though a replica that has left is forgotten.
+//     Confirmed is at most the replica's own incarnation.
 //   - No checkpoint passes a record of the roster until Roster is that record, or a later one.
 package superblock
 
@@ -33,9 +34,9 @@ type Block struct {
 	Genesis protocol.Hash // The digest of the settings, as the store has it. A running replica has its store locked.
 	Past    Past
 
-	Incarnations []uint64 // The latest that is known of each replica, by ID less one.
-	Confirmed    uint64   // The last of this replica's own that a peer said it had.
-	Stays        []uint64 // Where each replica last ran, with a count of its moves, likewise.
+	Incarnations roster.Numbers // The latest that is known of each replica.
+	Confirmed    uint64         // The last of this replica's own that a peer said it had.
+	Stays        roster.Numbers // Where each replica last ran, with a count of its moves, likewise.
 	Roster       roster.Record
 }
 

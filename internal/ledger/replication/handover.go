@@ -1,0 +1,65 @@
+package replication
+
+import (
+	"log/slog"
+
+	"go.etcd.io/raft/v3"
+
+	"example.com/relay/internal/ledger/roster"
+)
+
+// A leader that is to stop, or to lose its vote, takes no more work and has a follower stand at once.
+// That costs two round trips, where its silence would cost a failover. Nothing in this file bears on safety.
+
+// handTicks is how long a leader serves on after a handover has failed, before it tries again.
+const handTicks = 100
+
+type handover struct {
+	stopping bool
+	heir     *peer  // Nil unless this replica leads, and is handing over.
+	handedAt uint64 // The end of the log when it last began to.
+	handTick int    // When it may next try.
+}
+
+// Stop has this replica give up the lead, and stand no more. It goes on voting.
+func (g *Group) Stop() {
+	g.stopping, g.handTick = true, 0
+	g.handOver(g.view.Latest().Roster)
+}
+
+// Relieved reports whether a replica that is stopping has nothing left to wait for.
+func (g *Group) Relieved() bool {
+	if g.raft == nil || g.handTick == 0 {
+		return true
+	}
+	if g.leading {
+		return g.heir == nil || g.heir.lost
+	}
+	// With two voters, the heir needs this one to begin its term.
+	return g.leader != raft.None && g.Log.End().Term == g.Term() && g.Log.Synced() > g.handedAt
+}
+
+// handOver chooses, among some members, the one with the most of the log.
+func (g *Group) handOver(among roster.Roster) {
+	if !g.leading || g.heir != nil || g.ticks < g.handTick {
+		return
+	}
+	for _, p := range g.peers {
+		if among.Has(p.id) && g.view.Counts(p.id) && g.inTouch(p) && (g.heir == nil || p.acked.Index > g.heir.acked.Index) {
+			g.heir = p
+		}
+	}
+	if g.heir != nil {
+		slog.Info("handing over the lead", "to", g.heir.name)
+		g.handedAt, g.handTick = g.Log.End().Index, g.ticks+handTicks
+		g.raft.TransferLeader(g.heir.id)
+		g.drainRaft()
+	}
+}
+
+// tickHandover goes back to work if raft has given the handover up.
+func (g *Group) tickHandover() {
+	if g.heir != nil && (!g.leading || g.raft.BasicStatus().LeadTransferee == raft.None) {
+		g.heir = nil
+	}
+}
