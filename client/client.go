@@ -132,6 +132,11 @@ func (c *Client) Token(ctx context.Context, account string) (string, error) {
 	return call[string](ctx, c, "GET", accountPath(account)+"/token", nil)
 }
 
+// RevokeAccountToken ends the one that Token has given. The next that it gives is another.
+func (c *Client) RevokeAccountToken(ctx context.Context, account string) error {
+	return c.tell(ctx, "DELETE", accountPath(account)+"/token", nil)
+}
+
 // History reads an account's ended payments from before a cursor, or the latest if that is zero.
 func (c *Client) History(ctx context.Context, account string, before uint64) (History, error) {
 	return call[History](ctx, c, "GET", accountPath(account)+"/history?before="+strconv.FormatUint(before, 10), nil)

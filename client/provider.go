@@ -28,6 +28,8 @@ type AccountChange struct {
 	Action   Action   `json:"action"`
 	Accounts []string `json:"accounts"`
 	Reason   string   `json:"reason,omitempty"` // For the audit log. No customer sees it.
+	// Names, with Open, has the name of each account's holder. One that is empty is left as it was.
+	Names []string `json:"names,omitempty"`
 }
 
 // A ChangeResult names the accounts that were left as they were, by their places.

@@ -34,7 +34,7 @@ type Order struct {
 	Key      string    `json:"key,omitempty"`
 	Sender   string    `json:"sender"`
 	Receiver string    `json:"receiver"`
-	Amount   int64     `json:"amount"`             // Exactly what the receiver gets.
+	Amount   int64     `json:"amount,omitempty"`   // Exactly what the receiver gets.
 	MaxCost  int64     `json:"max_cost,omitempty"` // The most that the sender pays. Optional in a quote.
 	Mode     Mode      `json:"mode,omitempty"`     // Auto if empty.
 	Deadline time.Time `json:"deadline,omitzero"`  // For the receiver's signature. In 30 s if empty.
@@ -47,6 +47,23 @@ type Order struct {
 	// Urgency is how many hundredths of a percent the sender would pay, within MaxCost,
 	// to save a second. Zero asks for the cheapest route, and nil for DefaultUrgency.
 	Urgency *int `json:"urgency,omitempty"`
+
+	// Send fixes exactly what the sender pays, fees included, and MinAmount the least that the receiver may get.
+	// They take the place of Amount and MaxCost. MinAmount is optional in a quote.
+	Send      int64 `json:"send,omitempty"`
+	MinAmount int64 `json:"min_amount,omitempty"`
+	// Quote is the ID of one, in place of all four. The payment then has exactly its amounts, or fails.
+	Quote string `json:"quote,omitempty"`
+	// FirmMS asks for a quote that is firm for at least this long.
+	FirmMS int64 `json:"firm_ms,omitempty"`
+
+	// Returns is the ID of a payment that the sender has received, and is sending back. Outside a batch,
+	// Receiver may then be left out, and so may Send if all of it goes back.
+	Returns string `json:"returns,omitempty"`
+	// ReceiverName has the order refused unless the receiver's provider has the same name for the account.
+	ReceiverName string `json:"receiver_name,omitempty"`
+	// Parties is read only by the two providers, and the receipt commits to it.
+	Parties Parties `json:"parties,omitempty"`
 }
 
 const (
@@ -56,9 +73,18 @@ const (
 
 // A Quote is what an order would cost now.
 type Quote struct {
-	Mode Mode  `json:"mode"`
-	Cost int64 `json:"cost"`
-	Hops []Hop `json:"hops"`
+	ID      string    `json:"id"`      // For Order.Quote,
+	Expires time.Time `json:"expires"` // until then.
+	// FirmUntil, unless zero, is how long every connector has undertaken to hold its price. No money is set aside.
+	FirmUntil time.Time `json:"firm_until,omitzero"`
+
+	Mode    Mode   `json:"mode"`
+	Amount  int64  `json:"amount"`
+	Cost    int64  `json:"cost"` // With all the fees.
+	Fees    []Fee  `json:"fees"`
+	Rate    string `json:"rate"`     // How much of the receiver's asset one whole unit of the sender's buys, fees apart, to six figures.
+	MinSend int64  `json:"min_send"` // The least that would deliver anything on this route.
+	Hops    []Hop  `json:"hops"`
 	// DelayMS is how long distance and commits should take, if the receiver accepts at once.
 	DelayMS int64 `json:"delay_ms"`
 
@@ -66,6 +92,8 @@ type Quote struct {
 	// on this route, and on any other that the order allows. Atomic escrows wait for the verdict.
 	LockMS    int64 `json:"lock_ms,omitempty"`
 	MaxLockMS int64 `json:"max_lock_ms,omitempty"`
+	// LockedUntil is when the money is back at the latest, if the payment fails. In atomic mode that needs a quorum of its notaries.
+	LockedUntil time.Time `json:"locked_until"`
 }
 
 // A Hop is one escrow of a route.
@@ -107,10 +135,12 @@ type Payment struct {
 	Deadline time.Time `json:"deadline,omitzero"`
 	Memo     string    `json:"memo,omitempty"`
 	Updated  time.Time `json:"updated,omitzero"`
+	Returns  string    `json:"returns,omitempty"` // The ID of the payment that this one sends back.
 
 	// The rest is for the sender only.
 	Key     string          `json:"key,omitempty"`
 	Cost    int64           `json:"cost,omitempty"`
+	Fee     int64           `json:"fee,omitempty"`     // The provider's part of the cost.
 	Attempt int             `json:"attempt,omitempty"` // How many attempts were refunded before this.
 	Hops    []Hop           `json:"hops,omitempty"`
 	Failure *Error          `json:"failure,omitempty"`
@@ -160,7 +190,8 @@ type Account struct {
 	Available  int64  `json:"available"`
 	Held       int64  `json:"held"` // Locked in outgoing payments.
 	AutoAccept bool   `json:"auto_accept"`
-	Standing   string `json:"standing"` // active, frozen or closed.
+	Standing   string `json:"standing"`       // active, frozen or closed.
+	Name       string `json:"name,omitempty"` // Its holder's, against which senders' are checked.
 
 	// The same two in digits. A balance is the one number that can pass 2^53, beyond which JavaScript rounds.
 	AvailableText string `json:"available_text"`

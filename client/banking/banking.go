@@ -7,13 +7,15 @@ import (
 	"context"
 	"fmt"
 	"strings"
+
+	"example.com/relay/client"
 )
 
 const (
 	// MaxCalls is the most calls in one request, and the most reservations in one answer.
 	MaxCalls = 1000
 	// MaxTicket bounds the bytes of a ticket.
-	MaxTicket = 4096
+	MaxTicket = 16384
 	// Pool is the bank's account on its ledger. In a call it stands for the bank's own money there.
 	Pool = "pool"
 )
@@ -32,11 +34,12 @@ type Verb string
 const (
 	LookUp  Verb = "look_up" // Read an account.
 	Reserve Verb = "reserve" // Agree to a payment, and set its amount aside if it is outgoing.
+	Screen  Verb = "screen"  // Say whether a payment may happen, and change nothing.
 	Commit  Verb = "commit"  // Post its amount, and free what was set aside. It cannot be refused, and overrides a release.
 	Release Verb = "release" // Free what was set aside, and reserve nothing under this ID again. It cannot be refused.
 )
 
-// A Call may come any number of times, and in any order with others. A look-up has only Do and Account.
+// A Call may come any number of times, and in any order with others. A look-up has only Do and Account, and a screening has no ID or Ticket.
 type Call struct {
 	Do       Verb   `json:"do"`
 	Account  string `json:"account"`      // Without its ledger.
@@ -49,14 +52,18 @@ type Call struct {
 	Key          string `json:"key,omitempty"`     // The sender's, for an outgoing payment.
 	Payment      string `json:"payment,omitempty"` // The ID in its receipt, once it has one.
 	Ticket       string `json:"ticket,omitempty"`  // The wallet's own, for the core to keep while the reservation is open.
+
+	Fee     int64          `json:"fee,omitempty"`     // The part of a commit's amount that went to the bank's own fees.
+	Returns string         `json:"returns,omitempty"` // The payment that this one sends back.
+	Parties client.Parties `json:"parties,omitempty"` // In a reserve or a screening.
 }
 
 // Check says what is wrong with a call that no wallet would send.
 func (c *Call) Check() error {
 	switch {
-	case c.Do != LookUp && c.Do != Reserve && c.Do != Commit && c.Do != Release:
+	case c.Do != LookUp && c.Do != Screen && c.Do != Reserve && c.Do != Commit && c.Do != Release:
 		return fmt.Errorf("there is no call %q", c.Do)
-	case c.Account == "", c.Do != LookUp && c.ID == "", c.Do == Reserve && c.Ticket == "":
+	case c.Account == "", c.Do != LookUp && c.Do != Screen && c.ID == "", c.Do == Reserve && c.Ticket == "":
 		return fmt.Errorf("a %s lacks its account, id or ticket", c.Do)
 	case c.Amount < 0, c.Amount == 0 && (c.Do == Reserve || c.Do == Commit):
 		return fmt.Errorf("a %s has the amount %d", c.Do, c.Amount)
@@ -75,6 +82,9 @@ const (
 	Committed State = "committed"
 )
 
+// Approved is the one answer to a screening that lets a payment go on.
+const Approved State = "approved"
+
 // The refusals that a wallet passes on. It takes any other for Declined.
 const (
 	UnknownAccount    = "unknown_account"
@@ -90,6 +100,7 @@ type Answer struct {
 	State     State  `json:"state,omitempty"`
 	Available int64  `json:"available,omitempty"`
 	Reserved  int64  `json:"reserved,omitempty"`
+	Name      string `json:"name,omitempty"`   // For a look-up: its holder's, against which senders' are checked.
 	Mirror    int64  `json:"mirror,omitempty"` // For a look-up of Pool: all that has been committed as incoming, less all as outgoing.
 }
 

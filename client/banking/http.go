@@ -16,7 +16,7 @@ import (
 	standard "github.com/standard-webhooks/standard-webhooks/libraries/go"
 )
 
-const maxBody = 16 << 20
+const maxBody = 32 << 20
 
 type (
 	callsRequest struct {

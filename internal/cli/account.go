@@ -35,8 +35,10 @@ func balanceCommand() *cobra.Command {
 func historyCommand() *cobra.Command {
 	var s session
 	var limit uint
+	var ids bool
 	cmd := &cobra.Command{Use: "history ACCOUNT", Short: "List an account's payments, newest first", Args: cobra.ExactArgs(1)}
 	cmd.Flags().UintVar(&limit, "limit", 20, "the most payments to list; 0 for all")
+	cmd.Flags().BoolVar(&ids, "ids", false, "show each payment's id, by which it can be returned, in place of its key")
 	return s.account(cmd, func(wallet *client.Client, args []string) error {
 		payments, limit := []client.Payment{}, cmp.Or(limit, math.MaxUint)
 		for before, more := uint64(0), true; more && uint(len(payments)) < limit; {
@@ -53,20 +55,27 @@ func historyCommand() *cobra.Command {
 			before, more = page.Before, page.Before != 0
 		}
 		payments = payments[:min(limit, uint(len(payments)))]
-		return s.answer(payments, func() { s.printHistory(args[0], payments) })
+		return s.answer(payments, func() { s.printHistory(args[0], payments, ids) })
 	})
 }
 
-func (s *session) printHistory(account string, payments []client.Payment) {
+func (s *session) printHistory(account string, payments []client.Payment, ids bool) {
 	if len(payments) == 0 {
 		s.say("%s has no payments yet.", account)
 		return
 	}
 	var rows [][]string
+	heading := "key"
 	for _, p := range payments {
 		who, change := "to "+p.Receiver, "-"+s.money.format(account, cmp.Or(p.Cost, p.Amount)) // A plain transfer costs its amount.
 		if p.Incoming {
 			who, change = "from "+p.Sender, "+"+s.money.format(account, p.Amount)
+		}
+		if p.Returns != "" {
+			who = "returned " + who
+		}
+		if ids {
+			heading, p.Key = "id", p.ID
 		}
 		if p.State != client.Paid {
 			change = ""
@@ -74,7 +83,7 @@ func (s *session) printHistory(account string, payments []client.Payment) {
 		rows = append(rows, []string{p.Updated.Local().Format(time.DateTime), stateOf(p.State), who,
 			s.money.format(p.Receiver, p.Amount), change, string(p.Mode), printable(p.Key), memoOf(p.Memo)})
 	}
-	s.table("lllrrlll", []string{"when", "state", "who", "amount", "change", "mode", "key", "memo"}, rows)
+	s.table("lllrrlll", []string{"when", "state", "who", "amount", "change", "mode", heading, "memo"}, rows)
 }
 
 func statementCommand() *cobra.Command {

@@ -21,12 +21,25 @@ const busyPause = 100 * time.Millisecond
 // orderFlags are what pay and quote ask beyond their arguments.
 type orderFlags struct {
 	mode, maxCost   string
+	send, minAmount string
+	name, parties   string
 	within, maxLock time.Duration
 	urgency         int
 }
 
 func (f *orderFlags) addTo(cmd *cobra.Command) {
-	cmd.Args = cobra.MinimumNArgs(3)
+	cmd.Args = func(cmd *cobra.Command, args []string) error {
+		if f.send == "" && !cmd.Flags().Changed("quote") {
+			return cobra.MinimumNArgs(3)(cmd, args)
+		} else if len(args) != 2 {
+			return errors.New("with --send or --quote, name only the sender and the receiver")
+		}
+		return nil
+	}
+	cmd.Flags().StringVar(&f.send, "send", "", "in place of AMOUNT: exactly what to pay, fees included, an `amount` in the sender's asset")
+	cmd.Flags().StringVar(&f.minAmount, "min-amount", "", "if what is sent is fixed: the least to deliver, an `amount` in the receiver's asset (default: the quote less 1%)")
+	cmd.Flags().StringVar(&f.name, "name", "", "refuse unless the receiver's provider has this name for the account")
+	cmd.Flags().StringVar(&f.parties, "parties", "", "a JSON `file` that says who the sender and the receiver are, for their providers alone")
 	cmd.Flags().StringVar(&f.mode, "mode", "auto", "atomic, universal, or auto: atomic if possible")
 	cmd.Flags().StringVar(&f.maxCost, "max-cost", "", "the most to pay, an `amount` in the sender's asset (default: the quote plus 1%)")
 	cmd.Flags().DurationVar(&f.within, "deadline", 30*time.Second, "how long the receiver has to sign")
@@ -57,115 +70,173 @@ func (s *session) order(args []string, f orderFlags) (o client.Order, err error)
 	if _, err = parseAddress(o.Receiver); err != nil {
 		return o, err
 	}
-	if o.Amount, err = s.money.parse(o.Receiver, args[2:]...); err != nil {
+	amount := func(address, text string) (n int64) {
+		if text != "" && err == nil {
+			n, err = s.money.parse(address, text)
+		}
+		return n
+	}
+	o.Amount, o.MaxCost = amount(o.Receiver, strings.Join(args[2:], " ")), amount(o.Sender, f.maxCost)
+	o.Send, o.MinAmount, o.ReceiverName = amount(o.Sender, f.send), amount(o.Receiver, f.minAmount), f.name
+	if err != nil || f.parties == "" {
 		return o, err
 	}
-	if f.maxCost != "" {
-		o.MaxCost, err = s.money.parse(o.Sender, f.maxCost)
-	}
+	parties, err := readJSON(f.parties)
+	o.Parties = client.Parties(parties)
 	return o, err
 }
 
 func quoteCommand() *cobra.Command {
 	var s session
 	var flags orderFlags
-	cmd := &cobra.Command{Use: "quote SENDER RECEIVER AMOUNT", Short: "Show what a payment would cost, and lock nothing"}
+	var firm time.Duration
+	cmd := &cobra.Command{Use: "quote SENDER RECEIVER {AMOUNT | --send AMOUNT}", Short: "Show what a payment would cost, and lock nothing"}
+	cmd.Flags().DurationVar(&firm, "firm", 0, "take only a route whose prices are firm for this long")
 	flags.addTo(cmd)
 	return s.account(cmd, func(wallet *client.Client, args []string) error {
 		o, err := s.order(args, flags)
 		if err != nil {
 			return err
 		}
+		o.FirmMS = firm.Milliseconds()
 		q, err := wallet.Quote(s.ctx, o)
 		if err != nil {
 			return err
 		}
 		return s.answer(q, func() {
 			s.say("%s for %s would cost %s %s (%s).",
-				s.money.format(o.Receiver, o.Amount), o.Receiver, o.Sender, bold.of(s.money.format(o.Sender, q.Cost)), q.Mode)
+				s.money.format(o.Receiver, q.Amount), o.Receiver, o.Sender, bold.of(s.money.format(o.Sender, q.Cost)), q.Mode)
 			s.printHops(o.Sender, q.Hops)
+			s.printPrices(o, q)
 			if q.DelayMS >= 100 {
 				s.say("It should take about %.1f s, if the receiver accepts at once.", float64(q.DelayMS)/1000)
 			}
 			if q.Mode == client.Universal {
 				s.say("If a connector stalls, the money is back at most %v after the deadline, or %v on another route.",
 					time.Duration(q.LockMS)*time.Millisecond, time.Duration(q.MaxLockMS)*time.Millisecond)
+			} else {
+				s.say("If it fails, the notaries free the money by the deadline, which is %v after the order.", flags.within)
 			}
+			holds := "It is not firm, so it fails if a price rises."
+			if !q.FirmUntil.IsZero() {
+				holds = "It is firm until " + q.FirmUntil.Local().Format(time.TimeOnly) + "."
+			}
+			s.say("%s To pay exactly this:\n  %s", holds, s.pasteable("pay", o.Sender, o.Receiver, "--quote", q.ID))
 		})
 	})
+}
+
+func (s *session) printPrices(o client.Order, q client.Quote) {
+	from, _ := s.money.of(o.Sender)
+	to, _ := s.money.of(o.Receiver)
+	s.say("The rate is %s %s for 1 %s, and the least that can be sent is %s.", q.Rate, to.Asset, from.Asset, from.format(q.MinSend))
+	for _, fee := range q.Fees {
+		s.say("%s takes a fee of %s.", fee.By, s.money.format(fee.Ledger, fee.Amount))
+	}
+}
+
+// payFlags are what pay and return ask beyond an order's.
+type payFlags struct {
+	key, memo, receipt string
+	noWait             bool
+}
+
+func (f *payFlags) addTo(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&f.key, "key", "", "a name for the payment: repeating it never pays twice (default: a new one)")
+	cmd.Flags().StringVar(&f.memo, "memo", "", "a note for the receiver, which becomes part of the receipt")
+	cmd.Flags().StringVar(&f.receipt, "receipt", "", "save the receipt in this `file`")
+	cmd.Flags().BoolVar(&f.noWait, "no-wait", false, "return once the payment has started")
+	cmd.MarkFlagsMutuallyExclusive("no-wait", "receipt")
 }
 
 func payCommand() *cobra.Command {
 	var s session
 	var flags orderFlags
-	var key, memo, receipt string
-	var noWait bool
+	var paying payFlags
+	var quote string
 	var many payrollFlags
 	cmd := &cobra.Command{
-		Use:   "pay SENDER {RECEIVER AMOUNT | --file FILE --key NAME}",
+		Use:   "pay SENDER {RECEIVER AMOUNT | RECEIVER --send AMOUNT | --file FILE --key NAME}",
 		Short: "Pay someone on any ledger",
 		Long:  "Pay someone on any ledger. AMOUNT is exactly what the receiver gets, in the receiver's asset.",
 		Example: `  relay pay kenya:1 japan:2 1500 JPY
+  relay pay kenya:1 japan:2 --send "5000 KES" --name "Sato Hanako"
   relay pay japan:2 kenya:1 12.50 KES --mode universal --max-cost 40 --key rent-01
   relay pay kenya:1 --file wages.csv --key wages-2027-01 --dry-run`,
 	}
 	flags.addTo(cmd)
-	cmd.Flags().StringVar(&key, "key", "", "a name for the payment: repeating it never pays twice (default: a new one)")
-	cmd.Flags().StringVar(&memo, "memo", "", "a note for the receiver, which becomes part of the receipt")
-	cmd.Flags().StringVar(&receipt, "receipt", "", "save the receipt in this `file`")
-	cmd.Flags().BoolVar(&noWait, "no-wait", false, "return once the payment has started")
-	cmd.MarkFlagsMutuallyExclusive("no-wait", "receipt")
-	many.addTo(cmd, &key)
+	paying.addTo(cmd)
+	cmd.Flags().StringVar(&quote, "quote", "", "in place of AMOUNT: pay exactly the amounts of the quote with this `id`, or fail")
+	many.addTo(cmd, &paying.key)
 	return s.account(cmd, func(wallet *client.Client, args []string) error {
 		if many.file != "" {
-			return s.payFile(cmd.Context(), wallet, args[0], key, flags, many)
+			return s.payFile(cmd.Context(), wallet, args[0], paying.key, flags, many)
 		}
 		o, err := s.order(args, flags)
 		if err != nil {
 			return err
 		}
-		o.Key, o.Memo = cmp.Or(key, client.NewKey()), memo
-		p, err := s.start(wallet, o)
-		if _, named := errors.AsType[*client.Error](err); named && !refused(err, protocol.Unavailable) {
-			return err
+		if o.Quote = quote; quote != "" && !cmd.Flags().Changed("deadline") {
+			o.Deadline = time.Time{} // So that a repeat is the same order.
 		}
-		if err == nil && !noWait {
-			p, err = s.finish(wallet, p)
-		}
-		if err != nil { // Whatever its name, it says nothing of the order.
-			unknown := refusal(protocol.Unavailable, "%s\nThe payment may still go through. To find out: %s",
-				strings.TrimPrefix(err.Error(), string(protocol.Unavailable)+": "), s.pasteable("status", o.Sender, o.Key))
-			return &unknownOutcome{unknown, o.Key}
-		}
-		if err := s.printPayment(p); err != nil {
-			return err
-		}
-		switch {
-		case p.State == client.Paid && receipt != "":
-			return s.saveReceipt(wallet, p.Sender, p.Key, receipt)
-		case p.State == client.Refunded || p.State == client.Refused:
-			return &ExitError{Status: 1}
-		}
-		return nil
+		return s.pay(wallet, o, paying)
 	})
+}
+
+// pay sends an order, and tells how it ended.
+func (s *session) pay(wallet *client.Client, o client.Order, f payFlags) error {
+	o.Key, o.Memo = cmp.Or(f.key, client.NewKey()), f.memo
+	p, err := s.start(wallet, o)
+	if _, named := errors.AsType[*client.Error](err); named && !refused(err, protocol.Unavailable) {
+		return err
+	}
+	if err == nil && !f.noWait {
+		p, err = s.finish(wallet, p)
+	}
+	if err != nil { // Whatever its name, it says nothing of the order.
+		unknown := refusal(protocol.Unavailable, "%s\nThe payment may still go through. To find out: %s",
+			strings.TrimPrefix(err.Error(), string(protocol.Unavailable)+": "), s.pasteable("status", o.Sender, o.Key))
+		return &unknownOutcome{unknown, o.Key}
+	}
+	if err := s.printPayment(p); err != nil {
+		return err
+	}
+	switch {
+	case p.State == client.Paid && f.receipt != "":
+		return s.saveReceipt(wallet, p.Sender, p.Key, f.receipt)
+	case p.State == client.Refunded || p.State == client.Refused:
+		return &ExitError{Status: 1}
+	}
+	return nil
 }
 
 // start hands an order to its wallet, with a limit on its cost if it has none.
 func (s *session) start(wallet *client.Client, o client.Order) (client.Payment, error) {
+	if o.Quote != "" { // Only the wallet can tell whether an earlier order had this one.
+		s.say("Paying %s what was quoted, as %s.", o.Receiver, o.Key)
+		return wallet.Pay(s.ctx, o)
+	}
 	// A repeat must be answered even if prices have moved or the route is gone.
 	if p, err := s.earlier(wallet, o); !refused(err, protocol.NotFound) {
 		return p, err
 	}
 	asked := o
-	if o.MaxCost == 0 {
+	if o.MaxCost == 0 && o.MinAmount == 0 {
 		q, err := wallet.Quote(s.ctx, o)
 		if err != nil {
 			return client.Payment{}, err
 		}
-		o.Mode, o.MaxCost = q.Mode, payroll.Limit(q.Cost)
+		if o.Mode = q.Mode; o.Send == 0 {
+			o.MaxCost = payroll.Limit(q.Cost)
+		} else {
+			o.MinAmount = q.Amount - q.Amount/100
+		}
 	}
-	s.say("Paying %s to %s for at most %s, as %s.",
-		s.money.format(o.Receiver, o.Amount), o.Receiver, s.money.format(o.Sender, o.MaxCost), o.Key)
+	if o.Send != 0 {
+		s.say("Paying %s to %s for at least %s, as %s.", s.money.format(o.Sender, o.Send), o.Receiver, s.money.format(o.Receiver, o.MinAmount), o.Key)
+	} else {
+		s.say("Paying %s to %s for at most %s, as %s.", s.money.format(o.Receiver, o.Amount), o.Receiver, s.money.format(o.Sender, o.MaxCost), o.Key)
+	}
 	p, err := wallet.Pay(s.ctx, o)
 	if !refused(err, protocol.KeyReused) {
 		return p, err
@@ -183,7 +254,7 @@ func (s *session) earlier(wallet *client.Client, o client.Order) (client.Payment
 	switch {
 	case err != nil:
 		return p, err
-	case p.Receiver != o.Receiver || p.Amount != o.Amount || p.Memo != o.Memo:
+	case p.Receiver != o.Receiver || p.Memo != o.Memo || p.Returns != o.Returns, o.Amount != 0 && p.Amount != o.Amount, o.Send != 0 && p.Cost != 0 && p.Cost != o.Send:
 		return p, refusal(protocol.KeyReused, "%s has already used the key %s for another payment", o.Sender, o.Key)
 	case o.Mode != client.Auto && p.Mode != "" && p.Mode != o.Mode:
 		return p, refusal(protocol.KeyReused, "%s has already used the key %s for such a payment in %s mode, which is %s", o.Sender, o.Key, p.Mode, p.State)

@@ -29,7 +29,7 @@ func (f *payrollFlags) addTo(cmd *cobra.Command, key *string) {
 	cmd.Flags().BoolVar(&f.dry, "dry-run", false, "with --file: check and price every row, and send nothing")
 	cmd.Flags().BoolVar(&f.retry, "retry-failed", false, "with --file: send again the rows that failed in an earlier run")
 	cmd.Flags().StringVar(&f.results, "results", "", "with --file: write each row's outcome to this `file` (default: beside it, as NAME.results.csv)")
-	for _, single := range []string{"memo", "receipt", "no-wait", "max-cost"} {
+	for _, single := range []string{"memo", "receipt", "no-wait", "max-cost", "send", "min-amount", "quote", "name", "parties"} {
 		cmd.MarkFlagsMutuallyExclusive("file", single)
 	}
 	forOne := cmd.Args

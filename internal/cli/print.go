@@ -127,6 +127,9 @@ func (s *session) printOutcome(p client.Payment) {
 	switch p.State {
 	case client.Paid:
 		s.say("%s %s got %s, and %s paid %s (%s).", green.of("Paid."), p.Receiver, bold.of(amount), p.Sender, bold.of(cost), p.Mode)
+		if p.Fee != 0 {
+			s.say("Of that, its provider's fee was %s.", s.money.format(p.Sender, p.Fee))
+		}
 	case client.Refunded:
 		s.say("%s %s has all its money back.%s", red.of("Refunded."), p.Sender, why(p.Failure))
 	case client.Refused:

@@ -88,27 +88,38 @@ func listAccountsCommand() *cobra.Command {
 
 func changeAccountsCommand(action client.Action, did, short string) *cobra.Command {
 	var s session
-	var file, reason string
+	var file, reason, name string
 	cmd := &cobra.Command{
 		Use: string(action) + " {ACCOUNT... | LEDGER --file FILE}", Short: short,
 		Args: func(_ *cobra.Command, args []string) error {
 			if len(args) == 0 || file != "" && (len(args) > 1 || strings.Contains(args[0], ":")) {
 				return errors.New("name some accounts, or else a ledger and a --file")
 			}
+			if name != "" && (len(args) > 1 || file != "") {
+				return errors.New("--name is for one account: for more, give the file a column \"name\"")
+			}
 			return nil
 		},
+	}
+	if action == client.Open {
+		cmd.Flags().StringVar(&name, "name", "", "its holder's, for senders to check; a file may have a column \"name\"")
 	}
 	cmd.Flags().StringVar(&file, "file", "", "take the accounts from the column \"account\" of this CSV `file`")
 	cmd.Flags().StringVar(&reason, "reason", "", "why, for the audit log")
 	return s.unhurried(s.provider(cmd, func(wallet *client.Client, accounts []string) (err error) {
+		names := append(make([]string, len(accounts)-1), name)
 		if file != "" {
-			if accounts, err = readAccounts(file, accounts[0]); err != nil {
+			if accounts, names, err = readAccounts(file, accounts[0]); err != nil {
 				return err
 			}
 		}
 		changed, failures := 0, map[string]*client.Error{}
 		for some := range slices.Chunk(accounts, client.MaxBatch) {
-			result, err := wallet.ChangeAccounts(s.ctx, client.AccountChange{Action: action, Accounts: some, Reason: reason})
+			change := client.AccountChange{Action: action, Accounts: some, Reason: reason}
+			if action == client.Open {
+				change.Names, names = names[:len(some)], names[len(some):]
+			}
+			result, err := wallet.ChangeAccounts(s.ctx, change)
 			if err != nil {
 				s.say("%s %s so far. It is safe to repeat the command.", did, count(changed, "account", "accounts"))
 				return err
@@ -129,11 +140,11 @@ func changeAccountsCommand(action client.Action, did, short string) *cobra.Comma
 	}))
 }
 
-// readAccounts takes addresses, or bare names on one ledger.
-func readAccounts(file, ledger string) (accounts []string, _ error) {
-	table, err := sheet.Open(file, []sheet.Column{{Names: []string{"account"}, Required: true}})
+// readAccounts takes addresses, or bare names on one ledger, and their holders' names.
+func readAccounts(file, ledger string) (accounts, names []string, _ error) {
+	table, err := sheet.Open(file, []sheet.Column{{Names: []string{"account"}, Required: true}, {Names: []string{"name"}}})
 	if err != nil {
-		return nil, refusal(protocol.Malformed, "%v", err)
+		return nil, nil, refusal(protocol.Malformed, "%v", err)
 	}
 	for _, row := range table.Rows {
 		address := row.Cells[0]
@@ -141,11 +152,11 @@ func readAccounts(file, ledger string) (accounts []string, _ error) {
 			address = ledger + ":" + address
 		}
 		if _, err := protocol.ParseAddress(address); err != nil {
-			return nil, refusal(protocol.Malformed, "%s, line %d: %v", file, row.Line, err)
+			return nil, nil, refusal(protocol.Malformed, "%s, line %d: %v", file, row.Line, err)
 		}
-		accounts = append(accounts, address)
+		accounts, names = append(accounts, address), append(names, row.Cells[1])
 	}
-	return accounts, nil
+	return accounts, names, nil
 }
 
 func depositCommand() *cobra.Command {

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -48,7 +49,7 @@ func (s *session) saveReceipt(wallet *client.Client, sender, key, path string) e
 
 func verifyCommand() *cobra.Command {
 	var s session
-	var trust, directory string
+	var trust, directory, parties string
 	cmd := &cobra.Command{
 		Use: "verify RECEIPT", Short: "Check a receipt, offline, against the keys that you trust",
 		Long: `Check a receipt, offline, against the keys that you trust. RECEIPT is a file, or - for standard input.
@@ -58,6 +59,7 @@ It also warns of any signer whose key the directory shows as stolen.`,
 	cmd.Flags().StringVar(&trust, "trust", "", "the `file` of keys that you trust (default: "+local.TrustFile+" in the network's folder)")
 	cmd.Flags().StringVar(&directory, "directory", "", "the `file` to look for revocations in (default: each "+local.DirectoryFile+
 		" in the network's folder, beside the receipt or the trusted keys, or here)")
+	cmd.Flags().StringVar(&parties, "parties", "", "also check that the payment had the party data in this `file`, from \"relay parties\"")
 	cmd.Flags().BoolVar(&s.json, "json", false, "print JSON")
 	return s.command(cmd, func(args []string) (err error) {
 		var text []byte
@@ -68,6 +70,9 @@ It also warns of any signer whose key the directory shows as stolen.`,
 		}
 		if err == nil {
 			text, err = config.Text(text)
+		}
+		if err == nil && parties != "" {
+			text, err = withParties(text, parties)
 		}
 		if err != nil {
 			return err
@@ -84,6 +89,22 @@ It also warns of any signer whose key the directory shows as stolen.`,
 	})
 }
 
+// withParties puts a file's party data in a receipt.
+func withParties(receipt []byte, path string) ([]byte, error) {
+	var r protocol.Receipt
+	if err := config.DecodeJSON(receipt, &r); err != nil {
+		return nil, refusal(protocol.Malformed, "this is not a receipt: %v", err)
+	}
+	text, err := readJSON(path)
+	if err != nil {
+		return nil, err
+	}
+	if r.Parties = new(protocol.Parties); config.DecodeJSON(text, r.Parties) != nil {
+		return nil, refusal(protocol.Malformed, "%s must have a salt and data, as \"relay parties\" prints them", path)
+	}
+	return json.Marshal(&r)
+}
+
 // directoriesIn may read anybody's folder. Each entry is signed by its own firm, so a false file can at worst lack a revocation.
 func directoriesIn(warnings io.Writer, folders ...string) (found []*config.Directory) {
 	slices.Sort(folders)
@@ -98,7 +119,7 @@ func directoriesIn(warnings io.Writer, folders ...string) (found []*config.Direc
 }
 
 var flaws = map[protocol.Refusal]string{
-	protocol.BadTerms:           "its details are not the ones that were signed for",
+	protocol.BadTerms:           "its details or parties are not the ones that were signed for",
 	protocol.WrongReceiver:      "it names a key that you do not trust to sign for the receiver",
 	protocol.BadSignature:       "the receiver did not sign it",
 	protocol.BadCertificate:     "it does not prove that the committee's verdict was to execute",
@@ -132,6 +153,12 @@ func (s *session) verify(text []byte, trustFile string, directories ...*config.D
 		amount := currency{Asset: ledger.Asset, Scale: int(ledger.Scale)}.format(int64(d.Amount))
 		from := strings.TrimSpace(d.Sender.String() + " " + memoOf(d.Memo))
 		s.say("%s %s signed for %s from %s.", green.of("Valid."), d.Receiver, bold.of(amount), from)
+		if d.Returns != (protocol.PaymentID{}) {
+			s.say("It returns the payment %s.", d.Returns)
+		}
+		if r.Parties != nil {
+			s.say("Its party data is %s.", printable(r.Parties.Data))
+		}
 		if r.Terms.Mode == protocol.Atomic {
 			s.say("The verdict to execute is signed by %s, of a committee of %d.", signers(&r, verifier), len(r.Committee.Members))
 		}

@@ -76,10 +76,10 @@ func Main(more ...*cobra.Command) int {
 		&cobra.Group{ID: GroupNodes, Title: "One node:"},
 	)
 	root.AddCommand(demoCommand(), upCommand(), consoleCommand(), initCommand(), statusCommand())
-	root.AddCommand(payCommand(), quoteCommand(), balanceCommand(), historyCommand(), statementCommand())
+	root.AddCommand(payCommand(), quoteCommand(), checkNameCommand(), returnCommand(), balanceCommand(), historyCommand(), statementCommand())
 	root.AddCommand(offersCommand(), acceptCommand(), declineCommand(), autoAcceptCommand(), receiptCommand(), verifyCommand())
 	root.AddCommand(suspendedCommand(), confirmCommand())
-	root.AddCommand(accountsCommand(), depositCommand(), withdrawCommand(), tokensCommand(), exportCommand(), auditCommand(), bankCommand())
+	root.AddCommand(accountsCommand(), depositCommand(), withdrawCommand(), feesCommand(), tokensCommand(), partiesCommand(), exportCommand(), auditCommand(), bankCommand())
 	root.AddCommand(openCommand(), issueCommand(), redeemCommand(), transferCommand())
 	root.AddCommand(keygenCommand(), keysCommand(), directoryCommand(), checkCommand(), adminCommand(), archiveCommand(), liquidityCommand(), deskCommand(), versionCommand())
 	root.AddCommand(nodeCommands()...)

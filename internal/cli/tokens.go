@@ -76,11 +76,15 @@ func listTokensCommand() *cobra.Command {
 
 func revokeTokenCommand() *cobra.Command {
 	var s session
-	cmd := &cobra.Command{Use: "revoke LEDGER NAME", Short: "End one for good", Args: cobra.ExactArgs(2)}
+	cmd := &cobra.Command{Use: "revoke {LEDGER NAME | ACCOUNT}", Short: "End a named one for good, or an account's own", Args: cobra.RangeArgs(1, 2)}
 	return s.provider(cmd, func(wallet *client.Client, args []string) error {
-		if err := wallet.RevokeToken(s.ctx, args[1]); err != nil {
+		revoke, name := wallet.RevokeToken, args[len(args)-1]
+		if len(args) == 1 {
+			revoke = wallet.RevokeAccountToken
+		}
+		if err := revoke(s.ctx, name); err != nil {
 			return err
 		}
-		return s.answer(map[string]string{"revoked": args[1]}, func() { s.say("The token %s is revoked.", args[1]) })
+		return s.answer(map[string]string{"revoked": name}, func() { s.say("The token %s is revoked.", name) })
 	})
 }

@@ -13,7 +13,10 @@ import (
 type Bank struct {
 	URL        string   `toml:"url"`
 	SecretFile string   `toml:"secret_file" comment:"At least 24 random bytes in base64, with which requests and answers are signed."`
-	Prefixes   []string `toml:"prefixes" comment:"The accounts whose names begin with one of these are the core's. One can be added, and never removed."`
+	Prefixes   []string `toml:"prefixes,omitempty" comment:"The accounts whose names begin with one of these are the core's. One can be added, and never removed."`
+	// Screen lets a provider turn a payment away before any money is locked. It is off since the core must then
+	// answer two more calls for each payment. Turn it on where the law asks for screening. See journal/remittance.md.
+	Screen bool `toml:"screen,omitempty" comment:"Have the core screen every payment, of any account, before money is locked."`
 	// PlainHTTP is off for the same reason as a webhook's.
 	PlainHTTP bool `toml:"plain_http,omitempty" comment:"Allow plain HTTP beyond this machine."`
 }
@@ -24,8 +27,8 @@ func (r *review) bank(b *Bank) {
 	r.need(err == nil && (u.Scheme == "http" || u.Scheme == "https") && u.Host != "", "bank.url", "the core's url must start with http:// or https://")
 	_, err = ReadSecret(r.Resolve(b.SecretFile))
 	r.need(err == nil, "bank.secret_file", "%v: make one with \"openssl rand -base64 32\"", err)
-	r.need(len(b.Prefixes) > 0 && len(b.Prefixes) <= protocol.MaxPrefixes, "bank.prefixes",
-		"list from 1 to %d beginnings of your customers' account numbers, as in prefixes = ['254']", protocol.MaxPrefixes)
+	r.need((len(b.Prefixes) > 0 || b.Screen) && len(b.Prefixes) <= protocol.MaxPrefixes, "bank.prefixes",
+		"list from 1 to %d beginnings of your customers' account numbers, as in prefixes = ['254'], or set screen = true if the core only screens", protocol.MaxPrefixes)
 	for i, prefix := range b.Prefixes {
 		overlaps := func(other string) bool { return strings.HasPrefix(prefix, other) || strings.HasPrefix(other, prefix) }
 		r.need(protocol.ValidName(prefix), "bank.prefixes", "%q must be made of letters, digits, - and _", prefix)

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -28,6 +27,7 @@ const (
 // A Wallet is the sender's, as a client.Client has it.
 type Wallet interface {
 	Info(context.Context) (client.Info, error)
+	Account(ctx context.Context, account string) (client.Account, error)
 	Quote(context.Context, client.Order) (client.Quote, error)
 	Pay(context.Context, client.Order) (client.Payment, error)
 	Payment(ctx context.Context, sender, key string) (client.Payment, error)
@@ -47,8 +47,8 @@ type Run struct {
 	// Patience is how long the wallet may leave one call unanswered, beyond a payment's own time. Zero is for ever.
 	Patience time.Duration
 
-	done   atomic.Int64
-	quotes sync.Map // Of functions that return one, by ledger and amount.
+	done  atomic.Int64
+	spare float64 // The share of the unsent rows' cost that the sender has beyond that.
 }
 
 // Done is how many rows the present step has finished with. Any goroutine may ask.
@@ -135,9 +135,14 @@ func (r *Run) Survey(ctx context.Context) error {
 	for i, fault := range faults {
 		wrong.add(r.Rows[i].Line, fault)
 	}
-	if err == nil && len(wrong) > 0 {
+	if err != nil {
+		return err
+	} else if len(wrong) > 0 {
 		return fmt.Errorf("nothing was sent, because of these rows:\n%w", wrong)
 	}
+	sender, err := insist(ctx, r.Patience, func(ctx context.Context) (client.Account, error) { return r.Wallet.Account(ctx, r.Order.Sender) })
+	cost := max(Summarize(r.Rows).Unsent.Cost, 1)
+	r.spare = min(max(float64(sender.Available-cost)/float64(cost), 0), 1)
 	return err
 }
 
@@ -191,11 +196,7 @@ func (r *Run) order(row *Row) client.Order {
 }
 
 func (r *Run) quote(ctx context.Context, row *Row) (client.Quote, error) {
-	ledger, _, _ := strings.Cut(row.Receiver, ":")
-	quote, _ := r.quotes.LoadOrStore(fmt.Sprint(ledger, " ", row.Amount), sync.OnceValues(func() (client.Quote, error) {
-		return insist(ctx, r.Patience, func(ctx context.Context) (client.Quote, error) { return r.Wallet.Quote(ctx, r.order(row)) })
-	}))
-	return quote.(func() (client.Quote, error))()
+	return insist(ctx, r.Patience, func(ctx context.Context) (client.Quote, error) { return r.Wallet.Quote(ctx, r.order(row)) })
 }
 
 func (row *Row) show(p *client.Payment) {
@@ -230,7 +231,8 @@ func (r *Run) Pay(ctx context.Context) error {
 
 func (r *Run) send(ctx context.Context, row *Row) error {
 	o := r.order(row)
-	o.Mode, o.MaxCost, row.State = row.mode, Limit(row.Cost), Unknown
+	// A bank's core reserves the whole limit, so a row has no more margin than its share of what the sender can spare.
+	o.Mode, o.MaxCost, row.State = row.mode, min(Limit(row.Cost), row.Cost+int64(float64(row.Cost)*r.spare)), Unknown
 	p, err := insist(ctx, r.Patience, func(ctx context.Context) (client.Payment, error) { return r.Wallet.Pay(ctx, o) })
 	if err == nil {
 		row.show(&p)

@@ -5,6 +5,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet/customer"
+	"example.com/relay/internal/wallet/payee"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -34,7 +35,7 @@ func (w *Wallet) Account(address string, done Answer[client.Account]) {
 			done(client.Account{
 				Account: address, Asset: w.home.Ledger.Asset, Scale: w.home.Ledger.Scale,
 				Available: int64(balance.Available), Held: int64(balance.Held), AutoAccept: w.receiver.AutoAccepts(balance.Account),
-				Standing:      balance.Standing.String(),
+				Standing: balance.Standing.String(), Name: payee.Name(w.rows.Peek(), balance.Account),
 				AvailableText: strconv.FormatInt(int64(balance.Available), 10), HeldText: strconv.FormatInt(int64(balance.Held), 10),
 			}, nil)
 		}
@@ -47,6 +48,25 @@ func (w *Wallet) Account(address string, done Answer[client.Account]) {
 		w.home.LearnFrom(b.Account, b)
 		balance = b
 		arrived()
+	})
+}
+
+// Received reads a payment that has been made to an account.
+func (w *Wallet) Received(address, id string, done Answer[customer.Received]) {
+	var payment protocol.PaymentID
+	account, refusal := w.home.Account(address)
+	if refusal == nil && payment.UnmarshalText([]byte(id)) != nil {
+		refusal = Refuse(protocol.Malformed, "a payment's id is 64 hexadecimal digits, as in the account's history")
+	}
+	if refusal != nil {
+		done(customer.Received{}, refusal)
+		return
+	}
+	w.receiver.Received(account, payment, func(received customer.Received, why protocol.Refusal) {
+		if why != protocol.OK {
+			refusal = customer.Explain(why, "")
+		}
+		done(received, refusal)
 	})
 }
 

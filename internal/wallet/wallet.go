@@ -75,6 +75,7 @@ func New(c *config.Node, now protocol.Instant) (*Wallet, error) {
 	w.receiver = receive.New(c, &w.out, w.home, w.market, postbox, w.rows)
 	w.receiver.Untaken, w.receiver.Ordered = w.untaken, w.sender.Details
 	w.equip(c)
+	w.sender.Originals = w.receiver.Received
 	w.setTime(now)
 	return w, nil
 }
@@ -87,7 +88,8 @@ func (w *Wallet) equip(c *config.Node) {
 		w.receiver.NeverAutoAccept = func(memo string) bool { return strings.HasPrefix(memo, customer.BillPrefix) }
 	}
 	if c.Bank != nil {
-		w.home.Pooled = c.Bank.Pools
+		w.home.Pooled, w.home.Screens = c.Bank.Pools, c.Bank.Screen
+		w.market.ListConfirms()
 	}
 }
 

@@ -1,6 +1,6 @@
 # 1530. A payment to an unknown pooled name locks money, and is then refunded
 
-- State: open
+- State: fixed
 - Class: E
 - Takes: a mistyped account at a bank that has its own core
 - Found by: a tester
@@ -8,4 +8,4 @@
 
 **Cause.** The ledger takes every name with the prefix, and the core is asked only when the escrow has arrived. The sender is told `unknown_account`, and loses nothing.
 
-**A way to fix it.** Answer an invitation to a pooled name only after a `look_up`.
+**The fix.** A wallet with a core says `invite` in its listing. Senders then send it a `Confirm` before the order joins their queue, which it answers after a `look_up`.

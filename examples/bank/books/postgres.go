@@ -74,16 +74,20 @@ func read(ctx context.Context, tx pgx.Tx, calls []banking.Call) (*Round, error) 
 	ids := column(calls, func(c banking.Call) string { return c.ID })
 	var batch pgx.Batch
 	batch.Queue(`UPDATE accounts SET balance = balance WHERE name = $1`, Mirror)
-	batch.Queue(`SELECT name, balance, reserved, frozen FROM accounts WHERE name = ANY($1) ORDER BY name FOR UPDATE`, names).Query(func(rows pgx.Rows) error {
+	batch.Queue(`SELECT name, balance, reserved, frozen, holder FROM accounts WHERE name = ANY($1) ORDER BY name FOR UPDATE`, names).Query(func(rows pgx.Rows) error {
 		var name string
 		var a Account
-		_, err := pgx.ForEachRow(rows, []any{&name, &a.Balance, &a.Reserved, &a.Frozen}, func() error { round.Accounts[name] = new(a); return nil })
+		_, err := pgx.ForEachRow(rows, []any{&name, &a.Balance, &a.Reserved, &a.Frozen, &a.Holder}, func() error { round.Accounts[name] = new(a); return nil })
 		return err
 	})
 	batch.Queue(`SELECT id, state, account, amount, ticket FROM reservations WHERE id = ANY($1)`, ids).Query(func(rows pgx.Rows) error {
 		var id string
 		var r Reservation
 		_, err := pgx.ForEachRow(rows, []any{&id, &r.State, &r.Account, &r.Amount, &r.Ticket}, func() error { round.Reservations[id] = r; return nil })
+		return err
+	})
+	batch.Queue(`SELECT entry FROM watchlist`).Query(func(rows pgx.Rows) (err error) {
+		round.Watched, err = pgx.CollectRows(rows, pgx.RowTo[string])
 		return err
 	})
 	return round, tx.SendBatch(ctx, &batch).Close()

@@ -2,7 +2,12 @@
 // This file has the money rules, and postgres.go makes them durable.
 package books
 
-import "example.com/relay/client/banking"
+import (
+	"slices"
+	"strings"
+
+	"example.com/relay/client/banking"
+)
 
 // The accounts of the general ledger that the rules post to. schema.sql describes them.
 const (
@@ -14,6 +19,7 @@ const (
 type Account struct {
 	Balance, Reserved int64
 	Frozen            bool
+	Holder            string
 }
 
 // A Reservation is where one ID stands.
@@ -35,6 +41,7 @@ type Round struct {
 	Accounts     map[string]*Account
 	Reservations map[string]Reservation
 	Postings     []Posting
+	Watched      []string // Addresses and names with which the bank does no business.
 }
 
 // Do carries out one call.
@@ -46,7 +53,11 @@ func (r *Round) Do(c banking.Call) banking.Answer {
 	case c.Do == banking.LookUp && c.Account == banking.Pool:
 		return banking.Answer{Available: a.Balance - a.Reserved, Reserved: a.Reserved, Mirror: -r.Accounts[Mirror].Balance}
 	case c.Do == banking.LookUp:
-		return banking.Answer{Available: a.Balance - a.Reserved, Reserved: a.Reserved}
+		return banking.Answer{Available: a.Balance - a.Reserved, Reserved: a.Reserved, Name: a.Holder}
+	case c.Do == banking.Screen && r.suspects(c):
+		return banking.Answer{Refusal: banking.Declined}
+	case c.Do == banking.Screen:
+		return banking.Answer{State: banking.Approved}
 	case c.Do == banking.Reserve:
 		return r.reserve(c, a, was)
 	case was.State == banking.Committed:
@@ -74,6 +85,8 @@ func (r *Round) reserve(c banking.Call, a *Account, was Reservation) banking.Ans
 		return banking.Answer{Refusal: banking.UnknownAccount}
 	case a.Frozen:
 		return banking.Answer{Refusal: banking.Frozen}
+	case r.suspects(c):
+		return banking.Answer{Refusal: banking.Declined}
 	case c.Incoming:
 		c.Amount = 0
 	case a.Balance-a.Reserved < c.Amount:
@@ -82,6 +95,13 @@ func (r *Round) reserve(c banking.Call, a *Account, was Reservation) banking.Ans
 	a.Reserved += c.Amount
 	r.Reservations[c.ID] = Reservation{banking.Reserved, c.Account, c.Amount, c.Ticket}
 	return banking.Answer{State: banking.Reserved}
+}
+
+// suspects is the least that screening can be: it looks for a watched address, or a watched name in the party data.
+func (r *Round) suspects(c banking.Call) bool {
+	return slices.ContainsFunc(r.Watched, func(entry string) bool {
+		return entry == c.Counterparty || strings.Contains(strings.ToLower(string(c.Parties)), strings.ToLower(entry))
+	})
 }
 
 // post cannot fail, since the ledger has moved the money already.

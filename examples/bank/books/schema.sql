@@ -3,7 +3,8 @@ CREATE TABLE IF NOT EXISTS accounts (
     name     text COLLATE "C" PRIMARY KEY,
     balance  bigint NOT NULL DEFAULT 0,
     reserved bigint NOT NULL DEFAULT 0 CHECK (reserved >= 0),
-    frozen   boolean NOT NULL DEFAULT false
+    frozen   boolean NOT NULL DEFAULT false,
+    holder   text NOT NULL DEFAULT '' -- The name against which senders' are checked.
 ) WITH (fillfactor = 50);
 
 -- No address has a space, so no payment can name the last three.
@@ -36,6 +37,9 @@ CREATE TABLE IF NOT EXISTS reservations (
     ticket  text NOT NULL
 );
 CREATE INDEX IF NOT EXISTS open_reservations ON reservations (id) WHERE state = 'reserved';
+
+-- Addresses and names with which the bank does no business.
+CREATE TABLE IF NOT EXISTS watchlist (entry text PRIMARY KEY CHECK (entry <> ''));
 
 -- Cash over the counter. It opens the account if there is none.
 CREATE OR REPLACE PROCEDURE deposit(account text, sum bigint) LANGUAGE sql AS $$

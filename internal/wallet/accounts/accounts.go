@@ -1,16 +1,18 @@
 // Package accounts is a provider's back office: its customers' accounts, their cash, its staff's tokens, and the day's export.
 //
-// It keeps no row for an account. The ledger has each one's standing, and every deed is a record in the
+// An account needs no row. The ledger has each one's standing, and every deed is a record in the
 // history of the provider's float, made in the same step as its effect. That history is the audit log.
 package accounts
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet"
 	"example.com/relay/internal/wallet/customer"
+	"example.com/relay/internal/wallet/payee"
 	"example.com/relay/internal/wallet/state"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -31,6 +33,8 @@ type Wallet interface {
 type Office struct {
 	// Freezes, if set before Found, lets accounts be frozen.
 	Freezes bool
+	// Forget, which must be set, ends whatever else a closed account's holder has left in the rows.
+	Forget func(t *state.Tx, account string)
 
 	wallet Wallet
 	rows   *state.Store
@@ -71,18 +75,24 @@ func (o *Office) Change(ctx context.Context, by string, c client.AccountChange) 
 		return result, wallet.Refuse(protocol.Malformed, "name from 1 to %d accounts, and not %d", client.MaxBatch, len(c.Accounts))
 	case len(c.Reason) > protocol.MaxMemo:
 		return result, wallet.Refuse(protocol.Malformed, "reason must be at most %d bytes of text", protocol.MaxMemo)
+	case len(c.Names) > 0 && (act != protocol.OpenAccount || len(c.Names) != len(c.Accounts)):
+		return result, wallet.Refuse(protocol.Malformed, "names go with the action open, one for each account")
 	}
 	var commands []wire.Value
+	var accounts []string
 	var places []int
 	for i, address := range c.Accounts {
 		switch account, refusal := o.account(address); {
 		case refusal != nil:
 			result.Refused[i] = refusal
-		case account == client.Float && act != protocol.OpenAccount:
-			result.Refused[i] = wallet.Refuse(protocol.Unsupported, "the provider's own float is never frozen or closed")
+		case len(c.Names) > 0 && c.Names[i] != "" && !payee.Valid(c.Names[i]):
+			result.Refused[i] = customer.BadName("its name")
+		case (account == client.Float || account == protocol.Fees) && act != protocol.OpenAccount:
+			result.Refused[i] = wallet.Refuse(protocol.Unsupported, "the provider's own accounts are never frozen or closed")
 		case account != client.Float:
 			deed := customer.Deed{By: by, Action: string(c.Action), Subject: address, Text: c.Reason}
 			commands, places = append(commands, &protocol.Administer{Slot: newSlot(), Account: account, Act: act, Note: deed.Note()}), append(places, i)
+			accounts = append(accounts, account)
 		}
 	}
 	if len(result.Refused) == len(c.Accounts) {
@@ -91,13 +101,21 @@ func (o *Office) Change(ctx context.Context, by string, c client.AccountChange) 
 	if err := o.begin(ctx, by); err != nil {
 		return result, err
 	}
+	if act == protocol.OpenAccount {
+		if err := o.forgetHolders(ctx, accounts); err != nil {
+			return result, err
+		}
+	}
+	names := map[string]string{}
 	replies, err := o.wallet.AskAll(ctx, commands...)
 	for i, r := range replies {
 		if r.Refusal != protocol.OK {
 			result.Refused[places[i]] = explain(r.Refusal)
+		} else if len(c.Names) > 0 && c.Names[places[i]] != "" {
+			names[accounts[i]] = c.Names[places[i]]
 		}
 	}
-	return result, err
+	return result, cmp.Or(err, o.saveNames(ctx, names))
 }
 
 func newSlot() protocol.Slot { return protocol.SlotOf(client.Float, client.NewKey()) }

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"example.com/relay/client"
-	"example.com/relay/lab/bugs"
 )
 
 func TestNoMoneyArrivesInAClosedAccount(t *testing.T) {
@@ -23,7 +22,6 @@ func TestNoMoneyArrivesInAClosedAccount(t *testing.T) {
 }
 
 func TestTheTokenOfAClosedAccountDoesNotServeItsNextHolder(t *testing.T) {
-	bugs.Open(t, 1528, bugs.Always)
 	f := newFirm(t)
 	secret, err := f.api.Token(t.Context(), "A:amina")
 	f.Check(err)

@@ -186,7 +186,7 @@ func (ts *Tokens) Issue(ctx context.Context, r client.TokenRequest) (none client
 
 // Revoke deletes a token. It does so even if the ledger has no space to record that.
 func (ts *Tokens) Revoke(ctx context.Context, name string) error {
-	err := ts.view(ctx, func(rows state.View) error {
+	err := ts.office.view(ctx, func(rows state.View) error {
 		if _, found := rows.Get(tokenRows + name); !found {
 			return wallet.Refuse(protocol.NotFound, "there is no such token, or it has been revoked")
 		}
@@ -204,7 +204,7 @@ func (ts *Tokens) Revoke(ctx context.Context, name string) error {
 // List reads a page of the tokens whose names come after one.
 func (ts *Tokens) List(ctx context.Context, after string) ([]client.NamedToken, error) {
 	list := []client.NamedToken{}
-	err := ts.view(ctx, func(rows state.View) error {
+	err := ts.office.view(ctx, func(rows state.View) error {
 		for row := range rows.Scan(tokenRows, tokenRows+after, false) {
 			_, shown := ts.read(row)
 			if list = append(list, shown); len(list) == client.MaxBatch {
@@ -216,8 +216,8 @@ func (ts *Tokens) List(ctx context.Context, after string) ([]client.NamedToken, 
 	return list, err
 }
 
-func (ts *Tokens) view(ctx context.Context, f func(state.View) error) error {
-	err := ts.office.rows.Read(ctx, f)
+func (o *Office) view(ctx context.Context, f func(state.View) error) error {
+	err := o.rows.Read(ctx, f)
 	if _, unserved := err.(protocol.Refusal); unserved {
 		return errCatchingUp
 	}

@@ -44,7 +44,22 @@ func (s *server) history(r *request) (any, error) {
 
 func (s *server) issueToken(r *request) (any, error) {
 	address, err := s.ownAccount(r)
-	return s.tokens.of(address.String()), err
+	if err != nil {
+		return nil, err
+	}
+	if r.customer != "" { // A token that is revoked meanwhile must not learn its successor.
+		return bearer(r.Header.Get("Authorization")), nil
+	}
+	generation, err := s.office.Generation(address.String())
+	return s.tokens.of(address.String(), generation), err
+}
+
+func (s *server) revokeDerivedToken(r *request) (any, error) {
+	address, err := s.ownAccount(r)
+	if err != nil {
+		return nil, err
+	}
+	return struct{}{}, s.office.RevokeDerived(r.Context(), address.String())
 }
 
 func (s *server) setAutoAccept(r *request) (any, error) {

@@ -47,7 +47,7 @@ func (c core) bankAccount(ctx context.Context, a client.Account) (client.Account
 	if err != nil {
 		return client.Account{}, err
 	}
-	a.Available, a.Held = own.Available, own.Reserved
+	a.Available, a.Held, a.Name = own.Available, own.Reserved, own.Name
 	a.AvailableText, a.HeldText = strconv.FormatInt(a.Available, 10), strconv.FormatInt(a.Held, 10)
 	return a, nil
 }

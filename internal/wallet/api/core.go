@@ -83,7 +83,7 @@ func (c core) Account(ctx context.Context, address string) (client.Account, erro
 }
 
 func (c core) Quote(ctx context.Context, o client.Order) (client.Quote, error) {
-	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[client.Quote]) { done(w.Quote(o)) })
+	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[client.Quote]) { w.CheckedQuote(o, done) })
 }
 
 func (c core) Pay(ctx context.Context, o client.Order) (client.Payment, error) {

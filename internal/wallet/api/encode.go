@@ -34,8 +34,10 @@ func appendPayment(text []byte, p *client.Payment) []byte {
 	text = out.SomeTime(text, `,"deadline":`, p.Deadline)
 	text = out.SomeString(text, `,"memo":`, p.Memo)
 	text = out.SomeTime(text, `,"updated":`, p.Updated)
+	text = out.SomeString(text, `,"returns":`, p.Returns)
 	text = out.SomeString(text, `,"key":`, p.Key)
 	text = out.SomeInt(text, `,"cost":`, p.Cost)
+	text = out.SomeInt(text, `,"fee":`, p.Fee)
 	text = out.SomeInt(text, `,"attempt":`, p.Attempt)
 	before := `,"hops":[{"ledger":`
 	for i := range p.Hops {

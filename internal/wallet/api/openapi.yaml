@@ -44,6 +44,27 @@ paths:
       responses:
         "200": {description: The quote., content: {application/json: {schema: {$ref: "#/components/schemas/Quote"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/name-checks:
+    post:
+      summary: Ask a receiver's provider whether the account is in some name.
+      description: The answer never has the name. After 30 wrong names or accounts, a sender is answered busy, and has one more try each 10 s.
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/NameCheck"}}}}
+      responses:
+        "200": {description: The result., content: {application/json: {schema: {$ref: "#/components/schemas/NameResult"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/fees:
+    get:
+      summary: List what the provider charges for a payment.
+      responses:
+        "200": {description: The tariffs., content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Tariff"}}}}}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      summary: Replace them all.
+      description: Only the provider's own token may. An order that has been taken, or a quote that has been given, keeps its fee.
+      requestBody: {required: true, content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Tariff"}}}}}
+      responses:
+        "200": {description: They are saved., content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/payments:
     post:
       summary: Pay. Answers once the sender's ledger has saved the payment, or its refusal.
@@ -187,6 +208,13 @@ paths:
       responses:
         "200": {description: The token., content: {application/json: {schema: {type: string}}}}
         default: {$ref: "#/components/responses/Error"}
+    delete:
+      summary: Revoke that token.
+      description: Only the provider's own token may. The next that is asked for is another.
+      parameters: [{$ref: "#/components/parameters/account"}]
+      responses:
+        "200": {description: It is revoked., content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/accounts/{account}/auto-accept:
     put:
       summary: Choose whether future offers are accepted without asking.
@@ -219,6 +247,29 @@ paths:
       parameters: [{$ref: "#/components/parameters/account"}, {$ref: "#/components/parameters/key"}]
       responses:
         "200": {description: The receipt., content: {application/json: {schema: {$ref: "#/components/schemas/Receipt"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/accounts/{account}/payments/{key}/parties:
+    get:
+      summary: Read the party data of a payment that an account has sent.
+      description: It needs the provider's token, or the scope audit.
+      parameters: [{$ref: "#/components/parameters/account"}, {$ref: "#/components/parameters/key"}]
+      responses:
+        "200": {description: The party data., content: {application/json: {schema: {$ref: "#/components/schemas/PartyData"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/accounts/{account}/received/{id}:
+    get:
+      summary: Read a payment that has been made to an account.
+      parameters: [{$ref: "#/components/parameters/account"}, {$ref: "#/components/parameters/id"}]
+      responses:
+        "200": {$ref: "#/components/responses/Payment"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/accounts/{account}/received/{id}/parties:
+    get:
+      summary: Read its party data.
+      description: It needs the provider's token, or the scope audit.
+      parameters: [{$ref: "#/components/parameters/account"}, {$ref: "#/components/parameters/id"}]
+      responses:
+        "200": {description: The party data., content: {application/json: {schema: {$ref: "#/components/schemas/PartyData"}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/accounts/{account}/statement:
     get:
@@ -420,14 +471,22 @@ components:
     Order:
       type: object
       additionalProperties: false
-      required: [sender, receiver, amount]
+      description: To pay, give amount and max_cost, or send and min_amount, or quote. For a quote, amount or send is enough. Only a return may leave out its receiver.
+      required: [sender]
       properties:
         key: {type: string, x-maxBytes: 128, description: 'A sender pays at most once for each key. Required to pay. Any text of at most 128 bytes in UTF-8, but not ".", ".." and "/".'}
         sender: {type: string, examples: ["L00:7"]}
         receiver: {type: string, examples: ["L03:12"]}
         amount: {type: integer, minimum: 1, maximum: 9007199254740991, description: Exactly what the receiver gets.}
-        max_cost: {type: integer, minimum: 1, maximum: 9007199254740991, description: The most that the sender pays. Required to pay.}
-        mode: {enum: [atomic, universal, auto], default: auto, description: "Auto is atomic if a route with a committee fits max_cost. A quote says which. A payment that stays on one ledger cannot split, and is universal while its wallet cannot reach a quorum of notaries. It waits, rather than being made universal, while the wallet lacks the prices of a connector that might offer one. A connector that no wallet has heard from is given up after 30 s."}
+        max_cost: {type: integer, minimum: 1, maximum: 9007199254740991, description: "The most that the sender pays, fees included."}
+        send: {type: integer, minimum: 1, maximum: 9007199254740991, description: "Exactly what the sender pays, fees included."}
+        min_amount: {type: integer, minimum: 1, maximum: 9007199254740991, description: The least that the receiver may get for that.}
+        quote: {type: string, description: "The id of a quote for the same sender and receiver. The payment has exactly its amount and cost, or is refused as price_moved or quote_expired."}
+        firm_ms: {type: integer, minimum: 1, maximum: 3600000, description: "Asks for a quote that is firm for at least this long, or the refusal not_firm."}
+        returns: {type: string, description: "The id of a payment that the sender has received, and is sending back. Its returns may cost no more in all than it paid. Outside a batch, receiver may be left out, and so may send if all of it goes back."}
+        receiver_name: {type: string, x-maxBytes: 256, description: "Has the order refused as close_match, no_match or no_name unless the receiver's provider has this name for the account. At most 256 bytes in UTF-8."}
+        parties: {type: object, description: "Who the sender and the receiver are, as in IVMS 101, in at most 2,048 bytes of UTF-8 without spaces. Only the two providers can read it, and the receipt commits to it."}
+        mode: {enum: [atomic, universal, auto], default: auto, description: "Auto is atomic if a route with a committee fits max_cost. A quote says which. A payment that stays on one ledger cannot split, and is universal, so that it needs no other firm. It waits, rather than being made universal, while the wallet lacks the prices of a connector that might offer one. A connector that no wallet has heard from is given up after 30 s."}
         deadline: {type: string, format: date-time, description: "For the receiver's signature: within an hour, and in 30 s if absent."}
         max_lock_ms: {type: integer, minimum: 1, maximum: 3600000, description: "The longest that a universal payment may keep the sender's money locked after the deadline, on any attempt. If absent, the wallet's own limit, as a rule 2 minutes. The wallet takes the best route within it, and refuses as lock_too_long if there is none. It does not limit an atomic payment, which waits for its verdict."}
         urgency: {type: integer, minimum: 0, maximum: 1000000, default: 100, description: "How many hundredths of a percent the sender would pay to save a second. The wallet takes the route within max_cost that has the least cost × (1 + urgency × seconds ÷ 10,000), so 0 asks for the cheapest."}
@@ -435,12 +494,51 @@ components:
     Quote:
       type: object
       properties:
+        id: {type: string, description: For an order's quote.}
+        expires: {type: string, format: date-time, description: When that stops being taken.}
+        firm_until: {type: string, format: date-time, description: "If present, every connector has undertaken to hold its price until then. No money is set aside."}
         mode: {enum: [atomic, universal]}
-        cost: {type: integer}
+        amount: {type: integer, description: What the receiver gets.}
+        cost: {type: integer, description: "What the sender pays, with all the fees."}
+        rate: {type: string, description: "How much of the receiver's asset one whole unit of the sender's buys, fees apart, to six figures."}
+        fees: {type: array, items: {$ref: "#/components/schemas/Fee"}}
+        min_send: {type: integer, description: The least that would deliver anything on this route.}
+        locked_until: {type: string, format: date-time, description: "When the money is back at the latest, if an order made now fails. In atomic mode that needs a quorum of the notaries."}
         delay_ms: {type: integer, description: "How long distance and commits should take on this route, if the receiver accepts at once. It is an estimate, and leaves out load."}
         lock_ms: {type: integer, description: "In universal mode, the longest that this route can keep the sender's money locked after the deadline."}
         max_lock_ms: {type: integer, description: "In universal mode, the same for any route that the order allows."}
         hops: {type: array, items: {$ref: "#/components/schemas/Hop"}}
+    Fee:
+      type: object
+      properties:
+        by: {type: string, description: "The sender's wallet, or a connector."}
+        ledger: {type: string, description: In whose asset the amount is.}
+        amount: {type: integer}
+    Tariff:
+      type: object
+      additionalProperties: false
+      properties:
+        to: {type: string, description: "The receiver's ledger. If absent, any that has no tariff of its own."}
+        fixed: {type: integer, minimum: 0}
+        basis_points: {type: integer, minimum: 0, maximum: 10000, description: "Hundredths of a percent of the rest of the cost, rounded up."}
+        most: {type: integer, minimum: 0, description: "A cap on the two together, unless zero."}
+    NameCheck:
+      type: object
+      additionalProperties: false
+      required: [sender, receiver, name]
+      properties:
+        sender: {type: string}
+        receiver: {type: string}
+        name: {type: string, x-maxBytes: 256, description: At most 256 bytes in UTF-8.}
+    NameResult:
+      type: object
+      properties:
+        result: {type: string, enum: [match, close_match, no_match, no_name], description: "An account that does not exist is no_match. With no_name, its provider has no name to compare."}
+    PartyData:
+      type: object
+      properties:
+        salt: {type: string, description: 'With this, "relay verify --parties" ties the data to the receipt.'}
+        data: {type: string, description: "The text of the order's parties, with its fields in order and no spaces."}
     Hop:
       type: object
       properties:
@@ -470,7 +568,9 @@ components:
         memo: {type: string}
         updated: {type: string, format: date-time}
         key: {type: string}
-        cost: {type: integer}
+        cost: {type: integer, description: All that the sender pays.}
+        fee: {type: integer, description: Its provider's part of that.}
+        returns: {type: string, description: The id of the payment that this one sends back.}
         attempt: {type: integer, description: How many attempts were refunded before this one.}
         hops: {type: array, items: {$ref: "#/components/schemas/Hop"}}
         failure: {$ref: "#/components/schemas/Error"}
@@ -487,6 +587,7 @@ components:
         committee: {type: object}
         grants: {type: array, items: {type: object}, description: The same for each member of the committee.}
         certificate: {type: object}
+        parties: {$ref: "#/components/schemas/PartyData", description: "The wallet leaves this out. A provider may add it, for a reader who needs it."}
     Event:
       type: object
       properties:
@@ -502,6 +603,7 @@ components:
         available: {type: integer}
         held: {type: integer, description: Locked in outgoing payments.}
         auto_accept: {type: boolean}
+        name: {type: string, description: "Its holder's, against which senders' are checked."}
         standing: {type: string, enum: [active, frozen, closed], description: "On the ledger. A bank's core does not show its own freezes here."}
         available_text: {type: string, description: "The same as available, in digits. A balance can pass 2^53, beyond which JavaScript rounds a number."}
         held_text: {type: string, description: "The same as held, in digits."}
@@ -519,6 +621,7 @@ components:
       properties:
         action: {type: string, enum: [open, freeze, unfreeze, close], description: "A frozen account can be paid, but can neither pay nor withdraw. Only an empty one that is not frozen can be closed, and open undoes that."}
         accounts: {type: array, minItems: 1, maxItems: 1000, items: {type: string}}
+        names: {type: array, items: {type: string}, description: "With open, the name of each account's holder. One that is empty is left as it was."}
         reason: {type: string, x-maxBytes: 256, description: For the audit log. At most 256 bytes in UTF-8.}
     Cash:
       type: object
@@ -550,8 +653,8 @@ components:
         cursor: {type: integer}
         time: {type: string, format: date-time}
         by: {type: string, description: "A token's name, or provider."}
-        action: {type: string, enum: [open, freeze, unfreeze, close, deposit, withdraw, issue-token, revoke-token, confirm]}
-        subject: {type: string, description: "An account, a token's name, or what was confirmed."}
+        action: {type: string, enum: [open, freeze, unfreeze, close, deposit, withdraw, issue-token, revoke-token, set-fee, confirm]}
+        subject: {type: string, description: "An account, a token's name, a fee's ledger, or what was confirmed."}
         amount: {type: integer}
         key: {type: string}
         text: {type: string, description: "The reason, the reference, or what a token may do."}

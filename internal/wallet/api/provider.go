@@ -10,6 +10,8 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/wallet"
 	"example.com/relay/internal/wallet/accounts"
+	"example.com/relay/internal/wallet/openpayments/auth"
+	"example.com/relay/internal/wallet/state"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -20,6 +22,7 @@ func (s *server) openOffice(c *config.Node) {
 	l := c.Network.Ledger(c.Self().Ledger)
 	s.office = accounts.New(s.core, s.core.rows, client.Ledger{ID: l.ID, Asset: l.Asset, Scale: l.Scale}, poolOf(c).Has)
 	s.office.Freezes = c.Wallet.Freezes
+	s.office.Forget = func(t *state.Tx, account string) { auth.ForgetHolder(t, account, s.core.now().Time()) }
 	s.named = s.office.Tokens(s.tokens.provider, s.core.now)
 }
 

@@ -16,6 +16,8 @@ var scopesFor = map[string][]client.Scope{
 	"GET /v1/info":                 {client.MayRead, client.MayPay, client.MayReceive, client.MayOpen, client.MayFreeze, client.MayCash, client.MayAudit},
 	"POST /v1/quotes":              {client.MayPay, client.MayRead},
 	"POST /v1/payments":            {client.MayPay},
+	"POST /v1/name-checks":         {client.MayPay},
+	"GET /v1/fees":                 {client.MayRead, client.MayPay},
 	"POST /v1/batch":               {client.MayPay, client.MayReceive},
 	eventsRoute:                    {client.MayRead},
 	"GET /v1/webhooks":             {client.MayRead},
@@ -26,6 +28,9 @@ var scopesFor = map[string][]client.Scope{
 	"GET /v1/accounts/{account}/payments/{key}":         {client.MayPay, client.MayRead},
 	"GET /v1/accounts/{account}/payments/{key}/trace":   {client.MayPay, client.MayRead},
 	"GET /v1/accounts/{account}/payments/{key}/receipt": {client.MayPay, client.MayRead},
+	"GET /v1/accounts/{account}/payments/{key}/parties": {client.MayAudit},
+	"GET /v1/accounts/{account}/received/{id}":          {client.MayPay, client.MayRead},
+	"GET /v1/accounts/{account}/received/{id}/parties":  {client.MayAudit},
 
 	"GET /v1/accounts/{account}":             {client.MayRead, client.MayPay, client.MayCash},
 	"GET /v1/accounts/{account}/history":     {client.MayRead},
@@ -45,20 +50,29 @@ var scopesFor = map[string][]client.Scope{
 // identify finds whose a request's token is, and whether it is genuine.
 func (s *server) identify(r *request) (genuine bool, err error) {
 	secret := bearer(r.Header.Get("Authorization"))
-	if r.customer, genuine = s.tokens.holder(secret); genuine || !accounts.Named(secret) {
-		return genuine, nil
+	if r.customer, genuine, err = s.holder(secret); genuine && r.customer != "" && r.Pattern == eventsRoute {
+		r.endUnless(func() bool { _, genuine, _ := s.holder(secret); return genuine })
+	}
+	if genuine || !accounts.Named(secret) {
+		return genuine, err
 	}
 	if r.token, err = s.named.Holder(r.Context(), secret); r.token == nil {
 		return false, err
 	}
+	r.customer = r.token.Account
+	r.endUnless(func() bool { return s.named.Peek(secret) != nil })
+	return true, r.needs(scopesFor[r.Pattern]...)
+}
+
+// endUnless keeps a stream from outliving its token.
+func (r *request) endUnless(inForce func() bool) {
 	ctx, end := context.WithCancel(r.Context())
-	r.Request, r.customer = r.WithContext(ctx), r.token.Account
-	go func() { // A stream must not outlive its token.
+	r.Request = r.WithContext(ctx)
+	go func() {
 		defer end()
-		for node.Sleep(ctx, client.Heartbeat) && s.named.Peek(secret) != nil {
+		for node.Sleep(ctx, client.Heartbeat) && inForce() {
 		}
 	}()
-	return true, r.needs(scopesFor[r.Pattern]...)
 }
 
 // needs refuses a named token that has none of some scopes.

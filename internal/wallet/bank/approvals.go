@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/relay/client"
 	"example.com/relay/client/banking"
 	"example.com/relay/internal/flow"
 	"example.com/relay/internal/node"
@@ -28,7 +29,7 @@ const (
 type question struct {
 	approval *wallet.Approval // Nil for a look-up.
 	call     banking.Call     // An approval's is made when it is first sent.
-	sender   string           // An address, or empty for a look-up.
+	sender   string           // An address, or empty for a look-up of our own.
 	deadline time.Time        // The payment's, if it has one. It is asked once even after that, so that the core is not blamed.
 	giveUp   time.Time
 	answer   func(banking.Answer)
@@ -67,14 +68,54 @@ func (qs *questions) take() (some []*question) {
 // Notify takes the news of a round, in the core's turn.
 func (d *Desk) Notify(news []any) {
 	for _, item := range news {
-		if a, ok := item.(wallet.Approval); ok {
-			d.approve(a)
+		switch item := item.(type) {
+		case wallet.Approval:
+			d.approve(item)
+		case customer.Lookup:
+			d.confirm(item)
 		}
 	}
 }
 
+// confirm looks up an account for another wallet, and then screens its order if it has one. That wallet asks again if it has time.
+func (d *Desk) confirm(l customer.Lookup) {
+	giveUp := time.Now().Add(answerTime)
+	d.questions.push(&question{call: banking.Call{Do: banking.LookUp, Account: l.Account}, sender: l.Sender, giveUp: giveUp, answer: func(found banking.Answer) {
+		switch {
+		case found == unanswered, found.Refusal == banking.UnknownAccount && d.pool.Has(l.Account):
+			l.Done(protocol.Refusal(found.Refusal), "")
+		case l.Offer == nil:
+			l.Done(protocol.OK, found.Name)
+		default:
+			call := d.credit(l.Offer)
+			call.Do, call.ID, call.Parties = banking.Screen, "", client.Parties(l.Parties)
+			d.questions.push(&question{call: call, sender: l.Sender, giveUp: giveUp, answer: func(a banking.Answer) {
+				l.Done(screened(a, protocol.Declined), found.Name)
+			}})
+		}
+	}})
+}
+
+// screened takes anything but a plain yes for a no.
+func screened(a banking.Answer, no protocol.Refusal) protocol.Refusal {
+	switch {
+	case a.State == banking.Approved && a.Refusal == "":
+		return protocol.OK
+	case a == unanswered:
+		return protocol.Unavailable
+	}
+	return no
+}
+
 func (d *Desk) approve(a wallet.Approval) {
-	q := &question{approval: &a, giveUp: time.Now().Add(patience), answer: func(got banking.Answer) { a.Decide(verdict(got)) }}
+	q := &question{approval: &a, giveUp: time.Now().Add(patience)}
+	q.answer = func(got banking.Answer) {
+		if q.call.Do == banking.Screen {
+			a.Decide(screened(got, customer.NotApproved))
+		} else {
+			a.Decide(verdict(got))
+		}
+	}
 	if a.Order != nil {
 		q.sender, q.deadline = a.Order.Sender, a.Order.Deadline
 	} else {
@@ -131,7 +172,7 @@ func (d *Desk) ask(ctx context.Context) {
 		var calls []banking.Call
 		for _, q := range d.questions.take() {
 			if q.call.Do == "" {
-				q.call = d.reserve(q.approval)
+				q.call = d.vet(q.approval)
 			}
 			if _, forgone := d.forgone.Load(q.call.ID); forgone || time.Now().After(q.giveUp) {
 				dropped = append(dropped, q)

@@ -68,7 +68,7 @@ func (d *Desk) Run(ctx context.Context) {
 	for range askers {
 		parts.Go(func() { d.ask(ctx) })
 	}
-	for { // Each era begins afresh.
+	for len(d.pool) > 0 { // Each era begins afresh. A core that only screens has no books to keep.
 		life, err := d.rows.Life(ctx)
 		if err != nil {
 			break

@@ -1,6 +1,7 @@
 package bank
 
 import (
+	"bytes"
 	"encoding/base64"
 	"encoding/json"
 	"strings"
@@ -32,8 +33,11 @@ type ticket struct {
 }
 
 func (t ticket) String() string {
-	data, _ := json.Marshal(t) // An order's deadline has been checked.
-	return base64.RawURLEncoding.EncodeToString(data)
+	var data bytes.Buffer
+	encoder := json.NewEncoder(&data)
+	encoder.SetEscapeHTML(false) // That could make party data six times as long.
+	_ = encoder.Encode(t)        // An order's deadline has been checked.
+	return base64.RawURLEncoding.EncodeToString(data.Bytes())
 }
 
 func parseTicket(text string) (t ticket, ok bool) {
@@ -46,28 +50,40 @@ func (d *Desk) reserve(a *wallet.Approval) banking.Call {
 	if o := a.Order; o != nil {
 		account, _ := d.Account(o.Sender)
 		return banking.Call{
-			Do: banking.Reserve, Account: account, ID: orderID(o.Sender, o.Key), Amount: o.MaxCost,
+			Do: banking.Reserve, Account: account, ID: orderID(o.Sender, o.Key), Amount: max(o.MaxCost, o.Send),
 			Counterparty: o.Receiver, Memo: text(o.Memo), Key: text(o.Key), Ticket: ticket{Order: o}.String(),
+			Returns: o.Returns, Parties: o.Parties,
 		}
 	}
 	p := a.Offer
 	t := ticket{Offer: &protocol.Probe{Escrow: a.Escrow, Deadline: protocol.Instant(p.Deadline.UnixMicro())}, Sender: p.Sender, Memo: p.Memo, Payee: p.Receiver}
 	_ = t.Offer.Payment.UnmarshalText([]byte(p.ID)) // The core wrote it.
 	call := d.credit(p)
-	call.Do, call.Ticket = banking.Reserve, t.String()
+	call.Do, call.Ticket, call.Parties = banking.Reserve, t.String(), client.Parties(a.Parties)
+	return call
+}
+
+// vet is a reserve for a pooled account, and for any other only a screening.
+func (d *Desk) vet(a *wallet.Approval) banking.Call {
+	call := d.reserve(a)
+	if !d.pool.Has(call.Account) {
+		call.Do, call.ID, call.Ticket = banking.Screen, "", ""
+	}
 	return call
 }
 
 func (d *Desk) credit(p *client.Payment) banking.Call {
 	account, _ := d.Account(p.Receiver)
-	return banking.Call{Account: account, ID: "in-" + p.ID, Incoming: true, Amount: p.Amount, Counterparty: p.Sender, Memo: text(p.Memo), Payment: p.ID}
+	return banking.Call{
+		Account: account, ID: "in-" + p.ID, Incoming: true, Amount: p.Amount, Counterparty: p.Sender, Memo: text(p.Memo), Payment: p.ID, Returns: p.Returns,
+	}
 }
 
 func (d *Desk) debit(p *client.Payment) banking.Call {
 	account, _ := d.Account(p.Sender)
 	call := banking.Call{Account: account, ID: "out-" + p.ID, Amount: p.Amount, Counterparty: p.Receiver, Memo: text(p.Memo), Key: text(p.Key), Payment: p.ID}
 	if !wallet.TransferTo(p, p.Receiver) {
-		call.ID, call.Amount = orderID(p.Sender, p.Key), p.Cost
+		call.ID, call.Amount, call.Fee, call.Returns = orderID(p.Sender, p.Key), p.Cost, p.Fee, p.Returns
 	}
 	return call
 }
@@ -83,7 +99,7 @@ func (d *Desk) sides(p *client.Payment) (debits, credits bool) {
 func (d *Desk) appendEnds(calls []banking.Call, p *client.Payment) []banking.Call {
 	end := func(call banking.Call) banking.Call {
 		if call.Do = banking.Commit; p.State != client.Paid {
-			call.Do, call.Amount = banking.Release, 0
+			call.Do, call.Amount, call.Fee = banking.Release, 0, 0
 		}
 		return call
 	}

@@ -9,7 +9,6 @@ import (
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/payroll"
 	"example.com/relay/internal/wallet"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/memdisk"
 	"example.com/relay/lab/pocket"
 	"example.com/relay/lab/slow"
@@ -111,12 +110,10 @@ func TestARowThatWasPaidAtItsSecondTryIsNotCalledFailedAfterARestore(t *testing.
 }
 
 func TestAPaymentToAnUnknownPooledNameLocksNothing(t *testing.T) {
-	bugs.Open(t, 1530, bugs.Always)
 	newWorld(t).pay("a", "A:2541", "B:819", 100, "refused unknown_account")
 }
 
 func TestAPooledSenderCanSpendAllThatItHasOnAPayroll(t *testing.T) {
-	bugs.Open(t, 1534, bugs.Always)
 	w, row := newWorld(t), &payroll.Row{Line: 2, Receiver: "B:811", Amount: 998, State: payroll.Unsent}
 	run := &payroll.Run{Name: "january", Rows: []*payroll.Row{row}, Wallet: w.Wallet("A"), Order: client.Order{Sender: "A:2541"}, Within: time.Minute}
 	w.Check(run.Survey(t.Context()))

@@ -31,11 +31,15 @@ func DeedIn(e *protocol.Escrow) (Deed, bool) {
 }
 
 // Transfer describes an executed escrow that is neither a payment of our customers' nor one to them:
-// a plain transfer, an issue, a deposit or a withdrawal.
+// a plain transfer, an issue, a deposit or a withdrawal. A fee is shown only to its payee, since its payer has it in the payment's cost.
 func Transfer(ledger string, e *protocol.Escrow) client.Payment {
 	deed, _ := DeedIn(e)
+	payment, isFee := e.FeeFor()
+	if isFee {
+		deed.Text = "fee for " + payment.String()
+	}
 	return client.Payment{
 		ID: e.ID.String(), State: client.Paid, Amount: int64(e.Amount), Updated: Updated(e), Key: deed.Key, Memo: deed.Text,
-		Sender: ledger + ":" + e.Payer, Receiver: ledger + ":" + e.Payee,
+		Sender: ledger + ":" + e.Payer, Receiver: ledger + ":" + e.Payee, Incoming: isFee,
 	}
 }

@@ -39,7 +39,8 @@ type Home struct {
 	*ledgerclient.Client
 	NotifyOutcomes bool // Announce also notifies an Outcome, where a payment has ended.
 	// Pooled, if set before the first step, picks the accounts whose payments need an Approval.
-	Pooled func(account string) bool
+	Pooled  func(account string) bool
+	Screens bool // Every other account's need one too, though nothing is reserved for them.
 
 	out       *node.Outbox
 	now       protocol.Instant

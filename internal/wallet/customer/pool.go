@@ -5,20 +5,33 @@ import (
 	"example.com/relay/protocol"
 )
 
-// An Approval is notified for each payment of a pooled account: before an outgoing one locks anything,
+// An Approval is notified for each payment of an account that its provider vets: before an outgoing one locks anything,
 // and before an incoming one is shown or accepted. The payment waits until Decide is called, once, in the core's turn.
 type Approval struct {
 	// Order is that of an outgoing payment, exactly as a repeat must give it.
 	Order *client.Order
 	// Offer is an incoming payment, and Escrow is its last hop.
-	Offer  *client.Payment
-	Escrow protocol.EscrowID
+	Offer   *client.Payment
+	Escrow  protocol.EscrowID
+	Parties string
 
 	Decide func(protocol.Refusal)
 }
 
 // InPool reports whether an account's balance is kept in its bank's own core.
 func (h *Home) InPool(account string) bool { return h.Pooled != nil && h.Pooled(account) }
+
+// Vets reports whether an account's payments need an Approval.
+func (h *Home) Vets(account string) bool { return h.Screens || h.InPool(account) }
+
+// A Lookup is notified when another wallet asks about an account that only the core can speak for. Done is called once, in the core's turn.
+type Lookup struct {
+	Account string
+	Sender  string          // The address for which it asks.
+	Offer   *client.Payment // If not nil, an order that is to be screened too. It has no ID yet.
+	Parties string
+	Done    func(_ protocol.Refusal, name string)
+}
 
 // CoreOf is how a refusal names that core.
 func CoreOf(ledger string) string { return ledger + "/core" }

@@ -30,6 +30,9 @@ type bargain struct {
 // a cheaper plan, which scores better. It reports whether the payment should wait for that.
 func (m *Market) Bargain(p *Plan, o *Order, deadline protocol.Instant, usable Filter) (wait bool) {
 	m.closeBargain(deadline)
+	if o.Exact { // All its plans cost the same.
+		return false
+	}
 	cheaper := m.cheaperThan(p, o, usable)
 	if cheaper == nil || m.hasCommittee(cheaper.Club, deadline) {
 		return false

@@ -25,6 +25,7 @@ type listings struct {
 	home     *protocol.Hearsay // Our ledger's latest, as we pass it on.
 	stale    bool              // Our own lacks some change in a delay.
 	standing bool              // Every account of ours accepts automatically.
+	confirms bool              // We ask to hear of each order first.
 
 	trusts []protocol.Trust // The latest few that differ. Most firms have one of a few, and it is most of a listing.
 }
@@ -136,6 +137,12 @@ func signerOf(firm *protocol.Entry, l *protocol.Listing, good func(protocol.Key)
 func (m *Market) ListStanding(all bool) {
 	m.listings.stale = m.listings.stale || all != m.listings.standing
 	m.listings.standing = all
+}
+
+// ListConfirms has our listing ask for a Confirm before each payment.
+func (m *Market) ListConfirms() {
+	m.listings.confirms = true
+	m.list(m.listing.Trust)
 }
 
 // relistGap is how long changes in our delays wait for each other, since every wallet checks each listing.

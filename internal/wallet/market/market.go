@@ -59,7 +59,7 @@ func New(c *config.Node, out *node.Outbox, now protocol.Instant) *Market {
 }
 
 func (m *Market) list(trust protocol.Trust) {
-	m.listing = &protocol.Listing{Issued: m.now, Trust: trust, Standing: m.listings.standing, Delays: m.meter.Delays()}
+	m.listing = &protocol.Listing{Issued: m.now, Trust: trust, Standing: m.listings.standing, Invite: m.listings.confirms, Delays: m.meter.Delays()}
 	m.listings.stale = false
 	delete(m.atlas, m.home.ID)
 	m.listing.Signature = m.config.Signer(m.now).Sign(m.listing.Statement())

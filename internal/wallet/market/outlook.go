@@ -21,6 +21,7 @@ type account struct {
 	protocol.Room
 	told    bool            // It has sent that Room on this link.
 	heeded  room            // What its latest answer said.
+	peak    room            // The most that it has lately had before that.
 	unseen  protocol.Amount // In our payments that are on their way to it unasked, which Room may not show.
 	carried Carriage        // The latest.
 }
@@ -64,7 +65,19 @@ func (m *Market) roomed(p *Peer, msg *protocol.Room) {
 		return
 	}
 	a := p.open(msg.Ledger)
+	if a.told && (a.Room.Room >= a.peak.amount || m.now >= a.peak.until) {
+		a.peak = room{a.Room.Room, m.now.Add(peakTime)}
+	}
 	a.Room, a.told = *msg, true
+}
+
+// peakTime is how long we take a connector's money to be only in other payments, and so about to come free.
+const peakTime = 30 * time.Second
+
+// MayHold reports whether a connector may have an amount to pay out. It tells its room rounded down to a power of two.
+func (o *outlook) MayHold(now protocol.Instant, ledger string, amount protocol.Amount) bool {
+	a := o.account(ledger)
+	return a == nil || !a.told || amount/2 < a.Room.Room || now < a.peak.until && amount/2 < a.peak.amount
 }
 
 // A Spending is some of a connector's money that a payment is on its way to take.
@@ -144,5 +157,8 @@ func (o *outlook) MayHaveWithheld(now protocol.Instant, destination string) {
 
 // WantsInvite reports whether a wallet must be asked before money is locked for its customers.
 func (p *Peer) WantsInvite(now protocol.Instant) bool {
-	return !p.linked || p.Doubted(now) || p.listing != nil && p.listing.Invite
+	return !p.linked || p.Doubted(now)
 }
+
+// WantsConfirm reports whether a wallet, which may be nil, has asked to hear of each order first.
+func (p *Peer) WantsConfirm() bool { return p != nil && p.listing != nil && p.listing.Invite }

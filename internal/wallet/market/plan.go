@@ -31,6 +31,11 @@ type Order struct {
 	MaxLock  time.Duration // How long after the deadline a universal escrow may expire.
 	Mode     client.Mode
 	Urgency  int // As in route.Score.
+
+	// Exact has the sender pay all of MaxCost. Unless the order is Quoted, Amount is then only the least that the receiver gets.
+	Exact     bool
+	Quoted    []protocol.Hop
+	FirmUntil protocol.Instant
 }
 
 // A Plan is a route and, in atomic mode, the committee to use on it.
@@ -56,14 +61,10 @@ func (m *Market) Price(o *Order, deadline protocol.Instant) (protocol.Mode, *Pla
 	case receiver.listing == nil:
 		return protocol.Plain, nil, protocol.Unavailable
 	}
-	// A payment that stays on our ledger has one hop, and cannot split. So it need not wait for other firms' notaries.
-	var usable Filter
+	// A payment that stays on our ledger has one hop, and cannot split. So it needs no other firm's notaries.
 	local := o.Mode == client.Auto && o.Receiver.Ledger == m.home.ID
-	if local {
-		usable = func(*Edge, protocol.Amount) bool { return true }
-	}
-	if o.Mode != client.Universal {
-		if p := m.Search(o, protocol.Atomic, deadline, usable); p != nil {
+	if o.Mode != client.Universal && !local {
+		if p := m.Search(o, protocol.Atomic, deadline, nil); p != nil {
 			return protocol.Atomic, p, protocol.OK
 		}
 	}
@@ -76,7 +77,7 @@ func (m *Market) Price(o *Order, deadline protocol.Instant) (protocol.Mode, *Pla
 	anyLock := *o
 	anyLock.MaxLock = noLimit
 	anyCost := anyLock
-	anyCost.MaxCost = protocol.MaxAmount
+	anyCost.MaxCost, anyCost.Exact = protocol.MaxAmount, false
 	least := anyCost
 	least.Amount = 1
 	switch {
@@ -117,6 +118,9 @@ func (m *Market) WalletOf(ledger string) *Peer {
 // committee is preferred to a cheaper route that has none: it is for Bargain to found that.
 // With a filter it counts only on notaries that are up.
 func (m *Market) Search(o *Order, mode protocol.Mode, deadline protocol.Instant, usable Filter) *Plan {
+	if o.Exact {
+		return m.searchExact(o, mode, deadline, usable)
+	}
 	s := m.newSearch(o, mode, usable)
 	if mode == protocol.Universal {
 		s.query.MaxGaps = new(o.MaxLock - m.config.Network.Ledger(o.Receiver.Ledger).Bounds().Worst())
@@ -239,7 +243,7 @@ func (s *search) plan(r *path, committees []running) *Plan {
 func (m *Market) Hops(p *Plan, o *Order, mode protocol.Mode, deadline protocol.Instant) []protocol.Hop {
 	last := len(p.Edges)
 	hops := make([]protocol.Hop, last+1)
-	hops[last] = protocol.Hop{Ledger: o.Receiver.Ledger, Payee: o.Receiver.Account, Amount: o.Amount}
+	hops[last] = protocol.Hop{Ledger: o.Receiver.Ledger, Payee: o.Receiver.Account, Amount: p.Delivers()}
 	if mode == protocol.Universal {
 		hops[last].Expiry = deadline.Add(m.config.Network.Ledger(o.Receiver.Ledger).Bounds().Worst())
 	}

@@ -4,6 +4,7 @@ package notes
 
 import (
 	"time"
+	"unique"
 
 	"example.com/relay/client"
 	"example.com/relay/protocol"
@@ -21,11 +22,13 @@ type Order struct {
 	Deadline protocol.Instant // Zero if the customer left it to us.
 	Memo     string
 	Urgency  int
+	options  unique.Handle[Options]
 }
 
 // A Note is all that a wallet needs to know of an attempt.
 type Note struct {
 	Order    Order
+	Deal     *Deal // Nil unless the order has options or a fee.
 	Mode     protocol.Mode
 	Deadline protocol.Instant
 	MaxLock  time.Duration
@@ -49,5 +52,8 @@ type Mark struct{ Cursor, Secret uint64 }
 // Details are those of the attempt, whose sender is on the ledger given.
 func (n *Note) Details(ledger string) protocol.Details {
 	o := &n.Order
-	return protocol.Details{Sender: protocol.Address{Ledger: ledger, Account: o.Sender}, Receiver: o.Receiver, Amount: o.Amount, Memo: o.Memo, Nonce: n.Nonce}
+	return protocol.Details{
+		Sender: protocol.Address{Ledger: ledger, Account: o.Sender}, Receiver: o.Receiver, Amount: n.Amount(), Memo: o.Memo, Nonce: n.Nonce,
+		Returns: o.Options().Returns,
+	}
 }

@@ -30,8 +30,7 @@ type packed struct {
 	OwnLock, MaxLock time.Duration
 	Nonce            []byte
 	Hops             []protocol.Hop
-	// Extras is room for what few orders have, such as a fee or party data. This release writes none, and reads no note that has any.
-	Extras []byte
+	Extras           []byte // What few orders have, such as a fee or party data.
 }
 
 func (p *packed) Code(c *wire.Coder) {
@@ -91,7 +90,7 @@ type Writer struct {
 // Note returns a note's encoding.
 func (w *Writer) Note(n *Note) []byte {
 	p := &w.note
-	p.Attempt.pack(n)
+	p.Attempt.pack(n, false)
 	p.Mode, p.Deadline, p.Tidy, p.Grant = n.Mode, n.Deadline, n.Tidy, n.Grant
 	if n.Locked {
 		p.Attempt.Flags |= locked
@@ -107,7 +106,7 @@ func (w *Writer) Note(n *Note) []byte {
 // Stub returns the encoding of an attempt's stub, which lasts until the next call.
 func (w *Writer) Stub(attempt int, n *Note) []byte {
 	p := &w.stub
-	p.Attempt.pack(n)
+	p.Attempt.pack(n, true)
 	p.Number, p.From, p.Until, p.Signature = attempt, n.Grant.From, n.Grant.Until, n.Grant.Signature
 	w.buf = wire.Append(w.buf[:0], p)
 	return w.buf
@@ -137,12 +136,12 @@ func ReadStub(data []byte, terms *protocol.Terms) (attempt int, n *Note, err err
 
 func appendTrimmed(to, hash []byte) []byte { return append(to, bytes.TrimRight(hash, "\x00")...) }
 
-func (p *packed) pack(n *Note) {
+func (p *packed) pack(n *Note, stub bool) {
 	o := &n.Order
 	*p = packed{
 		Flags:  uint64(max(slices.Index(modes[:], o.Mode), 0)) | uint64(n.Early)<<earlyShift,
 		Sender: o.Sender, Receiver: o.Receiver, Amount: o.Amount, MaxCost: o.MaxCost, Memo: o.Memo, Urgency: o.Urgency,
-		OwnDeadline: o.Deadline, OwnLock: o.MaxLock, MaxLock: n.MaxLock,
+		OwnDeadline: o.Deadline, OwnLock: o.MaxLock, MaxLock: n.MaxLock, Extras: extrasOf(n, stub),
 		Key: append(p.Key[:0], o.Key...), Nonce: appendTrimmed(p.Nonce[:0], n.Nonce[:]), Hops: append(p.Hops[:0], n.Hops...),
 	}
 	if uuid, ok := protocol.ParseUUID(o.Key); ok {
@@ -174,10 +173,7 @@ func (o *Order) lastHop(expiry protocol.Instant) protocol.Hop {
 // unpack fills in a note that has its deadline.
 func (p *packed) unpack(n *Note) error {
 	has := func(flag uint64) bool { return p.Flags&flag != 0 }
-	switch {
-	case len(p.Extras) > 0:
-		return wire.ErrTooNew
-	case has(uuidKey) && len(p.Key) != 16, has(lastImplied) && len(p.Hops) == 0:
+	if has(uuidKey) && len(p.Key) != 16 || has(lastImplied) && len(p.Hops) == 0 {
 		return wire.ErrMalformed
 	}
 	o := &n.Order
@@ -203,5 +199,5 @@ func (p *packed) unpack(n *Note) error {
 	for i := 0; i < len(n.Hops) && has(relative); i++ {
 		n.Hops[i].Expiry += n.Deadline
 	}
-	return nil
+	return n.readExtras(p.Extras)
 }

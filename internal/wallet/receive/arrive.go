@@ -57,8 +57,8 @@ func (r *Receiver) proposable(origin string, terms *protocol.Terms, d *protocol.
 // acceptable checks a payment whose details are genuine.
 func (r *Receiver) acceptable(terms *protocol.Terms, d *protocol.Details, expiry protocol.Instant) protocol.Refusal {
 	switch {
-	case terms.Check() == protocol.Unsupported || terms.Parties != protocol.Hash{} || d.Returns != protocol.PaymentID{}:
-		return protocol.Unsupported // Our signature would vouch for what we have not checked.
+	case terms.Check() == protocol.Unsupported:
+		return protocol.Unsupported
 	case !r.letters.SignsWith(terms) || d.Receiver.Ledger != r.home.Ledger.ID:
 		return protocol.WrongReceiver
 	case terms.Mode == protocol.Universal && expiry.Sub(terms.Deadline) < r.home.Ledger.Bounds().Worst():
@@ -116,6 +116,8 @@ func (r *Receiver) assess(o *offer) (believed bool, _ protocol.Refusal) {
 	switch {
 	case r.letters.Open(&o.escrow, o.id, &o.Letter) != letter.Believed:
 		return false, protocol.BadTerms
+	case !o.annexed():
+		return true, protocol.BadTerms
 	case r.spokenFor(o.id):
 		return true, protocol.KeyReused
 	case r.config.Network.Compromised(r.market.Charter(o.terms().Committee)): // The sender will withdraw it.

@@ -135,7 +135,9 @@ func (r *Receiver) viewBy(e *protocol.Escrow, rec *record) *client.Payment {
 	// If its sender and memo went with our key, it is still the same payment.
 	d := protocol.Details{Sender: r.home.Address(e.Payer), Receiver: r.home.Address(e.Payee), Amount: e.Amount}
 	if l != nil {
-		d = l.Details
+		if d = l.Details; e.State != protocol.Executed && !l.Annex.Proves(&e.Terms, &d) {
+			d.Returns = protocol.PaymentID{} // We never vouched for that.
+		}
 	}
 	return new(viewOf(e, &d, namesOf(e.Terms.ID(), &d)))
 }

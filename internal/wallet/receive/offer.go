@@ -149,7 +149,7 @@ func viewOf(e *protocol.Escrow, d *protocol.Details, names string) client.Paymen
 	states := [...]client.State{protocol.Prepared: client.Offered, protocol.Executed: client.Paid, protocol.Refunded: client.Refunded}
 	return client.Payment{
 		ID: names[:sender], Incoming: true, State: states[e.State],
-		Sender: names[sender:receiver], Receiver: names[receiver:], Amount: int64(d.Amount), Memo: d.Memo,
+		Sender: names[sender:receiver], Receiver: names[receiver:], Amount: int64(d.Amount), Memo: d.Memo, Returns: customer.IDText(d.Returns),
 		Mode: client.Mode(e.Terms.Mode.String()), Deadline: e.Terms.Deadline.Time(), Updated: customer.Updated(e),
 	}
 }

@@ -9,12 +9,14 @@ import (
 // that wallet's senders, so that a hostile one does not use it up for the rest. A hostile
 // wallet can invent senders, and gains nothing by it at any other wallet's expense.
 type origin struct {
-	lookups   flow.Room // Accounts that it has named, and our ledger has yet to answer about.
-	withdrawn flow.Room // Payments that it has withdrawn before they arrived,
-	barring   flow.Room // and those of them that wait for our ledger.
+	lookups    flow.Room // Accounts that it has named, and our ledger has yet to answer about.
+	confirming flow.Room // Its Confirms that have no answer yet.
+	withdrawn  flow.Room // Payments that it has withdrawn before they arrived,
+	barring    flow.Room // and those of them that wait for our ledger.
 
 	withdrawals, sendersWithdrawals flow.Limit
 	reminders, sendersReminders     flow.Limit
+	misses, sendersMisses           flow.Limit
 
 	// overdue counts, by sender, the answers that each committee has left too long without a verdict.
 	overdue map[protocol.CommitteeID]map[string]int
@@ -30,6 +32,10 @@ const (
 	// Its letters choose whom we remind, over the links that our own payments use. One sender may have half of these too.
 	reminderRate  = 1000
 	reminderBurst = 2048
+
+	maxConfirming = 1 << 13
+	// A sender may be told of 30 wrong names or accounts, and then of one each 10 s. A wallet may be told as much as 100 senders.
+	missCost, missBurst, missSenders = 10, 300, 100
 )
 
 type origins map[string]*origin
@@ -42,6 +48,9 @@ func (all origins) of(name string) *origin {
 			sendersWithdrawals: flow.Limit{PerSecond: withdrawalRate / 2, Burst: withdrawalBurst / 2},
 			reminders:          flow.Limit{PerSecond: reminderRate, Burst: reminderBurst},
 			sendersReminders:   flow.Limit{PerSecond: reminderRate / 2, Burst: reminderBurst / 2},
+			confirming:         flow.Room{Size: maxConfirming},
+			misses:             flow.Limit{PerSecond: missSenders, Burst: missSenders * missBurst},
+			sendersMisses:      flow.Limit{PerSecond: 1, Burst: missBurst},
 			overdue:            map[protocol.CommitteeID]map[string]int{},
 		}
 	}

@@ -66,30 +66,30 @@ func (r *Receiver) choose(o *offer) {
 	o.automatic = r.automatic(&o.escrow)
 	// An earlier process may have shown it, or signed for it, under another choice. A prompt one never waited.
 	inherited := r.mayBeInherited(&o.escrow) && !(o.automatic && o.terms().Prompt)
-	pooled := r.home.InPool(o.escrow.Payee)
+	vetted := r.home.Vets(o.escrow.Payee)
 	switch {
-	case (inherited || pooled) && !o.recorded: // A bank is told only of the escrow that the payment's ID names.
+	case (inherited || vetted) && !o.recorded: // A bank is told only of the escrow that the payment's ID names.
 		r.file(o)
 		return
 	case inherited:
 		o.automatic = !o.record.Asked
 	}
-	if pooled {
+	if vetted {
 		r.askBank(o)
 	} else {
 		r.present(o)
 	}
 }
 
-// unapproved reports whether an offer is to a pooled account whose bank has yet to agree. Nothing may show or accept it.
+// unapproved reports whether an offer is to an account whose provider has yet to agree. Nothing may show or accept it.
 func (r *Receiver) unapproved(o *offer) bool {
-	return o.stage == vetting || o.stage == complete && r.home.InPool(o.escrow.Payee)
+	return o.stage == vetting || o.stage == complete && r.home.Vets(o.escrow.Payee)
 }
 
 // askBank presents an offer if the bank's core agrees, and otherwise declines it.
 func (r *Receiver) askBank(o *offer) {
 	r.enter(o, vetting)
-	r.out.Notify(customer.Approval{Offer: new(o.view()), Escrow: o.escrow.ID, Decide: func(refusal protocol.Refusal) {
+	r.out.Notify(customer.Approval{Offer: new(o.view()), Escrow: o.escrow.ID, Parties: o.parties(), Decide: func(refusal protocol.Refusal) {
 		switch {
 		case o.stage != vetting:
 		case refusal == protocol.OK:

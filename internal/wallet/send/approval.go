@@ -1,38 +1,120 @@
 package send
 
 import (
-	"example.com/relay/client"
+	"time"
+
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/protocol"
 )
 
-// start sets an order going from its first slot. Our ledger would let a pooled account spend the whole
-// pool, so such an order first waits for its bank's core to reserve the money. That covers all its attempts.
+// This file is what an order must pass before it joins the queue, so that it holds nothing meanwhile. Most have nothing to pass.
+
+// A check is one of those things, in their order.
+type check uint8
+
+const (
+	checkQuote    check = iota // That it is ours, and has not expired.
+	checkOriginal              // That the sender has been paid what it returns.
+	checkCore                  // That its provider agrees. Our ledger would let a pooled account spend the whole pool, so a core reserves for all its attempts.
+	checkReceiver              // That the receiver's provider agrees, and has the same name for it.
+	checked
+)
+
+// confirmTime is how long a wallet has to answer a Confirm, beyond the round trip. It may have to ask its own core.
+const confirmTime = 4 * time.Second
+
+// start sets an order going from its first slot.
 func (s *Sender) start(p *payment) {
-	if !s.home.InPool(p.Order.Sender) {
+	if p.Order.Plain() && !s.home.Vets(p.Order.Sender) && !s.market.WalletOf(p.Order.Receiver.Ledger).WantsConfirm() {
 		s.admit(p)
 		return
 	}
-	s.enter(p, approving)
-	t, o := p.ticket(), &p.Order
-	s.out.Notify(customer.Approval{
-		Order: &client.Order{
-			Key: o.Key, Sender: s.home.Address(o.Sender).String(), Receiver: o.Receiver.String(), Amount: int64(o.Amount), MaxCost: int64(o.MaxCost),
-			Mode: o.Mode, Deadline: timeOf(o.Deadline), Memo: o.Memo, MaxLockMS: o.MaxLock.Milliseconds(), Urgency: new(o.Urgency),
-		},
-		Decide: func(refusal protocol.Refusal) {
-			if !t.stale() {
-				s.approved(p, refusal)
-			}
-		},
-	})
+	p.check, p.queuedUntil = checkQuote, s.lastChance(p)
+	s.runCheck(p)
 }
 
-func (s *Sender) approved(p *payment, refusal protocol.Refusal) {
-	if refusal != protocol.OK {
-		s.close(p, failure{refusal, customer.CoreOf(s.home.Ledger.ID)})
-		return
+func (s *Sender) runCheck(p *payment) {
+	s.enter(p, approving)
+	t, o := p.ticket(), &p.Order
+	switch options := o.Options(); {
+	case p.check == checkQuote && options.Quote != "":
+		s.afterCheck(t, failure{Refusal: s.honours(o)})
+	case p.check == checkOriginal && options.Returns != protocol.PaymentID{}:
+		s.Originals(o.Sender, options.Returns, func(received customer.Received, refusal protocol.Refusal) { s.originalRead(t, received, refusal) })
+	case p.check == checkCore && s.home.Vets(o.Sender):
+		s.out.Notify(customer.Approval{Order: s.asOrdered(&p.note), Decide: func(refusal protocol.Refusal) {
+			s.afterCheck(t, failure{refusal, customer.CoreOf(s.home.Ledger.ID)})
+		}})
+	case p.check == checkReceiver:
+		s.confirm(p)
+	case p.check == checked:
+		s.enter(p, queued)
+		s.admit(p)
+	default:
+		s.afterCheck(t, failure{})
 	}
-	s.enter(p, queued)
-	s.admit(p)
+}
+
+// afterCheck goes on to the next, or repeats one that has had no answer while there is time. After that, no answer means no.
+func (s *Sender) afterCheck(t ticket, why failure) {
+	switch p := t.payment; {
+	case t.stale():
+	case why.Refusal == protocol.OK:
+		p.check++
+		s.runCheck(p)
+	case passing(why.Refusal) && p.check != checkCore && s.now < p.queuedUntil: // The core has been asked again already.
+		s.enter(p, approving)
+		s.after(max(pause, min(s.now.Sub(p.ordered), waitTime)/4), p)
+	default:
+		s.close(p, why)
+	}
+}
+
+// checkDue ends a pause, or the wait for a Confirm's answer.
+func (s *Sender) checkDue(p *payment) {
+	if p.open == 0 {
+		s.runCheck(p)
+	} else {
+		s.afterCheck(p.ticket(), failure{protocol.Unavailable, s.questions[p.tags[0]].to.Name})
+	}
+}
+
+func (s *Sender) originalRead(t ticket, received customer.Received, refusal protocol.Refusal) {
+	switch p := t.payment; {
+	case t.stale():
+	case refusal == protocol.NotFound, refusal == protocol.OK && received.Original == nil:
+		refusal = customer.NoOriginal
+	case refusal != protocol.OK:
+	case received.Original.Details.Sender != p.Order.Receiver:
+		refusal = customer.NoOriginal
+	default:
+		deal := *p.Deal
+		deal.Original, deal.Proof = received.Escrow, received.Original
+		p.Deal = &deal
+	}
+	s.afterCheck(t, failure{refusal, s.home.Ledger.ID})
+}
+
+// confirm asks the receiver's wallet, if it or the order wants that.
+func (s *Sender) confirm(p *payment) {
+	o, receiver := &p.Order, s.market.WalletOf(p.Order.Receiver.Ledger)
+	private, _ := s.scribe.Private(&p.note)
+	switch {
+	case receiver == nil, private.Name == "" && !receiver.WantsConfirm():
+		s.afterCheck(p.ticket(), failure{})
+	case !s.reach(receiver):
+		s.afterCheck(p.ticket(), failure{protocol.Unavailable, receiver.Name})
+	default:
+		m := &protocol.Confirm{Tag: s.ask(p, receiver, 0), Sender: o.Sender, Receiver: o.Receiver.Account, Name: private.Name, Amount: o.Amount, Memo: o.Memo}
+		if private.Parties != nil {
+			m.Parties = private.Parties.Data
+		}
+		if o.Options().FixedSend {
+			if _, plan, _ := s.market.Price(limits(&p.note), p.Deadline); plan != nil {
+				m.Amount = plan.Delivers()
+			}
+		}
+		s.out.Send(receiver.Name, m)
+		s.after(confirmTime+s.market.RoundTrip(receiver), p)
+	}
 }

@@ -41,7 +41,7 @@ func (s *Sender) startAgain(old *payment) {
 	first := old.slot
 	first.Attempt = 0
 	locked := old.Locked || old.saved != nil // Then it cannot be called refused.
-	p := s.take(first, note{Order: old.Order, Deadline: old.Deadline, MaxLock: old.MaxLock, Locked: locked})
+	p := s.take(first, note{Order: old.Order, Deal: old.Deal, Deadline: old.Deadline, MaxLock: old.MaxLock, Locked: locked})
 	p.ordered, p.unattended, p.serial = old.ordered, old.unattended || old.saved != nil, true
 	if old.keeping >= writing {
 		p.keeping = writing // Its row may have been lost, so its callers wait for its slot.
@@ -75,6 +75,7 @@ func (s *Sender) Rebuild(terms *protocol.Terms, sealed []byte) (*protocol.Reinst
 	}
 	first := &protocol.Reinstate{Unvouched: !vouched, Prepare: protocol.Prepare{
 		Slot: p.slot, Payee: p.Hops[0].Payee, Amount: p.Hops[0].Amount, Terms: *terms, Expiry: p.Hops[0].Expiry, Note: s.writer.Note(&p.note),
+		Rider: p.Rider(),
 	}}
 	// If a payee has left, or an early one has changed its key, the letters cannot be written again. A later hop that is lost too is then a break.
 	if a := s.attempt(p, *terms); a != nil && a.Terms == *terms && a.Route.Valid() {

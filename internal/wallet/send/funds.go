@@ -24,7 +24,7 @@ func (s *Sender) doubt(p *payment) {
 
 func (s *Sender) needsCover(p *payment, plan *market.Plan) bool {
 	// A second attempt has just had its money back.
-	if len(plan.Edges) == 0 || p.slot.Attempt > 0 || p.covered >= plan.Cost() {
+	if len(plan.Edges) == 0 || p.slot.Attempt > 0 || p.covered >= p.Cost(plan.Cost()) {
 		return false
 	}
 	atOnce := protocol.Amount(max(p.place.Account.Moving(), 1))

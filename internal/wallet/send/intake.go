@@ -85,7 +85,7 @@ func (s *Sender) order(in *client.Order, e *entry, wt waiter) (refusal *client.E
 		if refusal := s.noRoom(o); refusal != nil {
 			return refusal
 		}
-		p = s.take(slot, s.newNote(*o))
+		p = s.take(slot, s.newNote(in, *o))
 		p.ordered = s.now
 	case p.Order != *o && p.saved == nil && attended:
 		s.arbitrate(in.Sender, wt)

@@ -130,7 +130,7 @@ func (s *Sender) keep(orders []*payment) {
 	}
 	s.rows.Update(func(t *state.Tx) error {
 		for _, p := range keeping {
-			t.Set(state.Row{Key: p.rowKey(), Value: s.writer.Note(&note{Order: p.Order, Deadline: p.Deadline, MaxLock: p.MaxLock})})
+			t.Set(state.Row{Key: p.rowKey(), Value: s.writer.Note(&note{Order: p.Order, Deal: p.Deal, Deadline: p.Deadline, MaxLock: p.MaxLock})})
 		}
 		return nil
 	}, func(err error) {

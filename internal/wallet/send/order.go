@@ -48,6 +48,11 @@ func (s *Sender) parse(in *client.Order) (order, *client.Error) {
 	if o.Sender, refusal = s.home.Account(in.Sender); refusal != nil {
 		return o, refusal
 	}
+	if !plain(in) {
+		if refusal = parseOptions(in, &o); refusal != nil {
+			return o, refusal
+		}
+	}
 	var err error
 	switch o.Receiver, err = protocol.ParseAddress(in.Receiver); {
 	case err != nil:
@@ -86,18 +91,30 @@ func (p *payment) horizon() time.Duration {
 }
 
 // newNote settles what an order has left to us.
-func (s *Sender) newNote(o order) note {
-	return note{Order: o, Deadline: cmp.Or(o.Deadline, s.now.Add(defaultDeadline)), MaxLock: cmp.Or(o.MaxLock, s.config.Wallet.MaxLock.Duration, config.DefaultMaxLock)}
+func (s *Sender) newNote(in *client.Order, o order) note {
+	return note{
+		Order: o, Deal: s.deal(in, &o),
+		Deadline: cmp.Or(o.Deadline, s.now.Add(defaultDeadline)), MaxLock: cmp.Or(o.MaxLock, s.config.Wallet.MaxLock.Duration, config.DefaultMaxLock),
+	}
 }
 
 // limits is the order with the limit on its lock filled in. That is in the note, so that a
 // later attempt keeps to it even after a restart with another default.
 func limits(n *note) *market.Order {
+	o := limitsOf(n)
+	return &o
+}
+
+func limitsOf(n *note) market.Order {
 	o := &n.Order
-	return &market.Order{
+	limited := market.Order{
 		Sender: o.Sender, Receiver: o.Receiver, Amount: o.Amount, MaxCost: o.MaxCost, Mode: o.Mode, Urgency: o.Urgency,
 		MaxLock: cmp.Or(n.MaxLock, config.DefaultMaxLock),
 	}
+	if n.Deal != nil {
+		narrow(&limited, n)
+	}
+	return limited
 }
 
 // tooNew reports whether a later release wrote an escrow's note. Such a payment exists, though we cannot describe it.
@@ -150,6 +167,12 @@ func (s *Sender) attribute(n *note, why failure) failure {
 		why.By = s.config.Name
 	case why == failure{protocol.InsufficientFunds, s.home.Ledger.ID} && s.home.InPool(n.Order.Sender):
 		why.Refusal = customer.PoolShort
+	case why.Refusal == protocol.TooExpensive && n.Order.Options().FixedSend:
+		why.Refusal = customer.TooLittle
+	case why.Refusal == protocol.TooExpensive && n.Order.Exact():
+		why.Refusal = customer.PriceMoved
+	case why == failure{protocol.NotFound, s.home.Ledger.ID}:
+		why.Refusal = customer.NoOriginal
 	case backlogged, why == failure{Refusal: protocol.Unavailable}, why == failure{Refusal: protocol.NoCharter}:
 		if missing := s.market.Missing(limits(n), n.Mode, n.Deadline); missing != nil {
 			slices.Sort(missing)

@@ -26,6 +26,7 @@ type payment struct {
 	terms       protocol.Terms
 	id          protocol.PaymentID
 	stage       stage
+	check       check // The one that it is at, while it is approving.
 	place       admission.Place[*payment]
 	queuedUntil protocol.Instant // When it is turned away, if it is still waiting for a place.
 	ordered     protocol.Instant // Zero if that was before we started.

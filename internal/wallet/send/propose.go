@@ -1,6 +1,7 @@
 package send
 
 import (
+	"cmp"
 	"maps"
 	"math/bits"
 	"slices"
@@ -96,8 +97,11 @@ func (s *Sender) propose(p *payment) {
 	doubtful := s.doubtful(p, plan)
 	if len(doubtful) > 0 && s.needsCover(p, plan) {
 		s.release(p, nil)
-		s.checkFunds(p, plan.Cost())
+		s.checkFunds(p, p.Cost(plan.Cost()))
 		return
+	}
+	if terms.Details != p.terms.Details { // Another route may deliver another amount.
+		s.release(p, nil)
 	}
 	s.release(p, doubtful)
 	p.plan, p.asked, p.failed = plan, doubtful, false
@@ -151,8 +155,12 @@ func (s *Sender) worthInviting(p *payment) bool {
 // draft works out the details and terms of an attempt on a plan.
 func (s *Sender) draft(p *payment, plan *market.Plan) (protocol.Details, protocol.Terms) {
 	details := s.details(&p.note)
+	details.Amount = plan.Delivers()
 	p.Grant = plan.Receiver.SigningGrant(p.Deadline)
 	terms := protocol.Terms{Mode: p.Mode, Deadline: p.Deadline, Receiver: p.Grant.Key, Details: details.Digest(), Prompt: p.prompt}
+	if annex, _ := s.scribe.Annex(&p.note); annex != nil {
+		terms.Parties = annex.Parties.Digest()
+	}
 	if plan.Charter != nil {
 		terms.Committee = plan.Charter.Committee.ID()
 	}
@@ -190,7 +198,7 @@ func (s *Sender) surer(p *payment, plan *market.Plan) *market.Plan {
 	for _, e := range s.doubtful(p, plan) {
 		asking = max(asking, s.market.RoundTrip(e.Connector), s.market.RoundTrip(plan.Receiver))
 	}
-	if asking < market.Worthwhile || s.wary(p) || p.turn.granted != nil || plan.Receiver.WantsInvite(s.now) {
+	if asking < market.Worthwhile || s.wary(p) || p.turn.granted != nil || p.Order.Exact() || plan.Receiver.WantsInvite(s.now) {
 		return plan
 	}
 	o := limits(&p.note)
@@ -206,6 +214,9 @@ func (s *Sender) choose(p *payment) (*market.Plan, failure) {
 	o := limits(&p.note)
 	if p.Deadline <= s.now {
 		return nil, failure{Refusal: protocol.TooLittleTime}
+	}
+	if _, whole := s.scribe.Annex(&p.note); !whole {
+		return nil, cmp.Or(failure(p.Failure), failure{protocol.Unavailable, s.config.Name})
 	}
 	if p.turn.granted != nil && s.market.Allowed(p.turn.granted, o, p.Mode) {
 		return p.turn.granted, failure{}
@@ -285,6 +296,7 @@ func (s *Sender) hangUp(p *payment) {
 }
 
 func (s *Sender) hear(from *market.Peer, m *protocol.Answer) {
+	s.inquiries.hear(from, m.Tag, m.Refusal)
 	if q, ok := s.questions[m.Tag]; ok && q.to == from {
 		delete(s.questions, m.Tag)
 		if !q.stale() {
@@ -297,6 +309,10 @@ func (s *Sender) answered(p *payment, q question, m *protocol.Answer) {
 	from := q.to
 	p.open--
 	m.Refusal = known(m.Refusal)
+	if p.stage == approving {
+		s.afterCheck(q.ticket, failure{m.Refusal, from.Name})
+		return
+	}
 	if m.Refusal == protocol.Unavailable && from.Linked() && from.Role == config.Wallet {
 		m.Refusal = protocol.Busy // It has answered, so it can be reached. It says this while verdicts are overdue.
 	}

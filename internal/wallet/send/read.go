@@ -5,7 +5,6 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet/customer"
-	"example.com/relay/internal/wallet/market"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -13,35 +12,6 @@ import (
 const (
 	traceTime = 2 * time.Second // After this, a ledger that has not answered is "unknown".
 )
-
-// Quote prices an order.
-func (s *Sender) Quote(in client.Order) (client.Quote, *client.Error) {
-	if in.Key == "" {
-		in.Key = "quote"
-	}
-	if in.MaxCost == 0 {
-		in.MaxCost = int64(protocol.MaxAmount)
-	}
-	o, refusal := s.parse(&in)
-	if refusal != nil {
-		return client.Quote{}, refusal
-	}
-	n := s.newNote(o)
-	mode, plan, why := s.market.Price(limits(&n), n.Deadline)
-	if plan == nil {
-		return client.Quote{}, s.attribute(&n, failure{Refusal: why}).explain()
-	}
-	plan = s.market.Quotable(limits(&n), mode, n.Deadline, plan)
-	s.market.Use(plan) // An order is likely to follow.
-	hops := s.market.Hops(plan, limits(&n), mode, n.Deadline)
-	q := client.Quote{Mode: client.Mode(mode.String()), Cost: int64(plan.Cost()), Hops: hopViews(hops)}
-	q.DelayMS = plan.Delay.Total(plan.Delay.Quickest(market.AtOnce)).Milliseconds()
-	if mode == protocol.Universal {
-		q.LockMS = (hops[0].Expiry.Sub(n.Deadline) + time.Millisecond - 1).Milliseconds()
-		q.MaxLockMS = n.MaxLock.Milliseconds()
-	}
-	return q, nil
-}
 
 // find reads the latest slot under a key.
 func (s *Sender) find(sender, key string, done customer.Answer[client.Payment], use func(*protocol.Escrow, *note)) {

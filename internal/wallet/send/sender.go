@@ -15,6 +15,7 @@ import (
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet/admission"
 	"example.com/relay/internal/wallet/customer"
+	"example.com/relay/internal/wallet/fees"
 	"example.com/relay/internal/wallet/market"
 	"example.com/relay/internal/wallet/notes"
 	"example.com/relay/internal/wallet/receipt"
@@ -25,6 +26,9 @@ import (
 
 // A Sender has the payments that a wallet's customers have ordered.
 type Sender struct {
+	// Originals, which must be set before the first step, reads a payment that has been made to one of our customers.
+	Originals func(account string, id protocol.PaymentID, done func(customer.Received, protocol.Refusal))
+
 	config  *config.Node
 	out     *node.Outbox
 	now     protocol.Instant
@@ -52,6 +56,8 @@ type Sender struct {
 	attempts  map[protocol.PaymentID]*payment
 	questions map[uint64]question // Proposals that await an answer, by tag.
 	tag       uint64
+	inquiries inquiries
+	fees      fees.Schedule
 	timers    node.Timers[timer]
 	woken     flow.Queue[timer] // Those that have fallen due, by sender.
 	traces    node.Timers[*trace]
@@ -74,9 +80,10 @@ func New(c *config.Node, out *node.Outbox, home *customer.Home, ledgers *ledgerc
 	s := &Sender{
 		config: c, out: out, home: home, ledgers: ledgers, market: m, scribe: letters.New(c, home.Ledger.ID), rows: rows,
 		payments: map[paymentKey]*payment{}, attempts: map[protocol.PaymentID]*payment{}, questions: map[uint64]question{},
-		sweeping: sweeping{loose: map[paymentKey]uint64{}},
-		standing: flow.Recent[protocol.Address, bool]{Size: maxStanding},
-		gate:     admission.New[*payment](), shares: newShares(), counts: newCounts(),
+		inquiries: inquiries{open: map[uint64]inquiry{}},
+		sweeping:  sweeping{loose: map[paymentKey]uint64{}},
+		standing:  flow.Recent[protocol.Address, bool]{Size: maxStanding},
+		gate:      admission.New[*payment](), shares: newShares(), counts: newCounts(),
 	}
 	s.tidy = s.mark(0)
 	s.sealing.init(letters.New(c, home.Ledger.ID))
@@ -154,6 +161,7 @@ func (s *Sender) Ready() protocol.Instant {
 		t.finish()
 	}
 	s.out.WakeAt(s.traces.Next())
+	s.out.WakeAt(s.inquiries.expire(s.now))
 	payment, call := s.timers.NextThat(func(t timer) bool { return !t.stale() }), s.intakes.NextThat(func(c *intake) bool { return c.left > 0 })
 	return min(cmp.Or(payment, call), cmp.Or(call, payment))
 }

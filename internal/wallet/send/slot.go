@@ -33,7 +33,7 @@ func (s *Sender) prepare(p *payment, terms protocol.Terms) {
 	}
 	s.chooseLocking(p)
 	s.enter(p, preparing)
-	p.cover(p.plan.Cost())
+	p.cover(p.Cost(p.plan.Cost()))
 	for i, e := range p.plan.Edges {
 		if !slices.Contains(p.asked, e) { // One that has agreed has set the money aside already.
 			p.unseen[i] = e.Connector.Spend(e.Pair.To, p.plan.Amounts[i+1])
@@ -55,7 +55,7 @@ func (s *Sender) lock(p *payment, a *protocol.Attempt, request *preparation) {
 	first := p.Hops[0]
 	request.ticket, request.command = p.ticket(), protocol.Prepare{
 		Slot: p.slot, Payee: first.Payee, Amount: first.Amount, Terms: p.terms, Expiry: first.Expiry,
-		Route: a.Route, Note: s.noteFor(p),
+		Route: a.Route, Note: s.noteFor(p), Rider: p.Rider(),
 	}
 	s.home.SubmitPrepare(s.now, ledgerclient.Party{Account: p.slot.Payer}, &request.command, p.horizon(), p.plan.Charter, request)
 }

@@ -20,7 +20,7 @@ type stage uint8
 
 const (
 	queued    stage = iota // A place in the admission window.
-	approving              // Its bank's core, before that, if its sender is pooled.
+	approving              // One of the checks of approval.go, before that.
 	funding                // The sender's balance, before a proposal.
 	proposing              // Answers to a proposal.
 	pausing                // The end of a passing obstacle.
@@ -47,7 +47,7 @@ const (
 // an escrow is held, or once a payment is closing: either could pay the order twice.
 var successors = [...]uint{
 	queued:    filled | planning | 1<<approving,
-	approving: filled | 1<<queued | 1<<closing,
+	approving: filled | 1<<approving | 1<<queued | 1<<closing,
 	funding:   filled | planning,
 	proposing: filled | planning,
 	pausing:   filled | planning | 1<<queued,
@@ -124,6 +124,8 @@ func (s *Sender) timedOut(p *payment) {
 	switch p.stage {
 	case queued:
 		s.turnAway(p)
+	case approving:
+		s.checkDue(p)
 	case proposing:
 		s.unanswered(p)
 	case pausing:

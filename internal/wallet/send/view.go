@@ -21,8 +21,8 @@ func (s *Sender) event(e *protocol.Escrow, n *note, id protocol.PaymentID) *cust
 	o, news := &n.Order, new(customer.Event)
 	news.Payment = client.Payment{
 		ID: id.String(), State: client.Pending, Key: o.Key, Attempt: e.Attempt,
-		Sender: s.home.Address(o.Sender).String(), Receiver: o.Receiver.String(), Amount: int64(o.Amount), Memo: o.Memo,
-		Cost: int64(e.Amount), Hops: hopViews(n.Hops), Deadline: n.Deadline.Time(),
+		Sender: s.home.Address(o.Sender).String(), Receiver: o.Receiver.String(), Amount: int64(n.Amount()), Memo: o.Memo,
+		Cost: int64(e.Total()), Fee: int64(e.Added().Fee), Returns: customer.IDText(o.Options().Returns), Hops: hopViews(n.Hops), Deadline: n.Deadline.Time(),
 	}
 	if n.Mode != protocol.Plain {
 		news.Payment.Mode = client.Mode(n.Mode.String())
@@ -94,6 +94,6 @@ func (s *Sender) waiting(p *payment) client.Payment {
 	o := &p.Order
 	return client.Payment{
 		State: client.Pending, Key: o.Key, Sender: s.home.Address(o.Sender).String(), Receiver: o.Receiver.String(),
-		Amount: int64(o.Amount), Memo: o.Memo, Deadline: p.Deadline.Time(), Updated: timeOf(p.ordered),
+		Amount: int64(o.Amount), Memo: o.Memo, Deadline: p.Deadline.Time(), Updated: timeOf(p.ordered), Returns: customer.IDText(o.Options().Returns),
 	}
 }

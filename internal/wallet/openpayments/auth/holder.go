@@ -3,6 +3,7 @@ package auth
 import (
 	"context"
 	"strings"
+	"time"
 
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet/openpayments/call"
@@ -41,6 +42,16 @@ func (s *Server) Revoke(ctx context.Context, account, id string) error {
 		g.end(t, s.site.Now())
 		return nil
 	})
+}
+
+// ForgetHolder ends every grant that an account's holder has allowed, and withdraws its keys.
+func ForgetHolder(t *state.Tx, account string, now time.Time) {
+	for row := range t.Scan(allowedPrefix+account+".", "", false) {
+		if g, err := LoadGrant(t.View, strings.TrimPrefix(row.Key, allowedPrefix)); err == nil {
+			g.end(t, now)
+		}
+	}
+	SaveKeys(t, account, nil)
 }
 
 // Doubts says how to find and confirm the grants and keys that are suspended.

@@ -25,7 +25,7 @@ import (
 // QuoteTime is as long as an account holder has for the consent that often follows.
 const QuoteTime = 10 * time.Minute
 
-// A Quote locks nothing. Its debit is the most that its payment will cost: if prices rise in the meantime,
+// A Quote locks nothing. Its debit is exact if it was asked for, and otherwise the most that its payment will cost. If prices rise in the meantime,
 // the payment fails. Anybody can ask for any number, so it is sealed into its own URL, and needs no row.
 type Quote struct {
 	records.Head
@@ -41,7 +41,8 @@ type Price struct {
 	Address, Memo  string
 	Mode           client.Mode
 	Debit, Receive records.Amount
-	MaxLockMS      int64 `json:",omitempty"` // In universal mode.
+	MaxLockMS      int64  `json:",omitempty"` // In universal mode.
+	Exactly        string `json:",omitempty"` // The ID of the wallet's own quote, if the debit is fixed.
 }
 
 func (q *Quote) view(at *site.Site) call.Object {
@@ -160,51 +161,35 @@ func (s *Server) price(r *call.Request, q *Quote, receiver string, debit, receiv
 	o := client.Order{Sender: s.site.Address(q.Account()), Receiver: ledger.ID + ":" + records.AccountIn(id), Amount: bill.Due}
 	switch {
 	case debit != nil:
-		if o.Amount, err = s.mostFor(r.Context(), o, debit.Value); err != nil {
-			return err
-		}
-		o.MaxCost = debit.Value
+		o.Send, o.Amount = debit.Value, 0
 	case receive != nil:
 		o.Amount = receive.Value
 	case bill.Due == 0:
 		return call.Invalid("the incoming payment has no amount, so give debitAmount or receiveAmount")
 	}
-	if bill.Due != 0 && o.Amount > bill.Due {
+	route, err := s.wallet.Quote(r.Context(), o)
+	if call.Refused(err, customer.TooLittle) {
+		return s.tooLittle(r.Context(), o)
+	}
+	if o.Amount = max(o.Amount, route.Amount); bill.Due != 0 && o.Amount > bill.Due {
 		return call.Invalid("the incoming payment takes only %v more", theirs.Of(bill.Due))
 	}
-	route, err := s.wallet.Quote(r.Context(), o)
-	q.Price = Price{receiver, o.Receiver, MemoPrefix + id, route.Mode, s.site.Asset().Of(route.Cost), theirs.Of(o.Amount), route.MaxLockMS}
+	q.Price = Price{receiver, o.Receiver, MemoPrefix + id, route.Mode, s.site.Asset().Of(route.Cost), theirs.Of(o.Amount), route.MaxLockMS, ""}
+	if debit != nil {
+		q.Exactly = route.ID
+	}
 	if q.Expires = q.Created.Add(QuoteTime); !bill.Expires.IsZero() && bill.Expires.Before(q.Expires) {
 		q.Expires = q.Created.Add(max(bill.Expires.Sub(q.Created), 0))
 	}
 	return err
 }
 
-// mostFor finds by bisection the most that a budget delivers, since a wallet
-// prices only from the receiver's end. It keeps to the mode that the wallet
-// prefers, or the last unit would be bought by giving up atomicity.
-func (s *Server) mostFor(ctx context.Context, o client.Order, budget int64) (int64, error) {
-	o.Amount = 1
+// tooLittle says what the least debit is.
+func (s *Server) tooLittle(ctx context.Context, o client.Order) error {
+	o.Send, o.Amount = 0, 1
 	q, err := s.wallet.Quote(ctx, o)
 	if err != nil {
-		return 0, err
+		return err
 	}
-	if q.Cost > budget {
-		return 0, customer.Refuse(protocol.TooExpensive, "the debitAmount delivers nothing: the least is %d, which is %v", q.Cost, s.site.Asset().Of(q.Cost))
-	}
-	o.Mode = q.Mode // With a max_cost, a quote would fall back on a price that it has reason to doubt.
-	fits, exceeds := int64(1), int64(protocol.MaxAmount)+1
-	for exceeds-fits > 1 {
-		o.Amount = fits + (exceeds-fits)/2
-		q, err := s.wallet.Quote(ctx, o)
-		switch refusal := customer.RefusalOf(err); {
-		case err == nil && q.Cost <= budget:
-			fits = o.Amount
-		case err == nil, refusal != protocol.OK && refusal != protocol.Unavailable && refusal != protocol.Busy: // The least was not refused.
-			exceeds = o.Amount
-		default:
-			return 0, err
-		}
-	}
-	return fits, nil
+	return customer.Refuse(protocol.TooExpensive, "the debitAmount delivers nothing: the least is %d, which is %v", q.Cost, s.site.Asset().Of(q.Cost))
 }

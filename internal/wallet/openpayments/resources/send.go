@@ -27,6 +27,7 @@ func (p *Payment) order(at *site.Site) client.Order {
 	return client.Order{
 		Key: MemoPrefix + p.ID, Sender: at.Address(p.Account()), Receiver: p.Address, Memo: p.Memo,
 		Amount: p.Receive.Value, MaxCost: p.Debit.Value, MaxLockMS: p.MaxLockMS, Mode: p.Mode, Deadline: p.Created.Add(paymentTime),
+		Quote: p.Exactly,
 	}
 }
 

@@ -41,6 +41,7 @@ func (s *Scribe) Attempt(now protocol.Instant, n *notes.Note, slot protocol.Slot
 	*plan = protocol.Plan{
 		Origin: s.config.Name, Terms: *terms, Details: n.Details(s.home), Slot: slot, First: n.Hops[0], Legs: plan.Legs[:0], Readers: plan.Readers[:0],
 	}
+	plan.Annex, _ = s.Annex(n)
 	for i, hop := range n.Hops[:last] {
 		connector := s.config.Network.Member(hop.Payee)
 		if connector == nil || connector.Role != config.Connector {

@@ -36,10 +36,14 @@ func newStubKey(rowKey protocol.Hash) *stubKey {
 
 // write gives a plan its stub, which is sealed once the payment has its ID.
 func (s *stubs) write(c *config.Node, writer protocol.PrivateKey, attempt int, n *notes.Note, plan *protocol.Plan) {
+	s.use(c, writer)
+	s.plain, plan.Stub = s.writer.Stub(attempt, n), s
+}
+
+func (s *stubs) use(c *config.Node, writer protocol.PrivateKey) {
 	if s.key == nil || s.owner != writer.Public() {
 		s.owner, s.key = writer.Public(), newStubKey(config.RowKey(writer, c.Self().Identity()))
 	}
-	s.plain, plan.Stub = s.writer.Stub(attempt, n), s
 }
 
 // Seal implements protocol.Stub. The nonce is a keyed hash of all that is sealed, so it repeats only when the stub does.
@@ -53,24 +57,31 @@ func (s *stubs) Seal(payment protocol.PaymentID) []byte {
 // OpenStub returns the attempt that a stub was sealed for, or no note if it is not ours.
 // It cannot vouch for one under a key that is revoked, since a thief could write that for any account.
 func (s *Scribe) OpenStub(terms *protocol.Terms, sealed []byte) (attempt int, n *notes.Note, vouched bool) {
-	c, payment := s.config, terms.ID()
+	plain, vouched := s.open(terms.ID(), sealed)
+	attempt, n, err := notes.ReadStub(plain, terms)
+	if err != nil {
+		return 0, nil, false
+	}
+	return attempt, n, vouched
+}
+
+// open returns what Seal was given, or nil.
+func (s *Scribe) open(payment protocol.PaymentID, sealed []byte) (plain []byte, vouched bool) {
+	c := s.config
 	opens := func(rowKey protocol.Hash) bool {
-		plain, err := newStubKey(rowKey).Open(nil, sealed[:nonceSize], sealed[nonceSize:], payment[:])
-		if err == nil {
-			attempt, n, err = notes.ReadStub(plain, terms)
-		}
-		return err == nil
+		plain, _ = newStubKey(rowKey).Open(nil, sealed[:nonceSize], sealed[nonceSize:], payment[:])
+		return plain != nil
 	}
 	if len(sealed) < nonceSize {
-		return 0, nil, false
+		return nil, false
 	}
 	for _, key := range c.Held() {
 		if opens(config.RowKey(key, c.Self().Identity())) {
-			return attempt, n, !c.Self().Firm.Stolen(key.Public().Key(), protocol.Never)
+			return plain, !c.Self().Firm.Stolen(key.Public().Key(), protocol.Never)
 		}
 	}
 	if slices.ContainsFunc(c.Inherited, opens) {
-		return attempt, n, false
+		return plain, false
 	}
-	return 0, nil, false
+	return nil, false
 }

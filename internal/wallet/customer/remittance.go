@@ -1,0 +1,66 @@
+package customer
+
+import (
+	"strings"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"example.com/relay/client"
+	"example.com/relay/protocol"
+)
+
+// Why an order with options is refused.
+const (
+	TooLittle    protocol.Refusal = "too_little"
+	PriceMoved   protocol.Refusal = "price_moved"
+	QuoteExpired protocol.Refusal = "quote_expired"
+	BadQuote     protocol.Refusal = "bad_quote"
+	NotFirm      protocol.Refusal = "not_firm"
+	NoOriginal   protocol.Refusal = "no_original"
+)
+
+// Why a payment's party data cannot be read.
+var (
+	NoParties   = Refuse(protocol.NotFound, "the payment has no party data")
+	PartiesLost = Refuse(protocol.NotFound, "any party data of this payment was lost with the wallet's keys or in a restore: ask the other provider for it")
+)
+
+// BadName refuses a field that should be a person's or a firm's name.
+func BadName(field string) *client.Error {
+	return Refuse(protocol.Malformed, "%s must have some letters, and at most %d bytes", field, protocol.MaxPayeeName)
+}
+
+// TidyParties gives party data one spelling, whatever its spaces, its escapes and the order of its fields. So a repeat may differ in those.
+func TidyParties(text string) (string, *client.Error) {
+	if text == "" {
+		return "", nil
+	}
+	value := jsontext.Value(text)
+	err := value.Format(jsontext.ReorderRawObjects(true))
+	switch tidy := string(value); {
+	case err != nil || value.Kind() != '{' || strings.Contains(tidy, `\u0000`): // Most databases refuse that character.
+		return "", Refuse(protocol.Malformed, "parties must be a JSON object, with no field twice and no U+0000")
+	case len(tidy) > protocol.MaxParties:
+		return "", Refuse(protocol.Malformed, "parties has %d bytes without its spaces, and may have at most %d", len(tidy), protocol.MaxParties)
+	default:
+		return tidy, nil
+	}
+}
+
+// IDText is empty for the ID of no payment.
+func IDText(id protocol.PaymentID) string {
+	if id == (protocol.PaymentID{}) {
+		return ""
+	}
+	return id.String()
+}
+
+// Received is a payment that has been made to one of our customers.
+type Received struct {
+	Payment    client.Payment
+	Escrow     protocol.EscrowID
+	HadParties bool
+	// These are nil if its letter went with our key.
+	Original *protocol.Original
+	Parties  *protocol.Parties
+}

@@ -1,0 +1,130 @@
+package notes
+
+import (
+	"unique"
+
+	"example.com/relay/internal/wallet/fees"
+	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
+)
+
+// Options are what few orders ask for.
+type Options struct {
+	// FixedSend says that MaxCost is exactly what the sender pays, and Amount the least that the receiver gets.
+	FixedSend bool
+	Quote     string // The ID of one whose amounts are to be paid exactly.
+	Returns   protocol.PaymentID
+	Private   protocol.Hash // A digest of its party data and its receiver's name, if it has either.
+}
+
+func (o *Options) Code(c *wire.Coder) { c.Fields(&o.FixedSend, &o.Quote, &o.Returns, &o.Private) }
+
+// Plain reports whether an order has no options.
+func (o *Order) Plain() bool { return o.options == unique.Handle[Options]{} }
+
+// Options returns the order's, or zeros.
+func (o *Order) Options() Options {
+	if o.Plain() {
+		return Options{}
+	}
+	return o.options.Value()
+}
+
+// SetOptions gives it some.
+func (o *Order) SetOptions(options Options) {
+	if options != (Options{}) {
+		o.options = unique.Make(options)
+	}
+}
+
+// Exact reports whether its sender pays all of MaxCost.
+func (o *Order) Exact() bool { return !o.Plain() && (o.Options().FixedSend || o.Options().Quote != "") }
+
+// A Deal is what a wallet has settled about an order that has options or a fee. It is shared, and so is replaced and never changed.
+type Deal struct {
+	Tariff   fees.Tariff
+	Original protocol.EscrowID  // That paid the sender, if this is a return.
+	Sealed   []byte             // Its Private part. A stub leaves this out.
+	Proof    *protocol.Original // Of a return. It is never written down.
+}
+
+func (d *Deal) Code(c *wire.Coder) { c.Fields(&d.Tariff, &d.Original, &d.Sealed) }
+
+// Private is the part of an order that its ledger must not read.
+type Private struct {
+	Parties *protocol.Parties
+	Name    string // The receiver's.
+}
+
+func (p *Private) Code(c *wire.Coder) { c.Fields(wire.Optional(&p.Parties), &p.Name) }
+
+// Dealt returns the note's deal, or zeros.
+func (n *Note) Dealt() Deal {
+	if n.Deal == nil {
+		return Deal{}
+	}
+	return *n.Deal
+}
+
+// Amount is what the attempt delivers.
+func (n *Note) Amount() protocol.Amount {
+	if !n.Order.Plain() && len(n.Hops) > 0 {
+		return n.Hops[len(n.Hops)-1].Amount
+	}
+	return n.Order.Amount
+}
+
+// Cost is all that the sender pays, if its escrow is for some amount.
+func (n *Note) Cost(amount protocol.Amount) protocol.Amount {
+	switch {
+	case n.Deal == nil:
+		return amount
+	case n.Order.Exact():
+		return n.Order.MaxCost
+	}
+	return amount + n.Deal.Tariff.On(amount)
+}
+
+// Rider is for the attempt's first escrow.
+func (n *Note) Rider() *protocol.Rider {
+	if n.Deal == nil {
+		return nil
+	}
+	first := n.Hops[0].Amount
+	return &protocol.Rider{Fee: n.Cost(first) - first, Returns: n.Deal.Original}
+}
+
+type extras struct {
+	Options
+	Deal
+}
+
+func init() {
+	wire.Stored[extras]("extras of a wallet note", 1)
+	wire.Stored[Private]("private part of an order", 1)
+}
+
+func (x *extras) Code(c *wire.Coder) { c.Fields(&x.Options, &x.Deal) }
+
+// extrasOf is empty for most notes.
+func extrasOf(n *Note, stub bool) []byte {
+	if n.Deal == nil && n.Order.Plain() {
+		return nil
+	}
+	x := &extras{n.Order.Options(), n.Dealt()}
+	if stub {
+		x.Sealed = nil
+	}
+	return wire.Encode(x)
+}
+
+func (n *Note) readExtras(data []byte) error {
+	if len(data) == 0 {
+		return nil
+	}
+	x := new(extras)
+	err := wire.Decode(data, x)
+	n.Order.SetOptions(x.Options)
+	n.Deal = &x.Deal
+	return err
+}

@@ -1,0 +1,96 @@
+package send
+
+import (
+	"example.com/relay/client"
+	"example.com/relay/internal/ledgerclient"
+	"example.com/relay/internal/node"
+	"example.com/relay/internal/wallet/customer"
+	"example.com/relay/internal/wallet/market"
+	"example.com/relay/internal/wallet/payee"
+	"example.com/relay/protocol"
+)
+
+// inquiries are the Confirms of quotes and name checks that await their answers. Their tags are from the same count as payments' questions.
+type inquiries struct {
+	open map[uint64]inquiry
+	due  node.Timers[uint64]
+}
+
+type inquiry struct {
+	to   *market.Peer
+	done func(failure)
+}
+
+// CheckName asks a receiver's wallet whether its account has a name.
+func (s *Sender) CheckName(in client.NameCheck, done customer.Answer[client.NameResult]) {
+	sender, refusal := s.home.Account(in.Sender)
+	receiver, err := protocol.ParseAddress(in.Receiver)
+	switch {
+	case refusal != nil:
+	case err != nil:
+		refusal = customer.Refuse(protocol.Malformed, "receiver: %v", err)
+	case !payee.Valid(in.Name):
+		refusal = customer.BadName("name")
+	}
+	if refusal != nil {
+		done(client.NameResult{}, refusal)
+		return
+	}
+	s.inquire(sender, receiver, in.Name, func(why failure) {
+		switch why.Refusal {
+		case protocol.OK:
+			done(client.NameResult{Result: "match"}, nil)
+		case protocol.CloseMatch, protocol.NoMatch, protocol.NoName:
+			done(client.NameResult{Result: string(why.Refusal)}, nil)
+		case protocol.Busy:
+			done(client.NameResult{}, customer.Refuse(protocol.Busy, "%s has been asked too many wrong names: try again in 10 s", why.By))
+		default:
+			done(client.NameResult{}, why.explain())
+		}
+	})
+}
+
+// inquire finds out whether a sender is ours, and then whether a receiver exists, and has a name unless that is empty.
+func (s *Sender) inquire(sender string, receiver protocol.Address, name string, done func(failure)) {
+	s.home.IsCustomer(ledgerclient.Party{Account: sender}, sender, func(refusal protocol.Refusal) {
+		switch to := s.market.WalletOf(receiver.Ledger); {
+		case refusal != protocol.OK:
+			done(failure{refusal, s.home.Ledger.ID})
+		case to == nil:
+			done(failure{Refusal: protocol.UnknownLedger})
+		case !s.reach(to):
+			done(failure{protocol.Unavailable, to.Name})
+		default:
+			wait := answerTime
+			if name != "" || to.WantsConfirm() {
+				wait = confirmTime
+			}
+			s.tag++
+			s.inquiries.open[s.tag] = inquiry{to, done}
+			s.inquiries.due.Add(s.now.Add(wait+s.market.RoundTrip(to)), s.tag)
+			s.out.Send(to.Name, &protocol.Confirm{Tag: s.tag, Sender: sender, Receiver: receiver.Account, Name: name})
+		}
+	})
+}
+
+// reach wakes a wallet, and reports whether a Confirm may get to it.
+func (s *Sender) reach(wallet *market.Peer) bool {
+	s.market.Wake(wallet)
+	return wallet.Linked() || wallet.Reachable()
+}
+
+// hear ends an inquiry, if the tag is of one that was put to a peer.
+func (all *inquiries) hear(from *market.Peer, tag uint64, refusal protocol.Refusal) {
+	if q, open := all.open[tag]; open && q.to == from {
+		delete(all.open, tag)
+		q.done(failure{known(refusal), from.Name})
+	}
+}
+
+// expire ends those that are overdue, and returns when the next will be.
+func (all *inquiries) expire(now protocol.Instant) protocol.Instant {
+	for tag := range all.due.Due(now) {
+		all.hear(all.open[tag].to, tag, protocol.Unavailable)
+	}
+	return all.due.NextThat(func(tag uint64) bool { return all.open[tag].to != nil })
+}

@@ -1,0 +1,38 @@
+package letters
+
+import (
+	"example.com/relay/internal/wallet/notes"
+	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
+)
+
+// labelOf stands where a stub has its payment's ID, since an order's private part is the same in every attempt.
+func labelOf(o *notes.Order) protocol.PaymentID { return protocol.PaymentID(o.Options().Private) }
+
+// SealPrivate keeps an order's private part from our ledger, as a stub is kept from connectors.
+func (s *Scribe) SealPrivate(now protocol.Instant, o *notes.Order, private *notes.Private) []byte {
+	s.stubs.use(s.config, s.config.Writer(now))
+	s.stubs.plain = wire.Encode(private)
+	return s.stubs.Seal(labelOf(o))
+}
+
+// Private opens that. It reports false if the order has one and we have lost it, with our keys or in a restore.
+func (s *Scribe) Private(n *notes.Note) (_ notes.Private, whole bool) {
+	if n.Order.Options().Private == (protocol.Hash{}) {
+		return notes.Private{}, true
+	}
+	private := new(notes.Private)
+	plain, _ := s.open(labelOf(&n.Order), n.Dealt().Sealed)
+	whole = plain != nil && wire.Decode(plain, private) == nil
+	return *private, whole
+}
+
+// Annex is for the receiver's letter, and is nil for most orders. It reports false if we have lost any of it.
+func (s *Scribe) Annex(n *notes.Note) (_ *protocol.Annex, whole bool) {
+	if n.Order.Plain() {
+		return nil, true
+	}
+	private, whole := s.Private(n)
+	annex := &protocol.Annex{Parties: private.Parties, Original: n.Dealt().Proof}
+	return annex, whole && (annex.Original != nil || n.Order.Options().Returns == protocol.PaymentID{})
+}

@@ -1,0 +1,193 @@
+package send
+
+import (
+	"cmp"
+	"crypto/subtle"
+	"encoding/base64"
+	"math"
+	"strconv"
+	"time"
+
+	"example.com/relay/client"
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/wallet/customer"
+	"example.com/relay/internal/wallet/market"
+	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
+)
+
+const (
+	// quoteLife is how long we hold our own fee. It outlasts a quote of Open Payments.
+	quoteLife   = 15 * time.Minute
+	longestFirm = time.Hour
+	// firmMargin comes off the connectors' firm time. A new listing may be on its way to us, and the order has yet to reach them.
+	firmMargin = 3 * time.Second
+	// maxQuoteID is more than one with the longest route and names.
+	maxQuoteID = 1280
+	sealSize   = 16
+)
+
+// A quote is what its ID says. Nothing else is kept of it, so any process of the wallet can honour it.
+type quote struct {
+	Mode               protocol.Mode
+	Hops               []protocol.Hop
+	Fee                protocol.Amount
+	Expires, FirmUntil protocol.Instant
+	Seal               []byte
+}
+
+func init() { wire.Stored[quote]("ID of a quote", 1) }
+
+func (q *quote) Code(c *wire.Coder) {
+	c.Fields(&q.Mode, wire.List(&q.Hops), &q.Fee, &q.Expires, &q.FirmUntil, &q.Seal)
+}
+
+func (q *quote) amount() protocol.Amount { return q.Hops[len(q.Hops)-1].Amount }
+func (q *quote) cost() protocol.Amount   { return q.Hops[0].Amount + q.Fee }
+
+// readQuote returns nil unless an ID is well formed. Its seal and its time are checked only if the order turns out to be no repeat.
+func readQuote(id string) *quote {
+	if id == "" || len(id) > maxQuoteID {
+		return nil
+	}
+	q := new(quote)
+	data, err := base64.RawURLEncoding.DecodeString(id)
+	if err != nil || wire.Decode(data, q) != nil || len(q.Hops) == 0 || len(q.Hops) > config.MaxRoute || q.Mode == protocol.Plain {
+		return nil
+	}
+	return q
+}
+
+// agrees reports whether an order that names the quote asks for nothing else.
+func (q *quote) agrees(in *client.Order) bool {
+	amount, cost := int64(q.amount()), int64(q.cost())
+	return cmp.Or(in.Amount, amount) == amount && cmp.Or(in.Send, cost) == cost && in.MinAmount <= amount && cmp.Or(in.MaxCost, cost) >= cost &&
+		(in.Mode == "" || in.Mode == client.Auto || string(in.Mode) == q.Mode.String())
+}
+
+func (s *Sender) sealOf(q *quote, o order) []byte {
+	returns := o.Options().Returns
+	seal := s.config.Secret("seal of a quote", &o.Sender, &o.Receiver, &returns, &q.Mode, wire.List(&q.Hops), &q.Fee, &q.Expires, &q.FirmUntil)
+	return seal[:sealSize]
+}
+
+// honours says why an order's quote is no good, or is OK.
+func (s *Sender) honours(o *order) protocol.Refusal {
+	switch q := readQuote(o.Options().Quote); {
+	case subtle.ConstantTimeCompare(q.Seal, s.sealOf(q, *o)) != 1:
+		return customer.BadQuote
+	case s.now > q.Expires:
+		return customer.QuoteExpired
+	}
+	return protocol.OK
+}
+
+// CheckedQuote is Quote, but refuses one for an account that does not exist. Unless the order has a name to check, it does not need the receiver's wallet to answer.
+func (s *Sender) CheckedQuote(in client.Order, done customer.Answer[client.Quote]) {
+	q, refusal := s.Quote(in)
+	if refusal != nil {
+		done(q, refusal)
+		return
+	}
+	sender, _ := s.home.Account(in.Sender)
+	receiver, _ := protocol.ParseAddress(in.Receiver)
+	s.inquire(sender, receiver, in.ReceiverName, func(why failure) {
+		if why.Refusal == protocol.OK || in.ReceiverName == "" && !aboutAccount(why.Refusal) {
+			done(q, nil)
+		} else {
+			done(client.Quote{}, why.explain())
+		}
+	})
+}
+
+// Quote prices an order.
+func (s *Sender) Quote(in client.Order) (client.Quote, *client.Error) {
+	if in.Key, in.Quote = cmp.Or(in.Key, "quote"), ""; in.Send != 0 {
+		in.MinAmount = cmp.Or(in.MinAmount, 1)
+	} else {
+		in.MaxCost = cmp.Or(in.MaxCost, int64(protocol.MaxAmount))
+	}
+	o, refusal := s.parse(&in)
+	if refusal != nil {
+		return client.Quote{}, refusal
+	}
+	n, firm := s.newNote(&in, o), time.Duration(in.FirmMS)*time.Millisecond
+	mode, plan, why := s.market.Price(limits(&n), n.Deadline)
+	if plan == nil {
+		return client.Quote{}, s.unquotable(&n, why)
+	}
+	plan = s.market.Quotable(limits(&n), mode, n.Deadline, plan)
+	holds := func(e *market.Edge, out protocol.Amount) bool { return e.Connector.MayHold(s.now, e.Pair.To, out) }
+	stands := func(e *market.Edge, out protocol.Amount) bool { return holds(e, out) && firmness(e) >= firm }
+	if plan = s.market.Keeping(plan, limits(&n), mode, n.Deadline, holds); plan == nil {
+		return client.Quote{}, customer.Refuse(protocol.NoLiquidity, "no route has that much money free: send less")
+	}
+	if plan = s.market.Keeping(plan, limits(&n), mode, n.Deadline, stands); plan == nil {
+		return client.Quote{}, customer.Refuse(customer.NotFirm, "no route's connectors hold their prices for %v: ask for a shorter time, or for none", firm)
+	}
+	s.market.Use(plan) // An order is likely to follow.
+	n.Mode, n.Hops = mode, s.market.Hops(plan, limits(&n), mode, n.Deadline)
+	return s.describe(&n, plan, firm), nil
+}
+
+// unquotable explains why an order has no route. If it sends too little, that says how much would do.
+func (s *Sender) unquotable(n *note, why protocol.Refusal) *client.Error {
+	refusal := s.attribute(n, failure{Refusal: why}).explain()
+	if refusal.Code == string(customer.TooLittle) {
+		o := limits(n)
+		o.Exact, o.MaxCost, o.Urgency = false, protocol.MaxAmount, 0
+		if _, plan, _ := s.market.Price(o, n.Deadline); plan != nil {
+			least := plan.Cost() + n.Deal.Tariff.On(plan.Cost())
+			refusal.Message += ": the least that would do is " + client.Decimal(int64(least), s.home.Ledger.Scale) + " " + s.home.Ledger.Asset
+		}
+	}
+	return refusal
+}
+
+// firmness is how long we can count on a price, if it is the latest that its connector has listed.
+func firmness(e *market.Edge) time.Duration {
+	if !e.Connector.Linked() || !e.Connector.Reachable() {
+		return 0
+	}
+	return min(max(e.Pair.Firm, firmMargin)-firmMargin, longestFirm)
+}
+
+// describe writes the quote for a note that has its hops.
+func (s *Sender) describe(n *note, plan *market.Plan, asked time.Duration) client.Quote {
+	cost, tariff := n.Cost(plan.Cost()), n.Dealt().Tariff
+	least, _ := plan.PriceOf(1)
+	sealed := &quote{Mode: n.Mode, Fee: cost - plan.Cost(), Expires: s.now.Add(quoteLife)}
+	q := client.Quote{
+		Mode: client.Mode(n.Mode.String()), Cost: int64(cost), Amount: int64(plan.Delivers()), Hops: hopViews(n.Hops), Fees: []client.Fee{},
+		MinSend: int64(least + tariff.On(least)), LockedUntil: n.Deadline.Time(), DelayMS: plan.Delay.Total(plan.Delay.Quickest(market.AtOnce)).Milliseconds(),
+	}
+	if n.Mode == protocol.Universal {
+		q.LockMS = (n.Hops[0].Expiry.Sub(n.Deadline) + time.Millisecond - 1).Milliseconds()
+		q.MaxLockMS, q.LockedUntil = n.MaxLock.Milliseconds(), n.Deadline.Add(n.MaxLock).Time()
+	}
+	charge := func(by, ledger string, fee protocol.Amount) {
+		if fee > 0 {
+			q.Fees = append(q.Fees, client.Fee{By: by, Ledger: ledger, Amount: int64(fee)})
+		}
+	}
+	charge(s.config.Name, s.home.Ledger.ID, sealed.Fee)
+	firm, rate := longestFirm, math.Pow10(s.home.Ledger.Scale-s.config.Network.Ledger(n.Order.Receiver.Ledger).Scale)
+	if len(plan.Edges) == 0 {
+		firm = max(asked, quoteLife)
+	}
+	for _, e := range plan.Edges {
+		charge(e.Connector.Name, e.Pair.From, e.Pair.Fee)
+		firm, rate = min(firm, firmness(e)), rate*float64(e.Pair.Den)/float64(e.Pair.Num)
+	}
+	rate, _ = strconv.ParseFloat(strconv.FormatFloat(rate, 'g', 6, 64), 64)
+	if q.Rate = strconv.FormatFloat(rate, 'f', -1, 64); firm > 0 {
+		q.FirmUntil, sealed.FirmUntil, sealed.Expires = s.now.Add(firm).Time(), s.now.Add(firm+firmMargin), s.now.Add(max(firm, quoteLife))
+	}
+	for _, hop := range n.Hops {
+		hop.Expiry = 0
+		sealed.Hops = append(sealed.Hops, hop)
+	}
+	sealed.Seal = s.sealOf(sealed, n.Order)
+	q.ID, q.Expires = base64.RawURLEncoding.EncodeToString(wire.Encode(sealed)), sealed.Expires.Time()
+	return q
+}
