@@ -85,11 +85,28 @@ func TestRunsOfOneNamePayEachReceiverOnce(t *testing.T) {
 	wantSpent(n, 1020)
 }
 
+// A hopeful wallet quotes as if each receiver had an account, as it does when their provider is down.
+type hopeful struct{ *client.Client }
+
+func (h hopeful) Quote(ctx context.Context, o client.Order) (client.Quote, error) {
+	o.Receiver = "B:0"
+	return h.Client.Quote(ctx, o)
+}
+
+func TestTheCheckNamesARowForNobody(t *testing.T) {
+	n, rows := pocket.New(t, local.Options{AutoAccept: true}), wages()
+	rows[7].Receiver = "B:kenji"
+	if _, err := play(t.Context(), n.Wallet("A"), rows, false); err == nil || !strings.HasSuffix(err.Error(), "rows:\n  line 9: B/wallet: there is no such account") {
+		t.Errorf("the run ends with %v", err)
+	}
+	wantSpent(n, 0)
+}
+
 func TestAFailedRowIsSentAgainOnlyIfAsked(t *testing.T) {
 	n := pocket.New(t, local.Options{AutoAccept: true})
 	again := func(retry bool) (payroll.Summary, string) {
 		rows := []*payroll.Row{{Line: 2, Receiver: "B:kenji", Amount: 100, Memo: "=1+1", State: payroll.Unsent}}
-		sum, err := play(t.Context(), n.Wallet("A"), rows, retry)
+		sum, err := play(t.Context(), hopeful{n.Wallet("A")}, rows, retry)
 		n.Check(err)
 		info, _ := n.Wallet("A").Info(t.Context())
 		return sum, string(payroll.Reader{Sender: "A:1", Ledgers: info.Ledgers}.Results(rows))
@@ -113,7 +130,7 @@ func TestARowThatWasPaidAtItsSecondTryIsNotPaidAgainAfterARestore(t *testing.T) 
 	slow.Test(t)
 	n := pocket.New(t, local.Options{AutoAccept: true})
 	again := func(retry bool) payroll.Summary {
-		sum, err := play(t.Context(), n.Wallet("A"), []*payroll.Row{{Line: 2, Receiver: "B:kenji", Amount: 100, State: payroll.Unsent}}, retry)
+		sum, err := play(t.Context(), hopeful{n.Wallet("A")}, []*payroll.Row{{Line: 2, Receiver: "B:kenji", Amount: 100, State: payroll.Unsent}}, retry)
 		n.Check(err)
 		return sum
 	}

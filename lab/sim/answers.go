@@ -13,7 +13,7 @@ import (
 
 // told checks an answer to a sender against what the ledgers have shown.
 func (a *audit) told(o *order, answer client.Payment) {
-	if was := o.answer; was != nil && (was.Amount != answer.Amount ||
+	if was := o.answer; was != nil && (was.Amount != answer.Amount && (!o.spends || was.ID == answer.ID) ||
 		was.State.Final() && answer.State.Final() && (was.State != answer.State || was.ID != answer.ID || was.Cost != answer.Cost)) {
 		a.breach("an answer is final", "%s was %s for %d, and is now %s for %d", o.Key, was.State, was.Amount, answer.State, answer.Amount)
 	}

@@ -228,7 +228,7 @@ func (a *audit) see(ledger string, shown *protocol.Escrow) {
 		return
 	}
 	e.Escrow = *shown
-	if e.State == protocol.Executed || e.State == protocol.Refunded {
+	if _, isFee := e.FeeFor(); !isFee && (e.State == protocol.Executed || e.State == protocol.Refunded) {
 		a.settled(e)
 	}
 }
@@ -241,8 +241,8 @@ func (a *audit) prepared(e *entry) {
 		a.findOnward(e)
 		return
 	}
-	if e.State == protocol.Voided && a.payments[protocol.PaymentID(e.Key)] != nil {
-		e.order = &order{} // It is the receiver's record of that payment, and belongs to no customer's order.
+	if _, isFee := e.FeeFor(); isFee || e.State == protocol.Voided && a.payments[protocol.PaymentID(e.Key)] != nil {
+		e.order = &order{} // It is a fee, or the receiver's record of a payment, and belongs to no customer's order.
 		return
 	}
 	payer := a.named[e.Payer]
@@ -355,7 +355,7 @@ func (a *audit) signed(wallet *machine, f *facts) {
 // delivers reports whether the escrow pays the receiver what was ordered.
 func (e *entry) delivers() bool {
 	return e.order.Receiver == e.ledger+":"+e.Payee &&
-		slices.ContainsFunc(e.order.asked, func(o client.Order) bool { return o.Amount == int64(e.Amount) })
+		slices.ContainsFunc(e.order.asked, func(o client.Order) bool { return e.order.meets(o.Amount, int64(e.Amount)) })
 }
 
 // certified takes note of a verdict, if its certificate is genuine.

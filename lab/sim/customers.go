@@ -2,6 +2,7 @@ package sim
 
 import (
 	"encoding/json"
+	"strings"
 	"time"
 
 	"example.com/relay/client"
@@ -20,6 +21,7 @@ type order struct {
 	wait   time.Duration // As a row's ActionMS.
 	fickle bool          // After a crash the sender may ask again with another amount.
 	sure   bool          // Nothing in this run may keep it from being paid.
+	spends bool          // Its sender pays all of MaxCost.
 	dust   bool          // It is part of a flood, and may be turned away.
 
 	asked   []client.Order
@@ -91,12 +93,12 @@ func (w *world) place(o *order, request client.Order) {
 			o.refusal = refusal
 			end()
 		}
-		refusal := core.Pay(request, func(saved client.Payment, refusal *client.Error) {
+		refusal := core.Pay(o.worded(request), func(saved client.Payment, refusal *client.Error) {
 			if refusal != nil {
 				refused(refusal)
 				return
 			}
-			if saved.Amount != request.Amount {
+			if !o.meets(request.Amount, saved.Amount) {
 				w.breach("a key has one order", "%s asked for %d, and was told of %d", o.Key, request.Amount, saved.Amount)
 			}
 			if known && !saved.State.Final() {
@@ -150,6 +152,7 @@ func (p *process) hear(news any) {
 		o := p.byKey[news.Payment.Memo]
 		switch {
 		case wallet.TransferTo(&news.Payment, news.Payment.Receiver) && !p.audit.carriesAnOrder(news.Payment.ID): // A cheat or a thief may give its own money away.
+		case strings.HasSuffix(news.Payment.Receiver, protocol.Fees):
 		case o == nil:
 			p.breach("a payment has an order", "%s tells of %+v", p.Name, news.Payment)
 		case !news.Payment.Incoming:

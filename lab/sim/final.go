@@ -97,6 +97,7 @@ func (a *audit) finish() {
 		}
 	}
 	a.checkDrained()
+	a.checkFees(a.shown)
 	a.counts["losses beyond the bounds"] += len(a.losses)
 	for _, o := range a.orders {
 		a.checkOrder(o)

@@ -57,6 +57,7 @@ func runRestore(seed uint64, trace io.Writer, forgetful bool, drawSpec func(*plo
 		}
 		d.open(s)
 		d.runUntil(d.now.Add(warmUp))
+		d.openForBusiness()
 		if d.parallel { // Wallets lock in parallel only where that saves time.
 			for _, l := range s.ledgers {
 				d.slowCommits(60*ms, l.id)
@@ -70,6 +71,7 @@ func runRestore(seed uint64, trace io.Writer, forgetful bool, drawSpec func(*plo
 
 func playDisaster(seed uint64, trace io.Writer, draw func(*disaster)) (result Result) {
 	d := &disaster{plot: &plot{world: newWorld(rand.New(rand.NewPCG(seed, 0)), trace), weather: rough}, confirmed: map[*order][]client.Payment{}}
+	d.remits = seed/Remittances == 1
 	d.received = map[*order][]client.State{}
 	d.disaster, d.paidBefore = d, map[protocol.PaymentID]bool{}
 	defer func() {
@@ -112,7 +114,7 @@ func (d *disaster) drawTraffic() {
 		case 3:
 			o.Deadline = time.Time{}
 		}
-		if o.Sender == o.Receiver {
+		if d.drawOptions(o); o.Sender == o.Receiver {
 			continue
 		}
 		d.orders, d.byKey[key] = append(d.orders, o), o
@@ -139,7 +141,7 @@ func (d *disaster) order(o *order) {
 			}
 		}
 		p.hangUps = append(p.hangUps, func() { end(true) })
-		refusal := core.Pay(o.Order, func(_ client.Payment, refusal *client.Error) {
+		refusal := core.Pay(o.worded(o.Order), func(_ client.Payment, refusal *client.Error) {
 			if refusal != nil {
 				end(true)
 				return

@@ -37,6 +37,9 @@ func (d *disaster) told(o *order, answer client.Payment) {
 		d.breach("a paid sender has a receipt", "%s: %q", o.Key, refusal)
 	}
 	d.paidBefore[r.Terms.ID()] = d.paidBefore[r.Terms.ID()] || !d.struck
+	if slices.ContainsFunc(d.confirmed[o], func(p client.Payment) bool { return p.ID == answer.ID && p.Cost != answer.Cost }) {
+		d.breach("a fee goes with its payment", "%s has come back at a cost of %d", o.Key, answer.Cost)
+	}
 	if !slices.ContainsFunc(d.confirmed[o], func(p client.Payment) bool { return p.ID == answer.ID }) {
 		d.confirmed[o] = append(d.confirmed[o], answer)
 	}
@@ -56,6 +59,7 @@ func (d *disaster) finish() {
 	d.checkHops(b)
 	d.checkAnswers(b)
 	d.checkAccounts(b)
+	d.checkFees(b.all)
 }
 
 func (d *disaster) awaitBooks() *books {
@@ -205,7 +209,7 @@ func (d *disaster) checkBreaks(b *books) {
 		for _, x := range b.breaks[l.id] {
 			charged := slices.ContainsFunc(b.executed[x.Payment], func(e *entry) bool {
 				return d.named[e.Payer] == nil && slices.ContainsFunc(d.orders, func(o *order) bool {
-					return e.Key == protocol.KeyOf(o.Key) && o.Amount == int64(x.Amount) && o.Receiver == l.id+":"+x.Payee
+					return e.Key == protocol.KeyOf(o.Key) && o.meets(o.Amount, int64(x.Amount)) && o.Receiver == l.id+":"+x.Payee
 				})
 			})
 			if x.Kind == protocol.Undelivered && charged && !slices.Contains(b.executed[x.Payment], b.byID[x.Escrow]) {

@@ -59,6 +59,7 @@ func Run(seed uint64, trace io.Writer) Result {
 		p.listener = p.spring
 		p.open(p.drawSpec())
 		p.runUntil(p.now.Add(warmUp))
+		p.openForBusiness()
 		p.drawCheats()
 		p.drawFaults()
 		p.drawOrders()
@@ -70,6 +71,7 @@ func Run(seed uint64, trace io.Writer) Result {
 func play(seed uint64, trace io.Writer, draw func(*plot)) (result Result) {
 	p := &plot{world: newWorld(rand.New(rand.NewPCG(seed, 0)), trace)}
 	p.keepsFiles, p.sleepy = seed%2 == 1, seed%3 == 0
+	p.remits = seed/Remittances == 1
 	defer func() {
 		result = Result{Seed: seed, Err: asError(recover()), Digest: p.digest.Sum64(), Counts: p.counts}
 		p.close()
@@ -208,7 +210,7 @@ func (p *plot) drawOrders() {
 				})
 			})
 		}
-		if o.Sender == o.Receiver {
+		if w.drawOptions(o); o.Sender == o.Receiver {
 			continue
 		}
 		p.end = max(p.end, w.now.Add(start))

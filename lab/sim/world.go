@@ -29,6 +29,7 @@ const ms = time.Millisecond
 // A world is one run.
 type world struct {
 	fewestVoters map[string]int // Of each ledger whose members change.
+	remits       bool           // Its seed is one of Remittances.
 
 	keepsFiles bool // Wallets and connectors may have their data folders after a crash.
 	tickets    bool // Customers keep them.

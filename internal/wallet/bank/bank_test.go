@@ -153,7 +153,7 @@ func TestAPaymentThatFailsLeavesBothBooksAsTheyWere(t *testing.T) {
 	w.pay("b", "A:2549", "B:811", 1, "refused unknown_account")
 	w.pay("c", "A:2542", "B:811", 6000, "refused pool_short")
 	w.pay("d", "A:2541", "B:812", 100, "refunded declined")
-	w.pay("e", "A:2541", "B:819", 100, "refunded unknown_account")
+	w.pay("e", "A:2541", "B:819", 100, "refused unknown_account")
 	w.agree(w.a, "A", map[string]int64{"2541": 1000, "2542": 9000, books.Suspense: 0})
 	w.agree(w.b, "B", map[string]int64{"811": 0, "812": 0, books.Suspense: 0})
 }

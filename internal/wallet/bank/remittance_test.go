@@ -15,6 +15,7 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/wallet"
 	"example.com/relay/lab/pocket"
+	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 )
 
@@ -124,7 +125,7 @@ func TestAQuoteSaysWhatIsChargedAndIsPaidExactlyOrRefused(t *testing.T) {
 	eachCorridor(t, func(c *corridor) {
 		q, err := c.Wallet("A").Quote(c.Context(), client.Order{Sender: c.sender, Receiver: c.receiver, Send: 1020})
 		c.Check(err)
-		if got := fmt.Sprint(q.Amount, q.Cost, q.MinSend, q.Fees, q.Rate, q.FirmUntil.IsZero()); got != "998 1020 14 [{A/wallet A 20} {AB A 2}]1true" {
+		if got := fmt.Sprint(q.Amount, q.Cost, q.MinSend, q.Fees, q.Rate, q.FirmUntil.IsZero()); got != "998 1020 14 [{A/wallet A 20} {AB A 2}]100true" {
 			c.Errorf("the quote is %s", got)
 		}
 		for want, orders := range map[protocol.Refusal][]client.Order{
@@ -165,6 +166,7 @@ func TestAQuoteSaysWhatIsChargedAndIsPaidExactlyOrRefused(t *testing.T) {
 func TestAReturnNamesItsOriginalAndIsLimitedByIt(t *testing.T) {
 	eachCorridor(t, func(c *corridor) {
 		c.Check(c.Wallet("B").SetTariffs(c.Context(), []client.Tariff{{Fixed: 7}}))
+		c.ends(client.Order{Key: "for the way back", Sender: "A:1", Receiver: "B:1", Send: 50_510, MinAmount: 1}, "paid 49998 50510 510")
 		original, other := c.ends(c.sending("first", 1020), "paid 998 1020 20"), c.ends(c.sending("second", 1020), "paid 998 1020 20")
 		c.agree(c.b, "B", nil)
 		back := func(key string, send int64) client.Order {
@@ -276,9 +278,44 @@ func TestEitherProviderScreensFirstAndNoAnswerMeansNo(t *testing.T) {
 		}
 		c.b.fails.Store(banking.Screen)
 		o := c.sending("unanswered", 1020)
-		o.Deadline = time.Now().Add(2 * time.Second)
+		o.Mode, o.Deadline = client.Universal, time.Now().Add(2*time.Second)
 		c.ends(o, "refused unavailable")
 		c.agree(c.a, "A", nil)
 		c.has("A:"+client.FeesAccount, 20)
 	})
+}
+
+func TestARestoreKeepsFeesAndTheLimitOnReturns(t *testing.T) {
+	slow.Test(t)
+	for _, ledger := range []string{"A", "B"} {
+		t.Run(ledger, func(t *testing.T) {
+			eachCorridor(t, func(c *corridor) {
+				c.ends(client.Order{Key: "for the way back", Sender: "A:1", Receiver: "B:1", Send: 50_510, MinAmount: 1}, "paid 49998 50510 510")
+				backup, o := c.Backup(ledger+"/0"), c.sending("first", 1020)
+				o.Parties = parties
+				original := c.ends(o, "paid 998 1020 20")
+				c.ends(c.sending("second", 1020), "paid 998 1020 20")
+				c.agree(c.b, "B", nil)
+				back := client.Order{Key: "part", Sender: c.receiver, Returns: original.ID, Send: 600, MinAmount: 1}
+				c.ends(back, "paid 598 600 0")
+
+				c.restore(ledger, backup)
+				_, err := c.Wallet(ledger).Confirm(c.Context(), "freezes")
+				c.Check(err)
+				c.ends(o, "paid 998 1020 20")
+				c.Eventually("the original", func() bool { _, err := c.Wallet("B").Received(c.Context(), c.receiver, original.ID); return err == nil })
+				c.ends(back, "paid 598 600 0")
+				back.Key, back.Send = "over", 399
+				c.ends(back, "refused over_return")
+				back.Key, back.Send = "rest", 398
+				c.ends(back, "paid 396 398 0")
+				c.has("A:"+client.FeesAccount, 550)
+				c.agree(c.a, "A", nil)
+				c.agree(c.b, "B", nil)
+				if _, err := c.Wallet("B").ReceivedParties(c.Context(), c.receiver, original.ID); err != nil {
+					c.Error(err)
+				}
+			})
+		})
+	}
 }

@@ -75,8 +75,8 @@ func TestAUsualNoteIsSmallAndEndsWithItsGrant(t *testing.T) {
 	}
 }
 
-func TestANoteWithExtrasIsTooNew(t *testing.T) {
-	if _, err := Read(wire.Encode(&packedNote{Attempt: packed{Extras: []byte{1}}})); !errors.Is(err, wire.ErrTooNew) {
+func TestANoteWithLaterExtrasIsTooNew(t *testing.T) {
+	if _, err := Read(wire.Encode(&packedNote{Attempt: packed{Extras: []byte{2}}})); !errors.Is(err, wire.ErrTooNew) {
 		t.Error(err)
 	}
 }

@@ -1,0 +1,22 @@
+package sim
+
+import (
+	"io"
+	"testing"
+)
+
+func TestRemittancesKeepThePromisesThroughFaultsAndRestores(t *testing.T) {
+	t.Parallel()
+	for name, run := range map[string]func(uint64, io.Writer) Result{"faults": Run, "restores": RunRestore} {
+		fees := 0
+		for seed := range uint64(8) {
+			result := run(Remittances+seed, nil)
+			if fees += result.Counts["fees"]; result.Err != nil {
+				t.Errorf("%s, seed %d: %v", name, result.Seed, result.Err)
+			}
+		}
+		if fees == 0 {
+			t.Errorf("%s: no fee was paid", name)
+		}
+	}
+}
