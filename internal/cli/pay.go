@@ -107,7 +107,7 @@ func quoteCommand() *cobra.Command {
 			s.say("%s for %s would cost %s %s (%s).",
 				s.money.format(o.Receiver, q.Amount), o.Receiver, o.Sender, bold.of(s.money.format(o.Sender, q.Cost)), q.Mode)
 			s.printHops(o.Sender, q.Hops)
-			s.printPrices(o, q)
+			s.printCharges(o, q)
 			if q.DelayMS >= 100 {
 				s.say("It should take about %.1f s, if the receiver accepts at once.", float64(q.DelayMS)/1000)
 			}
@@ -126,7 +126,7 @@ func quoteCommand() *cobra.Command {
 	})
 }
 
-func (s *session) printPrices(o client.Order, q client.Quote) {
+func (s *session) printCharges(o client.Order, q client.Quote) {
 	from, _ := s.money.of(o.Sender)
 	to, _ := s.money.of(o.Receiver)
 	s.say("The rate is %s %s for 1 %s, and the least that can be sent is %s.", q.Rate, to.Asset, from.Asset, from.format(q.MinSend))
