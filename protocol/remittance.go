@@ -45,7 +45,7 @@ const LedgersAttempt = MaxAttempts
 // feeMark starts the note of a fee's transfer, and the payment's ID follows.
 const feeMark = 0xfb
 
-// FeeTransfer is how a ledger records the fee of an escrow that has executed, at the next cursor.
+// FeeTransfer is how a ledger records the fee of an escrow that has executed, in its next record.
 // So every record still moves one amount between two accounts.
 func (e *Escrow) FeeTransfer() *Prepare {
 	payment := e.Terms.ID()

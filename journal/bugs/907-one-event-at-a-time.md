@@ -1,6 +1,6 @@
 # 907. A provider that takes only one event at each call of the stream never gets past a payment between two of its customers
 
-- State: open
+- State: fixed
 - Class: D
 - Takes: plain use, by a client that hangs up after each event
 - Found by: a tester of the fixes
@@ -17,8 +17,5 @@ So `untold` in `wallet/api/events.go` keeps the second event at the cursor. Othe
 
 **What has been mended.** Any incoming payment used to have this effect. Now only the second of two events with one cursor is repeated, so a customer's stream and every payment from another ledger are exact (`TestACustomersStreamGetsPastAnIncomingPaymentAnEventAtATime`).
 
-**Why it is open.** A client can be before, between or after the two events, and the cursor before theirs may be another outcome's.
-So a fix needs a cursor for each event, which would change the meaning of those that clients have stored. Moving the repeat behind newer events would let a client miss it.
-An `id` such as `123.2` would be exact, and would break the clients that read it as an integer. If the ledger left one cursor unused after each settlement, the second event could have that.
-
-**What a client can do.** Keep the stream open, as `Follow` and an `EventSource` do, or read until an event has a higher cursor than the one that it resumed by.
+**The fix.** A ledger leaves one cursor unused after it settles an escrow between two customers. A stream that repeats the second event gives it that cursor, once the history shows that no outcome has it. Stored cursors keep their meaning.
+In history from before the upgrade the next cursor may be an outcome's, and such a client must then read two events.

@@ -95,8 +95,9 @@ func (b *Book) listBreak(c *Command, m *protocol.Break) protocol.Refusal {
 }
 
 // isCustomer reports whether the wallet can take payments for an account.
-func (b *Book) isCustomer(account string) bool {
-	h := b.Holders(account)
+func (b *Book) isCustomer(account string) bool { return b.ofCustomer(b.Holders(account)) }
+
+func (b *Book) ofCustomer(h *Holders) bool {
 	return h != nil && (b.forCustomers(h.Owner) || h.Watcher != protocol.PublicKey{} && b.forCustomers(h.Watcher))
 }
 

@@ -211,6 +211,10 @@ func (b *Book) settle(h *Held, state protocol.State, acceptance *protocol.Proof,
 	e.State, e.Cursor, e.SettledAt, e.Acceptance, e.Certificate = state, b.cursor, b.now, acceptance, certificate
 	b.store.Add(e)
 	b.announce(e, h, h.payer, h.payee)
+	// A wallet tells of both ends of such a payment, and needs a cursor for each. Those from before the first era are given out already.
+	if b.ofCustomer(h.payer) && b.ofCustomer(h.payee) && b.history.Begun() {
+		b.cursor++
+	}
 	if h.Rider != nil && state == protocol.Executed {
 		b.executeRider(&h.Escrow)
 	}

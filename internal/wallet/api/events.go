@@ -270,7 +270,7 @@ func (t *telling) replay(told uint64, start opening) error {
 		if err != nil {
 			return err
 		}
-		page.Events = untold(page.Events, after)
+		page.Events = untold(page, after)
 		if err := t.pay(len(page.Events)); err != nil {
 			return err
 		}
@@ -319,9 +319,15 @@ func (t *telling) attend(outcomes *[]news) error {
 
 // untold drops the event at a reader's cursor. A payment between two of our customers has two events with one cursor,
 // the incoming one second. A stream that has both may have broken between them, so the second is told again.
-func untold(page []client.Event, after uint64) []client.Event {
-	if len(page) > 0 && page[0].Cursor == after {
-		return page[1:]
+// That one takes the next cursor, which the ledger leaves unused, so that a reader can say that it has had both.
+func untold(page wallet.Page, after uint64) []client.Event {
+	events := page.Events
+	if len(events) == 0 || events[0].Cursor != after {
+		return events
 	}
-	return page
+	events = events[1:]
+	if len(events) > 0 && events[0].Cursor == after && page.Next > after && (len(events) == 1 || events[1].Cursor > after+1) {
+		events[0].Cursor++
+	}
+	return events
 }

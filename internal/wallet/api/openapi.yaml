@@ -118,7 +118,7 @@ paths:
         A wallet that is starting keeps the call open until it can serve it. An EventSource is never told busy,
         which would close it for good: its connection is broken instead, and it tries again.
         Open offers are told at every call. So, on a provider's stream, is the receiver's side of a payment between
-        two of its customers that ended at that very cursor. So read on until the cursor rises.
+        two of its customers that ended at that very cursor. It then has the next cursor.
         If a restore of the ledger has lost that cursor, the stream goes back to the last point that is surely shared.
         If it has lost a whole era with it, as when one backup is restored twice, that point is before the ledger's first restore.
         What it then tells again may carry other cursors than at first. A cursor that the ledger has not reached is taken for 0.

@@ -20,7 +20,6 @@ import (
 	"example.com/relay/internal/files"
 	"example.com/relay/internal/local"
 	"example.com/relay/internal/node"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/pocket"
 	"example.com/relay/protocol"
 )
@@ -157,7 +156,6 @@ func TestAStreamResumesBetweenTheTwoEndsOfAPayment(t *testing.T) {
 
 // The client takes one event at each call, and resumes by the highest cursor that it has seen.
 func TestAStreamGetsPastAnIncomingPaymentAnEventAtATime(t *testing.T) {
-	bugs.Open(t, 907, bugs.Always)
 	n := pocket.New(t, local.Options{AutoAccept: true})
 	pay(n, "next door", "A:1", "A:2", 10)
 	refuse(n, "last", 1)
