@@ -120,3 +120,26 @@ func TestABusyCommitteeLosesNoAnswerInAPowerCut(t *testing.T) {
 		}
 	}
 }
+
+func TestANotarySaysThatItIsLoadedUntilItHasLongBeenRelieved(t *testing.T) {
+	r := newRush(t, 1)
+	var batch []*protocol.Submit
+	for range 200 {
+		batch = append(batch, r.submit(r.terms(r.now.Add(time.Minute)), true))
+	}
+	m := r.batches(batch, true, 0)[0]
+	for _, phase := range []struct {
+		perSecond int
+		length    time.Duration
+		loaded    bool
+	}{{4000, 2 * time.Second, false}, {10_000, 2 * time.Second, true}, {200, 50 * time.Second, true}, {200, 20 * time.Second, false}} {
+		r.heard = nil
+		for end := r.now.Add(phase.length); r.now < end; r.run(200 * time.Second / time.Duration(phase.perSecond)) {
+			r.send("ledger", "n0", &protocol.Arrivals{Payments: 400, Held: 400})
+			r.send("wallet", "n0", m)
+		}
+		if r.charters(0).Loaded != phase.loaded {
+			t.Errorf("it is wrong after %+v", phase)
+		}
+	}
+}

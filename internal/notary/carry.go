@@ -14,8 +14,9 @@ import (
 // spares them all from publishing it. If that entry is lost or never made, their own observations follow.
 
 const (
-	// logEvery is how long sealed batches gather, since nobody waits for those. Others gather for only relayEvery.
-	logEvery   = 250 * time.Millisecond
+	// Nobody waits for sealed batches, so they gather until the next multiple of logEvery. All the carriers' then share a block or two,
+	// each of which costs every member some milliseconds. Other batches gather for only relayEvery.
+	logEvery   = time.Second
 	relayEvery = 10 * time.Millisecond
 	// carriedEntry is the weight at which they go sooner. It makes an entry of 100 to 250 KB.
 	carriedEntry = 2048
@@ -42,6 +43,15 @@ func (s *seat) carry(c *candidate, by protocol.Instant) {
 		s.nextLog = by
 	}
 	s.unlogged, c.Carried = append(s.unlogged, c), true
+}
+
+// carrySealed has one logged on the next beat of the wall clock, or sooner if too few pass to share a block.
+func (s *seat) carrySealed(c *candidate) {
+	wait := logEvery - s.now.Sub(0)%logEvery
+	if s.executions.perSecond < 1 {
+		wait = choreEvery
+	}
+	s.carry(c, s.clock.Add(wait))
 }
 
 // carryUnsealed takes up the batches that the log must decide, as soon as f+1 have voted for them.

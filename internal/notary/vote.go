@@ -87,6 +87,8 @@ func (s *seat) vote() {
 		return !stands
 	})
 	s.durable = nil
+	// Members that have the same batches in a round then sign the same tree, which a ledger stores once.
+	slices.SortFunc(backed, func(a, b *candidate) int { return a.Root.Compare(b.Root) })
 	for round := range slices.Chunk(backed, protocol.MaxRoots) {
 		m := s.fast.Vote(s.count.EpochHistory, round)
 		var notices deliver.Notices
@@ -124,6 +126,7 @@ func (s *seat) release(b *observe.Batch) {
 // gatherSeals acts on the batches that every member has now voted for. The ledgers have added up the votes for themselves.
 func (s *seat) gatherSeals() {
 	sealed, forgers := s.fast.Ready(s.clock)
+	s.wakeAt(s.fast.Due())
 	for _, member := range forgers {
 		s.limits.votes.Charge(s.clock, s.names[member], observe.ForgeryCost)
 	}
@@ -147,7 +150,7 @@ func (s *seat) gatherSeals() {
 			s.useful = s.clock
 		}
 		if b.Carrier == s.me && !c.Carried {
-			s.carry(c, s.clock.Add(logEvery))
+			s.carrySealed(c)
 		}
 	}
 }

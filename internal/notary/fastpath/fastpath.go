@@ -35,6 +35,8 @@ const (
 	// A batch costs the log and every ledger a seal, however small it is. An honest wallet makes under 100 a second.
 	batchRate  = 200
 	batchBurst = 1024
+	// No payment waits for a member's own seal, and signatures cost half as much when many are checked together. So it checks only checkRate times a second.
+	checkRate = 40
 	// rootsKept bounds one member's votes that are ahead of their batches.
 	rootsKept = 1 << 13
 )
@@ -47,13 +49,16 @@ type Path[B any] struct {
 	key       protocol.PrivateKey
 	verified  *protocol.Verified
 
-	heard   []flow.Recent[protocol.Hash, *ballot.Ballot] // By member, and then by root.
-	down    uint64                                       // The set of members whose links have ended since they last voted.
-	open    map[protocol.Hash]*Batch[B]
-	rounds  int                       // In which this member has voted.
-	voted   [protocol.MaxNotaries]int // What that was when each member was last heard to.
-	touched []*Batch[B]
-	timers  node.Timers[*Batch[B]]
+	heard     []flow.Recent[protocol.Hash, *ballot.Ballot] // By member, and then by root.
+	down      uint64                                       // The set of members whose links have ended since they last voted.
+	open      map[protocol.Hash]*Batch[B]
+	rounds    int                       // In which this member has voted.
+	voted     [protocol.MaxNotaries]int // What that was when each member was last heard to.
+	touched   []*Batch[B]               // Those that have all their votes, as yet unchecked.
+	checking  flow.Limit
+	nextCheck protocol.Instant
+	checks    []protocol.Check
+	timers    node.Timers[*Batch[B]]
 	// Each caller has its own, so that one which keeps its batches from some members spoils nothing for the rest.
 	callers map[string]*caller
 	pace    flow.Limit
@@ -90,7 +95,7 @@ func New[B any](c *protocol.Committee, me int, key protocol.PrivateKey, verified
 		committee: c, id: c.ID(), me: me, key: key, verified: verified,
 		heard: make([]flow.Recent[protocol.Hash, *ballot.Ballot], len(c.Members)),
 		open:  map[protocol.Hash]*Batch[B]{}, callers: map[string]*caller{},
-		pace: flow.Limit{PerSecond: batchRate, Burst: batchBurst},
+		pace: flow.Limit{PerSecond: batchRate, Burst: batchBurst}, checking: flow.Limit{PerSecond: checkRate, Burst: checkRate / 4},
 	}
 	for i := range p.heard {
 		p.heard[i].Size = rootsKept
@@ -164,34 +169,22 @@ func (p *Path[B]) Hear(member int, m *protocol.Votes) {
 }
 
 func (p *Path[B]) file(m *protocol.Votes, cast *ballot.Ballot) {
+	var buffer [protocol.MaxNotaries]*ballot.Ballot
 	p.voted[m.Member] = p.rounds
 	for _, root := range m.Roots {
 		p.heard[m.Member].Put(root, cast)
-		if b := p.open[root]; b != nil && !b.touched && !b.Quiet {
+		if b := p.open[root]; b != nil && !b.touched && !b.Quiet && p.ballots(b, buffer[:0]) != nil {
 			b.touched, p.touched = true, append(p.touched, b)
 		}
 	}
 }
 
 // Ready returns the batches that now have their seals, and the members that have sent false signatures.
-// It needs no timer of its own: its timeouts matter only when there is another batch.
+// It needs no timer but Due: its timeouts matter only when there is another batch.
 func (p *Path[B]) Ready(now protocol.Instant) (sealed []*Batch[B], forgers []int) {
-	for _, b := range p.touched {
-		b.touched = false
-		if p.open[b.Root] != b {
-			continue
-		}
-		forgers = append(forgers, p.seal(b)...)
-		if b.Seal != nil {
-			c := p.caller(b.Caller)
-			c.timeout.Took(now, now.Sub(b.Began))
-			c.hurry, c.sealed = c.hurry && now.Sub(c.failed) < calmAfter, now
-			sealed = append(sealed, b)
-			p.close(b)
-		}
+	if due := p.Due(); due != 0 && due <= now {
+		sealed, forgers = p.gather(now)
 	}
-	clear(p.touched)
-	p.touched = p.touched[:0]
 	failed := false
 	for b := range p.timers.Due(now) {
 		switch c := p.caller(b.Caller); {
@@ -212,6 +205,42 @@ func (p *Path[B]) Ready(now protocol.Instant) (sealed []*Batch[B], forgers []int
 	return sealed, forgers
 }
 
+// Due is when Ready will next check the votes that it has, or zero if they complete no batch.
+func (p *Path[B]) Due() protocol.Instant {
+	if len(p.touched) == 0 {
+		return 0
+	}
+	return max(p.nextCheck, 1)
+}
+
+func (p *Path[B]) gather(now protocol.Instant) (sealed []*Batch[B], forgers []int) {
+	var buffer [protocol.MaxNotaries]*ballot.Ballot
+	p.nextCheck, p.checks = now.Add(p.checking.Charge(now, "", 1)), p.checks[:0]
+	for _, b := range p.touched {
+		if len(p.touched) > 1 {
+			ballot.Doubts(&p.checks, p.committee, b.Root, p.ballots(b, buffer[:0]))
+		}
+	}
+	p.verified.Each(p.checks)
+	for _, b := range p.touched {
+		b.touched = false
+		if p.open[b.Root] != b {
+			continue
+		}
+		forgers = append(forgers, p.seal(b)...)
+		if b.Seal != nil {
+			c := p.caller(b.Caller)
+			c.timeout.Took(now, now.Sub(b.Began))
+			c.hurry, c.sealed = c.hurry && now.Sub(c.failed) < calmAfter, now
+			sealed = append(sealed, b)
+			p.close(b)
+		}
+	}
+	clear(p.touched)
+	p.touched = p.touched[:0]
+	return sealed, forgers
+}
+
 // mostFail reports whether several callers have just had a batch fail, and more than have only had theirs sealed.
 func (p *Path[B]) mostFail(now protocol.Instant) bool {
 	failing, well := 0, 0
@@ -226,16 +255,19 @@ func (p *Path[B]) mostFail(now protocol.Instant) bool {
 	return failing >= severalCallers && failing > well
 }
 
-func (p *Path[B]) seal(b *Batch[B]) (forgers []int) {
-	var buffer [protocol.MaxNotaries]*ballot.Ballot
-	ballots := buffer[:len(p.heard)]
-	for member := range ballots {
-		ballots[member] = p.heard[member].Get(b.Root)
-		if ballots[member] == nil {
+// ballots appends every member's for a batch, or returns nil if one is missing.
+func (p *Path[B]) ballots(b *Batch[B], ballots []*ballot.Ballot) []*ballot.Ballot {
+	for member := range p.heard {
+		if ballots = append(ballots, p.heard[member].Get(b.Root)); ballots[member] == nil {
 			return nil
 		}
 	}
-	b.Seal, forgers = ballot.Gather(p.committee, b.Root, ballots, p.verified)
+	return ballots
+}
+
+func (p *Path[B]) seal(b *Batch[B]) (forgers []int) {
+	var buffer [protocol.MaxNotaries]*ballot.Ballot
+	b.Seal, forgers = ballot.Gather(p.committee, b.Root, p.ballots(b, buffer[:0]), p.verified)
 	if b.Seal != nil && b.Backing == nil {
 		b.Backing = b.Seal[:p.committee.F()+1]
 	}

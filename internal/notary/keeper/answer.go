@@ -90,9 +90,12 @@ func (k *Keeper) send(caller string, r reply) {
 			m.Payments = append(m.Payments, q.Payment)
 		}
 	}
-	if m.Payments != nil {
+	if m.Payments == nil {
+		return
+	}
+	k.out.Send(caller, m)
+	if t := k.track(m.Committee); t == nil || t.whole >= r.questions[0].Deadline { // Otherwise it is still copying.
 		k.note(unread, r.failure)
-		k.out.Send(caller, m)
 	}
 }
 
