@@ -45,9 +45,6 @@ type closer struct {
 func (s *seat) closable() protocol.Instant {
 	period := min(s.config.KeepsFor()/4, closeEvery)
 	past := s.now.Add(-max(period, leastLag))
-	if s.finished(past) {
-		return protocol.Never
-	}
 	return archive.Edge(past - past%protocol.Instant(period.Microseconds()))
 }
 
@@ -73,7 +70,11 @@ func (s *seat) closePast() {
 		s.planClosing()
 	}
 	logged := s.count.Stances[s.me]
-	if until := min(s.closable(), s.count.Past()); until > max(s.stance.Close, logged.Close, s.count.Closed) && s.observer.Close(until) {
+	until := min(s.closable(), s.count.Past())
+	if s.count.Ending {
+		until = protocol.Never
+	}
+	if until > max(s.stance.Close, logged.Close, s.count.Closed) && s.observer.Close(until) {
 		s.stance.Close = until
 	}
 	if s.stance.Kept = logged.Kept; s.count.Closed != 0 && s.keeper.Has(s.id, s.count.Closed) {
@@ -111,6 +112,9 @@ func (s *seat) beside(work func() func()) {
 
 func (s *seat) planClosing() {
 	span, pages := closing.Span{From: s.count.Closed, Until: s.closable()}, s.archive
+	if s.finished(span.Until) {
+		span.Until = protocol.Never
+	}
 	if s.planned == span {
 		return
 	}

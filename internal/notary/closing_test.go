@@ -14,6 +14,7 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/files"
+	"example.com/relay/internal/node"
 	"example.com/relay/internal/notary"
 	"example.com/relay/internal/notary/closing"
 	"example.com/relay/internal/notary/keeper"
@@ -522,5 +523,50 @@ func TestClocksThatWereAheadStopNoPaymentsForGood(t *testing.T) {
 				t.Errorf("paid is %v, and ended is %v", paid, ended)
 			}
 		})
+	}
+}
+
+func TestMembersThatWouldHaveRetiredAloneCanVoteAgain(t *testing.T) {
+	a := newAging(t, 4)
+	drain := func(draining bool) {
+		for i, m := range a.members {
+			c := a.settings(i)
+			c.Horizon.Duration, c.Notary = 0, &config.NotarySettings{MaxCommittees: 16, Draining: draining && i < 2}
+			m.core.Step(a.now, "", node.Reload{Config: c})
+		}
+	}
+	drain(true)
+	a.retire()
+	drain(false)
+	a.run(time.Second)
+	fast := false
+	a.heard = func(_ string, m wire.Value) { fast = m.(*protocol.Verdicts).Seal.Fast }
+	if a.sample(1); !fast || a.status(0).Seats[0].Charter.Before(a.now.Time()) {
+		t.Errorf("fast is %v: %+v", fast, a.status(0))
+	}
+}
+
+func TestACommitteeIsWoundUpWithOneClosingSealedAndOneNot(t *testing.T) {
+	a := newAging(t, 4)
+	sealed := a.sample(2)
+	a.run(closingTime)
+	a.before = func(int, errorfs.Op) error { return syscall.ENOSPC }
+	closed := a.sample(2)
+	a.run(closingTime)
+	a.churn()
+	for _, m := range a.members {
+		a.check(m.core.WindUp(a.committee.ID()))
+	}
+	a.run(time.Second)
+	a.before = nil
+	for i := range a.members {
+		a.restart(i)
+	}
+	for _, s := range []sample{sealed, closed} {
+		a.run(time.Second)
+		a.askOf(s, 0, 1, 2, 3)
+		if a.run(4 * time.Second); len(a.answered) != 6 || !a.answered[s.accepted[0].ID()].Execute || a.answered[s.aborted[1].ID()].Execute {
+			t.Errorf("it gives %v", a.answered)
+		}
 	}
 }

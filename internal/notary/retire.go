@@ -58,7 +58,7 @@ func (s *seat) absent() []string {
 // can leave it so: it may have closed the present, or filed a page that would keep all later ones in the store for years.
 // This member's own clock may be what is wrong, so the log must show that nearly all the others agree.
 func (s *seat) ended() bool {
-	if s.frozen || s.count.Closed == protocol.Never {
+	if s.frozen || s.count.Ending {
 		return true
 	}
 	ahead := func(now protocol.Instant) bool { return s.count.Closed > now || s.count.Latest.Sub(now) > 2*reach }

@@ -33,13 +33,15 @@ type Closings struct {
 	From, Closed protocol.Instant
 	ClosedOn     uint64
 	// A quorum has kept the closings up to Sealed, so nobody needs the pages up to Floor.
-	Sealed  protocol.Instant
-	Floor   uint64
+	Sealed protocol.Instant
+	Floor  uint64
+	// Ending is for good, once a quorum would close every deadline. A member that did so alone could never vote again.
+	Ending  bool
 	Stances []Stance
 }
 
 func (k *Closings) Code(c *wire.Coder) {
-	c.Fields(&k.Latest, &k.From, &k.Closed, &k.ClosedOn, &k.Sealed, &k.Floor, wire.List(&k.Stances))
+	c.Fields(&k.Latest, &k.From, &k.Closed, &k.ClosedOn, &k.Sealed, &k.Floor, &k.Ending, wire.List(&k.Stances))
 }
 
 // IsClosed reports whether a deadline is.
@@ -74,6 +76,7 @@ func (c *Count) takeStance(member int, said *Stance) {
 // closePast ends a block in which some member took a stance. It returns the page that closes more deadlines, or nil.
 func (c *Count) closePast() *archive.Page {
 	quorum := c.committee.Quorum()
+	c.Ending = c.Ending || reached(c.Stances, quorum, func(s Stance) protocol.Instant { return s.Past }) == protocol.Never
 	if c.Sealed < c.Closed && reached(c.Stances, quorum, func(s Stance) protocol.Instant { return s.Kept }) < c.Closed {
 		return nil
 	}
