@@ -38,3 +38,13 @@ func TestOnlyItsOwnGapRefundsAnEscrowAndNoWordOfAMissingArchiveDoes(t *testing.T
 		}
 	}
 }
+
+func TestChartersThatEndedLongAgoKeepOutNoneThatIsRunning(t *testing.T) {
+	c := newCluster(t, 1, 0).up()
+	ended, alone := epoch.Add(-31*24*time.Hour), newCommittee("n3")
+	for ; alone.Founded < 256; alone.Founded++ {
+		c.member("n3").ok(alone.charter(ended))
+	}
+	c.member("n3").want(protocol.OverLimit, alone.charter(ended))
+	c.member("n3").ok(alone.charter(epoch.Add(time.Hour)))
+}
