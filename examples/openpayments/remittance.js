@@ -87,12 +87,21 @@ assert.equal((await pay(quote)).id, paid.id)
 await assert.rejects(pay((await bill(3500)).quote), { status: 403, code: 'insufficient_grant' })
 assert.deepEqual((await client.outgoingPayment.getGrantSpentAmounts(at(sender.resourceServer, spending))).spentDebitAmount, quote.debitAmount)
 
+// The sender can fix what it pays instead, to a bill that takes any amount.
+const gift = await client.incomingPayment.create(at(receiver.resourceServer, receiving), { walletAddress: receiver.id })
+const debitAmount = money(sender, 100_000)
+const fixed = await client.quote.create(at(sender.resourceServer, quoting), { walletAddress: sender.id, receiver: gift.id, method: 'ilp', debitAmount })
+const given = await pay(fixed)
+assert.deepEqual([fixed.debitAmount, given.sentAmount, given.receiveAmount], [debitAmount, debitAmount, fixed.receiveAmount])
+assert.equal(String((await (await fetch(given.metadata.relay.receipt)).json()).details.amount), fixed.receiveAmount.value)
+console.log(`Sent exactly 1000 ${sender.assetCode}, which delivered ${fixed.receiveAmount.value} ${receiver.assetCode}.`)
+
 // Tokens rotate, and are revoked.
 const list = (token) => client.outgoingPayment.list({ ...at(sender.resourceServer, token), walletAddress: sender.id }, { first: 2 })
 const old = spending
 spending = (await client.token.rotate(at(old.manage, old))).access_token
 await assert.rejects(list(old), { status: 401 })
-assert.deepEqual((await list(spending)).result.map((payment) => payment.id), [failed.id, paid.id])
+assert.deepEqual((await list(spending)).result.map((payment) => payment.id), [given.id, failed.id])
 assert.ok((await client.incomingPayment.list({ ...at(receiver.resourceServer, receiving), walletAddress: receiver.id })).result.length >= 3)
 await client.token.revoke(at(spending.manage, spending))
 await assert.rejects(list(spending), { status: 401 })

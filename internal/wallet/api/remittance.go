@@ -22,8 +22,12 @@ func (s *server) order(r *request, cost int) (client.Order, error) {
 		return o, err
 	}
 	original, err := s.core.received(r.Context(), o.Sender, o.Returns)
-	if wallet.RefusalOf(err) == protocol.NotFound {
-		return o, customer.Explain(customer.NoOriginal, "")
+	if wallet.RefusalOf(err) == protocol.NotFound { // A repeat must be answered even once the ledger has forgotten the original.
+		var first client.Payment
+		if first, err = s.core.Payment(r.Context(), o.Sender, o.Key, false); wallet.RefusalOf(err) == protocol.NotFound || err == nil && first.Cost == 0 {
+			return o, customer.Explain(customer.NoOriginal, "")
+		}
+		original.Payment = client.Payment{Sender: first.Receiver, Amount: first.Cost}
 	}
 	if o.Receiver = cmp.Or(o.Receiver, original.Payment.Sender); whole {
 		o.Send = original.Payment.Amount
