@@ -13,10 +13,11 @@ import (
 type check uint8
 
 const (
-	checkQuote    check = iota // That it is ours, and has not expired.
-	checkOriginal              // That the sender has been paid what it returns.
-	checkCore                  // That its provider agrees. Our ledger would let a pooled account spend the whole pool, so a core reserves for all its attempts.
-	checkReceiver              // That the receiver's provider agrees, and has the same name for it.
+	noCheck       check = iota
+	checkQuote          // That it is ours, and has not expired.
+	checkOriginal       // That the sender has been paid what it returns.
+	checkCore           // That its provider agrees. Our ledger would let a pooled account spend the whole pool, so a core reserves for all its attempts.
+	checkReceiver       // That the receiver's provider agrees, and has the same name for it.
 	checked
 )
 
@@ -29,7 +30,7 @@ func (s *Sender) start(p *payment) {
 		s.admit(p)
 		return
 	}
-	p.check, p.queuedUntil = checkQuote, s.lastChance(p)
+	p.check, p.began, p.giveUp = checkQuote, s.now, s.lastChance(p)
 	s.runCheck(p)
 }
 
@@ -48,6 +49,7 @@ func (s *Sender) runCheck(p *payment) {
 	case p.check == checkReceiver:
 		s.confirm(p)
 	case p.check == checked:
+		p.check, p.giveUp = noCheck, 0
 		s.enter(p, queued)
 		s.admit(p)
 	default:
@@ -62,21 +64,18 @@ func (s *Sender) afterCheck(t ticket, why failure) {
 	case why.Refusal == protocol.OK:
 		p.check++
 		s.runCheck(p)
-	case passing(why.Refusal) && p.check != checkCore && s.now < p.queuedUntil: // The core has been asked again already.
-		s.enter(p, approving)
-		s.after(max(pause, min(s.now.Sub(p.ordered), waitTime)/4), p)
+	case passing(why.Refusal) && p.check != checkCore: // The core has been asked again already.
+		s.await(p, why)
 	default:
 		s.close(p, why)
 	}
 }
 
-// checkDue ends a pause, or the wait for a Confirm's answer.
-func (s *Sender) checkDue(p *payment) {
-	if p.open == 0 {
-		s.runCheck(p)
-	} else {
-		s.afterCheck(p.ticket(), failure{protocol.Unavailable, s.questions[p.tags[0]].to.Name})
-	}
+// unconfirmed ends the wait for a Confirm's answer.
+func (s *Sender) unconfirmed(p *payment) {
+	receiver := s.questions[p.tags[0]].to
+	s.market.TimedOut(receiver)
+	s.afterCheck(p.ticket(), failure{protocol.Unavailable, receiver.Name})
 }
 
 func (s *Sender) originalRead(t ticket, received customer.Received, refusal protocol.Refusal) {

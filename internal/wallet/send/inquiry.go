@@ -76,7 +76,7 @@ func (s *Sender) inquire(sender string, receiver protocol.Address, name string, 
 // reach wakes a wallet, and reports whether a Confirm may get to it.
 func (s *Sender) reach(wallet *market.Peer) bool {
 	s.market.Wake(wallet)
-	return wallet.Linked() || wallet.Reachable()
+	return wallet.Reachable()
 }
 
 // hear ends an inquiry, if the tag is of one that was put to a peer.

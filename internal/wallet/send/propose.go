@@ -65,6 +65,7 @@ func (p *payment) lane(ledger string) market.Lane {
 // begin starts an attempt.
 func (s *Sender) begin(p *payment) {
 	s.hangUp(p)
+	p.check = noCheck // Its slot may have turned out to have an earlier attempt.
 	p.proposal = proposal{began: s.now, giveUp: s.lastChance(p)}
 	p.patience = bits.Len64(uint64(max(p.Deadline.Sub(s.now), 0) / time.Second))
 	p.prompt = s.mayBePrompt(p)

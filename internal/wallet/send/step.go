@@ -47,10 +47,10 @@ const (
 // an escrow is held, or once a payment is closing: either could pay the order twice.
 var successors = [...]uint{
 	queued:    filled | planning | 1<<approving,
-	approving: filled | 1<<approving | 1<<queued | 1<<closing,
+	approving: filled | 1<<approving | 1<<pausing | 1<<queued | 1<<closing,
 	funding:   filled | planning,
 	proposing: filled | planning,
-	pausing:   filled | planning | 1<<queued,
+	pausing:   filled | planning | 1<<queued | 1<<approving,
 	waiting:   filled | planning | 1<<queued,
 	preparing: filled | planning, // Once the ledger has refused the escrow.
 	held:      filled,
@@ -125,10 +125,14 @@ func (s *Sender) timedOut(p *payment) {
 	case queued:
 		s.turnAway(p)
 	case approving:
-		s.checkDue(p)
+		s.unconfirmed(p)
 	case proposing:
 		s.unanswered(p)
 	case pausing:
+		if p.check != noCheck {
+			s.runCheck(p)
+			return
+		}
 		s.enter(p, queued)
 		s.admit(p)
 	case waiting:
