@@ -34,7 +34,7 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.job }} refused its files, and may not start from them. Its status says why."}
       - alert: RelayClockWrong
-        expr: abs(relay_clock_seconds - timestamp(relay_clock_seconds)) > 0.25
+        expr: abs(relay_clock_seconds - timestamp(relay_clock_seconds)) > 0.1
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "The clock of {{ $labels.job }} differs from Prometheus's."}
@@ -129,7 +129,9 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "One payment in a hundred at {{ $labels.job }} takes over a second, counting receivers' time."}
       - alert: RelayPaymentsFailing
-        expr: sum without (state) (rate(relay_wallet_sent_total{state!="paid"}[5m])) > 0.05 * sum without (state) (rate(relay_wallet_sent_total[5m]))
+        expr: >- # It leaves out what customers and screening cause.
+          sum without (code) (rate(relay_wallet_failures_total{code!~"insufficient_funds|unknown_account|frozen|declined|not_approved|too_expensive|too_little|price_moved|quote_expired|bad_quote|close_match|no_match|no_name|no_original|over_return|key_reused"}[5m]))
+          > 0.05 * sum without (state) (rate(relay_wallet_sent_total[5m]))
         for: 10m
         labels: {severity: page}
         annotations: {summary: "Over 5% of payments at {{ $labels.job }} fail. Its failures are counted by code."}

@@ -4,6 +4,7 @@
 package protocol
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/bits"
@@ -83,6 +84,9 @@ func ValidName(s string) bool {
 // ParseAddress reads LEDGER:ACCOUNT.
 func ParseAddress(s string) (Address, error) {
 	ledger, account, _ := strings.Cut(s, ":")
+	if before, number, plus := strings.Cut(s, "+"); plus && ValidName(number) && (before == "" || before == ledger+":") {
+		return Address{}, fmt.Errorf("%q is not an address: write a phone number after its ledger and without the +, as in %s%s", s, cmp.Or(before, "LEDGER:"), number)
+	}
 	if !ValidName(ledger) || !ValidName(account) {
 		return Address{}, fmt.Errorf("%q is not an address: write LEDGER:ACCOUNT, such as L03:1234", s)
 	}

@@ -39,7 +39,8 @@ func startingSecretsOf(c *config.Node) (s startingSecrets) {
 	}
 	if c.Webhook != nil {
 		secret, _ := c.WebhookSecret()
-		s.webhook = string(secret)
+		old, _ := c.OldWebhookSecret()
+		s.webhook = string(secret) + string(old)
 	}
 	if c.Bank != nil {
 		secret, _ := config.ReadSecret(c.Resolve(c.Bank.SecretFile))

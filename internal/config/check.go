@@ -132,6 +132,8 @@ func (r *review) webhook(w *Webhook) {
 	u, err := url.Parse(w.URL)
 	r.need(err == nil && (u.Scheme == "http" || u.Scheme == "https") && u.Host != "", "webhook.url",
 		"the webhook's url must start with http:// or https://")
+	_, err = r.OldWebhookSecret()
+	r.need(err == nil, "webhook.old_secret_file", "%v", err)
 	_, err = r.WebhookSecret()
 	r.need(err == nil, "webhook.secret_file", "%v: make one with \"openssl rand -base64 32\"", err)
 }

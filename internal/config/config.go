@@ -64,8 +64,9 @@ type Log struct {
 
 // A Webhook is an endpoint of the firm's own.
 type Webhook struct {
-	URL        string `toml:"url"`
-	SecretFile string `toml:"secret_file" comment:"At least 24 random bytes in base64, with which each message is signed."`
+	URL           string `toml:"url"`
+	SecretFile    string `toml:"secret_file" comment:"At least 24 random bytes in base64, with which each message is signed."`
+	OldSecretFile string `toml:"old_secret_file,omitempty" comment:"While the secret is being changed: the one before, with which each message is signed too."`
 	// PlainHTTP saves nothing that was measured. It is off because customers' payments would cross the network in the clear. Turn it on if
 	// a proxy of your own does TLS, or the network is private. See journal/safe-defaults.md.
 	PlainHTTP bool `toml:"plain_http,omitempty" comment:"Allow plain HTTP beyond this machine."`

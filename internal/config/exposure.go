@@ -71,6 +71,7 @@ func (r *review) secrets() {
 	}
 	if r.Webhook != nil {
 		r.private("webhook.secret_file", r.Webhook.SecretFile)
+		r.private("webhook.old_secret_file", r.Webhook.OldSecretFile)
 	}
 	r.certificate()
 }

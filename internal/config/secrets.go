@@ -162,6 +162,14 @@ func ReadToken(path string) (string, error) {
 // WebhookSecret reads the key with which the node signs its webhooks.
 func (n *Node) WebhookSecret() ([]byte, error) { return ReadSecret(n.Resolve(n.Webhook.SecretFile)) }
 
+// OldWebhookSecret is nil unless that is being changed.
+func (n *Node) OldWebhookSecret() ([]byte, error) {
+	if n.Webhook.OldSecretFile == "" {
+		return nil, nil
+	}
+	return ReadSecret(n.Resolve(n.Webhook.OldSecretFile))
+}
+
 // ReadSecret reads a key for signatures in the format of Standard Webhooks.
 func ReadSecret(path string) ([]byte, error) {
 	text, err := ReadText(path)

@@ -152,6 +152,9 @@ func (f *File) ShareSecrets(folder string, first *Node) (err error) {
 	if f.Webhook != nil {
 		share(&f.Webhook.SecretFile, first.Webhook.SecretFile, "webhook-secret")
 	}
+	if f.Webhook != nil && f.Webhook.OldSecretFile != "" {
+		share(&f.Webhook.OldSecretFile, first.Webhook.OldSecretFile, "old-webhook-secret")
+	}
 	if f.Bank != nil {
 		share(&f.Bank.SecretFile, first.Bank.SecretFile, "bank-secret")
 	}

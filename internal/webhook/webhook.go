@@ -47,10 +47,11 @@ type Message struct {
 
 // An Endpoint is where one node's messages go.
 type Endpoint struct {
-	url    string
-	signer *standard.Webhook
-	http   *http.Client
-	now    func() protocol.Instant
+	url       string
+	signer    *standard.Webhook
+	oldSigner *standard.Webhook // Nil unless the secret is being changed.
+	http      *http.Client
+	now       func() protocol.Instant
 
 	// Messages that keep have two lanes, one for first tries and one for the rest. So those that the
 	// endpoint chokes on take no place from new ones, and a backlog none from those that go stale.
@@ -90,7 +91,14 @@ func Open(c *config.Node, world node.World) (*Endpoint, error) {
 	transport := &http.Transport{
 		Proxy: http.ProxyFromEnvironment, MaxConnsPerHost: maxConns, MaxIdleConnsPerHost: maxConns, IdleConnTimeout: time.Minute,
 	}
-	return New(c.Webhook.URL, secret, transport, world.Now)
+	e, err := New(c.Webhook.URL, secret, transport, world.Now)
+	if err != nil || c.Webhook.OldSecretFile == "" {
+		return e, err
+	}
+	if secret, err = c.OldWebhookSecret(); err == nil {
+		e.oldSigner, err = standard.NewWebhookRaw(secret)
+	}
+	return e, err
 }
 
 // New returns an endpoint that is reached by a transport.
@@ -204,6 +212,10 @@ func (e *Endpoint) post(ctx context.Context, id string, body []byte) error {
 	signature, err := e.signer.Sign(id, now, body)
 	if err != nil {
 		return err
+	}
+	if e.oldSigner != nil {
+		second, _ := e.oldSigner.Sign(id, now, body) // The first would have failed too.
+		signature += " " + second
 	}
 	request.Header.Set("Content-Type", "application/json")
 	request.Header.Set(standard.HeaderWebhookID, id)

@@ -33,40 +33,51 @@ security: [{token: []}]
 paths:
   /v1/info:
     get:
+      operationId: getInfo
       summary: Describe the wallet and the ledgers that it knows.
       responses:
         "200": {description: The wallet., content: {application/json: {schema: {$ref: "#/components/schemas/Info"}}}}
+        4XX: {$ref: "#/components/responses/Error"}
         default: {$ref: "#/components/responses/Error"}
   /v1/quotes:
     post:
+      operationId: quote
       summary: Find an order's mode, route and cost. Nothing is locked, and key and max_cost are optional.
       requestBody: {$ref: "#/components/requestBodies/Order"}
       responses:
         "200": {description: The quote., content: {application/json: {schema: {$ref: "#/components/schemas/Quote"}}}}
+        4XX: {$ref: "#/components/responses/Error"}
         default: {$ref: "#/components/responses/Error"}
   /v1/name-checks:
     post:
+      operationId: checkName
       summary: Ask a receiver's provider whether the account is in some name.
       description: The answer never has the name. After 30 wrong names or accounts, a sender is answered busy, and has one more try each 10 s.
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/NameCheck"}}}}
       responses:
         "200": {description: The result., content: {application/json: {schema: {$ref: "#/components/schemas/NameResult"}}}}
+        4XX: {$ref: "#/components/responses/Error"}
         default: {$ref: "#/components/responses/Error"}
   /v1/fees:
     get:
+      operationId: listFees
       summary: List what the provider charges for a payment.
       responses:
         "200": {description: The tariffs., content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Tariff"}}}}}
+        4XX: {$ref: "#/components/responses/Error"}
         default: {$ref: "#/components/responses/Error"}
     put:
+      operationId: setFees
       summary: Replace them all.
       description: Only the provider's own token may. An order that has been taken, or a quote that has been given, keeps its fee.
       requestBody: {required: true, content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Tariff"}}}}}
       responses:
         "200": {description: They are saved., content: {application/json: {schema: {type: object}}}}
+        4XX: {$ref: "#/components/responses/Error"}
         default: {$ref: "#/components/responses/Error"}
   /v1/payments:
     post:
+      operationId: pay
       summary: Pay. Answers once the sender's ledger has saved the payment, or its refusal.
       description: |
         The same key with a different order is refused as key_reused. An order from an account that
@@ -75,9 +86,11 @@ paths:
       requestBody: {$ref: "#/components/requestBodies/Order"}
       responses:
         "200": {$ref: "#/components/responses/Payment"}
+        4XX: {$ref: "#/components/responses/Error"}
         default: {$ref: "#/components/responses/Error"}
   /v1/batch:
     post:
+      operationId: batch
       summary: Hand over up to 1000 orders and answers.
       description: |
         The orders go ahead at once, and the call is answered when the ledger has saved them all. Each order
@@ -106,9 +119,11 @@ paths:
                   orders: {$ref: "#/components/schemas/Refusals"}
                   accept: {$ref: "#/components/schemas/Refusals"}
                   decline: {$ref: "#/components/schemas/Refusals"}
+        4XX: {$ref: "#/components/responses/Error"}
         default: {$ref: "#/components/responses/Error"}
   /v1/events:
     get:
+      operationId: followEvents
       summary: Follow payments as server-sent events.
       description: |
         Starts with the payments that ended after the cursor, and every open offer. An event may
@@ -130,9 +145,11 @@ paths:
         - {name: tickets, in: query, schema: {type: boolean}, description: "Show offers one commit sooner, with tickets. Keep each until you have answered, since after a crash the wallet may not list that offer again."}
       responses:
         "200": {description: An Event in each data line., content: {text/event-stream: {schema: {$ref: "#/components/schemas/Event"}}}}
+        4XX: {$ref: "#/components/responses/Error"}
         default: {$ref: "#/components/responses/Error"}
   /v1/webhooks:
     get:
+      operationId: getWebhooks
       summary: See how webhooks are faring, and list the outcomes that the endpoint has yet to take. It needs the provider's token.
       parameters: [{name: after, in: query, schema: {type: integer}, description: From the previous page.}]
       responses:
@@ -152,40 +169,50 @@ paths:
                     type: array
                     items: {type: object, properties: {id: {type: string}, type: {type: string}, data: {$ref: "#/components/schemas/Payment"}}}
                   after: {type: integer}
+        4XX: {$ref: "#/components/responses/Error"}
         default: {$ref: "#/components/responses/Error"}
   /v1/offers:
     get:
+      operationId: listOffers
       summary: List the incoming payments that await an answer.
       description: After a restart, the call waits until the wallet has read them all from its ledger. One account's list does not wait for the others'.
       parameters: [{name: account, in: query, schema: {type: string}, description: Only those to this account. A customer's token may name only its own.}]
       responses:
         "200": {description: Oldest first., content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Payment"}}}}}
+        4XX: {$ref: "#/components/responses/Error"}
         default: {$ref: "#/components/responses/Error"}
   /v1/offers/{id}/accept:
     post:
+      operationId: acceptOffer
       summary: Sign for an offer.
       description: Give its ticket in place of its ID, if it came with one. The money has arrived only when an event says paid. The signature leaves at once, and the call returns when no crash of the wallet could lose it.
       parameters: [{$ref: "#/components/parameters/id"}]
       responses:
         "200": {description: "Signed, sent and saved."}
+        4XX: {$ref: "#/components/responses/Error"}
         default: {$ref: "#/components/responses/Error"}
   /v1/offers/{id}/decline:
     post:
+      operationId: declineOffer
       summary: Refuse an offer, which refunds every hop.
       description: It has ended only when an event says refunded. After a 200 the offer is never shown again, even if the wallet crashes. If an earlier accept got no answer and is paid all the same, this gets key_reused.
       parameters: [{$ref: "#/components/parameters/id"}]
       responses:
         "200": {description: Sent and saved.}
+        4XX: {$ref: "#/components/responses/Error"}
         default: {$ref: "#/components/responses/Error"}
   /v1/accounts/{account}:
     get:
+      operationId: getAccount
       summary: Read a balance, linearizably.
       parameters: [{$ref: "#/components/parameters/account"}]
       responses:
         "200": {description: The account., content: {application/json: {schema: {$ref: "#/components/schemas/Account"}}}}
+        4XX: {$ref: "#/components/responses/Error"}
         default: {$ref: "#/components/responses/Error"}
   /v1/accounts/{account}/history:
     get:
+      operationId: getHistory
       summary: Read ended payments, newest first.
       parameters:
         - $ref: "#/components/parameters/account"
@@ -200,32 +227,40 @@ paths:
                 properties:
                   events: {type: array, items: {$ref: "#/components/schemas/Event"}}
                   before: {type: integer}
+        4XX: {$ref: "#/components/responses/Error"}
         default: {$ref: "#/components/responses/Error"}
   /v1/accounts/{account}/token:
     get:
+      operationId: getAccountToken
       summary: Get a token that acts for this account only.
       parameters: [{$ref: "#/components/parameters/account"}]
       responses:
         "200": {description: The token., content: {application/json: {schema: {type: string}}}}
+        4XX: {$ref: "#/components/responses/Error"}
         default: {$ref: "#/components/responses/Error"}
     delete:
+      operationId: revokeAccountToken
       summary: Revoke that token.
       description: Only the provider's own token may. The next that is asked for is another.
       parameters: [{$ref: "#/components/parameters/account"}]
       responses:
         "200": {description: It is revoked., content: {application/json: {schema: {type: object}}}}
+        4XX: {$ref: "#/components/responses/Error"}
         default: {$ref: "#/components/responses/Error"}
   /v1/accounts/{account}/auto-accept:
     put:
+      operationId: setAutoAccept
       summary: Choose whether future offers are accepted without asking.
       description: The choice is kept on the ledger. An offer that was made before it was turned on still waits for an answer. After a restore of the ledger it is off, until it is chosen again or the provider confirms it.
       parameters: [{$ref: "#/components/parameters/account"}]
       requestBody: {required: true, content: {application/json: {schema: {type: boolean}}}}
       responses:
         "200": {description: Saved.}
+        4XX: {$ref: "#/components/responses/Error"}
         default: {$ref: "#/components/responses/Error"}
   /v1/accounts/{account}/payments/{key}:
     get:
+      operationId: getPayment
       summary: Read an outgoing payment.
       parameters:
         - $ref: "#/components/parameters/account"
@@ -233,46 +268,58 @@ paths:
         - {name: wait, in: query, schema: {type: boolean}, description: Answer only once the payment is final.}
       responses:
         "200": {$ref: "#/components/responses/Payment"}
+        4XX: {$ref: "#/components/responses/Error"}
         default: {$ref: "#/components/responses/Error"}
   /v1/accounts/{account}/payments/{key}/trace:
     get:
+      operationId: tracePayment
       summary: Read an outgoing payment, with each hop as its own ledger sees it.
       parameters: [{$ref: "#/components/parameters/account"}, {$ref: "#/components/parameters/key"}]
       responses:
         "200": {$ref: "#/components/responses/Payment"}
+        4XX: {$ref: "#/components/responses/Error"}
         default: {$ref: "#/components/responses/Error"}
   /v1/accounts/{account}/payments/{key}/receipt:
     get:
+      operationId: getReceipt
       summary: Get the receipt of a payment that was paid.
       parameters: [{$ref: "#/components/parameters/account"}, {$ref: "#/components/parameters/key"}]
       responses:
         "200": {description: The receipt., content: {application/json: {schema: {$ref: "#/components/schemas/Receipt"}}}}
+        4XX: {$ref: "#/components/responses/Error"}
         default: {$ref: "#/components/responses/Error"}
   /v1/accounts/{account}/payments/{key}/parties:
     get:
+      operationId: getSentParties
       summary: Read the party data of a payment that an account has sent.
       description: It needs the provider's token, or the scope audit.
       parameters: [{$ref: "#/components/parameters/account"}, {$ref: "#/components/parameters/key"}]
       responses:
         "200": {description: The party data., content: {application/json: {schema: {$ref: "#/components/schemas/PartyData"}}}}
+        4XX: {$ref: "#/components/responses/Error"}
         default: {$ref: "#/components/responses/Error"}
   /v1/accounts/{account}/received/{id}:
     get:
+      operationId: getReceived
       summary: Read a payment that has been made to an account.
       parameters: [{$ref: "#/components/parameters/account"}, {$ref: "#/components/parameters/id"}]
       responses:
         "200": {$ref: "#/components/responses/Payment"}
+        4XX: {$ref: "#/components/responses/Error"}
         default: {$ref: "#/components/responses/Error"}
   /v1/accounts/{account}/received/{id}/parties:
     get:
+      operationId: getReceivedParties
       summary: Read its party data.
       description: It needs the provider's token, or the scope audit.
       parameters: [{$ref: "#/components/parameters/account"}, {$ref: "#/components/parameters/id"}]
       responses:
         "200": {description: The party data., content: {application/json: {schema: {$ref: "#/components/schemas/PartyData"}}}}
+        4XX: {$ref: "#/components/responses/Error"}
         default: {$ref: "#/components/responses/Error"}
   /v1/accounts/{account}/statement:
     get:
+      operationId: getStatement
       summary: Get the payments that have ended as CSV, oldest first.
       description: |
         The columns are time, id, state, counterparty, debit, credit, asset, key, memo and failure.
@@ -286,36 +333,46 @@ paths:
         - {name: until, in: query, schema: {type: string}, description: Likewise. It is not included.}
       responses:
         "200": {description: The statement., content: {text/csv: {schema: {type: string}}}}
+        4XX: {$ref: "#/components/responses/Error"}
         default: {$ref: "#/components/responses/Error"}
   /v1/accounts/{account}/keys/{id}:
     parameters: [{$ref: "#/components/parameters/account"}, {$ref: "#/components/parameters/id"}]
     put:
+      operationId: publishKey
       summary: Publish an Open Payments client's key at the account's wallet address. It gives no right to spend.
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Key"}}}}
       responses:
         "200": {description: The wallet address., content: {application/json: {schema: {type: string, format: uri}}}}
+        4XX: {$ref: "#/components/responses/Error"}
         default: {$ref: "#/components/responses/Error"}
     delete:
+      operationId: withdrawKey
       summary: Withdraw a key.
       responses:
         "200": {description: It is gone.}
+        4XX: {$ref: "#/components/responses/Error"}
         default: {$ref: "#/components/responses/Error"}
   /v1/accounts/{account}/grants:
     get:
+      operationId: listGrants
       summary: List the Open Payments grants that the account's holder has allowed.
       parameters: [{$ref: "#/components/parameters/account"}]
       responses:
         "200": {description: Oldest first., content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Grant"}}}}}
+        4XX: {$ref: "#/components/responses/Error"}
         default: {$ref: "#/components/responses/Error"}
   /v1/accounts/{account}/grants/{id}:
     delete:
+      operationId: revokeGrant
       summary: Revoke a grant. Payments already under way go on.
       parameters: [{$ref: "#/components/parameters/account"}, {$ref: "#/components/parameters/id"}]
       responses:
         "200": {description: The ledger has saved the revocation.}
+        4XX: {$ref: "#/components/responses/Error"}
         default: {$ref: "#/components/responses/Error"}
   /v1/suspended:
     get:
+      operationId: listSuspended
       summary: List what waits to be confirmed after a restore of the ledger.
       description: Automatic acceptance is suspended, and so is each Open Payments grant, key and open bill from before, since they may have been ended in what was lost. The first is the item `auto-accept`, which only the provider sees and confirms.
       parameters:
@@ -331,16 +388,20 @@ paths:
                 properties:
                   items: {type: array, items: {$ref: "#/components/schemas/Suspended"}}
                   next: {type: string}
+        4XX: {$ref: "#/components/responses/Error"}
         default: {$ref: "#/components/responses/Error"}
   /v1/suspended/confirm:
     post:
+      operationId: confirmSuspended
       summary: Put suspended things back in force. It is safe to repeat.
       requestBody: {required: true, content: {application/json: {schema: {type: array, maxItems: 1000, items: {type: string}, description: Their IDs.}}}}
       responses:
         "200": {description: "How many of them still exist, and are now in force.", content: {application/json: {schema: {type: integer}}}}
+        4XX: {$ref: "#/components/responses/Error"}
         default: {$ref: "#/components/responses/Error"}
   /v1/accounts:
     get:
+      operationId: listAccounts
       summary: List the accounts that the wallet owns. Like all the calls below, it is refused to a customer's token.
       parameters: [{name: after, in: query, schema: {type: string}, description: The next of the page before.}]
       responses:
@@ -353,8 +414,10 @@ paths:
                 properties:
                   accounts: {type: array, items: {$ref: "#/components/schemas/ListedAccount"}}
                   next: {type: string}
+        4XX: {$ref: "#/components/responses/Error"}
         default: {$ref: "#/components/responses/Error"}
     post:
+      operationId: changeAccounts
       summary: Open, freeze, unfreeze or close up to 1000 accounts.
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/AccountChange"}}}}
       responses:
@@ -366,25 +429,31 @@ paths:
                 type: object
                 properties:
                   refused: {type: object, additionalProperties: {$ref: "#/components/schemas/Error"}, description: "By place in the list, from 0."}
+        4XX: {$ref: "#/components/responses/Error"}
         default: {$ref: "#/components/responses/Error"}
   /v1/accounts/{account}/deposits:
     parameters: [{$ref: "#/components/parameters/account"}]
     post:
+      operationId: deposit
       summary: Move money from the account provider-float to this one.
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Cash"}}}}
       responses:
         "200": {$ref: "#/components/responses/Payment"}
+        4XX: {$ref: "#/components/responses/Error"}
         default: {$ref: "#/components/responses/Error"}
   /v1/accounts/{account}/withdrawals:
     parameters: [{$ref: "#/components/parameters/account"}]
     post:
+      operationId: withdraw
       summary: Move money from this account to provider-float.
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Cash"}}}}
       responses:
         "200": {$ref: "#/components/responses/Payment"}
+        4XX: {$ref: "#/components/responses/Error"}
         default: {$ref: "#/components/responses/Error"}
   /v1/export:
     get:
+      operationId: export
       summary: Close a period, with each account's opening and closing balance and every entry between them.
       parameters:
         - {name: from, in: query, schema: {type: string}, description: "The first day in UTC, or an RFC 3339 time."}
@@ -397,9 +466,11 @@ paths:
             CSV, with the columns line, cursor, account, opening, debit, credit, closing, asset, time, id, counterparty, key and memo.
             A line is a balance or an entry. The last is the total, without which the export is incomplete.
           content: {text/csv: {schema: {type: string}}}
+        4XX: {$ref: "#/components/responses/Error"}
         default: {$ref: "#/components/responses/Error"}
   /v1/audit:
     get:
+      operationId: getAuditLog
       summary: Read what the provider and its staff did, newest first.
       parameters: [{name: before, in: query, schema: {type: integer}, description: From the page before.}]
       responses:
@@ -412,31 +483,39 @@ paths:
                 properties:
                   entries: {type: array, items: {$ref: "#/components/schemas/AuditEntry"}}
                   before: {type: integer}
+        4XX: {$ref: "#/components/responses/Error"}
         default: {$ref: "#/components/responses/Error"}
   /v1/tokens:
     get:
+      operationId: listTokens
       summary: List the named tokens. Only the provider's own token may list, issue or revoke them.
       parameters: [{name: after, in: query, schema: {type: string}, description: The last name of the page before.}]
       responses:
         "200": {description: "Up to 1000, by name, and none only at the end.", content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/NamedToken"}}}}}
+        4XX: {$ref: "#/components/responses/Error"}
         default: {$ref: "#/components/responses/Error"}
     post:
+      operationId: issueToken
       summary: Issue a named token.
       description: An active token's name is refused as name_taken. So if the answer is lost, revoke the name and ask again.
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/TokenRequest"}}}}
       responses:
         "200": {description: "The token, with its secret.", content: {application/json: {schema: {$ref: "#/components/schemas/NamedToken"}}}}
+        4XX: {$ref: "#/components/responses/Error"}
         default: {$ref: "#/components/responses/Error"}
   /v1/tokens/{name}:
     parameters: [{name: name, in: path, required: true, schema: {type: string}}]
     delete:
+      operationId: revokeToken
       summary: Revoke a named token. Its open calls and streams end within a second.
       responses:
         "200": {description: It is revoked., content: {application/json: {schema: {type: object}}}}
+        4XX: {$ref: "#/components/responses/Error"}
         default: {$ref: "#/components/responses/Error"}
 webhooks:
   payment:
     post:
+      operationId: paymentWebhook
       summary: An offer or an outcome, posted to the endpoint in the wallet's configuration.
       description: Signed as Standard Webhooks specifies. It may come twice, with the same webhook-id, and in any order.
       security: []

@@ -55,6 +55,13 @@ var rules = []struct {
 		t.want(refused(banking.UnknownAccount), banking.Call{Do: banking.LookUp, Account: t.run})
 		t.want(refused(banking.UnknownAccount), of(t.run, t.call(banking.Reserve, "a", 10)))
 	}},
+	{"A screening is approved or refused, and changes nothing.", func(t *trial) {
+		call := t.call(banking.Screen, "a", -10)
+		call.ID, call.Ticket, call.Parties = "", "", `{"beneficiary":{"name":"佐藤 花子"}}`
+		got := t.do(call)[0]
+		t.require((got.State == banking.Approved) != (got.Refusal != ""), "it is answered %+v", got)
+		t.has(stake, 0)
+	}},
 	{"A reserve sets money aside once, and a commit debits its own amount once.", func(t *trial) {
 		t.want(reserved, t.call(banking.Reserve, "a", -60), t.call(banking.Reserve, "a", -60))
 		t.has(stake-60, 60)
