@@ -256,7 +256,7 @@ func (n *Notary) Ready(now protocol.Instant) node.Effects {
 	for _, s := range n.seats {
 		s.ready(chores)
 	}
-	n.rounds.End(n.clock)
+	n.rounds.End(n.now)
 	if n.keeper != nil {
 		n.wakeAt(n.keeper.Ready(n.clock, n.now))
 	}

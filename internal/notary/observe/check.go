@@ -319,7 +319,7 @@ func (o *Observer) checkSubmissions(now Time) (batches []*Batch, job []protocol.
 		o.behind = false
 		return batches, nil
 	}
-	next := o.member.Rounds.next(now.Steady)
+	next := now.Steady + o.member.Rounds.next(now.Wall) - now.Wall // Members keep step by their wall clocks.
 	round := next <= now.Steady || o.behind
 	if o.beside != nil {
 		o.behind = round

@@ -33,7 +33,7 @@ const (
 
 // A Time is one moment on both of a notary's clocks.
 type Time struct {
-	Wall   protocol.Instant // Only for deadlines.
+	Wall   protocol.Instant // Only for deadlines, and for the beat of the rounds.
 	Steady protocol.Instant // For every wait. It never goes back.
 }
 

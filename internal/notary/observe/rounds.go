@@ -13,7 +13,7 @@ const (
 	longestRound = 30 * time.Millisecond
 	busyRate     = 3000
 	// strainedRound is the gap on a machine that is short of CPU. A payment waits for the slowest member, so more loses more than it saves.
-	strainedRound = 20 * time.Millisecond
+	strainedRound = longestRound / 2
 )
 
 // Rounds says when a notary next checks the answers that have come. All its seats use one, and so share a round's costs.

@@ -66,7 +66,7 @@ func (b *batches) add(now protocol.Instant, answer *protocol.Response, repeat bo
 	i := slices.IndexFunc(b.queues, func(q *queue) bool { return q.committee == terms.Committee && q.key == terms.Signer() })
 	if i < 0 {
 		i = len(b.queues)
-		b.queues = append(b.queues, &queue{committee: terms.Committee, key: terms.Signer(), batcher: flow.Batcher{Longest: LongestGap, Busy: busyRate, Strained: 2 * LongestGap}})
+		b.queues = append(b.queues, &queue{committee: terms.Committee, key: terms.Signer(), batcher: flow.Batcher{Longest: LongestGap, Busy: busyRate, Strained: 2 * LongestGap, Early: LongestGap / 2}})
 	}
 	q := b.queues[i]
 	if repeat || terms.Deadline.Sub(now) < lateMargin {
@@ -84,16 +84,16 @@ func (b *batches) add(now protocol.Instant, answer *protocol.Response, repeat bo
 func (b *batches) flush(now protocol.Instant, send func(answers []protocol.Response, fast bool)) (wake protocol.Instant) {
 	for _, q := range b.queues {
 		q.batcher.Strain(b.strain)
-		switch next := q.batcher.Next(now); {
+		switch {
 		case len(q.fast) == 0:
-		case next <= now:
+		case q.batcher.Next(now) <= now:
 			q.batcher.Left(now, len(q.fast))
 			for some := range slices.Chunk(q.fast, protocol.MaxAnswers) {
 				send(some, true)
 			}
 			q.fast = make([]protocol.Response, 0, min(len(q.fast)*5/4, 4096)) // The messages keep the last.
-		case wake == 0 || next < wake:
-			wake = next
+		case wake == 0 || q.batcher.Next(now) < wake:
+			wake = q.batcher.Next(now)
 		}
 		for some := range slices.Chunk(q.slow, protocol.MaxAnswers) {
 			send(some, false)
