@@ -11,6 +11,9 @@ var busy atomic.Bool
 // SetBusy says whether belts run beside their cores. A shell does that by itself. The simulator does, to show that it changes nothing.
 func SetBusy(is bool) { busy.Store(is) }
 
+// Busy reports whether they do. It may change how a core comes by a result, and never the result.
+func Busy() bool { return busy.Load() }
+
 // A Belt takes work that decides nothing, such as sealing or encoding, off a core's thread. Items are done one at a time, in order:
 // beside the core while that is busy, and otherwise at once. So from a Put to the next Wait, the core must leave alone whatever
 // Do writes, and change nothing that it reads. The outcome is then the same either way, and the core stays deterministic.

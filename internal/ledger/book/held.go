@@ -209,7 +209,7 @@ func (b *Book) settle(h *Held, state protocol.State, acceptance *protocol.Proof,
 	e := &b.settled
 	*e = h.Escrow
 	e.State, e.Cursor, e.SettledAt, e.Acceptance, e.Certificate = state, b.cursor, b.now, acceptance, certificate
-	b.store.Add(e)
+	b.file(e)
 	b.announce(e, h, h.payer, h.payee)
 	// A wallet tells of both ends of such a payment, and needs a cursor for each. Those from before the first era are given out already.
 	if b.ofCustomer(h.payer) && b.ofCustomer(h.payee) && b.history.Begun() {
@@ -230,8 +230,17 @@ func (b *Book) record(id protocol.EscrowID, m *protocol.Prepare, state protocol.
 func (b *Book) fill(id protocol.EscrowID, m *protocol.Prepare, state protocol.State) {
 	b.cursor++
 	b.settled = protocol.Escrow{ID: id, Prepare: *m, State: state, Cursor: b.cursor, PreparedAt: b.now, SettledAt: b.now}
-	b.store.Add(&b.settled)
+	b.file(&b.settled)
 	b.changed(&b.settled)
+}
+
+// file adds an escrow to the history.
+func (b *Book) file(e *protocol.Escrow) {
+	if b.OnChange != nil { // Then no command's memory is used again.
+		b.store.Hand(e)
+	} else {
+		b.store.Add(e)
+	}
 }
 
 func (b *Book) changed(e *protocol.Escrow) {

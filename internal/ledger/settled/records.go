@@ -57,6 +57,7 @@ type Records struct {
 	through uint64           // The last cursor that has happened here. An unfinished copy may have put more in the log.
 	latest  protocol.Instant // Of the last record that was added.
 	open    builder
+	beside  beside
 	cached  []*block // The latest first.
 	loaded  int
 }
@@ -96,7 +97,10 @@ func (s *Records) Earliest() protocol.Instant {
 func (s *Records) From() uint64 { return s.from }
 
 // Log is for the archive, which takes its oldest segments.
-func (s *Records) Log() *segment.Log { return s.log }
+func (s *Records) Log() *segment.Log {
+	s.join()
+	return s.log
+}
 
 // SetLedger must come before Add. IDs are not stored, but computed from the slots and this name.
 func (s *Records) SetLedger(name string) { s.open.ledger = name }
@@ -106,23 +110,35 @@ func (s *Records) SetLimits(limits segment.Limits) { s.log.SetLimits(limits) }
 
 // Add appends an escrow, with its certificate. It keeps no reference to either.
 func (s *Records) Add(e *protocol.Escrow) {
+	s.join()
+	s.encode(s.advance(e), e)
+}
+
+// advance returns the cursor of the record before.
+func (s *Records) advance(e *protocol.Escrow) (after uint64) {
 	if e.Cursor <= s.through {
 		panic("settled: a record is out of order")
 	}
-	if s.open.full(e.SettledAt) {
-		s.endBlock()
-	}
-	if len(s.open.entries) == 0 {
-		s.dropCopy(s.through)
-	}
-	if s.open.add(e); lasts(e) {
+	if lasts(e) {
 		s.addKey(e)
 	}
-	s.through, s.latest = e.Cursor, e.SettledAt
+	after, s.through, s.latest = s.through, e.Cursor, e.SettledAt
+	return after
+}
+
+// encode may run beside the core.
+func (s *Records) encode(after uint64, e *protocol.Escrow) {
+	if s.open.full(e.SettledAt) {
+		s.log.Add(s.open.finish())
+	}
+	if len(s.open.entries) == 0 {
+		s.dropCopy(after)
+	}
+	s.open.add(e)
 }
 
 func (s *Records) endBlock() {
-	if len(s.open.entries) > 0 {
+	if s.join(); len(s.open.entries) > 0 {
 		s.log.Add(s.open.finish())
 	}
 }
@@ -163,6 +179,7 @@ func (s *Records) Check() { s.check(errors.Join(s.log.Check(), s.keys.log.Check(
 
 // Close saves nothing.
 func (s *Records) Close() {
+	s.join()
 	s.log.Close()
 	s.keys.log.Close()
 }

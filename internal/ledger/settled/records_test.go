@@ -120,7 +120,7 @@ func (m *model) add(n int) {
 			e.PreparedAt = e.SettledAt
 		}
 		e.ID = e.On("L")
-		m.Add(&e)
+		m.Hand(&e)
 		m.all = append(m.all, e)
 	}
 }
