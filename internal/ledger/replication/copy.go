@@ -215,7 +215,7 @@ func (g *Group) storePart(p *progress, m *Snapshot) bool {
 func (g *Group) install(p *progress, mark store.Mark) {
 	g.do(g.Store.Install(mark), func() {
 		slog.Info("installed a snapshot", "from", p.source.name, "index", mark.Index)
-		g.applied, g.unsaved, g.storing = position(mark), 0, false
+		g.applied, g.unsaved, g.spilled, g.storing = position(mark), 0, 0, false
 		if !g.Log.Has(g.applied) {
 			g.view.Truncate(0)
 		}

@@ -111,6 +111,7 @@ type Group struct {
 	thisSync, nextSync []func() // What waits for the sync under way, and for the one after.
 	storing            bool     // A job is writing to the store.
 	unsaved            int      // Bytes of log applied since the last checkpoint began.
+	spilled            int      // What that was when the history was last written.
 	rewritten          int      // Bytes of log that came during the last checkpoint, and so were written twice.
 	checkpointTick     int
 	owed, saving       bool // A checkpoint that Save asked for has yet to begin, or to end.
@@ -342,6 +343,28 @@ func (g *Group) Save() { g.owed = true }
 // Saving reports whether that is not yet durable.
 func (g *Group) Saving() bool { return g.owed || g.saving }
 
+// spill writes the history as it comes. The log that comes during a checkpoint is written twice, and commits wait for that. So if a
+// checkpoint had all the history to write, a disk that fell behind would be given more to do. It reports whether only a checkpoint can go on.
+func (g *Group) spill() (stuck bool) {
+	if g.unsaved-g.spilled < g.CheckpointBytes/2 {
+		return false
+	}
+	g.spilled = g.unsaved
+	write, closes := g.Store.Spill()
+	if write != nil {
+		g.storing = true
+		g.do(func() error {
+			node.BorrowThread()
+			defer node.ReturnThread()
+			return write()
+		}, func() {
+			g.storing = false
+			g.fetch()
+		})
+	}
+	return closes && g.unsaved >= g.CheckpointBytes
+}
+
 func (g *Group) checkpoint() {
 	// A checkpoint saves the payments under way, and rewrites the log that follows it. When the rate is
 	// high or commits are slow that is much, and checkpoints must be rarer for the cost to stay in proportion.
@@ -352,13 +375,13 @@ func (g *Group) checkpoint() {
 	enough = max(g.CheckpointBytes, enough-enough/4*place/len(g.Listed.All))
 	due := g.owed || g.unsaved >= enough && g.unsaved >= g.Log.Size()/3 ||
 		g.unsaved > 0 && g.ticks-g.checkpointTick >= min(idleCheckpointTicks, 1+int(g.IdleCheckpoint()/TickEvery))
-	if !due || g.storing || g.blockDirty || g.savingBlock || g.raft == nil || g.Store.Err() != nil {
+	if g.storing || g.blockDirty || g.savingBlock || g.raft == nil || g.Store.Err() != nil || !due && !g.spill() {
 		return
 	}
 	cursor, changes := g.Machine.Save()
 	mark := store.Mark{Genesis: g.Genesis, Index: g.applied.Index, Term: g.applied.Term, Cursor: cursor}
 	save, saved := g.Store.Checkpoint(mark), g.unsaved
-	g.storing, g.unsaved, g.checkpointTick = true, 0, g.ticks
+	g.storing, g.unsaved, g.spilled, g.checkpointTick = true, 0, 0, g.ticks
 	g.saving, g.owed = g.owed, false
 	g.do(func() error {
 		node.BorrowThread()

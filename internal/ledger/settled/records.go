@@ -164,6 +164,13 @@ func (s *Records) Flush(retention time.Duration) func() (End, error) {
 	return s.flush()
 }
 
+// Spill returns a job that writes most of the records ahead of the next flush, or nil. It also reports whether that flush would close a segment.
+func (s *Records) Spill() (job func() error, closes bool) {
+	s.join()
+	_, closes = s.log.Unflushed()
+	return s.log.Spill(), closes
+}
+
 func (s *Records) flush() func() (End, error) {
 	records, keys := s.log.Flush(), s.keys.log.Flush()
 	return func() (end End, err error) {
