@@ -34,16 +34,24 @@ const HashDomain = "relay/2"
 // Digest is H: it hashes a tag and the canonical encoding of some fields. Each use
 // has its own tag, so that nothing hashed or signed for one serves another.
 func Digest(tag string, fields ...any) Hash {
-	digests.Add(1)
+	if counting.Load() { // Threads that hash side by side would fight over the counter.
+		digests.Add(1)
+	}
 	buf := append(make([]byte, 0, 640), byte(len(HashDomain)+1+len(tag))) // Nearly all fit on the stack.
 	buf = append(append(buf, HashDomain+" "...), tag...)
 	return sha256.Sum256(wire.AppendCanonical(buf, fields...))
 }
 
-var digests atomic.Uint64
+var (
+	digests  atomic.Uint64
+	counting atomic.Bool
+)
 
-// DigestsTaken counts the digests that this program has taken, those within Merkle trees included.
-func DigestsTaken() uint64 { return digests.Load() }
+// DigestsTaken counts the digests that this program has taken since it first asked, those within Merkle trees included.
+func DigestsTaken() uint64 {
+	counting.Store(true)
+	return digests.Load()
+}
 
 // A PrivateKey signs for one member. It prints as its public half.
 type PrivateKey struct{ key ed25519.PrivateKey }

@@ -127,7 +127,7 @@ func (r *reader) compact(fields []field, base unsafe.Pointer) {
 				r.compact(f.of.fields, *(*unsafe.Pointer)(p))
 			}
 		case message:
-			if kind := r.shortest(); kind != 0 && r.require(makers[kind] != nil) {
+			if kind := r.shortest(); kind != 0 && r.require(registered(kind)) {
 				r.compact(r.enter(kind, (*Value)(p)))
 				r.depth--
 			}

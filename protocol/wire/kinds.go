@@ -11,11 +11,12 @@ const maxDepth = 4
 
 var (
 	kinds  = map[reflect.Type]uint64{}
-	makers = map[uint64]func() Value{}
+	makers []func() Value // By number.
 )
 
 // Register gives a message type its number in the Envelope, for good. Call it from init.
 func Register[T any, P Pointer[T]](kind uint64) {
+	makers = append(makers, make([]func() Value, max(int(kind)+1-len(makers), 0))...)
 	if kind == 0 || makers[kind] != nil {
 		panic(fmt.Sprintf("wire: kind %d is taken", kind))
 	}
@@ -23,11 +24,15 @@ func Register[T any, P Pointer[T]](kind uint64) {
 	makers[kind] = func() Value { return P(new(T)) }
 }
 
+func registered(kind uint64) bool { return kind < uint64(len(makers)) && makers[kind] != nil }
+
 // Registered returns a new message of each type, by its number.
 func Registered() map[uint64]Value {
 	all := map[uint64]Value{}
 	for kind, maker := range makers {
-		all[kind] = maker()
+		if maker != nil {
+			all[uint64(kind)] = maker()
+		}
 	}
 	return all
 }
@@ -114,8 +119,8 @@ func (r *reader) envelope(data []byte, v *Value) {
 // enter goes one level deeper, and makes an empty message to read into.
 func (r *reader) enter(kind uint64, v *Value) ([]field, unsafe.Pointer) {
 	r.depth++
-	if maker := makers[kind]; maker != nil {
-		*v = maker()
+	if registered(kind) {
+		*v = makers[kind]()
 	} else {
 		*v = &Unrecognized{kind}
 	}

@@ -2,7 +2,6 @@ package wire
 
 import (
 	"fmt"
-	"maps"
 	"reflect"
 	"sync"
 	"sync/atomic"
@@ -60,28 +59,44 @@ const maxFields = 64
 var (
 	compiling sync.Mutex
 	compiled  = map[reflect.Type]*plan{}
-	published atomic.Pointer[map[uintptr]*plan] // By typeIn. It is replaced, and never changed.
+	published [2048]place // By typeIn. A node wakes with cold caches, and a map would miss them four times where this does once.
 )
 
 // planOf returns the plan for a pointer to a field, or for an adapter.
 func planOf(v any) *plan {
-	if plans := published.Load(); plans != nil {
-		if p := (*plans)[typeIn(v)]; p != nil {
-			return p
-		}
+	if place, found := placeOf(typeIn(v)); found {
+		return place.plan
 	}
 	return publish(typeIn(v), reflect.TypeOf(v))
+}
+
+// A place has a plan once it has a type, and then never changes.
+type place struct {
+	of   atomic.Uintptr
+	plan *plan
+}
+
+// placeOf returns a type's, or else the free one that it would take.
+func placeOf(key uintptr) (_ *place, found bool) {
+	first := key * 0x9e3779b97f4a7c15 >> 32
+	for i := range uintptr(len(published)) {
+		p := &published[(first+i)%uintptr(len(published))]
+		if of := p.of.Load(); of == key || of == 0 {
+			return p, of == key
+		}
+	}
+	panic("wire: too many types are coded")
 }
 
 func publish(key uintptr, t reflect.Type) *plan {
 	compiling.Lock()
 	defer compiling.Unlock()
-	plans := map[uintptr]*plan{key: compile(t)}
-	if before := published.Load(); before != nil {
-		maps.Copy(plans, *before)
+	place, found := placeOf(key)
+	if !found {
+		place.plan = compile(t)
+		place.of.Store(key)
 	}
-	published.Store(&plans)
-	return plans[key]
+	return place.plan
 }
 
 // unplanned returns a type that is being declared. A plan that it had already would lack its number or its version.
