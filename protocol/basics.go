@@ -125,15 +125,24 @@ func roundUp(d time.Duration) time.Duration {
 // SafeGap is how much longer a connector's incoming escrow must live than its outgoing one. That may execute at its last
 // instant. Each ledger may then lose its leader once, and the connector may be down once, each at the worst moment.
 func SafeGap(in, out Bounds, downtime time.Duration) time.Duration {
-	const handshake = 4 // In messages: a round trip for TCP, and one for TLS.
+	// A claim is lost with the connector. It then makes its links, greets the replicas, hears who leads, and reads again.
+	restart := in.Message + downtime + (handshake+2)*max(in.Message, out.Message) + 2*out.Message
+	return roundUp(claimTime(in, out) + restart)
+}
+
+// PairGap is SafeGap for a connector of which some node is claiming throughout.
+func PairGap(in, out Bounds) time.Duration { return roundUp(claimTime(in, out)) }
+
+// handshake is how many messages a new link takes: a round trip for TCP, and one for TLS.
+const handshake = 4
+
+func claimTime(in, out Bounds) time.Duration {
 	// A new leader may have just started, and must then make a link before it can say that it leads.
 	failover := func(b Bounds) time.Duration { return b.Failover + (handshake+1)*b.Message }
-	news := out.Commit + out.Message   // Which is lost with the leader, just before it arrives.
-	read := 2*out.Message + out.Commit // A leader first proves that it still leads, which takes as long as a commit.
-	claim := in.Message + in.Commit    // Likewise lost, just before it is committed.
-	// A second claim is lost with the connector. It then makes its links, greets the replicas, hears who leads, and reads again.
-	restart := in.Message + downtime + (handshake+2)*max(in.Message, out.Message) + read
-	return roundUp(out.Skew + news + failover(out) + read + claim + failover(in) + restart + claim + in.Skew)
+	news := out.Commit + out.Message // Which is lost with the leader, just before it arrives.
+	read := 2 * out.Message
+	claim := in.Message + in.Commit // Likewise lost, just before it is committed.
+	return out.Skew + news + failover(out) + read + claim + failover(in) + claim + in.Skew
 }
 
 // Pressing is how long before an escrow's expiry its claim can no longer wait, on a ledger with these bounds. From then on the

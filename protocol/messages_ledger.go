@@ -435,9 +435,13 @@ type Executions struct {
 	Account       string
 	After, Before uint64  // Their cursors are between these,
 	Since         Instant // and they settled no earlier than this.
+	// Stale spares the leader from proving that it still leads. A signature is good whoever shows it.
+	Stale bool
 }
 
-func (m *Executions) Code(c *wire.Coder) { c.Fields(&m.Account, &m.After, &m.Before, &m.Since) }
+func (m *Executions) Code(c *wire.Coder) {
+	c.Fields(&m.Account, &m.After, &m.Before, &m.Since, &m.Stale)
+}
 
 // A Page is some escrows, and where to go on from.
 type Page struct {

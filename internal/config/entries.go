@@ -338,6 +338,10 @@ func (n *Node) recall() (*protocol.Directory, error) {
 
 // Remember keeps the node's directory in its data folder.
 func (n *Node) Remember(disk vfs.FS) error {
+	if n.remembering != nil {
+		n.remembering.Lock()
+		defer n.remembering.Unlock()
+	}
 	all := n.Network.Signed.All()
 	all.Entries = append(all.Entries, n.earlierEntries()...)
 	body := wire.Encode(all)

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"slices"
+	"sync"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -31,9 +32,10 @@ type Node struct {
 
 	Duty Duty
 
-	waitsFor string           // Its member's name, while it goes by another.
-	filed    []byte           // The hash of its directory's file, as it was when loaded.
-	served   *tls.Certificate // A wallet's, as it was when loaded.
+	remembering *sync.Mutex      // Shared by its copies, since a process may run two spells for a while. Nil if it was not loaded.
+	waitsFor    string           // Its member's name, while it goes by another.
+	filed       []byte           // The hash of its directory's file, as it was when loaded.
+	served      *tls.Certificate // A wallet's, as it was when loaded.
 }
 
 // Self is the node's own entry in the directory.
@@ -69,7 +71,7 @@ func LoadDisplaced(path string) *Node {
 }
 
 func read(path string) (n *Node, text []byte, err error) {
-	n = &Node{Path: path}
+	n = &Node{Path: path, remembering: new(sync.Mutex)}
 	if text, err = readTOML(path, &n.File); err != nil {
 		return nil, nil, err
 	}

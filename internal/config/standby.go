@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"example.com/relay/internal/directory"
 	"example.com/relay/protocol"
@@ -159,4 +160,12 @@ func (f *File) ShareSecrets(folder string, first *Node) (err error) {
 		share(&f.Bank.SecretFile, first.Bank.SecretFile, "bank-secret")
 	}
 	return errors.Join(err, writeSecret(filepath.Join(folder, f.Admin.TokenFile), newToken()))
+}
+
+// Gap is the one that a connector needs between two ledgers.
+func (c *ConnectorSettings) Gap(in, out protocol.Bounds) time.Duration {
+	if c.StandbyClaims {
+		return protocol.PairGap(in, out)
+	}
+	return protocol.SafeGap(in, out, c.Downtime.Duration)
 }

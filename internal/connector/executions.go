@@ -117,7 +117,7 @@ func (v *venue) pollExecutions(now *protocol.Instant, downtime time.Duration) pr
 	default:
 		p.covered, p.reading, p.next = live, true, now.Add(pollEvery)
 		since := now.Add(-gap(v, v, downtime))
-		v.readExecutions(now, protocol.Executions{Account: p.account, After: p.after, Before: protocol.Present, Since: since})
+		v.readExecutions(now, protocol.Executions{Account: p.account, After: p.after, Before: protocol.Present, Since: since, Stale: true})
 	}
 	return 0
 }

@@ -56,7 +56,7 @@ func (s *stake) end() {
 
 // judgeExposure decides whether to take on one more universal payment. What has been agreed was counted then.
 func (c *Connector) judgeExposure(origin string, from, to *account, amount protocol.Amount, agreed bool) protocol.Refusal {
-	gap := gap(&from.venue, &to.venue, c.settings.Downtime.Duration)
+	gap := c.settings.Gap(from.ledger.Bounds(), to.ledger.Bounds())
 	switch {
 	case agreed:
 	case c.settings.AtomicOnly:
@@ -85,7 +85,8 @@ func (c *Connector) overcommitted(s *stake) bool {
 func (c *Connector) timeLines() {
 	timed, downtime := map[*account]bool{}, min(c.settings.Downtime.Duration, time.Second)
 	for i, p := range c.prices.Listing().Pairs {
-		gap := protocol.SafeGap(c.config.Network.Ledger(p.From).Bounds(), c.config.Network.Ledger(p.To).Bounds(), downtime)
+		in, out := c.config.Network.Ledger(p.From).Bounds(), c.config.Network.Ledger(p.To).Bounds()
+		gap := min(protocol.SafeGap(in, out, downtime), c.settings.Gap(in, out))
 		if i == 0 || gap < c.lines.gap {
 			c.lines.gap = gap
 		}
@@ -129,7 +130,7 @@ func (c *Connector) timeClaim(a *account, s *stake, since protocol.Instant) {
 	if s.to == nil {
 		return // It had executed when we took it up, so the time is that of our absence.
 	}
-	if gap, took := gap(&s.from.venue, &s.to.venue, c.settings.Downtime.Duration), c.now.Sub(since); took > gap/2 {
+	if gap, took := c.settings.Gap(s.from.ledger.Bounds(), s.to.ledger.Bounds()), c.now.Sub(since); took > gap/2 {
 		if !a.lags(c.now, gap) {
 			slog.Warn("a claim has used over half of its time, so we pause in universal mode", "ledger", a.id, "took", took, "pause", gap)
 		}

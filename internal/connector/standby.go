@@ -22,7 +22,9 @@ func RunStandby(ctx context.Context, c *config.Node, world node.World) error {
 	if err != nil {
 		return err
 	}
-	defer save()
+	if !c.Waits() { // Such a one may end beside its successor, which has the files by then.
+		defer save()
+	}
 	shell := node.NewShell(c, world)
 	shell.AbandonAfter = standby.DiskPatience
 	return shell.Run(ctx, core)

@@ -6,6 +6,7 @@ import (
 	"example.com/relay/internal/flow"
 	"example.com/relay/internal/ledger/store"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 // A connector whose stream is behind reads its executions from an index, and must not wait for everybody else's reads.
@@ -63,7 +64,7 @@ func (l *leader) serveFirstReadings(logTime protocol.Instant) {
 			continue
 		}
 		if r.caller.mayRead(m.Account, l.book) == protocol.OK && !r.caller.operator {
-			byOwner := l.book.Holders(m.Account).Owner == r.caller.key
+			byOwner := l.book.Holders(m.Account).Owner == r.caller.key && !r.caller.waits
 			page := l.executions(m, source{}, &work, func(e *store.Record) bool {
 				return logTime.Sub(e.SettledAt) < recent && f.first(reading{e.Cursor, byOwner})
 			})
@@ -96,4 +97,10 @@ func (l *leader) executions(m *protocol.Executions, in source, work *int, wanted
 	}
 	*work += len(page.Escrows)
 	return page
+}
+
+// forSignatures reports whether a read is one that a claim may be waiting for, and that waits for no barrier.
+func forSignatures(request wire.Value) bool {
+	m, ok := request.(*protocol.Executions)
+	return ok && m.Stale
 }

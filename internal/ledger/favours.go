@@ -32,7 +32,11 @@ func (r *Replica) favourPayees() {
 	r.favoured = r.favoured[:0]
 	for _, account := range slices.Sorted(maps.Keys(payees)) {
 		holders := r.book.Holders(account)
-		for _, m := range []*config.Member{r.directory.Identified(holders.Owner), r.directory.Identified(holders.Watcher)} {
+		claimers := []*config.Member{r.directory.Identified(holders.Owner), r.directory.Identified(holders.Watcher), nil, nil}
+		if owner := claimers[0]; owner != nil && owner.Standby != "" {
+			claimers[2], claimers[3] = r.directory.Member(config.Duty{}.WaitingName(owner.Name)), r.directory.Member(config.SecondOf(owner.Name))
+		}
+		for _, m := range claimers {
 			if m != nil && r.greeted[m.Name] && payees[account] > 0 {
 				r.favoured = append(r.favoured, node.Favour{Sender: m.Name, Time: dueTime * time.Duration(payees[account]) / time.Duration(total)})
 			}

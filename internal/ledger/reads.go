@@ -82,6 +82,9 @@ func (l *leader) queueRead(c *caller, m *protocol.Request) {
 		l.refuse(c, m.Tag, protocol.UnknownAccount)
 	case l.reads.early.Held(who+" "+what)+l.reads.queue.Cost(who, what) >= maxReads:
 		l.refuse(c, m.Tag, protocol.Busy)
+	case forSignatures(m.Body):
+		l.reads.early.Take(who+" "+what, cost)
+		l.reads.first.queue.Push(read{c, m, [3]string{who, what, account}, cost}, 1, c.name)
 	case stale && c.stream != nil && c.stream.barrier == barrierPassed:
 		l.reads.queue.Push(read{c, m, [3]string{who, what, account}, cost}, cost, who, what, account)
 	default:

@@ -271,6 +271,7 @@ func (c *creation) configureLedger(l LedgerSpec) {
 
 func (c *creation) configureConnector(connector ConnectorSpec) {
 	settings := config.NewConnectorSettings(c.downtime())
+	settings.StandbyClaims = connector.Standby && c.Spec.Bounds.DownMS == 0 // That bound says that no connector is ever wholly down.
 	for _, p := range connector.Pairs {
 		settings.Pairs = append(settings.Pairs, config.Pair{From: p.From, To: p.To, Rate: [2]uint64(p.Rate), Fee: p.Fee})
 	}

@@ -168,9 +168,9 @@ func TestFIsZeroOnlyByChoice(t *testing.T) {
 func TestWalletsAllowTheLockThatSixHopsNeed(t *testing.T) {
 	for bounds, want := range map[Bounds]time.Duration{
 		{MessageMS: 100, CommitMS: 1500, SkewMS: 50}:                 config.DefaultMaxLock,
-		{MessageMS: 100, CommitMS: 3000, SkewMS: 50}:                 (8650 + 5*32_500) * time.Millisecond,
+		{MessageMS: 100, CommitMS: 3000, SkewMS: 50}:                 (8650 + 5*24_500) * time.Millisecond,
 		{MessageMS: 100, SkewMS: 50, DownMS: 15_000}:                 config.DefaultMaxLock,
-		{MessageMS: 100, CommitMS: 3000, SkewMS: 50, DownMS: 59_000}: (8650+5*31_500)*time.Millisecond + 5*time.Minute,
+		{MessageMS: 100, CommitMS: 3000, SkewMS: 50, DownMS: 59_000}: (8650+5*23_500)*time.Millisecond + 5*time.Minute,
 	} {
 		spec, _ := ParseSpec([]byte(small))
 		spec.Bounds = bounds

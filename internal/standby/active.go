@@ -31,7 +31,7 @@ type active struct {
 
 func (a *active) Step(now protocol.Instant, from string, input any) {
 	p := a.post
-	if p.over {
+	if a.over {
 		return
 	}
 	atHome := slices.Contains(a.replicas, from)
@@ -39,8 +39,9 @@ func (a *active) Step(now protocol.Instant, from string, input any) {
 	case node.Reload:
 		if a.reload(a.core, now, m); p.config.Duty.Second && !p.config.Partnered() {
 			a.finish(p.config)
+		} else {
+			a.findHome()
 		}
-		a.findHome()
 	case Leave:
 		a.handOver(m)
 	case *protocol.HandOver:
@@ -114,7 +115,7 @@ func (a *active) greet() {
 }
 
 func (a *active) Ready(now protocol.Instant) node.Effects {
-	if !a.greeted && a.heard != 0 && a.post.config.Duty.Rank != 0 {
+	if !a.greeted && !a.over && a.heard != 0 && a.post.config.Duty.Rank != 0 {
 		a.greeted = true
 		a.greet()
 	}

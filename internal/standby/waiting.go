@@ -1,6 +1,7 @@
 package standby
 
 import (
+	"errors"
 	"fmt"
 
 	"example.com/relay/internal/ledgerclient"
@@ -37,7 +38,8 @@ func (w *waiting) home() *ledgerclient.Client {
 
 func (w *waiting) Step(now protocol.Instant, from string, input any) {
 	p := w.post
-	if p.over {
+	if w.over {
+		w.core.Step(now, from, input)
 		return
 	}
 	switch m := input.(type) {
@@ -63,6 +65,11 @@ func (w *waiting) standsBy(home *ledgerclient.Client) bool {
 }
 
 func (w *waiting) Ready(now protocol.Instant) node.Effects {
+	if w.over { // It may linger, but the files are the next spell's.
+		effects := w.core.Ready(now)
+		effects.Jobs = nil
+		return effects
+	}
 	if home := w.home(); home != nil && home.Leader() != "" && !w.standsBy(home) && w.bare.Warm() {
 		w.offered, w.session = home, home.Session()
 		w.out.Send(home.Leader(), &protocol.StandBy{})
@@ -72,6 +79,9 @@ func (w *waiting) Ready(now protocol.Instant) node.Effects {
 
 // Unready says why the node would not be told to take over, or is nil.
 func (w *waiting) Unready() error {
+	if w.over {
+		return errors.New("it is taking over")
+	}
 	if !w.standsBy(w.home()) {
 		return fmt.Errorf("it does not yet stand by at its home ledger, %q", w.post.config.HomeLedger())
 	}

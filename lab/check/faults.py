@@ -56,9 +56,9 @@ def spoil(node, do, rng):
         return f"{how} {path.relative_to(data)} at {at}"
 
 
-async def inject(net, nodes, do, seconds, severe, rng):
+async def inject(net, nodes, do, seconds, severe, rng, excuses=True):
     def note(do, severe):
-        fault = dict(do=do, nodes=[n.name for n in nodes], severe=severe, start=now(), end=2**62)
+        fault = dict(do=do, nodes=[n.name for n in nodes if excuses], severe=severe, start=now(), end=2**62)
         net.record["faults"].append(fault)
         return fault
 
@@ -123,10 +123,11 @@ async def blackout(net, groups, until, rng):
     await asyncio.gather(*(inject(net, nodes, "blackout", seconds, True, rng) for nodes in groups))
 
 
-async def run(net, seed, seconds):
+async def run(net, seed, seconds, on_pairs=inject):
     until = now() + seconds * 1_000_000
     ledgers = [(g, len(g) // 2) for g in (net.select("ledger", w.ledger) for w in net.select("wallet"))]
     lanes = [ledgers[:2], ledgers[2:], [(net.select("notary"), 1)], [(net.select("connector"), 2)], [(net.select("wallet"), 1)]]
-    everything = [g for g, _ in ledgers] + [net.select("notary")] + [[n] for n in net.nodes if n.role in ("connector", "wallet")]
+    everything = [g for g, _ in ledgers] + [net.select("notary")] + [[n, n.partner] if n.partner else [n] for n in net.nodes if n.role in ("connector", "wallet") and n.name == n.member]
     await asyncio.gather(blackout(net, everything, until, random.Random(f"{seed} blackout")),
-                         *(lane(net, groups, until, random.Random(f"{seed} lane {i}")) for i, groups in enumerate(lanes)))
+                         *(lane(net, groups, until, random.Random(f"{seed} lane {i}"), inject=on_pairs if groups[0][0][0].partner else inject)
+                           for i, groups in enumerate(lanes)))

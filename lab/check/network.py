@@ -70,6 +70,8 @@ class Node:
         self.folder = net / "nodes" / self.name.replace("/", ".")
         self.disk = self.folder  # Holds its data.
         self.admin = re.search(r"\[admin\].*?listen = '(.*?)'", (self.folder / "node.toml").read_text(), re.S)[1]
+        self.member = self.name if self.role == "ledger" else self.name.removesuffix("/2")
+        self.partner = None  # Its member's other node.
         self.process = None
         self.kept_down = 0
         self.alarms = []  # Each seat that a status of this notary has shown as halted or forked.
@@ -121,12 +123,17 @@ class Network:
         subnet, self.claim = claim_subnet()
         # With Open Payments, wallets call each other at the URLs in their signed entries.
         more = ["--open-payments", "--plain-http", "--host", f"*={subnet}.0.1"] if record.get("open_payments") else []
-        subprocess.run([binary, "init", HERE / "network.json", "--net", self.folder, "--auto-accept=false", *more],
+        spec = HERE / "network.json"
+        if record.get("standbys"):
+            (spec := out / "network.json").write_text(json.dumps(record["network"]))
+        subprocess.run([binary, "init", spec, "--net", self.folder, "--auto-accept=false", *more],
                        check=True, stdout=subprocess.DEVNULL)
         for path in self.folder.glob("nodes/*/node.toml"):
             path.write_text(path.read_text().replace("listen = ':", "listen = '127.0.0.1:").replace("127.0.0.1", subnet + ".0.1"))
         record["directory"] = read_directory((self.folder / "directory.json").read_text().replace("127.0.0.1", subnet + ".0.1"))
         self.nodes = [Node(m, self.folder) for m in record["directory"]["members"] if "address" in m]
+        for n in self.nodes:
+            n.partner = next((other for other in self.nodes if other.member == n.member and other is not n), None)
 
         self.echo = ["us", "us", f"{subnet}.0.2:9021", f"{subnet}.0.3:9021", 0]
         links = [self.echo]
@@ -142,9 +149,9 @@ class Network:
     def apart(self, a, b):
         """The delay each way. Each ledger has a region, with its wallet, but its replicas are as far from each other. Connectors and notaries are dealt out."""
         def region(n):
-            connector = next((c for c in self.record["network"]["connectors"] if c["id"] == n.name), None)
+            connector = next((c for c in self.record["network"]["connectors"] if c["id"] == n.member), None)
             places = list(connector["accounts"]) if connector else [w.ledger for w in self.select("wallet")]
-            return n.ledger or places[int(n.name[1:]) % len(places)]
+            return n.ledger or places[int(n.member[1:]) % len(places)]
         return self.record["distance"] * (region(a) != region(b) or a.role == b.role == "ledger")
 
     def tap(self, *ends):
@@ -156,7 +163,7 @@ class Network:
         return sorted({int(deadline) for path in self.folder.glob("nodes/*/locks") for deadline in path.read_text().split()})
 
     def select(self, role, ledger=None):
-        return [n for n in self.nodes if n.role == role and ledger in (None, n.ledger)]
+        return [n for n in self.nodes if n.role == role and n.name == n.member and ledger in (None, n.ledger)]
 
     def start(self, n, before=(), **env):
         with open(n.folder / "log", "a") as log:
@@ -198,7 +205,7 @@ class Network:
         return {n.name: n.alarms[0] for n in self.nodes if n.alarms}
 
     def losses_logged(self):
-        return {n.name: re.findall(r'msg="lost money" payment=(\w+)', (n.folder / "log").read_text()) for n in self.select("connector")}
+        return {n.name: re.findall(r'msg="lost money" payment=(\w+)', "".join((m.folder / "log").read_text() for m in (n, n.partner) if m)) for n in self.select("connector")}
 
     @contextlib.contextmanager
     def cut(self, held=(), reset=(), barred=()):

@@ -81,8 +81,8 @@ def trusted_committee(r):
 
 def safe_gap(r, into, out):
     """The sum in docs/protocol.md, under "Listings"."""
-    (message_in, commit_in), (message_out, commit_out) = r.ledger_bounds[into], r.ledger_bounds[out]
-    recovery = 9 * message_out + 2 * commit_out + 7 * message_in + commit_in + 6 * max(message_in, message_out)
+    (message_in, commit_in), (message_out, _) = r.ledger_bounds[into], r.ledger_bounds[out]
+    recovery = 9 * message_out + 7 * message_in + commit_in + 6 * max(message_in, message_out)
     return r.worst[out] + r.downtime + r.worst[into] + recovery
 
 

@@ -22,6 +22,7 @@ import cheat
 import doctor
 import faults
 import promises
+import standbys
 import wire
 from customers import Customers
 from network import BROKEN, HERE, Network, now
@@ -110,13 +111,19 @@ async def play(net, record, cheats, args):
     assert await faults.recover(net, net.nodes), "the network did not start"
     seats = {}
     background += [asyncio.create_task(watch(r, operators[r.ledger], record["shown"], cursors, random.Random(args.seed), usurp(seats, steal))) for r in replicas]
+    if record.get("standbys"):
+        background += [asyncio.create_task(standbys.balance(w, n.api)) for w in net.select("wallet") for n in (w, w.partner)]
+        for w in net.select("wallet"):
+            while not await standbys.active(w):
+                await asyncio.sleep(0.1)
+        await asyncio.sleep(1)
     background += await customers.start()
 
     say(f"{len(net.nodes)} nodes are up: load and faults")
     loads = [asyncio.create_task(work) for work in (customers.load(args.rate), customers.limit_locks(), customers.flood(args.flood))]
     await asyncio.sleep(4)
     seats |= await committees(net)
-    await faults.run(net, args.seed, args.seconds)
+    await faults.run(net, args.seed, args.seconds, standbys.inject)
     for process in cheats:  # They never come back.
         assert process.is_alive(), "a fault of ours"
         process.kill()
@@ -143,6 +150,8 @@ async def play(net, record, cheats, args):
         record["replicas"][r.name] = await export(net, r, operators[r.ledger])
     if supervisor.done():
         supervisor.result()
+    if record.get("standbys"):
+        await standbys.finish(net)
     record["losses_logged"], record["locks"] = net.losses_logged(), net.locks()
     record["alarms"], record["garbled"] = await net.alarms(), cheat.garbled(net)
 
@@ -163,6 +172,7 @@ def main():
     parser.add_argument("--cheat", action="store_true", help="play one connector ourselves, dishonestly")
     parser.add_argument("--tap", action="store_true", help="read the links between wallets and connectors, to see each Lock")
     parser.add_argument("--tickets", action="store_true", help="receivers ask for tickets, and accept by them")
+    parser.add_argument("--standbys", action="store_true", help="wallets and connectors have second nodes, which must take over")
     parser.add_argument("--relay", help="the binary; built from this tree if absent")
     parser.add_argument("--out", type=pathlib.Path, help="a new folder for the record and logs; a temporary one is kept only on failure")
     parser.add_argument("--judge", type=pathlib.Path, help="check the record in this folder again, and run nothing")
@@ -181,6 +191,9 @@ def main():
         record = dict(seed=args.seed, start=now(), network=json.loads((HERE / "network.json").read_text()), orders={}, calls=[],
                       events=[], shown=[], faults=[], crashes=[], stuck=[], books={}, replicas={}, distance=1000 * args.distance, tapped=args.tap)
         record["automatic"] = [f"{l['id']}:{i}" for l in record["network"]["ledgers"] for i in range(28, 36)]
+        record["standbys"] = args.standbys
+        for firm in record["network"]["ledgers"] + record["network"]["connectors"] if args.standbys else []:
+            firm["standby"] = True
         net = Network(args.relay or out / "relay", out, record)
         try:
             cheats = [fork(cheat.main, net, node, node.address.split(":")[0]) for node in (cheat.choose(net) if args.cheat else [])]
@@ -194,6 +207,7 @@ def main():
     passed = promises.report(record, found, promises.count(index)) & doctor.report([
         told for lies in [doctor.payment_lies, doctor.ledger_lies] + [doctor.parallel_lies] * bool(index.distance) + [doctor.tapped_lies] * index.tapped
         for told in doctor.tell(index, lies)])
+    passed &= not record.get("standbys") or standbys.judge(record)
     if passed and not (args.out or args.judge):
         shutil.rmtree(out)
     print(f"seed {record['seed']}:", "passed" if passed else f"FAILED; the record is in {out}")

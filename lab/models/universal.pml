@@ -20,7 +20,7 @@
  * is asked again. Downtime likewise includes a lost message and three round
  * trips: to find the leaders, to watch, and to read the outgoing slot.
  * Real ledgers publish neither with its messages. protocol.SafeGap adds them,
- * and also the handshakes and the read barriers that this model leaves out.
+ * and also the handshakes that this model leaves out. gap.pml has those.
  */
 #ifndef COMMIT
 #define COMMIT (QUEUE + REPLICATE)

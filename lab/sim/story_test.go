@@ -196,6 +196,14 @@ func (s *story) step(l line) {
 		s.squat(l)
 	case "presume": // CONNECTOR WALLET out=(LEDGER,PAYEE,AMOUNT). It consents to the last Lock that it was sent, with no escrow to show for it.
 		s.presume(l)
+	case "chatter": // Every connector shows each wallet that it is alive, as it would by carrying payments.
+		for _, c := range s.all(config.Connector) {
+			for _, wallet := range s.all(config.Wallet) {
+				c.process.send(node.Envelope{To: wallet.Name, Message: &protocol.Echo{Answer: true}})
+			}
+			c.process.flush()
+		}
+		s.runUntil(s.now.Add(50 * ms))
 	case "wait": // DURATION
 		s.runUntil(s.now.Add(l.duration(l.word(0))))
 	case "until": // NODE sends=TYPE. It returns at the end of the round that sends it.

@@ -42,6 +42,9 @@ type Market struct {
 	keeper   keeper
 	edges    map[string]*route.Graph[*Peer] // Nil when a listing or a charge has changed.
 	committees
+
+	sounding   []*Peer // See pulse.go.
+	soundedAll protocol.Instant
 }
 
 // New starts watching the peers that it keeps.
@@ -71,6 +74,7 @@ func (m *Market) SetTime(now protocol.Instant) { m.now = now }
 // Step takes any input from a peer, and acts on those that are for the market.
 func (m *Market) Step(p *Peer, input any) {
 	p.silent = false
+	p.hear(m.now) // After a Down it is asked anyway, until it has told its room again.
 	switch msg := input.(type) {
 	case node.Down:
 		clear(p.shown)
@@ -126,6 +130,7 @@ func (m *Market) Unlink(p *Peer) bool {
 func (m *Market) Ready() {
 	m.foundAhead()
 	m.foundSuccessors()
+	m.keepSounding()
 	m.review()
 	m.meter.Ready(m.now)
 	m.relist()

@@ -39,6 +39,7 @@ type Peer struct {
 	crowded  map[*Peer]*offences // Its escrows that ledgers have refused, by payee.
 	conduct
 	outlook
+	pulse
 
 	wanted   protocol.Instant // Until when it is to be watched, if it is not kept.
 	unseated protocol.Instant // When we last asked in vain for a committee for one of its routes.

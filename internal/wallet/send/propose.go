@@ -92,6 +92,7 @@ func (s *Sender) propose(p *payment) {
 		return
 	}
 	s.market.Use(plan) // Even if a surer one is taken, or the cheapest would sleep for ever.
+	s.market.Sound(plan, p.Mode)
 	plan = s.surer(p, plan)
 	s.market.Use(plan)
 	details, terms := s.draft(p, plan)
@@ -178,7 +179,7 @@ func (s *Sender) wary(p *payment) bool {
 func (s *Sender) sure(p *payment, e *market.Edge, out protocol.Amount) bool {
 	c := e.Connector
 	return c.Sure(s.now, e.Pair.To, out, p.prompt) && c.Promising(s.now, p.lane(e.Pair.To), out) &&
-		c.Reachable() && !c.Relisting() && !s.market.Avoids(e, p.Order.Sender)
+		c.Reachable() && s.market.Lively(c, p.Mode) && !c.Relisting() && !s.market.Avoids(e, p.Order.Sender)
 }
 
 // doubtful lists the edges of a plan whose connectors must be asked.

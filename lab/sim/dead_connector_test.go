@@ -1,0 +1,40 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"example.com/relay/client"
+	"example.com/relay/protocol"
+)
+
+// The cheaper of two connectors hangs, and closes no link. A payment that comes a second later locks nothing for it.
+func TestNothingIsLockedForAConnectorThatHasBeenSilentForASecond(t *testing.T) {
+	for _, c := range []struct {
+		mode client.Mode
+		away time.Duration
+	}{{client.Atomic, 0}, {client.Universal, 0}, {client.Universal, 40 * ms}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			s := newStory(t, lines(t, "ledger A\nledger B\nconnector c0 on=(A,B) fee=1\nconnector c1 on=(A,B) fee=9"))
+			defer s.close()
+			play := func(format string, args ...any) {
+				for _, l := range lines(t, fmt.Sprintf(format, args...)) {
+					s.step(l)
+				}
+			}
+			connectors := []*machine{s.named["c0"], s.named["c1"]}
+			s.delay(connectors, s.others(connectors...), c.away)
+			play("wait 5s\npay first mode=%s\nsettle\npause c0\nwait 1s\npay second mode=%[1]s", c.mode)
+			o := s.byKey["second"]
+			if !s.await(3*time.Second, func() bool { return o.answer != nil && o.answer.State == client.Paid }) {
+				t.Fatal(s.tell(o))
+			}
+			for _, e := range s.audit.shown {
+				if e.ledger == "A" && e.State != protocol.Voided && (e.Payee == "c0") != (e.order != o) {
+					t.Errorf("%s has %s", e.order.Key, describe(&e.Escrow))
+				}
+			}
+		})
+	}
+}
