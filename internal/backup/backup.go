@@ -8,8 +8,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -31,7 +33,7 @@ const (
 	nextDir     = "next"     // The backup that is being made.
 	previousDir = "previous" // The one that it is replacing.
 	lockFile    = "backup-lock"
-	headFile    = "backup-head" // In currentDir: how far the backup is known to be committed.
+	headFile    = "backup-head" // In currentDir: how far the backup is known to be committed, and its files' checksums.
 
 	stateDir   = "state"
 	historyDir = stateDir + "/" + store.HistoryDir
@@ -41,12 +43,16 @@ const (
 // A Result says what a backup holds, and what it took.
 type Result struct {
 	Head         protocol.Head
-	Copied, Kept int64 // Bytes that were read from the replica, and that the last backup had already.
+	Copied, Kept int64    // Bytes that were read from the replica, and that the last backup had already.
+	Damaged      []string // Files of the last backup that had rotted, and were not kept.
 }
 
-type savedHead struct{ Head protocol.Head }
+type savedHead struct {
+	Head  protocol.Head
+	Files []file
+}
 
-func (h *savedHead) Code(c *wire.Coder) { c.Fields(&h.Head) }
+func (h *savedHead) Code(c *wire.Coder) { c.Fields(&h.Head, wire.List(&h.Files)) }
 
 func init() { wire.Stored[savedHead]("head of a backup", 1) }
 
@@ -71,14 +77,18 @@ func Take(c *config.Node, folder string) (r Result, err error) {
 			return r, fmt.Errorf("reading how far the last backup goes: %w", err)
 		}
 	}
-	copied, err := copyWhole(filepath.Join(from, currentDir), filepath.Join(next, currentDir), current)
-	if err != nil {
+	copied := &copier{from: filepath.Join(from, currentDir), to: filepath.Join(next, currentDir), earlier: current, sums: map[string]file{}, linked: map[string]bool{}}
+	copied.had, r.Damaged = scrub(current, last.Files)
+	for _, f := range copied.had {
+		copied.number = max(copied.number, f.Read)
+	}
+	if err := errors.Join(os.RemoveAll(next), copied.copyWhole()); err != nil {
 		return r, err
 	}
 	if _, err := verifyHistory(filepath.Join(copied.to, historyDir), copied.hadAlready); err != nil {
 		return r, fmt.Errorf("checking the copy: %w", err)
 	}
-	r = Result{Copied: copied.copied, Kept: copied.kept}
+	r.Copied, r.Kept, last.Files = copied.copied, copied.kept, slices.Collect(maps.Values(copied.sums))
 	if r.Head, last.Head, err = ledger.CheckBackup(c, vfs.Default, next, last.Head); err != nil {
 		return r, fmt.Errorf("checking the copy: %w", err)
 	}
@@ -119,16 +129,15 @@ func exists(path string) bool {
 }
 
 // copyWhole tries until the replica has not changed a file at just the wrong moment.
-func copyWhole(from, to, earlier string) (c *copier, err error) {
+func (c *copier) copyWhole() (err error) {
 	const tries, pause = 100, 20 * time.Millisecond
 	for range tries {
-		c = &copier{from: from, to: to, earlier: earlier, linked: map[string]bool{}}
 		if err = c.run(); !errors.Is(err, errChanged) {
 			break
 		}
 		time.Sleep(pause)
 	}
-	return c, err
+	return err
 }
 
 func replace(folder, with string) error {

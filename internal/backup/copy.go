@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/files"
@@ -19,17 +20,22 @@ import (
 
 var errChanged = errors.New("the replica's files changed each time that they were read, or are damaged")
 
-// A copier makes one try at a copy. It links the files that an earlier copy has already.
+// A copier makes a copy. It links the files that an earlier copy has already. Each try keeps the immutable files
+// of the last, or a long copy of a busy replica would never end.
 type copier struct {
 	from, to, earlier string
+	had, sums         map[string]file // Of the earlier copy, less those that have rotted, and of this one.
 	linked            map[string]bool
+	number            uint64          // Of this backup, among those made in its folder.
+	wanted            map[string]bool // By this try.
 	copied, kept      int64
 }
 
 func (c *copier) hadAlready(name string) bool { return c.linked[filepath.Join(historyDir, name)] }
 
 func (c *copier) run() error {
-	if err := errors.Join(os.RemoveAll(c.to), os.MkdirAll(filepath.Join(c.to, keysDir), 0o700)); err != nil {
+	c.wanted, c.kept = map[string]bool{}, 0
+	if err := errors.Join(c.tidy(func(name string) bool { return c.sums[name] != file{} }), os.MkdirAll(filepath.Join(c.to, keysDir), 0o700)); err != nil {
 		return err
 	}
 	for _, step := range []func() error{c.copyLog, c.copyStore} {
@@ -39,12 +45,31 @@ func (c *copier) run() error {
 			return err
 		}
 	}
-	for _, dir := range []string{keysDir, historyDir, stateDir, "."} {
+	if err := c.tidy(func(name string) bool { return c.wanted[name] }); err != nil {
+		return err
+	}
+	for _, dir := range folders {
 		if err := files.SyncDir(vfs.Default, filepath.Join(c.to, dir)); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+var folders = []string{keysDir, historyDir, stateDir, "."}
+
+// tidy removes from the copy all but some files.
+func (c *copier) tidy(keep func(name string) bool) (err error) {
+	for _, dir := range folders {
+		entries, _ := os.ReadDir(filepath.Join(c.to, dir)) // The first try has yet to make it.
+		for _, e := range entries {
+			if name := filepath.Join(dir, e.Name()); !e.IsDir() && !keep(name) {
+				delete(c.sums, name)
+				err = errors.Join(err, os.Remove(filepath.Join(c.to, name)))
+			}
+		}
+	}
+	return err
 }
 
 // list returns the paths, within the replica's folder, of the files in one part of it.
@@ -60,13 +85,18 @@ func (c *copier) list(dir string) (names []string, err error) {
 
 func (c *copier) copyLog() error {
 	names, err := c.list(".")
-	// The witness comes before the log's files, so that it says no more than they have.
-	for _, logs := range []bool{false, true} {
-		for _, name := range names {
-			if err == nil && strings.HasPrefix(name, "log-") == logs {
-				err = c.copyFile(name)
-			}
+	// The witness comes before the log, so that it says no more than that has.
+	for _, name := range names {
+		if err == nil && !strings.HasPrefix(name, "log-") {
+			err = c.copyFile(name)
 		}
+	}
+	if err != nil {
+		return err
+	}
+	name, records, err := raftlog.InUse(vfs.Default, c.from)
+	if err == nil {
+		_, err = c.write(name, bytes.NewReader(records))
 	}
 	if err == nil {
 		_, err = raftlog.Read(vfs.Default, c.to)
@@ -152,16 +182,44 @@ func (c *copier) put(name string, source *os.File, contents io.Reader) error {
 		return err
 	}
 	path, earlier := filepath.Join(c.to, name), filepath.Join(c.earlier, name)
-	had, err := os.Stat(earlier)
-	if err == nil && immutable(name) && had.Size() == info.Size() && had.ModTime().Equal(info.ModTime()) && os.Link(earlier, path) == nil {
-		c.linked[name], c.kept = true, c.kept+info.Size()
+	same := func(path string) bool {
+		had, err := os.Stat(path)
+		return err == nil && had.Size() == info.Size() && had.ModTime().Equal(info.ModTime())
+	}
+	if c.sums[name] == (file{}) || !same(path) {
+		_ = os.Remove(path) // If it stays, it cannot be written.
+		delete(c.sums, name)
+		if c.linked[name] = c.had[name] != (file{}) && same(earlier) && os.Link(earlier, path) == nil; c.linked[name] {
+			c.sums[name] = c.had[name]
+		}
+	}
+	if c.wanted[name] = true; c.linked[name] {
+		c.kept += info.Size()
+	}
+	if c.sums[name] != (file{}) {
 		return nil
 	}
-	target, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return err
+	sum, err := c.write(name, contents)
+	if err = errors.Join(err, os.Chtimes(path, info.ModTime(), info.ModTime())); err == nil && immutable(name) {
+		c.sums[name] = file{Name: name, Sum: sum, Read: c.number}
 	}
-	n, err := io.Copy(target, contents)
-	c.copied += n
-	return errors.Join(err, target.Sync(), target.Close(), os.Chtimes(path, info.ModTime(), info.ModTime()))
+	return err
+}
+
+// syncEvery keeps a replica's own syncs from waiting behind a whole file, if the two share a disk.
+const syncEvery = 2 << 20
+
+// write makes a new file, and returns its checksum.
+func (c *copier) write(name string, contents io.Reader) (uint64, error) {
+	c.wanted[name] = true
+	target, err := os.OpenFile(filepath.Join(c.to, name), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return 0, err
+	}
+	sum := xxhash.New()
+	for n := int64(syncEvery); n == syncEvery && err == nil; c.copied += n {
+		n, err = io.Copy(io.MultiWriter(target, sum), io.LimitReader(contents, syncEvery))
+		err = errors.Join(err, target.Sync())
+	}
+	return sum.Sum64(), errors.Join(err, target.Close())
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/ledger/store"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
 
@@ -76,7 +75,7 @@ func TestDamageThatAStartWouldNotReadKeepsTheLastBackup(t *testing.T) {
 }
 
 func TestABackupDoesNotKeepAFileThatHasRottedInIt(t *testing.T) {
-	bugs.Open(t, 1565, bugs.Always)
+	t.Parallel()
 	l, folder := newLone(t).start(), t.TempDir()
 	defer l.replica.Close()
 	l.pay(20)
@@ -86,8 +85,8 @@ func TestABackupDoesNotKeepAFileThatHasRottedInIt(t *testing.T) {
 	data[500] ^= 1
 	check(os.WriteFile(rotten, data, 0o600))
 	check(os.Chtimes(rotten, changed, changed))
-	if _, err := Take(l.Node, folder); err != nil {
-		return
+	if r := must(Take(l.Node, folder)); len(r.Damaged) != 1 {
+		t.Errorf("it found %v damaged", r.Damaged)
 	}
 	if _, err := Verify(folder); err != nil {
 		t.Errorf("the backup succeeded, and yet %v", err)

@@ -2,6 +2,9 @@ package cli
 
 import (
 	"fmt"
+	"os"
+	"strconv"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -23,13 +26,29 @@ is replaced only once the new one has been checked. "relay ledger restore" takes
 			if err != nil {
 				return err
 			}
+			yieldCPU()
 			r, err := backup.Take(c, args[1])
+			for _, name := range r.Damaged {
+				fmt.Fprintf(cmd.ErrOrStderr(), "warning: %s had changed in the last backup, so look to its disk\n", name)
+			}
 			if err == nil {
 				fmt.Fprintf(cmd.OutOrStdout(), "%s goes to cursor %d, at %s. Copied %.1f MB, and kept %.1f MB that it had.\n",
 					args[1], r.Head.Cursor, stamp(r.Head.Time), float64(r.Copied)/1e6, float64(r.Kept)/1e6)
 			}
 			return err
 		},
+	}
+}
+
+// yieldCPU lets the machine's other processes go first. Linux keeps a priority for each thread. A failure costs only speed.
+func yieldCPU() {
+	const nice = 15
+	_ = syscall.Setpriority(syscall.PRIO_PROCESS, 0, nice)
+	threads, _ := os.ReadDir("/proc/self/task")
+	for _, thread := range threads {
+		if id, err := strconv.Atoi(thread.Name()); err == nil {
+			_ = syscall.Setpriority(syscall.PRIO_PROCESS, id, nice)
+		}
 	}
 }
 

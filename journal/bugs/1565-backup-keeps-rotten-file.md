@@ -1,6 +1,6 @@
 # 1565. A backup keeps a file that has rotted in it, and only `relay ledger verify` says so
 
-- State: open
+- State: fixed
 - Class: E
 - Takes: a bad bit in a closed segment on the backup's own disk
 - Found by: a tester of the ledger's disk
@@ -10,6 +10,5 @@
 
 **Cause.** A file with the same name, size and time is taken to be the same, and is not read.
 
-**What to do.** Run `relay ledger verify`, delete the file that it names, and back up again.
-
-**A way to fix it,** not built. Each run could read a share of the files that it keeps, and a restore could verify its candidates before it chooses.
+**Fix.** A backup keeps a checksum of each such file. Each run reads those that have gone longest unread, a sixteenth of all or 256 MB, and copies afresh any that has changed. So in a large backup a bad file lasts for up to about sixteen runs.
+A restore still does not read closed segments, since to refuse the only backup for one old record would be worse.

@@ -126,6 +126,22 @@ func (l *Log) load(disk vfs.FS, dir string) error {
 	return checkWitness(disk, dir, extent{l.generation, l.offset})
 }
 
+// InUse returns the name of the newer of a log's two files, and its records. That is all that a copy needs, besides the witness.
+func InUse(disk vfs.FS, dir string) (name string, used []byte, err error) {
+	var generation uint64
+	for i := range uint64(2) {
+		data, err := readIfAny(disk, disk.PathJoin(dir, fileName(i)))
+		records, size, tooNew := parse(data)
+		if err = errors.Join(err, tooNew); err != nil {
+			return "", nil, err
+		}
+		if len(records) > 0 && records[0].Generation > generation {
+			generation, used = records[0].Generation, data[:size]
+		}
+	}
+	return fileName(generation), used, nil
+}
+
 func readIfAny(disk vfs.FS, path string) ([]byte, error) {
 	data, err := files.Read(disk, path)
 	if errors.Is(err, fs.ErrNotExist) {
