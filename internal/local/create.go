@@ -251,6 +251,9 @@ func (c *creation) address(node Node) (public, listen string, err error) {
 }
 
 func (c *creation) configureLedger(l LedgerSpec) {
+	if l.Opened {
+		l.Customers, l.Balance = 0, 0
+	}
 	genesis := &config.LedgerSettings{Customers: l.Customers, CustomerBalance: l.Balance, CustomerOwner: c.key(Wallet(l.ID))}
 	for _, connector := range c.Spec.Connectors {
 		if balance, ok := connector.Accounts[l.ID]; ok {

@@ -42,6 +42,7 @@ type LedgerSpec struct {
 	Followers int             `json:"followers,omitempty"` // and these after the spares.
 	Customers int             `json:"customers"`
 	Balance   protocol.Amount `json:"balance"`
+	Opened    bool            `json:"opened,omitempty"` // Genesis has no customers. Their accounts are to be opened, and funded, one by one.
 	Trust     string          `json:"trust"`
 	Site      string          `json:"site,omitempty"`
 	Standby   bool            `json:"standby,omitempty"` // Its wallet has a second node.

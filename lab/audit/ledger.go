@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"slices"
-	"strconv"
 	"sync/atomic"
 
 	"example.com/relay/client"
@@ -55,6 +54,11 @@ func (a *auditor) readLedger(l *ledger) error {
 	if err != nil {
 		return err
 	}
+	for _, r := range replicas {
+		if l.Opened && r.Error == "" && r.Empty+len(exported) < l.Customers {
+			a.breaches.add(CommitLost, "%s has %d accounts, and %d were opened", r.Name, r.Empty+len(exported), l.Customers)
+		}
+	}
 	issued := a.replay(l, exported)
 	read := a.checkReplicas(l, replicas, issued, protocol.Hash(escrows.Sum(nil)), balances)
 	_, err = history.Scan(a.folder, history.ShownFile(l.ID), func(s *history.Shown) {
@@ -88,6 +92,10 @@ func (a *auditor) readEscrow(l *ledger, e *history.Escrow) *hop {
 	if e.State == protocol.Voided {
 		return h
 	}
+	if l.Opened && e.Slot == protocol.SlotOf(protocol.Mint, e.Payee) && e.Amount == l.Balance && h.executed() {
+		h.claimed.Store(true) // The driver has funded a payer.
+		return h
+	}
 	h.terms, h.signature = a.note(&e.Terms, e.State, e.Acceptance)
 	switch {
 	case !e.Amount.Valid() || !e.Terms.Valid() || h.terms.id != e.Payment:
@@ -108,12 +116,29 @@ func (a *auditor) replay(l *ledger, exported map[string]history.Balance) (issued
 	open := func(name string, balance protocol.Amount) {
 		accounts[name], issued = &history.Balance{Account: name, Available: balance}, issued+balance
 	}
-	for i := range l.Customers {
-		name := strconv.Itoa(i)
-		open(name, l.Balance)
-		if _, listed := exported[name]; !listed {
-			exported[name] = *accounts[name]
+	// Only the customers that the ledger speaks of are followed. Any other has what it began with.
+	opening, payers := l.Balance, []string(nil)
+	if l.Opened {
+		opening, payers = 0, a.Payers(l.ID)
+	}
+	issued = opening*protocol.Amount(l.Customers) + l.Balance*protocol.Amount(len(payers))
+	follow := func(name string) {
+		if _, customer := a.Customer(l.ID + ":" + name); customer && accounts[name] == nil {
+			accounts[name] = &history.Balance{Account: name, Available: opening}
+			if _, listed := exported[name]; !listed {
+				exported[name] = *accounts[name]
+			}
 		}
+	}
+	for name := range exported {
+		follow(name)
+	}
+	for _, h := range l.hops {
+		follow(h.payer)
+		follow(h.payee)
+	}
+	if l.Opened { // It ends with nothing only if each payer was funded.
+		accounts[protocol.Mint] = &history.Balance{Account: protocol.Mint, Available: issued}
 	}
 	for _, c := range a.Network.Connectors {
 		if balance, ok := c.Accounts[l.ID]; ok {

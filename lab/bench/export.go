@@ -109,7 +109,7 @@ func (o *operator) read(ctx context.Context, name string, status *protocol.Statu
 	r, unread := history.Replica{Name: name, At: now()}, errors.New("it is not serving")
 	if status != nil {
 		r.Cursor, r.Issued, r.Available, r.Held = status.Cursor, status.Issued, status.Available, status.Held
-		unread = errors.Join(o.readEscrows(ctx, name, escrows), o.readBalances(ctx, name, balances))
+		unread = errors.Join(o.readEscrows(ctx, name, escrows), o.readBalances(ctx, name, balances, &r.Empty))
 	}
 	if unread != nil {
 		r.Error = unread.Error()
@@ -144,7 +144,7 @@ func (o *operator) readEscrows(ctx context.Context, replica string, to *history.
 	return nil
 }
 
-func (o *operator) readBalances(ctx context.Context, replica string, to *history.Writer[history.Balance]) error {
+func (o *operator) readBalances(ctx context.Context, replica string, to *history.Writer[history.Balance], empty *int) error {
 	for after, more := "", true; more; {
 		request, cancel := context.WithTimeout(ctx, patience)
 		page, err := ask[protocol.Balances](request, o, replica, &protocol.ExportBalances{After: after})
@@ -153,8 +153,11 @@ func (o *operator) readBalances(ctx context.Context, replica string, to *history
 			return err
 		}
 		for _, b := range page.Accounts {
-			to.Add(&history.Balance{Account: b.Account, Available: b.Available, Held: b.Held})
-			after = b.Account
+			if after = b.Account; o.opened && b.Available == 0 && b.Held == 0 {
+				*empty++
+			} else {
+				to.Add(&history.Balance{Account: b.Account, Available: b.Available, Held: b.Held})
+			}
 		}
 		more = page.More && len(page.Accounts) > 0
 	}

@@ -22,6 +22,7 @@ type operator struct {
 	shell  *node.Shell
 	log    *history.Writer[history.Shown]
 	proofs *history.Proofs
+	opened bool // The ledger has many accounts with no money, which the history only counts.
 
 	// Only the shell's goroutine touches these.
 	out       node.Outbox
@@ -29,6 +30,7 @@ type operator struct {
 	holding   map[protocol.EscrowID]struct{}
 	questions map[uint64]*question
 	tag       uint64
+	chore     *chore
 
 	mu   sync.Mutex
 	view view
@@ -69,6 +71,8 @@ func (o *operator) Step(now protocol.Instant, from string, input any) {
 	defer o.mu.Unlock()
 	lost := false
 	switch m := input.(type) {
+	case *chore:
+		o.chore = m
 	case *question:
 		o.tag++
 		o.questions[o.tag] = m
@@ -100,6 +104,9 @@ func (o *operator) Step(now protocol.Instant, from string, input any) {
 }
 
 func (o *operator) Ready(now protocol.Instant) node.Effects {
+	if o.chore != nil {
+		o.advance(now, o.chore)
+	}
 	o.client.Ready(now)
 	return o.out.Take()
 }

@@ -53,6 +53,9 @@ func (r *run) record(ctx context.Context) (err error) {
 	if err := r.awaitOperators(starting); err != nil {
 		return err
 	}
+	if err := r.openAccounts(observing); err != nil {
+		return err
+	}
 	r.report.StartupS = round(time.Since(began).Seconds())
 	r.say("Ready after %.1f s. Playing %d payments and %d events.", r.report.StartupS, len(r.Rows), len(r.Events))
 

@@ -131,6 +131,8 @@ type Replica struct {
 	// The SHA-256 of the EscrowsFile and BalancesFile that this replica's data makes.
 	Escrows  protocol.Hash `json:"escrows"`
 	Balances protocol.Hash `json:"balances"`
+	// Empty counts the accounts without money that the file leaves out, if the driver opened them.
+	Empty int `json:"empty,omitempty"`
 }
 
 // A Fault is a line of FaultsFile: one of the workload's events, as it took effect.

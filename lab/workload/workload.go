@@ -10,6 +10,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -117,6 +118,17 @@ func (w *Workload) Customer(address string) (Customer, bool) {
 
 // Ledger is a customer's ledger.
 func (w *Workload) Ledger(c Customer) *local.LedgerSpec { return &w.Network.Ledgers[c.Ledger] }
+
+// Payers names the accounts on a ledger that send some payment, in order.
+func (w *Workload) Payers(ledger string) (accounts []string) {
+	for i := range w.Rows {
+		if sender := w.Rows[i].Sender; sender.Ledger == w.ledgers[ledger] {
+			accounts = append(accounts, sender.Account())
+		}
+	}
+	slices.Sort(accounts)
+	return slices.Compact(accounts)
+}
 
 // Address is a customer's address.
 func (w *Workload) Address(c Customer) protocol.Address {

@@ -29,6 +29,8 @@ const (
 	// MaxReading bounds reads apart from orders. A customer that cannot learn what became
 	// of its orders sends them again.
 	MaxReading = 4096
+	// remembered bounds the accounts that we know without asking, since a ledger may have a hundred million. Any other costs one read.
+	remembered = 1 << 18
 )
 
 // Gone reports whether a caller has stopped waiting for its answer.
@@ -44,12 +46,12 @@ type Home struct {
 
 	out       *node.Outbox
 	now       protocol.Instant
-	numbered  int             // The accounts from 0 up to this are ours.
-	customers map[string]bool // Accounts beyond the numbered ones that we know to be ours.
-	watched   map[string]bool // Those of them that we only watch.
-	reading   flow.Room       // Reads that our ledger has yet to answer.
-	unread    []uint64        // During InTurn: the lowest cursor of the changes still to come, for each number of those.
-	holds     []*hold         // By cursor. The first has not been released.
+	numbered  int                       // The accounts from 0 up to this are ours.
+	customers flow.Recent[string, bool] // Accounts beyond the numbered ones that we have lately found to be ours.
+	watched   map[string]bool           // Those of them that we only watch.
+	reading   flow.Room                 // Reads that our ledger has yet to answer.
+	unread    []uint64                  // During InTurn: the lowest cursor of the changes still to come, for each number of those.
+	holds     []*hold                   // By cursor. The first has not been released.
 }
 
 // A hold is a change that we have seen, and cannot announce yet.
@@ -62,7 +64,7 @@ type hold struct {
 func NewHome(c *config.Node, ledger *ledgerclient.Client, out *node.Outbox) *Home {
 	return &Home{
 		Client: ledger, out: out, numbered: c.Wallet.Customers,
-		customers: map[string]bool{}, watched: map[string]bool{}, reading: flow.Room{Size: MaxReading},
+		customers: flow.Recent[string, bool]{Size: remembered}, watched: map[string]bool{}, reading: flow.Room{Size: MaxReading},
 	}
 }
 
@@ -156,13 +158,13 @@ func (h *Home) BeforeHolds() uint64 {
 // Knows reports whether we know, without asking, that an account is ours to act for.
 func (h *Home) Knows(account string) bool {
 	n, err := strconv.Atoi(account)
-	return h.customers[account] || err == nil && 0 <= n && n < h.numbered && strconv.Itoa(n) == account || h.InPool(account)
+	return h.customers.Get(account) || err == nil && 0 <= n && n < h.numbered && strconv.Itoa(n) == account || h.InPool(account)
 }
 
 // Learn notes that our ledger has shown us an account.
 func (h *Home) Learn(account string) {
 	if !h.InPool(account) { // A pool has names without end.
-		h.customers[account] = true
+		h.customers.Put(account, true)
 	}
 }
 
@@ -173,7 +175,7 @@ func (h *Home) LearnFrom(account string, reply wire.Value) {
 	case ok && b.Watched:
 		h.watched[account] = true
 	case ok && b.Standing == protocol.Closed: // A sender would blame us for a yes that its ledger then belies.
-		delete(h.customers, account)
+		h.customers.Delete(account)
 	}
 }
 
@@ -250,7 +252,7 @@ func Updated(e *protocol.Escrow) time.Time { return max(e.PreparedAt, e.SettledA
 func (h *Home) Ask(body wire.Value, done func(*protocol.Reply)) {
 	h.Do(h.now, body, func(r *protocol.Reply) {
 		if m, ok := body.(*protocol.Administer); ok && m.Act == protocol.CloseAccount {
-			delete(h.customers, m.Account)
+			h.customers.Delete(m.Account)
 		}
 		done(r)
 	})

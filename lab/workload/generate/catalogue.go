@@ -19,6 +19,7 @@ var Recipes = []Recipe{
 	{Name: "meridian", Rate: peak, Seconds: 300, build: meridian, About: "The peak hour of 40 ledgers and 300 connectors, in atomic mode."},
 	{Name: "universal", Rate: peak, Seconds: 300, build: universal, About: "The same payments, in universal mode."},
 	{Name: "corridor", Rate: 40_000_000, Seconds: 60, build: corridor, About: "Three ledgers: what one wallet, ledger or connector can carry."},
+	{Name: "accounts", Rate: 32_000_000, Seconds: 60, build: accounts, About: "The corridor, with ten million accounts opened on one ledger, and payers drawn from them all."},
 	{Name: "lone", Rate: 14_400, Seconds: 40, build: lone, About: "Payments of four hops that never overlap, in each mode by turns."},
 	{Name: "inflight", Rate: peak, Seconds: 360, build: inflight, About: "Slow receivers keep over 50,000 payments in flight."},
 	{Name: "crowd", Rate: 15_000_000, Seconds: 190, build: crowd, About: "Slow receivers keep 500,000 payments in flight."},
