@@ -25,6 +25,11 @@ groups:
         for: 1m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.ledger }} goes on without a replica. Bring it back, or replace it, before another fails."}
+      - alert: RelayReplicaMissing
+        expr: max by (ledger) (relay_ledger_replica_missing) == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.ledger }} lacks a spare or a follower, or a spare has taken a lost voter's place. Its leader's status names the replica."}
       - alert: RelayDiskFull
         expr: relay_disk_full == 1
         labels: {severity: page}

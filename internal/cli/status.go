@@ -52,6 +52,7 @@ type nodeStatus struct {
 	State   string      `json:"state"` // leader, follower, up, standby, starting or down.
 	Escrows int         `json:"escrows,omitempty"`
 	Partner string      `json:"partner,omitempty"` // The first node, if this is a second.
+	Why     string      `json:"why,omitempty"`     // What a replica that is starting waits for, if it is on this machine.
 	Unheard int         `json:"unheard,omitempty"`
 }
 
@@ -84,13 +85,26 @@ func (s *session) networkStatus() error {
 		case a == nil:
 		case !a.Serving:
 			status.State = "starting"
+			asking.Go(func() { status.askWhy(s.ctx, n) })
 		case a.Leading:
 			status.State, status.Escrows = "leader", a.Escrows
 		default:
 			status.State = "follower"
 		}
 	}
+	asking.Wait()
 	return s.answer(statuses, func() { s.printNetwork(n, statuses) })
+}
+
+func (status *nodeStatus) askWhy(ctx context.Context, n *local.Network) {
+	ctx, cancel := context.WithTimeout(ctx, statusPatience)
+	defer cancel()
+	if operator, err := admin.ClientOf(n.Path(status.Name, local.ConfigFile)); err == nil && operator.Running() {
+		var refusal *admin.Error
+		if errors.As(operator.Ready(ctx), &refusal) {
+			status.Why = refusal.Error()
+		}
+	}
 }
 
 func (status *nodeStatus) ask(ctx context.Context, n *local.Network) {
@@ -163,6 +177,11 @@ func (s *session) printNetwork(n *local.Network, statuses []nodeStatus) {
 		rows = append(rows, []string{l.ID, l.Asset, replicas, escrows, wallet, api})
 	}
 	s.table("lllrll", []string{"ledger", "asset", "replicas", "escrows held", "wallet", "API"}, rows)
+	for _, status := range statuses {
+		if status.Why != "" {
+			s.say("%s: %s", status.Name, status.Why)
+		}
+	}
 	s.say("")
 	s.table("lll", nil, [][]string{tally("notaries", config.Notary, statuses), tally("connectors", config.Connector, statuses)})
 }

@@ -104,7 +104,7 @@ func (w *watch) view(demo bool, detail string) view {
 	}
 	for _, l := range w.directory.Ledgers {
 		ledger := w.ledger(&l)
-		if ledger.Stalled = stalled(l.Replicas, v.Nodes); ledger.Stalled {
+		if ledger.Stalled = stalled(w.members(&l), v.Nodes); ledger.Stalled {
 			for _, name := range l.Replicas {
 				if v.Nodes[name] == "up" || v.Nodes[name] == "leader" {
 					v.Nodes[name] = "unready"
@@ -123,6 +123,16 @@ func stalled(replicas []string, states map[string]string) bool {
 		counts[states[name]]++
 	}
 	return 2*counts["down"] >= len(replicas) || counts["leader"]+counts["unknown"] == 0
+}
+
+// members names the replicas of a ledger that have a vote, if one of ours leads and so can tell.
+func (w *watch) members(l *config.Ledger) []string {
+	for _, name := range l.Replicas {
+		if r := w.reports[name]; r.answered && r.Status != nil && r.Ledger != nil && r.Ledger.Leading && len(r.Ledger.Voters) > 0 {
+			return slices.Concat(r.Ledger.Voters, r.Ledger.Demoted)
+		}
+	}
+	return l.Replicas
 }
 
 func (w *watch) state(m *config.Member) string {

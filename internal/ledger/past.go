@@ -61,6 +61,7 @@ func digestPlace(place string) uint32 {
 // beginHistory ends the log with an entry that no leader made. Empty replicas may then fill from this disk,
 // the listed voters are the members, and no disk that was given up can be mixed with it. A crash on the way leaves a disk that no peer takes.
 func (d *disk) beginHistory(founder uint64, entry []byte, members roster.Roster) error {
+	members.Revision = roster.Reads // A copy's store may be later than its superblock, and the other replicas begin afresh.
 	b := superblock.Block{Genesis: d.store.Mark().Genesis, Past: superblock.Past{Founders: []uint64{founder}, Unfilled: true}}
 	if err := d.saveBlock(&b); err != nil {
 		return err

@@ -24,6 +24,7 @@ import (
 	"example.com/relay/internal/space"
 	"example.com/relay/internal/standing"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 // A Replica is a node.Core. It reads its disk as it goes, and writes it only in jobs.
@@ -170,6 +171,9 @@ func (r *Replica) startAfresh(genesis protocol.Hash, cause error) (b superblock.
 }
 
 func (r *Replica) loadBook(genesis protocol.Hash) (err error) {
+	if _, err := r.readBlock(); errors.Is(err, wire.ErrTooNew) {
+		return err // Or a later format would pass for damage.
+	}
 	if err := r.open(); err != nil {
 		return err
 	}
@@ -374,6 +378,7 @@ func (r *Replica) applyEntry(index uint64, data []byte) *book.Entry {
 
 func (m machine) Save() (uint64, func() []store.Pair) {
 	m.ageing.floors = [2]uint64{m.ageing.floors[1], m.book.Floor().Cursor}
+	m.book.Revision = m.group.Revision()
 	return m.book.Cursor(), m.book.Save()
 }
 

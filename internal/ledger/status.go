@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"example.com/relay/internal/ledger/replication"
+	"example.com/relay/internal/ledger/roster"
 	"example.com/relay/internal/space"
 	"example.com/relay/protocol"
 )
@@ -22,8 +23,12 @@ type Status struct {
 	// Voters names the replicas whose votes count. They were chosen by the entry with this Serial, which is zero while they are changing.
 	Voters []string `json:"voters"`
 	Serial uint64   `json:"serial"`
+	// Format is the one that the ledger writes. It is raised once every replica's program reads a later one.
+	Format string `json:"format"`
 	// Demoted names the replicas that do not vote, since they fell silent.
 	Demoted []string `json:"demoted,omitempty"`
+	// Missing names those that have no vote, and are away or over a second behind. Only a leader can tell.
+	Missing []string `json:"missing,omitempty"`
 	// NeedsVouch says that the ledger cannot serve until a silent replica is back, or its operator vouches for this disk.
 	NeedsVouch bool `json:"needs_vouch,omitempty"`
 	// How many callers are still catching up with its changes, and how many changes the last of them lacks.
@@ -60,8 +65,8 @@ func (r *Replica) Status() Status {
 	if fault := r.archive.Fault(); fault != nil {
 		s.ArchiveFault = fault.Error()
 	}
-	s.Voters, s.Serial = r.group.Voters(), r.group.Serial()
-	s.Unfilled = r.group.Unfilled()
+	s.Voters, s.Serial, s.Format = r.group.Voters(), r.group.Serial(), roster.Format(r.group.Revision())
+	s.Unfilled, s.Missing = r.group.Unfilled(), r.group.Missing()
 	s.Demoted, s.NeedsVouch = r.group.Demoted(), errors.Is(r.group.Doubt(), replication.ErrNeedsVouch)
 	s.Issued, s.Available, s.Held = r.book.Totals()
 	s.Era, s.RevokedHeads = r.book.History().Head().Era, r.revokedHeads

@@ -70,3 +70,14 @@ func TestANetworkStartsAfterAFirmHasLeft(test *testing.T) {
 	t.start("relay up", "2 processes are up")
 	t.run("relay status")
 }
+
+func TestStatusSaysWhyAReplicaWaits(test *testing.T) {
+	t := twoLedgers(test)
+	t.start("relay up", "4 processes are up").stop(os.Interrupt)
+	t.run("mv relay-net moved")
+	t.start("relay up --net moved --only '*'", "4 processes")
+	t.eventually("the reason", func() bool {
+		out, _ := t.command("relay status --net moved").Output()
+		return strings.Contains(string(out), "--old-machines-off")
+	})
+}

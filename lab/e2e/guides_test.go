@@ -208,6 +208,7 @@ func TestFirmsAssembleAndChangeANetworkByTheGuides(test *testing.T) {
 	step("keys", "Change a key")
 	step("keys", "After a theft")
 	step("keys", "Change an entry")
+	step("ledger", "Upgrade the replicas")
 	step("ledger", "Add replicas")
 	step("ledger", "Keep a spare and a follower")
 	step("ledger", "Remove replicas")

@@ -216,10 +216,15 @@ inline restart() { restarts++; role[r] = STARTING; backers[r] = 0; forget(r) }
 #else
 #define MAY_LOSE true
 #endif
-/* The disks that are lost are a minority of the members, and of those that any later record would make. */
+/* The disks that are lost are a minority of every roster, since a replica that is behind may go by any. A lone member's is spared once it is past. */
+#ifdef MINORITY_OF_PRESENT
+#define BINDS(set, past) !(past)
+#else
+#define BINDS(set, past) (SIZE(set) > 1 || !(past))
+#endif
 inline mayLose() {
-	backing = (committed & records) != 0 || !MOST(lost | 1 << r, FIRST);
-	for (j : 1 .. ENTRIES) { if :: HAS(records, j) && (committed & records) >> j < 2 && MOST(lost | 1 << r, members[j]) -> backing = 0 :: else fi }
+	backing = !BINDS(FIRST, committed & records) || !MOST(lost | 1 << r, FIRST);
+	for (j : 1 .. ENTRIES) { if :: HAS(records, j) && BINDS(members[j], (committed & records) >> j > 1) && MOST(lost | 1 << r, members[j]) -> backing = 0 :: else fi }
 }
 inline lose(e) {
 	d_step { MAY_RESTART && MAY_LOSE && (e == 0 || HAS(log[r], e)) ->

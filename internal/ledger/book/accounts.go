@@ -89,11 +89,10 @@ func (b *Book) use(name string) *funds {
 
 // addAccount makes one that has a name of its own.
 func (b *Book) addAccount(name string, holders Holders) *funds {
-	return b.setHolders(b.names.Add(name), holders)
+	return b.setHolders(b.names.Add(name), b.placeOf(holders))
 }
 
-// setHolders takes the number of a name, which may be new.
-func (b *Book) setHolders(n int, holders Holders) *funds {
+func (b *Book) placeOf(holders Holders) uint32 {
 	holders.name = ""
 	place, known := b.holderPlaces[holders]
 	if !known {
@@ -101,6 +100,11 @@ func (b *Book) setHolders(n int, holders Holders) *funds {
 		b.holderPlaces[holders] = place
 		b.holders = append(b.holders, new(holders).named())
 	}
+	return place
+}
+
+// setHolders takes the number of a name, which may be new.
+func (b *Book) setHolders(n int, place uint32) *funds {
 	if n/perPage == len(b.accounts) {
 		b.accounts = append(b.accounts, new([perPage]funds))
 	}

@@ -26,6 +26,9 @@ type Book struct {
 	// OnCharter, if set, sees each charter that is adopted.
 	OnCharter func(*protocol.Charter)
 
+	// Revision is that of the format in which Save may write.
+	Revision uint64
+
 	// Rows has the wallet's own state, and its term.
 	Rows *rows.Table
 

@@ -48,16 +48,6 @@ type changedAccount struct {
 	funds *funds
 }
 
-type savedAccount struct {
-	Holders         *Holders // Nil for a customer.
-	Available, Held protocol.Amount
-}
-
-func (a *savedAccount) Code(c *wire.Coder) {
-	c.Fields(wire.Optional(&a.Holders), &a.Available, &a.Held)
-}
-func (h *Holders) Code(c *wire.Coder) { c.Fields(&h.Owner, &h.Watcher) }
-
 type totals struct {
 	now    protocol.Instant
 	issued protocol.Amount
@@ -88,6 +78,7 @@ func (b *Book) Save() func() []store.Pair {
 	pairs = append(pairs, b.unsaved.provider...)
 	cursorKey := func(cursor uint64) []byte { return binary.BigEndian.AppendUint64([]byte{escrowKey}, cursor) }
 	accounts, balances, holders := b.unsaved.accounts, make([]funds, len(b.unsaved.accounts)), b.holders
+	short := b.shortHolders()
 	for i, a := range accounts {
 		balances[i], a.funds.unsaved = *a.funds, false
 	}
@@ -123,7 +114,7 @@ func (b *Book) Save() func() []store.Pair {
 	b.escrows.payees = nil
 	b.unsaved = unsaved{after: b.cursor, detached: b.unsaved.after}
 	return func() []store.Pair {
-		pairs = appendAccounts(slices.Grow(pairs, len(accounts)+len(held)), accounts, balances, holders)
+		pairs = appendAccounts(slices.Grow(pairs, len(accounts)+len(held)), accounts, balances, holders, short)
 		for _, e := range held {
 			pairs = append(pairs, store.Pair{Key: cursorKey(e.Cursor), Value: wire.Append(make([]byte, 0, Size(e)), e)})
 		}
@@ -131,28 +122,14 @@ func (b *Book) Save() func() []store.Pair {
 	}
 }
 
-func appendAccounts(pairs []store.Pair, accounts []changedAccount, balances []funds, holders []*Holders) []store.Pair {
-	const roomBytes, longest = 64 << 10, 512
-	var room []byte
-	var saved savedAccount
-	for i, f := range balances {
-		if saved = (savedAccount{nil, f.available, f.held}); f.holders != 0 {
-			saved.Holders = holders[f.holders]
-		}
-		if cap(room) < longest {
-			room = make([]byte, 0, min(roomBytes, longest*len(balances)))
-		}
-		key := append(append(room, accountKey), accounts[i].name...)
-		value := wire.Append(key[len(key):], &saved)
-		pairs, room = append(pairs, store.Pair{Key: key, Value: value}), value[len(value):]
-	}
-	return pairs
-}
-
 func (b *Book) load() error {
 	b.cursor = b.store.Mark().Cursor
 	b.unsaved.after, b.unsaved.detached = b.cursor, b.cursor
+	accounts := b.loadAccounts()
 	for key, value := range b.store.Live {
+		if len(key) > 0 && key[0] == accountKey && accounts.load(key[1:], value) {
+			continue
+		}
 		if len(key) == 0 || !b.restore(key[0], key[1:], value) {
 			b.store.Corrupt("the live state does not decode")
 			break
@@ -167,16 +144,6 @@ func (b *Book) load() error {
 
 func (b *Book) restore(kind byte, name, value []byte) bool {
 	switch kind {
-	case accountKey:
-		var saved savedAccount
-		if _, customer := b.customer(string(name)); !b.store.Decode(value, &saved) || customer != (saved.Holders == nil) {
-			return false
-		} else if customer {
-			b.setFunds(b.use(string(name)), saved.Available, saved.Held)
-		} else {
-			b.setFunds(b.setHolders(b.names.Load(string(name)), *saved.Holders), saved.Available, saved.Held)
-		}
-		return true
 	case poolKey:
 		b.pools = append(b.pools, protocol.Pool{Account: string(value), Prefix: string(name)})
 		return b.account(string(value)) != nil

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/ledger/roster"
 	"example.com/relay/internal/ledger/store"
 	"example.com/relay/protocol"
 )
@@ -52,6 +53,8 @@ func BenchmarkLargeBook(t *testing.B) {
 	}
 	name := func(i int) string { return fmt.Sprint(254_700_000_000 + i*7919%t.N) }
 	start()
+	b.NameWallet(protocol.PublicKey(protocol.KeyOf("wallet")))
+	b.Revision = roster.Reads
 	for i := range t.N {
 		if b.open(&Command{Operator: true}, &protocol.Open{Account: name(i), Owner: protocol.PublicKey(protocol.KeyOf("wallet"))}); i%(10*perCheckpoint) == 0 {
 			save()

@@ -189,7 +189,7 @@ func (g *Group) storeStretch(p *progress, m *Stretch) bool {
 
 func (g *Group) storePart(p *progress, m *Snapshot) bool {
 	at := position(m.Chunk.Mark)
-	if m.Chunk.Mark.Genesis != g.Genesis || !p.after.Behind(at) || at.Index <= g.applied.Index || at.Index <= g.commit && !g.Log.Has(at) {
+	if m.Chunk.Mark.Genesis != g.Genesis || !g.readable(m.Roster.Roster) || !p.after.Behind(at) || at.Index <= g.applied.Index || at.Index <= g.commit && !g.Log.Has(at) {
 		return false
 	}
 	receive, err := g.Store.Receive(&m.Chunk)

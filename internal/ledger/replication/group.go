@@ -121,21 +121,22 @@ type peer struct {
 	name string
 	id   uint64
 	clock
-	spokeTick  int              // When a message of raft's last came from it.
-	spokeAs    uint64           // The incarnation that sent it.
-	answerTick int              // When it last showed this leader that it would answer a survey.
-	emptyTick  int              // When it was last sent an append with no entries.
-	counted    uint64           // The last entry that it acknowledged before that was committed.
-	acked      raftlog.Position // The last entry that it acknowledged, and the term in which it did.
-	owed       uint64           // The commit index,
-	levelTick  int              // when it had last acknowledged all that it owed before.
-	levelTook  int              // How many ticks that took it.
-	fed        bool             // It has no vote, and this leader sends it the log.
-	lost       bool             // Its link has ended since it last spoke.
-	preVote    *Raft            // What it asked while we were loyal to the leader.
-	standing   *Standing
-	lending    *lending
-	fetchTick  int // When it last fetched.
+	spokeTick      int              // When a message of raft's last came from it.
+	spokeAs        uint64           // The incarnation that sent it.
+	answerTick     int              // When it last showed this leader that it would answer a survey.
+	emptyTick      int              // When it was last sent an append with no entries.
+	counted        uint64           // The last entry that it acknowledged before that was committed.
+	acked          raftlog.Position // The last entry that it acknowledged, and the term in which it did.
+	owed           uint64           // The commit index,
+	levelTick      int              // when it had last acknowledged all that it owed before.
+	levelTook      int              // How many ticks that took it.
+	reads, readsAs uint64           // The revision that it said it reads, and the incarnation that said so.
+	fed            bool             // It has no vote, and this leader sends it the log.
+	lost           bool             // Its link has ended since it last spoke.
+	preVote        *Raft            // What it asked while we were loyal to the leader.
+	standing       *Standing
+	lending        *lending
+	fetchTick      int // When it last fetched.
 }
 
 // finished is a job's result: what the core does next.

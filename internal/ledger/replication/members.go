@@ -36,7 +36,17 @@ func (g *Group) Serial() uint64 {
 	return g.view.Settled.Roster.Serial
 }
 
-// members yields the peers among them.
+// Missing names the listed replicas without a vote that do not keep up with this leader. A spare may have hidden the loss of one.
+func (g *Group) Missing() (names []string) {
+	for _, p := range g.peers {
+		if g.leading && !g.view.Has(p.id) && !g.fit(p.id) {
+			names = append(names, p.name)
+		}
+	}
+	return names
+}
+
+// members yields the peers that are members.
 func (g *Group) members(yield func(*peer) bool) {
 	for _, p := range g.peers {
 		if g.view.Settled.Roster.Has(p.id) && !yield(p) {

@@ -140,11 +140,12 @@ type Standing struct {
 	Sure         bool           // The sender is in raft, and has no pause to account for.
 	Heard        uint64         // The incarnation under the asker's name that it has lately heard in raft, or zero.
 	Stays        roster.Numbers // The latest that it knows of. Its own is where it runs.
+	Reads        uint64         // The latest revision of the format that its program reads.
 }
 
 func (m *Standing) Code(c *wire.Coder) {
 	c.Fields(&m.Nonce, &m.Life, &m.Genesis, &m.Term, &m.End, &m.Leading, &m.Keys, &m.Past, &m.FirstStart, &m.SetAside, &m.Remains, &m.View,
-		&m.Incarnations, &m.Vouched, &m.Sure, &m.Heard, &m.Stays)
+		&m.Incarnations, &m.Vouched, &m.Sure, &m.Heard, &m.Stays, &m.Reads)
 }
 
 // Fetch asks for a Piece of a stream, and opens the stream if the offset is zero. That has the Stretches of log

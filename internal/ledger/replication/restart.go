@@ -111,7 +111,7 @@ func (g *Group) standing() *Standing {
 		Life: g.life, Genesis: g.Genesis, Term: g.Term(), End: g.Log.End(), Leading: g.leading, Keys: g.keptKeys,
 		Past: g.block.Past, FirstStart: g.FirstStart && g.applied.Index == 0, SetAside: g.setAside(), Remains: g.bestRemains().End(), View: g.view,
 		Incarnations: g.block.Incarnations, Vouched: g.Vouched, Sure: g.raft != nil && g.waking == nil,
-		Stays: g.block.Stays,
+		Stays: g.block.Stays, Reads: roster.Reads,
 	}
 }
 
@@ -135,6 +135,9 @@ func (g *Group) hearStanding(p *peer, m *Standing) {
 func (g *Group) countStanding(p *peer, m *Standing) {
 	if why := g.objection(m); why != nil {
 		g.doubtAnswer(p, why)
+		return
+	}
+	if !g.readable(m.View.Settled.Roster) {
 		return
 	}
 	known := m.incarnationOf(g.id)

@@ -104,7 +104,7 @@ func (g *Group) hearRoster(settled raftlog.Position) {
 // hearRoll takes an answer to a leader's question as a sign of life, if a starting replica could count it.
 func (g *Group) hearRoll(p *peer, m *Standing) {
 	if m.Genesis == g.Genesis && g.objection(m) == nil && !g.superseded(p, m.incarnationOf(p.id)) {
-		p.answerTick = g.ticks
+		p.answerTick, p.reads, p.readsAs = g.ticks, m.Reads, m.incarnationOf(p.id)
 		g.feed(p, p.fed || m.Sure && !g.view.Has(p.id))
 	}
 }
@@ -116,7 +116,7 @@ func (g *Group) tickRoster() {
 	}
 	present := func(p *peer) bool { return g.ticks-p.answerTick < rollTicks+2*surveyTicks }
 	for _, p := range g.peers {
-		if (g.ticks-p.answerTick >= rollTicks || !p.fed && !g.view.Has(p.id)) && g.ticks%surveyTicks == 0 {
+		if (g.ticks-p.answerTick >= rollTicks || !p.fed && !g.view.Has(p.id) || g.gateAsks(p)) && g.ticks%surveyTicks == 0 {
 			g.Out.Send(p.name, &Survey{})
 		}
 		g.feed(p, p.fed && present(p))
@@ -146,7 +146,9 @@ func (g *Group) tickRoster() {
 			return
 		}
 	}
-	g.changeMembers()
+	if !g.openGate() {
+		g.changeMembers()
+	}
 }
 
 func (g *Group) proposeRoster(p *peer, demoted bool) {

@@ -28,11 +28,12 @@ func (m *Member) Code(c *wire.Coder) { c.Fields(&m.ID, &m.Name, &m.Demoted) }
 
 // A Roster is the whole membership. Any other replica in the directory only follows the log.
 type Roster struct {
-	Members []Member // In order of name.
-	Serial  uint64   // Of the directory's entry by which they were chosen.
+	Members  []Member // In order of name.
+	Serial   uint64   // Of the directory's entry by which they were chosen.
+	Revision uint64   // Of the format that the replicas may write. See Reads.
 }
 
-func (r *Roster) Code(c *wire.Coder) { c.Fields(wire.List(&r.Members), &r.Serial) }
+func (r *Roster) Code(c *wire.Coder) { c.Fields(wire.List(&r.Members), &r.Serial, &r.Revision) }
 
 // version is the first byte of a record in the log. The book's entries have lower ones.
 const version = 128
@@ -52,8 +53,10 @@ func IsEntry(data []byte) bool { return len(data) > 0 && data[0] == version }
 // Decode reads such an entry.
 func Decode(data []byte) (Roster, error) {
 	var e entry
-	err := wire.Decode(data, &e)
-	return e.Roster, err
+	if err := wire.Decode(data, &e); err != nil {
+		return e.Roster, err
+	}
+	return e.Roster, e.Roster.Readable()
 }
 
 // Demote returns the roster with a member demoted, or promoted.

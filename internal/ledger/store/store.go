@@ -129,6 +129,11 @@ func (s *Store) Live(yield func(key, value []byte) bool) {
 	s.scan([]byte{liveKey(s.rows.bank)}, []byte{liveKey(s.rows.bank) + 1}, false, func(key, value []byte) bool { return yield(key[1:], value) })
 }
 
+// LiveRow reads one item of that, and reports whether there is one.
+func (s *Store) LiveRow(key []byte, into wire.Value) bool {
+	return s.get(append([]byte{liveKey(s.rows.bank)}, key...), into)
+}
+
 // Checkpoint returns a job that saves the new history, the changes to live
 // state, and the mark. Call Saved when it is done, and start no other till then.
 func (s *Store) Checkpoint(mark Mark) func(changes []Pair) error {

@@ -77,7 +77,9 @@ func Read(disk vfs.FS, dir string) (Block, error) {
 	for _, half := range [][]byte{file[:len(file)/2], file[len(file)/2:]} {
 		if n := len(half) - 4; n > 0 && crc32.ChecksumIEEE(half[:n]) == binary.BigEndian.Uint32(half[n:]) {
 			var b Block
-			if err := wire.Decode(half[:n], &b); err == nil || errors.Is(err, wire.ErrTooNew) {
+			if err := wire.Decode(half[:n], &b); err == nil {
+				return b, b.Roster.Roster.Readable()
+			} else if errors.Is(err, wire.ErrTooNew) {
 				return b, err
 			}
 		}

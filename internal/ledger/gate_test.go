@@ -1,0 +1,60 @@
+package ledger
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/relay/internal/ledger/roster"
+	"example.com/relay/lab/memdisk"
+	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
+)
+
+func TestAccountsAreSavedShortOnlyOnceEveryReplicaReadsThat(t *testing.T) {
+	t.Parallel()
+	c := newListed(t, "vvvf", 0)
+	for _, h := range c.replicas[:3] {
+		c.start(h)
+	}
+	rowSize := func(name string, holders ...protocol.PublicKey) (size int) {
+		c.pay(1)
+		c.member("operator").ok(&protocol.Open{Account: name, Owner: holders[0], Watcher: append(holders, protocol.PublicKey{})[1]})
+		c.pass(untilCheckpoint)
+		for key, value := range c.leader().replica.store.Live {
+			if string(key) == "a"+name {
+				size = len(value)
+			}
+		}
+		return size
+	}
+	long := rowSize("ada", pub("wallet"))
+	c.up().pass(2 * time.Second)
+	short, watched, others := rowSize("bob", pub("wallet")), rowSize("eve", pub("wallet"), pub("standby")), rowSize("max", pub("mallory"))
+	if short == 0 || long-short != 64 || watched != long || others != long {
+		t.Errorf("a row had %d bytes, and after the switch %d, or with other holders %d and %d", long, short, watched, others)
+	}
+	c.restart(c.nth(0), c.nth(0).disk)
+	c.up().restart(c.nth(1), memdisk.New())
+	for _, h := range c.up().replicas {
+		for name, owner := range map[string]string{"ada": "wallet", "bob": "wallet", "eve": "wallet", "max": "mallory"} {
+			if got := h.replica.book.Holders(name); got == nil || got.Owner != pub(owner) || got.Include(pub("standby")) != (name == "eve") {
+				t.Errorf("on %s, %s is held by %v", h.name, name, got)
+			}
+		}
+	}
+}
+
+func TestAProgramThatCannotReadItsLedgerStopsAndSaysSo(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 0).up()
+	c.pass(2 * time.Second)
+	later, h := roster.Listed(c.directory, "L").First(), c.follower()
+	later.Revision = roster.Reads + 1
+	c.leader().replica.group.Propose(later.Entry())
+	c.await("it to stop", time.Second, func() bool { return h.err != nil })
+	if !errors.Is(h.err, wire.ErrTooNew) || !strings.Contains(h.err.Error(), roster.Format(later.Revision)) {
+		t.Error(h.err)
+	}
+}
