@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/directory"
 	"example.com/relay/internal/ledger/replication"
@@ -289,17 +291,25 @@ func TestADiskFromBeforeTheLedgerGrewDoesNotServeAlone(t *testing.T) {
 
 	// If its directory is as old, nothing on it can tell. It must stop when it is found, and for good.
 	c.awaitVoters("012", 3*time.Second)
-	h.directory = oldDirectory
-	c.sever(h)
-	clear(c.leaders)
-	c.restart(h, image)
-	c.pass(time.Second)
-	c.heal(h)
-	c.tell(h)
-	for range 2 {
-		c.await("it to stay out", 3*time.Second, func() bool { return errors.Is(h.replica.Unready(), replication.ErrOtherHistory) })
+	for _, restartsFirst := range []bool{false, true} {
+		h.directory = oldDirectory
+		c.sever(h)
+		clear(c.leaders)
+		c.restart(h, image.CrashClone(vfs.CrashCloneCfg{}))
 		c.pass(time.Second)
-		c.restart(h, h.disk)
+		if restartsFirst {
+			c.kill(h)
+		}
+		c.heal(h)
+		c.tell(h)
+		for range 2 {
+			if h.core == nil {
+				c.start(h)
+			}
+			c.await("it to stay out", 3*time.Second, func() bool { return errors.Is(h.replica.Unready(), replication.ErrOtherHistory) })
+			c.pass(time.Second)
+			c.kill(h)
+		}
 	}
 	c.restart(h, memdisk.New())
 	c.wantAgreement(2)

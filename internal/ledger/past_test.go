@@ -81,7 +81,7 @@ func TestALoneReplicaFindsDamageToItsLogAfterAPowerCut(t *testing.T) {
 	c.pass(2 * TickEvery)
 	h := c.replicas[0]
 	c.powerOff(h, 0)
-	scribble(t, h, "/data/replica", "log-1")
+	scribbleAt(t, h, "/data/replica", "log-1", 100) // Just after the first term's first record.
 	if _, err := c.open(h, c.options); !errors.Is(err, store.ErrCorrupt) {
 		t.Fatalf("opening it gives %v", err)
 	}

@@ -313,14 +313,16 @@ func TestALedgerOutlastsAPauseOfBothReplicasThatAreUp(t *testing.T) {
 }
 
 // scribble damages the middle of each of a replica's files whose name has a suffix.
-func scribble(t *testing.T, h *host, dir, suffix string) {
+func scribble(t *testing.T, h *host, dir, suffix string) { scribbleAt(t, h, dir, suffix, 40) }
+
+func scribbleAt(t *testing.T, h *host, dir, suffix string, at int64) {
 	names, err := h.disk.List(dir)
 	must(t, err)
 	for _, name := range names {
 		if strings.HasSuffix(name, suffix) && name != store.HistoryDir {
 			file, err := h.disk.OpenReadWrite(dir+"/"+name, vfs.WriteCategoryUnspecified)
 			must(t, err)
-			_, err = file.WriteAt([]byte("not what was written"), 40)
+			_, err = file.WriteAt([]byte("not what was written"), at)
 			must(t, errors.Join(err, file.Close()))
 		}
 	}

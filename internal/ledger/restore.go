@@ -67,7 +67,8 @@ func (b *backup) replay() error {
 	for index := b.store.Mark().Index + 1; index <= b.log.End().Index; index++ {
 		data := b.log.Entry(index).Data
 		if roster.IsEntry(data) {
-			lone = lone && index <= since
+			r, _ := roster.Decode(data) // One that cannot be read has no members.
+			lone = lone && (index <= since || len(r.Members) == 1)
 			continue
 		}
 		e := b.applyEntry(index, data)
@@ -75,7 +76,7 @@ func (b *backup) replay() error {
 			continue
 		}
 		heads, committed = append(heads, b.end()), max(committed, e.Committed)
-		if e.Era != nil || lone && index >= since {
+		if e.Era != nil || lone && b.log.End().Index >= since {
 			committed = index
 		}
 	}

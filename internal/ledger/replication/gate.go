@@ -14,20 +14,25 @@ func (g *Group) gateAsks(p *peer) bool {
 	return g.Revision() < roster.Reads && p.readsAs != g.known(p.id)
 }
 
-// openGate proposes a later revision if every replica reads it, and reports whether it did.
-// One that is away holds it back, since it may return with an older program.
-func (g *Group) openGate() bool {
-	next, least := g.view.Settled.Roster, uint64(roster.Reads)
+// commonRevision is the latest that every replica reads. One that is away holds it back, since it may return with an older program.
+func (g *Group) commonRevision() uint64 {
+	least := uint64(roster.Reads)
 	for _, p := range g.peers {
 		if least = min(least, p.reads); p.readsAs != g.known(p.id) || !g.inTouch(p) {
-			return false
+			least = 0
 		}
 	}
-	if least <= next.Revision {
+	return max(least, g.view.Settled.Roster.Revision)
+}
+
+// openGate proposes that revision if it is a later one, and reports whether it did.
+func (g *Group) openGate() bool {
+	next := g.view.Settled.Roster
+	if next.Revision == g.commonRevision() {
 		return false
 	}
-	slog.Info("switching to a later format, which earlier programs will refuse", "format", roster.Format(least))
-	next.Revision = least
+	next.Revision = g.commonRevision()
+	slog.Info("switching to a later format, which earlier programs will refuse", "format", roster.Format(next.Revision))
 	g.Propose(next.Entry())
 	return true
 }

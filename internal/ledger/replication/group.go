@@ -155,7 +155,7 @@ func New(o Options) *Group {
 		e := g.Log.Entry(i)
 		g.readRecord(raftlog.Position{Index: i, Term: e.Term}, e.Data)
 	}
-	if g.Alone() && !g.view.Has(g.id) && len(g.view.Pending) == 0 && !g.view.Settled.Guessed && !g.Log.End().Behind(g.view.Settled.At) {
+	if g.Alone() && !g.view.Has(g.id) && len(g.view.Latest().Roster.Members) == 1 && !g.view.Settled.Guessed && !g.Log.End().Behind(g.view.Settled.At) {
 		g.commit = g.Log.End().Index // A lone voter sends only what it has synced. If it goes back, it must not take this copy with it.
 	}
 	g.findPeers()

@@ -2,7 +2,7 @@ package replication
 
 import (
 	"errors"
-	"log/slog"
+	"fmt"
 	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -179,7 +179,9 @@ func (g *Group) changeMembers() {
 	if len(changes) > 0 {
 		// This comes before the record, or a lone leader would commit that by itself.
 		g.raft.ApplyConfChange(&pb.ConfChangeV2{Transition: pb.ConfChangeTransitionJointExplicit.Enum(), Changes: changes})
-		g.quorums.after = next.IDs()
+		if g.quorums.after = next.IDs(); g.Alone() {
+			next.Descent = next.Descent.With(g.Random.Uint64())
+		}
 	}
 	if len(changes) > 0 || next.Serial > now.Serial {
 		g.Propose(next.Entry())
@@ -195,15 +197,24 @@ func (g *Group) offerLog() {
 	}
 }
 
-// outgrown reports whether this replica serves alone, and a message shows that its ledger has other members.
-// Its disk and its directory were then both from before the ledger grew, and what it has done since is another history.
-func (g *Group) outgrown(m *Raft) bool {
-	if !g.Alone() || !g.view.Has(g.id) || len(g.view.Pending) > 0 || m.kind() != pb.MsgHeartbeat || m.Roster.Index <= g.view.Settled.At.Index {
+// unrivalled reports whether this replica is the only member, so that no other can lead or stand.
+func (g *Group) unrivalled() bool { return g.Alone() && g.view.Has(g.id) && len(g.view.Pending) == 0 }
+
+// markTerm has a lone member's term begin with a mark, in the same sync as its first entry.
+func (g *Group) markTerm() {
+	if r := g.view.Settled; g.leading && g.unrivalled() && r.At.Term < g.Term() {
+		r.Roster.Descent = r.Roster.Descent.With(g.Random.Uint64())
+		r.Roster.Revision = g.commonRevision()
+		g.Propose(r.Roster.Entry())
+	}
+}
+
+// outgrown stops a replica that serves alone, if a peer shows that its ledger had grown. It reports whether it did.
+func (g *Group) outgrown(m *Standing) bool {
+	if !g.unrivalled() || len(m.View.Settled.Roster.Members) == 1 || !related(g.block.Past.Founders, m.Past.Founders) || !g.view.Descent().Parts(m.View.Descent()) {
 		return false
 	}
-	slog.Error("this replica has served alone, though its ledger had grown")
 	g.leave()
-	g.block.Past.Founders, g.blockDirty = []uint64{g.life}, true
-	g.hesitate(ErrOtherHistory)
+	g.hesitate(fmt.Errorf("it has served alone, though its ledger had grown, so %w", ErrOtherHistory))
 	return true
 }

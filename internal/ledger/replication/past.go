@@ -46,7 +46,7 @@ func (g *Group) objection(m *Standing) error {
 	switch {
 	case m.Keys != g.Keys:
 		return errOtherKeys
-	case estranged(g.block.Past.Founders, m.Past.Founders):
+	case estranged(g.block.Past.Founders, m.Past.Founders), g.view.Descent().Parts(m.View.Descent()):
 		return ErrOtherHistory
 	case g.Vouched && m.Past.Unfilled:
 		return errUnfilled
@@ -127,7 +127,7 @@ func (c *census) beginning() bool {
 func (g *Group) misgiving(c *census) error {
 	for i, m := range c.disks {
 		for _, earlier := range c.disks[:i] {
-			if estranged(m.Past.Founders, earlier.Past.Founders) {
+			if estranged(m.Past.Founders, earlier.Past.Founders) || m.View.Descent().Parts(earlier.View.Descent()) {
 				return fmt.Errorf("comparing %s with %s: %w", g.name(earlier.id), g.name(m.id), ErrOtherHistory)
 			}
 		}

@@ -134,6 +134,7 @@ func (g *Group) drainRaft() {
 		}
 	}
 	g.followRoster()
+	g.markTerm()
 }
 
 // peer returns nil for this replica's own ID, and for a stranger's.
@@ -224,7 +225,7 @@ func (g *Group) spare(p *peer) bool {
 }
 
 func (g *Group) stepRaft(from *peer, m *Raft) {
-	if g.raft == nil || g.outgrown(m) || g.fenced(from, m) || g.waking != nil || !g.plausible(m) {
+	if g.raft == nil || g.unrivalled() && !from.fed || g.fenced(from, m) || g.waking != nil || !g.plausible(m) {
 		return
 	}
 	from.spokeTick, from.spokeAs, from.lost = g.ticks, roster.Number(m.Incarnations, from.id), false

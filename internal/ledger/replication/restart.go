@@ -119,6 +119,7 @@ func (g *Group) hearStanding(p *peer, m *Standing) {
 	switch {
 	case g.waking != nil:
 		g.hearWaking(p, m)
+	case g.leading && g.outgrown(m):
 	case g.leading:
 		g.hearRoll(p, m)
 	case g.survey == nil || m.Nonce != g.survey.nonce || g.copy != nil:

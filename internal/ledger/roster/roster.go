@@ -31,9 +31,12 @@ type Roster struct {
 	Members  []Member // In order of name.
 	Serial   uint64   // Of the directory's entry by which they were chosen.
 	Revision uint64   // Of the format that the replicas may write. See Reads.
+	Descent  Descent
 }
 
-func (r *Roster) Code(c *wire.Coder) { c.Fields(wire.List(&r.Members), &r.Serial, &r.Revision) }
+func (r *Roster) Code(c *wire.Coder) {
+	c.Fields(wire.List(&r.Members), &r.Serial, &r.Revision, &r.Descent)
+}
 
 // version is the first byte of a record in the log. The book's entries have lower ones.
 const version = 128
