@@ -61,10 +61,14 @@ func (m *Market) Price(o *Order, deadline protocol.Instant) (protocol.Mode, *Pla
 	case receiver.listing == nil:
 		return protocol.Plain, nil, protocol.Unavailable
 	}
-	// A payment that stays on our ledger has one hop, and cannot split. So it needs no other firm's notaries.
+	// A payment that stays on our ledger has one hop, and cannot split. So it need not wait for other firms' notaries.
+	var usable Filter
 	local := o.Mode == client.Auto && o.Receiver.Ledger == m.home.ID
-	if o.Mode != client.Universal && !local {
-		if p := m.Search(o, protocol.Atomic, deadline, nil); p != nil {
+	if local {
+		usable = func(*Edge, protocol.Amount) bool { return true }
+	}
+	if o.Mode != client.Universal {
+		if p := m.Search(o, protocol.Atomic, deadline, usable); p != nil {
 			return protocol.Atomic, p, protocol.OK
 		}
 	}

@@ -78,7 +78,7 @@ func TestAPaymentOnOneLedgerDoesNotWaitForNotaries(t *testing.T) {
 	own.Signature = wallettest.Key("A/wallet").Sign(own.Statement())
 	c.Round("A/wallet", own)
 	o := client.Order{Key: "k", Sender: "A:0", Receiver: "A:1", Amount: 10, MaxCost: 10}
-	if q, refusal := c.Quote(o); q.Mode != client.Universal {
+	if q, refusal := c.Quote(o); q.Mode != client.Atomic {
 		t.Fatalf("with the notary up, the quote is %+v: %v", q, refusal)
 	}
 	c.Round("N", node.Down{})
