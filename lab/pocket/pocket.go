@@ -56,6 +56,7 @@ type Node struct {
 	Ahead  atomic.Int64   // How far its clock is ahead, as a time.Duration.
 
 	stop        func()
+	cut         atomic.Bool   // Its power.
 	left        *memdisk.Disk // As its last process, or a restore, left it.
 	unwitnessed bool
 }
@@ -109,6 +110,15 @@ func (n *Network) Start(name string) {
 			return unwitnessed{core}
 		}
 	}
+	if wrap := world.Wrap; one.Config.Self().Role == config.Replica {
+		one.cut.Store(false)
+		world.Wrap = func(core node.Core) node.Core {
+			if wrap != nil {
+				core = wrap(core)
+			}
+			return powered{core, &one.cut}
+		}
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan struct{})
 	go func() {
@@ -122,9 +132,24 @@ func (n *Network) Start(name string) {
 
 // Stop cuts a node's power: its disk keeps only what was synced.
 func (n *Network) Stop(name string) {
+	n.Nodes[name].cut.Store(true)
 	one, synced := n.Nodes[name], n.Backup(name)
 	one.stop()
 	one.Disk, one.left = synced, synced
+}
+
+// powered is a replica that falls silent when its power is cut. It runs on for a moment, and must not confirm what its disk's copy lacks.
+type powered struct {
+	node.Core
+	cut *atomic.Bool
+}
+
+func (p powered) Ready(now protocol.Instant) node.Effects {
+	effects := p.Core.Ready(now)
+	if p.cut.Load() {
+		effects.Send = nil
+	}
+	return effects
 }
 
 // unwitnessed is a replica that is shown no heads.
