@@ -28,6 +28,8 @@ import (
 // A Client calls one wallet. It is safe for concurrent use.
 type Client struct {
 	HTTP *http.Client
+	// Patience is for how long Pay, Payment and Receipt try again when an overloaded wallet asks them to. Zero is never.
+	Patience time.Duration
 	// Tickets has streams show offers one commit sooner. See Event.Ticket.
 	Tickets bool
 
@@ -38,7 +40,7 @@ type Client struct {
 // New returns a client that acts with a provider's token or a customer's.
 // For a wallet with a standby give both URLs, with a comma between them. The client then follows each takeover.
 func New(baseURL, token string) *Client {
-	return &Client{HTTP: http.DefaultClient, nodes: newNodes(baseURL), token: token}
+	return &Client{HTTP: http.DefaultClient, Patience: DefaultPatience, nodes: newNodes(baseURL), token: token}
 }
 
 // Info describes the wallet.
@@ -56,7 +58,7 @@ func (c *Client) Pay(ctx context.Context, o Order) (Payment, error) {
 	if err := o.checkText(); err != nil {
 		return Payment{}, err
 	}
-	return call[Payment](ctx, c, "POST", "/payments", o)
+	return patiently[Payment](ctx, c, o.lastTry(), "POST", "/payments", o)
 }
 
 // checkText refuses what JSON would change in silence. Two keys could otherwise become one.
@@ -69,7 +71,7 @@ func (o *Order) checkText() error {
 
 // Payment returns a payment as it stands.
 func (c *Client) Payment(ctx context.Context, sender, key string) (Payment, error) {
-	return call[Payment](ctx, c, "GET", paymentPath(sender, key), nil)
+	return patiently[Payment](ctx, c, time.Time{}, "GET", paymentPath(sender, key), nil)
 }
 
 // Wait returns a payment once it is final.
@@ -84,7 +86,7 @@ func (c *Client) Trace(ctx context.Context, sender, key string) (Payment, error)
 
 // Receipt returns the receipt of a payment that was paid.
 func (c *Client) Receipt(ctx context.Context, sender, key string) (json.RawMessage, error) {
-	return call[json.RawMessage](ctx, c, "GET", paymentPath(sender, key)+"/receipt", nil)
+	return patiently[json.RawMessage](ctx, c, time.Time{}, "GET", paymentPath(sender, key)+"/receipt", nil)
 }
 
 // Offers lists the incoming payments that await an answer.

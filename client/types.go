@@ -152,6 +152,8 @@ type Error struct {
 	Code    string `json:"code"` // Stable, such as "no_liquidity".
 	Message string `json:"message"`
 	By      string `json:"by,omitempty"` // The member that refused or stalled, if known.
+	// RetryAfterMS, if set, says that the request had no effect, and when to repeat it. An order's key is then still free.
+	RetryAfterMS int64 `json:"retry_after_ms,omitempty"`
 }
 
 func (e *Error) Error() string { return e.Code + ": " + e.Message }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"runtime"
 	"time"
@@ -27,6 +28,8 @@ type loop struct {
 	wakeAt, tickAt, flushAt time.Time
 	ticked                  time.Duration
 
+	came      time.Duration // When what is being gathered came, as far as we can tell.
+	waits     WaitMeter
 	pacer     *pacer
 	load      load
 	loan      loan
@@ -37,6 +40,7 @@ type loop struct {
 type input struct {
 	event link.Event
 	local any
+	came  time.Duration // Since the process started. Zero unless its wait counts.
 }
 
 func newLoop(s *Shell, core Core, mesh *link.Mesh, jobs *jobs) *loop {
@@ -86,16 +90,22 @@ func (l *loop) nextDue() (next time.Time) {
 
 // gather moves all that is waiting into the inbox.
 func (l *loop) gather(now time.Time) {
+	l.came = now.Sub(started)
 	l.mesh.Gather(now, l.admit)
 	if n := len(l.posted); n > 0 {
+		came := cmp.Or(time.Duration(l.oldest.Swap(0)), l.came)
 		for range min(n, maxPosted-l.inbox.Len("")) {
-			l.inbox.Add(input{local: <-l.posted}, "", true, 0)
+			l.inbox.Add(input{local: <-l.posted, came: came}, "", true, 0)
 		}
 	}
 }
 
 func (l *loop) admit(e link.Event) {
 	from, urgent := e.From()
+	in := input{event: e}
+	if l.Metered && Metered(l.config, from) {
+		in.came = l.came
+	}
 	if e.Ahead() {
 		from = AheadOf(from)
 	}
@@ -104,7 +114,7 @@ func (l *loop) admit(e link.Event) {
 			l.queued = append(l.queued, Queued{m, read})
 		}
 	}
-	l.inbox.Add(input{event: e}, from, urgent, e.Weight())
+	l.inbox.Add(in, from, urgent, e.Weight())
 }
 
 // round returns when it ended.
@@ -114,6 +124,9 @@ func (l *loop) round(ctx context.Context, began time.Time) time.Time {
 		l.tick(began)
 	}
 	l.tellQueued()
+	if wait, due := l.waits.Report(began.Sub(started)); due && l.Metered {
+		l.step("", wait)
+	}
 	l.inbox.Round(l.take)
 	l.pacer.report(l.step)
 	behind := l.inbox.Len() > 0
@@ -125,6 +138,7 @@ func (l *loop) round(ctx context.Context, began time.Time) time.Time {
 	l.act(ctx, began, &effects)
 
 	ended := time.Now()
+	l.waits.Ended(ended.Sub(started))
 	l.setAlarm(ended, effects.Wake)
 	l.review(began, ended, behind)
 	if l.pacer.rest(ended, ended.Sub(began)) {
@@ -158,10 +172,13 @@ func (l *loop) take(in input) time.Duration {
 		charged, start = charged+l.pacer.strain.discount(l.now.Sub(start)), l.now
 		return charged < slice
 	}
+	if in.came != 0 {
+		l.waits.Took(in.came)
+	}
 	if in.local != nil {
 		l.step("", in.local)
 	} else if rest := l.mesh.HandleWhile(in.event, l.step, goOn); rest.Len() > 0 {
-		l.inbox.PutBack(input{event: rest})
+		l.inbox.PutBack(input{event: rest, came: in.came})
 	}
 	goOn(nil)
 	return charged

@@ -4,7 +4,7 @@
 - Class: B
 - Takes: plain use
 - Found by: the opening review
-- Tests: `TestAnAcceptanceThatIsAnsweredInGoodTimeIsPaid`, `TestAStarvedWalletPutsAcceptancesAheadOfOrders`, `TestAnAcceptanceIsNotAnsweredBeforeItsRoundHasEnded`, `TestOrdersDoNotHoldTheirCallerThroughALongRound`, `TestAnOfferHasOneAnswerWhoeverGivesIt`, `TestTheCoreSendsWhatTheFrontEndCouldNotAndRepeatsIt`, `TestAnAnswerIsNotCalledSentWhileItWaitsForItsBatch`, `TestAStarvedWalletJudgesAnOfferWhenItsRoundEnds`
+- Tests: `TestAnAcceptanceThatIsAnsweredInGoodTimeIsPaid`, `TestAStarvedWalletPutsAcceptancesAheadOfOrders`, `TestAnAcceptanceIsNotAnsweredBeforeItsRoundHasEnded`, `TestWaitingOrdersDoNotHoldUpAnAcceptance`, `TestAnOfferHasOneAnswerWhoeverGivesIt`, `TestTheCoreSendsWhatTheFrontEndCouldNotAndRepeatsIt`, `TestAnAnswerIsNotCalledSentWhileItWaitsForItsBatch`, `TestAStarvedWalletJudgesAnOfferWhenItsRoundEnds`
 
 **How it showed.** A receiver accepted over 2 s before the deadline, and was answered "signed and sent". The wallet's round went on for seconds, the signature left too late, and the payment was refunded. This is the bench's `timely_unpaid`.
 
@@ -15,7 +15,7 @@ Two more causes showed under load. A caller that sends one batch at a time could
 
 - A starved wallet's API signs and sends an atomic acceptance itself (now `receive/rescue.go`, and [only after 250 ms](../receiving.md)). Whoever would answer an offer must first take it from under one lock, so it has one answer. The core does the repeats, and sends at once whatever found no link.
 - Otherwise a call for one offer returns only when the answer has gone to the links. A batch still says only that its items were taken in.
-- With 2 s of lag or more, a batch's orders are refused as `busy` if the core has not come to them in 0.5 s. A batch of orders alone is refused undecoded if its token has another open, since decoding took most of what CPU there was.
+- With 2 s of lag or more, a batch's orders are refused as `busy` if the core has not come to them in 0.5 s. A batch of orders alone is refused undecoded if its token has another open, since decoding took most of what CPU there was. The first of those rules [has since gone](209-starved-wallet-sheds-quiet-customers.md).
 - A starved wallet judges an offer at the end of the round.
 - A round of 0.5 s counts as starvation. Traces showed rounds of over a second while the wallet's measure of its wait for a CPU was near zero.
 

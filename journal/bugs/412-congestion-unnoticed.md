@@ -1,10 +1,10 @@
 # 412. Wallets go on admitting payments into a congested network, until most miss their deadlines
 
-- State: open
+- State: fixed
 - Class: E
 - Takes: plain use
 - Found by: a review of the known gaps
-- Tests: `TestACongestedNetworkKeepsThoseLetInPrompt`
+- Tests: `TestACongestedNetworkKeepsThoseLetInPrompt`, `TestASurgeIsCarriedAtCapacityWhereverTheBottleneckIs`
 
 **How it shows.** [Across three sites](../many-machines.md#three-sites-with-protocol-2), at 20 million payments an hour, the tunnels were full and two runs of four paid only 55% and 67%. Every escrow settled in the end, but those runs were not audited.
 The test offers a real gate twice what a modelled network carries, with no wait for a CPU. After 20 s it holds nothing back, and a payment takes 21 s. With a strained CPU the same gate keeps that to 0.6 s.
@@ -21,5 +21,5 @@ The audit found 1,623 escrows held too long and 97 timely signatures unpaid, but
 
 **Cause.** The window follows payments' delays only while the wallet has [a reason for care](../gate.md#when-to-take-care): a strained machine, a busy thread, a restart, or notaries that are behind. Congestion need cause none of them. Otherwise it grows by a quarter every 100 ms.
 
-**A way to fix it.** Not tried. Delay alone cannot be the reason, since the gate would then shut on a slow ledger, where holding back gains nothing, and any connector that stalls could shut it.
-The wallet needs to tell delay that grows with its own load from delay that does not, for instance by the round trips of its links against their least. That must be measured on a throttled network, as above.
+**The fix.** [The throttle](../overload.md) compares how long payments take with how many were moving ahead of them. If the one follows the other there is a queue, wherever it is, and lateness narrows the window.
+If it does not, the route is only slow, and as many may start as before (`TestSlowPaymentsDoNotCloseTheGateOfAnIdleMachine`).

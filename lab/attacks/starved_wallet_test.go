@@ -6,6 +6,7 @@ package attacks_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -230,24 +231,19 @@ func TestAnAcceptanceIsNotCalledSentOnLinksThatHaveEnded(t *testing.T) {
 	}
 }
 
-// A caller that sends one batch at a time must get its turn back, since its next batch may hold an acceptance.
-func TestOrdersDoNotHoldTheirCallerThroughALongRound(t *testing.T) {
+// Orders wait for the round, as they do for their ledger. An acceptance in another call of the same token waits for neither.
+func TestWaitingOrdersDoNotHoldUpAnAcceptance(t *testing.T) {
 	slow.Timed(t)
-	var next atomic.Int64
-	_, _, b := startStarved(t, func(core node.Core) node.Core { return &longRound{Core: core, rest: &next} })
-	ctx, o := t.Context(), atomicOrder("shed", "B:2", "A:1", time.Minute)
-	next.Store(int64(5 * time.Second))
-	go b.Offers(ctx)
-	for next.Load() != 0 {
-		time.Sleep(time.Millisecond)
-	}
-	_, err := b.Batch(ctx, client.Batch{Orders: []client.Order{o}})
-	if wallet.RefusalOf(err) != protocol.Busy {
-		t.Fatalf("the batch waited for the round: %v", err)
-	}
-	if p, err := b.Payment(ctx, o.Sender, o.Key); wallet.RefusalOf(err) != protocol.NotFound {
-		t.Errorf("the refused order was taken: %+v, %v", p, err)
-	}
+	acceptInALongRound(t, client.Atomic, false, func(b *client.Client, ctx context.Context, id string) error {
+		ordered := make(chan error)
+		go func() {
+			_, err := b.Batch(ctx, client.Batch{Orders: []client.Order{atomicOrder("waits", "B:2", "A:1", time.Minute)}})
+			ordered <- err
+		}()
+		time.Sleep(100 * time.Millisecond)
+		_, err := b.Batch(ctx, client.Batch{Accept: []string{id}, Orders: []client.Order{atomicOrder("beside", "B:3", "A:1", time.Minute)}})
+		return errors.Join(err, <-ordered)
+	})
 }
 
 // orderInALongRound has B:2 send its only order, while its wallet's round goes on for 2 s.
@@ -300,22 +296,7 @@ func TestAStarvedWalletDoesNotTellAQuietProviderOrReceiverThatItIsBusy(t *testin
 	}
 }
 
-// The caller's next batch may hold the acceptance, so it must not wait for the round.
-func TestQuietOrdersDoNotHoldUpAPressingAcceptance(t *testing.T) {
-	slow.Timed(t)
-	for name, ownToken := range map[string]bool{"the provider's token": false, "its own token": true} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			if err := orderBesideAnOffer(t, ownToken, 8*time.Second, 2*time.Second); wallet.RefusalOf(err) != protocol.Busy {
-				t.Errorf("the batch waited for the round: %v", err)
-			}
-		})
-	}
-}
-
-// This is what the last test and TestOrdersDoNotHoldTheirCallerThroughALongRound cost. The wallet cannot tell whether a caller waits.
 func TestAStarvedWalletNeverTellsAQuietCustomerThatItIsBusy(t *testing.T) {
-	bugs.Open(t, 209, bugs.Sometimes)
 	slow.Timed(t)
 	if err := orderBesideAnOffer(t, false, 8*time.Second, 2*time.Second); err != nil {
 		t.Errorf("with an offer near its deadline, its only order was refused: %v", err)

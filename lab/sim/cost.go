@@ -25,7 +25,7 @@ func (p *process) work(bytes int, do func()) time.Duration {
 	payer := p.meter.Charge(p.Role)
 	do()
 	p.meter.Charge(payer)
-	took := c.input + c.byte*time.Duration(bytes) + c.signature*time.Duration(protocol.SignaturesChecked()-before)
+	took := c.input + (c.byte+p.slowByte)*time.Duration(bytes) + c.signature*time.Duration(protocol.SignaturesChecked()-before)
 	if p.Name == operator || p.Name == flooder {
 		return 0
 	}

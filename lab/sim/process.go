@@ -27,6 +27,7 @@ type machine struct {
 	process    *process // Nil while it is down.
 	paused     bool
 	skew       time.Duration // Of its wall clock.
+	slowByte   time.Duration // Added to a step for each byte of its input.
 	slowDisk   time.Duration // Added to every job.
 	slowCommit time.Duration // Added to a follower's acknowledgements.
 	cheats     []cheats.How  // What it chooses from just now.
@@ -50,6 +51,7 @@ type process struct {
 	spell
 
 	inbox      node.Inbox[func() time.Duration]
+	queueing   node.WaitMeter
 	freeAt     protocol.Instant // When it will have done the work that it has begun.
 	restsUntil protocol.Instant
 	roundAt    protocol.Instant // When the next round is due, or zero.
@@ -64,7 +66,7 @@ type process struct {
 type overheard struct{ *process }
 
 func (o overheard) Step(now protocol.Instant, from string, input any) {
-	if message, ok := input.(wire.Value); ok && from != "" {
+	if message, ok := input.(wire.Value); ok && from != "" && !o.unwatched {
 		payer := o.meter.Charge("")
 		o.audit.delivered(o.process, o.named[from], message)
 		o.meter.Charge(payer)
@@ -74,6 +76,9 @@ func (o overheard) Step(now protocol.Instant, from string, input any) {
 
 func (o overheard) Ready(now protocol.Instant) node.Effects {
 	effects := o.core.Ready(now)
+	if o.unwatched {
+		return effects
+	}
 	defer o.meter.Charge(o.meter.Charge(""))
 	for i := range effects.Send {
 		e := &effects.Send[i]
@@ -181,7 +186,13 @@ func (p *process) receive(from *peer, ahead bool, size int, step func()) {
 	if ahead {
 		name = node.AheadOf(name)
 	}
-	p.inbox.Add(func() time.Duration { return p.work(size, step) }, name, urgent, size)
+	came, metered := p.now.Sub(epoch), p.Role == config.Wallet && (from == nil || node.Metered(p.config, from.Name))
+	p.inbox.Add(func() time.Duration {
+		if metered {
+			p.queueing.Took(came)
+		}
+		return p.work(size, step)
+	}, name, urgent, size)
 	p.roundBy(p.now.Add(p.between(0, p.spec.busy)))
 }
 
@@ -200,9 +211,13 @@ func (p *process) roundBy(t protocol.Instant) {
 
 func (p *process) round() {
 	p.roundAt = 0
+	if wait, due := p.queueing.Report(p.now.Sub(epoch)); due {
+		p.detours.Step(p.clock(), "", wait)
+	}
 	p.inbox.Round(func(step func() time.Duration) time.Duration { return step() })
 	var effects node.Effects
 	p.work(0, func() { effects = p.detours.Ready(p.clock()) })
+	p.queueing.Ended(p.now.Sub(epoch) + p.busyFor())
 	p.inbox.Favour(effects.Favoured)
 	p.restsUntil = p.now.Add(p.spec.pace)
 	for _, job := range effects.Jobs {

@@ -21,6 +21,7 @@ type spec struct {
 	connectors []connectorSpec
 	notaries   []string
 	bounds     protocol.Bounds // What every ledger publishes.
+	crowd      int             // How many more customers each ledger has than usual.
 	autoAccept bool
 	foundAhead bool
 	sleepy     bool          // Wallets link only to the peers in use, as in a large network.
@@ -120,7 +121,7 @@ func (w *world) enrol() {
 	}
 	for _, l := range s.ledgers {
 		wallet := add(walletOf(l.id), config.Wallet, l.id)
-		wallet.Wallet = &config.WalletSettings{Customers: customers, AutoAccept: s.autoAccept, FoundAhead: s.foundAhead}
+		wallet.Wallet = &config.WalletSettings{Customers: customers + s.crowd, AutoAccept: s.autoAccept, FoundAhead: s.foundAhead}
 		wallet.Trust = w.pin(l.trust)
 		if s.sleepy {
 			wallet.Wallet.LinkToAll = 1
@@ -169,7 +170,7 @@ func (w *world) pin(t trust) *config.Trust {
 }
 
 func (w *world) genesis(ledger string) *config.LedgerSettings {
-	g := &config.LedgerSettings{Customers: customers, CustomerBalance: customerBalance, CustomerOwner: w.named[walletOf(ledger)].Identity()}
+	g := &config.LedgerSettings{Customers: customers + w.spec.crowd, CustomerBalance: customerBalance, CustomerOwner: w.named[walletOf(ledger)].Identity()}
 	if w.spec.flooded {
 		g.Accounts = append(g.Accounts, config.Account{Name: flooder, Owner: w.named[flooder].Identity(), Balance: customerBalance})
 	}

@@ -32,6 +32,7 @@ type world struct {
 	remits       bool           // Its seed is one of Remittances.
 
 	keepsFiles bool // Wallets and connectors may have their data folders after a crash.
+	unwatched  bool // Nothing is audited, which is many times quicker. It is for runs that only count payments and their times.
 	tickets    bool // Customers keep them.
 
 	now    protocol.Instant // The true time, which no node knows.

@@ -5,6 +5,7 @@ package admission
 import (
 	"time"
 
+	"example.com/relay/internal/flow"
 	"example.com/relay/internal/node"
 	"example.com/relay/protocol"
 )
@@ -12,32 +13,41 @@ import (
 // A Gate keeps an overloaded network useful. Past its capacity, queues grow until
 // every timeout fires, and the repeats then take the CPU that would drain them.
 //
-// So a wallet that has reason for care keeps only as many payments moving as it can finish in time: see Window.
-// The rest wait. A passing stall only delays them. If it lasts, the newest go first,
-// so that those which are paid are paid promptly, and the door turns away the excess.
+// So only as many payments move as a flow.Throttle allows. The rest wait, each in its account's line, and the accounts
+// take turns. In overload, new orders are refused unless they would soon have their turn. That costs no read or write.
 //
-// No account gets more than a part of the window, however wide that is. Its other payments
-// wait in a line of its own, and go when nobody else is waiting. So a flood puts only so
+// No account gets more than a part of the window, however wide that is. So a flood puts only so
 // many payments ahead of anyone else's, in every queue of the network.
 type Gate[P any] struct {
-	Window
 	Siege Siege
-	door  door
+	Load  Load
+
+	throttle flow.Throttle
+	usual    time.Duration // A moving average of what distance and commits need.
+	strain   node.Strain
+	wait     node.Wait
+	lasting  node.Wait        // The lesser of the last two, since one may come of a pause.
+	warm     protocol.Instant // Until then we have only just come back.
 
 	accounts             map[string]*Account[P] // Those that have payments open.
 	open, bulk, starting int
 
-	movers   int           // The accounts that have any moving.
-	queue    []*Place[P]   // Oldest first.
-	suspects []*Place[P]   // The same, for those that may be part of a siege.
-	through  []*Place[P]   // Those lately let in, in that order.
-	turns    []*Account[P] // Those that may have a payment to let in.
+	movers   int                   // The accounts that have any moving.
+	turns    []*Account[P]         // Those that may have a payment to let in.
+	suspects line[P]               // The payments that may be part of a siege.
+	through  flow.Ring[entrant[P]] // Those lately let in, in that order.
 }
 
-// New returns a gate that is wide open.
+// New returns a gate that is open.
 func New[P any]() *Gate[P] {
-	return &Gate[P]{Window: Window{size: MaxOpen}, accounts: map[string]*Account[P]{}}
+	return &Gate[P]{throttle: flow.NewThrottle(), accounts: map[string]*Account[P]{}}
 }
+
+// Size is how many payments may be moving.
+func (g *Gate[P]) Size() int { return g.throttle.Size() }
+
+// Moving is how many are.
+func (g *Gate[P]) Moving() int { return g.throttle.Moving() }
 
 // An Account is one sender's part of the gate. It lasts while the sender has a payment open.
 type Account[P any] struct {
@@ -46,7 +56,7 @@ type Account[P any] struct {
 
 	name                   string
 	open, starting, moving int
-	line                   []*Place[P] // Oldest first.
+	line                   line[P]
 	hasTurn                bool
 }
 
@@ -58,11 +68,15 @@ type Place[P any] struct {
 	Account *Account[P]
 
 	payment  P
+	offered  bool // It counts as demand, and has yet to be let in.
 	starting bool // Its ledger has yet to save it.
-	waits    bool // Entries in the queues are stale unless it does.
-	joined   protocol.Instant
-	letIn    protocol.Instant // Zero unless it is in the window.
-	distance time.Duration    // The part of its time in the window that load has no bearing on.
+	moving   bool // It is in the window.
+
+	line          *line[P] // Nil unless it waits.
+	before, after *Place[P]
+	joined        protocol.Instant
+	pass          flow.Pass     // Zero unless it is being timed.
+	distance      time.Duration // The part of that time that load has no bearing on.
 }
 
 // Joined is when the payment last began to wait.
@@ -71,12 +85,17 @@ func (p *Place[P]) Joined() protocol.Instant { return p.joined }
 // Distance is what Expect allowed for.
 func (p *Place[P]) Distance() time.Duration { return p.distance }
 
-// Leave ends its wait.
-func (p *Place[P]) Leave() { p.waits = false }
+// Rewind follows a clock that has gone back. Each place must be rewound too.
+func (g *Gate[P]) Rewind(by time.Duration) {
+	for i := range g.through.Len() {
+		e := g.through.At(i)
+		e.at = e.at.Add(-by)
+	}
+}
 
 // Rewind follows a clock that has gone back.
 func (p *Place[P]) Rewind(by time.Duration) {
-	for _, t := range []*protocol.Instant{&p.joined, &p.letIn} {
+	for _, t := range []*protocol.Instant{&p.joined, &p.pass.At} {
 		if *t != 0 {
 			*t = t.Add(-by)
 		}
@@ -93,18 +112,45 @@ const (
 	// and all heavy ones together stay far below the first number.
 	FewPayments = 256
 	MaxBulk     = 1 << 14
-	// MaxStarting bounds the payments that the ledger has yet to save, beyond as many as the window has let in.
-	MaxStarting = 8192
+	// MaxStarting bounds the payments that the ledger has yet to save. It is some seconds of all that a wallet
+	// can send, so that a failover fits. One account may have only AccountStarting.
+	MaxStarting     = 1 << 16
+	AccountStarting = 4096
+
+	// An account that has more than shortLine waiting is held up by its own orders, and adds no more to the others' wait.
+	shortLine = 8
 )
 
-// RoomFor reports whether an account may order another payment.
-func (g *Gate[P]) RoomFor(sender string) bool {
-	var open, starting int
-	if a := g.accounts[sender]; a != nil {
-		open, starting = a.open, a.starting
+// Admit reports whether an account may order another payment, which may be a suspect. So many others to its ledger are held up.
+func (g *Gate[P]) Admit(sender string, suspect bool, heldUp int) bool {
+	a := g.accounts[sender]
+	if a == nil {
+		a = new(Account[P])
 	}
 	fits := func(own, all, size int) bool { return own < (size-all+own)/2 }
-	return !g.shut() && fits(open, g.open, MaxOpen) && fits(starting, g.starting, MaxStarting+g.moving) && (open < FewPayments || fits(open-FewPayments, g.bulk, MaxBulk))
+	switch {
+	case !fits(a.open, g.open, MaxOpen), !fits(a.starting, g.starting, MaxStarting), a.starting >= AccountStarting:
+		return false
+	case a.open >= FewPayments && !fits(a.open-FewPayments, g.bulk, MaxBulk):
+		return false
+	}
+	ahead := len(g.turns) + heldUp
+	if suspect {
+		ahead += g.suspects.len
+	}
+	// The last places are for those that have least under way.
+	if g.Load.Pressure() < Overloaded || a.moving+a.line.len < max(g.Size()-g.Moving(), 0)+g.throttle.Backlog()-ahead {
+		return true
+	}
+	g.offer(a, false)
+	return false
+}
+
+func (g *Gate[P]) offer(a *Account[P], taken bool) (counted bool) {
+	if counted = a.line.len < shortLine; counted {
+		g.throttle.Offered(taken)
+	}
+	return counted
 }
 
 // Open gives a payment its place, whether or not there is room.
@@ -118,21 +164,28 @@ func (g *Gate[P]) Open(p *Place[P], payment P, sender string) {
 		g.bulk++
 	}
 	a.open, a.starting, g.open, g.starting = a.open+1, a.starting+1, g.open+1, g.starting+1
-	*p = Place[P]{Account: a, payment: payment, starting: true}
+	*p = Place[P]{Account: a, payment: payment, offered: g.offer(a, true), starting: true}
 }
 
 // Saved says that the payment no longer waits for its ledger to save it.
 func (g *Gate[P]) Saved(p *Place[P]) {
-	if p.starting {
+	if g.serve(p); p.starting {
 		p.starting = false
 		p.Account.starting--
 		g.starting--
 	}
 }
 
+func (g *Gate[P]) serve(p *Place[P]) {
+	if p.offered {
+		p.offered = false
+		g.throttle.Served()
+	}
+}
+
 // Close forgets a payment.
 func (g *Gate[P]) Close(p *Place[P]) {
-	p.Leave()
+	g.Leave(p)
 	g.Saved(p)
 	g.Park(p)
 	a := p.Account
@@ -145,34 +198,4 @@ func (g *Gate[P]) Close(p *Place[P]) {
 	case a.open >= FewPayments:
 		g.bulk--
 	}
-}
-
-// Step begins each of the wallet's steps.
-func (g *Gate[P]) Step(now protocol.Instant, input any) {
-	if g.began == 0 {
-		g.began = now
-	}
-	if strain, ok := input.(node.Strain); ok {
-		g.strain = strain
-	}
-}
-
-// EndRound follows the last of a round's steps. behind reports whether the notaries are.
-func (g *Gate[P]) EndRound(now protocol.Instant, behind func() bool) {
-	elapsed := now.Sub(g.adjusted).Abs()
-	if busy, due := g.timeRound(now); due {
-		g.Siege.ration(busy)
-		if now >= g.warm { // Until then the window is narrow by choice.
-			g.door.review(elapsed, busy, len(g.queue))
-		}
-		g.adjust(now, busy, behind())
-	}
-}
-
-// Wake is when the window may next make room for those that wait, or zero if none does.
-func (g *Gate[P]) Wake() protocol.Instant {
-	if len(g.queue)+len(g.turns)+len(g.suspects) == 0 {
-		return 0
-	}
-	return g.adjusted.Add(adjustEvery)
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/relay/internal/flow"
 	"example.com/relay/protocol"
 )
 
@@ -12,99 +13,69 @@ const (
 	// One account's part is at most half the window, and this. The network works through so many in a tenth of a second.
 	MaxPart     = 256
 	smallPart   = 8 // One in this many places.
-	fewAccounts = Headroom / 2
+	fewAccounts = flow.Headroom / 2
+	// MaxTransit is how long a payment may keep its place in the window, beyond what its distance needs.
+	MaxTransit = 2 * time.Second
 )
 
 // Join has a payment wait for a place in the window.
 func (g *Gate[P]) Join(now protocol.Instant, p *Place[P]) {
-	p.waits, p.joined = true, now
-	g.queue = append(g.queue, p)
-	g.door.growth++
+	g.Leave(p)
+	p.joined = now
+	p.Account.line.push(p)
+	g.review(p.Account)
 }
 
-// Overloaded reports whether payments are being kept waiting, and not only by a burst. Suspects hold up no prompt one.
-func (g *Gate[P]) Overloaded(now protocol.Instant, prompt bool) bool {
-	stuck := func(queue []*Place[P]) bool { return len(queue) > 0 && now.Sub(queue[0].joined) > TransitTime }
-	return stuck(g.queue) || !prompt && (stuck(g.suspects) || len(g.suspects) >= MaxSuspects)
+// Leave ends a payment's wait.
+func (g *Gate[P]) Leave(p *Place[P]) {
+	if p.line != nil {
+		p.line.remove(p)
+	}
 }
 
 // Stuck takes out of the window, and yields, each payment that has been in it for far too long. Nothing has overtaken it, so everything is slow.
 func (g *Gate[P]) Stuck(now protocol.Instant) iter.Seq[P] {
 	return func(yield func(P) bool) {
-		stuck := now.Add(-g.longestTransit(now))
+		stuck := now.Add(-MaxTransit - 2*g.usual)
+		if g.stampede(now) {
+			stuck = stuck.Add(-g.Lag()) // Until then it is still costing the machine.
+		}
 		for p := g.parkOlder(stuck); p != nil; p = g.parkOlder(stuck) {
-			if g.learn(now, MaxTransit); !yield(p.payment) {
+			if g.throttle.Lasted(now, p.pass, MaxTransit); !yield(p.payment) {
 				return
 			}
 		}
 	}
 }
 
-// Next moves the newest payment that waits into the window, if there is room.
+// Next moves the payment whose turn it is into the window, if there is room.
 func (g *Gate[P]) Next(now protocol.Instant) (payment P, ok bool) {
-	g.curbStampede(now)
-	p := g.newest(&g.queue, int(g.size), g.heldByFew())
-	if p == nil {
-		p = g.nextInLine()
+	if g.stampede(now) && g.Size() > g.Moving()+starvedHeadroom {
+		g.throttle.Resize(g.Moving() + starvedHeadroom)
 	}
+	p := g.nextInLine()
 	if p == nil {
 		p = g.nextSuspect()
 	}
 	if p == nil {
 		return payment, false
 	}
+	g.Leave(p)
 	a := p.Account
-	if a.moving == 0 {
+	if a.moving++; a.moving == 1 {
 		g.movers++
 	}
-	p.waits, p.letIn, g.through = false, now, append(g.through, p)
-	g.moving, a.moving = g.moving+1, a.moving+1
-	g.door.growth--
+	p.pass, p.moving = g.throttle.Enter(now), true
+	g.through.Push(entrant[P]{p, now})
 	g.review(a)
 	return p.payment, true
 }
 
-// heldByFew reports whether so few accounts have payments in the window that, if it is full, the trouble may be theirs alone.
-// Any other account may then have one beyond it. In real overload the window is shared by many, and this adds nothing.
-func (g *Gate[P]) heldByFew() bool { return g.movers < min(int(g.size), fewAccounts) }
-
-// newest takes the last payment of a queue that may move, if fewer than so many are moving, or if it may go beyond that.
-func (g *Gate[P]) newest(queue *[]*Place[P], window int, beyond bool) *Place[P] {
-	trim(queue)
-	for last := len(*queue) - 1; last >= 0 && (g.moving < window || beyond); last-- {
-		p := (*queue)[last]
-		(*queue)[last], *queue = nil, (*queue)[:last]
-		if !p.waits {
-			continue
-		}
-		a := p.Account
-		if len(a.line) == 0 && (a.moving == 0 || g.moving < window && g.mayMove(a)) {
-			return p
-		}
-		a.line = append(a.line, p)
-		g.review(a)
-	}
-	return nil
-}
-
-// trim drops the stale entries at the front of a queue.
-func trim[P any](queue *[]*Place[P]) {
-	for len(*queue) > 0 && !(*queue)[0].waits {
-		shift(queue)
-	}
-}
-
-func shift[T any](queue *[]*T) (first *T) {
-	first, (*queue)[0], *queue = (*queue)[0], nil, (*queue)[1:]
-	return first
-}
-
-// nextInLine takes the oldest payment of the account whose turn it is.
+// nextInLine takes the turn of the next account that can use one, and returns its oldest payment.
 func (g *Gate[P]) nextInLine() *Place[P] {
 	for a := g.nextTurn(); a != nil; a = g.nextTurn() {
-		a.hasTurn = false
-		if trim(&a.line); len(a.line) > 0 && g.mayMove(a) {
-			return shift(&a.line)
+		if a.hasTurn = false; a.line.first != nil && g.mayMove(a) {
+			return a.line.first
 		}
 	}
 	return nil
@@ -112,74 +83,136 @@ func (g *Gate[P]) nextInLine() *Place[P] {
 
 // nextTurn takes the turn of an account that has a place in the window or beyond it, or returns nil.
 func (g *Gate[P]) nextTurn() *Account[P] {
+	i := -1
 	switch {
 	case len(g.turns) == 0:
-	case g.moving < int(g.size):
-		return shift(&g.turns)
+	case g.Moving() < g.Size():
+		i = 0
 	case g.heldByFew():
-		if i := slices.IndexFunc(g.turns, func(a *Account[P]) bool { return a.moving == 0 }); i >= 0 {
-			a := g.turns[i]
-			g.turns = slices.Delete(g.turns, i, i+1)
-			return a
-		}
+		i = slices.IndexFunc(g.turns, func(a *Account[P]) bool { return a.moving == 0 })
 	}
-	return nil
+	if i < 0 {
+		return nil
+	}
+	a := g.turns[i]
+	copy(g.turns[1:], g.turns[:i])
+	if g.turns[0] = nil; len(g.turns) == 1 {
+		g.turns = g.turns[:0] // As a rule nobody waits, and this keeps the room for the next.
+	} else {
+		g.turns = g.turns[1:]
+	}
+	return a
 }
+
+// heldByFew reports whether so few accounts have payments in the window that, if it is full, the trouble may be theirs alone.
+// Any other account may then have one beyond it. In real overload the window is shared by many, and this adds nothing.
+func (g *Gate[P]) heldByFew() bool { return g.movers < min(g.Size(), fewAccounts) }
 
 // mayMove reports whether an account has less than its part. As in a flow.Room it may hold
 // no more than is left free, or two whose payments are stuck would fill the window. But the
 // window is meant to be full in overload, and then any account may have a small part.
 func (g *Gate[P]) mayMove(a *Account[P]) bool {
-	return a.moving < min(max(int(g.size)-g.moving, int(g.size)/smallPart, 1), MaxPart)
+	return a.moving < min(max(g.Size()-g.Moving(), g.Size()/smallPart, 1), MaxPart)
 }
 
 // review follows each change to an account, and gives it a turn if it can use one.
 func (g *Gate[P]) review(a *Account[P]) {
-	if trim(&a.line); !a.hasTurn && len(a.line) > 0 && g.mayMove(a) {
+	if !a.hasTurn && a.line.first != nil && g.mayMove(a) {
 		a.hasTurn, g.turns = true, append(g.turns, a)
 	}
 }
 
-// Expect notes what distance and commits need of a payment's time. Strangers' listings say how much, so it is bounded.
-// Below TransitTime it counts for less, down to nothing at half, so that load which has crept into the figures does not widen the window.
+// Expect says that a payment is being locked, and what distance and commits need of its time.
+// Strangers' listings say how much, so it is bounded.
+// Below the target it counts for less, down to nothing at half, so that load which has crept into the figures does not widen the window.
 func (g *Gate[P]) Expect(p *Place[P], d time.Duration) {
-	p.distance = min(d, max(2*d-TransitTime, 0), 2*MaxTransit)
+	g.serve(p)
+	p.distance = min(d, max(2*d-flow.Target, 0), 2*MaxTransit)
 	g.usual += (p.distance - g.usual) / 16
 }
+
+// Usual is what distance and commits have lately needed of a payment's time.
+func (g *Gate[P]) Usual() time.Duration { return g.usual }
 
 // Arrived parks a payment that is paid or waits on its receiver, and those that it
 // has overtaken by far. They wait on a slow ledger or a staller, not on the machine,
 // and must not keep out payments that go another way.
 func (g *Gate[P]) Arrived(now protocol.Instant, p *Place[P]) {
-	if p.letIn != 0 {
-		g.door.arrivals = true
-		g.learn(now, now.Sub(p.letIn)-p.distance)
-		for overtaken := p.letIn.Add(-TransitTime - 2*g.usual); g.parkOlder(overtaken) != nil; {
+	if p.pass.At != 0 {
+		g.throttle.Ended(now, p.pass, max(now.Sub(p.pass.At)-p.distance, waitShare*time.Duration(g.lasting)))
+		overtaken := p.pass.At.Add(-flow.Target - 2*g.usual)
+		for slow := g.parkOlder(overtaken); slow != nil; slow = g.parkOlder(overtaken) {
+			slow.pass = flow.Pass{} // Its time says nothing of the others'.
 		}
 	}
 	g.Park(p)
 }
 
-// Park takes a payment out of the window.
+// Park takes a payment out of the window, and learns nothing from it.
 func (g *Gate[P]) Park(p *Place[P]) {
-	if p.letIn == 0 {
+	g.exit(p)
+	p.pass = flow.Pass{}
+}
+
+func (g *Gate[P]) exit(p *Place[P]) {
+	if !p.moving {
 		return
 	}
 	a := p.Account
-	p.letIn, g.moving, a.moving = 0, g.moving-1, a.moving-1
-	if a.moving == 0 {
+	if p.moving, a.moving = false, a.moving-1; a.moving == 0 {
 		g.movers--
 	}
+	g.throttle.Exit()
 	g.review(a)
 }
 
-// parkOlder parks the next payment that was let in before some time, or returns nil.
+// An entrant is a payment that was let in at some time. It is stale if that has left the window since.
+type entrant[P any] struct {
+	*Place[P]
+	at protocol.Instant
+}
+
+// parkOlder takes out of the window the next payment that was let in before some time, or returns nil.
 func (g *Gate[P]) parkOlder(than protocol.Instant) *Place[P] {
-	for len(g.through) > 0 && g.through[0].letIn < than {
-		if p := shift(&g.through); p.letIn != 0 {
-			g.Park(p)
-			return p
+	for g.through.Len() > 0 {
+		e := *g.through.At(0)
+		live := e.moving && e.pass.At == e.at
+		if live && e.at >= than {
+			break
+		}
+		if g.through.Pop(); live {
+			g.exit(e.Place)
+			return e.Place
 		}
 	}
 	return nil
+}
+
+// A line is some payments that wait, oldest first. A payment is in one line at most.
+type line[P any] struct {
+	first, last *Place[P]
+	len         int
+}
+
+func (l *line[P]) push(p *Place[P]) {
+	if p.line, p.before = l, l.last; l.last == nil {
+		l.first = p
+	} else {
+		l.last.after = p
+	}
+	l.last, l.len = p, l.len+1
+}
+
+func (l *line[P]) remove(p *Place[P]) {
+	if p.before == nil {
+		l.first = p.after
+	} else {
+		p.before.after = p.after
+	}
+	if p.after == nil {
+		l.last = p.before
+	} else {
+		p.after.before = p.before
+	}
+	p.line, p.before, p.after, l.len = nil, nil, nil, l.len-1
 }

@@ -18,12 +18,12 @@ type Siege struct {
 }
 
 const (
-	// spare is how busy a wallet may be and still take on more of a siege. It is well short of swamped, or everybody would wait.
-	spare = swamped * 2 / 3
+	// spare is how long a wallet's inputs may wait while it takes on more of a siege.
+	spare = OverWait / 4
 	// A destination is besieged while more payments than this find it full each second, and for two seconds after.
 	Besiegers = 8
 	// MaxSuspects bounds their queue. They are among the starting ones, and must leave room for new orders.
-	MaxSuspects = MaxStarting / 4
+	MaxSuspects = 2048
 )
 
 // Full notes that a payment has found every route to a destination full.
@@ -38,10 +38,10 @@ func (s *Siege) Besieged(now protocol.Instant, destination string) bool {
 }
 
 // ration halves the rate while the wallet is too busy, and lets it grow otherwise.
-func (s *Siege) ration(busy float64) {
+func (s *Siege) ration(busy bool) {
 	const least = 8
 	switch {
-	case busy > spare:
+	case busy:
 		s.most = max(s.admitted/2, least)
 	case s.most < MaxSuspects:
 		s.most += s.most / 4
@@ -53,36 +53,48 @@ func (s *Siege) ration(busy float64) {
 
 // Suspect is Join for a payment that may be part of a siege. Call Evict first.
 func (g *Gate[P]) Suspect(now protocol.Instant, p *Place[P]) {
-	p.waits, p.joined = true, now
-	g.suspects = append(g.suspects, p)
+	g.Leave(p)
+	p.joined = now
+	g.suspects.push(p)
 }
 
 // Clear lets a suspect wait with the others.
-func (g *Gate[P]) Clear(p *Place[P]) { g.queue = append(g.queue, p) }
+func (g *Gate[P]) Clear(p *Place[P]) {
+	if p.line == &g.suspects {
+		g.Join(p.joined, p)
+	}
+}
+
+// SuspectsWait reports whether they are being kept waiting, and not only by a burst.
+func (g *Gate[P]) SuspectsWait(now protocol.Instant) bool {
+	return g.suspects.len >= MaxSuspects || g.suspects.len > 0 && now.Sub(g.suspects.first.joined) > flow.Target
+}
 
 // Evict makes room for a suspect, and yields those that lose their places. They are the oldest, which would go last.
 // While the oldest may yet be cleared, the queue may grow to twice its size first.
 func (g *Gate[P]) Evict(mayBeCleared func(P) bool) iter.Seq[P] {
 	return func(yield func(P) bool) {
-		for len(g.suspects) >= MaxSuspects {
-			oldest := g.suspects[0]
-			if oldest.waits && mayBeCleared(oldest.payment) && len(g.suspects) < 2*MaxSuspects {
+		for g.suspects.len >= MaxSuspects {
+			oldest := g.suspects.first
+			if mayBeCleared(oldest.payment) && g.suspects.len < 2*MaxSuspects {
 				return
 			}
-			if shift(&g.suspects); oldest.waits && !yield(oldest.payment) {
+			if g.Leave(oldest); !yield(oldest.payment) {
 				return
 			}
 		}
 	}
 }
 
+// nextSuspect returns the newest, if it may move. One whose account has its part already waits in that account's line.
 func (g *Gate[P]) nextSuspect() *Place[P] {
-	if len(g.suspects) == 0 || g.Siege.most != 0 && g.Siege.admitted >= g.Siege.most {
-		return nil
+	for g.suspects.len > 0 && g.Moving() < g.Size()/2 && (g.Siege.most == 0 || g.Siege.admitted < g.Siege.most) {
+		p := g.suspects.last
+		if p.Account.line.len == 0 && g.mayMove(p.Account) {
+			g.Siege.admitted++
+			return p
+		}
+		g.Clear(p)
 	}
-	p := g.newest(&g.suspects, int(g.size)/2, false)
-	if p != nil {
-		g.Siege.admitted++
-	}
-	return p
+	return nil
 }

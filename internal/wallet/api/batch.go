@@ -23,7 +23,7 @@ func (s *server) batch(r *request) (any, error) {
 	var ordersFailed, answersFailed error
 	var ordering sync.WaitGroup
 	if len(b.Orders) > 0 {
-		ordering.Go(func() { result.Orders, ordersFailed = s.takeOrders(r, open, b.Orders) })
+		ordering.Go(func() { result.Orders, ordersFailed = s.takeOrders(r, b.Orders) })
 	}
 	if len(b.Accept)+len(b.Decline) > 0 {
 		result.Accept, result.Decline, answersFailed = s.answerOffers(r, b.Accept, b.Decline)
@@ -33,7 +33,7 @@ func (s *server) batch(r *request) (any, error) {
 }
 
 func (s *server) readBatch(r *request, open int) (b client.Batch, err error) {
-	if err := r.decodeUnless(&b, func(body []byte) error { return shedUnread(body, open, s.core.gauge.Lag()) }); err != nil {
+	if err := r.decodeUnless(&b, func(body []byte) error { return shedUnread(body, open, s.core.load.Pressure()) }); err != nil {
 		return b, err
 	}
 	if items := len(b.Orders) + len(b.Accept) + len(b.Decline); items > client.MaxBatch {
@@ -46,10 +46,8 @@ func (s *server) readBatch(r *request, open int) (b client.Batch, err error) {
 }
 
 // takeOrders returns the refusals of the orders that were not taken in, by their places.
-func (s *server) takeOrders(r *request, open int, orders []client.Order) (map[int]*client.Error, error) {
-	spared, leave := s.spare(r, open, orders)
-	defer leave()
-	return askOrShed(r.Context(), s.core, spared, unlessHalted(func(w *wallet.Wallet, done wallet.Answer[map[int]*client.Error]) {
+func (s *server) takeOrders(r *request, orders []client.Order) (map[int]*client.Error, error) {
+	return ask(r.Context(), s.core, unlessHalted(func(w *wallet.Wallet, done wallet.Answer[map[int]*client.Error]) {
 		w.Take(gone(r.Context()), orders, r.mayUse, func(refused map[int]*client.Error) { done(refused, nil) })
 	}))
 }

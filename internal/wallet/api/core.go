@@ -7,6 +7,7 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet"
+	"example.com/relay/internal/wallet/admission"
 	"example.com/relay/internal/wallet/bank"
 	"example.com/relay/internal/wallet/outcomes"
 	"example.com/relay/internal/wallet/state"
@@ -19,6 +20,7 @@ import (
 type core struct {
 	shell  *node.Shell
 	gauge  *wallet.Gauge
+	load   *admission.Load
 	rescue func(protocol.Instant, []protocol.PaymentID, string, func(protocol.PublicKey, wire.Value)) []protocol.PaymentID
 	now    func() protocol.Instant
 

@@ -56,7 +56,7 @@ func appendPayment(text []byte, p *client.Payment) []byte {
 	if f := p.Failure; f != nil {
 		text = out.String(text, `,"failure":{"code":`, f.Code)
 		text = out.String(text, `,"message":`, f.Message)
-		text = append(out.SomeString(text, `,"by":`, f.By), '}')
+		text = append(out.SomeInt(out.SomeString(text, `,"by":`, f.By), `,"retry_after_ms":`, f.RetryAfterMS), '}')
 	}
 	if len(p.Receipt) > 0 {
 		text = append(append(text, `,"receipt":`...), p.Receipt...)

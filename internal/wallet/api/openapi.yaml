@@ -27,6 +27,11 @@ info:
 
     GET /readyz takes no token, and answers 200 only while this node serves. A wallet may have a second node, which then does not.
 
+    When many accounts together order more than can be paid, the excess gets `busy` at once, with
+    `retry_after_ms`. Reads of a payment then wait their turn for up to a second, and may get
+    `busy` too, unless they have `wait=true`. Events and answers to offers are never held back.
+    A call with orders in it waits for the ledger, so do not have an acceptance wait for that call.
+
     A wallet may also speak Open Payments 1.3 under /op/, which has a specification of its own.
 servers: [{url: /, description: The wallet that serves this document.}]
 security: [{token: []}]
@@ -779,3 +784,4 @@ components:
         code: {type: string, description: "A stable name, such as no_liquidity."}
         message: {type: string}
         by: {type: string, description: "The member that refused, stalled or did not answer. If there are several, this is the first, and the message names the others."}
+        retry_after_ms: {type: integer, description: "Comes with busy when there was no room for an order or a read. The call had no effect, and may be repeated after so long. If a whole call is refused, the header Retry-After says the same in seconds."}

@@ -48,6 +48,9 @@ func (s *server) serve(h handler) http.HandlerFunc {
 		case refused && (refusal.Code == string(protocol.Busy) || refusal.Code == string(protocol.Unavailable)) && call.fromEventSource():
 			panic(http.ErrAbortHandler) // It tries again after a broken connection, and never after a refusal.
 		case refused:
+			if refusal.RetryAfterMS > 0 {
+				w.Header().Set("Retry-After", strconv.FormatInt((refusal.RetryAfterMS+999)/1000, 10))
+			}
 			answer(w, status(refusal), refusal)
 		case err != nil:
 			// The call may yet take effect, and any answer would say that it has not.

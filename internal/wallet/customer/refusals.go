@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"example.com/relay/client"
 	"example.com/relay/protocol"
@@ -99,3 +100,11 @@ var explanations = map[protocol.Refusal]string{
 
 // Explained reports whether we have words of our own for a refusal.
 func Explained(refusal protocol.Refusal) bool { return explanations[refusal] != "" }
+
+// RetryAfter is how long a caller is asked to wait before it repeats a call that found no room. The window turns over twice in that time.
+const RetryAfter = time.Second
+
+// Later refuses a call that has had no effect, and may well succeed if it is repeated.
+func Later(why string) *client.Error {
+	return &client.Error{Code: string(protocol.Busy), Message: why, RetryAfterMS: RetryAfter.Milliseconds()}
+}

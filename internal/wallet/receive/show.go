@@ -202,12 +202,10 @@ func (r *Receiver) show(o *offer) {
 		o.next.previous = o
 	}
 	r.display.lists[o.escrow.Payee] = list{o, l.len + 1}
-	r.Gauge.count(o, 1)
 }
 
 func (r *Receiver) unlist(o *offer) {
 	r.notifyOffer(o, false)
-	r.Gauge.count(o, -1)
 	if o.previous == nil && o.next == nil {
 		delete(r.display.lists, o.escrow.Payee)
 		return

@@ -1,6 +1,12 @@
 package send
 
-import "example.com/relay/protocol"
+import (
+	"example.com/relay/internal/wallet/admission"
+	"example.com/relay/protocol"
+)
+
+// Load returns what any goroutine may know of the gate.
+func (s *Sender) Load() *admission.Load { return &s.gate.Load }
 
 // admit has a payment wait at the gate, which as a rule lets it through at once.
 func (s *Sender) admit(p *payment) {
@@ -56,7 +62,9 @@ func (s *Sender) waitUntil(at protocol.Instant, p *payment) {
 // besiege has a payment wait as a suspect, and turns away any that it displaces.
 func (s *Sender) besiege(p *payment) {
 	for oldest := range s.gate.Evict(func(p *payment) bool { return p.open > 0 && !s.mayBePrompt(p) }) {
-		if !s.mayBePrompt(oldest) {
+		if s.mayBePrompt(oldest) {
+			s.gate.Join(s.now, &oldest.place)
+		} else {
 			s.waitUntil(s.now, oldest)
 		}
 	}

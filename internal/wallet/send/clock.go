@@ -13,6 +13,7 @@ import (
 func (s *Sender) rewind(by time.Duration) {
 	s.timers.Rewind(by)
 	s.hesitations.Rewind(by)
+	s.gate.Rewind(by)
 	s.traces.Rewind(by)
 	s.intakes.Rewind(by)
 	var misdated []*payment

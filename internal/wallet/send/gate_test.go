@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"example.com/relay/internal/flow"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet/admission"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
 
@@ -72,14 +72,13 @@ func TestDistanceIsNotTakenForOverload(t *testing.T) {
 
 func TestOverloadKeepsThoseLetInPrompt(t *testing.T) {
 	m := newMill(t, 100*time.Millisecond, time.Millisecond, 2*admission.OverStrain) // At most 1,000 a second.
-	if waiting, transit := m.run(8*time.Second, 20); waiting == 0 || transit < admission.TransitTime*3/4 || transit > admission.TransitTime*5/4 {
+	if waiting, transit := m.run(8*time.Second, 20); waiting == 0 || transit < flow.Target*3/4 || transit > flow.Target*5/4 {
 		t.Errorf("%d wait, and the others take %v", waiting, transit)
 	}
 }
 
 // The same overload, but the queue is in the network, and no machine is short of CPU.
 func TestACongestedNetworkKeepsThoseLetInPrompt(t *testing.T) {
-	bugs.Open(t, 412, bugs.Always)
 	m := newMill(t, 100*time.Millisecond, time.Millisecond, 0)
 	if waiting, transit := m.run(20*time.Second, 20); transit > admission.MaxTransit {
 		t.Errorf("%d wait, and the others take %v", waiting, transit)
@@ -88,13 +87,13 @@ func TestACongestedNetworkKeepsThoseLetInPrompt(t *testing.T) {
 
 func TestPaymentsThatNeverArriveNarrowTheWindow(t *testing.T) {
 	m := newMill(t, time.Hour, 0, 2*admission.OverStrain)
-	if m.run(4*admission.MaxTransit, 10); m.gate.Size() > admission.Headroom/2 {
+	if m.run(4*admission.MaxTransit, 10); m.gate.Size() > flow.Headroom/2 {
 		t.Errorf("the window is still %d", m.gate.Size())
 	}
 }
 
 func TestSlowPaymentsDoNotCloseTheGateOfAnIdleMachine(t *testing.T) {
-	m := newMill(t, 2*admission.TransitTime, 0, 0)
+	m := newMill(t, 2*flow.Target, 0, 0)
 	if waiting, _ := m.run(10*time.Second, 10); waiting > 0 {
 		t.Errorf("%d wait", waiting)
 	}
@@ -102,11 +101,11 @@ func TestSlowPaymentsDoNotCloseTheGateOfAnIdleMachine(t *testing.T) {
 
 func TestNotariesThatAreBehindCloseItIfOneMustBeHonest(t *testing.T) {
 	waiting := func(f int) int {
-		m := newMill(t, 100*time.Millisecond, time.Millisecond, 0)
+		m := newMill(t, 2*flow.Target, 0, 0) // Its payments' times alone would not close it.
 		m.Config.Trust.F = f
 		m.Market.Reload(m.Config)
 		m.Round("N", &protocol.Charters{Behind: true})
-		waiting, _ := m.run(5*time.Second, 20)
+		waiting, _ := m.run(10*time.Second, 10)
 		return waiting
 	}
 	if honest, doubtful := waiting(0), waiting(1); honest == 0 || doubtful > 0 {
@@ -130,30 +129,22 @@ func TestAPaymentKeepsItsPlaceWhileItWaitsForItsVerdict(t *testing.T) {
 func TestAWalletThatComesBackWidensOnlyForPromptPayments(t *testing.T) {
 	windowAfter := func(transit time.Duration) int {
 		m := newMill(t, transit, 0, 0)
-		m.gate.StartSlowly(m.now, admission.Headroom)
+		m.gate.StartSlowly(m.now, flow.Headroom)
 		m.run(5*time.Second, 20)
 		return m.gate.Size()
 	}
-	if slow, prompt := windowAfter(2*admission.TransitTime), windowAfter(admission.TransitTime/2); slow > admission.Headroom || prompt < 4*admission.Headroom {
+	if slow, prompt := windowAfter(2*flow.Target), windowAfter(flow.Target/2); slow > flow.Headroom || prompt < 4*flow.Headroom {
 		t.Errorf("the window is %d after slow payments, and %d after prompt ones", slow, prompt)
 	}
 }
 
-func TestABusyWalletNarrowsItsWindow(t *testing.T) {
-	c, now := newCounter(t), clock
-	const period = 10 * time.Millisecond // Rounds are short however far behind it is.
-	windowAfter := func(round time.Duration) int {
-		for end := now.Add(time.Second); now < end; now = now.Add(period) {
-			c.Step(now, "", nil)
-			c.Ready(now.Add(round))
+func TestAWalletWhoseInputsWaitNarrowsItsWindow(t *testing.T) {
+	for wait, want := range map[node.Wait]bool{admission.OverWait: false, 2 * admission.OverWait: true} {
+		c := newCounter(t)
+		c.Round("", wait)
+		if c.At(time.Second); (c.gate.Size() == flow.Headroom) != want {
+			t.Errorf("with waits of %v and nothing moving, the window is %d", time.Duration(wait), c.gate.Size())
 		}
-		return c.gate.Size()
-	}
-	if window := windowAfter(period / 2); window != admission.MaxOpen {
-		t.Errorf("the window is %d, though it keeps up", window)
-	}
-	if window := windowAfter(period * 9 / 10); window != admission.Headroom {
-		t.Errorf("the window is %d, though it is behind and has nothing moving", window)
 	}
 }
 

@@ -57,10 +57,10 @@ func (s *Sender) keepOverdue() {
 	}
 }
 
-// aboutToLock reports whether an order has only just been taken, and waits for answers that are not overdue. Under load those take
+// aboutToLock reports whether an order has only just been taken, and waits for its turn or for answers that are not overdue. Under load those take
 // longer than keepBatchAfter. To keep it would then add a read, a row and its deletion to each payment, just when there is no time for them.
 func (s *Sender) aboutToLock(p *payment) bool {
-	return (p.stage == funding || p.stage == proposing) && s.now.Sub(p.ordered).Abs() < answerTime
+	return (p.stage == queued && p.giveUp == 0 || p.stage == funding || p.stage == proposing) && s.now.Sub(p.ordered).Abs() < answerTime
 }
 
 // unplaced reports whether an order is neither in a slot nor on its way to one.

@@ -186,5 +186,6 @@ func (s *Sender) attribute(n *note, why failure) failure {
 func (f failure) again() *client.Error {
 	e := f.explain()
 	e.Message += "; send the same order again shortly"
+	e.RetryAfterMS = customer.RetryAfter.Milliseconds()
 	return e
 }

@@ -86,14 +86,13 @@ func (s *Sender) endHesitations() {
 func (s *Sender) noRoom(o *order) *client.Error {
 	s.endHesitations()
 	fits := func(class string) bool { return s.shares.hesitating.Fits(class, 1, o.Sender) }
-	busy := failure{protocol.Busy, s.config.Name}
 	switch stuck := &s.shares.stuck; {
-	case !s.gate.RoomFor(o.Sender):
-		return busy.again()
+	case !s.gate.Admit(o.Sender, s.gate.Siege.Besieged(s.now, o.Receiver.Ledger) && !s.automatic(o.Receiver), s.shares.heldUp.Held(o.Receiver.Ledger)):
+		return s.busy
 	case stuck.Total() >= stuck.Size && stuck.Held(o.Receiver.Ledger) > 0 && !(fits("true") && fits("false")):
-		refusal := busy.again()
+		refusal := *s.busy
 		refusal.Message = "payments to " + o.Receiver.Ledger + " are held up, and " + refusal.Message
-		return refusal
+		return &refusal
 	}
 	return nil
 }

@@ -48,8 +48,9 @@ type payment struct {
 	wake             protocol.Instant // When its timer was set to fire. Zero if it has none.
 
 	turn          turn
-	needsApproval bool // Its receiver's wallet has declined a prompt attempt.
-	serial        bool // Its attempts lock hop by hop.
+	heldUpTo      string // Its name in shares.heldUp. Its slot may turn out to have another order.
+	needsApproval bool   // Its receiver's wallet has declined a prompt attempt.
+	serial        bool   // Its attempts lock hop by hop.
 
 	proposal
 	locking

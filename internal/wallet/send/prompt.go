@@ -17,9 +17,13 @@ const (
 
 // mayBePrompt reports whether the receiver's wallet has said that this account accepts automatically, or that all do.
 func (s *Sender) mayBePrompt(p *payment) bool {
-	wallet := s.market.WalletOf(p.Order.Receiver.Ledger)
+	return !p.needsApproval && s.automatic(p.Order.Receiver)
+}
+
+func (s *Sender) automatic(receiver protocol.Address) bool {
+	wallet := s.market.WalletOf(receiver.Ledger)
 	all := wallet != nil && wallet.Listing() != nil && wallet.Listing().Standing
-	return !p.needsApproval && (all || s.standing.Get(p.Order.Receiver)) && !s.shares.stalling.has(s.now, p.Order.Receiver.Ledger)
+	return (all || s.standing.Get(receiver)) && !s.shares.stalling.has(s.now, receiver.Ledger)
 }
 
 // noteStanding takes the answer to an invitation.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/flow"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet/admission"
 	"example.com/relay/internal/wallet/customer"
@@ -20,7 +21,8 @@ func TestOnlySoManyPaymentsWaitForAPeerToComeBack(t *testing.T) {
 	c := newCounter(t)
 	c.Round("B/wallet", node.Down{})
 	refused, closed := 0, 0
-	for i := range maxHesitating/2 + maxStuck + 10 { // One sender has half the room of those that look again soon.
+	c.shares.stuck.Size = 2048                                  // So that one sender can fill it.
+	for i := range maxHesitating/2 + c.shares.stuck.Size + 10 { // One sender has half the room of those that look again soon.
 		if refusal := c.pay("A:0", fmt.Sprint(i), "B:0"); refusal != nil && refusal.Code == string(protocol.Busy) {
 			refused++
 		}
@@ -103,10 +105,10 @@ func TestAWalletThatComesBackStartsSlowly(t *testing.T) {
 	c := newCounter(t)
 	c.CaughtUp(1)
 	c.Round("A/0", &protocol.Changes{Stream: 1, Live: true, Cursor: 1})
-	for i := range 2 * admission.Headroom {
+	for i := range 2 * flow.Headroom {
 		c.pay(fmt.Sprint("A:", i%10), fmt.Sprint(i), "B:0")
 	}
-	if c.Round(""); len(sent[*protocol.Propose](c)) != admission.Headroom {
+	if c.Round(""); len(sent[*protocol.Propose](c)) != flow.Headroom {
 		t.Errorf("it began %d payments at once", len(sent[*protocol.Propose](c)))
 	}
 }

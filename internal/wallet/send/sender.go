@@ -9,6 +9,7 @@ package send
 import (
 	"cmp"
 
+	"example.com/relay/client"
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/flow"
 	"example.com/relay/internal/ledgerclient"
@@ -70,6 +71,7 @@ type Sender struct {
 	tenure
 	sweeping
 	gate       *admission.Gate[*payment]
+	busy       *client.Error // What every order gets that the gate does not admit.
 	shares     shares
 	counts     counts
 	committees receipt.Committees
@@ -87,6 +89,7 @@ func New(c *config.Node, out *node.Outbox, home *customer.Home, ledgers *ledgerc
 	}
 	s.tidy = s.mark(0)
 	s.sealing.init(letters.New(c, home.Ledger.ID))
+	s.busy = failure{protocol.Busy, c.Name}.again()
 	return s
 }
 
@@ -108,7 +111,7 @@ func (s *Sender) Reload(c *config.Node) {
 
 // Step takes every input of the wallet, and acts on those that are for a sender. from is nil unless it is a peer's.
 func (s *Sender) Step(from *market.Peer, input any) {
-	s.gate.Step(s.now, input)
+	s.gate.Step(input)
 	if from == nil {
 		return
 	}
@@ -141,7 +144,7 @@ func (s *Sender) CaughtUp(cursor uint64) {
 	s.sweep(&sweep{from: cursor + 1, later: map[paymentKey]bool{}})
 	s.started, s.first = s.now, cursor == 0
 	if cursor > 0 { // Otherwise the ledger is new, and nobody has been waiting.
-		s.gate.StartSlowly(s.now, admission.Headroom)
+		s.gate.StartSlowly(s.now, flow.Headroom)
 	}
 }
 

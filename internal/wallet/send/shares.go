@@ -12,6 +12,7 @@ import (
 // Shares divide the room for payments that are held up, so that no account takes it all.
 type shares struct {
 	hesitating flow.Room // By whether they are prompt, and then by account.
+	heldUp     flow.Room // All that pause or wait their turn, by their receivers' ledgers. It only counts.
 	stuck      flow.Room // Those that pause beyond that room, by their receivers' ledgers.
 	// Those that wait their turn at a connector, by whether they are prompt, which a griefer's cannot be.
 	waiting map[bool]*flow.Room
@@ -33,7 +34,7 @@ const (
 	// again, and as many more would gather behind them, without end.
 	maxHesitating = 1024
 	// Those that wait their turn are among the starting ones, and must leave room for new orders.
-	maxWaiting = admission.MaxStarting / 4
+	maxWaiting = 2048
 	maxStuck   = admission.MaxStarting / 4
 	maxProbing = 8192 // For each ledger.
 )

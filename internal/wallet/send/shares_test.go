@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/flow"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet/admission"
 	"example.com/relay/internal/wallet/customer"
@@ -26,7 +27,7 @@ func (c *counter) hold(sender, key string) *payment {
 }
 
 func TestAFloodTakesOnlyItsPartOfTheWindow(t *testing.T) {
-	for window, part := range map[int]int{admission.MaxOpen: admission.MaxPart, admission.Headroom: admission.Headroom / 2} {
+	for window, part := range map[int]int{admission.MaxOpen: admission.MaxPart, flow.Headroom: flow.Headroom / 2} {
 		c := newCounter(t)
 		c.narrow(window, 0)
 		for i := range client.MaxBatch {

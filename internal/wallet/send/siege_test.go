@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/flow"
 	"example.com/relay/internal/wallet/admission"
 	"example.com/relay/protocol"
 )
@@ -37,12 +38,12 @@ func TestAGriefersNewAccountsDoNotCrowdTheGate(t *testing.T) {
 	if griefer.stage != queued || honest.stage == queued || !honest.prompt {
 		t.Fatalf("only the second receiver accepts automatically, and the orders are %v and %v", griefer.stage, honest.stage)
 	}
-	if c.gate.Overloaded(c.now, griefer.prompt) {
+	if c.gate.SuspectsWait(c.now) {
 		t.Error("a burst is taken for overload, so payments would not wait their turn")
 	}
-	c.SetTime(clock.Add(2 * admission.TransitTime))
-	if !c.gate.Overloaded(c.now, griefer.prompt) || c.gate.Overloaded(c.now, honest.prompt) {
-		t.Error("an overloaded wallet must refuse early, but not a prompt payment for a griefer's backlog")
+	c.SetTime(clock.Add(2 * flow.Target))
+	if !c.gate.SuspectsWait(c.now) {
+		t.Error("suspects that find their routes full would wait there too")
 	}
 	c.narrow(32, 0)
 	if c.Round(""); griefer.stage == queued {

@@ -67,8 +67,15 @@ func (s *Sender) enter(p *payment, next stage) {
 	if p.stage == waiting {
 		s.shares.waiting[p.prompt].Free(p.Order.Sender, 1)
 	}
+	if p.stage == pausing || p.stage == waiting {
+		s.shares.heldUp.Free(p.heldUpTo, 1)
+	}
+	if next == pausing || next == waiting {
+		p.heldUpTo = p.Order.Receiver.Ledger
+		s.shares.heldUp.Take(p.heldUpTo, 1)
+	}
 	p.stage, p.wake = next, 0
-	p.place.Leave()
+	s.gate.Leave(&p.place)
 	if next != held {
 		p.seen()
 	}

@@ -72,7 +72,7 @@ func (s *Sender) awaitTurn(p *payment, why failure) bool {
 		return false
 	}
 	s.gate.Siege.Full(s.now, p.Order.Receiver.Ledger)
-	if s.gate.Overloaded(s.now, p.prompt) || !s.shares.waiting[p.prompt].Fits(p.Order.Sender, 1) || p.turn.waits >= maxTurns {
+	if !p.prompt && s.gate.SuspectsWait(s.now) || !s.shares.waiting[p.prompt].Fits(p.Order.Sender, 1) || p.turn.waits >= maxTurns {
 		return false
 	}
 	t := &p.turn

@@ -1,0 +1,253 @@
+package flow
+
+import (
+	"cmp"
+	"time"
+
+	"example.com/relay/protocol"
+)
+
+// A Throttle is the model of overload. It stands where work enters the network, and answers two questions.
+//
+// How much may be under way? As much as ends within Target. The time that work takes is the sum of its waits at every
+// node and link, so nobody need be believed about their own. But a far or slow route is late too, and to hold work back
+// would then gain nothing. So lateness narrows the window only while the network is known to be full.
+//
+// May more wait for its turn? Yes, unless the backlog comes from demand that is beyond what has lately been carried.
+// A failover leaves a backlog too, but the demand is as it was, and so that one drains.
+type Throttle struct {
+	size         float64
+	moving, peak int // The peak is since the last review.
+	waiting      int // Taken and not served, whatever it waits for.
+	reviewed     protocol.Instant
+	surging      bool // A backlog is building, and not because a route is slow.
+	full         bool
+
+	took     time.Duration    // A moving average.
+	ended    protocol.Instant // When any work last did.
+	lateFrom protocol.Instant // When the first of a spell of late work ended, or zero,
+	lateTo   protocol.Instant // and the last.
+	slope    slope
+	demand   demand
+}
+
+const (
+	// Target is how long work may take, beyond what its distance needs. Much less makes batches too small
+	// for a full machine, and much more leaves the slowest payments no room in their second.
+	Target = 500 * time.Millisecond
+	// In overload each has waited for its turn as well, and so the target is less.
+	overloadedTarget = Target * 4 / 5
+	// ReviewEvery is how often Review has any effect.
+	ReviewEvery = 100 * time.Millisecond
+
+	// A window may be twice its use, and this much more: in a full network, and in any other.
+	Headroom     = 64
+	calmHeadroom = 256
+	// What a window gains each time that it turns over, however late its work, so that longer routes are not starved.
+	// In overload those of all wallets add up, and so it is less.
+	gain, overloadedGain = 16, 4
+)
+
+// A Pass is a place in a window.
+type Pass struct {
+	At    protocol.Instant
+	ahead int
+}
+
+// NewThrottle returns one for a network that is calm.
+func NewThrottle() Throttle { return Throttle{size: 2 * calmHeadroom} }
+
+// Size is how much work may be under way.
+func (t *Throttle) Size() int { return int(t.size) }
+
+// Moving is how much is.
+func (t *Throttle) Moving() int { return t.moving }
+
+// Resize sets the window, for an owner that knows better than the work can yet show.
+func (t *Throttle) Resize(size int) { t.size = float64(size) }
+
+// Overloaded reports whether more is offered than can be done. No more than Backlog should then be left to wait.
+func (t *Throttle) Overloaded() bool { return t.demand.overloaded }
+
+// Lag is how much later than usual a peer may be, only because we have given it so much to do.
+func (t *Throttle) Lag() time.Duration {
+	if t.surging {
+		return 2 * Target
+	}
+	return 0
+}
+
+// Backlog is enough waiting work to keep the window full.
+func (t *Throttle) Backlog() int { return int(t.size)/8 + 4 }
+
+// Offered counts new work, whether or not it is taken.
+func (t *Throttle) Offered(taken bool) {
+	if t.demand.offered++; taken {
+		t.waiting++
+	} else {
+		t.demand.refusing = true
+	}
+}
+
+// Served counts work that was taken, and is now well on its way, or has ended.
+func (t *Throttle) Served() { t.demand.served, t.waiting = t.demand.served+1, t.waiting-1 }
+
+// Enter takes a place in the window, whether or not there is room.
+func (t *Throttle) Enter(now protocol.Instant) Pass {
+	t.moving++
+	t.peak = max(t.peak, t.moving)
+	return Pass{now, t.moving}
+}
+
+// Exit frees a place.
+func (t *Throttle) Exit() { t.moving-- }
+
+// Ended learns from work that has come to its end, and has taken so much longer than its distance needs.
+func (t *Throttle) Ended(now protocol.Instant, p Pass, took time.Duration) {
+	took = max(took, 0)
+	t.took += (took - t.took) / time.Duration(1+t.Backlog())
+	t.ended = now
+	t.slope.add(p.ahead, took)
+	t.Lasted(now, p, took)
+	if t.Overloaded() || t.size < gain {
+		t.size += overloadedGain / max(t.size, overloadedGain)
+	} else {
+		t.size += gain / t.size
+	}
+}
+
+// Lasted adjusts the window by work that has taken so long, and may not have ended. A whole window of late work
+// narrows it in proportion, and a window of prompt work at most doubles it.
+func (t *Throttle) Lasted(now protocol.Instant, p Pass, took time.Duration) {
+	target := Target
+	if t.Overloaded() {
+		target = overloadedTarget
+	}
+	if took <= target {
+		if t.size += 1 - float64(took)/float64(target); p.At > t.lateTo {
+			t.lateFrom = 0
+		}
+		return
+	}
+	if t.lateTo = now; t.lateFrom == 0 || t.lateFrom > now {
+		t.lateFrom = now
+	}
+	if t.full && (p.At >= t.lateFrom || t.Overloaded()) { // All that a stall holds up began before any of it ended.
+		part := float64(target) / float64(took)
+		enough := min(t.size, float64(float64(p.ahead)*part)) // It would have been prompt behind so much.
+		t.size = max(t.size+part-1, enough, overloadedGain)
+	}
+}
+
+// NextReview is when the window may next widen by itself.
+func (t *Throttle) NextReview() protocol.Instant { return t.reviewed.Add(ReviewEvery) }
+
+// Due reports whether it is time for a review.
+func (t *Throttle) Due(now protocol.Instant) bool { return now.Sub(t.reviewed).Abs() >= ReviewEvery }
+
+// Review takes whether some node is known to be behind with its inputs.
+func (t *Throttle) Review(now protocol.Instant, behind bool) {
+	elapsed := min(now.Sub(t.reviewed).Abs(), Target) // Any longer, and the node was idle or paused.
+	flowing := now.Sub(t.ended).Abs() < Target
+	limit := t.size/2 + gain
+	t.demand.review(elapsed, t.waiting, limit, flowing && t.took < Target/2 && float64(t.waiting) < t.size)
+	t.demand.learn(elapsed, t.waiting, flowing)
+	t.surging = t.demand.excess > limit/2 && !t.slope.flat()
+	if t.full = behind || t.surging || t.slope.steep(); t.full {
+		t.size = min(t.size, float64(2*t.peak+Headroom))
+	} else {
+		// Whatever holds work up, as much may start as has lately been carried. Any more must be earned by work that is prompt.
+		usual := float64(t.moving) + float64(t.demand.usual*ReviewEvery.Seconds())
+		t.size = min(max(t.size, usual, calmHeadroom), max(usual, float64(2*t.peak+calmHeadroom)))
+	}
+	t.reviewed, t.peak = now, t.moving
+}
+
+// A slope finds out whether work takes longer the more of it is under way. That is so of a queue, wherever it is, and not of a slow route.
+type slope struct {
+	sum, last sample
+	count     int
+	evidence  int
+}
+
+type sample struct{ ahead, took float64 }
+
+func (s *slope) steep() bool { return s.evidence >= 2 }
+func (s *slope) flat() bool  { return s.evidence <= -2 }
+
+func (s *slope) add(ahead int, took time.Duration) {
+	const more, longer = 1.3, 1.15
+	s.sum, s.count = sample{s.sum.ahead + float64(ahead), s.sum.took + float64(took)}, s.count+1
+	if s.count < 8+ahead/8 {
+		return
+	}
+	mean := sample{s.sum.ahead / float64(s.count), s.sum.took / float64(s.count)}
+	less, greater := s.last, mean
+	if s.sum, s.count = (sample{}), 0; less.ahead > greater.ahead {
+		less, greater = greater, less
+	}
+	switch {
+	case mean.took < float64(Target/4):
+		s.evidence = 0
+	case greater.ahead < more*less.ahead:
+		return
+	case less.ahead > 0 && greater.took > longer*less.took:
+		s.evidence = min(max(s.evidence, 0)+1, 3)
+	case less.took > float64(Target) && less.took < longer*greater.took:
+		s.evidence = max(s.evidence-1, -3)
+	default:
+		s.evidence -= cmp.Compare(s.evidence, 0)
+	}
+	s.last = mean
+}
+
+// A demand compares what is offered with what is carried.
+type demand struct {
+	offered, served int  // Since the last review,
+	refusing        bool // and whether any has been refused since.
+
+	usual      float64       // How much has lately been carried in a second.
+	age        time.Duration // For how long work has flowed, up to usualMemory.
+	excess     float64       // The part of the backlog that no stall explains. In overload, what it would be if none were refused.
+	overloaded bool
+}
+
+const (
+	// At first nothing is known of what can be carried, and a node that starts is slow. So the demand is taken to be usual.
+	newFor      = 3 * time.Second
+	usualMemory = 8 * time.Second
+	// A network that has become slow lowers what is usual only once more than this waits. It costs little to let so much wait.
+	shortQueue = 1024
+)
+
+// review finds an overload once the excess has come to a limit, and its end once the excess has gone.
+// It does not grow while the window is opening, since a wider one may yet carry it.
+func (d *demand) review(elapsed time.Duration, waiting int, limit float64, opening bool) {
+	offered, served, usual := float64(d.offered), float64(d.served), float64(d.usual*elapsed.Seconds())
+	change, most := min(offered-usual, limit/3), float64(waiting) // One burst is no overload.
+	switch {
+	case d.overloaded && (d.refusing || float64(waiting) > limit/2):
+		change, most = offered-served, 4*limit
+	case d.overloaded:
+		change, most = -2*limit*float64(elapsed)/float64(Target), 4*limit
+	case opening || d.age < newFor:
+		change = min(change, 0)
+	}
+	d.excess = min(max(d.excess+change, 0), most)
+	d.overloaded = d.excess >= limit || d.overloaded && d.excess > 0
+}
+
+// learn ends a review. A stall says nothing of what is usual.
+func (d *demand) learn(elapsed time.Duration, waiting int, flowing bool) {
+	if flowing {
+		carried, usual := float64(d.served), float64(d.usual*elapsed.Seconds())
+		if d.age < newFor {
+			carried = float64(d.offered)
+		} else if !d.overloaded && waiting <= shortQueue {
+			carried += min(float64(d.offered-d.served), usual)
+		}
+		d.age = min(d.age+elapsed, usualMemory)
+		d.usual += (carried - usual) / d.age.Seconds()
+	}
+	d.offered, d.served, d.refusing = 0, 0, false
+}
