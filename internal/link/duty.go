@@ -74,8 +74,11 @@ func (p *peer) turnsAway(accepted *conn) bool {
 
 // searchNodes is search at each of a member's addresses at once. A node that has died in silence must not hide its successor.
 func (m *Mesh) searchNodes(ctx context.Context, want *config.Member, try attempt) bool {
-	if want.Standby == "" {
+	switch own := m.own.Load().subject.CommonName; { // A wallet calls itself too, and must not get its partner.
+	case want.Standby == "", own == config.Duty{}.WaitingName(want.Name):
 		return m.search(ctx, want.Address, try)
+	case own == config.SecondOf(want.Name):
+		return m.search(context.WithValue(ctx, toStandby{}, true), want.Standby, try)
 	}
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()

@@ -28,7 +28,11 @@ func (a *audit) handedBack(m *machine, in *entry) {
 
 // checkGap checks the third, by the bounds that the run began with. They only ever grow.
 func (a *audit) checkGap(out *entry) {
-	if gap := out.in.Expiry.Sub(out.Expiry); gap < protocol.SafeGap(a.spec.bounds, a.spec.bounds, a.spec.downtime) {
+	least := protocol.SafeGap(a.spec.bounds, a.spec.bounds, a.spec.downtime)
+	if settings := a.named[out.Payer].config.Connector; settings != nil && settings.StandbyClaims {
+		least = protocol.PairGap(a.spec.bounds, a.spec.bounds)
+	}
+	if gap := out.in.Expiry.Sub(out.Expiry); gap < least {
 		a.breach("the gap covers every step of a claim", "%s has %v for %s", out.Payer, gap, describe(&out.Escrow))
 	}
 }

@@ -69,6 +69,7 @@ type connectorSpec struct {
 	limits     config.Limits
 	trust      trust
 	standby    bool
+	relies     bool // On that to claim.
 }
 
 type trust struct {
@@ -151,6 +152,7 @@ func (s *spec) settings(c connectorSpec) *config.ConnectorSettings {
 		AllowLoss: true, // Each has one rate for all its pairs, which may be below par.
 	}
 	settings.Limits, settings.UniversalPercent, settings.AtomicOnly = c.limits, c.universal, c.atomicOnly
+	settings.StandbyClaims = c.relies
 	for _, from := range c.ledgers {
 		for _, to := range c.ledgers {
 			if from != to {

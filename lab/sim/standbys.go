@@ -21,6 +21,9 @@ func RunStandbys(seed uint64, trace io.Writer) Result {
 	if seed%4 == 0 {
 		return runRestore(seed, trace, false, (*plot).drawPairs)
 	}
+	if seed%8 == 1 {
+		return play(seed, trace, (*plot).drawShortGaps)
+	}
 	return play(seed, trace, func(p *plot) {
 		p.weather, p.span = pick(p.world, []weather{rough, rough, storm}), p.between(2*time.Second, 8*time.Second)
 		p.listener = p.spring
@@ -37,6 +40,21 @@ func RunStandbys(seed uint64, trace io.Writer) Result {
 		p.runUntil(p.end)
 		p.checkPairs()
 	})
+}
+
+// drawShortGaps takes ledgers to their bounds while connectors, which rely on standbys to claim, are down for long.
+// Those standbys only claim, since a simulated machine has one core, and so none that lingers through a takeover.
+func (p *plot) drawShortGaps() {
+	p.weather, p.span, p.listener = rough, p.between(time.Second, 6*time.Second), p.spring
+	s := p.drawSpec()
+	for i := range s.connectors {
+		s.connectors[i].standby, s.connectors[i].relies = true, true
+	}
+	p.open(s)
+	p.runUntil(p.now.Add(warmUp))
+	p.suspects = p.all(config.Notary)[:s.ledgers[0].trust.f]
+	p.drawFaults()
+	p.drawOrders()
 }
 
 func (p *plot) drawPairs() *spec {

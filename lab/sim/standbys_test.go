@@ -8,7 +8,7 @@ import (
 )
 
 func TestSeedsWithStandbys(t *testing.T) {
-	counts, seeds := map[string]int{}, uint64(16)
+	counts, seeds := map[string]int{}, uint64(24)
 	if slow.Wanted() {
 		seeds = 120
 	}

@@ -159,9 +159,9 @@ func declare(s *spec, l line) {
 		s.foundAhead = true
 	case "ledger": // ID [replicas=3] [trust=(...)] [padding=0s]
 		s.ledgers = append(s.ledgers, ledgerSpec{id: l.word(0), replicas: l.number("replicas", 3), trust: t, padding: l.duration(l.text("padding", "0s"))})
-	case "connector": // NAME on=(A,B) [rate=100] [fee=1] [money=100000] [trust=(...)] [standby] [unlimited] [universal=50] [atomic-only]
+	case "connector": // NAME on=(A,B) [rate=100] [fee=1] [money=100000] [trust=(...)] [standby] [standby-claims] [unlimited] [universal=50] [atomic-only]
 		s.connectors = append(s.connectors, connectorSpec{
-			name: l.word(0), ledgers: l.list("on"), rate: [2]uint64{uint64(l.number("rate", 100)), 100}, trust: t, standby: l.has("standby"),
+			name: l.word(0), ledgers: l.list("on"), rate: [2]uint64{uint64(l.number("rate", 100)), 100}, trust: t, standby: l.has("standby"), relies: l.has("standby-claims"),
 			fee: protocol.Amount(l.number("fee", 1)), money: protocol.Amount(l.number("money", 100_000)),
 			universal: l.number("universal", 0), atomicOnly: l.has("atomic-only"),
 			limits: config.Limits{Off: l.has("unlimited")},

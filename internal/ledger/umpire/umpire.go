@@ -17,6 +17,8 @@ import (
 const (
 	// leastPatience is how long an active node may take over an echo, if the ledger's bound on a round trip is less.
 	leastPatience = 200 * time.Millisecond
+	// queueTime is how much longer it may take while it is sending other things, behind which its answer may be waiting.
+	queueTime = 800 * time.Millisecond
 	// startTime is how long a chosen node has to make its link, before the other may be chosen.
 	startTime = time.Second
 )
@@ -31,10 +33,13 @@ type Umpire struct {
 
 // A post is one member that has two nodes.
 type post struct {
-	member   string
-	waiting  []string      // Its nodes that stand by, the latest last.
-	silence  time.Duration // Since the first echo that it has not answered, and one tick more.
-	downs    int           // How often its link has failed in that silence.
+	member  string
+	waiting []string // Its nodes that stand by, the latest last.
+	// Since the active one last said anything, and since it last showed that it hears us. Each is rounded up to a tick.
+	silence, deafness time.Duration
+	downs             int // How often its link has failed in that silence.
+	// witness is a waiting node that has answered us since the active one became suspect. Without one, the fault may be ours.
+	witness  string
 	starting time.Duration // What is left of the last chosen node's startTime.
 }
 
@@ -45,35 +50,10 @@ func New(out *node.Outbox, tick time.Duration) *Umpire {
 
 // Step takes every input from a member.
 func (u *Umpire) Step(now protocol.Instant, from *config.Member, input any) {
-	if from.Standby == "" && from.For == "" {
-		return
-	}
-	p := u.post(from.Principal())
-	_, down := input.(node.Down)
-	_, ready := input.(*protocol.StandBy)
-	_, leaves := input.(*protocol.HandOver)
-	switch {
-	case from.For != "":
-		if down || ready {
-			p.waiting = slices.DeleteFunc(p.waiting, func(name string) bool { return name == from.Name })
-		}
-		if ready {
-			p.waiting = append(p.waiting, from.Name)
-			u.out.Send(p.member, &protocol.Echo{})
-			p.silence = max(p.silence, u.tick)
-		}
-	case down:
-		// A link may end for many reasons. If it cannot be made again, nothing listens at either address.
-		if p.downs++; p.downs == 1 && len(p.waiting) > 0 {
-			u.out.Send(p.member, &protocol.Echo{})
-		} else if p.starting <= 0 {
-			u.choose(now, p)
-		}
-	case leaves:
-		u.out.Send(p.member, &protocol.HandOver{Taken: len(p.waiting) > 0})
-		u.choose(now, p)
-	default:
-		p.silence, p.downs = 0, 0
+	if from.For != "" {
+		u.hearWaiting(u.post(from.For), from.Name, input)
+	} else if from.Standby != "" {
+		u.hearActive(now, u.post(from.Name), input)
 	}
 }
 
@@ -86,30 +66,82 @@ func (u *Umpire) post(member string) *post {
 	return p
 }
 
+func (p *post) strike(node string) {
+	if p.waiting = slices.DeleteFunc(p.waiting, func(name string) bool { return name == node }); p.witness == node {
+		p.witness = ""
+	}
+}
+
+func (u *Umpire) hearWaiting(p *post, from string, input any) {
+	switch input.(type) {
+	case node.Down:
+		p.strike(from)
+	case *protocol.StandBy:
+		p.strike(from)
+		p.waiting, p.silence = append(p.waiting, from), max(p.silence, u.tick)
+		u.out.Send(p.member, &protocol.Echo{})
+	case *protocol.Echo:
+		if u.suspects(p) && slices.Contains(p.waiting, from) {
+			p.witness = from
+		}
+	}
+}
+
+func (u *Umpire) hearActive(now protocol.Instant, p *post, input any) {
+	switch input.(type) {
+	case node.Down:
+		// A link may end for many reasons. If it cannot be made again, nothing listens at either address.
+		if p.downs++; len(p.waiting) > 0 && p.downs == 1 {
+			u.out.Send(p.member, &protocol.Echo{})
+		} else if len(p.waiting) > 0 && p.starting <= 0 {
+			u.choose(now, p, p.waiting[len(p.waiting)-1])
+		}
+	case *protocol.HandOver:
+		if u.out.Send(p.member, &protocol.HandOver{Taken: len(p.waiting) > 0}); len(p.waiting) > 0 {
+			u.choose(now, p, p.waiting[len(p.waiting)-1])
+		}
+	case *protocol.Echo, *protocol.Taken: // Only answers get this far.
+		p.silence, p.deafness, p.downs = 0, 0, 0
+	default:
+		p.silence, p.downs = 0, 0
+	}
+}
+
+// suspects reports whether the active node has left an echo unanswered for a tick, or has long answered none.
+func (u *Umpire) suspects(p *post) bool { return p.silence > u.tick || p.deafness > queueTime }
+
 // Tick sounds each active node that has been quiet for a whole tick, and replaces those that have not answered.
 // The lag is how long a node on this machine may be waiting for a CPU.
 func (u *Umpire) Tick(now protocol.Instant, bounds protocol.Bounds, lag time.Duration) {
 	patience := max(2*bounds.Message, leastPatience) + lag
 	for _, p := range u.posts {
-		p.starting = max(p.starting-u.tick, -node.MaxLag)
-		switch {
-		case len(p.waiting) == 0:
-			p.silence = 0
-			continue
-		case p.silence > patience && p.starting+lag <= 0:
-			u.choose(now, p)
-		case p.silence > 0:
-			u.out.Send(p.member, &protocol.Echo{})
+		if p.starting = max(p.starting-u.tick, -node.MaxLag); !u.suspects(p) {
+			p.witness = ""
 		}
-		p.silence += u.tick
+		switch gone := p.silence > patience || p.deafness > patience+queueTime; {
+		case len(p.waiting) == 0:
+			p.silence, p.deafness = 0, 0
+			continue
+		case gone && p.witness != "" && p.starting+lag <= 0:
+			u.choose(now, p, p.witness)
+		case p.silence > 0 || p.deafness > queueTime/4:
+			u.sound(p)
+		}
+		p.silence, p.deafness = p.silence+u.tick, p.deafness+u.tick
 	}
 }
 
-// choose takes the node that was the last to stand by, since the other may have died since.
-func (u *Umpire) choose(now protocol.Instant, p *post) {
-	if last := len(p.waiting) - 1; last >= 0 {
-		slog.Info("telling a node to take over", "node", p.waiting[last])
-		u.out.Send(p.waiting[last], &protocol.TakeOver{Now: now})
-		*p = post{member: p.member, waiting: p.waiting[:last], starting: startTime}
+func (u *Umpire) sound(p *post) {
+	if u.out.Send(p.member, &protocol.Echo{}); u.suspects(p) {
+		for _, name := range p.waiting {
+			u.out.Send(name, &protocol.Echo{})
+		}
 	}
+}
+
+func (u *Umpire) choose(now protocol.Instant, p *post, node string) {
+	slog.Info("telling a node to take over", "node", node)
+	u.out.Send(node, &protocol.TakeOver{Now: now})
+	p.strike(node)
+	*p = post{member: p.member, waiting: p.waiting, starting: startTime}
 }

@@ -39,6 +39,12 @@ func (r *Rows) Answer(now protocol.Instant, request wire.Value) *protocol.Reply 
 	switch m := request.(type) {
 	case *protocol.GetTenure:
 	case *protocol.List:
+		if m.Since != 0 {
+			if page := r.table.Changes(firm, *r.table.Tenure(firm, now, r.Limits), m.Since, 4<<10); page != nil {
+				return &protocol.Reply{Body: page}
+			}
+			return &protocol.Reply{Refusal: protocol.NotFound}
+		}
 		page := r.table.List(firm, m, 64<<10)
 		page.Tenure = *r.table.Tenure(firm, now, r.Limits)
 		return &protocol.Reply{Body: page}

@@ -1,0 +1,118 @@
+package state_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/relay/internal/node"
+	"example.com/relay/internal/wallet/state"
+	"example.com/relay/internal/wallet/state/statetest"
+	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
+)
+
+// A line is one node's way to the rows, on which a request waits for the next round.
+type line struct {
+	rows   *statetest.Rows
+	eras   *protocol.Lineage
+	now    protocol.Instant
+	asked  []func()
+	listed int
+}
+
+func (l *line) Fence(uint64, func())   {}
+func (l *line) Eras() protocol.Lineage { return *l.eras }
+func (l *line) Session() uint64        { return 1 }
+
+func (l *line) Do(now protocol.Instant, body wire.Value, done func(*protocol.Reply)) {
+	l.asked = append(l.asked, func() {
+		reply := l.rows.Answer(now, body)
+		if page, ok := reply.Body.(*protocol.Rows); ok {
+			l.listed += len(page.Rows)
+		}
+		done(reply)
+	})
+}
+
+func (l *line) rounds(n int, ready func(protocol.Instant)) {
+	for range n {
+		asked := l.asked
+		l.now, l.asked = l.now.Add(time.Second), nil
+		for _, answer := range asked {
+			answer()
+		}
+		ready(l.now)
+	}
+}
+
+func (l *line) settle(s *state.Store) {
+	l.rounds(200, func(now protocol.Instant) { s.SetTime(now); s.Ready() })
+}
+
+// However the follower's reading falls among the writes, a store that starts from its copy has what one that reads every row has.
+func TestAWarmStartHasTheRowsThatAColdOneHas(t *testing.T) {
+	const many = 3000
+	warmStarts := 0
+	for seed := range uint64(12) {
+		random, rows, eras := rand.New(rand.NewPCG(seed, 0)), statetest.NewRows(), protocol.Lineage{{ID: protocol.EraID{1}}}
+		settings := state.Settings{Keys: []protocol.Hash{{1}}}
+		open := func(warm *state.Copy) (*state.Store, *line) {
+			l := &line{rows: rows, eras: &eras}
+			s := state.New(settings, l, new(node.Outbox))
+			s.Warm = warm
+			l.settle(s)
+			return s, l
+		}
+		active, own := open(nil)
+		change := func(n, among int) {
+			for ; n > 0; n -= 1000 {
+				active.Update(func(tx *state.Tx) error {
+					for range min(n, 1000) {
+						if key := fmt.Sprint(random.IntN(among)); random.IntN(3) == 0 {
+							tx.Delete(key)
+						} else {
+							tx.Put(key, fmt.Append(nil, random.Int()))
+						}
+					}
+					return nil
+				}, nil)
+				own.settle(active)
+			}
+		}
+		change(2*many, many)
+		theirs := &line{rows: rows, eras: &eras}
+		follower := state.NewFollower(settings, theirs, new(node.Outbox))
+		for step := range 30 {
+			change(random.IntN(100), many)
+			theirs.rounds(random.IntN(3), follower.Ready)
+			switch {
+			case step != 20+int(seed)%10:
+			case seed%4 == 1: // More than the ledger remembers.
+				change(30_000, 1_000_000)
+			case seed%4 == 2:
+				settings.Keys = []protocol.Hash{{2}, {1}}
+				active.Reload(settings)
+			case seed%4 == 3:
+				eras = append(eras, protocol.Era{ID: protocol.EraID{2}, Began: 1})
+				active.Restart()
+				own.settle(active)
+			}
+		}
+		warm, read := open(follower.Copy())
+		have := slices.Collect(warm.Peek().Scan("", "", false))
+		cold, all := open(nil)
+		if want := slices.Collect(cold.Peek().Scan("", "", false)); len(want) < many/2 || !reflect.DeepEqual(have, want) {
+			t.Errorf("seed %d: the warm start has %d rows, which are not the cold one's %d", seed, len(have), len(want))
+		}
+		if read.listed < all.listed/2 {
+			warmStarts++
+		}
+	}
+	if warmStarts < 3 {
+		t.Errorf("only %d starts were spared most of their reading", warmStarts)
+	}
+}
