@@ -20,6 +20,7 @@ func RunHorizon(seed uint64, trace io.Writer) Result {
 		p.drawHorizon(s)
 		p.open(s)
 		p.runUntil(p.now.Add(warmUp))
+		p.openForBusiness()
 		p.drawCheats()
 		p.drawFaults()
 		p.drawOrders()
