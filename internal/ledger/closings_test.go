@@ -48,3 +48,17 @@ func TestChartersThatEndedLongAgoKeepOutNoneThatIsRunning(t *testing.T) {
 	c.member("n3").want(protocol.OverLimit, alone.charter(ended))
 	c.member("n3").ok(alone.charter(epoch.Add(time.Hour)))
 }
+
+func TestALedgerAsksOtherNotariesOnceACommitteeHasLongBeenSilent(t *testing.T) {
+	t.Parallel()
+	p, gone := newPoll(t), newCommittee("n3")
+	p.member("n3").ok(gone.charter(p.now.Add(time.Hour)))
+	p.payment.Terms.Committee, p.payment.Terms.Deadline = gone.ID(), p.now.Add(time.Second)
+	p.member("wallet").ok(p.payment)
+	other := p.member("n1")
+	for _, asked := range []bool{false, true} {
+		if p.pass(20 * time.Second); (len(heard[*protocol.Ask](other)) > 0) != asked {
+			t.Errorf("asked is not %v", asked)
+		}
+	}
+}

@@ -24,7 +24,7 @@ const (
 	closeEvery = time.Minute
 	// leastLag allows for the members' clocks, and for a restart, however short the horizon is.
 	leastLag = 5 * time.Second
-	// closingVerdicts bounds the memory that drawing a closing takes, to some 50 MB.
+	// closingVerdicts bounds the memory that drawing a closing takes, to some 170 MB for a moment.
 	closingVerdicts = 1 << 17
 	// barePages are worth a closing though they have no verdicts. A faulty member can make them without end.
 	barePages = 1024

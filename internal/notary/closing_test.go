@@ -336,14 +336,14 @@ func TestAnArchiveThatIsMissingOrDamagedGivesNoVerdictUntilACopyIsBack(t *testin
 	flipped[len(flipped)-9] ^= 1
 	for name, file := range map[string][]byte{"missing": nil, "cut short": whole[:len(whole)-1], "a bit flipped": flipped, "swapped": other} {
 		for _, folder := range a.folders {
-			if a.check(files.Replace(folder, paths[0], file)); file == nil {
+			if a.check(files.Replace(folder, paths[0], slices.Clone(file))); file == nil {
 				a.check(folder.Remove(paths[0]))
 			}
 		}
 		if got := a.askOf(s, 0, 1, 2, 3); got != 0 || a.unarchived != 4 || !strings.Contains(a.status(2).Archive, "/archive") {
 			t.Errorf("%s: %d verdicts, %d refusals, and the status %q", name, got, a.unarchived, a.status(2).Archive)
 		}
-		a.check(files.Replace(a.folders[2], paths[0], whole)) // It was n0's.
+		a.check(files.Replace(a.folders[2], paths[0], slices.Clone(whole))) // It was n0's. Under the race detector, a write spoils its buffer.
 		a.expectAlone(s, 2)
 	}
 	if a.run(20 * time.Second); a.status(2).Archive != "" {

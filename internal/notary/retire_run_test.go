@@ -1,0 +1,50 @@
+package notary_test
+
+import (
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"example.com/relay/internal/node"
+	"example.com/relay/lab/slow"
+	"example.com/relay/protocol"
+)
+
+// With the real log and the real store, whose rows go while the notary runs on.
+func TestRealNotariesRetireACommitteeAndFoundItsSuccessor(t *testing.T) {
+	slow.Test(t)
+	c := newCluster(t, 4)
+	var ahead atomic.Int64
+	c.world = func(_ int, w *node.World) {
+		w.Now = func() protocol.Instant { return in(time.Duration(ahead.Load())) }
+	}
+	c.start(c.everyone()...)
+	c.found()
+	paid, first := c.pay(), c.committee
+
+	ahead.Store(int64(48 * time.Hour))
+	var seatless []string
+	for len(seatless) < len(c.names) {
+		select {
+		case e := <-c.mesh.Urgent():
+			c.mesh.Handle(e, func(from string, message any) {
+				if m, ok := message.(*protocol.Charters); ok && len(m.Charters) == 0 && !slices.Contains(seatless, from) {
+					seatless = append(seatless, from)
+				}
+			})
+		case <-time.After(2 * time.Minute):
+			t.Fatalf("only %v gave up their seats", seatless)
+		}
+	}
+	c.committee.Founded++
+	c.chartered = false
+	c.found()
+	later := c.terms(in(49 * time.Hour))
+	c.expect(later, true, c.submit(later, true), c.everyone()...)
+
+	c.kill(c.everyone()...)
+	c.start(0, 1) // A quorum had the closing, so one of these does.
+	c.committee = first
+	c.expect(paid, true, ask(paid), 0, 1)
+}
