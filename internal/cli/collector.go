@@ -75,7 +75,9 @@ func (c *collector) look() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if live, allocated := readHeap(); c.review(time.Now(), live, allocated) {
-		debug.SetGCPercent(c.percent)
+		if was := debug.SetGCPercent(c.percent); c.percent < usualPercent && was >= 2*c.percent {
+			debug.FreeOSMemory() // Go would do that only after the next collection, which may be minutes away.
+		}
 	}
 	switch {
 	case c.percent > usualPercent:
@@ -88,6 +90,9 @@ func (c *collector) look() {
 
 // review reports whether the percentage has changed. It does so only by much, since that stops every thread.
 func (c *collector) review(now time.Time, live, allocated uint64) bool {
+	if now.Sub(c.last) < collectEvery && allocated-c.allocated < live*leastPercent/200 {
+		return false // The collection was forced, and too little has happened to judge by.
+	}
 	garbage := func(in time.Duration) float64 {
 		return float64(allocated-c.allocated) * float64(in) / float64(max(now.Sub(c.last), 1))
 	}

@@ -28,6 +28,8 @@ func OpenPebble(disk vfs.FS, dir string, options *pebble.Options) (*pebble.DB, e
 		return nil, err
 	}
 	options.FS, options.FormatMajorVersion = pebbleDisk{disk, dir}, PebbleFormat
+	// Pebble's own scheduler wakes ten times a second, in case more compactions may now run at once. We never allow more than one.
+	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	return openUnlessDiskFails(dir, options)
 }
 

@@ -15,6 +15,9 @@ import (
 
 const canPoll = true
 
+// noSocket marks the events of the alarm.
+const noSocket = -1
+
 // A poller is an epoll set. To Go it is a single file, so other goroutines run while it is waited for.
 type poller struct {
 	file   *os.File
@@ -24,6 +27,12 @@ type poller struct {
 	looks  int                // In this wait.
 	look   func(uintptr) bool // These are made once, since a closure is an allocation.
 	peek   func(uintptr)
+
+	alarm    *os.File // See setAlarm.
+	rawAlarm syscall.RawConn
+	alarmAt  time.Time
+	setting  unix.ItimerSpec
+	set      func(uintptr)
 
 	bounce    *os.File // See yield.
 	rawBounce syscall.RawConn
@@ -40,8 +49,18 @@ func newPoller() (*poller, error) {
 		unix.Close(fd)
 		return nil, os.NewSyscallError("eventfd", err)
 	}
-	err = unix.SetNonblock(fd, true)
-	p := &poller{file: os.NewFile(uintptr(fd), "links"), bounce: os.NewFile(uintptr(bounce), "bounce")}
+	alarm, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC)
+	if err != nil {
+		unix.Close(fd)
+		unix.Close(bounce)
+		return nil, os.NewSyscallError("timerfd_create", err)
+	}
+	err = errors.Join(unix.SetNonblock(fd, true), unix.EpollCtl(fd, unix.EPOLL_CTL_ADD, alarm, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: noSocket}))
+	p := &poller{file: os.NewFile(uintptr(fd), "links"), bounce: os.NewFile(uintptr(bounce), "bounce"), alarm: os.NewFile(uintptr(alarm), "alarm")}
+	p.rawAlarm, _ = p.alarm.SyscallConn()
+	p.set = func(fd uintptr) {
+		_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, fd, 0, uintptr(unsafe.Pointer(&p.setting)), 0, 0, 0) // It fails only for bad arguments.
+	}
 	p.raw, _ = p.file.SyscallConn() // It fails only for a nil file.
 	p.rawBounce, _ = p.bounce.SyscallConn()
 	p.peek = func(fd uintptr) {
@@ -72,6 +91,7 @@ func newPoller() (*poller, error) {
 func (p *poller) close() {
 	p.file.Close()
 	p.bounce.Close()
+	p.alarm.Close()
 }
 
 // add has each change in a socket's state reported once, until it is closed.
@@ -81,8 +101,23 @@ func (p *poller) add(socket int) (err error) {
 	return errors.Join(closed, err)
 }
 
-// setDeadline ends the present wait, or the next, at a time. Any goroutine may call it.
-func (p *poller) setDeadline(t time.Time) { _ = p.file.SetReadDeadline(t) }
+// interrupt ends the present wait, or the next. Any goroutine may call it.
+func (p *poller) interrupt() { _ = p.file.SetReadDeadline(time.Unix(1, 0)) }
+
+// setAlarm undoes any interrupt, and ends the next wait at a time, unless that is zero. A timer of Go's
+// would wake the process four times: twice to get the fraction of a millisecond right, and its monitor thread twice.
+func (p *poller) setAlarm(at time.Time) {
+	const near = 100 * time.Microsecond // The same time comes out a little different in each round.
+	_ = p.file.SetReadDeadline(time.Time{})
+	if late := p.alarmAt.Sub(at); 0 <= late && late < near {
+		return
+	}
+	if p.alarmAt, p.setting.Value = at, (unix.Timespec{}); !at.IsZero() {
+		p.alarmAt = at.Add(near / 2)
+		p.setting.Value = unix.NsecToTimespec(int64(max(time.Until(p.alarmAt), 1)))
+	}
+	_ = p.rawAlarm.Control(p.set)
+}
 
 // wait returns once some socket is ready, or at the deadline. It reports whether other goroutines had their turn.
 func (p *poller) wait() (slept bool) {
@@ -102,6 +137,10 @@ func (p *poller) each(report func(socket int, r readiness)) {
 			_ = p.raw.Control(p.peek)
 		}
 		for _, e := range p.events[:p.ready] {
+			if e.Fd == noSocket {
+				p.alarmAt = time.Time{}
+				continue
+			}
 			ended := e.Events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0
 			report(int(e.Fd), readiness{readable: ended || e.Events&unix.EPOLLIN != 0, writable: e.Events&unix.EPOLLOUT != 0, ended: ended})
 		}

@@ -16,7 +16,8 @@ type poller struct{}
 func newPoller() (*poller, error)                { return nil, errors.ErrUnsupported }
 func (*poller) close()                           {}
 func (*poller) add(int) error                    { return errors.ErrUnsupported }
-func (*poller) setDeadline(time.Time)            {}
+func (*poller) interrupt()                       {}
+func (*poller) setAlarm(time.Time)               {}
 func (*poller) wait() bool                       { return false }
 func (*poller) yield()                           {}
 func (*poller) each(func(int, readiness))        {}

@@ -72,7 +72,7 @@ func (p *pump) poke(c *conn) {
 // wake ends the present sleep, or the next. Any goroutine may call it.
 func (p *pump) wake() {
 	if !p.woken.Swap(true) && p.asleep.Load() {
-		p.poller.setDeadline(time.Unix(1, 0))
+		p.poller.interrupt()
 	}
 }
 
@@ -81,7 +81,7 @@ func (p *pump) sleep(now, until time.Time) {
 	until = earliest(until, earliest(p.next, p.mesh.watchdog.due()))
 	slept := false
 	if len(p.active) == 0 && !p.woken.Load() && (until.IsZero() || until.After(now)) {
-		p.poller.setDeadline(until)
+		p.poller.setAlarm(until)
 		p.asleep.Store(true)
 		slept = !p.woken.Load() && p.poller.wait()
 		p.asleep.Store(false)

@@ -24,9 +24,9 @@ type loop struct {
 	// or paused, and with the time of its start a signature that came late would pass for timely.
 	now protocol.Instant
 
-	// When the next round, tick and lazy message are due. Zero for never.
-	wakeAt, tickAt, flushAt time.Time
-	ticked                  time.Duration
+	// When the next round, tick, reading and lazy message are due. Zero for never.
+	wakeAt, tickAt, gaugeAt, flushAt time.Time
+	ticked                           time.Duration
 
 	came      time.Duration // When what is being gathered came, as far as we can tell.
 	waits     WaitMeter
@@ -45,7 +45,7 @@ type input struct {
 
 func newLoop(s *Shell, core Core, mesh *link.Mesh, jobs *jobs) *loop {
 	now := time.Now()
-	l := &loop{Shell: s, core: core, mesh: mesh, jobs: jobs, pacer: newPacer(), wakeAt: now, ticked: Uptime(), load: load{since: now}}
+	l := &loop{Shell: s, core: core, mesh: mesh, jobs: jobs, pacer: newPacer(), wakeAt: now, gaugeAt: now, ticked: Uptime(), load: load{since: now}}
 	if s.TickEvery > 0 {
 		l.tickAt = now.Add(s.TickEvery)
 	}
@@ -122,6 +122,10 @@ func (l *loop) round(ctx context.Context, began time.Time) time.Time {
 	l.now = l.world.Now()
 	if due(l.tickAt, began) {
 		l.tick(began)
+	}
+	if l.Gauge != nil && !l.gaugeAt.After(began) {
+		l.gaugeAt = l.gaugeAt.Add((began.Sub(l.gaugeAt)/l.GaugeEvery + 1) * l.GaugeEvery)
+		l.step("", l.Gauge())
 	}
 	l.tellQueued()
 	if wait, due := l.waits.Report(began.Sub(started)); due && l.Metered {
@@ -225,6 +229,9 @@ func (l *loop) setAlarm(now time.Time, wake protocol.Instant) {
 		l.wakeAt = time.Time{}
 	default:
 		l.wakeAt = now.Add(min(max(wake.Sub(l.world.Now()), 0), time.Second))
+	}
+	if l.Gauge != nil && l.TickEvery == 0 && !due(l.wakeAt, l.gaugeAt) {
+		l.wakeAt = l.gaugeAt
 	}
 }
 

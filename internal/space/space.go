@@ -8,6 +8,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -29,6 +30,12 @@ type Reading struct{ Free, Total uint64 }
 // Floor is what the disk keeps for settling alone.
 func (r Reading) Floor() uint64 { return min(cmp.Or(r.Total/floorPart, maxFloor), maxFloor) }
 
+// lasts is how long a reading stands for the next ones. No node can write a floor's worth in ReadEvery.
+func (r Reading) lasts() time.Duration {
+	const spare, most = 4, 8
+	return ReadEvery * time.Duration(min(max(r.Free/maxFloor, spare+1)-spare, most))
+}
+
 // Read takes a reading.
 func Read(disk vfs.FS, dir string) Reading {
 	usage, err := disk.GetDiskUsage(dir)
@@ -42,8 +49,12 @@ func Read(disk vfs.FS, dir string) Reading {
 func Watch(ctx context.Context, shell *node.Shell, disk vfs.FS, dir string) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var running sync.WaitGroup
+	var latest atomic.Value
+	latest.Store(Read(disk, dir))
+	shell.Gauge, shell.GaugeEvery = latest.Load, ReadEvery
 	running.Go(func() {
-		for shell.Post(ctx, Read(disk, dir)) == nil && node.Sleep(ctx, ReadEvery) {
+		for node.Sleep(ctx, latest.Load().(Reading).lasts()) {
+			latest.Store(Read(disk, dir))
 		}
 	})
 	return func() {
