@@ -97,10 +97,8 @@ func (s *session) startSome(n *local.Network, selectors []string) error {
 	slices.Sort(names)
 	names = slices.Compact(names)
 	s.reportCrashes(n)
-	for _, name := range names {
-		if err := n.Start(name); err != nil {
-			return err
-		}
+	if err := n.StartAll(names); err != nil {
+		return err
 	}
 	s.say("Started %s. To see the whole network: %s", count(len(names), "process", "processes"), s.pasteable("status"))
 	return nil

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/pelletier/go-toml/v2"
+	"golang.org/x/sync/errgroup"
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/directory"
@@ -56,6 +57,7 @@ func Create(dir string, spec *Spec, options Options) (*Network, error) {
 	n.ports.Fixed = options.FirstPort
 	c := creation{Network: n, Options: options, files: map[string]*config.File{}, firms: map[string]*directory.Draft{}}
 	if err := c.run(); err != nil {
+		_ = c.writing.Wait() // The first error is enough.
 		n.Close()
 		return nil, fmt.Errorf("creating a network in %s: %w", dir, err)
 	}
@@ -68,9 +70,12 @@ type creation struct {
 	files        map[string]*config.File
 	firms        map[string]*directory.Draft
 	certificates []byte
+	writing      errgroup.Group // A large network has tens of thousands of files, and each is synced.
 }
 
 func (c *creation) run() error {
+	const writers = 64
+	c.writing.SetLimit(writers)
 	members := append(c.Spec.Nodes(), Node{Name: Monitor, Role: config.Client})
 	for _, l := range c.Spec.Ledgers {
 		members = append(members, Node{Name: Operator(l.ID), Role: config.Client})
@@ -113,9 +118,10 @@ func (c *creation) run() error {
 				return err
 			}
 		}
-		if err := file.Write(c.Path(name, ConfigFile)); err != nil {
-			return err
-		}
+		c.writing.Go(func() error { return file.Write(c.Path(name, ConfigFile)) })
+	}
+	if err := c.writing.Wait(); err != nil {
+		return err
 	}
 	return errors.Join(
 		c.writeVerifier(),
@@ -136,9 +142,9 @@ func (c *creation) remember() (err error) {
 	if first, unloaded := c.Config(nodes[0].Name); err == nil && unloaded == nil && c.Directory.Signed.Large() {
 		err = first.Remember(vfs.Default) // Having read the directory's file, it writes a table too.
 	}
-	for _, n := range nodes[1:] {
+	for name := range c.files {
 		for _, file := range []string{config.MemoryFile, config.TableFile} {
-			_ = os.Link(filepath.Join(data(nodes[0]), file), filepath.Join(data(n), file)) // It is only a saving.
+			_ = os.Link(filepath.Join(data(nodes[0]), file), filepath.Join(c.Path(name, DataFolder), file)) // It is only a saving.
 		}
 	}
 	return err
@@ -158,11 +164,11 @@ func (c *creation) admit() error {
 	empty, all, err := directory.New(keeper.Public(), nil), new(protocol.Directory), safe.PutKeeper(keeper)
 	for name, d := range c.firms {
 		all.Admissions, all.Entries = append(all.Admissions, empty.Admission(keeper, name, d.Identity, true)), append(all.Entries, d.Sign())
-		err = errors.Join(err, safe.PutIdentity(d))
+		c.writing.Go(func() error { return safe.PutIdentity(d) })
 	}
 	r, refused := empty.With(all, directory.Self)
 	c.Directory = config.DirectoryOf(r)
-	return errors.Join(err, refused)
+	return errors.Join(err, refused, c.writing.Wait())
 }
 
 // writeVerifier writes one that believes whatever any ledger's customers do.
@@ -236,7 +242,8 @@ func (c *creation) enrol(node Node) (err error) {
 	key := config.NewKey()
 	c.firm(config.FirmOf(node.Name), node.Role).Add(member, key)
 	c.files[node.Name] = file
-	return file.NewSecrets(c.Path(node.Name, ""), key)
+	c.writing.Go(func() error { return file.NewSecrets(c.Path(node.Name, ""), key) })
+	return nil
 }
 
 // address returns where others reach a node, and where it listens. A named

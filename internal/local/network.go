@@ -173,18 +173,15 @@ func (n *Network) hasLeft(name string) bool {
 
 // Up starts every node, and waits until the network is ready for payments.
 func (n *Network) Up(ctx context.Context) error {
+	var names []string
 	for _, member := range n.Nodes() {
-		if member.Partner != "" {
-			continue
+		if member.Partner == "" {
+			names = append(names, member.Name)
 		}
-		var flags []string
-		if n.Directory.Is(member.Name, config.Replica) {
-			// The folder may have been moved. Every node's address is ours now, so no earlier process can take part.
-			flags = []string{"--old-machines-off"}
-		}
-		if err := n.start(member.Name, flags...); err != nil {
-			return err
-		}
+	}
+	// The folder may have been moved. Every node's address is ours now, so no earlier process can take part.
+	if err := n.StartAll(names, "--old-machines-off"); err != nil {
+		return err
 	}
 	if err := n.WaitReady(ctx); err != nil {
 		return err

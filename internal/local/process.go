@@ -1,6 +1,7 @@
 package local
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -53,30 +54,54 @@ type process struct {
 }
 
 // Start runs a node or a standby, or runs it again. It does not wait for it to be ready.
-func (n *Network) Start(name string) error { return n.start(name) }
+func (n *Network) Start(name string) error { return n.StartAll([]string{name}) }
 
-func (n *Network) start(name string, flags ...string) error {
+// StartAll is Start for many, in order but several at a time. Replicas are given the flags.
+func (n *Network) StartAll(names []string, flags ...string) error {
+	for some := range slices.Chunk(names, runtime.NumCPU()) {
+		if err := n.start(some, flags); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (n *Network) start(names, flags []string) (first error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	processes, started := make([]*process, len(names)), make([]chan error, len(names))
+	for i, name := range names {
+		var err error
+		started[i] = make(chan error, 1)
+		if processes[i], err = n.prepare(name, flags); err != nil {
+			started[i] <- err
+		} else {
+			go n.run(name, processes[i], started[i])
+		}
+	}
+	for i, name := range names {
+		if err := <-started[i]; err != nil {
+			first = cmp.Or(first, fmt.Errorf("starting %s: %w", name, err))
+		} else {
+			n.processes[name] = processes[i]
+		}
+	}
+	return first
+}
+
+func (n *Network) prepare(name string, flags []string) (*process, error) {
 	last := n.processes[name]
 	if n.closed || last.running() {
-		return fmt.Errorf("starting %s: it is running, or the network is closed", name)
+		return nil, errors.New("it is running, or the network is closed")
+	}
+	if !n.Directory.Is(name, config.Replica) {
+		flags = nil
 	}
 	cmd, err := n.command(name, flags)
 	if err == nil && n.Launch != nil {
 		err = n.Launch(name, cmd)
 	}
-	p := &process{cmd: cmd, earlier: last.cpu(), done: make(chan struct{})}
-	if err == nil {
-		started := make(chan error)
-		go n.run(name, p, started)
-		err = <-started
-	}
-	if err != nil {
-		return fmt.Errorf("starting %s: %w", name, err)
-	}
-	n.processes[name] = p
-	return nil
+	return &process{cmd: cmd, earlier: last.cpu(), done: make(chan struct{})}, err
 }
 
 func (n *Network) command(name string, flags []string) (*exec.Cmd, error) {

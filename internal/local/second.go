@@ -15,6 +15,9 @@ import (
 func (c *creation) enrolSecond(node Node, member protocol.Node, file *config.File) error {
 	c.firms[node.Partner].SetStandby(member.Address, member.API)
 	c.files[node.Name] = file
+	if err := c.writing.Wait(); err != nil {
+		return err
+	}
 	first := &config.Node{File: *c.files[node.Partner], Path: c.Path(node.Partner, ConfigFile)}
 	return file.ShareSecrets(c.Path(node.Name, ""), first)
 }
