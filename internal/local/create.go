@@ -29,6 +29,7 @@ type Options struct {
 	PlainHTTP    bool              // Wallets on other hosts have no certificates.
 	Host         func(Node) string // Where each node will run. Loopback if nil or empty.
 	FirstPort    int               // If set, ports count up from here. Otherwise they are ones that are free on this machine.
+	PortsByHost  bool              // With FirstPort, each host counts by itself, so no two may be one machine.
 	// Set holds lines of TOML such as connector.limits.off=true. Each applies to
 	// the nodes whose configuration has its section.
 	Set []string
@@ -55,7 +56,7 @@ func Create(dir string, spec *Spec, options Options) (*Network, error) {
 		return nil, err
 	}
 	n.ports.Fixed = options.FirstPort
-	c := creation{Network: n, Options: options, files: map[string]*config.File{}, firms: map[string]*directory.Draft{}}
+	c := creation{Network: n, Options: options, files: map[string]*config.File{}, firms: map[string]*directory.Draft{}, hosts: map[string]*ports.Range{}}
 	if err := c.run(); err != nil {
 		_ = c.writing.Wait() // The first error is enough.
 		n.Close()
@@ -70,6 +71,7 @@ type creation struct {
 	files        map[string]*config.File
 	firms        map[string]*directory.Draft
 	certificates []byte
+	hosts        map[string]*ports.Range
 	writing      errgroup.Group // A large network has tens of thousands of files, and each is synced.
 }
 
@@ -199,7 +201,7 @@ func (c *creation) enrol(node Node) (err error) {
 		}
 	}
 	if node.Role != config.Client || isStandby(node.Name) {
-		port, err := c.ports.Next()
+		port, err := c.port(node)
 		if err != nil {
 			return err
 		}
@@ -246,10 +248,21 @@ func (c *creation) enrol(node Node) (err error) {
 	return nil
 }
 
+func (c *creation) port(node Node) (int, error) {
+	if !c.PortsByHost || c.FirstPort == 0 || config.Loopback(c.Host(node)) {
+		return c.ports.Next()
+	}
+	host := c.Host(node)
+	if c.hosts[host] == nil {
+		c.hosts[host] = &ports.Range{Fixed: c.FirstPort}
+	}
+	return c.hosts[host].Next()
+}
+
 // address returns where others reach a node, and where it listens. A named
 // host listens on every interface: its name may mean loopback to itself.
 func (c *creation) address(node Node) (public, listen string, err error) {
-	number, err := c.ports.Next()
+	number, err := c.port(node)
 	port := strconv.Itoa(number)
 	if c.Host != nil && c.Host(node) != "" {
 		return net.JoinHostPort(c.Host(node), port), ":" + port, err

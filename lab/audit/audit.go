@@ -28,7 +28,8 @@ const never = protocol.Instant(math.MaxInt64)
 type auditor struct {
 	*workload.Workload
 	history.Run
-	folder     history.Folder
+	parts      []part
+	folder     history.Folder // That of the part being read.
 	directory  *config.Directory
 	faults     []history.Fault
 	connectors map[string]*local.ConnectorSpec
@@ -43,17 +44,30 @@ type auditor struct {
 	judged, toJudge    atomic.Int64 // Rows, for Watch.
 }
 
+// A part is what one driver recorded.
+type part struct {
+	history.Folder
+	history.Part
+}
+
 // Audit checks the history in a folder against every rule, and scores it. An
 // error means that the history cannot be read, not that the run failed.
-func Audit(path string) (*Result, error) { return newAuditor(path).audit() }
+// A run of several drivers has a folder for each. All but the first may be URLs.
+func Audit(paths ...string) (*Result, error) { return newAuditor(paths).audit() }
 
-func newAuditor(path string) *auditor {
-	return &auditor{folder: history.Folder{Path: path, BytesRead: new(atomic.Int64)}}
+func newAuditor(paths []string) *auditor {
+	a, read := new(auditor), new(atomic.Int64)
+	for _, path := range paths {
+		a.parts = append(a.parts, part{Folder: history.Folder{Path: path, BytesRead: read}})
+	}
+	a.folder = a.parts[0].Folder
+	return a
 }
 
 // Watch is Audit, and reports once in each period what it is doing, and what share of that is done.
-func Watch(path string, period time.Duration, report func(stage string, done float64)) (*Result, error) {
-	a, size := newAuditor(path), history.Folder{Path: path}.Size()
+func Watch(paths []string, period time.Duration, report func(stage string, done float64)) (*Result, error) {
+	a := newAuditor(paths)
+	size, read := a.folder.Size()*int64(len(paths)), a.folder.BytesRead
 	ctx, stop := context.WithCancel(context.Background())
 	var watcher sync.WaitGroup
 	watcher.Go(func() {
@@ -61,7 +75,7 @@ func Watch(path string, period time.Duration, report func(stage string, done flo
 			if rows := a.toJudge.Load(); rows > 0 {
 				report("judging the payments", float64(a.judged.Load())/float64(rows))
 			} else {
-				report("reading the history", min(1, float64(a.folder.BytesRead.Load())/float64(max(size, 1))))
+				report("reading the history", min(1, float64(read.Load())/float64(max(size, 1))))
 			}
 		}
 	})
@@ -74,21 +88,12 @@ func (a *auditor) audit() (*Result, error) {
 	if err := a.readWorld(); err != nil {
 		return nil, err
 	}
-	if err := a.readProofs(); err != nil {
-		return nil, err
+	for _, p := range a.parts {
+		if err := a.readPart(p); err != nil {
+			return nil, err
+		}
 	}
 	ledgers := a.Network.Ledgers
-	failures := make([]error, 2*len(ledgers))
-	inParallel(len(failures), func(i int) {
-		if i%2 == 0 {
-			failures[i] = a.readLedger(a.ledgers[ledgers[i/2].ID])
-		} else {
-			failures[i] = a.readWallet(int32(i / 2))
-		}
-	})
-	if err := errors.Join(failures...); err != nil {
-		return nil, err
-	}
 	a.toJudge.Store(int64(len(a.Rows)))
 	a.verifySignatures()
 	a.indexEarly()
@@ -102,15 +107,60 @@ func (a *auditor) audit() (*Result, error) {
 	return a.score(fates), nil
 }
 
+// readPart reads the ledgers and wallets of one driver. Seals are most of what an audit would hold, and no other part refers to these.
+func (a *auditor) readPart(p part) error {
+	a.folder = p.Folder
+	defer func() { a.seals = nil }()
+	if err := a.readProofs(); err != nil {
+		return err
+	}
+	ledgers := a.Network.Ledgers
+	failures := make([]error, 2*len(ledgers))
+	inParallel(len(failures), func(i int) {
+		switch {
+		case !p.Has(i / 2):
+		case i%2 == 0:
+			failures[i] = a.readLedger(a.ledgers[ledgers[i/2].ID])
+		default:
+			failures[i] = a.readWallet(int32(i / 2))
+		}
+	})
+	return errors.Join(failures...)
+}
+
+// readRuns makes sure that the parts are all those of one run.
+func (a *auditor) readRuns() error {
+	for i := range a.parts {
+		p := &a.parts[i]
+		runs, err := history.Read[history.Run](p.Folder, history.RunFile)
+		if err != nil {
+			return fmt.Errorf("not the history of a finished run: %w", err)
+		}
+		if len(runs) != 1 || runs[0].Format != history.Format {
+			return fmt.Errorf("%s must be one line with the format %d", history.RunFile, history.Format)
+		}
+		if p.Part = runs[0].Part; i == 0 {
+			a.Run = runs[0]
+		}
+		repeated := slices.ContainsFunc(a.parts[:i], func(other part) bool { return other.Part == p.Part })
+		if max(p.Of, 1) != len(a.parts) || !p.Has(max(p.Number-1, 0)) || repeated || runs[0].Zero != a.Zero {
+			return fmt.Errorf("%s is part %v of its run: give every part of one run, each once", p.Path, p.Part)
+		}
+	}
+	if a.folder.Served() {
+		return errors.New("the first part must be a folder on this machine")
+	}
+	return nil
+}
+
 func (a *auditor) readWorld() (err error) {
-	runs, err := history.Read[history.Run](a.folder, history.RunFile)
-	if err != nil {
-		return fmt.Errorf("not the history of a finished run: %w", err)
+	if err := a.readRuns(); err != nil {
+		return err
 	}
-	if len(runs) != 1 || runs[0].Format != history.Format {
-		return fmt.Errorf("%s must be one line with the format %d", history.RunFile, history.Format)
+	a.committees = map[protocol.CommitteeID]*protocol.Committee{}
+	for i := range a.shards {
+		a.shards[i].conditions = map[protocol.PaymentID]*condition{}
 	}
-	a.Run = runs[0]
 	if a.Workload, err = workload.Read(filepath.Join(a.folder.Path, history.WorkloadFolder)); err != nil {
 		return err
 	}

@@ -39,17 +39,11 @@ func (a *auditor) readProofs() error {
 	if err != nil {
 		return err
 	}
-	a.committees = map[protocol.CommitteeID]*protocol.Committee{}
 	for _, c := range committees {
 		a.committees[c.Committee.ID()] = &c.Committee
 	}
-	if a.seals, err = history.Read[protocol.Seal](a.folder, history.SealsFile); err != nil {
-		return err
-	}
-	for i := range a.shards {
-		a.shards[i].conditions = map[protocol.PaymentID]*condition{}
-	}
-	return nil
+	a.seals, err = history.Read[protocol.Seal](a.folder, history.SealsFile)
+	return err
 }
 
 // proves reports whether a seal and a path are a committee's certificate of a verdict.

@@ -43,17 +43,19 @@ var ErrUnusable = errors.New("unusable input")
 
 // Options say how to run a workload.
 type Options struct {
-	Out        string    // The folder for the results. Those of an earlier run are replaced.
-	Net        string    // If set, the folder of a fresh network that is already running.
-	Executable string    // The relay program, if not this one.
-	Faults     Faults    // If nil, a workload with events is unusable.
-	Set        []string  // Settings for the nodes, as in local.Options.
-	Plain      bool      // Send each order and each answer in a request of its own.
-	ByID       bool      // Ask for no tickets, and so wait for each offer until its ledger has it.
-	NodeCores  int       // If set, the nodes have so many cores, and the driver has the rest.
-	KeepData   bool      // Leave the nodes' data in Out.
-	Profile    bool      // Write a CPU profile of the driver.
-	Progress   io.Writer // For people to watch.
+	Out        string       // The folder for the results. Those of an earlier run are replaced.
+	Net        string       // If set, the folder of a fresh network that is already running.
+	Part       history.Part // The share of that network which this driver plays. Unless it is the whole, the run is not audited.
+	At         time.Time    // If set, time zero.
+	Executable string       // The relay program, if not this one.
+	Faults     Faults       // If nil, a workload with events is unusable.
+	Set        []string     // Settings for the nodes, as in local.Options.
+	Plain      bool         // Send each order and each answer in a request of its own.
+	ByID       bool         // Ask for no tickets, and so wait for each offer until its ledger has it.
+	NodeCores  int          // If set, the nodes have so many cores, and the driver has the rest.
+	KeepData   bool         // Leave the nodes' data in Out.
+	Profile    bool         // Write a CPU profile of the driver.
+	Progress   io.Writer    // For people to watch.
 }
 
 // A run is one run of a workload.
@@ -67,7 +69,7 @@ type run struct {
 	folder   history.Folder
 	proofs   *history.Proofs
 
-	operators []*operator // By ledger, as are the customers.
+	operators []*operator // For each of the part's ledgers, as are the customers.
 	customers []*customers
 
 	meter         meter
@@ -87,6 +89,9 @@ func Run(ctx context.Context, folder string, options Options) (*Report, error) {
 		return nil, err
 	}
 
+	if !r.Part.Whole() {
+		return &r.report, r.accountForPart()
+	}
 	r.say("Auditing %s.", r.folder.Path)
 	began := time.Now()
 	if r.report.Result, err = r.audit(r.folder.Path); err != nil {
@@ -100,6 +105,9 @@ func Run(ctx context.Context, folder string, options Options) (*Report, error) {
 
 // prepare reads and checks all the input, and starts nothing.
 func (r *run) prepare(folder string) (err error) {
+	if err := r.checkPart(); err != nil {
+		return err
+	}
 	if r.Workload, err = workload.Read(folder); err != nil {
 		return err
 	}
@@ -138,7 +146,7 @@ func (r *run) prepare(folder string) (err error) {
 // clearOut removes an earlier run's results, and nothing that it is not sure of.
 func (r *run) clearOut() error {
 	_, noEarlierRun := os.Stat(filepath.Join(r.folder.Path, history.WorkloadFolder, workload.MarksFile))
-	for _, name := range []string{networkFolder, reportFile, pageFile, profileFile, historyFolder} {
+	for _, name := range []string{networkFolder, reportFile, pageFile, profileFile, usageFile, historyFolder} {
 		path := filepath.Join(r.Out, name)
 		if _, absent := os.Stat(path); absent != nil {
 			continue

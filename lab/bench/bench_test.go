@@ -4,12 +4,17 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
 	"strings"
 	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"example.com/relay/internal/local"
 	"example.com/relay/lab/history"
@@ -159,11 +164,43 @@ func TestNetworkStartedElsewhere(t *testing.T) {
 	relay(t, 2, "has been used already", "bench", folder, "--out", out, "--net", n.Dir)
 }
 
+func TestSeveralDriversMakeOneHistory(t *testing.T) {
+	slow.Timed(t) // Each must be ready by the time that they are given.
+	smoke := smokeWith(t, workload.MarksFile, `"atomic": 60000, "universal": 90000`, `"atomic": 3000, "universal": 3000`)
+	rows := strings.NewReplacer("60000", "5000", "-58000", "-3000").Replace(string(must(os.ReadFile(filepath.Join(smoke, workload.PaymentsFile)))))
+	must(0, os.WriteFile(filepath.Join(smoke, workload.PaymentsFile), []byte(rows), 0o644)) // Each stays until the last is overdue.
+	n := must(local.Create(t.TempDir(), must(workload.Read(smoke)).Network, local.Options{}))
+	t.Cleanup(n.Close)
+	n.Executable = executable
+	if err := n.Up(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	outs, at := []string{t.TempDir(), t.TempDir()}, time.Now().Add(5*time.Second)
+	var drivers errgroup.Group
+	for i, out := range outs {
+		drivers.Go(func() error {
+			_, err := Run(t.Context(), smoke, Options{Out: out, Net: n.Dir, Part: history.Part{Number: i + 1, Of: 2}, At: at})
+			return err
+		})
+	}
+	if err := drivers.Wait(); err != nil {
+		t.Fatal(err)
+	}
+	second := httptest.NewServer(http.FileServer(http.Dir(filepath.Join(outs[1], historyFolder))))
+	defer second.Close()
+	relay(t, 0, "PASSED", "audit", outs[0], second.URL)
+	relay(t, 2, "every part", "audit", outs[0])
+	relay(t, 2, "every part", "audit", outs[0], outs[0])
+	edit(t, filepath.Join(outs[1], historyFolder, history.EscrowsFile(n.Spec.Ledgers[1].ID)), `"executed"`, `"refunded"`)
+	relay(t, 1, "replicas_disagree", "audit", outs[0], second.URL)
+}
+
 func TestUnusableInput(t *testing.T) {
 	out := t.TempDir()
 	relay(t, 2, "network.json", "bench", t.TempDir(), "--out", out)
 	relay(t, 2, "line 2: mode", "bench", smokeWith(t, workload.PaymentsFile, "atomic", "quick"), "--out", out)
 
+	relay(t, 2, "the time at which all begin", "bench", smoke, "--part", "1/2", "--out", out)
 	relay(t, 2, "nor one of the names", "bench", "meridain", "--out", out)
 	relay(t, 2, "at least 1", "bench", "tiny", "--rate", "0", "--out", out)
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -51,7 +52,7 @@ It writes DIR/history, DIR/report.json and DIR/report.html. The exit status is
 				return exit(found)
 			}
 		}
-		if err != nil {
+		if err != nil || !options.Part.Whole() {
 			return status(err)
 		}
 		report.Explain(out)
@@ -61,6 +62,8 @@ It writes DIR/history, DIR/report.json and DIR/report.html. The exit status is
 	cmd.Flags().BoolVar(&topRate, "top-rate", false, "search from --rate for the highest that passes, in runs of 20 s, and confirm it in three of --seconds (60)")
 	cmd.Flags().StringVar(&options.Out, "out", "", "the `folder` for the results")
 	cmd.Flags().StringVar(&options.Net, "net", "", "drive the fresh network that is running from this `folder`, instead of starting one")
+	cmd.Flags().Func("part", "with --net, be only this `share` of the drivers, such as 2/4, and leave the audit for later", options.Part.Set)
+	cmd.Flags().TimeVar(&options.At, "at", time.Time{}, []string{time.RFC3339}, "with --net, begin at this `time`, such as 2030-01-02T15:04:05Z")
 	cmd.Flags().StringArrayVar(&options.Set, "set", nil, "change a `setting` on each node that has it, such as connector.limits.off=true")
 	cmd.Flags().BoolVar(&options.Plain, "plain", false, "send each order and each answer in a request of its own, and none in batches")
 	cmd.Flags().BoolVar(&options.ByID, "by-id", false, "ask for no tickets, and accept each offer by its ID")
@@ -80,17 +83,20 @@ It writes DIR/history, DIR/report.json and DIR/report.html. The exit status is
 func AuditCommand() *cobra.Command {
 	var asJSON bool
 	cmd := &cobra.Command{
-		Use: "audit DIR", Short: "Check a saved run against every promise",
+		Use: "audit DIR...", Short: "Check a saved run against every promise",
 		Long: `Check the history that "relay-lab bench" saved in DIR against every promise and mark.
+For a run of several drivers, give each one's. All but the first may be the URL of a web server that has DIR/history.
 
 The exit status is 0 if the run passes, 1 if it does not, and 2 if the history cannot be read.`,
-		GroupID: cli.GroupNetwork, Args: cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			folder, out := args[0], cmd.OutOrStdout()
-			if _, absent := os.Stat(filepath.Join(folder, history.RunFile)); absent != nil {
-				folder = filepath.Join(folder, historyFolder)
+		GroupID: cli.GroupNetwork, Args: cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, folders []string) error {
+			out := cmd.OutOrStdout()
+			for i, folder := range folders {
+				if _, absent := os.Stat(filepath.Join(folder, history.RunFile)); absent != nil && !(history.Folder{Path: folder}).Served() {
+					folders[i] = filepath.Join(folder, historyFolder)
+				}
 			}
-			result, err := newScreen(cmd.ErrOrStderr()).audit(folder)
+			result, err := newScreen(cmd.ErrOrStderr()).audit(folders...)
 			if err != nil {
 				return &cli.ExitError{Status: unusable, Err: err}
 			}

@@ -38,13 +38,14 @@ type progress struct {
 type customers struct {
 	*workload.Workload
 	*progress
-	wallet *client.Client
-	calls  *caller // For orders and answers.
-	log    *history.Writer[history.Exchange]
-	rows   []int // Those that they send.
-	zero   atomic.Int64
-	polls  int  // How many connections each round of reads may have.
-	plain  bool // Each order and answer has a request of its own.
+	wallet   *client.Client
+	calls    *caller // For orders and answers.
+	log      *history.Writer[history.Exchange]
+	rows     []int // Those that they send.
+	received int   // How many are sent to them.
+	zero     atomic.Int64
+	polls    int  // How many connections each round of reads may have.
+	plain    bool // Each order and answer has a request of its own.
 
 	quotes chan struct{}
 

@@ -87,7 +87,11 @@ func (r *run) record(ctx context.Context) (err error) {
 
 // connect makes each ledger's operator and customers.
 func (r *run) connect() error {
-	for _, l := range r.Network.Ledgers {
+	of := map[int32]*customers{}
+	for i, l := range r.Network.Ledgers {
+		if !r.Part.Has(i) {
+			continue
+		}
 		c, err := r.network.Config(local.Operator(l.ID))
 		if err != nil {
 			return err
@@ -116,7 +120,7 @@ func (r *run) connect() error {
 		}}
 		log := history.Log[history.Exchange](r.folder, history.WalletFile(l.ID))
 		people := newCustomers(r.Workload, &r.progress, wallet, log)
-		people.plain, r.customers = r.Plain, append(r.customers, people)
+		people.plain, r.customers, of[int32(i)] = r.Plain, append(r.customers, people), people
 		url, token, err := r.network.API(l.ID)
 		if err == nil {
 			people.calls, err = newCaller(url, token, trust, dial)
@@ -131,8 +135,12 @@ func (r *run) connect() error {
 		}
 	}
 	for i := range r.Rows {
-		c := r.customers[r.Rows[i].Sender.Ledger]
-		c.rows = append(c.rows, i)
+		if c := of[r.Rows[i].Sender.Ledger]; c != nil {
+			c.rows = append(c.rows, i)
+		}
+		if c := of[r.Rows[i].Receiver.Ledger]; c != nil {
+			c.received++
+		}
 	}
 	return r.shareLines()
 }
@@ -146,13 +154,9 @@ func (r *run) shareLines() error {
 	}
 	const least, ownUse = 4, 32 // For each ledger: its links, its logs, quotes, and the least for both queues.
 	spare := max(int(min(files.Cur, 1<<20))*3/4-ownUse*len(r.customers), 0)
-	received := make([]int, len(r.customers))
-	for i := range r.Rows {
-		received[r.Rows[i].Receiver.Ledger]++
-	}
 	share := func(rows int) int { return min(least+spare*rows/max(2*len(r.Rows), 1), plainInFlight) }
-	for i, c := range r.customers {
-		c.queues[orderQueue].lines, c.queues[answerQueue].lines = share(len(c.rows)), share(received[i])
+	for _, c := range r.customers {
+		c.queues[orderQueue].lines, c.queues[answerQueue].lines = share(len(c.rows)), share(c.received)
 		c.polls = least + pollsInFlight*len(c.rows)/max(len(r.Rows), 1)
 	}
 	return nil
@@ -212,12 +216,10 @@ func (r *run) play(parent context.Context) (times history.Run, faults []history.
 		defer local.LeaveCores(0)
 	}
 
-	r.meter = meter{network: r.network, nodes: r.Network.Nodes()}
-	if r.Net != "" {
-		r.meter.remotes = remotes(r.network)
+	zero, err := r.begin(ctx)
+	if err != nil {
+		return times, nil, err
 	}
-	r.before = r.meter.read()
-	zero := now().Add(10*time.Millisecond) / 1000 * 1000
 	tasks.Go(func() { r.meter.watch(ctx, zero) })
 	for _, c := range r.customers {
 		tasks.Go(func() { c.play(ctx, zero) })
@@ -227,7 +229,7 @@ func (r *run) play(parent context.Context) (times history.Run, faults []history.
 		faults, err = r.injector.Run(ctx, Stage{r.network, r.folder, zero, now, r.leader, r.notaryLeader, r.committee, r.busiest})
 	})
 	r.awaitEnd(ctx, zero)
-	times = history.Run{Format: history.Format, Zero: zero, End: now()}
+	times = history.Run{Format: history.Format, Zero: zero, End: now(), Part: r.Part}
 	r.after, r.report.RunS = r.meter.read(), round(times.End.Sub(zero).Seconds())
 	interrupted := context.Cause(ctx)
 	stop()
@@ -282,9 +284,9 @@ func (r *run) awaitEnd(ctx context.Context, zero protocol.Instant) {
 
 	for busy := zero; now() <= end && node.Sleep(ctx, redraw); {
 		started, paid, failed := r.started.Load(), r.paid.Load(), r.failed.Load()
-		r.bar(float64(paid+failed)/float64(max(len(r.Rows), 1)), "%.0f s: %d paid, %d not, %d open, %d escrows held",
+		r.bar(float64(paid+failed)/float64(max(len(r.Rows)/max(r.Part.Of, 1), int(started), 1)), "%.0f s: %d paid, %d not, %d open, %d escrows held",
 			now().Sub(zero).Seconds(), paid, failed, started-paid-failed, r.held.Load())
-		if paid+failed < int64(len(r.Rows)) || r.answers.Load() > 0 || r.held.Load() > 0 || slices.ContainsFunc(r.operators, blind) {
+		if !r.Part.Whole() || paid+failed < int64(len(r.Rows)) || r.answers.Load() > 0 || r.held.Load() > 0 || slices.ContainsFunc(r.operators, blind) {
 			busy = now()
 		} else if now().Sub(max(busy, eventsOver, protocol.Instant(r.changed.Load()))) > hush {
 			return

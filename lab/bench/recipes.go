@@ -103,6 +103,7 @@ func WorkloadCommand() *cobra.Command {
 		},
 	}
 	choiceFlags(cmd, &choice)
+	cmd.Flags().BoolVar(&choice.Outside, "outside", false, "keep the marks and leave the faults out, for you to apply to whole machines")
 	return cmd
 }
 

@@ -84,10 +84,10 @@ func (s *screen) bar(done float64, format string, args ...any) {
 const auditMemory = 48 << 30
 
 // audit audits a history, with a bar.
-func (s *screen) audit(folder string) (*audit.Result, error) {
+func (s *screen) audit(folders ...string) (*audit.Result, error) {
 	if os.Getenv("GOMEMLIMIT") == "" {
 		defer debug.SetMemoryLimit(debug.SetMemoryLimit(auditMemory))
 	}
 	defer s.erase()
-	return audit.Watch(folder, redraw, func(stage string, done float64) { s.bar(done, "%s", stage) })
+	return audit.Watch(folders, redraw, func(stage string, done float64) { s.bar(done, "%s", stage) })
 }

@@ -15,8 +15,8 @@ import (
 
 // A Folder holds a history.
 type Folder struct {
-	Path string
-	Gzip bool // Compress new files, and add .gz to their names. Reading takes either kind.
+	Path string // For reading, it may be a URL.
+	Gzip bool   // Compress new files, and add .gz to their names. Reading takes either kind.
 
 	BytesRead *atomic.Int64 // If set, it counts what Scan reads from the disk.
 }

@@ -35,6 +35,7 @@ type Run struct {
 	Format int              `json:"format"`
 	Zero   protocol.Instant `json:"zero"`
 	End    protocol.Instant `json:"end"`
+	Part   Part             `json:"part,omitzero"`
 }
 
 // A Kind says what an Exchange is.

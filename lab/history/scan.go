@@ -10,7 +10,6 @@ import (
 	"hash"
 	"io"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -64,11 +63,11 @@ func Scan[T any](f Folder, name string, each func(*T)) (protocol.Hash, error) {
 // ScanWith first gives each line to prepare, on all cores and in no order, since one wallet's file may be most of a history.
 // Then it calls each with what that returned, in the order of the lines. It copies their text to a digest, unless that is nil.
 func ScanWith[T, R any](f Folder, name string, digest hash.Hash, prepare func(*T) R, each func(R)) error {
-	path, zipped := filepath.Join(f.Path, name), false
-	file, err := os.Open(path)
+	zipped := false
+	file, path, err := f.open(name)
 	if errors.Is(err, fs.ErrNotExist) {
-		if other, missing := os.Open(path + ".gz"); missing == nil {
-			file, zipped, err = other, true, nil
+		if other, _, failure := f.open(name + ".gz"); !errors.Is(failure, fs.ErrNotExist) {
+			file, zipped, err = other, true, failure
 		}
 	}
 	if err != nil {

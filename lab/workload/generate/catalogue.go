@@ -34,6 +34,7 @@ var Recipes = []Recipe{
 	{Name: "freeze", Rate: peak, Seconds: 40, load: twoThirds, faults: faulty(3, freeze), About: "At two thirds of the top rate, a hub's leader is frozen, and then a notary."},
 
 	{Name: "lost-site", Rate: peak, Seconds: 60, load: paired, faults: faulty(4, lostSite), About: "Four sites, with standbys, of which one falls silent for good."},
+	{Name: "lost-machines", Rate: peak, Seconds: 120, faults: faulty(4, lostMachines), About: "With standbys, one machine of 22 falls silent for good while another loses power."},
 	{Name: "rolling", Rate: peak, Seconds: 600, load: paired, faults: faulty(4, rolling), About: "The same network lacks a replica of each ledger, and every other node is restarted in turn."},
 	{Name: "rolling-whole", Rate: peak, Seconds: 600, load: paired, faults: faulty(4, rollingWhole), About: "The same restarts, with all nodes present."},
 

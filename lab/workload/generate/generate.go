@@ -15,6 +15,7 @@ type Options struct {
 	Rate    int64  // Ordinary payments an hour, or 0 for the recipe's own.
 	Seconds int64  // How long payments keep starting, or 0 for the recipe's own.
 	On      string // The calm workload to which a recipe of faults is added, if not meridian.
+	Outside bool   // Leave the events out, and keep their marks: somebody will make them happen to whole machines.
 }
 
 // A day is the longest run. The most payments take some 25 GB to make.
@@ -33,7 +34,7 @@ func (r *Recipe) RateOn(calm string) int64 { return cmp.Or(Find(calm), r).Rate }
 
 // Make makes a workload, and some sentences that describe it.
 func (r *Recipe) Make(o Options) (*workload.Workload, []string, error) {
-	base, copies := r, int64(max(r.copies, 1))
+	base := r
 	if r.load != nil {
 		network := loadable[cmp.Or(o.On, "meridian")]
 		if network == nil {
@@ -46,9 +47,10 @@ func (r *Recipe) Make(o Options) (*workload.Workload, []string, error) {
 	notCalm := fmt.Errorf("%s needs a calm workload of one network, such as meridian or tiny, and %q is not one", r.Name, o.On)
 	if r.build != nil && o.On != "" {
 		return nil, nil, fmt.Errorf("%s has a network of its own, and cannot be put on %s", r.Name, o.On)
-	} else if base == nil || base.build == nil || base != r && base.copies > 0 {
+	} else if base == nil || base.build == nil || base != r && base.copies > 0 && !o.Outside {
 		return nil, nil, notCalm
 	}
+	copies := int64(max(base.copies, 1))
 	o.Rate, o.Seconds = cmp.Or(o.Rate, r.RateOn(o.On)), cmp.Or(o.Seconds, r.Seconds)
 	switch {
 	case o.Seconds < 1 || o.Seconds > maxSeconds:
@@ -78,8 +80,11 @@ func (r *Recipe) Make(o Options) (*workload.Workload, []string, error) {
 
 	slices.SortStableFunc(w.events, func(a, b workload.Event) int { return cmp.Compare(a.AtMS, b.AtMS) })
 	made := &workload.Workload{Network: w.Spec, Events: w.events, Marks: *w.Marks}
-	if r.copies > 0 {
-		made.Network, made.Rows = ring{w, r.copies}.spec(), ring{w, r.copies}.rows()
+	if o.Outside {
+		made.Events = made.Events[:0]
+	}
+	if base.copies > 0 {
+		made.Network, made.Rows = ring{w, base.copies}.spec(), ring{w, base.copies}.rows()
 		made.Rate *= copies
 	} else {
 		made.Rows = make([]workload.Row, len(w.payments))

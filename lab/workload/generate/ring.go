@@ -58,7 +58,7 @@ func (r ring) connector(c local.ConnectorSpec, copy int) local.ConnectorSpec {
 		}
 		return r.rename(l, copy)
 	}
-	moved := local.ConnectorSpec{ID: r.rename(c.ID, copy), Trust: r.rename("T", copy), Accounts: map[string]protocol.Amount{}}
+	moved := local.ConnectorSpec{ID: r.rename(c.ID, copy), Trust: r.rename("T", copy), Standby: c.Standby, Accounts: map[string]protocol.Amount{}}
 	for l, balance := range c.Accounts {
 		moved.Accounts[place(l)] = balance
 	}

@@ -62,6 +62,24 @@ func lostSite(s stage) {
 	s.paid("honest").from(after).within(1000).atLeast("99")
 }
 
+// lostMachines has one machine fall silent for good, while another loses power. No ledger has a replica on both.
+func lostMachines(s stage) {
+	const at = 60
+	for i := range s.Ledgers {
+		s.Ledgers[i].Standby = true
+	}
+	for i := range s.Connectors {
+		s.Connectors[i].Standby = true
+	}
+	s.Bounds.DownMS, s.SettleMS.Atomic = 15_000, 10_000
+	machines := s.dealt(22)
+	s.event(at, forever, partition(), machines[0]...)
+	s.event(at, forever, pause(), machines[0]...)
+	s.event(at, 5, kill("synced"), machines[3]...)
+	s.paid("declined").never()
+	s.paid("honest").from(at + 5/s.stretch).within(1000).atLeast("99")
+}
+
 const rollFrom = 100
 
 func rollingWhole(s stage) {
