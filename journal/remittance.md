@@ -49,7 +49,8 @@ The simulator makes no returns, takes up no quotes and has no screening core. Th
 
 - A connector keeps its replaced prices in memory. A restart or a takeover within the firm time breaks its word, and the payment then fails and costs nothing.
 - A quote knows connectors' money only within a factor of two. It could ask them, but any customer could then find their exact balances.
-- Each payment to a bank now waits for a `Confirm` and a `look_up`.
+- Each payment to a bank now waits for a `Confirm` and a `look_up`. One run of 20,000 on four very busy cores paid 2,876 a second with the senders' core and 1,270 with both, where [it was](pooled-names.md) 3,225 and 2,366.
+  In that run the network with no core left half unpaid, so it shows little, and should be repeated on a quiet machine.
 - A restore can lose the revocation of an account's own token. Orders are halted until the provider confirms, but the token can read meanwhile.
 - Open Payments still keeps its ended payments and paid bills as rows for good (bugs [1080](bugs/1080-rows-are-all-in-memory.md) and [1100](bugs/1100-paid-records-fill-the-rows.md)). To let them expire would lose their clients' metadata, which nothing else has.
   They could be sealed into the ledger's history once they pass a budget. Lists, repeats of a quote and the rows under `op/paid/` would each need a way to go on without them.

@@ -18,7 +18,7 @@ func AppendLine[T any](text []byte, line *T) ([]byte, error) {
 			return l.append(text), nil
 		}
 	case *Exchange:
-		if l.Quote == nil && l.Error == nil && l.Event == nil && (l.Order == nil || l.Order.Urgency == nil) {
+		if l.Quote == nil && l.Error == nil && l.Event == nil && (l.Order == nil || plain(l.Order)) {
 			return l.append(text), nil
 		}
 	}
@@ -75,14 +75,19 @@ func (x *Exchange) append(text []byte) []byte {
 	return append(out.SomeString(text, `,"offer":`, x.Offer), "}\n"...)
 }
 
-// AppendOrder encodes an order that has no urgency.
+// plain reports whether an order has no urgency, and none of a remittance's options.
+func plain(o *client.Order) bool {
+	return o.Urgency == nil && o.Send|o.MinAmount|o.FirmMS == 0 && len(o.Quote)+len(o.Returns)+len(o.ReceiverName)+len(o.Parties) == 0
+}
+
+// AppendOrder encodes an order that is plain.
 func AppendOrder(text []byte, o *client.Order) []byte {
 	if text = out.SomeString(append(text, '{'), `"key":`, o.Key); o.Key != "" {
 		text = append(text, ',')
 	}
 	text = out.String(text, `"sender":`, o.Sender)
 	text = out.String(text, `,"receiver":`, o.Receiver)
-	text = out.Int(text, `,"amount":`, o.Amount)
+	text = out.SomeInt(text, `,"amount":`, o.Amount)
 	text = out.SomeInt(text, `,"max_cost":`, o.MaxCost)
 	text = out.SomeString(text, `,"mode":`, o.Mode)
 	text = out.SomeTime(text, `,"deadline":`, o.Deadline)
