@@ -26,7 +26,7 @@ func TestAReplicaCatchesUpFromHalfASecondAway(t *testing.T) {
 func catchUpWhileOneMemberWrites(t *testing.T, apart time.Duration) {
 	c := newCluster(t, 3, 0)
 	c.options, c.trace, c.apart = Options{}, nil, apart/2
-	carol, note, made := c.up().member("carol"), make([]byte, protocol.MaxNote), 0
+	carol, note, made := c.up().member("carol"), make([]byte, 2048), 0
 	carol.hear = func(string, any) {}
 	var write func()
 	write = func() {

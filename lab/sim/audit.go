@@ -32,7 +32,8 @@ type audit struct {
 	committees map[protocol.CommitteeID]*protocol.Committee
 	deeds      map[deed]cheats.How // The payments that a node chose to cheat on.
 	losses     []deed              // Those that were excused.
-	reported   map[deed]string     // The cause that a connector gave for each.
+	reportedAt map[deed]protocol.Instant
+	reported   map[deed]string // The cause that a connector gave for each.
 
 	// What the run has done to the world, which some promises assume it has not.
 	beyondBounds bool
@@ -92,7 +93,8 @@ func newAudit(w *world) *audit {
 		world: w, escrows: map[protocol.EscrowID]*entry{}, places: map[place]change{}, payments: map[protocol.PaymentID]*facts{},
 		deadlines:  map[protocol.PaymentID]protocol.Instant{},
 		committees: map[protocol.CommitteeID]*protocol.Committee{}, deeds: map[deed]cheats.How{}, reported: map[deed]string{},
-		probes: map[probe]protocol.State{}, caughtUp: map[*machine]catchUp{}, early: newEarly(),
+		reportedAt: map[deed]protocol.Instant{},
+		probes:     map[probe]protocol.State{}, caughtUp: map[*machine]catchUp{}, early: newEarly(),
 	}
 }
 

@@ -44,6 +44,8 @@ func TestEachOrderOfAnAnsweredBatchIsPaidThoughTheWalletIsLostAtOnce(t *testing.
 func TestACorrectedRowIsToldThatItsKeyIsUsedAndGetsNoEvent(t *testing.T) {
 	n := pocket.New(t, local.Options{AutoAccept: true})
 	pay(n, "row", "A:1", "B:1", 100)
+	_, err := n.Wallet("A").Account(t.Context(), "A:1") // The round that answered has then told its events.
+	n.Check(err)
 	stream, err := n.Wallet("A").Events(t.Context(), client.Now)
 	n.Check(err)
 	defer stream.Close()
