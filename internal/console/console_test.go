@@ -202,7 +202,7 @@ func TestItWorksOnlyWhileSomebodyLooks(t *testing.T) {
 		if asked.Add(1); r.URL.Path == "/v1/events" {
 			streams.Add(1)
 			defer streams.Add(-1)
-			_, _ = io.WriteString(w, `data: {"payment": {"key": "rent", "state": "paid"}}`+"\n\n")
+			_, _ = io.WriteString(w, `data: {"payment": {"key": "rent", "state": "paid", "mode": "atomic"}}`+"\n\n")
 			w.(http.Flusher).Flush()
 			<-r.Context().Done()
 		}
