@@ -174,6 +174,17 @@ test('a definite refusal says that nothing was paid, and failures are counted', 
   assert.notEqual(await page.locator('.figure', {hasText: 'Failed'}).locator('strong').textContent(), '0')
 })
 
+test('a sender fixes what it pays', async () => {
+  const before = balance('kenya:1')
+  await quote('500', 'atomic')
+  await page.getByLabel('That is what').selectOption('send')
+  await press('Get a quote')
+  await see('that delivers at least')
+  await press('Pay japan:2')
+  await see('kenya:1 paid 500.00 KES')
+  assert.equal(balance('kenya:1'), before - 50000)
+})
+
 const saved = async button => {
   const [download] = await Promise.all([page.waitForEvent('download'), press(button)])
   return readFileSync(await download.path(), 'utf8')

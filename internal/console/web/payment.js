@@ -30,6 +30,7 @@ export function payment(sender = '', key = '') {
   if (!shown.busy && !(p && settled(p))) follow(shown)
   if (!p) return card('Payment', key, empty(error ? sentence(error.message) : 'Asking the wallet…'))
   const facts = [['Key', p.key], ['Mode', p.mode], ['Deadline', p.deadline && clock(p.deadline)], ['Memo', p.memo],
+    ['Provider’s fee', p.fee && money(p.sender, p.fee)], ['Returns', p.returns && h('code', p.returns)],
     ['Earlier attempts', p.attempt && `${p.attempt}, refunded in full`], ['ID', p.id && h('code', p.id)]]
   return [
     h('section.card.headline',

@@ -5,7 +5,7 @@ import {store, api, newKey, ledgerOf} from './store.js'
 import {money, parseMoney, sentence, count} from './format.js'
 import {fees} from './payment.js'
 
-const typed = {sender: '', receiver: '', amount: '', mode: 'auto', memo: '', lock: ''}
+const typed = {sender: '', receiver: '', amount: '', fixed: 'amount', receiver_name: '', mode: 'auto', memo: '', lock: ''}
 let offer = {} // An order with its quote, or an error.
 
 // An order is in doubt from the click until its wallet has answered for it. That outlasts a reload,
@@ -13,17 +13,19 @@ let offer = {} // An order with its quote, or an error.
 const inDoubt = () => JSON.parse(sessionStorage.getItem('order'))
 let sending = false, trouble = ''
 
-// orderFor leaves 1% above the quote, so that the wallet can go round a connector that refuses.
-export const orderFor = (order, quote) => ({...order, key: newKey(), mode: quote.mode, max_lock_ms: quote.max_lock_ms, max_cost: quote.cost + Math.floor(quote.cost / 100)})
+// orderFor leaves 1% beyond the quote, so that the wallet can go round a connector that refuses.
+export const orderFor = (order, quote) => ({...order, key: newKey(), mode: quote.mode, max_lock_ms: quote.max_lock_ms,
+  ...order.send ? {min_amount: quote.amount - Math.floor(quote.amount / 100)} : {max_cost: quote.cost + Math.floor(quote.cost / 100)}})
 
 async function getQuote(event) {
   event.preventDefault()
   const mine = offer = {}
   try {
-    const {lock, ...fields} = typed
+    const {lock, fixed, amount, ...fields} = typed
     const order = {...fields, sender: typed.sender.trim(), receiver: typed.receiver.trim()}
     if (!ledgerOf(order.receiver)) throw new Error('write the receiver as LEDGER:ACCOUNT, with a ledger of this network')
-    order.amount = parseMoney(order.receiver, typed.amount)
+    if (!ledgerOf(order.sender)) throw new Error('write the sender as LEDGER:ACCOUNT, with a ledger of this network')
+    order[fixed] = parseMoney(fixed === 'send' ? order.sender : order.receiver, amount)
     if (lock) order.max_lock_ms = Math.round(1000 * lock)
     mine.quote = await api('quote', order)
     mine.order = orderFor(order, mine.quote)
@@ -74,7 +76,7 @@ async function ask(order) {
 }
 
 function doubt(order) {
-  const what = `${money(order.receiver, order.amount)} from ${order.sender} to ${order.receiver}`
+  const what = `${order.send ? money(order.sender, order.send) : money(order.receiver, order.amount)} from ${order.sender} to ${order.receiver}`
   if (sending) return card('Sending…', order.key, h('p', {role: 'status'}, `Sending ${what}.`))
   if (!asking) ask(order)
   return card('This payment may still go through', order.key,
@@ -95,21 +97,24 @@ export function send() {
   if (inDoubt()) return doubt(inDoubt())
   const field = (name, label, more) => h('label', label, h('input', {name, value: typed[name], required: true, autocomplete: 'off', ...more}))
   const modes = {auto: 'Atomic if possible', atomic: 'Atomic: notaries decide', universal: 'Universal: timeouts decide'}
-  const {quote, order, error} = offer
+  const {quote, order, error} = offer, asset = ledgerOf(typed.fixed === 'send' ? typed.sender : typed.receiver)?.asset
   return h('div.halves',
     card('Send a payment', '', h('form.fields', {onsubmit: getQuote, oninput},
       field('sender', 'From', {placeholder: `${home.id}:1`}),
       field('receiver', 'To', {placeholder: `${ledgers.at(-1).id}:2`}),
-      field('amount', `Amount to arrive${ledgerOf(typed.receiver) ? ', in ' + ledgerOf(typed.receiver).asset : ''}`, {inputmode: 'decimal'}),
+      field('amount', `Amount${asset ? ', in ' + asset : ''}`, {inputmode: 'decimal'}),
+      h('label', 'That is what', h('select', {name: 'fixed'}, [['amount', 'arrives'], ['send', 'the sender pays']].map(([value, text]) => h('option', {value, selected: typed.fixed === value}, text)))),
+      field('receiver_name', 'The receiver’s name, to have it checked', {required: false}),
       h('label', 'Mode', h('select', {name: 'mode'}, Object.entries(modes).map(([value, text]) => h('option', {value, selected: typed.mode === value}, text)))),
       field('memo', 'Memo for the receiver', {required: false}),
       field('lock', 'If universal, the longest lock after the deadline, in seconds', {required: false, type: 'number', min: 1, max: 3600, placeholder: 'The wallet’s limit'}),
       h('button', 'Get a quote'))),
     card('Quote', quote && `${quote.mode}, ${count(quote.hops.length, 'hop')}`,
       quote && [
-        h('h1', money(order.sender, quote.cost), h('span.muted', ` for ${money(order.receiver, order.amount)}`)),
+        h('h1', money(order.sender, quote.cost), h('span.muted', ` for ${money(order.receiver, quote.amount)}`)),
+        quote.cost > quote.hops[0].amount && h('p', `Of that, ${money(order.sender, quote.cost - quote.hops[0].amount)} is the provider’s fee.`),
         quote.hops.length > 1 && fees(quote.hops),
-        h('p.muted', `If this route fails, the wallet may take another for at most ${money(order.sender, order.max_cost)}.`),
+        h('p.muted', `If this route fails, the wallet may take another ${order.send ? `that delivers at least ${money(order.receiver, order.min_amount)}` : `for at most ${money(order.sender, order.max_cost)}`}.`),
         quote.lock_ms && h('p.muted', `If a connector stalls, the money is back at most ${quote.lock_ms / 1000} s after the deadline, or ${quote.max_lock_ms / 1000} s on another route.`),
         h('button.primary', {onclick: () => pay(order)}, `Pay ${order.receiver}`)],
       error ? h('p.bad', {role: 'alert'}, error) : !quote && empty('A quote locks no money.')))
