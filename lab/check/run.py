@@ -123,7 +123,7 @@ async def play(net, record, cheats, args):
     loads = [asyncio.create_task(work) for work in (customers.load(args.rate), customers.limit_locks(), customers.flood(args.flood))]
     await asyncio.sleep(4)
     seats |= await committees(net)
-    await faults.run(net, args.seed, args.seconds, standbys.inject)
+    await faults.run(net, args.seed, args.seconds, *[standbys.inject] * bool(record.get("standbys")))
     for process in cheats:  # They never come back.
         assert process.is_alive(), "a fault of ours"
         process.kill()

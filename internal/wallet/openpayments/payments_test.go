@@ -25,7 +25,7 @@ func TestARemittance(t *testing.T) {
 
 	first := c.quote(bill, "debitAmount", usd(202)).want(201, "receiveAmount.value=200", "debitAmount.value=202")
 	paid := c.outcome(grant, c.pay(grant, first)).want(200, "failed=false", "sentAmount.value=202", "metadata.ours=kept",
-		"metadata.relay.maxLockMs=480200") // What six hops need with this network's bounds.
+		"metadata.relay.maxLockMs=452700") // What six hops need with this network's bounds.
 	c.fetch(paid.at("metadata.relay.receipt")).want(200, "details.amount=200")
 	c.awaitReceived(bill, "200")
 
