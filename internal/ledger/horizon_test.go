@@ -172,6 +172,13 @@ func TestNoKindOfKeyPaysTwiceBeyondTheHorizon(t *testing.T) {
 	}
 	repeat(protocol.OK)
 	wallet.ok(pay("unused"))
+	// A wallet that had taken an order can still end it, but only if the archive shows that its key was never used.
+	end := func(key string) *protocol.Void { return &protocol.Void{Slot: pay(key).Slot, Deadline: pay(key).Time} }
+	wallet.want(protocol.TooOld, end(keys[3]))
+	back = c.moveVolumes(c.replicas...)
+	wallet.want(protocol.TooOld, end(unused))
+	back()
+	wallet.ok(end(unused))
 	c.wantBalance("1", opening-protocol.Amount(len(keys))-1, 0)
 }
 
@@ -297,14 +304,35 @@ func TestHistoryGoesOnIntoTheArchiveOrSaysWhyNot(t *testing.T) {
 	must(t, h.disk.Rename("/moved", dir))
 	wallet.wantHistory("1", want)
 
-	names, _ := h.disk.List(dir)
-	path := dir + "/" + names[slices.IndexFunc(names, func(name string) bool { return strings.HasSuffix(name, ".seg") })]
-	data, _ := files.Read(h.disk, path)
-	data[60] ^= 1
-	must(t, files.Replace(h.disk, path, data))
+	path := c.spoilVolume(h, dir)
 	refused("damaged")
 	if c.payOverTime(1); !strings.Contains(h.replica.Status().ArchiveFault, path) {
 		t.Errorf("the status is %+v", h.replica.Status())
+	}
+}
+
+func (c *cluster) spoilVolume(h *host, dir string) (path string) {
+	names, _ := h.disk.List(dir)
+	path = dir + "/" + names[slices.IndexFunc(names, func(name string) bool { return strings.HasSuffix(name, ".seg") })]
+	data, _ := files.Read(h.disk, path)
+	data[60] ^= 1
+	must(c.t, files.Replace(h.disk, path, data))
+	return path
+}
+
+func TestADamagedVolumeIsFetchedAgain(t *testing.T) {
+	t.Parallel()
+	c := forgetful(t, 3, 0).up()
+	wallet, h, want := c.member("wallet"), c.leader(), c.payOverTime(20)
+	c.forget()
+	c.spoilVolume(h, "/data/archive/"+h.volumes()[2].Name)
+	if _, refusal := wallet.history("1", false); refusal != protocol.Archived {
+		t.Fatalf("the history ends with %q", refusal)
+	}
+	c.pass(time.Second)
+	wallet.wantHistory("1", want)
+	if s := h.replica.Status(); s.ArchiveLacks || s.ArchiveFault == "" {
+		t.Errorf("the status is %+v", s)
 	}
 }
 

@@ -203,14 +203,16 @@ func (r *Replica) export(m *protocol.Export, in source) *protocol.Page {
 }
 
 // verifyVoid reports whether a command must wait for the archive. That is a Void which the book would take to be too old, though its slot
-// may be empty: the end of an order whose refund is beyond the horizon, or a receiver's late record. The log then has the leader's word for it.
+// may be empty: the end of an order whose refund or key is beyond the horizon, or a receiver's late record. The log then has the leader's word for it.
 func (l *leader) verifyVoid(c *caller, m *intake.Command) bool {
 	void, ok := m.Body.(*protocol.Void)
 	if !ok || !l.book.NeedsArchive(&m.Command, void) {
 		return false
 	}
 	find := void.Find()
-	find.Deadline = void.Deadline
+	if void.Attempt == 0 && void.Time == 0 {
+		find.Deadline = void.Deadline
+	}
 	judge := func(found source, refusal protocol.Refusal) {
 		if l.leader != l || c.gone {
 			return
@@ -224,9 +226,6 @@ func (l *leader) verifyVoid(c *caller, m *intake.Command) bool {
 		if refusal != protocol.OK {
 			l.refuse(c, m.Tag, refusal)
 		}
-	}
-	if void.Attempt > 0 {
-		find.Deadline = 0
 	}
 	if !l.fetchFor(c.name, find, judge) {
 		judge(source{}, protocol.OK)

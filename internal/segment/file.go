@@ -104,10 +104,12 @@ type file struct {
 
 func damaged(path, what string) error { return fmt.Errorf("%w: %s %s", ErrDamaged, path, what) }
 
+func missing(path string) error { return fmt.Errorf("%w: %s is missing", ErrMissing, path) }
+
 func (d folder) openFile(name string) (vfs.File, error) {
 	f, err := d.disk.Open(d.path(name))
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, damaged(d.path(name), "is missing")
+		return nil, missing(d.path(name))
 	}
 	return f, err
 }

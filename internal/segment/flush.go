@@ -201,3 +201,17 @@ func (p *part) writeIndexes(to sink, at uint64) (err error) {
 	}
 	return index.finish(f)
 }
+
+// Unsaved is about how many bytes the log's files lack: of blocks with their indexes, and of extras.
+func (l *Log) Unsaved() (blocks, extras int) {
+	const perKey, perLink = 10, 2
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, p := range l.parts {
+		blocks += perKey*len(p.heads) + perLink*len(p.links)
+		for _, b := range p.unwritten {
+			blocks, extras = blocks+frameSize(len(b.Data), len(b.Extra)), extras+len(b.Extra)
+		}
+	}
+	return blocks, extras
+}

@@ -263,7 +263,7 @@ func (d folder) checkFiles(s *seal, mayBeShed bool) error {
 		switch sum, err := d.hash(f.Name); {
 		case errors.Is(err, fs.ErrNotExist) && isExtra(f.Name) && mayBeShed:
 		case errors.Is(err, fs.ErrNotExist):
-			return damaged(d.path(f.Name), "is missing")
+			return missing(d.path(f.Name))
 		case err != nil:
 			return err
 		case sum != f.SHA256:

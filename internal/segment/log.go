@@ -26,6 +26,9 @@ import (
 // ErrDamaged means that a file is missing, or is not what was written. The other files can still be read.
 var ErrDamaged = errors.New("a file of the history is damaged")
 
+// ErrMissing is the kind of that in which a file is not there at all.
+var ErrMissing = fmt.Errorf("%w", ErrDamaged)
+
 // A Block is what is written, checked and read as one.
 type Block struct {
 	Number uint64 // Above zero, and above that of the block before.

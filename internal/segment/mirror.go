@@ -44,7 +44,7 @@ func (a *Archive) Lend(at Place, size int) (Piece, error) {
 	if at.File == "" && len(names) > 0 {
 		i, at.File = 0, names[0]
 	} else if i < 0 {
-		return Piece{}, errors.Join(err, damaged(d.path(at.File), "is missing"))
+		return Piece{}, errors.Join(err, missing(d.path(at.File)))
 	}
 	f, err := d.openFile(at.File)
 	if err != nil {

@@ -25,7 +25,7 @@ func Open(disk vfs.FS, dir string, end End, keysOf KeysOf) (*Log, error) {
 	l := &Log{folder: folder{disk, dir}, limits: DefaultLimits, first: end.First, sure: [2]uint64{end.Index, end.Index}, shed: end.Shed, removed: end.Shed, saved: end.Shed}
 	found, err := l.list()
 	if errors.Is(err, fs.ErrNotExist) && end.Last > 0 {
-		return nil, damaged(dir, "is missing")
+		return nil, missing(dir)
 	} else if errors.Is(err, fs.ErrNotExist) {
 		err = errors.Join(disk.MkdirAll(dir, 0o700), files.SyncDir(disk, disk.PathDir(dir)))
 	}
@@ -92,7 +92,7 @@ func (l *Log) findClosed(found listing, count uint64) error {
 	for index := l.first; index < count; index++ {
 		after, there := found.afters[index]
 		if !there {
-			return damaged(l.path(fmt.Sprintf("%08d-*%s", index, closedSuffix)), "is missing")
+			return missing(l.path(fmt.Sprintf("%08d-*%s", index, closedSuffix)))
 		}
 		l.keepClosed(found, after)
 	}

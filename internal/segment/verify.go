@@ -76,7 +76,7 @@ func (d folder) verify(keysOf KeysOf, known func(name string) bool, rest bool) (
 		case f.Index != next.Index || f.After != next.After || f.Previous != next.Previous:
 			err = damaged(f.path, "does not follow the segment before it, so one of the two is out of place or from another history")
 		case shed && hadExtras:
-			err = damaged(d.path(extra), "is missing")
+			err = missing(d.path(extra))
 		case wanted(next.name(closedSuffix)) || wanted(extra):
 			err = d.verifySegment(f, keysOf, !shed)
 		}

@@ -102,6 +102,9 @@ func (k *Keeper) hearStored(m stored) {
 	case m.next.Volume != "":
 		k.askPeer(m.next)
 	default:
+		if i := slices.Index(k.damaged[:k.accounted], k.fetched); i >= 0 { // That has been set aside.
+			k.damaged, k.accounted = slices.Delete(k.damaged, i, i+1), k.accounted-1
+		}
 		k.tend()
 	}
 }

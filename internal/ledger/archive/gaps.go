@@ -46,8 +46,8 @@ func (k *Keeper) writeSpans(name string, were, spans []span) error {
 	return files.Replace(k.Disk, k.Disk.PathJoin(k.Folder, name), text)
 }
 
-// account brings those files up to date, in a job, and returns what is lacking.
-func (k *Keeper) account(v *View) (lacks []span, _ error) {
+// account brings those files up to date, in a job, and returns what is lacking. It is given the damaged volumes, and those of them that were newly found.
+func (k *Keeper) account(v *View, damaged, found []string) (lacks []span, _ error) {
 	had, errHad := k.readSpans(throughFile)
 	lacked, err := k.readSpans(lacksFile)
 	if err := errors.Join(errHad, err); err != nil {
@@ -60,15 +60,20 @@ func (k *Keeper) account(v *View) (lacks []span, _ error) {
 	if through < v.From {
 		lacks = append(lacks, span{through, v.From})
 	}
-	if len(lacks) > 0 {
+	if len(lacks)+len(found) > 0 {
 		volumes, err := list(k.shelf, v.Eras)
 		if err != nil {
 			return lacks, err
 		}
+		for _, volume := range volumes {
+			if slices.Contains(found, volume.Name) && !slices.Contains(lacks, span{volume.After, volume.Last}) {
+				lacks = append(lacks, span{volume.After, volume.Last})
+			}
+		}
 		for i := range lacks {
 			lacks[i].Last = clip(lacks[i].Last, v.Eras)
 		}
-		lacks = uncovered(lacks, volumes)
+		lacks = uncovered(lacks, slices.DeleteFunc(volumes, func(v segment.Volume) bool { return slices.Contains(damaged, v.Name) }))
 	}
 	if err := k.writeSpans(lacksFile, lacked, lacks); err != nil {
 		return lacks, err

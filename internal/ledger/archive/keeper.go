@@ -73,6 +73,8 @@ type Keeper struct {
 	now, tended Progress
 	fault       error
 	lacks       []span
+	damaged     []string // Volumes that reads have found so. They are fetched again, as if they had never been here.
+	accounted   int      // How many of those the last job knew of.
 	fetch       fetch
 	fetched     string // The last volume. To be offered it again shows that it was no help.
 	reads       reads
@@ -102,7 +104,7 @@ func (k *Keeper) Tick(p Progress) {
 	k.tickReads()
 	switch k.stage {
 	case idle:
-		if p.From != k.tended.From || p.Floor > 0 && p.Log.Due(p.Floor) || p.From > 0 && k.shedDue() {
+		if p.From != k.tended.From || len(k.damaged) > k.accounted || p.Floor > 0 && p.Log.Due(p.Floor) || p.From > 0 && k.shedDue() {
 			k.tend()
 		}
 	case resting:
@@ -155,6 +157,9 @@ func (k *Keeper) tend() {
 	if k.stage, p.From = working, v.From; !k.shedDue() {
 		p.ShedBefore = shed
 	}
+	damaged := slices.Clone(k.damaged)
+	found := damaged[k.accounted:]
+	k.accounted = len(damaged)
 	k.Out.Do(func() (any, error) {
 		node.BorrowThread()
 		defer node.ReturnThread()
@@ -169,7 +174,7 @@ func (k *Keeper) tend() {
 			m.ShedBefore = shed
 		}
 		m.more, m.taken = k.shelf.Take(v.Log, p.Floor, v.Signer)
-		lacks, err := k.account(&v)
+		lacks, err := k.account(&v, damaged, found)
 		m.lacks, m.other = lacks, cmp.Or(m.other, err)
 		return m, nil
 	})

@@ -23,7 +23,8 @@ type Reader struct {
 	view    View
 	volumes []segment.Volume // As last listed, and clipped.
 	listed  bool             // In this job.
-	err     error            // The first in this job.
+	err     error            // The first in this job,
+	damaged []string         // and the volumes that it has found damaged. One that only lacks a file may be on its way elsewhere.
 }
 
 // A span is the cursors above one, and up to another.
@@ -80,7 +81,9 @@ func (r *Reader) visit(cursor uint64, read func(*settled.Records, segment.Volume
 		if err == nil {
 			return v, true
 		}
-		r.err = cmp.Or(r.err, err)
+		if r.err = cmp.Or(r.err, err); errors.Is(err, segment.ErrDamaged) && !errors.Is(err, segment.ErrMissing) {
+			r.damaged = append(r.damaged, v.Name)
+		}
 	}
 	return segment.Volume{}, false
 }

@@ -3,6 +3,7 @@ package archive
 import (
 	"errors"
 	"io/fs"
+	"slices"
 
 	"example.com/relay/internal/flow"
 	"example.com/relay/internal/node"
@@ -36,6 +37,7 @@ type read struct {
 type wasRead struct {
 	refusals []protocol.Refusal
 	err      error
+	damaged  []string
 }
 
 // Read has work done in a job, and then calls done in the core. Unless done is given OK, the work may still be running.
@@ -63,7 +65,7 @@ func (k *Keeper) startReads() {
 	}
 	r := &s.reader
 	s.busy, s.running, s.waited = true, batch, 0
-	if r.view, r.listed, r.err = k.View(), false, nil; len(r.view.Eras) != s.eras {
+	if r.view, r.listed, r.err, r.damaged = k.View(), false, nil, nil; len(r.view.Eras) != s.eras {
 		s.eras, r.volumes = len(r.view.Eras), nil
 	}
 	k.Out.Do(func() (any, error) {
@@ -73,7 +75,7 @@ func (k *Keeper) startReads() {
 		for i := range batch {
 			refusals[i] = batch[i].work(r)
 		}
-		return wasRead{refusals, r.err}, nil
+		return wasRead{refusals, r.err, r.damaged}, nil
 	})
 }
 
@@ -84,6 +86,11 @@ func (k *Keeper) hearRead(m wasRead) {
 		k.complain("a volume of the archive cannot be read", m.err)
 	} else if s.fault == errHung {
 		s.fault = nil
+	}
+	for _, name := range m.damaged {
+		if !slices.Contains(k.damaged, name) {
+			k.damaged = append(k.damaged, name)
+		}
 	}
 	answered := s.running
 	s.running = nil

@@ -129,6 +129,8 @@ func (b *Book) opens(c *Command, s *protocol.Slot, id protocol.EscrowID) protoco
 	case *protocol.Void:
 		if b.Floor().Passed(m.Deadline) && !c.Verified {
 			return protocol.TooOld
+		} else if c.Verified && s.Time != 0 {
+			return protocol.OK
 		}
 	}
 	return unless(!b.spent(s, id), protocol.TooOld)

@@ -3,6 +3,7 @@ package send
 import (
 	"bytes"
 	"cmp"
+	"log/slog"
 	"slices"
 	"time"
 
@@ -127,7 +128,11 @@ func (s *Sender) close(p *payment, why failure) {
 
 func (s *Sender) void(p *payment) {
 	p.Locked = p.Locked || s.mayPredate(p)
-	s.home.Do(s.now, &protocol.Void{Slot: p.slot, Note: s.noteFor(p)}, s.replyTo(p.ticket(), voidSlot{}))
+	void := &protocol.Void{Slot: p.slot, Note: s.noteFor(p)}
+	if p.unattended || p.keeping >= writing { // It was taken, so it must end even if its key has since become too old.
+		void.Deadline = min(p.slot.Time, s.now)
+	}
+	s.home.Do(s.now, void, s.replyTo(p.ticket(), voidSlot{}))
 }
 
 func (s *Sender) voided(p *payment, r *protocol.Reply) {
@@ -159,14 +164,18 @@ func (s *Sender) voided(p *payment, r *protocol.Reply) {
 
 // recalled ends an order whose key is beyond our ledger's horizon, with what the archive has of it.
 func (s *Sender) recalled(p *payment, r *protocol.Reply) {
-	switch e, _ := r.Body.(*protocol.Escrow); {
-	case e != nil && (e.Attempt >= p.slot.Attempt || e.State == protocol.Executed):
+	if e, _ := r.Body.(*protocol.Escrow); e != nil && (e.Attempt >= p.slot.Attempt || e.State == protocol.Executed) {
 		s.voided(p, r)
-	case r.Refusal == protocol.Unavailable, r.Refusal == protocol.Archived && p.slot.Time == 0:
-		s.drop(p, r.Refusal)
-	default:
-		s.drop(p, protocol.TooOld)
+		return
 	}
+	if p.saved != nil || p.unattended || p.keeping >= writing {
+		slog.Error("an order that was taken can pay nothing more, and its end cannot be told, since the ledger's archive is out of reach", "sender", p.Order.Sender, "key", p.Order.Key)
+	}
+	why := protocol.TooOld
+	if r.Refusal == protocol.Unavailable || r.Refusal == protocol.Archived && p.slot.Time == 0 {
+		why = r.Refusal
+	}
+	s.drop(p, why)
 }
 
 // drop forgets a payment with an error, which is no final answer.
