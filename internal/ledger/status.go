@@ -5,6 +5,7 @@ import (
 
 	"example.com/relay/internal/ledger/replication"
 	"example.com/relay/internal/ledger/roster"
+	"example.com/relay/internal/ledger/settled"
 	"example.com/relay/internal/space"
 	"example.com/relay/protocol"
 )
@@ -49,8 +50,9 @@ type Status struct {
 	Floor    uint64 `json:"floor"`
 	Archived uint64 `json:"archived"`
 	// ArchiveFault says why its archive cannot be written or read, and ArchiveLacks that there are volumes which that has never had.
-	ArchiveFault string `json:"archive_fault,omitempty"`
-	ArchiveLacks bool   `json:"archive_lacks,omitempty"`
+	ArchiveFault string        `json:"archive_fault,omitempty"`
+	ArchiveLacks bool          `json:"archive_lacks,omitempty"`
+	Unsaved      settled.Sizes `json:"unsaved_bytes"` // Of history that is still only in its log, or has no index on disk.
 	// Conservation: Issued, net of what was redeemed, equals Available plus Held.
 	Issued    protocol.Amount `json:"issued"`
 	Available protocol.Amount `json:"available"`
@@ -61,6 +63,7 @@ type Status struct {
 func (r *Replica) Status() Status {
 	s := Status{ID: r.ledger.ID, Leading: r.leader != nil, Term: r.group.Term(), Cursor: r.book.Cursor(), Escrows: r.book.HeldCount()}
 	s.DiskFull = r.gauge.Level != space.Ample
+	s.Unsaved = r.store.Unsaved()
 	s.Floor, s.Archived, s.ArchiveLacks = r.book.Floor().Cursor, r.store.From(), r.archive.Lacking()
 	if fault := r.archive.Fault(); fault != nil {
 		s.ArchiveFault = fault.Error()

@@ -113,7 +113,7 @@ func (a *auditor) asksFor(o *client.Order, i int) bool {
 	row := &a.Rows[i]
 	from, _ := a.Customer(o.Sender)
 	to, _ := a.Customer(o.Receiver)
-	return o.Key == workload.Key(i, row.StartMS.After(a.Zero)) && from == row.Sender && to == row.Receiver &&
+	return o.Key == a.Key(i, row.StartMS.After(a.Zero)) && from == row.Sender && to == row.Receiver &&
 		o.Amount == int64(row.Amount) && o.MaxCost == int64(row.MaxCost) &&
 		(o.Mode == row.Mode || row.Mode == client.Auto) && protocol.InstantOf(o.Deadline) == row.Deadline(a.Zero)
 }

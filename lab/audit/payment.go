@@ -69,7 +69,7 @@ func (a *auditor) judge(row int) fate {
 // trace follows the money: each escrow's ID gives the key of the next one's slot.
 func (p *payment) trace() {
 	from := p.a.ledgers[p.a.Ledger(p.Sender).ID]
-	p.attempts = p.follow(nil, from, protocol.SlotOf(p.Sender.Account(), workload.Key(p.number, p.StartMS.After(p.a.Zero))))
+	p.attempts = p.follow(nil, from, protocol.SlotOf(p.Sender.Account(), p.a.Key(p.number, p.StartMS.After(p.a.Zero))))
 	p.traceOnward()
 	p.traceUnbacked()
 }

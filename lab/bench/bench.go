@@ -73,6 +73,7 @@ type run struct {
 	customers []*customers
 
 	meter         meter
+	ageing        ageing
 	before, after reading
 	mu            sync.Mutex // For the report's Crashes.
 	report        Report
@@ -100,6 +101,9 @@ func Run(ctx context.Context, folder string, options Options) (*Report, error) {
 	r.report.AuditS, r.report.Cores, r.report.Elsewhere = round(time.Since(began).Seconds()), runtime.NumCPU(), r.Net != ""
 	r.report.Reads = r.reads.total()
 	r.report.account(&r.meter, r.before, r.after)
+	if r.Years != nil {
+		r.judgeAgeing()
+	}
 	return &r.report, errors.Join(r.report.write(r.Out), r.report.writePage(r.Out))
 }
 
@@ -114,6 +118,8 @@ func (r *run) prepare(folder string) (err error) {
 	switch {
 	case r.NodeCores < 0 || r.NodeCores >= runtime.NumCPU():
 		return fmt.Errorf("the nodes cannot have %d cores: there are %d, and the driver needs one", r.NodeCores, runtime.NumCPU())
+	case r.Years != nil && r.Net != "":
+		return errors.New("a network that was started elsewhere cannot be given a horizon")
 	case len(r.Events) == 0:
 		r.injector = calm{}
 	case r.Net != "":
@@ -173,6 +179,9 @@ func (r *run) start(ctx context.Context) (err error) {
 	if r.Net != "" {
 		r.say("Waiting for the network of %s.", r.Net)
 		return r.network.WaitReady(ctx)
+	}
+	if r.Years != nil {
+		r.Set = append([]string{fmt.Sprintf("horizon=%q", r.Years.HorizonMS.Duration())}, r.Set...)
 	}
 	if r.network, err = local.Create(filepath.Join(r.Out, networkFolder), r.Network, local.Options{Set: r.Set}); err != nil {
 		return err

@@ -127,7 +127,7 @@ func (c *customers) begin(i int) client.Order {
 	c.started.Add(1)
 	row := &c.Rows[i]
 	return client.Order{
-		Key: workload.Key(i, c.start(i)), Memo: workload.Memo(i),
+		Key: c.Key(i, c.start(i)), Memo: workload.Memo(i),
 		Sender: c.Address(row.Sender).String(), Receiver: c.Address(row.Receiver).String(),
 		Amount: int64(row.Amount), MaxCost: int64(row.MaxCost), Mode: row.Mode, Deadline: row.Deadline(protocol.Instant(c.zero.Load())).Time(),
 	}

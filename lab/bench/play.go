@@ -63,6 +63,9 @@ func (r *run) record(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	if err := r.moveVolumes(coldFolder, filepath.Join(local.DataFolder, archiveFolder)); err != nil {
+		return err
+	}
 	r.say("Reading every replica.")
 	began = time.Now()
 	failures := make([]error, len(r.operators))
@@ -221,6 +224,10 @@ func (r *run) play(parent context.Context) (times history.Run, faults []history.
 		return times, nil, err
 	}
 	tasks.Go(func() { r.meter.watch(ctx, zero) })
+	if r.Years != nil {
+		tasks.Go(func() { r.mindArchives(ctx, zero) })
+		tasks.Go(func() { r.timeRestarts(ctx, zero) })
+	}
 	for _, c := range r.customers {
 		tasks.Go(func() { c.play(ctx, zero) })
 	}

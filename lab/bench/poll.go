@@ -55,7 +55,7 @@ func (c *customers) poll(ctx context.Context, after time.Duration) {
 }
 
 func (c *customers) readStatus(ctx context.Context, row int) {
-	path := "/v1/accounts/" + c.Address(c.Rows[row].Sender).String() + "/payments/" + workload.Key(row, c.start(row))
+	path := "/v1/accounts/" + c.Address(c.Rows[row].Sender).String() + "/payments/" + c.Key(row, c.start(row))
 	err := c.calls.get(ctx, path, func([]byte) error { return nil })
 	if refusal, refused := errors.AsType[*client.Error](err); err == nil || refused && refusal.Code == string(protocol.NotFound) {
 		c.reads.answered.Add(1)

@@ -35,6 +35,7 @@ type Report struct {
 
 	Reads   Reads                 `json:"status_reads,omitzero"`
 	Kinds   map[config.Role]Usage `json:"kinds"`
+	Years   []Growth              `json:"years,omitempty"`
 	Busiest []Busy                `json:"busiest"`
 	Crashes []string              `json:"crashes"` // Processes that ended when no event told them to.
 	Samples []Sample              `json:"samples"`
@@ -47,7 +48,11 @@ type Usage struct {
 	CPUMS        float64 `json:"cpu_ms_per_payment"`
 	PeakMemoryMB float64 `json:"peak_memory_mb"`
 	DiskBytes    float64 `json:"disk_bytes_per_payment"`
-	KeptBytes    float64 `json:"kept_bytes_per_payment"` // DiskBytes, without the logs that are reused.
+	KeptBytes    float64 `json:"kept_bytes_per_payment"` // DiskBytes, without the logs that are reused, and with the history that is still only in those.
+	// Of that, retention would delete EvidenceBytes, and LastingBytes never leave for an archive.
+	EvidenceBytes float64 `json:"evidence_bytes_per_payment"`
+	LastingBytes  float64 `json:"lasting_bytes_per_payment"`
+	WrittenBytes  float64 `json:"written_bytes_per_payment"` // As the kernel counts, in whole pages, and not by processes that have ended.
 }
 
 // Busy is one node's average load. A node decides on one thread, so one near a whole core may be the limit.
@@ -63,14 +68,16 @@ func (r *Report) account(m *meter, from, to reading) {
 	each := func(total float64) float64 { return round(total / float64(max(r.Paid, 1))) }
 	usage := func(role config.Role) (u Usage) {
 		var cpu time.Duration
-		var disk, logs int64
+		var d size
 		for i, n := range m.nodes {
 			if role == "" || n.Role == role {
 				u.Processes, cpu = u.Processes+1, cpu+to.cpu[i]-from.cpu[i]
-				disk, logs = disk+to.disk[i].all-from.disk[i].all, logs+to.disk[i].logs-from.disk[i].logs
+				d.addGrowth(from.disk[i], to.disk[i])
 			}
 		}
-		u.CPUMS, u.DiskBytes, u.KeptBytes = each(1000*cpu.Seconds()), math.Round(each(float64(disk))), math.Round(each(float64(disk-logs)))
+		bytes := func(total int64) float64 { return math.Round(each(float64(total))) }
+		u.CPUMS, u.DiskBytes, u.KeptBytes = each(1000*cpu.Seconds()), bytes(d.all), bytes(d.all-d.logs+d.unsaved)
+		u.EvidenceBytes, u.LastingBytes, u.WrittenBytes = bytes(d.evidence), each(float64(d.lasting)), bytes(d.written)
 		for _, s := range m.samples {
 			u.PeakMemoryMB = max(u.PeakMemoryMB, math.Round(float64(s.memoryKB(role))/1024))
 		}
@@ -103,10 +110,10 @@ func writeJSON(path string, value any) error {
 // Explain writes the report out for people, and ends with its Summary.
 func (r *Report) Explain(w io.Writer) {
 	if r.Measured() {
-		fmt.Fprintf(w, "\n%-10s %9s %15s %10s %19s %13s\n", "", "processes", "CPU ms/payment", "peak MB", "disk bytes/payment", "without logs")
+		fmt.Fprintf(w, "\n%-10s %9s %15s %10s %19s %8s %9s %8s %8s\n", "", "processes", "CPU ms/payment", "peak MB", "disk bytes/payment", "kept", "evidence", "lasting", "written")
 		for _, role := range roles {
 			u := r.Kinds[role]
-			fmt.Fprintf(w, "%-10s %9d %15.3f %10.0f %19.0f %13.0f\n", role, u.Processes, u.CPUMS, u.PeakMemoryMB, u.DiskBytes, u.KeptBytes)
+			fmt.Fprintf(w, "%-10s %9d %15.3f %10.0f %19.0f %8.0f %9.0f %8.1f %8.0f\n", role, u.Processes, u.CPUMS, u.PeakMemoryMB, u.DiskBytes, u.KeptBytes, u.EvidenceBytes, u.LastingBytes, u.WrittenBytes)
 		}
 		fmt.Fprintf(w, "%-10s %9d %15.3f\nbusiest, in cores:", "driver", 1, r.DriverCPUMS)
 		for _, busy := range r.Busiest {
@@ -119,6 +126,9 @@ func (r *Report) Explain(w io.Writer) {
 		fmt.Fprintln(w, "CRASH  ", crash)
 	}
 	r.Result.Explain(w)
+	for _, g := range r.Years {
+		g.explain(w)
+	}
 	if r.Reads != (Reads{}) {
 		fmt.Fprintf(w, "reads   %d answered, %d refused or broken, %d given up for want of a connection\n", r.Reads.Answered, r.Reads.Refused, r.Reads.Unsent)
 	}

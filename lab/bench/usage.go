@@ -9,12 +9,15 @@ import (
 	"path/filepath"
 	"regexp"
 	"strconv"
+	"strings"
 	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"example.com/relay/internal/admin"
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/ledger/settled"
 	"example.com/relay/internal/local"
 	"example.com/relay/internal/node"
 	"example.com/relay/protocol"
@@ -76,7 +79,12 @@ func (m *meter) read() (r reading) {
 	}
 	_ = asks.Wait() // None fails.
 	for _, n := range m.nodes {
-		r.disk = append(r.disk, sizeOf(m.network.Path(n.Name, local.DataFolder)))
+		s := sizeOf(m.network.Path(n.Name, local.DataFolder), m.network.Path(n.Name, coldFolder))
+		if n.Role == config.Replica {
+			s = m.settledSize(n.Name, s)
+		}
+		s.written = writtenBy(m.network.PID(n.Name))
+		r.disk = append(r.disk, s)
 	}
 	return r
 }
@@ -150,23 +158,85 @@ func pssOf(pid int) (size int64) {
 	return size << 10
 }
 
-// A size is the bytes in a data folder, and how many of those are in logs whose space is used again.
-type size struct{ all, logs int64 }
+func writtenBy(pid int) (size int64) {
+	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/io", pid))
+	_, rest, _ := bytes.Cut(text, []byte("\nwrite_bytes:"))
+	_, _ = fmt.Sscan(string(rest), &size) // Zero if the process has gone.
+	return size
+}
+
+// A size is the bytes in a node's folders, and how many of those are of some kinds.
+type size struct {
+	all      int64
+	logs     int64 // Their space is used again.
+	archived int64
+	evidence int64 // Retention deletes it.
+	lasting  int64 // Digests of keys, which never leave.
+
+	unsaved int64 // History that is not in those yet, but only in a replica's log.
+	written int64 // To the disk, by the node's present process.
+}
+
+func (s *size) addGrowth(from, to size) {
+	s.all, s.logs, s.evidence, s.lasting = s.all+to.all-from.all, s.logs+to.logs-from.logs, s.evidence+to.evidence-from.evidence, s.lasting+to.lasting-from.lasting
+	s.unsaved, s.written = s.unsaved+to.unsaved-from.unsaved, s.written+max(to.written-from.written, 0)
+}
+
+const archiveFolder = "archive"
+
+// settledSize adds what a replica has yet to save, which in a short run is much. It measures again if a checkpoint comes between the two.
+func (m *meter) settledSize(replica string, s size) size {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	c, err := admin.ClientOf(m.network.Path(replica, local.ConfigFile))
+	for err == nil && m.network.PID(replica) != 0 {
+		status, err := c.Status(ctx)
+		if err != nil || status.Ledger == nil {
+			break
+		}
+		before := s
+		if s = sizeOf(m.network.Path(replica, local.DataFolder), m.network.Path(replica, coldFolder)); s.all-s.logs == before.all-before.logs {
+			u := status.Ledger.Unsaved
+			s.unsaved, s.evidence, s.lasting = int64(u.Records+u.Evidence+u.Keys), s.evidence+int64(u.Evidence), s.lasting+int64(u.Keys)
+			break
+		}
+	}
+	return s
+}
 
 // reusedLog matches a replica's two log files, and Pebble's write-ahead logs.
 var reusedLog = regexp.MustCompile(`^(log-[01]|\d+\.log)$`)
 
 // sizeOf skips the files that a node deletes meanwhile.
-func sizeOf(folder string) (total size) {
-	_ = filepath.WalkDir(folder, func(_ string, entry fs.DirEntry, err error) error {
-		if err == nil && entry.Type().IsRegular() {
-			if info, err := entry.Info(); err == nil {
-				if total.all += info.Size(); reusedLog.MatchString(entry.Name()) {
-					total.logs += info.Size()
+func sizeOf(folders ...string) (total size) {
+	for _, folder := range folders {
+		_ = filepath.WalkDir(folder, func(path string, entry fs.DirEntry, err error) error {
+			if err == nil && entry.Type().IsRegular() {
+				if info, err := entry.Info(); err == nil {
+					total.add(strings.TrimPrefix(path, folder+"/"), info)
 				}
 			}
-		}
-		return nil
-	})
+			return nil
+		})
+	}
 	return total
+}
+
+// add counts a segment once, though for a while it is linked both in the history and in the archive.
+func (s *size) add(path string, info fs.FileInfo) {
+	bytes := info.Size()
+	if stat, ok := info.Sys().(*syscall.Stat_t); ok && stat.Nlink > 1 {
+		bytes /= int64(stat.Nlink)
+	}
+	if s.all += bytes; strings.HasPrefix(path, archiveFolder+"/") {
+		s.archived += bytes
+	}
+	switch {
+	case reusedLog.MatchString(info.Name()):
+		s.logs += bytes
+	case filepath.Ext(path) == ".extra":
+		s.evidence += bytes
+	case filepath.Base(filepath.Dir(path)) == settled.KeysDir:
+		s.lasting += bytes
+	}
 }

@@ -37,6 +37,7 @@ async def recover(net, nodes):
 def spoil(node, do, rng):
     data = node.disk / "data"
     files = sorted(p for p in data.rglob("*") if p.is_file() and p.stat().st_size and ".corrupt" not in str(p))
+    files = [p for p in files if not p.is_relative_to(data / "archive")]  # It must verify at the end.
     if do != "corrupt":
         shutil.rmtree(data, ignore_errors=True)
         if do == "old":

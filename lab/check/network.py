@@ -128,7 +128,10 @@ class Network:
             (spec := out / "network.json").write_text(json.dumps(record["network"]))
         subprocess.run([binary, "init", spec, "--net", self.folder, "--auto-accept=false", *more],
                        check=True, stdout=subprocess.DEVNULL)
+        horizon = record.setdefault("horizon", int(os.environ.get("RELAY_CHECK_HORIZON", 0)))
         for path in self.folder.glob("nodes/*/node.toml"):
+            if horizon and re.search(r"^\[(ledger|notary)\]", path.read_text(), re.M):
+                path.write_text(f"horizon = '{horizon}s'\n" + path.read_text())
             path.write_text(path.read_text().replace("listen = ':", "listen = '127.0.0.1:").replace("127.0.0.1", subnet + ".0.1"))
         record["directory"] = read_directory((self.folder / "directory.json").read_text().replace("127.0.0.1", subnet + ".0.1"))
         self.nodes = [Node(m, self.folder) for m in record["directory"]["members"] if "address" in m]

@@ -101,6 +101,24 @@ async def until_still(replicas):
         await asyncio.sleep(1.5)
 
 
+async def repeat_old_orders(net, customers, replicas):
+    """Every replica must have a whole archive that verifies, though some lost their disks. The repeats are judged like any others."""
+    identities = {m["name"]: m["identity"] for m in net.record["directory"]["members"]}
+    for r in replicas:
+        for _ in range(60):
+            state = (await r.status()).get("ledger", {})
+            if whole := state.get("archived") and not state.get("archive_lacks"):
+                break
+            await asyncio.sleep(1)
+        assert whole, f"{r.name} has no whole archive: {state}"
+        verify = await asyncio.create_subprocess_exec(net.binary, "archive", "verify", r.folder / "data" / "archive", "--trust", identities[r.name],
+                                                      "--through", str(state["archived"]), stdout=subprocess.DEVNULL)
+        assert await verify.wait() == 0, f"the archive of {r.name} does not verify"
+    ended = [order["versions"][0] for key, order in net.record["orders"].items() if key in customers.ended]
+    for orders in zip(*[iter(ended[::10])] * 10):
+        await asyncio.gather(*map(customers.pay, orders))
+
+
 async def play(net, record, cheats, args):
     def say(text):
         print(f"{(now() - record['start']) / 1e6:4.0f} s  {text}", flush=True)
@@ -138,6 +156,9 @@ async def play(net, record, cheats, args):
         await asyncio.sleep(0.2)
     await until_still(replicas)
 
+    if record["horizon"]:
+        say("repeating orders from beyond the horizon")
+        await repeat_old_orders(net, customers, replicas)
     say("reading every account and replica")
     for accounts in zip(*[iter(customers.accounts)] * 5):
         await asyncio.gather(*map(customers.read_books, accounts))
@@ -173,6 +194,7 @@ def main():
     parser.add_argument("--tap", action="store_true", help="read the links between wallets and connectors, to see each Lock")
     parser.add_argument("--tickets", action="store_true", help="receivers ask for tickets, and accept by them")
     parser.add_argument("--standbys", action="store_true", help="wallets and connectors have second nodes, which must take over")
+    parser.add_argument("--horizon", type=int, default=0, help="seconds; ledgers then archive, and orders are repeated at the end")
     parser.add_argument("--relay", help="the binary; built from this tree if absent")
     parser.add_argument("--out", type=pathlib.Path, help="a new folder for the record and logs; a temporary one is kept only on failure")
     parser.add_argument("--judge", type=pathlib.Path, help="check the record in this folder again, and run nothing")
@@ -194,6 +216,7 @@ def main():
         record["standbys"] = args.standbys
         for firm in record["network"]["ledgers"] + record["network"]["connectors"] if args.standbys else []:
             firm["standby"] = True
+        record |= dict(horizon=args.horizon) if args.horizon else {}
         net = Network(args.relay or out / "relay", out, record)
         try:
             cheats = [fork(cheat.main, net, node, node.address.split(":")[0]) for node in (cheat.choose(net) if args.cheat else [])]

@@ -27,6 +27,7 @@ type Marks struct {
 	// OutMS, if set, is the longest for which the customers of any wallet may be out.
 	OutMS Millis `json:"out_ms,omitempty"`
 	Calm  *Calm  `json:"calm,omitempty"`
+	Years *Years `json:"years,omitempty"`
 }
 
 // A Calm is a time without faults. The p99 of the payments that start later may be only some times that of its own.
@@ -35,6 +36,18 @@ type Calm struct {
 	ToMS     Millis  `json:"to_ms"`
 	MaxTimes float64 `json:"max_times"`
 }
+
+// Years gives the nodes a short horizon. Hot disk, memory, p99 and a replica's restart may grow by at most
+// a ratio from one window to the other. Every tenth key carries no time.
+type Years struct {
+	HorizonMS Millis    `json:"horizon_ms"`
+	EarlyMS   [2]Millis `json:"early_ms"`
+	LateMS    [2]Millis `json:"late_ms"`
+	MaxRatio  float64   `json:"max_ratio"`
+}
+
+// The classes of the payments that start in those windows.
+const Early, Late = "early", "late"
 
 // A Surge is a time in which more is ordered than the network can carry. The workload's rate is then its top rate.
 type Surge struct {
@@ -127,6 +140,9 @@ func (m *Marks) check() error {
 	}
 	if s := m.Surge; s != nil && (!s.FromMS.valid() || !s.ToMS.valid() || s.FromMS >= s.ToMS || m.Rate < 1) {
 		return errors.New("a surge needs a rate, and from_ms before to_ms")
+	}
+	if y := m.Years; y != nil && (y.HorizonMS < 1000 || !y.HorizonMS.valid() || y.MaxRatio <= 0) {
+		return errors.New("years needs a horizon_ms of at least 1000, and a max_ratio")
 	}
 	slices.SortFunc(m.Excused, func(a, b [2]Millis) int { return cmp.Compare(a[0], b[0]) })
 	for _, window := range m.Excused {

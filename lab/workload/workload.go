@@ -145,6 +145,15 @@ func Key(row int, start protocol.Instant) string {
 	return client.KeyAt(start.Time(), bits)
 }
 
+// Key is that of one of this workload's rows.
+func (w *Workload) Key(row int, start protocol.Instant) string {
+	key := Key(row, start)
+	if w.Years != nil && row%10 == 0 {
+		return "order" + key[len("order"):]
+	}
+	return key
+}
+
 // RowOf returns the number that a Key ends in.
 func RowOf(key string) (int, error) {
 	const lastGroup = 24

@@ -197,3 +197,17 @@ func (s *Records) check(err error) bool {
 	}
 	return err == nil
 }
+
+// Sizes are in bytes.
+type Sizes struct {
+	Records  int `json:"records"`
+	Evidence int `json:"evidence"`
+	Keys     int `json:"keys"`
+}
+
+// Unsaved is about what the files will grow by, for the records so far.
+func (s *Records) Unsaved() (u Sizes) {
+	u.Records, u.Evidence = s.log.Unsaved()
+	u.Keys, _ = s.keys.log.Unsaved()
+	return Sizes{u.Records + len(s.open.Data), u.Evidence + len(s.open.Extra), u.Keys + 2*len(s.keys.open.Data)}
+}

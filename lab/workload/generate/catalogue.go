@@ -42,6 +42,7 @@ var Recipes = []Recipe{
 	{Name: "slow-ledger", Rate: peak, Seconds: 300, build: slowLedger, About: "Universal mode while commits slow to 3 s, and then to 10 s, beyond the bounds."},
 	{Name: "chaos", Rate: peak, Seconds: 300, build: chaos, About: "Replicas, notaries and connectors fail and cheat, a few at a time."},
 	{Name: "blackout", Rate: peak, Seconds: 200, build: blackout, About: "Every node loses power at once, twice, while half of all payments wait."},
+	{Name: "years", Rate: 20_000_000, Seconds: 1800, load: years, About: "Fifteen horizons, with the archives moved away: nothing else may grow."},
 	{Name: "soak", Rate: peak, Seconds: 1800, build: soak, About: "Half an hour, in which the busiest node of each kind is restarted six times."},
 
 	{Name: "amnesia", Rate: peak, Seconds: 300, faults: faulty(3, amnesia), About: "Every kind of node comes back with an empty disk, and with an old one."},
