@@ -30,6 +30,16 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.ledger }} lacks a spare or a follower, or a spare has taken a lost voter's place. Its leader's status names the replica."}
+      - alert: RelayLedgerArchive
+        expr: relay_ledger_archive_fault == 1
+        for: 1m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.job }} cannot write or read its archive. Its status says why. See docs/guides/archive.md."}
+      - alert: RelayLedgerArchiveLacks
+        expr: relay_ledger_archive_lacks == 1
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "The archive of {{ $labels.job }} has never had some volumes. Replace no other replica until it has. See docs/guides/archive.md."}
       - alert: RelayDiskFull
         expr: relay_disk_full == 1
         labels: {severity: page}

@@ -1,5 +1,5 @@
-// Package space keeps a replica or a notary from filling its disk while it holds money. Both keep everything
-// for good, so when free space runs short they refuse new work, and keep what is left for settling.
+// Package space keeps a replica or a notary from filling its disk while it holds money.
+// When free space runs short they refuse new work, and keep what is left for settling.
 // docs/operations.md has the rules. Only Watch does I/O: the rest are parts for a core.
 package space
 

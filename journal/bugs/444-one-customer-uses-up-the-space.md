@@ -1,6 +1,6 @@
 # 444. One customer's dust can use up a ledger's disks, and everybody's new work is then refused
 
-- State: open
+- State: fixed
 - Class: D
 - Takes: a hostile member
 - Found by: a review of the fix of bug 350
@@ -13,5 +13,6 @@ Held escrows settle, and no money is lost. But until an operator adds space nobo
 
 **Cause.** Turns and memory are divided among accounts, and disk space is not.
 
-**A way to fix it.** Not tried. The book could count what each account has had recorded, and the leader refuse the heaviest accounts well above the floor. That count must be stored, and a connector's must be laid to the senders behind it.
-It would only put the end off, unless ledgers also [forget](../../docs/planned.md) old records.
+**The fix.** A ledger now [forgets](../horizon.md), so dust takes hot space for one horizon only. Once the leader's disk has under three floors free, it lays the space that is used to the senders in proportion to what they have had recorded,
+and refuses one that has used more than is left (`ledger/dust.go`). A connector's share is divided by origin and sender. The count is only in the leader's memory, so a new leader gives the same sender half of what is then left,
+and many accounts together can still bring a disk to its margin.

@@ -32,6 +32,8 @@ func (b *Book) checkRider(m *protocol.Prepare) protocol.Refusal {
 	}
 	original, made, held := b.Escrow(id, false), b.returned(id), b.escrows.returning[id]
 	switch {
+	case original == nil && b.Floor().Cursor > 0:
+		return protocol.TooOld
 	case original == nil || original.State != protocol.Executed || original.Payee != m.Payer:
 		return protocol.NotFound
 	case made.amount+held.amount+m.Amount > original.Amount, made.count+held.count >= protocol.MaxReturns:

@@ -32,6 +32,8 @@ var keyLimits = segment.Limits{Bytes: 2 << 20, Span: math.MaxInt64, Filters: 16 
 // lasts reports whether a record's key needs a digest. A connector's slot has a trail or no note, and is spent once its payment has expired.
 func lasts(e *protocol.Escrow) bool {
 	switch {
+	case e.Attempt == protocol.LedgersAttempt: // No command can name that.
+		return false
 	case e.Time != 0:
 		return e.Time > e.SettledAt.Add(KeyLead)
 	case len(e.Note) > 0:

@@ -232,3 +232,13 @@ func TestAWalletWillNotServeAPoolWithoutItsCore(t *testing.T) {
 		t.Errorf("it ends with %v", err)
 	}
 }
+
+func TestAnOrderWhoseKeyIsTooOldLeavesNothingReserved(t *testing.T) {
+	slow.Test(t)
+	w := newWorld(t)
+	_, err := w.Wallet("A").Pay(t.Context(), order(client.KeyAt(time.Now().Add(-48*time.Hour), [10]byte{}), "A:2541", "B:811", 100))
+	if err == nil || !strings.HasPrefix(err.Error(), "too_old") {
+		t.Errorf("it gets %v", err)
+	}
+	w.agree(w.a, "A", map[string]int64{"2541": 1000})
+}

@@ -88,7 +88,7 @@ var explanations = map[protocol.Refusal]string{
 	protocol.Unavailable:        "a party that the payment needs does not answer: it is down, cut off or overloaded",
 	protocol.Busy:               "too many payments are under way",
 	protocol.DiskFull:           "the ledger, or the payment's committee of notaries, is short of disk space and takes no new work",
-	protocol.TooOld:             "the key is from beyond the ledger's horizon, and can pay nothing now. It may have paid before: check that before you use a new key",
+	protocol.TooOld:             "the key, or the payment to be returned, is from beyond the ledger's horizon. An old key may have paid then: check that before you use a new one",
 	protocol.Archived:           "that is in a part of the ledger's archive which is out of reach, until the ledger's operator brings it back. A payment there may have been made",
 	protocol.Declined:           "the receiver declined",
 	protocol.NeedsApproval:      "the receiver has stopped accepting payments automatically",

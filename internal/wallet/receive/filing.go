@@ -99,7 +99,7 @@ func (r *Receiver) sendFiling(offers []*offer, size int) {
 		if from := len(notes); !o.recorded {
 			o.record = r.newRecord(&o.escrow, o.Writer)
 			notes = wire.Append(append(notes, protocol.RecordMark), &o.record)
-			m.Records = append(m.Records, protocol.Void{Slot: recordSlot(&o.escrow, o.id), Note: slices.Clip(notes[from:])})
+			m.Records = append(m.Records, protocol.Void{Slot: recordSlot(&o.escrow, o.id), Note: slices.Clip(notes[from:]), Deadline: o.terms().Deadline})
 		}
 		if o.lacksConsents() {
 			m.Offers = append(slices.Grow(m.Offers, len(offers)-len(m.Offers)), protocol.Offered{Escrow: o.escrow.ID, Consents: o.consents})

@@ -37,6 +37,7 @@ type payment struct {
 	previous    *note            // Of the last attempt that was refunded, if any.
 	waiters     []waiter
 	firstWaiter [1]waiter // As a rule there is no other.
+	recalls     uint8     // How often our ledger's archive has failed to end it.
 	unattended  bool      // A caller has been told that it was taken, and waits only for events.
 	keeping     keeping
 	reading     bool           // For waiters.

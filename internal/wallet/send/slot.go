@@ -19,6 +19,8 @@ const (
 	// voidAgain is how often a payment tries to end, while our ledger has no space for that.
 	voidAgain = time.Second
 	shortFor  = 10 * voidAgain
+	// maxRecalls is how often one tries while that needs the archive.
+	maxRecalls = 30
 )
 
 func (s *Sender) prepare(p *payment, terms protocol.Terms) {
@@ -169,6 +171,12 @@ func (s *Sender) recalled(p *payment, r *protocol.Reply) {
 		return
 	}
 	if p.saved != nil || p.unattended || p.keeping >= writing {
+		// It may have been taken only after its Void was sent, or a new leader may still be fetching its archive.
+		if p.recalls++; p.recalls < maxRecalls {
+			s.gate.Park(&p.place)
+			s.after(voidAgain, p)
+			return
+		}
 		slog.Error("an order that was taken can pay nothing more, and its end cannot be told, since the ledger's archive is out of reach", "sender", p.Order.Sender, "key", p.Order.Key)
 	}
 	why := protocol.TooOld
