@@ -53,13 +53,16 @@ To add a replica, use "relay keygen ledger".`,
 			if r.endpoint, err = admin.ClientOf(r.node); err != nil {
 				return err
 			}
-			if err := r.check(c); err != nil {
-				return &ExitError{2, err}
-			}
 			ctx, cancel := context.WithTimeout(cmd.Context(), timeout)
 			defer cancel()
 			if len(r.named()) == 0 {
 				return r.list(ctx)
+			}
+			if len(r.removed) > 0 {
+				_ = r.endpoint.Reload(ctx) // An earlier run may have been cut short at its very last step. Any failure will come again.
+			}
+			if err := r.check(c); err != nil {
+				return &ExitError{2, err}
 			}
 			return r.change(ctx)
 		},

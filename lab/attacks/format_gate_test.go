@@ -47,7 +47,7 @@ func TestANetworkIsRolledAcrossASwitchOfFormatUnderLoad(t *testing.T) {
 		}
 	}
 	open("bob")
-	if time.Sleep(time.Second); !hasFormat("4.0") {
+	if time.Sleep(time.Second); s.status(s.leader(replicas...)).Format == "4.1" {
 		t.Fatal("the ledger has switched, though its follower could not read that")
 	}
 	restart("A/1", older) // There is still a way back.

@@ -22,7 +22,7 @@ import (
 
 // steadyLoad has eight senders on A pay B through C, in both modes. Its end checks every account against what they were told.
 func steadyLoad(t *testing.T, n *local.Network) (end func()) {
-	count := checkedLoad(t, n)
+	count := load(t, n, 0, client.Universal, client.Atomic)
 	return func() {
 		payments, failures := count()
 		if payments < 1000 {
@@ -34,8 +34,13 @@ func steadyLoad(t *testing.T, n *local.Network) (end func()) {
 	}
 }
 
-// checkedLoad is the part of that which does not rest on the machine's speed.
+// checkedLoad is the part of that which does not rest on the machine's speed, as a universal payment does.
 func checkedLoad(t *testing.T, n *local.Network) (end func() (payments, failures int64)) {
+	return load(t, n, time.Minute, client.Atomic)
+}
+
+// load gives the balances some time to settle.
+func load(t *testing.T, n *local.Network, settle time.Duration, modes ...client.Mode) (end func() (payments, failures int64)) {
 	const amount, fee, opening, senders = 10, 2, 1_000_000, 8
 	a, b := must(n.Client("A")), must(n.Client("B"))
 	var stop atomic.Bool
@@ -46,7 +51,7 @@ func checkedLoad(t *testing.T, n *local.Network) (end func() (payments, failures
 			for k := 0; !stop.Load(); k++ {
 				order := client.Order{
 					Key: fmt.Sprint(k), Sender: fmt.Sprint("A:", i), Receiver: fmt.Sprint("B:", i), Amount: amount, MaxCost: amount + fee,
-					Mode: []client.Mode{client.Universal, client.Atomic}[k%2],
+					Mode: modes[k%len(modes)],
 				}
 				all.Go(func() {
 					ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
@@ -73,6 +78,11 @@ func checkedLoad(t *testing.T, n *local.Network) (end func() (payments, failures
 		all.Wait()
 		for i := range senders {
 			payments, failures = payments+paid[i].Load(), failures+failed[i].Load()
+			for end := time.Now().Add(settle); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+				if receiver, _ := b.Account(t.Context(), fmt.Sprint("B:", i)); receiver.Available-opening >= paid[i].Load()*amount {
+					break
+				}
+			}
 			sender, receiver := must(a.Account(t.Context(), fmt.Sprint("A:", i))), must(b.Account(t.Context(), fmt.Sprint("B:", i)))
 			if charged, got := opening-sender.Available, receiver.Available-opening; charged != paid[i].Load()*(amount+fee) || got != paid[i].Load()*amount {
 				t.Errorf("sender %d was told of %d payments, and was charged %d, and C paid out %d", i, paid[i].Load(), charged, got)

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -99,10 +100,26 @@ func (s staff) enlist(name, like string, flags ...string) {
 
 func TestReplicasComeAndGoUnderLoad(t *testing.T) {
 	slow.Heavy(t)
+	comeAndGo(t, func(t *testing.T, n *local.Network) func() {
+		end := checkedLoad(t, n)
+		return func() {
+			if paid, _ := end(); paid == 0 {
+				t.Error("nothing was paid")
+			}
+		}
+	})
+}
+
+func TestReplicasComeAndGoAtNoCostToPayments(t *testing.T) {
+	slow.Timed(t)
+	comeAndGo(t, steadyLoad)
+}
+
+func comeAndGo(t *testing.T, load func(*testing.T, *local.Network) (end func())) {
 	s := newStaff(t, `"replicas": 1, "spares": 2, "followers": 3`)
 	run(t, s.Network, "H", "A/1", "A/2", "A/3", "A/4", "A/5")
 	s.relay("ledger", "replicas", s.config("A/0"), "--remove", "A/1,A/2,A/3,A/4,A/5") // They were listed only to have ports.
-	end := checkedLoad(t, s.Network)
+	end := load(t, s.Network)
 	step := func(what string, do func()) {
 		began := time.Now()
 		do()
@@ -130,9 +147,7 @@ func TestReplicasComeAndGoUnderLoad(t *testing.T) {
 	s.Stop("A/0") // A/1 is left running, as an operator might leave it.
 	step("the spare's taking over", func() { s.Kill("A/2"); s.awaitVoters("A/3", "A/4", "A/5") })
 	step("a new machine", func() { add([]string{"--replace"}, "A/2"); s.awaitVoters("A/2", "A/3", "A/4") })
-	if paid, _ := end(); paid == 0 {
-		t.Error("nothing was paid")
-	}
+	end()
 	must(0, s.Err())
 }
 
@@ -144,6 +159,10 @@ func TestAChangeOfMembersIsInterruptedAtEachStepUnderLoad(t *testing.T) {
 	end := checkedLoad(t, s.Network)
 	from, to := []string{"A/0", "A/1", "A/2"}, []string{"A/3", "A/4", "A/5"}
 	all := slices.Concat(from, to)
+	signed := func() uint64 {
+		return must(config.ReadDirectory(filepath.Join(s.Dir, local.DirectoryFile))).Member("A/0").Firm.Serial
+	}
+	s.relay("admin", "wait", s.config(to[0]))
 	for _, step := range []struct {
 		what    string
 		reached func(leader, newcomer ledger.Status) bool
@@ -155,13 +174,11 @@ func TestAChangeOfMembersIsInterruptedAtEachStepUnderLoad(t *testing.T) {
 		{"the last record is committed", func(_, n ledger.Status) bool { return slices.Equal(n.Voters, to) }},
 	} {
 		for _, everyone := range []bool{false, true} {
-			leader, serial := s.leader(from...), s.status(from[0]).Serial
+			leader, serial := s.leader(from...), signed()
 			args := []string{"ledger", "replicas", s.config(to[0]), "--voter", strings.Join(to, ","), "--follower", strings.Join(from, ",")}
 			change := s.command(args...)
 			must(0, change.Start())
-			s.await("the entry", func() bool {
-				return must(config.ReadDirectory(filepath.Join(s.Dir, local.DirectoryFile))).Member(leader).Firm.Serial > serial
-			})
+			s.await("the entry", func() bool { return signed() > serial })
 			s.await(step.what, func() bool { return step.reached(s.status(leader), s.status(to[0])) })
 			victims := []string{leader}
 			if everyone {
@@ -198,21 +215,29 @@ func loseEveryVoter(t *testing.T) (lost time.Duration) {
 	s.relay("admin", "wait", s.config("A/3"))
 	wallet := must(s.Client("A"))
 	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
 	var confirmed [senders][]time.Time
+	var count atomic.Int64
 	var all sync.WaitGroup
 	for i := range senders {
 		all.Go(func() {
-			for k := 0; ; k++ {
+			for k := 0; ctx.Err() == nil; {
 				order := client.Order{Key: fmt.Sprint(k), Sender: fmt.Sprint("A:", i), Receiver: "A:9", Amount: 1, MaxCost: 1}
 				_, _ = wallet.Pay(ctx, order) // The wait will fail too.
-				if p, _ := wallet.Wait(ctx, order.Sender, order.Key); p.State != client.Paid {
-					return
+				p, _ := wallet.Wait(ctx, order.Sender, order.Key)
+				if p.State == client.Paid {
+					confirmed[i] = append(confirmed[i], time.Now())
+					count.Add(1)
 				}
-				confirmed[i] = append(confirmed[i], time.Now())
+				if p.State.Final() {
+					k++
+				}
 			}
 		})
 	}
-	s.await("some transfers", func() bool { return s.status("A/3").Cursor > 2000 })
+	s.await("some transfers", func() bool { return count.Load() >= 500 })
+	reached := s.status(s.leader(voters...)).Cursor
+	s.await("the follower to have them", func() bool { return s.status("A/3").Cursor >= reached })
 	time.Sleep(time.Duration(time.Now().Nanosecond() % int(100*time.Millisecond))) // Or the loss would always follow an append.
 	for _, name := range voters {
 		must(0, s.Signal(name, syscall.SIGSTOP))

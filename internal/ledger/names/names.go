@@ -8,6 +8,7 @@ import (
 	"iter"
 	"math"
 	"sort"
+	"strings"
 
 	"github.com/google/btree"
 
@@ -155,6 +156,9 @@ func (t *Table) push(name string) uint32 {
 	p := t.pages[n/perPage]
 	p.text = append(p.text, name...)
 	p.ends[n%perPage+1] = uint16(len(p.text))
+	if name[0] != '0' && !strings.ContainsFunc(name, func(c rune) bool { return c < '0' || c > '9' }) {
+		return n // Such a number is its own likeness, and to find that out was a fifth of a start.
+	}
 	for kind, likeness := range protocol.Likenesses(name) {
 		if likeness == name {
 			continue

@@ -33,6 +33,9 @@ type progress struct {
 	useful bool             // The stream has had an item.
 
 	inSnapshot bool
+	// The log has grown while a snapshot came, and only its source has kept all that. So the copy goes on to the source's end, a few times.
+	laps int
+	end  raftlog.Position
 }
 
 func (g *Group) startCopy(source *peer, target raftlog.Position, leaderless bool) {
@@ -75,6 +78,9 @@ func (g *Group) stepCopy() bool {
 	if c.failed {
 		g.abandonCopy()
 		return false
+	}
+	if end := g.Log.End(); p.laps > 0 && !end.Behind(c.target) && end.Behind(p.end) {
+		c.target, p.laps = p.end, p.laps-1
 	}
 	if !p.inSnapshot && !g.Log.End().Behind(c.target) {
 		g.progress = nil
@@ -183,7 +189,7 @@ func (g *Group) storeStretch(p *progress, m *Stretch) bool {
 		g.append(raftlog.Raft(after, m.Entries[i:]))
 		break
 	}
-	p.after = endOf(p.after, m.Entries)
+	p.after, p.end = endOf(p.after, m.Entries), m.End
 	return true
 }
 
@@ -223,7 +229,9 @@ func (g *Group) install(p *progress, mark store.Mark) {
 		g.Store.Saved(mark)
 		g.Log.Checkpointed(g.applied)
 		g.Machine.Load()
-		p.inSnapshot, p.after = false, g.applied
+		if p.inSnapshot, p.after = false, g.applied; g.survey != nil {
+			p.laps = 2
+		}
 		g.fetch()
 	})
 }

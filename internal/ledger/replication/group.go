@@ -137,6 +137,8 @@ type peer struct {
 	standing       *Standing
 	lending        *lending
 	fetchTick      int // When it last fetched.
+	lentRows       int // In the last snapshot that it fetched.
+	startingTick   int // When it last told this leader that it was out of raft.
 }
 
 // finished is a job's result: what the core does next.

@@ -12,6 +12,9 @@ const (
 	// for it, or on a busy ledger it would need one snapshot after another.
 	lendTicks = 50
 	lendBytes = 64 << 20
+	// Each snapshot has the whole book, and a large one takes long to send and to load. So more log is kept for each of its rows.
+	lendPerRow    = 32
+	mostLendBytes = 2 << 30
 )
 
 // A lending is the source's end of a stream: either a checkpoint, or the log up to some position.
@@ -36,7 +39,7 @@ func (g *Group) lend(p *peer, m *Fetch) {
 		p.stopLending()
 		p.lending = &lending{stream: m.Stream, after: m.After, until: m.Until}
 		if m.After.Index < g.Log.Base().Index {
-			p.lending.snapshot = g.Store.Snapshot(m.Reach)
+			p.lending.snapshot, p.lentRows = g.Store.Snapshot(m.Reach), 0
 		}
 	}
 	l := p.lending
@@ -47,7 +50,7 @@ func (g *Group) lend(p *peer, m *Fetch) {
 	l.buffer, l.start = l.buffer[m.Received-l.start:], m.Received
 	end := m.Offset + min(m.Size, maxPiece)
 	for !l.ended && l.end() < end {
-		g.extend(l)
+		g.extend(p, l)
 	}
 	if end = min(end, l.end()); m.Offset > end || m.Size == 0 {
 		return
@@ -59,9 +62,10 @@ func (g *Group) lend(p *peer, m *Fetch) {
 func (l *lending) end() uint64 { return l.start + uint64(len(l.buffer)) }
 
 // extend adds an item to the stream, or ends it.
-func (g *Group) extend(l *lending) {
+func (g *Group) extend(p *peer, l *lending) {
 	if l.snapshot != nil {
 		chunk := l.snapshot.Next(g.ChunkBytes)
+		p.lentRows += len(chunk.Live) + len(chunk.Rows)
 		l.buffer = appendItem(l.buffer, &Snapshot{Chunk: chunk, Incarnations: g.block.Incarnations, Roster: g.view.Settled})
 		if l.ended = chunk.Last || g.Store.Err() != nil; l.ended {
 			l.snapshot.Close()
@@ -93,10 +97,13 @@ func (p *peer) stopLending() {
 // retain is how much log to keep in memory, for followers that lag, after a
 // checkpoint of so many bytes. On a quiet ledger that is the last minute's.
 func (g *Group) retain(saved int) int {
+	keep := min(saved, g.CheckpointBytes) / 2
 	for _, p := range g.peers {
-		if g.ticks-p.fetchTick < lendTicks || p.lending != nil && !p.lending.ended {
-			return lendBytes
+		if l := p.lending; g.ticks-p.fetchTick < lendTicks || l != nil && (!l.ended || l.snapshot != nil && p.spokeTick < p.fetchTick) {
+			keep = max(keep, min(lendBytes+lendPerRow*p.lentRows, mostLendBytes))
+		} else if g.ticks-p.startingTick < lendTicks {
+			keep = max(keep, lendBytes) // It is copying from another, and will then need what has come since.
 		}
 	}
-	return min(saved, g.CheckpointBytes) / 2
+	return keep
 }

@@ -74,7 +74,7 @@ func (g *Group) findPeers() {
 		if p := g.peer(roster.ID(name)); p != nil {
 			peers = append(peers, p)
 		} else if name != g.Self {
-			peers = append(peers, &peer{name: name, id: roster.ID(name), fetchTick: -lendTicks, answerTick: -demoteTicks})
+			peers = append(peers, &peer{name: name, id: roster.ID(name), fetchTick: -lendTicks, startingTick: -lendTicks, answerTick: -demoteTicks})
 		}
 	}
 	for _, p := range g.peers {

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -281,10 +282,23 @@ func (g *Group) makeGood(c *census) {
 	g.adopt(term)
 	g.view.Settle(c.view.Settled)
 	if g.Log.End().Behind(c.best) {
-		g.startCopy(source, c.best, leaderless)
+		g.startCopy(cmp.Or(g.idleSource(c), source), c.best, leaderless)
 	} else {
 		g.rejoin(leaderless)
 	}
+}
+
+// idleSource is a follower from which an empty disk can copy the whole ledger, so that payments do not wait while the leader reads it.
+// That will have the best log by the time that the copy ends, or the survey begins again. It is nil if there is none.
+func (g *Group) idleSource(c *census) *peer {
+	const near = 256 // Entries.
+	for _, p := range g.answered() {
+		if m := p.standing; g.Log.End().Index == 0 && m.Sure && !m.Leading && c.view.Counts(p.id) &&
+			m.End.Term == c.best.Term && m.End.Index > near && m.End.Index+near > c.best.Index && (g.progress == nil || g.progress.source == p && g.progress.received > 0) {
+			return p
+		}
+	}
+	return nil
 }
 
 // adopt moves to a term with its vote spent, as it may have been. Raft grants no

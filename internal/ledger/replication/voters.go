@@ -105,6 +105,9 @@ func (g *Group) hearRoster(settled raftlog.Position) {
 func (g *Group) hearRoll(p *peer, m *Standing) {
 	if m.Genesis == g.Genesis && g.objection(m) == nil && !g.superseded(p, m.incarnationOf(p.id)) {
 		p.answerTick, p.reads, p.readsAs = g.ticks, m.Reads, m.incarnationOf(p.id)
+		if !m.Sure {
+			p.startingTick = g.ticks
+		}
 		g.feed(p, p.fed || m.Sure && !g.view.Has(p.id))
 	}
 }
