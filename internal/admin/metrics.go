@@ -161,8 +161,12 @@ func (m *sheet) wallet(s *wallet.Status) {
 	for state, n := range s.Received {
 		m.counter("wallet_received", "Incoming payments that have ended.", n, "state", string(state))
 	}
+	const failures = "Why outgoing payments were not made."
 	for code, n := range s.Failures {
-		m.counter("wallet_failures", "Why outgoing payments were not made.", n, "code", code)
+		m.counter("wallet_failures", failures, n, "code", code)
+	}
+	if len(s.Failures) == 0 { // So that an alert has the series from the start.
+		m.counter("wallet_failures", failures, 0, "code", "unavailable")
 	}
 	const tries = "Tries at posting a webhook."
 	m.counter("wallet_webhook_tries", tries, s.Webhooks.Delivered, "result", "delivered")
