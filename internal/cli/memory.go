@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	gogo "github.com/cosmos/gogoproto/proto"
+	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/reflect/protoregistry"
 )
 
@@ -20,4 +21,11 @@ func travelLight() {
 	if files, ok := gogo.GogoResolver.(*protoregistry.Files); ok {
 		*files = protoregistry.Files{}
 	}
+}
+
+// dropOtherCommands frees a tenth of a quiet node's heap, which their flags would hold.
+func dropOtherCommands(running *cobra.Command) {
+	root := running.Root()
+	root.ResetCommands()
+	root.AddCommand(running)
 }

@@ -88,6 +88,7 @@ func nodeCommand(role config.Role, short string, variants ...variant) *cobra.Com
 				}
 				return c, err
 			}
+			dropOtherCommands(cmd)
 			return admin.Serve(cmd.Context(), load, run)
 		},
 	}

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 
 	"example.com/relay/lab/audit"
 )
@@ -16,14 +17,14 @@ import (
 //go:embed *.html
 var pageTexts embed.FS
 
-var pages = template.Must(template.ParseFS(pageTexts, "*.html"))
+var pages = sync.OnceValue(func() *template.Template { return template.Must(template.ParseFS(pageTexts, "*.html")) })
 
 func writePage(path, name string, data any) error {
 	file, err := os.Create(path)
 	if err != nil {
 		return err
 	}
-	return errors.Join(pages.ExecuteTemplate(file, name, data), file.Close())
+	return errors.Join(pages().ExecuteTemplate(file, name, data), file.Close())
 }
 
 // plotWidth and plotHeight are the size of a chart's plot, in the units of its SVG.

@@ -16,6 +16,8 @@ const (
 	// Every wallet in the network checks what is passed on. So one lister has Burst listings passed on at once, and then its latest in each Gap.
 	Burst = 4
 	Gap   = 5 * time.Second
+	// Prices and delays change all the time. Their gap grows with the network, so that a wallet passes on 40 a second at most.
+	gapPerFirm = 25 * time.Millisecond
 
 	// gather is how long news waits for more, so that a reader wakes once for many listings.
 	gather = 100 * time.Millisecond
@@ -40,8 +42,10 @@ type topic struct {
 	latest  *protocol.Hearsay
 	from    string // The wallet that showed us that, if any.
 	serial  uint64
-	paid    protocol.Instant // What has been passed on is paid for, at one a Gap, by then.
 	waiting bool
+	routes  bool // What waits may make a route, or end one. Such news has an allowance of its own.
+	// What has been passed on of each kind is paid for, at one a gap, by then.
+	paid, paidRoutes protocol.Instant
 }
 
 type reader struct {
@@ -55,23 +59,30 @@ func New(out *node.Outbox) *Spreader {
 	return &Spreader{out: out, topics: map[string]*topic{}, sent: flow.Limit{PerSecond: readerRate, Burst: readerBurst}}
 }
 
-// Tell takes a firm's latest listing, which must not change afterwards.
-func (s *Spreader) Tell(now protocol.Instant, firm string, h *protocol.Hearsay, from string) {
+// Tell takes a firm's latest listing, which must not change afterwards. Routes says that it differs in more than prices and delays.
+func (s *Spreader) Tell(now protocol.Instant, firm string, h *protocol.Hearsay, from string, routes bool) {
 	t := s.topics[firm]
 	if t == nil {
 		t = new(topic)
 		s.topics[firm] = t
 	}
-	if t.latest, t.from = h, from; !t.waiting {
+	if t.latest, t.from, t.routes = h, from, t.routes || routes; !t.waiting {
 		t.waiting, s.waiting = true, append(s.waiting, t)
-		s.dueBy(max(now.Add(gather), t.turn(now)))
 	}
+	s.dueBy(now.Add(gather))
 }
 
-// turn is when the topic may next be passed on, even if the clock has been set back.
-func (t *topic) turn(now protocol.Instant) protocol.Instant {
-	t.paid = min(t.paid, now.Add(Burst*Gap))
-	return t.paid.Add(-(Burst - 1) * Gap)
+// pay charges for passing a topic on, or else says how long that must wait. The clock may have been set back.
+func (s *Spreader) pay(now protocol.Instant, t *topic) (wait time.Duration) {
+	paid, gap := &t.paidRoutes, Gap
+	if !t.routes {
+		paid, gap = &t.paid, max(Gap, time.Duration(len(s.topics))*gapPerFirm)
+	}
+	*paid = min(max(*paid, now), now.Add(Burst*gap))
+	if wait = paid.Sub(now) - (Burst-1)*gap; wait <= 0 {
+		*paid = paid.Add(gap)
+	}
+	return wait
 }
 
 func (s *Spreader) dueBy(t protocol.Instant) { s.due = min(cmp.Or(s.due, t), t) }
@@ -109,12 +120,12 @@ func (s *Spreader) Ready(now protocol.Instant) {
 // number gives a serial to the news whose turn has come.
 func (s *Spreader) number(now protocol.Instant) {
 	s.waiting = slices.DeleteFunc(s.waiting, func(t *topic) bool {
-		if turn := t.turn(now); turn > now {
-			s.dueBy(max(turn, now.Add(gather)))
+		if wait := s.pay(now, t); wait > 0 {
+			s.dueBy(now.Add(min(max(wait, gather), Gap)))
 			return false
 		}
 		s.serial++
-		t.serial, t.paid, t.waiting = s.serial, max(t.paid, now).Add(Gap), false
+		t.serial, t.waiting, t.routes = s.serial, false, false
 		return true
 	})
 }

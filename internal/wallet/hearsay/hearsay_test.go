@@ -47,7 +47,7 @@ func (s *stage) pass(d time.Duration) {
 
 func (s *stage) list(firm, from string, l protocol.Listing) {
 	l.Issued = s.now
-	s.Tell(s.now, firm, &protocol.Hearsay{Lister: firm, Listing: l}, from)
+	s.Tell(s.now, firm, &protocol.Hearsay{Lister: firm, Listing: l}, from, len(l.Pairs) > 0)
 }
 
 func TestAPriceThatKeepsChangingIsPassedOnSeldomAndHoldsUpNoOther(t *testing.T) {
@@ -72,6 +72,29 @@ func TestAPriceThatKeepsChangingIsPassedOnSeldomAndHoldsUpNoOther(t *testing.T) 
 	}
 	if s.pass(Gap); !passed("restless", last) {
 		t.Error("the last price was never passed on")
+	}
+}
+
+func TestWhatIsPassedOnDoesNotGrowWithTheNetworkButNewRoutesDoNotWait(t *testing.T) {
+	const firms, each = 4000, 5 * time.Second
+	s := newStage()
+	s.Add(s.now, "reader")
+	for round := range 50 {
+		if round == 10 {
+			s.heard = nil
+		}
+		for i := range firms {
+			s.list(fmt.Sprint(i), "", protocol.Listing{})
+		}
+		s.pass(each)
+	}
+	if most := int(40 * each / gapPerFirm); len(s.heard) > most || len(s.heard) < firms {
+		t.Errorf("%d listings were passed on, want from %d to %d", len(s.heard), firms, most)
+	}
+	s.heard = nil
+	s.list("7", "", protocol.Listing{Pairs: make([]protocol.Pair, 1)})
+	if s.pass(gather); len(s.heard) != 1 || s.heard[0].Lister != "7" {
+		t.Error("a new pair has waited behind its connector's prices")
 	}
 }
 

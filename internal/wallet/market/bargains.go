@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"example.com/relay/internal/config"
 	"example.com/relay/internal/wallet/route"
 	"example.com/relay/protocol"
 )
@@ -68,10 +67,8 @@ func (m *Market) hasCommittee(club route.Club, deadline protocol.Instant) bool {
 // cheaperThan returns the best plan under any committee that we could ask for, if that costs less than p and scores better.
 func (m *Market) cheaperThan(p *Plan, o *Order, usable Filter) *Plan {
 	founders := m.withUs(p.Receiver)
-	leftOut := func(c *Peer) bool {
-		return c.Role == config.Connector && founders.Join(c.club).Viable() && !p.Club.Join(c.club).Viable()
-	}
-	if !slices.ContainsFunc(m.listers, leftOut) {
+	leftOut := func(club route.Club) bool { return founders.Join(club).Viable() && !p.Club.Join(club).Viable() }
+	if !slices.ContainsFunc(m.graph(o.Receiver.Ledger).Clubs(), leftOut) {
 		return nil // As a rule, which saves a search.
 	}
 	_, willing := m.notariesUp()

@@ -156,11 +156,11 @@ func (m *Market) relayed(from *Peer, msg *protocol.Hearsay) {
 	}
 	was := wallet.ledgers
 	news := was == nil || was.Issued < l.Issued || from == wallet && was.Signature != l.Signature
-	if news && wellFormed(l) && m.hearing.checks.Allow(m.now, from.Name, 1) && replica.Key.Signed(l.Statement(), l.Signature) {
+	if news && wellFormed(l) && m.hearing.checks.Allow(m.now, from.Name, 1) && signed(replica.Key, l.Statement(), l) {
 		wallet.ledgers = l
 		delete(m.atlas, replica.Ledger)
 		m.redrawEdges(was == nil)
-		m.spreader.Tell(m.now, replica.Ledger, msg, from.Name)
+		m.spreader.Tell(m.now, replica.Ledger, msg, from.Name, was == nil)
 	}
 }
 

@@ -81,6 +81,9 @@ func (m *Market) readListing(p *Peer) bool {
 	}
 	p.unread = nil
 	if repeated || m.adopt(p, l, "") {
+		if !p.firstHand && p.Role == config.Connector {
+			m.reprice(p) // As hearsay it may have been waiting to be routed by.
+		}
 		p.firstHand = p.watched
 		clear(p.shown) // It may have dropped a charter that it now trusts.
 	}
@@ -94,25 +97,29 @@ func (m *Market) adopt(p *Peer, l *protocol.Listing, from string) bool {
 
 // adoptUnder takes a listing if it is signed with one of its lister's keys that is good enough.
 func (m *Market) adoptUnder(p *Peer, l *protocol.Listing, from string, good func(protocol.Key) bool) bool {
-	signer, signed := signerOf(p.Firm, l, good)
-	if !signed {
+	signer, genuine := signerOf(p.Firm, l, good)
+	if !genuine {
 		return false
 	}
 	rerouted := p.listing == nil || !sameRoutes(p.listing, l)
-	m.keeper.relisted(p, rerouted || signer != p.signer)
+	pressing := rerouted || signer != p.signer
+	m.keeper.relisted(p, pressing)
 	h := &protocol.Hearsay{Lister: p.Name, Listing: *l}
 	h.Listing.Trust = m.listings.shared(l.Trust)
 	p.listing, p.signer, p.club = &h.Listing, signer, route.ClubOf(l.Trust, m.listing.Trust.Notaries)
 	if m.peers[p.Name] != p {
 		return true // It has left while this waited its turn.
 	}
-	if m.spreader.Tell(m.now, p.Name, h, from); !p.watched {
+	if m.spreader.Tell(m.now, p.Name, h, from, pressing); !p.watched {
 		m.setLost(p, false)
 	}
-	if p.Role == config.Wallet {
+	switch {
+	case p.Role == config.Wallet:
 		delete(m.atlas, p.Ledger) // No edge rests on a wallet's word.
-	} else {
-		m.redrawEdges(from == "" || rerouted)
+	case rerouted || from != "":
+		m.redrawEdges(rerouted)
+	default:
+		m.reprice(p)
 	}
 	return true
 }
@@ -123,10 +130,26 @@ func sameRoutes(a, b *protocol.Listing) bool {
 	return a.Trust.Equal(b.Trust) && slices.EqualFunc(a.Pairs, b.Pairs, same)
 }
 
+// signed keeps nothing of the key, since few of a large network's are used again soon.
+func signed(key protocol.PublicKey, statement protocol.Hash, l *protocol.Listing) bool {
+	return protocol.VerifyOnce([]protocol.Check{{Key: key, Hash: statement, Signature: l.Signature}})
+}
+
+// reprice brings a connector's edges up to date, whose pairs are the same but for their prices.
+func (m *Market) reprice(p *Peer) {
+	for _, g := range m.edges {
+		for _, pair := range p.listing.Pairs {
+			if !route.Reprice(g, p, pair) {
+				m.edges = nil
+			}
+		}
+	}
+}
+
 func signerOf(firm *protocol.Entry, l *protocol.Listing, good func(protocol.Key) bool) (protocol.Key, bool) {
 	statement := l.Statement()
 	for _, g := range slices.Backward(firm.Grants) {
-		if g.Use == protocol.Signing && good(g.Key) && protocol.PublicKey(g.Key.Value).Signed(statement, l.Signature) {
+		if g.Use == protocol.Signing && good(g.Key) && signed(g.Key.Value, statement, l) {
 			return g.Key, true
 		}
 	}
@@ -174,7 +197,7 @@ func (m *Market) ListedAtHome(replica string, l *protocol.Listing) {
 	m.redrawEdges(m.listings.home == nil)
 	m.listings.home = &protocol.Hearsay{Lister: replica, Listing: *l}
 	delete(m.atlas, m.home.ID)
-	m.spreader.Tell(m.now, m.home.ID, m.listings.home, "")
+	m.spreader.Tell(m.now, m.home.ID, m.listings.home, "", false)
 	for _, p := range m.listers {
 		if p.watching {
 			m.relay(p)

@@ -4,6 +4,7 @@ package route
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"math/bits"
 	"slices"
@@ -51,6 +52,7 @@ type Edge[C any] struct {
 type Graph[C any] struct {
 	ledgers map[string]int
 	into    [][]*Edge[C]
+	clubs   []Club // Nil until they are asked for.
 
 	floors floors // From the latest query's source.
 
@@ -96,7 +98,46 @@ const (
 func (g *Graph[C]) Add(e Edge[C]) {
 	e.from, e.rate = g.index(e.Pair.From), float64(e.Pair.Num)/float64(e.Pair.Den)*rounding
 	to := g.index(e.Pair.To)
-	g.into[to], g.floors = append(g.into[to], &e), floors{}
+	g.into[to], g.floors, g.clubs = append(g.into[to], &e), floors{}, nil
+}
+
+// Clubs returns those of the edges, each once. However large a network is, they are few.
+func (g *Graph[C]) Clubs() []Club {
+	if g.clubs == nil {
+		listed := map[Club]bool{}
+		for _, e := range slices.Concat(g.into...) {
+			if !listed[e.Club] {
+				listed[e.Club], g.clubs = true, append(g.clubs, e.Club)
+			}
+		}
+	}
+	return g.clubs
+}
+
+// Reprice gives a connector's edge a new price, if it has one with the same ledgers and gap. Routes that
+// were found before keep the old edge. It reports false, and does nothing, if the connector has several such.
+func Reprice[C comparable](g *Graph[C], connector C, pair protocol.Pair) bool {
+	to, known := g.ledgers[pair.To]
+	if !known {
+		return true
+	}
+	edges := g.into[to]
+	its := func(e *Edge[C]) bool {
+		return e.Connector == connector && e.Pair.From == pair.From && e.Pair.Gap == pair.Gap
+	}
+	i := slices.IndexFunc(edges, its)
+	if i < 0 || slices.ContainsFunc(edges[i+1:], its) {
+		return i < 0
+	}
+	if old := edges[i]; old.Pair != pair {
+		e := *old
+		e.Pair, e.rate, edges[i] = pair, float64(pair.Num)/float64(pair.Den)*rounding, &e
+		maps.DeleteFunc(g.kept, func(_ [2]int, route []*Edge[C]) bool { return slices.Contains(route, old) })
+		if _, priced := old.Pair.Price(1); !priced || !(e.rate >= old.rate && pair.Fee >= old.Pair.Fee) {
+			g.floors = floors{} // They hold for a dearer edge.
+		}
+	}
+	return true
 }
 
 func (g *Graph[C]) index(ledger string) int {
