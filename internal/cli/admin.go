@@ -118,15 +118,21 @@ func checkForks(path string) (own error) {
 	return own
 }
 
+var errStandingBy = errors.New("it is standing by: ask its partner, which is the active one")
+
 func awaitDrained(ctx context.Context, _ string, endpoint *admin.Client) (any, error) {
 	if s, err := endpoint.Status(ctx); err != nil {
 		return nil, err
+	} else if s.StandingBy {
+		return nil, errStandingBy
 	} else if s.Connector == nil || !s.Connector.Draining {
 		return nil, errors.New("it must be a connector that has been reloaded with draining = true")
 	}
 	return "drained", until(ctx, func(ctx context.Context) error {
 		s, err := endpoint.Status(ctx)
-		if err == nil && (s.Connector.UnderWay > 0 || !s.Ready) {
+		if err == nil && s.Connector == nil {
+			err = errStandingBy
+		} else if err == nil && (s.Connector.UnderWay > 0 || !s.Ready) {
 			err = fmt.Errorf("%d are under way, or it cannot see all its ledgers", s.Connector.UnderWay)
 		}
 		return err

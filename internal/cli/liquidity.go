@@ -38,7 +38,9 @@ func liquidityCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if status.Connector == nil {
+		if status.StandingBy {
+			return refusal(protocol.Unavailable, "%s: %v", status.Name, errStandingBy)
+		} else if status.Connector == nil {
 			return refusal(protocol.NotFound, "%s is not a connector", status.Name)
 		}
 		return s.answer(status.Connector, func() {

@@ -99,7 +99,8 @@ func (m *Mesh) searchNodes(ctx context.Context, want *config.Member, try attempt
 	}
 	go look(context.WithValue(ctx, toStandby{}, true), want.Standby)
 	look(ctx, want.Address)
-	return <-found || <-found
+	one, other := <-found, <-found
+	return one || other
 }
 
 // toStandby marks the context of a dial to a member's second address.

@@ -1,6 +1,7 @@
 package standby
 
 import (
+	"cmp"
 	"log/slog"
 	"math"
 	"slices"
@@ -22,6 +23,7 @@ const cutOffAfter = time.Second
 type active struct {
 	spell
 	core     node.Core
+	began    protocol.Instant
 	greeted  bool
 	replicas []string         // Those of the home ledger,
 	heard    protocol.Instant // and when one last spoke.
@@ -35,6 +37,7 @@ func (a *active) Step(now protocol.Instant, from string, input any) {
 		return
 	}
 	atHome := slices.Contains(a.replicas, from)
+	a.began = cmp.Or(a.began, now)
 	switch m := input.(type) {
 	case node.Reload:
 		if a.reload(a.core, now, m); p.config.Duty.Second && !p.config.Partnered() {
@@ -52,7 +55,7 @@ func (a *active) Step(now protocol.Instant, from string, input any) {
 		if atHome {
 			p.highest = max(p.highest, min(m.Rank, math.MaxInt64)) // A leader's clock may have been ahead when it gave that.
 		}
-		if atHome || now.Sub(a.heard) > cutOffAfter && a.heeds(from) {
+		if atHome || now.Sub(max(a.heard, a.began)) > cutOffAfter && a.heeds(from) {
 			slog.Info("its partner has taken over", "says", from)
 			a.finish(p.config.Waiting())
 		}

@@ -117,8 +117,9 @@ func TestAConnectorGoesOnClaimingWhileItTakesOver(t *testing.T) {
 func TestOnlyItsHomeLedgerCanEndTheSpellOfANodeThatHearsFromIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p := start(t)
-		p.takeOver(5)
-		p.tell("B/0", &protocol.Outranked{Rank: 900})
+		p.tell("A/0", &protocol.Leading{Term: 1})
+		p.tell("A/0", &protocol.TakeOver{Now: 5})
+		p.tell("B/0", &protocol.Outranked{Rank: 900}) // Even before its home ledger has had time to speak.
 		p.expect(t, "C/2", "C")
 		p.tell("A/0", &protocol.Outranked{Rank: 70})
 		p.expect(t, "C/2")
