@@ -15,7 +15,7 @@ They are from before the bugs were fixed, and `world` now misses its target: see
 | The same in universal mode, for 20 s | p50 704 ms, against version 1's 922 | Met |
 | `flood`: members and a customer attack | Every prompt bystander paid within a second, in each phase of the attack | Met |
 | `fresh` and `fresh-wide`: a griefer with endless accounts | Every prompt payment on the besieged corridors paid | Met |
-| [Three sites](../docs/scale.md), 80 ms apart, at 20 million an hour | p99 2,796 ms | **Missed** |
+| [Three sites](#on-many-machines-in-brief), 80 ms apart, at 20 million an hour | p99 2,796 ms | **Missed** |
 
 A machine that is offered several times what it can carry refuses most orders, and [breaks limits on time](../docs/threat-model.md#known-gaps). Orders alone [cost no connector anything](known-gaps.md#overload-and-connectors-money) in the runs that were made, but a machine that other programs starve [can lose it universal payments](../docs/liquidity.md#what-universal-mode-can-lose).
 But a ledger that gets no CPU for longer than a connector's gap is beyond its bounds, as one that is down would be, and the connector can then lose a universal payment.
@@ -48,7 +48,7 @@ f144b35, the commit in [lab/scripts/BASELINE](../lab/scripts/BASELINE). Each is 
 | Disk growth per payment, all nodes | | | | **11.6 kB** atomic, 9.7 kB universal at 2 million/h | 792, 772 |
 | 30 minutes at 2 million/h | flat | | | Passed‡. Memory 7.14 GiB at 9 minutes, 7.25 at 21, 7.26 at 30. p99 65–106 ms in each tenth's median second. Restarts 0.1–1.3 s, but **a follower's rose** from 0.4 to 0.7 s. Disk 13.8 kB a payment | 210, [used before](history.md) |
 
-[On many machines](../docs/scale.md) dc2c3b8 passed at 30 million/h on 62 cores, 85 on 124 and 100 on 256, once each. **The final code missed at 85 on 124 cores,** as older code did on the same busy hosts. With power cuts
+[On many machines](#on-many-machines-in-brief) dc2c3b8 passed at 30 million/h on 62 cores, 85 on 124 and 100 on 256, once each. **The final code missed at 85 on 124 cores,** as older code did on the same busy hosts. With power cuts
 at 55 million/h it **missed** one mark: 98.7% within a second, of 99. Three sites 80 ms apart **miss** the mark of a second.
 
 ![CPU per payment falls as the rate rises](cpu.svg)
@@ -85,3 +85,49 @@ They need only Go. The first run needs about 40 GB of disk, and some ten minutes
     lab/scripts/stages.py run                                                 # after one: where the time went
 
 For the baseline, build `$(cat lab/scripts/BASELINE)` and run the two programs by turns. `lab/scripts/plot.py` draws the charts.
+
+## On many machines, in brief
+
+Each figure is from one run of Meridian on virtual machines, of 60 s unless said. [The runs](many-machines.md) say which code each used.
+
+### Protocol 2
+
+**Three sites, 80 ms apart, miss the mark of a second.** Each ledger had a replica at each site, on nine machines of 8 cores, and the driver was at one.
+
+| Rate | Result | p50, p99 |
+|---|---|---|
+| 12 million/h, for 20 s | Every honest payment paid, and no breach | 778 ms, 1,085 ms |
+| **20 million/h, on the final code** | 99.99% of honest payments paid, and no breach. It fell behind for 12 s, and then each second's p99 was 1,050 to 1,270 ms | **886 ms, 2,796 ms** |
+| 20 million/h, on code that took some 80 ms longer to lock | Every honest payment paid, and no breach | 913 ms, 1,347 ms |
+| 20 million/h, in two other runs | **Collapsed:** 67% and 55% paid. Not audited | |
+
+At 20 million/h the tunnels were full. Wallets hold back when CPU is short or notaries are behind, but [do not feel a congested network](bugs/412-congestion-unnoticed.md), and late votes then cause still more traffic. So leave the network room to spare.
+
+With no delays, on four machines, `meridian`, `universal`, `inflight` and `grief` each passed at 2 million/h for their full length.
+Protocol 2 has not been run on many machines at the higher rates below, through their power cuts, or at four times the size.
+
+### Version 1
+
+**Every figure in this section is of version 1.** There one member of a committee, the collector, gathered the others' votes. Protocol 2 has none, and [costs more CPU](../docs/performance.md).
+
+| Cores, with the driver's 8 | Passed, at dc2c3b8 | p99 | Nodes' CPU a payment | What limits it |
+|---|---|---|---|---|
+| 62 | 30 million/h | 450 ms | 2.5 ms | The CPU of the ledgers', connectors' and wallets' machines |
+| 124 | 85 million/h | 476 ms | 1.8 ms | The same, and the committee |
+| 256 | 100 million/h | 334 ms | 1.7 ms | The deciding thread of the committee's slowest member |
+
+Nothing higher was tried on that code. **No later code has passed at 85 million/h on 124 cores,** though no audited run had a breach. 3a38217 paid 93%, while
+for 24 s a host took about a third of the collector's machine. 619c45d and 9c90845 paid 82% and 79%, on machines that needed a quarter more CPU
+for the same load. f018e4b, the last that was tried, paid 73%. [By turns](many-machines.md#old-and-new-by-turns), unaudited, it paid 56 to 78%, and 619c45d 60 to 71%, while hosts took a fifth or more of some machine.
+So that rate needs quiet machines, and without them most payments take over a second.
+
+**The two higher rates need every member at full speed.** While one is down or short of CPU, a committee decides
+55 to 70 million/h and wallets refuse the rest, so do not plan on more from one. At 85 million/h it regained its pace some 15 s after the member did.
+
+- **Three sites, 80 ms apart,** at 20 million/h on 17 smaller machines: all paid and no breach, but p50 was 994 ms and p99 1,340 ms, which **misses** the mark.
+  Six hops need 720 ms of round trips alone. Putting leaders near their wallets did not help.
+- **Power cuts and partitions,** 180 s at 55 million/h on 124 cores, ending with a power cut on every machine: passed at 3a38217, and **failed at 9c90845 and f018e4b.**
+  None had a breach, and 86 to 91% were paid in all. From 35 s after the last restart, 99% must be paid within a second, and those two had 98.2% and 98.7%.
+  In one the committee paused, for a reason that we have not found. In the other a hub's leader shared a full machine with busy wallets. [The journal](recovery.md) has every run.
+- **Four times the ledgers, connectors and notaries,** on five committees: 4.11 ms of CPU a payment against 4.05, at the same load
+  on each ledger. Memory does grow: about 110 kB for each pair of a wallet and a connector.

@@ -156,7 +156,7 @@ func (w *watch) state(m *config.Member) string {
 func (w *watch) hearsay(name string) string {
 	state := "unknown"
 	for ledger := range w.wallets {
-		if r := w.reports[w.directory.Ledger(ledger).Wallet]; r.Status != nil && r.Wallet != nil {
+		if r := w.reports[w.directory.Ledger(ledger).Wallet]; r.Status != nil && r.Wallet != nil && !slices.Contains(r.Wallet.Asleep, name) {
 			if !slices.Contains(r.Wallet.Unheard, name) {
 				return "up"
 			}

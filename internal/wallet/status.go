@@ -11,9 +11,10 @@ import (
 // Status is what a wallet's operator can see. Counts are since it started.
 type Status struct {
 	Ledger   string   `json:"ledger"`
-	Sending  int      `json:"sending"` // Payments under way.
-	Offers   int      `json:"offers"`  // Incoming ones.
-	Unheard  []string `json:"unheard"` // Members that it cannot reach.
+	Sending  int      `json:"sending"`          // Payments under way.
+	Offers   int      `json:"offers"`           // Incoming ones.
+	Unheard  []string `json:"unheard"`          // Members that it cannot reach.
+	Asleep   []string `json:"asleep,omitempty"` // Those that it has no need to.
 	Avoiding []string `json:"avoiding"`
 	Rows     int      `json:"rows"`
 	RowRoom  int      `json:"row_room"` // In bytes.
@@ -56,7 +57,7 @@ func (w *Wallet) Status(now protocol.Instant) Status {
 	s := Status{Ledger: w.home.Ledger.ID, Sending: sent.Open, Sent: sent.Ended, Failures: sent.Failures, Latency: sent.Latency}
 	s.Offers, s.Received = w.receiver.Counts()
 	s.Rows, s.RowRoom = w.rows.Usage()
-	s.Unheard, s.Avoiding = w.market.Troubles(now)
+	s.Unheard, s.Asleep, s.Avoiding = w.market.Troubles(now)
 	if w.Webhooks != nil {
 		s.Webhooks = w.Webhooks()
 	}

@@ -198,17 +198,21 @@ func (m *Market) Surveyed() bool {
 	return m.surveyed || m.now.Sub(m.started).Abs() > surveyTime || m.hearing.informed != 0 && m.now.Sub(m.hearing.informed).Abs() >= linkTime
 }
 
-// Troubles names the peers that are out of reach, and those that some sender avoids.
-func (m *Market) Troubles(now protocol.Instant) (unheard, avoiding []string) {
+// Troubles names the peers that are out of reach, those that sleep, and those that some sender avoids.
+func (m *Market) Troubles(now protocol.Instant) (unheard, asleep, avoiding []string) {
 	unheard, avoiding = []string{}, []string{}
 	for _, name := range slices.Sorted(maps.Keys(m.peers)) {
-		if p := m.peers[name]; !p.Reachable() {
+		p := m.peers[name]
+		if !p.watched {
+			asleep = append(asleep, name)
+		}
+		if !p.Reachable() {
 			unheard = append(unheard, p.Name)
 		} else if p.Shunned(now) {
 			avoiding = append(avoiding, p.Name)
 		}
 	}
-	return unheard, avoiding
+	return unheard, asleep, avoiding
 }
 
 // survey meets the directory's members, and keeps what it knows of those that it has met.
