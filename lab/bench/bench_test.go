@@ -179,7 +179,10 @@ func TestSeveralDriversMakeOneHistory(t *testing.T) {
 	var drivers errgroup.Group
 	for i, out := range outs {
 		drivers.Go(func() error {
-			_, err := Run(t.Context(), smoke, Options{Out: out, Net: n.Dir, Part: history.Part{Number: i + 1, Of: 2}, At: at})
+			report, err := Run(t.Context(), smoke, Options{Out: out, Net: n.Dir, Part: history.Part{Number: i + 1, Of: 2}, At: at})
+			if err == nil && (len(report.Samples) > 0) != (i == 0) {
+				t.Errorf("driver %d took %d samples, and only the first should take any", i+1, len(report.Samples))
+			}
 			return err
 		})
 	}

@@ -91,7 +91,7 @@ func (m *meter) read() (r reading) {
 
 // watch takes samples until ctx ends, and one more then.
 func (m *meter) watch(ctx context.Context, zero protocol.Instant) {
-	for last, sweep := false, minSweep; !last; {
+	for last, sweep := len(m.nodes) == 0, minSweep; !last; {
 		last = ctx.Err() != nil
 		levels, asks := make([]Level, len(m.nodes)), m.asks()
 		for i := range m.nodes {
