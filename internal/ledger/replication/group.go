@@ -338,7 +338,7 @@ func (g *Group) do(job func() error, then finished) {
 const idleCheckpointTicks = int(2 * time.Minute / TickEvery)
 
 // logPerWaste is how many bytes of log there should be for each that a checkpoint writes again.
-const logPerWaste = 8
+const logPerWaste = 16
 
 // Save asks for a checkpoint of the machine as it is now.
 func (g *Group) Save() { g.owed = true }
