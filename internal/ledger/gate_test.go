@@ -2,10 +2,12 @@ package ledger
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
+	"example.com/relay/internal/config"
 	"example.com/relay/internal/ledger/roster"
 	"example.com/relay/lab/memdisk"
 	"example.com/relay/protocol"
@@ -56,5 +58,21 @@ func TestAProgramThatCannotReadItsLedgerStopsAndSaysSo(t *testing.T) {
 	c.await("it to stop", time.Second, func() bool { return h.err != nil })
 	if !errors.Is(h.err, wire.ErrTooNew) || !strings.Contains(h.err.Error(), roster.Format(later.Revision)) {
 		t.Error(h.err)
+	}
+}
+
+func TestAReplicaOfALargeBookNeedsNoSnapshotAfterARestart(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 0)
+	for i := range 10_000 {
+		c.genesis.Accounts = append(c.genesis.Accounts, config.Account{Name: fmt.Sprint("a", i), Owner: pub("wallet")})
+	}
+	c.up().pay(1)
+	h, leader := c.follower(), c.leader().replica
+	end := h.replica.log.End()
+	c.kill(h)
+	c.pay(300)
+	if leader.store.Mark().Index < end.Index+200 || !leader.log.Has(end) {
+		t.Errorf("it left at %v, and the leader has a checkpoint at %d, and a log from %v", end, leader.store.Mark().Index, leader.log.Base())
 	}
 }

@@ -388,6 +388,8 @@ func (m machine) Passing() (bytes, room int) {
 	return m.book.UnsavedHeldBytes(), int(disk.Free-min(2*disk.Floor(), disk.Free)) / 3
 }
 
+func (m machine) Accounts() int { return m.book.AccountCount() }
+
 func (m machine) Load() {
 	// Genesis passed at start, so any error is the store's, and Ready will find it.
 	m.book, _ = book.New(m.ledger.ID, m.genesis, m.store)

@@ -35,6 +35,9 @@ type funds struct {
 // Funds are kept in pages: a customer's by its number, and any other account's by that of its name.
 const perPage = 256
 
+// AccountCount is how many accounts take memory. That includes the unused neighbours of a customer.
+func (b *Book) AccountCount() int { return b.names.Len() + perPage*len(b.pages) }
+
 // customer reads a name as the number of a customer.
 func (b *Book) customer(name string) (n int, ok bool) {
 	if name == "" || name[0] < '0' || name[0] > '9' || name[0] == '0' && len(name) > 1 {

@@ -30,6 +30,8 @@ type Machine interface {
 	// Passing is about how many bytes a checkpoint would now write of state that will soon be gone,
 	// and how much log the disk has space for if the checkpoint is put off.
 	Passing() (bytes, room int)
+	// Accounts is about how many a snapshot has.
+	Accounts() int
 	// Load replaces the state with the store's checkpoint.
 	Load()
 }
@@ -137,7 +139,6 @@ type peer struct {
 	standing       *Standing
 	lending        *lending
 	fetchTick      int // When it last fetched.
-	lentRows       int // In the last snapshot that it fetched.
 	startingTick   int // When it last told this leader that it was out of raft.
 }
 

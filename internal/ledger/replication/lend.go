@@ -12,9 +12,10 @@ const (
 	// for it, or on a busy ledger it would need one snapshot after another.
 	lendTicks = 50
 	lendBytes = 64 << 20
-	// Each snapshot has the whole book, and a large one takes long to send and to load. So more log is kept for each of its rows.
-	lendPerRow    = 32
-	mostLendBytes = 2 << 30
+	// Each snapshot has the whole book, and a large one takes long to send and to load. So more log is kept for each
+	// of its accounts. That much is also kept for a peer that has just gone, so that a restart needs no snapshot.
+	lendPerAccount = 32
+	mostLendBytes  = 1 << 30
 )
 
 // A lending is the source's end of a stream: either a checkpoint, or the log up to some position.
@@ -39,7 +40,7 @@ func (g *Group) lend(p *peer, m *Fetch) {
 		p.stopLending()
 		p.lending = &lending{stream: m.Stream, after: m.After, until: m.Until}
 		if m.After.Index < g.Log.Base().Index {
-			p.lending.snapshot, p.lentRows = g.Store.Snapshot(m.Reach), 0
+			p.lending.snapshot = g.Store.Snapshot(m.Reach)
 		}
 	}
 	l := p.lending
@@ -50,7 +51,7 @@ func (g *Group) lend(p *peer, m *Fetch) {
 	l.buffer, l.start = l.buffer[m.Received-l.start:], m.Received
 	end := m.Offset + min(m.Size, maxPiece)
 	for !l.ended && l.end() < end {
-		g.extend(p, l)
+		g.extend(l)
 	}
 	if end = min(end, l.end()); m.Offset > end || m.Size == 0 {
 		return
@@ -62,10 +63,9 @@ func (g *Group) lend(p *peer, m *Fetch) {
 func (l *lending) end() uint64 { return l.start + uint64(len(l.buffer)) }
 
 // extend adds an item to the stream, or ends it.
-func (g *Group) extend(p *peer, l *lending) {
+func (g *Group) extend(l *lending) {
 	if l.snapshot != nil {
 		chunk := l.snapshot.Next(g.ChunkBytes)
-		p.lentRows += len(chunk.Live) + len(chunk.Rows)
 		l.buffer = appendItem(l.buffer, &Snapshot{Chunk: chunk, Incarnations: g.block.Incarnations, Roster: g.view.Settled})
 		if l.ended = chunk.Last || g.Store.Err() != nil; l.ended {
 			l.snapshot.Close()
@@ -97,12 +97,14 @@ func (p *peer) stopLending() {
 // retain is how much log to keep in memory, for followers that lag, after a
 // checkpoint of so many bytes. On a quiet ledger that is the last minute's.
 func (g *Group) retain(saved int) int {
-	keep := min(saved, g.CheckpointBytes) / 2
+	keep, forBook := min(saved, g.CheckpointBytes)/2, min(lendPerAccount*g.Machine.Accounts(), mostLendBytes)
 	for _, p := range g.peers {
 		if l := p.lending; g.ticks-p.fetchTick < lendTicks || l != nil && (!l.ended || l.snapshot != nil && p.spokeTick < p.fetchTick) {
-			keep = max(keep, min(lendBytes+lendPerRow*p.lentRows, mostLendBytes))
+			keep = max(keep, lendBytes+forBook)
 		} else if g.ticks-p.startingTick < lendTicks {
-			keep = max(keep, lendBytes) // It is copying from another, and will then need what has come since.
+			keep = max(keep, lendBytes, forBook) // It is copying from another, and will then need what has come since.
+		} else if silent := g.ticks - p.spokeTick; g.leading && (p.lost || silent > heartbeatTicks) && silent < resumeTicks {
+			keep = max(keep, forBook)
 		}
 	}
 	return keep
