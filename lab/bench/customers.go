@@ -36,6 +36,8 @@ type progress struct {
 
 // customers plays the part of all of one wallet's customers, through its public API.
 type customers struct {
+	funded uint64 // The cursor up to which the changes are the driver's own setting up.
+
 	*workload.Workload
 	*progress
 	wallet   *client.Client

@@ -18,7 +18,7 @@ import (
 // listen follows the wallet's events until ctx ends. It calls listening each time the stream opens.
 func (c *customers) listen(ctx context.Context, listening func()) {
 	var event gist
-	for cursor := uint64(0); ctx.Err() == nil; node.Sleep(ctx, retryPause) {
+	for cursor := c.funded; ctx.Err() == nil; node.Sleep(ctx, retryPause) {
 		stream, err := c.wallet.Events(ctx, cursor)
 		if err == nil {
 			c.resubmit()

@@ -30,6 +30,7 @@ func (r *run) openAccounts(ctx context.Context) error {
 		if err != nil {
 			return fmt.Errorf("opening the accounts of %s: %w", l.ID, err)
 		}
+		r.customers[i].funded = o.look().cursor
 		r.say("That took %.1f s.", time.Since(began).Seconds())
 	}
 	return nil
