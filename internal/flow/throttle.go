@@ -23,20 +23,23 @@ type Throttle struct {
 	surging      bool // A backlog is building, and not because a route is slow.
 	full         bool
 
-	took     time.Duration    // A moving average.
-	ended    protocol.Instant // When any work last did.
-	lateFrom protocol.Instant // When the first of a spell of late work ended, or zero,
-	lateTo   protocol.Instant // and the last.
-	slope    slope
-	demand   demand
+	took      time.Duration    // A moving average.
+	usualTook time.Duration    // A much slower one, which a surge can only lower.
+	ended     protocol.Instant // When any work last did.
+	lateFrom  protocol.Instant // When the first of a spell of late work ended, or zero,
+	lateTo    protocol.Instant // and the last.
+	slope     slope
+	demand    demand
 }
 
 const (
-	// Target is how long work may take, beyond what its distance needs. Much less makes batches too small
-	// for a full machine, and much more leaves the slowest payments no room in their second.
+	// Target is about how long work may take in a surge, beyond what its distance needs. The slowest payments then have room in their second.
 	Target = 500 * time.Millisecond
-	// In overload each has waited for its turn as well, and so the target is less.
-	overloadedTarget = Target * 4 / 5
+	// More exactly it is what work usually takes, and surgeQueue. With less of a queue, batches are too small for a full machine.
+	surgeQueue              = Target / 2
+	leastTarget, mostTarget = Target * 4 / 5, Target * 7 / 5
+	// Without a surge nothing is refused, so work that is held back is late anyway, and what counts is to do the most.
+	calmTarget = 2 * Target
 	// ReviewEvery is how often Review has any effect.
 	ReviewEvery = 100 * time.Millisecond
 
@@ -71,8 +74,8 @@ func (t *Throttle) Overloaded() bool { return t.demand.overloaded }
 
 // Lag is how much later than usual a peer may be, only because we have given it so much to do.
 func (t *Throttle) Lag() time.Duration {
-	if t.surging {
-		return 2 * Target
+	if t.surging || t.full && t.moving >= max(t.Size(), Headroom) {
+		return calmTarget
 	}
 	return 0
 }
@@ -119,9 +122,9 @@ func (t *Throttle) Ended(now protocol.Instant, p Pass, took time.Duration) {
 // Lasted adjusts the window by work that has taken so long, and may not have ended. A whole window of late work
 // narrows it in proportion, and a window of prompt work at most doubles it.
 func (t *Throttle) Lasted(now protocol.Instant, p Pass, took time.Duration) {
-	target := Target
-	if t.Overloaded() {
-		target = overloadedTarget
+	target := calmTarget
+	if t.surging {
+		target = min(max(t.usualTook+surgeQueue, leastTarget), mostTarget)
 	}
 	if took <= target {
 		if t.size += 1 - float64(took)/float64(target); p.At > t.lateTo {
@@ -152,7 +155,12 @@ func (t *Throttle) Review(now protocol.Instant, behind bool) {
 	limit := t.size/2 + gain
 	t.demand.review(elapsed, t.waiting, limit, flowing && t.took < Target/2 && float64(t.waiting) < t.size)
 	t.demand.learn(elapsed, t.waiting, flowing)
-	t.surging = t.demand.excess > limit/2 && !t.slope.flat()
+	t.surging = t.demand.excess > limit/4 && !t.slope.flat()
+	if t.surging {
+		t.usualTook = min(t.usualTook, t.took)
+	} else if flowing {
+		t.usualTook += time.Duration(float64(min(t.took, calmTarget)-t.usualTook) * (float64(elapsed) / float64(t.demand.age)))
+	}
 	if t.full = behind || t.surging || t.slope.steep(); t.full {
 		t.size = min(t.size, float64(2*t.peak+Headroom))
 	} else {

@@ -33,11 +33,11 @@ func TestAWindowOfPromptWorkAtMostDoublesIt(t *testing.T) {
 func TestOnlyLatenessThatLastsNarrowsTheWindow(t *testing.T) {
 	throttle := NewThrottle()
 	was := throttle.Size()
-	now := turnOver(&throttle, 1e15, 4*Target)
+	now := turnOver(&throttle, 1e15, 4*calmTarget)
 	if throttle.Size() < was || throttle.Size() > was+gain {
 		t.Errorf("one stall took it from %d to %d", was, throttle.Size())
 	}
-	if turnOver(&throttle, now, 4*Target); throttle.Size() > was/2 || throttle.Size() < was/4 {
+	if turnOver(&throttle, now, 4*calmTarget); throttle.Size() > was/2 || throttle.Size() < was/4 {
 		t.Errorf("work that is always four times late took it from %d to %d", was, throttle.Size())
 	}
 }
