@@ -134,7 +134,7 @@ func (g *Gate[P]) Admit(sender string, suspect bool, heldUp int) bool {
 	case a.open >= FewPayments && !fits(a.open-FewPayments, g.bulk, MaxBulk):
 		return false
 	}
-	ahead := len(g.turns) + heldUp
+	ahead := len(g.turns)*(1+a.line.len) + heldUp
 	if suspect {
 		ahead += g.suspects.len
 	}

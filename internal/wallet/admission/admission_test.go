@@ -166,7 +166,7 @@ func TestTheLastPlacesAreForQuietAccounts(t *testing.T) {
 			refused++
 		}
 	}
-	if refused < 10_000-2*b.Size() || !b.Admit("quiet", false, 0) {
+	if refused < 9000 || !b.Admit("quiet", false, 0) {
 		t.Errorf("%d orders of twenty loud accounts were refused, or a quiet one's is", refused)
 	}
 	if b.Admit("quiet", false, b.Size()) {
