@@ -156,9 +156,7 @@ func (t *Throttle) Review(now protocol.Instant, behind bool) {
 	t.demand.review(elapsed, t.waiting, limit, flowing && t.took < Target/2 && float64(t.waiting) < t.size)
 	t.demand.learn(elapsed, t.waiting, flowing)
 	t.surging = t.demand.excess > limit/4 && !t.slope.flat()
-	if t.surging {
-		t.usualTook = min(t.usualTook, t.took)
-	} else if flowing {
+	if flowing && (!t.surging || t.took < t.usualTook) {
 		t.usualTook += time.Duration(float64(min(t.took, calmTarget)-t.usualTook) * (float64(elapsed) / float64(t.demand.age)))
 	}
 	if t.full = behind || t.surging || t.slope.steep(); t.full {

@@ -28,6 +28,7 @@ type Gate[P any] struct {
 	wait     node.Wait
 	lasting  node.Wait        // The lesser of the last two, since one may come of a pause.
 	warm     protocol.Instant // Until then we have only just come back.
+	untried  bool             // No payment has arrived since we did.
 
 	accounts             map[string]*Account[P] // Those that have payments open.
 	open, bulk, starting int

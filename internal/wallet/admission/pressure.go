@@ -41,16 +41,18 @@ const (
 	swampedWait = node.Wait(flow.Target / 2)
 
 	warmUp = 15 * time.Second
-	// The headroom of a wallet that comes back on a machine with starvedLag or more, where every wallet's window adds up.
-	starvedHeadroom = 8
-	starvedLag      = 2 * time.Second
+	// The first window of a wallet that comes back on a machine with starvedLag or more, where every wallet's window adds up.
+	starvedWindow = 8
+	starvedLag    = 2 * time.Second
 )
 
 // Step takes each of the wallet's inputs.
 func (g *Gate[P]) Step(input any) {
 	switch m := input.(type) {
 	case node.Strain:
-		g.strain = m
+		if g.strain = m; g.untried && g.Lag() >= starvedLag {
+			g.throttle.Resize(starvedWindow)
+		}
 	case node.Wait:
 		g.wait, g.lasting = m, min(g.wait, m)
 	}
@@ -65,8 +67,9 @@ func (g *Gate[P]) Leeway() time.Duration { return max(g.Lag(), g.throttle.Lag())
 // StartSlowly is for a wallet that comes back. It finds all the orders that
 // waited for it, and after a power cut so does every other.
 func (g *Gate[P]) StartSlowly(now protocol.Instant, size int) {
-	g.warm = now.Add(warmUp)
+	g.warm, g.untried = now.Add(warmUp), true
 	g.throttle.Resize(size)
+	g.Step(g.strain)
 }
 
 // stampede reports whether we have just come back on a starved machine.

@@ -50,9 +50,6 @@ func (g *Gate[P]) Stuck(now protocol.Instant) iter.Seq[P] {
 
 // Next moves the payment whose turn it is into the window, if there is room.
 func (g *Gate[P]) Next(now protocol.Instant) (payment P, ok bool) {
-	if g.stampede(now) && g.Size() > g.Moving()+starvedHeadroom {
-		g.throttle.Resize(g.Moving() + starvedHeadroom)
-	}
 	p := g.nextInLine()
 	if p == nil {
 		p = g.nextSuspect()
@@ -139,6 +136,7 @@ func (g *Gate[P]) Usual() time.Duration { return g.usual }
 // and must not keep out payments that go another way.
 func (g *Gate[P]) Arrived(now protocol.Instant, p *Place[P]) {
 	if p.pass.At != 0 {
+		g.untried = false
 		g.throttle.Ended(now, p.pass, max(now.Sub(p.pass.At)-p.distance, waitShare*time.Duration(g.lasting)))
 		overtaken := p.pass.At.Add(-flow.Target - 2*g.usual)
 		for slow := g.parkOlder(overtaken); slow != nil; slow = g.parkOlder(overtaken) {
