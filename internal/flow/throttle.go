@@ -37,9 +37,9 @@ const (
 	Target = 500 * time.Millisecond
 	// More exactly it is what work usually takes, and surgeQueue. With less of a queue, batches are too small for a full machine.
 	surgeQueue              = Target / 2
-	leastTarget, mostTarget = Target * 4 / 5, Target * 7 / 5
+	leastTarget, mostTarget = Target * 4 / 5, Target * 6 / 5
 	// Without a surge nothing is refused, so work that is held back is late anyway, and what counts is to do the most.
-	calmTarget = 2 * Target
+	calmTarget = Target * 8 / 5
 	// ReviewEvery is how often Review has any effect.
 	ReviewEvery = 100 * time.Millisecond
 
@@ -75,7 +75,7 @@ func (t *Throttle) Overloaded() bool { return t.demand.overloaded }
 // Lag is how much later than usual a peer may be, only because we have given it so much to do.
 func (t *Throttle) Lag() time.Duration {
 	if t.surging || t.full && t.moving >= max(t.Size(), Headroom) {
-		return calmTarget
+		return 2 * Target
 	}
 	return 0
 }

@@ -15,10 +15,7 @@ import (
 )
 
 // A rush is a line of four ledgers, on machines of their own, of which some take time over each step.
-type rush struct {
-	*world
-	flows []*traffic
-}
+type rush struct{ *world }
 
 // A traffic is what became of some orders.
 type traffic struct {

@@ -41,7 +41,7 @@ func (g *Gate[P]) Stuck(now protocol.Instant) iter.Seq[P] {
 			stuck = stuck.Add(-g.Lag()) // Until then it is still costing the machine.
 		}
 		for p := g.parkOlder(stuck); p != nil; p = g.parkOlder(stuck) {
-			if g.throttle.Lasted(now, p.pass, MaxTransit); !yield(p.payment) {
+			if g.throttle.Lasted(now, p.pass, 2*MaxTransit); !yield(p.payment) {
 				return
 			}
 		}
@@ -137,7 +137,11 @@ func (g *Gate[P]) Usual() time.Duration { return g.usual }
 func (g *Gate[P]) Arrived(now protocol.Instant, p *Place[P]) {
 	if p.pass.At != 0 {
 		g.untried = false
-		g.throttle.Ended(now, p.pass, max(now.Sub(p.pass.At)-p.distance, waitShare*time.Duration(g.lasting)))
+		took := max(now.Sub(p.pass.At)-p.distance, waitShare*time.Duration(g.lasting))
+		if g.stampede(now) && g.Size() < flow.Headroom {
+			took *= 2 // The other wallets' windows are widening too.
+		}
+		g.throttle.Ended(now, p.pass, took)
 		overtaken := p.pass.At.Add(-flow.Target - 2*g.usual)
 		for slow := g.parkOlder(overtaken); slow != nil; slow = g.parkOlder(overtaken) {
 			slow.pass = flow.Pass{} // Its time says nothing of the others'.

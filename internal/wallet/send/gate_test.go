@@ -11,6 +11,8 @@ import (
 	"example.com/relay/protocol"
 )
 
+const transitTime = 600 * time.Millisecond
+
 // A mill is a machine on which a payment takes a fixed time, and longer for each other that is moving.
 type mill struct {
 	*counter
@@ -72,7 +74,7 @@ func TestDistanceIsNotTakenForOverload(t *testing.T) {
 
 func TestOverloadKeepsThoseLetInPrompt(t *testing.T) {
 	m := newMill(t, 100*time.Millisecond, time.Millisecond, 2*admission.OverStrain) // At most 1,000 a second.
-	if waiting, transit := m.run(8*time.Second, 20); waiting == 0 || transit < flow.Target*3/4 || transit > flow.Target*5/4 {
+	if waiting, transit := m.run(8*time.Second, 20); waiting == 0 || transit < transitTime*3/4 || transit > transitTime*5/4 {
 		t.Errorf("%d wait, and the others take %v", waiting, transit)
 	}
 }
@@ -93,7 +95,7 @@ func TestPaymentsThatNeverArriveNarrowTheWindow(t *testing.T) {
 }
 
 func TestSlowPaymentsDoNotCloseTheGateOfAnIdleMachine(t *testing.T) {
-	m := newMill(t, 2*flow.Target, 0, 0)
+	m := newMill(t, 2*transitTime, 0, 0)
 	if waiting, _ := m.run(10*time.Second, 10); waiting > 0 {
 		t.Errorf("%d wait", waiting)
 	}
@@ -101,7 +103,7 @@ func TestSlowPaymentsDoNotCloseTheGateOfAnIdleMachine(t *testing.T) {
 
 func TestNotariesThatAreBehindCloseItIfOneMustBeHonest(t *testing.T) {
 	waiting := func(f int) int {
-		m := newMill(t, 2*flow.Target, 0, 0) // Its payments' times alone would not close it.
+		m := newMill(t, 2*transitTime, 0, 0) // Its payments' times alone would not close it.
 		m.Config.Trust.F = f
 		m.Market.Reload(m.Config)
 		m.Round("N", &protocol.Charters{Behind: true})
@@ -133,7 +135,7 @@ func TestAWalletThatComesBackWidensOnlyForPromptPayments(t *testing.T) {
 		m.run(5*time.Second, 20)
 		return m.gate.Size()
 	}
-	if slow, prompt := windowAfter(2*flow.Target), windowAfter(flow.Target/2); slow > flow.Headroom || prompt < 4*flow.Headroom {
+	if slow, prompt := windowAfter(2*transitTime), windowAfter(transitTime/2); slow > flow.Headroom || prompt < 4*flow.Headroom {
 		t.Errorf("the window is %d after slow payments, and %d after prompt ones", slow, prompt)
 	}
 }
