@@ -4,6 +4,8 @@
 
 **There are two causes, and only the first is removed. At full speed `corridor` still collapses,** by [the second](#the-second-cause-at-full-speed).
 
+[A later page](overload.md) finds that one, and replaces the door and the window that are described here.
+
 **The first cause.** The gate assumed that an order which waits costs nothing. It had come to cost about as much as a payment: after 50 ms a `Find` and a row, so that its batch can be answered,
 and when its time runs out a `Void`, an event and the row's deletion. That work shares the wallet's one thread, and its queue to its ledger, with the payments that were let in, and makes them late.
 The window reads lateness as too many moving, and shrinks. So more orders wait, and the others are later still. The rest of the network idles, because little is let in.

@@ -1,5 +1,7 @@
 # The gate
 
+[The throttle](overload.md) has since replaced this window.
+
 **Problem.** Past its capacity a network does worse than at it, so wallets must hold payments back ([speed](speed.md)). The first gate
 set its window to a measured rate times 400 ms, or 260 ms in a lasting backlog, and had a separate ramp for restarts. Three things were wrong.
 

@@ -152,6 +152,10 @@ func (t *Throttle) Due(now protocol.Instant) bool { return now.Sub(t.reviewed).A
 func (t *Throttle) Review(now protocol.Instant, behind bool) {
 	elapsed := min(now.Sub(t.reviewed).Abs(), Target) // Any longer, and the node was idle or paused.
 	flowing := now.Sub(t.ended).Abs() < Target
+	if gap := min(now.Sub(t.reviewed).Abs(), usualMemory); (gap > elapsed || !flowing) && t.peak > 0 {
+		t.demand.overdue += max(float64(t.demand.usual*(gap+elapsed/2).Seconds())-float64(t.demand.offered), 0)
+		t.demand.overdue = min(t.demand.overdue, t.demand.usual*usualMemory.Seconds())
+	}
 	limit := t.size/2 + gain
 	t.demand.review(elapsed, t.waiting, limit, flowing && t.took < Target/2 && float64(t.waiting) < t.size)
 	t.demand.learn(elapsed, t.waiting, flowing)
@@ -214,6 +218,7 @@ type demand struct {
 
 	usual      float64       // How much has lately been carried in a second.
 	age        time.Duration // For how long work has flowed, up to usualMemory.
+	overdue    float64       // Usual demand that a stall has kept from coming, and that may yet come all at once.
 	excess     float64       // The part of the backlog that no stall explains. In overload, what it would be if none were refused.
 	overloaded bool
 }
@@ -230,7 +235,9 @@ const (
 // It does not grow while the window is opening, since a wider one may yet carry it.
 func (d *demand) review(elapsed time.Duration, waiting int, limit float64, opening bool) {
 	offered, served, usual := float64(d.offered), float64(d.served), float64(d.usual*elapsed.Seconds())
-	change, most := min(offered-usual, limit/3), float64(waiting) // One burst is no overload.
+	late := min(max(offered-usual, 0), d.overdue)
+	d.overdue = max(d.overdue-max(late, usual/2), 0)
+	change, most := min(offered-usual-late, limit*2/3), float64(waiting) // One burst is no overload.
 	switch {
 	case d.overloaded && (d.refusing || float64(waiting) > limit/2):
 		change, most = offered-served, 4*limit

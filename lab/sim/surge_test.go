@@ -110,7 +110,7 @@ func TestASurgeIsCarriedAtCapacityWhereverTheBottleneckIs(t *testing.T) {
 			r.offer(2*time.Second, after)
 			r.offer(11 * time.Second)
 			t.Log(surge, inward)
-			if surge.prompt < 10*c.top*70/100 || surge.notTaken+surge.paid != surge.ordered {
+			if surge.prompt < 10*c.top*85/100 || surge.notTaken+surge.paid != surge.ordered {
 				t.Errorf("it can carry %d a second, and in 10 s, %v", c.top, surge)
 			}
 			if inward.paid != inward.ordered || inward.prompt < inward.ordered*9/10 {

@@ -173,3 +173,12 @@ func TestTheLastPlacesAreForQuietAccounts(t *testing.T) {
 		t.Error("in overload an order is taken, though a whole window of others to its ledger are held up")
 	}
 }
+
+func TestOrdersThatAPauseKeptOutAreNoSurge(t *testing.T) {
+	b := newBench()
+	b.offer(5*time.Second, 7, 10)
+	b.now = b.now.Add(3 * time.Second)
+	if refused := b.offer(time.Second/2, 7+42, 10) + b.offer(20*time.Second, 7, 10); refused > 0 {
+		t.Errorf("%d were not taken", refused)
+	}
+}

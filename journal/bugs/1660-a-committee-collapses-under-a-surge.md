@@ -1,0 +1,13 @@
+# 1660. A committee that a surge has put half a second behind does far less than it could, for some ten seconds
+
+- State: open
+- Class: E
+- Takes: overload, with the notaries as the bottleneck
+- Found by: the simulator
+- Tests: none
+
+**How it showed.** Add `"notaries": {1200, []string{"N0", "N1", "N2", "N3"}, 1000}` to the cases of `TestASurgeIsCarriedAtCapacityWhereverTheBottleneckIs`. The committee carries 500 a second with ease, and at half of that cost it carried 2,000.
+Offered 4,000 a second for 10 s, it paid 1,281. The wallet had let in only some 900 when it narrowed its window, and yet payments took up to 6 s until the surge had ended. The audit found no breach while it ran.
+
+**Cause.** Not fully traced. Once verdicts are 0.4 s late, each ledger asks every member about each payment. In the worst 2 s one member was sent 713 KB of questions and 235 KB of answers to decide.
+The simulator charges by the byte and has no real log, so real notaries may fare better or worse.
