@@ -59,6 +59,7 @@ One case is left out on purpose. An atomic payment still goes unasked to a conne
 - **A deaf wallet was never replaced,** because it went on sending. Only answers now show that a node hears, with 0.8 s more for their queue.
 - **Waiting nodes listened,** by oversight. Nothing showed it, since a dialler refuses the wrong name, until a connector's two spells first overlapped and could not both have the port.
 - **A client must not pass on the refusal of its own repeat.** `busy` says that nothing was recorded, and the first try may have been paid. It returns the first error.
+- **For 2 s after a takeover no escrow could be withdrawn,** if the wallet had ever given tickets. That slack was for two clocks, and cost `rolling-whole` three payments whose connector had met a change of leader. The wallet now goes by the ledger's own time at the start of its term.
 - The first 8 failures in 1,000 seeds were the simulator's own: a paused wallet's late answer was judged against the customer's next request.
 
 ## What is checked

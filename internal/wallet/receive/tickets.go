@@ -82,7 +82,10 @@ func (r *Receiver) saveTicketsRow() {
 func (r *Receiver) readTicketsRow(v state.View) {
 	c := &r.choosing
 	if _, found := v.Get(ticketsKey); found {
-		c.tickets, c.ticketsBefore = ticketsSaved, r.now.Add(clockSlack)
+		// The ledger read that time after our term began, and stamps escrows by the same clock. A restore may have put it back.
+		if c.tickets, c.ticketsBefore = ticketsSaved, v.Now(); v.Restored() {
+			c.ticketsBefore = r.now.Add(clockSlack)
+		}
 	} else {
 		c.tickets = noTickets
 	}
