@@ -61,7 +61,7 @@ func (l *leader) admit(c *caller, r *protocol.Request) protocol.Refusal {
 	if len(c.replies)+len(c.asPayee) >= maxReplies && !l.intake.Reserved(m) {
 		return protocol.Busy
 	}
-	if l.verifyVoid(c, m) {
+	if l.verifyVoid(c, m) || l.recallTransfer(c, m) {
 		return protocol.OK
 	}
 	return l.intake.Admit(m)

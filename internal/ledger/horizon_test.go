@@ -146,7 +146,9 @@ func TestNoKindOfKeyPaysTwiceBeyondTheHorizon(t *testing.T) {
 	repeat := func(found protocol.Refusal) {
 		t.Helper()
 		for _, key := range keys {
-			wallet.want(protocol.TooOld, pay(key))
+			other := with(pay(key), func(m *protocol.Transfer) { m.Amount++ })
+			wallet.want(map[bool]protocol.Refusal{false: protocol.TooOld}[found == protocol.OK], pay(key))
+			wallet.want(map[bool]protocol.Refusal{true: protocol.KeyReused, false: protocol.TooOld}[found == protocol.OK], other)
 			for attempt := range 3 {
 				wallet.want(protocol.TooOld, lock(key, attempt))
 				wallet.want(protocol.TooOld, &protocol.Void{Slot: lock(key, attempt).Slot})
@@ -202,7 +204,7 @@ func TestReplicasDecideAlikeThoughOneCannotWriteItsArchive(t *testing.T) {
 	if s := stuck.replica.Status(); s.Archived != 0 || !strings.Contains(s.ArchiveFault, "no space") || c.replicas[1].replica.store.From() == 0 {
 		t.Fatalf("its status is %+v", s)
 	}
-	wallet.want(protocol.TooOld, transfer("once"))
+	wallet.want(protocol.TooOld, escrow(protocol.Universal, transfer("once").Slot, "carol", c.now.Add(time.Second)))
 	c.wantSameBooks()
 	full = false
 	if c.forget(); stuck.replica.Status().ArchiveFault != "" || stuck.replica.Status().ArchiveLacks {
@@ -405,9 +407,9 @@ func TestAnOutageForgetsNothing(t *testing.T) {
 	}
 	c.now = c.now.Add(year)
 	c.up().pass(50 * time.Second)
-	c.member("wallet").ok(transfer("once"))
+	c.member("wallet").ok(&protocol.Void{Slot: transfer("once").Slot})
 	c.pass(10 * time.Second)
-	c.member("wallet").want(protocol.TooOld, transfer("once"))
+	c.member("wallet").want(protocol.TooOld, &protocol.Void{Slot: transfer("once").Slot})
 }
 
 func TestARestoredLedgerDoesNotReadWhatItHasLostFromItsArchive(t *testing.T) {

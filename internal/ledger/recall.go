@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"example.com/relay/internal/ledger/archive"
+	"example.com/relay/internal/ledger/book"
 	"example.com/relay/internal/ledger/intake"
 	"example.com/relay/internal/ledger/settled"
 	"example.com/relay/protocol"
@@ -213,11 +214,8 @@ func (l *leader) verifyVoid(c *caller, m *intake.Command) bool {
 	if void.Attempt == 0 && void.Time == 0 {
 		find.Deadline = void.Deadline
 	}
-	judge := func(found source, refusal protocol.Refusal) {
-		if l.leader != l || c.gone {
-			return
-		}
-		if last := found.one(l.book.LatestKept(find)); refusal == protocol.OK {
+	l.lastUnder(c, find, func(last *protocol.Escrow, refusal protocol.Refusal) {
+		if refusal == protocol.OK {
 			m.Verified = last == nil && void.Attempt == 0 || last != nil && last.Attempt+1 == void.Attempt && last.State == protocol.Refunded
 		}
 		if refusal != protocol.Busy {
@@ -226,9 +224,36 @@ func (l *leader) verifyVoid(c *caller, m *intake.Command) bool {
 		if refusal != protocol.OK {
 			l.refuse(c, m.Tag, refusal)
 		}
-	}
-	if !l.fetchFor(c.name, find, judge) {
-		judge(source{}, protocol.OK)
-	}
+	})
 	return true
+}
+
+// recallTransfer reports whether a command is a Transfer whose key is too old. If the archive has it, the repeat is told what was done.
+func (l *leader) recallTransfer(c *caller, m *intake.Command) bool {
+	transfer, ok := m.Body.(*protocol.Transfer)
+	if !ok || l.book.Floor().Cursor == 0 || l.book.TurnAway(&m.Command).Refusal != protocol.TooOld {
+		return false
+	}
+	l.lastUnder(c, transfer.Find(), func(e *protocol.Escrow, refusal protocol.Refusal) {
+		reply := &protocol.Reply{Tag: m.Tag, Refusal: protocol.TooOld}
+		if refusal == protocol.Busy {
+			reply.Refusal = refusal
+		} else if e != nil && e.Slot == transfer.Slot {
+			reply.Body, reply.Refusal = new(c.view(e, l.book)), book.Repeats(transfer, e)
+		}
+		l.out.Send(c.name, reply)
+	})
+	return true
+}
+
+// lastUnder finds a key's last record, in the store or the archive. It does not call done if the caller or this leader has gone by then.
+func (l *leader) lastUnder(c *caller, find *protocol.Find, done func(*protocol.Escrow, protocol.Refusal)) {
+	fetched := func(found source, refusal protocol.Refusal) {
+		if l.leader == l && !c.gone {
+			done(found.one(l.book.LatestKept(find)), refusal)
+		}
+	}
+	if !l.fetchFor(c.name, find, fetched) {
+		fetched(source{}, protocol.OK)
+	}
 }

@@ -64,7 +64,9 @@ func wantConverted(t *testing.T, disk vfs.FS, whole []protocol.Escrow) {
 	var got []protocol.Escrow
 	for r := range s.History("1", 0, false) {
 		r.Certificate = s.Certificate(r)
-		got = append(got, r.Escrow)
+		if got = append(got, r.Escrow); s.Used(r.ID) == 0 {
+			t.Fatalf("the key of record %d would be forgotten with it", r.Cursor)
+		}
 	}
 	var held protocol.Escrow
 	for _, value := range s.Live {

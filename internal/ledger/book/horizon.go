@@ -157,3 +157,8 @@ func (b *Book) NeedsArchive(c *Command, m *protocol.Void) bool {
 	_, r := b.slot(c, m.Slot)
 	return r.Refusal == protocol.TooOld
 }
+
+// Repeats is OK if a transfer is the one that has filled its slot.
+func Repeats(t *protocol.Transfer, e *protocol.Escrow) protocol.Refusal {
+	return repeat(e, &protocol.Prepare{Slot: t.Slot, Payee: t.Payee, Amount: t.Amount}).Refusal
+}
