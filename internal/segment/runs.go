@@ -15,8 +15,8 @@ const (
 	fanIn = 8
 	// A segment, and a merged index, span at most these parts of the horizon.
 	segmentsPerHorizon, runsPerHorizon = 8, 4
-	// mostOverdue is how many segments may be merged whatever their span, once they are all beyond the horizon.
-	mostOverdue = 512
+	// When runs do not leave, and there are over manyRuns, up to mostOverdue segments that are beyond the horizon are merged whatever their span.
+	manyRuns, mostOverdue = 96, 512
 )
 
 // A run is the index of some closed segments in a row. That of one is in its own file. The others can be deleted, and are made again.
@@ -176,7 +176,7 @@ func (l *Log) mayLeaveTogether(i int, count uint64) bool {
 	}
 	first, last := l.runs[i].file, l.runs[i+fanIn-1].file
 	latest := max(l.open().Latest, l.runs[len(l.runs)-1].file.Latest)
-	overdue := count <= mostOverdue && latest.Sub(last.Latest) >= horizon
+	overdue := len(l.runs) > manyRuns && count <= mostOverdue && latest.Sub(last.Latest) >= horizon
 	return last.next().Hole <= first.After && (horizon == 0 || overdue || last.Latest.Sub(first.Earliest) <= horizon/runsPerHorizon)
 }
 
