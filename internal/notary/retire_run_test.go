@@ -23,20 +23,10 @@ func TestRealNotariesRetireACommitteeAndFoundItsSuccessor(t *testing.T) {
 	c.found()
 	paid, first := c.pay(), c.committee
 
+	// The founding's call for charters may have come before a member was listening.
+	c.awaitCharters(1, func() { c.send(&protocol.WatchCharters{}, c.everyone()...) })
 	ahead.Store(int64(48 * time.Hour))
-	var seatless []string
-	for len(seatless) < len(c.names) {
-		select {
-		case e := <-c.mesh.Urgent():
-			c.mesh.Handle(e, func(from string, message any) {
-				if m, ok := message.(*protocol.Charters); ok && len(m.Charters) == 0 && !slices.Contains(seatless, from) {
-					seatless = append(seatless, from)
-				}
-			})
-		case <-time.After(2 * time.Minute):
-			t.Fatalf("only %v gave up their seats", seatless)
-		}
-	}
+	c.awaitCharters(0, func() {})
 	c.committee.Founded++
 	c.chartered = false
 	c.found()
@@ -47,4 +37,25 @@ func TestRealNotariesRetireACommitteeAndFoundItsSuccessor(t *testing.T) {
 	c.start(0, 1) // A quorum had the closing, so one of these does.
 	c.committee = first
 	c.expect(paid, true, ask(paid), 0, 1)
+}
+
+// awaitCharters waits until every member has shown so many.
+func (c *cluster) awaitCharters(n int, ask func()) {
+	var shown []string
+	again, timeout := time.Tick(200*time.Millisecond), time.After(2*time.Minute)
+	for len(shown) < len(c.names) {
+		select {
+		case e := <-c.mesh.Urgent():
+			c.mesh.Handle(e, func(from string, message any) {
+				if m, ok := message.(*protocol.Charters); ok && len(m.Charters) == n && !slices.Contains(shown, from) {
+					shown = append(shown, from)
+				}
+			})
+		case <-again:
+			ask()
+			c.mesh.Flush()
+		case <-timeout:
+			c.t.Fatalf("only %v show %d charters", shown, n)
+		}
+	}
 }
