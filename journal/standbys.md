@@ -14,6 +14,7 @@ The leader of the firm's home ledger chooses the active node, outside its log. L
 | 3 million an hour | 3† | 1.96 s | 100% | **98.3%** | 0 |
 | | 6 | 1.90 s | 100% | 100% | 0 |
 | 6 million an hour | 4† | **3.52 s** | **96.1%** | **32%** | 0 |
+| | 9‡ | **3.35 s** | **98.5%** | **47%** | 0 |
 
 | Workload, likewise | Seed | Paid | p99, against calm |
 |---|---|---|---|
@@ -21,8 +22,11 @@ The leader of the firm's home ledger chooses the active node, outside its log. L
 | `rolling-whole`, 0.5 million, 27 restarts in 45 s | 2† | 100% | **2.46** |
 | 1 million | 3† | 99.99% | **2.96** |
 | | 5 | 99.99% | 1.66 |
+| 2 million; the restarts of seed 7 took 30 s | 7 | 99.99% | **2.26** |
+| | 8‡ | **99.84%** | **8.08** |
 
-Bold figures miss their marks. In the runs marked † the machine was crowded with other work, and we did not measure how much of that fell on these cores. In runs 5 and 6 we did, and none did.
+Bold figures miss their marks. In the runs marked † the machine was crowded with other work, and we did not measure how much of that fell on these cores. In runs 5 to 7 we did, and none did. In those marked ‡, a third or more of the time that the cores worked was for others.
+Each of `corridor`'s ledgers is on every route, so each restart touches far more of its payments than it would of Meridian's.
 **Neither workload has been measured on Meridian.** That is 808 processes, which took 168 s to start on four shared cores, and paid nothing there.
 
 **The aim of 0.5 s is missed when a site is lost.** In run 6 the site had the ledger's leader too. The election ended after 0.74 s, and the new leader chose the standby 0.36 s later. The first payment was paid 0.55 s after that, of which a payment takes 0.3.
@@ -66,7 +70,8 @@ One case is left out on purpose. An atomic payment still goes unasked to a conne
 
 `relay-lab sim --standbys` passed 1,500 seeds, with 11,577 takeovers, first starts included. `lab/e2e/standbys_test.go` pauses, kills and restarts real pairs under load.
 `lab/check/run.py --standbys` adds cuts, and faults on everything else. Its seed 1 passed. **Seed 2 failed** on a machine that stalled the checker for 12 s, which it says is too much to judge by.
-It found late refunds, a notary that was slow to come back, three local payments in universal mode while that notary was down, and a takeover of 2.13 s. It found nothing wrong with money.
+It found late refunds, a notary that was slow to come back, three local payments in universal mode while that notary was down, and a takeover of 2.13 s. It found nothing wrong with money, though 25 universal hops were lost beyond the bounds.
+**Seed 3 failed** on shared cores, by one refund that took 2.3 s where 2 are allowed. We did not find why. Its five takeovers with sound ledgers took 0.53 to 0.88 s.
 
 ## The state of the design
 
