@@ -33,6 +33,7 @@ type cast struct {
 	keys      map[string]protocol.PrivateKey
 	names     []string
 	committee protocol.Committee
+	other     *protocol.Committee // Its predecessor or successor, if it has one.
 	receiver  protocol.PrivateKey
 	payments  int
 	made      map[protocol.PaymentID]protocol.Terms
@@ -141,7 +142,11 @@ func (c *cast) addUp(tally *verdicts.Tally, from string, message any) bool {
 func (c *cast) proves(m *protocol.Verdicts) bool {
 	for _, leaf := range m.Leaves {
 		root, _ := leaf.Root()
-		checks, ok := m.Seal.Checks(root, &c.committee)
+		committee := &c.committee
+		if c.other != nil && c.made[leaf.Payment].Committee == c.other.ID() {
+			committee = c.other
+		}
+		checks, ok := m.Seal.Checks(root, committee)
 		if leaf.Execute && leaf.Acceptance != nil {
 			accepted, _ := leaf.Verdict().Answered(c.receiver.Public(), leaf.Acceptance)
 			checks = append(checks, accepted)

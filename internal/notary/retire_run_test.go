@@ -28,14 +28,14 @@ func TestRealNotariesRetireACommitteeAndFoundItsSuccessor(t *testing.T) {
 	ahead.Store(int64(48 * time.Hour))
 	c.awaitCharters(0, func() {})
 	c.committee.Founded++
-	c.chartered = false
+	c.other, c.chartered = &first, false
 	c.found()
 	later := c.terms(in(49 * time.Hour))
 	c.expect(later, true, c.submit(later, true), c.everyone()...)
 
 	c.kill(c.everyone()...)
 	c.start(0, 1) // A quorum had the closing, so one of these does.
-	c.committee = first
+	c.committee, c.other = first, new(c.committee)
 	c.expect(paid, true, ask(paid), 0, 1)
 }
 
