@@ -100,9 +100,7 @@ Those runs' ledgers kept 6.9 KB for a payment of three hops.
 
 ## What is left
 
-**The horizon and the archive are not built.** The files are ready: they verify by themselves, are opened only when needed, and the merged indexes can stay behind. The hard part is that every replica must decide a command alike, whether or not it can reach its archive.
-An 8-byte key will not do, since a payer can make two of its own slots share one. So a segment that leaves must leave a table of 16-byte IDs and final states, which is all that a command needs unless it reconciles.
-Wallets then need an answer for "filled, and archived" that is not final, and pages and streams need one too.
+The horizon and the archive [came later](horizon.md). We had planned that a segment which leaves would leave a table of 16-byte IDs and final states behind.
 
 Segments are not signed, so `relay ledger verify` finds damage, and finds forgery only against a digest that was kept elsewhere. A restart begins a merge again. A merge needs free space for its index, about a fiftieth of the segments that it covers.
 
