@@ -64,6 +64,8 @@ The older program in CI is this tree with the reader compiled out. It is not an 
 
 We considered a command for the switch, which would keep a way back after the last upgrade. An operator who wants that can hold one follower back.
 
+[The next page](large-book.md) has what a follower lacks, and what a copy costs.
+
 ## What is left
 
 - **A leader that dies while a change is pending** needs a majority of the old members to replace it. If a spare is just taking over, that is both the others, so for a few milliseconds the ledger is as fragile as it was before.
