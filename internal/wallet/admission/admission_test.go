@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/flow"
+	"example.com/relay/internal/node"
 	"example.com/relay/protocol"
 )
 
@@ -180,5 +181,21 @@ func TestOrdersThatAPauseKeptOutAreNoSurge(t *testing.T) {
 	b.now = b.now.Add(3 * time.Second)
 	if refused := b.offer(time.Second/2, 7+42, 10) + b.offer(20*time.Second, 7, 10); refused > 0 {
 		t.Errorf("%d were not taken", refused)
+	}
+}
+
+func TestOneLongWaitSwampsOnlyAStarvedWalletAndThatLasts(t *testing.T) {
+	for strain, want := range map[node.Strain]bool{OverStrain: false, 20 * OverStrain: true} {
+		b := newBench()
+		b.Step(strain)
+		swamped := func(after time.Duration, wait node.Wait) bool {
+			b.now = b.now.Add(after)
+			b.Step(wait)
+			b.EndRound(b.now, func() bool { return false })
+			return b.Load.Pressure() == Swamped
+		}
+		if swamped(time.Second, 2*swampedWait) != want || swamped(time.Second, 0) != want || swamped(node.MaxLag, 0) {
+			t.Errorf("with waits of %v for a CPU, the pressure is %d", time.Duration(strain), b.Load.Pressure())
+		}
 	}
 }

@@ -82,9 +82,13 @@ func (g *Gate[P]) EndRound(now protocol.Instant, notariesBehind func() bool) {
 	}
 	g.Siege.ration(g.wait > spare)
 	g.throttle.Review(now, g.strain > OverStrain || g.wait > OverWait || now < g.warm || notariesBehind())
+	// A starved wallet gets so few rounds that one short wait proves nothing, and one more batch can keep it for seconds.
+	if g.Lag() >= starvedLag && (g.wait > swampedWait || g.wait > OverWait && g.Load.Pressure() == Swamped) {
+		g.starved = now
+	}
 	pressure := Calm
 	switch {
-	case g.lasting > swampedWait:
+	case g.lasting > swampedWait, g.Lag() > 0 && now.Sub(g.starved).Abs() < node.MaxLag:
 		pressure = Swamped
 	case g.throttle.Overloaded():
 		pressure = Overloaded
