@@ -216,6 +216,7 @@ type demand struct {
 	offered, served int  // Since the last review,
 	refusing        bool // and whether any has been refused since.
 
+	rate       float64       // How much has been offered in about the last second.
 	usual      float64       // How much has lately been carried in a second.
 	age        time.Duration // For how long work has flowed, up to usualMemory.
 	overdue    float64       // Usual demand that a stall has kept from coming, and that may yet come all at once.
@@ -227,8 +228,10 @@ const (
 	// At first nothing is known of what can be carried, and a node that starts is slow. So the demand is taken to be usual.
 	newFor      = 3 * time.Second
 	usualMemory = 8 * time.Second
-	// A network that has become slow lowers what is usual only once more than this waits. It costs little to let so much wait.
-	shortQueue = 1024
+	// It costs little to let shortQueue wait, and a demand of lightRate a second needs five seconds to leave so much. So that is no
+	// overload, however unusual. Nor does a network that has become slow lower what is usual, until more waits.
+	shortQueue = 5 * lightRate
+	lightRate  = 256
 )
 
 // review finds an overload once the excess has come to a limit, and its end once the excess has gone.
@@ -247,7 +250,9 @@ func (d *demand) review(elapsed time.Duration, waiting int, limit float64, openi
 		change = min(change, 0)
 	}
 	d.excess = min(max(d.excess+change, 0), most)
-	d.overloaded = d.excess >= limit || d.overloaded && d.excess > 0
+	d.rate += offered - float64(d.rate*elapsed.Seconds())
+	heavy := waiting > shortQueue || d.rate > lightRate || d.overloaded && d.rate > lightRate*3/4
+	d.overloaded = heavy && (d.excess >= limit || d.overloaded && d.excess > 0)
 }
 
 // learn ends a review. A stall says nothing of what is usual.

@@ -144,12 +144,15 @@ func (g *Gate[P]) Admit(sender string, suspect bool, heldUp int) bool {
 	if g.Load.Pressure() < Overloaded || a.moving+a.line.len < max(g.Size()-g.Moving(), 0)+g.throttle.Backlog()-ahead {
 		return true
 	}
-	g.offer(a, false)
+	if !suspect {
+		g.offer(a, false)
+	}
 	return false
 }
 
+// offer counts an order as demand, unless its account is flooding. Suspects are not offered, or a siege would pass for an overload.
 func (g *Gate[P]) offer(a *Account[P], taken bool) (counted bool) {
-	if counted = a.line.len < shortLine; counted {
+	if counted = a.starting-a.moving <= shortLine; counted {
 		g.throttle.Offered(taken)
 	}
 	return counted
@@ -166,7 +169,7 @@ func (g *Gate[P]) Open(p *Place[P], payment P, sender string) {
 		g.bulk++
 	}
 	a.open, a.starting, g.open, g.starting = a.open+1, a.starting+1, g.open+1, g.starting+1
-	*p = Place[P]{Account: a, payment: payment, offered: g.offer(a, true), starting: true}
+	*p = Place[P]{Account: a, payment: payment, starting: true}
 }
 
 // Saved says that the payment no longer waits for its ledger to save it.

@@ -199,3 +199,26 @@ func TestOneLongWaitSwampsOnlyAStarvedWalletAndThatLasts(t *testing.T) {
 		}
 	}
 }
+
+func TestALightDemandThatTriplesInAnOutageIsNotTurnedAway(t *testing.T) {
+	b, refused := newBench(), 0
+	for range 200 {
+		refused += b.offer(10*time.Millisecond, 1, 10) + b.offer(20*time.Millisecond, 0, 10)
+	}
+	if refused += b.offer(10*time.Second, 1, 0); refused > 0 {
+		t.Errorf("%d were not taken", refused)
+	}
+}
+
+func TestASiegeIsNoOverload(t *testing.T) {
+	b := newBench()
+	b.offer(5*time.Second, 1, 10)
+	for i := range MaxSuspects {
+		if !b.Admit(fmt.Sprint(i), true, 0) {
+			t.Fatalf("after %d suspects, one is refused before its receiver has been asked", i)
+		}
+		if b.Suspect(b.now, b.order(fmt.Sprint(i))); i%10 == 0 {
+			b.offer(10*time.Millisecond, 1, 1)
+		}
+	}
+}

@@ -20,7 +20,9 @@ const (
 
 // Join has a payment wait for a place in the window.
 func (g *Gate[P]) Join(now protocol.Instant, p *Place[P]) {
-	g.Leave(p)
+	if g.Leave(p); p.joined == 0 && p.starting {
+		p.offered = g.offer(p.Account, true)
+	}
 	p.joined = now
 	p.Account.line.push(p)
 	g.review(p.Account)
