@@ -6,6 +6,7 @@ package pocket
 import (
 	"context"
 	"crypto/rand"
+	"net/http"
 	"path/filepath"
 	"sync/atomic"
 	"testing"
@@ -59,6 +60,7 @@ type Node struct {
 	cut         atomic.Bool   // Its power.
 	left        *memdisk.Disk // As its last process, or a restore, left it.
 	unwitnessed bool
+	restored    bool // Since the network was last ready.
 }
 
 // New starts a network, and returns once it is ready.
@@ -185,7 +187,7 @@ func (n *Network) Wipe(name string) {
 func (n *Network) Restore(name string, backup *memdisk.Disk) protocol.Era {
 	one := n.Nodes[name]
 	one.Disk = backup.CrashClone(vfs.CrashCloneCfg{})
-	one.left = one.Disk
+	one.left, one.restored = one.Disk, true
 	o := ledger.RestoreOptions{Now: node.Real().Now().Add(time.Duration(one.Ahead.Load()))}
 	rand.Read(o.Seed[:])
 	era, err := ledger.Restore(one.Config, one.Disk, o)
@@ -207,7 +209,21 @@ func (n *Network) Restart(name string, change func(*Node)) {
 func (n *Network) Ready() {
 	ctx, cancel := context.WithTimeout(n.Context(), patience)
 	defer cancel()
+	for _, one := range n.Nodes {
+		if one.restored {
+			one.restored = false
+			n.awaitEra(one.Config.Self().Ledger)
+		}
+	}
 	n.Check(n.Local.WaitReady(ctx))
+}
+
+// awaitEra has a wallet ask its restored ledger. Until it has noticed that its link has ended, it says that it is ready, of the old era.
+func (n *Network) awaitEra(ledger string) {
+	n.Eventually("the wallet to serve in the new era", func() bool {
+		answer, err := http.Get(n.Local.Directory.Member(local.Wallet(ledger)).API + "/readyz")
+		return err == nil && answer.Body.Close() == nil && answer.StatusCode == http.StatusOK
+	})
 }
 
 // Wallet acts for all of a ledger's customers.
