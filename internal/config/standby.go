@@ -150,6 +150,9 @@ func (f *File) ShareSecrets(folder string, first *Node) (err error) {
 	if f.Wallet != nil {
 		share(&f.Wallet.TokenFile, first.Wallet.TokenFile, "token")
 	}
+	if f.Connector != nil && f.Connector.DeskTokenFile != "" {
+		share(&f.Connector.DeskTokenFile, first.Connector.DeskTokenFile, "desk.token")
+	}
 	if f.Webhook != nil {
 		share(&f.Webhook.SecretFile, first.Webhook.SecretFile, "webhook-secret")
 	}
