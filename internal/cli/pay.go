@@ -261,10 +261,16 @@ func (s *session) earlier(wallet *client.Client, o client.Order) (client.Payment
 	case o.MaxCost != 0 && p.Cost > o.MaxCost:
 		return p, refusal(protocol.KeyReused, "%s has already used the key %s for such a payment at a cost of %s, which is %s",
 			o.Sender, o.Key, s.money.format(o.Sender, p.Cost), p.State)
+	case p.Cost != 0 && p.Amount < o.MinAmount:
+		return p, refusal(protocol.KeyReused, "%s has already used the key %s for such a payment of only %s, which is %s",
+			o.Sender, o.Key, s.money.format(o.Receiver, p.Amount), p.State)
 	}
 	s.say("%s has already ordered %s, and will not pay twice.", o.Sender, o.Key)
 	if o.MaxCost != 0 && p.State != client.Paid { // The wallet does not show a payment's limit, so we cannot compare.
 		s.say("That order keeps its own limit on the cost, whatever --max-cost says now.")
+	}
+	if o.ReceiverName != "" || len(o.Parties) > 0 { // Nor does it show these.
+		s.say("That order keeps its own name check and party data, if it had any, whatever --name and --parties say now.")
 	}
 	return p, nil
 }
