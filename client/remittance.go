@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"encoding/json"
+	"time"
 )
 
 // Parties is the text of a JSON object that says who the sender and the receiver are, such as one of IVMS 101.
@@ -77,9 +78,9 @@ func (c *Client) SentParties(ctx context.Context, sender, key string) (json.RawM
 	return call[json.RawMessage](ctx, c, "GET", paymentPath(sender, key)+"/parties", nil)
 }
 
-// ReceivedParties is the same for the receiver's provider.
-func (c *Client) ReceivedParties(ctx context.Context, account, id string) (json.RawMessage, error) {
-	return call[json.RawMessage](ctx, c, "GET", receivedPath(account, id)+"/parties", nil)
+// ReceivedParties is the same for the receiver's provider. The ledger's archive is searched from a time, which may be zero.
+func (c *Client) ReceivedParties(ctx context.Context, account, id string, from time.Time) (json.RawMessage, error) {
+	return call[json.RawMessage](ctx, c, "GET", receivedPath(account, id)+"/parties?from="+from.UTC().Format(time.RFC3339), nil)
 }
 
 func receivedPath(account, id string) string {

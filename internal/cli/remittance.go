@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -88,10 +89,11 @@ func partiesCommand() *cobra.Command {
 		Use: "parties {SENDER KEY | RECEIVER PAYMENT}", Short: "Print the party data of a payment that a customer has sent or received",
 		Args: cobra.ExactArgs(2), GroupID: GroupProvider,
 	}
+	from := cmd.Flags().Time("from", time.Time{}, []string{time.DateOnly, time.RFC3339}, "search the ledger's archive for a received payment from this `day` in UTC")
 	return s.provider(cmd, func(wallet *client.Client, args []string) error {
 		parties, err := wallet.SentParties(s.ctx, args[0], args[1])
 		if refused(err, protocol.NotFound) && new(protocol.PaymentID).UnmarshalText([]byte(args[1])) == nil {
-			parties, err = wallet.ReceivedParties(s.ctx, args[0], args[1])
+			parties, err = wallet.ReceivedParties(s.ctx, args[0], args[1], *from)
 		}
 		if err != nil {
 			return err

@@ -51,8 +51,8 @@ func (w *Wallet) Account(address string, done Answer[client.Account]) {
 	})
 }
 
-// Received reads a payment that has been made to an account.
-func (w *Wallet) Received(address, id string, done Answer[customer.Received]) {
+// Received reads a payment that has been made to an account. Unless a time is zero, the ledger searches its archive from then.
+func (w *Wallet) Received(address, id string, since protocol.Instant, done Answer[customer.Received]) {
 	var payment protocol.PaymentID
 	account, refusal := w.home.Account(address)
 	if refusal == nil && payment.UnmarshalText([]byte(id)) != nil {
@@ -62,8 +62,10 @@ func (w *Wallet) Received(address, id string, done Answer[customer.Received]) {
 		done(customer.Received{}, refusal)
 		return
 	}
-	w.receiver.Received(account, payment, func(received customer.Received, why protocol.Refusal) {
-		if why != protocol.OK {
+	w.receiver.Received(account, payment, since, func(received customer.Received, why protocol.Refusal) {
+		if why == protocol.TooOld {
+			refusal = Refuse(why, "the ledger's archive is too long to search: give the payment's day as from")
+		} else if why != protocol.OK {
 			refusal = customer.Explain(why, "")
 		}
 		done(received, refusal)

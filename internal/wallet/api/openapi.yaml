@@ -307,7 +307,7 @@ paths:
     get:
       operationId: getReceived
       summary: Read a payment that has been made to an account.
-      parameters: [{$ref: "#/components/parameters/account"}, {$ref: "#/components/parameters/id"}]
+      parameters: [{$ref: "#/components/parameters/account"}, {$ref: "#/components/parameters/id"}, {$ref: "#/components/parameters/searchFrom"}]
       responses:
         "200": {$ref: "#/components/responses/Payment"}
         4XX: {$ref: "#/components/responses/Error"}
@@ -317,7 +317,7 @@ paths:
       operationId: getReceivedParties
       summary: Read its party data.
       description: It needs the provider's token, or the scope audit.
-      parameters: [{$ref: "#/components/parameters/account"}, {$ref: "#/components/parameters/id"}]
+      parameters: [{$ref: "#/components/parameters/account"}, {$ref: "#/components/parameters/id"}, {$ref: "#/components/parameters/searchFrom"}]
       responses:
         "200": {description: The party data., content: {application/json: {schema: {$ref: "#/components/schemas/PartyData"}}}}
         4XX: {$ref: "#/components/responses/Error"}
@@ -542,6 +542,7 @@ components:
     account: {name: account, in: path, required: true, schema: {type: string}, example: "L00:7"}
     key: {name: key, in: path, required: true, schema: {type: string}}
     id: {name: id, in: path, required: true, schema: {type: string}}
+    searchFrom: {name: from, in: query, schema: {type: string}, description: "A day in UTC, or an RFC 3339 time, from which the ledger's archive is searched."}
   requestBodies:
     Order: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Order"}}}}
   responses:

@@ -10,8 +10,11 @@ import (
 	"example.com/relay/protocol"
 )
 
-func (c core) received(ctx context.Context, address, id string) (customer.Received, error) {
-	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[customer.Received]) { w.Received(address, id, done) })
+// ever is the earliest time from which a ledger searches its archive.
+const ever protocol.Instant = 1
+
+func (c core) received(ctx context.Context, address, id string, since protocol.Instant) (customer.Received, error) {
+	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[customer.Received]) { w.Received(address, id, since, done) })
 }
 
 // order reads one, and fills in what a return has left out: all of its original goes back to whoever sent that.
@@ -21,13 +24,12 @@ func (s *server) order(r *request, cost int) (client.Order, error) {
 	if err != nil || o.Returns == "" || o.Receiver != "" && !whole {
 		return o, err
 	}
-	original, err := s.core.received(r.Context(), o.Sender, o.Returns)
-	if wallet.RefusalOf(err) == protocol.NotFound { // A repeat must be answered even once the ledger has forgotten the original.
-		var first client.Payment
-		if first, err = s.core.Payment(r.Context(), o.Sender, o.Key, false); wallet.RefusalOf(err) == protocol.NotFound || err == nil && first.Cost == 0 {
-			return o, customer.Explain(customer.NoOriginal, "")
-		}
-		original.Payment = client.Payment{Sender: first.Receiver, Amount: first.Cost}
+	original, err := s.core.received(r.Context(), o.Sender, o.Returns, 0)
+	if wallet.RefusalOf(err) == protocol.NotFound {
+		original, err = s.core.oldOriginal(r.Context(), &o)
+	}
+	if wallet.RefusalOf(err) == protocol.NotFound {
+		return o, customer.Explain(customer.NoOriginal, "")
 	}
 	if o.Receiver = cmp.Or(o.Receiver, original.Payment.Sender); whole {
 		o.Send = original.Payment.Amount
@@ -35,13 +37,30 @@ func (s *server) order(r *request, cost int) (client.Order, error) {
 	return o, err
 }
 
+// oldOriginal finds one that is beyond the horizon, if its return is a repeat. A new one could not be made.
+func (c core) oldOriginal(ctx context.Context, o *client.Order) (customer.Received, error) {
+	first, err := c.Payment(ctx, o.Sender, o.Key, false)
+	if err == nil && first.Cost == 0 {
+		return c.received(ctx, o.Sender, o.Returns, ever)
+	}
+	return customer.Received{Payment: client.Payment{Sender: first.Receiver, Amount: first.Cost}}, err
+}
+
+func (s *server) received(r *request) (customer.Received, error) {
+	from, err := parseTime("from", r.query("from"))
+	if err != nil {
+		return customer.Received{}, err
+	}
+	return s.core.received(r.Context(), r.PathValue("account"), r.PathValue("id"), max(protocol.Instant(from.UnixMicro()), ever))
+}
+
 func (s *server) receivedPayment(r *request) (any, error) {
-	received, err := s.core.received(r.Context(), r.PathValue("account"), r.PathValue("id"))
+	received, err := s.received(r)
 	return received.Payment, err
 }
 
 func (s *server) receivedParties(r *request) (any, error) {
-	switch received, err := s.core.received(r.Context(), r.PathValue("account"), r.PathValue("id")); {
+	switch received, err := s.received(r); {
 	case err != nil, received.Parties != nil:
 		return received.Parties, err
 	case received.HadParties:

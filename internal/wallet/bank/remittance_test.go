@@ -242,7 +242,7 @@ func TestPartyDataIsBoundToTheReceiptAndShownOnlyToTheProviders(t *testing.T) {
 
 		sent, err := c.Wallet("A").SentParties(c.Context(), c.sender, "rent")
 		c.Check(err)
-		received, err := c.Wallet("B").ReceivedParties(c.Context(), c.receiver, paid.ID)
+		received, err := c.Wallet("B").ReceivedParties(c.Context(), c.receiver, paid.ID, time.Time{})
 		c.Check(err)
 		var receipt protocol.Receipt
 		if c.Check(json.Unmarshal(paid.Receipt, &receipt)); receipt.Parties != nil || !bytes.Equal(sent, received) {
@@ -258,7 +258,7 @@ func TestPartyDataIsBoundToTheReceiptAndShownOnlyToTheProviders(t *testing.T) {
 		token, err := c.Wallet("B").Token(c.Context(), c.receiver)
 		c.Check(err)
 		url, _, _ := c.Local.API("B")
-		if _, err := client.New(url, token).ReceivedParties(c.Context(), c.receiver, paid.ID); wallet.RefusalOf(err) != protocol.NotAuthorized {
+		if _, err := client.New(url, token).ReceivedParties(c.Context(), c.receiver, paid.ID, time.Time{}); wallet.RefusalOf(err) != protocol.NotAuthorized {
 			c.Errorf("the receiver itself gets %v", err)
 		}
 	})
@@ -312,7 +312,7 @@ func TestARestoreKeepsFeesAndTheLimitOnReturns(t *testing.T) {
 				c.has("A:"+client.FeesAccount, 550)
 				c.agree(c.a, "A", nil)
 				c.agree(c.b, "B", nil)
-				if _, err := c.Wallet("B").ReceivedParties(c.Context(), c.receiver, original.ID); err != nil {
+				if _, err := c.Wallet("B").ReceivedParties(c.Context(), c.receiver, original.ID, time.Time{}); err != nil {
 					c.Error(err)
 				}
 			})

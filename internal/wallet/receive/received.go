@@ -8,17 +8,17 @@ import (
 	"example.com/relay/protocol"
 )
 
-// Received reads a payment that has been made to one of our customers, by its record.
-func (r *Receiver) Received(account string, id protocol.PaymentID, done func(customer.Received, protocol.Refusal)) {
+// Received reads a payment that has been made to one of our customers, by its record. Unless a time is zero, our ledger searches its archive from then.
+func (r *Receiver) Received(account string, id protocol.PaymentID, since protocol.Instant, done func(customer.Received, protocol.Refusal)) {
 	party, find := ledgerclient.Party{Account: account}, id.Record(account).Find()
-	find.Sure = true
+	find.Sure, find.Deadline = true, since
 	r.home.DoFor(r.now, party, find, func(reply *protocol.Reply) {
 		rec := recordIn(reply.Body)
 		if rec == nil {
 			done(customer.Received{}, cmp.Or(reply.Refusal, protocol.NotFound))
 			return
 		}
-		r.home.DoFor(r.now, party, &protocol.ReadHops{Account: account, Escrow: &rec.Escrow}, func(reply *protocol.Reply) {
+		r.home.DoFor(r.now, party, &protocol.ReadHops{Account: account, Escrow: &rec.Escrow, Since: since}, func(reply *protocol.Reply) {
 			found, _ := reply.Body.(*protocol.Hops)
 			if found == nil || len(found.Hops) != 1 || found.Hops[0].State != protocol.Executed || !rec.names(&found.Hops[0].Escrow) {
 				done(customer.Received{}, cmp.Or(reply.Refusal, protocol.NotFound))

@@ -41,7 +41,7 @@ func (s *Sender) runCheck(p *payment) {
 	case p.check == checkQuote && options.Quote != "":
 		s.afterCheck(t, failure{Refusal: s.honours(o)})
 	case p.check == checkOriginal && options.Returns != protocol.PaymentID{}:
-		s.Originals(o.Sender, options.Returns, func(received customer.Received, refusal protocol.Refusal) { s.originalRead(t, received, refusal) })
+		s.Originals(o.Sender, options.Returns, 0, func(received customer.Received, refusal protocol.Refusal) { s.originalRead(t, received, refusal) })
 	case p.check == checkCore && s.home.Vets(o.Sender):
 		s.out.Notify(customer.Approval{Order: s.asOrdered(&p.note), Decide: func(refusal protocol.Refusal) {
 			s.afterCheck(t, failure{refusal, customer.CoreOf(s.home.Ledger.ID)})

@@ -28,7 +28,7 @@ import (
 // A Sender has the payments that a wallet's customers have ordered.
 type Sender struct {
 	// Originals, which must be set before the first step, reads a payment that has been made to one of our customers.
-	Originals func(account string, id protocol.PaymentID, done func(customer.Received, protocol.Refusal))
+	Originals func(account string, id protocol.PaymentID, since protocol.Instant, done func(customer.Received, protocol.Refusal))
 
 	config  *config.Node
 	out     *node.Outbox
