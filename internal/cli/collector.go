@@ -14,7 +14,7 @@ import (
 // fill its room, and would keep it for good. It is given less, since a machine may have thousands.
 const (
 	collectEvery = time.Second
-	quietEvery   = 5 * time.Second
+	quietEvery   = 15 * time.Second
 	// startTime is how long a node is left to Go's own rule, since its first seconds are a burst of handshakes.
 	startTime = 3 * time.Second
 	// roomPerThread bounds that room, and so the memory that it costs, up to mostRoom.
@@ -82,9 +82,9 @@ func (c *collector) look() {
 	switch {
 	case c.percent > usualPercent:
 		c.busy()
-		c.lull.Reset(6 * quietEvery)
+		c.lull.Reset(2 * quietEvery)
 	case c.percent > leastPercent:
-		c.lull.Reset(quietEvery)
+		c.lull.Reset(quietEvery / 3)
 	}
 }
 
