@@ -73,6 +73,7 @@ func (s *seat) digest(page uint64) protocol.Hash {
 
 func (s *seat) restore(checkpoint []byte) {
 	s.publisher.Restored()
+	s.stance.Close = 0 // The snapshot may be of another branch, which has not counted the member's every yes.
 	s.restoreCount(checkpoint)
 	s.observer.Restored()
 	s.route()

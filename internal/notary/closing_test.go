@@ -256,6 +256,8 @@ func TestAFarDeadlineKeepsItsVerdictWhileNearerOnesAreClosed(t *testing.T) {
 // The payment has a fast seal, and the log takes no word of it. A liar closes at once.
 func TestNoDeadlineIsClosedWhileTheLogLacksAYes(t *testing.T) {
 	a := newAging(t, 4)
+	a.tellAll(a.submit(a.terms(a.now.Add(3*time.Second)), true)) // Members close only where there is a verdict.
+	a.run(time.Second)
 	censor := true
 	a.deliver = func(i int) (inputs []input) {
 		a.pool = slices.DeleteFunc(a.pool, func(data []byte) bool {
@@ -277,7 +279,7 @@ func TestNoDeadlineIsClosedWhileTheLogLacksAYes(t *testing.T) {
 			a.blocks, a.pool = append(a.blocks, a.pool), nil
 		}
 	}
-	if !a.verdicts[paid.ID()] || len(a.closings(0, "/")) > 0 || a.status(0).Seats[0].Executed != 0 {
+	if !a.verdicts[paid.ID()] || len(a.closings(0, "/")) > 0 || a.status(0).Seats[0].Executed != 1 {
 		t.Fatalf("verdicts %v, closings %v", a.verdicts, a.closings(0, "/"))
 	}
 	censor, a.stalled = false, false
@@ -287,6 +289,30 @@ func TestNoDeadlineIsClosedWhileTheLogLacksAYes(t *testing.T) {
 	}
 	if a.askOf(sample{accepted: []protocol.Terms{paid}}, 0) != 1 || len(a.closings(0, "/")) == 0 {
 		t.Error("it was not closed in the end")
+	}
+}
+
+// The members' Closes are kept from the log, and their clocks go back. A fast seal now would be contradicted when those arrive.
+func TestNoMemberVotesOnADeadlineOfWhichItHasSaidClose(t *testing.T) {
+	a := newAging(t, 4)
+	late := a.sample(1).aborted[1]
+	var closes [][]byte
+	for a.stalled = true; a.now < late.Deadline.Add(closingTime); a.run(modelBlock) {
+		a.blocks, a.pool = append(a.blocks, slices.DeleteFunc(a.pool, func(data []byte) bool {
+			var e tally.Entry
+			kept := tally.Decode(data, &e) && e.Stance != nil && e.Stance.Close != 0
+			if kept {
+				closes = append(closes, data)
+			}
+			return kept
+		})), nil
+	}
+	a.now = late.Deadline.Add(-time.Second)
+	a.tellAll(a.submit(late, true))
+	a.run(500 * time.Millisecond)
+	a.blocks, a.stalled = append(a.blocks, closes), false
+	if a.run(closingTime); a.askOf(sample{aborted: []protocol.Terms{late}}, 0) != 1 {
+		t.Errorf("no verdict, after %d Closes", len(closes))
 	}
 }
 
