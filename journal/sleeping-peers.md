@@ -103,3 +103,7 @@ That is 25 Meridians, with 7,500 connectors, at a billion payments an hour. Each
 | Hearsay | The same 40 listings a second | A restless price would take four minutes at each of five or six steps. Routing in two levels, by way of hubs, would end that. |
 | The directory | **A change** | It has 17,000 firms, which is twice what spreads by itself, and each change would write 20 MB at every node. |
 | Routes and trust | Hubs | A route has at most six hops, and a party trusts at most 64 notaries. |
+
+## Tests that were replaced
+
+`Inquiry` is gone. `TestAWalletThatAsksAgainIsSentEachListingOnce` takes the place of `TestAnInquiryIsAnsweredOnceForEachConnector`, and `TestNewEntriesDoNotProlongTheWaitForPrices` that of `TestNewEntriesDoNotPutOffInquiries`.
