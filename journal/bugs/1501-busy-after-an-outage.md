@@ -15,3 +15,5 @@ Seed 1543 at that rate refused 5,671 and missed five marks, with no other run of
 
 **The fix.** [The throttle](../overload.md) does not narrow for the payments that a stall held up, serves the oldest orders first, and refuses only demand that is beyond what it has lately carried.
 A batch is refused unread only while the wallet's own inputs keep waiting for over 0.25 s. There is room for 65,536 orders that have no slot yet, where 8,192 was under a second of a busy wallet's.
+
+Seed 1543 at 6 million an hour then paid all 66,667 orders. It still missed one mark, with 97.2% paid within a second from 33.3 s on, while the backlog drained.

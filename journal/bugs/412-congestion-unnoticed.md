@@ -23,3 +23,5 @@ The audit found 1,623 escrows held too long and 97 timely signatures unpaid, but
 
 **The fix.** [The throttle](../overload.md) compares how long payments take with how many were moving ahead of them. If the one follows the other there is a queue, wherever it is, and lateness narrows the window.
 If it does not, the route is only slow, and as many may start as before (`TestSlowPaymentsDoNotCloseTheGateOfAnIdleMachine`).
+
+We ran `congest 70` once on `corridor`, at a million an hour with seed 1663, and did not repeat it on `sites`. The audit found no breach, and 87% were paid, with at least 62 of each second's 280. Most of those that started under the throttle waited for seconds at the gate.
