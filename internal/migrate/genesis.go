@@ -2,10 +2,12 @@ package migrate
 
 import (
 	"errors"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/files"
 	"example.com/relay/internal/ledger/book"
 	"example.com/relay/internal/ledger/raftlog"
 	"example.com/relay/internal/ledger/roster"
@@ -14,6 +16,7 @@ import (
 
 // convertGenesis converts a digest of a ledger's settings. In format 3 that also covered the names of its replicas.
 // A backup may be from before the ledger grew, so any of the listed names will do.
+// Nothing else says who the members were, so it leaves a marker for the superblock.
 func convertGenesis(c *config.Node, disk vfs.FS, folder string, old protocol.Hash) (protocol.Hash, error) {
 	id := c.Self().Ledger
 	all := roster.Listed(c.Network, id).All
@@ -25,7 +28,7 @@ func convertGenesis(c *config.Node, disk vfs.FS, folder string, old protocol.Has
 			}
 		}
 		if old == book.DigestGenesis(id, c.Ledger, &names) {
-			return book.DigestGenesis(id, c.Ledger), nil
+			return book.DigestGenesis(id, c.Ledger), files.Replace(disk, disk.PathJoin(folder, "replica", membersFile), []byte(strings.Join(names, "\n")))
 		}
 	}
 	if log, _ := raftlog.Read(disk, disk.PathJoin(folder, "replica")); log.End().Index == 0 {

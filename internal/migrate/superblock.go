@@ -19,7 +19,10 @@ import (
 )
 
 // markerFiles are what format 3 kept beside a replica's log, in place of a superblock. Its first release had none of them.
-var markerFiles = []string{"founders", "incarnations", "unfilled", "genesis"}
+var markerFiles = []string{"founders", "incarnations", "unfilled", "genesis", membersFile}
+
+// membersFile is convertGenesis's own.
+const membersFile = "members"
 
 // foldMarkers gives a replica's log, and each that it has set aside, a superblock. The start that follows binds it to its machine.
 func foldMarkers(c *config.Node, disk vfs.FS, folder string) error {
@@ -44,6 +47,13 @@ func foldMarkersIn(disk vfs.FS, dir string, replicas []string) error {
 		return err
 	}
 	if slices.Contains(names, "log-0") && !slices.Contains(names, superblock.Name) {
+		var members roster.Listing
+		if data, err := files.Read(disk, disk.PathJoin(dir, membersFile)); err == nil {
+			replicas = strings.Split(string(data), "\n")
+			members.Voters = replicas
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
 		b, sound, err := readMarkers(disk, dir, replicas)
 		if err == nil && !sound && len(replicas) > 1 {
 			err = files.Touch(disk, disk.PathJoin(dir, "corrupt")) // The release that wrote them would have set the disk aside too.
@@ -51,7 +61,7 @@ func foldMarkersIn(disk vfs.FS, dir string, replicas []string) error {
 		if err != nil {
 			return err
 		}
-		b.Past.Unfilled = slices.Contains(names, "unfilled")
+		b.Past.Unfilled, b.Roster.Roster = slices.Contains(names, "unfilled"), members.First()
 		if err := superblock.Write(disk, dir, &b); err != nil {
 			return err
 		}
