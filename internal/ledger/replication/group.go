@@ -135,6 +135,7 @@ type peer struct {
 	reads, readsAs uint64           // The revision that it said it reads, and the incarnation that said so.
 	fed            bool             // It has no vote, and this leader sends it the log.
 	lost           bool             // Its link has ended since it last spoke.
+	foreign        bool             // Its last answer to a survey was from another history.
 	preVote        *Raft            // What it asked while we were loyal to the leader.
 	standing       *Standing
 	lending        *lending

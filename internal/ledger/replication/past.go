@@ -132,6 +132,11 @@ func (g *Group) misgiving(c *census) error {
 			}
 		}
 	}
+	for _, p := range g.peers {
+		if p.foreign && g.defersTo(p) {
+			return fmt.Errorf("comparing with %s: %w", p.name, ErrOtherHistory)
+		}
+	}
 	if !c.beginning() {
 		if why := g.loss(c); why != nil {
 			return why
@@ -141,6 +146,12 @@ func (g *Group) misgiving(c *census) error {
 		}
 	}
 	return g.awaitSalvage(c.best)
+}
+
+// defersTo reports whether this replica must stay out if a peer is of another history. A restore can move every vote
+// at once, and the voters that it left behind need nobody else by their own roster.
+func (g *Group) defersTo(p *peer) bool {
+	return slices.Contains(g.Listed.Voters, p.name) && !slices.Contains(g.Listed.Voters, g.Self)
 }
 
 // loss says why the disks may lack something that was confirmed, or is nil. The ledger is whole if a majority have their

@@ -117,10 +117,13 @@ func (g *Group) standing() *Standing {
 }
 
 func (g *Group) hearStanding(p *peer, m *Standing) {
+	p.foreign = estranged(g.block.Past.Founders, m.Past.Founders)
 	switch {
 	case g.waking != nil:
 		g.hearWaking(p, m)
 	case g.leading && g.outgrown(m):
+	case g.leading && m.Sure && p.foreign && g.defersTo(p):
+		g.startSurvey()
 	case g.leading:
 		g.hearRoll(p, m)
 	case g.survey == nil || m.Nonce != g.survey.nonce || g.copy != nil:

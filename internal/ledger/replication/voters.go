@@ -109,6 +109,15 @@ func (g *Group) hearRoll(p *peer, m *Standing) {
 			p.startingTick = g.ticks
 		}
 		g.feed(p, p.fed || m.Sure && !g.view.Has(p.id))
+		g.outdate(m.View.Latest().At)
+	}
+}
+
+// outdate writes the roster again if a peer has a record that was overwritten. Until a later one is committed,
+// every survey that hears of that record waits for its members, who may never come.
+func (g *Group) outdate(record raftlog.Position) {
+	if g.Leading() && len(g.view.Pending) == 0 && record.Index > g.view.Settled.At.Index && record.Term < g.Term() {
+		g.Propose(g.view.Settled.Roster.Entry())
 	}
 }
 

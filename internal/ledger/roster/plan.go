@@ -42,8 +42,8 @@ func (l Listing) First() Roster {
 // Fit says whether a replica is in touch and keeps up.
 //
 // It has as many as the listing has voters. The best are those voters, and then the spares. A demoted member keeps its
-// place only until one of those can take it, and likewise one that the listing no longer wants. The ledger grows only
-// when all the newcomers are fit, so that it does not stop at a size which nobody asked for.
+// place only until one of those can take it, and likewise one that the listing no longer wants. The ledger's size changes only
+// when all the newcomers are fit, so that it does not stop at members which nobody asked for.
 func (l Listing) Choose(now Roster, fit func(id uint64) bool) Roster {
 	if l.Serial < now.Serial {
 		return now // This directory is behind an earlier leader's.
@@ -70,7 +70,7 @@ func (l Listing) Choose(now Roster, fit func(id uint64) bool) Roster {
 	}
 	slices.SortStableFunc(all, func(a, b Member) int { return cmp.Compare(rank(a), rank(b)) })
 	size := len(l.Voters)
-	if size > len(now.Members) && (size > len(all) || rank(all[size-1]) >= unwanted) {
+	if size > len(all) || rank(all[size-1]) >= unwanted {
 		size = len(now.Members)
 	}
 	return Roster{Serial: l.Serial, Revision: now.Revision, Descent: now.Descent}.with(all[:size]...)
