@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -29,7 +30,7 @@ import (
 // returns how many there are, and a way to add the next one durably.
 type keeper func(disk vfs.FS, dir string) (count uint64, add func(n uint64))
 
-var keepers = map[string]keeper{"replica": openReplica, "notary": openNotary, "segments": openSegments}
+var keepers = map[string]keeper{"replica": openReplica, "notary": openNotary, "segments": segments(400, 1), "spills": segments(200<<10, 4)}
 
 // value is from a few bytes to many of Pebble's blocks long.
 func value(n uint64) []byte {
@@ -77,10 +78,21 @@ func openReplica(disk vfs.FS, dir string) (count uint64, add func(uint64)) {
 	}
 }
 
-// openSegments keeps each value in a record, with a checkpoint of its own. Most close a segment.
-func openSegments(disk vfs.FS, dir string) (count uint64, add func(uint64)) {
+// segments keeps each value in some records, with a checkpoint of their own. All but the last of them are followed by a spill.
+func segments(size, copies uint64) keeper {
+	return func(disk vfs.FS, dir string) (uint64, func(uint64)) {
+		count, add := openSegments(disk, dir, size, copies)
+		return count / copies, func(n uint64) {
+			for i := range copies {
+				add((n-1)*copies + i + 1)
+			}
+		}
+	}
+}
+
+func openSegments(disk vfs.FS, dir string, size, copies uint64) (count uint64, add func(uint64)) {
 	state := must(ledgerstore.Open(disk, filepath.Join(dir, "state")))
-	state.SetLimits(segment.Limits{Bytes: 400})
+	state.SetLimits(segment.Limits{Bytes: size, Span: time.Hour})
 	slot := func(n uint64) protocol.Slot { return protocol.SlotOf("1", fmt.Sprint(n)) }
 	for r := range state.History("1", 0, false) {
 		count++
@@ -91,7 +103,14 @@ func openSegments(disk vfs.FS, dir string) (count uint64, add func(uint64)) {
 		panic(fmt.Sprintf("a checkpoint at %d has %d records", state.Mark().Cursor, count))
 	}
 	return count, func(n uint64) {
-		state.Add(&protocol.Escrow{ID: slot(n).On(""), Cursor: n, Prepare: protocol.Prepare{Slot: slot(n), Note: value(n), Route: protocol.Route{Stub: value(n)}}})
+		at := protocol.Instant(0).Add(time.Duration(n%copies) * time.Minute) // So that it ends the block before.
+		state.Add(&protocol.Escrow{ID: slot(n).On(""), Cursor: n, SettledAt: at, Prepare: protocol.Prepare{Slot: slot(n), Note: value(n), Route: protocol.Route{Stub: value(n)}}})
+		if n%copies != 0 {
+			if spill, _ := state.Spill(); spill != nil {
+				check(spill())
+			}
+			return
+		}
 		check(state.Checkpoint(ledgerstore.Mark{Cursor: n})(nil))
 		state.Saved(ledgerstore.Mark{Cursor: n})
 	}
