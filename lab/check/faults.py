@@ -124,11 +124,14 @@ async def blackout(net, groups, until, rng):
     await asyncio.gather(*(inject(net, nodes, "blackout", seconds, True, rng) for nodes in groups))
 
 
-async def run(net, seed, seconds, on_pairs=inject):
+async def run(net, seed, seconds, on_pairs=inject, on_changing=None):
     until = now() + seconds * 1_000_000
     ledgers = [(g, len(g) // 2) for g in (net.select("ledger", w.ledger) for w in net.select("wallet"))]
     lanes = [ledgers[:2], ledgers[2:], [(net.select("notary"), 1)], [(net.select("connector"), 2)], [(net.select("wallet"), 1)]]
+    injects = [on_pairs if groups[0][0][0].partner else inject for groups in lanes]
+    if on_changing:  # As few as three of these may vote.
+        lanes[0], injects[0] = [(g, 1) for g, _ in lanes[0]], on_changing
     everything = [g for g, _ in ledgers] + [net.select("notary")] + [[n, n.partner] if n.partner else [n] for n in net.nodes if n.role in ("connector", "wallet") and n.name == n.member]
     await asyncio.gather(blackout(net, everything, until, random.Random(f"{seed} blackout")),
-                         *(lane(net, groups, until, random.Random(f"{seed} lane {i}"), inject=on_pairs if groups[0][0][0].partner else inject)
+                         *(lane(net, groups, until, random.Random(f"{seed} lane {i}"), inject=injects[i])
                            for i, groups in enumerate(lanes)))

@@ -124,7 +124,7 @@ class Network:
         # With Open Payments, wallets call each other at the URLs in their signed entries.
         more = ["--open-payments", "--plain-http", "--host", f"*={subnet}.0.1"] if record.get("open_payments") else []
         spec = HERE / "network.json"
-        if record.get("standbys"):
+        if record.get("standbys") or "changes" in record:
             (spec := out / "network.json").write_text(json.dumps(record["network"]))
         subprocess.run([binary, "init", spec, "--net", self.folder, "--auto-accept=false", *more],
                        check=True, stdout=subprocess.DEVNULL)

@@ -21,6 +21,7 @@ sys.dont_write_bytecode = True
 import cheat
 import doctor
 import faults
+import members
 import promises
 import standbys
 import wire
@@ -141,7 +142,7 @@ async def play(net, record, cheats, args):
     loads = [asyncio.create_task(work) for work in (customers.load(args.rate), customers.limit_locks(), customers.flood(args.flood))]
     await asyncio.sleep(4)
     seats |= await committees(net)
-    await faults.run(net, args.seed, args.seconds, *[standbys.inject] * bool(record.get("standbys")))
+    await faults.run(net, args.seed, args.seconds, *[standbys.inject] * bool(record.get("standbys")), on_changing="changes" in record and members.inject)
     for process in cheats:  # They never come back.
         assert process.is_alive(), "a fault of ours"
         process.kill()
@@ -194,6 +195,7 @@ def main():
     parser.add_argument("--tap", action="store_true", help="read the links between wallets and connectors, to see each Lock")
     parser.add_argument("--tickets", action="store_true", help="receivers ask for tickets, and accept by them")
     parser.add_argument("--standbys", action="store_true", help="wallets and connectors have second nodes, which must take over")
+    parser.add_argument("--members", action="store_true", help="two ledgers change their voters at each of their faults")
     parser.add_argument("--horizon", type=int, default=0, help="seconds; ledgers then archive, and orders are repeated at the end")
     parser.add_argument("--relay", help="the binary; built from this tree if absent")
     parser.add_argument("--out", type=pathlib.Path, help="a new folder for the record and logs; a temporary one is kept only on failure")
@@ -216,6 +218,9 @@ def main():
         record["standbys"] = args.standbys
         for firm in record["network"]["ledgers"] + record["network"]["connectors"] if args.standbys else []:
             firm["standby"] = True
+        if args.members:
+            record["changes"] = []
+            members.enlarge(record["network"])
         record |= dict(horizon=args.horizon) if args.horizon else {}
         net = Network(args.relay or out / "relay", out, record)
         try:
@@ -231,6 +236,7 @@ def main():
         told for lies in [doctor.payment_lies, doctor.ledger_lies] + [doctor.parallel_lies] * bool(index.distance) + [doctor.tapped_lies] * index.tapped
         for told in doctor.tell(index, lies)])
     passed &= not record.get("standbys") or standbys.judge(record)
+    passed &= "changes" not in record or members.judge(record)
     if passed and not (args.out or args.judge):
         shutil.rmtree(out)
     print(f"seed {record['seed']}:", "passed" if passed else f"FAILED; the record is in {out}")
