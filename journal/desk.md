@@ -26,3 +26,10 @@ These options were weighed on paper. Only the chosen ones were built.
 A connector that has restarted knows only the prices since, so if those are higher the difference is a break, as it was for a price in the file.
 
 **What is left.** A report reads backward from the present, with proofs that it does not need, and keeps no sums of closed days. `largest` is not in the listing, so a wallet learns it by a refusal.
+
+## An independent trial
+
+The desk ran through [the remittance's trial](remittance.md#an-independent-trial), with takeovers, lost disks, restores and a horizon. Every paid payment across it was one trade, and every repeated transfer moved once.
+Over 103,000 trades, the CSV took 2.4 s and the profit 1.8 s. With 110,000, nearly all in the archive, the CSV took 5.4 s. With the volumes away, both were refused as `archived`.
+
+It found that [a new standby lacked the desk's token](bugs/1800-standby-lacks-desk-token.md), that [a takeover fails a few orders](bugs/1803-takeover-forgets-prices.md), and that [a quote ignores `largest`](bugs/1804-quote-beyond-largest.md). No run reached the floor or the ceiling.

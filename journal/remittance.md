@@ -43,7 +43,36 @@ Such a payment falls back as soon as the wallet's links to a quorum are down.
 | Each feature through the API, for an account on the ledger and a pooled one, with lost disks and with restores at either end | These are in `wallet/bank/remittance_test.go`. |
 | A firm quote across a rise in price, on real processes | `examples/firm/run` |
 
-The simulator makes no returns, takes up no quotes and has no screening core. The outside check uses none of this, so none of it has run under load.
+The simulator makes no returns, takes up no quotes and has no screening core. The outside check uses none of this.
+
+## An independent trial
+
+A tester built two ledgers of three replicas, a wallet's standby, a connector with a standby and a screening core from the guides. Then 48 clients sent orders with every option in both modes, while the tariffs changed and a feed set 20 prices a second.
+Some had a wrong name, a watched party or another customer's quote, and returns raced for the same originals. Each answered order was repeated at the end.
+The answers were checked against balances, statements, the fees' account, a chain of exports, the receivers' party data and the desk's trades. That script is not in the repository.
+
+| Faults | Orders | Breaches |
+|---|---|---|
+| None | 1,348 | 0 |
+| 8 kills, pauses and lost disks, of wallets, the connector and a replica | 9,122 | 0 |
+| A restore of each ledger, losing 4 s | 4,284 | 0 |
+| 6 faults, and a horizon of 4 s | 8,786 | 1,525: [bug 1802](bugs/1802-party-data-gone-at-the-horizon.md) |
+| 7 faults and that horizon, after the fix | 8,734 | 0 |
+
+No node's disk or log had any party data or name in clear. All of 183 altered quotes were refused, and a guesser of names was stopped after 30.
+The lesser finds are [1801](bugs/1801-repeat-passes-for-another-order.md) and [those of the desk](desk.md#an-independent-trial). The provider's guide had not said that a new account accepts nothing by itself.
+Three returns were refused as `no_original` in the run with restores. One's original was lost for good, one came just after the restore that had lost its original for a moment, and one came 22 ms after the original's sender was told. Two more in the last run were not traced.
+Pooled accounts with these options under load, routes of several connectors, and the console in a browser were not tried.
+
+The bank's benchmark ran by turns, with 20,000 orders on four cores that other work shared. The noise is larger than any loss from the look-up. Each cell has the payments a second in three runs.
+
+| | 0f8143a6 | With the look-up |
+|---|---|---|
+| No core | 3,762, 3,183†, 4,855 | 3,950, 6,045, 5,786 |
+| The senders' core | 2,350†, 2,121, 4,121 | 3,630, 4,498, 4,176 |
+| Both cores | 1,756†, 1,779†, 2,931 | 1,698†, 2,243†, 3,454 |
+
+† From 3,500 to 7,700 orders were left unpaid, and we did not find out why.
 
 ## What is weak
 
