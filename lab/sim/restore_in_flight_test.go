@@ -22,6 +22,7 @@ type flight struct {
 	answer        time.Duration // How long the receiver takes.
 	down, outage  time.Duration
 	lag           time.Duration // Each lost ledger is restored so much later than the one before it.
+	paired        []string      // The members that have standbys.
 }
 
 const flightDeadline = 3 * time.Second
@@ -37,7 +38,7 @@ func (f flight) play(t *testing.T, script func(*disaster)) (*disaster, map[strin
 		all := trust{[]string{"N0"}, 0}
 		s := &spec{
 			notaries: all.notaries, bounds: protocol.Bounds{Message: 100 * ms, Commit: 250 * ms, Failover: 1500 * ms, Skew: 50 * ms},
-			downtime: time.Second, latency: ms, sync: ms, block: 10 * ms,
+			downtime: time.Second, latency: ms, sync: ms, block: 10 * ms, paired: f.paired,
 		}
 		ids := strings.Split(f.ledgers, "")
 		for i, id := range ids {
@@ -91,7 +92,7 @@ func TestAUniversalPaymentInFlightIsPaidOnEveryHopWheneverItsLedgersAreRestored(
 		for _, answer := range []time.Duration{600 * ms, 2800 * ms} {
 			for _, lag := range []time.Duration{0, 700 * ms} {
 				for _, outage := range []time.Duration{200, 1000, 2000, 2300, 2600, 4000, 12000} {
-					flight{loss[0], loss[1], answer, 500 * ms, outage * ms, lag}.wantPaid(t)
+					flight{loss[0], loss[1], answer, 500 * ms, outage * ms, lag, nil}.wantPaid(t)
 				}
 			}
 		}

@@ -29,7 +29,7 @@ func (s *Sender) UnderWayTo(ledger string, by protocol.Instant) (n int) {
 // It does so only for the receiver's wallet, and only once, so that one cannot have us check signatures without end.
 func (s *Sender) Unclaimed(receiver string, id protocol.PaymentID) (first protocol.Prepare, hops []protocol.Hop) {
 	p := s.attempts[id]
-	if p == nil || p.stage != held || p.terms.Mode != protocol.Universal {
+	if p == nil || p.stage != held || p.terms.Mode != protocol.Universal || !s.knowsLedgers(p.Hops) {
 		return first, nil
 	}
 	if ledger := s.config.Network.Ledger(p.Order.Receiver.Ledger); ledger == nil || ledger.Wallet != receiver {

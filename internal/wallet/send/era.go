@@ -81,10 +81,13 @@ func (s *Sender) Rebuild(terms *protocol.Terms, sealed []byte) (*protocol.Reinst
 	if a := s.attempt(p, *terms); a != nil && a.Terms == *terms && a.Route.Valid() {
 		first.Route = a.Route
 	}
-	// A lost disk may have taken part of the directory with it.
-	unknown := func(hop protocol.Hop) bool { return s.config.Network.Ledger(hop.Ledger) == nil }
-	if slices.ContainsFunc(p.Hops, unknown) {
+	if !s.knowsLedgers(p.Hops) {
 		return first, nil
 	}
 	return first, p.Hops
+}
+
+// knowsLedgers reports whether the directory has all of a route's. A lost disk may have taken part of it.
+func (s *Sender) knowsLedgers(hops []protocol.Hop) bool {
+	return !slices.ContainsFunc(hops, func(hop protocol.Hop) bool { return s.config.Network.Ledger(hop.Ledger) == nil })
 }
