@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"example.com/relay/lab/firms"
 	"example.com/relay/protocol"
@@ -116,6 +117,21 @@ func TestVerifyNamesWhatIsWrongWithAnArchive(t *testing.T) {
 		if _, err := Verify(s.Disk, []string{s.Hand}, []protocol.PublicKey{{1}}, protocol.Never); err == nil {
 			t.Error("a stranger's closings pass")
 		}
+	}
+}
+
+func TestAnArchiveVerifiesWhileItsNodeRenamesAFile(t *testing.T) {
+	s, span := Shelf{vfs.NewMem(), "/archive", "/archive"}, Span{0, 100}
+	must(0, s.Put(charter().Committee.ID(), span, sealed(span, nil)))
+	must(0, must(s.Disk.Create("/archive/mark.new", vfs.WriteCategoryUnspecified)).Close())
+	busy := errorfs.Wrap(s.Disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Path == "/archive/mark.new" {
+			return s.Disk.Rename(op.Path, "/archive/mark")
+		}
+		return nil
+	}))
+	if reports, err := Verify(busy, []string{s.Archive}, []protocol.PublicKey{key.Public()}, 0); err != nil || len(reports) != 1 {
+		t.Errorf("got %v and %v", reports, err)
 	}
 }
 

@@ -2,8 +2,10 @@ package closing
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"maps"
 	"slices"
 	"strings"
@@ -62,9 +64,17 @@ func (v verifier) walk(path string) error {
 	names, err := v.disk.List(path)
 	slices.Sort(names)
 	for i := 0; i < len(names) && err == nil; i++ {
-		err = v.walk(v.disk.PathJoin(path, names[i]))
+		if err = v.walk(v.disk.PathJoin(path, names[i])); errors.Is(err, fs.ErrNotExist) && v.gone(path, names[i]) {
+			err = nil
+		}
 	}
 	return err
+}
+
+// gone reports whether a name has left a folder since that was listed, as a running node's unfinished files do. A broken link has not.
+func (v verifier) gone(folder, name string) bool {
+	names, err := v.disk.List(folder)
+	return err == nil && !slices.Contains(names, name)
 }
 
 func (v verifier) check(path string, file io.ReaderAt, size int64) error {
