@@ -72,7 +72,7 @@ The bank's benchmark ran by turns, with 20,000 orders on four cores that other w
 | The senders' core | 2,350†, 2,121, 4,121 | 3,630, 4,498, 4,176 |
 | Both cores | 1,756†, 1,779†, 2,931 | 1,698†, 2,243†, 3,454 |
 
-† From 3,500 to 7,700 orders were left unpaid, and we did not find out why.
+† From 3,500 to 7,700 orders were left unpaid, and we did not find out why. Four later runs of the new code with both cores, not by turns, paid 3,725 to 4,278 a second and left none.
 
 ## What is weak
 
