@@ -18,6 +18,15 @@ A `node.Belt` seals a wallet's letters, and another encodes a leader's history. 
 
 All these had the wallets' old gate, under which an order that waits [costs as much as one that is paid](collapse.md).
 
+**A later commit failed at 100 million.** 24c26c46 has the throttle in place of that gate, and much else. In runs of 20 s on another VM, with seed 16462, it paid 46% of 100 million and 50% of 120, with no breach.
+Its wallet was 86% and 95% busy, and the median was over 600 ms from the first second. Side by side at a low rate it costs the same CPU as fd83cee7, 1.41 ms against 1.42.
+So we suspect the start: orders back up while the window opens, and a wallet with a backlog spends twice as long on each payment. That is not traced, and **three times the old rate is not shown.**
+
+## Two other figures
+
+- **Plain requests.** 26980a49 passed `corridor` at 50 million an hour for 10 s with `--plain`, for 0.88 ms a payment, where batches cost 0.48 at 70 million. Its top rate was not sought, here or on `meridian`. The extra work is `net/http`'s and the kernel's.
+- **Two cores.** `ilp-connector` paid 3,711 a second in runs of 5 s. On the same cores fd83cee7 **failed** at 3,333 a second: it paid 96%, with a p99 of 4.8 s, for 0.50 ms a payment and the driver's 0.06. To equal it needs a tenth less.
+
 ## What each part takes off its thread
 
 These are shares of the deciding thread in one profile on four cores. Only the table above is timed.

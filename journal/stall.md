@@ -9,6 +9,7 @@
 3. The log that comes during a checkpoint is written again, as the first record of the other file, and commits wait for that. So a slower disk made checkpoints longer, and was given more to write.
 
 **The decision.** The history is written for each 2 MB of log (`Group.spill`), and synced a megabyte at a time (`segment/trickle.go`). A checkpoint then has little left to write. Each replica has a threshold of its own.
+Since the history no longer waits in memory, a checkpoint waits for sixteen times its waste, and not eight.
 
 `meridian` at 60 million an hour, seed 16401, on 32 cores, one run of each by turns. They were ended before their audits. The second has the first two remedies.
 
@@ -21,6 +22,9 @@
 | 55 to 60 | 11,026 | 7.5 | 392 | 15,970 | 0.4 | 525 |
 
 **One pair does not prove that the stall is gone.** We cannot see the host, which may have had its own reason to slow the first run. Both runs also refused up to a tenth of their orders in some seconds, with five cores idle. That was the wallets' old gate.
+
+With all the remedies, 24c26c46 ran at 57 million an hour for 60 s, unaudited, on a busy host. A write took 0.3 to 0.9 ms throughout. But that says little, since from the tenth second it paid only 10,000 a second, and refused the rest as `busy`.
+That is [another fault](belts.md), and until it is mended no run shows a minute at this rate.
 
 ## The evidence for each part
 

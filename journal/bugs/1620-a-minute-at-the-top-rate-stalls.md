@@ -9,4 +9,6 @@
 **How it showed.** It passed at 66 million an hour for 20 s, and failed at 66 and at 60 for 60 s. At 60 its p99 was 10.6 s, 2,704 orders ended as `ledger_slow`, and in the worst ten seconds 1% were paid within a second.
 The audit found no breach. [The journal](../three-times.md) has the runs.
 
-**Cause.** Not traced. It looks like a stall. Short runs may close no segment and write no checkpoint, so look there first.
+**Cause.** [The disk falls behind](../stall.md). The nodes write 530 MB a second, and checkpoints made that worse: each synced up to 64 MB at once, on three replicas together, and then had the log written again.
+
+**What is done.** The history is now written as it comes, and synced a megabyte at a time. The disk did not fall behind in two later runs. The bug stays open because neither passed: the wallets refused orders as `busy`.
