@@ -454,3 +454,25 @@ func TestPowerCutsWhileArchivingLoseNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestAKeyWhoseTimeCameBetweenTwoAttemptsKeepsItsAnswer(t *testing.T) {
+	t.Parallel()
+	c := forgetful(t, 3, 0).up()
+	wallet, s := c.member("wallet"), protocol.SlotOf("1", uuidAt(c.now.Add(15*time.Second)))
+	first := escrow(protocol.Universal, s, "carol", c.now.Add(time.Second))
+	wallet.ok(first)
+	c.member("carol").ok(&protocol.HandBack{Escrow: first.On("L")})
+	wallet.ok(ours.charter(c.now.Add(time.Hour)))
+	s.Attempt++
+	second := escrow(protocol.Atomic, s, "carol", c.now.Add(10*time.Second))
+	wallet.ok(second)
+	for range 16 {
+		c.fill()
+	}
+	wallet.ok(ours.decide(true, second.Terms))
+	c.forget()
+	if e := wallet.ok(s.Find()).(*protocol.Escrow); e.State != protocol.Executed {
+		t.Errorf("the order was paid, and is found as attempt %d, %v", e.Attempt, e.State)
+	}
+	wallet.want(protocol.TooOld, voidAfter(first))
+}

@@ -154,7 +154,8 @@ func (r *Reader) page(w Walk) (page []*settled.Record, _ protocol.Refusal) {
 // A Search is for the records of one slot, or of one key.
 type Search struct {
 	Slots []protocol.EscrowID // In order of attempt.
-	// Either none of the records is earlier than a time, or the last is at or soon before a cursor.
+	// No record without a digest is earlier than a time, and the last with one is at or soon before a cursor.
+	// A key has both kinds if its time came between two of its attempts.
 	Since  protocol.Instant
 	Before uint64
 }
@@ -162,10 +163,11 @@ type Search struct {
 // Find returns the record that executed, or else the latest, with its certificate. It is nil, with no refusal, only if the archive surely has none.
 func (r *Reader) Find(s Search) (found *protocol.Escrow, _ protocol.Refusal) {
 	refusal := r.try(func() (refusal protocol.Refusal) {
-		if s.Before != 0 {
+		if found = nil; s.Before != 0 {
 			found, refusal = r.findBack(s)
-		} else {
-			found, refusal = r.findOn(s)
+		}
+		if refusal == protocol.OK && (s.Before == 0 || s.Since > 0) {
+			found, refusal = r.findOn(s, found)
 		}
 		return refusal
 	})
@@ -223,7 +225,7 @@ func (r *Reader) before(t protocol.Instant) (cursor uint64) {
 	return min(cursor, r.view.From)
 }
 
-func (r *Reader) findOn(s Search) (found *protocol.Escrow, _ protocol.Refusal) {
+func (r *Reader) findOn(s Search, found *protocol.Escrow) (*protocol.Escrow, protocol.Refusal) {
 	at, doubt := r.before(s.Since), protocol.OK
 	for volumes := 0; at < r.view.From && !r.final(found, s); volumes++ {
 		if volumes == volumesPerSearch {
