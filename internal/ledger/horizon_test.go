@@ -476,3 +476,19 @@ func TestAKeyWhoseTimeCameBetweenTwoAttemptsKeepsItsAnswer(t *testing.T) {
 	}
 	wallet.want(protocol.TooOld, voidAfter(first))
 }
+
+func TestAConnectorsPrepareThatWouldOutlastItsRecordIsNotPaidTwice(t *testing.T) {
+	t.Parallel()
+	c := forgetful(t, 1, 0).up()
+	carol := c.member("carol")
+	c.fill()
+	p := escrow(protocol.Universal, slot("carol", 1), "2", c.now.Add(40*time.Hour))
+	p.Note = []byte{protocol.TrailMark}
+	for range 2 {
+		carol.ask(p)
+		carol.ask(claim(p))
+		c.forget()
+	}
+	c.wantBalance("2", opening, 0)
+	carol.want(protocol.TooMuchTime, p)
+}

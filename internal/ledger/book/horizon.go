@@ -121,8 +121,8 @@ func (b *Book) forgot(s protocol.Slot) bool {
 func (b *Book) opens(c *Command, s *protocol.Slot, id protocol.EscrowID) protocol.Refusal {
 	switch m := c.Body.(type) {
 	case *protocol.Prepare:
-		if m.HasTrail() { // If it repeats one that is forgotten, it has expired.
-			return protocol.OK
+		if m.HasTrail() { // If it repeats one that is forgotten, it has expired. So it must be one for which the floor will wait.
+			return unless(max(m.Terms.Deadline, m.Expiry) <= b.now.Add(settled.LockLead) || len(b.horizon.marks) == 0, protocol.TooMuchTime)
 		}
 	case *protocol.Receive:
 		return protocol.OK
