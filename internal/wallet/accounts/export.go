@@ -94,6 +94,9 @@ func (d *Day) executed(ctx context.Context, from uint64, backward bool, more fun
 		if backward && page.Next-1 <= d.after {
 			return nil
 		}
+		if backward && !page.More && d.since != 0 { // All that is earlier came before the period, and may have been left out.
+			d.after = page.Next - 1
+		}
 	}
 	return nil
 }

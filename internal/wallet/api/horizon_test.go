@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"fmt"
 	"reflect"
 	"strings"
 	"testing"
@@ -94,5 +95,29 @@ func TestAnOldPaymentIsToldFromTheArchiveOrRefusedByName(t *testing.T) {
 	account, _ := a.Account(ctx, "A:1")
 	if err != nil || lines != len(keys) || strings.Count(text.String(), ",paid,") != len(keys) || account.Available != int64(100_000-10*len(keys)) {
 		t.Errorf("the history has %d lines (%v), the account is %+v, and the receiver's statement is\n%s", lines, err, account, &text)
+	}
+}
+
+func TestTheExportOfAQuietPeriodEndsWhereTheNextCanGoOn(t *testing.T) {
+	slow.Test(t)
+	t.Parallel()
+	n := pocket.New(t, local.Options{AutoAccept: true})
+	a, ctx := n.Wallet("A"), t.Context()
+	_, err := a.Pay(ctx, client.Order{Key: "old", Sender: "A:1", Receiver: "A:2", Amount: 10, MaxCost: 10, Deadline: time.Now().Add(15 * time.Second)})
+	n.Check(err)
+	if p, err := a.Wait(ctx, "A:1", "old"); err != nil || p.State != client.Paid {
+		t.Fatalf("it ends as %+v, %v", p, err)
+	}
+	n.Restart("A/0", func(node *pocket.Node) { node.Config.Horizon.Duration = time.Second })
+	n.Forget("A")
+
+	var quiet, next strings.Builder
+	n.Check(a.Export(ctx, client.Period{From: time.Now(), Until: time.Now()}, &quiet))
+	_, total, _ := strings.Cut(quiet.String(), "\ntotal,")
+	var cursor uint64
+	_, err = fmt.Sscanf(total, "%d", &cursor)
+	n.Check(err)
+	if n.Check(a.Export(ctx, client.Period{After: cursor}, &next)); strings.Contains(next.String(), "\nentry,") {
+		t.Errorf("the export after the cursor %d has earlier payments again", cursor)
 	}
 }
