@@ -244,7 +244,7 @@ async def play(net, record, args):
     server = await hooks(net, random.Random(args.seed))
     for n in net.standbys:
         net.start(n)
-    faults.run = lambda net, seed, seconds: operate(net, seed, seconds, args.only)
+    faults.run = lambda net, seed, seconds, **_: operate(net, seed, seconds, args.only)
     watch = run.watch  # An operator's key holds one link to a replica, so it cannot both watch and give commands.
     run.watch = lambda replica, *rest: asyncio.sleep(1e6) if replica.ledger in record["operated"] else watch(replica, *rest)
     await run.play(net, record, [], args)
