@@ -130,6 +130,8 @@ class Network:
                        check=True, stdout=subprocess.DEVNULL)
         horizon = record.setdefault("horizon", int(os.environ.get("RELAY_CHECK_HORIZON", 0)))
         for path in self.folder.glob("nodes/*/node.toml"):
+            if os.environ.get("RELAY_CHECK_LAZY"):
+                path.write_text(path.read_text().replace("\n[wallet]\n", "\n[wallet]\nlink_to_all = 1\n"))
             if horizon and re.search(r"^\[(ledger|notary)\]", path.read_text(), re.M):
                 path.write_text(f"horizon = '{horizon}s'\n" + path.read_text())
             path.write_text(path.read_text().replace("listen = ':", "listen = '127.0.0.1:").replace("127.0.0.1", subnet + ".0.1"))
