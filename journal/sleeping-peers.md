@@ -86,9 +86,23 @@ All 470 processes had four cores, on a machine whose load was about 400, and too
 - A connector that has restarted keeps 12 kB for each ledger in the network, and visits them all in each round.
 - Each leader measures every notary. It should measure those that its wallet trusts, and those that vote.
 - Only a watch ever ends a link. Those made for a consent, for a question to another ledger, or by a standby that takes over, stay.
-- A quote through sleeping connectors rests on hearsay. If their prices keep changing, that can be minutes old in `national`. The order is planned again by their own prices, and may then exceed its `max_cost`.
+- The choice of a route, and the refusal `too_expensive`, rest on hearsay. If prices keep changing, that can be minutes old in `national`.
 - A notary divides its reserve among all the network's wallets, so each has a tenth as much in `national`. The room that they share is unchanged.
 - `national` has 6,901 firms. Beyond 8,192, only the directory's file can add one.
+
+## An independent trial
+
+This was by reading, by three stories in the simulator, and by [the outside check](promises-checked.md#after-the-redesign) with `link_to_all = 1`. That has five wallets, so only its connectors sleep.
+
+| Question | Finding |
+|---|---|
+| Can a quote through a sleeper be false? | Yes. It had [a price that had been replaced](bugs/1900-quote-on-hearsay.md), and `firm_ms` was refused for ever. Both are fixed. No firm time rested on hearsay. |
+| Can a wallet forge a price? | No. Each listing is checked under a current key of its lister. |
+| Can it hide one, or roll it back? | Yes, with [a listing that is dated ahead, or a thief's](bugs/1901-false-listing-outlasts-its-cause.md). That is fixed, but for a replay once the date has passed. |
+| Does a revocation reach a sleeper? | By reading, yes: it keeps its links with its ledgers and with two wallets. There are more steps, and promise 10 allows 20 s for each. |
+| Does a node read the empty `Members`? | No. Each reader is a command, the console or the lab, and has a whole directory. |
+
+The mapped table was not attacked with damaged files, and no network of over 100 processes was run.
 
 ## A thousand ledgers, on paper
 

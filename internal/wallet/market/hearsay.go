@@ -60,6 +60,11 @@ func (m *Market) unsure(p *Peer) bool {
 	return p.sought < minSought && (p.kept || slices.ContainsFunc(m.hearing.sources, uninformed))
 }
 
+// discredited reports whether a peer's listing may be a thief's, or is dated by a wrong clock. Hearsay might never replace it, so the peer must speak for itself.
+func (m *Market) discredited(p *Peer) bool {
+	return p.listing != nil && (p.listing.Issued > m.now.Add(reviewEvery) || p.Firm.Revoked(p.signer))
+}
+
 // review lets idle peers sleep, counts the time for which connectors have been sought, and pays visits.
 func (m *Market) review() {
 	h := &m.hearing
@@ -76,6 +81,8 @@ func (m *Market) review() {
 			}
 			switch {
 			case p.kept:
+			case m.discredited(p):
+				m.Wake(p)
 			case p.watched && (p.wanted <= m.now || p.wanted > m.now.Add(idleTime)):
 				p.wanted = 0
 				m.sleep(p)
@@ -139,8 +146,8 @@ func (m *Market) overheard(from *Peer, msg *protocol.Hearsay) {
 		return
 	}
 	news := p.Role != config.Notary && !p.firstHand && (p.listing == nil || p.listing.Issued < l.Issued)
-	if news && wellFormed(l) && m.hearing.checks.Allow(m.now, from.Name, 1) {
-		m.adopt(p, l, from.Name)
+	if news && wellFormed(l) && m.hearing.checks.Allow(m.now, from.Name, 1) && m.adopt(p, l, from.Name) && m.discredited(p) {
+		m.Wake(p)
 	}
 }
 

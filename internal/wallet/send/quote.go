@@ -5,6 +5,7 @@ import (
 	"crypto/subtle"
 	"encoding/base64"
 	"math"
+	"slices"
 	"strconv"
 	"time"
 
@@ -25,6 +26,8 @@ const (
 	// maxQuoteID is more than one with the longest route and names.
 	maxQuoteID = 1280
 	sealSize   = 16
+	// maxWakings is for how many routes in turn a quote waits. Each may turn out to be dearer than was said, or down.
+	maxWakings = 4
 )
 
 // A quote is what its ID says. Nothing else is kept of it, so any process of the wallet can honour it.
@@ -84,9 +87,54 @@ func (s *Sender) honours(o *order) protocol.Refusal {
 
 // CheckedQuote is Quote, but refuses one for an account that does not exist. Unless the order has a name to check, it does not need the receiver's wallet to answer.
 func (s *Sender) CheckedQuote(in client.Order, done customer.Answer[client.Quote]) {
-	q, refusal := s.Quote(in)
+	s.checkQuote(in, done, maxWakings)
+}
+
+// A waking is a quote that waits for connectors that were asleep, since their prices are only hearsay.
+type waking struct {
+	edges []*market.Edge
+	due   protocol.Instant
+	again func()
+}
+
+// drowsy reports whether an edge's connector is taken to be up, and has yet to say so.
+func drowsy(e *market.Edge) bool { return e.Connector.Reachable() && !e.Connector.Linked() }
+
+// requote prices again the quotes whose connectors have answered, or have had the time to.
+func (s *Sender) requote() {
+	all := s.wakings
+	s.wakings = nil
+	for _, w := range all {
+		if slices.ContainsFunc(w.edges, drowsy) && s.now < w.due && w.due.Sub(s.now) <= waitTime {
+			s.wakings = append(s.wakings, w)
+			s.out.WakeAt(w.due)
+			continue
+		}
+		for _, e := range w.edges {
+			if drowsy(e) {
+				s.market.TimedOut(e.Connector)
+			}
+		}
+		w.again()
+	}
+}
+
+func (s *Sender) checkQuote(in client.Order, done customer.Answer[client.Quote], wakings int) {
+	q, plan, refusal := s.price(in)
+	if refusal == nil && wakings > 0 && slices.ContainsFunc(plan.Edges, drowsy) {
+		w := waking{edges: plan.Edges, again: func() { s.checkQuote(in, done, wakings-1) }}
+		for _, e := range plan.Edges {
+			w.due = max(w.due, s.now.Add(min(answerTime+s.market.AnswerTime(e.Connector), waitTime)))
+		}
+		s.wakings = append(s.wakings, w)
+		s.out.WakeAt(w.due)
+		return
+	}
+	if refusal == nil && in.FirmMS > 0 && q.FirmUntil.IsZero() {
+		refusal = failure{Refusal: protocol.Unavailable}.explain()
+	}
 	if refusal != nil {
-		done(q, refusal)
+		done(client.Quote{}, refusal)
 		return
 	}
 	sender, _ := s.home.Account(in.Sender)
@@ -100,8 +148,13 @@ func (s *Sender) CheckedQuote(in client.Order, done customer.Answer[client.Quote
 	})
 }
 
-// Quote prices an order.
+// Quote prices an order by the listings at hand. It is not firm if any of them is hearsay.
 func (s *Sender) Quote(in client.Order) (client.Quote, *client.Error) {
+	q, _, refusal := s.price(in)
+	return q, refusal
+}
+
+func (s *Sender) price(in client.Order) (client.Quote, *market.Plan, *client.Error) {
 	if in.Key, in.Quote = cmp.Or(in.Key, "quote"), ""; in.Send != 0 {
 		in.MinAmount = cmp.Or(in.MinAmount, 1)
 	} else {
@@ -109,25 +162,25 @@ func (s *Sender) Quote(in client.Order) (client.Quote, *client.Error) {
 	}
 	o, refusal := s.parse(&in)
 	if refusal != nil {
-		return client.Quote{}, refusal
+		return client.Quote{}, nil, refusal
 	}
 	n, firm := s.newNote(&in, o), time.Duration(in.FirmMS)*time.Millisecond
 	mode, plan, why := s.market.Price(limits(&n), n.Deadline)
 	if plan == nil {
-		return client.Quote{}, s.unquotable(&n, why)
+		return client.Quote{}, nil, s.unquotable(&n, why)
 	}
 	plan = s.market.Quotable(limits(&n), mode, n.Deadline, plan)
 	holds := func(e *market.Edge, out protocol.Amount) bool { return e.Connector.MayHold(s.now, e.Pair.To, out) }
 	stands := func(e *market.Edge, out protocol.Amount) bool { return holds(e, out) && firmness(e) >= firm }
 	if plan = s.market.Keeping(plan, limits(&n), mode, n.Deadline, holds); plan == nil {
-		return client.Quote{}, customer.Refuse(protocol.NoLiquidity, "no route has that much money free: send less")
+		return client.Quote{}, nil, customer.Refuse(protocol.NoLiquidity, "no route has that much money free: send less")
 	}
 	if plan = s.market.Keeping(plan, limits(&n), mode, n.Deadline, stands); plan == nil {
-		return client.Quote{}, customer.Refuse(customer.NotFirm, "no route's connectors hold their prices for %v: ask for a shorter time, or for none", firm)
+		return client.Quote{}, nil, customer.Refuse(customer.NotFirm, "no route's connectors hold their prices for %v: ask for a shorter time, or for none", firm)
 	}
 	s.market.Use(plan) // An order is likely to follow.
 	n.Mode, n.Hops = mode, s.market.Hops(plan, limits(&n), mode, n.Deadline)
-	return s.describe(&n, plan, firm), nil
+	return s.describe(&n, plan, firm), plan, nil
 }
 
 // unquotable explains why an order has no route. If it sends too little, that says how much would do.
@@ -146,7 +199,7 @@ func (s *Sender) unquotable(n *note, why protocol.Refusal) *client.Error {
 
 // firmness is how long we can count on a price, if it is the latest that its connector has listed.
 func firmness(e *market.Edge) time.Duration {
-	if !e.Connector.Linked() || !e.Connector.Reachable() {
+	if !e.Connector.Reachable() {
 		return 0
 	}
 	return min(max(e.Pair.Firm, firmMargin)-firmMargin, longestFirm)
@@ -180,7 +233,7 @@ func (s *Sender) describe(n *note, plan *market.Plan, asked time.Duration) clien
 		firm, rate = min(firm, firmness(e)), rate*float64(e.Pair.Den)/float64(e.Pair.Num)
 	}
 	rate, _ = strconv.ParseFloat(strconv.FormatFloat(rate, 'g', 6, 64), 64)
-	if q.Rate = strconv.FormatFloat(rate, 'f', -1, 64); firm > 0 {
+	if q.Rate = strconv.FormatFloat(rate, 'f', -1, 64); firm > 0 && !slices.ContainsFunc(plan.Edges, drowsy) {
 		q.FirmUntil, sealed.FirmUntil, sealed.Expires = s.now.Add(firm).Time(), s.now.Add(firm+firmMargin), s.now.Add(max(firm, quoteLife))
 	}
 	for _, hop := range n.Hops {

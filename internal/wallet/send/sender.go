@@ -58,6 +58,7 @@ type Sender struct {
 	questions map[uint64]question // Proposals that await an answer, by tag.
 	tag       uint64
 	inquiries inquiries
+	wakings   []waking
 	fees      fees.Schedule
 	timers    node.Timers[timer]
 	woken     flow.Queue[timer] // Those that have fallen due, by sender.
@@ -160,6 +161,7 @@ func (s *Sender) Ready() protocol.Instant {
 	s.letIn()
 	s.keepOverdue()
 	s.sweepOn()
+	s.requote()
 	for t := range s.traces.Due(s.now) {
 		t.finish()
 	}
