@@ -22,6 +22,13 @@ All these had the wallets' old gate, under which an order that waits [costs as m
 Its wallet was 86% and 95% busy, and the median was over 600 ms from the first second. Side by side at a low rate it costs the same CPU as fd83cee7, 1.41 ms against 1.42.
 So we suspect the start: orders back up while the window opens, and a wallet with a backlog spends twice as long on each payment. That is not traced, and **three times the old rate is not shown.**
 
+Our first guess at a remedy was wrong. These are single runs near the capacity of four shared cores, each with its own seed, and none passed.
+
+| Paid | fd83cee7 | a82c57eb, with the throttle | … and a window of 16,384 for its first 3 s |
+|---|---|---|---|
+| `corridor` at 24 million an hour, of 80,000 | 59,412 | 38,099 | 24,082 |
+| A quarter of Meridian at 10 million, of 50,000 | 48,133 | 50,000 | 37,455, and one escrow settled 211 ms too late |
+
 ## Two other figures
 
 - **Plain requests.** 26980a49 passed `corridor` at 50 million an hour for 10 s with `--plain`, for 0.88 ms a payment, where batches cost 0.48 at 70 million. Its top rate was not sought, here or on `meridian`. The extra work is `net/http`'s and the kernel's.
