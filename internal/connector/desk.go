@@ -52,6 +52,8 @@ func (c *Connector) Transfer(now protocol.Instant, key string, to protocol.Addre
 			needed = 0
 		}
 		switch {
+		case r.Refusal == protocol.Archived, r.Refusal == protocol.TooOld: // It may have been made, and cannot be now.
+			done(protocol.TooOld)
 		case !a.rebuilt:
 			done(protocol.Unavailable)
 		case needed > a.unpromised():

@@ -153,6 +153,9 @@ func TestATransferLeavesWhatPaymentsHaveBeenPromised(t *testing.T) {
 	if sent, _ := transfer(money-600, protocol.Reply{Body: &protocol.Escrow{State: protocol.Executed}}); !sent {
 		t.Error("a repeat is refused for the money that it has moved")
 	}
+	if sent, outcome := transfer(money-600, protocol.Reply{Refusal: protocol.Archived}); sent || outcome != protocol.TooOld {
+		t.Errorf("a repeat whose volume is away ends as %q", outcome)
+	}
 	d.propose(2, 10, 1, protocol.NoLiquidity)
 	d.fund(agreed)
 }
