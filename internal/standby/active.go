@@ -52,6 +52,9 @@ func (a *active) Step(now protocol.Instant, from string, input any) {
 			a.answer(m.Taken)
 		}
 	case *protocol.Outranked:
+		if p.config.Connector != nil && !p.config.Partnered() {
+			return // It could only stop, and one ledger's word would then cost it its claims on others.
+		}
 		if atHome {
 			p.highest = max(p.highest, min(m.Rank, math.MaxInt64)) // A leader's clock may have been ahead when it gave that.
 		}

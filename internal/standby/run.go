@@ -20,12 +20,18 @@ var errUnlisted = errors.New("its firm's entry no longer lists this node")
 // Run is the whole life of a wallet's or a connector's process, with or without a partner.
 func Run(ctx context.Context, c *config.Node, world node.World, run Runner) error {
 	var lingering *running
+	var waited [2]time.Time // When the last two spells of waiting began, the earlier first.
 	defer func() { lingering.stop() }()
 	for p := NewPost(c); ctx.Err() == nil && !p.leaving; {
 		c := p.config
 		switch {
 		case c.Waits():
+			// A home ledger that deposes a connector again and again must leave some core of it the time to claim.
+			if lingering != nil && !node.Sleep(ctx, LingerTime(c)-time.Since(waited[0])) {
+				return nil
+			}
 			lingering.stop()
+			waited = [2]time.Time{waited[1], time.Now()}
 			slog.Info("standing by", "node", c.Machine(), "home", c.HomeLedger())
 		case c.Partnered():
 			slog.Info("taking over", "node", c.Machine())
@@ -36,7 +42,7 @@ func Run(ctx context.Context, c *config.Node, world node.World, run Runner) erro
 		over := r.await()
 		if over && c.Waits() && c.Connector != nil && p.config.Partnered() {
 			lingering = r
-			time.AfterFunc(lingerTime(p.config), r.cancel)
+			time.AfterFunc(LingerTime(p.config), r.cancel)
 			continue
 		}
 		switch r.stop(); {
@@ -51,9 +57,9 @@ func Run(ctx context.Context, c *config.Node, world node.World, run Runner) erro
 	return nil
 }
 
-// lingerTime is how long a connector's waiting core goes on claiming beside its active one, which has links to make and executions to read.
+// LingerTime is how long a connector's waiting core goes on claiming beside its active one, which has links to make and executions to read.
 // Without that a takeover would need the room in the gap that a restart does.
-func lingerTime(c *config.Node) (longest time.Duration) {
+func LingerTime(c *config.Node) (longest time.Duration) {
 	for _, p := range c.Connector.Pairs {
 		if from, to := c.Network.Ledger(p.From), c.Network.Ledger(p.To); from != nil && to != nil {
 			longest = max(longest, protocol.SafeGap(from.Bounds(), to.Bounds(), 2*protocol.ReplicaRestart))

@@ -47,6 +47,14 @@ func (p *Post) Begin(bare, core node.Core, end func()) node.Core {
 // Deposed ends an active spell, on the word of the ledger's rows.
 func (p *Post) Deposed() { p.config = p.config.Waiting() }
 
+// nextRank is odd for a second node and even for a first. Two of one rank would take each other's links without end.
+func (p *Post) nextRank(now protocol.Instant) uint64 {
+	if p.highest = max(uint64(max(now, 0)), p.highest+1); (p.highest%2 == 1) != p.config.Duty.Second {
+		p.highest++
+	}
+	return p.highest
+}
+
 // A spell is what both kinds have in common.
 type spell struct {
 	post *Post

@@ -55,7 +55,11 @@ func network(t *testing.T, standby string) *config.Directory {
 }
 
 func start(t *testing.T) *process {
-	p, c := new(process), &config.Node{Network: network(t, "there"), Duty: config.Duty{Second: true}}
+	return startAs(t, &config.Node{Network: network(t, "there"), Duty: config.Duty{Second: true}})
+}
+
+func startAs(t *testing.T, c *config.Node) *process {
+	p := new(process)
 	c.Name, c.Connector = "C", &config.ConnectorSettings{Pairs: []config.Pair{{From: "A", To: "B"}}}
 	go func() {
 		p.err = standby.Run(t.Context(), c, node.World{}, func(ctx context.Context, c *config.Node, world node.World) error {

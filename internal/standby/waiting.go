@@ -49,8 +49,7 @@ func (w *waiting) Step(now protocol.Instant, from string, input any) {
 		}
 	case *protocol.TakeOver:
 		if home := w.home(); home != nil && from == home.Leader() && !p.leaving {
-			p.highest = max(uint64(max(m.Now, 0)), p.highest+1)
-			w.finish(p.config.Active(p.highest))
+			w.finish(p.config.Active(p.nextRank(m.Now)))
 		}
 	case Leave:
 		p.leaving = true
