@@ -36,6 +36,7 @@ func RunStandby(ctx context.Context, c *config.Node, world node.World) error {
 type Standby struct {
 	connector string
 	listing   *protocol.Listing
+	prices    prices.Desk // For a node that waits. It offers none, but must know which were in order when it takes over.
 	downtime  time.Duration
 	out       node.Outbox
 	now       protocol.Instant
@@ -57,12 +58,16 @@ func (s *Standby) configure(now protocol.Instant, c *config.Node) error {
 	if err != nil {
 		return err
 	}
-	s.listing, s.downtime = listing, c.Connector.Downtime.Duration
+	if err := s.prices.Check(c); err != nil {
+		return err
+	}
+	s.now, s.listing, s.downtime = now, listing, c.Connector.Downtime.Duration
 	s.ledgers.SetDirectory(c.Network)
 	for _, ledger := range ledgersOf(listing) {
 		s.venues.add(s.watch(ledger))
 	}
 	if c.Waits() { // It looks at the rest when it takes over.
+		s.prices.Adopt(now, c, listing, func(ledger string) protocol.Bounds { return c.Network.Ledger(ledger).Bounds() })
 		return nil
 	}
 	for _, ledger := range c.Network.Ledgers {
@@ -73,6 +78,9 @@ func (s *Standby) configure(now protocol.Instant, c *config.Node) error {
 
 // Recall watches the ledgers that an earlier run did, and has ours saved from now on.
 func (s *Standby) Recall(c *config.Node, disk vfs.FS) {
+	if c.Waits() {
+		s.prices.Recall(s.now, disk)
+	}
 	for _, ledger := range s.venues.recall(disk, c) {
 		s.venues.add(s.watch(ledger))
 	}
@@ -134,7 +142,10 @@ func (s *Standby) incoming(at *venue, e *protocol.Escrow) {
 // Step implements node.Core.
 func (s *Standby) Step(now protocol.Instant, from string, input any) {
 	s.now = now
-	if m, ok := input.(node.Reload); ok {
+	switch m := input.(type) {
+	case prices.Saved:
+		s.prices.EndSave()
+	case node.Reload:
 		m.Refuse(s.configure(now, m.Config))
 	}
 	s.ledgers.Step(now, from, input)
@@ -143,6 +154,7 @@ func (s *Standby) Step(now protocol.Instant, from string, input any) {
 // Ready implements node.Core.
 func (s *Standby) Ready(now protocol.Instant) node.Effects {
 	s.now = now
+	s.prices.Save(&s.out)
 	s.venues.save(&s.out)
 	s.venues.ready(&s.now, s.downtime, &s.out)
 	s.ledgers.Ready(now)
