@@ -42,6 +42,12 @@ type sent struct {
 func TestEachCustomerIsDebitedOrCreditedOnceWhateverFails(t *testing.T) {
 	slow.Heavy(t)
 	w := newWorld(t)
+	w.try(w.faults)
+}
+
+// try runs two banks under load, over bad lines and through some faults, and audits them.
+func (w *world) try(faults func([]*bank) []func()) {
+	t := w.TB
 	var lines []*banks.Line
 	badLine := func(core string) string {
 		target, _ := url.Parse(core)
@@ -64,7 +70,7 @@ func TestEachCustomerIsDebitedOrCreditedOnceWhateverFails(t *testing.T) {
 	}
 
 	stop := w.load(both)
-	for _, fault := range w.faults(both) {
+	for _, fault := range faults(both) {
 		time.Sleep(1500 * time.Millisecond)
 		fault()
 	}

@@ -50,7 +50,9 @@ type world struct {
 	program  string // The reference core.
 }
 
-func newWorld(t testing.TB) *world {
+func newWorld(t testing.TB) *world { return worldOf(t, spec) }
+
+func worldOf(t testing.TB, spec string) *world {
 	w := &world{TB: t, postgres: banks.NewPostgres(t), program: filepath.Join(t.TempDir(), "core")}
 	if output, err := exec.Command("go", "build", "-o", w.program, "example.com/relay/examples/bank/core").CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, output)
@@ -105,10 +107,15 @@ func (w *world) newBank(ledger string, customers int, balance int64, route func(
 	_, err = b.books.Exec(w.Context(), fmt.Sprintf(`DO $$ BEGIN FOR n IN 0..%d LOOP CALL deposit('c' || n, %d); END LOOP; END $$`, customers-1, balance))
 	w.check(err)
 
-	c, err := w.net.Config(ledger + "/wallet")
-	w.check(err)
-	c.Bank = &config.Bank{URL: route("http://" + b.address), SecretFile: b.secretFile, Prefixes: []string{"c"}}
-	w.check(c.File.Write(c.Path))
+	settings := &config.Bank{URL: route("http://" + b.address), SecretFile: b.secretFile, Prefixes: []string{"c"}}
+	for _, n := range w.net.Nodes() {
+		if wallet := local.Wallet(ledger); n.Name == wallet || n.Partner == wallet {
+			c, err := w.net.Config(n.Name)
+			w.check(err)
+			c.Name, c.Bank = n.Name, settings
+			w.check(c.File.Write(c.Path))
+		}
+	}
 	b.startCore()
 	w.Cleanup(b.killCore)
 	return b

@@ -25,6 +25,7 @@ type machine struct {
 	partner *machine // Its member's other node, or nil.
 
 	process    *process // Nil while it is down.
+	lingering  *process // A connector's waiting core, for a while after it has taken over.
 	paused     bool
 	skew       time.Duration // Of its wall clock.
 	slowByte   time.Duration // Added to a step for each byte of its input.
@@ -96,7 +97,7 @@ func (o overheard) Ready(now protocol.Instant) node.Effects {
 
 func (m *machine) clock() protocol.Instant { return m.now.Add(m.skew) }
 func (m *machine) running() bool           { return m.process != nil && !m.paused }
-func (p *process) alive() bool             { return p.process == p }
+func (p *process) alive() bool             { return p.process == p || p.lingering == p }
 
 func (m *machine) start() {
 	if m.process != nil {
@@ -140,6 +141,7 @@ func (m *machine) kill(fate fate) {
 	m.process, m.paused = nil, false
 	p.close()
 	p.abandonLinks(fate == synced)
+	m.stopLingering(fate)
 	m.audit.notaryFault = m.audit.notaryFault || m.Role == config.Notary
 	for _, hangUp := range p.hangUps {
 		hangUp()
@@ -156,6 +158,10 @@ func (m *machine) resume() {
 		m.say("%s resumes", m.Name)
 		m.paused, m.process.roundAt = false, 0
 		m.process.roundBy(m.now)
+		if p := m.lingering; p != nil {
+			p.roundAt = 0
+			p.roundBy(m.now)
+		}
 		m.unblock()
 	}
 }

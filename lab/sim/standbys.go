@@ -22,7 +22,7 @@ func RunStandbys(seed uint64, trace io.Writer) Result {
 		return runRestore(seed, trace, false, (*plot).drawPairs)
 	}
 	if seed%8 == 1 {
-		return play(seed, trace, (*plot).drawShortGaps)
+		return play(seed, trace, func(p *plot) { p.drawShortGaps(false) })
 	}
 	return play(seed, trace, func(p *plot) {
 		p.weather, p.span = pick(p.world, []weather{rough, rough, storm}), p.between(2*time.Second, 8*time.Second)
@@ -43,15 +43,19 @@ func RunStandbys(seed uint64, trace io.Writer) Result {
 }
 
 // drawShortGaps takes ledgers to their bounds while connectors, which rely on standbys to claim, are down for long.
-// Those standbys only claim, since a simulated machine has one core, and so none that lingers through a takeover.
-func (p *plot) drawShortGaps() {
+// Those standbys either take over, or only claim.
+func (p *plot) drawShortGaps(paired bool) {
 	p.weather, p.span, p.listener = rough, p.between(time.Second, 6*time.Second), p.spring
 	s := p.drawSpec()
-	for i := range s.connectors {
-		s.connectors[i].standby, s.connectors[i].relies = true, true
+	for i, c := range s.connectors {
+		if s.connectors[i].standby, s.connectors[i].relies = !paired, true; paired {
+			s.paired = append(s.paired, c.name)
+		}
 	}
 	p.open(s)
-	p.runUntil(p.now.Add(warmUp))
+	if p.runUntil(p.now.Add(warmUp)); paired {
+		p.runUntil(p.now.Add(time.Second))
+	}
 	p.suspects = p.all(config.Notary)[:s.ledgers[0].trust.f]
 	p.drawFaults()
 	p.drawOrders()
@@ -194,7 +198,9 @@ func (p *process) endSpell() {
 		}
 		next := spell{station: p.station, as: p.station.Config()}
 		next.waited, _ = p.core.(*wallet.Standby)
-		if p.kill(kept); next.as == nil {
+		if p.waits() && p.Role == config.Connector && next.as != nil {
+			p.linger()
+		} else if p.kill(kept); next.as == nil {
 			return
 		}
 		p.say("%s goes on as %s, at rank %d", next.as.Machine(), next.as.Name, next.rank())
@@ -208,6 +214,22 @@ func (p *process) endSpell() {
 			}
 		}
 	})
+}
+
+func (p *process) linger() {
+	p.lingering = p
+	p.after(standby.LingerTime(p.config), func() {
+		if p.alive() {
+			p.stopLingering(kept)
+		}
+	})
+}
+
+func (m *machine) stopLingering(fate fate) {
+	if p := m.lingering; p != nil {
+		m.lingering = nil
+		p.abandonLinks(fate == synced)
+	}
 }
 
 // stop is SIGTERM.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"io"
 	"runtime"
 	"testing"
 
@@ -27,5 +28,23 @@ func TestSeedsWithStandbys(t *testing.T) {
 		if counts[what] == 0 {
 			t.Errorf("no seed had any of: %s", what)
 		}
+	}
+}
+
+func TestSeedsInWhichAConnectorClaimsThroughItsTakeover(t *testing.T) {
+	paid, seeds := 0, uint64(6)
+	if slow.Wanted() {
+		seeds = 40
+	}
+	run := func(seed uint64, trace io.Writer) Result {
+		return play(seed, trace, func(p *plot) { p.drawShortGaps(true) })
+	}
+	Sweep(t.Context(), run, 1, seeds, runtime.GOMAXPROCS(0), func(r Result) {
+		if paid += r.Counts["orders, paid universal"]; r.Err != nil {
+			t.Errorf("seed %d: %v", r.Seed, r.Err)
+		}
+	})
+	if paid == 0 {
+		t.Error("no seed paid in universal mode")
 	}
 }

@@ -223,8 +223,8 @@ func (p *plot) drawBoundedFaults() {
 	}
 	for _, c := range p.spec.connectors {
 		m, limit := w.named[c.name], p.spec.downtime-900*ms // The rest is for its restart.
-		if c.standby {
-			limit = 12 * time.Second
+		if c.standby || c.relies {
+			m, limit = m.active(), 12*time.Second
 		}
 		if w.oneIn(2) {
 			p.during(limit, []*machine{m}, func() func() {
