@@ -165,10 +165,17 @@ func (f *File) ShareSecrets(folder string, first *Node) (err error) {
 	return errors.Join(err, writeSecret(filepath.Join(folder, f.Admin.TokenFile), newToken()))
 }
 
-// Gap is the one that a connector needs between two ledgers.
-func (c *ConnectorSettings) Gap(in, out protocol.Bounds) time.Duration {
-	if c.StandbyClaims {
-		return protocol.PairGap(in, out)
+// redials is two of the longest pauses that a link makes between dials.
+const redials = time.Second
+
+// Gap is the one that a connector needs between two ledgers, while they have some bounds.
+func (c *ConnectorSettings) Gap(from, to *Ledger, in, out protocol.Bounds) time.Duration {
+	switch {
+	case !c.StandbyClaims:
+		return protocol.SafeGap(in, out, c.Downtime.Duration)
+	case len(from.Replicas) < 2 || len(to.Replicas) < 2:
+		// A lone replica leads as it starts, and cannot dial a standby. The wait until that dials needs the room that a restart would.
+		return protocol.SafeGap(in, out, redials)
 	}
-	return protocol.SafeGap(in, out, c.Downtime.Duration)
+	return protocol.PairGap(in, out)
 }

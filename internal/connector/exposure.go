@@ -56,7 +56,7 @@ func (s *stake) end() {
 
 // judgeExposure decides whether to take on one more universal payment. What has been agreed was counted then.
 func (c *Connector) judgeExposure(origin string, from, to *account, amount protocol.Amount, agreed bool) protocol.Refusal {
-	gap := c.settings.Gap(from.ledger.Bounds(), to.ledger.Bounds())
+	gap := c.gapBetween(from, to)
 	switch {
 	case agreed:
 	case c.settings.AtomicOnly:
@@ -69,6 +69,10 @@ func (c *Connector) judgeExposure(origin string, from, to *account, amount proto
 		return protocol.OverLimit
 	}
 	return protocol.OK
+}
+
+func (c *Connector) gapBetween(from, to *account) time.Duration {
+	return c.settings.Gap(from.ledger.Ledger, to.ledger.Ledger, from.ledger.Bounds(), to.ledger.Bounds())
 }
 
 // overcommitted reports whether a line has turned out too slow for the payments that we have taken on since it was last measured.
@@ -85,8 +89,9 @@ func (c *Connector) overcommitted(s *stake) bool {
 func (c *Connector) timeLines() {
 	timed, downtime := map[*account]bool{}, min(c.settings.Downtime.Duration, time.Second)
 	for i, p := range c.prices.Listing().Pairs {
-		in, out := c.config.Network.Ledger(p.From).Bounds(), c.config.Network.Ledger(p.To).Bounds()
-		gap := min(protocol.SafeGap(in, out, downtime), c.settings.Gap(in, out))
+		from, to := c.config.Network.Ledger(p.From), c.config.Network.Ledger(p.To)
+		in, out := from.Bounds(), to.Bounds()
+		gap := min(protocol.SafeGap(in, out, downtime), c.settings.Gap(from, to, in, out))
 		if i == 0 || gap < c.lines.gap {
 			c.lines.gap = gap
 		}
@@ -130,7 +135,7 @@ func (c *Connector) timeClaim(a *account, s *stake, since protocol.Instant) {
 	if s.to == nil {
 		return // It had executed when we took it up, so the time is that of our absence.
 	}
-	if gap, took := c.settings.Gap(s.from.ledger.Bounds(), s.to.ledger.Bounds()), c.now.Sub(since); took > gap/2 {
+	if gap, took := c.gapBetween(s.from, s.to), c.now.Sub(since); took > gap/2 {
 		if !a.lags(c.now, gap) {
 			slog.Warn("a claim has used over half of its time, so we pause in universal mode", "ledger", a.id, "took", took, "pause", gap)
 		}

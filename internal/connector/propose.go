@@ -149,7 +149,7 @@ func (c *Connector) forget(p *proposal) {
 
 // leastGap is the shortest that we take. A payment that was under way when a ledger's failover grew is no fault of its sender's.
 func (c *Connector) leastGap(from, to *account) time.Duration {
-	return c.settings.Gap(from.ledger.BoundsInForce(c.now), to.ledger.BoundsInForce(c.now))
+	return c.settings.Gap(from.ledger.Ledger, to.ledger.Ledger, from.ledger.BoundsInForce(c.now), to.ledger.BoundsInForce(c.now))
 }
 
 // judge decides whether one hop is worth paying out for another. It runs on the

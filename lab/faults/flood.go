@@ -207,7 +207,7 @@ func (in *injector) cheapest(from, to string) (best flood.Leg) {
 	}
 	if settings, err := in.network.Config(best.Connector); err == nil { // Its gap is in its price list, and so is public.
 		d := in.network.Directory
-		best.Gap = settings.Connector.Gap(d.Ledger(from).Bounds(), d.Ledger(to).Bounds())
+		best.Gap = settings.Connector.Gap(d.Ledger(from), d.Ledger(to), d.Ledger(from).Bounds(), d.Ledger(to).Bounds())
 	}
 	return best
 }

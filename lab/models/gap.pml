@@ -31,6 +31,13 @@
 #define READ (2 * MESSAGE)
 #endif
 
+/* A lone replica leads as it starts, and cannot dial a standby. A dial that it refused is followed by a pause, which is half the usual downtime, a new link and a greeting. */
+#ifdef LONE
+#define FIND_LEADER (MESSAGE + DOWNTIME / 2 + HANDSHAKE + 2 * MESSAGE)
+#else
+#define FIND_LEADER (HANDSHAKE + MESSAGE)
+#endif
+
 /* The sums, less the two skews, which only move the expiries. */
 #define PAIR_GAP (3 * COMMIT + 2 * FAILOVER + 15 * MESSAGE)
 #ifdef STANDBY_CLAIMS
@@ -69,7 +76,7 @@ inline restart(n, downtime) {
 inline failOver(at) {
 	failed[at] = true; electing[at] = FAILOVER;
 	for (n : 0 .. NODES - 1) {
-		node[n].apart[at] = LATER(node[n].apart[at], FAILOVER + HANDSHAKE + MESSAGE);
+		node[n].apart[at] = LATER(node[n].apart[at], FAILOVER + FIND_LEADER);
 		if :: at == IN -> node[n].claiming = 0 :: else -> node[n].learning = READ fi
 	}
 	if :: at == OUT && stamped && !executed -> committing = FAILOVER :: else fi /* Its successor commits it. */

@@ -81,7 +81,7 @@ func ListingOf(c *config.Node, now protocol.Instant) (*protocol.Listing, error) 
 		}
 		listing.Pairs = append(listing.Pairs, protocol.Pair{
 			From: p.From, To: p.To, Num: p.Rate[0], Den: p.Rate[1], Fee: p.Fee, Firm: p.Firm.Duration,
-			Gap: c.Connector.Gap(in.Bounds(), out.Bounds()),
+			Gap: c.Connector.Gap(in, out, in.Bounds(), out.Bounds()),
 		})
 	}
 	return listing, nil
@@ -119,7 +119,7 @@ func (d *Desk) FollowBounds(now protocol.Instant, bounds Bounds) (news bool) {
 
 func (d *Desk) setGaps(bounds Bounds) (changed bool) {
 	for i, p := range d.listing.Pairs {
-		safe := d.config.Connector.Gap(bounds(p.From), bounds(p.To))
+		safe := d.config.Connector.Gap(d.config.Network.Ledger(p.From), d.config.Network.Ledger(p.To), bounds(p.From), bounds(p.To))
 		d.listing.Pairs[i].Gap, changed = safe, changed || safe != p.Gap
 	}
 	return changed
