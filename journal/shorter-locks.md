@@ -17,7 +17,9 @@ These are sums, and not measurements. `lab/models/gap.pml` holds with each, and 
 
 **A takeover nearly took the gain away.** It is a restart, so the standby dropped its links just when its claims were needed, and only the second of downtime would have come off the gap.
 The model's `TAKEOVER_STOPS_CLAIMS` shows that. A connector's waiting core therefore goes on beside the active one for over a gap.
-The simulator has one core to a machine, so it tries the short gap with standbys that only claim. `TestAConnectorGoesOnClaimingWhileItTakesOver` covers the overlap.
+The simulator runs both cores, in `TestSeedsInWhichAConnectorClaimsThroughItsTakeover`.
+
+**The short gap was too short beside a lone replica,** as [an independent trial](standbys.md#an-independent-trial) found. The sum has the new leader make the link, and no leader can dial a standby. That is [bug 1882](bugs/1882-short-gap-beside-a-lone-replica.md).
 
 **Why it is a setting.** The home ledger could tell a connector whether its partner stands by, and the gap could follow. But one ledger's lie could then cost money on two others, and each restart would change the price list.
 After a site is lost, the lone node's gap still covers its restart together with one failover, but not with two.

@@ -73,11 +73,40 @@ One case is left out on purpose. An atomic payment still goes unasked to a conne
 It found late refunds, a notary that was slow to come back, three local payments in universal mode while that notary was down, and a takeover of 2.13 s. It found nothing wrong with money, though 25 universal hops were lost beyond the bounds.
 **Seed 3 failed** on shared cores, by one refund that took 2.3 s where 2 are allowed. We did not find why. Its five takeovers with sound ledgers took 0.53 to 0.88 s.
 
+## An independent trial
+
+It found four ways for a connector to lose money. Three are fixed: [a home ledger that lies](bugs/1880-home-ledger-stops-a-connector.md), [prices that a waiting node did not check](bugs/1881-waiting-node-takes-any-price.md),
+and [the short gap beside a lone replica](bugs/1882-short-gap-beside-a-lone-replica.md). [A pair that one file lacks](bugs/1883-waiting-node-lacks-a-pair.md) is open.
+
+| Tried | Runs | Result |
+|---|---|---|
+| The short gap, with both leaders killed at the worst moments, and one replica each | 100 seeds | 37 lost. None does now. |
+| The same with three replicas each, through a takeover | 40 seeds | 2.3 s to spare, since failovers take about half their bound |
+| The long gap with no standby, one replica each, and the connector killed too | 100 seeds | 0.3 s to spare. For this the simulator's dial gave way to an accepted link, as a real one does. |
+| The short gap through takeovers, with random faults within the bounds | 300 seeds | No loss |
+| A bank's core behind each of two pairs, which were paused, killed and stopped at 300 orders a second | 1 | Each of 3,402 payments was posted once. |
+| Open Payments behind a balancer, through 24 losses of power under load | 1 | No grant or bill was exceeded. |
+| A token revoked just before a takeover, or 0.4 s before | 12 | It stayed revoked. |
+| A desk that calls both nodes, while a connector and a wallet had 10 takeovers | 1 | 2,125 transfers moved once each. Of 1,183 outcomes, 11 were posted twice under their IDs, and none more often. |
+| A key change that one node is not told of | 2 | It says that it is not ready, though not why. It takes over once it has the file. |
+| `run.py --standbys`, seeds 2 and 3, at loads of 100 to 300 on 32 cores | 1 each | Both **failed** by late atomic refunds, and by nothing else. |
+
+In seed 2 no connector logged a loss, so the 25 lost hops did not recur. Their record was not at hand.
+Its late refunds took 2.9 s in the case that we read. That was while a notary was catching up from an old disk, when refunds on every ledger took 1 to 3 s, so the delay seems to be the verdict's and no takeover's.
+Those of seed 3 came with no ledger or notary at fault, as the machine's load peaked. We did not find their cause.
+
+**Our own mistakes.** The first aimed test lost 69 of 100, but it had slowed the notaries too. A replica asks those the time before it leads, so its failover was beyond the bound. The test now checks that bound.
+Three of the 300 seeds failed at first, since the last check held on to the core of a node that was deposed just then. They now wait for each pair to come to rest, as the other seeds do.
+
+**Not in the sum.** A leader that both announces itself and answers a greeting says twice that it leads. The client then drops the answer to its first reading, which costs up to two messages.
+
+**Not tried.** Ranks after a real leap of a clock, a position's limits while both nodes are active, and what a woken wallet answers to a read. One-way cuts and restores were left to the existing seeds.
+
 ## The state of the design
 
 - Followers could begin to sound the active nodes while they wait for an election. That would take 0.35 s off the loss of a site.
 - A waiting connector gets every change of its accounts, and repeats each claim. We have not measured what that takes off the top rate. Idle, a pair cost its ledger's replicas some 17 ms of CPU a second, with a load balancer asking five times a second.
 - A connector's nodes do not share their records of parties, so everybody is a newcomer after a first takeover. Nothing checks that the two files agree.
 - Open offers are posted again after a takeover, and after a crash so are the last outcomes. They keep their IDs.
-- No test has a bank's core or Open Payments behind a pair. Their tests of restarts and paused twins cover the same code.
+- No lasting test has Open Payments or a desk behind a pair. Their tests of restarts and paused twins cover the same code.
 - A wallet that takes over waits 2 s if it can reach no other wallet and some peer is missing.

@@ -58,7 +58,10 @@ func (p *plot) drawShortGaps(paired bool) {
 	}
 	p.suspects = p.all(config.Notary)[:s.ledgers[0].trust.f]
 	p.drawFaults()
-	p.drawOrders()
+	if p.drawOrders(); paired {
+		p.runUntil(p.end)
+		p.checkPairs()
+	}
 }
 
 func (p *plot) drawPairs() *spec {
