@@ -218,7 +218,7 @@ inline restart() { restarts++; role[r] = STARTING; backers[r] = 0; forget(r) }
 #endif
 /* The disks that are lost are a minority of every roster, since a replica that is behind may go by any. A lone member's is spared once it is past. */
 #ifdef MINORITY_OF_PRESENT
-#define BINDS(set, past) !(past)
+#define BINDS(set, past) (!(past))
 #else
 #define BINDS(set, past) (SIZE(set) > 1 || !(past))
 #endif
