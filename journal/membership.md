@@ -78,3 +78,28 @@ We considered a command for the switch, which would keep a way back after the la
 
 The cases that a ledger must keep its nodes' names went with that rule, from `TestEntriesThatNoNodeTakes` and from the test of `relay check`.
 `TestALoneReplicaFindsDamageToItsLogAfterAPowerCut` damages byte 100 and not byte 40, which the mark moved into the log's first record of entries. Two tests expect the new IDs.
+
+## An independent trial
+
+Someone who wrote none of this read the rules, and aimed at where they meet a restore, an upgrade and a failed change. That found four bugs, which are fixed. Random faults found none of them.
+
+| Bug | What happened |
+|---|---|
+| [1840](bugs/1840-voters-left-behind.md) | After a restore at a follower, the old voters came back, and two leaders confirmed changes. |
+| [1841](bugs/1841-upgraded-disk-guesses-members.md) | An upgraded replica took its members from a changed entry, and lost two confirmed issues. |
+| [1842](bugs/1842-overwritten-record-holds-starts.md) | A record that was never committed stopped a ledger whose three voters were sound. |
+| [1843](bugs/1843-shrinks-to-a-follower.md) | A ledger shrank to one replica that was to lose its vote. |
+
+| Also tried | Result |
+|---|---|
+| The 17 deep searches of `roster.pml` | All are as expected. `MINORITY_OF_PRESENT` did not compile until it was given brackets. |
+| A harsher storm: spares called on, one-way cuts, torn writes, handovers, directories 8 s apart, and a removed replica that is left running and listed again | 90 seeds passed, as did 90 of the first storm. |
+| Twelve power cuts with torn writes in each run, of the log and checkpoints, of segments, and of a history that spills | 300 runs passed. |
+| `lab/check/run.py --members`, seed 1 | It failed `busy_only_for_the_busy`, on a tree from before 24c26c46 changed that refusal. |
+| Seed 2, with a horizon of 3 s | It failed two limits of time, which is [bug 1844](bugs/1844-slow-copy-under-a-short-horizon.md). One of its 92 lies was not caught, and we did not find out why. |
+| Seed 3, and seed 4 with that horizon | Both passed. The four runs had 44 changes of voters and 24,362 paid orders, and broke no rule about money or answers' truth. |
+
+One promise is weaker than at 701b10d5, where a restore took in every replica: old voters that cannot reach a restored ledger can still serve a caller that has no heads.
+
+The fixes for 1840 and 1842 only keep a replica out, or repeat a record, and are not in the model.
+We did not try a paused twin during a change on real processes, a restore while a record is pending, or the belt under power cuts. The gate had only its own tests.
