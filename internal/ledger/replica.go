@@ -51,6 +51,7 @@ type Replica struct {
 	informed  bool   // Its directory has been found to have every firm that the wallet knows.
 	// appliedTicks counts from this process's first entry, and so says for how long the ledger has surely had a leader.
 	appliedTicks int
+	toldHalt     bool
 	revokedHeads uint64  // How many it has been shown, and lacked.
 	leader       *leader // Nil unless this replica leads.
 	favoured     []node.Favour
@@ -223,6 +224,7 @@ func (r *Replica) Step(now protocol.Instant, from string, input any) {
 		r.strain = m
 	case node.Tick:
 		r.appliedTicks += min(r.appliedTicks, 1)
+		r.tellHalt()
 		r.favourPayees()
 	case space.Reading:
 		r.readSpace(m)
@@ -359,13 +361,19 @@ type machine struct{ *Replica }
 
 func (m machine) Apply(at raftlog.Position, data []byte) {
 	m.appliedTicks = max(m.appliedTicks, 1)
-	before := m.book.History().Halted()
 	if m.leader == nil || !m.leader.apply(at, data) {
 		m.applyEntry(at.Index, data)
 	}
-	if halt := m.book.History().Halted(); halt != before && halt != nil {
+	m.tellHalt()
+}
+
+// tellHalt logs one once, whether it came in an entry, a checkpoint or a copy.
+func (r *Replica) tellHalt() {
+	halt := r.book.History().Halted()
+	if halt != nil && !r.toldHalt {
 		slog.Error(errHalted(halt).Error())
 	}
+	r.toldHalt = halt != nil
 }
 
 // applyEntry returns the entry, or nil if there is nothing in it for the book.
