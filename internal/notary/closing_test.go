@@ -502,6 +502,24 @@ func TestAnIdleCommitteeRetiresAndCannotBeFoundedAgain(t *testing.T) {
 	}
 }
 
+// A wallet remembers only a notary's last answer, and counts from the first committee each time.
+func TestOneAnswerNamesEveryRetiredCommitteeOfTheSameMembers(t *testing.T) {
+	const generations = 300
+	m, disk, ended := newUnfounded(t, 4), memstore.New(), 0
+	for c, i := m.committee, 0; i < generations; c.Founded, i = c.Founded.Add(time.Hour), i+1 {
+		disk.Write(store.Change{Key: store.Retired.Key(c.ID()), Value: wire.Encode(&protocol.Charter{Committee: c})})
+	}
+	m.start(0, disk)
+	m.heard = func(from string, message wire.Value) {
+		if answer, ok := message.(*protocol.Charters); ok && from == "n0" {
+			ended = len(answer.Ended)
+		}
+	}
+	if m.found(); ended != generations {
+		t.Errorf("it names %d", ended)
+	}
+}
+
 func TestAMemberThatWasAwayLearnsThatItsCommitteeHasRetired(t *testing.T) {
 	a := newAging(t, 4)
 	a.members[3].core = nil // Its links do not end, as if the others had another committee in use.

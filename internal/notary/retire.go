@@ -194,11 +194,10 @@ func (n *Notary) tellRetired(name string, wanted func(*protocol.Committee) bool)
 
 // refuseRetired tells a wallet that a committee is over, as are any later ones with its members, so that it asks for the next.
 func (n *Notary) refuseRetired(wallet string, c *protocol.Committee) {
-	const most = 256
 	m := n.charters(wallet)
 	m.Ended = append(m.Ended, c.ID())
 	for _, old := range n.retired.charters {
-		if old.Committee.Founded > c.Founded && slices.Equal(old.Committee.Members, c.Members) && len(m.Ended) < most {
+		if old.Committee.Founded > c.Founded && slices.Equal(old.Committee.Members, c.Members) {
 			m.Ended = append(m.Ended, old.Committee.ID())
 		}
 	}
