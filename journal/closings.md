@@ -49,7 +49,7 @@ A backup has the closings and the seats, and no store. The store is now minutes 
 ## Spreading the load
 
 Each committee sends every ledger its own votes, so a second one costs CPU until the first is full. Two that share members share no work, and Meridian's ten notaries cannot make two committees of seven.
-So wallets spread only on the notaries' word, only over committees with no member in common, and by receiving ledger, which keeps batches whole. **Only unit tests have run this,** since one machine cannot load a committee of `regional`. The threshold of 6,000 a second comes from about 55 µs a payment at each member.
+So wallets spread only on the notaries' word, only over committees with no member in common, and by receiving ledger, which keeps batches whole. **Only unit tests and [one trial](#an-independent-trial) with a lower threshold have run this,** since one machine cannot load a committee of `regional`. The threshold of 6,000 a second comes from about 55 µs a payment at each member.
 
 ## A notary that is dead or frozen
 
@@ -86,3 +86,19 @@ A tree for each ledger was not built. By our sum it saves a small ledger a third
 
 `TestWalletsAreNotShownAWoundUpCommittee` became `TestWalletsAreToldThatACommitteeIsWoundUp` and `TestAWalletLeavesACommitteeThatMoreThanFMembersSayHasEnded`.
 Two tests of hostile foundings now wait 23 hours and not 24, since idle seats are then freed, and they would pass whatever the rule.
+
+## An independent trial
+
+A tester who wrote none of this got two verdicts for one payment, where closings meet a forked log ([bug 1820](bugs/1820-close-taken-to-another-branch.md)). No model joins those two even now.
+It also found bugs [1821](bugs/1821-signed-crashes-an-origin.md), [1822](bugs/1822-verify-meets-a-renamed-file.md) and [1823](bugs/1823-no-successor-after-256-retirements.md). All four are fixed.
+
+**The tests of closings did not hold the rule.** `TestNoDeadlineIsClosedWhileTheLogLacksAYes` passed with its rule taken out, since members close only where there is a verdict, and it had none. All of them passed with votes allowed after a `Close`. Each of those changes now fails a test.
+
+| On real processes, one run each | Result |
+|---|---|
+| The outside check, seed 1820, with 150 s of faults and a horizon of 4 s | It first stopped at bug 1822, unjudged. With the fix it passed: 7,072 paid, and 684 closings. |
+| A ledger restored after 40 s, with that horizon | Passed. Three of its escrows were refunded by gaps. |
+| The last release holds 12 escrows, and decides 8 while the sender's ledger is dead. Upgraded notaries close those pages, all lose their folders, and one is restored from its backup. | It alone settled all 12 rightly. Receipts from before and after verify. |
+| `corridor` at 3.6 million an hour for 330 s, with nine notaries that are built to be loaded at 300 answers a second. One after another has an empty disk, an old disk, a clock an hour ahead, lies, or loses power. | No breach. Wallets founded a second committee after 20 s and used both, and replaced the one with the dead member. **It missed its marks:** 83.5% were paid, and the rest refused. |
+
+That last run shared a machine whose load was near 200. Its nodes had 0.9 to 1.3 cores in the slow spells and about 1.7 otherwise, and two of the three spells began before any fault. That suggests the machine, and does not prove it. The real threshold of 6,000 is still untried, as are forks and windings up on real processes.

@@ -77,6 +77,9 @@ It makes the origin's claims in one step. If one of those ledgers is down past i
 **What remains.** If the wallet dies with its ledger, every copy of the signature may be gone. What is left is then the same, byte for byte, as if the receiver had never answered, so no rule can pay the one and refund the other.
 The restore names its window, as for a payment with no hop left. The signatures are sent once, so an origin that is away misses them, and an idle wallet may notice a silent loss too late.
 
+**An independent trial** had a wallet decline a payment of four hops and yet send `Signed`, at 60 moments in the simulator. No connector lost. But the sender can be charged, and told `paid`, while the last hop is refunded and a connector keeps the money.
+That used to take the connector's help. The signature also reached a standby that had taken over. It crashed an origin that had lost part of its directory ([bug 1821](bugs/1821-signed-crashes-an-origin.md)).
+
 ## Where the fixes meet
 
 The fixes of bugs 1001, 1251, 1258, 1259 and 1340 were attacked together, by a random search in the simulator that is not kept. Each run had one universal payment over three to five ledgers, each lost with even chance, with its own backup and an outage of up to 40 s.
