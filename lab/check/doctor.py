@@ -29,9 +29,9 @@ def payment_lies(r):
     aborted, onward = escrow(r, "atomic", "refunded"), r.onward[universal["id"]]
     seal, paid = atomic["proof"]["seal"], event(r, "paid")["payment"]
     pay = call(r, "pay", where=lambda c: len(r.pays[c["body"]["key"]]) == len(r.orders[c["body"]["key"]]["versions"]) == 1
-               and r.outcome(c["body"]["key"]) == "paid" and c["body"]["mode"] == "atomic" and len(c["answer"].get("hops", [])) > 1)
+               and not r.batched.get(c["body"]["key"]) and r.outcome(c["body"]["key"]) == "paid" and c["body"]["mode"] == "atomic" and len(c["answer"].get("hops", [])) > 1)
     order, first = pay["body"], r.attempts[pay["body"]["key"]][-1]
-    batched = next(key for key, calls in r.batched.items() if len(calls) == 1 and r.outcome(key) == "paid")
+    batched = next(key for key, calls in r.batched.items() if len(calls) == 1 and not r.pays[key] and r.outcome(key) == "paid")
     accept = next(c for (kind, id), calls in list(r.answers.items()) for c in calls
                   if (kind, c["status"], len(calls)) == ("accept", 200, 1) and not r.answers["decline", id] and not r.maybe_automatic(r.last[id])
                   and (r.last[id]["state"], r.last[id]["terms"]["mode"]) == ("executed", "atomic") and c["got"] + P.TIMELY < r.last[id]["terms"]["deadline"])
