@@ -31,11 +31,13 @@ func TestAHomeLedgerCannotKeepAConnectorRestarting(t *testing.T) {
 				p.takeOver(5)
 				p.tell("A/0", &protocol.Outranked{Rank: 70})
 			}
+			p.mu.Lock()
 			for _, s := range p.spells {
 				if s.ctx.Err() == nil {
 					lived[s] += 10 * time.Millisecond
 				}
 			}
+			p.mu.Unlock()
 			time.Sleep(10 * time.Millisecond)
 			synctest.Wait()
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -36,6 +37,7 @@ func (s *spell) Step(now protocol.Instant, from string, input any) {
 
 // A process is the second node of the connector C, which trades from A to B and not on X.
 type process struct {
+	mu     sync.Mutex // A timer may begin a spell.
 	spells []*spell
 	err    error
 }
@@ -65,7 +67,9 @@ func startAs(t *testing.T, c *config.Node) *process {
 		p.err = standby.Run(t.Context(), c, node.World{}, func(ctx context.Context, c *config.Node, world node.World) error {
 			s := &spell{ctx: ctx, config: c}
 			s.ledgers = ledgerclient.NewSet(c.Network, &s.out)
+			p.mu.Lock()
 			s.duty, p.spells = world.Duty(s, s), append(p.spells, s)
+			p.mu.Unlock()
 			s.duty.Ready(1)
 			<-ctx.Done()
 			return nil
