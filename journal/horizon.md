@@ -87,3 +87,36 @@ The first 1,020 seeds of `sim --horizon` passed, and 449 of 450 with `--restore`
 - Bugs [1701](bugs/1701-a-one-way-wallet-reads-the-archive-at-each-start.md), [1702](bugs/1702-a-time-that-was-set-back-holds-the-floor.md) and [1703](bugs/1703-a-lost-volume-has-no-way-round.md).
 
 No test was deleted or replaced.
+
+## An independent trial
+
+Somebody who had written none of this read each caller of a slot or of history, asking whether it could take "forgotten" for "empty". Reading found more than the runs did.
+
+| Bug | What went wrong | State |
+|---|---|---|
+| [1860](bugs/1860-a-paid-order-is-found-as-refunded.md) | An order that paid at its second attempt was closed as refunded, if its key was dated ahead. | fixed |
+| [1861](bugs/1861-a-far-expiry-outlasts-its-record.md) | A connector's escrow that expired beyond the horizon was paid twice. | fixed |
+| [1862](bugs/1862-a-quiet-export-closes-at-zero.md) | The export of a quiet period closed at the cursor 0. | fixed |
+| [1863](bugs/1863-an-old-transfer-lacks-funds.md) | A desk's old transfer was told that it lacked funds. | fixed |
+| [1864](bugs/1864-a-record-out-of-reach-is-taken-for-none.md) | An incoming payment whose record is out of reach is judged afresh. | open |
+| [1865](bugs/1865-a-halt-is-not-logged-after-a-restart.md) | A halt was not logged after a restart. | fixed |
+
+`orders.pml` has no marks, digests or archive, so `floor.pml` now models those. It was written after the first two bugs were found, and fails with either.
+
+| Run | Result |
+|---|---|
+| `run.py --seed 1860 --horizon 3 --standbys`, 60 s | It passed, with 6,095 paid. |
+| `setbacks.py --seed 1862`, `restore:B:2:live`, a horizon of 3 s | It passed. |
+| `--seed 1864`, `restore:B+C:20` | It failed by bug 1865, and passed once that was fixed. |
+| `--seed 1861`, `restore:B:40` | **It failed on time alone:** 78 refunds were over 2 s late, and 12 of them over 5 s. It was not run again. |
+| `corridor` at 0.3 and 1.5 million an hour, a horizon of 8 s, and the middle ledger dead for 45 s | All 31,668 orders were told an outcome. Before the leader's word for a void, such a run had left 1,879 untold. The audit's only breach was the escrows held through the outage, 9 and 22. |
+| `sim --horizon` from the seed 186000, and with `--restore` | 63 and 60 seeds, with no failure seen. |
+| 220 copies of a real archive, each with a file changed, cut, lengthened, removed or added, or a volume removed, swapped, renamed or taken from another ledger | `relay archive verify` refused every one. |
+| Three replicas whose horizons differ and change, with power cuts, lost disks, leaps of up to two days, and volumes moved away and back | In 60 seeds no transfer paid twice, and the history was whole. |
+| A lone replica, restored twice beside its old archive | In 60 seeds the history was right, and the archive verified. |
+
+In the run that was late, all three committees were late together, for 32 s, from half a minute after the ledger had opened. Meanwhile calls that need a commit took some five times as long, and quotes were quicker than before.
+That points to the machine's disk, which other work shared, but we have not shown it.
+
+We did not try a folder of 701b10d5 under a short horizon, a follower's copy as segments leave, or Open Payments, payrolls and a bank beyond the horizon. For the last three we only read the code.
+With a horizon under two hours, an upgraded ledger may forget an escrow from before its first mark while that has yet to expire. Bugs 1700 to 1703 are still open.
