@@ -166,6 +166,11 @@ func (a *audit) checkReplicas() {
 				ask(replica, &protocol.Export{After: a.ledgers.Of(replica.Ledger).Cursor()}, func(rest *protocol.Page) bool {
 					if !rest.More && !slices.ContainsFunc(rest.Escrows, func(e protocol.Escrow) bool { return !e.IsRecord() }) {
 						unshown[place{replica.Ledger, rest.Next}] = true
+						if slices.ContainsFunc(a.shown, func(e *entry) bool { // A ledger leaves a cursor unused after a payment between two customers.
+							return e.ledger == replica.Ledger && e.Cursor == m.Cursor-1 && e.Terms.Mode != protocol.Plain && a.named[e.Payer] == nil && a.named[e.Payee] == nil
+						}) {
+							unshown[place{replica.Ledger, m.Cursor}] = true
+						}
 					}
 					return true
 				})
