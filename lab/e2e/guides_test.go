@@ -338,8 +338,8 @@ func (t reader) endpointsServeTheirOperator(paid uint64) {
 			t.Errorf("an alert uses %s, which no node has", name)
 		}
 	}
-	// A replica cannot rejoin while another is down: it is healthy, and not ready.
-	t.run("relay admin stop kenya.c/node.toml")
+	// A replica cannot rejoin while another voter is down: it is healthy, and not ready. kenya.b may have been demoted by now.
+	t.run("relay admin stop kenya.a/node.toml && relay admin stop kenya.c/node.toml")
 	t.start("relay ledger kenya.c/node.toml", "starting")
 	t.await("relay admin status kenya.c/node.toml", `"ready": false`)
 	healthy, _ := get(t.admin("kenya.c").URL+"/healthz", "")
