@@ -88,6 +88,7 @@ and [the short gap beside a lone replica](bugs/1882-short-gap-beside-a-lone-repl
 | Open Payments behind a balancer, through 24 losses of power under load | 1 | No grant or bill was exceeded. |
 | A token revoked just before a takeover, or 0.4 s before | 12 | It stayed revoked. |
 | A desk that calls both nodes, while a connector and a wallet had 10 takeovers | 1 | 2,125 transfers moved once each. Of 1,183 outcomes, 11 were posted twice under their IDs, and none more often. |
+| A paused wallet wakes to calls that read, or accept an offer which its successor has declined | 5 | It answered none of 300, and each payment was refunded. |
 | A key change that one node is not told of | 2 | It says that it is not ready, though not why. It takes over once it has the file. |
 | `run.py --standbys`, seeds 2 and 3, at loads of 100 to 300 on 32 cores | 1 each | Both **failed** by late atomic refunds, and by nothing else. |
 
@@ -100,7 +101,7 @@ Three of the 300 seeds failed at first, since the last check held on to the core
 
 **Not in the sum.** A leader that both announces itself and answers a greeting says twice that it leads. The client then drops the answer to its first reading, which costs up to two messages.
 
-**Not tried.** Ranks after a real leap of a clock, a position's limits while both nodes are active, and what a woken wallet answers to a read. One-way cuts and restores were left to the existing seeds.
+**Not tried.** Ranks after a real leap of a clock, and a position's limits while both nodes are active. One-way cuts and restores were left to the existing seeds.
 
 ## The state of the design
 
