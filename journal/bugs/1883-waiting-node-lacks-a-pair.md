@@ -1,14 +1,17 @@
 # 1883. While its home ledger is down, a connector's waiting node does not claim on a ledger that its file lacks
 
-- State: open
+- State: fixed
 - Class: A
 - Takes: an operator's act
 - Found by: a tester of standbys
-- Tests: none
+- Tests: `TestAWaitingNodeClaimsOnAPairThatItsFileLacksWhileItsHomeIsDown`
 
 **How it showed.** In the simulator, a connector traded from A to B, and only its active node's file named B. Its home ledger, the sender's wallet and the active node were then killed, with a universal payment under way. The receiver accepted, and the connector lost the payment.
 With the home ledger up, the waiting node took over and claimed in time. The guides say to add a pair to both files.
 
 **Cause.** A waiting node watches only the ledgers of its own pairs, and looks at the rest when it takes over. That is [bug 260](260-standby-misses-added-pair.md) again, for a standby that cannot take over.
 
-**What would mend it.** It could watch every ledger, as a standby that only claims does, but each connector would then sound every replica in the network. Better, the active node could withhold a pair until its partner has it too.
+**The fix.** A waiting node watches every ledger once its home has been away for longer than that ledger's bounds allow. To do so always would have each connector sound every replica in the network.
+
+**What remains.** On such a pair, that wait is time in which nobody claims. It fits the short gap by itself, but not with two more failovers, and a node that has never reached its home does not look.
+So `standby_claims` is still a promise that both files have every pair. The active node could enforce that, by withholding a pair until its partner has it.
