@@ -149,6 +149,8 @@ func declare(s *spec, l line) {
 		}
 	case "roomless": // Connectors do not tell their room, so every payment is proposed.
 		s.roomless = true
+	case "crowded": // Each ledger has a thousand more customers.
+		s.crowd = 1000
 	case "sleepy": // Wallets link only to the peers in use.
 		s.sleepy = true
 	case "automatic": // Every account accepts automatically, until it chooses otherwise.
