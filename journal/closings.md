@@ -102,3 +102,6 @@ It also found bugs [1821](bugs/1821-signed-crashes-an-origin.md), [1822](bugs/18
 | `corridor` at 3.6 million an hour for 330 s, with nine notaries that are built to be loaded at 300 answers a second. One after another has an empty disk, an old disk, a clock an hour ahead, lies, or loses power. | No breach. Wallets founded a second committee after 20 s and used both, and replaced the one with the dead member. **It missed its marks:** 83.5% were paid, and the rest refused. |
 
 That last run shared a machine whose load was near 200. Its nodes had 0.9 to 1.3 cores in the slow spells and about 1.7 otherwise, and two of the three spells began before any fault. That suggests the machine, and does not prove it. The real threshold of 6,000 is still untried, as are forks and windings up on real processes.
+
+**A notary's hot disk and memory stay flat.** `corridor` ran at that rate for 450 s, with no faults and a horizon of 20 s. From 150 s on, the two notaries that we read had stores of 43 to 49 MB, 1.6 MB of closings at hand, and 110 to 140 MB of memory. An archive grew by 104 bytes a payment.
+In the first 81 s, while tests were compiled on the same cores, 2,949 of its 450,000 payments went unpaid, which is more than its mark allows.
