@@ -11,6 +11,6 @@
 - "A loss is reported": a connector logs that a restored ledger lists a break for it, which is true. The hop is put back 9 s after it was listed, and the connector waits only 5. It used to count those from the ledger's opening alone, and four seeds failed.
 - "An honest connector is whole": a wallet lists an `undelivered` break just after the audit has settled the others, and the audit does not look again.
 
-The audit now takes a report for true if the ledgers show that the connector was paid only after it. With that, 4,200 seeds passed, and none showed the second case.
+We tried having the audit take a report for true if the connector was paid only after it, and 4,200 seeds then passed. A reviewer found that this only excuses the symptom, so it was undone.
 
 **What would fix it.** Log that a break has mended, and take it off the count of losses.

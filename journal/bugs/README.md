@@ -139,7 +139,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [206](206-uncounted-pause.md) | D | A ledger of one replica stays down for a sixtieth of a pause that its machine did not count | a tester of the promises | fixed | `TestALoneReplicaServesAtOnceAfterAPauseThatItsMachineMissed` |
 | [207](207-second-batch-busy.md) | E | A customer's single order is told `busy` because another customer's batch is open under the provider's token | a tester of the promises | fixed | `TestOnlyALargeBatchIsRefusedUnread` |
 | [208](208-dust-accepted-by-hand.md) | B | Dust with long consents that is accepted through the API makes a wallet deliver other customers' timely accepts too late | a tester of the fix of bug 71 | fixed | `TestDustThatIsAcceptedByHandCostsNobodyElseAPayment` |
-| [209](209-starved-wallet-sheds-quiet-customers.md) | E | A starved wallet tells quiet customers that it is `busy`, and not only those that send a lot | a tester of the promises | **open** | `TestAStarvedWalletNeverTellsAQuietCustomerThatItIsBusy` |
+| [209](209-starved-wallet-sheds-quiet-customers.md) | E | A starved wallet tells quiet customers that it is `busy`, and not only those that send a lot | a tester of the promises | fixed | `TestAStarvedWalletNeverTellsAQuietCustomerThatItIsBusy` |
 | [210](210-ledger-dropped-and-disk-lost.md) | A | A connector that loses its disk, and starts with a file that lacks one of its ledgers, misses a claim | a developer of the connector | fixed | `TestAForwardedEscrowIsClaimedThoughItsLedgerAndTheDiskAreGone` |
 | [220](220-cheat-gets-no-turn.md) | E | A notary that misses one turn is skipped for a minute, so a test of a cheating one fails now and then | the opening review | fixed | `TestAMemberThatWasAwayOnceSoonHasTurnsAgain` |
 | [221](221-backlog-stretches-faulty-turns.md) | E | In a flood, two faulty notaries of seven can hold up refunds for more than 2 s | a developer of the notaries' log | fixed | `TestTwoFaultyProposersCannotHoldUpABackloggedLog` |
@@ -253,7 +253,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [407](407-limits-capped-at-one-payment.md) | E | On a ledger with many decimal places, one large payment fills a connector's limits | a developer of the connector | fixed | `TestSharesArePercentagesOfMoreThanOnePaymentCanMove` |
 | [410](410-all-members-halted.md) | A | If a bug in the consensus engine halts all of a committee's members, it no longer certifies the verdicts that it has filed | a review of the known gaps | fixed | `TestACommitteeWhoseMembersHaveAllHaltedCanSettleItsPayments` |
 | [411](411-bars-used-up.md) | E | Hostile wallets can use up a ledger's bars, so that others' stalled payments stay locked until their deadlines | a review of the known gaps | fixed | `TestWalletsShareTheLedgersBars` |
-| [412](412-congestion-unnoticed.md) | E | Wallets go on admitting payments into a congested network, until most miss their deadlines | a review of the known gaps | **open** | `TestACongestedNetworkKeepsThoseLetInPrompt` |
+| [412](412-congestion-unnoticed.md) | E | Wallets go on admitting payments into a congested network, until most miss their deadlines | a review of the known gaps | fixed | `TestACongestedNetworkKeepsThoseLetInPrompt` |
 | [413](413-connection-flood.md) | E | A stranger's tens of thousands of connections a second delay a wallet's other new connections by seconds | a review of the known gaps | **open** | `TestTensOfThousandsOfNewConnectionsDelayNobodyElses` |
 | [414](414-flood-on-two-cores.md) | E | When notaries share too few cores, a flood of made-up payments makes refunds seconds late | a review of the known gaps | **open** | `TestMadeUpPaymentsDelayNobodyOnTwoCores` |
 | [415](415-dust-delays-list-of-offers.md) | E | Dust from a dozen accounts at six wallets delays a merchant that lists its offers | a review of the known gaps | **open** | `TestDustFromSixWalletsDoesNotDelayAMerchantThatListsItsOffers` |
@@ -274,7 +274,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [441](441-short-disk-blames-connector.md) | B | When a ledger is short of space, senders blame the honest connector | a tester of the ledger | fixed | `TestAConnectorIsNotBlamedForALedgerThatHasNoSpace` |
 | [442](442-error-for-space-uses-key.md) | E | An order that gets only the error `disk_full` can use up its key | a tester of the ledger | fixed | `TestAnOrderThatGetsAnErrorForSpaceDoesNotUseUpItsKey` |
 | [443](443-floor-holds-up-held-payments.md) | E | A ledger that is short of space keeps a held payment from being offered, and a refunded order from ending | a review of the fix of bug 350 | fixed | `TestALedgerAtItsFloorTakesWhatAHeldPaymentNeeds` |
-| [444](444-one-customer-uses-up-the-space.md) | D | One customer's dust can use up a ledger's disks, and everybody's new work is then refused | a review of the fix of bug 350 | **open** | `TestOneCustomersDustLeavesSpaceForTheOthers` |
+| [444](444-one-customer-uses-up-the-space.md) | D | One customer's dust can use up a ledger's disks, and everybody's new work is then refused | a review of the fix of bug 350 | fixed | `TestOneCustomersDustLeavesSpaceForTheOthers` |
 | [445](445-rebuilds-starve-a-slow-node.md) | D | With a very large directory, a node that is short of CPU does little but rebuild it | a test that failed on a busy machine | fixed | `TestALargeDirectoryIsRebuiltAsideAndPaysForItsTime` |
 | [450](450-cursor-passes-untold-outcomes.md) | B | A stream's cursor passes outcomes that it has not told, so a client that resumes never hears of them | a tester of the clients | fixed | `TestNoEventsCursorPassesAChangeThatIsYetToBeTold` |
 | [451](451-thief-plants-a-record.md) | C | A thief that left a record before its key was revoked can pay in another's name afterwards | a tester of the clients | fixed | `TestARecordThatIsOlderThanItsEscrowProvesNothing` |
@@ -312,7 +312,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [511](511-limit-after-restore-and-old-disk.md) | B | After a restore of the ledger and an old disk of the wallet, a grant can spend more than its limit | a tester of the fixes | fixed | `TestALimitOutlivesARestoreAndAnOldDisk` |
 | [512](512-outage-until-the-expiry.md) | B | A connector that misses its claim because a ledger is down until about the expiry is blamed for it | a review of the known gaps | fixed | `TestAConnectorIsNotBlamedForAnOutageThatEndsAtTheExpiry` |
 | [513](513-new-leader-forgets-refused-void.md) | B | If a ledger's shortage of space ends and its leader changes before the wallet looks, an honest connector is blamed | a review of the known gaps | fixed | `TestANewLeaderShowsThatItCannotKnowWhatAConnectorWasRefused` |
-| [514](514-five-wallets-take-every-seat.md) | E | Five hostile wallets can take all of a notary's seats for good, so that it joins no new committee until its operator raises the limit | a review of the known gaps | **open** | `TestFiveWalletsCannotTakeAllOfANotarysSeatsForGood` |
+| [514](514-five-wallets-take-every-seat.md) | E | Five hostile wallets can take all of a notary's seats for good, so that it joins no new committee until its operator raises the limit | a review of the known gaps | fixed | `TestFiveWalletsCannotTakeAllOfANotarysSeatsForGood` |
 | [515](515-never-paid-wallet-believes-forgery.md) | B | A wallet that has never been paid, and has lost its disk, lists a forgery made with its stolen key as a payment | a review of the known gaps | fixed | `TestAWalletThatBeganOnAnEmptyLedgerBelievesNoForgeryAfterLosingItsDisk` |
 | [516](516-rollback-and-theft-rewrite-history.md) | B | Payments that were received during a rollback change in history at the next upgrade, if a theft of a key that covers them was reported | a review of the known gaps | fixed | `TestTheUnrecordedHistoryIsFixedOnceAtTheUpgrade` |
 | [517](517-old-note-after-time-put-back.md) | B | An old disk of the wallet can undo a customer's choice about `auto-accept`, after a restore that also put the ledger's time back | a review of the known gaps | fixed | `TestNoWithdrawnChoiceComesBackToLifeInANewEra` |
@@ -529,7 +529,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [902](902-revocation-while-the-ledger-is-down.md) | E | A token without consent cannot be revoked while the ledger is down | a tester of the fixes | fixed | `TestATokenWithoutConsentEndsThoughTheLedgerIsDown` |
 | [905](905-replay-crosses-a-skip.md) | B | A stream that is resumed while its ledger is being recovered can pass the skip before it tells of the tail | a tester of the fix of bug 662 | fixed | `TestAStreamThatWaitsOutARestoreMissesNothing` |
 | [906](906-loss-outlives-a-later-backup.md) | B | A connector's earnings keep a loss after a later backup has brought back the escrow that paid it | a tester of the fix of bug 836 | fixed | `TestABackupOfAnAbandonedEraIsRefused` |
-| [907](907-one-event-at-a-time.md) | D | A provider that takes only one event at each call of the stream never gets past a payment between two of its customers | a tester of the fixes | **open** | `TestAStreamGetsPastAnIncomingPaymentAnEventAtATime` |
+| [907](907-one-event-at-a-time.md) | D | A provider that takes only one event at each call of the stream never gets past a payment between two of its customers | a tester of the fixes | fixed | `TestAStreamGetsPastAnIncomingPaymentAnEventAtATime` |
 | [908](908-brought-back-after-its-slot-was-reused.md) | B | A connector's earnings leave out a payment that later backups bring back after another has used its slot | the developer of the fix of bug 906 | fixed | `TestAConnectorsEarningsStartAgainInANewEra` |
 | [911](911-unmade-payouts-crowd-out-real-ones.md) | E | Payouts that were never made push real ones out of a connector's memory, so it logs fewer lost ones than its guide says | a tester of the fix of bug 886 | fixed | `TestLedgersReconcileUnderLoad` |
 | [915](915-anchor-search-holds-up-open-payments.md) | E | At a wallet that watches many named accounts, Open Payments is down for half a minute after each start | a tester of the fixes | fixed | `TestNoAnswerChangesWhenADiskIsDeletedOrGoesBack` |
@@ -574,6 +574,8 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [1001](1001-two-middle-ledgers-restored.md) | A | If two middle ledgers are restored under a universal payment in flight, its hops there may not be put back, and the operator pays | the outside check, in CI | fixed | `TestALostHopThatWasPreparedAgainAndHandedBackIsPutBack` |
 | [1002](1002-settle-hangs-on-a-payment-under-way.md) | D | Settling a break whose payment is still under way never ends | the simulator | fixed | `TestRestoreSeeds` |
 | [1003](1003-a-loss-that-mends.md) | E | After a restore, a connector may log a loss that then mends, and a wallet may list a break late | the simulator, in 2 of 3,000 seeds | **open** |  |
+| [1004](1004-paid-before-the-signature-had-left.md) | A | A receiver that was told `paid` just before its ledger was lost is not paid after the restore, though the first hop is left | the outside check, in CI | fixed | `TestAReceiverThatWasToldOfAPaymentKeepsItWhileAnyHopIsLeft` |
+| [1005](1005-a-forgotten-claim-is-called-a-loss.md) | E | A connector that is cut off for a whole horizon may log a loss for a claim that was paid | the simulator, in 1 of 2,000 seeds with `--horizon` | **open** |  |
 | [1080](1080-rows-are-all-in-memory.md) | E | A wallet's start and its memory grow with its rows, and Open Payments stops when those reach 4 GiB | a developer of the wallet | **open** |  |
 | [1100](1100-paid-records-fill-the-rows.md) | D | Open Payments keeps every outgoing payment and paid bill in the wallet's rows for good, and they can fill its quota | a developer, by reading | **open** |  |
 | [1101](1101-bill-waits-for-a-long-round.md) | E | On a starved wallet, an acceptance of a payment to a bill waits for the wallet's round | a developer | **open** | `TestAnAcceptanceForABillDoesNotWaitForALongRound` |
@@ -620,7 +622,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [1305](1305-line-collapses-in-use.md) | A | A connector loses a claim if its line collapses while it is in heavy use | a tester of claims on a line | fixed | `TestAClaimCrossesALineThatCollapsesInHeavyUse` |
 | [1306](1306-dials-keep-a-line-full.md) | A | Dials keep a slow line full, so that none is answered in time, and a connector loses its claim | a tester of claims on a line | fixed | `TestALinkIsMadeThoughEveryAnswerIsLaterThanADialWaits` |
 | [1307](1307-long-gap-overfills-a-line.md) | A | A long gap lets a connector take on more claims than its line has time for | a tester of claims on a line | fixed | `TestALongerGapGivesALineNoMoreClaims` |
-| [1308](1308-status-hides-a-moved-disk.md) | E | After a network's folder is moved, `relay up --only` and `relay status` do not say why its replicas wait | a tester of bound disks | **open** |  |
+| [1308](1308-status-hides-a-moved-disk.md) | E | After a network's folder is moved, `relay up --only` and `relay status` do not say why its replicas wait | a tester of bound disks | fixed | `TestStatusSaysWhyAReplicaWaits` |
 | [1320](1320-losing-branch-rewrites-a-vote.md) | A | A branch that has lost rewrites a member's observation, and a winding up then contradicts a fast seal | an independent tester of winding up and the lone replica's clock | fixed | `TestABranchThatLosesCannotChangeWhatAMemberHasVotedOn` |
 | [1321](1321-sealed-ruling-and-a-lost-disk.md) | A | After a ruling has its seal, one lost disk leaves the payment half done for good | an independent tester of winding up and the lone replica's clock | fixed | `TestARulingThatHasASealOutlivesALostDisk` |
 | [1322](1322-may-stop-ignores-a-wound-up-committee.md) | B | `may-stop` lets the members of a wound-up committee be wiped one after another | an independent tester of winding up and the lone replica's clock | fixed | `TestAMemberOfAWoundUpCommitteeMayStopOnlyIfAQuorumOfStoresIsLeft` |
@@ -628,13 +630,13 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [1324](1324-many-small-steps.md) | A | A lone replica believes any number of small steps of its clock | an independent tester of winding up and the lone replica's clock | fixed | `TestManySmallStepsOfALoneClockCutShortNoEscrow` |
 | [1325](1325-distant-notaries-never-confirm.md) | D | A lone replica whose notaries are far away never serves after a restart | an independent tester of winding up and the lone replica's clock | **open** | `TestALoneReplicaRestartsThoughItsNotariesAreFarAway` |
 | [1326](1326-stall-unseats-a-lone-leader.md) | E | A stall of a second makes a lone replica drop its callers' requests and streams | an independent tester of winding up and the lone replica's clock | fixed | `TestAStallOfASecondDoesNotUnseatALoneLeader` |
-| [1327](1327-wallets-use-a-wound-up-committee.md) | E | Wallets go on using a committee that is wound up | an independent tester of winding up and the lone replica's clock | **open** | `TestWalletsAreNotShownAWoundUpCommittee` |
+| [1327](1327-wallets-use-a-wound-up-committee.md) | E | Wallets go on using a committee that is wound up | an independent tester of winding up and the lone replica's clock | fixed | `TestWalletsAreToldThatACommitteeIsWoundUp` |
 | [1328](1328-locked-payments-crowd-out-the-rest.md) | A | 4,096 locked payments keep a wound-up committee from deciding any other for that replica | an independent tester of winding up and the lone replica's clock | fixed | `TestLockedPaymentsKeepOutNoneThatCanBeDecided` |
 | [1340](1340-reconciling-waits-for-an-expiry.md) | E | After a restore, a universal payment that cannot go on stays locked until its expiry, and reconciling waits for it | `TestLedgersReconcileUnderLoad`, which ran out of time in CI | fixed | `TestAPaymentThatCannotGoOnAfterARestoreIsRefundedBeforeItsExpiry` |
 | [1460](1460-a-ledger-has-a-wallet-read-its-history.md) | E | Any ledger can have another's wallet read its whole history, again and again | reading the fix of bug 1251 | **open** |  |
 | [1461](1461-a-break-is-counted-twice.md) | E | The outside check counts a settled break twice if its ledger is restored twice | a developer | fixed |  |
 | [1500](1500-restarted-wallet-misses-timely-accepts.md) | E | A wallet that restarts with thousands of offers open turns away timely acceptances while it catches up | an independent check | **open** |  |
-| [1501](1501-busy-after-an-outage.md) | E | On a busy machine, a failover or a power cut has a wallet refuse orders that it should only delay | an independent check | **open** |  |
+| [1501](1501-busy-after-an-outage.md) | E | On a busy machine, a failover or a power cut has a wallet refuse orders that it should only delay | an independent check | fixed | `TestAFailoverAtTwoThirdsOfCapacityOnlyDelaysOrders` |
 | [1520](1520-first-freeze-lost-in-silence.md) | A | A restore that loses a provider's first deed undoes its freezes in silence | a tester | fixed | `TestARestoreThatLosesAProvidersFirstDeedStillHalts` |
 | [1521](1521-payroll-repaid-after-restore.md) | A | After a restore, a payroll pays again a row that was paid at its second try | a tester | fixed | `TestARowThatWasPaidAtItsSecondTryIsNotPaidAgainAfterARestore` |
 | [1522](1522-debited-and-called-failed.md) | A | After a restore, a payment that the bank's core has posted is called failed, and a payroll pays it again | a tester | fixed | `TestAPayrollWithinOneBankIsNotPaidAgainAfterARestore` |
@@ -642,14 +644,14 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [1524](1524-export-after-lost-cursor.md) | B | An export goes on from a cursor that a restore has lost, and does not open as the last one closed | a tester | fixed | `TestAnExportDoesNotGoOnFromACursorThatARestoreHasLost` |
 | [1525](1525-core-differs-in-silence.md) | B | A payment that a restore loses for good stays posted in the bank's core, and nothing says so | a tester | fixed | `TestAPaymentThatARestoreLosesForGoodIsReportedWhileOthersGoOn` |
 | [1526](1526-freeze-refused-for-space.md) | E | A freeze is refused while the ledger's disk is short | a tester | fixed | `TestALedgerAtItsFloorStillFreezesAnAccount` |
-| [1527](1527-money-in-a-closed-account.md) | E | An escrow that is already held can arrive in a closed account | a tester | **open** | `TestNoMoneyArrivesInAClosedAccount` |
-| [1528](1528-derived-token-cannot-be-revoked.md) | C | A customer's derived token cannot be revoked alone, and outlives the closing of its account | a tester | **open** | `TestTheTokenOfAClosedAccountDoesNotServeItsNextHolder` |
+| [1527](1527-money-in-a-closed-account.md) | E | An escrow that is already held can arrive in a closed account | a tester | fixed | `TestNoMoneyArrivesInAClosedAccount` |
+| [1528](1528-derived-token-cannot-be-revoked.md) | C | A customer's derived token cannot be revoked alone, and outlives the closing of its account | a tester | fixed | `TestTheTokenOfAClosedAccountDoesNotServeItsNextHolder` |
 | [1529](1529-export-reads-thrice.md) | E | The export reads its period's history three times | a tester | **open** |  |
-| [1530](1530-unknown-pooled-name-locks.md) | E | A payment to an unknown pooled name locks money, and is then refunded | a tester | **open** | `TestAPaymentToAnUnknownPooledNameLocksNothing` |
+| [1530](1530-unknown-pooled-name-locks.md) | E | A payment to an unknown pooled name locks money, and is then refunded | a tester | fixed | `TestAPaymentToAnUnknownPooledNameLocksNothing` |
 | [1531](1531-one-row-a-receiver.md) | E | A payroll takes only one row for each receiver, and says nothing of a paid row that has left the file | a tester | **open** |  |
 | [1532](1532-paid-in-another-case.md) | B | A payroll calls a row paid if a name in another letter case was paid | a tester | fixed | `TestARowIsNotCalledPaidForANameInAnotherCase` |
 | [1533](1533-day-closed-early.md) | B | An export of a day that has not ended passes for the whole day | a tester | fixed | `TestADayThatHasNotEndedIsNotClosed` |
-| [1534](1534-pooled-payroll-needs-more.md) | E | A pooled sender that has just enough for its payroll passes the check, and its last rows are refused | a tester | **open** | `TestAPooledSenderCanSpendAllThatItHasOnAPayroll` |
+| [1534](1534-pooled-payroll-needs-more.md) | E | A pooled sender that has just enough for its payroll passes the check, and its last rows are refused | a tester | fixed | `TestAPooledSenderCanSpendAllThatItHasOnAPayroll` |
 | [1540](1540-refused-prepare-shown-as-executed.md) | B | A stream shows a refused payment as executed, in place of the one that its slot holds | reading the code of briefs | fixed | `TestARefusedPrepareIsNotShownInPlaceOfTheEscrowInItsSlot` |
 | [1541](1541-batch-spelled-another-way.md) | A | One lying notary gives honest members different pages, and halts its committee at their next restart | reading the code of batches | fixed | `TestABatchThatIsSpelledAnotherWayGivesEveryMemberTheSamePage` |
 | [1542](1542-new-entry-in-an-old-block.md) | A | An entry that the last release skipped counts after an upgrade, so the replay gives other pages | reading the code of batches | fixed | `TestAnEntryThatTheLastReleaseSkippedIsSkippedAgain` |
@@ -659,8 +661,8 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [1562](1562-peers-file-hides-slots.md) | A | Another replica's file, in place of one's own, makes filled slots seem empty | a tester of the ledger's disk | fixed | `TestAnotherReplicasFilesHideNoKey` |
 | [1563](1563-damaged-copy-replaces-backup.md) | A | A damaged copy replaces a sound backup | a tester of the ledger's disk | fixed | `TestDamageThatAStartWouldNotReadKeepsTheLastBackup` |
 | [1564](1564-chosen-name-reads-a-history.md) | D | An account with a chosen name has the leader read all a busy account's history for one empty page | a tester of the ledger's disk | fixed | `TestANameThatWasChosenToCollideDoesNotReadAnothersHistory` |
-| [1565](1565-backup-keeps-rotten-file.md) | E | A backup keeps a file that has rotted in it, and only `relay ledger verify` says so | a tester of the ledger's disk | **open** | `TestABackupDoesNotKeepAFileThatHasRottedInIt` |
-| [1566](1566-two-names-with-one-key.md) | D | A customer with two names of one key can have the leader read one's whole history for the other's empty page | a tester of the ledger's disk, by reading | **open** |  |
+| [1565](1565-backup-keeps-rotten-file.md) | E | A backup keeps a file that has rotted in it, and only `relay ledger verify` says so | a tester of the ledger's disk | fixed | `TestABackupDoesNotKeepAFileThatHasRottedInIt` |
+| [1566](1566-two-names-with-one-key.md) | D | A customer with two names of one key can have the leader read one's whole history for the other's empty page | a tester of the ledger's disk, by reading | fixed | `TestAPageOfAnAccountWithAnothersKeyPauses` |
 | [1580](1580-deadline-passed-on-a-lost-hop.md) | B | A sender is told `deadline_passed` on the word of a ledger that has lost the last hop, which is then put back | an attack on the fixes of bugs 1001, 1258 and 1259 | fixed | `TestASenderIsNotToldThatNobodySignedByALedgerThatHasLostTheHop` |
 | [1581](1581-a-frozen-hop-does-not-speak-for-a-key.md) | A | A key with no readable stub may pay twice if a second ledger's backup holds the hop before its last payout | a random search of single payments, 2 runs of 1,000 | fixed | `TestAKeyDoesNotPayAgainIfItsLastPayoutFollowsAFrozenHop` |
 | [1600](1600-filed-for-ever.md) | E | After a restore, a wallet sends its ledger empty commands without end | the trial of the wallet and the loop | fixed | `TestAnOfferThatWentWithItsEraIsNotFiledForEver` |
@@ -668,5 +670,37 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [1602](1602-twin-offered-with-a-ticket.md) | B | A merchant that asks for tickets can be offered an ID that has ended, and is never told that this offer is over | the trial of the wallet and the loop | fixed | `TestAnIDThatHasEndedIsNotOfferedAgainWithATicket` |
 | [1603](1603-scan-across-a-restore.md) | A | If a second ledger is restored while a connector reads its hops, the connector can pay for nothing, and no break says so | the trial of the wallet and the loop | fixed | `TestAHopIsNotMissedWhenItsLedgerIsRestoredBetweenTwoPages` |
 | [1620](1620-a-minute-at-the-top-rate-stalls.md) | E | `meridian` passes for 20 s at rates at which it fails for 60 s | a benchmark | **open** |  |
+| [1660](1660-a-committee-collapses-under-a-surge.md) | E | A committee that a surge has put half a second behind does far less than it could, for some ten seconds | the simulator | **open** |  |
+| [1700](1700-restore-audit-settles-before-a-wallet-has-checked.md) | E | The simulator's audit of a restore may settle the breaks before a wallet has listed its own | `relay-lab sim --horizon --restore`, in one seed of 450 | **open** |  |
+| [1701](1701-a-one-way-wallet-reads-the-archive-at-each-start.md) | E | A wallet that only receives, or only sends, reads its ledger's whole archive in the background at each start | reading, while the horizon was built | **open** |  |
+| [1702](1702-a-time-that-was-set-back-holds-the-floor.md) | D | After a lone replica's time has been set back, it archives nothing more until the wrong time has come | reading, while the horizon was built | **open** |  |
+| [1703](1703-a-lost-volume-has-no-way-round.md) | D | Webhooks and a bank's commits cannot be told to pass over volumes that are lost for good | reading, while the horizon was built | **open** |  |
+| [1720](1720-made-up-payments-keep-seats.md) | E | Five hostile wallets can hold all of a notary's seats for as long as they make up a payment a day under each | reasoning, while fixing bug 514 | **open** |  |
+| [1800](1800-standby-lacks-desk-token.md) | D | A standby that is made for a connector with a desk does not start | an independent trial | fixed | `TestASecondNodeGetsTheDesksToken` |
+| [1801](1801-repeat-passes-for-another-order.md) | E | `relay pay` answers "Paid" to a repeat with a higher minimum, another name or other party data | an independent trial | fixed | `TestCommandsForPeople` |
+| [1802](1802-party-data-gone-at-the-horizon.md) | B | Beyond the horizon, a receiver's provider is told that a payment with party data does not exist | an independent trial | fixed | `TestPartyDataAndAReturnsAnswerOutlastTheHorizon` |
+| [1803](1803-takeover-forgets-prices.md) | E | A connector's takeover breaks its firm quotes, and ends orders as `no_route` until it is fed | an independent trial | **open** |  |
+| [1804](1804-quote-beyond-largest.md) | E | A quote is given, and called firm, for more than its connector's `largest` | an independent trial | **open** |  |
+| [1820](1820-close-taken-to-another-branch.md) | A | A member takes its Close to another branch of a forked log, and a payment that has a fast seal is then aborted | a tester | fixed | `TestAMemberTakesNoCloseToAnotherBranch` |
+| [1821](1821-signed-crashes-an-origin.md) | D | A `Signed` crashes a sender's wallet whose directory lacks a ledger of the payment's route | a tester | fixed | `TestAnOriginThatHasLostPartOfItsDirectorySurvivesASigned` |
+| [1822](1822-verify-meets-a-renamed-file.md) | B | `relay archive verify` fails on a sound archive if its node renames a file meanwhile | the outside check, with `--seed 1820 --horizon 4` | fixed | `TestAnArchiveVerifiesWhileItsNodeRenamesAFile` |
+| [1823](1823-no-successor-after-256-retirements.md) | D | Once 256 committees of the same members have retired, a wallet that restarts cannot have the next one founded | reasoning | fixed | `TestOneAnswerNamesEveryRetiredCommitteeOfTheSameMembers` |
+| [1840](1840-voters-left-behind.md) | A | Voters that a restore left behind come back, and serve beside the restored ledger | the trial of membership | fixed | `TestVotersThatARestoreLeftBehindStayOut` |
+| [1841](1841-upgraded-disk-guesses-members.md) | A | An upgraded disk takes its members from a changed entry, and loses confirmed transfers | the trial of membership | fixed | `TestAnUpgradedDiskKeepsItsMembersThoughTheEntryHasChanged` |
+| [1842](1842-overwritten-record-holds-starts.md) | D | A change that was never committed keeps a ledger from starting, if its newcomer is gone | the trial of membership | fixed | `TestARecordThatWasOverwrittenHoldsUpNoStart` |
+| [1843](1843-shrinks-to-a-follower.md) | E | A ledger whose new voter is down shrinks to one of the replicas that were to lose their votes | the trial of membership | fixed | `TestALedgerShrinksOnlyOnceItsNewVoterHasCaughtUp` |
+| [1844](1844-slow-copy-under-a-short-horizon.md) | E | Under a horizon of seconds and a slow disk, an empty replica took 40 s to come back, and refunds were late | the trial of membership | **open** |  |
+| [1860](1860-a-paid-order-is-found-as-refunded.md) | B | Beyond the horizon, an order that paid can be closed as refunded | the independent trial of the horizon | fixed | `TestAKeyWhoseTimeCameBetweenTwoAttemptsKeepsItsAnswer` |
+| [1861](1861-a-far-expiry-outlasts-its-record.md) | A | A connector's escrow with a far expiry can be paid twice | the independent trial of the horizon | fixed | `TestAConnectorsPrepareThatWouldOutlastItsRecordIsNotPaidTwice` |
+| [1862](1862-a-quiet-export-closes-at-zero.md) | B | The export of a quiet period closes at the cursor 0 | the independent trial of the horizon | fixed | `TestTheExportOfAQuietPeriodEndsWhereTheNextCanGoOn` |
+| [1863](1863-an-old-transfer-lacks-funds.md) | B | A repeat of a desk's old transfer is told `insufficient_funds` | the independent trial of the horizon | fixed | `TestATransferLeavesWhatPaymentsHaveBeenPromised` |
+| [1864](1864-a-record-out-of-reach-is-taken-for-none.md) | E | An incoming payment whose record is out of reach is judged afresh | the independent trial of the horizon | **open** |  |
+| [1865](1865-a-halt-is-not-logged-after-a-restart.md) | E | A replica that starts from a checkpoint with a halt does not log why it has stopped | `lab/check/setbacks.py`, with a horizon of 3 s | fixed | `TestAReplicaWhoseCheckpointHasAHaltSaysSoWhenItStarts` |
+| [1880](1880-home-ledger-stops-a-connector.md) | A | A ledger that lies can stop a connector, and so cost it payments between two others | a tester of standbys | fixed | `TestNoLedgerCanStopAConnectorThatHasNoPartner` |
+| [1881](1881-waiting-node-takes-any-price.md) | A | A connector's waiting node takes any rate, and offers it when it takes over | a tester of standbys | fixed | `TestATakeoverOffersThePricesThatARestartWould` |
+| [1882](1882-short-gap-beside-a-lone-replica.md) | A | With `standby_claims`, a connector loses a payment within the bounds of ledgers that have one replica | a tester of standbys | fixed | `TestAStandbyClaimsWhenLoneReplicasFailAtTheWorstMoments` |
+| [1883](1883-waiting-node-lacks-a-pair.md) | A | While its home ledger is down, a connector's waiting node does not claim on a ledger that its file lacks | a tester of standbys | fixed | `TestAWaitingNodeClaimsOnAPairThatItsFileLacksWhileItsHomeIsDown` |
+| [1900](1900-quote-on-hearsay.md) | B | A quote through a sleeping connector has an old price, and is refused as `not_firm` though the connector is firm | an independent check | fixed | `TestAQuoteThroughSleepingConnectorsCanBeFirm` |
+| [1901](1901-false-listing-outlasts-its-cause.md) | B | A listing that is dated ahead, or is a thief's, hides a sleeping connector even after the revocation | an independent check | fixed | `TestAFalseListingDoesNotHideASleepingConnectorForGood` |
 
 <!-- lab/bugs/list ends here. -->

@@ -156,7 +156,8 @@ def breaks(r: Any) -> list[Json]:
 
 def may_be_gone(r: Any, p: Json, got: int) -> bool:
     """Whether it was told in the lost window of a restore that took all its ledgers. Answers still on their way at the stop count too."""
-    return any((crossed(r, p) <= set(x["ledgers"]) or took_every_signature(r, x, p)) and x["copied"] < got < x["started"] + SECOND for x in r.restores)
+    return any((crossed(r, p) <= set(x["ledgers"]) or x["stopped"] - P.TIMELY < got and took_every_signature(r, x, p))
+               and x["copied"] < got < x["started"] + SECOND for x in r.restores)
 
 
 def took_every_signature(r: Any, restore: Json, p: Json) -> bool:

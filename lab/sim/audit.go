@@ -32,8 +32,7 @@ type audit struct {
 	committees map[protocol.CommitteeID]*protocol.Committee
 	deeds      map[deed]cheats.How // The payments that a node chose to cheat on.
 	losses     []deed              // Those that were excused.
-	reportedAt map[deed]protocol.Instant
-	reported   map[deed]string // The cause that a connector gave for each.
+	reported   map[deed]string     // The cause that a connector gave for each.
 
 	// What the run has done to the world, which some promises assume it has not.
 	beyondBounds bool
@@ -93,8 +92,7 @@ func newAudit(w *world) *audit {
 		world: w, escrows: map[protocol.EscrowID]*entry{}, places: map[place]change{}, payments: map[protocol.PaymentID]*facts{},
 		deadlines:  map[protocol.PaymentID]protocol.Instant{},
 		committees: map[protocol.CommitteeID]*protocol.Committee{}, deeds: map[deed]cheats.How{}, reported: map[deed]string{},
-		reportedAt: map[deed]protocol.Instant{},
-		probes:     map[probe]protocol.State{}, caughtUp: map[*machine]catchUp{}, early: newEarly(),
+		probes: map[probe]protocol.State{}, caughtUp: map[*machine]catchUp{}, early: newEarly(),
 	}
 }
 

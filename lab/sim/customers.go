@@ -142,7 +142,6 @@ func (p *process) hear(news any) {
 	case connector.Loss:
 		p.say("%s reports a loss: %s", p.Name, news.Cause)
 		p.audit.reported[deed{p.Name, news.Payment}] = news.Cause
-		p.audit.reportedAt[deed{p.Name, news.Payment}] = p.now
 	case *wallet.Early:
 		if o := p.byKey[news.Payment.Memo]; o == nil {
 			p.hear(&wallet.Event{Event: news.Event})

@@ -219,10 +219,7 @@ func (d *disaster) checkBreaks(b *books) {
 	}
 	for loss := range d.audit.reported {
 		// Otherwise a break may have mended since its loss was logged, when a connector or a second ledger came back.
-		paidSince := func(e *entry) bool { // The connector may have read the ledger a moment before it reported.
-			return e.Payee == loss.node && e.SettledAt > d.audit.reportedAt[loss].Add(-d.spec.bounds.Message-2*d.spec.bounds.Skew)
-		}
-		if !d.waived && len(d.restored) == 1 && len(b.listed(d.spec.ledgers, loss.payment, loss.node)) == 0 && !slices.ContainsFunc(b.executed[loss.payment], paidSince) {
+		if !d.waived && len(d.restored) == 1 && len(b.listed(d.spec.ledgers, loss.payment, loss.node)) == 0 {
 			d.breach("a loss is reported", "%s lost nothing on %.8s", loss.node, loss.payment)
 		}
 	}

@@ -140,7 +140,7 @@ func (u *user) noNodeComplained() {
 	for _, n := range u.Nodes() {
 		log, _ := os.ReadFile(u.Path(n.Name, local.LogFile)) // It may never have started.
 		for _, line := range complaint.FindAllString(string(log), 5) {
-			if strings.Contains(line, "there is no answer from") || strings.Contains(line, "too few notaries have confirmed") {
+			if strings.Contains(line, "there is no answer from") {
 				continue // A peer was slow to start.
 			}
 			if !strings.Contains(u.Name(), "LongAfter") || n.Name != "savanna" { // It has lost the payment that was halfway.
