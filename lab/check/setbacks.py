@@ -334,7 +334,9 @@ async def settle(net: Firms, ledgers: list[str], notes: Json) -> None:
         for id in owing:
             answer = aftermath.parse(await net.as_operator(id, "ledger", "settle", id, "--all"))
             for unchecked in answer.get("unchecked") or []:
-                await net.as_operator(id, "ledger", "settle", id, unchecked)
+                said = aftermath.parse(await net.as_operator(id, "ledger", "settle", id, unchecked))
+                if said.get("error", {}).get("code") == "not_found" and all(b["id"] != unchecked for b in (await look())[id]["breaks"] or []):
+                    net.record["failed"] = [c for c in net.record["failed"] if unchecked not in c["command"]]  # It has mended itself meanwhile.
         await asyncio.sleep(1)
 
 
