@@ -247,6 +247,7 @@ func TestANewFirmSpreadsThoughManyHaveBeenExpelled(t *testing.T) {
 	for i := range maxFirms {
 		expelled := Firm{Admission: &protocol.Admission{Name: fmt.Sprint("junk", i), Serial: 1}}
 		lacks.firms[expelled.Admission.Name], has.firms[expelled.Admission.Name] = expelled, expelled
+		lacks.count, has.count = lacks.count+1, has.count+1
 	}
 	c := newChain(has, lacks)
 	if c.pass(2 * CompareEvery); c.last().Firm("B").Entry == nil {
