@@ -22,6 +22,7 @@ type Throttle struct {
 	reviewed     protocol.Instant
 	surging      bool // A backlog is building, and not because a route is slow.
 	full         bool
+	resized      bool // By its owner.
 
 	took      time.Duration    // A moving average.
 	usualTook time.Duration    // A much slower one, which a surge can only lower.
@@ -67,7 +68,7 @@ func (t *Throttle) Size() int { return int(t.size) }
 func (t *Throttle) Moving() int { return t.moving }
 
 // Resize sets the window, for an owner that knows better than the work can yet show.
-func (t *Throttle) Resize(size int) { t.size = float64(size) }
+func (t *Throttle) Resize(size int) { t.size, t.resized = float64(size), true }
 
 // Overloaded reports whether more is offered than can be done. No more than Backlog should then be left to wait.
 func (t *Throttle) Overloaded() bool { return t.demand.overloaded }
@@ -156,7 +157,7 @@ func (t *Throttle) Review(now protocol.Instant, behind bool) {
 		t.demand.overdue += max(float64(t.demand.usual*(gap+elapsed/2).Seconds())-float64(t.demand.offered), 0)
 		t.demand.overdue = min(t.demand.overdue, t.demand.usual*usualMemory.Seconds())
 	}
-	limit := t.size/2 + gain
+	limit, least := t.size/2+gain, t.firstWindow(elapsed)
 	t.demand.review(elapsed, t.waiting, limit, flowing && t.took < Target/2 && float64(t.waiting) < t.size)
 	t.demand.learn(elapsed, t.waiting, flowing)
 	t.surging = t.demand.excess > limit/4 && !t.slope.flat()
@@ -170,7 +171,16 @@ func (t *Throttle) Review(now protocol.Instant, behind bool) {
 		usual := float64(t.moving) + float64(t.demand.usual*ReviewEvery.Seconds())
 		t.size = min(max(t.size, usual, calmHeadroom), max(usual, float64(2*t.peak+calmHeadroom)))
 	}
-	t.reviewed, t.peak = now, t.moving
+	t.size, t.reviewed, t.peak = max(t.size, least), now, t.moving
+}
+
+// firstWindow is room for the demand that a new throttle finds, until work is late. To earn it would leave
+// a backlog, which near the network's capacity drains so slowly that it passes for an overload.
+func (t *Throttle) firstWindow(elapsed time.Duration) float64 {
+	if stuck := t.lateTo > t.ended; stuck || t.took >= Target || t.resized || t.demand.age >= newFor {
+		return 0
+	}
+	return float64(t.demand.offered) * float64(Target) / float64(max(elapsed, ReviewEvery))
 }
 
 // A slope finds out whether work takes longer the more of it is under way. That is so of a queue, wherever it is, and not of a slow route.

@@ -41,3 +41,31 @@ func TestOnlyLatenessThatLastsNarrowsTheWindow(t *testing.T) {
 		t.Errorf("work that is always four times late took it from %d to %d", was, throttle.Size())
 	}
 }
+
+func TestOnlyANewThrottleHasRoomForTheDemandThatItFinds(t *testing.T) {
+	const start, offered = protocol.Instant(1e15), 2000
+	for name, before := range map[string]func(*Throttle){
+		"new":     func(*Throttle) {},
+		"resized": func(t *Throttle) { t.Resize(Headroom) },
+		"late":    func(t *Throttle) { turnOver(t, start.Add(-time.Second), time.Second) },
+		"stuck":   func(t *Throttle) { t.Lasted(start, t.Enter(start.Add(-time.Second)), time.Second) },
+		"old": func(t *Throttle) {
+			for now := start.Add(-2 * newFor); now < start.Add(-2*ReviewEvery); now = now.Add(ReviewEvery) {
+				t.Ended(now, t.Enter(now), 0)
+				t.Exit()
+				t.Review(now, true)
+			}
+		},
+	} {
+		throttle := NewThrottle()
+		before(&throttle)
+		throttle.Review(start, true)
+		for range offered {
+			throttle.Offered(true)
+		}
+		throttle.Review(start.Add(ReviewEvery), true)
+		if room := throttle.Size() >= offered*int(Target/ReviewEvery); room != (name == "new") {
+			t.Errorf("the window of one that is %s is %d", name, throttle.Size())
+		}
+	}
+}
