@@ -723,3 +723,38 @@ Six runs on new seeds, each made once. **All passed.** In the two with restores 
 | `gone:A gone:B` | 56 | 1,381 | A ledger of three served within 0.5 s, in two restarts. One of five paused for at most 0.2 s, in four. |
 
 The run with `--distance` that failed was not repeated. No outside check covers P85 to P87, a waiver, a cheat during a restore, or the winding up of a committee.
+
+## After the redesign
+
+Each run had four cores of a busy machine. *Lazy* is `RELAY_CHECK_LAZY=1`. No run breached a check about money or about the truth of an answer.
+
+| At | Command | Seed | Paid | Result |
+|---|---|---|---|---|
+| 854eff6d | `run.py --seconds 45`, lazy | 19001 | 3,797 | Passed |
+| 854eff6d | `run.py --seconds 40 --rate 400` | 19002 | 9,332 | Passed |
+| 854eff6d | `operate.py`; `setbacks.py` | 19003; 19004 | | The scripts crashed before any fault, which 16b77f56 mends. |
+| 854eff6d | `run.py --seconds 40 --standbys` | 19005 | 4,274 | **Failed** `refunds_are_prompt` 52 times, at up to 3.7 s. |
+| 854eff6d | `run.py --seconds 40 --horizon 3` | 19006 | 4,188 | **Failed** it twice, at up to 2.8 s. |
+| 33529b4c | `operate.py --seconds 60 --blackout`, lazy | 19003 | 3,245 | Passed |
+| 33529b4c | `restore:B+C:2` | 19004 | 482 | Passed |
+| 33529b4c | `amnesia`; `treachery`, on `corridor` at 2 million for 60 s | 19007; 19008 | 33,334 each | Passed |
+| 33529b4c | `run.py --seconds 45 --standbys --horizon 3 --tickets`, lazy | 19009 | 4,516 | Passed. Takeovers took at most 1,016 ms. |
+| 33529b4c | `restore:A+B:0 restore:C:2:twice`, lazy | 19010 | 2,746 | **Failed** `commands_work` once. |
+| 33529b4c | `run.py --seconds 30 --rate 900` | 19011 | 7,557 | **Failed:** [bug 1902](bugs/1902-busy-after-a-brief-stall.md), and the checker stalled for 5 s. |
+| 33529b4c | `brink`, on `corridor` at 2 million for 45 s | 19012 | 23,132 | **Failed** `timely_unpaid` 19 times. |
+| 33529b4c | The same with `--plain` | 19012 | 22,646 | **Failed** it 371 times, within 2.5 s of the wallets' restart, as in bug 1500. |
+| 33529b4c | `run.py --seconds 40`, on one core | 7410 | 1,912 | Nobody was turned away, but it **failed**, since the checker stalled for 14 s. |
+| 33529b4c | `run.py --seconds 25 --rate 60 --members` | 19013 | 1,731 | Passed |
+| 69c68cd6 | `run.py --seconds 30 --standbys --horizon 3 --tickets`, lazy | 19021 | 4,341 | Passed |
+| 69c68cd6 | `restore:A+B:0`, lazy | 19022 | 1,947 | Passed |
+
+- **The late refunds** all had deadlines in the first 10 s of load. Before any fault, a call that commits took 330 to 420 ms, and one that does not 10 to 70. Later a commit took 30 to 60. That points to slow syncs, which the check does not excuse, and which we did not then measure.
+- **The failed command** named a connector's break that had mended itself 0.12 s before, as its ID shows. The script now allows `not_found` for a break that is no longer listed.
+- **In `brink`,** the five breaches that we traced followed a cut of 0.8 s. The wallet had no escrow committed for 0.8 s after it, which fits TCP's backoff. It answered no batch meanwhile, and the driver sends only 32 at once, so those acceptances left too late.
+- `chaos` cannot be put on `corridor`, and was not run. Nor were `peak.py` and `ordeal.py`.
+
+**Three promises assume more than at 0f8143a6:** 6 needs a copy of a closing, 7 the archive, and 11 the receiver's wallet. Promise 16 also needs both nodes' files to have every pair (bug 1883).
+**Two checks are less strict:** `safe_gap` is two commits shorter, as `lab/models/gap.pml` allows, and `paid_stays_paid` excuses promise 11's new case. With `--standbys` even a needless takeover counts as a restart, and no fault damages an archive.
+
+**Overload** was also tried in the simulator, with 8,000 orders that were each sent once, under no fault and under six. Every order that was taken ended, and none that was turned away had a slot. Two of those runs remain as a test.
+On real processes, the repeat of an order that had been taken was told `busy`, as the documents allow.
