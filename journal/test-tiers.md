@@ -80,6 +80,20 @@ One job failed there, a test that asked a replica for its status before that had
 
 Each role had landed after its own packages' tests and the simulator's. That was too little: the slow tests of restores and the outside check should run before a change to a stream or to reconciling lands.
 
+### With the horizon, standbys and the throttle
+
+All these shared their machine with at least as much other work.
+
+| Run | Result |
+|---|---|
+| `.ci/run` at fa57fc8f | 15 jobs failed. Six of them ran while one network of 808 processes stalled the machine. One found a record that was filed twice after the horizon. |
+| `.ci/run`, 45 minutes later | `examples/firm/run` hung, and the list of bugs was out of date. |
+| `.ci/run`, 40 minutes after that | Two tests of the upgrade found their ports taken. **The firm's example used the same ones.** We had put the earlier hang down to a second copy of the example, which was wrong. |
+| `lab/long timed` at a82c57eb | 58 of 61 passed. Two attacks on a lone replica failed in their set-up, and passed on quieter cores. `TestMadeUpPaymentsDelayNobody` failed there too ([bug 1006](bugs/1006-refunds-are-late-on-a-crowded-machine.md)). |
+| `lab/long seeds` at 519dc72a | 6 of 18,000 seeds failed. Three were the audit's, which did not know of the cursor that is now left unused. Three are [bug 1005](bugs/1005-a-forgotten-claim-is-called-a-loss.md). |
+| `lab/long bugs` | 28 of 29 were as marked. Bug 887's test no longer reached its bound, and is mended. |
+| `lab/long planted` | It was stopped after two, which were caught. |
+
 ## The simulator's constructors
 
 The simulator built wallets, connectors and notaries with `New`, and so skipped all that their programs then recall from the data folder: penalties, listings, ledgers' heads, parties' records, seats.
