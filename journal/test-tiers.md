@@ -82,11 +82,11 @@ Each role had landed after its own packages' tests and the simulator's. That was
 
 ### With the horizon, standbys and the throttle
 
-All these shared their machine with at least as much other work.
+All these shared their machine with builds and other networks.
 
 | Run | Result |
 |---|---|
-| `.ci/run` at fa57fc8f | 15 jobs failed. Six of them ran while one network of 808 processes stalled the machine. One found a record that was filed twice after the horizon. |
+| `.ci/run` at fa57fc8f | 15 jobs failed. Five of them ran while one network of 808 processes stalled the machine. One found a record that was filed twice after the horizon. |
 | `.ci/run`, 45 minutes later | `examples/firm/run` hung, and the list of bugs was out of date. |
 | `.ci/run`, 40 minutes after that | Two tests of the upgrade found their ports taken. **The firm's example used the same ones.** We had put the earlier hang down to a second copy of the example, which was wrong. |
 | `lab/long timed` at a82c57eb | 58 of 61 passed. Two attacks on a lone replica failed in their set-up, and passed on quieter cores. `TestMadeUpPaymentsDelayNobody` failed there too ([bug 1006](bugs/1006-refunds-are-late-on-a-crowded-machine.md)). |
