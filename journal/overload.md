@@ -28,6 +28,7 @@ All these are single runs.
 - **`surge` on `meridian`** paid 34.8% of 23 million an hour within a second, against 30.4% before, and recovered in 5.75 s, against 3.25. It paid 85% at all, against 78%. Another network ran on the machine's other cores, so that rate was probably above the top.
 - **The top rates may have fallen.** From a cold start on 32 cores, 24c26c46 refused 54% of `corridor` at 100 million an hour, which had passed for 10 s with the old gate. It paid 10,000 a second of `meridian` at 57 million, where earlier commits paid 16,000, on other machines.
   The cause is not traced. Suspect the slow first window, and a target of 0.4 to 0.6 s that keeps a wallet in overload once it is there.
+  [Later runs by turns](three-times.md#did-the-throttle-lower-the-top-rate) had the old gate fail at such rates too, and led to a wider first window.
 - **With half of the CPU taken** at two thirds of the top rate, `corridor` settled at 7,500 to 9,200 a second, which is 46 to 57% of the top rate. Before that it took under 3,000 of each second's orders for some 4 s, while its backlog drained.
 - **`flood`, `fresh` and `grief` have not been shown to pass.** They failed on four starved cores, `flood` and one run of `fresh` with escrows held too long, and we have no run of the old gate beside them. `rush` passed at 200,000 an hour.
 

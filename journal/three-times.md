@@ -2,7 +2,7 @@
 
 **The problem.** The new data path had to reach three times the top rate of 701b10d5, on the same machine.
 
-**The answer: for 20 s on `meridian`, yes. For 60 s it is not confirmed, and on `corridor` it is missed.**
+**The answer: [9f330a19](#with-the-throttle) shows 2.7 times for a minute on `meridian`, and misses three times on `corridor`.** Before the throttle, `meridian` had over three times for 20 s, as this table shows.
 
 | Million an hour: passed; failed | 701b10d5 | New | Ratio of the passes | What the gaps allow |
 |---|---|---|---|---|
@@ -89,3 +89,71 @@ By turns on another machine of the same kind, with seeds 2901 to 2903. All six r
 | 6eadf2b1, `--by-id` | 48 million an hour for 60 s | 434; 490; 491 | 1.71–1.73 | 17 KB |
 
 The new code did not stall in any second. The old code passed 18 here, so three times its rate is 54 or more, and that is still to be shown for a minute.
+
+## With the throttle
+
+701b10d5 and the new code ran by turns, in this order, audited, the new with `--by-id`. Each workload had its own VM of 32 cores. 1d6509c3 and 9f330a19 have the same programs. No run had a breach.
+The new side stepped down after each failure, and never up. **So 54 million was tried only while the host was busy, and the old code failed too.** The old `meridian` ran for only 20 s, to save time.
+
+| Code | Workload, million/h, seconds | Seed | Passed | Honest paid, % | p50; p99, ms | CPU a payment, ms | Kept; written, KB | Waited, s |
+|---|---|---|---|---|---|---|---|---|
+| 701b10d5 | `corridor` 20, 4, to warm the machine | 19231 | yes | 100 | 176; 284 | 1.92 | | 194 |
+| 701b10d5 | `corridor` 30, 20 | 19231 | no | 91.6 | 459; 2,907 | 1.80 | | |
+| 1d6509c3 | `corridor` 90, 20 | 19231 | no | 59.6 | 726; 3,703 | 0.66 | 7.9; 19.8 | 81 |
+| 701b10d5 | `corridor` 30, 20 | 19232 | yes | 100 | 287; 512 | 1.64 | | 57 |
+| 1d6509c3 | `corridor` 86, 20 | 19232 | no | 72.7 | 782; 3,592 | 0.60 | 7.8; 19.8 | 42 |
+| 701b10d5 | `corridor` 30, 20 | 19233 | yes | 100 | 315; 505 | 1.65 | | 86 |
+| 1d6509c3 | `corridor` 82, 20 | 19233 | no | 69.5 | 741; 2,345 | 0.64 | 7.8; 19.3 | 98 |
+| 701b10d5 | `meridian` 18, 20 | 19241 | no | 64.1 | 1,213; 5,199 | 8.56 | | 66 |
+| 9f330a19 | `meridian` 54, 60 | 19241 | no | 41.9 | 1,030; 6,899 | 3.97 | 14.6; 35.8 | 106 |
+| 701b10d5 | `meridian` 18, 20 | 19242 | yes | 100 | 355; 596 | 4.86 | | 1 |
+| 9f330a19 | `meridian` 48, 60 | 19242 | yes | 100 | 280; 486 | 1.71 | 14.3; 33.9 | 2 |
+| 701b10d5 | `meridian` 18, 20 | 19243 | yes | 100 | 384; 653 | 4.97 | | 4 |
+| 9f330a19 | `meridian` 48, 60 | 19243 | yes | 100 | 354; 635 | 1.76 | 14.2; 33.6 | 4 |
+
+**The host does not explain how badly the run at 54 million failed.** It took about one core of 32, and the network paid 6,300 a second and never recovered.
+Besides 487,666 orders refused as `busy`, 30,514 ended as `over_limit` and 7,043 as `no_liquidity`. Connectors and wallets spent three times their usual CPU for each payment made.
+That resembles [the pauses and repeated proposals](overload.md#the-second-cause-of-the-collapse) of the earlier collapse, and is not traced. It is [bug 1920](bugs/1920-a-start-above-capacity-does-not-recover.md).
+We had no time to run `lost-site` or `world`.
+
+## Did the throttle lower the top rate?
+
+**We found no rate that the old gate (b1c756a2) carried and the throttle did not.** But the old gate ran only at rates that it failed, so a loss is not ruled out. Above capacity the throttle paid less of `corridor` in the quietest pair.
+
+**The decision** (1d6509c3). For its first 3 s of traffic a new throttle has room for half a second of its demand, unless work is late. The gain is small, and later runs on a VM tended to be faster anyway.
+The runs lack that commit's rule that stuck work ends the allowance too.
+
+*Room* is that change. *Steady* keeps the target of 0.8 s unless demand has risen by a quarter. *Near* keeps it unless demand is 1.5 times what is carried.
+Runs with rates in place of a share were ended before their audits, and give thousands paid a second, in each 5 s. The others had no breach. All are in order, by ID.
+
+| VM | Code | Workload, million/h, seconds | Paid | Waited, s |
+|---|---|---|---|---|
+| 1 | Old gate | `corridor` 95, 16 | 6.3, 5.3, 6.2 | 267 |
+| | Throttle | the same | 15.4, 11.6, 7.9 | 198 |
+| | Old gate | `meridian` 57, 20 | 7.8, 6.8, 3.7, 3.2 | 439 |
+| | Throttle | the same | 8.4, 12.1, 3.0, 1.7 | 422 |
+| | Old gate | `corridor` 95, 16 | 2.9, 11.9, 14.8 | 252 |
+| | Always 0.8 s | the same | 4.2, 5.1, 8.0 | 805 |
+| | Always 0.8 s | `meridian` 57, 20 | 4.1, 3.2, 1.1, 1.4 | |
+| 2 | Old gate | `corridor` 95, 11 | 13.7, 17.0 | 23 |
+| | Throttle | the same | 13.6, 17.5 | 26 |
+| | Room, steady | the same | 13.6, 18.7 | |
+| | Old gate | `meridian` 57, 20 | 10.8, 13.7, 13.0, 14.0 | 112 |
+| | Throttle | the same | 10.1, 16.6, 15.2, 15.2 | 54 |
+| | Old gate | `corridor` 95, 10 | 80%; p99 1,968 ms | 0 |
+| | Throttle | the same | 65%; 4,564 | 6 |
+| | Room, steady | the same | 78%; 4,404 | |
+| | Room, steady | `meridian` 57, 20 | 14.0, 16.0, 15.7, 15.9 | |
+| 3 | Throttle | `corridor` 78, 10, after 4 s of `meridian` 30 | Passed; p99 381 ms | 2 |
+| | Room | the same | Passed; 384 | 0 |
+| | Room, near | the same | Passed; 250 | |
+| | Throttle | `meridian` 62, 15 | 15.2, 16.8, 16.2, and 13,809 open | 4 |
+| | Room | the same | 15.2, 17.2, 17.2, and 6,686 | 2 |
+| | Room, near | the same | 15.2, 17.3, 17.3, and 5,345 | |
+| | Throttle | `corridor` 78, 10 | Passed; 377 | 0 |
+| | Room | the same | Passed; 273 | 0 |
+| | Room | `surge` on `corridor` 52, 24, on 12 cores, by ticket | Passed, with 87% of that rate within a second | |
+
+The first VM's host often took half of its cores, so its runs say nothing. On eight crowded cores, twice by turns, `corridor` at 40 million paid 69 and 73% with the old gate, 55 and 38% with the throttle, and 69 and 59% with *room* and *steady*.
+
+*Steady* and *near* were not kept. Neither was run on a real surge, whose margin is thin, and with *steady* the median in overload was 870 ms against 633. But *steady* passed the simulator's surges unchanged, and is the first thing to try again.

@@ -12,3 +12,5 @@ The audit found no breach. [The journal](../three-times.md) has the runs.
 **Cause.** [The disk falls behind](../stall.md). The nodes write 530 MB a second, and checkpoints made that worse: each synced up to 64 MB at once, on three replicas together, and then had the log written again.
 
 **What is done.** The history is now written as it comes, and synced a megabyte at a time. The disk did not fall behind in two later runs. The bug stays open because neither passed: the wallets refused orders as `busy`.
+
+9f330a19 passed 48 million an hour for 60 s twice, with no second's median over 0.5 s, and wrote 34 KB a payment. Its one run at 54 million failed from the first second, which is [bug 1920](1920-a-start-above-capacity-does-not-recover.md). No minute above 48 million has passed.
