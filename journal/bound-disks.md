@@ -77,3 +77,13 @@ A folder of an earlier release has no place, and the start that converts it bind
 Five tests started successors from copies with no word, and checked that the frozen pair stayed out beside a third that was silent, empty, or corrupt. `TestTwoReplicasThatFrozeTogetherDoNotMakeASecondLedger` now checks that such successors never serve,
 and `TestFrozenReplicasAskWhetherTheyWereReplaced` has the false word. Together they are weaker by the table's last row.
 Two tests of a majority of empty disks that served on the word became `TestAMajorityOfEmptyDisksDoNotServeOnAnyWord`. Two that wanted a pause to stop the ledger now want it to go on.
+
+## Vouches and pauses
+
+A vouched start reaches only a majority, so a vouch is also your word that no other process of that replica is left.
+A vouch does not outlast a later start elsewhere. A peer takes a vouched process's incarnation only in place of the disk's previous one, or of one no higher than the last that a peer confirmed to that disk.
+Any other may be a successor's, so the process stays out, and says that "the vouch does not hold".
+
+A process also asks its peers whether it has been replaced, if its clock has moved on by 2 s between two inputs. Meanwhile it ignores Raft's messages.
+It goes on when a voter that has no such pause to account for knows of no successor, or when none of its peers does. It waits 1.5 s for a minority that is silent.
+A process that was paused for 1 s while it was starting puts off its survey while any peer has heard another process of that replica in the last 15 s. One that was only cut off [takes its place back](bugs/313-cut-off-starting-twin.md), which loses nothing.

@@ -86,3 +86,20 @@ between two other ledgers. `TestALiarCannotExhaustOurMemory` and its twin for th
 We thought of slowing the ledger's stream instead of skipping escrows, which would lose nothing. But an older escrow waits for reads on *other* ledgers, so one silent ledger would then stop
 an honest one's stream. Skipping is safe within the published bounds, since executions are read from an index of their own. It matters only to a connector that was down for more than twice its gap,
 and then only for a sender who had more held than the connector could have forwarded.
+
+## What a connector takes on one ledger's word
+
+A connector keeps only a bounded amount on one ledger's word, and so does its standby. After a start it looks into 200 MB of each ledger's older escrows, shared by their senders.
+It skips any more, which then come back at their deadline or expiry. That loses no claim, because it then reads the other ledgers' executions back to the time of the oldest universal escrow that it skipped.
+It reads such history a page at a time, newest first, and only after the executions of the last gap. So neither a long history nor another ledger's long bounds delay a claim that is due.
+
+What a ledger says that the connector has already forwarded there takes a room of 200 MB for that ledger alone, and any more is forgotten, which loses no claim either.
+
+A ledger could also make up executions, and so waste the reserved claims of payments between two others. So a standby, or a connector that knows of no such forward, first checks the signature
+against the terms that the ledger shows, 256 a round, and names their payment in its claim. After a false one it pays out nothing more there in universal mode.
+The claims for each outgoing ledger have their own queue and window, and take turns. If one is refused as `bad_signature`,
+the connector logs that, drops the rest of that queue, and takes no universal payment between those two ledgers until it restarts.
+
+Any ledger of the directory can try these things, since a standby watches them all for claims, and a restarted connector any that greets it. One with which there is no pair cannot keep either from being ready, or a connector from draining.
+Only 32 claims that are its hearsay are at each other ledger at once.
+A connector remembers up to 65,536 of the escrows that a ledger has shown, and a million with those that it forwards or has notice of.

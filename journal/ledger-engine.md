@@ -77,3 +77,24 @@ that. A fixed 500 ms for a candidate was another mistake: with syncs of a second
 
 History is never pruned, and a charter's place is never freed. A stream that resumes far back reads the whole ledger's history from
 there, and not only its caller's.
+
+## The timers, and what they gave
+
+**Elections.** Heartbeats come every 200 ms. After 700 ms of silence the first follower in order of name stands, and each of the
+others 200 ms later than the last. If the link to the leader ends and cannot be made again, the 700 ms are skipped. A candidate
+has 500 ms, doubled for each election that has failed, up to 8 s. A leader
+that hears from no majority for 500 ms falls silent, so that one which can send and not receive is replaced; after 1.5 to 3 s it steps down. These times are counted in ticks, which stop while a process does.
+A leader whose disk hangs falls silent too. It does so once a majority without it has synced its whole log, and it has then waited a further 500 ms,
+or the published `commit_ms` if that is longer, and as long again as they took. Any replica whose sync has lasted 5 s reports that it is not ready.
+On a shared machine, a replica that lately had to wait over 2 ms for its CPU adds 100 ms to the 700 and the 500 for each further millisecond, up to 1.5 s.
+From about 8 ms that can put the failover from a paused or cut-off leader beyond a published 1.5 s. That is [an open bug](bugs/861-starved-failover.md).
+
+The timers hold between distant replicas. In simulation, with round trips of 80, 200 and 400 ms, no leader was unseated, and a caller had its next commit at most 1.0, 1.6 and 2.5 s after a leader was paused. So a ledger whose replicas are over 200 ms apart must publish a longer failover than 1.5 s.
+On real processes on a busy machine, a client saw the next commit 61 to 114 ms after the leader was killed, and 606 to
+722 ms after it was paused (nine times each, at 55 payments a second).
+
+## Damage and torn writes
+
+**Damage does not pass for a torn write.** A power cut can tear only what was not synced, so the log and Pebble's manifest each have a *witness* that says how much was: the file `synced`, and
+an empty file in `state/` whose name has the manifest's length and checksum. A start checks both before it writes anything. It also checks that the store reaches the start of the log, and that neither is missing.
+Whatever fails is corrupt. One case cannot be told from a torn write: damage to the log that comes together with a power cut, and is in the last 100 ms of records, or in any if the cut also tore `synced`. That is an old disk.

@@ -58,3 +58,25 @@ Two older rules went. A silent connector was waited for only a minute, and a maj
 - **Believe a short leap once the notaries have been silent for a while.** It would remove the table's last row. But a machine that boots with a wrong clock often has no network yet, which is why its clock is wrong, so the two faults come together.
 - **Serve on the notaries' time.** The ledger would then outlive a clock that stays wrong. It would have to notice its clock being put right, or slewed, since a time that is behind makes late claims timely. As built, a clock that stays wrong is an outage.
 - **Delete the callers' rule.** It is no longer used wherever there is a notary. A network with none has nothing else: without the rule it would either believe a leap of a year or need its operator at every restart ([bug 1200](bugs/1200-no-notary-no-clock.md)).
+
+## The limits on the time in the log
+
+The first paragraph is about a ledger of several replicas, and the rest about a lone one.
+
+**Time.** Answers to heartbeats, and votes, carry the sender's clock. The leader ages each report by its own clock, held within
+100 ms of what its ticks say, and takes the median of all the replicas' times. If its own clock is ahead of that by no more than
+the ledger's published `message_ms` plus twice `skew_ms`, it writes its own time; otherwise, the median. No entry moves the log's time
+back. So one bad clock moves it by at most that sum and 100 ms. A replica whose report is 500 ms older than a majority's no longer counts. In its place stands
+the last time on which a majority's clocks agreed, aged in the same way. Heartbeats carry that time, so the next leader has it too.
+It advances as far as a majority's clocks agree that they have. With a replica down *and* a clock behind, it can still lag by a pause that ends a leader's term, or be unknown after a restart.
+The log's time lags while the reports are later than that sum, as on a starved machine, so a refund that came after its deadline can be dated before it.
+
+In a network with no notaries it has only its callers' clocks. After a reboot or a leap of under a minute it serves at once, but the log's time *lags*: beyond what the machine has counted, it goes only as far as the clock of every connector that answers or has a universal escrow held for it.
+So no escrow is refunded early. A claim must be timely by the replica's own clock too, and is answered `busy` while the two times disagree about it. A connector that lies, or is down, can thus delay refunds and the dates of records by a minute at most. It can delay no timely claim.
+
+After a longer one it waits for every connector that has a universal escrow held for it, until that connector's clock, or its standby's if it is silent, bears the leap out or has passed the expiry.
+Meanwhile it says so at `/readyz`, and its log names those connectors. The wait also ends once the time that the replica has counted reaches the expiry, after two hours at most, or on its operator's word.
+Most of its callers must also have clocks within a minute of its own, or later. Only its wallet and the holders of accounts count, if any of them answers. Its operator's commands do not, since they often share its machine.
+The wallet and each connector count against the leap until they answer, or have had eight times `message_ms` to. After that wait, the clock of a connector's standby counts in its place.
+Otherwise it says so at `/readyz`, and waits until the clock is put right, or the new time has lasted a second for each minute by which it is beyond both the log's and most of the callers'. With no caller in touch it reports that it is ready, and its escrows wait for the first.
+A tie counts against the leap, so a ledger's only connector can make it wait.

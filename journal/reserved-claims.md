@@ -55,3 +55,22 @@ or a wallet could decline a payment that it had accepted before it restarted.
 **A slow reader could frame its payer,** by having the ledger refuse escrows to it. The new refusal above would have been a second way. We considered refusing only a payer that sends
 faster than a fixed rate, but two wallets' dust through an honest connector reaches any rate that protects a payee. So the ledger now shows the refusal to a probe, and the sender avoids only that succession of two parties.
 It takes the best route without either, and not the payer's side: a payer could otherwise raise every quote by flooding all its payees but a dear accomplice.
+
+## The sum, and which claims may pass
+
+The rules are numbered as in [docs/ledger.md](../docs/ledger.md#reserved-claims).
+
+**Why the bound holds.** Take a reserved claim that the leader has read *s* seconds before its escrow expires. Only two things can go before it: the rest of each entry, which has a fixed size,
+and reserved claims that expire no later. Those escrows are spread over at most ⌈*s*/2⌉ + 1 periods, so by rule 1 there are at most 10,240 × (⌈*s*/2⌉ + 1) of them, and by rule 2 each brings one claim, true or false.
+New ones replace them at under a fifth of the rate at which they are taken. So if the ledger gains on its reserved claims at *r* a second, this one is in time whenever *r* × *s* > 10,240 × (⌈*s*/2⌉ + 1).
+The number of members is nowhere in that. A replica on a crowded machine takes 10,000 to 14,000 a second when false claims spoil every batch of signatures. At that rate a connector needs 2.2 to 3.1 s of its gap, which is 7.25 s at the usual bounds. A ledger on a slower machine must publish a longer `commit_ms`.
+
+**Only a claim that earns time may pass.** Any other would be in the way of those that do. So a claim is *pressing* only while the incoming ledger is known to hold its escrow,
+and only once that escrow is due there. No other ledger has a say in either.
+
+| A connector or a standby hears of an execution, and | Its claim |
+|---|---|
+| is following that forward | waits in the outgoing ledger's queue, by the incoming escrow's expiry. |
+| the incoming ledger has shown the escrow, or given notice of it | is *proven* if the signature is good for that escrow's payment. Each escrow has one such claim, in a queue that no other ledger can fill or close. |
+| the incoming ledger has lately shown it as settled | is not made. |
+| no ledger has shown it | is *hearsay*, and goes to every ledger that might hold it. It is never pressing, but is proven as soon as the escrow is shown. |

@@ -45,3 +45,20 @@ pauses and slow acknowledgements. It passed 1,500 seeds. We then broke the code 
 
 We had expected the random test to catch most of these. They need two or three faults within one round trip, which a few seeds do not
 produce. The stories and the model carry that weight.
+
+## Disks that a survey cannot judge
+
+In these cases a starting replica cannot rely on its survey. It then stays out of Raft, keeps asking, and says why in its log and at `/readyz`.
+
+- **An answer may be from a replaced machine.** Each answer has a digest of the replicas' keys, as the directory *on the sender's disk* has them. It counts only if that is the asker's own,
+  and the survey begins again if the asker's changes. So a successor rejoins only once every other voter knows of it for good, and one of those is in any later survey.
+- **A disk is from another history,** such as a trial before the ledger went live. Terms and indexes cannot show that. So each start has a random number, its *life*, and a new disk keeps as its *founders*
+  the lives of all who answer its first survey, and all their founders. Any two disks of one history then have a founder in common. Two that have none never count each other's answers, or copy from each other,
+  and an empty disk that hears from both waits. The operator empties one. A restore begins a new history.
+- **The ledger may not be whole.** A disk is *unfilled* from when it begins empty until it has caught up. The ledger is whole if a majority have their own logs, or if a voter is still running and the unfilled voters are a minority.
+  A log that was set aside as corrupt counts, unless it goes further than the best that is left, or is too damaged to say. The operator then puts the disks back.
+  Otherwise the replicas wait for a restore, which begins a new era. Only that, or a first start of every replica, lets a majority of empty disks join.
+- **One log that was set aside goes further than any that is left.** Its tail may never have been committed, or the peer that shared it may be on an old disk. To keep it is right in both cases.
+  So its replica copies from a peer, and then *salvages* as much of that tail as it can read, and every other starting replica waits for that. If the log begins beyond the end of the best that is left,
+  what lies between is only in the corrupt store, and they all wait for the operator to put that disk back.
+  A log is salvaged only if it is surely of this history: it has a founder in common, or it continues the live log and has its last entry. If [nothing shows that](bugs/436-log-of-unknown-history.md), they wait too.
