@@ -72,3 +72,37 @@ locking rule or panicked, and the one fault of liveness inside it took seven lin
 alternative: any other engine would need the same gossip, journal and timing around it, and those are where the other faults were.
 The price has grown, though. We now write to its round state in two places and reach two private fields, so any upgrade must pass
 the 20,000 schedules. If a third write is ever needed, look again.
+
+## The bound on a verdict
+
+[docs/notary.md](../docs/notary.md#from-deadline-to-verdict) has the formula, in which d bounds a message's delay and s a sync. A round's timeouts are 150 ms for the proposal, 50 ms for the last prevotes and 20 ms for the last precommits. The formula's counts follow from three facts.
+
+- **An honest proposer's round fails only if it directly follows a faulty proposer's.** Honest members enter a round within d of each other, since the quorum that
+  ends the last is passed on. So they all have the proposal in time, and prevote it unless they are locked on something else. In an honest round a lock can be taken only until the member's wait
+  for prevotes ends, at most d + s after the first member's. Its quorum reaches the next proposer within the 20 ms that follow, and that one proposes the same block. A faulty proposer can
+  keep its block from the next proposer, or show it to one member at the last moment. That spoils one round, in which the proposer after it fetches the block.
+- **At most f+2 heights pass.** An entry may just miss one, each faulty member may have a block decided that leaves it out, and the next is honest. The faulty members cannot skip
+  far enough to bring the turn back to the first of them.
+- **Faulty members have at most f(f+1)/2 turns in those heights.** All f may have a round before the first one's block is decided, then all but the first, and so on.
+
+A height thus has at most 2f failed rounds. From round 2f+1, counting from 0, each timeout is longer by 25 ms times the round's number.
+This is an argument and not a checked proof, but the adversary's timed phase tests both the sum and the first fact.
+
+**Slower committees.** After a round whose votes were slow, the next proposer has up to 250 ms. A member that is more than some 60 ms from a quorum of near ones loses its turns.
+A committee that is slow all over stretches the first two timeouts, to at most 8 s and 1.6 s, until a proposer has three times as long as a
+round's votes take to arrive. It goes by the (f+1)-th slowest proposer's rounds, so faulty members cannot stretch them, and a slow round that is 30 s old gives way to any quicker one.
+So that there is one, an idle log with stretched timeouts decides about f+1 empty blocks every 30 s. When a committee first becomes slow, or all its members restart, several rounds fail before it has learned that. The timeouts also
+stretch with the backlog, to at most 375 and 150 ms. So that a block can arrive in that time, an honest one has at most 576 KiB. A slow committee adds the time that its votes take, up to 750 ms in all, and its blocks grow in proportion, up to 1 MiB. A proposer whose link has ended, or that did not vote at the last
+height, gets none of that. In a height's first round the height before also counts, since its votes may be on their way. Faulty members can make 2f+1 votes come early, so in a slow committee a member that has not precommitted waits for the rest
+at least twice as long as a round's votes take, up to 400 ms. Where they take over 75 ms there is no gap between blocks. Lost votes are repeated after 300 ms, however slow it is. And a receiver's wallet
+refuses new payments under a committee that has left an answer without a verdict for some 3.5 s.
+
+**Measured** on real processes, on a busy machine, when a proposer had 250 ms: seven members, with each of the 21 pairs faulty in turn for 3 s, so
+including every pair with consecutive turns. The time is from the deadline of a payment that nobody answers until each
+of its refunds was seen committed, some 8,500 in each run.
+
+| Two members | Median | p99 | Longest |
+|---|---|---|---|
+| killed | 250 ms | 723 ms | 921 ms |
+| paused, so that they let their turns time out | 248 ms | 753 ms | 915 ms |
+| lying, equivocating and censoring | 126 ms | 284 ms | 325 ms |

@@ -67,3 +67,17 @@ All six runs were overloaded, and two of them founded extra committees, so this 
 - **That batches should grow with the rate alone.** On a machine that is short of CPU they must grow at low rates too. But not far at the notaries: 60 ms between rounds was slower than 20, for no less CPU.
 - **That forbidding a copied yes costs nothing.** A payment that only one member is told of used to be taken up by the rest, and decided. Now it holds room until its deadline. So each wallet has its own share of
   the room for votes, a member may open half as many tallies again, and deadlines are bounded by three hours.
+
+## When a member may vote, and when the log takes over
+
+**The rule for a vote.** A member votes for a batch only if it has caught up, and only in its present epoch, which the vote names by its history. It must stand
+by every verdict in the batch: by its own observation in the log, else by the one on its disk, which it has first marked there as voted for. If the log has already decided, the
+verdict must agree with the log's, and a seal on the log's page may stand in for the observation. A vote binds
+the member only as its observation does, so f+1 others may still overrule it.
+
+**When the log takes over.** A member publishes its observations at once if the batch is not `fast`, if it cannot vote for it, if another member has published, or if its link to another member has ended.
+Otherwise it waits for the others' votes: 100 ms and twice the longest that this wallet's batches have lately taken, but at most 400 ms. So the wait is short in a machine room and long across continents.
+When one of a wallet's batches has no seal after 400 ms, members publish that wallet's at once, until one is sealed a second or more after the last failure. They vote all the same, and a seal that comes late
+still spares the log whatever has not yet been sent to it. All of this is kept for each wallet apart, so one that hides its batches from some members slows only its own payments.
+But for a second after a forged vote, or after five wallets and most of those heard from have had a batch fail, members wait for no wallet's, and publish what was waiting.
+The waits are longer on a machine that is short of CPU, and 800 ms while a member is behind and seals still beat the log.

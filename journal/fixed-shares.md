@@ -72,3 +72,23 @@ In one run each, `storm` at 1 million an hour had its last refund after 10.8 s a
 
 A faulty member that proposes its own blocks can still spend its 16,384 tallies at the rate that [the log allows it](log-shares.md). A ledger that lies
 about its arrivals, together with its wallet, gets the whole window, though only in its turn. An honest payer with more than 32 escrows overdue is refunded through the eighth, even when the committee is idle.
+
+## Each sender's allowance
+
+**Made-up payments go slowly.** A notary cannot tell one from a real payment, but a ledger can count the real ones. Its leader sends `Arrivals`, and its
+wallet has credit for that many new payments. Beyond its credit a wallet's `Submit`s wait, and one whose deadline comes is still in time.
+One that has waited 2 s makes way for the wallet's newer ones.
+Others can make a wallet decline payments and repeat itself, so a payment that its ledger has barred earns credit too, and one that is decided needs none.
+
+| Sender | New payments that it may start at one notary |
+|---|---|
+| A wallet | Those that its ledger reports, and 200 a second more, in bursts of 1,024. It may send 160,000 answers a second while it has credit and otherwise 10,000, in bursts of five seconds' worth, and have 32,768 signatures waiting to be checked. Members vote for all its full batches and 200 others a second, in bursts of 1,024, and the rest go by the log. However full others keep the room, its answers may start an equal part of 65,536 undecided payments, and at most 4,096. |
+| A ledger's replica | Any number by `Ask`, within its ledger's part of the 65,536 undecided payments that a committee has room for. A ledger's replicas count as one caller. Its `Submit`s have no credit, so they go at 200 a second. |
+| Another notary | None as a caller. Its rumours are published at 800 a second, and after 8,192 at 100 a second. Only a flush goes faster. |
+| A notary's entries and votes | 1,000 signatures a second that no wallet has submitted, in bursts of 2,048. Beyond that an entry waits for its author's own turn to propose. It may send 1,000 `Votes` a second, and show as many signatures. |
+| Anyone else, and a wallet's `Ask`s | 100 a second, in bursts of 500 |
+
+A false signature costs its sender twenty true ones. Each signature in that answer also uses up one of the payments that are taken on trust, up to a second's worth in debt, and a wallet in debt cannot spend its ledger's word.
+Answers that have made way for newer ones run up a debt of their own, which holds back only such answers.
+A sender may have 1,000 old pages read a second, and those never evict the pages that are gathering endorsements.
+Whatever is beyond a limit is ignored, and its sender asks again.

@@ -79,3 +79,25 @@ The first row is within the difference between two runs of one binary. The secon
 A member on a losing branch does not move by itself. It could, but that is safe only if it counts as one of the f faulty
 members meanwhile, and no member can know that another is not doing the same. So that is the operators' decision.
 If every member's engine loses blocks that the members had filed, all halt. They [still certify what they had filed](bugs/410-all-members-halted.md), but no tool makes them decide again.
+
+## Finding lost seats, and never beginning a log again
+
+Every start is suspect. A notary first asks every other in the directory for its charters, and takes each seat that it had forgotten.
+Its own signature on the founding record is the proof, so this works even if a member has since left. It also learns of a seat when the others' logs call.
+It is not ready until all have answered, or after 2 s all but one: a committee has at least three other members, and one may have left. If its disk remembers a seat, all but two will do. Its status names those that are silent.
+Nor is it ready until it has caught up on every seat, even of a retired committee. The exception is one that can have no quorum,
+because more than f of its members have been expelled or say that they have no such seat. While its charter lasts, a member that says so counts only if its key is revoked, and an expulsion counts only for a notary that has kept its store.
+A member that the directory merely lacks never counts. A notary with no seat also waits 2 s if another's directory differs from its own, since it may not know all whom it should ask.
+
+A notary whose data folder is lost has only its operator's `directory.json`, which may be older than its committees. So it is also unready until the same notaries have **confirmed** its directory, by listing no firm that it lacks, other than expelled ones.
+At least two must, or its operator must give `--directory-is-current`. Until then it calls members of every kind, who may bring news. `data/directory-unconfirmed` keeps it waiting across restarts. A folder that `relay init` or `relay keygen` has made is not lost, and needs none of this.
+A notary can still be misled, by an old disk or by peers that know no more. So `relay admin may-stop` has the *next* one to go ask the members of its own committees whether they have caught up.
+
+A signed charter proves that the committee has a log, and no money is locked without one. A member sends the charter ahead of the founding record to whoever lacks the seat. It also keeps one
+in `data/seat-ID`, outside its store, and takes the seat from there if the store is gone. A member that takes a seat on a chartered committee is **unfilled** until it has caught up, and its store remembers that.
+Its log tells the others so, until it has been level with f+1 that are not. At most f members missed any one block, so one of those f+1 has the last.
+
+A new committee has no charter, so nobody is unfilled. Nor is a member that comes late with the store that it had at the founding. Before it signs a founding it waits up to 1.5 s for all the other members to have
+told it their seats, since it started. If they have, and the committee was not among them, its store gets a note that it is older than the log. A signature alone would not do, since a wallet can ask a wiped member for another.
+Two cases remain outside the assumptions. A store from a backup does not know that it is old. And if every member loses its whole data folder, or the only one that has not is a liar, nobody knows that there was a log.
+The models do not cover this rule.

@@ -77,3 +77,21 @@ The second doubles the checkpoint that a faulty member can cause. A batch still 
 - A member that is short of CPU for seconds lets its waits run out, and then publishes for itself, which adds to the load. An earlier build fell from 40,000 a second offered to 8,000 that way. Wallets holding back is still the only cure.
 - A wallet may have 32,768 undecided payments, and one member's entries 2 MiB a second of the log.
 - Closings can list a period's payments from the index, which is in order of deadline, and delete them as one range.
+
+## How a block is counted
+
+Members put signed **entries** into the log. Every member applies each block in the same way:
+
+1. Skip an entry that its author did not sign, that is not of the author's present **life** (each start of a member begins one), or
+   that names another **history**. A history is the digest of the whole log up to a height. Each entry names the one that
+   its author had seen, which must be among the last 256. Until f+1 members have begun a life under this release, as a mark in the nonce shows, skip too any entry that the last release could not read.
+2. Take the verdicts of each **carried** batch that has the receiver's signature, and f+1 members' votes of the present epoch. A member that has been counted the other way for a payment is not among them.
+3. Take the observations in order. Skip one whose payment is decided or whose deadline is closed, whose receiver's signature is false, whose author
+   has already been counted for that payment, or who would be the first and has opened 49,152 other **tallies**. A tally is the count so far for an undecided payment.
+   Skip too those of an author beyond the most that an honest one has on their way: 2,304 in a committee of seven. A proposer may repeat
+   old entries, so an author's newest have the first claim on that, and copies have none. The first side to reach f+1 is the
+   verdict. An observation leaves out the committee's ID, so it cannot speak of another committee's payment.
+   A member that shows a false signature has the signatures that it shows skipped for the next 1,024 blocks, and one
+   that shows a false vote has the batches that it carries skipped for the rest of the block. No honest member does either.
+4. File all those verdicts as the next **pages**, up to 1,024 on each.
+5. If a member began a life or flushed in this block, file one more page, with no verdicts.

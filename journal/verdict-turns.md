@@ -79,3 +79,21 @@ In the 3.9 s run, one refund that shared its date with the four late ones was da
 ## Left over
 
 Seats and charters are still never freed, and made-up verdicts are kept for good. Both need a horizon. A sender with hundreds of accounts has hundreds of turns, within its wallet's one.
+
+## Refunds under attack
+
+A flood stretches a faulty proposer's turn by up to 325 ms. The worst plan that we know for two faulty proposers of seven keeps an entry out of a backlogged log for 1.65 s, on a simulated clock.
+
+These are from `lab/attacks`, with the whole network and its attackers on eight cores. The first two have four notaries, and the rest seven.
+
+| Attack | Longest refund | Accepted payments, median | Longest |
+|---|---|---|---|
+| One member asks each notary about 10,000 different payments a second | 0.09 s | 0.03 s | 0.04 s |
+| One customer lets 300,000 escrows reach one deadline, with the wallet's limits not in force | 0.23 s | | |
+| One customer lets 8,400 reach one deadline, through a connector | 0.44 s | 0.07 s | 0.68 s |
+| Two ledgers and two wallets each make up 10,000 payments a second | 0.39 s | 0.25 s | 0.83 s |
+| The same, with different payments for each notary | 0.54 s | 0.40 s | 0.91 s |
+| The same four, the wallets with forged signatures, and two faulty notaries that forge too | 0.47 s | 0.41 s | 0.92 s |
+| The same four with true signatures, and two faulty notaries with made-up entries and batches | 0.86 s | 0.49 s | 1.02 s |
+
+The last row is the worst of six runs.
