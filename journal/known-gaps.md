@@ -29,3 +29,27 @@ The threat model said that this could make a refund take 2.1 s. That figure was 
 We ran it in the simulator's floods, seeds 1 to 48, always with the largest dust, and with f notaries that have the quickest links and leave the honest payments out of their `Verdicts`.
 No refund was late. The longest took 1.8 s, in a seed that takes 1.7 s with no faulty notary. Some thirty runs with more dust, or dust at other moments, were no worse.
 `TestNotariesThatLeaveOutAVerdictDelayNoRefundUnderDust` keeps one seed.
+
+## The attacks that shaped the protocol, and their tests
+
+| The attack | What stops it | Tests |
+|---|---|---|
+| A griefer with endless new accounts keeps a corridor full. | A reserve for prompt payments, and a queue for the rest | `TestTheReserveFollowsPromptPayments`; `TestAProposalWaitsItsTurnAndHoldsNothing`; `TestAGriefersNewAccountsDoNotCrowdTheGate` |
+| A connector is a little slow, or a ledger understates its delays. | Wallets time their own payments, and charge the excess. | `TestAConnectorThatIsSlowerThanItSeemsLosesItsPayments`; `TestALedgerGainsLittleByUnderstating` |
+| One notary withholds or spoils the others' votes. | Each sends its own to the ledgers, and wallets leave a committee that lacks one. | `TestPromisesHoldWithACheatingCarrier`; `TestPaymentsLeaveACommitteeThatLacksAVote` |
+| A thief uses a node's key. | Its firm revokes it. | `TestAStolenKeyIsRefusedOnceItIsRevoked`; `TestAStolenKeyStartsNoPayment` |
+| A firm's home ledger tells its two nodes to take over from each other, or tells neither. | It can so keep a connector from trading, even on other pairs, so choose `home` with care. No money rests on which node is active, and a waiting one claims. | `TestOnlyItsHomeLedgerCanEndTheSpellOfANodeThatHearsFromIt` |
+| The directory gives a firm false keys or bounds. | Each firm signs its own entry. | `TestTheKeeperCannotSpeakForAFirm`; `TestTheKeepersFileCannotPassForALedger` |
+| A wallet has a connector lock early, and never pays it. | The payment needs the connector's consent. | `TestALockIsRefusedUnlessOurConsentGuardsIt`; `TestNoYesWithoutEveryConsent` |
+| Members collude to make a connector's claim late. | The ledger reserves time for it, and it passes the connector's other requests by a second connection. | `TestManyMembersRobAConnector`; `TestManyMembersKeepAClaimFromBeingRead` |
+| A ledger makes up escrows until a connector has no memory. | It keeps a bounded amount on one ledger's word. | `TestALiarCannotExhaustOurMemory` |
+
+## Attacks that cost only time
+
+- **Hundreds of members can slow a ledger.** With 600 flooding its replicas, a transfer took 2 to 5 s.
+  With the network and 300 such members on two cores, it takes 3 to 5 s, whether or not they also have the followers relay. What a leader sends back by a detour is limited only for each member, and shares a link with the log.
+  A pressing claim is not held up, since it passes its own link.
+- **A starved node cannot tell a dear input from a wait for a CPU.** It charges each at most 50 µs and its bytes, so a sender of dear ones gets more than its share until the machine recovers.
+- **A faulty notary or ledger can slow a committee.** A ledger that lies can keep the members' processors busy, though not out of turn. A notary has a share in each committee that it sits on.
+  It can hold up a verdict's delivery by 200 ms, and as a slow source of a snapshot it adds seconds to a member's catching up.
+- **A faulty notary can slow a refund under large dust.** A leader reads fastest from the notary that is furthest ahead. If that one leaves a verdict out, it is read from the others at equal shares. In simulated floods that stays within the 2 s, though narrowly: the longest took 1.8 s.
