@@ -84,3 +84,20 @@ the ledger's 500 ms between repeated questions, where too early only costs messa
 - A wallet scores a route as if every hop could lock at once. An order that must go hop by hop may get a slightly slower route than it could have.
 - On a saturated machine wallets learn distances slowly, and a fifth or more of the escrows lock hop by hop. The echoes at the start of a burst also come when CPU is scarcest.
 - For its first second a wallet has no figures, and quotes a delay from the published bounds, which can be ten times too long.
+
+## The thresholds
+
+Numbers marked † are our nodes' policy.
+
+A round trip is measured with an `Echo`, whose number is random, so that it cannot be answered early. A node that has payments sends one to each such peer every 10 s†. An idle node does so every minute†, and at once when payments come.
+Each figure is the least that was lately seen. It falls at once, and rises only when four to six† samples in a row are higher and the lowest three agree to within 5 ms†, so that load does not change the plan. Less than 8 ms† counts as nothing.
+A delay that no listing gives is taken at the ledger's published bound. The wallet adds these up along the plan's critical path.
+
+**Committees.** The wallet takes the running committee with the least delay, and of those within 10 ms† the first in order of ID. It counts a verdict through the log for each member that it has no link to, or whose votes are missing at a ledger of the route.
+A ledger lists a notary's votes as missing, for 5 minutes†, when for half a second† it has lacked them for a tenth† of the batches that a quorum voted for. A vote that comes after the quorum's by 150 ms† more than the ledger's round trip to that notary counts as lacking. One receiver's wallet could cause that by keeping its batches from a member, so two
+misses running count only if they are of different receivers' wallets, or if that member has voted for no other for a second†. A ledger counts none while it is short of CPU, or while even a quorum's votes come 20 ms† further apart than distance explains, and a wallet founds nothing on the word of ledgers that accuse more than f.
+
+The wallet founds a better committee if that would save 20 ms† on a payment, and either would have saved its payments 2 s† in all within 20 s†, or replaces such a member. A replacement also leaves out the notaries that ledgers off the route miss, if it can. The wallet waits up to a second† first. Unless a member is down, it also leaves a quarter of a second† after the last new committee, doubled for each that there is. While load adds more than twice the saving to its payments, it founds none for speed. Among notaries that are about as good it takes the first in order of identity, so that wallets ask for the same committee.
+The wallet also founds a committee for a route that has none, if that is cheaper and scores better than any that has one. Payments wait up to a second† for it, if the saving is worth that to them. Quotes show the dearer route until it runs.
+It asks for one such at a time. If one is not founded in 9 s†, then for ten minutes† it founds none for that route's connectors, and payments wait for no other.
+It asks no notary to sit on more than six† committees for speed or price, or on more than twelve† to replace a member.

@@ -52,3 +52,47 @@ through a change of keys could never hear of it. And the sender's note keeps the
 
 `relay keys change` needs the identity and the node's key file on one machine for a moment. `relay verify` knows of no revocations. Nothing reads a ledger's abilities beyond its bounds.
 The keeper can admit any number of firms of its own, and nodes take them without asking their operators.
+
+## Which entries a node takes, and how they spread
+
+Numbers marked † are our nodes' policy.
+
+An entry is **well formed** if all of these hold:
+
+- A wallet's name is `LEDGER/wallet`. A client's may end in `/standby` or `/monitor`. No other firm's name has a slash.
+- A ledger's nodes are named `LEDGER/X`, where X is none of those three words. `LEDGER/operator` is its operator, and the rest are its replicas. The feature `spare LEDGER/X` or `follower LEDGER/X` says that one is no voter. Callers greet them all, since any may lead. Any other firm has one node, of its own name. A wallet or a connector may list a standby after it, as `NAME/2`, with an address and no key.
+- A ledger has abilities, with a scale of at most 18 and bounds of at most a day. No other firm has any.
+- Each grant has the entry's identity and name, and an Ed25519 key. A wallet, connector or notary has a key for each use that has no end and is not revoked. No node's key is revoked.
+- It has at most 16 nodes, 32 grants, 64 revocations and 32 features. No address, URL or feature is over 256 bytes. Each enum has a value that the protocol defines.
+
+A wallet counts only if it and its ledger name each other's identity as `partner`. A node takes admissions and entries from anyone, and checks in this order:
+
+| If | Then |
+|---|---|
+| an admission comes from a peer, and the node has one for that name and identity | Ignore it, unless it undoes an expulsion and has a higher serial. |
+| an admission's signature is false | `bad_signature` |
+| its name is already bound to another identity, by an earlier admission or by the node's configuration | `name_taken`, and an error in the log |
+| an entry's name and identity have no admission | `not_authorized` |
+| an entry is well formed and genuine, is not taken by the rules below, and revokes a key that the held one lists or grants | Keep it as a *rival*, and pass it on. Go by the revocations of both, and by their successors, until an entry follows both. A firm has three rivals at most, and none that would leave a node with no key. |
+| the serial is no higher than the one that it holds | Ignore it. But an admission by the present keeper overrules an earlier keeper's, whatever their serials. |
+| an entry is not well formed, or changes its role, its partner, or its ledger's asset or scale, or drops its ledger's operator or last voter, or lists or grants a key that the held one revokes and it does not | `malformed`. If such a change is in the operator's file, the node warns, keeps the earlier entry and takes the rest. |
+| an entry's signature is false, or that of one of its grants for signing | `bad_signature` |
+| otherwise | Keep it on disk, and pass it on. |
+
+So the keeper can admit and expel, but cannot speak for a firm or roll its entry back. **An expulsion does not spread:** a node takes it only from its own operator's file. Otherwise the keeper could cut
+a connector off from a ledger between its paying out and its claiming.
+
+**Spreading.** When a node first hears from a peer on a link, it sends `Compare` with its digest alone. A peer whose digest differs answers with its lists, and is sent the firms that it lacks or whose marks differ, in pages of 64. It gets as many pages as its allowance pays for, and the pages take turns at being first.
+The first time on a link it is also sent the rest, within 9 s, from a second allowance. That pays for the largest directory, and fills again in three minutes. What has changed since its last link but one began goes first, and is free.
+Links that end can use all of that up. So a peer that lacks more than it is sent at once also gets a *sweep*: the firms that it lacks, in the order in which they changed, from the last page that it has confirmed on any link.
+`PageSent` follows each page, and the peer confirms it with `PageHeard`. Each confirmation pays for two more pages, of which at most eight† are outstanding.
+A node that takes something sends the news and its new digest to every peer. Every 10 s it sends its lists to any peer that still differs. Peers that agree are silent.
+The digest does not cover admissions. So a node also sends a new peer the expulsions that it holds, and is answered with any readmissions. One that takes a readmission sends it to every peer.
+A node whose firm's serial is above 1 carries its latest entry in its TLS certificate, in protobuf, as the extension 2.999.2. So a peer that has not heard of its new key learns of it in the handshake. The entry counts only if it lists the certificate's key.
+
+A node takes five† entries of one firm at once, and then one every 10 s†. Of those that come sooner it keeps the latest, which gets the firm's next turn. Anyone can use up those turns
+by replaying old entries, so there are two ways past them. A node takes the first entry of a firm that each peer brings in an hour†. From handshakes it takes 16† of a firm's entries, and then one a second†.
+
+A revocation is therefore in force after one message's delay for each step of honest links between a node and the firm,
+or at worst 20 s for each step if the firm has used up that allowance. A node that is cut off from every honest peer does not learn of it.
+In a directory of 2,000† nodes or more, a node passes news on at once, but acts on it only when it has rebuilt its directory in the background. It rests between rebuilds for ten times as long as the last took, and 5 s† at most.

@@ -34,7 +34,7 @@ We took each check out in turn.
 We found a fourth way on reading the code afterwards. A customer with money sets a deadline that its slow ledger will miss, and that a quick one will not. So an order locks at once only if its escrow has time to commit.
 The reads cannot foresee every refusal, such as a ledger's bound on held escrows. The wallet then withdraws at once, and that sender's hop goes first for half a minute.
 
-**A wallet** is not bound by any of this, and a connector cannot see which plan is in use. So the two parallel plans are alike here, and only [the connector's allowance](../docs/protocol.md#locking-early) limits them.
+**A wallet** is not bound by any of this, and a connector cannot see which plan is in use. So the two parallel plans are alike here, and only [the connector's allowance](../docs/liquidity.md#locking-early) limits them.
 In the simulator we altered a wallet to send ten `Lock`s a second, each for 0.5% of the account with a deadline of 19 s, and never to prepare or withdraw. It held 26% of the account at the peak, 4.5% on average over 400 s, and 1.5% in the last 200 s.
 
 So the sender's hop first buys no protection that the two reads do not, and costs 85 ms at the median.
@@ -80,3 +80,17 @@ Not asking has costs.
 
 The default deadline is 30 s, and connectors lock early only within 20 s. So an order with no deadline of its own goes hop by hop.
 A wallet that crashes after its `Lock`s, and whose `Prepare` is lost, cannot withdraw that attempt. Those escrows come back at the deadline, at the cost of its allowance.
+
+## When every hop may lock at once
+
+A first attempt may lock every hop at once only if a later process can tell whether an earlier one may have had the order. Otherwise the sender's hop goes first. Numbers marked † are our wallet's policy.
+
+| The order has | It may lock at once if | An earlier process may have locked it if |
+|---|---|---|
+| a key with a time | that time is no further ahead than the ledger's `skew` | that time is no later than this process's start plus three times `skew` |
+| any other key, and a deadline of its own | the deadline is within 20 s† | the deadline is no later than 20 s after that moment |
+
+An order that an earlier process may have locked does not lock at once. Nor does one whose escrow might commit after its deadline, or whose sender's `Lock`s or proposals have come to nothing in the last half minute†.
+No process locks at once while its ledger has no history, so one that starts on such a ledger has no earlier one to allow for.
+
+Two processes of a wallet can be alive together, if one was paused and taken for dead. So a process counts its start from when it has its term. It locks at once only if the ledger has confirmed that term since their link was last made.

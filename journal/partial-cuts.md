@@ -71,3 +71,14 @@ publish to the log what the collector does not bring them.
 After all replicas were paused, the leader took the jump in its clock for a bad clock, and a claim sent 4 s or more after its escrow's expiry
 succeeded. It now waits for a round of heartbeats (bdecc2f). And a leader whose clock was 20 s behind did not ask for verdicts. It now goes
 by the median if that is later (7a8fb8e). The median wavers, so a small step back must not count as a clock put back, which repeats every question.
+
+## The limits on a detour
+
+A link ends when the peer's kernel has acknowledged nothing for about a second, however busy either machine is. A cut hides that from the peer, so the end that knows seeks it,
+three times if it has nothing more to send. If a dial has been refused meanwhile, the peer may be restarting, and the direct route has 600 ms more.
+
+Whoever sent the ping turns to a route that has beaten the present one twice, unless messages are still arriving at both ends. After
+5 s on a detour each ping also tries the direct route. A replica relays 16 MB a second for a member, counting 512 bytes more for each message. The member keeps to that for each ledger apart.
+A Turn counts as 256 KB. One that is beyond the allowance begins no session, but still ends the old one.
+A replica has at most 512 KB of all members' messages, and one more message, unread in its link to another. It follows each 128 KB with an `Echo`, whose answer shows that they have been read.
+The rest wait in 32 MB that the members share, and take turns. What does not fit is dropped.

@@ -110,3 +110,38 @@ They pinned the guesses. Those that tell a connector of a restore and check its 
 | `TestAGuessCostsFarLessThanAnAttempt`, `TestALedgerCannotMakeTheWalletSendLettersThatAreTooLong`, `TestANewOrderAsksNoMoreAfterManySkipsThanAfterOne` | `TestANewOrderAsksNothingMoreAfterManyRestores` | there are no guesses, and no ledger's answer makes a letter; an order after seven restores probes no more than with none |
 | `TestARepeatFindsALostPaymentThoughTheSkipBeforeItIsLostToo` | `TestARepeatFindsALostPaymentThoughItsEraIsLostToo` | the same steps and assertion, with declared restores |
 | `TestARepeatIsANewPaymentIfBothLedgersGoBackSoonAfterASkip` | `TestARepeatIsANewPaymentIfBothLedgersGoBackUnderARunningWallet` | the same assertion; the skip beforehand no longer matters |
+
+## The hard cases
+
+Numbers marked † are our nodes' policy. An escrow *stands* if it has executed, or is held and not frozen.
+
+**The ledger** is *shut* from the start of the era. It answers `busy` to a `Prepare` or `Void` of an empty slot. The universal escrows that the backup holds are *frozen*: they do not expire, a `Claim` is `busy`, and their payees' streams do not show them.
+The leader sends `Reconcile` to every connector in the directory, several times a second, until that has finished. When each has reported or is waived, and the leader has every firm that its wallet knows, the ledger opens. It stays shut while an open break may hide a customer's key: an `unpaid` one that names a customer as its payer and whose slot is empty, or an `untraced` one with a payee. `awaited` then has the name `(unknown keys)`, which the operator can waive. It refunds the escrows that are still frozen 10 s† later, or once every connector has finished.
+A connector's `round` grows when an escrow that pays it is reinstated, or anybody lists an `unpaid` break. It must then look again.
+
+| A connector finds | And |
+|---|---|
+| an escrow that stands, whose origin is the restored ledger's wallet | sends that wallet a `Replay`, and waits for `Replayed`. |
+| an executed incoming escrow, whose outgoing one has not executed | sends `Reinstate` with the proof. Anyone can pay it with a letter that asks for more, so `short` is whatever the incoming amount did not buy at its prices. |
+| the same, but the outgoing one's refund is final | lists a `surplus` break, if it was paid through the restore: on that ledger, or by a universal escrow that was held anywhere when the era began. |
+| both executed, and one of them since the era began | sends `Reinstate` all the same. The ledger then has the next connector look again, and mends a `stranded` break. |
+| an incoming escrow that is held, stands and is as its note says, and a frozen outgoing one | sends `Reinstate` with no proof. |
+| an executed outgoing escrow, whose incoming one is lost, or is put back for less | lists an `unpaid` break. In universal mode it first sends the origin a `Replay`, so that the earlier hops are claimed, and waits up to 6 s† for that. |
+| an executed outgoing escrow on the restored ledger, whose incoming one expired in the outage | lists a `stranded` break. |
+| an outgoing escrow that stands or is frozen, has no stub that its origin reads, may be from the restored ledger, and has no incoming one that stands, is frozen or is on that ledger | lists an `untraced` break, wherever it trades, and takes that back if the escrow is refunded. One that is frozen on another ledger does not count if the origin said `unread`. It watches a held or frozen one until the ledger opens. |
+| that the payout behind one of its `unpaid` breaks is itself lost, or that an `untraced` payout has been paid for | takes that break back. |
+| an escrow that is held | looks at it again until it settles. |
+
+It then sends `Reconciled`, with `finished` once nothing is left to look at. The report is `provisional`, and keeps the ledger shut, if it has passed over an escrow with no stub because the hop before stands on another ledger. It then reads all its hops again once `heard` is set.
+A closed slot does not have it hand back an incoming escrow that is older than the outgoing ledger's era, since a lost hop may have been passed on. It sends the origin `Stuck` at each look, and hands the escrow back after `Disclaim`.
+The origin first probes every hop in order. None may have executed, and none beyond the closed slot may be held. If the last is among those, it must be refunded, barred or past its expiry. Without a stub or an answer, the escrow waits for its origin's claim or its expiry.
+
+**`Reinstate`** is for a deadline between the `since` of the ledger's first restore and an hour after the era began, and is otherwise `expired`. The ledger checks the proof as it would a claim or a verdict.
+With a proof the escrow executes at once, if its slot is empty, is frozen, or has been voided or has lapsed since the era began. So it does over the refund of a connector's universal escrow that was prepared in this era. The slot's record is then replaced, and history has both. No other attempt under its key may have executed, or be held.
+Earlier attempts that are missing are voided. If the money or an account is lacking, the command is kept as a `blocked` break, and is carried out when it can be. Meanwhile an empty slot under its key is `unavailable`.
+A wallet marks it `unvouched` if the stub is under a revoked key. Unless the slot still holds that escrow, it is then refused as `revoked`, and with a proof it is a `blocked` break that only the operator ends.
+So is a wallet's universal one whose proof first comes after the ledger has opened and the last slot under its key has been refunded or voided, with the cause `expired`, since an acceptance has no date.
+For the same reason a wallet first probes the later hops of a universal payment. It marks the command `unconfirmed` unless one of them is held or executed before its expiry, and none is refunded, altered or missing.
+A hop that is `in_doubt`, because its own ledger may have lost it, counts neither way. An unconfirmed command fills no empty or frozen slot, and becomes the same kind of break.
+If a connector repeats its `Replay` before the ledgers have answered, the wallet sends an unconfirmed command at once, and a confirmed one when it can, which mends the break.
+With no proof, an empty or frozen slot gets a held escrow, even past an atomic deadline. If a wallet's cannot be held, it is a `blocked` break with the cause `busy`, until it is held or proven, or every connector has finished. A reinstated escrow counts as prepared at the start of the lost window.

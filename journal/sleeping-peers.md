@@ -121,3 +121,17 @@ That is 25 Meridians, with 7,500 connectors, at a billion payments an hour. Each
 ## Tests that were replaced
 
 `Inquiry` is gone. `TestAWalletThatAsksAgainIsSentEachListingOnce` takes the place of `TestAnInquiryIsAnsweredOnceForEachConnector`, and `TestNewEntriesDoNotProlongTheWaitForPrices` that of `TestNewEntriesDoNotPutOffInquiries`.
+
+## How listings spread, and what a source can withhold
+
+A wallet's *sources* are the four wallets that pass listings on to it. Numbers marked † are our wallet's policy.
+
+In a network of up to 384† connectors and wallets (`link_to_all`), a wallet also watches them all. In a larger one it always watches only its notaries, its sources and a share of the connectors, such that each connector has two† such wallets.
+Every other peer *sleeps* until a quote or a payment needs it, and again after five minutes† without one. A sleeping peer is taken to be up, but is watched and asked before any money is locked for it. If its own listing differs from the hearsay, the payment is planned again.
+A quote waits for its connectors to wake, and is then priced again, for up to four† routes in turn. No peer sleeps while its listing is under a revoked key, or is dated over 5 s† ahead.
+
+A source cannot forge a price, or bring an older one back. It can withhold one, which has no effect unless all four do. Even then:
+
+- A wallet watches up to four† peers every 5 s† of which it has no listing. Until it has one from every connector, or has sought it for 30 s†, it neither says `no_route` nor lets an `auto` payment fall back to universal mode.
+  The same holds while a listing is only hearsay and some source has yet to send `Informed`, for up to 10 s†.
+- Every 30 s† each wallet watches one sleeping connector, chosen at random, and passes on what it hears. So a connector's changes spread even if both of its wallets fail.

@@ -33,3 +33,20 @@ We had a story for that, and had taken the loss for granted. We had also seen ti
 - Our rewritten test no longer metered repeats of one withdrawal.
 
 **Left.** Sixty-four hostile wallets together could use up a ledger's bars, and fewer if its wallet restarts, since that counts them only in memory. Stalled payments to it would then wait for their deadlines. That was [mended later](bugs/411-bars-used-up.md).
+
+## Whom a wallet blames
+
+Numbers marked † are our wallet's policy.
+
+- A connector that was not asked has promised nothing, and is not blamed for a no. It is asked first for the next 10 s†, and for twice as long each time that it says no again as soon as that ends.
+- If its reason could be another party's doing, such as `price_too_low`, the wallet first asks the ledgers about the hops.
+- If every hop is there and the receiver's wallet makes no offer, the wallet withdraws too. Nobody can prove which consent is missing. So the next attempt goes hop by hop, and none of that route's connectors is asked to lock early
+  for payments to that ledger for 4 s†, which doubles each time. While that holds of a connector for three† ledgers, it holds for all.
+- A connector's `key_reused` under terms with consents is treated in the same way, and nobody is blamed. Whoever knows a payment's terms can help another wallet to fill that connector's slot first.
+
+Before it ends a refunded universal order with nobody to blame, the wallet asks the last ledger whether the receiver was paid. If so it answers `stalled`. After the deadline it does the same, with no name, if that ledger
+has not shown the contrary in 4 s† and a round trip. So `deadline_passed` always rests on that ledger's word. A ledger that was restored under the attempt, and has that hop in doubt, shows nothing. A late answer does not prolong that wait.
+The wallet names a connector only if both its ledgers show that it could have acted. For a claim, both must have served without a break for long enough that it could link to them again and claim.
+For a missing hop, both must have done so for long enough before the incoming escrow was prepared that it could link again, which is 500 ms† and four† round trips unless it has carried one of this wallet's payments since, and the slot must not have been filled before the incoming ledger's service began, as it may be after a restore.
+After a break the connector has that time and then its leeway again, so that a short pause costs it nothing. That must leave half the order's time, and eight† leeways, for another route.
+Otherwise the attempt fails as `ledger_slow` or `key_reused` by that ledger, and routes avoid the hop. A ledger that is in touch with others cannot tell whose fault a broken link is, so a connector answers for its own links.
