@@ -86,3 +86,15 @@ A connector that restarts fills every bucket, and does not count its older unbac
 
 `flood` showed that a 16,384th was too little. A hostile wallet had 4,096 cents locked early on one account, and they were refunded 7 to 9 s after their deadlines,
 in their origin's turn. An escrow now counts as a 1,024th, so an origin has at most 256 that are unbacked.
+
+## The allowance for locking early, at 9f295ec1
+
+| An escrow with no incoming one yet | Limit |
+|---|---|
+| Its deadline | Within twice `brief` |
+| All of one wallet's | A quarter of the free money. Each counts once more for every connector after it, since those will forward it, and as a 1,024th of the account at least. |
+| All wallets' together | Half of it |
+| The time for which one wallet leaves them so | A token bucket of value × time, which holds 5 s of the whole account and fills at 1% of it a second. Nothing counts after the deadline. |
+
+A connector further on cannot tell whether anything backs the escrow that pays it, and may be much smaller. So one wallet's payments that need consents, and come by another connector, may hold a quarter of an account.
+One beyond that is sent back, and its wallet tries it again hop by hop.

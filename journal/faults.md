@@ -11,7 +11,7 @@ binary with a flag that makes a notary lie is a liability, and the tests must ne
 - Flags in the cores, as with lnd's `hodl`, put cheating code next to the money rules.
 - **Chosen:** every node already takes a `World`. A hidden command passes a worse one, and only the nodes that an event
   might fall on use it. Cheats are wrappers round the real cores, so the simulator can use the same ones. The price is
-  that a wrapper cannot reach inside CometBFT, and that handshakes pass through a partition. docs/faults.md lists such gaps.
+  that a wrapper cannot reach inside CometBFT, and that handshakes pass through a partition. lab/faults/README.md lists such gaps.
 
 **Losing unsynced writes.** SIGKILL loses nothing: the kernel has the data. Keeping unsynced writes in the process's
 memory would lose them, but every read would have to look there too, and names are harder still. So writes go straight

@@ -3,8 +3,8 @@
 **Problem.** Each attack test shows one weakness on a small network. Nothing showed that Meridian keeps its marks while a customer,
 a wallet, a connector and f notaries send the worst that they can, alone or together.
 
-**Decision.** `flood` runs such attackers as processes of their own under `relay bench` ([what they send](../docs/faults.md#floods),
-[how it is scored](../docs/workloads.md#floods)). It led to two changes in the system: no peer is read faster than 16 MiB a second ([now more](cost-of-fairness.md#the-limit-on-a-peer) on a larger machine), and
+**Decision.** `flood` runs such attackers as processes of their own under `relay bench` ([what they send](../lab/faults/README.md#floods),
+[how it is scored](../lab/faults/README.md#floods)). It led to two changes in the system: no peer is read faster than 16 MiB a second ([now more](cost-of-fairness.md#the-limit-on-a-peer) on a larger machine), and
 the count looks up no observation that it could not count. The table gives the percentage of prompt *bystanders*, the payments in which no attacker has a part, that were paid within a second. The mark is 99.
 
 | Code | Cores | Customer | Wallet | Connector | Notaries | Together | Late refunds | Connectors' losses |

@@ -5,7 +5,7 @@ tore a write. A partition held bytes above TLS, and delivered them the moment th
 The audit also did not check that a timely signature is paid, or that expiries fall.
 
 **Decision.** Tear writes by a seed, have the kernel drop a partition's packets, and rewrite a cheat's consensus packets on
-its links. The audit checks those two things, as its [rules 6 and 7](../docs/bench.md#the-checks). Two of the three faults broke the system at once.
+its links. The audit checks those two things, as its [rules 6 and 7](../lab/audit/README.md#the-checks). Two of the three faults broke the system at once.
 
 | Fault | What it found | Before the fix | After |
 |---|---|---|---|

@@ -85,3 +85,28 @@ is the wallet's to set. A griefer with long deadlines needs as much money and al
 
 A stalling next hop was not modelled. Honest wallets route round it and call the payment off; with a wallet's help it is
 `wallet`, under the limits on an origin and on a next hop.
+
+## The finer rules at 9f295ec1
+
+[The manual](../docs/liquidity.md#the-rule) has the main rule.
+
+Heavy parties can come to hold more than their limit, as the first in a corridor or as the free money shrinks. Whatever they hold, the corridor's other newcomers may have 1/16 of what is free, so a few large payments cannot shut small ones out. That room is at most an eighth of the `newcomer` limit, and never takes a corridor past the `known` limit.
+
+One origin wallet, one destination or one next hop may hold twice a corridor's limit, and everybody together 2.5 times.
+Those wider limits double for a corridor that holds little, so that a few sieges do not shut out the rest. Prompt payments, other deadlines up to `brief`, and longer ones are three classes that are counted apart, so a siege of one does not shut out the others. Newcomers
+together can fill 75% of an account with one class. The largest single payment is 60% of what is free.
+
+**Records** are in value × seconds. A payment executed within a second earns each party 120 s of its value, and a slower
+one less. Each further second, up to the deadline or our escrow's expiry, costs the receiver four; beyond six seconds a payment costs more than it earns. Only a refund
+puts a receiver in debt, and not that of a payment in the prompt class. A sender loses only credit that a payment needed to get in, so a receiver cannot ruin those who
+pay it. Credit halves in a day, and debt in two minutes. Parties are pseudonyms that the origin wallet seals for each
+connector, and count only within that wallet. An account remembers up to 32,768 parties of each kind of record, in 384 kB, and forgets the smallest first. Records are saved in `data/` each minute; without them everybody is a newcomer.
+
+**Dust,** a great many tiny payments, passes any limit on value, so the number of payments is shared out too. A connector carries at most 160 MB of escrows, which is well within what a ledger holds for it.
+It also forwards at most 8,192 universal payments whose outgoing escrows expire in the same second, because it must be able to claim them all if they execute at their last instant.
+A proposal takes its place among those, so that the connector does not agree and then refuse.
+Of each bound, an origin (a sender's wallet) may have half of what other origins leave, and a sender half of what its origin's other senders leave of that. A reserve of a further quarter lets each newcomer have a 1,024th, however much the others have taken. Beyond it the answer is `over_limit`.
+When 4,096 of one sender's voids or hand-backs are waiting for a ledger, or 16,384 of one origin's, the connector leaves their further escrows to expire.
+
+**Proposals** fall under the same limits and lapse after 2 s. One wallet's may hold `newcomer` percent, or `suspect`
+percent once many have come to nothing.

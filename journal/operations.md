@@ -48,3 +48,13 @@ by a rule which the sender's ledger can check, and that is a change to the proto
 
 My first draft took a record with no pointer to a seal for the start of a new seal. That is false of history copied from a
 replica that has already pruned, and pruning it again would have dropped the seal under a receipt. The test copies and prunes again.
+
+## A disk that fills
+
+[The manual](../docs/operations.md#a-disk-that-fills) has the floor, and what an operator does. These are the reasons for a committee's rules.
+
+**A committee is *closed*** once a member is short, and fewer than 2f+1 are up and have space. Ledgers then refuse new escrows under it, and it decides those that are held.
+Up to f members cannot close it, or liars could. So if wallets have no other committee, such a member goes on filing verdicts until its disk is full, and then stops, as one of the f faults.
+A notary cannot tell made-up payments from real ones. So once a member of a closed committee is below its floor, each member takes up only one more payment for each 4 KiB of its own floor, shared among the callers.
+A ledger is told what is left of its share, and divides that among its senders, so that one has a tenth at most. The escrows of a sender that has had its part wait until there is space.
+A wallet divides its share likewise, so that one sender has a fifth at most. The other payments of that sender are refunded, though they were accepted in time.

@@ -100,3 +100,15 @@ Notaries still say when they are behind. We did not build the other design, so t
 - In a true surge a quiet sender can be refused while its wallet has under 1,024 orders, which `busy_only_for_the_busy` would call a breach. The outside check makes no such surge. To wait for 1,024 would give a small wallet seconds of backlog.
 - Bug 454's test still fails: 2 of 146 were refunded. Bug 453's workload was not run.
 - Bugs 861, 1101 and 1500 are not matters of admission. Bug 861's test and `TestALeaderIsGivenLongerWhileTheMachineIsStarved` ask for opposite verdicts on the same 1.5 s of silence, so one has to go.
+
+## The thresholds at 9f295ec1
+
+**The window** is how many payments may move at once. Each that arrives within 0.8 s, beyond what its distance needs, widens it, and each that is later narrows it. In a surge the target is 0.25 s more than they usually take, and from 0.4 to 0.6 s.
+A payment's time is the sum of its waits at every node and link, so this finds a queue wherever it is. But lateness counts only when the network is known to be full, which is when any of these holds:
+
+- Payments take longer the more of them are moving. That is so of a queue, and not of a slow ledger.
+- A backlog is building, from more orders than the wallet has lately carried.
+- The wallet's own inputs wait for over 20 ms, its machine is short of CPU, or more than f notaries say that they are behind.
+- It came back less than 15 s ago.
+
+Otherwise as many may start each second as it has lately carried, however slow they are. Payments that were under way before the first late one arrived do not narrow it, so a failover does not.

@@ -82,3 +82,19 @@ Both ends of a stream are one goroutine. Tickets add about 1 KB to an offer and 
 
 `TestAnEventIsAsEncodingJSONWritesIt` replaces `TestAnEventIsWrittenAsTheEncoderWouldWriteIt`. Express's three unit tests now drive the rescue. Two tests of dust follow the round's budget, which went from 256 chores to 1,024.
 The simulator's last check lets a ledger's history end in records, which no stream shows.
+
+## The rules for a payment's record
+
+The record is the note of a voided slot of the receiver's account, whose key is the payment's ID. It names the escrow and the key that sealed its letter.
+
+- A restarted wallet offers a recorded escrow again, whatever has become of keys, members, trust and bounds.
+- Events, history, statements and webhooks all go by the record, so they do not change. If the wallet's key file has lost the key that a letter was sealed to, the payment keeps its ID, amount and state, and shows its last hop's payer and no memo. A payment between two of the wallet's customers loses nothing, since the sender's note has its details.
+- A slot is filled once, so an ID names one escrow, and ends once. Any other escrow with the same terms is turned away. If it executes all the same, it is a plain transfer.
+- A settled escrow with no record is judged when it is first read, and recorded if it is a payment. It is none if a thief may have sealed its letter, unless the wallet's own sound key accepted it.
+- That doubt does not apply to what was listed by a release that kept no records. A row says which part of the history that is. It is fixed at the upgrade, before the wallet serves.
+- Payments that an earlier release took have no records. So a starting wallet reads its history backwards, at 2,000 escrows a second at most, and records them. Each record says how far that is known to have been done, and the reading stops there.
+- If the ledger has no space for a record, the payment goes on without one. It is recorded when it is next read, or at the wallet's next start.
+
+A letter's key must have been current when its escrow was prepared, and not be revoked. Nor may the letter be sealed to a key of the wallet's own that may have been stolen by then, since a reader's key can write one too.
+Neither rule applies to a payment straight from one of its customers to another, whose sender the ledger itself shows.
+An earlier process may have signed for an offer and died before it saved that. So the decline of an offer from before the start is answered only when the offer has ended, with `key_reused` if it was paid.

@@ -48,3 +48,12 @@ On 32 cores `corridor` passed one run of 9 s at 70 million an hour, where all wa
 - `Sender` still has proposals, turns, keeping and recovery, in separate files of one package.
 - A listing of a connector or a ledger still drops the whole graph, and the kept routes with it.
 - Legs and invitations are as large as they were.
+
+## Checks before money is locked
+
+A connector reserves money for a proposal before any ledger has seen the sender's balance. Before it proposes, the wallet therefore reads the balance
+if the sender's moving payments could take over an eighth of what the connector last said that it had free, if the connector has yet to say, or if one of its proposals
+came to nothing in the last half minute.
+
+Nothing is locked for a connector that has shown no life for 0.8 s, until it has answered a proposal. A payment that it has carried counts, and so does any message. One that is 20 ms or more away is sent echoes while universal payments use it, to spare them the round trip.
+An atomic payment goes to such a distant connector unasked, unless it has left an echo unanswered, since the escrow can be withdrawn without it.

@@ -94,3 +94,32 @@ and the wallet's profile shows no one cause.
 - Shares are by account. Whoever has hundreds of accounts at one wallet gets hundreds of shares.
 - A letter is opened as its escrow is read from the ledger's stream, without being charged to anyone in the wallet. The ledger shares that stream.
 - A customer with real money can still lock a connector's, as far as [rationing](liquidity.md) allows, and that narrows its wallet's corridor for the other customers.
+
+## The bounds at 9f295ec1
+
+Most are *rooms*, in which a party may hold no more than it leaves free. The first are for each sending account, whichever token ordered the payment.
+
+| What is shared | One account gets | Beyond that |
+|---|---|---|
+| The admission window: the payments that the wallet lets move at once, which it [narrows under overload](../docs/wallet.md#overload). A payment leaves it when it is paid or has reached its receiver, and while it waits for a peer to come back. | As much as it leaves free, or an eighth if that is more, and at most 256 payments. If fewer than 32 accounts have filled it, any other may have one payment beyond it. | Its orders wait in its own line, oldest first. One that still waits about 2 s before its deadline is refused as `busy`. |
+| Orders that have yet to fill a slot | 4,096, out of 65,536 | `busy`, and nothing is recorded. |
+| Payments under way | 256, and half of a further 16,384 | `busy`, and nothing is recorded. |
+| Payments that wait for a peer to come back | 512 that are prompt, and as many that are not | They look again less often. Once 16,384 do that, its new orders to their ledgers get `busy`, and nothing is recorded. |
+| Payments that [wait their turn](../docs/liquidity.md#waiting-ones-turn) at a connector | Half of 2,048 that are prompt, and as many that are not | They are refused at once. |
+| Reads of the ledger | Half of 4,096 | `busy`. |
+| Timers that fall due together | Its turn, among 256 in each round | They fire in later rounds. |
+
+Each wallet that pays our customers has its own bounds, and one of its senders may have half of each: 256 receivers that are being
+looked up, 256 bars that wait for the ledger, 16,384 withdrawn payments, and 1,000 withdrawals a second.
+A withdrawn payment is remembered until its deadline, so a further quarter of that room is kept for senders that have fewer than 16.
+All those wallets also share a room of 131,072 bars, with a reserve, so that they cannot use up the ledger's. A bar keeps its place until the ledger has lifted it.
+
+**Open Payments** serves 256 requests at once, and one address may have half of them. Long answers that their callers have not yet read share 64 MB in the same way.
+The pages of lists are read one at a time, and addresses take turns at that. Grants without consent, requests for consent and unpaid incoming payments share a room of 200,000 units.
+Each takes a unit, and another for each kilobyte of its length. Each wallet's clients have a part of the room, and so do all strangers together. Within that, each
+account or address has a part, so that one alone gets 50,000, and a further quarter is kept for those that have few. Offers to incoming payments are answered in their senders' turns.
+A wallet fetches 400 keys and bills a second in all, which is less than another wallet allows it, and its callers' addresses take turns at that.
+
+**Webhooks** have 32 places each for offers, for outcomes and for repeated outcomes. The payments from one ledger may take 16, and those from one sender 8.
+The wallet keeps 4,096 new outcomes in hand, of which one sender may have half. Any others, and those that keep failing, stay in the ledger's history.
+The wallet's rows say which stretches of that are owed, and an outage of any length is one stretch. Beyond a million stretches, some outcomes that were delivered are sent again.

@@ -4,7 +4,7 @@
 endless new accounts therefore made about half of the honest payments on those corridors fail. An honest burst that met a limit was refused at once, though the money came free a second later.
 
 **Decision.** A payment to an account that accepts automatically is *prompt*. Connectors count such payments apart and keep a reserve for them, and a wallet under load admits them before a griefer's orders.
-A payment that meets a passing limit waits its turn at a connector. [docs/liquidity.md](../docs/liquidity.md) has the rules, and [docs/bench.md](../docs/workloads.md#sieges) the workloads.
+A payment that meets a passing limit waits its turn at a connector. [docs/liquidity.md](../docs/liquidity.md) has the rules, and [docs/workloads.md](../docs/workloads.md) the workloads.
 
 | Honest payments on the corridors attacked | Before: paid | After: paid | After: within 1 s |
 |---|---|---|---|
@@ -91,3 +91,15 @@ for the honest payments as they should, but the sender's wallet ran out of room 
 **The root was a signal that had died.** A wallet took long rounds as the sign that it was behind. [Reserved claims](reserved-claims.md) had capped every round at 16 ms, so it never saw one.
 It now measures the part of its time that it spends on inputs. Most hostile orders also fail before they count against the admission window, so the window could not slow them. They now have
 a rate, which halves while the wallet is busy. Our wrong guess, twice, was that making each hostile order cheaper would help. Under open-ended load it does not.
+
+## The rules at 9f295ec1
+
+| For prompt payments | |
+|---|---|
+| Limits | The same as above, and counted apart, for deadlines up to three times `brief`. One that does not fit there is tried as if it might wait. |
+| A reserve | The other classes count it as not free. It is four times what prompt payments have lately held, between a quarter and three quarters of the account. There is none until one has executed, and none a minute after the last. |
+| A wallet that stalls | A payment that is held for longer than `prompt` counts against its *way* (its corridor and next hop), in value × seconds, until its deadline or our escrow's expiry. After 5 s of the whole account, the way's payments are served as if they might wait. It earns back 1% of the account each second. One origin's ways to one destination together have 26 s and earn back 1%, as do those by one next hop. All its ways have 47 s, and earn back 2%. |
+
+A griefer's accounts are new each time, so a wallet's shares by account do not slow it. A ledger counts as *besieged* while more than eight payments a second find every route to it full. Orders to it that are not
+[prompt](../docs/liquidity.md#standing-consent) are then admitted last, and only into half of the window. While one waits, the wallet asks whether its receiver accepts automatically, and if so it joins the others.
+When 2,048 wait, the oldest is refused as `busy`, so that they leave room for new orders. Fewer are admitted while the wallet's inputs wait for over 5 ms.

@@ -19,3 +19,8 @@ The `universal` workload passed with these defaults, with all 2,223 honest payme
 - **Lag is measured on claims,** and not by the wait for a CPU, which only a node on a shared machine knows. A ledger that lies about its times pauses only payments on itself. An execution that a starting connector finds is not counted, since that time is its absence.
   The pause cannot save what was already locked, and was not tried against bug 862's starved machine.
 - **Declining** lists a gap of an hour, which no universal route can afford. A field in the listing would let a wallet give a better reason than `lock_too_long` when there is no other route, at the price of a change to the protocol.
+
+## Room on a line
+
+Each ledger has only as many universal payments under way as its line could carry 512 bytes for in half of the shortest gap of its pairs, not counting any time for a fragile ledger or for over a second of downtime. One wallet may have half of what the others leave.
+A connector measures each line with padded echoes when it links, and about once a second while more than eight are under way. If the line has slowed, it voids the payments that it has yet to pay out, as `ledger_slow`.

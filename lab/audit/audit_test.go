@@ -366,7 +366,7 @@ func TestDoctoredHistories(t *testing.T) {
 
 func TestEveryCheckIsDoctoredAndDocumented(t *testing.T) {
 	source, _ := os.ReadFile("checks.go")
-	guide, _ := os.ReadFile("../../docs/bench.md")
+	guide, _ := os.ReadFile("README.md")
 	var doctored []string
 	for _, d := range doctorings {
 		doctored = append(doctored, strings.Fields(strings.ReplaceAll(d.want, "?", ""))...)
@@ -377,7 +377,7 @@ func TestEveryCheckIsDoctoredAndDocumented(t *testing.T) {
 	}
 	for _, check := range checks {
 		if !slices.Contains(doctored, check[1]) || !strings.Contains(string(guide), "`"+check[1]+"`") {
-			t.Errorf("%s needs a doctored history, and a place in docs/bench.md", check[1])
+			t.Errorf("%s needs a doctored history, and a place in README.md", check[1])
 		}
 	}
 }

@@ -8,7 +8,7 @@ import (
 	"sync"
 )
 
-// A Check is one way in which a history can be wrong. docs/bench.md lists them.
+// A Check is one way in which a history can be wrong. README.md lists them.
 type Check string
 
 // Rule 1: ledgers conserve money, and keep what they committed.

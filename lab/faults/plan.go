@@ -3,7 +3,7 @@
 // Kills, pauses and disks are done from outside. For the rest, the nodes
 // concerned are started as "relay lab", which runs the same code as the
 // production commands in a worse World, and takes its orders from a pipe.
-// docs/faults.md says what each event does.
+// README.md says what each event does.
 package faults
 
 import (

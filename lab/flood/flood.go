@@ -1,7 +1,7 @@
 // Package flood is an attacker that sends the costliest traffic that it can, as
 // fast as its victims take it. It is a process of its own, which has one member's
 // key or one customer's token, and otherwise knows only what is public.
-// docs/faults.md lists its traffic.
+// lab/faults/README.md says whom it attacks.
 package flood
 
 import (

@@ -1,6 +1,6 @@
 // Package history is the record of a run: all that customers sent and got
 // back, and all that the ledgers showed. It is a folder of JSON lines, made to
-// be checked by a program that trusts nothing else. docs/bench.md describes it.
+// be checked by a program that trusts nothing else. lab/audit/README.md describes it.
 package history
 
 import (

@@ -3,7 +3,7 @@
 
     recheck.py RUN/history
 
-It follows "Checking a history yourself" in docs/bench.md, and a test runs it so that the page stays true.
+It follows "Checking a history yourself" in lab/audit/README.md, and a test runs it so that the page stays true.
 It is slow, and checks far less than `relay-lab audit`.
 """
 import collections

@@ -36,7 +36,7 @@ const recovery = time.Minute
 
 // TestAdversary runs real logs on a simulated clock, against f members that do
 // anything with their keys, and a network and power supply that help them.
-// docs/simulator.md says what a seed chooses and what is checked.
+// README.md says what a seed chooses and what is checked.
 func TestAdversary(t *testing.T) {
 	slow.Test(t)
 	level := slog.SetLogLoggerLevel(slog.LevelError) // Rounds do keep failing.
