@@ -1,9 +1,6 @@
 package protocol
 
 import (
-	"crypto/aes"
-	"crypto/cipher"
-	"crypto/subtle"
 	"slices"
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/x25519"
@@ -15,33 +12,24 @@ import (
 // write a payee's letter and only the payee can read it, so a payee needs no
 // memory of the proposal and takes nothing on the previous hop's word. A letter
 // opens only in the one escrow, with the exact terms, that it was written for.
-//
-// AES-GCM alone lets a writer make one letter that opens, differently, under two
-// keys. So a letter begins with a hash of its key and of all that is sealed. That is
-// also its nonce, which therefore repeats only when the letter does.
 type Postbox struct {
 	key    PrivateKey                  // The one that it writes with.
 	held   []PrivateKey                // All that it reads with, the oldest first.
 	shared map[[2]PublicKey]*letterKey // By writer and reader.
 
 	// Space for what is being sealed or opened.
-	buf []byte
-	leg Leg
+	buf        []byte
+	leg        Leg
+	invitation Invitation
 }
 
 type letterKey struct {
-	cipher.AEAD
-	secret Hash // Derived from the key.
+	SealingKey
+	secret Hash
+	older  *olderKey // Nil until a letter fails to open.
 }
 
-func (k *letterKey) commitment(payment PaymentID, escrow EscrowID, plain []byte) Hash {
-	return Digest("letter commitment", &k.secret, &payment, &escrow, &plain)
-}
-
-const (
-	nonceSize = 12
-	maxShared = 1 << 14 // A firm can go on changing its keys.
-)
+const maxShared = 1 << 14 // A firm can go on changing its keys.
 
 // NewPostbox returns the postbox of a key's holder.
 func NewPostbox(key PrivateKey) *Postbox {
@@ -62,26 +50,8 @@ func (p *Postbox) sealBeside(stub []byte, to PublicKey, payment PaymentID, escro
 	if k == nil {
 		return nil
 	}
-	ids := p.begin(payment, escrow, MaxLetter)
-	plain := wire.AppendMarshalled(ids[len(ids):], content)
-	commitment := k.commitment(payment, escrow, append(plain, stub...))
-	letter := append(make([]byte, 0, len(commitment)+len(plain)+k.Overhead()), commitment[:]...)
-	return k.Seal(letter, commitment[:nonceSize], plain, ids)
-}
-
-// SealOwn writes a letter to its own writer, for another party to keep.
-func (p *Postbox) SealOwn(payment PaymentID, escrow EscrowID, content wire.Value) []byte {
-	return p.Seal(p.key.Public(), payment, escrow, content)
-}
-
-// OpenOwn reads what SealOwn wrote, and returns the key that it was written with.
-func (p *Postbox) OpenOwn(payment PaymentID, escrow EscrowID, letter []byte, content wire.Value) (_ Key, ok bool) {
-	for _, own := range slices.Backward(p.held) {
-		if key := own.Public(); p.read(p.between(key, key, own, key), payment, escrow, letter, nil, content) {
-			return key.Key(), true
-		}
-	}
-	return Key{}, false
+	p.buf = wire.AppendMarshalled(p.buf[:0], content)
+	return k.Seal(nil, p.buf, Binding{payment, escrow, stub})
 }
 
 // Open reads the first letter of an escrow's route, and reports whether it is genuine.
@@ -93,6 +63,9 @@ func (p *Postbox) Open(from PublicKey, e *Escrow, content wire.Value) bool {
 func (p *Postbox) open(from PublicKey, payment PaymentID, e *Escrow, content wire.Value) (reader Key, ok bool) {
 	for _, own := range slices.Backward(p.held) {
 		if len(e.Route.Letters) > 0 && p.read(p.between(from, own.Public(), own, from), payment, e.ID, e.Route.Letters[0], e.Route.bound(), content) {
+			if m, ok := content.(*Invitation); ok {
+				m.complete(e)
+			}
 			return own.Public().Key(), true
 		}
 	}
@@ -122,22 +95,19 @@ func (p *Postbox) OpenFor(payment PaymentID, firm *Entry, e *Escrow, content wir
 }
 
 func (p *Postbox) read(k *letterKey, payment PaymentID, escrow EscrowID, letter, stub []byte, content wire.Value) bool {
-	if k == nil || len(letter) < len(Hash{}) {
+	if k == nil {
 		return false
 	}
-	ids := p.begin(payment, escrow, len(letter))
-	plain, err := k.Open(ids[len(ids):], letter[:nonceSize], letter[len(Hash{}):], ids)
-	if err != nil {
-		return false
+	b := Binding{payment, escrow, stub}
+	p.buf = slices.Grow(p.buf[:0], len(payment)+len(escrow)+len(letter))
+	plain, ok := k.Open(p.buf, letter, b)
+	if !ok {
+		if k.older == nil {
+			k.older = new(newOlderKey(k.secret))
+		}
+		plain, ok = k.older.open(p.buf, letter, b)
 	}
-	commitment := k.commitment(payment, escrow, append(plain, stub...))
-	return subtle.ConstantTimeCompare(commitment[:], letter[:len(commitment)]) == 1 && wire.Unmarshal(plain, content) == nil
-}
-
-// begin returns a letter's associated data, with room for so much content after it.
-func (p *Postbox) begin(payment PaymentID, escrow EscrowID, room int) []byte {
-	p.buf = slices.Grow(append(append(p.buf[:0], payment[:]...), escrow[:]...), room)
-	return p.buf
+	return ok && wire.Unmarshal(plain, content) == nil
 }
 
 // between returns nil if the peer's key is not one that anybody can hold.
@@ -150,9 +120,7 @@ func (p *Postbox) between(writer, reader PublicKey, own PrivateKey, peer PublicK
 		return nil
 	}
 	key := Digest("letter key", &secret, &writer, &reader)
-	block, _ := aes.NewCipher(key[:]) // Neither can fail with a 32-byte key.
-	aead, _ := cipher.NewGCM(block)
-	k := &letterKey{aead, Digest("letter secret", &key)}
+	k := &letterKey{SealingKey: NewSealingKey(key), secret: key}
 	if len(p.shared) >= maxShared {
 		clear(p.shared)
 	}

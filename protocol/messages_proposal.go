@@ -130,10 +130,36 @@ type Invitation struct {
 	Ledgers      []string      // Of the route, for Submit.
 	Requirements []Requirement // In the order of the route.
 	Annex        *Annex
+	Nonce        ShortNonce // Only in a letter.
 }
 
 func (m *Invitation) Code(c *wire.Coder) {
-	c.Fields(&m.Details, &m.Ledgers, wire.List(&m.Requirements), wire.Optional(&m.Annex))
+	c.Fields(&m.Details, &m.Ledgers, wire.List(&m.Requirements), wire.Optional(&m.Annex), &m.Nonce)
+}
+
+// A ShortNonce is the start of one whose other bytes are zero.
+type ShortNonce [16]byte
+
+func (n *ShortNonce) Code(c *wire.Coder) { c.Array(n[:]) }
+
+// abridged leaves out the details that the receiver can tell from the ledgers and its own hop, since every hop keeps the letter.
+func (m Invitation) abridged(last *Hop) Invitation {
+	d, short := &m.Details, len(m.Nonce)
+	if d.Sender.Ledger == m.Ledgers[0] && d.Receiver == (Address{last.Ledger, last.Payee}) && d.Amount == last.Amount &&
+		ShortNonce(d.Nonce[:short]) != (ShortNonce{}) && ShortNonce(d.Nonce[short:]) == (ShortNonce{}) {
+		m.Nonce = ShortNonce(d.Nonce[:short])
+		d.Sender.Ledger, d.Receiver, d.Amount, d.Nonce = "", Address{}, 0, Hash{}
+	}
+	return m
+}
+
+// complete undoes that. If the escrow is not as the origin planned it, the details then have another digest than its terms.
+func (m *Invitation) complete(e *Escrow) {
+	if d := &m.Details; m.Nonce != (ShortNonce{}) && len(m.Ledgers) > 0 {
+		d.Sender.Ledger, d.Receiver, d.Amount, d.Nonce = m.Ledgers[0], Address{m.Ledgers[len(m.Ledgers)-1], e.Payee}, e.Amount, Hash{}
+		copy(d.Nonce[:], m.Nonce[:])
+	}
+	m.Nonce = ShortNonce{}
 }
 
 // Invite asks the receiver's wallet whether it would take a payment.

@@ -57,7 +57,8 @@ func (p *Postbox) Attempt(plan *Plan) *Attempt {
 	}
 	a, requirements := plan.outline(hops)
 	a.Route = Route{Origin: plan.Origin, Letters: make([][]byte, len(hops))}
-	a.Route.Letters[last] = p.Seal(plan.Readers[last], a.ID, a.Escrows[last], &a.Invitation)
+	p.invitation = a.Invitation.abridged(&hops[last])
+	a.Route.Letters[last] = p.Seal(plan.Readers[last], a.ID, a.Escrows[last], &p.invitation)
 	if plan.Stub != nil && last > 0 {
 		a.Route.Stub = plan.Stub.Seal(a.ID)
 	}

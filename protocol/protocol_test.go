@@ -199,7 +199,8 @@ func TestALetterOpensOnlyWhereItWasSent(t *testing.T) {
 	for name, doctor := range map[string]func(*Escrow){
 		"another escrow": func(e *Escrow) { e.ID[0]++ },
 		"other terms":    func(e *Escrow) { e.Terms.Deadline++ },
-		"altered":        func(e *Escrow) { e.Route.Letters[0][nonceSize]++ },
+		"altered":        func(e *Escrow) { e.Route.Letters[0][TagSize]++ },
+		"another tag":    func(e *Escrow) { e.Route.Letters[0][TagSize-1]++ },
 		"cut short":      func(e *Escrow) { e.Route.Letters[0] = []byte{1} },
 		"missing":        func(e *Escrow) { e.Route.Letters = nil },
 	} {

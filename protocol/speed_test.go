@@ -21,7 +21,7 @@ func BenchmarkEscrow(b *testing.B) {
 	e, buf := middleHop(), make([]byte, 0, 4096)
 	message, stored := wire.EncodeMessage(e), wire.Encode(e)
 	box, leg, payment := NewPostbox(KeyFromSeed([32]byte{1})), &Leg{Out: Hop{"L04", "C142", 125_000, 0}, Destination: "L09"}, e.Terms.ID()
-	letter := box.SealOwn(payment, e.ID, leg)
+	e.Route.Letters[0] = box.Seal(box.key.Public(), payment, e.ID, leg)
 	for _, step := range []struct {
 		name string
 		do   func()
@@ -32,8 +32,8 @@ func BenchmarkEscrow(b *testing.B) {
 		{"load", func() { _ = wire.Decode(stored, new(Escrow)) }},
 		{"payment-id", func() { e.Terms.ID() }},
 		{"escrow-id", func() { e.Slot.On("L03") }},
-		{"seal", func() { box.SealOwn(payment, e.ID, leg) }},
-		{"open", func() { box.OpenOwn(payment, e.ID, letter, new(Leg)) }},
+		{"seal", func() { box.Seal(box.key.Public(), payment, e.ID, leg) }},
+		{"open", func() { box.open(box.key.Public(), payment, e, new(Leg)) }},
 	} {
 		b.Run(step.name, func(b *testing.B) {
 			b.ReportAllocs()

@@ -46,6 +46,7 @@ func TestAnEscrowThatWeCanNoLongerReadIsStillClaimed(t *testing.T) {
 
 func TestDustCannotFillOurPlaceOnALedger(t *testing.T) {
 	d, padding := newDesk(t, vfs.NewMem()), slices.Repeat([][]byte{make([]byte, protocol.MaxLetter)}, protocol.MaxHops-1)
+	padding[len(padding)-1] = make([]byte, protocol.MaxLetter+32) // So the share is left with room for a proposal, and not for its escrow.
 	size := 0
 	send := func() *protocol.Prepare {
 		d.proposed += 999 // They expire a millisecond apart, or they would meet that bound first.

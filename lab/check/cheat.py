@@ -9,7 +9,7 @@ import ssl
 
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
-from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+from cryptography.hazmat.primitives.ciphers import Cipher, algorithms
 
 import wire
 from customers import draw
@@ -75,9 +75,10 @@ async def main(net, node, host="0.0.0.0"):
 
     def unseal(letter, e):
         key, ids = letter_key(e["origin"]), raw(wire.payment_id(e["terms"]) + e["id"])
-        content = AESGCM(key).decrypt(letter[:12], letter[32:], ids)
-        commitment = raw(wire.H("letter commitment", raw(wire.H("letter secret", key)), ids, canonical("bytes", content + e["stub"])))
-        assert letter[:31] == commitment[:31], "a false commitment"  # Another cheat may have garbled the last byte.
+        content = Cipher(algorithms.ChaCha20(raw(wire.H("sealing cipher", key)), bytes(4) + letter[:12]), None).decryptor().update(letter[16:])
+        commitment = raw(wire.H("sealed", raw(wire.H("sealing tag", key)), ids, canonical("bytes", e["stub"]), canonical("bytes", content)))
+        if letter[:15] != commitment[:15]:  # Another cheat may have garbled the last byte.
+            raise InvalidTag
         return reader("Leg")(content)
 
     def forward(e, ledger):
@@ -88,8 +89,8 @@ async def main(net, node, host="0.0.0.0"):
             payment, link = wire.payment_id(e["terms"]), wire.link(e | dict(ledger=ledger), out)
             signature = wire.sign(key, wire.H("consents", raw(wire.H("consent", raw(payment), raw(link)))))
             wallet.send(consented=dict(payment=payment, consent=dict(key=leg["consent"], link=link, proof=dict(signature=signature))))
-        if way == "garble" and rest:  # GCM still opens it, and only the commitment is false.
-            rest[0] = rest[0][:31] + bytes([rest[0][31] ^ 1]) + rest[0][32:]
+        if way == "garble" and rest:  # The cipher still opens it, and only the commitment is false.
+            rest[0] = rest[0][:15] + bytes([rest[0][15] ^ 1]) + rest[0][16:]
             with open(node.folder / "garbled", "a") as file:
                 print(wire.escrow_id(out["ledger"], **slot), file=file)
         terms = e["terms"] | (dict(receiver=members[node.name]["key"]) if way == "tamper" else {})

@@ -19,10 +19,9 @@ import sys
 import time
 
 from cryptography import x509
-from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
-from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+from cryptography.hazmat.primitives.ciphers import Cipher, algorithms
 
 sys.path.insert(0, str(pathlib.Path(__file__).parent / "../check"))
 import wire
@@ -247,12 +246,11 @@ class Connector:
         """Returns the leg in an escrow's first letter and its writer's key, or nothing."""
         ids = raw(wire.payment_id(e["terms"]) + e["id"])
         for letter, grant in itertools.product(e["letters"][:1], self.firms.get(e.get("origin"), {}).get("grants") or []):
-            with contextlib.suppress(InvalidTag, ValueError, LookupError):
+            with contextlib.suppress(ValueError, LookupError):
                 key = letter_key(self.key.private_bytes_raw(), grant["key"], self.public)
-                content = AESGCM(key).decrypt(letter[:12], letter[32:], ids)
-                commitment = wire.H("letter commitment", raw(wire.H("letter secret", key)), ids, canonical("bytes", content + e["stub"]))
-                leg = reader("Leg")(content)
-                if grant["use"] == "letter" and letter[:32] == raw(commitment) and leg["out"]:
+                content = Cipher(algorithms.ChaCha20(raw(wire.H("sealing cipher", key)), bytes(4) + letter[:12]), None).decryptor().update(letter[16:])
+                tag = wire.H("sealed", raw(wire.H("sealing tag", key)), ids, canonical("bytes", e["stub"]), canonical("bytes", content))
+                if grant["use"] == "letter" and secrets.compare_digest(letter[:16], raw(tag)[:16]) and (leg := reader("Leg")(content))["out"]:
                     return leg, grant["key"]
         return None, None
 

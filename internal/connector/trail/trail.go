@@ -3,10 +3,6 @@
 package trail
 
 import (
-	"crypto/subtle"
-
-	"golang.org/x/crypto/chacha20"
-
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -34,16 +30,10 @@ func (t *text) Code(c *wire.Coder) {
 	c.Fields(&t.ledger, &t.payer, &t.amount, &t.gap, &t.escrow)
 }
 
-// A note is the mark, a tag and the encrypted text. The tag is a keyed hash of the text and of the escrow that it is for,
-// and is also the nonce, as in SIV mode. So no nonce need be stored, and one slot can safely be given different notes.
-const tagSize = 16
-
-type key struct{ tag, cipher protocol.Hash }
-
-// A Sealer writes and reads one connector's notes.
+// A Sealer writes and reads one connector's notes. Each is the mark, and then a sealed text.
 type Sealer struct {
-	writer key
-	keys   []key // Those that it reads with.
+	writer protocol.SealingKey
+	keys   []protocol.SealingKey // Those that it reads with.
 	text   text
 	buf    []byte
 }
@@ -57,16 +47,8 @@ func NewSealer(writer protocol.PrivateKey, held []protocol.PrivateKey) *Sealer {
 	return s
 }
 
-func keyOf(k protocol.PrivateKey) key { return key{k.Secret("trail tag"), k.Secret("trail cipher")} }
-
-func (k *key) tagOf(payment protocol.PaymentID, out protocol.EscrowID, plain []byte) [tagSize]byte {
-	sum := protocol.Digest("trail", &k.tag, &payment, &out, &plain)
-	return [tagSize]byte(sum[:])
-}
-
-func (k *key) xor(tag, to, from []byte) {
-	stream, _ := chacha20.NewUnauthenticatedCipher(k.cipher[:], tag[:chacha20.NonceSize]) // Only their sizes could be wrong.
-	stream.XORKeyStream(to, from)
+func keyOf(k protocol.PrivateKey) protocol.SealingKey {
+	return protocol.NewSealingKey(k.Secret("trail key"))
 }
 
 // Seal returns the note for an outgoing escrow, which has some ID and is of some payment. Its ledger can neither read the note nor move it to another.
@@ -76,24 +58,18 @@ func (s *Sealer) Seal(t *Trail, payment protocol.PaymentID, id protocol.EscrowID
 		s.text.escrow = append(s.text.escrow, t.Escrow[:]...)
 	}
 	s.buf = wire.Append(s.buf[:0], &s.text)
-	tag, note := s.writer.tagOf(payment, id, s.buf), make([]byte, 1+tagSize+len(s.buf))
-	note[0] = protocol.TrailMark
-	copy(note[1:], tag[:])
-	s.writer.xor(tag[:], note[1+tagSize:], s.buf)
-	return note
+	note := append(make([]byte, 0, 1+protocol.TagSize+len(s.buf)), protocol.TrailMark)
+	return s.writer.Seal(note, s.buf, protocol.Binding{Payment: payment, Escrow: id})
 }
 
 // Open returns nil unless an escrow has a note that Seal wrote for it.
 func (s *Sealer) Open(out *protocol.Escrow) *Trail {
-	if !out.HasTrail() || len(out.Note) <= 1+tagSize {
+	if !out.HasTrail() {
 		return nil
 	}
-	tag, sealed := out.Note[1:1+tagSize], out.Note[1+tagSize:]
-	plain := make([]byte, len(sealed))
 	for _, k := range s.keys {
-		k.xor(tag, plain, sealed)
 		var x text
-		if want := k.tagOf(out.Terms.ID(), out.ID, plain); subtle.ConstantTimeCompare(tag, want[:]) == 1 && wire.Decode(plain, &x) == nil {
+		if plain, ok := k.Open(nil, out.Note[1:], protocol.Binding{Payment: out.Terms.ID(), Escrow: out.ID}); ok && wire.Decode(plain, &x) == nil {
 			t := &Trail{x.ledger, protocol.EscrowID(out.Key), x.payer, x.amount, out.Expiry + x.gap}
 			copy(t.Escrow[:], x.escrow)
 			return t

@@ -60,6 +60,7 @@ func TestANoteAndAStubAreReadAsTheyWereWritten(t *testing.T) {
 			t.Fatal(err)
 		}
 		got.Locked, got.Tidy, got.Failure, got.Last, got.Grant.Name, got.Grant.Key = want.Locked, want.Tidy, want.Failure, want.Last, want.Grant.Name, want.Grant.Key
+		got.Grant.Signature = want.Grant.Signature
 		if attempt != 2 || !reflect.DeepEqual(got, want) {
 			t.Errorf("%s: the stub of %+v is read as %+v", name, want, got)
 		}
@@ -70,7 +71,7 @@ func TestAUsualNoteIsSmallAndEndsWithItsGrant(t *testing.T) {
 	var w Writer
 	own, ends := bytes.CutSuffix(w.Note(usual()), wire.Encode(&usual().Grant))
 	stub := len(w.Stub(0, usual()))
-	if t.Logf("a note has %d bytes before its grant, and a stub %d", len(own), stub); !ends || len(own) > 150 || stub > 200 {
+	if t.Logf("a note has %d bytes before its grant, and a stub %d", len(own), stub); !ends || len(own) > 150 || stub > 136 {
 		t.Fail()
 	}
 }

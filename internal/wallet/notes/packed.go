@@ -68,16 +68,15 @@ func (p *packedNote) Code(c *wire.Coder) {
 }
 
 // A stub leaves out what the terms and the directory have. But a change of the receiver's key
-// cuts its grant short in the directory, and the receipt needs the one that lasted to the deadline.
+// cuts its grant short in the directory, and the receipt needs the one that lasted to the deadline. Its signature follows the sealed stub.
 type packedStub struct {
 	Number      int // Of the attempt.
 	Attempt     packed
 	From, Until protocol.Instant
-	Signature   protocol.Signature
 }
 
 func (p *packedStub) Code(c *wire.Coder) {
-	c.Fields(&p.Number, &p.Attempt, &p.From, &p.Until, &p.Signature)
+	c.Fields(&p.Number, &p.Attempt, &p.From, &p.Until)
 }
 
 // A Writer encodes notes and stubs, in space that it uses again.
@@ -107,7 +106,7 @@ func (w *Writer) Note(n *Note) []byte {
 func (w *Writer) Stub(attempt int, n *Note) []byte {
 	p := &w.stub
 	p.Attempt.pack(n, true)
-	p.Number, p.From, p.Until, p.Signature = attempt, n.Grant.From, n.Grant.Until, n.Grant.Signature
+	p.Number, p.From, p.Until = attempt, n.Grant.From, n.Grant.Until
 	w.buf = wire.Append(w.buf[:0], p)
 	return w.buf
 }
@@ -124,13 +123,13 @@ func Read(data []byte) (*Note, error) {
 	return n, p.Attempt.unpack(n)
 }
 
-// ReadStub decodes the stub of a payment with some terms. Of the grant it has only the times and the signature.
+// ReadStub decodes the stub of a payment with some terms. Of the grant it has only the times.
 func ReadStub(data []byte, terms *protocol.Terms) (attempt int, n *Note, err error) {
 	var p packedStub
 	if err := wire.Decode(data, &p); err != nil {
 		return 0, nil, err
 	}
-	n = &Note{Mode: terms.Mode, Deadline: terms.Deadline, Grant: protocol.Grant{From: p.From, Until: p.Until, Signature: p.Signature}}
+	n = &Note{Mode: terms.Mode, Deadline: terms.Deadline, Grant: protocol.Grant{From: p.From, Until: p.Until}}
 	return p.Number, n, p.Attempt.unpack(n)
 }
 

@@ -80,6 +80,10 @@ func (s *Scribe) endsOf(n *notes.Note) ends {
 	return ends{digest(s.home, n.Order.Sender), digest(n.Order.Receiver.Ledger, n.Order.Receiver.Account)}
 }
 
+// pseudonymBits take six bytes in a letter. If a connector knows a million customers of ours, one of them
+// in four million shares its ration with another, and nobody can choose with whom.
+const pseudonymBits = 42
+
 // leg gives each address a pseudonym that is always the same at one connector, and that no two connectors can match.
 func (s *Scribe) leg(n *notes.Note, i int, e *ends) protocol.Leg {
 	namer := s.namers[n.Hops[i].Payee]
@@ -92,7 +96,7 @@ func (s *Scribe) leg(n *notes.Note, i int, e *ends) protocol.Leg {
 	pseudonym := func(address *protocol.Hash) uint64 {
 		copy(s.block[:], address[:])
 		namer.Encrypt(s.block[:], s.block[:])
-		return binary.BigEndian.Uint64(s.block[:])
+		return binary.BigEndian.Uint64(s.block[:]) >> (64 - pseudonymBits)
 	}
 	return protocol.Leg{Out: n.Hops[i+1], Destination: n.Order.Receiver.Ledger, Sender: pseudonym(&e.sender), Receiver: pseudonym(&e.receiver)}
 }

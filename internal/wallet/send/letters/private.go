@@ -7,13 +7,14 @@ import (
 )
 
 // labelOf stands where a stub has its payment's ID, since an order's private part is the same in every attempt.
-func labelOf(o *notes.Order) protocol.PaymentID { return protocol.PaymentID(o.Options().Private) }
+func labelOf(o *notes.Order) protocol.Binding {
+	return protocol.Binding{Payment: protocol.PaymentID(o.Options().Private)}
+}
 
 // SealPrivate keeps an order's private part from our ledger, as a stub is kept from connectors.
 func (s *Scribe) SealPrivate(now protocol.Instant, o *notes.Order, private *notes.Private) []byte {
 	s.stubs.use(s.config, s.config.Writer(now))
-	s.stubs.plain = wire.Encode(private)
-	return s.stubs.Seal(labelOf(o))
+	return s.stubs.key.Seal(nil, wire.Encode(private), labelOf(o))
 }
 
 // Private opens that. It reports false if the order has one and we have lost it, with our keys or in a restore.
@@ -22,7 +23,7 @@ func (s *Scribe) Private(n *notes.Note) (_ notes.Private, whole bool) {
 		return notes.Private{}, true
 	}
 	private := new(notes.Private)
-	plain, _ := s.open(labelOf(&n.Order), n.Dealt().Sealed)
+	plain, _ := s.open(n.Dealt().Sealed, labelOf(&n.Order))
 	whole = plain != nil && wire.Decode(plain, private) == nil
 	return *private, whole
 }
