@@ -6,6 +6,7 @@ package abridge
 import (
 	"slices"
 
+	"example.com/relay/internal/warm"
 	"example.com/relay/protocol"
 )
 
@@ -145,6 +146,7 @@ func (r *Reader) Read(m *protocol.Changes, own Requests) bool {
 	r.Clear()
 	whole := m.Escrows
 	for i := range m.Briefs {
+		r.expect(warm.Next(m.Briefs, i))
 		b := &m.Briefs[i]
 		for ; len(whole) > 0 && whole[0].Cursor <= b.Cursor; whole = whole[1:] {
 			r.add(&whole[0])
@@ -168,6 +170,14 @@ func (r *Reader) Read(m *protocol.Changes, own Requests) bool {
 		r.add(&whole[i])
 	}
 	return true
+}
+
+func (r *Reader) expect(briefs []protocol.Brief) {
+	for i := range briefs {
+		if place := briefs[i].Place; 1 <= place && place <= len(r.kept) {
+			warm.Value(r.kept[place-1])
+		}
+	}
 }
 
 func (r *Reader) add(e *protocol.Escrow) {
@@ -205,6 +215,8 @@ func (r *Reader) settle(b *protocol.Brief, seals []protocol.Seal) {
 		return
 	}
 	k := r.kept[b.Place-1]
+	warm.Text(k.Payer) // For the watcher.
+	warm.Text(k.Payee)
 	k.State, k.Cursor, k.SettledAt, k.Acceptance = b.State, b.Cursor, b.At, b.Acceptance
 	if 1 <= b.Seal && b.Seal <= len(seals) {
 		k.Certificate = &protocol.Certificate{Seal: seals[b.Seal-1], Path: b.Path}

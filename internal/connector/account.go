@@ -4,6 +4,7 @@ import (
 	"math/bits"
 
 	"example.com/relay/internal/connector/liquidity"
+	"example.com/relay/internal/warm"
 	"example.com/relay/protocol"
 )
 
@@ -129,6 +130,7 @@ func (c *Connector) changed(a *account, m *protocol.Changes) {
 	}
 	a.hearDue(c.now, m.Due)
 	for i, payment := range a.ledger.Payments() {
+		c.expect(warm.Next(m.Escrows, i))
 		e := &m.Escrows[i]
 		if a.old(e) && e.Terms.Mode != protocol.Plain {
 			c.watchEveryLedger()
@@ -154,6 +156,21 @@ func (c *Connector) changed(a *account, m *protocol.Changes) {
 			a.losses.begun = true
 			c.lookForLosses(a, lookback{from: protocol.Present, mark: a.losses.recalled})
 		}
+	}
+}
+
+// expect warms the forwards that some changes are likely to concern.
+func (c *Connector) expect(changes []protocol.Escrow) {
+	var likely [warm.Group]*forward
+	for i := range changes {
+		if e := &changes[i]; e.Payer == c.config.Name {
+			likely[i] = c.forwards[e.Key]
+		} else {
+			likely[i] = c.forwards[protocol.Hash(e.ID)]
+		}
+	}
+	for i := range changes {
+		warm.Value(likely[i])
 	}
 }
 

@@ -3,7 +3,6 @@ package segment
 import (
 	"errors"
 	"io/fs"
-	"maps"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -189,8 +188,7 @@ func (p *part) writeIndexes(to sink, at uint64) (err error) {
 	if f.Frames, err = writeTable(to, p.stamp(), at, p.frames); err != nil {
 		return err
 	}
-	keys := slices.AppendSeq(make([]uint64, 0, len(p.heads)), maps.Keys(p.heads))
-	slices.Sort(keys)
+	keys := p.heads.sortedKeys()
 	index := newIndexWriter(to, p.stamp(), f.Frames.end(), uint64(len(keys)), p.After)
 	var numbers []uint64
 	for _, key := range keys {
@@ -208,7 +206,7 @@ func (l *Log) Unsaved() (blocks, extras int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, p := range l.parts {
-		blocks += perKey*len(p.heads) + perLink*len(p.links)
+		blocks += perKey*p.heads.len + perLink*len(p.links)
 		for _, b := range p.unwritten {
 			blocks, extras = blocks+frameSize(len(b.Data), len(b.Extra)), extras+len(b.Extra)
 		}

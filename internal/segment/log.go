@@ -88,7 +88,6 @@ type Log struct {
 	added   int       // Keys, since the last flush.
 	cursor  cursor
 	numbers []uint64
-	touched byte // So that the compiler keeps those reads.
 
 	merges []*merge // Only a flush's job uses them.
 }

@@ -7,9 +7,9 @@ import (
 
 // A part is a segment that is not yet closed. Its index is in memory, and has no pointers.
 type part struct {
-	file                        // Its Digest is as of the last flush.
-	frames    []pair            // Each block's number and place.
-	heads     map[uint64]uint32 // By key: its last link, from 1.
+	file             // Its Digest is as of the last flush.
+	frames    []pair // Each block's number and place.
+	heads     heads
 	links     []link
 	unwritten []Block // The last of its blocks.
 	reopened  bool    // It was found at a start, and its files can only be read.
@@ -18,7 +18,7 @@ type part struct {
 type link struct{ frame, previous uint32 }
 
 func newPart(s Summary) *part {
-	return &part{file: file{footer: footer{Summary: s}}, heads: map[uint64]uint32{}}
+	return &part{file: file{footer: footer{Summary: s}}}
 }
 
 func (p *part) add(b Block) {
@@ -34,17 +34,18 @@ func (p *part) add(b Block) {
 func (p *part) index(number, at uint64, keys []uint64) {
 	frame, before := uint32(len(p.frames)), uint32(len(p.links))
 	p.frames = append(p.frames, pair{number, at})
-	for _, key := range keys {
-		if head := p.heads[key]; head <= before {
-			p.links = append(p.links, link{frame, head})
-			p.heads[key] = uint32(len(p.links))
+	p.heads.update(keys, func(head uint32) uint32 {
+		if head > before {
+			return head // The block lists the key twice.
 		}
-	}
+		p.links = append(p.links, link{frame, head})
+		return uint32(len(p.links))
+	})
 }
 
 // numbers appends those of the blocks that have a key, from the last back to low.
 func (p *part) numbers(key, low uint64, into []uint64) []uint64 {
-	for at := p.heads[key]; at != 0; at = p.links[at-1].previous {
+	for at := p.heads.get(key); at != 0; at = p.links[at-1].previous {
 		number := p.frames[p.links[at-1].frame].key
 		if number < low {
 			break

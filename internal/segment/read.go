@@ -199,7 +199,7 @@ func (l *Log) Read(number uint64, b *Block) (bool, error) {
 func (l *Log) Lookup(key, low, high uint64, backward bool, into []uint64) (_ []uint64, err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.touched = l.touch(key)
+	l.expect(key)
 	all := len(l.runs) + len(l.parts)
 	for n := 0; n < all && len(into) < cap(into) && err == nil; n++ {
 		i := n

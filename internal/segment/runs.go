@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/files"
+	"example.com/relay/internal/warm"
 )
 
 const (
@@ -64,14 +65,22 @@ func (r *run) mayHave(key uint64, scratch *page) (bool, error) {
 	return scratch.mayHave(offset, key), nil
 }
 
-// touch reads a byte of each filter's line for a key. The processor can then wait for all of them at once.
-func (l *Log) touch(key uint64) (sum byte) {
+// Expect warms what a Lookup of a key will read first.
+func (l *Log) Expect(key uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.expect(key)
+}
+
+func (l *Log) expect(key uint64) {
+	for _, p := range l.parts {
+		p.heads.expect(key)
+	}
 	for _, r := range l.runs {
 		if n, offset := lineOf(key, uint64(len(r.filter))); r.filter != nil && r.filter[n] != nil {
-			sum += r.filter[n][offset]
+			warm.Value(&r.filter[n][offset])
 		}
 	}
-	return sum
 }
 
 // shareFilterRoom favours the latest runs. They are the smallest, and are asked as often as any.

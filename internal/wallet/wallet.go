@@ -19,6 +19,7 @@ import (
 	"example.com/relay/internal/wallet/replay"
 	"example.com/relay/internal/wallet/send"
 	"example.com/relay/internal/wallet/state"
+	"example.com/relay/internal/warm"
 	"example.com/relay/protocol"
 )
 
@@ -189,6 +190,8 @@ func (w *Wallet) changed(m *protocol.Changes) {
 	w.receiver.Showing(m)
 	defer w.receiver.Showing(nil)
 	for i := range w.home.InTurn(m.Escrows) {
+		w.sender.Expect(warm.Next(m.Escrows, i))
+		w.receiver.Expect(warm.Next(w.home.Payments(), i))
 		w.market.Busy()
 		e := &m.Escrows[i]
 		w.furthest = max(w.furthest, e.Cursor)

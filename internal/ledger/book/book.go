@@ -127,7 +127,7 @@ func (b *Book) Now() protocol.Instant { return b.now }
 func (b *Book) Cursor() uint64 { return b.cursor }
 
 // HeldBytes is the Size of all the escrows that are held.
-func (b *Book) HeldBytes() int { return b.escrows.room.Total() }
+func (b *Book) HeldBytes() int { return b.escrows.bytes }
 
 // Charter returns the latest adopted for a committee, or nil.
 func (b *Book) Charter(id protocol.CommitteeID) *protocol.Charter { return b.charters[id] }

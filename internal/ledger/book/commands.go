@@ -171,21 +171,26 @@ func (b *Book) open(c *Command, m *protocol.Open) protocol.Refusal {
 // slot makes the checks that come before filling any slot. If the slot is
 // already filled, the result has its escrow.
 func (b *Book) slot(c *Command, s protocol.Slot) (protocol.EscrowID, Result) {
+	id := s.On(b.ledger)
+	b.expectSlot(&id)
+	return id, b.checkSlot(c, &s, id)
+}
+
+func (b *Book) checkSlot(c *Command, s *protocol.Slot, id protocol.EscrowID) Result {
 	switch payer := b.Holders(s.Payer); {
 	case s.Payer == protocol.Mint && c.Operator:
 	case payer == nil && s.Payer != protocol.Mint:
-		return protocol.EscrowID{}, Result{Refusal: protocol.UnknownAccount}
+		return Result{Refusal: protocol.UnknownAccount}
 	case payer == nil || payer.Owner != c.Caller:
-		return protocol.EscrowID{}, Result{Refusal: protocol.NotAuthorized}
+		return Result{Refusal: protocol.NotAuthorized}
 	}
-	id := s.On(b.ledger)
 	if e := b.Escrow(id, true); e != nil {
-		return id, Result{Escrow: e}
+		return Result{Escrow: e}
 	}
 	if s.Attempt > 0 {
-		return id, Result{Refusal: b.follows(c, s)}
+		return Result{Refusal: b.follows(c, *s)}
 	}
-	return id, Result{Refusal: b.opens(c, &s, id)}
+	return Result{Refusal: b.opens(c, s, id)}
 }
 
 // repeat answers a command whose slot was already filled.
@@ -241,9 +246,14 @@ func (b *Book) void(c *Command, m *protocol.Void) Result {
 }
 
 func (b *Book) prepare(c *Command, m *protocol.Prepare) Result {
-	id, slot := b.slot(c, m.Slot)
+	b.expectFunds(m.Payer)
+	b.expectFunds(m.Payee)
+	id := m.On(b.ledger)
+	b.expectSlot(&id)
+	payment := paymentOf(&m.Terms)
+	b.escrows.byPayment.expect((*protocol.Hash)(&payment))
+	slot, payer := b.checkSlot(c, &m.Slot, id), b.Balance(m.Payer)
 	atomic, charter := m.Terms.Mode == protocol.Atomic, b.charters[m.Terms.Committee]
-	payment, payer := paymentOf(&m.Terms), b.Balance(m.Payer)
 	hindered := hindrance(payer.Standing, b.Balance(m.Payee).Standing)
 	if m.Rider != nil && slot == (Result{}) && hindered == protocol.OK {
 		hindered = b.checkRider(m)
@@ -265,7 +275,7 @@ func (b *Book) prepare(c *Command, m *protocol.Prepare) Result {
 		return Result{Refusal: protocol.NoCharter}
 	case payer.Available < m.Total():
 		return Result{Refusal: protocol.InsufficientFunds}
-	case !b.escrows.room.Fits(b.Holders(m.Payer).name, Size(m), m.Payer), !b.hasTimeFor(m):
+	case !b.escrows.fits(b.Holders(m.Payer).name, Size(m), m.Payer), !b.hasTimeFor(m):
 		return Result{Refusal: protocol.OverLimit}
 	case atomic && b.hopsOf(c.Caller, payment) >= protocol.MaxHops:
 		return Result{Refusal: protocol.OverLimit} // One verdict settles them all at once.

@@ -6,13 +6,10 @@ import (
 	"slices"
 
 	"example.com/relay/internal/flow"
+	"example.com/relay/internal/warm"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
-
-// heldRoom bounds the memory taken by held escrows. Keys share it, and so do each key's
-// accounts: one account alone may hold a quarter, which is some 400,000 ordinary escrows.
-const heldRoom = 1536 << 20
 
 // A Held is an escrow that has yet to settle. Only the book may change it, but for its Marks.
 type Held struct {
@@ -78,9 +75,10 @@ type escrows struct {
 	byID      index
 	byPayment index // The first of each atomic payment.
 	byCursor  []cursorEntry
-	expiries  queue     // The universal ones,
-	deadlines queue     // and the atomic ones. Their order decides nothing in the book.
-	room      flow.Room // By the payer's key, and then the payer.
+	expiries  queue // The universal ones,
+	deadlines queue // and the atomic ones. Their order decides nothing in the book.
+	bytes     int
+	room      *flow.Room // By the payer's key, and then the payer. Nil while there is plenty.
 	sifts     uint64
 	returning map[protocol.EscrowID]returning // By their originals.
 	payees    map[string]int                  // How many pay each account. It is nil, and not kept up, unless an account has lately been closed.
@@ -97,7 +95,6 @@ func newEscrows() escrows {
 		byID:      newIndex(func(h *Held) *protocol.Hash { return (*protocol.Hash)(&h.ID) }),
 		byPayment: newIndex(func(h *Held) *protocol.Hash { return (*protocol.Hash)(&h.payment) }),
 		returning: map[protocol.EscrowID]returning{},
-		room:      flow.Room{Size: heldRoom, Reserve: true},
 		expiries:  queue{mode: protocol.Universal}, deadlines: queue{mode: protocol.Atomic},
 	}
 }
@@ -121,7 +118,7 @@ func (b *Book) add(h *Held) {
 	s.count(h, 1)
 	h.at = len(s.byCursor)
 	s.byCursor = append(s.byCursor, cursorEntry{h.Cursor, h})
-	s.room.Take(h.payer.name, h.size, h.Payer)
+	s.take(h, h.size)
 	if h.Terms.Mode != protocol.Atomic {
 		s.expiries.add(h)
 		b.reserve(h)
@@ -149,7 +146,7 @@ func (s *escrows) remove(h *Held) {
 			e.at = i
 		}
 	}
-	s.room.Free(h.payer.name, h.size, h.Payer)
+	s.free(h, h.size)
 	if h.Terms.Mode == protocol.Atomic {
 		s.byPayment.remove(h) // A payment's escrows all settle together.
 		s.deadlines.remove(h)
@@ -275,6 +272,7 @@ func (b *Book) Awaited(m *protocol.Verdicts) iter.Seq2[*protocol.Leaf, *Held] {
 	return func(yield func(*protocol.Leaf, *Held) bool) {
 		b.escrows.sifts++
 		for i := range m.Leaves {
+			b.expectVerdicts(warm.Next(m.Leaves, i))
 			if h := b.Awaiting(m.Leaves[i].Payment); h.under(m.Seal.Committee) && h.sifted != b.escrows.sifts {
 				if h.sifted = b.escrows.sifts; !yield(&m.Leaves[i], h) {
 					return

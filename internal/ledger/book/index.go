@@ -3,6 +3,7 @@ package book
 import (
 	"hash/maphash"
 
+	"example.com/relay/internal/warm"
 	"example.com/relay/protocol"
 )
 
@@ -37,6 +38,18 @@ func (x *index) get(id *protocol.Hash) *Held {
 	hash := hashOf(id)
 	for i := x.wrap(hash); ; i = x.wrap(i + 1) {
 		if s := x.slots[i]; s.held == nil || s.hash == hash && *x.key(s.held) == *id {
+			return s.held
+		}
+	}
+}
+
+func (x *index) expect(id *protocol.Hash) { warm.Value(&x.slots[x.wrap(hashOf(id))]) }
+
+// guess is get without a look at the escrow, and so is very rarely wrong.
+func (x *index) guess(id *protocol.Hash) *Held {
+	hash := hashOf(id)
+	for i := x.wrap(hash); ; i = x.wrap(i + 1) {
+		if s := x.slots[i]; s.held == nil || s.hash == hash {
 			return s.held
 		}
 	}

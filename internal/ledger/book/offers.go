@@ -52,12 +52,12 @@ func (b *Book) offered(c *Command, m *protocol.Offered) protocol.Refusal {
 // keep counts consents against the room of the escrow's payer, which then has less for new escrows.
 func (b *Book) keep(h *Held, consents []protocol.Consent) {
 	h.consents = consents
-	b.escrows.room.Take(h.payer.name, consentsSize(consents), h.Payer)
+	b.escrows.take(h, consentsSize(consents))
 }
 
 func (b *Book) dropConsents(h *Held) {
 	if h.consents != nil {
-		b.escrows.room.Free(h.payer.name, consentsSize(h.consents), h.Payer)
+		b.escrows.free(h, consentsSize(h.consents))
 		b.unsaved.offers = append(b.unsaved.offers, h.ID)
 	}
 }

@@ -178,7 +178,7 @@ func (b *Book) holdAgain(owner protocol.PublicKey, m *protocol.Reinstate) protoc
 		return protocol.Revoked
 	case b.Balance(m.Payer).Available < m.Total():
 		return protocol.InsufficientFunds
-	case !b.escrows.room.Fits(string(owner[:]), Size(&m.Prepare), m.Payer), m.Terms.Mode == protocol.Atomic && b.hopsOf(owner, payment) >= protocol.MaxHops:
+	case !b.escrows.fits(string(owner[:]), Size(&m.Prepare), m.Payer), m.Terms.Mode == protocol.Atomic && b.hopsOf(owner, payment) >= protocol.MaxHops:
 		return protocol.OverLimit
 	}
 	b.closeEarlierAttempts(m.Slot)

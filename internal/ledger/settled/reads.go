@@ -74,6 +74,9 @@ func (s *Records) withKey(key, low, high uint64, backward bool, visit func(*bloc
 	return true
 }
 
+// Expect warms what a Find will read first.
+func (s *Records) Expect(id *protocol.EscrowID) { s.log.Expect(segment.Key(id[:])) }
+
 // Find returns the settled escrow with an ID, or nil. A slot that was reinstated has a later record, and that counts.
 func (s *Records) Find(id protocol.EscrowID) (found *Record) {
 	search := func(b *block) bool {

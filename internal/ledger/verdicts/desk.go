@@ -2,6 +2,7 @@ package verdicts
 
 import (
 	"hash/maphash"
+	"slices"
 	"time"
 
 	"example.com/relay/internal/config"
@@ -9,6 +10,7 @@ import (
 	"example.com/relay/internal/ledger/intake"
 	"example.com/relay/internal/ledger/proofs"
 	"example.com/relay/internal/ledger/questions"
+	"example.com/relay/internal/warm"
 	"example.com/relay/protocol"
 )
 
@@ -68,6 +70,9 @@ func (d *Desk) Votes(now protocol.Instant, from *config.Member, m *protocol.Vote
 // Leaves takes a member's.
 func (d *Desk) Leaves(now protocol.Instant, from *config.Member, m *protocol.Leaves) {
 	if voter, ok := d.voter(now, from, m.Committee); ok {
+		for some := range slices.Chunk(m.Leaves, warm.Group) {
+			d.book.ExpectAwaiting(some)
+		}
 		d.asker.NoteStrays(now, from.Name, m.Committee, m.Leaves)
 		d.tally.Leaves(now, voter, m)
 	}

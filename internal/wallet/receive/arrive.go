@@ -9,6 +9,7 @@ import (
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/market"
 	"example.com/relay/internal/wallet/receive/letter"
+	"example.com/relay/internal/warm"
 	"example.com/relay/protocol"
 )
 
@@ -67,6 +68,17 @@ func (r *Receiver) acceptable(terms *protocol.Terms, d *protocol.Details, expiry
 		return protocol.TooMuchTime
 	}
 	return r.market.Check(terms)
+}
+
+// Expect warms the offers of a group of payments.
+func (r *Receiver) Expect(payments []protocol.PaymentID) {
+	var likely [warm.Group]*offer
+	for i := range payments {
+		likely[i] = r.offers[payments[i]]
+	}
+	for i := range payments {
+		warm.Value(likely[i])
+	}
 }
 
 // Changed acts on a change to an escrow, if it pays one of our customers.

@@ -22,6 +22,7 @@ import (
 	"example.com/relay/internal/wallet/receipt"
 	"example.com/relay/internal/wallet/send/letters"
 	"example.com/relay/internal/wallet/state"
+	"example.com/relay/internal/warm"
 	"example.com/relay/protocol"
 )
 
@@ -123,6 +124,27 @@ func (s *Sender) Step(from *market.Peer, input any) {
 		if p := s.attempts[m.Payment]; p != nil {
 			s.progressed(p, from, m)
 		}
+	}
+}
+
+// Expect warms the payments that a group of changes concern.
+func (s *Sender) Expect(changes []protocol.Escrow) {
+	var room [warm.Group]*payment
+	likely := room[:0]
+	for i := range changes {
+		if e := &changes[i]; len(e.Note) > 0 {
+			if p := s.payments[paymentKey{e.Payer, e.Key}]; p != nil {
+				likely = append(likely, p)
+			}
+		}
+	}
+	for _, p := range likely {
+		warm.Value(p)
+	}
+	for _, p := range likely {
+		warm.Slice(p.Hops)
+		warm.Value(p.plan)
+		warm.Value(p.saved)
 	}
 }
 

@@ -1,0 +1,65 @@
+package book
+
+import (
+	"example.com/relay/internal/warm"
+	"example.com/relay/protocol"
+)
+
+// This file warms the memory that commands are about to use. It decides nothing.
+
+// expectSlot comes some work before a slot is filled.
+func (b *Book) expectSlot(id *protocol.EscrowID) {
+	b.escrows.byID.expect((*protocol.Hash)(id))
+	b.store.Expect(id)
+}
+
+func (b *Book) expectFunds(name string) {
+	if n, ok := b.customer(name); ok {
+		if page := b.pages[n/perPage]; page != nil {
+			warm.Value(&page[n%perPage])
+		}
+	}
+}
+
+// ExpectAwaiting comes before Awaiting for each of a group of leaves, at most.
+// It returns the escrows that those will probably find, and nil for the others.
+func (b *Book) ExpectAwaiting(leaves []protocol.Leaf) (likely [warm.Group]*Held) {
+	for i := range leaves {
+		b.escrows.byPayment.expect((*protocol.Hash)(&leaves[i].Payment))
+	}
+	for i := range leaves {
+		likely[i] = b.escrows.byPayment.guess((*protocol.Hash)(&leaves[i].Payment))
+		warm.Value(likely[i])
+	}
+	return likely
+}
+
+// expectVerdicts comes before a group is settled. Each pass needs what the last has fetched.
+func (b *Book) expectVerdicts(leaves []protocol.Leaf) {
+	if len(leaves) == 0 {
+		return
+	}
+	likely := b.ExpectAwaiting(leaves)
+	for i, h := range likely {
+		if h != nil {
+			b.escrows.byID.expect((*protocol.Hash)(&h.ID))
+			warm.Text(h.Payer)
+			warm.Text(h.Payee)
+			warm.Text(h.Route.Origin)
+			warm.Slice(h.Route.Letters)
+			warm.Slice(h.Route.Stub)
+			warm.Slice(h.Note)
+			warm.Slice(leaves[i].Path)
+			warm.Value(leaves[i].Acceptance)
+		}
+	}
+	for _, h := range likely {
+		if h != nil {
+			b.expectFunds(h.Payer)
+			b.expectFunds(h.Payee)
+			for _, letter := range h.Route.Letters {
+				warm.Slice(letter)
+			}
+		}
+	}
+}
