@@ -147,14 +147,29 @@ func (c *customers) batch(ctx context.Context, items []*item) bool {
 	return err == nil
 }
 
-// deliverSingly sends each item in a request of its own, as soon as it is due.
+// deliverSingly sends each item in a request of its own, as soon as it is due. It keeps its goroutines, since a new one must first grow its stack.
 func (c *customers) deliverSingly(ctx context.Context, q *queue) {
 	var calls errgroup.Group
 	defer calls.Wait()
 	calls.SetLimit(q.lines)
+	next := make(chan *item)
+	defer close(next)
 	for items := c.await(ctx, q); len(items) > 0; items = c.await(ctx, q) {
 		for _, it := range items {
-			calls.Go(func() error { c.single(ctx, it); return nil })
+			select {
+			case next <- it:
+				continue
+			default:
+			}
+			started := calls.TryGo(func() error {
+				for it := it; it != nil; it = <-next {
+					c.single(ctx, it)
+				}
+				return nil
+			})
+			if !started {
+				next <- it
+			}
 		}
 	}
 }

@@ -60,16 +60,36 @@ type gist struct {
 	scratch []byte
 }
 
-// skim reads an event without its hops and receipt, which are most of it and come last.
+// skim reads an event without its hops and receipt, which are most of it and come last. The audit reads all of it.
 func (g *gist) skim(text []byte) error {
 	*g = gist{scratch: g.scratch}
-	if head, _, cut := bytes.Cut(text, []byte(`,"hops":`)); cut {
-		g.scratch = append(append(g.scratch[:0], head...), "}}"...)
-		if json.Unmarshal(g.scratch, g) == nil && g.Payment.Key != "" && g.Payment.State != "" {
+	head, _, _ := bytes.Cut(text, []byte(`,"hops":`))
+	p := &g.Payment
+	// With no escapes and no inner objects, whatever looks like a field is one.
+	if bytes.IndexByte(head, '\\') < 0 && bytes.Count(head, []byte("{")) == 2 {
+		p.State, p.Incoming = client.State(field(head, `"state":"`)), bytes.Contains(head, []byte(`"incoming":true`))
+		if !p.Incoming {
+			p.Key = field(head, `"key":"`)
+		} else if p.ID, p.Memo = field(head, `"id":"`), field(head, `"memo":"`); p.State == client.Offered {
+			g.Ticket = field(head, `"ticket":"`)
+		}
+		if p.State != "" && (p.Incoming || p.Key != "") {
 			return nil
 		}
 	}
 	return json.Unmarshal(text, g)
+}
+
+// field returns the text from an opening to the next quote. Quotes are many, so it looks for what follows the first.
+func field(text []byte, opening string) string {
+	for found := true; found; {
+		var before []byte
+		if before, text, found = bytes.Cut(text, []byte(opening[1:])); found && bytes.HasSuffix(before, []byte(`"`)) {
+			value, _, _ := bytes.Cut(text, []byte(`"`))
+			return string(value)
+		}
+	}
+	return ""
 }
 
 // hear records an event as it was sent, and acts on it.

@@ -120,7 +120,7 @@ func (o *operator) changes(m *protocol.Changes) {
 	line := &history.Shown{At: at}
 	for i := range m.Escrows {
 		e := &m.Escrows[i]
-		line.Change = history.ChangeOf(e)
+		line.Change = history.ChangeIn(e, o.client.Payments()[i])
 		o.log.Add(line)
 		o.view.cursor = max(o.view.cursor, e.Cursor)
 		o.view.used = true

@@ -87,11 +87,15 @@ type Change struct {
 
 // ChangeOf picks out an escrow's Change.
 func ChangeOf(e *protocol.Escrow) Change {
-	c := Change{Cursor: e.Cursor, ID: e.ID, State: e.State, Payee: e.Payee, Amount: e.Amount, Expiry: e.Expiry}
-	if e.Terms.Mode != protocol.Plain {
-		c.Payment = e.Terms.ID()
+	if e.Terms.Mode == protocol.Plain {
+		return ChangeIn(e, protocol.PaymentID{})
 	}
-	return c
+	return ChangeIn(e, e.Terms.ID())
+}
+
+// ChangeIn is ChangeOf for a caller that has the payment's ID.
+func ChangeIn(e *protocol.Escrow, payment protocol.PaymentID) Change {
+	return Change{Cursor: e.Cursor, ID: e.ID, State: e.State, Payee: e.Payee, Amount: e.Amount, Payment: payment, Expiry: e.Expiry}
 }
 
 // Shown is a line of a ShownFile: a change that was shown as committed during the run.
