@@ -18,8 +18,8 @@ const (
 	// startTime is how long a node is left to Go's own rule, since its first seconds are a burst of handshakes.
 	startTime = 3 * time.Second
 	// roomPerThread bounds that room, and so the memory that it costs, up to mostRoom.
-	roomPerThread = 32 << 20
-	mostRoom      = 256 << 20
+	roomPerThread = 96 << 20
+	mostRoom      = 512 << 20
 	// usualPercent is Go's own, and leastHeap what it takes that of in a smaller heap.
 	usualPercent = 100
 	leastPercent = 25
@@ -35,7 +35,7 @@ func paceCollector(huge bool) {
 	pacing.Do(func() {
 		c := &collector{percent: usualPercent, most: min(runtime.GOMAXPROCS(0)*roomPerThread, mostRoom), busy: func() {}}
 		if huge {
-			c.busy = sync.OnceFunc(reserveHugeHeap())
+			c.busy = sync.OnceFunc(reserveHugeHeap(2 * c.most))
 		}
 		if os.Getenv("GOGC") != "" {
 			c.busy()

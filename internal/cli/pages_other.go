@@ -2,4 +2,4 @@
 
 package cli
 
-func reserveHugeHeap() (use func()) { return func() {} }
+func reserveHugeHeap(int) (use func()) { return func() {} }
