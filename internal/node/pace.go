@@ -49,9 +49,11 @@ const (
 
 // A pacer spaces a node's rounds when CPU is scarce. Waking a process costs far
 // more than handling a message, so between rounds the whole process sleeps and
-// messages gather in its sockets. How late it wakes is the measure of scarcity.
+// messages gather in its sockets. How late it wakes, beyond its excuse, is the measure of scarcity.
 type pacer struct {
 	shared, paced     bool
+	late              time.Duration // On average.
+	excuse            excuse
 	strain            Strain
 	paid              time.Time // The rounds so far are paid for, at one a period, by then.
 	sampled, reported time.Time
@@ -60,13 +62,16 @@ type pacer struct {
 
 // newPacer paces only a process that has been given a single thread: with more,
 // the others would go on waking for each message. One with two only measures.
-func newPacer() *pacer { return &pacer{shared: ration > 0, paced: ration == 1} }
+func newPacer() *pacer {
+	return &pacer{shared: ration > 0, paced: ration == 1, excuse: excuse{read: coreReader()}}
+}
 
 // rest ends a round that has taken some time, and reports whether it slept.
 func (p *pacer) rest(now time.Time, took time.Duration) bool {
 	if !p.shared {
 		return false
 	}
+	p.excuse.review(now, took)
 	period := time.Duration(0)
 	if p.paced {
 		period = p.strain.Period()
@@ -82,9 +87,10 @@ func (p *pacer) rest(now time.Time, took time.Duration) bool {
 	runtime.Gosched() // The round's jobs go first.
 	d = min(max(d, time.Microsecond), period+time.Microsecond)
 	// A pause of the process, or of the machine, is not scarcity.
-	late := min(doze(d), 4*time.Duration(p.strain)+5*time.Millisecond)
+	late := min(doze(d), 4*p.late+5*time.Millisecond)
 	weight := min(float64(now.Sub(p.sampled))/float64(strainMemory), 0.25)
-	p.strain += Strain(weight * float64(late-time.Duration(p.strain)))
+	p.late += time.Duration(weight * float64(late-p.late))
+	p.strain = Strain(max(p.late-p.excuse.excused, min(p.late, 1))) // Zero would say that nothing is measured.
 	p.sampled, p.worked = now, 0
 	return true
 }

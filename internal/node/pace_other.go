@@ -8,3 +8,5 @@ import "time"
 func doze(time.Duration) (late time.Duration) { return 0 }
 
 func rouseMonitor() {}
+
+func coreReader() func() coreTimes { return func() coreTimes { return coreTimes{} } }
