@@ -4,12 +4,11 @@ import (
 	"cmp"
 	"context"
 	"crypto/subtle"
-	"errors"
 	"net/http"
 	"strings"
 
 	"example.com/relay/client"
-	"example.com/relay/internal/connector"
+	"example.com/relay/internal/config"
 	"example.com/relay/internal/desk"
 	"example.com/relay/internal/node"
 	"example.com/relay/protocol"
@@ -34,14 +33,10 @@ func (s *server) desk() http.HandlerFunc {
 	}
 }
 
-func (s *server) connectorsTurn(ctx context.Context, f func(protocol.Instant, *connector.Connector)) error {
-	inactive, err := inspect(ctx, s, func(now protocol.Instant, core node.Core) error {
-		c, active := core.(*connector.Connector)
-		if !active {
-			return errors.New("this is not a connector's active node")
-		}
-		f(now, c)
-		return nil
-	})
-	return cmp.Or(err, inactive)
+func (s *server) connectorsTurn(ctx context.Context, f func(protocol.Instant, node.Core) error) error {
+	if m := s.config.Load().Principal(); m == nil || m.Role != config.Connector { // A standby that only claims has no prices.
+		return desk.ErrInactive
+	}
+	refused, err := inspect(ctx, s, f)
+	return cmp.Or(err, refused)
 }

@@ -153,7 +153,7 @@ type ConnectorSettings struct {
 
 	// StandbyClaims takes a restart out of the gap, which at the usual bounds falls from 7.25 s to 5.35. It is off because a node that
 	// restarts while its partner is down too may then miss a claim. Turn it on if you run a standby, and soon replace a lost one. See journal/shorter-locks.md.
-	StandbyClaims bool `toml:"standby_claims,omitempty" comment:"Its word that it or a standby is always running, so that its gaps need no room for downtime."`
+	StandbyClaims bool `toml:"standby_claims" comment:"Its word that it or a standby is always running, so that its gaps need no room for downtime."`
 
 	UniversalPercent int `toml:"universal_percent" comment:"How much of an account's money may be paid out in universal payments at once, and so be lost if a ledger breaks its bounds."`
 	SlowestLineKbit  int `toml:"slowest_line_kbit" comment:"The least, in kbit/s, to which its line may suddenly fall. While universal money is at stake, the line holds no more than it could then carry in time."`

@@ -3,6 +3,7 @@ package connector
 import (
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/connector/prices"
 	"example.com/relay/internal/connector/trades"
 	"example.com/relay/internal/connector/trail"
 	"example.com/relay/internal/ledgerclient"
@@ -26,6 +27,16 @@ func (c *Connector) Feed(now protocol.Instant, feed *client.Feed) error {
 
 // Prices are those that are offered.
 func (c *Connector) Prices() []client.Price { return c.prices.Shown() }
+
+// Bequeath and Inherit implement standby.Heir.
+func (c *Connector) Bequeath() any      { return c.prices.Bequeath() }
+func (c *Connector) Inherit(legacy any) { c.prices.Inherit(c.now, legacy.(prices.Legacy)) }
+
+// A Priced is a core that takes a desk's prices.
+type Priced interface {
+	Feed(protocol.Instant, *client.Feed) error
+	Prices() []client.Price
+}
 
 func (c *Connector) expirePrices() {
 	news, next := c.prices.Expire(c.now)

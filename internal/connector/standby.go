@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/relay/client"
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/connector/prices"
 	"example.com/relay/internal/ledgerclient"
@@ -36,7 +37,7 @@ func RunStandby(ctx context.Context, c *config.Node, world node.World) error {
 type Standby struct {
 	connector string
 	listing   *protocol.Listing
-	prices    prices.Desk // For a node that waits. It offers none, but must know which were in order when it takes over.
+	prices    prices.Desk // For a node that waits. It offers none, but must know them all when it takes over.
 	downtime  time.Duration
 	out       node.Outbox
 	now       protocol.Instant
@@ -189,6 +190,8 @@ func (s *Standby) Step(now protocol.Instant, from string, input any) {
 func (s *Standby) Ready(now protocol.Instant) node.Effects {
 	s.now = now
 	s.followHome()
+	_, next := s.prices.Expire(now)
+	s.out.WakeAt(next)
 	s.prices.Save(&s.out)
 	s.venues.save(&s.out)
 	s.venues.ready(&s.now, s.downtime, &s.out)
@@ -198,3 +201,13 @@ func (s *Standby) Ready(now protocol.Instant) node.Effects {
 
 // Warm implements standby.Understudy. A connector has nothing to read ahead.
 func (s *Standby) Warm() bool { return true }
+
+// Feed and Prices implement Priced, for a node that waits.
+func (s *Standby) Feed(now protocol.Instant, feed *client.Feed) error {
+	return s.prices.Feed(now, feed)
+}
+func (s *Standby) Prices() []client.Price { return s.prices.Shown() }
+
+// Bequeath and Inherit implement standby.Heir.
+func (s *Standby) Bequeath() any      { return s.prices.Bequeath() }
+func (s *Standby) Inherit(legacy any) { s.prices.Inherit(s.now, legacy.(prices.Legacy)) }

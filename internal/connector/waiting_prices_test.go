@@ -1,11 +1,17 @@
 package connector
 
 import (
+	"errors"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/relay/client"
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/connector/prices"
 	"example.com/relay/internal/node"
+	"example.com/relay/internal/standby"
 	"example.com/relay/protocol"
 )
 
@@ -52,4 +58,41 @@ func TestATakeoverOffersThePricesThatARestartWould(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestATakeoverKeepsFedPricesAndFirmQuotes(t *testing.T) {
+	d := deskWith(t, func(s *config.ConnectorSettings) { s.Pairs[0].Fed, s.Pairs[0].Firm.Duration = true, 5*time.Second })
+	d.config.Self().Standby = "there"
+	if err := d.config.Network.Index(); err != nil {
+		t.Fatal(err)
+	}
+	post, disk := standby.NewPost(d.config), vfs.NewMem()
+	s, _, err := OpenStandby(post.Config(), d.clock, disk)
+	if err != nil {
+		t.Fatal(err)
+	}
+	feed := func(percent uint64) error {
+		return s.Feed(d.clock, &client.Feed{Prices: []client.Price{asking(percent)}, ForMS: 8000})
+	}
+	waiting, leader := post.Begin(s, s, func() {}), d.config.Network.Ledger("A").Replicas[0]
+	if err := errors.Join(feed(105), feed(110)); err != nil {
+		t.Fatal(err)
+	}
+	waiting.Step(d.clock, leader, &protocol.Leading{Term: 1})
+	waiting.Step(d.clock, leader, &protocol.TakeOver{Now: d.clock})
+	if err := feed(115); !errors.Is(err, prices.ErrBequeathed) {
+		t.Errorf("a price that the active core will never have gets %v", err)
+	}
+
+	d = deskWith(t, func(s *config.ConnectorSettings) { *s = *post.Config().Connector })
+	post.Begin(d.Connector, d.Connector, func() {})
+	if d.step(wallet, &protocol.WatchListing{}); len(d.shown.Pairs) != 2 || d.shown.Pairs[0].Num != 110 {
+		t.Fatalf("wallets are told %+v", d.shown.Pairs)
+	}
+	d.propose(1, 105, 100, protocol.PriceTooLow)
+	d.propose(1, 106, 100, protocol.OK)
+	d.clock = d.clock.Add(6 * time.Second)
+	d.propose(1, 106, 100, protocol.PriceTooLow)
+	d.clock = d.clock.Add(2 * time.Second)
+	d.propose(1, 111, 100, protocol.NoSuchPair)
 }

@@ -15,6 +15,8 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/connector"
+	"example.com/relay/internal/connector/prices"
+	"example.com/relay/internal/node"
 	"example.com/relay/protocol"
 )
 
@@ -25,8 +27,11 @@ const (
 	patience = 15 * time.Second
 )
 
-// A Turn runs a function in the core's turn. If it fails, the function may still run.
-type Turn func(context.Context, func(protocol.Instant, *connector.Connector)) error
+// A Turn runs a function in the turn of a connector's core, which may be a waiting node's. If it fails, the function may still run.
+type Turn func(context.Context, func(protocol.Instant, node.Core) error) error
+
+// ErrInactive refuses what only an active node can do.
+var ErrInactive = errors.New("this is not a connector's active node")
 
 type server struct {
 	turn      Turn
@@ -98,11 +103,19 @@ func decode(w http.ResponseWriter, r *http.Request, into any) error {
 }
 
 // await starts something in the core's turn, and waits for its result.
-func await[T any](ctx context.Context, s *server, start func(now protocol.Instant, c *connector.Connector, done func(T))) (none T, _ error) {
+func await[T, C any](ctx context.Context, s *server, start func(now protocol.Instant, c C, done func(T))) (none T, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	results := make(chan T, 1)
-	if err := s.turn(ctx, func(now protocol.Instant, c *connector.Connector) { start(now, c, func(r T) { results <- r }) }); err != nil {
+	err := s.turn(ctx, func(now protocol.Instant, core node.Core) error {
+		c, able := core.(C)
+		if !able {
+			return ErrInactive
+		}
+		start(now, c, func(r T) { results <- r })
+		return nil
+	})
+	if err != nil {
 		return none, err
 	}
 	select {
@@ -114,7 +127,7 @@ func await[T any](ctx context.Context, s *server, start func(now protocol.Instan
 }
 
 func (s *server) prices(w http.ResponseWriter, r *http.Request) error {
-	prices, err := await(r.Context(), s, func(_ protocol.Instant, c *connector.Connector, done func([]client.Price)) { done(c.Prices()) })
+	prices, err := await(r.Context(), s, func(_ protocol.Instant, c connector.Priced, done func([]client.Price)) { done(c.Prices()) })
 	if err != nil {
 		return err
 	}
@@ -126,10 +139,12 @@ func (s *server) feed(w http.ResponseWriter, r *http.Request) error {
 	if err := decode(w, r, &feed); err != nil {
 		return err
 	}
-	wrong, err := await(r.Context(), s, func(now protocol.Instant, c *connector.Connector, done func(error)) { done(c.Feed(now, &feed)) })
+	wrong, err := await(r.Context(), s, func(now protocol.Instant, c connector.Priced, done func(error)) { done(c.Feed(now, &feed)) })
 	switch {
 	case err != nil:
 		return err
+	case errors.Is(wrong, prices.ErrBequeathed):
+		return wrong
 	case wrong != nil:
 		return refusal("bad_price", "%v", wrong)
 	}

@@ -20,6 +20,15 @@ type Post struct {
 	config  *config.Node // As of the latest reload, and for the present spell or the next.
 	highest uint64       // Of the ranks that it has had, or its home ledger has told it of.
 	leaving bool         // It has been told to stop.
+	legacy  any          // Of the last spell's core.
+}
+
+// An Heir is a core that passes something on from each spell to the next.
+type Heir interface {
+	// Bequeath is called as its spell ends. It may linger, so it must share nothing with the result.
+	Bequeath() any
+	// Inherit is called before its first step, unless its spell is the first.
+	Inherit(legacy any)
 }
 
 // NewPost is for a process that has just started. One that has a partner waits first, since that may be active.
@@ -36,6 +45,9 @@ func (p *Post) Config() *config.Node {
 // Begin wraps the core of the next spell, which it is also given bare. It calls end, once, when that is over. An active core has no step after that.
 func (p *Post) Begin(bare, core node.Core, end func()) node.Core {
 	s := spell{post: p, end: end}
+	if s.heir, _ = bare.(Heir); s.heir != nil && p.legacy != nil {
+		s.heir.Inherit(p.legacy)
+	}
 	if p.config.Waits() {
 		return &waiting{spell: s, core: core, bare: bare.(Understudy)}
 	}
@@ -59,6 +71,7 @@ func (p *Post) nextRank(now protocol.Instant) uint64 {
 type spell struct {
 	post *Post
 	end  func()
+	heir Heir // Its core, if that is one.
 	out  node.Outbox
 	over bool // It must then leave the post alone.
 }
@@ -68,7 +81,9 @@ func (s *spell) Partnered() bool { return !s.over && s.post.config.Partnered() }
 
 // finish ends the spell, given the configuration of the next.
 func (s *spell) finish(next *config.Node) {
-	s.post.config, s.over = next, true
+	if s.post.config, s.over = next, true; s.heir != nil {
+		s.post.legacy = s.heir.Bequeath()
+	}
 	s.end()
 }
 

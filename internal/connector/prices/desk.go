@@ -30,8 +30,9 @@ type Desk struct {
 	last  config.Rates
 	saved saved
 
-	promises map[direction][]promise
-	fed      map[direction]fedPrice
+	promises   map[direction][]promise
+	fed        map[direction]fedPrice
+	bequeathed bool
 }
 
 // Listing has every pair, open or not.

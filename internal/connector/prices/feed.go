@@ -14,6 +14,7 @@ import (
 )
 
 // A fed price is never stored, since none is safer than an old one. A connector that starts offers such a pair once it is fed again.
+// A node that waits is fed too, and so has its prices when it takes over.
 
 const (
 	// LongestFeed bounds how long a fed price may stand.
@@ -30,6 +31,9 @@ type fedPrice struct {
 
 // Feed sets the prices of some pairs that are fed, or changes nothing. The wallets must then be told.
 func (d *Desk) Feed(now protocol.Instant, feed *client.Feed) error {
+	if d.bequeathed {
+		return ErrBequeathed
+	}
 	if feed.ForMS <= 0 || feed.ForMS > LongestFeed.Milliseconds() {
 		return fmt.Errorf("say how long the prices stand, with a for_ms from 1 to %d", LongestFeed.Milliseconds())
 	}

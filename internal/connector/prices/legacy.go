@@ -1,0 +1,35 @@
+package prices
+
+import (
+	"errors"
+	"maps"
+	"slices"
+
+	"example.com/relay/protocol"
+)
+
+// ErrBequeathed refuses a feed that the desk's heir would never hear of.
+var ErrBequeathed = errors.New("the node is changing places with its partner")
+
+// A Legacy is what a desk has only in memory: its fed prices, and the replaced ones that are still firm.
+type Legacy struct {
+	fed      map[direction]fedPrice
+	promises map[direction][]promise
+}
+
+// Bequeath returns a legacy that shares nothing with the desk, which takes no feed after that.
+func (d *Desk) Bequeath() Legacy {
+	d.bequeathed = true
+	l := Legacy{maps.Clone(d.fed), map[direction][]promise{}}
+	for key, promises := range d.promises {
+		l.promises[key] = slices.Clone(promises)
+	}
+	return l
+}
+
+// Inherit takes the legacy of a desk with the same configuration. It comes before any wallet has seen our listing.
+func (d *Desk) Inherit(now protocol.Instant, l Legacy) {
+	if d.fed, d.promises = l.fed, l.promises; len(d.fed) > 0 {
+		d.reissue(now)
+	}
+}
