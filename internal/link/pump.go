@@ -24,11 +24,12 @@ type pump struct {
 	mesh   *Mesh
 	poller *poller
 
-	conns  []*conn // By socket.
-	active []*conn // Those that may have something to read.
-	paused []*conn // Those that wait for a time.
-	next   time.Time
-	report func(int, readiness)
+	conns   []*conn // By socket.
+	active  []*conn // Those that may have something to read.
+	paused  []*conn // Those that wait for a time.
+	distant []*conn // Those with parcels. See distance.go.
+	next    time.Time
+	report  func(int, readiness)
 
 	raw, plain []byte
 	messages   []message
@@ -51,6 +52,9 @@ type pumping struct {
 	ended          bool // The peer has hung up, which shows only once all before that has been read.
 	until          time.Time
 	undelivered    Event
+
+	parcels          []parcel
+	distant, drained bool // The pump has it among the distant; its end is among the parcels.
 }
 
 func newPump(m *Mesh) (p *pump, err error) {
@@ -79,6 +83,7 @@ func (p *pump) wake() {
 // sleep returns when the pump needs a turn, when it is woken, or at a time unless that is zero.
 func (p *pump) sleep(now, until time.Time) {
 	until = earliest(until, earliest(p.next, p.mesh.watchdog.due()))
+	until = earliest(until, p.land(now))
 	slept := false
 	if len(p.active) == 0 && !p.woken.Load() && (until.IsZero() || until.After(now)) {
 		p.poller.setAlarm(until)
@@ -105,6 +110,7 @@ func (p *pump) turn(now time.Time, reads int, first func(), emit func(Event) boo
 	}
 	first()
 	p.poller.each(p.report)
+	p.land(now)
 	if !p.next.IsZero() && !p.next.After(now) {
 		p.resume(now)
 	}
@@ -197,7 +203,7 @@ func (p *pump) serve(now time.Time, c *conn, emit func(Event) bool) (again bool)
 	if p.raw == nil {
 		p.raw, p.plain = make([]byte, readSize), make([]byte, plainSize)
 	}
-	n, errno := c.carrier.receive(p.raw)
+	n, errno := p.receive(c)
 	c.carrier.in = p.raw[:n]
 	e, cost, err := p.decode(c) // Even of nothing, since the handshake may have read ahead.
 	c.carrier.in, c.owing = nil, c.chargeAt(now, n+cost) > 0

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -28,8 +29,12 @@ import (
 	"example.com/relay/protocol"
 )
 
-// reportEvery bounds the evidence that a kill can take with it.
-const reportEvery = 100 * time.Millisecond
+const (
+	// reportEvery bounds the evidence that a kill can take with it.
+	reportEvery = 100 * time.Millisecond
+	// tallyEvery does so for a count of traffic that has been reported before. Hundreds of nodes may be adding to those all the time.
+	tallyEvery = 5 * time.Second
+)
 
 // Command returns "relay lab", which runs any node under an injector's orders.
 func Command(runners map[config.Role]cli.Runner) *cobra.Command {
@@ -42,7 +47,7 @@ func Command(runners map[config.Role]cli.Runner) *cobra.Command {
 			}
 			load := func() (*config.Node, error) { return config.Load(args[0]) }
 			return admin.Serve(cmd.Context(), load, func(ctx context.Context, c *config.Node, world node.World) error {
-				a := &agent{config: c, seed: rand.Uint64(), in: json.NewDecoder(in), out: json.NewEncoder(out)}
+				a := &agent{config: c, seed: rand.Uint64(), tallied: map[tally]bool{}, in: json.NewDecoder(in), out: json.NewEncoder(out)}
 				if err := a.worsen(&world); err != nil {
 					return err
 				}
@@ -66,15 +71,22 @@ type agent struct {
 
 	censored sync.Map // For its cheats.
 
-	mu     sync.Mutex
-	unsent report
+	mu      sync.Mutex
+	unsent  report
+	due     time.Time // When that is to be sent, or zero.
+	tallied map[tally]bool
+}
+
+type tally struct {
+	event int
+	what  string
 }
 
 // worsen reads the gear and the first orders, so that a restarted node is never a moment without its faults.
 func (a *agent) worsen(world *node.World) (err error) {
 	var g gear
-	a.board = tap.NewBoard(func(event, bytes int) { a.count(event, "bytes_held", int64(bytes)) })
-	a.sockets = drop.NewBoard(a.count)
+	a.board = tap.NewBoard(func(event, bytes int) { a.tally(event, "bytes_held", int64(bytes)) })
+	a.sockets = drop.NewBoard(a.tally)
 	if err := errors.Join(a.in.Decode(&g), a.obey()); err != nil {
 		return fmt.Errorf("reading orders: %w", err)
 	}
@@ -84,7 +96,9 @@ func (a *agent) worsen(world *node.World) (err error) {
 	if g.Drop {
 		world.Socket = a.sockets.Add
 	}
-	if g.Tap {
+	if g.Tap && runtime.GOOS == "linux" {
+		world.Delay = a.board.Delay
+	} else if g.Tap {
 		world.Tap = a.board.Tap
 	}
 	if g.Wrap {
@@ -185,9 +199,28 @@ func (a *agent) listen() {
 func (a *agent) count(event int, what string, n int64) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	a.add(event, what, n, reportEvery)
+}
+
+// tally is count for traffic.
+func (a *agent) tally(event int, what string, n int64) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if key := (tally{event, what}); a.tallied[key] {
+		a.add(event, what, n, tallyEvery)
+	} else {
+		a.tallied[key] = n > 0
+		a.add(event, what, n, reportEvery)
+	}
+}
+
+func (a *agent) add(event int, what string, n int64, within time.Duration) {
+	if due := time.Now().Add(within); a.due.IsZero() || due.Before(a.due) {
+		a.due = due
+		time.AfterFunc(within, a.report)
+	}
 	if a.unsent.Evidence == nil {
 		a.unsent.Evidence = map[int]map[string]int64{}
-		time.AfterFunc(reportEvery, a.report)
 	}
 	if a.unsent.Evidence[event] == nil {
 		a.unsent.Evidence[event] = map[string]int64{}
@@ -200,5 +233,5 @@ func (a *agent) report() {
 	defer a.mu.Unlock()
 	a.unsent.Obeying = a.orders.Load().Serial
 	_ = a.out.Encode(a.unsent) // If the injector has gone, so will we.
-	a.unsent = report{}
+	a.unsent, a.due = report{}, time.Time{}
 }

@@ -283,7 +283,7 @@ func (in *injector) brief(f *fault) error {
 	}
 	in.customers.Set(rules)
 	in.sockets.Set(cuts)
-	if f.Do == "partition" {
+	if f.onNetwork() {
 		return in.each(append(without(f.peers, f.record.Nodes...), f.record.Nodes...), in.order)
 	}
 	return in.each(f.record.Nodes, in.order)
@@ -313,17 +313,15 @@ func (in *injector) ordersFor(name string) (o orders) {
 		if f.lasting && f.Do == "partition" {
 			o.Cuts = append(o.Cuts, f.cutFor(name))
 		}
+		if f.lasting && f.Do == "delay" {
+			if far := f.cutFor(name).Deaf; len(far) > 0 { // Each end holds back what it would drop in a partition.
+				o.Rules = append(o.Rules, tap.Rule{ID: event, From: slices.Sorted(slices.Values(far)), Delay: f.MS.Duration()})
+			}
+		}
 		if !f.lasting || !slices.Contains(targets, name) {
 			continue
 		}
 		switch f.Do {
-		case "delay":
-			// A target does the work for both directions, unless its peer does the same for it.
-			rule := tap.Rule{ID: event, To: f.peers, From: f.peers, Delay: f.MS.Duration()}
-			if slices.Contains(f.peers, name) {
-				rule.From = without(f.peers, targets...)
-			}
-			o.Rules = append(o.Rules, rule)
 		case "kill":
 			o.Stall = o.Stall || f.Disk == synced
 		case "slow_commit":

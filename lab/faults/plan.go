@@ -72,8 +72,8 @@ func (in *injector) plan(f *fault) (err error) {
 		return errors.New("it does not say how")
 	}
 	for name, s := range in.nodes {
-		if f.Do == "partition" && (len(f.Peers) == 0 || slices.Contains(peers, name)) {
-			s.gear.Drop = true // A peer drops what the targets send.
+		if len(f.Peers) == 0 || slices.Contains(peers, name) { // A peer drops what the targets send, or holds it back.
+			s.gear.Drop, s.gear.Tap = s.gear.Drop || f.Do == "partition", s.gear.Tap || f.Do == "delay"
 		}
 	}
 	for _, name := range f.candidates {

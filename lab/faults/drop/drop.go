@@ -13,8 +13,12 @@ import (
 	"time"
 )
 
-// countEvery is how often the kernel is asked what it has dropped. A socket that closes takes its count with it.
-const countEvery = 50 * time.Millisecond
+const (
+	// countEvery is how often the kernel is asked what it has dropped. A socket that closes takes its count with it.
+	countEvery = 50 * time.Millisecond
+	// recountEvery is for when every cut has been seen to work. To ask takes a call for each socket.
+	recountEvery = 2 * time.Second
+)
 
 // A Cut is one process's part in a partition.
 type Cut struct {
@@ -27,10 +31,11 @@ type Cut struct {
 type Board struct {
 	count func(cut int, what string, n int64)
 
-	mu       sync.Mutex
-	cuts     []Cut
-	sockets  []*socket
-	counting bool // A sweep is due.
+	mu      sync.Mutex
+	cuts    []Cut
+	sockets []*socket
+	due     *time.Timer // The next sweep, or nil.
+	seen    []int       // The cuts that have dropped a packet.
 }
 
 type socket struct {
@@ -48,7 +53,9 @@ func NewBoard(count func(cut int, what string, n int64)) *Board { return &Board{
 func (b *Board) Set(cuts []Cut) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.cuts = cuts
+	if b.cuts = cuts; b.due != nil {
+		b.due.Reset(countEvery)
+	}
 	b.sweep()
 }
 
@@ -58,6 +65,7 @@ func (b *Board) Add(peer string, c syscall.RawConn) {
 	defer b.mu.Unlock()
 	if len(b.sockets) == cap(b.sockets) {
 		b.sweep()
+		b.sockets = slices.Grow(b.sockets, len(b.sockets)) // Or each dial might bring another sweep.
 	}
 	s := &socket{RawConn: c, peer: peer}
 	for _, cut := range b.cuts {
@@ -89,6 +97,9 @@ func (b *Board) update(s *socket) (open bool) {
 		total := dropped(int(fd))
 		if s.cut != nil && total > s.dropped {
 			b.count(s.cut.ID, "packets_dropped", total-s.dropped)
+			if !slices.Contains(b.seen, s.cut.ID) {
+				b.seen = append(b.seen, s.cut.ID)
+			}
 		}
 		if (s.cut == nil) != (cut == nil) {
 			deafen(int(fd), cut != nil)
@@ -98,16 +109,22 @@ func (b *Board) update(s *socket) (open bool) {
 	if err != nil && s.cut != nil && len(s.bornIn) == 0 {
 		b.count(s.cut.ID, "connections_lost", 1)
 	}
-	if err == nil && cut != nil && !b.counting {
-		b.counting = true
-		time.AfterFunc(countEvery, b.recount)
+	if err == nil && cut != nil && b.due == nil {
+		b.due = time.AfterFunc(b.pause(), b.recount)
 	}
 	return err == nil
+}
+
+func (b *Board) pause() time.Duration {
+	if slices.ContainsFunc(b.cuts, func(c Cut) bool { return !slices.Contains(b.seen, c.ID) }) {
+		return countEvery
+	}
+	return recountEvery
 }
 
 func (b *Board) recount() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.counting = false
+	b.due = nil
 	b.sweep()
 }

@@ -51,6 +51,12 @@ func (b *Board) Tap(peer string, c net.Conn) net.Conn {
 	return &conn{Conn: c, in: lane{board: b, peer: peer}, out: lane{board: b, peer: peer, outbound: true}, ended: make(chan struct{})}
 }
 
+// Delay is how long the rules hold back some bytes that have come from a peer. It is for those who read the socket themselves.
+func (b *Board) Delay(peer string, bytes int) time.Duration {
+	delay, _ := (&lane{board: b, peer: peer}).delay(bytes)
+	return delay
+}
+
 // window is how many reads or writes may be on their way. Beyond it the sender waits.
 const window = 1024
 
@@ -80,14 +86,18 @@ func (l *lane) obeys(r *Rule) bool {
 
 // stamp says when data that sets out now may arrive, and whether any rule applies to it.
 func (l *lane) stamp(data []byte, err error) (p parcel, ruled bool) {
-	p = parcel{data, err, time.Now()}
+	delay, ruled := l.delay(len(data))
+	return parcel{data, err, time.Now().Add(delay)}, ruled
+}
+
+func (l *lane) delay(bytes int) (delay time.Duration, ruled bool) {
 	for _, r := range l.board.rules.Load().rules {
 		if l.obeys(&r) {
-			p.due, ruled = p.due.Add(r.Delay), true
-			l.board.held(r.ID, len(data))
+			delay, ruled = delay+r.Delay, true
+			l.board.held(r.ID, bytes)
 		}
 	}
-	return p, ruled
+	return delay, ruled
 }
 
 // await reports whether the parcel's time came before the connection ended.
