@@ -30,7 +30,7 @@ func (q *quiet) add(e *protocol.Escrow) {
 // mayWait reports whether a caller's next message may be left for a later round.
 func (l *leader) mayWait(c *caller) bool {
 	s := c.stream
-	if s == nil || s.next == nil || s.urgent || !c.connector || s.writer.Places == 0 || len(c.replies)+len(c.asPayee) > 0 {
+	if s == nil || s.next == nil || s.urgent || !c.connector && !c.waits || s.writer.Places == 0 || len(c.replies)+len(c.asPayee) > 0 {
 		return false
 	}
 	// A connector takes a ledger to be slow once an answer has taken half of the worst delay.
@@ -41,6 +41,6 @@ func (l *leader) mayWait(c *caller) bool {
 	case s.incomplete(), s.backlog.queue.Len() > 0, !l.open(s):
 		return false
 	default:
-		return q.moved <= l.book.Balance(c.name).Available/quietShare
+		return c.waits || q.moved <= l.book.Balance(c.name).Available/quietShare
 	}
 }

@@ -233,6 +233,9 @@ func (r *Replica) Step(now protocol.Instant, from string, input any) {
 			r.hearShortage(from, m)
 		}
 	case *protocol.Echo:
+		if m.Clock == 0 && r.directory.Is(from, config.Client) {
+			return // A standby's sounding answers nothing, so it shows neither its clock nor that it hears us.
+		}
 		r.shortages.Answered(from)
 		r.hearClock(from, m.Clock)
 	case node.Down:

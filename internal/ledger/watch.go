@@ -192,7 +192,7 @@ const briefSize = 128
 func (l *leader) show(c *caller, p party, e *protocol.Escrow) int {
 	s, window := c.stream, l.book.Window()
 	// A payee must not act on a frozen escrow. It is shown when it thaws or settles.
-	if p.payee = p.payee && !window.Freezes(e) || c.operator; !p.any() {
+	if p.payee = p.payee && !window.Freezes(e) || c.operator; !p.any() || c.waits && e.Terms.Mode == protocol.Atomic { // A waiting node only claims.
 		return 0
 	}
 	if s.writer.Places > 0 && c.wallet && e.IsRecord() {
@@ -221,7 +221,7 @@ func (l *leader) show(c *caller, p party, e *protocol.Escrow) int {
 	}
 	// A payment waits on a connector to forward an escrow, or to claim with a
 	// signature. All its other news can share a wake-up.
-	urgent := !c.connector || p.payee && e.State == protocol.Prepared ||
+	urgent := !c.connector && !c.waits || p.payee && e.State == protocol.Prepared ||
 		p.payer && e.State != protocol.Prepared && e.Terms.Mode == protocol.Universal
 	m := l.changes(c, urgent)
 	if c.wallet && p.payee && e.State == protocol.Prepared && e.Cursor > s.After && l.book.HasRecord(e) {

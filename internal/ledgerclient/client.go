@@ -57,6 +57,7 @@ type Client struct {
 	stream
 	history   history
 	fragility fragility
+	absence   absence
 	sounding  bool // See KeepSounding.
 	sounded   protocol.Instant
 
@@ -108,7 +109,8 @@ func (c *Client) Step(now protocol.Instant, from string, input any) {
 			c.sound(from)
 		}
 		c.lose(from)
-		c.out.Send(from, &protocol.Hello{})
+		c.redial(from)
+		return
 	case *protocol.Leading:
 		if m.Term == 0 {
 			c.sound(from)
@@ -141,6 +143,9 @@ func (c *Client) Step(now protocol.Instant, from string, input any) {
 			c.out.Send(from, m)
 		}
 	}
+	if from == c.absence.replica {
+		c.endAbsence()
+	}
 }
 
 // Ready repeats the requests that a new leader lacks, claims first, and those
@@ -151,6 +156,7 @@ func (c *Client) Ready(now protocol.Instant) {
 	}
 	c.askForEra(now)
 	c.reviewFragility(now)
+	c.reviewAbsence(now)
 	if c.unsent {
 		c.unsent = false
 		byLane := func(a, b *request) int { return cmp.Or(cmp.Compare(a.lane, b.lane), cmp.Compare(a.tag, b.tag)) }
@@ -168,12 +174,15 @@ func (c *Client) Ready(now protocol.Instant) {
 // idle reports whether a round has nothing to do. A member has a client for each of dozens of ledgers, and uses few at once.
 func (c *Client) idle() bool {
 	return c.Pending() == 0 && !c.unsent && !c.sounding && c.history.offer == nil && c.fragility.until == 0 && c.gauge.wanted == 0 &&
-		c.line.told == c.line.window.Most && len(c.line.later) == 0
+		c.line.told == c.line.window.Most && len(c.line.later) == 0 && c.absence.until == 0
 }
 
 // KeepSounding is for a member that has no address. After a power cut no replica can tell it that
 // its links are dead, so it writes to them all several times in each failover.
 func (c *Client) KeepSounding() { c.sounding = true }
+
+// unasked is an answer to no echo, and so gets none. It is the kernel that shows whether a link is alive.
+var unasked = &protocol.Echo{Answer: true}
 
 func (c *Client) soundIfDue(now protocol.Instant) {
 	if !c.sounding {
@@ -183,7 +192,9 @@ func (c *Client) soundIfDue(now protocol.Instant) {
 	if now < c.sounded || now.Sub(c.sounded) >= period {
 		c.sounded = now
 		for _, replica := range c.Ledger.Replicas {
-			c.out.Send(replica, &protocol.Echo{})
+			if !c.absence.rests(replica) {
+				c.out.Send(replica, unasked)
+			}
 		}
 	}
 	c.out.WakeAt(c.sounded.Add(period))
@@ -193,6 +204,7 @@ func (c *Client) soundIfDue(now protocol.Instant) {
 // power and came back may win it, and a link on which we only listen would look
 // alive for longer than a failover may take. Written to, it ends at once.
 func (c *Client) sound(except string) {
+	c.endAbsence()
 	for _, replica := range c.Ledger.Replicas {
 		if replica != except {
 			c.out.Send(replica, &protocol.Request{Body: &protocol.GetStatus{}})

@@ -11,7 +11,7 @@ import (
 // So a dial that gives up leaves its first attempt to the next.
 
 const (
-	// While nothing answers, a dial makes another attempt every dialEvery, until dialTimeout.
+	// While nothing answers, a dial makes another attempt at least every dialEvery, until dialTimeout.
 	dialEvery   = 250 * time.Millisecond
 	dialTimeout = 2 * time.Second
 	// briefAttempt is how long those others last. It ends before the kernel would repeat them.
@@ -20,6 +20,13 @@ const (
 	firstAttempt = 10 * time.Second
 	heirTime     = time.Second
 )
+
+// To wake a process costs more than an attempt. So those of all its dials begin and end together, on a beat.
+const beat = briefAttempt / 4
+
+var firstBeat = time.Now()
+
+func nextBeat() time.Time { return firstBeat.Add(time.Since(firstBeat).Truncate(beat) + beat) }
 
 // An answer is how an attempt has ended, unless that was by its time.
 type answer struct {
@@ -72,23 +79,27 @@ func (m *Mesh) connectSoon(ctx context.Context, dialer *net.Dialer, address stri
 	first, inherited := m.elderFor(dialer, address)
 	dial, stop := context.WithTimeout(ctx, dialTimeout)
 	defer stop()
-	others, next := make(chan answer), time.NewTicker(dialEvery)
-	defer next.Stop()
-	try := func() {
-		brief, end := context.WithTimeout(dial, briefAttempt)
+	others, due := make(chan answer), time.Now().Add(dialEvery)
+	try := func(at time.Time) {
+		brief, end := context.WithDeadline(dial, at.Add(briefAttempt))
 		defer end()
 		knock(brief, dialer, address, others)
 	}
 	if inherited {
-		go try()
+		due = nextBeat()
+		go try(due.Add(-beat))
 	}
+	next := time.NewTimer(time.Until(due))
+	defer next.Stop()
 	for {
 		var a answer
 		select {
 		case a = <-first.answer:
 		case a = <-others:
 		case <-next.C:
-			go try()
+			due = nextBeat()
+			next.Reset(time.Until(due))
+			go try(due.Add(-beat))
 			continue
 		case <-dial.Done():
 			if a.err = dial.Err(); ctx.Err() == nil {
