@@ -149,3 +149,36 @@ func TestABusyRequestIsRepeatedThoughTheClockWasAhead(t *testing.T) {
 		t.Error("it waits for the hour")
 	}
 }
+
+func TestAReplicaThatIsGoneIsSeldomDialledUntilItMayBeNeeded(t *testing.T) {
+	for name, sign := range map[string]struct {
+		from  string
+		input any
+	}{
+		"a follower has a new term": {"L/1", &protocol.Leading{}},
+		"a follower's link ends":    {"L/1", node.Down{}},
+		"the leader's link ends":    {"L/0", node.Down{}},
+		"the leader steps down":     {"L/0", &protocol.Leading{}},
+		"it speaks":                 {"L/2", &protocol.Echo{}},
+	} {
+		var out node.Outbox
+		c, now := New(&config.Ledger{Replicas: []string{"L/0", "L/1", "L/2"}}, &out), protocol.Instant(1)
+		c.KeepSounding()
+		c.Step(now, "L/0", &protocol.Leading{Term: 1})
+		dials := 0
+		for range 120 {
+			now = now.Add(time.Second)
+			if c.Ready(now); slices.ContainsFunc(out.Take().Send, func(e node.Envelope) bool { return e.To == "L/2" }) {
+				dials++
+				c.Step(now, "L/2", node.Down{})
+			}
+		}
+		if dials < 6 || dials > 10 {
+			t.Errorf("it was dialled %d times in two minutes", dials)
+		}
+		c.Step(now, sign.from, sign.input)
+		if !slices.ContainsFunc(out.Take().Send, func(e node.Envelope) bool { _, hello := e.Message.(*protocol.Hello); return hello && e.To == "L/2" }) {
+			t.Errorf("it is not greeted when %s", name)
+		}
+	}
+}

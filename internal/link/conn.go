@@ -51,10 +51,11 @@ type conn struct {
 	skipping sync.Once // Warns of the first message that we do not know.
 
 	// For whoever reads it.
-	heard   bool   // A message has been read.
-	owing   bool   // The peer may have sent more than its rate.
-	partial []byte // The start of the next message.
-	pumping pumping
+	heard    bool   // A message has been read.
+	owing    bool   // The peer may have sent more than its rate.
+	partial  []byte // The start of the next message.
+	pumping  pumping
+	distance *distance // Nil unless the mesh has a Delay.
 
 	waiting atomic.Int64  // The weight of what has been read and not yet handled.
 	handled chan struct{} // Tells stream that this is back within the window.
@@ -147,7 +148,9 @@ func (c *conn) serve(secured *tls.Conn) {
 	if m.Tap != nil {
 		socket = m.Tap(c.machine, socket)
 	} else if m.pump != nil && k.detach() == nil {
-		fd = descriptor{k}
+		if fd = (descriptor{k}); m.Delay != nil && fd.Control(stampArrivals) == nil {
+			c.distance = &distance{delay: m.Delay(c.machine)}
+		}
 	}
 	if m.Socket != nil && (c.inbound || k.detached) {
 		m.Socket(c.machine, fd)

@@ -2,6 +2,7 @@ package link
 
 import (
 	"bytes"
+	"slices"
 	"syscall"
 	"time"
 )
@@ -10,6 +11,14 @@ import (
 
 // maxParcels is how many reads of one connection may be held back. Beyond it the sender waits.
 const maxParcels = 1024
+
+// A distance has what a connection has read, and may not yet hand on.
+type distance struct {
+	delay   func(bytes int) time.Duration
+	parcels []parcel
+	awaited bool // It is among the pump's distant ones.
+	ended   bool // The last parcel says so.
+}
 
 // A parcel is one read of a socket. Its end is news like any other.
 type parcel struct {
@@ -20,45 +29,53 @@ type parcel struct {
 
 // receive reads a connection into the pump's buffer, as carrier.receive does.
 func (p *pump) receive(c *conn) (int, syscall.Errno) {
-	if p.mesh.Delay == nil {
+	d := c.distance
+	if d == nil {
 		return c.carrier.receive(p.raw)
 	}
-	s := &c.pumping
-	for more := true; more && len(s.parcels) < maxParcels && !s.drained; {
-		n, errno := c.carrier.receive(p.raw)
+	for more := true; more && len(d.parcels) < maxParcels && !d.ended; {
+		c.carrier.open.RLock()
+		n, age, errno := receiveStamped(uintptr(c.carrier.fd), p.raw)
+		c.carrier.open.RUnlock()
 		if errno == syscall.EAGAIN {
 			break
 		}
-		delay := p.mesh.Delay(c.machine, n)
-		if delay == 0 && len(s.parcels) == 0 {
+		left := d.delay(n) - age
+		if left <= 0 && len(d.parcels) == 0 {
 			return n, errno
 		}
-		s.parcels = append(s.parcels, parcel{bytes.Clone(p.raw[:n]), errno, time.Now().Add(delay)})
-		s.drained, more = n == 0, n == len(p.raw) || s.ended
+		d.parcels = append(d.parcels, parcel{bytes.Clone(p.raw[:n]), errno, time.Now().Add(left)})
+		d.ended, more = n == 0, n == len(p.raw) || c.pumping.ended
 	}
-	next := parcel{errno: syscall.EAGAIN}
-	if len(s.parcels) > 0 && time.Until(s.parcels[0].due) <= 0 {
-		next, s.parcels[0] = s.parcels[0], parcel{}
-		s.parcels = s.parcels[1:]
+	n, errno := d.take(p.raw)
+	if len(d.parcels) > 0 && !d.awaited {
+		d.awaited, p.distant = true, append(p.distant, c)
 	}
-	if len(s.parcels) > 0 && !s.distant {
-		s.distant, p.distant = true, append(p.distant, c)
+	return n, errno
+}
+
+// take reads what is due.
+func (d *distance) take(into []byte) (n int, errno syscall.Errno) {
+	for errno = syscall.EAGAIN; len(d.parcels) > 0; d.parcels = d.parcels[1:] {
+		next := d.parcels[0]
+		if time.Until(next.due) > 0 || n > 0 && len(next.data) == 0 || n+len(next.data) > len(into) {
+			break
+		}
+		n, errno, d.parcels[0] = n+copy(into[n:], next.data), next.errno, parcel{}
 	}
-	return copy(p.raw, next.data), next.errno
+	return n, errno
 }
 
 // land has the connections served whose parcels are due, and returns when the next will be, or zero.
 func (p *pump) land(now time.Time) (next time.Time) {
-	kept := p.distant[:0]
-	for _, c := range p.distant {
-		s := &c.pumping
-		if s.distant = len(s.parcels) > 0 && s.parcels[0].due.After(now); s.distant {
-			kept, next = append(kept, c), earliest(next, s.parcels[0].due)
+	p.distant = slices.DeleteFunc(p.distant, func(c *conn) bool {
+		d := c.distance
+		if d.awaited = len(d.parcels) > 0 && d.parcels[0].due.After(now); d.awaited {
+			next = earliest(next, d.parcels[0].due)
 		} else {
 			p.activate(c)
 		}
-	}
-	clear(p.distant[len(kept):])
-	p.distant = kept
+		return !d.awaited
+	})
 	return next
 }

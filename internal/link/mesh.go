@@ -51,7 +51,7 @@ type Mesh struct {
 	// Tap, if set before Listen or Send, wraps each connection once its peer is known.
 	Tap func(peer string, c net.Conn) net.Conn
 	// Delay, if set before Listen or Send, says how long to hold back some bytes that have come from a peer. It needs the pump, and so no Tap.
-	Delay func(peer string, bytes int) time.Duration
+	Delay func(peer string) func(bytes int) time.Duration
 	// Socket, if set before Listen or Send, is given each socket before it dials, and again if it has another descriptor once its peer is known.
 	Socket func(peer string, c syscall.RawConn)
 	// Shortcut, if set before Listen or Send, has the first look at what arrives.

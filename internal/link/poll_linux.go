@@ -183,3 +183,31 @@ func transfer(call uintptr, fd int, data []byte, flags uintptr) (int, syscall.Er
 		}
 	}
 }
+
+// stampArrivals has the kernel note when a socket's packets come.
+func stampArrivals(fd uintptr) {
+	_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1)
+} // Without that, they count from their reading.
+
+// A stamp is the control message that says so.
+type stamp struct {
+	unix.Cmsghdr
+	unix.Timespec
+}
+
+// receiveStamped is receiveFD, and also says how long ago the last of the data came.
+func receiveStamped(fd uintptr, data []byte) (n int, age time.Duration, errno syscall.Errno) {
+	var s stamp
+	part := unix.Iovec{Base: &data[0]}
+	part.SetLen(len(data))
+	m := unix.Msghdr{Iov: &part, Iovlen: 1, Control: (*byte)(unsafe.Pointer(&s))}
+	m.SetControllen(int(unsafe.Sizeof(s)))
+	got, _, errno := unix.RawSyscall(unix.SYS_RECVMSG, fd, uintptr(unsafe.Pointer(&m)), 0)
+	if errno != 0 {
+		return 0, 0, errno
+	}
+	if s.Type == unix.SCM_TIMESTAMPNS {
+		age = max(time.Since(time.Unix(s.Unix())), 0)
+	}
+	return int(got), age, 0
+}

@@ -26,3 +26,7 @@ func closeFD(int)                                {}
 func receiveFD(int, []byte) (int, syscall.Errno) { return 0, syscall.ENOTSUP }
 func sendFD(int, []byte) (int, syscall.Errno)    { return 0, syscall.ENOTSUP }
 func hungUp(int) bool                            { return false }
+
+func stampArrivals(uintptr) {}
+
+func receiveStamped(uintptr, []byte) (int, time.Duration, syscall.Errno) { return 0, 0, syscall.ENOSYS }

@@ -52,9 +52,6 @@ type pumping struct {
 	ended          bool // The peer has hung up, which shows only once all before that has been read.
 	until          time.Time
 	undelivered    Event
-
-	parcels          []parcel
-	distant, drained bool // The pump has it among the distant; its end is among the parcels.
 }
 
 func newPump(m *Mesh) (p *pump, err error) {
@@ -142,6 +139,9 @@ func (p *pump) takePoked() {
 			var err error
 			if _ = c.fd.Control(func(fd uintptr) { err = p.poller.add(int(fd)) }); err != nil {
 				c.end(err)
+			}
+			if c.distance != nil { // For what the handshake has read ahead.
+				p.pause(c, time.Now().Add(c.distance.delay(0)))
 			}
 		}
 		p.activate(c)

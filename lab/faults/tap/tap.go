@@ -51,10 +51,9 @@ func (b *Board) Tap(peer string, c net.Conn) net.Conn {
 	return &conn{Conn: c, in: lane{board: b, peer: peer}, out: lane{board: b, peer: peer, outbound: true}, ended: make(chan struct{})}
 }
 
-// Delay is how long the rules hold back some bytes that have come from a peer. It is for those who read the socket themselves.
-func (b *Board) Delay(peer string, bytes int) time.Duration {
-	delay, _ := (&lane{board: b, peer: peer}).delay(bytes)
-	return delay
+// Delay is for one that reads a peer's socket itself. Its result says how long the rules hold back some bytes that have come.
+func (b *Board) Delay(peer string) func(bytes int) time.Duration {
+	return (&lane{board: b, peer: peer}).delay
 }
 
 // window is how many reads or writes may be on their way. Beyond it the sender waits.
@@ -67,6 +66,8 @@ type lane struct {
 	peer     string
 	outbound bool
 	queue    chan parcel
+	set      *ruleSet // The last that it has seen,
+	obeyed   []Rule   // and those of its rules that apply.
 }
 
 type parcel struct {
@@ -86,18 +87,19 @@ func (l *lane) obeys(r *Rule) bool {
 
 // stamp says when data that sets out now may arrive, and whether any rule applies to it.
 func (l *lane) stamp(data []byte, err error) (p parcel, ruled bool) {
-	delay, ruled := l.delay(len(data))
-	return parcel{data, err, time.Now().Add(delay)}, ruled
+	p = parcel{data, err, time.Now().Add(l.delay(len(data)))}
+	return p, len(l.obeyed) > 0
 }
 
-func (l *lane) delay(bytes int) (delay time.Duration, ruled bool) {
-	for _, r := range l.board.rules.Load().rules {
-		if l.obeys(&r) {
-			delay, ruled = delay+r.Delay, true
-			l.board.held(r.ID, bytes)
-		}
+func (l *lane) delay(bytes int) (delay time.Duration) {
+	if set := l.board.rules.Load(); set != l.set {
+		l.set, l.obeyed = set, slices.DeleteFunc(slices.Clone(set.rules), func(r Rule) bool { return !l.obeys(&r) })
 	}
-	return delay, ruled
+	for _, r := range l.obeyed {
+		delay += r.Delay
+		l.board.held(r.ID, bytes)
+	}
+	return delay
 }
 
 // await reports whether the parcel's time came before the connection ended.
