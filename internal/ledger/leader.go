@@ -11,7 +11,6 @@ import (
 	"example.com/relay/internal/ledger/listing"
 	"example.com/relay/internal/ledger/proofs"
 	"example.com/relay/internal/ledger/questions"
-	"example.com/relay/internal/ledger/umpire"
 	"example.com/relay/internal/ledger/verdicts"
 	"example.com/relay/internal/node"
 	"example.com/relay/protocol"
@@ -35,7 +34,6 @@ type leader struct {
 	verdicts *verdicts.Desk
 	asker    *questions.Asker
 	lister   *listing.Lister
-	umpire   *umpire.Umpire
 
 	refusals  refusals
 	proposals []proposal       // In the log and not yet applied, in order.
@@ -87,7 +85,7 @@ func newLeader(r *Replica) *leader {
 	l := &leader{Replica: r, term: r.group.Term(), callers: map[protocol.PublicKey]*caller{}, watchers: newWatchers()}
 	_, l.reign = draw(r.seed, l.term)
 	l.absent = map[string]int{}
-	l.umpire, l.waiting = umpire.New(&r.out, TickEvery), map[protocol.PublicKey][]*caller{}
+	l.waiting = map[protocol.PublicKey][]*caller{}
 	l.heads.told, l.witnesses = map[string]told{}, l.newWitnesses()
 	r.book.ClearMarks()
 	l.intake, l.checker = intake.New(r.book, r.group, r.chunk), proofs.New(r.book)
@@ -110,7 +108,6 @@ func (l *leader) step(now protocol.Instant, from string, input any) {
 		l.callAbsent()
 		l.tickReconciling()
 		l.soundCallers(now)
-		l.umpire.Tick(now, l.ledger.Bounds(), l.strain.Lag())
 	}
 	if _, ok := input.(node.Reload); ok {
 		l.review()
@@ -120,7 +117,6 @@ func (l *leader) step(now protocol.Instant, from string, input any) {
 	if member == nil || member.Role == config.Replica { // Another ledger would have a turn for each of its replicas.
 		return
 	}
-	l.umpire.Step(now, member, input)
 	switch _, down := input.(node.Down); {
 	case from == l.ledger.Operator: // That mostly runs on a replica's own machine.
 	case member.For != "":

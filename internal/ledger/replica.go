@@ -20,6 +20,7 @@ import (
 	"example.com/relay/internal/ledger/roster"
 	"example.com/relay/internal/ledger/store"
 	"example.com/relay/internal/ledger/superblock"
+	"example.com/relay/internal/ledger/umpire"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/space"
 	"example.com/relay/internal/standing"
@@ -54,6 +55,7 @@ type Replica struct {
 	toldHalt     bool
 	revokedHeads uint64  // How many it has been shown, and lacked.
 	leader       *leader // Nil unless this replica leads.
+	umpire       *umpire.Umpire
 	favoured     []node.Favour
 	strain       node.Strain
 	leap         leapGuard
@@ -77,6 +79,7 @@ func Open(c *config.Node, fs vfs.FS, o Options) (*Replica, error) {
 		directory: c.Network, chunk: cmp.Or(o.ChunkBytes, defaultChunkBytes), greeted: map[string]bool{},
 		key: c.Key, seed: o.Seed, leap: leapGuard{vouched: o.ClockIsRight}, timekeepers: timekeepersOf(c),
 	}
+	r.umpire = umpire.New(&r.out, TickEvery)
 	listed := roster.Listed(c.Network, r.ledger.ID)
 	if o.ClockIsRight && len(listed.Voters) > 1 {
 		return nil, errors.New("--clock-is-right is for a ledger of one replica: this one goes by most of its replicas' clocks")
@@ -226,6 +229,10 @@ func (r *Replica) Step(now protocol.Instant, from string, input any) {
 		r.appliedTicks += min(r.appliedTicks, 1)
 		r.tellHalt()
 		r.favourPayees()
+		if r.leader == nil {
+			r.umpire.Follow(r.group.MissesLeader())
+		}
+		r.umpire.Tick(now, r.ledger.Bounds(), r.strain.Lag())
 	case space.Reading:
 		r.readSpace(m)
 	case *protocol.Shortage:
@@ -257,6 +264,9 @@ func (r *Replica) Step(now protocol.Instant, from string, input any) {
 			r.out.Send(from, reply)
 			return
 		}
+	}
+	if member := r.directory.Member(from); member != nil {
+		r.umpire.Step(now, member, input)
 	}
 	if r.leader != nil {
 		r.leader.step(now, from, input)
@@ -306,7 +316,7 @@ func (r *Replica) checkLeading() {
 	r.announced = r.group.Term()
 	// All that a leader has in hand ends with its term. Its callers will ask again.
 	r.leader, r.book.OnChange, r.book.OnCharter = nil, nil, nil
-	if leading {
+	if r.umpire.Begin(leading); leading {
 		r.leader, r.fragile = newLeader(r), r.group.Fragile()
 		r.greetListeners()
 	}

@@ -229,3 +229,8 @@ func (g *Group) hearVote(rival *peer, m *Raft) {
 		g.standTick = min(g.standTick, g.ticks+turnTicks)
 	}
 }
+
+// MissesLeader reports whether no other replica is known to lead, or that one's heartbeat is overdue.
+func (g *Group) MissesLeader() bool {
+	return g.leader == raft.None || g.leading || g.ticks-g.heardTick >= silenceTicks-3
+}

@@ -24,6 +24,7 @@ type match struct {
 func newMatch(waiting ...string) *match {
 	m := new(match)
 	m.Umpire = umpire.New(&m.out, tick)
+	m.Begin(true)
 	for _, name := range waiting {
 		m.Step(1, members[name], &protocol.StandBy{})
 	}
@@ -100,5 +101,44 @@ func TestAHandOverIsTakenOnlyByANodeThatIsStillLinked(t *testing.T) {
 		if sent := m.out.Take().Send; sent[0].Message.(*protocol.HandOver).Taken != linked || (len(sent) == 2) != linked {
 			t.Errorf("linked is %v, and it sent %v", linked, sent)
 		}
+	}
+}
+
+func TestAFollowerThatMissedItsLeaderChoosesAtOnceOnlyIfItCouldTellTheTwoApart(t *testing.T) {
+	for name, c := range map[string]struct {
+		misses    bool
+		answering []string
+		chosen    int
+	}{
+		"one is silent":     {true, []string{"C/2"}, 1},
+		"both answer":       {true, []string{"C", "C/2"}, 0},
+		"it was cut off":    {true, nil, 0},
+		"it had its leader": {false, []string{"C/2"}, 0},
+	} {
+		m := newMatch()
+		m.Begin(false)
+		m.Step(1, members["C/2"], &protocol.StandBy{})
+		for i := range 20 {
+			m.Follow(c.misses)
+			if m.Tick(1, protocol.Bounds{}, 0); i < 18 {
+				m.deliver(c.answering...)
+			} else {
+				m.deliver(append(c.answering, "C/2")...)
+			}
+		}
+		early := len(m.chosen)
+		m.Begin(true)
+		m.Step(1, members["C/2"], &protocol.StandBy{})
+		if m.deliver(); early > 0 || len(m.chosen) != c.chosen {
+			t.Errorf("%s: it chose %v, and %d before it led", name, m.chosen, early)
+		}
+	}
+}
+
+func TestALackOfCPUIsNoExcuseOnceALinkHasEnded(t *testing.T) {
+	m := newMatch("C/2")
+	m.Step(1, members["C"], node.Down{})
+	if took := m.play(3*time.Second, false, "C/2"); took != 600*time.Millisecond {
+		t.Errorf("it was replaced after %v", took)
 	}
 }
