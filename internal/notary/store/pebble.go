@@ -41,6 +41,9 @@ func Open(disk vfs.FS, dir string, failed func(error)) (*Pebble, error) {
 		Logger:       logger{},
 		CacheSize:    48 << 20, // Memtables are charged to it, and must leave room for filters.
 		MemTableSize: 8 << 20,
+		// Nearly every row is deleted within minutes, and a compaction writes again all that are not yet. So have few. See journal/bytes.md.
+		L0CompactionThreshold: 16,
+		L0StopWritesThreshold: 48,
 		EventListener: &pebble.EventListener{
 			BackgroundError: p.fail,
 			DataCorruption:  func(pebble.DataCorruptionInfo) {}, // The read or compaction that found it also fails.
