@@ -14,8 +14,9 @@ import (
 const (
 	pageSize = 4096
 	// A sync that lengthens a file must also write its inode. So a small record has up to maxAhead of zeros written after it.
+	// That writes each byte twice, which costs more than the inode's page unless records are smaller than one.
 	maxAhead    = 256 << 10
-	smallRecord = maxAhead / 8
+	smallRecord = pageSize
 	maxBuffer   = 4 << 20
 )
 
