@@ -188,12 +188,10 @@ func (c *chain) prune(below uint64) { c.drop(min(below, c.height())) }
 func (c *chain) drop(below uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	var changes []store.Change
-	for ; c.first < below; c.first++ {
-		changes = append(changes, store.Change{Key: store.Blocks.Key(c.id, c.first)})
-	}
-	if changes != nil {
-		c.disk.Write(append(changes, c.endsRow())...)
+	if c.first < below {
+		c.first = below
+		c.disk.Write(c.endsRow())
+		c.disk.Drop(store.Blocks.Key(c.id), store.Blocks.Key(c.id, below)) // With any that a crash just here once left.
 	}
 }
 

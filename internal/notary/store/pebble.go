@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -44,6 +45,8 @@ func Open(disk vfs.FS, dir string, failed func(error)) (*Pebble, error) {
 		// Nearly every row is deleted within minutes, and a compaction writes again all that are not yet. So have few. See journal/bytes.md.
 		L0CompactionThreshold: 16,
 		L0StopWritesThreshold: 48,
+		// What is dropped is freed only by a flush. Without this, a quiet notary's disk would grow for hours before it levelled off.
+		FlushDelayDeleteRange: 5 * time.Second,
 		EventListener: &pebble.EventListener{
 			BackgroundError: p.fail,
 			DataCorruption:  func(pebble.DataCorruptionInfo) {}, // The read or compaction that found it also fails.
