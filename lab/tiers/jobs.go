@@ -62,10 +62,12 @@ type result struct {
 	given int // Cores.
 	err   error
 	took  time.Duration
+	cpu   time.Duration // With that of the children that it waited for.
 }
 
 func (j job) run(ctx context.Context, cores []int, logFile string) result {
 	began := time.Now()
+	var cpu time.Duration
 	log, err := os.Create(logFile)
 	if err == nil {
 		defer log.Close()
@@ -73,7 +75,9 @@ func (j job) run(ctx context.Context, cores []int, logFile string) result {
 		cmd := exec.CommandContext(ctx, words[0], words[1:]...)
 		cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, &syscall.SysProcAttr{Setpgid: true}
 		cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGTERM) }
-		err = cmd.Run()
+		if err = cmd.Run(); cmd.ProcessState != nil {
+			cpu = cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()
+		}
 	}
-	return result{j, len(cores), err, time.Since(began)}
+	return result{j, len(cores), err, time.Since(began), cpu}
 }

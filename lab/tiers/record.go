@@ -37,7 +37,7 @@ func newRecord(folder string, screen io.Writer) (*record, error) {
 		return nil, err
 	}
 	commit, _ := exec.Command("git", "describe", "--always", "--dirty").Output()
-	_, err = fmt.Fprintf(results, "# commit %s, %s\nverdict\tseconds\tcores\tlog\tcommand\tlast line\n",
+	_, err = fmt.Fprintf(results, "# commit %s, %s\nverdict\tseconds\tcores\tCPU seconds\tlog\tcommand\tlast line\n",
 		cmp.Or(strings.TrimSpace(string(commit)), "unknown"), time.Now().UTC().Format(time.RFC3339))
 	return &record{folder: folder, screen: screen, results: results}, err
 }
@@ -68,8 +68,8 @@ func (r *record) add(result result) {
 		r.passed++
 		fmt.Fprintf(r.screen, "%s\n             %s\n", headline, last)
 	}
-	_, err := fmt.Fprintf(r.results, "%s\t%.0f\t%d\t%s\t%s\t%s\n",
-		verdict, result.took.Seconds(), result.given, filepath.Base(r.logOf(result.job)), result.command, last)
+	_, err := fmt.Fprintf(r.results, "%s\t%.0f\t%d\t%.0f\t%s\t%s\t%s\n",
+		verdict, result.took.Seconds(), result.given, result.cpu.Seconds(), filepath.Base(r.logOf(result.job)), result.command, last)
 	r.err = cmp.Or(r.err, err)
 }
 
