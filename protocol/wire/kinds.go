@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"reflect"
 	"unsafe"
+
+	"google.golang.org/protobuf/encoding/protowire"
 )
 
 // maxDepth stops a message that nests messages without end from using up the stack.
@@ -105,13 +107,9 @@ func (r *reader) envelope(data []byte, v *Value) {
 	if len(data) == 0 {
 		return
 	}
-	rest := r.buf
-	r.buf = data
-	tag := r.varint()
-	if records := r.delimited(tag); r.require(!r.bad && len(r.buf) == 0 && validNumber(tag>>3)) {
-		r.buf = rest
+	if tag, n, end := r.split(data); r.require(!r.bad && end == len(data) && typeOf(tag) == protowire.BytesType) {
 		fields, p := r.enter(tag>>3, v)
-		r.records(records, fields, p)
+		r.records(data[end-int(n):], fields, p)
 		r.depth--
 	}
 }

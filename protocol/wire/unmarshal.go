@@ -44,98 +44,100 @@ func uncharged(data []byte) budget {
 
 // records reads a structure from its records, in whatever order they come.
 func (r *reader) records(data []byte, fields []field, base unsafe.Pointer) {
-	rest := r.buf
 	var had uint64
 	var kinded *field // Its length depends on another field, so it is filled last.
 	var kindedData []byte
-	for r.buf = data; len(r.buf) > 0 && !r.bad; {
-		record := r.buf
-		tag := r.varint()
+	for len(data) > 0 && !r.bad {
+		tag, n, end := r.split(data)
+		from, record := data, data[:end]
+		data = data[end:]
 		i := tag>>3 - 1
 		if i >= uint64(len(fields)) {
-			r.buf = record
-			r.skip()
+			r.spend(0, stepWork)
 			continue
 		}
 		f := &fields[i]
 		p, again := unsafe.Add(base, f.at), had&(1<<i) != 0
 		switch had |= 1 << i; {
 		case f.shape == list:
-			if again || r.makeRoom(f, p, record, tag>>3) {
+			if again || r.makeRoom(f, p, from, tag>>3) {
 				items := (*[]struct{})(p)
 				*items = (*items)[:len(*items)+1]
-				first, n := itemsAt(p)
-				r.record(&f.of.use[0], unsafe.Add(first, uintptr(n-1)*f.of.size), tag)
+				first, count := itemsAt(p)
+				r.record(&f.of.use[0], unsafe.Add(first, uintptr(count-1)*f.of.size), tag, n, record)
 			}
 		case !r.require(!again):
-		case f.sizes != nil:
-			kinded, kindedData = f, r.delimited(tag)
-		default:
-			r.record(f, p, tag)
+		case f.sizes == nil:
+			r.record(f, p, tag, n, record)
+		case r.require(typeOf(tag) == protowire.BytesType):
+			kinded, kindedData = f, record[end-int(n):]
 		}
 	}
 	if kinded != nil {
 		r.fill(kinded, unsafe.Add(base, kinded.at), kindedData)
 	}
-	if !r.bad {
-		r.buf = rest
-	}
 }
 
 // makeRoom leaves a list empty, with a capacity for all of its items among some records.
 func (r *reader) makeRoom(f *field, p unsafe.Pointer, records []byte, number uint64) bool {
-	rest, n := r.buf, 0
-	for r.buf = records; len(r.buf) > 0; {
-		if r.skip() == number {
+	n := 0
+	for len(records) > 0 && !r.bad && r.spend(0, stepWork) {
+		tag, _, end := r.split(records)
+		if records = records[end:]; tag>>3 == number {
 			n++
 		}
 	}
 	if r.bad || !r.spend(n, n*int(f.of.size)) {
 		return false
 	}
-	r.buf = rest
 	f.grow(p, n)
 	items := (*[]struct{})(p)
 	*items = (*items)[:0]
 	return true
 }
 
-// record reads what follows a tag.
-func (r *reader) record(f *field, p unsafe.Pointer, tag uint64) {
+// record reads one that has been split off.
+func (r *reader) record(f *field, p unsafe.Pointer, tag, n uint64, record []byte) {
+	var data []byte
+	if f.shape <= small {
+		r.require(typeOf(tag) == protowire.VarintType)
+	} else if r.require(typeOf(tag) == protowire.BytesType) {
+		data = record[len(record)-int(n):]
+	}
 	switch f.shape {
 	case unsigned, signed:
-		*(*uint64)(p) = r.number(tag)
+		*(*uint64)(p) = n
 	case duration:
 		const longest = math.MaxInt64 / int64(time.Microsecond)
-		if n := int64(r.number(tag)); r.require(-longest <= n && n <= longest) {
+		if n := int64(n); r.require(-longest <= n && n <= longest) {
 			*(*time.Duration)(p) = time.Duration(n) * time.Microsecond
 		}
 	case small:
-		if n := r.number(tag); r.require(n <= uint64(f.n)) {
+		if r.require(n <= uint64(f.n)) {
 			*(*uint8)(p) = uint8(n)
 		}
 	case text:
-		if data := r.delimited(tag); r.require(utf8.Valid(data)) {
+		if r.require(utf8.Valid(data)) {
 			setText(f, p, data)
 		}
 	case blob:
-		r.setBlob(p, r.delimited(tag))
+		r.setBlob(p, data)
 	case array, sized:
-		r.fill(f, p, r.delimited(tag))
+		r.fill(f, p, data)
 	case publicKey:
 		r.key = ed25519Key{}
-		r.records(r.delimited(tag), planOf(&r.key).fields, unsafe.Pointer(&r.key))
+		r.records(data, planOf(&r.key).fields, unsafe.Pointer(&r.key))
 		r.require(r.key.given == (r.key.value != [32]byte{}))
 		*(*[32]byte)(p) = r.key.value
 	case structure:
-		r.records(r.delimited(tag), f.of.fields, p)
+		r.records(data, f.of.fields, p)
 	case optional:
 		if r.spend(0, int(f.of.size)) {
 			f.grow(p, 1)
-			r.record(&f.of.use[0], *(*unsafe.Pointer)(p), tag)
+			r.record(&f.of.use[0], *(*unsafe.Pointer)(p), tag, n, record)
 		}
 	case message:
-		r.envelope(r.delimited(tag), (*Value)(p))
+		r.envelope(data, (*Value)(p))
 	case list, varying:
 		panic("wire: protobuf has no list of lists, and nothing that varies")
 	}
@@ -160,48 +162,43 @@ func (r *reader) fill(f *field, p unsafe.Pointer, data []byte) {
 	}
 }
 
-func (r *reader) number(tag uint64) uint64 {
-	r.require(protowire.Type(tag&7) == protowire.VarintType)
-	return r.varint()
-}
+func typeOf(tag uint64) protowire.Type { return protowire.Type(tag & 7) }
 
-func (r *reader) delimited(tag uint64) []byte {
-	r.require(protowire.Type(tag&7) == protowire.BytesType)
-	return r.take(r.varint())
-}
-
-func (r *reader) varint() uint64 {
-	if len(r.buf) > 0 && r.buf[0] < 0x80 {
-		n := r.buf[0]
-		r.buf = r.buf[1:]
-		return uint64(n)
-	}
-	n, size := protowire.ConsumeVarint(r.buf)
-	if !r.require(size > 0) {
-		return 0
-	}
-	r.buf = r.buf[size:]
-	return n
-}
-
-// skip steps over a record, and returns its field. Groups, which proto3 lacks, could nest without end.
-func (r *reader) skip() (number uint64) {
-	tag := r.varint()
-	switch protowire.Type(tag & 7) {
+// split finds the end of the first record, its tag, and its value or else the length of its contents. All are zero if it is bad.
+func (r *reader) split(data []byte) (tag, n uint64, end int) {
+	tag, start := varint(data)
+	size := 0
+	switch typeOf(tag) { // Groups, which proto3 lacks, could nest without end.
 	case protowire.VarintType:
-		r.varint()
+		n, size = varint(data[start:])
 	case protowire.BytesType:
-		r.take(r.varint())
+		if n, size = varint(data[start:]); n <= uint64(len(data)) {
+			size += int(n)
+		} else {
+			size = 0
+		}
 	case protowire.Fixed32Type:
-		r.take(4)
+		size = 4
 	case protowire.Fixed64Type:
-		r.take(8)
-	default:
-		r.require(false)
+		size = 8
 	}
-	r.require(validNumber(tag >> 3))
-	r.spend(0, stepWork)
-	return tag >> 3
+	if !r.require(validNumber(tag>>3) && size > 0 && start+size <= len(data)) {
+		return 0, 0, 0
+	}
+	return tag, n, start + size
+}
+
+// varint returns zeros if there is none. Unlike the libraries', it is small enough to be inlined.
+func varint(data []byte) (n uint64, size int) {
+	for i, b := range data {
+		if i == 9 && b > 1 {
+			break
+		}
+		if n |= uint64(b&0x7f) << (7 * i & 63); b < 0x80 {
+			return n, i + 1
+		}
+	}
+	return 0, 0
 }
 
 func validNumber(n uint64) bool { return 0 < n && n <= uint64(protowire.MaxValidNumber) }
