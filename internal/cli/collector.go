@@ -14,7 +14,10 @@ import (
 // fill its room, and would keep it for good. It is given less, since a machine may have thousands.
 const (
 	collectEvery = time.Second
-	quietEvery   = 15 * time.Second
+	// A heap that is full of pointers takes long to mark. So a busy node may wait until markEvery, with room for roomPerScanned times those bytes.
+	markEvery      = 3 * time.Second
+	roomPerScanned = 3
+	quietEvery     = 15 * time.Second
 	// startTime is how long a node is left to Go's own rule, since its first seconds are a burst of handshakes.
 	startTime = 3 * time.Second
 	// roomPerThread bounds that room, and so the memory that it costs, up to mostRoom.
@@ -44,7 +47,7 @@ func paceCollector(huge bool) {
 		time.AfterFunc(startTime, func() {
 			c.mu.Lock()
 			defer c.mu.Unlock()
-			_, c.allocated = readHeap()
+			_, c.allocated = c.readHeap()
 			c.last, c.lull = time.Now(), time.AfterFunc(collectEvery, c.look)
 			c.awaitNext()
 		})
@@ -57,6 +60,7 @@ type collector struct {
 	percent   int
 	last      time.Time
 	allocated uint64
+	scanned   uint64      // Of the live heap.
 	lull      *time.Timer // For a look when there has been no collection.
 	busy      func()
 }
@@ -65,16 +69,17 @@ func (c *collector) awaitNext() {
 	runtime.AddCleanup(new(*byte), func(c *collector) { c.look(); c.awaitNext() }, c)
 }
 
-func readHeap() (live, allocated uint64) {
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
+func (c *collector) readHeap() (live, allocated uint64) {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/scan/heap:bytes"}}
 	metrics.Read(samples)
+	c.scanned = min(samples[2].Value.Uint64(), samples[0].Value.Uint64())
 	return samples[0].Value.Uint64(), samples[1].Value.Uint64()
 }
 
 func (c *collector) look() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if live, allocated := readHeap(); c.review(time.Now(), live, allocated) {
+	if live, allocated := c.readHeap(); c.review(time.Now(), live, allocated) {
 		if was := debug.SetGCPercent(c.percent); c.percent < usualPercent && was >= 2*c.percent {
 			debug.FreeOSMemory() // Go would do that only after the next collection, which may be minutes away.
 		}
@@ -96,7 +101,11 @@ func (c *collector) review(now time.Time, live, allocated uint64) bool {
 	garbage := func(in time.Duration) float64 {
 		return float64(allocated-c.allocated) * float64(in) / float64(max(now.Sub(c.last), 1))
 	}
-	want := int(100 * min(garbage(collectEvery), float64(c.most)) / float64(max(live, leastHeap)))
+	room := garbage(collectEvery)
+	if room > leastHeap {
+		room = max(room, min(garbage(markEvery), roomPerScanned*float64(c.scanned)))
+	}
+	want := int(100 * min(room, float64(c.most)) / float64(max(live, leastHeap)))
 	if want < usualPercent {
 		want = usualPercent
 		if live < smallHeap {

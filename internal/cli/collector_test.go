@@ -28,3 +28,19 @@ func TestTheCollectorsRoomFollowsTheGarbageWithinItsBound(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyABusyNodeIsGivenRoomForItsPointers(t *testing.T) {
+	const mb = 1 << 20
+	for _, load := range []struct {
+		scanned, perSecond uint64
+		more               bool
+	}{{18 * mb, 20 * mb, true}, {2 * mb, 20 * mb, false}, {18 * mb, 3 * mb, false}} {
+		c := &collector{percent: usualPercent, most: 96 * mb, scanned: load.scanned}
+		for second := range uint64(10) {
+			c.review(c.last.Add(time.Second), 20*mb, (second+1)*load.perSecond)
+		}
+		if c.percent > usualPercent != load.more || c.percent > 100*roomPerScanned {
+			t.Errorf("under %+v it has room for %d%%", load, c.percent)
+		}
+	}
+}
