@@ -91,11 +91,11 @@ func (c *Coder) take(fields []field, p unsafe.Pointer) {
 }
 
 // Array codes bytes whose number is fixed by their type, such as a hash.
-func (c *Coder) Array(b []byte) { c.one(field{shape: array, n: len(b)}, &b[0]) }
+func (c *Coder) Array(b []byte) { c.one(field{shape: array, n: int32(len(b))}, &b[0]) }
 
 // Sized is Array for what the protocol allows in other lengths too, such as a
 // signature. So it is hashed with its length, and as empty if it is all zero.
-func (c *Coder) Sized(b []byte) { c.one(field{shape: sized, n: len(b)}, &b[0]) }
+func (c *Coder) Sized(b []byte) { c.one(field{shape: sized, n: int32(len(b))}, &b[0]) }
 
 // Kinded codes a kind, and then as Sized as much of b as that kind has. In the structure, b must directly follow the kind.
 func Kinded[T ~uint8](c *Coder, kind *T, b []byte, sizes []int) {
@@ -103,14 +103,14 @@ func Kinded[T ~uint8](c *Coder, kind *T, b []byte, sizes []int) {
 		panic(fmt.Sprintf("wire: the bytes of a %T are misplaced, or too few", *kind))
 	}
 	Enum(c, kind, T(len(sizes)-1))
-	c.one(field{shape: sized, sizes: sizes}, &b[0])
+	c.one(field{shape: sized, kinded: true, extras: &extras{sizes: sizes}}, &b[0])
 }
 
 // Ed25519 codes a public key that can be of no other kind, as the protocol's Key of kind 1.
-func (c *Coder) Ed25519(key *[32]byte) { c.one(field{shape: publicKey, n: len(key)}, key) }
+func (c *Coder) Ed25519(key *[32]byte) { c.one(field{shape: publicKey, n: int32(len(key))}, key) }
 
 // Enum codes a small number, and refuses one above last.
-func Enum[T ~uint8](c *Coder, v *T, last T) { c.one(field{shape: small, n: int(last)}, v) }
+func Enum[T ~uint8](c *Coder, v *T, last T) { c.one(field{shape: small, n: int32(last)}, v) }
 
 // Int codes a signed integer. Firms agree only on unsigned ones, so one of
 // theirs that is 2^63 or more is negative here, and the reader must check for that.
@@ -121,7 +121,7 @@ func String[T ~string](c *Coder, v *T) { c.one(field{shape: text}, v) }
 
 // Short is String, but reads any text of more than limit bytes as another.
 func Short[T ~string](c *Coder, v *T, limit int, instead T) {
-	c.one(field{shape: text, n: limit, instead: string(instead)}, v)
+	c.one(field{shape: text, n: int32(limit), extras: &extras{instead: string(instead)}}, v)
 }
 
 // Pointer is satisfied by *T when *T is a Value.
@@ -146,11 +146,11 @@ func (l listOf[T]) Code(c *Coder) { c.Fields(l) }
 func (l listOf[T]) target() any   { return l.items }
 
 func (listOf[T]) field() field {
-	return field{shape: list, of: compile(reflect.TypeFor[*T]()), grow: func(p unsafe.Pointer, n int) {
+	return field{shape: list, of: compile(reflect.TypeFor[*T]()), extras: &extras{grow: func(p unsafe.Pointer, n int) {
 		items := make([]T, n)
 		copy(items, *(*[]T)(p))
 		*(*[]T)(p) = items
-	}}
+	}}}
 }
 
 // Optional adapts a pointer that may be nil to Fields.
@@ -162,5 +162,5 @@ func (o optionalOf[T]) Code(c *Coder) { c.Fields(o) }
 func (o optionalOf[T]) target() any   { return o.v }
 
 func (optionalOf[T]) field() field {
-	return field{shape: optional, of: compile(reflect.TypeFor[*T]()), grow: func(p unsafe.Pointer, _ int) { *(**T)(p) = new(T) }}
+	return field{shape: optional, of: compile(reflect.TypeFor[*T]()), extras: &extras{grow: func(p unsafe.Pointer, _ int) { *(**T)(p) = new(T) }}}
 }

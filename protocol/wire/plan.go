@@ -33,11 +33,18 @@ const (
 
 var _ [8]byte = [unsafe.Sizeof(0)]byte{} // An int is read as an int64.
 
+// A field is kept to half a line of the cache, since a node that has just woken must fetch each.
 type field struct {
-	shape   shape
-	at      uintptr
-	n       int
-	of      *plan                         // What a structure, a varying, a list or an optional holds.
+	shape  shape
+	kinded bool // It is a sized that has sizes.
+	n      int32
+	at     uintptr
+	of     *plan // What a structure, a varying, a list or an optional holds.
+	*extras
+}
+
+// extras are what only some shapes have.
+type extras struct {
 	grow    func(p unsafe.Pointer, n int) // Gives a list n items, or an optional its value.
 	sizes   []int
 	instead string
@@ -182,7 +189,7 @@ func itemsAt(p unsafe.Pointer) (first unsafe.Pointer, n int) {
 
 // bytesAt returns an array, a sized or a public key.
 func (f *field) bytesAt(p unsafe.Pointer) []byte {
-	if f.sizes != nil {
+	if f.kinded {
 		return unsafe.Slice((*byte)(p), f.sizes[*(*uint8)(unsafe.Add(p, -1))])
 	}
 	return unsafe.Slice((*byte)(p), f.n)

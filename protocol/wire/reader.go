@@ -61,7 +61,7 @@ func (r *reader) take(n uint64) (b []byte) {
 }
 
 func setText(f *field, p unsafe.Pointer, data []byte) {
-	if f.n != 0 && len(data) > f.n {
+	if f.n != 0 && len(data) > int(f.n) {
 		*(*string)(p) = f.instead
 	} else if len(data) > 0 {
 		*(*string)(p) = string(data)

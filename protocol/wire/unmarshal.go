@@ -67,7 +67,7 @@ func (r *reader) records(data []byte, fields []field, base unsafe.Pointer) {
 				r.record(&f.of.use[0], unsafe.Add(first, uintptr(count-1)*f.of.size), tag, n, record)
 			}
 		case !r.require(!again):
-		case f.sizes == nil:
+		case !f.kinded:
 			r.record(f, p, tag, n, record)
 		case r.require(typeOf(tag) == protowire.BytesType):
 			kinded, kindedData = f, record[end-int(n):]
