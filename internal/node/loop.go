@@ -92,9 +92,9 @@ func (l *loop) nextDue() (next time.Time) {
 func (l *loop) gather(now time.Time) {
 	l.came = now.Sub(started)
 	l.mesh.Gather(now, l.admit)
-	if n := len(l.posted); n > 0 {
+	if len(l.posted) > 0 {
 		came := cmp.Or(time.Duration(l.oldest.Swap(0)), l.came)
-		for range min(n, maxPosted-l.inbox.Len("")) {
+		for room := maxLocal - l.inbox.Len(""); room > 0 && len(l.posted) > 0; room-- {
 			l.inbox.Add(input{local: <-l.posted, came: came}, "", true, 0)
 		}
 	}
