@@ -38,7 +38,7 @@ const (
 	Target = 500 * time.Millisecond
 	// More exactly it is what work usually takes, and surgeQueue. With less of a queue, batches are too small for a full machine.
 	surgeQueue              = Target / 2
-	leastTarget, mostTarget = Target * 4 / 5, Target * 6 / 5
+	leastTarget, mostTarget = Target * 4 / 5, Target * 7 / 5
 	// Without a surge nothing is refused, so work that is held back is late anyway, and what counts is to do the most.
 	calmTarget = Target * 8 / 5
 	// ReviewEvery is how often Review has any effect.
@@ -47,9 +47,10 @@ const (
 	// A window may be twice its use, and this much more: in a full network, and in any other.
 	Headroom     = 64
 	calmHeadroom = 256
-	// What a window gains each time that it turns over, however late its work, so that longer routes are not starved.
-	// In overload those of all wallets add up, and so it is less.
-	gain, overloadedGain = 16, 4
+	// What a window gains each time that it turns over, however late its work. Longer routes are then not starved, and a slow machine
+	// is not left with batches so small that it does even less. Those of all wallets add up, so the narrowest gain less,
+	// as do all in a surge on a network that is usually prompt.
+	gain, leastWindow = 16, 4
 )
 
 // A Pass is a place in a window.
@@ -75,7 +76,7 @@ func (t *Throttle) Overloaded() bool { return t.demand.overloaded }
 
 // Lag is how much later than usual a peer may be, only because we have given it so much to do.
 func (t *Throttle) Lag() time.Duration {
-	if t.surging || t.full && t.moving >= max(t.Size(), Headroom) {
+	if t.surging || t.full && (t.moving >= max(t.Size(), Headroom) || t.took > Target && t.moving >= gain) {
 		return 2 * Target
 	}
 	return 0
@@ -113,9 +114,12 @@ func (t *Throttle) Ended(now protocol.Instant, p Pass, took time.Duration) {
 	t.ended = now
 	t.slope.add(p.ahead, took)
 	t.Lasted(now, p, took)
-	if t.Overloaded() || t.size < gain {
-		t.size += overloadedGain / max(t.size, overloadedGain)
-	} else {
+	switch {
+	case t.size < gain:
+		t.size += leastWindow / max(t.size, leastWindow)
+	case t.target() < mostTarget:
+		t.size += gain / 2 / t.size
+	default:
 		t.size += gain / t.size
 	}
 }
@@ -123,10 +127,7 @@ func (t *Throttle) Ended(now protocol.Instant, p Pass, took time.Duration) {
 // Lasted adjusts the window by work that has taken so long, and may not have ended. A whole window of late work
 // narrows it in proportion, and a window of prompt work at most doubles it.
 func (t *Throttle) Lasted(now protocol.Instant, p Pass, took time.Duration) {
-	target := calmTarget
-	if t.surging {
-		target = min(max(t.usualTook+surgeQueue, leastTarget), mostTarget)
-	}
+	target := t.target()
 	if took <= target {
 		if t.size += 1 - float64(took)/float64(target); p.At > t.lateTo {
 			t.lateFrom = 0
@@ -139,9 +140,19 @@ func (t *Throttle) Lasted(now protocol.Instant, p Pass, took time.Duration) {
 	if t.full && (p.At >= t.lateFrom || t.Overloaded()) { // All that a stall holds up began before any of it ended.
 		part := float64(target) / float64(took)
 		enough := min(t.size, float64(float64(p.ahead)*part)) // It would have been prompt behind so much.
-		t.size = max(t.size+part-1, enough, overloadedGain)
+		t.size = max(t.size+part-1, enough, leastWindow)
 	}
 }
+
+func (t *Throttle) target() time.Duration {
+	if t.surging {
+		return min(max(t.usualTook+surgeQueue, leastTarget), mostTarget)
+	}
+	return calmTarget
+}
+
+// Flowing reports whether any work has just ended. If so, whatever else is late is not held up by a stall of the whole network.
+func (t *Throttle) Flowing(now protocol.Instant) bool { return now.Sub(t.ended).Abs() < Target }
 
 // NextReview is when the window may next widen by itself.
 func (t *Throttle) NextReview() protocol.Instant { return t.reviewed.Add(ReviewEvery) }
@@ -152,12 +163,10 @@ func (t *Throttle) Due(now protocol.Instant) bool { return now.Sub(t.reviewed).A
 // Review takes whether some node is known to be behind with its inputs.
 func (t *Throttle) Review(now protocol.Instant, behind bool) {
 	elapsed := min(now.Sub(t.reviewed).Abs(), Target) // Any longer, and the node was idle or paused.
-	flowing := now.Sub(t.ended).Abs() < Target
-	if gap := min(now.Sub(t.reviewed).Abs(), usualMemory); (gap > elapsed || !flowing) && t.peak > 0 {
-		t.demand.overdue += max(float64(t.demand.usual*(gap+elapsed/2).Seconds())-float64(t.demand.offered), 0)
-		t.demand.overdue = min(t.demand.overdue, t.demand.usual*usualMemory.Seconds())
-	}
+	flowing := t.Flowing(now)
 	limit, least := t.size/2+gain, t.firstWindow(elapsed)
+	t.demand.miss(min(now.Sub(t.reviewed).Abs(), usualMemory), elapsed, flowing)
+	t.demand.stand(elapsed, limit, float64(t.waiting) > limit/2, t.ended > t.reviewed && t.peak+t.Backlog() >= t.Size() && t.took >= t.target()*2/3)
 	t.demand.review(elapsed, t.waiting, limit, flowing && t.took < Target/2 && float64(t.waiting) < t.size)
 	t.demand.learn(elapsed, t.waiting, flowing)
 	t.surging = t.demand.excess > limit/4 && !t.slope.flat()
@@ -232,17 +241,48 @@ type demand struct {
 	overdue    float64       // Usual demand that a stall has kept from coming, and that may yet come all at once.
 	excess     float64       // The part of the backlog that no stall explains. In overload, what it would be if none were refused.
 	overloaded bool
+
+	asked     float64       // How much has lately been offered in a second, stalls and all.
+	saturated bool          // There is a backlog behind a window that can open no further, and work flows.
+	stood     time.Duration // For how long that has been so,
+	deficit   float64       // and how much less than is asked was served meanwhile.
 }
 
 const (
 	// At first nothing is known of what can be carried, and a node that starts is slow. So the demand is taken to be usual.
 	newFor      = 3 * time.Second
 	usualMemory = 8 * time.Second
-	// It costs little to let shortQueue wait, and a demand of lightRate a second needs five seconds to leave so much. So that is no
-	// overload, however unusual. Nor does a network that has become slow lower what is usual, until more waits.
-	shortQueue = 5 * lightRate
-	lightRate  = 256
+	// Less than ShortQueue is an overload only behind a full window, and only if more than lightRate come in a second.
+	// Nor does a network that has become slow lower what is usual, until more waits.
+	ShortQueue = 1280
+	lightRate  = 64
+	// A backlog that has stood for standFor, and still grows, will not drain, however usual the demand.
+	standFor = 3 * time.Second
 )
+
+// miss notes the usual demand that has not come since the last review. Whatever has kept it away, it may yet come.
+func (d *demand) miss(gap, elapsed time.Duration, flowing bool) {
+	offered := float64(d.offered)
+	d.asked += (offered - float64(d.asked*gap.Seconds())) / max(min(d.age+gap, usualMemory), Target).Seconds()
+	if gap > elapsed || !flowing || 2*offered < d.usual*gap.Seconds() {
+		d.overdue += max(float64(d.usual*(gap+elapsed/2).Seconds())-offered, 0)
+		d.overdue = min(d.overdue, d.usual*usualMemory.Seconds())
+	}
+}
+
+// stand follows a backlog, and finds an excess if the network has done all that it can for standFor, and that was less than is asked of it.
+// It need not wait so long once a second's demand is lacking.
+func (d *demand) stand(elapsed time.Duration, limit float64, backlog, saturated bool) {
+	if d.saturated = backlog && saturated; d.saturated {
+		d.stood, d.deficit = d.stood+elapsed, d.deficit+float64(d.asked*elapsed.Seconds())-float64(d.served)
+	}
+	if (d.stood >= standFor && d.deficit > 0 || d.deficit > d.asked) && d.rate > lightRate {
+		d.overloaded, d.excess = true, max(d.excess, limit)
+	}
+	if d.stood >= standFor || !backlog {
+		d.stood, d.deficit = 0, 0
+	}
+}
 
 // review finds an overload once the excess has come to a limit, and its end once the excess has gone.
 // It does not grow while the window is opening, since a wider one may yet carry it.
@@ -253,7 +293,7 @@ func (d *demand) review(elapsed time.Duration, waiting int, limit float64, openi
 	change, most := min(offered-usual-late, limit*2/3), float64(waiting) // One burst is no overload.
 	switch {
 	case d.overloaded && (d.refusing || float64(waiting) > limit/2):
-		change, most = offered-served, 4*limit
+		change, most = max(offered-served, -limit*2/3), 4*limit // Nor does one lull end it.
 	case d.overloaded:
 		change, most = -2*limit*float64(elapsed)/float64(Target), 4*limit
 	case opening || d.age < newFor:
@@ -261,7 +301,7 @@ func (d *demand) review(elapsed time.Duration, waiting int, limit float64, openi
 	}
 	d.excess = min(max(d.excess+change, 0), most)
 	d.rate += offered - float64(d.rate*elapsed.Seconds())
-	heavy := waiting > shortQueue || d.rate > lightRate || d.overloaded && d.rate > lightRate*3/4
+	heavy := waiting > ShortQueue || d.rate > lightRate && d.saturated || d.overloaded && d.rate > lightRate*3/4
 	d.overloaded = heavy && (d.excess >= limit || d.overloaded && d.excess > 0)
 }
 
@@ -271,7 +311,7 @@ func (d *demand) learn(elapsed time.Duration, waiting int, flowing bool) {
 		carried, usual := float64(d.served), float64(d.usual*elapsed.Seconds())
 		if d.age < newFor {
 			carried = float64(d.offered)
-		} else if !d.overloaded && waiting <= shortQueue {
+		} else if !d.overloaded && waiting <= ShortQueue {
 			carried += min(float64(d.offered-d.served), usual)
 		}
 		d.age = min(d.age+elapsed, usualMemory)

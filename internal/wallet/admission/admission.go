@@ -27,7 +27,7 @@ type Gate[P any] struct {
 	strain   node.Strain
 	wait     node.Wait
 	lasting  node.Wait        // The lesser of the last two, since one may come of a pause.
-	starved  protocol.Instant // When we were last swamped for want of a CPU.
+	hunger   node.Wait        // A slow average of those that were for want of a CPU.
 	warm     protocol.Instant // Until then we have only just come back.
 	untried  bool             // No payment has arrived since we did.
 

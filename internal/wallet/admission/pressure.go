@@ -39,6 +39,9 @@ const (
 	// count as late while that wait is over one part in waitShare of the target.
 	waitShare   = 5
 	swampedWait = node.Wait(flow.Target / 2)
+	// On a starved machine one more batch can keep a wallet for seconds, so there a lower average is enough.
+	swampedHunger = node.Wait(flow.Target / waitShare)
+	hungerMemory  = node.MaxLag
 
 	warmUp = 15 * time.Second
 	// The first window of a wallet that comes back on a machine with starvedLag or more, where every wallet's window adds up.
@@ -81,14 +84,11 @@ func (g *Gate[P]) EndRound(now protocol.Instant, notariesBehind func() bool) {
 		return
 	}
 	g.Siege.ration(g.wait > spare)
+	g.weighHunger(now)
 	g.throttle.Review(now, g.strain > OverStrain || g.wait > OverWait || now < g.warm || notariesBehind())
-	// A starved wallet gets so few rounds that one short wait proves nothing, and one more batch can keep it for seconds.
-	if g.Lag() >= starvedLag && (g.wait > swampedWait || g.wait > OverWait && g.Load.Pressure() == Swamped) {
-		g.starved = now
-	}
 	pressure := Calm
 	switch {
-	case g.lasting > swampedWait, g.Lag() > 0 && now.Sub(g.starved).Abs() < node.MaxLag:
+	case g.lasting > swampedWait && (g.throttle.Overloaded() || g.open > flow.ShortQueue), g.hunger > swampedHunger:
 		pressure = Swamped
 	case g.throttle.Overloaded():
 		pressure = Overloaded
@@ -97,6 +97,16 @@ func (g *Gate[P]) EndRound(now protocol.Instant, notariesBehind func() bool) {
 	}
 	g.Load.pressure.Store(int32(pressure))
 	g.Load.window.Store(int32(g.Size()))
+}
+
+// weighHunger averages over time, since a starved wallet gets so few rounds that one short wait proves nothing.
+// Nor does one long wait: on a machine that is merely full, every wallet has those.
+func (g *Gate[P]) weighHunger(now protocol.Instant) {
+	wait, elapsed := g.wait, min(now.Sub(g.throttle.NextReview()).Abs()+flow.ReviewEvery, hungerMemory)
+	if g.Lag() < starvedLag {
+		wait = 0
+	}
+	g.hunger += node.Wait(float64(wait-g.hunger) * (float64(elapsed) / float64(hungerMemory)))
 }
 
 // Wake is when the window may next make room for those that wait, or the pressure be over. It is zero if there is neither.

@@ -35,7 +35,8 @@ func (g *Gate[P]) Leave(p *Place[P]) {
 	}
 }
 
-// Stuck takes out of the window, and yields, each payment that has been in it for far too long. Nothing has overtaken it, so everything is slow.
+// Stuck takes out of the window each payment that has been in it for far too long. Nothing has overtaken it, so everything is slow.
+// It yields them only if none is arriving either. Otherwise the network is merely full, and to ask questions would fill it more.
 func (g *Gate[P]) Stuck(now protocol.Instant) iter.Seq[P] {
 	return func(yield func(P) bool) {
 		stuck := now.Add(-MaxTransit - 2*g.usual)
@@ -43,7 +44,7 @@ func (g *Gate[P]) Stuck(now protocol.Instant) iter.Seq[P] {
 			stuck = stuck.Add(-g.Lag()) // Until then it is still costing the machine.
 		}
 		for p := g.parkOlder(stuck); p != nil; p = g.parkOlder(stuck) {
-			if g.throttle.Lasted(now, p.pass, 2*MaxTransit); !yield(p.payment) {
+			if g.throttle.Lasted(now, p.pass, 2*MaxTransit); !g.throttle.Flowing(now) && !yield(p.payment) {
 				return
 			}
 		}
