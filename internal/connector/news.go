@@ -13,6 +13,10 @@ const (
 	goodNewsEvery     = 250 * time.Millisecond
 	idleGoodNewsEvery = 20 * time.Second // For a wallet that has not lately asked for this account's money.
 	lately            = 10 * time.Second
+	// The shares of a busy account swing many times a second, and each swing would cost every wallet several messages.
+	// So beyond the first few, a wallet hears of a larger share of the same money only once in swingEvery.
+	swingEvery = 5 * time.Second
+	freeSwings = 3
 
 	// Everybody's room is worked out again when enough money has moved, or after reviewEvery.
 	reviewEvery = time.Second
@@ -32,6 +36,7 @@ type reader struct {
 	wallet     string
 	told       protocol.Room
 	rose, used protocol.Instant
+	swung      protocol.Instant // Its good news so far is paid for, at one in swingEvery, by then.
 }
 
 func (n *news) find(wallet string) *reader {
@@ -104,6 +109,8 @@ func (c *Connector) tell(a *account, r *reader, free protocol.Amount) {
 	next := r.rose.Add(goodNewsEvery)
 	if c.now.Sub(r.used) > lately {
 		next = r.rose.Add(idleGoodNewsEvery)
+	} else if free <= 3*kept.Room {
+		next = max(next, r.swung.Add(-freeSwings*swingEvery))
 	}
 	switch {
 	case !better:
@@ -114,7 +121,7 @@ func (c *Connector) tell(a *account, r *reader, free protocol.Amount) {
 			a.news.due = next
 		}
 	default:
-		r.rose = c.now
+		r.rose, r.swung = c.now, min(max(r.swung, c.now), c.now.Add(freeSwings*swingEvery)).Add(swingEvery)
 	}
 	for _, amount := range [...]protocol.Amount{room.Share, room.Prompt} {
 		if amount > 0 {

@@ -104,8 +104,13 @@ func (s *Spending) End() {
 
 // Sure reports whether we can expect a connector to pay out an amount without being asked first.
 func (o *outlook) Sure(now protocol.Instant, ledger string, amount protocol.Amount, prompt bool) bool {
+	return !o.Doubted(now) && o.Fits(ledger, amount, prompt)
+}
+
+// Fits reports whether we could, if it were taken at its word.
+func (o *outlook) Fits(ledger string, amount protocol.Amount, prompt bool) bool {
 	a := o.account(ledger)
-	if a == nil || !a.told || o.Doubted(now) {
+	if a == nil || !a.told {
 		return false
 	}
 	share := a.Share

@@ -341,7 +341,7 @@ func (s *Sender) answered(p *payment, q question, m *protocol.Answer) {
 	if m.Refusal != protocol.OK {
 		p.failed, p.Failure = true, failure{m.Refusal, from.Name}
 	}
-	if m.Refusal != protocol.OK && !aboutAccount(m.Refusal) && suspect == nil {
+	if m.Refusal != protocol.OK && !aboutAccount(m.Refusal) && suspect == nil && (isReceiver || !s.foretold(p, q, m.Refusal)) {
 		from.Doubt(s.now)
 	}
 	switch {
@@ -372,6 +372,14 @@ func (s *Sender) answered(p *payment, q question, m *protocol.Answer) {
 	} else if p.open == 0 {
 		s.prepare(p, p.terms)
 	}
+}
+
+// foretold reports whether a connector's own word on its room explains its refusal. That is then no reason to ask it about
+// payments that do fit. A busy connector refuses some large one every few seconds, and would be asked about them all for ever.
+func (s *Sender) foretold(p *payment, q question, why protocol.Refusal) bool {
+	out := p.Hops[q.hop+1]
+	short := why == protocol.OverLimit || why == protocol.NoLiquidity || why == protocol.LedgerSlow
+	return short && !q.to.Fits(out.Ledger, out.Amount, p.prompt)
 }
 
 func (s *Sender) unanswered(p *payment) {
