@@ -41,8 +41,15 @@ func executionOf(out *protocol.Escrow) *execution {
 
 // executed claims the incoming escrow of an outgoing one on this ledger, if that calls for it.
 func (v *venue) executed(out *protocol.Escrow) {
-	if claimable(out) && !v.forged && v.unchecked.Len() < maxClaims {
-		v.unchecked.Add(max(out.Expiry, 1), executionOf(out))
+	if claimable(out) {
+		v.check(executionOf(out))
+	}
+}
+
+// check has an execution wait for checkExecutions.
+func (v *venue) check(x *execution) {
+	if !v.forged && v.unchecked.Len() < maxClaims {
+		v.unchecked.Add(max(x.expiry, 1), x)
 	}
 }
 

@@ -44,6 +44,7 @@ type Standby struct {
 	ledgers   *ledgerclient.Set
 	watched   map[string]*venue // By ledger.
 	venues    venues
+	deferred  node.Delays[deferred]
 	began     protocol.Instant // When the last watch of a ledger with a pair first went live.
 
 	network *config.Directory
@@ -57,7 +58,7 @@ func NewStandby(c *config.Node, now protocol.Instant) (*Standby, error) {
 	s := &Standby{connector: strings.TrimSuffix(c.Principal().Name, "/standby"), watched: map[string]*venue{}}
 	s.ledgers = ledgerclient.NewSet(c.Network, &s.out)
 	if c.Waits() {
-		s.home = c.HomeLedger()
+		s.home, s.deferred.Wait = c.HomeLedger(), partnersTurn
 	}
 	return s, s.configure(now, c)
 }
@@ -152,7 +153,7 @@ func (s *Standby) changed(at *venue, e *protocol.Escrow) {
 	switch {
 	case e.Terms.Mode != protocol.Universal:
 	case e.Payer == s.connector && e.State == protocol.Executed:
-		at.executed(e)
+		s.executed(at, e)
 	case e.Payee == s.connector && e.State == protocol.Prepared:
 		s.incoming(at, e)
 	}
@@ -190,6 +191,7 @@ func (s *Standby) Step(now protocol.Instant, from string, input any) {
 func (s *Standby) Ready(now protocol.Instant) node.Effects {
 	s.now = now
 	s.followHome()
+	s.endTurns()
 	_, next := s.prices.Expire(now)
 	s.out.WakeAt(next)
 	s.prices.Save(&s.out)
@@ -208,6 +210,11 @@ func (s *Standby) Feed(now protocol.Instant, feed *client.Feed) error {
 }
 func (s *Standby) Prices() []client.Price { return s.prices.Shown() }
 
-// Bequeath and Inherit implement standby.Heir.
-func (s *Standby) Bequeath() any      { return s.prices.Bequeath() }
+// Bequeath implements standby.Heir. From then on the node has no partner to wait for.
+func (s *Standby) Bequeath() any {
+	s.deferred.Wait = 0
+	return s.prices.Bequeath()
+}
+
+// Inherit implements standby.Heir.
 func (s *Standby) Inherit(legacy any) { s.prices.Inherit(s.now, legacy.(prices.Legacy)) }

@@ -44,3 +44,6 @@ func (l *leader) mayWait(c *caller) bool {
 		return c.waits || q.moved <= l.book.Balance(c.name).Available/quietShare
 	}
 }
+
+// spareTime is how far off an escrow's expiry must be, for its news to be kept from a waiting node for quietTicks. That one's partner is told at once.
+const spareTime = 20 * TickEvery

@@ -223,7 +223,7 @@ func (l *leader) show(c *caller, p party, e *protocol.Escrow) int {
 	// signature. All its other news can share a wake-up.
 	urgent := !c.connector && !c.waits || p.payee && e.State == protocol.Prepared ||
 		p.payer && e.State != protocol.Prepared && e.Terms.Mode == protocol.Universal
-	m := l.changes(c, urgent)
+	m := l.changes(c, urgent && !(c.waits && e.Expiry.Sub(l.now) > spareTime))
 	if c.wallet && p.payee && e.State == protocol.Prepared && e.Cursor > s.After && l.book.HasRecord(e) {
 		m.Recorded = append(m.Recorded, e.Terms.ID())
 	}

@@ -22,6 +22,11 @@
 #ifndef SHORT_BY
 #define SHORT_BY 0
 #endif
+/* A waiting node puts off its claim by DEFER, if the execution was stamped SPARE before the outgoing escrow's last instant. */
+#ifndef DEFER
+#define DEFER 0
+#define SPARE 0
+#endif
 #define HANDSHAKE (4 * MESSAGE)
 
 /* A reading of executions is a round trip. It would take a commit more if the leader first proved that it still leads. */
@@ -52,7 +57,8 @@
 #define TICK(t) t = t - (t > 0)
 
 bool stamped, executed, claimed; /* The outgoing escrow's execution, and its commit; the commit of a claim. */
-short age;                       /* Since that stamp, which was the outgoing escrow's last instant. */
+short age = -SPARE;              /* Since the outgoing escrow's last instant. It stands still until that stamp. */
+byte deferring = DEFER;
 byte committing;
 byte electing[2];
 bool failed[2], crashed, tookOver;
@@ -92,7 +98,7 @@ inline arrive() {
 	for (n : 0 .. NODES - 1) {
 		node[n].knows = node[n].knows || executed && !node[n].dead && node[n].apart[OUT] == 0 && node[n].learning == 0;
 		claimed = claimed || node[n].claiming == 1;
-		if :: node[n].knows && !node[n].claiming && node[n].apart[IN] == 0 -> node[n].claiming = 1 + MESSAGE + COMMIT :: else fi
+		if :: node[n].knows && !node[n].claiming && (n == 0 || deferring == 0) && node[n].apart[IN] == 0 -> node[n].claiming = 1 + MESSAGE + COMMIT :: else fi
 	}
 }
 
@@ -110,6 +116,7 @@ end:
 	:: d_step { !claimed -> arrive();
 		assert(claimed || age < GAP); /* Promise 2. */
 		age = age + stamped; TICK(committing); TICK(electing[IN]); TICK(electing[OUT]);
+		if :: node[NODES - 1].knows -> TICK(deferring) :: else fi;
 		for (n : 0 .. NODES - 1) {
 			if :: node[n].apart[OUT] == 0 -> TICK(node[n].learning) :: else fi;
 			TICK(node[n].apart[IN]); TICK(node[n].apart[OUT]); TICK(node[n].claiming)
