@@ -23,6 +23,8 @@ const (
 	queueTime = 800 * time.Millisecond
 	// startTime is how long a chosen node has to make its link, before the other may be chosen.
 	startTime = time.Second
+	// relinkTime is the most that a lack of CPU excuses once a link has ended. That alone ends no link.
+	relinkTime = 500 * time.Millisecond
 	// vigilTime is how long a new leader goes on judging for nodes that have yet to stand by with it.
 	vigilTime = time.Second
 )
@@ -156,8 +158,10 @@ func (u *Umpire) suspects(p *post) bool { return p.silence > u.tick || p.deafnes
 func (u *Umpire) Tick(now protocol.Instant, bounds protocol.Bounds, lag time.Duration) {
 	for _, p := range u.posts {
 		patience := max(2*bounds.Message, leastPatience)
-		if p.condemned = false; p.downs == 0 { // A wait for a CPU ends no link.
+		if p.condemned = false; p.downs == 0 {
 			patience += lag
+		} else {
+			patience += min(lag, relinkTime)
 		}
 		if p.starting = max(p.starting-u.tick, -node.MaxLag); !u.suspects(p) {
 			p.witness = ""

@@ -135,10 +135,10 @@ func TestAFollowerThatMissedItsLeaderChoosesAtOnceOnlyIfItCouldTellTheTwoApart(t
 	}
 }
 
-func TestALackOfCPUIsNoExcuseOnceALinkHasEnded(t *testing.T) {
+func TestALackOfCPUExcusesLittleOnceALinkHasEnded(t *testing.T) {
 	m := newMatch("C/2")
 	m.Step(1, members["C"], node.Down{})
-	if took := m.play(3*time.Second, false, "C/2"); took != 600*time.Millisecond {
+	if took := m.play(3*time.Second, false, "C/2"); took != 1100*time.Millisecond {
 		t.Errorf("it was replaced after %v", took)
 	}
 }
