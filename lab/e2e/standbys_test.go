@@ -205,6 +205,7 @@ func TestTheGuidesStandbys(test *testing.T) {
 	t.follow("ledger", "Start", "L=japan ASSET=JPY SCALE=0 PORT=7200")
 	t.follow("connector", "Start")
 	t.follow("connector", "Give it a standby")
+	t.run("grep -c '^standby_claims = true' savanna/node.toml savanna.2/node.toml", "savanna/node.toml:1", "savanna.2/node.toml:1")
 	t.follow("standbys", "Follow the active node")
 
 	t.run("relay keys change savanna/node.toml >savanna.json && cp savanna/key savanna.2/key && relay directory add savanna.json")
