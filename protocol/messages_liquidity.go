@@ -2,7 +2,10 @@ package protocol
 
 import "example.com/relay/protocol/wire"
 
-func init() { wire.Register[Room](83) }
+func init() {
+	wire.Register[Room](83)
+	wire.Register[Limits](173)
+}
 
 // Room tells a wallet where it can expect a yes without asking. A connector sends one for each
 // of its accounts to every wallet that watches its listing, and it stands until the next, or until the
@@ -12,6 +15,33 @@ type Room struct {
 	Room   Amount // The money that is free.
 	Share  Amount // What this wallet could have for payments that may wait, to any destination.
 	Prompt Amount // The same, for prompt payments.
+	Excess Amount // Unless it is zero, so much paid into the account would take it above its ceiling. It is rounded up.
 }
 
-func (m *Room) Code(c *wire.Coder) { c.Fields(&m.Ledger, &m.Room, &m.Share, &m.Prompt) }
+func (m *Room) Code(c *wire.Coder) { c.Fields(&m.Ledger, &m.Room, &m.Share, &m.Prompt, &m.Excess) }
+
+// Limits lists those of a connector's pairs that have a largest payment. It comes just before a Listing,
+// and stands until the next, or until the link ends. A connector that has never had any need not send it.
+type Limits struct{ Pairs []Limit }
+
+func (m *Limits) Code(c *wire.Coder) { c.Fields(wire.List(&m.Pairs)) }
+
+// A Limit is the most that a pair pays out for one payment.
+type Limit struct {
+	From, To string
+	Largest  Amount
+}
+
+func (l *Limit) Code(c *wire.Coder) { c.Fields(&l.From, &l.To, &l.Largest) }
+
+// Largest is a pair's, or MaxAmount if it has none. The message may be nil.
+func (m *Limits) Largest(p *Pair) Amount {
+	if m != nil {
+		for _, l := range m.Pairs {
+			if l.From == p.From && l.To == p.To {
+				return l.Largest
+			}
+		}
+	}
+	return MaxAmount
+}

@@ -71,8 +71,15 @@ func (c *Connector) relist() {
 
 func (c *Connector) tellWatchers() {
 	for _, wallet := range slices.Sorted(maps.Keys(c.watchers)) {
-		c.out.Send(wallet, c.prices.Offered())
+		c.tellPrices(wallet)
 	}
+}
+
+func (c *Connector) tellPrices(wallet string) {
+	if limits := c.prices.Limits(); limits != nil {
+		c.out.Send(wallet, limits)
+	}
+	c.out.Send(wallet, c.prices.Offered())
 }
 
 // choose takes up a ledger on which an earlier run may have traded.

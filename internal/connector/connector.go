@@ -123,7 +123,7 @@ func (c *Connector) Step(now protocol.Instant, from string, input any) {
 	switch m := input.(type) {
 	case *protocol.WatchListing:
 		c.watchers[from] = true
-		c.out.Send(from, c.prices.Offered())
+		c.tellPrices(from)
 		c.subscribe(from)
 		c.lines.meet(from, &c.out)
 	case node.Down, *protocol.Unwatch:

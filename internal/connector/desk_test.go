@@ -159,3 +159,18 @@ func TestATransferLeavesWhatPaymentsHaveBeenPromised(t *testing.T) {
 	d.propose(2, 10, 1, protocol.NoLiquidity)
 	d.fund(agreed)
 }
+
+func TestAFirmPriceStandsForItsOwnLargestPayment(t *testing.T) {
+	d := deskWith(t, func(s *config.ConnectorSettings) { s.Pairs[0].Fed, s.Pairs[0].Firm.Duration = true, time.Minute })
+	for _, fed := range [][2]int64{{101, 500}, {104, 900}, {101, 300}} {
+		price := asking(uint64(fed[0]))
+		price.Largest, price.Fee = fed[1], new(int64(0))
+		if err := d.feed(time.Minute, price); err != nil {
+			t.Fatal(err)
+		}
+	}
+	d.propose(1, 505, 500, protocol.OK)
+	d.propose(1, 606, 600, protocol.NoLiquidity)
+	d.propose(1, 624, 600, protocol.OK)
+	d.propose(1, 1000, 901, protocol.NoLiquidity)
+}

@@ -100,7 +100,7 @@ func (c *Connector) offerable(a *account) protocol.Amount {
 
 func (c *Connector) tell(a *account, r *reader, free protocol.Amount) {
 	share, prompt := a.pool.Room(c.now, r.wallet, min(free, c.freeFor(a, protocol.Universal))) // A share must hold in either mode.
-	room := protocol.Room{Ledger: a.id, Room: roughly(free), Share: roughly(share), Prompt: roughly(prompt)}
+	room := protocol.Room{Ledger: a.id, Room: roughly(free), Share: roughly(share), Prompt: roughly(prompt), Excess: a.excess()}
 	kept := room
 	kept.Room, kept.Share, kept.Prompt = min(room.Room, r.told.Room), min(room.Share, r.told.Share), min(room.Prompt, r.told.Prompt)
 

@@ -37,8 +37,16 @@ func (a *account) headroom() protocol.Amount {
 	return protocol.MaxAmount
 }
 
+// excess is a power of two that is too much to be paid into an account, however its open payments end. It is zero if there is no ceiling.
+func (a *account) excess() protocol.Amount {
+	if a.position.ceiling == 0 {
+		return 0
+	}
+	return max(2*roughly(min(max(a.position.ceiling-a.unpromised(), 0), protocol.MaxAmount)), 1)
+}
+
 // beyondLimits reports whether a payment is larger than its pair allows, or would take an account above its ceiling.
 func (c *Connector) beyondLimits(in, out protocol.Hop) bool {
 	from := c.accounts[in.Ledger]
-	return out.Amount > c.prices.Largest(in.Ledger, out.Ledger) || from != nil && from.position.ceiling != 0 && in.Amount > from.headroom()
+	return !c.prices.Allows(c.now, in, out) || from != nil && from.position.ceiling != 0 && in.Amount > from.headroom()
 }

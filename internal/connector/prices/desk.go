@@ -3,6 +3,7 @@
 package prices
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"reflect"
@@ -24,6 +25,7 @@ type Desk struct {
 	config  *config.Node
 	listing *protocol.Listing
 	offered *protocol.Listing
+	limits  *protocol.Limits    // Of the offered pairs.
 	issued  protocol.Instant    // The latest date that we have put on one.
 	lists   []*protocol.Listing // The latest, of every pair, in order.
 	// last has the rates that we last offered, which the next must be near. They are saved, or a restart would let any through.
@@ -40,6 +42,9 @@ func (d *Desk) Listing() *protocol.Listing { return d.listing }
 
 // Offered has the pairs that are open. Wallets see this one.
 func (d *Desk) Offered() *protocol.Listing { return d.offered }
+
+// Limits goes with Offered. It is nil until a pair has had one.
+func (d *Desk) Limits() *protocol.Limits { return d.limits }
 
 // Pair returns one that is open, or nil. It does not change.
 func (d *Desk) Pair(from, to string) *protocol.Pair {
@@ -106,8 +111,9 @@ func (d *Desk) Adopt(now protocol.Instant, c *config.Node, listing *protocol.Lis
 	d.remember()
 	offered := d.offer()
 	news = d.offered == nil || !slices.Equal(offered.Pairs, d.offered.Pairs) || !offered.Trust.Equal(d.offered.Trust)
+	limits := d.limits
 	d.issue(now, offered)
-	return news
+	return news || d.limits != limits
 }
 
 // FollowBounds reports whether a ledger's failover has changed, and our gaps with it.
@@ -179,6 +185,15 @@ func (d *Desk) issue(now protocol.Instant, l *protocol.Listing) {
 	l.Issued = d.issued
 	l.Signature = d.config.Signer(now).Sign(l.Statement())
 	d.offered = l
+	var limits []protocol.Limit
+	for _, p := range l.Pairs {
+		if largest := d.Largest(p.From, p.To); largest < protocol.MaxAmount {
+			limits = append(limits, protocol.Limit{From: p.From, To: p.To, Largest: largest})
+		}
+	}
+	if !slices.Equal(limits, cmp.Or(d.limits, new(protocol.Limits)).Pairs) {
+		d.limits = &protocol.Limits{Pairs: limits}
+	}
 }
 
 // remember keeps the listing, but for any price that is too doubtful to be offered.

@@ -170,6 +170,12 @@ func (d *Desk) Largest(from, to string) protocol.Amount {
 	return largest
 }
 
+// Allows reports whether a payment is within the largest of its pair, or of a price that is still firm. The limit in the file binds at once.
+func (d *Desk) Allows(now protocol.Instant, in, out protocol.Hop) bool {
+	return out.Amount <= d.Largest(in.Ledger, out.Ledger) ||
+		d.Promised(now, in, out) && out.Amount <= cmp.Or(d.settingOf(in.Ledger, out.Ledger).Largest, protocol.MaxAmount)
+}
+
 // Shown returns the prices that are offered, for the connector's own staff.
 func (d *Desk) Shown() []client.Price {
 	shown := []client.Price{}

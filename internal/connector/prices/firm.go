@@ -10,7 +10,8 @@ import (
 // A promise is a price that has been replaced, and is honoured until its firm time has passed.
 type promise struct {
 	protocol.Pair
-	until protocol.Instant
+	largest protocol.Amount
+	until   protocol.Instant
 }
 
 type direction struct{ from, to string }
@@ -22,14 +23,17 @@ func (d *Desk) promise(now protocol.Instant, next *protocol.Listing) {
 		return
 	}
 	for _, pair := range d.offered.Pairs {
-		if pair.Firm == 0 || slices.Contains(next.Pairs, pair) {
+		largest := d.limits.Largest(&pair)
+		if pair.Firm == 0 || slices.Contains(next.Pairs, pair) && d.Largest(pair.From, pair.To) >= largest {
 			continue
 		}
 		if d.promises == nil {
 			d.promises = map[direction][]promise{}
 		}
-		key, last := direction{pair.From, pair.To}, promise{pair, now.Add(pair.Firm)}
-		needless := func(p promise) bool { return p.until < now || p.until <= last.until && asLow(&pair, &p.Pair) }
+		key, last := direction{pair.From, pair.To}, promise{pair, largest, now.Add(pair.Firm)}
+		needless := func(p promise) bool {
+			return p.until < now || p.until <= last.until && p.largest <= largest && asLow(&pair, &p.Pair)
+		}
 		d.promises[key] = append(slices.DeleteFunc(d.promises[key], needless), last)
 	}
 }
@@ -38,7 +42,7 @@ func (d *Desk) promise(now protocol.Instant, next *protocol.Listing) {
 func (d *Desk) Promised(now protocol.Instant, in, out protocol.Hop) bool {
 	return slices.ContainsFunc(d.promises[direction{in.Ledger, out.Ledger}], func(p promise) bool {
 		price, ok := p.Price(out.Amount)
-		return ok && price <= in.Amount && now <= p.until
+		return ok && price <= in.Amount && out.Amount <= p.largest && now <= p.until
 	})
 }
 

@@ -83,6 +83,8 @@ func (m *Market) Step(p *Peer, input any) {
 		m.watch(p)
 	case *protocol.Room:
 		m.roomed(p, msg)
+	case *protocol.Limits:
+		p.limited(msg)
 	case *protocol.Listing:
 		m.listed(p, msg)
 	case *protocol.Echo:

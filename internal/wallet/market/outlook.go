@@ -1,6 +1,7 @@
 package market
 
 import (
+	"slices"
 	"time"
 
 	"example.com/relay/internal/config"
@@ -11,6 +12,7 @@ import (
 // A no that comes after money was locked costs a bar, a verdict and a refund, so we want to be fairly sure.
 type outlook struct {
 	accounts []*account         // A connector's. It has few.
+	limits   *protocol.Limits   // Nil unless it has sent some on this link.
 	doubted  protocol.Instant   // Until then we ask it first.
 	lateNos  int                // In a row, each soon after we had stopped asking.
 	withheld map[string]penalty // It is not asked to lock early for payments to these ledgers.
@@ -47,6 +49,7 @@ func (o *outlook) open(ledger string) *account {
 
 // forgetRooms follows the end of a link.
 func (o *outlook) forgetRooms() {
+	o.limits = nil
 	for _, a := range o.accounts {
 		a.told = false
 	}
@@ -71,6 +74,13 @@ func (m *Market) roomed(p *Peer, msg *protocol.Room) {
 	a.Room, a.told = *msg, true
 }
 
+func (p *Peer) limited(msg *protocol.Limits) {
+	overlong := func(l protocol.Limit) bool { return max(len(l.From), len(l.To)) > protocol.MaxName }
+	if p.Role == config.Connector && p.watched && len(msg.Pairs) <= protocol.MaxPairs && !slices.ContainsFunc(msg.Pairs, overlong) {
+		p.limits = msg
+	}
+}
+
 // peakTime is how long we take a connector's money to be only in other payments, and so about to come free.
 const peakTime = 30 * time.Second
 
@@ -78,6 +88,16 @@ const peakTime = 30 * time.Second
 func (o *outlook) MayHold(now protocol.Instant, ledger string, amount protocol.Amount) bool {
 	a := o.account(ledger)
 	return a == nil || !a.told || amount/2 < a.Room.Room || now < a.peak.until && amount/2 < a.peak.amount
+}
+
+// WithinLimits reports whether an edge may pay out an amount, by its pair's largest payment and by what its connector has said of its ceiling.
+func WithinLimits(e *Edge, out protocol.Amount) bool {
+	if a := e.Connector.account(e.Pair.From); a != nil && a.told && a.Excess != 0 {
+		if in, _ := e.Pair.Price(out); in >= a.Excess {
+			return false
+		}
+	}
+	return out <= e.Connector.limits.Largest(&e.Pair)
 }
 
 // A Spending is some of a connector's money that a payment is on its way to take.

@@ -178,7 +178,7 @@ func (s *Sender) wary(p *payment) bool {
 // sure reports whether we can expect a yes on an edge without asking.
 func (s *Sender) sure(p *payment, e *market.Edge, out protocol.Amount) bool {
 	c := e.Connector
-	return c.Sure(s.now, e.Pair.To, out, p.prompt) && c.Promising(s.now, p.lane(e.Pair.To), out) &&
+	return c.Sure(s.now, e.Pair.To, out, p.prompt) && c.Promising(s.now, p.lane(e.Pair.To), out) && market.WithinLimits(e, out) &&
 		c.Reachable() && s.market.Lively(c, p.Mode) && !c.Relisting() && !s.market.Avoids(e, p.Order.Sender)
 }
 
@@ -248,7 +248,7 @@ func (s *Sender) choose(p *payment) (*market.Plan, failure) {
 		return possible(e, out) && !suspect && !s.market.Avoids(e, o.Sender)
 	}
 	promising := func(e *market.Edge, out protocol.Amount) bool {
-		return reliable(e, out) && e.Connector.Promising(s.now, p.lane(e.Pair.To), out)
+		return reliable(e, out) && market.WithinLimits(e, out) && e.Connector.Promising(s.now, p.lane(e.Pair.To), out)
 	}
 	if listed != nil && s.market.Stands(listed, p.Mode, promising) {
 		return s.runnable(p, o, listed, promising)

@@ -170,8 +170,13 @@ func (s *Sender) price(in client.Order) (client.Quote, *market.Plan, *client.Err
 		return client.Quote{}, nil, s.unquotable(&n, why)
 	}
 	plan = s.market.Quotable(limits(&n), mode, n.Deadline, plan)
-	holds := func(e *market.Edge, out protocol.Amount) bool { return e.Connector.MayHold(s.now, e.Pair.To, out) }
+	holds := func(e *market.Edge, out protocol.Amount) bool {
+		return market.WithinLimits(e, out) && e.Connector.MayHold(s.now, e.Pair.To, out)
+	}
 	stands := func(e *market.Edge, out protocol.Amount) bool { return holds(e, out) && firmness(e) >= firm }
+	if plan = s.market.Keeping(plan, limits(&n), mode, n.Deadline, market.WithinLimits); plan == nil {
+		return client.Quote{}, nil, customer.Refuse(protocol.NoLiquidity, "no route's connectors take so large a payment: send less")
+	}
 	if plan = s.market.Keeping(plan, limits(&n), mode, n.Deadline, holds); plan == nil {
 		return client.Quote{}, nil, customer.Refuse(protocol.NoLiquidity, "no route has that much money free: send less")
 	}
