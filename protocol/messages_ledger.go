@@ -423,10 +423,13 @@ type History struct {
 	From     uint64 // The cursor to start beyond.
 	Backward bool
 	Limit    int     // The ledger may send fewer, or none, and still have More.
-	Since    Instant // The ledger need not go into its archive for what settled before this.
+	Since    Instant // The ledger may leave out what settled before this,
+	Until    Instant // and, unless this is zero, what settled then or later.
 }
 
-func (m *History) Code(c *wire.Coder) { c.Fields(&m.Account, &m.From, &m.Backward, &m.Limit, &m.Since) }
+func (m *History) Code(c *wire.Coder) {
+	c.Fields(&m.Account, &m.From, &m.Backward, &m.Limit, &m.Since, &m.Until)
+}
 
 // Executions reads a Page of the universal escrows that an account paid and that
 // executed, the latest first, without their notes or routes. It is how a connector

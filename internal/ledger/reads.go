@@ -184,13 +184,13 @@ func (l *leader) read(c *caller, request wire.Value, in source, now protocol.Ins
 		}
 		w, _ := walkOf(m)
 		if !w.Backward && !in.recalled { // Any that it passes over are too early.
-			w.From = max(w.From, l.store.From())
+			w.From = l.skipEarlier(max(w.From, l.store.From()), m.Since)
 		}
 		limit := m.Limit
 		if limit <= 0 {
 			limit = defaultLimit
 		}
-		return l.page(c, in.walk(l.Replica, w), w, limit, maxPage, work), protocol.OK
+		return l.page(c, l.untilEnd(m, in.walk(l.Replica, w)), w, limit, maxPage, work), protocol.OK
 	case *protocol.ReadHops:
 		if refusal := c.mayRead(m.Account, l.book); refusal != protocol.OK {
 			return nil, refusal

@@ -4,6 +4,7 @@ package sheet
 import (
 	"regexp"
 	"strings"
+	"unicode"
 )
 
 // formula matches where a spreadsheet may find one in a stranger's text. A reader that splits lines at semicolons or tabs,
@@ -13,6 +14,9 @@ var formula = regexp.MustCompile(`(^|[;\t\r\n])([\pZ"]*[-=+@＝＋－＠])`)
 // Cell writes text so that a spreadsheet runs none of it: what could begin a formula follows an apostrophe.
 // Text that is more than a plain name is quoted. Package csv would quote only for a reader that splits at commas.
 func Cell(text string) string {
+	if harmless(text) {
+		return text
+	}
 	text = formula.ReplaceAllString(text, "$1'$2")
 	if strings.IndexAny(strings.TrimLeft(text, " "), "\t\r\n") == 0 {
 		text = "'" + text
@@ -21,4 +25,11 @@ func Cell(text string) string {
 		return `"` + strings.ReplaceAll(text, `"`, `""`) + `"`
 	}
 	return text
+}
+
+// harmless spares most names and keys the search for a formula, which is a tenth of an export's time.
+func harmless(text string) bool {
+	return !strings.HasPrefix(text, "-") && !strings.ContainsFunc(text, func(r rune) bool {
+		return !unicode.IsLetter(r) && !unicode.IsDigit(r) && r != ':' && r != '-' && r != '_'
+	})
 }

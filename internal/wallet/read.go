@@ -78,18 +78,29 @@ type Page struct {
 	Next   uint64
 	More   bool
 	Era    protocol.EraID // In which it was read.
+
+	Escrows []protocol.Escrow // All that the ledger showed.
 }
 
 // History reads the payments that ended beyond a cursor: those of one account,
 // or of all if address is empty.
 func (w *Wallet) History(address string, from uint64, backward bool, done Answer[Page]) {
+	w.history(address, &protocol.History{From: from, Backward: backward, Limit: customer.PageSize}, done)
+}
+
+// HistoryUntil reads forward. Unless a time is zero, it may end where no payment is left that ended before then.
+func (w *Wallet) HistoryUntil(address string, from uint64, until protocol.Instant, done Answer[Page]) {
+	w.history(address, &protocol.History{From: from, Limit: customer.PageSize, Until: until}, done)
+}
+
+func (w *Wallet) history(address string, request *protocol.History, done Answer[Page]) {
 	ask := func(account string) wire.Value {
-		return &protocol.History{Account: account, From: from, Backward: backward, Limit: customer.PageSize}
+		request.Account = account
+		return request
 	}
 	customer.Read(w.home, address, ask, done, func(m *protocol.Page) {
 		w.market.Record(m.Charters)
-		account, _ := w.home.Account(address) // Read has checked it.
-		w.receiver.Views(account, m.Escrows, func(incoming []*client.Payment) { done(w.page(address, m, incoming), nil) })
+		w.receiver.Views(request.Account, m.Escrows, func(incoming []*client.Payment) { done(w.page(address, m, incoming), nil) })
 	})
 }
 
@@ -130,7 +141,7 @@ func (w *Wallet) Reopened(done Answer[uint64]) {
 
 // page lists what some escrows ended for an address, given the incoming payment of each, or nil.
 func (w *Wallet) page(address string, m *protocol.Page, incoming []*client.Payment) Page {
-	page := Page{Next: m.Next, More: m.More, Era: w.home.Era()}
+	page := Page{Next: m.Next, More: m.More, Era: w.home.Era(), Escrows: m.Escrows}
 	for i := range m.Escrows {
 		e := &m.Escrows[i]
 		for _, p := range w.ends(e, incoming[i]) {

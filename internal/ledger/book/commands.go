@@ -49,7 +49,7 @@ func (b *Book) Advance(now protocol.Instant) {
 
 // SetBack moves the time in the log back. No entry does that, so it is only for a lone replica.
 func (b *Book) SetBack(now protocol.Instant) {
-	b.horizon.setBack(b.now)
+	b.horizon.setBack(b.cursor, b.now)
 	b.now = min(b.now, now)
 }
 

@@ -33,13 +33,16 @@ type Mark struct{ Served, Horizon time.Duration }
 func (m *Mark) Code(c *wire.Coder) { c.Fields(&m.Served, &m.Horizon) }
 
 type horizon struct {
-	floor  Floor
-	marks  []marked // Those above the floor, in order.
-	served time.Duration
-	until  protocol.Instant // The Time that a floor at the present cursor would need, if that is beyond the time in the log.
+	floor    Floor
+	marks    []marked // Those above the floor, in order.
+	served   time.Duration
+	until    protocol.Instant // The Time that a floor at the present cursor would need, if that is beyond the time in the log.
+	disorder Floor            // Where the book was when its time was last set back, or else at its first mark.
 }
 
-func (h *horizon) Code(c *wire.Coder) { c.Fields(&h.floor, wire.List(&h.marks), &h.served, &h.until) }
+func (h *horizon) Code(c *wire.Coder) {
+	c.Fields(&h.floor, wire.List(&h.marks), &h.served, &h.until, &h.disorder)
+}
 
 type marked struct {
 	Floor
@@ -53,6 +56,14 @@ const reconcileFor = 7 * 24 * time.Hour
 
 // Floor is the book's own.
 func (b *Book) Floor() Floor { return b.horizon.floor }
+
+// Disorder is the place beyond which no escrow settled earlier than the one before it. Nothing up to there is dated later than its Time.
+func (b *Book) Disorder() Floor {
+	if len(b.horizon.marks) == 0 {
+		return Floor{b.cursor, protocol.Never}
+	}
+	return b.horizon.disorder
+}
 
 // Served adds up all the marks.
 func (b *Book) Served() time.Duration { return b.horizon.served }
@@ -78,6 +89,7 @@ func (b *Book) mark(m *Mark) {
 		if h.until = 0; b.cursor > 0 {               // Replicas may have had their checkpoints of an earlier release at different places.
 			h.until = b.now.Add(min(settled.LockLead, m.Horizon))
 		}
+		h.disorder = Floor{b.cursor, max(b.now, h.disorder.Time)} // Such a release kept no note of a time that was set back.
 	}
 	h.until = max(h.until, b.now)
 	h.marks = append(h.marks, marked{Floor{b.cursor, h.until}, h.served})
@@ -87,7 +99,8 @@ func (b *Book) mark(m *Mark) {
 }
 
 // setBack follows a wrong time. Keys of that time may have been used, so what is at hand stays until it has truly come.
-func (h *horizon) setBack(wrong protocol.Instant) {
+func (h *horizon) setBack(cursor uint64, wrong protocol.Instant) {
+	h.disorder = Floor{cursor, max(wrong, h.disorder.Time)}
 	if h.until = max(h.until, wrong); h.floor.Cursor == 0 {
 		h.floor.Time = 0
 	}

@@ -81,9 +81,13 @@ func (o *Office) Close(ctx context.Context, p client.Period) (*Day, error) {
 
 // executed passes on the escrows that have moved money, from beyond a cursor, for as long as more wants them.
 func (d *Day) executed(ctx context.Context, from uint64, backward bool, more func(*protocol.Escrow) bool) error {
+	var since protocol.Instant
+	if backward {
+		since = d.since
+	}
 	for page := (&protocol.Page{Next: from, More: true}); page.More; {
 		var err error
-		if page, err = ask[*protocol.Page](ctx, d.Office, &protocol.History{From: page.Next, Backward: backward, Limit: customer.PageSize, Since: d.since}); err != nil {
+		if page, err = ask[*protocol.Page](ctx, d.Office, &protocol.History{From: page.Next, Backward: backward, Limit: customer.PageSize, Since: since}); err != nil {
 			return err
 		}
 		for i := range page.Escrows {
@@ -125,7 +129,7 @@ func (d *Day) add(e *protocol.Escrow) {
 
 // Write writes the export as CSV: the balances, the entries, and last the totals.
 func (d *Day) Write(ctx context.Context, to io.Writer) error {
-	out := bufio.NewWriter(to) // Flush reports the error of any write.
+	out := bufio.NewWriterSize(to, 64<<10) // Flush reports the error of any write.
 	line := func(cells ...string) { _, _ = out.WriteString(strings.Join(cells, ",") + "\n") }
 	line("line", "cursor", "account", "opening", "debit", "credit", "closing", "asset", "time", "id", "counterparty", "key", "memo")
 	sums := func(kind, account string, m movement, closing int64) {
@@ -182,35 +186,43 @@ func (d *Day) balances(ctx context.Context, take func(account string, m movement
 }
 
 // entries writes a line for each of our ends of each movement. The amounts are the ledger's own, and the rest is what a statement shows.
-func (d *Day) entries(ctx context.Context, line func(...string)) (failure error) {
-	views := wallet.Page{Next: d.after, More: true}
-	err := d.executed(ctx, d.after, false, func(e *protocol.Escrow) bool {
-		if e.Cursor > d.through {
-			return false
+func (d *Day) entries(ctx context.Context, line func(...string)) (err error) {
+	for page := (wallet.Page{Next: d.after, More: true}); page.More && page.Next < d.through; {
+		if page, err = d.wallet.History(ctx, "", page.Next, false); err != nil {
+			return err
 		}
-		out := customer.Transfer(d.ledger.ID, e)
-		in := out
-		for failure == nil && (len(views.Events) > 0 && views.Events[0].Cursor <= e.Cursor || len(views.Events) == 0 && views.More) {
-			if len(views.Events) == 0 {
-				views, failure = d.wallet.History(ctx, "", max(views.Next, e.Cursor-1), false)
-				continue
+		views := page.Events
+		for i := range page.Escrows {
+			e, n := &page.Escrows[i], 0
+			for n < len(views) && views[n].Cursor == e.Cursor {
+				n++
 			}
-			if view := &views.Events[0]; view.Cursor == e.Cursor && view.Payment.Incoming {
-				in = view.Payment
-			} else if view.Cursor == e.Cursor {
-				out = view.Payment
+			if e.State == protocol.Executed && e.Cursor <= d.through {
+				d.entriesOf(e, views[:n], line)
 			}
-			views.Events = views.Events[1:]
+			views = views[n:]
 		}
-		entry := func(account, debit, credit, counterparty string, p *client.Payment) {
-			if d.of(account).ours && failure == nil {
-				line("entry", strconv.FormatUint(e.Cursor, 10), sheet.Cell(d.address(account)), "", debit, credit, "", sheet.Cell(d.ledger.Asset),
-					e.SettledAt.Time().Format(time.RFC3339Nano), p.ID, sheet.Cell(counterparty), sheet.Cell(p.Key), sheet.Cell(p.Memo))
-			}
+	}
+	return nil
+}
+
+func (d *Day) entriesOf(e *protocol.Escrow, views []client.Event, line func(...string)) {
+	out := new(customer.Transfer(d.ledger.ID, e))
+	in := out
+	for i := range views {
+		if p := &views[i].Payment; p.Incoming {
+			in = p
+		} else {
+			out = p
 		}
-		entry(e.Payer, d.money(int64(e.Amount)), "", out.Receiver, &out)
-		entry(e.Payee, "", d.money(int64(e.Amount)), in.Sender, &in)
-		return failure == nil
-	})
-	return cmp.Or(err, failure)
+	}
+	entry := func(account, debit, credit, counterparty string, p *client.Payment) {
+		if d.of(account).ours {
+			line("entry", strconv.FormatUint(e.Cursor, 10), sheet.Cell(d.address(account)), "", debit, credit, "", sheet.Cell(d.ledger.Asset),
+				e.SettledAt.Time().Format(time.RFC3339Nano), p.ID, sheet.Cell(counterparty), sheet.Cell(p.Key), sheet.Cell(p.Memo))
+		}
+	}
+	amount := d.money(int64(e.Amount))
+	entry(e.Payer, amount, "", out.Receiver, out)
+	entry(e.Payee, "", amount, in.Sender, in)
 }

@@ -34,3 +34,9 @@ func (c core) Start(ctx context.Context, address string, from uint64, since time
 	at := protocol.Instant(max(since.UnixMicro(), 0))
 	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[uint64]) { w.Start(address, from, at, done) })
 }
+
+// HistoryUntil is that of the wallet.
+func (c core) HistoryUntil(ctx context.Context, address string, from uint64, until time.Time) (wallet.Page, error) {
+	at := protocol.Instant(max(until.UnixMicro()+1, 0))
+	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[wallet.Page]) { w.HistoryUntil(address, from, at, done) })
+}

@@ -58,7 +58,10 @@ func (s *server) writeStatement(r *request, st statement, to io.Writer) (last ui
 	out := bufio.NewWriter(to) // Flush reports the error of any write.
 	_, _ = out.WriteString("time,id,state,counterparty,debit,credit,asset,key,memo,failure\n")
 	for page := (wallet.Page{Next: st.after, More: true}); page.More && page.Next <= st.through; {
-		page, err = s.page(r, st.account.Account, page.Next, false)
+		if err = r.spend(pageCost); err != nil {
+			return 0, err
+		}
+		page, err = s.core.HistoryUntil(r.Context(), st.account.Account, page.Next, st.until)
 		_ = http.NewResponseController(r.response).SetWriteDeadline(time.Now().Add(writeTimeout))
 		for _, e := range page.Events {
 			// A later page may have earlier times, if an operator has put the ledger's time back.
