@@ -38,6 +38,7 @@ func settles(e *protocol.Escrow) bool {
 // Write puts changes, which are in order of cursor, in a message.
 func (w *Writer) Write(m *protocol.Changes, changes []Change) {
 	for i := range changes {
+		w.expect(warm.Next(changes, i))
 		c := &changes[i]
 		b := protocol.Brief{Cursor: c.Cursor, State: c.State}
 		if c.State == protocol.Prepared && !c.Unsure {
@@ -62,6 +63,13 @@ func (w *Writer) Write(m *protocol.Changes, changes []Change) {
 		if b.Place != 0 || b.Tag != 0 {
 			m.Briefs = append(slices.Grow(m.Briefs, len(changes)-i), b)
 		}
+	}
+}
+
+// expect looks up a group with nothing in between, so that the processor waits for their memory together.
+func (w *Writer) expect(changes []Change) {
+	for i := range changes {
+		_ = w.kept[changes[i].ID]
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/files"
+	"example.com/relay/internal/warm"
 )
 
 // A batch is one segment's share of a flush.
@@ -191,7 +192,8 @@ func (p *part) writeIndexes(to sink, at uint64) (err error) {
 	keys := p.heads.sortedKeys()
 	index := newIndexWriter(to, p.stamp(), f.Frames.end(), uint64(len(keys)), p.After)
 	var numbers []uint64
-	for _, key := range keys {
+	for i, key := range keys {
+		p.expect(warm.Next(keys, i))
 		numbers = p.numbers(key, 0, numbers[:0])
 		for _, number := range slices.Backward(numbers) {
 			index.add(pair{key, number})

@@ -3,6 +3,8 @@ package segment
 import (
 	"cmp"
 	"slices"
+
+	"example.com/relay/internal/warm"
 )
 
 // A part is a segment that is not yet closed. Its index is in memory, and has no pointers.
@@ -41,6 +43,16 @@ func (p *part) index(number, at uint64, keys []uint64) {
 		p.links = append(p.links, link{frame, head})
 		return uint32(len(p.links))
 	})
+}
+
+// expect warms the last links of some keys that the part has.
+func (p *part) expect(keys []uint64) {
+	for _, key := range keys {
+		p.heads.expect(key)
+	}
+	for _, key := range keys {
+		warm.Value(&p.links[p.heads.get(key)-1])
+	}
 }
 
 // numbers appends those of the blocks that have a key, from the last back to low.

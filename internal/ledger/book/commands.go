@@ -358,7 +358,7 @@ func (b *Book) decide(m *protocol.Verdicts) {
 		b.certificates = make([]protocol.Certificate, 0, len(m.Leaves))
 		defer func() { b.certificates = nil }()
 	}
-	for p, h := range b.Awaited(m) {
+	for p, h := range b.awaited(m, b.expectVerdicts) {
 		b.certificates = append(b.certificates, protocol.Certificate{Seal: m.Seal, Path: p.Path})
 		state := protocol.Refunded
 		if p.Execute {

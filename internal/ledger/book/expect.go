@@ -21,25 +21,38 @@ func (b *Book) expectFunds(name string) {
 	}
 }
 
-// ExpectAwaiting comes before Awaiting for each of a group of leaves, at most.
+// ExpectAwaiting comes before Awaiting for each of a group of payments.
 // It returns the escrows that those will probably find, and nil for the others.
-func (b *Book) ExpectAwaiting(leaves []protocol.Leaf) (likely [warm.Group]*Held) {
-	for i := range leaves {
-		b.escrows.byPayment.expect((*protocol.Hash)(&leaves[i].Payment))
+func (b *Book) ExpectAwaiting(payments []protocol.PaymentID) (likely [warm.Group]*Held) {
+	for i := range payments {
+		b.escrows.byPayment.expect((*protocol.Hash)(&payments[i]))
 	}
-	for i := range leaves {
-		likely[i] = b.escrows.byPayment.guess((*protocol.Hash)(&leaves[i].Payment))
-		warm.Value(likely[i])
+	for i := range payments {
+		if h := b.escrows.byPayment.guess((*protocol.Hash)(&payments[i])); h != nil {
+			likely[i] = h
+			warm.Value(&h.Terms.Committee)
+			warm.Value(&h.payment)
+			warm.Value(&h.Marks)
+		}
 	}
 	return likely
 }
 
+// ExpectLeaves is ExpectAwaiting for the payments of a group of leaves.
+func (b *Book) ExpectLeaves(leaves []protocol.Leaf) [warm.Group]*Held {
+	var payments [warm.Group]protocol.PaymentID
+	for i := range leaves {
+		payments[i] = leaves[i].Payment
+	}
+	return b.ExpectAwaiting(payments[:len(leaves)])
+}
+
 // expectVerdicts comes before a group is settled. Each pass needs what the last has fetched.
 func (b *Book) expectVerdicts(leaves []protocol.Leaf) {
-	if len(leaves) == 0 {
-		return
+	likely := b.ExpectLeaves(leaves)
+	for _, h := range likely {
+		warm.Value(h)
 	}
-	likely := b.ExpectAwaiting(leaves)
 	for i, h := range likely {
 		if h != nil {
 			b.escrows.byID.expect((*protocol.Hash)(&h.ID))

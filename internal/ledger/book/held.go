@@ -269,10 +269,16 @@ func (h *Held) under(committee protocol.CommitteeID) bool {
 
 // Awaited yields the first verdict for each payment that some escrow waits for, with the first such escrow.
 func (b *Book) Awaited(m *protocol.Verdicts) iter.Seq2[*protocol.Leaf, *Held] {
+	return b.awaited(m, func(group []protocol.Leaf) { b.ExpectLeaves(group) })
+}
+
+func (b *Book) awaited(m *protocol.Verdicts, expect func([]protocol.Leaf)) iter.Seq2[*protocol.Leaf, *Held] {
 	return func(yield func(*protocol.Leaf, *Held) bool) {
 		b.escrows.sifts++
 		for i := range m.Leaves {
-			b.expectVerdicts(warm.Next(m.Leaves, i))
+			if group := warm.Next(m.Leaves, i); group != nil {
+				expect(group)
+			}
 			if h := b.Awaiting(m.Leaves[i].Payment); h.under(m.Seal.Committee) && h.sifted != b.escrows.sifts {
 				if h.sifted = b.escrows.sifts; !yield(&m.Leaves[i], h) {
 					return

@@ -63,6 +63,9 @@ func (d *Desk) voter(now protocol.Instant, from *config.Member, committee protoc
 // Votes takes a member's.
 func (d *Desk) Votes(now protocol.Instant, from *config.Member, m *protocol.Votes) {
 	if voter, ok := d.voter(now, from, m.Committee); ok {
+		for some := range slices.Chunk(m.Payments, warm.Group) {
+			d.book.ExpectAwaiting(some)
+		}
 		d.tally.Votes(now, voter, m)
 	}
 }
@@ -71,7 +74,7 @@ func (d *Desk) Votes(now protocol.Instant, from *config.Member, m *protocol.Vote
 func (d *Desk) Leaves(now protocol.Instant, from *config.Member, m *protocol.Leaves) {
 	if voter, ok := d.voter(now, from, m.Committee); ok {
 		for some := range slices.Chunk(m.Leaves, warm.Group) {
-			d.book.ExpectAwaiting(some)
+			d.book.ExpectLeaves(some)
 		}
 		d.asker.NoteStrays(now, from.Name, m.Committee, m.Leaves)
 		d.tally.Leaves(now, voter, m)
