@@ -374,6 +374,27 @@ func TestLoadAndStallsCountAgainstNobody(t *testing.T) {
 	}
 }
 
+func TestALongerRouteIsNotChargedForItsShareOfTheLoad(t *testing.T) {
+	for late, charged := range map[time.Duration]bool{450 * ms: false, 700 * ms: true} {
+		g := newGlobe(t)
+		g.offer("far", "A", "B", 101)
+		g.place["far"] = 0
+		g.survey()
+		g.offer("AH", "A", "H", 1)
+		short := g.Search(&market.Order{Receiver: protocol.Address{Ledger: "H"}, Amount: 1, MaxCost: 10, MaxLock: time.Hour}, protocol.Universal, g.now, nil)
+		used := g.pay(time.Minute, protocol.Universal, func(route string) time.Duration {
+			g.Timed(short, market.HopByHop, "0", short.Delay.Total(market.HopByHop)+300*ms)
+			if route == "far" {
+				return 300 * ms
+			}
+			return late
+		})
+		if used["far"] > 0 != charged {
+			t.Errorf("when the cheapest route was %v late, and others 300ms, the payments went %v", late, used)
+		}
+	}
+}
+
 func TestANearerCommitteeIsFoundedOnce(t *testing.T) {
 	g := newGlobe(t)
 	g.charter("n0 n1 n5 n6")

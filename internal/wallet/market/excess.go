@@ -94,11 +94,11 @@ func (m *Market) judge(who party, r *timing) {
 	}
 	*r = timing{since: m.now}
 	switch excess := lowerQuartile(was.payments) - usual; {
-	case excess >= Worthwhile:
+	case slower(lowerQuartile(was.payments), usual):
 		share := float64(crc32.ChecksumIEEE([]byte(who.connector+who.ledger+m.now.Time().String()))) / (1 << 32)
 		r.charge, r.until = 2*plausible(excess), m.now.Add(chargeTime+time.Duration(share*float64(chargeTime)))
 		to, rest := setAsideCommonest(was.payments)
-		slowElsewhere := was.until != 0 && was.only != to || len(rest) >= fewestTimed/2 && lowerQuartile(rest)-usual >= Worthwhile
+		slowElsewhere := was.until != 0 && was.only != to || len(rest) >= fewestTimed/2 && slower(lowerQuartile(rest), usual)
 		if !slowElsewhere {
 			r.only = to
 		}
@@ -110,11 +110,14 @@ func (m *Market) judge(who party, r *timing) {
 	}
 }
 
+// slower reports whether an excess is more than load explains. Load adds to every hop, and a route may have twice as many as the usual one.
+func slower(excess, usual time.Duration) bool { return excess-usual >= max(Worthwhile, usual) }
+
 // promptTo reports whether a party's payments, in order of excess, show that it is no longer slow to one destination.
 // Those to others say nothing of that, and the slow ones that were under way when it was charged must not clear it.
 func (t *timings) promptTo(destination string, who party, sorted []timed) bool {
 	own := slices.DeleteFunc(slices.Clone(sorted), func(p timed) bool { return p.destination() != destination })
-	return len(own) >= fewestTimed/2 && lowerQuartile(own)-t.usualWithout(who) < Worthwhile
+	return len(own) >= fewestTimed/2 && !slower(lowerQuartile(own), t.usualWithout(who))
 }
 
 func lowerQuartile(sorted []timed) time.Duration { return sorted[len(sorted)/4].excess }
