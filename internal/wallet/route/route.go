@@ -58,7 +58,7 @@ type Graph[C any] struct {
 
 	// kept has the last route that was found between two ledgers. If it still serves, its score bounds the next search,
 	// which then passes over nearly every edge after one multiplication. The answer is as exact as without it.
-	kept  map[[2]int][]*Edge[C]
+	kept  map[trip][]*Edge[C]
 	bound float64
 
 	labels []label[C] // Scratch space, kept from one search to the next.
@@ -67,6 +67,12 @@ type Graph[C any] struct {
 
 	loop    float64 // The least that a route could score by crossing some ledger twice.
 	maxHops int     // Zero, unless the search minds which ledgers each way has crossed.
+}
+
+// A trip names a kept route. The best of all is often short of money, and would be no bound for a search that minds that.
+type trip struct {
+	from, to int
+	filtered bool
 }
 
 // A label is a way from some ledger to the destination.
@@ -132,7 +138,7 @@ func Reprice[C comparable](g *Graph[C], connector C, pair protocol.Pair) bool {
 	if old := edges[i]; old.Pair != pair {
 		e := *old
 		e.Pair, e.rate, edges[i] = pair, float64(pair.Num)/float64(pair.Den)*rounding, &e
-		maps.DeleteFunc(g.kept, func(_ [2]int, route []*Edge[C]) bool { return slices.Contains(route, old) })
+		maps.DeleteFunc(g.kept, func(_ trip, route []*Edge[C]) bool { return slices.Contains(route, old) })
 		if _, priced := old.Pair.Price(1); !priced || !(e.rate >= old.rate && pair.Fee >= old.Pair.Fee) {
 			g.floors = floors{} // They hold for a dearer edge.
 		}
@@ -144,7 +150,7 @@ func (g *Graph[C]) index(ledger string) int {
 	i, ok := g.ledgers[ledger]
 	if !ok {
 		if g.ledgers == nil {
-			g.ledgers, g.kept = map[string]int{}, map[[2]int][]*Edge[C]{}
+			g.ledgers, g.kept = map[string]int{}, map[trip][]*Edge[C]{}
 		}
 		i = len(g.into)
 		g.ledgers[ledger], g.into, g.at = i, append(g.into, nil), append(g.at, nil)
@@ -222,7 +228,8 @@ func (g *Graph[C]) search(q *Query[C]) *Route[C] {
 	for i := range g.at {
 		g.at[i] = g.at[i][:0]
 	}
-	g.bound = q.scoreOf(g.kept[[2]int{from, to}]) / rounding
+	trip := trip{from, to, q.Usable != nil}
+	g.bound = q.scoreOf(g.kept[trip]) / rounding
 	g.keep(start, 1)
 	for len(g.open) > 0 {
 		i := g.open[len(g.open)-1]
@@ -231,14 +238,14 @@ func (g *Graph[C]) search(q *Query[C]) *Route[C] {
 		case l.beaten:
 		case l.ledger == from:
 			r := g.route(i)
-			g.kept[[2]int{from, to}] = r.Edges
+			g.kept[trip] = r.Edges
 			return r
 		case l.hops < q.MaxHops:
 			g.extend(q, i)
 		}
 	}
 	if !math.IsInf(g.bound, 1) { // The kept route was crowded out of some ledger's labels, so a dearer one must do.
-		delete(g.kept, [2]int{from, to})
+		delete(g.kept, trip)
 		return g.search(q)
 	}
 	return nil
