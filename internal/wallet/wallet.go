@@ -48,6 +48,7 @@ type Wallet struct {
 	cursor   uint64 // We have seen every change up to this,
 	furthest uint64 // and none beyond this.
 	place    *Place // The last that was notified.
+	marking  marking
 
 	market   *market.Market
 	sender   *send.Sender
@@ -170,6 +171,7 @@ func (w *Wallet) Ready(now protocol.Instant) node.Effects {
 	}
 	w.out.WakeAt(coarse(w.receiver.Ready()))
 	w.receiver.Serving(w.Serving())
+	w.keepMarks()
 	w.rows.Ready()
 	w.sender.Serving(w.Serving())
 	w.sender.Submit()

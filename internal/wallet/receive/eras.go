@@ -23,6 +23,7 @@ func (r *Receiver) NewEra() {
 	r.answers.NewEra()
 	r.seenAll, r.relisting.offers, r.relisting.payees = false, nil, nil
 	r.choosing.furthest = 0
+	r.records.sweep.tidy = 0
 	if r.records.sweep.done { // The ledger may have kept a payment, and lost its record.
 		r.records.sweep, r.records.tidy = sweep{}, 0
 	}

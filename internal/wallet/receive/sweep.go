@@ -30,6 +30,12 @@ func (r *Receiver) Sweep() {
 	}
 }
 
+// Tidy is the cursor that a new record would have.
+func (r *Receiver) Tidy() uint64 { return r.records.tidy }
+
+// WasTidy takes one that an earlier process of this era had. The sweep goes back no further.
+func (r *Receiver) WasTidy(cursor uint64) { r.records.sweep.tidy = max(r.records.sweep.tidy, cursor) }
+
 // sweepOn reads the next page when that is due, or when the clock has gone back.
 func (r *Receiver) sweepOn() {
 	switch s := &r.records.sweep; {

@@ -43,7 +43,7 @@ type sweep struct {
 
 const (
 	tidyEvery = time.Second
-	// A wallet that only receives has no notes, and reads back to the beginning. So after quickPages it rests between them.
+	// A wallet that finds no mark reads back to the beginning. So after quickPages it rests between them.
 	quickPages = 500
 	sweepRest  = 50 * time.Millisecond
 )
@@ -66,9 +66,7 @@ func (s *Sender) sweep(sw *sweep) {
 			}
 			if key, n := (paymentKey{e.Payer, e.Key}), s.noteOf(e); n != nil && !sw.later[key] {
 				sw.later[key] = true
-				if n.Tidy.Cursor > s.tidy.Cursor && n.Tidy.Secret>>idleBits == s.mark(n.Tidy.Cursor).Secret>>idleBits {
-					s.tidy = s.mark(n.Tidy.Cursor)
-				}
+				s.WasTidy(n.Tidy)
 				if e.State == protocol.Refunded {
 					s.resume(key, e)
 				}
@@ -108,14 +106,32 @@ func (s *Sender) resume(key paymentKey, refund *protocol.Escrow) {
 	}
 }
 
-// noteFor is what the ledger is to keep with a payment's next slot.
-func (s *Sender) noteFor(p *payment) []byte {
-	if s.swept && s.now.Sub(s.tidied).Abs() >= tidyEvery {
+// Swept reports whether the sweep has ended.
+func (s *Sender) Swept() bool { return s.swept }
+
+// Tidy returns our mark, which it first brings up to date if the sweep has ended.
+func (s *Sender) Tidy() notes.Mark {
+	if s.swept {
 		tidy := s.cursor
 		for _, cursor := range s.loose {
 			tidy = min(tidy, cursor-1)
 		}
 		s.tidy, s.tidied = s.mark(tidy), s.now
+	}
+	return s.tidy
+}
+
+// WasTidy takes a mark that is on the ledger, if we made it. No sweep goes back beyond that.
+func (s *Sender) WasTidy(m notes.Mark) {
+	if m.Cursor > s.tidy.Cursor && m.Secret>>idleBits == s.mark(m.Cursor).Secret>>idleBits {
+		s.tidy = s.mark(m.Cursor)
+	}
+}
+
+// noteFor is what the ledger is to keep with a payment's next slot.
+func (s *Sender) noteFor(p *payment) []byte {
+	if s.swept && s.now.Sub(s.tidied).Abs() >= tidyEvery {
+		s.Tidy()
 	}
 	p.Tidy = s.tidy
 	p.noted = s.writer.Note(&p.note)
