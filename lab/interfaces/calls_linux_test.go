@@ -46,16 +46,18 @@ func lines(write func(io.Writer) error) int {
 func BenchmarkCalls(b *testing.B) {
 	n := newNetwork(b)
 	app := newApp(b, n)
+	n.run("relay-lab", "workload", "meridian", "meridian", "--rate", "36000", "--seconds", "1")
+	n.run("relay", "init", "meridian/network.json", "--net", "large", "--first-port", "20000") // It is never started.
 	var early time.Time
 	for _, payments := range []int{short, *long} {
+		inParallel(4, n.made/100, payments/100, func(int) { app.remit() })
+		n.growTo(b, payments-short)
+		late := time.Now()
+		n.timeHooks(b, func() { n.growTo(b, payments) })
+		if early.IsZero() {
+			early = time.Now()
+		}
 		b.Run(fmt.Sprint(payments), func(b *testing.B) {
-			inParallel(4, n.made/100, payments/100, func(int) { app.remit() })
-			n.growTo(b, payments-short)
-			late := time.Now()
-			n.timeHooks(b, func() { n.growTo(b, payments) })
-			if early.IsZero() {
-				early = time.Now()
-			}
 			n.timeReads(b, early, late)
 			measure(b, "open-payments-list", n.cpu, func() int { return len(app.list()) })
 			measure(b, "open-payments-remittance", n.cpu, func() int { app.remit(); return 1 })
@@ -65,10 +67,6 @@ func BenchmarkCalls(b *testing.B) {
 
 // timeHooks reports how long after some payments their last webhook came, and how much more CPU their wallet took than the other, which has as many payments.
 func (n *network) timeHooks(b *testing.B, pay func()) {
-	if n.hooks == nil {
-		pay()
-		return
-	}
 	drain := func() (last time.Time) {
 		for count := int64(-1); time.Since(last) < time.Second || count < 0; time.Sleep(time.Millisecond) {
 			if now := n.hooks.Load(); now != count {
@@ -84,7 +82,7 @@ func (n *network) timeHooks(b *testing.B, pay func()) {
 	paid := time.Now()
 	lag := drain().Sub(paid)
 	hooks, cpu = n.hooks.Load()-hooks, excess()-cpu
-	b.Run("webhooks", func(b *testing.B) {
+	b.Run(fmt.Sprint(n.made, "/webhooks"), func(b *testing.B) {
 		b.ReportMetric(float64(lag), "ns/op")
 		b.ReportMetric(cpu.Seconds()*1000, "cpu-ms/op")
 		b.ReportMetric(float64(hooks), "items/op")
@@ -99,6 +97,7 @@ func (n *network) timeReads(b *testing.B, early, late time.Time) {
 	one("old-receipt", func() { must(wallet.Receipt(ctx, quiet, "early-0")) })
 	check(os.WriteFile(filepath.Join(n.dir, "receipt.json"), must(wallet.Receipt(ctx, quiet, "early-0")), 0o644))
 	one("verify", func() { n.run("relay", "verify", "receipt.json") })
+	one("verify-meridian", func() { n.run("relay", "verify", "receipt.json", "--directory", "large/directory.json") })
 
 	history := func(name, account string) {
 		measure(b, "history-"+name, n.cpu, func() int { return len(must(wallet.History(ctx, account, 0)).Events) })
@@ -129,8 +128,8 @@ func (n *network) timeReads(b *testing.B, early, late time.Time) {
 	replay("quiet", client.New(n.urls["A"], must(wallet.Token(ctx, quiet))), 10)
 	replay("whole", wallet, n.made)
 
-	if n.hooks == nil {
-		return // The rest came later too.
+	if n.command("relay", "export", "--help").Run() != nil {
+		return // This version has no back office.
 	}
 	export := func(name string, p client.Period) {
 		measure(b, "export-"+name, n.cpu, func() int { return lines(func(to io.Writer) error { return wallet.Export(ctx, p, to) }) })
@@ -145,7 +144,7 @@ func (n *network) timeReads(b *testing.B, early, late time.Time) {
 
 // BenchmarkAudit times the check of a run's history.
 func BenchmarkAudit(b *testing.B) {
-	const rate = 500
+	const rate = 500 // A second.
 	f := newFolder(b)
 	for _, seconds := range []int{2, 40} {
 		out := fmt.Sprint(rate * seconds)
@@ -155,7 +154,7 @@ func BenchmarkAudit(b *testing.B) {
 				b.Fatalf("%s", output)
 			}
 		}
-		judged("bench", "corridor", "--seed", "1", "--rate", fmt.Sprint(rate), "--seconds", fmt.Sprint(seconds), "--out", out)
+		judged("bench", "corridor", "--seed", "1", "--rate", fmt.Sprint(rate*3600), "--seconds", fmt.Sprint(seconds), "--out", out)
 		measure(b, out, cpuOfCommands, func() int { judged("audit", out); return rate * seconds })
 	}
 }

@@ -26,7 +26,10 @@ import (
 	"example.com/relay/lab/loopback"
 )
 
-var programs = flag.String("programs", "", "the `folder` that has relay and relay-lab (default: build them)")
+var (
+	programs = flag.String("programs", "", "the `folder` that has relay and relay-lab (default: build them)")
+	horizon  = flag.Duration("horizon", 0, "that of the ledger that is read: a few seconds puts most of its history in its archive")
+)
 
 const (
 	customers = 1000
@@ -75,13 +78,13 @@ func (f folder) run(program string, args ...string) {
 	}
 }
 
-// A network is driven only by commands and HTTP, so that it may be of any version. B's wallet posts webhooks, if it can.
+// A network is driven only by commands and HTTP, so that it may be of any version. B's wallet posts webhooks.
 type network struct {
 	folder
 	urls    map[string]string // By ledger.
 	wallets map[string]*client.Client
 	nodes   map[string]int // The process of each wallet and replica.
-	hooks   *atomic.Int64  // How many have come. It is nil if the version has none.
+	hooks   atomic.Int64   // How many have come.
 	made    int
 }
 
@@ -94,8 +97,10 @@ func newNetwork(b *testing.B) *network {
 		n.urls[ledger] = "http://" + string(listen[1])
 		n.wallets[ledger] = client.New(n.urls[ledger], strings.TrimSpace(string(must(os.ReadFile(n.path(ledger, "token"))))))
 	}
-	if n.command("relay", "export", "--help").Run() == nil { // The two came in one release.
-		n.listenForHooks(b)
+	n.listenForHooks(b)
+	if *horizon != 0 {
+		file := filepath.Join(n.dir, "relay-net", "nodes", "A.0", "node.toml")
+		check(os.WriteFile(file, fmt.Appendf(nil, "horizon = '%v'\n%s", *horizon, must(os.ReadFile(file))), 0o600))
 	}
 	up := n.command("relay", "up", "--console", "off")
 	up.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
@@ -122,7 +127,6 @@ func (n *network) path(ledger, file string) string {
 }
 
 func (n *network) listenForHooks(b *testing.B) {
-	n.hooks = new(atomic.Int64)
 	endpoint := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		_, _ = io.Copy(io.Discard, r.Body)
 		n.hooks.Add(1)
