@@ -47,7 +47,7 @@ func (b *Book) Replay(index uint64, data []byte) *Entry {
 	r.words, r.rest = e.Words, e.Commands
 	for c := r.next(); c != nil; c = r.next() {
 		if b.Apply(c); b.OnChange != nil { // That may keep a verdict's proofs.
-			*r = reader{words: r.words, rest: r.rest}
+			*r = reader{words: r.words, rest: r.rest, texts: r.texts}
 		}
 	}
 	if r.bad {

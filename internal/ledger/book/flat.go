@@ -2,7 +2,9 @@ package book
 
 import (
 	"encoding/binary"
+	"slices"
 
+	"example.com/relay/internal/ledger/multiproof"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -51,6 +53,10 @@ type Writer struct {
 	words, commands, entry []byte
 	// places has the number of the last word that began with each 12 bits. If two collide, one is only written again.
 	places [1 << 12]uint32
+
+	prepare protocol.Prepare
+	trees   multiproof.Coder
+	paths   [][]protocol.Hash
 }
 
 // Add puts a command in the next entry.
@@ -66,7 +72,9 @@ func (w *Writer) Add(c *Command) {
 			break
 		}
 		w.commands[at] |= flatPrepare
-		w.value((*withoutTerms)(m))
+		w.prepare = *m
+		w.prepare.Note, w.prepare.Route.Stub = w.tail(m.Note), w.tail(m.Route.Stub)
+		w.value((*withoutTerms)(&w.prepare))
 		w.terms(&m.Terms)
 	case *protocol.Claim: // Only the leader needs the payment that it names.
 		w.commands[at] |= flatClaim
@@ -109,6 +117,16 @@ func (w *Writer) value(v wire.Value) {
 	binary.LittleEndian.PutUint32(w.commands[at:], uint32(len(w.commands)-at-4))
 }
 
+// tail writes the end of a note or a stub, and returns the rest. Both end with the signature of the receiver's grant.
+func (w *Writer) tail(text []byte) (head []byte) {
+	end := len(text) - len(protocol.Signature{})
+	if w.commands = append(w.commands, flag(end >= 0, 1)); end < 0 {
+		return text
+	}
+	w.signature((*protocol.Signature)(text[end:]))
+	return text[:end]
+}
+
 func (w *Writer) terms(t *protocol.Terms) {
 	w.commands = append(w.commands, byte(t.Mode), byte(t.Receiver.Kind), flag(t.Prompt, 1))
 	w.uint(uint64(t.Deadline))
@@ -133,7 +151,19 @@ func (w *Writer) signature(s *protocol.Signature) {
 	w.word((*word)(s[wordSize:]))
 }
 
-const leafExecutes, leafAccepted = 1, 2
+const (
+	leafExecutes = 1 << iota
+	leafAccepted
+	samePath      // The acceptance has the verdict's.
+	sameSignature // It has that of the leaf before.
+)
+
+// verdictLeaves are those of a command.
+type verdictLeaves protocol.Verdicts
+
+func (m *verdictLeaves) Leaf(i int) protocol.Hash {
+	return protocol.Verdict{Payment: m.Leaves[i].Payment, Execute: m.Leaves[i].Execute}.Leaf()
+}
 
 func (w *Writer) verdicts(m *protocol.Verdicts) {
 	w.word((*word)(&m.Seal.Committee))
@@ -148,18 +178,27 @@ func (w *Writer) verdicts(m *protocol.Verdicts) {
 		w.signature(&v.Signature)
 	}
 	w.uint(uint64(len(m.Leaves)))
+	w.paths = w.paths[:0]
+	var before *protocol.Proof
 	for i := range m.Leaves {
 		leaf := &m.Leaves[i]
-		w.commands = append(append(w.commands, leaf.Payment[:]...), flag(leaf.Execute, leafExecutes)|flag(leaf.Acceptance != nil, leafAccepted))
-		if w.path(leaf.Path); leaf.Acceptance != nil {
-			w.path(leaf.Acceptance.Path)
-			w.signature(&leaf.Acceptance.Signature)
+		a, flags := leaf.Acceptance, flag(leaf.Execute, leafExecutes)
+		if a != nil {
+			flags |= leafAccepted | flag(slices.Equal(a.Path, leaf.Path), samePath) | flag(before != nil && a.Signature == before.Signature, sameSignature)
+		}
+		w.commands, w.paths, before = append(append(w.commands, leaf.Payment[:]...), flags), append(w.paths, leaf.Path), a
+		if a != nil && flags&samePath == 0 {
+			w.path(a.Path)
+		}
+		if a != nil && flags&sameSignature == 0 {
+			w.signature(&a.Signature)
 		}
 	}
+	w.commands = w.trees.Append(w.commands, (*verdictLeaves)(m), w.paths)
 }
 
 // A reader reads an entry's commands in place. It uses the memory of each for the next,
-// but the notes and letters of a Prepare are the entry's own bytes, and so last.
+// but the note and the route of a Prepare last. Its letters are the entry's own bytes.
 type reader struct {
 	words, rest []byte
 	bad         bool
@@ -170,6 +209,10 @@ type reader struct {
 	verdicts protocol.Verdicts
 	hashes   []protocol.Hash
 	proofs   []protocol.Proof
+	trees    multiproof.Coder
+	paths    [][]protocol.Hash
+	flags    []byte // Of the leaves.
+	texts    []byte // Room for notes and stubs, which is never used again.
 }
 
 // next returns nil at the end, or if the entry is bad.
@@ -184,7 +227,10 @@ func (r *reader) next() *Command {
 	switch first % flatKinds {
 	case flatPrepare:
 		r.prepare, c.Body = protocol.Prepare{}, &r.prepare
+		var room [2]protocol.Signature
+		note, stub := r.tail(&room[0]), r.tail(&room[1])
 		r.require(wire.DecodeInPlace(r.value(), (*withoutTerms)(&r.prepare)) == nil)
+		r.prepare.Note, r.prepare.Route.Stub = r.join(r.prepare.Note, note), r.join(r.prepare.Route.Stub, stub)
 		r.terms(&r.prepare.Terms)
 	case flatClaim:
 		r.claim, c.Body = protocol.Claim{Escrow: protocol.EscrowID(r.take(wordSize)), Signature: protocol.Signature(r.take(2 * wordSize))}, &r.claim
@@ -241,6 +287,27 @@ func (r *reader) word(v *word) {
 	}
 }
 
+func (r *reader) tail(room *protocol.Signature) []byte {
+	if r.take(1)[0] == 0 {
+		return nil
+	}
+	r.signature(room)
+	return room[:]
+}
+
+func (r *reader) join(head, tail []byte) []byte {
+	const room = 16 << 10
+	if tail == nil {
+		return head
+	}
+	if n := len(head) + len(tail); n > cap(r.texts) {
+		r.texts = make([]byte, 0, max(n, room))
+	}
+	text := append(append(r.texts, head...), tail...)
+	r.texts = text[len(text):]
+	return slices.Clip(text)
+}
+
 func (r *reader) terms(t *protocol.Terms) {
 	head := r.take(3)
 	t.Mode, t.Receiver.Kind, t.Prompt, t.Deadline = protocol.Mode(head[0]), protocol.KeyKind(head[1]), head[2] != 0, protocol.Instant(r.uint())
@@ -249,21 +316,8 @@ func (r *reader) terms(t *protocol.Terms) {
 	}
 }
 
-// carve returns n more items of a slab. Those that it has returned before stay where they are.
-func carve[T any](slab *[]T, n int) []T {
-	if n == 0 {
-		return nil
-	}
-	if len(*slab)+n > cap(*slab) {
-		*slab = make([]T, 0, 2*cap(*slab)+n)
-	}
-	from := len(*slab)
-	*slab = (*slab)[:from+n]
-	return (*slab)[from : from+n : from+n]
-}
-
 func (r *reader) path() []protocol.Hash {
-	path := carve(&r.hashes, r.count())
+	path := multiproof.Carve(&r.hashes, r.count())
 	for i := range path {
 		r.word((*word)(&path[i]))
 	}
@@ -285,15 +339,33 @@ func (r *reader) readVerdicts() *protocol.Verdicts {
 		m.Seal.Votes = append(m.Seal.Votes, protocol.Vote{Member: int(r.uint()), Path: r.path()})
 		r.signature(&m.Seal.Votes[i].Signature)
 	}
+	r.flags, r.paths = r.flags[:0], r.paths[:0]
+	var signature protocol.Signature
 	for range r.count() {
 		head := r.take(wordSize + 1)
-		leaf := protocol.Leaf{Payment: protocol.PaymentID(head), Execute: head[wordSize]&leafExecutes != 0, Path: r.path()}
-		if head[wordSize]&leafAccepted != 0 {
-			leaf.Acceptance = &carve(&r.proofs, 1)[0]
-			leaf.Acceptance.Path = r.path()
-			r.signature(&leaf.Acceptance.Signature)
+		flags := head[wordSize]
+		leaf := protocol.Leaf{Payment: protocol.PaymentID(head), Execute: flags&leafExecutes != 0}
+		if flags&leafAccepted != 0 {
+			var path []protocol.Hash
+			if flags&samePath == 0 {
+				path = r.path()
+			}
+			if flags&sameSignature == 0 {
+				r.signature(&signature)
+			}
+			leaf.Acceptance = &multiproof.Carve(&r.proofs, 1)[0]
+			*leaf.Acceptance = protocol.Proof{Path: path, Signature: signature}
 		}
-		m.Leaves = append(m.Leaves, leaf)
+		m.Leaves, r.flags, r.paths = append(m.Leaves, leaf), append(r.flags, flags), append(r.paths, nil)
+	}
+	var ok bool
+	r.rest, ok = r.trees.Read(r.rest, (*verdictLeaves)(m), r.paths, &r.hashes)
+	r.require(ok)
+	for i, path := range r.paths {
+		leaf := &m.Leaves[i]
+		if leaf.Path = path; leaf.Acceptance != nil && r.flags[i]&samePath != 0 {
+			leaf.Acceptance.Path = path
+		}
 	}
 	return m
 }

@@ -81,7 +81,7 @@ func TestAnEntryHasABatchsProofsOnce(t *testing.T) {
 	}
 	w := new(Writer)
 	w.Add(&Command{Body: m})
-	if each := len(w.Finish(Entry{})) / n; each > 140 {
+	if each := len(w.Finish(Entry{})) / n; each > 38 {
 		t.Errorf("a verdict takes %d bytes", each)
 	}
 }

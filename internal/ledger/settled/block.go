@@ -3,6 +3,7 @@ package settled
 import (
 	"crypto/sha256"
 	"fmt"
+	"slices"
 
 	"example.com/relay/internal/segment"
 	"example.com/relay/protocol"
@@ -21,6 +22,7 @@ type block struct {
 	ledger  string
 	entries []entry
 	readers int
+	paths   paths
 }
 
 // An entry is as much of a record as it takes to pass over it.
@@ -54,6 +56,7 @@ const (
 	noteIsEvidence
 	hasStub
 	hasRider
+	samePath    // The certificate has the acceptance's.
 	hasEvidence = sealIsEvidence | routeIsEvidence | noteIsEvidence | hasStub
 )
 
@@ -77,6 +80,7 @@ func flagsOf(e *protocol.Escrow) flags {
 	f.set(noteIsEvidence, e.HasTrail())
 	f.set(hasStub, len(e.Route.Stub) > 0)
 	f.set(hasRider, e.Rider != nil)
+	f.set(samePath, e.Acceptance != nil && e.Certificate != nil && slices.Equal(e.Acceptance.Path, e.Certificate.Path))
 	return f
 }
 
@@ -115,8 +119,11 @@ func (b *block) parse() error {
 		b.ledger = string(name)
 	}
 	var e entry
-	for b.entries = b.entries[:0]; r.at < len(r.data) && !r.bad; b.entries = append(b.entries, e) {
+	for b.entries = b.entries[:0]; ; b.entries = append(b.entries, e) {
 		size := r.size()
+		if size == 0 {
+			break
+		}
 		end := r.at + size
 		step := r.uint()
 		r.require(e.cursor+step > e.cursor)
@@ -127,6 +134,7 @@ func (b *block) parse() error {
 		}
 	}
 	r.require(len(b.entries) > 0)
+	b.findGroups(&r)
 	return r.err()
 }
 

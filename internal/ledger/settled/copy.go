@@ -84,7 +84,8 @@ func (s *Records) PartAfter(cursor uint64) (_ Part, last uint64, ok bool) {
 	for r := range s.History("", cursor, false) {
 		r.Certificate = s.Certificate(r)
 		if rest.add(&r.Escrow); r.Cursor == b.Number {
-			return Part{After: cursor, Kept: rest.Data, Evidence: rest.Extra}, b.Number, true
+			done := rest.finish()
+			return Part{After: cursor, Kept: done.Data, Evidence: done.Extra}, b.Number, true
 		}
 	}
 	return Part{}, 0, false

@@ -40,23 +40,14 @@ func (r *reader) err() error {
 
 // decode copies all that it takes from the block.
 func (b *block) decode(i int, into *Record) error {
-	entry, e := &b.entries[i], &into.Escrow
-	f, r := entry.flags, b.reader(place(entry.body<<2|inKept))
-	e.Slot, e.Payee = r.slot(entry), string(b.name(entry.payee))
-	e.ID, e.Amount = e.On(b.ledger), protocol.Amount(r.uint())
-	e.State, e.Cursor, e.PreparedAt, e.SettledAt = protocol.State(f&stateBits), entry.cursor, entry.at, entry.at
-	if t := &e.Terms; f.any(hasTerms) {
-		kinds := r.uint()
-		t.Receiver.Kind, t.Mode, t.Prompt = protocol.KeyKind(kinds>>3), protocol.Mode(kinds>>1&3), kinds&1 != 0
-		r.require(kinds>>3 <= uint64(protocol.Secp256k1) && t.Mode <= protocol.Universal)
-		t.Committee, t.Receiver.Value, t.Details, t.Parties, t.Consents = protocol.CommitteeID(r.hash()), r.hash(), r.hash(), r.hash(), r.hash()
-		t.Deadline, e.Expiry, e.PreparedAt, e.Sender = r.instant(entry.at), r.instant(entry.at), r.instant(entry.at), r.uint()
-	}
+	e, f := &into.Escrow, b.entries[i].flags
+	r := b.decodeHead(i, e)
+	e.ID, into.entry = e.On(b.ledger), i
 	if f.any(hasRider) {
 		e.Rider = &protocol.Rider{Fee: protocol.Amount(r.uint()), Returns: protocol.EscrowID(r.hash())}
 	}
 	if f.any(accepted) {
-		e.Acceptance = &protocol.Proof{Path: r.path(), Signature: r.signature()}
+		e.Acceptance = &protocol.Proof{Path: r.pathOf(i), Signature: r.signature()}
 	}
 	var evidence reader
 	shed := len(b.Extra) == 0
@@ -79,7 +70,7 @@ func (b *block) decode(i int, into *Record) error {
 		}
 	}
 	if f.any(hasStub) && !shed {
-		e.Route.Stub = evidence.copied()
+		e.Route.Stub = slices.Concat(evidence.bytes(), evidence.bytes())
 	}
 	if r, there := in(noteIsEvidence); there {
 		e.Note = r.copied()
@@ -94,18 +85,40 @@ func (b *block) decode(i int, into *Record) error {
 	return r.err()
 }
 
+// decodeHead reads a record as far as its terms, and returns a reader of the rest.
+func (b *block) decodeHead(i int, e *protocol.Escrow) reader {
+	entry := &b.entries[i]
+	f, r := entry.flags, b.reader(place(entry.body<<2|inKept))
+	e.Slot, e.Payee = r.slot(entry), string(b.name(entry.payee))
+	e.Amount = protocol.Amount(r.uint())
+	e.State, e.Cursor, e.PreparedAt, e.SettledAt = protocol.State(f&stateBits), entry.cursor, entry.at, entry.at
+	if t := &e.Terms; f.any(hasTerms) {
+		kinds := r.uint()
+		t.Receiver.Kind, t.Mode, t.Prompt = protocol.KeyKind(kinds>>3), protocol.Mode(kinds>>1&3), kinds&1 != 0
+		r.require(kinds>>3 <= uint64(protocol.Secp256k1) && t.Mode <= protocol.Universal)
+		t.Committee, t.Receiver.Value, t.Details, t.Parties, t.Consents = protocol.CommitteeID(r.hash()), r.hash(), r.hash(), r.hash(), r.hash()
+		t.Deadline, e.Expiry, e.PreparedAt, e.Sender = r.instant(entry.at), r.instant(entry.at), r.instant(entry.at), r.uint()
+	}
+	return r
+}
+
 func (r *reader) slot(e *entry) (s protocol.Slot) {
 	copy(s.Key[:], r.take(uint64(len(s.Key))))
 	s.Payer, s.Time, s.Attempt = string(r.block.name(e.payer)), r.instant(e.at), int(r.uint())
 	return s
 }
 
-func (b *block) certificate(p place) (*protocol.Certificate, error) {
+func (b *block) certificate(i int, p place) (*protocol.Certificate, error) {
 	if p&3 == inEvidence && len(b.Extra) == 0 {
 		return nil, nil
 	}
 	r := b.reader(p)
-	c := &protocol.Certificate{Path: r.path()}
+	c := new(protocol.Certificate)
+	if r.require(i < len(b.entries)) && b.entries[i].flags.any(samePath) {
+		c.Path = r.pathOf(i)
+	} else {
+		c.Path = r.path()
+	}
 	if at := r.uint(); at != 0 {
 		r = b.reader(place(at))
 	}

@@ -20,11 +20,13 @@ const (
 // A builder encodes records as they come. Its block can be read meanwhile.
 type builder struct {
 	block
-	literals [1 << 12]place       // Where some string was written, by a hash of its end. A clash only loses a saving.
-	keys     [1 << 13 / 64]uint64 // A bit for each key.
-	listed   [1 << 9]uint16       // Where some key is among the block's, so that a busy account is mostly listed once.
-	seal     protocol.Seal        // The last,
-	sealAt   place                // and where that is.
+	literals  [1 << 12]place       // Where some string was written, by a hash of its end. A clash only loses a saving.
+	keys      [1 << 13 / 64]uint64 // A bit for each key.
+	listed    [1 << 9]uint16       // Where some key is among the block's, so that a busy account is mostly listed once.
+	seal      protocol.Seal        // The last,
+	sealAt    place                // and where that is.
+	signature protocol.Signature   // Of the last acceptance.
+	terms     []protocol.Terms     // Of each record.
 }
 
 func (b *builder) full(now protocol.Instant) bool {
@@ -32,6 +34,8 @@ func (b *builder) full(now protocol.Instant) bool {
 }
 
 func (b *builder) finish() segment.Block {
+	b.Data = append(b.Data, make([]byte, sizeBytes)...) // An empty record ends them.
+	b.writeGroups()
 	done := segment.Block{Number: b.last().cursor, Time: b.Time, Keys: b.Keys, Data: bytes.Clone(b.Data), Extra: bytes.Clone(b.Extra)}
 	b.Block, b.entries, b.sealAt = segment.Block{Keys: b.Keys[:0], Data: b.Data[:0], Extra: b.Extra[:0]}, b.entries[:0], 0
 	clear(b.literals[:])
@@ -58,8 +62,8 @@ func (b *builder) add(e *protocol.Escrow) {
 	payee := w.name(e.Payee)
 	b.entries = append(b.entries, entry{e.Cursor, e.SettledAt, payer, payee, uint32(len(b.Data)), f, tagOf(e.ID)})
 	w.body(e, f)
-	size := len(b.Data) - start
-	copy(b.Data[start-sizeBytes:], []byte{byte(size), byte(size >> 8), byte(size >> 16)})
+	b.keepPath(e)
+	b.setSize(start)
 
 	b.Time = max(b.Time, e.SettledAt)
 	eachKey(&e.ID, e.Payer, e.Payee, f, func(key uint64) {
@@ -72,6 +76,12 @@ func (b *builder) add(e *protocol.Escrow) {
 
 // sizeBytes is the length of the number before each record.
 const sizeBytes = 3
+
+// setSize fills in such a number, for all that has been written since.
+func (b *builder) setSize(start int) {
+	size := len(b.Data) - start
+	copy(b.Data[start-sizeBytes:], []byte{byte(size), byte(size >> 8), byte(size >> 16)})
+}
 
 // A writer appends to one column. Each of its methods has a twin in reader.
 type writer struct {
@@ -106,7 +116,6 @@ func (w writer) body(e *protocol.Escrow, f flags) {
 		w.hash(protocol.Hash(e.Rider.Returns))
 	}
 	if f.any(accepted) {
-		w.path(e.Acceptance.Path)
 		w.shared(e.Acceptance.Signature[:])
 	}
 	if f.any(hasEvidence) {
@@ -125,16 +134,20 @@ func (w writer) body(e *protocol.Escrow, f flags) {
 		route.literal(letter)
 	}
 	if f.any(hasStub) {
-		in(hasStub).literal(e.Route.Stub)
+		end := max(len(e.Route.Stub)-len(protocol.Signature{}), 0) // Of the receiver's grant.
+		in(hasStub).literal(e.Route.Stub[:end])
+		in(hasStub).shared(e.Route.Stub[end:])
 	}
 	in(noteIsEvidence).shared(e.Note)
 	if f.any(sealed) {
-		in(sealIsEvidence).certificate(e.Certificate)
+		in(sealIsEvidence).certificate(e.Certificate, f)
 	}
 }
 
-func (w writer) certificate(c *protocol.Certificate) {
-	w.path(c.Path)
+func (w writer) certificate(c *protocol.Certificate, f flags) {
+	if !f.any(samePath) {
+		w.path(c.Path)
+	}
 	s, last := &c.Seal, &w.seal
 	sameVote := func(a, b protocol.Vote) bool {
 		return a.Signature == b.Signature && a.Member == b.Member && slices.Equal(a.Path, b.Path)

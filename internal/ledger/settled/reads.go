@@ -118,7 +118,7 @@ func (s *Records) Certificate(r *Record) *protocol.Certificate {
 	if b == nil {
 		return nil
 	}
-	c, err := b.certificate(r.proof)
+	c, err := b.certificate(r.entry, r.proof)
 	s.check(err)
 	return c
 }

@@ -21,6 +21,7 @@ import (
 // A Record is a settled escrow, but for its Certificate, which is read only on demand.
 type Record struct {
 	protocol.Escrow
+	entry int   // In its block.
 	proof place // Zero if there is none.
 	// Pause says that this is no record. The walk has come as far as its cursor and stops, though there may be more.
 	Pause bool

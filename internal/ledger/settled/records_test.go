@@ -279,7 +279,9 @@ func TestRetentionDeletesTheEvidenceAndNothingElse(t *testing.T) {
 func TestTheBytesOfABlock(t *testing.T) {
 	m := newModel(t, 1)
 	m.add(50)
-	if got := fmt.Sprintf("%.8x", sha256.Sum256(slices.Concat(m.open.Data, m.open.Extra))); got != "9e913136d8dbc3e6" {
+	m.addBatch(5, 9)
+	whole := m.open.finish()
+	if got := fmt.Sprintf("%.8x", sha256.Sum256(slices.Concat(whole.Data, whole.Extra))); got != "e6910b20ec3ab669" {
 		t.Errorf("their digest is %s", got)
 	}
 	if _, err := KeysOf()([]byte{version + 1}); !errors.Is(err, wire.ErrTooNew) || errors.Is(err, segment.ErrDamaged) {
@@ -291,15 +293,16 @@ func TestNoBlockMakesItsReaderPanic(t *testing.T) {
 	t.Parallel()
 	m, refused := newModel(t, 2), 0
 	m.add(8)
+	whole := m.open.finish()
 	for range 20_000 {
-		b := block{Block: segment.Block{Data: bytes.Clone(m.open.Data), Extra: bytes.Clone(m.open.Extra)}}
+		b := block{Block: segment.Block{Data: bytes.Clone(whole.Data), Extra: bytes.Clone(whole.Extra)}}
 		column := [][]byte{b.Data, b.Extra}[m.random.IntN(2)]
 		column[m.random.IntN(len(column))] = byte(m.random.Uint32())
 		err := b.index()
 		for i := 0; i < len(b.entries) && err == nil; i++ {
 			var r Record
 			if err = b.decode(i, &r); err == nil && r.proof != 0 {
-				_, err = b.certificate(r.proof)
+				_, err = b.certificate(i, r.proof)
 			}
 		}
 		if err != nil {
