@@ -23,6 +23,7 @@ type block struct {
 	entries []entry
 	readers int
 	paths   paths
+	named   [61]named
 }
 
 // An entry is as much of a record as it takes to pass over it.
@@ -164,18 +165,35 @@ func (s selection) has(b *block, e *entry) bool {
 	return !e.flags.any(inscription) && (string(b.name(e.payer)) == s.account || string(b.name(e.payee)) == s.account)
 }
 
-// eachKey yields the keys under which a record is found.
-func eachKey(id *protocol.EscrowID, payer, payee string, f flags, yield func(uint64)) {
+// A named is the key of a name in a block. A connector's is in many records, and they all refer to one place.
+type named struct {
+	span
+	key uint64
+}
+
+func (b *block) keyOf(name span) uint64 {
+	n := &b.named[int(name.from)%len(b.named)]
+	if n.span != name {
+		*n = named{name, selection{account: string(b.name(name))}.key()}
+	}
+	return n.key
+}
+
+// eachKey yields the keys under which a record is found. It is called for each of a block's entries, in order.
+func (b *block) eachKey(id *protocol.EscrowID, e *entry, yield func(uint64)) {
+	if e == &b.entries[0] {
+		clear(b.named[:])
+	}
 	yield(segment.Key(id[:]))
-	if f.any(inscription) {
+	if e.flags.any(inscription) {
 		return // A stranger can have a wallet write these in any account's name, and would bury its payments.
 	}
-	yield(selection{account: payer}.key())
-	if payee != "" {
-		yield(selection{account: payee}.key())
+	yield(b.keyOf(e.payer))
+	if len(b.name(e.payee)) > 0 {
+		yield(b.keyOf(e.payee))
 	}
-	if f.any(claimed) {
-		yield(selection{payer, true}.key())
+	if e.flags.any(claimed) {
+		yield(^b.keyOf(e.payer)) // As selection.key has it.
 	}
 }
 
@@ -203,7 +221,7 @@ func (b *block) index() error {
 			return ErrMalformed
 		}
 		id := slot.On(b.ledger)
-		eachKey(&id, slot.Payer, string(b.name(e.payee)), e.flags, func(key uint64) { b.Keys = append(b.Keys, key) })
+		b.eachKey(&id, e, func(key uint64) { b.Keys = append(b.Keys, key) })
 	}
 	return nil
 }

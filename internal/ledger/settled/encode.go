@@ -66,7 +66,7 @@ func (b *builder) add(e *protocol.Escrow) {
 	b.setSize(start)
 
 	b.Time = max(b.Time, e.SettledAt)
-	eachKey(&e.ID, e.Payer, e.Payee, f, func(key uint64) {
+	b.eachKey(&e.ID, &b.entries[len(b.entries)-1], func(key uint64) {
 		if at := &b.listed[key%uint64(len(b.listed))]; int(*at) >= len(b.Keys) || b.Keys[*at] != key {
 			*at, b.Keys = uint16(len(b.Keys)), append(b.Keys, key)
 		}
