@@ -18,20 +18,21 @@ type beside struct {
 }
 
 type added struct {
-	after uint64
+	after   uint64
+	payment protocol.PaymentID
 	protocol.Escrow
 }
 
-// Hand is Add for an escrow that points to nothing which will change.
-func (s *Records) Hand(e *protocol.Escrow) {
+// Hand is AddOf for an escrow that points to nothing which will change.
+func (s *Records) Hand(payment protocol.PaymentID, e *protocol.Escrow) {
 	b := &s.beside
 	if !node.Busy() || len(b.keys) >= maxBeside {
-		s.Add(e)
+		s.AddOf(payment, e)
 		return
 	}
 	if b.keys == nil {
 		b.keys, b.belt.Load = map[uint64]bool{}, 96
-		b.belt.Do = func(a *added) { s.encode(a.after, &a.Escrow) }
+		b.belt.Do = func(a *added) { s.encode(a.after, a.payment, &a.Escrow) }
 	}
 	if len(b.keys) == 0 {
 		for _, key := range s.open.Keys {
@@ -39,7 +40,7 @@ func (s *Records) Hand(e *protocol.Escrow) {
 		}
 	}
 	b.keys[segment.Key(e.ID[:])] = true
-	b.belt.Put(&added{s.advance(e), *e})
+	b.belt.Put(&added{s.advance(e), payment, *e})
 }
 
 // join must come before any use of the open block, or of the log's end.

@@ -83,7 +83,7 @@ func (s *Records) PartAfter(cursor uint64) (_ Part, last uint64, ok bool) {
 	rest := &builder{block: block{ledger: b.ledger}}
 	for r := range s.History("", cursor, false) {
 		r.Certificate = s.Certificate(r)
-		if rest.add(&r.Escrow); r.Cursor == b.Number {
+		if rest.add(protocol.PaymentID{}, &r.Escrow); r.Cursor == b.Number {
 			done := rest.finish()
 			return Part{After: cursor, Kept: done.Data, Evidence: done.Extra}, b.Number, true
 		}

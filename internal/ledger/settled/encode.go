@@ -26,7 +26,7 @@ type builder struct {
 	seal      protocol.Seal        // The last,
 	sealAt    place                // and where that is.
 	signature protocol.Signature   // Of the last acceptance.
-	terms     []protocol.Terms     // Of each record.
+	payments  []protocol.PaymentID // Of each record that has a path.
 }
 
 func (b *builder) full(now protocol.Instant) bool {
@@ -47,7 +47,7 @@ func (b *builder) mayHave(key uint64) bool {
 	return b.keys[key>>6%uint64(len(b.keys))]>>(key%64)&1 != 0
 }
 
-func (b *builder) add(e *protocol.Escrow) {
+func (b *builder) add(payment protocol.PaymentID, e *protocol.Escrow) {
 	w, before, f := writer{b, &b.Data, inKept}, b.last(), flagsOf(e)
 	if len(b.entries) == 0 {
 		b.Data = append(binary.AppendUvarint(append(b.Data, version), uint64(len(b.ledger))), b.ledger...)
@@ -62,7 +62,7 @@ func (b *builder) add(e *protocol.Escrow) {
 	payee := w.name(e.Payee)
 	b.entries = append(b.entries, entry{e.Cursor, e.SettledAt, payer, payee, uint32(len(b.Data)), f, tagOf(e.ID)})
 	w.body(e, f)
-	b.keepPath(e)
+	b.keepPath(payment, e)
 	b.setSize(start)
 
 	b.Time = max(b.Time, e.SettledAt)

@@ -31,11 +31,14 @@ type paths struct {
 func (p *paths) reset() { p.groups, p.of, p.hashes = p.groups[:0], p.of[:0], p.hashes[:0] }
 
 // keepPath takes that of the record that was last added.
-func (b *builder) keepPath(e *protocol.Escrow) {
+func (b *builder) keepPath(payment protocol.PaymentID, e *protocol.Escrow) {
 	p, i := &b.paths, len(b.entries)-1
-	p.of, b.terms = append(p.of, nil), append(b.terms[:i], e.Terms)
+	p.of, b.payments = append(p.of, nil), append(b.payments[:i], payment)
 	if e.Acceptance == nil {
 		return
+	}
+	if len(e.Acceptance.Path) > 0 && payment == (protocol.PaymentID{}) {
+		b.payments[i] = e.Terms.ID()
 	}
 	p.of[i] = multiproof.Carve(&p.hashes, len(e.Acceptance.Path))
 	copy(p.of[i], e.Acceptance.Path)
@@ -58,18 +61,18 @@ func (b *builder) writeGroups() {
 	p.reset()
 }
 
-func leafOf(t *protocol.Terms) protocol.Hash {
-	return protocol.Verdict{Payment: t.ID(), Execute: true}.Leaf()
+func leafOf(payment protocol.PaymentID) protocol.Hash {
+	return protocol.Verdict{Payment: payment, Execute: true}.Leaf()
 }
 
 // Leaf implements multiproof.Leaves.
-func (b *builder) Leaf(i int) protocol.Hash { return leafOf(&b.terms[b.paths.first+i]) }
+func (b *builder) Leaf(i int) protocol.Hash { return leafOf(b.payments[b.paths.first+i]) }
 
 // Leaf implements multiproof.Leaves.
 func (b *block) Leaf(i int) protocol.Hash {
 	var e protocol.Escrow
 	b.decodeHead(b.paths.first+i, &e)
-	return leafOf(&e.Terms)
+	return leafOf(e.Terms.ID())
 }
 
 // findGroups is for a block that has its entries. Each group begins at the next that is accepted.

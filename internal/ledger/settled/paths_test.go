@@ -12,14 +12,14 @@ func (m *model) addBatch(k, n int) {
 	terms, leaves := make([]protocol.Terms, n), make([]protocol.Hash, n)
 	for i := range terms {
 		terms[i] = protocol.Terms{Mode: protocol.Atomic, Deadline: 5, Details: protocol.KeyOf(fmt.Sprint(m.random.Uint64()))}
-		leaves[i] = leafOf(&terms[i])
+		leaves[i] = leafOf(terms[i].ID())
 	}
 	proofs := protocol.KeyFromSeed([32]byte{}).SignAll("answers", leaves)
 	for _, i := range m.random.Perm(n)[:k] {
 		e := protocol.Escrow{State: protocol.Executed, Cursor: m.through + 1, SettledAt: m.latest, Acceptance: &proofs[i]}
 		e.Slot, e.Terms, e.Certificate = protocol.SlotOf("1", fmt.Sprint(e.Cursor)), terms[i], &protocol.Certificate{Path: proofs[i].Path}
 		e.ID = e.On("L")
-		m.Add(&e)
+		m.Hand([]protocol.PaymentID{{}, e.Terms.ID()}[i%2], &e)
 		m.all = append(m.all, e)
 	}
 }

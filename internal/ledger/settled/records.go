@@ -110,9 +110,12 @@ func (s *Records) SetLedger(name string) { s.open.ledger = name }
 func (s *Records) SetLimits(limits segment.Limits) { s.log.SetLimits(limits) }
 
 // Add appends an escrow, with its certificate. It keeps no reference to either.
-func (s *Records) Add(e *protocol.Escrow) {
+func (s *Records) Add(e *protocol.Escrow) { s.AddOf(protocol.PaymentID{}, e) }
+
+// AddOf is Add for a caller that has the ID of the escrow's terms. That must be right, or zero.
+func (s *Records) AddOf(payment protocol.PaymentID, e *protocol.Escrow) {
 	s.join()
-	s.encode(s.advance(e), e)
+	s.encode(s.advance(e), payment, e)
 }
 
 // advance returns the cursor of the record before.
@@ -128,14 +131,14 @@ func (s *Records) advance(e *protocol.Escrow) (after uint64) {
 }
 
 // encode may run beside the core.
-func (s *Records) encode(after uint64, e *protocol.Escrow) {
+func (s *Records) encode(after uint64, payment protocol.PaymentID, e *protocol.Escrow) {
 	if s.open.full(e.SettledAt) {
 		s.log.Add(s.open.finish())
 	}
 	if len(s.open.entries) == 0 {
 		s.dropCopy(after)
 	}
-	s.open.add(e)
+	s.open.add(payment, e)
 }
 
 func (s *Records) endBlock() {
