@@ -53,3 +53,25 @@ func TestTighterLimitsAreToldAtOnce(t *testing.T) {
 		t.Fatalf("after the change (%v), the wallet believes %+v", err, d.told())
 	}
 }
+
+func TestSharesThatKeepSwingingAreLittleNews(t *testing.T) {
+	d := newDesk(t, vfs.NewMem())
+	for range 30 {
+		d.propose(1, money/2+1, money/4, protocol.OK)
+		if d.told().Share >= 32768 {
+			t.Fatalf("a quarter of the money is taken, and the wallet believes %+v", d.told())
+		}
+		for _, p := range d.proposals {
+			d.forget(p)
+		}
+		d.clock = d.clock.Add(goodNewsEvery)
+		d.show("B")
+	}
+	if len(d.rooms) > 16 {
+		t.Errorf("30 swings took %d messages", len(d.rooms))
+	}
+	d.clock = d.clock.Add(swingEvery)
+	if d.show("B"); d.told().Share != 32768 {
+		t.Errorf("they have ended, and the wallet believes %+v", d.told())
+	}
+}

@@ -166,7 +166,11 @@ func (t *Throttle) Review(now protocol.Instant, behind bool) {
 	flowing := t.Flowing(now)
 	limit, least := t.size/2+gain, t.firstWindow(elapsed)
 	t.demand.miss(min(now.Sub(t.reviewed).Abs(), usualMemory), elapsed, flowing)
-	t.demand.stand(elapsed, limit, float64(t.waiting) > limit/2, t.ended > t.reviewed && t.peak+t.Backlog() >= t.Size() && t.took >= t.target()*2/3)
+	saturated := t.ended > t.reviewed && t.peak+t.Backlog() >= t.Size() && t.took >= t.target()*2/3
+	if t.resized && t.demand.age < usualMemory { // It has come back to all that waited for it, and to a network that is busy with that.
+		t.demand.asked, saturated = t.demand.rate, false
+	}
+	t.demand.stand(elapsed, limit, float64(t.waiting) > limit/2, saturated)
 	t.demand.review(elapsed, t.waiting, limit, flowing && t.took < Target/2 && float64(t.waiting) < t.size)
 	t.demand.learn(elapsed, t.waiting, flowing)
 	t.surging = t.demand.excess > limit/4 && !t.slope.flat()

@@ -13,7 +13,8 @@ import (
 type outlook struct {
 	accounts []*account         // A connector's. It has few.
 	limits   *protocol.Limits   // Nil unless it has sent some on this link.
-	doubted  protocol.Instant   // Until then we ask it first.
+	doubted  protocol.Instant   // Until then we ask it first,
+	firmly   protocol.Instant   // and until then however often it says yes.
 	lateNos  int                // In a row, each soon after we had stopped asking.
 	withheld map[string]penalty // It is not asked to lock early for payments to these ledgers.
 }
@@ -57,6 +58,9 @@ func (o *outlook) forgetRooms() {
 
 const (
 	doubtTime = 10 * time.Second
+	// Each yes takes assurance off that, down to leastDoubt. A busy network would otherwise ask about every payment, just when it has a backlog.
+	assurance  = 100 * time.Millisecond
+	leastDoubt = time.Second
 	// margin is how many times over a payment must fit, since others use the same money.
 	margin = 2
 	// witnesses is how many destinations must lack a connector's consents at once, before none is asked of it.
@@ -144,17 +148,30 @@ func (o *outlook) Fits(ledger string, amount protocol.Amount, prompt bool) bool 
 func (o *outlook) Doubted(now protocol.Instant) bool { return now < o.doubted }
 
 // Doubt has us ask the peer first for a while.
-func (o *outlook) Doubt(now protocol.Instant) { o.doubted = max(o.doubted, now.Add(doubtTime)) }
+func (o *outlook) Doubt(now protocol.Instant) {
+	o.doubted, o.firmly = max(o.doubted, now.Add(doubtTime)), max(o.firmly, now.Add(leastDoubt))
+}
+
+// Agreed notes a yes.
+func (o *outlook) Agreed(now protocol.Instant) {
+	if o.Doubted(now) {
+		o.doubted = max(o.doubted.Add(-assurance), o.firmly)
+	}
+}
 
 // DoubtAfterLateNo is Doubt for twice as long each time, if a connector turns payments away as soon as we stop asking it.
-func (o *outlook) DoubtAfterLateNo(now protocol.Instant) {
+// No yes shortens that, unless this is the first, and its reason is one that passes.
+func (o *outlook) DoubtAfterLateNo(now protocol.Instant, passing bool) {
 	if o.Doubted(now) {
 		return // This one was already on its way.
 	}
 	if now.Sub(o.doubted) > doubtTime {
 		o.lateNos = 0
 	}
-	o.doubted = now.Add(min(doubtTime<<o.lateNos, maxPenalty))
+	if o.Doubt(now); o.lateNos > 0 || !passing {
+		o.doubted = now.Add(min(doubtTime<<o.lateNos, maxPenalty))
+		o.firmly = o.doubted
+	}
 	o.lateNos = min(o.lateNos+1, 10)
 }
 

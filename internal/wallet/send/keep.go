@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/ledgerclient"
+	"example.com/relay/internal/wallet/admission"
 	"example.com/relay/internal/wallet/notes"
 	"example.com/relay/internal/wallet/state"
 	"example.com/relay/protocol"
@@ -45,6 +46,10 @@ func (s *Sender) keepOverdue() {
 	for call := range s.intakes.Due(s.now) {
 		calls = append(calls, call)
 	}
+	again := keepBatchAfter
+	if len(calls) > 0 && s.gate.Load.Pressure() != admission.Calm { // Thousands of orders wait then, and each look at them costs.
+		again = answerTime / 3
+	}
 	for _, call := range calls {
 		var waiting []*payment
 		for i := range call.orders {
@@ -53,7 +58,7 @@ func (s *Sender) keepOverdue() {
 			}
 		}
 		s.vet(waiting, s.keep)
-		s.keepAfter(keepBatchAfter, call) // The ledger may refuse a slot, or a row.
+		s.keepAfter(again, call) // The ledger may refuse a slot, or a row.
 	}
 }
 

@@ -346,6 +346,7 @@ func (s *Sender) answered(p *payment, q question, m *protocol.Answer) {
 	}
 	switch {
 	case m.Refusal == protocol.OK:
+		from.Agreed(s.now)
 		p.failed = p.failed || q.hearsay && !isReceiver && q.listing != from.Listing() // Its own price may be lower.
 	case q.listing != from.Listing() && p.rounds <= 2:
 		// Its new terms crossed our question, so plan again by them. It cannot keep that up.

@@ -101,7 +101,7 @@ func (p *pursuit) calledOff() bool {
 // refusedLate takes a no from a connector that was never asked. It has broken no promise, so it is
 // not penalized, but the attempt is over.
 func (s *Sender) refusedLate(p *payment, connector *market.Peer, why protocol.Refusal) {
-	connector.DoubtAfterLateNo(s.now)
+	connector.DoubtAfterLateNo(s.now, passing(why))
 	if why == protocol.OverLimit {
 		s.doubt(p)
 	}

@@ -53,11 +53,13 @@ func (p *payment) wasFull(connector *market.Peer) bool {
 
 // worthAsking reports whether a connector might have room. Once one has been full, we do not ask those that
 // we know to be far too full as well, or each of a griefer's orders would cost the network dozens of proposals.
+// So would each payment by way of a slow ledger, where all connectors say that they have no room.
 func (s *Sender) worthAsking(p *payment, e *market.Edge, out protocol.Amount) bool {
+	hopeful := len(p.turn.full) == 0 && (len(p.away) == 0 || p.rounds < fewRounds)
 	if len(p.turn.full) < fewRounds {
 		out /= 4 // What it has told us is rounded down, and may be less than this payment's parties can have.
 	}
-	return len(p.turn.full) == 0 || e.Connector.Promising(s.now, p.lane(e.Pair.To), out)
+	return hopeful || e.Connector.Promising(s.now, p.lane(e.Pair.To), out)
 }
 
 // awaitTurn has a payment that has run out of routes wait at a connector, if that may help and we can afford it.

@@ -1,0 +1,47 @@
+package send
+
+import (
+	"testing"
+	"time"
+
+	"example.com/relay/protocol"
+)
+
+func TestARefusalThatItsRoomForetoldPutsNoConnectorInDoubt(t *testing.T) {
+	for why, doubted := range map[protocol.Refusal]bool{protocol.OverLimit: false, protocol.NoLiquidity: false, protocol.PriceTooLow: true} {
+		c := newFarCounter(t)
+		c.order("large", 1000, 10*time.Second)
+		c.answerReads(1<<20, nil)
+		proposals := sent[*protocol.Propose](c)
+		if len(proposals) != 1 {
+			t.Fatalf("a payment beyond half of its share had %d proposals", len(proposals))
+		}
+		c.Round("honest", &protocol.Answer{Tag: proposals[0].Tag, Refusal: why, Room: 512, Share: 512})
+		if got := c.Market.Peer("honest").Doubted(c.now); got != doubted {
+			t.Errorf("after %s, doubted: %v", why, got)
+		}
+	}
+}
+
+func TestYesesShortenADoubtButNotAPenalty(t *testing.T) {
+	c := newFarCounter(t)
+	connector, now := c.Market.Peer("honest"), c.now
+	lasts := func() (d time.Duration) {
+		for range 1000 {
+			connector.Agreed(now)
+		}
+		for ; connector.Doubted(now); now = now.Add(time.Second) {
+			d += time.Second
+		}
+		return d
+	}
+	if connector.Doubt(now); lasts() != time.Second {
+		t.Error("a thousand yeses do not leave a doubt its first second, and only that")
+	}
+	for i, want := range []time.Duration{time.Second, 20 * time.Second, 40 * time.Second} {
+		connector.DoubtAfterLateNo(now, true)
+		if got := lasts(); got != want {
+			t.Errorf("late no %d is remembered for %v, not %v", i, got, want)
+		}
+	}
+}
