@@ -112,6 +112,7 @@ func (t *Throttle) Ended(now protocol.Instant, p Pass, took time.Duration) {
 	took = max(took, 0)
 	t.took += (took - t.took) / time.Duration(1+t.Backlog())
 	t.ended = now
+	t.demand.ended++
 	t.slope.add(p.ahead, took)
 	t.Lasted(now, p, took)
 	switch {
@@ -236,8 +237,8 @@ func (s *slope) add(ahead int, took time.Duration) {
 
 // A demand compares what is offered with what is carried.
 type demand struct {
-	offered, served int  // Since the last review,
-	refusing        bool // and whether any has been refused since.
+	offered, served, ended int  // Since the last review,
+	refusing               bool // and whether any has been refused since.
 
 	rate       float64       // How much has been offered in about the last second.
 	usual      float64       // How much has lately been carried in a second.
@@ -296,7 +297,7 @@ func (d *demand) review(elapsed time.Duration, waiting int, limit float64, openi
 	d.overdue = max(d.overdue-max(late, usual/2), 0)
 	change, most := min(offered-usual-late, limit*2/3), float64(waiting) // One burst is no overload.
 	switch {
-	case d.overloaded && (d.refusing || float64(waiting) > limit/2):
+	case d.overloaded && (d.refusing || float64(waiting) > limit/2 || d.offered > d.ended*3/2): // A window that widens hides it for a while.
 		change, most = max(offered-served, -limit*2/3), 4*limit // Nor does one lull end it.
 	case d.overloaded:
 		change, most = -2*limit*float64(elapsed)/float64(Target), 4*limit
@@ -321,5 +322,5 @@ func (d *demand) learn(elapsed time.Duration, waiting int, flowing bool) {
 		d.age = min(d.age+elapsed, usualMemory)
 		d.usual += (carried - usual) / d.age.Seconds()
 	}
-	d.offered, d.served, d.refusing = 0, 0, false
+	d.offered, d.served, d.ended, d.refusing = 0, 0, 0, false
 }

@@ -18,6 +18,9 @@ type conduct struct {
 	slow    bool             // An answer since the last that was timed seemed late.
 	resting protocol.Instant // It has let a proposal time out, and is passed over until then.
 
+	answered protocol.Instant // When it last answered any question,
+	latest   uint64           // and the highest tag that it has.
+
 	letDown, served senders // Those whose orders it has refused to their cost, and those whose payments it has carried.
 }
 
@@ -45,6 +48,16 @@ func (c *conduct) Lagging() bool { return c.slow || c.lag > leastLag/8 }
 
 // Untimed notes how late an answer was that could not be held against a receiver's. The delay may have been ours.
 func (c *conduct) Untimed(late time.Duration) { c.slow = c.slow || late > leastLag }
+
+// Answered notes an answer to a question that was open.
+func (c *conduct) Answered(now protocol.Instant, tag uint64) {
+	c.answered, c.latest = now, max(c.latest, tag)
+}
+
+// Nearing reports whether it has answered a question since some time, and none that was asked after this one. It is then only behind, or we are.
+func (c *conduct) Nearing(tag uint64, since protocol.Instant) bool {
+	return c.answered > since && c.latest < tag
+}
 
 // TimedOut passes over a peer that has not answered a proposal.
 func (m *Market) TimedOut(p *Peer) {

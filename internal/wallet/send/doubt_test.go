@@ -45,3 +45,20 @@ func TestYesesShortenADoubtButNotAPenalty(t *testing.T) {
 		}
 	}
 }
+
+func TestAConnectorThatIsOnlyBehindIsWaitedFor(t *testing.T) {
+	for answered, waits := range map[int]bool{0: true, 1: false} {
+		c := newFarCounter(t)
+		connector := c.Market.Peer("honest")
+		connector.Doubt(c.now)
+		payments := []*payment{c.order("first", 10, 10*time.Second), c.order("second", 10, 10*time.Second)}
+		c.Step(clock.Add(answerTime*9/10), "honest", &protocol.Answer{Tag: payments[answered].tags[0], Room: 1024, Share: 1024})
+		other := payments[1-answered]
+		if c.At(other.wake.Sub(clock)); connector.Reachable() != waits {
+			t.Fatalf("it has answered question %d, and the other payment is %v", answered, other.stage)
+		}
+		if c.At(2 * answerTime); connector.Reachable() {
+			t.Error("it is still waited for, though it has fallen silent")
+		}
+	}
+}

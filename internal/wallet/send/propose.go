@@ -15,6 +15,8 @@ import (
 
 const (
 	answerTime = 750 * time.Millisecond // Beyond the round trip.
+	// longestQueue is how long a peer may take while it is answering earlier questions.
+	longestQueue = 3 * answerTime
 	// A connector's Room says nothing of how long it will hold money, so a later deadline than this is always proposed.
 	longestUnasked = time.Minute
 
@@ -301,7 +303,7 @@ func (s *Sender) hear(from *market.Peer, m *protocol.Answer) {
 	s.inquiries.hear(from, m.Tag, m.Refusal)
 	if q, ok := s.questions[m.Tag]; ok && q.to == from {
 		delete(s.questions, m.Tag)
-		if !q.stale() {
+		if from.Answered(s.now, m.Tag); !q.stale() {
 			s.answered(q.payment, q, m)
 		}
 	}
@@ -383,7 +385,20 @@ func (s *Sender) foretold(p *payment, q question, why protocol.Refusal) bool {
 	return short && !q.to.Fits(out.Ledger, out.Amount, p.prompt)
 }
 
+// onlyQueued reports whether a proposal's answers are all on their way, behind earlier ones. To give up on such a peer would
+// make every payment to it pause, and then ask again, behind the same queue.
+func (s *Sender) onlyQueued(p *payment) bool {
+	return s.now.Sub(p.proposed).Abs() < longestQueue && s.now.Add(answerTime) < p.giveUp && !slices.ContainsFunc(p.tags, func(tag uint64) bool {
+		q, open := s.questions[tag]
+		return open && !q.to.Nearing(tag, s.now.Add(-answerTime*2/3))
+	})
+}
+
 func (s *Sender) unanswered(p *payment) {
+	if s.onlyQueued(p) {
+		s.after(answerTime/3, p)
+		return
+	}
 	for _, tag := range p.tags {
 		if q, ok := s.questions[tag]; ok {
 			s.market.TimedOut(q.to)
