@@ -198,7 +198,8 @@ func (a *auditor) checkEvents() {
 		if f.Evidence[history.DisksDiscarded] > 0 {
 			a.breaches.add(DiskDiscarded, "after event %d, a torn write was taken for corruption: %s", f.Event, f.Note)
 		}
-		if f.Event < 0 || f.Event >= len(a.Events) || a.Events[f.Event].Do != f.Do {
+		outside := f.Event == history.Outside && len(a.Events) == 0 && (f.Do == "kill" || f.Do == "partition")
+		if !outside && (f.Event < 0 || f.Event >= len(a.Events) || a.Events[f.Event].Do != f.Do) {
 			a.breaches.add(DriverStrayed, "the workload has no event %d that does %s", f.Event, f.Do)
 		}
 	}

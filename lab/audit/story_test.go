@@ -252,6 +252,10 @@ func (s *story) suffer(do string, from, to int, nodes, peers string) {
 	s.events, s.faults = append(s.events, workload.Event{Do: do, Target: f.Nodes, Peers: f.Peers}), append(s.faults, f)
 }
 
+func (s *story) sufferOutside(do, nodes string) {
+	s.faults = append(s.faults, history.Fault{Event: history.Outside, Do: do, Nodes: strings.Fields(nodes), From: at(0), To: at(1000)})
+}
+
 func (s *story) check(err error) {
 	s.t.Helper()
 	if err != nil {

@@ -47,6 +47,7 @@ type Options struct {
 	Net        string       // If set, the folder of a fresh network that is already running.
 	Part       history.Part // The share of that network which this driver plays. Unless it is the whole, the run is not audited.
 	At         time.Time    // If set, time zero.
+	Cuts       []Cut        // What somebody else will do to the machines of that network.
 	Executable string       // The relay program, if not this one.
 	Faults     Faults       // If nil, a workload with events is unusable.
 	Set        []string     // Settings for the nodes, as in local.Options.
@@ -140,6 +141,9 @@ func (r *run) prepare(folder string) (err error) {
 		}
 		if !reflect.DeepEqual(r.network.Spec, r.Network) {
 			return fmt.Errorf("%s was not made from this workload's %s", r.Net, workload.NetworkFile)
+		}
+		if r.injector, err = told(r.Cuts, r.network); err != nil {
+			return err
 		}
 	}
 	r.folder = history.Folder{Path: filepath.Join(r.Out, historyFolder), Gzip: len(r.Rows) > gzipAbove}

@@ -179,7 +179,7 @@ func TestSeveralDriversMakeOneHistory(t *testing.T) {
 	var drivers errgroup.Group
 	for i, out := range outs {
 		drivers.Go(func() error {
-			report, err := Run(t.Context(), smoke, Options{Out: out, Net: n.Dir, Part: history.Part{Number: i + 1, Of: 2}, At: at})
+			report, err := Run(t.Context(), smoke, Options{Out: out, Net: n.Dir, Part: history.Part{Number: i + 1, Of: 2}, At: at, Cuts: []Cut{must(parseCut("kill 1 2 N00"))}})
 			if err == nil && (len(report.Samples) > 0) != (i == 0) {
 				t.Errorf("driver %d took %d samples, and only the first should take any", i+1, len(report.Samples))
 			}
@@ -188,6 +188,10 @@ func TestSeveralDriversMakeOneHistory(t *testing.T) {
 	}
 	if err := drivers.Wait(); err != nil {
 		t.Fatal(err)
+	}
+	faults := must(history.Read[history.Fault](history.Folder{Path: filepath.Join(outs[0], historyFolder)}, history.FaultsFile))
+	if len(faults) != 1 || faults[0].Nodes[0] != "N00" || faults[0].To.Sub(faults[0].From) != time.Second {
+		t.Errorf("the cut was recorded as %+v", faults)
 	}
 	second := httptest.NewServer(http.FileServer(http.Dir(filepath.Join(outs[1], historyFolder))))
 	defer second.Close()
@@ -204,6 +208,7 @@ func TestUnusableInput(t *testing.T) {
 	relay(t, 2, "line 2: mode", "bench", smokeWith(t, workload.PaymentsFile, "atomic", "quick"), "--out", out)
 
 	relay(t, 2, "the time at which all begin", "bench", smoke, "--part", "1/2", "--out", out)
+	relay(t, 2, "the time at which all begin", "bench", smoke, "--cut", "kill 20 25 m01", "--out", out)
 	relay(t, 2, "nor one of the names", "bench", "meridain", "--out", out)
 	relay(t, 2, "at least 1", "bench", "tiny", "--rate", "0", "--out", out)
 

@@ -64,6 +64,11 @@ It writes DIR/history, DIR/report.json and DIR/report.html. The exit status is
 	cmd.Flags().StringVar(&options.Net, "net", "", "drive the fresh network that is running from this `folder`, instead of starting one")
 	cmd.Flags().Func("part", "with --net, be only this `share` of the drivers, such as 2/4, and leave the audit for later", options.Part.Set)
 	cmd.Flags().TimeVar(&options.At, "at", time.Time{}, []string{time.RFC3339}, "with --net, begin at this `time`, such as 2030-01-02T15:04:05Z")
+	cmd.Flags().Func("cut", `with --at, record a `+"`fault`"+` that you will make, such as "kill 20 25 m01" or "partition 95 103 m01 m04"`, func(text string) error {
+		cut, err := parseCut(text)
+		options.Cuts = append(options.Cuts, cut)
+		return err
+	})
 	cmd.Flags().StringArrayVar(&options.Set, "set", nil, "change a `setting` on each node that has it, such as connector.limits.off=true")
 	cmd.Flags().BoolVar(&options.Plain, "plain", false, "send each order and each answer in a request of its own, and none in batches")
 	cmd.Flags().BoolVar(&options.ByID, "by-id", false, "ask for no tickets, and accept each offer by its ID")

@@ -23,9 +23,9 @@ const (
 
 func (r *run) checkPart() error {
 	switch {
-	case r.Part.Whole() && r.At.IsZero():
+	case r.Part.Whole() && r.At.IsZero() && r.Cuts == nil:
 	case r.Net == "" || r.At.IsZero():
-		return errors.New("a driver of one part needs a network that is running, and the time at which all begin")
+		return errors.New("parts and cuts need a network that is running, and the time at which all begin")
 	case time.Until(r.At) < 0:
 		return fmt.Errorf("the time to begin, %s, has passed", r.At.Format(time.RFC3339))
 	}

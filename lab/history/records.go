@@ -142,7 +142,7 @@ type Replica struct {
 
 // A Fault is a line of FaultsFile: one of the workload's events, as it took effect.
 type Fault struct {
-	Event int              `json:"event"` // Its place in events.json, from 0.
+	Event int              `json:"event"` // Its place in events.json, from 0, or else Outside.
 	Do    string           `json:"do"`
 	Nodes []string         `json:"nodes"`           // Its targets, resolved. If they misbehave, they are dishonest meanwhile.
 	Peers []string         `json:"peers,omitempty"` // Resolved, if the event names any.
@@ -152,6 +152,9 @@ type Fault struct {
 	Evidence map[string]int64 `json:"evidence,omitempty"`
 	Note     string           `json:"note,omitempty"`
 }
+
+// Outside is the Event of a power cut or a partition that the driver was told of, and did not make.
+const Outside = -1
 
 // DisksDiscarded is the Evidence of nodes that set their data aside as corrupt after a mere power cut.
 const DisksDiscarded = "disks_discarded"
