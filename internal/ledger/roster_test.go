@@ -368,6 +368,24 @@ func TestAnOldDisksRosterIsNotBelieved(t *testing.T) {
 	}
 }
 
+// The other follower answers, but is far behind. A demotion would wait for it, and keep out the one that could end the stall.
+func TestALeaderWhoseCommitsHaveStalledDemotesNobody(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 0).up()
+	leader, slow := c.leader(), c.follower()
+	cut := c.without(leader, slow)[0]
+	slow.line = 2000
+	for range 500 {
+		c.pay(1)
+	}
+	c.sever(cut)
+	confirmed := false
+	c.member("wallet").do(&protocol.Transfer{Slot: slot("1", 1), Payee: "carol", Amount: 1}, func(*protocol.Reply) { confirmed = true })
+	c.pass(demotion)
+	c.heal(cut)
+	c.await("the transfer", 3*time.Second, func() bool { return confirmed })
+}
+
 func TestADemotionThatIsNotCommittedSparesNoAnswer(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 0).up()

@@ -93,6 +93,7 @@ type Group struct {
 	block      superblock.Block // As it will be after the next sync.
 	blockDirty bool
 	view       roster.View
+	flow       flowing
 	overruled  bool // The operator has vouched for a disk that only demoted replicas can make a majority with.
 
 	survey       *survey // Nil once the restart rule is satisfied.

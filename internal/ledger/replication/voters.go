@@ -121,10 +121,19 @@ func (g *Group) outdate(record raftlog.Position) {
 	}
 }
 
+// flowing is when a leader last found that it had committed more, or had nothing to commit.
+type flowing struct {
+	commit uint64
+	tick   int
+}
+
 // tickRoster calls the roll, and proposes one change at a time.
 func (g *Group) tickRoster() {
 	if !g.Leading() || g.waking != nil {
 		return
+	}
+	if g.commit != g.flow.commit || g.commit == g.Log.End().Index {
+		g.flow = flowing{g.commit, g.ticks}
 	}
 	present := func(p *peer) bool { return g.ticks-p.answerTick < rollTicks+2*surveyTicks }
 	for _, p := range g.peers {
@@ -145,7 +154,7 @@ func (g *Group) tickRoster() {
 	}
 	voting := g.backed(func(p *peer) bool { return present(p) && g.view.Counts(p.id) })
 	g.overruled = g.overruled && !voting
-	if g.deaf() {
+	if g.deaf() || g.ticks-g.flow.tick >= rollTicks {
 		return // A demotion could not be committed, and would still keep out the replica that comes back.
 	}
 	for _, p := range g.peers {
