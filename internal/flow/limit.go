@@ -38,6 +38,12 @@ func (l *Limit) Charge(now protocol.Instant, name string, tokens int) time.Durat
 	return l.wait(b, 0)
 }
 
+// Refund gives a name back some tokens.
+func (l *Limit) Refund(now protocol.Instant, name string, tokens int) {
+	b := l.bucket(now, name)
+	b.tokens = min(b.tokens+float64(tokens), float64(l.Burst))
+}
+
 // Wait is how long it will be until a name has some tokens. With none, it is zero unless the name is in debt.
 func (l *Limit) Wait(now protocol.Instant, name string, tokens int) time.Duration {
 	return l.wait(l.bucket(now, name), tokens)

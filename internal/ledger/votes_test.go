@@ -171,6 +171,39 @@ func TestACarrierThatKeepsItsLeavesCostsOnlyAQuestion(t *testing.T) {
 	}
 }
 
+func TestQuestionsAboutSlowVotesAreFewUnlessTheyHelp(t *testing.T) {
+	t.Parallel()
+	const escrows = 1000
+	p := newPoll(t)
+	notary := p.member(p.nameOf(1))
+	p.pass(time.Second)
+	var ids []protocol.PaymentID
+	for i := range escrows {
+		e := escrow(protocol.Atomic, slot("1", i), "carol", p.now.Add(time.Minute))
+		p.member("wallet").ok(e)
+		ids = append(ids, e.Terms.ID())
+	}
+	asked := func() (terms []protocol.Terms) {
+		for _, m := range heard[*protocol.Ask](notary) {
+			terms = append(terms, m.Payments...)
+		}
+		return terms
+	}
+	p.vote(func(m *protocol.Votes) { m.Payments = ids }, 0, 1, 2)
+	if p.pass(time.Second); len(asked()) == 0 || len(asked()) > escrows/3 {
+		t.Fatalf("%d questions have gone unanswered", len(asked()))
+	}
+	for answered, limit := 0, p.now.Add(2*time.Second); answered < escrows; p.pass(20 * ms) {
+		for _, terms := range asked()[answered:] {
+			p.from(1, ours.decide(true, terms))
+			answered++
+		}
+		if p.now > limit {
+			t.Fatalf("only %d were asked about, though each answer brought a verdict", answered)
+		}
+	}
+}
+
 func TestALeaderKeepsNoPaddedLeaf(t *testing.T) {
 	p := newPoll(t)
 	p.member("wallet").ok(p.payment)

@@ -1,7 +1,6 @@
 package notary
 
 import (
-	"slices"
 	"time"
 
 	"example.com/relay/protocol"
@@ -11,7 +10,7 @@ import (
 // time. They cannot tell by themselves: to them a full committee looks like a slow
 // ledger or a long way, for which holding back would only lose payments.
 const (
-	// A seat is behind if it owes more than maxOwed verdicts, and more than it reaches in owedTime.
+	// It is behind if its seats owe more than maxOwed verdicts, and more than they reach in owedTime.
 	maxOwed  = 4096
 	owedTime = 400 * time.Millisecond
 	// behindFor keeps the word in force while wallets are the ones holding the backlog.
@@ -36,13 +35,13 @@ func (s *seat) busy() bool { return s.answers.perSecond+float64(s.answers.since)
 
 func (n *Notary) weighBacklog() {
 	was := n.behindUntil != 0
+	owed, rate := 0, 0.0
 	for _, s := range n.seats {
 		s.answers.measure()
 		s.executions.measure()
+		owed, rate = owed+s.observer.Owed(), rate+s.executions.perSecond
 	}
-	if slices.ContainsFunc(n.seats, func(s *seat) bool {
-		return s.observer.Owed() > max(maxOwed, int(s.executions.perSecond*owedTime.Seconds()))
-	}) {
+	if owed > max(maxOwed, int(rate*owedTime.Seconds())) {
 		n.behindUntil = n.clock.Add(behindFor)
 	} else if n.behindUntil <= n.clock {
 		n.behindUntil = 0

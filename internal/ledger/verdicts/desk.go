@@ -94,6 +94,7 @@ func (d *Desk) Verdicts(now protocol.Instant, from *config.Member, m *protocol.V
 		d.checker.Forged(now, from.Name, proofs.SealForgery)
 	case protocol.OK:
 		d.asker.Foremost(from.Name)
+		d.tally.Answered(now, m)
 		d.take(from, m)
 	}
 }

@@ -23,8 +23,11 @@ const (
 	// Once members have spoken of a payment, its certificate is overdue after a time between these.
 	leastWait = 100 * time.Millisecond
 	mostWait  = 400 * time.Millisecond
-	// life is how long what was said of a payment is kept. A question has gone out by then, if it was true.
+	// life is how long what was said of a payment is kept. A question has gone out by then, if it was true, unless that still waits its turn.
 	life = 2 * time.Second
+	// Every member answers a question with a whole certificate. If votes are overdue only because the members are behind, that keeps them behind.
+	// So a question that brings a verdict is free, and the rest go at this rate.
+	vainRate, vainBurst = 50, 256
 )
 
 // A Tally is one leader's.
@@ -38,6 +41,7 @@ type Tally struct {
 	called  hearing                       // Of the last payment whose roll was taken.
 	timers  node.Timers[*payment]
 	timeout flow.Timeout
+	vain    flow.Limit // Of questions.
 }
 
 // A payment is how far the verdict of a held one has come. It is kept in its first escrow's marks.
@@ -45,6 +49,7 @@ type payment struct {
 	id      protocol.PaymentID
 	held    *book.Held // Nil once it has settled.
 	touched bool
+	charged bool // For a question.
 	hearing
 	burden
 }
@@ -85,6 +90,11 @@ func (p *payment) lacksOnlyLeaf() bool {
 	return !p.served && p.heard() && !slices.ContainsFunc(p.fast, func(v fastVote) bool { return v.ballot == nil })
 }
 
+// wantsAsking needs more than one member's word, or that could have the ledger ask about all that it holds.
+func (p *payment) wantsAsking() bool {
+	return bits.OnesCount64(p.unasked) > p.committee.F() && !p.queued()
+}
+
 // An offer is a leaf, and the root that it is said to lead to.
 type offer struct {
 	protocol.Leaf
@@ -117,7 +127,20 @@ type News struct {
 
 // New returns an empty tally. Awaiting is the book's.
 func New(awaiting func(protocol.PaymentID) *book.Held, checker *proofs.Checker) *Tally {
-	return &Tally{awaiting: awaiting, checker: checker, made: map[origin]*protocol.Verdicts{}, timeout: flow.Timeout{Least: leastWait, Most: mostWait}}
+	return &Tally{
+		awaiting: awaiting, checker: checker, made: map[origin]*protocol.Verdicts{},
+		timeout: flow.Timeout{Least: leastWait, Most: mostWait}, vain: flow.Limit{PerSecond: vainRate, Burst: vainBurst},
+	}
+}
+
+// Answered takes some whole certificates, for verdicts that the votes had not brought.
+func (t *Tally) Answered(now protocol.Instant, m *protocol.Verdicts) {
+	for _, leaf := range m.Leaves {
+		if p := t.awaited(leaf.Payment, m.Seal.Committee); p != nil && p.charged {
+			p.charged = false
+			t.vain.Refund(now, "", 1)
+		}
+	}
 }
 
 // Strain says how long the process has lately had to wait for a CPU.
@@ -216,16 +239,15 @@ func (t *Tally) Ready(now protocol.Instant) (news News) {
 		if !p.heard() {
 			continue
 		}
-		// One member's word is not enough, or it could have the ledger ask about all that it holds.
-		if bits.OnesCount64(p.unasked) > p.committee.F() && !p.queued() {
-			p.unasked, news.Overdue = 0, append(news.Overdue, p.id)
+		if p.wantsAsking() && t.vain.Allow(now, "", 1) {
+			p.unasked, p.charged, news.Overdue = 0, true, append(news.Overdue, p.id)
 		}
 		if now.Sub(p.began) >= rollTime {
 			if roll := t.roll(p, now); roll != nil {
 				news.Rolls = append(news.Rolls, roll)
 			}
 		}
-		if now.Sub(p.began) >= life {
+		if now.Sub(p.began) >= life && !p.wantsAsking() {
 			p.hearing = hearing{}
 		} else {
 			t.timers.Add(now.Add(t.timeout.Value()), p)

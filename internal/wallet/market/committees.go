@@ -167,6 +167,9 @@ func (m *Market) AwaitsQuorum() bool {
 	return false
 }
 
+// NotaryNews is when a link to a notary was last made or lost.
+func (m *Market) NotaryNews() protocol.Instant { return m.notaryNews }
+
 // LacksCommittee reports whether a first committee is still to be founded ahead.
 func (m *Market) LacksCommittee() bool {
 	return m.config.Wallet.FoundAhead && m.surveyed && !m.provided && len(m.charters) == 0

@@ -1,6 +1,7 @@
 package receive
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -18,6 +19,22 @@ func TestTermsThatAreOfferedAgainAreKeptOutOfTheFastBatches(t *testing.T) {
 			t.Errorf("it sends %+v", submits)
 		}
 		c.Show(settled(first, protocol.Refunded))
+	}
+}
+
+func TestManyOverdueAnswersAreNotAllRepeatedSoon(t *testing.T) {
+	const answers = 400
+	c := accepting(t)
+	for i := range answers {
+		e, _ := incoming(fmt.Sprint("sender", i), i)
+		c.Show(e)
+	}
+	c.At(100 * time.Millisecond)
+	if c.At(time.Second); len(submitted(c)) == 0 || len(submitted(c)) > answers/2 {
+		t.Errorf("%d are repeated after a second", len(submitted(c)))
+	}
+	if c.At(submitAtLeast + time.Second); len(submitted(c)) < answers/2 {
+		t.Errorf("only %d are in the end", len(submitted(c)))
 	}
 }
 

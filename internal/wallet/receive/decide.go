@@ -20,8 +20,9 @@ import (
 const (
 	// An answer is repeated after twice as long as escrows have lately taken to settle, within these. Every member
 	// answers a repeat with whole certificates for every ledger, so one that is only early makes a slow committee slower.
-	submitAgain  = 500 * time.Millisecond
-	submitLatest = 2 * time.Second
+	submitAgain   = 500 * time.Millisecond
+	submitLatest  = 2 * time.Second
+	submitAtLeast = 4 * time.Second // However many are overdue.
 	// Near the deadline the first few repeats come sooner, but no sooner than submitSoonest.
 	lastChances   = 2
 	submitSoonest = 100 * time.Millisecond
@@ -33,12 +34,13 @@ const (
 
 // submitting is how far an offer's answer has got.
 type submitting struct {
-	answered  protocol.Instant
-	submits   int
-	reported  bool                // Its sender has been told that it is here.
-	overdue   bool                // Its verdict is.
-	committee *protocol.Committee // For a rescue.
-	unsent    []*answers.Call     // See WhenSent.
+	answered     protocol.Instant
+	submits      int
+	sent, latest protocol.Instant    // When it was last submitted, and is pressing again.
+	reported     bool                // Its sender has been told that it is here.
+	overdue      bool                // Its verdict is.
+	committee    *protocol.Committee // For a rescue.
+	unsent       []*answers.Call     // See WhenSent.
 }
 
 // answering is what all offers share of that.
@@ -160,20 +162,30 @@ func (r *Receiver) submitInTurn(o *offer) {
 
 // submit puts the receiver's answer in the next batch for its committee.
 func (r *Receiver) submit(o *offer) {
-	wait := submitAgain << 2
+	wait, longest := submitAgain<<2, submitAtLeast
 	if o.submits > 0 || r.submits.TakeRation(o.terms().Committee, o.origin(), o.sender()) {
 		m := o.response(o.answer == accepted, r.home.Ledger.ID)
 		r.submits.Add(r.now, &m, o.repeat || o.submits > 0 || o.rescue.Load() == rescued)
-		// Notaries that are behind must not be buried in repeats.
-		wait = min(max(submitAgain, r.answering.settling.Value())<<min(o.submits, 3), submitAgain<<3)
 		if left := o.terms().Deadline.Sub(r.now); o.submits < lastChances && left > 2*submitSoonest {
-			wait = min(wait, left/2) // A link may have ended with it, and a repeat must still be in time.
+			longest = min(longest, left/2) // A link may have ended with it, and a repeat must still be in time.
 		}
-		o.submits++
+		wait = max(submitAgain, r.answering.settling.Value()) << min(o.submits, 3)
+		o.submits, o.sent, o.latest = o.submits+1, r.now, r.now.Add(longest)
 	}
 	if o.stage == answered {
-		r.remindAfter(wait, o)
+		r.remindToSubmit(o, wait)
 	}
+}
+
+// remindToSubmit has repeats that are in no hurry fall due together, so that they share a batch.
+func (r *Receiver) remindToSubmit(o *offer, wait time.Duration) {
+	if o.latest > r.now {
+		wait = min(wait, o.latest.Sub(r.now))
+	}
+	if wait >= submitAgain {
+		wait += (submitSoonest - r.now.Add(wait).Sub(0)%submitSoonest) % submitSoonest
+	}
+	r.remindAfter(wait, o)
 }
 
 func (o *offer) response(accept bool, home string) protocol.Response {
@@ -195,6 +207,10 @@ func (r *Receiver) submitAgain(o *offer) {
 	if !o.overdue && r.now.Sub(o.answered) > verdictTime+r.home.Ledger.Bounds().Worst() {
 		o.overdue = true
 		r.origins.of(o.origin()).countOverdue(o, 1)
+	}
+	if r.now.Sub(o.sent).Abs() < submitAtLeast && !r.submits.MayRepeat(r.now, o.sent, r.now >= o.latest) {
+		r.remindToSubmit(o, submitAgain)
+		return
 	}
 	r.submit(o)
 }

@@ -23,6 +23,10 @@ const (
 	// The first usualSize bytes of an answer count for less. Ordinary answers reach that limit only at a rate for which a notary needs several threads, and then it reads 64 MB a second.
 	usualSize, usualDiscount = 1536, 7
 
+	// A link loses nothing until it ends, so as a rule an answer that is overdue is only waiting for members that are behind.
+	// Repeats would keep them so. Those that can wait go at this rate.
+	repeatRate, repeatBurst = 16, 128
+
 	// Members take turns of carrierTurn at being the carrier, since one member's share of the log would
 	// not hold every seal. All wallets name the same one, so that the seals go in few entries.
 	carrierTurn = 250 * time.Millisecond
@@ -35,6 +39,7 @@ type Desk struct {
 	market *market.Market
 
 	answers, bytes flow.Limit
+	repeats        flow.Limit
 	batches        batches
 	rations        rations
 }
@@ -44,6 +49,7 @@ func New(c *config.Node, out *node.Outbox, m *market.Market) *Desk {
 	return &Desk{
 		config: c, out: out, market: m,
 		answers: flow.Limit{PerSecond: Rate, Burst: Burst}, bytes: flow.Limit{PerSecond: Bytes, Burst: BytesBurst},
+		repeats: flow.Limit{PerSecond: repeatRate, Burst: repeatBurst},
 	}
 }
 
@@ -62,6 +68,11 @@ func (d *Desk) Add(now protocol.Instant, answer *protocol.Response, repeat bool)
 	}
 	d.Charge(now, 1, max(size/usualDiscount, size-usualSize+usualSize/usualDiscount))
 	d.batches.add(now, answer, repeat)
+}
+
+// MayRepeat reports whether an answer that was last sent at some time may go again.
+func (d *Desk) MayRepeat(now, sent protocol.Instant, pressing bool) bool {
+	return d.market.NotaryNews() >= sent || d.repeats.Allow(now, "", 1) || pressing && !d.market.NotariesBehind()
 }
 
 // Charge counts some answers against the notaries' limits.
