@@ -11,11 +11,12 @@ import (
 // An outlook is what we know of whether a peer would agree to a payment that it was not asked about.
 // A no that comes after money was locked costs a bar, a verdict and a refund, so we want to be fairly sure.
 type outlook struct {
-	accounts []*account         // A connector's. It has few.
-	limits   *protocol.Limits   // Nil unless it has sent some on this link.
-	doubted  protocol.Instant   // Until then we ask it first,
-	firmly   protocol.Instant   // and until then however often it says yes.
-	lateNos  int                // In a row, each soon after we had stopped asking.
+	accounts []*account       // A connector's. It has few.
+	limits   *protocol.Limits // Nil unless it has sent some on this link.
+	doubted  protocol.Instant // Until then we ask it first,
+	firmly   protocol.Instant // and until then however often it says yes.
+	lateNos  int              // In a row, each soon after we had stopped asking.
+	rests    []rest
 	withheld map[string]penalty // It is not asked to lock early for payments to these ledgers.
 }
 
@@ -173,6 +174,34 @@ func (o *outlook) DoubtAfterLateNo(now protocol.Instant, passing bool) {
 		o.firmly = o.doubted
 	}
 	o.lateNos = min(o.lateNos+1, 10)
+}
+
+// A Service is payments of one mode between two ledgers. A wallet's only one is the zero Service.
+type Service struct {
+	From, To string
+	Mode     protocol.Mode
+}
+
+// A rest is a peer's word that it cannot give one just now.
+type rest struct {
+	Service
+	said protocol.Instant
+}
+
+// respite is how long that spares it the same question from our other payments.
+const respite = 250 * time.Millisecond
+
+func (r rest) over(now protocol.Instant) bool { return now.Sub(r.said).Abs() >= respite }
+
+// Rest takes such a word.
+func (o *outlook) Rest(now protocol.Instant, from Service) {
+	o.rests = slices.DeleteFunc(o.rests, func(r rest) bool { return r.over(now) || r.Service == from })
+	o.rests = append(o.rests, rest{from, now})
+}
+
+// Resting reports whether one is in force.
+func (o *outlook) Resting(now protocol.Instant, from Service) bool {
+	return slices.ContainsFunc(o.rests, func(r rest) bool { return !r.over(now) && r.Service == from })
 }
 
 // Consents reports whether a connector may be asked to lock early, which makes the payment wait for its consent.

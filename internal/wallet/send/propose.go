@@ -240,10 +240,20 @@ func (s *Sender) choose(p *payment) (*market.Plan, failure) {
 		return nil, failure{Refusal: protocol.UnknownLedger} // It has left since the order was priced.
 	} else if !receiver.Reachable() {
 		return nil, failure{protocol.Unavailable, receiver.Name}
+	} else if receiver.Resting(s.now, market.Service{}) {
+		return nil, failure{protocol.LedgerSlow, receiver.Name}
 	}
-	possible := func(e *market.Edge, out protocol.Amount) bool {
+	untried := func(e *market.Edge, out protocol.Amount) bool {
 		return e.Connector.Reachable() && !slices.Contains(p.refused, e.Connector) && !slices.Contains(p.away, e.Connector) &&
 			s.worthAsking(p, e, out)
+	}
+	var resting *market.Peer
+	possible := func(e *market.Edge, out protocol.Amount) bool {
+		if e.Connector.Resting(s.now, market.Service{From: e.Pair.From, To: e.Pair.To, Mode: p.Mode}) {
+			resting = e.Connector
+			return false
+		}
+		return untried(e, out)
 	}
 	reliable := func(e *market.Edge, out protocol.Amount) bool {
 		_, suspect := p.suspects[e.Connector]
@@ -259,6 +269,9 @@ func (s *Sender) choose(p *payment) (*market.Plan, failure) {
 		if plan := s.market.Search(o, p.Mode, p.Deadline, usable); plan != nil && p.rounds < maxRounds {
 			return s.runnable(p, o, plan, usable)
 		}
+	}
+	if resting != nil && p.rounds < maxRounds && s.market.Search(o, p.Mode, p.Deadline, untried) != nil {
+		return nil, failure{protocol.LedgerSlow, resting.Name}
 	}
 	s.unquote(p, possible)
 	if p.Failure.Refusal == protocol.OK {
@@ -334,6 +347,11 @@ func (s *Sender) answered(p *payment, q question, m *protocol.Answer) {
 		s.noteStanding(p, m)
 	} else {
 		s.timeAnswer(p, from)
+	}
+	if m.Refusal == protocol.LedgerSlow && isReceiver {
+		from.Rest(s.now, market.Service{})
+	} else if m.Refusal == protocol.LedgerSlow {
+		from.Rest(s.now, market.Service{From: p.Hops[q.hop].Ledger, To: p.Hops[q.hop+1].Ledger, Mode: p.Mode})
 	}
 	suspect := p.suspect(q.hop, m.Refusal)
 	if !isReceiver && !passing(m.Refusal) && suspect == nil {

@@ -84,6 +84,29 @@ func TestAnOrderOutlastsAPassingCondition(t *testing.T) {
 	}
 }
 
+func TestAPartyThatFindsALedgerSlowIsSparedTheNextQuestions(t *testing.T) {
+	for _, party := range []string{"B/wallet", "honest"} {
+		c := newCounter(t)
+		c.Market.Peer("B/wallet").Doubt(clock.Add(time.Hour)) // So that it is asked.
+		asked := 0
+		for i := range 10 {
+			c.pay("A:0", fmt.Sprint(i), "B:0")
+			for range 3 {
+				c.play(time.Millisecond, func(to string, _ time.Duration) protocol.Refusal {
+					if to != party {
+						return protocol.OK
+					}
+					asked++
+					return protocol.LedgerSlow
+				})
+			}
+		}
+		if asked != 1 || len(c.payments) != 10 {
+			t.Errorf("%s was asked %d times, and %d payments wait", party, asked, len(c.payments))
+		}
+	}
+}
+
 func TestAnOrderWaitsForAPlaceWhileItsDeadlineAllows(t *testing.T) {
 	c := newCounter(t)
 	c.pay("A:0", "k", "B:0")
