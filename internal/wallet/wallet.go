@@ -170,7 +170,7 @@ func (w *Wallet) Ready(now protocol.Instant) node.Effects {
 		w.receiver.Sweep()
 	}
 	w.out.WakeAt(coarse(w.receiver.Ready()))
-	w.receiver.Serving(w.Serving())
+	w.receiver.Serving(w.TakesAnswers())
 	w.keepMarks()
 	w.rows.Ready()
 	w.sender.Serving(w.Serving())
@@ -239,8 +239,11 @@ func (w *Wallet) Cursor() uint64 { return min(w.cursor, w.home.BeforeHolds()) }
 func (w *Wallet) Furthest() uint64 { return w.furthest }
 
 // Serving reports whether the wallet has caught up enough to answer customers.
-func (w *Wallet) Serving() bool {
-	return w.rebuilt && w.rows.Serving() && w.receiver.Recalled() && !w.stopping && w.market.Surveyed()
+func (w *Wallet) Serving() bool { return w.TakesAnswers() && w.market.Surveyed() }
+
+// TakesAnswers reports whether it has caught up enough to take answers to offers. Those have deadlines, and need nobody's prices.
+func (w *Wallet) TakesAnswers() bool {
+	return w.rebuilt && w.rows.Serving() && w.receiver.Recalled() && !w.stopping
 }
 
 // Quiesce stops taking customers' calls, and reports whether every payment under way has ended.

@@ -38,11 +38,13 @@ func (w *world) walletFor(address string) *machine {
 }
 
 // call runs something in a wallet's turn, as its API would, trying until the wallet is serving.
-func (m *machine) call(do func(*process, *wallet.Wallet)) {
+func (m *machine) call(do func(*process, *wallet.Wallet)) { m.callIf((*wallet.Wallet).Serving, do) }
+
+func (m *machine) callIf(ready func(*wallet.Wallet) bool, do func(*process, *wallet.Wallet)) {
 	p, done := m.active().process, false
 	if p != nil {
 		p.post(wallet.Call(func(core *wallet.Wallet) {
-			done = core.Serving()
+			done = ready(core)
 			if done {
 				do(p, core)
 			}
@@ -55,7 +57,7 @@ func (m *machine) call(do func(*process, *wallet.Wallet)) {
 		case p != nil && p.alive() && p.inbox.Len("") > 0:
 			m.after(100*ms, check)
 		default:
-			m.call(do)
+			m.callIf(ready, do)
 		}
 	}
 	m.after(100*ms, check)
@@ -197,7 +199,7 @@ func (w *world) offered(o *order, offer client.Payment, ticket string) {
 		return
 	}
 	w.after(max(wait, 0), func() {
-		w.walletFor(o.Receiver).call(func(_ *process, core *wallet.Wallet) {
+		w.walletFor(o.Receiver).callIf((*wallet.Wallet).TakesAnswers, func(_ *process, core *wallet.Wallet) {
 			core.Redeem(id, o.Receiver, ticket)
 			refusal := core.Decide(id, o.Receiver, o.action.Signs())
 			w.say("%s does %s on %s: %v", o.Receiver, o.action, o.Key, refusal)

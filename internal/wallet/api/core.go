@@ -31,9 +31,13 @@ type core struct {
 
 // ask runs f in the core's turn, if the wallet is serving, and waits for its answer.
 func ask[T any](ctx context.Context, c core, f func(*wallet.Wallet, wallet.Answer[T])) (T, error) {
+	return askIf(ctx, c, (*wallet.Wallet).Serving, f)
+}
+
+func askIf[T any](ctx context.Context, c core, ready func(*wallet.Wallet) bool, f func(*wallet.Wallet, wallet.Answer[T])) (T, error) {
 	return askAnyway(ctx, c, func(w *wallet.Wallet, done wallet.Answer[T]) {
 		w.AfterReload(func() {
-			if w.Serving() && ctx.Err() == nil {
+			if ready(w) && ctx.Err() == nil {
 				f(w, done)
 			} else {
 				done(*new(T), wallet.Refuse(protocol.Unavailable, "the wallet is catching up with its ledger, or stopping"))
