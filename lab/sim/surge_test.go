@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -21,7 +22,9 @@ type rush struct{ *world }
 type traffic struct {
 	from, to  string
 	perSecond int
-	sender    string // Empty for any of the crowd.
+	sender    string          // Empty for any of the crowd.
+	receiver  func() int      // Nil for any of the usual customers.
+	action    workload.Action // Theirs, if it is not to accept.
 
 	ordered, notTaken, paid, prompt int
 }
@@ -31,8 +34,11 @@ func (f *traffic) String() string {
 }
 
 func newRush(t *testing.T, perByte time.Duration, slowNodes ...string) *rush {
+	return newRushOn(t, meteredSpec(), perByte, slowNodes...)
+}
+
+func newRushOn(t *testing.T, s *spec, perByte time.Duration, slowNodes ...string) *rush {
 	r := &rush{world: newWorld(rand.New(rand.NewPCG(1, 0)), nil)}
-	s := meteredSpec()
 	s.crowd, s.powered, s.pace = 5000, false, 5*ms
 	r.unwatched = true
 	r.open(s)
@@ -58,12 +64,15 @@ func (r *rush) batch(f *traffic, size int) {
 	var orders []client.Order
 	for range size {
 		key := fmt.Sprint("p", len(r.orders))
-		o := &order{action: workload.Accept, dust: true, Order: client.Order{
+		o := &order{action: cmp.Or(f.action, workload.Accept), dust: true, Order: client.Order{
 			Key: key, Memo: key, Sender: f.sender, Receiver: fmt.Sprintf("%s:%d", f.to, r.rand.IntN(customers)),
 			Amount: 10, MaxCost: 100, Mode: client.Atomic, Deadline: r.now.Add(10 * time.Second).Time(),
 		}}
 		if o.Sender == "" {
 			o.Sender = fmt.Sprintf("%s:%d", f.from, customers+r.rand.IntN(r.spec.crowd))
+		}
+		if f.receiver != nil {
+			o.Receiver = fmt.Sprintf("%s:%d", f.to, f.receiver())
 		}
 		o.asked, orders = []client.Order{o.Order}, append(orders, o.Order)
 		r.orders, r.byKey[key], r.bySlot[protocol.KeyOf(key)] = append(r.orders, o), o, o

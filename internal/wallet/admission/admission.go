@@ -3,6 +3,7 @@
 package admission
 
 import (
+	"cmp"
 	"time"
 
 	"example.com/relay/internal/flow"
@@ -32,12 +33,16 @@ type Gate[P any] struct {
 	untried  bool             // No payment has arrived since we did.
 
 	accounts             map[string]*Account[P] // Those that have payments open.
+	nobody               Account[P]             // Stands for any other. It never changes.
 	open, bulk, starting int
 
-	movers   int                   // The accounts that have any moving.
-	turns    []*Account[P]         // Those that may have a payment to let in.
-	suspects line[P]               // The payments that may be part of a siege.
-	through  flow.Ring[entrant[P]] // Those lately let in, in that order.
+	movers       int                   // The accounts that have any moving.
+	turns        []*Account[P]         // Those that may have a payment to let in.
+	suspects     line[P]               // The payments that may be part of a siege.
+	favoured     flow.Room             // The prompt ones in the second backlog, by destination.
+	favourites   line[P]               // Those of them that wait for the window.
+	favouredLast bool                  // One of them was the last to be let in.
+	through      flow.Ring[entrant[P]] // Those lately let in, in that order.
 }
 
 // New returns a gate that is open.
@@ -74,6 +79,7 @@ type Place[P any] struct {
 	starting bool // Its ledger has yet to save it.
 	moving   bool // It is in the window.
 
+	favouredTo    string   // Its name in Gate.favoured, or empty.
 	line          *line[P] // Nil unless it waits.
 	before, after *Place[P]
 	joined        protocol.Instant
@@ -125,15 +131,8 @@ const (
 
 // Admit reports whether an account may order another payment, which may be a suspect. So many others to its ledger are held up.
 func (g *Gate[P]) Admit(sender string, suspect bool, heldUp int) bool {
-	a := g.accounts[sender]
-	if a == nil {
-		a = new(Account[P])
-	}
-	fits := func(own, all, size int) bool { return own < (size-all+own)/2 }
-	switch {
-	case !fits(a.open, g.open, MaxOpen), !fits(a.starting, g.starting, MaxStarting), a.starting >= AccountStarting:
-		return false
-	case a.open >= FewPayments && !fits(a.open-FewPayments, g.bulk, MaxBulk):
+	a := g.account(sender)
+	if !g.fits(a) {
 		return false
 	}
 	ahead := len(g.turns)*(1+a.line.len) + heldUp
@@ -150,9 +149,21 @@ func (g *Gate[P]) Admit(sender string, suspect bool, heldUp int) bool {
 	return false
 }
 
+// account returns a sender's, or an empty one.
+func (g *Gate[P]) account(sender string) *Account[P] { return cmp.Or(g.accounts[sender], &g.nobody) }
+
+// fits reports whether an account is within its shares.
+func (g *Gate[P]) fits(a *Account[P]) bool {
+	fits := func(own, all, size int) bool { return own < (size-all+own)/2 }
+	return fits(a.open, g.open, MaxOpen) && fits(a.starting, g.starting, MaxStarting) && a.starting < AccountStarting &&
+		(a.open < FewPayments || fits(a.open-FewPayments, g.bulk, MaxBulk))
+}
+
+func (a *Account[P]) flooding() bool { return a.starting-a.moving > shortLine }
+
 // offer counts an order as demand, unless its account is flooding. Suspects are not offered, or a siege would pass for an overload.
 func (g *Gate[P]) offer(a *Account[P], taken bool) (counted bool) {
-	if counted = a.starting-a.moving <= shortLine; counted {
+	if counted = !a.flooding(); counted {
 		g.throttle.Offered(taken)
 	}
 	return counted
@@ -182,7 +193,8 @@ func (g *Gate[P]) Saved(p *Place[P]) {
 }
 
 func (g *Gate[P]) serve(p *Place[P]) {
-	if p.offered {
+	g.leaveFavoured(p)
+	if p.favouredTo = ""; p.offered {
 		p.offered = false
 		g.throttle.Served()
 	}

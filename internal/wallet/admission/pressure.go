@@ -111,7 +111,7 @@ func (g *Gate[P]) weighHunger(now protocol.Instant) {
 
 // Wake is when the window may next make room for those that wait, or the pressure be over. It is zero if there is neither.
 func (g *Gate[P]) Wake() protocol.Instant {
-	if len(g.turns)+g.suspects.len == 0 && g.Load.Pressure() == Calm {
+	if len(g.turns)+g.suspects.len+g.favourites.len == 0 && g.Load.Pressure() == Calm {
 		return 0
 	}
 	return g.throttle.NextReview()

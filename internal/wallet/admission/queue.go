@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 	"time"
@@ -23,7 +24,10 @@ func (g *Gate[P]) Join(now protocol.Instant, p *Place[P]) {
 	if g.Leave(p); p.joined == 0 && p.starting {
 		p.offered = g.offer(p.Account, true)
 	}
-	p.joined = now
+	if p.joined = now; p.favouredTo != "" {
+		g.favourites.push(p)
+		return
+	}
 	p.Account.line.push(p)
 	g.review(p.Account)
 }
@@ -53,14 +57,19 @@ func (g *Gate[P]) Stuck(now protocol.Instant) iter.Seq[P] {
 
 // Next moves the payment whose turn it is into the window, if there is room.
 func (g *Gate[P]) Next(now protocol.Instant) (payment P, ok bool) {
-	p := g.nextInLine()
+	p := g.nextFavourite()
+	if p == nil || g.favouredLast {
+		p = cmp.Or(g.nextInLine(), p)
+	}
 	if p == nil {
 		p = g.nextSuspect()
 	}
 	if p == nil {
 		return payment, false
 	}
+	g.favouredLast = p.line == &g.favourites
 	g.Leave(p)
+	g.leaveFavoured(p)
 	a := p.Account
 	if a.moving++; a.moving == 1 {
 		g.movers++
@@ -168,6 +177,7 @@ func (g *Gate[P]) exit(p *Place[P]) {
 		g.movers--
 	}
 	g.throttle.Exit()
+	g.enterFavoured(p)
 	g.review(a)
 }
 

@@ -2,6 +2,7 @@ package send
 
 import (
 	"example.com/relay/internal/wallet/admission"
+	"example.com/relay/internal/wallet/market"
 	"example.com/relay/protocol"
 )
 
@@ -71,16 +72,19 @@ func (s *Sender) besiege(p *payment) {
 	s.gate.Suspect(s.now, &p.place)
 }
 
-// askStanding invites the receiver of a suspect, which has no route yet. Universal terms need no committee, and an invitation binds nobody.
+// askStanding asks about the receiver of a suspect.
 func (s *Sender) askStanding(p *payment) {
-	ledger, wallet := s.config.Network.Ledger(p.Order.Receiver.Ledger), s.market.WalletOf(p.Order.Receiver.Ledger)
-	if wallet == nil || wallet.Lost() {
-		return
+	if wallet := s.market.WalletOf(p.Order.Receiver.Ledger); wallet != nil && !wallet.Lost() {
+		s.sendStandingQuestion(wallet, s.ask(p, wallet, 0), s.details(&p.note), p.Deadline)
 	}
+}
+
+// sendStandingQuestion invites the receiver of an order that has no route yet. Universal terms need no committee, and an invitation binds nobody.
+func (s *Sender) sendStandingQuestion(wallet *market.Peer, tag uint64, details protocol.Details, deadline protocol.Instant) {
 	s.market.Wake(wallet)
-	details := s.details(&p.note)
-	terms := protocol.Terms{Mode: protocol.Universal, Deadline: p.Deadline, Receiver: wallet.SigningGrant(p.Deadline).Key, Details: details.Digest()}
-	s.out.Send(wallet.Name, &protocol.Invite{Tag: s.ask(p, wallet, 0), Terms: terms, Details: details, Expiry: p.Deadline.Add(ledger.Bounds().Worst())})
+	terms := protocol.Terms{Mode: protocol.Universal, Deadline: deadline, Receiver: wallet.SigningGrant(deadline).Key, Details: details.Digest()}
+	expiry := deadline.Add(s.config.Network.Ledger(details.Receiver.Ledger).Bounds().Worst())
+	s.out.Send(wallet.Name, &protocol.Invite{Tag: tag, Terms: terms, Details: details, Expiry: expiry})
 }
 
 func (s *Sender) standingHeard(p *payment, m *protocol.Answer) {

@@ -1,6 +1,8 @@
 package send
 
 import (
+	"time"
+
 	"example.com/relay/client"
 	"example.com/relay/internal/ledgerclient"
 	"example.com/relay/internal/node"
@@ -10,7 +12,7 @@ import (
 	"example.com/relay/protocol"
 )
 
-// inquiries are the Confirms of quotes and name checks that await their answers. Their tags are from the same count as payments' questions.
+// inquiries are the questions of quotes, name checks and appeals that await their answers. Their tags are from the same count as payments' questions.
 type inquiries struct {
 	open map[uint64]inquiry
 	due  node.Timers[uint64]
@@ -18,7 +20,7 @@ type inquiries struct {
 
 type inquiry struct {
 	to   *market.Peer
-	done func(failure)
+	done func(why failure, standing bool)
 }
 
 // CheckName asks a receiver's wallet whether its account has a name.
@@ -65,12 +67,18 @@ func (s *Sender) inquire(sender string, receiver protocol.Address, name string, 
 			if name != "" || to.WantsConfirm() {
 				wait = confirmTime
 			}
-			s.tag++
-			s.inquiries.open[s.tag] = inquiry{to, done}
-			s.inquiries.due.Add(s.now.Add(wait+s.market.RoundTrip(to)), s.tag)
-			s.out.Send(to.Name, &protocol.Confirm{Tag: s.tag, Sender: sender, Receiver: receiver.Account, Name: name})
+			tag := s.openInquiry(to, wait, func(why failure, _ bool) { done(why) })
+			s.out.Send(to.Name, &protocol.Confirm{Tag: tag, Sender: sender, Receiver: receiver.Account, Name: name})
 		}
 	})
+}
+
+// openInquiry returns the tag for one, which waits so long beyond the round trip.
+func (s *Sender) openInquiry(to *market.Peer, wait time.Duration, done func(why failure, standing bool)) uint64 {
+	s.tag++
+	s.inquiries.open[s.tag] = inquiry{to, done}
+	s.inquiries.due.Add(s.now.Add(wait+s.market.RoundTrip(to)), s.tag)
+	return s.tag
 }
 
 // reach wakes a wallet, and reports whether a Confirm may get to it.
@@ -80,17 +88,17 @@ func (s *Sender) reach(wallet *market.Peer) bool {
 }
 
 // hear ends an inquiry, if the tag is of one that was put to a peer.
-func (all *inquiries) hear(from *market.Peer, tag uint64, refusal protocol.Refusal) {
-	if q, open := all.open[tag]; open && q.to == from {
-		delete(all.open, tag)
-		q.done(failure{known(refusal), from.Name})
+func (all *inquiries) hear(from *market.Peer, m *protocol.Answer) {
+	if q, open := all.open[m.Tag]; open && q.to == from {
+		delete(all.open, m.Tag)
+		q.done(failure{known(m.Refusal), from.Name}, m.Standing)
 	}
 }
 
 // expire ends those that are overdue, and returns when the next will be.
 func (all *inquiries) expire(now protocol.Instant) protocol.Instant {
 	for tag := range all.due.Due(now) {
-		all.hear(all.open[tag].to, tag, protocol.Unavailable)
+		all.hear(all.open[tag].to, &protocol.Answer{Tag: tag, Refusal: protocol.Unavailable})
 	}
 	return all.due.NextThat(func(tag uint64) bool { return all.open[tag].to != nil })
 }

@@ -17,7 +17,8 @@ type intake struct {
 
 type entry struct {
 	order
-	key paymentKey // Zero unless the call waits for this one's payment.
+	key      paymentKey // Zero unless the call waits for this one's payment.
+	favoured bool       // It has won an appeal.
 }
 
 func (call *intake) answered(index int, refusal *client.Error) {
@@ -82,11 +83,15 @@ func (s *Sender) order(in *client.Order, e *entry, wt waiter) (refusal *client.E
 	wt.order, wt.first = o, p == nil
 	switch {
 	case p == nil:
-		if refusal := s.noRoom(o); refusal != nil {
+		if refusal := s.noRoom(e); refusal == s.busy && attended && s.appeal(in, e, wt) {
+			return nil
+		} else if refusal != nil {
 			return refusal
 		}
 		p = s.take(slot, s.newNote(in, *o))
-		p.ordered = s.now
+		if p.ordered = s.now; e.favoured {
+			s.gate.Favour(&p.place, o.Receiver.Ledger)
+		}
 	case p.Order != *o && p.saved == nil && attended:
 		s.arbitrate(in.Sender, wt)
 		return nil

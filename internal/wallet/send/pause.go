@@ -83,11 +83,11 @@ func (s *Sender) endHesitations() {
 }
 
 // noRoom returns why a new order cannot be taken now, or nil. Orders to a ledger that is out of reach must leave room for those to others.
-func (s *Sender) noRoom(o *order) *client.Error {
+func (s *Sender) noRoom(o *entry) *client.Error {
 	s.endHesitations()
 	fits := func(class string) bool { return s.shares.hesitating.Fits(class, 1, o.Sender) }
 	switch stuck := &s.shares.stuck; {
-	case !s.gate.Admit(o.Sender, s.gate.Siege.Besieged(s.now, o.Receiver.Ledger) && !s.automatic(o.Receiver), s.shares.heldUp.Held(o.Receiver.Ledger)):
+	case !o.favoured && !s.gate.Admit(o.Sender, s.gate.Siege.Besieged(s.now, o.Receiver.Ledger) && !s.automatic(o.Receiver), s.shares.heldUp.Held(o.Receiver.Ledger)):
 		return s.busy
 	case stuck.Total() >= stuck.Size && stuck.Held(o.Receiver.Ledger) > 0 && !(fits("true") && fits("false")):
 		refusal := *s.busy

@@ -83,6 +83,10 @@ func (s *Sender) begin(p *payment) {
 // propose takes the best remaining route. It asks all at once those on it whose yes is in doubt, or if there are none, goes ahead.
 func (s *Sender) propose(p *payment) {
 	plan, why := s.choose(p)
+	if plan == nil && p.stranded() {
+		p.forgetFull()
+		plan, why = s.choose(p)
+	}
 	if plan == nil {
 		s.release(p, nil)
 		if p.limited {
@@ -313,7 +317,7 @@ func (s *Sender) hangUp(p *payment) {
 }
 
 func (s *Sender) hear(from *market.Peer, m *protocol.Answer) {
-	s.inquiries.hear(from, m.Tag, m.Refusal)
+	s.inquiries.hear(from, m)
 	if q, ok := s.questions[m.Tag]; ok && q.to == from {
 		delete(s.questions, m.Tag)
 		if from.Answered(s.now, m.Tag); !q.stale() {

@@ -69,6 +69,7 @@ type Sender struct {
 	hesitations node.Timers[hesitation]
 
 	standing flow.Recent[protocol.Address, bool] // Receivers that lately accepted automatically.
+	appeals  flow.Limit
 
 	tenure
 	sweeping
@@ -87,6 +88,7 @@ func New(c *config.Node, out *node.Outbox, home *customer.Home, ledgers *ledgerc
 		inquiries: inquiries{open: map[uint64]inquiry{}},
 		sweeping:  sweeping{loose: map[paymentKey]uint64{}},
 		standing:  flow.Recent[protocol.Address, bool]{Size: maxStanding},
+		appeals:   newAppeals(),
 		gate:      admission.New[*payment](), shares: newShares(), counts: newCounts(),
 	}
 	s.tidy = s.mark(0)

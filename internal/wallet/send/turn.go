@@ -51,6 +51,19 @@ func (p *payment) wasFull(connector *market.Peer) bool {
 	return slices.ContainsFunc(p.turn.full, func(f fullHop) bool { return f.edge().Connector == connector })
 }
 
+// worthWaiting reports whether no other connector on a full hop's route has refused for good.
+func (p *payment) worthWaiting(f fullHop) bool {
+	return !slices.ContainsFunc(f.plan.Edges, func(e *market.Edge) bool {
+		return slices.Contains(p.refused, e.Connector) && !p.wasFull(e.Connector)
+	})
+}
+
+// stranded reports whether a prompt payment has met full connectors only on routes that are of no use, and so must ask them again on
+// others. Each time there is one connector fewer. A griefer's orders do not get those further rounds.
+func (p *payment) stranded() bool {
+	return p.prompt && len(p.turn.full) > 0 && !slices.ContainsFunc(p.turn.full, p.worthWaiting)
+}
+
 // worthAsking reports whether a connector might have room. Once one has been full, we do not ask those that
 // we know to be far too full as well, or each of a griefer's orders would cost the network dozens of proposals.
 // So would each payment by way of a slow ledger, where all connectors say that they have no room.
@@ -65,9 +78,8 @@ func (s *Sender) worthAsking(p *payment, e *market.Edge, out protocol.Amount) bo
 // awaitTurn has a payment that has run out of routes wait at a connector, if that may help and we can afford it.
 func (s *Sender) awaitTurn(p *payment, why failure) bool {
 	places := slices.DeleteFunc(slices.Clone(p.turn.full), func(f fullHop) bool {
-		return !s.market.Allowed(f.plan, limits(&p.note), p.Mode) || slices.ContainsFunc(f.plan.Edges, func(e *market.Edge) bool {
-			return !e.Connector.Reachable() || slices.Contains(p.refused, e.Connector) && !p.wasFull(e.Connector)
-		})
+		return !s.market.Allowed(f.plan, limits(&p.note), p.Mode) || !p.worthWaiting(f) ||
+			slices.ContainsFunc(f.plan.Edges, func(e *market.Edge) bool { return !e.Connector.Reachable() })
 	})
 	limit := why.Refusal == protocol.OverLimit || why.Refusal == protocol.NoLiquidity
 	if !limit || len(places) == 0 {
