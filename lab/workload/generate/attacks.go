@@ -42,6 +42,10 @@ func (w *world) lockUp(l link, starts []millis, first, last int, k kind) {
 	}
 }
 
+// shortestFlood leaves 7 s between floods. Notaries that have flooded need over 4 s to be ready again, and wallets that
+// have left their committee must be back for the 2 s in which the audit looks for it.
+const shortestFlood = 150
+
 func flood(w *world) {
 	c := w.meridianNetwork(client.Atomic)
 	w.traffic(c, 0.5, kind{})

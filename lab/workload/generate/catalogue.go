@@ -9,6 +9,8 @@ type Recipe struct {
 	faults func(*world)
 	load   func(*world, corridors) // In place of build: makes the payments, on the network of corridor or of meridian.
 	copies int                     // If set, the workload is a ring of so many, which share its rate.
+
+	shortest int64 // In any fewer seconds, one event would fall on the network before it had got over the last.
 }
 
 const peak = 2_000_000
@@ -56,8 +58,8 @@ var Recipes = []Recipe{
 	{Name: "grief", Rate: peak, Seconds: 300, build: grief, About: "Three kinds of griefer in turn try to lock up the busiest corridors."},
 	{Name: "fresh", Rate: peak, Seconds: 50, build: fresh, About: "A griefer with endless new accounts besieges four corridors, and a wallet stalls."},
 	{Name: "fresh-wide", Rate: peak, Seconds: 50, build: freshWide, About: "The same on twelve corridors, with both brief and long deadlines."},
-	{Name: "flood", Rate: peak, Seconds: 210, build: flood, About: "A customer, a wallet, a connector and two notaries flood, by turns and then together."},
-	{Name: "flood-seated", Rate: peak, Seconds: 210, build: floodSeated, About: "The same, and wallets cannot leave the committee on which the attackers sit."},
+	{Name: "flood", Rate: peak, Seconds: 210, build: flood, shortest: shortestFlood, About: "A customer, a wallet, a connector and two notaries flood, by turns and then together."},
+	{Name: "flood-seated", Rate: peak, Seconds: 210, build: floodSeated, shortest: shortestFlood, About: "The same, and wallets cannot leave the committee on which the attackers sit."},
 
 	{Name: "world", Rate: peak, Seconds: 300, build: wholeWorld, About: "Meridian on four continents, with books that take 10 to 400 ms to commit."},
 	{Name: "world-universal", Rate: peak, Seconds: 300, build: worldUniversal, About: "The same payments, in universal mode."},

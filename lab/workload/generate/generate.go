@@ -32,6 +32,9 @@ func Find(name string) *Recipe {
 // RateOn is the default rate, which for faults is that of the calm workload that they are put on.
 func (r *Recipe) RateOn(calm string) int64 { return cmp.Or(Find(calm), r).Rate }
 
+// Shortest is the fewest seconds that it can be made to last.
+func (r *Recipe) Shortest() int64 { return max(r.shortest, 1) }
+
 // Make makes a workload, and some sentences that describe it.
 func (r *Recipe) Make(o Options) (*workload.Workload, []string, error) {
 	base := r
@@ -55,6 +58,8 @@ func (r *Recipe) Make(o Options) (*workload.Workload, []string, error) {
 	switch {
 	case o.Seconds < 1 || o.Seconds > maxSeconds:
 		return nil, nil, fmt.Errorf("a run lasts from 1 to %d seconds, and not %d", maxSeconds, o.Seconds)
+	case o.Seconds < r.shortest:
+		return nil, nil, fmt.Errorf("%s needs at least %d seconds: in %d, an attack would begin before the network had got over the last", r.Name, r.shortest, o.Seconds)
 	case o.Rate < copies || o.Rate > maxPayments*3600/o.Seconds:
 		return nil, nil, fmt.Errorf("the rate for %d seconds is from %d to %d payments an hour, and not %d", o.Seconds, copies, maxPayments*3600/o.Seconds, o.Rate)
 	}

@@ -54,7 +54,7 @@ func TestASeedAlwaysGivesTheSameWorkload(t *testing.T) {
 		}
 		t.Run(r.Name, func(t *testing.T) {
 			t.Parallel()
-			w, line := written(t, r.Name, generate.Options{Seed: 1, Rate: 400_000, Seconds: 20}), r.Name
+			w, line := written(t, r.Name, generate.Options{Seed: 1, Rate: 400_000, Seconds: max(20, r.Shortest())}), r.Name
 			for _, file := range []string{workload.NetworkFile, workload.PaymentsFile, workload.EventsFile, workload.MarksFile} {
 				line += fmt.Sprintf(" %.8x", sha256.Sum256([]byte(read(t, w.Folder, file))))
 			}
@@ -68,7 +68,7 @@ func TestASeedAlwaysGivesTheSameWorkload(t *testing.T) {
 func TestTheLeastWorkloadsAreUsableOrRefused(t *testing.T) {
 	slow.Heavy(t)
 	for _, r := range generate.Recipes {
-		o := generate.Options{Seed: -7, Rate: 10, Seconds: 1}
+		o := generate.Options{Seed: -7, Rate: 10, Seconds: r.Shortest()}
 		if _, _, err := r.Make(o); err == nil {
 			written(t, r.Name, o)
 		} else if !strings.Contains(err.Error(), "no payments") {
@@ -102,6 +102,7 @@ func TestOptionsThatMakeNoWorkloadAreRefused(t *testing.T) {
 		{"tiny", generate.Options{Seconds: -1}, "seconds"},
 		{"tiny", generate.Options{Seconds: 1 << 62}, "seconds"},
 		{"tiny", generate.Options{Rate: 1 << 62}, "the rate"},
+		{"flood", generate.Options{Seconds: 50}, "at least 150 seconds"},
 		{"national", generate.Options{Rate: 9}, "the rate"},
 		{"tiny", generate.Options{On: "meridian"}, "a network of its own"},
 		{"cuts", generate.Options{On: "nothing"}, "calm"},
