@@ -1,4 +1,4 @@
-# 1006. On a crowded machine, atomic refunds come seconds late, and the cause is not proved
+# 1006. On a disk whose syncs take 100 ms, atomic refunds come over 2 s late
 
 - State: open
 - Class: E
@@ -9,5 +9,19 @@
 **How it shows.** The outside check failed `refunds_are_prompt` in at least eight runs, by up to 9 s, with and without standbys, restores and short horizons. Nothing was lost. All shared their machine with builds and other networks.
 In those that were examined, ledgers' commits slowed at the same time. The same checks passed in CI, which keeps its data in memory. `TestMadeUpPaymentsDelayNobody` also failed twice on that machine, in different cases.
 
-**What to do first.** We suspect the shared disk, but closings, the notaries' rarer log entries and their clock beats are all newer than the last quiet run. On a quiet machine with a real disk, run
-`RELAY_CHECK_HORIZON=3 lab/check/setbacks.py --seed 1861 --only restore:B:40`, `lab/check/run.py --standbys --seed 3` and that test, by turns with 0f8143a6 where it can.
+**Cause.** Slow syncs are enough, and it is no regression. An abort at the deadline goes through the committee's log, and a refund takes about as long as 16 syncs. The promise of 2 s [assumes syncs of a few milliseconds](../../docs/notary.md#under-attack), and the check does not time them.
+
+We delayed every `fsync` and `fdatasync` with `strace -e inject`, on `tiny`'s network with seven notaries and its data in memory. Each cell is one run, of some 465 refunded escrows, on two shared cores.
+
+| Added to each sync | 701b10d5: median and latest refund, in ms after the deadline | 2ad1b935 |
+|---|---|---|
+| Nothing | 154; 437 | 140; 301 |
+| 25 ms | 574; 965 | 528; 870 |
+| 50 ms | 987; 1,418 | 895; 1,265 |
+| 100 ms | 2,251; 3,278 | 1,794; 2,641 |
+| 200 ms | 5,086; 7,216 | 3,433; 4,867 |
+
+In the failed runs that were examined, a commit took 330 to 420 ms, or a new file 50 to 250 ms, which fits. Their syncs were not recorded, so another cause beside this one is not ruled out.
+These runs had no faults, standbys or short horizon, and `TestMadeUpPaymentsDelayNobody` was not examined.
+
+**A way to fix it.** Not tried. An abort on which all members agree could take the fast path, which needs one sync of theirs. The check could record how long syncs take.

@@ -12,3 +12,6 @@ The one that we traced answered `unavailable` for the next 0.4 s or more, and sh
 **Cause.** A wallet answers no call until it has caught up with its ledger, and the audit excuses it only until its process starts. We did not profile that time.
 
 It is not new: 701b10d5 had 390 such breaches on the same workload, which we did not trace. At 2 million an hour there were none. It is a matter of real time, so it has no test.
+
+On `meridian`'s network it shows at any rate that we tried, since 40 wallets that restart on one machine make some 20,000 links at once. A wallet also used to wait up to 2 s for price lists before it took an answer, and [no longer does](../siege-or-surge.md#two-other-workloads-when-shortened-to-50-s).
+On 16 cores, acceptances were still lost for 2 s after the restart. A wallet could link to its own ledger and its notaries before the rest. That is not tried.
