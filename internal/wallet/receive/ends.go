@@ -159,14 +159,14 @@ func (r *Receiver) notedLetter(e *protocol.Escrow) *letter.Letter {
 // Views finds the payments to our customers that a page of history ended: one for each of its escrows, or nil.
 // The page was read for an account, or for all if that is empty.
 func (r *Receiver) Views(account string, page []protocol.Escrow, done func([]*client.Payment)) {
-	records := recordsAmong(page) // Most are in the same page as their escrows.
+	records := r.recordsFor(page)
 	views, missing := make([]*client.Payment, len(page)), 0
 	for i := range page {
 		e := &page[i]
 		if !letter.IsLast(e) {
 			continue
 		}
-		if rec := records[recordSlot(e, e.Terms.ID())]; rec != nil {
+		if rec := records[i]; rec != nil {
 			views[i] = r.viewBy(e, rec)
 			continue
 		}

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"example.com/relay/internal/flow"
 	"example.com/relay/protocol"
 )
 
@@ -23,7 +24,7 @@ func (r *Receiver) NewEra() {
 	r.answers.NewEra()
 	r.seenAll, r.relisting.offers, r.relisting.payees = false, nil, nil
 	r.choosing.furthest = 0
-	r.records.sweep.tidy = 0
+	r.records.sweep.tidy, r.records.passed = 0, flow.Recent[protocol.Slot, *record]{}
 	if r.records.sweep.done { // The ledger may have kept a payment, and lost its record.
 		r.records.sweep, r.records.tidy = sweep{}, 0
 	}

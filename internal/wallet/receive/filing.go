@@ -38,6 +38,7 @@ type records struct {
 	unanswered int                // In bytes.
 	tidy       uint64             // For new records.
 	sweep      sweep
+	passed     flow.Recent[protocol.Slot, *record] // In pages of this era's history.
 }
 
 // lacksConsents reports whether a later process could need consents that our ledger does not have.

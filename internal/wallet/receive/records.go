@@ -62,6 +62,27 @@ func recordsAmong(escrows []protocol.Escrow) map[protocol.Slot]*record {
 	return records
 }
 
+// maxPassed is more than the payments that a wallet has under way at its top rate.
+const maxPassed = 1 << 14
+
+// recordsFor returns the record of each escrow in a page of history, or nil if none is at hand. A busy wallet's records come some pages
+// before their escrows, and to ask for one may take a search of the archive. So the latest are kept for later pages.
+func (r *Receiver) recordsFor(page []protocol.Escrow) []*record {
+	shown, passed, found := recordsAmong(page), &r.records.passed, make([]*record, len(page))
+	passed.Size = maxPassed
+	for i := range page {
+		if e := &page[i]; letter.IsLast(e) {
+			slot := recordSlot(e, e.Terms.ID())
+			if found[i] = shown[slot]; found[i] == nil && passed.Get(slot).names(e) {
+				found[i] = passed.Get(slot)
+			}
+		} else if rec := shown[e.Slot]; rec != nil {
+			passed.Put(e.Slot, rec)
+		}
+	}
+	return found
+}
+
 func (r *Receiver) newRecord(e *protocol.Escrow, writer protocol.PublicKey) record {
 	return record{e.ID, writer, r.records.tidy, !r.automatic(e), e.PreparedAt}
 }

@@ -290,3 +290,23 @@ func TestAnUnrecordedPaymentBetweenOurCustomersIsListedThoughItsKeyIsLost(t *tes
 		}
 	}
 }
+
+func TestARecordInAnEarlierPageIsNotAskedFor(t *testing.T) {
+	c, e := newCounter(t), settled(universal(1), protocol.Executed)
+	want := c.history(e)
+	record := *c.slots[recordSlot(&e, e.Terms.ID())]
+	atOnce := func(e protocol.Escrow) (answered bool) {
+		c.Views("", []protocol.Escrow{e}, func([]*client.Payment) { answered = true })
+		return answered
+	}
+	if c = c.restarted(); !atOnce(record) || !atOnce(e) || c.history(e) != want {
+		t.Errorf("it asks for the record, or lists %q for %q", c.history(e), want)
+	}
+	twin := e
+	if twin.ID[0]++; c.history(twin) != "no payment" {
+		t.Error("the record serves for another escrow with the same terms")
+	}
+	if c.NewEra(); atOnce(e) {
+		t.Error("it goes by a record that a restore may have lost")
+	}
+}
