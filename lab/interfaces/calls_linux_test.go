@@ -46,7 +46,7 @@ func lines(write func(io.Writer) error) int {
 func BenchmarkCalls(b *testing.B) {
 	n := newNetwork(b)
 	app := newApp(b, n)
-	n.run("relay-lab", "workload", "meridian", "meridian", "--rate", "36000", "--seconds", "1")
+	n.writeWorkload("meridian", "meridian", 10, 1)
 	n.run("relay", "init", "meridian/network.json", "--net", "large", "--first-port", "20000") // It is never started.
 	var early time.Time
 	for _, payments := range []int{short, *long} {
@@ -154,7 +154,8 @@ func BenchmarkAudit(b *testing.B) {
 				b.Fatalf("%s", output)
 			}
 		}
-		judged("bench", "corridor", "--seed", "1", "--rate", fmt.Sprint(rate*3600), "--seconds", fmt.Sprint(seconds), "--out", out)
+		f.writeWorkload("corridor", "workload"+out, rate, seconds)
+		judged("bench", "workload"+out, "--out", out)
 		measure(b, out, cpuOfCommands, func() int { judged("audit", out); return rate * seconds })
 	}
 }

@@ -2,6 +2,7 @@ package interfaces
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/base64"
 	"flag"
 	"fmt"
@@ -55,15 +56,18 @@ func check(err error) {
 }
 
 // A folder is where commands run.
-type folder struct{ dir, programs string }
+type folder struct{ dir, programs, built string }
 
 func newFolder(b *testing.B) folder {
-	f := folder{b.TempDir(), *programs}
-	if f.programs == "" {
-		f.programs = b.TempDir()
-		check(exec.Command("go", "build", "-o", f.programs, "example.com/relay/cmd/...").Run())
-	}
-	return f
+	dir, built := b.TempDir(), b.TempDir()
+	check(exec.Command("go", "build", "-o", built, "example.com/relay/cmd/...").Run())
+	return folder{dir, cmp.Or(*programs, built), built}
+}
+
+// writeWorkload uses this version's generator, whichever is measured.
+func (f folder) writeWorkload(name, to string, perSecond, seconds int) {
+	f.programs = f.built
+	f.run("relay-lab", "workload", name, to, "--rate", fmt.Sprint(perSecond*3600), "--seconds", fmt.Sprint(seconds))
 }
 
 func (f folder) command(program string, args ...string) *exec.Cmd {
