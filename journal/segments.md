@@ -3,7 +3,7 @@
 **The problem.** Settled escrows were rows in Pebble. A replica kept 11.3 KB of records for a `meridian` payment, and the index of slots was compacted again and again. Nothing could be dropped, moved or copied as a file.
 
 **The decision.** Records are written once, into blocks that share what repeats, in files that are closed by size or age. A route carries its stub once. Evidence is in files of its own, which `retention` deletes.
-**The goal of 6 KB a payment over all nodes is missed by a factor of three,** and [the budget](#where-the-bytes-are) says why.
+**The goal of 6 KB a payment over all nodes is missed by a factor of three,** and [the budget](#where-the-bytes-are) says why. The figures [have since fallen](bytes.md).
 
 | `meridian`, 20 million an hour for 15 s, 32 cores, three runs each by turns | Before (3ebcdd01) | After (7762acc8) |
 |---|---|---|

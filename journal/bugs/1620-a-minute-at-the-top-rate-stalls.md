@@ -16,3 +16,5 @@ The audit found no breach. [The journal](../three-times.md) has the runs.
 9f330a19 passed 48 million an hour for 60 s twice, with no second's median over 0.5 s, and wrote 34 KB a payment. Its one run at 54 million failed from the first second, which is [bug 1920](1920-a-start-above-capacity-does-not-recover.md). No minute above 48 million has passed.
 
 On another machine, which was otherwise idle, 3120fa87 carried 54 million for 45 s and then fell behind (seed 31954). It paid 98.9%, and 87.9% within a second, with no breach. That is when the traced stall began too, so suspect the disk still. Its latency was not recorded.
+
+A payment [now writes 24 KB](../bytes.md). With that, one audited minute passed at 54 million, and a write took 0.3 or 0.4 ms throughout.
