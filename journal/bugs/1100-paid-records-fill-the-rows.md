@@ -13,3 +13,4 @@ The wallet also has all its rows in memory, and reads them at each start.
 **Cause.** These records used to be on the wallet's disk, with no bound but its size. Only records that perish are charged to whoever made them.
 
 **Ways to fix it,** not tried. Move a record to the archive when it passes the horizon, as for escrows. Until then an account could be given a share of the quota, but that would stop a large honest shop sooner.
+[Neither expiry nor voided slots would do](../interfaces.md#what-was-left-open).

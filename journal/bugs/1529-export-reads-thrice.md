@@ -1,4 +1,4 @@
-# 1529. The export reads its period's history three times
+# 1529. The export reads its period twice, and all that has happened since
 
 - State: open
 - Class: E
@@ -6,6 +6,7 @@
 - Found by: a tester
 - Tests: none
 
-**Cause.** It reads once for the sums, once for the amounts and once for the keys and memos. [120,000 payments took 18 s](../back-office.md#the-export).
+**Cause.** The ledger keeps no old balances, so the export works back from the present ones, and then reads its period again for the entries.
+That [costs](../interfaces.md#the-export) about 42 µs for each payment in the period, and 12 µs for each since, or 27 µs from the archive.
 
-**A way to fix it.** A page of the wallet's history could carry its escrows, which saves one read. Closing balances in the ledger's segments would save another.
+**A way to fix it.** Closing balances in the ledger's segments would save the first reading.
