@@ -153,7 +153,8 @@ func (t *timings) usualWithout(who party) time.Duration {
 // recharge ends the charges that have run out, and has routes found by the rest.
 func (m *Market) recharge() {
 	t := &m.timings
-	m.edges, t.lapse, t.singled = nil, 0, map[string]bool{}
+	m.redrawEdges(len(m.listers) < redrawFirms)
+	t.lapse, t.singled = 0, map[string]bool{}
 	for _, r := range t.parties {
 		switch {
 		case r.charge == 0:

@@ -26,6 +26,7 @@ const (
 	maxVisits   = 4
 	checkEvery  = 30 * time.Second // From one visit at random to the next.
 	redrawEvery = time.Second      // How long a delay, or a price that is only hearsay, may wait to be routed by.
+	redrawFirms = 512              // It waits as long again for each so many firms.
 )
 
 // hearing is the state of that.
@@ -169,6 +170,11 @@ func (m *Market) relayed(from *Peer, msg *protocol.Hearsay) {
 		m.redrawEdges(was == nil)
 		m.spreader.Tell(m.now, replica.Ledger, msg, from.Name, was == nil)
 	}
+}
+
+// redrawWait keeps the share of our time that goes to making graphs from growing with the network.
+func (m *Market) redrawWait() time.Duration {
+	return redrawEvery * time.Duration(1+len(m.listers)/redrawFirms)
 }
 
 // redrawEdges has the graph made again, at once or soon. That takes time in proportion to the network, and hearsay comes from all of it.

@@ -260,7 +260,7 @@ func (m *Market) graph(destination string) *route.Graph[*Peer] {
 	if m.timings.lapse != 0 && m.timings.lapse <= m.now {
 		m.recharge()
 	}
-	if h := &m.hearing; h.redraw != 0 && (m.edges == nil || m.now.Sub(h.redraw).Abs() >= redrawEvery) {
+	if h := &m.hearing; h.redraw != 0 && (m.edges == nil || m.now.Sub(h.redraw).Abs() >= m.redrawWait()) {
 		m.edges, h.redraw = nil, 0
 	}
 	if !m.timings.singled[destination] {
