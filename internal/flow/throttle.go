@@ -27,6 +27,7 @@ type Throttle struct {
 	took      time.Duration    // A moving average.
 	usualTook time.Duration    // A much slower one, which a surge can only lower.
 	ended     protocol.Instant // When any work last did.
+	hindered  protocol.Instant // When any last had to wait for a party that was away.
 	lateFrom  protocol.Instant // When the first of a spell of late work ended, or zero,
 	lateTo    protocol.Instant // and the last.
 	slope     slope
@@ -96,6 +97,9 @@ func (t *Throttle) Offered(taken bool) {
 
 // Served counts work that was taken, and is now well on its way, or has ended.
 func (t *Throttle) Served() { t.demand.served, t.waiting = t.demand.served+1, t.waiting-1 }
+
+// Hindered says that some work waits for a party that is away. That explains a short backlog, now and when it all comes back at once.
+func (t *Throttle) Hindered(now protocol.Instant) { t.hindered = now }
 
 // Enter takes a place in the window, whether or not there is room.
 func (t *Throttle) Enter(now protocol.Instant) Pass {
@@ -171,7 +175,8 @@ func (t *Throttle) Review(now protocol.Instant, behind bool) {
 	if t.resized && t.demand.age < usualMemory { // It has come back to all that waited for it, and to a network that is busy with that.
 		t.demand.asked, saturated = t.demand.rate, false
 	}
-	t.demand.stand(elapsed, limit, float64(t.waiting) > limit/2, saturated)
+	explained := t.waiting <= ShortQueue && now.Sub(t.hindered).Abs() < standFor
+	t.demand.stand(elapsed, limit, float64(t.waiting) > limit/2 && !explained, saturated)
 	t.demand.review(elapsed, t.waiting, limit, flowing && t.took < Target/2 && float64(t.waiting) < t.size)
 	t.demand.learn(elapsed, t.waiting, flowing)
 	t.surging = t.demand.excess > limit/4 && !t.slope.flat()

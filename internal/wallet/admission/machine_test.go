@@ -163,3 +163,19 @@ func TestALoadThatCanBeCarriedIsNotRefusedAfterASlowSecond(t *testing.T) {
 		}
 	}
 }
+
+func TestAShortBacklogIsNotRefusedWhilePaymentsPause(t *testing.T) {
+	for pausing, want := range map[bool]bool{true: false, false: true} {
+		b, refused := newBench(), 0
+		b.offer(5*time.Second, 1, 1)
+		for range 8 {
+			if p := b.order("hindered"); pausing {
+				b.Pause(b.now, p)
+			}
+			refused += b.offer(time.Second, 2, 1)
+		}
+		if refused > 0 != want {
+			t.Errorf("pausing: %v, and %d were not taken", pausing, refused)
+		}
+	}
+}

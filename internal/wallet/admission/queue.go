@@ -168,6 +168,12 @@ func (g *Gate[P]) Park(p *Place[P]) {
 	p.pass = flow.Pass{}
 }
 
+// Pause parks a payment that waits for a party that is away.
+func (g *Gate[P]) Pause(now protocol.Instant, p *Place[P]) {
+	g.throttle.Hindered(now)
+	g.Park(p)
+}
+
 func (g *Gate[P]) exit(p *Place[P]) {
 	if !p.moving {
 		return

@@ -56,7 +56,7 @@ func (s *Sender) await(p *payment, why failure) {
 		return
 	}
 	s.enter(p, pausing)
-	s.gate.Park(&p.place) // Or a few accounts that pay a wallet which is down could fill the window.
+	s.gate.Pause(s.now, &p.place) // Or a few accounts that pay a wallet which is down could fill the window.
 	p.away, p.rounds = nil, 0
 	s.endHesitations()
 	h := hesitation{class: strconv.FormatBool(p.prompt), sender: p.Order.Sender}
