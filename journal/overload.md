@@ -21,6 +21,8 @@ The host took CPU from the machine during all but the first run.
 **Most reads are not answered, and that is a part of the gain.** A surge asks for six reads for each payment that can be made. The wallet holds each for up to a second, so the driver's 800 connections stay taken, and it gives up the rest unsent.
 Customers who each opened a connection of their own would cost more.
 
+[A later page](above-capacity.md) changes some of these rules, for networks of many small wallets.
+
 ## What is missed
 
 All these are single runs.

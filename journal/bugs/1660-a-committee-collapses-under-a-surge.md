@@ -11,3 +11,5 @@ Offered 4,000 a second for 10 s, it paid 1,281. The wallet had let in only some 
 
 **Cause.** Not fully traced. Once verdicts are 0.4 s late, each ledger asks every member about each payment. In the worst 2 s one member was sent 713 KB of questions and 235 KB of answers to decide.
 The simulator charges by the byte and has no real log, so real notaries may fare better or worse.
+
+**Since then.** With those questions rationed, the same case pays 2,844, and all the inward payments. It still fails.

@@ -9,4 +9,4 @@
 **How it showed.** On a VM whose host took about one core of 32, 9f330a19 paid 42% of `meridian` at 54 million an hour, and did not recover within the minute. Minutes later, with the host quiet, it paid all of 48 million.
 `corridor` at 82 to 90 million paid 60 to 73%, and its median swung between 0.1 and 1.7 s. No audit found a breach. [The journal](../three-times.md#with-the-throttle) has the runs.
 
-**Cause.** It is not traced. On `meridian` many payments ended as `over_limit`, and connectors and wallets spent three times their usual CPU, so repeated proposals are one suspect. The throttle's shorter target in a surge is another.
+**Cause.** [Counts showed five loops](../above-capacity.md) in which lateness made more work or needless refusals, and those are removed. This stays open until the run above has been repeated on a quiet machine.
