@@ -82,7 +82,7 @@ The same `surge` asks for 216,669 reads.
 `brink` of [bug 1902](bugs/1902-busy-after-a-brief-stall.md) refused no order on eight cores, where it had refused 1,399 on four. On two, which it overloads, it refused 2,679 against 7,794, and had 166 breaches of `timely_unpaid` against 193. Those that we read fell due as a wallet restarted, which is bug 1500.
 
 Finding overload in small wallets made the outside check fail again, 17 times, at 900 orders a second with seed 19011. Six connectors were away at the time.
-So under 1,280 waiting orders are now no overload if any payment has paused in the last 3 s. A small wallet on a network so slow that its payments pause therefore still lets some orders expire.
+So under 1,280 waiting orders are now no overload if any payment has paused in the last 3 s. With that it passed, in one run. A small wallet on a network so slow that its payments pause therefore still lets some orders expire.
 
 ## Wrong guesses, and what is left
 
