@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/connector"
 	"example.com/relay/protocol"
 )
 
@@ -36,5 +37,23 @@ func TestNothingIsLockedForAConnectorThatHasBeenSilentForASecond(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// The cheaper connector refuses and hands the money back, just when the receiver's wallet cannot say that it will not sign.
+func TestAnotherAttemptWaitsForAReceiverThatIsAwayForAFewSeconds(t *testing.T) {
+	s := newStory(t, lines(t, "ledger A\nledger B\nconnector c0 on=(A,B) fee=1\nconnector c1 on=(A,B) fee=9"))
+	defer s.close()
+	for _, l := range lines(t, "pay first mode=universal\nsettle\npause B/wallet") {
+		s.step(l)
+	}
+	s.named["c0"].process.core.(*connector.Connector).Quiesce()
+	s.step(lines(t, "pay second mode=universal")[0])
+	for _, l := range lines(t, "wait 2500ms\nheal") {
+		s.step(l)
+	}
+	o := s.byKey["second"]
+	if !s.await(5*time.Second, func() bool { return o.answer.State == client.Paid }) || o.slots[0].State != protocol.Refunded {
+		t.Fatal(s.tell(o))
 	}
 }

@@ -115,9 +115,9 @@ func (g *Group) strained(wait time.Duration) {
 }
 
 // deaf reports whether this replica leads and has stopped hearing from a majority.
-// Its messages may still arrive, and would keep the others from replacing it.
+// Its messages may still arrive, and would keep the others from replacing it. A peer that is restarting counts, or it would rejoin to silence.
 func (g *Group) deaf() bool {
-	return g.leading && !g.backed(func(p *peer) bool { return g.ticks-p.spokeTick < deafTicks+g.slack && g.counts(p.id) })
+	return g.leading && !g.backed(func(p *peer) bool { return g.ticks-max(p.spokeTick, p.callTick) < deafTicks+g.slack && g.counts(p.id) })
 }
 
 // Following names the replicas that have lately answered this leader, or have not yet had the time to.

@@ -125,6 +125,7 @@ type peer struct {
 	id   uint64
 	clock
 	spokeTick      int              // When a message of raft's last came from it.
+	callTick       int              // When it last surveyed or fetched.
 	spokeAs        uint64           // The incarnation that sent it.
 	answerTick     int              // When it last showed this leader that it would answer a survey.
 	emptyTick      int              // When it was last sent an append with no entries.
@@ -231,10 +232,12 @@ func (g *Group) hear(p *peer, input any) {
 	case *Raft:
 		g.stepRaft(p, m)
 	case *Survey:
+		p.callTick = g.ticks
 		g.answerSurvey(p, m)
 	case *Standing:
 		g.hearStanding(p, m)
 	case *Fetch:
+		p.callTick = g.ticks
 		g.lend(p, m)
 	case *Piece:
 		g.hearPiece(p, m)

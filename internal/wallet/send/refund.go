@@ -42,7 +42,7 @@ func (s *Sender) refunded(p *payment, e *protocol.Escrow) {
 // it will not sign for this one. In universal mode it may have been paid already
 // at some connector's expense, and have forgotten, so its ledger is asked too.
 func (s *Sender) reconsider(p *payment) {
-	final := p.Deadline.Sub(s.now) < minRetryTime || s.outOfTime(p) || p.slot.Attempt+1 >= maxAttempts
+	final := s.final(p)
 	mayBePaid := p.Mode == protocol.Universal && !p.unpaid
 	switch {
 	case p.outcome == protocol.Declined, p.outcome == protocol.UnknownAccount:
@@ -60,6 +60,23 @@ func (s *Sender) reconsider(p *payment) {
 	default:
 		s.linger(s.withdrawal(p), p)
 		s.investigate(p)
+	}
+}
+
+// final reports whether there can be no other attempt.
+func (s *Sender) final(p *payment) bool {
+	return p.Deadline.Sub(s.now) < minRetryTime || s.outOfTime(p) || p.slot.Attempt+1 >= maxAttempts
+}
+
+// lingered ends a wait after a refund. What stopped the attempt may be a failover or a takeover at the receiver's end, which keeps its word from us too.
+func (s *Sender) lingered(p *payment) {
+	switch {
+	case s.inDoubt(p) && p.waits < maxWaits:
+		s.readReceiver(p)
+	case s.now < p.lastWait && p.calledOff() && !p.paid && !s.final(p):
+		s.reconsider(p)
+	default:
+		s.abandon(p)
 	}
 }
 

@@ -147,11 +147,7 @@ func (s *Sender) timedOut(p *payment) {
 	case held:
 		s.investigate(p)
 	case refunded:
-		if s.inDoubt(p) && p.waits < maxWaits {
-			s.readReceiver(p)
-		} else {
-			s.abandon(p)
-		}
+		s.lingered(p)
 	case closing:
 		s.void(p)
 	default:
