@@ -226,8 +226,16 @@ const (
 	LongestLock = time.Hour
 )
 
-// DefaultLinkToAll is about 10 MB of a wallet's links. Each spares a first payment three round trips. See journal/sleeping-peers.md.
-const DefaultLinkToAll = 384
+// LinkToAll is a wallet's setting of that name, or its default.
+func (n *Node) LinkToAll() int {
+	switch {
+	case n.Wallet.LinkToAll != 0:
+		return n.Wallet.LinkToAll
+	case n.Partnered():
+		return 32 // It makes them all again at each takeover, while its customers wait. See journal/lost-site.md.
+	}
+	return 384 // About 10 MB. Each link spares a first payment three round trips. See journal/sleeping-peers.md.
+}
 
 // WalletSettings describe a wallet's public API.
 type WalletSettings struct {
@@ -247,7 +255,7 @@ type WalletSettings struct {
 	// stops all orders until the provider has confirmed its freezes. Turn it on before the first one. See journal/back-office.md.
 	Freezes bool `toml:"freezes" comment:"Let the provider freeze accounts. After a restore of the ledger, no money then leaves until it has confirmed them."`
 
-	LinkToAll int `toml:"link_to_all,omitempty" comment:"In a network of up to so many connectors and wallets, it links to them all ahead of any payment. In a larger one it links to those in use. 384 if left out."`
+	LinkToAll int `toml:"link_to_all,omitempty" comment:"In a network of up to so many connectors and wallets, it links to them all ahead of any payment. In a larger one it links to those in use. 384 if left out, or 32 with a standby."`
 
 	AbandonRows string `toml:"abandon_rows,omitempty" comment:"Go on without the rows that none of its keys opens. Its log says what to write here."`
 

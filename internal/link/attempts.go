@@ -99,7 +99,9 @@ func (m *Mesh) connectSoon(ctx context.Context, dialer *net.Dialer, address stri
 		case <-next.C:
 			due = nextBeat()
 			next.Reset(time.Until(due))
-			go try(due.Add(-beat))
+			if !otherPickedUp(ctx) {
+				go try(due.Add(-beat))
+			}
 			continue
 		case <-dial.Done():
 			if a.err = dial.Err(); ctx.Err() == nil {
@@ -109,7 +111,9 @@ func (m *Mesh) connectSoon(ctx context.Context, dialer *net.Dialer, address stri
 				return nil, first.began, a.err
 			}
 		}
-		first.end()
+		if first.end(); a.err == nil {
+			notePickedUp(ctx)
+		}
 		return a.Conn, first.began, a.err
 	}
 }

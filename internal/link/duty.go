@@ -80,7 +80,7 @@ func (m *Mesh) searchNodes(ctx context.Context, want *config.Member, try attempt
 	case own == config.SecondOf(want.Name):
 		return m.search(context.WithValue(ctx, toStandby{}, true), want.Standby, try)
 	}
-	ctx, stop := context.WithCancel(ctx)
+	ctx, stop := context.WithCancel(context.WithValue(ctx, pickedUp{}, new(atomic.Pointer[time.Time])))
 	defer stop()
 	var failed atomic.Int32
 	found := make(chan bool, 2)
@@ -91,7 +91,7 @@ func (m *Mesh) searchNodes(ctx context.Context, want *config.Member, try attempt
 			select {
 			case <-ctx.Done():
 			case <-time.After(dialEvery):
-				ok = m.search(ctx, address, try)
+				ok = !otherPickedUp(ctx) && m.search(ctx, address, try)
 			}
 		}
 		stop()
@@ -101,6 +101,22 @@ func (m *Mesh) searchNodes(ctx context.Context, want *config.Member, try attempt
 	look(ctx, want.Address)
 	one, other := <-found, <-found
 	return one || other
+}
+
+// pickedUp keys the time at which either of a member's nodes last took a dial's call.
+type pickedUp struct{}
+
+func notePickedUp(ctx context.Context) {
+	if at, ok := ctx.Value(pickedUp{}).(*atomic.Pointer[time.Time]); ok {
+		at.Store(new(time.Now()))
+	}
+}
+
+// otherPickedUp reports whether to leave one node alone, since a handshake with the other has lately begun. Attempts are what make a starved
+// machine's handshakes slow. The other may only be paused, but its successor then calls us.
+func otherPickedUp(ctx context.Context) bool {
+	at, ok := ctx.Value(pickedUp{}).(*atomic.Pointer[time.Time])
+	return ok && at.Load() != nil && time.Since(*at.Load()) < dialTimeout
 }
 
 // toStandby marks the context of a dial to a member's second address.

@@ -102,8 +102,10 @@ func (s *spell) ready(core node.Core, now protocol.Instant) node.Effects {
 		return node.Effects{}
 	}
 	effects := core.Ready(now)
-	if ours := s.out.Take().Send; len(ours) > 0 {
-		effects.Send = append(effects.Send[:len(effects.Send):len(effects.Send)], ours...)
+	s.out.WakeAt(effects.Wake)
+	ours := s.out.Take()
+	if effects.Wake = ours.Wake; len(ours.Send) > 0 {
+		effects.Send = append(effects.Send[:len(effects.Send):len(effects.Send)], ours.Send...)
 	}
 	return effects
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"example.com/relay/client"
-	"example.com/relay/internal/connector"
 	"example.com/relay/protocol"
 )
 
@@ -47,7 +46,7 @@ func TestAnotherAttemptWaitsForAReceiverThatIsAwayForAFewSeconds(t *testing.T) {
 	for _, l := range lines(t, "pay first mode=universal\nsettle\npause B/wallet") {
 		s.step(l)
 	}
-	s.named["c0"].process.core.(*connector.Connector).Quiesce()
+	s.named["c0"].process.connector.Quiesce()
 	s.step(lines(t, "pay second mode=universal")[0])
 	for _, l := range lines(t, "wait 2500ms\nheal") {
 		s.step(l)

@@ -2,7 +2,6 @@ package market
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
 	"time"
 
@@ -37,7 +36,7 @@ func (m *Market) keep() map[*Peer]bool {
 		return nil // We have been expelled.
 	}
 	m.chooseSources(slices.Concat(wallets[self+1:], wallets[:self]))
-	kept, small := map[*Peer]bool{}, len(m.listers) <= cmp.Or(m.config.Wallet.LinkToAll, config.DefaultLinkToAll)
+	kept, small := map[*Peer]bool{}, len(m.listers) <= m.config.LinkToAll()
 	for i, p := range wallets {
 		if small || i == self || p.source {
 			kept[p] = true
