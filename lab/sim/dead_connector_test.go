@@ -46,7 +46,7 @@ func TestAnotherAttemptWaitsForAReceiverThatIsAwayForAFewSeconds(t *testing.T) {
 	for _, l := range lines(t, "pay first mode=universal\nsettle\npause B/wallet") {
 		s.step(l)
 	}
-	s.named["c0"].process.connector.Quiesce()
+	s.named["c0"].config.Connector.AtomicOnly = true
 	s.step(lines(t, "pay second mode=universal")[0])
 	for _, l := range lines(t, "wait 2500ms\nheal") {
 		s.step(l)

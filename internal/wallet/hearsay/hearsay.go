@@ -21,6 +21,9 @@ const (
 
 	// gather is how long news waits for more, so that a reader wakes once for many listings.
 	gather = 100 * time.Millisecond
+	// When a site is lost, every firm has news at once. If that can make no route, it is spread over this time, but for a few in each gather.
+	spread    = 4 * time.Second
+	perGather = 8
 	// A reader's allowance, in bytes. The burst is well within what a link may queue, and is about 8,000 ordinary listings.
 	readerRate  = 1 << 20
 	readerBurst = 8 << 20
@@ -119,12 +122,19 @@ func (s *Spreader) Ready(now protocol.Instant) {
 
 // number gives a serial to the news whose turn has come.
 func (s *Spreader) number(now protocol.Instant) {
+	room := max(perGather, len(s.topics)/int(spread/gather))
 	s.waiting = slices.DeleteFunc(s.waiting, func(t *topic) bool {
+		if !t.routes && t.serial != 0 && room <= 0 {
+			s.dueBy(now.Add(gather))
+			return false
+		}
 		if wait := s.pay(now, t); wait > 0 {
 			s.dueBy(now.Add(min(max(wait, gather), Gap)))
 			return false
 		}
-		s.serial++
+		if s.serial++; !t.routes {
+			room--
+		}
 		t.serial, t.waiting, t.routes = s.serial, false, false
 		return true
 	})

@@ -128,3 +128,21 @@ func TestAClockThatIsSetBackHoldsNothingUpForLong(t *testing.T) {
 		t.Errorf("%d of 2 listings were passed on", len(s.heard))
 	}
 }
+
+func TestWhenEveryFirmHasNewsAtOnceItIsSpreadOverSomeSeconds(t *testing.T) {
+	s := newStage()
+	s.Add(s.now, "reader")
+	for range 2 {
+		s.pass(time.Minute)
+		s.heard = nil
+		for i := range 300 {
+			s.list(fmt.Sprint(i), "", protocol.Listing{})
+		}
+	}
+	if s.pass(time.Second); len(s.heard) > 80 {
+		t.Errorf("%d listings were passed on in a second", len(s.heard))
+	}
+	if s.pass(3 * time.Second); len(s.heard) != 300 {
+		t.Errorf("%d of 300 were passed on", len(s.heard))
+	}
+}

@@ -124,9 +124,10 @@ func (m *Market) adoptUnder(p *Peer, l *protocol.Listing, from string, good func
 	return true
 }
 
-// sameRoutes reports whether two listings differ in nothing that decides whether there is a route, or in which mode.
+// sameRoutes reports whether a later listing differs in nothing that decides whether there is a route, or in which mode.
+// A longer gap counts as a price does: a connector that sleeps is asked first, and then tells of that itself.
 func sameRoutes(a, b *protocol.Listing) bool {
-	same := func(x, y protocol.Pair) bool { return x.From == y.From && x.To == y.To && x.Gap == y.Gap }
+	same := func(x, y protocol.Pair) bool { return x.From == y.From && x.To == y.To && x.Gap <= y.Gap }
 	return a.Trust.Equal(b.Trust) && slices.EqualFunc(a.Pairs, b.Pairs, same)
 }
 
@@ -139,7 +140,7 @@ func signed(key protocol.PublicKey, statement protocol.Hash, l *protocol.Listing
 func (m *Market) reprice(p *Peer) {
 	for _, g := range m.edges {
 		for _, pair := range p.listing.Pairs {
-			if !route.Reprice(g, p, pair) {
+			if pair.Gap > config.LongestLock || !route.Reprice(g, p, pair) {
 				m.edges = nil
 			}
 		}

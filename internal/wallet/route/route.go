@@ -120,7 +120,7 @@ func (g *Graph[C]) Clubs() []Club {
 	return g.clubs
 }
 
-// Reprice gives a connector's edge a new price, if it has one with the same ledgers and gap. Routes that
+// Reprice gives a connector's edge a new price, or a longer gap, if it has one between those ledgers. Routes that
 // were found before keep the old edge. It reports false, and does nothing, if the connector has several such.
 func Reprice[C comparable](g *Graph[C], connector C, pair protocol.Pair) bool {
 	to, known := g.ledgers[pair.To]
@@ -129,7 +129,7 @@ func Reprice[C comparable](g *Graph[C], connector C, pair protocol.Pair) bool {
 	}
 	edges := g.into[to]
 	its := func(e *Edge[C]) bool {
-		return e.Connector == connector && e.Pair.From == pair.From && e.Pair.Gap == pair.Gap
+		return e.Connector == connector && e.Pair.From == pair.From
 	}
 	i := slices.IndexFunc(edges, its)
 	if i < 0 || slices.ContainsFunc(edges[i+1:], its) {

@@ -372,7 +372,7 @@ func (s *Sender) answered(p *payment, q question, m *protocol.Answer) {
 	case m.Refusal == protocol.OK:
 		from.Agreed(s.now)
 		p.failed = p.failed || q.hearsay && !isReceiver && q.listing != from.Listing() // Its own price may be lower.
-	case q.listing != from.Listing() && p.rounds <= 2:
+	case q.listing != from.Listing() && (p.rounds <= 2 || q.hearsay && p.rounds <= protocol.MaxHops):
 		// Its new terms crossed our question, so plan again by them. It cannot keep that up.
 	case isReceiver:
 		s.release(p, nil)
