@@ -35,3 +35,8 @@ The gap would have to be 5.62 s. Of the 7.25, the two failovers are 3 s, the dow
 | Publish a failover of 1.2 s | 0.6 s | We measured 0.69 and 0.74 s from a silent death to the new leader, with sites 10 ms apart. But a split vote adds 0.5 s, and messages at their bound 0.5 s. |
 
 All three give 5.65 s, and with the shorter failover on the last ledger six hops would just fit, with no slack left in a bound on which connectors stake money.
+
+## Who gets the short lock
+
+The workloads with standbys have it, unless their bounds let a connector be wholly down. The connector's guide now turns it on once the standby is ready, and its test checks that. `relay keygen standby` does not, since no standby is running yet.
+A ledger with the wider bounds that `relay keygen` writes still misses the 30 s: six hops then take 44.6 s.

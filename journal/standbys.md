@@ -105,7 +105,7 @@ Three of the 300 seeds failed at first, since the last check held on to the core
 
 ## The state of the design
 
-- Followers could begin to sound the active nodes while they wait for an election. That would take 0.35 s off the loss of a site.
+- [A later page](lost-site.md) has runs on Meridian, and what they changed.
 - A waiting connector gets every change of its accounts, and repeats each claim. We have not measured what that takes off the top rate. Idle, a pair cost its ledger's replicas some 17 ms of CPU a second, with a load balancer asking five times a second.
 - A connector's nodes do not share their records of parties, so everybody is a newcomer after a first takeover. Nothing checks that the two files agree.
 - Open offers are posted again after a takeover, and after a crash so are the last outcomes. They keep their IDs.

@@ -15,4 +15,7 @@
 
 The marks are 99%, 99% and 2 s. The audit named no loss of money. Those 11 were not traced.
 
-**Cause.** Not traced. Even the slower run used about 25 cores, and over two fifths of that was the connectors'. Plain `meridian` takes 18 ms a payment at that rate. So first profile the waiting nodes, and their sounding of replicas.
+**Cause.** A storm of dials, handshakes and listings after the loss, and the cost of the injector itself. [The journal](../lost-site.md) has the profiles, and what has been cut since.
+One `timely_unpaid` was traced to a starved wallet that was deposed. Its payment was refunded on every hop, and both customers were told so.
+
+**What remains.** The best run since, at 300,000 an hour on 16 shared cores, paid 100%, then 88.5% within a second, with an outage of 3.5 s. Runs that were starved before the loss still collapse. It has not been run again on 32 quiet cores.
