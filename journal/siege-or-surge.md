@@ -26,9 +26,10 @@ The *near* one also keeps only the payments to and from five of the besieged cor
 | Whole | 2ad1b935 | 49.9% | 33.0% | 95.7% |
 | Light | 2ad1b935 | 6.6% | 5.4% | 91.7% |
 | Light | This | **97.0%, a miss** | 95.6% | 100% |
+| Light | With half the window as the second backlog, which we did not keep | 96.5% | 88.9% | 99.99% |
 | Near | This | 100% | 100% | 100% |
 
-In the first two, 1,110 of 1,110 and 2,064 of 2,068 failures were refusals at the door. The code of the last two also has the throttle of 0bfbf5cb, as has every column of the first table.
+In the first two, 1,110 of 1,110 and 2,064 of 2,068 failures were refusals at the door. The 67 of the third were too, all in the siege's first 5 s. The code of the last three also has the throttle of 0bfbf5cb, as has every column of the first table.
 We did not have the history of the run on 32 cores, and have not repeated that run. `fresh-wide` was not run, and nor was `surge` on real processes.
 
 ## The rules
