@@ -576,7 +576,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [1003](1003-a-loss-that-mends.md) | E | After a restore, a connector may log a loss that then mends, and a wallet may list a break late | the simulator, in 2 of 3,000 seeds | **open** |  |
 | [1004](1004-paid-before-the-signature-had-left.md) | A | A receiver that was told `paid` just before its ledger was lost is not paid after the restore, though the first hop is left | the outside check, in CI | fixed | `TestAReceiverThatWasToldOfAPaymentKeepsItWhileAnyHopIsLeft` |
 | [1005](1005-a-forgotten-claim-is-called-a-loss.md) | E | A connector that is cut off for a whole horizon may log a loss for a claim that was paid | the simulator, in 3 of 2,000 seeds with `--horizon` | **open** |  |
-| [1006](1006-refunds-are-late-on-a-crowded-machine.md) | E | On a crowded machine, atomic refunds come seconds late, and the cause is not proved | several independent trials | **open** |  |
+| [1006](1006-refunds-are-late-on-a-crowded-machine.md) | E | On a disk whose syncs take 100 ms, atomic refunds come over 2 s late | several independent trials | **open** |  |
 | [1007](1007-lost-site-fails-on-meridian.md) | E | `lost-site` misses its marks on Meridian, and at 10 million an hour timely acceptances go unpaid | a benchmark | **open** |  |
 | [1080](1080-rows-are-all-in-memory.md) | E | A wallet's start and its memory grow with its rows, and Open Payments stops when those reach 4 GiB | a developer of the wallet | **open** |  |
 | [1100](1100-paid-records-fill-the-rows.md) | D | Open Payments keeps every outgoing payment and paid bill in the wallet's rows for good, and they can fill its quota | a developer, by reading | **open** |  |
@@ -648,7 +648,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [1526](1526-freeze-refused-for-space.md) | E | A freeze is refused while the ledger's disk is short | a tester | fixed | `TestALedgerAtItsFloorStillFreezesAnAccount` |
 | [1527](1527-money-in-a-closed-account.md) | E | An escrow that is already held can arrive in a closed account | a tester | fixed | `TestNoMoneyArrivesInAClosedAccount` |
 | [1528](1528-derived-token-cannot-be-revoked.md) | C | A customer's derived token cannot be revoked alone, and outlives the closing of its account | a tester | fixed | `TestTheTokenOfAClosedAccountDoesNotServeItsNextHolder` |
-| [1529](1529-export-reads-thrice.md) | E | The export reads its period's history three times | a tester | **open** |  |
+| [1529](1529-export-reads-thrice.md) | E | The export reads its period twice, and all that has happened since | a tester | **open** |  |
 | [1530](1530-unknown-pooled-name-locks.md) | E | A payment to an unknown pooled name locks money, and is then refunded | a tester | fixed | `TestAPaymentToAnUnknownPooledNameLocksNothing` |
 | [1531](1531-one-row-a-receiver.md) | E | A payroll takes only one row for each receiver, and says nothing of a paid row that has left the file | a tester | **open** |  |
 | [1532](1532-paid-in-another-case.md) | B | A payroll calls a row paid if a name in another letter case was paid | a tester | fixed | `TestARowIsNotCalledPaidForANameInAnotherCase` |
@@ -674,15 +674,15 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [1620](1620-a-minute-at-the-top-rate-stalls.md) | E | `meridian` passes for 20 s at rates at which it fails for 60 s | a benchmark | **open** |  |
 | [1660](1660-a-committee-collapses-under-a-surge.md) | E | A committee that a surge has put half a second behind does far less than it could, for some ten seconds | the simulator | **open** |  |
 | [1700](1700-restore-audit-settles-before-a-wallet-has-checked.md) | E | The simulator's audit of a restore may settle the breaks before a wallet has listed its own | `relay-lab sim --horizon --restore`, in one seed of 450 | **open** |  |
-| [1701](1701-a-one-way-wallet-reads-the-archive-at-each-start.md) | E | A wallet that only receives, or only sends, reads its ledger's whole archive in the background at each start | reading, while the horizon was built | **open** |  |
+| [1701](1701-a-one-way-wallet-reads-the-archive-at-each-start.md) | E | A wallet that only receives, or only sends, reads its ledger's whole archive in the background at each start | reading, while the horizon was built | fixed | `TestAWalletWithNoMarkInItsHistoryReadsItOnlyOnce` |
 | [1702](1702-a-time-that-was-set-back-holds-the-floor.md) | D | After a lone replica's time has been set back, it archives nothing more until the wrong time has come | reading, while the horizon was built | **open** |  |
 | [1703](1703-a-lost-volume-has-no-way-round.md) | D | Webhooks and a bank's commits cannot be told to pass over volumes that are lost for good | reading, while the horizon was built | **open** |  |
 | [1720](1720-made-up-payments-keep-seats.md) | E | Five hostile wallets can hold all of a notary's seats for as long as they make up a payment a day under each | reasoning, while fixing bug 514 | **open** |  |
 | [1800](1800-standby-lacks-desk-token.md) | D | A standby that is made for a connector with a desk does not start | an independent trial | fixed | `TestASecondNodeGetsTheDesksToken` |
 | [1801](1801-repeat-passes-for-another-order.md) | E | `relay pay` answers "Paid" to a repeat with a higher minimum, another name or other party data | an independent trial | fixed | `TestCommandsForPeople` |
 | [1802](1802-party-data-gone-at-the-horizon.md) | B | Beyond the horizon, a receiver's provider is told that a payment with party data does not exist | an independent trial | fixed | `TestPartyDataAndAReturnsAnswerOutlastTheHorizon` |
-| [1803](1803-takeover-forgets-prices.md) | E | A connector's takeover breaks its firm quotes, and ends orders as `no_route` until it is fed | an independent trial | **open** |  |
-| [1804](1804-quote-beyond-largest.md) | E | A quote is given, and called firm, for more than its connector's `largest` | an independent trial | **open** |  |
+| [1803](1803-takeover-forgets-prices.md) | E | A connector's takeover breaks its firm quotes, and ends orders as `no_route` until it is fed | an independent trial | fixed | `TestATakeoverKeepsFedPricesAndFirmQuotes` |
+| [1804](1804-quote-beyond-largest.md) | E | A quote is given, and called firm, for more than its connector's `largest` | an independent trial | fixed | `TestAQuoteKeepsToItsConnectorsLimits` |
 | [1820](1820-close-taken-to-another-branch.md) | A | A member takes its Close to another branch of a forked log, and a payment that has a fast seal is then aborted | a tester | fixed | `TestAMemberTakesNoCloseToAnotherBranch` |
 | [1821](1821-signed-crashes-an-origin.md) | D | A `Signed` crashes a sender's wallet whose directory lacks a ledger of the payment's route | a tester | fixed | `TestAnOriginThatHasLostPartOfItsDirectorySurvivesASigned` |
 | [1822](1822-verify-meets-a-renamed-file.md) | B | `relay archive verify` fails on a sound archive if its node renames a file meanwhile | the outside check, with `--seed 1820 --horizon 4` | fixed | `TestAnArchiveVerifiesWhileItsNodeRenamesAFile` |
@@ -704,7 +704,12 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [1883](1883-waiting-node-lacks-a-pair.md) | A | While its home ledger is down, a connector's waiting node does not claim on a ledger that its file lacks | a tester of standbys | fixed | `TestAWaitingNodeClaimsOnAPairThatItsFileLacksWhileItsHomeIsDown` |
 | [1900](1900-quote-on-hearsay.md) | B | A quote through a sleeping connector has an old price, and is refused as `not_firm` though the connector is firm | an independent check | fixed | `TestAQuoteThroughSleepingConnectorsCanBeFirm` |
 | [1901](1901-false-listing-outlasts-its-cause.md) | B | A listing that is dated ahead, or is a thief's, hides a sleeping connector even after the revocation | an independent check | fixed | `TestAFalseListingDoesNotHideASleepingConnectorForGood` |
-| [1902](1902-busy-after-a-brief-stall.md) | E | After a brief pause or cut, a wallet that takes a few hundred orders a second tells quiet customers that it is `busy` | an independent check | **open** |  |
+| [1902](1902-busy-after-a-brief-stall.md) | E | After a brief pause or cut, a wallet that takes a few hundred orders a second tells quiet customers that it is `busy` | an independent check | fixed | `TestAShortBacklogIsNotRefusedWhilePaymentsPause` |
 | [1920](1920-a-start-above-capacity-does-not-recover.md) | E | A network that starts a little above its capacity pays far less than it can | a benchmark | **open** |  |
+| [2140](2140-a-siege-begins-as-a-surge.md) | E | As a siege begins, its wallet refuses payments on other corridors that wait for their receivers | the simulator | **open** |  |
+| [2141](2141-a-flood-can-miss-unnoticed.md) | E | A notary's second flood can fall on a committee that wallets have left, and the audit may not notice | reading a run's escrows | **open** |  |
+| [2142](2142-a-hop-stamped-before-its-incoming-escrow.md) | E | On a starved machine, a hop without consents was stamped 54 ms before its incoming escrow | the outside check | **open** |  |
+| [2160](2160-a-quiet-account-visits-every-volume.md) | E | The history of a quiet account visits every volume of the archive | a benchmark, and reading | **open** |  |
+| [2161](2161-a-quote-just-beyond-a-ceiling.md) | E | A quote is given for up to twice what a connector's ceiling has room for | its author, while fixing [bug 1804](1804-quote-beyond-largest.md) | **open** |  |
 
 <!-- lab/bugs/list ends here. -->
