@@ -32,7 +32,7 @@ Of the 1.39 s, the election took 0.75, the choice 0.03, and the new wallet's sta
 | A sounding gets no answer, and a waiting node no atomic escrows. | Not measured apart from those two. | |
 | A waiting node leaves a claim to its partner for 0.4 s, if the outgoing escrow had 2 s to spare. `gap.pml` holds with that, and fails with one tick more. | Two claims for each universal hop | Not measured by itself |
 | A follower that misses its leader sounds the active nodes. | 0.36 s from the election to the choice | 0.03 s |
-| A wallet with a standby lets peers sleep in a network of over 32. Greetings go four at a time. A dial leaves one address alone while the other is shaking hands. | Wallets made 4,800 handshakes with connectors after the loss, in 50,000 attempts. | About 900 handshakes |
+| A wallet with a standby lets peers sleep in a network of over 32. Greetings went four at a time, which [was undone](bugs/2200-slow-greetings-hide-a-successor.md). A dial leaves one address alone while the other is shaking hands. | Wallets made 4,800 handshakes with connectors after the loss, in 50,000 attempts. | About 900 handshakes |
 | A longer gap spreads as a price does, and such news is spread over 4 s. | 31,000 listings passed on a second, when the ledgers demoted their lost replicas. The p50 rose from 0.5 to 2.0 s. | At most 13,000, in the starved run |
 
 The delay is the same 10 ms each way between the same nodes, and a test holds it to that. Handshakes are still not delayed. No test was deleted or replaced.

@@ -22,14 +22,13 @@ const cutOffAfter = time.Second
 // active ends its spell when the node has a successor.
 type active struct {
 	spell
-	core      node.Core
-	began     protocol.Instant
-	ungreeted []string
-	greetedAt protocol.Instant
-	replicas  []string         // Those of the home ledger,
-	heard     protocol.Instant // and when one last spoke.
-	leave     Leave            // Nil unless it waits for an answer,
-	asked     []string         // which one of these may give.
+	core     node.Core
+	began    protocol.Instant
+	greeted  bool
+	replicas []string         // Those of the home ledger,
+	heard    protocol.Instant // and when one last spoke.
+	leave    Leave            // Nil unless it waits for an answer,
+	asked    []string         // which one of these may give.
 }
 
 func (a *active) Step(now protocol.Instant, from string, input any) {
@@ -112,28 +111,20 @@ func (a *active) answer(relieved bool) {
 
 // greet has each wallet drop its link with our predecessor, which may look sound for as long as that is only paused.
 // Whoever else has such a link loses it as soon as we have something to say to them.
-// It takes a few at a time. Each is a handshake that few need, and after the loss of a site a quarter of all firms are making them.
-func (a *active) greet(now protocol.Instant) {
-	const few, every = 4, 500 * time.Millisecond
+// All are greeted at once, whatever the handshakes cost: nothing else ends such a link within a takeover's time.
+func (a *active) greet() {
 	c := a.post.config
-	if a.greetedAt == 0 {
-		all := slices.DeleteFunc(slices.Clone(c.Network.Names(config.Wallet)), func(name string) bool { return name == c.Name })
-		first := c.Duty.Rank % uint64(len(all)+1) // Or all those firms would begin with the same.
-		a.ungreeted = slices.Concat(all[first:], all[:first])
-	}
-	if now.Sub(a.greetedAt).Abs() >= every {
-		n := min(max(few, len(c.Network.Ledgers)/20), len(a.ungreeted))
-		for _, wallet := range a.ungreeted[:n] {
-			a.out.Send(wallet, &protocol.Echo{Answer: true})
+	for _, l := range c.Network.Ledgers {
+		if l.Wallet != "" && l.Wallet != c.Name {
+			a.out.Send(l.Wallet, &protocol.Echo{Answer: true})
 		}
-		a.ungreeted, a.greetedAt = a.ungreeted[n:], now
 	}
-	a.out.WakeAt(a.greetedAt.Add(every))
 }
 
 func (a *active) Ready(now protocol.Instant) node.Effects {
-	if (a.greetedAt == 0 || len(a.ungreeted) > 0) && !a.over && a.heard != 0 && a.post.config.Duty.Rank != 0 {
-		a.greet(now)
+	if !a.greeted && !a.over && a.heard != 0 && a.post.config.Duty.Rank != 0 {
+		a.greeted = true
+		a.greet()
 	}
 	return a.ready(a.core, now)
 }

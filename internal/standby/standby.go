@@ -102,10 +102,8 @@ func (s *spell) ready(core node.Core, now protocol.Instant) node.Effects {
 		return node.Effects{}
 	}
 	effects := core.Ready(now)
-	s.out.WakeAt(effects.Wake)
-	ours := s.out.Take()
-	if effects.Wake = ours.Wake; len(ours.Send) > 0 {
-		effects.Send = append(effects.Send[:len(effects.Send):len(effects.Send)], ours.Send...)
+	if ours := s.out.Take().Send; len(ours) > 0 {
+		effects.Send = append(effects.Send[:len(effects.Send):len(effects.Send)], ours...)
 	}
 	return effects
 }

@@ -147,6 +147,8 @@ func declare(s *spec, l line) {
 		for i := range l.args {
 			s.notaries = append(s.notaries, l.word(i))
 		}
+	case "paired": // MEMBER. It has two nodes.
+		s.paired = append(s.paired, l.word(0))
 	case "roomless": // Connectors do not tell their room, so every payment is proposed.
 		s.roomless = true
 	case "crowded": // Each ledger has a thousand more customers.
