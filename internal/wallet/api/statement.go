@@ -20,14 +20,15 @@ func (s *server) statement(r *request) (any, error) {
 	from, badFrom := parseTime("from", r.query("from"))
 	until, badUntil := parseTime("until", r.query("until"))
 	account, badAccount := s.core.Account(r.Context(), r.PathValue("account"))
-	if err := cmp.Or(badFrom, badUntil, badAccount); err != nil {
+	era, unserved := s.core.Era(r.Context())
+	if err := cmp.Or(badFrom, badUntil, badAccount, unserved); err != nil {
 		return nil, err
 	}
 	after, err := s.core.Start(r.Context(), account.Account, 0, from)
 	if err != nil {
 		return nil, err
 	}
-	st := statement{account: account, from: from, until: until, after: after, through: protocol.Present}
+	st := statement{account: account, from: from, until: until, after: after, through: protocol.Present, era: era}
 	if !r.ProtoAtLeast(1, 1) {
 		// There are no chunks, so without a length a broken connection would look like the end.
 		// We read the statement twice, since to keep it would let a customer fill our memory.
@@ -51,6 +52,7 @@ type statement struct {
 	account        client.Account
 	from, until    time.Time
 	after, through uint64
+	era            protocol.EraID
 }
 
 // writeStatement returns the cursor of the last line.
@@ -62,6 +64,9 @@ func (s *server) writeStatement(r *request, st statement, to io.Writer) (last ui
 			return 0, err
 		}
 		page, err = s.core.HistoryUntil(r.Context(), st.account.Account, page.Next, st.until)
+		if err == nil && page.Era != st.era { // Earlier lines may have been lost, or be about to come again.
+			return 0, errNewEra
+		}
 		_ = http.NewResponseController(r.response).SetWriteDeadline(time.Now().Add(writeTimeout))
 		for _, e := range page.Events {
 			// A later page may have earlier times, if an operator has put the ledger's time back.
