@@ -154,7 +154,8 @@ func (g *Group) tickRoster() {
 	}
 	voting := g.backed(func(p *peer) bool { return present(p) && g.view.Counts(p.id) })
 	g.overruled = g.overruled && !voting
-	if g.deaf() || g.ticks-g.flow.tick >= rollTicks {
+	acknowledges := func(p *peer) bool { return g.ticks-p.spokeTick < deafTicks+g.slack && g.counts(p.id) } // One that is restarting does not.
+	if !g.backed(acknowledges) || g.ticks-g.flow.tick >= rollTicks {
 		return // A demotion could not be committed, and would still keep out the replica that comes back.
 	}
 	for _, p := range g.peers {
