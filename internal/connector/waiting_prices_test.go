@@ -96,3 +96,30 @@ func TestATakeoverKeepsFedPricesAndFirmQuotes(t *testing.T) {
 	d.clock = d.clock.Add(2 * time.Second)
 	d.propose(1, 111, 100, protocol.NoSuchPair)
 }
+
+func TestAPriceThatEndedDuringAPauseIsNotFirmAfterIt(t *testing.T) {
+	for _, roundFirst := range []bool{true, false} {
+		d := deskWith(t, func(s *config.ConnectorSettings) { s.Pairs[0].Fed, s.Pairs[0].Firm.Duration = true, 5*time.Second })
+		d.config.Self().Standby = "there"
+		if err := d.config.Network.Index(); err != nil {
+			t.Fatal(err)
+		}
+		paused := d.clock.Add(-time.Hour)
+		s, _, err := OpenStandby(d.config.Waiting(), paused, vfs.NewMem())
+		if err != nil {
+			t.Fatal(err)
+		}
+		feed := func(now protocol.Instant, percent uint64) {
+			if err := s.Feed(now, &client.Feed{Prices: []client.Price{asking(percent)}, ForMS: 2000}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if feed(paused, 105); roundFirst {
+			s.Ready(d.clock)
+		}
+		feed(d.clock, 110)
+		d.Inherit(s.Bequeath())
+		d.propose(1, 106, 100, protocol.PriceTooLow)
+		d.propose(1, 111, 100, protocol.OK)
+	}
+}

@@ -66,6 +66,7 @@ func (d *Desk) Feed(now protocol.Instant, feed *client.Feed) error {
 			return doubted[i]
 		}
 	}
+	d.Expire(now)
 	d.fed = next
 	d.reissue(now)
 	return nil
@@ -91,16 +92,22 @@ func (d *Desk) Expire(now protocol.Instant) (news bool, next protocol.Instant) {
 	if len(d.fed) == 0 {
 		return false, 0
 	}
+	ended := map[direction]protocol.Instant{}
 	for key, p := range d.fed {
 		if p.until <= now || now.Add(time.Second) < p.from {
 			delete(d.fed, key)
-			news = true
+			news, ended[key] = true, p.until
 		} else if next == 0 || p.until < next {
 			next = p.until
 		}
 	}
 	if news {
 		d.reissue(now)
+	}
+	for key, until := range ended { // A price is firm from its end, however late a node that was paused notices that.
+		for i, p := range d.promises[key] {
+			d.promises[key][i].until = min(p.until, until.Add(p.Firm))
+		}
 	}
 	return news, next
 }
