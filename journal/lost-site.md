@@ -64,6 +64,25 @@ Neither workload has been run whole on Meridian.
 - The first delay on the pump let through what TLS had read along with its handshake. Its test found that.
 - A fixed bound on hearsay only moved a large network's burst later, so the bound grows with the network.
 
+## An independent trial
+
+Someone who wrote none of this read the changes to failover, timing and overload, and tried these.
+
+| What was tried | Result |
+|---|---|
+| 39 wallets each order 1.5 s after an active node is paused, on 91 processes | The last was paid 5.7 s after the pause: [bug 2200](bugs/2200-slow-greetings-hide-a-successor.md). With its fix that is 1.8 s, and 1.9 s after a cut. **The table above was measured before that fix.** |
+| A follower restarts at each of 40 moments after another falls silent | [Bug 2201](bugs/2201-a-restarting-replica-backs-a-demotion.md), fixed |
+| A waiting node is paused beyond a fed price's end | [Bug 2202](bugs/2202-a-pause-makes-an-old-price-firm.md), fixed. A node that misses a feed still takes over with the price before it, until that ends. |
+| `run.py --standbys` for 60 s, before those fixes, far short of CPU | **Failed** on one late order of 3,898: [bug 2203](bugs/2203-a-starved-wallet-ends-an-order-late.md). |
+| The same after them, with another seed and more cores | Passed, with 6,143 paid. The slowest of 14 takeovers took 1.5 s. |
+| 48 stories in which a standby must claim just after a long absent replica is back, and the leader is lost or cut off | It always claimed, at worst 3.4 s after the execution. No model covers the rare dialling. |
+| 2,770 seeds of seven kinds, before the fixes | All passed. |
+
+We did not try Meridian, a surge, or the rationing of questions beyond its burst. By reading, a ledger still asks about every escrow at its deadline, whatever that ration.
+
+**The checks that changed.** By reading, a `delay` holds the same pairs for at least the same time. It is shorter than before by the slack of the old timers, so latencies across that change do not compare.
+`bench --cut` applies the audit's written rule, but the earlier power-cut runs excused only 119 to 132 s. It excuses a cut wallet's receivers in four more windows, on the caller's word and with no evidence. So such a run is **less strict**, unless it also passes without its `faults.jsonl`.
+
 ## What is left
 
 - Run all three workloads on a quiet machine of 32 cores.
