@@ -82,3 +82,30 @@ A replica logs and keeps about 3 KB of a payment each, so three replicas write 1
 ## Tests that changed
 
 None was deleted. `TestDustCannotFillOurPlaceOnALedger` has 32 more bytes of padding, so that its escrows keep their size. `TestTheBytesOfABlock` has a new digest, and the forgers in `lab/attacks` and `lab/check` seal in the new way.
+
+## An independent trial
+
+A tester who wrote none of this tried it, together with the new decoder, the wallet's marks for its sweeps, and readings by period. The promises were these: a letter has one meaning, older letters open, what is stored comes back unchanged, a torn write loses nothing that was synced, a key pays once, and a statement lists each payment once.
+
+It found [bug 2180](bugs/2180-statement-across-a-restore.md), which is older than these changes, and is fixed.
+
+| What was tried | Result |
+|---|---|
+| 3 million messages, most of them mutated, through this decoder and 9f295ec1's | They took the same 1,071,472, with the same values and charges. |
+| 5,000 invitations sealed by the code of each of ccfae1d and 701b10d5 | All opened, and none did with a bit changed. |
+| 6,000 batches, some with twin, foreign, cut and overlong paths, through a restart and a copy | All came back. `TestOddPathsComeBackAfterARestartAndACopy` keeps three of the 300 seeds. |
+| 20,000 log entries with such paths, and with notes and stubs of about a signature's length | All came back. |
+| 6,000 writes to the log, torn at random sectors | Nothing synced was lost. `TestARecordOfAnySizeMayLoseAnyOfItsSectors` keeps three of the 300 seeds. |
+| 200 crashes of a notary's store, with two chains being pruned | Neither chain had a hole, or lost a synced block. |
+| 57 periods, as statements and as exports: fresh, after a restore, and from the archive with the wallet's disk lost | Each was that part of the whole. No receipt changed. |
+| `run.py --seed 2181 --seconds 60 --rate 40 --horizon 30 --standbys --cheat` | It passed, with 1,935 paid. The cheats opened and passed on 112 escrows. |
+| `setbacks.py --only restore:B+C:2`, seeds 2182 and 2183 | Both passed. |
+| The simulator's default tests with `marksEvery` cut to 4, as in seed 2183 above | They passed. A run of under 16,384 cursors otherwise never writes that row. |
+| An upgrade of a network of 701b10d5 | All 192 checks passed. |
+| Finding a record in a block that is not cached, once, on a busy machine | It took 0.25 ms in batches of 64, and 0.28 ms in batches of one. So the hashing needs no charge of its own. |
+
+The sealing and `internal/warm` were only read. We agree with the argument for the tag above, which is no proof. A receiver still holds an abridged invitation to the digest in the terms.
+
+The changed tests are as strict, with one exception. The cheat in `lab/check` now skips a letter whose stub was altered, where it used to stop. That assertion judged no payment.
+
+Not tried: hostile trees sent to real processes, a crash during a notary's timed flush or compaction, and high rates.
