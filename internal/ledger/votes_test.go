@@ -204,6 +204,29 @@ func TestQuestionsAboutSlowVotesAreFewUnlessTheyHelp(t *testing.T) {
 	}
 }
 
+func TestAQuestionAboutADecidedPaymentDoesNotWaitBehindTheUndecided(t *testing.T) {
+	t.Parallel()
+	p := newPoll(t)
+	notary := p.member(p.nameOf(1))
+	p.pass(time.Second)
+	p.member("wallet").ok(p.payment)
+	var undecided []protocol.PaymentID
+	for i := range 1000 {
+		e := escrow(protocol.Atomic, slot("1", i+1), "carol", p.now.Add(time.Minute))
+		p.member("wallet").ok(e)
+		undecided = append(undecided, e.Terms.ID())
+	}
+	for some := range slices.Chunk(undecided, 10) {
+		p.vote(func(m *protocol.Votes) { m.Payments = some }, 0, 1, 2)
+		p.pass(5 * ms)
+	}
+	p.vote(endorsing(7), 0, 1)
+	p.pass(900 * ms)
+	if !slices.ContainsFunc(heard[*protocol.Ask](notary), func(m *protocol.Ask) bool { return slices.Contains(m.Payments, p.payment.Terms) }) {
+		t.Error("it has not been asked about")
+	}
+}
+
 func TestALeaderKeepsNoPaddedLeaf(t *testing.T) {
 	p := newPoll(t)
 	p.member("wallet").ok(p.payment)

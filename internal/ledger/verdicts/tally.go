@@ -26,7 +26,7 @@ const (
 	// life is how long what was said of a payment is kept. A question has gone out by then, if it was true, unless that still waits its turn.
 	life = 2 * time.Second
 	// Every member answers a question with a whole certificate. If votes are overdue only because the members are behind, that keeps them behind.
-	// So a question that brings a verdict is free, and the rest go at this rate.
+	// So a question that brings a verdict earns two more, and the rest go at this rate.
 	vainRate, vainBurst = 50, 256
 )
 
@@ -49,7 +49,7 @@ type payment struct {
 	id      protocol.PaymentID
 	held    *book.Held // Nil once it has settled.
 	touched bool
-	charged bool // For a question.
+	charged string // The ration that its last question came from, if any.
 	hearing
 	burden
 }
@@ -64,6 +64,7 @@ type hearing struct {
 	root      protocol.Hash    // Of the first leaf that came.
 	unasked   uint64           // The set of members that have sent a ballot since the committee was last asked.
 	rolled    bool
+	decided   bool // Its last timer found that more than f members had endorsed a verdict.
 	served    bool // It has a certificate, or has been asked about without a wait.
 }
 
@@ -93,6 +94,24 @@ func (p *payment) lacksOnlyLeaf() bool {
 // wantsAsking needs more than one member's word, or that could have the ledger ask about all that it holds.
 func (p *payment) wantsAsking() bool {
 	return bits.OnesCount64(p.unasked) > p.committee.F() && !p.queued()
+}
+
+// ration keeps questions that can be answered from waiting behind those that cannot yet. A member that has filed
+// a verdict before it has read the Submit tells no ledger, so a ledger may never get the endorsements that it lacks.
+func (p *payment) ration() string {
+	if p.decided {
+		return "decided"
+	}
+	return "undecided"
+}
+
+func (p *payment) endorsements() (n int) {
+	for _, b := range p.ballots {
+		if b != nil && !b.Votes().Fast {
+			n++
+		}
+	}
+	return n
 }
 
 // An offer is a leaf, and the root that it is said to lead to.
@@ -136,9 +155,9 @@ func New(awaiting func(protocol.PaymentID) *book.Held, checker *proofs.Checker) 
 // Answered takes some whole certificates, for verdicts that the votes had not brought.
 func (t *Tally) Answered(now protocol.Instant, m *protocol.Verdicts) {
 	for _, leaf := range m.Leaves {
-		if p := t.awaited(leaf.Payment, m.Seal.Committee); p != nil && p.charged {
-			p.charged = false
-			t.vain.Refund(now, "", 1)
+		if p := t.awaited(leaf.Payment, m.Seal.Committee); p != nil && p.charged != "" {
+			t.vain.Refund(now, p.charged, 2)
+			p.charged = ""
 		}
 	}
 }
@@ -239,9 +258,10 @@ func (t *Tally) Ready(now protocol.Instant) (news News) {
 		if !p.heard() {
 			continue
 		}
-		if p.wantsAsking() && t.vain.Allow(now, "", 1) {
-			p.unasked, p.charged, news.Overdue = 0, true, append(news.Overdue, p.id)
+		if p.wantsAsking() && t.vain.Allow(now, p.ration(), 1) {
+			p.unasked, p.charged, news.Overdue = 0, p.ration(), append(news.Overdue, p.id)
 		}
+		p.decided = p.endorsements() > p.committee.F()
 		if now.Sub(p.began) >= rollTime {
 			if roll := t.roll(p, now); roll != nil {
 				news.Rolls = append(news.Rolls, roll)
