@@ -711,5 +711,10 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2142](2142-a-hop-stamped-before-its-incoming-escrow.md) | E | On a starved machine, a hop without consents was stamped 54 ms before its incoming escrow | the outside check | **open** |  |
 | [2160](2160-a-quiet-account-visits-every-volume.md) | E | The history of a quiet account visits every volume of the archive | a benchmark, and reading | **open** |  |
 | [2161](2161-a-quote-just-beyond-a-ceiling.md) | E | A quote is given for up to twice what a connector's ceiling has room for | its author, while fixing [bug 1804](1804-quote-beyond-largest.md) | **open** |  |
+| [2180](2180-statement-across-a-restore.md) | B | A statement that is being read while its ledger is restored mixes two histories, and passes for whole | a tester of what is stored | fixed | `TestAStatementDoesNotGoOnAcrossARestore` |
+| [2200](2200-slow-greetings-hide-a-successor.md) | E | Among 40 wallets, the successor of a node that hung served some only after 5.7 s | an independent trial | fixed | `TestEveryWalletReachesTheSuccessorOfAHungNodeInTime` |
+| [2201](2201-a-restarting-replica-backs-a-demotion.md) | E | A leader proposed a demotion on the word of a replica that was restarting | an independent trial | fixed | `TestAReplicaThatIsRestartingBacksNoDemotion` |
+| [2202](2202-a-pause-makes-an-old-price-firm.md) | B | A connector that woke from a pause honoured a fed price that had long expired | an independent trial | fixed | `TestAPriceThatEndedDuringAPauseIsNotFirmAfterIt` |
+| [2203](2203-a-starved-wallet-ends-an-order-late.md) | E | On a starved machine, a universal order ended just over 5 s after its refund | the outside check | **open** |  |
 
 <!-- lab/bugs/list ends here. -->
