@@ -758,3 +758,34 @@ Each run had four cores of a busy machine. *Lazy* is `RELAY_CHECK_LAZY=1`. No ru
 
 **Overload** was also tried in the simulator, with 8,000 orders that were each sent once, under no fault and under six. Every order that was taken ended, and none that was turned away had a slot. Two of those runs remain as a test.
 On real processes, the repeat of an order that had been taken was told `busy`, as the documents allow.
+
+## The shorter manual, and the last runs
+
+### A newcomer's reading
+
+Someone who had read no code and no journal wrote these from the README and `docs/` alone.
+
+- **Why a connector cannot lose money.** It gives its outgoing escrow the terms of an incoming one that it has read from the ledger, or withholds its consent until it has. In atomic mode one verdict settles both, and the incoming escrow never expires. In universal mode the payout reveals the signature that claims the incoming escrow, which expires a gap later, so it is safe only while the ledgers keep their bounds and it is back in time.
+- **A deadline race.** Each notary observes yes or no once, by its own clock. The committee's log orders the observations, and the first side to reach f+1 is the verdict on every hop. In universal mode the last ledger's log puts the claim or the expiry first, and each earlier hop has its gap in which to follow.
+- **A ledger whose machines are all gone.** Make sure that no old replica can run, and list a successor for each with the offline identity. Run `relay ledger restore` for one with every copy that is left, and start the others empty. The connectors put back the payments that have a hop elsewhere, and the operator repeats lost deposits, settles the breaks and confirms freezes and automatic acceptance.
+
+The first two were plain from the architecture page. The third took four pages, and the guide did not mention a wallet or an operator's key that is lost with the replicas. It still does not say how a restored ledger gets its archive back. *Floor*, *term* and *frozen* each have several meanings.
+
+The manual's limits, defaults and times were then read against the code's constants, and no number that was compared was wrong. Measured figures, sums of gaps and the percentages of liquidity were not checked.
+The threat model asked for a restart where a reload will do, and four defaults and limits and the lag of a log's time were missing. Those are mended.
+
+**Against 701b10d5,** promises 2 and 7 had been worded more narrowly, and have their old words again. Two conditions are new, as noted above: promise 6 needs a copy of a closing, and promise 7's answer needs the archive beyond the horizon.
+
+### Every run
+
+Each was made once, on eight cores of a machine that was busy with other tests, with disks in memory. No check was changed.
+
+| At | Command | Seed | Paid | Result |
+|---|---|---|---|---|
+| a357a7b0 | `run.py --seconds 45 --standbys --horizon 3 --tickets` | 22201 | 4,594 | Passed. Messages were slow for 17 s. |
+| a357a7b0 | `run.py --seconds 45 --rate 80 --members --horizon 5` | 22202 | 3,197 | Passed, with eight changes of voters. |
+| a357a7b0 | `run.py --seconds 40 --distance 30 --cheat` | 22203 | 4,015 | Passed. The cheat was paid 297 escrows. |
+| a357a7b0 | `restore:A+B:2 restore:C:2:live` | 22204 | 1,062 | Passed. 309 hops were put back, with 3 breaks. |
+
+**No run was made at two thirds of the top rate,** for lack of time. Nor were `peak.py`, `ordeal.py`, `operate.py` and `known.py` run.
+The earlier breach of `early_only_with_consent` is traced in [bug 2142](bugs/2142-a-hop-stamped-before-its-incoming-escrow.md).

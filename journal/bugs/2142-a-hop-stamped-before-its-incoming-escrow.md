@@ -8,7 +8,10 @@
 
 **How it showed.** `lab/check/run.py --seed 21402 --seconds 30` at bd774245, on two shared cores, breached `early_only_with_consent` once. It also failed because the checker stalled for 7 s. Both escrows executed, and nothing was lost on them. The run was not repeated.
 
-**Cause.** Not proved. The check compares two ledgers' times. It first saw the outgoing escrow 540 ms *after* the incoming one, and that ledger stamped no other escrow in the next second.
-So a leader that was kept from its CPU probably gave the entry a time from before the command had come, and nothing was locked early.
+**Cause.** An entry's time can precede the arrival of its commands. `Group.Time` writes the median of the replicas' reported clocks whenever the leader's is ahead of that by over `message` + 2 × `skew`, here 200 ms. A slow report looks just like that.
+In a trial on virtual time, replicas 280 ms apart dated an escrow 280 ms before it was asked for. At 50 and 100 ms apart there was no lag.
 
-**What to do first.** Find out whether an entry's time can precede the arrival of its commands.
+The record fits. The hop is dated 10.386 s, and its incoming escrow 10.439 s. The checker's proxy, which carries every link, had been taking over 200 ms from 9.74 s to 10.42 s. The incoming escrow was seen at 10.535 s, and the hop at 11.075 s.
+So we believe that only the date is wrong. The record has no reports of clocks, and so cannot prove it.
+
+**What to do first.** The lag is [by design](../../docs/ledger.md#the-log), and needs delays beyond the published bounds. The check's `early` goes by when a hop was seen if a replica had a fault, and should do so while messages are slow too. That change needs a reviewer.
