@@ -786,6 +786,10 @@ Each was made once, on eight cores of a machine that was busy with other tests, 
 | a357a7b0 | `run.py --seconds 45 --rate 80 --members --horizon 5` | 22202 | 3,197 | Passed, with eight changes of voters. |
 | a357a7b0 | `run.py --seconds 40 --distance 30 --cheat` | 22203 | 4,015 | Passed. The cheat was paid 297 escrows. |
 | a357a7b0 | `restore:A+B:2 restore:C:2:live` | 22204 | 1,062 | Passed. 309 hops were put back, with 3 breaks. |
+| d7d9e0f5 | `run.py --seconds 25 --rate 250 --standbys --horizon 8` | 22205 | 7,055 | Passed |
+| d7d9e0f5 | `restore:B+C:2` | 22206 | 436 | Passed. 244 hops were put back, with 2 breaks. |
+
+Only the last two came after the last fix, 23135f57. The runs with a cheat and with changes of voters were not repeated.
 
 **No run was made at two thirds of the top rate,** for lack of time. Nor were `peak.py`, `ordeal.py`, `operate.py` and `known.py` run.
 The earlier breach of `early_only_with_consent` is traced in [bug 2142](bugs/2142-a-hop-stamped-before-its-incoming-escrow.md).
