@@ -1,6 +1,6 @@
 # The last checks of the new design
 
-**No audit found a breach, but `fresh`, `regional`, `world` and `lost-site` missed marks.** Other checks shared the 32 cores throughout, so the misses on time are not conclusive. `fresh` passed at 701b10d5, and is not shown to pass again.
+**No workload breached a promise on the last code at its own rate, but `fresh`, `regional`, `world` and `lost-site` missed marks.** Other checks shared the 32 cores throughout, so the misses on time are not conclusive. `fresh` passed at 701b10d5, and is not shown to pass again.
 
 ## Workloads
 
@@ -13,7 +13,7 @@ These are single runs at 23135f57, at each workload's own rate. The others were 
 | `regional`, 20 | 43003 | **Failed.** 87% were paid within a second. It was ready in 18.6 s, and took 18.3 GiB. |
 | `world`, 15 | 43004 | **Failed.** 98.4% were paid in time. The p50 was 652 ms, and the p99 1,598. |
 | `chaos`, 50; `universal`, 15; `world-seven`, 30 | 43005 to 43007 | Passed. |
-| `race`, 15; `storm`, 50; `rush`, 30 | 43008 to 43010 | Passed. |
+| `race`, 15; `storm`, 50; `rush`, 30; `blackout`, 60 | 43008 to 43011 | Passed. |
 
 Before the last changes, 701b10d5 and 9f295ec1 played six workloads by turns on a quiet machine of 32 cores, for 50 s each, with seeds 41001 to 41006.
 
@@ -29,7 +29,7 @@ Before the last changes, 701b10d5 and 9f295ec1 played six workloads by turns on 
 | Run | Result |
 |---|---|
 | `.ci/run` at d7a0e601, beside both runs below | 287 of 288 passed. The other is [bug 1009](bugs/1009-a-break-after-a-slow-restore.md). Its first 19 jobs used about half of the cores that they held, which is where to look for a shorter run. |
-| `lab/long seeds` | 9 of 11 jobs passed. `--members` failed seed 1894, and `--horizon` failed too. |
+| `lab/long seeds` | 9 of 11 jobs passed. `--members` failed seed 1894, where a replica never joined. `--horizon` failed seed 1184, with the false report of a loss that [bug 1005](bugs/1005-a-forgotten-claim-is-called-a-loss.md) describes. |
 | `lab/long timed` at c663c772 | 57 of 61 passed. In two attacks the attacker was too slow for its own set-up. `TestDustThroughAConnectorDelaysNobody` and `TestMadeUpPaymentsDelayNobody` had a tenth of their payments take over a second. |
 
 `lab/long bugs` and `planted` were not run.

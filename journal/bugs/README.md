@@ -578,6 +578,8 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [1005](1005-a-forgotten-claim-is-called-a-loss.md) | E | A connector that is cut off for a whole horizon may log a loss for a claim that was paid | the simulator, in 3 of 2,000 seeds with `--horizon` | **open** |  |
 | [1006](1006-refunds-are-late-on-a-crowded-machine.md) | E | On a disk whose syncs take 100 ms, atomic refunds come over 2 s late | several independent trials | **open** |  |
 | [1007](1007-lost-site-fails-on-meridian.md) | E | `lost-site` misses its marks on Meridian, and at 10 million an hour timely acceptances go unpaid | a benchmark | **open** |  |
+| [1009](1009-a-break-after-a-slow-restore.md) | E | On a crowded machine, a connector logged a break after an earlier release's backup was restored | CI | **open** |  |
+| [1010](1010-breaches-in-a-collapse-were-not-read.md) | E | Above its top rate, `meridian` collapses and holds money too long, and 142 other breaches were not read | a benchmark | **open** |  |
 | [1080](1080-rows-are-all-in-memory.md) | E | A wallet's start and its memory grow with its rows, and Open Payments stops when those reach 4 GiB | a developer of the wallet | **open** |  |
 | [1100](1100-paid-records-fill-the-rows.md) | D | Open Payments keeps every outgoing payment and paid bill in the wallet's rows for good, and they can fill its quota | a developer, by reading | **open** |  |
 | [1101](1101-bill-waits-for-a-long-round.md) | E | On a starved wallet, an acceptance of a payment to a bill waits for the wallet's round | a developer | **open** | `TestAnAcceptanceForABillDoesNotWaitForALongRound` |
@@ -706,6 +708,8 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [1901](1901-false-listing-outlasts-its-cause.md) | B | A listing that is dated ahead, or is a thief's, hides a sleeping connector even after the revocation | an independent check | fixed | `TestAFalseListingDoesNotHideASleepingConnectorForGood` |
 | [1902](1902-busy-after-a-brief-stall.md) | E | After a brief pause or cut, a wallet that takes a few hundred orders a second tells quiet customers that it is `busy` | an independent check | fixed | `TestAShortBacklogIsNotRefusedWhilePaymentsPause` |
 | [1920](1920-a-start-above-capacity-does-not-recover.md) | E | A network that starts a little above its capacity pays far less than it can | a benchmark | **open** |  |
+| [2100](2100-national-with-standbys-never-starts.md) | D | `national` with standbys never becomes ready on 240 cores | a benchmark | **open** |  |
+| [2101](2101-uneven-machines-collapse.md) | E | On uneven machines Meridian collapses at 55 million an hour, and refunds come over a minute late | a benchmark | **open** |  |
 | [2140](2140-a-siege-begins-as-a-surge.md) | E | As a siege begins, its wallet refuses payments on other corridors that wait for their receivers | the simulator | **open** |  |
 | [2141](2141-a-flood-can-miss-unnoticed.md) | E | A notary's second flood can fall on a committee that wallets have left, and the audit may not notice | reading a run's escrows | **open** |  |
 | [2142](2142-a-hop-stamped-before-its-incoming-escrow.md) | E | On a starved machine, a hop without consents was stamped 54 ms before its incoming escrow | the outside check | **open** |  |
