@@ -9,7 +9,7 @@ written; [docs/](../docs/architecture.md) says how they are. Designs that lost a
 2. [The restart rule](restart-rule.md) shows how a replica comes back safely with an old or empty disk.
 3. [One verdict, even if the log forks](forks.md) tells how a payment once got both verdicts, and why notaries no longer trust their log.
 4. [Reconciling](reconciling.md) replaces guesses about lost data with a restore that the other hops make good.
-5. [Is it three times as fast?](three-times.md) · [The final figures](final-figures.md) · [Waiting for memory](waiting-for-memory.md) shows how speed is measured here, and what a redesign gained and missed.
+5. [Is it three times as fast?](three-times.md) · [Waiting for memory](waiting-for-memory.md) shows how speed is measured here, and what a redesign gained and missed.
 
 ## All pages
 

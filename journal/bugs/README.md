@@ -578,6 +578,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [1005](1005-a-forgotten-claim-is-called-a-loss.md) | E | A connector that is cut off for a whole horizon may log a loss for a claim that was paid | the simulator, in 3 of 2,000 seeds with `--horizon` | **open** |  |
 | [1006](1006-refunds-are-late-on-a-crowded-machine.md) | E | On a disk whose syncs take 100 ms, atomic refunds come over 2 s late | several independent trials | **open** |  |
 | [1007](1007-lost-site-fails-on-meridian.md) | E | `lost-site` misses its marks on Meridian, and at 10 million an hour timely acceptances go unpaid | a benchmark | **open** |  |
+| [1008](1008-a-listed-replica-never-joins.md) | D | After a power cut and two lost disks, a ledger does not finish a change of members | the simulator, in 1 of 2,000 seeds | **open** |  |
 | [1009](1009-a-break-after-a-slow-restore.md) | E | On a crowded machine, a connector logged a break after an earlier release's backup was restored | CI | **open** |  |
 | [1010](1010-breaches-in-a-collapse-were-not-read.md) | E | Above its top rate, `meridian` collapses and holds money too long, and 142 other breaches were not read | a benchmark | **open** |  |
 | [1080](1080-rows-are-all-in-memory.md) | E | A wallet's start and its memory grow with its rows, and Open Payments stops when those reach 4 GiB | a developer of the wallet | **open** |  |
