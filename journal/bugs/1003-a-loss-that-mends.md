@@ -1,7 +1,7 @@
 # 1003. After a restore, a connector may log a loss that then mends, and a wallet may list a break late
 
 - State: open
-- Class: E
+- Class: B
 - Takes: a restore
 - Found by: the simulator, in 2 of 3,000 seeds
 - Tests: none

@@ -1,7 +1,7 @@
 # 1005. A connector that is cut off for a whole horizon may log a loss for a claim that was paid
 
 - State: open
-- Class: E
+- Class: B
 - Takes: a connector that runs on while it is cut off from a ledger for longer than that ledger's horizon
 - Found by: the simulator, in 3 of 2,000 seeds with `--horizon`
 - Tests: none

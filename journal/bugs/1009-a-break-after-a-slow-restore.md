@@ -1,7 +1,7 @@
 # 1009. On a crowded machine, a connector logged a break after an earlier release's backup was restored
 
 - State: open
-- Class: E
+- Class: A
 - Takes: a restore of two ledgers, on a machine that is far short of CPU
 - Found by: CI
 - Tests: none

@@ -1,7 +1,7 @@
 # 1010. Above its top rate, `meridian` collapses and holds money too long, and 142 other breaches were not read
 
 - State: open
-- Class: E
+- Class: A
 - Takes: a demand beyond the machine's capacity, for most of a minute
 - Found by: a benchmark
 - Tests: none

@@ -1,7 +1,7 @@
 # 1102. An upgrade does not carry over a bill that the old release's disk had lost
 
 - State: open
-- Class: E
+- Class: A
 - Takes: a disk lost in the month before the upgrade
 - Found by: a developer, by reading
 - Tests: none

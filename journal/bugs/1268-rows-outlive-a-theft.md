@@ -1,7 +1,7 @@
 # 1268. Rows that a thief of a wallet's key wrote, deleted or put back are believed after its revocation
 
 - State: open
-- Class: C
+- Class: A
 - Takes: the theft of a wallet's key
 - Found by: the attack on rows
 - Tests: `TestNoRowThatAThiefWroteIsBelievedAfterTheRemedy`

@@ -1,7 +1,7 @@
 # 1531. A payroll takes only one row for each receiver, and says nothing of a paid row that has left the file
 
 - State: open
-- Class: E
+- Class: B
 - Takes: wages and expenses in one file, or a receiver that is corrected after a run
 - Found by: a tester
 - Tests: none

@@ -1,7 +1,7 @@
 # 1864. An incoming payment whose record is out of reach is judged afresh
 
 - State: open
-- Class: E
+- Class: B
 - Takes: a record in a volume that has been moved away, its escrow in a later one that has not, and a letter's key that has since been lost or revoked
 - Found by: the independent trial of the horizon
 - Tests: none

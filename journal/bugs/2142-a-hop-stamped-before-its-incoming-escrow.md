@@ -1,7 +1,7 @@
 # 2142. On a starved machine, a hop without consents was stamped 54 ms before its incoming escrow
 
 - State: open
-- Class: E
+- Class: B
 - Takes: a machine that is far short of CPU
 - Found by: the outside check
 - Tests: none

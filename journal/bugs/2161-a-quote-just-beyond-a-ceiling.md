@@ -1,7 +1,7 @@
 # 2161. A quote is given for up to twice what a connector's ceiling has room for
 
 - State: open
-- Class: E
+- Class: B
 - Takes: an account with a `ceiling`, and a payment that nearly fits
 - Found by: its author, while fixing [bug 1804](1804-quote-beyond-largest.md)
 - Tests: none

@@ -573,18 +573,18 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [984](984-old-forgeries-use-up-trust.md) | E | Short forgeries that a thief left at the notaries still slow a wallet's payments after its key is revoked | a tester of the fix of bug 974 | **open** | `TestAThiefsOldAnswersLeaveAWalletSomeTrust` |
 | [1001](1001-two-middle-ledgers-restored.md) | A | If two middle ledgers are restored under a universal payment in flight, its hops there may not be put back, and the operator pays | the outside check, in CI | fixed | `TestALostHopThatWasPreparedAgainAndHandedBackIsPutBack` |
 | [1002](1002-settle-hangs-on-a-payment-under-way.md) | D | Settling a break whose payment is still under way never ends | the simulator | fixed | `TestRestoreSeeds` |
-| [1003](1003-a-loss-that-mends.md) | E | After a restore, a connector may log a loss that then mends, and a wallet may list a break late | the simulator, in 2 of 3,000 seeds | **open** |  |
+| [1003](1003-a-loss-that-mends.md) | B | After a restore, a connector may log a loss that then mends, and a wallet may list a break late | the simulator, in 2 of 3,000 seeds | **open** |  |
 | [1004](1004-paid-before-the-signature-had-left.md) | A | A receiver that was told `paid` just before its ledger was lost is not paid after the restore, though the first hop is left | the outside check, in CI | fixed | `TestAReceiverThatWasToldOfAPaymentKeepsItWhileAnyHopIsLeft` |
-| [1005](1005-a-forgotten-claim-is-called-a-loss.md) | E | A connector that is cut off for a whole horizon may log a loss for a claim that was paid | the simulator, in 3 of 2,000 seeds with `--horizon` | **open** |  |
+| [1005](1005-a-forgotten-claim-is-called-a-loss.md) | B | A connector that is cut off for a whole horizon may log a loss for a claim that was paid | the simulator, in 3 of 2,000 seeds with `--horizon` | **open** |  |
 | [1006](1006-refunds-are-late-on-a-crowded-machine.md) | E | On a disk whose syncs take 100 ms, atomic refunds come over 2 s late | several independent trials | **open** |  |
 | [1007](1007-lost-site-fails-on-meridian.md) | E | `lost-site` misses its marks on Meridian, and at 10 million an hour timely acceptances go unpaid | a benchmark | **open** |  |
 | [1008](1008-a-listed-replica-never-joins.md) | D | After a power cut and two lost disks, a ledger does not finish a change of members | the simulator, in 1 of 2,000 seeds | **open** |  |
-| [1009](1009-a-break-after-a-slow-restore.md) | E | On a crowded machine, a connector logged a break after an earlier release's backup was restored | CI | **open** |  |
-| [1010](1010-breaches-in-a-collapse-were-not-read.md) | E | Above its top rate, `meridian` collapses and holds money too long, and 142 other breaches were not read | a benchmark | **open** |  |
+| [1009](1009-a-break-after-a-slow-restore.md) | A | On a crowded machine, a connector logged a break after an earlier release's backup was restored | CI | **open** |  |
+| [1010](1010-breaches-in-a-collapse-were-not-read.md) | A | Above its top rate, `meridian` collapses and holds money too long, and 142 other breaches were not read | a benchmark | **open** |  |
 | [1080](1080-rows-are-all-in-memory.md) | E | A wallet's start and its memory grow with its rows, and Open Payments stops when those reach 4 GiB | a developer of the wallet | **open** |  |
 | [1100](1100-paid-records-fill-the-rows.md) | D | Open Payments keeps every outgoing payment and paid bill in the wallet's rows for good, and they can fill its quota | a developer, by reading | **open** |  |
 | [1101](1101-bill-waits-for-a-long-round.md) | E | On a starved wallet, an acceptance of a payment to a bill waits for the wallet's round | a developer | **open** | `TestAnAcceptanceForABillDoesNotWaitForALongRound` |
-| [1102](1102-upgrade-lacks-a-bill-that-the-disk-lost.md) | E | An upgrade does not carry over a bill that the old release's disk had lost | a developer, by reading | **open** |  |
+| [1102](1102-upgrade-lacks-a-bill-that-the-disk-lost.md) | A | An upgrade does not carry over a bill that the old release's disk had lost | a developer, by reading | **open** |  |
 | [1200](1200-no-notary-no-clock.md) | A | In a network with no notary, a lone replica believes a leap of under a minute at once | the developer of the fix of bug 668 | fixed | `TestWithNoNotaryALeapOfUnderAMinuteCutsShortNoEscrow` |
 | [1220](1220-handed-back-while-reconciling.md) | E | A connector hands back a paid universal payment while the next ledger reconciles, at that operator's cost | the independent check | fixed | `TestUniversalPaymentsThatArriveDuringAnOutageAreNotHandedBack` |
 | [1221](1221-reinstated-hop-told-as-a-transfer.md) | B | After a restore a receiver that was paid is told `refunded`, and its money comes as a plain transfer | the independent check | fixed | `TestAReceiverIsToldThatAPaymentWhichIsPutBackIsPaid` |
@@ -617,7 +617,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [1265](1265-twin-deposes-after-restore.md) | D | A twin that sleeps through a restore takes over again, and its successor exits | the attack on rows | fixed | `TestATwinThatSleepsThroughARestoreLeavesItsSuccessorInPlace` |
 | [1266](1266-planted-grant-outlives-theft.md) | A | A thief of a wallet's key can plant a grant or a payment that spends after the theft has been dealt with | the attack on rows | fixed | `TestNoGrantThatAThiefPlantedSpendsAfterTheRemedy` |
 | [1267](1267-universal-decline-after-late-claim.md) | B | A universal offer whose decline got 200 is paid, if an earlier process's claim reaches the ledger between the decline's row and its hand-back | the attack on rows | fixed | `TestAUniversalDeclineThatGot200StandsThoughAnEarlierProcessHadSigned` |
-| [1268](1268-rows-outlive-a-theft.md) | C | Rows that a thief of a wallet's key wrote, deleted or put back are believed after its revocation | the attack on rows | **open** | `TestNoRowThatAThiefWroteIsBelievedAfterTheRemedy` |
+| [1268](1268-rows-outlive-a-theft.md) | A | Rows that a thief of a wallet's key wrote, deleted or put back are believed after its revocation | the attack on rows | **open** | `TestNoRowThatAThiefWroteIsBelievedAfterTheRemedy` |
 | [1269](1269-opening-offers-are-not-paid-for.md) | E | The offers that a stream begins with are not paid for as events, so a token gets more than its allowance | the attack on rows | fixed | `TestAReplayGetsNoEventsThatAreNotPaidFor` |
 | [1300](1300-old-machines-come-back.md) | A | Old machines that are switched on again make a second ledger, with no word from anybody | a tester of bound disks | fixed | `TestOldMachinesThatComeBackDoNotMakeASecondLedger` |
 | [1301](1301-fragile-while-copying.md) | A | A ledger withdraws its longer failover while its third replica is still copying | a tester of demotion | fixed | `TestALedgerIsFragileUntilItsThirdReplicaHasCaughtUp` |
@@ -653,7 +653,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [1528](1528-derived-token-cannot-be-revoked.md) | C | A customer's derived token cannot be revoked alone, and outlives the closing of its account | a tester | fixed | `TestTheTokenOfAClosedAccountDoesNotServeItsNextHolder` |
 | [1529](1529-export-reads-thrice.md) | E | The export reads its period twice, and all that has happened since | a tester | **open** |  |
 | [1530](1530-unknown-pooled-name-locks.md) | E | A payment to an unknown pooled name locks money, and is then refunded | a tester | fixed | `TestAPaymentToAnUnknownPooledNameLocksNothing` |
-| [1531](1531-one-row-a-receiver.md) | E | A payroll takes only one row for each receiver, and says nothing of a paid row that has left the file | a tester | **open** |  |
+| [1531](1531-one-row-a-receiver.md) | B | A payroll takes only one row for each receiver, and says nothing of a paid row that has left the file | a tester | **open** |  |
 | [1532](1532-paid-in-another-case.md) | B | A payroll calls a row paid if a name in another letter case was paid | a tester | fixed | `TestARowIsNotCalledPaidForANameInAnotherCase` |
 | [1533](1533-day-closed-early.md) | B | An export of a day that has not ended passes for the whole day | a tester | fixed | `TestADayThatHasNotEndedIsNotClosed` |
 | [1534](1534-pooled-payroll-needs-more.md) | E | A pooled sender that has just enough for its payroll passes the check, and its last rows are refused | a tester | fixed | `TestAPooledSenderCanSpendAllThatItHasOnAPayroll` |
@@ -699,7 +699,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [1861](1861-a-far-expiry-outlasts-its-record.md) | A | A connector's escrow with a far expiry can be paid twice | the independent trial of the horizon | fixed | `TestAConnectorsPrepareThatWouldOutlastItsRecordIsNotPaidTwice` |
 | [1862](1862-a-quiet-export-closes-at-zero.md) | B | The export of a quiet period closes at the cursor 0 | the independent trial of the horizon | fixed | `TestTheExportOfAQuietPeriodEndsWhereTheNextCanGoOn` |
 | [1863](1863-an-old-transfer-lacks-funds.md) | B | A repeat of a desk's old transfer is told `insufficient_funds` | the independent trial of the horizon | fixed | `TestATransferLeavesWhatPaymentsHaveBeenPromised` |
-| [1864](1864-a-record-out-of-reach-is-taken-for-none.md) | E | An incoming payment whose record is out of reach is judged afresh | the independent trial of the horizon | **open** |  |
+| [1864](1864-a-record-out-of-reach-is-taken-for-none.md) | B | An incoming payment whose record is out of reach is judged afresh | the independent trial of the horizon | **open** |  |
 | [1865](1865-a-halt-is-not-logged-after-a-restart.md) | E | A replica that starts from a checkpoint with a halt does not log why it has stopped | `lab/check/setbacks.py`, with a horizon of 3 s | fixed | `TestAReplicaWhoseCheckpointHasAHaltSaysSoWhenItStarts` |
 | [1880](1880-home-ledger-stops-a-connector.md) | A | A ledger that lies can stop a connector, and so cost it payments between two others | a tester of standbys | fixed | `TestNoLedgerCanStopAConnectorThatHasNoPartner` |
 | [1881](1881-waiting-node-takes-any-price.md) | A | A connector's waiting node takes any rate, and offers it when it takes over | a tester of standbys | fixed | `TestATakeoverOffersThePricesThatARestartWould` |
@@ -710,16 +710,114 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [1902](1902-busy-after-a-brief-stall.md) | E | After a brief pause or cut, a wallet that takes a few hundred orders a second tells quiet customers that it is `busy` | an independent check | fixed | `TestAShortBacklogIsNotRefusedWhilePaymentsPause` |
 | [1920](1920-a-start-above-capacity-does-not-recover.md) | E | A network that starts a little above its capacity pays far less than it can | a benchmark | **open** |  |
 | [2100](2100-national-with-standbys-never-starts.md) | D | `national` with standbys never becomes ready on 240 cores | a benchmark | **open** |  |
-| [2101](2101-uneven-machines-collapse.md) | E | On uneven machines Meridian collapses at 55 million an hour, and refunds come over a minute late | a benchmark | **open** |  |
+| [2101](2101-uneven-machines-collapse.md) | D | On uneven machines Meridian collapses at 55 million an hour, and refunds come over a minute late | a benchmark | **open** |  |
 | [2140](2140-a-siege-begins-as-a-surge.md) | E | As a siege begins, its wallet refuses payments on other corridors that wait for their receivers | the simulator | **open** |  |
 | [2141](2141-a-flood-can-miss-unnoticed.md) | E | A notary's second flood can fall on a committee that wallets have left, and the audit may not notice | reading a run's escrows | **open** |  |
-| [2142](2142-a-hop-stamped-before-its-incoming-escrow.md) | E | On a starved machine, a hop without consents was stamped 54 ms before its incoming escrow | the outside check | **open** |  |
+| [2142](2142-a-hop-stamped-before-its-incoming-escrow.md) | B | On a starved machine, a hop without consents was stamped 54 ms before its incoming escrow | the outside check | **open** |  |
 | [2160](2160-a-quiet-account-visits-every-volume.md) | E | The history of a quiet account visits every volume of the archive | a benchmark, and reading | **open** |  |
-| [2161](2161-a-quote-just-beyond-a-ceiling.md) | E | A quote is given for up to twice what a connector's ceiling has room for | its author, while fixing [bug 1804](1804-quote-beyond-largest.md) | **open** |  |
+| [2161](2161-a-quote-just-beyond-a-ceiling.md) | B | A quote is given for up to twice what a connector's ceiling has room for | its author, while fixing [bug 1804](1804-quote-beyond-largest.md) | **open** |  |
 | [2180](2180-statement-across-a-restore.md) | B | A statement that is being read while its ledger is restored mixes two histories, and passes for whole | a tester of what is stored | fixed | `TestAStatementDoesNotGoOnAcrossARestore` |
 | [2200](2200-slow-greetings-hide-a-successor.md) | E | Among 40 wallets, the successor of a node that hung served some only after 5.7 s | an independent trial | fixed | `TestEveryWalletReachesTheSuccessorOfAHungNodeInTime` |
 | [2201](2201-a-restarting-replica-backs-a-demotion.md) | E | A leader proposed a demotion on the word of a replica that was restarting | an independent trial | fixed | `TestAReplicaThatIsRestartingBacksNoDemotion` |
 | [2202](2202-a-pause-makes-an-old-price-firm.md) | B | A connector that woke from a pause honoured a fed price that had long expired | an independent trial | fixed | `TestAPriceThatEndedDuringAPauseIsNotFirmAfterIt` |
 | [2203](2203-a-starved-wallet-ends-an-order-late.md) | E | On a starved machine, a universal order ended just over 5 s after its refund | the outside check | **open** |  |
+| [2301](2301-last-holders-order.md) | A | A waiting order of a closed account's last holder is paid with the next holder's money | an independent trial | **open** |  |
+| [2302](2302-halt-misses-waiting-orders.md) | A | Orders sent during an outage pass the halt after a restore: a frozen account pays, and withdrawn money is spent again | an independent trial | **open** |  |
+| [2303](2303-last-holder-spends-after-restore.md) | A | The token of an account's last holder works again, and spends the new holder's money | an independent trial | **open** |  |
+| [2304](2304-returns-exceed-after-restore.md) | A | A payment of 1,000 is returned for 1,900 | an independent trial | **open** |  |
+| [2305](2305-backup-replaces-another-ledgers.md) | A | `relay ledger backup` destroys another ledger's backup, and exits 0 | an independent trial | **open** |  |
+| [2306](2306-fees-set-at-once.md) | A | Two `relay fees set` both succeed, and one is lost | an independent trial | **open** |  |
+| [2307](2307-payroll-one-typo.md) | B | One mistyped amount has a payroll's other rows paid a thousandth, with exit 0 | an independent trial | **open** |  |
+| [2308](2308-payroll-sorted-header.md) | B | A payroll drops the rows above its header, with exit 0 | an independent trial | **open** |  |
+| [2309](2309-payroll-unquoted-comma.md) | B | A payroll's unquoted `12,500.00` pays 12.00 | an independent trial | **open** |  |
+| [2310](2310-export-at-the-boundary.md) | B | A deposit is in neither of two adjoining exports | an independent trial | **open** |  |
+| [2311](2311-trades-after-pair-removed.md) | B | A connector's desk calls paid trades `lost` and `kept` | an independent trial | **open** |  |
+| [2312](2312-reload-drops-fed-prices.md) | B | A reload for one pair withdraws every fed pair, and a firm quote is dishonoured | an independent trial | **open** |  |
+| [2313](2313-backup-keeps-bad-closing.md) | B | A notary's backup says "up to date" while a closing in it is damaged or missing | an independent trial | **open** |  |
+| [2314](2314-lost-disk-after-wind-up.md) | D | A notary with a new disk never becomes ready, and no member may stop | an independent trial | **open** |  |
+| [2315](2315-volume-not-fetched.md) | E | A damaged volume that is taken out, as the guide says, is not fetched again | an independent trial | **open** |  |
+| [2316](2316-snapshot-after-read-error.md) | A | A new replica gets a ledger's balances without its history, so a confirmed payment vanishes and its key pays again | an independent trial | **open** |  |
+| [2317](2317-pays-on-while-claims-hang.md) | A | A connector goes on paying out while its claims hang, and loses up to 86% of an account that is capped at 50% | an independent trial | **open** |  |
+| [2318](2318-old-image-serves-alone.md) | A | One old disk of three leads alone, loses a confirmed transfer, and halts the two sound replicas | an independent trial | **open** |  |
+| [2319](2319-standby-exits-at-takeover.md) | A | A ready standby exits at its takeover, and the payments under way are never claimed | an independent trial | **open** |  |
+| [2320](2320-return-to-next-holder.md) | A | A return pays the next holder of the sender's closed account | an independent trial | **open** |  |
+| [2321](2321-next-holder-inherits-keys.md) | A | A reopened account keeps its last holder's keys and statement, so a deposit is confirmed and not made | an independent trial | **open** |  |
+| [2322](2322-return-of-zero.md) | A | A return of 0 sends the whole payment back | an independent trial | **open** |  |
+| [2323](2323-accounts-file-two-holders.md) | A | Opening accounts gives two people one account, and renames an existing customer, with exit 0 | an independent trial | **open** |  |
+| [2324](2324-console-back-pays-twice.md) | A | In the console, Back and a second try pay twice, and an order that waits is in no list | an independent trial | **open** |  |
+| [2325](2325-console-double-click.md) | A | In the console, a double click undoes a freeze, or closes the account | an independent trial | **open** |  |
+| [2326](2326-ready-without-closings.md) | A | A notary is ready before it has any closing, so disks lost in turn leave an atomic payment half done | an independent trial | **open** |  |
+| [2327](2327-notary-archive-disk-lost.md) | A | A notary that lost only its archive disk never copies its closings again, and says that it is ready | an independent trial | **open** |  |
+| [2328](2328-no-halt-after-first-use.md) | A | A restore does not halt money if the back office was first used after the backup, so withdrawn cash is spent again | an independent trial | **open** |  |
+| [2329](2329-payroll-pays-twice-after-restore.md) | A | A payroll between pooled customers calls posted rows failed, and `--retry-failed` pays them again | an independent trial | **open** |  |
+| [2330](2330-credited-twice-after-restore.md) | A | A repeated lost order credits a pooled receiver twice | an independent trial | **open** |  |
+| [2331](2331-webhook-twice-after-restore.md) | A | Payments that are put back come again under new `webhook-id`s, so an endpoint credits them twice | an independent trial | **open** |  |
+| [2332](2332-settled-break-credits-twice.md) | A | Settling an `undelivered` break credits a pooled customer again | an independent trial | **open** |  |
+| [2333](2333-settled-break-refunds-sender.md) | A | `settle --all` gives a pooled sender its money back, and the payment stays paid | an independent trial | **open** |  |
+| [2334](2334-name-split-elsewhere.md) | B | The name check confirms another person ("Lin An" for Li Nan), and the order is paid | an independent trial | **open** |  |
+| [2335](2335-closed-account-matches.md) | B | A closed account still matches its name, and a holder's own name in capitals or plain letters does not | an independent trial | **open** |  |
+| [2336](2336-watched-name-with-ampersand.md) | B | "Smith & Sons" is paid, though both banks' watchlists have it | an independent trial | **open** |  |
+| [2337](2337-console-done-for-what-it-dropped.md) | B | The console says "Done." for a freeze or a withdrawal that it dropped | an independent trial | **open** |  |
+| [2338](2338-payroll-ditto-marks.md) | B | Ditto marks drop a payroll's row, with exit 0 | an independent trial | **open** |  |
+| [2339](2339-payroll-currency-unread.md) | B | A payroll's `500,USD` pays 500 KES | an independent trial | **open** |  |
+| [2340](2340-payroll-check-passes-wrong-file.md) | B | A payroll with unknown receivers passes its check, and is sent | an independent trial | **open** |  |
+| [2341](2341-payroll-rerun-stuck.md) | B | A pooled payroll that is run again leaves rows unpaid, calls them possibly paid, and never retries them | an independent trial | **open** |  |
+| [2342](2342-fee-for-one-account.md) | B | `relay fees set kenya:3 --fixed 0` ends every customer's fee | an independent trial | **open** |  |
+| [2343](2343-pay-send-takes-another-order.md) | B | `relay pay --send 500` exits 0 and `paid` for another order, of 5.00 | an independent trial | **open** |  |
+| [2344](2344-pay-repeat-with-quote-and-deadline.md) | B | A true repeat of `relay pay --quote --deadline` gets `key_reused`, though it was paid | an independent trial | **open** |  |
+| [2345](2345-cut-off-node-keeps-its-clients.md) | B | A wallet node that is cut off keeps its clients, and tells them `not_found`, `unauthenticated`, or nothing | an independent trial | **open** |  |
+| [2346](2346-stream-resume-misses-refund.md) | B | A resumed stream never tells of a refund | an independent trial | **open** |  |
+| [2347](2347-verify-passes-dead-backup.md) | B | `ledger verify` says "all sound" of a backup that cannot be restored | an independent trial | **open** |  |
+| [2348](2348-notary-backup-without-archive.md) | B | A notary's backup says "up to date" though it could not list the closings | an independent trial | **open** |  |
+| [2349](2349-profit-after-tiny-trade.md) | B | One payment of 1 JPY has the desk report 24 times its profit | an independent trial | **open** |  |
+| [2350](2350-replaced-wallet-names-wrong-sender.md) | B | History and webhooks name the connector as the sender, and a return fails | an independent trial | **open** |  |
+| [2351](2351-decline-told-as-stuck.md) | B | A declined payment is told as "stuck on its way" | an independent trial | **open** |  |
+| [2352](2352-closed-account-order-blames-connector.md) | B | An order from a closed account uses up its key, and blames a connector | an independent trial | **open** |  |
+| [2353](2353-console-shows-what-is-not-so.md) | B | The console shows a dead wallet as up, advises a thousand times the amount, and shows old prices and impossible quotes | an independent trial | **open** |  |
+| [2354](2354-nested-parties-stall.md) | C | One customer's oversized `parties` stall the wallet for all | an independent trial | **open** |  |
+| [2355](2355-archive-read-stops-payments.md) | D | One customer's statement of archived payments has 90% of another's orders refused | an independent trial | **open** |  |
+| [2356](2356-webhook-stops-wallet.md) | D | A wallet that is given its first `[webhook]` exits at every start | an independent trial | **open** |  |
+| [2357](2357-restore-prefers-damaged-copy.md) | D | A restore takes a damaged copy over a sound one and exits 0, and the ledger dies | an independent trial | **open** |  |
+| [2358](2358-standby-lost-by-key-change.md) | D | A change of keys by the guide leaves the standby unable to take over, in silence | an independent trial | **open** |  |
+| [2359](2359-deleted-account-stops-commits.md) | D | Deleting an account that has an open offer panics the bank's core, and stops all postings | an independent trial | **open** |  |
+| [2360](2360-core-stuck-after-failover.md) | D | The bank's core does not follow a failover from a hung PostgreSQL primary | an independent trial | **open** |  |
+| [2361](2361-wind-up-by-a-quorum.md) | D | A winding up by three of four notaries gets no successor, and no atomic payment is paid | an independent trial | **open** |  |
+| [2362](2362-hung-archive-ignores-sigterm.md) | D | A replica is still there 30 s after SIGTERM | an independent trial | **open** |  |
+| [2363](2363-only-route-is-given-up.md) | E | An order is given up 58 s before its deadline | an independent trial | **open** |  |
+| [2364](2364-locked-before-screening.md) | E | Money is locked before screening | an independent trial | **open** |  |
+| [2365](2365-ceiling-set-by-reload.md) | E | A connector passes its ceiling | an independent trial | **open** |  |
+| [2366](2366-cap-forgotten-at-restart.md) | E | A connector passes its universal share | an independent trial | **open** |  |
+| [2367](2367-deposed-node-sleeps.md) | E | A takeover takes 12 s | an independent trial | **open** |  |
+| [2368](2368-leaders-tight-disk-refuses.md) | E | Orders get `disk_full` though two replicas have room | an independent trial | **open** |  |
+| [2369](2369-restore-stops-at-unusable-copy.md) | E | One empty or corrupt copy fails a whole restore | an independent trial | **open** |  |
+| [2370](2370-backup-killed-at-the-swap.md) | E | A backup cannot be restored by its name | an independent trial | **open** |  |
+| [2371](2371-declined-is-offered-again.md) | B | A declined payment is locked and offered again, and can then be paid | an independent trial | **open** |  |
+| [2372](2372-verify-misses-lost-closings.md) | B | `archive verify --through` passes a notary's archive that has lost 19 of 20 closings | an independent trial | **open** |  |
+| [2373](2373-accept-not-repeated-in-time.md) | E | A saved acceptance is refunded, though the notaries were back 3 s before its deadline | an independent trial | **open** |  |
+| [2401](2401-paid-and-unpaid-after-a-restore.md) | A | A receiver that was told `paid` for a universal payment is not paid after a restore | a review | **open** |  |
+| [2402](2402-opens-without-an-unknown-connector.md) | A | A restored ledger opens without a connector that it has not heard of, and a key pays twice | a review | **open** |  |
+| [2403](2403-paid-on-a-bare-signature.md) | A | A sender is charged and told `paid` while a universal payment's last hop is refunded | a review | **open** |  |
+| [2404](2404-a-waiver-lets-a-key-pay-again.md) | A | After a waiver a repeated key pays again, and a final answer can turn into `paid` | a review | **open** |  |
+| [2405](2405-a-late-hop-exceeds-a-limit.md) | A | A grant's limit or a bill is exceeded by a hop that is put back after the ledger has opened | a review | **open** |  |
+| [2406](2406-a-starved-connector-loses.md) | A | An honest connector loses universal payments when its machine or a ledger's is starved | a review | **open** |  |
+| [2407](2407-a-standby-gap-is-too-short.md) | A | A connector with a standby can miss a claim if both its nodes restart | a review | **open** |  |
+| [2408](2408-a-hop-expires-during-a-restore.md) | A | The suspense account or a connector bears a universal payment whose hop expired during a restore | a review | **open** |  |
+| [2409](2409-refunded-turns-into-refused.md) | B | After a restore, a repeat of an order that was told `refunded` is told `refused` | a review | **open** |  |
+| [2410](2410-a-lost-payment-stays-posted.md) | A | A payment that a restore loses for good stays posted in a bank's core | a review | **open** |  |
+| [2411](2411-reconciling-misses-hops.md) | A | Reconciling does not put back every hop that has a survivor | a review | **open** |  |
+| [2412](2412-a-ledger-that-went-back-serves-on.md) | A | A ledger that has gone back can serve on, and a false `--old-machines-off` makes a second ledger | a review | **open** |  |
+| [2413](2413-escrows-of-a-wound-up-committee.md) | A | Atomic escrows stay locked for good if a wound-up committee has a silent member, or a closing has no copy | a review | **open** |  |
+| [2414](2414-replay-after-an-unfinished-copy.md) | A | A replica that replays its log after an unfinished copy may apply a repeat differently from its peers | a review | **open** |  |
+| [2415](2415-a-final-answer-changes.md) | B | After a restore, `refunded` or `refused` can turn into `paid` with no waiver | a review | **open** |  |
+| [2416](2416-a-return-finds-no-original.md) | B | A return is refused as `no_original` though its original was paid | a review | **open** |  |
+| [2417](2417-a-restart-breaks-a-firm-quote.md) | B | A connector's restart or takeover breaks a firm quote, and `too_expensive` can rest on old prices | a review | **open** |  |
+| [2418](2418-a-restore-revives-credentials.md) | C | A restore brings ended tokens back | a review | **open** |  |
+| [2419](2419-a-cipher-of-our-own.md) | C | Letters use a cipher of our own and short pseudonyms, which have had no independent review | a review | **open** |  |
+| [2420](2420-fresh-misses-its-mark.md) | E | Under a siege of new accounts, fewer than 99% of honest payments are paid | a review | **open** |  |
+| [2421](2421-targets-of-speed-and-scale.md) | E | Targets of speed, scale and storage are missed | a review | **open** |  |
+| [2422](2422-a-sound-majority-waits.md) | D | A ledger with a sound majority waits for an operator if a voter dies before a demoted replica is back | a review | **open** |  |
+| [2423](2423-a-dead-ledger-keeps-others-shut.md) | D | One dead ledger keeps every restored ledger shut until a waiver | a review | **open** |  |
+| [2424](2424-disks-fill-in-the-end.md) | D | Nothing deletes archives, so a disk fills in the end and its ledger refuses work | a review | **open** |  |
+| [2425](2425-a-closing-has-no-bound.md) | D | Made-up payments with one deadline make a closing that is too large to copy | a review | **open** |  |
 
 <!-- lab/bugs/list ends here. -->

@@ -1,0 +1,13 @@
+# 2420. Under a siege of new accounts, fewer than 99% of honest payments are paid
+
+- State: open
+- Class: E
+- Takes: hostile customer
+- Found by: a review
+- Tests: none
+
+**How it showed.** This is item K20 of a review of 4ac16274, which read the journal and ran nothing. `fresh` regressed: 97.6% of the besieged are paid (98.6% on a quiet machine), where 99% must be and 701b10d5 passed.
+
+**Cause.** Probably 2140. Sources: journal/last-checks.md.
+
+**What was tried.** No fix has been tried yet.
