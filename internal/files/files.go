@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
+	"slices"
 	"syscall"
 	"time"
 
@@ -22,6 +24,27 @@ func Read(disk vfs.FS, path string) ([]byte, error) {
 	}
 	defer file.Close()
 	return io.ReadAll(file)
+}
+
+// Exists reports whether a name is there. A disk that cannot say gives an error, and never "no".
+func Exists(disk vfs.FS, path string) (bool, error) {
+	_, err := disk.Stat(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// List returns a folder's names in order. One that does not exist has none, and one that cannot be read gives an error.
+func List(disk vfs.FS, dir string) ([]string, error) {
+	names, err := disk.List(dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	slices.Sort(names)
+	return names, nil
 }
 
 // Replace writes a file durably. A crash leaves all of the old data, or all of the new.
