@@ -17,7 +17,14 @@ A column of keys was rejected too: adding it, or a spreadsheet's dropping its ze
 ## Files
 
 Of 61 ways to save or spoil a sample of five rows, 46 gave the expected result, 15 were refused, and none was misread. All 15 messages name the line or the cause. One of them is for an ordinary form, an amount with an exponent, which is refused because a spreadsheet rounds those.
-The separator is whichever makes some line a header. `1,250` is taken only if other amounts show the file's decimal mark, which is stricter than for a typed amount.
+The separator is whichever makes some line a header. `1,250` has one value in each asset, and is taken only if the other amounts bear that out, which is stricter than for a typed amount.
+
+| How to read `1,250` | Why not |
+|---|---|
+| By the mark that the other amounts show | One slip changes every other row ([2307](bugs/2307-payroll-one-typo.md)). |
+| Always as thousands | An export with three decimals pays a thousand times too much. |
+| Never, or only with a flag | A file with `1.250,50` and `18.000` has one reading, and would be refused. |
+| **By its asset, with the other rows as a veto** | Thousands in an asset of three decimals or more must be written otherwise. |
 
 ## Speed
 

@@ -60,9 +60,7 @@ func (s *session) payFile(ctx context.Context, wallet *client.Client, sender, na
 	if run.Rows, ignored, err = reader.Read(f.file); err != nil {
 		return refusal(protocol.Malformed, "nothing was sent, because of %v", err)
 	}
-	if len(ignored) > 0 {
-		s.say("These columns are ignored: %s.", printable(strings.Join(ignored, ", ")))
-	}
+	s.tellIgnored(ignored)
 	if err := withProgress(ctx, "Checking", run, run.Survey); err != nil {
 		return err
 	}

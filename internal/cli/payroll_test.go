@@ -35,6 +35,8 @@ func TestAPayrollReadsAlikeHoweverItWasSaved(t *testing.T) {
 		"sep=;\n\"Wages\" for 2027;;\n;;\nRECEIVER;AMOUNT;MEMO\n\nKenya:2;1.250,5;Jan, Feb\n;;\nJAPAN:3;18.000;\n;;\n",
 		"name\tmemo\tamount\tpayee\tcurrency\rAmina\tJan, Feb\t1\u202f250,50\t kenya:2\u200b\tkes\rKenji\t\t18 000\tjapan:3\tJPY",
 		"receiver, amount, memo\nkenya:2, \"KES 1,250.50\", \"Jan, Feb\"\njapan:3, \"18,000\"\n",
+		"receiver,amount,memo,address\nkenya:2,1250.50,\"Jan, Feb\",\"12 Moi Avenue, Floor 3\nNairobi, 00100\"\nreceiver,amount,memo,address\njapan:3,18000,,\n",
+		"ALL STAFF,2027\n,name,receiver,amount,Currency Code,memo\n0,BOB,kenya:2,1250.50,KES,\"Jan, Feb\"\n1,RON,japan:3,18000,jpy\n",
 		"to|amount|reference\nkenya:2|1'250.50|Jan, Feb\njapan:3|18'000|\n",
 	} {
 		if got := readPayroll(t, text); got != "kenya:2 125050 Jan, Feb|japan:3 18000 |" {
@@ -79,4 +81,89 @@ func TestResultsReplaceOnlyResults(t *testing.T) {
 	if saveResults(path, results) != nil || saveResults(path, []byte("receiver,amount\n")) != nil || saveResults(path, results) == nil {
 		t.Error("results must replace results, and nothing else")
 	}
+}
+
+func wantRead(t *testing.T, files map[string]string) {
+	t.Helper()
+	for text, want := range files {
+		if got := readPayroll(t, text); !strings.Contains(got, want) {
+			t.Errorf("%q gives %q, and not %q", text, got, want)
+		}
+	}
+}
+
+func TestNoRowOfAPayrollChangesAnothersAmount(t *testing.T) {
+	amounts := []string{"45,000", "45.000", "38,00", "38.00", "38,0000", "1250,500", "1250.500", "0,5", "0.5", "1,250.50", "1.250,50", "1,250,000", "1.250.000", "7"}
+	for _, ledger := range []string{"japan", "kenya", "kuwait"} {
+		for _, own := range amounts {
+			values := map[string]string{}
+			for _, other := range amounts {
+				for _, layout := range []string{"to,amount\n%s:2,%q\nkuwait:3,%q\n", "to;amount\n%s:2;%s\nkuwait:3;%s\n"} {
+					if got := readPayroll(t, fmt.Sprintf(layout, ledger, own, other)); strings.HasPrefix(got, ledger) {
+						values[strings.Fields(got)[1]] = other
+					}
+				}
+			}
+			if len(values) > 1 {
+				t.Errorf("%s on %s has these values, beside these other amounts: %v", own, ledger, values)
+			}
+		}
+	}
+	wantRead(t, map[string]string{
+		"to;amount\nkenya:2;45,000\nkenya:3;38,00\n":       `line 2: "45,000" can be read in two ways`,
+		"to;amount\nkuwait:2;45,000\nkuwait:3;38,00\n":     `line 2: "45,000" can be read in two ways`,
+		"to;amount\nkenya:2;45.000\nkenya:3;1250,500\n":    `line 2: "45.000" can be read in two ways`,
+		"to;amount\nkenya:2;45,000.00\nkenya:3;38,00\n":    `line 3: "38,00" may have a digit too few`,
+		"to;amount\nkenya:2;45,000\nkenya:3;38.50\n":       "kenya:2 4500000 |kenya:3 3850 |",
+		"to,amount\nkuwait:2,850.250\nkuwait:3,1250.500\n": "kuwait:2 850250 |kuwait:3 1250500 |",
+	})
+}
+
+func TestAPayrollLosesNoRow(t *testing.T) {
+	const swallowed = "has a quotation mark that takes in"
+	wantRead(t, map[string]string{
+		"Amina,kenya:2,5\nname,receiver,amount\nOtieno,kenya:4,9\n":       "line 1 looks like a row",
+		"Wages\nkenya 2,500\nreceiver,amount\nkenya:4,9\n":                "line 2 looks like a row",
+		"to,amount,memo\nkenya:2,1,Jan\nkenya:3,2,\"\nkenya:4,3,\"\n":     "line 3 " + swallowed,
+		"to;amount;memo\nkenya:3;2; \" \n\nnobody;;\"\n":                  "line 2 " + swallowed,
+		"team,to,amount\nSales,kenya:2,1\n\",kenya:3,2\n\",kenya:4,3\n":   "line 3 " + swallowed,
+		"to,memo,amount\nkenya:3,\",2\nkenya:4,\",3\n":                    "line 2 " + swallowed,
+		"to,amount,memo,team\nkenya:3,2,\",\"\n":                          "line 2 " + swallowed,
+		"to,amount,memo\nkenya:3,2,\"Jan\nkenya:4,3,Feb\"\n":              "line 2 " + swallowed,
+		"to,amount,memo\nkenya:3,2,Jan\nto,memo,amount\nkenya:4,17,300\n": "line 3 is another header",
+	})
+}
+
+func TestAPayrollPaysNoPartOrNeighbourOfAnAmount(t *testing.T) {
+	wantRead(t, map[string]string{
+		"to,amount,memo\nkenya:4,12,500.00\n":          "line 2: its amount could be 12 or 12,500.00",
+		"to,amount,memo\njapan:4,18,000\n":             "could be 18 or 18,000",
+		"to,amount,memo\nkenya:4,1250,50\n":            "could be 1250 or 1250,50",
+		"to,amount,memo\nkenya:4,12,500 USD\n":         "could be 12 or 12,500 USD",
+		"to,amount,team,memo\nkenya:4,KES 12,500,HR\n": "could be KES 12 or KES 12,500",
+		"to,amount,,\njapan:4,1,25,000\n":              "could be 1 or 1,25,000",
+		"to,number,amount,memo\nkenya:4,500,1001\n":    "line 2 has only 3 of its 4 cells",
+		"to,amount,memo\nkenya:4,\"12\",500\n":         "kenya:4 1200 500|",
+		"to,amount,memo\n\nkenya:4,12, \"500\"\n":      "kenya:4 1200 500|",
+		"to,amount,memo\njapan:4,12.00,500\n":          "japan:4 12 500|",
+		"to,amount,memo\nkenya:4,1200,501\n":           "kenya:4 120000 501|",
+		"to,amount,memo\nkenya:4,500,2027\n":           "kenya:4 50000 2027|",
+		"to,amount,memo\nkenya:4,500,160 hours\n":      "kenya:4 50000 160 hours|",
+		"amount,memo,to\n12,500,kenya:4\n":             "kenya:4 1200 500|",
+		"to;amount;memo\nkenya:4;12;500\n":             "kenya:4 1200 500|",
+	})
+}
+
+func TestAPayrollInAnotherCurrencyIsRefusedWhereverItSaysSo(t *testing.T) {
+	const refused = "the amount must be in KES"
+	wantRead(t, map[string]string{
+		"to,amount,Currency Code\nkenya:2,500,USD\n":           refused,
+		"to,amount,Pay CCY\nkenya:2,500,greenbacks\n":          refused,
+		"to,amount,\nkenya:2,500,usd\n":                        refused,
+		"to,unit,amount\nkenya:2,US$,500\n":                    refused,
+		"to,amount,memo\nkenya:2,500,USD\n":                    refused,
+		"Wages (amounts in USD)\nto,amount\nkenya:2,500\n":     refused,
+		"Wages in KES\nto,amount\nkenya:2,500\n":               "kenya:2 50000 |",
+		"to,amount,asset,home currency\nkenya:2,500,KES,USD\n": "kenya:2 50000 |",
+	})
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/relay/client"
-	"example.com/relay/internal/sheet"
 	"example.com/relay/protocol"
 )
 
@@ -109,7 +108,7 @@ func changeAccountsCommand(action client.Action, did, short string) *cobra.Comma
 	return s.unhurried(s.provider(cmd, func(wallet *client.Client, accounts []string) (err error) {
 		names := append(make([]string, len(accounts)-1), name)
 		if file != "" {
-			if accounts, names, err = readAccounts(file, accounts[0]); err != nil {
+			if accounts, names, err = s.readAccounts(file, accounts[0]); err != nil {
 				return err
 			}
 		}
@@ -138,25 +137,6 @@ func changeAccountsCommand(action client.Action, did, short string) *cobra.Comma
 		}
 		return err
 	}))
-}
-
-// readAccounts takes addresses, or bare names on one ledger, and their holders' names.
-func readAccounts(file, ledger string) (accounts, names []string, _ error) {
-	table, err := sheet.Open(file, []sheet.Column{{Names: []string{"account"}, Required: true}, {Names: []string{"name"}}})
-	if err != nil {
-		return nil, nil, refusal(protocol.Malformed, "%v", err)
-	}
-	for _, row := range table.Rows {
-		address := row.Cells[0]
-		if !strings.Contains(address, ":") {
-			address = ledger + ":" + address
-		}
-		if _, err := protocol.ParseAddress(address); err != nil {
-			return nil, nil, refusal(protocol.Malformed, "%s, line %d: %v", file, row.Line, err)
-		}
-		accounts, names = append(accounts, address), append(names, row.Cells[1])
-	}
-	return accounts, names, nil
 }
 
 func depositCommand() *cobra.Command {

@@ -3,7 +3,6 @@
 package payroll
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"regexp"
@@ -25,7 +24,7 @@ const (
 )
 
 var columns = []sheet.Column{
-	receiverColumn: {Names: []string{"receiver", "recipient", "payee", "account", "to"}, Required: true},
+	receiverColumn: {Names: []string{"receiver", "recipient", "payee", "account", "to"}, Required: true, Distinct: true},
 	amountColumn:   {Names: []string{"amount"}, Required: true},
 	assetColumn:    {Names: []string{"asset", "currency"}},
 	memoColumn:     {Names: []string{"memo", "reference"}},
@@ -64,16 +63,17 @@ type Reader struct {
 	Amount func(ledger, text string) (int64, error)
 }
 
-// Read returns a file's rows, and the headings that it has ignored. If any row is wrong it returns none.
+// Read returns a file's rows, and the titles and columns that it has ignored. If any row is wrong it returns none.
 func (r Reader) Read(path string) (rows []*Row, ignored []string, _ error) {
-	table, err := sheet.Open(path, columns)
+	table, err := sheet.Open(path, sheet.Layout{Columns: columns, IsRow: r.isRow})
 	if err != nil {
 		return nil, nil, err
 	}
-	f := file{Reader: r, Table: table, mark: decimalMark(table), lines: map[string]int{}}
+	f := file{Reader: r, Table: table, habits: habitsOf(table), lines: map[string]int{}}
+	f.findCurrencies()
 	var wrong problems
 	for i, cells := range table.Rows {
-		if i > 0 && i == len(table.Rows)-1 && total.MatchString(cells.Cells[receiverColumn]) {
+		if label := cells.Cells[receiverColumn]; i > 0 && i == len(table.Rows)-1 && (label == "" || sheet.IsTotal(label)) {
 			if len(wrong) == 0 {
 				wrong.add(cells.Line, f.checkTotal(cells, rows))
 			}
@@ -86,7 +86,22 @@ func (r Reader) Read(path string) (rows []*Row, ignored []string, _ error) {
 	if len(wrong) > 0 {
 		return nil, nil, fmt.Errorf("%s:\n%w", path, wrong)
 	}
-	return rows, table.Ignored, nil
+	return rows, table.Ignored(), nil
+}
+
+var (
+	likeReceiver = regexp.MustCompile(`\d|:\s*\S`)
+	likeAmount   = regexp.MustCompile(`^(\pL{3} ?|[^\pL\d]*)\d[\d\pZ.,'’]*\PN{0,5}$`)
+)
+
+// isRow takes a line for a row if it names a ledger's account, or has something like one and an amount.
+func (r Reader) isRow(cells []string) bool {
+	if receiver, err := protocol.ParseAddress(cells[receiverColumn]); err == nil {
+		if _, err := r.ledger(receiver.Ledger); err == nil {
+			return true
+		}
+	}
+	return likeReceiver.MatchString(cells[receiverColumn]) && likeAmount.MatchString(cells[amountColumn])
 }
 
 // problems are what is wrong with some rows.
@@ -112,8 +127,9 @@ func (p problems) Error() string {
 type file struct {
 	Reader
 	*sheet.Table
-	mark  string         // Before decimals, if the file shows which it uses.
-	lines map[string]int // By receiver, in lower case.
+	habits     habits
+	currencies currencies
+	lines      map[string]int // By receiver, in lower case.
 }
 
 func (f *file) row(from sheet.Row) (*Row, error) {
@@ -142,12 +158,10 @@ func (f *file) row(from sheet.Row) (*Row, error) {
 		return nil, fmt.Errorf("its memo is longer than %d bytes", protocol.MaxMemo)
 	}
 	f.lines[name] = row.Line
-	for _, asset := range []string{cells[assetColumn], f.Units[amountColumn]} {
-		if asset != "" && !strings.EqualFold(asset, ledger.Asset) {
-			return nil, fmt.Errorf("the amount must be in %s, which is what %s gets, and not in %q", ledger.Asset, row.Receiver, asset)
-		}
+	if err := f.checkCurrency(from, ledger, row.Receiver); err != nil {
+		return nil, err
 	}
-	row.Amount, err = f.amount(ledger.ID, cells[amountColumn])
+	row.Amount, err = f.amount(ledger, from)
 	return row, err
 }
 
@@ -162,12 +176,11 @@ func (r Reader) ledger(name string) (client.Ledger, error) {
 	return alike[0], nil
 }
 
-var total = regexp.MustCompile(`(?i)^((grand )?totals?|sum|):?$`)
-
 // checkTotal lets a last line pass that has no receiver, if it only adds up the rest.
 func (f *file) checkTotal(last sheet.Row, rows []*Row) error {
-	ledger, _, _ := strings.Cut(rows[0].Receiver, ":")
-	sum, err := f.amount(ledger, last.Cells[amountColumn])
+	name, _, _ := strings.Cut(rows[0].Receiver, ":")
+	ledger, _ := f.ledger(name) // Its row has been read.
+	sum, err := f.amount(ledger, last)
 	for _, row := range rows {
 		sum -= row.Amount
 	}
@@ -175,60 +188,4 @@ func (f *file) checkTotal(last sheet.Row, rows []*Row) error {
 		return errors.New("it has no receiver, and is not the total of the lines above in one asset: correct it, or remove it")
 	}
 	return nil
-}
-
-var (
-	lastMark = regexp.MustCompile(`([.,])(\d+)\D*$`)
-	// In half of the world 5.000 is five thousand, and 5,000 is five.
-	twoReadings   = regexp.MustCompile(`^\D*[1-9]\d{0,2}[.,]\d{3}\D*$`)
-	threeDecimals = regexp.MustCompile(`\.\d{3}`)
-	exponent      = regexp.MustCompile(`\d[eE][-+]?\d+$`)
-	otherMark     = strings.NewReplacer(".", ",", ",", ".")
-	apostrophes   = strings.NewReplacer("'", " ", "’", " ")
-)
-
-// markOf returns the decimal mark that an amount shows its writer to use, or "" if it could be either.
-func markOf(amount string) string {
-	switch last := lastMark.FindStringSubmatch(amount); {
-	case last == nil, twoReadings.MatchString(amount):
-		return ""
-	case strings.Count(amount, last[1]) > 1:
-		return otherMark.Replace(last[1])
-	default:
-		return last[1]
-	}
-}
-
-// decimalMark is markOf for all of a table's amounts, which must agree.
-func decimalMark(t *sheet.Table) (mark string) {
-	for _, row := range t.Rows {
-		own := markOf(row.Cells[amountColumn])
-		if mark = cmp.Or(mark, own); own != "" && own != mark {
-			return ""
-		}
-	}
-	return mark
-}
-
-func (f *file) amount(ledger, text string) (int64, error) {
-	number := apostrophes.Replace(text)
-	if cmp.Or(markOf(text), f.mark) == "," {
-		number = otherMark.Replace(number)
-	}
-	switch {
-	case text == "":
-		return 0, errors.New("it has no amount")
-	case exponent.MatchString(text):
-		return 0, fmt.Errorf("%q has an exponent, so the spreadsheet may have rounded it: format the column as plain numbers", text)
-	case !twoReadings.MatchString(text):
-	case f.mark == "":
-		return 0, fmt.Errorf("%q can be read in two ways: write it with no mark between thousands, and not with just three decimals", text)
-	default:
-		number = threeDecimals.ReplaceAllString(strings.ReplaceAll(number, ",", ""), "${0}0")
-	}
-	amount, err := f.Amount(ledger, number)
-	if refusal, ok := errors.AsType[*client.Error](err); ok && !strings.Contains(refusal.Message, text) {
-		err = fmt.Errorf("the amount %q: %s", text, refusal.Message)
-	}
-	return amount, err
 }

@@ -2,7 +2,6 @@ package sheet
 
 import (
 	"encoding/csv"
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -23,28 +22,62 @@ const (
 	maxTitles = 50
 )
 
+// A Layout is what a reader wants of a file.
+type Layout struct {
+	Columns []Column
+	// IsRow reports whether some cells, one for each column, may be meant as a row, even a mistyped one.
+	// Such a line is never taken for a title, or for part of another row's cell.
+	IsRow func(cells []string) bool
+}
+
 // A Column is one that a reader wants. Its names are in lower case, and the first is the usual one.
 type Column struct {
 	Names    []string
 	Required bool
+	Distinct bool // The reader would refuse another column's cell in its place.
 }
 
 // A Table has the wanted columns of a file, in the order in which they were asked for.
 type Table struct {
 	Rows      []Row
 	Units     []string // What each column's heading has in brackets, as in "Amount (KES)".
-	Ignored   []string // The other columns' headings.
 	Separator rune
+	Titles    []Title
+	Others    []Other
 }
 
-// A Row is one that is not empty. Its cells have no space around them.
-type Row struct {
-	Line  int
-	Cells []string
+// A Title is a line above the header.
+type Title struct {
+	Line int
+	Text string
+}
+
+// An Other is a column that is not wanted, and has a heading or some text.
+type Other struct {
+	Heading string
+	at      int
+}
+
+func (o Other) String() string {
+	if o.Heading == "" {
+		return fmt.Sprintf("column %d (no heading)", o.at+1)
+	}
+	return fmt.Sprintf("the column %q", o.Heading)
+}
+
+// Ignored names all that the file has beside its wanted cells. A reader must tell its user.
+func (t *Table) Ignored() (parts []string) {
+	for _, title := range t.Titles {
+		parts = append(parts, fmt.Sprintf("the title %.40q on line %d", title.Text, title.Line))
+	}
+	for _, other := range t.Others {
+		parts = append(parts, other.String())
+	}
+	return parts
 }
 
 // Open reads a CSV file whose header names the required columns. An error names the file, and the line if it can.
-func Open(path string, columns []Column) (*Table, error) {
+func Open(path string, layout Layout) (*Table, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
@@ -60,33 +93,32 @@ func Open(path string, columns []Column) (*Table, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	t, err := parse(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(data)), columns)
+	t, err := parse(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(data)), layout)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return t, nil
 }
 
-func parse(text string, columns []Column) (*Table, error) {
+func parse(text string, layout Layout) (*Table, error) {
 	if !utf8.ValidString(text) || strings.Contains(text, "\x00") {
 		line := slices.IndexFunc(strings.Split(text, "\n"), func(l string) bool { return !utf8.ValidString(l) || strings.Contains(l, "\x00") })
 		return nil, fmt.Errorf("line %d is not text in UTF-8: save the file as \"CSV UTF-8\"", line+1)
 	}
-	for line, rest := 1, text; line <= maxTitles && rest != ""; line++ {
-		var header string
-		header, rest, _ = strings.Cut(rest, "\n")
+	lines := strings.SplitN(text, "\n", maxTitles+1)
+	for i, line := range lines[:min(len(lines), maxTitles)] {
 		for _, separator := range ",;\t|" {
-			headings, _ := reader(header, separator).Read() // A title may be anything.
-			t := &Table{Separator: separator}
-			if places, err := t.place(headings, columns); err != nil {
-				return nil, fmt.Errorf("line %d: %w", line, err)
-			} else if places != nil {
-				return t, t.read(rest, line, len(headings), places)
+			headings, _ := reader(line, separator).Read() // A title may be anything.
+			if h, err := layout.header(headings); err != nil {
+				return nil, fmt.Errorf("line %d: %w", i+1, err)
+			} else if h != nil {
+				h.line, h.separator = i+1, separator
+				return h.table(lines[:i], strings.Join(lines[i+1:], "\n"))
 			}
 		}
 	}
 	var required []string
-	for _, c := range columns {
+	for _, c := range layout.Columns {
 		if c.Required {
 			required = append(required, c.Names[0])
 		}
@@ -107,62 +139,65 @@ func trim(cell string) string {
 	return strings.TrimFunc(cell, func(r rune) bool { return unicode.IsSpace(r) || unicode.Is(unicode.Cf, r) })
 }
 
-// place finds each column among some headings, or gives it -1. It returns nil if they lack a required one.
-func (t *Table) place(headings []string, columns []Column) (places []int, twice error) {
-	places, t.Units = slices.Repeat([]int{-1}, len(columns)), make([]string, len(columns))
+// A header says where a file has each column.
+type header struct {
+	Layout
+	line      int
+	separator rune
+	headings  []string
+	places    []int // Of each wanted column, or -1.
+	units     []string
+}
+
+// nameOf splits a heading into its words, in lower case, and what it has in brackets.
+func nameOf(heading string) (name, unit string) {
+	name = trim(heading)
+	if parts := withUnit.FindStringSubmatch(name); parts != nil {
+		name, unit = parts[1], trim(parts[2])
+	}
+	return strings.Join(strings.FieldsFunc(strings.ToLower(name), func(r rune) bool { return unicode.IsSpace(r) || r == '_' || r == '-' }), " "), unit
+}
+
+// header returns nil if some headings lack a required column.
+func (l Layout) header(headings []string) (h *header, twice error) {
+	h = &header{Layout: l, headings: headings, places: slices.Repeat([]int{-1}, len(l.Columns)), units: make([]string, len(l.Columns))}
 	for at, heading := range headings {
-		name, unit := trim(heading), ""
-		if parts := withUnit.FindStringSubmatch(name); parts != nil {
-			name, unit = parts[1], trim(parts[2])
-		}
-		name = strings.Join(strings.FieldsFunc(strings.ToLower(name), func(r rune) bool { return unicode.IsSpace(r) || r == '_' || r == '-' }), " ")
-		switch i := slices.IndexFunc(columns, func(c Column) bool { return slices.Contains(c.Names, name) }); {
-		case name == "":
+		name, unit := nameOf(heading)
+		switch i := slices.IndexFunc(l.Columns, func(c Column) bool { return slices.Contains(c.Names, name) }); {
 		case i < 0:
-			t.Ignored = append(t.Ignored, trim(heading))
-		case places[i] >= 0:
-			twice = fmt.Errorf("both %q and %q could be the %s: rename one", headings[places[i]], heading, columns[i].Names[0])
+		case h.places[i] >= 0:
+			twice = fmt.Errorf("both %q and %q could be the %s: rename one", headings[h.places[i]], heading, l.Columns[i].Names[0])
 		default:
-			places[i], t.Units[i] = at, unit
+			h.places[i], h.units[i] = at, unit
 		}
 	}
-	for i, c := range columns {
-		if c.Required && places[i] < 0 {
+	for i, c := range l.Columns {
+		if c.Required && h.places[i] < 0 {
 			return nil, nil
 		}
 	}
-	return places, twice
+	return h, twice
 }
 
-func (t *Table) read(text string, headerLine, width int, places []int) error {
-	for r := reader(text, t.Separator); ; {
-		cells, err := r.Read()
-		if bad, ok := errors.AsType[*csv.ParseError](err); ok {
-			return fmt.Errorf("line %d has a stray quotation mark: put the whole cell in quotation marks, and double any within it", headerLine+bad.StartLine)
-		} else if err != nil {
-			break
+// table accounts for every line and column of a file.
+func (h *header) table(above []string, below string) (t *Table, err error) {
+	t = &Table{Units: h.units, Separator: h.separator}
+	for i, line := range above {
+		if h.looksLikeRow(line) {
+			return nil, fmt.Errorf("line %d looks like a row, but is above the header on line %d: move the header to the top, or remove the line", i+1, h.line)
 		}
-		line, _ := r.FieldPos(0)
-		row := Row{headerLine + line, make([]string, len(places))}
-		switch {
-		case trim(strings.Join(cells, "")) == "":
-			continue
-		case len(cells) > width:
-			return fmt.Errorf("line %d has %d cells, and the header has %d: put any cell with %q in quotation marks", row.Line, len(cells), width, t.Separator)
-		case len(cells) < width && int(r.InputOffset()) == len(text) && !strings.HasSuffix(text, "\n"):
-			return fmt.Errorf("line %d stops after %d of its %d cells: the file may have been cut short", row.Line, len(cells), width)
-		case len(t.Rows) == MaxRows:
-			return fmt.Errorf("it has more than %d rows: split it", MaxRows)
+		if text := trim(strings.Join(h.split(line), " ")); text != "" && !strings.EqualFold(text, "sep=") {
+			t.Titles = append(t.Titles, Title{i + 1, text})
 		}
-		for i, at := range places {
-			if 0 <= at && at < len(cells) {
-				row.Cells[i] = trim(cells[at])
-			}
-		}
-		t.Rows = append(t.Rows, row)
 	}
-	if len(t.Rows) == 0 {
-		return errors.New("it has no rows below its header")
+	if t.Rows, err = h.rows(below); err != nil {
+		return nil, err
 	}
-	return nil
+	for at, heading := range h.headings {
+		other := Other{trim(heading), at}
+		if !slices.Contains(h.places, at) && (other.Heading != "" || slices.ContainsFunc(t.Rows, func(r Row) bool { return r.Other(other) != "" })) {
+			t.Others = append(t.Others, other)
+		}
+	}
+	return t, nil
 }

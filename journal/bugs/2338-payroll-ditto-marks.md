@@ -1,11 +1,15 @@
 # 2338. Ditto marks drop a payroll's row, with exit 0
 
-- State: open
+- State: fixed
 - Class: B
 - Takes: plain use
 - Found by: an independent trial
-- Tests: none
+- Tests: `TestAPayrollLosesNoRow`, `TestAFileOfAccountsLosesNoRowOrColumnInSilence`
 
-**How it showed.** This is finding F38, on the unchanged programs of 4ac16274. Ditto marks drop a payroll's row, with exit 0.
+**How it showed.** This is finding F38. Two rows had `"` as their memo. The second was not paid, and its wage became the memo of the first.
 
-**What was tried.** No fix has been tried yet.
+**Cause.** The two marks make one quoted cell, and nothing looked at what that took in.
+
+**The fix.** A record is refused if two of its lines look like rows, or if a quotation mark that stands alone opens one of its cells. Refusing every cell that spans lines was rejected, since a spreadsheet saves a postal address that way.
+
+**Cost.** Such a file is now refused, with its line. No format changes.
