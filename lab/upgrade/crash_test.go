@@ -36,6 +36,7 @@ func TestAPowerCutInAMigrationChangesNothing(t *testing.T) {
 			}
 			c, folder := must(network.Config(n.Name)), network.Path(n.Name, local.DataFolder)
 			disk := load(folder)
+			old := must(migrate.Check(disk, folder))
 			var mu sync.Mutex
 			var cuts []*memdisk.Disk
 			random := rand.New(rand.NewPCG(1, 2))
@@ -47,7 +48,7 @@ func TestAPowerCutInAMigrationChangesNothing(t *testing.T) {
 				}
 				return nil
 			})), folder))
-			if len(cuts) == 0 {
+			if old && len(cuts) == 0 {
 				t.Errorf("%s: the migration wrote nothing", n.Name)
 			}
 			cuts = append(cuts, disk.CrashClone(vfs.CrashCloneCfg{}))

@@ -3,5 +3,5 @@
 // Each file in testdata is a small network that a release filled and that was then killed, with escrows held,
 // and a record of what that release answered. The keys in it are good for nothing else. To add one:
 //
-//	go test ./lab/upgrade -run TestWriteAFixture -program OLD/relay -name COMMIT -port FREE_PORT_BELOW_2048
+//	go test ./lab/upgrade -run TestWriteAFixture -program OLD/relay -archives -name COMMIT -port FREE_PORT_BELOW_2048
 package upgrade

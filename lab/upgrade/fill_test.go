@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/config"
 	"example.com/relay/internal/local"
 )
 
@@ -24,6 +25,7 @@ var (
 	name    = flag.String("name", "", "the fixture's")
 	port    = flag.Int("port", 0, "the first of 64 that the fixture takes")
 	skip    = flag.Bool("restored", false, "tell the lone replica that it was restored, so that its cursors skip")
+	aged    = flag.Bool("archives", false, "have replicas and notaries fill their archives, and back them up")
 )
 
 // The accounts, by their parts.
@@ -73,6 +75,9 @@ func TestWriteAFixture(t *testing.T) {
 	u.hold()
 	u.noteReads()
 	u.killHalfway()
+	if *aged {
+		u.backUp()
+	}
 	for _, n := range u.Nodes() {
 		check(os.Remove(u.Path(n.Name, local.LogFile)))
 	}
@@ -97,6 +102,11 @@ func (u *user) setUp() {
 		settings := must(os.ReadFile(u.Path(wallet, local.ConfigFile)))
 		settings = fmt.Appendf(settings, "\n[webhook]\nurl = 'http://%s/'\nsecret_file = 'webhook-secret'\n", address(u.Port+1))
 		check(os.WriteFile(u.Path(wallet, local.ConfigFile), settings, 0o600))
+	}
+	for _, n := range u.Nodes() {
+		if path := u.Path(n.Name, local.ConfigFile); *aged && backedUp[n.Role] != "" {
+			check(os.WriteFile(path, append([]byte(shortHorizon), must(os.ReadFile(path))...), 0o600))
+		}
 	}
 	check(u.Up(u.Context()))
 	run(u.T, u.Executable, u.Dir, "open", opened)
@@ -225,4 +235,23 @@ func (u *user) killHalfway() {
 		u.Kill(n.Name)
 	}
 	u.Stopped = u.now()
+}
+
+const (
+	shortHorizon = "horizon = '1m'\n"
+	backupFolder = "backed-up" // In a node's folder.
+)
+
+// backedUp has the command of each role that has backups.
+var backedUp = map[config.Role]string{config.Replica: "ledger", config.Notary: "notary"}
+
+// backUp also gives the stopped nodes their usual horizon back.
+func (u *user) backUp() {
+	for _, n := range u.Nodes() {
+		path := u.Path(n.Name, local.ConfigFile)
+		check(os.WriteFile(path, []byte(strings.TrimPrefix(string(must(os.ReadFile(path))), shortHorizon)), 0o600))
+		if n.Name == "oslo" || n.Role == config.Replica && n.Ledger != "japan" {
+			run(u.T, u.Executable, u.Dir, backedUp[n.Role], "backup", path, u.Path(n.Name, backupFolder))
+		}
+	}
 }

@@ -15,7 +15,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"example.com/relay/client"
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/files"
 	"example.com/relay/internal/local"
 	"example.com/relay/lab/slow"
 )
@@ -41,7 +45,7 @@ func TestAnUpgradeKeepsEverything(t *testing.T) {
 	})
 }
 
-// Two ledgers are restored from the folders that the old release left, and so lose nothing.
+// Two ledgers are restored from the backups or folders that the old release left, and so lose nothing.
 func TestABackupOfAnEarlierReleaseCanBeRestored(t *testing.T) {
 	slow.Test(t)
 	eachFixture(t, func(t *testing.T, archive string) {
@@ -49,8 +53,14 @@ func TestABackupOfAnEarlierReleaseCanBeRestored(t *testing.T) {
 			for _, ledger := range []string{"kenya", "europe"} {
 				args := []string{"ledger", "restore", u.Path(ledger+"/0", local.ConfigFile)}
 				for _, name := range u.Directory.Ledger(ledger).Replicas {
-					args = append(args, u.Path(name, "backup"))
-					check(os.Rename(u.Path(name, local.DataFolder), u.Path(name, "backup")))
+					backup := u.Path(name, "backup")
+					check(os.Rename(u.Path(name, local.DataFolder), backup))
+					if u.has(name, backupFolder) { // Only the archive's disk survives.
+						check(os.Mkdir(u.Path(name, local.DataFolder), 0o700))
+						check(os.Rename(filepath.Join(backup, "archive"), u.Path(name, local.DataFolder+"/archive")))
+						backup = u.Path(name, backupFolder)
+					}
+					args = append(args, backup)
 				}
 				t.Log(run(t, u.Executable, u.Dir, args...))
 			}
@@ -61,6 +71,36 @@ func TestABackupOfAnEarlierReleaseCanBeRestored(t *testing.T) {
 		})
 		u.ends("held-halfway/atomic", client.Paid)
 	})
+}
+
+func (u *user) has(node, folder string) bool {
+	return must(files.Exists(vfs.Default, u.Path(node, folder)))
+}
+
+// The backups and archives verify, later backups go on from them, and the notary is restored from its own.
+func TestTheBackupsAndArchivesOfAnEarlierReleaseStayInUse(t *testing.T) {
+	slow.Test(t)
+	dir := t.TempDir()
+	u := &user{T: t, record: unpack("testdata/4ac16274.tar.gz", dir), Network: must(local.Open(dir))}
+	verifyArchive := []string{"archive", "verify"}
+	for _, n := range u.Nodes() {
+		verifyArchive = append(verifyArchive, "--trust", u.Directory.Member(n.Name).Identity().String())
+	}
+	for _, n := range u.Nodes() {
+		settings, data, backup := u.Path(n.Name, local.ConfigFile), u.Path(n.Name, local.DataFolder), u.Path(n.Name, backupFolder)
+		if u.has(n.Name, backupFolder) && n.Role == config.Replica {
+			run(t, u.Executable, dir, "ledger", "verify", backup)
+			run(t, u.Executable, dir, "ledger", "backup", settings, backup)
+			run(t, u.Executable, dir, "ledger", "verify", backup)
+		} else if u.has(n.Name, backupFolder) {
+			run(t, u.Executable, dir, "notary", "backup", settings, backup)
+			check(os.RemoveAll(data))
+			run(t, u.Executable, dir, "notary", "restore", settings, backup)
+		}
+		if backedUp[n.Role] != "" {
+			run(t, u.Executable, dir, append(verifyArchive, filepath.Join(data, "archive"))...)
+		}
+	}
 }
 
 func TestAnUpgradeLongAfterTheStopSettlesWhatWasHeld(t *testing.T) {
