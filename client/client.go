@@ -50,21 +50,38 @@ func (c *Client) Info(ctx context.Context) (Info, error) {
 
 // Quote finds the cheapest route for an order, and locks nothing.
 func (c *Client) Quote(ctx context.Context, o Order) (Quote, error) {
+	if err := o.check(); err != nil {
+		return Quote{}, err
+	}
 	return call[Quote](ctx, c, "POST", "/quotes", o)
 }
 
 // Pay starts a payment, and returns once the sender's ledger has saved it or its refusal.
 func (c *Client) Pay(ctx context.Context, o Order) (Payment, error) {
-	if err := o.checkText(); err != nil {
+	if err := o.check(); err != nil {
 		return Payment{}, err
 	}
 	return patiently[Payment](ctx, c, o.lastTry(), "POST", "/payments", o)
 }
 
-// checkText refuses what JSON would change in silence. Two keys could otherwise become one.
-func (o *Order) checkText() error {
-	if !utf8.ValidString(o.Key) || !utf8.ValidString(o.Memo) {
+// Repeat returns the payment that an order's key already has, and never starts one. A deadline, mode, urgency or limit
+// that it leaves out counts as the first order's. The error is not_found for a free key, and key_reused for another order.
+func (c *Client) Repeat(ctx context.Context, o Order) (Payment, error) {
+	if err := o.check(); err != nil {
+		return Payment{}, err
+	}
+	return patiently[Payment](ctx, c, time.Time{}, "POST", "/repeats", o)
+}
+
+// check refuses what JSON would change in silence. Two keys could otherwise become one, and a return of nothing one of all.
+func (o *Order) check() error {
+	switch whole := o.Returns != "" && o.Amount|o.Send == 0 && o.Quote == ""; {
+	case !utf8.ValidString(o.Key) || !utf8.ValidString(o.Memo):
 		return &Error{Code: "malformed", Message: fmt.Sprintf("the key %q or its memo is not UTF-8", o.Key)}
+	case whole && !o.Whole:
+		return &Error{Code: "bad_amount", Message: "a return's Send must be at least 1: set Whole to send all of the payment back"}
+	case o.Whole && !whole:
+		return &Error{Code: "malformed", Message: "Whole is for a return that has no amount or quote"}
 	}
 	return nil
 }
@@ -112,7 +129,7 @@ func (c *Client) Decline(ctx context.Context, id string) error {
 // Batch hands over many orders and answers at once.
 func (c *Client) Batch(ctx context.Context, b Batch) (BatchResult, error) {
 	for i := range b.Orders {
-		if err := b.Orders[i].checkText(); err != nil {
+		if err := b.Orders[i].check(); err != nil {
 			return BatchResult{}, err
 		}
 	}

@@ -81,7 +81,7 @@ func (c *Client) Withdraw(ctx context.Context, account string, cash Cash) (Payme
 }
 
 func (c *Client) cash(ctx context.Context, path string, cash Cash) (Payment, error) {
-	if err := (&Order{Key: cash.Key, Memo: cash.Reference}).checkText(); err != nil {
+	if err := (&Order{Key: cash.Key, Memo: cash.Reference}).check(); err != nil {
 		return Payment{}, err
 	}
 	return call[Payment](ctx, c, "POST", path, cash)

@@ -58,8 +58,10 @@ type Order struct {
 	FirmMS int64 `json:"firm_ms,omitempty"`
 
 	// Returns is the ID of a payment that the sender has received, and is sending back. Outside a batch,
-	// Receiver may then be left out, and so may Send if all of it goes back.
+	// Receiver may then be left out.
 	Returns string `json:"returns,omitempty"`
+	// Whole, outside a batch, sends all of that payment back, in place of an amount. A Send of zero does not.
+	Whole bool `json:"-"`
 	// ReceiverName has the order refused unless the receiver's provider has the same name for the account.
 	ReceiverName string `json:"receiver_name,omitempty"`
 	// Parties is read only by the two providers, and the receipt commits to it.

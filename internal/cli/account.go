@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"io"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -40,6 +41,10 @@ func historyCommand() *cobra.Command {
 	cmd.Flags().UintVar(&limit, "limit", 20, "the most payments to list; 0 for all")
 	cmd.Flags().BoolVar(&ids, "ids", false, "show each payment's id, by which it can be returned, in place of its key")
 	return s.account(cmd, func(wallet *client.Client, args []string) error {
+		underWay, err := wallet.UnderWay(s.ctx, args[0]) // First, so that one which ends meanwhile is not missed.
+		if err != nil {
+			return err
+		}
 		payments, limit := []client.Payment{}, cmp.Or(limit, math.MaxUint)
 		for before, more := uint64(0), true; more && uint(len(payments)) < limit; {
 			page, err := wallet.History(s.ctx, args[0], before)
@@ -54,9 +59,19 @@ func historyCommand() *cobra.Command {
 			}
 			before, more = page.Before, page.Before != 0
 		}
+		payments = append(stillPending(underWay.Payments, payments), payments...)
 		payments = payments[:min(limit, uint(len(payments)))]
 		return s.answer(payments, func() { s.printHistory(args[0], payments, ids) })
 	})
+}
+
+// stillPending leaves out of some pending payments those that have since ended.
+func stillPending(pending, ended []client.Payment) []client.Payment {
+	keys := map[string]bool{}
+	for _, p := range ended {
+		keys[p.Key] = true
+	}
+	return slices.DeleteFunc(pending, func(p client.Payment) bool { return keys[p.Key] })
 }
 
 func (s *session) printHistory(account string, payments []client.Payment, ids bool) {
@@ -80,7 +95,11 @@ func (s *session) printHistory(account string, payments []client.Payment, ids bo
 		if p.State != client.Paid {
 			change = ""
 		}
-		rows = append(rows, []string{p.Updated.Local().Format(time.DateTime), stateOf(p.State), who,
+		when := ""
+		if !p.Updated.IsZero() { // A wallet that has restarted does not know when a waiting order was made.
+			when = p.Updated.Local().Format(time.DateTime)
+		}
+		rows = append(rows, []string{when, stateOf(p.State), who,
 			s.money.format(p.Receiver, p.Amount), change, string(p.Mode), printable(p.Key), memoOf(p.Memo)})
 	}
 	s.table("lllrrlll", []string{"when", "state", "who", "amount", "change", "mode", heading, "memo"}, rows)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -176,9 +177,7 @@ func payCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if o.Quote = quote; quote != "" && !cmd.Flags().Changed("deadline") {
-			o.Deadline = time.Time{} // So that a repeat is the same order.
-		}
+		o.Quote = quote
 		return s.pay(wallet, o, paying)
 	})
 }
@@ -186,6 +185,9 @@ func payCommand() *cobra.Command {
 // pay sends an order, and tells how it ended.
 func (s *session) pay(wallet *client.Client, o client.Order, f payFlags) error {
 	o.Key, o.Memo = cmp.Or(f.key, client.NewKey()), f.memo
+	if err := mayWriteReceipt(f.receipt); err != nil {
+		return err
+	}
 	p, err := s.start(wallet, o)
 	if _, named := errors.AsType[*client.Error](err); named && !refused(err, protocol.Unavailable) {
 		return err
@@ -212,16 +214,12 @@ func (s *session) pay(wallet *client.Client, o client.Order, f payFlags) error {
 
 // start hands an order to its wallet, with a limit on its cost if it has none.
 func (s *session) start(wallet *client.Client, o client.Order) (client.Payment, error) {
-	if o.Quote != "" { // Only the wallet can tell whether an earlier order had this one.
-		s.say("Paying %s what was quoted, as %s.", o.Receiver, o.Key)
-		return wallet.Pay(s.ctx, o)
-	}
 	// A repeat must be answered even if prices have moved or the route is gone.
 	if p, err := s.earlier(wallet, o); !refused(err, protocol.NotFound) {
 		return p, err
 	}
 	asked := o
-	if o.MaxCost == 0 && o.MinAmount == 0 {
+	if o.MaxCost == 0 && o.MinAmount == 0 && o.Quote == "" {
 		q, err := wallet.Quote(s.ctx, o)
 		if err != nil {
 			return client.Payment{}, err
@@ -232,9 +230,12 @@ func (s *session) start(wallet *client.Client, o client.Order) (client.Payment, 
 			o.MinAmount = q.Amount - q.Amount/100
 		}
 	}
-	if o.Send != 0 {
+	switch {
+	case o.Quote != "":
+		s.say("Paying %s what was quoted, as %s.", o.Receiver, o.Key)
+	case o.Send != 0:
 		s.say("Paying %s to %s for at least %s, as %s.", s.money.format(o.Sender, o.Send), o.Receiver, s.money.format(o.Receiver, o.MinAmount), o.Key)
-	} else {
+	default:
 		s.say("Paying %s to %s for at most %s, as %s.", s.money.format(o.Receiver, o.Amount), o.Receiver, s.money.format(o.Sender, o.MaxCost), o.Key)
 	}
 	p, err := wallet.Pay(s.ctx, o)
@@ -250,29 +251,29 @@ func (s *session) start(wallet *client.Client, o client.Order) (client.Payment, 
 
 // earlier reads the payment that an order's key already has, which must be the same one.
 func (s *session) earlier(wallet *client.Client, o client.Order) (client.Payment, error) {
-	p, err := wallet.Payment(s.ctx, o.Sender, o.Key)
-	switch {
-	case err != nil:
+	// The deadline is counted from now, and a default says nothing of the first order.
+	if o.Deadline = (time.Time{}); o.Mode == client.Auto {
+		o.Mode = ""
+	}
+	if o.Urgency != nil && *o.Urgency == client.DefaultUrgency {
+		o.Urgency = nil
+	}
+	p, err := wallet.Repeat(s.ctx, o)
+	if err == nil {
+		s.say("%s has already ordered %s, and will not pay twice.", o.Sender, o.Key)
+	}
+	if !refused(err, protocol.KeyReused) {
 		return p, err
-	case p.Receiver != o.Receiver || p.Memo != o.Memo || p.Returns != o.Returns, o.Amount != 0 && p.Amount != o.Amount, o.Send != 0 && p.Cost != 0 && p.Cost != o.Send:
-		return p, refusal(protocol.KeyReused, "%s has already used the key %s for another payment", o.Sender, o.Key)
-	case o.Mode != client.Auto && p.Mode != "" && p.Mode != o.Mode:
-		return p, refusal(protocol.KeyReused, "%s has already used the key %s for such a payment in %s mode, which is %s", o.Sender, o.Key, p.Mode, p.State)
-	case o.MaxCost != 0 && p.Cost > o.MaxCost:
-		return p, refusal(protocol.KeyReused, "%s has already used the key %s for such a payment at a cost of %s, which is %s",
-			o.Sender, o.Key, s.money.format(o.Sender, p.Cost), p.State)
-	case p.Cost != 0 && p.Amount < o.MinAmount:
-		return p, refusal(protocol.KeyReused, "%s has already used the key %s for such a payment of only %s, which is %s",
-			o.Sender, o.Key, s.money.format(o.Receiver, p.Amount), p.State)
 	}
-	s.say("%s has already ordered %s, and will not pay twice.", o.Sender, o.Key)
-	if o.MaxCost != 0 && p.State != client.Paid { // The wallet does not show a payment's limit, so we cannot compare.
-		s.say("That order keeps its own limit on the cost, whatever --max-cost says now.")
+	first, unread := wallet.Payment(s.ctx, o.Sender, o.Key)
+	if unread != nil {
+		return p, err
 	}
-	if o.ReceiverName != "" || len(o.Parties) > 0 { // Nor does it show these.
-		s.say("That order keeps its own name check and party data, if it had any, whatever --name and --parties say now.")
+	what := s.money.format(first.Receiver, first.Amount) + " to " + first.Receiver
+	if first.Mode != "" && first.Cost != 0 {
+		what += fmt.Sprintf(" in %s mode at a cost of %s", first.Mode, s.money.format(o.Sender, first.Cost))
 	}
-	return p, nil
+	return p, refusal(protocol.KeyReused, "%s has already used the key %s for an order that differs from this one: %s, which is %s", o.Sender, o.Key, what, first.State)
 }
 
 // finish waits for a payment to end, and returns it with its hops.

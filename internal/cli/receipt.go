@@ -34,13 +34,30 @@ func receiptCommand() *cobra.Command {
 	})
 }
 
+// paidWithoutReceipt is an exit status. With 1, a caller would take the payment for unpaid.
+const paidWithoutReceipt = 4
+
+// mayWriteReceipt tries a receipt's file before any money moves, and leaves it as it was.
+func mayWriteReceipt(path string) error {
+	if path == "" {
+		return nil
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	if err == nil {
+		return errors.Join(file.Close(), os.Remove(path))
+	} else if !errors.Is(err, fs.ErrExist) { // What exists may be a pipe, whose reader would take a try for the end.
+		return fmt.Errorf("no order was sent, since its receipt could not be saved: %w", err)
+	}
+	return nil
+}
+
 func (s *session) saveReceipt(wallet *client.Client, sender, key, path string) error {
 	receipt, err := wallet.Receipt(s.ctx, sender, key)
 	if err == nil {
 		err = os.WriteFile(path, append(receipt, '\n'), 0o644)
 	}
 	if err != nil { // A program has had its answer, and must not take a second for a refusal.
-		return &ExitError{1, fmt.Errorf("the payment was made, but its receipt was not saved: %w\nTo get it: %s",
+		return &ExitError{paidWithoutReceipt, fmt.Errorf("the payment was made, but its receipt was not saved: %w\nTo get it: %s",
 			err, s.pasteable("receipt", sender, key))}
 	}
 	s.say("The receipt is in %s.", path)

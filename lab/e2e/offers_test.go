@@ -45,7 +45,7 @@ func TestPayGivesOneAnswerThoughItsReceiptCannotBeSaved(test *testing.T) {
 	t.write("one.json", busyAfterPayingNetwork)
 	t.run("relay init one.json")
 	t.check(t.network().Up(t.Context()))
-	t.expect(1, "relay pay kenya:1 kenya:2 25 --json --receipt no/such/folder >answer.json", "the payment was made")
+	t.expect(4, "relay pay kenya:1 kenya:2 25 --json --receipt relay-net >answer.json", "the payment was made")
 	if answer, _ := t.try("cat answer.json"); !json.Valid([]byte(answer)) || !strings.Contains(answer, `"paid"`) {
 		t.Errorf("a program reads: %s", answer)
 	}

@@ -103,10 +103,10 @@ func paying(t terminal) {
 	if p.State != client.Paid || p.Mode != client.Universal || p.Cost != 2100 || len(p.Hops) != 2 {
 		t.Errorf("got %+v", p)
 	}
-	t.expect(1, "relay pay kenya:1 japan:1 20 --mode atomic --key tea", "key_reused", "in universal mode, which is paid")
+	t.expect(1, "relay pay kenya:1 japan:1 20 --mode atomic --key tea", "key_reused", "in universal mode", "which is paid")
 	t.expect(1, "relay pay kenya:1 japan:1 20 --max-cost 20.99 --key tea", "key_reused", "at a cost of 21.00 KES, which is paid")
-	t.expect(1, "relay pay kenya:1 japan:1 --send 21 --min-amount 21 --key tea", "key_reused", "of only 20 JPY, which is paid")
-	t.expect(0, "relay pay kenya:1 japan:1 20 --name Nobody --key tea", "keeps its own name check")
+	t.expect(1, "relay pay kenya:1 japan:1 --send 21 --min-amount 21 --key tea", "key_reused", "20 JPY", "which is paid")
+	t.expect(1, "relay pay kenya:1 japan:1 20 --name Nobody --key tea", "key_reused")
 	t.run("relay pay kenya:1 japan:1 20 --mode universal --max-cost '21.00 KES' --key tea", "will not pay twice", "Paid.")
 	t.run("relay balance kenya:1", "966.00 KES")
 	t.await("relay balance japan:1", "1,032 JPY")

@@ -24,13 +24,16 @@ import (
 
 // decodeBody reads one JSON value, or says in the caller's own terms what is wrong with it and where.
 func decodeBody(body []byte, into any) error {
-	body = bytes.TrimPrefix(body, []byte("\ufeff")) // Editors on Windows begin a file with that.
+	body = withoutMark(body)
 	// A proxy that checks orders must read the same one, so a name may not come twice or in another case, and text must be whole.
 	if err := strict.Unmarshal(body, into, strict.RejectUnknownMembers(true)); err != nil {
 		return explainBody(body, into, err)
 	}
 	return nil
 }
+
+// withoutMark drops the byte order mark with which editors on Windows begin a file.
+func withoutMark(body []byte) []byte { return bytes.TrimPrefix(body, []byte("\ufeff")) }
 
 // explainBody reads a bad body again, with a slower decoder whose errors can be put in plain words.
 func explainBody(body []byte, into any, err error) error {

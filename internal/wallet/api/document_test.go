@@ -48,9 +48,44 @@ func TestTheDocumentHasTheRoutesAndTheClientsFields(t *testing.T) {
 		kind := reflect.TypeOf(value)
 		for field := range kind.Fields() {
 			name, _, _ := strings.Cut(field.Tag.Get("json"), ",")
-			names = append(names, name)
+			if name != "-" {
+				names = append(names, name)
+			}
 		}
 		agree(kind.Name(), names, slices.Collect(maps.Keys(document.Components.Schemas[kind.Name()].Properties)))
+	}
+}
+
+func TestEachRouteTakesTheDocumentsParameters(t *testing.T) {
+	type parameter struct {
+		Name, In string
+		Ref      string `yaml:"$ref"`
+	}
+	var document struct {
+		Paths      map[string]map[string]yaml.Node
+		Components struct{ Parameters map[string]parameter }
+	}
+	if err := yaml.Unmarshal(openAPI, &document); err != nil {
+		t.Fatal(err)
+	}
+	for route := range new(server).handlers() {
+		method, path, _ := strings.Cut(route, " ")
+		var call struct{ Parameters []parameter }
+		if err := new(document.Paths[path][strings.ToLower(method)]).Decode(&call); err != nil {
+			t.Fatal(route, err)
+		}
+		var names []string
+		for _, p := range call.Parameters {
+			if name, shared := strings.CutPrefix(p.Ref, "#/components/parameters/"); shared {
+				p = document.Components.Parameters[name]
+			}
+			if p.In == "query" {
+				names = append(names, p.Name)
+			}
+		}
+		if !slices.Equal(names, queryFor[route]) {
+			t.Errorf("%s: queryFor has %q, and the document %q", route, queryFor[route], names)
+		}
 	}
 }
 

@@ -32,7 +32,7 @@ func TestPartyDataAndAReturnsAnswerOutlastTheHorizon(t *testing.T) {
 	}
 	original := ends(client.Order{Key: "first", Sender: "A:1", Receiver: "A:2", Amount: 10, MaxCost: 10, Deadline: deadline, Parties: client.Parties(`{"name":"Amina"}`)}, client.Paid)
 	back := func(key string) client.Order {
-		return client.Order{Key: key, Sender: "A:2", Returns: original.ID, MinAmount: 1, Deadline: deadline}
+		return client.Order{Key: key, Sender: "A:2", Returns: original.ID, Whole: true, MinAmount: 1, Deadline: deadline}
 	}
 	answers := []client.Payment{ends(back("all"), client.Paid), ends(back("too much"), client.Refused)}
 	n.Restart("A/0", func(node *pocket.Node) { node.Config.Horizon.Duration = time.Second })

@@ -5,7 +5,8 @@ info:
   license: {name: Apache-2.0, identifier: Apache-2.0}
   description: |
     Sends and receives payments for one provider's customers. Amounts are integers in the
-    smallest unit of the ledger concerned. Every call is safe to repeat.
+    smallest unit of the ledger concerned. Every call is safe to repeat. A field or a query
+    parameter that a call does not take, or that comes twice, is refused as `malformed`.
 
     Every amount and cursor is below 2^53, so JavaScript reads it exactly. Only an account's
     balance can be larger, and that is also given as a string.
@@ -80,7 +81,35 @@ paths:
         "200": {description: They are saved., content: {application/json: {schema: {type: object}}}}
         4XX: {$ref: "#/components/responses/Error"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/repeats:
+    post:
+      operationId: findRepeat
+      summary: Read the payment that an order's key already has, if that is the same order. Nothing is ever started.
+      description: |
+        This is for a caller that has not kept the limits that it chose. Each of deadline, mode, max_cost, min_amount,
+        max_lock_ms and urgency that is left out counts as the first order's. A free key gets not_found, and any other order key_reused.
+      requestBody: {$ref: "#/components/requestBodies/Order"}
+      responses:
+        "200": {$ref: "#/components/responses/Payment"}
+        4XX: {$ref: "#/components/responses/Error"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/payments:
+    get:
+      operationId: listPaymentsUnderWay
+      summary: List the outgoing payments that are pending, including those that still wait for a route.
+      parameters: [{name: account, in: query, schema: {type: string}, description: Only those from this account. A customer's token may name only its own.}]
+      responses:
+        "200":
+          description: The newest 10,000, newest first.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  payments: {type: array, items: {$ref: "#/components/schemas/Payment"}}
+                  count: {type: integer, description: "Of all of them, listed or not."}
+        4XX: {$ref: "#/components/responses/Error"}
+        default: {$ref: "#/components/responses/Error"}
     post:
       operationId: pay
       summary: Pay. Answers once the sender's ledger has saved the payment, or its refusal.
@@ -288,7 +317,10 @@ paths:
     get:
       operationId: getReceipt
       summary: Get the receipt of a payment that was paid.
-      parameters: [{$ref: "#/components/parameters/account"}, {$ref: "#/components/parameters/key"}]
+      parameters:
+        - $ref: "#/components/parameters/account"
+        - $ref: "#/components/parameters/key"
+        - {name: wait, in: query, schema: {type: boolean}, description: Answer only once the payment is final.}
       responses:
         "200": {description: The receipt., content: {application/json: {schema: {$ref: "#/components/schemas/Receipt"}}}}
         4XX: {$ref: "#/components/responses/Error"}

@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet"
@@ -20,7 +21,7 @@ func (c core) received(ctx context.Context, address, id string, since protocol.I
 // order reads one, and fills in what a return has left out: all of its original goes back to whoever sent that.
 func (s *server) order(r *request, cost int) (client.Order, error) {
 	o, err := r.order(cost)
-	whole := o.Amount|o.Send == 0 && o.Quote == ""
+	whole := noAmount(&o)
 	if err != nil || o.Returns == "" || o.Receiver != "" && !whole {
 		return o, err
 	}
@@ -35,6 +36,15 @@ func (s *server) order(r *request, cost int) (client.Order, error) {
 		o.Send = original.Payment.Amount
 	}
 	return o, err
+}
+
+func noAmount(o *client.Order) bool { return o.Amount|o.Send == 0 && o.Quote == "" }
+
+// namesAmount tells an order whose amount is 0, null or empty from one that has none.
+func namesAmount(order []byte) bool {
+	var named struct{ Amount, Send, Quote json.RawMessage }
+	err := json.Unmarshal(withoutMark(order), &named)
+	return err != nil || len(named.Amount)+len(named.Send)+len(named.Quote) > 0
 }
 
 // oldOriginal finds one that is beyond the horizon, if its return is a repeat. A new one could not be made.

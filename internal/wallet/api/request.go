@@ -91,6 +91,9 @@ func (s *server) admit(r *request, h handler) (any, error) {
 			return nil, refusal
 		}
 	}
+	if err := r.checkQuery(); err != nil {
+		return nil, err
+	}
 	return h(r)
 }
 
@@ -211,8 +214,12 @@ func (r *request) decodeUnless(into any, refuse func(body []byte) error) error {
 
 // order reads an order, and charges for what is to be done with it.
 func (r *request) order(cost int) (o client.Order, err error) {
-	if err := r.decode(&o); err != nil {
+	var body []byte
+	if err := r.decodeUnless(&o, func(read []byte) error { body = read; return nil }); err != nil {
 		return o, err
+	}
+	if o.Returns != "" && noAmount(&o) && namesAmount(body) {
+		return o, wallet.Refuse(protocol.BadAmount, "a return's send or amount must be from 1 to %d: leave it out to send all of the payment back", protocol.MaxAmount)
 	}
 	if refusal := r.mayUse(o.Sender); refusal != nil {
 		return o, refusal
@@ -240,11 +247,4 @@ func parseTime(name, text string) (time.Time, error) {
 		}
 	}
 	return time.Time{}, wallet.Refuse(protocol.Malformed, "%s must be a day in UTC such as 2027-01-31, or an RFC 3339 time", name)
-}
-
-func (r *request) query(name string) string {
-	if r.URL.RawQuery == "" {
-		return ""
-	}
-	return r.URL.Query().Get(name)
 }

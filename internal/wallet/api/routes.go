@@ -13,13 +13,18 @@ import (
 //go:embed openapi.yaml
 var openAPI []byte
 
-const eventsRoute = "GET /v1/events"
+const (
+	eventsRoute = "GET /v1/events"
+	noRoute     = "/v1/"
+)
 
 func (s *server) handlers() map[string]handler {
 	return map[string]handler{
 		"GET /v1/info":                 s.info,
 		"POST /v1/quotes":              s.quote,
 		"POST /v1/payments":            s.pay,
+		"GET /v1/payments":             s.underWay,
+		"POST /v1/repeats":             s.repeat,
 		"POST /v1/name-checks":         s.checkName,
 		"GET /v1/fees":                 s.tariffs,
 		"PUT /v1/fees":                 forProvider(s.setTariffs),
@@ -68,7 +73,7 @@ func (s *server) routes() *http.ServeMux {
 	for pattern, h := range s.handlers() {
 		mux.Handle(pattern, s.serve(h))
 	}
-	mux.Handle("/v1/", s.serve(func(r *request) (any, error) {
+	mux.Handle(noRoute, s.serve(func(r *request) (any, error) {
 		return nil, wallet.Refuse(protocol.NotFound, "there is no %s %s: see /v1/openapi.yaml", r.Method, r.URL.Path)
 	}))
 	mux.Handle("/", s.forStrangers(func(w http.ResponseWriter, r *http.Request, _ string) { http.NotFound(w, r) }))

@@ -16,6 +16,8 @@ var scopesFor = map[string][]client.Scope{
 	"GET /v1/info":                 {client.MayRead, client.MayPay, client.MayReceive, client.MayOpen, client.MayFreeze, client.MayCash, client.MayAudit},
 	"POST /v1/quotes":              {client.MayPay, client.MayRead},
 	"POST /v1/payments":            {client.MayPay},
+	"GET /v1/payments":             {client.MayRead},
+	"POST /v1/repeats":             {client.MayPay},
 	"POST /v1/name-checks":         {client.MayPay},
 	"GET /v1/fees":                 {client.MayRead, client.MayPay},
 	"POST /v1/batch":               {client.MayPay, client.MayReceive},

@@ -170,7 +170,7 @@ func TestAReturnNamesItsOriginalAndIsLimitedByIt(t *testing.T) {
 		original, other := c.ends(c.sending("first", 1020), "paid 998 1020 20"), c.ends(c.sending("second", 1020), "paid 998 1020 20")
 		c.agree(c.b, "B", nil)
 		back := func(key string, send int64) client.Order {
-			return client.Order{Key: key, Sender: c.receiver, Returns: original.ID, Send: send, MinAmount: 1}
+			return client.Order{Key: key, Sender: c.receiver, Returns: original.ID, Send: send, Whole: send == 0, MinAmount: 1}
 		}
 		part := c.ends(back("part", 600), "paid 598 600 0")
 		c.loseDisks()
