@@ -69,7 +69,7 @@ func (d *disk) beginHistory(founder uint64, entry []byte, members roster.Roster)
 	term, _ := d.log.Vote()
 	term = max(term, d.log.End().Term) // A backup's checkpoint may be later than its log.
 	d.log.SetVote(term+1, 0)
-	d.log.Append(raftlog.Raft(d.log.End().Index, []raftlog.Entry{{Term: term + 1, Data: entry}}))
+	d.log.Append(raftlog.Raft(d.log.End().Index, []raftlog.Entry{{Term: term + 1, Data: members.Entry()}, {Term: term + 1, Data: entry}})) // The book takes its revision from the log.
 	if err := d.log.Sync()(); err != nil {
 		return err
 	}

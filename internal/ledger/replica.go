@@ -389,9 +389,17 @@ func (r *Replica) tellHalt() {
 	r.toldHalt = halt != nil
 }
 
-// applyEntry returns the entry, or nil if there is nothing in it for the book.
+// applyEntry returns the entry, or nil if it is not one of the book's own.
 func (r *Replica) applyEntry(index uint64, data []byte) *book.Entry {
 	if len(data) == 0 {
+		return nil
+	}
+	if roster.IsEntry(data) {
+		next, err := roster.Decode(data)
+		if err != nil {
+			r.store.Fail(err)
+		}
+		r.book.Revise(next.Revision)
 		return nil
 	}
 	return r.book.Replay(index, data)

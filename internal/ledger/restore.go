@@ -69,7 +69,6 @@ func (b *backup) replay() error {
 		if roster.IsEntry(data) {
 			r, _ := roster.Decode(data) // One that cannot be read has no members.
 			lone = lone && (index <= since || len(r.Members) == 1)
-			continue
 		}
 		e := b.applyEntry(index, data)
 		if e == nil {

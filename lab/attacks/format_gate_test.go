@@ -47,19 +47,19 @@ func TestANetworkIsRolledAcrossASwitchOfFormatUnderLoad(t *testing.T) {
 		}
 	}
 	open("bob")
-	if time.Sleep(time.Second); s.status(s.leader(replicas...)).Format == "4.1" {
+	if time.Sleep(time.Second); s.status(s.leader(replicas...)).Format != "4.0" {
 		t.Fatal("the ledger has switched, though its follower could not read that")
 	}
 	restart("A/1", older) // There is still a way back.
 	restart("A/3", newer)
 	restart("A/1", newer)
-	s.await("the switch", func() bool { return hasFormat("4.1") })
+	s.await("the switch", func() bool { return hasFormat("4.2") })
 	open("eve")
 
 	s.Stop("A/2")
 	for _, command := range []string{string(config.Replica), "check"} {
 		out, err := exec.Command(older, command, s.config("A/2")).CombinedOutput()
-		if err == nil || !strings.Contains(string(out), "switched to format 4.1, and this program reads only up to format 4.0") {
+		if err == nil || !strings.Contains(string(out), "switched to format 4.2, and this program reads only up to format 4.0") {
 			t.Errorf("the older program's %q gives %v: %s", command, err, out)
 		}
 	}

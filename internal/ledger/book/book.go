@@ -37,6 +37,7 @@ type Book struct {
 	customers *Holders
 	store     *store.Store
 
+	rules           uint64 // The revision that the log has come to.
 	now             protocol.Instant
 	cursor          uint64
 	history         era.History

@@ -20,6 +20,7 @@ const (
 	floorKey    = 'f' // The horizon.
 	historyKey  = 'h' // The rows of the era.History.
 	offerKey    = 'o' // The ID of a held escrow: its Offered.
+	basisKey    = 'r' // The basis, from roster.StrictBook on.
 	standingKey = 's' // Name: a byte of protocol.Standing, unless that has never changed.
 	totalsKey   = 't' // The totals. With walletRow after it: a savedWallet.
 	windowKey   = 'w' // The reconcile.Window, if the ledger has been restored.
@@ -69,6 +70,9 @@ func (b *Book) Save() func() []store.Pair {
 	pairs := []store.Pair{{Key: []byte{totalsKey}, Value: wire.Encode(&totals{b.now, b.issued})}}
 	if b.Named() {
 		pairs = append(pairs, store.Pair{Key: append([]byte{totalsKey}, walletRow...), Value: wire.Encode(&savedWallet{b.wallet})})
+	}
+	if b.strict() {
+		pairs = append(pairs, b.saveBasis())
 	}
 	if b.horizon.until != 0 {
 		pairs = append(pairs, store.Pair{Key: []byte{floorKey}, Value: wire.Encode(&b.horizon)})
@@ -176,6 +180,8 @@ func (b *Book) restore(kind byte, name, value []byte) bool {
 		return b.history.Load(b.store, name, value)
 	case floorKey:
 		return b.store.Decode(value, &b.horizon)
+	case basisKey:
+		return b.loadBasis(value)
 	case windowKey:
 		return b.store.Decode(value, &b.window)
 	case breakKey:

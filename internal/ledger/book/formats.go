@@ -13,4 +13,5 @@ func init() {
 	wire.Stored[reconcile.Item]("ledger break", 1)
 	wire.Stored[horizon]("ledger horizon", 1)
 	wire.Stored[totals]("ledger totals", 1)
+	wire.Stored[basis]("ledger basis", 1)
 }

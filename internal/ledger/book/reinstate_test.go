@@ -9,6 +9,7 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/ledger/era"
+	"example.com/relay/internal/ledger/roster"
 	"example.com/relay/internal/ledger/store"
 	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
@@ -39,6 +40,7 @@ func newRuin(t *testing.T) *ruin {
 	if r.Book, err = New("L", genesis, s); err != nil {
 		t.Fatal(err)
 	}
+	r.Revise(roster.Reads)
 	r.enter(&Entry{Now: start, Era: &era.Beginning{Era: protocol.Era{ID: protocol.EraID{1}}}})
 	return r
 }

@@ -23,7 +23,7 @@ const TickEvery = 100 * time.Millisecond
 
 // A Machine is the state that the log's entries change.
 type Machine interface {
-	// Apply carries out a committed entry. A new leader's first has no data, and nor has a roster.
+	// Apply carries out a committed entry. A new leader's first has no data, and some are records of the roster.
 	Apply(at raftlog.Position, data []byte)
 	// Save returns the cursor, and the changes to live state since the last Save or Load.
 	Save() (cursor uint64, changes func() []store.Pair)
@@ -265,9 +265,6 @@ func (g *Group) Advance(now protocol.Instant) {
 		e := g.Log.Entry(g.applied.Index + 1)
 		g.applied = raftlog.Position{Index: g.applied.Index + 1, Term: e.Term}
 		g.unsaved += raftlog.Size(e.Data)
-		if roster.IsEntry(e.Data) {
-			e.Data = nil
-		}
 		g.Machine.Apply(g.applied, e.Data)
 	}
 	g.keepRoster()

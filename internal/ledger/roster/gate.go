@@ -13,6 +13,9 @@ import (
 // ShortAccounts is the revision from which the row of an account that is the wallet's alone leaves out its holders.
 const ShortAccounts = 1
 
+// StrictBook is the revision from which a checkpoint says how far its history goes, and the book has the rules that it marks as strict.
+const StrictBook = 2
+
 // Format names a revision, for people.
 func Format(revision uint64) string { return fmt.Sprint("4.", revision) }
 

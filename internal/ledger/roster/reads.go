@@ -3,4 +3,4 @@
 package roster
 
 // Reads is the latest revision that this program reads.
-const Reads = ShortAccounts
+const Reads = StrictBook

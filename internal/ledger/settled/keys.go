@@ -122,6 +122,16 @@ func (s *Records) DigestsAfter(cursor, through uint64) (_ Digests, ok bool) {
 	return Digests{b.Number, b.Data}, s.check(err) && found && b.Number <= through
 }
 
+// HasKeysThrough reports whether the digests here, with those of a copy, go up to a cursor.
+func (s *Records) HasKeysThrough(cursor uint64) bool {
+	return cursor <= max(s.through, s.keys.log.Last())
+}
+
+// Lasts returns the cursors of the last record, and of the last whose key has a digest.
+func (s *Records) Lasts() (record, key uint64) {
+	return s.through, max(s.keys.own, s.keys.open.Number)
+}
+
 // receiveKeys may be given a few digests that are here already, since replicas end their blocks at different records.
 func (s *Records) receiveKeys(blocks []Digests, first bool) error {
 	if first {
@@ -129,7 +139,7 @@ func (s *Records) receiveKeys(blocks []Digests, first bool) error {
 	}
 	for _, d := range blocks {
 		keys, err := KeysOfDigests(d.Data)
-		if err != nil || d.Last <= max(s.through, s.keys.log.Last()) {
+		if err != nil || s.HasKeysThrough(d.Last) {
 			return errOutOfStep
 		}
 		if s.keys.log.Last() == s.keys.own {

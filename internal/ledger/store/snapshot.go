@@ -22,10 +22,11 @@ type Chunk struct {
 	Rows    []Pair // These come last of all.
 	First   bool
 	Keys    []settled.Digests // These come between the history and the live state.
+	LastKey uint64            // The cursor of the last record of all whose key has a digest.
 }
 
 func (m *Chunk) Code(c *wire.Coder) {
-	c.Fields(&m.Mark, wire.List(&m.History), &m.Through, wire.List(&m.Live), &m.Last, wire.List(&m.Rows), &m.First, wire.List(&m.Keys))
+	c.Fields(&m.Mark, wire.List(&m.History), &m.Through, wire.List(&m.Live), &m.Last, wire.List(&m.Rows), &m.First, wire.List(&m.Keys), &m.LastKey)
 }
 
 // A Source reads out the last checkpoint, whatever happens to the store meanwhile.
@@ -36,6 +37,7 @@ type Source struct {
 
 	after, through uint64 // The history that is left.
 	keysAfter      uint64
+	lastKey        uint64
 	bank           byte
 	begun, atRows  bool
 }
@@ -47,26 +49,39 @@ func (s *Store) Snapshot(reach settled.Reach) *Source {
 	if s.check(err) {
 		s.sources[source] = true
 		// A checkpoint may be landing just now, so the mark must come from the same view.
-		if it.SeekPrefixGE([]byte{markKey}) {
-			s.Decode(it.Value(), &source.mark)
+		if mark := source.value(markKey); mark != nil {
+			s.Decode(mark, &source.mark)
 		}
-		if it.SeekPrefixGE([]byte{bankKey}) {
-			source.bank = 1
-		}
+		source.bank = byte(len(source.value(bankKey)))
 		var end savedEnd
-		if it.SeekPrefixGE([]byte{endKey}) {
-			s.Decode(it.Value(), &end)
+		if saved := source.value(endKey); saved != nil {
+			s.Decode(saved, &end)
 		}
 		source.after, source.through = s.Resume(reach, end.End.Last), end.End.Last
-		source.keysAfter = reach.Cursor
+		source.keysAfter, source.lastKey = reach.Cursor, end.End.Keys.Last
 		it.SeekGE([]byte{liveKey(source.bank)})
 	}
 	return source
 }
 
-// Next reads about size bytes more.
+// value returns that of a key, or nil. It must look for an error at once, since the next seek discards that.
+func (s *Source) value(key byte) (value []byte) {
+	if s.it.SeekPrefixGE([]byte{key}) {
+		value = s.it.Value()
+	}
+	s.store.check(s.it.Error())
+	return value
+}
+
+// Next reads about size bytes more. Once a read has failed, no chunk is the last.
 func (s *Source) Next(size int) Chunk {
-	chunk := Chunk{Mark: s.mark, Through: s.through, First: !s.begun}
+	chunk := s.read(size)
+	chunk.Last = chunk.Last && s.store.Err() == nil
+	return chunk
+}
+
+func (s *Source) read(size int) Chunk {
+	chunk := Chunk{Mark: s.mark, Through: s.through, LastKey: s.lastKey, First: !s.begun}
 	s.begun = true
 	for s.after < s.through && size > 0 {
 		part, last, ok := s.store.PartAfter(s.after)
@@ -120,6 +135,9 @@ func (s *Store) Receive(chunk *Chunk) (job func() error, err error) {
 	}
 	if err != nil {
 		return nil, err
+	}
+	if chunk.Last && !s.HasKeysThrough(chunk.LastKey) {
+		return nil, errors.New("a snapshot lacks the digests of some keys")
 	}
 	writeRows, spare := s.rows.receive(chunk), 1-s.rows.bank
 	return func() (err error) {

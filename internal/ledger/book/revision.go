@@ -1,0 +1,43 @@
+package book
+
+import (
+	"fmt"
+
+	"example.com/relay/internal/ledger/roster"
+	"example.com/relay/internal/ledger/store"
+	"example.com/relay/protocol/wire"
+)
+
+// A log must replay as it was first applied. So a rule that changes a result holds only from the entry that raises the ledger's revision.
+
+// Revise takes the revision in a record of the roster, at that record's place in the log.
+func (b *Book) Revise(revision uint64) { b.rules = max(b.rules, revision) }
+
+// strict reports whether the rules of roster.StrictBook hold.
+func (b *Book) strict() bool { return b.rules >= roster.StrictBook }
+
+// A basis is the row that says what the rest of the live state rests on. The history and the digests of keys
+// are stored and copied apart from that state, and a book that lacked some of them would let a key pay twice.
+type basis struct {
+	Rules       uint64
+	Record, Key uint64 // The cursors of the last settled escrow, and of the last whose key has a digest.
+}
+
+func (s *basis) Code(c *wire.Coder) { c.Fields(&s.Rules, &s.Record, &s.Key) }
+
+func (b *Book) saveBasis() store.Pair {
+	record, key := b.store.Lasts()
+	return store.Pair{Key: []byte{basisKey}, Value: wire.Encode(&basis{b.rules, record, key})}
+}
+
+func (b *Book) loadBasis(value []byte) bool {
+	var saved basis
+	if !b.store.Decode(value, &saved) {
+		return false
+	}
+	b.rules = saved.Rules
+	if record, key := b.store.Lasts(); record != saved.Record || key < saved.Key {
+		b.store.Corrupt(fmt.Sprintf("the history ends at %d and its keys at %d, but the balances rest on %d and %d", record, key, saved.Record, saved.Key))
+	}
+	return true
+}
