@@ -157,7 +157,7 @@ func (b *Book) settleBreak(c *Command, m *protocol.Settle) protocol.Refusal {
 		return protocol.Unsupported // The amount of one is in another ledger's asset, and the other is owed to the operator.
 	case item.Cause == protocol.UnknownAccount, item.Cause == protocol.AttemptOutOfOrder && !b.isCustomer(item.Payee):
 		return item.Cause // It goes through by itself once the account is open, or the other attempt has ended.
-	case b.Holders(to) == nil:
+	case b.Holders(to) == nil, b.awaitsReopening(item.Payee):
 		return protocol.UnknownAccount
 	case suspense == nil || suspense.Owner != c.Caller:
 		return protocol.NotAuthorized

@@ -44,6 +44,8 @@ func (b *Book) administer(c *Command, m *protocol.Administer) Result {
 		return Result{Refusal: protocol.AccountFrozen}
 	case m.Act == protocol.CloseAccount && (was.Available+was.Held > 0 || b.escrows.pays(m.Account)):
 		return Result{Refusal: protocol.NotEmpty}
+	case m.Act == protocol.CloseAccount && was.Standing != protocol.Closed && b.strict() && len(b.breaks.WaitingOn(m.Account)) > 0:
+		return Result{Refusal: protocol.NotEmpty} // Its next holder's money would pay the break.
 	}
 	switch {
 	case opening:
@@ -60,8 +62,15 @@ func (b *Book) administer(c *Command, m *protocol.Administer) Result {
 }
 
 func (b *Book) setStanding(name string, to protocol.Standing) {
-	b.use(name).standing = to
+	if b.use(name).standing = to; b.strict() {
+		b.breaks.Stir(name)
+	}
 	b.unsaved.provider = append(b.unsaved.provider, store.Pair{Key: append([]byte{standingKey}, name...), Value: []byte{byte(to)}})
+}
+
+// awaitsReopening reports whether reconciling must put no money in an account. If the backup has it as closed, its reopening is lost too.
+func (b *Book) awaitsReopening(name string) bool {
+	return b.strict() && b.Balance(name).Standing == protocol.Closed
 }
 
 // hindrance says why two accounts' standings keep new money from going from one to the other, or is OK.

@@ -174,6 +174,8 @@ func (b *Book) holdAgain(owner protocol.PublicKey, m *protocol.Reinstate) protoc
 	switch refusal := b.soleAttempt(m.Slot); {
 	case refusal != protocol.OK:
 		return refusal
+	case b.awaitsReopening(m.Payee):
+		return protocol.UnknownAccount
 	case m.Unvouched, m.Unconfirmed:
 		return protocol.Revoked
 	case b.Balance(m.Payer).Available < m.Total():
@@ -232,6 +234,8 @@ func (b *Book) executeAgain(owner protocol.PublicKey, m *protocol.Reinstate) pro
 	switch refusal := b.soleAttempt(m.Slot); {
 	case refusal != protocol.OK:
 		return refusal
+	case b.awaitsReopening(m.Payee):
+		return protocol.UnknownAccount
 	case m.Short > 0:
 		return protocol.PriceTooLow
 	case m.Unvouched, m.Unconfirmed:

@@ -226,3 +226,33 @@ func TestAShutLedgerStillShowsARecordThatItHas(t *testing.T) {
 	r.want(protocol.OK, walletKey, &record)
 	r.want(protocol.OK, walletKey, filing)
 }
+
+func act(key string, what protocol.Act, account string) *protocol.Administer {
+	return &protocol.Administer{Slot: protocol.SlotOf(account, key), Act: what, Account: account}
+}
+
+func TestAHopIsNotPutBackIntoAClosedAccount(t *testing.T) {
+	for _, proof := range []*protocol.Execution{nil, {}} {
+		r, m := newRuin(t), lostHop("rent", 0, 30)
+		m.Payee, m.Proof = "shop", proof
+		r.want(protocol.OK, walletKey, act("open", protocol.OpenAccount, "shop"))
+		r.want(protocol.OK, walletKey, act("close", protocol.CloseAccount, "shop"))
+		r.restore()
+		r.want(protocol.UnknownAccount, walletKey, m)
+		r.has("100 0 1000 1")
+		r.want(protocol.OK, walletKey, act("reopen", protocol.OpenAccount, "shop"))
+		r.has("70 0 1000 0")
+	}
+}
+
+func TestAnAccountThatOwesABreakCannotBeClosed(t *testing.T) {
+	r, m := newRuin(t), lostHop("rent", 0, 30)
+	m.Payer = "shop"
+	r.want(protocol.OK, walletKey, act("open", protocol.OpenAccount, "shop"))
+	r.restore()
+	r.want(protocol.InsufficientFunds, walletKey, m)
+	r.open()
+	r.want(protocol.NotEmpty, walletKey, act("close", protocol.CloseAccount, "shop"))
+	r.want(protocol.OK, operatorKey, &protocol.Settle{Break: claimFor(m).ID()})
+	r.want(protocol.OK, walletKey, act("close", protocol.CloseAccount, "shop"))
+}

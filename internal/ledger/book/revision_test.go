@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/relay/internal/ledger/roster"
 	"example.com/relay/internal/ledger/store"
 	"example.com/relay/protocol"
 )
@@ -34,4 +35,14 @@ func TestABookDoesNotLoadFromACopyThatLacksItsHistoryOrItsKeys(t *testing.T) {
 			t.Errorf("a copy that lacks %s loads with the error %v", lacks, err)
 		}
 	}
+}
+
+func TestALogOfAnEarlierRevisionReplaysByItsOwnRules(t *testing.T) {
+	r, m := newRuin(t), lostHop("rent", 0, 30)
+	m.Payee = "shop"
+	r.want(protocol.OK, walletKey, act("open", protocol.OpenAccount, "shop"))
+	r.want(protocol.OK, walletKey, act("close", protocol.CloseAccount, "shop"))
+	r.restore()
+	r.rules = roster.ShortAccounts
+	r.want(protocol.OK, walletKey, m)
 }

@@ -31,12 +31,13 @@ func (b *Book) checkRider(m *protocol.Prepare) protocol.Refusal {
 		return unless(allowed, protocol.NotAuthorized)
 	}
 	original, made, held := b.Escrow(id, false), b.returned(id), b.escrows.returning[id]
+	blocked := b.blockedReturns(m.Payer, id)
 	switch {
 	case original == nil && b.Floor().Cursor > 0:
 		return protocol.TooOld
 	case original == nil || original.State != protocol.Executed || original.Payee != m.Payer:
 		return protocol.NotFound
-	case made.amount+held.amount+m.Amount > original.Amount, made.count+held.count >= protocol.MaxReturns:
+	case made.amount+held.amount+blocked.amount+m.Amount > original.Amount, made.count+held.count+blocked.count >= protocol.MaxReturns:
 		return protocol.OverReturn
 	}
 	return protocol.OK
@@ -79,6 +80,16 @@ func (b *Book) returned(original protocol.EscrowID) (r returning) {
 		}
 		r.amount += protocol.Amount(binary.BigEndian.Uint64(mark.Note[1:]))
 	}
+}
+
+// blockedReturns adds up a payer's returns of an escrow that a restore has lost, and that wait as breaks to be put back.
+func (b *Book) blockedReturns(payer string, original protocol.EscrowID) (r returning) {
+	for _, item := range b.breaks.WaitingOn(payer) {
+		if b.strict() && item.Waiting.Added().Returns == original {
+			r = returning{r.count + 1, r.amount + item.Amount}
+		}
+	}
+	return r
 }
 
 // countReturn adds a held escrow to those that return another, or with -1 takes it away.

@@ -119,3 +119,16 @@ func TestAPaymentHasOnlySoManyReturns(t *testing.T) {
 	}
 	r.want(protocol.OverReturn, walletKey, &giveBack(original, "last", 1).Prepare)
 }
+
+func TestAReturnThatWaitsAsABreakCountsAgainstItsOriginal(t *testing.T) {
+	r, original := newRuin(t), &lostHop("original", 0, 50).Prepare
+	original.Payee = "2"
+	r.want(protocol.OK, walletKey, original)
+	r.want(protocol.OK, walletKey, &protocol.Claim{Escrow: original.On("L")})
+	r.want(protocol.OK, walletKey, &protocol.Transfer{Slot: protocol.SlotOf("2", "stock"), Payee: "0", Amount: 120})
+	r.restore()
+	r.want(protocol.InsufficientFunds, walletKey, giveBack(original, "lost", 40))
+	r.open()
+	r.want(protocol.OverReturn, walletKey, &giveBack(original, "more", 11).Prepare)
+	r.want(protocol.OK, walletKey, &giveBack(original, "rest", 10).Prepare)
+}

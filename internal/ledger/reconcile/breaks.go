@@ -120,6 +120,9 @@ func (l *List) count(item *Item, n int) {
 	}
 }
 
+// WaitingOn returns the waiting breaks that an account must pay, or for which it must be opened. The caller must not change them.
+func (l *List) WaitingOn(account string) []*Item { return l.byAccount[account] }
+
 // Blocks reports whether a payment under a payer's key is waiting to be put back.
 func (l *List) Blocks(payer string, key protocol.Hash) bool {
 	return len(l.byKey) > 0 && l.byKey[payerKey{payer, key}] > 0

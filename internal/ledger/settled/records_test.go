@@ -342,3 +342,26 @@ func BenchmarkHit(b *testing.B) {
 		})
 	}
 }
+
+func TestAnUnfinishedCopyDoesNotHideTheFirstRecordOfASlotThatIsFilledAgain(t *testing.T) {
+	t.Parallel()
+	for _, had := range []int{0, 25} {
+		m, peer := newModel(t, 5), newModel(t, 5)
+		m.add(had)
+		m.save(0)
+		peer.add(25)
+		first, again := peer.all[10], peer.all[10]
+		again.Cursor, again.SettledAt = peer.all[24].Cursor+1, peer.all[24].SettledAt
+		peer.Add(&again)
+		peer.all = append(peer.all, again)
+		peer.add(400)
+		peer.save(0)
+		m.copyFrom(peer, 4)
+		for _, then := range []func(){func() {}, m.restart, func() { m.add(25 - had) }} {
+			then()
+			if r := m.Find(first.ID); (r != nil) != (len(m.all) > 10) || r != nil && r.Cursor != first.Cursor {
+				t.Fatalf("with %d records applied, the slot has %+v", len(m.all), r)
+			}
+		}
+	}
+}
