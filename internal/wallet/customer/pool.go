@@ -18,6 +18,18 @@ type Approval struct {
 	Decide func(protocol.Refusal)
 }
 
+// An Inquest is notified on a restored ledger, before an order with a pooled end is attempted or called unpaid.
+// It asks whether the core has posted what the ledger has lost. Done is called once, in the core's turn: with OK,
+// AlreadyDebited, AlreadyPosted, KeyReused if the order has ended unpaid before, or Unavailable if the core is silent.
+type Inquest struct {
+	Sender, Receiver, Key string
+	// Returns is the payment that the order sends back, if another return of it may be lost in one of some eras' windows.
+	Returns string
+	Eras    protocol.Lineage
+
+	Done func(protocol.Refusal)
+}
+
 // InPool reports whether an account's balance is kept in its bank's own core.
 func (h *Home) InPool(account string) bool { return h.Pooled != nil && h.Pooled(account) }
 
@@ -44,3 +56,6 @@ const PoolShort protocol.Refusal = "pool_short"
 
 // AlreadyDebited is why an order is refused whose key the core has committed, though the ledger has no such payment.
 const AlreadyDebited protocol.Refusal = "already_debited"
+
+// AlreadyPosted is the same for a credit under the order's key, and for another return of its original.
+const AlreadyPosted protocol.Refusal = "already_posted"
