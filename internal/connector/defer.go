@@ -24,7 +24,7 @@ type deferred struct {
 
 // executed takes the stream's news of an outgoing escrow.
 func (s *Standby) executed(at *venue, out *protocol.Escrow) {
-	if s.deferred.Wait > 0 && claimable(out) && out.Expiry.Sub(out.SettledAt) > spareTime && s.deferred.Len() < maxClaims {
+	if s.deferred.Wait > 0 && !s.alone && claimable(out) && out.Expiry.Sub(out.SettledAt) > spareTime && s.deferred.Len() < maxClaims {
 		s.deferred.Add(s.now, deferred{at, executionOf(out)})
 	} else {
 		at.executed(out)

@@ -45,6 +45,7 @@ type Standby struct {
 	watched   map[string]*venue // By ledger.
 	venues    venues
 	deferred  node.Delays[deferred]
+	alone     bool             // It lingers, and gives no partner a turn.
 	began     protocol.Instant // When the last watch of a ledger with a pair first went live.
 
 	network *config.Directory
@@ -212,9 +213,12 @@ func (s *Standby) Prices() []client.Price { return s.prices.Shown() }
 
 // Bequeath implements standby.Heir. From then on the node has no partner to wait for.
 func (s *Standby) Bequeath() any {
-	s.deferred.Wait = 0
+	s.alone = true
 	return s.prices.Bequeath()
 }
 
 // Inherit implements standby.Heir.
-func (s *Standby) Inherit(legacy any) { s.prices.Inherit(s.now, legacy.(prices.Legacy)) }
+func (s *Standby) Inherit(legacy any) {
+	s.alone = false
+	s.prices.Inherit(s.now, legacy.(prices.Legacy))
+}

@@ -29,6 +29,8 @@ type active struct {
 	heard    protocol.Instant // and when one last spoke.
 	leave    Leave            // Nil unless it waits for an answer,
 	asked    []string         // which one of these may give.
+	// contest, unless it is nil, is called once if another of a connector's ledgers knows of a successor, and its home does not say so.
+	contest func(*config.Node)
 }
 
 func (a *active) Step(now protocol.Instant, from string, input any) {
@@ -61,6 +63,9 @@ func (a *active) Step(now protocol.Instant, from string, input any) {
 		if atHome || now.Sub(max(a.heard, a.began)) > cutOffAfter && a.heeds(from) {
 			slog.Info("its partner has taken over", "says", from)
 			a.finish(p.config.Waiting())
+		} else if a.contest != nil && p.config.Connector != nil && a.heeds(from) {
+			a.contest(p.config)
+			a.contest = nil
 		}
 	case node.Down:
 		if a.asked = slices.DeleteFunc(a.asked, func(replica string) bool { return replica == from }); len(a.asked) == 0 {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"example.com/relay/internal/config"
@@ -18,35 +19,35 @@ type Runner = func(context.Context, *config.Node, node.World) error
 var errUnlisted = errors.New("its firm's entry no longer lists this node")
 
 // Run is the whole life of a wallet's or a connector's process, with or without a partner.
+//
+// A connector's waiting core lingers beside the active one that follows it, and waits again if that ends meanwhile.
+// So neither a takeover that fails, nor a home ledger that deposes it again and again, interrupts its claims.
 func Run(ctx context.Context, c *config.Node, world node.World, run Runner) error {
-	var lingering *running
-	var waited [2]time.Time // When the last two spells of waiting began, the earlier first.
-	defer func() { lingering.stop() }()
-	for p := NewPost(c); ctx.Err() == nil && !p.leaving; {
+	p := NewPost(c)
+	l := &life{ctx: ctx, world: world, run: run, post: p}
+	defer l.stopLingering()
+	for ctx.Err() == nil && !p.leaving {
 		c := p.config
 		switch {
 		case c.Waits():
-			// A home ledger that deposes a connector again and again must leave some core of it the time to claim.
-			if lingering != nil && !node.Sleep(ctx, LingerTime(c)-time.Since(waited[0])) {
-				return nil
-			}
-			lingering.stop()
-			waited = [2]time.Time{waited[1], time.Now()}
 			slog.Info("standing by", "node", c.Machine(), "home", c.HomeLedger())
 		case c.Partnered():
 			slog.Info("taking over", "node", c.Machine())
 		case c.Duty.Second:
 			return errUnlisted
 		}
-		r := p.start(ctx, world, run)
-		over := r.await()
+		r := l.next(c)
+		over := l.await(r, c)
 		if over && c.Waits() && c.Connector != nil && p.config.Partnered() {
-			lingering = r
-			time.AfterFunc(LingerTime(p.config), r.cancel)
+			l.lingering = r
 			continue
 		}
 		switch r.stop(); {
 		case errors.Is(r.err, protocol.Deposed) && p.config.Partnered():
+			p.Deposed()
+		case r.err != nil && !c.Waits() && c.Connector != nil && p.config.Partnered():
+			slog.Error("it cannot be the active node, so it goes on claiming and stands by again", "node", c.Machine(), "cause", r.err)
+			p.failure = r.err
 			p.Deposed()
 		case r.err != nil || !over:
 			return r.err
@@ -68,37 +69,134 @@ func LingerTime(c *config.Node) (longest time.Duration) {
 	return longest
 }
 
-// running is a spell on a goroutine of its own.
-type running struct {
-	cancel     context.CancelFunc
-	over, done chan struct{}
-	err        error // Once it is done.
+// A life starts and stops the spells of one process.
+type life struct {
+	ctx       context.Context
+	world     node.World
+	run       Runner
+	post      *Post
+	lingering *running // A waiting core whose spell is over, or nil.
 }
 
-func (p *Post) start(ctx context.Context, world node.World, run Runner) *running {
-	r, c := &running{over: make(chan struct{}), done: make(chan struct{})}, p.config
-	ctx, r.cancel = context.WithCancel(ctx)
-	world.Duty = func(bare, core node.Core) node.Core { return p.Begin(bare, core, func() { close(r.over) }) }
+// running is a spell on a goroutine of its own.
+type running struct {
+	cancel            context.CancelFunc
+	began, over, done chan struct{}
+	contested         chan *config.Node // See active.contest.
+	duty              node.Core         // Once it has begun.
+	shell             atomic.Pointer[node.Shell]
+	hidden            atomic.Bool // Its operator's calls are for another spell.
+	err               error       // Once it is done.
+}
+
+// next begins the spell that the post is ready for.
+func (l *life) next(c *config.Node) *running {
+	if c.Waits() {
+		if r := l.lingering; r != nil && l.resume(r, c) {
+			l.lingering = nil
+			return r
+		}
+		l.stopLingering()
+	}
+	r := newRunning()
+	return l.start(r, c, func(bare, core node.Core) node.Core {
+		duty := l.post.Begin(bare, core, r.ender())
+		if a, ok := duty.(*active); ok {
+			a.contest = func(c *config.Node) { r.contested <- c }
+		}
+		return duty
+	})
+}
+
+func newRunning() *running {
+	return &running{began: make(chan struct{}), over: make(chan struct{}), done: make(chan struct{}), contested: make(chan *config.Node, 1)}
+}
+
+func (r *running) ender() func() {
+	over := r.over
+	return func() { close(over) }
+}
+
+func (l *life) start(r *running, c *config.Node, begin func(bare, core node.Core) node.Core) *running {
+	ctx, cancel := context.WithCancel(l.ctx)
+	world := l.world
+	world.Duty = func(bare, core node.Core) node.Core {
+		defer close(r.began)
+		r.duty = begin(bare, core)
+		return r.duty
+	}
+	world.Attach = func(shell *node.Shell) {
+		r.shell.Store(shell)
+		l.attach(r)
+	}
+	r.cancel = cancel
 	go func() {
 		defer close(r.done)
-		r.err = run(ctx, c, world)
+		r.err = l.run(ctx, c, world)
 	}()
 	return r
 }
 
-// await returns true when the spell is over, or false if its runner returns first.
-func (r *running) await() (over bool) {
+func (l *life) attach(r *running) {
+	if shell := r.shell.Load(); shell != nil && !r.hidden.Load() && l.world.Attach != nil {
+		l.world.Attach(shell)
+	}
+}
+
+// resume gives a lingering core a new spell, unless it has ended or will not take what has been reloaded since.
+func (l *life) resume(r *running, c *config.Node) bool {
 	select {
-	case <-r.over:
-		return true
+	case <-r.began:
 	case <-r.done:
 		return false
+	}
+	shell := r.shell.Load()
+	if shell != nil && shell.Reload(l.ctx, c) != nil {
+		return false
+	}
+	r.over = make(chan struct{})
+	r.duty.(*waiting).recalled.Store(new(r.ender()))
+	r.hidden.Store(false)
+	if l.attach(r); shell != nil {
+		shell.Nudge()
+	}
+	return true
+}
+
+// await returns true when a spell is over, or false if its runner returns first. Meanwhile it decides how long a waiting core runs beside it.
+func (l *life) await(r *running, c *config.Node) (over bool) {
+	var enough <-chan time.Time
+	for began := r.began; ; {
+		select {
+		case <-began: // However long the active core took to open.
+			if began = nil; l.lingering != nil {
+				enough = time.After(LingerTime(c))
+			}
+		case <-enough:
+			l.stopLingering()
+		case c := <-r.contested:
+			// The home ledger may have made both nodes active, to depose both at one moment. One must then have a core that is claiming already.
+			if began, enough = nil, nil; l.lingering == nil {
+				l.lingering = newRunning()
+				l.lingering.hidden.Store(true)
+				l.start(l.lingering, c.Waiting(), l.post.aside)
+			}
+		case <-r.over:
+			return true
+		case <-r.done:
+			return false
+		}
+	}
+}
+
+func (l *life) stopLingering() {
+	if l.lingering != nil {
+		l.lingering.stop()
+		l.lingering = nil
 	}
 }
 
 func (r *running) stop() {
-	if r != nil {
-		r.cancel()
-		<-r.done
-	}
+	r.cancel()
+	<-r.done
 }

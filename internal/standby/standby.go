@@ -1,7 +1,7 @@
 // Package standby runs a wallet or a connector that has two nodes, of which one is active.
 //
 // A process has spells: it waits until the leader of its home ledger tells it to take over, and is then active until it
-// hears of a successor. Each spell has a fresh core and fresh links. So a takeover is a restart in another place, and is as safe as any.
+// hears of a successor. Each active spell has a fresh core and fresh links. So a takeover is a restart in another place, and is as safe as any.
 package standby
 
 import (
@@ -21,13 +21,14 @@ type Post struct {
 	highest uint64       // Of the ranks that it has had, or its home ledger has told it of.
 	leaving bool         // It has been told to stop.
 	legacy  any          // Of the last spell's core.
+	failure error        // What ended its last active spell, if that was no successor, until a reload.
 }
 
 // An Heir is a core that passes something on from each spell to the next.
 type Heir interface {
 	// Bequeath is called as its spell ends. It may linger, so it must share nothing with the result.
 	Bequeath() any
-	// Inherit is called before its first step, unless its spell is the first.
+	// Inherit is called before its first step, unless its spell is the first, and again if it has lingered and is given another.
 	Inherit(legacy any)
 }
 
@@ -51,9 +52,19 @@ func (p *Post) Begin(bare, core node.Core, end func()) node.Core {
 	if p.config.Waits() {
 		return &waiting{spell: s, core: core, bare: bare.(Understudy)}
 	}
+	p.failure = nil
 	a := &active{spell: s, core: core}
 	a.findHome()
 	return a
+}
+
+// aside wraps a waiting core that is to linger from its start. It leaves the post alone, which is the active spell's.
+func (p *Post) aside(bare, core node.Core) node.Core {
+	w := &waiting{spell: spell{post: p, over: true}, core: core, bare: bare.(Understudy)}
+	if w.heir, _ = bare.(Heir); w.heir != nil {
+		w.heir.Bequeath()
+	}
+	return w
 }
 
 // Deposed ends an active spell, on the word of the ledger's rows.

@@ -40,6 +40,7 @@ type process struct {
 	mu     sync.Mutex // A timer may begin a spell.
 	spells []*spell
 	err    error
+	open   func() error // If set, it comes before each active core.
 }
 
 func network(t *testing.T, standby string) *config.Directory {
@@ -65,6 +66,11 @@ func startAs(t *testing.T, c *config.Node) *process {
 	c.Name, c.Connector = "C", &config.ConnectorSettings{Pairs: []config.Pair{{From: "A", To: "B"}}}
 	go func() {
 		p.err = standby.Run(t.Context(), c, node.World{}, func(ctx context.Context, c *config.Node, world node.World) error {
+			if !c.Waits() && p.open != nil {
+				if err := p.open(); err != nil {
+					return err
+				}
+			}
 			s := &spell{ctx: ctx, config: c}
 			s.ledgers = ledgerclient.NewSet(c.Network, &s.out)
 			p.mu.Lock()
@@ -79,7 +85,15 @@ func startAs(t *testing.T, c *config.Node) *process {
 	return p
 }
 
-func (p *process) last() *spell { return p.spells[len(p.spells)-1] }
+// last is the latest spell that is still running.
+func (p *process) last() *spell {
+	for _, s := range slices.Backward(p.spells) {
+		if s.ctx.Err() == nil {
+			return s
+		}
+	}
+	return nil
+}
 
 func (p *process) tell(from string, input any) {
 	p.last().duty.Step(protocol.InstantOf(time.Now()), from, input)

@@ -3,6 +3,7 @@ package standby
 import (
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"example.com/relay/internal/ledgerclient"
 	"example.com/relay/internal/node"
@@ -23,6 +24,18 @@ type waiting struct {
 	bare    Understudy
 	offered *ledgerclient.Client // Where it last did so,
 	session uint64               // and in which of that client's sessions.
+	// recalled is the end of a new spell, which another goroutine has given it while it lingers.
+	recalled atomic.Pointer[func()]
+}
+
+// lingers reports whether its spell is over, and it has been given no other.
+func (w *waiting) lingers() bool {
+	if w.over && w.recalled.Load() != nil {
+		if w.end, w.over, w.offered = *w.recalled.Swap(nil), false, nil; w.heir != nil {
+			w.heir.Inherit(w.post.legacy)
+		}
+	}
+	return w.over
 }
 
 // home is nil while the directory has no such ledger.
@@ -38,12 +51,13 @@ func (w *waiting) home() *ledgerclient.Client {
 
 func (w *waiting) Step(now protocol.Instant, from string, input any) {
 	p := w.post
-	if w.over {
+	if w.lingers() {
 		w.core.Step(now, from, input)
 		return
 	}
 	switch m := input.(type) {
 	case node.Reload:
+		p.failure = nil
 		if w.reload(w.core, now, m) && !m.Config.Partnered() {
 			w.finish(m.Config.Active(0))
 		}
@@ -64,7 +78,7 @@ func (w *waiting) standsBy(home *ledgerclient.Client) bool {
 }
 
 func (w *waiting) Ready(now protocol.Instant) node.Effects {
-	if w.over { // It may linger, but the files are the next spell's.
+	if w.lingers() { // The files are the next spell's.
 		effects := w.core.Ready(now)
 		effects.Jobs = nil
 		return effects
@@ -78,8 +92,11 @@ func (w *waiting) Ready(now protocol.Instant) node.Effects {
 
 // Unready says why the node would not be told to take over, or is nil.
 func (w *waiting) Unready() error {
-	if w.over {
+	if w.lingers() {
 		return errors.New("it is taking over")
+	}
+	if err := w.post.failure; err != nil {
+		return fmt.Errorf("its last takeover failed, so mend that and reload it: %w", err)
 	}
 	if !w.standsBy(w.home()) {
 		return fmt.Errorf("it does not yet stand by at its home ledger, %q", w.post.config.HomeLedger())

@@ -29,7 +29,8 @@ func (d *Desk) Bequeath() Legacy {
 
 // Inherit takes the legacy of a desk with the same configuration. It comes before any wallet has seen our listing.
 func (d *Desk) Inherit(now protocol.Instant, l Legacy) {
-	if d.fed, d.promises = l.fed, l.promises; len(d.fed) > 0 {
+	stale := len(d.fed) > 0
+	if d.fed, d.promises, d.bequeathed = l.fed, l.promises, false; stale || len(d.fed) > 0 {
 		d.reissue(now)
 	}
 }

@@ -67,7 +67,7 @@ func (d *Desk) Recall(now protocol.Instant, disk vfs.FS) {
 // Save starts a write, if one is due.
 func (d *Desk) Save(out *node.Outbox) {
 	s := &d.saved
-	if s.disk == nil || s.busy || !s.stale && s.issued == d.issued {
+	if s.disk == nil || s.busy || d.bequeathed || !s.stale && s.issued == d.issued {
 		return
 	}
 	disk, c, issued, stale, last := s.disk, d.config, wire.Encode(&d.issued), s.stale, maps.Clone(d.last)
