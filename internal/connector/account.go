@@ -11,23 +11,25 @@ import (
 // An account is the connector's money on one ledger.
 type account struct {
 	venue
-	balance  protocol.Amount // As of the latest change that we have seen.
-	reserved protocol.Amount // Promised out of the balance, and not yet in an escrow.
-	leaving  protocol.Amount // In its staff's transfers that have no answer.
-	position position
-	low      bool                     // The operator has been warned.
-	outgoing map[protocol.Hash]locked // Our escrows here, by their slots' keys, but for some that a forward follows.
-	room     room                     // For every forward to this ledger, until it says that the slot has settled.
-	owed     owed
-	losses   losses
-	traced   map[protocol.EscrowID]*protocol.Escrow // Old atomic escrows, to look for on any ledger that we choose later.
-	early    liquidity.Early
-	unproven liquidity.Unproven
-	pool     *liquidity.Pool
-	news     news
-	queue    queue
-	exposure exposure
-	eras     int // Counts those that have begun while we ran.
+	balance    protocol.Amount // As of the latest change that we have seen.
+	reserved   protocol.Amount // Promised out of the balance, and not yet in an escrow.
+	leaving    protocol.Amount // In its staff's transfers that have no answer.
+	position   position
+	low        bool                                     // The operator has been warned.
+	outgoing   map[protocol.Hash]locked                 // Our escrows here, by their slots' keys, but for those that a forward counts.
+	unfollowed struct{ all, universal protocol.Amount } // What those hold. No pool or stake counts it.
+	room       room                                     // For every forward to this ledger, until it says that the slot has settled.
+	owed       owed
+	losses     losses
+	traced     map[protocol.EscrowID]*protocol.Escrow // Old atomic escrows, to look for on any ledger that we choose later.
+	early      liquidity.Early
+	unproven   liquidity.Unproven
+	pool       *liquidity.Pool
+	news       news
+	queue      queue
+	exposure   exposure
+	unclaimed  unclaimed
+	eras       int // Counts those that have begun while we ran.
 }
 
 // locked is what a pool must know of one of our escrows. A letter may say otherwise, if a Lock filled the slot.
@@ -40,18 +42,38 @@ type locked struct {
 }
 
 func lockedIn(out *protocol.Escrow, payment protocol.PaymentID) locked {
-	l := locked{payment: payment, amount: min(max(out.Amount, 0), protocol.MaxAmount), deadline: out.Terms.Deadline, expiry: out.Expiry, prompt: out.Terms.Prompt}
+	l := locked{payment: payment, amount: amountOf(out), deadline: out.Terms.Deadline, expiry: out.Expiry, prompt: out.Terms.Prompt}
 	if len(out.Payee) <= protocol.MaxName {
 		l.payee = out.Payee
 	}
 	return l
 }
 
+// amountOf does not trust a ledger to show a valid one.
+func amountOf(e *protocol.Escrow) protocol.Amount { return min(max(e.Amount, 0), protocol.MaxAmount) }
+
 func (a *account) noteOutgoing(key protocol.Hash, out locked) {
-	if len(a.outgoing) < maxOutgoing {
+	if a.dropOutgoing(key); len(a.outgoing) < maxOutgoing {
 		a.outgoing[key] = out
+		a.countOutgoing(&out, out.amount)
 	}
 }
+
+func (a *account) dropOutgoing(key protocol.Hash) {
+	if out, noted := a.outgoing[key]; noted {
+		delete(a.outgoing, key)
+		a.countOutgoing(&out, -out.amount)
+	}
+}
+
+func (a *account) countOutgoing(out *locked, change protocol.Amount) {
+	if a.unfollowed.all += change; out.expiry != 0 {
+		a.unfollowed.universal += change
+	}
+}
+
+// held is the money that payments have locked or set aside, whichever run took them on.
+func (a *account) held() protocol.Amount { return a.pool.Held() + a.unfollowed.all }
 
 // hasFilled reports whether one of our slots that no forward follows holds an escrow.
 func (a *account) hasFilled(key protocol.Hash) bool {

@@ -53,6 +53,7 @@ func (c *Connector) admit(terms *protocol.Terms, ledger string, r liquidity.Requ
 // adopt takes note that a forward's outgoing escrow is held, and counts the money if another run locked it. We have only the outgoing ledger's
 // word for that, so it takes only that ledger's room. If it shows more than we could have carried, we forget the forward. A claim needs none.
 func (c *Connector) adopt(f *forward, out locked) {
+	f.to.dropOutgoing(f.key)
 	if !f.outHeld {
 		f.out, f.outHeld = out, true
 		c.doubts.outgoingHeld(c.now, f)

@@ -159,6 +159,7 @@ func (c *Connector) Ready(now protocol.Instant) node.Effects {
 	c.endSearches()
 	c.serveWaiters()
 	c.promptLedgers()
+	c.reviewUnclaimed()
 	c.announceRoom()
 	c.consents.Send(&c.out)
 	c.prices.Save(&c.out)

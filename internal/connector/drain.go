@@ -70,9 +70,14 @@ func (o owed) follow(f *forward, paidOut bool) {
 
 // note takes what was found in an escrow's onward slot, unless the escrow has settled meanwhile.
 func (o owed) note(in protocol.EscrowID, out *protocol.Escrow) {
-	if _, followed := o[in]; followed && out != nil && (out.State == protocol.Prepared || out.State == protocol.Executed) {
+	if _, followed := o[in]; followed && mayPay(out) {
 		o[in] = true
 	}
+}
+
+// mayPay reports whether a slot has an escrow that has executed, or still can.
+func mayPay(out *protocol.Escrow) bool {
+	return out != nil && (out.State == protocol.Prepared || out.State == protocol.Executed)
 }
 
 func (o owed) count() (n int) {

@@ -92,13 +92,14 @@ func (c *Connector) newEra(a *account) {
 		c.endAllotment(f, false)
 		if again {
 			f.again, f.adopted, f.outHeld = !f.adopted, false, false
-			f.enter(waiting)
+			f.await()
 			a.whenRebuilt(func() { c.resume(f) })
 		} else {
 			c.untrack(f)
 		}
 	}
 	clear(a.outgoing)
+	a.unfollowed.all, a.unfollowed.universal = 0, 0
 }
 
 // trader is the connector as reconciling sees it.

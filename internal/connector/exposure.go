@@ -17,13 +17,13 @@ const claimSize = 512
 
 // exposure is what an account has at stake in universal payments.
 type exposure struct {
-	money  protocol.Amount // Paid out of it, or set aside for that.
+	money  protocol.Amount // Locked to be paid out of it, or set aside for that.
 	claims flow.Room       // The payments into it or out of it, by origin.
 	within time.Duration   // The time in which its line must carry their claims.
 	lagged protocol.Instant
 }
 
-// A stake is one payment's part of that, from its proposal until its outgoing escrow settles.
+// A stake is one payment's part of that, from its proposal until its outgoing escrow settles. If that executes, unclaimed.go takes over.
 type stake struct {
 	from, to *account
 	origin   string
@@ -58,10 +58,12 @@ func (s *stake) end() {
 func (c *Connector) judgeExposure(origin string, from, to *account, amount protocol.Amount, agreed bool) protocol.Refusal {
 	gap := c.gapBetween(from, to)
 	switch {
+	case c.claimsHang(from): // No agreement binds us to pay out what we could not claim.
+		return protocol.LedgerSlow
 	case agreed:
 	case c.settings.AtomicOnly:
 		return protocol.Unsupported
-	case from.lags(c.now, gap) || to.lags(c.now, gap):
+	case from.lags(c.now, gap) || to.lags(c.now, gap) || c.claimsHang(to):
 		return protocol.LedgerSlow
 	case amount > c.universalLeft(to):
 		return protocol.OverLimit
@@ -110,20 +112,25 @@ func (c *Connector) claimRoom(a *account) *flow.Room {
 	return room
 }
 
-// universalCap is the most that may be paid out of an account in universal mode at once.
+// universalCap is the most of an account's money that may be at risk in universal mode at once.
 func (c *Connector) universalCap(a *account) protocol.Amount {
-	money, percent := a.free()+a.pool.Held(), protocol.Amount(c.settings.UniversalShare())
+	money, percent := a.free()+a.held()+a.unclaimed.money(), protocol.Amount(c.settings.UniversalShare())
 	return money/100*percent + money%100*percent/100
 }
 
+// atRisk is what an account would lose if no claim were ever paid again.
+func (a *account) atRisk() protocol.Amount {
+	return a.exposure.money + a.unfollowed.universal + a.unclaimed.money()
+}
+
 func (c *Connector) universalLeft(a *account) protocol.Amount {
-	return max(c.universalCap(a)-a.exposure.money, 0)
+	return max(c.universalCap(a)-a.atRisk(), 0)
 }
 
 // freeFor is the money whose shares a payment may have. For a universal one it runs out as the cap is reached.
 // The shares shrink with it, so whoever would use up the cap is stopped while there is still room for others.
 func (c *Connector) freeFor(a *account, mode protocol.Mode) protocol.Amount {
-	if mode != protocol.Universal || a.exposure.money == 0 {
+	if mode != protocol.Universal || a.atRisk() == 0 {
 		return a.free()
 	}
 	left, percent := c.universalLeft(a), protocol.Amount(c.settings.UniversalShare())

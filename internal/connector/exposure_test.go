@@ -33,6 +33,7 @@ func TestAtMostHalfOfAnAccountIsInUniversalPayments(t *testing.T) {
 	d.propose(3, 10, 1, protocol.OverLimit)
 
 	d.accept(paid) // It now has 70,000, of which 20,000 are set aside.
+	d.answerClaim(protocol.OK)
 	d.propose(3, money, 15_001, protocol.OverLimit)
 	d.propose(3, money, 15_000, protocol.OK)
 	d.clock = d.clock.Add(holdTime + time.Millisecond)

@@ -89,6 +89,6 @@ func (c *Connector) incomingSettled(a *account, e *protocol.Escrow) {
 	if !f.to.chosen {
 		c.untrack(f)
 		c.endAllotment(f, false)
-		delete(f.to.outgoing, f.key)
+		f.to.dropOutgoing(f.key)
 	}
 }

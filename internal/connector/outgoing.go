@@ -13,7 +13,7 @@ func (c *Connector) outgoingChanged(a *account, e *protocol.Escrow, payment prot
 	switch {
 	case !forwarded && !a.chosen: // Nobody chose that ledger, so we take only a signature from it.
 	case e.State != protocol.Prepared:
-		delete(a.outgoing, e.Key)
+		a.dropOutgoing(e.Key)
 	case !forwarded || !f.decides():
 		a.noteOutgoing(e.Key, lockedIn(e, payment))
 	}
@@ -21,6 +21,7 @@ func (c *Connector) outgoingChanged(a *account, e *protocol.Escrow, payment prot
 		c.slotFilled(f, e, payment)
 	} else {
 		a.executed(e) // A claim rests on no letter.
+		c.exposeFound(a, e)
 	}
 }
 
@@ -74,7 +75,7 @@ func (c *Connector) slotSettled(f *forward, e *protocol.Escrow, spent bool) {
 	case !paid:
 		c.handBack(f)
 	case e.Acceptance != nil:
-		c.collect(f, &f.to.venue, e, due)
+		c.collect(f, f.to, e, due)
 	}
 }
 
@@ -90,13 +91,15 @@ type collection struct {
 	claim           claims.Claim
 	c               *Connector
 	f               *forward
-	paidOn          *venue
+	paidOn          *account
 	executed, heard protocol.Instant // The outgoing escrow's execution, and our news of it.
 	due             earnings.Receivable
+	atRisk          protocol.Amount // What it counts for among the unclaimed money.
+	answered, hangs bool
 }
 
 // collect claims a forward's incoming escrow, with the signature that has executed its outgoing one.
-func (c *Connector) collect(f *forward, paidOn *venue, out *protocol.Escrow, due earnings.Receivable) {
+func (c *Connector) collect(f *forward, paidOn *account, out *protocol.Escrow, due earnings.Receivable) {
 	c.timeClaim(f.to, &f.stake, out.SettledAt)
 	if f.in.State == protocol.Executed {
 		due.Close(true)
@@ -106,15 +109,19 @@ func (c *Connector) collect(f *forward, paidOn *venue, out *protocol.Escrow, due
 	// It names its payment, since a ledger that has been restored from a backup may have given the ID to another escrow.
 	k.claim = claims.Claim{Claim: protocol.Claim{Escrow: f.in.ID, Signature: out.Acceptance.Signature, Payment: &f.payment}, Expiry: f.in.Expiry, Collector: k}
 	f.from.losses.await(f.in.Expiry)
-	f.from.claims.For(paidOn).Add(&k.claim)
+	if f.from.claims.For(&paidOn.venue).Add(&k.claim) {
+		k.expose(amountOf(out))
+	}
 }
 
 // Collected implements claims.Collector.
 func (k *collection) Collected(paid bool) {
 	c, f := k.c, k.f
+	k.answered = true
+	k.endRisk()
 	f.from.losses.answered(f.in.Expiry)
 	c.timeClaim(f.from, &f.stake, k.heard)
 	if k.due.Close(paid); !paid {
-		c.reportLoss(f.from, &f.in, k.paidOn, k.executed)
+		c.reportLoss(f.from, &f.in, &k.paidOn.venue, k.executed)
 	}
 }

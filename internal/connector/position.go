@@ -4,14 +4,14 @@ import "example.com/relay/protocol"
 
 // A position keeps an account's money between its operator's floor and ceiling.
 type position struct {
-	floor, ceiling protocol.Amount // The ceiling is zero if there is none, and then nothing is counted.
+	floor, ceiling protocol.Amount // The ceiling is zero if there is none. Payments count all the same, since a reload may bring one.
 	proposed       protocol.Amount // What the proposals that we have agreed to would pay into it.
 	expected       protocol.Amount // The sum of the incoming escrows that we have taken on, until they settle.
 	escrows        map[protocol.EscrowID]protocol.Amount
 }
 
 func (p *position) expect(in *protocol.Escrow) {
-	if _, counted := p.escrows[in.ID]; p.ceiling == 0 || counted || in.State != protocol.Prepared {
+	if _, counted := p.escrows[in.ID]; counted || in.State != protocol.Prepared || p.full() {
 		return
 	}
 	if p.escrows == nil {
@@ -20,6 +20,9 @@ func (p *position) expect(in *protocol.Escrow) {
 	p.escrows[in.ID] = in.Amount
 	p.expected += in.Amount
 }
+
+// full is true only of a ledger that never settles them, or shows more than we could have carried.
+func (p *position) full() bool { return len(p.escrows) >= maxOutgoing }
 
 func (p *position) settle(in protocol.EscrowID) {
 	p.expected -= p.escrows[in]
@@ -31,10 +34,14 @@ func (p *position) forget() { p.escrows, p.expected = nil, 0 }
 
 // headroom is how much more may be paid into an account. What it has locked may come back, and so counts as its own.
 func (a *account) headroom() protocol.Amount {
-	if p := &a.position; p.ceiling != 0 {
-		return max(p.ceiling-(a.balance-a.reserved+a.pool.Held())-p.proposed-p.expected, 0)
+	switch p := &a.position; {
+	case p.ceiling == 0:
+		return protocol.MaxAmount
+	case p.full() || !a.ledger.Complete(): // An escrow that we have not counted may be one that is forwarded.
+		return 0
+	default:
+		return max(p.ceiling-(a.balance-a.reserved+a.held())-p.proposed-p.expected, 0)
 	}
-	return protocol.MaxAmount
 }
 
 // excess is a power of two that is too much to be paid into an account, however its open payments end. It is zero if there is no ceiling.

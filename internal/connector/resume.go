@@ -18,16 +18,22 @@ func (c *Connector) takeUp(f *forward, in *protocol.Escrow) {
 		f.from.seek(&c.now, in, c.venues.rest)
 	default:
 		c.track(f, to)
-		f.enter(waiting)
+		f.await()
 		to.whenRebuilt(func() { c.resume(f) })
 	}
+}
+
+// await has a forward wait for its slot to be read. That may be filled, so its incoming escrow counts against the ceiling meanwhile.
+func (f *forward) await() {
+	f.enter(waiting)
+	f.from.position.expect(&f.in)
 }
 
 // awaitLedger keeps a new escrow until the outgoing ledger's stream has caught up. That may never be, so the wait takes its room.
 func (c *Connector) awaitLedger(f *forward, to *account) {
 	if place := f.place; to.room.fits(place) {
 		c.track(f, to)
-		f.enter(waiting)
+		f.await()
 		to.room.take(place)
 		to.whenRebuilt(func() {
 			to.room.free(place)
@@ -62,6 +68,7 @@ func (c *Connector) resume(f *forward) {
 			case elsewhere:
 				c.untrack(f)
 			case !c.found(f, out):
+				f.from.position.settle(f.in.ID) // It is judged as a new one is, and must not stand in its own way.
 				c.payOut(f)
 			}
 		})
@@ -111,8 +118,11 @@ func (c *Connector) trace(f *forward, done func(elsewhere bool)) {
 		}
 		v.findOnward(&c.now, &f.in, func(out *protocol.Escrow) {
 			f.from.owed.note(f.in.ID, out)
+			if stillHeld := f.from.owed[f.in.ID] || f.from.claims.Holds(f.in.ID); stillHeld && mayPay(out) {
+				f.from.position.expect(&f.in)
+			}
 			if claimable(out) && f.in.Terms.Accepted(&protocol.Proof{Signature: out.Acceptance.Signature}) {
-				c.collect(f, v, out, earnings.Receivable{})
+				c.collect(f, c.accounts[v.id], out, earnings.Receivable{})
 			}
 			if third { // The question does not show it the terms, so it cannot make up such an escrow.
 				s.thirds--

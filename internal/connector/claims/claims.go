@@ -112,6 +112,12 @@ func (c *Claimer) Hear(source Source, m protocol.Claim, place protocol.Instant) 
 	}
 }
 
+// Unanswered reports whether a claim that Hear has made for a source may have no answer yet.
+func (c *Claimer) Unanswered(source Source) bool {
+	proven := c.For(c.self)
+	return len(c.For(source).hearsay) > 0 || proven.waiting+proven.sent > 0
+}
+
 // Send sends those that there is room for, and asks for a round when the next becomes pressing.
 func (c *Claimer) Send(now protocol.Instant, out *node.Outbox) {
 	for _, q := range c.queues {
@@ -124,12 +130,14 @@ func (c *Claimer) Send(now protocol.Instant, out *node.Outbox) {
 
 func (q *Queue) hasRoom() bool { return q.waiting < q.of.limits.Waiting && !q.closed }
 
-// Add queues a claim for an escrow that we have seen.
-func (q *Queue) Add(next *Claim) {
-	if q.hasRoom() {
-		q.waiting++
-		q.due.Add(max(next.Expiry, 1), next)
+// Add queues a claim for an escrow that we have seen, and reports whether there was room.
+func (q *Queue) Add(next *Claim) bool {
+	if !q.hasRoom() {
+		return false
 	}
+	q.waiting++
+	q.due.Add(max(next.Expiry, 1), next)
+	return true
 }
 
 // WantsMore reports whether less than a window is waiting.
