@@ -113,7 +113,7 @@ groups:
         expr: relay_notary_archive_trouble == 1
         for: 1m
         labels: {severity: ticket}
-        annotations: {summary: "{{ $labels.job }} cannot write or read a closing. Its status says which. See 'The archive' in docs/guides/notary.md."}
+        annotations: {summary: "{{ $labels.job }} lacks a closing, or cannot write or read one. Its status says which. See 'The archive' in docs/guides/notary.md."}
       - alert: RelayNotaryStoreDamaged
         expr: relay_notary_store_damaged == 1
         labels: {severity: ticket}

@@ -109,7 +109,7 @@ func (m *sheet) ledger(s *ledger.Status) {
 
 func (m *sheet) notary(s *notary.Status) {
 	m.flag("notary_willing", "Whether it would take another seat.", s.Willing)
-	m.flag("notary_archive_trouble", "Whether a closing cannot be written, moved to the archive, or read for a ledger.", s.Archive != "")
+	m.flag("notary_archive_trouble", "Whether a closing is not to be had, or cannot be written, moved to the archive, or read for a ledger.", s.Archive != "")
 	m.flag("notary_store_damaged", "Whether it has met an old page that it cannot read.", s.Damaged)
 	m.flag("disk_full", diskFull, s.DiskFull)
 	for _, seat := range s.Seats {

@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"strconv"
 	"strings"
 	"time"
 
@@ -22,7 +23,7 @@ func archiveCommand() *cobra.Command {
 
 func verifyArchiveCommand() *cobra.Command {
 	var want segment.Expected
-	var trusted []string
+	var trusted, ends []string
 	var retention time.Duration
 	cmd := &cobra.Command{
 		Use: "verify FOLDER...", Short: "Check an archive, offline, against the identities that you trust",
@@ -34,7 +35,9 @@ An archive cannot show that its last volumes are missing. To find that too, give
 --through the cursor that its replica's status has as "archived".
 
 For a notary's archive, trust each member of its committees. --after and --through
-then take deadlines, as they are in the names of its files.`,
+then take deadlines, as they are in the names of its files. Every committee must
+reach --through. Give it as COMMITTEE=DEADLINE for one that ended sooner, and
+to find that a committee is missing altogether.`,
 		Example: "  relay archive verify kenya.a/data/archive /mnt/cold/kenya --trust kenya=5f0c...",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, folders []string) error {
@@ -48,18 +51,26 @@ then take deadlines, as they are in the names of its files.`,
 			if retention > 0 {
 				want.Shed = protocol.InstantOf(time.Now().Add(-retention))
 			}
-			committees, err := verifyClosings(cmd.OutOrStdout(), folders, want)
+			through, err := parseThrough(ends, &want.Through)
 			if err != nil {
 				return err
 			}
-			if committees > 0 {
-				want.After, want.Through = 0, 0
-			}
-			found, err := segment.VerifyArchive(vfs.Default, folders, want)
+			closings, err := verifyClosings(folders, want, through)
 			if err != nil {
 				return err
 			}
-			if found.Volumes == 0 && committees > 0 {
+			volumes := want
+			if len(closings) > 0 {
+				volumes.After, volumes.Through = 0, 0
+			}
+			found, err := segment.VerifyArchive(vfs.Default, folders, volumes)
+			if err != nil {
+				return err
+			}
+			if found.Volumes > 0 && (volumes.After != want.After || volumes.Through != want.Through) {
+				return errors.New("--after and --through cannot be both cursors and deadlines: verify a ledger's archive and a notary's apart")
+			}
+			if printClosings(cmd.OutOrStdout(), closings); found.Volumes == 0 && len(closings) > 0 {
 				return nil
 			} else if found.Volumes == 0 {
 				return errors.New("there is no archive there: name the folder that has the volumes or the closings")
@@ -75,8 +86,27 @@ then take deadlines, as they are in the names of its files.`,
 	}
 	cmd.Flags().StringArrayVar(&trusted, "trust", nil, "an `identity` that may have signed it, alone or as NAME=IDENTITY; give it once for each")
 	cmd.Flags().Uint64Var(&want.After, "after", 0, "the `cursor` up to which volumes are not expected to be here")
-	cmd.Flags().Uint64Var(&want.Through, "through", 0, "a `cursor` that the volumes must reach")
+	cmd.Flags().StringArrayVar(&ends, "through", nil, "a `cursor` that the volumes must reach, or a deadline that closings must, alone or as COMMITTEE=DEADLINE")
 	cmd.Flags().DurationVar(&retention, "retention", 0, "the ledger's retention, beyond which evidence is not expected to be here")
 	_ = cmd.MarkFlagRequired("trust")
 	return cmd
+}
+
+// parseThrough returns the values of --through that name a committee, and raises usual to any that does not.
+func parseThrough(values []string, usual *uint64) (map[protocol.CommitteeID]protocol.Instant, error) {
+	own := map[protocol.CommitteeID]protocol.Instant{}
+	for _, text := range values {
+		var id protocol.CommitteeID
+		at := strings.LastIndex(text, "=")
+		end, err := strconv.ParseUint(text[at+1:], 10, 63)
+		switch {
+		case err != nil, at >= 0 && id.UnmarshalText([]byte(text[:at])) != nil:
+			return nil, &ExitError{2, fmt.Errorf("--through %s: give a number, or a committee's whole ID, = and a number", text)}
+		case at >= 0:
+			own[id] = max(own[id], protocol.Instant(end))
+		default:
+			*usual = max(*usual, end)
+		}
+	}
+	return own, nil
 }

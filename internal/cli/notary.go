@@ -3,7 +3,7 @@ package cli
 import (
 	"fmt"
 	"io"
-	"slices"
+	"math"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -29,6 +29,12 @@ func loadNotary(path string) (*config.Node, error) {
 	return c, err
 }
 
+// rereadIn is how many bytes a backup that keeps running checks in a pass. One that runs once checks all, which is zero.
+func rereadIn(every time.Duration) int {
+	const bytesPerSecond = 2 << 20
+	return int(math.Ceil(max(every, 0).Seconds() * bytesPerSecond))
+}
+
 func notaryBackupCommand() *cobra.Command {
 	var every time.Duration
 	cmd := &cobra.Command{
@@ -37,6 +43,8 @@ func notaryBackupCommand() *cobra.Command {
 Run it on the notary's machine, as its user. The notary may be running or stopped.
 
 Each closing is checked before it is copied, and nothing in FOLDER is ever deleted.
+Those that FOLDER has already are read again, and replaced if they are damaged.
+With --every that goes on by turns, at 2 MB a second, which suits a large archive.
 The notary's keys and settings are not copied. "relay notary restore" takes FOLDER.`,
 		Example: "  relay notary backup accra/node.toml /mnt/backups/accra --every 10s",
 		Args:    cobra.ExactArgs(2),
@@ -45,7 +53,7 @@ The notary's keys and settings are not copied. "relay notary restore" takes FOLD
 			if err != nil {
 				return err
 			}
-			pass, err := notary.Backup(c, vfs.Default, args[1])
+			pass, err := notary.Backup(c, vfs.Default, args[1], rereadIn(every))
 			if err != nil {
 				return err
 			}
@@ -55,9 +63,16 @@ The notary's keys and settings are not copied. "relay notary restore" takes FOLD
 			}
 			defer lock.Close()
 			for {
-				copied, err := pass()
-				if err == nil && (copied > 0 || every <= 0) {
-					fmt.Fprintf(cmd.OutOrStdout(), "%s is up to date. New closings: %d.\n", args[1], copied)
+				r, err := pass()
+				if r.Mended > 0 {
+					cmd.PrintErrf("warning: %d closings were damaged in the backup, and have been copied again, so look to its disk\n", r.Mended)
+				}
+				switch news := r.Copied > 0 || every <= 0; {
+				case err != nil, !news:
+				case r.Unread > 0:
+					fmt.Fprintf(cmd.OutOrStdout(), "%s has every closing, of which %d are yet to be checked. New closings: %d.\n", args[1], r.Unread, r.Copied)
+				default:
+					fmt.Fprintf(cmd.OutOrStdout(), "%s is up to date. New closings: %d.\n", args[1], r.Copied)
 				}
 				if every <= 0 {
 					return err
@@ -97,12 +112,16 @@ after the backup was made.`,
 	}
 }
 
-// verifyClosings checks those in some folders, and counts their committees.
-func verifyClosings(out io.Writer, folders []string, want segment.Expected) (int, error) {
+// verifyClosings checks those in some folders. Each committee's must reach its own deadline, or else want.Through.
+func verifyClosings(folders []string, want segment.Expected, through map[protocol.CommitteeID]protocol.Instant) ([]closing.Report, error) {
 	reports, err := closing.Verify(vfs.Default, folders, want.Trusted, protocol.Instant(want.After))
-	if len(reports) > 0 && !slices.ContainsFunc(reports, func(r closing.Report) bool { return uint64(r.Until) >= want.Through }) {
-		return 0, fmt.Errorf("no closing reaches %d, so the last are missing", want.Through)
+	if err != nil {
+		return nil, err
 	}
+	return reports, closing.Reach(reports, protocol.Instant(want.Through), through)
+}
+
+func printClosings(out io.Writer, reports []closing.Report) {
 	for _, r := range reports {
 		end := "its retirement"
 		if r.Until != protocol.Never {
@@ -110,5 +129,4 @@ func verifyClosings(out io.Writer, folders []string, want segment.Expected) (int
 		}
 		fmt.Fprintf(out, "The archive of committee %s is sound. Its %d closings have %d executed payments, and go up to %s.\n", r.Committee, r.Closings, r.Executed, end)
 	}
-	return len(reports), err
 }

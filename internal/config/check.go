@@ -73,6 +73,9 @@ func (n *Node) check(text []byte) error {
 	}
 	if n.Notary != nil {
 		r.need(n.Notary.MaxCommittees > 0, "notary.max_committees", "max_committees must be at least 1: to leave, set draining = true")
+		moved := n.Notary.MovedUntil()
+		r.need(n.Notary.MovedThrough == "" || moved > 0 && moved.Time().Before(time.Now()), "notary.moved_through",
+			"moved_through must be a day that is over, written as the archive's folders are, such as '2026-12-31'")
 	}
 	if n.Wallet != nil {
 		r.wallet(n.Wallet)

@@ -127,6 +127,8 @@ type NotarySettings struct {
 	// Draining lets wallets move to a committee without this notary before it goes; the gain was not measured. It is off
 	// because a draining notary renews no charter. Turn it on over two hours before leaving. See journal/operations.md.
 	Draining bool `toml:"draining" comment:"It is leaving: it founds and renews nothing, and still decides what it is asked."`
+	// MovedThrough is a date. A notary copies again whatever later closing it does not find.
+	MovedThrough string `toml:"moved_through,omitempty" comment:"The last day whose closings you have moved out of the archive, and keep elsewhere."`
 }
 
 // NewNotarySettings are those that a notary starts out with.

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"path/filepath"
 	"time"
+
+	"example.com/relay/protocol"
 )
 
 // DefaultHorizon is that of a node which states none. One below two hours is for tests.
@@ -17,4 +19,16 @@ func (f *File) KeepsFor() time.Duration { return cmp.Or(f.Horizon.Duration, Defa
 // ArchiveFolder is where the node moves what is beyond its horizon.
 func (n *Node) ArchiveFolder() string {
 	return n.Resolve(cmp.Or(n.Archive, filepath.Join(n.Data, "archive")))
+}
+
+// MovedUntil is the end of the day MovedThrough. It is zero if that is no date.
+func (s *NotarySettings) MovedUntil() protocol.Instant {
+	if s == nil {
+		return 0
+	}
+	day, err := time.Parse(time.DateOnly, s.MovedThrough)
+	if err != nil {
+		return 0
+	}
+	return max(protocol.InstantOf(day.AddDate(0, 0, 1))-1, 0)
 }

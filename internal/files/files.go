@@ -81,6 +81,21 @@ func Touch(disk vfs.FS, path string) error {
 	return errors.Join(file.Close(), SyncDir(disk, disk.PathDir(path)))
 }
 
+// MakeDir makes a private folder durably, with any above it that are missing.
+func MakeDir(disk vfs.FS, dir string) error {
+	parent := disk.PathDir(disk.PathJoin(dir))
+	if has, err := Exists(disk, dir); has || err != nil || parent == dir {
+		return err
+	}
+	if err := MakeDir(disk, parent); err != nil {
+		return err
+	}
+	if err := disk.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	return SyncDir(disk, parent)
+}
+
 // SyncDir makes the names in a folder durable.
 func SyncDir(disk vfs.FS, dir string) error {
 	folder, err := disk.OpenDir(dir)

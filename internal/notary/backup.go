@@ -12,6 +12,8 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/files"
 	"example.com/relay/internal/notary/closing"
+	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 // A notary's backup is its closings and its seats' files. Those never change, so it is taken while the notary runs, and without its help.
@@ -26,27 +28,40 @@ const (
 )
 
 func shelfOf(c *config.Node, disk vfs.FS) closing.Shelf {
-	return closing.Shelf{Disk: disk, Hand: disk.PathJoin(c.Resolve(c.Data), closing.Dir), Archive: c.ArchiveFolder()}
+	return closing.Shelf{Disk: disk, Hand: disk.PathJoin(c.Resolve(c.Data), closing.Dir), Archive: c.ArchiveFolder(), Mounted: c.Archive != ""}
 }
 
-// Backup claims a folder that is new, empty or this notary's backup. Each call of pass then brings it up to date, and counts the closings that were new.
-func Backup(c *config.Node, disk vfs.FS, folder string) (pass func() (int, error), err error) {
+func shelfOfBackup(disk vfs.FS, folder string) closing.Shelf {
+	kept := disk.PathJoin(folder, backupDir)
+	return closing.Shelf{Disk: disk, Hand: kept, Archive: kept}
+}
+
+// Backup claims a folder that is new, empty or this notary's backup. Each call of pass then brings it up to date,
+// and checks so many bytes of the closings that it had already, or with zero all of them.
+func Backup(c *config.Node, disk vfs.FS, folder string, reread int) (pass func() (closing.Mirrored, error), err error) {
 	data := c.Resolve(c.Data)
 	if _, err := disk.Stat(disk.PathJoin(data, storeDir)); err != nil {
 		return nil, fmt.Errorf("%s has no notary to back up: %w", data, err)
 	}
-	mark := disk.PathJoin(folder, backupMark)
-	if names, _ := disk.List(folder); len(names) == 0 || slices.Equal(names, []string{backupMark + ".new"}) {
-		err = errors.Join(disk.MkdirAll(folder, 0o700), files.Replace(disk, mark, []byte(c.Self().Identity().String())))
+	names, err := files.List(disk, folder)
+	if err != nil {
+		return nil, err
+	}
+	if len(names) == 0 || slices.Equal(names, []string{backupMark + ".new"}) {
+		err = errors.Join(files.MakeDir(disk, folder), files.Replace(disk, disk.PathJoin(folder, backupMark), []byte(c.Self().Identity().String())))
 	} else {
 		err = ownBackup(c, disk, folder)
 	}
-	mirror := &closing.Mirror{From: shelfOf(c, disk), To: disk.PathJoin(folder, backupDir)}
-	return func() (int, error) {
-		if err := copySeats(disk, data, folder); err != nil {
-			return 0, err
+	mirror := &closing.Mirror{From: shelfOf(c, disk), To: shelfOfBackup(disk, folder), Reread: reread}
+	return func() (closing.Mirrored, error) {
+		seats := copySeats(disk, data, folder)
+		r, err := mirror.Pass()
+		if err == nil {
+			if err = mirror.To.Unbroken(c.Notary.MovedUntil()); err != nil {
+				err = fmt.Errorf("%s has all that the notary has, but is not whole: %w", folder, err)
+			}
 		}
-		return mirror.Pass()
+		return r, errors.Join(seats, err)
 	}, err
 }
 
@@ -61,17 +76,30 @@ func ownBackup(c *config.Node, disk vfs.FS, folder string) error {
 	}
 }
 
+// copySeats copies the seats' files that are missing or damaged in one folder from another.
 func copySeats(disk vfs.FS, from, to string) error {
-	names, err := disk.List(from)
+	names, failures := disk.List(from)
 	for _, name := range names {
-		if _, missing := disk.Stat(disk.PathJoin(to, name)); err == nil && missing != nil && isSeatFile(name) {
-			var charter []byte
-			if charter, err = files.Read(disk, disk.PathJoin(from, name)); err == nil {
-				err = files.Replace(disk, disk.PathJoin(to, name), charter)
+		if !isSeatFile(name) {
+			continue
+		}
+		if _, flaw := readSeatFile(disk, disk.PathJoin(to, name)); flaw != nil {
+			charter, err := readSeatFile(disk, disk.PathJoin(from, name))
+			if err == nil {
+				err = files.Replace(disk, disk.PathJoin(to, name), wire.Encode(&charter))
 			}
+			failures = errors.Join(failures, err)
 		}
 	}
-	return err
+	return failures
+}
+
+func readSeatFile(disk vfs.FS, path string) (charter protocol.Charter, err error) {
+	data, err := files.Read(disk, path)
+	if err == nil && (wire.Decode(data, &charter) != nil || !charter.Genuine()) {
+		err = fmt.Errorf("%s is damaged", path)
+	}
+	return charter, err
 }
 
 // isSeatFile leaves out half of a new one, which a crash may leave.
@@ -85,14 +113,17 @@ func Restore(c *config.Node, disk vfs.FS, folder string) (closings int, err erro
 	if err := ownBackup(c, disk, folder); err != nil {
 		return 0, err
 	}
-	if _, missing := disk.Stat(disk.PathJoin(data, storeDir)); !errors.Is(missing, fs.ErrNotExist) {
+	if has, err := files.Exists(disk, disk.PathJoin(data, storeDir)); err != nil {
+		return 0, err
+	} else if has {
 		return 0, fmt.Errorf("%s has a store, so it needs no restore: to give it closings that it lacks, copy what is in %s into %s",
 			data, disk.PathJoin(folder, backupDir), shelf.Archive)
 	}
-	if err := errors.Join(disk.MkdirAll(data, 0o700), copySeats(disk, folder, data)); err != nil {
+	if err := files.MakeDir(disk, data); err != nil {
 		return 0, err
 	}
-	kept := disk.PathJoin(folder, backupDir)
-	mirror := closing.Mirror{From: closing.Shelf{Disk: disk, Hand: kept, Archive: kept}, To: shelf.Archive}
-	return mirror.Pass()
+	seats := copySeats(disk, folder, data)
+	mirror := closing.Mirror{From: shelfOfBackup(disk, folder), To: shelf}
+	r, err := mirror.Pass()
+	return r.Copied + r.Mended, errors.Join(seats, err)
 }

@@ -5,18 +5,23 @@ import (
 	"time"
 
 	"example.com/relay/internal/notary"
+	"example.com/relay/internal/notary/closing"
 	"example.com/relay/lab/memstore"
 	"example.com/relay/protocol"
 )
 
 // backUp uses the member's own folder as the other machine.
 func (a *aging) backUp(i int) (copied int) {
+	r, err := a.backupPass(i, 0)()
+	a.check(err)
+	return r.Copied
+}
+
+func (a *aging) backupPass(i, reread int) func() (closing.Mirrored, error) {
 	a.check(a.folders[i].MkdirAll("/data/store", 0o700))
-	pass, err := notary.Backup(a.settings(i), a.folders[i], "/backup")
+	pass, err := notary.Backup(a.settings(i), a.disk(i), "/backup", reread)
 	a.check(err)
-	copied, err = pass()
-	a.check(err)
-	return copied
+	return pass
 }
 
 func (a *aging) restore(i int) {
@@ -24,7 +29,7 @@ func (a *aging) restore(i int) {
 		a.t.Error("a notary with a store was restored")
 	}
 	a.check(a.folders[i].RemoveAll("/data"))
-	a.check(a.folders[i].RemoveAll("/archive"))
+	a.newArchive(i)
 	_, err := notary.Restore(a.settings(i), a.folders[i], "/backup")
 	a.check(err)
 	a.start(i, memstore.New())
@@ -60,6 +65,40 @@ func TestRestoredNotariesNeverContradictWhatTheySignedAfterTheBackup(t *testing.
 		a.expectAlone(before, 0)
 		if seats := a.status(0).Seats; a.askOf(after, everyone...) != 0 || len(seats) > 0 && !seats[0].Unfilled {
 			t.Errorf("%d members begin again: %+v", members, a.status(0))
+		}
+	}
+}
+
+func TestABackupMendsWhatItsDiskHasLostOrDamaged(t *testing.T) {
+	for _, reread := range []int{0, 1} {
+		a, _ := newArchived(t)
+		pass := a.backupPass(0, reread)
+		_, err := pass()
+		a.check(err)
+		paths, seat := a.closings(0, "/backup"), "/backup/seat-"+a.committee.ID().String()
+		a.flip(0, paths[0])
+		a.flip(0, seat)
+		a.check(a.folders[0].Remove(paths[1]))
+		if r, err := pass(); err != nil || r != (closing.Mirrored{Copied: 1, Mended: 1}) {
+			t.Errorf("reading %d bytes: %+v, %v", reread, r, err)
+		}
+		a.restore(0)
+		if r, err := a.backupPass(0, reread)(); err != nil || r.Unread != reread {
+			t.Errorf("reading %d bytes, it vouches for more than it has read: %+v, %v", reread, r, err)
+		}
+	}
+}
+
+func TestABackupThatMayLackClosingsFails(t *testing.T) {
+	for name, harm := range map[string]func(*aging){
+		"not mounted":      func(a *aging) { a.check(a.folders[0].RemoveAll("/archive")) },
+		"a failed listing": func(a *aging) { a.unlistable[0] = "/archive/" },
+		"a lost file":      func(a *aging) { a.check(a.folders[0].Remove(a.closings(0, "/archive")[0])) },
+	} {
+		a, _ := newArchived(t)
+		harm(a)
+		if r, err := a.backupPass(0, 0)(); err == nil {
+			t.Errorf("%s: the backup passes, with %+v", name, r)
 		}
 	}
 }

@@ -34,6 +34,7 @@ const (
 type closer struct {
 	stance     tally.Stance
 	planned    closing.Span     // The span that it last looked over.
+	followed   bool             // The keeper knows of the committee.
 	working    bool             // A job is under way.
 	retry      protocol.Instant // When one that has failed may be run again.
 	draft      *closing.Draft
@@ -95,8 +96,9 @@ func (s *seat) follow() {
 	if s.retirees != 0 {
 		at.Closed = protocol.Never
 	}
-	if at.Closed != 0 {
-		s.keeper.Follow(keeper.Committee{ID: s.id, Others: s.others(), Closed: at.Closed, Sealed: at.Sealed})
+	if logless := s.unfilled && s.over(); logless || at.Closed != 0 || s.followed {
+		s.followed = true
+		s.keeper.Follow(keeper.Committee{ID: s.id, Others: s.others(), Closed: at.Closed, Sealed: at.Sealed, Sealing: s.observing(), Logless: logless})
 	}
 }
 
@@ -192,5 +194,11 @@ func (s *seat) askClosing(caller string, terms *protocol.Terms) {
 	}
 }
 
-// lacksClosings reports whether the member is still copying some, so that the others' copies are all that there are.
-func (s *seat) lacksClosings() bool { return s.keeper != nil && s.keeper.Behind() > 0 }
+// lacksClosings says why the member may not hold its copy of each of the committee's closings, or is nil.
+func (s *seat) lacksClosings() error {
+	if s.keeper == nil {
+		return nil
+	}
+	s.follow()
+	return s.keeper.Lacks(s.id)
+}

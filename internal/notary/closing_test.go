@@ -39,6 +39,8 @@ type aging struct {
 	folders []*memdisk.Disk
 	// before, if set, sees each write to a folder, and may fail it.
 	before func(member int, op errorfs.Op) error
+	// Each member's folder that cannot be listed, and the last day whose closings it has moved away.
+	unlistable, moved [protocol.MaxNotaries]string
 
 	verdicts   map[protocol.PaymentID]bool
 	answered   map[protocol.PaymentID]protocol.Leaf // Since the last question.
@@ -51,12 +53,7 @@ func newAging(t *testing.T, members int) *aging {
 	a.open = func(i int, openLog notary.OpenLog, nonce protocol.Hash) *notary.Notary {
 		c := a.settings(i)
 		err := errors.Join(a.folders[i].MkdirAll(c.Data, 0o700), files.SyncDir(a.folders[i], "/"))
-		core, failure := notary.Open(c, a.members[i].disk, openLog, nonce, errorfs.Wrap(a.folders[i], errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if a.before == nil || op.Kind.ReadOrWrite() != errorfs.OpIsWrite {
-				return nil
-			}
-			return a.before(i, op)
-		})))
+		core, failure := notary.Open(c, a.members[i].disk, openLog, nonce, a.disk(i))
 		a.check(errors.Join(err, failure))
 		return core
 	}
@@ -68,9 +65,23 @@ func newAging(t *testing.T, members int) *aging {
 	return a
 }
 
+func (a *aging) disk(i int) vfs.FS {
+	return errorfs.Wrap(a.folders[i], errorfs.InjectorFunc(func(op errorfs.Op) error {
+		switch {
+		case op.Kind == errorfs.OpList && a.unlistable[i] != "" && strings.HasPrefix(op.Path, a.unlistable[i]):
+			return syscall.EIO
+		case a.before == nil || op.Kind.ReadOrWrite() != errorfs.OpIsWrite:
+			return nil
+		}
+		return a.before(i, op)
+	}))
+}
+
 func (a *aging) settings(i int) *config.Node {
 	c := a.config(a.names[i])
 	c.Data, c.Archive, c.Horizon.Duration = "/data", "/archive", shortHorizon
+	c.Notary = config.NewNotarySettings()
+	c.Notary.MovedThrough = a.moved[i]
 	return c
 }
 
@@ -82,7 +93,13 @@ func (a *aging) check(err error) {
 
 func (a *aging) wipe(i int) {
 	a.folders[i] = memdisk.New()
+	a.newArchive(i)
 	a.start(i, memstore.New())
+}
+
+// newArchive gives a member an empty disk for its archive.
+func (a *aging) newArchive(i int) {
+	a.check(errors.Join(a.folders[i].RemoveAll("/archive"), files.MakeDir(a.folders[i], "/archive")))
 }
 
 func (a *aging) restart(i int) {
@@ -336,7 +353,7 @@ func TestMembersThatReturnAfterTheHorizonCatchUpAndCopyTheClosings(t *testing.T)
 			}
 			return m
 		}
-		if a.run(2 * time.Second); a.members[i].core.Unready() != nil || a.status(i).Copying != 1 {
+		if a.run(2 * time.Second); a.members[i].core.Unready() != nil || a.status(i).Copying != 0 {
 			t.Fatalf("n%d: %v; %+v", i, a.members[i].core.Unready(), a.status(i))
 		}
 		if a.run(5 * time.Second); a.status(i).Copying != 0 || a.rows(i, store.Pages) > 8 {
@@ -375,28 +392,6 @@ func TestAnArchiveThatIsMissingOrDamagedGivesNoVerdictUntilACopyIsBack(t *testin
 	if a.run(20 * time.Second); a.status(2).Archive != "" {
 		t.Error("the alarm stays")
 	}
-}
-
-func TestWhatAnOperatorHasMovedAwayIsNotCopiedAgain(t *testing.T) {
-	a := newAging(t, 4)
-	a.sample(1)
-	a.run(shortHorizon + closingTime)
-	a.restart(0)
-	a.check(a.folders[0].RemoveAll("/archive"))
-	if a.run(closingTime); len(a.closings(0, "/")) > 0 || a.status(0).Copying != 0 {
-		t.Errorf("it has %v", a.closings(0, "/"))
-	}
-	// Nor does a member wait for ever for what all have moved.
-	for _, folder := range a.folders {
-		a.check(folder.RemoveAll("/archive"))
-	}
-	later := a.sample(1)
-	a.run(closingTime)
-	a.wipe(1)
-	if a.run(closingTime); a.status(1).Copying != 0 {
-		t.Error("a wiped member is still copying")
-	}
-	a.expectAlone(later, 1)
 }
 
 func TestFullDisksLoseNothing(t *testing.T) {

@@ -82,8 +82,9 @@ type Notary struct {
 
 	seats    []*seat
 	retired  retired
-	keeper   *keeper.Keeper  // Nil for a core with no folder, which closes nothing.
-	lost     map[string]bool // The notaries whose links have ended, and that have shown no charters since.
+	keyless  []*protocol.Charter // Of the committees whose key it has lost.
+	keeper   *keeper.Keeper      // Nil for a core with no folder, which closes nothing.
+	lost     map[string]bool     // The notaries whose links have ended, and that have shown no charters since.
 	roll     rollCall
 	stale    *staleness // Nil unless it has lost the directory that it had.
 	poll     standing.Poll
@@ -128,6 +129,7 @@ func New(c *config.Node, disk store.Store, openLog OpenLog, nonce protocol.Hash)
 		}
 		if _, ok := keyOn(&charter.Committee, c); !ok {
 			slog.Error("the key of a seat is missing from the key file, so it stays empty", "committee", charter.Committee.ID())
+			n.lostKeyOf(&charter)
 			return
 		}
 		n.seats = append(n.seats, openSeat(n, charter))

@@ -16,7 +16,7 @@ import (
 // The log's word for that is not enough, since it may have forked. So the member then has a
 // quorum seal a page that follows those flushes. All sealed pages lie on one branch (fork.go),
 // so its archive now holds every page that has a seal from an earlier life, and no other can
-// get one. Only then does it observe again, or endorse a page from before this life.
+// get one. It also copies the closings that it lacks. Only then does it observe again, or endorse a page from before this life.
 
 // rejoining is the part of a seat that brings this member back.
 type rejoining struct {
@@ -60,6 +60,9 @@ func (s *seat) catchUp(chores bool) {
 		s.awaited = s.count.Pages // The others may have dropped it, and any later page will do.
 	}
 	if !s.desk.Gather(s.clock, s.awaited, chores) {
+		return
+	}
+	if s.lacksClosings() != nil {
 		return
 	}
 	if s.correcting = s.observer.Correct(); s.correcting {

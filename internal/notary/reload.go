@@ -10,7 +10,13 @@ func (n *Notary) configure(c *config.Node) {
 	n.config, n.network, n.draining, n.maxSeats, n.founders = c, c.Network, false, defaultSeats, nil
 	n.ledgers.Network, n.credit.Network = c.Network, c.Network
 	if n.keeper != nil {
-		n.keeper.Configure(c.KeepsFor(), c.ArchiveFolder())
+		n.keeper.Configure(c.ArchiveFolder(), c.Archive != "", c.KeepsFor(), c.Notary.MovedUntil())
+	}
+	for _, charter := range n.retired.charters {
+		n.followSeatless(charter)
+	}
+	for _, charter := range n.keyless {
+		n.followSeatless(charter)
 	}
 	if c.Notary != nil {
 		n.draining, n.maxSeats, n.founders = c.Notary.Draining, c.Notary.MaxCommittees, c.Notary.Founders

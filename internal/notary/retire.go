@@ -153,15 +153,30 @@ func (n *Notary) remind(charter *protocol.Charter) {
 	id := charter.Committee.ID()
 	n.retired.charters, n.retired.ids[id] = append(n.retired.charters, charter), true
 	delete(n.retired.claims, id)
-	n.followRetired(charter)
+	n.followSeatless(charter)
 }
 
-// followRetired has the keeper copy whatever closings it still lacks.
-func (n *Notary) followRetired(charter *protocol.Charter) {
-	if n.keeper == nil {
+// lostKeyOf is for a committee on which this notary sits under a key that it no longer has. It still holds its copy of
+// the closings. It reports false for a forgery.
+func (n *Notary) lostKeyOf(charter *protocol.Charter) bool {
+	id := charter.Committee.ID()
+	if slices.ContainsFunc(n.keyless, func(c *protocol.Charter) bool { return c.Committee.ID() == id }) {
+		return true
+	} else if !n.once(charter) {
+		return false
+	}
+	n.keyless = append(n.keyless, charter)
+	n.followSeatless(charter)
+	return true
+}
+
+// followSeatless has the keeper copy whatever closings it lacks of a committee that has retired, or whose key is lost.
+func (n *Notary) followSeatless(charter *protocol.Charter) {
+	id := charter.Committee.ID()
+	if n.keeper == nil || n.seat(id) != nil && !n.retired.ids[id] { // The key may have been found again.
 		return
 	}
-	c := keeper.Committee{ID: charter.Committee.ID(), Closed: protocol.Never, Sealed: protocol.Never}
+	c := keeper.Committee{ID: id, Closed: protocol.Never, Sealed: protocol.Never, Logless: !n.retired.ids[id]}
 	for _, m := range charter.Committee.Members {
 		if member := n.network.Identified(m.Identity); member != nil && member.Name != n.name {
 			c.Others = append(c.Others, member.Name)

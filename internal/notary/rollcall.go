@@ -68,11 +68,11 @@ func (n *Notary) hearCharters(from string, m *protocol.Charters) {
 	delete(n.lost, from)
 	var shared []protocol.CommitteeID
 	for _, charter := range m.Charters {
-		if _, ok := keyOn(&charter.Committee, n.config); !ok {
+		if charter.Committee.Place(n.config.Self().Identity()) < 0 {
 			continue
 		}
 		id := charter.Committee.ID()
-		if n.retired.ids[id] {
+		if _, held := keyOn(&charter.Committee, n.config); n.retired.ids[id] || !held && n.lostKeyOf(&charter) {
 			continue
 		}
 		if n.seat(id) == nil {

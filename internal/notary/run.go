@@ -104,10 +104,10 @@ func run(parent context.Context, c *config.Node, w node.World, dir string) error
 func Open(c *config.Node, disk store.Store, openLog OpenLog, nonce protocol.Hash, folder vfs.FS) (*Notary, error) {
 	core := New(c, disk, openLog, nonce)
 	core.keeper = keeper.New(shelfOf(c, folder), &core.out)
-	core.retired.shelved = shelfOf(c, folder).Committees()
 	core.configure(c)
-	for _, charter := range core.retired.charters {
-		core.followRetired(charter)
+	var err error
+	if core.retired.shelved, err = shelfOf(c, folder).Committees(); err != nil {
+		return core, fmt.Errorf("listing its closings: %w", err)
 	}
 	if err := recallSeats(core, folder, c.Resolve(c.Data)); err != nil {
 		return core, fmt.Errorf("reading the seats beside the store: %w", err)
@@ -126,7 +126,9 @@ func recallDirectory(core *Notary, c *config.Node, disk vfs.FS) error {
 	}
 	folder := c.Resolve(c.Data)
 	firstRun, mark := disk.PathJoin(folder, config.FirstRunFile), disk.PathJoin(folder, staleMark)
-	if _, missing := disk.Stat(firstRun); missing == nil {
+	if first, err := files.Exists(disk, firstRun); err != nil {
+		return err
+	} else if first {
 		if err := c.Remember(disk); err != nil {
 			return err
 		}
@@ -161,13 +163,14 @@ func recallSeats(core *Notary, disk vfs.FS, folder string) error {
 		if !isSeatFile(name) {
 			continue
 		}
-		if id := new(protocol.CommitteeID); id.UnmarshalText([]byte(name[len(seatFile):])) == nil && core.retired.ids[*id] {
+		var id protocol.CommitteeID
+		if id.UnmarshalText([]byte(name[len(seatFile):])) == nil && core.retired.ids[id] {
 			continue // The file stays, since without the store it is all that keeps the member from beginning the log again.
 		}
-		data, err := files.Read(disk, disk.PathJoin(folder, name))
-		var charter protocol.Charter
-		if err != nil || wire.Decode(data, &charter) != nil || !charter.Genuine() {
+		charter, err := readSeatFile(disk, disk.PathJoin(folder, name))
+		if err != nil {
 			slog.Warn("a seat's file is damaged, and will be written again from the store or from another member", "file", name, "error", err)
+			core.retired.shelved = append(core.retired.shelved, id) // Its name still shows that the committee is not new.
 			continue
 		}
 		core.recallSeat(charter)

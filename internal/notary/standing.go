@@ -48,8 +48,8 @@ func (n *Notary) MayStop() error {
 
 func (n *Notary) answerStanding(from string, m *standing.Question) {
 	if n.network.Is(from, config.Notary) {
-		caughtUp := slices.ContainsFunc(n.seats, func(s *seat) bool {
-			return m.Group == s.id && s.observing() && !s.lacksClosings() || m.Group == s.stores() && (s.serving || s.frozen && !s.unfilled)
+		caughtUp := n.lacksAnyClosings() == nil && slices.ContainsFunc(n.seats, func(s *seat) bool {
+			return m.Group == s.id && s.lags() == nil || m.Group == s.stores() && (s.serving || s.frozen && !s.unfilled)
 		})
 		n.out.Send(from, &standing.Answer{Question: *m, CaughtUp: caughtUp})
 	}

@@ -1,6 +1,7 @@
 package notary
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -46,11 +47,12 @@ type SeatStatus struct {
 func (n *Notary) Status() Status {
 	status := Status{Willing: n.willing(), Draining: n.draining, DiskFull: n.short(), Damaged: n.disk.Damaged(), Seats: []SeatStatus{}}
 	if status.Retired = len(n.retired.charters); n.keeper != nil {
-		status.Archive, status.Copying = n.keeper.Trouble(), n.keeper.Behind()
+		status.Archive = n.keeper.Trouble()
+		status.Copying, _ = n.keeper.Behind()
 	}
 	for _, s := range n.seats {
 		seat := SeatStatus{
-			Committee: s.id, Members: slices.Clone(s.names), F: s.committee.F(), CaughtUp: s.observing(), Unfilled: s.unfilled,
+			Committee: s.id, Members: slices.Clone(s.names), F: s.committee.F(), CaughtUp: s.lags() == nil, Unfilled: s.unfilled,
 			Halted: s.fork.halted, Forked: s.dissenters(), LostKey: s.awaitsSuccessor(), Idle: s.idle(),
 			Height: s.count.Height, Payments: s.observer.Len(), Executed: s.executed, Aborted: s.aborted,
 		}
@@ -73,23 +75,42 @@ func (n *Notary) Status() Status {
 	return status
 }
 
-// Unready says why the notary cannot yet do its work, or is nil.
+// Unready says why the notary counts as one of its committees' faults, or is nil.
 func (n *Notary) Unready() error {
 	for _, s := range n.seats {
-		if s.frozen {
-			continue
+		why := s.lags
+		if s.frozen || !s.fork.halted && s.over() {
+			why = s.lacksClosings
 		}
-		if s.fork.halted {
-			return fmt.Errorf("the log of committee %.8s has forked from its disk", s.id)
+		if err := why(); err != nil {
+			return err
 		}
-		if s.serving || s.abandoned() {
-			continue
-		}
-		if s.unfilled {
-			return fmt.Errorf(`it has not caught up with committee %.8s, and needs %d members that still have its log: if fewer do, wipe nothing, and see "Put corrupt stores back" in the notary's guide`,
-				s.id, s.committee.F()+1)
-		}
-		return fmt.Errorf("it has not caught up with committee %.8s", s.id)
 	}
-	return n.unanswered()
+	return cmp.Or(n.lacksAnyClosings(), n.unanswered())
+}
+
+// over reports whether the committee's log is at an end, so that the member cannot catch up with it.
+func (s *seat) over() bool { return s.frozen || s.abandoned() }
+
+// lags says why the member does not do its whole part in the committee, or is nil.
+// Its status, its readiness and its answers to the others all rest on this.
+func (s *seat) lags() error {
+	switch lacks := s.lacksClosings(); {
+	case s.fork.halted:
+		return fmt.Errorf("the log of committee %.8s has forked from its disk", s.id)
+	case s.serving, lacks != nil:
+		return lacks
+	case s.unfilled:
+		return fmt.Errorf(`it has not caught up with committee %.8s, and needs %d members that still have its log: if fewer do, wipe nothing, and see "Put corrupt stores back" in the notary's guide`,
+			s.id, s.committee.F()+1)
+	}
+	return fmt.Errorf("it has not caught up with committee %.8s", s.id)
+}
+
+// lacksAnyClosings also covers the committees on which the notary has no seat.
+func (n *Notary) lacksAnyClosings() (why error) {
+	if n.keeper != nil {
+		_, why = n.keeper.Behind()
+	}
+	return why
 }

@@ -104,7 +104,7 @@ func TestVerifyNamesWhatIsWrongWithAnArchive(t *testing.T) {
 		"it is really":                func(s Shelf) error { return s.Put(id, spans[1], sealed(spans[2], nil)) },
 		"wrong length":                func(s Shelf) error { return s.Put(id, spans[1], append(sealed(spans[1], nil), 0)) },
 	} {
-		s := Shelf{vfs.NewMem(), "/hand", "/archive"}
+		s := Shelf{Disk: vfs.NewMem(), Hand: "/hand", Archive: "/archive"}
 		for _, span := range spans {
 			must(0, s.Put(id, span, sealed(span, nil)))
 		}
@@ -121,7 +121,7 @@ func TestVerifyNamesWhatIsWrongWithAnArchive(t *testing.T) {
 }
 
 func TestAnArchiveVerifiesWhileItsNodeRenamesAFile(t *testing.T) {
-	s, span := Shelf{vfs.NewMem(), "/archive", "/archive"}, Span{0, 100}
+	s, span := Shelf{Disk: vfs.NewMem(), Hand: "/archive", Archive: "/archive"}, Span{0, 100}
 	must(0, s.Put(charter().Committee.ID(), span, sealed(span, nil)))
 	must(0, must(s.Disk.Create("/archive/mark.new", vfs.WriteCategoryUnspecified)).Close())
 	busy := errorfs.Wrap(s.Disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
@@ -141,4 +141,17 @@ func BenchmarkDraw(b *testing.B) {
 		Draw(c, Span{0, 100}, 1, protocol.Hash{}, slices.Clone(all))
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(all)), "ns/payment")
+}
+
+func TestEveryCommitteeMustReachTheDeadlineThatIsAskedFor(t *testing.T) {
+	older, newer, absent := protocol.CommitteeID{1}, protocol.CommitteeID{2}, protocol.CommitteeID{3}
+	reports := []Report{{Committee: older, Span: Span{0, 100}}, {Committee: newer, Span: Span{0, protocol.Never}}}
+	for _, own := range []map[protocol.CommitteeID]protocol.Instant{nil, {older: 101}, {older: 100, absent: 1}} {
+		if Reach(reports, 200, own) == nil {
+			t.Errorf("it passes with %v", own)
+		}
+	}
+	if err := Reach(reports, 200, map[protocol.CommitteeID]protocol.Instant{older: 100}); err != nil {
+		t.Error(err)
+	}
 }

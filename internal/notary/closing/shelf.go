@@ -1,6 +1,8 @@
 package closing
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -29,6 +31,8 @@ const (
 type Shelf struct {
 	Disk          vfs.FS
 	Hand, Archive string
+	// Mounted says that an operator has made the archive's folder. If that is missing, so is its disk.
+	Mounted bool
 }
 
 func (s Span) name() string { return fmt.Sprintf("%019d-%019d%s", s.From, s.Until, Suffix) }
@@ -49,63 +53,95 @@ func (s Shelf) path(root string, id protocol.CommitteeID, span Span) string {
 	return s.Disk.PathJoin(root, id.String(), dayOf(span.Until), span.name())
 }
 
-// list takes a folder that cannot be read for an empty one. Whoever needs a closing then says that it is missing.
-func (s Shelf) list(path ...string) []string {
-	names, _ := s.Disk.List(s.Disk.PathJoin(path...))
-	slices.Sort(names)
-	return names
+// present fails for a root that must be there, and is not.
+func (s Shelf) present(root string) error {
+	if !s.Mounted || root != s.Archive {
+		return nil
+	}
+	if _, err := s.Disk.Stat(root); err != nil {
+		return fmt.Errorf("the archive's folder must be made, or its disk mounted: %w", err)
+	}
+	return nil
 }
 
-// spans yields those under a root that end after an instant, in order.
-func (s Shelf) spans(root string, id protocol.CommitteeID, after protocol.Instant) func(func(Span) bool) {
-	return func(yield func(Span) bool) {
-		for _, day := range s.list(root, id.String()) {
-			if day < dayOf(after) {
-				continue
-			}
-			for _, name := range s.list(root, id.String(), day) {
-				if span, ok := spanNamed(name); ok && span.Until > after && !yield(span) {
-					return
-				}
+// days lists a committee's folders under a root, in order.
+func (s Shelf) days(root string, id protocol.CommitteeID) ([]string, error) {
+	names, err := files.List(s.Disk, s.Disk.PathJoin(root, id.String()))
+	return slices.DeleteFunc(names, func(name string) bool {
+		_, undated := time.Parse(time.DateOnly, name)
+		return undated != nil && name != lastDay
+	}), cmp.Or(err, s.present(root))
+}
+
+// walk shows visit the closings under a root that end after an instant, in order, for as long as it returns true.
+func (s Shelf) walk(root string, id protocol.CommitteeID, after protocol.Instant, visit func(Span) bool) error {
+	days, err := s.days(root, id)
+	if err != nil {
+		return err
+	}
+	for _, day := range days {
+		if day < dayOf(after) {
+			continue
+		}
+		names, err := files.List(s.Disk, s.Disk.PathJoin(root, id.String(), day))
+		if err != nil {
+			return err
+		}
+		for _, name := range names {
+			if span, ok := spanNamed(name); ok && span.Until > after && dayOf(span.Until) == day && !visit(span) {
+				return nil
 			}
 		}
 	}
+	return nil
 }
+
+// roots are in the order in which files move, so that a search misses none that is on its way.
+func (s Shelf) roots() []string { return slices.Compact([]string{s.Hand, s.Archive}) }
 
 // Next returns the first of a committee's closings that ends after an instant.
-func (s Shelf) Next(id protocol.CommitteeID, after protocol.Instant) (next Span, found bool) {
-	for _, root := range []string{s.Hand, s.Archive} {
-		for span := range s.spans(root, id, after) {
-			if span.From <= after {
-				return span, true
-			} else if !found || span.Until < next.Until {
+func (s Shelf) Next(id protocol.CommitteeID, after protocol.Instant) (next Span, found bool, err error) {
+	for _, root := range s.roots() {
+		err = errors.Join(err, s.walk(root, id, after, func(span Span) bool {
+			if !found || span.Until < next.Until {
 				next, found = span, true
 			}
-			break
+			return false
+		}))
+		if found && next.From <= after {
+			return next, true, nil
 		}
 	}
-	return next, found
+	return next, found && err == nil, err
 }
 
-// Reach returns how far a committee's closings follow on from an instant, with none missing.
-func (s Shelf) Reach(id protocol.CommitteeID, from protocol.Instant) protocol.Instant {
-	for began := protocol.Instant(-1); began != from; {
-		began = from
-		for _, root := range []string{s.Hand, s.Archive} {
-			for span := range s.spans(root, id, from) {
-				if span.From > from {
-					break
-				}
-				from = span.Until
-			}
-		}
+// Spans returns a committee's closings that end after an instant, in order. With an error there may be more.
+func (s Shelf) Spans(id protocol.CommitteeID, after protocol.Instant) (spans []Span, err error) {
+	for _, root := range s.roots() {
+		err = errors.Join(err, s.walk(root, id, after, func(span Span) bool { spans = append(spans, span); return true }))
 	}
-	return from
+	slices.SortFunc(spans, func(a, b Span) int { return cmp.Compare(a.From, b.From) })
+	return slices.Compact(spans), err
+}
+
+// Gaps returns the deadlines after an instant that are in none of some spans, which are in order.
+// The last has no end, unless the committee has retired.
+func Gaps(spans []Span, after protocol.Instant) (gaps []Span) {
+	for _, span := range spans {
+		if span.From > after {
+			gaps = append(gaps, Span{after, span.From})
+		}
+		after = max(after, span.Until)
+	}
+	if after < protocol.Never {
+		gaps = append(gaps, Span{after, protocol.Never})
+	}
+	return gaps
 }
 
 // Use opens a closing's file for a function, from the archive if the one at hand is missing or is no good.
 func (s Shelf) Use(id protocol.CommitteeID, span Span, use func(file io.ReaderAt, size int64) error) (failure error) {
-	for _, root := range []string{s.Hand, s.Archive} {
+	for _, root := range s.roots() {
 		err := useFile(s.Disk, s.path(root, id, span), use)
 		if err == nil {
 			return nil
@@ -114,6 +150,17 @@ func (s Shelf) Use(id protocol.CommitteeID, span Span, use func(file io.ReaderAt
 		}
 	}
 	return failure
+}
+
+// Sound returns a closing's file, if all of it is as it was sealed.
+func (s Shelf) Sound(id protocol.CommitteeID, span Span) (data []byte, err error) {
+	err = s.Use(id, span, func(file io.ReaderAt, size int64) (err error) {
+		if data, err = io.ReadAll(io.NewSectionReader(file, 0, size)); err != nil {
+			return err
+		}
+		return Check(bytes.NewReader(data), int64(len(data)), id, span)
+	})
+	return data, err
 }
 
 func useFile(disk vfs.FS, path string, use func(file io.ReaderAt, size int64) error) error {
@@ -159,42 +206,57 @@ func (s Shelf) makeWay(path string) error {
 	return err
 }
 
-// committees lists those that have a folder under a root.
-func (s Shelf) committees(root string) (ids []protocol.CommitteeID) {
-	for _, name := range s.list(root) {
-		var id protocol.CommitteeID
-		if id.UnmarshalText([]byte(name)) == nil {
-			ids = append(ids, id)
+// Committees lists those that have a folder on the shelf. With an error there may be more.
+func (s Shelf) Committees() ([]protocol.CommitteeID, error) { return s.committees(s.roots()...) }
+
+func (s Shelf) committees(roots ...string) (ids []protocol.CommitteeID, failures error) {
+	for _, root := range roots {
+		names, err := files.List(s.Disk, root)
+		failures = errors.Join(failures, cmp.Or(err, s.present(root)))
+		for _, name := range names {
+			var id protocol.CommitteeID
+			if id.UnmarshalText([]byte(name)) == nil && !slices.Contains(ids, id) {
+				ids = append(ids, id)
+			}
 		}
 	}
-	return ids
+	return ids, failures
 }
 
 // Move takes to the archive the closings of deadlines before an instant. A crash leaves each in one place, or in both.
 func (s Shelf) Move(before protocol.Instant) error {
-	for _, id := range s.committees(s.Hand) {
-		for span := range s.spans(s.Hand, id, 0) {
-			if span.From >= before || span.Until >= before && span.Until != protocol.Never {
-				break
-			}
-			if err := s.move(id, span); err != nil {
-				return err
-			}
+	ids, err := s.committees(s.Hand)
+	for i := 0; i < len(ids) && err == nil; i++ {
+		err = s.moveOf(ids[i], before)
+	}
+	return err
+}
+
+func (s Shelf) moveOf(id protocol.CommitteeID, before protocol.Instant) (failure error) {
+	err := s.walk(s.Hand, id, 0, func(span Span) bool {
+		if span.From >= before || span.Until >= before && span.Until != protocol.Never {
+			return false
 		}
-		for _, day := range s.list(s.Hand, id.String()) {
-			if day < dayOf(before) {
-				_ = s.Disk.Remove(s.Disk.PathJoin(s.Hand, id.String(), day)) // Only if it is empty.
-			}
+		failure = s.move(id, span)
+		return failure == nil
+	})
+	if err = cmp.Or(err, failure); err != nil {
+		return err
+	}
+	days, err := s.days(s.Hand, id)
+	for _, day := range days {
+		if day < dayOf(before) {
+			_ = s.Disk.Remove(s.Disk.PathJoin(s.Hand, id.String(), day)) // Only if it is empty.
 		}
 	}
-	return nil
+	return err
 }
 
 // move copies, since the archive may be on another disk.
 func (s Shelf) move(id protocol.CommitteeID, span Span) error {
 	from, to := s.path(s.Hand, id, span), s.path(s.Archive, id, span)
 	file, err := files.Read(s.Disk, from)
-	if err != nil {
+	if err = cmp.Or(err, s.present(s.Archive)); err != nil {
 		return err
 	}
 	sound := useFile(s.Disk, to, func(file io.ReaderAt, size int64) error { return Check(file, size, id, span) })

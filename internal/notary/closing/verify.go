@@ -54,6 +54,21 @@ func Verify(disk vfs.FS, folders []string, trusted []protocol.PublicKey, after p
 	return reports, nil
 }
 
+// Reach names a committee whose last closings are missing, or is nil. Those that have no deadline of their own must reach the usual one.
+func Reach(reports []Report, usual protocol.Instant, own map[protocol.CommitteeID]protocol.Instant) error {
+	for _, id := range slices.SortedFunc(maps.Keys(own), protocol.CommitteeID.Compare) {
+		if !slices.ContainsFunc(reports, func(r Report) bool { return r.Committee == id }) {
+			return fmt.Errorf("committee %s: all its closings are missing", id)
+		}
+	}
+	for _, r := range reports {
+		if through := cmp.Or(own[r.Committee], usual); r.Until < through {
+			return fmt.Errorf("committee %s: no closing reaches %d, so the last are missing, unless it had no later payment", r.Committee, through)
+		}
+	}
+	return nil
+}
+
 func (v verifier) walk(path string) error {
 	info, err := v.disk.Stat(path)
 	if err != nil || !info.IsDir() && !strings.HasSuffix(path, Suffix) {

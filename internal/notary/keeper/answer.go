@@ -94,7 +94,7 @@ func (k *Keeper) send(caller string, r reply) {
 		return
 	}
 	k.out.Send(caller, m)
-	if t := k.track(m.Committee); t == nil || t.whole >= r.questions[0].Deadline { // Otherwise it is still copying.
+	if !k.doubt(m.Committee, r.questions[0].Deadline) {
 		k.note(unread, r.failure)
 	}
 }
@@ -103,9 +103,11 @@ func lookUp(shelf closing.Shelf, questions []question) (replies []reply) {
 	slices.SortFunc(questions, func(a, b question) int { return cmp.Or(a.committee.Compare(b.committee), a.Compare(b.Rank)) })
 	for questions = slices.Compact(questions); len(questions) > 0; {
 		first := questions[0]
-		span, found := shelf.Next(first.committee, first.Deadline-1)
+		span, found, err := shelf.Next(first.committee, first.Deadline-1)
 		end := span.Until
-		if !found {
+		if err != nil {
+			end = max(span.From, first.Deadline) // Later ones may be at hand.
+		} else if !found {
 			end = protocol.Never
 		} else if !span.Has(first.Deadline) {
 			end, found = span.From, false
@@ -114,10 +116,10 @@ func lookUp(shelf closing.Shelf, questions []question) (replies []reply) {
 		if n < 0 {
 			n = len(questions)
 		}
-		r := reply{questions: questions[:n]}
+		r := reply{questions: questions[:n], failure: err}
 		if found {
 			r.verdicts, r.failure = prove(shelf, span, r.questions)
-		} else {
+		} else if err == nil {
 			r.failure = fmt.Errorf("%s has no closing of committee %s for the deadline %s", shelf.Archive, first.committee, first.Deadline.Time().Format(time.RFC3339Nano))
 		}
 		replies, questions = append(replies, r), questions[n:]

@@ -2,65 +2,58 @@ package keeper
 
 import (
 	"bytes"
-	"errors"
-	"log/slog"
 	"slices"
-	"strconv"
 	"sync"
 	"time"
 
-	"example.com/relay/internal/files"
 	"example.com/relay/internal/notary/closing"
 	"example.com/relay/protocol"
 )
 
-// This file copies the closings that a member lacks, since it was down when they were made or has lost its disk.
-// It goes on beside the member's other work, oldest first, from one other member at a time.
-//
-// A mark says how far the member has had them all. So it does not copy again what its operator has since moved elsewhere.
-// The mark is kept with the closings at hand, and is lost when they are.
+// This file copies the closings that a member lacks, since it was down when they were made or has lost a disk.
+// It goes oldest first, from one other member at a time.
 
 const (
-	markFile = "whole-until"
-	// sealTime is how long the member has to seal the latest closing itself.
-	sealTime = 5 * time.Second
-	// chunkTime is how long another has to answer.
+	// fileTime is how long another has to send a closing. It doubles after each lap that some member began and did not finish.
+	fileTime = 10 * time.Second
+	// chunkTime is how long it may be silent meanwhile.
 	chunkTime = 10 * time.Second
-	// A lap asks each of the others. After one in which some were silent it waits lapGap. It does without
-	// those after patientLaps in which most were not.
-	lapGap      = 5 * time.Second
-	patientLaps = 60
+	// A lap asks each of the others, and the next follows after lapGap. A quorum had each closing, so one that most of the others
+	// lack is lost or was moved away. The member then does without it, and asks again after forgoneGap, unless the horizon is short.
+	lapGap     = 5 * time.Second
+	forgoneGap = time.Minute
 	// maxFile is some ten times the largest closing that members ask for.
 	maxFile = 512 << 20
 )
 
-// A Committee is what there is to copy of one.
-type Committee struct {
-	ID     protocol.CommitteeID
-	Others []string
-	// Its log has closed the deadlines up to Closed, and a quorum has had the closings up to Sealed.
-	Closed, Sealed protocol.Instant
+// A gap is deadlines for which the shelf has no sound closing.
+type gap struct {
+	closing.Span
+	search
 }
 
-type track struct {
-	Committee
-	whole    protocol.Instant // The mark.
-	latest   protocol.Instant // The end of the last closing that is known to have been on the shelf.
-	surveyed bool             // The shelf has been looked at since the last change.
-	due      protocol.Instant // When to ask the others.
+type search struct {
+	due     protocol.Instant // When to ask the others.
+	forgone protocol.Instant // The member does without the closings up to here.
 
 	source        int              // Counts on through Others.
 	tried, silent int              // In this lap.
+	slow          bool             // One of those ran out of time.
 	sealed        protocol.Instant // As it was when this lap began.
-	laps          int
+	slowLaps      int
+}
+
+// awaited reports whether the member still waits for some of the gap's closings up to an instant.
+func (g *gap) awaited(until protocol.Instant) bool {
+	return max(g.From, g.forgone) < min(g.Until, until)
 }
 
 // A transfer is a closing on its way.
 type transfer struct {
 	*track
-	from  string
-	asked protocol.Instant
-	Chunk // What is wanted next, and all that has come.
+	from           string
+	asked, expires protocol.Instant
+	Chunk          // What is wanted next, and all that has come.
 }
 
 type copying struct {
@@ -70,111 +63,64 @@ type copying struct {
 	writing  sync.Mutex // A job that has copied a closing may meet one that has sealed it.
 }
 
-func (k *Keeper) track(id protocol.CommitteeID) *track {
-	for _, t := range k.tracks {
-		if t.ID == id {
-			return t
-		}
-	}
-	return nil
-}
-
-// Follow takes the latest news of a committee.
-func (k *Keeper) Follow(c Committee) {
-	t := k.track(c.ID)
-	if t == nil {
-		t = new(track)
-		k.tracks = append(k.tracks, t)
-	}
-	if c.Closed != t.Closed {
-		t.surveyed = false
-		if t.whole >= t.Closed {
-			t.due = k.now.Add(sealTime)
-		}
-	}
-	t.Committee = c
-}
-
-// Has reports whether the member has put on its shelf the closing of a committee that ends at an instant.
-func (k *Keeper) Has(id protocol.CommitteeID, until protocol.Instant) bool {
-	t := k.track(id)
-	return t != nil && t.latest == until
-}
-
-// Behind counts the committees of whose closings the member has yet to copy some.
-func (k *Keeper) Behind() (committees int) {
-	for _, t := range k.tracks {
-		if t.whole < t.Sealed {
-			committees++
-		}
-	}
-	return committees
-}
-
 // Lost says that the link to a member has ended.
 func (k *Keeper) Lost(member string) {
 	if x := k.transfer; x != nil && x.from == member {
 		k.transfer = nil
-		x.silent++
-		k.pass(x.track)
+		if g := x.gapAt(x.After + 1); g != nil {
+			g.silent, g.slow = g.silent+1, g.slow || len(x.Data) > 0
+		}
+		k.pass(x.track, x.After)
 	}
 }
 
 func (k *Keeper) copy() {
-	if x := k.transfer; x != nil && k.now.Sub(x.asked) > chunkTime {
+	if x := k.transfer; x != nil && x.from != "" && k.now > min(x.asked.Add(chunkTime), x.expires) {
 		k.Lost(x.from)
 	}
-	if k.busy || k.transfer != nil {
-		return
-	}
-	k.tracks = slices.DeleteFunc(k.tracks, func(t *track) bool { return min(t.whole, t.Sealed) == protocol.Never })
-	i := slices.IndexFunc(k.tracks, func(t *track) bool { return !t.surveyed && t.Closed > 0 || t.whole < t.Closed && t.due <= k.now })
-	if i < 0 {
-		return
-	}
-	t := k.tracks[i]
-	k.tracks = append(slices.Delete(k.tracks, i, i+1), t)
-	if t.tried == 0 {
-		t.sealed = t.Sealed
-	}
-	switch {
-	case !t.surveyed:
-		k.survey(t, 0)
-	case len(t.Others) == 0:
-		k.pass(t)
-	default:
-		k.transfer = &transfer{track: t, from: t.Others[t.source%len(t.Others)], Chunk: Chunk{Fetch: Fetch{Committee: t.ID, After: t.whole}}}
-		k.fetch()
+	// Committees that go on come first, since the member's votes wait for those.
+	for _, over := range []bool{false, true} {
+		for i := 0; i < len(k.tracks) && !k.busy; i++ {
+			if t := k.tracks[i]; over == (t.Sealed == protocol.Never) && k.attend(t) {
+				k.tracks = append(slices.Delete(k.tracks, i, i+1), t)
+				return
+			}
+		}
 	}
 }
 
-// survey moves the mark past what is on the shelf, and first past any hole that ends by skipTo.
-func (k *Keeper) survey(t *track, skipTo protocol.Instant) {
-	id, closed, whole := t.ID, t.Closed, t.whole
-	k.busy, t.surveyed = true, true
-	k.do(func(shelf closing.Shelf) Done {
-		dir := shelf.Disk.PathJoin(shelf.Hand, id.String())
-		text, _ := files.Read(shelf.Disk, shelf.Disk.PathJoin(dir, markFile)) // Without a mark it starts again.
-		mark, _ := strconv.ParseUint(string(text), 10, 64)
-		whole = max(whole, protocol.Instant(mark))
-		if next, found := shelf.Next(id, whole); found {
-			skipTo = min(skipTo, next.From)
-		}
-		if skipTo > whole {
-			slog.Warn("no other member has some closings that this notary lacks, so it does without them", "committee", id, "from", whole.Time(), "until", skipTo.Time().String())
-		}
-		if whole = shelf.Reach(id, max(whole, skipTo)); whole != protocol.Instant(mark) {
-			// It must not be lost once the operator has moved those closings, and if it cannot be written now it will be at the next.
-			_ = errors.Join(shelf.Disk.MkdirAll(dir, 0o700), files.Replace(shelf.Disk, shelf.Disk.PathJoin(dir, markFile), strconv.AppendInt(nil, int64(whole), 10)))
-		}
-		last, _ := shelf.Next(id, closed-1)
-		return func() {
-			if whole > t.whole {
-				t.tried, t.silent, t.laps = 0, 0, 0
-			}
-			k.busy, t.whole, t.latest = false, whole, max(t.latest, last.Until)
-		}
-	})
+// attend starts what is due for a committee, and reports whether anything was.
+func (k *Keeper) attend(t *track) bool {
+	if t.next <= k.now {
+		k.survey(t)
+		return true
+	}
+	if k.transfer != nil || t.unread != nil { // It may have them, and a whole archive would fill the data folder.
+		return false
+	}
+	closed := t.Closed
+	if k.now < t.grace.Add(-sealTime) {
+		closed = min(closed, t.owed)
+	}
+	i := slices.IndexFunc(t.gaps, func(g *gap) bool { return g.due <= k.now && g.awaited(closed) })
+	if i < 0 {
+		i = slices.IndexFunc(t.gaps, func(g *gap) bool { return g.due <= k.now && g.From < closed })
+	}
+	if i < 0 {
+		return false
+	}
+	g := t.gaps[i]
+	if g.tried == 0 {
+		g.sealed = t.Sealed
+	}
+	if len(t.Others) == 0 {
+		k.pass(t, g.From)
+		return true
+	}
+	k.transfer = &transfer{track: t, from: t.Others[g.source%len(t.Others)], expires: k.now.Add(fileTime << min(g.slowLaps, 10))}
+	k.transfer.Fetch = Fetch{Committee: t.ID, After: g.From}
+	k.fetch()
+	return true
 }
 
 func (k *Keeper) fetch() {
@@ -183,21 +129,27 @@ func (k *Keeper) fetch() {
 	k.out.Send(x.from, new(x.Fetch))
 }
 
-// pass goes on to the next member, since the last has not brought the closing that follows the mark.
-func (k *Keeper) pass(t *track) {
-	t.source++
-	if t.tried++; t.tried < len(t.Others) {
+// pass goes on to the next member, since the last has not brought the closing that follows an instant.
+func (k *Keeper) pass(t *track, after protocol.Instant) {
+	g := t.gapAt(after + 1)
+	if g == nil {
 		return
 	}
-	if 2*t.silent < len(t.Others) {
-		t.laps++
+	g.source++
+	if g.tried++; g.tried < len(t.Others) {
+		return
 	}
-	if t.whole < t.sealed && (t.silent == 0 || t.laps >= patientLaps) {
-		k.survey(t, t.sealed)
-	} else {
-		t.due = k.now.Add(lapGap)
+	if g.silent == 0 || 2*g.silent < len(t.Others) {
+		g.forgone = min(g.sealed, t.Sealed)
+		k.review()
 	}
-	t.tried, t.silent = 0, 0
+	if g.due = k.now.Add(lapGap); !g.awaited(t.Closed) {
+		g.due = k.now.Add(min(k.horizon/4, forgoneGap))
+	}
+	if g.slow {
+		g.slowLaps++
+	}
+	g.tried, g.silent, g.slow = 0, 0, false
 }
 
 // Chunk takes a member's. It insists on whole ones, or a liar could send a byte at a time.
@@ -210,20 +162,23 @@ func (k *Keeper) Chunk(member string, m *Chunk) {
 		x.Span, x.Size = m.Span, m.Size
 	}
 	x.Data = append(x.Data, m.Data...)
+	g := x.gapAt(x.After + 1)
 	switch size := uint64(len(m.Data)); {
-	case size == 0, m.Span != x.Span, m.Span.Until <= x.After, m.Size != x.Size, m.Size > maxFile, size != min(chunkSize, x.Size-x.Offset):
+	case g == nil, size == 0, m.Span != x.Span, m.Span.Until <= x.After, m.Span.From >= g.Until,
+		m.Size != x.Size, m.Size > maxFile, size != min(chunkSize, x.Size-x.Offset):
 		k.transfer = nil
-		k.pass(x.track)
+		k.pass(x.track, x.After)
 	case uint64(len(x.Data)) < x.Size:
 		k.fetch()
 	default:
-		k.transfer, k.busy = nil, true
-		k.keep(x.track, x.Chunk)
+		k.keep(x)
 	}
 }
 
 // keep takes any closing that is genuine. One beyond a hole shows where that ends, which nobody's word could.
-func (k *Keeper) keep(t *track, m Chunk) {
+func (k *Keeper) keep(x *transfer) {
+	t, m := x.track, x.Chunk
+	x.from = "" // It lasts until the file is kept, but nobody is waited for.
 	k.do(func(shelf closing.Shelf) Done {
 		var failure error
 		flaw := closing.Check(bytes.NewReader(m.Data), int64(m.Size), m.Committee, m.Span)
@@ -231,13 +186,13 @@ func (k *Keeper) keep(t *track, m Chunk) {
 			failure = k.put(shelf, m.Committee, m.Span, m.Data)
 		}
 		return func() {
-			if k.busy = false; flaw == nil {
+			if k.transfer = nil; flaw == nil {
 				k.kept(m.Committee, m.Span, failure)
 			}
-			if failure != nil {
-				t.due = k.now.Add(lapGap)
-			} else if flaw != nil || m.Span.From > m.After {
-				k.pass(t)
+			if g := t.gapAt(m.After + 1); g != nil && failure != nil {
+				g.due = k.now.Add(lapGap)
+			} else {
+				k.pass(t, m.After) // Unless it has just been filled.
 			}
 		}
 	})
@@ -253,6 +208,8 @@ func (k *Keeper) put(shelf closing.Shelf, id protocol.CommitteeID, span closing.
 func (k *Keeper) kept(id protocol.CommitteeID, span closing.Span, failure error) {
 	k.note(unkept, failure)
 	if t := k.track(id); t != nil && failure == nil {
-		t.latest, t.surveyed = max(t.latest, span.Until), false
+		t.arrived = append(t.arrived, span)
+		t.fill(span)
+		k.review()
 	}
 }

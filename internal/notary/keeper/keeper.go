@@ -1,7 +1,7 @@
 // Package keeper looks after a notary's closings, for all its committees, sitting or retired. It answers ledgers from
-// them (answer.go), copies from the other members those that it lacks (copy.go), and moves old ones to the archive.
+// them (answer.go), finds those that it lacks (survey.go), copies them from the other members (copy.go), and moves old ones to the archive.
 //
-// It signs nothing, and all its I/O is in jobs. No failure of those stops the notary, which can decide payments without them.
+// It signs nothing, and all its I/O is in jobs. No failure of those stops a member that has caught up from deciding payments.
 package keeper
 
 import (
@@ -17,6 +17,7 @@ import (
 type Keeper struct {
 	shelf   closing.Shelf
 	horizon time.Duration
+	moved   protocol.Instant // Its operator keeps the closings up to here elsewhere.
 	out     *node.Outbox
 	now     protocol.Instant // On the clock that never goes back.
 
@@ -37,9 +38,14 @@ func New(shelf closing.Shelf, out *node.Outbox) *Keeper {
 	return &Keeper{shelf: shelf, out: out, answering: newAnswering(), lending: newLending()}
 }
 
-// Configure says how long closings stay at hand, and where they then go.
-func (k *Keeper) Configure(horizon time.Duration, archive string) {
-	k.horizon, k.shelf.Archive, k.nextMove = horizon, archive, 0
+// Configure says where closings are kept, how long they stay at hand, and up to when the operator has moved them away.
+func (k *Keeper) Configure(archive string, mounted bool, horizon time.Duration, moved protocol.Instant) {
+	if archive != k.shelf.Archive || moved != k.moved {
+		for _, t := range k.tracks {
+			t.next = 0
+		}
+	}
+	k.shelf.Archive, k.shelf.Mounted, k.horizon, k.moved, k.nextMove = archive, mounted, horizon, moved, 0
 }
 
 // do runs work beside the core, and then what it returns in the core.
@@ -87,6 +93,7 @@ func (k *Keeper) move(wall protocol.Instant) {
 const (
 	unread = iota
 	unkept
+	unheld
 	unmoved
 	kindsOfAlarm
 )
@@ -94,6 +101,7 @@ const (
 var alarmTexts = [kindsOfAlarm]string{
 	unread:  "a ledger waits for a verdict that is only in a closing which this notary cannot read",
 	unkept:  "a closing cannot be written, so the committee's verdicts may stay in the store",
+	unheld:  "this notary is without some of its closings",
 	unmoved: "the archive cannot be written, so old closings stay in the data folder",
 }
 

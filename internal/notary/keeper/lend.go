@@ -74,28 +74,29 @@ func (k *Keeper) lend() (wake protocol.Instant) {
 	r := k.requests[i]
 	k.requests, k.sending = slices.Delete(k.requests, i, i+1), true
 	k.do(func(shelf closing.Shelf) Done {
-		m := readChunk(shelf, r.Fetch)
+		m, err := readChunk(shelf, r.Fetch)
 		return func() {
 			k.sending = false
 			k.bytes.Charge(k.now, r.member, chunkCost+len(m.Data))
-			k.out.Send(r.member, m)
+			if err == nil { // It must not say that it lacks what it could not read.
+				k.out.Send(r.member, m)
+			}
 		}
 	})
 	return 0
 }
 
-func readChunk(shelf closing.Shelf, f Fetch) *Chunk {
+func readChunk(shelf closing.Shelf, f Fetch) (*Chunk, error) {
 	m := &Chunk{Fetch: f}
-	span, found := shelf.Next(f.Committee, f.After)
+	span, found, err := shelf.Next(f.Committee, f.After)
 	if !found {
-		return m
+		return m, err
 	}
-	_ = shelf.Use(f.Committee, span, func(file io.ReaderAt, size int64) error { // One that cannot be read is one that it lacks.
+	return m, shelf.Use(f.Committee, span, func(file io.ReaderAt, size int64) error {
 		data, err := io.ReadAll(io.NewSectionReader(file, int64(min(f.Offset, uint64(size))), chunkSize))
 		if err == nil {
 			m.Span, m.Size, m.Data = span, uint64(size), data
 		}
 		return err
 	})
-	return m
 }
