@@ -18,6 +18,8 @@ const (
 	MaxTicket = 16384
 	// Pool is the bank's account on its ledger. In a call it stands for the bank's own money there.
 	Pool = "pool"
+	// Unpayable is more than any account has. After a restore of its ledger, a wallet reserves it only to learn an ID's state.
+	Unpayable = 1<<53 - 1
 )
 
 // A Core keeps the customers' accounts. After an error, any of the calls may or may not have taken effect.

@@ -73,6 +73,8 @@ func (d *Desk) Notify(news []any) {
 			d.approve(item)
 		case customer.Lookup:
 			d.confirm(item)
+		case customer.Inquest:
+			d.inquire(item)
 		}
 	}
 }
@@ -174,7 +176,7 @@ func (d *Desk) ask(ctx context.Context) {
 			if q.call.Do == "" {
 				q.call = d.vet(q.approval)
 			}
-			if _, forgone := d.forgone.Load(q.call.ID); forgone || time.Now().After(q.giveUp) {
+			if _, forgone := d.forgone.Load(q.call.ID); forgone && q.approval != nil || time.Now().After(q.giveUp) {
 				dropped = append(dropped, q)
 			} else {
 				asked, calls = append(asked, q), append(calls, q.call)

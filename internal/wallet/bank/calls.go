@@ -103,6 +103,7 @@ func (d *Desk) appendEnds(calls []banking.Call, p *client.Payment) []banking.Cal
 		}
 		return call
 	}
+	calls = d.appendMarks(calls, p)
 	debits, credits := d.sides(p)
 	if debits {
 		calls = append(calls, end(d.debit(p)))

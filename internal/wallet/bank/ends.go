@@ -31,7 +31,10 @@ func saveCursor(t *state.Tx, cursor uint64) {
 func (d *Desk) postEnds(ctx context.Context, posted *progress) {
 	row, _ := d.rows.Peek().Get(cursorRow)
 	after, _ := strconv.ParseUint(string(row.Value), 10, 64) // Without one, all the history is told again.
-	concerns := func(p *client.Payment) bool { debits, credits := d.sides(p); return debits || credits }
+	concerns := func(p *client.Payment) bool {
+		debits, credits := d.sides(p)
+		return debits || credits || d.leavesMarks(p)
+	}
 	saved := time.Now()
 	_ = d.wallet.Follow(ctx, after, concerns, func(ended []client.Event, through uint64) error {
 		var calls []banking.Call

@@ -92,6 +92,14 @@ var rules = []struct {
 		t.want(committed, t.call(banking.Commit, "a", -10), t.call(banking.Release, "a", 0), t.call(banking.Reserve, "a", -10), t.call(banking.Commit, "a", -10))
 		t.has(stake-10, 0)
 	}},
+	{"A reserve of any amount is answered with its ID's state, if that has ended.", func(t *trial) {
+		t.want(released, t.call(banking.Release, "a", 0))
+		t.want(committed, t.call(banking.Commit, "b", -10))
+		t.want(released, t.call(banking.Reserve, "a", -banking.Unpayable))
+		t.want(committed, t.call(banking.Reserve, "b", -banking.Unpayable))
+		t.want(refused(banking.InsufficientFunds), t.call(banking.Reserve, "c", -banking.Unpayable), t.call(banking.Reserve, "c", -banking.Unpayable))
+		t.has(stake-10, 0)
+	}},
 	{"An incoming payment is credited only by its commit.", func(t *trial) {
 		t.want(reserved, t.call(banking.Reserve, "a", 10))
 		t.has(stake, 0)

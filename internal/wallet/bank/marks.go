@@ -1,0 +1,130 @@
+package bank
+
+import (
+	"time"
+
+	"example.com/relay/client"
+	"example.com/relay/client/banking"
+	"example.com/relay/internal/wallet"
+	"example.com/relay/internal/wallet/customer"
+	"example.com/relay/protocol"
+)
+
+// A payment within our ledger has no hop elsewhere, so after a restore only the core remembers it. The core keeps
+// every ID for good, so a mark is an ID that is released and was never reserved. See journal/marks-in-the-core.md.
+
+// creditMark says that an order from an account on the ledger has paid a pooled one. A credit's own ID is its attempt's.
+func creditMark(sender, key string) string {
+	return "mark-" + protocol.Digest("bank credit", &sender, &key).String()
+}
+
+// A span is some milliseconds that are aligned to their number, which is a power of spanRatio.
+// Any time is in ten of them, and any lost window is made of a few dozen.
+type span struct{ from, length int64 }
+
+const (
+	spanRatio   = 16
+	longestSpan = 1 << 36
+)
+
+// returnMark says that some of a payment was sent back in a span.
+func returnMark(original string, s span) string {
+	return "mark-" + protocol.Digest("bank return", &original, &s.from, &s.length).String()
+}
+
+func spansAround(t time.Time) (spans []span) {
+	for at, length := t.UnixMilli(), int64(1); length <= longestSpan; length *= spanRatio {
+		spans = append(spans, span{at - at%length, length})
+	}
+	return spans
+}
+
+func spansLostBy(era protocol.Era) (spans []span) {
+	for at, end := int64(era.Kept.Time)/1000, int64(era.Began)/1000+1; at < end; {
+		length := int64(longestSpan)
+		for at%length != 0 || at+length > end {
+			length /= spanRatio
+		}
+		spans, at = append(spans, span{at, length}), at+length
+	}
+	return spans
+}
+
+// pooledEnd is the account that an order's marks are under.
+func (d *Desk) pooledEnd(sender, receiver string) (account string, ok bool) {
+	if account, ok = d.Account(sender); ok {
+		return account, true
+	}
+	return d.Account(receiver)
+}
+
+// leavesMarks reports whether a view is the sender's, of an order with a pooled end.
+func (d *Desk) leavesMarks(p *client.Payment) bool {
+	_, pooled := d.pooledEnd(p.Sender, p.Receiver)
+	return pooled && !p.Incoming && !wallet.TransferTo(p, p.Receiver)
+}
+
+// appendMarks comes before a payment's commits, so that none of those is without its marks.
+func (d *Desk) appendMarks(calls []banking.Call, p *client.Payment) []banking.Call {
+	if !d.leavesMarks(p) {
+		return calls
+	}
+	account, _ := d.pooledEnd(p.Sender, p.Receiver)
+	mark := func(id string) { calls = append(calls, banking.Call{Do: banking.Release, Account: account, ID: id}) }
+	switch _, debits := d.Account(p.Sender); {
+	case debits: // The ID of the debit is the order's.
+	case p.State == client.Paid:
+		mark(creditMark(p.Sender, p.Key))
+	default:
+		mark(orderID(p.Sender, p.Key))
+	}
+	if receiver, _ := d.Account(p.Receiver); p.State == client.Paid && p.Returns != "" && p.Receiver == d.ledger+":"+receiver {
+		for _, s := range spansAround(p.Updated) {
+			mark(returnMark(p.Returns, s))
+		}
+	}
+	return calls
+}
+
+// inquire asks for the state of each ID that a lost payment would have left, by a reserve that cannot succeed.
+func (d *Desk) inquire(q customer.Inquest) {
+	ids := []string{orderID(q.Sender, q.Key)}
+	if _, debits := d.Account(q.Sender); !debits {
+		ids = append(ids, creditMark(q.Sender, q.Key))
+	}
+	for _, era := range q.Eras {
+		for _, s := range spansLostBy(era) {
+			ids = append(ids, returnMark(q.Returns, s))
+		}
+	}
+	account, _ := d.pooledEnd(q.Sender, q.Receiver)
+	answers, left, giveUp := make([]banking.Answer, len(ids)), len(ids), time.Now().Add(answerTime)
+	for i, id := range ids {
+		call := banking.Call{Do: banking.Reserve, Account: account, ID: id, Amount: banking.Unpayable, Ticket: "question"}
+		d.questions.push(&question{call: call, sender: q.Sender, giveUp: giveUp, answer: func(a banking.Answer) {
+			answers[i] = a
+			if left--; left == 0 {
+				q.Done(finding(answers[0], answers[1:]))
+			}
+		}})
+	}
+}
+
+// finding takes a refusal for an ID that has not ended, and silence for nothing.
+func finding(order banking.Answer, marks []banking.Answer) protocol.Refusal {
+	silent, marked := order == unanswered, false
+	for _, a := range marks {
+		silent, marked = silent || a == unanswered, marked || a.State == banking.Released
+	}
+	switch {
+	case order.State == banking.Committed:
+		return customer.AlreadyDebited
+	case marked:
+		return customer.AlreadyPosted
+	case silent:
+		return protocol.Unavailable
+	case order.State == banking.Released:
+		return protocol.KeyReused
+	}
+	return protocol.OK
+}
