@@ -62,9 +62,10 @@ func (b *Book) administer(c *Command, m *protocol.Administer) Result {
 }
 
 func (b *Book) setStanding(name string, to protocol.Standing) {
-	if b.use(name).standing = to; b.strict() {
-		b.breaks.Stir(name)
+	if b.awaitsReopening(name) {
+		b.breaks.StirAll()
 	}
+	b.use(name).standing = to
 	b.unsaved.provider = append(b.unsaved.provider, store.Pair{Key: append([]byte{standingKey}, name...), Value: []byte{byte(to)}})
 }
 

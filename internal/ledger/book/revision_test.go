@@ -44,5 +44,7 @@ func TestALogOfAnEarlierRevisionReplaysByItsOwnRules(t *testing.T) {
 	r.want(protocol.OK, walletKey, act("close", protocol.CloseAccount, "shop"))
 	r.restore()
 	r.rules = roster.ShortAccounts
-	r.want(protocol.OK, walletKey, m)
+	if got := r.Apply(&Command{Caller: walletKey, Body: m}).Refusal; got != protocol.OK {
+		t.Errorf("what format 4.1 carried out gets %q", got)
+	}
 }

@@ -350,8 +350,8 @@ func TestAnUnfinishedCopyDoesNotHideTheFirstRecordOfASlotThatIsFilledAgain(t *te
 		m.add(had)
 		m.save(0)
 		peer.add(25)
-		first, again := peer.all[10], peer.all[10]
-		again.Cursor, again.SettledAt = peer.all[24].Cursor+1, peer.all[24].SettledAt
+		first, again := peer.all[24], peer.all[24]
+		again.Cursor++
 		peer.Add(&again)
 		peer.all = append(peer.all, again)
 		peer.add(400)
@@ -359,8 +359,8 @@ func TestAnUnfinishedCopyDoesNotHideTheFirstRecordOfASlotThatIsFilledAgain(t *te
 		m.copyFrom(peer, 4)
 		for _, then := range []func(){func() {}, m.restart, func() { m.add(25 - had) }} {
 			then()
-			if r := m.Find(first.ID); (r != nil) != (len(m.all) > 10) || r != nil && r.Cursor != first.Cursor {
-				t.Fatalf("with %d records applied, the slot has %+v", len(m.all), r)
+			if r := m.Find(first.ID); (r != nil) != (len(m.all) > 0) || r != nil && r.Cursor != first.Cursor {
+				t.Fatalf("with %d records applied, the slot is not as they left it", len(m.all))
 			}
 		}
 	}
