@@ -29,8 +29,8 @@ func suspendedCommand() *cobra.Command {
 	var s session
 	cmd := &cobra.Command{
 		Use: "suspended ACCOUNT|LEDGER", Short: "List what waits to be confirmed after a restore of the ledger", Args: cobra.ExactArgs(1),
-		Long: "After a ledger is restored, its wallet suspends auto-accept, and each Open Payments grant, key and open bill, since they\n" +
-			"may have been ended in what was lost. This lists them, for one account or for all. \"relay confirm\" puts them back in force.",
+		Long: "After a ledger is restored, its wallet halts money (\"freezes\"). It suspends auto-accept, and each Open Payments\ngrant, key and open bill, since they " +
+			"may have been ended in what was lost.\nThis lists them, for one account or for all. \"relay confirm\" puts them back in force.",
 	}
 	return s.customer(cmd, func(args []string) error {
 		_, list, err := s.suspendedAt(args[0])

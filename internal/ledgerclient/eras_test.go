@@ -68,3 +68,24 @@ func TestHeadsOutlastARestartUnlessTheirFileIsDamaged(t *testing.T) {
 		t.Errorf("it showed a head from a damaged file, or %v", err)
 	}
 }
+
+func TestACommandOfOneEraIsNotSentInTheNext(t *testing.T) {
+	var out node.Outbox
+	c := New(&config.Ledger{Replicas: []string{"L/0"}}, &out)
+	begin := func(era protocol.EraID) []*protocol.Request {
+		out.Take()
+		c.Step(1, "L/0", &protocol.Leading{Term: 1, Era: era})
+		c.Step(1, "L/0", &protocol.Eras{Eras: []protocol.Era{{ID: era}}})
+		c.Ready(1)
+		return sent[*protocol.Request](&out)
+	}
+	begin(protocol.EraID{1})
+	var replies []*protocol.Reply
+	c.DoInEra(1, &protocol.Administer{Act: protocol.Unfreeze}, func(r *protocol.Reply) { replies = append(replies, r) })
+	if len(begin(protocol.EraID{1})) != 1 {
+		t.Error("it is not repeated to a new leader")
+	}
+	if again := begin(protocol.EraID{2}); len(again) > 0 || len(replies) != 1 || replies[0] != nil || c.Pending() > 0 {
+		t.Errorf("a new era is sent %d requests, and the replies are %v", len(again), replies)
+	}
+}

@@ -53,7 +53,7 @@ type request struct {
 	within  time.Duration
 	charter *protocol.Charter
 	turn    uint64         // In which it was made,
-	era     protocol.EraID // and in which era.
+	era     protocol.EraID // and in which era. DoInEra sets this too.
 }
 
 // Do sends a request until it is answered, and then calls done, unless that is nil.
@@ -61,6 +61,12 @@ type request struct {
 // that names none, such as a Claim, or that somebody else has caused.
 func (c *Client) Do(now protocol.Instant, body wire.Value, done func(*protocol.Reply)) {
 	c.Submit(now, Party{Account: accountIn(body)}, body, callback(done))
+}
+
+// DoInEra is Do for a command that rests on what the present era has shown. It is never sent in another.
+// Its reply is then nil, and it may or may not have been carried out.
+func (c *Client) DoInEra(now protocol.Instant, body wire.Value, done func(*protocol.Reply)) {
+	c.enqueue(now, &request{body: body, party: Party{Account: accountIn(body)}, waiter: callback(done), era: c.Era()})
 }
 
 // DoFor is Submit with a function for its waiter.
@@ -152,10 +158,16 @@ func (c *Client) startWaiting(now protocol.Instant, l *lane) bool {
 }
 
 func (c *Client) send(r *request) {
+	outdated := r.era != c.Era() && r.era != (protocol.EraID{})
+	if outdated && r.prepare == nil {
+		c.end(r)
+		r.waiter.Replied(nil)
+		return
+	}
 	if p := r.prepare; p != nil && r.body == wire.Value(p) {
 		if w, ok := r.waiter.(Withdrawer); ok && w.Withdrawn() {
 			r.body = &protocol.Void{Slot: p.Slot, Deadline: max(p.Terms.Deadline, p.Expiry)}
-		} else if r.era != c.Era() && r.era != (protocol.EraID{}) {
+		} else if outdated {
 			r.body = p.Find() // It may have been carried out and lost, and its verdict would then settle it with no other hop.
 		}
 	}

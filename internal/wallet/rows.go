@@ -55,5 +55,5 @@ func (w *Wallet) Confirm(done Answer[struct{}]) {
 // AfterReload calls f at once, unless a new era has the wallet reading its rows again. Then f waits for that.
 func (w *Wallet) AfterReload(f func()) { w.rows.AfterReload(f) }
 
-// Ask passes a read to the wallet's ledger, whether or not the wallet is serving.
+// Ask passes a request to the wallet's ledger, whether or not the wallet is serving. A command's reply is nil if a new era has begun meanwhile.
 func (w *Wallet) Ask(read wire.Value, done func(*protocol.Reply)) { w.home.Ask(read, done) }

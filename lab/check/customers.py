@@ -3,6 +3,7 @@
 import asyncio
 import datetime
 import itertools
+import functools
 import json
 import random
 import time
@@ -45,6 +46,7 @@ class Customers:
         self.provider = {id: (w.folder / "token").read_text().strip() for id, w in self.wallets.items()}
         self.accounts = [f"{l['id']}:{i}" for l in record["network"]["ledgers"] for i in range(l["customers"])]
         self.tokens, self.ended, self.tasks = {}, set(), set()
+        self.asked = {}  # When each token was asked for.
         self.outbox = {id: [] for id in self.wallets}
 
     def spawn(self, work):
@@ -56,11 +58,10 @@ class Customers:
     async def call(self, kind, account, method, path, body=None, by=None, **notes):
         """Calls the wallet of an account, or of a ledger, with the provider's token or that of customer `by`."""
         ledger = account.split(":")[0]
-        if by and by not in self.tokens:
-            status, token = await self.call("token", by, "GET", f"/accounts/{by}/token")
-            if status != 200:
-                return status, None
-            self.tokens[by] = token
+        if by and by not in self.tokens and (status := await self.renew(by)) != 200:
+            return status, None
+        again = functools.partial(self.call, kind, account, method, path, body, by, **notes)
+        asked = self.asked.get(by, 0)
         call = dict(kind=kind, account=account, path=path, body=body, by=by, sent=now(), status=0, answer=None, **notes)
         self.record["calls"].append(call)
         if kind == "accept" and notes.get("offer") in self.tickets:  # The record names an offer by its ID, however it is accepted.
@@ -69,7 +70,17 @@ class Customers:
             body = body | dict(accept=[self.tickets.get(id, id) for id in body["accept"]])
         status, answer = await http(self.wallets[ledger].api, self.tokens[by] if by else self.provider[ledger], method, "/v1" + path, body)
         call.update(status=status, answer=answer, got=now())
+        if by and status == 401 and any(ledger in x["ledgers"] and "stopped" in x and asked < x.get("started", now()) for x in self.record.get("restores", ())):
+            call.update(kind="outdated")  # A restore has ended its token.
+            return await again() if (status := await self.renew(by)) == 200 else (status, None)
         return status, answer
+
+    async def renew(self, account: str) -> int:
+        asked = now()
+        status, token = await self.call("token", account, "GET", f"/accounts/{account}/token")
+        if status == 200:
+            self.tokens[account], self.asked[account] = token, asked
+        return status
 
     async def insist(self, *args, tries=30, **notes):
         for _ in range(tries):

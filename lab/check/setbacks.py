@@ -350,6 +350,17 @@ async def by_the_guide(net: Firms, groups: list[list[Any]], copies: list[list[pa
         await net.relay("ledger", "restore", group[0].folder / "node.toml", *old)
 
 
+async def lift_halt(net: Firms, ledger: str) -> None:
+    """docs/guides/provider.md, for a provider that has nothing to repeat."""
+    people = net.customers
+
+    async def confirmed() -> bool:
+        return (await people.call("confirm", ledger, "POST", "/suspended/confirm", ["freezes"]))[0] == 200
+
+    await within(180, confirmed)
+    await asyncio.gather(*(people.renew(account) for account in list(people.tokens) if account.startswith(ledger + ":")))
+
+
 async def restore(net: Firms, ledgers: list[str], outage: int, twist: str, rng: random.Random) -> None:
     groups, people = [net.select("ledger", id) for id in ledgers], net.customers
     replicas = [n for group in groups for n in group]
@@ -394,7 +405,7 @@ async def restore(net: Firms, ledgers: list[str], outage: int, twist: str, rng: 
             with dead(replicas):
                 await by_the_guide(net, groups, copies)
         notes["started"] = now()
-        early = [people.spawn(people.pay(order)) for order in patient[::2]]
+        early = [people.spawn(people.pay(order)) for order in patient[::2]] + [people.spawn(lift_halt(net, id)) for id in ledgers]
         await asyncio.sleep(rng.choice([0, 4]))  # The ledger is to wait for the connector.
     if rng.random() < 0.5:  # Somebody crashes while it reconciles.
         await asyncio.sleep(rng.uniform(0, 2))

@@ -184,6 +184,8 @@ func putBackWithoutAWord(t terminal, replicas int, old bool) {
 	t.run("relay ledger restore "+b.net.Path("A/0", local.ConfigFile)+" "+b.data("A/0")+".old", "chosen", "begins era", "Lost: whatever else it did from")
 	b.up(firm...)
 	b.wait(append(firm, "K")...)
+	t.await("relay suspended A", "freezes")
+	t.run("relay confirm A freezes")
 	t.eventually("a new payment", func() bool {
 		state, _ := p.pay(t.Context(), client.Order{Key: time.Now().String(), Sender: "A:1", Receiver: "B:2", Amount: 1, MaxCost: 2})
 		return state == client.Paid

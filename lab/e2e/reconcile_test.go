@@ -132,6 +132,8 @@ func TestLedgersReconcileUnderLoad(test *testing.T) {
 		for _, l := range strings.Fields(lost) {
 			t.eventually(l+" opens", func() bool { return report(l).Open })
 			t.Logf("%s is open %v after its start", l, time.Since(began).Round(time.Millisecond))
+			t.await("relay suspended "+l, "freezes")
+			t.run("relay confirm " + l + " freezes")
 		}
 		for _, l := range strings.Fields(lost) {
 			left := breaks(l).Breaks

@@ -117,6 +117,8 @@ func TestEveryViewShowsWhatReconcilingPutsBack(test *testing.T) {
 		}
 		for l := range wallets {
 			t.await("relay ledger breaks "+l, "every connector has finished", "There are no open breaks")
+			t.await("relay suspended "+l, "freezes")
+			t.run("relay confirm " + l + " freezes")
 		}
 		t.await("relay suspended C", "auto-accept")
 		t.run("relay confirm C auto-accept")

@@ -49,6 +49,8 @@ func TestAnOrderThatIsRepeatedAfterARestoreCostsNoOtherClaim(test *testing.T) {
 	}
 	t.check(n.WaitReady(t.Context()))
 	t.run("relay admin wait " + n.Path("K", local.ConfigFile))
+	t.await("relay suspended A", "freezes")
+	t.run("relay confirm A freezes")
 
 	_, err = a.Pay(t.Context(), client.Order{Key: "car", Sender: "A:2", Receiver: "B:2", Amount: 500, MaxCost: 501, Mode: client.Universal})
 	t.check(err)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -13,6 +14,7 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/ledger"
 	"example.com/relay/internal/wallet"
+	"example.com/relay/internal/wallet/halt"
 	"example.com/relay/lab/memdisk"
 	"example.com/relay/lab/workload"
 	"example.com/relay/protocol"
@@ -199,7 +201,26 @@ func (d *disaster) lose(id string, backUp, down, outage time.Duration) {
 			m.term = 0
 			m.start()
 		}
+		d.confirm(id, era.ID)
 	})
+}
+
+// confirm is the provider's word that money may leave in an era. It is given as soon as the wallet will take it.
+func (d *disaster) confirm(ledger string, era protocol.EraID) {
+	lifted := false
+	var try func()
+	try = func() {
+		if lifted {
+			return
+		}
+		d.after(200*ms, try)
+		d.walletFor(ledger + ":0").call(func(_ *process, core *wallet.Wallet) {
+			if rows := core.Rows(); !lifted && bytes.HasPrefix(rows.Peek().Loss(), era[:]) {
+				rows.Update(halt.Lift, func(err error) { lifted = lifted || err == nil })
+			}
+		})
+	}
+	try()
 }
 
 // drawAbsences has connectors and wallets lose their memory, and may keep a connector away until it is waived.

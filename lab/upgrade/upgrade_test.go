@@ -65,6 +65,10 @@ func TestABackupOfAnEarlierReleaseCanBeRestored(t *testing.T) {
 				t.Log(run(t, u.Executable, u.Dir, args...))
 			}
 		})
+		for account := range u.Tokens { // A restore ends them.
+			ledger, _, _ := strings.Cut(account, ":")
+			u.Tokens[account] = must(must(u.Client(ledger)).Token(u.Context(), account))
+		}
 		// A new era suspends grants and automatic acceptance, so those read otherwise.
 		u.readsAreUnchanged(func(r read) bool {
 			return r.Account != "" && regexp.MustCompile(`/(history|statement|payments/.*)$`).MatchString(r.URL)

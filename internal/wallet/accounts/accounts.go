@@ -30,8 +30,9 @@ type Wallet interface {
 }
 
 // An Office acts on one ledger. A refusal is a *client.Error. After any other error, a call may yet take effect.
+// The context of a call that changes something must come from the rows' During, so that all its steps are in one era.
 type Office struct {
-	// Freezes, if set before Found, lets accounts be frozen.
+	// Freezes lets accounts be frozen.
 	Freezes bool
 	// Forget, which must be set, ends whatever else a closed account's holder has left in the rows.
 	Forget func(t *state.Tx, account string)
@@ -122,9 +123,6 @@ func newSlot() protocol.Slot { return protocol.SlotOf(client.Float, client.NewKe
 
 // begin comes before a deed. It opens the float, unless that is open.
 func (o *Office) begin(ctx context.Context, by string) error {
-	if err := o.mayFreeze(ctx); err != nil {
-		return err
-	}
 	balance, err := ask[*protocol.Balance](ctx, o, &protocol.GetBalance{Account: client.Float, Stale: true})
 	switch refusal := wallet.RefusalOf(err); {
 	case refusal == protocol.UnknownAccount:

@@ -279,7 +279,10 @@ func TestARestoreUndoesNoFreezeAndNoRevocationInSilence(t *testing.T) {
 	o := order("a", "A:1", "A:2", 1)
 	f.refuses("unauthenticated", second(fired.Info(t.Context())))
 	f.refuses("unavailable", second(f.api.Pay(t.Context(), o)))
-	f.refuses("unavailable", second(f.api.Batch(t.Context(), client.Batch{Orders: []client.Order{o}})))
+	batch, err := f.api.Batch(t.Context(), client.Batch{Orders: []client.Order{o}})
+	if f.Check(err); len(batch.Orders) != 1 || batch.Orders[0].Code != "unavailable" {
+		t.Fatalf("a batch's refusals are %v", batch.Orders)
+	}
 	f.refuses("unavailable", second(f.api.Withdraw(t.Context(), "A:1", client.Cash{Key: "a", Amount: 1})))
 	f.change(client.Freeze, "", "A:1")
 	if list, _ := f.api.Suspended(t.Context(), ""); len(list) == 0 || list[0].ID != "freezes" {

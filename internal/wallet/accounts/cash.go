@@ -6,6 +6,7 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet"
 	"example.com/relay/internal/wallet/customer"
+	"example.com/relay/internal/wallet/halt"
 	"example.com/relay/protocol"
 )
 
@@ -25,8 +26,8 @@ func (o *Office) Withdraw(ctx context.Context, by, address string, cash client.C
 			return client.Payment{}, err
 		}
 	}
-	if refusal := Halted(o.rows.Peek()); refusal != nil && !cash.PaidOut {
-		return client.Payment{}, refusal
+	if halt.InForce(o.rows.Peek()) && !cash.PaidOut {
+		return client.Payment{}, halt.Refusal
 	}
 	return o.move(ctx, customer.Deed{By: by, Action: "withdraw", Subject: address}, cash, true)
 }

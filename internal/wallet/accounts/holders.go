@@ -7,6 +7,7 @@ import (
 
 	"example.com/relay/internal/wallet"
 	"example.com/relay/internal/wallet/customer"
+	"example.com/relay/internal/wallet/halt"
 	"example.com/relay/internal/wallet/payee"
 	"example.com/relay/internal/wallet/state"
 	"example.com/relay/protocol"
@@ -18,7 +19,8 @@ import (
 // generationRows has a row for each address whose derived token has been revoked.
 const generationRows = "accounts/generation/"
 
-// Generation is what an address's derived token is made from, beside the provider's. It is empty until that has been revoked.
+// Generation is what an address's derived token is made from, beside the provider's. It changes when that is revoked,
+// and at a restore, which may have lost a revocation or a change of holder.
 // It refuses while the rows have yet to be read.
 func (o *Office) Generation(address string) ([]byte, error) {
 	rows := o.rows.Peek()
@@ -26,7 +28,7 @@ func (o *Office) Generation(address string) ([]byte, error) {
 		return nil, errCatchingUp
 	}
 	row, _ := rows.Get(generationRows + address)
-	return row.Value, nil
+	return slices.Concat(row.Value, halt.Salt(rows)), nil
 }
 
 func newGeneration(t *state.Tx, address string) {

@@ -1,9 +1,12 @@
 package accounts_test
 
 import (
+	"context"
 	"fmt"
+	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"example.com/relay/client"
 	"example.com/relay/internal/local"
@@ -75,4 +78,102 @@ func TestAnExportDoesNotGoOnFromACursorThatARestoreHasLost(t *testing.T) {
 		t.Errorf("from the backup, A:1 goes from %d to %d", opening["A:1"], closing["A:1"])
 	}
 	f.export(client.Period{After: next})
+}
+
+// restoreUnderTheWallet follows a stop of the replica, and returns once the ledger has reconciled.
+func (f firm) restoreUnderTheWallet(backup *memdisk.Disk) {
+	f.Restore("A/0", backup)
+	f.Start("A/0")
+	f.Eventually("the ledger to open", func() bool { return wallet.RefusalOf(second(f.api.Payment(f.Context(), "A:1", "none"))) == "not_found" })
+}
+
+func (f firm) holder(account string) *client.Client {
+	f.Helper()
+	secret, err := f.api.Token(f.Context(), account)
+	f.Check(err)
+	url, _, _ := f.Local.API(account[:1])
+	return client.New(url, secret)
+}
+
+func (f firm) has(account string, want int64) {
+	f.Helper()
+	a, err := f.Wallet(account[:1]).Account(f.Context(), account)
+	if f.Check(err); a.Available != want {
+		f.Fatalf("%s has %d, and not %d", account, a.Available, want)
+	}
+}
+
+func TestARestoreHaltsAProviderWhoseBackOfficeIsNewerThanTheBackup(t *testing.T) {
+	t.Parallel()
+	n := pocket.New(t, local.Options{AutoAccept: true})
+	f := firm{n, n.Wallet("A")}
+	f.pay("kept", "A:2", "B:2", 1, "paid")
+	backup := n.Backup("A/0")
+	f.Check(second(f.api.Withdraw(t.Context(), "A:1", client.Cash{Key: "slip", Amount: 100_000})))
+	f.restore(backup)
+	f.refuses("unavailable", second(f.api.Pay(t.Context(), order("a", "A:1", "B:2", 1))))
+	f.change(client.Open, "", "A:amina") // A deed is not the provider's word.
+	f.refuses("unavailable", second(f.api.Pay(t.Context(), order("a", "A:1", "B:2", 1))))
+	f.pay("kept", "A:2", "B:2", 1, "paid")
+	f.refuses("key_reused", second(f.api.Pay(t.Context(), order("kept", "A:2", "B:2", 2))))
+	f.Check(second(f.api.Confirm(t.Context(), "freezes")))
+	f.pay("a", "A:1", "B:2", 1, "paid")
+}
+
+func TestAnOrderThatWaitsThroughARestoreWaitsForTheProvidersWord(t *testing.T) {
+	slow.Test(t)
+	f := newFirm(t)
+	backup := f.Backup("A/0")
+	f.Stop("B/wallet")
+	hasty, patient := order("a", "A:1", "B:1", 500), order("a", "A:2", "B:1", 500)
+	hasty.Deadline, patient.Deadline = time.Now().Add(9*time.Second), time.Now().Add(5*time.Minute)
+	f.Check(second(f.api.Batch(t.Context(), client.Batch{Orders: []client.Order{hasty, patient}})))
+	f.change(client.Freeze, "", "A:1")
+	f.Stop("A/0")
+	f.restoreUnderTheWallet(backup)
+	f.Start("B/wallet")
+	if p, err := f.api.Wait(t.Context(), "A:1", "a"); err != nil || p.State == client.Paid {
+		t.Fatalf("the frozen account's order is %s (%v)", p.State, err)
+	}
+	f.has("A:2", 100_000)
+	f.Check(second(f.api.Confirm(t.Context(), "freezes")))
+	if p, err := f.api.Wait(t.Context(), "A:2", "a"); err != nil || p.State != client.Paid {
+		t.Fatalf("the other order is %s (%v, %v)", p.State, p.Failure, err)
+	}
+}
+
+func TestAWithdrawalThatWaitsThroughARestoreIsNotMade(t *testing.T) {
+	f := newFirm(t)
+	backup := f.Backup("A/0")
+	f.change(client.Freeze, "", "A:1")
+	f.Stop("A/0")
+	url, token, _ := f.Local.API("A")
+	asked, answered := context.WithCancel(t.Context())
+	go func() {
+		defer answered()
+		call, _ := http.NewRequestWithContext(asked, "POST", url+"/v1/accounts/A:1/withdrawals", strings.NewReader(`{"key":"slip","amount":500}`))
+		call.Header.Set("Authorization", "Bearer "+token)
+		if answer, err := http.DefaultClient.Do(call); err == nil {
+			answer.Body.Close()
+		}
+	}()
+	time.Sleep(300 * time.Millisecond) // One that comes later is only refused.
+	f.restoreUnderTheWallet(backup)
+	<-asked.Done()
+	f.has("A:1", 100_000)
+}
+
+func TestNoRestoreBringsBackAnAccountsOwnToken(t *testing.T) {
+	f := newFirm(t)
+	for range 2 {
+		revoked, backup := f.holder("A:1"), f.Backup("A/0")
+		f.Check(f.api.RevokeAccountToken(t.Context(), "A:1"))
+		f.restore(backup)
+		f.refuses("unauthenticated", second(revoked.Account(t.Context(), "A:1")))
+		renewed := f.holder("A:1")
+		f.Check(second(f.api.Confirm(t.Context(), "freezes")))
+		f.loseDisk()
+		f.refuses("unauthenticated", second(revoked.Account(t.Context(), "A:1")))
+		f.refuses("", second(renewed.Account(t.Context(), "A:1")))
+	}
 }

@@ -117,6 +117,7 @@ func TestAChoiceThatIsBeingSavedDoesNotHoldUpAPromptPayment(t *testing.T) {
 // restoreLedger goes back to a backup of a ledger, in a new era, while its wallet runs.
 func restoreLedger(n *pocket.Network, replica string, backup *memdisk.Disk) {
 	n.Restart(replica, func(*pocket.Node) { n.Restore(replica, backup) })
+	n.LiftHalt(n.Nodes[replica].Config.Self().Ledger)
 }
 
 // outcome pays an account of B's, and says whether its wallet asks or the payment is paid.

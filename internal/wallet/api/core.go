@@ -93,11 +93,11 @@ func (c core) Quote(ctx context.Context, o client.Order) (client.Quote, error) {
 }
 
 func (c core) Pay(ctx context.Context, o client.Order) (client.Payment, error) {
-	return ask(ctx, c, unlessHalted(func(w *wallet.Wallet, done wallet.Answer[client.Payment]) {
+	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[client.Payment]) {
 		if refusal := w.PayFor(gone(ctx), o, done); refusal != nil {
 			done(client.Payment{}, refusal)
 		}
-	}))
+	})
 }
 
 func (c core) Payment(ctx context.Context, sender, key string, final bool) (client.Payment, error) {

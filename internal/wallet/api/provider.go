@@ -3,7 +3,9 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net/http"
+	"slices"
 	"time"
 
 	"example.com/relay/client"
@@ -31,7 +33,7 @@ func (c core) AskAll(ctx context.Context, requests ...wire.Value) ([]*protocol.R
 	if len(requests) == 0 {
 		return nil, nil
 	}
-	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[[]*protocol.Reply]) {
+	replies, err := ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[[]*protocol.Reply]) {
 		replies, left := make([]*protocol.Reply, len(requests)), len(requests)
 		for i, request := range requests {
 			w.Ask(request, func(r *protocol.Reply) {
@@ -42,16 +44,23 @@ func (c core) AskAll(ctx context.Context, requests ...wire.Value) ([]*protocol.R
 			})
 		}
 	})
+	if slices.Contains(replies, nil) {
+		return nil, errOvertaken
+	}
+	return replies, err
 }
 
-// unlessHalted refuses orders while a restore has left the provider's freezes in doubt.
-func unlessHalted[T any](order func(*wallet.Wallet, wallet.Answer[T])) func(*wallet.Wallet, wallet.Answer[T]) {
-	return func(w *wallet.Wallet, done wallet.Answer[T]) {
-		if refusal := accounts.Halted(w.Rows().Peek()); refusal != nil {
-			done(*new(T), refusal)
-		} else {
-			order(w, done)
+var errOvertaken = errors.New("the ledger was restored before it had answered")
+
+// inOneEra cuts a call short at a restore of the ledger. What it had read, and its caller's word, were of the era before.
+func (s *server) inOneEra(h handler) handler {
+	return func(r *request) (any, error) {
+		era, err := s.core.rows.During(r.Context())
+		if err != nil {
+			return nil, wallet.Refuse(protocol.Unavailable, "the wallet is catching up with its ledger")
 		}
+		r.Request = r.WithContext(era)
+		return h(r)
 	}
 }
 

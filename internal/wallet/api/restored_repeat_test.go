@@ -79,6 +79,9 @@ func TestARepeatedOrderIsANewPaymentOnlyIfBothLedgersHaveLostIt(t *testing.T) {
 				n.Start(l + "/wallet")
 			}
 		})
+		for _, l := range ledgers {
+			n.LiftHalt(l)
+		}
 		n.Check(n.Wallet("B").SetAutoAccept(t.Context(), "B:1", true)) // A new era suspends it.
 		for _, when := range []string{"after the restore", "once the wallet has lost its disk too"} {
 			p, s, r := pay()

@@ -19,6 +19,7 @@ func restore(n *pocket.Network, backup *memdisk.Disk) {
 		n.Restore("A/0", backup)
 		n.Start("A/0")
 	})
+	n.LiftHalt("A")
 }
 
 // The second restore loses the era in which the payment was made.

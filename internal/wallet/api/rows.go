@@ -33,9 +33,6 @@ func (s *server) keepRows(ctx context.Context, c *config.Node, world node.World)
 			if err := m.Fill(ctx); err != nil {
 				return err
 			}
-			if err := s.office.Found(ctx, do); err != nil {
-				return err
-			}
 			return poolOf(c).Found(ctx, s.core, s.core.rows.Peek(), do)
 		})
 	})

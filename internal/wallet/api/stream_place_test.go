@@ -70,6 +70,7 @@ func beginEra(n *pocket.Network, backup *memdisk.Disk) {
 func awaitEra(n *pocket.Network) {
 	n.Eventually("the new era", func() bool { _, err := n.Wallet("A").Account(n.Context(), "A:1"); return err == nil })
 	n.Ready()
+	n.LiftHalt("A")
 }
 
 // beginEraWithTail declares all that A's ledger has done since some time to be in doubt, and keeps it all the same.

@@ -8,6 +8,7 @@ import (
 	"example.com/relay/internal/wallet"
 	"example.com/relay/internal/wallet/accounts"
 	"example.com/relay/internal/wallet/choices"
+	"example.com/relay/internal/wallet/halt"
 	"example.com/relay/internal/wallet/state"
 	"example.com/relay/protocol"
 )
@@ -55,7 +56,7 @@ func (s *server) suspended(r *request) (any, error) {
 			if choices.Suspended(v) {
 				page.Items = append([]client.Suspended{suspendedChoices}, page.Items...)
 			}
-			if accounts.Halted(v) != nil {
+			if halt.InForce(v) {
 				page.Items = append([]client.Suspended{accounts.SuspendedFreezes}, page.Items...)
 			}
 			return nil

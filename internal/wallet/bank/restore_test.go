@@ -24,7 +24,7 @@ func (w *world) restore(ledger string, backup *memdisk.Disk) func() client.BankS
 		w.Wipe(ledger + "/wallet")
 		w.Start(ledger + "/0")
 	})
-	_, err := w.Wallet(ledger).Confirm(w.Context(), "auto-accept")
+	_, err := w.Wallet(ledger).Confirm(w.Context(), "auto-accept", "freezes")
 	w.Check(err)
 	return (<-started).Bank
 }

@@ -248,9 +248,13 @@ func Read[R wire.Value, T any](h *Home, address string, ask func(account string)
 // Updated is when an escrow last changed.
 func Updated(e *protocol.Escrow) time.Time { return max(e.PreparedAt, e.SettledAt).Time() }
 
-// Ask is Do at the present time. It forgets an account that it may have closed.
+// Ask is Do at the present time, or DoInEra for a command. It forgets an account that it may have closed.
 func (h *Home) Ask(body wire.Value, done func(*protocol.Reply)) {
-	h.Do(h.now, body, func(r *protocol.Reply) {
+	if !protocol.Fenced(body) {
+		h.Do(h.now, body, done)
+		return
+	}
+	h.DoInEra(h.now, body, func(r *protocol.Reply) {
 		if m, ok := body.(*protocol.Administer); ok && m.Act == protocol.CloseAccount {
 			h.customers.Delete(m.Account)
 		}

@@ -49,6 +49,9 @@ const separator = ", " // No name has one.
 // Several names the parties that are together the cause of a refusal.
 func Several(names []string) string { return strings.Join(names, separator) }
 
+// Halted is why an order ends that has waited in vain for its provider's word after a restore.
+const Halted protocol.Refusal = "halted"
+
 var explanations = map[protocol.Refusal]string{
 	protocol.UnknownLedger:      "no wallet serves the receiver's ledger",
 	protocol.UnknownAccount:     "there is no such account",
@@ -58,6 +61,7 @@ var explanations = map[protocol.Refusal]string{
 	protocol.KeyReused:          "this key was already used for a different order",
 	protocol.InsufficientFunds:  "the sender's balance is too low",
 	protocol.AccountFrozen:      "the account is frozen, and only its provider can lift that",
+	Halted:                      "has been restored, and the sender's provider had not yet let money leave again",
 	NotApproved:                 "the sender's provider has not approved the payment",
 	TooLittle:                   "after the fees, what is sent would deliver nothing, or less than min_amount",
 	PriceMoved:                  "prices have moved since the quote: ask for another",

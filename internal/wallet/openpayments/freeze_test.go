@@ -22,7 +22,7 @@ func TestNoGrantSpendsFromAFrozenAccountEvenAfterARestore(t *testing.T) {
 	c.outcome(grant, c.pay(grant, quote)).want(200, "failed=true")
 	c.wantDebited(0)
 
-	c.restore("A", backup, nil)
+	c.Restart("A/0", func(*pocket.Node) { c.Restore("A/0", backup) })
 	for _, id := range c.suspended("A") {
 		if id != "freezes" {
 			c.confirm("A", id)

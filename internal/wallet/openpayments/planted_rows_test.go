@@ -94,6 +94,7 @@ func TestARestoreDoesNotSendAPaymentAgainThatHadFailed(t *testing.T) {
 	c.outcome(grant, payment).want(200, "failed=true")
 	c.Check(c.Wallet("B").SetAutoAccept(t.Context(), "B:2", true))
 	c.Restart("A/0", func(*pocket.Node) { c.Restore("A/0", backup) })
+	c.LiftHalt("A")
 	c.awaitEnd(path.Base(payment.at("id")))
 	c.wantDebited(0)
 }

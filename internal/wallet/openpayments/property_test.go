@@ -327,6 +327,8 @@ func TestARestoreRevivesNothing(t *testing.T) {
 		}
 		s.Start("AB")
 		s.Ready()
+		s.LiftHalt("A")
+		s.LiftHalt("B")
 		s.confirm("B", "auto-accept", "key/8.k") // The application's own, or every call would fail for that.
 
 		wantEnded := func(all bool) {

@@ -20,7 +20,7 @@ func (c app) restore(ledger string, backup *memdisk.Disk, change func(*pocket.No
 			change(w)
 		}
 	})
-	c.confirm(ledger, "auto-accept") // So that it is only Open Payments that keeps a bill from being paid.
+	c.confirm(ledger, "auto-accept", "freezes") // So that it is only Open Payments that keeps a bill from being paid.
 }
 
 func (c app) suspended(ledger string) (ids []string) {
@@ -85,6 +85,7 @@ func TestAHolderConfirmsItsOwnGrantsAndKeysAfterARestore(t *testing.T) {
 	c.Start("A/0")
 	c.Eventually("the new era", func() bool { return c.spent(grant).status == 401 })
 	c.Ready()
+	c.LiftHalt("A")
 	c.fetch(own.address+"/jwks.json").want(200, "keys=[]")
 	c.consent(asked, "A:1", "allow", "same-origin").want(404)
 

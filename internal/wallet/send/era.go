@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	"example.com/relay/internal/wallet/customer"
+	"example.com/relay/internal/wallet/halt"
 	"example.com/relay/protocol"
 )
 
@@ -31,6 +33,26 @@ func (s *Sender) followEra() {
 		s.tidy = s.mark(0)
 	}
 	s.sweep(&sweep{from: protocol.Present, later: map[paymentKey]bool{}})
+}
+
+// halted reports whether our ledger has been restored, and we lack the provider's word that money may leave.
+func (s *Sender) halted() bool {
+	if !s.rows.Serving() {
+		era := s.home.Eras().Current()
+		return era.Restored()
+	}
+	return halt.InForce(s.rows.Peek())
+}
+
+// awaitWord has a payment wait for that, and reports whether it must.
+func (s *Sender) awaitWord(p *payment) bool {
+	if !s.halted() {
+		return false
+	}
+	s.release(p, nil)
+	s.giveUpTurn(p)
+	s.await(p, failure{customer.Halted, s.home.Ledger.ID})
+	return true
 }
 
 func (s *Sender) startAgain(old *payment) {

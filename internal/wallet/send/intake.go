@@ -3,6 +3,7 @@ package send
 import (
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet/customer"
+	"example.com/relay/internal/wallet/halt"
 	"example.com/relay/protocol"
 )
 
@@ -82,6 +83,12 @@ func (s *Sender) order(in *client.Order, e *entry, wt waiter) (refusal *client.E
 	p, attended := s.payments[paymentKey{slot.Payer, slot.Key}], wt.done != nil || wt.call != nil
 	wt.order, wt.first = o, p == nil
 	switch {
+	case p == nil && s.halted():
+		if !attended {
+			return halt.Refusal
+		}
+		s.onlyRepeat(in.Sender, wt, halt.Refusal)
+		return nil
 	case p == nil:
 		if refusal := s.noRoom(e); refusal == s.busy && attended && s.appeal(in, e, wt) {
 			return nil
@@ -93,7 +100,7 @@ func (s *Sender) order(in *client.Order, e *entry, wt waiter) (refusal *client.E
 			s.gate.Favour(&p.place, o.Receiver.Ledger)
 		}
 	case p.Order != *o && p.saved == nil && attended:
-		s.arbitrate(in.Sender, wt)
+		s.onlyRepeat(in.Sender, wt, failure{Refusal: protocol.KeyReused}.explain()) // This one may be the key's true owner, paid long ago.
 		return nil
 	case p.Order != *o:
 		return failure{Refusal: protocol.KeyReused}.explain()
@@ -109,13 +116,12 @@ func (s *Sender) order(in *client.Order, e *entry, wt waiter) (refusal *client.E
 	return nil
 }
 
-// arbitrate answers an order whose key another, unsaved order has here. This one may be the key's true owner, paid long ago.
-func (s *Sender) arbitrate(sender string, wt waiter) {
+// onlyRepeat answers an order that cannot be taken as a new one, with what our ledger has under its key.
+func (s *Sender) onlyRepeat(sender string, wt waiter, ifNew *client.Error) {
 	o, done := *wt.order, wt.tell
-	reused := failure{Refusal: protocol.KeyReused}.explain()
 	failed := func(none client.Payment, refusal *client.Error) {
 		if customer.RefusalOf(refusal) == protocol.NotFound {
-			refusal = reused
+			refusal = ifNew
 		}
 		done(none, refusal)
 	}
@@ -126,7 +132,7 @@ func (s *Sender) arbitrate(sender string, wt waiter) {
 			}
 			done(view, nil)
 		} else {
-			done(client.Payment{}, reused)
+			done(client.Payment{}, failure{Refusal: protocol.KeyReused}.explain())
 		}
 	})
 }

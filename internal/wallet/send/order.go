@@ -152,7 +152,7 @@ func (f failure) explain() *client.Error { return customer.Explain(f.Refusal, f.
 // final is explain for a payment that has ended. Its key is used up, so nothing may suggest that a repeat would help.
 func (f failure) final() *client.Error {
 	e := f.explain()
-	if passing(f.Refusal) || f.Refusal == protocol.DiskFull || f.Refusal == protocol.OverLimit || f.Refusal == protocol.NoLiquidity {
+	if passing(f.Refusal) || f.Refusal == protocol.DiskFull || f.Refusal == protocol.OverLimit || f.Refusal == protocol.NoLiquidity || f.Refusal == customer.Halted {
 		e.Message += "; this payment has ended, and another try needs a new key"
 	}
 	return e

@@ -82,6 +82,9 @@ func (s *Sender) begin(p *payment) {
 
 // propose takes the best remaining route. It asks all at once those on it whose yes is in doubt, or if there are none, goes ahead.
 func (s *Sender) propose(p *payment) {
+	if s.awaitWord(p) {
+		return
+	}
 	plan, why := s.choose(p)
 	if plan == nil && p.stranded() {
 		p.forgetFull()

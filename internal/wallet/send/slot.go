@@ -24,6 +24,9 @@ const (
 )
 
 func (s *Sender) prepare(p *payment, terms protocol.Terms) {
+	if s.awaitWord(p) {
+		return
+	}
 	if s.outOfTime(p) {
 		s.release(p, nil)
 		s.close(p, failure{Refusal: protocol.Busy})

@@ -199,7 +199,8 @@ func (s *Store) loaded(rows table, t *protocol.Tenure) {
 	if len(l.junk) > 0 {
 		slog.Warn("the wallet deletes rows that its secret does not open", "rows", len(l.junk))
 	}
-	view := View{rows, t.Now, l.afresh || l.era.Began != 0}
+	loss := l.loss()
+	view := View{rows, t.Now, loss != nil, loss}
 	s.mu.Lock()
 	s.queue = queue{sealer: l.sealer, latest: view.table.clone(), tenure: *t, sequence: t.Sequence}
 	s.committed.Store(&view)
@@ -211,6 +212,17 @@ func (s *Store) loaded(rows table, t *protocol.Tenure) {
 	if !s.AwaitImport {
 		s.serve()
 	}
+}
+
+func (l *load) loss() (name []byte) {
+	if l.era.Restored() {
+		name = append(name, l.era.ID[:]...)
+	}
+	if l.afresh {
+		rows := protocol.Digest("rows begun afresh", &l.sealer.secret)
+		name = append(name, rows[:]...)
+	}
+	return name
 }
 
 func (s *Store) serve() {

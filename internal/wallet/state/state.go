@@ -204,7 +204,12 @@ func (s *Store) takeInTurn(ctx context.Context, importer *life, f func(*Tx) erro
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	return s.take(importer, f)
+	return s.take(importer, func(t *Tx) error {
+		if err := ctx.Err(); err != nil { // It may be that of a life which has ended since.
+			return err
+		}
+		return f(t)
+	})
 }
 
 // Read runs f on the committed rows, beside any number of others. It returns once they are known to have been current.
@@ -263,17 +268,47 @@ func (s *Store) awaitLife(ctx context.Context, begun func(*life) chan struct{}) 
 			return nil, nil, ctx.Err()
 		case <-l.ended:
 		case <-begun(l):
-			ctx, cancel := context.WithCancel(ctx)
-			go func() {
-				defer cancel()
-				select {
-				case <-l.ended:
-				case <-ctx.Done():
-				}
-			}()
-			return l, ctx, nil
+			return l, l.bound(ctx), nil
 		}
 	}
+}
+
+// During is Life for a caller that is refused, unless the rows may be used now.
+func (s *Store) During(ctx context.Context) (context.Context, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err := s.refusal(nil); err != nil {
+		return nil, err
+	}
+	return s.life.bound(ctx), nil
+}
+
+// A lifeContext has an error from the very moment at which its life ends, so a check of it lets nothing into the next.
+type lifeContext struct {
+	context.Context
+	life   *life
+	cancel func()
+}
+
+func (l *life) bound(ctx context.Context) context.Context {
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		defer cancel()
+		select {
+		case <-l.ended:
+		case <-ctx.Done():
+		}
+	}()
+	return &lifeContext{ctx, l, cancel}
+}
+
+func (c *lifeContext) Err() error {
+	select {
+	case <-c.life.ended:
+		c.cancel()
+	default:
+	}
+	return c.Context.Err()
 }
 
 // An Importer is Do, before the rows are in use. If the ledger has been restored, all that it writes is in doubt.

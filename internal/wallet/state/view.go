@@ -87,6 +87,7 @@ type View struct {
 	table    table
 	now      protocol.Instant
 	restored bool
+	loss     []byte
 }
 
 // Now is the ledger's time when it last answered, which may be long ago.
@@ -94,6 +95,9 @@ func (v View) Now() protocol.Instant { return v.now }
 
 // Restored reports whether rows may have been lost, so that the lack of one proves nothing.
 func (v View) Restored() bool { return v.restored }
+
+// Loss names the latest occasion on which they may have been. It is empty if there has been none, or if the rows have yet to be read.
+func (v View) Loss() []byte { return v.loss }
 
 var probes = sync.Pool{New: func() any { return new(item) }}
 
