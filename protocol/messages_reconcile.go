@@ -133,10 +133,12 @@ type Replay struct {
 	Stub    []byte
 	Proof   *Execution // Nil while the connector's hop is held.
 	Charter *Charter
+	// First stands for a stub that the connector lacks. It is the slot of a universal first hop that the backup has, with its origin's note.
+	First *Slot
 }
 
 func (m *Replay) Code(c *wire.Coder) {
-	c.Fields(&m.Tag, &m.Terms, &m.Stub, wire.Optional(&m.Proof), wire.Optional(&m.Charter))
+	c.Fields(&m.Tag, &m.Terms, &m.Stub, wire.Optional(&m.Proof), wire.Optional(&m.Charter), wire.Optional(&m.First))
 }
 
 // Replayed says that the origin has done all that it can about a Replay, and that its ledger has committed that.
