@@ -727,27 +727,27 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2304](2304-returns-exceed-after-restore.md) | A | A payment of 1,000 is returned for 1,900 | an independent trial | **open** |  |
 | [2305](2305-backup-replaces-another-ledgers.md) | A | `relay ledger backup` destroys another ledger's backup, and exits 0 | an independent trial | **open** |  |
 | [2306](2306-fees-set-at-once.md) | A | Two `relay fees set` both succeed, and one is lost | an independent trial | **open** |  |
-| [2307](2307-payroll-one-typo.md) | B | One mistyped amount has a payroll's other rows paid a thousandth, with exit 0 | an independent trial | **open** |  |
-| [2308](2308-payroll-sorted-header.md) | B | A payroll drops the rows above its header, with exit 0 | an independent trial | **open** |  |
-| [2309](2309-payroll-unquoted-comma.md) | B | A payroll's unquoted `12,500.00` pays 12.00 | an independent trial | **open** |  |
+| [2307](2307-payroll-one-typo.md) | B | One mistyped amount has a payroll's other rows paid a thousandth, with exit 0 | an independent trial | fixed | `TestNoRowOfAPayrollChangesAnothersAmount` |
+| [2308](2308-payroll-sorted-header.md) | B | A payroll drops the rows above its header, with exit 0 | an independent trial | fixed | `TestAPayrollLosesNoRow` |
+| [2309](2309-payroll-unquoted-comma.md) | B | A payroll's unquoted `12,500.00` pays 12.00 | an independent trial | fixed | `TestAPayrollPaysNoPartOrNeighbourOfAnAmount` |
 | [2310](2310-export-at-the-boundary.md) | B | A deposit is in neither of two adjoining exports | an independent trial | **open** |  |
 | [2311](2311-trades-after-pair-removed.md) | B | A connector's desk calls paid trades `lost` and `kept` | an independent trial | **open** |  |
 | [2312](2312-reload-drops-fed-prices.md) | B | A reload for one pair withdraws every fed pair, and a firm quote is dishonoured | an independent trial | **open** |  |
-| [2313](2313-backup-keeps-bad-closing.md) | B | A notary's backup says "up to date" while a closing in it is damaged or missing | an independent trial | **open** |  |
+| [2313](2313-backup-keeps-bad-closing.md) | B | A notary's backup says "up to date" while a closing in it is damaged or missing | an independent trial | fixed | `TestABackupMendsWhatItsDiskHasLostOrDamaged` |
 | [2314](2314-lost-disk-after-wind-up.md) | D | A notary with a new disk never becomes ready, and no member may stop | an independent trial | **open** |  |
 | [2315](2315-volume-not-fetched.md) | E | A damaged volume that is taken out, as the guide says, is not fetched again | an independent trial | **open** |  |
 | [2316](2316-snapshot-after-read-error.md) | A | A new replica gets a ledger's balances without its history, so a confirmed payment vanishes and its key pays again | an independent trial | **open** |  |
-| [2317](2317-pays-on-while-claims-hang.md) | A | A connector goes on paying out while its claims hang, and loses up to 86% of an account that is capped at 50% | an independent trial | **open** |  |
+| [2317](2317-pays-on-while-claims-hang.md) | A | A connector goes on paying out while its claims hang, and loses up to 86% of an account that is capped at 50% | an independent trial | fixed | `TestAPayoutCountsAgainstTheCapUntilItsClaimIsPaid` |
 | [2318](2318-old-image-serves-alone.md) | A | One old disk of three leads alone, loses a confirmed transfer, and halts the two sound replicas | an independent trial | **open** |  |
-| [2319](2319-standby-exits-at-takeover.md) | A | A ready standby exits at its takeover, and the payments under way are never claimed | an independent trial | **open** |  |
+| [2319](2319-standby-exits-at-takeover.md) | A | A ready standby exits at its takeover, and the payments under way are never claimed | an independent trial | fixed | `TestAConnectorWhoseTakeoverFailsGoesOnClaiming` |
 | [2320](2320-return-to-next-holder.md) | A | A return pays the next holder of the sender's closed account | an independent trial | **open** |  |
 | [2321](2321-next-holder-inherits-keys.md) | A | A reopened account keeps its last holder's keys and statement, so a deposit is confirmed and not made | an independent trial | **open** |  |
 | [2322](2322-return-of-zero.md) | A | A return of 0 sends the whole payment back | an independent trial | **open** |  |
 | [2323](2323-accounts-file-two-holders.md) | A | Opening accounts gives two people one account, and renames an existing customer, with exit 0 | an independent trial | **open** |  |
 | [2324](2324-console-back-pays-twice.md) | A | In the console, Back and a second try pay twice, and an order that waits is in no list | an independent trial | **open** |  |
 | [2325](2325-console-double-click.md) | A | In the console, a double click undoes a freeze, or closes the account | an independent trial | **open** |  |
-| [2326](2326-ready-without-closings.md) | A | A notary is ready before it has any closing, so disks lost in turn leave an atomic payment half done | an independent trial | **open** |  |
-| [2327](2327-notary-archive-disk-lost.md) | A | A notary that lost only its archive disk never copies its closings again, and says that it is ready | an independent trial | **open** |  |
+| [2326](2326-ready-without-closings.md) | A | A notary is ready before it has any closing, so disks lost in turn leave an atomic payment half done | an independent trial | fixed | `TestDisksThatAreLostInTurnLoseNoClosing` |
+| [2327](2327-notary-archive-disk-lost.md) | A | A notary that lost only its archive disk never copies its closings again, and says that it is ready | an independent trial | fixed | `TestDisksThatAreLostInTurnLoseNoClosing` |
 | [2328](2328-no-halt-after-first-use.md) | A | A restore does not halt money if the back office was first used after the backup, so withdrawn cash is spent again | an independent trial | **open** |  |
 | [2329](2329-payroll-pays-twice-after-restore.md) | A | A payroll between pooled customers calls posted rows failed, and `--retry-failed` pays them again | an independent trial | **open** |  |
 | [2330](2330-credited-twice-after-restore.md) | A | A repeated lost order credits a pooled receiver twice | an independent trial | **open** |  |
@@ -758,8 +758,8 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2335](2335-closed-account-matches.md) | B | A closed account still matches its name, and a holder's own name in capitals or plain letters does not | an independent trial | **open** |  |
 | [2336](2336-watched-name-with-ampersand.md) | B | "Smith & Sons" is paid, though both banks' watchlists have it | an independent trial | **open** |  |
 | [2337](2337-console-done-for-what-it-dropped.md) | B | The console says "Done." for a freeze or a withdrawal that it dropped | an independent trial | **open** |  |
-| [2338](2338-payroll-ditto-marks.md) | B | Ditto marks drop a payroll's row, with exit 0 | an independent trial | **open** |  |
-| [2339](2339-payroll-currency-unread.md) | B | A payroll's `500,USD` pays 500 KES | an independent trial | **open** |  |
+| [2338](2338-payroll-ditto-marks.md) | B | Ditto marks drop a payroll's row, with exit 0 | an independent trial | fixed | `TestAPayrollLosesNoRow` |
+| [2339](2339-payroll-currency-unread.md) | B | A payroll's `500,USD` pays 500 KES | an independent trial | fixed | `TestAPayrollInAnotherCurrencyIsRefusedWhereverItSaysSo` |
 | [2340](2340-payroll-check-passes-wrong-file.md) | B | A payroll with unknown receivers passes its check, and is sent | an independent trial | **open** |  |
 | [2341](2341-payroll-rerun-stuck.md) | B | A pooled payroll that is run again leaves rows unpaid, calls them possibly paid, and never retries them | an independent trial | **open** |  |
 | [2342](2342-fee-for-one-account.md) | B | `relay fees set kenya:3 --fixed 0` ends every customer's fee | an independent trial | **open** |  |
@@ -768,7 +768,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2345](2345-cut-off-node-keeps-its-clients.md) | B | A wallet node that is cut off keeps its clients, and tells them `not_found`, `unauthenticated`, or nothing | an independent trial | **open** |  |
 | [2346](2346-stream-resume-misses-refund.md) | B | A resumed stream never tells of a refund | an independent trial | **open** |  |
 | [2347](2347-verify-passes-dead-backup.md) | B | `ledger verify` says "all sound" of a backup that cannot be restored | an independent trial | **open** |  |
-| [2348](2348-notary-backup-without-archive.md) | B | A notary's backup says "up to date" though it could not list the closings | an independent trial | **open** |  |
+| [2348](2348-notary-backup-without-archive.md) | B | A notary's backup says "up to date" though it could not list the closings | an independent trial | fixed | `TestABackupThatMayLackClosingsFails` |
 | [2349](2349-profit-after-tiny-trade.md) | B | One payment of 1 JPY has the desk report 24 times its profit | an independent trial | **open** |  |
 | [2350](2350-replaced-wallet-names-wrong-sender.md) | B | History and webhooks name the connector as the sender, and a return fails | an independent trial | **open** |  |
 | [2351](2351-decline-told-as-stuck.md) | B | A declined payment is told as "stuck on its way" | an independent trial | **open** |  |
@@ -785,14 +785,14 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2362](2362-hung-archive-ignores-sigterm.md) | D | A replica is still there 30 s after SIGTERM | an independent trial | **open** |  |
 | [2363](2363-only-route-is-given-up.md) | E | An order is given up 58 s before its deadline | an independent trial | **open** |  |
 | [2364](2364-locked-before-screening.md) | E | Money is locked before screening | an independent trial | **open** |  |
-| [2365](2365-ceiling-set-by-reload.md) | E | A connector passes its ceiling | an independent trial | **open** |  |
-| [2366](2366-cap-forgotten-at-restart.md) | E | A connector passes its universal share | an independent trial | **open** |  |
-| [2367](2367-deposed-node-sleeps.md) | E | A takeover takes 12 s | an independent trial | **open** |  |
+| [2365](2365-ceiling-set-by-reload.md) | E | A connector passes its ceiling | an independent trial | fixed | `TestACeilingCountsEveryPaymentUnderWay` |
+| [2366](2366-cap-forgotten-at-restart.md) | E | A connector passes its universal share | an independent trial | fixed | `TestTheCapCountsAnEarlierRunsPaymentsWhileTheirLedgerIsAway` |
+| [2367](2367-deposed-node-sleeps.md) | E | A takeover takes 12 s | an independent trial | fixed | `TestANodeThatIsDeposedOftenStandsByAtOnce` |
 | [2368](2368-leaders-tight-disk-refuses.md) | E | Orders get `disk_full` though two replicas have room | an independent trial | **open** |  |
 | [2369](2369-restore-stops-at-unusable-copy.md) | E | One empty or corrupt copy fails a whole restore | an independent trial | **open** |  |
 | [2370](2370-backup-killed-at-the-swap.md) | E | A backup cannot be restored by its name | an independent trial | **open** |  |
 | [2371](2371-declined-is-offered-again.md) | B | A declined payment is locked and offered again, and can then be paid | an independent trial | **open** |  |
-| [2372](2372-verify-misses-lost-closings.md) | B | `archive verify --through` passes a notary's archive that has lost 19 of 20 closings | an independent trial | **open** |  |
+| [2372](2372-verify-misses-lost-closings.md) | B | `archive verify --through` passes a notary's archive that has lost 19 of 20 closings | an independent trial | fixed | `TestEveryCommitteeMustReachTheDeadlineThatIsAskedFor` |
 | [2373](2373-accept-not-repeated-in-time.md) | E | A saved acceptance is refunded, though the notaries were back 3 s before its deadline | an independent trial | **open** |  |
 | [2401](2401-paid-and-unpaid-after-a-restore.md) | A | A receiver that was told `paid` for a universal payment is not paid after a restore | a review | **open** |  |
 | [2402](2402-opens-without-an-unknown-connector.md) | A | A restored ledger opens without a connector that it has not heard of, and a key pays twice | a review | **open** |  |
@@ -819,5 +819,6 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2423](2423-a-dead-ledger-keeps-others-shut.md) | D | One dead ledger keeps every restored ledger shut until a waiver | a review | **open** |  |
 | [2424](2424-disks-fill-in-the-end.md) | D | Nothing deletes archives, so a disk fills in the end and its ledger refuses work | a review | **open** |  |
 | [2425](2425-a-closing-has-no-bound.md) | D | Made-up payments with one deadline make a closing that is too large to copy | a review | **open** |  |
+| [2530](2530-no-closings-without-the-key.md) | A | A notary that has lost its key copies none of its old committees' closings | an independent trial | fixed | `TestANotaryThatHasLostItsKeyStillCopiesItsOldCommitteesClosings` |
 
 <!-- lab/bugs/list ends here. -->
