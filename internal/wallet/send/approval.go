@@ -43,7 +43,11 @@ func (s *Sender) runCheck(p *payment) {
 	case p.check == checkOriginal && options.Returns != protocol.PaymentID{}:
 		s.Originals(o.Sender, options.Returns, 0, func(received customer.Received, refusal protocol.Refusal) { s.originalRead(t, received, refusal) })
 	case p.check == checkCore && s.home.Vets(o.Sender):
+		era := s.home.Era()
 		s.out.Notify(customer.Approval{Order: s.asOrdered(&p.note), Decide: func(refusal protocol.Refusal) {
+			if refusal == protocol.OK && s.home.InPool(o.Sender) && options.Returns == (protocol.PaymentID{}) {
+				p.cleared = era // What is reserved has not ended, so it needs no inquest.
+			}
 			s.afterCheck(t, failure{refusal, customer.CoreOf(s.home.Ledger.ID)})
 		}})
 	case p.check == checkReceiver:

@@ -36,9 +36,10 @@ type payment struct {
 	noted       []byte           // Its note, as we last wrote or read that.
 	previous    *note            // Of the last attempt that was refunded, if any.
 	waiters     []waiter
-	firstWaiter [1]waiter // As a rule there is no other.
-	recalls     uint8     // How often our ledger's archive has failed to end it.
-	unattended  bool      // A caller has been told that it was taken, and waits only for events.
+	firstWaiter [1]waiter      // As a rule there is no other.
+	recalls     uint8          // How often our ledger's archive has failed to end it.
+	unattended  bool           // A caller has been told that it was taken, and waits only for events.
+	cleared     protocol.EraID // In which the bank's core last said what it has of the order.
 	keeping     keeping
 	reading     bool           // For waiters.
 	confirming  bool           // Our term, for waiters.

@@ -82,7 +82,7 @@ func (s *Sender) begin(p *payment) {
 
 // propose takes the best remaining route. It asks all at once those on it whose yes is in doubt, or if there are none, goes ahead.
 func (s *Sender) propose(p *payment) {
-	if s.awaitWord(p) {
+	if s.awaitWord(p) || s.askBeforeAttempt(p) {
 		return
 	}
 	plan, why := s.choose(p)

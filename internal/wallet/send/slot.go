@@ -132,6 +132,9 @@ func (s *Sender) close(p *payment, why failure) {
 }
 
 func (s *Sender) void(p *payment) {
+	if s.askBeforeVoiding(p) {
+		return
+	}
 	p.Locked = p.Locked || s.mayPredate(p)
 	void := &protocol.Void{Slot: p.slot, Note: s.noteFor(p)}
 	if p.unattended || p.keeping >= writing { // It was taken, so it must end even if its key has since become too old.
