@@ -257,7 +257,7 @@ type Settle struct {
 
 func (m *Settle) Code(c *wire.Coder) { c.Fields(&m.Break, &m.Dismiss) }
 
-// GetBreaks reads Breaks, in order of ID. The operator is shown all, and a connector those that it has reported.
+// GetBreaks reads Breaks, in order of ID. The operator is shown all, and a connector those that it has reported, and the Blocked ones that pay it.
 type GetBreaks struct{ After Hash }
 
 func (m *GetBreaks) Code(c *wire.Coder) { c.Fields(&m.After) }
@@ -272,8 +272,9 @@ type Breaks struct {
 	Breaks      []Break
 	More        bool
 	Unchecked   []string // The wallets that may yet list an Undelivered break.
+	Away        []string // Those of Unfinished without which the ledger opened, and that have still not reported.
 }
 
 func (m *Breaks) Code(c *wire.Coder) {
-	c.Fields(&m.Era, &m.Kept, &m.Began, &m.Open, &m.Awaited, &m.Unfinished, wire.List(&m.Breaks), &m.More, &m.Unchecked)
+	c.Fields(&m.Era, &m.Kept, &m.Began, &m.Open, &m.Awaited, &m.Unfinished, wire.List(&m.Breaks), &m.More, &m.Unchecked, &m.Away)
 }
