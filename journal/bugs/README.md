@@ -722,8 +722,8 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2202](2202-a-pause-makes-an-old-price-firm.md) | B | A connector that woke from a pause honoured a fed price that had long expired | an independent trial | fixed | `TestAPriceThatEndedDuringAPauseIsNotFirmAfterIt` |
 | [2203](2203-a-starved-wallet-ends-an-order-late.md) | E | On a starved machine, a universal order ended just over 5 s after its refund | the outside check | **open** |  |
 | [2301](2301-last-holders-order.md) | A | A waiting order of a closed account's last holder is paid with the next holder's money | an independent trial | **open** |  |
-| [2302](2302-halt-misses-waiting-orders.md) | A | Orders sent during an outage pass the halt after a restore: a frozen account pays, and withdrawn money is spent again | an independent trial | **open** |  |
-| [2303](2303-last-holder-spends-after-restore.md) | A | The token of an account's last holder works again, and spends the new holder's money | an independent trial | **open** |  |
+| [2302](2302-halt-misses-waiting-orders.md) | A | Orders sent during an outage pass the halt after a restore: a frozen account pays, and withdrawn money is spent again | an independent trial | fixed | `TestAnOrderThatWaitsThroughARestoreWaitsForTheProvidersWord` |
+| [2303](2303-last-holder-spends-after-restore.md) | A | The token of an account's last holder works again, and spends the new holder's money | an independent trial | fixed | `TestNoRestoreBringsBackAnAccountsOwnToken` |
 | [2304](2304-returns-exceed-after-restore.md) | A | A payment of 1,000 is returned for 1,900 | an independent trial | **open** |  |
 | [2305](2305-backup-replaces-another-ledgers.md) | A | `relay ledger backup` destroys another ledger's backup, and exits 0 | an independent trial | **open** |  |
 | [2306](2306-fees-set-at-once.md) | A | Two `relay fees set` both succeed, and one is lost | an independent trial | **open** |  |
@@ -748,7 +748,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2325](2325-console-double-click.md) | A | In the console, a double click undoes a freeze, or closes the account | an independent trial | **open** |  |
 | [2326](2326-ready-without-closings.md) | A | A notary is ready before it has any closing, so disks lost in turn leave an atomic payment half done | an independent trial | fixed | `TestDisksThatAreLostInTurnLoseNoClosing` |
 | [2327](2327-notary-archive-disk-lost.md) | A | A notary that lost only its archive disk never copies its closings again, and says that it is ready | an independent trial | fixed | `TestDisksThatAreLostInTurnLoseNoClosing` |
-| [2328](2328-no-halt-after-first-use.md) | A | A restore does not halt money if the back office was first used after the backup, so withdrawn cash is spent again | an independent trial | **open** |  |
+| [2328](2328-no-halt-after-first-use.md) | A | A restore does not halt money if the back office was first used after the backup, so withdrawn cash is spent again | an independent trial | fixed | `TestARestoreHaltsAProviderWhoseBackOfficeIsNewerThanTheBackup` |
 | [2329](2329-payroll-pays-twice-after-restore.md) | A | A payroll between pooled customers calls posted rows failed, and `--retry-failed` pays them again | an independent trial | **open** |  |
 | [2330](2330-credited-twice-after-restore.md) | A | A repeated lost order credits a pooled receiver twice | an independent trial | **open** |  |
 | [2331](2331-webhook-twice-after-restore.md) | A | Payments that are put back come again under new `webhook-id`s, so an endpoint credits them twice | an independent trial | **open** |  |
@@ -820,5 +820,6 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2424](2424-disks-fill-in-the-end.md) | D | Nothing deletes archives, so a disk fills in the end and its ledger refuses work | a review | **open** |  |
 | [2425](2425-a-closing-has-no-bound.md) | D | Made-up payments with one deadline make a closing that is too large to copy | a review | **open** |  |
 | [2530](2530-no-closings-without-the-key.md) | A | A notary that has lost its key copies none of its old committees' closings | an independent trial | fixed | `TestANotaryThatHasLostItsKeyStillCopiesItsOldCommitteesClosings` |
+| [2590](2590-a-deed-waits-through-a-restore.md) | A | A withdrawal, an unfreeze or a confirmation that waits through a restore takes effect in the new era | a review | fixed | `TestAWithdrawalThatWaitsThroughARestoreIsNotMade` |
 
 <!-- lab/bugs/list ends here. -->
