@@ -164,7 +164,11 @@ func (b *Book) settleBreak(c *Command, m *protocol.Settle) protocol.Refusal {
 	case b.Balance(protocol.Suspense).Available < amount:
 		return protocol.InsufficientFunds
 	}
-	b.move(protocol.Suspense, to, amount)
+	standsFor := item.Payment
+	if funded {
+		standsFor = protocol.PaymentID{}
+	}
+	b.move(protocol.Suspense, to, amount, standsFor)
 	item.Advanced += amount
 	item.Repays = item.Repays || !funded
 	b.breaks.Put(item)
@@ -173,7 +177,7 @@ func (b *Book) settleBreak(c *Command, m *protocol.Settle) protocol.Refusal {
 		whole.Short, whole.Unvouched, whole.Unconfirmed = 0, false, false
 		if refusal := b.executeAgain(listed.Owner, &whole); refusal != protocol.OK {
 			// Its slot has been filled since it was last tried, in this same entry.
-			b.move(to, protocol.Suspense, amount)
+			b.move(to, protocol.Suspense, amount, standsFor)
 			b.breaks.Put(*listed)
 			return refusal
 		}
@@ -181,12 +185,19 @@ func (b *Book) settleBreak(c *Command, m *protocol.Settle) protocol.Refusal {
 	return protocol.OK
 }
 
-// move makes a transfer to or from the suspense account, in a slot that no caller can know beforehand.
-func (b *Book) move(from, to string, amount protocol.Amount) {
+// move makes a transfer to or from the suspense account, in a slot that no caller can fill. Its key is the payment
+// whose hop the transfer stands for, or zero for an advance to a payer, so that a bank's core posts no payment twice.
+func (b *Book) move(from, to string, amount protocol.Amount, standsFor protocol.PaymentID) {
 	if amount == 0 {
 		return
 	}
 	slot := protocol.Slot{Payer: from, Key: protocol.Digest("suspense", &b.window.Era, &b.cursor, &b.now)}
+	if b.strict() {
+		slot = protocol.Slot{Payer: from, Key: protocol.Hash(standsFor), Time: b.now, Attempt: protocol.LedgersAttempt}
+		for b.Escrow(slot.On(b.ledger), false) != nil {
+			slot.Time++
+		}
+	}
 	b.adjust(from, -amount, 0)
 	b.adjust(to, amount, 0)
 	b.record(slot.On(b.ledger), &protocol.Prepare{Slot: slot, Payee: to, Amount: amount}, protocol.Executed)
@@ -241,7 +252,7 @@ func (b *Book) mend(id protocol.Hash) {
 	item := *listed
 	if item.Repays {
 		back := min(item.Amount, b.Balance(item.Payee).Available)
-		b.move(item.Payee, protocol.Suspense, back)
+		b.move(item.Payee, protocol.Suspense, back, item.Payment)
 		item.Advanced, item.Repays = item.Advanced-back, false
 	}
 	if item.Advanced == 0 {
