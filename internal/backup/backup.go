@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -22,9 +21,7 @@ import (
 	"example.com/relay/internal/ledger/settled"
 	"example.com/relay/internal/ledger/store"
 	"example.com/relay/internal/migrate"
-	"example.com/relay/internal/segment"
 	"example.com/relay/protocol"
-	"example.com/relay/protocol/wire"
 )
 
 // The names in a backup's folder, which is laid out as a data folder is.
@@ -44,17 +41,9 @@ const (
 type Result struct {
 	Head         protocol.Head
 	Copied, Kept int64    // Bytes that were read from the replica, and that the last backup had already.
+	Unread       int64    // Of those that were kept, the bytes that this run did not check again.
 	Damaged      []string // Files of the last backup that had rotted, and were not kept.
 }
-
-type savedHead struct {
-	Head  protocol.Head
-	Files []file
-}
-
-func (h *savedHead) Code(c *wire.Coder) { c.Fields(&h.Head, wire.List(&h.Files)) }
-
-func init() { wire.Stored[savedHead]("head of a backup", 1) }
 
 // Take brings the backup in a folder up to date. It then has all that the replica had synced when Take began.
 // The earlier backup stays until the new one has been opened, and is found to have all that it had.
@@ -71,39 +60,64 @@ func Take(c *config.Node, folder string) (r Result, err error) {
 		return r, err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(next), release()) }()
-	var last savedHead
-	if data, err := os.ReadFile(filepath.Join(current, headFile)); !errors.Is(err, fs.ErrNotExist) {
-		if err = errors.Join(err, wire.Decode(data, &last)); err != nil {
-			return r, fmt.Errorf("reading how far the last backup goes: %w", err)
-		}
+	last, err := readLast(c, folder)
+	if err != nil {
+		return r, fmt.Errorf("it cannot tell how far the last backup goes, so that is kept: name a new folder: %w", err)
 	}
-	copied := &copier{from: filepath.Join(from, currentDir), to: filepath.Join(next, currentDir), earlier: current, sums: map[string]file{}, linked: map[string]bool{}}
-	copied.had, r.Damaged = scrub(current, last.Files)
+	copied := newCopier(filepath.Join(from, currentDir), next)
+	earlier := ledger.EarlierBackup{Shares: copied.hadAlready}
+	var unread map[string]int64
+	if last != nil {
+		earlier.Folder, earlier.Head, copied.earlier = folder, last.Head, current
+		copied.had, unread, r.Damaged = scrub(current, last.Files)
+	}
 	for _, f := range copied.had {
 		copied.number = max(copied.number, f.Read)
 	}
 	if err := errors.Join(os.RemoveAll(next), copied.copyWhole()); err != nil {
 		return r, err
 	}
-	if _, err := verifyHistory(filepath.Join(copied.to, historyDir), copied.hadAlready); err != nil {
+	r.Copied, r.Kept = copied.copied, copied.kept
+	for name, size := range unread {
+		if copied.linked[name] && copied.wanted[name] {
+			r.Unread += size
+		}
+	}
+	var sure protocol.Head
+	if r.Head, sure, err = ledger.CheckBackup(c, vfs.Default, next, earlier); err != nil {
 		return r, fmt.Errorf("checking the copy: %w", err)
 	}
-	r.Copied, r.Kept, last.Files = copied.copied, copied.kept, slices.Collect(maps.Values(copied.sums))
-	if r.Head, last.Head, err = ledger.CheckBackup(c, vfs.Default, next, last.Head); err != nil {
-		return r, fmt.Errorf("checking the copy: %w", err)
-	}
-	if err := files.Replace(vfs.Default, filepath.Join(copied.to, headFile), wire.Encode(&last)); err != nil {
+	if err := writeHead(copied.to, sure, copied.sums, copied.number); err != nil {
 		return r, err
 	}
 	return r, replace(folder, copied.to)
 }
 
-// claim locks a folder that is new, empty or a backup's, and tidies up after a backup that was cut short.
-func claim(folder string) (release func() error, err error) {
-	if err := os.MkdirAll(folder, 0o700); err != nil {
+// readLast returns the head of the backup in a folder, or nil if there is none. If that file is lost, the backup itself must say.
+func readLast(c *config.Node, folder string) (*savedHead, error) {
+	current, next := filepath.Join(folder, currentDir), filepath.Join(folder, nextDir)
+	if has, err := files.Exists(vfs.Default, current); !has {
 		return nil, err
 	}
-	if names, _ := os.ReadDir(folder); len(names) > 0 && !exists(filepath.Join(folder, lockFile)) {
+	last, err := readHead(current)
+	if !files.Damaged(err) {
+		return &last, err
+	}
+	last = savedHead{}
+	if err = errors.Join(os.RemoveAll(next), borrow(current, next)); err == nil {
+		_, last.Head, err = ledger.CheckBackup(c, vfs.Default, next, ledger.EarlierBackup{})
+	}
+	return &last, err
+}
+
+// claim locks a folder that is new, empty or a backup's, and tidies up after a backup that was cut short.
+func claim(folder string) (release func() error, err error) {
+	if err := files.MakeDir(vfs.Default, folder); err != nil {
+		return nil, err
+	}
+	if names, err := vfs.Default.List(folder); err != nil {
+		return nil, err
+	} else if len(names) > 0 && !slices.Contains(names, lockFile) {
 		return nil, fmt.Errorf("%s is not empty, and this command did not make it: name a new folder", folder)
 	}
 	lock, err := vfs.Default.Lock(filepath.Join(folder, lockFile))
@@ -111,11 +125,12 @@ func claim(folder string) (release func() error, err error) {
 		return nil, fmt.Errorf("is another backup being made in %s? %w", folder, err)
 	}
 	current, previous := filepath.Join(folder, currentDir), filepath.Join(folder, previousDir)
-	if exists(previous) && !exists(current) {
+	found, err := Find(folder)
+	if found == previous {
 		err = errors.Join(os.Rename(previous, current), files.SyncDir(vfs.Default, folder))
 	}
 	if err == nil {
-		err = errors.Join(os.RemoveAll(previous), files.SyncDir(vfs.Default, filepath.Dir(folder)))
+		err = os.RemoveAll(previous)
 	}
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())
@@ -123,9 +138,13 @@ func claim(folder string) (release func() error, err error) {
 	return lock.Close, nil
 }
 
-func exists(path string) bool {
-	_, err := os.Stat(path)
-	return err == nil
+// Find returns where a backup is. That is its folder, unless the next was cut short just as it had moved this one aside.
+func Find(folder string) (string, error) {
+	names, err := files.List(vfs.Default, folder)
+	if slices.Contains(names, previousDir) && slices.Contains(names, lockFile) && !slices.Contains(names, currentDir) {
+		return filepath.Join(folder, previousDir), nil
+	}
+	return folder, err
 }
 
 // copyWhole tries until the replica has not changed a file at just the wrong moment.
@@ -149,31 +168,4 @@ func replace(folder, with string) error {
 		return err
 	}
 	return os.RemoveAll(previous)
-}
-
-// Verify checks the closed segments in a backup, in a data folder, or in a folder that has only them.
-func Verify(folder string) (segment.Report, error) {
-	for _, within := range []string{filepath.Join(currentDir, historyDir), historyDir} {
-		if dir := filepath.Join(folder, within); exists(dir) {
-			return verifyHistory(dir, nothing)
-		}
-	}
-	r, err := verifyHistory(folder, nothing)
-	if err == nil && r.Segments == 0 {
-		err = fmt.Errorf("%s has no ledger's history", folder)
-	}
-	return r, err
-}
-
-func nothing(string) bool { return false }
-
-// verifyHistory checks the records that have not left for the archive, and the digests of keys.
-func verifyHistory(dir string, known func(name string) bool) (segment.Report, error) {
-	if keys := filepath.Join(dir, settled.KeysDir); exists(keys) {
-		knownKeys := func(name string) bool { return known(filepath.Join(settled.KeysDir, name)) }
-		if _, err := segment.Verify(vfs.Default, keys, settled.KeysOfDigests, knownKeys); err != nil {
-			return segment.Report{}, err
-		}
-	}
-	return segment.VerifyRest(vfs.Default, dir, settled.KeysOf(), known)
 }

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -29,13 +30,30 @@ type copier struct {
 	number            uint64          // Of this backup, among those made in its folder.
 	wanted            map[string]bool // By this try.
 	copied, kept      int64
+	borrows           bool // It makes only symbolic links to immutable files.
+}
+
+// newCopier returns one that copies a replica's folder into a data folder.
+func newCopier(from, data string) *copier {
+	return &copier{from: from, to: filepath.Join(data, currentDir), sums: map[string]file{}, linked: map[string]bool{}}
+}
+
+// borrow makes a data folder in which a stopped replica's can be opened, and stay as it is.
+func borrow(from, data string) error {
+	from, err := filepath.Abs(from)
+	if err != nil {
+		return err
+	}
+	c := newCopier(from, data)
+	c.borrows = true
+	return c.run()
 }
 
 func (c *copier) hadAlready(name string) bool { return c.linked[filepath.Join(historyDir, name)] }
 
 func (c *copier) run() error {
 	c.wanted, c.kept = map[string]bool{}, 0
-	if err := errors.Join(c.tidy(func(name string) bool { return c.sums[name] != file{} }), os.MkdirAll(filepath.Join(c.to, keysDir), 0o700)); err != nil {
+	if err := errors.Join(os.MkdirAll(filepath.Join(c.to, keysDir), 0o700), c.tidy(func(name string) bool { return c.sums[name] != file{} })); err != nil {
 		return err
 	}
 	for _, step := range []func() error{c.copyLog, c.copyStore} {
@@ -61,7 +79,8 @@ var folders = []string{keysDir, historyDir, stateDir, "."}
 // tidy removes from the copy all but some files.
 func (c *copier) tidy(keep func(name string) bool) (err error) {
 	for _, dir := range folders {
-		entries, _ := os.ReadDir(filepath.Join(c.to, dir)) // The first try has yet to make it.
+		entries, failure := os.ReadDir(filepath.Join(c.to, dir))
+		err = errors.Join(err, failure)
 		for _, e := range entries {
 			if name := filepath.Join(dir, e.Name()); !e.IsDir() && !keep(name) {
 				delete(c.sums, name)
@@ -72,9 +91,9 @@ func (c *copier) tidy(keep func(name string) bool) (err error) {
 	return err
 }
 
-// list returns the paths, within the replica's folder, of the files in one part of it.
-func (c *copier) list(dir string) (names []string, err error) {
-	entries, err := os.ReadDir(filepath.Join(c.from, dir))
+// list returns the paths, within a replica's folder, of the files in one part of it.
+func list(replica, dir string) (names []string, err error) {
+	entries, err := os.ReadDir(filepath.Join(replica, dir))
 	for _, e := range entries {
 		if !e.IsDir() && e.Name() != "LOCK" && !strings.HasSuffix(e.Name(), ".new") {
 			names = append(names, filepath.Join(dir, e.Name()))
@@ -84,7 +103,7 @@ func (c *copier) list(dir string) (names []string, err error) {
 }
 
 func (c *copier) copyLog() error {
-	names, err := c.list(".")
+	names, err := list(c.from, ".")
 	// The witness comes before the log, so that it says no more than that has.
 	for _, name := range names {
 		if err == nil && !strings.HasPrefix(name, "log-") {
@@ -107,7 +126,7 @@ func (c *copier) copyLog() error {
 // copyStore opens all Pebble's files at a moment when none is made or removed. An open table can be read even after it is removed.
 // So the tables wait for the history, from which retention may soon remove evidence that this checkpoint needs.
 func (c *copier) copyStore() error {
-	names, err := c.list(stateDir)
+	names, err := list(c.from, stateDir)
 	if err != nil {
 		return err
 	}
@@ -124,7 +143,7 @@ func (c *copier) copyStore() error {
 			}
 		}
 	}
-	if again, err := c.list(stateDir); err != nil || !slices.Equal(names, again) {
+	if again, err := list(c.from, stateDir); err != nil || !slices.Equal(names, again) {
 		return errors.Join(err, errChanged)
 	}
 	if err := errors.Join(c.copyHistory(historyDir), c.copyHistory(keysDir)); err != nil {
@@ -140,8 +159,9 @@ func (c *copier) copyStore() error {
 
 // copyHistory takes the files that there are now. A segment that is open is copied as that, though it is closed meanwhile.
 func (c *copier) copyHistory(dir string) error {
-	names, err := c.list(dir)
-	if again, _ := c.list(dir); err != nil || !slices.Equal(names, again) {
+	names, err := list(c.from, dir)
+	again, failure := list(c.from, dir)
+	if err = cmp.Or(err, failure); err != nil || !slices.Equal(names, again) {
 		return errors.Join(err, errChanged)
 	}
 	for _, name := range names {
@@ -182,6 +202,10 @@ func (c *copier) put(name string, source *os.File, contents io.Reader) error {
 		return err
 	}
 	path, earlier := filepath.Join(c.to, name), filepath.Join(c.earlier, name)
+	if c.borrows && immutable(name) {
+		c.wanted[name] = true
+		return os.Symlink(source.Name(), path)
+	}
 	same := func(path string) bool {
 		had, err := os.Stat(path)
 		return err == nil && had.Size() == info.Size() && had.ModTime().Equal(info.ModTime())

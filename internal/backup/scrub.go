@@ -19,7 +19,7 @@ const (
 	scrubRuns     = 16 // However large the backup, each file is read once in about so many runs.
 )
 
-// A file is one that never changes, as a backup remembers it.
+// A file is one of a backup, as that remembers it.
 type file struct {
 	Name string
 	Sum  uint64
@@ -28,22 +28,24 @@ type file struct {
 
 func (f *file) Code(c *wire.Coder) { c.Fields(&f.Name, &f.Sum, &f.Read) }
 
-// scrub reads the files that have gone longest unread. It returns all but those that are damaged, and names those.
-func scrub(dir string, files []file) (sound map[string]file, damaged []string) {
+// scrub reads the immutable files that have gone longest unread. It returns all but those that are damaged, and the sizes of those that it left.
+func scrub(dir string, files []file) (sound map[string]file, unread map[string]int64, damaged []string) {
 	var total, read int64
-	for _, f := range files {
-		if info, err := os.Stat(filepath.Join(dir, f.Name)); err == nil {
-			total += info.Size()
+	sound, unread = map[string]file{}, map[string]int64{}
+	files = slices.DeleteFunc(files, func(f file) bool {
+		info, err := os.Stat(filepath.Join(dir, f.Name))
+		if err != nil || !immutable(f.Name) {
+			return true // It is copied afresh.
 		}
-	}
+		total, unread[f.Name] = total+info.Size(), info.Size()
+		return false
+	})
 	slices.SortFunc(files, func(a, b file) int { return cmp.Or(cmp.Compare(a.Read, b.Read), cmp.Compare(a.Name, b.Name)) })
-	sound = map[string]file{}
 	for _, f := range files {
 		if read < max(leastScrubbed, total/scrubRuns) {
-			sum, size, err := checksum(filepath.Join(dir, f.Name))
-			if read += size; os.IsNotExist(err) {
-				continue // To open the copy may have compacted it away.
-			} else if err != nil || sum != f.Sum {
+			read += unread[f.Name]
+			delete(unread, f.Name)
+			if sum, err := checksum(filepath.Join(dir, f.Name)); err != nil || sum != f.Sum {
 				damaged = append(damaged, f.Name)
 				continue
 			}
@@ -51,16 +53,16 @@ func scrub(dir string, files []file) (sound map[string]file, damaged []string) {
 		}
 		sound[f.Name] = f
 	}
-	return sound, damaged
+	return sound, unread, damaged
 }
 
-func checksum(path string) (sum uint64, size int64, err error) {
+func checksum(path string) (uint64, error) {
 	source, err := os.Open(path)
 	if err != nil {
-		return 0, 0, err
+		return 0, err
 	}
 	defer source.Close()
 	hash := xxhash.New()
-	size, err = io.Copy(hash, source)
-	return hash.Sum64(), size, err
+	_, err = io.Copy(hash, source)
+	return hash.Sum64(), err
 }

@@ -34,6 +34,9 @@ is replaced only once the new one has been checked. "relay ledger restore" takes
 			if err == nil {
 				fmt.Fprintf(cmd.OutOrStdout(), "%s goes to cursor %d, at %s. Copied %.1f MB, and kept %.1f MB that it had.\n",
 					args[1], r.Head.Cursor, stamp(r.Head.Time), float64(r.Copied)/1e6, float64(r.Kept)/1e6)
+				if r.Unread > 0 {
+					fmt.Fprintf(cmd.OutOrStdout(), "It did not read %.1f MB of those again. Later runs will, and \"relay ledger verify\" does.\n", float64(r.Unread)/1e6)
+				}
 			}
 			return err
 		},
@@ -54,20 +57,23 @@ func yieldCPU() {
 
 func verifyHistoryCommand() *cobra.Command {
 	return &cobra.Command{
-		Use: "verify FOLDER", Short: "Check the closed files of a ledger's history for damage",
-		Long: `Read every closed file of the history in a backup, in a stopped replica's data
-folder, or in a copy of its folder "history". It names the first file that is
-changed, missing or out of place. It needs no configuration, and writes nothing.
+		Use: "verify FOLDER", Short: "Check a backup, or a stopped replica's data, for damage",
+		Long: `Read all of a backup, of a stopped replica's data folder, or of the closed files
+in a copy of its folder "history". It names a file that is changed, missing or out
+of place. It needs no configuration, and changes nothing in FOLDER. For a data
+folder it needs temporary space for a copy of the log.
 
-These files are signed only when they move to the archive, which "relay archive
-verify" checks.`,
+History is signed only when it moves to the archive, which "relay archive verify" checks.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			r, err := backup.Verify(args[0])
+			if err == nil && r.Whole {
+				fmt.Fprintln(cmd.OutOrStdout(), "Its log, its balances and its history are sound.")
+			}
 			switch out := cmd.OutOrStdout(); {
 			case err != nil:
 			case r.Segments == 0:
-				fmt.Fprintln(out, "No segment has been closed yet, so nothing was checked.")
+				fmt.Fprintln(out, "No segment has been closed yet.")
 			default:
 				fmt.Fprintf(out, "Closed segments: %d, all sound, from %s to %s.\nUp to cursor %d their digest is %s.\n", r.Segments, stamp(r.Earliest), stamp(r.Latest), r.Last, r.Digest)
 				if r.After > 0 {

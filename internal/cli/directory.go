@@ -186,7 +186,9 @@ If FILE is there already, it keeps the wallets that have left the directory, and
 				return err
 			}
 			old := new(config.Verifier)
-			if file, err := os.Stat(args[0]); err == nil && file.Mode().IsRegular() {
+			if file, err := os.Stat(args[0]); err != nil && !errors.Is(err, os.ErrNotExist) {
+				return err
+			} else if err == nil && file.Mode().IsRegular() {
 				if old, err = config.ReadVerifier(args[0]); err != nil {
 					return fmt.Errorf("%s is unchanged, so mend it or remove it: %w", args[0], err)
 				}

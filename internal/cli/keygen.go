@@ -8,12 +8,12 @@ import (
 	"log/slog"
 	"net"
 	"net/url"
-	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
 	"example.com/relay/internal/config"
@@ -74,7 +74,7 @@ only claims has no peers that call it, and takes only the operator's.`,
 			if err := plan(args[0], args[1], network); err != nil {
 				return &ExitError{2, err}
 			}
-			if err := errors.Join(s.hear(s.node), os.MkdirAll(s.safe, 0o700)); err != nil {
+			if err := errors.Join(s.hear(s.node), files.MakeDir(vfs.Default, s.safe)); err != nil {
 				return err
 			}
 			defer files.TakeTurn(s.safe)()
@@ -238,7 +238,9 @@ func ownAPI(n *protocol.Node) bool {
 }
 
 func (s *starter) checkFolder() error {
-	if present, _ := os.ReadDir(s.folder); len(present) > 0 {
+	if present, err := files.List(vfs.Default, s.folder); err != nil {
+		return err
+	} else if len(present) > 0 {
 		return fmt.Errorf("%s is not empty, and a key is never written over: choose another --folder", s.folder)
 	}
 	return nil
@@ -289,14 +291,14 @@ func (s *starter) write() (drafts []*directory.Draft, err error) {
 			return nil, err
 		}
 	}
-	if err := os.MkdirAll(s.folder, 0o700); err != nil {
+	if err := files.MakeDir(vfs.Default, s.folder); err != nil {
 		return nil, err
 	}
 	listed := s.listed.Firm(d.Name).Entry
 	founds := s.role == config.Replica && (listed == nil || len(directory.Voters(listed)) == 0)
 	if (s.role == config.Notary || founds) && !s.replace {
 		data := filepath.Join(s.folder, s.file.Data)
-		if err := errors.Join(os.Mkdir(data, 0o700), os.WriteFile(filepath.Join(data, config.FirstRunFile), nil, 0o600)); err != nil {
+		if err := errors.Join(files.MakeDir(vfs.Default, data), files.Touch(vfs.Default, filepath.Join(data, config.FirstRunFile))); err != nil {
 			return nil, err
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.com/relay/internal/backup"
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/ledger"
 	"example.com/relay/internal/migrate"
@@ -58,7 +59,7 @@ func restoreCommand() *cobra.Command {
 	var lostSince string
 	cmd := &cobra.Command{
 		Use: "restore CONFIG [BACKUP...]", Short: "Begin a new era from the longest log that is left, and declare what is lost",
-		Long: `Begin a new era on one stopped replica. It takes the longest log among the
+		Long: `Begin a new era on one stopped replica. It takes the longest sound log among the
 replica's own and the backups, and declares the loss of all that came after it.
 A backup is a copy of any replica's data folder, or of the folder "replica" in it.
 
@@ -81,6 +82,11 @@ No backup is changed, and what is replaced is kept in the data folder.`,
 			}
 			world, out := node.Real(), cmd.OutOrStdout()
 			o.From, o.Now = args[1:], world.Now()
+			for i, folder := range o.From {
+				if o.From[i], err = backup.Find(folder); err != nil {
+					return err
+				}
+			}
 			o.Convert = func(folder string) error { return migrate.Folder(c, world.Disk, folder) }
 			o.Looked = func(s ledger.Source) { printSource(out, s) }
 			rand.Read(o.Seed[:])
@@ -96,6 +102,8 @@ No backup is changed, and what is replaced is kept in the data folder.`,
 	}
 	// It is off because every balance then goes back to genesis. There is no gain to measure. See journal/eras.md.
 	cmd.Flags().BoolVar(&o.FromNothing, "from-nothing", false, "if there is no log, start from genesis, and declare every change lost")
+	// It is off because the ledger stops whenever it reads the damaged part. It can save a longer log. See journal/bugs/2357-restore-prefers-damaged-copy.md.
+	cmd.Flags().BoolVar(&o.AcceptDamage, "accept-damage", false, "take a damaged copy if it opens, and goes further than any that is sound")
 	cmd.Flags().StringVar(&lostSince, "lost-since", "", "take in a loss at this `time`, which a member reports and the ledger has gone on from")
 	return cmd
 }
@@ -110,6 +118,9 @@ func printSource(out io.Writer, s ledger.Source) {
 		fmt.Fprintf(out, "  chosen    %s goes to cursor %d, at %s\n", s.Folder, s.Head.Cursor, stamp(s.Head.Time))
 	default:
 		fmt.Fprintf(out, "  not used  %s goes to cursor %d, at %s\n", s.Folder, s.Head.Cursor, stamp(s.Head.Time))
+	}
+	if s.Damage != nil {
+		fmt.Fprintf(out, "            It is damaged: %v\n", s.Damage)
 	}
 }
 

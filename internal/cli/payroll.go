@@ -115,7 +115,9 @@ func saveResults(path string, results []byte) error {
 	if path == "" {
 		return nil
 	}
-	if info, err := os.Stat(path); err == nil && info.Size() > 0 {
+	if info, err := os.Stat(path); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	} else if err == nil && info.Size() > 0 {
 		if old, err := os.ReadFile(path); err != nil || !payroll.AreResults(old) {
 			return fmt.Errorf("%s is not a file of results, so it is left alone: name another with --results", path)
 		}

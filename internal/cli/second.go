@@ -7,8 +7,11 @@ import (
 	"path/filepath"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/directory"
+	"example.com/relay/internal/files"
 	"example.com/relay/internal/local"
 )
 
@@ -50,7 +53,7 @@ func (s *starter) writeSecond() ([]*directory.Draft, error) {
 	if err := errors.Join(s.checkFolder(), directory.CheckNext(&trial, s.listed.Firm(d.Name).Entry)); err != nil {
 		return nil, err
 	}
-	if err := os.MkdirAll(s.folder, 0o700); err != nil {
+	if err := files.MakeDir(vfs.Default, s.folder); err != nil {
 		return nil, err
 	}
 	return []*directory.Draft{d}, errors.Join(s.file.ShareSecrets(s.folder, s.first), s.shareAuthorities(), s.file.Write(filepath.Join(s.folder, local.ConfigFile)))

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -61,7 +62,7 @@ Its keys, logs and data stay in its folder, and the next "relay up" carries on f
 
 // establish creates a network in the session's folder, unless that very network is already there.
 func (s *session) establish(spec *local.Spec, options local.Options) (*local.Network, error) {
-	if _, absent := os.Stat(filepath.Join(s.net, local.DirectoryFile)); absent != nil {
+	if _, err := os.Stat(filepath.Join(s.net, local.DirectoryFile)); errors.Is(err, os.ErrNotExist) {
 		return local.Create(s.net, spec, options)
 	}
 	n, err := local.Open(s.net)

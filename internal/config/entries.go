@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -323,7 +324,7 @@ func (n *Node) memory() string { return filepath.Join(n.Resolve(n.Data), MemoryF
 // cannot be read is an error: to go on without it would let the keeper pass for every firm that it names.
 func (n *Node) recall() (*protocol.Directory, error) {
 	data, err := os.ReadFile(n.memory())
-	if errors.Is(err, fs.ErrPermission) {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.ENOTDIR) {
 		return nil, err
 	}
 	body, remembered := data[min(len(data), sha256.Size):], new(protocol.Directory)
@@ -342,8 +343,12 @@ func (n *Node) Remember(disk vfs.FS) error {
 		n.remembering.Lock()
 		defer n.remembering.Unlock()
 	}
+	earlier, err := n.earlierEntries()
+	if err != nil {
+		return err
+	}
 	all := n.Network.Signed.All()
-	all.Entries = append(all.Entries, n.earlierEntries()...)
+	all.Entries = append(all.Entries, earlier...)
 	body := wire.Encode(all)
 	sum := sha256.Sum256(body)
 	if err := disk.MkdirAll(n.Resolve(n.Data), 0o700); err != nil {
@@ -362,17 +367,17 @@ const maxEarlier = 64
 
 // earlierEntries returns those of its own firm that the node has held, the latest first. Only they can tell an entry that
 // was signed from an old backup, whose serial has been used, from one that the firm has merely left behind.
-func (n *Node) earlierEntries() []protocol.Entry {
+func (n *Node) earlierEntries() ([]protocol.Entry, error) {
 	held := n.Network.Signed.Firm(FirmOf(n.Name)).Entry
 	remembered, err := n.recall()
 	if held == nil || err != nil {
-		return nil
+		return nil, err
 	}
 	earlier := slices.DeleteFunc(remembered.Entries, func(e protocol.Entry) bool {
 		rival := slices.ContainsFunc(n.Network.Signed.Signed(held.Name), func(r protocol.Entry) bool { return r.Signature == e.Signature })
 		return e.Name != held.Name || e.Identity != held.Identity || e.Serial >= held.Serial || rival
 	})
-	return earlier[:min(len(earlier), maxEarlier)]
+	return earlier[:min(len(earlier), maxEarlier)], nil
 }
 
 const stolenKey = `%s has shown that it holds this node's key: revoke that with "relay keys change --stolen"`

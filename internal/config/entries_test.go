@@ -110,3 +110,17 @@ func TestAWholeMemoryThatCannotBeReadIsNotForgotten(t *testing.T) {
 		}
 	}
 }
+
+func TestAMemoryThatCannotBeReadIsNeitherForgottenNorWrittenOver(t *testing.T) {
+	r := directory.New(NewKey().Public(), nil)
+	n := &Node{Path: filepath.Join(t.TempDir(), "node.toml"), File: File{Directory: "directory.json", Data: "."}, Network: DirectoryOf(r)}
+	if err := errors.Join(WriteDirectory(n.Resolve(n.Directory), r), os.Symlink(MemoryFile, n.memory())); err != nil { // It is a loop.
+		t.Fatal(err)
+	}
+	if _, err := n.readNetwork(); err == nil {
+		t.Error("the node starts without it")
+	}
+	if n.Remember(vfs.Default) == nil {
+		t.Error("the node replaces it")
+	}
+}

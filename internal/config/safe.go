@@ -12,7 +12,10 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"example.com/relay/internal/directory"
+	"example.com/relay/internal/files"
 	"example.com/relay/protocol"
 )
 
@@ -40,14 +43,14 @@ func (s Safe) PutKeeper(key protocol.PrivateKey) error { return s.put(s.path("ke
 
 // PutIdentity saves a firm's, unless the safe has it.
 func (s Safe) PutIdentity(d *directory.Draft) error {
-	if _, err := os.Stat(s.path(d.Name, ".key")); err == nil {
-		return nil
+	if has, err := files.Exists(vfs.Default, s.path(d.Name, ".key")); has || err != nil {
+		return err
 	}
 	return s.put(s.path(d.Name, ".key"), d.Signer())
 }
 
 func (s Safe) put(path string, key protocol.PrivateKey) error {
-	if err := os.MkdirAll(string(s), 0o700); err != nil {
+	if err := files.MakeDir(vfs.Default, string(s)); err != nil {
 		return err
 	}
 	return WriteKey(path, key)

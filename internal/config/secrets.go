@@ -146,7 +146,7 @@ func writeSecret(path, secret string) error {
 		return err
 	}
 	_, err = fmt.Fprintln(file, secret)
-	return errors.Join(err, file.Sync(), file.Close())
+	return errors.Join(err, file.Sync(), file.Close(), files.SyncDir(vfs.Default, filepath.Dir(path)))
 }
 
 // ReadToken reads a file that holds a secret.

@@ -56,7 +56,7 @@ func writeTOML(path string, v any) error {
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(path, text, 0o644)
+	return replaceFile(path, text)
 }
 
 // DecodeJSON reads one value that no other reader could take for another: each name is exactly a field's, and given once.

@@ -161,13 +161,18 @@ func (c *Connector) accountStatus(a *account) AccountStatus {
 
 // Unready says why the connector cannot trade on all its pairs, or is nil. One that is draining needs no ledger that has left.
 func (c *Connector) Unready() error {
+	if c.venues.unlisted != nil {
+		return c.venues.unlisted
+	}
 	return unready(c.ledgers, slices.DeleteFunc(ledgersOf(c.prices.Listing()), func(ledger string) bool {
 		return c.settings.Draining && c.ledgers.Of(ledger).Ledger.Expelled
 	}))
 }
 
 // Unready says why the standby could not claim, or is nil.
-func (s *Standby) Unready() error { return unready(s.ledgers, ledgersOf(s.listing)) }
+func (s *Standby) Unready() error {
+	return cmp.Or(s.venues.unlisted, unready(s.ledgers, ledgersOf(s.listing)))
+}
 
 // Ledgers are its clients of them all.
 func (c *Connector) Ledgers() *ledgerclient.Set { return c.ledgers }

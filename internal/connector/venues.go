@@ -2,7 +2,7 @@ package connector
 
 import (
 	"errors"
-	"io/fs"
+	"fmt"
 	"log/slog"
 	"slices"
 	"strings"
@@ -143,6 +143,8 @@ func (v *venue) findOnward(now *protocol.Instant, in *protocol.Escrow, done func
 // The pairs and the files may both be out of date, so the rest of the directory's ledgers can be watched too.
 // Nobody chose those, and they serve for claims alone: nothing is forwarded, refused, saved or waited for on their word.
 type venues struct {
+	unlisted error // Why some ledgers of earlier runs may be missing.
+
 	all     []*venue
 	rest    []*venue
 	watched []*venue // Both of those.
@@ -220,11 +222,12 @@ func claimable(out *protocol.Escrow) bool {
 // recall returns the ledgers that earlier runs used, and has ours saved from now on.
 func (vs *venues) recall(disk vfs.FS, c *config.Node) (ledgers []string) {
 	vs.disk, vs.folder = disk, c.Resolve(c.Data)
-	names, err := disk.List(vs.folder)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		slog.Warn("starting with only the ledgers of the present pairs", "error", err)
+	names, err := files.List(disk, vs.folder)
+	if vs.unlisted = nil; err != nil { // It goes on, since it has claims to make.
+		vs.unlisted = fmt.Errorf("it cannot tell on which ledgers it has traded, so mend its disk and restart it: %w", err)
+		slog.Error(vs.unlisted.Error())
 	}
-	for _, name := range slices.Sorted(slices.Values(names)) {
+	for _, name := range names {
 		if ledger, ok := strings.CutPrefix(name, venueFile); ok && c.Network.Ledger(ledger) != nil {
 			ledgers = append(ledgers, ledger)
 		}

@@ -13,6 +13,9 @@ import (
 	"example.com/relay/internal/directory"
 	"example.com/relay/internal/files"
 	"example.com/relay/internal/ledger/raftlog"
+	"example.com/relay/internal/ledger/settled"
+	"example.com/relay/internal/ledger/store"
+	"example.com/relay/internal/segment"
 	"example.com/relay/protocol"
 )
 
@@ -33,6 +36,7 @@ type Source struct {
 	Folder   string
 	Head     protocol.Head // How far it goes.
 	Unusable error
+	Damage   error // What is wrong with one that opens, and is usable only because the operator accepts that.
 	Chosen   bool
 }
 
@@ -60,7 +64,9 @@ func Restore(c *config.Node, fs vfs.FS, o RestoreOptions) (began protocol.Era, e
 	if err == nil {
 		best, err = choose(all)
 	}
-	if errors.Is(err, ErrNoBackup) && o.FromNothing {
+	if errors.Is(err, ErrNoBackup) && len(o.From) > 0 {
+		err = fmt.Errorf("no copy is sound, and %s cannot be restored: %w", all[0].Folder, all[0].Unusable)
+	} else if errors.Is(err, ErrNoBackup) && o.FromNothing {
 		best = new(candidate)
 		best.backup, err = openBackup(c, fs, d.path(stagingDir, "genesis"))
 		all = append(all, best)
@@ -86,9 +92,20 @@ func Restore(c *config.Node, fs vfs.FS, o RestoreOptions) (began protocol.Era, e
 // ErrBehindBackup keeps a replica that is behind, or has gone back, from replacing a better backup.
 var ErrBehindBackup = errors.New("the replica lacks changes that the last backup has, so that is kept: let the replica catch up, or name a new folder")
 
+// ErrOthersBackup keeps a replica from replacing the backup of another ledger.
+var ErrOthersBackup = errors.New("the folder has the backup of another ledger, which is kept: name this ledger's folder, or a new one")
+
+// An EarlierBackup is what a new one is to replace. The zero value is none.
+type EarlierBackup struct {
+	Folder string
+	Head   protocol.Head
+	// Shares reports whether the new one has a file of the history from the earlier, which has checked it.
+	Shares func(name string) bool
+}
+
 // CheckBackup opens a copy of a data folder as a restore would. It must have an earlier backup's head, or have declared its loss.
 // It returns how far the copy goes, and how far that is known to be committed.
-func CheckBackup(c *config.Node, fs vfs.FS, folder string, earlier protocol.Head) (end, sure protocol.Head, err error) {
+func CheckBackup(c *config.Node, fs vfs.FS, folder string, earlier EarlierBackup) (end, sure protocol.Head, err error) {
 	if err := checkSettings(c); err != nil {
 		return end, sure, err
 	}
@@ -96,57 +113,127 @@ func CheckBackup(c *config.Node, fs vfs.FS, folder string, earlier protocol.Head
 	if err != nil {
 		return end, sure, err
 	}
-	switch history := b.book.History(); {
-	case !history.Begun():
-		err = errors.New("the replica has yet to take part in its ledger")
-	case earlier.Index > 0 && history.Lacks(earlier):
-		err = ErrBehindBackup
-	default:
-		err = b.store.Check()
+	if err = b.mayReplace(earlier); err == nil {
+		_, err = b.checkWhole(earlier.Shares)
 	}
 	return b.end(), b.sure, errors.Join(err, b.Close())
 }
 
-// readCandidates fails for a backup that the operator has named. The replica's own folder may well be unusable.
+func (b *backup) mayReplace(earlier EarlierBackup) error {
+	history := b.book.History()
+	if !history.Begun() {
+		return errors.New("the replica has yet to take part in its ledger")
+	}
+	// A restore declares the loss of any unknown era's head by its time alone, and that may be another ledger's.
+	if earlier.Folder != "" && !history.Knows(earlier.Head.Era) {
+		block, err := (&disk{fs: b.fs, root: earlier.Folder}).readBlock()
+		if err != nil {
+			return fmt.Errorf("it cannot tell whose the last backup is, so that is kept: name a new folder: %w", err)
+		} else if block.Genesis != b.store.Mark().Genesis {
+			return ErrOthersBackup
+		}
+	}
+	if earlier.Head.Index > 0 && history.Lacks(earlier.Head) {
+		return ErrBehindBackup
+	}
+	return nil
+}
+
+// checkWhole reads all that a start does not. A copy is sound if it opens and passes this, to a backup, a check and a restore alike.
+func (d *disk) checkWhole(known func(name string) bool) (segment.Report, error) {
+	r, err := VerifyHistory(d.fs, d.path(currentDir, stateDir, store.HistoryDir), known)
+	if err != nil {
+		return r, err
+	}
+	return r, d.store.Check()
+}
+
+// CheckCopy is as much of CheckBackup as needs no settings. Like that, it writes to the copy.
+func CheckCopy(fs vfs.FS, folder string) (r segment.Report, err error) {
+	d := &disk{fs: fs, root: folder}
+	if err = d.open(); err == nil {
+		for range d.store.Live {
+		}
+		r, err = d.checkWhole(nil)
+	}
+	return r, errors.Join(err, d.Close())
+}
+
+// VerifyHistory checks the closed records that have not left for the archive, and the digests of keys.
+// Of a file for which known, if given, is true, it reads only the end.
+func VerifyHistory(fs vfs.FS, dir string, known func(name string) bool) (segment.Report, error) {
+	keys := fs.PathJoin(dir, settled.KeysDir)
+	has, err := files.Exists(fs, keys)
+	if has {
+		_, err = segment.Verify(fs, keys, settled.KeysOfDigests, func(name string) bool { return known != nil && known(fs.PathJoin(settled.KeysDir, name)) })
+	}
+	if err != nil {
+		return segment.Report{}, err
+	}
+	return segment.VerifyRest(fs, dir, settled.KeysOf(), known)
+}
+
+// readCandidates passes over a copy that is damaged or empty. It fails for one that it cannot read, which may have
+// the longest log, and for a folder that the operator must have named by mistake.
 func (d *disk) readCandidates(c *config.Node, o RestoreOptions) (all []*candidate, err error) {
 	if err := d.undoInterrupted(); err != nil {
 		return nil, err
 	}
 	folders := slices.Clone(o.From)
-	if has, _ := d.has(currentDir); has {
+	if has, err := d.has(currentDir); err != nil {
+		return nil, err
+	} else if has {
 		folders = append(folders, d.path(currentDir))
 	}
 	for i, folder := range folders {
-		if _, err := d.fs.Stat(d.fs.PathJoin(folder, currentDir)); err == nil {
+		if whole, err := files.Exists(d.fs, d.fs.PathJoin(folder, currentDir)); err != nil {
+			return all, err
+		} else if whole {
 			folder = d.fs.PathJoin(folder, currentDir) // It is a copy of a whole data folder.
 		}
-		one, staged := &candidate{Source: Source{Folder: folder}}, d.path(stagingDir, fmt.Sprint(i))
-		all = append(all, one)
-		if one.Unusable = stage(d.fs, folder, d.fs.PathJoin(staged, currentDir)); one.Unusable == nil && o.Convert != nil {
-			one.Unusable = o.Convert(staged)
+		one := &candidate{Source: Source{Folder: folder}}
+		one.Unusable, all = one.read(c, d.fs, d.path(stagingDir, fmt.Sprint(i)), o.Convert), append(all, one)
+		if o.AcceptDamage && one.backup != nil && one.log.End().Index > 0 && files.Damaged(one.Unusable) {
+			one.Unusable, one.Damage = nil, one.Unusable
 		}
-		if one.Unusable == nil {
-			one.backup, one.Unusable = openBackup(c, d.fs, staged)
-		}
-		if one.backup != nil {
-			one.Head = one.end()
-			if _, err := d.fs.Stat(d.fs.PathJoin(folder, corruptFile)); err == nil {
-				one.Unusable = fmt.Errorf("a read has found it corrupt, and left the file %s", corruptFile) // It still shows what it knew.
-			} else if one.log.End().Index == 0 {
-				one.Unusable = errors.New("its log is empty")
-			}
-		}
-		if one.Unusable != nil && i < len(o.From) {
-			return all, fmt.Errorf("%s cannot be restored: %w", folder, one.Unusable)
+		mistaken := i < len(o.From) && (errors.Is(one.Unusable, errNoCopy) || errors.Is(one.Unusable, errOtherSettings))
+		if mistaken || one.Unusable != nil && !files.Damaged(one.Unusable) {
+			return all, fmt.Errorf("%s cannot be restored, so mend that, or move it away and leave it out: %w", folder, one.Unusable)
 		}
 	}
 	return all, nil
 }
 
+// read opens a copy of the folder, and says why that is not sound. One that opens still shows what it knew.
+func (c *candidate) read(settings *config.Node, fs vfs.FS, staged string, convert func(string) error) (err error) {
+	if err = stage(fs, c.Folder, fs.PathJoin(staged, currentDir)); err == nil && convert != nil {
+		err = convert(staged)
+	}
+	if err == nil {
+		c.backup, err = openBackup(settings, fs, staged)
+	}
+	if err != nil {
+		return err
+	}
+	c.Head = c.end()
+	switch marked, err := files.Exists(fs, fs.PathJoin(c.Folder, corruptFile)); {
+	case err != nil:
+		return err
+	case marked:
+		return fmt.Errorf("a read has found it corrupt, and left the file %s", corruptFile)
+	case c.log.End().Index == 0:
+		return errors.New("its log is empty")
+	}
+	_, err = c.checkWhole(nil)
+	return err
+}
+
+var errNoCopy = errors.New("it is not a copy of a replica's data")
+
 // stage copies a replica's folder. It takes as much of the log as is sound, since the era declares the loss of the rest.
 func stage(fs vfs.FS, from, to string) error {
 	if _, err := fs.Stat(fs.PathJoin(from, stateDir)); err != nil {
-		return fmt.Errorf("it is not a copy of a replica's data: %w", err)
+		return fmt.Errorf("%w: %w", errNoCopy, err)
 	}
 	skip := func(path string) bool {
 		return slices.Contains([]string{corruptFile, restoredFile, "LOCK"}, fs.PathBase(path))
@@ -187,6 +274,9 @@ func (c *candidate) abandoned(other *candidate) bool {
 func (c *candidate) outdoes(other *candidate, all []*candidate) bool {
 	if c.has(other) != other.has(c) {
 		return c.has(other)
+	}
+	if c.has(other) && (c.Damage == nil) != (other.Damage == nil) {
+		return c.Damage == nil
 	}
 	if c.abandoned(other) != other.abandoned(c) {
 		return c.abandoned(other)
@@ -258,7 +348,9 @@ func (d *disk) undoInterrupted() error {
 		return err
 	}
 	keep := givenUp(lastGivenUp(names))
-	if moved, _ := d.has(keep, currentDir); moved && !slices.Contains(names, currentDir) {
+	if moved, err := d.has(keep, currentDir); err != nil {
+		return err
+	} else if moved && !slices.Contains(names, currentDir) {
 		if err := errors.Join(d.fs.Rename(d.path(keep, currentDir), d.path(currentDir)), files.SyncDir(d.fs, d.root)); err != nil {
 			return err
 		}

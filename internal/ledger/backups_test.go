@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -245,4 +246,33 @@ func TestAFalseVouchIsExposedByAHead(t *testing.T) {
 		c.startWith(h, Options{Vouched: true})
 	}
 	c.wantHalted("wallet")
+}
+
+// blindTo returns a disk that fails whenever a path with some ending is looked for or opened.
+func blindTo(disk vfs.FS, ending string) vfs.FS {
+	return errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if (op.Kind == errorfs.OpStat || op.Kind == errorfs.OpOpen) && strings.HasSuffix(op.Path, ending) {
+			return syscall.EIO
+		}
+		return nil
+	}))
+}
+
+func TestALogThatCannotBeReadIsNotTakenForNone(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 0).up()
+	h := c.replicas[0]
+	c.pay(2)
+	backup := h.backUp()
+	c.pay(3)
+	c.kill(h)
+	for _, path := range []string{"/data/replica", "/data/replica/log-1", "/data/replica/corrupt", "1/replica/superblock"} {
+		disk, folders := shelf(t, h.disk, backup)
+		if era, err := Restore(c.node(h), blindTo(disk, path), RestoreOptions{From: folders, Now: c.now}); !errors.Is(err, syscall.EIO) {
+			t.Errorf("without %s, a restore keeps %d changes of 5: %v", path, era.Last, err)
+		}
+	}
+	if MarkFirstStart(blindTo(h.disk, "log-1"), "/data") == nil {
+		t.Error("a folder that has served is marked for a first start")
+	}
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"log/slog"
 	"slices"
 
@@ -39,11 +38,7 @@ func (d *disk) path(names ...string) string {
 }
 
 func (d *disk) has(names ...string) (bool, error) {
-	_, err := d.fs.Stat(d.path(names...))
-	if errors.Is(err, fs.ErrNotExist) {
-		return false, nil
-	}
-	return err == nil, err
+	return files.Exists(d.fs, d.path(names...))
 }
 
 func (d *disk) makeRoot() error {
@@ -71,7 +66,9 @@ func (d *disk) acquire() (err error) {
 }
 
 func (d *disk) open() (err error) {
-	if _, err := d.fs.Stat(d.path(currentDir, corruptFile)); err == nil {
+	if marked, err := d.has(currentDir, corruptFile); err != nil {
+		return err
+	} else if marked {
 		return fmt.Errorf("%w: a read found that before this start, and left the file %s", store.ErrCorrupt, corruptFile)
 	}
 	if err := d.fs.MkdirAll(d.path(currentDir, stateDir), 0o700); err != nil {

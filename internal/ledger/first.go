@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -29,8 +30,12 @@ func MarkFirstStart(disks vfs.FS, folder string) error {
 		return err
 	}
 	for _, name := range names {
-		if log, _ := raftlog.Read(disks, d.path(name)); log.End().Index > 0 {
+		log, err := raftlog.Read(disks, d.path(name))
+		switch ours := name == currentDir || strings.HasPrefix(name, asideDir); {
+		case log.End().Index > 0:
 			return fmt.Errorf("%s has a ledger's log, so this is not its first start", d.path(name))
+		case ours && err != nil && !errors.Is(err, raftlog.ErrNoLog):
+			return fmt.Errorf("%s has a log that cannot be read, so this may not be its first start: %w", d.path(name), err)
 		}
 	}
 	return files.Touch(disks, d.path(config.FirstRunFile))
@@ -62,7 +67,8 @@ func (r *Replica) useUpMark() {
 		return
 	}
 	r.markUsed = true
-	if r.founded, _ = r.firstStart(); r.founded {
+	marked, err := r.firstStart()
+	if r.founded = marked; marked || err != nil {
 		r.out.Do(func() (any, error) { return nil, r.removeMark() })
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/files"
 	"example.com/relay/internal/ledger/book"
 	"example.com/relay/internal/ledger/era"
 	"example.com/relay/internal/ledger/roster"
@@ -19,8 +20,10 @@ type RestoreOptions struct {
 	From []string // Backups: copies of a replica's data folder, or of the folder "replica" in it.
 	// FromNothing allows a start from genesis, with every change declared lost, if there is no log to restore from.
 	FromNothing bool
-	Convert     func(dataFolder string) error // Optional: brings the copy of each up to date.
-	Looked      func(Source)                  // Optional: is told what each was.
+	// AcceptDamage allows a copy that opens, though some of it cannot be read.
+	AcceptDamage bool
+	Convert      func(dataFolder string) error // Optional: brings the copy of each up to date.
+	Looked       func(Source)                  // Optional: is told what each was.
 
 	Now  protocol.Instant
 	Seed [32]byte // It must differ at every restore.
@@ -60,8 +63,12 @@ func openBackup(c *config.Node, fs vfs.FS, folder string) (*backup, error) {
 func (b *backup) replay() error {
 	heads, committed := []protocol.Head{b.end()}, uint64(0)
 	// All that a lone voter has written is committed.
-	lone, since := len(b.ledger.Replicas) == 1, uint64(0)
-	if block, _ := b.readBlock(); len(block.Roster.Roster.Members) > 0 {
+	block, err := b.readBlock()
+	if err != nil && !files.Damaged(err) {
+		return err
+	}
+	lone, since := err == nil && len(b.ledger.Replicas) == 1, uint64(0) // Without its block, it may have had others.
+	if len(block.Roster.Roster.Members) > 0 {
 		lone, since = len(block.Roster.Roster.Members) == 1, block.Roster.At.Index
 	}
 	for index := b.store.Mark().Index + 1; index <= b.log.End().Index; index++ {

@@ -48,7 +48,9 @@ func Create(dir string, spec *Spec, options Options) (*Network, error) {
 	if err := errors.Join(spec.Check(), spec.checkLookalikes()); err != nil {
 		return nil, err
 	}
-	if entries, _ := os.ReadDir(dir); len(entries) > 0 {
+	if entries, err := os.ReadDir(dir); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, err
+	} else if len(entries) > 0 {
 		return nil, fmt.Errorf("%s is not empty, and a new network needs a folder of its own", dir)
 	}
 	n, err := newNetwork(dir, spec, &config.Directory{Format: config.Format})

@@ -61,13 +61,13 @@ func (m *Rows) readJSON(name string, into any) error {
 	return nil
 }
 
-// readHint is readJSON for a file that earlier releases did without if they could not read it.
-func readHint[T any](m *Rows, name string) (hint T) {
-	if err := m.readJSON(name, &hint); err != nil {
+// readHint is readJSON for a file that earlier releases did without if it was damaged. A disk that fails may yet be mended, and a step runs only once.
+func readHint[T any](m *Rows, name string) (hint T, err error) {
+	if err = m.readJSON(name, &hint); files.Damaged(err) {
 		slog.Warn("the upgrade goes on without a file", "error", err)
-		return *new(T)
+		return *new(T), nil
 	}
-	return hint
+	return hint, err
 }
 
 // copySlotChoices reads the whole history, since nothing else lists the accounts that have chosen. It notes the first record on its way.
@@ -108,10 +108,13 @@ func copyFiledChoices(ctx context.Context, m *Rows) error {
 // askWhereChoicesWereLost is for a wallet that is upgraded just after its ledger was restored. Its notes have choices that the ledger lacks.
 // Nothing can say for sure which is the later, so where the two differ the customer is asked.
 func askWhereChoicesWereLost(ctx context.Context, m *Rows) error {
-	noted := readHint[map[string]struct {
+	noted, err := readHint[map[string]struct {
 		Number uint64
 		On     bool
 	}](m, "chosen.json")
+	if err != nil {
+		return err
+	}
 	for _, account := range slices.Sorted(maps.Keys(noted)) {
 		note := noted[account]
 		if kept, own := choices.Of(m.Peek(), account); own && kept.On == note.On || !own && note.On {
@@ -131,9 +134,12 @@ func askWhereChoicesWereLost(ctx context.Context, m *Rows) error {
 // copyDefault says from which cursor the default has been on, if the old folder and the ledger agree that it is.
 // If not, the wallet takes it to begin now. An offer that was left waiting while it was off also has a record that says so.
 func copyDefault(ctx context.Context, m *Rows) error {
-	note := readHint[struct {
+	note, err := readHint[struct {
 		Since protocol.Instant `json:"auto_accept_since"`
 	}](m, "default.json")
+	if err != nil {
+		return err
+	}
 	if !m.Config.Wallet.AutoAccept || note.Since <= 0 {
 		return nil
 	}
@@ -171,18 +177,23 @@ func markUnrecorded(ctx context.Context, m *Rows) error {
 	} else if !page.More {
 		return nil
 	}
-	seen := readHint[struct {
+	seen, err := readHint[struct {
 		Furthest  struct{ Cursor uint64 }
 		Began     *uint64
 		Rollbacks []receive.Stretch
 	}](m, "seen.json")
+	if err != nil {
+		return err
+	}
 	end := present
 	if first, found := m.Peek().Get(firstRecordKey); found {
 		_, _ = fmt.Sscan(string(first.Value), &end) // It is our own number.
 	}
 	if seen.Began != nil {
 		end = min(end, *seen.Began)
-		if m.rolledBack() {
+		if back, err := m.rolledBack(); err != nil {
+			return err
+		} else if back {
 			seen.Rollbacks = append(seen.Rollbacks, receive.Stretch{After: seen.Furthest.Cursor, Through: present})
 		}
 	}
@@ -192,7 +203,10 @@ func markUnrecorded(ctx context.Context, m *Rows) error {
 
 // rolledBack reports whether the first release has run since the second. Its operator may say so with
 // a file. And it would not start with the ChoicesFile that the second leaves, so that has gone, or is its own.
-func (m *Rows) rolledBack() bool {
-	_, err := m.Disk.Stat(m.Disk.PathJoin(m.Dir, "rolled-back"))
-	return err == nil || readHint[FiledChoices](m, ChoicesFile).Format < 2
+func (m *Rows) rolledBack() (bool, error) {
+	if told, err := files.Exists(m.Disk, m.Disk.PathJoin(m.Dir, "rolled-back")); told || err != nil {
+		return told, err
+	}
+	filed, err := readHint[FiledChoices](m, ChoicesFile)
+	return filed.Format < 2, err
 }

@@ -31,7 +31,9 @@ func convertGenesis(c *config.Node, disk vfs.FS, folder string, old protocol.Has
 			return book.DigestGenesis(id, c.Ledger), files.Replace(disk, disk.PathJoin(folder, "replica", membersFile), []byte(strings.Join(names, "\n")))
 		}
 	}
-	if log, _ := raftlog.Read(disk, disk.PathJoin(folder, "replica")); log.End().Index == 0 {
+	if log, err := raftlog.Read(disk, disk.PathJoin(folder, "replica")); err != nil && !errors.Is(err, raftlog.ErrNoLog) {
+		return old, err
+	} else if log.End().Index == 0 {
 		return old, nil // Nothing rests on the settings yet.
 	}
 	return old, errors.New("it was written under other [ledger] settings, or with a replica that is no longer listed")

@@ -52,8 +52,8 @@ func convertHistory(c *config.Node, disk vfs.FS, folder string) error {
 
 // convertHistoryIn leaves damage for the replica to find.
 func convertHistoryIn(disk vfs.FS, dir, ledger string, genesis func(protocol.Hash) (protocol.Hash, error)) error {
-	if names, _ := disk.List(dir); len(names) == 0 || slices.Contains(names, store.HistoryDir) {
-		return nil
+	if names, err := files.List(disk, dir); len(names) == 0 || slices.Contains(names, store.HistoryDir) {
+		return err
 	}
 	h := historyConverter{disk: disk, dir: dir, ledger: ledger, genesis: genesis, failed: make(chan error, 1)}
 	events := &pebble.EventListener{
@@ -114,8 +114,8 @@ func (h *historyConverter) run() error {
 		if err != nil {
 			return err
 		}
-	} else if _, err := h.disk.Stat(building); err != nil {
-		return nil // The store is new, or has lost its history.
+	} else if begun, err := files.Exists(h.disk, building); !begun {
+		return err // With none, the store is new, or has lost its history.
 	}
 	if err := h.db.Compact(context.Background(), []byte{0}, []byte{0xff}, false); err != nil { // That frees the space.
 		return err

@@ -70,7 +70,10 @@ func Check(disk vfs.FS, folder string) (old bool, err error) {
 
 // oldMarks may find one beside the present mark, if an old backup was copied over the folder.
 func oldMarks(disk vfs.FS, folder string) (old []string, err error) {
-	names, _ := disk.List(folder) // If it cannot be read, the node will say so.
+	names, err := files.List(disk, folder)
+	if err != nil {
+		return nil, fmt.Errorf("%s cannot be a data folder: %w", folder, err)
+	}
 	for _, name := range names {
 		number, isMark := strings.CutPrefix(name, markPrefix)
 		switch format, _ := strconv.Atoi(number); {
@@ -101,8 +104,8 @@ func mark(disk vfs.FS, folder string) error {
 	if len(old) > 0 {
 		return files.SyncDir(disk, folder)
 	}
-	if _, err := disk.Stat(path); err == nil {
-		return nil
+	if has, err := files.Exists(disk, path); has || err != nil {
+		return err
 	}
 	if err := disk.MkdirAll(folder, 0o700); err != nil {
 		return err

@@ -3,9 +3,11 @@ package migrate
 import (
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"example.com/relay/internal/files"
 )
@@ -40,5 +42,17 @@ func TestAFolderIsMarkedOrRefused(t *testing.T) {
 		if names, _ := disk.List("data"); !slices.Equal(slices.Sorted(slices.Values(names)), want) {
 			t.Errorf("%q: the folder has %v, want %v", marks, names, want)
 		}
+	}
+}
+
+func TestAFolderThatCannotBeListedIsNeitherMarkedNorPassedOver(t *testing.T) {
+	disk := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpList {
+			return syscall.EIO
+		}
+		return nil
+	}))
+	if marking, converting := mark(disk, "data"), convertHistoryIn(disk, "data/replica/state", "L", nil); marking == nil || converting == nil {
+		t.Errorf("marking gives %v, and converting %v", marking, converting)
 	}
 }

@@ -58,13 +58,16 @@ func Open(disk vfs.FS, dir string, checkpoint Position) (*Log, error) {
 	return l, nil
 }
 
+// ErrNoLog says that a folder shows no sign of ever having had a log.
+var ErrNoLog = fmt.Errorf("%w: there is no log", ErrDamaged)
+
 // Read returns a log that is only for reading, and writes nothing. There must be one in the folder.
 // With an error it returns as much as is sound, which is the log as it once was.
 func Read(disk vfs.FS, dir string) (*Log, error) {
 	l := new(Log)
 	err := l.load(disk, dir)
 	if err == nil && l.generation == 0 {
-		err = fmt.Errorf("%w: there is no log", ErrDamaged)
+		err = ErrNoLog
 	}
 	return l, err
 }
