@@ -64,6 +64,9 @@ func (c currency) unambiguous(number string) error {
 	if parts == nil || parts[2] == "," && c.Scale < 3 {
 		return nil
 	}
+	if len(strings.TrimRight(parts[3], "0")) > c.Scale { // One of its readings is no amount, and the other is a thousand times as much.
+		return refusal(protocol.BadAmount, "%s is finer than the smallest unit, %s: round it, or leave the point out if it marks thousands", number, c.format(1))
+	}
 	small := strings.TrimSuffix(strings.TrimRight(parts[1]+"."+parts[3], "0"), ".")
 	if twoReadings.MatchString(small) {
 		small += "0"

@@ -17,11 +17,12 @@ type handler func(*http.Request) (any, error)
 
 func (c *Console) handlers() map[string]handler {
 	handlers := map[string]handler{
-		"GET /api/state":   func(r *http.Request) (any, error) { return c.look().view(c.demo != nil, r.FormValue("detail")), nil },
-		"POST /api/quote":  ordering(c, (*client.Client).Quote),
-		"POST /api/pay":    ordering(c, (*client.Client).Pay),
-		"GET /api/payment": finding(c, c.trace),
-		"GET /api/receipt": finding(c, (*client.Client).Receipt),
+		"GET /api/state":         func(r *http.Request) (any, error) { return c.look().view(c.demo != nil, r.FormValue("detail")), nil },
+		"POST /api/quote":        ordering(c, (*client.Client).Quote),
+		"POST /api/pay":          ordering(c, (*client.Client).Pay),
+		"GET /api/payment":       finding(c, c.trace),
+		"GET /api/all-under-way": c.allUnderWay,
+		"GET /api/receipt":       finding(c, (*client.Client).Receipt),
 	}
 	maps.Copy(handlers, c.officeHandlers())
 	if c.demo != nil {
@@ -106,7 +107,7 @@ func names(d *config.Directory, keys []protocol.PublicKey) (names []string) {
 func (c *Console) onNode(do func(name string) error) handler {
 	return func(r *http.Request) (any, error) {
 		m := c.directory.Member(r.FormValue("node"))
-		if m == nil || m.Role == config.Client {
+		if m == nil || m.Role == config.Client && m.Name != config.SecondOf(m.For) {
 			return nil, wallet.Refuse(protocol.NotFound, "there is no such node")
 		}
 		return struct{}{}, do(m.Name)

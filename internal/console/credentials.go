@@ -12,17 +12,19 @@ import (
 
 // Credentials are all that a console can use. They hold tokens, and never a key.
 type Credentials struct {
-	directory *config.Directory
-	admins    map[string][]admin.Client            // By member, which may have two nodes.
-	wallets   map[string]*client.Client            // By ledger.
-	prices    map[string]*config.ConnectorSettings // By connector.
+	directory  *config.Directory
+	admins     map[string][]admin.Client // By member, which may have two nodes.
+	machines   map[string]string         // The name of each of two nodes, by its admin URL.
+	wallets    map[string]*client.Client // By ledger.
+	connectors map[string]*config.ConnectorSettings
 }
 
 // ReadCredentials takes the tokens that some nodes' configurations name, and
 // the directory as the first of those nodes knows it.
 func ReadCredentials(paths []string) (Credentials, error) {
 	c := Credentials{
-		admins: map[string][]admin.Client{}, wallets: map[string]*client.Client{}, prices: map[string]*config.ConnectorSettings{},
+		admins: map[string][]admin.Client{}, wallets: map[string]*client.Client{}, connectors: map[string]*config.ConnectorSettings{},
+		machines: map[string]string{},
 	}
 	for _, path := range paths {
 		if err := c.add(path); err != nil {
@@ -57,7 +59,10 @@ func (c *Credentials) add(path string) error {
 	if err != nil {
 		return err
 	}
-	c.admins[n.Name], c.prices[n.Name] = append(c.admins[n.Name], *endpoint), n.Connector
+	c.admins[n.Name], c.connectors[n.Name] = append(c.admins[n.Name], *endpoint), n.Connector
+	if self.Standby != "" {
+		c.machines[endpoint.URL] = n.Machine()
+	}
 	if n.Wallet != nil {
 		c.wallets[self.Ledger], err = local.ProviderOf(n, self.APIs())
 	}

@@ -22,11 +22,12 @@ func (c *Console) officeHandlers() map[string]handler {
 		"GET /api/accounts": c.atWallet(func(w *client.Client, r *http.Request, _ string) (any, error) {
 			return w.Accounts(r.Context(), r.FormValue("after"))
 		}),
-		"GET /api/account": c.atWallet(func(w *client.Client, r *http.Request, at string) (any, error) { return w.Account(r.Context(), at) }),
-		"GET /api/history": c.atWallet(func(w *client.Client, r *http.Request, at string) (any, error) { return w.History(r.Context(), at, 0) }),
-		"GET /api/audit":   c.atWallet(func(w *client.Client, r *http.Request, _ string) (any, error) { return w.Audit(r.Context(), 0) }),
-		"GET /api/tokens":  c.atWallet(func(w *client.Client, r *http.Request, _ string) (any, error) { return w.Tokens(r.Context(), "") }),
-		"GET /api/export":  c.atWallet(export),
+		"GET /api/account":   c.atWallet(func(w *client.Client, r *http.Request, at string) (any, error) { return w.Account(r.Context(), at) }),
+		"GET /api/history":   c.atWallet(func(w *client.Client, r *http.Request, at string) (any, error) { return w.History(r.Context(), at, 0) }),
+		"GET /api/under-way": c.atWallet(func(w *client.Client, r *http.Request, at string) (any, error) { return w.UnderWay(r.Context(), at) }),
+		"GET /api/audit":     c.atWallet(func(w *client.Client, r *http.Request, _ string) (any, error) { return w.Audit(r.Context(), 0) }),
+		"GET /api/tokens":    c.atWallet(func(w *client.Client, r *http.Request, _ string) (any, error) { return w.Tokens(r.Context(), "") }),
+		"GET /api/export":    c.atWallet(export),
 		"POST /api/revoke": c.atWallet(func(w *client.Client, r *http.Request, _ string) (any, error) {
 			return struct{}{}, w.RevokeToken(r.Context(), r.FormValue("name"))
 		}),

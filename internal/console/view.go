@@ -15,6 +15,7 @@ import (
 type view struct {
 	Demo       bool              `json:"demo"`
 	Nodes      map[string]string `json:"nodes"` // Each is leader, up, unready, down or unknown.
+	Twins      map[string]string `json:"twins"` // Likewise for each of a member's two nodes.
 	Ledgers    []ledgerView      `json:"ledgers,omitempty"`
 	Connectors []connectorView   `json:"connectors,omitempty"`
 	Notaries   []string          `json:"notaries,omitempty"`
@@ -62,7 +63,6 @@ type pairView struct {
 	Num  uint64          `json:"num,string"`
 	Den  uint64          `json:"den,string"`
 	Fee  protocol.Amount `json:"fee"`
-	Fed  bool            `json:"fed,omitempty"`
 }
 
 type accountView struct {
@@ -87,7 +87,7 @@ func (w *watch) view(demo bool, detail string) view {
 	w.Lock()
 	defer w.Unlock()
 	v := view{
-		Demo: demo, Nodes: map[string]string{}, Committees: w.committees(),
+		Demo: demo, Nodes: map[string]string{}, Twins: map[string]string{}, Committees: w.committees(),
 		Recent: slices.Clone(w.recent), Failed: slices.Clone(w.failed),
 	}
 	v.Seconds, v.Flows = w.tally.series(time.Now())
@@ -101,6 +101,10 @@ func (w *watch) view(demo bool, detail string) view {
 			v.Connectors = append(v.Connectors, w.connector(m.Name, m.Name == detail))
 		}
 		v.Nodes[m.Name] = w.state(&m)
+	}
+	for _, name := range w.machines {
+		r, asked := w.twins[name]
+		v.Twins[name] = stateOf(r, asked)
 	}
 	for _, l := range w.directory.Ledgers {
 		ledger := w.ledger(&l)
@@ -136,10 +140,15 @@ func (w *watch) members(l *config.Ledger) []string {
 }
 
 func (w *watch) state(m *config.Member) string {
-	_, ours := w.admins[m.Name]
-	switch r, asked := w.reports[m.Name]; {
-	case !ours && m.Role != config.Replica:
+	if _, ours := w.admins[m.Name]; !ours && m.Role != config.Replica {
 		return w.hearsay(m.Name)
+	}
+	r, asked := w.reports[m.Name]
+	return stateOf(r, asked)
+}
+
+func stateOf(r report, asked bool) string {
+	switch {
 	case !asked:
 		return "unknown"
 	case !r.answered:
@@ -190,13 +199,13 @@ func (w *watch) ledger(l *config.Ledger) ledgerView {
 }
 
 func (w *watch) connector(name string, detailed bool) connectorView {
-	v, settings := connectorView{Name: name}, w.prices[name]
+	v, settings := connectorView{Name: name}, w.connectors[name]
 	if settings == nil {
 		return v
 	}
-	for _, p := range settings.Pairs {
-		if w.directory.Ledger(p.From) != nil && w.directory.Ledger(p.To) != nil && p.Rate[1] != 0 {
-			v.Pairs = append(v.Pairs, pairView{p.From, p.To, p.Rate[0], p.Rate[1], p.Fee, p.Fed})
+	for _, p := range w.reports[name].prices {
+		if w.directory.Ledger(p.From) != nil && w.directory.Ledger(p.To) != nil && len(p.Rate) == 2 && p.Rate[1] != 0 && p.Fee != nil {
+			v.Pairs = append(v.Pairs, pairView{p.From, p.To, p.Rate[0], p.Rate[1], protocol.Amount(*p.Fee)})
 		}
 	}
 	if r := w.reports[name]; r.Status != nil && r.Connector != nil {

@@ -23,7 +23,8 @@ type watch struct {
 	Credentials
 
 	sync.Mutex
-	reports map[string]report // By node, once it has been asked.
+	reports map[string]report // By member, once it has been asked.
+	twins   map[string]report // By the name of each of a member's two nodes.
 	tally   tally
 	recent  []client.Payment // Newest first.
 	failed  []client.Payment // The same, kept apart so that a busy network does not bury them.
@@ -31,13 +32,14 @@ type watch struct {
 
 // A report is what came of the latest question to a node.
 type report struct {
-	*admin.Status        // Nil if it gave none.
-	answered      bool   // If only to say that it cannot yet.
-	from          string // The URL that was asked.
+	*admin.Status                // Nil if it gave none.
+	answered      bool           // If only to say that it cannot yet.
+	from          string         // The URL that was asked.
+	prices        []client.Price // What an active connector offers.
 }
 
 func startWatch(ctx context.Context, c Credentials) *watch {
-	w := &watch{Credentials: c, reports: map[string]report{}, tally: newTally(time.Now())}
+	w := &watch{Credentials: c, reports: map[string]report{}, twins: map[string]report{}, tally: newTally(time.Now())}
 	// The default transport keeps too few connections for a large network.
 	asker := &http.Client{Transport: &http.Transport{}, Timeout: silence}
 	var polling sync.WaitGroup
@@ -66,6 +68,9 @@ func (w *watch) poll(ctx context.Context, asker *http.Client, name string, endpo
 		asked := time.Now()
 		r := ask(ctx, endpoint)
 		w.Lock()
+		if machine := w.machines[endpoint.URL]; machine != "" {
+			w.twins[machine] = r
+		}
 		// Of a member's two nodes, the one that was last seen active speaks for it.
 		if shown, any := w.reports[name]; !any || shown.from == endpoint.URL || r.Status != nil && !r.StandingBy {
 			r.from = endpoint.URL
@@ -88,7 +93,13 @@ func ask(ctx context.Context, endpoint admin.Client) report {
 		refusal, ok := errors.AsType[*admin.Error](err)
 		return report{answered: ok && refusal.Code == http.StatusServiceUnavailable}
 	}
-	return report{Status: status, answered: true}
+	r := report{Status: status, answered: true}
+	if status.Connector != nil {
+		ctx, cancel := context.WithTimeout(ctx, silence)
+		defer cancel()
+		r.prices, _ = client.NewDesk(endpoint.URL, endpoint.Token).Prices(ctx) // Without an answer, no price is shown.
+	}
+	return r
 }
 
 func (w *watch) activeURL(name string) string {

@@ -4,7 +4,7 @@
 import assert from 'node:assert/strict'
 import {execFileSync, spawn} from 'node:child_process'
 import {once} from 'node:events'
-import {mkdtempSync, readFileSync, rmSync} from 'node:fs'
+import {mkdtempSync, readFileSync, rmSync, writeFileSync} from 'node:fs'
 import {tmpdir} from 'node:os'
 import {join} from 'node:path'
 import {after, afterEach, before, test} from 'node:test'
@@ -55,6 +55,7 @@ async function quote(amount, mode, memo = '') {
   await page.getByLabel('From').fill('kenya:1')
   await page.getByLabel('To', {exact: true}).fill('japan:2')
   await page.getByLabel('Amount').fill(amount)
+  await page.getByLabel('That is what').selectOption('amount')
   await page.getByLabel('Mode').selectOption(mode)
   await page.getByLabel('Memo').fill(memo)
   await press('Get a quote')
@@ -85,7 +86,7 @@ test('without its token the console shows nothing', async () => {
 })
 
 test('the pages show the network and the payments of the demo', async () => {
-  for (const text of ['All 18 nodes up', 'on 3 of 3 ledgers', '1,500 JPY', '2,400 JPY', '9,000 JPY']) await see(text)
+  for (const text of ['All 19 nodes up', 'on 3 of 3 ledgers', '1,500 JPY', '2,400 JPY', '9,000 JPY']) await see(text)
   assert.doesNotMatch(page.url(), /token/)
   assert.equal(await page.locator('.map .ledger').count(), 3)
   assert.equal(await page.locator('.map .corridor').count(), 2)
@@ -126,7 +127,8 @@ test('a universal payment shows its expiries, and a bad order says why', async (
   await see('No notaries took part')
   assert.equal(await page.getByText('with expiry at').count(), 3)
   await shoot('universal')
-  await quote('900,000', 'atomic')
+  await quote('900', 'atomic')
+  await page.route('**/api/pay', route => route.continue({postData: {...route.request().postDataJSON(), max_cost: 1}}), {times: 1}) // As if prices had risen.
   await press('Pay japan:2')
   await see('No money was ever locked')
   await shoot('refused')
@@ -261,7 +263,115 @@ test('a connector is killed, the money comes back, and the connector is restarte
   assert.equal(await page.locator('.map .ledger', {hasText: 'europe'}).locator('circle.ring').count(), 0)
   await press('Restart europe/2')
   await press('Restart europe/1')
-  await see('All 18 nodes up')
+  await see('All 19 nodes up')
+})
+
+const relay = (...args) => execFileSync(RELAY, [...args, '--net', net], {encoding: 'utf8'})
+const visit = hash => page.evaluate(hash => { location.hash = hash }, hash)
+const button = name => page.getByRole('button', {name, exact: true})
+
+test('an order that waits is listed, and Back does not lead to paying it twice', async () => {
+  const before = balance('japan:2')
+  await go('overview')
+  await press('Kill japan/wallet')
+  await see('japan/wallet down')
+  const deadline = new Date(Date.now() + 900_000) // So that it waits for as long as a busy machine needs.
+  await page.route('**/api/pay', route => route.continue({postData: {...route.request().postDataJSON(), deadline}}), {times: 1})
+  await quote('1,234', 'atomic')
+  await press('Pay japan:2')
+  await see('from kenya:1 to japan:2', page.locator('main#payment'))
+  await page.goBack()
+  await see('Your last payment')
+  assert.equal(await page.getByLabel('Amount').inputValue(), '')
+  await quote('1,234', 'atomic')
+  await see('already has 1 payment to japan:2 under way')
+  assert(await button('Pay japan:2').isDisabled())
+  await shoot('another')
+  await page.getByLabel('This is another payment').check()
+  assert(await button('Pay japan:2').isEnabled())
+  for (const hash of ['#/payments', '#/account/kenya:1']) {
+    await visit(hash)
+    await see('1,234 JPY', page.locator(`main#${hash.split('/')[1]} section`, {hasText: 'Payments under way'}))
+  }
+  await go('overview')
+  await press('Restart japan/wallet')
+  await go('Send a payment')
+  await see(/^paid$/)
+  await see('All 19 nodes up')
+  await visit('#/account/japan:2')
+  await see('1,234 JPY')
+  assert.equal(balance('japan:2'), before + 1234)
+})
+
+test('a double click does one thing, and Enter does none', async () => {
+  const sent = [], note = request => request.method() === 'POST' && sent.push(request.postDataJSON().action)
+  await visit('#/account/kenya:baraka')
+  page.on('request', note)
+  await page.getByLabel('Reason').fill('fraud')
+  await page.getByLabel('Reason').press('Enter')
+  await press('Freeze')
+  await press('Unfreeze') // It has taken the place of Freeze.
+  await page.getByLabel('Reason').fill('typed meanwhile')
+  await button('Unfreeze').hover()
+  await page.mouse.down({clickCount: 2})
+  await page.mouse.up({clickCount: 2})
+  await page.waitForResponse('**/api/account?*')
+  page.off('request', note)
+  assert.deepEqual(sent, ['freeze'])
+  await see('kenya:baraka was frozen.')
+})
+
+test('a slow act on one account neither drops nor answers for an act on another', async () => {
+  let release
+  const held = new Promise(resolve => { release = resolve })
+  await page.route('**/api/accounts?at=kenya*', async route => { await held; await route.abort() }, {times: 1})
+  for (const at of ['kenya:3', 'europe:3']) {
+    await visit('#/account/' + at)
+    await see('in ' + at)
+    await page.getByLabel('Reason').fill('fraud')
+    await press('Freeze')
+  }
+  await button('Unfreeze').waitFor()
+  release()
+  await page.getByLabel('Reason').fill('cleared')
+  await press('Unfreeze')
+  await see('europe:3 was unfrozen.')
+  await visit('#/account/kenya:3')
+  await see('The console did not answer.')
+})
+
+test('opening says nothing that is not so', async () => {
+  await visit('#/accounts/kenya')
+  for (const [names, answer] of [['chausiku, amina', 'kenya:amina exists already, and is frozen'], ['Amina Yusuf', 'has a space'], [',', 'Name an account']]) {
+    await page.getByLabel('Names').fill(names)
+    await press('Open')
+    await see(answer)
+  }
+  assert.doesNotMatch(relay('accounts', 'list', 'kenya'), /chausiku|Yusuf/)
+})
+
+test('the pages show a dead node of two, silent notaries, a new price and why there is no quote', async () => {
+  await visit('#/account/kenya:100%')
+  await page.locator('main#account').waitFor()
+  await quote('12.345', 'atomic')
+  await see('finer than the smallest unit')
+  await quote('900,000', 'atomic')
+  await see('kenya:1 has only')
+
+  const file = join(net, 'nodes/savanna/node.toml')
+  writeFileSync(file, readFileSync(file, 'utf8').replace(/^(\s*fee = )500$/m, '$1517'))
+  execFileSync(RELAY, ['admin', 'reload', file])
+  await go('connectors')
+  await see('5.17 KES')
+
+  await go('overview')
+  const notaries = await page.locator('dl.nodes dd').last().getByRole('button').allTextContents()
+  const victims = ['kenya/wallet', ...notaries.slice(0, 2)]
+  for (const node of victims) await press('Kill ' + node)
+  await see(/kenya\/wallet.* down/, page.locator('nav'))
+  await see('notaries without a quorum')
+  for (const node of victims) await press('Restart ' + node)
+  await see('All 19 nodes up')
 })
 
 test('traffic reaches the charts and the map', async () => {

@@ -4,7 +4,7 @@
 import {h, card, table, badge, empty, path, muted} from './dom.js'
 import {store, api} from './store.js'
 import {money, count} from './format.js'
-import {read, url, act, outcome, submitting, download, today} from './remote.js'
+import {read, url, act, busy, outcome, submitting, download, today} from './remote.js'
 
 const shownAccounts = 50
 
@@ -25,6 +25,19 @@ export async function change(action, accounts, reason) {
   if (failures.length) throw new Error(`not done for ${failures.slice(0, 3).join('; ')}${failures.length > 3 ? `; and ${failures.length - 3} more` : ''}`)
 }
 
+/**
+ * checkNew throws unless each of some accounts is free. The wallet would take the opening of one that is open for a repeat.
+ * @type {(accounts: string[]) => Promise<void>}
+ */
+async function checkNew(accounts) {
+  if (!accounts.length) throw new Error('name an account')
+  for (const at of accounts) {
+    if (/\s/.test(at)) throw new Error(`nothing was opened: “${at}” has a space, and commas go between accounts`)
+    const found = await api(url('account', {at})).catch(error => { if (error.code !== 'unknown_account') throw error })
+    if (found) throw new Error(`nothing was opened: ${at} exists already, and is ${found.standing}`)
+  }
+}
+
 /** @type {(ledger?: string, after?: string) => unknown} */
 export function accounts(ledger, after = '') {
   /** @type {string[]} */
@@ -33,8 +46,9 @@ export function accounts(ledger, after = '') {
   if (!at) return card('Accounts', '', empty('Accounts are shown only with a wallet’s token.'))
   const address = (/** @type {string} */ name) => name.includes(':') ? name : `${at}:${name}`
   const find = submitting('find', async ({name}) => { location.hash = path('account', address(name)); return '' })
-  const open = submitting('open', async ({names}) => {
-    const all = names.split(/[\s,;]+/).filter(Boolean).map(address)
+  const open = submitting('open ' + at, async ({names}) => {
+    const all = names.split(/[,;]/).map(name => name.trim()).filter(Boolean).map(address)
+    await checkNew(all)
     await change('open', all)
     return `Opened ${count(all.length, 'account')}.`
   })
@@ -44,11 +58,11 @@ export function accounts(ledger, after = '') {
       read(url('accounts', {at, after}), page => listing(at, page))),
     h('div.halves',
       card('Open accounts', '', h('form.inline', {onsubmit: open},
-        h('input', {name: 'names', placeholder: 'amina, baraka', 'aria-label': 'Names', required: true}), h('button', 'Open')), outcome('open')),
-      card('Close a day', 'Every balance and entry, by the day in UTC. Today’s is as of now.', h('form.inline', {onsubmit: submitting('export', ({day}) => download(url('export', {at, day}), `${at}-${day}.csv`))},
-        h('input', {name: 'day', type: 'date', value: today(), 'aria-label': 'Day', required: true}), h('button', 'Export')), outcome('export'))),
+        h('input', {name: 'names', placeholder: 'amina, baraka', 'aria-label': 'Names', required: true}), h('button', {disabled: busy('open ' + at)}, 'Open')), outcome('open ' + at)),
+      card('Close a day', 'Every balance and entry, by the day in UTC. Today’s is as of now.', h('form.inline', {onsubmit: submitting('export ' + at, ({day}) => download(url('export', {at, day}), `${at}-${day}.csv`))},
+        h('input', {name: 'day', type: 'date', value: today(), 'aria-label': 'Day', required: true}), h('button', {disabled: busy('export ' + at)}, 'Export')), outcome('export ' + at))),
     card('What staff did', 'The latest of the audit log', read(url('audit', {at}), deeds)),
-    card('Named tokens', '', read(url('tokens', {at}), all => tokens(at, all)), outcome('revoke')),
+    card('Named tokens', '', read(url('tokens', {at}), all => tokens(at, all)), outcome('revoke ' + at)),
   ]
 }
 
@@ -68,6 +82,6 @@ const deeds = ({entries}) => !entries.length ? empty('Nothing yet.') : table(['T
 
 /** @type {(at: string, all: {name: string, scopes: string[], account?: string, expires: string, state: string}[]) => unknown} */
 const tokens = (at, all) => !all.length ? empty('None. “relay tokens issue” makes one.') : table(['Name', 'May', 'For', 'Expires', 'State', ' '], all.map(t => {
-  const onclick = () => confirm(`Revoke ${t.name} for good?`) && act('revoke', () => api(url('revoke', {at, name: t.name}), {}).then(() => `Revoked ${t.name}.`))
-  return [t.name, t.scopes.join(', '), t.account ?? 'every account', dated(t.expires), t.state, h('button', {onclick}, 'Revoke')]
+  const onclick = () => confirm(`Revoke ${t.name} for good?`) && act('revoke ' + at, () => api(url('revoke', {at, name: t.name}), {}).then(() => `Revoked ${t.name}.`))
+  return [t.name, t.scopes.join(', '), t.account ?? 'every account', dated(t.expires), t.state, h('button', {onclick, disabled: busy('revoke ' + at)}, 'Revoke')]
 }))

@@ -1,8 +1,8 @@
-import {h, patch, path, badge, empty} from './dom.js'
-import {store, refresh, isDown, isUp} from './store.js'
+import {h, patch, path, badge, empty, tone} from './dom.js'
+import {store, refresh, machines} from './store.js'
 import {count} from './format.js'
 import {overview} from './overview.js'
-import {ledgers, committees} from './members.js'
+import {ledgers, committees, undecided} from './members.js'
 import {connectors, connector} from './connectors.js'
 import {payments} from './payments.js'
 import {payment} from './payment.js'
@@ -15,15 +15,27 @@ const tabs = {overview, payments, accounts, ledgers, connectors, committees, wor
 const pages = new Map(Object.entries({...tabs, payment, account, connector, send}))
 
 function health() {
-  const nodes = Object.keys(store.net.nodes), down = nodes.filter(isDown), up = nodes.filter(isUp)
+  const states = machines(), nodes = Object.keys(states)
+  const down = nodes.filter(node => states[node] === 'down'), up = nodes.filter(node => tone(states[node]) === 'good')
   const stalled = store.net.ledgers.filter(l => l.stalled).map(l => l.id)
-  if (stalled.length) return badge('down', `${stalled.length < 4 ? stalled.join(', ') : count(stalled.length, 'ledger')} without a quorum`)
-  if (down.length) return badge('down', `${down.length < 4 ? down.join(', ') : count(down.length, 'node')} down`)
+  const named = (names, noun) => names.length < 4 ? names.join(', ') : count(names.length, noun)
+  const troubles = [stalled.length && `${named(stalled, 'ledger')} without a quorum`, undecided() && 'notaries without a quorum', down.length && `${named(down, 'node')} down`]
+  if (troubles.some(Boolean)) return h('span.chips', troubles.filter(Boolean).map(text => badge('down', text)))
   return up.length === nodes.length ? badge('up', `All ${nodes.length} nodes up`) : badge('unknown', `${up.length} of ${nodes.length} nodes seen`)
 }
 
+// unescaped leaves a stray % as it is.
+const unescaped = part => new URLSearchParams('=' + part.replace(/[+&]/g, encodeURIComponent)).get('')
+
+// The page may change between the clicks of a double click, and the second would press whatever is there then.
+addEventListener('click', event => {
+  if (event.detail < 2 || !event.target.closest('button')) return
+  event.preventDefault()
+  event.stopPropagation()
+}, {capture: true})
+
 store.redraw = () => {
-  const [name, ...parameters] = location.hash.slice(2).split('/').map(decodeURIComponent)
+  const [name, ...parameters] = location.hash.slice(2).split('/').map(unescaped)
   const page = pages.has(name) ? name : 'overview', {net, trouble} = store
   patch(document.body, h('body',
     h('nav',
@@ -32,7 +44,7 @@ store.redraw = () => {
       h('span.health', net && !trouble && health()),
       net?.ledgers.some(l => l.may_pay) && h('a.button.primary', {href: path('send')}, 'Send a payment')),
     h('div.trouble', {role: 'alert'}, trouble),
-    h('main', {id: page, class: trouble && 'stale'}, net ? pages.get(page)(...parameters) : !trouble && empty('Loading…'))))
+    h('main', {id: page, 'data-of': parameters.join('/'), class: trouble && 'stale'}, net ? pages.get(page)(...parameters) : !trouble && empty('Loading…'))))
 }
 
 addEventListener('hashchange', () => {

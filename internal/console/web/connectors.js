@@ -22,7 +22,7 @@ function liquidity(list) {
   const rows = list.flatMap(c => (ledgersOf(c).length ? ledgersOf(c) : ['']).map((id, i) => [
     i === 0 && h('a', {href: path('connector', c.name)}, c.name), i === 0 && badge(store.net.nodes[c.name]), id && ledgerLink(id),
     ...funds(c.accounts?.find(a => a.ledger === id)),
-    (c.pairs ?? []).filter(p => p.to === id).map(p => h('div', muted(`from ${p.from} `), p.fed ? 'by its feed' : `${rate(p)} + ${money(p.from, p.fee)}`)),
+    (c.pairs ?? []).filter(p => p.to === id).map(p => h('div', muted(`from ${p.from} `), `${rate(p)} + ${money(p.from, p.fee)}`)),
   ]))
   return h('div.grouped', table(['Connector', 'State', 'Ledger', '#Free', '#Tied up', 'Share that is free', 'Price to pay out here'], rows))
 }

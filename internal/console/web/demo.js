@@ -1,7 +1,7 @@
 // The demo's controls. The server has no such routes for any other network.
 
 import {h, card, path, tone} from './dom.js'
-import {store, api, refresh, isDown} from './store.js'
+import {store, api, refresh, machines} from './store.js'
 import {sentence} from './format.js'
 import {orderFor} from './send.js'
 
@@ -17,6 +17,7 @@ async function act(action) {
   await refresh()
 }
 
+const isDown = node => machines()[node] === 'down'
 const toggle = node => act(() => api(`demo/${isDown(node) ? 'start' : 'kill'}?${new URLSearchParams({node})}`, {}))
 
 const ambush = () => act(async () => {
@@ -40,13 +41,14 @@ async function sample() {
 }
 
 export function demo() {
-  const {nodes, ledgers, connectors, notaries} = store.net
+  const {ledgers, connectors, notaries} = store.net, nodes = machines()
+  const both = member => [member, member + '/standby'].filter(node => nodes[node])
   const button = (node, label = node) => h(`button.badge.chip.${tone(nodes[node])}`,
     {'aria-label': `${isDown(node) ? 'Restart' : 'Kill'} ${node}`, onclick: () => toggle(node)}, label, isDown(node) && ' ↻')
   return card('Break something', 'Click a node to kill or restart it',
     h('dl.nodes',
-      ledgers.map(l => [h('dt', l.id), h('dd.chips', [...l.replicas.map(r => r.name), l.wallet].map(node => button(node, node === l.wallet ? 'wallet' : node.replace(l.id + '/', '#'))))]),
-      h('dt', 'connectors'), h('dd.chips', connectors.map(c => button(c.name))),
+      ledgers.map(l => [h('dt', l.id), h('dd.chips', [...l.replicas.map(r => r.name), ...both(l.wallet)].map(node => button(node, node.replace(l.wallet, 'wallet').replace(l.id + '/', '#'))))]),
+      h('dt', 'connectors'), h('dd.chips', connectors.flatMap(c => both(c.name)).map(node => button(node))),
       h('dt', 'notaries'), h('dd.chips', notaries.map(name => button(name)))),
     h('p.chips',
       h('button', {onclick: () => { traffic = !traffic; sample(); store.redraw() }}, traffic ? 'Stop the traffic' : 'Start some traffic'),

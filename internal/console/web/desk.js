@@ -3,14 +3,15 @@
 
 import {h, card, table, empty} from './dom.js'
 import {money, number, rate, clock} from './format.js'
-import {read, url, outcome, submitting, download, today} from './remote.js'
+import {read, url, busy, outcome, submitting, download, today} from './remote.js'
 
 // Profit is read from the ledgers' histories, so only when it is asked for.
 let asked = {at: '', first: '', times: 0}
 
 /** @type {(at: string) => unknown} */
 export function desk(at) {
-  const onsubmit = submitting('trades', async ({first, want}) => {
+  const name = 'trades ' + at, disabled = busy(name)
+  const onsubmit = submitting(name, async ({first, want}) => {
     if (want === 'trades') return download(url('trades', {at, first}), `${at}-trades.csv`)
     asked = {at, first, times: asked.times + 1}
     return ''
@@ -19,8 +20,8 @@ export function desk(at) {
     card('Prices offered now', '', read(url('prices', {at}), prices, 500)),
     card('Profit by day', 'Valued midway between each day’s two directions',
       h('form.inline', {onsubmit}, h('label', 'Since ', h('input', {name: 'first', type: 'date', value: today(), required: true})),
-        h('button', 'Show the profit'), h('button', {name: 'want', value: 'trades'}, 'Download the trades')),
-      outcome('trades'), asked.at === at && read(url('profit', {at, first: asked.first, n: String(asked.times)}), profit, Infinity)),
+        h('button', {disabled}, 'Show the profit'), h('button', {name: 'want', value: 'trades', disabled}, 'Download the trades')),
+      outcome(name), asked.at === at && read(url('profit', {at, first: asked.first, n: String(asked.times)}), profit, Infinity)),
   ]
 }
 

@@ -26,6 +26,9 @@ export function parseMoney(where, typed) {
   const {asset, scale} = ledgerOf(where)
   const text = typed.split(/\s+/).filter(word => word && word.toUpperCase() !== asset.toUpperCase()).join(' ')
   const [, units, mark, three] = text.match(/^([1-9]\d{0,2})([.,])(\d{3})$/) ?? []
+  if (mark === '.' && three.replace(/0+$/, '').length > scale) {
+    throw new Error(`${text} is finer than the smallest unit, ${money(where, 1)}: round it, or leave the point out if it marks thousands`)
+  }
   if (mark === '.' || mark && scale >= 3) {
     const small = `${units}.${three}`.replace(/\.?0*$/, '').replace(/\.\d{3}$/, '$&0')
     throw new Error(`${text} can be read in two ways: write ${units}${three} ${asset}, or ${small} ${asset}`)
@@ -46,4 +49,5 @@ export function rate(pair) {
   return `${significant.format(price)} ${from.asset} per ${to.asset}`
 }
 
-export const sentence = text => text.replace(/^./, first => first.toUpperCase()).replace(/\.?$/, '.')
+// sentence leaves an address or a node's name as it is, since those differ by case.
+export const sentence = text => text.replace(/^.(?=[a-z]*[ ,.]|[a-z]*$)/, first => first.toUpperCase()).replace(/\.?$/, '.')

@@ -1,7 +1,7 @@
 // The pages of ledgers and committees.
 
 import {h, card, table, badge, empty, muted, ledgerLink, tone} from './dom.js'
-import {store, isUp} from './store.js'
+import {store, isUp, isDown} from './store.js'
 import {money, number, sum} from './format.js'
 import {connectors} from './connectors.js'
 
@@ -28,6 +28,9 @@ export function ledgers(id) {
     one && connectors(id),
   ]
 }
+
+// undecided reports whether a committee that is in service is known to lack a quorum.
+export const undecided = () => store.net.committees.some(c => new Date(c.until) > Date.now() && c.members.length - sum(c.members, isDown) < 2 * c.f + 1)
 
 export function committees() {
   const {net} = store

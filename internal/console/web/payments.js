@@ -1,15 +1,25 @@
 import {h, card, table, badge, empty, path} from './dom.js'
 import {store} from './store.js'
-import {money, clock} from './format.js'
+import {money, clock, list, number} from './format.js'
+import {read} from './remote.js'
 
-export function paymentTable(list, detailed) {
-  if (!list.length) return empty('None yet.')
-  return table(['Time', 'From and to', '#Amount', '#Cost', 'Mode', 'Outcome', ...detailed ? ['Note'] : []], list.map(p => [
-    h('span.muted', clock(p.updated)), h('a', {href: path('payment', p.sender, p.key)}, `${p.sender} → ${p.receiver}`),
+const shownUnderWay = 15
+
+export function paymentTable(payments, detailed) {
+  if (!payments.length) return empty('None yet.')
+  return table(['Time', 'From and to', '#Amount', '#Cost', 'Mode', 'Outcome', ...detailed ? ['Note'] : []], payments.map(p => [
+    h('span.muted', p.updated && clock(p.updated)), h('a', {href: path('payment', p.sender, p.key)}, `${p.sender} → ${p.receiver}`),
     money(p.receiver, p.amount), p.state === 'paid' ? money(p.sender, p.cost) : '–', p.mode, badge(p.state),
     ...detailed ? [h('span.note', p.failure?.message ?? p.memo)] : [],
   ]))
 }
+
+/** @type {(answer: {payments: object[], count: number, unread?: string[]}) => unknown} */
+export const underWay = ({payments, count, unread}) => [
+  count ? paymentTable(payments.slice(0, shownUnderWay), true) : !unread && empty('None.'),
+  count > shownUnderWay && h('p.muted', `These are the newest of ${number(count)}.`),
+  unread && h('p.bad', `Those of ${list(unread)} could not be read.`),
+]
 
 function find(event) {
   event.preventDefault()
@@ -24,6 +34,7 @@ export function payments() {
     h('input', {name: 'sender', placeholder: 'Sender', 'aria-label': 'Sender', required: true}),
     h('input', {name: 'key', placeholder: 'Key', 'aria-label': 'Key', required: true}), h('button', 'Find'))
   return [
+    card('Payments under way', '', read('all-under-way', underWay)),
     card('Latest payments', search, paymentTable(net.recent.slice(0, 15), true)),
     card('Latest failures', 'Of a busy wallet, these lists show a sample', paymentTable(net.failed, true)),
   ]

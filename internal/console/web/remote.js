@@ -8,12 +8,16 @@ import {sentence} from './format.js'
 /** @typedef {{value?: any, error?: string, asked: number}} Reading */
 /** @type {Map<string, Reading>} */
 const readings = new Map()
-/** @type {Map<string, {text: string, tone: string}>} */
+/** @type {Map<string, {text: string, tone: string, seen?: boolean}>} */
 const outcomes = new Map()
 /** @type {Set<string>} */
 const working = new Set()
 
-addEventListener('hashchange', () => { readings.clear(); outcomes.clear() })
+// An outcome that came while another page was shown waits to be seen.
+addEventListener('hashchange', () => {
+  readings.clear()
+  for (const [name, {seen}] of outcomes) if (seen) outcomes.delete(name)
+})
 
 /** @type {(path: string, query: Record<string, string>) => string} */
 export const url = (path, query) => `${path}?${new URLSearchParams(query)}`
@@ -37,6 +41,7 @@ export function read(path, draw, fresh = 2000) {
 
 /**
  * act does one thing of a name at a time, and keeps what it says for outcome to show.
+ * The name includes the account or ledger concerned, and its buttons are disabled while it is busy.
  * @type {(name: string, deed: () => Promise<string>) => Promise<void>}
  */
 export async function act(name, deed) {
@@ -51,18 +56,22 @@ export async function act(name, deed) {
 
 /** @type {(name: string) => Element} */
 export function outcome(name) {
-  const {text, tone} = working.has(name) ? {text: 'Working…', tone: 'muted'} : outcomes.get(name) ?? {text: '', tone: ''}
-  return h(`p.${tone}`, {role: 'status'}, text)
+  const shown = busy(name) ? {text: 'Working…', tone: 'muted'} : outcomes.get(name) ?? {text: '', tone: ''}
+  shown.seen = true
+  return h(`p.${shown.tone}`, {role: 'status'}, shown.text)
 }
 
+/** @type {(name: string) => boolean} */
+export const busy = name => working.has(name)
+
 /**
- * submitting returns a form's handler. The deed is given its fields, and those of the button that was pressed.
- * @type {(name: string, deed: (fields: Record<string, string>) => Promise<string>) => (event: SubmitEvent) => void}
+ * submitting returns a form's handler. The deed is given its fields with those of the button that was pressed, and the form.
+ * @type {(name: string, deed: (fields: Record<string, string>, form: HTMLFormElement) => Promise<string>) => (event: SubmitEvent) => void}
  */
 export const submitting = (name, deed) => event => {
   event.preventDefault()
-  const form = new FormData(/** @type {HTMLFormElement} */ (event.target), event.submitter)
-  act(name, () => deed(Object.fromEntries([...form].map(([field, value]) => [field, String(value).trim()]))))
+  const form = /** @type {HTMLFormElement} */ (event.target), fields = new FormData(form, event.submitter)
+  act(name, () => deed(Object.fromEntries([...fields].map(([field, value]) => [field, String(value).trim()])), form))
 }
 
 /** @type {(path: string, name: string) => Promise<string>} */

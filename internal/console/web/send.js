@@ -1,9 +1,12 @@
 // Sending is a quote, and then a click that spends no more than the page has said.
 
-import {h, card, empty, path} from './dom.js'
+import {h, card, empty, path, badge} from './dom.js'
 import {store, api, newKey, ledgerOf} from './store.js'
 import {money, parseMoney, sentence, count} from './format.js'
+import {read, url} from './remote.js'
+import {undecided} from './members.js'
 import {fees} from './payment.js'
+import {paymentTable} from './payments.js'
 
 const typed = {sender: '', receiver: '', amount: '', fixed: 'amount', receiver_name: '', mode: 'auto', memo: '', lock: ''}
 let offer = {} // An order with its quote, or an error.
@@ -27,12 +30,16 @@ async function getQuote(event) {
     if (!ledgerOf(order.sender)) throw new Error('write the sender as LEDGER:ACCOUNT, with a ledger of this network')
     order[fixed] = parseMoney(fixed === 'send' ? order.sender : order.receiver, amount)
     if (lock) order.max_lock_ms = Math.round(1000 * lock)
-    mine.quote = await api('quote', order)
-    mine.order = orderFor(order, mine.quote)
+    const quote = await api('quote', order), at = order.sender
+    const [account, {payments}] = await Promise.all([api(url('account', {at})), api(url('under-way', {at}))])
+    if (account.standing !== 'active') throw new Error(`${at} is ${account.standing}, and cannot pay`)
+    if (account.available < quote.cost) throw new Error(`this would cost ${money(at, quote.cost)}, and ${at} has only ${money(at, account.available_text)}`)
+    Object.assign(mine, {quote, order: orderFor(order, quote), alike: payments.filter(p => p.receiver === order.receiver)})
   } catch (error) {
     mine.error = sentence(error.message)
   }
   store.redraw()
+  document.querySelector('#send .halves > :last-child')?.scrollIntoView({block: 'nearest'})
 }
 
 // pay uses the key that came with the quote, so a second click cannot pay twice.
@@ -62,6 +69,8 @@ function forget(error) {
 
 function show(order) {
   if (inDoubt()?.key !== order.key) return
+  sessionStorage.setItem('sent', JSON.stringify(order))
+  typed.amount = '' // Back must not lead to a form that looks unsent.
   forget()
   if (location.hash === path('send')) location.hash = path('payment', order.sender, order.key)
 }
@@ -75,8 +84,23 @@ async function ask(order) {
   setTimeout(() => { asking = false }, 1000)
 }
 
+const described = order => `${order.send ? money(order.sender, order.send) : money(order.receiver, order.amount)} from ${order.sender} to ${order.receiver}`
+
+function lastSent() {
+  const order = JSON.parse(sessionStorage.getItem('sent'))
+  return order && card('Your last payment', h('a', {href: path('payment', order.sender, order.key)}, described(order)),
+    read(url('payment', {sender: order.sender, key: order.key}), p => badge(p.state)))
+}
+
+// another has the sender say that a payment is not a second try at one that is under way.
+const another = mine => [
+  h('p.bad', {role: 'alert'}, `${mine.order.sender} already has ${count(mine.alike.length, 'payment')} to ${mine.order.receiver} under way, which may still be paid.`),
+  paymentTable(mine.alike.slice(0, 3)),
+  h('p', h('label', h('input', {type: 'checkbox', id: mine.order.key, oninput: event => { mine.another = event.target.checked; store.redraw() }}), ' This is another payment, and I mean to make both')),
+]
+
 function doubt(order) {
-  const what = `${order.send ? money(order.sender, order.send) : money(order.receiver, order.amount)} from ${order.sender} to ${order.receiver}`
+  const what = described(order)
   if (sending) return card('Sending…', order.key, h('p', {role: 'status'}, `Sending ${what}.`))
   if (!asking) ask(order)
   return card('This payment may still go through', order.key,
@@ -98,7 +122,7 @@ export function send() {
   const field = (name, label, more) => h('label', label, h('input', {name, value: typed[name], required: true, autocomplete: 'off', ...more}))
   const modes = {auto: 'Atomic if possible', atomic: 'Atomic: notaries decide', universal: 'Universal: timeouts decide'}
   const {quote, order, error} = offer, asset = ledgerOf(typed.fixed === 'send' ? typed.sender : typed.receiver)?.asset
-  return h('div.halves',
+  return [lastSent(), h('div.halves',
     card('Send a payment', '', h('form.fields', {onsubmit: getQuote, oninput},
       field('sender', 'From', {placeholder: `${home.id}:1`}),
       field('receiver', 'To', {placeholder: `${ledgers.at(-1).id}:2`}),
@@ -116,6 +140,8 @@ export function send() {
         quote.hops.length > 1 && fees(quote.hops),
         h('p.muted', `If this route fails, the wallet may take another ${order.send ? `that delivers at least ${money(order.receiver, order.min_amount)}` : `for at most ${money(order.sender, order.max_cost)}`}.`),
         quote.lock_ms && h('p.muted', `If a connector stalls, the money is back at most ${quote.lock_ms / 1000} s after the deadline, or ${quote.max_lock_ms / 1000} s on another route.`),
-        h('button.primary', {onclick: () => pay(order)}, `Pay ${order.receiver}`)],
-      error ? h('p.bad', {role: 'alert'}, error) : !quote && empty('A quote locks no money.')))
+        quote.mode === 'atomic' && undecided() && h('p.bad', 'Notaries are without a quorum. If this payment needs them, it waits for them, and is refused at its deadline.'),
+        offer.alike.length > 0 && another(offer),
+        h('button.primary', {onclick: () => pay(order), disabled: offer.alike.length > 0 && !offer.another}, `Pay ${order.receiver}`)],
+      error ? h('p.bad', {role: 'alert'}, error) : !quote && empty('A quote locks no money.')))]
 }

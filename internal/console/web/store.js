@@ -13,7 +13,7 @@ export async function request(path, body, patience = 20_000) {
   const response = await fetch('/api/' + path, {
     method: body ? 'POST' : 'GET', body: JSON.stringify(body),
     headers: {Authorization: 'Bearer ' + localStorage.token}, signal: AbortSignal.timeout(patience),
-  })
+  }).catch(() => { throw new Error('the console did not answer') })
   if (!response.ok) throw await response.json()
   return response
 }
@@ -35,6 +35,8 @@ export async function refresh() {
 
 export const isUp = node => ['up', 'leader'].includes(store.net.nodes[node])
 export const isDown = node => store.net.nodes[node] === 'down'
+// machines has the state of each process. A member with a standby is up while either of its two is.
+export const machines = () => ({...store.net.nodes, ...store.net.twins})
 export const ledgerOf = address => store.ledgers.get(address.split(':')[0])
 // A UUIDv7, as the Go client makes.
 export function newKey() {
