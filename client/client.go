@@ -261,6 +261,10 @@ func (c *Client) do(ctx context.Context, at *tenure, method, path string, body a
 	request.Header.Set("Authorization", "Bearer "+c.token)
 	request.Header.Set("Content-Type", "application/json")
 	response, err := c.HTTP.Do(request)
+	if err == nil && response.Request != nil && response.Request.Method != method { // The answer to a read must not pass for this call's.
+		response.Body.Close()
+		return nil, fmt.Errorf("%s %s was redirected to %s as a %s: use that address", method, path, response.Request.URL.Redacted(), response.Request.Method)
+	}
 	if err != nil || response.StatusCode < 300 {
 		return response, err
 	}

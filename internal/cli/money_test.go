@@ -68,3 +68,10 @@ func TestNoAmountIsReadInOneOfTwoWays(t *testing.T) {
 		}
 	}
 }
+
+func TestTooManyDecimalsAreNotAdvisedAsThousands(t *testing.T) {
+	_, err := currency{Asset: "EUR", Scale: 2}.parse("12.345")
+	if err == nil || strings.Contains(err.Error(), "12345") || !strings.Contains(err.Error(), "finer than the smallest unit") {
+		t.Error(err)
+	}
+}

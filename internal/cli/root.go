@@ -60,8 +60,8 @@ func Main(more ...*cobra.Command) int {
 		Short:         "Payments across separate ledgers, through connectors that nobody has to trust",
 		SilenceUsage:  true,
 		SilenceErrors: true,
-		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error {
-			err := errors.Join(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups())
+		PersistentPreRunE: func(cmd *cobra.Command, args []string) error {
+			err := errors.Join(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups(), refuseEmpty(cmd, args))
 			understood = err == nil
 			return err
 		},
@@ -84,6 +84,7 @@ func Main(more ...*cobra.Command) int {
 	root.AddCommand(keygenCommand(), keysCommand(), directoryCommand(), checkCommand(), adminCommand(), archiveCommand(), liquidityCommand(), deskCommand(), versionCommand())
 	root.AddCommand(nodeCommands()...)
 	root.AddCommand(more...)
+	refuseUnknown(root)
 
 	cmd, err := root.ExecuteContextC(ctx)
 	if err == nil {
