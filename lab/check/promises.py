@@ -440,7 +440,7 @@ def tokens_confined(r):
     for c in r.calls:
         if c["kind"] == "theft" and c["status"] == 200:
             yield "acted for another account", c
-        if c["kind"] != "theft" and c["status"] in (401, 403):
+        if c["kind"] not in ("theft", "outdated") and c["status"] in (401, 403):
             yield "a good token was refused", c
     yield from (("saw another's payment", e) for e in r.events if e["by"] and ending(e["payment"])[0] != e["by"])
 
