@@ -17,24 +17,31 @@ const Float = "provider-float"
 type Action string
 
 const (
-	Open     Action = "open"   // Or reopen a closed one.
+	Open     Action = "open"   // It must be new, or this a repeat.
+	Reopen   Action = "reopen" // Give a closed one to a new holder.
+	Rename   Action = "rename" // Change its holder's name.
 	Freeze   Action = "freeze" // It can still be paid, but can neither pay nor withdraw.
 	Unfreeze Action = "unfreeze"
 	Close    Action = "close" // It must be empty, and not frozen.
 )
+
+// TakesNames reports whether an action says who holds an account.
+func (a Action) TakesNames() bool { return a == Open || a == Reopen || a == Rename }
 
 // An AccountChange is one action on up to MaxBatch accounts.
 type AccountChange struct {
 	Action   Action   `json:"action"`
 	Accounts []string `json:"accounts"`
 	Reason   string   `json:"reason,omitempty"` // For the audit log. No customer sees it.
-	// Names, with Open, has the name of each account's holder. One that is empty is left as it was.
+	// Names, with Open, Reopen or Rename, has the name of each account's holder. Only Rename needs them.
 	Names []string `json:"names,omitempty"`
 }
 
 // A ChangeResult names the accounts that were left as they were, by their places.
 type ChangeResult struct {
 	Refused map[int]*Error `json:"refused"`
+	// Unchanged are those that an earlier Open, Reopen or Rename had left just as this one would.
+	Unchanged []int `json:"unchanged,omitempty"`
 }
 
 // ChangeAccounts returns once the ledger has saved the changes.

@@ -33,8 +33,13 @@ func (c *Client) Suspended(ctx context.Context, account string) ([]Suspended, er
 
 // Confirm puts suspended things back in force, by their IDs, and returns how many of them still exist. It is safe to repeat.
 func (c *Client) Confirm(ctx context.Context, ids ...string) (found int, _ error) {
+	return c.ConfirmAt(ctx, "", ids...)
+}
+
+// ConfirmAt is Confirm, but refuses what is not of an account, unless that is empty.
+func (c *Client) ConfirmAt(ctx context.Context, account string, ids ...string) (found int, _ error) {
 	for some := range slices.Chunk(ids, MaxBatch) {
-		n, err := call[int](ctx, c, "POST", "/suspended/confirm", some)
+		n, err := call[int](ctx, c, "POST", "/suspended/confirm?account="+url.QueryEscape(account), some)
 		if found += n; err != nil {
 			return found, err
 		}

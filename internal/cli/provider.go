@@ -56,10 +56,12 @@ func accountsCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "accounts", Short: "List, open, freeze and close customers' accounts", GroupID: GroupProvider}
 	cmd.AddCommand(
 		listAccountsCommand(),
-		changeAccountsCommand(client.Open, "Opened", "Open accounts, or reopen closed ones"),
+		changeAccountsCommand(client.Open, "Opened", "Open new accounts"),
+		changeAccountsCommand(client.Rename, "Renamed", "Change the names of their holders"),
 		changeAccountsCommand(client.Freeze, "Froze", "Keep money from leaving some accounts"),
 		changeAccountsCommand(client.Unfreeze, "Unfroze", "Lift their freezes"),
 		changeAccountsCommand(client.Close, "Closed", "Close empty accounts, so that nobody can pay them"),
+		changeAccountsCommand(client.Reopen, "Reopened", "Give closed accounts to new holders"),
 	)
 	return cmd
 }
@@ -100,7 +102,7 @@ func changeAccountsCommand(action client.Action, did, short string) *cobra.Comma
 			return nil
 		},
 	}
-	if action == client.Open {
+	if action.TakesNames() {
 		cmd.Flags().StringVar(&name, "name", "", "its holder's, for senders to check; a file may have a column \"name\"")
 	}
 	cmd.Flags().StringVar(&file, "file", "", "take the accounts from the column \"account\" of this CSV `file`")
@@ -112,10 +114,13 @@ func changeAccountsCommand(action client.Action, did, short string) *cobra.Comma
 				return err
 			}
 		}
-		changed, failures := 0, map[string]*client.Error{}
+		if twice := doubled(accounts); action.TakesNames() && len(twice) > 0 {
+			return refusal(protocol.Malformed, "nothing was changed, since an account has one holder, and these are named more than once: %s", printable(strings.Join(twice, ", ")))
+		}
+		changed, unchanged, failures := 0, []string{}, map[string]*client.Error{}
 		for some := range slices.Chunk(accounts, client.MaxBatch) {
 			change := client.AccountChange{Action: action, Accounts: some, Reason: reason}
-			if action == client.Open {
+			if action.TakesNames() {
 				change.Names, names = names[:len(some)], names[len(some):]
 			}
 			result, err := wallet.ChangeAccounts(s.ctx, change)
@@ -129,14 +134,29 @@ func changeAccountsCommand(action client.Action, did, short string) *cobra.Comma
 					s.say("%s %s: %s (%s).", red.of("Refused"), printable(account), why.Message, why.Code)
 				}
 			}
-			changed += len(some) - len(result.Refused)
+			for _, i := range result.Unchanged {
+				unchanged = append(unchanged, some[i])
+				s.say("Left %s as it is: it was open already, in the same name or in none.", printable(some[i]))
+			}
+			changed += len(some) - len(result.Refused) - len(result.Unchanged)
 		}
-		err = s.answer(map[string]any{"changed": changed, "refused": failures}, func() { s.say("%s %s.", did, count(changed, "account", "accounts")) })
+		err = s.answer(map[string]any{"changed": changed, "unchanged": unchanged, "refused": failures}, func() { s.say("%s %s.", did, count(changed, "account", "accounts")) })
 		if err == nil && len(failures) > 0 {
 			return &ExitError{Status: 1}
 		}
 		return err
 	}))
+}
+
+// doubled lists the accounts that a list has more than once.
+func doubled(accounts []string) (twice []string) {
+	times := map[string]int{}
+	for _, account := range accounts {
+		if times[account]++; times[account] == 2 {
+			twice = append(twice, account)
+		}
+	}
+	return twice
 }
 
 func depositCommand() *cobra.Command {

@@ -70,7 +70,11 @@ func confirmCommand() *cobra.Command {
 		for i := 0; all && i < len(list); i++ {
 			ids = append(ids, list[i].ID)
 		}
-		found, err := wallet.Confirm(s.ctx, ids...)
+		account := ""
+		if strings.Contains(args[0], ":") {
+			account = args[0]
+		}
+		found, err := wallet.ConfirmAt(s.ctx, account, ids...)
 		if err == nil && found < len(ids) && !all {
 			err = refusal(protocol.NotFound, "%d of those are confirmed, and %d do not exist or have ended", found, len(ids)-found)
 		}

@@ -23,6 +23,7 @@ func (w *Wallet) eraBegan(eras protocol.Lineage, changed bool) {
 	if changed {
 		w.cursor = eras.Resume(w.cursor)
 		w.furthest = max(w.cursor, eras.Resume(w.furthest))
+		w.home.NewEra()
 		w.rows.Restart()
 		w.receiver.NewEra()
 	}

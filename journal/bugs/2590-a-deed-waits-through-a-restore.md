@@ -1,12 +1,12 @@
-# 2590. A withdrawal, an unfreeze or a confirmation that waits through a restore takes effect in the new era
+# 2590. A withdrawal or an unfreeze that waits through a restore takes effect in the new era
 
 - State: fixed
 - Class: A
-- Takes: a restore by the guide, and a call during the outage
+- Takes: a restore by the guide, and a call as the ledger is lost
 - Found by: a review
 - Tests: `TestAWithdrawalThatWaitsThroughARestoreIsNotMade`, `TestACommandOfOneEraIsNotSentInTheNext`
 
-**How it showed.** A withdrawal from a frozen account was asked for while the ledger was down. The restore lost the freeze, and the withdrawal was then made, in spite of the halt.
+**How it showed.** A withdrawal from a frozen account was on its way to the ledger when that was lost. The restore lost the freeze, and the withdrawal was then made, in spite of the halt.
 
 **Cause.** The halt was checked at the start of the call. Its later steps, and the commands that the ledger's client had queued, went on in the new era.
 

@@ -5,14 +5,12 @@
 package accounts
 
 import (
-	"cmp"
 	"context"
 	"errors"
 
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet"
 	"example.com/relay/internal/wallet/customer"
-	"example.com/relay/internal/wallet/payee"
 	"example.com/relay/internal/wallet/state"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -23,6 +21,8 @@ type Wallet interface {
 	// AskAll sends some requests to the ledger until each is answered.
 	AskAll(ctx context.Context, requests ...wire.Value) ([]*protocol.Reply, error)
 	History(ctx context.Context, address string, from uint64, backward bool) (wallet.Page, error)
+	// Ordering reports which of some accounts have orders that have not ended.
+	Ordering(ctx context.Context, accounts []string) (map[string]bool, error)
 	// Reopened refuses while a restored ledger is getting its lost payments back.
 	Reopened(ctx context.Context) (uint64, error)
 	// Resume returns a cursor itself, unless a restore has lost it. Then it returns the last that was kept.
@@ -34,18 +34,25 @@ type Wallet interface {
 type Office struct {
 	// Freezes lets accounts be frozen.
 	Freezes bool
-	// Forget, which must be set, ends whatever else a closed account's holder has left in the rows.
+	// These must be set too. Forget ends whatever else a closed account's holder has left in the rows.
 	Forget func(t *state.Tx, account string)
+	// Owes reports whether the rows have a payment of an account's that is yet to be ordered.
+	Owes func(v state.View, account string) bool
+	// Numbered reports whether the ledger began with an account.
+	Numbered func(account string) bool
+	// LookUp asks the bank's core about a pooled account.
+	LookUp func(ctx context.Context, address string) (client.Account, error)
 
 	wallet Wallet
 	rows   *state.Store
 	ledger client.Ledger
 	pooled func(account string) bool
+	turn   chan struct{}
 }
 
 // New returns an office that leaves the pooled accounts to their bank's core.
 func New(w Wallet, rows *state.Store, ledger client.Ledger, pooled func(account string) bool) *Office {
-	return &Office{wallet: w, rows: rows, ledger: ledger, pooled: pooled}
+	return &Office{wallet: w, rows: rows, ledger: ledger, pooled: pooled, turn: make(chan struct{}, 1)}
 }
 
 func (o *Office) address(account string) string { return o.ledger.ID + ":" + account }
@@ -59,64 +66,15 @@ func (o *Office) account(address string) (string, *client.Error) {
 	return account, refusal
 }
 
-var acts = map[client.Action]protocol.Act{
-	client.Open: protocol.OpenAccount, client.Freeze: protocol.Freeze, client.Unfreeze: protocol.Unfreeze, client.Close: protocol.CloseAccount,
-}
-
-// Change acts on each account by itself. by is for the audit log.
-func (o *Office) Change(ctx context.Context, by string, c client.AccountChange) (client.ChangeResult, error) {
-	result := client.ChangeResult{Refused: map[int]*client.Error{}}
-	act, known := acts[c.Action]
-	switch {
-	case !known:
-		return result, wallet.Refuse(protocol.Malformed, "action must be open, freeze, unfreeze or close")
-	case act == protocol.Freeze && !o.Freezes:
-		return result, errNoFreezes
-	case len(c.Accounts) == 0 || len(c.Accounts) > client.MaxBatch:
-		return result, wallet.Refuse(protocol.Malformed, "name from 1 to %d accounts, and not %d", client.MaxBatch, len(c.Accounts))
-	case len(c.Reason) > protocol.MaxMemo:
-		return result, wallet.Refuse(protocol.Malformed, "reason must be at most %d bytes of text", protocol.MaxMemo)
-	case len(c.Names) > 0 && (act != protocol.OpenAccount || len(c.Names) != len(c.Accounts)):
-		return result, wallet.Refuse(protocol.Malformed, "names go with the action open, one for each account")
+// alone runs a change that reads before it writes. The fence keeps other processes out, and this keeps other calls out.
+func (o *Office) alone(ctx context.Context, change func() error) error {
+	select {
+	case o.turn <- struct{}{}:
+		defer func() { <-o.turn }()
+		return change()
+	case <-ctx.Done():
+		return ctx.Err()
 	}
-	var commands []wire.Value
-	var accounts []string
-	var places []int
-	for i, address := range c.Accounts {
-		switch account, refusal := o.account(address); {
-		case refusal != nil:
-			result.Refused[i] = refusal
-		case len(c.Names) > 0 && c.Names[i] != "" && !payee.Valid(c.Names[i]):
-			result.Refused[i] = customer.BadName("its name")
-		case (account == client.Float || account == protocol.Fees) && act != protocol.OpenAccount:
-			result.Refused[i] = wallet.Refuse(protocol.Unsupported, "the provider's own accounts are never frozen or closed")
-		case account != client.Float:
-			deed := customer.Deed{By: by, Action: string(c.Action), Subject: address, Text: c.Reason}
-			commands, places = append(commands, &protocol.Administer{Slot: newSlot(), Account: account, Act: act, Note: deed.Note()}), append(places, i)
-			accounts = append(accounts, account)
-		}
-	}
-	if len(result.Refused) == len(c.Accounts) {
-		return result, nil
-	}
-	if err := o.begin(ctx, by); err != nil {
-		return result, err
-	}
-	if act == protocol.OpenAccount {
-		if err := o.forgetHolders(ctx, accounts); err != nil {
-			return result, err
-		}
-	}
-	names := map[string]string{}
-	replies, err := o.wallet.AskAll(ctx, commands...)
-	for i, r := range replies {
-		if r.Refusal != protocol.OK {
-			result.Refused[places[i]] = explain(r.Refusal)
-		} else if len(c.Names) > 0 && c.Names[places[i]] != "" {
-			names[accounts[i]] = c.Names[places[i]]
-		}
-	}
-	return result, cmp.Or(err, o.saveNames(ctx, names))
 }
 
 func newSlot() protocol.Slot { return protocol.SlotOf(client.Float, client.NewKey()) }
@@ -167,7 +125,7 @@ var explanations = map[protocol.Refusal]string{
 	protocol.NameTaken:         "a connector has that name: choose another",
 	protocol.Malformed:         "the ledger keeps that name for itself: choose another",
 	protocol.NotEmpty:          "the account has money, or payments under way: withdraw it all first",
-	protocol.UnknownAccount:    "there is no such account, or it is closed: open it first",
+	protocol.UnknownAccount:    "there is no such account, or it is closed: open or reopen it first",
 	protocol.NotAuthorized:     "another member owns that account",
 	protocol.AccountFrozen:     "the account is frozen: unfreeze it first",
 	protocol.KeyReused:         "this account has had another deposit or withdrawal with this key",

@@ -140,7 +140,7 @@ func TestAClosedAccountIsNotPaidFromAnotherLedger(t *testing.T) {
 	b.change(client.Open, "", "B:kenji")
 	b.change(client.Close, "1:not_empty", "B:kenji", "B:1")
 	f.pay("a", "A:1", "B:kenji", 5, "unknown_account")
-	b.change(client.Open, "", "B:kenji")
+	b.change(client.Reopen, "", "B:kenji")
 	f.pay("b", "A:1", "B:kenji", 5, "paid")
 	f.Check(second(b.api.Withdraw(t.Context(), "B:kenji", client.Cash{Key: "all", Amount: 5})))
 	b.change(client.Close, "", "B:kenji")

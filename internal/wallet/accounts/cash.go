@@ -7,6 +7,7 @@ import (
 	"example.com/relay/internal/wallet"
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/halt"
+	"example.com/relay/internal/wallet/holders"
 	"example.com/relay/protocol"
 )
 
@@ -64,10 +65,10 @@ func (o *Office) move(ctx context.Context, deed customer.Deed, cash client.Cash,
 		return none, err
 	}
 	p := customer.Transfer(o.ledger.ID, e)
-	if p.Incoming = !out; p.Memo != cash.Reference {
+	if p.Incoming = !out; p.Memo != cash.Reference || holders.Earlier(o.rows.Peek(), account, e.Cursor) {
 		return none, explain(protocol.KeyReused)
 	}
-	return p, nil
+	return p, ctx.Err() // The rows may have been dropped.
 }
 
 const maxKey = 128

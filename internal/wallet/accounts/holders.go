@@ -6,9 +6,10 @@ import (
 	"slices"
 
 	"example.com/relay/internal/wallet"
+	"example.com/relay/internal/wallet/choices"
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/halt"
-	"example.com/relay/internal/wallet/payee"
+	"example.com/relay/internal/wallet/holders"
 	"example.com/relay/internal/wallet/state"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -44,48 +45,80 @@ func (o *Office) RevokeDerived(ctx context.Context, address string) error {
 	return refusalOfRows(o.rows.Do(ctx, func(t *state.Tx) error { newGeneration(t, address); return nil }))
 }
 
-// forgetHolders comes before some accounts are opened. For any that is closed, it ends its last holder's name, tokens and grants.
-func (o *Office) forgetHolders(ctx context.Context, accounts []string) error {
-	var reads []wire.Value
-	for _, account := range accounts {
-		reads = append(reads, &protocol.GetBalance{Account: account})
-	}
-	replies, err := o.wallet.AskAll(ctx, reads...)
-	var closed []string
-	for _, r := range replies {
-		if b, ok := r.Body.(*protocol.Balance); ok && b.Standing == protocol.Closed {
-			closed = append(closed, b.Account)
-		}
-	}
-	if len(closed) == 0 {
+// handOver ends all that some closed accounts' holders had, and refuses those that still have orders.
+// The tokens end first, so that no order can follow. The next holder's history begins only after the last has ended.
+func (o *Office) handOver(ctx context.Context, all []*target) error {
+	if err := o.forgetHolders(ctx, all); err != nil {
 		return err
 	}
-	return refusalOfRows(o.rows.Do(ctx, func(t *state.Tx) error {
-		for _, account := range closed {
-			newGeneration(t, o.address(account))
-			payee.SetName(t, account, "")
-			o.Forget(t, account)
+	if err := o.refuseBusy(ctx, all); err != nil {
+		return err
+	}
+	return o.forgetHolders(ctx, live(all))
+}
+
+func (o *Office) forgetHolders(ctx context.Context, all []*target) error {
+	present, err := ask[*protocol.Balances](ctx, o, new(protocol.ListAccounts))
+	if err != nil {
+		return err
+	}
+	return refusalOfRows(o.rows.Do(ctx, func(tx *state.Tx) error {
+		ended := map[string]bool{}
+		for _, t := range all {
+			ended[o.address(t.account)] = true
+			holders.Begin(tx, t.account, present.Cursor)
+			newGeneration(tx, o.address(t.account))
+			choices.Forget(tx, t.account)
+			o.Forget(tx, t.account)
 		}
-		for row := range t.Scan(tokenRows, "", false) {
+		for row := range tx.Scan(tokenRows, "", false) {
 			var named token
 			_ = wire.Decode(row.Value, &named) // One that cannot be read is suspended.
-			if account, _ := customer.AccountOn(o.ledger.ID, named.Account); slices.Contains(closed, account) {
-				t.Delete(row.Key)
+			if ended[named.Account] {
+				tx.Delete(row.Key)
 			}
 		}
 		return nil
 	}))
 }
 
-// saveNames takes those of some accounts' holders.
-func (o *Office) saveNames(ctx context.Context, names map[string]string) error {
-	if len(names) == 0 {
+// refuseBusy refuses the accounts that have orders. The ledger knows only of those that have locked.
+func (o *Office) refuseBusy(ctx context.Context, all []*target) error {
+	var accounts []string
+	for _, t := range all {
+		accounts = append(accounts, t.account)
+	}
+	rows := o.rows.Peek()
+	ordering, err := o.wallet.Ordering(ctx, accounts)
+	for _, t := range all {
+		if ordering[t.account] || o.Owes(rows, t.account) {
+			t.refusal = wallet.Refuse(protocol.NotEmpty, "the account has orders under way: wait for them to end")
+		}
+	}
+	return err
+}
+
+// judgePooled refuses to close a pooled account that its bank's core still has, or has again.
+func (o *Office) judgePooled(ctx context.Context, all []*target) error {
+	for _, t := range all {
+		if !t.pooled {
+			continue
+		}
+		switch _, err := o.LookUp(ctx, o.address(t.account)); {
+		case err == nil:
+			t.refusal = wallet.Refuse(protocol.Unsupported,
+				"%s is kept in the bank's own core: remove it there, and then close it here before anybody else has its name", o.address(t.account))
+		case wallet.RefusalOf(err) != protocol.UnknownAccount:
+			return err
+		}
+	}
+	return nil
+}
+
+// handOverPooled does so at a closing, since a core gives a name to its next holder without a word to us.
+func (o *Office) handOverPooled(ctx context.Context, all []*target) error {
+	if all = slices.DeleteFunc(slices.Clone(all), func(t *target) bool { return !t.pooled }); len(all) == 0 {
 		return nil
 	}
-	return refusalOfRows(o.rows.Do(ctx, func(t *state.Tx) error {
-		for account, name := range names {
-			payee.SetName(t, account, name)
-		}
-		return nil
-	}))
+	return o.handOver(ctx, all)
 }

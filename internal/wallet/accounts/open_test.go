@@ -26,7 +26,7 @@ func TestTheTokenOfAClosedAccountDoesNotServeItsNextHolder(t *testing.T) {
 	secret, err := f.api.Token(t.Context(), "A:amina")
 	f.Check(err)
 	f.change(client.Close, "", "A:amina")
-	f.change(client.Open, "", "A:amina")
+	f.change(client.Reopen, "", "A:amina")
 	url, _, _ := f.Local.API("A")
 	f.refuses("unauthenticated", second(client.New(url, secret).Account(t.Context(), "A:amina")))
 }

@@ -5,15 +5,18 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"example.com/relay/client"
 	"example.com/relay/internal/local"
+	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet"
 	"example.com/relay/lab/memdisk"
 	"example.com/relay/lab/pocket"
 	"example.com/relay/lab/slow"
+	"example.com/relay/protocol"
 )
 
 // restore loses the wallet's disk too, and returns once the ledger has reconciled.
@@ -142,11 +145,27 @@ func TestAnOrderThatWaitsThroughARestoreWaitsForTheProvidersWord(t *testing.T) {
 	}
 }
 
+type deafToTransfers struct {
+	node.Core
+	sent *atomic.Bool
+}
+
+func (d deafToTransfers) Step(now protocol.Instant, from string, input any) {
+	if r, ok := input.(*protocol.Request); ok {
+		if _, ok := r.Body.(*protocol.Transfer); ok {
+			d.sent.Store(true)
+			return
+		}
+	}
+	d.Core.Step(now, from, input)
+}
+
 func TestAWithdrawalThatWaitsThroughARestoreIsNotMade(t *testing.T) {
 	f := newFirm(t)
 	backup := f.Backup("A/0")
 	f.change(client.Freeze, "", "A:1")
-	f.Stop("A/0")
+	var sent atomic.Bool
+	f.Restart("A/0", func(n *pocket.Node) { n.Wrap = func(c node.Core) node.Core { return deafToTransfers{c, &sent} } })
 	url, token, _ := f.Local.API("A")
 	asked, answered := context.WithCancel(t.Context())
 	go func() {
@@ -157,7 +176,9 @@ func TestAWithdrawalThatWaitsThroughARestoreIsNotMade(t *testing.T) {
 			answer.Body.Close()
 		}
 	}()
-	time.Sleep(300 * time.Millisecond) // One that comes later is only refused.
+	f.Eventually("its transfer to be sent", sent.Load)
+	f.Stop("A/0")
+	f.Nodes["A/0"].Wrap = nil
 	f.restoreUnderTheWallet(backup)
 	<-asked.Done()
 	f.has("A:1", 100_000)

@@ -2,6 +2,8 @@ package api
 
 import (
 	"cmp"
+	"net/http"
+	"slices"
 
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet"
@@ -21,12 +23,32 @@ func (s *server) ownAccount(r *request) (protocol.Address, error) {
 	return protocol.ParseAddress(account.Account)
 }
 
+// anyAccount is ownAccount for a revocation. It does not ask a bank's core, which may have removed the account and left its tokens and grants behind.
+func (s *server) anyAccount(r *request) (protocol.Address, error) {
+	address := r.PathValue("account")
+	_, err := ask(r.Context(), s.core, func(w *wallet.Wallet, done wallet.Answer[client.Account]) { w.Account(address, done) })
+	if err != nil {
+		return protocol.Address{}, err
+	}
+	return protocol.ParseAddress(address)
+}
+
 // page reads a page of history, once the caller has paid for it.
 func (s *server) page(r *request, address string, from uint64, backward bool) (wallet.Page, error) {
 	if err := r.spend(pageCost); err != nil {
 		return wallet.Page{}, err
 	}
-	return s.core.History(r.Context(), address, from, backward)
+	since, err := r.since()
+	if err != nil {
+		return wallet.Page{}, err
+	}
+	if !backward {
+		return s.core.History(r.Context(), address, max(from, since), false)
+	}
+	page, err := s.core.History(r.Context(), address, from, true)
+	page.Events = slices.DeleteFunc(page.Events, func(e client.Event) bool { return e.Cursor <= since })
+	page.More = page.More && (since == 0 || page.Next > since)
+	return page, err
 }
 
 func (s *server) history(r *request) (any, error) {
@@ -55,7 +77,7 @@ func (s *server) issueToken(r *request) (any, error) {
 }
 
 func (s *server) revokeDerivedToken(r *request) (any, error) {
-	address, err := s.ownAccount(r)
+	address, err := s.anyAccount(r)
 	if err != nil {
 		return nil, err
 	}
@@ -83,7 +105,11 @@ func (s *server) forHolder(h func(r *request, account string) (any, error)) hand
 		if s.openPayments == nil {
 			return nil, errNoOpenPayments
 		}
-		address, err := s.ownAccount(r)
+		find := s.anyAccount
+		if r.Method == http.MethodPut {
+			find = s.ownAccount
+		}
+		address, err := find(r)
 		if err == nil {
 			err = r.spend(choiceCost)
 		}

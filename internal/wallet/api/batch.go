@@ -47,7 +47,7 @@ func (s *server) readBatch(r *request, open int) (b client.Batch, err error) {
 
 // takeOrders returns the refusals of the orders that were not taken in, by their places.
 func (s *server) takeOrders(r *request, orders []client.Order) (map[int]*client.Error, error) {
-	return ask(r.Context(), s.core, func(w *wallet.Wallet, done wallet.Answer[map[int]*client.Error]) {
+	return askAsHolder(r, s.core, func(w *wallet.Wallet, done wallet.Answer[map[int]*client.Error]) {
 		w.Take(gone(r.Context()), orders, r.mayUse, func(refused map[int]*client.Error) { done(refused, nil) })
 	})
 }

@@ -214,6 +214,9 @@ func (t *telling) pay(events int) error {
 	if r.customer == "" || events == 0 {
 		return nil
 	}
+	if refusal := r.outlived(); refusal != nil {
+		return refusal
+	}
 	if wait := r.usage.charge(r.customer+" events", eventCost*events); wait > 0 {
 		t.out.beatWhile(t.ticks, func() { node.Sleep(r.Context(), wait) })
 	}

@@ -431,6 +431,7 @@ paths:
     post:
       operationId: confirmSuspended
       summary: Put suspended things back in force. It is safe to repeat.
+      parameters: [{name: account, in: query, schema: {type: string}, description: Refuse the call if any is not of this account.}]
       requestBody: {required: true, content: {application/json: {schema: {type: array, maxItems: 1000, items: {type: string}, description: Their IDs.}}}}
       responses:
         "200": {description: "How many of them still exist, and are now in force.", content: {application/json: {schema: {type: integer}}}}
@@ -455,17 +456,18 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     post:
       operationId: changeAccounts
-      summary: Open, freeze, unfreeze or close up to 1000 accounts.
+      summary: Open, rename, freeze, unfreeze, close or reopen up to 1000 accounts.
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/AccountChange"}}}}
       responses:
         "200":
-          description: The ledger has saved every change but those that are refused, as lookalike, name_taken, not_empty, frozen or unknown_account, for example.
+          description: The ledger has saved every change but those that are refused, as account_exists, lookalike, name_taken, not_empty, frozen or unknown_account, for example.
           content:
             application/json:
               schema:
                 type: object
                 properties:
                   refused: {type: object, additionalProperties: {$ref: "#/components/schemas/Error"}, description: "By place in the list, from 0."}
+                  unchanged: {type: array, items: {type: integer}, description: "The places of those that an earlier open, reopen or rename had left just as this one would."}
         4XX: {$ref: "#/components/responses/Error"}
         default: {$ref: "#/components/responses/Error"}
   /v1/accounts/{account}/deposits:
@@ -736,9 +738,9 @@ components:
       additionalProperties: false
       required: [action, accounts]
       properties:
-        action: {type: string, enum: [open, freeze, unfreeze, close], description: "A frozen account can be paid, but can neither pay nor withdraw. Only an empty one that is not frozen can be closed, and open undoes that."}
+        action: {type: string, enum: [open, rename, freeze, unfreeze, close, reopen], description: "A frozen account can be paid, but can neither pay nor withdraw. Only an empty one that is not frozen and has no orders can be closed. To reopen it gives it to a new holder, who gets nothing of the last one's, and key_reused for its keys."}
         accounts: {type: array, minItems: 1, maxItems: 1000, items: {type: string}}
-        names: {type: array, items: {type: string}, description: "With open, the name of each account's holder. One that is empty is left as it was."}
+        names: {type: array, items: {type: string}, description: "With open, reopen or rename, the name of each account's holder. Only rename needs them."}
         reason: {type: string, x-maxBytes: 256, description: For the audit log. At most 256 bytes in UTF-8.}
     Cash:
       type: object

@@ -12,7 +12,9 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/wallet"
 	"example.com/relay/internal/wallet/accounts"
+	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/openpayments/auth"
+	"example.com/relay/internal/wallet/openpayments/records"
 	"example.com/relay/internal/wallet/state"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -25,6 +27,8 @@ func (s *server) openOffice(c *config.Node) {
 	s.office = accounts.New(s.core, s.core.rows, client.Ledger{ID: l.ID, Asset: l.Asset, Scale: l.Scale}, poolOf(c).Has)
 	s.office.Freezes = c.Wallet.Freezes
 	s.office.Forget = func(t *state.Tx, account string) { auth.ForgetHolder(t, account, s.core.now().Time()) }
+	s.office.Owes, s.office.LookUp = records.AnyPending, s.core.Account
+	s.office.Numbered = func(account string) bool { return customer.Numbered(account, c.Wallet.Customers) }
 	s.named = s.office.Tokens(s.tokens.provider, s.core.now)
 }
 
@@ -57,7 +61,7 @@ func (s *server) inOneEra(h handler) handler {
 	return func(r *request) (any, error) {
 		era, err := s.core.rows.During(r.Context())
 		if err != nil {
-			return nil, wallet.Refuse(protocol.Unavailable, "the wallet is catching up with its ledger")
+			return nil, errCatchingUp
 		}
 		r.Request = r.WithContext(era)
 		return h(r)

@@ -22,6 +22,7 @@ var queryFor = map[string][]string{
 	"GET /v1/audit":     {"before"},
 	"GET /v1/tokens":    {"after"},
 
+	"POST /v1/suspended/confirm":                        {"account"},
 	"GET /v1/accounts/{account}/history":                {"before"},
 	"GET /v1/accounts/{account}/statement":              {"from", "until"},
 	"GET /v1/accounts/{account}/payments/{key}":         {"wait"},

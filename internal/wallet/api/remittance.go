@@ -29,7 +29,7 @@ func (s *server) order(r *request, cost int) (client.Order, error) {
 	if wallet.RefusalOf(err) == protocol.NotFound {
 		original, err = s.core.oldOriginal(r.Context(), &o)
 	}
-	if wallet.RefusalOf(err) == protocol.NotFound {
+	if wallet.RefusalOf(err) == protocol.NotFound || original.Inherited {
 		return o, customer.Explain(customer.NoOriginal, "")
 	}
 	if o.Receiver = cmp.Or(o.Receiver, original.Payment.Sender); whole {
@@ -61,7 +61,11 @@ func (s *server) received(r *request) (customer.Received, error) {
 	if err != nil {
 		return customer.Received{}, err
 	}
-	return s.core.received(r.Context(), r.PathValue("account"), r.PathValue("id"), max(protocol.Instant(from.UnixMicro()), ever))
+	received, err := s.core.received(r.Context(), r.PathValue("account"), r.PathValue("id"), max(protocol.Instant(from.UnixMicro()), ever))
+	if received.Inherited && r.customer != "" {
+		return customer.Received{}, customer.Explain(protocol.NotFound, "")
+	}
+	return received, err
 }
 
 func (s *server) receivedPayment(r *request) (any, error) {

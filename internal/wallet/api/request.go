@@ -15,6 +15,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet"
+	"example.com/relay/internal/wallet/state"
 	"example.com/relay/protocol"
 )
 
@@ -35,6 +36,8 @@ type request struct {
 	usage    *usage
 	customer string             // The one address that the caller may act for. Empty for the provider.
 	token    *client.NamedToken // Nil unless it has a named one.
+	inForce  func() bool        // Checks a customer's token again.
+	rows     *state.Store
 }
 
 // A handler returns what to answer, or nil if it has answered by itself.
@@ -42,7 +45,7 @@ type handler func(*request) (any, error)
 
 func (s *server) serve(h handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		call := &request{Request: r, response: w, usage: s.usage}
+		call := &request{Request: r, response: w, usage: s.usage, rows: s.core.rows}
 		result, err := s.admit(call, h)
 		switch refusal, refused := errors.AsType[*client.Error](err); {
 		case refused && (refusal.Code == string(protocol.Busy) || refusal.Code == string(protocol.Unavailable)) && call.fromEventSource():
@@ -197,6 +200,9 @@ func (r *request) decodeUnless(into any, refuse func(body []byte) error) error {
 	}
 	if err := r.spend(body.Len() / bytesPerUnit); err != nil {
 		return err
+	}
+	if refusal := r.outlived(); refusal != nil { // Its body may have taken a minute.
+		return refusal
 	}
 	if err := refuse(body.Bytes()); err != nil {
 		return err

@@ -52,8 +52,9 @@ var scopesFor = map[string][]client.Scope{
 // identify finds whose a request's token is, and whether it is genuine.
 func (s *server) identify(r *request) (genuine bool, err error) {
 	secret := bearer(r.Header.Get("Authorization"))
+	r.inForce = func() bool { _, genuine, _ := s.holder(secret); return genuine }
 	if r.customer, genuine, err = s.holder(secret); genuine && r.customer != "" && r.Pattern == eventsRoute {
-		r.endUnless(func() bool { _, genuine, _ := s.holder(secret); return genuine })
+		r.endUnless(r.inForce)
 	}
 	if genuine || !accounts.Named(secret) {
 		return genuine, err
@@ -61,8 +62,8 @@ func (s *server) identify(r *request) (genuine bool, err error) {
 	if r.token, err = s.named.Holder(r.Context(), secret); r.token == nil {
 		return false, err
 	}
-	r.customer = r.token.Account
-	r.endUnless(func() bool { return s.named.Peek(secret) != nil })
+	r.customer, r.inForce = r.token.Account, func() bool { return s.named.Peek(secret) != nil }
+	r.endUnless(r.inForce)
 	return true, r.needs(scopesFor[r.Pattern]...)
 }
 

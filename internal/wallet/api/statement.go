@@ -21,14 +21,15 @@ func (s *server) statement(r *request) (any, error) {
 	until, badUntil := parseTime("until", r.query("until"))
 	account, badAccount := s.core.Account(r.Context(), r.PathValue("account"))
 	era, unserved := s.core.Era(r.Context())
-	if err := cmp.Or(badFrom, badUntil, badAccount, unserved); err != nil {
+	since, ended := r.since()
+	if err := cmp.Or(badFrom, badUntil, badAccount, unserved, ended); err != nil {
 		return nil, err
 	}
-	after, err := s.core.Start(r.Context(), account.Account, 0, from)
+	after, err := s.core.Start(r.Context(), account.Account, since, from)
 	if err != nil {
 		return nil, err
 	}
-	st := statement{account: account, from: from, until: until, after: after, through: protocol.Present, era: era}
+	st := statement{account: account, from: from, until: until, after: max(after, since), through: protocol.Present, era: era}
 	if !r.ProtoAtLeast(1, 1) {
 		// There are no chunks, so without a length a broken connection would look like the end.
 		// We read the statement twice, since to keep it would let a customer fill our memory.
@@ -66,6 +67,9 @@ func (s *server) writeStatement(r *request, st statement, to io.Writer) (last ui
 		page, err = s.core.HistoryUntil(r.Context(), st.account.Account, page.Next, st.until)
 		if err == nil && page.Era != st.era { // Earlier lines may have been lost, or be about to come again.
 			return 0, errNewEra
+		}
+		if refusal := r.outlived(); refusal != nil {
+			return 0, refusal
 		}
 		_ = http.NewResponseController(r.response).SetWriteDeadline(time.Now().Add(writeTimeout))
 		for _, e := range page.Events {

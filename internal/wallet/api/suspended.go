@@ -63,7 +63,7 @@ func (s *server) suspended(r *request) (any, error) {
 		})
 	}
 	if _, refused := err.(protocol.Refusal); refused {
-		err = wallet.Refuse(protocol.Unavailable, "the wallet is catching up with its ledger")
+		err = errCatchingUp
 	}
 	return page, err
 }
@@ -73,11 +73,14 @@ func (s *server) confirm(r *request) (any, error) {
 	if err := r.decode(&ids); err != nil {
 		return nil, err
 	}
-	account, err := s.scope(r, "")
+	account, err := s.scope(r, r.query("account"))
 	if err != nil {
 		return nil, err
 	}
 	found, others := 0, slices.DeleteFunc(slices.Clone(ids), func(id string) bool { return id == suspendedChoices.ID || id == accounts.SuspendedFreezes.ID })
+	if r.query("account") != "" && len(others) < len(ids) {
+		return nil, wallet.Refuse(protocol.Malformed, "freezes and auto-accept are confirmed for all accounts at once: name the ledger, and no account")
+	}
 	if s.openPayments != nil {
 		if found, err = s.openPayments.Confirm(r.Context(), account, others); err != nil {
 			return nil, err

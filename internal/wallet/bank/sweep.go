@@ -73,7 +73,10 @@ func (d *Desk) findOrder(ctx context.Context, o *client.Order) client.Payment {
 		return client.Payment{Sender: o.Sender, Receiver: o.Receiver, Key: o.Key, State: client.Refused}
 	}
 	if err != nil { // Another order may have the key.
-		p, _ = d.wallet.Payment(ctx, o.Sender, o.Key, false)
+		p, err = d.wallet.Payment(ctx, o.Sender, o.Key, false)
+	}
+	if wallet.RefusalOf(err) == protocol.KeyReused && d.postedAll(ctx) { // An earlier holder of the account had it.
+		return client.Payment{Sender: o.Sender, Receiver: o.Receiver, Key: o.Key, State: client.Refused}
 	}
 	return p
 }

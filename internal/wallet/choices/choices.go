@@ -86,6 +86,9 @@ func Set(t *state.Tx, account string, c Choice) {
 	set(t, accountKeys+account, c)
 }
 
+// Forget leaves an account to the default.
+func Forget(t *state.Tx, account string) { t.Delete(accountKeys + account) }
+
 // HasDefault reports whether the rows have the default as on, whether or not that is in force.
 func HasDefault(v state.View) bool {
 	_, on := v.Get(defaultKey)

@@ -46,12 +46,12 @@ type Home struct {
 
 	out       *node.Outbox
 	now       protocol.Instant
-	numbered  int                       // The accounts from 0 up to this are ours.
-	customers flow.Recent[string, bool] // Accounts beyond the numbered ones that we have lately found to be ours.
-	watched   map[string]bool           // Those of them that we only watch.
-	reading   flow.Room                 // Reads that our ledger has yet to answer.
-	unread    []uint64                  // During InTurn: the lowest cursor of the changes still to come, for each number of those.
-	holds     []*hold                   // By cursor. The first has not been released.
+	numbered  int                          // The accounts from 0 up to this are ours.
+	customers flow.Recent[string, finding] // Accounts that we have lately found to be ours.
+	watched   map[string]bool              // Those of them that we only watch.
+	reading   flow.Room                    // Reads that our ledger has yet to answer.
+	unread    []uint64                     // During InTurn: the lowest cursor of the changes still to come, for each number of those.
+	holds     []*hold                      // By cursor. The first has not been released.
 }
 
 // A hold is a change that we have seen, and cannot announce yet.
@@ -64,7 +64,7 @@ type hold struct {
 func NewHome(c *config.Node, ledger *ledgerclient.Client, out *node.Outbox) *Home {
 	return &Home{
 		Client: ledger, out: out, numbered: c.Wallet.Customers,
-		customers: flow.Recent[string, bool]{Size: remembered}, watched: map[string]bool{}, reading: flow.Room{Size: MaxReading},
+		customers: flow.Recent[string, finding]{Size: remembered}, watched: map[string]bool{}, reading: flow.Room{Size: MaxReading},
 	}
 }
 
@@ -155,36 +155,59 @@ func (h *Home) BeforeHolds() uint64 {
 	return last
 }
 
-// Knows reports whether we know, without asking, that an account is ours to act for.
-func (h *Home) Knows(account string) bool {
+// A finding is what our ledger has shown of one of our accounts.
+type finding uint8
+
+const (
+	unseen finding = iota
+	open
+	closed
+)
+
+// Numbered reports whether an account is among so many that a ledger began with.
+func Numbered(account string, customers int) bool {
 	n, err := strconv.Atoi(account)
-	return h.customers.Get(account) || err == nil && 0 <= n && n < h.numbered && strconv.Itoa(n) == account || h.InPool(account)
+	return err == nil && 0 <= n && n < customers && strconv.Itoa(n) == account
+}
+
+// Knows reports whether we know, without asking, that an account is ours to act for. A numbered one may have been closed unseen, so an answer needs IsCustomer.
+func (h *Home) Knows(account string) bool {
+	found := h.customers.Get(account)
+	return found == open || found == unseen && Numbered(account, h.numbered) || h.InPool(account)
+}
+
+// SeenOpen is Knows without that doubt.
+func (h *Home) SeenOpen(account string) bool {
+	return h.customers.Get(account) == open || h.InPool(account)
 }
 
 // Learn notes that our ledger has shown us an account.
 func (h *Home) Learn(account string) {
 	if !h.InPool(account) { // A pool has names without end.
-		h.customers.Put(account, true)
+		h.customers.Put(account, open)
 	}
 }
 
-// LearnFrom is Learn for a reply to GetBalance, which also says whether we only watch the account.
+// LearnFrom is Learn for a reply to GetBalance, which also says whether we only watch the account, and whether it is closed.
 func (h *Home) LearnFrom(account string, reply wire.Value) {
 	h.Learn(account)
 	switch b, ok := reply.(*protocol.Balance); {
 	case ok && b.Watched:
 		h.watched[account] = true
 	case ok && b.Standing == protocol.Closed: // A sender would blame us for a yes that its ledger then belies.
-		h.customers.Delete(account)
+		h.customers.Put(account, closed)
 	}
 }
+
+// NewEra forgets what an earlier one showed of the accounts.
+func (h *Home) NewEra() { h.customers = flow.Recent[string, finding]{Size: remembered} }
 
 // Watches reports whether we know that we may read an account, and not spend from it.
 func (h *Home) Watches(account string) bool { return h.watched[account] }
 
-// IsCustomer finds out whether an account on our ledger is ours to act for, or why not.
+// IsCustomer finds out whether an account on our ledger is open and ours to act for, or why not.
 func (h *Home) IsCustomer(asker ledgerclient.Party, account string, done func(protocol.Refusal)) {
-	if h.Knows(account) {
+	if h.SeenOpen(account) {
 		done(protocol.OK)
 		return
 	}
@@ -248,16 +271,26 @@ func Read[R wire.Value, T any](h *Home, address string, ask func(account string)
 // Updated is when an escrow last changed.
 func Updated(e *protocol.Escrow) time.Time { return max(e.PreparedAt, e.SettledAt).Time() }
 
-// Ask is Do at the present time, or DoInEra for a command. It forgets an account that it may have closed.
+// Ask is Do at the present time, or DoInEra for a command. It notes what that does to an account.
 func (h *Home) Ask(body wire.Value, done func(*protocol.Reply)) {
 	if !protocol.Fenced(body) {
 		h.Do(h.now, body, done)
 		return
 	}
 	h.DoInEra(h.now, body, func(r *protocol.Reply) {
-		if m, ok := body.(*protocol.Administer); ok && m.Act == protocol.CloseAccount {
-			h.customers.Delete(m.Account)
+		if m, ok := body.(*protocol.Administer); ok {
+			h.administered(m, r)
 		}
 		done(r)
 	})
+}
+
+func (h *Home) administered(m *protocol.Administer, r *protocol.Reply) {
+	switch {
+	case r == nil || r.Refusal != protocol.OK:
+	case m.Act == protocol.CloseAccount:
+		h.customers.Put(m.Account, closed)
+	case m.Act == protocol.OpenAccount:
+		h.customers.Delete(m.Account)
+	}
 }

@@ -60,6 +60,7 @@ type Received struct {
 	Payment    client.Payment
 	Escrow     protocol.EscrowID
 	HadParties bool
+	Inherited  bool // It was made to an earlier holder of the account.
 	// These are nil if its letter went with our key.
 	Original *protocol.Original
 	Parties  *protocol.Parties

@@ -5,6 +5,7 @@ import (
 
 	"example.com/relay/internal/ledgerclient"
 	"example.com/relay/internal/wallet/customer"
+	"example.com/relay/internal/wallet/holders"
 	"example.com/relay/protocol"
 )
 
@@ -31,6 +32,7 @@ func (r *Receiver) Received(account string, id protocol.PaymentID, since protoco
 
 func (r *Receiver) receivedIn(e *protocol.Escrow, rec *record) customer.Received {
 	received := customer.Received{Payment: *r.viewBy(e, rec), Escrow: e.ID, HadParties: e.Terms.Parties != protocol.Hash{}}
+	received.Inherited = holders.Earlier(r.rows.Peek(), e.Payee, e.Cursor)
 	if l := r.reopen(e, rec); l != nil {
 		received.Original = &protocol.Original{Terms: e.Terms, Details: l.Details}
 		if l.Annex != nil && l.Annex.Parties.Digest() == e.Terms.Parties {
@@ -38,6 +40,12 @@ func (r *Receiver) receivedIn(e *protocol.Escrow, rec *record) customer.Received
 		}
 	}
 	return received
+}
+
+// returnsAnothers reports whether an offer returns a payment that an earlier holder of its receiver's account made.
+func (r *Receiver) returnsAnothers(o *offer) bool {
+	return o.Details.Returns != protocol.PaymentID{} && o.Annex != nil && o.Annex.Original != nil &&
+		!holders.Made(r.rows.Peek(), o.escrow.Payee, o.Annex.Original.Details.Nonce)
 }
 
 // annexed reports whether an offer's letter has all that our signature would vouch for.

@@ -63,6 +63,10 @@ func (r *Receiver) choose(o *offer) {
 	if o.stage != complete || r.answerAgain(o) {
 		return
 	}
+	if r.returnsAnothers(o) {
+		r.decide(o, declined, protocol.UnknownAccount)
+		return
+	}
 	o.automatic = r.automatic(&o.escrow)
 	// An earlier process may have shown it, or signed for it, under another choice. A prompt one never waited.
 	inherited := r.mayBeInherited(&o.escrow) && !(o.automatic && o.terms().Prompt)

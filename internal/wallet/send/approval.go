@@ -85,7 +85,7 @@ func (s *Sender) unconfirmed(p *payment) {
 func (s *Sender) originalRead(t ticket, received customer.Received, refusal protocol.Refusal) {
 	switch p := t.payment; {
 	case t.stale():
-	case refusal == protocol.NotFound, refusal == protocol.OK && received.Original == nil:
+	case refusal == protocol.NotFound, refusal == protocol.OK && received.Original == nil, received.Inherited:
 		refusal = customer.NoOriginal
 	case refusal != protocol.OK:
 	case received.Original.Details.Sender != p.Order.Receiver:

@@ -26,6 +26,9 @@ func newCounterWith(t *testing.T, rows *statetest.Rows) *counter {
 	c, shelf := wallettest.New(t), newShelf(rows)
 	s := New(c.Config, &c.Out, c.Home, c.Ledgers, c.Market, shelf.store)
 	s.SetTime(clock)
+	for n := range c.Config.Wallet.Customers {
+		c.Home.Learn(fmt.Sprint(n))
+	}
 	shelf.session = c.Home.Session
 	shelf.commit()
 	s.CaughtUp(0)

@@ -55,6 +55,8 @@ func (s *Sender) funded(p *payment, read readFunds, r *protocol.Reply) {
 	case !ok:
 		s.shares.doubted.add(s.now, sender)
 		s.close(p, failure{cmp.Or(r.Refusal, protocol.Unavailable), s.home.Ledger.ID})
+	case balance.Standing == protocol.Closed:
+		s.close(p, failure{protocol.UnknownAccount, s.home.Ledger.ID})
 	case balance.Standing == protocol.Frozen:
 		s.shares.doubted.add(s.now, sender)
 		s.close(p, failure{protocol.AccountFrozen, s.home.Ledger.ID})

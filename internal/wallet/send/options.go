@@ -109,7 +109,7 @@ func (s *Sender) asOrdered(n *note) *client.Order {
 
 // Parties reads an outgoing payment's party data.
 func (s *Sender) Parties(sender, key string, done customer.Answer[*protocol.Parties]) {
-	s.find(sender, key, func(_ client.Payment, refusal *client.Error) { done(nil, refusal) }, func(_ *protocol.Escrow, n *note) {
+	s.findOfAnyHolder(sender, key, func(_ client.Payment, refusal *client.Error) { done(nil, refusal) }, func(_ *protocol.Escrow, n *note) {
 		switch private, whole := s.scribe.Private(n); {
 		case !whole:
 			done(nil, customer.PartiesLost)

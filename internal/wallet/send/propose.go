@@ -9,6 +9,7 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/wallet/customer"
+	"example.com/relay/internal/wallet/holders"
 	"example.com/relay/internal/wallet/market"
 	"example.com/relay/protocol"
 )
@@ -21,8 +22,6 @@ const (
 	longestUnasked = time.Minute
 
 	invitedShare = 8 // One proposal in so many goes to the receiver for no other reason.
-
-	nonceSize = 16 // In bytes. No more can be guessed, and each is kept in a note and in every stub.
 
 	maxRounds = 32
 	fewRounds = 3 // For a sender that is spurned.
@@ -72,8 +71,7 @@ func (s *Sender) begin(p *payment) {
 	p.patience = bits.Len64(uint64(max(p.Deadline.Sub(s.now), 0) / time.Second))
 	p.prompt = s.mayBePrompt(p)
 	// It is fresh, so that a lost attempt's verdict or signature can settle no other.
-	p.Nonce = s.config.Key.Secret("nonce", &p.slot, &s.now, &s.era)
-	clear(p.Nonce[nonceSize:])
+	p.Nonce = holders.Mark(s.rows.Peek(), p.slot.Payer, s.config.Key.Secret("nonce", &p.slot, &s.now, &s.era))
 	if connector := s.market.Peer(p.Failure.By); connector != nil {
 		p.setSuspect(connector) // It turned the last attempt away, so another is tried first.
 	}

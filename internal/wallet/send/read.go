@@ -13,8 +13,18 @@ const (
 	traceTime = 2 * time.Second // After this, a ledger that has not answered is "unknown".
 )
 
-// find reads the latest slot under a key.
+// find reads the latest slot under a key of an account's present holder.
 func (s *Sender) find(sender, key string, done customer.Answer[client.Payment], use func(*protocol.Escrow, *note)) {
+	s.findOfAnyHolder(sender, key, done, func(e *protocol.Escrow, n *note) {
+		if s.inherited(e) {
+			done(client.Payment{}, errInherited)
+		} else {
+			use(e, n)
+		}
+	})
+}
+
+func (s *Sender) findOfAnyHolder(sender, key string, done customer.Answer[client.Payment], use func(*protocol.Escrow, *note)) {
 	ask := func(account string) wire.Value {
 		find := protocol.SlotOf(account, key).Find()
 		find.Sure = true

@@ -90,7 +90,7 @@ func (s *Sender) prepared(p *payment, r *protocol.Reply) {
 		s.enter(p, preparing) // A read that is still to come must not send the Locks.
 	}
 	switch connector := s.market.Peer(p.Hops[0].Payee); {
-	case r.Refusal == protocol.UnknownAccount && len(p.Hops) > 1 && s.home.Knows(p.Order.Sender):
+	case r.Refusal == protocol.UnknownAccount && len(p.Hops) > 1 && s.home.SeenOpen(p.Order.Sender):
 		s.noAccount(p, true)
 	case r.Refusal == protocol.UnknownAccount && len(p.Hops) > 1:
 		s.home.Do(s.now, &protocol.GetBalance{Account: p.Order.Sender}, s.replyTo(p.ticket(), readSender{}))
@@ -103,6 +103,14 @@ func (s *Sender) prepared(p *payment, r *protocol.Reply) {
 		s.doubt(p)
 		s.close(p, failure{r.Refusal, s.home.Ledger.ID})
 	}
+}
+
+// senderRead follows our ledger's word on whether the sender has an open account.
+func (s *Sender) senderRead(p *payment, r *protocol.Reply) {
+	if r.Refusal == protocol.OK {
+		s.home.LearnFrom(p.Order.Sender, r.Body)
+	}
+	s.noAccount(p, r.Refusal == protocol.OK && s.home.Knows(p.Order.Sender))
 }
 
 // noAccount follows a first hop that has no account at one end. If it is the
@@ -128,7 +136,7 @@ func (s *Sender) close(p *payment, why failure) {
 		p.Nonce, p.Early = was.Nonce, was.Early
 		p.setHops(was.Hops)
 	}
-	s.void(p)
+	s.voidUnlessClosed(p)
 }
 
 func (s *Sender) void(p *payment) {
@@ -248,6 +256,14 @@ func (p *payment) wrote(e *protocol.Escrow) bool {
 // sent acts on the ledger's word about one of our slots.
 func (s *Sender) sent(e *protocol.Escrow, n *note) {
 	p := s.payments[paymentKey{e.Payer, e.Key}]
+	if (p == nil || p.saved == nil) && s.inherited(e) {
+		if delete(s.loose, paymentKey{e.Payer, e.Key}); p != nil {
+			s.release(p, nil)
+			s.retract(p)
+			s.drop(p, protocol.KeyReused)
+		}
+		return
+	}
 	if p == nil {
 		p = s.take(e.Slot, *n) // From before we started.
 	}

@@ -113,6 +113,7 @@ type (
 	readSlot    struct{} // Is it vacant?
 	prepareSlot struct{}
 	readSender  struct{} // Does it have an account?
+	readClosed  struct{} // Has the key of an order from a closed account been used?
 	voidSlot    struct{}
 	recallSlot  struct{}
 	readHop     struct {
@@ -169,7 +170,9 @@ func (s *Sender) replied(p *payment, request any, r *protocol.Reply) {
 	case prepareSlot:
 		s.prepared(p, r)
 	case readSender:
-		s.noAccount(p, r.Refusal == protocol.OK)
+		s.senderRead(p, r)
+	case readClosed:
+		s.closedRead(p, r)
 	case voidSlot:
 		s.voided(p, r)
 	case recallSlot:

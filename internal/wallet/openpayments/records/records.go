@@ -24,6 +24,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"example.com/relay/internal/wallet/holders"
 	"example.com/relay/internal/wallet/openpayments/call"
 	"example.com/relay/internal/wallet/state"
 	"example.com/relay/protocol"
@@ -42,6 +43,14 @@ const (
 
 // PendingPrefix and an ID name the row which says that an outgoing payment has not ended.
 const PendingPrefix = "op/pending/"
+
+// AnyPending reports whether an account has such a payment.
+func AnyPending(v state.View, account string) bool {
+	for range v.Scan(PendingPrefix+account+".", "", false) {
+		return true
+	}
+	return false
+}
 
 // Grace is how long a record that perishes can still be read after its last use.
 const Grace = 24 * time.Hour
@@ -62,6 +71,7 @@ type Head struct {
 	Created  time.Time
 	Perishes time.Time `json:",omitzero"` // Its row lasts at least until then, or for good.
 	Holder   Holder    `json:",omitzero"`
+	Since    uint64    `json:",omitzero"` // Of a bill or a payment: when its account had last changed hands. It ends when that happens again.
 
 	// Doubted says that the ledger has been restored since somebody last vouched for the record, so it may have ended unseen.
 	Doubted bool `json:"-"`
@@ -120,7 +130,7 @@ func Load[R any, P interface {
 }](v state.View, k Kind, id string) (P, error) {
 	r := P(new(R))
 	row, found := Get(v, k.Key(id), r)
-	if !found {
+	if !found || (k == Bills || k == Payments) && r.Header().Since != holders.Since(v, AccountIn(id)) {
 		return nil, call.NotFound(k)
 	}
 	r.Header().Doubted = row.Doubted

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/wallet/customer"
+	"example.com/relay/internal/wallet/holders"
 	"example.com/relay/internal/wallet/openpayments/auth"
 	"example.com/relay/internal/wallet/openpayments/call"
 	"example.com/relay/internal/wallet/openpayments/records"
@@ -105,7 +106,10 @@ func (s *Server) createBill(r *call.Request) (any, error) {
 	}
 	b.Perishes = b.Expires.Add(records.Grace)
 	holder := s.site.Holder(b.Client, r.Source)
-	return withMethods(b.view(s.site), p.Do(r, func(t *state.Tx) error { return s.room.Add(t, b, holder) }))
+	return withMethods(b.view(s.site), p.Do(r, func(t *state.Tx) error {
+		b.Since = holders.Since(t.View, account)
+		return s.room.Add(t, b, holder)
+	}))
 }
 
 func (s *Server) listBills(r *call.Request) (any, error) { return list[Bill](s, r, records.Bills) }

@@ -57,12 +57,14 @@ func list[R any, P resource[R]](s *Server, r *call.Request, k records.Kind) (any
 			return err
 		}
 		for row := range v.Scan(index+account+".", beyond, older) {
+			found, err := records.Load[R, P](v, k, strings.TrimPrefix(row.Key, index))
+			if err != nil { // It was an earlier holder's.
+				continue
+			}
 			if more = len(ids) == size; more {
 				break
 			}
-			if found, err := records.Load[R, P](v, k, strings.TrimPrefix(row.Key, index)); err == nil {
-				ids, views = append(ids, found.Header().ID), append(views, found.view(s.site))
-			}
+			ids, views = append(ids, found.Header().ID), append(views, found.view(s.site))
 		}
 		return nil
 	})

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/wallet/holders"
 	"example.com/relay/internal/wallet/openpayments/auth"
 	"example.com/relay/internal/wallet/openpayments/call"
 	"example.com/relay/internal/wallet/openpayments/records"
@@ -158,6 +159,7 @@ func (s *Server) createPayment(r *call.Request) (any, error) {
 			p = first
 			return s.checkRepeat(first, pass.Grant)
 		}
+		p.Since = holders.Since(t.View, account)
 		switch p.Counted = paidUnrecorded(t.View, p.ID); {
 		case unpriced != nil && p.Counted:
 			return errRecordLost

@@ -67,6 +67,10 @@ func (s *Server) pursue(ctx context.Context, id string) error {
 			end, err = s.wallet.Payment(ctx, o.Sender, o.Key, true)
 		}
 	}
+	if call.Refused(err, protocol.UnknownAccount) || call.Refused(err, protocol.KeyReused) { // Its account is closed, or an earlier holder had its key.
+		why := customer.Explain(customer.RefusalOf(err), "")
+		end, err = client.Payment{State: client.Refused, Failure: why, Receiver: o.Receiver, Amount: o.Amount, Memo: o.Memo}, nil
+	}
 	if err != nil {
 		return err
 	}
@@ -89,7 +93,7 @@ func (s *Server) settleEnded(ctx context.Context) error {
 			switch end, err := s.wallet.Payment(ctx, o.Sender, o.Key, false); {
 			case err == nil && end.State.Final():
 				return s.settle(ctx, p.ID, o, end)
-			case call.Refused(err, protocol.NotFound), call.Refused(err, protocol.UnknownAccount):
+			case call.Refused(err, protocol.NotFound), call.Refused(err, protocol.UnknownAccount), call.Refused(err, protocol.KeyReused):
 				return nil
 			default:
 				return err

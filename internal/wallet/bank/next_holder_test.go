@@ -1,0 +1,63 @@
+package bank_test
+
+import (
+	"context"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"example.com/relay/client"
+	"example.com/relay/client/banking"
+	"example.com/relay/internal/wallet"
+	"example.com/relay/lab/pocket"
+)
+
+// An emptiedCore has no accounts while gone is set.
+type emptiedCore struct {
+	*core
+	gone atomic.Bool
+}
+
+func (c *emptiedCore) Do(ctx context.Context, calls []banking.Call) ([]banking.Answer, error) {
+	for i := range calls {
+		if calls[i].Do == banking.LookUp && c.gone.Load() {
+			calls[i].Account = "2549"
+		}
+	}
+	return c.core.Do(ctx, calls)
+}
+
+func TestWhatAPooledAccountsHolderHadCanBeEndedOnceItsCoreHasRemovedIt(t *testing.T) {
+	w, ctx := newWorld(t), t.Context()
+	bank := &emptiedCore{core: w.a}
+	server := httptest.NewServer(banking.Handler(bank, []byte(strings.Repeat("s", 32))))
+	t.Cleanup(server.Close)
+	w.Restart("A/wallet", func(n *pocket.Node) { n.Config.Bank.URL = server.URL })
+	provider := w.Wallet("A")
+	closing := func() (client.ChangeResult, error) {
+		return provider.ChangeAccounts(ctx, client.AccountChange{Action: client.Close, Accounts: []string{"A:2541"}})
+	}
+	w.pay("rent", "A:2541", "B:811", 100, "paid")
+	for i, end := range []func() error{
+		func() error { return provider.RevokeAccountToken(ctx, "A:2541") },
+		func() error { _, err := closing(); return err },
+	} {
+		token, err := provider.Token(ctx, "A:2541")
+		w.Check(err)
+		bank.gone.Store(true)
+		w.Check(end())
+		bank.gone.Store(false)
+		url, _, _ := w.Local.API("A")
+		if _, err := client.New(url, token).Account(ctx, "A:2541"); wallet.RefusalOf(err) != "unauthenticated" {
+			t.Errorf("the token of holder %d gets %v", i, err)
+		}
+	}
+	if _, err := provider.Pay(ctx, order("rent", "A:2541", "B:811", 100)); wallet.RefusalOf(err) != "key_reused" {
+		t.Errorf("the last holder's key gets %v", err)
+	}
+	if result, err := closing(); err != nil || len(result.Refused) != 1 {
+		t.Errorf("a late repeat of the closing gets %v (%v)", result.Refused, err)
+	}
+	w.agree(w.a, "A", map[string]int64{"2541": 898})
+}
