@@ -229,6 +229,8 @@ func TestEveryKindOfNodeComesBack(test *testing.T) {
 		key, mode := "k"+strconv.Itoa(i), []string{"atomic", "universal"}[i%2]
 		t.run("relay pay kenya:1 japan:1 9 --no-wait --deadline 5m --mode " + mode + " --key " + key)
 		t.await("relay offers japan:1", "9 JPY")
+		var offers []client.Payment
+		t.decode(t.run("relay offers japan:1 --json"), &offers)
 		for _, name := range victims {
 			n.Kill(name)
 		}
@@ -236,7 +238,7 @@ func TestEveryKindOfNodeComesBack(test *testing.T) {
 			t.check(n.Start(name))
 		}
 		t.check(n.WaitReady(t.Context()))
-		t.run(`relay accept japan:1 ""`, "paid")
+		t.run("relay accept japan:1 "+offers[0].ID, "paid")
 		t.await("relay status kenya:1 "+key, "Paid.")
 	}
 	n.Close()
