@@ -4,7 +4,7 @@
 - Class: E
 - Takes: the loss of a site, on a machine that is short of CPU
 - Found by: a benchmark
-- Tests: none
+- Tests: `TestALostSiteMeetsItsMarks`
 
 **How it shows.** These are single runs of 30 s at 3120fa87, as 808 processes on an otherwise idle machine of 32 cores. The site falls silent at 10 s.
 

@@ -4,7 +4,7 @@
 - Class: A
 - Takes: a demand beyond the machine's capacity, for most of a minute
 - Found by: a benchmark
-- Tests: none
+- Tests: `TestADemandFarAboveCapacityBreaksNoPromise`
 
 **How it showed.** At 83 million an hour, [one run of 23135f57](../final-figures.md#the-collapse-at-83) had 215,943 breaches of `held_too_long`, and 142 whose names were lost with its record.
 

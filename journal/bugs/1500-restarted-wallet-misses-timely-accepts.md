@@ -4,7 +4,7 @@
 - Class: E
 - Takes: a wallet's restart under load, and a receiver that signs half a second before its deadline
 - Found by: an independent check
-- Tests: none
+- Tests: `TestARestartedWalletTakesTimelyAcceptances`
 
 **How it showed.** `relay-lab bench brink --on corridor --seed 1507 --rate 5000000 --seconds 40`, on four cores, had 127 breaches of `timely_unpaid`. The wallets were started again at 25.75 s, with some 13,000 payments open.
 The one that we traced answered `unavailable` for the next 0.4 s or more, and showed its offers again at 26.34 s. Just 127 unpaid payments were first accepted between 25.75 and 26.05 s. None was split, and nobody was told anything false.

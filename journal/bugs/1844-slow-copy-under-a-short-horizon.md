@@ -4,7 +4,7 @@
 - Class: E
 - Takes: a horizon of seconds, and an overloaded machine
 - Found by: the trial of membership
-- Tests: none
+- Tests: `TestAnEmptyReplicaSoonComesBackUnderAShortHorizon`
 
 **How it shows.** In `lab/check/run.py --seed 2 --members --horizon 3`, on a machine whose load was about 200, two empty replicas of different ledgers took 24 and 37 s to copy a few thousand records. One broke `recovers`.
 In the same half minute 45 atomic refunds took over 2 s, and broke `refunds_are_prompt`. Nothing was lost.

@@ -4,7 +4,7 @@
 - Class: E
 - Takes: a steady demand beyond the machine's capacity, from the first second
 - Found by: a benchmark
-- Tests: none
+- Tests: `TestAStartJustAboveCapacityRecovers`
 
 **How it showed.** On a VM whose host took about one core of 32, 9f330a19 paid 42% of `meridian` at 54 million an hour, and did not recover within the minute. Minutes later, with the host quiet, it paid all of 48 million.
 `corridor` at 82 to 90 million paid 60 to 73%, and its median swung between 0.1 and 1.7 s. No audit found a breach. [The journal](../three-times.md#with-the-throttle) has the runs.

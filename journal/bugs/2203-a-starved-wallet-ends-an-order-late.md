@@ -4,7 +4,7 @@
 - Class: E
 - Takes: a machine that is far short of CPU, and a wallet that has just taken over
 - Found by: the outside check
-- Tests: none
+- Tests: `TestAnOrderEndsSoonAfterItsRefund`
 
 **How it showed.** `lab/check/run.py --seed 2201 --seconds 60 --standbys` at fc7a29c5, with 53 nodes on three shared cores, breached `every_payment_ends` for one order of 3,898. Messages were beyond their bounds for 92 s of the run. The order was refunded, and both customers were told so.
 

@@ -13,7 +13,7 @@
 | What was shown | Cause | Now |
 |---|---|---|
 | A killed wallet with a standby was up | One report was kept for a member's two nodes | Each node has its own state, and its own button in the demo |
-| "Opened" for an account that existed | The wallet takes that for a repeat | The console reads each account first. Only commas part names. |
+| "Opened" for an account that existed | The wallet takes that for a repeat | The wallet names those that it left as they were. Only commas part names. |
 | Advice to write 12345 for 12.345 | The small reading was offered though it was no amount | It is refused as too fine. The commands had the same mistake. |
 | An old price after a reload | Prices were read from the files at the start | They are asked of the connector's desk |
 | An atomic quote, and a calm header, with no quorum of notaries | Nothing looked | Both say so, if the console has a notary's token |

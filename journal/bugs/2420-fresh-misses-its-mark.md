@@ -4,7 +4,7 @@
 - Class: E
 - Takes: hostile customer
 - Found by: a review
-- Tests: none
+- Tests: `TestHonestPaymentsOutlastASiegeOfNewAccounts`
 
 **How it showed.** This is item K20 of a review of 4ac16274, which read the journal and ran nothing. `fresh` regressed: 97.6% of the besieged are paid (98.6% on a quiet machine), where 99% must be and 701b10d5 passed.
 
