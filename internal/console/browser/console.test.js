@@ -342,12 +342,12 @@ test('a slow act on one account neither drops nor answers for an act on another'
 
 test('opening says nothing that is not so', async () => {
   await visit('#/accounts/kenya')
-  for (const [names, answer] of [['chausiku, amina', 'kenya:amina exists already, and is frozen'], ['Amina Yusuf', 'has a space'], [',', 'Name an account']]) {
+  for (const [names, answer] of [['amina', 'Not done for kenya:amina'], ['Amina Yusuf', 'has a space'], [',', 'Name an account']]) {
     await page.getByLabel('Names').fill(names)
     await press('Open')
     await see(answer)
   }
-  assert.doesNotMatch(relay('accounts', 'list', 'kenya'), /chausiku|Yusuf/)
+  assert.doesNotMatch(relay('accounts', 'list', 'kenya'), /Yusuf/)
 })
 
 test('the pages show a dead node of two, silent notaries, a new price and why there is no quote', async () => {

@@ -19,23 +19,11 @@ export const dated = time => muted(new Date(time).toLocaleString('en-GB', {dateS
  * @type {(action: string, accounts: string[], reason?: string) => Promise<void>}
  */
 export async function change(action, accounts, reason) {
-  /** @type {{refused: Record<string, {message: string}>}} */
-  const {refused} = await api(url('accounts', {at: accounts[0]}), {action, accounts, reason})
+  /** @type {{refused: Record<string, {message: string}>, unchanged?: number[]}} */
+  const {refused, unchanged = []} = await api(url('accounts', {at: accounts[0]}), {action, accounts, reason})
   const failures = Object.entries(refused).map(([i, {message}]) => `${accounts[Number(i)]}: ${message}`)
+  failures.push(...unchanged.map(i => `${accounts[i]}: it was open already`))
   if (failures.length) throw new Error(`not done for ${failures.slice(0, 3).join('; ')}${failures.length > 3 ? `; and ${failures.length - 3} more` : ''}`)
-}
-
-/**
- * checkNew throws unless each of some accounts is free. The wallet would take the opening of one that is open for a repeat.
- * @type {(accounts: string[]) => Promise<void>}
- */
-async function checkNew(accounts) {
-  if (!accounts.length) throw new Error('name an account')
-  for (const at of accounts) {
-    if (/\s/.test(at)) throw new Error(`nothing was opened: “${at}” has a space, and commas go between accounts`)
-    const found = await api(url('account', {at})).catch(error => { if (error.code !== 'unknown_account') throw error })
-    if (found) throw new Error(`nothing was opened: ${at} exists already, and is ${found.standing}`)
-  }
 }
 
 /** @type {(ledger?: string, after?: string) => unknown} */
@@ -48,7 +36,8 @@ export function accounts(ledger, after = '') {
   const find = submitting('find', async ({name}) => { location.hash = path('account', address(name)); return '' })
   const open = submitting('open ' + at, async ({names}) => {
     const all = names.split(/[,;]/).map(name => name.trim()).filter(Boolean).map(address)
-    await checkNew(all)
+    const spaced = all.find(name => /\s/.test(name))
+    if (spaced || !all.length) throw new Error(spaced ? `nothing was opened: “${spaced}” has a space, and commas go between accounts` : 'name an account')
     await change('open', all)
     return `Opened ${count(all.length, 'account')}.`
   })
