@@ -577,10 +577,10 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [1004](1004-paid-before-the-signature-had-left.md) | A | A receiver that was told `paid` just before its ledger was lost is not paid after the restore, though the first hop is left | the outside check, in CI | fixed | `TestAReceiverThatWasToldOfAPaymentKeepsItWhileAnyHopIsLeft` |
 | [1005](1005-a-forgotten-claim-is-called-a-loss.md) | B | A connector that is cut off for a whole horizon may log a loss for a claim that was paid | the simulator, in 3 of 2,000 seeds with `--horizon` | **open** |  |
 | [1006](1006-refunds-are-late-on-a-crowded-machine.md) | E | On a disk whose syncs take 100 ms, atomic refunds come over 2 s late | several independent trials | **open** |  |
-| [1007](1007-lost-site-fails-on-meridian.md) | E | `lost-site` misses its marks on Meridian, and at 10 million an hour timely acceptances go unpaid | a benchmark | **open** |  |
+| [1007](1007-lost-site-fails-on-meridian.md) | E | `lost-site` misses its marks on Meridian, and at 10 million an hour timely acceptances go unpaid | a benchmark | **open** | `TestALostSiteMeetsItsMarks` |
 | [1008](1008-a-listed-replica-never-joins.md) | D | After a power cut and two lost disks, a ledger does not finish a change of members | the simulator, in 1 of 2,000 seeds | **open** |  |
 | [1009](1009-a-break-after-a-slow-restore.md) | A | On a crowded machine, a connector logged a break after an earlier release's backup was restored | CI | **open** |  |
-| [1010](1010-breaches-in-a-collapse-were-not-read.md) | A | Above its top rate, `meridian` collapses and holds money too long, and 142 other breaches were not read | a benchmark | **open** |  |
+| [1010](1010-breaches-in-a-collapse-were-not-read.md) | A | Above its top rate, `meridian` collapses and holds money too long, and 142 other breaches were not read | a benchmark | **open** | `TestADemandFarAboveCapacityBreaksNoPromise` |
 | [1080](1080-rows-are-all-in-memory.md) | E | A wallet's start and its memory grow with its rows, and Open Payments stops when those reach 4 GiB | a developer of the wallet | **open** |  |
 | [1100](1100-paid-records-fill-the-rows.md) | D | Open Payments keeps every outgoing payment and paid bill in the wallet's rows for good, and they can fill its quota | a developer, by reading | **open** |  |
 | [1101](1101-bill-waits-for-a-long-round.md) | E | On a starved wallet, an acceptance of a payment to a bill waits for the wallet's round | a developer | **open** | `TestAnAcceptanceForABillDoesNotWaitForALongRound` |
@@ -640,7 +640,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [1340](1340-reconciling-waits-for-an-expiry.md) | E | After a restore, a universal payment that cannot go on stays locked until its expiry, and reconciling waits for it | `TestLedgersReconcileUnderLoad`, which ran out of time in CI | fixed | `TestAPaymentThatCannotGoOnAfterARestoreIsRefundedBeforeItsExpiry` |
 | [1460](1460-a-ledger-has-a-wallet-read-its-history.md) | E | Any ledger can have another's wallet read its whole history, again and again | reading the fix of bug 1251 | **open** |  |
 | [1461](1461-a-break-is-counted-twice.md) | E | The outside check counts a settled break twice if its ledger is restored twice | a developer | fixed |  |
-| [1500](1500-restarted-wallet-misses-timely-accepts.md) | E | A wallet that restarts with thousands of offers open turns away timely acceptances while it catches up | an independent check | **open** |  |
+| [1500](1500-restarted-wallet-misses-timely-accepts.md) | E | A wallet that restarts with thousands of offers open turns away timely acceptances while it catches up | an independent check | **open** | `TestARestartedWalletTakesTimelyAcceptances` |
 | [1501](1501-busy-after-an-outage.md) | E | On a busy machine, a failover or a power cut has a wallet refuse orders that it should only delay | an independent check | fixed | `TestAFailoverAtTwoThirdsOfCapacityOnlyDelaysOrders` |
 | [1520](1520-first-freeze-lost-in-silence.md) | A | A restore that loses a provider's first deed undoes its freezes in silence | a tester | fixed | `TestARestoreThatLosesAProvidersFirstDeedStillHalts` |
 | [1521](1521-payroll-repaid-after-restore.md) | A | After a restore, a payroll pays again a row that was paid at its second try | a tester | fixed | `TestARowThatWasPaidAtItsSecondTryIsNotPaidAgainAfterARestore` |
@@ -674,7 +674,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [1601](1601-shut-ledger-hides-records.md) | E | While a restored ledger is shut, its wallet neither lists nor ends the offers that the backup has | the trial of the wallet and the loop | **open** | `TestAShutLedgerStillShowsARecordThatItHas` |
 | [1602](1602-twin-offered-with-a-ticket.md) | B | A merchant that asks for tickets can be offered an ID that has ended, and is never told that this offer is over | the trial of the wallet and the loop | fixed | `TestAnIDThatHasEndedIsNotOfferedAgainWithATicket` |
 | [1603](1603-scan-across-a-restore.md) | A | If a second ledger is restored while a connector reads its hops, the connector can pay for nothing, and no break says so | the trial of the wallet and the loop | fixed | `TestAHopIsNotMissedWhenItsLedgerIsRestoredBetweenTwoPages` |
-| [1620](1620-a-minute-at-the-top-rate-stalls.md) | E | `meridian` passes for 20 s at rates at which it fails for 60 s | a benchmark | **open** |  |
+| [1620](1620-a-minute-at-the-top-rate-stalls.md) | E | `meridian` passes for 20 s at rates at which it fails for 60 s | a benchmark | **open** | `TestARateThatPassesBrieflyPassesForAMinute` |
 | [1660](1660-a-committee-collapses-under-a-surge.md) | E | A committee that a surge has put half a second behind does far less than it could, for some ten seconds | the simulator | **open** |  |
 | [1700](1700-restore-audit-settles-before-a-wallet-has-checked.md) | E | The simulator's audit of a restore may settle the breaks before a wallet has listed its own | `relay-lab sim --horizon --restore`, in one seed of 450 | **open** |  |
 | [1701](1701-a-one-way-wallet-reads-the-archive-at-each-start.md) | E | A wallet that only receives, or only sends, reads its ledger's whole archive in the background at each start | reading, while the horizon was built | fixed | `TestAWalletWithNoMarkInItsHistoryReadsItOnlyOnce` |
@@ -694,7 +694,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [1841](1841-upgraded-disk-guesses-members.md) | A | An upgraded disk takes its members from a changed entry, and loses confirmed transfers | the trial of membership | fixed | `TestAnUpgradedDiskKeepsItsMembersThoughTheEntryHasChanged` |
 | [1842](1842-overwritten-record-holds-starts.md) | D | A change that was never committed keeps a ledger from starting, if its newcomer is gone | the trial of membership | fixed | `TestARecordThatWasOverwrittenHoldsUpNoStart` |
 | [1843](1843-shrinks-to-a-follower.md) | E | A ledger whose new voter is down shrinks to one of the replicas that were to lose their votes | the trial of membership | fixed | `TestALedgerShrinksOnlyOnceItsNewVoterHasCaughtUp` |
-| [1844](1844-slow-copy-under-a-short-horizon.md) | E | Under a horizon of seconds and a slow disk, an empty replica took 40 s to come back, and refunds were late | the trial of membership | **open** |  |
+| [1844](1844-slow-copy-under-a-short-horizon.md) | E | Under a horizon of seconds and a slow disk, an empty replica took 40 s to come back, and refunds were late | the trial of membership | **open** | `TestAnEmptyReplicaSoonComesBackUnderAShortHorizon` |
 | [1860](1860-a-paid-order-is-found-as-refunded.md) | B | Beyond the horizon, an order that paid can be closed as refunded | the independent trial of the horizon | fixed | `TestAKeyWhoseTimeCameBetweenTwoAttemptsKeepsItsAnswer` |
 | [1861](1861-a-far-expiry-outlasts-its-record.md) | A | A connector's escrow with a far expiry can be paid twice | the independent trial of the horizon | fixed | `TestAConnectorsPrepareThatWouldOutlastItsRecordIsNotPaidTwice` |
 | [1862](1862-a-quiet-export-closes-at-zero.md) | B | The export of a quiet period closes at the cursor 0 | the independent trial of the horizon | fixed | `TestTheExportOfAQuietPeriodEndsWhereTheNextCanGoOn` |
@@ -708,7 +708,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [1900](1900-quote-on-hearsay.md) | B | A quote through a sleeping connector has an old price, and is refused as `not_firm` though the connector is firm | an independent check | fixed | `TestAQuoteThroughSleepingConnectorsCanBeFirm` |
 | [1901](1901-false-listing-outlasts-its-cause.md) | B | A listing that is dated ahead, or is a thief's, hides a sleeping connector even after the revocation | an independent check | fixed | `TestAFalseListingDoesNotHideASleepingConnectorForGood` |
 | [1902](1902-busy-after-a-brief-stall.md) | E | After a brief pause or cut, a wallet that takes a few hundred orders a second tells quiet customers that it is `busy` | an independent check | fixed | `TestAShortBacklogIsNotRefusedWhilePaymentsPause` |
-| [1920](1920-a-start-above-capacity-does-not-recover.md) | E | A network that starts a little above its capacity pays far less than it can | a benchmark | **open** |  |
+| [1920](1920-a-start-above-capacity-does-not-recover.md) | E | A network that starts a little above its capacity pays far less than it can | a benchmark | **open** | `TestAStartJustAboveCapacityRecovers` |
 | [2100](2100-national-with-standbys-never-starts.md) | D | `national` with standbys never becomes ready on 240 cores | a benchmark | **open** |  |
 | [2101](2101-uneven-machines-collapse.md) | D | On uneven machines Meridian collapses at 55 million an hour, and refunds come over a minute late | a benchmark | **open** |  |
 | [2140](2140-a-siege-begins-as-a-surge.md) | E | As a siege begins, its wallet refuses payments on other corridors that wait for their receivers | the simulator | **open** |  |
@@ -720,12 +720,12 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2200](2200-slow-greetings-hide-a-successor.md) | E | Among 40 wallets, the successor of a node that hung served some only after 5.7 s | an independent trial | fixed | `TestEveryWalletReachesTheSuccessorOfAHungNodeInTime` |
 | [2201](2201-a-restarting-replica-backs-a-demotion.md) | E | A leader proposed a demotion on the word of a replica that was restarting | an independent trial | fixed | `TestAReplicaThatIsRestartingBacksNoDemotion` |
 | [2202](2202-a-pause-makes-an-old-price-firm.md) | B | A connector that woke from a pause honoured a fed price that had long expired | an independent trial | fixed | `TestAPriceThatEndedDuringAPauseIsNotFirmAfterIt` |
-| [2203](2203-a-starved-wallet-ends-an-order-late.md) | E | On a starved machine, a universal order ended just over 5 s after its refund | the outside check | **open** |  |
-| [2301](2301-last-holders-order.md) | A | A waiting order of a closed account's last holder is paid with the next holder's money | an independent trial | **open** |  |
+| [2203](2203-a-starved-wallet-ends-an-order-late.md) | E | On a starved machine, a universal order ended just over 5 s after its refund | the outside check | **open** | `TestAnOrderEndsSoonAfterItsRefund` |
+| [2301](2301-last-holders-order.md) | A | A waiting order of a closed account's last holder is paid with the next holder's money | an independent trial | fixed | `TestAnAccountWithAWaitingOrderDoesNotChangeHands` |
 | [2302](2302-halt-misses-waiting-orders.md) | A | Orders sent during an outage pass the halt after a restore: a frozen account pays, and withdrawn money is spent again | an independent trial | fixed | `TestAnOrderThatWaitsThroughARestoreWaitsForTheProvidersWord` |
 | [2303](2303-last-holder-spends-after-restore.md) | A | The token of an account's last holder works again, and spends the new holder's money | an independent trial | fixed | `TestNoRestoreBringsBackAnAccountsOwnToken` |
 | [2304](2304-returns-exceed-after-restore.md) | A | A payment of 1,000 is returned for 1,900 | an independent trial | **open** |  |
-| [2305](2305-backup-replaces-another-ledgers.md) | A | `relay ledger backup` destroys another ledger's backup, and exits 0 | an independent trial | **open** |  |
+| [2305](2305-backup-replaces-another-ledgers.md) | A | `relay ledger backup` destroys another ledger's backup, and exits 0 | an independent trial | fixed | `TestARestoredLedgerDoesNotReplaceAnotherLedgersBackup` |
 | [2306](2306-fees-set-at-once.md) | A | Two `relay fees set` both succeed, and one is lost | an independent trial | **open** |  |
 | [2307](2307-payroll-one-typo.md) | B | One mistyped amount has a payroll's other rows paid a thousandth, with exit 0 | an independent trial | fixed | `TestNoRowOfAPayrollChangesAnothersAmount` |
 | [2308](2308-payroll-sorted-header.md) | B | A payroll drops the rows above its header, with exit 0 | an independent trial | fixed | `TestAPayrollLosesNoRow` |
@@ -740,12 +740,12 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2317](2317-pays-on-while-claims-hang.md) | A | A connector goes on paying out while its claims hang, and loses up to 86% of an account that is capped at 50% | an independent trial | fixed | `TestAPayoutCountsAgainstTheCapUntilItsClaimIsPaid` |
 | [2318](2318-old-image-serves-alone.md) | A | One old disk of three leads alone, loses a confirmed transfer, and halts the two sound replicas | an independent trial | **open** |  |
 | [2319](2319-standby-exits-at-takeover.md) | A | A ready standby exits at its takeover, and the payments under way are never claimed | an independent trial | fixed | `TestAConnectorWhoseTakeoverFailsGoesOnClaiming` |
-| [2320](2320-return-to-next-holder.md) | A | A return pays the next holder of the sender's closed account | an independent trial | **open** |  |
-| [2321](2321-next-holder-inherits-keys.md) | A | A reopened account keeps its last holder's keys and statement, so a deposit is confirmed and not made | an independent trial | **open** |  |
-| [2322](2322-return-of-zero.md) | A | A return of 0 sends the whole payment back | an independent trial | **open** |  |
-| [2323](2323-accounts-file-two-holders.md) | A | Opening accounts gives two people one account, and renames an existing customer, with exit 0 | an independent trial | **open** |  |
-| [2324](2324-console-back-pays-twice.md) | A | In the console, Back and a second try pay twice, and an order that waits is in no list | an independent trial | **open** |  |
-| [2325](2325-console-double-click.md) | A | In the console, a double click undoes a freeze, or closes the account | an independent trial | **open** |  |
+| [2320](2320-return-to-next-holder.md) | A | A return pays the next holder of the sender's closed account | an independent trial | fixed | `TestAReturnPassesOnlyBetweenTheHoldersOfItsOriginal` |
+| [2321](2321-next-holder-inherits-keys.md) | A | A reopened account keeps its last holder's keys and statement, so a deposit is confirmed and not made | an independent trial | fixed | `TestTheNextHolderInheritsNothing` |
+| [2322](2322-return-of-zero.md) | A | A return of 0 sends the whole payment back | an independent trial | fixed | `TestAReturnOfNothingIsRefused` |
+| [2323](2323-accounts-file-two-holders.md) | A | Opening accounts gives two people one account, and renames an existing customer, with exit 0 | an independent trial | fixed | `TestOpeningNeverRenamesOrSharesAnAccount` |
+| [2324](2324-console-back-pays-twice.md) | A | In the console, Back and a second try pay twice, and an order that waits is in no list | an independent trial | fixed | `TestAWaitingOrderIsListedAndOwnsItsKey` |
+| [2325](2325-console-double-click.md) | A | In the console, a double click undoes a freeze, or closes the account | an independent trial | fixed | `internal/console/browser/run` |
 | [2326](2326-ready-without-closings.md) | A | A notary is ready before it has any closing, so disks lost in turn leave an atomic payment half done | an independent trial | fixed | `TestDisksThatAreLostInTurnLoseNoClosing` |
 | [2327](2327-notary-archive-disk-lost.md) | A | A notary that lost only its archive disk never copies its closings again, and says that it is ready | an independent trial | fixed | `TestDisksThatAreLostInTurnLoseNoClosing` |
 | [2328](2328-no-halt-after-first-use.md) | A | A restore does not halt money if the back office was first used after the backup, so withdrawn cash is spent again | an independent trial | fixed | `TestARestoreHaltsAProviderWhoseBackOfficeIsNewerThanTheBackup` |
@@ -757,27 +757,27 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2334](2334-name-split-elsewhere.md) | B | The name check confirms another person ("Lin An" for Li Nan), and the order is paid | an independent trial | **open** |  |
 | [2335](2335-closed-account-matches.md) | B | A closed account still matches its name, and a holder's own name in capitals or plain letters does not | an independent trial | **open** |  |
 | [2336](2336-watched-name-with-ampersand.md) | B | "Smith & Sons" is paid, though both banks' watchlists have it | an independent trial | **open** |  |
-| [2337](2337-console-done-for-what-it-dropped.md) | B | The console says "Done." for a freeze or a withdrawal that it dropped | an independent trial | **open** |  |
+| [2337](2337-console-done-for-what-it-dropped.md) | B | The console says "Done." for a freeze or a withdrawal that it dropped | an independent trial | fixed | `internal/console/browser/run` |
 | [2338](2338-payroll-ditto-marks.md) | B | Ditto marks drop a payroll's row, with exit 0 | an independent trial | fixed | `TestAPayrollLosesNoRow` |
 | [2339](2339-payroll-currency-unread.md) | B | A payroll's `500,USD` pays 500 KES | an independent trial | fixed | `TestAPayrollInAnotherCurrencyIsRefusedWhereverItSaysSo` |
 | [2340](2340-payroll-check-passes-wrong-file.md) | B | A payroll with unknown receivers passes its check, and is sent | an independent trial | **open** |  |
 | [2341](2341-payroll-rerun-stuck.md) | B | A pooled payroll that is run again leaves rows unpaid, calls them possibly paid, and never retries them | an independent trial | **open** |  |
 | [2342](2342-fee-for-one-account.md) | B | `relay fees set kenya:3 --fixed 0` ends every customer's fee | an independent trial | **open** |  |
-| [2343](2343-pay-send-takes-another-order.md) | B | `relay pay --send 500` exits 0 and `paid` for another order, of 5.00 | an independent trial | **open** |  |
-| [2344](2344-pay-repeat-with-quote-and-deadline.md) | B | A true repeat of `relay pay --quote --deadline` gets `key_reused`, though it was paid | an independent trial | **open** |  |
+| [2343](2343-pay-send-takes-another-order.md) | B | `relay pay --send 500` exits 0 and `paid` for another order, of 5.00 | an independent trial | fixed | `TestAWaitingOrderIsListedAndOwnsItsKey` |
+| [2344](2344-pay-repeat-with-quote-and-deadline.md) | B | A true repeat of `relay pay --quote --deadline` gets `key_reused`, though it was paid | an independent trial | fixed | `TestARepeatOfAQuoteWithADeadlineGetsItsFirstAnswer` |
 | [2345](2345-cut-off-node-keeps-its-clients.md) | B | A wallet node that is cut off keeps its clients, and tells them `not_found`, `unauthenticated`, or nothing | an independent trial | **open** |  |
 | [2346](2346-stream-resume-misses-refund.md) | B | A resumed stream never tells of a refund | an independent trial | **open** |  |
-| [2347](2347-verify-passes-dead-backup.md) | B | `ledger verify` says "all sound" of a backup that cannot be restored | an independent trial | **open** |  |
+| [2347](2347-verify-passes-dead-backup.md) | B | `ledger verify` says "all sound" of a backup that cannot be restored | an independent trial | fixed | `TestVerifyNamesAnyFileOfABackupThatIsChangedOrMissing` |
 | [2348](2348-notary-backup-without-archive.md) | B | A notary's backup says "up to date" though it could not list the closings | an independent trial | fixed | `TestABackupThatMayLackClosingsFails` |
 | [2349](2349-profit-after-tiny-trade.md) | B | One payment of 1 JPY has the desk report 24 times its profit | an independent trial | **open** |  |
 | [2350](2350-replaced-wallet-names-wrong-sender.md) | B | History and webhooks name the connector as the sender, and a return fails | an independent trial | **open** |  |
 | [2351](2351-decline-told-as-stuck.md) | B | A declined payment is told as "stuck on its way" | an independent trial | **open** |  |
-| [2352](2352-closed-account-order-blames-connector.md) | B | An order from a closed account uses up its key, and blames a connector | an independent trial | **open** |  |
-| [2353](2353-console-shows-what-is-not-so.md) | B | The console shows a dead wallet as up, advises a thousand times the amount, and shows old prices and impossible quotes | an independent trial | **open** |  |
+| [2352](2352-closed-account-order-blames-connector.md) | B | An order from a closed account uses up its key, and blames a connector | an independent trial | fixed | `TestAClosedAccountIsNoAccount` |
+| [2353](2353-console-shows-what-is-not-so.md) | B | The console shows a dead wallet as up, advises a thousand times the amount, and shows old prices and impossible quotes | an independent trial | fixed | `internal/console/browser/run` |
 | [2354](2354-nested-parties-stall.md) | C | One customer's oversized `parties` stall the wallet for all | an independent trial | **open** |  |
 | [2355](2355-archive-read-stops-payments.md) | D | One customer's statement of archived payments has 90% of another's orders refused | an independent trial | **open** |  |
 | [2356](2356-webhook-stops-wallet.md) | D | A wallet that is given its first `[webhook]` exits at every start | an independent trial | **open** |  |
-| [2357](2357-restore-prefers-damaged-copy.md) | D | A restore takes a damaged copy over a sound one and exits 0, and the ledger dies | an independent trial | **open** |  |
+| [2357](2357-restore-prefers-damaged-copy.md) | D | A restore takes a damaged copy over a sound one and exits 0, and the ledger dies | an independent trial | fixed | `TestARestorePassesOverCopiesThatAreDamagedOrEmpty` |
 | [2358](2358-standby-lost-by-key-change.md) | D | A change of keys by the guide leaves the standby unable to take over, in silence | an independent trial | **open** |  |
 | [2359](2359-deleted-account-stops-commits.md) | D | Deleting an account that has an open offer panics the bank's core, and stops all postings | an independent trial | **open** |  |
 | [2360](2360-core-stuck-after-failover.md) | D | The bank's core does not follow a failover from a hung PostgreSQL primary | an independent trial | **open** |  |
@@ -789,8 +789,8 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2366](2366-cap-forgotten-at-restart.md) | E | A connector passes its universal share | an independent trial | fixed | `TestTheCapCountsAnEarlierRunsPaymentsWhileTheirLedgerIsAway` |
 | [2367](2367-deposed-node-sleeps.md) | E | A takeover takes 12 s | an independent trial | fixed | `TestANodeThatIsDeposedOftenStandsByAtOnce` |
 | [2368](2368-leaders-tight-disk-refuses.md) | E | Orders get `disk_full` though two replicas have room | an independent trial | **open** |  |
-| [2369](2369-restore-stops-at-unusable-copy.md) | E | One empty or corrupt copy fails a whole restore | an independent trial | **open** |  |
-| [2370](2370-backup-killed-at-the-swap.md) | E | A backup cannot be restored by its name | an independent trial | **open** |  |
+| [2369](2369-restore-stops-at-unusable-copy.md) | E | One empty or corrupt copy fails a whole restore | an independent trial | fixed | `TestARestorePassesOverCopiesThatAreDamagedOrEmpty` |
+| [2370](2370-backup-killed-at-the-swap.md) | E | A backup cannot be restored by its name | an independent trial | fixed | `TestABackupIsFoundThoughTheNextWasKilledAtTheSwap` |
 | [2371](2371-declined-is-offered-again.md) | B | A declined payment is locked and offered again, and can then be paid | an independent trial | **open** |  |
 | [2372](2372-verify-misses-lost-closings.md) | B | `archive verify --through` passes a notary's archive that has lost 19 of 20 closings | an independent trial | fixed | `TestEveryCommitteeMustReachTheDeadlineThatIsAskedFor` |
 | [2373](2373-accept-not-repeated-in-time.md) | E | A saved acceptance is refunded, though the notaries were back 3 s before its deadline | an independent trial | **open** |  |
@@ -813,13 +813,24 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2417](2417-a-restart-breaks-a-firm-quote.md) | B | A connector's restart or takeover breaks a firm quote, and `too_expensive` can rest on old prices | a review | **open** |  |
 | [2418](2418-a-restore-revives-credentials.md) | C | A restore brings ended tokens back | a review | **open** |  |
 | [2419](2419-a-cipher-of-our-own.md) | C | Letters use a cipher of our own and short pseudonyms, which have had no independent review | a review | **open** |  |
-| [2420](2420-fresh-misses-its-mark.md) | E | Under a siege of new accounts, fewer than 99% of honest payments are paid | a review | **open** |  |
-| [2421](2421-targets-of-speed-and-scale.md) | E | Targets of speed, scale and storage are missed | a review | **open** |  |
+| [2420](2420-fresh-misses-its-mark.md) | E | Under a siege of new accounts, fewer than 99% of honest payments are paid | a review | **open** | `TestHonestPaymentsOutlastASiegeOfNewAccounts` |
+| [2421](2421-targets-of-speed-and-scale.md) | E | Targets of speed, scale and storage are missed | a review | **open** | `TestPaymentsRoundTheWorldMeetTheirMarks` |
 | [2422](2422-a-sound-majority-waits.md) | D | A ledger with a sound majority waits for an operator if a voter dies before a demoted replica is back | a review | **open** |  |
 | [2423](2423-a-dead-ledger-keeps-others-shut.md) | D | One dead ledger keeps every restored ledger shut until a waiver | a review | **open** |  |
 | [2424](2424-disks-fill-in-the-end.md) | D | Nothing deletes archives, so a disk fills in the end and its ledger refuses work | a review | **open** |  |
 | [2425](2425-a-closing-has-no-bound.md) | D | Made-up payments with one deadline make a closing that is too large to copy | a review | **open** |  |
+| [2480](2480-query-parameters-are-ignored.md) | B | The API ignores a misspelt query parameter, and answers another question | an independent trial | fixed | `TestNoPartOfAQueryIsIgnored` |
+| [2481](2481-unknown-subcommand-succeeds.md) | B | A misspelt command, such as `relay accounts frezee`, does nothing and exits with 0 | an independent trial | fixed | `TestAnUnknownCommandIsAMistake` |
+| [2482](2482-empty-argument-is-absent.md) | A | An empty argument is taken for none, so `relay pay --key ""` pays at each run | an independent trial | fixed | `TestAnEmptyArgumentIsAMistake` |
+| [2483](2483-redirect-passes-for-success.md) | B | Behind a proxy that redirects, a freeze is confirmed and not made | an independent trial | fixed | `TestARedirectIsNotTakenForSuccess` |
+| [2484](2484-paid-with-the-status-of-unpaid.md) | B | `relay pay --receipt` pays, and exits as if it had not, if it cannot write the file | an independent trial | fixed | `TestNothingIsPaidIfItsReceiptCannotBeSaved` |
 | [2530](2530-no-closings-without-the-key.md) | A | A notary that has lost its key copies none of its old committees' closings | an independent trial | fixed | `TestANotaryThatHasLostItsKeyStillCopiesItsOldCommitteesClosings` |
-| [2590](2590-a-deed-waits-through-a-restore.md) | A | A withdrawal, an unfreeze or a confirmation that waits through a restore takes effect in the new era | a review | fixed | `TestAWithdrawalThatWaitsThroughARestoreIsNotMade` |
+| [2531](2531-a-failed-read-is-taken-for-absence.md) | A | A file that cannot be read is taken for one that is not there | a review | fixed | `TestNoFailedReadIsTakenForAbsence` |
+| [2532](2532-a-new-key-is-not-durable.md) | A | A new key may not outlast a power cut | a review | fixed | `TestAFileInNewFoldersOutlastsAPowerCut` |
+| [2533](2533-the-unit-forbids-the-archive.md) | E | The systemd unit cannot write an archive on another disk | a review | fixed | `TestTheSystemdUnitCanWriteTheArchiveOfTheGuide` |
+| [2590](2590-a-deed-waits-through-a-restore.md) | A | A withdrawal or an unfreeze that waits through a restore takes effect in the new era | a review | fixed | `TestAWithdrawalThatWaitsThroughARestoreIsNotMade` |
+| [2591](2591-a-pooled-accounts-last-holder.md) | A | A pooled account's token and grants cannot be ended once its core has removed it, and spend the next holder's money | an independent trial | fixed | `TestWhatAPooledAccountsHolderHadCanBeEndedOnceItsCoreHasRemovedIt` |
+| [2592](2592-a-confirmation-for-one-account.md) | A | A confirmation for one account lifts the halt of the whole ledger | an independent trial | fixed | `TestAConfirmationForOneAccountLiftsNoHalt` |
+| [2593](2593-a-closed-numbered-account.md) | B | A closed account that the ledger began with still matches its last holder's name | an independent trial | fixed | `TestAClosedAccountIsNoAccount` |
 
 <!-- lab/bugs/list ends here. -->
