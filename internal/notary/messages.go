@@ -16,6 +16,7 @@ func init() {
 	wire.Register[Shown](116)
 	wire.Register[ClosingVote](123)
 	wire.Register[Retired](124)
+	wire.Register[WoundUp](125)
 }
 
 // Within starts every message about a committee that is running.
@@ -68,6 +69,9 @@ func (m *ClosingVote) Code(c *wire.Coder) { c.Fields(&m.Within, &m.Signature) }
 type Retired struct{ Charter protocol.Charter }
 
 func (m *Retired) Code(c *wire.Coder) { c.Fields(&m.Charter) }
+
+// WoundUp says that the sender's operator has wound the committee up, so that its log will never go on.
+type WoundUp struct{ Within }
 
 // A Packet is from one member's Log to another's.
 type Packet struct {

@@ -58,7 +58,7 @@ func (s *seat) absent() []string {
 // can leave it so: it may have closed the present, or filed a page that would keep all later ones in the store for years.
 // This member's own clock may be what is wrong, so the log must show that nearly all the others agree.
 func (s *seat) ended() bool {
-	if s.frozen || s.count.Ending {
+	if s.frozen || s.deserted() || s.count.Ending {
 		return true
 	}
 	ahead := func(now protocol.Instant) bool { return s.count.Closed > now || s.count.Latest.Sub(now) > 2*reach }
@@ -82,7 +82,7 @@ func (s *seat) watchEnd() {
 	if s.keeper == nil {
 		return
 	}
-	if s.roll.next.Sub(s.clock) == callAgain && s.unused() {
+	if s.justCalled() && s.unused() {
 		for _, name := range s.absent() {
 			s.out.Send(name, new(protocol.WatchCharters)) // An idle member says nothing unless it is asked.
 		}

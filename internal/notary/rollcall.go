@@ -60,6 +60,9 @@ func (n *Notary) callRoll() {
 	}
 }
 
+// justCalled is true in the chores of one round each second.
+func (n *Notary) justCalled() bool { return n.roll.next.Sub(n.clock) == callAgain }
+
 // hearCharters checks one false charter at most, so a liar can neither make work nor name a seat to be waited for.
 func (n *Notary) hearCharters(from string, m *protocol.Charters) {
 	if !n.network.Is(from, config.Notary) || !n.allow(from, foundingCost) {

@@ -41,6 +41,7 @@ type seat struct {
 	snapshots *statesync.Sync
 	fork      fork
 	frozen    bool            // Its operator has wound the committee up.
+	quitters  uint64          // The set of other members that say so of theirs.
 	winding   *windup.Winding // Nil until that is durable.
 	rulings   observe.Ration  // Of its winding.
 	verified  protocol.Verified
@@ -148,6 +149,8 @@ func (s *seat) step(from string, input any) {
 		s.answerMuster(from, m)
 	case *muster.Reply:
 		s.hearMuster(member, m)
+	case *WoundUp:
+		s.hearWoundUp(member)
 	case *windup.Inquiry:
 		if s.winding != nil {
 			s.winding.Inquire(s.clock, member, m)
@@ -224,6 +227,7 @@ func (s *seat) ready(chores bool) {
 		s.closePast()
 		if s.winding != nil {
 			s.winding.Chores(s.clock, s.now)
+			s.tellWoundUp()
 		}
 		s.desk.Tidy(s.clock, s.count.Pages)
 	}

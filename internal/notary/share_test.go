@@ -172,3 +172,25 @@ func TestANotaryThatHasLostItsKeyStillCopiesItsOldCommitteesClosings(t *testing.
 	a.expectAlone(s, 0)
 	a.expectAlone(later, 0)
 }
+
+func TestAHugeClosingIsCopiedOnlyIfMoreThanFOfferIt(t *testing.T) {
+	for _, offering := range [][]string{{"n1"}, {"n1", "n2"}} {
+		a, _ := newArchived(t)
+		goesOn := false
+		a.tamper = func(from, _ string, m wire.Value) wire.Value {
+			switch m := m.(type) {
+			case *keeper.Fetch:
+				goesOn = goesOn || m.Offset > 0
+			case *keeper.Chunk:
+				if m.Size, m.Data = 900<<20, nil; m.Offset == 0 && slices.Contains(offering, from) {
+					m.Data = make([]byte, 1<<20)
+				}
+			}
+			return m
+		}
+		a.wipe(0)
+		if a.run(7 * time.Second); goesOn != (len(offering) > 1) {
+			t.Errorf("when %v offer it, it asks for more: %v", offering, goesOn)
+		}
+	}
+}

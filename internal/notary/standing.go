@@ -23,7 +23,7 @@ func (n *Notary) MayStop() error {
 		return fmt.Errorf("only a node that is ready can tell: %w", err)
 	}
 	for _, s := range n.seats {
-		if s.abandoned() || s.frozen {
+		if s.over() {
 			continue
 		}
 		others, needed := s.others(), s.committee.Quorum()
@@ -36,7 +36,7 @@ func (n *Notary) MayStop() error {
 	}
 	// These come last, since an operator who knows that no escrow is left may disregard them.
 	for _, s := range n.seats {
-		if !s.frozen {
+		if s.group() == s.id {
 			continue
 		}
 		if err := n.poll.Short(s.group(), s.others(), s.committee.Quorum()); err != nil {
@@ -49,15 +49,15 @@ func (n *Notary) MayStop() error {
 func (n *Notary) answerStanding(from string, m *standing.Question) {
 	if n.network.Is(from, config.Notary) {
 		caughtUp := n.lacksAnyClosings() == nil && slices.ContainsFunc(n.seats, func(s *seat) bool {
-			return m.Group == s.id && s.lags() == nil || m.Group == s.stores() && (s.serving || s.frozen && !s.unfilled)
+			return m.Group == s.id && s.lags() == nil || m.Group == s.stores() && (s.serving || s.over() && !s.unfilled)
 		})
 		n.out.Send(from, &standing.Answer{Question: *m, CaughtUp: caughtUp})
 	}
 }
 
-// group is what the member asks the others about. Once it is frozen it needs only their stores, and not their log.
+// group is what the member asks the others about. Once the committee is wound up it needs only their stores, and not their log.
 func (s *seat) group() protocol.CommitteeID {
-	if s.frozen {
+	if s.frozen || s.deserted() {
 		return s.stores()
 	}
 	return s.id

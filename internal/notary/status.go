@@ -33,6 +33,7 @@ type SeatStatus struct {
 	Halted    bool                 `json:"halted,omitempty"`      // Its log contradicts its disk, so it decides nothing.
 	Forked    []string             `json:"forked,omitempty"`      // The members that have spoken from another branch of the log.
 	WoundUp   bool                 `json:"wound_up,omitempty"`    // Its operator has ended it.
+	Deserted  bool                 `json:"deserted,omitempty"`    // Other members' operators have, and this one's has not.
 	Locked    []windup.Locked      `json:"locked,omitempty"`      // The payments that it then cannot decide.
 	LostKey   bool                 `json:"lost_key,omitempty"`    // A member's key is revoked, and no successor runs yet.
 	Idle      bool                 `json:"idle,omitempty"`        // It is unused, so this member lets its charter run out.
@@ -53,7 +54,7 @@ func (n *Notary) Status() Status {
 	for _, s := range n.seats {
 		seat := SeatStatus{
 			Committee: s.id, Members: slices.Clone(s.names), F: s.committee.F(), CaughtUp: s.lags() == nil, Unfilled: s.unfilled,
-			Halted: s.fork.halted, Forked: s.dissenters(), LostKey: s.awaitsSuccessor(), Idle: s.idle(),
+			Halted: s.fork.halted, Forked: s.dissenters(), LostKey: s.awaitsSuccessor(), Idle: s.idle(), Deserted: s.deserted() && !s.frozen,
 			Height: s.count.Height, Payments: s.observer.Len(), Executed: s.executed, Aborted: s.aborted,
 		}
 		if s.winding != nil {
@@ -90,7 +91,7 @@ func (n *Notary) Unready() error {
 }
 
 // over reports whether the committee's log is at an end, so that the member cannot catch up with it.
-func (s *seat) over() bool { return s.frozen || s.abandoned() }
+func (s *seat) over() bool { return s.frozen || s.deserted() || s.abandoned() }
 
 // lags says why the member does not do its whole part in the committee, or is nil.
 // Its status, its readiness and its answers to the others all rest on this.

@@ -41,6 +41,24 @@ func (s *seat) freeze() {
 	})
 }
 
+// tellWoundUp is a chore. It goes on for good, since only the store knows, and any member may lose that.
+func (s *seat) tellWoundUp() {
+	if s.justCalled() {
+		s.broadcast(&WoundUp{s.within})
+	}
+}
+
+func (s *seat) hearWoundUp(member int) {
+	was := s.deserted()
+	if s.quitters |= 1 << member; !was && s.deserted() && !s.frozen {
+		slog.Warn(`other members have wound a committee up, and its payments may need this one's word: see "Wind up a committee" in the notary's guide`, "committee", s.id)
+	}
+}
+
+// deserted reports whether so many others have wound the committee up that the rest are no quorum. The member does not
+// freeze on their word: its own would then count, and only its operator can tell whether a better store is to be had.
+func (s *seat) deserted() bool { return believed(s.committee, s.quitters) }
+
 // askWinding is for ledgers alone, since each payment costs a row.
 func (s *seat) askWinding(caller string, terms *protocol.Terms) {
 	if sealed := s.position().Sealed; s.winding != nil && (sealed == 0 || terms.Deadline > sealed) && s.network.Is(caller, config.Replica) && terms.Deadline.Sub(s.now) < reach {

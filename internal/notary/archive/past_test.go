@@ -8,6 +8,8 @@ import (
 	"example.com/relay/internal/notary/archive"
 	"example.com/relay/internal/notary/closing"
 	"example.com/relay/internal/notary/store"
+	"example.com/relay/lab/bugs"
+	"example.com/relay/lab/memstore"
 	"example.com/relay/protocol"
 )
 
@@ -43,5 +45,18 @@ func TestALongPastIsClosedInBoundedPartsThatMissNothing(t *testing.T) {
 	}
 	if total != 4*pages || floor != pages-1 || disk.Any([]byte{byte(store.Index)}) || disk.Any([]byte{byte(store.Runs)}) {
 		t.Errorf("%d payments, and a floor of %d", total, floor)
+	}
+}
+
+func TestAClosingIsBoundedThoughItsPaymentsShareADeadline(t *testing.T) {
+	bugs.Open(t, 2425, bugs.Always)
+	const pages, most = 2000, 200
+	a := archive.Open(memstore.New(), protocol.CommitteeID{1})
+	for number := uint64(1); number <= pages; number++ {
+		v := protocol.Verdict{Payment: protocol.PaymentID(protocol.Digest("test", &number)), Execute: true}
+		a.File(&archive.Page{Number: number, Lines: []archive.Line{{Deadline: 1 << 20, Verdict: v, Acceptance: new(protocol.Proof)}}})
+	}
+	if executed, _ := a.Executed(closing.Span{Until: a.Cut(closing.Span{Until: protocol.Never}, most)}, 0, pages); len(executed) > 2*most {
+		t.Errorf("it has %d payments", len(executed))
 	}
 }

@@ -22,7 +22,7 @@ const (
 	// lack is lost or was moved away. The member then does without it, and asks again after forgoneGap, unless the horizon is short.
 	lapGap     = 5 * time.Second
 	forgoneGap = time.Minute
-	// maxFile is some ten times the largest closing that members ask for.
+	// maxFile is some ten times the largest closing that members ask for. It doubles after each lap in which more than f offer a larger one.
 	maxFile = 512 << 20
 )
 
@@ -40,7 +40,9 @@ type search struct {
 	tried, silent int              // In this lap.
 	slow          bool             // One of those ran out of time.
 	sealed        protocol.Instant // As it was when this lap began.
-	slowLaps      int
+	large         int              // In this lap, those whose file was too large.
+
+	slowLaps, largeLaps int
 }
 
 // awaited reports whether the member still waits for some of the gap's closings up to an instant.
@@ -139,7 +141,9 @@ func (k *Keeper) pass(t *track, after protocol.Instant) {
 	if g.tried++; g.tried < len(t.Others) {
 		return
 	}
-	if g.silent == 0 || 2*g.silent < len(t.Others) {
+	if 3*g.large > len(t.Others) {
+		g.largeLaps++
+	} else if g.silent == 0 || 2*g.silent < len(t.Others) {
 		g.forgone = min(g.sealed, t.Sealed)
 		k.review()
 	}
@@ -149,7 +153,7 @@ func (k *Keeper) pass(t *track, after protocol.Instant) {
 	if g.slow {
 		g.slowLaps++
 	}
-	g.tried, g.silent, g.slow = 0, 0, false
+	g.tried, g.silent, g.large, g.slow = 0, 0, 0, false
 }
 
 // Chunk takes a member's. It insists on whole ones, or a liar could send a byte at a time.
@@ -165,8 +169,12 @@ func (k *Keeper) Chunk(member string, m *Chunk) {
 	g := x.gapAt(x.After + 1)
 	switch size := uint64(len(m.Data)); {
 	case g == nil, size == 0, m.Span != x.Span, m.Span.Until <= x.After, m.Span.From >= g.Until,
-		m.Size != x.Size, m.Size > maxFile, size != min(chunkSize, x.Size-x.Offset):
+		m.Size != x.Size, size != min(chunkSize, x.Size-x.Offset):
 		k.transfer = nil
+		k.pass(x.track, x.After)
+	case m.Size>>g.largeLaps > maxFile:
+		k.transfer = nil
+		g.large++
 		k.pass(x.track, x.After)
 	case uint64(len(x.Data)) < x.Size:
 		k.fetch()
