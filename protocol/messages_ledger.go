@@ -145,6 +145,8 @@ type Changes struct {
 	// Missed says that the stream's cursor was beyond the horizon. It has skipped to the floor, and shows every held escrow again.
 	// An escrow that the watcher took for held may have settled, and no change will say so.
 	Missed bool
+	// Payouts is for the ledger's wallet, if any of these changes is the execution of a universal last hop from another origin.
+	Payouts *Payouts
 }
 
 // A Brief is a change that the watcher can fill in from what it has kept. It is one of three things:
@@ -187,7 +189,8 @@ func (m *Changes) Complete() bool { return m.Live && m.Older == 0 }
 
 func (m *Changes) Code(c *wire.Coder) {
 	c.Fields(&m.Stream, wire.List(&m.Charters), wire.List(&m.Escrows), &m.Cursor, &m.Live, &m.Balance, &m.Older,
-		wire.List(&m.Due), wire.List(&m.Settled), wire.List(&m.Briefs), wire.List(&m.Seals), &m.Done, wire.List(&m.Recorded), &m.Missed)
+		wire.List(&m.Due), wire.List(&m.Settled), wire.List(&m.Briefs), wire.List(&m.Seals), &m.Done, wire.List(&m.Recorded), &m.Missed,
+		wire.Optional(&m.Payouts))
 }
 
 // Taken is a stream's flow control. A caller turns that on by sending one, with

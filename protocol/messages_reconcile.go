@@ -170,18 +170,51 @@ func (m *Disclaim) Code(c *wire.Coder) { c.Fields(&m.Ledger, &m.Escrow, &m.Payme
 // MaxSigned bounds the payments in one Signed.
 const MaxSigned = 256
 
-// Signed goes from a receiver's wallet that has lost its ledger to the origin of universal payments which had executed there.
-type Signed struct{ Payments []PaymentSignature }
+// Signed goes from a receiver's wallet to the origin of universal payments that have executed on its ledger.
+type Signed struct {
+	Payments []PaymentSignature
+	// Spare asks the origin only to keep them, in case it loses the wallet. Otherwise the wallet has lost its ledger.
+	Spare bool
+}
 
-func (m *Signed) Code(c *wire.Coder) { c.Fields(wire.List(&m.Payments)) }
+func (m *Signed) Code(c *wire.Coder) { c.Fields(wire.List(&m.Payments), &m.Spare) }
 
-// A PaymentSignature is a universal payment's acceptance.
+// A PaymentSignature is a universal payment's acceptance, with the last ledger's word that its hop has executed.
 type PaymentSignature struct {
 	Payment   PaymentID
 	Signature Signature
+	Replica   PublicKey
+	Payout    Proof
 }
 
-func (m *PaymentSignature) Code(c *wire.Coder) { c.Fields(&m.Payment, &m.Signature) }
+func (m *PaymentSignature) Code(c *wire.Coder) {
+	c.Fields(&m.Payment, &m.Signature, &m.Replica, &m.Payout)
+}
+
+// PaidOut reports whether Replica has signed that an escrow of the payment executed.
+func (m *PaymentSignature) PaidOut(last EscrowID) bool {
+	root, ok := Fold(PayoutLeaf(last, m.Payment), m.Payout.Path)
+	return ok && m.Replica.Signed(payoutsStatement(root), m.Payout.Signature)
+}
+
+// Payouts is a leader's word that some universal last hops have executed. An acceptance alone shows only that they may.
+type Payouts struct {
+	Leaves    []Hash
+	Replica   PublicKey
+	Signature Signature
+}
+
+func (m *Payouts) Code(c *wire.Coder) { c.Fields(wire.List(&m.Leaves), &m.Replica, &m.Signature) }
+
+// PayoutLeaf stands for one such hop.
+func PayoutLeaf(last EscrowID, payment PaymentID) Hash { return Digest("payout", &last, &payment) }
+
+func payoutsStatement(root Hash) Hash { return Digest("payouts", &root) }
+
+// SignPayouts signs one leaf or more.
+func (k PrivateKey) SignPayouts(leaves []Hash) *Payouts {
+	return &Payouts{leaves, k.Public(), k.Sign(payoutsStatement(TreeOf(leaves).Root()))}
+}
 
 // A BreakKind says why somebody is out of pocket.
 type BreakKind uint8
