@@ -734,7 +734,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2311](2311-trades-after-pair-removed.md) | B | A connector's desk calls paid trades `lost` and `kept` | an independent trial | **open** |  |
 | [2312](2312-reload-drops-fed-prices.md) | B | A reload for one pair withdraws every fed pair, and a firm quote is dishonoured | an independent trial | **open** |  |
 | [2313](2313-backup-keeps-bad-closing.md) | B | A notary's backup says "up to date" while a closing in it is damaged or missing | an independent trial | fixed | `TestABackupMendsWhatItsDiskHasLostOrDamaged` |
-| [2314](2314-lost-disk-after-wind-up.md) | D | A notary with a new disk never becomes ready, and no member may stop | an independent trial | **open** |  |
+| [2314](2314-lost-disk-after-wind-up.md) | D | A notary with a new disk never becomes ready, and no member may stop | an independent trial | fixed | `TestANotaryThatLosesItsDiskAfterAWindingUpCopiesTheClosingsAndIsReady` |
 | [2315](2315-volume-not-fetched.md) | E | A damaged volume that is taken out, as the guide says, is not fetched again | an independent trial | **open** |  |
 | [2316](2316-snapshot-after-read-error.md) | A | A new replica gets a ledger's balances without its history, so a confirmed payment vanishes and its key pays again | an independent trial | **open** |  |
 | [2317](2317-pays-on-while-claims-hang.md) | A | A connector goes on paying out while its claims hang, and loses up to 86% of an account that is capped at 50% | an independent trial | fixed | `TestAPayoutCountsAgainstTheCapUntilItsClaimIsPaid` |
@@ -781,7 +781,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2358](2358-standby-lost-by-key-change.md) | D | A change of keys by the guide leaves the standby unable to take over, in silence | an independent trial | **open** |  |
 | [2359](2359-deleted-account-stops-commits.md) | D | Deleting an account that has an open offer panics the bank's core, and stops all postings | an independent trial | **open** |  |
 | [2360](2360-core-stuck-after-failover.md) | D | The bank's core does not follow a failover from a hung PostgreSQL primary | an independent trial | **open** |  |
-| [2361](2361-wind-up-by-a-quorum.md) | D | A winding up by three of four notaries gets no successor, and no atomic payment is paid | an independent trial | **open** |  |
+| [2361](2361-wind-up-by-a-quorum.md) | D | A winding up by three of four notaries gets no successor, and no atomic payment is paid | an independent trial | fixed | `TestACommitteeThatAQuorumHasWoundUpGetsASuccessor` |
 | [2362](2362-hung-archive-ignores-sigterm.md) | D | A replica is still there 30 s after SIGTERM | an independent trial | **open** |  |
 | [2363](2363-only-route-is-given-up.md) | E | An order is given up 58 s before its deadline | an independent trial | **open** |  |
 | [2364](2364-locked-before-screening.md) | E | Money is locked before screening | an independent trial | **open** |  |
@@ -806,7 +806,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2410](2410-a-lost-payment-stays-posted.md) | A | A payment that a restore loses for good stays posted in a bank's core | a review | **open** |  |
 | [2411](2411-reconciling-misses-hops.md) | A | Reconciling does not put back every hop that has a survivor | a review | **open** |  |
 | [2412](2412-a-ledger-that-went-back-serves-on.md) | A | A ledger that has gone back can serve on, and a false `--old-machines-off` makes a second ledger | a review | **open** |  |
-| [2413](2413-escrows-of-a-wound-up-committee.md) | A | Atomic escrows stay locked for good if a wound-up committee has a silent member, or a closing has no copy | a review | **open** |  |
+| [2413](2413-escrows-of-a-wound-up-committee.md) | A | Atomic escrows stay locked for good if a wound-up committee has a silent member, or a closing has no copy | a review | **open** | `TestAWoundUpCommitteeDecidesEveryPaymentThoughOneMemberIsSilent` |
 | [2414](2414-replay-after-an-unfinished-copy.md) | A | A replica that replays its log after an unfinished copy may apply a repeat differently from its peers | a review | **open** |  |
 | [2415](2415-a-final-answer-changes.md) | B | After a restore, `refunded` or `refused` can turn into `paid` with no waiver | a review | **open** |  |
 | [2416](2416-a-return-finds-no-original.md) | B | A return is refused as `no_original` though its original was paid | a review | **open** |  |
@@ -818,7 +818,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2422](2422-a-sound-majority-waits.md) | D | A ledger with a sound majority waits for an operator if a voter dies before a demoted replica is back | a review | **open** |  |
 | [2423](2423-a-dead-ledger-keeps-others-shut.md) | D | One dead ledger keeps every restored ledger shut until a waiver | a review | **open** |  |
 | [2424](2424-disks-fill-in-the-end.md) | D | Nothing deletes archives, so a disk fills in the end and its ledger refuses work | a review | **open** |  |
-| [2425](2425-a-closing-has-no-bound.md) | D | Made-up payments with one deadline make a closing that is too large to copy | a review | **open** |  |
+| [2425](2425-a-closing-has-no-bound.md) | D | Made-up payments with one deadline make a closing that is too large to copy | a review | **open** | `TestAClosingIsBoundedThoughItsPaymentsShareADeadline` |
 | [2480](2480-query-parameters-are-ignored.md) | B | The API ignores a misspelt query parameter, and answers another question | an independent trial | fixed | `TestNoPartOfAQueryIsIgnored` |
 | [2481](2481-unknown-subcommand-succeeds.md) | B | A misspelt command, such as `relay accounts frezee`, does nothing and exits with 0 | an independent trial | fixed | `TestAnUnknownCommandIsAMistake` |
 | [2482](2482-empty-argument-is-absent.md) | A | An empty argument is taken for none, so `relay pay --key ""` pays at each run | an independent trial | fixed | `TestAnEmptyArgumentIsAMistake` |
