@@ -1,8 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
+	"net/url"
 	"time"
 )
 
@@ -49,6 +51,19 @@ func (c *Client) Tariffs(ctx context.Context) ([]Tariff, error) {
 // SetTariffs replaces them all. An order that has been taken keeps the one that it had.
 func (c *Client) SetTariffs(ctx context.Context, all []Tariff) error {
 	return c.tell(ctx, "PUT", "/fees", append([]Tariff{}, all...))
+}
+
+// AnyLedger stands in a URL for the empty To of a Tariff.
+const AnyLedger = "*"
+
+// SetTariff replaces the one for a ledger, whatever others are changing meanwhile, and returns them all.
+func (c *Client) SetTariff(ctx context.Context, t Tariff) ([]Tariff, error) {
+	return call[[]Tariff](ctx, c, "PUT", "/fees/"+url.PathEscape(cmp.Or(t.To, AnyLedger)), t)
+}
+
+// RemoveTariff likewise takes one off the list.
+func (c *Client) RemoveTariff(ctx context.Context, to string) ([]Tariff, error) {
+	return call[[]Tariff](ctx, c, "DELETE", "/fees/"+url.PathEscape(cmp.Or(to, AnyLedger)), nil)
 }
 
 // A NameCheck asks whether a receiver has the name that a sender believes.

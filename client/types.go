@@ -79,6 +79,8 @@ type Quote struct {
 	Expires time.Time `json:"expires"` // until then.
 	// FirmUntil, unless zero, is how long every connector has undertaken to hold its price. No money is set aside.
 	FirmUntil time.Time `json:"firm_until,omitzero"`
+	// Unchecked, unless nil, says why the receiver's wallet has not said whether the account exists.
+	Unchecked *Error `json:"unchecked,omitempty"`
 
 	Mode    Mode   `json:"mode"`
 	Amount  int64  `json:"amount"`

@@ -109,6 +109,9 @@ func quoteCommand() *cobra.Command {
 				s.money.format(o.Receiver, q.Amount), o.Receiver, o.Sender, bold.of(s.money.format(o.Sender, q.Cost)), q.Mode)
 			s.printHops(o.Sender, q.Hops)
 			s.printCharges(o, q)
+			if q.Unchecked != nil {
+				s.say("It is not known whether %s exists: %s.", o.Receiver, q.Unchecked.Message)
+			}
 			if q.DelayMS >= 100 {
 				s.say("It should take about %.1f s, if the receiver accepts at once.", float64(q.DelayMS)/1000)
 			}

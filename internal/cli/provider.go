@@ -46,6 +46,14 @@ func (s *session) provider(cmd *cobra.Command, run func(wallet *client.Client, a
 	return cmd
 }
 
+// oneLedger is the Args of a command that is about all of a ledger's accounts.
+func oneLedger(cmd *cobra.Command, args []string) error {
+	if len(args) > 0 && strings.Contains(args[0], ":") {
+		return errors.New("this is for all of a ledger's accounts, and cannot be kept to one: name the ledger alone")
+	}
+	return cobra.ExactArgs(1)(cmd, args)
+}
+
 // unhurried takes the usual limit off a command whose time grows with its work.
 func (s *session) unhurried(cmd *cobra.Command) *cobra.Command {
 	s.timeout, cmd.Flag("timeout").DefValue = 0, "0s"
@@ -68,7 +76,7 @@ func accountsCommand() *cobra.Command {
 
 func listAccountsCommand() *cobra.Command {
 	var s session
-	cmd := &cobra.Command{Use: "list LEDGER", Short: "List the accounts, with their balances", Args: cobra.ExactArgs(1)}
+	cmd := &cobra.Command{Use: "list LEDGER", Short: "List the accounts, with their balances", Args: oneLedger}
 	return s.unhurried(s.provider(cmd, func(wallet *client.Client, _ []string) (err error) {
 		all := []client.ListedAccount{}
 		for page, more := (client.AccountPage{}), true; more; more = page.Next != "" {
@@ -199,7 +207,7 @@ func exportCommand() *cobra.Command {
 	var s session
 	var period client.Period
 	cmd := &cobra.Command{
-		Use: "export LEDGER", Short: "Close a period: print every balance and entry as CSV", Args: cobra.ExactArgs(1), GroupID: GroupProvider,
+		Use: "export LEDGER", Short: "Close a period: print every balance and entry as CSV", Args: oneLedger, GroupID: GroupProvider,
 		Example: "  relay export kenya --from 2027-01-04 --until 2027-01-05\n  relay export kenya --after 81442",
 	}
 	layouts := []string{time.DateOnly, time.RFC3339}
@@ -217,7 +225,7 @@ func exportCommand() *cobra.Command {
 func auditCommand() *cobra.Command {
 	var s session
 	var limit uint
-	cmd := &cobra.Command{Use: "audit-log LEDGER", Short: "List what the provider and its staff did, newest first", Args: cobra.ExactArgs(1), GroupID: GroupProvider}
+	cmd := &cobra.Command{Use: "audit-log LEDGER", Short: "List what the provider and its staff did, newest first", Args: oneLedger, GroupID: GroupProvider}
 	cmd.Flags().UintVar(&limit, "limit", 20, "the most entries to list; 0 for all")
 	return s.provider(cmd, func(wallet *client.Client, args []string) (err error) {
 		entries, limit := []client.AuditEntry{}, cmp.Or(limit, math.MaxUint)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/json"
 	"os"
-	"slices"
 	"strings"
 	"time"
 
@@ -110,7 +109,7 @@ func feesCommand() *cobra.Command {
 
 func listFeesCommand() *cobra.Command {
 	var s session
-	return s.provider(&cobra.Command{Use: "list LEDGER", Short: "List them", Args: cobra.ExactArgs(1)}, func(wallet *client.Client, args []string) error {
+	return s.provider(&cobra.Command{Use: "list LEDGER", Short: "List them", Args: oneLedger}, func(wallet *client.Client, args []string) error {
 		all, err := wallet.Tariffs(s.ctx)
 		if err != nil {
 			return err
@@ -142,7 +141,7 @@ func setFeeCommand() *cobra.Command {
 	var to, fixed, percent, most string
 	var remove bool
 	cmd := &cobra.Command{
-		Use: "set LEDGER", Short: "Replace the fee for payments to one ledger, or to all the others", Args: cobra.ExactArgs(1),
+		Use: "set LEDGER", Short: "Replace the fee for payments to one ledger, or to all the others", Args: oneLedger,
 		Example: "  relay fees set kenya --fixed 50 --percent 1.5 --most 500\n  relay fees set kenya --to kenya --fixed 0",
 	}
 	cmd.Flags().StringVar(&to, "to", "", "the receiver's `ledger` (default: any that has no fee of its own)")
@@ -151,6 +150,9 @@ func setFeeCommand() *cobra.Command {
 	cmd.Flags().StringVar(&most, "most", "", "a cap on the two together, as an `amount`")
 	cmd.Flags().BoolVar(&remove, "remove", false, "take this fee off the list")
 	cmd.MarkFlagsOneRequired("fixed", "percent", "remove")
+	for _, part := range []string{"fixed", "percent", "most"} {
+		cmd.MarkFlagsMutuallyExclusive(part, "remove")
+	}
 	return s.provider(cmd, func(wallet *client.Client, args []string) error {
 		money, err := s.money.of(args[0])
 		orZero := func(c currency, text string) int64 {
@@ -163,14 +165,13 @@ func setFeeCommand() *cobra.Command {
 		}
 		share := orZero(currency{ID: "--percent", Asset: "percent", Scale: 2}, strings.TrimSuffix(percent, "%"))
 		t := client.Tariff{To: to, Fixed: orZero(money, fixed), BasisPoints: share, Most: orZero(money, most)}
-		all, unread := wallet.Tariffs(s.ctx)
-		if err = cmp.Or(err, unread); err != nil {
-			return err
+		var all []client.Tariff
+		if err == nil && remove {
+			all, err = wallet.RemoveTariff(s.ctx, to)
+		} else if err == nil {
+			all, err = wallet.SetTariff(s.ctx, t)
 		}
-		if all = slices.DeleteFunc(all, func(old client.Tariff) bool { return old.To == to }); !remove {
-			all = append(all, t)
-		}
-		if err := wallet.SetTariffs(s.ctx, all); err != nil {
+		if err != nil {
 			return err
 		}
 		return s.printTariffs(args[0], all)

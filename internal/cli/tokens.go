@@ -52,7 +52,7 @@ func issueTokenCommand() *cobra.Command {
 
 func listTokensCommand() *cobra.Command {
 	var s session
-	cmd := &cobra.Command{Use: "list LEDGER", Short: "List them, without their secrets", Args: cobra.ExactArgs(1)}
+	cmd := &cobra.Command{Use: "list LEDGER", Short: "List them, without their secrets", Args: oneLedger}
 	return s.provider(cmd, func(wallet *client.Client, _ []string) error {
 		all := []client.NamedToken{}
 		for after := ""; ; after = all[len(all)-1].Name {
@@ -81,6 +81,8 @@ func revokeTokenCommand() *cobra.Command {
 		revoke, name := wallet.RevokeToken, args[len(args)-1]
 		if len(args) == 1 {
 			revoke = wallet.RevokeAccountToken
+		} else if strings.Contains(args[0], ":") {
+			return refusal(protocol.Malformed, "name a ledger and a token, or else an account alone")
 		}
 		if err := revoke(s.ctx, name); err != nil {
 			return err

@@ -109,7 +109,9 @@ func (r *Run) Survey(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	var faulty atomic.Bool
 	err = r.each(ctx, func(ctx context.Context, i int, row *Row) error {
+		defer func() { faulty.CompareAndSwap(false, faults[i] != nil) }()
 		last, err := r.lastTry(ctx, row, restored)
 		switch {
 		case err != nil:
@@ -117,7 +119,7 @@ func (r *Run) Survey(ctx context.Context) error {
 		case failed(&last) && r.Retry && last.Key == r.key(row, maxTries):
 			faults[i] = fmt.Errorf("it has failed %d times: take it out, and pay it in a run of its own", maxTries)
 		case last.State == "", failed(&last) && r.Retry:
-			q, err := r.quote(ctx, row)
+			q, err := r.quote(ctx, row, &faulty)
 			if row.Cost, row.mode, faults[i] = q.Cost, q.Mode, err; lasting(err) == nil {
 				return err
 			}
@@ -195,8 +197,15 @@ func (r *Run) order(row *Row) client.Order {
 	return o
 }
 
-func (r *Run) quote(ctx context.Context, row *Row) (client.Quote, error) {
-	return insist(ctx, r.Patience, func(ctx context.Context) (client.Quote, error) { return r.Wallet.Quote(ctx, r.order(row)) })
+// quote waits until the receiver's wallet has said that the account exists, unless some row is faulty, and nothing will be sent anyway.
+func (r *Run) quote(ctx context.Context, row *Row, faulty *atomic.Bool) (client.Quote, error) {
+	return insist(ctx, r.Patience, func(ctx context.Context) (client.Quote, error) {
+		q, err := r.Wallet.Quote(ctx, r.order(row))
+		if err == nil && q.Unchecked != nil && !faulty.Load() {
+			err = customer.Refuse(protocol.Unavailable, "nothing was sent, since the receiver on line %d could not be checked: %s", row.Line, q.Unchecked.Message)
+		}
+		return q, err
+	})
 }
 
 func (row *Row) show(p *client.Payment) {

@@ -85,7 +85,7 @@ func TestRunsOfOneNamePayEachReceiverOnce(t *testing.T) {
 	wantSpent(n, 1020)
 }
 
-// A hopeful wallet quotes as if each receiver had an account, as it does when their provider is down.
+// A hopeful wallet quotes as if each receiver had an account.
 type hopeful struct{ *client.Client }
 
 func (h hopeful) Quote(ctx context.Context, o client.Order) (client.Quote, error) {
@@ -100,6 +100,18 @@ func TestTheCheckNamesARowForNobody(t *testing.T) {
 		t.Errorf("the run ends with %v", err)
 	}
 	wantSpent(n, 0)
+}
+
+func TestTheCheckPassesNoReceiverThatItCouldNotAskAbout(t *testing.T) {
+	n, rows := pocket.New(t, local.Options{AutoAccept: true}), wages()
+	rows[7].Receiver = "B:kenji"
+	for range 40 { // These use up the sender's guesses.
+		_, _ = n.Wallet("A").Quote(t.Context(), client.Order{Sender: "A:1", Receiver: "B:nobody", Amount: 1})
+	}
+	run := &payroll.Run{Name: "january", Wallet: n.Wallet("A"), Order: client.Order{Sender: "A:1"}, Rows: rows, Within: time.Minute, Patience: time.Second}
+	if run.Survey(t.Context()) == nil {
+		t.Error("the file passes")
+	}
 }
 
 func TestAFailedRowIsSentAgainOnlyIfAsked(t *testing.T) {

@@ -1,11 +1,15 @@
 # 2364. Money is locked before screening
 
-- State: open
+- State: fixed
 - Class: E
 - Takes: the receiver's listing is not yet known
 - Found by: an independent trial
-- Tests: none
+- Tests: `TestAnOrderThatWaitedIsScreenedBeforeItLocks`
 
-**How it showed.** This is finding F64, on the unchanged programs of 4ac16274. Money is locked before screening.
+**How it showed.** This is finding F64. A wallet started on an empty disk while the receiver's was down. Its order then locked money before the receiver's provider had screened it, and was refunded in place of refused.
 
-**What was tried.** No fix has been tried yet.
+**Cause.** Whether to ask was decided once, as the order was taken, and no listing was taken for one that does not screen.
+
+**The fix.** It is decided again when the order has a route, and just before it locks. An order that has not been screened then goes back to that check.
+
+**Cost.** None for an order that was screened, or need not be.

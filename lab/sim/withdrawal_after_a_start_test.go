@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"strings"
 	"testing"
 
 	"example.com/relay/client"
@@ -15,7 +16,12 @@ func TestAnEscrowThatCameJustAfterAWalletStartedCanBeWithdrawn(t *testing.T) {
 		"kill C/wallet\nstart C/wallet\nwait 1s\nchatter\npause c0\npay second deadline=19s\nuntil A/wallet sends=Lock\nkill c0\nwait 6s") {
 		s.step(l)
 	}
-	if o := s.byKey["second"]; o.answer.State != client.Refunded {
+	o := s.byKey["second"]
+	if told := s.tell(o); strings.Count(told, "refunded early") != 2 {
+		t.Error(told)
+	}
+	s.step(lines(t, "settle")[0]) // The order itself waits for its only connector.
+	if o.answer.State != client.Refunded {
 		t.Error(s.tell(o))
 	}
 }

@@ -43,6 +43,9 @@ func (o *Office) Close(ctx context.Context, p client.Period) (*Day, error) {
 	case p.Through != 0 && p.Through < p.After, !p.Until.IsZero() && p.Until.Before(p.From):
 		return nil, wallet.Refuse(protocol.Malformed, "the period ends before it begins")
 	}
+	if err := o.AwaitEnd(ctx, p.Until); err != nil {
+		return nil, err
+	}
 	present, err := ask[*protocol.Balances](ctx, o, new(protocol.ListAccounts))
 	if err != nil {
 		return nil, err

@@ -81,6 +81,23 @@ paths:
         "200": {description: They are saved., content: {application/json: {schema: {type: object}}}}
         4XX: {$ref: "#/components/responses/Error"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/fees/{to}:
+    parameters: [{name: to, in: path, required: true, schema: {type: string}, description: "The receiver's ledger, or * for all that have no tariff of their own."}]
+    put:
+      operationId: setFee
+      summary: Replace one tariff, and leave the others as they are. Only the provider's own token may.
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Tariff"}}}}
+      responses:
+        "200": {description: All the tariffs., content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Tariff"}}}}}
+        4XX: {$ref: "#/components/responses/Error"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: removeFee
+      summary: Likewise take one off the list.
+      responses:
+        "200": {description: All the tariffs., content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Tariff"}}}}}
+        4XX: {$ref: "#/components/responses/Error"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/repeats:
     post:
       operationId: findRepeat
@@ -367,7 +384,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/account"
         - {name: from, in: query, schema: {type: string}, description: "A day in UTC, or an RFC 3339 time."}
-        - {name: until, in: query, schema: {type: string}, description: Likewise. It is not included.}
+        - {name: until, in: query, schema: {type: string}, description: "Likewise. It is not included, and must have passed on the ledger."}
       responses:
         "200": {description: The statement., content: {text/csv: {schema: {type: string}}}}
         4XX: {$ref: "#/components/responses/Error"}
@@ -615,6 +632,7 @@ components:
       properties:
         id: {type: string, description: For an order's quote.}
         expires: {type: string, format: date-time, description: When that stops being taken.}
+        unchecked: {allOf: [{$ref: "#/components/schemas/Error"}], description: "Present if the receiver's wallet has not said whether the account exists, and says why."}
         firm_until: {type: string, format: date-time, description: "If present, every connector has undertaken to hold its price until then. No money is set aside."}
         mode: {enum: [atomic, universal]}
         amount: {type: integer, description: What the receiver gets.}

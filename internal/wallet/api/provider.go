@@ -145,9 +145,6 @@ func (s *server) export(r *request) (any, error) {
 	if err := cmp.Or(badFrom, badUntil, badAfter, badThrough, unserved); err != nil {
 		return nil, err
 	}
-	if now := s.core.now().Time(); until.After(now) { // What is still to come would be in neither this export nor the next day's.
-		return nil, wallet.Refuse(protocol.Malformed, "the period has not ended, since it is now %s: a day without an offset is in UTC", now.UTC().Format(time.RFC3339))
-	}
 	era, err := s.core.rows.Life(r.Context()) // Its reads must all be of one history.
 	if err != nil {
 		return nil, err

@@ -102,17 +102,3 @@ func (s *server) checkName(r *request) (any, error) {
 	}
 	return ask(r.Context(), s.core, func(w *wallet.Wallet, done wallet.Answer[client.NameResult]) { w.CheckName(check, done) })
 }
-
-func (s *server) tariffs(r *request) (any, error) { return s.office.Tariffs(r.Context()) }
-
-func (s *server) setTariffs(r *request) (any, error) {
-	var all []client.Tariff
-	if err := r.decode(&all); err != nil {
-		return nil, err
-	}
-	info, err := ask(r.Context(), s.core, func(w *wallet.Wallet, done wallet.Answer[client.Info]) { done(w.Info(), nil) })
-	if err != nil {
-		return nil, err
-	}
-	return struct{}{}, s.office.SetTariffs(r.Context(), all, info.Ledgers)
-}

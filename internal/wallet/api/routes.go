@@ -28,6 +28,8 @@ func (s *server) handlers() map[string]handler {
 		"POST /v1/name-checks":         s.checkName,
 		"GET /v1/fees":                 s.tariffs,
 		"PUT /v1/fees":                 forProvider(s.inOneEra(s.setTariffs)),
+		"PUT /v1/fees/{to}":            forProvider(s.inOneEra(s.setTariff)),
+		"DELETE /v1/fees/{to}":         forProvider(s.inOneEra(s.removeTariff)),
 		"POST /v1/batch":               s.batch,
 		eventsRoute:                    s.events,
 		"GET /v1/webhooks":             s.webhooks,

@@ -25,6 +25,9 @@ func (s *server) statement(r *request) (any, error) {
 	if err := cmp.Or(badFrom, badUntil, badAccount, unserved, ended); err != nil {
 		return nil, err
 	}
+	if err := s.office.AwaitEnd(r.Context(), until); err != nil {
+		return nil, err
+	}
 	after, err := s.core.Start(r.Context(), account.Account, since, from)
 	if err != nil {
 		return nil, err

@@ -75,10 +75,14 @@ func (s *Schedule) Follow(rows state.View) error {
 	if bytes.Equal(row.Value, s.row) {
 		return nil
 	}
-	if *s = (Schedule{row: row.Value}); len(row.Value) == 0 {
-		return nil
+	next := Schedule{row: row.Value}
+	if len(row.Value) > 0 {
+		if err := wire.Decode(row.Value, &next); err != nil {
+			return err
+		}
 	}
-	return wire.Decode(row.Value, s)
+	*s = next
+	return nil
 }
 
 // To returns the tariff for payments to a ledger.

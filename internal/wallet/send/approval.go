@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/wallet/customer"
+	"example.com/relay/internal/wallet/market"
 	"example.com/relay/protocol"
 )
 
@@ -117,7 +118,23 @@ func (s *Sender) confirm(p *payment) {
 				m.Amount = plan.Delivers()
 			}
 		}
+		p.screened = true
 		s.out.Send(receiver.Name, m)
 		s.after(confirmTime+s.market.RoundTrip(receiver), p)
 	}
+}
+
+// screenLate sends an order back to the last check, and reports whether it has. When it passed that,
+// we may have had no listing of its receiver's wallet, or an old one, and so not have known that it wants to be asked.
+func (s *Sender) screenLate(p *payment, receiver *market.Peer) bool {
+	if p.screened || p.saved != nil || !receiver.WantsConfirm() {
+		return false
+	}
+	s.release(p, nil)
+	s.giveUpTurn(p)
+	s.enter(p, pausing)
+	s.gate.Pause(s.now, &p.place)
+	p.check = checkReceiver
+	s.runCheck(p)
+	return true
 }

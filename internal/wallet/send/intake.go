@@ -90,6 +90,9 @@ func (s *Sender) order(in *client.Order, e *entry, wt waiter) (refusal *client.E
 		s.onlyRepeat(in.Sender, wt, halt.Refusal)
 		return nil
 	case p == nil:
+		if refusal := s.readFees(); refusal != nil {
+			return refusal
+		}
 		if refusal := s.noRoom(e); refusal == s.busy && attended && s.appeal(in, e, wt) {
 			return nil
 		} else if refusal != nil {

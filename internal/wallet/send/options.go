@@ -68,6 +68,14 @@ func (s *Sender) deal(in *client.Order, o *order) *notes.Deal {
 	return deal
 }
 
+// readFees must come before an order is priced.
+func (s *Sender) readFees() *client.Error {
+	if err := s.fees.Follow(s.rows.Peek()); err != nil {
+		return customer.Refuse(protocol.Unavailable, "the wallet cannot read its provider's fees: %v", err)
+	}
+	return nil
+}
+
 // tariff charges nothing for a return, or for the provider's own money.
 func (s *Sender) tariff(o *order) fees.Tariff {
 	options := o.Options()
@@ -77,7 +85,6 @@ func (s *Sender) tariff(o *order) fees.Tariff {
 	case options.Returns != protocol.PaymentID{}, o.Sender == protocol.Fees, o.Sender == client.Float, o.Sender == banking.Pool && s.home.InPool(o.Sender):
 		return fees.Tariff{}
 	}
-	_ = s.fees.Follow(s.rows.Peek()) // It fails only if a later release has written the row, and then charges nothing.
 	return s.fees.To(o.Receiver.Ledger)
 }
 

@@ -44,6 +44,9 @@ type payment struct {
 	reading     bool           // For waiters.
 	confirming  bool           // Our term, for waiters.
 	refused     []*market.Peer // Connectors not to ask again for this payment.
+	stallers    []*market.Peer // Those of them that only stalled an attempt.
+	pardoned    bool           // It has gone back to those once.
+	screened    bool           // Its receiver's wallet has been sent a Confirm.
 
 	// These count changes of slot, hops or terms, and entries into a stage, for tickets.
 	attempts, visits uint32

@@ -93,9 +93,12 @@ func (s *Sender) propose(p *payment) {
 		if p.limited {
 			s.shares.spurned.add(s.now, p.Order.Sender)
 		}
-		if !s.awaitTurn(p, why) {
+		if !s.awaitTurn(p, why) && !s.pardon(p, why) {
 			s.hesitate(p, why)
 		}
+		return
+	}
+	if s.screenLate(p, plan.Receiver) {
 		return
 	}
 	s.market.Use(plan) // Even if a surer one is taken, or the cheapest would sleep for ever.

@@ -85,7 +85,7 @@ func (s *Sender) honours(o *order) protocol.Refusal {
 	return protocol.OK
 }
 
-// CheckedQuote is Quote, but refuses one for an account that does not exist. Unless the order has a name to check, it does not need the receiver's wallet to answer.
+// CheckedQuote is Quote, but refuses one for an account that does not exist. Unless the order has a name to check, it does not need the receiver's wallet to answer, and says so if that has not.
 func (s *Sender) CheckedQuote(in client.Order, done customer.Answer[client.Quote]) {
 	s.checkQuote(in, done, maxWakings)
 }
@@ -140,9 +140,15 @@ func (s *Sender) checkQuote(in client.Order, done customer.Answer[client.Quote],
 	sender, _ := s.home.Account(in.Sender)
 	receiver, _ := protocol.ParseAddress(in.Receiver)
 	s.inquire(sender, receiver, in.ReceiverName, func(why failure) {
-		if why.Refusal == protocol.OK || in.ReceiverName == "" && !aboutAccount(why.Refusal) {
+		switch {
+		case why.Refusal == protocol.OK:
 			done(q, nil)
-		} else {
+		case in.ReceiverName == "" && !aboutAccount(why.Refusal):
+			if q.Unchecked = why.explain(); why.Refusal == protocol.Busy {
+				q.Unchecked.Message = why.By + " has been asked about too many wrong names or accounts: try again in 10 s"
+			}
+			done(q, nil)
+		default:
 			done(client.Quote{}, why.explain())
 		}
 	})
@@ -161,7 +167,7 @@ func (s *Sender) price(in client.Order) (client.Quote, *market.Plan, *client.Err
 		in.MaxCost = cmp.Or(in.MaxCost, int64(protocol.MaxAmount))
 	}
 	o, refusal := s.parse(&in)
-	if refusal != nil {
+	if refusal = cmp.Or(refusal, s.readFees()); refusal != nil {
 		return client.Quote{}, nil, refusal
 	}
 	n, firm := s.newNote(&in, o), time.Duration(in.FirmMS)*time.Millisecond

@@ -65,7 +65,14 @@ func (s *Sender) reconsider(p *payment) {
 
 // final reports whether there can be no other attempt.
 func (s *Sender) final(p *payment) bool {
-	return p.Deadline.Sub(s.now) < minRetryTime || s.outOfTime(p) || p.slot.Attempt+1 >= maxAttempts
+	return p.Deadline.Sub(s.now) < minRetryTime || s.outOfTime(p) || p.slot.Attempt+1 >= maxAttempts || s.mayHaveEnded(p)
+}
+
+// mayHaveEnded reports whether a restore of our ledger may have lost an order's end. Its sender may have paid some other way since it was told.
+// An attempt that was put back is dated after the restore, so one that we only found on the ledger goes by its deadline.
+func (s *Sender) mayHaveEnded(p *payment) bool {
+	era := s.home.Eras().Current()
+	return era.Restored() && (p.heldFrom <= era.Began || p.ordered == 0 && p.Deadline <= era.Began.Add(p.horizon()))
 }
 
 // lingered ends a wait after a refund. What stopped the attempt may be a failover or a takeover at the receiver's end, which keeps its word from us too.

@@ -24,7 +24,7 @@ const (
 )
 
 func (s *Sender) prepare(p *payment, terms protocol.Terms) {
-	if s.awaitWord(p) {
+	if s.awaitWord(p) || s.screenLate(p, p.plan.Receiver) {
 		return
 	}
 	if s.outOfTime(p) {
@@ -131,6 +131,9 @@ func (s *Sender) noAccount(p *payment, senderHasOne bool) {
 // the key may have been used before a crash that we remember nothing of.
 func (s *Sender) close(p *payment, why failure) {
 	s.enter(p, closing)
+	if why.Refusal == protocol.Unavailable && slices.Contains(p.stallers, s.market.Peer(why.By)) { // It never came back.
+		why.Refusal = protocol.Stalled
+	}
 	p.Failure = s.attribute(&p.note, why)
 	if was := p.previous; was != nil { // The note describes the last attempt that was made, and not one that was only planned.
 		p.Nonce, p.Early = was.Nonce, was.Early

@@ -244,7 +244,7 @@ func (s *Store) answered(t *protocol.Tenure, sequence uint64, refusal protocol.R
 	switch {
 	case len(g.changes) == 0:
 	case refusal == protocol.OK:
-		view.table = g.after
+		view.table, view.written = g.after, t.Now
 	default:
 		fallen, q.latest = q.undo(), view.table.clone()
 	}

@@ -200,7 +200,7 @@ func (s *Store) loaded(rows table, t *protocol.Tenure) {
 		slog.Warn("the wallet deletes rows that its secret does not open", "rows", len(l.junk))
 	}
 	loss := l.loss()
-	view := View{rows, t.Now, loss != nil, loss}
+	view := View{table: rows, now: t.Now, restored: loss != nil, loss: loss}
 	s.mu.Lock()
 	s.queue = queue{sealer: l.sealer, latest: view.table.clone(), tenure: *t, sequence: t.Sequence}
 	s.committed.Store(&view)

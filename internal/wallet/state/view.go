@@ -88,10 +88,14 @@ type View struct {
 	now      protocol.Instant
 	restored bool
 	loss     []byte
+	written  protocol.Instant
 }
 
 // Now is the ledger's time when it last answered, which may be long ago.
 func (v View) Now() protocol.Instant { return v.now }
+
+// Written is the time in the ledger's log when it last committed a turn of this load's, or zero. No entry that is yet to commit is earlier.
+func (v View) Written() protocol.Instant { return v.written }
 
 // Restored reports whether rows may have been lost, so that the lack of one proves nothing.
 func (v View) Restored() bool { return v.restored }
