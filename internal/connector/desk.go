@@ -1,6 +1,8 @@
 package connector
 
 import (
+	"slices"
+
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/connector/prices"
@@ -87,8 +89,27 @@ func (c *Connector) Trades() *trades.Reader {
 			r.Ledgers = append(r.Ledgers, v.id)
 		}
 	}
+	network, postbox := c.config.Network, protocol.NewPostbox(c.config.Key)
+	for _, l := range network.Ledgers {
+		if !l.Expelled && !c.tradesOn(l.ID) {
+			r.Others = append(r.Others, l.ID)
+		}
+	}
+	postbox.SetKeys(c.config.Key, c.config.Held())
+	r.Onward = func(in *protocol.Escrow) string {
+		var leg protocol.Leg
+		if origin := network.Member(in.Route.Origin); origin != nil {
+			if _, opened := postbox.OpenFrom(origin.Firm, in, &leg); opened {
+				return leg.Out.Ledger
+			}
+		}
+		return ""
+	}
 	return r
 }
+
+// Pairs are all that we are configured to trade. They share nothing with the core.
+func (c *Connector) Pairs() []protocol.Pair { return slices.Clone(c.prices.Listing().Pairs) }
 
 // Network is the directory in force. It does not change.
 func (c *Connector) Network() *config.Directory { return c.config.Network }

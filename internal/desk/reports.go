@@ -25,6 +25,7 @@ import (
 type report struct {
 	*trades.Reader
 	network     *config.Directory
+	pairs       []protocol.Pair
 	from, until protocol.Instant
 }
 
@@ -41,7 +42,7 @@ func (s *server) report(r *http.Request, more ...string) (*report, error) {
 		return nil, refusal(protocol.Malformed, "write the first and last days like %s, and in order", today)
 	}
 	p, err := await(r.Context(), s, func(_ protocol.Instant, c *connector.Connector, done func(*report)) {
-		done(&report{c.Trades(), c.Network(), protocol.InstantOf(first), protocol.InstantOf(last.AddDate(0, 0, 1))})
+		done(&report{c.Trades(), c.Network(), c.Pairs(), protocol.InstantOf(first), protocol.InstantOf(last.AddDate(0, 0, 1))})
 	})
 	if err == nil {
 		p.Ask = s.ask
@@ -123,12 +124,12 @@ func (s *server) tally(r *http.Request) (*report, []client.Profit, error) {
 	rates := trades.Rates{}
 	for _, text := range r.URL.Query()["rate"] {
 		parts := rateSyntax.FindStringSubmatch(text)
-		if parts == nil || !slices.Contains(p.Ledgers, parts[1]) || !slices.Contains(p.Ledgers, parts[2]) {
-			return nil, nil, refusal(protocol.Malformed, "%q is not a rate between two of the connector's ledgers: write it like kenya/japan=87/1", text)
+		if parts == nil || p.network.Ledger(parts[1]) == nil || p.network.Ledger(parts[2]) == nil {
+			return nil, nil, refusal(protocol.Malformed, "%q is not a rate between two ledgers: write it like kenya/japan=87/1", text)
 		}
 		rates[trades.Pair{From: parts[1], To: parts[2]}], _ = new(big.Rat).SetString(parts[3])
 	}
-	var tally trades.Tally
+	tally := trades.Tally{Listed: p.pairs}
 	if err := p.Read(r.Context(), p.from, p.until, tally.Add); err != nil {
 		return nil, nil, err
 	}

@@ -23,7 +23,10 @@ type pairDay struct {
 
 // A Tally adds up trades by pair and day. The zero value has none.
 type Tally struct {
+	Listed []protocol.Pair // The present prices, which say how much of a payment was a fixed fee.
+
 	sums       map[pairDay]*client.Profit
+	asked      map[pairDay]*asking
 	overflowed bool
 }
 
@@ -34,11 +37,16 @@ func (t *Tally) Add(m Movement) {
 	}
 	key := pairDay{Pair{m.In.Ledger, m.Out.Ledger}, m.At.Time().UTC().Format(time.DateOnly)}
 	if t.sums == nil {
-		t.sums = map[pairDay]*client.Profit{}
+		t.sums, t.asked = map[pairDay]*client.Profit{}, map[pairDay]*asking{}
 	}
 	if t.sums[key] == nil {
 		t.sums[key] = &client.Profit{Day: key.day, From: key.From, To: key.To}
+		t.asked[key] = new(asking)
+		if i := slices.IndexFunc(t.Listed, func(p protocol.Pair) bool { return key.Pair == Pair{p.From, p.To} }); i >= 0 {
+			t.asked[key].listed = &t.Listed[i]
+		}
 	}
+	t.asked[key].add(m.In.Amount, m.Out.Amount)
 	p := t.sums[key]
 	p.Trades++
 	p.Paid += int64(m.Out.Amount)
@@ -74,15 +82,15 @@ func (t *Tally) Profit(given Rates) ([]client.Profit, error) {
 // rate returns a new number, or nil.
 func (t *Tally) rate(key pairDay, given Rates) *big.Rat {
 	reverse := Pair{key.To, key.From}
-	there, back := t.sums[key], t.sums[pairDay{reverse, key.day}]
+	there, back := t.asked[key].rate(), t.asked[pairDay{reverse, key.day}].rate()
 	switch {
 	case given[key.Pair] != nil:
 		return new(big.Rat).Set(given[key.Pair])
 	case given[reverse] != nil:
 		return new(big.Rat).Inv(given[reverse])
-	case back == nil || back.Received+back.Owed == 0 || there.Paid == 0:
+	case there == nil || back == nil:
 		return nil
 	}
-	sum := new(big.Rat).Add(big.NewRat(there.Received+there.Owed, there.Paid), big.NewRat(back.Paid, back.Received+back.Owed))
+	sum := there.Add(there, back.Inv(back))
 	return sum.Quo(sum, big.NewRat(2, 1))
 }

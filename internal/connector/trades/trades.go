@@ -5,6 +5,7 @@ package trades
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -31,7 +32,7 @@ const (
 	Traded   Kind = "trade"    // We paid out, and were paid.
 	Owed     Kind = "owed"     // We paid out, and the escrow that pays us is still held.
 	Lost     Kind = "lost"     // We paid out, and that escrow was refunded or is gone.
-	Untraced Kind = "untraced" // We paid out, and nothing is left that names that escrow.
+	Untraced Kind = "untraced" // Nothing is left that shows the other half of an escrow.
 	Kept     Kind = "kept"     // We were paid, and did not pay out.
 	In       Kind = "in"       // A plain transfer to us,
 	Out      Kind = "out"      // and one from us.
@@ -58,7 +59,17 @@ type Reader struct {
 	Ledgers []string
 	Trails  *trail.Sealer
 	Ask     func(ctx context.Context, ledger string, request wire.Value) (*protocol.Reply, error)
+
+	// Others are the rest of the directory's ledgers. One is read only if a trade leads to it, as when a lost disk had the last word of a pair.
+	Others []string
+	// Onward names the ledger to which an incoming escrow's letter has it forwarded, or is empty.
+	Onward func(in *protocol.Escrow) string
 }
+
+// An unread is one of the Others, on which an escrow's other half is.
+type unread string
+
+func (u unread) Error() string { return string(u) + " has not been read" }
 
 // A half is an executed escrow whose other half has not been seen.
 type half struct {
@@ -95,7 +106,7 @@ func (r *Reader) Read(ctx context.Context, from, until protocol.Instant, take fu
 			within(Movement{Traded, h.at, protocol.Hash(l.payment), other.Side, h.Side})
 		}
 	}
-	err := r.executed(ctx, from.Add(-margin), func(ledger string, e *protocol.Escrow) error {
+	match := func(ledger string, e *protocol.Escrow) error {
 		in, out := Side{ledger, e.Payer, e.Amount}, Side{ledger, e.Payee, e.Amount}
 		plain := e.Terms.Mode == protocol.Plain
 		if e.Payee == r.Account && plain {
@@ -112,15 +123,30 @@ func (r *Reader) Read(ctx context.Context, from, until protocol.Instant, take fu
 			return refusal(protocol.OverLimit, "over %d escrows have no other half, most lately on %s", maxUnmatched, ledger)
 		}
 		return nil
-	})
-	if err != nil {
-		return err
 	}
-	maps.DeleteFunc(unmatched, func(_ link, h half) bool { return h.at < from || until <= h.at })
+	for ledgers := r.Ledgers; ; {
+		err := r.executed(ctx, ledgers, from.Add(-margin), match)
+		if err == nil {
+			err = r.explain(ctx, unmatched, from, until, take)
+		}
+		ledger, more := errors.AsType[unread](err)
+		if !more {
+			return err
+		}
+		ledgers = []string{string(ledger)}
+		r.Ledgers = append(slices.Clip(r.Ledgers), ledgers...)
+	}
+}
+
+// explain passes on, and removes, the escrows of a period whose other halves the histories have not shown.
+func (r *Reader) explain(ctx context.Context, unmatched map[link]half, from, until protocol.Instant, take func(Movement)) error {
 	newest := func(a, b link) int {
 		return cmp.Or(cmp.Compare(unmatched[b].at, unmatched[a].at), a.onward.Compare(b.onward))
 	}
 	for _, l := range slices.SortedFunc(maps.Keys(unmatched), newest) {
+		if at := unmatched[l].at; at < from || until <= at {
+			continue
+		}
 		explain := r.explainPayout
 		if unmatched[l].pays {
 			explain = r.explainIncome
@@ -128,19 +154,28 @@ func (r *Reader) Read(ctx context.Context, from, until protocol.Instant, take fu
 		if err := explain(ctx, l, unmatched[l], take); err != nil {
 			return err
 		}
+		delete(unmatched, l)
 	}
 	return nil
 }
 
-// executed passes on the escrows that have moved our money since a time, on all the ledgers, the newest first.
-func (r *Reader) executed(ctx context.Context, since protocol.Instant, take func(ledger string, e *protocol.Escrow) error) error {
-	pages := make([]protocol.Page, len(r.Ledgers))
+// reads reports whether a ledger is among ours. If not, but it can be read, the error says so.
+func (r *Reader) reads(ledger string) (bool, error) {
+	if ours := slices.Contains(r.Ledgers, ledger); ours || !slices.Contains(r.Others, ledger) {
+		return ours, nil
+	}
+	return false, unread(ledger)
+}
+
+// executed passes on the escrows that have moved our money since a time, on some ledgers, the newest first.
+func (r *Reader) executed(ctx context.Context, ledgers []string, since protocol.Instant, take func(ledger string, e *protocol.Escrow) error) error {
+	pages := make([]protocol.Page, len(ledgers))
 	for i := range pages {
 		pages[i] = protocol.Page{Next: protocol.Present, More: true}
 	}
 	for {
 		newest := -1
-		for i, ledger := range r.Ledgers {
+		for i, ledger := range ledgers {
 			for len(pages[i].Escrows) == 0 && pages[i].More {
 				next, err := ask[protocol.Page](ctx, r, ledger, &protocol.History{Account: r.Account, From: pages[i].Next, Backward: true, Limit: pageSize, Since: since})
 				if err != nil {
@@ -159,7 +194,7 @@ func (r *Reader) executed(ctx context.Context, since protocol.Instant, take func
 		if pages[newest].Escrows = pages[newest].Escrows[1:]; e.State != protocol.Executed {
 			continue
 		}
-		if err := take(r.Ledgers[newest], e); err != nil {
+		if err := take(ledgers[newest], e); err != nil {
 			return err
 		}
 	}
@@ -175,8 +210,12 @@ func (r *Reader) explainPayout(ctx context.Context, l link, out half, take func(
 	ledgers, id := r.Ledgers, protocol.EscrowID(l.onward)
 	if e != nil {
 		if before := r.Trails.Open(&e.Escrow); before != nil {
-			m.Kind, m.In = Lost, Side{before.Ledger, before.Payer, before.Amount}
-			ledgers, id = slices.DeleteFunc(slices.Clone(ledgers), func(ledger string) bool { return ledger != before.Ledger }), before.Escrow
+			if ours, err := r.reads(before.Ledger); err != nil {
+				return err
+			} else if ours { // Otherwise it has left, and nobody can say whether it paid.
+				m.Kind, m.In = Lost, Side{before.Ledger, before.Payer, before.Amount}
+				ledgers, id = []string{before.Ledger}, before.Escrow
+			}
 		}
 	}
 	in, err := r.find(ctx, ledgers, l, func(string) protocol.EscrowID { return id })
@@ -193,10 +232,27 @@ func (r *Reader) explainPayout(ctx context.Context, l link, out half, take func(
 // explainIncome passes over an escrow whose payout is of another period, or is yet to settle.
 func (r *Reader) explainIncome(ctx context.Context, l link, in half, take func(Movement)) error {
 	out, err := r.find(ctx, r.Ledgers, l, protocol.Slot{Payer: r.Account, Key: l.onward}.On)
-	if err == nil && (out == nil || out.State != protocol.Executed && out.State != protocol.Prepared) {
-		take(Movement{Kind: Kept, At: in.at, ID: protocol.Hash(l.payment), In: in.Side})
+	if err != nil || out != nil && (out.State == protocol.Executed || out.State == protocol.Prepared) {
+		return err
 	}
-	return err
+	m := Movement{Kind: Kept, At: in.at, ID: protocol.Hash(l.payment), In: in.Side}
+	if out == nil {
+		e, err := r.find(ctx, []string{in.Ledger}, l, func(string) protocol.EscrowID { return in.escrow })
+		if err != nil {
+			return err
+		}
+		var onward string
+		if e != nil {
+			onward = r.Onward(&e.Escrow)
+		}
+		if ours, err := r.reads(onward); err != nil {
+			return err
+		} else if !ours {
+			m.Kind = Untraced
+		}
+	}
+	take(m)
+	return nil
 }
 
 type found struct {

@@ -24,7 +24,8 @@ type ledgers struct {
 func newLedgers() *ledgers {
 	key := protocol.KeyFromSeed(protocol.KeyOf("c"))
 	l := &ledgers{escrows: map[string][]protocol.Escrow{}}
-	l.Reader = Reader{"c", []string{"A", "B"}, trail.NewSealer(key, []protocol.PrivateKey{key}), l.answer}
+	l.Reader = Reader{Account: "c", Ledgers: []string{"A", "B"}, Trails: trail.NewSealer(key, []protocol.PrivateKey{key}), Ask: l.answer}
+	l.Onward = func(in *protocol.Escrow) string { return string(in.Route.Letters[0]) }
 	return l
 }
 
@@ -61,6 +62,7 @@ func (l *ledgers) trade(in, out end) {
 		return protocol.Escrow{ID: slot.On(x.ledger), State: x.state, SettledAt: midnight.Add(x.at), Prepare: protocol.Prepare{Slot: slot, Payee: payee, Amount: x.amount, Terms: terms}}
 	}
 	first := escrow(in, protocol.SlotOf("1", fmt.Sprint(n)), "c")
+	first.Route.Letters = [][]byte{[]byte(out.ledger)}
 	second := escrow(out, terms.Onward(first.ID, "c"), "2")
 	second.Note = l.Trails.Seal(&trail.Trail{Ledger: in.ledger, Escrow: first.ID, Amount: in.amount}, terms.ID(), second.ID, &second.Prepare)
 	l.escrows[in.ledger], l.escrows[out.ledger] = append(l.escrows[in.ledger], first), append(l.escrows[out.ledger], second)
@@ -103,7 +105,7 @@ func TestEachMovementIsOnItsPayoutsDayAndSaysWhetherItWasPaid(t *testing.T) {
 func TestProfitIsValuedMidwayOnlyIfBothDirectionsHaveTraded(t *testing.T) {
 	l := newLedgers()
 	profit := func() *int64 {
-		var tally Tally
+		tally := Tally{Listed: []protocol.Pair{{From: "B", To: "A", Num: 1, Den: 86}}}
 		if err := l.day(tally.Add); err != nil {
 			t.Fatal(err)
 		}
@@ -124,5 +126,44 @@ func TestALedgerThatShowsNothingIsNotTakenForADayWithoutTrade(t *testing.T) {
 	l := newLedgers()
 	if l.refusal = protocol.Unavailable; l.day(func(Movement) {}) == nil {
 		t.Error("there is no error")
+	}
+}
+
+func TestATinyTradeDoesNotSetTheDaysRate(t *testing.T) {
+	listed := []protocol.Pair{{From: "A", To: "B", Num: 88, Den: 1, Fee: 100}, {From: "B", To: "A", Num: 1, Den: 86, Fee: 1}}
+	for _, c := range []struct {
+		in, out protocol.Amount
+		want    string
+	}{
+		{188, 1, "11364"}, {8_800_100, 100_000, "11364"},
+		{8_700_100, 100_000, "5748"}, // At another rate than is listed now.
+		{238, 1, "none"},             // With another fee.
+	} {
+		tally := Tally{Listed: listed}
+		tally.Add(Movement{Kind: Traded, In: Side{Ledger: "B", Amount: 1_000_001}, Out: Side{Ledger: "A", Amount: 86_000_000}})
+		tally.Add(Movement{Kind: Traded, In: Side{Ledger: "A", Amount: c.in}, Out: Side{Ledger: "B", Amount: c.out}})
+		got := "none"
+		if days, _ := tally.Profit(nil); days[1].Profit != nil {
+			got = fmt.Sprint(*days[1].Profit)
+		}
+		if got != c.want {
+			t.Errorf("beside %d for %d the profit is %s, and should be %s", c.in, c.out, got, c.want)
+		}
+	}
+}
+
+func TestATradeOnAForgottenLedgerIsNeitherLostNorKept(t *testing.T) {
+	for _, c := range []struct {
+		from, to string
+		others   []string
+		want     Kind
+	}{{"A", "C", []string{"C"}, Traded}, {"C", "A", []string{"C"}, Traded}, {"A", "C", nil, Untraced}, {"C", "A", nil, Untraced}} {
+		l := newLedgers()
+		l.Others = c.others
+		l.trade(end{c.from, 11, done, time.Hour}, end{c.to, 1, done, time.Hour})
+		var got []Kind
+		if err := l.day(func(m Movement) { got = append(got, m.Kind) }); err != nil || !slices.Equal(got, []Kind{c.want}) {
+			t.Errorf("%+v: the day has %v (%v)", c, got, err)
+		}
 	}
 }
