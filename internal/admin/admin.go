@@ -78,6 +78,7 @@ func Serve(ctx context.Context, load func() (*config.Node, error), run runner) e
 	world.Attach = func(shell *node.Shell) {
 		if s.shell.Swap(shell) == nil {
 			go s.reloadAt(hangups)
+			go s.watchStandby()
 		}
 	}
 	if run = s.renewing(run); c.Self().Role == config.Wallet {

@@ -108,3 +108,9 @@ func RowKey(own protocol.PrivateKey, other protocol.PublicKey) protocol.Hash {
 	secret := own.Agree(other)
 	return protocol.Digest("row key", &secret)
 }
+
+// HasNewKey reports whether the node's key file is seen to end with another key than when it was loaded.
+func (n *Node) HasNewKey() bool {
+	keys, _, err := readKeys(n.Resolve(n.KeyFile))
+	return err == nil && keys[len(keys)-1].Public() != n.Keys[len(n.Keys)-1].Public()
+}

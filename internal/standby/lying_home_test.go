@@ -2,6 +2,7 @@ package standby_test
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -26,16 +27,17 @@ func TestNoLedgerCanStopAConnectorThatHasNoPartner(t *testing.T) {
 func TestAHomeLedgerCannotKeepAConnectorRestarting(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p, lived, short := start(t), map[*spell]time.Duration{}, 0
+		var running []*spell
+		seen := 0
 		for range 6000 {
 			if p.last().config.Waits() {
 				p.takeOver(5)
 				p.tell("A/0", &protocol.Outranked{Rank: 70})
 			}
 			p.mu.Lock()
-			for _, s := range p.spells {
-				if s.ctx.Err() == nil {
-					lived[s] += 10 * time.Millisecond
-				}
+			running, seen = slices.DeleteFunc(append(running, p.spells[seen:]...), func(s *spell) bool { return s.ctx.Err() != nil }), len(p.spells)
+			for _, s := range running {
+				lived[s] += 10 * time.Millisecond
 			}
 			p.mu.Unlock()
 			time.Sleep(10 * time.Millisecond)

@@ -209,7 +209,7 @@ func TestTheGuidesStandbys(test *testing.T) {
 	t.follow("standbys", "Follow the active node")
 
 	t.run("relay keys change savanna/node.toml >savanna.json && cp savanna/key savanna.2/key && relay directory add savanna.json")
-	t.run("relay admin reload savanna/node.toml savanna.2/node.toml && relay admin wait savanna.2/node.toml && relay admin stop savanna/node.toml")
+	t.run("relay admin reload savanna/node.toml && relay admin wait savanna.2/node.toml && relay admin stop savanna/node.toml")
 	urls := "http://127.0.0.1:" + t.port("7142") + ",http://127.0.0.1:" + t.port("7152")
 	t.await("RELAY_TOKEN=$(cat kenya.wallet/token) relay pay kenya:ada japan:ada 15 --wallet "+urls, "Paid.")
 }
