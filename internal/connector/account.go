@@ -173,7 +173,9 @@ func (c *Connector) changed(a *account, m *protocol.Changes) {
 	a.hearSettled(m.Settled)
 	if m.Live && !a.rebuilt {
 		a.older = m.Older
-		a.setRebuilt()
+		if a.setRebuilt(); a.chosen {
+			c.reconciler.Recall(a.id)
+		}
 		if a.chosen && !a.losses.begun { // The stream tells of any that a new era brings.
 			a.losses.begun = true
 			c.lookForLosses(a, lookback{from: protocol.Present, mark: a.losses.recalled})

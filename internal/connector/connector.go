@@ -160,6 +160,7 @@ func (c *Connector) Ready(now protocol.Instant) node.Effects {
 	c.serveWaiters()
 	c.promptLedgers()
 	c.reviewUnclaimed()
+	c.reconciler.Ready(now)
 	c.announceRoom()
 	c.consents.Send(&c.out)
 	c.prices.Save(&c.out)

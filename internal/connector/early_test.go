@@ -20,8 +20,8 @@ func earlyDesk(t *testing.T) *desk {
 	d.charters[committee.ID()] = &protocol.Charter{Committee: committee, Until: d.clock.Add(1000 * time.Hour)}
 	d.step("B/0", &protocol.Changes{Stream: d.streams["B/0"], Live: true, Balance: money, Charters: []protocol.Charter{*d.charters[committee.ID()]}})
 	for _, r := range d.requests { // Unanswered, they would make the ledgers seem slow.
-		d.step("A/0", &protocol.Reply{Tag: r.Tag})
-		d.step("B/0", &protocol.Reply{Tag: r.Tag})
+		d.step("A/0", showNothing(r, &protocol.Reply{Tag: r.Tag}))
+		d.step("B/0", showNothing(r, &protocol.Reply{Tag: r.Tag}))
 	}
 	d.config.Network.Ledger("A").CommitMS = 400
 	d.settings.Limits = config.Limits{Off: true} // The allowance stands alone.

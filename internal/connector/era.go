@@ -64,7 +64,7 @@ func (vs *venues) startAfresh(now protocol.Instant, v *venue) {
 // backlog is how much waits for any ledger to be read, or to have room for a request.
 func (vs *venues) backlog() (n int) {
 	for _, v := range vs.watched {
-		n += len(v.waiting) + v.ledger.Queued()
+		n += len(v.waiting) + v.later.Len() + v.ledger.Queued()
 	}
 	return n
 }
@@ -116,7 +116,12 @@ func (t trader) Covered(in, out protocol.Hop, from, until protocol.Instant) prot
 	return t.prices.Covered(in, out, from.Add(-holdTime), until)
 }
 
-func (t trader) Unpaid(restored string, b *protocol.Break) {
-	cause := fmt.Sprintf("%s was restored from a backup, and lists this as a break (%v) for its operator to settle", restored, b.Kind)
-	t.report(t.open(restored), b.Escrow, Loss{b.Payment, restored, b.Amount, cause})
+func (t trader) Unpaid(restored string, b *protocol.Break, fate string) {
+	t.report(t.open(restored), b.Escrow, Loss{b.Payment, restored, b.Amount, fmt.Sprintf("%s was restored from a backup, and %s", restored, fate)})
+}
+
+func (t trader) Repaid(restored string, b *protocol.Break) {
+	slog.Warn("a loss has been made good", "payment", b.Payment, "ledger", restored, "amount", b.Amount)
+	t.open(restored).losses.reported.Put(b.Escrow, false)
+	t.books.losses -= min(t.books.losses, 1)
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/relay/internal/ledgerclient"
 	"example.com/relay/internal/node"
 	"example.com/relay/protocol"
 )
@@ -131,7 +132,12 @@ func (v *venue) pollExecutions(now *protocol.Instant, downtime time.Duration) pr
 
 func (v *venue) readExecutions(now *protocol.Instant, m protocol.Executions) {
 	v.ledger.Do(*now, &m, func(r *protocol.Reply) {
-		p, page, oldest := &v.poll, pageIn(r), m.Before
+		found, refusal := ledgerclient.Found[protocol.Page](r)
+		p, page, oldest := &v.poll, orEmpty(found), m.Before
+		if !told(refusal) { // The next reading begins where this one did.
+			p.after, p.covered, p.reading = min(p.after, m.After), false, false
+			return
+		}
 		for i := range page.Escrows {
 			out := &page.Escrows[i]
 			p.after, oldest = max(p.after, out.Cursor), out.Cursor
@@ -146,11 +152,4 @@ func (v *venue) readExecutions(now *protocol.Instant, m protocol.Executions) {
 			p.oldest = oldest
 		}
 	})
-}
-
-func pageIn(r *protocol.Reply) *protocol.Page {
-	if page, ok := r.Body.(*protocol.Page); ok {
-		return page
-	}
-	return new(protocol.Page) // The account has yet to be opened.
 }

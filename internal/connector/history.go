@@ -2,9 +2,9 @@ package connector
 
 import (
 	"cmp"
-	"log/slog"
 	"time"
 
+	"example.com/relay/internal/ledgerclient"
 	"example.com/relay/protocol"
 )
 
@@ -24,6 +24,7 @@ type history struct {
 type bookmark struct {
 	before uint64           // The cursor of the oldest execution read. Zero if there is none.
 	since  protocol.Instant // None that is later is still to be read. Zero if unknown.
+	rests  bool             // The next page was out of reach. Other readers have their turns meanwhile.
 }
 
 // owedSince is the time of the oldest execution on another ledger for which we may be owed here, and not know it.
@@ -53,15 +54,15 @@ func (v *venue) readHistory(now *protocol.Instant, readers []*venue, downtime ti
 			mark = new(bookmark)
 			reader.bookmarks[v] = mark
 		}
-		if done := mark.since != 0 && mark.since <= since; !done && reader.claims.For(v).WantsMore() {
+		if done := mark.since != 0 && mark.since <= since; !done && !mark.rests && reader.claims.For(v).WantsMore() {
 			h.reading, h.reader = true, reader
-			v.readPage(*now, mark, since)
+			v.readPage(now, mark, since)
 			return
 		}
 	}
 }
 
-func (v *venue) readPage(now protocol.Instant, mark *bookmark, since protocol.Instant) {
+func (v *venue) readPage(now *protocol.Instant, mark *bookmark, since protocol.Instant) {
 	reader := v.history.reader
 	shown := reader.shown
 	late := shown != 0 // It had no claim for what the poll and the stream told us before that.
@@ -72,12 +73,17 @@ func (v *venue) readPage(now protocol.Instant, mark *bookmark, since protocol.In
 	default:
 		mark.before = v.poll.oldest
 	}
-	v.ledger.Do(now, &protocol.Executions{Account: v.poll.account, Before: mark.before, Since: since}, func(r *protocol.Reply) {
+	v.ledger.Do(*now, &protocol.Executions{Account: v.poll.account, Before: mark.before, Since: since}, func(r *protocol.Reply) {
 		v.history.reading = false
 		if reader.shown != shown {
 			return // It has been set back, and begins again.
 		}
-		page := pageIn(r)
+		found, refusal := ledgerclient.Found[protocol.Page](r)
+		if mark.rests = v.mayTellLater(*now, refusal); mark.rests {
+			v.later.Add(*now, func() { mark.rests = false })
+			return
+		}
+		page := orEmpty(found)
 		for i := range page.Escrows {
 			out := &page.Escrows[i]
 			mark.before = out.Cursor
@@ -88,7 +94,7 @@ func (v *venue) readPage(now protocol.Instant, mark *bookmark, since protocol.In
 				v.history.page = append(v.history.page, executionOf(out))
 			}
 		}
-		if v.reportArchived(r); !page.More {
+		if !page.More {
 			mark.since = since
 		} else if goesBack(page, mark.before) {
 			mark.before = min(mark.before, cmp.Or(page.Next, mark.before))
@@ -107,13 +113,6 @@ func (v *venue) checkHistory(now protocol.Instant, downtime time.Duration) {
 			place = protocol.Never // Its gap has passed.
 		}
 		h.reader.claims.Hear(v, x.Claim, place)
-	}
-}
-
-// reportArchived keeps a search from ending in silence at a part of the ledger's archive that is out of reach.
-func (v *venue) reportArchived(r *protocol.Reply) {
-	if r.Refusal == protocol.Archived || r.Refusal == protocol.TooOld {
-		slog.Warn("a ledger cannot show our escrows from beyond its horizon, so a loss among them would go unreported", "ledger", v.id, "refusal", r.Refusal)
 	}
 }
 

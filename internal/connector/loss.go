@@ -116,9 +116,8 @@ func (c *Connector) lookForLosses(a *account, l lookback) {
 		a.losses.paused = func() { c.lookForLosses(a, l) }
 		return
 	}
-	history := &protocol.History{Account: c.config.Name, From: l.from, Backward: true, Limit: lossPage, Since: l.mark.Before}
-	a.ledger.Do(c.now, history, func(r *protocol.Reply) {
-		page, passed := pageIn(r), false
+	c.readBack(a, l.from, l.mark.Before, func(page *protocol.Page) {
+		from, passed := l.from, false
 		for i := range page.Escrows {
 			e := &page.Escrows[i]
 			if e.Terms.Mode != protocol.Plain && e.PreparedAt < c.books.since {
@@ -133,7 +132,7 @@ func (c *Connector) lookForLosses(a *account, l lookback) {
 			passed = l.mark.passed(e) || l.mark == lossMark{} && e.SettledAt < l.alive
 		}
 		l.from, l.read = page.Next, l.read+len(page.Escrows)
-		if a.reportArchived(r); !goesBack(page, history.From) || l.read >= lossHistory && passed {
+		if !goesBack(page, from) || l.read >= lossHistory && passed {
 			a.losses.searched, c.archive.marked = true, 0
 		} else if !c.stopping {
 			c.lookForLosses(a, l)

@@ -32,8 +32,8 @@ func (c *Connector) askLatecomer(a *account, v *venue, from uint64) {
 	if q.caughtUp = a.losses.recalled == (lossMark{}) || a.losses.recalled == q.saved; q.caughtUp {
 		return
 	}
-	a.ledger.Do(c.now, &protocol.History{Account: c.config.Name, From: from, Backward: true, Limit: lossPage, Since: q.saved.Before}, func(r *protocol.Reply) {
-		page, left, passed := pageIn(r), 1, false
+	c.readBack(a, from, q.saved.Before, func(page *protocol.Page) {
+		left, passed := 1, false
 		answered := func() {
 			if left--; left > 0 || c.stopping {
 				return

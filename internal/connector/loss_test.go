@@ -18,8 +18,9 @@ type past struct {
 	onA []protocol.Escrow // In order of cursor.
 	onB map[protocol.Hash]*protocol.Escrow
 
-	disk   vfs.FS // If set, it outlasts a restart.
-	cutOff bool   // From B.
+	disk     vfs.FS // If set, it outlasts a restart.
+	cutOff   bool   // From B.
+	archived string // A replica whose archive is out of reach.
 }
 
 func newPast(t *testing.T) *past {
@@ -92,6 +93,11 @@ func (p *past) answerReads() (read int) {
 			}
 		default:
 			continue
+		}
+		if to == p.archived {
+			reply.Body, reply.Refusal = nil, protocol.Archived
+		} else if reply.Body == nil {
+			reply.Refusal = protocol.NotFound
 		}
 		p.step(to, reply)
 	}

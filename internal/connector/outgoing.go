@@ -1,6 +1,8 @@
 package connector
 
 import (
+	"log/slog"
+
 	"example.com/relay/internal/connector/claims"
 	"example.com/relay/internal/connector/earnings"
 	"example.com/relay/protocol"
@@ -114,14 +116,39 @@ func (c *Connector) collect(f *forward, paidOn *account, out *protocol.Escrow, d
 	}
 }
 
-// Collected implements claims.Collector.
-func (k *collection) Collected(paid bool) {
+// Collected implements claims.Collector. Most refusals say nothing of the money: a ledger may have paid the claim, and forgotten the escrow before its repeat.
+func (k *collection) Collected(refusal protocol.Refusal) {
 	c, f := k.c, k.f
+	c.timeClaim(f.from, &f.stake, k.heard)
+	if refusal == protocol.OK || refusal == protocol.AlreadyRefunded || refusal == protocol.BadSignature || refusal == protocol.WrongMode {
+		k.end(refusal == protocol.OK)
+		return
+	}
+	m := &protocol.ReadHops{Account: c.config.Name, Escrow: &f.in.ID, Since: f.in.Terms.Deadline}
+	read(&f.from.venue, &c.now, f.place.Party, m, func(page *protocol.Hops, forgotten bool) {
+		switch {
+		case forgotten:
+			slog.Warn("a ledger has forgotten whether it paid a claim", "payment", f.payment, "ledger", f.from.id, "amount", f.in.Amount)
+			k.release()
+		case page == nil || len(page.Hops) == 0 || page.Hops[0].Terms != f.in.Terms:
+			k.end(false)
+		case page.Hops[0].State == protocol.Prepared:
+			f.from.later.Add(c.now, func() { f.from.claims.For(&k.paidOn.venue).Add(&k.claim) })
+		default:
+			k.end(page.Hops[0].State == protocol.Executed)
+		}
+	})
+}
+
+func (k *collection) release() {
 	k.answered = true
 	k.endRisk()
-	f.from.losses.answered(f.in.Expiry)
-	c.timeClaim(f.from, &f.stake, k.heard)
+	k.f.from.losses.answered(k.f.in.Expiry)
+}
+
+func (k *collection) end(paid bool) {
+	k.release()
 	if k.due.Close(paid); !paid {
-		c.reportLoss(f.from, &f.in, &k.paidOn.venue, k.executed)
+		k.c.reportLoss(k.f.from, &k.f.in, &k.paidOn.venue, k.executed)
 	}
 }

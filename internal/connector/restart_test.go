@@ -99,12 +99,26 @@ func (l *truthfulLedgers) step(from string, input any) {
 			default:
 				l.commands = append(l.commands, ledger+" "+strings.TrimPrefix(fmt.Sprintf("%T", body), "*protocol."))
 			}
+			showNothing(m, reply)
 			if l.lie != nil {
 				l.lie(m, reply)
 			}
 			l.step(sent.To, reply)
 		}
 	}
+}
+
+// showNothing makes an empty reply to a read what a ledger's would be.
+func showNothing(m *protocol.Request, reply *protocol.Reply) *protocol.Reply {
+	if reply.Body == nil {
+		switch m.Body.(type) {
+		case *protocol.History, *protocol.Executions:
+			reply.Body = new(protocol.Page)
+		case *protocol.Find:
+			reply.Refusal = protocol.NotFound
+		}
+	}
+	return reply
 }
 
 func (l *truthfulLedgers) change(ledger string, e protocol.Escrow) {

@@ -51,7 +51,11 @@ func (c *Connector) resume(f *forward) {
 		c.adopt(f, out)
 		return
 	}
-	f.to.findOnward(&c.now, &f.in, func(out *protocol.Escrow) {
+	f.to.readOnward(&c.now, &f.in, func(out *protocol.Escrow, forgotten bool) {
+		if forgotten && f.stage == waiting { // We may have paid out, so the escrow is neither forwarded nor handed back.
+			c.untrack(f)
+			return
+		}
 		if out != nil && out.State != protocol.Voided {
 			c.found(f, out)
 			return

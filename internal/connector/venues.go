@@ -25,7 +25,9 @@ type venue struct {
 	id     string
 	chosen bool // We have, or had, a pair here.
 	reading
-	waiting []func() // For it to be rebuilt.
+	waiting []func()            // For it to be rebuilt.
+	later   node.Delays[func()] // What it could not answer.
+	warned  protocol.Instant    // When we last said so.
 
 	claims    *claims.Claimer
 	bookmarks map[*venue]*bookmark // In each other ledger's history.
@@ -39,6 +41,7 @@ type venue struct {
 // open ties a venue to its ledger.
 func (v *venue) open(ledger *ledgerclient.Client) {
 	v.ledger, v.id, v.bookmarks = ledger, ledger.Ledger.ID, map[*venue]*bookmark{}
+	v.later.Wait = askAgain
 	v.claims = claims.New(ledger, v, claims.Limits{Pressing: maxPressing, Waiting: maxClaims})
 }
 
@@ -124,18 +127,6 @@ func (v *venue) setRebuilt() {
 	}
 }
 
-// findOnward reads the slot in which an incoming escrow is forwarded here. It gives nil for an empty one.
-func (v *venue) findOnward(now *protocol.Instant, in *protocol.Escrow, done func(out *protocol.Escrow)) {
-	party, find := stranger(in), &protocol.Find{Payer: in.Payee, Key: in.Terms.Onward(in.ID, in.Payee).Key, Deadline: in.Terms.Deadline} // The wait must not keep all of in.
-	v.whenRebuilt(func() {
-		v.ledger.DoFor(*now, party, find, func(r *protocol.Reply) {
-			v.reportArchived(r)
-			out, _ := r.Body.(*protocol.Escrow)
-			done(out)
-		})
-	})
-}
-
 // venues are the ledgers on which a connector has, or ever had, a pair. What it
 // is owed is looked for on all of them, since pairs can change while it is down.
 // Each is remembered by an empty file.
@@ -203,6 +194,10 @@ func (vs *venues) ready(now *protocol.Instant, downtime time.Duration, out *node
 		}
 	}
 	for _, v := range watched {
+		for again := range v.later.Due(*now) {
+			again()
+		}
+		out.WakeAt(v.later.Next())
 		out.WakeAt(v.pollExecutions(now, downtime))
 		v.claims.Send(*now, out)
 	}

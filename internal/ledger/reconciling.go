@@ -156,9 +156,9 @@ func (l *leader) hops(m *protocol.ReadHops, in source, work *int) *protocol.Hops
 // breaks answers GetBreaks.
 func (l *leader) breaks(c *caller, m *protocol.GetBreaks, work *int) (wire.Value, protocol.Refusal) {
 	by := c.name
-	if c.operator {
+	if c.operator || c.wallet {
 		by = ""
-	} else if !c.connector && !c.wallet {
+	} else if !c.connector {
 		return nil, protocol.NotAuthorized
 	}
 	answer := l.progress()
@@ -183,6 +183,9 @@ func (r *Replica) progress() *protocol.Breaks {
 			answer.Awaited = append(answer.Awaited, name)
 		} else if w.Ask(name) != nil {
 			answer.Unfinished = append(answer.Unfinished, name)
+			if w.Away(name) {
+				answer.Away = append(answer.Away, name)
+			}
 		}
 	}
 	return answer

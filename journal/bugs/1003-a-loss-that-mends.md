@@ -1,16 +1,18 @@
 # 1003. After a restore, a connector may log a loss that then mends, and a wallet may list a break late
 
-- State: open
+- State: fixed
 - Class: B
 - Takes: a restore
 - Found by: the simulator, in 2 of 3,000 seeds
-- Tests: none
+- Tests: `TestABreakIsALossOnlyWhileNobodyWillPutItsHopBack`
 
-**How it shows.** `relay-lab sim --restore --seeds 3000` fails a seed or two. No money is wrong in either.
+**How it showed.** In a seed or two of 3,000, a connector logged and counted a loss for a hop that was put back 9 s after it was listed as a break. The late break of this page's title is [bug 1700](1700-restore-audit-settles-before-a-wallet-has-checked.md).
 
-- "A loss is reported": a connector logs that a restored ledger lists a break for it, which is true. The hop is put back 9 s after it was listed, and the connector waits only 5. It used to count those from the ledger's opening alone, and four seeds failed.
-- "An honest connector is whole": a wallet lists an `undelivered` break just after the audit has settled the others, and the audit does not look again.
+**Cause.** It waited 5 s, where the true condition is that nobody is left who could put the hop back. And it never looked again.
 
-We tried having the audit take a report for true if the connector was paid only after it, and 4,200 seeds then passed. A reviewer found that this only excuses the symptom, so it was undone.
+**The fix.** The connector follows the restored ledger's list, also after a restart. It warns that the payment is in doubt, and logs a loss only when every connector has finished or been waived, or the operator dismisses the break.
+If the break is paid later, it logs that the loss has been made good, and takes it off the count. 1,500 seeds of `--restore` pass.
 
-**What would fix it.** Log that a break has mended, and take it off the count of losses.
+**What failed.** Waiting for waived connectors too. One that never comes back would have kept the loss from being reported, and a test showed that. Earlier, an audit that excused such reports was undone.
+
+**Cost.** One field in `Breaks`, and a reading of the list while a break is open, from twice a second down to once a minute.

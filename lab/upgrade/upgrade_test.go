@@ -73,7 +73,9 @@ func TestABackupOfAnEarlierReleaseCanBeRestored(t *testing.T) {
 		u.readsAreUnchanged(func(r read) bool {
 			return r.Account != "" && regexp.MustCompile(`/(history|statement|payments/.*)$`).MatchString(r.URL)
 		})
-		u.ends("held-halfway/atomic", client.Paid)
+		for _, mode := range modes {
+			u.ends("held-halfway/"+string(mode), client.Paid)
+		}
 	})
 }
 

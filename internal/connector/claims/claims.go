@@ -75,8 +75,8 @@ type Claim struct {
 	hearsay bool
 }
 
-// A Collector is told whether its claim was paid.
-type Collector interface{ Collected(paid bool) }
+// A Collector is told the answer to its claim.
+type Collector interface{ Collected(protocol.Refusal) }
 
 // For returns a source's queue.
 func (c *Claimer) For(source Source) *Queue {
@@ -192,7 +192,7 @@ func (c *Claim) Replied(r *protocol.Reply) {
 		q.sentHearsay--
 		delete(q.hearsay, c.Escrow)
 	} else if c.Collector != nil {
-		c.Collector.Collected(r.Refusal == protocol.OK)
+		c.Collector.Collected(r.Refusal)
 	}
 	if r.Refusal == protocol.BadSignature {
 		q.Close()

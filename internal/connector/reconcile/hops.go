@@ -18,12 +18,8 @@ import (
 //   - An outgoing hop that has executed, and that nothing pays us for, is a break.
 //   - A universal incoming hop that can go no further is handed back, once its origin has disclaimed it.
 
-const (
-	// slack is far more than two ledgers' times differ by, or than a command is on its way.
-	slack = 10 * time.Second
-	// grace is how long others have to mend a break once it is listed and the ledger has opened, before we call it a loss.
-	grace = 5 * time.Second
-)
+// slack is far more than two ledgers' times differ by, or than a command is on its way.
+const slack = 10 * time.Second
 
 // A place names one of our escrows, and which side of it we are on.
 type place struct {
@@ -35,11 +31,24 @@ type place struct {
 // A hop is such an escrow, and what has been done about it.
 type hop struct {
 	place
-	toldHeld, toldExecuted bool             // The origin has had its stub.
-	unread                 bool             // It could not open that.
-	listed                 protocol.Instant // As a break, unless zero.
-	holding                *protocol.Break  // By which it keeps the restored ledger shut.
-	question               *question        // To its origin, at the last look.
+	told, pointed   news            // The origin has had its stub, and the slot of its first hop.
+	unread          bool            // It could not open the stub.
+	listed, refused bool            // As a break.
+	holding         *protocol.Break // By which it keeps the restored ledger shut.
+	question        *question       // To its origin, at the last look.
+}
+
+// news is what an origin has been told of a hop.
+type news struct{ held, executed bool }
+
+// first reports whether an escrow's present state is yet to be told, and notes that it now is.
+func (n *news) first(e *protocol.Evidence) (untold bool) {
+	told := &n.held
+	if e.State == protocol.Executed {
+		told = &n.executed
+	}
+	untold, *told = !*told, true
+	return untold
 }
 
 // stands reports whether an escrow has executed, or still may.
@@ -90,20 +99,26 @@ func (a *audit) check(h *hop, e *protocol.Evidence, page *protocol.Hops, done fu
 
 // tellOrigin has the first hop put back, if that was on the restored ledger.
 func (a *audit) tellOrigin(h *hop, e *protocol.Evidence, origin string, stub []byte, charter *protocol.Charter, done func()) {
-	told := &h.toldHeld
-	if e.State == protocol.Executed {
-		told = &h.toldExecuted
-	}
-	if *told || origin != a.wallet() || len(stub) == 0 || !stands(e) || !a.predates(e) || h.ledger == a.ledger && h.incoming {
+	if origin != a.wallet() || len(stub) == 0 || !stands(e) || !a.predates(e) || h.ledger == a.ledger && h.incoming || !h.told.first(e) {
 		done()
 		return
 	}
-	*told = true
 	m := &protocol.Replay{Terms: e.Terms, Stub: stub, Proof: proofOf(e), Charter: charter}
 	a.replay(origin, m, done)
 	if sent := a.replays[m.Tag]; sent != nil {
 		sent.hop = h
 	}
+}
+
+// pointOrigin is tellOrigin for a payout with no stub that can be read. If the backup has its incoming
+// escrow, which may be nil, that is frozen until its payer speaks for it, and a wallet does so only when it is asked.
+func (a *audit) pointOrigin(h *hop, out *protocol.Evidence, ledger string, in *protocol.Evidence, done func()) {
+	frozen := in != nil && ledger == a.ledger && in.InDoubt && in.Terms.Mode == protocol.Universal
+	if !frozen || a.wallet() == "" || a.config.Network.Is(in.Payer, config.Connector) || !stands(out) || !h.pointed.first(out) {
+		done()
+		return
+	}
+	a.replay(a.wallet(), &protocol.Replay{Terms: out.Terms, First: &in.Slot, Proof: proofOf(out)}, done)
 }
 
 func (a *audit) checkIncoming(h *hop, in *protocol.Evidence, charter *protocol.Charter, done func()) {
@@ -209,7 +224,10 @@ func (a *audit) checkOutgoing(h *hop, out *protocol.Evidence, charter *protocol.
 	}
 	a.tellOrigin(h, out, out.Route.Origin, out.Route.Stub, charter, func() {
 		if out.Route.Origin == a.wallet() && (len(out.Route.Stub) == 0 || h.unread) {
-			a.search(h, out, func(string) protocol.EscrowID { return before.Escrow }, func(ledger string, in *protocol.Evidence) { a.guardKey(h, out, ledger, in) })
+			a.search(h, out, func(string) protocol.EscrowID { return before.Escrow }, func(ledger string, in *protocol.Evidence) {
+				a.guardKey(h, out, ledger, in)
+				a.pointOrigin(h, out, ledger, in, func() {})
+			})
 		}
 		if out.State != protocol.Executed || h.ledger != a.ledger && before.Ledger != a.ledger || !a.reaches(before.Ledger) {
 			done()
@@ -247,21 +265,34 @@ func (a *audit) collect(h *hop, out *protocol.Evidence, before *trail.Trail, in 
 		done() // Another ledger has lost it and will ask in turn, or it expired before this one was down.
 		return
 	}
-	if a.opened != 0 && h.listed != 0 && a.now.Sub(max(a.opened, h.listed)).Abs() >= grace {
-		a.trader.Unpaid(a.ledger, b)
-	} else {
-		a.watch(h)
+	if in != nil && in.State == protocol.Prepared {
+		a.watch(h) // Our finishing would end its freeze.
 	}
-	if h.listed != 0 {
+	if h.listed {
 		done()
 		return
 	}
-	h.listed = a.now
+	list := func() {
+		a.tryToList(b, func(refusal protocol.Refusal) {
+			switch {
+			case refusal == protocol.AlreadyExecuted:
+			case refusal == protocol.OK:
+				h.listed = true
+				a.debtorOf(a.ledger).list(b)
+			case h.refused: // Nobody is going to pay it.
+				a.trader.Unpaid(a.ledger, b, "will not list this as a break")
+			default: // It may have been put back since we looked.
+				h.refused = true
+				a.watch(h)
+			}
+			done()
+		})
+	}
 	// The hops before the lost one may still be held. Their origin must claim them before the ledger opens, and they are handed back.
-	if b.Kind == protocol.Unpaid && out.Terms.Mode == protocol.Universal && !h.toldExecuted && len(out.Route.Stub) > 0 && a.config.Network.Is(out.Route.Origin, config.Wallet) {
-		a.replay(out.Route.Origin, &protocol.Replay{Terms: out.Terms, Stub: out.Route.Stub, Proof: proofOf(out)}, func() { a.list(b, done) })
+	if b.Kind == protocol.Unpaid && out.Terms.Mode == protocol.Universal && !h.told.executed && len(out.Route.Stub) > 0 && a.config.Network.Is(out.Route.Origin, config.Wallet) {
+		a.replay(out.Route.Origin, &protocol.Replay{Terms: out.Terms, Stub: out.Route.Stub, Proof: proofOf(out)}, list)
 	} else {
-		a.list(b, done)
+		list()
 	}
 }
 
@@ -300,10 +331,14 @@ func (a *audit) takeBack(ledger string, after protocol.Hash) {
 }
 
 func (a *audit) list(b *protocol.Break, done func()) {
+	a.tryToList(b, func(protocol.Refusal) { done() })
+}
+
+func (a *audit) tryToList(b *protocol.Break, done func(protocol.Refusal)) {
 	a.do(a.ledger, b, func(r *protocol.Reply) {
 		if r.Refusal != protocol.OK && r.Refusal != protocol.AlreadyExecuted && r.Refusal != protocol.NotFound {
 			slog.Error("a restored ledger will not list a break", "ledger", a.ledger, "payment", b.Payment, "amount", b.Amount, "refusal", r.Refusal)
 		}
-		done()
+		done(r.Refusal)
 	})
 }

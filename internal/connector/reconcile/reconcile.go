@@ -43,8 +43,10 @@ type Trader interface {
 	Traded() []string
 	// Covered is how much of an outgoing amount an incoming one paid for, at the best price that was listed between two times.
 	Covered(in, out protocol.Hop, from, until protocol.Instant) protocol.Amount
-	// Unpaid tells of a payment that it has paid out, and that a restored ledger lists as a break.
-	Unpaid(restored string, b *protocol.Break)
+	// Unpaid tells of a payment that it has paid out, and that reconciling has not paid it for. The fate is what the ledger does about that.
+	Unpaid(restored string, b *protocol.Break, fate string)
+	// Repaid takes that back, since the ledger's operator has made it good.
+	Repaid(restored string, b *protocol.Break)
 }
 
 // A Reconciler answers restored ledgers for one connector.
@@ -57,9 +59,10 @@ type Reconciler struct {
 	trails  *trail.Sealer
 	now     protocol.Instant
 
-	audits map[string]*audit // By the restored ledger.
-	eras   flow.Limit
-	tag    uint64
+	audits  map[string]*audit // By the restored ledger.
+	debtors []*debtor
+	eras    flow.Limit
+	tag     uint64
 }
 
 // New returns one that has been asked nothing.
@@ -122,7 +125,6 @@ type audit struct {
 	*Reconciler
 	ledger    string
 	ask       protocol.Reconcile // The latest.
-	opened    protocol.Instant   // When we first heard that the ledger is open.
 	abandoned bool
 
 	passes      int
@@ -146,9 +148,6 @@ type audit struct {
 // step is the only timer, since the ledger asks several times a second.
 func (a *audit) step(m *protocol.Reconcile) {
 	a.ask = *m
-	if m.Open && a.opened == 0 {
-		a.opened = a.now
-	}
 	switch {
 	case a.busy > 0:
 		a.repeatReplays()
@@ -340,6 +339,10 @@ func (a *audit) do(ledger string, request wire.Value, done func(*protocol.Reply)
 func (a *audit) read(ledger string, m protocol.ReadHops, done func(*protocol.Hops)) {
 	a.do(ledger, &m, func(r *protocol.Reply) {
 		page, ok := r.Body.(*protocol.Hops)
+		if r.Refusal == protocol.Unavailable {
+			a.abandon()
+			return
+		}
 		if r.Refusal == protocol.Archived || r.Refusal == protocol.TooOld { // We make no report, and begin again when we are next asked.
 			slog.Error("a restored ledger's payments cannot be checked until a ledger's operator brings old volumes back to its archive",
 				"restored", a.ledger, "archive_of", ledger, "since", a.ask.Since.Time())

@@ -29,12 +29,15 @@ type bench struct {
 	now      protocol.Instant
 	hops     map[string][]protocol.Evidence
 	commands []string
+	breaks   *protocol.Breaks
+	losses   int
 	lie      func(ledger string, m *protocol.ReadHops) *protocol.Hops
 }
 
 func (*bench) Traded() []string                                                   { return []string{"A", "B"} }
 func (*bench) Covered(_, out protocol.Hop, _, _ protocol.Instant) protocol.Amount { return out.Amount }
-func (*bench) Unpaid(string, *protocol.Break)                                     {}
+func (b *bench) Unpaid(string, *protocol.Break, string)                           { b.losses++ }
+func (b *bench) Repaid(string, *protocol.Break)                                   { b.losses-- }
 
 func newBench(t *testing.T) *bench {
 	d := &config.Directory{Format: config.Format}
@@ -64,14 +67,17 @@ func (b *bench) ask(ledger string, era byte, rounds int) {
 		b.Step(b.now, from, m)
 		b.ledgers.Step(b.now, from, m)
 	}
-	step(ledger+"/0", &protocol.Reconcile{Era: protocol.EraID{era}, Since: kept - 60e6, Kept: kept, Began: began})
+	step(ledger+"/0", &protocol.Reconcile{Era: protocol.EraID{era}, Since: kept - 60e6, Kept: kept, Began: began, Open: b.breaks != nil})
 	for range rounds {
+		b.Ready(b.now)
 		b.ledgers.Ready(b.now)
 		for _, sent := range slices.Clone(b.out.Take().Send) {
 			on, _, _ := strings.Cut(sent.To, "/")
 			switch m := sent.Message.(type) {
 			case *protocol.Hello:
 				step(sent.To, &protocol.Leading{Term: 1})
+			case *protocol.Replay:
+				step(sent.To, &protocol.Replayed{Tag: m.Tag})
 			case *protocol.Request:
 				step(sent.To, &protocol.Reply{Tag: m.Tag, Body: b.answer(on, m.Body)})
 			}
@@ -88,6 +94,10 @@ func (b *bench) answer(ledger string, request wire.Value) wire.Value {
 		return &protocol.Hops{Hops: slices.DeleteFunc(slices.Clone(b.hops[ledger]), func(e protocol.Evidence) bool {
 			return m.Escrow != nil && e.ID != *m.Escrow || m.Escrow == nil && m.Held != (e.State == protocol.Prepared)
 		})}
+	case *protocol.GetBreaks:
+		if b.breaks != nil && ledger == "A" {
+			return b.breaks
+		}
 	case *protocol.Break:
 		b.commands = append(b.commands, fmt.Sprintf("%s: %v %s>%s %d", ledger, m.Kind, m.Payer, m.Payee, m.Amount))
 	case *protocol.Reinstate:

@@ -106,11 +106,12 @@ func (a *audit) traceOutgoing(h *hop, out *protocol.Evidence, done func()) {
 	a.search(h, out, func(string) protocol.EscrowID { return protocol.EscrowID(out.Key) }, func(ledger string, in *protocol.Evidence) {
 		switch a.guardKey(h, out, ledger, in); {
 		case paid && in != nil:
-			a.collect(h, out, &trail.Trail{Ledger: ledger, Escrow: in.ID, Payer: in.Payer, Amount: in.Amount}, in, done)
+			before := &trail.Trail{Ledger: ledger, Escrow: in.ID, Payer: in.Payer, Amount: in.Amount}
+			a.pointOrigin(h, out, ledger, in, func() { a.collect(h, out, before, in, done) })
 		case paid && h.ledger != a.ledger && h.holding == nil:
 			a.list(b, done)
 		default:
-			done()
+			a.pointOrigin(h, out, ledger, in, done)
 		}
 	})
 }

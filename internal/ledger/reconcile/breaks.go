@@ -220,11 +220,11 @@ func (l *List) Open() (n int) {
 // Len counts them all.
 func (l *List) Len() int { return len(l.byID) }
 
-// Page returns up to limit breaks beyond an ID, and whether there are more. They are those that one member has reported, unless that is empty.
+// Page returns up to limit breaks beyond an ID, and whether there are more. They are those that one member has reported, and the blocked ones that pay it, unless that is empty.
 func (l *List) Page(by string, after protocol.Hash, limit int) (page []protocol.Break, more bool) {
 	var ids []protocol.Hash
 	for id, item := range l.byID {
-		if id.Compare(after) > 0 && (by == "" || item.By == by) {
+		if id.Compare(after) > 0 && (by == "" || item.By == by || item.Payee == by && item.Kind == protocol.Blocked) {
 			ids = append(ids, id)
 		}
 	}

@@ -141,6 +141,9 @@ func (w *Window) Unheard(connector string) bool {
 	return w.Awaits(connector) && !w.progress(connector).Heard
 }
 
+// Away reports whether the ledger has opened without a connector, which has still not reported.
+func (w *Window) Away(connector string) bool { return !w.Shut() && !w.progress(connector).Heard }
+
 // Ask returns what to send a connector, or nil if it has finished. One that the ledger hears of late is asked too.
 func (w *Window) Ask(connector string) *protocol.Reconcile {
 	p := w.progress(connector)

@@ -13,23 +13,28 @@ import (
 // maxWaiting bounds one connector's replays. It sends any that are dropped again.
 const maxWaiting = 4096
 
-// Rebuild returns the command for the first escrow, with no proof, and the route of the attempt that a stub was sealed for, or nil if it is not ours.
-type Rebuild func(terms *protocol.Terms, stub []byte) (*protocol.Reinstate, []protocol.Hop)
+// An Origin knows its wallet's attempts.
+type Origin interface {
+	// Rebuild returns the command for the first escrow, with no proof, and the route of the attempt that a stub was sealed for, or nil if it is not ours.
+	Rebuild(terms *protocol.Terms, stub []byte) (*protocol.Reinstate, []protocol.Hop)
+	// RouteOf returns the route in a first escrow's note, or nil.
+	RouteOf(first *protocol.Escrow) []protocol.Hop
+}
 
 // A Desk takes connectors' replays.
 type Desk struct {
 	home    string
 	ledgers *ledgerclient.Set
 	out     *node.Outbox
-	rebuild Rebuild
+	origin  Origin
 	now     protocol.Instant
 	waiting map[string]map[uint64]*inquiry // By connector and tag.
 	stuck   map[protocol.EscrowID]bool     // Those whose later hops are being probed.
 }
 
 // New returns one for the wallet of a ledger.
-func New(home string, ledgers *ledgerclient.Set, out *node.Outbox, rebuild Rebuild) *Desk {
-	return &Desk{home: home, ledgers: ledgers, out: out, rebuild: rebuild, waiting: map[string]map[uint64]*inquiry{}, stuck: map[protocol.EscrowID]bool{}}
+func New(home string, ledgers *ledgerclient.Set, out *node.Outbox, origin Origin) *Desk {
+	return &Desk{home: home, ledgers: ledgers, out: out, origin: origin, waiting: map[string]map[uint64]*inquiry{}, stuck: map[protocol.EscrowID]bool{}}
 }
 
 // SetTime comes before each step of the wallet.
@@ -56,19 +61,41 @@ func (d *Desk) Take(now protocol.Instant, connector string, m *protocol.Replay) 
 			d.out.Send(connector, &protocol.Replayed{Tag: m.Tag})
 		}
 	}
-	first, hops := d.rebuild(&m.Terms, m.Stub)
-	if first == nil {
-		slog.Warn("a connector has brought back a stub that this wallet cannot read", "connector", connector, "payment", m.Terms.ID())
-		d.out.Send(connector, &protocol.Replayed{Tag: m.Tag, Unread: true})
+	q := &inquiry{desk: d, party: ledgerclient.Party{Member: connector}}
+	tags[m.Tag] = q
+	d.recall(q.party, m, func(first *protocol.Reinstate, hops []protocol.Hop) {
+		if first == nil {
+			slog.Warn("a connector has brought back a stub that this wallet cannot read", "connector", connector, "payment", m.Terms.ID())
+			delete(tags, m.Tag)
+			d.out.Send(connector, &protocol.Replayed{Tag: m.Tag, Unread: true})
+			return
+		}
+		first.Proof, first.Charter = m.Proof, m.Charter
+		if m.Terms.Mode == protocol.Universal && m.Proof != nil && d.now < first.Expiry && m.Terms.Accepted(&m.Proof.Acceptance) {
+			d.claim(d.now, q.party, &first.Prepare, hops, m.Proof.Acceptance.Signature)
+		}
+		q.first, q.hops, q.answer = first, hops, answer
+		q.begin()
+	})
+}
+
+// recall finds the attempt that a replay is of. A first hop that the backup has shows the customer's order as well as a stub does.
+func (d *Desk) recall(party ledgerclient.Party, m *protocol.Replay, done func(*protocol.Reinstate, []protocol.Hop)) {
+	if m.First == nil || m.Terms.Mode != protocol.Universal || len(m.First.Payer) > protocol.MaxName {
+		done(d.origin.Rebuild(&m.Terms, m.Stub))
 		return
 	}
-	first.Proof, first.Charter = m.Proof, m.Charter
-	party := ledgerclient.Party{Member: connector}
-	if m.Terms.Mode == protocol.Universal && m.Proof != nil && now < first.Expiry && m.Terms.Accepted(&m.Proof.Acceptance) {
-		d.claim(now, party, &first.Prepare, hops, m.Proof.Acceptance.Signature)
-	}
-	tags[m.Tag] = &inquiry{desk: d, party: party, first: first, hops: hops, answer: answer}
-	tags[m.Tag].begin()
+	read := &protocol.ReadHops{Account: m.First.Payer, Escrow: new(m.First.On(d.home)), Since: m.Terms.Deadline}
+	d.ledgers.Of(d.home).DoFor(d.now, party, read, func(r *protocol.Reply) {
+		if page, _ := ledgerclient.Found[protocol.Hops](r); page != nil && len(page.Hops) == 1 {
+			e := &page.Hops[0]
+			if hops := d.origin.RouteOf(&e.Escrow); hops != nil && e.Terms == m.Terms {
+				done(&protocol.Reinstate{Prepare: e.Prepare}, hops)
+				return
+			}
+		}
+		done(nil, nil) // The connector lists a break.
+	})
 }
 
 // claim carries a signature past a lost hop, to those before it that are still held. They would

@@ -24,7 +24,7 @@ func (d *Desk) Stuck(connector string, m *protocol.Stuck) {
 	if d.stuck[m.Escrow] || m.Terms.Mode != protocol.Universal {
 		return
 	}
-	first, hops := d.rebuild(&m.Terms, m.Stub)
+	first, hops := d.origin.Rebuild(&m.Terms, m.Stub)
 	if first == nil {
 		return
 	}
