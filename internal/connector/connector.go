@@ -163,7 +163,7 @@ func (c *Connector) Ready(now protocol.Instant) node.Effects {
 	c.reconciler.Ready(now)
 	c.announceRoom()
 	c.consents.Send(&c.out)
-	c.prices.Save(&c.out)
+	c.prices.Save(now, &c.out)
 	c.saveRecords()
 	c.askLatecomers()
 	c.saveLossMarks()

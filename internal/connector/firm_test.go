@@ -6,6 +6,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/relay/internal/config"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
 
@@ -24,4 +26,42 @@ func TestAReplacedPriceIsHonouredForItsFirmTimeAndNoLonger(t *testing.T) {
 		d.propose(1, price, 100, protocol.OK)
 		d.clock = d.clock.Add(100 * time.Millisecond)
 	}
+}
+
+func TestAReloadWithdrawsOnlyTheFedPricesThatItWouldRefuse(t *testing.T) {
+	for rate, want := range map[uint64]protocol.Refusal{105: protocol.OK, 90: protocol.NoSuchPair} {
+		d := fedDesk(t)
+		if err := d.feed(time.Minute, asking(110)); err != nil {
+			t.Fatal(err)
+		}
+		d.change(func(s *config.ConnectorSettings) { s.Pairs[0].Rate[0], s.Pairs[1].Rate = 115, [2]uint64{rate, 100} })
+		d.propose(1, 111, 100, want)
+	}
+}
+
+func TestAFirmPriceOutlastsARestartButNotALongOutage(t *testing.T) {
+	for down, want := range map[time.Duration]protocol.Refusal{29 * time.Second: protocol.OK, time.Hour: protocol.PriceTooLow} {
+		disk := vfs.NewMem()
+		d := newDesk(t, disk)
+		d.change(func(s *config.ConnectorSettings) { s.Pairs[0].Firm.Duration = 30 * time.Second })
+		d.hang(24 * time.Hour)
+		d.clock, d.config.Connector.Pairs[0].Fee = d.clock.Add(down), 9
+		d.startAgain()
+		d.Recall(disk)
+		d.hearFrom("A")
+		d.hearFrom("B")
+		d.propose(1, 102, 100, want)
+		d.clock = d.clock.Add(31 * time.Second)
+		d.propose(1, 102, 100, protocol.PriceTooLow)
+	}
+}
+
+func TestAFirmPriceOutlastsALostDisk(t *testing.T) {
+	bugs.Open(t, 2561, bugs.Always)
+	d := deskWith(t, func(s *config.ConnectorSettings) { s.Pairs[0].Firm.Duration = 30 * time.Second })
+	d.change(func(s *config.ConnectorSettings) { s.Pairs[0].Fee = 9 })
+	d.startAgain()
+	d.hearFrom("A")
+	d.hearFrom("B")
+	d.propose(1, 102, 100, protocol.OK)
 }

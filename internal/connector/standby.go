@@ -195,7 +195,7 @@ func (s *Standby) Ready(now protocol.Instant) node.Effects {
 	s.endTurns()
 	_, next := s.prices.Expire(now)
 	s.out.WakeAt(next)
-	s.prices.Save(&s.out)
+	s.prices.Save(now, &s.out)
 	s.venues.save(&s.out)
 	s.venues.ready(&s.now, s.downtime, &s.out)
 	s.ledgers.Ready(now)

@@ -93,7 +93,9 @@ func TestATakeoverKeepsFedPricesAndFirmQuotes(t *testing.T) {
 	d.propose(1, 106, 100, protocol.OK)
 	d.clock = d.clock.Add(6 * time.Second)
 	d.propose(1, 106, 100, protocol.PriceTooLow)
-	d.clock = d.clock.Add(2 * time.Second)
+	d.clock = d.clock.Add(2*time.Second + 5*time.Second) // The last price has ended, and is at the end of its firm time.
+	d.propose(1, 111, 100, protocol.OK)
+	d.clock++
 	d.propose(1, 111, 100, protocol.NoSuchPair)
 }
 

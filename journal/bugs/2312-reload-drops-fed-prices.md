@@ -1,11 +1,15 @@
 # 2312. A reload for one pair withdraws every fed pair, and a firm quote is dishonoured
 
-- State: open
+- State: fixed
 - Class: B
 - Takes: plain use
 - Found by: an independent trial
-- Tests: none
+- Tests: `TestAReloadWithdrawsOnlyTheFedPricesThatItWouldRefuse`
 
-**How it showed.** This is finding F12, on the unchanged programs of 4ac16274. A reload for one pair withdraws every fed pair, and a firm quote is dishonoured.
+**How it showed.** This is finding F12. A reload that changed one pair's rate withdrew every fed pair, and a firm quote on one of those failed.
 
-**What was tried.** No fix has been tried yet.
+**Cause.** Fed prices are checked against the settings, so any change of a rate dropped them all.
+
+**The fix.** They are checked again, and only one that would now be refused is dropped, with a warning. Even that one is honoured for its firm time: see [bug 2417](2417-a-restart-breaks-a-firm-quote.md).
+
+**Cost.** None.

@@ -33,14 +33,16 @@ type Desk struct {
 	saved saved
 
 	promises   map[direction][]promise
+	winding    map[direction]protocol.Instant // Until when. See windDown.
 	fed        map[direction]fedPrice
+	lapsed     map[direction]protocol.Instant // When the fed prices ended that Expire is withdrawing.
 	bequeathed bool
 }
 
 // Listing has every pair, open or not.
 func (d *Desk) Listing() *protocol.Listing { return d.listing }
 
-// Offered has the pairs that are open. Wallets see this one.
+// Offered has the pairs that are open, or winding down. Wallets see this one.
 func (d *Desk) Offered() *protocol.Listing { return d.offered }
 
 // Limits goes with Offered. It is nil until a pair has had one.
@@ -105,15 +107,13 @@ func (d *Desk) Check(next *config.Node) error {
 // Adopt takes a configuration and its listing, and reports whether the wallets must be told.
 // A new directory makes every connector reload at once, and most have nothing to tell.
 func (d *Desk) Adopt(now protocol.Instant, c *config.Node, listing *protocol.Listing, bounds Bounds) (news bool) {
-	d.dropFed(c.Connector)
 	d.config, d.listing = c, listing
+	d.dropFed()
 	d.setGaps(bounds)
 	d.remember()
-	offered := d.offer()
-	news = d.offered == nil || !slices.Equal(offered.Pairs, d.offered.Pairs) || !offered.Trust.Equal(d.offered.Trust)
-	limits := d.limits
-	d.issue(now, offered)
-	return news || d.limits != limits
+	was, limits := d.offered, d.limits
+	d.issue(now, d.offer())
+	return was == nil || !slices.Equal(was.Pairs, d.offered.Pairs) || !was.Trust.Equal(d.offered.Trust) || d.limits != limits
 }
 
 // FollowBounds reports whether a ledger's failover has changed, and our gaps with it.
@@ -181,6 +181,7 @@ func (d *Desk) offer() *protocol.Listing {
 // Wallets that pass listings on have only that date to tell the latest by.
 func (d *Desk) issue(now protocol.Instant, l *protocol.Listing) {
 	d.promise(now, l)
+	d.windDown(now, l)
 	d.issued = max(now, d.issued+1)
 	l.Issued = d.issued
 	l.Signature = d.config.Signer(now).Sign(l.Statement())

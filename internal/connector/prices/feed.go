@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"slices"
 	"time"
@@ -13,7 +14,7 @@ import (
 	"example.com/relay/protocol"
 )
 
-// A fed price is never stored, since none is safer than an old one. A connector that starts offers such a pair once it is fed again.
+// A connector that starts offers a fed pair only once it is fed again, since no price is safer than an old one. It keeps its firm ones meanwhile.
 // A node that waits is fed too, and so has its prices when it takes over.
 
 const (
@@ -53,23 +54,31 @@ func (d *Desk) Feed(now protocol.Instant, feed *client.Feed) error {
 		until := now.Add(time.Duration(feed.ForMS) * time.Millisecond)
 		next[key], named[key] = fedPrice{[2]uint64(p.Rate), protocol.Amount(fee), protocol.Amount(p.Largest), now, until}, true
 	}
-	together := *d.config.Connector
-	together.Pairs = slices.Clone(together.Pairs)
-	for i, p := range together.Pairs {
-		if p.Fed {
-			together.Pairs[i].Rate = next[direction{p.From, p.To}].rate
-		}
-	}
-	doubted := together.DoubtedPrices(nil)
-	for i, p := range together.Pairs {
-		if doubted[i] != nil && p.Fed {
-			return doubted[i]
-		}
+	if _, doubt := d.doubtedFed(next); doubt != nil {
+		return doubt
 	}
 	d.Expire(now)
 	d.fed = next
 	d.reissue(now)
 	return nil
+}
+
+// doubtedFed returns one of some fed prices at which somebody could pay in a circle at our expense, if there is one.
+func (d *Desk) doubtedFed(fed map[direction]fedPrice) (direction, error) {
+	together := *d.config.Connector
+	together.Pairs = slices.Clone(together.Pairs)
+	for i, p := range together.Pairs {
+		if p.Fed {
+			together.Pairs[i].Rate = fed[direction{p.From, p.To}].rate
+		}
+	}
+	doubted := together.DoubtedPrices(nil)
+	for i, p := range together.Pairs {
+		if doubted[i] != nil && p.Fed {
+			return direction{p.From, p.To}, doubted[i]
+		}
+	}
+	return direction{}, nil
 }
 
 func (d *Desk) checkFed(p *client.Price, setting *config.Pair) error {
@@ -86,28 +95,32 @@ func (d *Desk) checkFed(p *client.Price, setting *config.Pair) error {
 	return d.config.Connector.CheckBand(*setting, [2]uint64(p.Rate))
 }
 
-// Expire withdraws the fed prices whose time is up, and returns when the next will be, or zero.
-// A clock that has gone back ends them too.
+// Expire withdraws the fed prices whose time is up, and the pairs that have wound down. It returns when the next will be, or zero.
+// A clock that has gone back ends fed prices too.
 func (d *Desk) Expire(now protocol.Instant) (news bool, next protocol.Instant) {
-	if len(d.fed) == 0 {
+	if len(d.fed)+len(d.winding) == 0 {
 		return false, 0
 	}
-	ended := map[direction]protocol.Instant{}
 	for key, p := range d.fed {
 		if p.until <= now || now.Add(time.Second) < p.from {
-			delete(d.fed, key)
-			news, ended[key] = true, p.until
-		} else if next == 0 || p.until < next {
-			next = p.until
+			if delete(d.fed, key); d.lapsed == nil {
+				d.lapsed = map[direction]protocol.Instant{}
+			}
+			news, d.lapsed[key] = true, p.until
 		}
+	}
+	for _, until := range d.winding {
+		news = news || until < now
 	}
 	if news {
 		d.reissue(now)
+		d.lapsed = nil
 	}
-	for key, until := range ended { // A price is firm from its end, however late a node that was paused notices that.
-		for i, p := range d.promises[key] {
-			d.promises[key][i].until = min(p.until, until.Add(p.Firm))
-		}
+	for _, p := range d.fed {
+		next = min(cmp.Or(next, p.until), p.until)
+	}
+	for _, until := range d.winding {
+		next = min(cmp.Or(next, until+1), until+1)
 	}
 	return news, next
 }
@@ -118,13 +131,23 @@ func (d *Desk) reissue(now protocol.Instant) {
 	d.issue(now, d.offer())
 }
 
-// dropFed forgets the fed prices if their pairs' settings change, since they were checked against those.
-func (d *Desk) dropFed(next *config.ConnectorSettings) {
-	same := func(a, b config.Pair) bool {
-		return a.From == b.From && a.To == b.To && a.Rate == b.Rate && a.Fed == b.Fed && a.Closed == b.Closed
+// dropFed forgets the fed prices that a new configuration would have refused.
+func (d *Desk) dropFed() {
+	drop := func(key direction, cause error) {
+		slog.Warn("a fed price is withdrawn, since it does not suit the new settings", "from", key.from, "to", key.to, "cause", cause)
+		delete(d.fed, key)
 	}
-	if was := d.config; was != nil && (!slices.EqualFunc(was.Connector.Pairs, next.Pairs, same) || was.Connector.PriceBand != next.PriceBand) {
-		clear(d.fed)
+	for key, p := range d.fed {
+		if err := d.checkFed(&client.Price{Rate: p.rate[:]}, d.settingOf(key.from, key.to)); err != nil {
+			drop(key, err)
+		}
+	}
+	for len(d.fed) > 0 {
+		key, doubt := d.doubtedFed(d.fed)
+		if doubt == nil {
+			return
+		}
+		drop(key, doubt)
 	}
 }
 
@@ -170,6 +193,9 @@ func (d *Desk) Largest(from, to string) protocol.Amount {
 	if setting == nil {
 		return protocol.MaxAmount
 	}
+	if d.winding[direction{from, to}] != 0 {
+		return 0
+	}
 	largest := cmp.Or(setting.Largest, protocol.MaxAmount)
 	if setting.Fed {
 		largest = min(largest, cmp.Or(d.fed[direction{from, to}].largest, largest))
@@ -187,6 +213,9 @@ func (d *Desk) Allows(now protocol.Instant, in, out protocol.Hop) bool {
 func (d *Desk) Shown() []client.Price {
 	shown := []client.Price{}
 	for _, pair := range d.offered.Pairs {
+		if d.winding[direction{pair.From, pair.To}] != 0 {
+			continue
+		}
 		p := client.Price{From: pair.From, To: pair.To, Rate: []uint64{pair.Num, pair.Den}, Fee: new(int64(pair.Fee))}
 		if largest := d.Largest(pair.From, pair.To); largest < protocol.MaxAmount {
 			p.Largest = int64(largest)

@@ -1,11 +1,17 @@
 package prices
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
+	"time"
 
+	"example.com/relay/internal/config"
 	"example.com/relay/protocol"
 )
+
+// quotable is the firm time beyond which wallets give firm quotes. A shorter one serves only payments that are on their way.
+const quotable = 3 * time.Second
 
 // A promise is a price that has been replaced, and is honoured until its firm time has passed.
 type promise struct {
@@ -19,7 +25,7 @@ type direction struct{ from, to string }
 // promise comes before a listing replaces the one that is offered. A price is dropped once one as low will last as long,
 // so a price that wanders leaves few, however often it changes.
 func (d *Desk) promise(now protocol.Instant, next *protocol.Listing) {
-	if d.offered == nil {
+	if clear(d.winding); d.offered == nil {
 		return
 	}
 	for _, pair := range d.offered.Pairs {
@@ -27,15 +33,56 @@ func (d *Desk) promise(now protocol.Instant, next *protocol.Listing) {
 		if pair.Firm == 0 || slices.Contains(next.Pairs, pair) && d.Largest(pair.From, pair.To) >= largest {
 			continue
 		}
-		if d.promises == nil {
-			d.promises = map[direction][]promise{}
-		}
-		key, last := direction{pair.From, pair.To}, promise{pair, largest, now.Add(pair.Firm)}
-		needless := func(p promise) bool {
-			return p.until < now || p.until <= last.until && p.largest <= largest && asLow(&pair, &p.Pair)
-		}
-		d.promises[key] = append(slices.DeleteFunc(d.promises[key], needless), last)
+		// A fed price is firm from its end, however late a node that was paused notices that.
+		d.keep(now, promise{pair, largest, min(now, cmp.Or(d.lapsed[direction{pair.From, pair.To}], now)).Add(pair.Firm)})
 	}
+}
+
+func (d *Desk) keep(now protocol.Instant, last promise) {
+	if d.promises == nil {
+		d.promises = map[direction][]promise{}
+	}
+	key := direction{last.From, last.To}
+	needless := func(p promise) bool {
+		return p.until < now || p.until <= last.until && p.largest <= last.largest && asLow(&last.Pair, &p.Pair)
+	}
+	d.promises[key] = append(slices.DeleteFunc(d.promises[key], needless), last)
+}
+
+// windDown adds to a listing each pair that we no longer offer, but on which a quote may still be firm, since a wallet uses no other.
+// Its largest payment is zero, so it gets no new quote. To drain, or to take the pair out of the file, ends that.
+func (d *Desk) windDown(now protocol.Instant, l *protocol.Listing) {
+	for _, pair := range d.listing.Pairs {
+		key, last := direction{pair.From, pair.To}, promise{}
+		for _, p := range d.promises[key] {
+			if p.Firm > quotable && p.until > last.until {
+				last = p
+			}
+		}
+		offered := slices.ContainsFunc(l.Pairs, func(p protocol.Pair) bool { return key == direction{p.From, p.To} })
+		if offered || last.until < now || d.config.Connector.Draining {
+			continue
+		}
+		if last.Gap, last.Firm = pair.Gap, 0; d.config.Connector.AtomicOnly {
+			last.Gap = config.LongestLock
+		}
+		if d.winding == nil {
+			d.winding = map[direction]protocol.Instant{}
+		}
+		l.Pairs, d.winding[key] = append(l.Pairs, last.Pair), last.until
+	}
+}
+
+// owing returns the promises that a run which starts after this one must keep, if this one ends by some time.
+func (d *Desk) owing(now, end protocol.Instant) (all []promise) {
+	for _, pair := range d.listing.Pairs {
+		all = append(all, d.promises[direction{pair.From, pair.To}]...)
+	}
+	for _, pair := range d.offered.Pairs {
+		replaced := min(end, cmp.Or(d.fed[direction{pair.From, pair.To}].until, end))
+		all = append(all, promise{pair, d.limits.Largest(&pair), replaced.Add(pair.Firm)})
+	}
+	return slices.DeleteFunc(all, func(p promise) bool { return p.until < now || p.Firm <= quotable })
 }
 
 // Promised reports whether one hop pays for the next at a price that is still firm.

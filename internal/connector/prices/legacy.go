@@ -11,7 +11,7 @@ import (
 // ErrBequeathed refuses a feed that the desk's heir would never hear of.
 var ErrBequeathed = errors.New("the node is changing places with its partner")
 
-// A Legacy is what a desk has only in memory: its fed prices, and the replaced ones that are still firm.
+// A Legacy is what a desk passes on: its fed prices, and the replaced ones that are still firm.
 type Legacy struct {
 	fed      map[direction]fedPrice
 	promises map[direction][]promise
@@ -29,8 +29,9 @@ func (d *Desk) Bequeath() Legacy {
 
 // Inherit takes the legacy of a desk with the same configuration. It comes before any wallet has seen our listing.
 func (d *Desk) Inherit(now protocol.Instant, l Legacy) {
-	stale := len(d.fed) > 0
-	if d.fed, d.promises, d.bequeathed = l.fed, l.promises, false; stale || len(d.fed) > 0 {
+	stale := len(d.fed)+len(d.winding) > 0
+	if d.fed, d.promises, d.bequeathed = l.fed, l.promises, false; stale || len(d.fed)+len(d.promises) > 0 {
+		d.offered = nil // Nobody has seen it, so it promises nothing.
 		d.reissue(now)
 	}
 }

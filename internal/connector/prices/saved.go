@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -17,14 +18,26 @@ import (
 	"example.com/relay/protocol/wire"
 )
 
-const ratesFile, issuedFile = "rates.json", "issued"
+const ratesFile, issuedFile, firmFile = "rates.json", "issued", "firm.json"
+
+// renewEvery is the time between saves while a price is firm. They tell the next run roughly when this one ended, so that after a long outage it honours no old price.
+const renewEvery = time.Minute
+
+// A savedPromise is one in the firmFile.
+type savedPromise struct {
+	Pair    protocol.Pair
+	Largest protocol.Amount
+	Until   protocol.Instant
+}
 
 // saved is what a desk keeps across a restart. No payment waits for it.
 type saved struct {
-	disk   vfs.FS // Nil if nothing is kept.
-	busy   bool
-	stale  bool             // The rates have changed since.
-	issued protocol.Instant // The date of the latest listing.
+	disk    vfs.FS // Nil if nothing is kept.
+	busy    bool
+	stale   bool             // The rates have changed since.
+	issued  protocol.Instant // The date of the latest listing.
+	firm    bool             // The firmFile may have some,
+	renewed protocol.Instant // as of then.
 }
 
 // Saved is the result of the job that Save starts.
@@ -58,18 +71,51 @@ func (d *Desk) Recall(now protocol.Instant, disk vfs.FS) {
 	if data, err := files.Read(disk, pathOf(disk, d.config, issuedFile)); err != nil || wire.Decode(data, &issued) != nil {
 		issued = 0
 	}
-	if offered := d.offer(); issued >= d.issued || !slices.Equal(offered.Pairs, d.offered.Pairs) {
-		d.issued = max(d.issued, issued)
+	d.recallPromises(now, disk)
+	if offered := d.offer(); issued >= d.issued || !slices.Equal(offered.Pairs, d.offered.Pairs) || len(d.promises) > 0 {
+		d.issued, d.offered = max(d.issued, issued), nil // Nobody has seen it, so it promises nothing.
 		d.issue(now, offered)
 	}
 }
 
-// Save starts a write, if one is due.
-func (d *Desk) Save(out *node.Outbox) {
-	s := &d.saved
-	if s.disk == nil || s.busy || d.bequeathed || !s.stale && s.issued == d.issued {
+func (d *Desk) recallPromises(now protocol.Instant, disk vfs.FS) {
+	var promises []savedPromise
+	data, err := files.Read(disk, pathOf(disk, d.config, firmFile))
+	if err == nil {
+		err = json.Unmarshal(data, &promises)
+	}
+	if err != nil {
+		if !errors.Is(err, fs.ErrNotExist) {
+			slog.Error("the prices that are still firm cannot be read, and will not be honoured", "error", err)
+		}
 		return
 	}
+	d.saved.firm = len(promises) > 0
+	for _, p := range promises {
+		if now <= p.Until {
+			d.keep(now, promise{p.Pair, p.Largest, min(p.Until, now.Add(p.Pair.Firm))})
+		}
+	}
+}
+
+// Save starts a write, if one is due.
+func (d *Desk) Save(now protocol.Instant, out *node.Outbox) {
+	s := &d.saved
+	if s.disk == nil || s.busy || d.bequeathed {
+		return
+	}
+	if !s.stale && s.issued == d.issued && (!s.firm || now.Sub(s.renewed).Abs() < renewEvery) {
+		if s.firm {
+			out.WakeAt(s.renewed.Add(renewEvery))
+		}
+		return
+	}
+	var promises []savedPromise
+	for _, p := range d.owing(now, now.Add(2*renewEvery)) {
+		promises = append(promises, savedPromise{p.Pair, p.largest, p.until})
+	}
+	firm := s.firm || len(promises) > 0
+	s.firm, s.renewed = len(promises) > 0, now
 	disk, c, issued, stale, last := s.disk, d.config, wire.Encode(&d.issued), s.stale, maps.Clone(d.last)
 	s.busy, s.stale, s.issued = true, false, d.issued
 	out.Do(func() (any, error) {
@@ -77,12 +123,17 @@ func (d *Desk) Save(out *node.Outbox) {
 		if err := errors.Join(disk.MkdirAll(disk.PathDir(path), 0o700), files.ReplaceUnsynced(disk, path, issued)); err != nil {
 			slog.Warn("could not save the date of the price list", "error", err)
 		}
-		if !stale {
-			return Saved{}, nil
+		save := func(file string, content any) {
+			data, err := json.Marshal(content)
+			if err := errors.Join(err, files.Replace(disk, pathOf(disk, c, file), data)); err != nil {
+				slog.Warn("could not save the rates", "file", file, "error", err)
+			}
 		}
-		data, err := json.Marshal(last)
-		if err := errors.Join(err, files.Replace(disk, pathOf(disk, c, ratesFile), data)); err != nil {
-			slog.Warn("could not save the rates", "error", err)
+		if firm {
+			save(firmFile, promises)
+		}
+		if stale {
+			save(ratesFile, last)
 		}
 		return Saved{}, nil
 	})

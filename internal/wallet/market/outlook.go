@@ -105,6 +105,13 @@ func WithinLimits(e *Edge, out protocol.Amount) bool {
 	return out <= e.Connector.limits.Largest(&e.Pair)
 }
 
+// HasRoom reports whether an edge can take a payment now, however its connector has rounded what it says. WithinLimits and MayHold give it the benefit of that doubt.
+func HasRoom(e *Edge, out protocol.Amount) bool {
+	in, _ := e.Pair.Price(out)
+	from, to := e.Connector.account(e.Pair.From), e.Connector.account(e.Pair.To)
+	return (from == nil || !from.told || from.Excess == 0 || in <= from.Excess/2) && (to == nil || !to.told || out <= to.Share)
+}
+
 // A Spending is some of a connector's money that a payment is on its way to take.
 type Spending struct {
 	account *account
