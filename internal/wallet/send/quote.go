@@ -179,7 +179,7 @@ func (s *Sender) price(in client.Order) (client.Quote, *market.Plan, *client.Err
 	holds := func(e *market.Edge, out protocol.Amount) bool {
 		return market.WithinLimits(e, out) && e.Connector.MayHold(s.now, e.Pair.To, out)
 	}
-	stands := func(e *market.Edge, out protocol.Amount) bool { return holds(e, out) && firmness(e) >= firm }
+	stands := func(e *market.Edge, out protocol.Amount) bool { return holds(e, out) && firmness(e, out) >= firm }
 	if plan = s.market.Keeping(plan, limits(&n), mode, n.Deadline, market.WithinLimits); plan == nil {
 		return client.Quote{}, nil, customer.Refuse(protocol.NoLiquidity, "no route's connectors take so large a payment: send less")
 	}
@@ -208,9 +208,9 @@ func (s *Sender) unquotable(n *note, why protocol.Refusal) *client.Error {
 	return refusal
 }
 
-// firmness is how long we can count on a price, if it is the latest that its connector has listed.
-func firmness(e *market.Edge) time.Duration {
-	if !e.Connector.Reachable() {
+// firmness is how long we can count on a price, if it is the latest that its connector has listed. It is zero unless that surely has room for the payment.
+func firmness(e *market.Edge, out protocol.Amount) time.Duration {
+	if !e.Connector.Reachable() || !market.HasRoom(e, out) {
 		return 0
 	}
 	return min(max(e.Pair.Firm, firmMargin)-firmMargin, longestFirm)
@@ -239,9 +239,9 @@ func (s *Sender) describe(n *note, plan *market.Plan, asked time.Duration) clien
 	if len(plan.Edges) == 0 {
 		firm = max(asked, quoteLife)
 	}
-	for _, e := range plan.Edges {
+	for i, e := range plan.Edges {
 		charge(e.Connector.Name, e.Pair.From, e.Pair.Fee)
-		firm, rate = min(firm, firmness(e)), rate*float64(e.Pair.Den)/float64(e.Pair.Num)
+		firm, rate = min(firm, firmness(e, plan.Amounts[i+1])), rate*float64(e.Pair.Den)/float64(e.Pair.Num)
 	}
 	rate, _ = strconv.ParseFloat(strconv.FormatFloat(rate, 'g', 6, 64), 64)
 	if q.Rate = strconv.FormatFloat(rate, 'f', -1, 64); firm > 0 && !slices.ContainsFunc(plan.Edges, drowsy) {
