@@ -46,6 +46,8 @@ type Row struct {
 	Failure *client.Error `json:"failure,omitempty"`
 
 	mode     client.Mode // As quoted.
+	quoted   int64
+	try      int // That of its key.
 	doubtful bool
 }
 

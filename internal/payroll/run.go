@@ -102,6 +102,8 @@ func (r *Run) key(row *Row, try int) string {
 	return fmt.Sprintf("%s/%s/%d", r.Name, receiver, try)
 }
 
+func (r *Run) setTry(row *Row, try int) { row.try, row.Key = try, r.key(row, try) }
+
 // Survey finds what earlier runs have done, and quotes the rest. It moves no money.
 func (r *Run) Survey(ctx context.Context) error {
 	faults := make([]error, len(r.Rows))
@@ -118,9 +120,9 @@ func (r *Run) Survey(ctx context.Context) error {
 			return err
 		case failed(&last) && r.Retry && last.Key == r.key(row, maxTries):
 			faults[i] = fmt.Errorf("it has failed %d times: take it out, and pay it in a run of its own", maxTries)
-		case last.State == "", failed(&last) && r.Retry:
+		case last.State == "", failed(&last) && r.Retry, spoiled(last.Failure) && row.try <= maxTries:
 			q, err := r.quote(ctx, row, &faulty)
-			if row.Cost, row.mode, faults[i] = q.Cost, q.Mode, err; lasting(err) == nil {
+			if row.Cost, row.quoted, row.mode, faults[i] = q.Cost, q.Cost, q.Mode, err; lasting(err) == nil {
 				return err
 			}
 		case last.Receiver != row.Receiver && !failed(&last):
@@ -166,14 +168,19 @@ func doubtful(p *client.Payment) bool {
 		return false
 	}
 	why := protocol.Refusal(p.Failure.Code)
-	// A bank's core refuses a key as reused if a restore has lost that try, and perhaps a later one that paid.
-	return why == customer.AlreadyDebited || why == protocol.KeyReused || why == protocol.Stalled && p.Mode == client.Universal
+	return why == customer.AlreadyDebited || why == customer.AlreadyPosted || why == protocol.Stalled && p.Mode == client.Universal
+}
+
+// spoiled reports whether a try was refused only because a bank's core had seen its key: from a wallet that then died,
+// or in a try that failed and was lost by a restore. The row goes on to its next key, which may be the one that paid.
+func spoiled(failure *client.Error) bool {
+	return failure != nil && protocol.Refusal(failure.Code) == protocol.KeyReused
 }
 
 // lastTry returns a row's latest payment, if it has one, and leaves it with the key of the next.
 // A restore forgets the tries that failed, and brings back the one that paid. So a missing one is then not the end.
 func (r *Run) lastTry(ctx context.Context, row *Row, restored bool) (last client.Payment, _ error) {
-	row.Key = r.key(row, 1)
+	r.setTry(row, 1)
 	for try := 1; try <= maxTries; try++ {
 		p, err := insist(ctx, r.Patience, func(ctx context.Context) (client.Payment, error) {
 			return r.Wallet.Payment(ctx, r.Order.Sender, r.key(row, try))
@@ -185,7 +192,8 @@ func (r *Run) lastTry(ctx context.Context, row *Row, restored bool) (last client
 		case err != nil, !failed(&p):
 			return p, err
 		default:
-			last, row.Key = p, r.key(row, try+1)
+			last = p
+			r.setTry(row, try+1)
 		}
 	}
 	return last, nil
@@ -216,26 +224,37 @@ func (row *Row) show(p *client.Payment) {
 // Pay sends the rows that Survey has left unsent, and waits for every row to end. It stops if the wallet will not answer, or take orders.
 func (r *Run) Pay(ctx context.Context) error {
 	return r.each(ctx, func(ctx context.Context, _ int, row *Row) error {
-		if row.State == Unsent && ctx.Err() == nil {
-			if err := r.send(ctx, row); err != nil {
+		for {
+			if err := r.finish(ctx, row); err != nil || !spoiled(row.Failure) || row.try >= maxTries {
 				return err
 			}
+			r.setTry(row, row.try+1)
+			row.State, row.Cost, row.Failure = Unsent, row.quoted, nil
 		}
-		if row.State.Final() || row.State == Unsent {
-			return nil
-		}
-		limit := r.Patience
-		if limit > 0 {
-			limit += r.Within
-		}
-		p, err := insist(ctx, limit, func(ctx context.Context) (client.Payment, error) { return r.Wallet.Wait(ctx, r.Order.Sender, row.Key) })
-		if err == nil && p.Amount != row.Amount {
-			return fmt.Errorf("line %d: another run named %s has just sent %s another amount", row.Line, r.Name, row.Receiver)
-		} else if err == nil {
-			row.show(&p)
-		}
-		return err
 	})
+}
+
+// finish sees a row's present try to its end.
+func (r *Run) finish(ctx context.Context, row *Row) error {
+	if row.State == Unsent && ctx.Err() == nil {
+		if err := r.send(ctx, row); err != nil {
+			return err
+		}
+	}
+	if row.State.Final() || row.State == Unsent {
+		return nil
+	}
+	limit := r.Patience
+	if limit > 0 {
+		limit += r.Within
+	}
+	p, err := insist(ctx, limit, func(ctx context.Context) (client.Payment, error) { return r.Wallet.Wait(ctx, r.Order.Sender, row.Key) })
+	if err == nil && p.Amount != row.Amount {
+		return fmt.Errorf("line %d: another run named %s has just sent %s another amount", row.Line, r.Name, row.Receiver)
+	} else if err == nil {
+		row.show(&p)
+	}
+	return err
 }
 
 func (r *Run) send(ctx context.Context, row *Row) error {

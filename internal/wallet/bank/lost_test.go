@@ -1,0 +1,133 @@
+package bank_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"example.com/relay/client"
+	"example.com/relay/client/banking"
+	"example.com/relay/internal/payroll"
+	"example.com/relay/lab/pocket"
+	"example.com/relay/lab/slow"
+)
+
+// wages runs a payroll of one row.
+func (w *world) wages(sender, receiver string, amount int64, retry bool) payroll.Summary {
+	w.Helper()
+	run := &payroll.Run{
+		Name: "january", Rows: []*payroll.Row{{Line: 2, Receiver: receiver, Amount: amount, State: payroll.Unsent}},
+		Wallet: w.Wallet("A"), Order: client.Order{Sender: sender}, Within: time.Minute, Retry: retry,
+	}
+	w.Check(run.Survey(w.Context()))
+	w.Check(run.Pay(w.Context()))
+	return payroll.Summarize(run.Rows)
+}
+
+// posted waits until A's core has been told of all that has ended, and then wants one balance.
+func (w *world) posted(account string, want int64) {
+	w.Helper()
+	before := w.a.Account(banking.Pool).Balance
+	w.pay(client.NewKey(), "A:3", "A:pool", 1, "paid")
+	w.Eventually("a later payment to be posted", func() bool { return w.a.Account(banking.Pool).Balance > max(before, 5000) })
+	if got := w.a.Account(account).Balance; got != want {
+		w.Fatalf("%s has %d in the core, and not %d", account, got, want)
+	}
+}
+
+func TestAnOrderThatWasHeldInTheBackupAndThenPostedIsNotCalledUnpaid(t *testing.T) {
+	slow.Test(t)
+	for sender, want := range map[string]string{"A:2542": "refunded already_debited", "A:1": "refunded already_posted"} {
+		t.Run(sender, func(t *testing.T) {
+			w, o := newWorld(t), order("a", sender, "A:2541", 100)
+			o.Mode, o.Deadline = client.Universal, time.Now().Add(10*time.Minute)
+			w.Check(w.Wallet("A").SetAutoAccept(t.Context(), o.Receiver, false))
+			p, err := w.Wallet("A").Pay(t.Context(), o)
+			w.Check(err)
+			backup := w.Backup("A/0")
+			w.Eventually("the acceptance", func() bool { return w.Wallet("A").Accept(t.Context(), p.ID) == nil })
+			w.end(o, "paid")
+			w.posted("2541", 1100)
+			w.restore("A", backup)
+			w.Eventually("its end", func() bool { // The receiver's wallet declines what its core has ended.
+				p, _ = w.Wallet("A").Payment(t.Context(), o.Sender, o.Key)
+				return p.State.Final()
+			})
+			w.end(o, want)
+			w.posted("2541", 1100)
+		})
+	}
+}
+
+func TestALostOrderHasNoFinalAnswerWhileTheCoreIsSilent(t *testing.T) {
+	slow.Test(t)
+	w := newWorld(t)
+	backup := w.Backup("A/0")
+	w.pay("a", "A:2542", "A:2541", 100, "paid")
+	w.posted("2541", 1100)
+	w.restore("A", backup)
+	w.a.fails.Store(banking.Reserve)
+	o := order("a", "A:2542", "A:2541", 100)
+	o.Deadline = time.Now().Add(300 * time.Millisecond)
+	if p, _ := w.Wallet("A").Pay(t.Context(), o); p.State.Final() {
+		t.Fatalf("it is called %s: %v", p.State, p.Failure)
+	}
+	w.a.fails.Store(banking.Verb(""))
+	w.end(o, "refused already_debited")
+}
+
+func TestALostOrderFromTheLedgerIsNotCreditedAgain(t *testing.T) {
+	slow.Test(t)
+	w := newWorld(t)
+	backup := w.Backup("A/0")
+	w.wages("A:1", "A:2541", 100, false)
+	if first, second := w.wages("A:1", "A:2542", 1<<40, false), w.wages("A:1", "A:2542", 100, true); first.Failed.Rows != 1 || second.Paid.Rows != 1 {
+		t.Fatalf("the tries end with %+v and %+v", first, second)
+	}
+	w.posted("2541", 1100)
+	w.restore("A", backup)
+	for _, receiver := range []string{"A:2541", "A:2542", "A:2541", "A:2542"} {
+		if sum := w.wages("A:1", receiver, 100, true); sum.Doubtful.Rows != 1 {
+			t.Errorf("the run for %s ends with %+v", receiver, sum)
+		}
+	}
+	w.pay("new", "A:1", "A:2541", 5, "paid")
+	w.posted("2541", 1105)
+	w.pay("new", "A:1", "A:2541", 5, "paid")
+	w.posted("2542", 9100)
+}
+
+func TestALostReturnWithinOneBankIsNotMadeAgain(t *testing.T) {
+	slow.Test(t)
+	c := &corridor{world: newWorld(t)}
+	back := func(key string, original client.Payment, amount int64, want string) {
+		t.Helper()
+		c.ends(client.Order{Key: key, Sender: "A:2541", Returns: original.ID, Send: amount, MinAmount: 1}, want)
+	}
+	lost, kept := c.ends(order("a", "A:2542", "A:2541", 100), "paid 100 100 0"), c.ends(order("b", "A:2542", "A:2541", 100), "paid 100 100 0")
+	back("b1", kept, 30, "paid 30 30 0")
+	c.posted("2541", 1170)
+	backup := c.Backup("A/0")
+	back("a1", lost, 100, "paid 100 100 0")
+	c.posted("2541", 1070)
+	c.restore("A", backup)
+	back("a2", lost, 100, "refused already_posted")
+	back("b2", kept, 30, "paid 30 30 0")
+	back("b3", kept, 40, "paid 40 40 0")
+	c.posted("2541", 1000)
+}
+
+func TestAPayrollGoesOnPastAReservationThatADeadWalletLeft(t *testing.T) {
+	w := newWorld(t)
+	w.a.fails.Store(banking.Reserve)
+	dying, kill := context.WithCancel(t.Context())
+	go w.Wallet("A").Pay(dying, order("january/b:811/1", "A:2541", "B:811", 100))
+	w.Eventually("the reserve", func() bool { return w.a.Account("2541").Reserved > 0 })
+	kill()
+	w.Restart("A/wallet", func(*pocket.Node) { w.a.fails.Store(banking.Verb("")) })
+	// On a slow machine the order may have been kept, or swept, and then it takes a second run.
+	if w.wages("A:2541", "B:811", 100, true); w.wages("A:2541", "B:811", 100, true).Doubtful.Rows != 0 {
+		t.Error("the row is left in doubt")
+	}
+	w.agree(w.b, "B", map[string]int64{"811": 100})
+}
