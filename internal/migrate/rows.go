@@ -32,6 +32,7 @@ var errNothingYet = errors.New("there is nothing to copy")
 // rowSteps run in this order.
 var rowSteps = []rowStep{
 	{"webhooks", copyWebhooks},
+	{"the IDs of webhooks", keepWebhookIDs},
 	{"open-payments", openPayments},
 	{"choices in slots", copySlotChoices},
 	{"choices in files", copyFiledChoices},

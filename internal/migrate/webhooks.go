@@ -53,6 +53,10 @@ func copyWebhooks(ctx context.Context, m *Rows) error {
 		return err
 	}
 	untimed, err := m.untimedWebhooks(ctx, p.Format == 1)
+	if _, upgraded := m.Peek().Get("migrated/open-payments"); upgraded && missing && errors.Is(err, protocol.Archived) {
+		// It had no webhook when it was upgraded or founded, so no message is under way whose ID must be kept.
+		untimed, err = owed.Untimed{}, nil
+	}
 	if err != nil {
 		return err
 	}
@@ -124,4 +128,22 @@ func (m *Rows) untimedUntilNow(offersToo bool) owed.Untimed {
 		u.Offers = u.Outcomes
 	}
 	return u
+}
+
+// keepWebhookIDs has each outcome that an earlier release may have posted keep the ID that it had.
+func keepWebhookIDs(ctx context.Context, m *Rows) error {
+	last := m.Peek().Now()
+	// A restore may have lost this step. What has been put back since then was posted by this release, if by any.
+	if m.Peek().Restored() && !owed.MovedInThisEra(m.Peek()) {
+		reply, err := m.Ask(ctx, new(protocol.GetBreaks))
+		if err != nil {
+			return err
+		}
+		restore, ok := reply.Body.(*protocol.Breaks)
+		if !ok {
+			return fmt.Errorf("reading when the ledger was restored: %w", reply.Refusal)
+		}
+		last = restore.Began - 1
+	}
+	return m.Do(ctx, func(t *state.Tx) error { owed.SetLastPlaced(t, last); return nil })
 }

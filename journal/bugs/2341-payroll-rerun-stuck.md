@@ -1,11 +1,15 @@
 # 2341. A pooled payroll that is run again leaves rows unpaid, calls them possibly paid, and never retries them
 
-- State: open
+- State: fixed
 - Class: B
 - Takes: a killed wallet
 - Found by: an independent trial
-- Tests: none
+- Tests: `TestAPayrollGoesOnPastAReservationThatADeadWalletLeft`, `TestARowThatWasPaidAtItsSecondTryIsNotCalledFailedAfterARestore`
 
-**How it showed.** This is finding F41, on the unchanged programs of 4ac16274. A pooled payroll that is run again leaves rows unpaid, calls them possibly paid, and never retries them.
+**How it showed.** This is finding F41. A pooled payroll was run again just after its wallet had been killed. Up to 64 rows ended as `key_reused`, were said to be perhaps paid, and were never sent again.
 
-**What was tried.** No fix has been tried yet.
+**Cause.** The dead wallet had left reservations, and each run gives a row a new deadline, so the core refused the key. The payroll took that refusal for a sign that a restore had lost a later try which paid.
+
+**The fix.** It finds out. A row whose key is refused so goes on to its next key in the same run. The core then refuses that one as `already_debited` if it paid, and otherwise the row is paid.
+
+**Cost.** The row uses one of its five tries. The old reservation holds its money until the wallet's sweep ends it, in 5 to 10 s.

@@ -273,8 +273,13 @@ def nothing_left_held(r: Any) -> Breaches:
 
 
 def outcomes_delivered(r: Any) -> Breaches:
-    """A payment that is put back may come again under a new ID."""
+    """A payment that is put back keeps its ID. An order with no hop left is forgotten, so its repeat is another payment."""
     yield from (breach for breach in operate.webhooks_arrive(r) if breach[0] != "one event under two IDs")
+    ids = collections.defaultdict(set)
+    for h in r.hooks:
+        if h["payment"]["state"] == "paid":
+            ids[h["type"], h["payment"]["id"]].add(h["id"])
+    yield from (("one payment under two IDs", x) for x in ids.items() if len(x[1]) > 1)
 
 
 CHECKS = [ended_stays_ended, confirmed_stays_confirmed, limits_hold, faults_were_tried, answers_outlive_the_disk, old_twin_exits, never_back_unannounced, outlives_a_replica]
@@ -342,6 +347,8 @@ def restore_lies(r: Any) -> Iterator[Any]:
     late = doctor.escrow(r, "universal", "executed", lambda e: e["payment"] not in back)
     yield proved, "executed after expiry", (late, dict(expiry=late["settled"]))
     yield nothing_left_held, "held", (last, dict(state="prepared"))
+    hook = next(h for h in r.hooks if h["payment"]["state"] == "paid")
+    yield outcomes_delivered, "one payment under two IDs", (top, dict(hooks=[hook, hook | dict(id="")]))
     yield outcomes_delivered, "never delivered", (top, dict(hooks=[]))
 
 

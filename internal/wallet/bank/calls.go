@@ -9,6 +9,7 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/client/banking"
 	"example.com/relay/internal/wallet"
+	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/protocol"
 )
 
@@ -104,6 +105,9 @@ func (d *Desk) appendEnds(calls []banking.Call, p *client.Payment) []banking.Cal
 		return call
 	}
 	calls = d.appendMarks(calls, p)
+	if standsFor, settles := customer.Settles(d.ledger, p); settles {
+		return d.appendSettlement(calls, p, standsFor)
+	}
 	debits, credits := d.sides(p)
 	if debits {
 		calls = append(calls, end(d.debit(p)))
@@ -112,4 +116,27 @@ func (d *Desk) appendEnds(calls []banking.Call, p *client.Payment) []banking.Cal
 		calls = append(calls, end(d.credit(p)))
 	}
 	return calls
+}
+
+// appendSettlement is for a transfer of the suspense account. One that stands for a payment is posted as that payment, which
+// the core may have already. So is the hop, if that is put back after all, and the transfer's repayment is then not posted.
+// An advance to a payer is the bank's: it was the pool that lacked the money, and the core has debited the customer.
+func (d *Desk) appendSettlement(calls []banking.Call, p *client.Payment, standsFor string) []banking.Call {
+	var call banking.Call
+	switch debits, credits := d.sides(p); {
+	case credits && standsFor != "":
+		payment := *p
+		payment.ID = standsFor
+		call = d.credit(&payment)
+	case credits:
+		call = d.credit(p)
+		call.Account = banking.Pool
+	case debits && standsFor == "":
+		call = d.debit(p)
+		call.Account = banking.Pool
+	default:
+		return calls
+	}
+	call.Do = banking.Commit
+	return append(calls, call)
 }

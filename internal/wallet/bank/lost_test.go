@@ -8,6 +8,7 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/client/banking"
 	"example.com/relay/internal/payroll"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/pocket"
 	"example.com/relay/lab/slow"
 )
@@ -130,4 +131,33 @@ func TestAPayrollGoesOnPastAReservationThatADeadWalletLeft(t *testing.T) {
 		t.Error("the row is left in doubt")
 	}
 	w.agree(w.b, "B", map[string]int64{"811": 100})
+}
+
+func TestAnOrderThatBothLedgersLoseIsNotCreditedAgain(t *testing.T) {
+	bugs.Open(t, 2621, bugs.Always)
+	w := newWorld(t)
+	a, b := w.Backup("A/0"), w.Backup("B/0")
+	w.pay("a", "A:1", "B:811", 100, "paid")
+	w.agree(w.b, "B", map[string]int64{"811": 100})
+	w.Stop("A/0")
+	w.Stop("AB")
+	w.Restart("B/0", func(*pocket.Node) {
+		w.Restore("A/0", a)
+		w.Restore("B/0", b)
+		w.Wipe("AB")
+		w.Start("A/0")
+		w.Start("AB")
+	})
+	for _, ledger := range []string{"A", "B"} {
+		for _, what := range []string{"freezes", "auto-accept"} {
+			w.Eventually("a confirmation", func() bool { _, err := w.Wallet(ledger).Confirm(t.Context(), what); return err == nil })
+		}
+	}
+	_, _ = w.Wallet("A").Pay(t.Context(), order("a", "A:1", "B:811", 100))
+	_, _ = w.Wallet("A").Wait(t.Context(), "A:1", "a")
+	w.pay("later", "A:1", "B:812", 1, "paid")
+	w.Eventually("the later payment to be posted", func() bool { return w.b.Account("812").Balance == 1 })
+	if got := w.b.Account("811").Balance; got != 100 {
+		t.Errorf("one order of 100 has credited %d", got)
+	}
 }

@@ -37,6 +37,8 @@ func Transfer(ledger string, e *protocol.Escrow) client.Payment {
 	payment, isFee := e.FeeFor()
 	if isFee {
 		deed.Text = "fee for " + payment.String()
+	} else if e.Attempt == protocol.LedgersAttempt && (e.Payer == protocol.Suspense || e.Payee == protocol.Suspense) {
+		deed.Text = settlementMemo(protocol.PaymentID(e.Key))
 	}
 	return client.Payment{
 		ID: e.ID.String(), State: client.Paid, Amount: int64(e.Amount), Updated: Updated(e), Key: deed.Key, Memo: deed.Text,

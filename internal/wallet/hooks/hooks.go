@@ -68,7 +68,9 @@ func (p *Poster) Run(ctx context.Context) error {
 		var set *owed.Set
 		names := naming{ledger: p.ledger}
 		err = p.rows.Read(life, func(v state.View) (err error) {
-			set, names.Untimed, err = owed.Load(v)
+			if set, names.Untimed, err = owed.Load(v); err == nil {
+				names.lastPlaced, err = owed.LastPlaced(v)
+			}
 			return err
 		})
 		if _, refused := err.(protocol.Refusal); refused || life.Err() != nil {
@@ -143,10 +145,12 @@ func (p *Poster) Owed(ctx context.Context, after uint64) (client.Webhooks, error
 	return page, err
 }
 
-// A naming makes messages. An ID names a cursor, and a time too, since a lost change may have had that cursor.
+// A naming makes messages. An outcome's ID names its payment, so that one which a restore loses and gets back keeps it.
+// That of an offer or a refusal names a cursor, and a time too, since a lost change may have had that cursor.
 type naming struct {
 	ledger string
 	owed.Untimed
+	lastPlaced protocol.Instant
 }
 
 func (n naming) message(e *client.Event) webhook.Message {
@@ -160,7 +164,10 @@ func (n naming) message(e *client.Event) webhook.Message {
 		untimed = n.Offers
 	}
 	id := fmt.Sprintf("%s-%d-%s", n.ledger, e.Cursor, side)
-	if at := protocol.InstantOf(p.Updated); at > untimed {
+	if at := protocol.InstantOf(p.Updated); at > n.lastPlaced && p.State.Final() && p.ID != "" {
+		// A transfer's ID is its key's, which a restore frees for another transfer.
+		id = fmt.Sprintf("%s-%s-%s-%.32s", n.ledger, side, p.State, protocol.Digest("webhook", &p.ID, &p.Receiver, &p.Amount))
+	} else if at > untimed {
 		id = fmt.Sprintf("%s-%d", id, int64(at))
 	}
 	return webhook.Message{ID: id, Type: side + "." + string(p.State), Time: p.Updated, Data: p, Cause: strings.SplitN(p.Sender, ":", 2)}

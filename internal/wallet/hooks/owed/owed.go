@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"strconv"
 
 	"github.com/google/btree"
 
@@ -16,6 +17,7 @@ import (
 const (
 	owedPrefix = "hooks/owed/"
 	namingKey  = "hooks/naming"
+	placedKey  = "hooks/placed"
 	// rowBits says how many positions' spans share a row. A row then has 12 KB at most.
 	rowBits = 13
 	// maxSpans bounds the set. Beyond it no span is split, so some outcomes that were delivered are sent again.
@@ -44,6 +46,32 @@ type Untimed struct{ Offers, Outcomes protocol.Instant }
 func init() { wire.Stored[Untimed]("webhooks naming", 1) }
 
 func (u *Untimed) Code(c *wire.Coder) { c.Fields(&u.Offers, &u.Outcomes) }
+
+// LastPlaced is the last time at which an outcome's ID named its place in the history, and not its payment. Those keep theirs for good.
+func LastPlaced(v state.View) (protocol.Instant, error) {
+	row, found := v.Get(placedKey)
+	if !found {
+		return 0, nil
+	}
+	last, err := strconv.ParseInt(string(row.Value), 10, 64)
+	if err != nil {
+		return 0, fmt.Errorf("reading the row %s: %w", row.Key, err)
+	}
+	return protocol.Instant(last), nil
+}
+
+// SetLastPlaced saves that time.
+func SetLastPlaced(t *state.Tx, last protocol.Instant) {
+	t.Put(placedKey, strconv.AppendInt(nil, int64(last), 10))
+}
+
+// MovedInThisEra reports whether any progress has been saved since the ledger was last restored.
+func MovedInThisEra(v state.View) bool {
+	for row := range v.Scan(owedPrefix, "", true) {
+		return !row.Doubted // An era's cursors begin far beyond the last one's, in a row of their own.
+	}
+	return false
+}
 
 // Load reads the rows. With none, all of history is owed.
 func Load(v state.View) (o *Set, untimed Untimed, err error) {

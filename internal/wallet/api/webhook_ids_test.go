@@ -1,0 +1,80 @@
+package api_test
+
+import (
+	"math"
+	"regexp"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/relay/internal/local"
+	"example.com/relay/internal/node"
+	"example.com/relay/internal/wallet"
+	"example.com/relay/internal/wallet/hooks/owed"
+	"example.com/relay/internal/wallet/state"
+	"example.com/relay/lab/pocket"
+	"example.com/relay/lab/slow"
+)
+
+func TestAPaymentThatIsPutBackKeepsItsWebhookID(t *testing.T) {
+	slow.Test(t)
+	for ledger, what := range map[string]string{"A": "outgoing.paid rent", "B": "incoming.paid rent"} {
+		t.Run(ledger, func(t *testing.T) {
+			n := pocket.New(t, local.Options{AutoAccept: true})
+			e := newEndpoint(n)
+			n.Restart(ledger+"/wallet", func(node *pocket.Node) { node.Config.Webhook = e.hook })
+			backup := n.Backup(ledger + "/0")
+			pay(n, "rent", "A:1", "B:2", 10)
+			e.await(what, 1)
+			n.Restart(ledger+"/0", func(*pocket.Node) { n.Restore(ledger+"/0", backup) })
+			if ids := slices.Compact(e.await(what, 2)); len(ids) != 1 {
+				t.Errorf("it came as %q", ids)
+			}
+		})
+	}
+}
+
+func TestAnOutcomeThatWasPostedBeforeAnUpgradeKeepsItsWebhookID(t *testing.T) {
+	slow.Test(t)
+	n := pocket.New(t, local.Options{AutoAccept: true})
+	e, started := newEndpoint(n), make(chan *wallet.Wallet, 1)
+	restart := func(change func(*state.Tx)) {
+		n.Restart("A/wallet", func(w *pocket.Node) {
+			w.Config.Webhook, w.Wrap = e.hook, func(c node.Core) node.Core { started <- c.(*wallet.Wallet); return c }
+		})
+		n.Check((<-started).Rows().Do(t.Context(), func(tx *state.Tx) error { change(tx); return nil }))
+	}
+	// The wallet of the second start names every outcome as 4ac16274 did, and leaves the rows that it left.
+	restart(func(tx *state.Tx) { owed.SetLastPlaced(tx, math.MaxInt64) })
+	restart(func(tx *state.Tx) { tx.Delete("migrated/the IDs of webhooks") })
+	e.setDown(true)
+	pay(n, "before", "A:1", "B:2", 10)
+	var first string
+	n.Eventually("a try that gets no answer", func() bool {
+		e.Lock()
+		defer e.Unlock()
+		for first = range e.tried {
+		}
+		return first != ""
+	})
+	restart(func(*state.Tx) {})
+	e.setDown(false)
+	pay(n, "after", "A:1", "B:2", 10)
+	old := regexp.MustCompile(`^A-\d+-outgoing-\d+$`)
+	if before, after := e.await("outgoing.paid before", 1)[0], e.await("outgoing.paid after", 1)[0]; before != first || !old.MatchString(first) || old.MatchString(after) {
+		t.Errorf("%s came again as %s, and the next payment as %s", first, before, after)
+	}
+}
+
+func TestAFirstWebhookNeedsNoOldVolume(t *testing.T) {
+	slow.Test(t)
+	t.Parallel()
+	n := pocket.New(t, local.Options{AutoAccept: true})
+	e := newEndpoint(n)
+	n.Restart("A/0", func(node *pocket.Node) { node.Config.Horizon.Duration = time.Second })
+	n.Forget("A")
+	n.MoveVolumes("A")
+	n.Restart("A/wallet", func(node *pocket.Node) { node.Config.Webhook = e.hook })
+	pay(n, "new", "A:1", "A:2", 10)
+	e.await("outgoing.paid new", 1)
+}

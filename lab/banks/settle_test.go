@@ -1,0 +1,133 @@
+package banks_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"example.com/relay/client"
+	"example.com/relay/internal/local"
+	"example.com/relay/lab/slow"
+)
+
+// relay repeats a command until it succeeds.
+func (w *world) relay(args ...string) (output []byte) {
+	w.Helper()
+	w.eventually(func() (err error) {
+		cmd := exec.Command(os.Args[0], args...)
+		cmd.Env = append(os.Environ(), "RELAY_NET="+w.net.Dir)
+		if output, err = cmd.CombinedOutput(); err != nil {
+			return fmt.Errorf("relay %v: %w\n%s", args, err, output)
+		}
+		return nil
+	})
+	return output
+}
+
+func (w *world) pay(sender, receiver string, amount int64) {
+	w.Helper()
+	o := client.Order{Key: "rent", Sender: sender, Receiver: receiver, Amount: amount, MaxCost: amount + 3, Mode: client.Atomic}
+	_, err := insist(func() (client.Payment, error) { return w.wallet(sender).Pay(w.Context(), o) })
+	w.check(err)
+	if p, err := w.wallet(sender).Wait(w.Context(), sender, o.Key); p.State != client.Paid {
+		w.Fatalf("it ends as %+v, %v", p, err)
+	}
+}
+
+// backUp returns what restores ledger A, and then returns its first break.
+func (w *world) backUp() (restore func(then func()) string) {
+	config, backup := w.net.Path("A/0", local.ConfigFile), filepath.Join(w.TempDir(), "backup")
+	w.relay("open", "A:suspense", "--owner", "A/operator")
+	w.relay("issue", "A:suspense", "5000", "--key", "suspense")
+	w.relay("ledger", "backup", config, backup)
+	return func(then func()) string {
+		w.net.Kill("A/0")
+		w.check(os.RemoveAll(w.net.Path("A/0", local.DataFolder)))
+		w.relay("ledger", "restore", config, backup)
+		w.check(w.net.Start("A/0"))
+		then()
+		var report struct {
+			Open   bool
+			Breaks []struct{ ID string }
+		}
+		w.eventually(func() error {
+			cmd := exec.Command(os.Args[0], "ledger", "breaks", "A", "--json", "--net", w.net.Dir)
+			if output, _ := cmd.Output(); json.Unmarshal(output, &report) != nil || !report.Open || len(report.Breaks) == 0 {
+				return fmt.Errorf("the breaks are %s", output)
+			}
+			return nil
+		})
+		return report.Breaks[0].ID
+	}
+}
+
+func (b *bank) balance(name string) (balance int64) {
+	b.check(b.books.QueryRow(b.Context(), `SELECT balance FROM accounts WHERE name = $1`, name).Scan(&balance))
+	return balance
+}
+
+func (b *bank) awaitBalance(name string, want int64) {
+	b.Helper()
+	b.eventually(func() error {
+		if got := b.balance(name); got != want {
+			return fmt.Errorf("%s has %d in the core, and not %d", name, got, want)
+		}
+		return nil
+	})
+}
+
+// has waits until the core has been told of all that has happened, and then wants a balance, and a mirror that equals the pool.
+func (b *bank) has(name string, want int64) {
+	b.Helper()
+	before := b.balance("c1")
+	b.relay("issue", "A:c1", "1", "--key", client.NewKey())
+	b.awaitBalance("c1", before+1)
+	if got := b.balance(name); got != want {
+		b.Fatalf("%s has %d in the core, and not %d", name, got, want)
+	}
+	b.eventually(b.unsettled)
+}
+
+func direct(url string) string { return url }
+
+func TestASettledBreakCreditsAPooledCustomerOnce(t *testing.T) {
+	slow.Heavy(t)
+	w := newWorld(t)
+	b := w.newBank("A", 2, 10, direct)
+	w.up(b)
+	restore := w.backUp()
+	w.pay("B:1", "A:c0", 5000)
+	b.awaitBalance("c0", 5010)
+	w.net.Kill("AB")
+	w.relay("ledger", "settle", "A", restore(func() { w.relay("ledger", "waive", "A", "AB") }))
+	b.has("c0", 5010)
+
+	w.check(w.net.Start("AB"))
+	w.eventually(func() error {
+		var suspense struct {
+			FromSuspense int64 `json:"from_suspense"`
+		}
+		if err := json.Unmarshal(w.relay("ledger", "breaks", "A", "--json"), &suspense); err != nil || suspense.FromSuspense != 0 {
+			return fmt.Errorf("the hop is not put back: %+v, %v", suspense, err)
+		}
+		return nil
+	})
+	b.has("c0", 5010)
+}
+
+func TestAnAdvanceForAPooledSenderIsTheBanks(t *testing.T) {
+	slow.Heavy(t)
+	w := newWorld(t)
+	b := w.newBank("A", 2, 4003, direct)
+	w.up()
+	restore := w.backUp()
+	w.relay("issue", "A:pool", "5000", "--key", "top-up")
+	w.pay("A:c0", "B:1", 4000)
+	b.awaitBalance("c0", 1)
+	w.relay("ledger", "settle", "A", restore(func() {}))
+	w.relay("issue", "A:pool", "5000", "--key", "top-up")
+	b.has("c0", 1)
+}
