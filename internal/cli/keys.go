@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -22,6 +23,7 @@ type signing struct {
 	node            string // The configuration of a node that may know better than the directory's file.
 	listed          *directory.Register
 	heard           []protocol.Entry // By nodes, which may have been stolen.
+	refused         []protocol.Entry // By their reloads.
 }
 
 const aboutConfig = "also follow the firm's entry as the node configured in this `file` has it"
@@ -57,7 +59,9 @@ func (s *signing) hear(node string) error {
 		slices.Reverse(remembered.Entries) // The last counts most, and that must be the node's own entry and not a rival.
 		s.heard = slices.Concat(s.heard, filed.Entries, remembered.Entries)
 	}
-	return err
+	refused, failure := settings.Refused()
+	s.refused = append(s.refused, refused...)
+	return cmp.Or(err, failure)
 }
 
 // open starts a firm's next entry. The caller must have its turn at the safe until that is signed.
@@ -71,7 +75,14 @@ func (s *signing) open(firm string) (*directory.Draft, error) {
 			published = append(published, &s.heard[i])
 		}
 	}
-	return config.Safe(s.safe).Open(firm, published...)
+	d, err := config.Safe(s.safe).Open(firm, published...)
+	for i := 0; err == nil && i < len(s.refused); i++ {
+		// It may never have been in force, so it can raise a dispute, but it lists and revokes nothing.
+		if e := &s.refused[i]; e.Name == firm && directory.SignedBy(e, d.Identity) {
+			d.Doubt([]*protocol.Entry{e})
+		}
+	}
+	return d, err
 }
 
 // print signs drafts, and prints them as a firm hands them over.
@@ -104,7 +115,7 @@ the node's directory, and reload the node: the others hear from it.`,
 			return s.change(cmd, args[0], func(d *directory.Draft, c *config.Node, key protocol.PrivateKey) {
 				if now := protocol.InstantOf(time.Now()); cmd.Flags().Changed("stolen") {
 					d.RevokeFile(c.Held(), now.Add(-stolen))
-					d.Replace(c.Name, key, now.Add(-stolen))
+					d.ReplaceAt(c.Name, key, now.Add(-stolen), now)
 				} else {
 					d.Change(c.Name, key, now, grace)
 				}
@@ -113,6 +124,7 @@ the node's directory, and reload the node: the others hear from it.`,
 	}
 	change.Flags().DurationVar(&grace, "grace", time.Minute, "how long the old key stays good for new payments")
 	change.Flags().DurationVar(&stolen, "stolen", 0, "revoke the node's old keys at once, as stolen up to this `long` ago")
+	change.Flags().StringVar(&s.node, "config", "", aboutConfig)
 	sign := &cobra.Command{
 		Use: "sign FIRM", Short: "Sign the entry in your folder of offline keys, which you have edited, and print it", Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -147,7 +159,7 @@ func (s *signing) change(cmd *cobra.Command, path string, edit func(*directory.D
 	// The pause comes before the entry is read, or an edit that was saved during it would be lost.
 	time.Sleep(config.Safe(s.safe).Pause(config.FirmOf(c.Name)))
 	s.listed = c.Network.Signed
-	if err := s.hear(path); err != nil {
+	if err := errors.Join(s.hear(s.node), s.hear(path)); err != nil {
 		return err
 	}
 	d, err := s.open(config.FirmOf(c.Name))

@@ -302,10 +302,35 @@ func (n *Node) Forks() (firms []string, err error) {
 	}
 	for _, e := range filed.Entries {
 		if directory.Contradicts(&e, held[e.Name]) || e.Name == FirmOf(n.Name) && lostEdit(&e, held[e.Name]) {
-			firms = append(firms, e.Name)
+			if firms = append(firms, e.Name); e.Name == FirmOf(n.Name) {
+				err = errors.Join(err, n.noteRefused(e))
+			}
 		}
 	}
-	return firms, nil
+	return firms, err
+}
+
+// refusedFile, in a node's data folder, holds its own firm's entries that Forks has found. Nothing else may be left to show them to the other copy.
+const refusedFile = "directory-refused.json"
+
+// Refused returns those. It checks no signature.
+func (n *Node) Refused() ([]protocol.Entry, error) {
+	file, err := ReadEntries(filepath.Join(n.Resolve(n.Data), refusedFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return file.Entries, nil
+}
+
+func (n *Node) noteRefused(e protocol.Entry) error {
+	refused, err := n.Refused()
+	if err != nil || slices.ContainsFunc(refused, func(r protocol.Entry) bool { return r.Signature == e.Signature }) {
+		return err
+	}
+	refused = append(refused[max(len(refused)-maxEarlier, 0):], e)
+	return WriteJSON(filepath.Join(n.Resolve(n.Data), refusedFile), Entries{Format: Format, Directory: protocol.Directory{Entries: refused}})
 }
 
 // lostEdit reports whether an entry comes too late to be taken, and has settings that the node has never held.

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"example.com/relay/internal/directory"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 )
@@ -210,6 +209,5 @@ func TestTheOtherCopyListsNoLostKeyAfterADisputeIfTheClocksAreRight(t *testing.T
 
 // The second copy's clock is behind the first's.
 func TestADisputeThatOutlastsARevocationShowsInEveryCopy(t *testing.T) {
-	bugs.Open(t, 711, bugs.Always)
 	wantNoLostKeyFromTheOtherCopy(t, 5e14)
 }

@@ -14,7 +14,7 @@ type Draft struct {
 	Disputed []string
 	// Replaced says that a node has been replaced in this draft.
 	Replaced bool
-	// Owners says whose some keys are or were, since a ledger's entry does not.
+	// Owners says whose some keys are or were, since a ledger's entry may have no note of that.
 	Owners   Owners
 	doubted  []DoubtedKey
 	identity protocol.PrivateKey
@@ -78,6 +78,12 @@ func (d *Draft) Change(node string, key protocol.PrivateKey, now protocol.Instan
 
 // Replace gives a node a new key, and revokes all that it has had, since they lay in one file.
 func (d *Draft) Replace(node string, key protocol.PrivateKey, since protocol.Instant) {
+	d.ReplaceAt(node, key, since, since)
+}
+
+// ReplaceAt is Replace for keys that may have been stolen some time before now.
+func (d *Draft) ReplaceAt(node string, key protocol.PrivateKey, since, now protocol.Instant) {
+	d.Features = append(slices.Clip(d.Features), replacement{node, since, now}.note())
 	for _, k := range d.doubted {
 		if k.Node == node {
 			d.Revoke(k.Key, k.Since)
@@ -127,6 +133,7 @@ func Full(e *protocol.Entry) bool { return len(e.Grants) >= maxGrants }
 func (d *Draft) Sign() protocol.Entry {
 	d.Serial++
 	d.Grants, d.Revocations = d.Grants[max(len(d.Grants)-maxGrants, 0):], d.Revocations[max(len(d.Revocations)-maxRevocations, 0):]
+	d.rewriteNotes()
 	for i, g := range d.Grants {
 		d.Grants[i] = g.SignedBy(d.identity)
 	}

@@ -70,6 +70,11 @@ func (o Owners) suspects(nodes []string, e *protocol.Entry, times ...protocol.In
 	replaced := map[string]bool{}
 	for _, since := range times {
 		known := false
+		for _, r := range replacementsIn(e) {
+			if r.since == since {
+				replaced[r.node], known = true, true
+			}
+		}
 		for _, r := range e.Revocations {
 			if owner := o[r.Key]; owner != "" && r.Since == since {
 				replaced[owner], known = true, true
@@ -85,7 +90,7 @@ func (o Owners) suspects(nodes []string, e *protocol.Entry, times ...protocol.In
 // SameSettings reports whether two entries agree in all that an operator edits by hand.
 func SameSettings(a, b *protocol.Entry) bool {
 	settings := func(e *protocol.Entry) []byte {
-		kept := protocol.Entry{Role: e.Role, Partner: e.Partner, Abilities: e.Abilities, Features: e.Features}
+		kept := protocol.Entry{Role: e.Role, Partner: e.Partner, Abilities: e.Abilities, Features: withoutNotes(e.Features)}
 		for _, n := range e.Nodes {
 			kept.Nodes = append(kept.Nodes, protocol.Node{Name: n.Name, Address: n.Address, API: n.API})
 		}
@@ -161,6 +166,7 @@ func (d *Draft) Mend(earlier *Draft) (differ []string) {
 	default:
 		d.revokeAll(branchKeys(other, &d.Entry, rivals[0]), ours)
 	}
+	d.takeNotes(other)
 	return d.Join(other)
 }
 
@@ -249,11 +255,11 @@ func (o Owners) replacedLast(node string, e, other *protocol.Entry) bool {
 	var theirs protocol.Instant
 	for _, since := range unheardReplacements(other, e) {
 		if slices.Contains(o.suspects(rivals, other, since), node) {
-			theirs = max(theirs, since)
+			theirs = max(theirs, madeAt(other, node, since))
 		}
 	}
 	return slices.ContainsFunc(unheardReplacements(e, other), func(since protocol.Instant) bool {
-		return since > theirs && slices.Equal(o.suspects(rivals, e, since), []string{node})
+		return madeAt(e, node, since) > theirs && slices.Equal(o.suspects(rivals, e, since), []string{node})
 	})
 }
 
@@ -267,15 +273,17 @@ func (d *Draft) Standing() (keys []DoubtedKey) {
 	return keys
 }
 
-// Resume takes up an earlier draft's dispute. It stands for each node until all that node's doubted keys are revoked.
+// Resume takes up an earlier draft's dispute, and any that the entry notes. It stands for each node until all that node's doubted keys are revoked.
 func (d *Draft) Resume(standing []DoubtedKey) {
-	for _, k := range standing {
-		if d.Node(k.Node) != nil && !d.Revoked(k.Key) {
+	for _, k := range slices.Concat(standing, disputesIn(&d.Entry)) {
+		if d.stands(k) {
 			d.doubted, d.Disputed = append(d.doubted, k), append(d.Disputed, k.Node)
 		}
 	}
 	d.Disputed = slices.Compact(slices.Sorted(slices.Values(d.Disputed)))
 }
+
+func (d *Draft) stands(k DoubtedKey) bool { return d.Node(k.Node) != nil && !d.Revoked(k.Key) }
 
 func lists(e *protocol.Entry, key protocol.Key) bool {
 	return slices.ContainsFunc(e.Nodes, func(n protocol.Node) bool { return n.Key.Key() == key })

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
 
@@ -144,7 +143,6 @@ func TestASecondReplacementAmongOthersShowsToANodeThatRemembersTheFirstEntry(t *
 }
 
 func TestASecondReplacementAmongOthersShowsBesideTheLatestEntryAlone(t *testing.T) {
-	bugs.Open(t, 678, bugs.Always)
 	if _, latest, fromBackup := secondReplacement(); !Contradicts(&fromBackup, []*protocol.Entry{&latest}) {
 		t.Error("the backup's entry passes for an ancestor")
 	}

@@ -426,7 +426,7 @@ func (g *Gossip) newAdmissions(now protocol.Instant, offered []protocol.Admissio
 	var fresh, rival []protocol.Admission
 	for _, a := range offered {
 		switch held := g.held.Firm(a.Name).Admission; {
-		case held == nil && g.held.count+len(fresh) < maxFirms && g.admissions.Wait(now, "", 1+len(fresh)) == 0:
+		case held == nil && g.held.crowd(&a)+len(fresh) < maxFirms && g.admissions.Wait(now, "", 1+len(fresh)) == 0:
 			fresh = append(fresh, a)
 		case readmits(&a, held):
 			fresh = append(fresh, a)
@@ -435,6 +435,14 @@ func (g *Gossip) newAdmissions(now protocol.Instant, offered []protocol.Admissio
 		}
 	}
 	return append(fresh, rival...)
+}
+
+// crowd counts the firms that could keep out a peer's new one. Expelling firms makes room for members, but not for more expulsions.
+func (r *Register) crowd(a *protocol.Admission) int {
+	if a.Admitted {
+		return r.count - len(r.expulsions)
+	}
+	return r.count
 }
 
 // hasRoom reports whether a firm's entry can be taken now.

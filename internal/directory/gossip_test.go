@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -241,14 +240,14 @@ func TestAFirmThatAFormerKeeperExpelledKeepsNoPeerUncovered(t *testing.T) {
 }
 
 func TestANewFirmSpreadsThoughManyHaveBeenExpelled(t *testing.T) {
-	bugs.Open(t, 887, bugs.Always)
 	stays, joins := connector("A"), connector("B")
 	lacks, has := register(t, stays), register(t, stays, joins)
+	junk := new(protocol.Directory)
 	for i := range maxFirms {
-		expelled := Firm{Admission: &protocol.Admission{Name: fmt.Sprint("junk", i), Serial: 1}}
-		lacks.firms[expelled.Admission.Name], has.firms[expelled.Admission.Name] = expelled, expelled
-		lacks.count, has.count = lacks.count+1, has.count+1
+		junk.Admissions = append(junk.Admissions, protocol.Admission{Name: fmt.Sprint("junk", i), Serial: 1})
 	}
+	lacks, _ = lacks.With(junk, Self)
+	has, _ = has.With(junk, Self)
 	c := newChain(has, lacks)
 	if c.pass(2 * CompareEvery); c.last().Firm("B").Entry == nil {
 		t.Error("a node that has one member does not take a second")

@@ -93,16 +93,27 @@ func (r *Register) admit(admissions []protocol.Admission, from Source) (refused 
 	for i, genuine := range verify(checks, from) {
 		a, f := fresh[i], r.Firm(fresh[i].Name)
 		pin, pinned := r.pinned[a.Name]
-		switch {
+		switch taken := pinned && pin != a.Identity || f.Admission != nil && f.Admission.Identity != a.Identity; {
 		case !genuine || len(a.Name) > protocol.MaxName:
 			refused = errors.Join(refused, refuse(a.Name, protocol.BadSignature, "the keeper did not sign its admission"))
-		case pinned && pin != a.Identity, f.Admission != nil && f.Admission.Identity != a.Identity:
+		case taken && !a.Admitted && (from == Operator || from == Self):
+			if !pinned && f.Admission.Admitted {
+				r.set(a.Name, Firm{voided(*f.Admission), f.Entry}, r.branchesOf(a.Name))
+			}
+		case taken:
 			refused = errors.Join(refused, refuse(a.Name, protocol.NameTaken, "that name belongs to another identity, for good"))
 		case f.Admission == nil || r.supersedes(&a, f.Admission):
 			r.set(a.Name, Firm{&a, f.Entry}, r.branchesOf(a.Name))
 		}
 	}
 	return refused
+}
+
+// voided is for a name that the file expels under another identity, as when a thief of the keeper's key has given it twice.
+// It shuts out the identity that is held, which keeps the name. Its signature no longer holds, so no peer takes it.
+func voided(a protocol.Admission) *protocol.Admission {
+	a.Admitted = false
+	return &a
 }
 
 // readmits reports whether an admission, if genuine, undoes an expulsion.
@@ -115,6 +126,9 @@ func readmits(a, held *protocol.Admission) bool {
 func (r *Register) supersedes(a, held *protocol.Admission) bool {
 	if *a == *held || a.Admitted == held.Admitted && a.Serial < held.Serial {
 		return false // It would change nothing, so an old file costs no signatures.
+	}
+	if *a == *voided(*held) {
+		return true
 	}
 	present, heldPresent := r.Keeper.Signed(a.Statement(), a.Signature), r.Keeper.Signed(held.Statement(), held.Signature)
 	if present != heldPresent {

@@ -1,12 +1,12 @@
 # 711. A dispute that outlasts a revocation is known only to the copy of the offline folder that signed it
 
-- State: open
+- State: fixed
 - Class: C
 - Takes: an operator's act
 - Found by: a developer of the directory
 - Tests: `TestADisputeThatOutlastsARevocationShowsInEveryCopy`
 
-**How it shows.** This is what remains of [bug 670](670-other-node-ends-dispute.md). Two copies have each replaced a node. Before that is mended, another node's keys are revoked, and the command warns that a lost key may be listed for the first.
+**How it showed.** This is what remains of [bug 670](670-other-node-ends-dispute.md). Two copies have each replaced a node. Before that is mended, another node's keys are revoked, and the command warns that a lost key may be listed for the first.
 The operator leaves that undone, and goes on from another copy, which is shown only the latest entry. That copy signs without a word, and the lost key stays listed. It was shown with the code that the commands call.
 Nor do `relay directory add` and `relay admin reload` repeat the warning.
 
@@ -19,6 +19,5 @@ But the other copy can still bring the lost key back, if it has signed an entry 
 
 **What was tried.** To revoke every disputed node's keys at once needs no note, but locked out healthy replicas. That was [bug 679](679-mending-locks-out-replicas.md), and was worse.
 
-**A way to fix it.** An entry could name the nodes that are in dispute. That changes what is signed, as [bug 678](678-second-replacement-among-others.md) also needs.
-
-**The test.** Bug 750's fix mends the history that it first had, which now runs unmarked as `TestTheOtherCopyListsNoLostKeyAfterADisputeIfTheClocksAreRight`. The marked test has the second copy's clock behind.
+**The fix.** The entry notes the disputed keys among its features, as it notes replacements since [bug 678](678-second-replacement-among-others.md). Any copy that follows it takes the dispute up, until those keys are revoked.
+The test has the second copy's clock behind, since bug 750's fix mends the history with right clocks.

@@ -1,12 +1,12 @@
 # 713. A fork that a reload has found is mended from the other copy with the lost key still listed
 
-- State: open
+- State: fixed
 - Class: C
 - Takes: an operator's act
 - Found by: a tester of the fixes
 - Tests: `TestAForkThatAReloadHasFoundIsNotMendedWithTheLostKeyListed`
 
-**How it shows.** The key of a ledger's operator is revoked with `relay keys change --stolen` from the main copy of the offline folder, and the replicas are reloaded. The operator's machine is then lost, and replaced from a backup.
+**How it showed.** The key of a ledger's operator is revoked with `relay keys change --stolen` from the main copy of the offline folder, and the replicas are reloaded. The operator's machine is then lost, and replaced from a backup.
 `relay admin reload` fails with "contradicts", and says to run `relay keys sign --config`. The firm does so from the main copy, with that copy's file of the directory.
 The command succeeds without a word, and so does the next reload. The entry lists the lost key, and not its successor. It showed on real processes, and the last release does the same.
 
@@ -22,5 +22,4 @@ That passed the test, and on real processes `relay keys sign` refused and named 
 So a replacement that the firm had given up took over at the next routine change of another node's key, and shut the node in use out ([bug 752](752-given-up-entry-takes-over.md)).
 That takes fewer mistakes than this bug, and 7ff0a5e does not do it, so the attempt was undone.
 
-**A way to fix it**, which has not been tried. An entry that is known only from a reload should make its nodes disputed, and never be listed or revoke a key.
-A node's memory would have to mark it as such. See also [bug 678](678-second-replacement-among-others.md) and [bug 711](711-dispute-in-one-copy.md).
+**The fix.** `relay admin reload` keeps the entry that it has found in a file of its own, `directory-refused.json`. The commands that sign let such an entry raise a dispute, if both branches replaced one key, but it never lists or revokes a key. So bug 752's test still passes.

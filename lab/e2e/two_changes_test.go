@@ -12,7 +12,6 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/directory"
 	"example.com/relay/internal/files"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 )
@@ -273,7 +272,7 @@ func TestRevokingAnotherNodesKeysDoesNotEndADisputeWithTheLostKeyListed(test *te
 	}
 }
 
-// Nothing shows whose key the main copy has revoked, so the healthy replica is disputed too.
+// Only the entry's note shows whose key the main copy has revoked, and so that the healthy replica is not in doubt.
 func TestRevokingOneNodesKeysDuringADisputeLocksNoOtherOut(test *testing.T) {
 	const now = "touch -t 202001010000 identities/* && "
 	t := newOffice(test)
@@ -286,7 +285,7 @@ func TestRevokingOneNodesKeysDuringADisputeLocksNoOtherOut(test *testing.T) {
 	t.run(now + "relay keys change A.operator/node.toml --stolen 1h >2.json && relay directory add 2.json")
 	t.run("relay check A.a/node.toml")
 
-	t.expect(1, "relay keys sign A", "[A/a]")
+	t.run("relay keys sign A >3.json && relay directory add 3.json && relay check A.a/node.toml")
 	t.run(now + "relay keys change A.a/node.toml --stolen 1h >3.json && relay directory add 3.json")
 	t.run("relay keys sign A && relay check A.a/node.toml && relay check A.operator/node.toml")
 }
@@ -311,7 +310,6 @@ func TestASecondReplacementOfOneKeyIsRefusedUntilItIsMended(test *testing.T) {
 
 // Both entries have one serial and revoke one key. The replica has heard the first, which lists the key that is lost.
 func TestAForkThatAReloadHasFoundIsNotMendedWithTheLostKeyListed(test *testing.T) {
-	bugs.Open(test, 713, bugs.Always)
 	t := newOffice(test)
 	t.run("relay keys change A.operator/node.toml --stolen 1h >1.json && relay directory add 1.json && cp directory.json main.json")
 	t.check(t.node("A.a").Remember(vfs.Default))
@@ -404,7 +402,6 @@ func TestAFolderThatBothBranchesReplacedCannotSettleTheirDispute(test *testing.T
 
 // Only the replica remembers the operator's first successor, which is lost. The second comes from a backup.
 func TestARevocationSettlesADisputeThatOnlyAnotherNodeShows(test *testing.T) {
-	bugs.Open(test, 754, bugs.Always)
 	const replace = "rm -r A.operator && relay keygen operator A/operator --asset USD --replace"
 	const sign = "relay keys sign A --identities old/identities --config A.a/node.toml"
 	t := newOffice(test)
@@ -414,14 +411,13 @@ func TestARevocationSettlesADisputeThatOnlyAnotherNodeShows(test *testing.T) {
 
 	t.run("cp old/directory.json . && " + replace + " --identities old/identities >2.json && relay directory add 2.json")
 	t.expect(1, sign, "[A/operator]")
-	t.run("touch -t 202001010000 old/identities/* && relay keys change A.operator/node.toml --stolen 1h --identities old/identities >3.json")
+	t.run("touch -t 202001010000 old/identities/* && relay keys change A.operator/node.toml --stolen 1h --identities old/identities --config A.a/node.toml >3.json")
 	t.wantRevoked("3.json", lost)
 	t.run("relay directory add 3.json && " + sign)
 }
 
 // The operator's key in use is the later of its two successors, but its revocation bears the earlier time.
 func TestABackdatedRevocationStillCountsAsTheLastReplacement(test *testing.T) {
-	bugs.Open(test, 755, bugs.Always)
 	t := newOffice(test)
 	t.run("relay keygen operator A/operator --asset USD --replace --folder lost" + fromBackup + " >1.json")
 	t.run("relay keys change A.operator/node.toml --stolen 24h >2.json && relay directory add 2.json")
