@@ -109,6 +109,7 @@ type Bounds struct {
 	Commit   time.Duration // From a command's arrival to its commit, queueing included.
 	Failover time.Duration // From losing a leader to committing again.
 	Skew     time.Duration // The error of the ledger's clock.
+	Lone     bool          // It has said that it has one voter, so that its failover is a restart.
 }
 
 // ReplicaRestart is how much longer a ledger's failover is while it has no replica to spare. One that fails must then be started again.

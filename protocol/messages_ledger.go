@@ -60,9 +60,10 @@ type Leading struct {
 	Era  EraID  // A caller that knew another drops all that it knew of the ledger, before it sends anything.
 	// Fragile says that it has demoted replicas, and can spare no other. Its failover is then longer by ReplicaRestart.
 	Fragile bool
+	Lone    bool // It is the only voter, however many replicas the directory lists.
 }
 
-func (m *Leading) Code(c *wire.Coder) { c.Fields(&m.Term, &m.Era, &m.Fragile) }
+func (m *Leading) Code(c *wire.Coder) { c.Fields(&m.Term, &m.Era, &m.Fragile, &m.Lone) }
 
 // A Request is a command or a read. All are safe to repeat. A replica that does
 // not lead ignores them, except for GetStatus, Export and ExportBalances.

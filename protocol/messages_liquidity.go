@@ -16,9 +16,13 @@ type Room struct {
 	Share  Amount // What this wallet could have for payments that may wait, to any destination.
 	Prompt Amount // The same, for prompt payments.
 	Excess Amount // Unless it is zero, so much paid into the account would take it above its ceiling. It is rounded up.
+	// Paused says that the amounts are zero for a passing reason, such as a slow ledger, and not for lack of money.
+	Paused bool
 }
 
-func (m *Room) Code(c *wire.Coder) { c.Fields(&m.Ledger, &m.Room, &m.Share, &m.Prompt, &m.Excess) }
+func (m *Room) Code(c *wire.Coder) {
+	c.Fields(&m.Ledger, &m.Room, &m.Share, &m.Prompt, &m.Excess, &m.Paused)
+}
 
 // Limits lists those of a connector's pairs that have a largest payment. It comes just before a Listing,
 // and stands until the next, or until the link ends. A connector that has never had any need not send it.
