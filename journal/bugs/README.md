@@ -573,13 +573,13 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [984](984-old-forgeries-use-up-trust.md) | E | Short forgeries that a thief left at the notaries still slow a wallet's payments after its key is revoked | a tester of the fix of bug 974 | **open** | `TestAThiefsOldAnswersLeaveAWalletSomeTrust` |
 | [1001](1001-two-middle-ledgers-restored.md) | A | If two middle ledgers are restored under a universal payment in flight, its hops there may not be put back, and the operator pays | the outside check, in CI | fixed | `TestALostHopThatWasPreparedAgainAndHandedBackIsPutBack` |
 | [1002](1002-settle-hangs-on-a-payment-under-way.md) | D | Settling a break whose payment is still under way never ends | the simulator | fixed | `TestRestoreSeeds` |
-| [1003](1003-a-loss-that-mends.md) | B | After a restore, a connector may log a loss that then mends, and a wallet may list a break late | the simulator, in 2 of 3,000 seeds | **open** |  |
+| [1003](1003-a-loss-that-mends.md) | B | After a restore, a connector may log a loss that then mends, and a wallet may list a break late | the simulator, in 2 of 3,000 seeds | fixed | `TestABreakIsALossOnlyWhileNobodyWillPutItsHopBack` |
 | [1004](1004-paid-before-the-signature-had-left.md) | A | A receiver that was told `paid` just before its ledger was lost is not paid after the restore, though the first hop is left | the outside check, in CI | fixed | `TestAReceiverThatWasToldOfAPaymentKeepsItWhileAnyHopIsLeft` |
-| [1005](1005-a-forgotten-claim-is-called-a-loss.md) | B | A connector that is cut off for a whole horizon may log a loss for a claim that was paid | the simulator, in 3 of 2,000 seeds with `--horizon` | **open** |  |
+| [1005](1005-a-forgotten-claim-is-called-a-loss.md) | B | A connector that is cut off for a whole horizon may log a loss for a claim that was paid | the simulator, in 3 of 2,000 seeds with `--horizon` | fixed | `TestAClaimWhoseEscrowIsForgottenIsALossOnlyIfTheArchiveSaysSo` |
 | [1006](1006-refunds-are-late-on-a-crowded-machine.md) | E | On a disk whose syncs take 100 ms, atomic refunds come over 2 s late | several independent trials | **open** |  |
 | [1007](1007-lost-site-fails-on-meridian.md) | E | `lost-site` misses its marks on Meridian, and at 10 million an hour timely acceptances go unpaid | a benchmark | **open** | `TestALostSiteMeetsItsMarks` |
 | [1008](1008-a-listed-replica-never-joins.md) | D | After a power cut and two lost disks, a ledger does not finish a change of members | the simulator, in 1 of 2,000 seeds | **open** |  |
-| [1009](1009-a-break-after-a-slow-restore.md) | A | On a crowded machine, a connector logged a break after an earlier release's backup was restored | CI | **open** |  |
+| [1009](1009-a-break-after-a-slow-restore.md) | A | A restore refunds the first hop of a paid universal payment that has no stub | CI | fixed | `TestABackupOfAnEarlierReleaseCanBeRestored` |
 | [1010](1010-breaches-in-a-collapse-were-not-read.md) | A | Above its top rate, `meridian` collapses and holds money too long, and 142 other breaches were not read | a benchmark | **open** | `TestADemandFarAboveCapacityBreaksNoPromise` |
 | [1080](1080-rows-are-all-in-memory.md) | E | A wallet's start and its memory grow with its rows, and Open Payments stops when those reach 4 GiB | a developer of the wallet | **open** |  |
 | [1100](1100-paid-records-fill-the-rows.md) | D | Open Payments keeps every outgoing payment and paid bill in the wallet's rows for good, and they can fill its quota | a developer, by reading | **open** |  |
@@ -726,13 +726,13 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2303](2303-last-holder-spends-after-restore.md) | A | The token of an account's last holder works again, and spends the new holder's money | an independent trial | fixed | `TestNoRestoreBringsBackAnAccountsOwnToken` |
 | [2304](2304-returns-exceed-after-restore.md) | A | A payment of 1,000 is returned for 1,900 | an independent trial | **open** |  |
 | [2305](2305-backup-replaces-another-ledgers.md) | A | `relay ledger backup` destroys another ledger's backup, and exits 0 | an independent trial | fixed | `TestARestoredLedgerDoesNotReplaceAnotherLedgersBackup` |
-| [2306](2306-fees-set-at-once.md) | A | Two `relay fees set` both succeed, and one is lost | an independent trial | **open** |  |
+| [2306](2306-fees-set-at-once.md) | A | Two `relay fees set` both succeed, and one is lost | an independent trial | fixed | `TestOfTwoChangesToFeesNeitherIsLost` |
 | [2307](2307-payroll-one-typo.md) | B | One mistyped amount has a payroll's other rows paid a thousandth, with exit 0 | an independent trial | fixed | `TestNoRowOfAPayrollChangesAnothersAmount` |
 | [2308](2308-payroll-sorted-header.md) | B | A payroll drops the rows above its header, with exit 0 | an independent trial | fixed | `TestAPayrollLosesNoRow` |
 | [2309](2309-payroll-unquoted-comma.md) | B | A payroll's unquoted `12,500.00` pays 12.00 | an independent trial | fixed | `TestAPayrollPaysNoPartOrNeighbourOfAnAmount` |
-| [2310](2310-export-at-the-boundary.md) | B | A deposit is in neither of two adjoining exports | an independent trial | **open** |  |
-| [2311](2311-trades-after-pair-removed.md) | B | A connector's desk calls paid trades `lost` and `kept` | an independent trial | **open** |  |
-| [2312](2312-reload-drops-fed-prices.md) | B | A reload for one pair withdraws every fed pair, and a firm quote is dishonoured | an independent trial | **open** |  |
+| [2310](2310-export-at-the-boundary.md) | B | A deposit is in neither of two adjoining exports | an independent trial | fixed | `TestNoReportIsGivenOfAPeriodThatHasNotEndedOnTheLedger` |
+| [2311](2311-trades-after-pair-removed.md) | B | A connector's desk calls paid trades `lost` and `kept` | an independent trial | fixed | `TestATradeOnAForgottenLedgerIsNeitherLostNorKept` |
+| [2312](2312-reload-drops-fed-prices.md) | B | A reload for one pair withdraws every fed pair, and a firm quote is dishonoured | an independent trial | fixed | `TestAReloadWithdrawsOnlyTheFedPricesThatItWouldRefuse` |
 | [2313](2313-backup-keeps-bad-closing.md) | B | A notary's backup says "up to date" while a closing in it is damaged or missing | an independent trial | fixed | `TestABackupMendsWhatItsDiskHasLostOrDamaged` |
 | [2314](2314-lost-disk-after-wind-up.md) | D | A notary with a new disk never becomes ready, and no member may stop | an independent trial | fixed | `TestANotaryThatLosesItsDiskAfterAWindingUpCopiesTheClosingsAndIsReady` |
 | [2315](2315-volume-not-fetched.md) | E | A damaged volume that is taken out, as the guide says, is not fetched again | an independent trial | **open** |  |
@@ -760,16 +760,16 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2337](2337-console-done-for-what-it-dropped.md) | B | The console says "Done." for a freeze or a withdrawal that it dropped | an independent trial | fixed | `internal/console/browser/run` |
 | [2338](2338-payroll-ditto-marks.md) | B | Ditto marks drop a payroll's row, with exit 0 | an independent trial | fixed | `TestAPayrollLosesNoRow` |
 | [2339](2339-payroll-currency-unread.md) | B | A payroll's `500,USD` pays 500 KES | an independent trial | fixed | `TestAPayrollInAnotherCurrencyIsRefusedWhereverItSaysSo` |
-| [2340](2340-payroll-check-passes-wrong-file.md) | B | A payroll with unknown receivers passes its check, and is sent | an independent trial | **open** |  |
+| [2340](2340-payroll-check-passes-wrong-file.md) | B | A payroll with unknown receivers passes its check, and is sent | an independent trial | fixed | `TestTheCheckPassesNoReceiverThatItCouldNotAskAbout` |
 | [2341](2341-payroll-rerun-stuck.md) | B | A pooled payroll that is run again leaves rows unpaid, calls them possibly paid, and never retries them | an independent trial | **open** |  |
-| [2342](2342-fee-for-one-account.md) | B | `relay fees set kenya:3 --fixed 0` ends every customer's fee | an independent trial | **open** |  |
+| [2342](2342-fee-for-one-account.md) | B | `relay fees set kenya:3 --fixed 0` ends every customer's fee | an independent trial | fixed | `TestACommandForAWholeLedgerTakesNoAccount` |
 | [2343](2343-pay-send-takes-another-order.md) | B | `relay pay --send 500` exits 0 and `paid` for another order, of 5.00 | an independent trial | fixed | `TestAWaitingOrderIsListedAndOwnsItsKey` |
 | [2344](2344-pay-repeat-with-quote-and-deadline.md) | B | A true repeat of `relay pay --quote --deadline` gets `key_reused`, though it was paid | an independent trial | fixed | `TestARepeatOfAQuoteWithADeadlineGetsItsFirstAnswer` |
 | [2345](2345-cut-off-node-keeps-its-clients.md) | B | A wallet node that is cut off keeps its clients, and tells them `not_found`, `unauthenticated`, or nothing | an independent trial | **open** |  |
 | [2346](2346-stream-resume-misses-refund.md) | B | A resumed stream never tells of a refund | an independent trial | **open** |  |
 | [2347](2347-verify-passes-dead-backup.md) | B | `ledger verify` says "all sound" of a backup that cannot be restored | an independent trial | fixed | `TestVerifyNamesAnyFileOfABackupThatIsChangedOrMissing` |
 | [2348](2348-notary-backup-without-archive.md) | B | A notary's backup says "up to date" though it could not list the closings | an independent trial | fixed | `TestABackupThatMayLackClosingsFails` |
-| [2349](2349-profit-after-tiny-trade.md) | B | One payment of 1 JPY has the desk report 24 times its profit | an independent trial | **open** |  |
+| [2349](2349-profit-after-tiny-trade.md) | B | One payment of 1 JPY has the desk report 24 times its profit | an independent trial | fixed | `TestATinyTradeDoesNotSetTheDaysRate` |
 | [2350](2350-replaced-wallet-names-wrong-sender.md) | B | History and webhooks name the connector as the sender, and a return fails | an independent trial | **open** |  |
 | [2351](2351-decline-told-as-stuck.md) | B | A declined payment is told as "stuck on its way" | an independent trial | **open** |  |
 | [2352](2352-closed-account-order-blames-connector.md) | B | An order from a closed account uses up its key, and blames a connector | an independent trial | fixed | `TestAClosedAccountIsNoAccount` |
@@ -778,13 +778,13 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2355](2355-archive-read-stops-payments.md) | D | One customer's statement of archived payments has 90% of another's orders refused | an independent trial | **open** |  |
 | [2356](2356-webhook-stops-wallet.md) | D | A wallet that is given its first `[webhook]` exits at every start | an independent trial | **open** |  |
 | [2357](2357-restore-prefers-damaged-copy.md) | D | A restore takes a damaged copy over a sound one and exits 0, and the ledger dies | an independent trial | fixed | `TestARestorePassesOverCopiesThatAreDamagedOrEmpty` |
-| [2358](2358-standby-lost-by-key-change.md) | D | A change of keys by the guide leaves the standby unable to take over, in silence | an independent trial | **open** |  |
+| [2358](2358-standby-lost-by-key-change.md) | D | A change of keys by the guide leaves the standby unable to take over, in silence | an independent trial | fixed | `TestTheGuidesStandbys` |
 | [2359](2359-deleted-account-stops-commits.md) | D | Deleting an account that has an open offer panics the bank's core, and stops all postings | an independent trial | **open** |  |
 | [2360](2360-core-stuck-after-failover.md) | D | The bank's core does not follow a failover from a hung PostgreSQL primary | an independent trial | **open** |  |
 | [2361](2361-wind-up-by-a-quorum.md) | D | A winding up by three of four notaries gets no successor, and no atomic payment is paid | an independent trial | fixed | `TestACommitteeThatAQuorumHasWoundUpGetsASuccessor` |
 | [2362](2362-hung-archive-ignores-sigterm.md) | D | A replica is still there 30 s after SIGTERM | an independent trial | **open** |  |
-| [2363](2363-only-route-is-given-up.md) | E | An order is given up 58 s before its deadline | an independent trial | **open** |  |
-| [2364](2364-locked-before-screening.md) | E | Money is locked before screening | an independent trial | **open** |  |
+| [2363](2363-only-route-is-given-up.md) | E | An order is given up 58 s before its deadline | an independent trial | fixed | `TestAnOrderWaitsForItsOnlyConnectorThoughThatHasStalledOnce` |
+| [2364](2364-locked-before-screening.md) | E | Money is locked before screening | an independent trial | fixed | `TestAnOrderThatWaitedIsScreenedBeforeItLocks` |
 | [2365](2365-ceiling-set-by-reload.md) | E | A connector passes its ceiling | an independent trial | fixed | `TestACeilingCountsEveryPaymentUnderWay` |
 | [2366](2366-cap-forgotten-at-restart.md) | E | A connector passes its universal share | an independent trial | fixed | `TestTheCapCountsAnEarlierRunsPaymentsWhileTheirLedgerIsAway` |
 | [2367](2367-deposed-node-sleeps.md) | E | A takeover takes 12 s | an independent trial | fixed | `TestANodeThatIsDeposedOftenStandsByAtOnce` |
@@ -810,7 +810,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2414](2414-replay-after-an-unfinished-copy.md) | A | A replica that replays its log after an unfinished copy may apply a repeat differently from its peers | a review | **open** |  |
 | [2415](2415-a-final-answer-changes.md) | B | After a restore, `refunded` or `refused` can turn into `paid` with no waiver | a review | **open** |  |
 | [2416](2416-a-return-finds-no-original.md) | B | A return is refused as `no_original` though its original was paid | a review | **open** |  |
-| [2417](2417-a-restart-breaks-a-firm-quote.md) | B | A connector's restart or takeover breaks a firm quote, and `too_expensive` can rest on old prices | a review | **open** |  |
+| [2417](2417-a-restart-breaks-a-firm-quote.md) | B | A firm quote is broken by its connector's restart, or by the end of its pair's price | a review | fixed | `TestAFirmQuoteIsHonouredAfterItsConnectorRestarts` |
 | [2418](2418-a-restore-revives-credentials.md) | C | A restore brings ended tokens back | a review | **open** |  |
 | [2419](2419-a-cipher-of-our-own.md) | C | Letters use a cipher of our own and short pseudonyms, which have had no independent review | a review | **open** |  |
 | [2420](2420-fresh-misses-its-mark.md) | E | Under a siege of new accounts, fewer than 99% of honest payments are paid | a review | **open** | `TestHonestPaymentsOutlastASiegeOfNewAccounts` |
@@ -828,9 +828,12 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2531](2531-a-failed-read-is-taken-for-absence.md) | A | A file that cannot be read is taken for one that is not there | a review | fixed | `TestNoFailedReadIsTakenForAbsence` |
 | [2532](2532-a-new-key-is-not-durable.md) | A | A new key may not outlast a power cut | a review | fixed | `TestAFileInNewFoldersOutlastsAPowerCut` |
 | [2533](2533-the-unit-forbids-the-archive.md) | E | The systemd unit cannot write an archive on another disk | a review | fixed | `TestTheSystemdUnitCanWriteTheArchiveOfTheGuide` |
+| [2561](2561-a-firm-quote-and-a-lost-disk.md) | B | A firm quote fails if its connector loses its disk, and comes back with another price | a review | **open** | `TestAFirmPriceOutlastsALostDisk` |
 | [2590](2590-a-deed-waits-through-a-restore.md) | A | A withdrawal or an unfreeze that waits through a restore takes effect in the new era | a review | fixed | `TestAWithdrawalThatWaitsThroughARestoreIsNotMade` |
 | [2591](2591-a-pooled-accounts-last-holder.md) | A | A pooled account's token and grants cannot be ended once its core has removed it, and spend the next holder's money | an independent trial | fixed | `TestWhatAPooledAccountsHolderHadCanBeEndedOnceItsCoreHasRemovedIt` |
 | [2592](2592-a-confirmation-for-one-account.md) | A | A confirmation for one account lifts the halt of the whole ledger | an independent trial | fixed | `TestAConfirmationForOneAccountLiftsNoHalt` |
 | [2593](2593-a-closed-numbered-account.md) | B | A closed account that the ledger began with still matches its last holder's name | an independent trial | fixed | `TestAClosedAccountIsNoAccount` |
+| [2594](2594-a-refunded-order-pays-after-a-restore.md) | A | An order that was told "refunded" is paid after a restore | an independent trial | fixed | `TestAnOrderWhoseEndARestoreHasLostIsNotTriedAgain` |
+| [2595](2595-unreadable-fees-charge-nothing.md) | B | Fees that cannot be read are taken for none | a review | fixed | `TestFeesThatCannotBeReadAreNotTakenForNone` |
 
 <!-- lab/bugs/list ends here. -->
