@@ -4,7 +4,7 @@
 - Class: E
 - Takes: overload, with the notaries as the bottleneck
 - Found by: the simulator
-- Tests: none
+- Tests: `TestASurgeIsCarriedAtTheNotariesCapacity`
 
 **How it showed.** Add `"notaries": {1200, []string{"N0", "N1", "N2", "N3"}, 1000}` to the cases of `TestASurgeIsCarriedAtCapacityWhereverTheBottleneckIs`. The committee carries 500 a second with ease, and at half of that cost it carried 2,000.
 Offered 4,000 a second for 10 s, it paid 1,281. The wallet had let in only some 900 when it narrowed its window, and yet payments took up to 6 s until the surge had ended. The audit found no breach while it ran.

@@ -7,6 +7,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/slow"
 	"example.com/relay/lab/workload"
 )
@@ -14,6 +15,15 @@ import (
 // The griefer would lock eight times what a connector has, as in the workload fresh. No merchant has been paid before.
 func TestAGriefersNewAccountsDoNotHaveMerchantsPaymentsRefusedAsASurge(t *testing.T) {
 	slow.Heavy(t)
+	siegeOfNewAccounts(t, 50)
+}
+
+func TestASiegeThatBeginsCostsOtherCorridorsNothing(t *testing.T) {
+	bugs.Open(t, 2140, bugs.Always)
+	siegeOfNewAccounts(t, 100)
+}
+
+func siegeOfNewAccounts(t *testing.T, percentPaidElsewhere int) {
 	const merchants, perSecond = 400, 2800
 	for name, c := range map[string]struct {
 		latency, perByte time.Duration
@@ -43,7 +53,7 @@ func TestAGriefersNewAccountsDoNotHaveMerchantsPaymentsRefusedAsASurge(t *testin
 			r.offer(4*time.Second, before)
 			r.offer(6*time.Second, griefer, honest, elsewhere)
 			r.offer(11 * time.Second)
-			if t.Log(griefer, "; ", honest, "; ", elsewhere); honest.paid != honest.ordered || honest.prompt < honest.ordered*3/4 || elsewhere.paid < elsewhere.ordered/2 {
+			if t.Log(griefer, "; ", honest, "; ", elsewhere); honest.paid != honest.ordered || honest.prompt < honest.ordered*3/4 || elsewhere.paid < elsewhere.ordered*percentPaidElsewhere/100 {
 				t.Fail()
 			}
 		})

@@ -10,6 +10,7 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet"
 	"example.com/relay/internal/wallet/admission"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/slow"
 	"example.com/relay/lab/workload"
 	"example.com/relay/protocol"
@@ -99,16 +100,27 @@ func flowOf(perSecond int) *traffic { return &traffic{from: "A", to: "C", perSec
 // No machine here is short of CPU, and no node says that it is behind.
 func TestASurgeIsCarriedAtCapacityWhereverTheBottleneckIs(t *testing.T) {
 	slow.Heavy(t)
-	for name, c := range map[string]struct {
-		perByte time.Duration
-		nodes   []string
-		top     int // What it can carry in a second, beside the inward payments.
-	}{
+	surgeAt(t, map[string]bottleneck{
 		"sender":    {1000, []string{"A/wallet"}, 600},
 		"connector": {700, []string{"c1"}, 950},
 		"hub":       {300, []string{"B/0", "B/1", "B/2"}, 1000},
 		"receiver":  {1200, []string{"C/wallet"}, 750},
-	} {
+	})
+}
+
+func TestASurgeIsCarriedAtTheNotariesCapacity(t *testing.T) {
+	bugs.Open(t, 1660, bugs.Always)
+	surgeAt(t, map[string]bottleneck{"notaries": {1200, []string{"N0", "N1", "N2", "N3"}, 1000}})
+}
+
+type bottleneck struct {
+	perByte time.Duration
+	nodes   []string
+	top     int // What it can carry in a second, beside the inward payments.
+}
+
+func surgeAt(t *testing.T, cases map[string]bottleneck) {
+	for name, c := range cases {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			r := newRush(t, c.perByte, c.nodes...)
