@@ -4,11 +4,7 @@ package payee
 import (
 	"slices"
 	"strings"
-	"unicode"
 	"unicode/utf8"
-
-	"golang.org/x/text/cases"
-	"golang.org/x/text/unicode/norm"
 
 	"example.com/relay/internal/wallet/state"
 	"example.com/relay/protocol"
@@ -36,38 +32,25 @@ func Valid(name string) bool {
 	return len(name) <= protocol.MaxPayeeName && utf8.ValidString(name) && len(words(name)) > 0
 }
 
-// Compare is OK if two names have the same words, in any order, case or width, and whatever stands between them.
+// Compare is OK if two names have the same words, whatever their order, case, width and punctuation.
 // They are a close match if they differ only in accents, in spaces, in one slip of the keys, or in words that one of them leaves out or cuts to an initial.
 func Compare(given, held string) protocol.Refusal {
-	a, b := words(given), words(held)
+	one, other := words(given), words(held)
+	joined, otherJoined := joinedAs(one, other), joinedAs(other, one)
 	switch {
-	case len(b) == 0:
+	case len(other) == 0:
 		return protocol.NoName
-	case slices.Equal(sorted(a), sorted(b)), strings.Join(a, "") == strings.Join(b, ""):
+	case sameWords(joined, otherJoined):
 		return protocol.OK
 	}
-	a, b = bare(a), bare(b)
+	a, b := bare(joined), bare(otherJoined)
 	if slip(a, b) || slip(sorted(a), sorted(b)) || within(a, b) || within(b, a) && len(a) <= len(b)+1 {
 		return protocol.CloseMatch
 	}
 	return protocol.NoMatch
 }
 
-func words(name string) []string {
-	return strings.FieldsFunc(cases.Fold().String(norm.NFKC.String(name)), func(r rune) bool { return !unicode.In(r, unicode.L, unicode.M, unicode.N) })
-}
-
 func sorted(words []string) []string { return slices.Sorted(slices.Values(words)) }
-
-// bare drops accents.
-func bare(words []string) []string {
-	return strings.Fields(strings.Map(func(r rune) rune {
-		if unicode.Is(unicode.Mn, r) {
-			return -1
-		}
-		return r
-	}, norm.NFD.String(strings.Join(words, " "))))
-}
 
 // slip reports whether two names differ by at most one letter that is added, dropped or changed, or by two that have changed places.
 func slip(one, other []string) bool {
