@@ -35,16 +35,19 @@ func TidyParties(text string) (string, *client.Error) {
 	if text == "" {
 		return "", nil
 	}
-	value := jsontext.Value(text)
-	err := value.Format(jsontext.ReorderRawObjects(true))
-	switch tidy := string(value); {
-	case err != nil || value.Kind() != '{' || strings.Contains(tidy, `\u0000`): // Most databases refuse that character.
-		return "", Refuse(protocol.Malformed, "parties must be a JSON object, with no field twice and no U+0000")
-	case len(tidy) > protocol.MaxParties:
-		return "", Refuse(protocol.Malformed, "parties has %d bytes without its spaces, and may have at most %d", len(tidy), protocol.MaxParties)
-	default:
-		return tidy, nil
+	const roomForSpaces = 32
+	if len(text) > roomForSpaces*protocol.MaxParties {
+		return "", Refuse(protocol.Malformed, "parties has %d bytes, and may have at most %d without its spaces", len(text), protocol.MaxParties)
 	}
+	value := jsontext.Value(text)
+	switch err := value.Format(); {
+	case err != nil || value.Kind() != '{' || strings.Contains(strings.ReplaceAll(string(value), `\\`, ""), `\u0000`): // Most databases refuse that character.
+		return "", Refuse(protocol.Malformed, "parties must be a JSON object, with no field twice and no U+0000")
+	case len(value) > protocol.MaxParties:
+		return "", Refuse(protocol.Malformed, "parties has %d bytes without its spaces, and may have at most %d", len(value), protocol.MaxParties)
+	}
+	_ = value.Format(jsontext.ReorderRawObjects(true)) // It is valid. Sorting comes last, since it costs the depth times the size.
+	return string(value), nil
 }
 
 // IDText is empty for the ID of no payment.
