@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -64,22 +65,37 @@ func (s *session) payFile(ctx context.Context, wallet *client.Client, sender, na
 	if err := withProgress(ctx, "Checking", run, run.Survey); err != nil {
 		return err
 	}
-	if !f.dry {
-		f.results = cmp.Or(f.results, filepath.Join(filepath.Dir(f.file), name+".results.csv"))
+	results := cmp.Or(f.results, filepath.Join(filepath.Dir(f.file), name+".results.csv"))
+	earlier, err := readResults(results)
+	if err != nil {
+		return err
 	}
-	save := func() error { return saveResults(f.results, reader.Results(run.Rows)) }
+	departed, err := run.Departed(ctx, payroll.Receivers(earlier))
+	if err != nil {
+		return err
+	}
+	first := run.Rows
+	if !f.dry {
+		f.results, first = results, payroll.AboutToBeSent(first)
+	}
+	save := func(rows []*payroll.Row) error {
+		return saveResults(f.results, reader.Results(slices.Concat(rows, departed)))
+	}
 	if err := s.checkCover(wallet, run); err != nil {
 		return err
 	}
-	if err := save(); err != nil { // It must not turn out afterwards that this cannot be done.
+	if err := save(first); err != nil { // It must not turn out afterwards that this cannot be done.
 		return err
 	}
 	var stopped error
 	if !f.dry {
-		stopped = errors.Join(withProgress(ctx, "Paying", run, run.Pay), save())
+		stopped = errors.Join(withProgress(ctx, "Paying", run, run.Pay), save(run.Rows))
 	}
 	sum := payroll.Summarize(run.Rows)
-	err = s.answer(map[string]any{"summary": sum, "rows": run.Rows}, func() { s.printRun(run, sum, f) })
+	err = s.answer(map[string]any{"summary": sum, "rows": run.Rows, "departed": append([]*payroll.Row{}, departed...)}, func() {
+		s.printDeparted(departed)
+		s.printRun(run, sum, f)
+	})
 	if err == nil && (stopped != nil || sum.Failed.Rows+sum.Doubtful.Rows > 0) {
 		return &ExitError{1, stopped}
 	}
@@ -111,18 +127,36 @@ func (s *session) checkCover(wallet *client.Client, run *payroll.Run) error {
 	return nil
 }
 
+// readResults returns nothing if there is no such file yet.
+func readResults(path string) ([]byte, error) {
+	if info, err := os.Stat(path); errors.Is(err, os.ErrNotExist) || err == nil && info.Size() == 0 {
+		return nil, nil
+	}
+	old, err := os.ReadFile(path)
+	if err == nil && !payroll.AreResults(old) {
+		err = fmt.Errorf("%s is not a file of results, so it is left alone: name another with --results", path)
+	}
+	return old, err
+}
+
 func saveResults(path string, results []byte) error {
 	if path == "" {
 		return nil
 	}
-	if info, err := os.Stat(path); err != nil && !errors.Is(err, os.ErrNotExist) {
+	if _, err := readResults(path); err != nil {
 		return err
-	} else if err == nil && info.Size() > 0 {
-		if old, err := os.ReadFile(path); err != nil || !payroll.AreResults(old) {
-			return fmt.Errorf("%s is not a file of results, so it is left alone: name another with --results", path)
-		}
 	}
 	return os.WriteFile(path, results, 0o600)
+}
+
+func (s *session) printDeparted(rows []*payroll.Row) {
+	const most = 20
+	for _, row := range rows[:min(len(rows), most)] {
+		s.say("%s is no longer in the file, but an earlier run with this --key sent it %s: %s.", row.Receiver, s.money.format(row.Receiver, row.Amount), stateOf(row.State))
+	}
+	if len(rows) > most {
+		s.say("  and %d more", len(rows)-most)
+	}
 }
 
 func (s *session) printRun(run *payroll.Run, sum payroll.Summary, f payrollFlags) {

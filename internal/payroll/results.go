@@ -2,8 +2,10 @@ package payroll
 
 import (
 	"bytes"
+	"encoding/csv"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 
 	"example.com/relay/client"
@@ -52,6 +54,30 @@ const resultsHeader = "\ufeffline,receiver,amount,asset,memo,state,cost,cost_ass
 
 // AreResults reports whether a file is one that Results made.
 func AreResults(file []byte) bool { return bytes.HasPrefix(file, []byte(resultsHeader)) }
+
+// Receivers returns those that an earlier file of results has.
+func Receivers(results []byte) (receivers []string) {
+	lines := csv.NewReader(bytes.NewReader(bytes.TrimPrefix(results, []byte(resultsHeader))))
+	lines.FieldsPerRecord, lines.LazyQuotes = -1, true
+	for cells, err := lines.Read(); err == nil; cells, err = lines.Read() {
+		if len(cells) > 1 {
+			receivers = append(receivers, strings.TrimPrefix(cells[1], "'"))
+		}
+	}
+	return receivers
+}
+
+// AboutToBeSent returns some rows as they must be recorded before any is sent, since the run may be killed.
+func AboutToBeSent(rows []*Row) []*Row {
+	rows = slices.Clone(rows)
+	for i, row := range rows {
+		if row.State == Unsent {
+			rows[i] = new(*row)
+			rows[i].State = Unknown
+		}
+	}
+	return rows
+}
 
 // Results returns CSV with a line for each row.
 func (r Reader) Results(rows []*Row) []byte {

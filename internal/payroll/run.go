@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -148,6 +149,32 @@ func (r *Run) Survey(ctx context.Context) error {
 	cost := max(Summarize(r.Rows).Unsent.Cost, 1)
 	r.spare = min(max(float64(sender.Available-cost)/float64(cost), 0), 1)
 	return err
+}
+
+// Departed returns a row, with no line, for each of some receivers that the file no longer has, and that the run has paid or may have.
+func (r *Run) Departed(ctx context.Context, receivers []string) ([]*Row, error) {
+	restored, err := insist(ctx, r.Patience, r.restored)
+	if err != nil {
+		return nil, err
+	}
+	seen, former := map[string]bool{}, new(Run)
+	for _, row := range r.Rows {
+		seen[r.key(row, 1)] = true
+	}
+	for _, receiver := range receivers {
+		if row := (&Row{Receiver: receiver, Earlier: true}); !seen[r.key(row, 1)] {
+			seen[r.key(row, 1)], former.Rows = true, append(former.Rows, row)
+		}
+	}
+	err = former.each(ctx, func(ctx context.Context, _ int, row *Row) error {
+		last, err := r.lastTry(ctx, row, restored)
+		if !failed(&last) {
+			row.Amount, row.Memo = last.Amount, last.Memo
+			row.show(&last)
+		}
+		return err
+	})
+	return slices.DeleteFunc(former.Rows, func(row *Row) bool { return row.State == "" }), err
 }
 
 func (r *Run) restored(ctx context.Context) (bool, error) {
