@@ -48,8 +48,11 @@ func newSigner(secret []byte) signer {
 func answerID(request http.Header) string { return "re_" + request.Get(standard.HeaderWebhookID) }
 
 func (s signer) sign(h http.Header, id string, v any) []byte {
-	body, _ := json.Marshal(v) // Our types have only strings and integers.
-	now := time.Now()
+	var text bytes.Buffer
+	encoder := json.NewEncoder(&text)
+	encoder.SetEscapeHTML(false) // Screening must see a name as it was given.
+	_ = encoder.Encode(v)        // Our types have only strings and integers.
+	body, now := bytes.TrimSpace(text.Bytes()), time.Now()
 	signature, _ := s.Sign(id, now, body) // It writes only to a hash.
 	h.Set("Content-Type", "application/json")
 	h.Set(standard.HeaderWebhookID, id)

@@ -1,12 +1,17 @@
 package books
 
 import (
+	"cmp"
 	"context"
 	_ "embed"
+	"fmt"
 	"maps"
+	"net"
 	"slices"
+	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"example.com/relay/client/banking"
@@ -29,7 +34,11 @@ func Open(ctx context.Context, url string) (Postgres, error) {
 		"idle_in_transaction_session_timeout": "10s", // A core that hangs must not keep its locks from the next.
 		"enable_seqscan":                      "off", // A plan that was made while the tables were empty is kept as they grow.
 		"jit":                                 "off",
+		"client_min_messages":                 "warning",
 	})
+	config.ConnConfig.OnNotice = noteWarning
+	config.ConnConfig.ConnectTimeout = cmp.Or(config.ConnConfig.ConnectTimeout, 5*time.Second) // Then the URL's next server is tried.
+	config.ShouldPing = func(context.Context, pgxpool.ShouldPingParams) bool { return false }  // transact finds a dead one, and drops them all.
 	pool, err := pgxpool.NewWithConfig(ctx, config)
 	if err != nil {
 		return Postgres{}, err
@@ -43,15 +52,8 @@ func Open(ctx context.Context, url string) (Postgres, error) {
 
 // Do carries out all the calls in one transaction, so that they share its sync.
 func (p Postgres) Do(ctx context.Context, calls []banking.Call) ([]banking.Answer, error) {
-	conn, err := p.Acquire(ctx)
-	if err != nil {
-		return nil, err
-	}
-	defer conn.Release()
-	// A commit that is cancelled while it waits for a standby reports success, and can be gone after a failover.
-	ctx = context.WithoutCancel(ctx)
 	answers := make([]banking.Answer, len(calls))
-	err = pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
+	err := p.transact(ctx, func(tx pgx.Tx) error {
 		round, err := read(ctx, tx, calls)
 		if err != nil {
 			return err
@@ -66,6 +68,37 @@ func (p Postgres) Do(ctx context.Context, calls []banking.Call) ([]banking.Answe
 	return answers, err
 }
 
+// transact succeeds only if the standbys have the commit. It gives up when its caller does, and the caller's repeat finds out what happened.
+func (p Postgres) transact(ctx context.Context, f func(pgx.Tx) error) error {
+	conn, err := p.Acquire(ctx)
+	if err != nil {
+		return err
+	}
+	notes := conn.Conn().PgConn().CustomData()
+	delete(notes, warning)
+	err = pgx.BeginFunc(ctx, conn, f)
+	if conn.Conn().IsClosed() {
+		// Its server may hang, and another have taken over. The pool must neither wait for it to close, nor use the others that go there.
+		conn.Hijack()
+		p.Reset()
+		return cmp.Or(err, net.ErrClosed)
+	}
+	defer conn.Release()
+	// A commit whose wait for a standby is cancelled reports success with a warning, and can be gone after a failover.
+	if text, warned := notes[warning]; warned && err == nil {
+		return fmt.Errorf("the commit may not be safe: %s", text)
+	}
+	return err
+}
+
+const warning = "warning"
+
+func noteWarning(conn *pgconn.PgConn, notice *pgconn.Notice) {
+	if notice.SeverityUnlocalized == "WARNING" {
+		conn.CustomData()[warning] = notice.Message
+	}
+}
+
 // read locks all that some calls may change. Rounds take turns by the mirror's row. They
 // write it, so that one which only repeats an answer still waits until the standbys have that.
 func read(ctx context.Context, tx pgx.Tx, calls []banking.Call) (*Round, error) {
@@ -73,7 +106,8 @@ func read(ctx context.Context, tx pgx.Tx, calls []banking.Call) (*Round, error) 
 	names := append(column(calls, func(c banking.Call) string { return c.Account }), Mirror, Suspense)
 	ids := column(calls, func(c banking.Call) string { return c.ID })
 	var batch pgx.Batch
-	batch.Queue(`UPDATE accounts SET balance = balance WHERE name = $1`, Mirror)
+	batch.Queue(`INSERT INTO accounts (name) VALUES ($1) ON CONFLICT (name) DO UPDATE SET balance = accounts.balance`, Mirror)
+	batch.Queue(`INSERT INTO accounts (name) VALUES ($1), ($2) ON CONFLICT DO NOTHING`, Suspense, banking.Pool) // They may have gone with other empty accounts.
 	batch.Queue(`SELECT name, balance, reserved, frozen, holder FROM accounts WHERE name = ANY($1) ORDER BY name FOR UPDATE`, names).Query(func(rows pgx.Rows) error {
 		var name string
 		var a Account
@@ -129,7 +163,11 @@ func column[R, V any](rows []R, of func(R) V) []V {
 }
 
 // Reservations lists the open ones.
-func (p Postgres) Reservations(ctx context.Context, after string) ([]banking.Reservation, error) {
-	rows, _ := p.Query(ctx, `SELECT id, ticket FROM reservations WHERE state = 'reserved' AND id > $1 ORDER BY id LIMIT $2`, after, banking.MaxCalls)
-	return pgx.CollectRows(rows, pgx.RowToStructByPos[banking.Reservation]) // It reports the query's error.
+func (p Postgres) Reservations(ctx context.Context, after string) (open []banking.Reservation, err error) {
+	err = p.transact(ctx, func(tx pgx.Tx) error {
+		rows, _ := tx.Query(ctx, `SELECT id, ticket FROM reservations WHERE state = 'reserved' AND id > $1 ORDER BY id LIMIT $2`, after, banking.MaxCalls)
+		open, err = pgx.CollectRows(rows, pgx.RowToStructByPos[banking.Reservation]) // It reports the query's error.
+		return err
+	})
+	return open, err
 }

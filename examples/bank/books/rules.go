@@ -4,9 +4,9 @@ package books
 
 import (
 	"slices"
-	"strings"
 
 	"example.com/relay/client/banking"
+	"example.com/relay/examples/bank/watch"
 )
 
 // The accounts of the general ledger that the rules post to. schema.sql describes them.
@@ -63,8 +63,9 @@ func (r *Round) Do(c banking.Call) banking.Answer {
 	case was.State == banking.Committed:
 		return banking.Answer{State: banking.Committed}
 	}
-	if was.State == banking.Reserved {
-		r.Accounts[was.Account].Reserved -= was.Amount
+	// The account may have been deleted since its reserve, and even opened again.
+	if held := r.Accounts[was.Account]; was.State == banking.Reserved && held != nil {
+		held.Reserved -= min(was.Amount, held.Reserved)
 	}
 	end := banking.Released
 	if c.Do == banking.Commit {
@@ -97,11 +98,9 @@ func (r *Round) reserve(c banking.Call, a *Account, was Reservation) banking.Ans
 	return banking.Answer{State: banking.Reserved}
 }
 
-// suspects is the least that screening can be: it looks for a watched address, or a watched name in the party data.
+// suspects looks for a watched address, or a watched name in the party data.
 func (r *Round) suspects(c banking.Call) bool {
-	return slices.ContainsFunc(r.Watched, func(entry string) bool {
-		return entry == c.Counterparty || strings.Contains(strings.ToLower(string(c.Parties)), strings.ToLower(entry))
-	})
+	return slices.Contains(r.Watched, c.Counterparty) || watch.Finds(c.Parties, r.Watched)
 }
 
 // post cannot fail, since the ledger has moved the money already.

@@ -10,11 +10,11 @@ import (
 	"log"
 	"net/http"
 	"os"
-	"slices"
 	"strings"
 	"time"
 
 	"example.com/relay/client/banking"
+	"example.com/relay/examples/bank/watch"
 )
 
 type watchlist []string
@@ -22,9 +22,9 @@ type watchlist []string
 func (w watchlist) Do(_ context.Context, calls []banking.Call) ([]banking.Answer, error) {
 	answers := make([]banking.Answer, len(calls))
 	for i, call := range calls {
-		switch named := func(name string) bool { return strings.Contains(string(call.Parties), name) }; {
+		switch {
 		case call.Do != banking.Screen: // A look-up needs no answer but an empty one.
-		case slices.ContainsFunc(w, named):
+		case watch.Finds(call.Parties, w):
 			answers[i].Refusal = banking.Declined
 		default:
 			answers[i].State = banking.Approved
