@@ -13,4 +13,4 @@ A bill for 100 that was paid in the lost window, and confirmed as soon as its wa
 
 **The fix.** A confirmation waits up to 5 s for the ledger to open, and is otherwise refused as `unavailable`. It then counts all that the ledger has, before it lifts any suspension.
 
-**What remains.** A hop that is put back after the ledger has opened is counted only then. That follows a waiver, a break that was blocked, or the loss of the ledger before it too.
+A hop that is put back after the ledger has opened was [bug 2405](2405-a-late-hop-exceeds-a-limit.md).

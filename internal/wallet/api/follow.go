@@ -6,6 +6,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet"
+	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/protocol"
 )
 
@@ -27,6 +28,16 @@ func (c core) Era(ctx context.Context) (protocol.EraID, error) {
 // Reopened is that of the wallet.
 func (c core) Reopened(ctx context.Context) (uint64, error) {
 	return ask(ctx, c, (*wallet.Wallet).Reopened)
+}
+
+// Arrears is that of the wallet.
+func (c core) Arrears(ctx context.Context) (customer.Arrears, error) {
+	return ask(ctx, c, (*wallet.Wallet).Arrears)
+}
+
+// Posted is that of the wallet.
+func (c core) Posted(ctx context.Context, sender, key string) (bool, error) {
+	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[bool]) { w.Posted(sender, key, done) })
 }
 
 // Resume returns the cursor that a reader who had come as far as another must go on from.

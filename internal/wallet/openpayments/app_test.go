@@ -2,6 +2,7 @@ package openpayments_test
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"crypto/sha512"
 	"encoding/base64"
@@ -31,6 +32,7 @@ type app struct {
 	address string // The application's wallet address.
 	key     ed25519.PrivateKey
 
+	payer  string              // The sender's account, if it is not 1.
 	ahead  time.Duration       // Of its clock.
 	covers string              // If not empty, all that it signs.
 	tamper func(*http.Request) // If not nil, what happens to a request once it is signed.
@@ -144,7 +146,7 @@ func yen(value int) object {
 	return object{"value": strconv.Itoa(value), "assetCode": "JPY", "assetScale": 0}
 }
 
-func (c app) sender() string   { return c.a + "/accounts/1" }
+func (c app) sender() string   { return c.a + "/accounts/" + cmp.Or(c.payer, "1") }
 func (c app) receiver() string { return c.b + "/accounts/2" }
 
 func (c app) ask(server string, access, more object) answer {
@@ -188,7 +190,7 @@ func (c app) proceed(pending answer, reference string) answer {
 func (c app) spender(limits object) answer {
 	c.Helper()
 	pending := c.askToSpend(limits).want(200)
-	return c.proceed(pending, c.consent(pending, "A:1", "allow", "same-origin").want(303).redirected("interact_ref")).want(200)
+	return c.proceed(pending, c.consent(pending, "A:"+cmp.Or(c.payer, "1"), "allow", "same-origin").want(303).redirected("interact_ref")).want(200)
 }
 
 func (c app) manage(method string, grant answer) answer {

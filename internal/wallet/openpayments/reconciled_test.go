@@ -23,12 +23,20 @@ const twoLedgers = `{"format": 1, "bounds": {"message_ms": 3000, "commit_ms": 20
  "connectors": [
   {"id": "AB", "trust": "none", "accounts": {"A": 0, "B": 1000000}, "pairs": [{"from": "A", "to": "B", "rate": [1, 1], "fee": 2}]}]}`
 
+func build(t *testing.T) (program string) {
+	program = filepath.Join(t.TempDir(), "relay")
+	if output, err := exec.Command("go", "build", "-o", program, "example.com/relay/cmd/relay").CombinedOutput(); err != nil {
+		t.Fatalf("%s%v", output, err)
+	}
+	return program
+}
+
 // realApp is newApp on real processes.
-func realApp(t *testing.T, program string) app {
+func realApp(t *testing.T, program string, settings ...string) app {
 	n := &pocket.Network{T: t}
 	spec, err := local.ParseSpec([]byte(twoLedgers))
 	n.Check(err)
-	n.Local, err = local.Create(t.TempDir(), spec, local.Options{AutoAccept: true, OpenPayments: true, FirstPort: loopback.Block(t)})
+	n.Local, err = local.Create(t.TempDir(), spec, local.Options{AutoAccept: true, OpenPayments: true, FirstPort: loopback.Block(t), Set: settings})
 	n.Check(err)
 	t.Cleanup(n.Local.Close)
 	n.Local.Executable = program
@@ -71,10 +79,7 @@ func (c app) awaitBalance(account string, want int64) {
 
 func TestGrantsAndBillsCountWhatReconcilingPutsBack(t *testing.T) {
 	slow.Heavy(t)
-	program := filepath.Join(t.TempDir(), "relay")
-	if output, err := exec.Command("go", "build", "-o", program, "example.com/relay/cmd/relay").CombinedOutput(); err != nil {
-		t.Fatalf("%s%v", output, err)
-	}
+	program := build(t)
 	for _, others := range []string{"", "A/wallet AB"} {
 		t.Run("a limit, with "+others, func(t *testing.T) {
 			c := realApp(t, program).as("B:8")

@@ -76,6 +76,9 @@ func New(c *config.Node, now func() protocol.Instant, w Wallet, rows *state.Stor
 	return s, nil
 }
 
+// Reload takes up the files that a configuration names.
+func (s *Server) Reload(c *config.Node) error { return s.site.Trust(c) }
+
 // Notify takes the news of the wallet's core, and does not block.
 func (s *Server) Notify(news []any) {
 	for _, item := range news {

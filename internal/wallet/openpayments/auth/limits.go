@@ -122,12 +122,36 @@ func (g *Grant) Spend(p *Spend, now time.Time) error {
 	case after.Debit < 0 || after.Receive.Value < 0:
 		return call.Forbidden("the grant's totals would overflow")
 	case l.Debit != nil && after.Debit > l.Debit.Value:
-		return call.Forbidden("the payment costs %v, and the grant has %v left", p.Debit, l.Debit.Of(l.Debit.Value-spent.Debit))
+		return call.Forbidden("the payment costs %v, and the grant has %v left", p.Debit, l.Debit.Of(max(l.Debit.Value-spent.Debit, 0)))
 	case l.Receive != nil && (p.Receive.Asset != l.Receive.Asset || after.Receive.Value > l.Receive.Value):
-		return call.Forbidden("the payment delivers %v, and the grant has %v left", p.Receive, l.Receive.Of(l.Receive.Value-spent.Receive.Value))
+		return call.Forbidden("the payment delivers %v, and the grant has %v left", p.Receive, l.Receive.Of(max(l.Receive.Value-spent.Receive.Value, 0)))
 	}
 	g.Spent = after
 	return nil
+}
+
+// Limited reports whether what the grant spent before some time bounds what it may spend at a later one.
+func (g *Grant) Limited(then, now time.Time) bool {
+	before, _ := g.spentAt(then)
+	after, _ := g.spentAt(now)
+	return (g.limits().Debit != nil || g.limits().Receive != nil) && before.Period == after.Period
+}
+
+// exhaust counts all that a grant may spend in some time's period as spent, however the payments under way end.
+func (g *Grant) exhaust(at time.Time) {
+	l := g.limits()
+	spent, covered := g.spentAt(at)
+	if !covered || l.Debit == nil && l.Receive == nil {
+		return
+	}
+	if l.Debit != nil {
+		spent.Debit = max(spent.Debit, l.Debit.Value, l.Debit.Value+spent.PendingDebit) // The sum may overflow.
+	}
+	if l.Receive != nil {
+		spent.Receive = l.Receive.Of(max(spent.Receive.Value, l.Receive.Value, l.Receive.Value+spent.PendingReceive))
+	}
+	spent.Used, spent.Mixed = true, l.Receive == nil
+	g.Spent = spent
 }
 
 // ChargeUnknown counts a payment that was made at some time, under a grant that a restore has lost the record of. It counts against

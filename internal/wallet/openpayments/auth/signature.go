@@ -24,7 +24,8 @@ import (
 // This file checks HTTP message signatures (RFC 9421), as Open Payments uses them.
 
 const (
-	maxSignatureAge = 5 * time.Minute
+	// MaxSignatureAge is how far from our clock a signature's time may be.
+	MaxSignatureAge = 5 * time.Minute
 	maxSignatures   = 4 // A proxy may add its own to the client's.
 )
 
@@ -93,6 +94,12 @@ func (s *Server) verify(r *call.Request, p *Party) (none Signature, _ error) {
 	return none, call.BadClient("the signature is not that of the client's Ed25519 key %.200q over a request to %.600s", signatures[0].keyID, s.site.API()+r.RequestURI)
 }
 
+// Unverified returns a request's signatures, whoever made them.
+func (s *Server) Unverified(r *call.Request) []Signature {
+	signatures, _ := s.signatures(r)
+	return signatures
+}
+
 var errUnsigned = call.BadClient("the request needs well-formed Signature and Signature-Input headers, with at most %d signatures", maxSignatures)
 
 // signatures returns those of a request's that would do if they were genuine. If there are none, it says what is wrong with the first.
@@ -131,8 +138,8 @@ func (s *Server) readSignature(r *call.Request, member httpsfv.Member, value []b
 		return none, err
 	case named && name != "ed25519":
 		return none, call.BadClient("the signature's alg must be \"ed25519\", or be left out")
-	case now.Sub(time.Unix(created, 0)).Abs() > maxSignatureAge || limited && expires < now.Unix():
-		return none, call.BadClient("the signature has expired, or was not created within %v of our clock", maxSignatureAge)
+	case now.Sub(time.Unix(created, 0)).Abs() > MaxSignatureAge || limited && expires < now.Unix():
+		return none, call.BadClient("the signature has expired, or was not created within %v of our clock", MaxSignatureAge)
 	}
 	return Signature{Base: base, Created: time.Unix(created, 0), keyID: id, value: value}, nil
 }

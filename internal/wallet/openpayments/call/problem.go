@@ -69,7 +69,7 @@ func problemOf(err error) *Problem {
 			slog.Warn("an Open Payments request was cut short", "error", err.Error())
 		}
 		return &Problem{Status: http.StatusGatewayTimeout, Code: "outcome_unknown",
-			Description: "the request may yet take effect: repeat it to find out, and if it is a payment with no quote, with the same signature"}
+			Description: "the request may yet take effect: repeat it to find out"}
 	}
 	p := &Problem{Status: http.StatusBadRequest, Code: e.Code, Description: e.Message}
 	switch protocol.Refusal(e.Code) {

@@ -36,6 +36,7 @@ type Bill struct {
 
 	Completed bool
 	Received  int64
+	Uncounted bool             `json:",omitempty"` // It may have had money that can never be counted, so it stays in doubt.
 	Accepted  map[string]int64 `json:",omitempty"` // The offers that we may have signed for, until their ends are counted.
 }
 
@@ -148,6 +149,11 @@ func (s *Server) getBill(r *call.Request) (any, error) {
 		return withMethods(get(s, r, records.Bills, LoadBill))
 	}
 	shown := call.Object{"authServer": s.site.URL("auth")}
+	if b, err := LoadBill(s.rows.Peek(), r.PathValue("id")); err == nil && b.invoice(s.site.Now()).Due > 0 {
+		if err := s.awaitArrears(r.Context(), payee, b.Account(), b.ID); err != nil {
+			return nil, err
+		}
+	}
 	return shown, s.rows.Read(r.Context(), func(v state.View) error {
 		b, err := LoadBill(v, r.PathValue("id"))
 		if err != nil {
@@ -192,9 +198,15 @@ func (s *Server) Doubts() records.Doubts {
 	return records.Doubts{Name: "bill", Prefix: records.Bills.Key(""), Describe: s.billInDoubt, Confirm: s.confirmBill}
 }
 
+// beyondCounting reports whether a bill that is in doubt must stay so. A bank's core keeps the payments from within
+// the ledger that a restore loses, and cannot be asked for a list of them.
+func (s *Server) beyondCounting(b *Bill) bool {
+	return b.Doubted && (b.Uncounted || s.site.Pooled(b.Account()))
+}
+
 func (s *Server) billInDoubt(v state.View, id string) []records.Doubt {
 	b, err := LoadBill(v, id)
-	if err != nil || !b.Doubted || !b.unfinished(s.site.Now()) {
+	if err != nil || !b.Doubted || !b.unfinished(s.site.Now()) || s.beyondCounting(b) {
 		return nil
 	}
 	asks := "any amount"
@@ -207,9 +219,10 @@ func (s *Server) billInDoubt(v state.View, id string) []records.Doubt {
 
 func (s *Server) confirmBill(t *state.Tx, id string) bool {
 	b, err := LoadBill(t.View, id)
-	if err == nil {
-		b.Doubted = false
-		b.Save(t)
+	if err != nil || s.beyondCounting(b) {
+		return false
 	}
-	return err == nil
+	b.Doubted = false
+	b.Save(t)
+	return true
 }

@@ -41,6 +41,9 @@ type Place struct {
 // Begin notes where counting starts, if it never has: nothing before can have paid a bill. Rows that are behind catch up.
 func (s *Server) Begin(ctx context.Context) error {
 	s.offers.forgetEnds() // A new era may have undone them.
+	if err := s.noteRestore(ctx); err != nil {
+		return err
+	}
 	var place Place
 	if _, begun := records.Get(s.rows.Peek(), PlaceKey, &place); begun && !place.Behind {
 		return nil
@@ -101,6 +104,7 @@ func (s *Server) follow(ctx context.Context) error {
 	records.Get(s.rows.Peek(), PlaceKey, &place)
 	saved := time.Now()
 	return s.countFrom(ctx, place.Cursor, func(through uint64) error {
+		s.counted.Store(through)
 		if through == place.Cursor || through > place.Cursor && time.Since(saved) < placePause {
 			return nil
 		}
@@ -164,9 +168,11 @@ func (s *Server) count(t *state.Tx, p *client.Payment) {
 // countUnknown is for an outgoing payment that was lost in a restore with its row, and that reconciling has put back.
 func (s *Server) countUnknown(t *state.Tx, p *client.Payment) {
 	id := strings.TrimPrefix(p.Key, MemoPrefix)
-	_, known := t.Get(records.Payments.Key(id))
-	_, counted := t.Get(PaidPrefix + p.Key)
-	if known || counted || p.Sender != s.site.Address(records.AccountIn(id)) {
+	if paidUnrecorded(t.View, id) || p.Sender != s.site.Address(records.AccountIn(id)) {
+		return
+	}
+	if _, known := t.Get(records.Payments.Key(id)); known { // It may have been called failed before it was put back.
+		s.settleIn(t, id, *p)
 		return
 	}
 	spend := auth.Spend{Receiver: "/" + strings.TrimPrefix(p.Memo, MemoPrefix), Debit: s.site.Asset().Of(p.Cost), Receive: records.Amount{Value: p.Amount}}
@@ -174,7 +180,6 @@ func (s *Server) countUnknown(t *state.Tx, p *client.Payment) {
 	if l := s.site.Network().Ledger(ledger); l != nil {
 		spend.Receive.Asset = records.AssetOf(l)
 	}
-	t.Vital()
-	t.Put(PaidPrefix+p.Key, call.Encode(nil))
+	s.notePaid(t, id)
 	auth.ChargeUnknown(t, records.AccountIn(id), spend, p.Deadline.Add(-paymentTime))
 }

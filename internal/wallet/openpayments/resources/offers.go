@@ -42,6 +42,7 @@ type ruling int
 const (
 	leftToReceiver ruling = iota
 	ended
+	postponed // The bill may have had more than it shows.
 	declined
 	tookRoom
 	hadRoom // So we may have signed for it already.
@@ -112,6 +113,8 @@ func (s *Server) answer(ctx context.Context, batch []*offer) error {
 	for _, o := range batch {
 		if o.ruling == ended {
 			o.refusal = customer.Refuse(protocol.NotFound, "this offer has ended")
+		} else if o.ruling == postponed {
+			o.refusal = errArrears
 		} else if o.ruling != leftToReceiver {
 			ruled, answers = append(ruled, o), append(answers, Answer{o.ID, o.Receiver, o.ruling != declined, o.awaited})
 		}
@@ -159,6 +162,8 @@ func (s *Server) rule(t *state.Tx, o *offer) ruling {
 		return declined
 	case !o.willing && !b.Backing.Stands(t.View, b.Account()):
 		return leftToReceiver
+	case b.Amount != nil && s.inArrears(t.View, payee, b.Account(), b.ID):
+		return postponed
 	}
 	if b.Accepted == nil {
 		b.Accepted = map[string]int64{}

@@ -1,8 +1,11 @@
 package resources
 
 import (
+	"cmp"
+	"context"
 	"encoding/json"
 	"net/http"
+	"path"
 	"strings"
 
 	"example.com/relay/client"
@@ -15,7 +18,7 @@ import (
 )
 
 // A Payment is an outgoing one. It has the ID of its quote, and so has its idempotency key.
-// Without a quote the ID comes from the signed request, so a replay pays nothing.
+// Without a quote the ID comes from the signed request, as repeat.go describes.
 type Payment struct {
 	records.Head
 	Price
@@ -76,13 +79,32 @@ func members(metadata json.RawMessage) map[string]json.RawMessage {
 }
 
 func (s *Server) getPayment(r *call.Request) (any, error) {
-	return get(s, r, records.Payments, func(v state.View, id string) (*Payment, error) {
+	pass, err := s.auth.Authorize(r)
+	id := r.PathValue("id")
+	if err == nil && pass.Grant.Account() == records.AccountIn(id) {
+		err = s.recall(r.Context(), id)
+	}
+	if err != nil {
+		return nil, err
+	}
+	var firstRead bool // By its maker, who so shows that it knows of it.
+	shown, answer := show(s, r, pass, records.Payments, func(v state.View, id string) (*Payment, error) {
 		p, err := LoadPayment(v, id)
 		if err != nil && paidUnrecorded(v, id) {
-			return nil, errRecordLost
+			err = errRecordLost
 		}
+		firstRead = isUnread(v, id) && (err != nil || p.Client == pass.Grant.Client)
 		return p, err
 	})
+	if firstRead && (answer == nil || answer == errRecordLost) {
+		err = s.rows.Do(r.Context(), func(t *state.Tx) error {
+			if isUnread(t.View, id) {
+				t.Delete(unreadKey(id))
+			}
+			return nil
+		})
+	}
+	return shown, cmp.Or(err, answer)
 }
 
 // errRecordLost must not be taken for a payment that was never made. Only a payment's maker has its ID, so it tells no stranger anything.
@@ -91,10 +113,16 @@ var errRecordLost = &call.Problem{
 	Description: "this outgoing payment has been paid, and its record was lost when the ledger was restored: do not make it again",
 }
 
-// paidUnrecorded reports whether reconciling put a payment back while it had no row.
+// paidUnrecorded reports whether a payment was found to be paid after a restore had lost its row.
 func paidUnrecorded(v state.View, id string) bool {
 	_, paid := v.Get(PaidPrefix + MemoPrefix + id)
 	return paid
+}
+
+func (s *Server) notePaid(t *state.Tx, id string) {
+	t.Vital()
+	t.Put(PaidPrefix+MemoPrefix+id, call.Encode(nil))
+	s.noteUnread(t, id)
 }
 
 func (s *Server) listPayments(r *call.Request) (any, error) {
@@ -111,6 +139,9 @@ func (s *Server) getReceipt(r *call.Request) (any, error) {
 	}
 	o := p.order(s.site)
 	paid, err := s.wallet.Payment(r.Context(), o.Sender, o.Key, true)
+	if err == nil && paid.Receipt == nil { // A restore has lost it, and only a bank's core has the payment.
+		err = call.NotFound("receipt")
+	}
 	return paid.Receipt, err
 }
 
@@ -127,7 +158,7 @@ func (s *Server) createPayment(r *call.Request) (any, error) {
 	var body paymentRequest
 	pass, account, err := s.creating(r, records.Payments, &body, &body.WalletAddress)
 	if err != nil {
-		return nil, err
+		return nil, s.unlessMade(r, err)
 	}
 	p := &Payment{Head: records.NewHead(records.Payments, account, pass.Grant.Client, s.site.Now()), Grant: pass.Grant.ID, State: client.Pending}
 	if p.Metadata, err = checkMetadata(body.Metadata); err != nil {
@@ -138,7 +169,7 @@ func (s *Server) createPayment(r *call.Request) (any, error) {
 	var unpriced error // No answer to a repeat: the first try may be what closed the bill.
 	switch name, ours := strings.CutPrefix(body.QuoteID, s.site.URL("quotes/")); {
 	case body.QuoteID == "" && body.DebitAmount != nil:
-		p.ID = records.ID(account, pass.Signature.Created, records.Digest(pass.Signature.Base)[:32]) // The token in it keeps it secret.
+		p.ID = stemOf(account, pass.Signature) + likenessOf(p.Client, &body)
 		q := &Quote{Head: p.Head}
 		unpriced = s.price(r, q, body.IncomingPayment, body.DebitAmount, nil)
 		p.Price = q.Price
@@ -153,11 +184,22 @@ func (s *Server) createPayment(r *call.Request) (any, error) {
 	default:
 		return nil, call.Invalid("give the quoteId of a quote for this wallet address, or else incomingPayment and debitAmount")
 	}
+	if err := s.recallFirstTry(r.Context(), p, pass.Grant, body.IncomingPayment); err != nil {
+		return nil, err
+	}
 	defer s.unsent.Ring()
+	var repeated string
+	passed := false
 	err = pass.Do(r, func(t *state.Tx) error {
-		if first, err := LoadPayment(t.View, p.ID); err == nil {
-			p = first
-			return s.checkRepeat(first, pass.Grant)
+		if passed = true; !p.Quoted {
+			if repeated = s.repeated(t, p.ID); repeated != "" {
+				return nil
+			}
+		} else if first, err := LoadPayment(t.View, p.ID); err == nil {
+			if p = first; p.Grant != pass.Grant.ID {
+				return call.QuoteUsed("the quote was already taken up under another grant")
+			}
+			return nil
 		}
 		p.Since = holders.Since(t.View, account)
 		switch p.Counted = paidUnrecorded(t.View, p.ID); {
@@ -175,11 +217,17 @@ func (s *Server) createPayment(r *call.Request) (any, error) {
 		}
 		p.Period = spend.Period
 		pass.Grant.Save(t)
+		s.noteUnread(t, p.ID)
 		p.Save(t)
 		return nil
 	})
-	if err != nil {
+	switch {
+	case !passed:
+		return nil, s.unlessMade(r, err)
+	case err != nil:
 		return nil, err
+	case repeated != "":
+		return nil, s.alreadyMade(repeated)
 	}
 	v := p.view(s.site)
 	debit, receive := pass.Grant.Paid(s.site.Now(), s.site.Asset())
@@ -191,17 +239,22 @@ func (s *Server) createPayment(r *call.Request) (any, error) {
 	return v, nil
 }
 
-// checkRepeat passes a request that names a quote again. With no quote, we cannot tell a repeat from a second payment
-// that is just like the first and was signed in the same second. It must not be paid, and must not look as if it were.
-func (s *Server) checkRepeat(first *Payment, g *auth.Grant) error {
-	switch {
-	case first.Grant != g.ID:
-		return call.QuoteUsed("the quote was already taken up under another grant")
-	case !first.Quoted:
-		return &call.Problem{
-			Status: http.StatusConflict, Code: "already_made", Details: call.Object{"id": s.site.URL("outgoing-payments", first.ID)},
-			Description: "this very request has already made the payment in details.id: if another is meant, give it other metadata",
-		}
+// recallFirstTry returns once all is counted that a restore may have hidden from a new payment: its own first try, and what its grant has spent.
+func (s *Server) recallFirstTry(ctx context.Context, p *Payment, g *auth.Grant, bill string) error {
+	view := s.rows.Peek()
+	if _, known := view.Get(records.Payments.Key(p.ID)); known {
+		return nil
 	}
-	return nil
+	oldest := []string{p.ID}
+	if !p.Quoted { // A like request is only known to be younger than the bill.
+		oldest[0] = path.Base(bill)
+	}
+	restore, _ := records.LastRestore(view)
+	if g.Limited(restore.Seen, p.Created) {
+		oldest = append(oldest, g.ID)
+	}
+	if err := s.awaitArrears(ctx, payer, p.Account(), oldest...); err != nil || !restore.Follows(oldest[0]) || !restore.Follows(p.ID) {
+		return err
+	}
+	return s.recall(ctx, p.ID)
 }

@@ -25,7 +25,7 @@ import (
 // QuoteTime is as long as an account holder has for the consent that often follows.
 const QuoteTime = 10 * time.Minute
 
-// A Quote locks nothing. Its debit is exact if it was asked for, and otherwise the most that its payment will cost. If prices rise in the meantime,
+// A Quote locks nothing. Its debit is exact, and keeps our own fee as it is. If connectors' prices rise in the meantime,
 // the payment fails. Anybody can ask for any number, so it is sealed into its own URL, and needs no row.
 type Quote struct {
 	records.Head
@@ -42,7 +42,7 @@ type Price struct {
 	Mode           client.Mode
 	Debit, Receive records.Amount
 	MaxLockMS      int64  `json:",omitempty"` // In universal mode.
-	Exactly        string `json:",omitempty"` // The ID of the wallet's own quote, if the debit is fixed.
+	Exactly        string `json:",omitempty"` // The ID of the wallet's own quote.
 }
 
 func (q *Quote) view(at *site.Site) call.Object {
@@ -134,7 +134,7 @@ func (s *Server) readInvoice(r *call.Request, url string) (_ invoice, id string,
 	case !slices.Contains(listers, v.Ledger):
 		err = call.Invalid("the incoming payment names no ledger whose wallet lists that URL")
 	case v.InDoubt:
-		err = call.Invalid("the incoming payment is in doubt since its ledger was restored, until its holder confirms it")
+		err = call.Invalid("the incoming payment is in doubt since its ledger was restored: its holder must confirm it, or make another")
 	case !v.Open:
 		err = call.Invalid("the incoming payment is complete, or has expired")
 	}
@@ -174,10 +174,7 @@ func (s *Server) price(r *call.Request, q *Quote, receiver string, debit, receiv
 	if o.Amount = max(o.Amount, route.Amount); bill.Due != 0 && o.Amount > bill.Due {
 		return call.Invalid("the incoming payment takes only %v more", theirs.Of(bill.Due))
 	}
-	q.Price = Price{receiver, o.Receiver, MemoPrefix + id, route.Mode, s.site.Asset().Of(route.Cost), theirs.Of(o.Amount), route.MaxLockMS, ""}
-	if debit != nil {
-		q.Exactly = route.ID
-	}
+	q.Price = Price{receiver, o.Receiver, MemoPrefix + id, route.Mode, s.site.Asset().Of(route.Cost), theirs.Of(o.Amount), route.MaxLockMS, route.ID}
 	if q.Expires = q.Created.Add(QuoteTime); !bill.Expires.IsZero() && bill.Expires.Before(q.Expires) {
 		q.Expires = q.Created.Add(max(bill.Expires.Sub(q.Created), 0))
 	}

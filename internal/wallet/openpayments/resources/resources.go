@@ -10,10 +10,12 @@ import (
 	"log/slog"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/relay/client"
 	"example.com/relay/internal/node"
+	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/openpayments/auth"
 	"example.com/relay/internal/wallet/openpayments/call"
 	"example.com/relay/internal/wallet/openpayments/records"
@@ -34,6 +36,10 @@ type Wallet interface {
 	Present(ctx context.Context) (uint64, error)
 	// Reopened is a cursor beyond all that a restored ledger had put back when it opened. It is unavailable until then.
 	Reopened(ctx context.Context) (uint64, error)
+	// Arrears says what a restored ledger may yet put back.
+	Arrears(ctx context.Context) (customer.Arrears, error)
+	// Posted reports whether a bank's core has posted an order.
+	Posted(ctx context.Context, sender, key string) (bool, error)
 	// Follow hands over the payments that end after a cursor, some perhaps twice, until ctx ends or take fails.
 	Follow(ctx context.Context, after uint64, keep func(*client.Payment) bool, take func(ended []client.Event, through uint64) error) error
 }
@@ -51,6 +57,9 @@ type Server struct {
 	offers *offers
 	paging fairLock
 	unsent node.Bell // There may be a new outgoing payment.
+
+	counted atomic.Uint64                    // The cursor up to which payments are.
+	arrears atomic.Pointer[customer.Arrears] // Nil until they have been surveyed.
 }
 
 // New returns a server that seals quotes with a secret. It must Begin before it serves, and Work while it does.
@@ -82,6 +91,7 @@ func (s *Server) Work(ctx context.Context) {
 	work.Go(func() { s.answerOffers(ctx) })
 	work.Go(func() { Insist(ctx, func() error { return s.follow(ctx) }) })
 	work.Go(func() { s.send(ctx) })
+	work.Go(func() { s.watchArrears(ctx) })
 	work.Wait()
 }
 
@@ -134,11 +144,15 @@ func (s *Server) creating(r *call.Request, k records.Kind, body any, walletAddre
 }
 
 // get shows the resource that a request names, if its grant allows.
-func get[R any, P resource[R]](s *Server, r *call.Request, k records.Kind, load func(state.View, string) (P, error)) (shown call.Object, _ error) {
+func get[R any, P resource[R]](s *Server, r *call.Request, k records.Kind, load func(state.View, string) (P, error)) (call.Object, error) {
 	p, err := s.auth.Authorize(r)
 	if err != nil {
 		return nil, err
 	}
+	return show(s, r, p, k, load)
+}
+
+func show[R any, P resource[R]](s *Server, r *call.Request, p *auth.Pass, k records.Kind, load func(state.View, string) (P, error)) (shown call.Object, err error) {
 	err = p.Read(r, func(v state.View) error {
 		found, err := load(v, r.PathValue("id"))
 		if err != nil {

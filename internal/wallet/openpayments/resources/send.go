@@ -74,7 +74,7 @@ func (s *Server) pursue(ctx context.Context, id string) error {
 	if err != nil {
 		return err
 	}
-	return s.settle(ctx, id, o, end)
+	return s.settle(ctx, id, end)
 }
 
 // settleEnded settles the pending payments that have ended, and waits for no other.
@@ -92,7 +92,7 @@ func (s *Server) settleEnded(ctx context.Context) error {
 			o := p.order(s.site)
 			switch end, err := s.wallet.Payment(ctx, o.Sender, o.Key, false); {
 			case err == nil && end.State.Final():
-				return s.settle(ctx, p.ID, o, end)
+				return s.settle(ctx, p.ID, end)
 			case call.Refused(err, protocol.NotFound), call.Refused(err, protocol.UnknownAccount), call.Refused(err, protocol.KeyReused):
 				return nil
 			default:
@@ -104,25 +104,36 @@ func (s *Server) settleEnded(ctx context.Context) error {
 }
 
 // settle takes the outcome of an order's key.
-func (s *Server) settle(ctx context.Context, id string, o client.Order, end client.Payment) error {
-	if end.Receiver != o.Receiver || end.Amount != o.Amount || end.Memo != o.Memo || end.Cost > o.MaxCost {
+func (s *Server) settle(ctx context.Context, id string, end client.Payment) error {
+	return s.rows.Do(ctx, func(t *state.Tx) error { s.settleIn(t, id, end); return nil })
+}
+
+func (s *Server) settleIn(t *state.Tx, id string, end client.Payment) {
+	p, err := LoadPayment(t.View, id)
+	if err != nil {
+		return
+	}
+	switch o := p.order(s.site); {
+	case end.Receiver != o.Receiver || end.Amount != o.Amount || end.Memo != o.Memo || end.Cost > o.MaxCost:
 		// The account's holder can use any key, and that must not pass for this payment.
 		end.State, end.Failure = client.Refused, customer.Refuse(protocol.KeyReused, "another payment has taken its key")
+	case end.Failure != nil && customer.Posted(customer.RefusalOf(end.Failure)):
+		end.State, end.Failure, end.Cost = client.Paid, nil, p.Debit.Value
 	}
-	return s.rows.Do(ctx, func(t *state.Tx) error {
-		p, err := LoadPayment(t.View, id)
-		if err != nil || p.State.Final() {
-			return err
+	ended := p.State.Final()
+	if ended && (p.State == client.Paid || end.State != client.Paid) {
+		return
+	}
+	if p.State, p.Failure = end.State, end.Failure; end.State == client.Paid {
+		p.Sent = end.Cost
+	}
+	t.Vital()
+	p.Save(t)
+	if g, err := auth.LoadGrant(t.View, p.Grant); err == nil && !p.Counted {
+		if ended {
+			g.Spent.Add(p.Spend())
 		}
-		if p.State, p.Failure = end.State, end.Failure; end.State == client.Paid {
-			p.Sent = end.Cost
-		}
-		t.Vital()
-		p.Save(t)
-		if g, err := auth.LoadGrant(t.View, p.Grant); err == nil && !p.Counted {
-			g.Spent.Settle(p.Spend(), p.Sent)
-			g.Save(t)
-		}
-		return nil
-	})
+		g.Spent.Settle(p.Spend(), p.Sent)
+		g.Save(t)
+	}
 }

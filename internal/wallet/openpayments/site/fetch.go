@@ -14,6 +14,7 @@ import (
 	"syscall"
 	"time"
 
+	"example.com/relay/internal/config"
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/openpayments/records"
 	"example.com/relay/protocol"
@@ -49,11 +50,28 @@ func fetcher(trust *tls.Config, control func(_, address string, _ syscall.RawCon
 	}
 }
 
-// Close ends the connections that are idle.
-func (s *Site) Close() {
-	s.neighbours.CloseIdleConnections()
-	s.strangers.CloseIdleConnections()
+// The strangers' client calls only public addresses.
+type fetchers struct{ neighbours, strangers *http.Client }
+
+func (f *fetchers) close() {
+	f.neighbours.CloseIdleConnections()
+	f.strangers.CloseIdleConnections()
 }
+
+// Trust reads afresh the authorities whose certificates we believe.
+func (s *Site) Trust(c *config.Node) error {
+	trust, err := c.ClientTLS()
+	if err != nil {
+		return err
+	}
+	if old := s.fetchers.Swap(&fetchers{fetcher(trust, nil), fetcher(trust, onlyPublic)}); old != nil {
+		old.close()
+	}
+	return nil
+}
+
+// Close ends the connections that are idle.
+func (s *Site) Close() { s.fetchers.Load().close() }
 
 func public(ip netip.Addr) bool {
 	ip = ip.Unmap().WithZone("")
@@ -72,9 +90,9 @@ func (s *Site) isOwnBill(url string) bool {
 
 // Fetch reads a URL in a source's turn. A listed one is under some wallet's in the directory.
 func (s *Site) Fetch(ctx context.Context, source, url string, listed bool, into any) error {
-	from := s.strangers
+	from := s.fetchers.Load().strangers
 	if listed && (s.private || s.isOwnBill(url)) {
-		from = s.neighbours
+		from = s.fetchers.Load().neighbours
 	}
 	if err := s.fetches.await(ctx, source); err != nil {
 		return err

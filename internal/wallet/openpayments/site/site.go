@@ -3,7 +3,6 @@ package site
 
 import (
 	"context"
-	"net/http"
 	"net/url"
 	"slices"
 	"strings"
@@ -39,23 +38,20 @@ type Site struct {
 	accounts  Accounts
 	known     sync.Map // The accounts that the ledger has shown. Within an era, none ceases to exist.
 
-	fetches               pacer
-	neighbours, strangers *http.Client // The latter calls only public addresses.
+	bank *config.Bank // Nil unless it is configured.
+
+	fetches  pacer
+	fetchers atomic.Pointer[fetchers]
 }
 
 // New returns the site of the wallet that a configuration is for.
 func New(c *config.Node, now func() time.Time, accounts Accounts) (*Site, error) {
-	trust, err := c.ClientTLS()
-	if err != nil {
-		return nil, err
-	}
 	s := &Site{
 		Ledger: c.Network.Ledger(c.Self().Ledger), Now: now, name: c.Self().Name, private: c.Wallet.PrivateWallets,
-		accounts: accounts, fetches: pacer{limit: flow.Limit{PerSecond: fetchRate, Burst: fetchBurst}},
-		neighbours: fetcher(trust, nil), strangers: fetcher(trust, onlyPublic),
+		accounts: accounts, bank: c.Bank, fetches: pacer{limit: flow.Limit{PerSecond: fetchRate, Burst: fetchBurst}},
 	}
 	s.SetNetwork(c.Network)
-	return s, nil
+	return s, s.Trust(c)
 }
 
 // SetNetwork adopts a new directory.
@@ -80,6 +76,9 @@ func (s *Site) WalletAddress(account string) string { return s.URL("accounts", a
 
 // Address is the name by which the rest of the relay knows an account.
 func (s *Site) Address(account string) string { return s.Ledger.ID + ":" + account }
+
+// Pooled reports whether a bank's core has an account's balance.
+func (s *Site) Pooled(account string) bool { return s.bank != nil && s.bank.Pools(account) }
 
 // Asset is that of our ledger.
 func (s *Site) Asset() records.Asset { return records.AssetOf(s.Ledger) }

@@ -35,7 +35,8 @@ func TestPublicAddresses(t *testing.T) {
 func TestOnlyOurOwnBillsAreExemptFromTheGuardOnFetches(t *testing.T) {
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "{}") }))
 	defer proxy.Close()
-	s := &Site{fetches: pacer{limit: flow.Limit{PerSecond: fetchRate, Burst: fetchBurst}}, neighbours: fetcher(nil, nil), strangers: fetcher(nil, onlyPublic)}
+	s := &Site{fetches: pacer{limit: flow.Limit{PerSecond: fetchRate, Burst: fetchBurst}}}
+	s.fetchers.Store(&fetchers{fetcher(nil, nil), fetcher(nil, onlyPublic)})
 	s.publicURL.Store(&proxy.URL)
 	for path, exempt := range map[string]bool{
 		"/op/incoming-payments/2.0123-ABC":                     true,
