@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -274,5 +275,31 @@ func TestALogThatCannotBeReadIsNotTakenForNone(t *testing.T) {
 	}
 	if MarkFirstStart(blindTo(h.disk, "log-1"), "/data") == nil {
 		t.Error("a folder that has served is marked for a first start")
+	}
+}
+
+func TestARestoreThatCannotWriteACopyDoesNotPassOverIt(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 0).up()
+	h := c.replicas[0]
+	c.pay(2)
+	backup := h.backUp()
+	c.pay(3)
+	c.kill(h)
+	for failing := int64(1); ; failing++ {
+		var steps atomic.Int64
+		disk, folders := shelf(t, h.disk, backup)
+		faulty := errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind != errorfs.OpFileSync && strings.Contains(op.Path, stagingDir+"/1/") && steps.Add(1) == failing { // Pebble panics if a sync fails.
+				return syscall.ENOSPC
+			}
+			return nil
+		}))
+		if era, err := Restore(c.node(h), faulty, RestoreOptions{From: folders, Now: c.now}); err == nil && era.Last != 5 {
+			t.Errorf("when step %d fails, it keeps %d changes of 5", failing, era.Last)
+		}
+		if steps.Load() < failing {
+			return
+		}
 	}
 }

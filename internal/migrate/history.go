@@ -75,7 +75,7 @@ func convertHistoryIn(disk vfs.FS, dir, ledger string, genesis func(protocol.Has
 			err = errors.Join(err, h.db.Close())
 		}
 	}
-	if files.Damaged(err) && !errors.Is(err, errOtherLedger) {
+	if files.Damaged(err) && !errors.Is(err, errOtherLedger) && !errors.Is(err, errOtherGenesis) {
 		slog.Error("the ledger's history cannot be converted", "in", dir, "cause", err)
 		return nil
 	}

@@ -35,3 +35,21 @@ func TestAnUpgradedDiskKeepsItsMembersThoughTheEntryHasChanged(t *testing.T) {
 		}
 	})
 }
+
+func TestAnOldDiskIsUpgradedThoughAReplicaHasSinceBeenRemoved(t *testing.T) {
+	eachFixture(t, func(t *testing.T, archive string) {
+		dir := t.TempDir()
+		unpack(archive, dir)
+		network := must(local.Open(dir))
+		c, folder := must(network.Config("kenya/0")), network.Path("kenya/0", local.DataFolder)
+		want := roster.Listed(c.Network, "kenya").First().IDs()
+		c.Network.Ledger("kenya").Replicas = []string{"kenya/0", "kenya/1"}
+		disk := load(folder)
+		if err := migrate.Folder(c, disk, folder); err != nil {
+			t.Fatal(err)
+		}
+		if got := must(superblock.Read(disk, filepath.Join(folder, "replica"))).Roster.Roster; !slices.Equal(got.IDs(), want) {
+			t.Errorf("the disk says that the members were %v", got.Members)
+		}
+	})
+}
