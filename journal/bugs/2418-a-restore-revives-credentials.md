@@ -4,10 +4,16 @@
 - Class: C
 - Takes: operator's act (restore)
 - Found by: a review
-- Tests: none
+- Tests: `TestATwinThatIsFirstToARestoredLedgerDoesNotServe`
 
-**How it showed.** This is item K18 of a review of 4ac16274, which read the journal and ran nothing. A restore brings ended credentials back: a revoked account token can read until the provider confirms, a confirmed grant's rotated token works again, and a sleeping twin can serve under its old provider's token.
+**How it showed.** This is item K18 of a review of 4ac16274. A restore brought three kinds of ended credential back.
 
-**Cause.** The revocations were in the lost rows. Sources: journal/remittance.md, open-payments-on-rows.md; 1265.
+| Credential | Now |
+|---|---|
+| An account's own token that was revoked | Fixed with bug 2303: a restore ends them all. |
+| A grant's token that was rotated in the lost window | It works again once the holder confirms the grant, for whoever also has the application's key. |
+| The provider's old token, in a process that slept while its successor ran | That process serves if it is first to the restored ledger. |
 
-**What was tried.** No fix has been tried yet.
+**Cause.** The revocations were in the lost rows.
+
+**What was tried.** For the last two, nothing was built. In each, the restored ledger and the caller are just as they would be if nothing had been ended, so only refusing the honest case too would help. For a grant that means ending it at a restore, in place of letting its holder confirm it. For a process it means that every wallet must be restarted after a restore, which the guide promises is not needed.

@@ -11,7 +11,9 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/pocket"
+	"example.com/relay/lab/slow"
 )
 
 // name expects a refusal, "unchanged" or nothing.
@@ -271,4 +273,37 @@ func TestAConfirmationForOneAccountLiftsNoHalt(t *testing.T) {
 	f.restore(f.Backup("A/0"))
 	f.refuses("malformed", second(f.api.ConfirmAt(t.Context(), "A:1", "freezes")))
 	f.refuses("unavailable", second(f.api.Pay(t.Context(), order("a", "A:2", "B:2", 1))))
+}
+
+func TestAnOrderThatWaitedDoesNotPayItsReceiversNextHolder(t *testing.T) {
+	slow.Test(t)
+	f := newFirm(t)
+	b := firm{f.Network, f.Wallet("B")}
+	b.name(client.Open, "B:ada", "Ada Obi", "")
+	f.Stop("AB")
+	o := order("gift", "A:1", "B:ada", 100)
+	o.ReceiverName, o.Deadline = "Ada Obi", time.Now().Add(30*time.Minute)
+	f.Check(second(f.api.Pay(t.Context(), o)))
+	b.change(client.Close, "", "B:ada")
+	b.name(client.Reopen, "B:ada", "Brian Otieno", "")
+	time.Sleep(10 * time.Second)
+	f.Start("AB")
+	if p := f.end(o); p.Failure == nil || p.Failure.Code != "no_match" {
+		t.Errorf("it is %s (%v)", p.State, p.Failure)
+	}
+}
+
+func TestARestoreThatLosesAReopeningKeepsTheHoldersApart(t *testing.T) {
+	bugs.Open(t, 2597, bugs.Always)
+	f := newFirm(t)
+	backup := f.Backup("A/0")
+	f.handOver("A:1")
+	f.pay("rent", "A:1", "B:1", 100, "paid")
+	f.restore(backup)
+	a, err := f.api.Account(t.Context(), "A:1")
+	f.Check(err)
+	f.Check(second(f.api.Withdraw(t.Context(), "A:1", client.Cash{Key: "all", Amount: a.Available, PaidOut: true})))
+	f.change(client.Close, "", "A:1")
+	f.change(client.Reopen, "", "A:1")
+	f.pay("rent", "A:1", "B:1", 100, "paid")
 }

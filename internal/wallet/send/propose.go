@@ -335,6 +335,9 @@ func (s *Sender) answered(p *payment, q question, m *protocol.Answer) {
 	p.open--
 	m.Refusal = known(m.Refusal)
 	if p.stage == approving {
+		if m.Refusal == protocol.OK {
+			p.screened = s.now
+		}
 		s.afterCheck(q.ticket, failure{m.Refusal, from.Name})
 		return
 	}
