@@ -9,6 +9,7 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/wallet"
 	"example.com/relay/internal/wallet/bank"
+	"example.com/relay/internal/wallet/outcomes"
 )
 
 func poolOf(c *config.Node) bank.Pool {
@@ -31,6 +32,9 @@ func openBank(c *config.Node, w *wallet.Wallet, from core) (*bank.Desk, error) {
 	w.Bank = desk.Status
 	return desk, nil
 }
+
+// Outcomes has the payments that have ended.
+func (c core) Outcomes() *outcomes.Source { return c.outcomes }
 
 // InTurn has f run in the core's turn.
 func (c core) InTurn(ctx context.Context, f func()) error {

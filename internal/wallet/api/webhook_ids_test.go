@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/relay/client"
 	"example.com/relay/internal/local"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet"
@@ -77,4 +78,25 @@ func TestAFirstWebhookNeedsNoOldVolume(t *testing.T) {
 	n.Restart("A/wallet", func(node *pocket.Node) { node.Config.Webhook = e.hook })
 	pay(n, "new", "A:1", "A:2", 10)
 	e.await("outgoing.paid new", 1)
+}
+
+func TestWebhooksGoOnPastAVolumeThatIsAway(t *testing.T) {
+	slow.Test(t)
+	t.Parallel()
+	n := pocket.New(t, local.Options{AutoAccept: true})
+	e := newEndpoint(n)
+	_, err := n.Wallet("A").Pay(t.Context(), client.Order{Key: "old", Sender: "A:1", Receiver: "nowhere:1", Amount: 1, MaxCost: 1, Memo: "old", Deadline: time.Now().Add(time.Second)})
+	n.Check(err)
+	n.Restart("A/0", func(node *pocket.Node) { node.Config.Horizon.Duration = time.Second })
+	n.Forget("A")
+	back := n.MoveVolumes("A")
+	pay(n, "later", "A:1", "A:2", 10)
+	n.Restart("A/wallet", func(node *pocket.Node) { node.Config.Webhook = e.hook })
+	e.await("incoming.paid later", 1)
+	if _, err := n.Wallet("A").Webhooks(t.Context(), 0); wallet.RefusalOf(err) != "archived" {
+		t.Errorf("the list of what is owed gets %v", err)
+	}
+	n.Restart("A/wallet", nil)
+	back()
+	e.await("outgoing.refused old", 1)
 }

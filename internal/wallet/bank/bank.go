@@ -17,6 +17,7 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/client/banking"
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/wallet/outcomes"
 	"example.com/relay/internal/wallet/state"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -32,7 +33,7 @@ type Wallet interface {
 	Payment(ctx context.Context, sender, key string, final bool) (client.Payment, error)
 	// Present is the cursor up to which the wallet has told of every outcome.
 	Present(ctx context.Context) (uint64, error)
-	Follow(ctx context.Context, after uint64, keep func(*client.Payment) bool, take func(ended []client.Event, through uint64) error) error
+	Outcomes() *outcomes.Source
 }
 
 // A Pool is the prefixes of the accounts whose balances the core has.
@@ -91,7 +92,12 @@ func (d *Desk) Account(address string) (account string, pooled bool) {
 func (d *Desk) Status() client.BankStatus {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.status
+	status := d.status
+	for row := range d.rows.Peek().Scan(gapRows, "", false) {
+		after, _, _ := gapIn(row.Key) // One that cannot be read begins at zero.
+		status.Posted = min(status.Posted, after)
+	}
+	return status
 }
 
 func (d *Desk) count(change func(*client.BankStatus)) {

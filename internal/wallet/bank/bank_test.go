@@ -27,7 +27,15 @@ import (
 // A core fails the requests that begin with one verb, after it has carried them out if they are reserves.
 type core struct {
 	*banks.Memory
-	fails atomic.Value
+	fails    atomic.Value
+	unlisted atomic.Bool
+}
+
+func (c *core) Reservations(ctx context.Context, after string) ([]banking.Reservation, error) {
+	if c.unlisted.Load() {
+		return nil, nil
+	}
+	return c.Memory.Reservations(ctx, after)
 }
 
 func (c *core) Do(ctx context.Context, calls []banking.Call) ([]banking.Answer, error) {

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"example.com/relay/client"
@@ -17,6 +18,8 @@ import (
 const (
 	// cursorRow says how far the core has answered for every end. It may lag, since calls are safe to repeat.
 	cursorRow = "bank/cursor"
+	// gapRows has a row for each part of the history before that which was out of reach. Its key ends in two cursors.
+	gapRows   = "bank/gap/"
 	saveEvery = time.Second
 	// longestPost is the most that a request of ends is given, however slow the core has been.
 	longestPost = time.Minute
@@ -36,12 +39,19 @@ func (d *Desk) postEnds(ctx context.Context, posted *progress) {
 		return debits || credits || d.leavesMarks(p)
 	}
 	saved := time.Now()
-	_ = d.wallet.Follow(ctx, after, concerns, func(ended []client.Event, through uint64) error {
-		var calls []banking.Call
-		for i := range ended {
-			calls = d.appendEnds(calls, &ended[i].Payment)
-		}
-		if err := posted.advance(through, func() error { return d.post(ctx, calls) }); err != nil {
+	var gaps sync.WaitGroup
+	defer gaps.Wait()
+	for row := range d.rows.Peek().Scan(gapRows, "", false) {
+		gaps.Go(func() { d.postGap(ctx, row.Key) })
+	}
+	around := func(after, through uint64) error {
+		row := fmt.Sprintf("%s%d-%d", gapRows, after, through)
+		err := d.save(ctx, func(t *state.Tx) { t.Put(row, []byte{1}); saveCursor(t, through) })
+		gaps.Go(func() { d.postGap(ctx, row) })
+		return err
+	}
+	_ = d.wallet.Outcomes().FollowAround(ctx, after, concerns, func(ended []client.Event, through uint64) error {
+		if err := posted.advance(through, func() error { return d.postEnded(ctx, ended) }); err != nil {
 			return err
 		}
 		d.count(func(s *client.BankStatus) { s.Posted = through })
@@ -50,7 +60,39 @@ func (d *Desk) postEnds(ctx context.Context, posted *progress) {
 			saved = time.Now()
 		}
 		return nil
-	})
+	}, around)
+}
+
+// postGap waits for the volumes that a gap lacks, and posts what they have. Calls may come in any order, so later ones have gone ahead.
+func (d *Desk) postGap(ctx context.Context, row string) {
+	after, through, err := gapIn(row)
+	if err != nil {
+		slog.Error("the wallet cannot read which payments it owes the bank's core", "row", row, "error", err)
+		return
+	}
+	if d.wallet.Outcomes().Read(ctx, after, through, func(ended []client.Event, _ uint64) error { return d.postEnded(ctx, ended) }, nil) == nil {
+		_ = d.save(ctx, func(t *state.Tx) { t.Delete(row) }) // If this fails, the gap is posted again.
+	}
+}
+
+func gapIn(row string) (after, through uint64, err error) {
+	_, err = fmt.Sscanf(row, gapRows+"%d-%d", &after, &through)
+	return after, through, err
+}
+
+// save repeats a change of the rows until it is committed, or ctx ends.
+func (d *Desk) save(ctx context.Context, change func(*state.Tx)) error {
+	for d.rows.Do(ctx, func(t *state.Tx) error { t.Vital(); change(t); return nil }) != nil && node.Sleep(ctx, tryAgain) {
+	}
+	return ctx.Err()
+}
+
+func (d *Desk) postEnded(ctx context.Context, ended []client.Event) error {
+	var calls []banking.Call
+	for i := range ended {
+		calls = d.appendEnds(calls, &ended[i].Payment)
+	}
+	return d.post(ctx, calls)
 }
 
 // post repeats commits and releases until the core has taken them all, or ctx ends.

@@ -87,7 +87,7 @@ func (d *Desk) postedAll(ctx context.Context) (posted bool) {
 	defer cancel()
 	present, err := d.wallet.Present(ctx)
 	for err == nil && !posted && node.Sleep(ctx, tryAgain) {
-		d.count(func(s *client.BankStatus) { posted = s.Posted >= present })
+		posted = d.Status().Posted >= present
 	}
 	return posted
 }

@@ -10,10 +10,12 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/flow"
 	"example.com/relay/internal/node"
+	"example.com/relay/internal/wallet"
 	"example.com/relay/internal/wallet/hooks/owed"
 	"example.com/relay/internal/wallet/outcomes"
 	"example.com/relay/internal/wallet/state"
 	"example.com/relay/internal/webhook"
+	"example.com/relay/protocol"
 )
 
 const (
@@ -197,8 +199,8 @@ func (c *courier) owedSince() time.Time {
 }
 
 // read passes on each outcome from a position on that is owed and known, with the positions that lead up to it.
-// It gives up those that turn out to have none.
-func (c *courier) read(ctx context.Context, from uint64, use func(e *client.Event, lead owed.Span) error) error {
+// It gives up those that turn out to have none. Those that are out of reach stay owed.
+func (c *courier) read(ctx context.Context, from uint64, use func(e *client.Event, lead owed.Span) error, around outcomes.Around) error {
 	// Spans that lie close together are read together, since a page has as many escrows as this anyway.
 	const least = 2 * 200
 	c.mu.Lock()
@@ -225,6 +227,10 @@ func (c *courier) read(ctx context.Context, from uint64, use func(e *client.Even
 				}
 			}
 			return nil
+		}, func(after, through uint64) error {
+			c.forget(owed.Span{From: from, To: 2*after + 2})
+			from = max(from, 2*through+2)
+			return around(after, through)
 		})
 		if err != nil {
 			return err
@@ -266,6 +272,12 @@ func (c *courier) list(ctx context.Context, after uint64) (client.Webhooks, erro
 		m := c.names.message(e)
 		page.Owed, last = append(page.Owed, client.Webhook{ID: m.ID, Type: m.Type, Data: e.Payment}), e.Cursor
 		return nil
+	}, func(_, through uint64) error {
+		if len(page.Owed) > 0 {
+			page.After = last
+			return errFull
+		}
+		return wallet.Refuse(protocol.Archived, "what is owed up to the cursor %d is in volumes that are away: ask for what comes after that", through)
 	})
 	if errors.Is(err, errFull) {
 		err = nil

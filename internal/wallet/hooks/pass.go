@@ -37,20 +37,23 @@ func (c *courier) makePasses(ctx context.Context) {
 	for pause := firstPause; ctx.Err() == nil; {
 		c.setAside.Await(ctx, time.Hour)
 		p := &pass{courier: c, pause: pause, moved: map[string]time.Time{}}
-		_ = c.read(ctx, 0, func(e *client.Event, lead owed.Span) error { return p.try(ctx, e, lead) }) // It fails only when ctx ends.
+		whole := true
+		try := func(e *client.Event, lead owed.Span) error { return p.try(ctx, e, lead) }
+		_ = c.read(ctx, 0, try, func(uint64, uint64) error { whole = false; return nil }) // It fails only when ctx ends.
 		p.tries.Wait()
 		c.mu.Lock()
 		if len(c.setAside) == 0 || !p.left.IsZero() {
 			c.oldest = p.left
 		}
 		c.mu.Unlock()
-		if p.left.IsZero() {
+		done := whole && p.left.IsZero()
+		if done {
 			pause = firstPause
 		} else {
 			c.setAside.Ring()
 		}
 		node.Sleep(ctx, pause)
-		if !p.left.IsZero() {
+		if !done {
 			pause = min(2*pause, lastPause)
 		}
 	}

@@ -8,7 +8,10 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"example.com/relay/client"
 	"example.com/relay/internal/node"
@@ -36,9 +39,14 @@ type Ledger interface {
 // A Take is given every outcome from where the last call ended, up to a cursor, in order. There may be none.
 type Take func(ended []client.Event, through uint64) error
 
+// An Around is told that the outcomes beyond one cursor, and up to another, are out of reach. It must see that they are read later.
+type Around func(after, through uint64) error
+
 // A Source hands a wallet's outcomes to its followers.
 type Source struct {
-	ledger Ledger
+	ledger     Ledger
+	lastGapEnd atomic.Uint64
+	complaints rate.Sometimes
 
 	mu    sync.Mutex
 	place *wallet.Place // Nil until the wallet has one.
@@ -46,7 +54,9 @@ type Source struct {
 }
 
 // New returns a source that has heard nothing.
-func New(ledger Ledger) *Source { return &Source{ledger: ledger} }
+func New(ledger Ledger) *Source {
+	return &Source{ledger: ledger, complaints: rate.Sometimes{Interval: time.Minute}}
+}
 
 // A Tail has the outcomes beyond some cursor, as they come.
 type Tail struct {
@@ -180,6 +190,11 @@ func Position(e *client.Event) uint64 {
 // Follow passes on the outcomes beyond a cursor that keep picks, until ctx ends or take fails. From protocol.Present
 // it begins with the next. In a new era it goes back to where the eras part, if it was beyond that.
 func (s *Source) Follow(ctx context.Context, after uint64, keep func(*client.Payment) bool, take Take) error {
+	return s.FollowAround(ctx, after, keep, take, nil)
+}
+
+// FollowAround is Follow for a reader that can take outcomes out of order, and so need not wait for volumes that are away.
+func (s *Source) FollowAround(ctx context.Context, after uint64, keep func(*client.Payment) bool, take Take, around Around) error {
 	advance := func(ended []client.Event, through uint64) error {
 		if through <= after {
 			return nil
@@ -202,7 +217,7 @@ func (s *Source) Follow(ctx context.Context, after uint64, keep func(*client.Pay
 		if err := take(nil, after); err != nil {
 			return err
 		}
-		if err := s.Read(ctx, after, t.After, advance); err != nil {
+		if err := s.Read(ctx, after, t.After, advance, around); err != nil {
 			return err
 		}
 		return t.Drain(ctx, advance)
