@@ -58,6 +58,10 @@ type Call struct {
 	Fee     int64          `json:"fee,omitempty"`     // The part of a commit's amount that went to the bank's own fees.
 	Returns string         `json:"returns,omitempty"` // The payment that this one sends back.
 	Parties client.Parties `json:"parties,omitempty"` // In a reserve or a screening.
+
+	// Cursor is a commit's place in the ledger's history, if the wallet knows it. A payment that a restore loses and gets back
+	// is committed again with a greater one. So a core that keeps each ID's greatest can list those that are lost for good.
+	Cursor uint64 `json:"cursor,omitempty"`
 }
 
 // Check says what is wrong with a call that no wallet would send.

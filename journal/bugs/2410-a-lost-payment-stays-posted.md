@@ -4,10 +4,18 @@
 - Class: A
 - Takes: operator's act (restore)
 - Found by: a review
-- Tests: none
+- Tests: `TestThePoolEqualsItsMirrorAfterAPaymentIsLostForGood`, `TestTheCoreNamesJustThePostingsThatARestoreLosesForGood`
 
-**How it showed.** This is item K10 of a review of 4ac16274, which read the journal and ran nothing. A payment that a restore loses for good stays posted in a bank's core, and is named only if its key is repeated.
+**How it shows.** This is item K10. A restore loses a payment between an account on the ledger and a pooled one. The core keeps its end and the ledger has lost the other, so the mirror differs from the pool until the bank corrects one of them. Between two pooled accounts, the core has both ends, and nothing is wrong.
 
-**Cause.** By design. Sources: Promise 12; journal/pooled-names.md.
+**What is fixed.** Such a payment was named only if its key was repeated. Each commit now has its cursor, and one that is put back comes again with a greater one. So those whose cursors stay in the lost range are the lost ones, and the reference core lists them. Nor is one paid again or called unpaid ([2329](2329-payroll-pays-twice-after-restore.md), [2330](2330-credited-twice-after-restore.md)).
+The list lacks a commit of an earlier release, one that only the sweep had sent, and one whose cursor another leader's log used too.
 
-**What was tried.** No fix has been tried yet.
+**Why the correction is still by hand.** Neither automatic way was built, for these reasons.
+
+| Way | Why not |
+|---|---|
+| Reverse the posting | It destroys the only surviving record of a confirmed payment. Nor can anybody tell that it is lost for good: a waived connector may report later, and an operator may repeat a transfer. The core would take that commit for a repeat, and its customer would have nothing. |
+| Make the payment again on the ledger | That charges a customer on the core's word, with no receipt, from a balance whose deposits may be lost too. The contract also gives the wallet no list of postings. |
+
+**Cost.** One more field in a commit, which a core may ignore, and one column in the reference core.

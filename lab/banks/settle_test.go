@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"testing"
 
 	"example.com/relay/client"
@@ -37,31 +38,34 @@ func (w *world) pay(sender, receiver string, amount int64) {
 	}
 }
 
-// backUp returns what restores ledger A, and then returns its first break.
-func (w *world) backUp() (restore func(then func()) string) {
+// backUp returns what restores ledger A, and returns what that command has printed.
+func (w *world) backUp() (restore func() []byte) {
 	config, backup := w.net.Path("A/0", local.ConfigFile), filepath.Join(w.TempDir(), "backup")
 	w.relay("open", "A:suspense", "--owner", "A/operator")
 	w.relay("issue", "A:suspense", "5000", "--key", "suspense")
 	w.relay("ledger", "backup", config, backup)
-	return func(then func()) string {
+	return func() []byte {
 		w.net.Kill("A/0")
 		w.check(os.RemoveAll(w.net.Path("A/0", local.DataFolder)))
-		w.relay("ledger", "restore", config, backup)
+		printed := w.relay("ledger", "restore", config, backup)
 		w.check(w.net.Start("A/0"))
-		then()
-		var report struct {
-			Open   bool
-			Breaks []struct{ ID string }
-		}
-		w.eventually(func() error {
-			cmd := exec.Command(os.Args[0], "ledger", "breaks", "A", "--json", "--net", w.net.Dir)
-			if output, _ := cmd.Output(); json.Unmarshal(output, &report) != nil || !report.Open || len(report.Breaks) == 0 {
-				return fmt.Errorf("the breaks are %s", output)
-			}
-			return nil
-		})
-		return report.Breaks[0].ID
+		return printed
 	}
+}
+
+func (w *world) firstBreak() string {
+	var report struct {
+		Open   bool
+		Breaks []struct{ ID string }
+	}
+	w.eventually(func() error {
+		cmd := exec.Command(os.Args[0], "ledger", "breaks", "A", "--json", "--net", w.net.Dir)
+		if output, _ := cmd.Output(); json.Unmarshal(output, &report) != nil || !report.Open || len(report.Breaks) == 0 {
+			return fmt.Errorf("the breaks are %s", output)
+		}
+		return nil
+	})
+	return report.Breaks[0].ID
 }
 
 func (b *bank) balance(name string) (balance int64) {
@@ -102,7 +106,9 @@ func TestASettledBreakCreditsAPooledCustomerOnce(t *testing.T) {
 	w.pay("B:1", "A:c0", 5000)
 	b.awaitBalance("c0", 5010)
 	w.net.Kill("AB")
-	w.relay("ledger", "settle", "A", restore(func() { w.relay("ledger", "waive", "A", "AB") }))
+	restore()
+	w.relay("ledger", "waive", "A", "AB")
+	w.relay("ledger", "settle", "A", w.firstBreak())
 	b.has("c0", 5010)
 
 	w.check(w.net.Start("AB"))
@@ -127,7 +133,29 @@ func TestAnAdvanceForAPooledSenderIsTheBanks(t *testing.T) {
 	w.relay("issue", "A:pool", "5000", "--key", "top-up")
 	w.pay("A:c0", "B:1", 4000)
 	b.awaitBalance("c0", 1)
-	w.relay("ledger", "settle", "A", restore(func() {}))
+	restore()
+	w.relay("ledger", "settle", "A", w.firstBreak())
 	w.relay("issue", "A:pool", "5000", "--key", "top-up")
 	b.has("c0", 1)
+}
+
+func TestTheCoreNamesJustThePostingsThatARestoreLosesForGood(t *testing.T) {
+	slow.Heavy(t)
+	w := newWorld(t)
+	b := w.newBank("A", 2, 10, direct)
+	w.up(b)
+	w.pay("A:1", "A:c0", 1)
+	restore := w.backUp()
+	w.pay("B:1", "A:c0", 20)
+	w.pay("A:2", "A:c0", 300)
+	b.awaitBalance("c0", 331)
+	cursors := regexp.MustCompile(`up to cursor (\d+)\. New ones come after (\d+)`).FindSubmatch(restore())
+	b.eventually(func() error {
+		var lost string
+		query := fmt.Sprintf(`SELECT string_agg(counterparty || ' ' || amount, ', ') FROM lost_postings(%s, %s)`, cursors[1], cursors[2])
+		if b.check(b.books.QueryRow(t.Context(), query).Scan(&lost)); lost != "A:2 300" {
+			return fmt.Errorf("it names %s", lost)
+		}
+		return nil
+	})
 }

@@ -114,10 +114,10 @@ func read(ctx context.Context, tx pgx.Tx, calls []banking.Call) (*Round, error) 
 		_, err := pgx.ForEachRow(rows, []any{&name, &a.Balance, &a.Reserved, &a.Frozen, &a.Holder}, func() error { round.Accounts[name] = new(a); return nil })
 		return err
 	})
-	batch.Queue(`SELECT id, state, account, amount, ticket FROM reservations WHERE id = ANY($1)`, ids).Query(func(rows pgx.Rows) error {
+	batch.Queue(`SELECT id, state, account, amount, ticket, cursor FROM reservations WHERE id = ANY($1)`, ids).Query(func(rows pgx.Rows) error {
 		var id string
 		var r Reservation
-		_, err := pgx.ForEachRow(rows, []any{&id, &r.State, &r.Account, &r.Amount, &r.Ticket}, func() error { round.Reservations[id] = r; return nil })
+		_, err := pgx.ForEachRow(rows, []any{&id, &r.State, &r.Account, &r.Amount, &r.Ticket, &r.Cursor}, func() error { round.Reservations[id] = r; return nil })
 		return err
 	})
 	batch.Queue(`SELECT entry FROM watchlist`).Query(func(rows pgx.Rows) (err error) {
@@ -135,12 +135,13 @@ func write(ctx context.Context, tx pgx.Tx, r *Round) error {
 		WHERE a.name = ANY($1) AND a.name = n.name AND (a.balance, a.reserved) <> (n.balance, n.reserved)`, names,
 		column(names, func(name string) int64 { return r.Accounts[name].Balance }),
 		column(names, func(name string) int64 { return r.Accounts[name].Reserved }))
-	batch.Queue(`INSERT INTO reservations SELECT * FROM unnest($1::text[], $2::text[], $3::text[], $4::bigint[], $5::text[])
-		ON CONFLICT (id) DO UPDATE SET state = excluded.state, amount = excluded.amount, ticket = excluded.ticket`, ids,
+	batch.Queue(`INSERT INTO reservations SELECT * FROM unnest($1::text[], $2::text[], $3::text[], $4::bigint[], $5::text[], $6::bigint[])
+		ON CONFLICT (id) DO UPDATE SET state = excluded.state, amount = excluded.amount, ticket = excluded.ticket, cursor = excluded.cursor`, ids,
 		column(ids, func(id string) string { return string(r.Reservations[id].State) }),
 		column(ids, func(id string) string { return r.Reservations[id].Account }),
 		column(ids, func(id string) int64 { return r.Reservations[id].Amount }),
-		column(ids, func(id string) string { return r.Reservations[id].Ticket }))
+		column(ids, func(id string) string { return r.Reservations[id].Ticket }),
+		column(ids, func(id string) uint64 { return r.Reservations[id].Cursor }))
 	batch.Queue(`INSERT INTO postings (id, debit, credit, amount, counterparty, memo, key, payment)
 		SELECT * FROM unnest($1::text[], $2::text[], $3::text[], $4::bigint[], $5::text[], $6::text[], $7::text[], $8::text[])`,
 		column(r.Postings, func(p Posting) string { return p.ID }),

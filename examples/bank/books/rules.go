@@ -28,6 +28,7 @@ type Reservation struct {
 	Account string
 	Amount  int64 // What is set aside.
 	Ticket  string
+	Cursor  uint64 // The greatest that its commits have had.
 }
 
 // A Posting moves a call's amount between two accounts.
@@ -61,6 +62,8 @@ func (r *Round) Do(c banking.Call) banking.Answer {
 	case c.Do == banking.Reserve:
 		return r.reserve(c, a, was)
 	case was.State == banking.Committed:
+		was.Cursor = max(was.Cursor, c.Cursor)
+		r.Reservations[c.ID] = was
 		return banking.Answer{State: banking.Committed}
 	}
 	// The account may have been deleted since its reserve, and even opened again.
@@ -72,7 +75,7 @@ func (r *Round) Do(c banking.Call) banking.Answer {
 		end = banking.Committed
 		r.post(c)
 	}
-	r.Reservations[c.ID] = Reservation{State: end, Account: c.Account}
+	r.Reservations[c.ID] = Reservation{State: end, Account: c.Account, Cursor: c.Cursor}
 	return banking.Answer{State: end}
 }
 
@@ -94,7 +97,7 @@ func (r *Round) reserve(c banking.Call, a *Account, was Reservation) banking.Ans
 		return banking.Answer{Refusal: banking.InsufficientFunds}
 	}
 	a.Reserved += c.Amount
-	r.Reservations[c.ID] = Reservation{banking.Reserved, c.Account, c.Amount, c.Ticket}
+	r.Reservations[c.ID] = Reservation{State: banking.Reserved, Account: c.Account, Amount: c.Amount, Ticket: c.Ticket}
 	return banking.Answer{State: banking.Reserved}
 }
 

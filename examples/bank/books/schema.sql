@@ -36,7 +36,13 @@ CREATE TABLE IF NOT EXISTS reservations (
     amount  bigint NOT NULL, -- What is set aside.
     ticket  text NOT NULL
 );
+ALTER TABLE reservations ADD COLUMN IF NOT EXISTS cursor bigint NOT NULL DEFAULT 0; -- The greatest that its commits have had.
 CREATE INDEX IF NOT EXISTS open_reservations ON reservations (id) WHERE state = 'reserved';
+
+-- The postings that a restored ledger has lost, and has not had back. "relay ledger restore" prints the two cursors.
+CREATE OR REPLACE FUNCTION lost_postings(kept bigint, new_after bigint) RETURNS SETOF postings LANGUAGE sql AS $$
+    SELECT p.* FROM postings p JOIN reservations r USING (id) WHERE r.cursor > kept AND r.cursor <= new_after ORDER BY r.cursor;
+$$;
 
 -- Addresses and names with which the bank does no business.
 CREATE TABLE IF NOT EXISTS watchlist (entry text PRIMARY KEY CHECK (entry <> ''));

@@ -90,7 +90,13 @@ func (d *Desk) save(ctx context.Context, change func(*state.Tx)) error {
 func (d *Desk) postEnded(ctx context.Context, ended []client.Event) error {
 	var calls []banking.Call
 	for i := range ended {
+		first := len(calls)
 		calls = d.appendEnds(calls, &ended[i].Payment)
+		for c := first; c < len(calls); c++ {
+			if calls[c].Do == banking.Commit {
+				calls[c].Cursor = ended[i].Cursor
+			}
+		}
 	}
 	return d.post(ctx, calls)
 }
