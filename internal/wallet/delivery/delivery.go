@@ -93,7 +93,7 @@ func (a *audit) look(own *protocol.Breaks) {
 	if own.Began.Add(customer.MaxDeadline) >= a.ask.Since {
 		doubts += len(own.Awaited) + len(own.Unfinished)
 		for i := range own.Breaks {
-			if !own.Breaks[i].Closed || own.More {
+			if b := &own.Breaks[i]; !b.Closed && b.By == a.ledgers.Of(a.home).Ledger.Wallet || own.More { // Nobody else's can charge a customer.
 				doubts++
 			}
 		}
