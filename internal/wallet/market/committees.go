@@ -1,6 +1,7 @@
 package market
 
 import (
+	"cmp"
 	"maps"
 	"math/bits"
 	"slices"
@@ -68,6 +69,12 @@ func (m *Market) ended(c *protocol.Committee) bool {
 		}
 	}
 	return members > c.F()
+}
+
+// Ended is ended for a committee that some terms name. One that we do not know may have.
+func (m *Market) Ended(id protocol.CommitteeID) bool {
+	c := cmp.Or(m.Charter(id), m.Recorded(id))
+	return c == nil || m.ended(&c.Committee)
 }
 
 func (m *Market) rekeyed(member protocol.Member) bool {
