@@ -408,7 +408,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [675](675-straggler-clears-charge.md) | E | A slow payment that was under way clears its connector's charge | a tester of the fixes | fixed | `TestPaymentsThatWereUnderWayDoNotClearAChargeUnlessTheyArePrompt` |
 | [676](676-restarted-connector-not-shown-spent.md) | B | After a restore, a restarted connector is blamed for a reused key with the same deadline and amount | a tester of the fixes | fixed | `TestARestartedConnectorShowsASlotSpentThoughOnlyTheDetailsDiffer` |
 | [677](677-pause-within-bounds.md) | E | A ledger's pause within its published bounds has an honest connector passed over | a tester of the clients | fixed | `TestAConnectorHasItsLeewayAgainAfterALedgersBreak` |
-| [678](678-second-replacement-among-others.md) | C | `directory add` misses a second replacement of a ledger's key if another of its nodes was replaced too | a developer of the directory | **open** | `TestASecondReplacementAmongOthersShowsBesideTheLatestEntryAlone` |
+| [678](678-second-replacement-among-others.md) | C | `directory add` misses a second replacement of a ledger's key if another of its nodes was replaced too | a developer of the directory | fixed | `TestASecondReplacementAmongOthersShowsBesideTheLatestEntryAlone` |
 | [679](679-mending-locks-out-replicas.md) | D | Mending a fork by the guide revokes the keys of healthy replicas | a tester of the fixes | fixed | `TestRevokingOneNodesKeysDuringADisputeLocksNoOtherOut` |
 | [680](680-three-wallets-keep-a-vote.md) | E | Three hostile wallets can keep a notary from voting for others' full batches | a tester of the notaries | fixed | `TestAFewWalletsDoNotKeepAMembersVoteFromAFullBatch` |
 | [681](681-muster-calls-take-a-core.md) | E | One faulty member's muster calls take a whole core from each of the others | a tester of the notaries | fixed | `TestAMemberAnswersFewMoreCallsThanAnHonestOneSends` |
@@ -424,9 +424,9 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [708](708-completed-payment-taken-back.md) | B | A connector logs no loss when a restore takes back a payment that it has just completed | a tester of the connector | fixed | `TestAConnectorWithoutItsDiskListsAndReportsWhatARestoreTakesBack` |
 | [709](709-older-payments-taken-back.md) | B | A connector logs no loss when a restore takes back a payment from before its start, or from thousands of payments ago | a developer of the connector | fixed | `TestAConnectorWithoutItsDiskListsAndReportsWhatARestoreTakesBack` |
 | [710](710-breaks-shield-a-stall.md) | E | While a ledger keeps pausing, short orders never go round a stalled connector | a tester of the fixes | fixed | `TestBreaksLeaveAnOrderTimeForAnotherConnector` |
-| [711](711-dispute-in-one-copy.md) | C | A dispute that outlasts a revocation is known only to the copy of the offline folder that signed it | a developer of the directory | **open** | `TestADisputeThatOutlastsARevocationShowsInEveryCopy` |
+| [711](711-dispute-in-one-copy.md) | C | A dispute that outlasts a revocation is known only to the copy of the offline folder that signed it | a developer of the directory | fixed | `TestADisputeThatOutlastsARevocationShowsInEveryCopy` |
 | [712](712-short-order-passes-over.md) | E | A ledger's pause during a short order has an honest connector passed over | a developer of the wallet | **open** | `TestOnePauseDuringAShortOrderHasNoConnectorPassedOver` |
-| [713](713-reload-forgets-the-other-entry.md) | C | A fork that a reload has found is mended from the other copy with the lost key still listed | a tester of the fixes | **open** | `TestAForkThatAReloadHasFoundIsNotMendedWithTheLostKeyListed` |
+| [713](713-reload-forgets-the-other-entry.md) | C | A fork that a reload has found is mended from the other copy with the lost key still listed | a tester of the fixes | fixed | `TestAForkThatAReloadHasFoundIsNotMendedWithTheLostKeyListed` |
 | [715](715-notary-runs-on-with-a-full-disk.md) | E | A notary or replica whose full disk refuses only its copy of the directory runs on | a check of the promises | **open** | `TestANotaryStopsWhenItsDiskHasNoRoomForTheDirectory` |
 | [721](721-earlier-survivor-leads.md) | B | A replaced majority elects a survivor of an earlier release, or waits for it, and gives lost cursors out again | a tester of the fix of bug 530 | fixed | `TestOneBackupMayBeRestoredTwice` |
 | [722](722-slow-payee-stops-a-lone-replica.md) | A | After a plain restart of a lone replica, a slow or lying payee makes an honest connector lose money | a tester of the fix of bug 668 | fixed | `TestASlowPayeeHoldsUpNobodyAfterAShortStop` |
@@ -442,8 +442,8 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [751](751-displaced-node-cannot-settle.md) | D | The command that is to settle a dispute is refused for a node that is listed with the other branch's key | a developer of the directory | fixed | `TestADisputedNodeThatIsNotListedWithItsKeyCanBeGivenANewOne` |
 | [752](752-given-up-entry-takes-over.md) | C | A replacement that was given up takes over at the next change of another node's key | a tester of the fix of bug 713 | fixed | `TestAReplacementThatWasGivenUpDoesNotTakeOverAtTheNextChange` |
 | [753](753-replaced-folder-settles-a-dispute.md) | D | During a dispute, `keys change --stolen` on a folder that was replaced long ago shuts the successor out | a tester of the fix of bug 751 | fixed | `TestAFolderThatBothBranchesReplacedCannotSettleTheirDispute` |
-| [754](754-stolen-does-not-settle.md) | D | `keys change --stolen` does not settle a dispute that only another node remembers | a tester of the fixes | **open** | `TestARevocationSettlesADisputeThatOnlyAnotherNodeShows` |
-| [755](755-backdating-misorders-replacements.md) | C | During a dispute, a backdated revocation passes for the earlier replacement, and a lost key is listed | a tester of the fixes | **open** | `TestABackdatedRevocationStillCountsAsTheLastReplacement` |
+| [754](754-stolen-does-not-settle.md) | D | `keys change --stolen` does not settle a dispute that only another node remembers | a tester of the fixes | fixed | `TestARevocationSettlesADisputeThatOnlyAnotherNodeShows` |
+| [755](755-backdating-misorders-replacements.md) | C | During a dispute, a backdated revocation passes for the earlier replacement, and a lost key is listed | a tester of the fixes | fixed | `TestABackdatedRevocationStillCountsAsTheLastReplacement` |
 | [760](760-pending-after-its-refund.md) | E | A universal order stays pending for over 5 s after its refund, while the receiver's ledger is down | a tester of the promises, and a tester of the core | fixed | `TestAnOrderEndsWithin5sOfItsRefundThoughTheLastLedgerIsSilent` |
 | [761](761-cut-link-stops-a-founding.md) | D | One cut link between two notaries stops a founding, and every atomic order is refused | a tester of the core | fixed | `TestOneCutLinkDoesNotStopAFounding` |
 | [762](762-restore-under-a-supervisor.md) | A | A lone replica that its supervisor restarts during a restore serves from genesis | a tester of the operator's tools | fixed | `TestALoneReplicaWhoseStoreWasMovedAwayDoesNotStartFromGenesis` |
@@ -513,9 +513,9 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [874](874-busy-ledger-stops-all-bills.md) | D | On a very busy ledger that is not near, every payment to an Open Payments bill is refunded, and webhooks fall behind | a tester of the clients | fixed | `TestABillIsPaidOnALedgerThatOutrunsItsReader` |
 | [875](875-history-read-one-page-at-a-time.md) | D | Bills and webhooks read one page of history at a time, and fall ever further behind a busy ledger | a tester of the clients | fixed | `TestABillIsPaidWhileEachReadFallsAPageBehind` |
 | [877](877-woken-wallet-overpays-a-bill.md) | A | A paused wallet that wakes accepts a second payment to a bill that its twin has had paid | a tester of the fixes | fixed | `TestAWokenWalletDoesNotOverpayABillThatItsTwinFilled` |
-| [885](885-one-name-given-twice.md) | C | If a thief of the keeper's key gives one name to two identities, some nodes cannot start on the directory that mends the theft | a tester of the core | **open** | `TestANewKeepersFileIsTakenThoughAThiefGaveANameTwice` |
+| [885](885-one-name-given-twice.md) | C | If a thief of the keeper's key gives one name to two identities, some nodes cannot start on the directory that mends the theft | a tester of the core | fixed | `TestANewKeepersFileIsTakenThoughAThiefGaveANameTwice` |
 | [886](886-unanswered-payout-not-logged.md) | E | A connector never logs a lost payout if the ledger's answer to it was lost too | a tester of the fix of bug 833 | fixed | `TestAConfirmedPaymentIsPaidOnceOnEveryHopAfterARestore` |
-| [887](887-expelled-firms-fill-the-directory.md) | E | Once a thief of the keeper's key has filled the directory, no new firm spreads, even after the theft is mended | a tester of the core | **open** | `TestANewFirmSpreadsThoughManyHaveBeenExpelled` |
+| [887](887-expelled-firms-fill-the-directory.md) | E | Once a thief of the keeper's key has filled the directory, no new firm spreads, even after the theft is mended | a tester of the core | fixed | `TestANewFirmSpreadsThoughManyHaveBeenExpelled` |
 | [890](890-rollback-drops-every-key.md) | A | Going back a release with the wallet's folder from before the upgrade withdraws every Open Payments key | a tester of the fixes | fixed | `TestAFolderIsMarkedOrRefused` |
 | [891](891-metadata-can-be-guessed.md) | C | A ledger's operator can find out a bill's metadata by trying guesses | a tester of the fixes | fixed | `TestTheLedgerCanNeitherMatchAValueNorMoveItToAnotherRow` |
 | [892](892-no-account-zero.md) | A | At a wallet with only named accounts, an old disk brings back a revoked token without consent | a tester of the fixes | fixed | `TestAnOldDiskBringsBackNoTokenAtAWalletWithNoHistory` |
@@ -653,7 +653,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [1528](1528-derived-token-cannot-be-revoked.md) | C | A customer's derived token cannot be revoked alone, and outlives the closing of its account | a tester | fixed | `TestTheTokenOfAClosedAccountDoesNotServeItsNextHolder` |
 | [1529](1529-export-reads-thrice.md) | E | The export reads its period twice, and all that has happened since | a tester | **open** |  |
 | [1530](1530-unknown-pooled-name-locks.md) | E | A payment to an unknown pooled name locks money, and is then refunded | a tester | fixed | `TestAPaymentToAnUnknownPooledNameLocksNothing` |
-| [1531](1531-one-row-a-receiver.md) | B | A payroll takes only one row for each receiver, and says nothing of a paid row that has left the file | a tester | **open** |  |
+| [1531](1531-one-row-a-receiver.md) | B | A payroll says nothing of a paid row that has left the file | a tester | fixed | `TestAPayrollsResultsHideNoPayment` |
 | [1532](1532-paid-in-another-case.md) | B | A payroll calls a row paid if a name in another letter case was paid | a tester | fixed | `TestARowIsNotCalledPaidForANameInAnotherCase` |
 | [1533](1533-day-closed-early.md) | B | An export of a day that has not ended passes for the whole day | a tester | fixed | `TestADayThatHasNotEndedIsNotClosed` |
 | [1534](1534-pooled-payroll-needs-more.md) | E | A pooled sender that has just enough for its payroll passes the check, and its last rows are refused | a tester | fixed | `TestAPooledSenderCanSpendAllThatItHasOnAPayroll` |
@@ -675,11 +675,11 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [1602](1602-twin-offered-with-a-ticket.md) | B | A merchant that asks for tickets can be offered an ID that has ended, and is never told that this offer is over | the trial of the wallet and the loop | fixed | `TestAnIDThatHasEndedIsNotOfferedAgainWithATicket` |
 | [1603](1603-scan-across-a-restore.md) | A | If a second ledger is restored while a connector reads its hops, the connector can pay for nothing, and no break says so | the trial of the wallet and the loop | fixed | `TestAHopIsNotMissedWhenItsLedgerIsRestoredBetweenTwoPages` |
 | [1620](1620-a-minute-at-the-top-rate-stalls.md) | E | `meridian` passes for 20 s at rates at which it fails for 60 s | a benchmark | **open** | `TestARateThatPassesBrieflyPassesForAMinute` |
-| [1660](1660-a-committee-collapses-under-a-surge.md) | E | A committee that a surge has put half a second behind does far less than it could, for some ten seconds | the simulator | **open** |  |
+| [1660](1660-a-committee-collapses-under-a-surge.md) | E | A committee that a surge has put half a second behind does far less than it could, for some ten seconds | the simulator | **open** | `TestASurgeIsCarriedAtTheNotariesCapacity` |
 | [1700](1700-restore-audit-settles-before-a-wallet-has-checked.md) | E | The simulator's audit of a restore may settle the breaks before a wallet has listed its own | `relay-lab sim --horizon --restore`, in one seed of 450 | **open** |  |
 | [1701](1701-a-one-way-wallet-reads-the-archive-at-each-start.md) | E | A wallet that only receives, or only sends, reads its ledger's whole archive in the background at each start | reading, while the horizon was built | fixed | `TestAWalletWithNoMarkInItsHistoryReadsItOnlyOnce` |
 | [1702](1702-a-time-that-was-set-back-holds-the-floor.md) | D | After a lone replica's time has been set back, it archives nothing more until the wrong time has come | reading, while the horizon was built | **open** |  |
-| [1703](1703-a-lost-volume-has-no-way-round.md) | D | Webhooks and a bank's commits cannot be told to pass over volumes that are lost for good | reading, while the horizon was built | **open** |  |
+| [1703](1703-a-lost-volume-has-no-way-round.md) | D | Webhooks and a bank's commits cannot be told to pass over volumes that are lost for good | reading, while the horizon was built | fixed | `TestWebhooksGoOnPastAVolumeThatIsAway` |
 | [1720](1720-made-up-payments-keep-seats.md) | E | Five hostile wallets can hold all of a notary's seats for as long as they make up a payment a day under each | reasoning, while fixing bug 514 | **open** |  |
 | [1800](1800-standby-lacks-desk-token.md) | D | A standby that is made for a connector with a desk does not start | an independent trial | fixed | `TestASecondNodeGetsTheDesksToken` |
 | [1801](1801-repeat-passes-for-another-order.md) | E | `relay pay` answers "Paid" to a repeat with a higher minimum, another name or other party data | an independent trial | fixed | `TestCommandsForPeople` |
@@ -711,7 +711,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [1920](1920-a-start-above-capacity-does-not-recover.md) | E | A network that starts a little above its capacity pays far less than it can | a benchmark | **open** | `TestAStartJustAboveCapacityRecovers` |
 | [2100](2100-national-with-standbys-never-starts.md) | D | `national` with standbys never becomes ready on 240 cores | a benchmark | **open** |  |
 | [2101](2101-uneven-machines-collapse.md) | D | On uneven machines Meridian collapses at 55 million an hour, and refunds come over a minute late | a benchmark | **open** |  |
-| [2140](2140-a-siege-begins-as-a-surge.md) | E | As a siege begins, its wallet refuses payments on other corridors that wait for their receivers | the simulator | **open** |  |
+| [2140](2140-a-siege-begins-as-a-surge.md) | E | As a siege begins, its wallet refuses payments on other corridors that wait for their receivers | the simulator | **open** | `TestASiegeThatBeginsCostsOtherCorridorsNothing` |
 | [2141](2141-a-flood-can-miss-unnoticed.md) | E | A notary's second flood can fall on a committee that wallets have left, and the audit may not notice | reading a run's escrows | **open** |  |
 | [2142](2142-a-hop-stamped-before-its-incoming-escrow.md) | B | On a starved machine, a hop without consents was stamped 54 ms before its incoming escrow | the outside check | **open** |  |
 | [2160](2160-a-quiet-account-visits-every-volume.md) | E | The history of a quiet account visits every volume of the archive | a benchmark, and reading | **open** |  |
@@ -749,19 +749,19 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2326](2326-ready-without-closings.md) | A | A notary is ready before it has any closing, so disks lost in turn leave an atomic payment half done | an independent trial | fixed | `TestDisksThatAreLostInTurnLoseNoClosing` |
 | [2327](2327-notary-archive-disk-lost.md) | A | A notary that lost only its archive disk never copies its closings again, and says that it is ready | an independent trial | fixed | `TestDisksThatAreLostInTurnLoseNoClosing` |
 | [2328](2328-no-halt-after-first-use.md) | A | A restore does not halt money if the back office was first used after the backup, so withdrawn cash is spent again | an independent trial | fixed | `TestARestoreHaltsAProviderWhoseBackOfficeIsNewerThanTheBackup` |
-| [2329](2329-payroll-pays-twice-after-restore.md) | A | A payroll between pooled customers calls posted rows failed, and `--retry-failed` pays them again | an independent trial | **open** |  |
-| [2330](2330-credited-twice-after-restore.md) | A | A repeated lost order credits a pooled receiver twice | an independent trial | **open** |  |
-| [2331](2331-webhook-twice-after-restore.md) | A | Payments that are put back come again under new `webhook-id`s, so an endpoint credits them twice | an independent trial | **open** |  |
-| [2332](2332-settled-break-credits-twice.md) | A | Settling an `undelivered` break credits a pooled customer again | an independent trial | **open** |  |
-| [2333](2333-settled-break-refunds-sender.md) | A | `settle --all` gives a pooled sender its money back, and the payment stays paid | an independent trial | **open** |  |
-| [2334](2334-name-split-elsewhere.md) | B | The name check confirms another person ("Lin An" for Li Nan), and the order is paid | an independent trial | **open** |  |
-| [2335](2335-closed-account-matches.md) | B | A closed account still matches its name, and a holder's own name in capitals or plain letters does not | an independent trial | **open** |  |
-| [2336](2336-watched-name-with-ampersand.md) | B | "Smith & Sons" is paid, though both banks' watchlists have it | an independent trial | **open** |  |
+| [2329](2329-payroll-pays-twice-after-restore.md) | A | A payroll between pooled customers calls posted rows failed, and `--retry-failed` pays them again | an independent trial | fixed | `TestAnOrderThatWasHeldInTheBackupAndThenPostedIsNotCalledUnpaid` |
+| [2330](2330-credited-twice-after-restore.md) | A | A repeated lost order credits a pooled receiver twice | an independent trial | fixed | `TestALostOrderFromTheLedgerIsNotCreditedAgain` |
+| [2331](2331-webhook-twice-after-restore.md) | A | Payments that are put back come again under new `webhook-id`s, so an endpoint credits them twice | an independent trial | fixed | `TestAPaymentThatIsPutBackKeepsItsWebhookID` |
+| [2332](2332-settled-break-credits-twice.md) | A | Settling an `undelivered` break credits a pooled customer again | an independent trial | fixed | `TestASettledBreakCreditsAPooledCustomerOnce` |
+| [2333](2333-settled-break-refunds-sender.md) | A | `settle --all` gives a pooled sender its money back, and the payment stays paid | an independent trial | fixed | `TestAnAdvanceForAPooledSenderIsTheBanks` |
+| [2334](2334-name-split-elsewhere.md) | B | The name check confirms another person ("Lin An" for Li Nan), and the order is paid | an independent trial | fixed | `TestNamesAreComparedAsPeopleWriteThem` |
+| [2335](2335-closed-account-matches.md) | B | A closed account still matches its name, and a holder's own name in capitals or plain letters does not | an independent trial | fixed | `TestNamesAreComparedAsPeopleWriteThem` |
+| [2336](2336-watched-name-with-ampersand.md) | B | "Smith & Sons" is paid, though both banks' watchlists have it | an independent trial | fixed | `TestAWatchedNameIsFoundHoweverItIsWritten` |
 | [2337](2337-console-done-for-what-it-dropped.md) | B | The console says "Done." for a freeze or a withdrawal that it dropped | an independent trial | fixed | `internal/console/browser/run` |
 | [2338](2338-payroll-ditto-marks.md) | B | Ditto marks drop a payroll's row, with exit 0 | an independent trial | fixed | `TestAPayrollLosesNoRow` |
 | [2339](2339-payroll-currency-unread.md) | B | A payroll's `500,USD` pays 500 KES | an independent trial | fixed | `TestAPayrollInAnotherCurrencyIsRefusedWhereverItSaysSo` |
 | [2340](2340-payroll-check-passes-wrong-file.md) | B | A payroll with unknown receivers passes its check, and is sent | an independent trial | fixed | `TestTheCheckPassesNoReceiverThatItCouldNotAskAbout` |
-| [2341](2341-payroll-rerun-stuck.md) | B | A pooled payroll that is run again leaves rows unpaid, calls them possibly paid, and never retries them | an independent trial | **open** |  |
+| [2341](2341-payroll-rerun-stuck.md) | B | A pooled payroll that is run again leaves rows unpaid, calls them possibly paid, and never retries them | an independent trial | fixed | `TestAPayrollGoesOnPastAReservationThatADeadWalletLeft` |
 | [2342](2342-fee-for-one-account.md) | B | `relay fees set kenya:3 --fixed 0` ends every customer's fee | an independent trial | fixed | `TestACommandForAWholeLedgerTakesNoAccount` |
 | [2343](2343-pay-send-takes-another-order.md) | B | `relay pay --send 500` exits 0 and `paid` for another order, of 5.00 | an independent trial | fixed | `TestAWaitingOrderIsListedAndOwnsItsKey` |
 | [2344](2344-pay-repeat-with-quote-and-deadline.md) | B | A true repeat of `relay pay --quote --deadline` gets `key_reused`, though it was paid | an independent trial | fixed | `TestARepeatOfAQuoteWithADeadlineGetsItsFirstAnswer` |
@@ -774,13 +774,13 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2351](2351-decline-told-as-stuck.md) | B | A declined payment is told as "stuck on its way" | an independent trial | **open** |  |
 | [2352](2352-closed-account-order-blames-connector.md) | B | An order from a closed account uses up its key, and blames a connector | an independent trial | fixed | `TestAClosedAccountIsNoAccount` |
 | [2353](2353-console-shows-what-is-not-so.md) | B | The console shows a dead wallet as up, advises a thousand times the amount, and shows old prices and impossible quotes | an independent trial | fixed | `internal/console/browser/run` |
-| [2354](2354-nested-parties-stall.md) | C | One customer's oversized `parties` stall the wallet for all | an independent trial | **open** |  |
+| [2354](2354-nested-parties-stall.md) | C | One customer's oversized `parties` stall the wallet for all | an independent trial | fixed | `TestOversizedPartyDataIsRefusedBeforeItIsSorted` |
 | [2355](2355-archive-read-stops-payments.md) | D | One customer's statement of archived payments has 90% of another's orders refused | an independent trial | **open** |  |
-| [2356](2356-webhook-stops-wallet.md) | D | A wallet that is given its first `[webhook]` exits at every start | an independent trial | **open** |  |
+| [2356](2356-webhook-stops-wallet.md) | D | A wallet that is given its first `[webhook]` exits at every start | an independent trial | fixed | `TestAFirstWebhookNeedsNoOldVolume` |
 | [2357](2357-restore-prefers-damaged-copy.md) | D | A restore takes a damaged copy over a sound one and exits 0, and the ledger dies | an independent trial | fixed | `TestARestorePassesOverCopiesThatAreDamagedOrEmpty` |
 | [2358](2358-standby-lost-by-key-change.md) | D | A change of keys by the guide leaves the standby unable to take over, in silence | an independent trial | fixed | `TestTheGuidesStandbys` |
-| [2359](2359-deleted-account-stops-commits.md) | D | Deleting an account that has an open offer panics the bank's core, and stops all postings | an independent trial | **open** |  |
-| [2360](2360-core-stuck-after-failover.md) | D | The bank's core does not follow a failover from a hung PostgreSQL primary | an independent trial | **open** |  |
+| [2359](2359-deleted-account-stops-commits.md) | D | Deleting an account that has an open offer panics the bank's core, and stops all postings | an independent trial | fixed | `TestACommitIsTakenAfterEveryEmptyAccountIsDeleted` |
+| [2360](2360-core-stuck-after-failover.md) | D | The bank's core does not follow a failover from a hung PostgreSQL primary | an independent trial | fixed | `TestTheCoreLeavesAPrimaryThatHangs` |
 | [2361](2361-wind-up-by-a-quorum.md) | D | A winding up by three of four notaries gets no successor, and no atomic payment is paid | an independent trial | fixed | `TestACommitteeThatAQuorumHasWoundUpGetsASuccessor` |
 | [2362](2362-hung-archive-ignores-sigterm.md) | D | A replica is still there 30 s after SIGTERM | an independent trial | **open** |  |
 | [2363](2363-only-route-is-given-up.md) | E | An order is given up 58 s before its deadline | an independent trial | fixed | `TestAnOrderWaitsForItsOnlyConnectorThoughThatHasStalledOnce` |
@@ -798,12 +798,12 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2402](2402-opens-without-an-unknown-connector.md) | A | A restored ledger opens without a connector that it has not heard of, and a key pays twice | a review | **open** |  |
 | [2403](2403-paid-on-a-bare-signature.md) | A | A sender is charged and told `paid` while a universal payment's last hop is refunded | a review | **open** |  |
 | [2404](2404-a-waiver-lets-a-key-pay-again.md) | A | After a waiver a repeated key pays again, and a final answer can turn into `paid` | a review | **open** |  |
-| [2405](2405-a-late-hop-exceeds-a-limit.md) | A | A grant's limit or a bill is exceeded by a hop that is put back after the ledger has opened | a review | **open** |  |
+| [2405](2405-a-late-hop-exceeds-a-limit.md) | A | A grant's limit or a bill is exceeded by a hop that is put back after the ledger has opened | a review | fixed | `TestNothingFromBeforeARestoreIsUsedUntilItsPaymentsAreCounted` |
 | [2406](2406-a-starved-connector-loses.md) | A | An honest connector loses universal payments when its machine or a ledger's is starved | a review | **open** |  |
 | [2407](2407-a-standby-gap-is-too-short.md) | A | A connector with a standby can miss a claim if both its nodes restart | a review | **open** |  |
 | [2408](2408-a-hop-expires-during-a-restore.md) | A | The suspense account or a connector bears a universal payment whose hop expired during a restore | a review | **open** |  |
 | [2409](2409-refunded-turns-into-refused.md) | B | After a restore, a repeat of an order that was told `refunded` is told `refused` | a review | **open** |  |
-| [2410](2410-a-lost-payment-stays-posted.md) | A | A payment that a restore loses for good stays posted in a bank's core | a review | **open** |  |
+| [2410](2410-a-lost-payment-stays-posted.md) | A | A payment that a restore loses for good stays posted in a bank's core | a review | **open** | `TestThePoolEqualsItsMirrorAfterAPaymentIsLostForGood` |
 | [2411](2411-reconciling-misses-hops.md) | A | Reconciling does not put back every hop that has a survivor | a review | **open** |  |
 | [2412](2412-a-ledger-that-went-back-serves-on.md) | A | A ledger that has gone back can serve on, and a false `--old-machines-off` makes a second ledger | a review | **open** |  |
 | [2413](2413-escrows-of-a-wound-up-committee.md) | A | Atomic escrows stay locked for good if a wound-up committee has a silent member, or a closing has no copy | a review | **open** | `TestAWoundUpCommitteeDecidesEveryPaymentThoughOneMemberIsSilent` |
@@ -811,7 +811,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2415](2415-a-final-answer-changes.md) | B | After a restore, `refunded` or `refused` can turn into `paid` with no waiver | a review | **open** |  |
 | [2416](2416-a-return-finds-no-original.md) | B | A return is refused as `no_original` though its original was paid | a review | **open** |  |
 | [2417](2417-a-restart-breaks-a-firm-quote.md) | B | A firm quote is broken by its connector's restart, or by the end of its pair's price | a review | fixed | `TestAFirmQuoteIsHonouredAfterItsConnectorRestarts` |
-| [2418](2418-a-restore-revives-credentials.md) | C | A restore brings ended tokens back | a review | **open** |  |
+| [2418](2418-a-restore-revives-credentials.md) | C | A restore brings ended tokens back | a review | **open** | `TestATwinThatIsFirstToARestoredLedgerDoesNotServe` |
 | [2419](2419-a-cipher-of-our-own.md) | C | Letters use a cipher of our own and short pseudonyms, which have had no independent review | a review | **open** |  |
 | [2420](2420-fresh-misses-its-mark.md) | E | Under a siege of new accounts, fewer than 99% of honest payments are paid | a review | **open** | `TestHonestPaymentsOutlastASiegeOfNewAccounts` |
 | [2421](2421-targets-of-speed-and-scale.md) | E | Targets of speed, scale and storage are missed | a review | **open** | `TestPaymentsRoundTheWorldMeetTheirMarks` |
@@ -828,6 +828,8 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2531](2531-a-failed-read-is-taken-for-absence.md) | A | A file that cannot be read is taken for one that is not there | a review | fixed | `TestNoFailedReadIsTakenForAbsence` |
 | [2532](2532-a-new-key-is-not-durable.md) | A | A new key may not outlast a power cut | a review | fixed | `TestAFileInNewFoldersOutlastsAPowerCut` |
 | [2533](2533-the-unit-forbids-the-archive.md) | E | The systemd unit cannot write an archive on another disk | a review | fixed | `TestTheSystemdUnitCanWriteTheArchiveOfTheGuide` |
+| [2534](2534-old-disk-after-a-removal.md) | D | A disk from before the upgrade cannot start once a replica has been removed | an independent trial | fixed | `TestAnOldDiskIsUpgradedThoughAReplicaHasSinceBeenRemoved` |
+| [2535](2535-restore-passes-over-its-own-log.md) | A | One failed write has a restore pass over the replica's own, longer log | an independent trial | fixed | `TestARestoreThatCannotWriteACopyDoesNotPassOverIt` |
 | [2561](2561-a-firm-quote-and-a-lost-disk.md) | B | A firm quote fails if its connector loses its disk, and comes back with another price | a review | **open** | `TestAFirmPriceOutlastsALostDisk` |
 | [2590](2590-a-deed-waits-through-a-restore.md) | A | A withdrawal or an unfreeze that waits through a restore takes effect in the new era | a review | fixed | `TestAWithdrawalThatWaitsThroughARestoreIsNotMade` |
 | [2591](2591-a-pooled-accounts-last-holder.md) | A | A pooled account's token and grants cannot be ended once its core has removed it, and spend the next holder's money | an independent trial | fixed | `TestWhatAPooledAccountsHolderHadCanBeEndedOnceItsCoreHasRemovedIt` |
@@ -835,5 +837,19 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2593](2593-a-closed-numbered-account.md) | B | A closed account that the ledger began with still matches its last holder's name | an independent trial | fixed | `TestAClosedAccountIsNoAccount` |
 | [2594](2594-a-refunded-order-pays-after-a-restore.md) | A | An order that was told "refunded" is paid after a restore | an independent trial | fixed | `TestAnOrderWhoseEndARestoreHasLostIsNotTriedAgain` |
 | [2595](2595-unreadable-fees-charge-nothing.md) | B | Fees that cannot be read are taken for none | a review | fixed | `TestFeesThatCannotBeReadAreNotTakenForNone` |
+| [2596](2596-a-waiting-order-pays-the-next-holder.md) | A | An order with a receiver's name waits, and then pays the next holder of the receiver's account | a review | fixed | `TestAnOrderThatWaitedDoesNotPayItsReceiversNextHolder` |
+| [2597](2597-a-lost-reopening.md) | B | Holders are not told apart where a restore has lost a reopening, or an earlier release made it | a review | **open** | `TestARestoreThatLosesAReopeningKeepsTheHoldersApart` |
+| [2620](2620-a-lost-return-is-made-again.md) | A | A return within one bank that a restore loses can be made again | a review | fixed | `TestALostReturnWithinOneBankIsNotMadeAgain` |
+| [2621](2621-credited-twice-after-two-restores.md) | A | A pooled receiver is credited twice if every ledger of a payment is restored, and its order is repeated | a review | **open** | `TestAnOrderThatBothLedgersLoseIsNotCreditedAgain` |
+| [2622](2622-cancelled-wait-taken-for-a-commit.md) | A | The reference core answers a commit whose wait for its standby was cancelled | a review | fixed | `TestACommitWhoseWaitForAStandbyIsCancelledIsNotAnswered` |
+| [2623](2623-killed-payroll-calls-paid-rows-unsent.md) | B | A killed payroll's results call the rows that it paid `unsent` | a review | fixed | `TestAPayrollsResultsHideNoPayment` |
+| [2650](2650-repeat-after-rotation.md) | A | A repeat of a payment with no quote gets 401 once its token has been rotated | an independent trial | fixed | `TestTheSameBytesNameTheirPaymentThoughTheirTokenHasEnded` |
+| [2651](2651-paid-reads-as-never-made.md) | A | While a restored ledger reconciles, a paid outgoing payment reads as 404 | an independent trial | fixed | `TestNothingFromBeforeARestoreIsUsedUntilItsPaymentsAreCounted` |
+| [2652](2652-limit-freed-by-early-repeat.md) | A | A quote that is repeated while the ledger reconciles frees its first grant's limit | an independent trial | fixed | `TestNothingFromBeforeARestoreIsUsedUntilItsPaymentsAreCounted` |
+| [2653](2653-limit-misses-payment-under-way.md) | A | A lost payment that is put back while under way does not count against its grant | an independent trial | fixed | `TestALimitWaitsForALostPaymentThatIsStillUnderWay` |
+| [2654](2654-pooled-limit-after-restore.md) | A | A lost payment between a bank's own customers counts against neither its grant nor its bill | an independent trial | fixed | `TestAPaymentThatOnlyABanksCoreHasKeptIsNotMadeAgain` |
+| [2655](2655-quote-loses-its-fee.md) | E | A quote for a bill's amount fails once the provider has raised its fee | an independent trial | fixed | `TestAQuoteForABillsAmountKeepsItsFee` |
+| [2656](2656-renewed-certificate-not-believed.md) | E | A reload does not take up `ca_file` | an independent trial | fixed | `TestAReloadChangesWhichCertificatesAreBelieved` |
+| [2657](2657-each-signature-is-a-new-payment.md) | A | A repeat of a payment with no quote pays twice if it is signed anew | a review | fixed | `TestARepeatThatIsSignedAnewPaysOnce` |
 
 <!-- lab/bugs/list ends here. -->
