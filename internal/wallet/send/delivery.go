@@ -1,6 +1,10 @@
 package send
 
-import "example.com/relay/protocol"
+import (
+	"slices"
+
+	"example.com/relay/protocol"
+)
 
 // Delivery returns the break to list if a first hop's payment has not reached its receiver, or nil unless that is on a ledger.
 func (s *Sender) Delivery(first *protocol.Escrow, ledger string) *protocol.Break {
@@ -29,10 +33,7 @@ func (s *Sender) UnderWayTo(ledger string, by protocol.Instant) (n int) {
 // It does so only for the receiver's wallet, and only once, so that one cannot have us check signatures without end.
 func (s *Sender) Unclaimed(receiver string, id protocol.PaymentID) (first protocol.Prepare, hops []protocol.Hop) {
 	p := s.attempts[id]
-	if p == nil || p.stage != held || p.terms.Mode != protocol.Universal || !s.knowsLedgers(p.Hops) {
-		return first, nil
-	}
-	if ledger := s.config.Network.Ledger(p.Order.Receiver.Ledger); ledger == nil || ledger.Wallet != receiver {
+	if !s.awaitsClaim(p, receiver) || !s.knowsLedgers(p.Hops) {
 		return first, nil
 	}
 	if p.pursue(); p.shownSignature {
@@ -40,4 +41,34 @@ func (s *Sender) Unclaimed(receiver string, id protocol.PaymentID) (first protoc
 	}
 	p.shownSignature = true
 	return protocol.Prepare{Slot: p.slot, Terms: p.terms}, p.Hops
+}
+
+// awaitsClaim reports whether there is a universal attempt to one of a wallet's customers, whose first hop is held.
+func (s *Sender) awaitsClaim(p *payment, receiver string) bool {
+	if p == nil || p.stage != held || p.terms.Mode != protocol.Universal {
+		return false
+	}
+	ledger := s.config.Network.Ledger(p.Order.Receiver.Ledger)
+	return ledger != nil && ledger.Wallet == receiver
+}
+
+// KeepSpares keeps the signatures of such attempts, in case that wallet dies with its ledger.
+func (s *Sender) KeepSpares(receiver string, spares []protocol.PaymentSignature) {
+	for i := range spares {
+		if p := s.attempts[spares[i].Payment]; s.awaitsClaim(p, receiver) && len(spares[i].Payout.Path) <= protocol.MaxPath {
+			p.spare = new(spares[i])
+			p.spare.Payout.Path = slices.Clone(p.spare.Payout.Path) // Or it could pin a whole message.
+		}
+	}
+}
+
+// TakeSpares returns those whose first hops are still held, and forgets them.
+func (s *Sender) TakeSpares(receiver string) (spares []protocol.PaymentSignature) {
+	for _, p := range s.attempts {
+		if p.spare != nil && s.awaitsClaim(p, receiver) {
+			spares, p.spare = append(spares, *p.spare), nil
+		}
+	}
+	slices.SortFunc(spares, func(a, b protocol.PaymentSignature) int { return a.Payment.Compare(b.Payment) })
+	return spares
 }

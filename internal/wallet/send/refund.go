@@ -24,8 +24,10 @@ type aftermath struct {
 	asking bool // It has our question about that.
 	waits  int  // For its answer.
 	// lastWait is when all waiting after the refund ends.
-	lastWait protocol.Instant
-	heldFrom protocol.Instant // When the first hop was prepared.
+	lastWait   protocol.Instant
+	heldFrom   protocol.Instant // When the first hop was prepared,
+	refundedAt protocol.Instant // and refunded.
+	askedWhy   bool             // See askIfDeclined.
 }
 
 func (s *Sender) refunded(p *payment, e *protocol.Escrow) {
@@ -33,7 +35,7 @@ func (s *Sender) refunded(p *payment, e *protocol.Escrow) {
 	p.pursue()
 	s.checkPrompt(p, e)
 	s.loose[p.key()] = e.Cursor
-	p.heldFrom = e.PreparedAt
+	p.heldFrom, p.refundedAt = e.PreparedAt, e.SettledAt
 	s.reconsider(p)
 }
 
@@ -150,6 +152,9 @@ func (s *Sender) inDoubt(p *payment) bool {
 
 // abandon ends a payment whose last attempt was refunded.
 func (s *Sender) abandon(p *payment) {
+	if s.askIfDeclined(p) {
+		return
+	}
 	why := p.cause()
 	switch {
 	case s.inDoubt(p):

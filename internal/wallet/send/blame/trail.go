@@ -47,6 +47,7 @@ func (c *Case) ExtendTrail(j Judge, now protocol.Instant, l *Look, wrong int) {
 		*t = Trail{Hops: shown, since: now, complete: shown == len(c.Hops) && last.State == protocol.Prepared}
 	case t.due != 0, t.Hops == 0, t.Hops >= len(c.Hops), l.Asked >= c.Terms.Deadline:
 	case last == nil, last.State == protocol.Executed: // The receiver's ledger may be at fault, or nobody is.
+	case t.Hops == len(c.Hops)-1 && last.Since >= last.Now: // It is shut after a restore, and no other route would do better.
 	default:
 		in, out, most := c.Hops[t.Hops-1], c.Hops[t.Hops], c.longestBound(j)
 		if next := j.Network.Ledger(out.Ledger); next != nil && l.Asked.Sub(t.since) > min(j.Leeway(in, out), most) {
