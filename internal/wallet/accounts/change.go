@@ -41,9 +41,13 @@ func (o *Office) Change(ctx context.Context, by string, c client.AccountChange) 
 		return result, refusal
 	}
 	all := o.targets(&c)
-	err := o.alone(ctx, func() error {
-		return o.change(ctx, customer.Deed{By: by, Action: string(c.Action), Text: c.Reason}, live(all))
-	})
+	deed := customer.Deed{By: by, Action: string(c.Action), Text: c.Reason}
+	var err error
+	if c.Action == client.Freeze { // It reads nothing first, and must not wait for a slow closing.
+		err = o.change(ctx, deed, all)
+	} else {
+		err = o.alone(ctx, func() error { return o.change(ctx, deed, all) })
+	}
 	for i, t := range all {
 		if t.refusal != nil {
 			result.Refused[i] = t.refusal
@@ -108,7 +112,7 @@ func (o *Office) change(ctx context.Context, deed customer.Deed, all []*target) 
 	case client.Open:
 		steps = append(steps, judge, begin, o.saveNames, command)
 	case client.Reopen:
-		steps = append(steps, judge, begin, o.handOver, o.saveNames, command)
+		steps = append(steps, judge, o.refuseBusy, begin, o.handOver, o.saveNames, command)
 	case client.Rename:
 		steps = append(steps, judge, begin, command, o.saveNames)
 	case client.Close:
