@@ -16,6 +16,7 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet"
+	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/hooks/owed"
 	"example.com/relay/internal/wallet/outcomes"
 	"example.com/relay/internal/wallet/state"
@@ -154,7 +155,7 @@ type naming struct {
 }
 
 func (n naming) message(e *client.Event) webhook.Message {
-	p, side, untimed := &e.Payment, "outgoing", n.Outcomes
+	p, side, untimed := n.standsFor(&e.Payment), "outgoing", n.Outcomes
 	if p.Incoming {
 		side = "incoming"
 	} else if p.Key == "" {
@@ -171,4 +172,18 @@ func (n naming) message(e *client.Event) webhook.Message {
 		id = fmt.Sprintf("%s-%d", id, int64(at))
 	}
 	return webhook.Message{ID: id, Type: side + "." + string(p.State), Time: p.Updated, Data: p, Cause: strings.SplitN(p.Sender, ":", 2)}
+}
+
+// standsFor turns a transfer that settles a break into its payment, of which the endpoint may have heard before the restore.
+// If that is put back after all, the customer has it twice and repays one. To the endpoint, both of those are repeats.
+func (n naming) standsFor(p *client.Payment) *client.Payment {
+	id, settles := customer.Settles(n.ledger, p)
+	if !settles || id == "" {
+		return p
+	}
+	payment := *p
+	if payment.ID, payment.Incoming = id, true; p.Receiver == n.ledger+":"+protocol.Suspense {
+		payment.Sender, payment.Receiver = p.Receiver, p.Sender
+	}
+	return &payment
 }
