@@ -61,6 +61,7 @@ type Replica struct {
 	leap         leapGuard
 	lag          lag
 	timekeepers  timekeepers
+	referees     referees
 	poll         standing.Poll
 	gauge        space.Gauge
 	shortages    space.Shortages // Of the other replicas, and of notaries.
@@ -78,6 +79,7 @@ func Open(c *config.Node, fs vfs.FS, o Options) (*Replica, error) {
 		disk: disk{fs: fs, root: c.Resolve(c.Data)}, name: c.Name, ledger: c.Network.Ledger(c.Self().Ledger), genesis: c.Ledger,
 		directory: c.Network, chunk: cmp.Or(o.ChunkBytes, defaultChunkBytes), greeted: map[string]bool{},
 		key: c.Key, seed: o.Seed, leap: leapGuard{vouched: o.ClockIsRight}, timekeepers: timekeepersOf(c),
+		referees: referees{serials: map[string]uint64{}, awaited: map[string]bool{}},
 	}
 	r.umpire = umpire.New(&r.out, TickEvery)
 	listed := roster.Listed(c.Network, r.ledger.ID)
@@ -110,12 +112,15 @@ func Open(c *config.Node, fs vfs.FS, o Options) (*Replica, error) {
 		Self: c.Name, Listed: listed, Genesis: genesis,
 		Keys: r.digestKeys(c.Network), Place: digestPlace(o.Place), Block: block, SaveBlock: r.saveBlock, Remains: remains,
 		Log: r.log, Store: r.store, Machine: machine{r}, Out: &r.out, Random: rand.New(rand.NewChaCha8(o.Seed)),
-		FirstStart: first, Vouched: o.Vouched, OldMachinesOff: o.OldMachinesOff,
+		FirstStart: first, Vouched: o.Vouched, OldMachinesOff: o.OldMachinesOff, DoubtListing: r.entryDoubt,
 		CheckpointBytes: cmp.Or(o.CheckpointBytes, defaultCheckpointBytes), ChunkBytes: r.chunk,
 		IdleCheckpoint: func() time.Duration { return r.ageing.horizon / checkpointsPerHorizon },
 		MostUnsaved:    cmp.Or(o.CheckpointBytes, mostUnsavedBytes),
 		ClockSlack:     bounds.Message + 2*bounds.Skew, CommitBound: bounds.Commit,
 	})
+	if r.group.StartsAlone() && r.entryDoubt() != nil {
+		r.askReferees()
+	}
 	return r, nil
 }
 
@@ -135,7 +140,9 @@ func (r *Replica) load(genesis protocol.Hash) (b superblock.Block, err error) {
 	}
 	lone := len(r.ledger.Replicas) == 1
 	if lone {
-		if err := r.checkFounded(); err != nil {
+		if err := r.checkFounded(); errors.Is(err, ErrNeverFounded) && r.directory.Signed != nil {
+			return r.loadVacant(genesis)
+		} else if err != nil {
 			return b, err
 		}
 	}
@@ -207,6 +214,7 @@ func (r *Replica) Step(now protocol.Instant, from string, input any) {
 		r.tickLeap(tick.Passed) // Before the clock is judged, since it may account for a stall.
 	}
 	r.group.Step(now, from, input)
+	r.hearReferee(from, input)
 	r.checkLeading()
 	r.age(from, input)
 	switch m := input.(type) {

@@ -2,6 +2,7 @@ package node
 
 import (
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -60,6 +61,9 @@ type Differs struct{}
 // Covered tells a notary or a replica that the directory which it has been given has every firm that a peer lists.
 type Covered struct{}
 
+// Lists tells a replica which entry of its ledger a peer has.
+type Lists struct{ Serial uint64 }
+
 type directoryBuilt struct {
 	from, next *config.Node
 	began      protocol.Instant
@@ -111,6 +115,9 @@ func (u *Updates) Step(now protocol.Instant, from string, input any) {
 		}
 		if u.gossip.Differs(input) && u.config.Network.Is(u.config.Name, config.Notary) {
 			u.core.Step(now, from, Differs{})
+		}
+		if m, ok := input.(*protocol.Compare); ok && u.config.Network.Is(u.config.Name, config.Replica) {
+			u.tellListed(now, from, m)
 		}
 	}
 	u.follow(now)
@@ -176,6 +183,17 @@ func (u *Updates) tellCovered(now protocol.Instant) {
 		if u.config.Network.Is(u.config.Name, config.Notary) || u.config.Network.Is(u.config.Name, config.Replica) {
 			u.core.Step(now, peer, Covered{})
 		}
+	}
+}
+
+// tellListed passes on what a peer's comparison shows of this node's own entry. A bare digest that differs shows nothing, and a list follows it.
+func (u *Updates) tellListed(now protocol.Instant, peer string, m *protocol.Compare) {
+	firm := u.config.Network.Member(u.config.Name).Firm.Name
+	switch held, at := u.gossip.Held().Firm(firm).Entry, slices.Index(m.Names, firm); {
+	case held != nil && !u.gossip.Differs(m):
+		u.core.Step(now, peer, Lists{held.Serial})
+	case 0 <= at && at < len(m.Serials):
+		u.core.Step(now, peer, Lists{m.Serials[at]})
 	}
 }
 

@@ -43,6 +43,8 @@ type Options struct {
 	Genesis protocol.Hash
 	Keys    protocol.Hash // A digest of the replicas' keys and duties.
 	Place   uint32        // A digest of the machine and the folder. It is not zero.
+	// DoubtListing says why a listing with no other voter may be out of date, or is nil. Call Reconsider when that may have changed.
+	DoubtListing func() error
 
 	Block     superblock.Block
 	SaveBlock func(*superblock.Block) error // It runs in a job.

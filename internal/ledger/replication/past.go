@@ -219,6 +219,8 @@ func (g *Group) silence() error {
 	c := g.census()
 	silent, running := g.silent(&c), c.those(c.runs)
 	switch names := strings.Join(silent, ", "); {
+	case len(silent) == 0 && g.StartsAlone():
+		return g.DoubtListing()
 	case len(silent) == 0:
 		return nil
 	case !g.Vouched && !g.block.Past.Unfilled && c.filled() && !c.view.Quorum(running):

@@ -221,6 +221,14 @@ func (g *Group) concludeVouched() {
 	g.rejoin(false)
 }
 
+// StartsAlone reports whether this replica is starting, with no other voter to ask and no word from its operator.
+func (g *Group) StartsAlone() bool {
+	return g.survey != nil && g.Alone() && g.view.Settled.Roster.Has(g.id) && slices.Equal(g.Listed.Voters, []string{g.Self}) && !g.Vouched && !g.block.Past.Restored
+}
+
+// Reconsider goes on with the start, if it now can.
+func (g *Group) Reconsider() { g.concludeSurvey() }
+
 func (g *Group) concludeSurvey() {
 	switch {
 	case g.survey == nil || g.survey.spent || g.founding || g.copy != nil || g.waking != nil:
@@ -230,7 +238,7 @@ func (g *Group) concludeSurvey() {
 		return
 	}
 	c := g.census()
-	if len(g.silent(&c)) > 0 {
+	if len(g.silent(&c)) > 0 || g.StartsAlone() && g.DoubtListing() != nil {
 		return
 	}
 	// If every voter has restarted, a demoted peer may be the only one that could show their disks to be old.
