@@ -1,14 +1,18 @@
 package ledger
 
 import (
+	"cmp"
 	"log/slog"
+	"slices"
 	"strconv"
+	"time"
 
 	"example.com/relay/internal/flow"
 	"example.com/relay/internal/ledger/book"
 	"example.com/relay/internal/ledger/intake"
 	"example.com/relay/internal/space"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 // The last of a disk's space, before it is short, is shared. Its use is laid to the senders in proportion to what they have had
@@ -24,13 +28,47 @@ type lastSpace struct {
 	warned bool
 }
 
+// A Tight is a replica's reading of its disk. It tells the others of each one that is under tightFloors.
+type Tight struct{ space.Reading }
+
+func init() { wire.Register[Tight](107) }
+
+func (m *Tight) Code(c *wire.Coder) { c.Fields(&m.Free, &m.Total) }
+
+func tight(disk space.Reading) bool { return disk.Free != 0 && disk.Free < tightFloors*disk.Floor() }
+
+// A tightPeer is the last such word, which holds for tightFor.
+type tightPeer struct {
+	space.Reading
+	heard protocol.Instant
+}
+
+const tightFor = 5 * time.Second
+
+// decidingDisk returns the reading of the fullest disk that a commit needs, if that is tight.
+func (l *leader) decidingDisk() (_ space.Reading, isTight bool) {
+	if len(l.tightPeers) == 0 && !tight(l.gauge.Last) {
+		return space.Reading{}, false
+	}
+	disks := []space.Reading{l.gauge.Last}
+	for _, name := range l.group.Following() {
+		disks = append(disks, l.tightPeers[name].Reading)
+	}
+	spare := max(len(disks)-l.group.Size()/2-1, 0)
+	if disks = slices.DeleteFunc(disks, func(d space.Reading) bool { return !tight(d) }); len(disks) <= spare {
+		return space.Reading{}, false
+	}
+	floors := func(d space.Reading) float64 { return float64(d.Free) / float64(d.Floor()) }
+	slices.SortFunc(disks, func(a, b space.Reading) int { return cmp.Compare(floors(a), floors(b)) })
+	return disks[spare], true
+}
+
 // levelFor is the level of space by which a command is judged.
 func (l *leader) levelFor(c *intake.Command, level space.Level) space.Level {
-	s, disk := &l.lastSpace, l.gauge.Last
-	if disk.Free >= tightFloors*disk.Floor() || disk.Free == 0 || max(level, l.gauge.Level) != space.Ample {
-		if s.top != 0 && disk.Free >= tightFloors*disk.Floor() {
-			*s = lastSpace{}
-		}
+	s := &l.lastSpace
+	disk, isTight := l.decidingDisk()
+	if !isTight || level != space.Ample { // The space that an operator then adds is shared afresh.
+		*s = lastSpace{}
 		return level
 	}
 	name, within := senderOf(c)

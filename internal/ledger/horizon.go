@@ -7,6 +7,7 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/ledger/archive"
 	"example.com/relay/internal/ledger/book"
+	"example.com/relay/internal/ledger/roster"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/segment"
 	"example.com/relay/protocol"
@@ -52,6 +53,9 @@ func (r *Replica) setHorizon(c *config.Node) {
 
 func (r *Replica) archiveView() archive.View {
 	v := archive.View{Log: r.store.Log(), From: r.store.From(), Eras: r.book.Eras(), Signer: segment.Signer{Firm: new(protocol.Entry), Key: r.key}}
+	if len(v.Eras) > 0 { // A restore keeps the first.
+		v.Signer.History, v.Signer.Reticent = v.Eras[0].ID.String(), r.group.Revision() < roster.StrictBook
+	}
 	if self := r.directory.Member(r.name); self != nil {
 		v.Signer.Firm = self.Firm
 	}

@@ -428,3 +428,12 @@ func TestNothingConfirmedIsLostAsMembersChange(t *testing.T) {
 		})
 	}
 }
+
+func TestALedgerOfTwoVotersIsFragile(t *testing.T) {
+	t.Parallel()
+	c := newListed(t, "vvv", 0).up()
+	c.list("vvf")
+	if c.awaitVoters("01", 3*time.Second); !c.until(time.Second, func() bool { return c.leader().replica.fragile }) {
+		t.Error("it does not tell its callers that a restart is an outage")
+	}
+}

@@ -121,6 +121,21 @@ func (r *Replica) searchOf(request wire.Value) (archive.Search, bool) {
 	return archive.Search{}, false
 }
 
+// accountRead is empty for a read that names none.
+func accountRead(request wire.Value) string {
+	switch m := request.(type) {
+	case *protocol.Find:
+		return m.Payer
+	case *protocol.History:
+		return m.Account
+	case *protocol.ReadHops:
+		return m.Account
+	case *protocol.Executions:
+		return m.Account
+	}
+	return ""
+}
+
 // fetchFor reports whether a read needs the archive. If so it later calls done, with what the read needs or with a refusal.
 func (r *Replica) fetchFor(caller string, request wire.Value, done func(source, protocol.Refusal)) bool {
 	from := r.store.From()
@@ -138,7 +153,7 @@ func (r *Replica) fetchFor(caller string, request wire.Value, done func(source, 
 		return false
 	}
 	found, cursor := source{recalled: true}, r.book.Cursor()
-	r.archive.Read(caller, func(reader *archive.Reader) (refusal protocol.Refusal) {
+	r.archive.Read(caller, accountRead(request), func(reader *archive.Reader) (refusal protocol.Refusal) {
 		if paged {
 			found.page, refusal = reader.Page(w)
 		} else {
@@ -163,17 +178,7 @@ func (l *leader) readArchive(c *caller, m *protocol.Request) bool {
 	if l.store.From() == 0 {
 		return false
 	}
-	account := ""
-	switch body := m.Body.(type) {
-	case *protocol.Find:
-		account = body.Payer
-	case *protocol.History:
-		account = body.Account
-	case *protocol.ReadHops:
-		account = body.Account
-	case *protocol.Executions:
-		account = body.Account
-	}
+	account := accountRead(m.Body)
 	return (account == "" || c.mayRead(account, l.book) == protocol.OK) && l.fetchFor(c.name, m.Body, func(found source, refusal protocol.Refusal) {
 		if l.leader != l || c.gone {
 			return

@@ -65,6 +65,7 @@ type Replica struct {
 	poll         standing.Poll
 	gauge        space.Gauge
 	shortages    space.Shortages // Of the other replicas, and of notaries.
+	tightPeers   map[string]tightPeer
 	ageing       ageing
 	archive      *archive.Keeper
 	stopped      bool
@@ -79,7 +80,7 @@ func Open(c *config.Node, fs vfs.FS, o Options) (*Replica, error) {
 		disk: disk{fs: fs, root: c.Resolve(c.Data)}, name: c.Name, ledger: c.Network.Ledger(c.Self().Ledger), genesis: c.Ledger,
 		directory: c.Network, chunk: cmp.Or(o.ChunkBytes, defaultChunkBytes), greeted: map[string]bool{},
 		key: c.Key, seed: o.Seed, leap: leapGuard{vouched: o.ClockIsRight}, timekeepers: timekeepersOf(c),
-		referees: referees{serials: map[string]uint64{}, awaited: map[string]bool{}},
+		tightPeers: map[string]tightPeer{}, referees: referees{serials: map[string]uint64{}, awaited: map[string]bool{}},
 	}
 	r.umpire = umpire.New(&r.out, TickEvery)
 	listed := roster.Listed(c.Network, r.ledger.ID)
@@ -243,6 +244,10 @@ func (r *Replica) Step(now protocol.Instant, from string, input any) {
 		r.umpire.Tick(now, r.ledger.Bounds(), r.strain.Lag())
 	case space.Reading:
 		r.readSpace(m)
+	case *Tight:
+		if slices.Contains(r.ledger.Replicas, from) {
+			r.tightPeers[from] = tightPeer{m.Reading, now}
+		}
 	case *protocol.Shortage:
 		if slices.Contains(r.ledger.Replicas, from) || r.directory.Is(from, config.Notary) {
 			r.hearShortage(from, m)

@@ -19,6 +19,7 @@ package ledger
 import (
 	"context"
 	"crypto/rand"
+	"log/slog"
 	"time"
 
 	"example.com/relay/internal/config"
@@ -81,12 +82,16 @@ func run(ctx context.Context, c *config.Node, w node.World, o Options) error {
 	}
 	shell := node.NewShell(c, w)
 	shell.TickEvery, shell.Bottleneck = TickEvery, true
+	shell.AbandonAfter = 3 * time.Second                // Its archive may be on a mount that hangs.
 	replica.readSpace(space.Read(w.Disk, replica.root)) // Before any command can come.
 	defer space.Watch(ctx, shell, w.Disk, replica.root)()
 	serving, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	defer context.AfterFunc(ctx, func() { handOver(serving, shell, replica); stop() })()
-	if err = shell.Run(serving, replica); err != nil {
+	if err = shell.Run(serving, replica); shell.Abandoned {
+		slog.Warn("stopping without waiting for a disk that does not answer")
+		return err // The job may yet use the files, so they stay open and locked until the process ends.
+	} else if err != nil {
 		_ = replica.Close() // It would only say the same again.
 		return err
 	}

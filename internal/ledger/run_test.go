@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/ledgerclient"
 	"example.com/relay/internal/node"
@@ -126,4 +128,35 @@ func TestADeadReplicaIsReplacedWhileTheLedgerRuns(t *testing.T) {
 	stopB() // From here on, nothing commits without the new replica.
 	pay(3, 3)
 	pay(1, 1)
+}
+
+func TestAReplicaStopsThoughItsArchiveHangs(t *testing.T) {
+	t.Parallel()
+	model, path := newCluster(t, 1, 0), filepath.Join(t.TempDir(), "directory.json")
+	self := model.directory.Members[0]
+	self.Address = loopback.Address(t)
+	data, err := json.Marshal(config.Directory{Format: config.Format, Ledgers: model.directory.Ledgers, Members: []config.Member{self}})
+	must(t, err)
+	must(t, os.WriteFile(path, data, 0o600))
+	network, err := config.ReadMembers(path)
+	must(t, err)
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	world := node.Real()
+	world.Disk = errorfs.Wrap(model.replicas[0].disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Path == "/cold" {
+			stop()
+			<-t.Context().Done()
+		}
+		return nil
+	}))
+	file := config.File{Name: self.Name, Directory: path, Data: "/data", Archive: "/cold", Listen: self.Address, Ledger: &model.genesis}
+	ended := make(chan error, 1)
+	go func() { ended <- Run(ctx, &config.Node{File: file, Key: keyOf(self.Name), Network: network}, world) }()
+	select {
+	case err := <-ended:
+		must(t, err)
+	case <-time.After(time.Minute):
+		t.Fatal("it is still there")
+	}
 }

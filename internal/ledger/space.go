@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"maps"
 	"slices"
 
 	"example.com/relay/internal/config"
@@ -19,7 +20,13 @@ const owedPerByte = 4
 
 func (r *Replica) readSpace(reading space.Reading) {
 	r.gauge.Take(reading, owedPerByte*uint64(r.book.HeldBytes()))
-	r.gauge.Tell(&r.out, slices.DeleteFunc(slices.Clone(r.ledger.Replicas), func(name string) bool { return name == r.name }))
+	peers := slices.DeleteFunc(slices.Clone(r.ledger.Replicas), func(name string) bool { return name == r.name })
+	if r.gauge.Tell(&r.out, peers); tight(reading) {
+		for _, name := range peers {
+			r.out.Send(name, &Tight{reading})
+		}
+	}
+	maps.DeleteFunc(r.tightPeers, func(_ string, p tightPeer) bool { return r.clock.Sub(p.heard).Abs() > tightFor })
 	r.shortages.Age()
 	var notaries []string
 	if r.leader != nil && r.shortages.Any() {

@@ -183,6 +183,31 @@ func TestOneCustomersDustLeavesSpaceForTheOthers(t *testing.T) {
 	wallet.want(protocol.OK, &protocol.Transfer{Slot: slot("2", "its first"), Payee: "3", Amount: 1})
 }
 
+func TestCustomersAreNotRationedWhileAMajorityHasPlentyOrOnceSpaceIsAdded(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 0).up()
+	free := c.disks()
+	leave := func(tenths uint64, hosts ...*host) {
+		for _, h := range hosts {
+			free[h] = tenths << 30 / 10
+		}
+		c.pass(6 * time.Second)
+	}
+	leave(29, c.leader())
+	c.payOverTime(20)
+	leave(17, c.leader())
+	c.payOverTime(20)
+
+	leave(29, c.replicas...)
+	c.payOverTime(20)
+	leave(17, c.replicas...)
+	c.member("wallet").want(protocol.DiskFull, transfer("more"))
+	leave(14, c.replicas...)
+	c.member("wallet").want(protocol.DiskFull, transfer("more"))
+	leave(17, c.replicas...)
+	c.payOverTime(20)
+}
+
 // A command is in the log when the disk runs short, and its repeat comes before it has committed.
 func TestARefusalForSpaceIsNotOvertakenByAnEarlierCopy(t *testing.T) {
 	c := newCluster(t, 3, 0).up()

@@ -3,7 +3,9 @@ package ledger
 import (
 	"fmt"
 	"slices"
+	"strings"
 
+	"example.com/relay/internal/space"
 	"example.com/relay/internal/standing"
 	"example.com/relay/protocol"
 )
@@ -23,6 +25,10 @@ func (r *Replica) MayStop() error {
 	others := r.otherVoters()
 	if err := r.poll.Short(protocol.CommitteeID{}, others, max(len(others), r.group.Size()/2+1)); err != nil {
 		return fmt.Errorf("ledger %s %w", r.ledger.ID, err)
+	}
+	full := slices.DeleteFunc(slices.Clone(others), func(name string) bool { return r.shortages.Level(name) == space.Ample })
+	if votes := len(others) < len(r.group.Voters()); votes && r.gauge.Level == space.Ample && len(others)-len(full) == r.group.Size()/2 {
+		return fmt.Errorf("ledger %s would refuse new work without this node, since these are short of space: %s", r.ledger.ID, strings.Join(full, ", "))
 	}
 	return nil
 }

@@ -40,3 +40,13 @@ func TestAReplicaMayStopOnlyIfItsLedgerGoesOnAndItCanRejoin(t *testing.T) {
 		t.Error("a lone replica may stop")
 	}
 }
+
+func TestAReplicaMayNotStopIfTooFewOthersHaveSpace(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 0).up()
+	free, full, sound := c.disks(), c.replicas[0], c.replicas[1]
+	free[full] = 1 << 30
+	if c.pass(time.Second); c.mayStop(sound) == nil || c.mayStop(full) != nil {
+		t.Errorf("one with space is told %v, and the one without %v", c.mayStop(sound), c.mayStop(full))
+	}
+}

@@ -182,3 +182,23 @@ func TestAReplicaThatIsGoneIsSeldomDialledUntilItMayBeNeeded(t *testing.T) {
 		}
 	}
 }
+
+func TestReadsOfTheArchiveNeitherMakeALedgerSlowNorHoldUpOtherReads(t *testing.T) {
+	var out node.Outbox
+	const now protocol.Instant = 1e15
+	c := New(&config.Ledger{Replicas: []string{"L/0"}}, &out)
+	c.Step(now, "L/0", &protocol.Leading{Term: 1})
+	c.Ready(now)
+	c.Do(now, &protocol.Find{Payer: "old"}, nil)
+	c.Do(now, &protocol.Probe{Deadline: 1}, nil)
+	for range 20 {
+		c.Do(now, &protocol.History{Account: "old"}, nil)
+	}
+	if c.Do(now, &protocol.GetBalance{Account: "new"}, nil); c.Queued("", "new") > 0 {
+		t.Error("a balance waits for another account's history")
+	}
+	c.Step(now, "L/0", &protocol.Reply{Tag: c.pending[c.tag].first.Tag})
+	if delay := c.Delay(now.Add(time.Minute)); delay > 0 {
+		t.Errorf("the ledger is taken to be %v late", delay)
+	}
+}

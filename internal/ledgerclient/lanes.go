@@ -1,6 +1,9 @@
 package ledgerclient
 
 import (
+	"cmp"
+	"time"
+
 	"example.com/relay/internal/flow"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -18,6 +21,7 @@ const (
 	handBacks
 	commands
 	reads
+	recalls     // Reads that may wait for the ledger's archive.
 	reconciling // The commands may all be waiting for this.
 	lanes
 )
@@ -32,7 +36,7 @@ type lane struct {
 }
 
 // classify gives a request's lane, and its cost: about the bytes of it and its answer.
-func classify(body wire.Value) (lane, cost int) {
+func classify(now protocol.Instant, body wire.Value) (lane, cost int) {
 	const small, record, page = 640, 2 << 10, 512 << 10
 	switch m := body.(type) {
 	case *protocol.Claim:
@@ -56,20 +60,37 @@ func classify(body wire.Value) (lane, cost int) {
 		return commands, small + m.Size()
 	case *protocol.Void:
 		return commands, small + len(m.Note)
-	case *protocol.GetBalance, *protocol.Find, *protocol.Probe, *protocol.GetTenure:
+	case *protocol.Find:
+		return laneByAge(now, cmp.Or(m.Deadline, m.Time)), record
+	case *protocol.Probe:
+		return laneByAge(now, m.Deadline), record
+	case *protocol.GetBalance, *protocol.GetTenure:
 		return reads, record
-	case *protocol.History, *protocol.List, *protocol.ListAccounts:
+	case *protocol.History:
+		return recalls, page
+	case *protocol.List, *protocol.ListAccounts:
 		return reads, page
 	}
 	return commands, small
 }
 
+// laneByAge is that of a read of one slot, given the slot's time, or zero. No payment waits for the read of an old one.
+func laneByAge(now, t protocol.Instant) int {
+	if t != 0 && now.Sub(t) > time.Hour {
+		return recalls
+	}
+	return reads
+}
+
 // timed reports whether a request's wait shows that the ledger is slow. Anyone can make us
 // send voids and hand-backs by the thousand, and the ledger serves all else past them.
-// Executions are asked for whenever there is no leader, as before a ledger has first started.
+// Executions are asked for whenever there is no leader, as before a ledger has first started. Any Find may need the archive, which holds up no payment.
 func (r *request) timed() bool {
-	_, void := r.body.(*protocol.Void)
-	return !void && r.lane != handBacks && r.lane != executions && r.lane != reconciling && !r.unsure()
+	switch r.body.(type) {
+	case *protocol.Void, *protocol.Find:
+		return false
+	}
+	return r.lane != recalls && r.lane != handBacks && r.lane != executions && r.lane != reconciling && !r.unsure()
 }
 
 // unsure reports whether a request is a claim that names its payment. That rests on another ledger's word alone, which can make up any number.

@@ -108,7 +108,7 @@ func (c *Client) ClaimNow(now protocol.Instant, member string, claim *protocol.C
 
 func (c *Client) enqueue(now protocol.Instant, r *request) {
 	c.now = now
-	r.lane, r.cost = classify(r.body)
+	r.lane, r.cost = classify(now, r.body)
 	r.pressing = r.lane == executions // A claim waits for its answer.
 	if l := &c.lanes[r.lane]; l.waiting.Len() > 0 || l.sent >= window || !r.pressing && !c.lineHasRoom() {
 		l.waiting.Push(r, r.cost, r.party.Member, r.party.Account)

@@ -50,12 +50,12 @@ func (j *jobs) fail(err error) {
 	j.shell.wake()
 }
 
-// await returns once no job is running, or after some time unless that is zero. None may start afterwards.
-func (j *jobs) await(longest time.Duration) {
+// await returns once no job is running, or after some time unless that is zero. None may start afterwards. It reports whether it gave up.
+func (j *jobs) await(longest time.Duration) (abandoned bool) {
 	close(j.next)
 	if longest == 0 {
 		j.running.Wait()
-		return
+		return false
 	}
 	done := make(chan struct{})
 	go func() {
@@ -64,6 +64,8 @@ func (j *jobs) await(longest time.Duration) {
 	}()
 	select {
 	case <-done:
+		return false
 	case <-time.After(longest):
+		return true
 	}
 }

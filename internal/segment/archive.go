@@ -106,6 +106,26 @@ func (s *seal) statement() protocol.Hash {
 type Signer struct {
 	Firm *protocol.Entry
 	Key  protocol.PrivateKey
+	// History tells the subject's present history from another that the firm has begun under the same name, such as a trial.
+	// It follows the subject in a seal, unless Reticent is set for the sake of older programs.
+	History  string
+	Reticent bool
+}
+
+const inHistory = " in the history "
+
+func (s *Signer) qualify(subject string) string {
+	if s.History == "" || s.Reticent {
+		return subject
+	}
+	return subject + inHistory + s.History
+}
+
+// sameSubject reports whether two seals' subjects agree, as far as each goes.
+func sameSubject(a, b string) bool {
+	a, inA, _ := strings.Cut(a, inHistory)
+	b, inB, _ := strings.Cut(b, inHistory)
+	return a == b && (inA == inB || inA == "" || inB == "")
 }
 
 // identity is that of the firm that sealed the volume. If the firm has no signed entry, the node's key stands for itself.
@@ -136,18 +156,24 @@ func (d folder) readSeal(name string) (*seal, error) {
 	return s, nil
 }
 
-func (a *Archive) ownSeal(d folder, name string, firm *protocol.Entry) (*seal, error) {
+func (a *Archive) ownSeal(d folder, name string, by Signer) (*seal, error) {
 	s, err := d.readSeal(name)
-	if err == nil && (s.Subject != a.subject || firm.Signature != protocol.Signature{} && s.identity() != firm.Identity) {
+	if err == nil && (!sameSubject(s.Subject, a.subject+inHistory+by.History) || by.Firm.Signature != protocol.Signature{} && s.identity() != by.Firm.Identity) {
 		err = damaged(d.dir, "belongs to another history")
 	}
 	return s, err
 }
 
-// Open returns a volume as a log that can only be read, and must be closed. It refuses one that another firm has sealed, unless this one has no signed entry.
-func (a *Archive) Open(v Volume, firm *protocol.Entry) (*Log, error) {
+// CheckSeal refuses a volume of another history, or one that another firm has sealed, unless this one has no signed entry.
+func (a *Archive) CheckSeal(v Volume, reader Signer) error {
+	_, err := a.ownSeal(a.within(v.Name), v.Name, reader)
+	return err
+}
+
+// Open returns a volume that passes CheckSeal, as a log that can only be read, and must be closed.
+func (a *Archive) Open(v Volume, reader Signer) (*Log, error) {
 	d := a.within(v.Name)
-	s, err := a.ownSeal(d, v.Name, firm)
+	s, err := a.ownSeal(d, v.Name, reader)
 	if err != nil {
 		return nil, err
 	}

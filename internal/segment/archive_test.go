@@ -22,7 +22,7 @@ func signerOf(firm byte) Signer {
 	identity, key := protocol.KeyFromSeed([32]byte{firm}), protocol.KeyFromSeed([32]byte{firm, 1})
 	e := &protocol.Entry{Identity: identity.Public(), Nodes: []protocol.Node{{Name: "a", Key: key.Public()}}}
 	e.Signature = identity.Sign(e.Statement())
-	return Signer{e, key}
+	return Signer{Firm: e, Key: key}
 }
 
 var (
@@ -55,7 +55,7 @@ func (m *model) compareAll(t *testing.T, a *Archive) {
 	}
 	part(m.Log, m.From(), m.Last())
 	for _, v := range must(a.Volumes()) {
-		l := must(a.Open(v, signer.Firm))
+		l := must(a.Open(v, signer))
 		part(l, v.After, v.Last)
 		l.Close()
 	}
@@ -222,7 +222,7 @@ func TestVerifyingAnArchiveFindsAChangedMissingOrSwappedFile(t *testing.T) {
 	if _, err := VerifyArchive(build(1, signerOf(2)), []string{archiveDir}, want); err == nil {
 		t.Error("a stranger's archive is taken")
 	}
-	if _, err := VerifyArchive(build(1, Signer{signer.Firm, signerOf(2).Key}), []string{archiveDir}, want); err == nil {
+	if _, err := VerifyArchive(build(1, Signer{Firm: signer.Firm, Key: signerOf(2).Key}), []string{archiveDir}, want); err == nil {
 		t.Error("a stranger's archive is taken, with the firm's entry")
 	}
 	check(errors.Join(sound.MkdirAll("/cold", 0o700), sound.Rename(archiveDir+"/"+volumes[1].Name, "/cold/"+volumes[1].Name)))
@@ -255,5 +255,15 @@ func TestAHoleIsNeitherMergedNorArchived(t *testing.T) {
 	}
 	if covered != m.From()-1000+before {
 		t.Errorf("the volumes are %v", must(a.Volumes()))
+	}
+}
+
+func TestADamagedVolumeCanBeReplacedTwice(t *testing.T) {
+	a := NewArchive(vfs.Default, t.TempDir(), "")
+	for range 3 {
+		next := a.within(".next")
+		if err := errors.Join(a.begin(next), files.Touch(a.disk, next.path(sealFile)), a.finish(next, "volume")); err != nil {
+			t.Fatal(err)
+		}
 	}
 }

@@ -57,7 +57,7 @@ func VerifyArchive(disk vfs.FS, dirs []string, want Expected) (found Findings, _
 		switch {
 		case !slices.Contains(want.Trusted, s.Key) && !slices.Contains(want.Trusted, s.identity()):
 			err = fmt.Errorf("%s is sealed by %v, which is not trusted", v.dir, s.identity())
-		case s.Subject != found.Subject:
+		case !sameSubject(s.Subject, found.Subject):
 			err = fmt.Errorf("%s is of %s, and the volumes before it are of %s", v.dir, s.Subject, found.Subject)
 		case s.After > found.Last:
 			err = fmt.Errorf("a volume is missing before %s: none has the numbers from %d to %d", v.dir, found.Last+1, s.After)
@@ -67,6 +67,7 @@ func VerifyArchive(disk vfs.FS, dirs []string, want Expected) (found Findings, _
 		if err != nil {
 			return found, err
 		}
+		found.Subject = max(found.Subject, s.Subject) // The one that names its history.
 		if !digests[s.Previous] && !digests[s.Digest] {
 			found.Chains++
 		}

@@ -108,7 +108,7 @@ func (a *Archive) step(m *move, by Signer) error {
 		}
 	}
 	s := &m.seal
-	s.Subject, s.Firm, s.Key = a.subject, *by.Firm, key
+	s.Subject, s.Firm, s.Key = by.qualify(a.subject), *by.Firm, key
 	s.Signature = by.Key.Sign(s.statement())
 	if err := files.Replace(a.disk, to.path(sealFile), wire.Encode(s)); err != nil {
 		return err
@@ -131,11 +131,24 @@ func (a *Archive) finish(volume folder, name string) error {
 		if s, err := there.readSeal(name); err == nil && there.checkFiles(s, false) == nil {
 			return errors.Join(a.disk.RemoveAll(volume.dir), files.SyncDir(a.disk, a.dir))
 		}
-		if err := a.disk.Rename(there.dir, there.dir+".damaged"); err != nil {
+		if err := a.setAside(name); err != nil {
 			return err
 		}
 	}
 	return a.rename(a.disk.PathBase(volume.dir), name)
+}
+
+// setAside keeps any that was set aside before under the same name.
+func (a *Archive) setAside(name string) error {
+	names, err := a.disk.List(a.dir)
+	if err != nil {
+		return err
+	}
+	aside := name + ".damaged"
+	for n := 2; slices.Contains(names, aside); n++ {
+		aside = fmt.Sprint(name, ".damaged.", n)
+	}
+	return a.disk.Rename(a.path(name), a.path(aside))
 }
 
 // putSegment checks all of a segment's checksums first, so that no damage is signed.

@@ -92,7 +92,7 @@ func (a *Archive) Put(p *Piece, first bool, receiver Signer) error {
 	if err := errors.Join(err, f.Close()); err != nil || p.Next != (Place{}) {
 		return err
 	}
-	s, err := a.ownSeal(d, p.Volume, receiver.Firm)
+	s, err := a.ownSeal(d, p.Volume, receiver)
 	if err != nil {
 		return err
 	}

@@ -51,6 +51,9 @@ type fetch struct {
 func (k *Keeper) askPeer(at segment.Place) {
 	f := &k.fetch
 	if len(f.peers) == 0 {
+		if k.missed, k.stage = nil, idle; !k.Lacking() {
+			return // Those have been moved away from every replica.
+		}
 		k.stage, k.rest = resting, restTicks
 		k.complain("the archive has never had some cursors, and no other replica has them now: bring those volumes here, or if they are safe elsewhere, remove the file "+lacksFile, k.lacks)
 		return
@@ -58,7 +61,7 @@ func (k *Keeper) askPeer(at segment.Place) {
 	k.stage, f.waited = fetching, 0
 	f.want = Want{Nonce: f.want.Nonce + 1, At: at}
 	if at.Volume == "" {
-		f.want.Lacks = k.lacks[:min(len(k.lacks), maxSpans)]
+		f.want.Lacks = slices.Concat(k.lacks[:min(len(k.lacks), maxSpans)], k.missed)
 	}
 	k.Out.Send(f.peers[0], new(f.want))
 }
@@ -111,12 +114,12 @@ func (k *Keeper) hearStored(m stored) {
 
 func (k *Keeper) lend(peer string, m *Want) {
 	answer := &Lent{Nonce: m.Nonce}
-	k.Read(peer, func(r *Reader) protocol.Refusal {
+	k.Read(peer, "", func(r *Reader) protocol.Refusal {
 		at := m.At
 		if at.Volume == "" {
 			volumes, _ := list(r.shelf, r.view.Eras)
 			i := slices.IndexFunc(volumes, func(v segment.Volume) bool {
-				return slices.ContainsFunc(m.Lacks, func(s span) bool { return v.After < s.Last && s.After < v.Last })
+				return overlaps(v, m.Lacks) && r.shelf.CheckSeal(v, r.view.Signer) == nil
 			})
 			if i < 0 {
 				return protocol.Archived

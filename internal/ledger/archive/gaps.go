@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -9,12 +10,13 @@ import (
 
 	"example.com/relay/internal/files"
 	"example.com/relay/internal/segment"
+	"example.com/relay/protocol"
 )
 
 // An operator may move volumes away, so to be absent is not to be lost. But a replica that has copied its peer, or has been
 // restored, never had some. Two hidden files in the archive tell the one from the other.
 const (
-	// throughFile has the cursor up to which all has once been here, or else is in lacksFile.
+	// throughFile has the cursor up to which all has once been here, or else is in lacksFile. Its second line is the first era of the history that it speaks of.
 	throughFile = ".through"
 	// lacksFile has a line for each span that has never been here. An operator who has those elsewhere removes it.
 	lacksFile = ".lacks"
@@ -46,6 +48,29 @@ func (k *Keeper) writeSpans(name string, were, spans []span) error {
 	return files.Replace(k.Disk, k.Disk.PathJoin(k.Folder, name), text)
 }
 
+// historyLine is the second of throughFile.
+func historyLine(eras protocol.Lineage) (line span) {
+	if len(eras) > 0 {
+		line.After = binary.BigEndian.Uint64(eras[0].ID[:])
+	}
+	return line
+}
+
+// absent returns the parts of some spans that no sound volume has. A name is no proof, so it reads the seals.
+func (k *Keeper) absent(v *View, spans []span, damaged []string) ([]span, error) {
+	if len(spans) == 0 {
+		return nil, nil
+	}
+	volumes, err := list(k.shelf, v.Eras)
+	return uncovered(spans, slices.DeleteFunc(volumes, func(volume segment.Volume) bool {
+		return !overlaps(volume, spans) || slices.Contains(damaged, volume.Name) || k.shelf.CheckSeal(volume, v.Signer) != nil
+	})), err
+}
+
+func overlaps(v segment.Volume, spans []span) bool {
+	return slices.ContainsFunc(spans, func(s span) bool { return v.After < s.Last && s.After < v.Last })
+}
+
 // account brings those files up to date, in a job, and returns what is lacking. It is given the damaged volumes, and those of them that were newly found.
 func (k *Keeper) account(v *View, damaged, found []string) (lacks []span, _ error) {
 	had, errHad := k.readSpans(throughFile)
@@ -54,7 +79,7 @@ func (k *Keeper) account(v *View, damaged, found []string) (lacks []span, _ erro
 		return nil, err
 	}
 	var through uint64
-	if lacks = slices.Clone(lacked); len(had) > 0 {
+	if lacks = slices.Clone(lacked); len(had) == 1 || len(had) > 1 && had[1] == historyLine(v.Eras) {
 		through = clip(had[0].Last, v.Eras)
 	}
 	if through < v.From {
@@ -71,14 +96,16 @@ func (k *Keeper) account(v *View, damaged, found []string) (lacks []span, _ erro
 			}
 		}
 		for i := range lacks {
-			lacks[i].Last = clip(lacks[i].Last, v.Eras)
+			lacks[i].Last = min(clip(lacks[i].Last, v.Eras), max(v.From, v.Log.Archived()))
 		}
-		lacks = uncovered(lacks, slices.DeleteFunc(volumes, func(v segment.Volume) bool { return slices.Contains(damaged, v.Name) }))
+		if lacks, err = k.absent(v, lacks, damaged); err != nil {
+			return lacks, err
+		}
 	}
 	if err := k.writeSpans(lacksFile, lacked, lacks); err != nil {
 		return lacks, err
 	}
-	return lacks, k.writeSpans(throughFile, had, []span{{0, max(through, v.From, v.Log.Archived())}})
+	return lacks, k.writeSpans(throughFile, had, []span{{0, max(through, v.From, v.Log.Archived())}, historyLine(v.Eras)})
 }
 
 // uncovered returns the parts of some spans that no volume has.

@@ -73,6 +73,8 @@ type Keeper struct {
 	now, tended Progress
 	fault       error
 	lacks       []span
+	missed      []span   // Cursors that reads have needed, and found no volume for. The peers are asked for those once, with no alarm.
+	missedFor   int      // In ticks. A volume may be away for only a moment.
 	damaged     []string // Volumes that reads have found so. They are fetched again, as if they had never been here.
 	accounted   int      // How many of those the last job knew of.
 	fetch       fetch
@@ -101,10 +103,13 @@ func (k *Keeper) Lacking() bool { return len(k.lacks) > 0 }
 // Tick comes ten times a second, while the replica serves.
 func (k *Keeper) Tick(p Progress) {
 	k.now, k.quiet = p, max(k.quiet-1, 0)
+	if k.missedFor++; len(k.missed) == 0 {
+		k.missedFor = 0
+	}
 	k.tickReads()
 	switch k.stage {
 	case idle:
-		if p.From != k.tended.From || len(k.damaged) > k.accounted || p.Floor > 0 && p.Log.Due(p.Floor) || p.From > 0 && k.shedDue() {
+		if p.From != k.tended.From || len(k.damaged) > k.accounted || k.missedFor >= restTicks || p.Floor > 0 && p.Log.Due(p.Floor) || p.From > 0 && k.shedDue() {
 			k.tend()
 		}
 	case resting:
@@ -149,6 +154,8 @@ type tended struct {
 	Progress
 	more         bool
 	lacks        []span
+	sought       int    // How many of the missed spans it knew of,
+	missed       []span // and what is left of those.
 	taken, other error
 }
 
@@ -157,13 +164,13 @@ func (k *Keeper) tend() {
 	if k.stage, p.From = working, v.From; !k.shedDue() {
 		p.ShedBefore = shed
 	}
-	damaged := slices.Clone(k.damaged)
+	damaged, missed := slices.Clone(k.damaged), slices.Clone(k.missed)
 	found := damaged[k.accounted:]
 	k.accounted = len(damaged)
 	k.Out.Do(func() (any, error) {
 		node.BorrowThread()
 		defer node.ReturnThread()
-		m := tended{Progress: p}
+		m := tended{Progress: p, sought: len(missed)}
 		if _, m.other = k.Disk.Stat(k.Folder); m.other != nil && k.Make {
 			m.other = errors.Join(k.Disk.MkdirAll(k.Folder, 0o700), files.SyncDir(k.Disk, k.Disk.PathDir(k.Folder)))
 		}
@@ -176,12 +183,15 @@ func (k *Keeper) tend() {
 		m.more, m.taken = k.shelf.Take(v.Log, p.Floor, v.Signer)
 		lacks, err := k.account(&v, damaged, found)
 		m.lacks, m.other = lacks, cmp.Or(m.other, err)
+		m.missed, err = k.absent(&v, missed, damaged)
+		m.other = cmp.Or(m.other, err)
 		return m, nil
 	})
 }
 
 func (k *Keeper) hearTended(m tended) {
 	k.stage, k.tended, k.lacks, k.fault = idle, m.Progress, m.lacks, cmp.Or(m.other, m.taken)
+	k.missed = append(m.missed, k.missed[m.sought:]...)
 	if k.fault != nil {
 		k.complain("the archive cannot be written, so old history stays on the replica's own disk", k.fault)
 	}
@@ -193,7 +203,7 @@ func (k *Keeper) hearTended(m tended) {
 		k.tend()
 	case k.fault != nil:
 		k.stage, k.rest = resting, restTicks
-	case k.Lacking():
+	case k.Lacking(), len(k.missed) > 0:
 		if len(k.fetch.peers) == 0 {
 			k.fetch.peers, k.fetched = k.View().Peers, ""
 		}

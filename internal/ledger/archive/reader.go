@@ -5,6 +5,7 @@ import (
 	"errors"
 	"iter"
 	"slices"
+	"sync/atomic"
 
 	"example.com/relay/internal/ledger/settled"
 	"example.com/relay/internal/segment"
@@ -25,6 +26,38 @@ type Reader struct {
 	listed  bool             // In this job.
 	err     error            // The first in this job,
 	damaged []string         // and the volumes that it has found damaged. One that only lacks a file may be on its way elsewhere.
+	missed  []span           // The cursors for which no volume served.
+
+	open   map[string]*segment.Log // The first few volumes that this job has read.
+	opened atomic.Int64            // Counts all that it ever has. The core reads this, to tell a slow archive from one that hangs.
+}
+
+// keptOpen bounds those. A statement asks about each of its payments, and they are in the same few volumes.
+const keptOpen = 8
+
+// read opens a volume for the time of a call, unless it is open.
+func (r *Reader) read(v segment.Volume, use func(*segment.Log) error) (err error) {
+	log := r.open[v.Name]
+	if log != nil {
+		return use(log)
+	}
+	log, err = r.shelf.Open(v, r.view.Signer)
+	switch r.opened.Add(1); {
+	case err != nil:
+		return err
+	case len(r.open) < keptOpen:
+		r.open[v.Name] = log
+	default:
+		defer log.Close()
+	}
+	return use(log)
+}
+
+// closeAll ends a job, so that any volume can be moved away.
+func (r *Reader) closeAll() {
+	for _, log := range r.open {
+		log.Close()
+	}
 }
 
 // A span is the cursors above one, and up to another.
@@ -71,19 +104,21 @@ func (r *Reader) visit(cursor uint64, read func(*settled.Records, segment.Volume
 		if cursor <= v.After || cursor > v.Last {
 			continue
 		}
-		log, err := r.shelf.Open(v, r.view.Signer.Firm)
-		if v.Last = min(v.Last, r.view.From); err == nil {
+		v.Last = min(v.Last, r.view.From)
+		err := r.read(v, func(log *segment.Log) error {
 			var f failure
 			read(settled.InVolume(log, &f), v)
-			log.Close()
-			err = f.err
-		}
+			return f.err
+		})
 		if err == nil {
 			return v, true
 		}
 		if r.err = cmp.Or(r.err, err); errors.Is(err, segment.ErrDamaged) && !errors.Is(err, segment.ErrMissing) {
 			r.damaged = append(r.damaged, v.Name)
 		}
+	}
+	if r.listed {
+		r.missed = append(r.missed, span{cursor - 1, cursor})
 	}
 	return segment.Volume{}, false
 }
@@ -208,19 +243,17 @@ func (r *Reader) findBack(s Search) (*protocol.Escrow, protocol.Refusal) {
 
 // before returns a cursor up to which every record settled before a time, whether or not its volume is here.
 func (r *Reader) before(t protocol.Instant) (cursor uint64) {
-	for _, v := range r.volumes {
-		if v.Latest < t {
-			cursor = max(cursor, v.Last)
-			continue
+	for _, v := range slices.Backward(r.volumes) {
+		if v.Latest < t && v.Last > cursor && r.read(v, func(*segment.Log) error { return nil }) == nil {
+			cursor = v.Last
 		}
-		if cursor < v.After {
-			r.visit(v.After+1, func(records *settled.Records, v segment.Volume) {
-				if earliest := records.Earliest(); earliest != 0 && earliest < t {
-					cursor = v.After
-				}
-			})
-		}
-		break
+	}
+	if i := slices.IndexFunc(r.volumes, func(v segment.Volume) bool { return v.Latest >= t }); i >= 0 && cursor < r.volumes[i].After {
+		r.visit(r.volumes[i].After+1, func(records *settled.Records, v segment.Volume) {
+			if earliest := records.Earliest(); earliest != 0 && earliest < t {
+				cursor = v.After
+			}
+		})
 	}
 	return min(cursor, r.view.From)
 }

@@ -7,23 +7,26 @@ import (
 
 	"example.com/relay/internal/flow"
 	"example.com/relay/internal/node"
+	"example.com/relay/internal/segment"
 	"example.com/relay/protocol"
 )
 
 const (
-	maxWaiting  = 1024 // For each caller.
-	readsPerJob = 16
+	maxWaiting  = 1024 // For each caller. One of its accounts may have half.
+	readsPerJob = 64
+	opensPerJob = 16 // A job that has opened so many volumes begins no further read.
 	hungTicks   = 100
 )
 
-// reads take turns by caller, and one job does them at a time.
+// reads take turns by caller and then by account, and one job does them at a time.
 type reads struct {
 	reader  Reader // That job's.
 	eras    int    // How many the ledger had when it last listed the volumes.
 	queue   flow.Queue[read]
 	busy    bool
 	running []read // The job's, until they are answered.
-	waited  int    // In ticks.
+	waited  int    // In ticks, since the job began or last opened a volume.
+	opened  int64  // The reader's count then.
 	fault   error
 	sound   int // Ticks since that.
 }
@@ -31,24 +34,27 @@ type reads struct {
 type read struct {
 	work func(*Reader) protocol.Refusal
 	done func(protocol.Refusal)
+
+	caller, account string
 }
 
 // A wasRead is the result of that job.
 type wasRead struct {
-	refusals []protocol.Refusal
+	refusals []protocol.Refusal // Of the reads that it came to.
+	missed   []span
 	err      error
 	damaged  []string
 }
 
 // Read has work done in a job, and then calls done in the core. Unless done is given OK, the work may still be running.
-func (k *Keeper) Read(caller string, work func(*Reader) protocol.Refusal, done func(protocol.Refusal)) {
+func (k *Keeper) Read(caller, account string, work func(*Reader) protocol.Refusal, done func(protocol.Refusal)) {
 	switch s := &k.reads; {
 	case s.busy && s.waited >= hungTicks:
 		done(protocol.Archived)
-	case s.queue.Cost(caller) >= maxWaiting:
+	case s.queue.Cost(caller) >= maxWaiting, s.queue.Cost(caller, account) >= maxWaiting/2:
 		done(protocol.Busy)
 	default:
-		s.queue.Push(read{work, done}, 1, caller)
+		s.queue.Push(read{work, done, caller, account}, 1, caller, account)
 		k.startReads()
 	}
 }
@@ -65,17 +71,19 @@ func (k *Keeper) startReads() {
 	}
 	r := &s.reader
 	s.busy, s.running, s.waited = true, batch, 0
+	r.missed, r.open = nil, map[string]*segment.Log{}
 	if r.view, r.listed, r.err, r.damaged = k.View(), false, nil, nil; len(r.view.Eras) != s.eras {
 		s.eras, r.volumes = len(r.view.Eras), nil
 	}
 	k.Out.Do(func() (any, error) {
 		node.BorrowThread()
 		defer node.ReturnThread()
-		refusals := make([]protocol.Refusal, len(batch))
-		for i := range batch {
-			refusals[i] = batch[i].work(r)
+		defer r.closeAll()
+		var refusals []protocol.Refusal
+		for enough := r.opened.Load() + opensPerJob; len(refusals) < len(batch) && r.opened.Load() < enough; {
+			refusals = append(refusals, batch[len(refusals)].work(r))
 		}
-		return wasRead{refusals, r.err, r.damaged}, nil
+		return wasRead{refusals, r.missed, r.err, r.damaged}, nil
 	})
 }
 
@@ -92,10 +100,19 @@ func (k *Keeper) hearRead(m wasRead) {
 			k.damaged = append(k.damaged, name)
 		}
 	}
-	answered := s.running
+	for _, missed := range m.missed {
+		if len(k.missed) < maxSpans && !slices.Contains(k.missed, missed) {
+			k.missed = append(k.missed, missed)
+		}
+	}
+	batch := s.running
 	s.running = nil
-	for i := range answered {
-		answered[i].done(m.refusals[i])
+	for i, r := range batch {
+		if i < len(m.refusals) {
+			r.done(m.refusals[i])
+		} else {
+			s.queue.Push(r, 1, r.caller, r.account)
+		}
 	}
 	s.busy = false
 	k.startReads()
@@ -104,6 +121,9 @@ func (k *Keeper) hearRead(m wasRead) {
 // tickReads answers all that wait for an archive that hangs. A fault is forgotten once no read has met it for a while.
 func (k *Keeper) tickReads() {
 	s := &k.reads
+	if opened := s.reader.opened.Load(); opened != s.opened {
+		s.opened, s.waited = opened, 0
+	}
 	switch s.waited, s.sound = s.waited+1, s.sound+1; {
 	case !s.busy && s.sound >= 10*complainTicks:
 		s.fault = nil

@@ -53,7 +53,7 @@ func (g *Group) Fragile() bool {
 			out++
 		}
 	}
-	return out > 0 && 2*(g.Size()-out-1) <= g.Size()
+	return !g.Alone() && 2*(g.Size()-out-1) <= g.Size()
 }
 
 // append adds to the log, in place of any entries at or after the first one's index.
