@@ -430,6 +430,8 @@ func (m machine) Passing() (bytes, room int) {
 	return m.book.UnsavedHeldBytes(), int(disk.Free-min(2*disk.Floor(), disk.Free)) / 3
 }
 
+func (m machine) Forgotten() uint64 { return m.ageing.floors[0] }
+
 func (m machine) Accounts() int { return m.book.AccountCount() }
 
 func (m machine) Load() {

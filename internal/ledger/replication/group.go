@@ -32,6 +32,8 @@ type Machine interface {
 	Passing() (bytes, room int)
 	// Accounts is about how many a snapshot has.
 	Accounts() int
+	// Forgotten is a cursor up to which no command needs the history, as of the last durable checkpoint.
+	Forgotten() uint64
 	// Load replaces the state with the store's checkpoint.
 	Load()
 }

@@ -41,6 +41,9 @@ func (g *Group) lend(p *peer, m *Fetch) {
 		p.lending = &lending{stream: m.Stream, after: m.After, until: m.Until}
 		if m.After.Index < g.Log.Base().Index {
 			p.lending.snapshot = g.Store.Snapshot(m.Reach)
+			if g.Alone() {
+				p.lending.snapshot.Expendable = g.Machine.Forgotten()
+			}
 		}
 	}
 	l := p.lending

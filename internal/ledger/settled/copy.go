@@ -69,12 +69,19 @@ func (s *Records) Resume(reach Reach, through uint64) uint64 {
 }
 
 // PartAfter returns the next part of a copy, and its last cursor. There must be one, and it must have been flushed.
-func (s *Records) PartAfter(cursor uint64) (_ Part, last uint64, ok bool) {
+// A damaged segment is left out if all of it is expendable.
+func (s *Records) PartAfter(cursor, expendable uint64) (_ Part, last uint64, ok bool) {
 	if cursor < s.from {
 		return Part{After: cursor, Left: s.from}, s.from, true
 	}
 	var b block
-	if _, err := s.log.Read(cursor+1, &b.Block); !s.check(err) || !s.check(b.parse()) {
+	_, err := s.log.Read(cursor+1, &b.Block)
+	if errors.Is(err, segment.ErrDamaged) {
+		if ends := s.log.Ends(cursor); len(ends) > 0 && ends[0] <= expendable {
+			return Part{After: cursor, Left: ends[0]}, ends[0], true
+		}
+	}
+	if !s.check(err) || !s.check(b.parse()) {
 		return Part{}, 0, false
 	}
 	if cursor < b.entries[0].cursor {

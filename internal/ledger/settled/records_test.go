@@ -191,7 +191,7 @@ func TestRecordsAnswerAsAListWould(t *testing.T) {
 func (m *model) copyFrom(peer *model, parts int) (began uint64) {
 	began = peer.Resume(m.Reach(), peer.end.Last)
 	for after := began; parts > 0; parts-- {
-		part, last, _ := peer.PartAfter(after)
+		part, last, _ := peer.PartAfter(after, 0)
 		job, err := m.Receive([]Part{part}, nil, after == began, last == peer.end.Last, peer.end.Last)
 		var end End
 		if m.must(err); job != nil {

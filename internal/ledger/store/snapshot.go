@@ -31,6 +31,9 @@ func (m *Chunk) Code(c *wire.Coder) {
 
 // A Source reads out the last checkpoint, whatever happens to the store meanwhile.
 type Source struct {
+	// Expendable is a cursor up to which damaged history is left out, since there is no better copy to send the reader to.
+	Expendable uint64
+
 	store *Store
 	it    *pebble.Iterator
 	mark  Mark
@@ -84,7 +87,7 @@ func (s *Source) read(size int) Chunk {
 	chunk := Chunk{Mark: s.mark, Through: s.through, LastKey: s.lastKey, First: !s.begun}
 	s.begun = true
 	for s.after < s.through && size > 0 {
-		part, last, ok := s.store.PartAfter(s.after)
+		part, last, ok := s.store.PartAfter(s.after, min(s.Expendable, s.through))
 		if !ok {
 			return chunk
 		}
