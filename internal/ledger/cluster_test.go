@@ -186,7 +186,7 @@ func (c *cluster) open(h *host, o Options) (*Replica, error) {
 	for i := range o.Seed {
 		o.Seed[i] = byte(c.random.Uint32())
 	}
-	o.Place = h.place
+	o.Place, o.Now = h.place, c.now.Add(h.skew)
 	disk := vfs.FS(h.disk)
 	if h.wrap != nil {
 		disk = h.wrap(disk)

@@ -437,3 +437,48 @@ func TestALedgerOfTwoVotersIsFragile(t *testing.T) {
 		t.Error("it does not tell its callers that a restart is an outage")
 	}
 }
+
+func TestAStartThatOnlyAFollowerHeardOfKeepsNobodyOut(t *testing.T) {
+	t.Parallel()
+	c := newListed(t, "vvvf", 0).up()
+	c.pay(1)
+	h, follower := c.nth(0), c.nth(3)
+	c.kill(c.nth(1))
+	c.kill(c.nth(2))
+	for range 3 {
+		c.restart(h, h.disk)
+		c.pass(200 * ms)
+	}
+	c.kill(follower)
+	c.restart(h, memdisk.New())
+	c.start(c.nth(1))
+	c.start(c.nth(2))
+	c.await("the voters to serve", 10*time.Second, h.serving)
+	c.up().pay(1)
+}
+
+func TestANameCanBeUsedAgainWhileAFollowerIsAway(t *testing.T) {
+	t.Parallel()
+	for _, place := range []string{"a", "b", "c", "d"} {
+		c := newListed(t, "vvvf", 0)
+		c.nth(1).place, c.nth(2).place = "old 1"+place, "old 2"+place
+		c.up().pay(1)
+		for _, h := range []*host{c.nth(1), c.nth(2), c.nth(1), c.nth(2)} {
+			c.restart(h, h.disk)
+			c.up().pass(time.Second)
+		}
+		c.kill(c.nth(3))
+		c.list("vfff")
+		c.awaitVoters("0", 5*time.Second)
+		c.list("v--f")
+		for _, h := range []*host{c.nth(1), c.nth(2)} {
+			c.kill(h)
+			h.disk, h.place = memdisk.New(), place
+		}
+		c.pass(10 * time.Second)
+		c.list("vvvf")
+		c.awaitVoters("012", 5*time.Second)
+		c.up().restart(c.nth(0), c.nth(0).disk)
+		c.up().pay(1)
+	}
+}

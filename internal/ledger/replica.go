@@ -110,7 +110,7 @@ func Open(c *config.Node, fs vfs.FS, o Options) (*Replica, error) {
 	}
 	bounds := r.ledger.Bounds()
 	r.group = replication.New(replication.Options{
-		Self: c.Name, Listed: listed, Genesis: genesis,
+		Self: c.Name, Started: o.Now, Listed: listed, Genesis: genesis,
 		Keys: r.digestKeys(c.Network), Place: digestPlace(o.Place), Block: block, SaveBlock: r.saveBlock, Remains: remains,
 		Log: r.log, Store: r.store, Machine: machine{r}, Out: &r.out, Random: rand.New(rand.NewChaCha8(o.Seed)),
 		FirstStart: first, Vouched: o.Vouched, OldMachinesOff: o.OldMachinesOff, DoubtListing: r.entryDoubt,

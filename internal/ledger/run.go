@@ -39,6 +39,7 @@ type Options struct {
 	// Seed is all its randomness. It must differ at every start, or an answer
 	// meant for an earlier life could pass for a fresh one.
 	Seed [32]byte
+	Now  protocol.Instant
 	// Vouched is an operator's word that the disk has all that the replica ever
 	// synced, so that it may rejoin while another replica is down.
 	Vouched bool
@@ -74,6 +75,7 @@ func RunWith(o Options) func(context.Context, *config.Node, node.World) error {
 
 func run(ctx context.Context, c *config.Node, w node.World, o Options) error {
 	rand.Read(o.Seed[:])
+	o.Now = protocol.InstantOf(time.Now())
 	o.Place = machineid.Place(c.Resolve(c.Data))
 	o.Boot = Boot{machineid.Boot(), node.Uptime}
 	replica, err := Open(c, w.Disk, o)

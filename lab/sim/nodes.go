@@ -32,7 +32,7 @@ func (p *process) boot() (err error) {
 	case p.Role == config.Replica:
 		var replica *ledger.Replica
 		replica, err = ledger.Open(p.config, p.disk.(*ledgerDisk).Disk, ledger.Options{
-			Seed: nonce, CheckpointBytes: p.spec.checkpointBytes, ChunkBytes: p.spec.chunkBytes,
+			Seed: nonce, Now: p.clock(), CheckpointBytes: p.spec.checkpointBytes, ChunkBytes: p.spec.chunkBytes,
 			Segments: segment.Limits{Bytes: uint64(p.spec.checkpointBytes)},
 		})
 		if err == nil {

@@ -45,6 +45,7 @@ type Options struct {
 	Genesis protocol.Hash
 	Keys    protocol.Hash // A digest of the replicas' keys and duties.
 	Place   uint32        // A digest of the machine and the folder. It is not zero.
+	Started protocol.Instant
 	// DoubtListing says why a listing with no other voter may be out of date, or is nil. Call Reconsider when that may have changed.
 	DoubtListing func() error
 

@@ -53,9 +53,14 @@ func (l Lineage) accountsFor(incarnation uint64) bool {
 	return incarnation <= l.Confirmed || incarnation == l.Previous
 }
 
-// supersede takes an incarnation beyond another. Its lower half is random, since two processes may do so at once.
+// supersede takes an incarnation beyond another. Its lowest bits are random, since two processes may do so at once.
+//
+// It also grows with the time. A disk that the survey skips may know of a process that never joined, or of an earlier replica
+// of this name, and would take this one for superseded. Nothing but that rests on the clock.
 func (g *Group) supersede(earlier uint64) {
-	g.raise(g.id, (earlier>>32+1)<<32|uint64(uint32(g.life)))
+	const randomBits, microseconds, latest = 24, 4000, 1<<40 - 1<<32
+	count := max(earlier>>randomBits+1, min(uint64(max(g.Started, 0))/microseconds, latest))
+	g.raise(g.id, count<<randomBits|g.life%(1<<randomBits))
 }
 
 // superseded reports whether an incarnation of a peer is one that no longer counts.

@@ -92,6 +92,10 @@ func (g *Group) rivals(c *census) error {
 
 // allowMoves ends a survey. The operator's word is for every replica that has answered.
 func (g *Group) allowMoves(c *census) {
+	if g.stay() < oneMove { // A disk that is away may know of an earlier replica of this name, whose stays must not seem later.
+		const latest = 1 << 30
+		g.raiseStay(g.id, 2*min(uint64(max(g.Started, 0).Time().Unix())/4, latest)*oneMove|g.stay())
+	}
 	g.raiseStay(g.id, allowed(g.stay()))
 	if g.OldMachinesOff {
 		for _, p := range g.answered() {
