@@ -86,7 +86,7 @@ All 5,017 orders were paid once on every hop, with no break. The later rounds ar
 - A connector with no disk does not look at ledgers on which it no longer has a pair, and knows only its present prices.
 - A first hop that is still in flight, and whose sender's deposit is lost, is not held again. A repeat may then be refused, and turn into paid.
 - A receipt after a restore is for the same payment, but its certificate may be another ledger's copy of the verdict.
-- A replica that replays its log after an unfinished copy does not see the first record of a slot that is written over later. A repeated command for that slot, in between, could then be applied differently there. This is by reading.
+- A replica that replays its log after an unfinished copy does not see the first record of a slot that is written over later. A repeated command for that slot, in between, could then be applied differently there. This was by reading, and [does not happen](bugs/2414-replay-after-an-unfinished-copy.md).
 - A frozen escrow that lapses, and is put back more than 10 s after its ledger has opened, is told as `refunded` and then as `paid`. That wait is a timer, where the true condition is that no payer is still waiting to be paid.
 - The Python connector does not answer `Reconcile`, and must be waived.
 
