@@ -163,19 +163,9 @@ func copyDefault(ctx context.Context, m *Rows) error {
 // markUnrecorded fixes the part of the history for which no records were kept. It ends at the first record, or where
 // the second release first ran if that is sooner, or else now. The first release may also have run again since.
 func markUnrecorded(ctx context.Context, m *Rows) error {
-	reply, err := m.Ask(ctx, &protocol.History{Backward: true, Limit: 1})
-	if err != nil {
+	present, used, err := m.present(ctx)
+	if !used {
 		return err
-	}
-	page, ok := reply.Body.(*protocol.Page)
-	if !ok {
-		return reply.Refusal
-	}
-	present := page.Next // If the latest escrows are not ours to see, all of ours came before this.
-	if len(page.Escrows) > 0 {
-		present = page.Escrows[0].Cursor
-	} else if !page.More {
-		return nil
 	}
 	seen, err := readHint[struct {
 		Furthest  struct{ Cursor uint64 }

@@ -214,12 +214,8 @@ func (x *opImport) bills(ctx context.Context) error {
 		if b.Uncounted != nil {
 			uncounted <- min(<-uncounted, max(*b.Uncounted, marked))
 		}
-		b.Key = auth.Unpadded(b.Key)
-		if !b.Completed {
-			mark, err := x.Inscription(ctx, b.Account(), "completion of bill "+b.ID)
-			if b.Completed = len(mark) > 0; err != nil {
-				return nil, err
-			}
+		if err := x.updateBill(ctx, &b.Bill); err != nil {
+			return nil, err
 		}
 		return func(t *state.Tx) {
 			if b.Save(t); !b.Perishes.IsZero() && b.Perishes.Before(x.soon(t)) {

@@ -34,6 +34,7 @@ var rowSteps = []rowStep{
 	{"webhooks", copyWebhooks},
 	{"the IDs of webhooks", keepWebhookIDs},
 	{"open-payments", openPayments},
+	{"bills in slots", noteInscribedBills},
 	{"choices in slots", copySlotChoices},
 	{"choices in files", copyFiledChoices},
 	{"the default choice", copyDefault},
@@ -111,6 +112,9 @@ func (m *Rows) Slot(ctx context.Context, account string, key protocol.Hash) (*pr
 	if reply.Refusal == protocol.Archived || reply.Refusal == protocol.TooOld {
 		return nil, fmt.Errorf("the upgrade needs volumes that the ledger's operator must bring back to its archive: %w", reply.Refusal)
 	}
+	if reply.Refusal == protocol.Busy || reply.Refusal == protocol.Unavailable {
+		return nil, reply.Refusal
+	}
 	e, _ := reply.Body.(*protocol.Escrow)
 	return e, nil
 }
@@ -137,6 +141,22 @@ func (m *Rows) page(ctx context.Context, from uint64, limit int) (*protocol.Page
 		return nil, fmt.Errorf("reading the ledger's history: %w", reply.Refusal)
 	}
 	return page, nil
+}
+
+// present returns a cursor beyond which the wallet has no history, and whether the ledger has any.
+func (m *Rows) present(ctx context.Context) (cursor uint64, used bool, err error) {
+	reply, err := m.Ask(ctx, &protocol.History{Backward: true, Limit: 1})
+	if err != nil {
+		return 0, false, err
+	}
+	switch page, ok := reply.Body.(*protocol.Page); {
+	case !ok:
+		return 0, false, reply.Refusal
+	case len(page.Escrows) > 0:
+		return page.Escrows[0].Cursor, true, nil
+	default:
+		return page.Next, page.More, nil // If the latest escrows are not ours to see, all of ours came before this.
+	}
 }
 
 // Anchor finds the account in which earlier releases kept the wallet's own notes. It is empty if they had none.

@@ -29,6 +29,7 @@ import (
 type Wallet interface {
 	site.Accounts
 	resources.Wallet
+	resources.Elsewhere
 }
 
 type (
@@ -73,6 +74,7 @@ func New(c *config.Node, now func() protocol.Instant, w Wallet, rows *state.Stor
 	s := &Server{rows: rows, room: records.NewRoom(), site: at}
 	s.auth = auth.New(s.site, rows, s.room, tokens)
 	s.resources = resources.New(s.site, s.auth, rows, s.room, w, tokens.Secret)
+	s.resources.Elsewhere = w
 	return s, nil
 }
 

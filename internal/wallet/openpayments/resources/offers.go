@@ -104,6 +104,7 @@ func (s *Server) Accept(ctx context.Context, payments ...*client.Payment) ([]*cl
 
 // answer notes the refusal, if any, of each offer that the caller has claimed. After an error, room that was taken stays so until its offer ends.
 func (s *Server) answer(ctx context.Context, batch []*offer) error {
+	batch = s.retrieveFor(ctx, batch)
 	err := records.Each(ctx, s.rows, batch, func(t *state.Tx, o *offer) { o.ruling, o.refusal = s.rule(t, o), nil })
 	if err != nil {
 		return err

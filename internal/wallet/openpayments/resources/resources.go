@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"example.com/relay/client"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet/customer"
@@ -48,6 +50,9 @@ const retryTime = time.Second
 
 // A Server may be used from any goroutine.
 type Server struct {
+	Elsewhere Elsewhere // Optional.
+	lookups   *semaphore.Weighted
+
 	site   *site.Site
 	auth   *auth.Server
 	rows   *state.Store
@@ -66,6 +71,7 @@ type Server struct {
 func New(site *site.Site, auth *auth.Server, rows *state.Store, room *records.Room, w Wallet, secret []byte) *Server {
 	return &Server{
 		site: site, auth: auth, rows: rows, room: room, wallet: w, sealer: sealer{secret}, offers: newOffers(), unsent: node.NewBell(),
+		lookups: semaphore.NewWeighted(maxLookups),
 	}
 }
 
@@ -74,8 +80,8 @@ func (s *Server) Routes() map[string]call.Handler {
 	return map[string]call.Handler{
 		"POST /op/incoming-payments":               s.createBill,
 		"GET /op/incoming-payments":                s.listBills,
-		"GET /op/incoming-payments/{id}":           s.getBill,
-		"POST /op/incoming-payments/{id}/complete": s.completeBill,
+		"GET /op/incoming-payments/{id}":           s.retrieving(s.getBill),
+		"POST /op/incoming-payments/{id}/complete": s.retrieving(s.completeBill),
 		"POST /op/quotes":                          s.createQuote,
 		"GET /op/quotes/{id}":                      s.getQuote,
 		"POST /op/outgoing-payments":               s.createPayment,
