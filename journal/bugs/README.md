@@ -578,13 +578,13 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [1005](1005-a-forgotten-claim-is-called-a-loss.md) | B | A connector that is cut off for a whole horizon may log a loss for a claim that was paid | the simulator, in 3 of 2,000 seeds with `--horizon` | fixed | `TestAClaimWhoseEscrowIsForgottenIsALossOnlyIfTheArchiveSaysSo` |
 | [1006](1006-refunds-are-late-on-a-crowded-machine.md) | E | On a disk whose syncs take 100 ms, atomic refunds come over 2 s late | several independent trials | **open** |  |
 | [1007](1007-lost-site-fails-on-meridian.md) | E | `lost-site` misses its marks on Meridian, and at 10 million an hour timely acceptances go unpaid | a benchmark | **open** | `TestALostSiteMeetsItsMarks` |
-| [1008](1008-a-listed-replica-never-joins.md) | D | After a power cut and two lost disks, a ledger does not finish a change of members | the simulator, in 1 of 2,000 seeds | **open** |  |
+| [1008](1008-a-listed-replica-never-joins.md) | D | After a power cut and two lost disks, a ledger does not finish a change of members | the simulator, in 1 of 2,000 seeds | fixed | `TestAStartThatOnlyAFollowerHeardOfKeepsNobodyOut` |
 | [1009](1009-a-break-after-a-slow-restore.md) | A | A restore refunds the first hop of a paid universal payment that has no stub | CI | fixed | `TestABackupOfAnEarlierReleaseCanBeRestored` |
 | [1010](1010-breaches-in-a-collapse-were-not-read.md) | A | Above its top rate, `meridian` collapses and holds money too long, and 142 other breaches were not read | a benchmark | **open** | `TestADemandFarAboveCapacityBreaksNoPromise` |
 | [1080](1080-rows-are-all-in-memory.md) | E | A wallet's start and its memory grow with its rows, and Open Payments stops when those reach 4 GiB | a developer of the wallet | **open** |  |
 | [1100](1100-paid-records-fill-the-rows.md) | D | Open Payments keeps every outgoing payment and paid bill in the wallet's rows for good, and they can fill its quota | a developer, by reading | **open** |  |
 | [1101](1101-bill-waits-for-a-long-round.md) | E | On a starved wallet, an acceptance of a payment to a bill waits for the wallet's round | a developer | **open** | `TestAnAcceptanceForABillDoesNotWaitForALongRound` |
-| [1102](1102-upgrade-lacks-a-bill-that-the-disk-lost.md) | A | An upgrade does not carry over a bill that the old release's disk had lost | a developer, by reading | **open** |  |
+| [1102](1102-upgrade-lacks-a-bill-that-the-disk-lost.md) | A | An upgrade does not carry over a bill that the old release's disk had lost | a developer, by reading | fixed | `TestAnUpgradeKeepsTheBillsThatTheWalletsDiskHadLost` |
 | [1200](1200-no-notary-no-clock.md) | A | In a network with no notary, a lone replica believes a leap of under a minute at once | the developer of the fix of bug 668 | fixed | `TestWithNoNotaryALeapOfUnderAMinuteCutsShortNoEscrow` |
 | [1220](1220-handed-back-while-reconciling.md) | E | A connector hands back a paid universal payment while the next ledger reconciles, at that operator's cost | the independent check | fixed | `TestUniversalPaymentsThatArriveDuringAnOutageAreNotHandedBack` |
 | [1221](1221-reinstated-hop-told-as-a-transfer.md) | B | After a restore a receiver that was paid is told `refunded`, and its money comes as a plain transfer | the independent check | fixed | `TestAReceiverIsToldThatAPaymentWhichIsPutBackIsPaid` |
@@ -724,7 +724,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2301](2301-last-holders-order.md) | A | A waiting order of a closed account's last holder is paid with the next holder's money | an independent trial | fixed | `TestAnAccountWithAWaitingOrderDoesNotChangeHands` |
 | [2302](2302-halt-misses-waiting-orders.md) | A | Orders sent during an outage pass the halt after a restore: a frozen account pays, and withdrawn money is spent again | an independent trial | fixed | `TestAnOrderThatWaitsThroughARestoreWaitsForTheProvidersWord` |
 | [2303](2303-last-holder-spends-after-restore.md) | A | The token of an account's last holder works again, and spends the new holder's money | an independent trial | fixed | `TestNoRestoreBringsBackAnAccountsOwnToken` |
-| [2304](2304-returns-exceed-after-restore.md) | A | A payment of 1,000 is returned for 1,900 | an independent trial | **open** |  |
+| [2304](2304-returns-exceed-after-restore.md) | A | A payment of 1,000 is returned for 1,900 | an independent trial | fixed | `TestAReturnThatWaitsAsABreakCountsAgainstItsOriginal` |
 | [2305](2305-backup-replaces-another-ledgers.md) | A | `relay ledger backup` destroys another ledger's backup, and exits 0 | an independent trial | fixed | `TestARestoredLedgerDoesNotReplaceAnotherLedgersBackup` |
 | [2306](2306-fees-set-at-once.md) | A | Two `relay fees set` both succeed, and one is lost | an independent trial | fixed | `TestOfTwoChangesToFeesNeitherIsLost` |
 | [2307](2307-payroll-one-typo.md) | B | One mistyped amount has a payroll's other rows paid a thousandth, with exit 0 | an independent trial | fixed | `TestNoRowOfAPayrollChangesAnothersAmount` |
@@ -735,10 +735,10 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2312](2312-reload-drops-fed-prices.md) | B | A reload for one pair withdraws every fed pair, and a firm quote is dishonoured | an independent trial | fixed | `TestAReloadWithdrawsOnlyTheFedPricesThatItWouldRefuse` |
 | [2313](2313-backup-keeps-bad-closing.md) | B | A notary's backup says "up to date" while a closing in it is damaged or missing | an independent trial | fixed | `TestABackupMendsWhatItsDiskHasLostOrDamaged` |
 | [2314](2314-lost-disk-after-wind-up.md) | D | A notary with a new disk never becomes ready, and no member may stop | an independent trial | fixed | `TestANotaryThatLosesItsDiskAfterAWindingUpCopiesTheClosingsAndIsReady` |
-| [2315](2315-volume-not-fetched.md) | E | A damaged volume that is taken out, as the guide says, is not fetched again | an independent trial | **open** |  |
-| [2316](2316-snapshot-after-read-error.md) | A | A new replica gets a ledger's balances without its history, so a confirmed payment vanishes and its key pays again | an independent trial | **open** |  |
+| [2315](2315-volume-not-fetched.md) | E | A damaged volume that is taken out, as the guide says, is not fetched again | an independent trial | fixed | `TestAVolumeThatIsTakenOutIsFetchedOnceAReadNeedsIt` |
+| [2316](2316-snapshot-after-read-error.md) | A | A new replica gets a ledger's balances without its history, so a confirmed payment vanishes and its key pays again | an independent trial | fixed | `TestASnapshotIsWholeOrNeverEndsWhicheverReadFails` |
 | [2317](2317-pays-on-while-claims-hang.md) | A | A connector goes on paying out while its claims hang, and loses up to 86% of an account that is capped at 50% | an independent trial | fixed | `TestAPayoutCountsAgainstTheCapUntilItsClaimIsPaid` |
-| [2318](2318-old-image-serves-alone.md) | A | One old disk of three leads alone, loses a confirmed transfer, and halts the two sound replicas | an independent trial | **open** |  |
+| [2318](2318-old-image-serves-alone.md) | A | One old disk of three leads alone, loses a confirmed transfer, and halts the two sound replicas | an independent trial | fixed | `TestAnImageFromBeforeTheLedgerGrewWaitsForItsEntry` |
 | [2319](2319-standby-exits-at-takeover.md) | A | A ready standby exits at its takeover, and the payments under way are never claimed | an independent trial | fixed | `TestAConnectorWhoseTakeoverFailsGoesOnClaiming` |
 | [2320](2320-return-to-next-holder.md) | A | A return pays the next holder of the sender's closed account | an independent trial | fixed | `TestAReturnPassesOnlyBetweenTheHoldersOfItsOriginal` |
 | [2321](2321-next-holder-inherits-keys.md) | A | A reopened account keeps its last holder's keys and statement, so a deposit is confirmed and not made | an independent trial | fixed | `TestTheNextHolderInheritsNothing` |
@@ -775,20 +775,20 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2352](2352-closed-account-order-blames-connector.md) | B | An order from a closed account uses up its key, and blames a connector | an independent trial | fixed | `TestAClosedAccountIsNoAccount` |
 | [2353](2353-console-shows-what-is-not-so.md) | B | The console shows a dead wallet as up, advises a thousand times the amount, and shows old prices and impossible quotes | an independent trial | fixed | `internal/console/browser/run` |
 | [2354](2354-nested-parties-stall.md) | C | One customer's oversized `parties` stall the wallet for all | an independent trial | fixed | `TestOversizedPartyDataIsRefusedBeforeItIsSorted` |
-| [2355](2355-archive-read-stops-payments.md) | D | One customer's statement of archived payments has 90% of another's orders refused | an independent trial | **open** |  |
+| [2355](2355-archive-read-stops-payments.md) | D | One customer's statement of archived payments has 90% of another's orders refused | an independent trial | fixed | `TestReadsOfTheArchiveNeitherMakeALedgerSlowNorHoldUpOtherReads` |
 | [2356](2356-webhook-stops-wallet.md) | D | A wallet that is given its first `[webhook]` exits at every start | an independent trial | fixed | `TestAFirstWebhookNeedsNoOldVolume` |
 | [2357](2357-restore-prefers-damaged-copy.md) | D | A restore takes a damaged copy over a sound one and exits 0, and the ledger dies | an independent trial | fixed | `TestARestorePassesOverCopiesThatAreDamagedOrEmpty` |
 | [2358](2358-standby-lost-by-key-change.md) | D | A change of keys by the guide leaves the standby unable to take over, in silence | an independent trial | fixed | `TestTheGuidesStandbys` |
 | [2359](2359-deleted-account-stops-commits.md) | D | Deleting an account that has an open offer panics the bank's core, and stops all postings | an independent trial | fixed | `TestACommitIsTakenAfterEveryEmptyAccountIsDeleted` |
 | [2360](2360-core-stuck-after-failover.md) | D | The bank's core does not follow a failover from a hung PostgreSQL primary | an independent trial | fixed | `TestTheCoreLeavesAPrimaryThatHangs` |
 | [2361](2361-wind-up-by-a-quorum.md) | D | A winding up by three of four notaries gets no successor, and no atomic payment is paid | an independent trial | fixed | `TestACommitteeThatAQuorumHasWoundUpGetsASuccessor` |
-| [2362](2362-hung-archive-ignores-sigterm.md) | D | A replica is still there 30 s after SIGTERM | an independent trial | **open** |  |
+| [2362](2362-hung-archive-ignores-sigterm.md) | D | A replica is still there 30 s after SIGTERM | an independent trial | fixed | `TestAReplicaStopsThoughItsArchiveHangs` |
 | [2363](2363-only-route-is-given-up.md) | E | An order is given up 58 s before its deadline | an independent trial | fixed | `TestAnOrderWaitsForItsOnlyConnectorThoughThatHasStalledOnce` |
 | [2364](2364-locked-before-screening.md) | E | Money is locked before screening | an independent trial | fixed | `TestAnOrderThatWaitedIsScreenedBeforeItLocks` |
 | [2365](2365-ceiling-set-by-reload.md) | E | A connector passes its ceiling | an independent trial | fixed | `TestACeilingCountsEveryPaymentUnderWay` |
 | [2366](2366-cap-forgotten-at-restart.md) | E | A connector passes its universal share | an independent trial | fixed | `TestTheCapCountsAnEarlierRunsPaymentsWhileTheirLedgerIsAway` |
 | [2367](2367-deposed-node-sleeps.md) | E | A takeover takes 12 s | an independent trial | fixed | `TestANodeThatIsDeposedOftenStandsByAtOnce` |
-| [2368](2368-leaders-tight-disk-refuses.md) | E | Orders get `disk_full` though two replicas have room | an independent trial | **open** |  |
+| [2368](2368-leaders-tight-disk-refuses.md) | E | Orders get `disk_full` though two replicas have room | an independent trial | fixed | `TestCustomersAreNotRationedWhileAMajorityHasPlentyOrOnceSpaceIsAdded` |
 | [2369](2369-restore-stops-at-unusable-copy.md) | E | One empty or corrupt copy fails a whole restore | an independent trial | fixed | `TestARestorePassesOverCopiesThatAreDamagedOrEmpty` |
 | [2370](2370-backup-killed-at-the-swap.md) | E | A backup cannot be restored by its name | an independent trial | fixed | `TestABackupIsFoundThoughTheNextWasKilledAtTheSwap` |
 | [2371](2371-declined-is-offered-again.md) | B | A declined payment is locked and offered again, and can then be paid | an independent trial | **open** |  |
@@ -807,7 +807,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2411](2411-reconciling-misses-hops.md) | A | Reconciling does not put back every hop that has a survivor | a review | **open** |  |
 | [2412](2412-a-ledger-that-went-back-serves-on.md) | A | A ledger that has gone back can serve on, and a false `--old-machines-off` makes a second ledger | a review | **open** |  |
 | [2413](2413-escrows-of-a-wound-up-committee.md) | A | Atomic escrows stay locked for good if a wound-up committee has a silent member, or a closing has no copy | a review | **open** | `TestAWoundUpCommitteeDecidesEveryPaymentThoughOneMemberIsSilent` |
-| [2414](2414-replay-after-an-unfinished-copy.md) | A | A replica that replays its log after an unfinished copy may apply a repeat differently from its peers | a review | **open** |  |
+| [2414](2414-replay-after-an-unfinished-copy.md) | A | A replica that replays its log after an unfinished copy may apply a repeat differently from its peers | a review | fixed | `TestAnUnfinishedCopyDoesNotHideTheFirstRecordOfASlotThatIsFilledAgain` |
 | [2415](2415-a-final-answer-changes.md) | B | After a restore, `refunded` or `refused` can turn into `paid` with no waiver | a review | **open** |  |
 | [2416](2416-a-return-finds-no-original.md) | B | A return is refused as `no_original` though its original was paid | a review | **open** |  |
 | [2417](2417-a-restart-breaks-a-firm-quote.md) | B | A firm quote is broken by its connector's restart, or by the end of its pair's price | a review | fixed | `TestAFirmQuoteIsHonouredAfterItsConnectorRestarts` |
@@ -824,6 +824,12 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2482](2482-empty-argument-is-absent.md) | A | An empty argument is taken for none, so `relay pay --key ""` pays at each run | an independent trial | fixed | `TestAnEmptyArgumentIsAMistake` |
 | [2483](2483-redirect-passes-for-success.md) | B | Behind a proxy that redirects, a freeze is confirmed and not made | an independent trial | fixed | `TestARedirectIsNotTakenForSuccess` |
 | [2484](2484-paid-with-the-status-of-unpaid.md) | B | `relay pay --receipt` pays, and exits as if it had not, if it cannot write the file | an independent trial | fixed | `TestNothingIsPaidIfItsReceiptCannotBeSaved` |
+| [2500](2500-reinstated-into-closed-account.md) | A | After a restore, a payment is put back into a closed account, and its next holder gets the money | an independent trial | fixed | `TestAHopIsNotPutBackIntoAClosedAccount` |
+| [2501](2501-trial-archive-believed.md) | B | A replica serves an earlier trial's archive as the ledger's history | an independent trial | fixed | `TestTheArchiveOfATrialIsNotTakenForTheLedgers` |
+| [2502](2502-reused-name-keeps-replicas-out.md) | D | A replica never rejoins if another's name was used again while it was away | an independent trial | fixed | `TestANameCanBeUsedAgainWhileAFollowerIsAway` |
+| [2503](2503-may-stop-beside-full-disk.md) | B | `may-stop` allows a stop after which the ledger refuses every order | an independent trial | fixed | `TestAReplicaMayNotStopIfTooFewOthersHaveSpace` |
+| [2504](2504-two-voters-not-fragile.md) | A | A ledger of two voters does not say that it is fragile, and a restart costs a connector a payment | an independent trial | fixed | `TestALedgerOfTwoVotersIsFragile` |
+| [2505](2505-growth-stops-lone-replica.md) | D | Adding replicas stops a lone one that has a damaged old segment | an independent trial | fixed | `TestALoneReplicaWithADamagedOldSegmentCanGrow` |
 | [2530](2530-no-closings-without-the-key.md) | A | A notary that has lost its key copies none of its old committees' closings | an independent trial | fixed | `TestANotaryThatHasLostItsKeyStillCopiesItsOldCommitteesClosings` |
 | [2531](2531-a-failed-read-is-taken-for-absence.md) | A | A file that cannot be read is taken for one that is not there | a review | fixed | `TestNoFailedReadIsTakenForAbsence` |
 | [2532](2532-a-new-key-is-not-durable.md) | A | A new key may not outlast a power cut | a review | fixed | `TestAFileInNewFoldersOutlastsAPowerCut` |
