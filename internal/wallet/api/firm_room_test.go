@@ -1,0 +1,39 @@
+package api_test
+
+import (
+	"testing"
+	"time"
+
+	"example.com/relay/client"
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/local"
+	"example.com/relay/lab/pocket"
+	"example.com/relay/protocol"
+)
+
+func TestTheLargestFirmQuoteIsPaid(t *testing.T) {
+	for name, limit := range map[string]func(*config.ConnectorSettings){
+		"ceiling": func(s *config.ConnectorSettings) { s.Ceiling = map[string]protocol.Amount{"A": 300} },
+		"money":   func(s *config.ConnectorSettings) { s.Floor = map[string]protocol.Amount{"B": 1_000_000 - 300} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := pocket.New(t, local.Options{AutoAccept: true})
+			n.Restart("AB", func(one *pocket.Node) {
+				one.Config.Connector.Pairs[0].Firm.Duration = time.Hour
+				limit(one.Config.Connector)
+			})
+			var q client.Quote
+			quoted := func(amount int64) bool {
+				var err error
+				q, err = n.Wallet("A").Quote(t.Context(), client.Order{Sender: "A:1", Receiver: "B:2", Amount: amount, FirmMS: 600_000})
+				return err == nil
+			}
+			n.Eventually("the connector to tell its room", func() bool { return quoted(20) && !quoted(1000) })
+			for amount := int64(600); amount > 0 && !quoted(amount); {
+				amount -= 2
+			}
+			payAsQuoted(n, q)
+		})
+	}
+}
