@@ -11,7 +11,7 @@
 **Cause.** It waited 5 s, where the true condition is that nobody is left who could put the hop back. And it never looked again.
 
 **The fix.** The connector follows the restored ledger's list, also after a restart. It warns that the payment is in doubt, and logs a loss only when every connector has finished or been waived, or the operator dismisses the break.
-If the break is paid later, it logs that the loss has been made good, and takes it off the count. 1,500 seeds of `--restore` pass.
+If the break is paid later, it logs that the loss has been made good, and takes it off the count. No seed of 3,000 showed it at 4ac16274, so the test plays the ledger itself.
 
 **What failed.** Waiting for waived connectors too. One that never comes back would have kept the loss from being reported, and a test showed that. Earlier, an audit that excused such reports was undone.
 

@@ -1,13 +1,15 @@
 # 1700. The simulator's audit of a restore may settle the breaks before a wallet has listed its own
 
-- State: open
+- State: fixed
 - Class: E
 - Takes: two restores, and a connector that never comes back
 - Found by: `relay-lab sim --horizon --restore`, in one seed of 450
-- Tests: none
+- Tests: `TestTheAuditOfARestoreWaitsForTheWalletsBreaks`
 
-**How it shows.** The seed fails with "an honest connector is whole", and a ledger that is left with an open break of the kind `undelivered`. The break is right: the connector that owes that payout is gone.
+**How it showed.** A seed failed with "an honest connector is whole", and an open break of the kind `undelivered`. The break was right: the connector that owed that payout was gone.
 
-**Cause.** While a connector is absent, `underWay` does not wait for the wallets to check their deliveries. Here one began ten seconds after the waiver, as it should, and that was just after the audit had settled the breaks.
+**Cause.** While a connector is absent, a wallet never finishes checking its deliveries, so the audit did not wait for it at all. It begins ten seconds after the waiver, which could be after the audit had settled the breaks.
 
-**A way to fix it,** not tried. The audit could wait until the freeze has lapsed, and each wallet has made one pass.
+**The fix.** The audit waits until that first pass is over. It excuses nothing new, and now checks breaks that it used to miss.
+
+**Cost.** None in the product.

@@ -17,4 +17,6 @@ In the simulator, with such a failover on both ledgers and a restart of the conn
 That would trade a late failover after a fault for needless ones with no fault, which is a cause of [bug 453](453-starved-blackout.md). So it was not kept.
 On one core with 30 busy loops, `tiny` paid 7% with it and 13% without. That was one run each, and such runs vary about as much.
 
+By reading, a limit would not be enough either. A leader that only stops hearing gets the extra time twice: once before it falls silent, and once from its followers.
+
 **A way to fix it.** A follower cannot tell a long round from a pause by silence. The leader would have to send heartbeats during a round, from another thread, and stop them if the round hangs.

@@ -34,6 +34,8 @@ type disaster struct {
 	waived bool
 	gone   *machine // A connector that never comes back, and so keeps what it was paid.
 
+	reconciled protocol.Instant // Since when every ledger has been seen open, and every connector that is not gone finished.
+
 	unaudited bool // A test has its own verdict, since somebody cheats.
 }
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -81,6 +82,9 @@ func (d *disaster) awaitBooks() *books {
 	}
 }
 
+// firstCheck is for a wallet that never finishes, since a connector is gone. It is asked once the freeze has lapsed, after 10 s, and then makes one pass.
+const firstCheck = 15 * time.Second
+
 func (d *disaster) underWay() string {
 	var unchecked []string
 	blocked := map[protocol.EscrowID]bool{}
@@ -90,6 +94,7 @@ func (d *disaster) underWay() string {
 		absent := len(r.Unfinished) > 0
 		unfinished := slices.DeleteFunc(r.Unfinished, func(name string) bool { return d.named[name] == d.gone })
 		if !r.Open || len(unfinished) > 0 {
+			d.reconciled = 0
 			return fmt.Sprintf("%s waits for %v and %v", l.id, r.Awaited, unfinished)
 		}
 		// A wallet goes on checking for as long as its own ledger may charge a customer.
@@ -106,6 +111,9 @@ func (d *disaster) underWay() string {
 	}
 	if i := slices.IndexFunc(unchecked, func(wallet string) bool { return !mayCharge[wallet] }); i >= 0 {
 		return unchecked[i] + " has not checked its deliveries"
+	}
+	if d.reconciled = cmp.Or(d.reconciled, d.now); len(unchecked) > 0 && d.gone != nil && d.now.Sub(d.reconciled) < firstCheck {
+		return unchecked[0] + " has not had the time to check its deliveries"
 	}
 	return ""
 }

@@ -12,6 +12,7 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/ledgerclient"
 	"example.com/relay/internal/node"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/firms"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -238,6 +239,18 @@ func TestAHopIsNotMissedWhenItsLedgerIsRestoredBetweenTwoPages(t *testing.T) {
 	}
 	b.ask("A", 1, 20)
 	b.lie, b.hops["B"], b.now = nil, []protocol.Evidence{out}, b.now.Add(lookEvery)
+	if b.ask("A", 1, 20); !slices.Contains(b.commands, "A: untraced >C 100") {
+		t.Errorf("it has paid for nothing, and sends %q", b.commands)
+	}
+}
+
+// The connector has lost its disk, and no longer has a pair on X.
+func TestAPayoutOnAForgottenLedgerIsFound(t *testing.T) {
+	bugs.Open(t, 2411, bugs.Always)
+	b := newBench(t)
+	_, out := bare("rent", false)
+	out.ID = out.On("X")
+	b.hops["X"] = []protocol.Evidence{out}
 	if b.ask("A", 1, 20); !slices.Contains(b.commands, "A: untraced >C 100") {
 		t.Errorf("it has paid for nothing, and sends %q", b.commands)
 	}
