@@ -128,7 +128,7 @@ func (c *Connector) tell(a *account, r *reader, free protocol.Amount) {
 			a.news.slack = min(a.news.slack, amount/4)
 		}
 	}
-	if room != r.told && a.rebuilt {
+	if room.Paused = room.Room == 0 && a.free() > 0; room != r.told && a.rebuilt {
 		r.told = room
 		c.out.Send(r.wallet, &room)
 	}

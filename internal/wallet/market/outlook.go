@@ -92,7 +92,7 @@ const peakTime = 30 * time.Second
 // MayHold reports whether a connector may have an amount to pay out. It tells its room rounded down to a power of two.
 func (o *outlook) MayHold(now protocol.Instant, ledger string, amount protocol.Amount) bool {
 	a := o.account(ledger)
-	return a == nil || !a.told || amount/2 < a.Room.Room || now < a.peak.until && amount/2 < a.peak.amount
+	return a == nil || !a.told || a.Paused || amount/2 < a.Room.Room || now < a.peak.until && amount/2 < a.peak.amount
 }
 
 // WithinLimits reports whether an edge may pay out an amount, by its pair's largest payment and by what its connector has said of its ceiling.
