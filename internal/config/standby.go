@@ -173,7 +173,7 @@ func (c *ConnectorSettings) Gap(from, to *Ledger, in, out protocol.Bounds) time.
 	switch {
 	case !c.StandbyClaims:
 		return protocol.SafeGap(in, out, c.Downtime.Duration)
-	case len(from.Replicas) < 2 || len(to.Replicas) < 2:
+	case len(from.Replicas) < 2 || len(to.Replicas) < 2 || in.Lone || out.Lone:
 		// A lone replica leads as it starts, and cannot dial a standby. The wait until that dials needs the room that a restart would.
 		return protocol.SafeGap(in, out, redials)
 	}

@@ -47,6 +47,7 @@ type Replica struct {
 	announced uint64 // The term in which the greeted were last told.
 	founding  uint64 // The term in which it proposed the first era.
 	fragile   bool   // What it last said of that, as a leader.
+	lone      bool   // And of being the only voter.
 	markUsed  bool   // It has looked for the mark of a first start, since the ledger had an era.
 	founded   bool   // And it found one.
 	informed  bool   // Its directory has been found to have every firm that the wallet knows.
@@ -330,7 +331,7 @@ func (r *Replica) checkLeading() {
 	// All that a leader has in hand ends with its term. Its callers will ask again.
 	r.leader, r.book.OnChange, r.book.OnCharter = nil, nil, nil
 	if r.umpire.Begin(leading); leading {
-		r.leader, r.fragile = newLeader(r), r.group.Fragile()
+		r.leader, r.fragile, r.lone = newLeader(r), r.group.Fragile(), r.group.Size() == 1
 		r.greetListeners()
 	}
 	for _, name := range slices.Sorted(maps.Keys(r.greeted)) {
@@ -340,8 +341,8 @@ func (r *Replica) checkLeading() {
 
 // announceFragile tells the callers when the ledger's failover grows, or shrinks again. Connectors set their gaps by it.
 func (r *Replica) announceFragile() {
-	if fragile := r.group.Fragile(); fragile != r.fragile {
-		r.fragile = fragile
+	if fragile, lone := r.group.Fragile(), r.group.Size() == 1; fragile != r.fragile || lone != r.lone {
+		r.fragile, r.lone = fragile, lone
 		for _, name := range slices.Sorted(maps.Keys(r.greeted)) {
 			r.announce(name)
 		}
@@ -377,7 +378,7 @@ func (r *Replica) announce(to string) {
 	m := new(protocol.Leading)
 	if r.leader != nil {
 		m.Term, m.Era = r.leader.term, r.book.History().Head().Era
-		m.Fragile = r.fragile
+		m.Fragile, m.Lone = r.fragile, r.lone
 	}
 	r.out.Send(to, m)
 }

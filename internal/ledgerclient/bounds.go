@@ -15,16 +15,16 @@ const (
 	fragileFor = time.Minute
 )
 
-// fragility is what the ledger has said of having no replica to spare.
-type fragility struct {
-	since protocol.Instant // Zero unless the failover is longer.
+// A weakness is what the ledger has said of something that lengthens connectors' gaps.
+type weakness struct {
+	since protocol.Instant // Zero unless it counts.
 	until protocol.Instant // Zero unless the ledger has said that it no longer is.
 }
 
 // Bounds are those that the ledger publishes, with a longer failover while it has no replica to spare.
 func (c *Client) Bounds() protocol.Bounds {
 	b := c.Ledger.Bounds()
-	if c.fragility != (fragility{}) {
+	if b.Lone = c.solitude != (weakness{}); c.fragility != (weakness{}) {
 		b.Failover += protocol.ReplicaRestart
 	}
 	return b
@@ -32,34 +32,36 @@ func (c *Client) Bounds() protocol.Bounds {
 
 // BoundsInForce are those that others can be held to: Bounds, once they have had time to hear of them.
 func (c *Client) BoundsInForce(now protocol.Instant) protocol.Bounds {
+	b := c.Bounds()
 	if now.Sub(c.fragility.since).Abs() < fragileNotice {
-		return c.Ledger.Bounds()
+		b.Failover = c.Ledger.Bounds().Failover
 	}
-	return c.Bounds()
+	b.Lone = b.Lone && now.Sub(c.solitude.since).Abs() >= fragileNotice
+	return b
 }
 
-func (c *Client) hearFragile(fragile bool) {
+func (c *Client) hearWeakness(w *weakness, has bool) {
 	switch {
-	case fragile:
-		c.setFragility(fragility{since: cmp.Or(c.fragility.since, c.now)})
-	case c.fragility.since != 0 && c.fragility.until == 0:
-		c.fragility.until = c.now.Add(fragileFor)
+	case has:
+		c.setWeakness(w, weakness{since: cmp.Or(w.since, c.now)})
+	case w.since != 0 && w.until == 0:
+		w.until = c.now.Add(fragileFor)
 	}
 }
 
-func (c *Client) reviewFragility(now protocol.Instant) {
-	switch until := c.fragility.until; {
-	case until == 0:
-	case now >= until:
-		c.setFragility(fragility{})
+func (c *Client) reviewWeakness(now protocol.Instant, w *weakness) {
+	switch {
+	case w.until == 0:
+	case now >= w.until:
+		c.setWeakness(w, weakness{})
 	default:
-		c.out.WakeAt(until)
+		c.out.WakeAt(w.until)
 	}
 }
 
-func (c *Client) setFragility(f fragility) {
+func (c *Client) setWeakness(w *weakness, next weakness) {
 	before := c.Bounds()
-	if c.fragility = f; c.Bounds() != before && c.OnBounds != nil {
+	if *w = next; c.Bounds() != before && c.OnBounds != nil {
 		c.OnBounds()
 	}
 }

@@ -56,7 +56,8 @@ type Client struct {
 
 	stream
 	history   history
-	fragility fragility
+	fragility weakness // It has no replica to spare.
+	solitude  weakness // It has one voter, though the directory lists more replicas.
 	absence   absence
 	sounding  bool // See KeepSounding.
 	sounded   protocol.Instant
@@ -117,7 +118,10 @@ func (c *Client) Step(now protocol.Instant, from string, input any) {
 			c.lose(from)
 		} else {
 			if m.Term >= c.term || m.Fragile {
-				c.hearFragile(m.Fragile)
+				c.hearWeakness(&c.fragility, m.Fragile)
+			}
+			if m.Term >= c.term || m.Lone {
+				c.hearWeakness(&c.solitude, m.Lone && len(c.Ledger.Replicas) > 1)
 			}
 			c.hearLeader(from, m)
 		}
@@ -155,7 +159,8 @@ func (c *Client) Ready(now protocol.Instant) {
 		return
 	}
 	c.askForEra(now)
-	c.reviewFragility(now)
+	c.reviewWeakness(now, &c.fragility)
+	c.reviewWeakness(now, &c.solitude)
 	c.reviewAbsence(now)
 	if c.unsent {
 		c.unsent = false
@@ -173,7 +178,7 @@ func (c *Client) Ready(now protocol.Instant) {
 
 // idle reports whether a round has nothing to do. A member has a client for each of dozens of ledgers, and uses few at once.
 func (c *Client) idle() bool {
-	return c.Pending() == 0 && !c.unsent && !c.sounding && c.history.offer == nil && c.fragility.until == 0 && c.gauge.wanted == 0 &&
+	return c.Pending() == 0 && !c.unsent && !c.sounding && c.history.offer == nil && c.fragility.until == 0 && c.solitude.until == 0 && c.gauge.wanted == 0 &&
 		c.line.told == c.line.window.Most && len(c.line.later) == 0 && c.absence.until == 0
 }
 
