@@ -108,6 +108,9 @@ func (s *Server) Confirm(ctx context.Context, account string, ids []string) (int
 		} else if err := s.resources.CountReinstated(ctx); err != nil {
 			return err
 		}
+		if slices.ContainsFunc(ids, func(id string) bool { return strings.HasPrefix(id, s.resources.Doubts().Name+"/") }) {
+			s.resources.AwaitBills(ctx)
+		}
 		return records.Each(ctx, s.rows, ids, func(t *state.Tx, id string) {
 			if sort, rest := s.sortOf(id); s.doubts()[sort].Confirm(t, rest) {
 				found.Add(1)

@@ -62,6 +62,15 @@ func (s *Server) awaitArrears(ctx context.Context, as side, account string, ids 
 	return nil
 }
 
+// AwaitBills gives reconciling a moment to end, so that as a rule a bill takes payments as soon as it is confirmed.
+func (s *Server) AwaitBills(ctx context.Context) {
+	for began := time.Now(); time.Since(began) < reopenTime && s.inArrears(s.rows.Peek(), payee, "", records.Undated); {
+		if !node.Sleep(ctx, firstSurveyPause) {
+			return
+		}
+	}
+}
+
 // watchArrears returns once no account has any, or ctx has ended.
 func (s *Server) watchArrears(ctx context.Context) {
 	for pause := firstSurveyPause; ; pause = min(pause+firstSurveyPause, lastSurveyPause) {

@@ -42,7 +42,7 @@ type ruling int
 const (
 	leftToReceiver ruling = iota
 	ended
-	postponed // The bill may have had more than it shows.
+	postponed // We have yet to ask whether its account is in arrears.
 	declined
 	tookRoom
 	hadRoom // So we may have signed for it already.
@@ -151,7 +151,7 @@ func (s *Server) answer(ctx context.Context, batch []*offer) error {
 // rule declines an offer that does not fit its bill. One that fits is accepted if its receiver is willing,
 // or stands behind the bill. Otherwise it is left to the receiver, since anybody can make a bill in its name.
 func (s *Server) rule(t *state.Tx, o *offer) ruling {
-	b := s.billFor(t.View, &o.Payment)
+	b, surveyed := s.billFor(t.View, &o.Payment), s.arrears.Load() != nil
 	switch {
 	case s.offers.hasEnded(o.ID):
 		return ended
@@ -163,7 +163,10 @@ func (s *Server) rule(t *state.Tx, o *offer) ruling {
 		return declined
 	case !o.willing && !b.Backing.Stands(t.View, b.Account()):
 		return leftToReceiver
-	case b.Amount != nil && s.inArrears(t.View, payee, b.Account(), b.ID):
+	case b.Amount == nil || !s.inArrears(t.View, payee, b.Account(), b.ID):
+	case surveyed: // To keep it waiting would prolong the arrears, since its sender's wallet checks only once it has ended.
+		return declined
+	default:
 		return postponed
 	}
 	if b.Accepted == nil {
