@@ -81,7 +81,7 @@ func (f firm) end(o client.Order) client.Payment {
 
 func TestAnAccountWithAWaitingOrderDoesNotChangeHands(t *testing.T) {
 	f := newFirm(t)
-	f.Stop("B/wallet")
+	f.stopPeer("B/wallet")
 	o := order("old", "A:1", "B:1", 500)
 	o.Deadline = time.Now().Add(time.Hour - time.Minute)
 	f.Check(second(f.api.Batch(t.Context(), client.Batch{Orders: []client.Order{o}})))
@@ -280,7 +280,7 @@ func TestAnOrderThatWaitedDoesNotPayItsReceiversNextHolder(t *testing.T) {
 	f := newFirm(t)
 	b := firm{f.Network, f.Wallet("B")}
 	b.name(client.Open, "B:ada", "Ada Obi", "")
-	f.Stop("AB")
+	f.stopPeer("AB")
 	o := order("gift", "A:1", "B:ada", 100)
 	o.ReceiverName, o.Deadline = "Ada Obi", time.Now().Add(30*time.Minute)
 	f.Check(second(f.api.Pay(t.Context(), o)))

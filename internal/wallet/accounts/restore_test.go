@@ -90,6 +90,15 @@ func (f firm) restoreUnderTheWallet(backup *memdisk.Disk) {
 	f.Eventually("the ledger to open", func() bool { return wallet.RefusalOf(second(f.api.Payment(f.Context(), "A:1", "none"))) == "not_found" })
 }
 
+// stopPeer returns once A's wallet knows that a peer is down. Until then it may lock an order unasked.
+func (f firm) stopPeer(name string) {
+	f.Stop(name)
+	f.Eventually("the link to end", func() bool {
+		info, err := f.api.Info(f.Context())
+		return err == nil && info.Unheard > 0
+	})
+}
+
 func (f firm) holder(account string) *client.Client {
 	f.Helper()
 	secret, err := f.api.Token(f.Context(), account)
@@ -127,11 +136,13 @@ func TestAnOrderThatWaitsThroughARestoreWaitsForTheProvidersWord(t *testing.T) {
 	slow.Test(t)
 	f := newFirm(t)
 	backup := f.Backup("A/0")
-	f.Stop("B/wallet")
+	f.stopPeer("B/wallet")
 	hasty, patient := order("a", "A:1", "B:1", 500), order("a", "A:2", "B:1", 500)
 	hasty.Deadline, patient.Deadline = time.Now().Add(9*time.Second), time.Now().Add(5*time.Minute)
 	f.Check(second(f.api.Batch(t.Context(), client.Batch{Orders: []client.Order{hasty, patient}})))
 	f.change(client.Freeze, "", "A:1")
+	f.has("A:1", 100_000) // Neither has locked.
+	f.has("A:2", 100_000)
 	f.Stop("A/0")
 	f.restoreUnderTheWallet(backup)
 	f.Start("B/wallet")
