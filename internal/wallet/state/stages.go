@@ -120,6 +120,7 @@ func (s *Store) lead(last *protocol.Tenure) {
 		return
 	}
 	s.enter(leading)
+	s.contested = s.contested || s.terms.held == 0 || last.Term != s.terms.held || uint8(last.Term) != era
 	term := s.terms.next(last.Term, era, protocol.Digest("term", &s.settings.Keys[0], &s.now, &last.Term))
 	demand(s, &protocol.Lead{After: last.Term, Term: term}, func(t *protocol.Tenure) {
 		if t.Term != term { // A process that has died may have asked just before us.
@@ -230,7 +231,9 @@ func (s *Store) serve() {
 	s.enter(serving)
 	close(s.life.serving)
 	s.mu.Unlock()
-	s.loads++
+	if s.loads++; s.contested {
+		s.takeovers, s.contested = s.takeovers+1, false
+	}
 	s.out.Notify(Loaded{})
 	s.out.WakeAt(s.now) // For the parts that have had their turn in this round.
 	s.endReload()

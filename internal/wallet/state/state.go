@@ -64,6 +64,8 @@ type Store struct {
 	terms    terms
 
 	loads     int
+	takeovers int
+	contested bool // Another process may have had a term since the rows were last in use.
 	reloading bool
 	delayed   []func()
 
@@ -122,6 +124,9 @@ func (s *Store) Serving() bool { return s.at() == serving }
 
 // Loads counts the times that the rows have come into use. Whatever the core has derived from them is stale when it changes.
 func (s *Store) Loads() int { return s.loads }
+
+// Takeovers counts the loads before which another process may have had the rows.
+func (s *Store) Takeovers() int { return s.takeovers }
 
 // Current reports whether the rows may be used, and the ledger has confirmed our term since our link to it last ended. Another
 // process would have had to take that link, so Peek then has every row that was confirmed before any change that the stream has shown.
