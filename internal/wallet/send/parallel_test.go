@@ -226,7 +226,9 @@ func TestAnOrderFromBeforeTheTermIsNotRefused(t *testing.T) {
 	for again, want := range map[bool]client.State{false: client.Refused, true: client.Refunded} {
 		c := newFarCounter(t)
 		if again {
-			c.shelf.store.Restart()
+			c.shelf = newShelf(c.shelf.Rows) // Its term follows another process's,
+			c.rows, c.shelf.session = c.shelf.store, c.Home.Session
+			c.loads, c.takeovers = 0, 0 // and is its first.
 			c.shelf.commit()
 		}
 		c.Serving(true)
