@@ -15,7 +15,7 @@
 | A ledger's backup | It deleted the only finished backup after a swap that was cut short, or claimed a stranger's folder. |
 | The directory's memory | The node forgot the identities and revocations that it remembered, and wrote over them. |
 | An upgrade | It marked a folder that was too new, skipped a step, or went on for good without a customer's noted choice. |
-| A replica's start | It missed the marks `corrupt` and `restored`. |
+| A replica's start | It missed the mark `corrupt`. |
 | A notary's backup | It wrote over another notary's mark of ownership. |
 | A connector | It was ready without the ledgers on which it had traded. |
 
