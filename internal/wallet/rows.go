@@ -15,7 +15,19 @@ import (
 func (w *Wallet) Rows() *state.Store { return w.rows }
 
 func rowSettings(c *config.Node) state.Settings {
-	return state.Settings{Keys: c.RowKeys(), Abandon: c.Wallet.AbandonRows}
+	return state.Settings{Keys: c.RowKeys(), Abandon: c.Wallet.AbandonRows, Theft: lastTheft(c)}
+}
+
+// lastTheft is a secret of the key that followed it. A key that is revoked only because its file was lost is not held, and is no theft.
+func lastTheft(c *config.Node) (theft state.Theft) {
+	held := c.Held()
+	for i, key := range held[:len(held)-1] {
+		if c.Self().Firm.Revoked(key.Public().Key()) {
+			secret := held[i+1].Secret("theft")
+			theft = state.Theft(secret[:])
+		}
+	}
+	return theft
 }
 
 // eraBegan is called when we first learn the ledger's eras, and before anything of each new one.

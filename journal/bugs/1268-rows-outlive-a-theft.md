@@ -1,15 +1,21 @@
-# 1268. Rows that a thief of a wallet's key wrote, deleted or put back are believed after its revocation
+# 1268. Rows that a thief of a wallet's key wrote stay in force after its revocation
 
-- State: open
+- State: fixed
 - Class: A
 - Takes: the theft of a wallet's key
 - Found by: the attack on rows
-- Tests: `TestNoRowThatAThiefWroteIsBelievedAfterTheRemedy`
+- Tests: `TestWhatAThiefPlantedIsInDoubtAfterTheRemedy`, `TestAReloadThatRevokesAStolenKeySuspendsItsGrants`, `TestNoRowStopsOpenPayments`, `TestRowsFromBeforeATheftStayInDoubtThoughTheKeysAreLost`
 
-**How it shows.** A bill that nobody has paid shows as paid. By reading, the thief can also open a closed bill, turn on a customer's automatic acceptance, leave kept orders that are sent at the next start, or leave a row that is not JSON, at which Open Payments panics.
-It can move no more money so than it could directly, and must take a term to do it, which stops the real wallet.
+**How it showed.** A bill that nobody had paid showed as paid. The thief could also open a closed bill, turn on a customer's automatic acceptance, leave kept orders that were sent at a later start, or leave a row that is not JSON, at which Open Payments panicked.
 
-**Cause.** The rows' secret outlives every key, and a row does not say under which key it was written.
+**Cause.** The rows' secret outlives every key, and a row did not say under which key it was written.
 
-**A way to fix it,** not tried. Treat a theft as an era of the rows. The keyring gets a random mark, sealed under the sound keys with the list of thefts that it covers, and a wallet that finds none for the present list makes a new one.
-Each row carries the mark as it does the era, so all that is older is in doubt, and the thief cannot guess it.
+**The fix.** A theft begins an era of the rows, so all that is older is in doubt, as after a restore. The era's name is a secret of the key that follows the revoked one, so the thief cannot have guessed it. The keyring has it too, for a wallet that later loses its key file.
+Grants, keys, open bills and customers' automatic acceptance wait to be confirmed, kept orders end unpaid, and even a complete bill shows `inDoubt`.
+Open Payments ignores a row that is not of its kind, and two other readers of rows no longer panic.
+
+The first idea was to go by the entry's list of revocations. But `relay keygen --replace` revokes keys too, so the mere loss of a machine would have suspended every grant. Only a revoked key that the node still holds counts as stolen.
+
+**Cost.** Those confirmations after `relay keys change --stolen`, and once at the upgrade for a wallet that has ever had one. No format changed.
+
+The rows that have no state of doubt are [bug 2658](2658-a-thiefs-records-are-believed.md).

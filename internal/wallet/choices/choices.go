@@ -116,7 +116,7 @@ func AnyAsks(v state.View) bool {
 
 // Suspended reports whether Confirm would change anything. It may read every choice.
 func Suspended(v state.View) bool {
-	if !v.Restored() || ifConfirmed(v, Choice{On: true}).On {
+	if !v.Restored() && !v.Robbed() || ifConfirmed(v, Choice{On: true}).On {
 		return false
 	}
 	for r := range v.Scan(accountKeys, "", false) {
@@ -124,12 +124,12 @@ func Suspended(v state.View) bool {
 			return true
 		}
 	}
-	return HasDefault(v)
+	return v.Restored() && HasDefault(v)
 }
 
 // Confirm puts the default, and the choices of earlier eras, back in force from a cursor on.
 func Confirm(t *state.Tx, from uint64) {
-	if r, found := t.Get(confirmedKey); t.Restored() && (!found || r.Doubted) {
+	if r, found := t.Get(confirmedKey); (t.Restored() || t.Robbed()) && (!found || r.Doubted) {
 		set(t, confirmedKey, Choice{true, from})
 	}
 }

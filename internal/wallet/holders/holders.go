@@ -14,8 +14,8 @@ const rows = "accounts/holder/"
 
 // Since returns the last cursor that may be of an earlier holder's. It is zero if the account has had only one.
 func Since(v state.View, account string) uint64 {
-	row, found := v.Get(rows + account)
-	if !found {
+	row, _ := v.Get(rows + account)
+	if len(row.Value) < 8 { // There is none, or a thief has spoilt it.
 		return 0
 	}
 	return binary.BigEndian.Uint64(row.Value)

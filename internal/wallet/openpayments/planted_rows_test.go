@@ -3,20 +3,29 @@ package openpayments_test
 import (
 	"crypto/ed25519"
 	"encoding/base64"
+	"os/exec"
 	"path"
+	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/directory"
+	"example.com/relay/internal/local"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet"
+	"example.com/relay/internal/wallet/choices"
 	"example.com/relay/internal/wallet/openpayments/auth"
 	"example.com/relay/internal/wallet/openpayments/records"
 	"example.com/relay/internal/wallet/openpayments/resources"
 	"example.com/relay/internal/wallet/state"
 	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/pocket"
+	"example.com/relay/lab/slow"
+	"example.com/relay/protocol"
 )
 
 // plant writes to A's rows, as a thief of its wallet's key could. The provider then changes its token, as the guide says after a theft.
@@ -66,13 +75,83 @@ func TestNoPaymentThatAThiefPlantedIsSentAfterTheRemedy(t *testing.T) {
 	c.wantDebited(0)
 }
 
-func TestNoRowThatAThiefWroteIsBelievedAfterTheRemedy(t *testing.T) {
-	bugs.Open(t, 1268, bugs.Always)
+// rob plants rows, and follows the rest of the guide too: it revokes the wallet's key.
+func (c app) rob(f func(*state.Tx)) {
+	c.plant(f)
+	wallet := *c.Nodes["A/wallet"].Config
+	draft, err := config.Safe(filepath.Join(c.Local.Dir, local.SafeFolder)).Open("A/wallet", wallet.Network.Signed.Firm("A/wallet").Entry)
+	c.Check(err)
+	key := config.NewKey()
+	wallet.Key, wallet.Keys = key, append(wallet.Held(), key)
+	draft.Replace("A/wallet", key, protocol.InstantOf(time.Now()))
+	register, err := wallet.Network.Signed.With(&protocol.Directory{Entries: []protocol.Entry{draft.Sign()}}, directory.Editor)
+	c.Check(err)
+	c.Restart("A/wallet", func(n *pocket.Node) { n.Config = wallet.With(register) })
+}
+
+func TestWhatAThiefPlantedIsInDoubtAfterTheRemedy(t *testing.T) {
 	c := newApp(t)
 	bill := &resources.Bill{Head: records.NewHead(records.Bills, "1", "thief", time.Now()), Expires: time.Now().Add(time.Hour), Received: 100}
-	c.plant(bill.Save)
-	if shown := c.fetch(c.a + "/incoming-payments/" + bill.ID); shown.at("receivedAmount.value") == "100" && shown.at("relay.inDoubt") != "true" {
-		t.Errorf("a bill that nobody has paid shows %s", shown.body)
+	complete := *bill
+	complete.ID, complete.Completed = bill.ID+"2", true
+	c.rob(func(t *state.Tx) {
+		bill.Save(t)
+		complete.Save(t)
+		choices.Set(t, "1", choices.Choice{On: true})
+	})
+	for _, id := range []string{bill.ID, complete.ID} {
+		c.fetch(c.a+"/incoming-payments/"+id).want(200, "relay.inDoubt=true")
+	}
+	for _, want := range []bool{false, true} {
+		account, err := c.Wallet("A").Account(t.Context(), "A:1")
+		if c.Check(err); account.AutoAccept != want {
+			t.Errorf("automatic acceptance is %v", account.AutoAccept)
+		}
+		c.confirmAll("A")
+	}
+	c.Restart("A/wallet", nil)
+	c.fetch(c.a+"/incoming-payments/"+bill.ID).want(200, "relay.open=true")
+}
+
+func TestAReloadThatRevokesAStolenKeySuspendsItsGrants(t *testing.T) {
+	slow.Heavy(t)
+	c := realApp(t, build(t)).as("B:8")
+	grant := c.spender(nil)
+	guide := exec.Command("sh", "-ec", `"$0" keys change "$1" --stolen 1h >entry.json; "$0" directory add entry.json; "$0" admin reload "$1"; "$0" admin wait "$1"`,
+		c.Local.Executable, c.Local.Path("A/wallet", local.ConfigFile))
+	guide.Dir = c.Local.Dir
+	if output, err := guide.CombinedOutput(); err != nil {
+		t.Fatalf("%s%v", output, err)
+	}
+	c.patiently(func() answer { return c.spent(grant) }).want(401)
+	c.Ready()
+	c.confirmAll("A")
+	c.outcome(grant, c.pay(grant, c.quote(c.billAt(c.a+"/accounts/2", usd(100)), "receiveAmount", nil))).want(200, "failed=false")
+}
+
+func TestNoRowStopsOpenPayments(t *testing.T) {
+	late := `{"Kind":"incoming-payment","ID":"1.x","Expires":"9999-12-31T23:00:00Z"}`
+	for _, value := range []string{"not JSON", "null", `{"Behind":true}`, late, `{"Kind":"outgoing-payment","ID":"1.x","Metadata":null}`} {
+		c := newApp(t)
+		c.rob(func(t *state.Tx) {
+			for _, key := range strings.Fields("place restore keys/1. charge/x allowed/1.x grant/1.x pending/1.x outgoing-payment/1.x incoming-payment/1.x") {
+				t.Put("op/"+key, []byte(value))
+			}
+		})
+		c.confirmAll("A")
+		grant := c.spender(nil)
+		c.outcome(grant, c.pay(grant, c.quoteFor(100))).want(200, "failed=false")
+		c.fetch(c.sender()+"/jwks.json").want(200, "keys=[]")
+	}
+}
+
+func TestNoRowThatAThiefWroteIsBelievedAfterTheRemedy(t *testing.T) {
+	bugs.Open(t, 2658, bugs.Always)
+	c := newApp(t)
+	p := &resources.Payment{Head: records.NewHead(records.Payments, "1", c.address, time.Now()), State: client.Paid, Sent: 100}
+	c.rob(p.Save)
+	if shown := c.call("GET", c.a+"/outgoing-payments/"+p.ID, c.spender(nil).at("access_token.value"), nil); shown.at("metadata.relay.state") == "paid" {
+		t.Errorf("a payment that nobody has made shows %s", shown.body)
 	}
 }
 

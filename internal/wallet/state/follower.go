@@ -49,7 +49,7 @@ func (c *Copy) apply(page *protocol.Rows) bool {
 // resume brings the warm copy up to date, or else reads every row.
 func (s *Store) resume() {
 	c := s.Warm
-	if s.Warm = nil; c == nil || c.era.ID != s.load.era.ID {
+	if s.Warm = nil; c == nil || c.era.ID != s.load.era.ID || s.settings.Theft.outdates(c.theft) {
 		s.list(nil)
 		return
 	}
@@ -63,7 +63,7 @@ func (s *Store) resume() {
 			s.resume()
 		default:
 			l := s.load
-			l.sealer, l.ring, l.ringOpens, l.afresh = c.sealer, c.ring, true, c.afresh
+			l.sealer, l.ring, l.ringOpens, l.afresh, l.theft = c.sealer, c.ring, true, c.afresh, c.theft
 			s.loaded(c.table, &page.Tenure)
 		}
 	})
@@ -109,7 +109,7 @@ func (f *Follower) Ready(now protocol.Instant) {
 	case f.asking || len(f.ledger.Eras()) == 0:
 	case f.asked <= now && now < due:
 		f.out.WakeAt(due)
-	case f.copy == nil || f.copy.era.ID != era.ID:
+	case f.copy == nil || f.copy.era.ID != era.ID || f.Settings.Theft.outdates(f.copy.theft):
 		f.copy, f.whole = &Copy{load: load{era: era}, table: newTable(), keys: map[[nameSize]byte]string{}}, false
 		f.ask(&protocol.List{}, f.takeFirst)
 	default:

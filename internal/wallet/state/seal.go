@@ -56,6 +56,20 @@ type content struct {
 
 func (r *content) Code(c *wire.Coder) { c.Fields(&r.Key, &r.Value, &r.Expires, &r.Doubted, &r.Era) }
 
+// A Theft names one of the wallet's key, and is zero for none. The thief could write any row, so for the rows it begins an era.
+type Theft [16]byte
+
+func (t Theft) era(ledgers protocol.EraID) protocol.EraID {
+	if t == (Theft{}) {
+		return ledgers
+	}
+	both := protocol.Digest("era after a theft", new(slices.Concat(ledgers[:], t[:])))
+	return protocol.EraID(both[:])
+}
+
+// outdates reports whether rows that were read after another theft must be read again.
+func (t Theft) outdates(other Theft) bool { return t != Theft{} && t != other }
+
 // A sealer turns rows into what the ledger keeps, and back, in one era.
 type sealer struct {
 	box
@@ -89,19 +103,29 @@ func (s *sealer) unseal(r protocol.Row) (*item, error) {
 var keyringName = []byte{0}
 
 type keyring struct {
-	Copies [][]byte // Of the secret.
+	Copies [][]byte // Of the secret. The latest Theft follows them, for a node that has lost the keys which told of it.
 	// Afresh says that the firm had other rows before these, which it could not open and has given up.
 	Afresh bool
 }
 
 func (k *keyring) Code(c *wire.Coder) { c.Fields(&k.Copies, &k.Afresh) }
 
-func newKeyring(secret protocol.Hash, keys []protocol.Hash, afresh bool) []byte {
+func newKeyring(secret protocol.Hash, keys []protocol.Hash, afresh bool, theft Theft) []byte {
 	ring := keyring{Afresh: afresh}
 	for _, key := range keys {
 		ring.Copies = append(ring.Copies, newBox(key).close(keyringName, secret[:]))
 	}
+	if theft != (Theft{}) {
+		ring.Copies = append(ring.Copies, theft[:])
+	}
 	return wire.Encode(&ring)
+}
+
+func (k *keyring) theft() (t Theft) {
+	if n := len(k.Copies); n > 0 && len(k.Copies[n-1]) == len(t) { // A copy is longer.
+		return Theft(k.Copies[n-1])
+	}
+	return t
 }
 
 func (k *keyring) open(keys []protocol.Hash) (secret protocol.Hash, ok bool) {

@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -52,6 +53,7 @@ type load struct {
 	ring      []byte // As the ledger has it.
 	ringOpens bool
 	afresh    bool
+	theft     Theft
 	junk      []protocol.Row // Deletions of the rows that do not open.
 	problem   error          // Why it is locked.
 }
@@ -191,7 +193,8 @@ func (l *load) openKeyring(settings Settings) error {
 	default:
 		return fmt.Errorf("none of its keys opens its rows: put its earlier keys back, or give up all its settings, grants and bills with abandon_rows = '%s' under [wallet]", fingerprint(l.ring))
 	}
-	l.sealer = &sealer{newBox(secret), l.era.ID}
+	l.theft = cmp.Or(settings.Theft, ring.theft())
+	l.sealer = &sealer{newBox(secret), l.theft.era(l.era.ID)}
 	return nil
 }
 
@@ -201,7 +204,7 @@ func (s *Store) loaded(rows table, t *protocol.Tenure) {
 		slog.Warn("the wallet deletes rows that its secret does not open", "rows", len(l.junk))
 	}
 	loss := l.loss()
-	view := View{table: rows, now: t.Now, restored: loss != nil, loss: loss}
+	view := View{table: rows, now: t.Now, restored: loss != nil, loss: loss, robbed: l.theft != Theft{}}
 	s.mu.Lock()
 	s.queue = queue{sealer: l.sealer, latest: view.table.clone(), tenure: *t, sequence: t.Sequence}
 	s.committed.Store(&view)
@@ -300,11 +303,12 @@ func (s *Store) checkSession() {
 
 // Reload adopts a new configuration.
 func (s *Store) Reload(settings Settings) {
+	robbed := settings.Theft.outdates(s.settings.Theft)
 	s.settings = settings
-	switch s.at() {
-	case locked:
+	switch at := s.at(); {
+	case at == locked, robbed:
 		s.Restart()
-	case importing, serving:
+	case at == importing, at == serving:
 		s.reviseKeyring()
 	}
 }
@@ -317,7 +321,7 @@ func (s *Store) reviseKeyring() {
 }
 
 func (s *Store) keyringDue() []byte {
-	if ring := newKeyring(s.load.sealer.secret, s.settings.Keys, s.load.afresh); !bytes.Equal(ring, s.load.ring) {
+	if ring := newKeyring(s.load.sealer.secret, s.settings.Keys, s.load.afresh, s.load.theft); !bytes.Equal(ring, s.load.ring) {
 		return ring
 	}
 	return nil

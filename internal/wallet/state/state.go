@@ -33,6 +33,8 @@ type Settings struct {
 	Keys []protocol.Hash
 	// Abandon names a keyring that none of them opens, if its operator has chosen to go on without its rows.
 	Abandon string
+	// Theft is the latest that the node knows of. The thief must not be able to guess it.
+	Theft Theft
 }
 
 // Loaded is notified whenever the rows have been read afresh, and may be used.

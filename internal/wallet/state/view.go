@@ -26,7 +26,8 @@ type Row struct {
 	Value []byte
 	// Expires, unless it is zero, lets the row be deleted once that time has passed on the ledger's clock and on ours.
 	Expires protocol.Instant
-	// Doubted says that the row was written before the ledger's present era, which may have lost a later change to it.
+	// Doubted says that the row was written before the ledger's present era, which may have lost a later change to it,
+	// or before a theft of the wallet's key was remedied.
 	Doubted bool
 }
 
@@ -88,6 +89,7 @@ type View struct {
 	now      protocol.Instant
 	restored bool
 	loss     []byte
+	robbed   bool
 	written  protocol.Instant
 }
 
@@ -99,6 +101,9 @@ func (v View) Written() protocol.Instant { return v.written }
 
 // Restored reports whether rows may have been lost, so that the lack of one proves nothing.
 func (v View) Restored() bool { return v.restored }
+
+// Robbed reports whether the wallet's key has ever been stolen, so that a row which is in doubt may be a thief's.
+func (v View) Robbed() bool { return v.robbed }
 
 // Loss names the latest occasion on which they may have been. It is empty if there has been none, or if the rows have yet to be read.
 func (v View) Loss() []byte { return v.loss }

@@ -86,7 +86,11 @@ func Load(v state.View) (o *Set, untimed Untimed, err error) {
 		if err := wire.Decode(row.Value, &saved); err != nil {
 			return nil, untimed, fmt.Errorf("reading the row %s: %w", row.Key, err)
 		}
-		for _, s := range saved.spans() {
+		spans, whole := saved.spans()
+		if !whole {
+			return nil, untimed, fmt.Errorf("reading the row %s: %w", row.Key, wire.ErrMalformed)
+		}
+		for _, s := range spans {
 			o.spans.ReplaceOrInsert(s)
 		}
 	}
@@ -183,21 +187,21 @@ func init() { wire.Stored[savedSpans]("webhooks owed", 1) }
 
 func (s *savedSpans) Code(c *wire.Coder) { c.Fields(&s.Steps) }
 
-func (s *savedSpans) spans() (all []Span) {
+func (s *savedSpans) spans() (all []Span, whole bool) {
 	at := uint64(0)
 	for rest := s.Steps; len(rest) > 0; {
 		var bounds [2]uint64
 		for i := range bounds {
 			step, n := binary.Uvarint(rest)
 			if n <= 0 {
-				panic("owed: a sealed row has half a span")
+				return nil, false
 			}
 			at, rest = at+step, rest[n:]
 			bounds[i] = at
 		}
 		all = append(all, Span{From: bounds[0], To: bounds[1]})
 	}
-	return all
+	return all, true
 }
 
 // Adopt writes the rows of a wallet that has delivered every outcome up to a cursor, but for those at some others.

@@ -88,7 +88,7 @@ func (s *Server) Begin(ctx context.Context) error {
 	var theirs string
 	row, found := records.Get(view, TokensKey, &theirs)
 	if row.Doubted {
-		slog.Warn("the ledger was restored, so Open Payments' grants, keys and open incoming payments are suspended: see relay suspended")
+		slog.Warn("the ledger was restored or the wallet's key was stolen, so Open Payments' grants, keys and open incoming payments are suspended: see relay suspended")
 	} else if theirs == ours {
 		return nil
 	}

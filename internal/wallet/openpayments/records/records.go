@@ -21,11 +21,13 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
+	"log/slog"
 	"slices"
 	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"example.com/relay/internal/wallet/holders"
 	"example.com/relay/internal/wallet/openpayments/call"
@@ -112,18 +114,25 @@ func Digest(text string) string {
 type Record interface{ Header() *Head }
 
 // Get reads a row's value, if there is such a row.
-func Get(v state.View, key string, into any) (state.Row, bool) {
+func Get[T any](v state.View, key string, into *T) (state.Row, bool) {
 	row, found := v.Get(key)
-	if found {
-		read(row, into)
+	if !found || !read(row, into) {
+		return state.Row{}, false
 	}
-	return row, found
+	return row, true
 }
 
-func read(row state.Row, into any) {
-	if err := json.Unmarshal(row.Value, into); err != nil {
-		panic(fmt.Sprintf("openpayments: a row is not a %T: %v", into, err))
+var warnings = rate.Sometimes{Interval: time.Minute}
+
+// read reports false for a row that we never wrote. Rows are sealed, so it is not damaged: a thief of the wallet's key has left it.
+func read[T any](row state.Row, into *T) bool {
+	var value T
+	if err := json.Unmarshal(row.Value, &value); err != nil {
+		warnings.Do(func() { slog.Warn("Open Payments ignores a row that this wallet did not write", "error", err.Error()) })
+		return false
 	}
+	*into = value
+	return true
 }
 
 // Load reads a record, or refuses.
@@ -132,8 +141,9 @@ func Load[R any, P interface {
 	Record
 }](v state.View, k Kind, id string) (P, error) {
 	r := P(new(R))
-	row, found := Get(v, k.Key(id), r)
-	if !found || (k == Bills || k == Payments) && r.Header().Since != holders.Since(v, AccountIn(id)) {
+	row, found := Get[R](v, k.Key(id), r)
+	if h := r.Header(); !found || h.Kind != k || h.ID != id || row.Doubted && !encodes(r) ||
+		(k == Bills || k == Payments) && h.Since != holders.Since(v, AccountIn(id)) {
 		return nil, call.NotFound(k)
 	}
 	r.Header().Doubted = row.Doubted
@@ -150,6 +160,12 @@ func Save(t *state.Tx, r Record) (cost int) {
 	cost = 1 + len(value)/bytesPerUnit
 	h.Index(t, h.chargeKey(), !h.Perishes.IsZero(), charge{h.Holder, cost})
 	return cost
+}
+
+// encodes is false if a thief has given a record a time that JSON can read, and cannot write.
+func encodes(r Record) bool {
+	_, err := json.Marshal(r)
+	return err == nil
 }
 
 // Index adds or removes a row that must last just as long as a record. It writes only what has changed.

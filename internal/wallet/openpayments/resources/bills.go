@@ -38,12 +38,21 @@ type Bill struct {
 	Received  int64
 	Uncounted bool             `json:",omitempty"` // It may have had money that can never be counted, so it stays in doubt.
 	Accepted  map[string]int64 `json:",omitempty"` // The offers that we may have signed for, until their ends are counted.
+
+	suspect bool // A thief may have written it, so it is in doubt even if it is complete.
 }
 
 // LoadBill reads a bill, or refuses.
 func LoadBill(v state.View, id string) (*Bill, error) {
-	return records.Load[Bill](v, records.Bills, id)
+	b, err := records.Load[Bill](v, records.Bills, id)
+	if err != nil || b.Expires.Add(records.Grace).Year() > 9999 { // That is a thief's, and could not be saved.
+		return nil, call.NotFound(records.Bills)
+	}
+	b.suspect = b.Doubted && v.Robbed()
+	return b, nil
 }
+
+func (b *Bill) inDoubt() bool { return b.Doubted && !b.Completed || b.suspect }
 
 // Save writes a bill. One that money has touched, or may have, does not perish.
 func (b *Bill) Save(t *state.Tx) {
@@ -66,7 +75,7 @@ func (b *Bill) view(at *site.Site) call.Object {
 	if b.Metadata != nil {
 		v["metadata"] = b.Metadata
 	}
-	if b.Doubted && !b.Completed {
+	if b.inDoubt() {
 		v["relay"] = call.Object{"inDoubt": true}
 	}
 	return v
@@ -126,7 +135,7 @@ type invoice struct {
 
 // invoice has a bill closed while it is in doubt: it may have been paid or completed in what a restore has lost.
 func (b *Bill) invoice(now time.Time) invoice {
-	v := invoice{Open: b.unfinished(now) && !b.Doubted, InDoubt: b.Doubted && !b.Completed}
+	v := invoice{Open: b.unfinished(now) && !b.Doubted, InDoubt: b.inDoubt()}
 	if v.Open {
 		v.Expires = b.Expires
 	}

@@ -73,8 +73,10 @@ func (p *Payment) view(at *site.Site) call.Object {
 }
 
 func members(metadata json.RawMessage) map[string]json.RawMessage {
-	all := map[string]json.RawMessage{}
-	_ = json.Unmarshal(metadata, &all) // It is an object, or there is none.
+	var all map[string]json.RawMessage
+	if json.Unmarshal(metadata, &all) != nil || all == nil { // There is none.
+		return map[string]json.RawMessage{}
+	}
 	return all
 }
 

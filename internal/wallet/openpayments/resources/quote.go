@@ -134,7 +134,7 @@ func (s *Server) readInvoice(r *call.Request, url string) (_ invoice, id string,
 	case !slices.Contains(listers, v.Ledger):
 		err = call.Invalid("the incoming payment names no ledger whose wallet lists that URL")
 	case v.InDoubt:
-		err = call.Invalid("the incoming payment is in doubt since its ledger was restored: its holder must confirm it, or make another")
+		err = call.Invalid("the incoming payment is in doubt after a restore or a theft: its holder must confirm it, or make another")
 	case !v.Open:
 		err = call.Invalid("the incoming payment is complete, or has expired")
 	}

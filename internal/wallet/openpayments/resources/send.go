@@ -55,7 +55,7 @@ func (s *Server) send(ctx context.Context) {
 func (s *Server) pursue(ctx context.Context, id string) error {
 	p, err := LoadPayment(s.rows.Peek(), id)
 	if err != nil || p.State.Final() {
-		return err
+		return s.unlist(ctx, id)
 	}
 	o := p.order(s.site)
 	end, err := s.wallet.Payment(ctx, o.Sender, o.Key, true)
@@ -77,6 +77,16 @@ func (s *Server) pursue(ctx context.Context, id string) error {
 	return s.settle(ctx, id, end)
 }
 
+// unlist takes out of the index a payment that is not pending. Only a thief leaves one there.
+func (s *Server) unlist(ctx context.Context, id string) error {
+	return s.rows.Do(ctx, func(t *state.Tx) error {
+		if p, err := LoadPayment(t.View, id); err != nil || p.State.Final() {
+			t.Delete(records.PendingPrefix + id)
+		}
+		return nil
+	})
+}
+
 // settleEnded settles the pending payments that have ended, and waits for no other.
 func (s *Server) settleEnded(ctx context.Context) error {
 	const width = 16
@@ -85,9 +95,10 @@ func (s *Server) settleEnded(ctx context.Context) error {
 	view := s.rows.Peek()
 	for row := range view.Scan(records.PendingPrefix, "", false) {
 		lookups.Go(func() error {
-			p, err := LoadPayment(view, strings.TrimPrefix(row.Key, records.PendingPrefix))
+			id := strings.TrimPrefix(row.Key, records.PendingPrefix)
+			p, err := LoadPayment(view, id)
 			if err != nil {
-				return err
+				return s.unlist(ctx, id)
 			}
 			o := p.order(s.site)
 			switch end, err := s.wallet.Payment(ctx, o.Sender, o.Key, false); {
