@@ -84,7 +84,7 @@ func (s *session) printHistory(account string, payments []client.Payment, ids bo
 	for _, p := range payments {
 		who, change := "to "+p.Receiver, "-"+s.money.format(account, cmp.Or(p.Cost, p.Amount)) // A plain transfer costs its amount.
 		if p.Incoming {
-			who, change = "from "+p.Sender, "+"+s.money.format(account, p.Amount)
+			who, change = "from "+cmp.Or(p.Sender, "an unknown sender"), "+"+s.money.format(account, p.Amount)
 		}
 		if p.Returns != "" {
 			who = "returned " + who

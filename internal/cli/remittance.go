@@ -49,6 +49,9 @@ AMOUNT is what the account gives up, in its own asset. The first sender gets wha
 		if err != nil {
 			return err
 		}
+		if original.Sender == "" {
+			return &client.Error{Code: "no_original", Message: "the wallet has lost the key that could read who sent this payment, so it cannot be returned"}
+		}
 		flags.send = cmp.Or(strings.Join(args[2:], " "), flags.send)
 		o, err := s.order([]string{args[0], original.Sender}, flags)
 		if err != nil {

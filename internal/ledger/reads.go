@@ -176,7 +176,10 @@ func (l *leader) read(c *caller, request wire.Value, in source, now protocol.Ins
 		// those that pile up are refused and repeated, which costs more than answering.
 		*work += min(max(int(time.Duration(l.strain)/time.Millisecond), 1), maxProbeCost) - 1
 		s := sight(l.book, m, in.one(l.book.Kept(m.Escrow, false)), now)
-		s.Since = l.service.since
+		s.Since = max(l.service.since, l.book.Window().Opened) // A shut ledger takes no hops.
+		if l.book.Window().Shut() {
+			s.Since = now
+		}
 		return l.refusals.explain(m, s, l.spaceLevel()), protocol.OK
 	case *protocol.History:
 		if refusal := c.mayRead(m.Account, l.book); m.Account != "" && refusal != protocol.OK {

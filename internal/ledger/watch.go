@@ -149,6 +149,7 @@ func (l *leader) sendChanges(c *caller) {
 			s.next.Balance = l.book.Balance(s.Account).Available
 		}
 	}
+	s.next.Payouts = l.payouts(c)
 	s.writer.Write(s.next, s.inOrder())
 	if len(s.next.Briefs) > 0 && node.Tracing() {
 		for i := range s.escrows {

@@ -49,6 +49,7 @@ type Wallet struct {
 	furthest uint64 // and none beyond this.
 	place    *Place // The last that was notified.
 	marking  marking
+	heard    uint64
 
 	market   *market.Market
 	sender   *send.Sender
@@ -135,10 +136,13 @@ func (w *Wallet) Step(now protocol.Instant, from string, input any) {
 		if w.config.Network.Is(from, config.Connector) {
 			w.replays.Take(now, from, m)
 		}
+	case *protocol.Reply, *protocol.Changes:
+		w.heard++
 	case *protocol.Signed:
-		for _, signed := range m.Payments[:min(len(m.Payments), protocol.MaxSigned)] {
-			first, hops := w.sender.Unclaimed(from, signed.Payment)
-			w.replays.Signed(from, &first, hops, signed.Signature)
+		w.signed(from, m)
+	case node.Down:
+		if w.config.Network.Is(from, config.Wallet) {
+			w.claimFor(from, w.sender.TakeSpares(from))
 		}
 	case *protocol.Stuck:
 		if w.config.Network.Is(from, config.Connector) {
@@ -240,6 +244,9 @@ func (w *Wallet) Furthest() uint64 { return w.furthest }
 
 // Serving reports whether the wallet has caught up enough to answer customers.
 func (w *Wallet) Serving() bool { return w.TakesAnswers() && w.market.Surveyed() }
+
+// Heard counts the replies and changes that have come from ledgers.
+func (w *Wallet) Heard() uint64 { return w.heard }
 
 // TakesAnswers reports whether it has caught up enough to take answers to offers. Those have deadlines, and need nobody's prices.
 func (w *Wallet) TakesAnswers() bool {

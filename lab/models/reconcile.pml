@@ -222,7 +222,8 @@ inline restore(i, state) {
 
 #define everyConsent (consented[1] && (N < 3 || consented[2 % N]) && (N < 4 || consented[3 % N]) && (N < 5 || consented[4 % N]))
 
-/* A receiver's wallet sends its signature when it loses its ledger, and so before it can act in a new era there. */
+/* An origin uses a signature when the receiver's wallet loses its ledger or dies, and so before that can act in a new era.
+ * It needs the last ledger's word that the hop executed, which is what `accepted` stands for in universal mode. */
 #ifdef SIGNED_ANY_TIME
 #define maySendSignature true
 #else
@@ -239,6 +240,9 @@ proctype World() {
   :: d_step { atomicMode && live(N-1) && everyConsent && !aborted && !accepted -> accepted = true }
   :: d_step { !atomicMode && live(N-1) -> accepted = true; pay(N-1) }
   :: d_step { !atomicMode && accepted && !expired[N-2] && maySendSignature -> claimHeld() }
+#ifdef SIGNED_UNPROVEN
+  :: d_step { !atomicMode && restores == 0 && live(N-1) -> accepted = true; claimHeld() }
+#endif
   :: d_step { !atomicMode && live(N-1) -> close(N-1) } /* The receiver declines. */
   :: d_step { atomicMode && begun && !accepted && !aborted -> aborted = true }
   :: atomic { begun && restores < RESTORES -> select (i : 0 .. N - 1);

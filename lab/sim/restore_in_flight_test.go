@@ -10,6 +10,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/slow"
 	"example.com/relay/lab/workload"
 	"example.com/relay/protocol"
@@ -129,6 +130,37 @@ func TestAConnectorListsWhatItKeepsThoughItsOwnLedgersLostNothing(t *testing.T) 
 
 // The receiver hears that it is paid before the signature has reached a ledger that survives, and the connectors forget it.
 func TestAReceiverThatWasToldOfAPaymentKeepsItWhileAnyHopIsLeft(t *testing.T) {
+	wantToldPaymentsKept(t, func(*disaster) {})
+}
+
+// The wallet does nothing more from the moment of the loss, but what it has sent arrives.
+func TestAReceiverKeepsAPaymentThoughItsWalletDiesWithItsLedger(t *testing.T) {
+	wantToldPaymentsKept(t, func(d *disaster) {
+		w := d.walletFor(d.orders[0].Receiver)
+		w.pause()
+		d.after(10*ms, func() { startEmpty(w) })
+	})
+}
+
+func TestAReceiverKeepsAPaymentThoughBothWalletsDieWithItsLedger(t *testing.T) {
+	bugs.Open(t, 2684, bugs.Always)
+	wantToldPaymentsKept(t, func(d *disaster) {
+		startEmpty(d.named["A/wallet"])
+		startEmpty(d.walletFor(d.orders[0].Receiver))
+	})
+}
+
+func startEmpty(m *machine) {
+	m.kill(empty)
+	m.start()
+}
+
+func TestAUniversalPaymentIsPaidOnEveryHopThoughItsFirstExpiresInTheOutage(t *testing.T) {
+	bugs.Open(t, 2408, bugs.Always)
+	flight{ledgers: "ABCD", lost: "BC", answer: 600 * ms, down: 500 * ms, outage: 40 * time.Second}.wantPaid(t)
+}
+
+func wantToldPaymentsKept(t *testing.T, atTheLoss func(*disaster)) {
 	for _, loss := range [][2]string{{"AB", "B"}, {"ABC", "BC"}, {"ABCD", "CD"}} {
 		toldFirst := 0
 		for down := 100 * ms; down < 160*ms; down += 2 * ms {
@@ -136,6 +168,7 @@ func TestAReceiverThatWasToldOfAPaymentKeepsItWhileAnyHopIsLeft(t *testing.T) {
 			_, counts := flight{ledgers: loss[0], lost: loss[1], answer: 100 * ms, down: down, outage: flightDeadline + time.Second}.play(t, func(d *disaster) {
 				d.at(time.Second+90*ms, d.named["c1"].pause)
 				d.at(time.Second+down, func() {
+					atTheLoss(d)
 					for _, m := range d.all(config.Connector) {
 						m.kill(empty)
 						m.start()

@@ -8,51 +8,76 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/node"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/workload"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
-// showSignature waits for the first hop of the one order. After a while its receiver's wallet sends the origin a signature, whatever the customer does.
-func (d *disaster) showSignature(after time.Duration) {
-	var terms *protocol.Terms
-	for d.runUntil(d.now.Add(time.Second)); terms == nil; {
+// signAnyway waits for the first hop of the one order over A to D, and a while longer. It returns the hops, and the receiver's signature.
+func (d *disaster) signAnyway(after time.Duration) ([]protocol.EscrowID, protocol.PaymentSignature) {
+	var first *protocol.Escrow
+	for d.runUntil(d.now.Add(time.Second)); first == nil; {
 		for _, e := range readFrom[*protocol.Page](d, d.leader("A"), &protocol.Export{}).Escrows {
 			if e.Terms.Mode == protocol.Universal {
-				terms = &e.Terms
+				first = &e
 			}
 		}
 	}
 	d.runUntil(d.now.Add(after))
-	receiver := d.walletFor(d.orders[0].Receiver)
-	key, _ := receiver.config.Holding(terms.Signer())
-	signed := protocol.PaymentSignature{Payment: terms.ID(), Signature: key.Sign(terms.ID().Acceptance())}
-	receiver.process.send(node.Envelope{To: "A/wallet", Message: &protocol.Signed{Payments: []protocol.PaymentSignature{signed}}})
-	receiver.process.post(node.Tick{})
+	key, _ := d.named["D/wallet"].config.Holding(first.Terms.Signer())
+	id, route := first.Terms.ID(), []protocol.Hop{{Ledger: "A", Payee: "c1"}, {Ledger: "B", Payee: "c2"}, {Ledger: "C", Payee: "c3"}, {Ledger: "D"}}
+	return first.Terms.Escrows(first.Slot, route), protocol.PaymentSignature{Payment: id, Signature: key.Sign(id.Acceptance())}
+}
+
+func (d *disaster) sendAsReceiver(to string, m wire.Value) {
+	receiver := d.named["D/wallet"].process
+	receiver.send(node.Envelope{To: to, Message: m})
+	receiver.post(node.Tick{})
+}
+
+// showSignature has the receiver's wallet send the origin a signature, whatever the customer does, with some node's word that the last hop has executed.
+func (d *disaster) showSignature(after time.Duration, witness string) {
+	hops, signed := d.signAnyway(after)
+	word := d.named[witness].config.Key.SignPayouts([]protocol.Hash{protocol.PayoutLeaf(hops[3], signed.Payment)})
+	signed.Replica, signed.Payout.Signature = word.Replica, word.Signature
+	d.sendAsReceiver("A/wallet", &protocol.Signed{Payments: []protocol.PaymentSignature{signed}})
 }
 
 // The wallet declines the payment, and sends its signature at any moment from the first lock to the last refund.
-func TestAHostileSignedCostsNoConnectorAndNoSenderWithoutAReceipt(t *testing.T) {
-	charged := map[bool]int{}
+func TestASignedChargesNoSenderWhoseLastHopIsRefunded(t *testing.T) {
 	for at := time.Duration(0); at < 180*ms; at += 3 * ms {
-		flight{ledgers: "ABCD", answer: 100 * ms}.play(t, func(d *disaster) {
-			d.unaudited, d.orders[0].action = true, workload.Decline
-			d.showSignature(at)
-			d.runUntil(d.now.Add(2 * time.Second))
-			executed := ""
-			for _, e := range d.awaitBooks().all {
-				if e.State == protocol.Executed && e.Terms.Mode == protocol.Universal {
-					executed += e.ledger
-				}
-			}
-			charged[executed != ""]++
-			if executed != "ABCD"[:len(executed)] || (executed != "") != (d.orders[0].answer.State == client.Paid) {
-				t.Errorf("at %v: it has executed on %q, and the sender is told %s", at, executed, d.orders[0].answer.State)
-			}
-		})
+		declineAnd(t, at, func(d *disaster) { d.showSignature(at, "D/wallet") })
 	}
-	if len(charged) != 2 {
-		t.Errorf("the sender was charged in %v", charged)
-	}
+	declineAnd(t, 0, func(d *disaster) { d.showSignature(0, d.leader("C").Name) })
+}
+
+// The slot of the last hop names the escrow before it.
+func TestAReceiverThatDeclinesCannotClaimAnEarlierHop(t *testing.T) {
+	bugs.Open(t, 2683, bugs.Always)
+	declineAnd(t, 0, func(d *disaster) {
+		hops, signed := d.signAnyway(0)
+		claim := &protocol.Claim{Escrow: hops[2], Signature: signed.Signature}
+		d.sendAsReceiver(d.leader("C").Name, &protocol.Request{Body: claim})
+	})
+}
+
+// declineAnd expects a declined payment to be refunded on every hop, whatever else its receiver's wallet does.
+func declineAnd(t *testing.T, at time.Duration, mischief func(*disaster)) {
+	flight{ledgers: "ABCD", answer: 100 * ms}.play(t, func(d *disaster) {
+		d.unaudited, d.orders[0].action = true, workload.Decline
+		mischief(d)
+		d.runUntil(d.now.Add(2 * time.Second))
+		executed := ""
+		for _, e := range d.awaitBooks().all {
+			if e.State == protocol.Executed && e.Terms.Mode == protocol.Universal {
+				executed += e.ledger
+			}
+		}
+		if executed != "" || d.orders[0].answer.State != client.Refunded {
+			t.Errorf("at %v: it has executed on %q, and the sender is told %s", at, executed, d.orders[0].answer.State)
+		}
+	})
 }
 
 func TestAnOriginThatHasLostPartOfItsDirectorySurvivesASigned(t *testing.T) {
@@ -68,7 +93,7 @@ func TestAnOriginThatHasLostPartOfItsDirectorySurvivesASigned(t *testing.T) {
 			origin.start()
 		})
 		d.at(2700*ms, func() { origin.reload(func(c *config.Node) { c.Network = whole }) })
-		d.showSignature(1500 * ms)
+		d.showSignature(1500*ms, d.leader("D").Name)
 	})
 }
 

@@ -32,6 +32,10 @@ func TestWalletsShareTheLedgersBars(t *testing.T) {
 			}
 			c.Step(clock.Add(later), ledger+"/wallet", &protocol.Withdraw{Terms: terms, Invitation: in})
 			c.At(later)
+			for tag := range requests[*protocol.Find](c) { // It has no record.
+				c.Step(clock.Add(later), "A/0", &protocol.Reply{Tag: tag, Refusal: protocol.NotFound})
+				c.At(later)
+			}
 			asked := len(requests[*protocol.Bar](c))
 			c.answerBars(protocol.OK)
 			return asked

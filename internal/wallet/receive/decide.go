@@ -45,8 +45,9 @@ type submitting struct {
 
 // answering is what all offers share of that.
 type answering struct {
-	settling flow.Timeout
-	claims   []*offer // To be signed at the end of this round.
+	settling   flow.Timeout
+	claims     []*offer         // To be signed at the end of this round.
+	notaryNews protocol.Instant // The latest that hurryRepeats has acted on.
 }
 
 // isTo reports whether an offer is to an address. All are to the empty one.
@@ -186,6 +187,25 @@ func (r *Receiver) remindToSubmit(o *offer, wait time.Duration) {
 		wait += (submitSoonest - r.now.Add(wait).Sub(0)%submitSoonest) % submitSoonest
 	}
 	r.remindAfter(wait, o)
+}
+
+// hurryRepeats follows a change to our links with the notaries. An answer may have been lost, and its next repeat may be too late.
+func (r *Receiver) hurryRepeats() {
+	news := r.market.NotaryNews()
+	if news == r.answering.notaryNews {
+		return
+	}
+	r.answering.notaryNews = news
+	var late []*offer
+	for _, o := range r.offers {
+		if deadline := o.terms().Deadline; o.stage == answered && o.submits > 0 && r.now < deadline && deadline.Sub(o.wake) < submitAgain {
+			late = append(late, o)
+		}
+	}
+	slices.SortFunc(late, func(a, b *offer) int { return a.id.Compare(b.id) })
+	for _, o := range late {
+		r.remindAfter(min(submitSoonest, o.wake.Sub(r.now)), o)
+	}
 }
 
 func (o *offer) response(accept bool, home string) protocol.Response {

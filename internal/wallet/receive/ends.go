@@ -20,7 +20,7 @@ func (r *Receiver) offerEnded(o *offer, settled *protocol.Escrow) {
 	if o.stage == answered && (o.answer == accepted) != (settled.State == protocol.Executed) {
 		r.answers.Thwart(o.id)
 	}
-	r.signatures.keep(r.now, o, settled)
+	r.keepSignature(o, settled)
 	if o.submits > 0 {
 		r.answering.settling.Took(r.now, r.now.Sub(o.answered))
 	}
@@ -30,8 +30,20 @@ func (r *Receiver) offerEnded(o *offer, settled *protocol.Escrow) {
 		return
 	}
 	r.forget(o, ending)
-	o.settled = &settlement{*settled, r.home.HoldCursor(settled)}
+	o.settled = &settlement{*settled, r.awaitRecord(settled, o.id)}
 	r.file(o)
+}
+
+// awaitRecord holds a settled escrow's cursor, and keeps its payment from being called unknown, until release is called.
+func (r *Receiver) awaitRecord(settled *protocol.Escrow, id protocol.PaymentID) (release func()) {
+	cursor, awaited := r.home.HoldCursor(settled), r.records.awaited
+	awaited[id]++
+	return func() {
+		cursor()
+		if awaited[id]--; awaited[id] == 0 {
+			delete(awaited, id)
+		}
+	}
 }
 
 func (r *Receiver) tellEnd(o *offer) {
@@ -78,7 +90,7 @@ func (r *Receiver) otherEnded(settled protocol.Escrow) {
 		r.letters.Open(&settled, settled.Terms.ID(), new(letter.Letter)) != letter.Believed {
 		return // It is part of a flood of junk.
 	}
-	release := r.home.HoldCursor(&settled)
+	release := r.awaitRecord(&settled, settled.Terms.ID())
 	r.view(party, &settled, func(view *client.Payment) {
 		release()
 		r.tell(&settled, view)
@@ -133,13 +145,17 @@ func (r *Receiver) viewBy(e *protocol.Escrow, rec *record) *client.Payment {
 		l = r.notedLetter(e)
 	}
 	// If its sender and memo went with our key, it is still the same payment.
-	d := protocol.Details{Sender: r.home.Address(e.Payer), Receiver: r.home.Address(e.Payee), Amount: e.Amount}
+	d := protocol.Details{Receiver: r.home.Address(e.Payee), Amount: e.Amount}
 	if l != nil {
 		if d = l.Details; e.State != protocol.Executed && !l.Annex.Proves(&e.Terms, &d) {
 			d.Returns = protocol.PaymentID{} // We never vouched for that.
 		}
 	}
-	return new(viewOf(e, &d, namesOf(e.Terms.ID(), &d)))
+	view := viewOf(e, &d, namesOf(e.Terms.ID(), &d))
+	if l == nil {
+		view.Sender = ""
+	}
+	return &view
 }
 
 // notedLetter stands in for the letter of a settled payment from one of our customers to another, or

@@ -19,6 +19,7 @@ func (r *Receiver) NewEra() {
 			r.answers.Remember(id, signed || o.answer == accepted)
 		}
 		r.drop(o, gone, protocol.Unavailable)
+		r.thaw(o)
 	}
 	clear(r.unread)
 	r.answers.NewEra()
@@ -28,4 +29,10 @@ func (r *Receiver) NewEra() {
 	if r.records.sweep.done { // The ledger may have kept a payment, and lost its record.
 		r.records.sweep, r.records.tidy = sweep{}, 0
 	}
+}
+
+// predatesRestore reports whether our ledger may have lost something of an escrow.
+func (r *Receiver) predatesRestore(e *protocol.Escrow) bool {
+	era := r.home.Eras().Current()
+	return era.Restored() && e.PreparedAt <= era.Began
 }

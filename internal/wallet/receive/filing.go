@@ -27,6 +27,7 @@ type filing struct {
 	recorded   bool
 	kept       bool // It has the consents too.
 	underWay   bool
+	sought     bool        // See seekRecord.
 	holdsStart bool        // See Recalled.
 	settled    *settlement // While it is ending.
 }
@@ -38,6 +39,7 @@ type records struct {
 	unanswered int                // In bytes.
 	tidy       uint64             // For new records.
 	sweep      sweep
+	awaited    map[protocol.PaymentID]int          // Counts the settled escrows that wait for their records.
 	passed     flow.Recent[protocol.Slot, *record] // In pages of this era's history.
 }
 
@@ -55,9 +57,25 @@ func (o *offer) filingSize() int {
 
 // file has our ledger keep whatever it lacks of an offer.
 func (r *Receiver) file(o *offer) {
-	if !o.underWay && !o.filed() && o.stage != gone {
+	switch {
+	case o.underWay, o.filed(), o.stage == gone:
+	case !o.sought && r.predatesRestore(&o.escrow):
+		r.seekRecord(o)
+	default:
 		o.underWay, r.records.fresh = true, append(r.records.fresh, o)
 	}
+}
+
+// seekRecord reads a record that a backup may have. A restored ledger takes no filing until it opens.
+func (r *Receiver) seekRecord(o *offer) {
+	o.sought, o.underWay = true, true
+	r.findRecord(o.party(), &o.escrow, func(rec *record) {
+		if o.underWay = false; rec != nil {
+			r.recorded(o, rec)
+		}
+		r.file(o)
+		r.afterFiling(o)
+	})
 }
 
 // fileOffers ends a round. A record says what its receiver had chosen, so it waits for the rows.
@@ -137,12 +155,16 @@ func (r *Receiver) filingAnswered(offers []*offer, consents []protocol.Offered, 
 		if !refused { // Or else it has settled, and there is nothing to show.
 			r.file(o)
 		}
-		switch {
-		case o.stage == unshown && o.filed():
-			o.heldUp, r.display.due = max(r.now.Sub(o.ready), 0), append(r.display.due, o)
-		case o.stage == answered && !r.needsMoreThanARow(o):
-			o.saving.Unblock()
-		}
+		r.afterFiling(o)
+	}
+}
+
+func (r *Receiver) afterFiling(o *offer) {
+	switch {
+	case o.stage == unshown && o.filed():
+		o.heldUp, r.display.due = max(r.now.Sub(o.ready), 0), append(r.display.due, o)
+	case o.stage == answered && !r.needsMoreThanARow(o):
+		o.saving.Unblock()
 	}
 }
 

@@ -1,6 +1,7 @@
 package receive
 
 import (
+	"bytes"
 	"cmp"
 
 	"example.com/relay/internal/ledgerclient"
@@ -10,7 +11,35 @@ import (
 )
 
 // Received reads a payment that has been made to one of our customers, by its record. Unless a time is zero, our ledger searches its archive from then.
+// It answers Unavailable, and not NotFound, while the payment may have been made and yet cannot be shown.
 func (r *Receiver) Received(account string, id protocol.PaymentID, since protocol.Instant, done func(customer.Received, protocol.Refusal)) {
+	read := func(whole bool) {
+		whole = whole && !r.mayLackRecord(id)
+		r.readReceived(account, id, since, func(received customer.Received, refusal protocol.Refusal) {
+			if refusal == protocol.NotFound && (!whole || r.mayLackRecord(id)) {
+				refusal = protocol.Unavailable
+			}
+			done(received, refusal)
+		})
+	}
+	if era := r.home.Eras().Current(); !era.Restored() {
+		read(true)
+		return
+	}
+	noBreaks := protocol.Hash(bytes.Repeat([]byte{0xff}, len(protocol.Hash{})))
+	r.home.DoFor(r.now, ledgerclient.Party{Account: account}, &protocol.GetBreaks{After: noBreaks}, func(reply *protocol.Reply) {
+		b, ok := reply.Body.(*protocol.Breaks)
+		read(ok && b.Open && len(b.Unfinished) == len(b.Away))
+	})
+}
+
+// mayLackRecord reports whether a payment may have executed ahead of its record, in our time or in an earlier process's.
+func (r *Receiver) mayLackRecord(id protocol.PaymentID) bool {
+	o, sweep := r.offers[id], &r.records.sweep
+	return o != nil && o.in(held) && !o.recorded || r.records.awaited[id] > 0 || !sweep.done && !sweep.gap
+}
+
+func (r *Receiver) readReceived(account string, id protocol.PaymentID, since protocol.Instant, done func(customer.Received, protocol.Refusal)) {
 	party, find := ledgerclient.Party{Account: account}, id.Record(account).Find()
 	find.Sure, find.Deadline = true, since
 	r.home.DoFor(r.now, party, find, func(reply *protocol.Reply) {
@@ -20,14 +49,24 @@ func (r *Receiver) Received(account string, id protocol.PaymentID, since protoco
 			return
 		}
 		r.home.DoFor(r.now, party, &protocol.ReadHops{Account: account, Escrow: &rec.Escrow, Since: since}, func(reply *protocol.Reply) {
-			found, _ := reply.Body.(*protocol.Hops)
-			if found == nil || len(found.Hops) != 1 || found.Hops[0].State != protocol.Executed || !rec.names(&found.Hops[0].Escrow) {
+			switch found, _ := reply.Body.(*protocol.Hops); {
+			case found == nil || len(found.Hops) != 1 || !rec.names(&found.Hops[0].Escrow):
 				done(customer.Received{}, cmp.Or(reply.Refusal, protocol.NotFound))
-			} else {
+			case found.Hops[0].State == protocol.Executed:
 				done(r.receivedIn(&found.Hops[0].Escrow, rec), protocol.OK)
+			case found.Hops[0].State == protocol.Prepared && r.mayBePaid(&found.Hops[0].Escrow, id):
+				done(customer.Received{}, protocol.Unavailable)
+			default:
+				done(customer.Received{}, protocol.NotFound)
 			}
 		})
 	})
+}
+
+// mayBePaid reports whether a sender may have been told that a payment is paid, though our ledger has just shown it as held.
+func (r *Receiver) mayBePaid(e *protocol.Escrow, id protocol.PaymentID) bool {
+	o := r.offers[id]
+	return o == nil || o.answer == accepted || o.rescue.Load() == rescued || r.predatesRestore(e)
 }
 
 func (r *Receiver) receivedIn(e *protocol.Escrow, rec *record) customer.Received {

@@ -10,12 +10,13 @@ import (
 )
 
 // A customer hears that a universal payment is paid when only our ledger has the signature. If that ledger is destroyed before
-// the connectors have passed the signature on, we have the last copy. So whenever we lose the ledger, the origins get the latest ones.
+// the connectors have passed the signature on, we have the last copy. We may die with the ledger, so each origin gets a spare at once.
+// An origin may forget those, so whenever we lose the ledger it gets the latest ones again.
 
 const (
 	// signedFor is how long after its last hop's expiry a signature is kept. By then no origin can use it.
 	signedFor = time.Minute
-	// maxSigned is over a second of the busiest wallet's payments, in 2 MB.
+	// maxSigned is over a second of the busiest wallet's payments.
 	maxSigned = 1 << 14
 )
 
@@ -25,32 +26,72 @@ type signature struct {
 	until  protocol.Instant
 }
 
-type signatures struct{ flow.Ring[signature] }
+type signatures struct {
+	kept  flow.Ring[signature]
+	fresh []signature // Of this round.
 
-func (s *signatures) keep(now protocol.Instant, o *offer, settled *protocol.Escrow) {
-	if o.signature == nil || settled.State != protocol.Executed {
+	// The ledger's latest word, its tree, and the place of each leaf.
+	payouts *protocol.Payouts
+	tree    protocol.Tree
+	places  map[protocol.Hash]int
+}
+
+// keepSignature takes the end of an offer, among the changes that we are being shown.
+func (r *Receiver) keepSignature(o *offer, settled *protocol.Escrow) {
+	s, shown := &r.signatures, r.display.changes
+	if o.signature == nil || shown == nil || shown.Payouts == nil {
 		return
 	}
-	for s.Len() >= maxSigned || s.Len() > 0 && s.At(0).until <= now {
-		s.Pop()
+	payout, ok := s.prove(shown.Payouts, protocol.PayoutLeaf(settled.ID, o.id))
+	if !ok {
+		return
 	}
-	signed := protocol.PaymentSignature{Payment: o.id, Signature: *o.signature}
-	s.Push(signature{signed, o.origin(), settled.Expiry.Add(signedFor)})
+	for s.kept.Len() >= maxSigned || s.kept.Len() > 0 && s.kept.At(0).until <= r.now {
+		s.kept.Pop()
+	}
+	signed := signature{
+		protocol.PaymentSignature{Payment: o.id, Signature: *o.signature, Replica: shown.Payouts.Replica, Payout: payout},
+		o.origin(), settled.Expiry.Add(signedFor),
+	}
+	s.kept.Push(signed)
+	s.fresh = append(s.fresh, signed)
+}
+
+func (s *signatures) prove(payouts *protocol.Payouts, leaf protocol.Hash) (protocol.Proof, bool) {
+	if s.payouts != payouts {
+		s.payouts, s.tree, s.places = payouts, protocol.TreeOf(payouts.Leaves), make(map[protocol.Hash]int, len(payouts.Leaves))
+		for i, leaf := range payouts.Leaves {
+			s.places[leaf] = i
+		}
+	}
+	i, ok := s.places[leaf]
+	if !ok {
+		return protocol.Proof{}, false
+	}
+	return protocol.Proof{Path: s.tree.Path(i), Signature: payouts.Signature}, true
 }
 
 func (r *Receiver) shareSignatures() {
-	if r.signatures.Len() == 0 || r.home.Live() {
+	s := &r.signatures
+	due, spare := s.fresh, r.home.Live()
+	if !spare {
+		for due = nil; s.kept.Len() > 0; {
+			due = append(due, s.kept.Pop())
+		}
+	}
+	if len(due) == 0 {
 		return
 	}
 	byOrigin := map[string][]protocol.PaymentSignature{}
-	for r.signatures.Len() > 0 {
-		if s := r.signatures.Pop(); r.now < s.until {
-			byOrigin[s.origin] = append(byOrigin[s.origin], s.PaymentSignature)
+	for _, signed := range due {
+		if r.now < signed.until {
+			byOrigin[signed.origin] = append(byOrigin[signed.origin], signed.PaymentSignature)
 		}
 	}
+	s.fresh = s.fresh[:0]
 	for _, origin := range slices.Sorted(maps.Keys(byOrigin)) {
 		for some := range slices.Chunk(byOrigin[origin], protocol.MaxSigned) {
-			r.out.Send(origin, &protocol.Signed{Payments: some})
+			r.out.Send(origin, &protocol.Signed{Payments: some, Spare: spare})
 		}
 	}
 }

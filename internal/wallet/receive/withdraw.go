@@ -1,6 +1,8 @@
 package receive
 
 import (
+	"slices"
+
 	"example.com/relay/internal/flow"
 	"example.com/relay/internal/node"
 	"example.com/relay/protocol"
@@ -77,7 +79,11 @@ func (r *Receiver) withdraw(from string, m *protocol.Withdraw) {
 // bar has the ledger keep our promise before we give it. We could forget it
 // in a restart, and then offer a payment that we had declined.
 func (r *Receiver) bar(origin *origin, o *offer) {
-	asked := r.askBar(o, func(barred bool) {
+	r.enter(o, barring)
+	r.put(o)
+	origin.withdrawn.Take(o.sender(), 1)
+	origin.barring.Take(o.sender(), 1)
+	done := func(barred bool) {
 		origin.barring.Free(o.sender(), 1)
 		switch {
 		case o.stage != barring: // The escrow came first.
@@ -89,13 +95,35 @@ func (r *Receiver) bar(origin *origin, o *offer) {
 		default:
 			r.forgetWithdrawn(o)
 		}
-	})
-	if asked {
-		r.enter(o, barring)
-		r.put(o)
-		origin.withdrawn.Take(o.sender(), 1)
-		origin.barring.Take(o.sender(), 1)
 	}
+	r.neverOffered(o, func(sure bool) {
+		if !sure || o.stage != barring || !r.askBar(o, done) {
+			done(false)
+		}
+	})
+}
+
+// neverOffered finds out whether that is sure of a payment that we do not remember. It may have been declined, and have ended.
+// A sender that was told it was withdrawn would try again.
+func (r *Receiver) neverOffered(o *offer, use func(sure bool)) {
+	account := o.Details.Receiver.Account
+	if !protocol.ValidName(account) {
+		use(true)
+		return
+	}
+	r.home.DoFor(r.now, o.party(), o.id.Record(account).Find(), func(reply *protocol.Reply) {
+		switch rec := recordIn(reply.Body); {
+		case rec == nil:
+			use(slices.Contains([]protocol.Refusal{protocol.NotFound, protocol.UnknownAccount, protocol.NotAuthorized}, reply.Refusal))
+		case rec.Asked && o.terms().Prompt:
+			use(true)
+		default: // It came. If it is barred, we withdrew it then.
+			r.home.DoFor(r.now, o.party(), &protocol.Probe{Payment: o.id}, func(reply *protocol.Reply) {
+				seen, ok := reply.Body.(*protocol.Sighting)
+				use(ok && seen.State == protocol.Voided)
+			})
+		}
+	})
 }
 
 func (r *Receiver) forgetWithdrawn(o *offer) {

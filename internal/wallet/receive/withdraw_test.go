@@ -15,10 +15,12 @@ func withdrawals(t *testing.T) (*counter, *protocol.Withdraw) {
 	terms, details := madeUp("0")
 	m := &protocol.Withdraw{Terms: terms, Invitation: protocol.Invitation{Details: details}}
 	c.Round("B/wallet", m, m)
+	c.keepRecords()
 	return c, m
 }
 
 func (c *counter) answerBars(refusal protocol.Refusal) {
+	c.keepRecords()
 	var replies []any
 	for _, r := range sent[*protocol.Request](c) {
 		if _, ok := r.Body.(*protocol.Bar); ok {
@@ -84,7 +86,8 @@ func TestAFewSendersCannotUseUpAWalletsWithdrawals(t *testing.T) {
 	}
 	m := *first
 	m.Terms.Deadline++
-	if c.Round("B/wallet", &m); len(requests[*protocol.Bar](c)) != 1 {
+	c.Round("B/wallet", &m)
+	if c.keepRecords(); len(requests[*protocol.Bar](c)) != 1 {
 		t.Error("twenty senders have left no room for another's withdrawal")
 	}
 }

@@ -1,0 +1,21 @@
+package wallet
+
+import "example.com/relay/protocol"
+
+// signed takes the signatures of universal payments from their receivers' wallet.
+func (w *Wallet) signed(receiver string, m *protocol.Signed) {
+	payments := m.Payments[:min(len(m.Payments), protocol.MaxSigned)]
+	if m.Spare {
+		w.sender.KeepSpares(receiver, payments)
+	} else {
+		w.claimFor(receiver, payments)
+	}
+}
+
+// claimFor acts for a receivers' wallet that has lost its ledger, or that we have lost.
+func (w *Wallet) claimFor(receiver string, payments []protocol.PaymentSignature) {
+	for i := range payments {
+		first, hops := w.sender.Unclaimed(receiver, payments[i].Payment)
+		w.replays.Signed(w.config.Network, receiver, &first, hops, &payments[i])
+	}
+}
