@@ -97,7 +97,23 @@ func (s *server) decide(r *request, all []decision, sent wallet.Sent) error {
 	if unsaved != nil { // This is no refusal, since the answers have left.
 		err = fmt.Errorf("saving answers to offers: %s", unsaved.Error())
 	}
-	return rescue.conclude(all, err)
+	if err = rescue.conclude(all, err); err == nil {
+		s.confirmUnknown(ctx, all)
+	}
+	return err
+}
+
+// confirmUnknown keeps us from denying an offer that our successor has made.
+func (s *server) confirmUnknown(ctx context.Context, all []decision) {
+	unknown := func(d decision) bool { return d.refusal != nil && d.refusal.Code == string(protocol.NotFound) }
+	if !slices.ContainsFunc(all, unknown) || s.core.confirm(ctx) == nil {
+		return
+	}
+	for i := range all {
+		if unknown(all[i]) {
+			all[i].refusal = errStale
+		}
+	}
 }
 
 // give runs in the core's turn.

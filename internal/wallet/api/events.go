@@ -31,6 +31,9 @@ func (s *server) events(r *request) (any, error) {
 	if err != nil {
 		return nil, cmp.Or(r.spend(callCost), err)
 	}
+	if err := s.moor(r); err != nil {
+		return nil, err
+	}
 	if after < s.archived.Load() {
 		for _, from := range []uint64{max(after, 1) - 1, after} {
 			if _, err := s.page(r, r.customer, from, false); wallet.RefusalOf(err) == protocol.Archived {

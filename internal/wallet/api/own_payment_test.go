@@ -7,10 +7,12 @@ import (
 	"testing"
 	"time"
 
+	"example.com/relay/client"
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/directory"
 	"example.com/relay/internal/local"
 	"example.com/relay/internal/node"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/pocket"
 	"example.com/relay/protocol"
 )
@@ -50,21 +52,57 @@ func TestAStatementKeepsAnUnrecordedPaymentBetweenCustomersWhenItsKeyIsLost(t *t
 		t.Fatal(before)
 	}
 
-	wallet := *n.Nodes["A/wallet"].Config
-	draft, err := config.Safe(filepath.Join(n.Local.Dir, local.SafeFolder)).Open("A/wallet", wallet.Network.Signed.Firm("A/wallet").Entry)
-	n.Check(err)
-	wallet.Inherited = wallet.RowKeys() // As from "relay keygen --replace".
-	wallet.Key, wallet.Keys = config.NewKey(), nil
-	draft.Change("A/wallet", wallet.Key, protocol.InstantOf(time.Now()), 0)
-	register, err := wallet.Network.Signed.With(&protocol.Directory{Entries: []protocol.Entry{draft.Sign()}}, directory.Editor)
-	n.Check(err)
+	replaced := replaceKey(n, "A/wallet")
 	for _, reading := range []string{"first", "with its record"} {
 		n.Restart("A/wallet", func(w *pocket.Node) {
-			w.Config = wallet.With(register)
+			w.Config = replaced
 			earlier.Store(false)
 		})
 		if now := statement(); now != before {
 			t.Errorf("read %s, A:2's statement is\n%sIt was\n%s", reading, now, before)
 		}
+	}
+}
+
+// replaceKey returns the configuration of a wallet that has lost its key file.
+func replaceKey(n *pocket.Network, name string) *config.Node {
+	wallet := *n.Nodes[name].Config
+	draft, err := config.Safe(filepath.Join(n.Local.Dir, local.SafeFolder)).Open(name, wallet.Network.Signed.Firm(name).Entry)
+	n.Check(err)
+	wallet.Inherited = wallet.RowKeys() // As from "relay keygen --replace".
+	wallet.Key, wallet.Keys = config.NewKey(), nil
+	draft.Change(name, wallet.Key, protocol.InstantOf(time.Now()), 0)
+	register, err := wallet.Network.Signed.With(&protocol.Directory{Entries: []protocol.Entry{draft.Sign()}}, directory.Editor)
+	n.Check(err)
+	return wallet.With(register)
+}
+
+// senderAfterALostKey is whom a payment from A:1 is then said to be from.
+func senderAfterALostKey(t *testing.T) string {
+	n := pocket.New(t, local.Options{AutoAccept: true})
+	pay(n, "invoice 17", "A:1", "B:2", 500)
+	paid, err := n.Wallet("A").Wait(t.Context(), "A:1", "invoice 17")
+	if n.Check(err); paid.State != client.Paid {
+		t.Fatalf("set-up: %v", paid.Failure)
+	}
+	var received client.Payment
+	read := func() bool { received, err = n.Wallet("B").Received(t.Context(), "B:2", paid.ID); return err == nil }
+	n.Eventually("the payment", read)
+	replaced := replaceKey(n, "B/wallet")
+	n.Restart("B/wallet", func(w *pocket.Node) { w.Config = replaced })
+	n.Eventually("the payment", read)
+	return received.Sender
+}
+
+func TestAWalletThatHasLostItsKeyNamesNoWrongSender(t *testing.T) {
+	if sender := senderAfterALostKey(t); sender != "" && sender != "A:1" {
+		t.Errorf("it is said to be from %q", sender)
+	}
+}
+
+func TestAWalletThatHasLostItsKeyStillKnowsItsSenders(t *testing.T) {
+	bugs.Open(t, 2687, bugs.Always)
+	if sender := senderAfterALostKey(t); sender != "A:1" {
+		t.Errorf("it is said to be from %q", sender)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet"
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/protocol"
@@ -14,8 +15,14 @@ import (
 // ever is the earliest time from which a ledger searches its archive.
 const ever protocol.Instant = 1
 
+// received waits a little for a payment that is about to be shown.
 func (c core) received(ctx context.Context, address, id string, since protocol.Instant) (customer.Received, error) {
-	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[customer.Received]) { w.Received(address, id, since, done) })
+	for tries := readyTime / askAgain; ; tries-- {
+		received, err := ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[customer.Received]) { w.Received(address, id, since, done) })
+		if wallet.RefusalOf(err) != protocol.Unavailable || tries == 0 || !node.Sleep(ctx, askAgain) {
+			return received, err
+		}
+	}
 }
 
 // order reads one, and fills in what a return has left out: all of its original goes back to whoever sent that.
@@ -26,10 +33,10 @@ func (s *server) order(r *request, cost int) (client.Order, error) {
 		return o, err
 	}
 	original, err := s.core.received(r.Context(), o.Sender, o.Returns, 0)
-	if wallet.RefusalOf(err) == protocol.NotFound {
+	if wallet.RefusalOf(err) == protocol.NotFound || err == nil && original.Payment.Sender == "" {
 		original, err = s.core.oldOriginal(r.Context(), &o)
 	}
-	if wallet.RefusalOf(err) == protocol.NotFound || original.Inherited {
+	if wallet.RefusalOf(err) == protocol.NotFound || original.Inherited || err == nil && original.Payment.Sender == "" {
 		return o, customer.Explain(customer.NoOriginal, "")
 	}
 	if o.Receiver = cmp.Or(o.Receiver, original.Payment.Sender); whole {

@@ -71,6 +71,9 @@ func (s *server) serve(h handler) http.HandlerFunc {
 func (s *server) admit(r *request, h handler) (any, error) {
 	if genuine, err := s.identify(r); !genuine || err != nil {
 		s.usage.trySpend(r.Context(), sourceOf(r.RemoteAddr), strangerCost)
+		if err == nil { // Our partner may have issued it.
+			err = s.confirmIfPartnered(r.Context())
+		}
 		if err != nil {
 			return nil, err
 		}

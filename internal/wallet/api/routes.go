@@ -91,5 +91,7 @@ func (s *server) routes() *http.ServeMux {
 }
 
 func (s *server) info(r *request) (any, error) {
-	return askAnyway(r.Context(), s.core, func(w *wallet.Wallet, done wallet.Answer[client.Info]) { done(w.Info(), nil) })
+	info, err := askAnyway(r.Context(), s.core, func(w *wallet.Wallet, done wallet.Answer[client.Info]) { done(w.Info(), nil) })
+	info.Ready = info.Ready && s.confirmIfPartnered(r.Context()) == nil
+	return info, err
 }

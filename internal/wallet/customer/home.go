@@ -83,6 +83,9 @@ func (h *Home) Announce(e *protocol.Escrow, view client.Payment) {
 // from the highest cursor that it has seen, so a change that has come before its turn must not move that.
 func (h *Home) Tell(e *protocol.Escrow, news *Event) {
 	news.Cursor = h.cursorOf(e)
+	if e.State != protocol.Prepared && !news.Payment.State.Final() { // The same change may end the payment for its receiver, who has yet to be told.
+		news.Cursor = min(news.Cursor, max(e.Cursor, 1)-1)
+	}
 	h.out.Notify(news)
 	if h.NotifyOutcomes && news.Payment.State.Final() {
 		h.out.Notify(Outcome{Cursor: e.Cursor, Payment: news.Whole()})

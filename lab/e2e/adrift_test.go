@@ -1,0 +1,43 @@
+package e2e
+
+import (
+	"context"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"example.com/relay/client"
+	"example.com/relay/internal/wallet"
+	"example.com/relay/protocol"
+)
+
+// To the node, a silent ledger is just as if it were cut off, and its partner had taken over.
+func TestAPairedWalletThatHearsNoLedgerSendsItsClientsAway(test *testing.T) {
+	t := newPairs(test)
+	t.quit.Store(true)
+	t.payers.Wait()
+	var url string
+	t.rested("japan/wallet")
+	stream, err := t.japan.Events(t.Context(), client.Now)
+	t.check(err)
+	t.check(t.japan.AtActive(t.Context(), func(_ context.Context, active string, _ bool) error { url = active; return nil }))
+	var ended atomic.Bool
+	go func() {
+		for _, err := stream.Next(); err == nil; _, err = stream.Next() {
+		}
+		ended.Store(true)
+	}()
+
+	t.check(t.Signal("japan/0", syscall.SIGSTOP))
+	defer func() { t.check(t.Signal("japan/0", syscall.SIGCONT)) }()
+	if _, err := client.New(url, "a token of the partner's").Info(t.Context()); wallet.RefusalOf(err) != protocol.Unavailable {
+		t.Errorf("a token that it does not know gets %v", err)
+	}
+	if info, err := t.japan.Info(t.Context()); err == nil && info.Ready {
+		t.Error("it says that it is ready")
+	}
+	t.eventually("the stream to end", ended.Load)
+	if _, err := t.japan.Events(t.Context(), stream.Cursor()); err == nil {
+		t.Error("it opens another stream")
+	}
+}
