@@ -74,11 +74,10 @@ the hops that are left are only held, and were refunded. The simulator's audit a
 The model holds if the claims come before the last ledger acts in its new era. It fails if they may come at any time (`SIGNED_ANY_TIME`), since the receiver can then decline a thawed escrow first.
 It makes the origin's claims in one step. If one of those ledgers is down past its expiry, a connector keeps the money, and the origin lists an `undelivered` break.
 
-**What remains.** If the wallet dies with its ledger, every copy of the signature may be gone. What is left is then the same, byte for byte, as if the receiver had never answered, so no rule can pay the one and refund the other.
-The restore names its window, as for a payment with no hop left. The signatures are sent once, so an origin that is away misses them, and an idle wallet may notice a silent loss too late.
+**What remained.** If the wallet died with its ledger, every copy of the signature could be gone, and this page argued that no rule could help. The second option does, and is now built too ([bug 2401](bugs/2401-paid-and-unpaid-after-a-restore.md)).
 
 **An independent trial** had a wallet decline a payment of four hops and yet send `Signed`, at 60 moments in the simulator. No connector lost. But the sender can be charged, and told `paid`, while the last hop is refunded and a connector keeps the money.
-That used to take the connector's help. The signature also reached a standby that had taken over. It crashed an origin that had lost part of its directory ([bug 1821](bugs/1821-signed-crashes-an-origin.md)).
+`Signed` now needs the last ledger's proof ([bug 2403](bugs/2403-paid-on-a-bare-signature.md)). The signature also reached a standby that had taken over. It crashed an origin that had lost part of its directory ([bug 1821](bugs/1821-signed-crashes-an-origin.md)).
 
 ## Where the fixes meet
 

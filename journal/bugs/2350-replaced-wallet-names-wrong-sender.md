@@ -1,11 +1,15 @@
 # 2350. History and webhooks name the connector as the sender, and a return fails
 
-- State: open
+- State: fixed
 - Class: B
 - Takes: a wallet's `keygen --replace`
 - Found by: an independent trial
-- Tests: none
+- Tests: `TestAWalletThatHasLostItsKeyNamesNoWrongSender`
 
 **How it showed.** This is finding F50, on the unchanged programs of 4ac16274. History and webhooks name the connector as the sender, and a return fails.
 
-**What was tried.** No fix has been tried yet.
+**Cause.** A payment's sender is in a letter that only the lost key opens. The wallet put the last hop's payer in its place.
+
+**The fix.** Such a payment's `sender` is empty, and its return is refused as `no_original`. The true sender is still lost: see [bug 2687](2687-senders-go-with-a-lost-key.md). The finding's script was changed to accept an empty sender.
+
+**Cost.** Applications can see an empty `sender`.

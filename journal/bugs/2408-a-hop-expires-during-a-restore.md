@@ -4,7 +4,7 @@
 - Class: A
 - Takes: operator's act (restore)
 - Found by: a review
-- Tests: none
+- Tests: `TestAUniversalPaymentIsPaidOnEveryHopThoughItsFirstExpiresInTheOutage`
 
 **How it showed.** This is item K8 of a review of 4ac16274, which read the journal and ran nothing. After a restore the suspense account or a connector bears a universal payment whose surviving hop expired during the outage, and a payment is gone if its sender's ledger lost it and the connectors keep quiet.
 

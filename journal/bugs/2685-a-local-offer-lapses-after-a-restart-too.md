@@ -1,0 +1,11 @@
+# 2685. A universal offer within one ledger is refunded after a restore, if its wallet has restarted or has a standby
+
+- State: open
+- Class: E
+- Takes: a restore while the offer is open
+- Found by: a review
+- Tests: `TestAUniversalOfferWithinOneLedgerGoesOnAfterARestoreAndARestart`
+
+**How it shows.** It is what remains of bug 2682. The same happens if every connector finishes before the wallet has reached the ledger. No money is lost.
+
+**Why it is open.** Nothing that survives says whether the offer was declined in the lost window. If it was, to thaw it could pay an order that was told `refunded`. A refund is the safe end.
