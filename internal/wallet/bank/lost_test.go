@@ -9,6 +9,7 @@ import (
 	"example.com/relay/client/banking"
 	"example.com/relay/examples/bank/books"
 	"example.com/relay/internal/payroll"
+	"example.com/relay/internal/wallet"
 	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/pocket"
 	"example.com/relay/lab/slow"
@@ -175,5 +176,27 @@ func TestThePoolEqualsItsMirrorAfterAPaymentIsLostForGood(t *testing.T) {
 	pool, err := w.Wallet("A").Account(t.Context(), "A:pool")
 	if mirror := -w.a.Account(books.Mirror).Balance; err != nil || mirror != pool.Available {
 		t.Errorf("the core has %d in the pool, and the ledger %d: %v", mirror, pool.Available, err)
+	}
+}
+
+func TestALostKeyThatTheCoreHasPostedIsNotReadAsUnused(t *testing.T) {
+	bugs.Open(t, 2624, bugs.Always)
+	for sender, want := range map[string]string{"A:2542": "already_debited", "A:1": "already_posted"} {
+		t.Run(sender, func(t *testing.T) {
+			w := newWorld(t)
+			w.wages(sender, "A:2541", 1<<40, false)
+			backup := w.Backup("A/0")
+			w.wages(sender, "A:2541", 100, true)
+			w.posted("2541", 1100)
+			w.restore("A", backup)
+			if sum := w.wages(sender, "A:2541", 100, false); sum.Doubtful.Rows != 1 {
+				t.Errorf("a row whose first try failed and whose second is lost ends with %+v", sum)
+			}
+			for key, want := range map[string]string{"january/a:2541/2": want, "unused": "not_found"} {
+				if _, err := w.Wallet("A").Payment(t.Context(), sender, key); string(wallet.RefusalOf(err)) != want {
+					t.Errorf("%s is read as %v", key, err)
+				}
+			}
+		})
 	}
 }
