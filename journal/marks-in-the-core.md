@@ -27,4 +27,5 @@ A second return has another key, and one that the backup has must not block it. 
 
 - One more call in a request of commits, for each order from the ledger to a pooled account, and ten for a return within the ledger.
 - On a ledger that has ever been restored, one more request to the core before such an order is attempted, and before a pooled sender's is refused without a reservation. While the core is silent those orders have no final answer.
+- On such a ledger, a read of a key that it lacks asks the core too, and is `unavailable` while that is silent.
 - A key with a time of its own is asked about too. Its time is the client's word, so it does not prove that the key is new.

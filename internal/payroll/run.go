@@ -212,7 +212,10 @@ func (r *Run) lastTry(ctx context.Context, row *Row, restored bool) (last client
 		p, err := insist(ctx, r.Patience, func(ctx context.Context) (client.Payment, error) {
 			return r.Wallet.Payment(ctx, r.Order.Sender, r.key(row, try))
 		})
+		lost := client.Payment{State: client.Refused, Key: r.key(row, try), Receiver: row.Receiver, Amount: row.Amount, Failure: lasting(err)}
 		switch missing := customer.RefusalOf(err) == protocol.NotFound; {
+		case doubtful(&lost): // Only the bank's core still has it.
+			return lost, nil
 		case missing && restored:
 		case missing:
 			return last, nil

@@ -1,6 +1,6 @@
 # 2624. A key that a restore has lost, and a bank's core has posted, is read as `not_found`
 
-- State: open
+- State: fixed
 - Class: B
 - Takes: a restore by the guide
 - Found by: a review
@@ -10,4 +10,4 @@
 
 **Cause.** The fix of [2329](2329-payroll-pays-twice-after-restore.md) asks the core about orders, and not about reads.
 
-**A way to fix it.** The read can put the same question to the core.
+**The fix.** The read puts the same question to the core. [That page](../marks-in-the-core.md) has the cost.

@@ -10,6 +10,7 @@ import (
 	"example.com/relay/internal/wallet"
 	"example.com/relay/internal/wallet/bank"
 	"example.com/relay/internal/wallet/outcomes"
+	"example.com/relay/protocol"
 )
 
 func poolOf(c *config.Node) bank.Pool {
@@ -54,4 +55,20 @@ func (c core) bankAccount(ctx context.Context, a client.Account) (client.Account
 	a.Available, a.Held, a.Name = own.Available, own.Reserved, own.Name
 	a.AvailableText, a.HeldText = strconv.FormatInt(a.Available, 10), strconv.FormatInt(a.Held, 10)
 	return a, nil
+}
+
+// paymentOrLoss is Payment, but a restored ledger's word that it has none is not enough if a bank's core has posted one.
+func (c core) paymentOrLoss(ctx context.Context, sender, key string, final bool) (client.Payment, error) {
+	p, err := c.Payment(ctx, sender, key, final)
+	if c.bank == nil || wallet.RefusalOf(err) != protocol.NotFound {
+		return p, err
+	}
+	lost := c.bank.Lost(ctx, sender, key)
+	if lost == nil {
+		return p, err
+	}
+	if p, err = c.Payment(ctx, sender, key, final); wallet.RefusalOf(err) == protocol.NotFound { // Otherwise it was ordered just now.
+		err = lost
+	}
+	return p, err
 }

@@ -313,6 +313,7 @@ paths:
     get:
       operationId: getPayment
       summary: Read an outgoing payment.
+      description: One that a restore has lost, and that a bank's core has posted, is refused as `already_debited` or `already_posted`.
       parameters:
         - $ref: "#/components/parameters/account"
         - $ref: "#/components/parameters/key"

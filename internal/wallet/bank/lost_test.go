@@ -180,7 +180,7 @@ func TestThePoolEqualsItsMirrorAfterAPaymentIsLostForGood(t *testing.T) {
 }
 
 func TestALostKeyThatTheCoreHasPostedIsNotReadAsUnused(t *testing.T) {
-	bugs.Open(t, 2624, bugs.Always)
+	slow.Test(t)
 	for sender, want := range map[string]string{"A:2542": "already_debited", "A:1": "already_posted"} {
 		t.Run(sender, func(t *testing.T) {
 			w := newWorld(t)

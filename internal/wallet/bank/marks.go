@@ -1,6 +1,8 @@
 package bank
 
 import (
+	"cmp"
+	"context"
 	"time"
 
 	"example.com/relay/client"
@@ -97,7 +99,7 @@ func (d *Desk) inquire(q customer.Inquest) {
 			ids = append(ids, returnMark(q.Returns, s))
 		}
 	}
-	account, _ := d.pooledEnd(q.Sender, q.Receiver)
+	account, _ := d.pooledEnd(q.Sender, cmp.Or(q.Receiver, q.Sender))
 	answers, left, giveUp := make([]banking.Answer, len(ids)), len(ids), time.Now().Add(answerTime)
 	for i, id := range ids {
 		call := banking.Call{Do: banking.Reserve, Account: account, ID: id, Amount: banking.Unpayable, Ticket: "question"}
@@ -107,6 +109,24 @@ func (d *Desk) inquire(q customer.Inquest) {
 				q.Done(finding(answers[0], answers[1:]))
 			}
 		}})
+	}
+}
+
+// Lost says why a key that the ledger lacks cannot be called unused, or is nil.
+func (d *Desk) Lost(ctx context.Context, sender, key string) error {
+	if len(d.pool) == 0 || !d.rows.Peek().Restored() {
+		return nil
+	}
+	answered := make(chan protocol.Refusal, 1)
+	d.inquire(customer.Inquest{Sender: sender, Key: key, Done: func(found protocol.Refusal) { answered <- found }})
+	select {
+	case found := <-answered:
+		if found == protocol.OK || found == protocol.KeyReused {
+			return nil
+		}
+		return customer.Explain(found, customer.CoreOf(d.ledger))
+	case <-ctx.Done():
+		return ctx.Err()
 	}
 }
 
