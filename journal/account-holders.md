@@ -18,4 +18,6 @@ So a payment carries its own proof. Its nonce had 16 bytes to spare, and eight n
 
 **The order of a reopening** is: end the tokens, see that no order is under way, take the cursor, save the name, and only then open. Each step can be repeated, and until the last the account is closed.
 
-**Limits.** An account that an earlier release reopened has no row until it changes hands again. A restore can lose the row, and the provider must then repeat the closing and the reopening.
+**The upgrade** finds the accounts that 4ac16274 reopened in the audit log, and writes their rows with the time as well. Their payments have no marks, so those go by their deadlines after all: one from the hour after the reopening may not be returnable. A choice of automatic acceptance has no date, and stays.
+
+**Limits.** A restore can lose the row, and the provider must then repeat the closing and the reopening (bug 2597).

@@ -39,6 +39,7 @@ var rowSteps = []rowStep{
 	{"choices in files", copyFiledChoices},
 	{"the default choice", copyDefault},
 	{"the unrecorded history", markUnrecorded},
+	{"reopenings", findReopenings},
 }
 
 // Rows is what a rowStep has to work with.

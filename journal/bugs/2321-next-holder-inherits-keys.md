@@ -4,7 +4,7 @@
 - Class: A
 - Takes: plain use
 - Found by: an independent trial
-- Tests: `TestTheNextHolderInheritsNothing`, `TestBillsAndPaymentsEndWithTheirAccountsHolder`
+- Tests: `TestTheNextHolderInheritsNothing`, `TestAnUpgradeFindsTheAccountsThatHadBeenReopened`, `TestBillsAndPaymentsEndWithTheirAccountsHolder`
 
 **How it showed.** This is finding F21. A reopened account's first deposit had a key that its last holder's had had. It was answered as made, and moved nothing. The new holder could also read her statement.
 

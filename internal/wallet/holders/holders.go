@@ -6,6 +6,7 @@ package holders
 import (
 	"encoding/binary"
 
+	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/state"
 	"example.com/relay/protocol"
 )
@@ -25,6 +26,17 @@ func Since(v state.View, account string) uint64 {
 func Begin(t *state.Tx, account string, cursor uint64) {
 	t.Vital()
 	t.Set(state.Row{Key: rows + account, Value: binary.BigEndian.AppendUint64(nil, cursor)})
+}
+
+// Began is Begin for a holder who has had the account since some time, and whose payments and records so far do not show that.
+func Began(t *state.Tx, account string, cursor uint64, at protocol.Instant) {
+	t.Set(state.Row{Key: rows + account, Value: binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, cursor), uint64(at))})
+}
+
+// OwnsUnmarked reports whether something that names no holder is the present one's, given the earliest time that it can be from.
+func OwnsUnmarked(v state.View, account string, made protocol.Instant) bool {
+	row, found := v.Get(rows + account)
+	return !found || len(row.Value) > 8 && made > protocol.Instant(binary.BigEndian.Uint64(row.Value[8:]))
 }
 
 // Earlier reports whether a change to an account was an earlier holder's.
@@ -47,11 +59,12 @@ func Mark(v state.View, account string, nonce protocol.Hash) protocol.Hash {
 	return nonce
 }
 
-// Made reports whether an account's present holder made the payment with a nonce.
-func Made(v state.View, account string, nonce protocol.Hash) bool {
-	// Earlier releases filled the whole nonce, and marked none.
-	if [8]byte(nonce[markAt+markSize:]) != [8]byte{} {
-		return Since(v, account) == 0
+// Made reports whether an account's present holder made a payment.
+func Made(v state.View, account string, p *protocol.Original) bool {
+	nonce := p.Details.Nonce
+	// The first releases filled the whole nonce with its secret.
+	if [markSize]byte(nonce[markAt:]) == [markSize]byte{} || [8]byte(nonce[markAt+markSize:]) != [8]byte{} {
+		return OwnsUnmarked(v, account, p.Terms.Deadline.Add(-customer.MaxDeadline))
 	}
 	return nonce == Mark(v, account, nonce)
 }

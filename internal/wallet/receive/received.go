@@ -84,7 +84,7 @@ func (r *Receiver) receivedIn(e *protocol.Escrow, rec *record) customer.Received
 // returnsAnothers reports whether an offer returns a payment that an earlier holder of its receiver's account made.
 func (r *Receiver) returnsAnothers(o *offer) bool {
 	return o.Details.Returns != protocol.PaymentID{} && o.Annex != nil && o.Annex.Original != nil &&
-		!holders.Made(r.rows.Peek(), o.escrow.Payee, o.Annex.Original.Details.Nonce)
+		!holders.Made(r.rows.Peek(), o.escrow.Payee, o.Annex.Original)
 }
 
 // annexed reports whether an offer's letter has all that our signature would vouch for.

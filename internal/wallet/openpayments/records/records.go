@@ -98,6 +98,13 @@ func (h *Head) Header() *Head { return h }
 // Account is whose the record is.
 func (h *Head) Account() string { return AccountIn(h.ID) }
 
+func (h *Head) ofPresentHolder(v state.View) bool {
+	if h.Since == 0 {
+		return holders.OwnsUnmarked(v, h.Account(), protocol.InstantOf(h.Created))
+	}
+	return h.Since == holders.Since(v, h.Account())
+}
+
 // AccountIn returns the account that an ID starts with.
 func AccountIn(id string) string {
 	account, _, _ := strings.Cut(id, ".")
