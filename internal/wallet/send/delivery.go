@@ -58,7 +58,23 @@ func (s *Sender) KeepSpares(receiver string, spares []protocol.PaymentSignature)
 		if p := s.attempts[spares[i].Payment]; s.awaitsClaim(p, receiver) && len(spares[i].Payout.Path) <= protocol.MaxPath {
 			p.spare = new(spares[i])
 			p.spare.Payout.Path = slices.Clone(p.spare.Payout.Path) // Or it could pin a whole message.
+			if p.pursuit != nil {
+				p.looks = 0
+			}
+			if p.wake == 0 || p.pursuit != nil { // The claims should now come back promptly.
+				s.after(s.patience(p), p)
+			}
 		}
+	}
+}
+
+// useSpare claims a late attempt's hops if some ledger has not answered our last look. The signature could not pass that one,
+// and the hops before it would expire though the receiver has been paid.
+func (s *Sender) useSpare(p *payment) {
+	receiver := s.config.Network.Ledger(p.Order.Receiver.Ledger)
+	if spare := p.spare; spare != nil && s.Claim != nil && receiver != nil && p.lastLook != nil && slices.Contains(p.lastLook.Sightings, nil) {
+		p.spare = nil
+		s.Claim(receiver.Wallet, []protocol.PaymentSignature{*spare})
 	}
 }
 

@@ -18,6 +18,7 @@ import (
 type pursuit struct {
 	blame.Case
 	looks     int
+	lastLook  *blame.Look
 	refusal   failure // The first no from one that had promised nothing.
 	unoffered bool    // Every hop is there, and the receiver's wallet has long made no offer.
 	culprit   string
@@ -131,6 +132,7 @@ func (s *Sender) investigate(p *payment) {
 		p.looks++
 		p.seen() // Or one that is stuck would have every later payment proposed.
 	}
+	s.useSpare(p)
 	if !p.calledOff() && s.revoked(p) {
 		p.refusal = failure{protocol.Revoked, s.config.Name} // Another attempt will name the new keys.
 	}
@@ -149,6 +151,7 @@ func (s *Sender) investigate(p *payment) {
 		return
 	}
 	l := &blame.Look{Asked: s.now, Sightings: make([]*protocol.Sighting, len(p.Hops))}
+	p.lastLook = l
 	for i, id := range p.escrows() {
 		s.probe(p.Order.Sender, p.Hops[i].Ledger, &protocol.Probe{Escrow: id, Payment: p.id, Deadline: p.Deadline}, s.replyTo(p.attemptTicket(), readHop{l, i}))
 	}

@@ -30,6 +30,8 @@ import (
 type Sender struct {
 	// Originals, which must be set before the first step, reads a payment that has been made to one of our customers.
 	Originals func(account string, id protocol.PaymentID, since protocol.Instant, done func(customer.Received, protocol.Refusal))
+	// Claim, if set, claims the hops of some attempts with signatures from their receivers' wallet.
+	Claim func(receiver string, signed []protocol.PaymentSignature)
 
 	config  *config.Node
 	out     *node.Outbox
