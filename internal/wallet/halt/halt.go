@@ -40,5 +40,5 @@ func Salt(rows state.View) []byte {
 		return rows.Loss()
 	}
 	row, _ := rows.Get(rowKey)
-	return row.Value[1:]
+	return row.Value[min(1, len(row.Value)):]
 }

@@ -36,7 +36,7 @@ func Began(t *state.Tx, account string, cursor uint64, at protocol.Instant) {
 // OwnsUnmarked reports whether something that names no holder is the present one's, given the earliest time that it can be from.
 func OwnsUnmarked(v state.View, account string, made protocol.Instant) bool {
 	row, found := v.Get(rows + account)
-	return !found || len(row.Value) > 8 && made > protocol.Instant(binary.BigEndian.Uint64(row.Value[8:]))
+	return !found || len(row.Value) == 16 && made > protocol.Instant(binary.BigEndian.Uint64(row.Value[8:]))
 }
 
 // Earlier reports whether a change to an account was an earlier holder's.

@@ -150,7 +150,7 @@ func Load[R any, P interface {
 	r := P(new(R))
 	row, found := Get[R](v, k.Key(id), r)
 	if h := r.Header(); !found || h.Kind != k || h.ID != id || row.Doubted && !encodes(r) ||
-		(k == Bills || k == Payments) && h.Since != holders.Since(v, AccountIn(id)) {
+		(k == Bills || k == Payments) && !h.ofPresentHolder(v) {
 		return nil, call.NotFound(k)
 	}
 	r.Header().Doubted = row.Doubted
