@@ -41,6 +41,9 @@ func (l *leader) queueCommand(c *caller, m *protocol.Request) {
 	if refusal == protocol.OK {
 		refusal = l.book.HoldsBack(m.Body) // The book would say so too, but each repeat would be logged.
 	}
+	if refusal == protocol.OK && l.doubtsOrder(c, m.Body) {
+		refusal = protocol.Unavailable
+	}
 	if refusal == protocol.OK && l.crowds(c, m.Body) {
 		refusal = protocol.OverLimit
 		l.noteCrowded(c, m.Body, refusal)
@@ -61,7 +64,7 @@ func (l *leader) admit(c *caller, r *protocol.Request) protocol.Refusal {
 	if len(c.replies)+len(c.asPayee) >= maxReplies && !l.intake.Reserved(m) {
 		return protocol.Busy
 	}
-	if l.verifyVoid(c, m) || l.recallTransfer(c, m) {
+	if l.verifyVoid(c, m) || l.verifyReinstate(c, m) || l.recallTransfer(c, m) {
 		return protocol.OK
 	}
 	return l.intake.Admit(m)

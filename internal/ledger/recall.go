@@ -219,10 +219,30 @@ func (l *leader) verifyVoid(c *caller, m *intake.Command) bool {
 	if void.Attempt == 0 && void.Time == 0 {
 		find.Deadline = void.Deadline
 	}
+	l.admitAfter(c, m, find, func(last *protocol.Escrow) bool {
+		return last == nil && void.Attempt == 0 || last != nil && last.Attempt+1 == void.Attempt && last.State == protocol.Refunded
+	})
+	return true
+}
+
+// verifyReinstate is verifyVoid for a connector's lost hop. If two ledgers are restored, the connector may be repaid on the other long after this one has finished.
+func (l *leader) verifyReinstate(c *caller, m *intake.Command) bool {
+	again, ok := m.Body.(*protocol.Reinstate)
+	if !ok || !c.connector || again.Payer != c.name || !l.book.Window().Covers(&again.Terms) || !l.book.MayHaveForgotten(again) {
+		return false
+	}
+	find := again.Find()
+	find.Deadline = again.Terms.Deadline
+	l.admitAfter(c, m, find, func(last *protocol.Escrow) bool {
+		return again.Attempt == 0 && (last == nil || l.book.Window().Doubts(last, again.Terms.ID()))
+	})
+	return true
+}
+
+// admitAfter admits a command once a key's last record is known. It is Verified if that, which may be nil, does not stand in its way.
+func (l *leader) admitAfter(c *caller, m *intake.Command, find *protocol.Find, allows func(last *protocol.Escrow) bool) {
 	l.lastUnder(c, find, func(last *protocol.Escrow, refusal protocol.Refusal) {
-		if refusal == protocol.OK {
-			m.Verified = last == nil && void.Attempt == 0 || last != nil && last.Attempt+1 == void.Attempt && last.State == protocol.Refunded
-		}
+		m.Verified = refusal == protocol.OK && allows(last)
 		if refusal != protocol.Busy {
 			refusal = l.intake.Admit(m)
 		}
@@ -230,7 +250,6 @@ func (l *leader) verifyVoid(c *caller, m *intake.Command) bool {
 			l.refuse(c, m.Tag, refusal)
 		}
 	})
-	return true
 }
 
 // recallTransfer reports whether a command is a Transfer whose key is too old. If the archive has it, the repeat is told what was done.

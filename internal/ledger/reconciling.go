@@ -34,10 +34,24 @@ func (r *Replica) unchecked() (names []string) {
 	return names
 }
 
-// awaitsWallet reports whether a shut ledger may not yet know of every connector. Those that the replicas had only heard of went with their disks.
-func (r *Replica) awaitsWallet() bool {
-	return !r.informed && r.directory.Signed != nil && r.ledger.Wallet != "" && r.book.Window().Awaits(r.ledger.Wallet)
+// informants are the members that may yet tell a shut ledger of a connector. Those that the replicas had only heard of went with
+// their disks. The wallet's may have gone too, so f+1 notaries are needed as well.
+func (r *Replica) informants() (names []string) {
+	if r.directory.Signed == nil || !r.book.Window().Shut() {
+		return nil
+	}
+	done := func(name string) bool { return name == "" || r.informed[name] || !r.book.Window().Awaits(name) }
+	k := &r.timekeepers
+	if silent := slices.DeleteFunc(slices.Clone(k.names), done); len(k.names)-len(silent) <= k.f {
+		names = silent
+	}
+	if !done(r.ledger.Wallet) {
+		names = append(names, r.ledger.Wallet)
+	}
+	return names
 }
+
+func (r *Replica) awaitsInformants() bool { return len(r.informants()) > 0 }
 
 // awaitsOperator reports whether a shut ledger has lost a payment whose key it cannot hold back. Only the operator can take that risk.
 func (r *Replica) awaitsOperator() bool {
@@ -53,7 +67,7 @@ func (l *leader) tickReconciling() {
 		return
 	}
 	connectors := l.connectors()
-	if m := w.Conclusion(max(l.group.Time(l.now), l.book.Now()), connectors); m != nil && l.ticks >= l.concludeAt && !l.awaitsWallet() {
+	if m := w.Conclusion(max(l.group.Time(l.now), l.book.Now()), connectors); m != nil && l.ticks >= l.concludeAt && !l.awaitsInformants() {
 		l.concludeAt = l.ticks + askConnectorsEvery // The last may still be on its way, and another does no harm.
 		if !l.awaitsOperator() {
 			l.intake.Own(m, book.Size(m), "!conclusion")
@@ -63,11 +77,16 @@ func (l *leader) tickReconciling() {
 	if w.Shut() && l.ticks%logAwaitedEvery == 0 {
 		slog.Warn(`the ledger takes no new payments until these have reported or are waived: see "relay ledger breaks"`, "awaited", l.progress().Awaited)
 	}
-	heard := !slices.ContainsFunc(connectors, w.Unheard) && !l.awaitsWallet()
+	heard := !slices.ContainsFunc(connectors, w.Unheard) && !l.awaitsInformants()
 	for _, name := range connectors {
 		if m := w.Ask(name); m != nil && l.ticks%askConnectorsEvery == 0 {
 			m.Heard = heard
 			l.out.Send(name, m)
+		}
+	}
+	for _, name := range l.informants() {
+		if l.ticks%askConnectorsEvery == 0 {
+			l.out.Send(name, &protocol.Echo{}) // Directories are compared on any link.
 		}
 	}
 	if w.Lapsed && l.ticks%askConnectorsEvery == 0 {
@@ -171,13 +190,11 @@ func (l *leader) breaks(c *caller, m *protocol.GetBreaks, work *int) (wire.Value
 func (r *Replica) progress() *protocol.Breaks {
 	w := r.book.Window()
 	answer := &protocol.Breaks{Era: w.Era, Kept: w.Kept, Began: w.Began, Open: !w.Shut(), Unchecked: r.unchecked()}
-	if r.awaitsWallet() {
-		answer.Awaited = append(answer.Awaited, r.ledger.Wallet)
-	}
+	answer.Awaited = r.informants()
 	if r.awaitsOperator() {
 		answer.Awaited = append(answer.Awaited, reconcile.UnknownKeys)
 	}
-	heard := !slices.ContainsFunc(r.connectors(), w.Unheard) && !r.awaitsWallet()
+	heard := !slices.ContainsFunc(r.connectors(), w.Unheard) && !r.awaitsInformants()
 	for _, name := range r.connectors() {
 		if w.Unheard(name) || heard && w.Awaits(name) { // The operator must not waive one that only waits for another.
 			answer.Awaited = append(answer.Awaited, name)

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/ledger/superblock"
 	"example.com/relay/internal/node"
@@ -24,33 +26,34 @@ type referees struct {
 	serials map[string]uint64 // Of the entry that each has.
 	awaited map[string]bool   // Those that were asked, and have neither answered nor been found to be down.
 	lasted  time.Duration
-	// vacant says that the folder has no ledger. Unless there turn out to be peers to copy from, the replica stops.
-	vacant bool
 }
 
-// loadVacant opens a data folder that has no ledger, since the directory may be from before there were other replicas.
-func (r *Replica) loadVacant(genesis protocol.Hash) (superblock.Block, error) {
-	b := superblock.Block{Genesis: genesis, Past: superblock.Past{Unfilled: true}}
-	if err := r.loadBook(genesis); err != nil {
-		return b, errors.Join(ErrNeverFounded, err)
-	}
-	if r.store.Mark().Index > 0 {
-		return b, ErrNeverFounded
-	}
-	r.referees.vacant = true
-	return b, r.saveBlock(&b)
+// A vacancy is a data folder with no ledger, whose directory lists one replica. That may be from before there were others, so the
+// replica asks. It runs in memory meanwhile, since the right disk may yet be mounted in that place.
+type vacancy struct {
+	fs      vfs.FS
+	options Options
 }
 
-func (r *Replica) vacant() bool {
-	return r.referees.vacant && r.log != nil && r.log.End().Index == 0 && len(r.ledger.Replicas) == 1
+// openVacant follows a load that has found no ledger.
+func (r *Replica) openVacant(genesis protocol.Hash, o Options) (superblock.Block, error) {
+	if err := r.Close(); err != nil {
+		return superblock.Block{}, err
+	}
+	r.vacancy, r.disk = &vacancy{r.fs, o}, disk{fs: vfs.NewMem(), root: r.root}
+	return superblock.Block{Genesis: genesis, Past: superblock.Past{Unfilled: true}}, r.loadBook(genesis)
 }
 
-// Close leaves a folder that had no ledger empty, so that the right one can be moved there.
-func (r *Replica) Close() error {
-	if r.vacant() {
-		return errors.Join(r.closeFiles(), r.fs.RemoveAll(r.path(currentDir)), r.disk.Close())
+// fillVacancy starts again on the real folder, now that there are peers to copy from.
+func (r *Replica) fillVacancy(c *config.Node) {
+	vacant := *r
+	if err := r.start(c, vacant.vacancy.fs, vacant.vacancy.options); err != nil {
+		*r = vacant
+		r.out.Do(func() (any, error) { return nil, err })
+		return
 	}
-	return r.disk.Close()
+	r.greeted = vacant.greeted
+	_ = vacant.Close() // It is in memory.
 }
 
 // hearReferee takes every input.
@@ -72,7 +75,7 @@ func (r *Replica) hearReferee(from string, input any) {
 	default:
 		return
 	}
-	if r.vacant() && (r.entryConfirmed() || f.lasted >= r.answerTime()) {
+	if r.vacancy != nil && (r.entryConfirmed() || f.lasted >= r.answerTime()) {
 		r.out.Do(func() (any, error) { return nil, fmt.Errorf("opening %s: %w", r.root, ErrNeverFounded) })
 	}
 	r.group.Reconsider()
@@ -116,7 +119,7 @@ func (r *Replica) entryConfirmed() bool {
 // entryDoubt says why a lone replica may not yet serve by itself, or is nil. An unsigned directory does not spread, so nobody could tell.
 func (r *Replica) entryDoubt() error {
 	switch {
-	case r.vacant():
+	case r.vacancy != nil:
 		return ErrNeverFounded
 	case r.directory.Signed == nil, r.log.End().Index == 0, r.group != nil && r.entryConfirmed():
 		return nil

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/relay/internal/config"
 	"example.com/relay/internal/directory"
 	"example.com/relay/internal/node"
 	"example.com/relay/lab/memdisk"
@@ -49,7 +50,7 @@ func TestAnEmptyFolderWithADirectoryFromBeforeTheLedgerGrewIsFilled(t *testing.T
 	t.Parallel()
 	c, h, serial := backFromBeforeItGrew(t, true)
 	c.round(h, "n0", node.Lists{Serial: serial + 1})
-	c.tell(h)
+	c.round(h, "", node.Reload{Config: &config.Node{File: config.File{Name: h.name, Data: h.data, Ledger: &c.genesis}, Key: h.key, Network: c.directory}})
 	c.heal(h)
 	c.wantAgreement(2)
 }
@@ -84,4 +85,19 @@ func TestALoneReplicaServesOnceOthersHaveConfirmedItsEntry(t *testing.T) {
 			t.Errorf("after %s, an empty folder ends with: %v", name, h.err)
 		}
 	}
+}
+
+func TestADiskThatArrivesAfterAStartOnAnEmptyFolderIsLeftAsItIs(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 0)
+	c.directory.Signed = new(directory.Register)
+	c.up().pay(1)
+	h := c.leader()
+	c.kill(h)
+	must(t, h.disk.Rename("/data", "/unmounted"))
+	c.start(h)
+	must(t, errors.Join(h.disk.Rename("/data", "/beneath"), h.disk.Rename("/unmounted", "/data")))
+	c.await("it to stop", 2*time.Second, func() bool { return errors.Is(h.err, ErrNeverFounded) })
+	c.startWith(h, Options{Vouched: true})
+	c.wantAgreement(1)
 }

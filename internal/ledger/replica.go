@@ -44,13 +44,13 @@ type Replica struct {
 	book      *book.Book
 	group     *replication.Group
 	greeted   map[string]bool
-	announced uint64 // The term in which the greeted were last told.
-	founding  uint64 // The term in which it proposed the first era.
-	fragile   bool   // What it last said of that, as a leader.
-	lone      bool   // And of being the only voter.
-	markUsed  bool   // It has looked for the mark of a first start, since the ledger had an era.
-	founded   bool   // And it found one.
-	informed  bool   // Its directory has been found to have every firm that the wallet knows.
+	announced uint64          // The term in which the greeted were last told.
+	founding  uint64          // The term in which it proposed the first era.
+	fragile   bool            // What it last said of that, as a leader.
+	lone      bool            // And of being the only voter.
+	markUsed  bool            // It has looked for the mark of a first start, since the ledger had an era.
+	founded   bool            // And it found one.
+	informed  map[string]bool // The members whose firms its directory has all been found to have.
 	// appliedTicks counts from this process's first entry, and so says for how long the ledger has surely had a leader.
 	appliedTicks int
 	toldHalt     bool
@@ -63,6 +63,7 @@ type Replica struct {
 	lag          lag
 	timekeepers  timekeepers
 	referees     referees
+	vacancy      *vacancy // Nil as a rule.
 	poll         standing.Poll
 	gauge        space.Gauge
 	shortages    space.Shortages // Of the other replicas, and of notaries.
@@ -74,24 +75,35 @@ type Replica struct {
 
 // Open reads a replica's disk, and returns it ready for its first round.
 func Open(c *config.Node, fs vfs.FS, o Options) (*Replica, error) {
-	if err := checkSettings(c); err != nil {
+	r := new(Replica)
+	if err := r.start(c, fs, o); err != nil {
 		return nil, err
 	}
-	r := &Replica{
+	return r, nil
+}
+
+func (r *Replica) start(c *config.Node, fs vfs.FS, o Options) error {
+	if err := checkSettings(c); err != nil {
+		return err
+	}
+	*r = Replica{
 		disk: disk{fs: fs, root: c.Resolve(c.Data)}, name: c.Name, ledger: c.Network.Ledger(c.Self().Ledger), genesis: c.Ledger,
 		directory: c.Network, chunk: cmp.Or(o.ChunkBytes, defaultChunkBytes), greeted: map[string]bool{},
 		key: c.Key, seed: o.Seed, leap: leapGuard{vouched: o.ClockIsRight}, timekeepers: timekeepersOf(c),
-		tightPeers: map[string]tightPeer{}, referees: referees{serials: map[string]uint64{}, awaited: map[string]bool{}},
+		informed: map[string]bool{}, tightPeers: map[string]tightPeer{}, referees: referees{serials: map[string]uint64{}, awaited: map[string]bool{}},
 	}
 	r.umpire = umpire.New(&r.out, TickEvery)
 	listed := roster.Listed(c.Network, r.ledger.ID)
 	if o.ClockIsRight && len(listed.Voters) > 1 {
-		return nil, errors.New("--clock-is-right is for a ledger of one replica: this one goes by most of its replicas' clocks")
+		return errors.New("--clock-is-right is for a ledger of one replica: this one goes by most of its replicas' clocks")
 	}
 	genesis := book.DigestGenesis(r.ledger.ID, r.genesis)
 	var remains []replication.Remains
 	var first bool
 	block, err := r.load(genesis)
+	if errors.Is(err, ErrNeverFounded) && r.directory.Signed != nil {
+		block, err = r.openVacant(genesis, o)
+	}
 	if err == nil && block.Past.Unfilled {
 		remains, err = r.readSetAside()
 	}
@@ -100,7 +112,7 @@ func Open(c *config.Node, fs vfs.FS, o Options) (*Replica, error) {
 	}
 	if err != nil {
 		_ = r.Close() // The first error is the one that matters.
-		return nil, fmt.Errorf("opening %s: %w", r.root, err)
+		return fmt.Errorf("opening %s: %w", r.root, err)
 	}
 	r.leap.boot = r.recallBoot(o.Boot)
 	r.store.Retention = c.Retention.Duration
@@ -112,7 +124,7 @@ func Open(c *config.Node, fs vfs.FS, o Options) (*Replica, error) {
 	bounds := r.ledger.Bounds()
 	r.group = replication.New(replication.Options{
 		Self: c.Name, Started: o.Now, Listed: listed, Genesis: genesis,
-		Keys: r.digestKeys(c.Network), Place: digestPlace(o.Place), Block: block, SaveBlock: r.saveBlock, Remains: remains,
+		Keys: r.digestKeys(c.Network), Place: digestPlace(o.Place), Block: block, SaveBlock: new(r.disk).saveBlock, Remains: remains,
 		Log: r.log, Store: r.store, Machine: machine{r}, Out: &r.out, Random: rand.New(rand.NewChaCha8(o.Seed)),
 		FirstStart: first, Vouched: o.Vouched, OldMachinesOff: o.OldMachinesOff, DoubtListing: r.entryDoubt,
 		CheckpointBytes: cmp.Or(o.CheckpointBytes, defaultCheckpointBytes), ChunkBytes: r.chunk,
@@ -123,7 +135,7 @@ func Open(c *config.Node, fs vfs.FS, o Options) (*Replica, error) {
 	if r.group.StartsAlone() && r.entryDoubt() != nil {
 		r.askReferees()
 	}
-	return r, nil
+	return nil
 }
 
 // digestKeys says which machines a directory takes for this ledger's replicas, and what for.
@@ -142,13 +154,13 @@ func (r *Replica) load(genesis protocol.Hash) (b superblock.Block, err error) {
 	}
 	lone := len(r.ledger.Replicas) == 1
 	if lone {
-		if err := r.checkFounded(); errors.Is(err, ErrNeverFounded) && r.directory.Signed != nil {
-			return r.loadVacant(genesis)
-		} else if err != nil {
+		if err := r.checkFounded(); err != nil {
 			return b, err
 		}
 	}
-	if marked, _ := r.has(currentDir, restoredFile); marked {
+	if marked, err := r.has(currentDir, restoredFile); err != nil {
+		return b, err
+	} else if marked {
 		return b, errors.New(`the file "restored" no longer restores a ledger: run "relay ledger restore", as the ledger's guide says`)
 	}
 	err = r.loadBook(genesis)
@@ -211,6 +223,10 @@ func (r *Replica) Step(now protocol.Instant, from string, input any) {
 	if r.stopped {
 		return
 	}
+	if m, ok := input.(node.Reload); ok && r.vacancy != nil && len(m.Config.Network.Ledger(r.ledger.ID).Replicas) > 1 {
+		r.fillVacancy(m.Config)
+		return
+	}
 	r.clock = now
 	if tick, ok := input.(node.Tick); ok {
 		r.tickLeap(tick.Passed) // Before the clock is judged, since it may account for a stall.
@@ -232,7 +248,7 @@ func (r *Replica) Step(now protocol.Instant, from string, input any) {
 	case node.Remembered:
 		r.group.KeptKeys(r.digestKeys(m.Network))
 	case node.Covered:
-		r.informed = r.informed || from == r.ledger.Wallet
+		r.informed[from] = true
 	case node.Strain:
 		r.strain = m
 	case node.Tick:

@@ -267,3 +267,19 @@ func TestADamagedVolumeCanBeReplacedTwice(t *testing.T) {
 		}
 	}
 }
+
+func TestARevokedSealerIsNamedAsItMustBeTrusted(t *testing.T) {
+	m, successor := newModel(vfs.NewMem(), 1, 500), signerOf(1)
+	a := newArchive(m.disk)
+	successor.Key = protocol.KeyFromSeed([32]byte{9})
+	successor.Firm.Nodes[0].Key, successor.Firm.Revocations = successor.Key.Public(), []protocol.Revocation{{Key: signer.Key.Public().Key()}}
+	successor.Firm.Signature = protocol.KeyFromSeed([32]byte{1}).Sign(successor.Firm.Statement())
+	for _, by := range []Signer{signer, successor} {
+		for range 30 {
+			m.turn(a, by, 10)
+		}
+	}
+	if _, err := VerifyArchive(m.disk, []string{archiveDir}, trusted); err == nil || !strings.Contains(err.Error(), signer.Key.Public().String()) {
+		t.Error(err)
+	}
+}

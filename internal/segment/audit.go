@@ -81,7 +81,7 @@ func VerifyArchive(disk vfs.FS, dirs []string, want Expected) (found Findings, _
 	}
 	for key := range revoked {
 		if dir := signed[key]; dir != "" { // A thief could have given it any date.
-			return found, fmt.Errorf("%s is sealed by %v, which its firm has revoked: trust that key itself, if you know that no thief had the archive", dir, key.Value)
+			return found, fmt.Errorf("%s is sealed by %v, which its firm has revoked: trust that key itself, if you know that no thief had the archive", dir, protocol.PublicKey(key.Value))
 		}
 	}
 	if found.Last < want.Through {

@@ -1,13 +1,20 @@
 # 2404. After a waiver a repeated key pays again, and a final answer can turn into `paid`
 
-- State: open
+- State: fixed
 - Class: A
 - Takes: operator's act
 - Found by: a review
-- Tests: none
+- Tests: `TestAfterAWaiverOnlyKeysThatAreProvablyNewCanPay`, `TestARepeatAfterAWaiverWaitsForTheConnectorAndPaysOnce`
 
-**How it showed.** This is item K4 of a review of 4ac16274, which read the journal and ran nothing. After a waiver a repeated key pays again, and a final answer can turn into `paid`; without one, a single absent connector keeps the ledger shut.
+**How it showed.** This is item K4 of a review. In the simulator, a repeat of a lost order was taken for a new one after its connector had been waived, and the first payment could no longer be put back.
 
-**Cause.** By design. Sources: Promise 11; 1257, 1259.
+**Cause.** A waiver opened the ledger for every key, though the absent connector may have the only trace of any of them.
 
-**What was tried.** No fix has been tried yet.
+**The fix.** While a waived connector is in the directory and has not reported, the leader fills no empty slot of a customer's key, unless that is a UUIDv7 from over 10 s after the restore. Other orders get `unavailable`, which is no final answer, and so do reads of them unless they were paid or have ended.
+The clients' own keys are UUIDv7s. A connector that never returns would keep other keys out for good, so the operator can still take the old risk, by name, with `--unknown-keys`.
+
+We rejected doubting only the keys of accounts that had dealt with that connector. Such dealings are just what was lost.
+
+**Tests that were changed.** The simulator's waivers keep a connector away for good and want every order to end, so their operator now waives the keys too. So does that of one test of Open Payments. What they check is as it was.
+
+**Cost.** After a waiver, orders with other keys wait, and those include payrolls and Open Payments.

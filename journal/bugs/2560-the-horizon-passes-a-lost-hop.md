@@ -1,13 +1,16 @@
 # 2560. A restored ledger's horizon can pass a lost hop while another restored ledger is still reconciling
 
-- State: open
+- State: fixed
 - Class: A
 - Takes: two restores, from a backup that is older than the ledger's horizon
 - Found by: `relay-lab sim --horizon --restore`, in seed 122 at 4ac16274
-- Tests: `TestTwoRestoresPutEveryHopBackThoughTheHorizonIsShort`
+- Tests: `TestALostHopIsPutBackOnceThoughTheHorizonHasPassedIt`, `TestTwoRestoresPutEveryHopBackThoughTheHorizonIsShort`
 
-**How it shows.** A confirmed payment's last hop is refused as `too_old` when its connector puts it back. The sender's wallet lists it as `undelivered`, so the operator pays the receiver, and must collect that from the connector.
+**How it showed.** A confirmed payment's last hop was refused as `too_old` when its connector put it back. The operator had to pay the receiver, and collect that from the connector.
 
 **Cause.** A restored ledger keeps its floor still only until its own connectors have finished. Here the last one had, since it had not yet been paid again on the ledger before.
 
-**A way to fix it,** not tried. The floor could stay still for a fixed time after every restore, or a connector could put off finishing while another of its ledgers is reconciling.
+**The fix.** The leader looks for such a slot in its archive, as it does for a late `Void`. If the hop has surely not executed, the log has its word for that, and the book takes the hop.
+We rejected keeping the floor still for a fixed time, since a blocked break on the other ledger can wait for any time.
+
+**Cost.** It needs format 4.2, and the volumes of that time.

@@ -13,6 +13,7 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/ledger"
+	"example.com/relay/internal/ledger/reconcile"
 	"example.com/relay/internal/wallet"
 	"example.com/relay/internal/wallet/halt"
 	"example.com/relay/lab/memdisk"
@@ -253,7 +254,7 @@ func (d *disaster) drawAbsences() {
 	}
 }
 
-// keepAway kills a connector at one time, and has each restored ledger's operator waive it at a later one.
+// keepAway kills a connector at one time, and has each restored ledger's operator waive it, and the keys that it may hide, at a later one.
 func (d *disaster) keepAway(away *machine, from, waive time.Duration) {
 	d.at(from, func() {
 		d.gone, d.waived = away, true
@@ -263,6 +264,7 @@ func (d *disaster) keepAway(away *machine, from, waive time.Duration) {
 		for _, id := range d.restored {
 			d.command(id, &protocol.GetBreaks{}, func(r *protocol.Reply) {
 				d.command(id, &protocol.Waive{Era: r.Body.(*protocol.Breaks).Era, Connector: away.Name}, nil)
+				d.command(id, &protocol.Waive{Era: r.Body.(*protocol.Breaks).Era, Connector: reconcile.UnknownKeys}, nil)
 				d.counts["waivers"]++
 			})
 		}

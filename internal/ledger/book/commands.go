@@ -15,7 +15,7 @@ type Command struct {
 	Caller   protocol.PublicKey
 	Operator bool
 	// Verified is said of a claim's signature, which the leader cannot verify if it has yet to see the escrow.
-	// Of a Void, it says that nothing beyond the horizon stands in the way.
+	// Of a Void or a Reinstate, it says that nothing beyond the horizon stands in the way.
 	Verified bool
 	Body     wire.Value
 	Term     uint64 // As in its Request.

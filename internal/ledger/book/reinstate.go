@@ -103,7 +103,7 @@ func (b *Book) reinstate(c *Command, m *protocol.Reinstate) protocol.Refusal {
 		return protocol.Expired
 	case payer != nil && payer.Owner != c.Caller, m.Rider != nil && !b.forCustomers(c.Caller):
 		return protocol.NotAuthorized
-	case b.Floor().Cursor > 0 && b.Floor().Passed(m.Terms.Deadline) && b.Escrow(m.On(b.ledger), false) == nil:
+	case b.MayHaveForgotten(m) && !(c.Verified && b.strict()):
 		return protocol.TooOld // It may have executed.
 	case m.Charter != nil && b.adopt(m.Charter) != protocol.OK, m.Terms.Mode == protocol.Atomic && b.charters[m.Terms.Committee] == nil:
 		return protocol.NoCharter
@@ -125,6 +125,11 @@ func (b *Book) reinstate(c *Command, m *protocol.Reinstate) protocol.Refusal {
 		return b.block(c, m, refusal)
 	}
 	return refusal
+}
+
+// MayHaveForgotten reports whether a hop's slot may have a record beyond the horizon.
+func (b *Book) MayHaveForgotten(m *protocol.Reinstate) bool {
+	return b.Floor().Cursor > 0 && b.Floor().Passed(m.Terms.Deadline) && b.Escrow(m.On(b.ledger), false) == nil
 }
 
 // comesLate reports whether a customer's universal hop has a key whose last slot is closed, so that its customer may have had a final answer since the restore.

@@ -144,6 +144,12 @@ func (w *Window) Unheard(connector string) bool {
 // Away reports whether the ledger has opened without a connector, which has still not reported.
 func (w *Window) Away(connector string) bool { return !w.Shut() && !w.progress(connector).Heard }
 
+// MayHideKeys reports whether a connector was waived and has not reported, unless the operator has taken that risk too.
+func (w *Window) MayHideKeys(connector string) bool {
+	p := w.progress(connector)
+	return p.Excused && !p.Heard && !w.progress(UnknownKeys).Excused
+}
+
 // Ask returns what to send a connector, or nil if it has finished. One that the ledger hears of late is asked too.
 func (w *Window) Ask(connector string) *protocol.Reconcile {
 	p := w.progress(connector)

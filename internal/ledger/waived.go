@@ -1,0 +1,34 @@
+package ledger
+
+import (
+	"slices"
+
+	"example.com/relay/internal/ledger/settled"
+	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
+)
+
+// A connector that was waived may have the only trace of a lost payment, under any key. So until it reports, or leaves the
+// directory, a customer's key is in doubt unless its own time shows that it is later than the restore.
+
+func (r *Replica) doubtsKey(keyTime protocol.Instant) bool {
+	w := r.book.Window()
+	if !w.Restored() || w.Finished || keyTime > w.Began.Add(settled.KeyLead) {
+		return false
+	}
+	return slices.ContainsFunc(r.connectors(), w.MayHideKeys)
+}
+
+// doubtsOrder reports whether a wallet's command would begin or end an attempt under such a key. A repeat is still told what is in its slot.
+func (l *leader) doubtsOrder(c *caller, command wire.Value) bool {
+	var slot *protocol.Slot
+	switch m := command.(type) {
+	case *protocol.Prepare:
+		slot = &m.Slot
+	case *protocol.Void:
+		if len(m.Note) == 0 || m.Note[0] != protocol.InscriptionMark && m.Note[0] != protocol.RecordMark {
+			slot = &m.Slot
+		}
+	}
+	return c.wallet && slot != nil && l.doubtsKey(slot.Time) && l.book.Escrow(slot.On(l.ledger.ID), false) == nil
+}
