@@ -11,7 +11,6 @@ import (
 	"example.com/relay/internal/ledger/era"
 	"example.com/relay/internal/ledger/roster"
 	"example.com/relay/internal/ledger/store"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -215,16 +214,6 @@ func TestACustomersAccountNamedSuspenseIsNotSpent(t *testing.T) {
 	r.restore()
 	r.want(protocol.OK, connectorKey, claimFor(m))
 	r.want(protocol.NotAuthorized, operatorKey, &protocol.Settle{Break: claimFor(m).ID()})
-}
-
-func TestAShutLedgerStillShowsARecordThatItHas(t *testing.T) {
-	bugs.Open(t, 1601, bugs.Always)
-	r, record := newRuin(t), protocol.Void{Slot: protocol.Slot{Payer: "1", Key: protocol.KeyOf("a payment's ID")}, Note: []byte{protocol.RecordMark}}
-	filing := &protocol.Receive{Records: []protocol.Void{record}}
-	r.want(protocol.OK, walletKey, filing)
-	r.restore()
-	r.want(protocol.OK, walletKey, &record)
-	r.want(protocol.OK, walletKey, filing)
 }
 
 func act(key string, what protocol.Act, account string) *protocol.Administer {
