@@ -14,7 +14,7 @@ These rows are of the 616 runs. They have A, B, C and D, and lose B and then C.
 | 2.6 to 18 s | in 13 runs of 14 the sender is refunded, and the operator pays | paid on every hop |
 | 40 s, when the hop on A has expired | the sender is refunded, and the operator pays | the same |
 
-The last row cannot be removed. A has lost nothing and must refund at the expiry, and the receiver has been paid on D. It is one `unpaid` break.
+The last row was one `unpaid` break, and was thought to be beyond help, since A must refund at the expiry. But the origin can claim before that, and [now does](bugs/2408-a-hop-expires-during-a-restore.md).
 
 ## The three rules
 

@@ -78,7 +78,7 @@ func New(c *config.Node, now protocol.Instant) (*Wallet, error) {
 	w.receiver = receive.New(c, &w.out, w.home, w.market, postbox, w.rows)
 	w.receiver.Untaken, w.receiver.Ordered = w.untaken, w.sender.Details
 	w.equip(c)
-	w.sender.Originals = w.receiver.Received
+	w.sender.Originals, w.sender.Claim = w.receiver.Received, w.claimFor
 	w.setTime(now)
 	return w, nil
 }

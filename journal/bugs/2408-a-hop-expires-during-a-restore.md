@@ -4,10 +4,19 @@
 - Class: A
 - Takes: operator's act (restore)
 - Found by: a review
-- Tests: `TestAUniversalPaymentIsPaidOnEveryHopThoughItsFirstExpiresInTheOutage`
+- Tests: `TestNobodyElseBearsAUniversalPaymentWhoseOriginIsDownThroughTheOutage`
 
 **How it showed.** This is item K8 of a review of 4ac16274, which read the journal and ran nothing. After a restore the suspense account or a connector bears a universal payment whose surviving hop expired during the outage, and a payment is gone if its sender's ledger lost it and the connectors keep quiet.
 
 **Cause.** Universal hops expire while another ledger is down. Sources: 1001, 1251, 1581 ("fixed").
 
-**What was tried.** No fix has been tried yet.
+**The argument that it cannot be removed was checked, and fails for its own example.** It says that the first ledger must refund at the expiry. But there both wallets and both end ledgers were up, so the first hop could have been claimed long before.
+
+**That case is fixed.** An origin now has a spare of the signature (bug 2401). If its payment is late and a ledger on the route does not answer, it claims the hops at once, and the restore brings the rest back.
+`TestAUniversalPaymentIsPaidOnEveryHopHoweverLongItsMiddleLedgersAreDown` shows it. It costs a round of probes for a late payment. Two older tests now lose `Signed`, so that they still reach the refund or the surplus that they are about.
+It also changes a long outage with no restore. The connector that cannot claim loses as before, but the sender is charged and told `paid`, and the connector before keeps the money. The sender used to keep it, and be told `refunded`.
+
+**What remains, where the argument holds.**
+
+- If the origin is down or lacks the signature until its hop expires, nobody is left to claim. A ledger that shares no notaries cannot tell that from a receiver that never signed, and must refund, or a connector could strand the money. The brief excepts delays beyond the bounds. It is listed as a break.
+- If the sender's ledger loses the payment and every connector keeps quiet, neither that ledger nor its wallet can find it. That is not strictly impossible to mend: the receiver's wallet could replay it, if it were given the stub and read its history at every other ledger's restore. That was not built. The sender keeps its money, at the quiet connector's own cost.

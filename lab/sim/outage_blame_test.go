@@ -128,6 +128,7 @@ func TestAnOrderEndsWithin5sOfItsRefundThoughTheLastLedgerIsSilent(t *testing.T)
 func TestAnOrderEndsWithin5sOfItsRefundThoughTheLastLedgerAnswersLate(t *testing.T) {
 	s := newStory(t, lines(t, loneLedgers))
 	defer s.close()
+	s.spec.signedLost = true
 	s.playAll("beyond-bounds\ndelay A/wallet B/wallet 150ms\nwait 30s\npay k mode=universal deadline=4s after=1500ms\nuntil c0 sends=Prepare\nwait 900ms")
 	s.playAll("until B/wallet sends=Request\ncut B c0\nwait 30ms\npause B")
 	o := s.byKey["k"]
@@ -138,5 +139,15 @@ func TestAnOrderEndsWithin5sOfItsRefundThoughTheLastLedgerAnswersLate(t *testing
 	s.playAll("wait 3950ms\nheal\nwait 1050ms")
 	if in.onward[0].State != protocol.Executed || o.answer == nil || o.answer.Failure == nil || o.answer.Failure.Code != string(protocol.Stalled) {
 		t.Errorf("5 s after the refund: %s", s.tell(o))
+	}
+}
+
+func TestAPaidReceiverBeyondALedgerThatIsDownIsNotSaidToHaveMissedTheDeadline(t *testing.T) {
+	s := newStory(t, lines(t, loneLedgers+"\nledger C\nconnector c1 on=(B,C)"))
+	defer s.close()
+	s.spec.signedLost = true
+	s.playAll("beyond-bounds\npay k to=C:1 mode=universal deadline=4s after=1500ms\nuntil c1 sends=Prepare\nwait 600ms\nkill B/0\nwait 90s\nstart B/0\nsettle")
+	if why := s.byKey["k"].answer.Failure; why.Code != string(protocol.Stalled) || why.By != "" {
+		t.Errorf("the order ends as %s by %q", why.Code, why.By)
 	}
 }

@@ -120,6 +120,7 @@ func TestTwoMiddleLedgersMayDieAtAnyStepOfAUniversalPayment(t *testing.T) {
 // c1 has no account on C, and must say there that it has the money.
 func TestAConnectorListsWhatItKeepsThoughItsOwnLedgersLostNothing(t *testing.T) {
 	_, counts := flight{ledgers: "ABCD", lost: "C", answer: 600 * ms, down: 500 * ms, outage: 21 * time.Second}.play(t, func(d *disaster) {
+		d.spec.signedLost = true
 		d.at(20*time.Second, d.named["c1"].pause)
 		d.at(24*time.Second, d.named["c1"].resume)
 	})
@@ -155,9 +156,17 @@ func startEmpty(m *machine) {
 	m.start()
 }
 
-func TestAUniversalPaymentIsPaidOnEveryHopThoughItsFirstExpiresInTheOutage(t *testing.T) {
+// The outage outlasts the first hop, which is on a ledger that loses nothing.
+var longOutage = flight{ledgers: "ABCD", lost: "BC", answer: 600 * ms, down: 500 * ms, outage: 40 * time.Second}
+
+func TestAUniversalPaymentIsPaidOnEveryHopHoweverLongItsMiddleLedgersAreDown(t *testing.T) {
+	longOutage.wantPaid(t)
+}
+
+func TestNobodyElseBearsAUniversalPaymentWhoseOriginIsDownThroughTheOutage(t *testing.T) {
 	bugs.Open(t, 2408, bugs.Always)
-	flight{ledgers: "ABCD", lost: "BC", answer: 600 * ms, down: 500 * ms, outage: 40 * time.Second}.wantPaid(t)
+	d, counts := longOutage.play(t, func(d *disaster) { d.away("A/wallet", 1500*ms, 40*time.Second) })
+	paidOnce(t, counts, d.confirmed[d.orders[0]])
 }
 
 func wantToldPaymentsKept(t *testing.T, atTheLoss func(*disaster)) {
