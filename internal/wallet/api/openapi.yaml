@@ -698,7 +698,7 @@ components:
           description: |
             The last three are final. Refunded money was locked, or may have been, and all came back; refused money was never locked.
             In universal mode a connector may have paid the receiver all the same, at its own expense.
-        sender: {type: string}
+        sender: {type: string, description: "Empty for an incoming payment whose key the wallet has lost."}
         receiver: {type: string}
         amount: {type: integer}
         mode: {enum: [atomic, universal]}
