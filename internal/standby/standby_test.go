@@ -39,6 +39,7 @@ func (s *spell) Step(now protocol.Instant, from string, input any) {
 type process struct {
 	mu     sync.Mutex // A timer may begin a spell.
 	spells []*spell
+	live   []*spell // Those not yet seen to have ended.
 	err    error
 	open   func() error // If set, it comes before each active core.
 }
@@ -75,6 +76,7 @@ func startAs(t *testing.T, c *config.Node) *process {
 			s.ledgers = ledgerclient.NewSet(c.Network, &s.out)
 			p.mu.Lock()
 			s.duty, p.spells = world.Duty(s, s), append(p.spells, s)
+			p.live = append(p.live, s)
 			p.mu.Unlock()
 			s.duty.Ready(1)
 			<-ctx.Done()
@@ -87,12 +89,10 @@ func startAs(t *testing.T, c *config.Node) *process {
 
 // last is the latest spell that is still running.
 func (p *process) last() *spell {
-	for _, s := range slices.Backward(p.spells) {
-		if s.ctx.Err() == nil {
-			return s
-		}
-	}
-	return nil
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.live = slices.DeleteFunc(p.live, func(s *spell) bool { return s.ctx.Err() != nil })
+	return p.live[len(p.live)-1]
 }
 
 func (p *process) tell(from string, input any) {
