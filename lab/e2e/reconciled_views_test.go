@@ -137,7 +137,7 @@ func TestEveryViewShowsWhatReconcilingPutsBack(test *testing.T) {
 			t.Errorf("the history of %s has %d of %d: %v", l, len(page.Events), len(c.told), history.paid)
 		}
 		var statement bytes.Buffer
-		t.check(wallet.Statement(t.Context(), l+":1", time.Now().Add(-time.Hour), time.Now().Add(time.Hour), &statement))
+		t.check(wallet.Statement(t.Context(), l+":1", time.Now().Add(-time.Hour), time.Now(), &statement))
 		for o, p := range c.told {
 			if strings.Count(statement.String(), o.Memo) != 1 {
 				t.Errorf("the statement of %s does not have %s once:\n%s", l, o.Memo, &statement)

@@ -38,6 +38,10 @@ func eachCorridor(t *testing.T, test func(*corridor)) {
 				_, err := c.Wallet("B").Quote(t.Context(), client.Order{Sender: "B:1", Receiver: "A:1", Amount: 1})
 				return wallet.RefusalOf(err) == protocol.NoLiquidity
 			})
+			c.Eventually("the connector to tell its room on the way there too", func() bool {
+				_, err := c.Wallet("A").Quote(t.Context(), client.Order{Sender: "A:1", Receiver: "B:1", Amount: 2_000_000})
+				return wallet.RefusalOf(err) == protocol.NoLiquidity
+			})
 			c.Check(c.Wallet("A").SetTariffs(t.Context(), []client.Tariff{{Fixed: 10, BasisPoints: 100}, {To: "A"}}))
 			test(c)
 		})
@@ -137,8 +141,8 @@ func TestAQuoteSaysWhatIsChargedAndIsPaidExactlyOrRefused(t *testing.T) {
 		} {
 			for _, o := range orders {
 				o.Sender = c.sender
-				if _, err := c.Wallet("A").Quote(c.Context(), o); wallet.RefusalOf(err) != want {
-					c.Errorf("a quote of %+v gets %v", o, err)
+				if q, err := c.Wallet("A").Quote(c.Context(), o); wallet.RefusalOf(err) != want {
+					c.Errorf("a quote gets %v, unchecked for %v, and not %s: %+v", err, q.Unchecked, want, o)
 				}
 			}
 		}
