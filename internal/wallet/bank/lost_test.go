@@ -47,8 +47,10 @@ func TestAnOrderThatWasHeldInTheBackupAndThenPostedIsNotCalledUnpaid(t *testing.
 			w.Check(w.Wallet("A").SetAutoAccept(t.Context(), o.Receiver, false))
 			p, err := w.Wallet("A").Pay(t.Context(), o)
 			w.Check(err)
+			var offers []client.Payment // The first attempt may have counted on automatic acceptance, and been turned away.
+			w.Eventually("the offer", func() bool { offers, _ = w.Wallet("A").Offers(t.Context()); return len(offers) > 0 })
 			backup := w.Backup("A/0")
-			w.Eventually("the acceptance", func() bool { return w.Wallet("A").Accept(t.Context(), p.ID) == nil })
+			w.Eventually("the acceptance", func() bool { return w.Wallet("A").Accept(t.Context(), offers[0].ID) == nil })
 			w.end(o, "paid")
 			w.posted("2541", 1100)
 			w.restore("A", backup)
