@@ -22,7 +22,7 @@ var (
 	threeDecimals = regexp.MustCompile(`\.\d{3}`)
 	exponent      = regexp.MustCompile(`\d[eE][-+]?\d+$`)
 	// grouped has its commas where any country puts them between thousands, and may end in a currency.
-	grouped     = regexp.MustCompile(`^\D*[1-9]\d{0,2}(,\d{2,3})*,\d{3}(\.\d+)?( ?\pL{3}|[^\pL\d,]*)$`)
+	grouped     = regexp.MustCompile(`^\D*[1-9]\d{0,2}(,\d{2,3})*,\d{3}(\.\d+)?( ?(\pL{3}|` + aCurrency + `))?[^\pL\d,]*$`)
 	otherMark   = strings.NewReplacer(".", ",", ",", ".")
 	apostrophes = strings.NewReplacer("'", " ", "’", " ")
 )

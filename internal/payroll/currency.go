@@ -17,13 +17,18 @@ import (
 // plainCodes are no word or name, in whatever case.
 const plainCodes = "USD|EUR|GBP|JPY|CHF|CNY|AUD|AED|INR|ZAR|NGN|UGX|TZS"
 
+const currencyNames = "dollars?|euros?|pounds|sterling|shillings?|[ktu]shs?|shs|francs|rupees?|pesos|dinars?"
+
+const aCurrency = `(?i:` + plainCodes + `|\pL{0,3}\p{Sc}|([\pL.]+ )?(` + currencyNames + `))`
+
 var (
 	currencyHeading = regexp.MustCompile(`(?i)(^|\PL)(curr?|ccy|devise|moneda|moeda|valuta)($|\PL)|currenc|währung|通貨`)
 	// Under these headings, BOB is a person and ALL is everybody.
 	nameHeading  = regexp.MustCompile(`(?i)name|employee|staff|initials|department|dept|team|branch`)
-	currencyWord = regexp.MustCompile(`(?i)^(` + plainCodes + `|\pL{0,3}\p{Sc}|([\pL.]+ )?(dollars?|euros?|pounds|sterling|shillings?|francs|rupees?|pesos|dinars?))$`)
+	currencyWord = regexp.MustCompile(`^` + aCurrency + `$`)
 	// codeInTitle leaves out ALL STAFF, and finds "in ALL".
-	codeInTitle = regexp.MustCompile(`(?:(?i:\bin|currency)\W+|[(\[])([A-Za-z]{3})\b(?:\W*$|[)\],.;])|\b((?i)` + plainCodes + `)\b`)
+	codeInTitle = regexp.MustCompile(`(?:(?i:\bin|currency)\W+|[(\[])([A-Za-z]{3})\b(?:\W*$|[)\],.;])|\b((?i)` + plainCodes + `|` + currencyNames + `)\b` +
+		`|(\p{Sc})|\bin ([A-Z]{3}) (?:for|per|as|at)\b`)
 )
 
 // currencies are the places, beside the column for it, where a file may name a currency.
@@ -43,7 +48,7 @@ func (f *file) findCurrencies() {
 	}
 	for _, title := range f.Titles {
 		for _, found := range codeInTitle.FindAllStringSubmatch(title.Text, -1) {
-			if code := found[1] + found[2]; f.isCurrency(code) {
+			if code := strings.Join(found[1:], ""); f.isCurrency(code) {
 				c.titles = append(c.titles, sheet.Title{Line: title.Line, Text: code})
 			}
 		}

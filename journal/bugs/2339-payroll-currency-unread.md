@@ -15,3 +15,5 @@
 **A wrong guess.** The first version took any ISO code in lower case for a currency, and refused a sample that had the word `all`.
 
 **Cost.** Such a file is now refused, with its line. No format changes.
+
+**Its trial** found three titles that were still only named as ignored: "in US dollars", "($)" and "in CAD for January". They are now refused. No list can know every way to name a currency, so every ignored title is still shown.
