@@ -582,7 +582,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [1009](1009-a-break-after-a-slow-restore.md) | A | A restore refunds the first hop of a paid universal payment that has no stub | CI | fixed | `TestABackupOfAnEarlierReleaseCanBeRestored` |
 | [1010](1010-breaches-in-a-collapse-were-not-read.md) | A | Above its top rate, `meridian` collapses and holds money too long, and 142 other breaches were not read | a benchmark | **open** | `TestADemandFarAboveCapacityBreaksNoPromise` |
 | [1080](1080-rows-are-all-in-memory.md) | E | A wallet's start and its memory grow with its rows, and Open Payments stops when those reach 4 GiB | a developer of the wallet | **open** |  |
-| [1100](1100-paid-records-fill-the-rows.md) | D | Open Payments keeps every outgoing payment and paid bill in the wallet's rows for good, and they can fill its quota | a developer, by reading | **open** |  |
+| [1100](1100-paid-records-fill-the-rows.md) | D | Open Payments keeps every outgoing payment and paid bill in the wallet's rows for good, and they can fill its quota | a developer, by reading | **open** | `TestRecordsOfOldPaymentsLeaveRoomForNewOnes` |
 | [1101](1101-bill-waits-for-a-long-round.md) | E | On a starved wallet, an acceptance of a payment to a bill waits for the wallet's round | a developer | **open** | `TestAnAcceptanceForABillDoesNotWaitForALongRound` |
 | [1102](1102-upgrade-lacks-a-bill-that-the-disk-lost.md) | A | An upgrade does not carry over a bill that the old release's disk had lost | a developer, by reading | fixed | `TestAnUpgradeKeepsTheBillsThatTheWalletsDiskHadLost` |
 | [1200](1200-no-notary-no-clock.md) | A | In a network with no notary, a lone replica believes a leap of under a minute at once | the developer of the fix of bug 668 | fixed | `TestWithNoNotaryALeapOfUnderAMinuteCutsShortNoEscrow` |
@@ -617,7 +617,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [1265](1265-twin-deposes-after-restore.md) | D | A twin that sleeps through a restore takes over again, and its successor exits | the attack on rows | fixed | `TestATwinThatSleepsThroughARestoreLeavesItsSuccessorInPlace` |
 | [1266](1266-planted-grant-outlives-theft.md) | A | A thief of a wallet's key can plant a grant or a payment that spends after the theft has been dealt with | the attack on rows | fixed | `TestNoGrantThatAThiefPlantedSpendsAfterTheRemedy` |
 | [1267](1267-universal-decline-after-late-claim.md) | B | A universal offer whose decline got 200 is paid, if an earlier process's claim reaches the ledger between the decline's row and its hand-back | the attack on rows | fixed | `TestAUniversalDeclineThatGot200StandsThoughAnEarlierProcessHadSigned` |
-| [1268](1268-rows-outlive-a-theft.md) | A | Rows that a thief of a wallet's key wrote, deleted or put back are believed after its revocation | the attack on rows | **open** | `TestNoRowThatAThiefWroteIsBelievedAfterTheRemedy` |
+| [1268](1268-rows-outlive-a-theft.md) | A | Rows that a thief of a wallet's key wrote stay in force after its revocation | the attack on rows | fixed | `TestWhatAThiefPlantedIsInDoubtAfterTheRemedy` |
 | [1269](1269-opening-offers-are-not-paid-for.md) | E | The offers that a stream begins with are not paid for as events, so a token gets more than its allowance | the attack on rows | fixed | `TestAReplayGetsNoEventsThatAreNotPaidFor` |
 | [1300](1300-old-machines-come-back.md) | A | Old machines that are switched on again make a second ledger, with no word from anybody | a tester of bound disks | fixed | `TestOldMachinesThatComeBackDoNotMakeASecondLedger` |
 | [1301](1301-fragile-while-copying.md) | A | A ledger withdraws its longer failover while its third replica is still copying | a tester of demotion | fixed | `TestALedgerIsFragileUntilItsThirdReplicaHasCaughtUp` |
@@ -671,12 +671,12 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [1580](1580-deadline-passed-on-a-lost-hop.md) | B | A sender is told `deadline_passed` on the word of a ledger that has lost the last hop, which is then put back | an attack on the fixes of bugs 1001, 1258 and 1259 | fixed | `TestASenderIsNotToldThatNobodySignedByALedgerThatHasLostTheHop` |
 | [1581](1581-a-frozen-hop-does-not-speak-for-a-key.md) | A | A key with no readable stub may pay twice if a second ledger's backup holds the hop before its last payout | a random search of single payments, 2 runs of 1,000 | fixed | `TestAKeyDoesNotPayAgainIfItsLastPayoutFollowsAFrozenHop` |
 | [1600](1600-filed-for-ever.md) | E | After a restore, a wallet sends its ledger empty commands without end | the trial of the wallet and the loop | fixed | `TestAnOfferThatWentWithItsEraIsNotFiledForEver` |
-| [1601](1601-shut-ledger-hides-records.md) | E | While a restored ledger is shut, its wallet neither lists nor ends the offers that the backup has | the trial of the wallet and the loop | **open** | `TestAShutLedgerStillShowsARecordThatItHas` |
+| [1601](1601-shut-ledger-hides-records.md) | E | While a restored ledger is shut, its wallet neither lists nor ends the offers that the backup has | the trial of the wallet and the loop | fixed | `TestTheOffersInABackupAreListedAndEndWhileItsLedgerIsShut` |
 | [1602](1602-twin-offered-with-a-ticket.md) | B | A merchant that asks for tickets can be offered an ID that has ended, and is never told that this offer is over | the trial of the wallet and the loop | fixed | `TestAnIDThatHasEndedIsNotOfferedAgainWithATicket` |
 | [1603](1603-scan-across-a-restore.md) | A | If a second ledger is restored while a connector reads its hops, the connector can pay for nothing, and no break says so | the trial of the wallet and the loop | fixed | `TestAHopIsNotMissedWhenItsLedgerIsRestoredBetweenTwoPages` |
 | [1620](1620-a-minute-at-the-top-rate-stalls.md) | E | `meridian` passes for 20 s at rates at which it fails for 60 s | a benchmark | **open** | `TestARateThatPassesBrieflyPassesForAMinute` |
 | [1660](1660-a-committee-collapses-under-a-surge.md) | E | A committee that a surge has put half a second behind does far less than it could, for some ten seconds | the simulator | **open** | `TestASurgeIsCarriedAtTheNotariesCapacity` |
-| [1700](1700-restore-audit-settles-before-a-wallet-has-checked.md) | E | The simulator's audit of a restore may settle the breaks before a wallet has listed its own | `relay-lab sim --horizon --restore`, in one seed of 450 | **open** |  |
+| [1700](1700-restore-audit-settles-before-a-wallet-has-checked.md) | E | The simulator's audit of a restore may settle the breaks before a wallet has listed its own | `relay-lab sim --horizon --restore`, in one seed of 450 | fixed | `TestTheAuditOfARestoreWaitsForTheWalletsBreaks` |
 | [1701](1701-a-one-way-wallet-reads-the-archive-at-each-start.md) | E | A wallet that only receives, or only sends, reads its ledger's whole archive in the background at each start | reading, while the horizon was built | fixed | `TestAWalletWithNoMarkInItsHistoryReadsItOnlyOnce` |
 | [1702](1702-a-time-that-was-set-back-holds-the-floor.md) | D | After a lone replica's time has been set back, it archives nothing more until the wrong time has come | reading, while the horizon was built | **open** |  |
 | [1703](1703-a-lost-volume-has-no-way-round.md) | D | Webhooks and a bank's commits cannot be told to pass over volumes that are lost for good | reading, while the horizon was built | fixed | `TestWebhooksGoOnPastAVolumeThatIsAway` |
@@ -715,7 +715,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2141](2141-a-flood-can-miss-unnoticed.md) | E | A notary's second flood can fall on a committee that wallets have left, and the audit may not notice | reading a run's escrows | **open** |  |
 | [2142](2142-a-hop-stamped-before-its-incoming-escrow.md) | B | On a starved machine, a hop without consents was stamped 54 ms before its incoming escrow | the outside check | **open** |  |
 | [2160](2160-a-quiet-account-visits-every-volume.md) | E | The history of a quiet account visits every volume of the archive | a benchmark, and reading | **open** |  |
-| [2161](2161-a-quote-just-beyond-a-ceiling.md) | B | A quote is given for up to twice what a connector's ceiling has room for | its author, while fixing [bug 1804](1804-quote-beyond-largest.md) | **open** |  |
+| [2161](2161-a-quote-just-beyond-a-ceiling.md) | B | A quote is given for up to twice what a connector's ceiling has room for | its author, while fixing [bug 1804](1804-quote-beyond-largest.md) | fixed | `TestTheLargestFirmQuoteIsPaid` |
 | [2180](2180-statement-across-a-restore.md) | B | A statement that is being read while its ledger is restored mixes two histories, and passes for whole | a tester of what is stored | fixed | `TestAStatementDoesNotGoOnAcrossARestore` |
 | [2200](2200-slow-greetings-hide-a-successor.md) | E | Among 40 wallets, the successor of a node that hung served some only after 5.7 s | an independent trial | fixed | `TestEveryWalletReachesTheSuccessorOfAHungNodeInTime` |
 | [2201](2201-a-restarting-replica-backs-a-demotion.md) | E | A leader proposed a demotion on the word of a replica that was restarting | an independent trial | fixed | `TestAReplicaThatIsRestartingBacksNoDemotion` |
@@ -765,13 +765,13 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2342](2342-fee-for-one-account.md) | B | `relay fees set kenya:3 --fixed 0` ends every customer's fee | an independent trial | fixed | `TestACommandForAWholeLedgerTakesNoAccount` |
 | [2343](2343-pay-send-takes-another-order.md) | B | `relay pay --send 500` exits 0 and `paid` for another order, of 5.00 | an independent trial | fixed | `TestAWaitingOrderIsListedAndOwnsItsKey` |
 | [2344](2344-pay-repeat-with-quote-and-deadline.md) | B | A true repeat of `relay pay --quote --deadline` gets `key_reused`, though it was paid | an independent trial | fixed | `TestARepeatOfAQuoteWithADeadlineGetsItsFirstAnswer` |
-| [2345](2345-cut-off-node-keeps-its-clients.md) | B | A wallet node that is cut off keeps its clients, and tells them `not_found`, `unauthenticated`, or nothing | an independent trial | **open** |  |
-| [2346](2346-stream-resume-misses-refund.md) | B | A resumed stream never tells of a refund | an independent trial | **open** |  |
+| [2345](2345-cut-off-node-keeps-its-clients.md) | B | A wallet node that is cut off keeps its clients, and tells them `not_found`, `unauthenticated`, or nothing | an independent trial | fixed | `TestAWalletThatIsCutOffDeniesNoOffer` |
+| [2346](2346-stream-resume-misses-refund.md) | B | A resumed stream never tells of a refund | an independent trial | fixed | `TestAStreamResumesBetweenTheTwoEndsOfARefund` |
 | [2347](2347-verify-passes-dead-backup.md) | B | `ledger verify` says "all sound" of a backup that cannot be restored | an independent trial | fixed | `TestVerifyNamesAnyFileOfABackupThatIsChangedOrMissing` |
 | [2348](2348-notary-backup-without-archive.md) | B | A notary's backup says "up to date" though it could not list the closings | an independent trial | fixed | `TestABackupThatMayLackClosingsFails` |
 | [2349](2349-profit-after-tiny-trade.md) | B | One payment of 1 JPY has the desk report 24 times its profit | an independent trial | fixed | `TestATinyTradeDoesNotSetTheDaysRate` |
-| [2350](2350-replaced-wallet-names-wrong-sender.md) | B | History and webhooks name the connector as the sender, and a return fails | an independent trial | **open** |  |
-| [2351](2351-decline-told-as-stuck.md) | B | A declined payment is told as "stuck on its way" | an independent trial | **open** |  |
+| [2350](2350-replaced-wallet-names-wrong-sender.md) | B | History and webhooks name the connector as the sender, and a return fails | an independent trial | fixed | `TestAWalletThatHasLostItsKeyNamesNoWrongSender` |
+| [2351](2351-decline-told-as-stuck.md) | B | A declined payment is told as "stuck on its way" | an independent trial | fixed | `TestADeclinedPaymentEndsAsDeclinedThoughTheWordOfThatIsLost` |
 | [2352](2352-closed-account-order-blames-connector.md) | B | An order from a closed account uses up its key, and blames a connector | an independent trial | fixed | `TestAClosedAccountIsNoAccount` |
 | [2353](2353-console-shows-what-is-not-so.md) | B | The console shows a dead wallet as up, advises a thousand times the amount, and shows old prices and impossible quotes | an independent trial | fixed | `internal/console/browser/run` |
 | [2354](2354-nested-parties-stall.md) | C | One customer's oversized `parties` stall the wallet for all | an independent trial | fixed | `TestOversizedPartyDataIsRefusedBeforeItIsSorted` |
@@ -791,25 +791,25 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2368](2368-leaders-tight-disk-refuses.md) | E | Orders get `disk_full` though two replicas have room | an independent trial | fixed | `TestCustomersAreNotRationedWhileAMajorityHasPlentyOrOnceSpaceIsAdded` |
 | [2369](2369-restore-stops-at-unusable-copy.md) | E | One empty or corrupt copy fails a whole restore | an independent trial | fixed | `TestARestorePassesOverCopiesThatAreDamagedOrEmpty` |
 | [2370](2370-backup-killed-at-the-swap.md) | E | A backup cannot be restored by its name | an independent trial | fixed | `TestABackupIsFoundThoughTheNextWasKilledAtTheSwap` |
-| [2371](2371-declined-is-offered-again.md) | B | A declined payment is locked and offered again, and can then be paid | an independent trial | **open** |  |
+| [2371](2371-declined-is-offered-again.md) | B | A declined payment is locked and offered again, and can then be paid | an independent trial | fixed | `TestADeclinedPaymentEndsAsDeclinedThoughTheWordOfThatIsLost` |
 | [2372](2372-verify-misses-lost-closings.md) | B | `archive verify --through` passes a notary's archive that has lost 19 of 20 closings | an independent trial | fixed | `TestEveryCommitteeMustReachTheDeadlineThatIsAskedFor` |
-| [2373](2373-accept-not-repeated-in-time.md) | E | A saved acceptance is refunded, though the notaries were back 3 s before its deadline | an independent trial | **open** |  |
-| [2401](2401-paid-and-unpaid-after-a-restore.md) | A | A receiver that was told `paid` for a universal payment is not paid after a restore | a review | **open** |  |
-| [2402](2402-opens-without-an-unknown-connector.md) | A | A restored ledger opens without a connector that it has not heard of, and a key pays twice | a review | **open** |  |
-| [2403](2403-paid-on-a-bare-signature.md) | A | A sender is charged and told `paid` while a universal payment's last hop is refunded | a review | **open** |  |
-| [2404](2404-a-waiver-lets-a-key-pay-again.md) | A | After a waiver a repeated key pays again, and a final answer can turn into `paid` | a review | **open** |  |
+| [2373](2373-accept-not-repeated-in-time.md) | E | A saved acceptance is refunded, though the notaries were back 3 s before its deadline | an independent trial | fixed | `TestAnAcceptanceIsRepeatedWhenTheNotariesComeBackBeforeItsDeadline` |
+| [2401](2401-paid-and-unpaid-after-a-restore.md) | A | A receiver that was told `paid` for a universal payment is not paid after a restore | a review | fixed | `TestAReceiverKeepsAPaymentThoughItsWalletDiesWithItsLedger` |
+| [2402](2402-opens-without-an-unknown-connector.md) | A | A restored ledger opens without a connector that it has not heard of, and a key pays twice | a review | fixed | `TestARestoredLedgerAsksNotariesWhichConnectorsThereAre` |
+| [2403](2403-paid-on-a-bare-signature.md) | A | A sender is charged and told `paid` while a universal payment's last hop is refunded | a review | fixed | `TestASignedChargesNoSenderWhoseLastHopIsRefunded` |
+| [2404](2404-a-waiver-lets-a-key-pay-again.md) | A | After a waiver a repeated key pays again, and a final answer can turn into `paid` | a review | fixed | `TestAfterAWaiverOnlyKeysThatAreProvablyNewCanPay` |
 | [2405](2405-a-late-hop-exceeds-a-limit.md) | A | A grant's limit or a bill is exceeded by a hop that is put back after the ledger has opened | a review | fixed | `TestNothingFromBeforeARestoreIsUsedUntilItsPaymentsAreCounted` |
 | [2406](2406-a-starved-connector-loses.md) | A | An honest connector loses universal payments when its machine or a ledger's is starved | a review | **open** |  |
-| [2407](2407-a-standby-gap-is-too-short.md) | A | A connector with a standby can miss a claim if both its nodes restart | a review | **open** |  |
-| [2408](2408-a-hop-expires-during-a-restore.md) | A | The suspense account or a connector bears a universal payment whose hop expired during a restore | a review | **open** |  |
+| [2407](2407-a-standby-gap-is-too-short.md) | A | A connector with a standby can miss a claim on a pair that the standby's file lacks | a review | **open** | `TestAWaitingNodeClaimsAtOnceOnAPairThatItsFileLacks` |
+| [2408](2408-a-hop-expires-during-a-restore.md) | A | The suspense account or a connector bears a universal payment whose hop expired during a restore | a review | **open** | `TestNobodyElseBearsAUniversalPaymentWhoseOriginIsDownThroughTheOutage` |
 | [2409](2409-refunded-turns-into-refused.md) | B | After a restore, a repeat of an order that was told `refunded` is told `refused` | a review | **open** |  |
 | [2410](2410-a-lost-payment-stays-posted.md) | A | A payment that a restore loses for good stays posted in a bank's core | a review | **open** | `TestThePoolEqualsItsMirrorAfterAPaymentIsLostForGood` |
-| [2411](2411-reconciling-misses-hops.md) | A | Reconciling does not put back every hop that has a survivor | a review | **open** |  |
+| [2411](2411-reconciling-misses-hops.md) | A | Reconciling does not put back every hop that has a survivor | a review | **open** | `TestAPayoutOnAForgottenLedgerIsFound` |
 | [2412](2412-a-ledger-that-went-back-serves-on.md) | A | A ledger that has gone back can serve on, and a false `--old-machines-off` makes a second ledger | a review | **open** |  |
 | [2413](2413-escrows-of-a-wound-up-committee.md) | A | Atomic escrows stay locked for good if a wound-up committee has a silent member, or a closing has no copy | a review | **open** | `TestAWoundUpCommitteeDecidesEveryPaymentThoughOneMemberIsSilent` |
 | [2414](2414-replay-after-an-unfinished-copy.md) | A | A replica that replays its log after an unfinished copy may apply a repeat differently from its peers | a review | fixed | `TestAnUnfinishedCopyDoesNotHideTheFirstRecordOfASlotThatIsFilledAgain` |
 | [2415](2415-a-final-answer-changes.md) | B | After a restore, `refunded` or `refused` can turn into `paid` with no waiver | a review | **open** |  |
-| [2416](2416-a-return-finds-no-original.md) | B | A return is refused as `no_original` though its original was paid | a review | **open** |  |
+| [2416](2416-a-return-finds-no-original.md) | B | A return is refused as `no_original` though its original was paid | a review | fixed | `TestAPaymentIsNotCalledUnknownWhileItsRecordMayBeOnItsWay` |
 | [2417](2417-a-restart-breaks-a-firm-quote.md) | B | A firm quote is broken by its connector's restart, or by the end of its pair's price | a review | fixed | `TestAFirmQuoteIsHonouredAfterItsConnectorRestarts` |
 | [2418](2418-a-restore-revives-credentials.md) | C | A restore brings ended tokens back | a review | **open** | `TestATwinThatIsFirstToARestoredLedgerDoesNotServe` |
 | [2419](2419-a-cipher-of-our-own.md) | C | Letters use a cipher of our own and short pseudonyms, which have had no independent review | a review | **open** |  |
@@ -830,13 +830,18 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2503](2503-may-stop-beside-full-disk.md) | B | `may-stop` allows a stop after which the ledger refuses every order | an independent trial | fixed | `TestAReplicaMayNotStopIfTooFewOthersHaveSpace` |
 | [2504](2504-two-voters-not-fragile.md) | A | A ledger of two voters does not say that it is fragile, and a restart costs a connector a payment | an independent trial | fixed | `TestALedgerOfTwoVotersIsFragile` |
 | [2505](2505-growth-stops-lone-replica.md) | D | Adding replicas stops a lone one that has a damaged old segment | an independent trial | fixed | `TestALoneReplicaWithADamagedOldSegmentCanGrow` |
+| [2506](2506-vacant-start-deletes-ledger.md) | A | A lone replica deletes its ledger if the disk is mounted just after it starts | an independent trial | fixed | `TestADiskThatArrivesAfterAStartOnAnEmptyFolderIsLeftAsItIs` |
+| [2507](2507-revoked-key-in-decimal.md) | E | `relay archive verify` names a key in a form that `--trust` does not take | an independent trial | fixed | `TestARevokedSealerIsNamedAsItMustBeTrusted` |
 | [2530](2530-no-closings-without-the-key.md) | A | A notary that has lost its key copies none of its old committees' closings | an independent trial | fixed | `TestANotaryThatHasLostItsKeyStillCopiesItsOldCommitteesClosings` |
 | [2531](2531-a-failed-read-is-taken-for-absence.md) | A | A file that cannot be read is taken for one that is not there | a review | fixed | `TestNoFailedReadIsTakenForAbsence` |
 | [2532](2532-a-new-key-is-not-durable.md) | A | A new key may not outlast a power cut | a review | fixed | `TestAFileInNewFoldersOutlastsAPowerCut` |
 | [2533](2533-the-unit-forbids-the-archive.md) | E | The systemd unit cannot write an archive on another disk | a review | fixed | `TestTheSystemdUnitCanWriteTheArchiveOfTheGuide` |
 | [2534](2534-old-disk-after-a-removal.md) | D | A disk from before the upgrade cannot start once a replica has been removed | an independent trial | fixed | `TestAnOldDiskIsUpgradedThoughAReplicaHasSinceBeenRemoved` |
 | [2535](2535-restore-passes-over-its-own-log.md) | A | One failed write has a restore pass over the replica's own, longer log | an independent trial | fixed | `TestARestoreThatCannotWriteACopyDoesNotPassOverIt` |
+| [2560](2560-the-horizon-passes-a-lost-hop.md) | A | A restored ledger's horizon can pass a lost hop while another restored ledger is still reconciling | `relay-lab sim --horizon --restore`, in seed 122 at 4ac16274 | fixed | `TestALostHopIsPutBackOnceThoughTheHorizonHasPassedIt` |
 | [2561](2561-a-firm-quote-and-a-lost-disk.md) | B | A firm quote fails if its connector loses its disk, and comes back with another price | a review | **open** | `TestAFirmPriceOutlastsALostDisk` |
+| [2562](2562-followers-shorten-a-lone-voters-gap.md) | E | Beside one voter with followers, a connector with a standby takes too short a gap | an independent trial | fixed | `TestFollowersDoNotShortenTheGapBesideOneVoter` |
+| [2563](2563-an-outage-is-quoted-as-no-liquidity.md) | B | A ledger's outage has quotes refused for a lack of money | an independent trial | fixed | `TestALedgersOutageIsNotQuotedAsALackOfMoney` |
 | [2590](2590-a-deed-waits-through-a-restore.md) | A | A withdrawal or an unfreeze that waits through a restore takes effect in the new era | a review | fixed | `TestAWithdrawalThatWaitsThroughARestoreIsNotMade` |
 | [2591](2591-a-pooled-accounts-last-holder.md) | A | A pooled account's token and grants cannot be ended once its core has removed it, and spend the next holder's money | an independent trial | fixed | `TestWhatAPooledAccountsHolderHadCanBeEndedOnceItsCoreHasRemovedIt` |
 | [2592](2592-a-confirmation-for-one-account.md) | A | A confirmation for one account lifts the halt of the whole ledger | an independent trial | fixed | `TestAConfirmationForOneAccountLiftsNoHalt` |
@@ -844,11 +849,12 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2594](2594-a-refunded-order-pays-after-a-restore.md) | A | An order that was told "refunded" is paid after a restore | an independent trial | fixed | `TestAnOrderWhoseEndARestoreHasLostIsNotTriedAgain` |
 | [2595](2595-unreadable-fees-charge-nothing.md) | B | Fees that cannot be read are taken for none | a review | fixed | `TestFeesThatCannotBeReadAreNotTakenForNone` |
 | [2596](2596-a-waiting-order-pays-the-next-holder.md) | A | An order with a receiver's name waits, and then pays the next holder of the receiver's account | a review | fixed | `TestAnOrderThatWaitedDoesNotPayItsReceiversNextHolder` |
-| [2597](2597-a-lost-reopening.md) | B | Holders are not told apart where a restore has lost a reopening, or an earlier release made it | a review | **open** | `TestARestoreThatLosesAReopeningKeepsTheHoldersApart` |
+| [2597](2597-a-lost-reopening.md) | B | Holders are not told apart where a restore has lost a reopening | a review | **open** | `TestARestoreThatLosesAReopeningKeepsTheHoldersApart` |
 | [2620](2620-a-lost-return-is-made-again.md) | A | A return within one bank that a restore loses can be made again | a review | fixed | `TestALostReturnWithinOneBankIsNotMadeAgain` |
 | [2621](2621-credited-twice-after-two-restores.md) | A | A pooled receiver is credited twice if every ledger of a payment is restored, and its order is repeated | a review | **open** | `TestAnOrderThatBothLedgersLoseIsNotCreditedAgain` |
 | [2622](2622-cancelled-wait-taken-for-a-commit.md) | A | The reference core answers a commit whose wait for its standby was cancelled | a review | fixed | `TestACommitWhoseWaitForAStandbyIsCancelledIsNotAnswered` |
 | [2623](2623-killed-payroll-calls-paid-rows-unsent.md) | B | A killed payroll's results call the rows that it paid `unsent` | a review | fixed | `TestAPayrollsResultsHideNoPayment` |
+| [2624](2624-a-lost-key-is-read-as-unused.md) | B | A key that a restore has lost, and a bank's core has posted, is read as `not_found` | a review | fixed | `TestALostKeyThatTheCoreHasPostedIsNotReadAsUnused` |
 | [2650](2650-repeat-after-rotation.md) | A | A repeat of a payment with no quote gets 401 once its token has been rotated | an independent trial | fixed | `TestTheSameBytesNameTheirPaymentThoughTheirTokenHasEnded` |
 | [2651](2651-paid-reads-as-never-made.md) | A | While a restored ledger reconciles, a paid outgoing payment reads as 404 | an independent trial | fixed | `TestNothingFromBeforeARestoreIsUsedUntilItsPaymentsAreCounted` |
 | [2652](2652-limit-freed-by-early-repeat.md) | A | A quote that is repeated while the ledger reconciles frees its first grant's limit | an independent trial | fixed | `TestNothingFromBeforeARestoreIsUsedUntilItsPaymentsAreCounted` |
@@ -857,5 +863,14 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2655](2655-quote-loses-its-fee.md) | E | A quote for a bill's amount fails once the provider has raised its fee | an independent trial | fixed | `TestAQuoteForABillsAmountKeepsItsFee` |
 | [2656](2656-renewed-certificate-not-believed.md) | E | A reload does not take up `ca_file` | an independent trial | fixed | `TestAReloadChangesWhichCertificatesAreBelieved` |
 | [2657](2657-each-signature-is-a-new-payment.md) | A | A repeat of a payment with no quote pays twice if it is signed anew | a review | fixed | `TestARepeatThatIsSignedAnewPaysOnce` |
+| [2658](2658-a-thiefs-records-are-believed.md) | B | Records and settings that a thief of a wallet's key wrote or deleted are still believed | a review | **open** | `TestNoRowThatAThiefWroteIsBelievedAfterTheRemedy` |
+| [2680](2680-a-return-while-reconciling.md) | B | While a ledger reconciles, a paid payment reads as unknown, and its return is refused for good | an independent trial | fixed | `TestAPaymentThatIsAboutToBePutBackIsNotCalledUnknown` |
+| [2681](2681-a-shut-ledger-blames-a-connector.md) | B | Orders to a shut ledger end at once as `stalled`, and an honest connector is avoided | an independent trial | fixed | `TestAnOrderToAShutLedgerWaitsAndBlamesNobody` |
+| [2682](2682-a-local-offer-lapses-after-a-restore.md) | E | A universal offer within one ledger is refunded after a restore, though it has time left | an independent trial | fixed | `TestAUniversalOfferWithinOneLedgerGoesOnAfterARestore` |
+| [2683](2683-a-receiver-claims-an-earlier-hop.md) | A | A receiver's wallet that declines a universal payment can still have its sender charged | a review | **open** | `TestAReceiverThatDeclinesCannotClaimAnEarlierHop` |
+| [2684](2684-a-spare-signature-is-lost-too.md) | A | A receiver that was told `paid` is not paid after a restore, if its sender's wallet misses the signature too | a review | **open** | `TestAReceiverKeepsAPaymentThoughBothWalletsDieWithItsLedger` |
+| [2685](2685-a-local-offer-lapses-after-a-restart-too.md) | E | A universal offer within one ledger is refunded after a restore, if its wallet has restarted or has a standby | a review | **open** | `TestAUniversalOfferWithinOneLedgerGoesOnAfterARestoreAndARestart` |
+| [2686](2686-a-decline-with-its-ledger-down.md) | B | A declined payment ends with the wrong reason, if the word of that is lost and the receiver's ledger cannot show it | a review | **open** | `TestADeclinedPaymentEndsAsDeclinedThoughItsLastLedgerIsDownToo` |
+| [2687](2687-senders-go-with-a-lost-key.md) | E | A wallet that loses its key file cannot show the senders and memos of earlier incoming payments, or return them | a review | **open** | `TestAWalletThatHasLostItsKeyStillKnowsItsSenders` |
 
 <!-- lab/bugs/list ends here. -->
