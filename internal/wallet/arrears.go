@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"slices"
 	"strings"
 
 	"example.com/relay/client"
@@ -63,11 +64,26 @@ func (w *Wallet) Posted(sender, key string, done Answer[bool]) {
 		return
 	}
 	// The core answers for an ID whatever the account, so the pool can stand in for a receiver whom we do not know.
-	w.out.Notify(customer.Inquest{Sender: sender, Receiver: w.home.Address(banking.Pool).String(), Key: key, Done: func(found protocol.Refusal) {
+	w.askCore(customer.Inquest{Sender: sender, Receiver: w.home.Address(banking.Pool).String(), Key: key}, done)
+}
+
+// LostAlike reports whether a bank's core has debited an account for a payment that a restore has lost, and that had a key's likeness.
+func (w *Wallet) LostAlike(account, key string, done Answer[bool]) {
+	if !w.home.InPool(account) {
+		done(false, nil)
+		return
+	}
+	restores := slices.DeleteFunc(slices.Clone(w.home.Eras()), func(era protocol.Era) bool { return !era.Restored() })
+	w.askCore(customer.Inquest{Sender: w.home.Address(account).String(), Key: key, Eras: restores, Alike: true}, done)
+}
+
+func (w *Wallet) askCore(q customer.Inquest, done Answer[bool]) {
+	q.Done = func(found protocol.Refusal) {
 		if found == protocol.Unavailable {
 			done(false, customer.Explain(found, customer.CoreOf(w.home.Ledger.ID)))
 		} else {
 			done(customer.Posted(found), nil)
 		}
-	}})
+	}
+	w.out.Notify(q)
 }

@@ -40,6 +40,11 @@ func (c core) Posted(ctx context.Context, sender, key string) (bool, error) {
 	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[bool]) { w.Posted(sender, key, done) })
 }
 
+// LostAlike reports whether a bank's core has kept a lost payment with a key's likeness.
+func (c core) LostAlike(ctx context.Context, account, key string) (bool, error) {
+	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[bool]) { w.LostAlike(account, key, done) })
+}
+
 // Resume returns the cursor that a reader who had come as far as another must go on from.
 func (c core) Resume(ctx context.Context, after uint64) (uint64, error) {
 	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[uint64]) { done(w.Eras().Resume(after), nil) })

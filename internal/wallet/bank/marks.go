@@ -34,6 +34,12 @@ func returnMark(original string, s span) string {
 	return "mark-" + protocol.Digest("bank return", &original, &s.from, &s.length).String()
 }
 
+// likeMark says that a pooled account paid, in a span, an order whose key has the same likeness as some key.
+func likeMark(sender, key string, s span) string {
+	likeness := customer.LikenessIn(key)
+	return "mark-" + protocol.Digest("bank likeness", &sender, &likeness, &s.from, &s.length).String()
+}
+
 func spansAround(t time.Time) (spans []span) {
 	for at, length := t.UnixMilli(), int64(1); length <= longestSpan; length *= spanRatio {
 		spans = append(spans, span{at - at%length, length})
@@ -73,16 +79,23 @@ func (d *Desk) appendMarks(calls []banking.Call, p *client.Payment) []banking.Ca
 	}
 	account, _ := d.pooledEnd(p.Sender, p.Receiver)
 	mark := func(id string) { calls = append(calls, banking.Call{Do: banking.Release, Account: account, ID: id}) }
-	switch _, debits := d.Account(p.Sender); {
+	_, debits := d.Account(p.Sender)
+	switch {
 	case debits: // The ID of the debit is the order's.
 	case p.State == client.Paid:
 		mark(creditMark(p.Sender, p.Key))
 	default:
 		mark(orderID(p.Sender, p.Key))
 	}
-	if receiver, _ := d.Account(p.Receiver); p.State == client.Paid && p.Returns != "" && p.Receiver == d.ledger+":"+receiver {
+	switch receiver, _ := d.Account(p.Receiver); {
+	case p.State != client.Paid || p.Receiver != d.ledger+":"+receiver:
+	case p.Returns != "":
 		for _, s := range spansAround(p.Updated) {
 			mark(returnMark(p.Returns, s))
+		}
+	case debits && customer.LikenessIn(p.Key) != "":
+		for _, s := range spansAround(p.Updated) {
+			mark(likeMark(p.Sender, p.Key, s))
 		}
 	}
 	return calls
@@ -96,7 +109,11 @@ func (d *Desk) inquire(q customer.Inquest) {
 	}
 	for _, era := range q.Eras {
 		for _, s := range spansLostBy(era) {
-			ids = append(ids, returnMark(q.Returns, s))
+			if q.Alike {
+				ids = append(ids, likeMark(q.Sender, q.Key, s))
+			} else {
+				ids = append(ids, returnMark(q.Returns, s))
+			}
 		}
 	}
 	account, _ := d.pooledEnd(q.Sender, cmp.Or(q.Receiver, q.Sender))

@@ -26,6 +26,8 @@ type Inquest struct {
 	// Returns is the payment that the order sends back, if another return of it may be lost in one of some eras' windows.
 	Returns string
 	Eras    protocol.Lineage
+	// Alike asks, in place of that, whether those windows have a payment of the sender's with the key's likeness.
+	Alike bool
 
 	Done func(protocol.Refusal)
 }

@@ -138,7 +138,8 @@ func (c app) billAt(address string, amount object) string {
 	return c.call("POST", c.a+"/incoming-payments", c.token(c.a, "incoming-payment", "create"), body).want(201).at("id")
 }
 
-func TestAPaymentThatOnlyABanksCoreHasKeptIsNotMadeAgain(t *testing.T) {
+// newPooledApp pays from the pooled account 2541, which has 10.00.
+func newPooledApp(t *testing.T) (app, *banks.Memory) {
 	c := newApp(t)
 	secret, secretFile := []byte(strings.Repeat("s", 32)), filepath.Join(t.TempDir(), "secret")
 	c.Check(os.WriteFile(secretFile, base64.StdEncoding.AppendEncode(nil, secret), 0o600))
@@ -151,8 +152,12 @@ func TestAPaymentThatOnlyABanksCoreHasKeptIsNotMadeAgain(t *testing.T) {
 	_, err := c.Wallet("A").Pay(t.Context(), client.Order{Key: "funding", Sender: "A:1", Receiver: "A:pool", Amount: 5000, MaxCost: 5000})
 	c.Check(err)
 	c.wantEnd("funding", client.Paid)
-
 	c.payer = "2541"
+	return c, core
+}
+
+func TestAPaymentThatOnlyABanksCoreHasKeptIsNotMadeAgain(t *testing.T) {
+	c, core := newPooledApp(t)
 	shop := c.a + "/accounts/2542"
 	grant, bill := c.spender(object{"debitAmount": usd(100)}), c.billAt(shop, usd(100))
 	quote, backup := c.quote(bill, "receiveAmount", nil).want(201), c.Backup("A/0")

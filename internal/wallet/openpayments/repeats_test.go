@@ -2,11 +2,14 @@ package openpayments_test
 
 import (
 	"net/http"
+	"net/url"
 	"testing"
 	"time"
 
 	"example.com/relay/client"
 )
+
+const possibleRepeat = "error.code=possible_repeat"
 
 // payBill pays 1.02 with no quote, under a signature that is some seconds old. It also returns a way to send the same bytes again.
 func (c app) payBill(grant answer, bill string, age time.Duration) (first answer, replay func() answer) {
@@ -50,16 +53,59 @@ func TestARepeatThatIsSignedAnewPaysOnce(t *testing.T) {
 	grant = c.manage("POST", grant).want(200)
 	c.Restart("A/wallet", nil)
 	second, replay := c.payBill(grant, bill, 60)
-	second.want(409, same)
+	second.want(400, possibleRepeat, same)
 	underAnother, _ := c.payBill(c.spender(nil), bill, 30)
-	underAnother.want(409, same)
+	underAnother.want(400, possibleRepeat, same)
 	c.outcome(grant, first).want(200, "failed=false")
-	replay().want(409, same)
+	replay().want(400, possibleRepeat, same)
 	c.wantDebited(102)
 
 	meant, _ := c.payBill(grant, bill, 0) // The application has read the first, so it means another.
 	c.outcome(grant, meant).want(200, "failed=false")
 	c.wantDebited(204)
+}
+
+func TestALikePaymentIsMadeOnceItsMakerKnowsOfTheFirst(t *testing.T) {
+	c := newApp(t)
+	grant, bill := c.spender(nil), c.bill(nil)
+	list := func(c app, grant answer) {
+		c.call("GET", c.a+"/outgoing-payments?wallet-address="+url.QueryEscape(c.sender()), grant.at("access_token.value"), nil).want(200)
+	}
+	pay := func(age time.Duration) answer { a, _ := c.payBill(grant, bill, age); return a }
+	first := pay(120).want(201)
+	stranger := c.as("A:8")
+	stranger.read(stranger.spender(nil), first).want(403)
+	pay(90).want(400, possibleRepeat)
+	list(c, grant)
+	second := pay(60).want(201)
+	pay(30).want(400, possibleRepeat, "error.details.id="+second.at("id"))
+	c.call("GET", second.at("id"), c.token(c.a, "quote", "create"), nil).want(403) // It may not read, but it has the URL.
+	third := pay(0).want(201)
+	for _, made := range []answer{first, second, third} {
+		c.outcome(grant, made).want(200, "failed=false")
+	}
+	c.wantDebited(306)
+}
+
+func TestARepeatOfAPaymentThatOnlyABanksCoreHasKeptIsNotDebited(t *testing.T) {
+	c, core := newPooledApp(t)
+	grant, bill, earlier := c.spender(nil), c.billAt(c.a+"/accounts/2", nil), c.billAt(c.a+"/accounts/2", nil)
+	kept, _ := c.payBill(grant, earlier, 60)
+	c.outcome(grant, kept).want(200, "failed=false")
+	time.Sleep(2 * time.Millisecond) // A mark has its time to the millisecond.
+	other := c.billAt(c.a+"/accounts/2", nil)
+	backup := c.Backup("A/0")
+	lost, replay := c.payBill(grant, bill, -120) // The client's clock is fast.
+	c.Eventually("the postings", func() bool { return core.Account("2541").Balance == 1000-2*102 })
+	c.restore("A", backup, nil)
+	c.confirmAll("A")
+	c.patiently(func() answer { a, _ := c.payBill(grant, bill, -5); return a }).want(400, possibleRepeat)
+	replay().want(409, "error.details.id="+lost.at("id"))
+	for _, unaffected := range []string{earlier, other} {
+		meant, _ := c.payBill(grant, unaffected, 0)
+		c.outcome(grant, meant.want(201)).want(200, "failed=false")
+	}
+	c.Eventually("four postings", func() bool { return core.Account("2541").Balance == 1000-4*102 })
 }
 
 func TestARepeatThatIsSignedAnewAfterARestorePaysOnce(t *testing.T) {
@@ -70,7 +116,7 @@ func TestARepeatThatIsSignedAnewAfterARestorePaysOnce(t *testing.T) {
 	c.awaitReceived(bill, "100")
 	c.restore("A", backup, nil)
 	grant := c.spender(nil)
-	c.patiently(func() answer { a, _ := c.payBill(grant, bill, 0); return a }).want(409, same)
+	c.patiently(func() answer { a, _ := c.payBill(grant, bill, 0); return a }).want(400, possibleRepeat, same)
 	replay().want(409, same)
 	c.read(grant, first).want(410)
 	c.wantDebited(102)

@@ -68,6 +68,9 @@ func list[R any, P resource[R]](s *Server, r *call.Request, k records.Kind) (any
 		}
 		return nil
 	})
+	if err == nil && k == records.Payments {
+		err = s.noteKnown(r.Context(), p.Grant.Client, ids...)
+	}
 	page := call.Object{"hasNextPage": more, "hasPreviousPage": cursor != ""}
 	if !older {
 		slices.Reverse(ids)

@@ -89,24 +89,14 @@ func (s *Server) getPayment(r *call.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	var firstRead bool // By its maker, who so shows that it knows of it.
 	shown, answer := show(s, r, pass, records.Payments, func(v state.View, id string) (*Payment, error) {
 		p, err := LoadPayment(v, id)
 		if err != nil && paidUnrecorded(v, id) {
 			err = errRecordLost
 		}
-		firstRead = isUnread(v, id) && (err != nil || p.Client == pass.Grant.Client)
 		return p, err
 	})
-	if firstRead && (answer == nil || answer == errRecordLost) {
-		err = s.rows.Do(r.Context(), func(t *state.Tx) error {
-			if isUnread(t.View, id) {
-				t.Delete(unreadKey(id))
-			}
-			return nil
-		})
-	}
-	return shown, cmp.Or(err, answer)
+	return shown, cmp.Or(s.noteKnown(r.Context(), pass.Grant.Client, id), answer) // It has the ID, even if its grant lets it read nothing.
 }
 
 // errRecordLost must not be taken for a payment that was never made. Only a payment's maker has its ID, so it tells no stranger anything.
@@ -189,12 +179,16 @@ func (s *Server) createPayment(r *call.Request) (any, error) {
 	if err := s.recallFirstTry(r.Context(), p, pass.Grant, body.IncomingPayment); err != nil {
 		return nil, err
 	}
+	lostAlike, err := s.lostAlike(r.Context(), p, body.IncomingPayment)
+	if err != nil {
+		return nil, err
+	}
 	defer s.unsent.Ring()
-	var repeated string
+	var repeat error
 	passed := false
 	err = pass.Do(r, func(t *state.Tx) error {
 		if passed = true; !p.Quoted {
-			if repeated = s.repeated(t, p.ID); repeated != "" {
+			if repeat = s.asRepeat(t, p.ID, lostAlike); repeat != nil {
 				return nil
 			}
 		} else if first, err := LoadPayment(t.View, p.ID); err == nil {
@@ -228,8 +222,8 @@ func (s *Server) createPayment(r *call.Request) (any, error) {
 		return nil, s.unlessMade(r, err)
 	case err != nil:
 		return nil, err
-	case repeated != "":
-		return nil, s.alreadyMade(repeated)
+	case repeat != nil:
+		return nil, repeat
 	}
 	v := p.view(s.site)
 	debit, receive := pass.Grant.Paid(s.site.Now(), s.site.Asset())
@@ -259,4 +253,16 @@ func (s *Server) recallFirstTry(ctx context.Context, p *Payment, g *auth.Grant, 
 		return err
 	}
 	return s.recall(ctx, p.ID)
+}
+
+// lostAlike reports whether only a bank's core has what may be a new payment's first try, under another signature.
+func (s *Server) lostAlike(ctx context.Context, p *Payment, bill string) (bool, error) {
+	if restore, _ := records.LastRestore(s.rows.Peek()); p.Quoted || !restore.Follows(path.Base(bill)) {
+		return false, nil
+	}
+	lost, err := s.wallet.LostAlike(ctx, p.Account(), MemoPrefix+p.ID)
+	if lost {
+		err = s.recall(ctx, p.ID) // These very bytes may have made it, whatever their client's clock says.
+	}
+	return lost, err
 }

@@ -2,13 +2,16 @@ package resources
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/json"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
+	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/openpayments/auth"
 	"example.com/relay/internal/wallet/openpayments/call"
 	"example.com/relay/internal/wallet/openpayments/records"
@@ -18,20 +21,18 @@ import (
 
 // This file tells a repeat of a payment with no quote, for which the specification has no idempotency key.
 // Such a payment's ID has a stem, which comes from the very bytes that were signed, and ends in a likeness, which comes from
-// what they ask for. A request is a repeat if a payment has its stem, or has its likeness and has not been read or failed.
+// what they ask for. A request is a repeat if a payment has its stem. It may be one if a payment has its likeness, and is unread and has not failed.
 // See journal/bugs/2657-each-signature-is-a-new-payment.md.
 
 const (
 	// A row under each of these has a payment's ID.
 	unreadPrefix = "op/unread/" // Then an account and a likeness.
 	repeatPrefix = "op/repeat/" // Then the stem of a request that was taken for its repeat.
-
-	stemSize, likenessSize = 24, 10 // With the longest account, they fill an idempotency key.
 )
 
 // stemOf is secret, since a token is among what was signed.
 func stemOf(account string, signed auth.Signature) string {
-	return records.ID(account, signed.Created, records.Digest(signed.Base)[:stemSize])
+	return records.ID(account, signed.Created, records.Digest(signed.Base)[:customer.StemSize])
 }
 
 func likenessOf(client string, body *paymentRequest) string {
@@ -40,14 +41,13 @@ func likenessOf(client string, body *paymentRequest) string {
 	decoder.UseNumber()
 	_ = decoder.Decode(&metadata) // It is JSON, or there is none.
 	sum := sha256.Sum256(call.Encode([]any{client, body.IncomingPayment, body.DebitAmount, metadata}))
-	return base64.RawURLEncoding.EncodeToString(sum[:])[:likenessSize]
+	return base64.RawURLEncoding.EncodeToString(sum[:])[:customer.LikenessSize]
 }
 
 // unreadKey is empty for an ID that has no likeness.
 func unreadKey(id string) string {
-	account, rest, _ := strings.Cut(id, ".")
-	if _, secret, _ := strings.Cut(rest, "-"); len(secret) == stemSize+likenessSize {
-		return unreadPrefix + account + "." + secret[stemSize:]
+	if likeness := customer.LikenessIn(MemoPrefix + id); likeness != "" {
+		return unreadPrefix + records.AccountIn(id) + "." + likeness
 	}
 	return ""
 }
@@ -69,37 +69,80 @@ func isUnread(v state.View, id string) bool {
 	return unread == id
 }
 
-// madeWith returns the ID of the payment that a request with some stem has made or repeated, if any.
-func madeWith(v state.View, stem string) (id string) {
+// noteKnown takes a client's next like request for another payment, since it has shown that it knows of some, or is being told.
+func (s *Server) noteKnown(ctx context.Context, client string, ids ...string) error {
+	settles := func(v state.View, id string) bool {
+		if !isUnread(v, id) {
+			return false
+		}
+		p, err := LoadPayment(v, id)
+		return err != nil || p.Client == client // Only its maker has the ID of one whose row is lost.
+	}
+	if view := s.rows.Peek(); !slices.ContainsFunc(ids, func(id string) bool { return settles(view, id) }) {
+		return nil
+	}
+	return s.rows.Do(ctx, func(t *state.Tx) error {
+		for _, id := range ids {
+			if settles(t.View, id) {
+				t.Delete(unreadKey(id))
+			}
+		}
+		return nil
+	})
+}
+
+// answerTo returns what a request with some stem must be told, if it has made a payment or was taken for a repeat.
+func (s *Server) answerTo(v state.View, stem string) error {
 	for _, prefix := range []string{records.Payments.Key(""), PaidPrefix + MemoPrefix} {
 		for row := range v.Scan(prefix+stem, "", false) {
-			return strings.TrimPrefix(row.Key, prefix)
+			return s.alreadyMade(strings.TrimPrefix(row.Key, prefix))
 		}
 	}
-	records.Get(v, repeatPrefix+stem, &id)
-	return id
+	var first string
+	if _, found := records.Get(v, repeatPrefix+stem, &first); found {
+		return s.possibleRepeat(first)
+	}
+	return nil
 }
 
-// repeated returns the ID of the payment that a request repeats, if any, given the ID that its own would have.
-func (s *Server) repeated(t *state.Tx, id string) (first string) {
-	stem := id[:len(id)-likenessSize]
-	if first = madeWith(t.View, stem); first != "" {
-		return first
+// asRepeat returns the answer to a request that is or may be a repeat, given the ID that its payment would have.
+func (s *Server) asRepeat(t *state.Tx, id string, lostAlike bool) error {
+	stem := id[:len(id)-customer.LikenessSize]
+	if before := s.answerTo(t.View, stem); before != nil {
+		return before
 	}
+	var first string
 	records.Get(t.View, unreadKey(id), &first)
-	if p, err := LoadPayment(t.View, first); (err != nil || p.Failure != nil) && !paidUnrecorded(t.View, first) {
-		return ""
+	switch p, err := LoadPayment(t.View, first); {
+	case err == nil && p.Failure == nil, paidUnrecorded(t.View, first):
+		s.point(t, repeatPrefix+stem, first, 2*auth.MaxSignatureAge) // These bytes must pay nothing once the first has been read, either.
+		return s.possibleRepeat(first)
+	case lostAlike:
+		return errLostAlike
 	}
-	s.point(t, repeatPrefix+stem, first, 2*auth.MaxSignatureAge) // These bytes must pay nothing once the first has been read, either.
-	return first
+	return nil
 }
 
-// alreadyMade is no success, since the request may have meant a second payment.
+// alreadyMade is only for the very bytes that made a payment.
 func (s *Server) alreadyMade(id string) error {
 	return &call.Problem{
 		Status: http.StatusConflict, Code: "already_made", Details: call.Object{"id": s.site.URL("outgoing-payments", id)},
 		Description: "this request has already made the payment in details.id: if another is meant, give it other metadata",
 	}
+}
+
+// possibleRepeat shares no status with alreadyMade, since a client that meant a second payment must not take it for made.
+func (s *Server) possibleRepeat(first string) error {
+	return &call.Problem{
+		Status: errLostAlike.Status, Code: errLostAlike.Code, Details: call.Object{"id": s.site.URL("outgoing-payments", first)},
+		Description: "this request has paid nothing, since it may repeat the like payment in details.id: if another is meant, read that one and sign anew, or give this one other metadata",
+	}
+}
+
+// errLostAlike names no payment, since a core can say only that there was one, and not how many.
+var errLostAlike = &call.Problem{
+	Status: http.StatusBadRequest, Code: "possible_repeat",
+	Description: "this request has paid nothing, since a like payment was paid, whose record was lost when the ledger was restored: if another is meant, give it other metadata",
 }
 
 // unlessMade passes on the refusal of a request, unless the same bytes have made a payment.
@@ -111,8 +154,8 @@ func (s *Server) unlessMade(r *call.Request, refusal error) error {
 	}
 	return s.rows.Do(r.Context(), func(t *state.Tx) error { // A turn sees a first try that is yet to commit.
 		for _, signed := range signatures {
-			if id := madeWith(t.View, stemOf(records.AccountIn(auth.TokenOf(r)), signed)); id != "" {
-				return s.alreadyMade(id)
+			if before := s.answerTo(t.View, stemOf(records.AccountIn(auth.TokenOf(r)), signed)); before != nil {
+				return before
 			}
 		}
 		return refusal

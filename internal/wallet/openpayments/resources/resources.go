@@ -42,6 +42,8 @@ type Wallet interface {
 	Arrears(ctx context.Context) (customer.Arrears, error)
 	// Posted reports whether a bank's core has posted an order.
 	Posted(ctx context.Context, sender, key string) (bool, error)
+	// LostAlike reports whether a bank's core has kept a lost payment of an account's, with a key's likeness.
+	LostAlike(ctx context.Context, account, key string) (bool, error)
 	// Follow hands over the payments that end after a cursor, some perhaps twice, until ctx ends or take fails.
 	Follow(ctx context.Context, after uint64, keep func(*client.Payment) bool, take func(ended []client.Event, through uint64) error) error
 }
