@@ -4,7 +4,7 @@
 - Class: E
 - Takes: a machine whose cores and disk are shared with other work
 - Found by: several independent trials
-- Tests: none
+- Tests: `TestRefundsArePromptOnSlowDisks`
 
 **How it shows.** The outside check failed `refunds_are_prompt` in at least eight runs, by up to 9 s, with and without standbys, restores and short horizons. Nothing was lost. All shared their machine with builds and other networks.
 In those that were examined, ledgers' commits slowed at the same time. The same checks passed in CI, which keeps its data in memory. `TestMadeUpPaymentsDelayNobody` also failed twice on that machine, in different cases.

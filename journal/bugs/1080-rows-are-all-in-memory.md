@@ -4,7 +4,7 @@
 - Class: E
 - Takes: plain use, for a long time
 - Found by: a developer of the wallet
-- Tests: none
+- Tests: `TestAStartDoesNotReadEveryRowIntoMemory`
 
 **How it shows.** A wallet with a million small rows takes 4 to 5 s to start, where one with none takes 0.06 s, and it needs 230 MB more. Paid bills and outgoing payments of Open Payments are rows for good,
 of about a kilobyte. When the rows reach their quota, new grants, bills and payments of Open Payments are refused as `over_limit`. Revocations, choices and the wallet's own payments go on, and `RelayWalletRowsFull` warns beforehand. Nothing is lost.

@@ -4,9 +4,9 @@
 - Class: E
 - Takes: a hostile ledger
 - Found by: reading the fix of bug 1251
-- Tests: none
+- Tests: `TestALedgerCannotHaveAnothersWalletReadItsHistoryAgainAndAgain`
 
-**How it would show.** It has not been run. A ledger sends `Reconcile` with a new era and a `since` of 1. The wallet reads all of its own ledger's history, one page at a time, and may be made to begin again every 30 s.
+**How it shows.** A ledger sends `Reconcile` with a new era and a `since` of 1. The wallet reads all of its own ledger's history, one page at a time, and may be made to begin again every 30 s.
 That takes one member's turn among the wallet's reads, and moves no money.
 
 **Cause.** A wallet cannot tell a made-up restore from a true one, and a true one may reach back as far as its backup.

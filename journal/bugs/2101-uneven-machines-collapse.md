@@ -4,9 +4,11 @@
 - Class: D
 - Takes: a high load, while a notary and some hubs' leaders lose a third to a half of their machines
 - Found by: a benchmark
-- Tests: none
+- Tests: `TestMeridianOutlastsNoisyNeighbours`
 
 **How it shows.** [The last run of the power-cut test](../separate-machines.md#why-runs-3-and-4-failed) fell behind before its first fault, and paid 46%. No money was lost, and no answer was wrong.
 But 90,859 escrows were held too long, some by 70 s, and 57 timely acceptances were not paid.
 
 **The cause** is known only in part. A starved leader keeps the lead, and wallets answer late votes by founding more committees on the same notaries. Why one hub held escrows for so long was not traced.
+
+Its test only imitates that, with spinning threads on one machine of 32 cores. It has not been run.

@@ -4,7 +4,7 @@
 - Class: E
 - Takes: the workload `flood`; the product is not affected
 - Found by: reading a run's escrows
-- Tests: none
+- Tests: `TestDustDoesNotHideThatANotarysFloodHasMissed`
 
 **How it showed.** In `flood` at 400,000 an hour for 50 s, wallets had moved to another committee when the last flood began. The same two notaries attacked again, and there was no `attack_missed`.
 That length [is now refused](../siege-or-surge.md#two-other-workloads-when-shortened-to-50-s). We have not checked that wallets are back in time at the default length. `flood-seated` has no other committee.

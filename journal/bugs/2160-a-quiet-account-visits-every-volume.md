@@ -4,7 +4,7 @@
 - Class: E
 - Takes: an account with few payments, on a ledger with years of archive
 - Found by: a benchmark, and reading
-- Tests: none
+- Tests: `TestTheHistoryOfAQuietAccountIsOnePage`
 
 **How it shows.** A statement of ten payments took 2 ms of CPU at hand, and 13 ms with a small archive. A page looks into 32 volumes, and a busy ledger makes at least four a day.
 So a year takes some 46 pages, most of them empty, and a customer's token earns ten pages a second.

@@ -4,7 +4,7 @@
 - Class: D
 - Takes: plain use
 - Found by: a review
-- Tests: none
+- Tests: `TestACustomerWithNoMoneyCannotFillItsLedgersDisk`
 
 **How it showed.** This is item K24 of a review of 4ac16274, which read the journal and ran nothing. Disks fill in the end and the ledger refuses work, and any customer can write for free.
 
