@@ -113,6 +113,9 @@ func checkStart(c *config.Node) error {
 	if err == nil && c.Self().Role == config.Replica {
 		return ledger.Check(c, node.Real().Disk)
 	}
+	if err == nil && c.Self().Role == config.Notary {
+		return notary.Check(c, node.Real().Disk)
+	}
 	return err
 }
 

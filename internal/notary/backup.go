@@ -31,6 +31,14 @@ func shelfOf(c *config.Node, disk vfs.FS) closing.Shelf {
 	return closing.Shelf{Disk: disk, Hand: disk.PathJoin(c.Resolve(c.Data), closing.Dir), Archive: c.ArchiveFolder(), Mounted: c.Archive != ""}
 }
 
+// Check says why a notary could not list its closings, without which it does not start.
+func Check(c *config.Node, disk vfs.FS) error {
+	if _, err := shelfOf(c, disk).Committees(); err != nil {
+		return fmt.Errorf("%s: listing its closings: %w", c.Path, err)
+	}
+	return nil
+}
+
 func shelfOfBackup(disk vfs.FS, folder string) closing.Shelf {
 	kept := disk.PathJoin(folder, backupDir)
 	return closing.Shelf{Disk: disk, Hand: kept, Archive: kept}

@@ -90,3 +90,10 @@ func TestCheckRefusesAFolderOrAnAddressThatAStartCannotHave(test *testing.T) {
 		t.expect(1, `sed "`+edit+`" good >N/node.toml && relay check N/node.toml`, complaint)
 	}
 }
+
+func TestCheckRefusesANotaryWithoutItsArchive(test *testing.T) {
+	t := newOffice(test)
+	t.run(`sed -i -e '/^archive *=/d' -e '1i archive = "cold"' N/node.toml`)
+	t.expect(1, "relay check N/node.toml", "the archive's folder must be made")
+	t.run("mkdir N/cold && relay check N/node.toml", "N: ok")
+}
