@@ -2,29 +2,134 @@ package notary_test
 
 import (
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"example.com/relay/internal/node"
+	"example.com/relay/internal/notary"
 	"example.com/relay/lab/bugs"
+	"example.com/relay/lab/memdisk"
+	"example.com/relay/lab/memstore"
 	"example.com/relay/protocol"
 )
 
-func TestANotaryThatLosesItsDiskAfterAWindingUpCopiesTheClosingsAndIsReady(t *testing.T) {
+func TestANotaryThatLosesItsDiskAfterAWindingUpCopiesTheClosingsAndIsReadyOnItsOperatorsWord(t *testing.T) {
 	a, s := newArchived(t)
 	for _, m := range a.members {
 		a.check(m.core.WindUp(a.committee.ID()))
 	}
 	a.run(time.Second)
 	a.wipe(0)
-	a.untilReady(0, 5*time.Second)
-	a.expectAlone(s, 0)
+	a.run(5 * time.Second)
+	if why := a.members[0].core.Unready(); why == nil || !strings.Contains(why.Error(), "relay admin wind-up "+a.committee.ID().String()) {
+		t.Errorf("before the word it says %v", why)
+	}
 	if seat := a.status(0).Seats[0]; !seat.Deserted || seat.WoundUp || seat.CaughtUp {
 		t.Errorf("its seat is %+v", seat)
 	}
+	a.check(a.members[0].core.WindUp(a.committee.ID()))
+	a.untilReady(0, 5*time.Second)
+	a.expectAlone(s, 0)
 	for i, spare := range []bool{true, false} { // The committee has lost one store, and needs the rest.
 		a.members[i].core.AskPeers(protocol.Hash{1})
 		if a.run(time.Second); spare != (a.members[i].core.MayStop() == nil) {
 			t.Errorf("n%d: %v", i, a.members[i].core.MayStop())
+		}
+	}
+}
+
+func TestAStoreThatIsLostAfterAWindingUpIsMadeGood(t *testing.T) {
+	bugs.Open(t, 2314, bugs.Always)
+	a, _ := newArchived(t)
+	for _, m := range a.members {
+		a.check(m.core.WindUp(a.committee.ID()))
+	}
+	a.run(time.Second)
+	a.wipe(0)
+	a.run(15 * time.Second)
+	a.members[1].core.AskPeers(protocol.Hash{1})
+	a.run(time.Second)
+	if unready, needed := a.members[0].core.Unready(), a.members[1].core.MayStop(); unready != nil || needed != nil {
+		t.Errorf("n0 says %v, and n1 says %v", unready, needed)
+	}
+}
+
+// The payment's seal is from the members' votes alone, and the old disks have neither those nor the winding up.
+func TestOldDisksInTurnDoNotReviveAWoundUpCommittee(t *testing.T) {
+	f := newForest(t, 4, nobody)
+	var old []*memstore.Store
+	for _, m := range f.members[:3] {
+		old = append(old, m.disk.Synced())
+	}
+	p := f.due("sealed")
+	f.poll(p, true)
+	f.grow(20 * time.Millisecond)
+	f.want(p, "execute")
+	f.windUp(0, 1, 2, 3)
+	f.grow(3 * time.Second)
+	for i, disk := range old {
+		f.restart(i, f.on[i], disk)
+		if f.grow(3 * time.Second); f.members[i].core.Unready() == nil {
+			t.Errorf("n%d is ready, with the seat %+v", i, f.seat(i))
+		}
+	}
+	f.certifies(p, 5*time.Second)
+	f.want(p, "execute")
+	for i := range old {
+		if f.seat(i).CaughtUp {
+			t.Errorf("n%d has caught up", i)
+		}
+	}
+}
+
+// Only one member still says that it has wound the committee up, which is too few to be believed.
+func TestWipedMembersDoNotCatchUpFromAFrozenMembersLog(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	var seats [4]atomic.Pointer[notary.SeatStatus]
+	var ordered [4]atomic.Bool
+	id := c.committee.ID()
+	c.world = func(i int, w *node.World) {
+		seats[i].Store(new(notary.SeatStatus))
+		w.Wrap = func(core node.Core) node.Core {
+			n := core.(*notary.Notary)
+			return spy{core, func(any) {
+				if ordered[i].Swap(false) {
+					if err := n.WindUp(id); err != nil {
+						t.Error(err)
+					}
+				}
+				if status := n.Status(); len(status.Seats) > 0 {
+					seats[i].Store(&status.Seats[0])
+				}
+			}}
+		}
+	}
+	poke := func() { c.send(&protocol.WatchVerdicts{}, c.everyone()...) }
+	c.start(c.everyone()...)
+	c.found()
+	c.pay()
+	for i := range seats {
+		c.until("a member to catch up", poke, func() bool { return seats[i].Load().CaughtUp })
+	}
+	for i := range 3 {
+		ordered[i].Store(true)
+		c.until("a winding up", poke, func() bool { return seats[i].Load().WoundUp })
+	}
+	for _, restarted := range [][]int{{0, 1, 3}, c.everyone()} {
+		c.kill(restarted...)
+		c.disks[0], c.disks[1] = memdisk.New(), memdisk.New()
+		c.start(restarted...)
+		c.until("their seats", poke, func() bool { return seats[0].Load().Members != nil && seats[1].Load().Members != nil })
+		revived := func() bool { return seats[0].Load().CaughtUp || seats[1].Load().CaughtUp }
+		for range 8 {
+			poke()
+			c.listen(200*time.Millisecond, revived)
+		}
+		if revived() {
+			t.Errorf("after a restart of %v, a wiped member has caught up", restarted)
 		}
 	}
 }

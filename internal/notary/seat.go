@@ -207,8 +207,10 @@ func (s *seat) ready(chores bool) {
 	s.route()
 	s.publisher.Tick(s.clock)
 	if s.joined() {
-		s.flushObservations(chores)
-		s.catchUp(chores)
+		if !s.deserted() {
+			s.flushObservations(chores)
+			s.catchUp(chores)
+		}
 		s.signCharter(chores)
 		s.publish(chores)
 		s.logCarried()

@@ -49,7 +49,7 @@ func (n *Notary) MayStop() error {
 func (n *Notary) answerStanding(from string, m *standing.Question) {
 	if n.network.Is(from, config.Notary) {
 		caughtUp := n.lacksAnyClosings() == nil && slices.ContainsFunc(n.seats, func(s *seat) bool {
-			return m.Group == s.id && s.lags() == nil || m.Group == s.stores() && (s.serving || s.over() && !s.unfilled)
+			return m.Group == s.id && s.lags() == nil || m.Group == s.stores() && (s.serving || (s.frozen || s.abandoned()) && !s.unfilled)
 		})
 		n.out.Send(from, &standing.Answer{Question: *m, CaughtUp: caughtUp})
 	}

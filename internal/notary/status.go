@@ -80,7 +80,7 @@ func (n *Notary) Status() Status {
 func (n *Notary) Unready() error {
 	for _, s := range n.seats {
 		why := s.lags
-		if s.frozen || !s.fork.halted && s.over() {
+		if s.frozen || !s.fork.halted && s.abandoned() {
 			why = s.lacksClosings
 		}
 		if err := why(); err != nil {
@@ -101,6 +101,9 @@ func (s *seat) lags() error {
 		return fmt.Errorf("the log of committee %.8s has forked from its disk", s.id)
 	case s.serving, lacks != nil:
 		return lacks
+	case s.deserted():
+		return fmt.Errorf(`others have wound committee %.8s up, so it cannot catch up: if its store is the latest, or is empty because that is lost, run "relay admin wind-up %s CONFIG", but never on an old copy`,
+			s.id, s.id)
 	case s.unfilled:
 		return fmt.Errorf(`it has not caught up with committee %.8s, and needs %d members that still have its log: if fewer do, wipe nothing, and see "Put corrupt stores back" in the notary's guide`,
 			s.id, s.committee.F()+1)

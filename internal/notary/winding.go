@@ -24,6 +24,7 @@ func (n *Notary) WindUp(committee protocol.CommitteeID) error {
 		slog.Warn("winding up a committee, on the operator's word", "committee", s.id)
 		s.disk.Write(store.Change{Key: store.Frozen.Key(s.id), Value: []byte{1}})
 		s.freeze()
+		s.log.Stop() // From a log that ran on, members that lose their stores could make a quorum that has forgotten its votes.
 	}
 	return nil
 }
@@ -57,6 +58,7 @@ func (s *seat) hearWoundUp(member int) {
 
 // deserted reports whether so many others have wound the committee up that the rest are no quorum. The member does not
 // freeze on their word: its own would then count, and only its operator can tell whether a better store is to be had.
+// But it neither catches up nor helps another to: those that are frozen flush nothing, so a sealed verdict could be missed.
 func (s *seat) deserted() bool { return believed(s.committee, s.quitters) }
 
 // askWinding is for ledgers alone, since each payment costs a row.

@@ -127,8 +127,11 @@ func (l *Log) poke() {
 	}
 }
 
-// Run takes part in the log until ctx ends, or it has parted from a quorum.
+// Run takes part in the log until ctx ends, or it has parted from a quorum. A member that has wound the committee up takes none.
 func (l *Log) Run(ctx context.Context) {
+	if l.Store.Get(store.Frozen.Key(l.id)) != nil {
+		return
+	}
 	defer l.stopEngine()
 	alarm := time.NewTimer(0)
 	for {
