@@ -21,4 +21,4 @@ If the node's own files list the other branch's key and show no dispute, `--stol
 That is the kind of harm for which the fix of bug 713 was undone ([bug 752](752-given-up-entry-takes-over.md)), so it was not kept.
 
 **The fix.** `relay keys change` takes the `--config` of another node, as the refusal had always told the operator to give. The test now gives it.
-Without it no command could know of the first successor's key, and only the clocks would say that it is the older.
+Without it no command could know of the first successor's key, and only the clocks would say that it is the older. That remainder is [bug 2544](2544-stolen-needs-other-nodes-settings.md).

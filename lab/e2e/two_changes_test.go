@@ -12,6 +12,7 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/directory"
 	"example.com/relay/internal/files"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 )
@@ -401,7 +402,16 @@ func TestAFolderThatBothBranchesReplacedCannotSettleTheirDispute(test *testing.T
 }
 
 // Only the replica remembers the operator's first successor, which is lost. The second comes from a backup.
-func TestARevocationSettlesADisputeThatOnlyAnotherNodeShows(test *testing.T) {
+func TestARevocationSettlesADisputeThatOnlyAnotherNodeShows(t *testing.T) {
+	settleADisputeByRevoking(t, " --config A.a/node.toml")
+}
+
+func TestARevocationSettlesADisputeWithoutTheOtherNodesSettings(t *testing.T) {
+	bugs.Open(t, 2544, bugs.Always)
+	settleADisputeByRevoking(t, "")
+}
+
+func settleADisputeByRevoking(test *testing.T, flags string) {
 	const replace = "rm -r A.operator && relay keygen operator A/operator --asset USD --replace"
 	const sign = "relay keys sign A --identities old/identities --config A.a/node.toml"
 	t := newOffice(test)
@@ -411,7 +421,7 @@ func TestARevocationSettlesADisputeThatOnlyAnotherNodeShows(test *testing.T) {
 
 	t.run("cp old/directory.json . && " + replace + " --identities old/identities >2.json && relay directory add 2.json")
 	t.expect(1, sign, "[A/operator]")
-	t.run("touch -t 202001010000 old/identities/* && relay keys change A.operator/node.toml --stolen 1h --identities old/identities --config A.a/node.toml >3.json")
+	t.run("touch -t 202001010000 old/identities/* && relay keys change A.operator/node.toml --stolen 1h --identities old/identities" + flags + " >3.json")
 	t.wantRevoked("3.json", lost)
 	t.run("relay directory add 3.json && " + sign)
 }
