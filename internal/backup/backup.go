@@ -30,7 +30,7 @@ const (
 	nextDir     = "next"     // The backup that is being made.
 	previousDir = "previous" // The one that it is replacing.
 	lockFile    = "backup-lock"
-	headFile    = "backup-head" // In currentDir: how far the backup is known to be committed, and its files' checksums.
+	headFile    = ledger.BackupHeadFile // In currentDir: how far the backup is known to be committed, and its files' checksums.
 
 	stateDir   = "state"
 	historyDir = stateDir + "/" + store.HistoryDir

@@ -164,3 +164,38 @@ func TestABackupThatCannotBeLookedAtIsKept(t *testing.T) {
 		t.Errorf("the backup gives %v", err)
 	}
 }
+
+func TestARestoreDoesNotGiveUpALongerLogForItsDamage(t *testing.T) {
+	t.Parallel()
+	l, old := newLone(t).start(), t.TempDir()
+	l.pay(20)
+	kept := must(Take(l.Node, old)).Head
+	l.pay(5)
+	check(l.replica.Close())
+	damaged := must(filepath.Glob(filepath.Join(l.Data, currentDir, historyDir, "*.seg")))[0]
+	flipBit(damaged)
+	o := ledger.RestoreOptions{FromNothing: true, Now: l.now.Add(time.Hour)}
+	for _, o.From = range [][]string{nil, {old}} {
+		if _, err := ledger.Restore(l.Node, vfs.Default, o); err == nil || !strings.Contains(err.Error(), "--accept-damage") || !strings.Contains(err.Error(), damaged) {
+			t.Fatalf("with the backups %v, it gives %v", o.From, err)
+		}
+	}
+	o.AcceptDamage = true
+	if era := must(ledger.Restore(l.Node, vfs.Default, o)); era.Last <= kept.Cursor {
+		t.Errorf("it goes to %d, and the backup to %d", era.Last, kept.Cursor)
+	}
+}
+
+func TestARestoredFolderAndItsBackupsAreSound(t *testing.T) {
+	t.Parallel()
+	first, second := t.TempDir(), t.TempDir()
+	l := newBackedUp(t, first)
+	check(os.RemoveAll(filepath.Join(l.Data, currentDir)))
+	must(ledger.Restore(l.Node, vfs.Default, ledger.RestoreOptions{From: []string{first}, Now: l.now.Add(time.Hour)}))
+	must(Take(l.Node, second))
+	for _, folder := range []string{first, l.Data, second} {
+		if _, err := Verify(folder); err != nil {
+			t.Error(err)
+		}
+	}
+}

@@ -28,6 +28,7 @@ const (
 // These refuse a restore.
 var (
 	ErrNoBackup  = errors.New("no folder has a log to restore from: name a backup, or if every copy is gone, add --from-nothing")
+	ErrDamaged   = errors.New("nothing was changed: replace the damaged file from another copy, or add --accept-damage, or move this copy away and so give up what only it has")
 	ErrAbandoned = errors.New("the backup has changes that a later restore gave up, and they may since have been made good: use a backup of the later era, or one from before those changes")
 )
 
@@ -36,7 +37,7 @@ type Source struct {
 	Folder   string
 	Head     protocol.Head // How far it goes.
 	Unusable error
-	Damage   error // What is wrong with one that opens, and is usable only because the operator accepts that.
+	Damage   error // What is wrong with one that opens, and is restored only if the operator accepts that.
 	Chosen   bool
 }
 
@@ -62,9 +63,14 @@ func Restore(c *config.Node, fs vfs.FS, o RestoreOptions) (began protocol.Era, e
 	all, err := d.readCandidates(c, o)
 	var best *candidate
 	if err == nil {
-		best, err = choose(all)
+		best, err = choose(all, true)
 	}
-	if errors.Is(err, ErrNoBackup) && len(o.From) > 0 {
+	if err == nil && best.Damage != nil && !o.AcceptDamage { // To pass it over could not be undone, since the new era would outdo it.
+		err = fmt.Errorf("%s has the longest log, and is damaged: %w: %w", best.Folder, best.Damage, ErrDamaged)
+		if _, rest := choose(all, false); errors.Is(rest, ErrAbandoned) {
+			err = errors.Join(err, rest)
+		}
+	} else if errors.Is(err, ErrNoBackup) && len(o.From) > 0 {
 		err = fmt.Errorf("no copy is sound, and %s cannot be restored: %w", all[0].Folder, all[0].Unusable)
 	} else if errors.Is(err, ErrNoBackup) && o.FromNothing {
 		best = new(candidate)
@@ -173,7 +179,7 @@ func VerifyHistory(fs vfs.FS, dir string, known func(name string) bool) (segment
 	return segment.VerifyRest(fs, dir, settled.KeysOf(), known)
 }
 
-// readCandidates passes over a copy that is damaged or empty. It fails for one that it cannot read, which may have
+// readCandidates passes over a copy that is empty, or too damaged to open. It fails for one that it cannot read, which may have
 // the longest log, and for a folder that the operator must have named by mistake.
 func (d *disk) readCandidates(c *config.Node, o RestoreOptions) (all []*candidate, err error) {
 	if err := d.undoInterrupted(); err != nil {
@@ -191,10 +197,10 @@ func (d *disk) readCandidates(c *config.Node, o RestoreOptions) (all []*candidat
 		} else if whole {
 			folder = d.fs.PathJoin(folder, currentDir) // It is a copy of a whole data folder.
 		}
-		one := &candidate{Source: Source{Folder: folder}}
-		one.Unusable, all = one.read(c, d.fs, d.path(stagingDir, fmt.Sprint(i)), o.Convert), append(all, one)
-		if o.AcceptDamage && one.backup != nil && one.log.End().Index > 0 && files.Damaged(one.Unusable) {
-			one.Unusable, one.Damage = nil, one.Unusable
+		one, staged := &candidate{Source: Source{Folder: folder}}, d.path(stagingDir, fmt.Sprint(i))
+		one.Unusable, all = one.read(c, d.fs, staged, o.Convert), append(all, one)
+		if one.backup != nil && one.log.End().Index > 0 && files.Damaged(one.Unusable) {
+			one.Unusable, one.Damage = nil, errors.New(strings.ReplaceAll(one.Unusable.Error(), d.fs.PathJoin(staged, currentDir), folder))
 		}
 		mistaken := i < len(o.From) && (errors.Is(one.Unusable, errNoCopy) || errors.Is(one.Unusable, errOtherSettings))
 		if mistaken || one.Unusable != nil && !files.Damaged(one.Unusable) {
@@ -244,9 +250,9 @@ func stage(fs vfs.FS, from, to string) error {
 	return raftlog.AcceptDamage(fs, to)
 }
 
-func choose(all []*candidate) (best *candidate, err error) {
+func choose(all []*candidate, damagedToo bool) (best *candidate, err error) {
 	for _, one := range all {
-		if one.Unusable == nil && (best == nil || one.outdoes(best, all)) {
+		if one.Unusable == nil && (damagedToo || one.Damage == nil) && (best == nil || one.outdoes(best, all)) {
 			best = one
 		}
 	}

@@ -24,6 +24,9 @@ const (
 	asideDir     = "replica.corrupt" // A currentDir that was corrupt, kept for the operator. Later ones add a number.
 )
 
+// BackupHeadFile is in a backup's currentDir, with the checksums of its files. To open a folder changes those, and so removes it.
+const BackupHeadFile = "backup-head"
+
 // disk is a replica's data folder, opened.
 type disk struct {
 	fs    vfs.FS
@@ -70,6 +73,13 @@ func (d *disk) open() (err error) {
 		return err
 	} else if marked {
 		return fmt.Errorf("%w: a read found that before this start, and left the file %s", store.ErrCorrupt, corruptFile)
+	}
+	copied, err := d.has(currentDir, BackupHeadFile)
+	if copied {
+		err = d.fs.Remove(d.path(currentDir, BackupHeadFile))
+	}
+	if err != nil {
+		return err
 	}
 	if err := d.fs.MkdirAll(d.path(currentDir, stateDir), 0o700); err != nil {
 		return err

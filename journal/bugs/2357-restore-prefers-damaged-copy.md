@@ -12,5 +12,6 @@
 
 **The fix.** Each copy must pass the check that a backup makes.
 That alone would have left an operator whose longest or only copy has one bad bit of old history with less than before. So `--accept-damage` allows a copy that opens, and a sound one still wins a tie. It replaces the guide's step of removing the file `corrupt`.
+Without the flag, this fix passed over even the longest copy, which was [bug 2541](2541-restore-drops-damaged-longest-log.md).
 
 **Cost.** A restore reads each copy once more. We did not time that.

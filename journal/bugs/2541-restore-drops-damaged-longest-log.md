@@ -1,0 +1,16 @@
+# 2541. One bad bit makes a restore give up the longest log, and exit with 0
+
+- State: fixed
+- Class: A
+- Takes: a restore, and one bad bit in the best copy
+- Found by: an independent trial
+- Tests: `TestARestoreDoesNotGiveUpALongerLogForItsDamage`
+
+**How it showed.** The only replica left had a bad bit in an old segment. A restore took an older backup, and ten confirmed issues were gone. A second with `--accept-damage` preferred the new era. With no backup, the command advised `--from-nothing`.
+
+**Cause.** The fix of [2357](2357-restore-prefers-damaged-copy.md) left damaged copies out before it compared them. We had taken the flag for a remedy, but the choice cannot be undone.
+
+**The fix.** Every copy that opens is compared, and a sound one wins a tie. If the best is damaged, the restore changes nothing, even with `--from-nothing`. It names the file and the three choices: to replace that, to accept the damage, or to move the copy away.
+A copy that is too damaged to open is still passed over, and printed as unusable.
+
+**Cost.** Such a restore takes a second command. That now also holds for a copy with the file `corrupt`, which 4ac16274 passed over.
