@@ -576,12 +576,12 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [1003](1003-a-loss-that-mends.md) | B | After a restore, a connector may log a loss that then mends, and a wallet may list a break late | the simulator, in 2 of 3,000 seeds | fixed | `TestABreakIsALossOnlyWhileNobodyWillPutItsHopBack` |
 | [1004](1004-paid-before-the-signature-had-left.md) | A | A receiver that was told `paid` just before its ledger was lost is not paid after the restore, though the first hop is left | the outside check, in CI | fixed | `TestAReceiverThatWasToldOfAPaymentKeepsItWhileAnyHopIsLeft` |
 | [1005](1005-a-forgotten-claim-is-called-a-loss.md) | B | A connector that is cut off for a whole horizon may log a loss for a claim that was paid | the simulator, in 3 of 2,000 seeds with `--horizon` | fixed | `TestAClaimWhoseEscrowIsForgottenIsALossOnlyIfTheArchiveSaysSo` |
-| [1006](1006-refunds-are-late-on-a-crowded-machine.md) | E | On a disk whose syncs take 100 ms, atomic refunds come over 2 s late | several independent trials | **open** |  |
+| [1006](1006-refunds-are-late-on-a-crowded-machine.md) | E | On a disk whose syncs take 100 ms, atomic refunds come over 2 s late | several independent trials | **open** | `TestRefundsArePromptOnSlowDisks` |
 | [1007](1007-lost-site-fails-on-meridian.md) | E | `lost-site` misses its marks on Meridian, and at 10 million an hour timely acceptances go unpaid | a benchmark | **open** | `TestALostSiteMeetsItsMarks` |
 | [1008](1008-a-listed-replica-never-joins.md) | D | After a power cut and two lost disks, a ledger does not finish a change of members | the simulator, in 1 of 2,000 seeds | fixed | `TestAStartThatOnlyAFollowerHeardOfKeepsNobodyOut` |
 | [1009](1009-a-break-after-a-slow-restore.md) | A | A restore refunds the first hop of a paid universal payment that has no stub | CI | fixed | `TestABackupOfAnEarlierReleaseCanBeRestored` |
 | [1010](1010-breaches-in-a-collapse-were-not-read.md) | A | Above its top rate, `meridian` collapses and holds money too long, and 142 other breaches were not read | a benchmark | **open** | `TestADemandFarAboveCapacityBreaksNoPromise` |
-| [1080](1080-rows-are-all-in-memory.md) | E | A wallet's start and its memory grow with its rows, and Open Payments stops when those reach 4 GiB | a developer of the wallet | **open** |  |
+| [1080](1080-rows-are-all-in-memory.md) | E | A wallet's start and its memory grow with its rows, and Open Payments stops when those reach 4 GiB | a developer of the wallet | **open** | `TestAStartDoesNotReadEveryRowIntoMemory` |
 | [1100](1100-paid-records-fill-the-rows.md) | D | Open Payments keeps every outgoing payment and paid bill in the wallet's rows for good, and they can fill its quota | a developer, by reading | **open** | `TestRecordsOfOldPaymentsLeaveRoomForNewOnes` |
 | [1101](1101-bill-waits-for-a-long-round.md) | E | On a starved wallet, an acceptance of a payment to a bill waits for the wallet's round | a developer | **open** | `TestAnAcceptanceForABillDoesNotWaitForALongRound` |
 | [1102](1102-upgrade-lacks-a-bill-that-the-disk-lost.md) | A | An upgrade does not carry over a bill that the old release's disk had lost | a developer, by reading | fixed | `TestAnUpgradeKeepsTheBillsThatTheWalletsDiskHadLost` |
@@ -638,7 +638,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [1327](1327-wallets-use-a-wound-up-committee.md) | E | Wallets go on using a committee that is wound up | an independent tester of winding up and the lone replica's clock | fixed | `TestWalletsAreToldThatACommitteeIsWoundUp` |
 | [1328](1328-locked-payments-crowd-out-the-rest.md) | A | 4,096 locked payments keep a wound-up committee from deciding any other for that replica | an independent tester of winding up and the lone replica's clock | fixed | `TestLockedPaymentsKeepOutNoneThatCanBeDecided` |
 | [1340](1340-reconciling-waits-for-an-expiry.md) | E | After a restore, a universal payment that cannot go on stays locked until its expiry, and reconciling waits for it | `TestLedgersReconcileUnderLoad`, which ran out of time in CI | fixed | `TestAPaymentThatCannotGoOnAfterARestoreIsRefundedBeforeItsExpiry` |
-| [1460](1460-a-ledger-has-a-wallet-read-its-history.md) | E | Any ledger can have another's wallet read its whole history, again and again | reading the fix of bug 1251 | **open** |  |
+| [1460](1460-a-ledger-has-a-wallet-read-its-history.md) | E | Any ledger can have another's wallet read its whole history, again and again | reading the fix of bug 1251 | **open** | `TestALedgerCannotHaveAnothersWalletReadItsHistoryAgainAndAgain` |
 | [1461](1461-a-break-is-counted-twice.md) | E | The outside check counts a settled break twice if its ledger is restored twice | a developer | fixed |  |
 | [1500](1500-restarted-wallet-misses-timely-accepts.md) | E | A wallet that restarts with thousands of offers open turns away timely acceptances while it catches up | an independent check | **open** | `TestARestartedWalletTakesTimelyAcceptances` |
 | [1501](1501-busy-after-an-outage.md) | E | On a busy machine, a failover or a power cut has a wallet refuse orders that it should only delay | an independent check | fixed | `TestAFailoverAtTwoThirdsOfCapacityOnlyDelaysOrders` |
@@ -651,7 +651,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [1526](1526-freeze-refused-for-space.md) | E | A freeze is refused while the ledger's disk is short | a tester | fixed | `TestALedgerAtItsFloorStillFreezesAnAccount` |
 | [1527](1527-money-in-a-closed-account.md) | E | An escrow that is already held can arrive in a closed account | a tester | fixed | `TestNoMoneyArrivesInAClosedAccount` |
 | [1528](1528-derived-token-cannot-be-revoked.md) | C | A customer's derived token cannot be revoked alone, and outlives the closing of its account | a tester | fixed | `TestTheTokenOfAClosedAccountDoesNotServeItsNextHolder` |
-| [1529](1529-export-reads-thrice.md) | E | The export reads its period twice, and all that has happened since | a tester | **open** |  |
+| [1529](1529-export-reads-thrice.md) | E | The export reads its period twice, and all that has happened since | a tester | **open** | `TestAnExportReadsOnlyItsPeriod` |
 | [1530](1530-unknown-pooled-name-locks.md) | E | A payment to an unknown pooled name locks money, and is then refunded | a tester | fixed | `TestAPaymentToAnUnknownPooledNameLocksNothing` |
 | [1531](1531-one-row-a-receiver.md) | B | A payroll says nothing of a paid row that has left the file | a tester | fixed | `TestAPayrollsResultsHideNoPayment` |
 | [1532](1532-paid-in-another-case.md) | B | A payroll calls a row paid if a name in another letter case was paid | a tester | fixed | `TestARowIsNotCalledPaidForANameInAnotherCase` |
@@ -680,7 +680,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [1701](1701-a-one-way-wallet-reads-the-archive-at-each-start.md) | E | A wallet that only receives, or only sends, reads its ledger's whole archive in the background at each start | reading, while the horizon was built | fixed | `TestAWalletWithNoMarkInItsHistoryReadsItOnlyOnce` |
 | [1702](1702-a-time-that-was-set-back-holds-the-floor.md) | D | After a lone replica's time has been set back, it archives nothing more until the wrong time has come | reading, while the horizon was built | **open** |  |
 | [1703](1703-a-lost-volume-has-no-way-round.md) | D | Webhooks and a bank's commits cannot be told to pass over volumes that are lost for good | reading, while the horizon was built | fixed | `TestWebhooksGoOnPastAVolumeThatIsAway` |
-| [1720](1720-made-up-payments-keep-seats.md) | E | Five hostile wallets can hold all of a notary's seats for as long as they make up a payment a day under each | reasoning, while fixing bug 514 | **open** |  |
+| [1720](1720-made-up-payments-keep-seats.md) | E | Five hostile wallets can hold all of a notary's seats for as long as they make up a payment a day under each | reasoning, while fixing bug 514 | **open** | `TestMadeUpPaymentsDoNotKeepASeat` |
 | [1800](1800-standby-lacks-desk-token.md) | D | A standby that is made for a connector with a desk does not start | an independent trial | fixed | `TestASecondNodeGetsTheDesksToken` |
 | [1801](1801-repeat-passes-for-another-order.md) | E | `relay pay` answers "Paid" to a repeat with a higher minimum, another name or other party data | an independent trial | fixed | `TestCommandsForPeople` |
 | [1802](1802-party-data-gone-at-the-horizon.md) | B | Beyond the horizon, a receiver's provider is told that a payment with party data does not exist | an independent trial | fixed | `TestPartyDataAndAReturnsAnswerOutlastTheHorizon` |
@@ -710,11 +710,11 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [1902](1902-busy-after-a-brief-stall.md) | E | After a brief pause or cut, a wallet that takes a few hundred orders a second tells quiet customers that it is `busy` | an independent check | fixed | `TestAShortBacklogIsNotRefusedWhilePaymentsPause` |
 | [1920](1920-a-start-above-capacity-does-not-recover.md) | E | A network that starts a little above its capacity pays far less than it can | a benchmark | **open** | `TestAStartJustAboveCapacityRecovers` |
 | [2100](2100-national-with-standbys-never-starts.md) | D | `national` with standbys never becomes ready on 240 cores | a benchmark | **open** |  |
-| [2101](2101-uneven-machines-collapse.md) | D | On uneven machines Meridian collapses at 55 million an hour, and refunds come over a minute late | a benchmark | **open** |  |
+| [2101](2101-uneven-machines-collapse.md) | D | On uneven machines Meridian collapses at 55 million an hour, and refunds come over a minute late | a benchmark | **open** | `TestMeridianOutlastsNoisyNeighbours` |
 | [2140](2140-a-siege-begins-as-a-surge.md) | E | As a siege begins, its wallet refuses payments on other corridors that wait for their receivers | the simulator | **open** | `TestASiegeThatBeginsCostsOtherCorridorsNothing` |
-| [2141](2141-a-flood-can-miss-unnoticed.md) | E | A notary's second flood can fall on a committee that wallets have left, and the audit may not notice | reading a run's escrows | **open** |  |
+| [2141](2141-a-flood-can-miss-unnoticed.md) | E | A notary's second flood can fall on a committee that wallets have left, and the audit may not notice | reading a run's escrows | **open** | `TestDustDoesNotHideThatANotarysFloodHasMissed` |
 | [2142](2142-a-hop-stamped-before-its-incoming-escrow.md) | B | On a starved machine, a hop without consents was stamped 54 ms before its incoming escrow | the outside check | **open** |  |
-| [2160](2160-a-quiet-account-visits-every-volume.md) | E | The history of a quiet account visits every volume of the archive | a benchmark, and reading | **open** |  |
+| [2160](2160-a-quiet-account-visits-every-volume.md) | E | The history of a quiet account visits every volume of the archive | a benchmark, and reading | **open** | `TestTheHistoryOfAQuietAccountIsOnePage` |
 | [2161](2161-a-quote-just-beyond-a-ceiling.md) | B | A quote is given for up to twice what a connector's ceiling has room for | its author, while fixing [bug 1804](1804-quote-beyond-largest.md) | fixed | `TestTheLargestFirmQuoteIsPaid` |
 | [2180](2180-statement-across-a-restore.md) | B | A statement that is being read while its ledger is restored mixes two histories, and passes for whole | a tester of what is stored | fixed | `TestAStatementDoesNotGoOnAcrossARestore` |
 | [2200](2200-slow-greetings-hide-a-successor.md) | E | Among 40 wallets, the successor of a node that hung served some only after 5.7 s | an independent trial | fixed | `TestEveryWalletReachesTheSuccessorOfAHungNodeInTime` |
@@ -734,7 +734,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2311](2311-trades-after-pair-removed.md) | B | A connector's desk calls paid trades `lost` and `kept` | an independent trial | fixed | `TestATradeOnAForgottenLedgerIsNeitherLostNorKept` |
 | [2312](2312-reload-drops-fed-prices.md) | B | A reload for one pair withdraws every fed pair, and a firm quote is dishonoured | an independent trial | fixed | `TestAReloadWithdrawsOnlyTheFedPricesThatItWouldRefuse` |
 | [2313](2313-backup-keeps-bad-closing.md) | B | A notary's backup says "up to date" while a closing in it is damaged or missing | an independent trial | fixed | `TestABackupMendsWhatItsDiskHasLostOrDamaged` |
-| [2314](2314-lost-disk-after-wind-up.md) | D | A notary with a new disk never becomes ready, and no member may stop | an independent trial | fixed | `TestANotaryThatLosesItsDiskAfterAWindingUpCopiesTheClosingsAndIsReady` |
+| [2314](2314-lost-disk-after-wind-up.md) | D | A notary with a new disk never becomes ready, and no member may stop | an independent trial | **open** | `TestAStoreThatIsLostAfterAWindingUpIsMadeGood` |
 | [2315](2315-volume-not-fetched.md) | E | A damaged volume that is taken out, as the guide says, is not fetched again | an independent trial | fixed | `TestAVolumeThatIsTakenOutIsFetchedOnceAReadNeedsIt` |
 | [2316](2316-snapshot-after-read-error.md) | A | A new replica gets a ledger's balances without its history, so a confirmed payment vanishes and its key pays again | an independent trial | fixed | `TestASnapshotIsWholeOrNeverEndsWhicheverReadFails` |
 | [2317](2317-pays-on-while-claims-hang.md) | A | A connector goes on paying out while its claims hang, and loses up to 86% of an account that is capped at 50% | an independent trial | fixed | `TestAPayoutCountsAgainstTheCapUntilItsClaimIsPaid` |
@@ -812,12 +812,12 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2416](2416-a-return-finds-no-original.md) | B | A return is refused as `no_original` though its original was paid | a review | fixed | `TestAPaymentIsNotCalledUnknownWhileItsRecordMayBeOnItsWay` |
 | [2417](2417-a-restart-breaks-a-firm-quote.md) | B | A firm quote is broken by its connector's restart, or by the end of its pair's price | a review | fixed | `TestAFirmQuoteIsHonouredAfterItsConnectorRestarts` |
 | [2418](2418-a-restore-revives-credentials.md) | C | A restore brings ended tokens back | a review | **open** | `TestATwinThatIsFirstToARestoredLedgerDoesNotServe` |
-| [2419](2419-a-cipher-of-our-own.md) | C | Letters use a cipher of our own and short pseudonyms, which have had no independent review | a review | **open** |  |
+| [2419](2419-a-cipher-of-our-own.md) | C | Letters use a cipher of our own and short pseudonyms, which have had no independent review | a review | fixed | `TestASealedTextOpensOnlyAsItWasSealed` |
 | [2420](2420-fresh-misses-its-mark.md) | E | Under a siege of new accounts, fewer than 99% of honest payments are paid | a review | **open** | `TestHonestPaymentsOutlastASiegeOfNewAccounts` |
 | [2421](2421-targets-of-speed-and-scale.md) | E | Targets of speed, scale and storage are missed | a review | **open** | `TestPaymentsRoundTheWorldMeetTheirMarks` |
 | [2422](2422-a-sound-majority-waits.md) | D | A ledger with a sound majority waits for an operator if a voter dies before a demoted replica is back | a review | **open** |  |
 | [2423](2423-a-dead-ledger-keeps-others-shut.md) | D | One dead ledger keeps every restored ledger shut until a waiver | a review | **open** |  |
-| [2424](2424-disks-fill-in-the-end.md) | D | Nothing deletes archives, so a disk fills in the end and its ledger refuses work | a review | **open** |  |
+| [2424](2424-disks-fill-in-the-end.md) | D | Nothing deletes archives, so a disk fills in the end and its ledger refuses work | a review | **open** | `TestACustomerWithNoMoneyCannotFillItsLedgersDisk` |
 | [2425](2425-a-closing-has-no-bound.md) | D | Made-up payments with one deadline make a closing that is too large to copy | a review | **open** | `TestAClosingIsBoundedThoughItsPaymentsShareADeadline` |
 | [2480](2480-query-parameters-are-ignored.md) | B | The API ignores a misspelt query parameter, and answers another question | an independent trial | fixed | `TestNoPartOfAQueryIsIgnored` |
 | [2481](2481-unknown-subcommand-succeeds.md) | B | A misspelt command, such as `relay accounts frezee`, does nothing and exits with 0 | an independent trial | fixed | `TestAnUnknownCommandIsAMistake` |
@@ -838,6 +838,11 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2533](2533-the-unit-forbids-the-archive.md) | E | The systemd unit cannot write an archive on another disk | a review | fixed | `TestTheSystemdUnitCanWriteTheArchiveOfTheGuide` |
 | [2534](2534-old-disk-after-a-removal.md) | D | A disk from before the upgrade cannot start once a replica has been removed | an independent trial | fixed | `TestAnOldDiskIsUpgradedThoughAReplicaHasSinceBeenRemoved` |
 | [2535](2535-restore-passes-over-its-own-log.md) | A | One failed write has a restore pass over the replica's own, longer log | an independent trial | fixed | `TestARestoreThatCannotWriteACopyDoesNotPassOverIt` |
+| [2540](2540-wound-up-committee-revived.md) | A | Disks that are lost in turn revive a wound-up committee, which gives a payment a second verdict | an independent trial | fixed | `TestOldDisksInTurnDoNotReviveAWoundUpCommittee` |
+| [2541](2541-restore-drops-damaged-longest-log.md) | A | One bad bit makes a restore give up the longest log, and exit with 0 | an independent trial | fixed | `TestARestoreDoesNotGiveUpALongerLogForItsDamage` |
+| [2542](2542-verify-condemns-restored-folder.md) | B | After a restore, `ledger verify` calls sound folders and backups damaged | an independent trial | fixed | `TestARestoredFolderAndItsBackupsAreSound` |
+| [2543](2543-check-passes-notary-without-archive.md) | B | `relay check` passes a notary that cannot start without its archive's folder | an independent trial | fixed | `TestCheckRefusesANotaryWithoutItsArchive` |
+| [2544](2544-stolen-needs-other-nodes-settings.md) | D | `keys change --stolen` leaves a dispute unsettled, with no warning, unless it is given the node that remembers it | an independent trial | **open** | `TestARevocationSettlesADisputeWithoutTheOtherNodesSettings` |
 | [2560](2560-the-horizon-passes-a-lost-hop.md) | A | A restored ledger's horizon can pass a lost hop while another restored ledger is still reconciling | `relay-lab sim --horizon --restore`, in seed 122 at 4ac16274 | fixed | `TestALostHopIsPutBackOnceThoughTheHorizonHasPassedIt` |
 | [2561](2561-a-firm-quote-and-a-lost-disk.md) | B | A firm quote fails if its connector loses its disk, and comes back with another price | a review | **open** | `TestAFirmPriceOutlastsALostDisk` |
 | [2562](2562-followers-shorten-a-lone-voters-gap.md) | E | Beside one voter with followers, a connector with a standby takes too short a gap | an independent trial | fixed | `TestFollowersDoNotShortenTheGapBesideOneVoter` |
@@ -864,6 +869,8 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2656](2656-renewed-certificate-not-believed.md) | E | A reload does not take up `ca_file` | an independent trial | fixed | `TestAReloadChangesWhichCertificatesAreBelieved` |
 | [2657](2657-each-signature-is-a-new-payment.md) | A | A repeat of a payment with no quote pays twice if it is signed anew | a review | fixed | `TestARepeatThatIsSignedAnewPaysOnce` |
 | [2658](2658-a-thiefs-records-are-believed.md) | B | Records and settings that a thief of a wallet's key wrote or deleted are still believed | a review | **open** | `TestNoRowThatAThiefWroteIsBelievedAfterTheRemedy` |
+| [2660](2660-resigned-repeat-debits-twice.md) | A | After a restore, a repeat that is signed anew debits a pooled customer twice | an independent trial | fixed | `TestARepeatOfAPaymentThatOnlyABanksCoreHasKeptIsNotDebited` |
+| [2661](2661-like-payment-called-made.md) | B | A second like payment is told that it has been made, and pays nothing | an independent trial | fixed | `TestALikePaymentIsMadeOnceItsMakerKnowsOfTheFirst` |
 | [2680](2680-a-return-while-reconciling.md) | B | While a ledger reconciles, a paid payment reads as unknown, and its return is refused for good | an independent trial | fixed | `TestAPaymentThatIsAboutToBePutBackIsNotCalledUnknown` |
 | [2681](2681-a-shut-ledger-blames-a-connector.md) | B | Orders to a shut ledger end at once as `stalled`, and an honest connector is avoided | an independent trial | fixed | `TestAnOrderToAShutLedgerWaitsAndBlamesNobody` |
 | [2682](2682-a-local-offer-lapses-after-a-restore.md) | E | A universal offer within one ledger is refunded after a restore, though it has time left | an independent trial | fixed | `TestAUniversalOfferWithinOneLedgerGoesOnAfterARestore` |
