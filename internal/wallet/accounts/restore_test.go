@@ -132,27 +132,26 @@ func TestARestoreHaltsAProviderWhoseBackOfficeIsNewerThanTheBackup(t *testing.T)
 	f.pay("a", "A:1", "B:2", 1, "paid")
 }
 
-func TestAnOrderThatWaitsThroughARestoreWaitsForTheProvidersWord(t *testing.T) {
+func TestAnOrderThatWaitsThroughARestoreIsNotPaid(t *testing.T) {
 	slow.Test(t)
 	f := newFirm(t)
 	backup := f.Backup("A/0")
 	f.stopPeer("B/wallet")
-	hasty, patient := order("a", "A:1", "B:1", 500), order("a", "A:2", "B:1", 500)
-	hasty.Deadline, patient.Deadline = time.Now().Add(9*time.Second), time.Now().Add(5*time.Minute)
-	f.Check(second(f.api.Batch(t.Context(), client.Batch{Orders: []client.Order{hasty, patient}})))
+	o := order("a", "A:1", "B:1", 500)
+	o.Deadline = time.Now().Add(30 * time.Minute)
+	f.Check(second(f.api.Batch(t.Context(), client.Batch{Orders: []client.Order{o}})))
 	f.change(client.Freeze, "", "A:1")
-	f.has("A:1", 100_000) // Neither has locked.
-	f.has("A:2", 100_000)
+	f.has("A:1", 100_000) // It has not locked.
 	f.Stop("A/0")
 	f.restoreUnderTheWallet(backup)
 	f.Start("B/wallet")
-	if p, err := f.api.Wait(t.Context(), "A:1", "a"); err != nil || p.State == client.Paid {
-		t.Fatalf("the frozen account's order is %s (%v)", p.State, err)
-	}
-	f.has("A:2", 100_000)
-	f.Check(second(f.api.Confirm(t.Context(), "freezes")))
-	if p, err := f.api.Wait(t.Context(), "A:2", "a"); err != nil || p.State != client.Paid {
-		t.Fatalf("the other order is %s (%v, %v)", p.State, p.Failure, err)
+	f.Check(second(f.api.Withdraw(t.Context(), "A:1", client.Cash{Key: "slip", Amount: 100_000, PaidOut: true})))
+	f.Eventually("the account to close, though all is halted", func() bool {
+		result, err := f.api.ChangeAccounts(t.Context(), client.AccountChange{Action: client.Close, Accounts: []string{"A:1"}})
+		return err == nil && len(result.Refused) == 0
+	})
+	if p, err := f.api.Payment(t.Context(), "A:1", "a"); p.Failure == nil || p.Failure.Code != "halted" {
+		t.Fatalf("the order is %s (%v, %v)", p.State, p.Failure, err)
 	}
 }
 

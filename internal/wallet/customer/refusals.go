@@ -61,7 +61,7 @@ var explanations = map[protocol.Refusal]string{
 	protocol.KeyReused:          "this key was already used for a different order",
 	protocol.InsufficientFunds:  "the sender's balance is too low",
 	protocol.AccountFrozen:      "the account is frozen, and only its provider can lift that",
-	Halted:                      "has been restored, and the sender's provider had not yet let money leave again",
+	Halted:                      "was restored from a backup while the order was under way",
 	NotApproved:                 "the sender's provider has not approved the payment",
 	TooLittle:                   "after the fees, what is sent would deliver nothing, or less than min_amount",
 	PriceMoved:                  "prices have moved since the quote: ask for another",

@@ -12,8 +12,8 @@ import (
 )
 
 // followEra drops what we knew of our ledger if it has begun a new era, or has forgotten what we missed.
-// Each order under way starts again as its repeat would,
-// and so finds whatever its slots have now. The ledger fills no empty slot until it has had its lost payments back.
+// Each order under way goes back to its first slot, and so finds whatever its slots have now.
+// The ledger fills no empty slot until it has had its lost payments back.
 func (s *Sender) followEra() {
 	was, lapsed := s.era, s.lapses != s.home.Lapses()
 	if s.era, s.lapses = s.home.Era(), s.home.Lapses(); !lapsed && (was == s.era || was == (protocol.EraID{})) {
@@ -21,10 +21,20 @@ func (s *Sender) followEra() {
 	}
 	byKey := func(a, b paymentKey) int { return cmp.Or(strings.Compare(a.sender, b.sender), a.key.Compare(b.key)) }
 	for _, key := range slices.SortedFunc(maps.Keys(s.payments), byKey) {
-		if p := s.payments[key]; p != nil && (p.stage >= preparing || p.saved != nil) {
-			s.startAgain(p)
-		} else if p != nil && p.keeping == kept {
+		p := s.payments[key]
+		if p == nil {
+			continue
+		}
+		placed := !p.unplaced()
+		if placed {
+			p = s.takeAgain(p)
+		} else if p.keeping == kept {
 			p.keeping = writing // Its row may have been lost.
+		}
+		if was != s.era && was != (protocol.EraID{}) {
+			s.endOvertaken(p, placed)
+		} else if placed {
+			s.start(p)
 		}
 	}
 	// The backup may end between a refund and its sequel.
@@ -55,7 +65,19 @@ func (s *Sender) awaitWord(p *payment) bool {
 	return true
 }
 
-func (s *Sender) startAgain(old *payment) {
+// endOvertaken makes no attempt at an order from before a restore. Another process may have ended it in the lost time,
+// while we were paused, and its sender have paid some other way since. Its key stays free if nobody can know of it.
+func (s *Sender) endOvertaken(p *payment, placed bool) {
+	s.release(p, nil)
+	s.giveUpTurn(p)
+	if placed || p.mustEnd() {
+		s.close(p, failure{customer.Halted, s.home.Ledger.ID})
+	} else {
+		s.drop(p, protocol.Unavailable)
+	}
+}
+
+func (s *Sender) takeAgain(old *payment) *payment {
 	s.release(old, nil)
 	s.enter(old, ended)
 	old.attempts++
@@ -69,7 +91,7 @@ func (s *Sender) startAgain(old *payment) {
 		p.keeping = writing // Its row may have been lost, so its callers wait for its slot.
 	}
 	p.waiters, old.waiters = old.waiters, nil
-	s.start(p)
+	return p
 }
 
 // passOver follows a slot that the ledger voided to make way for a later attempt, which is waiting for its money.
