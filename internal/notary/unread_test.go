@@ -1,6 +1,7 @@
 package notary_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -33,5 +34,17 @@ func TestAnUnreadSubmitHoldsBackOnlyItsOwnPayment(t *testing.T) {
 		if execute, decided := s.verdicts[idOf(answer)]; !decided || execute == lost {
 			t.Errorf("lost with its link: %v; decided: %v; execute: %v", lost, decided, execute)
 		}
+	}
+}
+
+func TestAnArchiveThatHangsRaisesAnAlarm(t *testing.T) {
+	a, _ := newArchived(t)
+	a.members[0].stuck = true
+	if a.run(2 * time.Minute); !strings.Contains(a.status(0).Archive, "does not answer") {
+		t.Errorf("while it hangs, the status says %q", a.status(0).Archive)
+	}
+	a.members[0].stuck = false
+	if a.run(5 * time.Second); a.status(0).Archive != "" {
+		t.Errorf("afterwards it says %q", a.status(0).Archive)
 	}
 }

@@ -2,6 +2,7 @@ package keeper
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -61,8 +62,9 @@ type transfer struct {
 type copying struct {
 	tracks   []*track // Those that are first have waited longest.
 	transfer *transfer
-	busy     bool       // With a job.
-	writing  sync.Mutex // A job that has copied a closing may meet one that has sealed it.
+	busy     bool             // With a job.
+	idle     protocol.Instant // When it last was not.
+	writing  sync.Mutex       // A job that has copied a closing may meet one that has sealed it.
 }
 
 // Lost says that the link to a member has ended.
@@ -76,7 +78,20 @@ func (k *Keeper) Lost(member string) {
 	}
 }
 
+var errHung = errors.New("it has waited for over a minute")
+
+// watchJob raises an alarm while a job does not return, as on a network's disk that is gone.
+func (k *Keeper) watchJob() {
+	if !k.busy {
+		k.idle = k.now
+		k.note(hung, nil)
+	} else if k.now.Sub(k.idle) > time.Minute {
+		k.note(hung, errHung)
+	}
+}
+
 func (k *Keeper) copy() {
+	k.watchJob()
 	if x := k.transfer; x != nil && x.from != "" && k.now > min(x.asked.Add(chunkTime), x.expires) {
 		k.Lost(x.from)
 	}

@@ -94,6 +94,7 @@ const (
 	unread = iota
 	unkept
 	unheld
+	hung
 	unmoved
 	kindsOfAlarm
 )
@@ -102,6 +103,7 @@ var alarmTexts = [kindsOfAlarm]string{
 	unread:  "a ledger waits for a verdict that is only in a closing which this notary cannot read",
 	unkept:  "a closing cannot be written, so the committee's verdicts may stay in the store",
 	unheld:  "this notary is without some of its closings",
+	hung:    "a disk does not answer, so this notary neither checks nor copies its closings",
 	unmoved: "the archive cannot be written, so old closings stay in the data folder",
 }
 
