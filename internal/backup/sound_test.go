@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -170,9 +171,9 @@ func TestARestoreDoesNotGiveUpALongerLogForItsDamage(t *testing.T) {
 	l, old := newLone(t).start(), t.TempDir()
 	l.pay(20)
 	kept := must(Take(l.Node, old)).Head
-	l.pay(5)
+	l.pay(20)
 	check(l.replica.Close())
-	damaged := must(filepath.Glob(filepath.Join(l.Data, currentDir, historyDir, "*.seg")))[0]
+	damaged := slices.Max(must(filepath.Glob(filepath.Join(l.Data, currentDir, historyDir, "*.seg")))) // The backup lacks it.
 	flipBit(damaged)
 	o := ledger.RestoreOptions{FromNothing: true, Now: l.now.Add(time.Hour)}
 	for _, o.From = range [][]string{nil, {old}} {
@@ -198,4 +199,20 @@ func TestARestoredFolderAndItsBackupsAreSound(t *testing.T) {
 			t.Error(err)
 		}
 	}
+}
+
+func TestARestoreMendsTheLongestLogFromAnOlderBackup(t *testing.T) {
+	t.Parallel()
+	l, old := newLone(t).start(), t.TempDir()
+	l.pay(20)
+	kept := must(Take(l.Node, old)).Head
+	l.pay(5)
+	check(l.replica.Close())
+	flipBit(must(filepath.Glob(filepath.Join(l.Data, currentDir, historyDir, "*.seg")))[0])
+	era, err := ledger.Restore(l.Node, vfs.Default, ledger.RestoreOptions{From: []string{old}, Now: l.now.Add(time.Hour)})
+	if err != nil || era.Last <= kept.Cursor {
+		t.Fatalf("it goes to %d, and the backup to %d: %v", era.Last, kept.Cursor, err)
+	}
+	must(Verify(l.Data))
+	must(Verify(old))
 }

@@ -65,6 +65,9 @@ func Restore(c *config.Node, fs vfs.FS, o RestoreOptions) (began protocol.Era, e
 	if err == nil {
 		best, err = choose(all, true)
 	}
+	if err == nil && best.Damage != nil {
+		err = best.mend(c, all)
+	}
 	if err == nil && best.Damage != nil && !o.AcceptDamage { // To pass it over could not be undone, since the new era would outdo it.
 		err = fmt.Errorf("%s has the longest log, and is damaged: %w: %w", best.Folder, best.Damage, ErrDamaged)
 		if _, rest := choose(all, false); errors.Is(rest, ErrAbandoned) {
@@ -197,10 +200,10 @@ func (d *disk) readCandidates(c *config.Node, o RestoreOptions) (all []*candidat
 		} else if whole {
 			folder = d.fs.PathJoin(folder, currentDir) // It is a copy of a whole data folder.
 		}
-		one, staged := &candidate{Source: Source{Folder: folder}}, d.path(stagingDir, fmt.Sprint(i))
-		one.Unusable, all = one.read(c, d.fs, staged, o.Convert), append(all, one)
+		one := &candidate{Source: Source{Folder: folder}}
+		one.Unusable, all = one.read(c, d.fs, d.path(stagingDir, fmt.Sprint(i)), o.Convert), append(all, one)
 		if one.backup != nil && one.log.End().Index > 0 && files.Damaged(one.Unusable) {
-			one.Unusable, one.Damage = nil, errors.New(strings.ReplaceAll(one.Unusable.Error(), d.fs.PathJoin(staged, currentDir), folder))
+			one.Unusable, one.Damage = nil, one.inSource(one.Unusable)
 		}
 		mistaken := i < len(o.From) && (errors.Is(one.Unusable, errNoCopy) || errors.Is(one.Unusable, errOtherSettings))
 		if mistaken || one.Unusable != nil && !files.Damaged(one.Unusable) {
@@ -231,6 +234,36 @@ func (c *candidate) read(settings *config.Node, fs vfs.FS, staged string, conver
 		return errors.New("its log is empty")
 	}
 	_, err = c.checkWhole(nil)
+	return err
+}
+
+// inSource has an error name the operator's own files, and not their copies.
+func (c *candidate) inSource(err error) error {
+	return errors.New(strings.ReplaceAll(err.Error(), c.path(currentDir), c.Folder))
+}
+
+// mend replaces the copy's damaged segments from the other folders, and checks it again.
+func (c *candidate) mend(settings *config.Node, all []*candidate) error {
+	fs, staged, history := c.fs, c.root, c.path(currentDir, stateDir, store.HistoryDir)
+	var others []string
+	for _, one := range all {
+		others = append(others, fs.PathJoin(one.Folder, stateDir, store.HistoryDir))
+	}
+	err := c.Close()
+	if c.backup = nil; err != nil {
+		return err
+	}
+	replaced, err := segment.ReplaceDamaged(fs, history, others, settled.KeysOf())
+	if err != nil && !errors.Is(err, segment.ErrDamaged) {
+		return err
+	}
+	if c.backup, err = openBackup(settings, fs, staged); err != nil || !replaced {
+		return err
+	}
+	c.Damage = nil
+	if _, err = c.checkWhole(nil); files.Damaged(err) {
+		c.Damage, err = c.inSource(err), nil
+	}
 	return err
 }
 
