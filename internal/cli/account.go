@@ -69,7 +69,9 @@ func historyCommand() *cobra.Command {
 func stillPending(pending, ended []client.Payment) []client.Payment {
 	keys := map[string]bool{}
 	for _, p := range ended {
-		keys[p.Key] = true
+		if !p.Deadline.IsZero() { // Cash has none, and may have the same key.
+			keys[p.Key] = true
+		}
 	}
 	return slices.DeleteFunc(pending, func(p client.Payment) bool { return keys[p.Key] })
 }

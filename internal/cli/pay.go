@@ -261,16 +261,17 @@ func (s *session) earlier(wallet *client.Client, o client.Order) (client.Payment
 	if o.Urgency != nil && *o.Urgency == client.DefaultUrgency {
 		o.Urgency = nil
 	}
+	first, err := wallet.Payment(s.ctx, o.Sender, o.Key)
+	if err != nil {
+		return first, err
+	}
 	p, err := wallet.Repeat(s.ctx, o)
-	if err == nil {
+	switch {
+	case err == nil:
 		s.say("%s has already ordered %s, and will not pay twice.", o.Sender, o.Key)
-	}
-	if !refused(err, protocol.KeyReused) {
-		return p, err
-	}
-	first, unread := wallet.Payment(s.ctx, o.Sender, o.Key)
-	if unread != nil {
-		return p, err
+		return p, nil
+	case !refused(err, protocol.KeyReused): // Whatever its name, the key is not free.
+		return p, refusal(protocol.Unavailable, "the key %s has a payment, which is %s, but the wallet has not said whether it is this order: %v", o.Key, first.State, err)
 	}
 	what := s.money.format(first.Receiver, first.Amount) + " to " + first.Receiver
 	if first.Mode != "" && first.Cost != 0 {

@@ -123,6 +123,7 @@ func TestAPayrollLosesNoRow(t *testing.T) {
 	const swallowed = "has a quotation mark that takes in"
 	wantRead(t, map[string]string{
 		"Amina,kenya:2,5\nname,receiver,amount\nOtieno,kenya:4,9\n":       "line 1 looks like a row",
+		"kenya:3;700\nreceiver,amount\nkenya:4,9\n":                       "line 1 looks like a row",
 		"Wages\nkenya 2,500\nreceiver,amount\nkenya:4,9\n":                "line 2 looks like a row",
 		"to,amount,memo\nkenya:2,1,Jan\nkenya:3,2,\"\nkenya:4,3,\"\n":     "line 3 " + swallowed,
 		"to;amount;memo\nkenya:3;2; \" \n\nnobody;;\"\n":                  "line 2 " + swallowed,

@@ -84,6 +84,7 @@ func Main(more ...*cobra.Command) int {
 	root.AddCommand(keygenCommand(), keysCommand(), directoryCommand(), checkCommand(), adminCommand(), archiveCommand(), liquidityCommand(), deskCommand(), versionCommand())
 	root.AddCommand(nodeCommands()...)
 	root.AddCommand(more...)
+	root.InitDefaultCompletionCmd()
 	refuseUnknown(root)
 
 	cmd, err := root.ExecuteContextC(ctx)

@@ -98,9 +98,12 @@ var (
 
 // isRow takes a line for a row if it names a ledger's account, or has something like one and an amount.
 func (r Reader) isRow(cells []string) bool {
-	if receiver, err := protocol.ParseAddress(cells[receiverColumn]); err == nil {
-		if _, err := r.ledger(receiver.Ledger); err == nil {
-			return true
+	separates := func(c rune) bool { return strings.ContainsRune(",;\t", c) } // It may have been typed with another separator.
+	for cell := range strings.FieldsFuncSeq(strings.Join(cells, ","), separates) {
+		if receiver, err := protocol.ParseAddress(strings.TrimSpace(cell)); err == nil {
+			if _, err := r.ledger(receiver.Ledger); err == nil {
+				return true
+			}
 		}
 	}
 	return likeReceiver.MatchString(cells[receiverColumn]) && likeAmount.MatchString(cells[amountColumn])

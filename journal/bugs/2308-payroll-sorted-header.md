@@ -13,3 +13,5 @@
 **The fix.** Each reader says what one of its rows looks like, even a mistyped one, and such a line above the header is refused. The command names every title that it passes over. A header that is repeated is passed over, and a different one is refused: a file of accounts used to open one named `account`, and another named `Total`.
 
 **Cost.** In a file of accounts, a title of one word could be an account, and is refused.
+
+**Its trial** found that `kenya:3;700` above a header with commas was still taken for a title. An address now marks a row, whatever separates its cells.

@@ -16,3 +16,5 @@ The form is emptied once its order is taken, and the state of that payment stand
 **What was not chosen.** Keeping the form shut until the order ends would not help in a second tab, and would stop a clerk for up to an hour. Putting pending orders into `history` would break its cursors, and callers that add it up.
 
 **Cost.** One new call, which passes once over the wallet's payments in flight. A quote in the console makes two more reads.
+
+**Its trial** found that a second tab with an older quote needed no tick, so the list is now read again at the click. `relay history` also dropped a waiting order whose key a deposit had too; it now compares only orders.

@@ -17,7 +17,7 @@
 | Advice to write 12345 for 12.345 | The small reading was offered though it was no amount | It is refused as too fine. The commands had the same mistake. |
 | An old price after a reload | Prices were read from the files at the start | They are asked of the connector's desk |
 | An atomic quote, and a calm header, with no quorum of notaries | Nothing looked | Both say so, if the console has a notary's token |
-| A quote for a frozen or short sender | Nothing looked | The account is read with the quote |
+| A quote for a frozen or short sender | Nothing looked | The account is read with the quote. A short one is only told so, since a bank may allow an overdraft. |
 
 The header also shows all its troubles at once, a stray `%` draws a page, and no address is capitalised. A failure's message still names `max_cost`, which is true, though it is the API's word.
 

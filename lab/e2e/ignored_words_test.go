@@ -8,7 +8,7 @@ import (
 
 func TestAnUnknownCommandIsAMistake(test *testing.T) {
 	t := newTerminal(test)
-	for _, line := range []string{"accounts frezee kenya:3", "tokens delete till", "fees remove kenya", "desk x", "bank x", "keys x", "directory x", "admin x", "archive x"} {
+	for _, line := range []string{"accounts frezee kenya:3", "tokens delete till", "fees remove kenya", "desk x", "bank x", "keys x", "directory x", "admin x", "archive x", "completion bsh"} {
 		t.expect(2, "relay "+line, "Usage")
 	}
 	t.run("relay accounts", "freeze")

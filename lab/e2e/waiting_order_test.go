@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"strings"
 	"testing"
 
@@ -43,6 +46,7 @@ func TestAWaitingOrderIsListedAndOwnsItsKey(test *testing.T) {
 	n.Kill("japan/wallet")
 
 	const order = "relay pay kenya:1 japan:1 --send 5 --min-amount 3 --key rent --deadline 10m --no-wait"
+	t.run("relay accounts open kenya:amina && relay issue kenya:provider-float 9 && relay deposit kenya:1 9 --key rent") // Cash has keys of its own.
 	t.run(order)
 	t.run("relay history kenya:1", "pending", "rent")
 	t.run("relay history kenya:2", "no payments yet")
@@ -50,8 +54,8 @@ func TestAWaitingOrderIsListedAndOwnsItsKey(test *testing.T) {
 	t.run(order, "will not pay twice")
 
 	t.check(n.Start("japan/wallet"))
-	t.await("relay history kenya:1", "paid")
-	if history := t.run("relay history kenya:1"); strings.Count(history, "rent") != 1 {
+	t.await("relay status kenya:1 rent", "Paid.")
+	if history := t.run("relay history kenya:1"); strings.Count(history, "to japan:1") != 1 {
 		t.Errorf("one payment is listed as:\n%s", history)
 	}
 }
@@ -68,6 +72,24 @@ func TestARepeatOfAQuoteWithADeadlineGetsItsFirstAnswer(test *testing.T) {
 	t.run(pay+quotes[0].ID, "will not pay twice", "Paid.")
 	t.expect(1, pay+quotes[1].ID, "key_reused")
 	t.run("relay balance kenya:2", "1,025.00 KES")
+}
+
+func TestAWalletThatLacksACallDoesNotMakeAKeyFree(test *testing.T) {
+	t := newTerminal(test)
+	n, _ := t.upAlone()
+	api, token, err := n.API("kenya")
+	t.check(err)
+	target, _ := url.Parse(api)
+	older := http.NewServeMux()
+	older.Handle("/", httputil.NewSingleHostReverseProxy(target))
+	older.HandleFunc("/v1/repeats", func(w http.ResponseWriter, _ *http.Request) {
+		http.Error(w, `{"code": "not_found", "message": "there is no POST /v1/repeats"}`, http.StatusNotFound)
+	})
+	proxy := httptest.NewServer(older)
+	defer proxy.Close()
+	pay := "RELAY_TOKEN=" + token + " relay pay kenya:1 kenya:2 25 --key rent --wallet " + proxy.URL
+	t.run(pay, "Paid.")
+	t.expect(1, pay, "unavailable", "which is paid")
 }
 
 func TestAReturnOfNothingIsRefused(test *testing.T) {

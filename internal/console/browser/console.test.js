@@ -276,10 +276,17 @@ test('an order that waits is listed, and Back does not lead to paying it twice',
   await press('Kill japan/wallet')
   await see('japan/wallet down')
   const deadline = new Date(Date.now() + 900_000) // So that it waits for as long as a busy machine needs.
+  const first = page, other = page = await open(link)
+  await quote('1,234', 'atomic')
+  await button('Pay japan:2').waitFor()
+  page = first
   await page.route('**/api/pay', route => route.continue({postData: {...route.request().postDataJSON(), deadline}}), {times: 1})
   await quote('1,234', 'atomic')
   await press('Pay japan:2')
   await see('from kenya:1 to japan:2', page.locator('main#payment'))
+  await other.getByRole('button', {name: 'Pay japan:2'}).click() // Its quote is older than the order.
+  await see('already has 1 payment to japan:2 under way', other)
+  await other.close()
   await page.goBack()
   await see('Your last payment')
   assert.equal(await page.getByLabel('Amount').inputValue(), '')

@@ -20,6 +20,19 @@ let sending = false, trouble = ''
 export const orderFor = (order, quote) => ({...order, key: newKey(), mode: quote.mode, max_lock_ms: quote.max_lock_ms,
   ...order.send ? {min_amount: quote.amount - Math.floor(quote.amount / 100)} : {max_cost: quote.cost + Math.floor(quote.cost / 100)}})
 
+const underWayLike = async order => (await api(url('under-way', {at: order.sender}))).payments.filter(p => p.receiver === order.receiver && p.key !== order.key)
+
+// payUnlessLike looks again, since another tab may have ordered since the quote.
+async function payUnlessLike(mine) {
+  try {
+    mine.alike = await underWayLike(mine.order)
+    if (mine === offer && (mine.another || !mine.alike.length)) return pay(mine.order)
+  } catch (error) {
+    mine.error = sentence(error.message)
+  }
+  store.redraw()
+}
+
 async function getQuote(event) {
   event.preventDefault()
   const mine = offer = {}
@@ -31,10 +44,10 @@ async function getQuote(event) {
     order[fixed] = parseMoney(fixed === 'send' ? order.sender : order.receiver, amount)
     if (lock) order.max_lock_ms = Math.round(1000 * lock)
     const quote = await api('quote', order), at = order.sender
-    const [account, {payments}] = await Promise.all([api(url('account', {at})), api(url('under-way', {at}))])
+    const [account, alike] = await Promise.all([api(url('account', {at})), underWayLike(order)])
     if (account.standing !== 'active') throw new Error(`${at} is ${account.standing}, and cannot pay`)
-    if (account.available < quote.cost) throw new Error(`this would cost ${money(at, quote.cost)}, and ${at} has only ${money(at, account.available_text)}`)
-    Object.assign(mine, {quote, order: orderFor(order, quote), alike: payments.filter(p => p.receiver === order.receiver)})
+    if (account.available < quote.cost) mine.error = `${at} has only ${money(at, account.available_text)}, so this will be refused unless its bank allows an overdraft.`
+    Object.assign(mine, {quote, order: orderFor(order, quote), alike})
   } catch (error) {
     mine.error = sentence(error.message)
   }
@@ -142,6 +155,6 @@ export function send() {
         quote.lock_ms && h('p.muted', `If a connector stalls, the money is back at most ${quote.lock_ms / 1000} s after the deadline, or ${quote.max_lock_ms / 1000} s on another route.`),
         quote.mode === 'atomic' && undecided() && h('p.bad', 'Notaries are without a quorum. If this payment needs them, it waits for them, and is refused at its deadline.'),
         offer.alike.length > 0 && another(offer),
-        h('button.primary', {onclick: () => pay(order), disabled: offer.alike.length > 0 && !offer.another}, `Pay ${order.receiver}`)],
+        h('button.primary', {onclick: () => payUnlessLike(offer), disabled: offer.alike.length > 0 && !offer.another}, `Pay ${order.receiver}`)],
       error ? h('p.bad', {role: 'alert'}, error) : !quote && empty('A quote locks no money.')))]
 }
