@@ -111,7 +111,8 @@ func (r *Replica) entryConfirmed() bool {
 			outsiders++
 		}
 	}
-	heardAll := len(f.awaited) == 0 && !disputed || f.lasted >= r.answerTime()
+	// Connectors stake money on the published failover, so silence may use only a part of it.
+	heardAll := (len(f.awaited) == 0 || f.lasted >= r.ledger.Bounds().Failover/3) && !disputed || f.lasted >= r.answerTime()
 	nobodyElse := len(r.directory.Names(config.Notary))+len(r.connectors()) == 0
 	return notaries > r.timekeepers.f && !disputed || heardAll && (notaries+outsiders > 0 || nobodyElse)
 }

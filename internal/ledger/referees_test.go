@@ -70,6 +70,7 @@ func TestALoneReplicaServesOnceOthersHaveConfirmedItsEntry(t *testing.T) {
 	}{
 		"two notaries":           {says(map[string]uint64{"n0": 0, "n1": 0}), pollTime},
 		"a connector and a liar": {says(map[string]uint64{"carol": 0, "n1": 9}), time.Second},
+		"one notary":             {says(map[string]uint64{"n0": 0}), 650 * ms},
 		"a vouch":                {func(c *cluster, h *host) { c.kill(h); c.startWith(h, Options{Vouched: true}) }, 3 * time.Second},
 	} {
 		c := newCluster(t, 1, 0)

@@ -89,3 +89,23 @@ func TestACommandOfOneEraIsNotSentInTheNext(t *testing.T) {
 		t.Errorf("a new era is sent %d requests, and the replies are %v", len(again), replies)
 	}
 }
+
+func TestHeadsThatCouldNotBeWrittenAreWrittenAgain(t *testing.T) {
+	var out node.Outbox
+	disk, s := vfs.NewMem(), NewSet(nil, &out)
+	s.all = []*Client{New(&config.Ledger{ID: "L"}, &out)}
+	s.KeepHeads(disk, "late")
+	s.all[0].history.unsaved = true
+	for now := protocol.Instant(1e15); now <= 2e15; now += 1e15 {
+		s.saveHeads(now)
+		for _, job := range out.Take().Jobs {
+			_, _ = job() // It reports nothing.
+		}
+		if err := disk.MkdirAll("late", 0o700); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if _, err := files.Read(disk, "late/"+headsFile); err != nil {
+		t.Error(err)
+	}
+}

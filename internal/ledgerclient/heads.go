@@ -10,6 +10,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -82,6 +83,7 @@ type cache struct {
 	heads   map[string]protocol.Witness // By ledger.
 	saved   protocol.Instant
 	writing sync.Mutex
+	behind  atomic.Bool // The last write failed, or was not made.
 }
 
 type savedHeads struct{ Heads []savedHead }
@@ -146,14 +148,15 @@ func (s *Set) saveHeads(now protocol.Instant) {
 			k.saved = now
 			s.out.Do(func() (any, error) { write(); return nil, nil })
 		}
-	case slices.ContainsFunc(s.all, func(c *Client) bool { return c.history.unsaved }):
+	case k.behind.Load(), slices.ContainsFunc(s.all, func(c *Client) bool { return c.history.unsaved }):
 		s.out.WakeAt(k.saved.Add(saveEvery + time.Second + time.Second/4)) // A busy ledger's next signed head brings a round before that.
 	}
 }
 
 // gatherHeads returns what writes them as they are now, or nil if none has changed.
 func (s *Set) gatherHeads() (write func()) {
-	k, changed := &s.cache, false
+	k := &s.cache
+	changed := k.behind.Load()
 	for _, c := range s.all {
 		if c.history.unsaved {
 			k.heads[c.Ledger.ID], c.history.unsaved, changed = c.history.witness, false, true
@@ -169,9 +172,13 @@ func (s *Set) gatherHeads() (write func()) {
 	data := wire.Encode(&saved)
 	return func() {
 		if !k.writing.TryLock() {
+			k.behind.Store(true)
 			return // The disk hangs, and writes must not pile up behind it.
 		}
 		defer k.writing.Unlock()
-		_ = files.Replace(k.disk, k.path, append(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(data)), data...)) // It is only a cache.
+		err := files.Replace(k.disk, k.path, append(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(data)), data...))
+		if was := k.behind.Swap(err != nil); err != nil && !was {
+			slog.Warn("cannot save the heads of ledgers, and will try again", "file", k.path, "cause", err)
+		}
 	}
 }

@@ -100,7 +100,13 @@ func (w *Wallet) history(address string, request *protocol.History, done Answer[
 	}
 	customer.Read(w.home, address, ask, done, func(m *protocol.Page) {
 		w.market.Record(m.Charters)
-		w.receiver.Views(request.Account, m.Escrows, func(incoming []*client.Payment) { done(w.page(address, m, incoming), nil) })
+		w.receiver.Views(request.Account, m.Escrows, func(incoming []*client.Payment, refusal protocol.Refusal) {
+			if refusal != protocol.OK {
+				done(Page{}, customer.Explain(refusal, ""))
+			} else {
+				done(w.page(address, m, incoming), nil)
+			}
+		})
 	})
 }
 

@@ -262,7 +262,7 @@ func (r *Reader) findOn(s Search, found *protocol.Escrow) (*protocol.Escrow, pro
 	at, doubt := r.before(s.Since), protocol.OK
 	for volumes := 0; at < r.view.From && !r.final(found, s); volumes++ {
 		if volumes == volumesPerSearch {
-			doubt = protocol.TooOld
+			doubt = cmp.Or(doubt, protocol.TooOld)
 			break
 		}
 		var v segment.Volume

@@ -63,6 +63,14 @@ type audit struct {
 	looked protocol.Instant
 	doubts int    // How much might still charge a customer when the latest pass began. It is -1 before the first.
 	passed uint64 // The cursor up to which our history has been read.
+	// unsettled are the payments that the ledger could neither show nor list as breaks. It is not told that all is checked while there are any.
+	unsettled []delivery
+	warned    protocol.Instant
+}
+
+type delivery struct {
+	*protocol.Break
+	deadline protocol.Instant
 }
 
 // Asked is the only timer, since a restored ledger asks several times a second. The wallet must know of all its held escrows by now.
@@ -79,6 +87,11 @@ func (c *Checker) Asked(ledger string, m *protocol.Reconcile) {
 		c.audits[ledger] = a
 	}
 	a.looked = c.now
+	again := a.unsettled
+	a.unsettled = nil
+	for _, d := range again {
+		a.check(d, func() {})
+	}
 	a.do(c.home, &protocol.GetBreaks{}, func(r *protocol.Reply) {
 		if own, ok := r.Body.(*protocol.Breaks); ok {
 			a.look(own)
@@ -116,7 +129,7 @@ func (a *audit) read(from, until uint64, era protocol.EraID) {
 		checked := func() {
 			if left--; left == 0 && more {
 				a.read(page.Next, until, era)
-			} else if left == 0 && a.doubts == 0 && a.ledgers.Of(a.home).Era() == era {
+			} else if left == 0 && a.doubts == 0 && len(a.unsettled) == 0 && a.busy == 1 && a.ledgers.Of(a.home).Era() == era {
 				a.do(a.ledger, &protocol.Reconciled{Era: a.ask.Era, Finished: true}, func(*protocol.Reply) {})
 			}
 		}
@@ -132,7 +145,7 @@ func (a *audit) read(from, until uint64, era protocol.EraID) {
 			}
 			if b := a.orders.Delivery(e, a.ledger); b != nil {
 				left++
-				a.check(b, e.Terms.Deadline, checked)
+				a.check(delivery{b, e.Terms.Deadline}, checked)
 			}
 		}
 		checked()
@@ -140,26 +153,33 @@ func (a *audit) read(from, until uint64, era protocol.EraID) {
 }
 
 // check lists a break unless its hop has executed. The ledger ends the break if that happens later.
-func (a *audit) check(b *protocol.Break, deadline protocol.Instant, done func()) {
-	a.do(a.ledger, &protocol.Probe{Escrow: b.Escrow, Payment: b.Payment, Deadline: deadline}, func(r *protocol.Reply) {
-		if r.Refusal == protocol.Archived || r.Refusal == protocol.TooOld {
-			slog.Error("a restored ledger can no longer show whether it has a payment that our customer was charged for",
-				"ledger", a.ledger, "payment", b.Payment, "amount", b.Amount, "refusal", r.Refusal)
+func (a *audit) check(b delivery, done func()) {
+	a.do(a.ledger, &protocol.Probe{Escrow: b.Escrow, Payment: b.Payment, Deadline: b.deadline}, func(r *protocol.Reply) {
+		s, refusal := ledgerclient.Found[protocol.Sighting](r)
+		if refusal != protocol.OK {
+			a.putOff(b, "a restored ledger cannot show whether it has a payment that our customer was charged for", refusal)
 			done()
 			return
 		}
-		if s, ok := r.Body.(*protocol.Sighting); ok && s.Found && s.State == protocol.Executed && s.Payee == b.Payee && s.Amount >= b.Amount {
+		if s != nil && s.Found && s.State == protocol.Executed && s.Payee == b.Payee && s.Amount >= b.Amount {
 			done()
 			return
 		}
-		a.do(a.ledger, b, func(r *protocol.Reply) {
+		a.do(a.ledger, b.Break, func(r *protocol.Reply) {
 			if r.Refusal != protocol.OK && r.Refusal != protocol.AlreadyExecuted {
-				slog.Error("a restored ledger lacks a payment that our customer was charged for, and will not list a break",
-					"ledger", a.ledger, "payment", b.Payment, "amount", b.Amount, "refusal", r.Refusal)
+				a.putOff(b, "a restored ledger lacks a payment that our customer was charged for, and will not list a break", r.Refusal)
 			}
 			done()
 		})
 	})
+}
+
+// putOff has a payment checked again at the next look. It logs one a minute.
+func (a *audit) putOff(b delivery, why string, refusal protocol.Refusal) {
+	if a.unsettled = append(a.unsettled, b); a.now.Sub(a.warned).Abs() >= time.Minute {
+		a.warned = a.now
+		slog.Error(why, "ledger", a.ledger, "payment", b.Payment, "amount", b.Amount, "refusal", refusal)
+	}
 }
 
 func (a *audit) do(ledger string, request wire.Value, done func(*protocol.Reply)) {

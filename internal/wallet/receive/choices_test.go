@@ -154,7 +154,7 @@ func TestOnlyWhatWasListedBeforeRecordsStandsDespiteATheft(t *testing.T) {
 			c := first.restarted()
 			c.Counter.Reload(revoke(firm, 0))
 			var views []*client.Payment
-			c.Views("0", []protocol.Escrow{settled(universal(1), outcome)}, func(v []*client.Payment) { views = v })
+			c.Views("0", []protocol.Escrow{settled(universal(1), outcome)}, func(v []*client.Payment, _ protocol.Refusal) { views = v })
 			c.Round("")
 			if c.keepRecords(); len(views) != 1 || (views[0] != nil) != row.listed || (len(c.slots) == 1) != row.listed {
 				t.Errorf("%s, and %s's key is stolen: the views are %v, with %d records", name, firm, views, len(c.slots))

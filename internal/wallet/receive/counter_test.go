@@ -1,6 +1,7 @@
 package receive
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 
@@ -17,6 +18,8 @@ type counter struct {
 	*Receiver
 	// slots are the voided slots of ledger A that hold records. Another counter with the same ones is the wallet after a restart.
 	slots map[protocol.Slot]*protocol.Escrow
+	// absence, if set, is what the ledger says of any other slot.
+	absence protocol.Refusal
 }
 
 func newCounter(t *testing.T) *counter { return startOn(t, statetest.NewRows()) }
@@ -31,7 +34,7 @@ func startOn(t *testing.T, rows *statetest.Rows) *counter {
 	r.CaughtUp()
 	r.SeenAll()
 	c.Part = r
-	return &counter{c, r, map[protocol.Slot]*protocol.Escrow{}}
+	return &counter{c, r, map[protocol.Slot]*protocol.Escrow{}, protocol.OK}
 }
 
 // SetAutoAccept saves an account's choice, for every escrow.
@@ -94,7 +97,7 @@ func (c *counter) recordReply(m wire.Value) *protocol.Reply {
 		return nil
 	}
 	if c.slots[slot] == nil {
-		return &protocol.Reply{Tag: request.Tag, Refusal: protocol.NotFound}
+		return &protocol.Reply{Tag: request.Tag, Refusal: cmp.Or(c.absence, protocol.NotFound)}
 	}
 	return &protocol.Reply{Tag: request.Tag, Body: c.slots[slot]}
 }

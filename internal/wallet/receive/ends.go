@@ -1,6 +1,8 @@
 package receive
 
 import (
+	"time"
+
 	"example.com/relay/client"
 	"example.com/relay/internal/ledgerclient"
 	"example.com/relay/internal/wallet/receive/letter"
@@ -91,10 +93,14 @@ func (r *Receiver) otherEnded(settled protocol.Escrow) {
 		return // It is part of a flood of junk.
 	}
 	release := r.awaitRecord(&settled, settled.Terms.ID())
-	r.view(party, &settled, func(view *client.Payment) {
-		release()
-		r.tell(&settled, view)
-	})
+	var try func()
+	try = func() {
+		r.view(party, &settled, func(view *client.Payment) {
+			release()
+			r.tell(&settled, view)
+		}, func() { r.records.archived.Add(r.now.Add(time.Second), try) })
+	}
+	try()
 }
 
 // tell announces the payment that an escrow has ended, which may be nil.
@@ -110,8 +116,12 @@ func (r *Receiver) tell(e *protocol.Escrow, view *client.Payment) {
 
 // view finds the payment to one of our customers that a settled escrow ended, or nil. One that has
 // no record, as from an earlier release, is judged now and recorded, so that what we tell of it stands.
-func (r *Receiver) view(party ledgerclient.Party, e *protocol.Escrow, use func(*client.Payment)) {
-	r.findRecord(party, e, func(rec *record) {
+func (r *Receiver) view(party ledgerclient.Party, e *protocol.Escrow, use func(*client.Payment), outOfReach func()) {
+	r.findRecord(party, e, func(rec *record, inReach bool) {
+		if !inReach {
+			outOfReach()
+			return
+		}
 		if rec != nil {
 			use(r.viewBy(e, rec))
 			return
@@ -173,10 +183,16 @@ func (r *Receiver) notedLetter(e *protocol.Escrow) *letter.Letter {
 }
 
 // Views finds the payments to our customers that a page of history ended: one for each of its escrows, or nil.
-// The page was read for an account, or for all if that is empty.
-func (r *Receiver) Views(account string, page []protocol.Escrow, done func([]*client.Payment)) {
+// The page was read for an account, or for all if that is empty. It is refused if any record is out of reach.
+func (r *Receiver) Views(account string, page []protocol.Escrow, done func([]*client.Payment, protocol.Refusal)) {
 	records := r.recordsFor(page)
-	views, missing := make([]*client.Payment, len(page)), 0
+	views, missing := make([]*client.Payment, len(page)), 1
+	refusal := protocol.OK
+	answered := func() {
+		if missing--; missing == 0 {
+			done(views, refusal)
+		}
+	}
 	for i := range page {
 		e := &page[i]
 		if !letter.IsLast(e) {
@@ -189,13 +205,11 @@ func (r *Receiver) Views(account string, page []protocol.Escrow, done func([]*cl
 		missing++
 		r.view(ledgerclient.Party{Account: account}, e, func(view *client.Payment) {
 			views[i] = view
-			missing--
-			if missing == 0 {
-				done(views)
-			}
+			answered()
+		}, func() {
+			refusal = protocol.Archived
+			answered()
 		})
 	}
-	if missing == 0 {
-		done(views)
-	}
+	answered()
 }

@@ -5,6 +5,7 @@ import (
 
 	"example.com/relay/internal/flow"
 	"example.com/relay/internal/ledgerclient"
+	"example.com/relay/internal/node"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -39,6 +40,7 @@ type records struct {
 	unanswered int                // In bytes.
 	tidy       uint64             // For new records.
 	sweep      sweep
+	archived   node.Timers[func()]                 // Reads to repeat, for settled escrows that are yet to be told.
 	awaited    map[protocol.PaymentID]int          // Counts the settled escrows that wait for their records.
 	passed     flow.Recent[protocol.Slot, *record] // In pages of this era's history.
 }
@@ -69,7 +71,7 @@ func (r *Receiver) file(o *offer) {
 // seekRecord reads a record that a backup may have. A restored ledger takes no filing until it opens.
 func (r *Receiver) seekRecord(o *offer) {
 	o.sought, o.underWay = true, true
-	r.findRecord(o.party(), &o.escrow, func(rec *record) {
+	r.findRecord(o.party(), &o.escrow, func(rec *record, _ bool) { // Without one, it is filed as any offer is.
 		if o.underWay = false; rec != nil {
 			r.recorded(o, rec)
 		}

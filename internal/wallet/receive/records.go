@@ -87,11 +87,17 @@ func (r *Receiver) newRecord(e *protocol.Escrow, writer protocol.PublicKey) reco
 	return record{e.ID, writer, r.records.tidy, !r.automatic(e), e.PreparedAt}
 }
 
-// findRecord reads the record under an escrow's terms, which may be nil.
-func (r *Receiver) findRecord(party ledgerclient.Party, e *protocol.Escrow, use func(*record)) {
+// findRecord reads the record under an escrow's terms, which may be nil. If it is out of reach, there may be one all the same.
+func (r *Receiver) findRecord(party ledgerclient.Party, e *protocol.Escrow, use func(_ *record, inReach bool)) {
 	find := recordSlot(e, e.Terms.ID()).Find()
 	find.Deadline = e.Terms.Deadline
-	r.home.DoFor(r.now, party, find, func(reply *protocol.Reply) { use(recordIn(reply.Body)) })
+	r.home.DoFor(r.now, party, find, func(reply *protocol.Reply) { use(recordIn(reply.Body), reached(reply)) })
+}
+
+// reached takes TooOld for absence: the ledger has then searched a thousand volumes from before the payment's deadline.
+func reached(reply *protocol.Reply) bool {
+	_, refusal := ledgerclient.Found[protocol.Escrow](reply)
+	return refusal == protocol.OK || refusal == protocol.TooOld
 }
 
 // keepRecord records a settled escrow that was no offer of ours, unless its terms have a record already. It passes on the one that stands.

@@ -1,6 +1,7 @@
 package receive
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -59,8 +60,8 @@ func (c *counter) told(escrows ...protocol.Escrow) (news []string) {
 
 // history is how a settled escrow is listed.
 func (c *counter) history(e protocol.Escrow) (line string) {
-	c.Views("0", []protocol.Escrow{e}, func(views []*client.Payment) {
-		line = "no payment"
+	c.Views("0", []protocol.Escrow{e}, func(views []*client.Payment, refusal protocol.Refusal) {
+		line = cmp.Or(string(refusal), "no payment")
 		if p := views[0]; p != nil {
 			line = fmt.Sprintf("%s from %s", p.State, p.Sender)
 		}
@@ -296,7 +297,7 @@ func TestARecordInAnEarlierPageIsNotAskedFor(t *testing.T) {
 	want := c.history(e)
 	record := *c.slots[recordSlot(&e, e.Terms.ID())]
 	atOnce := func(e protocol.Escrow) (answered bool) {
-		c.Views("", []protocol.Escrow{e}, func([]*client.Payment) { answered = true })
+		c.Views("", []protocol.Escrow{e}, func([]*client.Payment, protocol.Refusal) { answered = true })
 		return answered
 	}
 	if c = c.restarted(); !atOnce(record) || !atOnce(e) || c.history(e) != want {
@@ -308,5 +309,26 @@ func TestARecordInAnEarlierPageIsNotAskedFor(t *testing.T) {
 	}
 	if c.NewEra(); atOnce(e) {
 		t.Error("it goes by a record that a restore may have lost")
+	}
+}
+
+func TestAPaymentWhoseRecordIsOutOfReachIsNotJudgedAfresh(t *testing.T) {
+	c, e := newCounter(t), settled(universal(1), protocol.Executed)
+	c.absence = protocol.Archived
+	if line := c.history(e); line != "archived" {
+		t.Errorf("the history says: %s", line)
+	}
+	c.otherEnded(e)
+	c.Round("")
+	if c.keepRecords(); len(c.slots) > 0 || c.ended[client.Paid] > 0 {
+		t.Fatal("it was recorded or told")
+	}
+	c.absence = protocol.OK
+	for try := range c.records.archived.Due(protocol.Never) {
+		try()
+	}
+	c.Round("")
+	if c.keepRecords(); c.ended[client.Paid] != 1 {
+		t.Error("it is not told once the archive is back")
 	}
 }

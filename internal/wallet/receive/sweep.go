@@ -36,8 +36,12 @@ func (r *Receiver) Tidy() uint64 { return r.records.tidy }
 // WasTidy takes one that an earlier process of this era had. The sweep goes back no further.
 func (r *Receiver) WasTidy(cursor uint64) { r.records.sweep.tidy = max(r.records.sweep.tidy, cursor) }
 
-// sweepOn reads the next page when that is due, or when the clock has gone back.
+// sweepOn reads the next page when that is due, or when the clock has gone back. It also asks again for records that were out of reach.
 func (r *Receiver) sweepOn() {
+	for try := range r.records.archived.Due(r.now) {
+		try()
+	}
+	r.out.WakeAt(r.records.archived.Next())
 	switch s := &r.records.sweep; {
 	case s.gap:
 	case s.done:
@@ -64,7 +68,7 @@ func (r *Receiver) sweepPage(reply *protocol.Reply) {
 			s.tidy = max(s.tidy, min(rec.Tidy, e.Cursor))
 		}
 	}
-	r.Views("", page.Escrows[:untidy], func([]*client.Payment) {
+	r.Views("", page.Escrows[:untidy], func([]*client.Payment, protocol.Refusal) {
 		s.from, s.done = page.Next, untidy < len(page.Escrows) || !page.More
 		s.next = r.now.Add(sweepRest)
 	})

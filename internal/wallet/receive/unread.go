@@ -29,9 +29,11 @@ func (r *Receiver) recollect(o *offer) {
 	r.recalling += holds
 	r.relisting.reading++
 	part.reading++
-	r.findRecord(payerOf(e), e, func(rec *record) {
-		r.findMark(e, rec, func(rec *record) {
-			if slices.Contains(r.unread[o.id], u) { // Or else it has settled, or has been shown again.
+	r.findRecord(payerOf(e), e, func(rec *record, recordInReach bool) {
+		r.findMark(e, rec, func(rec *record, markInReach bool) {
+			if !recordInReach || !markInReach {
+				u.asking = false // Its deadline is beyond the horizon, so it only waits for its end.
+			} else if slices.Contains(r.unread[o.id], u) { // Or else it has settled, or has been shown again.
 				r.dropUnread(e, o.id)
 				r.recollected(o, rec)
 			}
@@ -69,10 +71,10 @@ func (r *Receiver) canAnswer(terms *protocol.Terms) bool {
 
 // findMark passes on an escrow's record. Releases that kept none marked the offers
 // whose committees they had ceased to trust, and such a mark will do in its place, unless it is older than the escrow.
-func (r *Receiver) findMark(e *protocol.Escrow, rec *record, use func(*record)) {
+func (r *Receiver) findMark(e *protocol.Escrow, rec *record, use func(_ *record, inReach bool)) {
 	l := new(letter.Letter)
 	if rec != nil || r.letters.Open(e, e.Terms.ID(), l) != letter.Believed || r.market.Trusts(&e.Terms) {
-		use(rec)
+		use(rec, true)
 		return
 	}
 	mark := protocol.Slot{Payer: e.Payee, Key: protocol.Digest("trusted", &e.ID)}
@@ -80,7 +82,7 @@ func (r *Receiver) findMark(e *protocol.Escrow, rec *record, use func(*record)) 
 		if found, ok := reply.Body.(*protocol.Escrow); ok && found.State == protocol.Voided {
 			rec = &record{Escrow: e.ID, Writer: l.Writer, written: found.SettledAt}
 		}
-		use(rec)
+		use(rec, reached(reply))
 	})
 }
 

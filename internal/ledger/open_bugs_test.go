@@ -1,0 +1,61 @@
+package ledger
+
+import (
+	"testing"
+	"time"
+
+	"example.com/relay/lab/bugs"
+	"example.com/relay/protocol"
+)
+
+func TestASoundMajorityServesThoughOneOfItWasDemoted(t *testing.T) {
+	bugs.Open(t, 2422, bugs.Always)
+	c := newCluster(t, 3, 0).up()
+	c.pay(1)
+	demoted := c.follower()
+	c.sever(demoted)
+	c.pass(demotion)
+	c.kill(c.leader())
+	c.heal(demoted)
+	c.await("a leader", time.Minute, func() bool { return c.leader() != nil })
+}
+
+func TestALedgerThatHasGoneBackWaitsForItsOnlyWitness(t *testing.T) {
+	bugs.Open(t, 2412, bugs.Always)
+	c := newCluster(t, 1, 0).up()
+	h := c.leader()
+	old := h.backUp()
+	c.pay(1)
+	c.kill(c.hosts["wallet"])
+	c.restart(h, old)
+	if c.pass(time.Minute); c.leader() != nil && !h.replica.leader.awaitingWitnesses() {
+		t.Error("it serves without a transfer that it confirmed")
+	}
+}
+
+func TestNoRecordIsDatedBeforeItWasAskedFor(t *testing.T) {
+	bugs.Open(t, 2142, bugs.Always)
+	c := newCluster(t, 3, 0).up()
+	c.apart = 280 * ms
+	c.pass(2 * time.Second)
+	asked := c.now
+	if e := c.member("wallet").ok(transfer(1)).(*protocol.Escrow); e.PreparedAt < asked {
+		t.Errorf("it is dated %v before", asked.Sub(e.PreparedAt))
+	}
+}
+
+func TestALoneReplicaArchivesAfterItsTimeIsSetBack(t *testing.T) {
+	bugs.Open(t, 1702, bugs.Always)
+	c := forgetful(t, 1, 0).up()
+	h := c.leader()
+	for _, h.skew = range []time.Duration{year, 0} {
+		c.kill(h)
+		c.startWith(h, Options{ClockIsRight: true})
+		c.up().pay(1)
+	}
+	c.now = c.now.Add(3 * time.Hour)
+	cursor := h.replica.book.Cursor()
+	if c.payOverTime(200); h.replica.book.Floor().Cursor < cursor {
+		t.Errorf("after ten horizons the floor is %+v", h.replica.book.Floor())
+	}
+}
