@@ -34,7 +34,6 @@ var mayGoUnread = map[string]string{
 	"connector.save":       "it writes the file again",
 	"ledger.Check":         "it refuses the settings",
 	"ledger.checkFounded":  "a start reads the log again",
-	"ledger.readSetAside":  "the log's entries show its history",
 	"ledger.recallBoot":    "its clock must then be confirmed",
 	"ledger.startAfresh":   "the disk is known to be corrupt, and the peers will say",
 	"ledger.useUpMark":     "it removes the mark, and waits for witnesses",

@@ -24,6 +24,9 @@ func (d *disk) readBlock() (superblock.Block, error) {
 }
 
 func (d *disk) saveBlock(b *superblock.Block) error {
+	if err := superblock.KeepFounders(d.fs, d.path(currentDir), b.Past.Founders); err != nil {
+		return err
+	}
 	return superblock.Write(d.fs, d.path(currentDir), b)
 }
 
@@ -87,8 +90,8 @@ func (d *disk) readSetAside() (remains []replication.Remains, err error) {
 			continue
 		}
 		log, damage := raftlog.Read(d.fs, d.path(name))
-		b, _ := superblock.Read(d.fs, d.path(name)) // Without it, only the log's entries can show its history.
-		remains = append(remains, replication.Remains{Log: log, Founders: b.Past.Founders, Damaged: damage != nil})
+		founders := superblock.Founders(d.fs, d.path(name)) // Without them, only the log's entries can show its history.
+		remains = append(remains, replication.Remains{Log: log, Founders: founders, Damaged: damage != nil})
 		slog.Warn("there is data that was set aside", "in", d.path(name), "term", log.End().Term, "index", log.End().Index, "damage_to_its_log", damage)
 	}
 	return remains, err

@@ -7,7 +7,6 @@ import (
 	"example.com/relay/internal/files"
 	"example.com/relay/internal/ledger/replication"
 	"example.com/relay/internal/ledger/superblock"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
 
@@ -150,7 +149,6 @@ func TestDamageToOneReplicasFoundersDoesNotStopTheLedger(t *testing.T) {
 }
 
 func TestALedgerOutlastsALogThatNothingTiesToItsHistory(t *testing.T) {
-	bugs.Open(t, 436, bugs.Always)
 	t.Parallel()
 	c := newCluster(t, 3, 0).up()
 	c.pay(3)
@@ -168,6 +166,7 @@ func TestALogOfAnotherHistoryIsNotSalvagedForHavingDamagedFounders(t *testing.T)
 		}
 		c.replicas[0].disk = backup
 		spoilFounders(t, c.replicas[0], wholly)
+		must(t, backup.Remove("/data/replica/superblock.founders"))
 		for _, h := range c.replicas {
 			c.start(h)
 		}

@@ -33,8 +33,8 @@ func TestAnOrderThatWasRefundedIsStillRefundedAfterARestore(t *testing.T) {
 		d.runUntil(d.now.Add(20 * time.Second))
 		o.answer = nil
 		d.order(o)
-		if d.runUntil(d.now.Add(5 * time.Second)); o.answer != nil && o.answer.State != first {
-			t.Errorf("it was told %s, and then %s", first, o.answer.State)
+		if d.runUntil(d.now.Add(5 * time.Second)); o.answer == nil || o.answer.State != first {
+			t.Errorf("it was told %s, and then %+v", first, o.answer)
 		}
 	})
 }

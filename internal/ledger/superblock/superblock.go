@@ -17,6 +17,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -28,6 +29,9 @@ import (
 
 // Name is the file's, in the folder of the log.
 const Name = "superblock"
+
+// spareName is that of a file with only the founders. It ties a log to its history if the superblock is destroyed.
+const spareName = "superblock.founders"
 
 // A Block is the file's contents. Its slices are replaced and never written to, so a copy can be saved while the replica runs on.
 type Block struct {
@@ -59,18 +63,41 @@ func (p *Past) Code(c *wire.Coder) { c.Fields(&p.Founders, &p.Unfilled, &p.Resto
 var ErrDamaged = errors.New("the superblock fails its checksum")
 
 // Write saves a block durably. The file has it twice, so that the founders of a disk which is set aside outlast a bad bit.
-func Write(disk vfs.FS, dir string, b *Block) error {
+func Write(disk vfs.FS, dir string, b *Block) error { return write(disk, disk.PathJoin(dir, Name), b) }
+
+// KeepFounders brings the spare file up to date.
+func KeepFounders(disk vfs.FS, dir string, founders []uint64) error {
+	path := disk.PathJoin(dir, spareName)
+	if kept, err := read(disk, path); err == nil && slices.Equal(kept.Past.Founders, founders) {
+		return nil
+	}
+	return write(disk, path, &Block{Past: Past{Founders: founders}})
+}
+
+// Founders returns a folder's, or nil if neither file can be read.
+func Founders(disk vfs.FS, dir string) []uint64 {
+	for _, name := range []string{Name, spareName} {
+		if b, err := read(disk, disk.PathJoin(dir, name)); err == nil {
+			return b.Past.Founders
+		}
+	}
+	return nil
+}
+
+func write(disk vfs.FS, path string, b *Block) error {
 	data := wire.Encode(b)
 	data = binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data))
-	if err := files.Replace(disk, disk.PathJoin(dir, Name), append(data, data...)); err != nil {
+	if err := files.Replace(disk, path, append(data, data...)); err != nil {
 		return fmt.Errorf("saving the superblock: %w", err)
 	}
 	return nil
 }
 
 // Read returns the block in a folder.
-func Read(disk vfs.FS, dir string) (Block, error) {
-	file, err := files.Read(disk, disk.PathJoin(dir, Name))
+func Read(disk vfs.FS, dir string) (Block, error) { return read(disk, disk.PathJoin(dir, Name)) }
+
+func read(disk vfs.FS, path string) (Block, error) {
+	file, err := files.Read(disk, path)
 	if err != nil {
 		return Block{}, err
 	}
