@@ -4,7 +4,7 @@
 - Class: D
 - Takes: a lone replica whose log took a time far ahead, and an operator who set it back
 - Found by: reading, while the horizon was built
-- Tests: none
+- Tests: `TestALoneReplicaArchivesAfterItsTimeIsSetBack`
 
 **How it shows.** The floor stands still, and the data folder grows as it did before there was a horizon. No answer is wrong.
 If the wrong time lasted for a whole horizon, the floor has reached it too, and every UUIDv7 is `too_old` until then.
@@ -12,3 +12,5 @@ If the wrong time lasted for a whole horizon, the floor has reached it too, and 
 **Cause.** Keys of the wrong time may have paid, and have no digests. They must stay at hand until the floor's time has passed them.
 
 **A way to fix it,** not tried. Setting the time back could add a digest for each such key, and then lower the marks.
+
+Digests alone would not do for connectors' slots of the wrong time, which have none, and rest on the floor waiting for their deadlines.

@@ -4,7 +4,7 @@
 - Class: B
 - Takes: a machine that is far short of CPU
 - Found by: the outside check
-- Tests: none
+- Tests: `TestNoRecordIsDatedBeforeItWasAskedFor`
 
 **How it showed.** `lab/check/run.py --seed 21402 --seconds 30` at bd774245, on two shared cores, breached `early_only_with_consent` once. It also failed because the checker stalled for 7 s. Both escrows executed, and nothing was lost on them. The run was not repeated.
 
@@ -15,3 +15,5 @@ The record fits. The hop is dated 10.386 s, and its incoming escrow 10.439 s. Th
 So we believe that only the date is wrong. The record has no reports of clocks, and so cannot prove it.
 
 **What to do first.** The lag is [by design](../../docs/ledger.md#the-log), and needs delays beyond the published bounds. The check's `early` goes by when a hop was seen if a replica had a fault, and should do so while messages are slow too. That change needs a reviewer.
+
+**What was tried.** The test shows the wrong date, by 278 ms. No fix was built. From reports alone a leader cannot tell a slow line from its own clock being ahead, and to believe its own would expire escrows early. Keeping the last agreed time, aged by ticks, as a floor might cover a slowness that passes.

@@ -18,4 +18,4 @@ We rejected a plain timeout, after which the old image would serve behind any lo
 
 **What it rests on.** Some member that answers has heard of the growth. In a network with no notary and no connector, only the wallet can have.
 
-**Cost.** A lone replica that restarts while no other firm's node can be reached now waits, and says so, until one can or its operator adds `--vouch`. Only payments within its own ledger could have been made meanwhile. Otherwise a start takes one more link's round trips, which we did not time.
+**Cost.** A lone replica that restarts while no other firm's node can be reached now waits, and says so, until one can or its operator adds `--vouch`. Only payments within its own ledger could have been made meanwhile. Otherwise a start takes one more link's round trips, which we did not time. While too few notaries answer it also waits a third of the published failover. At first that was eight message bounds, or 2.1 s with the defaults, which a trial showed to be beyond the failover.

@@ -4,10 +4,10 @@
 - Class: A
 - Takes: operator's act; rare
 - Found by: a review
-- Tests: none
+- Tests: `TestALedgerThatHasGoneBackWaitsForItsOnlyWitness`
 
-**How it showed.** This is item K12 of a review of 4ac16274, which read the journal and ran nothing. A ledger that has gone back serves on: if the loss is under a second, its head's key has changed, or its witness is down. A false `--old-machines-off` with merely frozen machines now makes a second ledger, which 701b10d5 prevented.
+**How it shows.** This is item K12 of a review. A ledger whose disks have all gone back serves on if the loss is under a second, if its head's key has changed, or if its witness is down. The test shows the last. A false `--old-machines-off` also makes a second ledger.
 
-**Cause.** Heads are not all signed; by design. Sources: journal/eras.md, bound-disks.md.
+**Cause.** Only callers can tell, heads are signed once a second, and a start waits only 1.5 s for them.
 
-**What was tried.** No fix has been tried yet.
+**What was tried.** No fix was built. To wait for every witness would let one dead wallet or connector stop a sound ledger after each power cut, and so make others' claims late. To halt on an unsigned head would let any member stop it.

@@ -4,10 +4,10 @@
 - Class: B
 - Takes: operator's act (restore)
 - Found by: a review
-- Tests: none
+- Tests: `TestAFrozenEscrowIsNotRefundedAndThenPaid`
 
-**How it showed.** This is item K15 of a review of 4ac16274, which read the journal and ran nothing. **A final answer changes with no waiver.** A frozen escrow that is put back over 10 s after its ledger opens is told `refunded` and then `paid`; a repeat whose sender's deposit was lost is told `refused` and turns into `paid`. Promise 11 allows this only after a waiver.
+**How it shows.** This is item K15 of a review. A frozen escrow is refunded 10 s after its ledger opens, and is paid if its payer puts it back later. The test shows that in the book. The review also names a repeat whose sender's deposit was lost, which we did not try.
 
-**Cause.** A timer stands for the true condition. Sources: journal/reconciling.md, "What is weak" (1241 and 1253 may have narrowed the second case).
+**Cause.** A timer stands for the true condition, which is that no payer may yet be repaid on another restored ledger.
 
-**What was tried.** No fix has been tried yet.
+**What was tried.** No fix was built. To wait until every connector has finished would never end, since none finishes while it has a frozen escrow. A payer cannot report the condition either: if its incoming hop is lost too, only the payment's origin knows whether that may come back. So it needs a new question to the origin, and a change of the model.

@@ -4,10 +4,10 @@
 - Class: D
 - Takes: two ordinary faults
 - Found by: a review
-- Tests: none
+- Tests: `TestASoundMajorityServesThoughOneOfItWasDemoted`
 
-**How it showed.** This is item K22 of a review of 4ac16274, which read the journal and ran nothing. A ledger with a sound majority waits for an operator if a voter dies before a demoted replica is back; 701b10d5 served. So does one restarted before a demotion commits, or missing a replica after a general power cut. Universal claims lapse meanwhile.
+**How it shows.** This is item K22 of a review. A ledger with a sound majority waits for an operator if a voter dies before a demoted replica is back. So does one that restarts before a demotion commits, or lacks a replica after a power cut of all. Universal claims lapse meanwhile. Its status names `--vouch`.
 
-**Cause.** By design. Sources: journal/demotion.md; 312, 1302.
+**Cause.** The survivors cannot tell this from a run in which one of their disks is old.
 
-**What was tried.** No fix has been tried yet.
+**What was tried.** No fix was built. [The journal](../demotion.md#what-no-rule-can-do) shows the two runs, and the model loses a commit under `-DSWAP`. A fix needs a witness outside the ledger.

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"example.com/relay/client"
-	"example.com/relay/lab/bugs"
+	"example.com/relay/lab/slow"
 	"example.com/relay/lab/workload"
 	"example.com/relay/protocol"
 )
@@ -25,7 +25,7 @@ func TestTheAuditOfARestoreWaitsForTheWalletsBreaks(t *testing.T) {
 }
 
 func TestTwoRestoresPutEveryHopBackThoughTheHorizonIsShort(t *testing.T) {
-	bugs.Open(t, 2560, bugs.Sometimes)
+	slow.Heavy(t)
 	Sweep(t.Context(), RunRestoreBeyondHorizon, 1, 450, 2, func(r Result) {
 		if r.Err != nil {
 			t.Errorf("seed %d: %v", r.Seed, r.Err)

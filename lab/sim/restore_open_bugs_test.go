@@ -26,7 +26,7 @@ func TestARestoredLedgerOpensThoughAnUnrelatedOneIsDown(t *testing.T) {
 func TestAnOrderThatWasRefundedIsStillRefundedAfterARestore(t *testing.T) {
 	bugs.Open(t, 2409, bugs.Always)
 	rehearse(t, func(d *disaster) {
-		o := d.send(time.Second, client.Atomic, workload.Decline, 10*time.Second)
+		o := d.send(time.Second, client.Universal, workload.Decline, 10*time.Second)
 		d.lose("A", 0, 4*time.Second, time.Second)
 		d.runUntil(d.now.Add(3500 * ms))
 		first := o.answer.State
