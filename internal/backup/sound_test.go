@@ -216,3 +216,23 @@ func TestARestoreMendsTheLongestLogFromAnOlderBackup(t *testing.T) {
 	must(Verify(l.Data))
 	must(Verify(old))
 }
+
+func TestARestoreDoesNotGiveUpALongerLogThatDoesNotOpen(t *testing.T) {
+	t.Parallel()
+	for _, pattern := range []string{historyDir + "/*.seg", stateDir + "/*.sst"} {
+		l, old := newLone(t).start(), t.TempDir()
+		l.pay(20)
+		kept := must(Take(l.Node, old)).Head
+		l.pay(5)
+		check(l.replica.Close())
+		for _, path := range must(filepath.Glob(filepath.Join(l.Data, currentDir, pattern))) {
+			check(os.Truncate(path, must(os.Stat(path)).Size()-1))
+		}
+		o := ledger.RestoreOptions{From: []string{old}, Now: l.now.Add(time.Hour)}
+		if era, err := ledger.Restore(l.Node, vfs.Default, o); err == nil && era.Last <= kept.Cursor {
+			t.Errorf("with %s cut short, it takes the older backup unasked", pattern)
+		}
+		check(os.Rename(filepath.Join(l.Data, currentDir), filepath.Join(t.TempDir(), currentDir)))
+		must(ledger.Restore(l.Node, vfs.Default, o))
+	}
+}

@@ -182,7 +182,7 @@ func VerifyHistory(fs vfs.FS, dir string, known func(name string) bool) (segment
 	return segment.VerifyRest(fs, dir, settled.KeysOf(), known)
 }
 
-// readCandidates passes over a copy that is empty, or too damaged to open. It fails for one that it cannot read, which may have
+// readCandidates passes over a copy that is empty. It fails for one that it cannot open or read, which may have
 // the longest log, and for a folder that the operator must have named by mistake.
 func (d *disk) readCandidates(c *config.Node, o RestoreOptions) (all []*candidate, err error) {
 	if err := d.undoInterrupted(); err != nil {
@@ -206,7 +206,8 @@ func (d *disk) readCandidates(c *config.Node, o RestoreOptions) (all []*candidat
 			one.Unusable, one.Damage = nil, one.inSource(one.Unusable)
 		}
 		mistaken := i < len(o.From) && (errors.Is(one.Unusable, errNoCopy) || errors.Is(one.Unusable, errOtherSettings))
-		if mistaken || one.Unusable != nil && !files.Damaged(one.Unusable) {
+		unopened := one.backup == nil && !errors.Is(one.Unusable, errNoCopy) && !errors.Is(one.Unusable, errOtherSettings)
+		if mistaken || unopened || one.Unusable != nil && !files.Damaged(one.Unusable) {
 			return all, fmt.Errorf("%s cannot be restored, so mend that, or move it away and leave it out: %w", folder, one.Unusable)
 		}
 	}
