@@ -1,0 +1,58 @@
+# Trials of the fixes since 4ac16274, and their cost
+
+A fix that passed its own test and the script that first showed its bug was often still wrong. Each family of fixes went to an independent trial, and every such trial found something.
+Several of those finds lost money, and were worse than the bugs whose fixes had caused them. Each find has [its page](bugs/README.md), or is told on the page of its fix.
+
+| Trial | Of | Finds | Caused by a fix |
+|---|---|---|---|
+| A record under faults | 4ac16274 | 6 | |
+| The operator's tools | 4ac16274 | 9 | |
+| Clients and Open Payments | 4ac16274 | 12 | |
+| Accounts, fees, repeats and payrolls | The fixes | 1 | 0 |
+| Ledgers, notaries and backups | The fixes | 6 | 6 |
+| Connectors and receiving | The fixes | 6 | 3 |
+| Banks, webhooks and Open Payments | The fixes | 8 | 6 |
+| The console, and the halt after a restore | The fixes | 7 | 2, and 4 in what the fixes added |
+
+## What went wrong in the fixes
+
+- **The cure of a hang dropped a wait that safety needed.** A notary that could never become ready (2314) was let be ready with no verdicts, and four such gave one payment both. A restore that chose a damaged copy (2357) was let pass over it, and lost the longest log.
+- **Two fixes met.** A theft now begins an era (1268), and other new code took every era for a restore.
+- **A list was drawn from memory** before the wallet had read its rows, which is the mistake that [bug 2345](bugs/2345-cut-off-node-keeps-its-clients.md) had just removed elsewhere.
+- **A test that fails now and then was believed to be about load.** [Bug 1009](bugs/1009-a-break-after-a-slow-restore.md) lost money in every run. Its test passed whenever it ended before the connector complained.
+
+## What the fixes cost
+
+`meridian` costs the same CPU as before, and `universal` about 4% more. We did not time any fix by itself; the likely cause is that a ledger now signs its universal payouts (2403).
+
+The two commits ran by turns on one machine of 32 cores (AMD EPYC) that ran nothing else, with seeds 51001 to 51004. No run had a breach. Each cell has the CPU of a payment, and the p99, in ms.
+
+| Seed | `meridian`, 4ac16274 | `meridian`, de6535fb | `universal`, 4ac16274 | `universal`, de6535fb |
+|---|---|---|---|---|
+| 51001, on cold memory | 1.85; 1,999, which missed its marks | 1.83; 446 | 2.16; 343 | 2.40; 234 |
+| 51002 | 1.91; 325 | 1.94; 339 | 2.29; 249 | 2.40; 212 |
+| 51003 | 1.95; 262 | 1.97; 281 | 2.37; 213 | 2.44; 206 |
+| 51004 | 1.94; 266 | 1.93; 326 | 2.30; 376 | 2.38; 227 |
+
+    relay-lab bench meridian --rate 40000000 --seconds 20 --seed SEED --out r
+    relay-lab bench universal --rate 30000000 --seconds 15 --seed SEED --out r
+
+`meridian`'s p99 was higher in all three warm pairs. The top rate was not searched for again.
+
+## Leads that nobody has followed
+
+These were seen once, or only read. Their runs' records are not in the project.
+
+- After two ledgers' restore, an order that its wallet began again ended as `key_reused`, which was false. That was before the fix that lets no order from before a restore make another attempt.
+- A repeat of a withdrawal with `paid_out` got `insufficient_funds`.
+- An order whose deadline passes in an outage ends as `busy` on a quiet wallet.
+- A token is checked before a call's body is read, so a slow body may outlive its revocation.
+- A deposit's webhook has its cash key, which an order may have too.
+- An order ignores `firm_ms`, and an empty `until=` counts as none. A waiting order with `send` is listed at its least amount.
+- In a file of accounts, a row of units under the header is opened as an account. A payroll's `cad`, in a column with no heading, is only named as ignored.
+- `archive_lacks` stays false while a newcomer's archive hangs, and a notary's hung survey raises no alarm.
+- `keygen ledger` with no `directory.json` marks a newcomer for a first run.
+- Bug 1004 may come back while only some wallets have been upgraded.
+- A page of the receiver's sweep that is refused is never asked for again.
+- Open Payments takes new orders as pending during the halt after a restore.
+- A watchlist's `japan:1` may match a postal address, and a core with unlimited overdrafts would keep open the reserve that it must refuse.
