@@ -231,6 +231,8 @@ func TestARestoreDoesNotGiveUpALongerLogThatDoesNotOpen(t *testing.T) {
 		o := ledger.RestoreOptions{From: []string{old}, Now: l.now.Add(time.Hour)}
 		if era, err := ledger.Restore(l.Node, vfs.Default, o); err == nil && era.Last <= kept.Cursor {
 			t.Errorf("with %s cut short, it takes the older backup unasked", pattern)
+		} else if err != nil && strings.Contains(err.Error(), "/restoring/") {
+			t.Errorf("it names a file that is gone: %v", err)
 		}
 		check(os.Rename(filepath.Join(l.Data, currentDir), filepath.Join(t.TempDir(), currentDir)))
 		must(ledger.Restore(l.Node, vfs.Default, o))

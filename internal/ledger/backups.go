@@ -43,7 +43,8 @@ type Source struct {
 
 type candidate struct {
 	Source
-	*backup // Nil if it could not be read.
+	*backup        // Nil if it could not be read.
+	copied  string // Where its folder is staged.
 }
 
 // Restore begins a new era on a stopped replica, from the longest log among its own and some backups.
@@ -200,13 +201,17 @@ func (d *disk) readCandidates(c *config.Node, o RestoreOptions) (all []*candidat
 		} else if whole {
 			folder = d.fs.PathJoin(folder, currentDir) // It is a copy of a whole data folder.
 		}
-		one := &candidate{Source: Source{Folder: folder}}
-		one.Unusable, all = one.read(c, d.fs, d.path(stagingDir, fmt.Sprint(i)), o.Convert), append(all, one)
+		one, staged := &candidate{Source: Source{Folder: folder}}, d.path(stagingDir, fmt.Sprint(i))
+		one.copied = d.fs.PathJoin(staged, currentDir)
+		one.Unusable, all = one.read(c, d.fs, staged, o.Convert), append(all, one)
 		if one.backup != nil && one.log.End().Index > 0 && files.Damaged(one.Unusable) {
 			one.Unusable, one.Damage = nil, one.inSource(one.Unusable)
 		}
 		mistaken := i < len(o.From) && (errors.Is(one.Unusable, errNoCopy) || errors.Is(one.Unusable, errOtherSettings))
 		unopened := one.backup == nil && !errors.Is(one.Unusable, errNoCopy) && !errors.Is(one.Unusable, errOtherSettings)
+		if unopened && files.Damaged(one.Unusable) {
+			one.Unusable = one.inSource(one.Unusable)
+		}
 		if mistaken || unopened || one.Unusable != nil && !files.Damaged(one.Unusable) {
 			return all, fmt.Errorf("%s cannot be restored, so mend that, or move it away and leave it out: %w", folder, one.Unusable)
 		}
@@ -240,7 +245,7 @@ func (c *candidate) read(settings *config.Node, fs vfs.FS, staged string, conver
 
 // inSource has an error name the operator's own files, and not their copies.
 func (c *candidate) inSource(err error) error {
-	return errors.New(strings.ReplaceAll(err.Error(), c.path(currentDir), c.Folder))
+	return errors.New(strings.ReplaceAll(err.Error(), c.copied, c.Folder))
 }
 
 // mend replaces the copy's damaged segments from the other folders, and checks it again.

@@ -12,6 +12,7 @@
 
 **The fix.** Every copy that opens is compared, and a sound one wins a tie. A damaged segment of the best is replaced from any copy that has it with the same digest. If damage is left, the restore changes nothing, even with `--from-nothing`. It names the file and the three choices: to replace that, to accept the damage, or to move the copy away.
 A copy that is too damaged to open was passed over in the same way, as one byte cut from a segment or a table showed. Nothing says how far it goes, so it now stops the restore until it is mended or left out.
+If the log itself is damaged, a restore still takes as much of it as is sound, and declares the loss of the rest.
 
 **What failed.** At first it only refused. With `--accept-damage` the log was then kept, but the ledger of three replicas did not serve, as in 2357. That still happens if no copy has the segment.
 
