@@ -267,7 +267,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [433](433-frozen-pair-and-empty-third.md) | A | Two frozen replicas take the word of an empty third disk that they were not replaced, and serve without a confirmed transfer | a tester of the ledger | fixed | `TestTwoReplicasThatFrozeTogetherDoNotMakeASecondLedger` |
 | [434](434-damaged-founders.md) | D | One bad bit in a replica's `founders`, with a power cut, stops all three replicas | a tester of the ledger | fixed | `TestDamageToOneReplicasFoundersDoesNotStopTheLedger` |
 | [435](435-upgraded-without-founders.md) | A | After an upgrade, all but one replica lack founders until they restart again, so the ledger neither salvages a log nor notices a majority of new disks | a tester of the ledger | fixed | `TestMarkerFilesBecomeASuperblock` |
-| [436](436-log-of-unknown-history.md) | D | If a replica's superblock is wholly destroyed in a power cut, and its log has no entry to compare, the ledger waits for an operator | a developer of the ledger | **open** | `TestALedgerOutlastsALogThatNothingTiesToItsHistory` |
+| [436](436-log-of-unknown-history.md) | D | If a replica's superblock is wholly destroyed in a power cut, and its log has no entry to compare, the ledger waits for an operator | a developer of the ledger | fixed | `TestALedgerOutlastsALogThatNothingTiesToItsHistory` |
 | [437](437-distant-rivals.md) | E | Between replicas that are 400 ms apart, one election in thirty takes up to twice as long as the documents say | a run of the tests with more seeds | fixed | `TestDistantRivalsDoNotBothMakeWay` |
 | [438](438-five-replicas-one-down.md) | E | With one replica of five down, restarts of two others stop the ledger, however far apart they are | a tester of the ledger | fixed | `TestFiveReplicasOutlastRestartsInTurnWhileOneIsDown` |
 | [440](440-one-short-disk-stops-a-ledger.md) | D | One replica's short disk stops the whole ledger's payments | a tester of the promises | fixed | `TestALedgerTakesNewWorkWhileAMajorityIsUpAndHasSpace` |
@@ -678,7 +678,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [1660](1660-a-committee-collapses-under-a-surge.md) | E | A committee that a surge has put half a second behind does far less than it could, for some ten seconds | the simulator | **open** | `TestASurgeIsCarriedAtTheNotariesCapacity` |
 | [1700](1700-restore-audit-settles-before-a-wallet-has-checked.md) | E | The simulator's audit of a restore may settle the breaks before a wallet has listed its own | `relay-lab sim --horizon --restore`, in one seed of 450 | fixed | `TestTheAuditOfARestoreWaitsForTheWalletsBreaks` |
 | [1701](1701-a-one-way-wallet-reads-the-archive-at-each-start.md) | E | A wallet that only receives, or only sends, reads its ledger's whole archive in the background at each start | reading, while the horizon was built | fixed | `TestAWalletWithNoMarkInItsHistoryReadsItOnlyOnce` |
-| [1702](1702-a-time-that-was-set-back-holds-the-floor.md) | D | After a lone replica's time has been set back, it archives nothing more until the wrong time has come | reading, while the horizon was built | **open** |  |
+| [1702](1702-a-time-that-was-set-back-holds-the-floor.md) | D | After a lone replica's time has been set back, it archives nothing more until the wrong time has come | reading, while the horizon was built | **open** | `TestALoneReplicaArchivesAfterItsTimeIsSetBack` |
 | [1703](1703-a-lost-volume-has-no-way-round.md) | D | Webhooks and a bank's commits cannot be told to pass over volumes that are lost for good | reading, while the horizon was built | fixed | `TestWebhooksGoOnPastAVolumeThatIsAway` |
 | [1720](1720-made-up-payments-keep-seats.md) | E | Five hostile wallets can hold all of a notary's seats for as long as they make up a payment a day under each | reasoning, while fixing bug 514 | **open** | `TestMadeUpPaymentsDoNotKeepASeat` |
 | [1800](1800-standby-lacks-desk-token.md) | D | A standby that is made for a connector with a desk does not start | an independent trial | fixed | `TestASecondNodeGetsTheDesksToken` |
@@ -699,7 +699,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [1861](1861-a-far-expiry-outlasts-its-record.md) | A | A connector's escrow with a far expiry can be paid twice | the independent trial of the horizon | fixed | `TestAConnectorsPrepareThatWouldOutlastItsRecordIsNotPaidTwice` |
 | [1862](1862-a-quiet-export-closes-at-zero.md) | B | The export of a quiet period closes at the cursor 0 | the independent trial of the horizon | fixed | `TestTheExportOfAQuietPeriodEndsWhereTheNextCanGoOn` |
 | [1863](1863-an-old-transfer-lacks-funds.md) | B | A repeat of a desk's old transfer is told `insufficient_funds` | the independent trial of the horizon | fixed | `TestATransferLeavesWhatPaymentsHaveBeenPromised` |
-| [1864](1864-a-record-out-of-reach-is-taken-for-none.md) | B | An incoming payment whose record is out of reach is judged afresh | the independent trial of the horizon | **open** |  |
+| [1864](1864-a-record-out-of-reach-is-taken-for-none.md) | B | An incoming payment whose record is out of reach is judged afresh | the independent trial of the horizon | fixed | `TestAPaymentWhoseRecordIsOutOfReachIsNotJudgedAfresh` |
 | [1865](1865-a-halt-is-not-logged-after-a-restart.md) | E | A replica that starts from a checkpoint with a halt does not log why it has stopped | `lab/check/setbacks.py`, with a horizon of 3 s | fixed | `TestAReplicaWhoseCheckpointHasAHaltSaysSoWhenItStarts` |
 | [1880](1880-home-ledger-stops-a-connector.md) | A | A ledger that lies can stop a connector, and so cost it payments between two others | a tester of standbys | fixed | `TestNoLedgerCanStopAConnectorThatHasNoPartner` |
 | [1881](1881-waiting-node-takes-any-price.md) | A | A connector's waiting node takes any rate, and offers it when it takes over | a tester of standbys | fixed | `TestATakeoverOffersThePricesThatARestartWould` |
@@ -713,7 +713,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2101](2101-uneven-machines-collapse.md) | D | On uneven machines Meridian collapses at 55 million an hour, and refunds come over a minute late | a benchmark | **open** | `TestMeridianOutlastsNoisyNeighbours` |
 | [2140](2140-a-siege-begins-as-a-surge.md) | E | As a siege begins, its wallet refuses payments on other corridors that wait for their receivers | the simulator | **open** | `TestASiegeThatBeginsCostsOtherCorridorsNothing` |
 | [2141](2141-a-flood-can-miss-unnoticed.md) | E | A notary's second flood can fall on a committee that wallets have left, and the audit may not notice | reading a run's escrows | **open** | `TestDustDoesNotHideThatANotarysFloodHasMissed` |
-| [2142](2142-a-hop-stamped-before-its-incoming-escrow.md) | B | On a starved machine, a hop without consents was stamped 54 ms before its incoming escrow | the outside check | **open** |  |
+| [2142](2142-a-hop-stamped-before-its-incoming-escrow.md) | B | On a starved machine, a hop without consents was stamped 54 ms before its incoming escrow | the outside check | **open** | `TestNoRecordIsDatedBeforeItWasAskedFor` |
 | [2160](2160-a-quiet-account-visits-every-volume.md) | E | The history of a quiet account visits every volume of the archive | a benchmark, and reading | **open** | `TestTheHistoryOfAQuietAccountIsOnePage` |
 | [2161](2161-a-quote-just-beyond-a-ceiling.md) | B | A quote is given for up to twice what a connector's ceiling has room for | its author, while fixing [bug 1804](1804-quote-beyond-largest.md) | fixed | `TestTheLargestFirmQuoteIsPaid` |
 | [2180](2180-statement-across-a-restore.md) | B | A statement that is being read while its ledger is restored mixes two histories, and passes for whole | a tester of what is stored | fixed | `TestAStatementDoesNotGoOnAcrossARestore` |
@@ -722,7 +722,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2202](2202-a-pause-makes-an-old-price-firm.md) | B | A connector that woke from a pause honoured a fed price that had long expired | an independent trial | fixed | `TestAPriceThatEndedDuringAPauseIsNotFirmAfterIt` |
 | [2203](2203-a-starved-wallet-ends-an-order-late.md) | E | On a starved machine, a universal order ended just over 5 s after its refund | the outside check | **open** | `TestAnOrderEndsSoonAfterItsRefund` |
 | [2301](2301-last-holders-order.md) | A | A waiting order of a closed account's last holder is paid with the next holder's money | an independent trial | fixed | `TestAnAccountWithAWaitingOrderDoesNotChangeHands` |
-| [2302](2302-halt-misses-waiting-orders.md) | A | Orders sent during an outage pass the halt after a restore: a frozen account pays, and withdrawn money is spent again | an independent trial | fixed | `TestAnOrderThatWaitsThroughARestoreWaitsForTheProvidersWord` |
+| [2302](2302-halt-misses-waiting-orders.md) | A | Orders sent during an outage pass the halt after a restore: a frozen account pays, and withdrawn money is spent again | an independent trial | fixed | `TestAnOrderThatWaitsThroughARestoreIsNotPaid` |
 | [2303](2303-last-holder-spends-after-restore.md) | A | The token of an account's last holder works again, and spends the new holder's money | an independent trial | fixed | `TestNoRestoreBringsBackAnAccountsOwnToken` |
 | [2304](2304-returns-exceed-after-restore.md) | A | A payment of 1,000 is returned for 1,900 | an independent trial | fixed | `TestAReturnThatWaitsAsABreakCountsAgainstItsOriginal` |
 | [2305](2305-backup-replaces-another-ledgers.md) | A | `relay ledger backup` destroys another ledger's backup, and exits 0 | an independent trial | fixed | `TestARestoredLedgerDoesNotReplaceAnotherLedgersBackup` |
@@ -802,21 +802,21 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2406](2406-a-starved-connector-loses.md) | A | An honest connector loses universal payments when its machine or a ledger's is starved | a review | **open** |  |
 | [2407](2407-a-standby-gap-is-too-short.md) | A | A connector with a standby can miss a claim on a pair that the standby's file lacks | a review | **open** | `TestAWaitingNodeClaimsAtOnceOnAPairThatItsFileLacks` |
 | [2408](2408-a-hop-expires-during-a-restore.md) | A | The suspense account or a connector bears a universal payment whose hop expired during a restore | a review | **open** | `TestNobodyElseBearsAUniversalPaymentWhoseOriginIsDownThroughTheOutage` |
-| [2409](2409-refunded-turns-into-refused.md) | B | After a restore, a repeat of an order that was told `refunded` is told `refused` | a review | **open** |  |
+| [2409](2409-refunded-turns-into-refused.md) | B | After a restore, a repeat of an order that was told `refunded` is told `refused` | a review | **open** | `TestAnOrderThatWasRefundedIsStillRefundedAfterARestore` |
 | [2410](2410-a-lost-payment-stays-posted.md) | A | A payment that a restore loses for good stays posted in a bank's core | a review | **open** | `TestThePoolEqualsItsMirrorAfterAPaymentIsLostForGood` |
 | [2411](2411-reconciling-misses-hops.md) | A | Reconciling does not put back every hop that has a survivor | a review | **open** | `TestAPayoutOnAForgottenLedgerIsFound` |
-| [2412](2412-a-ledger-that-went-back-serves-on.md) | A | A ledger that has gone back can serve on, and a false `--old-machines-off` makes a second ledger | a review | **open** |  |
+| [2412](2412-a-ledger-that-went-back-serves-on.md) | A | A ledger that has gone back can serve on, and a false `--old-machines-off` makes a second ledger | a review | **open** | `TestALedgerThatHasGoneBackWaitsForItsOnlyWitness` |
 | [2413](2413-escrows-of-a-wound-up-committee.md) | A | Atomic escrows stay locked for good if a wound-up committee has a silent member, or a closing has no copy | a review | **open** | `TestAWoundUpCommitteeDecidesEveryPaymentThoughOneMemberIsSilent` |
 | [2414](2414-replay-after-an-unfinished-copy.md) | A | A replica that replays its log after an unfinished copy may apply a repeat differently from its peers | a review | fixed | `TestAnUnfinishedCopyDoesNotHideTheFirstRecordOfASlotThatIsFilledAgain` |
-| [2415](2415-a-final-answer-changes.md) | B | After a restore, `refunded` or `refused` can turn into `paid` with no waiver | a review | **open** |  |
+| [2415](2415-a-final-answer-changes.md) | B | After a restore, `refunded` or `refused` can turn into `paid` with no waiver | a review | **open** | `TestAFrozenEscrowIsNotRefundedAndThenPaid` |
 | [2416](2416-a-return-finds-no-original.md) | B | A return is refused as `no_original` though its original was paid | a review | fixed | `TestAPaymentIsNotCalledUnknownWhileItsRecordMayBeOnItsWay` |
 | [2417](2417-a-restart-breaks-a-firm-quote.md) | B | A firm quote is broken by its connector's restart, or by the end of its pair's price | a review | fixed | `TestAFirmQuoteIsHonouredAfterItsConnectorRestarts` |
 | [2418](2418-a-restore-revives-credentials.md) | C | A restore brings ended tokens back | a review | **open** | `TestATwinThatIsFirstToARestoredLedgerDoesNotServe` |
 | [2419](2419-a-cipher-of-our-own.md) | C | Letters use a cipher of our own and short pseudonyms, which have had no independent review | a review | fixed | `TestASealedTextOpensOnlyAsItWasSealed` |
 | [2420](2420-fresh-misses-its-mark.md) | E | Under a siege of new accounts, fewer than 99% of honest payments are paid | a review | **open** | `TestHonestPaymentsOutlastASiegeOfNewAccounts` |
 | [2421](2421-targets-of-speed-and-scale.md) | E | Targets of speed, scale and storage are missed | a review | **open** | `TestPaymentsRoundTheWorldMeetTheirMarks` |
-| [2422](2422-a-sound-majority-waits.md) | D | A ledger with a sound majority waits for an operator if a voter dies before a demoted replica is back | a review | **open** |  |
-| [2423](2423-a-dead-ledger-keeps-others-shut.md) | D | One dead ledger keeps every restored ledger shut until a waiver | a review | **open** |  |
+| [2422](2422-a-sound-majority-waits.md) | D | A ledger with a sound majority waits for an operator if a voter dies before a demoted replica is back | a review | **open** | `TestASoundMajorityServesThoughOneOfItWasDemoted` |
+| [2423](2423-a-dead-ledger-keeps-others-shut.md) | D | One dead ledger keeps every restored ledger shut until a waiver | a review | **open** | `TestARestoredLedgerOpensThoughAnUnrelatedOneIsDown` |
 | [2424](2424-disks-fill-in-the-end.md) | D | Nothing deletes archives, so a disk fills in the end and its ledger refuses work | a review | **open** | `TestACustomerWithNoMoneyCannotFillItsLedgersDisk` |
 | [2425](2425-a-closing-has-no-bound.md) | D | Made-up payments with one deadline make a closing that is too large to copy | a review | **open** | `TestAClosingIsBoundedThoughItsPaymentsShareADeadline` |
 | [2480](2480-query-parameters-are-ignored.md) | B | The API ignores a misspelt query parameter, and answers another question | an independent trial | fixed | `TestNoPartOfAQueryIsIgnored` |
@@ -824,6 +824,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2482](2482-empty-argument-is-absent.md) | A | An empty argument is taken for none, so `relay pay --key ""` pays at each run | an independent trial | fixed | `TestAnEmptyArgumentIsAMistake` |
 | [2483](2483-redirect-passes-for-success.md) | B | Behind a proxy that redirects, a freeze is confirmed and not made | an independent trial | fixed | `TestARedirectIsNotTakenForSuccess` |
 | [2484](2484-paid-with-the-status-of-unpaid.md) | B | `relay pay --receipt` pays, and exits as if it had not, if it cannot write the file | an independent trial | fixed | `TestNothingIsPaidIfItsReceiptCannotBeSaved` |
+| [2485](2485-a-missing-call-is-a-free-key.md) | B | During an upgrade, the new `relay pay` calls a paid order's repeat `key_reused` | an independent trial | fixed | `TestAWalletThatLacksACallDoesNotMakeAKeyFree` |
 | [2500](2500-reinstated-into-closed-account.md) | A | After a restore, a payment is put back into a closed account, and its next holder gets the money | an independent trial | fixed | `TestAHopIsNotPutBackIntoAClosedAccount` |
 | [2501](2501-trial-archive-believed.md) | B | A replica serves an earlier trial's archive as the ledger's history | an independent trial | fixed | `TestTheArchiveOfATrialIsNotTakenForTheLedgers` |
 | [2502](2502-reused-name-keeps-replicas-out.md) | D | A replica never rejoins if another's name was used again while it was away | an independent trial | fixed | `TestANameCanBeUsedAgainWhileAFollowerIsAway` |
@@ -832,6 +833,8 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2505](2505-growth-stops-lone-replica.md) | D | Adding replicas stops a lone one that has a damaged old segment | an independent trial | fixed | `TestALoneReplicaWithADamagedOldSegmentCanGrow` |
 | [2506](2506-vacant-start-deletes-ledger.md) | A | A lone replica deletes its ledger if the disk is mounted just after it starts | an independent trial | fixed | `TestADiskThatArrivesAfterAStartOnAnEmptyFolderIsLeftAsItIs` |
 | [2507](2507-revoked-key-in-decimal.md) | E | `relay archive verify` names a key in a form that `--trust` does not take | an independent trial | fixed | `TestARevokedSealerIsNamedAsItMustBeTrusted` |
+| [2508](2508-deliveries-called-checked.md) | B | A wallet tells a restored ledger that its deliveries are checked when one could not be | a review | fixed | `TestAWalletDoesNotFinishWhileAPaymentCanBeNeitherCheckedNorListed` |
+| [2509](2509-failed-write-of-heads.md) | E | A failed write of a ledger's head is taken for a saved one | a review | fixed | `TestHeadsThatCouldNotBeWrittenAreWrittenAgain` |
 | [2530](2530-no-closings-without-the-key.md) | A | A notary that has lost its key copies none of its old committees' closings | an independent trial | fixed | `TestANotaryThatHasLostItsKeyStillCopiesItsOldCommitteesClosings` |
 | [2531](2531-a-failed-read-is-taken-for-absence.md) | A | A file that cannot be read is taken for one that is not there | a review | fixed | `TestNoFailedReadIsTakenForAbsence` |
 | [2532](2532-a-new-key-is-not-durable.md) | A | A new key may not outlast a power cut | a review | fixed | `TestAFileInNewFoldersOutlastsAPowerCut` |
@@ -843,6 +846,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2542](2542-verify-condemns-restored-folder.md) | B | After a restore, `ledger verify` calls sound folders and backups damaged | an independent trial | fixed | `TestARestoredFolderAndItsBackupsAreSound` |
 | [2543](2543-check-passes-notary-without-archive.md) | B | `relay check` passes a notary that cannot start without its archive's folder | an independent trial | fixed | `TestCheckRefusesANotaryWithoutItsArchive` |
 | [2544](2544-stolen-needs-other-nodes-settings.md) | D | `keys change --stolen` leaves a dispute unsettled, with no warning, unless it is given the node that remembers it | an independent trial | **open** | `TestARevocationSettlesADisputeWithoutTheOtherNodesSettings` |
+| [2545](2545-hung-archive-raises-no-alarm.md) | E | A notary whose archive's disk hangs stops checking and copying closings, with no alarm | a review | fixed | `TestAnArchiveThatHangsRaisesAnAlarm` |
 | [2560](2560-the-horizon-passes-a-lost-hop.md) | A | A restored ledger's horizon can pass a lost hop while another restored ledger is still reconciling | `relay-lab sim --horizon --restore`, in seed 122 at 4ac16274 | fixed | `TestALostHopIsPutBackOnceThoughTheHorizonHasPassedIt` |
 | [2561](2561-a-firm-quote-and-a-lost-disk.md) | B | A firm quote fails if its connector loses its disk, and comes back with another price | a review | **open** | `TestAFirmPriceOutlastsALostDisk` |
 | [2562](2562-followers-shorten-a-lone-voters-gap.md) | E | Beside one voter with followers, a connector with a standby takes too short a gap | an independent trial | fixed | `TestFollowersDoNotShortenTheGapBesideOneVoter` |
@@ -855,6 +859,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2595](2595-unreadable-fees-charge-nothing.md) | B | Fees that cannot be read are taken for none | a review | fixed | `TestFeesThatCannotBeReadAreNotTakenForNone` |
 | [2596](2596-a-waiting-order-pays-the-next-holder.md) | A | An order with a receiver's name waits, and then pays the next holder of the receiver's account | a review | fixed | `TestAnOrderThatWaitedDoesNotPayItsReceiversNextHolder` |
 | [2597](2597-a-lost-reopening.md) | B | Holders are not told apart where a restore has lost a reopening | a review | **open** | `TestARestoreThatLosesAReopeningKeepsTheHoldersApart` |
+| [2598](2598-a-paused-wallet-pays-a-refused-order.md) | A | A wallet that was paused through a restore pays an order that its standby had refused | an independent trial | fixed | `TestAConfirmationRevivesNoOrderFromBeforeTheRestore` |
 | [2620](2620-a-lost-return-is-made-again.md) | A | A return within one bank that a restore loses can be made again | a review | fixed | `TestALostReturnWithinOneBankIsNotMadeAgain` |
 | [2621](2621-credited-twice-after-two-restores.md) | A | A pooled receiver is credited twice if every ledger of a payment is restored, and its order is repeated | a review | **open** | `TestAnOrderThatBothLedgersLoseIsNotCreditedAgain` |
 | [2622](2622-cancelled-wait-taken-for-a-commit.md) | A | The reference core answers a commit whose wait for its standby was cancelled | a review | fixed | `TestACommitWhoseWaitForAStandbyIsCancelledIsNotAnswered` |
