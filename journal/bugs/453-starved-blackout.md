@@ -4,7 +4,7 @@
 - Class: E
 - Takes: overload and an ordinary fault
 - Found by: a tester of the promises
-- Tests: `relay-lab bench`, of the workload `blackout` with seed 1, on eight cores
+- Tests: `TestEscrowsSettleSoonAfterAPowerCut`, on eight cores
 
 **How it shows.** The workload runs 470 processes at 2 million payments an hour, and cuts the power of all of them twice. No money was lost, and no payment was split. Each row is one run, on a busy machine.
 

@@ -56,3 +56,14 @@ func TestAnOrderEndsSoonAfterItsRefund(t *testing.T) {
 	bugs.Open(t, 2203, bugs.Sometimes)
 	outsideCheck(t, "--seed 2201 --seconds 60 --standbys", "")
 }
+
+func TestEscrowsSettleSoonAfterAPowerCut(t *testing.T) {
+	bugs.Open(t, 453, bugs.Sometimes)
+	bench(t, "blackout --seed 1", "held_too_long|timely_unpaid")
+}
+
+func TestANationalNetworkWithStandbysStarts(t *testing.T) {
+	bugs.Open(t, 2100, bugs.Sometimes)
+	slow.Cores(t, 240, "its 8,100 processes cannot start")
+	bench(t, "lost-machines --on national", "")
+}
