@@ -25,13 +25,13 @@ func (s *Sender) followEra() {
 		if p == nil {
 			continue
 		}
-		placed := !p.unplaced()
+		placed, shown := !p.unplaced(), p.shown()
 		if placed {
 			p = s.takeAgain(p)
 		} else if p.keeping == kept {
 			p.keeping = writing // Its row may have been lost.
 		}
-		if was != s.era && was != (protocol.EraID{}) {
+		if p.overtaken = shown; was != s.era && was != (protocol.EraID{}) {
 			s.endOvertaken(p, placed)
 		} else if placed {
 			s.start(p)

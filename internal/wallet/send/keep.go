@@ -191,7 +191,9 @@ func (s *Sender) Serving(serving bool) {
 			s.rows.Update(func(t *state.Tx) error { t.Delete(row.Key); return nil }, nil)
 		}
 	}
+	s.resuming += min(len(found), 1)
 	s.vet(found, func(free []*payment) {
+		s.resuming--
 		for _, p := range free {
 			switch {
 			case !p.unplaced():

@@ -40,6 +40,7 @@ type payment struct {
 	recalls     uint8          // How often our ledger's archive has failed to end it.
 	unattended  bool           // A caller has been told that it was taken, and waits only for events.
 	cleared     protocol.EraID // In which the bank's core last said what it has of the order.
+	overtaken   bool           // It had been shown when a restore came.
 	keeping     keeping
 	reading     bool             // For waiters.
 	confirming  bool             // Our term, for waiters.

@@ -33,19 +33,20 @@ type Sender struct {
 	// Claim, if set, claims the hops of some attempts with signatures from their receivers' wallet.
 	Claim func(receiver string, signed []protocol.PaymentSignature)
 
-	config  *config.Node
-	out     *node.Outbox
-	now     protocol.Instant
-	latest  protocol.EscrowID // The last attempt that Changed has had, so that Made need not read its note.
-	home    *customer.Home
-	ledgers *ledgerclient.Set
-	market  *market.Market
-	scribe  *letters.Scribe
-	sealing sealing
-	writer  notes.Writer
-	rows    *state.Store
-	serving bool
-	cursor  uint64 // Of the latest change that we have seen.
+	config   *config.Node
+	out      *node.Outbox
+	now      protocol.Instant
+	latest   protocol.EscrowID // The last attempt that Changed has had, so that Made need not read its note.
+	home     *customer.Home
+	ledgers  *ledgerclient.Set
+	market   *market.Market
+	scribe   *letters.Scribe
+	sealing  sealing
+	writer   notes.Writer
+	rows     *state.Store
+	serving  bool
+	resuming int    // How many sets of kept orders are being taken up.
+	cursor   uint64 // Of the latest change that we have seen.
 	// recognized is the latest attempt whose note we did not have to read. The wallet asks about it next.
 	recognized struct {
 		escrow protocol.EscrowID

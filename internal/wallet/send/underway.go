@@ -8,7 +8,12 @@ import (
 )
 
 // shown reports whether our ledger has an order, in a slot or in a row. Until then it may turn out to be a repeat, or be lost.
-func (p *payment) shown() bool { return p.saved != nil || p.keeping == kept }
+func (p *payment) shown() bool { return p.saved != nil || p.keeping == kept || p.overtaken }
+
+// Resumed reports whether we have taken up every order that an earlier process left. Until then UnderWay may lack some.
+func (s *Sender) Resumed() bool {
+	return s.resuming == 0 && s.swept
+}
 
 // UnderWay lists the orders that have been answered and have not ended: one account's, or all if that is empty.
 func (s *Sender) UnderWay(account string) client.UnderWay {

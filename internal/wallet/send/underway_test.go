@@ -1,0 +1,22 @@
+package send
+
+import "testing"
+
+func TestTheOrdersUnderWayAreNotListedUntilTheKeptOnesAreTakenUp(t *testing.T) {
+	first := newCounter(t)
+	first.Pay(spaceOrder, nil)
+	for _, p := range first.payments {
+		first.keep([]*payment{p})
+	}
+	first.shelf.commit()
+
+	c := newCounterWith(t, first.shelf.Rows)
+	c.swept = true
+	c.Serving(true)
+	if c.Round(""); c.Resumed() && c.UnderWay("").Count != 1 {
+		t.Error("it would give a list that lacks the order")
+	}
+	if c.find(0); !c.Resumed() || c.UnderWay("").Count != 1 {
+		t.Errorf("once the ledger has answered, resumed is %v, with %+v", c.Resumed(), c.UnderWay(""))
+	}
+}
