@@ -176,7 +176,8 @@ func waiveCommand() *cobra.Command {
 		Long: `Stop waiting for connectors that are down. Until one of them reports, a lost payment
 that it carried is not found. So the ledger takes only orders whose keys are UUIDv7s
 from after the restore, and others get "unavailable". With --unknown-keys it takes
-any: a repeat of a lost order then pays again, at the suspense account's cost.`,
+any: a repeat of a lost order then pays again, at the suspense account's cost.
+So does one whose key a fast clock has dated after the restore.`,
 	}
 	cmd.Flags().BoolVar(&unknownKeys, "unknown-keys", false, "open although the keys of some lost payments are unknown, so that a repeat of one pays again")
 	return o.ledgerCommand(cmd, func(b *protocol.Breaks, connectors []string) error {

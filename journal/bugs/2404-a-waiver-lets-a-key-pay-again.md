@@ -18,3 +18,5 @@ We rejected doubting only the keys of accounts that had dealt with that connecto
 **Tests that were changed.** The simulator's waivers keep a connector away for good and want every order to end, so their operator now waives the keys too. So does that of one test of Open Payments. What they check is as it was.
 
 **Cost.** After a waiver, orders with other keys wait, and those include payrolls and Open Payments.
+
+**What remains** is [bug 2510](2510-fast-clock-key-after-waiver.md).
