@@ -30,6 +30,18 @@ func (d *disk) saveBlock(b *superblock.Block) error {
 	return superblock.Write(d.fs, d.path(currentDir), b)
 }
 
+// successiveSaves is saveBlock for a running replica, given the last block that it saved. It writes over no other,
+// since a disk that is mounted late takes the place of the folder that was opened.
+func (d *disk) successiveSaves(last superblock.Block) func(*superblock.Block) error {
+	return func(b *superblock.Block) error {
+		if found, err := d.readBlock(); err == nil && !slices.Equal(found.Incarnations, last.Incarnations) {
+			return fmt.Errorf("another disk has appeared at %s since this replica started: start it again", d.root)
+		}
+		last = *b
+		return d.saveBlock(b)
+	}
+}
+
 // recall reads the superblock of a disk whose log is open.
 func (d *disk) recall(name string, lone bool) (superblock.Block, error) {
 	b, err := d.readBlock()

@@ -102,3 +102,20 @@ func TestADiskThatArrivesAfterAStartOnAnEmptyFolderIsLeftAsItIs(t *testing.T) {
 	c.startWith(h, Options{Vouched: true})
 	c.wantAgreement(1)
 }
+
+func TestDisksThatArriveAfterThreeReplicasHaveStartedKeepTheirSuperblocks(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 0).up()
+	c.pay(1)
+	for _, h := range c.replicas {
+		c.kill(h)
+		must(t, h.disk.Rename("/data", "/unmounted"))
+		c.start(h)
+		must(t, errors.Join(h.disk.Rename("/data", "/beneath"), h.disk.Rename("/unmounted", "/data")))
+	}
+	c.pass(2 * time.Second)
+	for _, h := range c.replicas {
+		c.kill(h)
+	}
+	c.wantAgreement(1)
+}

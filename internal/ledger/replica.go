@@ -124,7 +124,7 @@ func (r *Replica) start(c *config.Node, fs vfs.FS, o Options) error {
 	bounds := r.ledger.Bounds()
 	r.group = replication.New(replication.Options{
 		Self: c.Name, Started: o.Now, Listed: listed, Genesis: genesis,
-		Keys: r.digestKeys(c.Network), Place: digestPlace(o.Place), Block: block, SaveBlock: new(r.disk).saveBlock, Remains: remains,
+		Keys: r.digestKeys(c.Network), Place: digestPlace(o.Place), Block: block, SaveBlock: new(r.disk).successiveSaves(block), Remains: remains,
 		Log: r.log, Store: r.store, Machine: machine{r}, Out: &r.out, Random: rand.New(rand.NewChaCha8(o.Seed)),
 		FirstStart: first, Vouched: o.Vouched, OldMachinesOff: o.OldMachinesOff, DoubtListing: r.entryDoubt,
 		CheckpointBytes: cmp.Or(o.CheckpointBytes, defaultCheckpointBytes), ChunkBytes: r.chunk,
