@@ -115,3 +115,45 @@ func TestAWatchedNameIsFoundHoweverItIsWritten(t *testing.T) {
 		}
 	}
 }
+
+func TestACoreThatStartsDuringADumpStopsNoOther(t *testing.T) {
+	slow.Test(t)
+	url := banks.NewPostgres(t).Create("bank")
+	serving := open(t, url)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	check := func(_ any, err error) {
+		if t.Helper(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	dump := func() (end func(context.Context) error) {
+		tx, err := serving.Begin(ctx)
+		check(tx, err)
+		check(tx.Exec(ctx, "SET LOCAL idle_in_transaction_session_timeout = 0; LOCK accounts, postings, reservations, watchlist IN ACCESS SHARE MODE"))
+		return tx.Rollback
+	}
+	start := func() error {
+		core, err := books.Open(ctx, url)
+		if err == nil {
+			core.Close()
+		}
+		return err
+	}
+	end := dump()
+	check(nil, start())
+	check(nil, end(ctx))
+
+	exec(t, serving, "ALTER TABLE reservations DROP COLUMN cursor") // As 4ac16274 left it.
+	end = dump()
+	started := make(chan error, 1)
+	go func() { started <- start() }()
+	eventually(t, "the upgrade to want its lock", func() (wants bool) {
+		check(nil, serving.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_locks WHERE NOT granted)").Scan(&wants))
+		return wants
+	})
+	check(serving.Reservations(ctx, ""))
+	check(nil, end(ctx))
+	check(nil, <-started)
+	check(serving.Do(ctx, credit(banking.Commit)))
+}

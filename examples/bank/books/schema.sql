@@ -34,9 +34,24 @@ CREATE TABLE IF NOT EXISTS reservations (
     state   text NOT NULL CHECK (state IN ('reserved', 'released', 'committed')),
     account text NOT NULL,
     amount  bigint NOT NULL, -- What is set aside.
-    ticket  text NOT NULL
+    ticket  text NOT NULL,
+    cursor  bigint NOT NULL DEFAULT 0 -- The greatest that its commits have had.
 );
-ALTER TABLE reservations ADD COLUMN IF NOT EXISTS cursor bigint NOT NULL DEFAULT 0; -- The greatest that its commits have had.
+
+-- An older table has no cursor. ALTER TABLE waits for every reader, such as a dump, even if it has nothing to do,
+-- and all other use of the table queues behind it. So it runs only if it must, and never waits for long.
+DO $$ BEGIN
+    WHILE NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = 'reservations'::regclass AND attname = 'cursor') LOOP
+        BEGIN
+            SET LOCAL lock_timeout = '100ms';
+            ALTER TABLE reservations ADD COLUMN IF NOT EXISTS cursor bigint NOT NULL DEFAULT 0;
+            SET LOCAL lock_timeout TO DEFAULT;
+            EXIT;
+        EXCEPTION WHEN lock_not_available THEN
+            PERFORM pg_sleep(1);
+        END;
+    END LOOP;
+END $$;
 CREATE INDEX IF NOT EXISTS open_reservations ON reservations (id) WHERE state = 'reserved';
 
 -- The postings that a restored ledger has lost, and has not had back. "relay ledger restore" prints the two cursors.
