@@ -12,4 +12,4 @@
 
 **The fix.** The wallet leaves a mark of the order's key in the core, and on a restored ledger refuses a marked key as `already_posted`. The IDs of postings are unchanged, so an upgrade posts nothing again. [What a restored wallet asks its core](../marks-in-the-core.md) has the other designs and the cost.
 
-**What remains.** A payment that an earlier release posted has no mark. So a backup should be taken after the upgrade. A sender on another ledger that is restored too is [2621](2621-credited-twice-after-two-restores.md).
+**What remains.** A payment that an earlier release posted is [2663](2663-earlier-release-left-no-marks.md). A sender on another ledger that is restored too is [2621](2621-credited-twice-after-two-restores.md).

@@ -14,4 +14,4 @@
 
 **The upgrade.** A wallet saves the time of its first start, and whatever settled before then keeps its old ID. A restore can lose that row, and the time is then that of the restore. With the program of 4ac16274, 40 outcomes that were owed at its stop all came under their old IDs afterwards.
 
-**Cost.** One row and one digest for each outcome. A payment that an earlier release announced, and that a restore after the upgrade puts back, still gets a new ID, since its cursor is lost. A backup that is taken after the upgrade rules that out.
+**Cost.** One row and one digest for each outcome. A payment that an earlier release announced, and that a restore after the upgrade puts back, still gets a new ID, since its cursor is lost. That is [2664](2664-lost-before-it-was-marked.md). A backup that is taken after the upgrade rules that out.

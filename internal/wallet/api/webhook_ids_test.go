@@ -13,6 +13,7 @@ import (
 	"example.com/relay/internal/wallet"
 	"example.com/relay/internal/wallet/hooks/owed"
 	"example.com/relay/internal/wallet/state"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/pocket"
 	"example.com/relay/lab/slow"
 )
@@ -35,9 +36,8 @@ func TestAPaymentThatIsPutBackKeepsItsWebhookID(t *testing.T) {
 	}
 }
 
-func TestAnOutcomeThatWasPostedBeforeAnUpgradeKeepsItsWebhookID(t *testing.T) {
-	slow.Test(t)
-	n := pocket.New(t, local.Options{AutoAccept: true})
+// beforeAnUpgrade has A's wallet post to an endpoint as 4ac16274 did, until it is upgraded.
+func beforeAnUpgrade(t *testing.T, n *pocket.Network) (_ *endpoint, upgrade func()) {
 	e, started := newEndpoint(n), make(chan *wallet.Wallet, 1)
 	restart := func(change func(*state.Tx)) {
 		n.Restart("A/wallet", func(w *pocket.Node) {
@@ -48,6 +48,30 @@ func TestAnOutcomeThatWasPostedBeforeAnUpgradeKeepsItsWebhookID(t *testing.T) {
 	// The wallet of the second start names every outcome as 4ac16274 did, and leaves the rows that it left.
 	restart(func(tx *state.Tx) { owed.SetLastPlaced(tx, math.MaxInt64) })
 	restart(func(tx *state.Tx) { tx.Delete("migrated/the IDs of webhooks") })
+	return e, func() { restart(func(*state.Tx) {}) }
+}
+
+func TestAPaymentFromBeforeAnUpgradeThatIsPutBackKeepsItsWebhookID(t *testing.T) {
+	bugs.Open(t, 2664, bugs.Always)
+	n := pocket.New(t, local.Options{AutoAccept: true})
+	e, upgrade := beforeAnUpgrade(t, n)
+	backup := n.Backup("A/0")
+	pay(n, "rent", "A:1", "B:2", 10)
+	e.await("outgoing.paid rent", 1)
+	upgrade()
+	pay(n, "later", "A:1", "A:2", 10)
+	e.await("outgoing.paid later", 1)
+	before := len(e.await("outgoing.paid rent", 1)) // The restart may have posted it again.
+	n.Restart("A/0", func(*pocket.Node) { n.Restore("A/0", backup) })
+	if ids := slices.Compact(e.await("outgoing.paid rent", before+1)); len(ids) != 1 {
+		t.Errorf("it came as %q", ids)
+	}
+}
+
+func TestAnOutcomeThatWasPostedBeforeAnUpgradeKeepsItsWebhookID(t *testing.T) {
+	slow.Test(t)
+	n := pocket.New(t, local.Options{AutoAccept: true})
+	e, upgrade := beforeAnUpgrade(t, n)
 	e.setDown(true)
 	pay(n, "before", "A:1", "B:2", 10)
 	var first string
@@ -58,7 +82,7 @@ func TestAnOutcomeThatWasPostedBeforeAnUpgradeKeepsItsWebhookID(t *testing.T) {
 		}
 		return first != ""
 	})
-	restart(func(*state.Tx) {})
+	upgrade()
 	e.setDown(false)
 	pay(n, "after", "A:1", "B:2", 10)
 	old := regexp.MustCompile(`^A-\d+-outgoing-\d+$`)

@@ -75,6 +75,7 @@ func (d *Desk) Run(ctx context.Context) {
 			break
 		}
 		parts.Go(func() { d.sweep(life) })
+		parts.Go(func() { d.backfill(life) })
 		posted := new(progress)
 		parts.Go(func() { d.compare(life, posted) })
 		d.postEnds(life, posted)

@@ -29,6 +29,7 @@ type core struct {
 	*banks.Memory
 	fails    atomic.Value
 	unlisted atomic.Bool
+	unmarked atomic.Bool // It is as if no mark were sent.
 }
 
 func (c *core) Reservations(ctx context.Context, after string) ([]banking.Reservation, error) {
@@ -39,6 +40,11 @@ func (c *core) Reservations(ctx context.Context, after string) ([]banking.Reserv
 }
 
 func (c *core) Do(ctx context.Context, calls []banking.Call) ([]banking.Answer, error) {
+	for i := range calls {
+		if c.unmarked.Load() && strings.HasPrefix(calls[i].ID, "mark-") {
+			calls[i].ID = "nothing"
+		}
+	}
 	if calls[0].Do != c.fails.Load() {
 		return c.Memory.Do(ctx, calls)
 	}

@@ -25,7 +25,7 @@ func (p Pool) Found(ctx context.Context, w Wallet, rows state.View, write state.
 	if _, begun := rows.Get(cursorRow); !begun && len(p) > 0 {
 		cursor, err := beforePool(ctx, w)
 		if err == nil {
-			err = write(ctx, func(t *state.Tx) error { saveCursor(t, cursor); return nil })
+			err = write(ctx, func(t *state.Tx) error { saveCursor(t, cursor); saveUnmarked(t, 0); return nil })
 		}
 		if err != nil {
 			return err
