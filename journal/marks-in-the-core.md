@@ -23,10 +23,11 @@ None of the others was built.
 | A digest of the sender, a [likeness](bugs/2660-resigned-repeat-debits-twice.md) and a span | A pooled sender pays a bill within the ledger, with no quote | `possible_repeat`, by Open Payments, if the span is in a lost window |
 
 A second return has another key, and one that the backup has must not block it. So a return is marked with its time, in ten spans whose lengths are the powers of 16 milliseconds. A lost window is a few dozen such spans.
+A backup can end within a millisecond, so six more spans [place the return by its cursor](bugs/2666-kept-return-blocks-the-rest.md) within its own.
 
 ## What it costs
 
-- One more call in a request of commits, for each order from the ledger to a pooled account, and ten for each payment that is marked with its time.
+- One more call in a request of commits, for each order from the ledger to a pooled account, and sixteen for each payment that is marked with its time.
 - On a ledger that has ever been restored, one more request to the core before such an order is attempted, and before a pooled sender's is refused without a reservation. While the core is silent those orders have no final answer.
 - On such a ledger, a read of a key that it lacks asks the core too, and is `unavailable` while that is silent.
 - A key with a time of its own is asked about too. Its time is the client's word, so it does not prove that the key is new.

@@ -31,7 +31,7 @@ func (d *Desk) backfill(ctx context.Context) {
 	mark := func(ended []client.Event, _ uint64) error {
 		var calls []banking.Call
 		for i := range ended {
-			calls = d.appendMarks(calls, &ended[i].Payment)
+			calls = d.appendMarks(calls, &ended[i].Payment, ended[i].Cursor)
 		}
 		return d.post(ctx, calls)
 	}

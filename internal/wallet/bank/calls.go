@@ -96,15 +96,15 @@ func (d *Desk) sides(p *client.Payment) (debits, credits bool) {
 	return debits && !p.Incoming, credits && (p.Incoming || wallet.TransferTo(p, p.Receiver))
 }
 
-// appendEnds adds the calls that tell the core of a final payment.
-func (d *Desk) appendEnds(calls []banking.Call, p *client.Payment) []banking.Call {
+// appendEnds adds the calls that tell the core of a final payment. Its cursor is zero if that is not known.
+func (d *Desk) appendEnds(calls []banking.Call, p *client.Payment, cursor uint64) []banking.Call {
 	end := func(call banking.Call) banking.Call {
 		if call.Do = banking.Commit; p.State != client.Paid {
 			call.Do, call.Amount, call.Fee = banking.Release, 0, 0
 		}
 		return call
 	}
-	calls = d.appendMarks(calls, p)
+	calls = d.appendMarks(calls, p, cursor)
 	if standsFor, settles := customer.Settles(d.ledger, p); settles {
 		return d.appendSettlement(calls, p, standsFor)
 	}

@@ -91,7 +91,7 @@ func (d *Desk) postEnded(ctx context.Context, ended []client.Event) error {
 	var calls []banking.Call
 	for i := range ended {
 		first := len(calls)
-		calls = d.appendEnds(calls, &ended[i].Payment)
+		calls = d.appendEnds(calls, &ended[i].Payment, ended[i].Cursor)
 		for c := first; c < len(calls); c++ {
 			if calls[c].Do == banking.Commit {
 				calls[c].Cursor = ended[i].Cursor

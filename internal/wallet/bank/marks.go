@@ -10,6 +10,7 @@ import (
 	"example.com/relay/internal/wallet"
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 // A payment within our ledger has no hop elsewhere, so after a restore only the core remembers it. The core keeps
@@ -22,40 +23,59 @@ func creditMark(sender, key string) string {
 
 // A span is some milliseconds that are aligned to their number, which is a power of spanRatio.
 // Any time is in ten of them, and any lost window is made of a few dozen.
-type span struct{ from, length int64 }
+//
+// A backup can end within a millisecond, which its cursors then divide. So a span with a tick is some cursors within that
+// millisecond. If it has no length, it stands for those payments of the millisecond whose cursors are not known.
+type span struct{ from, length, tick int64 }
+
+func (s *span) Code(c *wire.Coder) { c.Fields(&s.from, &s.length, &s.tick) }
 
 const (
 	spanRatio   = 16
 	longestSpan = 1 << 36
+	// longestInTick is in cursors. A millisecond is taken to have fewer than spanRatio times as many, even if the ledger's time stands still.
+	longestInTick = 1 << 20
 )
 
 // returnMark says that some of a payment was sent back in a span.
 func returnMark(original string, s span) string {
-	return "mark-" + protocol.Digest("bank return", &original, &s.from, &s.length).String()
+	return "mark-" + protocol.Digest("bank return", &original, &s).String()
 }
 
 // likeMark says that a pooled account paid, in a span, an order whose key has the same likeness as some key.
 func likeMark(sender, key string, s span) string {
 	likeness := customer.LikenessIn(key)
-	return "mark-" + protocol.Digest("bank likeness", &sender, &likeness, &s.from, &s.length).String()
+	return "mark-" + protocol.Digest("bank likeness", &sender, &likeness, &s).String()
 }
 
-func spansAround(t time.Time) (spans []span) {
-	for at, length := t.UnixMilli(), int64(1); length <= longestSpan; length *= spanRatio {
-		spans = append(spans, span{at - at%length, length})
+// spansAround takes a cursor of zero for one that is not known.
+func spansAround(t time.Time, cursor uint64) (spans []span) {
+	around := func(at, longest, tick int64) {
+		for length := int64(1); length <= longest; length *= spanRatio {
+			spans = append(spans, span{at - at%length, length, tick})
+		}
 	}
+	if around(t.UnixMilli(), longestSpan, 0); cursor == 0 {
+		return append(spans, span{tick: t.UnixMilli()})
+	}
+	around(int64(cursor), longestInTick, t.UnixMilli())
 	return spans
 }
 
 func spansLostBy(era protocol.Era) (spans []span) {
-	for at, end := int64(era.Kept.Time)/1000, int64(era.Began)/1000+1; at < end; {
-		length := int64(longestSpan)
-		for at%length != 0 || at+length > end {
-			length /= spanRatio
+	cover := func(at, end, longest, tick int64) {
+		for at < end {
+			length := longest
+			for at%length != 0 || at+length > end {
+				length /= spanRatio
+			}
+			spans, at = append(spans, span{at, length, tick}), at+length
 		}
-		spans, at = append(spans, span{at, length}), at+length
 	}
-	return spans
+	tick, next := int64(era.Kept.Time)/1000, int64(era.Kept.Cursor)+1
+	cover(tick+1, int64(era.Began)/1000+1, longestSpan, 0)
+	cover(next, (next/longestInTick+spanRatio+1)*longestInTick, longestInTick, tick)
+	return append(spans, span{tick: tick})
 }
 
 // pooledEnd is the account that an order's marks are under.
@@ -73,7 +93,7 @@ func (d *Desk) leavesMarks(p *client.Payment) bool {
 }
 
 // appendMarks comes before a payment's commits, so that none of those is without its marks.
-func (d *Desk) appendMarks(calls []banking.Call, p *client.Payment) []banking.Call {
+func (d *Desk) appendMarks(calls []banking.Call, p *client.Payment, cursor uint64) []banking.Call {
 	if !d.leavesMarks(p) {
 		return calls
 	}
@@ -90,11 +110,11 @@ func (d *Desk) appendMarks(calls []banking.Call, p *client.Payment) []banking.Ca
 	switch receiver, _ := d.Account(p.Receiver); {
 	case p.State != client.Paid || p.Receiver != d.ledger+":"+receiver:
 	case p.Returns != "":
-		for _, s := range spansAround(p.Updated) {
+		for _, s := range spansAround(p.Updated, cursor) {
 			mark(returnMark(p.Returns, s))
 		}
 	case debits && customer.LikenessIn(p.Key) != "":
-		for _, s := range spansAround(p.Updated) {
+		for _, s := range spansAround(p.Updated, cursor) {
 			mark(likeMark(p.Sender, p.Key, s))
 		}
 	}

@@ -43,7 +43,7 @@ func (d *Desk) sweep(ctx context.Context) {
 		var calls []banking.Call
 		for i := range found {
 			if found[i].State.Final() {
-				calls = d.appendEnds(calls, &found[i])
+				calls = d.appendEnds(calls, &found[i], 0)
 			}
 		}
 		_ = d.post(ctx, calls)

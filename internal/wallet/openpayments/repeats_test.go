@@ -92,7 +92,6 @@ func TestARepeatOfAPaymentThatOnlyABanksCoreHasKeptIsNotDebited(t *testing.T) {
 	grant, bill, earlier := c.spender(nil), c.billAt(c.a+"/accounts/2", nil), c.billAt(c.a+"/accounts/2", nil)
 	kept, _ := c.payBill(grant, earlier, 60)
 	c.outcome(grant, kept).want(200, "failed=false")
-	time.Sleep(2 * time.Millisecond) // A mark has its time to the millisecond.
 	other := c.billAt(c.a+"/accounts/2", nil)
 	backup := c.Backup("A/0")
 	lost, replay := c.payBill(grant, bill, -120) // The client's clock is fast.
