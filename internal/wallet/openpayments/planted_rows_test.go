@@ -113,6 +113,15 @@ func TestWhatAThiefPlantedIsInDoubtAfterTheRemedy(t *testing.T) {
 	c.fetch(c.a+"/incoming-payments/"+bill.ID).want(200, "relay.open=true")
 }
 
+func TestAPooledAccountsBillCanBeConfirmedAfterATheft(t *testing.T) {
+	c, _ := newPooledApp(t)
+	bill := c.billAt(c.a+"/accounts/2542", usd(100))
+	c.rob(func(*state.Tx) {})
+	c.fetch(bill).want(200, "relay.inDoubt=true")
+	c.confirmAll("A")
+	c.fetch(bill).want(200, "relay.open=true")
+}
+
 func TestAReloadThatRevokesAStolenKeySuspendsItsGrants(t *testing.T) {
 	slow.Heavy(t)
 	c := realApp(t, build(t)).as("B:8")

@@ -73,7 +73,8 @@ func (t Theft) outdates(other Theft) bool { return t != Theft{} && t != other }
 // A sealer turns rows into what the ledger keeps, and back, in one era.
 type sealer struct {
 	box
-	era protocol.EraID
+	era     protocol.EraID
+	ledgers protocol.EraID // What it would be but for thefts.
 }
 
 func (s *sealer) name(key string) []byte {
@@ -95,6 +96,7 @@ func (s *sealer) unseal(r protocol.Row) (*item, error) {
 	if err := wire.Decode(plain, &c); err != nil {
 		return nil, err
 	}
+	c.OnlyRobbed = !c.Doubted && c.Era != s.era && c.Era == s.ledgers
 	c.Doubted = c.Doubted || c.Era != s.era
 	return &item{c.Row, r.Size()}, nil
 }

@@ -194,7 +194,7 @@ func (l *load) openKeyring(settings Settings) error {
 		return fmt.Errorf("none of its keys opens its rows: put its earlier keys back, or give up all its settings, grants and bills with abandon_rows = '%s' under [wallet]", fingerprint(l.ring))
 	}
 	l.theft = cmp.Or(settings.Theft, ring.theft())
-	l.sealer = &sealer{newBox(secret), l.theft.era(l.era.ID)}
+	l.sealer = &sealer{newBox(secret), l.theft.era(l.era.ID), l.era.ID}
 	return nil
 }
 

@@ -29,6 +29,8 @@ type Row struct {
 	// Doubted says that the row was written before the ledger's present era, which may have lost a later change to it,
 	// or before a theft of the wallet's key was remedied.
 	Doubted bool
+	// OnlyRobbed says that the row is from the ledger's present era, and was put in doubt by the first theft that the rows know of. It is not stored.
+	OnlyRobbed bool
 }
 
 // An item is a row in the cache.

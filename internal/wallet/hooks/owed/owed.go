@@ -68,7 +68,7 @@ func SetLastPlaced(t *state.Tx, last protocol.Instant) {
 // MovedInThisEra reports whether any progress has been saved since the ledger was last restored.
 func MovedInThisEra(v state.View) bool {
 	for row := range v.Scan(owedPrefix, "", true) {
-		return !row.Doubted // An era's cursors begin far beyond the last one's, in a row of their own.
+		return !row.Doubted || row.OnlyRobbed // An era's cursors begin far beyond the last one's, in a row of their own.
 	}
 	return false
 }

@@ -3,9 +3,11 @@ package owed
 import (
 	"math/rand/v2"
 	"testing"
+	"testing/synctest"
 
 	"example.com/relay/internal/wallet/state"
 	"example.com/relay/internal/wallet/state/statetest"
+	"example.com/relay/protocol"
 )
 
 func TestASetIsReadBackAsItWasLeft(t *testing.T) {
@@ -51,4 +53,23 @@ func TestASetThatIsFullKeepsMoreThanItMust(t *testing.T) {
 	if set.Remove(Span{0, 1}); set.spans.Len() != maxSpans-1 || !set.Has(5*maxSpans) || set.Has(0) {
 		t.Errorf("it has %d spans", set.spans.Len())
 	}
+}
+
+func TestATheftIsNotTakenForARestore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ledger := statetest.New(t)
+		start := func(theft byte) *state.Store {
+			defer synctest.Wait()
+			return ledger.Start(state.Settings{Keys: []protocol.Hash{{1}}, Theft: state.Theft{theft}}, false)
+		}
+		rows := start(0)
+		set, _, _ := Load(rows.Peek())
+		set.Remove(Span{0, 10})
+		if err := rows.Do(t.Context(), func(tx *state.Tx) error { set.Changes().Write(tx); return nil }); err != nil {
+			t.Fatal(err)
+		}
+		if !MovedInThisEra(start(1).Peek()) {
+			t.Error("its progress passes for that of an earlier era")
+		}
+	})
 }

@@ -209,13 +209,13 @@ func (s *Server) Doubts() records.Doubts {
 
 // beyondCounting reports whether a bill that is in doubt must stay so. A bank's core keeps the payments from within
 // the ledger that a restore loses, and cannot be asked for a list of them.
-func (s *Server) beyondCounting(b *Bill) bool {
-	return b.Doubted && (b.Uncounted || s.site.Pooled(b.Account()))
+func (s *Server) beyondCounting(v state.View, b *Bill) bool {
+	return b.Doubted && (b.Uncounted || v.Restored() && s.site.Pooled(b.Account()))
 }
 
 func (s *Server) billInDoubt(v state.View, id string) []records.Doubt {
 	b, err := LoadBill(v, id)
-	if err != nil || !b.Doubted || !b.unfinished(s.site.Now()) || s.beyondCounting(b) {
+	if err != nil || !b.Doubted || !b.unfinished(s.site.Now()) || s.beyondCounting(v, b) {
 		return nil
 	}
 	asks := "any amount"
@@ -228,7 +228,7 @@ func (s *Server) billInDoubt(v state.View, id string) []records.Doubt {
 
 func (s *Server) confirmBill(t *state.Tx, id string) bool {
 	b, err := LoadBill(t.View, id)
-	if err != nil || s.beyondCounting(b) {
+	if err != nil || s.beyondCounting(t.View, b) {
 		return false
 	}
 	b.Doubted = false
