@@ -13,6 +13,7 @@ Several of those finds lost money, and were worse than the bugs whose fixes had 
 | Connectors and receiving | The fixes | 6 | 3 |
 | Banks, webhooks and Open Payments | The fixes | 8 | 6 |
 | The console, and the halt after a restore | The fixes | 7 | 2, and 4 in what the fixes added |
+| Waivers, winding up and damaged copies | The fixes, and their own fixes | 4 | 1 |
 
 ## What went wrong in the fixes
 
@@ -39,6 +40,15 @@ The two commits ran by turns on one machine of 32 cores (AMD EPYC) that ran noth
 
 `meridian`'s p99 was higher in all three warm pairs. The top rate was not searched for again.
 
+## Checks that changed
+
+The trials read the changed tests, and found them as strict as before, with these exceptions. Each follows a change of behaviour that was meant.
+
+- An order now waits for its only connector (2363). Two tests of the simulator still bound when its money is back, but no longer when the order ends.
+- A quote is firm only up to the room that is sure (2161), so its test asks for 254 where it asked for 509.
+- The simulator's waivers also waive keys, so its runs do not pass through the new doubt (2404).
+- The test of an order from before a term no longer covers a reload after the wallet's own term.
+
 ## Leads that nobody has followed
 
 These were seen once, or only read. Their runs' records are not in the project.
@@ -55,4 +65,5 @@ These were seen once, or only read. Their runs' records are not in the project.
 - Bug 1004 may come back while only some wallets have been upgraded.
 - A page of the receiver's sweep that is refused is never asked for again.
 - Open Payments takes new orders as pending during the halt after a restore.
+- `MayHideKeys` takes a connector's provisional report for complete, and a notary keeps `deserted` only in memory.
 - A watchlist's `japan:1` may match a postal address, and a core with unlimited overdrafts would keep open the reserve that it must refuse.
