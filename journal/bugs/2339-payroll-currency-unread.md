@@ -16,4 +16,4 @@
 
 **Cost.** Such a file is now refused, with its line. No format changes.
 
-**Its trial** found three titles that were still only named as ignored: "in US dollars", "($)" and "in CAD for January". They are now refused. No list can know every way to name a currency, so every ignored title is still shown.
+**Its trial** found three titles that were still only named as ignored: "in US dollars", "($)" and "in CAD for January". They are now refused. No list can know every way to name a currency, so every ignored title is still shown. What remains is [bug 2552](2552-a-title-names-an-unlisted-currency.md).

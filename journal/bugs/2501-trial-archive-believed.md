@@ -12,4 +12,4 @@
 
 **The fix.** From format 4.2, a seal's subject and `.through` name the ledger's first era, which is random and outlasts restores. A volume counts, for a read, a gap or a peer, only if its seal agrees.
 
-**Cost.** A search opens one more volume. Volumes that earlier releases sealed name no history, and must still open, so the guide also says to move the archive aside.
+**Cost.** A search opens one more volume. Volumes that earlier releases sealed name no history, and must still open, so the guide also says to move the archive aside. That is [bug 2553](2553-earlier-seals-name-no-history.md).
