@@ -6,7 +6,7 @@
 - Found by: a review
 - Tests: `TestAReceiverKeepsAPaymentThoughBothWalletsDieWithItsLedger`
 
-**How it shows.** It is what remains of bug 2401. The origin keeps its spare only in memory, and does not acknowledge it. It also learns late of a wallet that dies in silence, perhaps after a hop has expired.
+**How it shows.** It is what remains of bug 2401. The origin keeps its spare only in memory, and does not acknowledge it. It also needs two looks to [notice a silent site](2669-spare-unused-when-a-site-goes-silent.md), and a hop may expire meanwhile.
 
 **Why it is open.** Once every copy is gone, what is left is the same as if the receiver had never answered. So a copy would have to be safe at another firm before the receiver's balance shows the money.
 The ledger's proof exists only after the execution, and a signature without it is bug 2403. So the execution would have to stay hidden until another firm had answered, and a silent one could keep a receiver from its money for good.

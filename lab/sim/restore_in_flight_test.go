@@ -143,6 +143,21 @@ func TestAReceiverKeepsAPaymentThoughItsWalletDiesWithItsLedger(t *testing.T) {
 	})
 }
 
+// No link ends until the first hop has expired, as when a site loses its power.
+func TestAReceiverKeepsAPaymentThoughItsSiteGoesSilent(t *testing.T) {
+	for _, silence := range []time.Duration{650 * ms, 1100 * ms, 2500 * ms, 5 * time.Second} {
+		_, counts := flight{ledgers: "AB", lost: "B", answer: 600 * ms, down: 40 * time.Second, outage: time.Second}.play(t, func(d *disaster) {
+			c, w := d.named["c1"], d.named["B/wallet"]
+			d.at(time.Second+500*ms, c.pause)
+			d.at(time.Second+silence, func() { w.pause(); d.named["B/0"].pause(); startEmpty(c) })
+			d.at(41*time.Second, func() { startEmpty(w) })
+		})
+		if counts["orders, paid"] != 1 {
+			t.Errorf("with silence from %v, the run had %v", silence, counts)
+		}
+	}
+}
+
 func TestAReceiverKeepsAPaymentThoughBothWalletsDieWithItsLedger(t *testing.T) {
 	bugs.Open(t, 2684, bugs.Always)
 	wantToldPaymentsKept(t, func(d *disaster) {

@@ -128,6 +128,9 @@ func (s *Sender) probe(sender, ledger string, question wire.Value, done func(*pr
 
 func (s *Sender) investigate(p *payment) {
 	if p.pursue(); p.stage == held {
+		if p.spare != nil { // A ledger may go silent at any time, and the spare must then be used before a hop expires.
+			p.looks = 0
+		}
 		s.after(s.patience(p)<<min(p.looks, 4), p)
 		p.looks++
 		p.seen() // Or one that is stuck would have every later payment proposed.
@@ -147,7 +150,7 @@ func (s *Sender) investigate(p *payment) {
 	if p.calledOff() {
 		s.callOff(p)
 	}
-	if p.culprit != "" || p.outcome == protocol.UnknownAccount {
+	if p.spare == nil && (p.culprit != "" || p.outcome == protocol.UnknownAccount) {
 		return
 	}
 	l := &blame.Look{Asked: s.now, Sightings: make([]*protocol.Sighting, len(p.Hops))}
