@@ -210,8 +210,12 @@ func (s *Sender) drop(p *payment, why protocol.Refusal) {
 	}
 	s.enter(p, ended)
 	s.forget(p)
+	refusal := failure{why, s.home.Ledger.ID}.explain()
+	if era := s.home.Eras().Current(); why == protocol.Unavailable && era.Restored() {
+		refusal.Message = "after a restore, it is not yet known what became of this key: repeat the order later"
+	}
 	for _, wt := range p.waiters {
-		wt.tell(client.Payment{}, failure{why, s.home.Ledger.ID}.explain())
+		wt.tell(client.Payment{}, new(*refusal))
 	}
 	p.waiters = nil
 }
