@@ -1,9 +1,12 @@
 package sim
 
 import (
+	"strings"
 	"testing"
 	"time"
 
+	"example.com/relay/client"
+	"example.com/relay/internal/wallet"
 	"example.com/relay/lab/workload"
 	"example.com/relay/protocol"
 )
@@ -25,4 +28,22 @@ func TestARepeatAfterAWaiverWaitsForTheConnectorAndPaysOnce(t *testing.T) {
 		})
 		paidOnce(t, counts, run.confirmed[run.orders[0]])
 	}
+}
+
+func TestAnOrderWhoseKeyIsInDoubtIsToldWhy(t *testing.T) {
+	rehearse(t, func(d *disaster) {
+		d.lose("A", 0, 4*time.Second, time.Second)
+		d.at(4500*ms, func() { d.named["c0"].kill(kept) })
+		d.runUntil(d.now.Add(8 * time.Second))
+		d.do("A", &protocol.Waive{Era: d.do("A", &protocol.GetBreaks{}).Body.(*protocol.Breaks).Era, Connector: "c0"})
+		d.runUntil(d.now.Add(3 * time.Second))
+		var told *client.Error
+		d.walletFor("A:1").call(func(_ *process, core *wallet.Wallet) {
+			told = core.Pay(client.Order{Key: "rent", Sender: "A:1", Receiver: "A:2", Amount: 1, MaxCost: 1}, func(_ client.Payment, refusal *client.Error) { told = refusal })
+		})
+		if d.runUntil(d.now.Add(5 * time.Second)); told == nil || !strings.Contains(told.Message, "restore") {
+			t.Errorf("it is told: %v", told)
+		}
+		d.named["c0"].start()
+	})
 }
