@@ -279,7 +279,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [450](450-cursor-passes-untold-outcomes.md) | B | A stream's cursor passes outcomes that it has not told, so a client that resumes never hears of them | a tester of the clients | fixed | `TestNoEventsCursorPassesAChangeThatIsYetToBeTold` |
 | [451](451-thief-plants-a-record.md) | C | A thief that left a record before its key was revoked can pay in another's name afterwards | a tester of the clients | fixed | `TestARecordThatIsOlderThanItsEscrowProvesNothing` |
 | [452](452-statement-after-time-set-back.md) | B | After a ledger's time is put back, a statement with an end date leaves out payments | a tester of the ledger | fixed | `TestAStatementIsWholeAfterTheLedgersTimeIsPutBack` |
-| [453](453-starved-blackout.md) | E | On a machine far too small, escrows settle late after a power cut, and a receiver that answers at once can be too late | a tester of the promises | **open** | `relay-lab bench` |
+| [453](453-starved-blackout.md) | E | On a machine far too small, escrows settle late after a power cut, and a receiver that answers at once can be too late | a tester of the promises | **open** | `TestEscrowsSettleSoonAfterAPowerCut` |
 | [454](454-starved-automatic-receiver.md) | E | A starved wallet comes too late to some payments that it would accept automatically, and they are refunded | a tester of the promises | **open** | `TestAStarvedWalletPutsAutomaticAcceptancesAheadOfOrders` |
 | [455](455-successor-unheard.md) | A | A hung node's successor on another machine gets no answers, and a connector loses money | a tester of the fix of bug 368 | fixed | `TestASuccessorsCallEndsTheLinkThatWeDialledToAHungProcess` |
 | [456](456-operators-command-bears-out-a-clock.md) | A | An operator's command makes a lone replica believe its machine's wrong clock, and a connector loses money | a tester of the fix of bug 430 | fixed | `TestAnOperatorsCommandDoesNotBearOutALoneReplicasBadClock` |
@@ -709,7 +709,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [1901](1901-false-listing-outlasts-its-cause.md) | B | A listing that is dated ahead, or is a thief's, hides a sleeping connector even after the revocation | an independent check | fixed | `TestAFalseListingDoesNotHideASleepingConnectorForGood` |
 | [1902](1902-busy-after-a-brief-stall.md) | E | After a brief pause or cut, a wallet that takes a few hundred orders a second tells quiet customers that it is `busy` | an independent check | fixed | `TestAShortBacklogIsNotRefusedWhilePaymentsPause` |
 | [1920](1920-a-start-above-capacity-does-not-recover.md) | E | A network that starts a little above its capacity pays far less than it can | a benchmark | **open** | `TestAStartJustAboveCapacityRecovers` |
-| [2100](2100-national-with-standbys-never-starts.md) | D | `national` with standbys never becomes ready on 240 cores | a benchmark | **open** |  |
+| [2100](2100-national-with-standbys-never-starts.md) | D | `national` with standbys never becomes ready on 240 cores | a benchmark | **open** | `TestANationalNetworkWithStandbysStarts` |
 | [2101](2101-uneven-machines-collapse.md) | D | On uneven machines Meridian collapses at 55 million an hour, and refunds come over a minute late | a benchmark | **open** | `TestMeridianOutlastsNoisyNeighbours` |
 | [2140](2140-a-siege-begins-as-a-surge.md) | E | As a siege begins, its wallet refuses payments on other corridors that wait for their receivers | the simulator | **open** | `TestASiegeThatBeginsCostsOtherCorridorsNothing` |
 | [2141](2141-a-flood-can-miss-unnoticed.md) | E | A notary's second flood can fall on a committee that wallets have left, and the audit may not notice | reading a run's escrows | **open** | `TestDustDoesNotHideThatANotarysFloodHasMissed` |
@@ -835,6 +835,9 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2507](2507-revoked-key-in-decimal.md) | E | `relay archive verify` names a key in a form that `--trust` does not take | an independent trial | fixed | `TestARevokedSealerIsNamedAsItMustBeTrusted` |
 | [2508](2508-deliveries-called-checked.md) | B | A wallet tells a restored ledger that its deliveries are checked when one could not be | a review | fixed | `TestAWalletDoesNotFinishWhileAPaymentCanBeNeitherCheckedNorListed` |
 | [2509](2509-failed-write-of-heads.md) | E | A failed write of a ledger's head is taken for a saved one | a review | fixed | `TestHeadsThatCouldNotBeWrittenAreWrittenAgain` |
+| [2510](2510-fast-clock-key-after-waiver.md) | A | After a waiver, a lost order whose key came from a fast clock pays again | an independent trial | **open** | `TestAKeyFromAFastClockStaysInDoubtAfterAWaiver` |
+| [2511](2511-late-disks-lose-superblocks.md) | D | Replicas that start before their disks are mounted write over those disks' superblocks | an independent trial | fixed | `TestDisksThatArriveAfterThreeReplicasHaveStartedKeepTheirSuperblocks` |
+| [2512](2512-doubted-key-blames-ledger.md) | B | An order whose key is in doubt is told that its ledger is down | an independent trial | fixed | `TestAnOrderWhoseKeyIsInDoubtIsToldWhy` |
 | [2530](2530-no-closings-without-the-key.md) | A | A notary that has lost its key copies none of its old committees' closings | an independent trial | fixed | `TestANotaryThatHasLostItsKeyStillCopiesItsOldCommitteesClosings` |
 | [2531](2531-a-failed-read-is-taken-for-absence.md) | A | A file that cannot be read is taken for one that is not there | a review | fixed | `TestNoFailedReadIsTakenForAbsence` |
 | [2532](2532-a-new-key-is-not-durable.md) | A | A new key may not outlast a power cut | a review | fixed | `TestAFileInNewFoldersOutlastsAPowerCut` |
@@ -847,6 +850,11 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2543](2543-check-passes-notary-without-archive.md) | B | `relay check` passes a notary that cannot start without its archive's folder | an independent trial | fixed | `TestCheckRefusesANotaryWithoutItsArchive` |
 | [2544](2544-stolen-needs-other-nodes-settings.md) | D | `keys change --stolen` leaves a dispute unsettled, with no warning, unless it is given the node that remembers it | an independent trial | **open** | `TestARevocationSettlesADisputeWithoutTheOtherNodesSettings` |
 | [2545](2545-hung-archive-raises-no-alarm.md) | E | A notary whose archive's disk hangs stops checking and copying closings, with no alarm | a review | fixed | `TestAnArchiveThatHangsRaisesAnAlarm` |
+| [2550](2550-accepted-damage-keeps-replicas-out.md) | D | After a restore that accepts a damaged segment, a ledger of three replicas does not serve | a review | **open** | `TestThreeReplicasServeAfterARestoreThatAcceptsDamage` |
+| [2551](2551-restore-drops-a-damaged-log-unasked.md) | A | One bad bit in the log makes a restore give up the entries after it, and exit with 0 | an independent trial | **open** | `TestARestoreDoesNotGiveUpEntriesUnaskedForABadBitInTheirLog` |
+| [2552](2552-a-title-names-an-unlisted-currency.md) | B | A payroll with the title "Wages in Ethiopian birr" is read as KES | a review | **open** | `TestAPayrollWhoseTitleSpellsOutAnotherCurrencyIsRefused` |
+| [2553](2553-earlier-seals-name-no-history.md) | B | A replica serves a trial's archive as the ledger's history if an earlier release sealed it | a review | **open** | `TestATrialsArchiveThatAnEarlierReleaseSealedIsNotTakenForTheLedgers` |
+| [2554](2554-a-bad-copy-from-before-the-upgrade.md) | A | A replica that took a copy without its history before an upgrade is not found, so a key pays again | a review | **open** | `TestAKeyDoesNotPayAgainOnABadCopyFromBeforeAnUpgrade` |
 | [2560](2560-the-horizon-passes-a-lost-hop.md) | A | A restored ledger's horizon can pass a lost hop while another restored ledger is still reconciling | `relay-lab sim --horizon --restore`, in seed 122 at 4ac16274 | fixed | `TestALostHopIsPutBackOnceThoughTheHorizonHasPassedIt` |
 | [2561](2561-a-firm-quote-and-a-lost-disk.md) | B | A firm quote fails if its connector loses its disk, and comes back with another price | a review | **open** | `TestAFirmPriceOutlastsALostDisk` |
 | [2562](2562-followers-shorten-a-lone-voters-gap.md) | E | Beside one voter with followers, a connector with a standby takes too short a gap | an independent trial | fixed | `TestFollowersDoNotShortenTheGapBesideOneVoter` |
@@ -860,6 +868,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2596](2596-a-waiting-order-pays-the-next-holder.md) | A | An order with a receiver's name waits, and then pays the next holder of the receiver's account | a review | fixed | `TestAnOrderThatWaitedDoesNotPayItsReceiversNextHolder` |
 | [2597](2597-a-lost-reopening.md) | B | Holders are not told apart where a restore has lost a reopening | a review | **open** | `TestARestoreThatLosesAReopeningKeepsTheHoldersApart` |
 | [2598](2598-a-paused-wallet-pays-a-refused-order.md) | A | A wallet that was paused through a restore pays an order that its standby had refused | an independent trial | fixed | `TestAConfirmationRevivesNoOrderFromBeforeTheRestore` |
+| [2599](2599-waiting-orders-are-unlisted.md) | B | The list of payments under way lacks waiting orders just after a start or a restore | an independent trial | fixed | `TestTheOrdersUnderWayAreNotListedUntilTheKeptOnesAreTakenUp` |
 | [2620](2620-a-lost-return-is-made-again.md) | A | A return within one bank that a restore loses can be made again | a review | fixed | `TestALostReturnWithinOneBankIsNotMadeAgain` |
 | [2621](2621-credited-twice-after-two-restores.md) | A | A pooled receiver is credited twice if every ledger of a payment is restored, and its order is repeated | a review | **open** | `TestAnOrderThatBothLedgersLoseIsNotCreditedAgain` |
 | [2622](2622-cancelled-wait-taken-for-a-commit.md) | A | The reference core answers a commit whose wait for its standby was cancelled | a review | fixed | `TestACommitWhoseWaitForAStandbyIsCancelledIsNotAnswered` |
@@ -876,6 +885,14 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2658](2658-a-thiefs-records-are-believed.md) | B | Records and settings that a thief of a wallet's key wrote or deleted are still believed | a review | **open** | `TestNoRowThatAThiefWroteIsBelievedAfterTheRemedy` |
 | [2660](2660-resigned-repeat-debits-twice.md) | A | After a restore, a repeat that is signed anew debits a pooled customer twice | an independent trial | fixed | `TestARepeatOfAPaymentThatOnlyABanksCoreHasKeptIsNotDebited` |
 | [2661](2661-like-payment-called-made.md) | B | A second like payment is told that it has been made, and pays nothing | an independent trial | fixed | `TestALikePaymentIsMadeOnceItsMakerKnowsOfTheFirst` |
+| [2662](2662-core-waits-for-a-dump.md) | D | A reference core that starts during a dump hangs, and stops the one that is serving | an independent trial | fixed | `TestACoreThatStartsDuringADumpStopsNoOther` |
+| [2663](2663-earlier-release-left-no-marks.md) | A | A lost order that an earlier release paid credits a pooled receiver twice | an independent trial | fixed | `TestALostOrderFromBeforeAnUpgradeIsNotCreditedAgain` |
+| [2664](2664-lost-before-it-was-marked.md) | A | A payment that an earlier release announced comes under a new `webhook-id` if a restore puts it back | an independent trial | **open** | `TestAPaymentFromBeforeAnUpgradeThatIsPutBackKeepsItsWebhookID` |
+| [2665](2665-theft-renames-owed-webhooks.md) | A | An upgrade posts owed webhooks under new IDs, if the wallet once had both a restore and a theft | an independent trial | fixed | `TestATheftIsNotTakenForARestore` |
+| [2666](2666-kept-return-blocks-the-rest.md) | B | A return that ends a backup blocks the next return after a restore | an independent trial | fixed | `TestALostWindowBeginsJustAfterTheLastChangeThatIsKept` |
+| [2667](2667-theft-closes-pooled-bills.md) | E | A pooled account's bill cannot be confirmed after a theft, though nothing was restored | an independent trial | fixed | `TestAPooledAccountsBillCanBeConfirmedAfterATheft` |
+| [2668](2668-guide-calls-a-blocked-payment-lost.md) | B | The bank's guide calls a posting lost for good while its hop is only blocked | an independent trial | fixed | `TestTheCoreNamesJustThePostingsThatARestoreLosesForGood` |
+| [2669](2669-spare-unused-when-a-site-goes-silent.md) | A | A receiver that was told `paid` has nothing after a restore, if its site went silent | an independent trial | fixed | `TestAReceiverKeepsAPaymentThoughItsSiteGoesSilent` |
 | [2680](2680-a-return-while-reconciling.md) | B | While a ledger reconciles, a paid payment reads as unknown, and its return is refused for good | an independent trial | fixed | `TestAPaymentThatIsAboutToBePutBackIsNotCalledUnknown` |
 | [2681](2681-a-shut-ledger-blames-a-connector.md) | B | Orders to a shut ledger end at once as `stalled`, and an honest connector is avoided | an independent trial | fixed | `TestAnOrderToAShutLedgerWaitsAndBlamesNobody` |
 | [2682](2682-a-local-offer-lapses-after-a-restore.md) | E | A universal offer within one ledger is refunded after a restore, though it has time left | an independent trial | fixed | `TestAUniversalOfferWithinOneLedgerGoesOnAfterARestore` |
