@@ -227,7 +227,7 @@ func (n *Node) Warnings() []error {
 		r.need(len(trust.Notaries) > 3*trust.F, "trust", "atomic payments will be refused: f = %d takes %d notaries, and %d are named",
 			trust.F, 3*trust.F+1, len(trust.Notaries))
 	}
-	if self := n.Self(); self.Role == Replica && len(n.Network.Ledger(self.Ledger).Replicas) == 1 {
+	if self := n.Self(); self.Role == Replica && (len(n.Network.Ledger(self.Ledger).Replicas) == 1 || n.Network.Ledger(self.Ledger).Bounds().Lone) {
 		trust := n.Trust.Keys()
 		r.need(len(trust.Notaries) > 2*trust.F, "trust", "a lone replica checks its clock against notaries, and should pin at least 2f+1: "+
 			`see "Give a lone replica the time" in the ledger's guide`)

@@ -33,6 +33,7 @@ type desk struct {
 	progress  *protocol.Progress
 	shown     *protocol.Listing
 	rooms     []protocol.Room // Of B.
+	allRooms  []protocol.Room
 	prepare   *protocol.Prepare
 	requests  []*protocol.Request
 	askedOf   map[*protocol.Request]string // Unless it is nil.
@@ -87,6 +88,7 @@ func (d *desk) step(from string, input any) {
 		case *protocol.Progress:
 			d.progress = m
 		case *protocol.Room:
+			d.allRooms = append(d.allRooms, *m)
 			if m.Ledger == "B" {
 				d.rooms = append(d.rooms, *m)
 			}

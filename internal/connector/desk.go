@@ -108,8 +108,10 @@ func (c *Connector) Trades() *trades.Reader {
 	return r
 }
 
-// Pairs are all that we are configured to trade. They share nothing with the core.
-func (c *Connector) Pairs() []protocol.Pair { return slices.Clone(c.prices.Listing().Pairs) }
+// Pairs have our present prices, and then those of the file, which has closed pairs too. They share nothing with the core.
+func (c *Connector) Pairs() []protocol.Pair {
+	return slices.Concat(c.prices.Offered().Pairs, c.prices.Listing().Pairs)
+}
 
 // Network is the directory in force. It does not change.
 func (c *Connector) Network() *config.Directory { return c.config.Network }

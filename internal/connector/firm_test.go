@@ -40,7 +40,7 @@ func TestAReloadWithdrawsOnlyTheFedPricesThatItWouldRefuse(t *testing.T) {
 }
 
 func TestAFirmPriceOutlastsARestartButNotALongOutage(t *testing.T) {
-	for down, want := range map[time.Duration]protocol.Refusal{29 * time.Second: protocol.OK, time.Hour: protocol.PriceTooLow} {
+	for down, want := range map[time.Duration]protocol.Refusal{29 * time.Second: protocol.OK, 46 * time.Second: protocol.PriceTooLow, time.Hour: protocol.PriceTooLow} {
 		disk := vfs.NewMem()
 		d := newDesk(t, disk)
 		d.change(func(s *config.ConnectorSettings) { s.Pairs[0].Firm.Duration = 30 * time.Second })

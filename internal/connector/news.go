@@ -27,6 +27,7 @@ type news struct {
 	readers []reader
 
 	free, held protocol.Amount // At the last review.
+	excess     protocol.Amount // Likewise.
 	slack      protocol.Amount // How far those may move, and nobody's room shrink by half.
 	reviewed   protocol.Instant
 	due        protocol.Instant // When some good news may be sent. Zero if there is none.
@@ -80,8 +81,12 @@ func (c *Connector) announceRoom() {
 		if moved == 0 && held == 0 { // Only good news can have come.
 			every = idleGoodNewsEvery
 		}
-		if moved > n.slack || n.due != 0 && n.due <= c.now || c.now.Sub(n.reviewed).Abs() > every {
-			n.free, n.held, n.slack, n.reviewed, n.due = free, held, free/16, c.now, 0
+		excess := a.excess()
+		if next := n.reviewed.Add(goodNewsEvery); excess > n.excess && (n.due == 0 || next < n.due) {
+			n.due = next
+		}
+		if moved > n.slack || excess < n.excess || n.due != 0 && n.due <= c.now || c.now.Sub(n.reviewed).Abs() > every {
+			n.free, n.held, n.slack, n.excess, n.reviewed, n.due = free, held, free/16, excess, c.now, 0
 			for i := range n.readers {
 				c.tell(a, &n.readers[i], free)
 			}

@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
 
@@ -73,5 +74,32 @@ func TestSharesThatKeepSwingingAreLittleNews(t *testing.T) {
 	d.clock = d.clock.Add(swingEvery)
 	if d.show("B"); d.told().Share != 32768 {
 		t.Errorf("they have ended, and the wallet believes %+v", d.told())
+	}
+}
+
+func TestAShareIsWithinTheUniversalCap(t *testing.T) {
+	bugs.Open(t, 2577, bugs.Always)
+	d := deskWith(t, func(s *config.ConnectorSettings) { s.UniversalPercent = 5 })
+	if share := d.told().Share; share == 0 || share > money/20 {
+		t.Errorf("the wallet believes %+v", d.told())
+	}
+}
+
+func TestOpenPaymentsCountInWhatIsToldOfACeiling(t *testing.T) {
+	d := deskWith(t, func(s *config.ConnectorSettings) { s.Ceiling = map[string]protocol.Amount{"A": money + 1700} })
+	fits := func() (sure protocol.Amount) {
+		for _, room := range d.allRooms {
+			if room.Ledger == "A" {
+				sure = room.Excess / 2
+			}
+		}
+		return sure
+	}
+	if d.propose(1, 1500, 1000, protocol.OK); fits() != 128 {
+		t.Errorf("there is room for 200, and the wallet counts on %d", fits())
+	}
+	d.clock = d.clock.Add(holdTime + time.Millisecond)
+	if d.show("B"); fits() != 1024 {
+		t.Errorf("there is room for 1700 again, and the wallet counts on %d", fits())
 	}
 }

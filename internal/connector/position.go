@@ -40,16 +40,21 @@ func (a *account) headroom() protocol.Amount {
 	case p.full() || !a.ledger.Complete(): // An escrow that we have not counted may be one that is forwarded.
 		return 0
 	default:
-		return max(p.ceiling-(a.balance-a.reserved+a.held())-p.proposed-p.expected, 0)
+		return a.belowCeiling()
 	}
 }
 
-// excess is a power of two that is too much to be paid into an account, however its open payments end. It is zero if there is no ceiling.
+func (a *account) belowCeiling() protocol.Amount {
+	p := &a.position
+	return max(p.ceiling-(a.balance-a.reserved+a.held())-p.proposed-p.expected, 0)
+}
+
+// excess is a power of two that is too much to be paid into an account beside its open payments. Half of it fits. It is zero if there is no ceiling.
 func (a *account) excess() protocol.Amount {
 	if a.position.ceiling == 0 {
 		return 0
 	}
-	return max(2*roughly(min(max(a.position.ceiling-a.unpromised(), 0), protocol.MaxAmount)), 1)
+	return max(2*roughly(min(a.belowCeiling(), protocol.MaxAmount)), 1)
 }
 
 // beyondLimits reports whether a payment is larger than its pair allows, or would take an account above its ceiling.

@@ -4,7 +4,7 @@
 - Class: A
 - Takes: overload
 - Found by: a review
-- Tests: none
+- Tests: `TestAConnectorThatIsStarvedBeyondItsGapLosesNothing`
 
 **How it showed.** This is item K6 of a review of 4ac16274, which read the journal and ran nothing. An honest connector loses universal payments when its machine or a ledger's is starved, up to half of an account by default.
 

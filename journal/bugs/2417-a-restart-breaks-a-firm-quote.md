@@ -10,11 +10,11 @@
 
 **Cause.** Replaced prices were only in memory, and counted only while the pair was offered.
 
-**The fix.** Prices that are firm for over 3 s are saved in `firm.json`. That is renewed each minute, so that a start after a long outage honours no old price.
+**The fix.** Prices that are firm for over 3 s are saved in `firm.json`. That is renewed often (bug 2572), so that a start after a long outage honours no old price.
 A pair that is no longer offered stays in the listing until its firm time has passed, with a largest payment of zero. So wallets can use it for a quote that they have, and give no new one.
 
 **Not chosen.** Offering the saved fed prices again. New quotes would then rest on a feed that may be dead.
 
-**What remains** is [bug 2561](2561-a-firm-quote-and-a-lost-disk.md).
+**What remains** is [bug 2561](2561-a-firm-quote-and-a-lost-disk.md), and [bug 2576](2576-too-expensive-on-old-prices.md).
 
 **Cost.** A synced write for each change of such a price, for which nothing waits. `closed` takes the firm time to stop a pair, where `largest = 1` or `draining` stops it at once.

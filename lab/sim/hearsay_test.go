@@ -8,6 +8,7 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/wallet"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
 
@@ -93,5 +94,21 @@ func TestAFalseListingDoesNotHideASleepingConnectorForGood(t *testing.T) {
 		}
 		c.play(t, "wait 1s")
 		c.mustPay(t, "p", 104)
+	}
+}
+
+func TestTooExpensiveDoesNotRestOnOldHearsay(t *testing.T) {
+	bugs.Open(t, 2576, bugs.Always)
+	c := newSleepyChain(t)
+	for fee := range protocol.Amount(8) { // More changes than are passed on at once.
+		c.reprice(8-fee, 0, cheapRoute...)
+		c.play(t, "wait 300ms")
+	}
+	refusal := &client.Error{Code: "no answer"}
+	c.walletFor("L0:0").call(func(_ *process, core *wallet.Wallet) {
+		core.CheckedQuote(client.Order{Sender: "L0:0", Receiver: "L4:1", Amount: 100, MaxCost: 104}, func(_ client.Quote, why *client.Error) { refusal = why })
+	})
+	if !c.await(5*time.Second, func() bool { return refusal == nil }) {
+		t.Errorf("the route costs 104, and the quote gets %s", refusal.Code)
 	}
 }

@@ -3,6 +3,8 @@ package sim
 import (
 	"fmt"
 	"testing"
+
+	"example.com/relay/lab/bugs"
 )
 
 // starve has a connector pay out as many universal payments as it will, of 100,000 on each ledger, and returns what it has lost in the end.
@@ -32,6 +34,13 @@ func TestAConnectorThatIsStarvedWithinItsGapLosesNothing(t *testing.T) {
 		if lost := starve(t, late); lost > 0 {
 			t.Errorf("%s late, c has lost %d", late, lost)
 		}
+	}
+}
+
+func TestAConnectorThatIsStarvedBeyondItsGapLosesNothing(t *testing.T) {
+	bugs.Open(t, 2406, bugs.Always)
+	if lost := starve(t, "15s"); lost > 0 {
+		t.Errorf("c has lost %d", lost)
 	}
 }
 

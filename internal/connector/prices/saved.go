@@ -20,8 +20,16 @@ import (
 
 const ratesFile, issuedFile, firmFile = "rates.json", "issued", "firm.json"
 
-// renewEvery is the time between saves while a price is firm. They tell the next run roughly when this one ended, so that after a long outage it honours no old price.
-const renewEvery = time.Minute
+// renewEvery is the time between saves while a price is firm. They tell the next run when this one ended, to within half of any firm time.
+func (d *Desk) renewEvery() time.Duration {
+	every := time.Minute
+	for _, pair := range d.offered.Pairs {
+		if pair.Firm > quotable {
+			every = min(every, pair.Firm/4)
+		}
+	}
+	return every
+}
 
 // A savedPromise is one in the firmFile.
 type savedPromise struct {
@@ -37,7 +45,8 @@ type saved struct {
 	stale   bool             // The rates have changed since.
 	issued  protocol.Instant // The date of the latest listing.
 	firm    bool             // The firmFile may have some,
-	renewed protocol.Instant // as of then.
+	renewed protocol.Instant // as of then,
+	every   time.Duration    // and is renewed after so long.
 }
 
 // Saved is the result of the job that Save starts.
@@ -104,14 +113,15 @@ func (d *Desk) Save(now protocol.Instant, out *node.Outbox) {
 	if s.disk == nil || s.busy || d.bequeathed {
 		return
 	}
-	if !s.stale && s.issued == d.issued && (!s.firm || now.Sub(s.renewed).Abs() < renewEvery) {
+	if !s.stale && s.issued == d.issued && (!s.firm || now.Sub(s.renewed).Abs() < s.every) {
 		if s.firm {
-			out.WakeAt(s.renewed.Add(renewEvery))
+			out.WakeAt(s.renewed.Add(s.every))
 		}
 		return
 	}
+	s.every = d.renewEvery()
 	var promises []savedPromise
-	for _, p := range d.owing(now, now.Add(2*renewEvery)) {
+	for _, p := range d.owing(now, now.Add(2*s.every)) {
 		promises = append(promises, savedPromise{p.Pair, p.largest, p.until})
 	}
 	firm := s.firm || len(promises) > 0

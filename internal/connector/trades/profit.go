@@ -23,7 +23,7 @@ type pairDay struct {
 
 // A Tally adds up trades by pair and day. The zero value has none.
 type Tally struct {
-	Listed []protocol.Pair // The present prices, which say how much of a payment was a fixed fee.
+	Listed []protocol.Pair // The present prices, of which the first for each pair counts.
 
 	sums       map[pairDay]*client.Profit
 	asked      map[pairDay]*asking

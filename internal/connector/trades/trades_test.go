@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/connector/trail"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -105,7 +106,7 @@ func TestEachMovementIsOnItsPayoutsDayAndSaysWhetherItWasPaid(t *testing.T) {
 func TestProfitIsValuedMidwayOnlyIfBothDirectionsHaveTraded(t *testing.T) {
 	l := newLedgers()
 	profit := func() *int64 {
-		tally := Tally{Listed: []protocol.Pair{{From: "B", To: "A", Num: 1, Den: 86}}}
+		tally := Tally{Listed: []protocol.Pair{{From: "A", To: "B", Num: 88, Den: 1}, {From: "B", To: "A", Num: 1, Den: 86}}}
 		if err := l.day(tally.Add); err != nil {
 			t.Fatal(err)
 		}
@@ -136,7 +137,7 @@ func TestATinyTradeDoesNotSetTheDaysRate(t *testing.T) {
 		want    string
 	}{
 		{188, 1, "11364"}, {8_800_100, 100_000, "11364"},
-		{8_700_100, 100_000, "5748"}, // At another rate than is listed now.
+		{8_700_100, 100_000, "none"}, // At another rate, or with another fee.
 		{238, 1, "none"},             // With another fee.
 	} {
 		tally := Tally{Listed: listed}
@@ -165,5 +166,36 @@ func TestATradeOnAForgottenLedgerIsNeitherLostNorKept(t *testing.T) {
 		if err := l.day(func(m Movement) { got = append(got, m.Kind) }); err != nil || !slices.Equal(got, []Kind{c.want}) {
 			t.Errorf("%+v: the day has %v (%v)", c, got, err)
 		}
+	}
+}
+
+// profitBeside is that of one large trade from B to A, on a day with some the other way. At a rate of 88 for those it is 11364.
+func profitBeside(listed []protocol.Pair, trades ...[2]protocol.Amount) string {
+	tally := Tally{Listed: append(listed, protocol.Pair{From: "B", To: "A", Num: 1, Den: 86, Fee: 1})}
+	tally.Add(Movement{Kind: Traded, In: Side{Ledger: "B", Amount: 1_000_001}, Out: Side{Ledger: "A", Amount: 86_000_000}})
+	for _, trade := range trades {
+		tally.Add(Movement{Kind: Traded, In: Side{Ledger: "A", Amount: trade[0]}, Out: Side{Ledger: "B", Amount: trade[1]}})
+	}
+	if days, _ := tally.Profit(nil); days[1].Profit != nil {
+		return fmt.Sprint(*days[1].Profit)
+	}
+	return "none"
+}
+
+func TestAFeeThatIsNotListedIsNotTakenForRate(t *testing.T) {
+	for _, listed := range [][]protocol.Pair{nil, {{From: "A", To: "B", Num: 88, Den: 1}}, {{From: "A", To: "B", Num: 87, Den: 1, Fee: 5000}}} {
+		if got := profitBeside(listed, [2]protocol.Amount{5088, 1}); got != "none" {
+			t.Errorf("with %v, one tiny trade shows a profit of %s", listed, got)
+		}
+		if got := profitBeside(listed, [2]protocol.Amount{5088, 1}, [2]protocol.Amount{93_000, 1000}); got != "11364" {
+			t.Errorf("with %v, two trades show a profit of %s", listed, got)
+		}
+	}
+}
+
+func TestTwoPastFeesInOneDayAreNotTakenForRate(t *testing.T) {
+	bugs.Open(t, 2575, bugs.Always)
+	if got := profitBeside(nil, [2]protocol.Amount{5088, 1}, [2]protocol.Amount{88_000, 1000}); got != "none" && got != "11364" {
+		t.Errorf("the profit is %s", got)
 	}
 }

@@ -51,6 +51,7 @@ type post struct {
 	witness   string
 	condemned bool          // The witness would have been chosen at the last tick, had it stood by.
 	starting  time.Duration // What is left of the last chosen node's startTime.
+	awaited   string        // That node, until an active one is heard. If it cannot take over it stands by again, and its partner comes first.
 }
 
 // New returns an umpire whose Tick is called at some period.
@@ -101,6 +102,14 @@ func without(nodes []string, node string) []string {
 	return slices.DeleteFunc(nodes, func(name string) bool { return name == node })
 }
 
+// next is the node that stood by last, unless that has just been chosen in vain and there is another.
+func (p *post) next() string {
+	if last := p.waiting[len(p.waiting)-1]; last != p.awaited {
+		return last
+	}
+	return p.waiting[0]
+}
+
 // candidates are the nodes that stand by, or may soon.
 func (u *Umpire) candidates(p *post) []string {
 	if len(p.waiting) == 0 && u.vigil > 0 {
@@ -124,7 +133,7 @@ func (u *Umpire) hearWaiting(now protocol.Instant, p *post, from string, input a
 			u.out.Send(p.member, &protocol.Echo{})
 		}
 	case *protocol.Echo:
-		if u.suspects(p) && slices.Contains(u.candidates(p), from) {
+		if u.suspects(p) && slices.Contains(u.candidates(p), from) && (p.witness == "" || from != p.awaited) {
 			p.witness = from
 		}
 	}
@@ -137,16 +146,16 @@ func (u *Umpire) hearActive(now protocol.Instant, p *post, input any) {
 		if p.downs++; len(p.waiting) > 0 && p.downs == 1 {
 			u.out.Send(p.member, &protocol.Echo{})
 		} else if len(p.waiting) > 0 && p.starting <= 0 {
-			u.choose(now, p, p.waiting[len(p.waiting)-1])
+			u.choose(now, p, p.next())
 		}
 	case *protocol.HandOver:
 		if u.out.Send(p.member, &protocol.HandOver{Taken: len(p.waiting) > 0}); len(p.waiting) > 0 {
-			u.choose(now, p, p.waiting[len(p.waiting)-1])
+			u.choose(now, p, p.next())
 		}
 	case *protocol.Echo, *protocol.Taken: // Only answers get this far.
-		p.silence, p.deafness, p.downs = 0, 0, 0
+		p.silence, p.deafness, p.downs, p.awaited = 0, 0, 0, ""
 	default:
-		p.silence, p.downs = 0, 0
+		p.silence, p.downs, p.awaited = 0, 0, ""
 	}
 }
 
@@ -201,5 +210,5 @@ func (u *Umpire) choose(now protocol.Instant, p *post, node string) {
 	slog.Info("telling a node to take over", "node", node)
 	u.out.Send(node, &protocol.TakeOver{Now: now})
 	p.strike(node)
-	*p = post{member: p.member, linked: p.linked, waiting: p.waiting, starting: startTime}
+	*p = post{member: p.member, linked: p.linked, waiting: p.waiting, starting: startTime, awaited: node}
 }

@@ -142,3 +142,22 @@ func TestALackOfCPUExcusesLittleOnceALinkHasEnded(t *testing.T) {
 		t.Errorf("it was replaced after %v", took)
 	}
 }
+
+func TestANodeThatWasChosenInVainYieldsToItsPartner(t *testing.T) {
+	for _, refused := range []bool{true, false} {
+		m := newMatch("C/1", "C/2")
+		m.play(0, false, "C/1", "C/2")
+		m.Step(1, members["C/2"], &protocol.StandBy{})
+		if refused {
+			m.play(0, false)
+			m.Step(1, members["C"], node.Down{})
+			m.Step(1, members["C"], node.Down{})
+			m.deliver()
+		} else {
+			m.play(0, false, "C/1", "C/2")
+		}
+		if !slices.Equal(m.chosen, []string{"C/2", "C/1"}) {
+			t.Errorf("refused is %v, and %v were chosen", refused, m.chosen)
+		}
+	}
+}

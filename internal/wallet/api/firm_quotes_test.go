@@ -9,7 +9,10 @@ import (
 	"example.com/relay/internal/connector"
 	"example.com/relay/internal/local"
 	"example.com/relay/internal/node"
+	"example.com/relay/internal/wallet"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/pocket"
+	"example.com/relay/protocol"
 )
 
 func payAsQuoted(n *pocket.Network, q client.Quote) {
@@ -21,7 +24,14 @@ func payAsQuoted(n *pocket.Network, q client.Quote) {
 	}
 }
 
-func TestAFirmQuoteIsHonouredAfterItsConnectorRestarts(t *testing.T) {
+func TestAFirmQuoteIsHonouredAfterItsConnectorRestarts(t *testing.T) { payAcrossRestart(t, false) }
+
+func TestAWithdrawnPairHasNoRoute(t *testing.T) {
+	bugs.Open(t, 2571, bugs.Always)
+	payAcrossRestart(t, true)
+}
+
+func payAcrossRestart(t *testing.T, noRoute bool) {
 	for name, change := range map[string]func(*config.Pair){
 		"dearer":        func(p *config.Pair) { p.Fee = 9 },
 		"closed":        func(p *config.Pair) { p.Closed = true },
@@ -58,6 +68,10 @@ func TestAFirmQuoteIsHonouredAfterItsConnectorRestarts(t *testing.T) {
 				change(&one.Config.Connector.Pairs[0])
 			})
 			payAsQuoted(n, firm)
+			_, err := n.Wallet("A").Quote(t.Context(), client.Order{Sender: "A:1", Receiver: "B:2", Amount: 1})
+			if noRoute && name != "dearer" && wallet.RefusalOf(err) != protocol.NoRoute {
+				t.Errorf("a quote on a withdrawn pair gets %v", err)
+			}
 			if q := quote(); q.Cost == firm.Cost {
 				t.Errorf("the old price is still quoted: %+v", q)
 			}

@@ -95,6 +95,9 @@ func (o *outlook) MayHold(now protocol.Instant, ledger string, amount protocol.A
 	return a == nil || !a.told || a.Paused || amount/2 < a.Room.Room || now < a.peak.until && amount/2 < a.peak.amount
 }
 
+// Offered is false of a pair that is listed only for the quotes that are still firm.
+func Offered(e *Edge, _ protocol.Amount) bool { return e.Connector.limits.Largest(&e.Pair) > 0 }
+
 // WithinLimits reports whether an edge may pay out an amount, by its pair's largest payment and by what its connector has said of its ceiling.
 func WithinLimits(e *Edge, out protocol.Amount) bool {
 	if a := e.Connector.account(e.Pair.From); a != nil && a.told && a.Excess != 0 {
