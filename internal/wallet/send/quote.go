@@ -180,6 +180,9 @@ func (s *Sender) price(in client.Order) (client.Quote, *market.Plan, *client.Err
 		return market.WithinLimits(e, out) && e.Connector.MayHold(s.now, e.Pair.To, out)
 	}
 	stands := func(e *market.Edge, out protocol.Amount) bool { return holds(e, out) && firmness(e, out) >= firm }
+	if plan = s.market.Keeping(plan, limits(&n), mode, n.Deadline, market.Offered); plan == nil {
+		return client.Quote{}, nil, s.unquotable(&n, protocol.NoRoute)
+	}
 	if plan = s.market.Keeping(plan, limits(&n), mode, n.Deadline, market.WithinLimits); plan == nil {
 		return client.Quote{}, nil, customer.Refuse(protocol.NoLiquidity, "no route's connectors take so large a payment: send less")
 	}
