@@ -10,7 +10,6 @@ import (
 	"example.com/relay/internal/local"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/pocket"
 	"example.com/relay/protocol"
 )
@@ -24,14 +23,7 @@ func payAsQuoted(n *pocket.Network, q client.Quote) {
 	}
 }
 
-func TestAFirmQuoteIsHonouredAfterItsConnectorRestarts(t *testing.T) { payAcrossRestart(t, false) }
-
-func TestAWithdrawnPairHasNoRoute(t *testing.T) {
-	bugs.Open(t, 2571, bugs.Always)
-	payAcrossRestart(t, true)
-}
-
-func payAcrossRestart(t *testing.T, noRoute bool) {
+func TestAFirmQuoteIsHonouredAfterItsConnectorRestarts(t *testing.T) {
 	for name, change := range map[string]func(*config.Pair){
 		"dearer":        func(p *config.Pair) { p.Fee = 9 },
 		"closed":        func(p *config.Pair) { p.Closed = true },
@@ -69,7 +61,7 @@ func payAcrossRestart(t *testing.T, noRoute bool) {
 			})
 			payAsQuoted(n, firm)
 			_, err := n.Wallet("A").Quote(t.Context(), client.Order{Sender: "A:1", Receiver: "B:2", Amount: 1})
-			if noRoute && name != "dearer" && wallet.RefusalOf(err) != protocol.NoRoute {
+			if name != "dearer" && wallet.RefusalOf(err) != protocol.NoRoute {
 				t.Errorf("a quote on a withdrawn pair gets %v", err)
 			}
 			if q := quote(); q.Cost == firm.Cost {
