@@ -66,4 +66,5 @@ These were seen once, or only read. Their runs' records are not in the project.
 - A page of the receiver's sweep that is refused is never asked for again.
 - Open Payments takes new orders as pending during the halt after a restore.
 - `MayHideKeys` takes a connector's provisional report for complete, and a notary keeps `deserted` only in memory.
+- Three fixed pages admit a remainder that has no page of its own: 1268 after `keygen --replace` alone, 678 for entries of earlier releases, and 2315 at a follower.
 - A watchlist's `japan:1` may match a postal address, and a core with unlimited overdrafts would keep open the reserve that it must refuse.

@@ -11,7 +11,7 @@
 **Cause.** The rows' secret outlives every key, and a row did not say under which key it was written.
 
 **The fix.** A theft begins an era of the rows, so all that is older is in doubt, as after a restore. The era's name is a secret of the key that follows the revoked one, so the thief cannot have guessed it. The keyring has it too, for a wallet that later loses its key file.
-Grants, keys, open bills and customers' automatic acceptance wait to be confirmed, kept orders end unpaid, and even a complete bill shows `inDoubt`.
+Grants, keys and open bills wait to be confirmed (but [not automatic acceptance](2486-a-thiefs-auto-accept-stands.md)), kept orders end unpaid, and even a complete bill shows `inDoubt`.
 Open Payments ignores a row that is not of its kind, and two other readers of rows no longer panic.
 
 The first idea was to go by the entry's list of revocations. But `relay keygen --replace` revokes keys too, so the mere loss of a machine would have suspended every grant. Only a revoked key that the node still holds counts as stolen.

@@ -1,15 +1,11 @@
 package findings
 
 import (
-	"fmt"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
-
-	"example.com/relay/lab/loopback"
 )
 
 const root = "../.."
@@ -32,12 +28,6 @@ func judge(t *testing.T, cmd *exec.Cmd, sign string) {
 	case err != nil:
 		t.Skipf("it failed for another reason: %v\n%s", err, output)
 	}
-}
-
-func script(t *testing.T, name string, args ...string) {
-	cmd := exec.Command("python3", append([]string{"-B", "lab/findings/" + name}, args...)...)
-	cmd.Env = append(os.Environ(), "RELAY_BINARY="+build(t, "relay"), fmt.Sprint("BASE_PORT=", loopback.Block(t)))
-	judge(t, cmd, "")
 }
 
 func bench(t *testing.T, args, sign string) {

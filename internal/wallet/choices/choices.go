@@ -59,13 +59,14 @@ func Of(v state.View, account string) (_ Choice, own bool) {
 // Default is the choice that is in force for an account that has none.
 func Default(v state.View) Choice {
 	r, _ := v.Get(defaultKey)
-	if v.Restored() {
-		return ifConfirmed(v, in(r))
-	}
-	return in(r)
+	return ifConfirmed(v, in(r))
 }
 
+// ifConfirmed doubts a choice only after a restore. Payments must go on while a theft of the wallet's key is remedied.
 func ifConfirmed(v state.View, c Choice) Choice {
+	if !v.Restored() {
+		return c
+	}
 	r, found := v.Get(confirmedKey)
 	return Choice{On: c.On && found && !r.Doubted, Since: max(c.Since, in(r).Since)}
 }
@@ -116,7 +117,7 @@ func AnyAsks(v state.View) bool {
 
 // Suspended reports whether Confirm would change anything. It may read every choice.
 func Suspended(v state.View) bool {
-	if !v.Restored() && !v.Robbed() || ifConfirmed(v, Choice{On: true}).On {
+	if !v.Restored() || ifConfirmed(v, Choice{On: true}).On {
 		return false
 	}
 	for r := range v.Scan(accountKeys, "", false) {
@@ -124,12 +125,12 @@ func Suspended(v state.View) bool {
 			return true
 		}
 	}
-	return v.Restored() && HasDefault(v)
+	return HasDefault(v)
 }
 
 // Confirm puts the default, and the choices of earlier eras, back in force from a cursor on.
 func Confirm(t *state.Tx, from uint64) {
-	if r, found := t.Get(confirmedKey); (t.Restored() || t.Robbed()) && (!found || r.Doubted) {
+	if r, found := t.Get(confirmedKey); t.Restored() && (!found || r.Doubted) {
 		set(t, confirmedKey, Choice{true, from})
 	}
 }

@@ -97,20 +97,23 @@ func TestWhatAThiefPlantedIsInDoubtAfterTheRemedy(t *testing.T) {
 	c.rob(func(t *state.Tx) {
 		bill.Save(t)
 		complete.Save(t)
-		choices.Set(t, "1", choices.Choice{On: true})
 	})
 	for _, id := range []string{bill.ID, complete.ID} {
 		c.fetch(c.a+"/incoming-payments/"+id).want(200, "relay.inDoubt=true")
 	}
-	for _, want := range []bool{false, true} {
-		account, err := c.Wallet("A").Account(t.Context(), "A:1")
-		if c.Check(err); account.AutoAccept != want {
-			t.Errorf("automatic acceptance is %v", account.AutoAccept)
-		}
-		c.confirmAll("A")
-	}
+	c.confirmAll("A")
 	c.Restart("A/wallet", nil)
 	c.fetch(c.a+"/incoming-payments/"+bill.ID).want(200, "relay.open=true")
+}
+
+func TestAutomaticAcceptanceThatAThiefTurnedOnEndsWithTheRemedy(t *testing.T) {
+	bugs.Open(t, 2486, bugs.Always)
+	c := newApp(t)
+	c.Check(c.Wallet("A").SetAutoAccept(t.Context(), "A:1", false))
+	c.rob(func(t *state.Tx) { choices.Set(t, "1", choices.Choice{On: true}) })
+	if account, err := c.Wallet("A").Account(t.Context(), "A:1"); err != nil || account.AutoAccept {
+		t.Errorf("automatic acceptance is %v: %v", account.AutoAccept, err)
+	}
 }
 
 func TestAPooledAccountsBillCanBeConfirmedAfterATheft(t *testing.T) {
