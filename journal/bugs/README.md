@@ -799,7 +799,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2403](2403-paid-on-a-bare-signature.md) | A | A sender is charged and told `paid` while a universal payment's last hop is refunded | a review | fixed | `TestASignedChargesNoSenderWhoseLastHopIsRefunded` |
 | [2404](2404-a-waiver-lets-a-key-pay-again.md) | A | After a waiver a repeated key pays again, and a final answer can turn into `paid` | a review | fixed | `TestAfterAWaiverOnlyKeysThatAreProvablyNewCanPay` |
 | [2405](2405-a-late-hop-exceeds-a-limit.md) | A | A grant's limit or a bill is exceeded by a hop that is put back after the ledger has opened | a review | fixed | `TestNothingFromBeforeARestoreIsUsedUntilItsPaymentsAreCounted` |
-| [2406](2406-a-starved-connector-loses.md) | A | An honest connector loses universal payments when its machine or a ledger's is starved | a review | **open** |  |
+| [2406](2406-a-starved-connector-loses.md) | A | An honest connector loses universal payments when its machine or a ledger's is starved | a review | **open** | `TestAConnectorThatIsStarvedBeyondItsGapLosesNothing` |
 | [2407](2407-a-standby-gap-is-too-short.md) | A | A connector with a standby can miss a claim on a pair that the standby's file lacks | a review | **open** | `TestAWaitingNodeClaimsAtOnceOnAPairThatItsFileLacks` |
 | [2408](2408-a-hop-expires-during-a-restore.md) | A | The suspense account or a connector bears a universal payment whose hop expired during a restore | a review | **open** | `TestNobodyElseBearsAUniversalPaymentWhoseOriginIsDownThroughTheOutage` |
 | [2409](2409-refunded-turns-into-refused.md) | B | After a restore, a repeat of an order that was told `refunded` is told `refused` | a review | **open** | `TestAnOrderThatWasRefundedIsStillRefundedAfterARestore` |
@@ -825,6 +825,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2483](2483-redirect-passes-for-success.md) | B | Behind a proxy that redirects, a freeze is confirmed and not made | an independent trial | fixed | `TestARedirectIsNotTakenForSuccess` |
 | [2484](2484-paid-with-the-status-of-unpaid.md) | B | `relay pay --receipt` pays, and exits as if it had not, if it cannot write the file | an independent trial | fixed | `TestNothingIsPaidIfItsReceiptCannotBeSaved` |
 | [2485](2485-a-missing-call-is-a-free-key.md) | B | During an upgrade, the new `relay pay` calls a paid order's repeat `key_reused` | an independent trial | fixed | `TestAWalletThatLacksACallDoesNotMakeAKeyFree` |
+| [2486](2486-a-thiefs-auto-accept-stands.md) | C | Automatic acceptance that a thief of a wallet's key turned on stays on after the revocation | CI | **open** | `TestAutomaticAcceptanceThatAThiefTurnedOnEndsWithTheRemedy` |
 | [2500](2500-reinstated-into-closed-account.md) | A | After a restore, a payment is put back into a closed account, and its next holder gets the money | an independent trial | fixed | `TestAHopIsNotPutBackIntoAClosedAccount` |
 | [2501](2501-trial-archive-believed.md) | B | A replica serves an earlier trial's archive as the ledger's history | an independent trial | fixed | `TestTheArchiveOfATrialIsNotTakenForTheLedgers` |
 | [2502](2502-reused-name-keeps-replicas-out.md) | D | A replica never rejoins if another's name was used again while it was away | an independent trial | fixed | `TestANameCanBeUsedAgainWhileAFollowerIsAway` |
@@ -859,6 +860,13 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2561](2561-a-firm-quote-and-a-lost-disk.md) | B | A firm quote fails if its connector loses its disk, and comes back with another price | a review | **open** | `TestAFirmPriceOutlastsALostDisk` |
 | [2562](2562-followers-shorten-a-lone-voters-gap.md) | E | Beside one voter with followers, a connector with a standby takes too short a gap | an independent trial | fixed | `TestFollowersDoNotShortenTheGapBesideOneVoter` |
 | [2563](2563-an-outage-is-quoted-as-no-liquidity.md) | B | A ledger's outage has quotes refused for a lack of money | an independent trial | fixed | `TestALedgersOutageIsNotQuotedAsALackOfMoney` |
+| [2570](2570-a-failing-standby-is-chosen-for-ever.md) | E | A node that cannot take over is chosen again and again, and its partner never | an independent trial | fixed | `TestANodeThatWasChosenInVainYieldsToItsPartner` |
+| [2571](2571-a-lapsed-pair-says-send-less.md) | B | A quote for 1 on a withdrawn pair is told to send less | an independent trial | fixed | `TestAFirmQuoteIsHonouredAfterItsConnectorRestarts` |
+| [2572](2572-a-closed-pair-trades-after-an-outage.md) | E | A closed pair trades at its old price after an outage of five firm times | an independent trial | fixed | `TestAFirmPriceOutlastsARestartButNotALongOutage` |
+| [2573](2573-a-firm-quote-without-room.md) | B | A quote is firm though open payments fill the ceiling | an independent trial | fixed | `TestOpenPaymentsCountInWhatIsToldOfACeiling` |
+| [2574](2574-an-unlisted-fee-counts-as-rate.md) | B | A fee that is fed or dropped counts as rate in the profit | an independent trial | fixed | `TestAFeeThatIsNotListedIsNotTakenForRate` |
+| [2575](2575-two-past-fees-in-a-day.md) | B | Two past fees in one day distort that day's profit | a review | **open** | `TestTwoPastFeesInOneDayAreNotTakenForRate` |
+| [2576](2576-too-expensive-on-old-prices.md) | B | `too_expensive` can rest on prices that are minutes old | a review | **open** | `TestTooExpensiveDoesNotRestOnOldHearsay` |
 | [2590](2590-a-deed-waits-through-a-restore.md) | A | A withdrawal or an unfreeze that waits through a restore takes effect in the new era | a review | fixed | `TestAWithdrawalThatWaitsThroughARestoreIsNotMade` |
 | [2591](2591-a-pooled-accounts-last-holder.md) | A | A pooled account's token and grants cannot be ended once its core has removed it, and spend the next holder's money | an independent trial | fixed | `TestWhatAPooledAccountsHolderHadCanBeEndedOnceItsCoreHasRemovedIt` |
 | [2592](2592-a-confirmation-for-one-account.md) | A | A confirmation for one account lifts the halt of the whole ledger | an independent trial | fixed | `TestAConfirmationForOneAccountLiftsNoHalt` |
