@@ -867,6 +867,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2574](2574-an-unlisted-fee-counts-as-rate.md) | B | A fee that is fed or dropped counts as rate in the profit | an independent trial | fixed | `TestAFeeThatIsNotListedIsNotTakenForRate` |
 | [2575](2575-two-past-fees-in-a-day.md) | B | Two past fees in one day distort that day's profit | a review | **open** | `TestTwoPastFeesInOneDayAreNotTakenForRate` |
 | [2576](2576-too-expensive-on-old-prices.md) | B | `too_expensive` can rest on prices that are minutes old | a review | **open** | `TestTooExpensiveDoesNotRestOnOldHearsay` |
+| [2577](2577-a-firm-quote-beyond-the-universal-cap.md) | B | A universal quote beyond a connector's cap is firm, and its payment is refused | an independent trial | **open** | `TestAShareIsWithinTheUniversalCap` |
 | [2590](2590-a-deed-waits-through-a-restore.md) | A | A withdrawal or an unfreeze that waits through a restore takes effect in the new era | a review | fixed | `TestAWithdrawalThatWaitsThroughARestoreIsNotMade` |
 | [2591](2591-a-pooled-accounts-last-holder.md) | A | A pooled account's token and grants cannot be ended once its core has removed it, and spend the next holder's money | an independent trial | fixed | `TestWhatAPooledAccountsHolderHadCanBeEndedOnceItsCoreHasRemovedIt` |
 | [2592](2592-a-confirmation-for-one-account.md) | A | A confirmation for one account lifts the halt of the whole ledger | an independent trial | fixed | `TestAConfirmationForOneAccountLiftsNoHalt` |
