@@ -34,7 +34,11 @@ func (d *disk) saveBlock(b *superblock.Block) error {
 // since a disk that is mounted late takes the place of the folder that was opened.
 func (d *disk) successiveSaves(last superblock.Block) func(*superblock.Block) error {
 	return func(b *superblock.Block) error {
-		if found, err := d.readBlock(); err == nil && !slices.Equal(found.Incarnations, last.Incarnations) {
+		switch found, err := d.readBlock(); {
+		case errors.Is(err, fs.ErrNotExist), errors.Is(err, superblock.ErrDamaged):
+		case err != nil:
+			return fmt.Errorf("reading the superblock before it is replaced: %w", err)
+		case !slices.Equal(found.Incarnations, last.Incarnations):
 			return fmt.Errorf("another disk has appeared at %s since this replica started: start it again", d.root)
 		}
 		last = *b
