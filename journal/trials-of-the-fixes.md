@@ -40,6 +40,9 @@ The two commits ran by turns on one machine of 32 cores (AMD EPYC) that ran noth
 
 `meridian`'s p99 was higher in all three warm pairs. The top rate was not searched for again.
 
+`chaos --seconds 50` passed by turns on both 4ac16274 and ded71355, with seeds 52001 to 52003 and no breach. Its p99 was 473, 489 and 474 ms before, and 505, 567 and 474 ms after.
+Three earlier runs of its full 300 s were cut off by a time limit of our own, and show nothing. A run that is interrupted says that its open escrows are overdue, which misled us at first.
+
 ## Checks that changed
 
 The trials read the changed tests, and found them as strict as before, with these exceptions. Each follows a change of behaviour that was meant.
@@ -47,6 +50,7 @@ The trials read the changed tests, and found them as strict as before, with thes
 - An order now waits for its only connector (2363). Two tests of the simulator still bound when its money is back, but no longer when the order ends.
 - A quote is firm only up to the room that is sure (2161), so its test asks for 254 where it asked for 509.
 - The simulator's waivers also waive keys, so its runs do not pass through the new doubt (2404).
+- Nobody else has yet read the tests that changed with bugs 2574, 2598, 2661 and 2486, nor tried the fixes 2570 to 2574, 2598, 2599 and 2660 to 2669.
 - The test of an order from before a term no longer covers a reload after the wallet's own term.
 
 ## Leads that nobody has followed
@@ -67,4 +71,5 @@ These were seen once, or only read. Their runs' records are not in the project.
 - Open Payments takes new orders as pending during the halt after a restore.
 - `MayHideKeys` takes a connector's provisional report for complete, and a notary keeps `deserted` only in memory.
 - Three fixed pages admit a remainder that has no page of its own: 1268 after `keygen --replace` alone, 678 for entries of earlier releases, and 2315 at a follower.
+- A refusal at a connector's ceiling says that it has too little money free.
 - A watchlist's `japan:1` may match a postal address, and a core with unlimited overdrafts would keep open the reserve that it must refuse.
