@@ -61,7 +61,8 @@ func restoreCommand() *cobra.Command {
 		Use: "restore CONFIG [BACKUP...]", Short: "Begin a new era from the longest log that is left, and declare what is lost",
 		Long: `Begin a new era on one stopped replica. It takes the longest log among the
 replica's own and the backups, and declares the loss of all that came after it.
-If that copy is damaged, or any does not open, it changes nothing until you choose.
+If that copy is damaged, or any does not open or has a log that is cut short,
+it changes nothing until you choose.
 A backup is a copy of any replica's data folder, or of the folder "replica" in it.
 
 Stop every replica of the ledger first, and be sure that none is left running
@@ -122,6 +123,9 @@ func printSource(out io.Writer, s ledger.Source) {
 	}
 	if s.Damage != nil {
 		fmt.Fprintf(out, "            It is damaged: %v\n", s.Damage)
+	}
+	if s.Cut != nil {
+		fmt.Fprintf(out, "            Its log is cut short: %v\n", s.Cut)
 	}
 }
 

@@ -29,6 +29,7 @@ const (
 var (
 	ErrNoBackup  = errors.New("no folder has a log to restore from: name a backup, or if every copy is gone, add --from-nothing")
 	ErrDamaged   = errors.New("nothing was changed: replace the damaged file from another copy, or add --accept-damage, or move this copy away and so give up what only it has")
+	ErrCutShort  = errors.New("nothing was changed: copy that folder again from a stopped replica or a snapshot, or add --accept-damage, which gives up what only the rest of that log had")
 	ErrAbandoned = errors.New("the backup has changes that a later restore gave up, and they may since have been made good: use a backup of the later era, or one from before those changes")
 )
 
@@ -38,6 +39,7 @@ type Source struct {
 	Head     protocol.Head // How far it goes.
 	Unusable error
 	Damage   error // What is wrong with one that opens, and is restored only if the operator accepts that.
+	Cut      error // Why its log can be read only in part. It may have gone any distance beyond Head.
 	Chosen   bool
 }
 
@@ -63,6 +65,9 @@ func Restore(c *config.Node, fs vfs.FS, o RestoreOptions) (began protocol.Era, e
 	defer func() { err = errors.Join(err, fs.RemoveAll(d.path(stagingDir)), d.Close()) }()
 	all, err := d.readCandidates(c, o)
 	var best *candidate
+	if i := slices.IndexFunc(all, func(one *candidate) bool { return one.Cut != nil }); err == nil && i >= 0 && !o.AcceptDamage {
+		err = fmt.Errorf("%s may have had the longest log, and that is cut short: %w: %w", all[i].Folder, all[i].Cut, ErrCutShort)
+	}
 	if err == nil {
 		best, err = choose(all, true)
 	}
@@ -221,7 +226,10 @@ func (d *disk) readCandidates(c *config.Node, o RestoreOptions) (all []*candidat
 
 // read opens a copy of the folder, and says why that is not sound. One that opens still shows what it knew.
 func (c *candidate) read(settings *config.Node, fs vfs.FS, staged string, convert func(string) error) (err error) {
-	if err = stage(fs, c.Folder, fs.PathJoin(staged, currentDir)); err == nil && convert != nil {
+	if err = stage(fs, c.Folder, c.copied); err == nil {
+		c.Cut, err = raftlog.AcceptDamage(fs, c.copied)
+	}
+	if err == nil && convert != nil {
 		err = convert(staged)
 	}
 	if err == nil {
@@ -275,7 +283,7 @@ func (c *candidate) mend(settings *config.Node, all []*candidate) error {
 
 var errNoCopy = errors.New("it is not a copy of a replica's data")
 
-// stage copies a replica's folder. It takes as much of the log as is sound, since the era declares the loss of the rest.
+// stage copies a replica's folder.
 func stage(fs vfs.FS, from, to string) error {
 	if _, err := fs.Stat(fs.PathJoin(from, stateDir)); err != nil {
 		return fmt.Errorf("%w: %w", errNoCopy, err)
@@ -283,10 +291,8 @@ func stage(fs vfs.FS, from, to string) error {
 	skip := func(path string) bool {
 		return slices.Contains([]string{corruptFile, restoredFile, "LOCK"}, fs.PathBase(path))
 	}
-	if _, err := vfs.Clone(fs, fs, from, to, vfs.CloneSync, vfs.CloneSkip(skip)); err != nil {
-		return err
-	}
-	return raftlog.AcceptDamage(fs, to)
+	_, err := vfs.Clone(fs, fs, from, to, vfs.CloneSync, vfs.CloneSkip(skip))
+	return err
 }
 
 func choose(all []*candidate, damagedToo bool) (best *candidate, err error) {

@@ -2,6 +2,7 @@ package raftlog
 
 import (
 	"encoding/binary"
+	"errors"
 	"hash/crc32"
 	"math"
 
@@ -27,6 +28,12 @@ func (l *Log) Rewrite(disk vfs.FS, dir string, checkpoint Position, change func(
 }
 
 // AcceptDamage lets the log in a folder be opened as far as it is sound, though more had been synced.
-func AcceptDamage(disk vfs.FS, dir string) error {
-	return disk.RemoveAll(disk.PathJoin(dir, witnessFile))
+// If so, cut says where it ends.
+func AcceptDamage(disk vfs.FS, dir string) (cut, err error) {
+	if _, err = Read(disk, dir); err == nil || errors.Is(err, ErrNoLog) {
+		return nil, nil
+	} else if !errors.Is(err, ErrDamaged) {
+		return nil, err
+	}
+	return err, disk.RemoveAll(disk.PathJoin(dir, witnessFile))
 }
