@@ -191,7 +191,7 @@ func TestARestoreTakesALogAsFarAsItIsSound(t *testing.T) {
 	if _, err := c.open(h, c.options); err == nil {
 		t.Fatal("it starts with a damaged log")
 	}
-	c.restore(h.disk, RestoreOptions{})
+	c.restore(h.disk, RestoreOptions{AcceptDamage: true})
 	c.up().payBeyond(10)
 	c.wantAgreement(10)
 }

@@ -15,6 +15,7 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/ledger/archive"
 	"example.com/relay/internal/ledger/book"
+	"example.com/relay/internal/ledger/era"
 	"example.com/relay/internal/ledger/raftlog"
 	"example.com/relay/internal/ledger/replication"
 	"example.com/relay/internal/ledger/roster"
@@ -448,6 +449,8 @@ func (m machine) Passing() (bytes, room int) {
 }
 
 func (m machine) Forgotten() uint64 { return m.ageing.floors[0] }
+
+func (m machine) History() *era.History { return m.book.History() }
 
 func (m machine) Accounts() int { return m.book.AccountCount() }
 

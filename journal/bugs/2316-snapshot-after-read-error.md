@@ -16,4 +16,4 @@ The book compares that with the store whenever it loads: after a copy, at a star
 
 We first meant to compare the history's end with the mark's cursor, which needs no new row. That is no check, since held escrows and new eras move the cursor without a record.
 
-**Cost.** Format 4.2, to which a ledger switches once all its replicas read it. The fix does not find a replica that took such a copy under an earlier release. That is [bug 2554](2554-a-bad-copy-from-before-the-upgrade.md).
+**Cost.** Format 4.2, to which a ledger switches once all its replicas read it. A replica that took such a copy under an earlier release is [bug 2554](2554-a-bad-copy-from-before-the-upgrade.md).

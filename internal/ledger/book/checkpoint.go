@@ -143,6 +143,9 @@ func (b *Book) load() error {
 	if issued, available, held := b.Totals(); issued != available+held {
 		b.store.Corrupt("the balances do not add up to what was issued")
 	}
+	if !b.strict() {
+		b.checkBeginning()
+	}
 	return b.store.Err()
 }
 

@@ -9,12 +9,11 @@ import (
 	"example.com/relay/internal/ledger/era"
 	"example.com/relay/internal/ledger/roster"
 	"example.com/relay/internal/ledger/store"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
 
 func TestAKeyDoesNotPayAgainOnABadCopyFromBeforeAnUpgrade(t *testing.T) {
-	bugs.Open(t, 2554, bugs.Always)
+	t.Parallel()
 	check := func(err error) {
 		if t.Helper(); err != nil {
 			t.Fatal(err)

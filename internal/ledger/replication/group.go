@@ -4,12 +4,14 @@
 package replication
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
 
+	"example.com/relay/internal/ledger/era"
 	"example.com/relay/internal/ledger/raftlog"
 	"example.com/relay/internal/ledger/roster"
 	"example.com/relay/internal/ledger/store"
@@ -34,6 +36,8 @@ type Machine interface {
 	Accounts() int
 	// Forgotten is a cursor up to which no command needs the history, as of the last durable checkpoint.
 	Forgotten() uint64
+	// History names the entries that have been applied.
+	History() *era.History
 	// Load replaces the state with the store's checkpoint.
 	Load()
 }
@@ -145,6 +149,7 @@ type peer struct {
 	foreign        bool             // Its last answer to a survey was from another history.
 	preVote        *Raft            // What it asked while we were loyal to the leader.
 	standing       *Standing
+	oldest         *Oldest // Until it has been compared.
 	lending        *lending
 	fetchTick      int // When it last fetched.
 	startingTick   int // When it last told this leader that it was out of raft.
@@ -237,9 +242,10 @@ func (g *Group) hear(p *peer, input any) {
 	case *Raft:
 		g.stepRaft(p, m)
 	case *Survey:
-		p.callTick = g.ticks
+		p.callTick, p.oldest = g.ticks, cmp.Or(m.Oldest, p.oldest)
 		g.answerSurvey(p, m)
 	case *Standing:
+		p.oldest = m.Oldest
 		g.hearStanding(p, m)
 	case *Fetch:
 		p.callTick = g.ticks
@@ -281,6 +287,7 @@ func (g *Group) Advance(now protocol.Instant) {
 
 // Flush ends a round, by starting the round's sync and any checkpoint that is due.
 func (g *Group) Flush() {
+	g.compareOldest()
 	if g.dirty() && !g.syncing {
 		g.syncing, g.thisSync, g.nextSync = true, g.nextSync, nil
 		g.syncTick, g.outrunTick = g.ticks, g.ticks

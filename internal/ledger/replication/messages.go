@@ -112,11 +112,12 @@ type Survey struct {
 	Incarnation uint64 // The sender's.
 	Vouched     bool   // If so, the incarnation is taken only in place of one that Lineage accounts for.
 	Lineage
-	Stay uint64 // The sender's, with an incarnation.
+	Stay   uint64 // The sender's, with an incarnation.
+	Oldest *Oldest
 }
 
 func (m *Survey) Code(c *wire.Coder) {
-	c.Fields(&m.Nonce, &m.Incarnation, &m.Vouched, &m.Confirmed, &m.Previous, &m.Stay)
+	c.Fields(&m.Nonce, &m.Incarnation, &m.Vouched, &m.Confirmed, &m.Previous, &m.Stay, wire.Optional(&m.Oldest))
 }
 
 // A Standing answers a Survey. What it reports is synced.
@@ -141,11 +142,12 @@ type Standing struct {
 	Heard        uint64         // The incarnation under the asker's name that it has lately heard in raft, or zero.
 	Stays        roster.Numbers // The latest that it knows of. Its own is where it runs.
 	Reads        uint64         // The latest revision of the format that its program reads.
+	Oldest       *Oldest
 }
 
 func (m *Standing) Code(c *wire.Coder) {
 	c.Fields(&m.Nonce, &m.Life, &m.Genesis, &m.Term, &m.End, &m.Leading, &m.Keys, &m.Past, &m.FirstStart, &m.SetAside, &m.Remains, &m.View,
-		&m.Incarnations, &m.Vouched, &m.Sure, &m.Heard, &m.Stays, &m.Reads)
+		&m.Incarnations, &m.Vouched, &m.Sure, &m.Heard, &m.Stays, &m.Reads, wire.Optional(&m.Oldest))
 }
 
 // Fetch asks for a Piece of a stream, and opens the stream if the offset is zero. That has the Stretches of log

@@ -50,7 +50,7 @@ func (g *Group) askAll(lives []uint64) {
 
 // ask waits for the incarnation to be synced, so that the next start from this disk takes a higher one.
 func (g *Group) ask(p *peer) {
-	m := &Survey{Nonce: g.survey.nonce, Incarnation: g.incarnation(), Vouched: g.Vouched, Lineage: g.lineage, Stay: g.stay()}
+	m := &Survey{Nonce: g.survey.nonce, Incarnation: g.incarnation(), Vouched: g.Vouched, Lineage: g.lineage, Stay: g.stay(), Oldest: g.oldest()}
 	g.afterSync(func() {
 		if g.waking == nil {
 			g.Out.Send(p.name, m)
@@ -103,7 +103,7 @@ func (g *Group) answerSurvey(p *peer, m *Survey) {
 	}
 	g.raiseStay(p.id, m.Stay)
 	standing := g.standing()
-	standing.Nonce, standing.Heard = m.Nonce, g.heard(p)
+	standing.Nonce, standing.Heard, standing.Oldest = m.Nonce, g.heard(p), g.oldest()
 	g.afterSync(func() { g.Out.Send(p.name, standing) })
 }
 

@@ -122,6 +122,22 @@ func (s *Records) DigestsAfter(cursor, through uint64) (_ Digests, ok bool) {
 	return Digests{b.Number, b.Data}, s.check(err) && found && b.Number <= through
 }
 
+// FirstDigest returns the oldest, with the end of its block. That is zero until a block has been closed.
+func (s *Records) FirstDigest() Digests {
+	d, ok := s.DigestsAfter(0, s.keys.own)
+	if !ok {
+		return Digests{}
+	}
+	return Digests{d.Last, d.Data[:digestSize]}
+}
+
+// BeginsAfter reports whether the digests here lack another replica's FirstDigest, and are all later than that.
+func (s *Records) BeginsAfter(theirs Digests) bool {
+	var first protocol.EscrowID
+	own := s.FirstDigest()
+	return copy(first[:], theirs.Data) == digestSize && s.Used(first) == 0 && (own.Last == 0 || theirs.Last < own.Last)
+}
+
 // HasKeysThrough reports whether the digests here, with those of a copy, go up to a cursor.
 func (s *Records) HasKeysThrough(cursor uint64) bool {
 	return cursor <= max(s.through, s.keys.log.Last())

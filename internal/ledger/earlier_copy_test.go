@@ -1,0 +1,80 @@
+package ledger
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/relay/internal/ledger/store"
+	"example.com/relay/protocol"
+)
+
+// copyWithoutHistory gives a stopped replica the store that an earlier release could lend it.
+func (c *cluster) copyWithoutHistory(h *host, spoil func(*store.Chunk)) {
+	const dir = "/data/replica/state"
+	must(c.t, h.disk.Rename(dir, "/whole"))
+	whole, err := store.Open(h.disk, "/whole")
+	must(c.t, err)
+	copied, err := store.Open(h.disk, dir)
+	must(c.t, err)
+	chunk := whole.Snapshot(copied.Reach()).Next(1 << 30)
+	chunk.Live = slices.DeleteFunc(chunk.Live, func(p store.Pair) bool { return string(p.Key) == "r" }) // The basis.
+	spoil(&chunk)
+	receive, err := copied.Receive(&chunk)
+	must(c.t, err)
+	must(c.t, errors.Join(receive(), copied.Install(chunk.Mark)(), copied.Close(), whole.Close()))
+}
+
+func TestABadCopyFromBeforeAnUpgradeIsFoundThoughItsFirstRecordsHaveLeft(t *testing.T) {
+	t.Parallel()
+	for _, lost := range []int{0, 1, 2} {
+		c := forgetful(t, 3, 0).up()
+		first := c.member("wallet").ok(transfer(1)).(*protocol.Escrow)
+		c.forget()
+		c.member("wallet").ok(transfer(2))
+		c.forget()
+		h := c.follower()
+		c.kill(h)
+		c.copyWithoutHistory(h, func(chunk *store.Chunk) { chunk.Keys, chunk.LastKey = chunk.Keys[lost:], 0 })
+		c.start(h)
+		if c.pass(5 * time.Second); errors.Is(h.err, store.ErrCorrupt) != (lost > 0) {
+			t.Fatalf("without %d keys, it stops with %v", lost, h.err)
+		}
+		for _, other := range c.replicas {
+			if other != h && other.err != nil {
+				t.Fatal("a sound replica stops:", other.err)
+			}
+		}
+		if c.up(); h.replica.store.Used(first.ID) == 0 {
+			t.Error("it serves without the first key")
+		}
+	}
+}
+
+func TestABadCopyFromBeforeAnUpgradeIsFoundThoughItHasLaterRecords(t *testing.T) {
+	t.Parallel()
+	for _, lost := range []int{0, 1} {
+		c := newCluster(t, 1, 0).up()
+		for i, lasts := range []time.Duration{time.Hour, 5 * time.Second} { // These take the first cursors, and leave no record there.
+			c.member("wallet").ok(escrow(protocol.Universal, slot("3", uint64(i)), "carol", c.now.Add(lasts)))
+		}
+		for range 2 {
+			c.pay(3)
+			c.pass(untilCheckpoint)
+		}
+		h := c.leader()
+		c.kill(h)
+		c.copyWithoutHistory(h, func(chunk *store.Chunk) {
+			chunk.History = chunk.History[lost:]
+			chunk.History[0].After = 0
+		})
+		r, err := c.open(h, c.options)
+		if errors.Is(err, store.ErrCorrupt) != (lost > 0) {
+			t.Errorf("without %d blocks, it opens with %v", lost, err)
+		}
+		if err == nil {
+			c.run(h, r)
+		}
+	}
+}
