@@ -301,9 +301,17 @@ func (b *Book) claim(c *Command, m *protocol.Claim) protocol.Refusal {
 		return protocol.OK // A retry moves nothing.
 	case e.State == protocol.Refunded:
 		return protocol.AlreadyRefunded // As is every escrow that has expired.
+	case b.strict() && !c.Verified && !b.MayClaim(c, e): // The leader has judged the caller of a claim that it verified.
+		return protocol.NotAuthorized
 	}
 	b.settle(b.Holding(m.Escrow), protocol.Executed, &protocol.Proof{Signature: m.Signature}, nil)
 	return protocol.OK
+}
+
+// MayClaim reports whether the accounts let a caller claim an escrow. Anybody may claim a last hop. But a receiver
+// that could claim an earlier one could decline its own, and still have its sender charged.
+func (b *Book) MayClaim(c *Command, e *protocol.Escrow) bool {
+	return len(e.Route.Letters) < 2 || c.Operator || b.Holders(e.Payee).Include(c.Caller) || b.Holders(e.Payer).Include(c.Caller)
 }
 
 func (b *Book) handBack(c *Command, m *protocol.HandBack) protocol.Refusal {
