@@ -48,6 +48,9 @@ func TestReplicasConvertTheirLogsAlikeWhateverTheyHadCheckpointed(t *testing.T) 
 		check(err)
 		var rows []store.Pair
 		if checkpoint >= 2 {
+			slot := protocol.Slot{Payer: protocol.Mint, Time: 9000}
+			state.SetLedger("L")
+			state.Add(&protocol.Escrow{ID: slot.On("L"), Prepare: protocol.Prepare{Slot: slot, Payee: "1", Amount: 1}, State: protocol.Executed, Cursor: 1, PreparedAt: 9000, SettledAt: 9000})
 			rows = append(rows, store.Pair{Key: []byte(oldTotalsKey), Value: append([]byte{1}, wire.Encode(&oldTotals{9000, 0})...)})
 		}
 		if checkpoint == 3 || checkpoint == 4 {
