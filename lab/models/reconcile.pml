@@ -243,6 +243,9 @@ proctype World() {
 #ifdef SIGNED_UNPROVEN
   :: d_step { !atomicMode && restores == 0 && live(N-1) -> accepted = true; claimHeld() }
 #endif
+#ifdef RECEIVER_CLAIMS_ANY_HOP
+  :: d_step { !atomicMode && restores == 0 && live(N-1) && live(N-2) -> accepted = true; close(N-1); pay(N-2) }
+#endif
   :: d_step { !atomicMode && live(N-1) -> close(N-1) } /* The receiver declines. */
   :: d_step { atomicMode && begun && !accepted && !aborted -> aborted = true }
   :: atomic { begun && restores < RESTORES -> select (i : 0 .. N - 1);

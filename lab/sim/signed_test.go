@@ -8,7 +8,6 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/node"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/workload"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -54,7 +53,6 @@ func TestASignedChargesNoSenderWhoseLastHopIsRefunded(t *testing.T) {
 
 // The slot of the last hop names the escrow before it.
 func TestAReceiverThatDeclinesCannotClaimAnEarlierHop(t *testing.T) {
-	bugs.Open(t, 2683, bugs.Always)
 	declineAnd(t, 0, func(d *disaster) {
 		hops, signed := d.signAnyway(0)
 		claim := &protocol.Claim{Escrow: hops[2], Signature: signed.Signature}

@@ -52,6 +52,9 @@ func (q *Queue) verifyClaims(now protocol.Instant, c *proofs.Checker, commands [
 		}
 		check := protocol.Check{Signature: claim.Signature}
 		if h := q.book.Claimed(claim); h != nil {
+			if !q.mayClaim(m, &h.Escrow) {
+				m.Refusal = protocol.NotAuthorized
+			}
 			check.Key, check.Hash = h.Terms.Signer(), h.Payment().Acceptance()
 		} else if e := q.book.Escrow(claim.Escrow, false); e == nil || e.Terms.Mode != protocol.Universal || !claim.IsFor(&e.Terms) {
 			continue
@@ -65,8 +68,15 @@ func (q *Queue) verifyClaims(now protocol.Instant, c *proofs.Checker, commands [
 	for i, valid := range protocol.VerifyEach(checks) {
 		if claims[i].Verified = valid; !valid {
 			claims[i].Refusal = protocol.BadSignature
+		} else if claims[i].Refusal == protocol.NotAuthorized {
+			c.Forged(now, claims[i].Member, 1) // It could be repeated without end, and costs as much.
 		}
 	}
+}
+
+// mayClaim adds those whom the book cannot know by name: the origin, and a standby that the payee has yet to make its watcher here.
+func (q *Queue) mayClaim(m *Command, e *protocol.Escrow) bool {
+	return q.book.MayClaim(&m.Command, e) || m.Member == e.Route.Origin || m.Member == e.Payee+"/standby"
 }
 
 // Misdirected reports whether a command is a claim that names another payment than its escrow's. That is no forgery:
