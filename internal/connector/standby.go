@@ -47,11 +47,6 @@ type Standby struct {
 	deferred  node.Delays[deferred]
 	alone     bool             // It lingers, and gives no partner a turn.
 	began     protocol.Instant // When the last watch of a ledger with a pair first went live.
-
-	network *config.Directory
-	home    string           // The ledger that would have a waiting node take over. Empty once it watches every ledger.
-	heard   protocol.Instant // The last round in which that was live, or the one after.
-	live    bool
 }
 
 // NewStandby returns the core of a standby.
@@ -59,7 +54,7 @@ func NewStandby(c *config.Node, now protocol.Instant) (*Standby, error) {
 	s := &Standby{connector: strings.TrimSuffix(c.Principal().Name, "/standby"), watched: map[string]*venue{}}
 	s.ledgers = ledgerclient.NewSet(c.Network, &s.out)
 	if c.Waits() {
-		s.home, s.deferred.Wait = c.HomeLedger(), partnersTurn
+		s.deferred.Wait = partnersTurn
 	}
 	return s, s.configure(now, c)
 }
@@ -80,37 +75,10 @@ func (s *Standby) configure(now protocol.Instant, c *config.Node) error {
 	if c.Waits() {
 		s.prices.Adopt(now, c, listing, func(ledger string) protocol.Bounds { return c.Network.Ledger(ledger).Bounds() })
 	}
-	if s.network = c.Network; s.home == "" {
-		s.watchTheRest()
-	}
-	return nil
-}
-
-func (s *Standby) watchTheRest() {
-	for _, ledger := range s.network.Ledgers {
+	for _, ledger := range c.Network.Ledgers {
 		s.venues.addToRest(s.watch(ledger.ID))
 	}
-}
-
-// followHome is for a waiting node, whose partner may have pairs that its own file lacks. It would find those on taking
-// over, and to watch every ledger meanwhile would cost too much. But it cannot take over once its home is down.
-func (s *Standby) followHome() {
-	if s.home == "" || s.network.Ledger(s.home) == nil {
-		return
-	}
-	home := s.ledgers.Of(s.home)
-	if home.Live() || s.live {
-		s.heard = s.now
-	}
-	if s.live = home.Live(); s.live || s.heard == 0 {
-		return
-	}
-	if due := s.heard.Add(home.Bounds().Worst()); s.now < due {
-		s.out.WakeAt(due)
-		return
-	}
-	s.home = ""
-	s.watchTheRest()
+	return nil
 }
 
 // Recall watches the ledgers that an earlier run did, and has ours saved from now on.
@@ -191,7 +159,6 @@ func (s *Standby) Step(now protocol.Instant, from string, input any) {
 // Ready implements node.Core.
 func (s *Standby) Ready(now protocol.Instant) node.Effects {
 	s.now = now
-	s.followHome()
 	s.endTurns()
 	_, next := s.prices.Expire(now)
 	s.out.WakeAt(next)

@@ -7,7 +7,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/config"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
 
@@ -25,7 +24,6 @@ func TestFollowersDoNotShortenTheGapBesideOneVoter(t *testing.T) {
 }
 
 func TestAWaitingNodeClaimsAtOnceOnAPairThatItsFileLacks(t *testing.T) {
-	bugs.Open(t, 2407, bugs.Always)
 	d := newHubDesk(t)
 	out := d.fund(d.propose(1, 102, 100, protocol.OK))
 	in := d.forwards[out.Key].in

@@ -13,5 +13,4 @@ With the home ledger up, the waiting node took over and claimed in time. The gui
 
 **The fix.** A waiting node watches every ledger once its home has been away for longer than that ledger's bounds allow. To do so always would have each connector sound every replica in the network.
 
-**What remains.** On such a pair, that wait is time in which nobody claims. It fits the short gap by itself, but not with two more failovers, and a node that has never reached its home does not look.
-So `standby_claims` is still a promise that both files have every pair. The active node could enforce that, by withholding a pair until its partner has it.
+**What remained** was the wait itself. A waiting node now always watches every ledger: see [bug 2407](2407-a-standby-gap-is-too-short.md).
