@@ -175,9 +175,8 @@ func waiveCommand() *cobra.Command {
 		Use: "waive LEDGER {CONNECTOR... | --unknown-keys}", Short: "Let a restored ledger take new payments without a connector's report", Args: cobra.MinimumNArgs(1),
 		Long: `Stop waiting for connectors that are down. Until one of them reports, a lost payment
 that it carried is not found. So the ledger takes only orders whose keys are UUIDv7s
-from after the restore, and others get "unavailable". With --unknown-keys it takes
-any: a repeat of a lost order then pays again, at the suspense account's cost.
-So does one whose key a fast clock has dated after the restore.`,
+from over 5 minutes after the restore, and others get "unavailable". With --unknown-keys
+it takes any: a repeat of a lost order then pays again, at the suspense account's cost.`,
 	}
 	cmd.Flags().BoolVar(&unknownKeys, "unknown-keys", false, "open although the keys of some lost payments are unknown, so that a repeat of one pays again")
 	return o.ledgerCommand(cmd, func(b *protocol.Breaks, connectors []string) error {
@@ -203,7 +202,7 @@ So does one whose key a fast clock has dated after the restore.`,
 		return o.answer(map[string]any{"ledger": o.ledger.ID, "waived": connectors}, func() {
 			o.say("%s no longer waits for %s.", o.ledger.ID, strings.Join(connectors, ", "))
 			if !unknownKeys {
-				o.say("Until a waived connector reports, it takes only orders whose keys are new UUIDv7s, unless you also waive --unknown-keys.")
+				o.say("Until a waived connector reports, it takes only orders whose keys are UUIDv7s from over 5 minutes after the restore, unless you also waive --unknown-keys.")
 			}
 		})
 	})

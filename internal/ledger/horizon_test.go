@@ -130,14 +130,16 @@ func TestNoKindOfKeyPaysTwiceBeyondTheHorizon(t *testing.T) {
 	}
 	lock := func(key string, attempt int) *protocol.Prepare {
 		s := protocol.SlotOf("3", key)
-		s.Attempt = attempt
+		if s.Attempt = attempt; s.Time > c.now.Add(year/2) { // No connector is paid under such a key.
+			return escrow(protocol.Universal, s, "2", c.now.Add(time.Second))
+		}
 		return escrow(protocol.Universal, s, "carol", c.now.Add(time.Second))
 	}
 	for _, key := range keys {
 		wallet.ok(pay(key))
 		first, second := lock(key, 0), lock(key, 1)
 		wallet.ok(first)
-		c.member("carol").ok(&protocol.HandBack{Escrow: first.On("L")})
+		c.member(map[string]string{"carol": "carol", "2": "wallet"}[first.Payee]).ok(&protocol.HandBack{Escrow: first.On("L")})
 		wallet.ok(second)
 		wallet.ok(claim(second))
 	}

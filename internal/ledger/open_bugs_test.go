@@ -59,18 +59,3 @@ func TestALoneReplicaArchivesAfterItsTimeIsSetBack(t *testing.T) {
 		t.Errorf("after ten horizons the floor is %+v", h.replica.book.Floor())
 	}
 }
-
-func TestAKeyFromAFastClockStaysInDoubtAfterAWaiver(t *testing.T) {
-	bugs.Open(t, 2510, bugs.Always)
-	c := newCluster(t, 1, 0).up()
-	c.pay(1)
-	backup, order := c.leader().backUp(), escrow(protocol.Universal, protocol.SlotOf("1", uuidAt(c.now.Add(2*time.Minute))), "carol", c.now.Add(time.Hour))
-	c.member("wallet").ask(order)
-	era := c.restore(backup, RestoreOptions{})
-	for _, name := range c.up().leader().replica.connectors() {
-		c.member("operator").ok(&protocol.Waive{Era: era.ID, Connector: name})
-	}
-	if c.pass(time.Second); c.member("wallet").ask(order).Refusal == protocol.OK {
-		t.Error("a lost order is taken for a new one")
-	}
-}

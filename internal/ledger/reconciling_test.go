@@ -28,7 +28,7 @@ func TestAfterAWaiverOnlyKeysThatAreProvablyNewCanPay(t *testing.T) {
 		lost := []string{"rent", uuidAt(c.now)}
 		era := c.restoreNow()
 		c.member("operator").ok(&protocol.Waive{Era: era, Connector: "carol"})
-		c.pass(15 * time.Second)
+		c.pass(maxKeyLead + 15*time.Second)
 		order := func(key string) *protocol.Prepare {
 			return escrow(protocol.Universal, protocol.SlotOf("1", key), "2", c.now.Add(time.Minute))
 		}

@@ -2,7 +2,9 @@ package ledger
 
 import (
 	"slices"
+	"time"
 
+	"example.com/relay/internal/config"
 	"example.com/relay/internal/ledger/settled"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -11,9 +13,20 @@ import (
 // A connector that was waived may have the only trace of a lost payment, under any key. So until it reports, or leaves the
 // directory, a customer's key is in doubt unless its own time shows that it is later than the restore.
 
+// maxKeyLead is how far ahead a key may be dated, if a connector is to be paid under it. Without a limit, no key's time would show that it is new.
+// A shorter one refuses more clients for their clocks, and a longer one keeps all orders out for longer after a restore with a waiver.
+const maxKeyLead = 5 * time.Minute
+
+// datedAhead reports whether a wallet's command breaks that limit. A repeat is still told what is in its slot.
+func (l *leader) datedAhead(c *caller, command wire.Value) bool {
+	m, prepares := command.(*protocol.Prepare)
+	return prepares && c.wallet && m.Time > l.now.Add(maxKeyLead) &&
+		l.directory.Is(m.Payee, config.Connector) && l.book.Escrow(m.On(l.ledger.ID), false) == nil
+}
+
 func (r *Replica) doubtsKey(keyTime protocol.Instant) bool {
 	w := r.book.Window()
-	if !w.Restored() || w.Finished || keyTime > w.Began.Add(settled.KeyLead) {
+	if !w.Restored() || w.Finished || keyTime > w.Began.Add(maxKeyLead+settled.KeyLead) {
 		return false
 	}
 	return slices.ContainsFunc(r.connectors(), w.MayHideKeys)

@@ -52,6 +52,9 @@ func Several(names []string) string { return strings.Join(names, separator) }
 // Halted is why an order ends that has waited in vain for its provider's word after a restore.
 const Halted protocol.Refusal = "halted"
 
+// KeyAhead is why an order fails whose key has a time that our ledger finds too far ahead.
+const KeyAhead protocol.Refusal = "key_ahead"
+
 var explanations = map[protocol.Refusal]string{
 	protocol.UnknownLedger:      "no wallet serves the receiver's ledger",
 	protocol.UnknownAccount:     "there is no such account",
@@ -62,6 +65,7 @@ var explanations = map[protocol.Refusal]string{
 	protocol.InsufficientFunds:  "the sender's balance is too low",
 	protocol.AccountFrozen:      "the account is frozen, and only its provider can lift that",
 	Halted:                      "was restored from a backup while the order was under way",
+	KeyAhead:                    "the key is a UUIDv7 whose time is over 5 minutes ahead: correct the clock that made it, and use a new key",
 	NotApproved:                 "the sender's provider has not approved the payment",
 	TooLittle:                   "after the fees, what is sent would deliver nothing, or less than min_amount",
 	PriceMoved:                  "prices have moved since the quote: ask for another",

@@ -171,6 +171,8 @@ func (s *Sender) attribute(n *note, why failure) failure {
 		why.Refusal = customer.TooLittle
 	case why.Refusal == protocol.TooExpensive && n.Order.Exact():
 		why.Refusal = customer.PriceMoved
+	case why == failure{protocol.TooMuchTime, s.home.Ledger.ID} && protocol.SlotOf(n.Order.Sender, n.Order.Key).Time > s.now.Add(clockSlack):
+		why.Refusal = customer.KeyAhead
 	case why == failure{protocol.NotFound, s.home.Ledger.ID}:
 		why.Refusal = customer.NoOriginal
 	case backlogged, why == failure{Refusal: protocol.Unavailable}, why == failure{Refusal: protocol.NoCharter}:

@@ -1,0 +1,30 @@
+package ledger
+
+import (
+	"testing"
+	"time"
+
+	"example.com/relay/protocol"
+)
+
+func TestAKeyFromAFastClockStaysInDoubtAfterAWaiver(t *testing.T) {
+	t.Parallel()
+	for fast, first := range map[time.Duration]protocol.Refusal{
+		2 * time.Minute: protocol.OK, 299 * time.Second: protocol.OK, 6 * time.Minute: protocol.TooMuchTime, 24 * time.Hour: protocol.TooMuchTime,
+	} {
+		c := newCluster(t, 1, 0).up()
+		c.pay(1)
+		backup, order := c.leader().backUp(), escrow(protocol.Universal, protocol.SlotOf("1", uuidAt(c.now.Add(fast))), "carol", c.now.Add(time.Hour))
+		if c.member("wallet").want(first, order); first != protocol.OK {
+			continue
+		}
+		era := c.restore(backup, RestoreOptions{})
+		for _, name := range c.up().leader().replica.connectors() {
+			c.member("operator").ok(&protocol.Waive{Era: era.ID, Connector: name})
+		}
+		for _, wait := range []time.Duration{time.Second, 6 * time.Minute} {
+			c.pass(wait)
+			c.member("wallet").want(protocol.Unavailable, order)
+		}
+	}
+}
