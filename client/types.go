@@ -149,6 +149,10 @@ type Payment struct {
 	Hops    []Hop           `json:"hops,omitempty"`
 	Failure *Error          `json:"failure,omitempty"`
 	Receipt json.RawMessage `json:"receipt,omitempty"` // If paid. "relay verify" checks it.
+
+	// These pass only between the parts of a wallet, and are zero for a client.
+	OrderTag uint64 `json:"-"` // The same for every incoming payment that one order makes.
+	Prepared int64  `json:"-"` // When its escrow on the wallet's ledger was, in microseconds since 1970.
 }
 
 // An Error is a named refusal: of a request, or of a payment.

@@ -132,9 +132,8 @@ func (m *Rows) untimedUntilNow(offersToo bool) owed.Untimed {
 
 // keepWebhookIDs has each outcome that an earlier release may have posted keep the ID that it had.
 func keepWebhookIDs(ctx context.Context, m *Rows) error {
-	last := m.Peek().Now()
-	// A restore may have lost this step. What has been put back since then was posted by this release, if by any.
-	if m.Peek().Restored() && !owed.MovedInThisEra(m.Peek()) {
+	last, restored := m.Peek().Now(), protocol.Instant(0)
+	if m.Peek().Restored() {
 		reply, err := m.Ask(ctx, new(protocol.GetBreaks))
 		if err != nil {
 			return err
@@ -143,7 +142,15 @@ func keepWebhookIDs(ctx context.Context, m *Rows) error {
 		if !ok {
 			return fmt.Errorf("reading when the ledger was restored: %w", reply.Refusal)
 		}
-		last = restore.Began - 1
+		// A restore may have lost this step. What has been put back since then was posted by this release, if by any.
+		if restored = restore.Began; !owed.MovedInThisEra(m.Peek()) {
+			last = restored - 1
+		}
 	}
-	return m.Do(ctx, func(t *state.Tx) error { owed.SetLastPlaced(t, last); return nil })
+	return m.Do(ctx, func(t *state.Tx) error {
+		if owed.SetLastPlaced(t, last); restored != 0 {
+			owed.SetNamesLost(t, restored)
+		}
+		return nil
+	})
 }

@@ -14,4 +14,4 @@
 
 **Cost.** One read of the whole history while the wallet serves, which waits at volumes that are away, and the marks in the core. It was not measured.
 
-**What remains** is [2664](2664-lost-before-it-was-marked.md).
+**What remains** is [2761](2761-an-earlier-release-left-no-trace.md).

@@ -37,6 +37,12 @@ func openBank(c *config.Node, w *wallet.Wallet, from core) (*bank.Desk, error) {
 // Outcomes has the payments that have ended.
 func (c core) Outcomes() *outcomes.Source { return c.outcomes }
 
+// Incoming reads a payment that has been made to an account.
+func (c core) Incoming(ctx context.Context, address, id string) (client.Payment, error) {
+	received, err := c.received(ctx, address, id, 0)
+	return received.Payment, err
+}
+
 // InTurn has f run in the core's turn.
 func (c core) InTurn(ctx context.Context, f func()) error {
 	return c.shell.Post(ctx, wallet.Call(func(*wallet.Wallet) { f() }))

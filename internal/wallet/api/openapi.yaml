@@ -582,7 +582,7 @@ webhooks:
             schema:
               type: object
               properties:
-                type: {enum: [incoming.offered, incoming.paid, incoming.refunded, outgoing.paid, outgoing.refunded, outgoing.refused, transfer.paid]}
+                type: {enum: [incoming.offered, incoming.paid, incoming.refunded, outgoing.paid, outgoing.refunded, outgoing.refused, transfer.paid, incoming.restored, outgoing.restored]}
                 timestamp: {type: string, format: date-time}
                 data: {$ref: "#/components/schemas/Payment"}
       responses:

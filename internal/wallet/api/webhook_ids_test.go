@@ -13,7 +13,6 @@ import (
 	"example.com/relay/internal/wallet"
 	"example.com/relay/internal/wallet/hooks/owed"
 	"example.com/relay/internal/wallet/state"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/pocket"
 	"example.com/relay/lab/slow"
 )
@@ -36,11 +35,11 @@ func TestAPaymentThatIsPutBackKeepsItsWebhookID(t *testing.T) {
 	}
 }
 
-// beforeAnUpgrade has A's wallet post to an endpoint as 4ac16274 did, until it is upgraded.
-func beforeAnUpgrade(t *testing.T, n *pocket.Network) (_ *endpoint, upgrade func()) {
+// beforeAnUpgrade has a ledger's wallet post to an endpoint as 4ac16274 did, until it is upgraded.
+func beforeAnUpgrade(t *testing.T, n *pocket.Network, ledger string) (_ *endpoint, upgrade func()) {
 	e, started := newEndpoint(n), make(chan *wallet.Wallet, 1)
 	restart := func(change func(*state.Tx)) {
-		n.Restart("A/wallet", func(w *pocket.Node) {
+		n.Restart(ledger+"/wallet", func(w *pocket.Node) {
 			w.Config.Webhook, w.Wrap = e.hook, func(c node.Core) node.Core { started <- c.(*wallet.Wallet); return c }
 		})
 		n.Check((<-started).Rows().Do(t.Context(), func(tx *state.Tx) error { change(tx); return nil }))
@@ -51,27 +50,34 @@ func beforeAnUpgrade(t *testing.T, n *pocket.Network) (_ *endpoint, upgrade func
 	return e, func() { restart(func(*state.Tx) {}) }
 }
 
-func TestAPaymentFromBeforeAnUpgradeThatIsPutBackKeepsItsWebhookID(t *testing.T) {
-	bugs.Open(t, 2664, bugs.Always)
-	n := pocket.New(t, local.Options{AutoAccept: true})
-	e, upgrade := beforeAnUpgrade(t, n)
-	backup := n.Backup("A/0")
-	pay(n, "rent", "A:1", "B:2", 10)
-	e.await("outgoing.paid rent", 1)
-	upgrade()
-	pay(n, "later", "A:1", "A:2", 10)
-	e.await("outgoing.paid later", 1)
-	before := len(e.await("outgoing.paid rent", 1)) // The restart may have posted it again.
-	n.Restart("A/0", func(*pocket.Node) { n.Restore("A/0", backup) })
-	if ids := slices.Compact(e.await("outgoing.paid rent", before+1)); len(ids) != 1 {
-		t.Errorf("it came as %q", ids)
+func TestAPaymentFromBeforeAnUpgradeThatIsPutBackIsNotAnnouncedAsPaidTwice(t *testing.T) {
+	slow.Test(t)
+	for ledger, side := range map[string]string{"A": "outgoing", "B": "incoming"} {
+		t.Run(ledger, func(t *testing.T) {
+			n := pocket.New(t, local.Options{AutoAccept: true})
+			e, upgrade := beforeAnUpgrade(t, n, ledger)
+			backup := n.Backup(ledger + "/0")
+			pay(n, "rent", "A:1", "B:2", 10)
+			e.await(side+".paid rent", 1)
+			upgrade()
+			n.Restart(ledger+"/0", func(*pocket.Node) { n.Restore(ledger+"/0", backup) })
+			e.await(side+".restored rent", 1)
+			n.LiftHalt(ledger)
+			n.Check(n.Wallet("B").SetAutoAccept(t.Context(), "B:2", true))
+			pay(n, "new", "A:1", "B:2", 10)
+			for _, what := range []string{".paid new", ".paid rent"} {
+				if ids := slices.Compact(e.await(side+what, 1)); len(ids) != 1 {
+					t.Errorf("%s came as %q", side+what, ids)
+				}
+			}
+		})
 	}
 }
 
 func TestAnOutcomeThatWasPostedBeforeAnUpgradeKeepsItsWebhookID(t *testing.T) {
 	slow.Test(t)
 	n := pocket.New(t, local.Options{AutoAccept: true})
-	e, upgrade := beforeAnUpgrade(t, n)
+	e, upgrade := beforeAnUpgrade(t, n, "A")
 	e.setDown(true)
 	pay(n, "before", "A:1", "B:2", 10)
 	var first string

@@ -120,10 +120,11 @@ func (d *Desk) approve(a wallet.Approval) {
 	}
 	if a.Order != nil {
 		q.sender, q.deadline = a.Order.Sender, a.Order.Deadline
+		d.questions.push(q)
 	} else {
 		q.sender, q.deadline = a.Offer.Sender, a.Offer.Deadline
+		d.unlessCredited(q)
 	}
-	d.questions.push(q)
 }
 
 var unanswered = banking.Answer{Refusal: string(protocol.Unavailable)}

@@ -31,6 +31,8 @@ type Wallet interface {
 	AskLedger(ctx context.Context, request wire.Value) (*protocol.Reply, error)
 	Pay(ctx context.Context, o client.Order) (client.Payment, error)
 	Payment(ctx context.Context, sender, key string, final bool) (client.Payment, error)
+	// Incoming reads a payment that has been made to an account.
+	Incoming(ctx context.Context, address, id string) (client.Payment, error)
 	// Present is the cursor up to which the wallet has told of every outcome.
 	Present(ctx context.Context) (uint64, error)
 	Outcomes() *outcomes.Source

@@ -138,7 +138,7 @@ func TestAPayrollGoesOnPastAReservationThatADeadWalletLeft(t *testing.T) {
 }
 
 func TestAnOrderThatBothLedgersLoseIsNotCreditedAgain(t *testing.T) {
-	bugs.Open(t, 2621, bugs.Always)
+	slow.Test(t)
 	w := newWorld(t)
 	a, b := w.Backup("A/0"), w.Backup("B/0")
 	w.pay("a", "A:1", "B:811", 100, "paid")
@@ -157,8 +157,7 @@ func TestAnOrderThatBothLedgersLoseIsNotCreditedAgain(t *testing.T) {
 			w.Eventually("a confirmation", func() bool { _, err := w.Wallet(ledger).Confirm(t.Context(), what); return err == nil })
 		}
 	}
-	_, _ = w.Wallet("A").Pay(t.Context(), order("a", "A:1", "B:811", 100))
-	_, _ = w.Wallet("A").Wait(t.Context(), "A:1", "a")
+	w.pay("a", "A:1", "B:811", 100, "refunded already_posted")
 	w.pay("later", "A:1", "B:812", 1, "paid")
 	w.Eventually("the later payment to be posted", func() bool { return w.b.Account("812").Balance == 1 })
 	if got := w.b.Account("811").Balance; got != 100 {

@@ -3,6 +3,7 @@ package bank
 import (
 	"cmp"
 	"context"
+	"strings"
 	"time"
 
 	"example.com/relay/client"
@@ -19,6 +20,14 @@ import (
 // creditMark says that an order from an account on the ledger has paid a pooled one. A credit's own ID is its attempt's.
 func creditMark(sender, key string) string {
 	return "mark-" + protocol.Digest("bank credit", &sender, &key).String()
+}
+
+// arrivalMark says that an order on another ledger has paid a pooled account. It is empty for any other view.
+func (d *Desk) arrivalMark(p *client.Payment) string {
+	if _, pooled := d.Account(p.Receiver); !pooled || p.OrderTag == 0 || strings.HasPrefix(p.Sender, d.ledger+":") {
+		return ""
+	}
+	return "mark-" + protocol.Digest("bank arrival", &p.Sender, &p.Receiver, &p.OrderTag).String()
 }
 
 // A span is some milliseconds that are aligned to their number, which is a power of spanRatio.
@@ -94,11 +103,14 @@ func (d *Desk) leavesMarks(p *client.Payment) bool {
 
 // appendMarks comes before a payment's commits, so that none of those is without its marks.
 func (d *Desk) appendMarks(calls []banking.Call, p *client.Payment, cursor uint64) []banking.Call {
+	account, _ := d.pooledEnd(p.Sender, p.Receiver)
+	mark := func(id string) { calls = append(calls, banking.Call{Do: banking.Release, Account: account, ID: id}) }
+	if id := d.arrivalMark(p); id != "" && p.State == client.Paid {
+		mark(id)
+	}
 	if !d.leavesMarks(p) {
 		return calls
 	}
-	account, _ := d.pooledEnd(p.Sender, p.Receiver)
-	mark := func(id string) { calls = append(calls, banking.Call{Do: banking.Release, Account: account, ID: id}) }
 	_, debits := d.Account(p.Sender)
 	switch {
 	case debits: // The ID of the debit is the order's.
@@ -121,7 +133,29 @@ func (d *Desk) appendMarks(calls []banking.Call, p *client.Payment, cursor uint6
 	return calls
 }
 
-// inquire asks for the state of each ID that a lost payment would have left, by a reserve that cannot succeed.
+// stateOf asks for an ID's state, by a reserve that cannot succeed.
+func stateOf(account, id string) banking.Call {
+	return banking.Call{Do: banking.Reserve, Account: account, ID: id, Amount: banking.Unpayable, Ticket: "question"}
+}
+
+// unlessCredited puts an offer to the core, unless that has credited its order before. Only a restored ledger can have lost such a payment.
+func (d *Desk) unlessCredited(q *question) {
+	mark := d.arrivalMark(q.approval.Offer)
+	if mark == "" || !d.rows.Peek().Restored() {
+		d.questions.push(q)
+		return
+	}
+	account, _ := d.Account(q.approval.Offer.Receiver)
+	d.questions.push(&question{call: stateOf(account, mark), sender: q.sender, deadline: q.deadline, giveUp: q.giveUp, answer: func(a banking.Answer) {
+		if found := finding(banking.Answer{}, []banking.Answer{a}); found != protocol.OK {
+			q.approval.Decide(found)
+		} else {
+			d.questions.push(q)
+		}
+	}})
+}
+
+// inquire asks for the state of each ID that a lost payment would have left.
 func (d *Desk) inquire(q customer.Inquest) {
 	ids := []string{orderID(q.Sender, q.Key)}
 	if _, debits := d.Account(q.Sender); !debits {
@@ -139,8 +173,7 @@ func (d *Desk) inquire(q customer.Inquest) {
 	account, _ := d.pooledEnd(q.Sender, cmp.Or(q.Receiver, q.Sender))
 	answers, left, giveUp := make([]banking.Answer, len(ids)), len(ids), time.Now().Add(answerTime)
 	for i, id := range ids {
-		call := banking.Call{Do: banking.Reserve, Account: account, ID: id, Amount: banking.Unpayable, Ticket: "question"}
-		d.questions.push(&question{call: call, sender: q.Sender, giveUp: giveUp, answer: func(a banking.Answer) {
+		d.questions.push(&question{call: stateOf(account, id), sender: q.Sender, giveUp: giveUp, answer: func(a banking.Answer) {
 			answers[i] = a
 			if left--; left == 0 {
 				q.Done(finding(answers[0], answers[1:]))

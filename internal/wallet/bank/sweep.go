@@ -104,7 +104,10 @@ func (d *Desk) findOffer(ctx context.Context, t *ticket) client.Payment {
 	case !seen.Found, seen.State == protocol.Refunded:
 		p.State = client.Refunded
 	case seen.State == protocol.Executed:
-		p.State, p.Amount = client.Paid, int64(seen.Amount)
+		// Its mark needs its tag. One that is too old to be read has had its mark from postEnds.
+		if whole, err := d.wallet.Incoming(ctx, p.Receiver, p.ID); ctx.Err() == nil && wallet.RefusalOf(err) != protocol.Unavailable {
+			p.State, p.Amount, p.OrderTag = client.Paid, int64(seen.Amount), whole.OrderTag
+		}
 	}
 	return p
 }

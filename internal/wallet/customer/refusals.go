@@ -55,6 +55,9 @@ const Halted protocol.Refusal = "halted"
 // KeyAhead is why an order fails whose key has a time that our ledger finds too far ahead.
 const KeyAhead protocol.Refusal = "key_ahead"
 
+// ReasonUnknown is why an order ends that was refunded early, if nobody who knows the cause can be asked.
+const ReasonUnknown protocol.Refusal = "reason_unknown"
+
 var explanations = map[protocol.Refusal]string{
 	protocol.UnknownLedger:      "no wallet serves the receiver's ledger",
 	protocol.UnknownAccount:     "there is no such account",
@@ -86,7 +89,7 @@ var explanations = map[protocol.Refusal]string{
 	protocol.LockTooLong:        "every route within max_cost could lock the money for longer than max_lock_ms after the deadline",
 	protocol.NoSuchPair:         "does not trade between those ledgers",
 	protocol.PriceTooLow:        "asks more than was offered",
-	protocol.NoLiquidity:        "has too little money free on the next ledger",
+	protocol.NoLiquidity:        "cannot take so much now: the payment is beyond its free money, its ceiling or its largest payment",
 	protocol.OverLimit:          "will not tie up more money for this sender, receiver or corridor just now",
 	protocol.Revoked:            "has heard that a key which the payment names was revoked",
 	protocol.UntrustedCommittee: "does not trust the committee",
@@ -102,6 +105,7 @@ var explanations = map[protocol.Refusal]string{
 	protocol.Declined:           "the receiver declined",
 	protocol.NeedsApproval:      "the receiver has stopped accepting payments automatically",
 	protocol.Withdrawn:          "the payment was stuck on its way, and was called off",
+	ReasonUnknown:               "the receiver declined, or the payment was called off on its way, and the receiver's ledger could not show which",
 	protocol.Stalled:            "took its escrow and did not pass the payment on, or the signature back, as agreed",
 	protocol.DeadlinePassed:     "the deadline passed, and no signature came back from the receiver",
 	protocol.Expired:            "the deadline passed before any money was locked",

@@ -72,6 +72,9 @@ func (p *Poster) Run(ctx context.Context) error {
 			if set, names.Untimed, err = owed.Load(v); err == nil {
 				names.lastPlaced, err = owed.LastPlaced(v)
 			}
+			if err == nil {
+				names.lost, err = owed.NamesLost(v)
+			}
 			return err
 		})
 		if _, refused := err.(protocol.Refusal); refused || life.Err() != nil {
@@ -151,7 +154,7 @@ func (p *Poster) Owed(ctx context.Context, after uint64) (client.Webhooks, error
 type naming struct {
 	ledger string
 	owed.Untimed
-	lastPlaced protocol.Instant
+	lastPlaced, lost protocol.Instant
 }
 
 func (n naming) message(e *client.Event) webhook.Message {
@@ -171,7 +174,17 @@ func (n naming) message(e *client.Event) webhook.Message {
 	} else if at > untimed {
 		id = fmt.Sprintf("%s-%d", id, int64(at))
 	}
-	return webhook.Message{ID: id, Type: side + "." + string(p.State), Time: p.Updated, Data: p, Cause: strings.SplitN(p.Sender, ":", 2)}
+	what := string(p.State)
+	if side != "transfer" && n.mayHaveHadAnotherID(p) {
+		what = "restored"
+	}
+	return webhook.Message{ID: id, Type: side + "." + what, Time: p.Updated, Data: p, Cause: strings.SplitN(p.Sender, ":", 2)}
+}
+
+// mayHaveHadAnotherID reports whether an earlier release may have announced a payment as paid, under an ID that a restore has lost.
+// An endpoint would credit it twice if it came as paid again, and might never hear of it if it did not come at all.
+func (n naming) mayHaveHadAnotherID(p *client.Payment) bool {
+	return n.lost != 0 && p.State == client.Paid && protocol.Instant(p.Prepared) <= n.lost && n.lost <= protocol.InstantOf(p.Updated)
 }
 
 // standsFor turns a transfer that settles a break into its payment, of which the endpoint may have heard before the restore.

@@ -151,5 +151,6 @@ func viewOf(e *protocol.Escrow, d *protocol.Details, names string) client.Paymen
 		ID: names[:sender], Incoming: true, State: states[e.State],
 		Sender: names[sender:receiver], Receiver: names[receiver:], Amount: int64(d.Amount), Memo: d.Memo, Returns: customer.IDText(d.Returns),
 		Mode: client.Mode(e.Terms.Mode.String()), Deadline: e.Terms.Deadline.Time(), Updated: customer.Updated(e),
+		OrderTag: customer.TagIn(&d.Nonce), Prepared: int64(e.PreparedAt),
 	}
 }

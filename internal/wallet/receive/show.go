@@ -98,7 +98,7 @@ func (r *Receiver) askBank(o *offer) {
 		case o.stage != vetting:
 		case refusal == protocol.OK:
 			r.present(o)
-		case refusal == protocol.UnknownAccount:
+		case refusal == protocol.UnknownAccount, refusal == customer.AlreadyPosted:
 			r.decide(o, declined, refusal)
 		default: // A stranger is not told that an account is frozen.
 			r.decide(o, declined, protocol.Declined)

@@ -171,6 +171,7 @@ func (s *Sender) Serving(serving bool) {
 	if s.serving = serving; !began {
 		return
 	}
+	s.tagSecret = s.rows.Secret("orders' tags")
 	var found []*payment
 	doubted := map[*payment]bool{}
 	for row := range s.rows.Peek().Scan(keptPrefix, "", false) {

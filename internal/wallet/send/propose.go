@@ -71,11 +71,21 @@ func (s *Sender) begin(p *payment) {
 	p.patience = bits.Len64(uint64(max(p.Deadline.Sub(s.now), 0) / time.Second))
 	p.prompt = s.mayBePrompt(p)
 	// It is fresh, so that a lost attempt's verdict or signature can settle no other.
-	p.Nonce = holders.Mark(s.rows.Peek(), p.slot.Payer, s.config.Key.Secret("nonce", &p.slot, &s.now, &s.era))
+	fresh := s.config.Key.Secret("nonce", &p.slot, &s.now, &s.era)
+	p.Nonce = holders.Mark(s.rows.Peek(), p.slot.Payer, customer.Tagged(fresh, s.tagOf(p)))
 	if connector := s.market.Peer(p.Failure.By); connector != nil {
 		p.setSuspect(connector) // It turned the last attempt away, so another is tried first.
 	}
 	s.propose(p)
+}
+
+// tagOf keeps the tag of an earlier attempt, since another may follow that before the rows have been read.
+func (s *Sender) tagOf(p *payment) uint64 {
+	if earlier := customer.TagIn(&p.Nonce); earlier != 0 {
+		return earlier
+	}
+	tag := protocol.Digest("order's tag", &s.tagSecret, &p.slot.Payer, &p.slot.Key)
+	return customer.TagIn(&tag)
 }
 
 // propose takes the best remaining route. It asks all at once those on it whose yes is in doubt, or if there are none, goes ahead.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"example.com/relay/internal/ledgerclient"
+	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/market"
 	"example.com/relay/internal/wallet/send/blame"
 	"example.com/relay/protocol"
@@ -25,6 +26,8 @@ type pursuit struct {
 	// outcome is the receiver's word that it will never sign: Withdrawn at our
 	// request, or Declined by its own wish. It is UnknownAccount if there is no such receiver.
 	outcome protocol.Refusal
+	// postedBy is the receiver's wallet, if that declined because its bank has credited the order before.
+	postedBy string
 	// shownSignature says that the receiver's wallet has sent us one for it.
 	shownSignature bool
 	aftermath
@@ -77,6 +80,8 @@ func (s *Sender) declined(p *payment, receiver *market.Peer, why protocol.Refusa
 	switch {
 	case why == protocol.UnknownAccount: // Only its bank's core can know that of a pooled name.
 		p.outcome, p.refusal = why, failure{why, receiver.Name}
+	case why == customer.AlreadyPosted:
+		p.postedBy = receiver.Name
 	case why == protocol.NeedsApproval && p.terms.Prompt:
 		s.askApproval(p)
 	case why == protocol.Withdrawn:

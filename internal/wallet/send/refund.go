@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/protocol"
 )
 
@@ -169,6 +170,8 @@ func (s *Sender) abandon(p *payment) {
 // cause is why an attempt was refunded, as far as we know.
 func (p *payment) cause() failure {
 	switch {
+	case p.postedBy != "":
+		return failure{customer.AlreadyPosted, p.postedBy}
 	case p.outcome == protocol.Declined:
 		return failure{protocol.Declined, p.Order.Receiver.String()}
 	case p.outcome == protocol.UnknownAccount:

@@ -55,7 +55,8 @@ type Sender struct {
 
 	diskFull protocol.Instant // When our ledger last refused a slot for want of space.
 
-	era protocol.EraID // Of our ledger, as of the last round.
+	era       protocol.EraID // Of our ledger, as of the last round.
+	tagSecret protocol.Hash  // It comes from the rows, since they outlast our keys.
 
 	payments  map[paymentKey]*payment
 	attempts  map[protocol.PaymentID]*payment

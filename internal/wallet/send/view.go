@@ -33,7 +33,7 @@ func (s *Sender) event(e *protocol.Escrow, n *note, id protocol.PaymentID) *cust
 // conclude adds what has become of it to the description of a pending attempt.
 func (s *Sender) conclude(news *customer.Event, e *protocol.Escrow, n *note) *customer.Event {
 	p := &news.Payment
-	switch p.Updated = customer.Updated(e); {
+	switch p.Updated, p.Prepared = customer.Updated(e), int64(e.PreparedAt); {
 	case e.State == protocol.Executed:
 		p.State, news.Receipt = client.Paid, &receipt.Draft{
 			Terms: e.Terms, Details: s.details(n), Acceptance: e.Acceptance, Grant: n.Grant,

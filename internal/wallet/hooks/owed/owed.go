@@ -18,6 +18,7 @@ const (
 	owedPrefix = "hooks/owed/"
 	namingKey  = "hooks/naming"
 	placedKey  = "hooks/placed"
+	unnamedKey = "hooks/unnamed"
 	// rowBits says how many positions' spans share a row. A row then has 12 KB at most.
 	rowBits = 13
 	// maxSpans bounds the set. Beyond it no span is split, so some outcomes that were delivered are sent again.
@@ -48,8 +49,18 @@ func init() { wire.Stored[Untimed]("webhooks naming", 1) }
 func (u *Untimed) Code(c *wire.Coder) { c.Fields(&u.Offers, &u.Outcomes) }
 
 // LastPlaced is the last time at which an outcome's ID named its place in the history, and not its payment. Those keep theirs for good.
-func LastPlaced(v state.View) (protocol.Instant, error) {
-	row, found := v.Get(placedKey)
+func LastPlaced(v state.View) (protocol.Instant, error) { return timeIn(v, placedKey) }
+
+// NamesLost is the time of the last restore that may have lost such outcomes, and so all that their IDs were made of. It is zero if there was none.
+func NamesLost(v state.View) (protocol.Instant, error) { return timeIn(v, unnamedKey) }
+
+// SetNamesLost saves that time.
+func SetNamesLost(t *state.Tx, at protocol.Instant) {
+	t.Put(unnamedKey, strconv.AppendInt(nil, int64(at), 10))
+}
+
+func timeIn(v state.View, key string) (protocol.Instant, error) {
+	row, found := v.Get(key)
 	if !found {
 		return 0, nil
 	}
@@ -60,7 +71,7 @@ func LastPlaced(v state.View) (protocol.Instant, error) {
 	return protocol.Instant(last), nil
 }
 
-// SetLastPlaced saves that time.
+// SetLastPlaced saves the time that LastPlaced returns.
 func SetLastPlaced(t *state.Tx, last protocol.Instant) {
 	t.Put(placedKey, strconv.AppendInt(nil, int64(last), 10))
 }

@@ -1,0 +1,20 @@
+# 2761. An order that an earlier release paid can pay again if a restore loses it
+
+- State: open
+- Class: A
+- Takes: a restore from a backup that is older than an upgrade, and a repeat of a lost order
+- Found by: a review
+- Tests: `TestAnOrderThatIsLostBeforeItIsMarkedIsNotCreditedAgain`
+
+**How it shows.** Three fixes rest on something that this release does when it makes a payment, and that 4ac16274 did not do. The test shows the first.
+
+| What that release did not do | So a repeat pays again |
+|---|---|
+| Mark the key in a bank's core ([2663](2663-earlier-release-left-no-marks.md)) | to a pooled receiver, if the payment is lost before the upgraded wallet has marked it. |
+| Tag the order ([2621](2621-credited-twice-after-two-restores.md)) | to a pooled receiver, if every ledger of the payment loses it. |
+| Limit a key's time ([2510](2510-fast-clock-key-after-waiver.md)) | after a waiver, if its key is dated over 5 minutes after the restore. |
+
+**Why no fix is known.** Take two histories, in one of which that release paid the order, while in the other it paid a like order under another key. After the restore, no ledger, wallet or connector that answers has either key. The core has only the attempt's ID, which is a digest of a nonce that is lost too.
+So the wallet gets the same answers in both, and the order is a repeat in one and new in the other. To refuse it in both is to refuse every key of that kind for good, since a repeat may come at any time.
+
+A backup that is taken once the wallets are upgraded ends the risk.
