@@ -5,6 +5,7 @@ import "example.com/relay/protocol/wire"
 func init() {
 	wire.Register[Room](83)
 	wire.Register[Limits](173)
+	wire.Register[Pledge](174)
 }
 
 // Room tells a wallet where it can expect a yes without asking. A connector sends one for each
@@ -18,10 +19,12 @@ type Room struct {
 	Excess Amount // Unless it is zero, so much paid into the account would take it above its ceiling. It is rounded up.
 	// Paused says that the amounts are zero for a passing reason, such as a slow ledger, and not for lack of money.
 	Paused bool
+	// Capped, unless it is zero, is too much to pay out in universal mode, whatever the shares. It is rounded up, and half of it fits.
+	Capped Amount
 }
 
 func (m *Room) Code(c *wire.Coder) {
-	c.Fields(&m.Ledger, &m.Room, &m.Share, &m.Prompt, &m.Excess, &m.Paused)
+	c.Fields(&m.Ledger, &m.Room, &m.Share, &m.Prompt, &m.Excess, &m.Paused, &m.Capped)
 }
 
 // Limits lists those of a connector's pairs that have a largest payment. It comes just before a Listing,
@@ -49,3 +52,25 @@ func (m *Limits) Largest(p *Pair) Amount {
 	}
 	return MaxAmount
 }
+
+// A Pledge is a connector's record of the prices on which a quote may be firm. It comes just before a Listing, and again while
+// they last. A wallet sends the latest back before each WatchListing, since the connector may have lost its own.
+type Pledge struct {
+	Run    Instant // When the process that wrote it began.
+	Prices []FirmPrice
+	Seal   Hash // Only the connector can check it.
+}
+
+// MaxPledged bounds a pledge's prices.
+const MaxPledged = 4 * MaxPairs
+
+func (m *Pledge) Code(c *wire.Coder) { c.Fields(&m.Run, wire.List(&m.Prices), &m.Seal) }
+
+// A FirmPrice is honoured until some time, for payments up to some size.
+type FirmPrice struct {
+	Pair    Pair
+	Largest Amount
+	Until   Instant
+}
+
+func (p *FirmPrice) Code(c *wire.Coder) { c.Fields(&p.Pair, &p.Largest, &p.Until) }

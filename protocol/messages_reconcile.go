@@ -22,6 +22,7 @@ func init() {
 	wire.Register[Stuck](163)
 	wire.Register[Disclaim](164)
 	wire.Register[Signed](165)
+	wire.Register[WantSpare](175)
 }
 
 // MaxStub bounds a route's stub.
@@ -178,6 +179,11 @@ type Signed struct {
 }
 
 func (m *Signed) Code(c *wire.Coder) { c.Fields(wire.List(&m.Payments), &m.Spare) }
+
+// WantSpare asks a receiver's wallet to send a payment's Signed again, if it has sent one.
+type WantSpare struct{ Payment PaymentID }
+
+func (m *WantSpare) Code(c *wire.Coder) { c.Fields(&m.Payment) }
 
 // A PaymentSignature is a universal payment's acceptance, with the last ledger's word that its hop has executed.
 type PaymentSignature struct {
