@@ -53,18 +53,22 @@ func (m *Limits) Largest(p *Pair) Amount {
 	return MaxAmount
 }
 
-// A Pledge is a connector's record of the prices on which a quote may be firm. It comes just before a Listing, and again while
-// they last. A wallet sends the latest back before each WatchListing, since the connector may have lost its own.
-type Pledge struct {
-	Run    Instant // When the process that wrote it began.
-	Prices []FirmPrice
-	Seal   Hash // Only the connector can check it.
+// A Pledge has the listed prices on which a quote may be firm. A connector sends it just before a Listing, and again while they
+// last. A wallet sends a quote's price back ahead of its order, since the connector may have forgotten it.
+type Pledge struct{ Prices []SealedPrice }
+
+func (m *Pledge) Code(c *wire.Coder) { c.Fields(wire.List(&m.Prices)) }
+
+// A SealedPrice is one that only its connector can have written, or can check.
+type SealedPrice struct {
+	FirmPrice
+	Run  Instant // When the process that wrote it began.
+	Seal []byte
 }
 
-// MaxPledged bounds a pledge's prices.
-const MaxPledged = 4 * MaxPairs
-
-func (m *Pledge) Code(c *wire.Coder) { c.Fields(&m.Run, wire.List(&m.Prices), &m.Seal) }
+func (p *SealedPrice) Code(c *wire.Coder) {
+	c.Fields(&p.FirmPrice, &p.Run, &p.Seal)
+}
 
 // A FirmPrice is honoured until some time, for payments up to some size.
 type FirmPrice struct {
