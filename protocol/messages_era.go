@@ -93,7 +93,7 @@ func (h *Head) Code(c *wire.Coder) { c.Fields(&h.Era, &h.Index, &h.Reign, &h.Sum
 // MaxSignedEras is how many of the latest eras a SignedHead has.
 const MaxSignedEras = 8
 
-// A SignedHead proves that a ledger once had a Head. A leader sends one about once a second, while its head moves.
+// A SignedHead proves that a ledger once had a Head. One comes before each reply or change, and to a watcher at least once a second while the head moves.
 type SignedHead struct {
 	Head
 	Key       PublicKey // The link key of the replica that led.
@@ -113,9 +113,12 @@ func (m *SignedHead) Statement(ledger string) Hash {
 type Witness struct {
 	Seen   Head // Zero if the caller remembers none.
 	Signed *SignedHead
+	Listed *Entry // One of the ledger's that lists the key of Signed, if its present one does not.
 }
 
-func (m *Witness) Code(c *wire.Coder) { c.Fields(&m.Seen, wire.Optional(&m.Signed)) }
+func (m *Witness) Code(c *wire.Coder) {
+	c.Fields(&m.Seen, wire.Optional(&m.Signed), wire.Optional(&m.Listed))
+}
 
 // Lacking answers a Witness whose head is neither in the ledger's history nor in a loss that it has declared.
 type Lacking struct{ Seen, Have Head }
