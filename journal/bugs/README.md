@@ -800,7 +800,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2404](2404-a-waiver-lets-a-key-pay-again.md) | A | After a waiver a repeated key pays again, and a final answer can turn into `paid` | a review | fixed | `TestAfterAWaiverOnlyKeysThatAreProvablyNewCanPay` |
 | [2405](2405-a-late-hop-exceeds-a-limit.md) | A | A grant's limit or a bill is exceeded by a hop that is put back after the ledger has opened | a review | fixed | `TestNothingFromBeforeARestoreIsUsedUntilItsPaymentsAreCounted` |
 | [2406](2406-a-starved-connector-loses.md) | A | An honest connector loses universal payments when its machine or a ledger's is starved | a review | **open** | `TestAConnectorThatIsStarvedBeyondItsGapLosesNothing` |
-| [2407](2407-a-standby-gap-is-too-short.md) | A | A connector with a standby can miss a claim on a pair that the standby's file lacks | a review | **open** | `TestAWaitingNodeClaimsAtOnceOnAPairThatItsFileLacks` |
+| [2407](2407-a-standby-gap-is-too-short.md) | A | A connector with a standby can miss a claim on a pair that the standby's file lacks | a review | fixed | `TestAWaitingNodeClaimsAtOnceOnAPairThatItsFileLacks` |
 | [2408](2408-a-hop-expires-during-a-restore.md) | A | The suspense account or a connector bears a universal payment whose hop expired during a restore | a review | **open** | `TestNobodyElseBearsAUniversalPaymentWhoseOriginIsDownThroughTheOutage` |
 | [2409](2409-refunded-turns-into-refused.md) | B | After a restore, a repeat of an order that was told `refunded` is told `refused` | a review | **open** | `TestAnOrderThatWasRefundedIsStillRefundedAfterARestore` |
 | [2410](2410-a-lost-payment-stays-posted.md) | A | A payment that a restore loses for good stays posted in a bank's core | a review | **open** | `TestThePoolEqualsItsMirrorAfterAPaymentIsLostForGood` |
@@ -836,7 +836,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2507](2507-revoked-key-in-decimal.md) | E | `relay archive verify` names a key in a form that `--trust` does not take | an independent trial | fixed | `TestARevokedSealerIsNamedAsItMustBeTrusted` |
 | [2508](2508-deliveries-called-checked.md) | B | A wallet tells a restored ledger that its deliveries are checked when one could not be | a review | fixed | `TestAWalletDoesNotFinishWhileAPaymentCanBeNeitherCheckedNorListed` |
 | [2509](2509-failed-write-of-heads.md) | E | A failed write of a ledger's head is taken for a saved one | a review | fixed | `TestHeadsThatCouldNotBeWrittenAreWrittenAgain` |
-| [2510](2510-fast-clock-key-after-waiver.md) | A | After a waiver, a lost order whose key came from a fast clock pays again | an independent trial | **open** | `TestAKeyFromAFastClockStaysInDoubtAfterAWaiver` |
+| [2510](2510-fast-clock-key-after-waiver.md) | A | After a waiver, a lost order whose key came from a fast clock pays again | an independent trial | fixed | `TestAKeyFromAFastClockStaysInDoubtAfterAWaiver` |
 | [2511](2511-late-disks-lose-superblocks.md) | D | Replicas that start before their disks are mounted write over those disks' superblocks | an independent trial | fixed | `TestDisksThatArriveAfterThreeReplicasHaveStartedKeepTheirSuperblocks` |
 | [2512](2512-doubted-key-blames-ledger.md) | B | An order whose key is in doubt is told that its ledger is down | an independent trial | fixed | `TestAnOrderWhoseKeyIsInDoubtIsToldWhy` |
 | [2530](2530-no-closings-without-the-key.md) | A | A notary that has lost its key copies none of its old committees' closings | an independent trial | fixed | `TestANotaryThatHasLostItsKeyStillCopiesItsOldCommitteesClosings` |
@@ -852,10 +852,10 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2544](2544-stolen-needs-other-nodes-settings.md) | D | `keys change --stolen` leaves a dispute unsettled, with no warning, unless it is given the node that remembers it | an independent trial | **open** | `TestARevocationSettlesADisputeWithoutTheOtherNodesSettings` |
 | [2545](2545-hung-archive-raises-no-alarm.md) | E | A notary whose archive's disk hangs stops checking and copying closings, with no alarm | a review | fixed | `TestAnArchiveThatHangsRaisesAnAlarm` |
 | [2550](2550-accepted-damage-keeps-replicas-out.md) | D | After a restore that accepts a damaged segment, a ledger of three replicas does not serve | a review | **open** | `TestThreeReplicasServeAfterARestoreThatAcceptsDamage` |
-| [2551](2551-restore-drops-a-damaged-log-unasked.md) | A | One bad bit in the log makes a restore give up the entries after it, and exit with 0 | an independent trial | **open** | `TestARestoreDoesNotGiveUpEntriesUnaskedForABadBitInTheirLog` |
+| [2551](2551-restore-drops-a-damaged-log-unasked.md) | A | One bad bit in the log makes a restore give up the entries after it, and exit with 0 | an independent trial | fixed | `TestARestoreDoesNotGiveUpEntriesUnaskedForABadBitInTheirLog` |
 | [2552](2552-a-title-names-an-unlisted-currency.md) | B | A payroll with the title "Wages in Ethiopian birr" is read as KES | a review | **open** | `TestAPayrollWhoseTitleSpellsOutAnotherCurrencyIsRefused` |
 | [2553](2553-earlier-seals-name-no-history.md) | B | A replica serves a trial's archive as the ledger's history if an earlier release sealed it | a review | **open** | `TestATrialsArchiveThatAnEarlierReleaseSealedIsNotTakenForTheLedgers` |
-| [2554](2554-a-bad-copy-from-before-the-upgrade.md) | A | A replica that took a copy without its history before an upgrade is not found, so a key pays again | a review | **open** | `TestAKeyDoesNotPayAgainOnABadCopyFromBeforeAnUpgrade` |
+| [2554](2554-a-bad-copy-from-before-the-upgrade.md) | A | A replica that took a copy without its history before an upgrade is not found, so a key pays again | a review | fixed | `TestAKeyDoesNotPayAgainOnABadCopyFromBeforeAnUpgrade` |
 | [2560](2560-the-horizon-passes-a-lost-hop.md) | A | A restored ledger's horizon can pass a lost hop while another restored ledger is still reconciling | `relay-lab sim --horizon --restore`, in seed 122 at 4ac16274 | fixed | `TestALostHopIsPutBackOnceThoughTheHorizonHasPassedIt` |
 | [2561](2561-a-firm-quote-and-a-lost-disk.md) | B | A firm quote fails if its connector loses its disk, and comes back with another price | a review | **open** | `TestAFirmPriceOutlastsALostDisk` |
 | [2562](2562-followers-shorten-a-lone-voters-gap.md) | E | Beside one voter with followers, a connector with a standby takes too short a gap | an independent trial | fixed | `TestFollowersDoNotShortenTheGapBesideOneVoter` |
@@ -879,7 +879,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2598](2598-a-paused-wallet-pays-a-refused-order.md) | A | A wallet that was paused through a restore pays an order that its standby had refused | an independent trial | fixed | `TestAConfirmationRevivesNoOrderFromBeforeTheRestore` |
 | [2599](2599-waiting-orders-are-unlisted.md) | B | The list of payments under way lacks waiting orders just after a start or a restore | an independent trial | fixed | `TestTheOrdersUnderWayAreNotListedUntilTheKeptOnesAreTakenUp` |
 | [2620](2620-a-lost-return-is-made-again.md) | A | A return within one bank that a restore loses can be made again | a review | fixed | `TestALostReturnWithinOneBankIsNotMadeAgain` |
-| [2621](2621-credited-twice-after-two-restores.md) | A | A pooled receiver is credited twice if every ledger of a payment is restored, and its order is repeated | a review | **open** | `TestAnOrderThatBothLedgersLoseIsNotCreditedAgain` |
+| [2621](2621-credited-twice-after-two-restores.md) | A | A pooled receiver is credited twice if every ledger of a payment is restored, and its order is repeated | a review | fixed | `TestAnOrderThatBothLedgersLoseIsNotCreditedAgain` |
 | [2622](2622-cancelled-wait-taken-for-a-commit.md) | A | The reference core answers a commit whose wait for its standby was cancelled | a review | fixed | `TestACommitWhoseWaitForAStandbyIsCancelledIsNotAnswered` |
 | [2623](2623-killed-payroll-calls-paid-rows-unsent.md) | B | A killed payroll's results call the rows that it paid `unsent` | a review | fixed | `TestAPayrollsResultsHideNoPayment` |
 | [2624](2624-a-lost-key-is-read-as-unused.md) | B | A key that a restore has lost, and a bank's core has posted, is read as `not_found` | a review | fixed | `TestALostKeyThatTheCoreHasPostedIsNotReadAsUnused` |
@@ -896,7 +896,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2661](2661-like-payment-called-made.md) | B | A second like payment is told that it has been made, and pays nothing | an independent trial | fixed | `TestALikePaymentIsMadeOnceItsMakerKnowsOfTheFirst` |
 | [2662](2662-core-waits-for-a-dump.md) | D | A reference core that starts during a dump hangs, and stops the one that is serving | an independent trial | fixed | `TestACoreThatStartsDuringADumpStopsNoOther` |
 | [2663](2663-earlier-release-left-no-marks.md) | A | A lost order that an earlier release paid credits a pooled receiver twice | an independent trial | fixed | `TestALostOrderFromBeforeAnUpgradeIsNotCreditedAgain` |
-| [2664](2664-lost-before-it-was-marked.md) | A | A payment that an earlier release announced comes under a new `webhook-id` if a restore puts it back | an independent trial | **open** | `TestAPaymentFromBeforeAnUpgradeThatIsPutBackKeepsItsWebhookID` |
+| [2664](2664-lost-before-it-was-marked.md) | A | A payment that an earlier release announced comes under a new `webhook-id` if a restore puts it back | an independent trial | fixed | `TestAPaymentFromBeforeAnUpgradeThatIsPutBackIsNotAnnouncedAsPaidTwice` |
 | [2665](2665-theft-renames-owed-webhooks.md) | A | An upgrade posts owed webhooks under new IDs, if the wallet once had both a restore and a theft | an independent trial | fixed | `TestATheftIsNotTakenForARestore` |
 | [2666](2666-kept-return-blocks-the-rest.md) | B | A return that ends a backup blocks the next return after a restore | an independent trial | fixed | `TestALostWindowBeginsJustAfterTheLastChangeThatIsKept` |
 | [2667](2667-theft-closes-pooled-bills.md) | E | A pooled account's bill cannot be confirmed after a theft, though nothing was restored | an independent trial | fixed | `TestAPooledAccountsBillCanBeConfirmedAfterATheft` |
@@ -905,10 +905,11 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2680](2680-a-return-while-reconciling.md) | B | While a ledger reconciles, a paid payment reads as unknown, and its return is refused for good | an independent trial | fixed | `TestAPaymentThatIsAboutToBePutBackIsNotCalledUnknown` |
 | [2681](2681-a-shut-ledger-blames-a-connector.md) | B | Orders to a shut ledger end at once as `stalled`, and an honest connector is avoided | an independent trial | fixed | `TestAnOrderToAShutLedgerWaitsAndBlamesNobody` |
 | [2682](2682-a-local-offer-lapses-after-a-restore.md) | E | A universal offer within one ledger is refunded after a restore, though it has time left | an independent trial | fixed | `TestAUniversalOfferWithinOneLedgerGoesOnAfterARestore` |
-| [2683](2683-a-receiver-claims-an-earlier-hop.md) | A | A receiver's wallet that declines a universal payment can still have its sender charged | a review | **open** | `TestAReceiverThatDeclinesCannotClaimAnEarlierHop` |
+| [2683](2683-a-receiver-claims-an-earlier-hop.md) | A | A receiver's wallet that declines a universal payment can still have its sender charged | a review | fixed | `TestAReceiverThatDeclinesCannotClaimAnEarlierHop` |
 | [2684](2684-a-spare-signature-is-lost-too.md) | A | A receiver that was told `paid` is not paid after a restore, if its sender's wallet misses the signature too | a review | **open** | `TestAReceiverKeepsAPaymentThoughBothWalletsDieWithItsLedger` |
 | [2685](2685-a-local-offer-lapses-after-a-restart-too.md) | E | A universal offer within one ledger is refunded after a restore, if its wallet has restarted or has a standby | a review | **open** | `TestAUniversalOfferWithinOneLedgerGoesOnAfterARestoreAndARestart` |
 | [2686](2686-a-decline-with-its-ledger-down.md) | B | A declined payment ends with the wrong reason, if the word of that is lost and the receiver's ledger cannot show it | a review | **open** | `TestADeclinedPaymentEndsAsDeclinedThoughItsLastLedgerIsDownToo` |
 | [2687](2687-senders-go-with-a-lost-key.md) | E | A wallet that loses its key file cannot show the senders and memos of earlier incoming payments, or return them | a review | **open** | `TestAWalletThatHasLostItsKeyStillKnowsItsSenders` |
+| [2761](2761-an-earlier-release-left-no-trace.md) | A | An order that an earlier release paid can pay again if a restore loses it | a review | **open** | `TestAnOrderThatIsLostBeforeItIsMarkedIsNotCreditedAgain` |
 
 <!-- lab/bugs/list ends here. -->
