@@ -70,6 +70,7 @@ func (c *Connector) relist() {
 }
 
 func (c *Connector) tellWatchers() {
+	c.pledged = c.prices.Pledge(c.now)
 	for _, wallet := range slices.Sorted(maps.Keys(c.watchers)) {
 		c.tellPrices(wallet)
 	}
@@ -79,7 +80,20 @@ func (c *Connector) tellPrices(wallet string) {
 	if limits := c.prices.Limits(); limits != nil {
 		c.out.Send(wallet, limits)
 	}
+	if pledge := c.prices.Pledge(c.now); pledge != nil {
+		c.out.Send(wallet, pledge)
+	}
 	c.out.Send(wallet, c.prices.Offered())
+}
+
+func (c *Connector) renewPledge() {
+	if pledge := c.prices.Pledge(c.now); pledge != nil && pledge != c.pledged {
+		c.pledged = pledge
+		for _, wallet := range slices.Sorted(maps.Keys(c.watchers)) {
+			c.out.Send(wallet, pledge)
+		}
+	}
+	c.out.WakeAt(c.prices.PledgeDue())
 }
 
 // choose takes up a ledger on which an earlier run may have traded.

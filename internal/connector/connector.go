@@ -58,6 +58,7 @@ type Connector struct {
 	settings *config.ConnectorSettings
 	prices   prices.Desk
 	watchers map[string]bool
+	pledged  *protocol.Pledge // The latest that all of those have.
 	charters protocol.Chartered
 	forged   flow.Limit // Of each wallet's or ledger's forged charters.
 
@@ -130,6 +131,10 @@ func (c *Connector) Step(now protocol.Instant, from string, input any) {
 		delete(c.watchers, from)
 		c.unsubscribe(from)
 		c.lines.lose(from)
+	case *protocol.Pledge:
+		if c.prices.Redeem(now, m) {
+			c.tellWatchers()
+		}
 	case *protocol.Charter:
 		c.addCharter(from, m)
 	case *protocol.Propose:
@@ -163,6 +168,7 @@ func (c *Connector) Ready(now protocol.Instant) node.Effects {
 	c.reconciler.Ready(now)
 	c.announceRoom()
 	c.consents.Send(&c.out)
+	c.renewPledge()
 	c.prices.Save(now, &c.out)
 	c.saveRecords()
 	c.askLatecomers()

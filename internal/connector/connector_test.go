@@ -33,6 +33,7 @@ type desk struct {
 	progress  *protocol.Progress
 	shown     *protocol.Listing
 	rooms     []protocol.Room // Of B.
+	pledge    *protocol.Pledge
 	allRooms  []protocol.Room
 	prepare   *protocol.Prepare
 	requests  []*protocol.Request
@@ -92,6 +93,8 @@ func (d *desk) step(from string, input any) {
 			if m.Ledger == "B" {
 				d.rooms = append(d.rooms, *m)
 			}
+		case *protocol.Pledge:
+			d.pledge = m
 		case *protocol.Listing:
 			d.shown = m
 		case *protocol.Request:

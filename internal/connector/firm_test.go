@@ -7,7 +7,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/config"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
 
@@ -57,11 +56,31 @@ func TestAFirmPriceOutlastsARestartButNotALongOutage(t *testing.T) {
 }
 
 func TestAFirmPriceOutlastsALostDisk(t *testing.T) {
-	bugs.Open(t, 2561, bugs.Always)
-	d := deskWith(t, func(s *config.ConnectorSettings) { s.Pairs[0].Firm.Duration = 30 * time.Second })
-	d.change(func(s *config.ConnectorSettings) { s.Pairs[0].Fee = 9 })
-	d.startAgain()
-	d.hearFrom("A")
-	d.hearFrom("B")
-	d.propose(1, 102, 100, protocol.OK)
+	for _, c := range []struct {
+		age, down time.Duration // Of the pledge when the disk is lost, and of the loss.
+		forged    bool
+		want      protocol.Refusal
+	}{
+		{7 * time.Second, 29 * time.Second, false, protocol.OK},
+		{0, 46 * time.Second, false, protocol.PriceTooLow},
+		{time.Hour, 0, false, protocol.PriceTooLow},
+		{time.Hour, 0, true, protocol.PriceTooLow},
+	} {
+		d := deskWith(t, func(s *config.ConnectorSettings) { s.Pairs[0].Firm.Duration = 30 * time.Second })
+		d.hang(24 * time.Hour)
+		pledge := d.pledge
+		d.hang(c.age)
+		if c.forged {
+			pledge.Prices[0].Until = protocol.Never
+		}
+		d.clock, d.config.Connector.Pairs[0].Fee = d.clock.Add(c.down), 9
+		d.startAgain()
+		d.hearFrom("A")
+		d.hearFrom("B")
+		d.step("A/wallet", pledge)
+		d.propose(1, 102, 100, c.want)
+		d.clock = d.clock.Add(31 * time.Second)
+		d.step("A/wallet", pledge)
+		d.propose(1, 102, 100, protocol.PriceTooLow)
+	}
 }

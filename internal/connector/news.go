@@ -106,11 +106,13 @@ func (c *Connector) offerable(a *account) protocol.Amount {
 func (c *Connector) tell(a *account, r *reader, free protocol.Amount) {
 	share, prompt := a.pool.Room(c.now, r.wallet, min(free, c.freeFor(a, protocol.Universal))) // A share must hold in either mode.
 	room := protocol.Room{Ledger: a.id, Room: roughly(free), Share: roughly(share), Prompt: roughly(prompt), Excess: a.excess()}
+	left := c.universalLeft(a)
 	kept := room
 	kept.Room, kept.Share, kept.Prompt = min(room.Room, r.told.Room), min(room.Share, r.told.Share), min(room.Prompt, r.told.Prompt)
+	kept.Capped = r.told.Capped
 
 	// A number that hovers about a power of two is not news each time that it crosses.
-	better := free > 3*kept.Room || share > 3*kept.Share || prompt > 3*kept.Prompt
+	better := free > 3*kept.Room || share > 3*kept.Share || prompt > 3*kept.Prompt || r.told.Capped != 0 && left/3 > r.told.Capped/2
 	next := r.rose.Add(goodNewsEvery)
 	if c.now.Sub(r.used) > lately {
 		next = r.rose.Add(idleGoodNewsEvery)
@@ -132,6 +134,13 @@ func (c *Connector) tell(a *account, r *reader, free protocol.Amount) {
 		if amount > 0 {
 			a.news.slack = min(a.news.slack, amount/4)
 		}
+	}
+	// The cap is told only while it is below the share.
+	if left < room.Share && room.Capped == 0 || left < room.Capped/2 {
+		room.Capped = max(2*roughly(left), 1)
+	}
+	if room.Capped > 1 {
+		a.news.slack = min(a.news.slack, room.Capped/8)
 	}
 	if room.Paused = room.Room == 0 && a.free() > 0; room != r.told && a.rebuilt {
 		r.told = room

@@ -7,7 +7,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/config"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
 
@@ -77,11 +76,14 @@ func TestSharesThatKeepSwingingAreLittleNews(t *testing.T) {
 	}
 }
 
-func TestAShareIsWithinTheUniversalCap(t *testing.T) {
-	bugs.Open(t, 2577, bugs.Always)
+func TestAWalletIsToldOfAUniversalCapBelowItsShare(t *testing.T) {
 	d := deskWith(t, func(s *config.ConnectorSettings) { s.UniversalPercent = 5 })
-	if share := d.told().Share; share == 0 || share > money/20 {
+	if capped := d.told().Capped; capped/2 > money/20 || capped <= money/20 {
 		t.Errorf("the wallet believes %+v", d.told())
+	}
+	d.clock = d.clock.Add(idleGoodNewsEvery)
+	if d.change(func(s *config.ConnectorSettings) { s.UniversalPercent = 100 }); d.told().Capped != 0 {
+		t.Errorf("the cap is lifted, and the wallet believes %+v", d.told())
 	}
 }
 

@@ -29,8 +29,9 @@ type Desk struct {
 	issued  protocol.Instant    // The latest date that we have put on one.
 	lists   []*protocol.Listing // The latest, of every pair, in order.
 	// last has the rates that we last offered, which the next must be near. They are saved, or a restart would let any through.
-	last  config.Rates
-	saved saved
+	last     config.Rates
+	saved    saved
+	pledging pledging
 
 	promises   map[direction][]promise
 	winding    map[direction]protocol.Instant // Until when. See windDown.
@@ -107,7 +108,7 @@ func (d *Desk) Check(next *config.Node) error {
 // Adopt takes a configuration and its listing, and reports whether the wallets must be told.
 // A new directory makes every connector reload at once, and most have nothing to tell.
 func (d *Desk) Adopt(now protocol.Instant, c *config.Node, listing *protocol.Listing, bounds Bounds) (news bool) {
-	d.config, d.listing = c, listing
+	d.config, d.listing, d.pledging.run = c, listing, cmp.Or(d.pledging.run, now)
 	d.dropFed()
 	d.setGaps(bounds)
 	d.remember()

@@ -20,6 +20,11 @@ type promise struct {
 	until   protocol.Instant
 }
 
+// within reports whether to keep another promise is to keep this one.
+func (p promise) within(other promise) bool {
+	return p.until <= other.until && p.largest <= other.largest && asLow(&other.Pair, &p.Pair)
+}
+
 type direction struct{ from, to string }
 
 // promise comes before a listing replaces the one that is offered. A price is dropped once one as low will last as long,
@@ -43,9 +48,7 @@ func (d *Desk) keep(now protocol.Instant, last promise) {
 		d.promises = map[direction][]promise{}
 	}
 	key := direction{last.From, last.To}
-	needless := func(p promise) bool {
-		return p.until < now || p.until <= last.until && p.largest <= last.largest && asLow(&last.Pair, &p.Pair)
-	}
+	needless := func(p promise) bool { return p.until < now || p.within(last) }
 	d.promises[key] = append(slices.DeleteFunc(d.promises[key], needless), last)
 }
 
@@ -73,8 +76,10 @@ func (d *Desk) windDown(now protocol.Instant, l *protocol.Listing) {
 	}
 }
 
-// owing returns the promises that a run which starts after this one must keep, if this one ends by some time.
-func (d *Desk) owing(now, end protocol.Instant) (all []promise) {
+// owing returns the promises that a run which starts after this one must keep, if this one ends before it renews them.
+func (d *Desk) owing(now protocol.Instant) (owed []protocol.FirmPrice) {
+	var all []promise
+	end := now.Add(2 * d.renewEvery())
 	for _, pair := range d.listing.Pairs {
 		all = append(all, d.promises[direction{pair.From, pair.To}]...)
 	}
@@ -82,7 +87,12 @@ func (d *Desk) owing(now, end protocol.Instant) (all []promise) {
 		replaced := min(end, cmp.Or(d.fed[direction{pair.From, pair.To}].until, end))
 		all = append(all, promise{pair, d.limits.Largest(&pair), replaced.Add(pair.Firm)})
 	}
-	return slices.DeleteFunc(all, func(p promise) bool { return p.until < now || p.Firm <= quotable })
+	for _, p := range all {
+		if now <= p.until && p.Firm > quotable {
+			owed = append(owed, protocol.FirmPrice{Pair: p.Pair, Largest: p.largest, Until: p.until})
+		}
+	}
+	return owed
 }
 
 // Promised reports whether one hop pays for the next at a price that is still firm.

@@ -31,13 +31,6 @@ func (d *Desk) renewEvery() time.Duration {
 	return every
 }
 
-// A savedPromise is one in the firmFile.
-type savedPromise struct {
-	Pair    protocol.Pair
-	Largest protocol.Amount
-	Until   protocol.Instant
-}
-
 // saved is what a desk keeps across a restart. No payment waits for it.
 type saved struct {
 	disk    vfs.FS // Nil if nothing is kept.
@@ -88,7 +81,7 @@ func (d *Desk) Recall(now protocol.Instant, disk vfs.FS) {
 }
 
 func (d *Desk) recallPromises(now protocol.Instant, disk vfs.FS) {
-	var promises []savedPromise
+	var promises []protocol.FirmPrice
 	data, err := files.Read(disk, pathOf(disk, d.config, firmFile))
 	if err == nil {
 		err = json.Unmarshal(data, &promises)
@@ -120,10 +113,7 @@ func (d *Desk) Save(now protocol.Instant, out *node.Outbox) {
 		return
 	}
 	s.every = d.renewEvery()
-	var promises []savedPromise
-	for _, p := range d.owing(now, now.Add(2*s.every)) {
-		promises = append(promises, savedPromise{p.Pair, p.largest, p.until})
-	}
+	promises := d.owing(now)
 	firm := s.firm || len(promises) > 0
 	s.firm, s.renewed = len(promises) > 0, now
 	disk, c, issued, stale, last := s.disk, d.config, wire.Encode(&d.issued), s.stale, maps.Clone(d.last)

@@ -10,6 +10,7 @@ import (
 	"example.com/relay/internal/local"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet"
+	"example.com/relay/lab/memdisk"
 	"example.com/relay/lab/pocket"
 	"example.com/relay/protocol"
 )
@@ -24,6 +25,14 @@ func payAsQuoted(n *pocket.Network, q client.Quote) {
 }
 
 func TestAFirmQuoteIsHonouredAfterItsConnectorRestarts(t *testing.T) {
+	wantFirmQuoteHonoured(t, func(*pocket.Node) {})
+}
+
+func TestAFirmQuoteIsHonouredAfterItsConnectorLosesItsDisk(t *testing.T) {
+	wantFirmQuoteHonoured(t, func(one *pocket.Node) { one.Disk = memdisk.New() })
+}
+
+func wantFirmQuoteHonoured(t *testing.T, whileDown func(*pocket.Node)) {
 	for name, change := range map[string]func(*config.Pair){
 		"dearer":        func(p *config.Pair) { p.Fee = 9 },
 		"closed":        func(p *config.Pair) { p.Closed = true },
@@ -57,6 +66,7 @@ func TestAFirmQuoteIsHonouredAfterItsConnectorRestarts(t *testing.T) {
 			})
 			n.Restart("AB", func(one *pocket.Node) {
 				one.Wrap = nil
+				whileDown(one)
 				change(&one.Config.Connector.Pairs[0])
 			})
 			payAsQuoted(n, firm)

@@ -67,6 +67,7 @@ func (m *Market) listed(p *Peer, l *protocol.Listing) {
 func (m *Market) ReadListings() {
 	all := &m.listings
 	all.waiting = slices.DeleteFunc(all.waiting, m.readListing)
+	m.canvassOn()
 	for _, p := range all.waiting {
 		m.out.WakeAt(m.now.Add(all.limit.Wait(m.now, p.Name, 1) + time.Millisecond))
 	}

@@ -34,6 +34,7 @@ type Market struct {
 
 	listings listings
 	hearing  hearing
+	canvass  canvass
 	spreader *hearsay.Spreader
 	meter    *delay.Meter
 	atlas    atlas
@@ -85,6 +86,8 @@ func (m *Market) Step(p *Peer, input any) {
 		m.roomed(p, msg)
 	case *protocol.Limits:
 		p.limited(msg)
+	case *protocol.Pledge:
+		p.pledged(msg)
 	case *protocol.Listing:
 		m.listed(p, msg)
 	case *protocol.Echo:

@@ -12,6 +12,7 @@ import (
 // A no that comes after money was locked costs a bar, a verdict and a refund, so we want to be fairly sure.
 type outlook struct {
 	accounts []*account       // A connector's. It has few.
+	pledge   *protocol.Pledge // Its latest, on any link.
 	limits   *protocol.Limits // Nil unless it has sent some on this link.
 	doubted  protocol.Instant // Until then we ask it first,
 	firmly   protocol.Instant // and until then however often it says yes.
@@ -86,6 +87,14 @@ func (p *Peer) limited(msg *protocol.Limits) {
 	}
 }
 
+// pledged keeps a connector's record of its firm prices, which it may need back.
+func (p *Peer) pledged(msg *protocol.Pledge) {
+	overlong := func(f protocol.FirmPrice) bool { return max(len(f.Pair.From), len(f.Pair.To)) > protocol.MaxName }
+	if p.Role == config.Connector && p.watched && len(msg.Prices) <= protocol.MaxPledged && !slices.ContainsFunc(msg.Prices, overlong) {
+		p.pledge = msg
+	}
+}
+
 // peakTime is how long we take a connector's money to be only in other payments, and so about to come free.
 const peakTime = 30 * time.Second
 
@@ -113,6 +122,12 @@ func HasRoom(e *Edge, out protocol.Amount) bool {
 	in, _ := e.Pair.Price(out)
 	from, to := e.Connector.account(e.Pair.From), e.Connector.account(e.Pair.To)
 	return (from == nil || !from.told || from.Excess == 0 || in <= from.Excess/2) && (to == nil || !to.told || out <= to.Share)
+}
+
+// WithinCap is HasRoom for what a connector will risk in a mode.
+func WithinCap(e *Edge, mode protocol.Mode, out protocol.Amount) bool {
+	to := e.Connector.account(e.Pair.To)
+	return mode != protocol.Universal || to == nil || !to.told || to.Capped == 0 || out <= to.Capped/2
 }
 
 // A Spending is some of a connector's money that a payment is on its way to take.

@@ -93,6 +93,8 @@ func (m *Market) Price(o *Order, deadline protocol.Instant) (protocol.Mode, *Pla
 		return protocol.Plain, nil, protocol.BadAmount
 	case o.Mode == client.Atomic && m.Search(&anyCost, protocol.Atomic, deadline, nil) == nil:
 		return protocol.Plain, nil, protocol.NoCommittee
+	case m.pricesInDoubt():
+		return protocol.Plain, nil, protocol.Unavailable
 	case o.Mode != client.Atomic && m.Search(&anyLock, protocol.Universal, deadline, nil) != nil:
 		return protocol.Plain, nil, protocol.LockTooLong
 	}
