@@ -174,3 +174,11 @@ func TestAFirmPriceStandsForItsOwnLargestPayment(t *testing.T) {
 	d.propose(1, 624, 600, protocol.OK)
 	d.propose(1, 1000, 901, protocol.NoLiquidity)
 }
+
+func TestAPayoutsTrailHasWhatItsRateAsked(t *testing.T) {
+	d := deskWith(t, func(s *config.ConnectorSettings) { s.Pairs[0].Rate = [2]uint64{101, 100} })
+	out := d.fund(d.propose(1, 150, 100, protocol.OK))
+	if before := d.trails.Open(&out); before == nil || before.Asked != 101 {
+		t.Errorf("it is %+v", before)
+	}
+}

@@ -129,8 +129,8 @@ func (s *server) tally(r *http.Request) (*report, []client.Profit, error) {
 		}
 		rates[trades.Pair{From: parts[1], To: parts[2]}], _ = new(big.Rat).SetString(parts[3])
 	}
-	tally := trades.Tally{Listed: p.pairs}
-	if err := p.Read(r.Context(), p.from, p.until, tally.Add); err != nil {
+	tally, err := p.Tally(r.Context(), p.from, p.until, p.pairs)
+	if err != nil {
 		return nil, nil, err
 	}
 	days, err := tally.Profit(rates)

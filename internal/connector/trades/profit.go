@@ -21,6 +21,10 @@ type pairDay struct {
 	day string
 }
 
+func dayOf(p Pair, at protocol.Instant) pairDay {
+	return pairDay{p, at.Time().UTC().Format(time.DateOnly)}
+}
+
 // A Tally adds up trades by pair and day. The zero value has none.
 type Tally struct {
 	Listed []protocol.Pair // The present prices, of which the first for each pair counts.
@@ -35,7 +39,7 @@ func (t *Tally) Add(m Movement) {
 	if m.In.Ledger == "" || m.Out.Ledger == "" {
 		return
 	}
-	key := pairDay{Pair{m.In.Ledger, m.Out.Ledger}, m.At.Time().UTC().Format(time.DateOnly)}
+	key := dayOf(Pair{m.In.Ledger, m.Out.Ledger}, m.At)
 	if t.sums == nil {
 		t.sums, t.asked = map[pairDay]*client.Profit{}, map[pairDay]*asking{}
 	}

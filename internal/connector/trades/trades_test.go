@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"example.com/relay/internal/connector/trail"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -20,6 +19,7 @@ type ledgers struct {
 	Reader
 	escrows map[string][]protocol.Escrow
 	refusal protocol.Refusal
+	rate    protocol.Amount // That the next trail has.
 }
 
 func newLedgers() *ledgers {
@@ -39,6 +39,10 @@ func (l *ledgers) answer(_ context.Context, ledger string, request wire.Value) (
 		page.Escrows = slices.DeleteFunc(slices.Clone(all[page.Next:end]), func(e protocol.Escrow) bool { return e.State == protocol.Prepared })
 		slices.Reverse(page.Escrows)
 		return &protocol.Reply{Body: page, Refusal: l.refusal}, nil
+	}
+	if m := request.(*protocol.ReadHops); m.Escrow == nil {
+		next := min(m.From, uint64(len(all))) - 1
+		return &protocol.Reply{Body: &protocol.Hops{Hops: []protocol.Evidence{{Escrow: all[next]}}, Next: next, More: next > 0}}, nil
 	}
 	page := new(protocol.Hops)
 	for _, e := range all {
@@ -65,7 +69,7 @@ func (l *ledgers) trade(in, out end) {
 	first := escrow(in, protocol.SlotOf("1", fmt.Sprint(n)), "c")
 	first.Route.Letters = [][]byte{[]byte(out.ledger)}
 	second := escrow(out, terms.Onward(first.ID, "c"), "2")
-	second.Note = l.Trails.Seal(&trail.Trail{Ledger: in.ledger, Escrow: first.ID, Amount: in.amount}, terms.ID(), second.ID, &second.Prepare)
+	second.Note = l.Trails.Seal(&trail.Trail{Ledger: in.ledger, Escrow: first.ID, Amount: in.amount, Asked: l.rate * out.amount}, terms.ID(), second.ID, &second.Prepare)
 	l.escrows[in.ledger], l.escrows[out.ledger] = append(l.escrows[in.ledger], first), append(l.escrows[out.ledger], second)
 }
 
@@ -169,12 +173,20 @@ func TestATradeOnAForgottenLedgerIsNeitherLostNorKept(t *testing.T) {
 	}
 }
 
-// profitBeside is that of one large trade from B to A, on a day with some the other way. At a rate of 88 for those it is 11364.
-func profitBeside(listed []protocol.Pair, trades ...[2]protocol.Amount) string {
-	tally := Tally{Listed: append(listed, protocol.Pair{From: "B", To: "A", Num: 1, Den: 86, Fee: 1})}
-	tally.Add(Movement{Kind: Traded, In: Side{Ledger: "B", Amount: 1_000_001}, Out: Side{Ledger: "A", Amount: 86_000_000}})
+// profitBeside is that of one large trade from B to A, on a day with some the other way, whose trails have a rate. At 88 it is 11364.
+func profitBeside(listed []protocol.Pair, rate protocol.Amount, trades ...[2]protocol.Amount) string {
+	l := newLedgers()
+	l.trade(end{"B", 1_000_001, done, 0}, end{"A", 86_000_000, done, 0})
+	l.rate = 50
+	l.trade(end{"A", 50_000, done, -time.Second}, end{"B", 1000, done, -time.Second})
+	l.trade(end{"A", 50_000, protocol.Refunded, 0}, end{"B", 1000, protocol.Refunded, 0})
+	l.rate = rate
 	for _, trade := range trades {
-		tally.Add(Movement{Kind: Traded, In: Side{Ledger: "A", Amount: trade[0]}, Out: Side{Ledger: "B", Amount: trade[1]}})
+		l.trade(end{"A", trade[0], done, 0}, end{"B", trade[1], done, 0})
+	}
+	tally, err := l.Tally(context.Background(), midnight, midnight.Add(24*time.Hour), append(listed, protocol.Pair{From: "B", To: "A", Num: 1, Den: 86, Fee: 1}))
+	if err != nil {
+		return err.Error()
 	}
 	if days, _ := tally.Profit(nil); days[1].Profit != nil {
 		return fmt.Sprint(*days[1].Profit)
@@ -184,18 +196,19 @@ func profitBeside(listed []protocol.Pair, trades ...[2]protocol.Amount) string {
 
 func TestAFeeThatIsNotListedIsNotTakenForRate(t *testing.T) {
 	for _, listed := range [][]protocol.Pair{nil, {{From: "A", To: "B", Num: 88, Den: 1}}, {{From: "A", To: "B", Num: 87, Den: 1, Fee: 5000}}} {
-		if got := profitBeside(listed, [2]protocol.Amount{5088, 1}); got != "none" {
+		if got := profitBeside(listed, 88, [2]protocol.Amount{5088, 1}); got != "none" {
 			t.Errorf("with %v, one tiny trade shows a profit of %s", listed, got)
 		}
-		if got := profitBeside(listed, [2]protocol.Amount{5088, 1}, [2]protocol.Amount{93_000, 1000}); got != "11364" {
+		if got := profitBeside(listed, 88, [2]protocol.Amount{5088, 1}, [2]protocol.Amount{93_000, 1000}); got != "11364" {
 			t.Errorf("with %v, two trades show a profit of %s", listed, got)
 		}
 	}
 }
 
 func TestTwoPastFeesInOneDayAreNotTakenForRate(t *testing.T) {
-	bugs.Open(t, 2575, bugs.Always)
-	if got := profitBeside(nil, [2]protocol.Amount{5088, 1}, [2]protocol.Amount{88_000, 1000}); got != "none" && got != "11364" {
-		t.Errorf("the profit is %s", got)
+	for noted, want := range map[protocol.Amount]string{88: "11364", 0: "none"} {
+		if got := profitBeside(nil, noted, [2]protocol.Amount{5088, 1}, [2]protocol.Amount{88_000, 1000}); got != want {
+			t.Errorf("the profit is %s, and should be %s", got, want)
+		}
 	}
 }

@@ -3,6 +3,7 @@
 package trail
 
 import (
+	"example.com/relay/internal/migrate/oldtrails"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -14,6 +15,7 @@ type Trail struct {
 	Payer  string // Empty if the connector locked early.
 	Amount protocol.Amount
 	Expiry protocol.Instant
+	Asked  protocol.Amount // For the payout, at the rate of the time and with no fee. Zero if that is unknown.
 }
 
 // A text is a trail without what its outgoing escrow shows. Every replica of a ledger keeps one for each payout.
@@ -22,12 +24,13 @@ type text struct {
 	amount        protocol.Amount
 	gap           protocol.Instant // From the outgoing expiry to the incoming one.
 	escrow        []byte           // Empty if that is the slot's key.
+	asked         protocol.Amount
 }
 
-func init() { wire.Stored[text]("connector's trail", 1) }
+func init() { wire.Stored[text]("connector's trail", 2) }
 
 func (t *text) Code(c *wire.Coder) {
-	c.Fields(&t.ledger, &t.payer, &t.amount, &t.gap, &t.escrow)
+	c.Fields(&t.ledger, &t.payer, &t.amount, &t.gap, &t.escrow, &t.asked)
 }
 
 // A Sealer writes and reads one connector's notes. Each is the mark, and then a sealed text.
@@ -53,7 +56,7 @@ func keyOf(k protocol.PrivateKey) protocol.SealingKey {
 
 // Seal returns the note for an outgoing escrow, which has some ID and is of some payment. Its ledger can neither read the note nor move it to another.
 func (s *Sealer) Seal(t *Trail, payment protocol.PaymentID, id protocol.EscrowID, out *protocol.Prepare) []byte {
-	s.text = text{t.Ledger, t.Payer, t.Amount, t.Expiry - out.Expiry, s.text.escrow[:0]}
+	s.text = text{t.Ledger, t.Payer, t.Amount, t.Expiry - out.Expiry, s.text.escrow[:0], t.Asked}
 	if protocol.Hash(t.Escrow) != out.Key {
 		s.text.escrow = append(s.text.escrow, t.Escrow[:]...)
 	}
@@ -69,8 +72,8 @@ func (s *Sealer) Open(out *protocol.Escrow) *Trail {
 	}
 	for _, k := range s.keys {
 		var x text
-		if plain, ok := k.Open(nil, out.Note[1:], protocol.Binding{Payment: out.Terms.ID(), Escrow: out.ID}); ok && wire.Decode(plain, &x) == nil {
-			t := &Trail{x.ledger, protocol.EscrowID(out.Key), x.payer, x.amount, out.Expiry + x.gap}
+		if plain, ok := k.Open(nil, out.Note[1:], protocol.Binding{Payment: out.Terms.ID(), Escrow: out.ID}); ok && wire.Decode(oldtrails.Convert(plain), &x) == nil {
+			t := &Trail{x.ledger, protocol.EscrowID(out.Key), x.payer, x.amount, out.Expiry + x.gap, x.asked}
 			copy(t.Escrow[:], x.escrow)
 			return t
 		}

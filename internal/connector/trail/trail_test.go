@@ -37,3 +37,13 @@ func TestANoteOpensOnlyForItsWriterAndItsEscrow(t *testing.T) {
 		}
 	}
 }
+
+func TestATrailOfTheFirstVersionOpens(t *testing.T) {
+	key := protocol.KeyFromSeed([32]byte{1})
+	s, out := NewSealer(key, []protocol.PrivateKey{key}), protocol.Escrow{Prepare: protocol.Prepare{Terms: protocol.Terms{Mode: protocol.Universal}}}
+	plain := []byte("\x01\x06ledger\x05payer\x9e\xb2\x03\xa2\x8a\x03\x03\x1d\x90\xf8")
+	out.Note = s.writer.Seal([]byte{protocol.TrailMark}, plain, protocol.Binding{Payment: out.Terms.ID()})
+	if got := s.Open(&out); got == nil || *got != (Trail{"ledger", protocol.EscrowID{0x1d, 0x90, 0xf8}, "payer", 27791, 25233, 0}) {
+		t.Errorf("it opens as %+v", got)
+	}
+}
