@@ -132,7 +132,7 @@ func (c *Connector) Step(now protocol.Instant, from string, input any) {
 		c.unsubscribe(from)
 		c.lines.lose(from)
 	case *protocol.Pledge:
-		if c.prices.Redeem(now, m) {
+		if len(m.Prices) == 1 && c.prices.Redeem(now, &m.Prices[0]) {
 			c.tellWatchers()
 		}
 	case *protocol.Charter:

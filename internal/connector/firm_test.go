@@ -68,7 +68,7 @@ func TestAFirmPriceOutlastsALostDisk(t *testing.T) {
 	} {
 		d := deskWith(t, func(s *config.ConnectorSettings) { s.Pairs[0].Firm.Duration = 30 * time.Second })
 		d.hang(24 * time.Hour)
-		pledge := d.pledge
+		pledge := &protocol.Pledge{Prices: d.pledge.Prices[:1]}
 		d.hang(c.age)
 		if c.forged {
 			pledge.Prices[0].Until = protocol.Never

@@ -78,21 +78,30 @@ func (d *Desk) windDown(now protocol.Instant, l *protocol.Listing) {
 
 // owing returns the promises that a run which starts after this one must keep, if this one ends before it renews them.
 func (d *Desk) owing(now protocol.Instant) (owed []protocol.FirmPrice) {
-	var all []promise
-	end := now.Add(2 * d.renewEvery())
 	for _, pair := range d.listing.Pairs {
-		all = append(all, d.promises[direction{pair.From, pair.To}]...)
-	}
-	for _, pair := range d.offered.Pairs {
-		replaced := min(end, cmp.Or(d.fed[direction{pair.From, pair.To}].until, end))
-		all = append(all, promise{pair, d.limits.Largest(&pair), replaced.Add(pair.Firm)})
-	}
-	for _, p := range all {
-		if now <= p.until && p.Firm > quotable {
-			owed = append(owed, protocol.FirmPrice{Pair: p.Pair, Largest: p.largest, Until: p.until})
+		for _, p := range d.promises[direction{pair.From, pair.To}] {
+			owed = p.addTo(owed, now)
 		}
 	}
+	return append(owed, d.owingOffered(now)...)
+}
+
+// owingOffered is the part of those that we still list.
+func (d *Desk) owingOffered(now protocol.Instant) (owed []protocol.FirmPrice) {
+	end := now.Add(2 * d.renewEvery())
+	for _, pair := range d.offered.Pairs {
+		replaced := min(end, cmp.Or(d.fed[direction{pair.From, pair.To}].until, end))
+		owed = promise{pair, d.limits.Largest(&pair), replaced.Add(pair.Firm)}.addTo(owed, now)
+	}
 	return owed
+}
+
+// addTo leaves out one on which no quote can be firm.
+func (p promise) addTo(owed []protocol.FirmPrice, now protocol.Instant) []protocol.FirmPrice {
+	if p.until < now || p.Firm <= quotable {
+		return owed
+	}
+	return append(owed, protocol.FirmPrice{Pair: p.Pair, Largest: p.largest, Until: p.until})
 }
 
 // Promised reports whether one hop pays for the next at a price that is still firm.

@@ -1,17 +1,17 @@
 package prices
 
 import (
+	"cmp"
 	"crypto/subtle"
 	"slices"
 
 	"example.com/relay/protocol"
-	"example.com/relay/protocol/wire"
 )
 
-// The wallets that give firm quotes keep a copy of what we owe, and bring it back to a later run that may lack our disk.
-// Each price in it says when it ends, so a wallet gains nothing by bringing an old copy.
+// A firm quote carries sealed copies of its prices, and its order brings them back to a later run that may lack our disk.
+// Each says when it ends, so a wallet gains nothing by bringing an old one.
 
-// pledging is the latest copy.
+// pledging is what the wallets have.
 type pledging struct {
 	run          protocol.Instant
 	latest       *protocol.Pledge // Nil if no price is firm.
@@ -25,9 +25,10 @@ func (d *Desk) Pledge(now protocol.Instant) *protocol.Pledge {
 		return p.latest
 	}
 	p.latest, p.issued, p.made = nil, d.issued, now
-	if owed := d.owing(now); len(owed) > 0 {
-		p.latest = &protocol.Pledge{Run: p.run, Prices: owed[max(len(owed)-protocol.MaxPledged, 0):]}
-		p.latest.Seal = sealOf(p.latest, d.config.Signer(now))
+	for _, price := range d.owingOffered(now) {
+		sealed := protocol.SealedPrice{FirmPrice: price, Run: p.run}
+		sealed.Seal, p.latest = sealOf(&sealed, d.config.Signer(now)), cmp.Or(p.latest, new(protocol.Pledge))
+		p.latest.Prices = append(p.latest.Prices, sealed)
 	}
 	return p.latest
 }
@@ -40,28 +41,25 @@ func (d *Desk) PledgeDue() protocol.Instant {
 	return d.pledging.made.Add(d.renewEvery())
 }
 
-func sealOf(m *protocol.Pledge, key protocol.PrivateKey) protocol.Hash {
-	return key.Secret("seal of a pledge", &m.Run, wire.List(&m.Prices))
+func sealOf(p *protocol.SealedPrice, key protocol.PrivateKey) []byte {
+	seal := key.Secret("seal of a price", &p.FirmPrice, &p.Run)
+	return seal[:protocol.TagSize]
 }
 
-// Redeem keeps the promises in an earlier run's pledge, and reports whether the wallets must be told.
-func (d *Desk) Redeem(now protocol.Instant, m *protocol.Pledge) (news bool) {
+// Redeem keeps a price that an earlier run pledged, and reports whether the wallets must be told.
+func (d *Desk) Redeem(now protocol.Instant, p *protocol.SealedPrice) (news bool) {
 	sealed := func(key protocol.PrivateKey) bool {
-		seal := sealOf(m, key)
-		return subtle.ConstantTimeCompare(seal[:], m.Seal[:]) == 1 && !d.config.Self().Firm.Revoked(key.Public().Key())
+		return subtle.ConstantTimeCompare(sealOf(p, key), p.Seal) == 1 && !d.config.Self().Firm.Revoked(key.Public().Key())
 	}
-	if m.Run == d.pledging.run || len(m.Prices) > protocol.MaxPledged || !slices.ContainsFunc(d.config.Held(), sealed) {
+	key, old := direction{p.Pair.From, p.Pair.To}, promise{p.Pair, p.Largest, min(p.Until, d.pledging.run.Add(p.Pair.Firm))}
+	switch {
+	case p.Run == d.pledging.run, old.until < now, d.settingOf(key.from, key.to) == nil:
+		return false
+	case slices.ContainsFunc(d.promises[key], old.within), !slices.ContainsFunc(d.config.Held(), sealed):
 		return false
 	}
-	for _, p := range m.Prices {
-		key, old := direction{p.Pair.From, p.Pair.To}, promise{p.Pair, p.Largest, min(p.Until, d.pledging.run.Add(p.Pair.Firm))}
-		if old.until < now || d.settingOf(key.from, key.to) == nil || slices.ContainsFunc(d.promises[key], old.within) {
-			continue
-		}
-		d.keep(now, old)
-		d.pledging.issued, d.saved.issued = 0, 0
-		news = news || d.Pair(key.from, key.to) == nil || d.winding[key] != 0
-	}
+	d.keep(now, old)
+	news = d.Pair(key.from, key.to) == nil || d.winding[key] != 0
 	if news {
 		d.issue(now, d.offer())
 	}

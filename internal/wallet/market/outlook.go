@@ -11,14 +11,15 @@ import (
 // An outlook is what we know of whether a peer would agree to a payment that it was not asked about.
 // A no that comes after money was locked costs a bar, a verdict and a refund, so we want to be fairly sure.
 type outlook struct {
-	accounts []*account       // A connector's. It has few.
-	pledge   *protocol.Pledge // Its latest, on any link.
-	limits   *protocol.Limits // Nil unless it has sent some on this link.
-	doubted  protocol.Instant // Until then we ask it first,
-	firmly   protocol.Instant // and until then however often it says yes.
-	lateNos  int              // In a row, each soon after we had stopped asking.
-	rests    []rest
-	withheld map[string]penalty // It is not asked to lock early for payments to these ledgers.
+	accounts   []*account       // A connector's. It has few.
+	pledge     protocol.Pledge  // The one that came with the listing that we have read,
+	nextPledge protocol.Pledge  // and the latest.
+	limits     *protocol.Limits // Nil unless it has sent some on this link.
+	doubted    protocol.Instant // Until then we ask it first,
+	firmly     protocol.Instant // and until then however often it says yes.
+	lateNos    int              // In a row, each soon after we had stopped asking.
+	rests      []rest
+	withheld   map[string]penalty // It is not asked to lock early for payments to these ledgers.
 }
 
 // An account is a connector's on one ledger of the directory.
@@ -87,12 +88,27 @@ func (p *Peer) limited(msg *protocol.Limits) {
 	}
 }
 
-// pledged keeps a connector's record of its firm prices, which it may need back.
+// pledged takes a renewal at once. Other prices wait for their listing to be read.
 func (p *Peer) pledged(msg *protocol.Pledge) {
-	overlong := func(f protocol.FirmPrice) bool { return max(len(f.Pair.From), len(f.Pair.To)) > protocol.MaxName }
-	if p.Role == config.Connector && p.watched && len(msg.Prices) <= protocol.MaxPledged && !slices.ContainsFunc(msg.Prices, overlong) {
-		p.pledge = msg
+	overlong := func(f protocol.SealedPrice) bool {
+		return max(len(f.Pair.From), len(f.Pair.To)) > protocol.MaxName || len(f.Seal) > protocol.TagSize
 	}
+	if p.Role == config.Connector && p.watched && len(msg.Prices) <= protocol.MaxPairs && !slices.ContainsFunc(msg.Prices, overlong) {
+		p.nextPledge = *msg
+		if p.listing != nil && !slices.ContainsFunc(msg.Prices, func(f protocol.SealedPrice) bool { return !slices.Contains(p.listing.Pairs, f.Pair) }) {
+			p.pledge = *msg
+		}
+	}
+}
+
+// Pledged returns an edge's price as its connector has sealed it, if it has.
+func Pledged(e *Edge) (protocol.SealedPrice, bool) {
+	for _, price := range e.Connector.pledge.Prices {
+		if price.Pair == e.Pair {
+			return price, true
+		}
+	}
+	return protocol.SealedPrice{}, false
 }
 
 // peakTime is how long we take a connector's money to be only in other payments, and so about to come free.

@@ -97,9 +97,6 @@ func (m *Market) watch(p *Peer) {
 	case p.Role == config.Notary:
 		m.out.Send(p.Name, &protocol.WatchCharters{})
 	default:
-		if p.pledge != nil {
-			m.out.Send(p.Name, p.pledge)
-		}
 		m.out.Send(p.Name, &protocol.WatchListing{})
 		if p.source {
 			m.out.Send(p.Name, &protocol.WatchMarket{})
