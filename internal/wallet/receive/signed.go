@@ -11,7 +11,7 @@ import (
 
 // A customer hears that a universal payment is paid when only our ledger has the signature. If that ledger is destroyed before
 // the connectors have passed the signature on, we have the last copy. We may die with the ledger, so each origin gets a spare at once.
-// An origin may forget those, so whenever we lose the ledger it gets the latest ones again.
+// An origin may forget those, so it can ask again, and whenever we lose the ledger it gets the latest ones unasked.
 
 const (
 	// signedFor is how long after its last hop's expiry a signature is kept. By then no origin can use it.
@@ -29,6 +29,9 @@ type signature struct {
 type signatures struct {
 	kept  flow.Ring[signature]
 	fresh []signature // Of this round.
+	// Each has a serial. These are those of the oldest that is kept, and of the first since we last lost the ledger.
+	serials        map[protocol.PaymentID]int
+	oldest, unsent int
 
 	// The ledger's latest word, its tree, and the place of each leaf.
 	payouts *protocol.Payouts
@@ -47,14 +50,26 @@ func (r *Receiver) keepSignature(o *offer, settled *protocol.Escrow) {
 		return
 	}
 	for s.kept.Len() >= maxSigned || s.kept.Len() > 0 && s.kept.At(0).until <= r.now {
-		s.kept.Pop()
+		delete(s.serials, s.kept.Pop().Payment)
+		s.oldest++
 	}
+	if s.serials == nil {
+		s.serials = map[protocol.PaymentID]int{}
+	}
+	s.serials[o.id] = s.oldest + s.kept.Len()
 	signed := signature{
 		protocol.PaymentSignature{Payment: o.id, Signature: *o.signature, Replica: shown.Payouts.Replica, Payout: payout},
 		o.origin(), settled.Expiry.Add(signedFor),
 	}
 	s.kept.Push(signed)
 	s.fresh = append(s.fresh, signed)
+}
+
+func (r *Receiver) spareAgain(origin string, id protocol.PaymentID) {
+	s := &r.signatures
+	if serial, ok := s.serials[id]; ok && s.kept.At(serial-s.oldest).origin == origin {
+		s.fresh = append(s.fresh, *s.kept.At(serial - s.oldest))
+	}
 }
 
 func (s *signatures) prove(payouts *protocol.Payouts, leaf protocol.Hash) (protocol.Proof, bool) {
@@ -75,8 +90,8 @@ func (r *Receiver) shareSignatures() {
 	s := &r.signatures
 	due, spare := s.fresh, r.home.Live()
 	if !spare {
-		for due = nil; s.kept.Len() > 0; {
-			due = append(due, s.kept.Pop())
+		for s.unsent = max(s.unsent, s.oldest); s.unsent < s.oldest+s.kept.Len(); s.unsent++ {
+			due = append(due, *s.kept.At(s.unsent - s.oldest))
 		}
 	}
 	if len(due) == 0 {

@@ -65,3 +65,15 @@ func TestARecordThatFindsNoSpaceIsLeftToTheNextSweep(t *testing.T) {
 		t.Errorf("it lists %d offers, and its next record would vouch for all up to %d", len(c.Offers("")), c.records.tidy)
 	}
 }
+
+func TestASweepAsksAgainForAPageThatIsRefused(t *testing.T) {
+	c := newCounter(t)
+	c.Sweep()
+	c.At(sweepRest)
+	for tag := range requests[*protocol.History](c) {
+		c.Round("A/0", &protocol.Reply{Tag: tag, Refusal: protocol.Busy})
+	}
+	if c.At(10 * sweepRest); len(requests[*protocol.History](c)) != 1 {
+		t.Error("it has not asked again")
+	}
+}
