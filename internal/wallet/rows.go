@@ -18,12 +18,12 @@ func rowSettings(c *config.Node) state.Settings {
 	return state.Settings{Keys: c.RowKeys(), Abandon: c.Wallet.AbandonRows, Theft: lastTheft(c)}
 }
 
-// lastTheft is a secret of the key that followed it. A key that is revoked only because its file was lost is not held, and is no theft.
+// lastTheft is a secret of the key that followed it. A key file that was lost counts too, since nobody can know who has it.
 func lastTheft(c *config.Node) (theft state.Theft) {
 	held := c.Held()
-	for i, key := range held[:len(held)-1] {
-		if c.Self().Firm.Revoked(key.Public().Key()) {
-			secret := held[i+1].Secret("theft")
+	for i, key := range held {
+		if i == 0 && len(c.Inherited) > 0 || i > 0 && c.Self().Firm.Revoked(held[i-1].Public().Key()) {
+			secret := key.Secret("theft")
 			theft = state.Theft(secret[:])
 		}
 	}

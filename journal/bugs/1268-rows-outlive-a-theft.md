@@ -14,7 +14,7 @@
 Grants, keys and open bills wait to be confirmed (but [not automatic acceptance](2486-a-thiefs-auto-accept-stands.md)), kept orders end unpaid, and even a complete bill shows `inDoubt`.
 Open Payments ignores a row that is not of its kind, and two other readers of rows no longer panic.
 
-The first idea was to go by the entry's list of revocations. But `relay keygen --replace` revokes keys too, so the mere loss of a machine would have suspended every grant. Only a revoked key that the node still holds counts as stolen.
+The first idea was to go by the entry's list of revocations. But `relay keygen --replace` revokes keys too, so the mere loss of a machine would have suspended every grant. So only a revoked key that the node still held counted as stolen, which left [bug 2760](2760-a-replaced-key-is-no-theft.md).
 
 **Cost.** Those confirmations after `relay keys change --stolen`, and once at the upgrade for a wallet that has ever had one. No format changed.
 

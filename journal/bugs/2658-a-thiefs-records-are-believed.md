@@ -1,14 +1,23 @@
-# 2658. Records and settings that a thief of a wallet's key wrote or deleted are still believed
+# 2658. Payments and places that a thief of a wallet's key wrote are still believed
 
-- State: open
+- State: fixed
 - Class: B
 - Takes: the theft of a wallet's key
 - Found by: a review
-- Tests: `TestNoRowThatAThiefWroteIsBelievedAfterTheRemedy`
+- Tests: `TestAPaymentThatAThiefWroteIsCheckedAgainstTheLedger`, `TestBillsAreCountedThoughAThiefMovedTheirPlace`, `TestTheCoreIsToldOfPaymentsThoughAThiefMovedItsCursor`, `TestWebhooksGoOnThoughAThiefWroteOffWhatWasToCome`
 
-**How it shows.** An outgoing payment of Open Payments that nobody made reads as paid, though it has no receipt. By reading, the thief can also change fees and holders' names, delete records,
-and move the places up to which webhooks, bills and a bank's core have followed the ledger, so that they skip payments.
+**How it showed.** An outgoing payment of Open Payments that nobody had made read as paid. The thief could also move the places up to which webhooks, bills and a bank's core have followed the ledger, so that they skipped payments long after the remedy.
 
-**Cause.** Since [bug 1268](1268-rows-outlive-a-theft.md) all these rows are marked as in doubt, but their readers take no notice: after a restore they are old, and never false.
+**Cause.** Since [bug 1268](1268-rows-outlive-a-theft.md) these rows were marked as in doubt, but their readers took no notice: after a restore they are old, and never false.
 
-**A way to fix it,** not tried. Check a doubted payment against the ledger as it is read, take each place back to the time of the theft, and list fees and names for the provider to confirm. Only a backup has what was deleted.
+**The fix.** What the ledger can show is taken from the ledger.
+
+| A row from before the theft | Now |
+|---|---|
+| An outgoing payment that has ended | It gets its key's outcome when it is first read or listed. While that cannot be read, it shows `inDoubt`. |
+| The core's cursor | The whole history is posted again, behind the new payments. |
+| The place of bills, and what webhooks owe | Nothing after the remedy is skipped. The older bills are in doubt already. |
+
+**Cost.** One pass over the history for a bank, after a theft and after each later restore, and one read and one write for each old payment that is read. Neither was measured.
+
+**What remains** is the rows that the ledger cannot check: [bug 2762](2762-a-thiefs-settings-stand.md).

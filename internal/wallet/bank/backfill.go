@@ -6,7 +6,6 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/client/banking"
-	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/state"
 )
@@ -23,8 +22,8 @@ func saveUnmarked(t *state.Tx, through uint64) {
 func (d *Desk) backfill(ctx context.Context) {
 	row, _ := d.rows.Peek().Get(unmarkedRow)
 	through, err := strconv.ParseUint(string(row.Value), 10, 64)
-	for err != nil {
-		if through, err = d.wallet.Present(ctx); err != nil && !node.Sleep(ctx, tryAgain) {
+	if err != nil {
+		if through, err = d.present(ctx); err != nil {
 			return
 		}
 	}

@@ -50,6 +50,12 @@ func (d *Desk) postEnds(ctx context.Context, posted *progress) {
 		gaps.Go(func() { d.postGap(ctx, row) })
 		return err
 	}
+	if d.rows.Peek().Suspect(cursorRow) { // A thief may have moved it past anything, so all is told again, behind what is new.
+		present, err := d.present(ctx)
+		if after = min(after, present); err != nil || around(0, after) != nil {
+			return
+		}
+	}
 	_ = d.wallet.Outcomes().FollowAround(ctx, after, concerns, func(ended []client.Event, through uint64) error {
 		if err := posted.advance(through, func() error { return d.postEnded(ctx, ended) }); err != nil {
 			return err
@@ -61,6 +67,15 @@ func (d *Desk) postEnds(ctx context.Context, posted *progress) {
 		}
 		return nil
 	}, around)
+}
+
+// present is the wallet's, repeated until it is answered or ctx ends.
+func (d *Desk) present(ctx context.Context) (uint64, error) {
+	for {
+		if cursor, err := d.wallet.Present(ctx); err == nil || !node.Sleep(ctx, tryAgain) {
+			return cursor, err
+		}
+	}
 }
 
 // postGap waits for the volumes that a gap lacks, and posts what they have. Calls may come in any order, so later ones have gone ahead.

@@ -76,7 +76,10 @@ func (c *courier) follow(ctx context.Context) {
 			return
 		}
 		c.mu.Lock()
-		c.known = 2*tail.After + 2
+		if c.known = 2*tail.After + 2; c.rows.Peek().Robbed() { // A thief may have written off what is yet to come.
+			c.owed.OweFrom(c.known)
+			c.changed.Ring()
+		}
 		c.mu.Unlock()
 		c.setAside.Ring()
 		_ = tail.Drain(ctx, func(ended []client.Event, _ uint64) error { // It fails only when ctx ends.

@@ -175,7 +175,9 @@ func (n naming) message(e *client.Event) webhook.Message {
 		id = fmt.Sprintf("%s-%d", id, int64(at))
 	}
 	what := string(p.State)
-	if side != "transfer" && n.mayHaveHadAnotherID(p) {
+	if wallet.TransferTo(p, p.Receiver) { // Cash has a key too, which one of its account's orders may share.
+		side = "transfer"
+	} else if n.mayHaveHadAnotherID(p) {
 		what = "restored"
 	}
 	return webhook.Message{ID: id, Type: side + "." + what, Time: p.Updated, Data: p, Cause: strings.SplitN(p.Sender, ":", 2)}

@@ -1,6 +1,7 @@
 package hooks
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -21,5 +22,16 @@ func TestASettledBreakAndItsRepaymentAreAnnouncedAsTheirPayment(t *testing.T) {
 		if m := names.message(&client.Event{Cursor: 900, Payment: customer.Transfer("A", e)}); m.ID != first.ID || m.Type != first.Type {
 			t.Errorf("the transfer from %s is %s %s, and the payment was %s %s", payer, m.Type, m.ID, first.Type, first.ID)
 		}
+	}
+}
+
+func TestAWithdrawalIsNotAnnouncedAsAnOrderWithItsKey(t *testing.T) {
+	deed := customer.Deed{By: "provider", Action: "withdraw", Subject: "A:1", Key: "17"}
+	e := &protocol.Escrow{State: protocol.Executed, SettledAt: protocol.InstantOf(time.Now()), Prepare: protocol.Prepare{
+		Slot: protocol.Slot{Payer: "1"}, Payee: client.Float, Amount: 50, Note: deed.Note(),
+	}}
+	m := naming{ledger: "A"}.message(&client.Event{Cursor: 9, Payment: customer.Transfer("A", e)})
+	if m.Type != "transfer.paid" || !strings.HasPrefix(m.ID, "A-outgoing-paid-") {
+		t.Errorf("it is %s %s", m.Type, m.ID)
 	}
 }

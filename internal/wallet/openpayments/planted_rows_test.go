@@ -18,6 +18,7 @@ import (
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet"
 	"example.com/relay/internal/wallet/choices"
+	"example.com/relay/internal/wallet/fees"
 	"example.com/relay/internal/wallet/openpayments/auth"
 	"example.com/relay/internal/wallet/openpayments/records"
 	"example.com/relay/internal/wallet/openpayments/resources"
@@ -78,11 +79,21 @@ func TestNoPaymentThatAThiefPlantedIsSentAfterTheRemedy(t *testing.T) {
 // rob plants rows, and follows the rest of the guide too: it revokes the wallet's key.
 func (c app) rob(f func(*state.Tx)) {
 	c.plant(f)
+	c.revokeKey(false)
+}
+
+// revokeKey does as "relay keygen --replace" does if the key file is lost, and otherwise as "relay keys change --stolen".
+func (c app) revokeKey(lost bool) {
 	wallet := *c.Nodes["A/wallet"].Config
 	draft, err := config.Safe(filepath.Join(c.Local.Dir, local.SafeFolder)).Open("A/wallet", wallet.Network.Signed.Firm("A/wallet").Entry)
 	c.Check(err)
 	key := config.NewKey()
-	wallet.Key, wallet.Keys = key, append(wallet.Held(), key)
+	if lost {
+		wallet.Inherited = wallet.RowKeys()
+		wallet.Key, wallet.Keys = key, nil
+	} else {
+		wallet.Key, wallet.Keys = key, append(wallet.Held(), key)
+	}
 	draft.Replace("A/wallet", key, protocol.InstantOf(time.Now()))
 	register, err := wallet.Network.Signed.With(&protocol.Directory{Entries: []protocol.Entry{draft.Sign()}}, directory.Editor)
 	c.Check(err)
@@ -104,6 +115,23 @@ func TestWhatAThiefPlantedIsInDoubtAfterTheRemedy(t *testing.T) {
 	c.confirmAll("A")
 	c.Restart("A/wallet", nil)
 	c.fetch(c.a+"/incoming-payments/"+bill.ID).want(200, "relay.open=true")
+}
+
+func TestWhatAThiefPlantedIsInDoubtOnceALostKeyIsReplaced(t *testing.T) {
+	c := newApp(t)
+	bill := &resources.Bill{Head: records.NewHead(records.Bills, "1", "thief", time.Now()), Expires: time.Now().Add(time.Hour), Received: 100, Completed: true}
+	c.plant(bill.Save)
+	c.revokeKey(true)
+	c.fetch(c.a+"/incoming-payments/"+bill.ID).want(200, "relay.inDoubt=true")
+}
+
+func TestBillsAreCountedThoughAThiefMovedTheirPlace(t *testing.T) {
+	c := newApp(t)
+	c.rob(func(t *state.Tx) { t.Put(resources.PlaceKey, []byte(`{"Cursor":1000000}`)) })
+	c.confirmAll("A")
+	bill, grant := c.billAt(c.a+"/accounts/2", usd(100)), c.spender(nil)
+	c.outcome(grant, c.pay(grant, c.quote(bill, "receiveAmount", nil))).want(200, "failed=false")
+	c.Eventually("the payment to be counted", func() bool { return c.fetch(bill).at("receivedAmount.value") == "100" })
 }
 
 func TestAutomaticAcceptanceThatAThiefTurnedOnEndsWithTheRemedy(t *testing.T) {
@@ -157,13 +185,30 @@ func TestNoRowStopsOpenPayments(t *testing.T) {
 	}
 }
 
-func TestNoRowThatAThiefWroteIsBelievedAfterTheRemedy(t *testing.T) {
-	bugs.Open(t, 2658, bugs.Always)
+func TestAPaymentThatAThiefWroteIsCheckedAgainstTheLedger(t *testing.T) {
 	c := newApp(t)
-	p := &resources.Payment{Head: records.NewHead(records.Payments, "1", c.address, time.Now()), State: client.Paid, Sent: 100}
-	c.rob(p.Save)
-	if shown := c.call("GET", c.a+"/outgoing-payments/"+p.ID, c.spender(nil).at("access_token.value"), nil); shown.at("metadata.relay.state") == "paid" {
-		t.Errorf("a payment that nobody has made shows %s", shown.body)
+	grant := c.spender(nil)
+	made := c.outcome(grant, c.pay(grant, c.quoteFor(100))).want(200, "failed=false").at("id")
+	forge := func() *resources.Payment {
+		return &resources.Payment{Head: records.NewHead(records.Payments, "1", c.address, time.Now()), State: client.Paid, Sent: 100}
+	}
+	read, listed := forge(), forge()
+	c.rob(func(t *state.Tx) { read.Save(t); listed.Save(t) })
+	token := c.spender(nil).at("access_token.value")
+	c.call("GET", c.a+"/outgoing-payments/"+read.ID, token, nil).want(200, "failed=true", "metadata.relay.state=refused", "sentAmount.value=0")
+	page := string(c.call("GET", c.a+"/outgoing-payments?wallet-address="+c.sender(), token, nil).want(200).body)
+	if strings.Count(page, `"state":"paid"`) != 1 || strings.Count(page, `"state":"refused"`) != 2 || strings.Contains(page, "inDoubt") {
+		t.Errorf("one payment was made, and two were forged, and the list is %s", page)
+	}
+	c.call("GET", made, token, nil).want(200, "metadata.relay.state=paid")
+}
+
+func TestAFeeThatAThiefSetEndsWithTheRemedy(t *testing.T) {
+	bugs.Open(t, 2762, bugs.Always)
+	c := newApp(t)
+	c.rob(func(t *state.Tx) { _ = (&fees.Schedule{Rules: []fees.Rule{{Tariff: fees.Tariff{Fixed: 50}}}}).Save(t) })
+	if q, err := c.Wallet("A").Quote(t.Context(), client.Order{Sender: "A:1", Receiver: "A:2", Amount: 100}); err == nil && q.Cost != 100 {
+		t.Errorf("a payment of 100 costs %d", q.Cost)
 	}
 }
 

@@ -50,7 +50,7 @@ func (s *Sender) turnAway(p *payment) {
 	if s.now < p.queuedUntil {
 		s.waitUntil(p.queuedUntil, p)
 	} else {
-		s.close(p, failure{Refusal: protocol.Busy})
+		s.close(p, s.heldUp(p))
 	}
 }
 

@@ -77,6 +77,19 @@ func (s *Sender) endOvertaken(p *payment, placed bool) {
 	}
 }
 
+// mayBeLost reports whether an order's own times show that a restore may have lost an attempt at it, and so that it cannot be called refused.
+// If a bank's core has posted it, its failure says more than that.
+func (s *Sender) mayBeLost(p *payment) bool {
+	switch era, deadline := s.home.Eras().Current(), p.Order.Deadline; {
+	case !era.Restored(), customer.Posted(p.Failure.Refusal):
+		return false
+	case p.slot.Time != 0:
+		return p.slot.Time <= era.Began
+	default:
+		return deadline != 0 && deadline <= min(s.now, era.Began.Add(customer.MaxDeadline))
+	}
+}
+
 func (s *Sender) takeAgain(old *payment) *payment {
 	s.release(old, nil)
 	s.enter(old, ended)

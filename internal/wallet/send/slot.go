@@ -29,7 +29,7 @@ func (s *Sender) prepare(p *payment, terms protocol.Terms) {
 	}
 	if s.outOfTime(p) {
 		s.release(p, nil)
-		s.close(p, failure{Refusal: protocol.Busy})
+		s.close(p, s.heldUp(p))
 		return
 	}
 	if p.Hops[0].Expiry > p.Deadline.Add(limits(&p.note).MaxLock) { // However the plan was come by.
@@ -146,7 +146,7 @@ func (s *Sender) void(p *payment) {
 	if s.askBeforeVoiding(p) {
 		return
 	}
-	p.Locked = p.Locked || s.mayPredate(p)
+	p.Locked = p.Locked || s.mayPredate(p) || s.mayBeLost(p)
 	void := &protocol.Void{Slot: p.slot, Note: s.noteFor(p)}
 	if p.unattended || p.keeping >= writing { // It was taken, so it must end even if its key has since become too old.
 		void.Deadline = min(p.slot.Time, s.now)
@@ -322,4 +322,12 @@ func (s *Sender) recorded(p *payment, e *protocol.Escrow, n *note) {
 // moment. A signature then would be in good time, and yet could be too late, so it is better to lock nothing.
 func (s *Sender) outOfTime(p *payment) bool {
 	return s.now.Sub(cmp.Or(p.ordered, p.place.Joined())) > admission.MaxTransit && max(p.Deadline.Sub(s.now), 0) < 2*s.gate.Lag()
+}
+
+// heldUp is why a payment ends that has waited too long for its turn. If we are not overloaded, an outage or a pause has taken its time.
+func (s *Sender) heldUp(p *payment) failure {
+	if s.now >= p.Deadline && s.gate.Load.Pressure() == admission.Calm {
+		return failure{Refusal: protocol.Expired}
+	}
+	return failure{Refusal: protocol.Busy}
 }

@@ -107,6 +107,12 @@ func (v View) Restored() bool { return v.restored }
 // Robbed reports whether the wallet's key has ever been stolen, so that a row which is in doubt may be a thief's.
 func (v View) Robbed() bool { return v.robbed }
 
+// Suspect reports whether a row may be a thief's.
+func (v View) Suspect(key string) bool {
+	row, _ := v.Get(key)
+	return v.robbed && row.Doubted
+}
+
 // Loss names the latest occasion on which they may have been. It is empty if there has been none, or if the rows have yet to be read.
 func (v View) Loss() []byte { return v.loss }
 

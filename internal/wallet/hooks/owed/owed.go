@@ -151,6 +151,17 @@ func (o *Set) Remove(gone Span) {
 	}
 }
 
+// OweFrom puts back every position from one on.
+func (o *Set) OweFrom(from uint64) {
+	for s := o.first(from); ; s = o.first(from) {
+		o.spans.Delete(s)
+		if from, o.dirty[s.From>>rowBits] = min(from, s.From), true; s.To == endless {
+			break
+		}
+	}
+	o.put(Span{from, endless})
+}
+
 // Rows are some of a set's, by number. One with no value is to be deleted.
 type Rows map[uint64][]byte
 

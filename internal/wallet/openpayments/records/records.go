@@ -80,6 +80,8 @@ type Head struct {
 
 	// Doubted says that the ledger has been restored since somebody last vouched for the record, so it may have ended unseen.
 	Doubted bool `json:"-"`
+	// Suspect says that a thief may have written it, so that it is in doubt even if it has ended.
+	Suspect bool `json:"-"`
 }
 
 // NewHead starts a record.
@@ -153,7 +155,7 @@ func Load[R any, P interface {
 		(k == Bills || k == Payments) && !h.ofPresentHolder(v) {
 		return nil, call.NotFound(k)
 	}
-	r.Header().Doubted = row.Doubted
+	r.Header().Doubted, r.Header().Suspect = row.Doubted, row.Doubted && v.Robbed()
 	return r, nil
 }
 

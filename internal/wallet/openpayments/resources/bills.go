@@ -38,8 +38,6 @@ type Bill struct {
 	Received  int64
 	Uncounted bool             `json:",omitempty"` // It may have had money that can never be counted, so it stays in doubt.
 	Accepted  map[string]int64 `json:",omitempty"` // The offers that we may have signed for, until their ends are counted.
-
-	suspect bool // A thief may have written it, so it is in doubt even if it is complete.
 }
 
 // LoadBill reads a bill, or refuses.
@@ -48,11 +46,10 @@ func LoadBill(v state.View, id string) (*Bill, error) {
 	if err != nil || b.Expires.Add(records.Grace).Year() > 9999 { // That is a thief's, and could not be saved.
 		return nil, call.NotFound(records.Bills)
 	}
-	b.suspect = b.Doubted && v.Robbed()
 	return b, nil
 }
 
-func (b *Bill) inDoubt() bool { return b.Doubted && !b.Completed || b.suspect }
+func (b *Bill) inDoubt() bool { return b.Doubted && !b.Completed || b.Suspect }
 
 // Save writes a bill. One that money has touched, or may have, does not perish.
 func (b *Bill) Save(t *state.Tx) {

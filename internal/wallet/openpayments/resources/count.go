@@ -45,11 +45,14 @@ func (s *Server) Begin(ctx context.Context) error {
 		return err
 	}
 	var place Place
-	if _, begun := records.Get(s.rows.Peek(), PlaceKey, &place); begun && !place.Behind {
+	suspect := s.rows.Peek().Suspect(PlaceKey) // A thief may have moved it beyond the payments of bills that are yet to be made.
+	if _, begun := records.Get(s.rows.Peek(), PlaceKey, &place); begun && !place.Behind && !suspect {
 		return nil
 	}
 	present, err := s.wallet.Present(ctx)
-	if err == nil && place.Behind {
+	if err == nil && suspect && !place.Behind {
+		present = min(place.Cursor, present)
+	} else if err == nil && place.Behind {
 		if err = s.catchUp(ctx, place.Cursor, present); err == nil {
 			err = s.settleEnded(ctx)
 		}

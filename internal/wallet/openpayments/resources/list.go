@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"example.com/relay/internal/flow"
+	"example.com/relay/internal/wallet/openpayments/auth"
 	"example.com/relay/internal/wallet/openpayments/call"
 	"example.com/relay/internal/wallet/openpayments/records"
 	"example.com/relay/internal/wallet/state"
@@ -24,6 +25,10 @@ func list[R any, P resource[R]](s *Server, r *call.Request, k records.Kind) (any
 	if err != nil {
 		return nil, err
 	}
+	return listFor[R, P](s, r, p, k)
+}
+
+func listFor[R any, P resource[R]](s *Server, r *call.Request, p *auth.Pass, k records.Kind) (any, error) {
 	query := r.URL.Query()
 	account, err := s.site.AccountAt(query.Get("wallet-address"))
 	if err == nil {
@@ -69,6 +74,9 @@ func list[R any, P resource[R]](s *Server, r *call.Request, k records.Kind) (any
 		return nil
 	})
 	if err == nil && k == records.Payments {
+		if s.checkSuspects(r.Context(), ids...) {
+			return listFor[R, P](s, r, p, k)
+		}
 		err = s.noteKnown(r.Context(), p.Grant.Client, ids...)
 	}
 	page := call.Object{"hasNextPage": more, "hasPreviousPage": cursor != ""}

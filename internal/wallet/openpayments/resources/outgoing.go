@@ -58,6 +58,9 @@ func (p *Payment) view(at *site.Site) call.Object {
 	if p.MaxLockMS != 0 {
 		ours["maxLockMs"] = p.MaxLockMS
 	}
+	if p.Suspect && p.State.Final() {
+		ours["inDoubt"] = true
+	}
 	if p.Quoted {
 		v["quoteId"] = at.URL("quotes", p.ID+p.Seal)
 	}
@@ -84,6 +87,7 @@ func (s *Server) getPayment(r *call.Request) (any, error) {
 	pass, err := s.auth.Authorize(r)
 	id := r.PathValue("id")
 	if err == nil && pass.Grant.Account() == records.AccountIn(id) {
+		s.checkSuspects(r.Context(), id)
 		err = s.recall(r.Context(), id)
 	}
 	if err != nil {

@@ -1,6 +1,7 @@
 package resources
 
 import (
+	"cmp"
 	"context"
 	"strings"
 	"sync"
@@ -119,11 +120,38 @@ func (s *Server) settle(ctx context.Context, id string, end client.Payment) erro
 	return s.rows.Do(ctx, func(t *state.Tx) error { s.settleIn(t, id, end); return nil })
 }
 
-func (s *Server) settleIn(t *state.Tx, id string, end client.Payment) {
-	p, err := LoadPayment(t.View, id)
-	if err != nil {
-		return
+// checkSuspects gives the ledger's outcome to those of some ended payments that a thief may have written, and reports whether any has changed.
+// One whose outcome cannot be read stays as it is, and shows that it is in doubt.
+func (s *Server) checkSuspects(ctx context.Context, ids ...string) (changed bool) {
+	ends := map[string]client.Payment{}
+	for _, id := range ids {
+		p, err := LoadPayment(s.rows.Peek(), id)
+		if err != nil || !p.Suspect || !p.State.Final() {
+			continue
+		}
+		o := p.order(s.site)
+		switch end, err := s.wallet.Payment(ctx, o.Sender, o.Key, false); {
+		case err == nil && end.State.Final():
+			ends[id] = s.outcomeOf(p, end)
+		case call.Refused(err, protocol.NotFound) && !s.rows.Peek().Restored():
+			ends[id] = client.Payment{State: client.Refused, Failure: cmp.Or(p.Failure, customer.Explain(protocol.NotFound, ""))}
+		}
 	}
+	return len(ends) > 0 && s.rows.Do(ctx, func(t *state.Tx) error {
+		for id, end := range ends {
+			if p, err := LoadPayment(t.View, id); err == nil && p.Suspect {
+				if p.State, p.Failure, p.Sent, p.Doubted = end.State, end.Failure, 0, false; end.State == client.Paid {
+					p.Sent = end.Cost
+				}
+				p.Save(t)
+			}
+		}
+		return nil
+	}) == nil
+}
+
+// outcomeOf is what the outcome of a payment's key means for it.
+func (s *Server) outcomeOf(p *Payment, end client.Payment) client.Payment {
 	switch o := p.order(s.site); {
 	case end.Receiver != o.Receiver || end.Amount != o.Amount || end.Memo != o.Memo || end.Cost > o.MaxCost:
 		// The account's holder can use any key, and that must not pass for this payment.
@@ -131,6 +159,15 @@ func (s *Server) settleIn(t *state.Tx, id string, end client.Payment) {
 	case end.Failure != nil && customer.Posted(customer.RefusalOf(end.Failure)):
 		end.State, end.Failure, end.Cost = client.Paid, nil, p.Debit.Value
 	}
+	return end
+}
+
+func (s *Server) settleIn(t *state.Tx, id string, end client.Payment) {
+	p, err := LoadPayment(t.View, id)
+	if err != nil {
+		return
+	}
+	end = s.outcomeOf(p, end)
 	ended := p.State.Final()
 	if ended && (p.State == client.Paid || end.State != client.Paid) {
 		return

@@ -1,0 +1,15 @@
+# 2763. An order that ended unpaid in a restore's lost window can end otherwise when it is repeated
+
+- State: open
+- Class: B
+- Takes: a restore, and a repeat of an order that has had its final answer
+- Found by: a review
+- Tests: `TestAnOrderThatEndedUnpaidIsNotPaidAfterARestore`
+
+**How it shows.** This is what remains of [bug 2409](2409-refunded-turns-into-refused.md). The repeat is a new order, so it may be paid, once. One that was `refused` may be told `refunded`, and the reverse if neither its key nor a past deadline dates it.
+
+**Why no fix exists for the first.** A refusal is saved on the sender's ledger alone, and may reach no other node. Take two histories, in which a client did and did not send the order in the lost window. After the restore every node has the same state in both, since a wallet keeps nothing of its own.
+The order then comes, and must not be paid in the first history. So it is not paid in the second, and the same holds for every order whose key has no time, for good.
+
+For a key with a time from before the restore, the wallet could refuse both. That would also refuse the repeats of lost payments within one ledger, which is how those are made again, so it would change `paid` in place of `refused`.
+To save every refusal on another firm's ledger would tell the two apart, and would tie every answer to that firm.
