@@ -4,7 +4,7 @@
 - Class: C
 - Takes: operator's act (restore)
 - Found by: a review
-- Tests: `TestATwinThatIsFirstToARestoredLedgerDoesNotServe`
+- Tests: `TestATwinThatIsFirstToARestoredLedgerDoesNotServe`, `TestATokenThatWasRotatedInTheLostTimeStaysEnded`
 
 **How it showed.** This is item K18 of a review of 4ac16274. A restore brought three kinds of ended credential back.
 

@@ -1,4 +1,4 @@
-# 2597. Holders are not told apart where a restore has lost a reopening
+# 2597. Holders' histories are not told apart where a restore has lost a reopening
 
 - State: open
 - Class: B
@@ -6,8 +6,9 @@
 - Found by: a review
 - Tests: `TestARestoreThatLosesAReopeningKeepsTheHoldersApart`
 
-**How it shows.** This is what remains of bugs 2320 and 2321. A restore loses a reopening, and reconciling puts the new holder's payments back. Until the provider repeats the closing and the reopening, the account has both holders' history. Afterwards the payments that were put back count as the last holder's: a repeat gets `key_reused` in place of `paid`, and they cannot be returned. No key pays twice.
+**How it shows.** This is what remains of bugs 2320 and 2321. A restore loses a reopening, and reconciling puts the new holder's payments back. Until the provider repeats the closing and the reopening, the account has both holders' history. Afterwards the new holder's history lacks those payments, and it cannot return the ones that it received.
+The keys of those that it made are [mended](2767-a-lost-holders-key.md).
 
-**Cause.** Holders are told apart by a cursor in a row. A payment that is put back gets a new cursor, before the reopening can be repeated.
+**Cause.** Histories are told apart by a cursor in a row. A payment that is put back gets a new cursor, before the reopening can be repeated.
 
-**What was tried.** Nothing was built. A payment that is put back has its holder's mark, but that is a digest of the lost cursor.
+**Why it is open.** An incoming payment has no mark of its receiver's holder, and the restore loses both its time on this ledger and that of the reopening. The provider would have to give the second, and reconciling to carry the first from another hop. Neither was built.

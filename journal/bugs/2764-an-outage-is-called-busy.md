@@ -8,8 +8,8 @@
 
 **How it showed.** A quiet wallet said that too many payments were under way.
 
-**Cause.** It took every order that had waited until its deadline for one that overload had held up.
+**Cause.** Orders that wait for the ledger fill the admission window, and those behind them were turned away as in overload.
 
-**The fix.** If the deadline has passed and the wallet is under no pressure, the order ends as `expired`.
+**The fix.** While the wallet has no link to its ledger, such an order ends as `ledger_slow`, which names that ledger. The first try went by the wallet's pressure and the deadline, and changed nothing.
 
 **Cost.** None.

@@ -26,17 +26,21 @@ func TestAnOrderThatWasRefundedIsStillRefundedAfterARestore(t *testing.T) {
 func TestAnOrderWhoseDeadlinePassesInAnOutageIsNotCalledBusy(t *testing.T) {
 	rehearse(t, func(d *disaster) {
 		d.at(500*ms, func() { d.named["A/0"].kill(kept) })
-		var orders []*order
-		for _, mode := range bothModes {
-			orders = append(orders, d.send(time.Second, mode, workload.Accept, 10*time.Second), d.send(5*time.Second, mode, workload.Accept, 10*time.Second))
+		for i := range 2000 {
+			d.send(time.Second+time.Duration(i)*10*ms, bothModes[i%2], workload.Accept, 10*time.Second)
 		}
-		d.runUntil(d.now.Add(20 * time.Second))
+		d.runUntil(d.now.Add(35 * time.Second))
 		d.named["A/0"].start()
 		d.runUntil(d.now.Add(20 * time.Second))
-		for _, o := range orders {
-			if o.answer == nil || o.answer.Failure == nil || o.answer.Failure.Code == "busy" {
-				t.Errorf("%s is told %+v", o.Key, o.answer)
+		codes := map[string]int{}
+		for _, o := range d.orders {
+			if o.answer == nil || o.answer.Failure == nil {
+				t.Fatalf("%s is told %+v", o.Key, o.answer)
 			}
+			codes[o.answer.Failure.Code]++
+		}
+		if codes["busy"] > 0 {
+			t.Errorf("100 orders a second are told %v", codes)
 		}
 	})
 }

@@ -48,25 +48,25 @@ func (o *Office) RevokeDerived(ctx context.Context, address string) error {
 // handOver ends all that some closed accounts' holders had, and refuses those that still have orders.
 // The tokens end first, so that no order can follow. The next holder's history begins only after the last has ended.
 func (o *Office) handOver(ctx context.Context, all []*target) error {
-	if err := o.forgetHolders(ctx, all); err != nil {
+	if err := o.forgetHolders(ctx, all, func(*state.Tx, string) {}); err != nil {
 		return err
 	}
 	if err := o.refuseBusy(ctx, all); err != nil {
 		return err
 	}
-	return o.forgetHolders(ctx, live(all))
-}
-
-func (o *Office) forgetHolders(ctx context.Context, all []*target) error {
 	present, err := ask[*protocol.Balances](ctx, o, new(protocol.ListAccounts))
 	if err != nil {
 		return err
 	}
+	return o.forgetHolders(ctx, live(all), func(tx *state.Tx, account string) { holders.Begin(tx, account, present.Cursor) })
+}
+
+func (o *Office) forgetHolders(ctx context.Context, all []*target, also func(tx *state.Tx, account string)) error {
 	return refusalOfRows(o.rows.Do(ctx, func(tx *state.Tx) error {
 		ended := map[string]bool{}
 		for _, t := range all {
 			ended[o.address(t.account)] = true
-			holders.Begin(tx, t.account, present.Cursor)
+			also(tx, t.account)
 			newGeneration(tx, o.address(t.account))
 			choices.Forget(tx, t.account)
 			o.Forget(tx, t.account)

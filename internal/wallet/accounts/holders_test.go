@@ -293,8 +293,8 @@ func TestAnOrderThatWaitedDoesNotPayItsReceiversNextHolder(t *testing.T) {
 	}
 }
 
-func TestARestoreThatLosesAReopeningKeepsTheHoldersApart(t *testing.T) {
-	bugs.Open(t, 2597, bugs.Always)
+// loseAReopening has a new holder pay its rent, and the provider repeat the reopening once a restore has put that back.
+func loseAReopening(t *testing.T) firm {
 	f := newFirm(t)
 	backup := f.Backup("A/0")
 	f.handOver("A:1")
@@ -305,5 +305,24 @@ func TestARestoreThatLosesAReopeningKeepsTheHoldersApart(t *testing.T) {
 	f.Check(second(f.api.Withdraw(t.Context(), "A:1", client.Cash{Key: "all", Amount: a.Available, PaidOut: true})))
 	f.change(client.Close, "", "A:1")
 	f.change(client.Reopen, "", "A:1")
+	return f
+}
+
+func TestAPaymentStaysItsHoldersThoughARestoreLosesTheReopening(t *testing.T) {
+	f := loseAReopening(t)
 	f.pay("rent", "A:1", "B:1", 100, "paid")
+	f.change(client.Close, "", "A:1")
+	f.change(client.Reopen, "", "A:1")
+	if p, err := f.api.Payment(t.Context(), "A:1", "rent"); err == nil {
+		t.Errorf("the next holder is told %s", p.State)
+	}
+}
+
+func TestARestoreThatLosesAReopeningKeepsTheHoldersApart(t *testing.T) {
+	bugs.Open(t, 2597, bugs.Always)
+	f := loseAReopening(t)
+	var statement strings.Builder
+	if f.Check(f.holder("A:1").Statement(t.Context(), "A:1", time.Time{}, time.Time{}, &statement)); !strings.Contains(statement.String(), "rent") {
+		t.Errorf("the holder's statement lacks its payment:\n%s", &statement)
+	}
 }

@@ -13,30 +13,48 @@ import (
 
 const rows = "accounts/holder/"
 
-// Since returns the last cursor that may be of an earlier holder's. It is zero if the account has had only one.
-func Since(v state.View, account string) uint64 {
-	row, _ := v.Get(rows + account)
-	if len(row.Value) < 8 { // There is none, or a thief has spoilt it.
-		return 0
-	}
-	return binary.BigEndian.Uint64(row.Value)
+// A holder is what its row says: these numbers, in eight bytes each.
+type holder struct {
+	since uint64
+	// number counts the holders before it. Unlike a cursor, it is the same again when a reopening that a restore has lost is repeated.
+	number uint64
+	began  uint64 // See Began. Zero if all that it has made is marked.
 }
+
+func holderOf(v state.View, account string) holder {
+	row, _ := v.Get(rows + account)
+	if len(row.Value) != 24 { // There is none, or a thief has spoilt it.
+		return holder{}
+	}
+	return holder{binary.BigEndian.Uint64(row.Value), binary.BigEndian.Uint64(row.Value[8:]), binary.BigEndian.Uint64(row.Value[16:])}
+}
+
+func (h holder) save(t *state.Tx, account string) {
+	var value []byte
+	for _, n := range [...]uint64{h.since, h.number, h.began} {
+		value = binary.BigEndian.AppendUint64(value, n)
+	}
+	t.Vital()
+	t.Set(state.Row{Key: rows + account, Value: value})
+}
+
+// Since returns the last cursor that may be of an earlier holder's. It is zero if the account has had only one.
+func Since(v state.View, account string) uint64 { return holderOf(v, account).since }
 
 // Begin says that all up to a cursor was an earlier holder's.
 func Begin(t *state.Tx, account string, cursor uint64) {
-	t.Vital()
-	t.Set(state.Row{Key: rows + account, Value: binary.BigEndian.AppendUint64(nil, cursor)})
+	holder{since: cursor, number: holderOf(t.View, account).number + 1}.save(t, account)
 }
 
 // Began is Begin for a holder who has had the account since some time, and whose payments and records so far do not show that.
 func Began(t *state.Tx, account string, cursor uint64, at protocol.Instant) {
-	t.Set(state.Row{Key: rows + account, Value: binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, cursor), uint64(at))})
+	holder{cursor, 1, uint64(at)}.save(t, account)
 }
 
 // OwnsUnmarked reports whether something that names no holder is the present one's, given the earliest time that it can be from.
 func OwnsUnmarked(v state.View, account string, made protocol.Instant) bool {
-	row, found := v.Get(rows + account)
-	return !found || len(row.Value) == 16 && made > protocol.Instant(binary.BigEndian.Uint64(row.Value[8:]))
+	h := holderOf(v, account)
+	return h.number == 0 || h.began != 0 && made > protocol.Instant(h.began)
 }
 
 // Earlier reports whether a change to an account was an earlier holder's.
@@ -51,12 +69,17 @@ const markAt, markSize = 16, 8
 // whose payment that was, however old it is. A first holder's mark is zeros, which take no space.
 func Mark(v state.View, account string, nonce protocol.Hash) protocol.Hash {
 	clear(nonce[markAt:])
-	if since := Since(v, account); since != 0 {
-		cursor, secret := since, nonce
-		mark := protocol.Digest("holder's mark", &cursor, &secret)
+	if h := holderOf(v, account); h.number != 0 {
+		number, secret := h.number, nonce
+		mark := protocol.Digest("holder's mark", &number, &secret)
 		copy(nonce[markAt:], mark[:markSize])
 	}
 	return nonce
+}
+
+// Marked reports whether an account has changed hands, and a nonce has its present holder's mark.
+func Marked(v state.View, account string, nonce protocol.Hash) bool {
+	return holderOf(v, account).number != 0 && nonce == Mark(v, account, nonce)
 }
 
 // Made reports whether an account's present holder made a payment.

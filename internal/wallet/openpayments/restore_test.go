@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"example.com/relay/client"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/memdisk"
 	"example.com/relay/lab/pocket"
 )
@@ -119,6 +120,17 @@ func TestAHolderConfirmsItsOwnGrantsAndKeysAfterARestore(t *testing.T) {
 
 	c.restore("A", c.Backup("A/0"), nil) // A confirmation is for one era.
 	c.spent(grant).want(401)
+}
+
+func TestATokenThatWasRotatedInTheLostTimeStaysEnded(t *testing.T) {
+	bugs.Open(t, 2418, bugs.Always)
+	c := newApp(t)
+	first := c.spender(nil)
+	backup := c.Backup("A/0")
+	c.spent(c.manage("POST", first).want(200)).want(200)
+	c.restore("A", backup, nil)
+	c.confirmAll("A")
+	c.spent(first).want(401)
 }
 
 // An application that is in use rotates its token every ten minutes, so most have one that the backup lacks.

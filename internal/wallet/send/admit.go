@@ -47,10 +47,13 @@ func (s *Sender) admitted(p *payment) {
 }
 
 func (s *Sender) turnAway(p *payment) {
-	if s.now < p.queuedUntil {
+	switch {
+	case s.now < p.queuedUntil:
 		s.waitUntil(p.queuedUntil, p)
-	} else {
-		s.close(p, s.heldUp(p))
+	case !s.home.Live(): // Those ahead of it are only waiting for our ledger.
+		s.close(p, failure{protocol.LedgerSlow, s.home.Ledger.ID})
+	default:
+		s.close(p, failure{Refusal: protocol.Busy})
 	}
 }
 

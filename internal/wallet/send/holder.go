@@ -12,8 +12,10 @@ import (
 var errInherited = customer.Refuse(protocol.KeyReused, "this key was used by an earlier holder of the account")
 
 // inherited reports whether a slot was filled for an earlier holder of its account. Its key stays used, so that a late repeat pays nothing.
-func (s *Sender) inherited(e *protocol.Escrow) bool {
-	return holders.Earlier(s.rows.Peek(), e.Payer, e.Cursor)
+// The present holder's payment may have been put back after a restore, before its reopening was repeated.
+func (s *Sender) inherited(e *protocol.Escrow, n *note) bool {
+	rows := s.rows.Peek()
+	return holders.Earlier(rows, e.Payer, e.Cursor) && !holders.Marked(rows, e.Payer, n.Nonce)
 }
 
 // Ordering reports which of some accounts have orders that have not ended. It does not know until the sweep has.

@@ -16,7 +16,7 @@ const (
 // find reads the latest slot under a key of an account's present holder.
 func (s *Sender) find(sender, key string, done customer.Answer[client.Payment], use func(*protocol.Escrow, *note)) {
 	s.findOfAnyHolder(sender, key, done, func(e *protocol.Escrow, n *note) {
-		if s.inherited(e) {
+		if s.inherited(e, n) {
 			done(client.Payment{}, errInherited)
 		} else {
 			use(e, n)

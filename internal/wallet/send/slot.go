@@ -29,7 +29,7 @@ func (s *Sender) prepare(p *payment, terms protocol.Terms) {
 	}
 	if s.outOfTime(p) {
 		s.release(p, nil)
-		s.close(p, s.heldUp(p))
+		s.close(p, failure{Refusal: protocol.Busy})
 		return
 	}
 	if p.Hops[0].Expiry > p.Deadline.Add(limits(&p.note).MaxLock) { // However the plan was come by.
@@ -263,7 +263,7 @@ func (p *payment) wrote(e *protocol.Escrow) bool {
 // sent acts on the ledger's word about one of our slots.
 func (s *Sender) sent(e *protocol.Escrow, n *note) {
 	p := s.payments[paymentKey{e.Payer, e.Key}]
-	if (p == nil || p.saved == nil) && s.inherited(e) {
+	if (p == nil || p.saved == nil) && s.inherited(e, n) {
 		if delete(s.loose, paymentKey{e.Payer, e.Key}); p != nil {
 			s.release(p, nil)
 			s.retract(p)
@@ -322,12 +322,4 @@ func (s *Sender) recorded(p *payment, e *protocol.Escrow, n *note) {
 // moment. A signature then would be in good time, and yet could be too late, so it is better to lock nothing.
 func (s *Sender) outOfTime(p *payment) bool {
 	return s.now.Sub(cmp.Or(p.ordered, p.place.Joined())) > admission.MaxTransit && max(p.Deadline.Sub(s.now), 0) < 2*s.gate.Lag()
-}
-
-// heldUp is why a payment ends that has waited too long for its turn. If we are not overloaded, an outage or a pause has taken its time.
-func (s *Sender) heldUp(p *payment) failure {
-	if s.now >= p.Deadline && s.gate.Load.Pressure() == admission.Calm {
-		return failure{Refusal: protocol.Expired}
-	}
-	return failure{Refusal: protocol.Busy}
 }
