@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -9,62 +8,54 @@ import (
 	"example.com/relay/protocol"
 )
 
-// signTicks is the least time between two signed heads. What a ledger loses of its last second only its witness can tell.
-const signTicks = int(time.Second / TickEvery)
+// tellTicks is the least time between two heads for the watchers that are told nothing else.
+const tellTicks = int(time.Second / TickEvery)
 
 // heads is what a leader has told its callers of how far the history goes.
 type heads struct {
-	signed     *protocol.SignedHead // Nil until one is needed.
-	signedTick int
-	told       map[string]told // By caller's name, for its present link.
-	sends      []node.Envelope // The last round's, kept for its room.
+	signed   *protocol.SignedHead // Nil until one is needed.
+	toldTick int                  // When every watcher was last given one.
+	told     map[string]uint64    // The index of the last, by caller's name, for its present link.
+	sends    []node.Envelope      // The last round's, kept for its room.
 }
 
-// told has the indexes of the last heads that a caller was sent.
-type told struct{ head, signed uint64 }
-
-// signedHead returns the latest, which is at most a second behind.
+// signedHead returns the latest.
 func (l *leader) signedHead() *protocol.SignedHead {
 	h, head := &l.heads, l.book.History().Head()
-	if h.signed == nil || h.signed.Key != l.key.Public() || h.signed.Index < head.Index && l.ticks-h.signedTick >= signTicks {
+	if h.signed == nil || h.signed.Key != l.key.Public() || h.signed.Index < head.Index {
 		eras := slices.DeleteFunc(l.book.Eras(), func(e protocol.Era) bool { return !e.Restored() })
 		h.signed = &protocol.SignedHead{Head: head, Key: l.key.Public(), Eras: eras[max(len(eras)-protocol.MaxSignedEras, 0):]}
-		h.signed.Signature, h.signedTick = l.key.Sign(h.signed.Statement(l.ledger.ID)), l.ticks
+		h.signed.Signature = l.key.Sign(h.signed.Statement(l.ledger.ID))
 	}
 	return h.signed
 }
 
 func (l *leader) sendSignedHead(to string) {
-	signed, t := l.signedHead(), l.heads.told[to]
-	l.heads.told[to] = told{max(t.head, signed.Index), signed.Index}
+	signed := l.signedHead()
+	l.heads.told[to] = signed.Index
 	l.out.SendLazily(to, signed)
 }
 
-// tickHeads gives proof to each caller that has been told something. Those that only watch get it too:
+// tickHeads gives proof to the callers that only watch:
 // a ledger's wallet may well go back with it, and then the connectors must know of its customers' payments to each other.
 func (l *leader) tickHeads() {
-	if l.awaitingWitnesses() {
+	if l.awaitingWitnesses() || l.ticks-l.heads.toldTick < tellTicks {
 		return
 	}
 	for _, c := range l.watchers.all {
-		if l.heads.told[c.name].signed < l.signedHead().Index {
+		if l.heads.told[c.name] < l.book.History().Head().Index {
+			l.heads.toldTick = l.ticks
 			l.sendSignedHead(c.name)
 			if c.stream.next != nil { // It is woken anyway.
 				l.changes(c, true)
 			}
 		}
 	}
-	for _, name := range slices.Sorted(maps.Keys(l.heads.told)) {
-		if t := l.heads.told[name]; t.signed < t.head && t.signed < l.signedHead().Index {
-			l.sendSignedHead(name)
-		}
-	}
 }
 
 // withHeads returns a round's messages, with the head before the first reply or change to each caller that lacks it.
 func (l *leader) withHeads(sends []node.Envelope) []node.Envelope {
-	h, last := &l.heads, ""
-	var head *protocol.Head
+	h, last, index := &l.heads, "", l.book.History().Head().Index
 	clear(h.sends)
 	h.sends = h.sends[:0]
 	for _, e := range sends {
@@ -73,12 +64,10 @@ func (l *leader) withHeads(sends []node.Envelope) []node.Envelope {
 			if e.To == last {
 				break
 			}
-			if last = e.To; head == nil {
-				head = new(l.book.History().Head())
-			}
-			if t, called := h.told[e.To]; called && t.head < head.Index {
-				h.told[e.To] = told{head.Index, t.signed}
-				h.sends = append(h.sends, node.Envelope{To: e.To, Message: head, Lazy: e.Lazy})
+			last = e.To
+			if told, called := h.told[e.To]; called && told < index {
+				h.told[e.To] = index
+				h.sends = append(h.sends, node.Envelope{To: e.To, Message: l.signedHead(), Lazy: e.Lazy})
 			}
 		}
 		h.sends = append(h.sends, e)

@@ -52,7 +52,7 @@ func TestNewLinksGainNoLoadAfterAPause(t *testing.T) {
 }
 
 func repliesIn(effects node.Effects) []node.Envelope {
-	return slices.DeleteFunc(effects.Send, func(e node.Envelope) bool { _, head := e.Message.(*protocol.Head); return head })
+	return slices.DeleteFunc(effects.Send, func(e node.Envelope) bool { _, head := e.Message.(*protocol.SignedHead); return head })
 }
 
 func TestReadsLeaveEachRoundShort(t *testing.T) {

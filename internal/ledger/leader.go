@@ -86,7 +86,7 @@ func newLeader(r *Replica) *leader {
 	_, l.reign = draw(r.seed, l.term)
 	l.absent = map[string]int{}
 	l.waiting = map[protocol.PublicKey][]*caller{}
-	l.heads.told, l.witnesses = map[string]told{}, l.newWitnesses()
+	l.heads.told, l.witnesses = map[string]uint64{}, l.newWitnesses()
 	r.book.ClearMarks()
 	l.intake, l.checker = intake.New(r.book, r.group, r.chunk), proofs.New(r.book)
 	l.intake.Undatable = l.between
@@ -197,7 +197,7 @@ func (l *leader) caller(m *config.Member) *caller {
 		c = &caller{name: m.Name, key: m.Identity(), link: m.Key, operator: m.Name == l.ledger.Operator, connector: m.Role == config.Connector}
 		c.wallet = m.Role == config.Wallet && m.Ledger == l.ledger.ID
 		c.origin = m.Role == config.Wallet && !c.wallet
-		l.callers[seatOf(m)], l.heads.told[m.Name] = c, told{}
+		l.callers[seatOf(m)], l.heads.told[m.Name] = c, 0
 		if c.waits = m.For != ""; c.waits {
 			l.waiting[c.key] = append(l.waiting[c.key], c)
 		}

@@ -16,11 +16,13 @@ import (
 // A member is an account holder or a notary that does as the test says.
 type member struct {
 	*cluster
-	host   *host
-	out    node.Outbox
-	client *ledgerclient.Client
-	heard  []any // Everything, in order.
-	hear   func(from string, input any)
+	host     *host
+	out      node.Outbox
+	client   *ledgerclient.Client
+	heard    []any // Everything, in order.
+	hear     func(from string, input any)
+	unsigned bool              // It is given heads with no signature, as an earlier release gave most.
+	set      *ledgerclient.Set // If its client is in one.
 }
 
 func (c *cluster) member(name string) *member {
@@ -39,7 +41,14 @@ func (m *member) Step(now protocol.Instant, from string, input any) {
 	} else {
 		m.heard = append(m.heard, input)
 	}
-	m.client.Step(now, from, input)
+	if signed, ok := input.(*protocol.SignedHead); ok && m.unsigned {
+		input = &signed.Head
+	}
+	if m.set != nil {
+		m.set.Step(now, from, input)
+	} else {
+		m.client.Step(now, from, input)
+	}
 	// A shell answers every echo. Only a lone replica's poll is answered here, since some tests need silent notaries.
 	if echo, ok := input.(*protocol.Echo); ok && echo.Number == 0 && !echo.Answer && !m.directory.Is(m.host.name, config.Notary) {
 		m.out.Send(from, &protocol.Echo{Answer: true, Clock: now})

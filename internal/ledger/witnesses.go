@@ -101,10 +101,10 @@ func (l *leader) hearWitness(from string, m *protocol.Witness) {
 	}
 	if s := m.Signed; s != nil && (history.Lacks(s.Head) || history.Forgets(s.Eras)) {
 		seen, lacks = s.Head, true
-		if w.halt == nil && l.genuine(from, s) {
+		if w.halt == nil && l.genuine(from, m) {
 			w.halt, w.haltBarrier = &era.Halt{By: from, Proof: *s}, l.group.Barrier()
 		}
-	} else if s != nil && l.awaitingWitnesses() && s.Cursor >= l.book.Cursor() && !history.Has(s.Head) && l.genuine(from, s) {
+	} else if s != nil && l.awaitingWitnesses() && s.Cursor >= l.book.Cursor() && !history.Has(s.Head) && l.genuine(from, m) {
 		w.floor = max(w.floor, beyond(s.Cursor))
 	}
 	switch {
@@ -120,19 +120,31 @@ func (l *leader) hearWitness(from string, m *protocol.Witness) {
 	}
 }
 
-// genuine reports whether one of the replicas signed a head, with a key that is still good.
-func (l *leader) genuine(from string, s *protocol.SignedHead) bool {
+// genuine reports whether one of the replicas signed a head, with a key that is not known to be stolen.
+func (l *leader) genuine(from string, m *protocol.Witness) bool {
+	s := m.Signed
 	if !l.witnesses.checks.Allow(l.now, from, 1) || !s.Key.Signed(s.Statement(l.ledger.ID), s.Signature) {
 		return false
 	}
 	if signer := l.directory.Holder(s.Key); signer != nil && slices.Contains(l.ledger.Replicas, signer.Name) {
 		return true
 	}
-	if l.directory.Member(l.name).Firm.Revoked(s.Key.Key()) {
+	firm := l.directory.Member(l.ledger.Replicas[0]).Firm
+	former := m.Listed != nil && l.listsReplica(m.Listed, firm.Identity, s.Key)
+	// Old keys stay in their node's file, so any later theft may have taken this one too.
+	later := func(r protocol.Revocation) bool { return !m.Listed.Revoked(r.Key) }
+	if firm.Revoked(s.Key.Key()) || former && slices.ContainsFunc(firm.Revocations, later) {
 		l.revokedHeads++
 		l.warn(from, "a member has a head that this ledger lacks, under a key that was revoked: either the ledger has gone back, or a thief made it", s.Head)
+		return false
 	}
-	return false
+	return former
+}
+
+// listsReplica reports whether an entry was signed by an identity, and gives a key to one of this ledger's replicas.
+func (l *leader) listsReplica(e *protocol.Entry, identity, key protocol.PublicKey) bool {
+	replica := func(n protocol.Node) bool { return n.Key == key && n.Name != l.ledger.Operator }
+	return e.Name == l.ledger.ID && e.Role == protocol.LedgerRole && slices.ContainsFunc(e.Nodes, replica) && identity.Signed(e.Statement(), e.Signature)
 }
 
 // warn logs for each member once a minute.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/ledgerclient"
 	"example.com/relay/internal/node"
 	"example.com/relay/lab/memdisk"
 	"example.com/relay/protocol"
@@ -157,11 +158,84 @@ func TestTheRightDisksCanBePutBackAfterTheWrongOnes(t *testing.T) {
 	})
 }
 
-// The last second's heads are not yet signed, so their witness alone refuses the ledger.
+func TestALedgerThatHasLostOnlyItsLastMomentStops(t *testing.T) {
+	forEachSize(t, func(c *cluster) {
+		c.pay(1)
+		old := c.backUp()
+		c.pay(1)
+		c.goBack(old)
+		c.wantHalted("wallet")
+	})
+}
+
+// listKeys gives the ledger a signed entry, with new keys for its replicas. It revokes any keys that it is given.
+func (c *cluster) listKeys(serial uint64, stolen ...protocol.PublicKey) *protocol.Entry {
+	e := &protocol.Entry{Identity: pub("L"), Name: "L", Serial: serial, Role: protocol.LedgerRole, Nodes: []protocol.Node{{Name: "operator", Key: pub("operator")}}}
+	for _, key := range stolen {
+		e.Revocations = append(e.Revocations, protocol.Revocation{Key: key.Key()})
+	}
+	for _, h := range c.replicas {
+		h.key = keyOf(fmt.Sprint(h.name, serial))
+		m := c.directory.Member(h.name)
+		m.Key, m.Firm, e.Nodes = h.key.Public(), e, append(e.Nodes, protocol.Node{Name: h.name, Key: h.key.Public()})
+	}
+	e.Signature = keyOf("L").Sign(e.Statement())
+	must(c.t, c.directory.Index())
+	return e
+}
+
+func TestAHeadStopsALedgerThoughItsKeyHasBeenChanged(t *testing.T) {
+	forEachSize(t, func(c *cluster) {
+		c.listKeys(1)
+		c.goBack(c.backUp())
+		wallet := c.member("wallet")
+		wallet.set = ledgerclient.NewSet(c.directory, &wallet.out)
+		wallet.client = wallet.set.Of("L")
+		c.pay(1)
+		old := c.backUp()
+		c.pay(1)
+		c.pass(2 * time.Second)
+		c.listKeys(2)
+		c.goBack(old)
+		c.wantHalted("wallet")
+	})
+}
+
+func TestAFormerKeyStopsNoLedgerUnlessItWasAReplicasAndIsNotStolen(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 0)
+	h := c.replicas[0]
+	beforeTheft, inStolenFile := c.listKeys(1), keyOf(h.name+"1")
+	c.listKeys(2)
+	stolen := h.key.Public()
+	afterTheft := c.listKeys(3, stolen)
+	former := h.key
+	c.listKeys(4, stolen)
+	forged := *afterTheft
+	forged.Nodes = []protocol.Node{{Name: h.name, Key: pub("mallory")}}
+	c.up().pay(1)
+	show := func(key protocol.PrivateKey, listed *protocol.Entry) {
+		s := &protocol.SignedHead{Head: h.replica.book.History().Head(), Key: key.Public()}
+		s.Index += 100
+		s.Signature = key.Sign(s.Statement("L"))
+		c.member("mallory").tell(h, &protocol.Witness{Signed: s, Listed: listed})
+		c.pass(time.Second)
+	}
+	show(inStolenFile, beforeTheft)
+	show(inStolenFile, afterTheft)
+	show(keyOf("operator"), afterTheft)
+	show(keyOf("mallory"), &forged)
+	c.pay(1)
+	show(former, afterTheft)
+	c.wantHalted("mallory")
+}
+
+// An earlier release signed a head only once a second, so the witness of a later one alone refuses the ledger.
 func TestAMemberRefusesALedgerThatLacksAnUnsignedHead(t *testing.T) {
 	forEachSize(t, func(c *cluster) {
 		c.pay(1)
 		c.pass(1050 * ms)
+		c.member("wallet").unsigned = true
 		c.pay(1)
 		c.pass(150 * ms)
 		old, lost := c.backUp(), c.now
@@ -345,8 +419,8 @@ func TestEveryReplyFollowsAHeadThatCoversIt(t *testing.T) {
 	wallet, replies := c.member("wallet"), 0
 	wallet.hear = func(_ string, input any) {
 		switch m := input.(type) {
-		case *protocol.Head:
-			head = *m
+		case *protocol.SignedHead:
+			head = m.Head
 		case *protocol.Reply:
 			if e, ok := m.Body.(*protocol.Escrow); ok {
 				if replies++; e.Cursor > head.Cursor {

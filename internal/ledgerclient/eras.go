@@ -24,6 +24,7 @@ type history struct {
 	changes flow.Limit
 	alarmed protocol.Instant // When a refusal was last logged.
 	witness protocol.Witness // The furthest that we have seen this era go.
+	firm    *protocol.Entry  // The ledger's present one. Nil unless the client is in a Set.
 	unsaved bool
 	lacking bool // The ledger lacks that, so we refuse it.
 	// offer is the latest word of a leader in another era. It is not followed until it has told us its lineage.
@@ -61,7 +62,11 @@ func (c *Client) hearLeader(from string, m *protocol.Leading) {
 
 // introduce sends what must come first on the link to a leader.
 func (c *Client) introduce(leader string, wantEras bool) {
-	c.out.Send(leader, new(c.history.witness))
+	w := c.history.witness
+	if w.Signed != nil && c.history.lists(w.Signed.Key) {
+		w.Listed = nil
+	}
+	c.out.Send(leader, &w)
 	if wantEras {
 		c.out.Send(leader, &protocol.GetEras{})
 	}

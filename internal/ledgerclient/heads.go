@@ -34,7 +34,15 @@ func (c *Client) hearHead(from string, head protocol.Head, signed *protocol.Sign
 	}
 	if signed != nil && len(signed.Eras) <= protocol.MaxSignedEras && (h.witness.Signed == nil || head.Index >= h.witness.Signed.Index) {
 		h.witness.Signed, h.unsaved = signed, true
+		if h.lists(signed.Key) {
+			h.witness.Listed = h.firm
+		}
 	}
+}
+
+// lists reports whether the ledger's present entry has a node with a key.
+func (h *history) lists(key protocol.PublicKey) bool {
+	return h.firm != nil && slices.ContainsFunc(h.firm.Nodes, func(n protocol.Node) bool { return n.Key == key })
 }
 
 func (c *Client) hearLacking(from string) {

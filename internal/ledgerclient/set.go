@@ -76,7 +76,9 @@ func (s *Set) Step(now protocol.Instant, from string, input any) bool {
 	}
 	// A leader greets us only once, and we may want its ledger only later.
 	if _, greeting := input.(*protocol.Leading); greeting || s.byID[member.Ledger] != nil {
-		s.Dormant(member.Ledger).Step(now, from, input)
+		c := s.Dormant(member.Ledger)
+		c.history.firm = member.Firm
+		c.Step(now, from, input)
 	}
 	return true
 }
