@@ -105,8 +105,11 @@ func (c *Connector) newEra(a *account) {
 // trader is the connector as reconciling sees it.
 type trader struct{ *Connector }
 
-func (t trader) Traded() (ledgers []string) {
-	for _, v := range t.venues.all {
+func (t trader) Traded() []string    { return idsOf(t.venues.all) }
+func (t trader) Forgotten() []string { return idsOf(t.venues.rest) }
+
+func idsOf(venues []*venue) (ledgers []string) {
+	for _, v := range venues {
 		ledgers = append(ledgers, v.id)
 	}
 	return ledgers

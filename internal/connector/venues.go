@@ -132,7 +132,7 @@ func (v *venue) setRebuilt() {
 // Each is remembered by an empty file.
 //
 // The pairs and the files may both be out of date, so the rest of the directory's ledgers can be watched too.
-// Nobody chose those, and they serve for claims alone: nothing is forwarded, refused, saved or waited for on their word.
+// Nobody chose those, and they serve for claims and reconciling alone: nothing is forwarded, refused or saved on their word.
 type venues struct {
 	unlisted error // Why some ledgers of earlier runs may be missing.
 

@@ -1,16 +1,25 @@
 # 2411. Reconciling does not put back every hop that has a survivor
 
-- State: open
+- State: fixed
 - Class: A
 - Takes: operator's act (restore); rare
 - Found by: a review
-- Tests: `TestAPayoutOnAForgottenLedgerIsFound`
+- Tests: `TestAPayoutOnAForgottenLedgerIsFound`, `TestAHopOnALedgerWhoseTimeLagsIsFound`, `TestALedgerThatMakesUpHopsHoldsBackOurReportOnlyUntilItIsExpelled`
 
-**How it shows.** This is item K11, which has four parts.
+**How it showed.** This is item K11. In two cases a connector missed a payment's surviving hop, so it was unpaid with no break, and the key could pay again.
 
-- **A payment from before format 4.** If the backup has its first hop, that is now put back: see [bug 1009](1009-a-break-after-a-slow-restore.md). A hop that is lost altogether cannot be, since nothing that survives names its key or its payee. It is a break.
-- **A connector that has lost its keys** cannot read to whom it paid. That is a break too.
-- **A connector with no disk** does not look at a ledger on which it no longer has a pair, and so may miss the only hop that is left. The test shows this.
-- **A ledger whose time lags by over a minute** could hide a hop. This was not tried.
+- It had lost its disk, and no longer had a pair on that hop's ledger.
+- That ledger's time lagged by over a minute. The simulator showed this with a lag of three.
 
-**Why the third is still open.** The connector could read every ledger that greets it. But it cannot know when all have, and one that nobody chose could then keep any restored ledger shut. No fix was built.
+**Cause.** A connector read only the ledgers that it remembered, and stopped at the first hop that had settled before the window by that ledger's time.
+
+**The fix.** A connector that has ever restarted reads every ledger in the directory. One that nobody chose may make hops up, so the connector looks into at most 256 that lack its own note.
+Beyond that it makes no report, and logs the choice: list a pair on that ledger, or have it expelled. An expulsion now also ends the wait for a ledger's answer.
+
+A hop now counts if its settlement *or its deadline* is late enough, and the pass ends only at a whole page with none. A lagging ledger could still hide a hop behind a page of others that all settled over a minute after their deadlines.
+
+We first meant to read the other ledgers only if the connector's disk was new. But an old disk, or a standby's, may lack a ledger too. To measure a ledger's lag would miss one that has since been put right.
+
+**What stays a break.** A hop from before format 4 that is lost altogether, or one whose connector has lost its keys, cannot be put back, since nothing that survives names its key or its payee. Each is listed for the operator, as promise 11 says.
+
+**Cost.** At a restore each connector dials every ledger, and reads one more page of each. A dead ledger now keeps a restored one shut even if nobody traded on it ([2423](2423-a-dead-ledger-keeps-others-shut.md)).

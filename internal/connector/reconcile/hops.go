@@ -3,6 +3,7 @@ package reconcile
 import (
 	"cmp"
 	"log/slog"
+	"slices"
 	"time"
 
 	"example.com/relay/internal/config"
@@ -229,7 +230,7 @@ func (a *audit) checkOutgoing(h *hop, out *protocol.Evidence, charter *protocol.
 				a.pointOrigin(h, out, ledger, in, func() {})
 			})
 		}
-		if out.State != protocol.Executed || h.ledger != a.ledger && before.Ledger != a.ledger || !a.reaches(before.Ledger) {
+		if out.State != protocol.Executed || h.ledger != a.ledger && before.Ledger != a.ledger || !slices.Contains(a.scanned(), before.Ledger) {
 			done()
 			return
 		}

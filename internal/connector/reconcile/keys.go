@@ -1,6 +1,10 @@
 package reconcile
 
-import "example.com/relay/protocol"
+import (
+	"slices"
+
+	"example.com/relay/protocol"
+)
 
 // Only a stub names a payment's key. If the sender's ledger has lost a payment that has none, a repeat would pay again,
 // so that ledger must stay shut. Every hop but the first is some connector's payout, and the payer of the earliest
@@ -66,7 +70,7 @@ func (a *audit) releaseKey(h *hop) {
 
 // resumeKey follows a break that an earlier process of ours has listed on the restored ledger.
 func (a *audit) resumeKey(b protocol.Break) {
-	if b.Kind == protocol.Untraced && b.Payee != "" && !b.Closed && a.reaches(b.Other) {
+	if b.Kind == protocol.Untraced && b.Payee != "" && !b.Closed && slices.Contains(a.scanned(), b.Other) {
 		h := a.hopAt(place{b.Other, b.Escrow, false})
 		h.holding = &b
 		a.watch(h)

@@ -41,6 +41,8 @@ const (
 type Trader interface {
 	// Traded names the ledgers on which it has, or had, a pair.
 	Traded() []string
+	// Forgotten names the others on which an earlier run may have had one.
+	Forgotten() []string
 	// Covered is how much of an outgoing amount an incoming one paid for, at the best price that was listed between two times.
 	Covered(in, out protocol.Hop, from, until protocol.Instant) protocol.Amount
 	// Unpaid tells of a payment that it has paid out, and that reconciling has not paid it for. The fate is what the ledger does about that.
@@ -102,6 +104,10 @@ func (r *Reconciler) Step(now protocol.Instant, from string, input any) {
 
 func (r *Reconciler) asked(ledger string, m *protocol.Reconcile) {
 	a := r.audits[ledger]
+	if a != nil && a.outdated() {
+		a.abandon()
+		a = nil
+	}
 	if a != nil && (a.ask.Era != m.Era || a.abandoned) {
 		// A ledger that lies could name a new era in every message. So the work for the last must end first, and is only cut short.
 		a.abandon()
@@ -112,7 +118,7 @@ func (r *Reconciler) asked(ledger string, m *protocol.Reconcile) {
 	}
 	if a == nil {
 		slog.Warn("a ledger has been restored, so the payments that it may have lost are checked", "ledger", ledger, "lost_since", m.Kept.Time())
-		a = &audit{Reconciler: r, ledger: ledger, replays: map[uint64]*replay{}, silences: map[string]int{}}
+		a = &audit{Reconciler: r, ledger: ledger, replays: map[uint64]*replay{}, silences: map[string]int{}, unproven: map[place]bool{}}
 		a.awaited, a.passed, a.watching = map[string]int{}, map[string]uint64{}, map[place]*hop{}
 		r.audits[ledger], r.tag = a, max(r.tag, uint64(r.now)) // An answer to an earlier process must match no tag.
 	}
@@ -138,6 +144,8 @@ type audit struct {
 	watching    map[place]*hop // The same.
 	overflowed  bool           // Some did not fit.
 	untraced    untraced
+	unproven    map[place]bool   // The hops for which there is only a forgotten ledger's word,
+	doubted     []string         // and the ledgers that had too many.
 	provisional bool             // Our report rests on a hop whose payer may not have looked yet.
 	last        bool             // Everybody had when the latest pass began.
 	looked      protocol.Instant // When the latest pass or look began,
@@ -181,7 +189,7 @@ func (a *audit) abandon() {
 	}
 }
 
-// reaches reports whether we may wait for a ledger. Any other is named only by a stranger's letter.
+// reaches reports whether a ledger is the restored one, or one that we chose. Any other may be named only by a stranger's letter.
 func (a *audit) reaches(ledger string) bool {
 	l := a.config.Network.Ledger(ledger)
 	return l != nil && !l.Expelled && (ledger == a.ledger || slices.Contains(a.trader.Traded(), ledger))
@@ -203,9 +211,9 @@ func (a *audit) pass() {
 		clear(a.passed)
 	}
 	all := join(a.matchUntraced)
-	for _, ledger := range a.reached() {
+	for _, ledger := range a.scanned() {
 		a.scan(ledger, a.passed[ledger], all.part())
-		if a.passes == 1 && (ledger != a.ledger || !a.ask.Open) {
+		if a.passes == 1 && a.reaches(ledger) && (ledger != a.ledger || !a.ask.Open) {
 			a.takeBack(ledger, protocol.Hash{})
 		}
 	}
@@ -237,9 +245,15 @@ func (a *audit) scanFrom(ledger string, was *protocol.EraID, m protocol.ReadHops
 				done()
 			}
 		})
+		if !m.Held && len(page.Hops) > 0 && !slices.ContainsFunc(page.Hops, a.recent) {
+			more = false
+		}
 		for i := range page.Hops {
 			e := &page.Hops[i]
-			if !m.Held && (e.SettledAt < a.ask.Since || e.Cursor <= passed) {
+			if !m.Held && e.Cursor > passed && !a.recent(*e) {
+				continue
+			}
+			if !m.Held && e.Cursor <= passed || !a.admits(ledger, e) {
 				more = false
 				break
 			}
@@ -256,6 +270,11 @@ func (a *audit) scanFrom(ledger string, was *protocol.EraID, m protocol.ReadHops
 		}
 		checks.end()
 	})
+}
+
+// recent reports whether a settled hop may be of a lost payment. Its ledger's time may lag by any amount, but its deadline is by its sender's.
+func (a *audit) recent(e protocol.Evidence) bool {
+	return max(e.SettledAt, e.Terms.Deadline) >= a.ask.Since
 }
 
 func (a *audit) hopAt(p place) *hop { return cmp.Or(a.watching[p], &hop{place: p}) }
@@ -300,6 +319,9 @@ func (a *audit) lookAt(due []*hop) {
 }
 
 func (a *audit) report() {
+	if len(a.doubted) > 0 {
+		return
+	}
 	m := protocol.Reconciled{Era: a.ask.Era, Round: a.round, Finished: len(a.watched) == 0 && !a.overflowed && !a.provisional}
 	m.Provisional = a.provisional
 	if a.reported == nil || *a.reported != m {

@@ -12,7 +12,6 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/ledgerclient"
 	"example.com/relay/internal/node"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/firms"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -26,16 +25,18 @@ const (
 // A bench is the connector C, which trades on A and B, and ledgers that answer it at once. The simulator has the payments that keep their evidence.
 type bench struct {
 	*Reconciler
-	out      node.Outbox
-	now      protocol.Instant
-	hops     map[string][]protocol.Evidence
-	commands []string
-	breaks   *protocol.Breaks
-	losses   int
-	lie      func(ledger string, m *protocol.ReadHops) *protocol.Hops
+	out       node.Outbox
+	now       protocol.Instant
+	hops      map[string][]protocol.Evidence
+	commands  []string
+	breaks    *protocol.Breaks
+	losses    int
+	forgotten []string
+	lie       func(ledger string, m *protocol.ReadHops) *protocol.Hops
 }
 
 func (*bench) Traded() []string                                                   { return []string{"A", "B"} }
+func (b *bench) Forgotten() []string                                              { return slices.Clone(b.forgotten) }
 func (*bench) Covered(_, out protocol.Hop, _, _ protocol.Instant) protocol.Amount { return out.Amount }
 func (b *bench) Unpaid(string, *protocol.Break, string)                           { b.losses++ }
 func (b *bench) Repaid(string, *protocol.Break)                                   { b.losses-- }
@@ -246,12 +247,32 @@ func TestAHopIsNotMissedWhenItsLedgerIsRestoredBetweenTwoPages(t *testing.T) {
 
 // The connector has lost its disk, and no longer has a pair on X.
 func TestAPayoutOnAForgottenLedgerIsFound(t *testing.T) {
-	bugs.Open(t, 2411, bugs.Always)
 	b := newBench(t)
 	_, out := bare("rent", false)
 	out.ID = out.On("X")
-	b.hops["X"] = []protocol.Evidence{out}
+	b.hops["X"], b.forgotten = []protocol.Evidence{out}, []string{"X"}
 	if b.ask("A", 1, 20); !slices.Contains(b.commands, "A: untraced >C 100") {
 		t.Errorf("it has paid for nothing, and sends %q", b.commands)
+	}
+}
+
+func TestALedgerThatMakesUpHopsHoldsBackOurReportOnlyUntilItIsExpelled(t *testing.T) {
+	b := newBench(t)
+	for i := range 4 * maxUnproven {
+		_, out := bare(fmt.Sprint(i), false)
+		out.ID = out.On("X")
+		b.hops["X"] = append(b.hops["X"], out)
+	}
+	b.forgotten, b.breaks = []string{"X"}, new(protocol.Breaks)
+	for range 3 {
+		b.now = b.now.Add(time.Minute)
+		b.ask("A", 1, 100)
+	}
+	if len(b.commands) > maxUnproven || slices.Contains(b.commands, "A: report") {
+		t.Errorf("it sends %d commands, and the last is %q", len(b.commands), b.commands[len(b.commands)-1])
+	}
+	b.config.Network.Ledger("X").Expelled = true
+	if b.ask("A", 1, 20); !slices.Contains(b.commands, "A: report") {
+		t.Error("it does not report")
 	}
 }

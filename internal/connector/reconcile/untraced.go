@@ -1,6 +1,8 @@
 package reconcile
 
 import (
+	"slices"
+
 	"example.com/relay/internal/connector/trail"
 	"example.com/relay/protocol"
 )
@@ -30,8 +32,8 @@ func (u *untraced) paidIn(ledger string, in *protocol.Evidence) {
 	}
 }
 
-// madeUp reports whether a hop is on a restored ledger where we have never traded, which could fill our memory with them.
-func (a *audit) madeUp(h *hop) bool { return h.ledger == a.ledger && !a.trades() }
+// madeUp reports whether a hop is on a ledger that we did not choose, which could fill our memory with them, or hide a loss.
+func (a *audit) madeUp(h *hop) bool { return !slices.Contains(a.trader.Traded(), h.ledger) }
 
 // matchUntraced ends a pass or a look.
 func (a *audit) matchUntraced() {
