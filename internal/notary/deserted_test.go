@@ -76,6 +76,11 @@ func TestOldDisksInTurnDoNotReviveAWoundUpCommittee(t *testing.T) {
 		}
 	}
 	f.certifies(p, 5*time.Second)
+	for i := range old { // Only one is left to say that it has wound the committee up.
+		f.restart(i, f.on[i], f.members[i].disk.Synced())
+	}
+	f.grow(5 * time.Second)
+	f.certifies(p, 5*time.Second)
 	f.want(p, "execute")
 	for i := range old {
 		if f.seat(i).CaughtUp {
@@ -156,7 +161,6 @@ func TestACommitteeThatAQuorumHasWoundUpGetsASuccessor(t *testing.T) {
 }
 
 func TestAWoundUpCommitteeDecidesEveryPaymentThoughOneMemberIsSilent(t *testing.T) {
-	bugs.Open(t, 2413, bugs.Always)
 	f := newForest(t, 4, nobody)
 	f.stall()
 	p := f.due("one saw it")
@@ -166,5 +170,38 @@ func TestAWoundUpCommitteeDecidesEveryPaymentThoughOneMemberIsSilent(t *testing.
 	f.windUp(0, 1, 2)
 	if !f.certifies(p, 30*time.Second) {
 		t.Error("it stays locked")
+	}
+}
+
+// The silent member's yes would execute the payment, and it comes back just as the others give up on it.
+func TestASilentMemberThatReturnsAtAnyMomentLeavesNothingLocked(t *testing.T) {
+	for away := 9 * time.Second; away < 15*time.Second; away += 400 * time.Millisecond {
+		f := newForest(t, 4, nobody)
+		f.stall()
+		p := f.due("two saw it")
+		f.answer(p, true, 0, 3)
+		f.grow(3 * time.Second)
+		for i := range 3 {
+			f.windUp(i)
+			f.grow(300 * time.Millisecond)
+		}
+		f.certifies(p, away)
+		if f.windUp(3); !f.certifies(p, 8*time.Second) {
+			t.Errorf("it stays locked, if n3 is away for %v", away)
+		}
+	}
+}
+
+func TestAWoundUpCommitteeDecidesAPaymentThatOneMemberHasFiledThoughAnotherIsSilent(t *testing.T) {
+	bugs.Open(t, 2780, bugs.Always)
+	f := newForest(t, 4, nobody)
+	f.split(f.on[0], 0, 1, 2)
+	p := f.due("two filed it")
+	f.answer(p, true, 0, 3)
+	f.grow(time.Second)
+	f.kill(3)
+	f.windUp(0, 1, 2)
+	if !f.certifies(p, 30*time.Second) {
+		t.Errorf("it stays locked: %+v", f.seat(1).Locked)
 	}
 }

@@ -99,6 +99,9 @@ func openSeat(n *Notary, charter protocol.Charter) *seat {
 		Committee: s.committee, Names: s.names, Place: s.me, Name: n.name, Credit: &n.credit, Undecided: s.observer.Undecided, Part: s.observer.Part,
 	}, s.count)
 	s.recall()
+	if n.disk.Get(store.Deserted.Key(id)) != nil {
+		s.quitters = ^uint64(0)
+	}
 	if n.disk.Get(store.Frozen.Key(id)) != nil {
 		s.freeze()
 	}

@@ -52,6 +52,8 @@ func (s *seat) tellWoundUp() {
 func (s *seat) hearWoundUp(member int) {
 	was := s.deserted()
 	if s.quitters |= 1 << member; !was && s.deserted() && !s.frozen {
+		s.disk.Write(store.Change{Key: store.Deserted.Key(s.id), Value: []byte{1}})
+		s.afterSync(func() {})
 		slog.Warn(`other members have wound a committee up, and its payments may need this one's word: see "Wind up a committee" in the notary's guide`, "committee", s.id)
 	}
 }

@@ -1,33 +1,22 @@
-# 2413. Atomic escrows stay locked for good if a wound-up committee has a silent member, or a closing has no copy
+# 2413. Atomic escrows that no member has decided stay locked if a wound-up committee has a silent member
 
-- State: open
+- State: fixed
 - Class: A
 - Takes: rare
 - Found by: a review
-- Tests: `TestAWoundUpCommitteeDecidesEveryPaymentThoughOneMemberIsSilent`
+- Tests: `TestAWoundUpCommitteeDecidesEveryPaymentThoughOneMemberIsSilent`, `TestASilentMemberThatReturnsAtAnyMomentLeavesNothingLocked`
 
-**How it shows.** This is item K13 of a review of 4ac16274. Three members of four wind a committee up, and the fourth is silent. A payment for which just one of the three has a yes stays locked until the fourth speaks. The test shows that on real cores.
+**How it showed.** This is item K13 of a review of 4ac16274. Three members of four wound a committee up, and the fourth was silent. A payment for which just one of the three had a yes stayed locked until the fourth spoke.
 
-**No fix has been tried, and we have not shown that none is possible.** An independent trial checked the argument below, and found that it holds only for today's messages, and not for the test's case.
+**Cause.** The fourth's yes would execute it, and its lack would abort it. Either verdict is safe, but members that signed different ones would seal neither. So all waited.
 
-**The argument.** Say that A shows an acceptance and says that it has filed the verdict to execute, B and C have nothing, and D is silent. To C these two runs look the same, and each has one fault:
+**The fix.** An abort is safe if at most f say yes, and those who have filed *execute* are at most f together with the silent. A sealed page would be filed at f+1 sound members, and a fast seal needs the yes of all.
+A member that has found it safe for ten rounds in a row *leans* to it, and says so. It aborts once a quorum lean or have aborted. If the silent member speaks meanwhile, it takes its lean back with its next inquiries, and only then may execute.
 
-1. A, B and D sealed that verdict, and a ledger has executed on it. C was behind, B now lies, and D is sound but slow.
-2. The receiver accepted after the deadline, and A lies. D is sound but slow.
+Leans only help the members to agree. `lab/models/fork.pml` shows that the abort contradicts no certificate with none at all, and that it does if one filed *execute* is overlooked (`LEAN_PAST=1`).
 
-To abort gives the first run two verdicts, and to execute pays a late acceptance in the second. So C can sign neither, and a seal needs its signature. `lab/models/fork.pml` also refutes the rule that counts a silent member as having nothing.
+We weighed two other ways. To ask for 2f+1 yeses only moves the tie. To have operators declare the member lost is unsafe beside a liar, if it is merely cut off.
 
-**What it leaves open.**
+**What is left** is [bug 2780](2780-filed-verdict-and-silent-member.md).
 
-- It needs A to say that it has filed the verdict. In the test A has only observed yes. A seal from the log would be filed at an honest one of A, B and C, and a fast seal needs all four votes, so an abort there contradicts no seal. What remains is a rule on which the frozen members agree whether or not they hear D. None has been modelled.
-- The two runs look alike only because A's word has no proof. The block's signed commit and its observations would tell them apart, unless the log has forked. A testimony could carry those.
-
-The other cases need more than f faults. **Those need not come at once:** after a winding up no lost store is made good ([2314](2314-lost-disk-after-wind-up.md)), so losses add up for as long as an escrow is left.
-
-| Case | What is left |
-|---|---|
-| More than f stores are lost | The rest look just as they would if the lost ones had sealed the other verdict. |
-| A member is started with an empty disk, beside a liar | That is two faults of four members. The guide now says to do it only when the store cannot be had. |
-| No copy of a closing survives | Until [2326](2326-ready-without-closings.md), [2327](2327-notary-archive-disk-lost.md) and [2530](2530-no-closings-without-the-key.md) were fixed, single faults in turn could do that. Now every member must lose it before any has copied it again. |
-
-A committee loses its log only through a bug in the engine, or more than f lost stores, or because its operators wind it up while it works.
+**Cost.** One field in two messages. A payment that f+1 members accepted in time, but not all, may now abort if one of them is wound up over 10 s after a quorum.

@@ -234,6 +234,9 @@ inline catchUp(i) {
 #else
 #define HEARD HONEST
 #endif
+#ifndef LEAN_PAST
+#define LEAN_PAST (F - 1) /* The pages that say execute, in spite of which the members abort without a slow one. */
+#endif
 #define SAYS_YES(m) (log[disk[m]].verdict == EXECUTE || !log[disk[m]].verdict && saved[m] == EXECUTE)
 #ifdef EITHER_PAGE /* Nothing stays locked when both verdicts have their holders. */
 #define UNOPPOSED(filed, own) ((filed) < WITNESSES || (own) + unsound >= WITNESSES)
@@ -251,6 +254,10 @@ inline windUp() {
 	};
 	ruled = (UNOPPOSED(filedNo, filedYes) && (filedYes + unsound >= WITNESSES || sayYes + unsound >= WITNESSES) -> EXECUTE : NONE) |
 		(UNOPPOSED(filedYes, filedNo) && (filedNo + unsound >= WITNESSES || sayYes < WITNESSES) -> ABORT : NONE);
+	/* Any one member is slow, the unsound ones say that they have nothing, and the rest lean to an abort. */
+	for (i : 0 .. HONEST - 1) {
+		ruled = ruled | (!HAS(lost, i) && filedYes - (log[disk[i]].verdict == EXECUTE) <= LEAN_PAST && sayYes - SAYS_YES(i) <= F -> ABORT : NONE)
+	};
 	assert(!certified || !(ruled & ~certified))
 }
 #endif

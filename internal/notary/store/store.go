@@ -51,6 +51,7 @@ const (
 	LastSigned   Table = 'l' // What it last signed.
 	Frozen       Table = 'z' // Present once its operator has wound the committee up.
 	Rulings      Table = 'r' // The verdicts that it has signed since.
+	Deserted     Table = 'd' // Present once more than f others have said that they are frozen.
 	Unfilled     Table = 'u' // Present from when it takes a seat on a chartered committee until it has caught up.
 	Retired      Table = 't' // The charter of each committee that has retired, which has no other row.
 )
@@ -58,7 +59,7 @@ const (
 // OfASeat are the tables that a committee leaves when it retires. Seats is last, so while that has its row some may be left.
 var OfASeat = []Table{
 	Foundings, Beginnings, Observations, Held, Pages, Mended, Seals, Index, Runs, Bundles,
-	Checkpoints, Blocks, Ends, Journal, LastSigned, Frozen, Rulings, Unfilled, Seats,
+	Checkpoints, Blocks, Ends, Journal, LastSigned, Frozen, Rulings, Deserted, Unfilled, Seats,
 }
 
 // Key names a committee's row. Rows sort by their numbers.

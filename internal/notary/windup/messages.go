@@ -15,9 +15,10 @@ func init() {
 type Inquiry struct {
 	Terms protocol.Terms
 	Round protocol.Hash // Never used before.
+	Leans bool          // If not, it takes back any Testimony that did.
 }
 
-func (m *Inquiry) Code(c *wire.Coder) { c.Fields(&m.Terms, &m.Round) }
+func (m *Inquiry) Code(c *wire.Coder) { c.Fields(&m.Terms, &m.Round, &m.Leans) }
 
 // A Testimony answers an Inquiry. What it says of the disk holds for as long as the sender's life lasts.
 type Testimony struct {
@@ -31,10 +32,11 @@ type Testimony struct {
 	Acceptance *protocol.Proof // If that is to execute, or it has none and observed yes.
 
 	Signature *protocol.Signature // On its own ruling, once it has one.
+	Leans     bool                // It has waited long enough for the silent members, and will not rule to execute until it has taken this back.
 }
 
 func (m *Testimony) Code(c *wire.Coder) {
-	c.Fields(&m.Committee, &m.Payment, &m.Round, &m.Life, &m.Lost, &m.Filed, wire.Optional(&m.Acceptance), wire.Optional(&m.Signature))
+	c.Fields(&m.Committee, &m.Payment, &m.Round, &m.Life, &m.Lost, &m.Filed, wire.Optional(&m.Acceptance), wire.Optional(&m.Signature), &m.Leans)
 }
 
 // known reports whether a member's own disk holds anything of the payment. Its testimony is nil if it cannot read that.

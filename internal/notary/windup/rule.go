@@ -13,39 +13,60 @@ var (
 	errNoSpace  = errors.New("this member's disk is too full to record a verdict")
 )
 
-// rule returns the verdict that no certificate can contradict, given what each member has testified, or nil where it has not.
-//
-// A page with a seal is on the disks of f+1 sound members, and so is a yes with a fast seal. So a verdict that f+1
-// have filed stands, and otherwise the payment executes just if f+1 say yes. One of those saw the acceptance in time.
-// A member that is silent may hold anything, so there is a verdict only if nothing that it holds could change it.
-func rule(f int, names []string, said []*Testimony) (execute bool, err error) {
-	var filedExecute, filedAbort, yes int
-	var silent, lost []string
+// A hearing adds up what the members have testified of one payment.
+type hearing struct {
+	f                                      int
+	filedExecute, filedAbort, yes, leaning int
+	silent, lost                           []string
+}
+
+// hear takes each member's testimony, or nil where there is none.
+func hear(f int, names []string, said []*Testimony) *hearing {
+	h := &hearing{f: f}
 	for member, t := range said {
 		switch {
 		case t == nil:
-			silent = append(silent, names[member])
+			h.silent = append(h.silent, names[member])
 		case t.Lost:
-			lost = append(lost, names[member])
+			h.lost = append(h.lost, names[member])
 		case t.Filed && t.Acceptance != nil:
-			filedExecute, yes = filedExecute+1, yes+1
+			h.filedExecute, h.yes = h.filedExecute+1, h.yes+1
 		case t.Filed:
-			filedAbort++
+			h.filedAbort++
 		case t.Acceptance != nil:
-			yes++
+			h.yes++
+		}
+		if t != nil && t.Leans && !t.Filed {
+			h.leaning++
 		}
 	}
-	slices.Sort(silent) // Members are in order of key, which means nothing to an operator.
-	slices.Sort(lost)
-	switch unknown := len(silent); {
-	case len(lost) > f:
-		return false, fmt.Errorf("more than f members have lost their stores: %s", strings.Join(lost, ", "))
-	case filedExecute > f && filedAbort > f:
+	slices.Sort(h.silent) // Members are in order of key, which means nothing to an operator.
+	slices.Sort(h.lost)
+	return h
+}
+
+// mayAbort reports whether no certificate to execute can exist, whatever the silent members hold. One from a page
+// would be filed at f+1 sound members, and a fast seal needs the yes of all.
+func (h *hearing) mayAbort() bool {
+	return max(h.filedExecute, len(h.lost))+len(h.silent) <= h.f && h.yes <= h.f
+}
+
+// rule returns the verdict that no certificate can contradict.
+//
+// A page with a seal is on the disks of f+1 sound members, and so is a yes with a fast seal. So a verdict that f+1
+// have filed stands, and otherwise the payment executes just if f+1 say yes. One of those saw the acceptance in time.
+// A member that is silent may hold anything. If that could change the verdict, those who hear it would sign
+// the other, and neither might get a seal. So there is then none, until a quorum lean to an abort that is safe.
+func (h *hearing) rule() (execute bool, err error) {
+	switch f, unknown := h.f, len(h.silent); {
+	case len(h.lost) > f:
+		return false, fmt.Errorf("more than f members have lost their stores: %s", strings.Join(h.lost, ", "))
+	case h.filedExecute > f && h.filedAbort > f:
 		return false, errForked
-	case filedAbort+unknown <= f && yes > f:
+	case h.filedAbort+unknown <= f && h.yes > f:
 		return true, nil
-	case filedExecute+unknown <= f && (filedAbort > f || yes+unknown <= f):
+	case h.filedExecute+unknown <= f && (h.filedAbort > f || h.yes+unknown <= f), h.mayAbort() && h.leaning+h.filedAbort > 2*f:
 		return false, nil
 	}
-	return false, fmt.Errorf("it needs the word of %s", strings.Join(silent, ", "))
+	return false, fmt.Errorf("it needs the word of %s", strings.Join(h.silent, ", "))
 }

@@ -23,6 +23,8 @@ import (
 const (
 	// roundTime is how long the others have to testify, before they are asked afresh.
 	roundTime = time.Second
+	// patience is how many rounds a member waits for silent ones, before it leans to an abort that they cannot make wrong.
+	patience = 10
 	// perRound bounds the payments that a member inquires into at once. Each may cost every other the reading of a page.
 	perRound = 512
 	// perCaller bounds the payments that are open on one caller's account. Beyond that, a new one takes the place of one that is locked.
@@ -76,6 +78,8 @@ type matter struct {
 	said            []*Testimony
 	stuck           error // Why a whole round gave no verdict.
 	begun, reviewed int   // Rounds.
+	waited          int   // The latest rounds in a row, in which an abort would have been safe.
+	leans           bool  // In this round.
 
 	ruling     *ruling
 	signatures []*protocol.Signature // Those that are good. Its own is there once the ruling is durable.
@@ -198,8 +202,14 @@ func (w *Winding) review(m *matter) {
 	if m.ruling != nil || m.begun == m.reviewed || m.begun == 1 && !slices.Equal(m.lives, w.lives) {
 		return
 	}
-	_, why := rule(w.Committee.F(), w.Names, m.said)
-	why = cmp.Or(why, errNoSpace)
+	h := hear(w.Committee.F(), w.Names, m.said)
+	if m.waited++; !h.mayAbort() {
+		m.waited = 0
+	}
+	execute, why := h.rule()
+	if !execute || !m.leans {
+		why = cmp.Or(why, errNoSpace)
+	}
 	if m.reviewed == 0 && m.askers != nil {
 		slog.Error("a payment of a committee that is wound up stays locked", "committee", w.id, "payment", m.id, "cause", why)
 	}
@@ -210,16 +220,18 @@ func (w *Winding) beginRound(m *matter) {
 	m.begun++
 	w.rounds++
 	m.round, m.lives = protocol.Digest("round of inquiry", &w.Life, &w.rounds), slices.Clone(w.lives)
-	m.said = make([]*Testimony, len(w.Names))
+	m.said, m.leans = make([]*Testimony, len(w.Names)), m.waited >= patience
 	if m.ruling == nil {
-		m.said[w.Place] = w.Holds(m.id, m.terms.Deadline)
+		if own := w.Holds(m.id, m.terms.Deadline); own != nil {
+			m.said[w.Place], own.Leans = own, m.leans
+		}
 		w.deliberate(m)
 	} else if m.askers == nil {
 		return
 	}
 	for member, name := range w.Names {
 		if member != w.Place {
-			w.Out.Send(name, &Inquiry{m.terms, m.round})
+			w.Out.Send(name, &Inquiry{m.terms, m.round, m.leans})
 		}
 	}
 }
@@ -240,7 +252,10 @@ func (w *Winding) Inquire(steady protocol.Instant, from int, q *Inquiry) {
 	}
 	t.Committee, t.Payment, t.Round, t.Life = w.id, id, q.Round, w.Life
 	if m != nil {
-		t.Signature = m.signatures[w.Place]
+		t.Signature, t.Leans = m.signatures[w.Place], m.leans
+		if m.begun > 0 && m.said[from] != nil && !q.Leans {
+			m.said[from].Leans = false
+		}
 	}
 	w.Out.Send(w.Names[from], t)
 }
@@ -268,8 +283,8 @@ func (w *Winding) Hear(steady protocol.Instant, from int, t *Testimony) {
 }
 
 func (w *Winding) deliberate(m *matter) {
-	execute, err := rule(w.Committee.F(), w.Names, m.said)
-	if err != nil {
+	execute, err := hear(w.Committee.F(), w.Names, m.said).rule()
+	if err != nil || execute && m.leans {
 		return
 	}
 	if !m.said[w.Place].known() && !w.Affords(m.opener) {
