@@ -112,5 +112,5 @@ The test of a deposed leader had shown it a cached head that it did have. It now
 - If every member that saw a lost change has lost its heads too, nothing anywhere differs from a ledger that never made it. No design can notice that.
 - A witness that is down for longer than the wait stops the ledger only when it returns. To wait for it without a bound would let any connector keep a ledger from starting.
 - A loss of less than a second may have no signed head. Its witnesses refuse the ledger, and the others go on. To sign every head would close that, at about 15 µs for each of up to 250 entries a second, and a larger message in each round.
-- A head that was signed with a key which has since been changed proves nothing, so only its witness refuses.
+- A head that was signed with a key which has since been changed proves nothing, so only its witness refuses. This and the last have [since been fixed](bugs/2782-heads-that-proved-nothing.md).
 - A restore copies each folder that it is given, so it needs that much space and time.

@@ -1,4 +1,4 @@
-# 2412. A ledger that has gone back can serve on, and a false `--old-machines-off` makes a second ledger
+# 2412. A ledger that has gone back serves on while all its witnesses are down
 
 - State: open
 - Class: A
@@ -6,8 +6,18 @@
 - Found by: a review
 - Tests: `TestALedgerThatHasGoneBackWaitsForItsOnlyWitness`
 
-**How it shows.** This is item K12 of a review. A ledger whose disks have all gone back serves on if the loss is under a second, if its head's key has changed, or if its witness is down. The test shows the last. A false `--old-machines-off` also makes a second ledger.
+**How it shows.** This is item K12 of a review. A ledger whose disks have all gone back serves on while every member that saw the lost changes is down, and stops only when one returns. A false `--old-machines-off` makes a second ledger, which serves until a member shows it the other's head.
+The item's other two cases were [bug 2782](2782-heads-that-proved-nothing.md).
 
-**Cause.** Only callers can tell, heads are signed once a second, and a start waits only 1.5 s for them.
+**Cause.** Only callers can tell, and a start waits only 1.5 s for them.
 
-**What was tried.** No fix was built. To wait for every witness would let one dead wallet or connector stop a sound ledger after each power cut, and so make others' claims late. To halt on an unsigned head would let any member stop it.
+**Why no rule can tell.** Take two runs, in each of which the member W is down at the end.
+
+1. The disks are copied. The ledger confirms a payment to W. W dies, and the replicas start on the copies.
+2. The replicas lose power at the instant of that copy. W dies, and they start again.
+
+Every disk, and every member that is up, is the same in both. So a ledger that waits in the first run waits in the second, for ever if W is gone. One dead connector would then strand everybody's escrows after a power cut, which the brief forbids.
+The first run has a majority of old disks, which no promise covers. Likewise, machines that are off look just like machines that are frozen.
+
+**What was tried.** We made the wait last until the wallet and every connector had spoken. Nearly 70 of the ledger's tests then failed, among them `TestBothSurvivorsComeBackFromAPowerCut`.
+A fix needs a quorum of outside witnesses, such as notaries, to sync each head before it is confirmed. That would be a second layer of replication.
