@@ -43,7 +43,7 @@ func (l *leader) tickHeads() {
 		return
 	}
 	for _, c := range l.watchers.all {
-		if l.heads.told[c.name] < l.book.History().Head().Index {
+		if l.heads.told[c.name] < l.book.History().Head().Index && !l.mayWait(c) { // Then one comes with its changes.
 			l.heads.toldTick = l.ticks
 			l.sendSignedHead(c.name)
 			if c.stream.next != nil { // It is woken anyway.

@@ -18,11 +18,9 @@ func TestAHopOnALedgerWhoseTimeLagsIsFound(t *testing.T) {
 			d.runUntil(d.now.Add(5 * time.Second))
 			o := d.send(time.Second, mode, workload.Accept, 10*time.Second)
 			d.lose("A", 0, 4*time.Second, time.Second)
-			d.runUntil(d.now.Add(3500 * ms))
-			if o.answer.State != client.Paid {
-				t.Fatalf("it is %s", o.answer.State)
+			if d.runUntil(d.now.Add(time.Minute)); o.answer == nil || o.answer.State != client.Paid {
+				t.Errorf("its %s order is told %+v", mode, o.answer)
 			}
-			d.runUntil(d.now.Add(20 * time.Second))
 		})
 		if counts["hops reinstated, "+string(mode)] != 1 {
 			t.Errorf("the run has %v", counts)
