@@ -52,7 +52,7 @@ func (r *Replica) setHorizon(c *config.Node) {
 }
 
 func (r *Replica) archiveView() archive.View {
-	v := archive.View{Log: r.store.Log(), From: r.store.From(), Eras: r.book.Eras(), Signer: segment.Signer{Firm: new(protocol.Entry), Key: r.key}}
+	v := archive.View{Log: r.store.Log(), From: r.store.From(), Eras: r.book.Eras(), Dawn: r.book.Dawn(), Signer: segment.Signer{Firm: new(protocol.Entry), Key: r.key}}
 	if len(v.Eras) > 0 { // A restore keeps the first.
 		v.Signer.History, v.Signer.Reticent = v.Eras[0].ID.String(), r.group.Revision() < roster.StrictBook
 	}

@@ -1,15 +1,19 @@
 # 2553. A replica serves a trial's archive as the ledger's history if an earlier release sealed it
 
-- State: open
+- State: fixed
 - Class: B
 - Takes: a replica that comes back on the disk of a trial from before format 4.2
 - Found by: a review
-- Tests: `TestATrialsArchiveThatAnEarlierReleaseSealedIsNotTakenForTheLedgers`
+- Tests: `TestATrialsArchiveThatAnEarlierReleaseSealedIsNotTakenForTheLedgers`, `TestALedgerThatWasFoundedWithAFastClockDisownsNoLaterRecord`
 
-**How it shows.** It is what remains of [2501](2501-trial-archive-believed.md). Once the replica leads, an account's history has the trial's payments. The test writes the earlier kind of seal with today's code. It was not shown on separate processes.
+**How it showed.** It was what remained of [2501](2501-trial-archive-believed.md). Once the replica led, an account's history had the trial's payments. The test writes the earlier kind of seal with today's code. It was not shown on separate processes.
 
-**Cause.** Those seals name no history, and must still open, so they agree with any.
+**Cause.** Those seals name no history, and must still open, so they agreed with any.
 
-**The way out** is to move the trial's archive aside, as the guide says.
+**The fix.** A book of format 4 already has the time of its first mark, and of each leader's first entry, and no record is earlier than all of those. A volume that ends before then is left out. So is an earlier release's `.through` beside such a volume.
 
-**A way to fix it,** not tried. Believe such a volume only if its digests lead to those of the replica's own history. That needs every later volume's seal, and volumes may have been moved away.
+We first meant to follow the volumes' digests to the replica's own. But each replica's segments have their own chain, so that would refuse every volume fetched from a peer.
+
+**Limit.** Dates tell only a trial that ended before the ledger was founded. So the guide still says to move a trial's archive aside.
+
+**Cost.** None in format.

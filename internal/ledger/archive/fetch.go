@@ -89,7 +89,7 @@ func (k *Keeper) hearLent(m *Lent) {
 		k.nextPeer()
 		return
 	}
-	k.stage = working
+	k.stage, k.busy = working, 0
 	if p.Next.Volume == "" {
 		k.fetched = p.Volume
 	}
@@ -117,7 +117,7 @@ func (k *Keeper) lend(peer string, m *Want) {
 	k.Read(peer, "", func(r *Reader) protocol.Refusal {
 		at := m.At
 		if at.Volume == "" {
-			volumes, _ := list(r.shelf, r.view.Eras)
+			volumes, _ := r.view.list(r.shelf)
 			i := slices.IndexFunc(volumes, func(v segment.Volume) bool {
 				return overlaps(v, m.Lacks) && r.shelf.CheckSeal(v, r.view.Signer) == nil
 			})

@@ -61,7 +61,7 @@ func (k *Keeper) absent(v *View, spans []span, damaged []string) ([]span, error)
 	if len(spans) == 0 {
 		return nil, nil
 	}
-	volumes, err := list(k.shelf, v.Eras)
+	volumes, err := v.list(k.shelf)
 	return uncovered(spans, slices.DeleteFunc(volumes, func(volume segment.Volume) bool {
 		return !overlaps(volume, spans) || slices.Contains(damaged, volume.Name) || k.shelf.CheckSeal(volume, v.Signer) != nil
 	})), err
@@ -78,15 +78,23 @@ func (k *Keeper) account(v *View, damaged, found []string) (lacks []span, _ erro
 	if err := errors.Join(errHad, err); err != nil {
 		return nil, err
 	}
+	ours := len(had) > 1 && had[1] == historyLine(v.Eras)
+	if len(had) == 1 { // An earlier release wrote it.
+		volumes, err := k.shelf.Volumes()
+		if err != nil {
+			return nil, err
+		}
+		ours = !slices.ContainsFunc(volumes, v.predates)
+	}
 	var through uint64
-	if lacks = slices.Clone(lacked); len(had) == 1 || len(had) > 1 && had[1] == historyLine(v.Eras) {
+	if lacks = slices.Clone(lacked); ours {
 		through = clip(had[0].Last, v.Eras)
 	}
 	if through < v.From {
 		lacks = append(lacks, span{through, v.From})
 	}
 	if len(lacks)+len(found) > 0 {
-		volumes, err := list(k.shelf, v.Eras)
+		volumes, err := v.list(k.shelf)
 		if err != nil {
 			return lacks, err
 		}

@@ -22,6 +22,7 @@ import (
 const (
 	restTicks     = 20  // Before what failed is tried again.
 	complainTicks = 600 // Between two lines in the log.
+	stuckTicks    = 600 // After which a job is taken to hang.
 	shedEvery     = time.Minute
 )
 
@@ -44,6 +45,7 @@ type View struct {
 	Eras   protocol.Lineage
 	Signer segment.Signer
 	Peers  []string
+	Dawn   protocol.Instant // No record is earlier.
 }
 
 // Progress is how far the replica has come.
@@ -70,6 +72,7 @@ type Keeper struct {
 
 	stage       stage
 	rest, quiet int // In ticks: of resting, and before the next complaint.
+	busy        int // In ticks: how long the present job has run.
 	now, tended Progress
 	fault       error
 	lacks       []span
@@ -95,10 +98,17 @@ func New(o Options) *Keeper {
 func Subject(ledger string) string { return "ledger " + ledger }
 
 // Fault says why the archive could not be written, or read, when that was last tried. It is nil if all is well.
-func (k *Keeper) Fault() error { return cmp.Or(k.fault, k.reads.fault) }
+func (k *Keeper) Fault() error {
+	if k.stuck() {
+		return errors.New("a write to the archive has not ended for a minute")
+	}
+	return cmp.Or(k.fault, k.reads.fault)
+}
 
-// Lacking reports whether the archive has never had some part of the history.
-func (k *Keeper) Lacking() bool { return len(k.lacks) > 0 }
+func (k *Keeper) stuck() bool { return k.stage == working && k.busy >= stuckTicks }
+
+// Lacking reports whether the archive has never had some part of the history, or hangs before it has shown that it has.
+func (k *Keeper) Lacking() bool { return len(k.lacks) > 0 || k.stuck() && k.now.From > k.tended.From }
 
 // Tick comes ten times a second, while the replica serves.
 func (k *Keeper) Tick(p Progress) {
@@ -111,6 +121,10 @@ func (k *Keeper) Tick(p Progress) {
 	case idle:
 		if p.From != k.tended.From || len(k.damaged) > k.accounted || k.missedFor >= restTicks || p.Floor > 0 && p.Log.Due(p.Floor) || p.From > 0 && k.shedDue() {
 			k.tend()
+		}
+	case working:
+		if k.busy++; k.stuck() {
+			k.complain("the archive hangs, so old history stays on the replica's own disk", k.Fault())
 		}
 	case resting:
 		if k.rest--; k.rest <= 0 {
@@ -161,7 +175,7 @@ type tended struct {
 
 func (k *Keeper) tend() {
 	v, p, shed := k.View(), k.now, k.tended.ShedBefore
-	if k.stage, p.From = working, v.From; !k.shedDue() {
+	if k.stage, k.busy, p.From = working, 0, v.From; !k.shedDue() {
 		p.ShedBefore = shed
 	}
 	damaged, missed := slices.Clone(k.damaged), slices.Clone(k.missed)

@@ -73,13 +73,18 @@ func clip(cursor uint64, eras protocol.Lineage) uint64 {
 	return cursor
 }
 
-// list leaves out what the volumes have of a history that was abandoned.
-func list(shelf *segment.Archive, eras protocol.Lineage) ([]segment.Volume, error) {
+// list leaves out what the volumes have of a history that was abandoned, or that ended before this one began.
+func (v *View) list(shelf *segment.Archive) ([]segment.Volume, error) {
 	volumes, err := shelf.Volumes()
 	for i := range volumes {
-		volumes[i].Last = clip(volumes[i].Last, eras)
+		volumes[i].Last = clip(volumes[i].Last, v.Eras)
 	}
-	return slices.DeleteFunc(volumes, func(v segment.Volume) bool { return v.Last <= v.After }), err
+	return slices.DeleteFunc(volumes, func(one segment.Volume) bool { return one.Last <= one.After || v.predates(one) }), err
+}
+
+// predates tells a trial's volume by its date, since an earlier release's seal names no history.
+func (v *View) predates(one segment.Volume) bool {
+	return one.Latest < v.Dawn
 }
 
 // try repeats a read that is refused, once it has listed the volumes again.
@@ -88,7 +93,7 @@ func (r *Reader) try(read func() protocol.Refusal) protocol.Refusal {
 	if refusal != protocol.Archived || r.listed {
 		return refusal
 	}
-	r.volumes, r.err = list(r.shelf, r.view.Eras)
+	r.volumes, r.err = r.view.list(r.shelf)
 	r.listed = true
 	return read()
 }

@@ -84,3 +84,15 @@ func (h *History) Forgets(others []protocol.Era) bool {
 func (h *History) Knows(id protocol.EraID) bool {
 	return slices.ContainsFunc(h.eras, func(e Beginning) bool { return e.ID == id || slices.Contains(e.Abandons, id) })
 }
+
+// Dawn is given the time at which the log first had one, and returns the earliest that it has had.
+// That is zero unless the reigns go back to the ledger's founding.
+func (h *History) Dawn(first protocol.Instant) protocol.Instant {
+	if len(h.reigns) == 0 || h.reigns[0].Began != 0 {
+		return 0
+	}
+	for i := range h.reigns { // The time is set back only between two.
+		first = min(first, cmp.Or(h.reigns[i].Began, first))
+	}
+	return first
+}
