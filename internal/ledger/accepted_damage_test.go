@@ -1,23 +1,39 @@
 package ledger
 
 import (
+	"errors"
 	"testing"
 	"time"
 
-	"example.com/relay/lab/bugs"
+	"example.com/relay/internal/files"
 )
 
 func TestThreeReplicasServeAfterARestoreThatAcceptsDamage(t *testing.T) {
-	bugs.Open(t, 2550, bugs.Always)
-	for _, damaged := range []bool{false, true} {
-		c := newCluster(t, 3, 0).up()
-		c.payWithLongNotes(200)
-		c.pass(time.Second)
-		h := c.replicas[0]
-		if c.kill(h); damaged {
-			t.Log("it serves from a sound copy, and now there is a bad bit in", rotHistory(t, h, 1))
-		}
-		c.restore(h.disk, RestoreOptions{AcceptDamage: true})
-		c.up().wantBalance("1", opening-200, 0)
+	t.Parallel()
+	c := forgetful(t, 3, 0)
+	h := c.replicas[0]
+	must(t, files.Touch(h.disk, "/data/archive")) // It is no folder, so no segment leaves.
+	c.up().payOverTime(100)
+	c.pass(5 * shortHorizon)
+	c.kill(h)
+	rotHistory(t, h, 1)
+	c.restore(h.disk, RestoreOptions{AcceptDamage: true})
+	c.up().wantBalance("1", opening-100, 0)
+}
+
+// Within the horizon, the damaged records are all that keeps their keys from paying again.
+func TestARestoreRefusesDamageThatNoOtherReplicaCouldCopy(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 0).up()
+	c.payWithLongNotes(200)
+	c.pass(time.Second)
+	h := c.replicas[0]
+	c.kill(h)
+	rotHistory(t, h, 1)
+	if _, err := Restore(c.node(h), h.disk, RestoreOptions{AcceptDamage: true, Now: c.now}); !errors.Is(err, ErrUnlendable) {
+		t.Fatalf("it gives %v", err)
 	}
+	rotHistory(t, h, 1) // That mends it.
+	c.restore(h.disk, RestoreOptions{})
+	c.up().wantBalance("1", opening-200, 0)
 }

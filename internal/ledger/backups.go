@@ -27,10 +27,11 @@ const (
 
 // These refuse a restore.
 var (
-	ErrNoBackup  = errors.New("no folder has a log to restore from: name a backup, or if every copy is gone, add --from-nothing")
-	ErrDamaged   = errors.New("nothing was changed: replace the damaged file from another copy, or add --accept-damage, or move this copy away and so give up what only it has")
-	ErrCutShort  = errors.New("nothing was changed: copy that folder again from a stopped replica or a snapshot, or add --accept-damage, which gives up what only the rest of that log had")
-	ErrAbandoned = errors.New("the backup has changes that a later restore gave up, and they may since have been made good: use a backup of the later era, or one from before those changes")
+	ErrNoBackup   = errors.New("no folder has a log to restore from: name a backup, or if every copy is gone, add --from-nothing")
+	ErrDamaged    = errors.New("nothing was changed: replace the damaged file from another copy, or add --accept-damage, or move this copy away and so give up what only it has")
+	ErrCutShort   = errors.New("nothing was changed: copy that folder again from a stopped replica or a snapshot, or add --accept-damage, which gives up what only the rest of that log had")
+	ErrUnlendable = errors.New("nothing was changed: replace the damaged file from another copy, or list this replica alone until that part is beyond the horizon, or move this copy away and so give up what only it has")
+	ErrAbandoned  = errors.New("the backup has changes that a later restore gave up, and they may since have been made good: use a backup of the later era, or one from before those changes")
 )
 
 // A Source is a folder that a restore has looked at.
@@ -79,6 +80,8 @@ func Restore(c *config.Node, fs vfs.FS, o RestoreOptions) (began protocol.Era, e
 		if _, rest := choose(all, false); errors.Is(rest, ErrAbandoned) {
 			err = errors.Join(err, rest)
 		}
+	} else if err == nil && best.Damage != nil && len(best.ledger.Replicas) > 1 {
+		err = best.checkLendable()
 	} else if errors.Is(err, ErrNoBackup) && len(o.From) > 0 {
 		err = fmt.Errorf("no copy is sound, and %s cannot be restored: %w", all[0].Folder, all[0].Unusable)
 	} else if errors.Is(err, ErrNoBackup) && o.FromNothing {
@@ -279,6 +282,19 @@ func (c *candidate) mend(settings *config.Node, all []*candidate) error {
 		c.Damage, err = c.inSource(err), nil
 	}
 	return err
+}
+
+// checkLendable reads the copy as the other replicas would, since they start empty.
+func (c *candidate) checkLendable() error {
+	source := c.store.Snapshot(settled.Reach{})
+	defer source.Close()
+	source.Expendable = c.forgotten
+	for !source.Next(defaultChunkBytes).Last {
+		if err := c.store.Err(); err != nil {
+			return fmt.Errorf("no other replica could copy %s, so the ledger would never serve: %w: %w", c.Folder, c.inSource(err), ErrUnlendable)
+		}
+	}
+	return nil
 }
 
 var errNoCopy = errors.New("it is not a copy of a replica's data")

@@ -77,6 +77,7 @@ type host struct {
 	wrap      func(vfs.FS) vfs.FS
 	data      string
 	slowDisk  time.Duration
+	far       time.Duration
 	line      int    // If set, each link to it carries so many bytes a second.
 	carried   int    // How many bytes those links have carried.
 	mute      bool   // As a notary, it tells no time.

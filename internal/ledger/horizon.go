@@ -38,7 +38,7 @@ func (r *Replica) startAgeing(c *config.Node, limits segment.Limits) {
 	r.archive = archive.New(archive.Options{
 		Disk: r.fs, Folder: c.ArchiveFolder(), Make: c.Archive == "", Ledger: r.ledger.ID, Out: &r.out, View: r.archiveView,
 		Damaged: func(err error) {
-			if !r.group.Alone() { // A lone one could not mend it, and needs nothing that is in it.
+			if !r.group.SoleCopy() { // That needs nothing that is in it.
 				r.store.Fail(err)
 			}
 		},

@@ -50,6 +50,7 @@ type leapGuard struct {
 type leapDoubt struct {
 	lasted   time.Duration
 	notaries map[string]protocol.Instant // What their clocks last said.
+	trips    map[string]trip
 
 	reached protocol.Instant // By most of the callers' clocks, at the last tick. Only the rest of the leap is in doubt.
 	// What the callers' clocks last said: those of the wallet and the holders of accounts, and the rest.
@@ -239,11 +240,12 @@ func (d *leapDoubt) count(overdue bool) protocol.Instant {
 	return clocks[(len(clocks)-1)/2]
 }
 
-func (r *Replica) hearClock(from string, clock protocol.Instant) {
+func (r *Replica) hearClock(from string, m *protocol.Echo) {
+	clock := m.Clock
 	r.hearLag(from, clock)
 	d := r.leap.doubt
 	if d != nil && r.timekeepers.any {
-		r.hearTimekeeper(d, from, clock)
+		r.hearTimekeeper(d, from, m)
 		return
 	}
 	if d == nil {

@@ -275,7 +275,7 @@ func (r *Replica) Step(now protocol.Instant, from string, input any) {
 			return // A standby's sounding answers nothing, so it shows neither its clock nor that it hears us.
 		}
 		r.shortages.Answered(from)
-		r.hearClock(from, m.Clock)
+		r.hearClock(from, m)
 	case node.Down:
 		delete(r.greeted, from)
 		r.forgetClock(from)

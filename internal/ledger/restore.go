@@ -40,7 +40,8 @@ func beyond(cursor uint64) uint64 { return min(cursor, maxCursor) + 1<<32 }
 // A backup is a stopped replica's disk, with its whole log applied in memory.
 type backup struct {
 	*Replica
-	sure protocol.Head // The last point in it that is known to have been committed.
+	sure      protocol.Head // The last point in it that is known to have been committed.
+	forgotten uint64        // The floor's cursor, as of its checkpoint.
 }
 
 func openBackup(c *config.Node, fs vfs.FS, folder string) (*backup, error) {
@@ -50,6 +51,7 @@ func openBackup(c *config.Node, fs vfs.FS, folder string) (*backup, error) {
 		err = b.loadBook(book.DigestGenesis(b.ledger.ID, b.genesis))
 	}
 	if err == nil {
+		b.forgotten = b.book.Floor().Cursor
 		err = b.replay()
 	}
 	if err != nil {

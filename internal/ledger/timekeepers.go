@@ -70,7 +70,7 @@ func (r *Replica) tickDrift(passed time.Duration) {
 
 func (r *Replica) askTimekeepers() {
 	for _, name := range r.timekeepers.names {
-		r.out.Send(name, &protocol.Echo{})
+		r.out.Send(name, &protocol.Echo{Number: uint64(r.leap.doubt.lasted/TickEvery) + 1})
 	}
 }
 
@@ -86,17 +86,43 @@ func (r *Replica) tickTimekeepers(d *leapDoubt) {
 	}
 }
 
+const (
+	// maxTrip is more than any round trip on earth. A link that is slower is stuck, and may be so in one direction.
+	maxTrip = 4 * time.Second
+	// settleTime is how long a notary must have been answering, since its first answers may have waited for a link.
+	settleTime = 3 * time.Second
+)
+
+// A trip is the quickest that a notary has answered in, and when it first did, by the time that the doubt has lasted.
+type trip struct{ least, first time.Duration }
+
+// age returns how old an answer is taken to be: half of the quickest round trip. It is given the number of the question.
+func (d *leapDoubt) age(notary string, number uint64) time.Duration {
+	if number == 0 || number > uint64(d.lasted/TickEvery)+1 {
+		return 0
+	}
+	t, known := d.trips[notary]
+	if !known {
+		t = trip{maxTrip, d.lasted}
+	}
+	t.least = min(t.least, max(d.lasted-time.Duration(number)*TickEvery, 0))
+	if d.trips[notary] = t; d.lasted < t.first+settleTime || t.least == maxTrip {
+		return 0
+	}
+	return t.least / 2
+}
+
 // hearTimekeeper believes the latest time that f+1 notaries have reached, since one of those is right.
 // An answer that is old or was delayed does no harm: its time has come all the more.
-func (r *Replica) hearTimekeeper(d *leapDoubt, from string, clock protocol.Instant) {
+func (r *Replica) hearTimekeeper(d *leapDoubt, from string, m *protocol.Echo) {
 	k := &r.timekeepers
 	if !slices.Contains(k.names, from) {
 		return
 	}
 	if d.notaries == nil {
-		d.notaries = map[string]protocol.Instant{}
+		d.notaries, d.trips = map[string]protocol.Instant{}, map[string]trip{}
 	}
-	d.notaries[from] = clock
+	d.notaries[from] = m.Clock.Add(d.age(from, m.Number))
 	var clocks []protocol.Instant
 	for _, name := range k.names {
 		clocks = append(clocks, d.notaries[name])

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"example.com/relay/internal/node"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
 
@@ -41,28 +40,25 @@ func TestManySmallStepsOfALoneClockCutShortNoEscrow(t *testing.T) {
 	c.member("carol").ok(claim(p))
 }
 
-// The ledger's bound on a message is for its callers. Nothing tells an operator that the notaries must be as near.
+// The ledger's bound on a message is for its callers, and its notaries need not be as near.
 func TestALoneReplicaRestartsThoughItsNotariesAreFarAway(t *testing.T) {
-	bugs.Open(t, 1325, bugs.Always)
 	t.Parallel()
-	c := loneWithPins(t)
-	h := c.leader()
-	c.pay(1)
-	c.kill(h)
-	c.pass(5 * time.Second)
-	for _, name := range []string{"n0", "n1", "n2"} {
-		c.hosts[name].mute = true
-	}
-	c.start(h)
-	delay := h.replica.clockSlack() + 2*TickEvery
-	for range 200 {
-		for _, name := range []string{"n0", "n1", "n2"} {
-			c.round(h, name, &protocol.Echo{Answer: true, Clock: c.now.Add(-delay)})
+	for _, far := range []time.Duration{0, 500 * ms, 1500 * ms} {
+		for _, ahead := range []time.Duration{0, 500 * ms} {
+			c := loneWithPins(t)
+			h := c.leader()
+			c.pay(1)
+			c.kill(h)
+			c.pass(5 * time.Second)
+			for _, name := range []string{"n0", "n1", "n2"} {
+				c.hosts[name].far = far
+			}
+			h.skew = ahead
+			c.start(h)
+			if leads := c.until(time.Minute, func() bool { return c.leader() != nil }); leads != (ahead == 0) {
+				t.Errorf("with answers %v old, and its clock %v ahead, it says %v", far, ahead, h.replica.Unready())
+			}
 		}
-		c.pass(pollTime)
-	}
-	if c.leader() == nil {
-		t.Errorf("with answers %v old, after a minute: %v", delay, h.replica.Unready())
 	}
 }
 

@@ -13,12 +13,13 @@ import (
 
 // tellTime is a notary's shell, which answers a replica that doubts its clock. It reports whether the message was that question.
 func (c *cluster) tellTime(from, to *host, m wire.Value) bool {
-	if _, echo := m.(*protocol.Echo); !echo || from.replica == nil || from.replica.leap.doubt == nil || !c.directory.Is(to.name, config.Notary) {
+	echo, _ := m.(*protocol.Echo)
+	if echo == nil || from.replica == nil || from.replica.leap.doubt == nil || !c.directory.Is(to.name, config.Notary) {
 		return false
 	}
 	if !to.mute {
-		c.later(from, c.upTo(c.trip), func() {
-			c.post(to, from, c.upTo(c.trip), &protocol.Echo{Answer: true, Clock: c.now.Add(to.skew)})
+		c.later(from, c.upTo(c.trip)+to.far, func() {
+			c.post(to, from, c.upTo(c.trip)+to.far, &protocol.Echo{Number: echo.Number, Answer: true, Clock: c.now.Add(to.skew)})
 		})
 	}
 	return true

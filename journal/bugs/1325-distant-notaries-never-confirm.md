@@ -1,16 +1,17 @@
 # 1325. A lone replica whose notaries are far away never serves after a restart
 
-- State: open
+- State: fixed
 - Class: D
 - Takes: notaries whose answers take longer than the ledger's `message` + 2 × `skew` + 100 ms, less their clocks' lag
 - Found by: an independent tester of winding up and the lone replica's clock
 - Tests: `TestALoneReplicaRestartsThoughItsNotariesAreFarAway`
 
-**How it shows.** Every clock is right and every notary answers, and the replica says for as long as that lasts that too few have confirmed its clock. Claims become late meanwhile. `--clock-is-right` ends it.
+**How it showed.** After a reboot every clock was right and every notary answered, and the replica said for good that too few had confirmed its clock. Claims became late meanwhile.
 
-It now takes a reboot of the machine, since [the uptime accounts for a restart of the process](../lone-clock.md#with-no-notary).
+**Cause.** An answer was compared with the replica's clock when it arrived, using the ledger's own bounds. Those are for its callers, who may be much nearer.
 
-**Cause.** An answer is compared with the replica's clock when it arrives, using the ledger's own bounds. `relay keygen`'s allow 550 ms, which is enough, but a ledger with tight bounds allows much less.
-The guide says so, but nothing measures it before the first restart.
+**The fix.** The replica numbers its questions, and takes each answer to be as old as half of that notary's quickest round trip. It does so only once the notary has been answering for 3 s, and only for trips under 4 s.
 
-**What would fix it.** Have `relay check` or the running replica measure the notaries' answers, and warn.
+We did not simply allow more slack, since a clock that was ahead by as much would then pass beside near notaries too.
+
+**Cost.** If a link is always slower towards a notary than back, a clock may pass that is ahead by half the difference.

@@ -1,15 +1,18 @@
 # 2550. After a restore that accepts a damaged segment, a ledger of three replicas does not serve
 
-- State: open
+- State: fixed
 - Class: D
 - Takes: a restore, and one bad bit in a segment that no other copy has
 - Found by: a review
-- Tests: `TestThreeReplicasServeAfterARestoreThatAcceptsDamage`
+- Tests: `TestThreeReplicasServeAfterARestoreThatAcceptsDamage`, `TestARestoreRefusesDamageThatNoOtherReplicaCouldCopy`
 
-**How it shows.** It is what remains of [2541](2541-restore-drops-damaged-longest-log.md). With `--accept-damage` the restore keeps the longest log, but the ledger does not come up. The test first restores the same ledger with no bad bit, and that serves.
+**How it showed.** It was what remained of [2541](2541-restore-drops-damaged-longest-log.md). With `--accept-damage` the restore kept the longest log and exited with 0, but the ledger never came up.
 
-**Cause,** by reading. The other replicas start empty and must copy the restored one, which stops when it reads the damaged part.
+**Cause.** The other replicas start empty and must copy the restored one, which stopped when it read the damaged part.
 
-**The way out** is to restore from an older, sound backup, which gives up what only the damaged copy has.
+**The fix.** If the segment is beyond the horizon, a restored replica now lends a copy that goes round it, as a lone one does, and the ledger serves.
+Otherwise the restore finds that no copy could be made, changes nothing, and names the choices: mend the file, go on with one replica for a horizon, or use an older backup.
 
-**A way to fix it,** not tried. The restore could declare the damaged block's records lost, so that a copy goes round them and only a read of those is refused.
+We first meant to go round any damage. But within the horizon a record is all that keeps its key from paying again. To raise the floor over it would be safe, but reconciling then could not read the hops that it needs.
+
+**Cost.** Such a restore reads the copy once more. Several replicas still cannot run on a copy with recent damage.

@@ -41,7 +41,7 @@ func (g *Group) lend(p *peer, m *Fetch) {
 		p.lending = &lending{stream: m.Stream, after: m.After, until: m.Until}
 		if m.After.Index < g.Log.Base().Index {
 			p.lending.snapshot = g.Store.Snapshot(m.Reach)
-			if g.Alone() {
+			if g.SoleCopy() {
 				p.lending.snapshot.Expendable = g.Machine.Forgotten()
 			}
 		}
@@ -62,6 +62,9 @@ func (g *Group) lend(p *peer, m *Fetch) {
 	piece := &Piece{Stream: m.Stream, Offset: m.Offset, Data: l.buffer[m.Offset-l.start : end-l.start], Last: l.ended && end == l.end()}
 	g.afterSync(func() { g.Out.Send(p.name, piece) })
 }
+
+// SoleCopy reports whether no other voter has the history, so that damage here could not be mended from one.
+func (g *Group) SoleCopy() bool { return g.Alone() || g.block.Past.Restored }
 
 func (l *lending) end() uint64 { return l.start + uint64(len(l.buffer)) }
 
