@@ -64,12 +64,13 @@ These were seen once, or only read. Their runs' records are not in the project.
 - A deposit's webhook has its cash key, which an order may have too.
 - An order ignores `firm_ms`, and an empty `until=` counts as none. A waiting order with `send` is listed at its least amount.
 - In a file of accounts, a row of units under the header is opened as an account. A payroll's `cad`, in a column with no heading, is only named as ignored.
-- `archive_lacks` stays false while a newcomer's archive hangs, and a notary's hung survey raises no alarm.
-- `keygen ledger` with no `directory.json` marks a newcomer for a first run.
+- A notary's hung survey raises no alarm.
+- `keygen ledger` with no `directory.json` marks a newcomer for a first run, since a new ledger has none either. By reading, that founds nothing unless every listed voter is marked and none has a log.
+- A wallet that restarts may let dust use up its ration, as a replica did in bug 494.
 - Bug 1004 may come back while only some wallets have been upgraded.
 - A page of the receiver's sweep that is refused is never asked for again.
 - Open Payments takes new orders as pending during the halt after a restore.
-- `MayHideKeys` takes a connector's provisional report for complete, and a notary keeps `deserted` only in memory.
+- `MayHideKeys` takes a connector's provisional report for complete.
 - Three fixed pages admit a remainder that has no page of its own: 1268 after `keygen --replace` alone, 678 for entries of earlier releases, and 2315 at a follower.
 - A refusal at a connector's ceiling says that it has too little money free.
 - A watchlist's `japan:1` may match a postal address, and a core with unlimited overdrafts would keep open the reserve that it must refuse.

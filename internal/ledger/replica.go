@@ -256,6 +256,7 @@ func (r *Replica) Step(now protocol.Instant, from string, input any) {
 		r.appliedTicks += min(r.appliedTicks, 1)
 		r.tellHalt()
 		r.favourPayees()
+		r.tickPresumption()
 		if r.leader == nil {
 			r.umpire.Follow(r.group.MissesLeader())
 		}
@@ -348,6 +349,7 @@ func (r *Replica) checkLeading() {
 	// All that a leader has in hand ends with its term. Its callers will ask again.
 	r.leader, r.book.OnChange, r.book.OnCharter = nil, nil, nil
 	if r.umpire.Begin(leading); leading {
+		r.presumeRations()
 		r.leader, r.fragile, r.lone = newLeader(r), r.group.Fragile(), r.group.Size() == 1
 		r.greetListeners()
 	}

@@ -3,6 +3,7 @@ package ledger
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/ledger/intake"
@@ -39,6 +40,30 @@ func (r *Replica) readSpace(reading space.Reading) {
 	}
 	r.shortages.Sound(&r.out, notaries)
 	if r.leader != nil {
+		r.leader.asker.ReviseRation()
+	}
+}
+
+// presumeRations keeps what has fallen due during a stop from using up a ration before the replica hears of it.
+func (r *Replica) presumeRations() {
+	const presumed = 512
+	if r.book.HeldCount() <= presumed || r.appliedTicks > int(time.Second/TickEvery) {
+		return
+	}
+	for _, charter := range r.book.Charters() {
+		for _, identity := range charter.Committee.Identities() {
+			if member := r.directory.Identified(identity); member != nil {
+				r.shortages.Presume(member.Name, charter.Committee.ID(), presumed)
+			}
+		}
+	}
+}
+
+func (r *Replica) tickPresumption() {
+	if r.appliedTicks != int(5*time.Second/TickEvery) {
+		return
+	}
+	if r.shortages.StopPresuming(); r.leader != nil {
 		r.leader.asker.ReviseRation()
 	}
 }

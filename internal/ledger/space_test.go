@@ -12,7 +12,6 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/space"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/memdisk"
 	"example.com/relay/protocol"
 )
@@ -374,7 +373,7 @@ func TestARationOutlastsAPauseOfTheNotariesAndAChangeOfLeader(t *testing.T) {
 }
 
 func TestALoneReplicaKeepsToItsRationAfterARestart(t *testing.T) {
-	bugs.Open(t, 494, bugs.Always)
+	t.Parallel()
 	dustAtTheFloor(t, map[string]dustCase{"a restart": {replicas: 1, fault: func(c *cluster) {
 		h := c.leader()
 		c.kill(h)

@@ -2,7 +2,10 @@ package ledger
 
 import (
 	"errors"
+	"slices"
+	"strings"
 
+	"example.com/relay/internal/ledger/reconcile"
 	"example.com/relay/internal/ledger/replication"
 	"example.com/relay/internal/ledger/roster"
 	"example.com/relay/internal/ledger/settled"
@@ -44,6 +47,8 @@ type Status struct {
 	// Awaited names the connectors that keep a restored ledger from taking new payments, and Breaks counts those that are open.
 	Awaited []string `json:"awaited,omitempty"`
 	Breaks  int      `json:"breaks,omitempty"`
+	// Waiver is the command that ends that wait, at the risk that its help describes.
+	Waiver string `json:"waiver,omitempty"`
 	// Stranded counts the escrows whose verdicts are only in a closing that their notaries cannot read. Only a leader knows.
 	Stranded int `json:"stranded,omitempty"`
 	// Floor is the last cursor that is beyond the horizon, and Archived the last that has left this replica's own store.
@@ -74,6 +79,13 @@ func (r *Replica) Status() Status {
 	s.Issued, s.Available, s.Held = r.book.Totals()
 	s.Era, s.RevokedHeads = r.book.History().Head().Era, r.revokedHeads
 	s.Awaited, s.Breaks = r.progress().Awaited, r.book.Breaks().Open()
+	if len(s.Awaited) > 0 {
+		words := append([]string{"relay ledger waive", s.ID}, s.Awaited...)
+		if slices.Contains(s.Awaited, reconcile.UnknownKeys) {
+			words[slices.Index(words, reconcile.UnknownKeys)] = "--unknown-keys"
+		}
+		s.Waiver = strings.Join(words, " ")
+	}
 	if halt := r.book.History().Halted(); halt != nil {
 		s.HaltedBy = halt.By
 	}

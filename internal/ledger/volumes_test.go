@@ -1,12 +1,14 @@
 package ledger
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/segment"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/memdisk"
 	"example.com/relay/protocol"
 )
@@ -63,4 +65,19 @@ func TestALoneReplicaWithADamagedOldSegmentCanGrow(t *testing.T) {
 	c.list("vvv")
 	c.await("the newcomers to serve without it", 10*time.Second, func() bool { return c.leader() != nil && c.leader() != h })
 	c.wantBalance("1", opening-10, 0)
+}
+
+func TestAFollowerFetchesAVolumeThatIsTakenOut(t *testing.T) {
+	bugs.Open(t, 2784, bugs.Always)
+	c := forgetful(t, 3, 0).up()
+	c.payOverTime(20)
+	c.forget()
+	h := c.follower()
+	taken := h.volumes()[2]
+	must(t, h.disk.Rename("/data/archive/"+taken.Name, "/taken-out"))
+	c.pass(2 * time.Minute)
+	covers := func(v segment.Volume) bool { return v.After < taken.Last && taken.Last <= v.Last }
+	if !slices.ContainsFunc(h.volumes(), covers) && !h.replica.Status().ArchiveLacks {
+		t.Error("it neither has the volume, nor says so")
+	}
 }

@@ -49,6 +49,25 @@ type report struct {
 type rationWord struct {
 	committees []protocol.CommitteeID
 	left, age  int
+	presumed   bool
+}
+
+// Presume is for a start, which has forgotten what a notary said. It holds until that has had two readings in which to speak.
+func (s *Shortages) Presume(notary string, id protocol.CommitteeID, left int) {
+	if s.reports == nil {
+		s.reports, s.rations = map[string]report{}, map[string]*rationWord{}
+	}
+	if s.rations[notary] == nil {
+		s.rations[notary] = &rationWord{left: left, age: lastsFor - 2, presumed: true}
+	}
+	if r := s.rations[notary]; r.presumed {
+		r.committees = append(r.committees, id)
+	}
+}
+
+// StopPresuming gives up on the notaries that are still silent. A committee that is gone still has verdicts to be asked for.
+func (s *Shortages) StopPresuming() {
+	maps.DeleteFunc(s.rations, func(_ string, r *rationWord) bool { return r.presumed })
 }
 
 // Hear takes a peer's word.

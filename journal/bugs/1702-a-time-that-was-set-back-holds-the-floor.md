@@ -14,3 +14,5 @@ If the wrong time lasted for a whole horizon, the floor has reached it too, and 
 **A way to fix it,** not tried. Setting the time back could add a digest for each such key, and then lower the marks.
 
 Digests alone would not do for connectors' slots of the wrong time, which have none, and rest on the floor waiting for their deadlines.
+
+To lower the marks only as far as the keys and deadlines allow would not do alone either. A reading skips the archive if its period is later than the floor's time, so a statement would silently lack the records that bear the wrong date.

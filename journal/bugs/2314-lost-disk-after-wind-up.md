@@ -17,6 +17,6 @@
 
 **What failed.** We first called a deserted member ready as soon as it had the closings. But those lack the latest verdicts, so losses added up unseen, and a payment got two verdicts ([2540](2540-wound-up-committee-revived.md)). That part is undone.
 
-**What is left.** While nothing makes the store good, to wait is the only safe course. The frozen members would have to rule on every payment that they hold, unasked, and hand the seals over. That has not been tried.
+**What is left.** While nothing makes the store good, to wait is the only safe course. The frozen members would have to rule on every payment that they hold, unasked, and hand the seals over. That is a new way of catching up, and has not been built. It could not always end, since [some payments get no seal](2780-filed-verdict-and-silent-member.md).
 
 **Cost.** One new message, three times a second from each frozen seat of four.

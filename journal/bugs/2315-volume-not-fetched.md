@@ -14,4 +14,4 @@
 
 We rejected fetching every absent volume. An operator could then move none away without declaring it.
 
-**Cost.** A volume that was moved away from the leader alone comes back when somebody reads it. A follower that has lost one unseen fetches it only once it leads, or when `.through` is removed.
+**Cost.** A volume that was moved away from the leader alone comes back when somebody reads it. A follower that has lost one unseen fetches it only once it leads, or when `.through` is removed. That is [bug 2784](2784-follower-misses-no-volume.md).
