@@ -101,7 +101,7 @@ type savedHead struct {
 	protocol.Witness
 }
 
-func init() { wire.Stored[savedHeads]("heads of ledgers", 1) }
+func init() { wire.Stored[savedHeads]("heads of ledgers, with their entries", 2) }
 
 func (s *savedHeads) Code(c *wire.Coder) { c.Fields(wire.List(&s.Heads)) }
 func (s *savedHead) Code(c *wire.Coder)  { c.Fields(&s.Ledger, &s.Witness) }
@@ -116,7 +116,7 @@ func (s *Set) KeepHeads(disk vfs.FS, folder string) (save func()) {
 	if err == nil && (len(data) < 4 || binary.BigEndian.Uint32(data) != crc32.ChecksumIEEE(data[4:])) {
 		err = errors.New("it fails its checksum")
 	} else if err == nil {
-		err = wire.Decode(data[4:], &saved)
+		saved, err = decodeHeads(data[4:])
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		slog.Warn("carrying on without the heads of ledgers", "file", k.path, "cause", err)
