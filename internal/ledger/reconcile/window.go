@@ -189,6 +189,13 @@ func (w *Window) Waive(m *protocol.Waive) protocol.Refusal {
 	return protocol.OK
 }
 
+// ForgetProvisional discounts a connector's report if that is only provisional. Such a one may still have the only trace of a key, so once it is waived it must count as away.
+func (w *Window) ForgetProvisional(era protocol.EraID, connector string) {
+	if p := w.progress(connector); era == w.Era && p.Heard && !p.Excused {
+		w.change(connector).Heard = false
+	}
+}
+
 // Recall has a connector look again, since an escrow that pays it has appeared at a cursor. It may owe the next hop.
 func (w *Window) Recall(connector string, cursor uint64) {
 	if p := w.change(connector); cursor > p.Due {
