@@ -14,26 +14,28 @@ func (s *Sender) askIfDeclined(p *payment) bool {
 		return false
 	}
 	last, t := len(p.Hops)-1, p.ticket()
-	ask := func(escrow protocol.EscrowID, suggests func(*protocol.Sighting) bool, next func()) bool {
+	ask := func(escrow protocol.EscrowID, suggests func(*protocol.Sighting) bool, next func(*protocol.Sighting)) bool {
 		return s.probe(p.Order.Sender, p.Hops[last].Ledger, &protocol.Probe{Escrow: escrow, Payment: p.id, Deadline: p.Deadline}, func(r *protocol.Reply) {
 			switch seen, ok := r.Body.(*protocol.Sighting); {
 			case t.stale(), p.outcome != protocol.OK:
-			case ok && suggests(seen):
-				next()
+			case ok && !seen.InDoubt && suggests(seen):
+				next(seen)
 			default:
+				p.unexplained = !ok || seen.InDoubt
 				s.abandon(p)
 			}
 		})
 	}
 	arrived := func(seen *protocol.Sighting) bool {
-		return seen.Found && !seen.InDoubt && (p.Mode == protocol.Atomic || blame.HandedBack(seen))
+		return seen.Found && (p.Mode == protocol.Atomic || blame.HandedBack(seen))
 	}
-	neverBarred := func(seen *protocol.Sighting) bool { // Only an empty slot shows a bar.
-		return seen.State != protocol.Voided && (seen.Now < p.Deadline.Add(protocol.BarTime) || !p.terms.NeedsConsents())
-	}
-	p.askedWhy = ask(p.escrows()[last], arrived, func() {
-		ask(protocol.EscrowID{}, neverBarred, func() {
-			p.outcome = protocol.Declined
+	unbarred := func(seen *protocol.Sighting) bool { return seen.State != protocol.Voided } // Only an empty slot shows a bar.
+	p.unexplained = true
+	p.askedWhy = ask(p.escrows()[last], arrived, func(*protocol.Sighting) {
+		ask(protocol.EscrowID{}, unbarred, func(seen *protocol.Sighting) {
+			if seen.Now < p.Deadline.Add(protocol.BarTime) || !p.terms.NeedsConsents() { // Otherwise a bar may have been lifted.
+				p.outcome = protocol.Declined
+			}
 			s.abandon(p)
 		})
 	})

@@ -72,9 +72,31 @@ func (s *Sender) KeepSpares(receiver string, spares []protocol.PaymentSignature)
 // and the hops before it would expire though the receiver has been paid.
 func (s *Sender) useSpare(p *payment) {
 	receiver := s.config.Network.Ledger(p.Order.Receiver.Ledger)
-	if spare := p.spare; spare != nil && s.Claim != nil && receiver != nil && p.lastLook != nil && slices.Contains(p.lastLook.Sightings, nil) {
+	switch spare := p.spare; {
+	case s.Claim == nil || receiver == nil || p.lastLook == nil || !slices.Contains(p.lastLook.Sightings, nil):
+	case spare != nil:
 		p.spare = nil
 		s.Claim(receiver.Wallet, []protocol.PaymentSignature{*spare})
+	case s.lacksSpare(p, receiver.Wallet): // An earlier process may have had it.
+		s.out.Send(receiver.Wallet, &protocol.WantSpare{Payment: p.id})
+	}
+}
+
+func (s *Sender) lacksSpare(p *payment, receiver string) bool {
+	return s.awaitsClaim(p, receiver) && len(p.Hops) > 1 && p.spare == nil && (p.pursuit == nil || !p.shownSignature)
+}
+
+// WantSpares follows a new link to a wallet. Some may have been lost with the last.
+func (s *Sender) WantSpares(receiver string) {
+	var wanted []protocol.PaymentID
+	for id, p := range s.attempts {
+		if s.lacksSpare(p, receiver) {
+			wanted = append(wanted, id)
+		}
+	}
+	slices.SortFunc(wanted, protocol.PaymentID.Compare)
+	for _, id := range wanted {
+		s.out.Send(receiver, &protocol.WantSpare{Payment: id})
 	}
 }
 

@@ -35,6 +35,7 @@ type proposal struct {
 	patience int // The logarithm of the time that it had at the start.
 	began    protocol.Instant
 	giveUp   protocol.Instant // When it stops waiting for a passing obstacle.
+	reminded protocol.Instant // Since when its connectors have had their pledges.
 	tags     []uint64         // Of this round's questions.
 	open     int
 	failed   bool           // Somebody has refused in this round.
@@ -93,6 +94,7 @@ func (s *Sender) propose(p *payment) {
 	if s.awaitWord(p) || s.askBeforeAttempt(p) {
 		return
 	}
+	reminding := s.remind(p)
 	plan, why := s.choose(p)
 	if plan == nil && p.stranded() {
 		p.forgetFull()
@@ -103,7 +105,9 @@ func (s *Sender) propose(p *payment) {
 		if p.limited {
 			s.shares.spurned.add(s.now, p.Order.Sender)
 		}
-		if !s.awaitTurn(p, why) && !s.pardon(p, why) {
+		if reminding && why.By == "" {
+			s.await(p, why)
+		} else if !s.awaitTurn(p, why) && !s.pardon(p, why) {
 			s.hesitate(p, why)
 		}
 		return

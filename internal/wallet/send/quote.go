@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"example.com/relay/client"
@@ -23,7 +24,7 @@ const (
 	longestFirm = time.Hour
 	// firmMargin comes off the connectors' firm time. A new listing may be on its way to us, and the order has yet to reach them.
 	firmMargin = 3 * time.Second
-	// maxQuoteID is more than one with the longest route and names.
+	// maxQuoteID is more than one with the longest route and names, without its pledges.
 	maxQuoteID = 1280
 	sealSize   = 16
 	// maxWakings is for how many routes in turn a quote waits. Each may turn out to be dearer than was said, or down.
@@ -53,6 +54,7 @@ func readQuote(id string) *quote {
 	if id == "" || len(id) > maxQuoteID {
 		return nil
 	}
+	id, _, _ = strings.Cut(id, beforePledges)
 	q := new(quote)
 	data, err := base64.RawURLEncoding.DecodeString(id)
 	if err != nil || wire.Decode(data, q) != nil || len(q.Hops) == 0 || len(q.Hops) > config.MaxRoute || q.Mode == protocol.Plain {
@@ -92,7 +94,7 @@ func (s *Sender) CheckedQuote(in client.Order, done customer.Answer[client.Quote
 
 // A waking is a quote that waits for connectors that were asleep, since their prices are only hearsay.
 type waking struct {
-	edges []*market.Edge
+	edges []*market.Edge // Nil if it waits for them all.
 	due   protocol.Instant
 	again func()
 }
@@ -105,7 +107,8 @@ func (s *Sender) requote() {
 	all := s.wakings
 	s.wakings = nil
 	for _, w := range all {
-		if slices.ContainsFunc(w.edges, drowsy) && s.now < w.due && w.due.Sub(s.now) <= waitTime {
+		waits := slices.ContainsFunc(w.edges, drowsy) || w.edges == nil && s.market.Canvassing()
+		if waits && s.now < w.due && w.due.Sub(s.now) <= waitTime {
 			s.wakings = append(s.wakings, w)
 			s.out.WakeAt(w.due)
 			continue
@@ -121,11 +124,18 @@ func (s *Sender) requote() {
 
 func (s *Sender) checkQuote(in client.Order, done customer.Answer[client.Quote], wakings int) {
 	q, plan, refusal := s.price(in)
-	if refusal == nil && wakings > 0 && slices.ContainsFunc(plan.Edges, drowsy) {
-		w := waking{edges: plan.Edges, again: func() { s.checkQuote(in, done, wakings-1) }}
+	w := waking{again: func() { s.checkQuote(in, done, wakings-1) }}
+	switch {
+	case wakings == 0:
+	case refusal != nil && refusal.Code == string(protocol.Unavailable) && s.market.Canvassing():
+		w.due = s.now.Add(waitTime)
+	case refusal == nil && slices.ContainsFunc(plan.Edges, drowsy):
+		w.edges = plan.Edges
 		for _, e := range plan.Edges {
 			w.due = max(w.due, s.now.Add(min(answerTime+s.market.AnswerTime(e.Connector), waitTime)))
 		}
+	}
+	if w.due != 0 {
 		s.wakings = append(s.wakings, w)
 		s.out.WakeAt(w.due)
 		return
@@ -179,7 +189,7 @@ func (s *Sender) price(in client.Order) (client.Quote, *market.Plan, *client.Err
 	holds := func(e *market.Edge, out protocol.Amount) bool {
 		return market.WithinLimits(e, out) && e.Connector.MayHold(s.now, e.Pair.To, out)
 	}
-	stands := func(e *market.Edge, out protocol.Amount) bool { return holds(e, out) && firmness(e, out) >= firm }
+	stands := func(e *market.Edge, out protocol.Amount) bool { return holds(e, out) && firmness(e, mode, out) >= firm }
 	if plan = s.market.Keeping(plan, limits(&n), mode, n.Deadline, market.Offered); plan == nil {
 		return client.Quote{}, nil, s.unquotable(&n, protocol.NoRoute)
 	}
@@ -212,8 +222,8 @@ func (s *Sender) unquotable(n *note, why protocol.Refusal) *client.Error {
 }
 
 // firmness is how long we can count on a price, if it is the latest that its connector has listed. It is zero unless that surely has room for the payment.
-func firmness(e *market.Edge, out protocol.Amount) time.Duration {
-	if !e.Connector.Reachable() || !market.HasRoom(e, out) {
+func firmness(e *market.Edge, mode protocol.Mode, out protocol.Amount) time.Duration {
+	if !e.Connector.Reachable() || !market.HasRoom(e, out) || !market.WithinCap(e, mode, out) {
 		return 0
 	}
 	return min(max(e.Pair.Firm, firmMargin)-firmMargin, longestFirm)
@@ -244,7 +254,7 @@ func (s *Sender) describe(n *note, plan *market.Plan, asked time.Duration) clien
 	}
 	for i, e := range plan.Edges {
 		charge(e.Connector.Name, e.Pair.From, e.Pair.Fee)
-		firm, rate = min(firm, firmness(e, plan.Amounts[i+1])), rate*float64(e.Pair.Den)/float64(e.Pair.Num)
+		firm, rate = min(firm, firmness(e, n.Mode, plan.Amounts[i+1])), rate*float64(e.Pair.Den)/float64(e.Pair.Num)
 	}
 	rate, _ = strconv.ParseFloat(strconv.FormatFloat(rate, 'g', 6, 64), 64)
 	if q.Rate = strconv.FormatFloat(rate, 'f', -1, 64); firm > 0 && !slices.ContainsFunc(plan.Edges, drowsy) {
@@ -256,5 +266,12 @@ func (s *Sender) describe(n *note, plan *market.Plan, asked time.Duration) clien
 	}
 	sealed.Seal = s.sealOf(sealed, n.Order)
 	q.ID, q.Expires = base64.RawURLEncoding.EncodeToString(wire.Encode(sealed)), sealed.Expires.Time()
+	if sealed.FirmUntil != 0 {
+		if whole := q.ID + pledgesFor(plan); len(whole) <= maxQuoteID {
+			q.ID = whole
+		} else {
+			q.FirmUntil = time.Time{}
+		}
+	}
 	return q
 }

@@ -25,10 +25,11 @@ type aftermath struct {
 	asking bool // It has our question about that.
 	waits  int  // For its answer.
 	// lastWait is when all waiting after the refund ends.
-	lastWait   protocol.Instant
-	heldFrom   protocol.Instant // When the first hop was prepared,
-	refundedAt protocol.Instant // and refunded.
-	askedWhy   bool             // See askIfDeclined.
+	lastWait    protocol.Instant
+	heldFrom    protocol.Instant // When the first hop was prepared,
+	refundedAt  protocol.Instant // and refunded.
+	askedWhy    bool             // See askIfDeclined.
+	unexplained bool             // That has not ruled out a decline.
 }
 
 func (s *Sender) refunded(p *payment, e *protocol.Escrow) {
@@ -160,6 +161,8 @@ func (s *Sender) abandon(p *payment) {
 	switch {
 	case s.inDoubt(p):
 		why = failure{Refusal: protocol.Stalled}
+	case p.unexplained && p.outcome == protocol.OK && why == failure{Refusal: protocol.Withdrawn}:
+		why.Refusal = customer.ReasonUnknown
 	case why.By == "" && !p.paid && s.now >= p.Deadline:
 		why.Refusal = protocol.DeadlinePassed
 	}
