@@ -97,9 +97,12 @@ func (o *Original) Code(c *wire.Coder) { c.Fields(&o.Terms, &o.Details) }
 type Annex struct {
 	Parties  *Parties
 	Original *Original
+	Name     string // Unless empty, the payment is only for a holder of that name.
 }
 
-func (a *Annex) Code(c *wire.Coder) { c.Fields(wire.Optional(&a.Parties), wire.Optional(&a.Original)) }
+func (a *Annex) Code(c *wire.Coder) {
+	c.Fields(wire.Optional(&a.Parties), wire.Optional(&a.Original), &a.Name)
+}
 
 // Proves reports whether an annex, which may be nil, has the party data that a payment commits to,
 // and shows that any payment which it returns went the other way between the same two accounts.
