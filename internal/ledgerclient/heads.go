@@ -94,24 +94,24 @@ type cache struct {
 	behind  atomic.Bool // The last write failed, or was not made.
 }
 
-type savedHeads struct{ Heads []savedHead }
+type listedHeads struct{ Heads []savedHead }
 
 type savedHead struct {
 	Ledger string
 	protocol.Witness
 }
 
-func init() { wire.Stored[savedHeads]("heads of ledgers, with their entries", 2) }
+func init() { wire.Stored[listedHeads]("heads of ledgers, with their entries", 2) }
 
-func (s *savedHeads) Code(c *wire.Coder) { c.Fields(wire.List(&s.Heads)) }
-func (s *savedHead) Code(c *wire.Coder)  { c.Fields(&s.Ledger, &s.Witness) }
+func (s *listedHeads) Code(c *wire.Coder) { c.Fields(wire.List(&s.Heads)) }
+func (s *savedHead) Code(c *wire.Coder)   { c.Fields(&s.Ledger, &s.Witness) }
 
 // KeepHeads recalls the heads in a data folder, and keeps them there from now on. It must be
 // called before the first step. Call save once the last step is over.
 func (s *Set) KeepHeads(disk vfs.FS, folder string) (save func()) {
 	k := &s.cache
 	k.disk, k.path, k.heads = disk, disk.PathJoin(folder, headsFile), map[string]protocol.Witness{}
-	var saved savedHeads
+	var saved listedHeads
 	data, err := files.Read(disk, k.path)
 	if err == nil && (len(data) < 4 || binary.BigEndian.Uint32(data) != crc32.ChecksumIEEE(data[4:])) {
 		err = errors.New("it fails its checksum")
@@ -173,7 +173,7 @@ func (s *Set) gatherHeads() (write func()) {
 	if !changed {
 		return nil
 	}
-	var saved savedHeads
+	var saved listedHeads
 	for _, ledger := range slices.Sorted(maps.Keys(k.heads)) {
 		saved.Heads = append(saved.Heads, savedHead{ledger, k.heads[ledger]})
 	}

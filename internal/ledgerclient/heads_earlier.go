@@ -8,22 +8,22 @@ import (
 // Version 1 of the file of heads has no entries. It is read as it is, and the next save replaces it.
 
 type (
-	earlierHeads struct{ Heads []earlierHead }
-	earlierHead  struct {
+	savedHeads  struct{ Heads []earlierHead }
+	earlierHead struct {
 		Ledger  string
 		Witness earlierWitness
 	}
 	earlierWitness protocol.Witness
 )
 
-func init() { wire.Stored[earlierHeads]("heads of ledgers", 1) }
+func init() { wire.Stored[savedHeads]("heads of ledgers", 1) }
 
-func (s *earlierHeads) Code(c *wire.Coder)   { c.Fields(wire.List(&s.Heads)) }
+func (s *savedHeads) Code(c *wire.Coder)     { c.Fields(wire.List(&s.Heads)) }
 func (s *earlierHead) Code(c *wire.Coder)    { c.Fields(&s.Ledger, &s.Witness) }
 func (s *earlierWitness) Code(c *wire.Coder) { c.Fields(&s.Seen, wire.Optional(&s.Signed)) }
 
-func decodeHeads(data []byte) (saved savedHeads, err error) {
-	var earlier earlierHeads
+func decodeHeads(data []byte) (saved listedHeads, err error) {
+	var earlier savedHeads
 	if wire.Decode(data, &earlier) != nil {
 		err = wire.Decode(data, &saved)
 		return saved, err

@@ -9,7 +9,7 @@ import (
 
 func TestTheHeadsOfAnEarlierReleaseAreRead(t *testing.T) {
 	head := protocol.Head{Index: 7}
-	data := wire.Encode(&earlierHeads{[]earlierHead{{"L", earlierWitness{Seen: head, Signed: &protocol.SignedHead{Head: head}}}}})
+	data := wire.Encode(&savedHeads{[]earlierHead{{"L", earlierWitness{Seen: head, Signed: &protocol.SignedHead{Head: head}}}}})
 	if saved, err := decodeHeads(data); err != nil || len(saved.Heads) != 1 || saved.Heads[0].Signed.Head != head {
 		t.Errorf("it reads %+v: %v", saved, err)
 	}
