@@ -65,8 +65,14 @@ func (b *Book) reconcile(c *Command) protocol.Refusal {
 		}
 		return b.listBreak(c, m)
 	case *protocol.Reconciled:
+		if b.strict() && m.Provisional && m.Era == b.window.Era && b.window.MayHideKeys(m.Connector) {
+			return protocol.OK // Only its whole report ends the doubt.
+		}
 		return b.window.Report(m)
 	case *protocol.Waive:
+		if b.strict() {
+			b.window.ForgetProvisional(m.Era, m.Connector)
+		}
 		return b.window.Waive(m)
 	case *protocol.Settle:
 		return b.settleBreak(c, m)
