@@ -303,7 +303,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [491](491-edit-from-an-older-backup.md) | E | An edit that is signed from a backup two entries old is ignored, and every command succeeds | a tester of the operator's tools | fixed | `TestAReloadFailsIfAnEditWasSignedFromAnOlderBackup` |
 | [492](492-old-revocations-push-out-new.md) | E | Joining an old copy of an entry pushes out later revocations | a tester of the operator's tools | fixed | `TestJoiningAnOldCopyPushesOutNoLaterRevocation` |
 | [493](493-ration-forgotten.md) | D | A pause of the notaries, or a new leader, lets dust use up a ledger's ration | a tester of the ledger | fixed | `TestARationOutlastsAPauseOfTheNotariesAndAChangeOfLeader` |
-| [494](494-ration-unknown-after-a-restart.md) | D | A replica that leads before it has heard of a ration lets dust use that up | a developer of the ledger | **open** | `TestALoneReplicaKeepsToItsRationAfterARestart` |
+| [494](494-ration-unknown-after-a-restart.md) | D | A replica that leads before it has heard of a ration lets dust use that up | a developer of the ledger | fixed | `TestALoneReplicaKeepsToItsRationAfterARestart` |
 | [500](500-standby-has-no-say.md) | A | A standby has no say on a lone replica's clock, so a connector that is down for a minute loses money | a tester of the fix of bug 456 | fixed | `TestALoneReplicaHearsAStandbyInPlaceOfItsConnector` |
 | [501](501-third-lost-its-incarnations.md) | A | Two frozen replicas believe a third that has lost only its incarnations, and a confirmed transfer is lost | a tester of the fix of bug 433 | fixed | `TestTwoReplicasThatFrozeTogetherDoNotMakeASecondLedger` |
 | [502](502-second-upgrade-stops.md) | D | An upgrade that is undone, and made again after a disk was replaced, stops the ledger | a tester of the ledger | fixed | `TestAFolderIsMarkedOrRefused` |
@@ -633,7 +633,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [1322](1322-may-stop-ignores-a-wound-up-committee.md) | B | `may-stop` lets the members of a wound-up committee be wiped one after another | an independent tester of winding up and the lone replica's clock | fixed | `TestAMemberOfAWoundUpCommitteeMayStopOnlyIfAQuorumOfStoresIsLeft` |
 | [1323](1323-pause-counted-twice.md) | A | A lone replica counts a pause twice, and then believes a leap of that length | an independent tester of winding up and the lone replica's clock | fixed | `TestAPauseDoesNotExcuseALaterLeap` |
 | [1324](1324-many-small-steps.md) | A | A lone replica believes any number of small steps of its clock | an independent tester of winding up and the lone replica's clock | fixed | `TestManySmallStepsOfALoneClockCutShortNoEscrow` |
-| [1325](1325-distant-notaries-never-confirm.md) | D | A lone replica whose notaries are far away never serves after a restart | an independent tester of winding up and the lone replica's clock | **open** | `TestALoneReplicaRestartsThoughItsNotariesAreFarAway` |
+| [1325](1325-distant-notaries-never-confirm.md) | D | A lone replica whose notaries are far away never serves after a restart | an independent tester of winding up and the lone replica's clock | fixed | `TestALoneReplicaRestartsThoughItsNotariesAreFarAway` |
 | [1326](1326-stall-unseats-a-lone-leader.md) | E | A stall of a second makes a lone replica drop its callers' requests and streams | an independent tester of winding up and the lone replica's clock | fixed | `TestAStallOfASecondDoesNotUnseatALoneLeader` |
 | [1327](1327-wallets-use-a-wound-up-committee.md) | E | Wallets go on using a committee that is wound up | an independent tester of winding up and the lone replica's clock | fixed | `TestWalletsAreToldThatACommitteeIsWoundUp` |
 | [1328](1328-locked-payments-crowd-out-the-rest.md) | A | 4,096 locked payments keep a wound-up committee from deciding any other for that replica | an independent tester of winding up and the lone replica's clock | fixed | `TestLockedPaymentsKeepOutNoneThatCanBeDecided` |
@@ -802,11 +802,11 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2406](2406-a-starved-connector-loses.md) | A | An honest connector loses universal payments when its machine or a ledger's is starved | a review | **open** | `TestAConnectorThatIsStarvedBeyondItsGapLosesNothing` |
 | [2407](2407-a-standby-gap-is-too-short.md) | A | A connector with a standby can miss a claim on a pair that the standby's file lacks | a review | fixed | `TestAWaitingNodeClaimsAtOnceOnAPairThatItsFileLacks` |
 | [2408](2408-a-hop-expires-during-a-restore.md) | A | The suspense account or a connector bears a universal payment whose hop expired during a restore | a review | **open** | `TestNobodyElseBearsAUniversalPaymentWhoseOriginIsDownThroughTheOutage` |
-| [2409](2409-refunded-turns-into-refused.md) | B | After a restore, a repeat of an order that was told `refunded` is told `refused` | a review | **open** | `TestAnOrderThatWasRefundedIsStillRefundedAfterARestore` |
+| [2409](2409-refunded-turns-into-refused.md) | B | After a restore, a repeat of an order that was told `refunded` is told `refused` | a review | fixed | `TestAnOrderThatWasRefundedIsStillRefundedAfterARestore` |
 | [2410](2410-a-lost-payment-stays-posted.md) | A | A payment that a restore loses for good stays posted in a bank's core | a review | **open** | `TestThePoolEqualsItsMirrorAfterAPaymentIsLostForGood` |
-| [2411](2411-reconciling-misses-hops.md) | A | Reconciling does not put back every hop that has a survivor | a review | **open** | `TestAPayoutOnAForgottenLedgerIsFound` |
-| [2412](2412-a-ledger-that-went-back-serves-on.md) | A | A ledger that has gone back can serve on, and a false `--old-machines-off` makes a second ledger | a review | **open** | `TestALedgerThatHasGoneBackWaitsForItsOnlyWitness` |
-| [2413](2413-escrows-of-a-wound-up-committee.md) | A | Atomic escrows stay locked for good if a wound-up committee has a silent member, or a closing has no copy | a review | **open** | `TestAWoundUpCommitteeDecidesEveryPaymentThoughOneMemberIsSilent` |
+| [2411](2411-reconciling-misses-hops.md) | A | Reconciling does not put back every hop that has a survivor | a review | fixed | `TestAPayoutOnAForgottenLedgerIsFound` |
+| [2412](2412-a-ledger-that-went-back-serves-on.md) | A | A ledger that has gone back serves on while all its witnesses are down | a review | **open** | `TestALedgerThatHasGoneBackWaitsForItsOnlyWitness` |
+| [2413](2413-escrows-of-a-wound-up-committee.md) | A | Atomic escrows that no member has decided stay locked if a wound-up committee has a silent member | a review | fixed | `TestAWoundUpCommitteeDecidesEveryPaymentThoughOneMemberIsSilent` |
 | [2414](2414-replay-after-an-unfinished-copy.md) | A | A replica that replays its log after an unfinished copy may apply a repeat differently from its peers | a review | fixed | `TestAnUnfinishedCopyDoesNotHideTheFirstRecordOfASlotThatIsFilledAgain` |
 | [2415](2415-a-final-answer-changes.md) | B | After a restore, `refunded` or `refused` can turn into `paid` with no waiver | a review | **open** | `TestAFrozenEscrowIsNotRefundedAndThenPaid` |
 | [2416](2416-a-return-finds-no-original.md) | B | A return is refused as `no_original` though its original was paid | a review | fixed | `TestAPaymentIsNotCalledUnknownWhileItsRecordMayBeOnItsWay` |
@@ -851,10 +851,10 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2543](2543-check-passes-notary-without-archive.md) | B | `relay check` passes a notary that cannot start without its archive's folder | an independent trial | fixed | `TestCheckRefusesANotaryWithoutItsArchive` |
 | [2544](2544-stolen-needs-other-nodes-settings.md) | D | `keys change --stolen` leaves a dispute unsettled, with no warning, unless it is given the node that remembers it | an independent trial | **open** | `TestARevocationSettlesADisputeWithoutTheOtherNodesSettings` |
 | [2545](2545-hung-archive-raises-no-alarm.md) | E | A notary whose archive's disk hangs stops checking and copying closings, with no alarm | a review | fixed | `TestAnArchiveThatHangsRaisesAnAlarm` |
-| [2550](2550-accepted-damage-keeps-replicas-out.md) | D | After a restore that accepts a damaged segment, a ledger of three replicas does not serve | a review | **open** | `TestThreeReplicasServeAfterARestoreThatAcceptsDamage` |
+| [2550](2550-accepted-damage-keeps-replicas-out.md) | D | After a restore that accepts a damaged segment, a ledger of three replicas does not serve | a review | fixed | `TestThreeReplicasServeAfterARestoreThatAcceptsDamage` |
 | [2551](2551-restore-drops-a-damaged-log-unasked.md) | A | One bad bit in the log makes a restore give up the entries after it, and exit with 0 | an independent trial | fixed | `TestARestoreDoesNotGiveUpEntriesUnaskedForABadBitInTheirLog` |
 | [2552](2552-a-title-names-an-unlisted-currency.md) | B | A payroll with the title "Wages in Ethiopian birr" is read as KES | a review | **open** | `TestAPayrollWhoseTitleSpellsOutAnotherCurrencyIsRefused` |
-| [2553](2553-earlier-seals-name-no-history.md) | B | A replica serves a trial's archive as the ledger's history if an earlier release sealed it | a review | **open** | `TestATrialsArchiveThatAnEarlierReleaseSealedIsNotTakenForTheLedgers` |
+| [2553](2553-earlier-seals-name-no-history.md) | B | A replica serves a trial's archive as the ledger's history if an earlier release sealed it | a review | fixed | `TestATrialsArchiveThatAnEarlierReleaseSealedIsNotTakenForTheLedgers` |
 | [2554](2554-a-bad-copy-from-before-the-upgrade.md) | A | A replica that took a copy without its history before an upgrade is not found, so a key pays again | a review | fixed | `TestAKeyDoesNotPayAgainOnABadCopyFromBeforeAnUpgrade` |
 | [2560](2560-the-horizon-passes-a-lost-hop.md) | A | A restored ledger's horizon can pass a lost hop while another restored ledger is still reconciling | `relay-lab sim --horizon --restore`, in seed 122 at 4ac16274 | fixed | `TestALostHopIsPutBackOnceThoughTheHorizonHasPassedIt` |
 | [2561](2561-a-firm-quote-and-a-lost-disk.md) | B | A firm quote fails if its connector loses its disk, and comes back with another price | a review | **open** | `TestAFirmPriceOutlastsALostDisk` |
@@ -875,7 +875,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2594](2594-a-refunded-order-pays-after-a-restore.md) | A | An order that was told "refunded" is paid after a restore | an independent trial | fixed | `TestAnOrderWhoseEndARestoreHasLostIsNotTriedAgain` |
 | [2595](2595-unreadable-fees-charge-nothing.md) | B | Fees that cannot be read are taken for none | a review | fixed | `TestFeesThatCannotBeReadAreNotTakenForNone` |
 | [2596](2596-a-waiting-order-pays-the-next-holder.md) | A | An order with a receiver's name waits, and then pays the next holder of the receiver's account | a review | fixed | `TestAnOrderThatWaitedDoesNotPayItsReceiversNextHolder` |
-| [2597](2597-a-lost-reopening.md) | B | Holders are not told apart where a restore has lost a reopening | a review | **open** | `TestARestoreThatLosesAReopeningKeepsTheHoldersApart` |
+| [2597](2597-a-lost-reopening.md) | B | Holders' histories are not told apart where a restore has lost a reopening | a review | **open** | `TestARestoreThatLosesAReopeningKeepsTheHoldersApart` |
 | [2598](2598-a-paused-wallet-pays-a-refused-order.md) | A | A wallet that was paused through a restore pays an order that its standby had refused | an independent trial | fixed | `TestAConfirmationRevivesNoOrderFromBeforeTheRestore` |
 | [2599](2599-waiting-orders-are-unlisted.md) | B | The list of payments under way lacks waiting orders just after a start or a restore | an independent trial | fixed | `TestTheOrdersUnderWayAreNotListedUntilTheKeptOnesAreTakenUp` |
 | [2620](2620-a-lost-return-is-made-again.md) | A | A return within one bank that a restore loses can be made again | a review | fixed | `TestALostReturnWithinOneBankIsNotMadeAgain` |
@@ -891,7 +891,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2655](2655-quote-loses-its-fee.md) | E | A quote for a bill's amount fails once the provider has raised its fee | an independent trial | fixed | `TestAQuoteForABillsAmountKeepsItsFee` |
 | [2656](2656-renewed-certificate-not-believed.md) | E | A reload does not take up `ca_file` | an independent trial | fixed | `TestAReloadChangesWhichCertificatesAreBelieved` |
 | [2657](2657-each-signature-is-a-new-payment.md) | A | A repeat of a payment with no quote pays twice if it is signed anew | a review | fixed | `TestARepeatThatIsSignedAnewPaysOnce` |
-| [2658](2658-a-thiefs-records-are-believed.md) | B | Records and settings that a thief of a wallet's key wrote or deleted are still believed | a review | **open** | `TestNoRowThatAThiefWroteIsBelievedAfterTheRemedy` |
+| [2658](2658-a-thiefs-records-are-believed.md) | B | Payments and places that a thief of a wallet's key wrote are still believed | a review | fixed | `TestAPaymentThatAThiefWroteIsCheckedAgainstTheLedger` |
 | [2660](2660-resigned-repeat-debits-twice.md) | A | After a restore, a repeat that is signed anew debits a pooled customer twice | an independent trial | fixed | `TestARepeatOfAPaymentThatOnlyABanksCoreHasKeptIsNotDebited` |
 | [2661](2661-like-payment-called-made.md) | B | A second like payment is told that it has been made, and pays nothing | an independent trial | fixed | `TestALikePaymentIsMadeOnceItsMakerKnowsOfTheFirst` |
 | [2662](2662-core-waits-for-a-dump.md) | D | A reference core that starts during a dump hangs, and stops the one that is serving | an independent trial | fixed | `TestACoreThatStartsDuringADumpStopsNoOther` |
@@ -910,6 +910,17 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2685](2685-a-local-offer-lapses-after-a-restart-too.md) | E | A universal offer within one ledger is refunded after a restore, if its wallet has restarted or has a standby | a review | **open** | `TestAUniversalOfferWithinOneLedgerGoesOnAfterARestoreAndARestart` |
 | [2686](2686-a-decline-with-its-ledger-down.md) | B | A declined payment ends with the wrong reason, if the word of that is lost and the receiver's ledger cannot show it | a review | **open** | `TestADeclinedPaymentEndsAsDeclinedThoughItsLastLedgerIsDownToo` |
 | [2687](2687-senders-go-with-a-lost-key.md) | E | A wallet that loses its key file cannot show the senders and memos of earlier incoming payments, or return them | a review | **open** | `TestAWalletThatHasLostItsKeyStillKnowsItsSenders` |
+| [2760](2760-a-replaced-key-is-no-theft.md) | A | What a thief of a wallet's key file wrote stays in force after `keygen --replace` | a review | fixed | `TestWhatAThiefPlantedIsInDoubtOnceALostKeyIsReplaced` |
 | [2761](2761-an-earlier-release-left-no-trace.md) | A | An order that an earlier release paid can pay again if a restore loses it | a review | **open** | `TestAnOrderThatIsLostBeforeItIsMarkedIsNotCreditedAgain` |
+| [2762](2762-a-thiefs-settings-stand.md) | B | Fees and names that a thief of a wallet's key changed stay as the thief left them | a review | **open** | `TestAFeeThatAThiefSetEndsWithTheRemedy` |
+| [2763](2763-an-unpaid-order-is-forgotten.md) | B | An order that ended unpaid in a restore's lost window can end otherwise when it is repeated | a review | **open** | `TestAnOrderThatEndedUnpaidIsNotPaidAfterARestore` |
+| [2764](2764-an-outage-is-called-busy.md) | B | An order whose deadline passes in an outage is told that the wallet is `busy` | an independent trial | fixed | `TestAnOrderWhoseDeadlinePassesInAnOutageIsNotCalledBusy` |
+| [2765](2765-cash-is-announced-as-an-order.md) | B | A withdrawal's webhook can be taken for that of an order with the same key | an independent trial | fixed | `TestAWithdrawalIsNotAnnouncedAsAnOrderWithItsKey` |
+| [2767](2767-a-lost-holders-key.md) | B | A new holder's payment is told `key_reused` after a restore has lost the reopening | a review | fixed | `TestAPaymentStaysItsHoldersThoughARestoreLosesTheReopening` |
+| [2780](2780-filed-verdict-and-silent-member.md) | A | An atomic escrow stays locked if a wound-up committee's verdict on it hangs on a silent member's pages | a review | **open** | `TestAWoundUpCommitteeDecidesAPaymentThatOneMemberHasFiledThoughAnotherIsSilent` |
+| [2781](2781-deserted-forgotten.md) | A | A restart makes notaries forget that their committee was wound up, and a payment gets both verdicts | a review | fixed | `TestOldDisksInTurnDoNotReviveAWoundUpCommittee` |
+| [2782](2782-heads-that-proved-nothing.md) | A | A ledger that has gone back serves on if it lost under a second, or its keys have changed | a review | fixed | `TestALedgerThatHasLostOnlyItsLastMomentStops` |
+| [2783](2783-hung-archive-unreported.md) | B | A replica's status shows nothing while a write to its archive hangs | an independent trial | fixed | `TestANewcomerSaysThatItsArchiveHangs` |
+| [2784](2784-follower-misses-no-volume.md) | E | A follower does not fetch a volume that is taken out of its archive until it leads | a review | **open** | `TestAFollowerFetchesAVolumeThatIsTakenOut` |
 
 <!-- lab/bugs/list ends here. -->
