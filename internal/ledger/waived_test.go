@@ -28,3 +28,22 @@ func TestAKeyFromAFastClockStaysInDoubtAfterAWaiver(t *testing.T) {
 		}
 	}
 }
+
+func TestAProvisionalReportLeavesAWaivedConnectorsKeysInDoubt(t *testing.T) {
+	t.Parallel()
+	for _, before := range []bool{true, false} {
+		c := newCluster(t, 1, 0).up()
+		era := c.restoreNow()
+		if before {
+			c.member("carol").ok(&protocol.Reconciled{Era: era, Provisional: true})
+		}
+		if c.member("operator").ok(&protocol.Waive{Era: era, Connector: "carol"}); !before {
+			c.member("carol").ok(&protocol.Reconciled{Era: era, Provisional: true})
+		}
+		c.pass(time.Second)
+		order := escrow(protocol.Universal, protocol.SlotOf("1", "rent"), "2", c.now.Add(time.Minute))
+		c.member("wallet").want(protocol.Unavailable, order)
+		c.member("carol").ok(&protocol.Reconciled{Era: era})
+		c.member("wallet").ok(order)
+	}
+}

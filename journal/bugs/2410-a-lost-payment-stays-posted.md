@@ -11,7 +11,10 @@
 **What is fixed.** Such a payment was named only if its key was repeated. Each commit now has its cursor, and one that is put back comes again with a greater one. So those whose cursors stay in the lost range are the lost ones, and the reference core lists them. Nor is one paid again or called unpaid ([2329](2329-payroll-pays-twice-after-restore.md), [2330](2330-credited-twice-after-restore.md)).
 The list lacks a commit of an earlier release, one that only the sweep had sent, and one whose cursor another leader's log used too.
 
-**Why the correction is still by hand.** Neither automatic way was built, for these reasons.
+**A fix is possible, and needs a new call in the contract.** Two histories in which different accounts paid the same sum leave a restored wallet with the same ledger, the same mirror and the same list of reservations. It can ask the core only for an ID that it knows, and the IDs are digests of what is lost. So with today's contract it cannot tell whom to charge.
+With a call that lists the postings between two cursors, it could list each as a break once reconciling has finished, for the operator to put back or dismiss. That was not built. It must not repeat what a bank has corrected by hand, or a deposit that the provider repeats, and must be announced under the payment's own `webhook-id`.
+
+**Why it should not be done unasked.**
 
 | Way | Why not |
 |---|---|

@@ -10,4 +10,5 @@
 
 **Cause.** A timer stands for the true condition, which is that no payer may yet be repaid on another restored ledger.
 
-**What was tried.** No fix was built. To wait until every connector has finished would never end, since none finishes while it has a frozen escrow. A payer cannot report the condition either: if its incoming hop is lost too, only the payment's origin knows whether that may come back. So it needs a new question to the origin, and a change of the model.
+**What was tried.** No fix was built. To wait until every connector has finished would never end, since none finishes while it has a frozen escrow. A payer cannot report the condition either: if its incoming hop is lost too, only the payment's origin knows whether that may come back. To wait only while the payer's incoming ledger is shut would end, but mends too little: the hop there may be a `blocked` break, which is paid days later. To wait until that ledger has finished can deadlock, since each of two may have a frozen escrow that waits for the other.
+So it needs a new question to the origin, and a change of the model. That is not shown to be impossible.
