@@ -123,20 +123,10 @@ func (s *Sender) confirm(p *payment) {
 	}
 }
 
-// nameIsStale reports whether an order has waited so long since its receiver's name was checked that the account may have changed hands.
-func (s *Sender) nameIsStale(p *payment) bool {
-	if p.Order.Plain() || s.now.Sub(p.screened).Abs() < 2*waitTime {
-		return false
-	}
-	private, _ := s.scribe.Private(&p.note)
-	return private.Name != ""
-}
-
 // screenLate sends an order back to the last check, and reports whether it has. When it passed that,
 // we may have had no listing of its receiver's wallet, or an old one, and so not have known that it wants to be asked.
 func (s *Sender) screenLate(p *payment, receiver *market.Peer) bool {
-	unscreened := p.screened == 0 && p.saved == nil && receiver.WantsConfirm()
-	if !unscreened && !s.nameIsStale(p) {
+	if p.screened || p.saved != nil || !receiver.WantsConfirm() {
 		return false
 	}
 	s.release(p, nil)

@@ -7,6 +7,7 @@ import (
 
 	"example.com/relay/internal/ledgerclient"
 	"example.com/relay/internal/wallet/admission"
+	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/notes"
 	"example.com/relay/internal/wallet/state"
 	"example.com/relay/protocol"
@@ -173,7 +174,7 @@ func (s *Sender) Serving(serving bool) {
 	}
 	s.tagSecret = s.rows.Secret("orders' tags")
 	var found []*payment
-	doubted := map[*payment]bool{}
+	doubted := map[*payment]protocol.Refusal{}
 	for row := range s.rows.Peek().Scan(keptPrefix, "", false) {
 		k, err := notes.Read(row.Value)
 		if err != nil {
@@ -184,7 +185,12 @@ func (s *Sender) Serving(serving bool) {
 		switch p := s.payments[paymentKey{slot.Payer, slot.Key}]; {
 		case p == nil:
 			p = s.take(slot, *k)
-			p.keeping, found, doubted[p] = writing, append(found, p), row.Doubted
+			p.keeping, p.overtaken, found = writing, row.Doubted, append(found, p)
+			if row.OnlyRobbed {
+				doubted[p] = protocol.Unavailable
+			} else if row.Doubted {
+				doubted[p] = customer.Halted
+			}
 		case p.saved == nil && p.Order == k.Order:
 			p.keeping = kept
 			s.answerWaiters(p)
@@ -198,8 +204,8 @@ func (s *Sender) Serving(serving bool) {
 		for _, p := range free {
 			switch {
 			case !p.unplaced():
-			case doubted[p]: // It may have ended unpaid in the lost time, and its sender have paid some other way since.
-				s.close(p, failure{protocol.Unavailable, s.home.Ledger.ID})
+			case doubted[p] != protocol.OK: // It may have ended unpaid in the lost time, and its sender have paid some other way since.
+				s.close(p, failure{doubted[p], s.home.Ledger.ID})
 			default:
 				p.keeping = kept
 				s.answerWaiters(p)

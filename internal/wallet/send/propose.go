@@ -349,9 +349,7 @@ func (s *Sender) answered(p *payment, q question, m *protocol.Answer) {
 	p.open--
 	m.Refusal = known(m.Refusal)
 	if p.stage == approving {
-		if m.Refusal == protocol.OK {
-			p.screened = s.now
-		}
+		p.screened = m.Refusal == protocol.OK
 		s.afterCheck(q.ticket, failure{m.Refusal, from.Name})
 		return
 	}

@@ -78,8 +78,8 @@ func (s *Sender) quit(p *payment, connector *market.Peer, why protocol.Refusal) 
 func (s *Sender) declined(p *payment, receiver *market.Peer, why protocol.Refusal) {
 	p.outcome = protocol.Declined
 	switch {
-	case why == protocol.UnknownAccount: // Only its bank's core can know that of a pooled name.
-		p.outcome, p.refusal = why, failure{why, receiver.Name}
+	case why == protocol.UnknownAccount, why == protocol.NoMatch: // No ledger shows that a pooled account is gone, or whose an account is.
+		p.outcome, p.refusal = protocol.UnknownAccount, failure{why, receiver.Name}
 	case why == customer.AlreadyPosted:
 		p.postedBy = receiver.Name
 	case why == protocol.NeedsApproval && p.terms.Prompt:

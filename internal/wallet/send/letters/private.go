@@ -34,6 +34,6 @@ func (s *Scribe) Annex(n *notes.Note) (_ *protocol.Annex, whole bool) {
 		return nil, true
 	}
 	private, whole := s.Private(n)
-	annex := &protocol.Annex{Parties: private.Parties, Original: n.Dealt().Proof}
+	annex := &protocol.Annex{Parties: private.Parties, Original: n.Dealt().Proof, Name: private.Name}
 	return annex, whole && (annex.Original != nil || n.Order.Options().Returns == protocol.PaymentID{})
 }
