@@ -1,6 +1,7 @@
 package send
 
 import (
+	"example.com/relay/internal/config"
 	"example.com/relay/internal/wallet/send/blame"
 	"example.com/relay/protocol"
 )
@@ -10,10 +11,10 @@ import (
 
 // askIfDeclined reports whether a refunded payment must wait for that ledger before it ends.
 func (s *Sender) askIfDeclined(p *payment) bool {
-	if p.askedWhy || p.outcome != protocol.OK || p.cause() != (failure{Refusal: protocol.Withdrawn}) || !s.refundedEarly(p) {
+	if p.askedWhy || p.outcome != protocol.OK || p.cause() != (failure{Refusal: protocol.Withdrawn}) {
 		return false
 	}
-	last, t := len(p.Hops)-1, p.ticket()
+	last, t, early := len(p.Hops)-1, p.ticket(), s.refundedEarly(p)
 	ask := func(escrow protocol.EscrowID, suggests func(*protocol.Sighting) bool, next func(*protocol.Sighting)) bool {
 		return s.probe(p.Order.Sender, p.Hops[last].Ledger, &protocol.Probe{Escrow: escrow, Payment: p.id, Deadline: p.Deadline}, func(r *protocol.Reply) {
 			switch seen, ok := r.Body.(*protocol.Sighting); {
@@ -21,17 +22,23 @@ func (s *Sender) askIfDeclined(p *payment) bool {
 			case ok && !seen.InDoubt && suggests(seen):
 				next(seen)
 			default:
-				p.unexplained = !ok || seen.InDoubt
+				p.unexplained = p.unexplained && (!ok || seen.InDoubt)
 				s.abandon(p)
 			}
 		})
 	}
 	arrived := func(seen *protocol.Sighting) bool {
-		return seen.Found && (p.Mode == protocol.Atomic || blame.HandedBack(seen))
+		ledger := s.config.Network.Ledger(p.Hops[last].Ledger)
+		earlyThere := ledger != nil && seen.State == protocol.Refunded && s.beforeDeadline(p, seen.SettledAt, ledger) // Our own hop may have been held up.
+		return seen.Found && (early || earlyThere) && (p.Mode == protocol.Atomic || blame.HandedBack(seen))
 	}
 	unbarred := func(seen *protocol.Sighting) bool { return seen.State != protocol.Voided } // Only an empty slot shows a bar.
-	p.unexplained = true
+	p.unexplained = early
 	p.askedWhy = ask(p.escrows()[last], arrived, func(*protocol.Sighting) {
+		if p.unexplained = true; p.terms.Prompt { // That may have been turned away unasked, for want of approval.
+			s.abandon(p)
+			return
+		}
 		ask(protocol.EscrowID{}, unbarred, func(seen *protocol.Sighting) {
 			if seen.Now < p.Deadline.Add(protocol.BarTime) || !p.terms.NeedsConsents() { // Otherwise a bar may have been lifted.
 				p.outcome = protocol.Declined
@@ -39,8 +46,10 @@ func (s *Sender) askIfDeclined(p *payment) bool {
 			s.abandon(p)
 		})
 	})
-	if p.askedWhy {
-		s.after(2*s.withdrawal(p)-withdrawTime, p)
+	if wait := 2*s.withdrawal(p) - withdrawTime; p.askedWhy && early {
+		s.after(wait, p)
+	} else if p.askedWhy {
+		s.linger(wait, p) // It may have waited for that ledger already.
 	}
 	return p.askedWhy
 }
@@ -50,5 +59,9 @@ func (s *Sender) refundedEarly(p *payment) bool {
 	if p.Mode == protocol.Universal {
 		return p.refundedAt < p.Hops[len(p.Hops)-1].Expiry
 	}
-	return p.refundedAt.Add(2*s.home.Ledger.Bounds().Skew) < p.Deadline && !s.market.Ended(p.terms.Committee)
+	return s.beforeDeadline(p, p.refundedAt, s.home.Ledger)
+}
+
+func (s *Sender) beforeDeadline(p *payment, refund protocol.Instant, on *config.Ledger) bool {
+	return refund.Add(2*on.Bounds().Skew) < p.Deadline && (p.Mode == protocol.Universal || !s.market.Ended(p.terms.Committee))
 }

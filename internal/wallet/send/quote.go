@@ -189,7 +189,9 @@ func (s *Sender) price(in client.Order) (client.Quote, *market.Plan, *client.Err
 	holds := func(e *market.Edge, out protocol.Amount) bool {
 		return market.WithinLimits(e, out) && e.Connector.MayHold(s.now, e.Pair.To, out)
 	}
-	stands := func(e *market.Edge, out protocol.Amount) bool { return holds(e, out) && firmness(e, mode, out) >= firm }
+	stands := func(e *market.Edge, out protocol.Amount) bool {
+		return holds(e, out) && s.firmness(e, mode, out) >= firm
+	}
 	if plan = s.market.Keeping(plan, limits(&n), mode, n.Deadline, market.Offered); plan == nil {
 		return client.Quote{}, nil, s.unquotable(&n, protocol.NoRoute)
 	}
@@ -222,11 +224,15 @@ func (s *Sender) unquotable(n *note, why protocol.Refusal) *client.Error {
 }
 
 // firmness is how long we can count on a price, if it is the latest that its connector has listed. It is zero unless that surely has room for the payment.
-func firmness(e *market.Edge, mode protocol.Mode, out protocol.Amount) time.Duration {
+func (s *Sender) firmness(e *market.Edge, mode protocol.Mode, out protocol.Amount) time.Duration {
 	if !e.Connector.Reachable() || !market.HasRoom(e, out) || !market.WithinCap(e, mode, out) {
 		return 0
 	}
-	return min(max(e.Pair.Firm, firmMargin)-firmMargin, longestFirm)
+	firm := e.Pair.Firm
+	if price, ok := market.Pledged(e); ok { // A connector that has hung has promised no more than that.
+		firm = min(firm, price.Until.Sub(s.now))
+	}
+	return min(max(firm, firmMargin)-firmMargin, longestFirm)
 }
 
 // describe writes the quote for a note that has its hops.
@@ -254,7 +260,7 @@ func (s *Sender) describe(n *note, plan *market.Plan, asked time.Duration) clien
 	}
 	for i, e := range plan.Edges {
 		charge(e.Connector.Name, e.Pair.From, e.Pair.Fee)
-		firm, rate = min(firm, firmness(e, n.Mode, plan.Amounts[i+1])), rate*float64(e.Pair.Den)/float64(e.Pair.Num)
+		firm, rate = min(firm, s.firmness(e, n.Mode, plan.Amounts[i+1])), rate*float64(e.Pair.Den)/float64(e.Pair.Num)
 	}
 	rate, _ = strconv.ParseFloat(strconv.FormatFloat(rate, 'g', 6, 64), 64)
 	if q.Rate = strconv.FormatFloat(rate, 'f', -1, 64); firm > 0 && !slices.ContainsFunc(plan.Edges, drowsy) {
