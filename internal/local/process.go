@@ -242,8 +242,19 @@ func (n *Network) Kill(name string) {
 	}
 }
 
-// Signal sends a running node a signal, such as SIGSTOP.
+// Signal sends a running node a signal, and after SIGSTOP waits until all its threads have stopped.
+// Only one of them gets the signal, and until that one has the CPU, the others go on answering.
 func (n *Network) Signal(name string, signal os.Signal) error {
+	p := n.process(name)
+	if err := n.SignalNoWait(name, signal); err != nil || signal != syscall.SIGSTOP {
+		return err
+	}
+	awaitStop(p.cmd.Process.Pid)
+	return nil
+}
+
+// SignalNoWait is Signal for one who must reach many nodes at the same moment.
+func (n *Network) SignalNoWait(name string, signal os.Signal) error {
 	if p := n.process(name); p.running() {
 		return p.cmd.Process.Signal(signal)
 	}

@@ -12,6 +12,13 @@ import (
 // killWithParent also reaches a child that is paused, or too stuck to read its lifeline.
 func killWithParent(attr *syscall.SysProcAttr) { attr.Pdeathsig = syscall.SIGKILL }
 
+// awaitStop returns once a child has stopped or ended, and leaves it for cmd.Wait to reap.
+func awaitStop(pid int) {
+	var info unix.Siginfo
+	for unix.Waitid(unix.P_PID, pid, &info, unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT, nil) == unix.EINTR {
+	}
+}
+
 // shareCPU schedules this thread's children for a crowded machine, as far as the
 // kernel allows. None takes the CPU from another just by waking, and loose timers
 // keep Go's monitor thread asleep. Those that are not favoured give way.

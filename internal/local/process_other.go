@@ -13,6 +13,9 @@ import (
 // but the system hangs up on a stopped process group that has lost its parent.
 func killWithParent(*syscall.SysProcAttr) {}
 
+// awaitStop needs Linux.
+func awaitStop(int) {}
+
 func shareCPU(config.Role, bool) {}
 
 func confine(int) {}

@@ -261,7 +261,7 @@ func (in *injector) pause(s *subject, change int) bool {
 	if s.paused > 0 {
 		signal = syscall.SIGSTOP
 	}
-	return in.network.Signal(s.Name, signal) == nil
+	return in.network.SignalNoWait(s.Name, signal) == nil
 }
 
 // brief tells the nodes that have a part in an event, and the customers, that it has begun or ended.
