@@ -6,8 +6,8 @@
 //	})
 //	payment, err = wallet.Wait(ctx, payment.Sender, payment.Key)
 //
-// A refused request returns an *Error. After any other error the request may
-// or may not have taken effect, and it is always safe to repeat it.
+// A refused request returns an *Error. After the code "unavailable", or any other
+// kind of error, the request may or may not have taken effect, and it is always safe to repeat it.
 package client
 
 import (
@@ -48,7 +48,7 @@ func (c *Client) Info(ctx context.Context) (Info, error) {
 	return call[Info](ctx, c, "GET", "/info", nil)
 }
 
-// Quote finds the cheapest route for an order, and locks nothing.
+// Quote finds the best route for an order, by its cost and the order's Urgency, and locks nothing.
 func (c *Client) Quote(ctx context.Context, o Order) (Quote, error) {
 	if err := o.check(); err != nil {
 		return Quote{}, err

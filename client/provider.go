@@ -120,7 +120,7 @@ const (
 	MayOpen   Scope = "accounts" // Open and close them.
 	MayFreeze Scope = "freeze"   // Freeze and unfreeze them.
 	MayCash   Scope = "cash"     // Deposit and withdraw.
-	MayAudit  Scope = "audit"    // Read the audit log.
+	MayAudit  Scope = "audit"    // Read the audit log, and payments' party data.
 )
 
 // A TokenRequest asks for a named token.

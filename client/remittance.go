@@ -88,7 +88,7 @@ func (c *Client) Received(ctx context.Context, account, id string) (Payment, err
 	return call[Payment](ctx, c, "GET", receivedPath(account, id), nil)
 }
 
-// SentParties reads a payment's party data, with the salt by which "relay verify" ties that to the receipt. Only the provider may.
+// SentParties reads a payment's party data, with the salt by which "relay verify" ties that to the receipt. It needs the provider's token, or MayAudit.
 func (c *Client) SentParties(ctx context.Context, sender, key string) (json.RawMessage, error) {
 	return call[json.RawMessage](ctx, c, "GET", paymentPath(sender, key)+"/parties", nil)
 }
