@@ -128,6 +128,9 @@ func (w *Wallet) Step(now protocol.Instant, from string, input any) {
 		w.reload(m.Config)
 	case *protocol.Listing:
 		w.market.ListedAtHome(from, m)
+		if p := w.market.Peer(from); p != nil && p.Role == config.Wallet && p.Lost() {
+			w.sender.WantSpares(from)
+		}
 	case *protocol.Reconcile:
 		if w.rebuilt && w.config.Network.Is(from, config.Replica) {
 			w.arrivals.Asked(w.config.Network.Member(from).Ledger, m)

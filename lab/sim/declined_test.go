@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/lab/bugs"
+	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/protocol"
 )
 
@@ -51,13 +51,19 @@ func TestADeclinedPaymentEndsAsDeclinedThoughTheWordOfThatIsLost(t *testing.T) {
 	}
 }
 
-func TestADeclinedPaymentEndsAsDeclinedThoughItsLastLedgerIsDownToo(t *testing.T) {
-	bugs.Open(t, 2686, bugs.Always)
-	s := newStory(t, lines(t, loneLedgers))
-	defer s.close()
-	s.playAll("pay k deadline=30s receiver=decline after=2s\nwait 1s\nkill A/wallet\nwait 2s\nkill B\nstart A/wallet\nwait 10s\nstart B\nsettle")
-	if why := s.byKey["k"].answer.Failure; why.Code != string(protocol.Declined) {
-		t.Errorf("it ends as %s", why.Code)
+func TestNoReasonIsMadeUpForADeclineThatNobodyCanShow(t *testing.T) {
+	for _, mode := range bothModes {
+		for _, fault := range []string{"kill B\nstart A/wallet\nwait 10s\nstart B", "wait 40s\nkill B\nstart A/wallet\nwait 10s\nstart B", "wait 3m\nstart A/wallet"} {
+			s := newStory(t, lines(t, loneLedgers))
+			s.playAll(fmt.Sprintf("pay k mode=%s deadline=30s receiver=decline after=2s\nwait 1s\nkill A/wallet\nwait 2s\n%s\nsettle", mode, fault))
+			failure := s.byKey["k"].answer.Failure
+			why := protocol.Refusal(failure.Code)
+			mayBePaid := why == protocol.Stalled && failure.By == "" && mode == "universal" // That blames nobody either.
+			if why != protocol.Declined && why != customer.ReasonUnknown && !mayBePaid {
+				t.Errorf("in %s mode, after %q, it ends as %s", mode, fault, why)
+			}
+			s.close()
+		}
 	}
 }
 

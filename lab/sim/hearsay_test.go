@@ -8,7 +8,6 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/wallet"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
 
@@ -98,7 +97,6 @@ func TestAFalseListingDoesNotHideASleepingConnectorForGood(t *testing.T) {
 }
 
 func TestTooExpensiveDoesNotRestOnOldHearsay(t *testing.T) {
-	bugs.Open(t, 2576, bugs.Always)
 	c := newSleepyChain(t)
 	for fee := range protocol.Amount(8) { // More changes than are passed on at once.
 		c.reprice(8-fee, 0, cheapRoute...)
@@ -110,5 +108,17 @@ func TestTooExpensiveDoesNotRestOnOldHearsay(t *testing.T) {
 	})
 	if !c.await(5*time.Second, func() bool { return refusal == nil }) {
 		t.Errorf("the route costs 104, and the quote gets %s", refusal.Code)
+	}
+}
+
+func TestAnOrderFindsTheSleeperThatHasJustBecomeTheCheapest(t *testing.T) {
+	c := newSleepyChain(t)
+	for fee := range protocol.Amount(9) {
+		c.reprice(8-fee, 0, "dear1", "dear2", "dear3", "dear4")
+		c.play(t, "wait 300ms")
+	}
+	news := c.play(t, "pay p from=L0:0 to=L4:1 max=100 mode=auto\npay q from=L0:0 to=L4:1 max=99 mode=auto\nsettle")
+	if c.byKey["p"].answer.State != client.Paid || c.byKey["q"].answer.Failure.Code != string(protocol.TooExpensive) {
+		t.Errorf("a route costs 100:\n%s", news)
 	}
 }

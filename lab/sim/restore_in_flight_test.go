@@ -10,6 +10,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/node"
 	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/slow"
 	"example.com/relay/lab/workload"
@@ -166,6 +167,20 @@ func TestAReceiverKeepsAPaymentThoughBothWalletsDieWithItsLedger(t *testing.T) {
 	})
 }
 
+// A wallet of the release before sends no ledger's word with its signatures.
+func TestAReceiverKeepsAPaymentThoughOnlyItsSendersWalletIsUpgraded(t *testing.T) {
+	bugs.Open(t, 2802, bugs.Always)
+	wantToldPaymentsKept(t, func(*disaster) {}, func(d *disaster) {
+		d.listener = func(_ *machine, e node.Envelope) {
+			if m, ok := e.Message.(*protocol.Signed); ok {
+				for i := range m.Payments {
+					m.Payments[i].Replica, m.Payments[i].Payout = protocol.PublicKey{}, protocol.Proof{}
+				}
+			}
+		}
+	})
+}
+
 func startEmpty(m *machine) {
 	m.kill(empty)
 	m.start()
@@ -178,18 +193,50 @@ func TestAUniversalPaymentIsPaidOnEveryHopHoweverLongItsMiddleLedgersAreDown(t *
 	longOutage.wantPaid(t)
 }
 
+func TestAnOriginThatLacksItsSpareAsksForAnother(t *testing.T) {
+	for _, away := range [][2]time.Duration{{1550 * ms, 2500 * ms}, {1700 * ms, 1800 * ms}, {1550 * ms, 8 * time.Second}} {
+		for _, lost := range []string{"BC", "BCD"} {
+			t.Run(fmt.Sprint(away, lost), func(t *testing.T) {
+				d, counts := longOutage.play(t, func(d *disaster) {
+					if d.away("A/wallet", away[0], away[1]); lost == "BCD" {
+						d.lose("D", 0, 1750*ms, longOutage.outage)
+					}
+				})
+				paidOnce(t, counts, d.confirmed[d.orders[0]])
+			})
+		}
+	}
+}
+
+func TestASpareThatIsLostWithItsLinkIsSentAgain(t *testing.T) {
+	f := flight{ledgers: "ABCD", lost: "BC", answer: 2900 * ms, down: 2800 * ms, outage: longOutage.outage}
+	d, counts := f.play(t, func(d *disaster) {
+		d.spec.signedLost = true
+		d.at(4*time.Second, func() {
+			d.spec.signedLost = false
+			for _, c := range d.named["A/wallet"].process.peer(d.named["D/wallet"]).conns {
+				c.reset()
+			}
+		})
+	})
+	paidOnce(t, counts, d.confirmed[d.orders[0]])
+}
+
 func TestNobodyElseBearsAUniversalPaymentWhoseOriginIsDownThroughTheOutage(t *testing.T) {
 	bugs.Open(t, 2408, bugs.Always)
 	d, counts := longOutage.play(t, func(d *disaster) { d.away("A/wallet", 1500*ms, 40*time.Second) })
 	paidOnce(t, counts, d.confirmed[d.orders[0]])
 }
 
-func wantToldPaymentsKept(t *testing.T, atTheLoss func(*disaster)) {
+func wantToldPaymentsKept(t *testing.T, atTheLoss func(*disaster), fromTheStart ...func(*disaster)) {
 	for _, loss := range [][2]string{{"AB", "B"}, {"ABC", "BC"}, {"ABCD", "CD"}} {
 		toldFirst := 0
 		for down := 100 * ms; down < 160*ms; down += 2 * ms {
 			told := false
 			_, counts := flight{ledgers: loss[0], lost: loss[1], answer: 100 * ms, down: down, outage: flightDeadline + time.Second}.play(t, func(d *disaster) {
+				for _, set := range fromTheStart {
+					set(d)
+				}
 				d.at(time.Second+90*ms, d.named["c1"].pause)
 				d.at(time.Second+down, func() {
 					atTheLoss(d)

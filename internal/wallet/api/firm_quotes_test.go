@@ -25,14 +25,14 @@ func payAsQuoted(n *pocket.Network, q client.Quote) {
 }
 
 func TestAFirmQuoteIsHonouredAfterItsConnectorRestarts(t *testing.T) {
-	wantFirmQuoteHonoured(t, func(*pocket.Node) {})
+	wantFirmQuoteHonoured(t, false)
 }
 
 func TestAFirmQuoteIsHonouredAfterItsConnectorLosesItsDisk(t *testing.T) {
-	wantFirmQuoteHonoured(t, func(one *pocket.Node) { one.Disk = memdisk.New() })
+	wantFirmQuoteHonoured(t, true)
 }
 
-func wantFirmQuoteHonoured(t *testing.T, whileDown func(*pocket.Node)) {
+func wantFirmQuoteHonoured(t *testing.T, allForget bool) {
 	for name, change := range map[string]func(*config.Pair){
 		"dearer":        func(p *config.Pair) { p.Fee = 9 },
 		"closed":        func(p *config.Pair) { p.Closed = true },
@@ -66,9 +66,14 @@ func wantFirmQuoteHonoured(t *testing.T, whileDown func(*pocket.Node)) {
 			})
 			n.Restart("AB", func(one *pocket.Node) {
 				one.Wrap = nil
-				whileDown(one)
+				if allForget {
+					one.Disk = memdisk.New()
+				}
 				change(&one.Config.Connector.Pairs[0])
 			})
+			if allForget {
+				n.Restart("A/wallet", func(w *pocket.Node) { w.Disk = memdisk.New() })
+			}
 			payAsQuoted(n, firm)
 			_, err := n.Wallet("A").Quote(t.Context(), client.Order{Sender: "A:1", Receiver: "B:2", Amount: 1})
 			if name != "dearer" && wallet.RefusalOf(err) != protocol.NoRoute {

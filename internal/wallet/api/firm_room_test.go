@@ -14,7 +14,10 @@ import (
 func TestTheLargestFirmQuoteIsPaid(t *testing.T) {
 	for name, limit := range map[string]func(*config.ConnectorSettings){
 		"ceiling": func(s *config.ConnectorSettings) { s.Ceiling = map[string]protocol.Amount{"A": 300} },
-		"money":   func(s *config.ConnectorSettings) { s.Floor = map[string]protocol.Amount{"B": 1_000_000 - 300} },
+		"cap": func(s *config.ConnectorSettings) {
+			s.UniversalPercent, s.Floor = 5, map[string]protocol.Amount{"B": 1_000_000 - 6000}
+		},
+		"money": func(s *config.ConnectorSettings) { s.Floor = map[string]protocol.Amount{"B": 1_000_000 - 300} },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -24,9 +27,10 @@ func TestTheLargestFirmQuoteIsPaid(t *testing.T) {
 				limit(one.Config.Connector)
 			})
 			var q client.Quote
+			mode := map[string]client.Mode{"cap": client.Universal}[name]
 			quoted := func(amount int64) bool {
 				var err error
-				q, err = n.Wallet("A").Quote(t.Context(), client.Order{Sender: "A:1", Receiver: "B:2", Amount: amount, FirmMS: 600_000})
+				q, err = n.Wallet("A").Quote(t.Context(), client.Order{Sender: "A:1", Receiver: "B:2", Amount: amount, Mode: mode, FirmMS: 600_000})
 				return err == nil
 			}
 			n.Eventually("the connector to tell its room", func() bool { return quoted(20) && !quoted(1000) })
