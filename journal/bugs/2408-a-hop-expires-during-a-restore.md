@@ -16,7 +16,12 @@
 `TestAUniversalPaymentIsPaidOnEveryHopHoweverLongItsMiddleLedgersAreDown` shows it. It costs a round of probes for a late payment. Two older tests now lose `Signed`, so that they still reach the refund or the surplus that they are about.
 It also changes a long outage with no restore. The connector that cannot claim loses as before, but the sender is charged and told `paid`, and the connector before keeps the money. The sender used to keep it, and be told `refunded`.
 
-**What remains, where the argument holds.**
+**It was checked again, and still claimed too much.** An origin that had only restarted, or lost a link, could be sent the signature again. That is fixed as [bug 2800](2800-a-restarted-origin-has-no-spare.md).
 
-- If the origin is down or lacks the signature until its hop expires, nobody is left to claim. A ledger that shares no notaries cannot tell that from a receiver that never signed, and must refund, or a connector could strand the money. The brief excepts delays beyond the bounds. It is listed as a break.
+**What remains.**
+
+- The origin is down, or cut off from the receiver's wallet, until its hop expires, while a ledger between them is down for as long. It is listed as a break, and the brief excepts it, since that ledger is far beyond its bounds.
+  No rule ends every such case. Let nothing from the receiver's side reach the first ledger before the expiry. That ledger then sees the same whether or not the receiver signed, and must refund if it did not (promise 6). So it refunds in both.
+  The test's own case could be mended, since there the receiver's wallet can still reach the first ledger. It would need the IDs of the earlier hops, with which it could read their connectors and amounts.
+  It would also need a warrant, signed by the origin for each payment, that names the true last hop. Without one it could execute a decoy with the same terms, and bring back [bug 2683](2683-a-receiver-claims-an-earlier-hop.md). That was worked through and not built.
 - If the sender's ledger loses the payment and every connector keeps quiet, neither that ledger nor its wallet can find it. That is not strictly impossible to mend: the receiver's wallet could replay it, if it were given the stub and read its history at every other ledger's restore. That was not built. The sender keeps its money, at the quiet connector's own cost.

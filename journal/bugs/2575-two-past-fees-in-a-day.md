@@ -1,11 +1,16 @@
 # 2575. Two past fees in one day distort that day's profit
 
-- State: open
+- State: fixed
 - Class: B
 - Takes: a fee that changed within the day, and is large beside its trades
 - Found by: a review
-- Tests: `TestTwoPastFeesInOneDayAreNotTakenForRate`
+- Tests: `TestTwoPastFeesInOneDayAreNotTakenForRate`, `TestAPayoutsTrailHasWhatItsRateAsked`, `TestATrailOfTheFirstVersionOpens`
 
-**Cause.** The fix of bug 2574 fits one line to all the trades at past prices. Nothing records each trade's fee.
+**Cause.** The fix of bug 2574 fitted one line to all the trades at past prices. Nothing recorded each trade's fee.
 
-**A way to fix it,** not built, is to seal the fee in the payout's note, which changes a format. Until then, give `--rate`.
+**The fix.** A payout's trail now says what the listed rate asked for it, and the profit goes by that. The fit is gone.
+
+**Not chosen.** A test of how well the line fits cannot work: small trades at one fee and large ones at another lie exactly on a line of the wrong slope. A file of past fees would differ between a connector's two nodes, and go with its disk.
+
+**Cost.** The trail has version 2, with one more number, and an earlier release cannot read it. A report with trades at past prices reads their ledger twice.
+Trades at past prices show no rate if an earlier release made them, or their ledger's `retention` has passed. A day that is mostly of those needs `--rate`.

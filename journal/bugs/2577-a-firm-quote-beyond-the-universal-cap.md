@@ -1,13 +1,17 @@
 # 2577. A universal quote beyond a connector's cap is firm, and its payment is refused
 
-- State: open
+- State: fixed
 - Class: B
 - Takes: a payment above `universal_percent` of an account
 - Found by: an independent trial
-- Tests: `TestAShareIsWithinTheUniversalCap`
+- Tests: `TestTheLargestFirmQuoteIsPaid`, `TestAWalletIsToldOfAUniversalCapBelowItsShare`
 
-**How it shows.** With a cap of 5%, a quote for 6% is firm, and its payment gets `over_limit`. This remains of bug 2161.
+**How it showed.** With a cap of 5%, a quote for 6% was firm, and its payment got `over_limit`. This remained of bug 2161.
 
-**Cause.** Wallets are told one share for both modes, which can exceed the cap.
+**Cause.** Wallets were told one share for both modes, which could exceed the cap.
 
-**What was tried.** Limiting that share to the cap ended it. But atomic quotes beyond the cap are then not firm either, and wallets ask first more often, which failed the story `unasked`. It was undone. A share for each mode would change the protocol.
+**The fix.** `Room` has `capped`, which is sent only while what is left of the cap is below the share. A universal quote beyond its sure half is not firm, and gets `not_firm` if it asks to be.
+
+**What failed.** Limiting the one share to the cap ended it too. But atomic quotes beyond the cap were then not firm either, and wallets asked first more often, which failed the story `unasked`.
+
+**Cost.** One field, which an earlier release ignores.

@@ -2,12 +2,25 @@
 
 - State: open
 - Class: A
-- Takes: a restore, after the receiver's ledger, its wallet and the connectors have lost the signature, while the sender's wallet was away or had yet to get it
+- Takes: a restore, after the receiver's ledger, both wallets and the connectors have all lost the signature
 - Found by: a review
 - Tests: `TestAReceiverKeepsAPaymentThoughBothWalletsDieWithItsLedger`
 
-**How it shows.** It is what remains of bug 2401. The origin keeps its spare only in memory, and does not acknowledge it. It also needs two looks to [notice a silent site](2669-spare-unused-when-a-site-goes-silent.md), and a hop may expire meanwhile.
+**How it shows.** It is what remains of bugs 2401 and [2800](2800-a-restarted-origin-has-no-spare.md). The last hop executes, and its receiver is told. Before the signature has reached a ledger that survives,
+every replica of the last ledger is destroyed, and both wallets and the connectors lose their memory. The surviving hops are refunded. A spare that is still on the wire is lost in the same way, and an origin needs two looks to [notice a silent site](2669-spare-unused-when-a-site-goes-silent.md).
 
-**Why it is open.** Once every copy is gone, what is left is the same as if the receiver had never answered. So a copy would have to be safe at another firm before the receiver's balance shows the money.
-The ledger's proof exists only after the execution, and a signature without it is bug 2403. So the execution would have to stay hidden until another firm had answered, and a silent one could keep a receiver from its money for good.
-The origin could save its spares on its ledger. That would narrow the case for a write with each payment, and leave the time on the wire. It was not built. Nobody else has checked this argument.
+**What was tried.** The part in which the receiver's wallet survives could be fixed, and is bug 2800. The rest cannot, for this reason.
+
+1. Let the receiver's side send whatever it likes to other firms before its hop executes, and wait until that is saved. Take two runs that are the same until its `Claim` is about to commit.
+2. In the first, the claim commits, the receiver reads its balance, and the site is destroyed before any later message leaves it.
+3. In the second, the site is only paused, until after every expiry. The claim is then too late, and the last hop is refunded.
+4. Everybody else sees the same in both until the first hop expires, so they do the same. If they refund, the first run is this bug.
+5. If they execute, the second run charges an honest sender, pays an honest receiver nothing, and leaves the money with a connector. A mere pause would then do what now takes a lost ledger.
+6. If they wait, a universal escrow does not expire, and a silent firm strands others' money, against promise 6.
+
+Only step 2 can be attacked: the ledger would have to hide a committed execution from its account's holder until the first hop had executed too. Its reads would then no longer show what is committed, and a silent firm could keep a receiver from its money.
+An outcome that is safe elsewhere before any hop shows it is what notaries give, so atomic mode does not have this bug.
+
+**Not built.** The origin could save each spare on its ledger, or claim with it at once. That would narrow the case to the time on the wire, for a write with each payment. To claim at once would also charge senders before the hops between had executed.
+
+Nobody else has checked this argument.

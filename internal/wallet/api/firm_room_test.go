@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -39,5 +40,16 @@ func TestTheLargestFirmQuoteIsPaid(t *testing.T) {
 			}
 			payAsQuoted(n, q)
 		})
+	}
+}
+
+func TestARefusalAtACeilingDoesNotBlameALackOfMoney(t *testing.T) {
+	n := pocket.New(t, local.Options{AutoAccept: true})
+	n.Restart("AB", func(one *pocket.Node) { one.Config.Connector.Ceiling = map[string]protocol.Amount{"A": 300} })
+	_, err := n.Wallet("A").Pay(n.Context(), client.Order{Key: "k", Sender: "A:1", Receiver: "B:2", Amount: 1000, MaxCost: 2000, Deadline: time.Now().Add(time.Minute)})
+	n.Check(err)
+	p, err := n.Wallet("A").Wait(n.Context(), "A:1", "k")
+	if p.Failure == nil || p.Failure.Code != string(protocol.NoLiquidity) || !strings.Contains(p.Failure.Message, "ceiling") {
+		t.Errorf("it ends with %v (%v)", p.Failure, err)
 	}
 }
