@@ -15,3 +15,8 @@ It is not new: 701b10d5 had 390 such breaches on the same workload, which we did
 
 On `meridian`'s network it shows at any rate that we tried, since 40 wallets that restart on one machine make some 20,000 links at once. A wallet also used to wait up to 2 s for price lists before it took an answer, and [no longer does](../siege-or-surge.md#two-other-workloads-when-shortened-to-50-s).
 On 16 cores, acceptances were still lost for 2 s after the restart. A wallet could link to its own ledger and its notaries before the rest. That is not tried.
+
+**Traced again,** at 4 million an hour on three cores, with 10,600 payments open and 25 breaches. The two that we followed had deadlines 0.55 s after their wallet's process started.
+That wallet was `unavailable` at 0.33 s, took their acceptances at 0.40 s, and showed their offers again at 0.53 s. The three wallets were ready after 0.67 s.
+The driver asked again every 60 to 100 ms, so to hold an early call until the wallet is ready would gain no more than that. To sign sooner is to sign before reading the escrow, which promise 4 forbids.
+What is left is to read that one escrow ahead of the rest. That was not built. It would shorten the time and not end it, since the audit excuses none of a start.

@@ -9,3 +9,5 @@
 **How it shows.** It is what remains of bug 2682. The same happens if every connector finishes before the wallet has reached the ledger. No money is lost.
 
 **Why it is open.** Nothing that survives says whether the offer was declined in the lost window. If it was, to thaw it could pay an order that was told `refunded`. A refund is the safe end.
+
+So the answer would have to be kept off the lost ledger. A wallet could sync each decline to its own disk before it says so. But it cannot tell an old disk from a whole one, nor see its standby's, so it still could not thaw safely.
