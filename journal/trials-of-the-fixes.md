@@ -53,6 +53,12 @@ The trials read the changed tests, and found them as strict as before, with thes
 - Nobody else has yet read the tests that changed with bugs 2574, 2598, 2661 and 2486, nor tried the fixes 2570 to 2574, 2598, 2599 and 2660 to 2669.
 - The test of an order from before a term no longer covers a reload after the wallet's own term.
 
+## Leads on connectors and receiving
+
+- Bug 1004 does come back while only some wallets have been upgraded. That is bug 2802.
+- A refusal at a connector's ceiling did say that it had too little money free. That was bug 2801.
+- A refused page of the receiver's sweep is no bug. A ledger refuses one only as `busy`, which its client repeats (`TestASweepAsksAgainForAPageThatIsRefused`), or as `archived`, where the sweep is meant to end.
+
 ## Leads that nobody has followed
 
 These were seen once, or only read. Their runs' records are not in the project.
@@ -67,10 +73,7 @@ These were seen once, or only read. Their runs' records are not in the project.
 - A notary's hung survey raises no alarm.
 - `keygen ledger` with no `directory.json` marks a newcomer for a first run, since a new ledger has none either. By reading, that founds nothing unless every listed voter is marked and none has a log.
 - A wallet that restarts may let dust use up its ration, as a replica did in bug 494.
-- Bug 1004 may come back while only some wallets have been upgraded.
-- A page of the receiver's sweep that is refused is never asked for again.
 - Open Payments takes new orders as pending during the halt after a restore.
 - `MayHideKeys` takes a connector's provisional report for complete.
 - Three fixed pages admit a remainder that has no page of its own: 1268 after `keygen --replace` alone, 678 for entries of earlier releases, and 2315 at a follower.
-- A refusal at a connector's ceiling says that it has too little money free.
 - A watchlist's `japan:1` may match a postal address, and a core with unlimited overdrafts would keep open the reserve that it must refuse.

@@ -61,13 +61,41 @@ func (r *Replica) awaitsOperator() bool {
 		})
 }
 
+// walletsTurn is how long an open ledger keeps an escrow between two customers frozen. No connector waits for that, and only the wallet can speak for it.
+const walletsTurn = 5 * time.Second
+
+func (l *leader) conclusion(connectors []string) *protocol.Conclude {
+	w, now := l.book.Window(), max(l.group.Time(l.now), l.book.Now())
+	m := w.Conclusion(now, connectors)
+	switch {
+	case m == nil || !m.Finished || !l.freezesLocal():
+	case w.Shut():
+		m.Finished = false
+	case now.Sub(w.Opened).Abs() < walletsTurn:
+		return nil
+	}
+	return m
+}
+
+func (r *Replica) freezesLocal() bool {
+	for e := range r.book.Held(0) {
+		if e.Cursor > r.book.Window().Frozen {
+			break
+		}
+		if r.book.Window().Freezes(e) && e.Route.Origin == r.ledger.Wallet && len(e.Route.Letters) == 1 {
+			return true
+		}
+	}
+	return false
+}
+
 func (l *leader) tickReconciling() {
 	w := l.book.Window()
 	if !w.Restored() || w.Finished && l.ticks%askConnectorsEvery != 0 {
 		return
 	}
 	connectors := l.connectors()
-	if m := w.Conclusion(max(l.group.Time(l.now), l.book.Now()), connectors); m != nil && l.ticks >= l.concludeAt && !l.awaitsInformants() {
+	if m := l.conclusion(connectors); m != nil && l.ticks >= l.concludeAt && !l.awaitsInformants() {
 		l.concludeAt = l.ticks + askConnectorsEvery // The last may still be on its way, and another does no harm.
 		if !l.awaitsOperator() {
 			l.intake.Own(m, book.Size(m), "!conclusion")

@@ -204,6 +204,7 @@ func (w *Wallet) changed(m *protocol.Changes) {
 		w.market.Busy()
 		e := &m.Escrows[i]
 		w.furthest = max(w.furthest, e.Cursor)
+		w.replays.Changed(e, w.home.Payments()[i])
 		w.sender.Changed(e)
 		w.receiver.PaymentChanged(e, w.home.Payments()[i])
 	}

@@ -6,7 +6,7 @@
 - Found by: a review
 - Tests: `TestAUniversalOfferWithinOneLedgerGoesOnAfterARestoreAndARestart`
 
-**How it shows.** It is what remains of bug 2682. The same happens if every connector finishes before the wallet has reached the ledger. No money is lost.
+**How it shows.** It is what remains of bug 2682. The same happens if the wallet has not reached the ledger 5 s after it opens. No money is lost, unless the offer was accepted in the lost window, which is bug 2720.
 
 **Why it is open.** Nothing that survives says whether the offer was declined in the lost window. If it was, to thaw it could pay an order that was told `refunded`. A refund is the safe end.
 

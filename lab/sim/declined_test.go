@@ -31,6 +31,7 @@ func TestADeclinedPaymentEndsAsDeclinedThoughTheWordOfThatIsLost(t *testing.T) {
 		},
 		"the sender's restarts":         func(s *story) { s.playAll("wait 7s\nkill A/wallet\nwait 2s\nstart A/wallet") },
 		"it is down until the deadline": func(s *story) { s.playAll("wait 7s\nkill A/wallet\nwait 30s\nstart A/wallet") },
+		"its ledger is down too":        func(s *story) { s.playAll("wait 7s\nkill A/wallet\nkill A\nwait 40s\nstart A\nstart A/wallet") },
 		"the receiver's then stays down": func(s *story) {
 			s.playAll("wait 7s\nkill A/wallet\nwait 2s\nkill B/wallet\nstart A/wallet\nwait 20s\nstart B/wallet")
 		},
@@ -64,6 +65,20 @@ func TestNoReasonIsMadeUpForADeclineThatNobodyCanShow(t *testing.T) {
 			}
 			s.close()
 		}
+	}
+}
+
+func TestAPaymentThatWasNeverOfferedIsNotCalledDeclined(t *testing.T) {
+	for _, mode := range bothModes {
+		s := newStory(t, lines(t, "ledger A replicas=1\nledger B replicas=1\nconnector c on=(A,B)"))
+		s.playAll("auto-accept account=B:1\nwait 1s\npay learn amount=1 deadline=90s receiver=unasked\nsettle\nwait 3s")
+		s.playAll(fmt.Sprintf("pay k mode=%s deadline=8s\nuntil A/wallet sends=Prepare\npause c\nwait 50ms\nkill A/wallet\nauto-accept account=B:1 off\nwait 200ms", mode))
+		s.named["c"].resume()
+		s.playAll("wait 8s\nstart A/wallet\nsettle")
+		if o := s.byKey["k"]; !o.slots[0].Terms.Prompt || o.answer.Failure.Code == string(protocol.Declined) {
+			t.Errorf("prompt is %v, and %s", o.slots[0].Terms.Prompt, s.tell(o))
+		}
+		s.close()
 	}
 }
 

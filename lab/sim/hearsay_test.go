@@ -122,3 +122,17 @@ func TestAnOrderFindsTheSleeperThatHasJustBecomeTheCheapest(t *testing.T) {
 		t.Errorf("a route costs 100:\n%s", news)
 	}
 }
+
+func TestAQuoteIsFirmOnlyForAsLongAsASilentConnectorHasPledged(t *testing.T) {
+	c := newSleepyChain(t)
+	c.reprice(1, 12*time.Second, cheapRoute...)
+	c.quote(t, 0)
+	c.play(t, "wait 5s")
+	c.quote(t, 9*time.Second)
+	c.play(t, "pause cheap2")
+	for remembered := c.now.Add(18 * time.Second); c.now < remembered.Add(5*time.Second); c.play(t, "wait 1s") {
+		if q := c.quote(t, 0); q.FirmUntil.After(remembered.Time()) {
+			t.Fatalf("it is firm for %v after a restarted connector would have forgotten the price", q.FirmUntil.Sub(remembered.Time()))
+		}
+	}
+}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"slices"
 	"testing"
 	"time"
 
@@ -100,6 +101,30 @@ func TestAUniversalOfferWithinOneLedgerGoesOnAfterARestore(t *testing.T) {
 func TestAUniversalOfferWithinOneLedgerGoesOnAfterARestoreAndARestart(t *testing.T) {
 	bugs.Open(t, 2685, bugs.Always)
 	wantLocalOfferPaid(t, func(d *disaster) { d.forgetAll(4500 * ms) })
+}
+
+// Every hop is held in a backup, and every ledger that saw the payment made is restored.
+func TestAnOriginPutsBackAPaymentThatItSawPaidAfterTheBackups(t *testing.T) {
+	for _, outage := range []time.Duration{time.Second, 2 * time.Minute} {
+		for _, route := range []string{"A", "AB", "ABC"} {
+			executed := ""
+			d, _ := flight{ledgers: "ABC", answer: 2 * time.Second}.play(t, func(d *disaster) {
+				d.orders[0].Receiver = route[len(route)-1:] + ":2"
+				for _, id := range route {
+					d.lose(string(id), 2500*ms, 4*time.Second, outage)
+				}
+				d.runUntil(d.now.Add(outage + 30*time.Second))
+				for _, e := range d.awaitBooks().all {
+					if e.Terms.Mode == protocol.Universal && e.State == protocol.Executed {
+						executed += e.ledger
+					}
+				}
+			})
+			if told := d.received[d.orders[0]]; executed != route || slices.Contains(told, client.Refunded) {
+				t.Errorf("over %s, after %v, it has executed on %q, and the receiver has been told %v", route, outage, executed, told)
+			}
+		}
+	}
 }
 
 func wantLocalOfferPaid(t *testing.T, more func(*disaster)) {

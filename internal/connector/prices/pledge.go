@@ -51,7 +51,7 @@ func (d *Desk) Redeem(now protocol.Instant, p *protocol.SealedPrice) (news bool)
 	sealed := func(key protocol.PrivateKey) bool {
 		return subtle.ConstantTimeCompare(sealOf(p, key), p.Seal) == 1 && !d.config.Self().Firm.Revoked(key.Public().Key())
 	}
-	key, old := direction{p.Pair.From, p.Pair.To}, promise{p.Pair, p.Largest, min(p.Until, d.pledging.run.Add(p.Pair.Firm))}
+	key, old := direction{p.Pair.From, p.Pair.To}, promise{p.Pair, p.Largest, min(p.Until, d.pledging.run.Add(2*p.Pair.Firm))}
 	switch {
 	case p.Run == d.pledging.run, old.until < now, d.settingOf(key.from, key.to) == nil:
 		return false

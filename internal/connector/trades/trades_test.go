@@ -205,6 +205,25 @@ func TestAFeeThatIsNotListedIsNotTakenForRate(t *testing.T) {
 	}
 }
 
+func TestADayIsValuedAtTheMeanOfItsPastRates(t *testing.T) {
+	l := newLedgers()
+	l.trade(end{"B", 1000, done, 0}, end{"A", 86_000, done, 0})
+	for rate, out := range map[protocol.Amount]protocol.Amount{87: 3000, 91: 1000} {
+		l.rate = rate
+		l.trade(end{"A", rate * out, done, 0}, end{"B", out, done, 0})
+	}
+	tally, err := l.Tally(t.Context(), midnight, midnight.Add(time.Hour), []protocol.Pair{{From: "B", To: "A", Num: 1, Den: 86}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if days, _ := tally.Profit(nil); days[0].Profit == nil || *days[0].Profit != 4000 {
+		t.Errorf("the day has %+v", days[0])
+	}
+	if got := profitBeside(nil, 87, [2]protocol.Amount{8_700_100, 100_000}); got != "5748" {
+		t.Errorf("beside one trade at a past rate, the profit is %s", got)
+	}
+}
+
 func TestTwoPastFeesInOneDayAreNotTakenForRate(t *testing.T) {
 	for noted, want := range map[protocol.Amount]string{88: "11364", 0: "none"} {
 		if got := profitBeside(nil, noted, [2]protocol.Amount{5088, 1}, [2]protocol.Amount{88_000, 1000}); got != want {

@@ -5,6 +5,7 @@ package replay
 import (
 	"log/slog"
 
+	"example.com/relay/internal/flow"
 	"example.com/relay/internal/ledgerclient"
 	"example.com/relay/internal/node"
 	"example.com/relay/protocol"
@@ -30,11 +31,15 @@ type Desk struct {
 	now     protocol.Instant
 	waiting map[string]map[uint64]*inquiry // By connector and tag.
 	stuck   map[protocol.EscrowID]bool     // Those whose later hops are being probed.
+
+	witnessed flow.Recent[protocol.PaymentID, protocol.Signature]
 }
 
 // New returns one for the wallet of a ledger.
 func New(home string, ledgers *ledgerclient.Set, out *node.Outbox, origin Origin) *Desk {
-	return &Desk{home: home, ledgers: ledgers, out: out, origin: origin, waiting: map[string]map[uint64]*inquiry{}, stuck: map[protocol.EscrowID]bool{}}
+	d := &Desk{home: home, ledgers: ledgers, out: out, origin: origin, waiting: map[string]map[uint64]*inquiry{}, stuck: map[protocol.EscrowID]bool{}}
+	d.witnessed.Size = maxWitnessed
+	return d
 }
 
 // SetTime comes before each step of the wallet.
