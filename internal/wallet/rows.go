@@ -2,6 +2,7 @@ package wallet
 
 import (
 	"errors"
+	"slices"
 
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
@@ -15,7 +16,11 @@ import (
 func (w *Wallet) Rows() *state.Store { return w.rows }
 
 func rowSettings(c *config.Node) state.Settings {
-	return state.Settings{Keys: c.RowKeys(), Abandon: c.Wallet.AbandonRows, Theft: lastTheft(c)}
+	var seeds []protocol.Hash // For a node that replaces us, to read our letters with.
+	for _, key := range slices.Backward(c.Held()) {
+		seeds = append(seeds, key.Seed())
+	}
+	return state.Settings{Keys: c.RowKeys(), Keepsakes: seeds, Abandon: c.Wallet.AbandonRows, Theft: lastTheft(c)}
 }
 
 // lastTheft is a secret of the key that followed it. A key file that was lost counts too, since nobody can know who has it.

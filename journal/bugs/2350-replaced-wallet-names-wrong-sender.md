@@ -10,6 +10,6 @@
 
 **Cause.** A payment's sender is in a letter that only the lost key opens. The wallet put the last hop's payer in its place.
 
-**The fix.** Such a payment's `sender` is empty, and its return is refused as `no_original`. The true sender is still lost: see [bug 2687](2687-senders-go-with-a-lost-key.md). The finding's script was changed to accept an empty sender.
+**The fix.** Such a payment's `sender` is empty, and its return is refused as `no_original`. For the true sender, see [bug 2687](2687-senders-go-with-a-lost-key.md). The finding's script was changed to accept an empty sender.
 
 **Cost.** Applications can see an empty `sender`.

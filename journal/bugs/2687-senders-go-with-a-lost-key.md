@@ -1,12 +1,15 @@
 # 2687. A wallet that loses its key file cannot show the senders and memos of earlier incoming payments, or return them
 
-- State: open
+- State: fixed
 - Class: E
 - Takes: a wallet's `keygen --replace`
 - Found by: a review
 - Tests: `TestAWalletThatHasLostItsKeyStillKnowsItsSenders`
 
-**How it shows.** It is what remains of bug 2350. Each payment keeps its ID, amount and state.
+**How it showed.** It was what remained of bug 2350. Each payment kept its ID, amount and state.
 
-**Ways to fix it,** not built. Each record could hold the sender and memo, sealed under the secret of the wallet's rows, which outlives its keys. That stores more for every payment, and a thief of an old key could read the later ones.
-Or each letter key could be sealed to the firm's offline identity, for `--replace` to recover. That is a new feature of key files.
+**Cause.** The sender and memo are in a letter that only the lost key opens.
+
+**The fix.** The wallet leaves its keys in its keyring, sealed so that its successor can open them. See [Letters to a lost key](../lost-letter-keys.md).
+
+**Cost.** The keyring has one more sealed secret for each key, which earlier releases pass over. A key that was lost before this release ran with it stays lost, since no copy of it exists.

@@ -44,6 +44,13 @@ func TestAnOrderWhoseKeyIsInDoubtIsToldWhy(t *testing.T) {
 		if d.runUntil(d.now.Add(5 * time.Second)); told == nil || !strings.Contains(told.Message, "restore") {
 			t.Errorf("it is told: %v", told)
 		}
+		told = nil
+		d.walletFor("A:1").call(func(_ *process, core *wallet.Wallet) {
+			core.Payment("A:1", "rent", false, func(_ client.Payment, refusal *client.Error) { told = refusal })
+		})
+		if d.runUntil(d.now.Add(time.Second)); told == nil || !strings.Contains(told.Message, "restore") {
+			t.Errorf("a read of the key is told: %v", told)
+		}
 		d.named["c0"].start()
 	})
 }

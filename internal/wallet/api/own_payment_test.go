@@ -12,7 +12,6 @@ import (
 	"example.com/relay/internal/directory"
 	"example.com/relay/internal/local"
 	"example.com/relay/internal/node"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/pocket"
 	"example.com/relay/protocol"
 )
@@ -101,7 +100,6 @@ func TestAWalletThatHasLostItsKeyNamesNoWrongSender(t *testing.T) {
 }
 
 func TestAWalletThatHasLostItsKeyStillKnowsItsSenders(t *testing.T) {
-	bugs.Open(t, 2687, bugs.Always)
 	if sender := senderAfterALostKey(t); sender != "A:1" {
 		t.Errorf("it is said to be from %q", sender)
 	}

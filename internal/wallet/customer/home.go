@@ -261,15 +261,21 @@ func Read[R wire.Value, T any](h *Home, address string, ask func(account string)
 		return
 	}
 	h.reading.Take(account, 1)
-	h.Do(h.now, ask(account), func(r *protocol.Reply) {
+	request := ask(account)
+	h.Do(h.now, request, func(r *protocol.Reply) {
 		h.reading.Free(account, 1)
 		if body, ok := r.Body.(R); ok {
 			use(body)
+		} else if _, ofKey := request.(*protocol.Find); ofKey && r.Refusal == protocol.Unavailable {
+			done(none, Refuse(r.Refusal, KeyInDoubt))
 		} else {
 			done(none, Explain(r.Refusal, ""))
 		}
 	})
 }
+
+// KeyInDoubt is why a ledger that is serving calls a key unavailable.
+const KeyInDoubt = "after a restore, it is not yet known what became of this key: repeat the order later"
 
 // Updated is when an escrow last changed.
 func Updated(e *protocol.Escrow) time.Time { return max(e.PreparedAt, e.SettledAt).Time() }

@@ -5,6 +5,8 @@
 package halt
 
 import (
+	"bytes"
+
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/state"
 	"example.com/relay/protocol"
@@ -22,14 +24,16 @@ func InForce(rows state.View) bool {
 		return false
 	}
 	row, found := rows.Get(rowKey)
-	return !found || row.Doubted
+	return !found || row.Doubted && !bytes.Equal(row.Value, word(rows)) // A theft of the wallet's key puts it in doubt too, and loses no freeze.
 }
+
+func word(rows state.View) []byte { return append([]byte{1}, rows.Loss()...) }
 
 // Lift is that word.
 func Lift(t *state.Tx) error {
 	if InForce(t.View) {
 		t.Vital()
-		t.Set(state.Row{Key: rowKey, Value: append([]byte{1}, t.Loss()...)})
+		t.Set(state.Row{Key: rowKey, Value: word(t.View)})
 	}
 	return nil
 }

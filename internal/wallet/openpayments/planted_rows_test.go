@@ -115,6 +115,9 @@ func TestWhatAThiefPlantedIsInDoubtAfterTheRemedy(t *testing.T) {
 	c.confirmAll("A")
 	c.Restart("A/wallet", nil)
 	c.fetch(c.a+"/incoming-payments/"+bill.ID).want(200, "relay.open=true")
+	if c.fetch(c.a+"/incoming-payments/"+complete.ID).at("relay.inDoubt") == "true" {
+		t.Error("a complete bill is still in doubt, though all that was suspended is confirmed")
+	}
 }
 
 func TestWhatAThiefPlantedIsInDoubtOnceALostKeyIsReplaced(t *testing.T) {

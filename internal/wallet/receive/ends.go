@@ -117,6 +117,10 @@ func (r *Receiver) tell(e *protocol.Escrow, view *client.Payment) {
 // view finds the payment to one of our customers that a settled escrow ended, or nil. One that has
 // no record, as from an earlier release, is judged now and recorded, so that what we tell of it stands.
 func (r *Receiver) view(party ledgerclient.Party, e *protocol.Escrow, use func(*client.Payment), outOfReach func()) {
+	r.withLostKeys(func() { r.viewWithKeys(party, e, use, outOfReach) })
+}
+
+func (r *Receiver) viewWithKeys(party ledgerclient.Party, e *protocol.Escrow, use func(*client.Payment), outOfReach func()) {
 	r.findRecord(party, e, func(rec *record, inReach bool) {
 		if !inReach {
 			outOfReach()
@@ -131,11 +135,18 @@ func (r *Receiver) view(party ledgerclient.Party, e *protocol.Escrow, use func(*
 		if finding == letter.Junk {
 			l = r.notedLetter(e)
 		}
-		judged := func(payment bool) {
+		keepIf := func(payment bool, writer protocol.PublicKey) {
 			if payment {
-				r.keepRecord(party, e, l.Writer, func(rec *record) { use(r.viewBy(e, rec)) })
+				r.keepRecord(party, e, writer, func(rec *record) { use(r.viewBy(e, rec)) })
 			} else {
 				use(nil)
+			}
+		}
+		judged := func(believed bool) {
+			if believed {
+				keepIf(true, l.Writer)
+			} else {
+				r.mayHaveTold(e, finding, func(told bool) { keepIf(told, unknownWriter) })
 			}
 		}
 		if finding == letter.Doubted {
@@ -160,6 +171,8 @@ func (r *Receiver) viewBy(e *protocol.Escrow, rec *record) *client.Payment {
 		if d = l.Details; e.State != protocol.Executed && !l.Annex.Proves(&e.Terms, &d) {
 			d.Returns = protocol.PaymentID{} // We never vouched for that.
 		}
+	} else if doubted := new(letter.Letter); rec.Writer == unknownWriter && r.letters.Open(e, e.Terms.ID(), doubted) != letter.Junk {
+		d.Memo = doubted.Details.Memo // Anybody who pays may write any memo, so a thief gains nothing by it.
 	}
 	view := viewOf(e, &d, namesOf(e.Terms.ID(), &d))
 	if l == nil {
@@ -185,6 +198,10 @@ func (r *Receiver) notedLetter(e *protocol.Escrow) *letter.Letter {
 // Views finds the payments to our customers that a page of history ended: one for each of its escrows, or nil.
 // The page was read for an account, or for all if that is empty. It is refused if any record is out of reach.
 func (r *Receiver) Views(account string, page []protocol.Escrow, done func([]*client.Payment, protocol.Refusal)) {
+	r.withLostKeys(func() { r.viewsWithKeys(account, page, done) })
+}
+
+func (r *Receiver) viewsWithKeys(account string, page []protocol.Escrow, done func([]*client.Payment, protocol.Refusal)) {
 	records := r.recordsFor(page)
 	views, missing := make([]*client.Payment, len(page)), 1
 	refusal := protocol.OK

@@ -105,18 +105,19 @@ func (s *sealer) unseal(r protocol.Row) (*item, error) {
 var keyringName = []byte{0}
 
 type keyring struct {
-	Copies [][]byte // Of the secret. The latest Theft follows them, for a node that has lost the keys which told of it.
+	Copies [][]byte // Of the secret, and then any keepsakes. The latest Theft follows them, for a node that has lost the keys which told of it.
 	// Afresh says that the firm had other rows before these, which it could not open and has given up.
 	Afresh bool
 }
 
 func (k *keyring) Code(c *wire.Coder) { c.Fields(&k.Copies, &k.Afresh) }
 
-func newKeyring(secret protocol.Hash, keys []protocol.Hash, afresh bool, theft Theft) []byte {
+func newKeyring(secret protocol.Hash, keys []protocol.Hash, keepsakes [][]byte, afresh bool, theft Theft) []byte {
 	ring := keyring{Afresh: afresh}
 	for _, key := range keys {
 		ring.Copies = append(ring.Copies, newBox(key).close(keyringName, secret[:]))
 	}
+	ring.Copies = append(ring.Copies, keepsakes...)
 	if theft != (Theft{}) {
 		ring.Copies = append(ring.Copies, theft[:])
 	}
@@ -132,11 +133,18 @@ func (k *keyring) theft() (t Theft) {
 
 func (k *keyring) open(keys []protocol.Hash) (secret protocol.Hash, ok bool) {
 	for _, key := range keys {
-		b := newBox(key)
-		for _, sealed := range k.Copies {
-			if plain, ok := b.open(keyringName, sealed); ok && len(plain) == len(secret) {
-				return protocol.Hash(plain), true
-			}
+		if secret, ok = k.find(keyringName, key); ok {
+			break
+		}
+	}
+	return secret, ok
+}
+
+func (k *keyring) find(name []byte, key protocol.Hash) (secret protocol.Hash, ok bool) {
+	b := newBox(key)
+	for _, sealed := range k.Copies {
+		if plain, ok := b.open(name, sealed); ok && len(plain) == len(secret) {
+			return protocol.Hash(plain), true
 		}
 	}
 	return secret, false

@@ -50,7 +50,8 @@ type load struct {
 	era       protocol.Era
 	items     []*item // Until they are all here.
 	sealer    *sealer
-	ring      []byte // As the ledger has it.
+	ring      []byte  // As the ledger has it.
+	decoded   keyring // As it was read.
 	ringOpens bool
 	afresh    bool
 	theft     Theft
@@ -142,7 +143,11 @@ func (s *Store) list(after []byte) {
 		if !s.holds(&page.Tenure) {
 			return
 		}
-		switch err := s.load.takePage(page.Rows, s.settings); {
+		err := s.load.takePage(page.Rows, s.settings)
+		if after == nil {
+			s.noteKeepsakes()
+		}
+		switch {
 		case err != nil:
 			s.enter(locked)
 			s.load.problem = err
@@ -180,8 +185,8 @@ func (l *load) takePage(rows []protocol.Row, settings Settings) error {
 
 // openKeyring finds the secret of the rows, or makes one if they have none.
 func (l *load) openKeyring(settings Settings) error {
-	var ring keyring
-	err := wire.Decode(l.ring, &ring)
+	ring := &l.decoded
+	err := wire.Decode(l.ring, ring)
 	secret, opened := ring.open(settings.Keys)
 	switch {
 	case err == nil && opened:
@@ -203,6 +208,7 @@ func (s *Store) loaded(rows table, t *protocol.Tenure) {
 	if len(l.junk) > 0 {
 		slog.Warn("the wallet deletes rows that its secret does not open", "rows", len(l.junk))
 	}
+	s.noteKeepsakes() // A standby read the keyring beforehand.
 	loss := l.loss()
 	view := View{table: rows, now: t.Now, restored: loss != nil, loss: loss, robbed: l.theft != Theft{}}
 	s.mu.Lock()
@@ -217,6 +223,9 @@ func (s *Store) loaded(rows table, t *protocol.Tenure) {
 		s.serve()
 	}
 }
+
+// Theft is the latest that the rows know of. Only the core may call it, while they are in use.
+func (s *Store) Theft() Theft { return s.load.theft }
 
 func (l *load) loss() (name []byte) {
 	if l.era.Restored() {
@@ -321,7 +330,7 @@ func (s *Store) reviseKeyring() {
 }
 
 func (s *Store) keyringDue() []byte {
-	if ring := newKeyring(s.load.sealer.secret, s.settings.Keys, s.load.afresh, s.load.theft); !bytes.Equal(ring, s.load.ring) {
+	if ring := newKeyring(s.load.sealer.secret, s.settings.Keys, s.sealKeepsakes(), s.load.afresh, s.load.theft); !bytes.Equal(ring, s.load.ring) {
 		return ring
 	}
 	return nil

@@ -31,6 +31,8 @@ type Ledger interface {
 type Settings struct {
 	// Keys are secrets, any of which is to open the rows. The first is also the process's source of randomness.
 	Keys []protocol.Hash
+	// Keepsakes are to be left in the keyring, one for each of the first Keys.
+	Keepsakes []protocol.Hash
 	// Abandon names a keyring that none of them opens, if its operator has chosen to go on without its rows.
 	Abandon string
 	// Theft is the latest that the node knows of. The thief must not be able to guess it.
@@ -64,6 +66,7 @@ type Store struct {
 	swept    protocol.Instant
 	refused  refused
 	terms    terms
+	found    keepsakes
 
 	loads     int
 	takeovers int

@@ -207,12 +207,12 @@ func (s *Server) Doubts() records.Doubts {
 // beyondCounting reports whether a bill that is in doubt must stay so. A bank's core keeps the payments from within
 // the ledger that a restore loses, and cannot be asked for a list of them.
 func (s *Server) beyondCounting(v state.View, b *Bill) bool {
-	return b.Doubted && (b.Uncounted || v.Restored() && s.site.Pooled(b.Account()))
+	return b.Doubted && !b.Completed && (b.Uncounted || v.Restored() && s.site.Pooled(b.Account()))
 }
 
 func (s *Server) billInDoubt(v state.View, id string) []records.Doubt {
 	b, err := LoadBill(v, id)
-	if err != nil || !b.Doubted || !b.unfinished(s.site.Now()) || s.beyondCounting(v, b) {
+	if err != nil || !b.inDoubt() || !b.Suspect && !b.unfinished(s.site.Now()) || s.beyondCounting(v, b) {
 		return nil
 	}
 	asks := "any amount"

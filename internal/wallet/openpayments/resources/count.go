@@ -119,7 +119,7 @@ func (s *Server) follow(ctx context.Context) error {
 // countFrom goes on until counted fails. It calls that whenever all up to a cursor is committed.
 func (s *Server) countFrom(ctx context.Context, after uint64, counted func(through uint64) error) error {
 	keep := func(p *client.Payment) bool {
-		return Ours(p.Memo) && (p.Incoming || p.State == client.Paid && Ours(p.Key) && s.rows.Peek().Restored())
+		return lostItsMemo(p) || Ours(p.Memo) && (p.Incoming || p.State == client.Paid && Ours(p.Key) && s.rows.Peek().Restored())
 	}
 	count := func(t *state.Tx, e client.Event) {
 		if e.Payment.Incoming {
@@ -130,6 +130,9 @@ func (s *Server) countFrom(ctx context.Context, after uint64, counted func(throu
 	}
 	return s.wallet.Follow(ctx, after, keep, func(ended []client.Event, through uint64) error {
 		if err := records.Each(ctx, s.rows, ended, count); err != nil {
+			return err
+		}
+		if err := s.giveUpBillsFor(ctx, ended); err != nil {
 			return err
 		}
 		return counted(through)
@@ -148,6 +151,9 @@ func (s *Server) billFor(v state.View, p *client.Payment) *Bill {
 
 func (s *Server) count(t *state.Tx, p *client.Payment) {
 	b := s.billFor(t.View, p)
+	if lostItsMemo(p) {
+		b = billThatAccepted(t.View, p)
+	}
 	if b == nil {
 		return
 	}

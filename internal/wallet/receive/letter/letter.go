@@ -31,17 +31,61 @@ type Reader struct {
 	home    *customer.Home
 	market  *market.Market
 	postbox *protocol.Postbox
+	// lost are keys of the nodes that we have replaced. They only read settled escrows: we answer no offer in their name.
+	lost []protocol.PrivateKey
+	all  []protocol.PrivateKey // Those, and then the ones that we hold. It is nil if there are none of those.
 }
 
 // NewReader returns one.
 func NewReader(c *config.Node, home *customer.Home, m *market.Market, postbox *protocol.Postbox) *Reader {
-	return &Reader{c, home, m, postbox}
+	return &Reader{config: c, home: home, market: m, postbox: postbox}
 }
 
 // Reload adopts a new configuration.
 func (r *Reader) Reload(c *config.Node) {
 	r.config = c
 	r.postbox.SetKeys(c.Key, c.Held())
+	r.Recover(r.lost)
+}
+
+// Recover takes the keys of the nodes that we have replaced.
+func (r *Reader) Recover(lost []protocol.PrivateKey) {
+	if len(lost) > 0 {
+		r.lost, r.all = lost, slices.Concat(lost, r.config.Held())
+	}
+}
+
+// postboxFor returns the postbox, with the keys that may read an escrow.
+func (r *Reader) postboxFor(e *protocol.Escrow) *protocol.Postbox {
+	switch {
+	case r.all == nil:
+	case e.State == protocol.Prepared:
+		r.postbox.SetKeys(r.config.Key, r.all[len(r.lost):])
+	default:
+		r.postbox.SetKeys(r.config.Key, r.all)
+	}
+	return r.postbox
+}
+
+// SpoiltByRevocation reports whether it may be only the revocation of our key that keeps us from believing an executed escrow's letter.
+func (r *Reader) SpoiltByRevocation(e *protocol.Escrow, now Finding) bool {
+	if r.SignsWith(&e.Terms) || slices.ContainsFunc(r.lost, func(key protocol.PrivateKey) bool { return key.Public() == e.Terms.Signer() }) {
+		return now == Doubted
+	}
+	return r.config.Self().Firm.Revoked(e.Terms.Receiver) && (now == Doubted || !r.Opens(e))
+}
+
+// FromExpelled reports whether an escrow for our key has a letter that a member wrote who has since been expelled.
+func (r *Reader) FromExpelled(e *protocol.Escrow) bool {
+	if r.config.Network.Signed == nil || !r.config.Self().Firm.Granted(protocol.Signing, e.Terms.Receiver) {
+		return false
+	}
+	origin, in := r.config.Network.Signed.Firm(e.Route.Origin), new(protocol.Invitation)
+	if origin.Entry == nil || origin.Entry.Role != protocol.WalletRole || origin.Admission.Admitted {
+		return false
+	}
+	_, opened := r.postboxFor(e).OpenFrom(origin.Entry, e, in)
+	return opened && r.Describes(in, e)
 }
 
 // IsLast reports whether an escrow has the shape of a payment to one of our customers. The ledger shows a route only to the payee.
@@ -55,7 +99,7 @@ func (r *Reader) Open(e *protocol.Escrow, id protocol.PaymentID, l *Letter) Find
 	if origin == nil || !IsLast(e) {
 		return Junk
 	}
-	keys, opened := r.postbox.OpenFor(id, origin.Firm, e, &l.Invitation)
+	keys, opened := r.postboxFor(e).OpenFor(id, origin.Firm, e, &l.Invitation)
 	l.Writer = keys.Writer.Value
 	believed := opened && r.believes(origin.Firm, keys, e)
 	if !believed {
@@ -75,7 +119,7 @@ func (r *Reader) Open(e *protocol.Escrow, id protocol.PaymentID, l *Letter) Find
 // Opens reports whether any key that we know of opens an escrow's letter.
 func (r *Reader) Opens(e *protocol.Escrow) (opened bool) {
 	if origin := r.market.Peer(e.Route.Origin); origin != nil {
-		_, opened = r.postbox.OpenFrom(origin.Firm, e, new(protocol.Invitation))
+		_, opened = r.postboxFor(e).OpenFrom(origin.Firm, e, new(protocol.Invitation))
 	}
 	return opened
 }
@@ -83,7 +127,7 @@ func (r *Reader) Opens(e *protocol.Escrow) (opened bool) {
 // Reopen reads a letter that was once believed, and needs no directory. It returns nil if our key file has lost its key.
 func (r *Reader) Reopen(e *protocol.Escrow, writer protocol.PublicKey) *Letter {
 	l := &Letter{Writer: writer}
-	if !r.postbox.Open(writer, e, &l.Invitation) || !r.Describes(&l.Invitation, e) {
+	if !r.postboxFor(e).Open(writer, e, &l.Invitation) || !r.Describes(&l.Invitation, e) {
 		return nil
 	}
 	return l
@@ -97,7 +141,7 @@ func (r *Reader) own(e *protocol.Escrow) *Letter {
 	}
 	for _, key := range slices.Backward(r.config.Held()) {
 		l := &Letter{Writer: key.Public()}
-		if r.postbox.Open(l.Writer, e, &l.Invitation) && l.Details.Sender == r.home.Address(e.Payer) {
+		if r.postboxFor(e).Open(l.Writer, e, &l.Invitation) && l.Details.Sender == r.home.Address(e.Payer) {
 			return l
 		}
 	}
