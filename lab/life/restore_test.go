@@ -83,8 +83,9 @@ func (p *provider) takeStock(moves []*move) (lost []*move) {
 			continue
 		}
 		now := p.lookUp(m)
-		lapsed := paid && m.order.Mode == client.Universal && now.State == client.Refunded // Bug 2720.
-		if now.State != unmade && !lapsed {
+		// If the backup has its escrow, it has a hop left. That this does not save a universal one is bug 2720.
+		if now.State == client.Paid || paid && now.ID == m.id && m.order.Mode != client.Universal {
+			p.hear(m, now)
 			continue
 		}
 		if m.forgotten++; paid {
