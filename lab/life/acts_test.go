@@ -91,7 +91,7 @@ func (c *plan) opening(p *provider, pooled bool) *holder {
 }
 
 func (c *plan) handovers() {
-	for range 3 {
+	for range c.turnover {
 		if h := c.somebody(func(h *holder) bool { return !c.engaged[h] && !h.frozen }); h != nil {
 			c.engaged[h], c.leaving[h] = true, true
 		}
@@ -234,7 +234,7 @@ func (c *plan) secondTry() {
 func (c *plan) affords(h *holder, all ...*move) bool {
 	left := c.spare[h]
 	for _, m := range all {
-		if left -= m.order.Amount + m.order.Send + margin; !c.stays(m.to) || !mayDeal(h, m.to) {
+		if left -= m.order.Amount + m.order.Send + margin; m.lapsed || !c.stays(m.to) || !mayDeal(h, m.to) {
 			return false
 		}
 	}

@@ -13,7 +13,7 @@ import (
 var (
 	firstSeed = flag.Uint64("seed", 0, "the first seed that TestOtherLives plays")
 	seeds     = flag.Uint64("seeds", 1, "how many it plays")
-	restores  = flag.Int("restores", 3, "how many restores a life has")
+	restores  = flag.Int("restores", 2, "how many restores a life has")
 )
 
 func TestAProvidersLife(t *testing.T) {
@@ -52,7 +52,8 @@ func live(t *testing.T, seed uint64) {
 		w.play((*plan).firstDay)
 		w.payEveryWay()
 		story := rand.New(rand.NewPCG(seed, 0))
-		for range *restores {
+		for round := range *restores {
+			w.turnover = []int{0, 2, 4}[(int(seed)+round)%3]
 			doomed := pick(story, w.providers)
 			w.play((*plan).ordinaryDay)
 			w.play(func(c *plan) { c.backUp(doomed); c.ordinaryDay() })

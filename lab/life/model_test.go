@@ -61,6 +61,7 @@ type move struct {
 	amount, cost, fee int64
 	told              time.Time
 	forgotten         int  // How many restores have, or may have, forgotten how it ended.
+	lapsed            bool // It was paid, and a restore had it refunded: bug 2720.
 	strayed           bool // It is a universal payment that stalled and was refunded, and its receiver has the money.
 }
 
@@ -105,7 +106,7 @@ func (e end) atTill() bool   { return e.kind == cash && e.holder.pooled }
 func (e end) onLedger() bool { return e.made() && !e.atTill() }
 
 // counts reports whether its holder has gained or lost by it. That half of a lost payment can is bug 2410.
-func (e end) counts() bool { return e.made() || e.state == coreOnly && e.holder.pooled }
+func (e end) counts() bool { return e.made() || (e.state == coreOnly || e.lapsed) && e.holder.pooled }
 
 func (w *world) endsAt(p *provider) (all []end) {
 	for _, m := range w.moves {

@@ -98,7 +98,11 @@ func (h *holder) insist(action client.Action) (refusal *client.Error) {
 	return refusal
 }
 
-func (h *holder) closeAtLast() { h.at.granted("closing "+h.String(), h.insist(client.Close)) }
+func (h *holder) closeAtLast() {
+	if refusal := h.insist(client.Close); refusal != nil && refusal.Code != "unsupported" { // Release 4ac16274 leaves a pooled account to its core.
+		h.at.granted("closing "+h.String(), refusal)
+	}
+}
 
 func paidInCash(m *move, id string) client.Payment {
 	return client.Payment{State: client.Paid, ID: id, Amount: m.order.Amount, Cost: m.order.Amount}

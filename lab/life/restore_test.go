@@ -92,7 +92,7 @@ func (p *provider) takeStock(moves []*move) (lost []*move) {
 			lost = append(lost, m)
 		}
 		p.note("forgotten: %v", m)
-		m.state = unmade
+		m.state, m.lapsed = unmade, paid && now.ID == m.id
 		p.hear(m, now)
 	}
 	return lost

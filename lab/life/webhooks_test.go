@@ -28,6 +28,9 @@ func (e *endpoint) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	id, said := r.Header.Get("webhook-id"), announcement{hook.Type, hook.Data.Memo}
 	e.at.note("webhook of %s: %s %v, of %d, as %s", e.at.ledger, id, said, hook.Data.Amount, hook.Data.ID)
+	if said.kind == "outgoing.paid" && strings.HasPrefix(said.memo, string(cash)) { // As release 4ac16274 calls it.
+		said.kind = "transfer.paid"
+	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	before := e.heard[id]
@@ -56,7 +59,9 @@ func (a *audit) webhooks() {
 	ids := a.endpoint.ids()
 	for _, e := range a.ends {
 		kind, least, again := "outgoing.paid", 0, 0
-		if e.incoming && e.kind != cash { // A deposit is announced as going out of the float.
+		if e.kind == cash {
+			kind = "transfer.paid"
+		} else if e.incoming {
 			kind = "incoming.paid"
 		}
 		if e.onLedger() {

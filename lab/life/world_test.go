@@ -51,6 +51,7 @@ type world struct {
 	providers    []*provider
 
 	chapter  int
+	turnover int // How many holders try to leave in each chapter.
 	holders  []*holder
 	moves    []*move
 	payrolls []*payroll
