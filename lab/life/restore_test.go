@@ -93,7 +93,10 @@ func (p *provider) takeStock(moves []*move) (lost []*move) {
 		}
 		p.note("forgotten: %v", m)
 		m.state, m.lapsed = unmade, paid && now.ID == m.id
-		p.hear(m, now)
+		// Until its lost opening is repeated, an account has no payments to ask about. The audit repeats the key.
+		if p.hear(m, now); m.state == unmade && m.failure == "unknown_account" && p.hasPosted(m) {
+			m.state = coreOnly
+		}
 	}
 	return lost
 }
