@@ -44,3 +44,19 @@ func TestAnOrderWhoseDeadlinePassesInAnOutageIsNotCalledBusy(t *testing.T) {
 		}
 	})
 }
+
+// The connector's slot on the next ledger still has the refund of the lost attempt.
+func TestARepeatOfAForgottenOrderIsNotToldThatItsKeyIsAnothers(t *testing.T) {
+	for left := 500 * ms; left < 6*time.Second; left += 500 * ms {
+		rehearse(t, func(d *disaster) {
+			o := d.send(time.Second, client.Atomic, workload.Decline, 20*time.Second)
+			d.lose("A", 0, 4*time.Second, time.Second)
+			d.runUntil(d.now.Add(21*time.Second - left))
+			o.answer = nil
+			d.order(o)
+			if d.runUntil(d.now.Add(20 * time.Second)); o.answer == nil || o.answer.Failure == nil || o.answer.Failure.Code == "key_reused" {
+				t.Errorf("with %v left it is told %+v", left, o.answer)
+			}
+		})
+	}
+}

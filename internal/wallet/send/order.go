@@ -173,6 +173,8 @@ func (s *Sender) attribute(n *note, why failure) failure {
 		why.Refusal = customer.PriceMoved
 	case why == failure{protocol.TooMuchTime, s.home.Ledger.ID} && protocol.SlotOf(n.Order.Sender, n.Order.Key).Time > s.now.Add(clockSlack):
 		why.Refusal = customer.KeyAhead
+	case why.Refusal == protocol.KeyReused && why.By != s.home.Ledger.ID && (s.config.Network.Ledger(why.By) != nil || s.config.Network.Is(why.By, config.Connector)):
+		why.Refusal = protocol.Withdrawn // It speaks of a connector's slot, which has the refund of an attempt that a restore of our ledger has lost.
 	case why == failure{protocol.NotFound, s.home.Ledger.ID}:
 		why.Refusal = customer.NoOriginal
 	case backlogged, why == failure{Refusal: protocol.Unavailable}, why == failure{Refusal: protocol.NoCharter}:

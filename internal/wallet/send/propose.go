@@ -296,7 +296,8 @@ func (s *Sender) choose(p *payment) (*market.Plan, failure) {
 		return nil, failure{protocol.LedgerSlow, resting.Name}
 	}
 	s.unquote(p, possible)
-	if p.Failure.Refusal == protocol.OK {
+	// An attempt that was called off for no known reason, as by an earlier process, rules out no route.
+	if p.Failure.Refusal == protocol.OK || p.Failure == (failure{Refusal: protocol.Withdrawn}) && len(p.refused) == 0 {
 		return nil, failure{Refusal: protocol.Unavailable}
 	}
 	return nil, p.Failure

@@ -86,9 +86,20 @@ func (s *Sender) lingered(p *payment) {
 		s.readReceiver(p)
 	case s.now < p.lastWait && p.calledOff() && !p.paid && !s.final(p):
 		s.reconsider(p)
+	case !p.paid && !p.askedWhy && !s.final(p) && s.receiverIsOut(p):
+		p.lastWait, p.waits = 0, 0
+		s.reconsider(p)
 	default:
 		s.abandon(p)
 	}
+}
+
+// receiverIsOut reports whether the receiver's wallet, or its ledger, cannot be asked about an attempt that was called off.
+// If an earlier process had the order, only that ledger can say whether it was.
+func (s *Sender) receiverIsOut(p *payment) bool {
+	receiver := s.market.WalletOf(p.Order.Receiver.Ledger)
+	unseen := p.lastLook != nil && p.lastLook.Sightings[len(p.Hops)-1] == nil
+	return receiver != nil && (p.calledOff() && (!receiver.Reachable() || p.asking) || !p.calledOff() && p.ordered == 0 && unseen)
 }
 
 // withdrawal is how long to wait for the receiver's word after a refund.

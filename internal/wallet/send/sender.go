@@ -45,7 +45,7 @@ type Sender struct {
 	writer   notes.Writer
 	rows     *state.Store
 	serving  bool
-	resuming int    // How many sets of kept orders are being taken up.
+	resuming int    // How many refunded orders, and sets of kept ones, are being taken up.
 	cursor   uint64 // Of the latest change that we have seen.
 	// recognized is the latest attempt whose note we did not have to read. The wallet asks about it next.
 	recognized struct {

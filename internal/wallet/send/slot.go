@@ -238,7 +238,14 @@ func (s *Sender) inSlot(r *protocol.Reply) bool {
 	case n == nil && !overtaken:
 	case overtaken, e.State == protocol.Refunded, e.State == protocol.Executed && e.Terms.Mode == protocol.Atomic && e.Certificate == nil:
 		// A later slot may have ended the payment, and a receipt needs its proof.
+		unknown := s.payments[paymentKey{e.Payer, e.Key}] == nil
+		if unknown {
+			s.resuming++
+		}
 		s.home.Do(s.now, e.Find(), func(r *protocol.Reply) {
+			if unknown {
+				s.resuming--
+			}
 			if latest, ok := r.Body.(*protocol.Escrow); ok && s.noteOf(latest) != nil {
 				e = latest
 			}
