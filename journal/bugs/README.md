@@ -857,7 +857,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2553](2553-earlier-seals-name-no-history.md) | B | A replica serves a trial's archive as the ledger's history if an earlier release sealed it | a review | fixed | `TestATrialsArchiveThatAnEarlierReleaseSealedIsNotTakenForTheLedgers` |
 | [2554](2554-a-bad-copy-from-before-the-upgrade.md) | A | A replica that took a copy without its history before an upgrade is not found, so a key pays again | a review | fixed | `TestAKeyDoesNotPayAgainOnABadCopyFromBeforeAnUpgrade` |
 | [2560](2560-the-horizon-passes-a-lost-hop.md) | A | A restored ledger's horizon can pass a lost hop while another restored ledger is still reconciling | `relay-lab sim --horizon --restore`, in seed 122 at 4ac16274 | fixed | `TestALostHopIsPutBackOnceThoughTheHorizonHasPassedIt` |
-| [2561](2561-a-firm-quote-and-a-lost-disk.md) | B | A firm quote fails if its connector loses its disk, and comes back with another price | a review | **open** | `TestAFirmPriceOutlastsALostDisk` |
+| [2561](2561-a-firm-quote-and-a-lost-disk.md) | B | A firm quote fails if its connector loses its disk, and comes back with another price | a review | fixed | `TestAFirmPriceOutlastsALostDisk` |
 | [2562](2562-followers-shorten-a-lone-voters-gap.md) | E | Beside one voter with followers, a connector with a standby takes too short a gap | an independent trial | fixed | `TestFollowersDoNotShortenTheGapBesideOneVoter` |
 | [2563](2563-an-outage-is-quoted-as-no-liquidity.md) | B | A ledger's outage has quotes refused for a lack of money | an independent trial | fixed | `TestALedgersOutageIsNotQuotedAsALackOfMoney` |
 | [2570](2570-a-failing-standby-is-chosen-for-ever.md) | E | A node that cannot take over is chosen again and again, and its partner never | an independent trial | fixed | `TestANodeThatWasChosenInVainYieldsToItsPartner` |
@@ -865,9 +865,9 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2572](2572-a-closed-pair-trades-after-an-outage.md) | E | A closed pair trades at its old price after an outage of five firm times | an independent trial | fixed | `TestAFirmPriceOutlastsARestartButNotALongOutage` |
 | [2573](2573-a-firm-quote-without-room.md) | B | A quote is firm though open payments fill the ceiling | an independent trial | fixed | `TestOpenPaymentsCountInWhatIsToldOfACeiling` |
 | [2574](2574-an-unlisted-fee-counts-as-rate.md) | B | A fee that is fed or dropped counts as rate in the profit | an independent trial | fixed | `TestAFeeThatIsNotListedIsNotTakenForRate` |
-| [2575](2575-two-past-fees-in-a-day.md) | B | Two past fees in one day distort that day's profit | a review | **open** | `TestTwoPastFeesInOneDayAreNotTakenForRate` |
-| [2576](2576-too-expensive-on-old-prices.md) | B | `too_expensive` can rest on prices that are minutes old | a review | **open** | `TestTooExpensiveDoesNotRestOnOldHearsay` |
-| [2577](2577-a-firm-quote-beyond-the-universal-cap.md) | B | A universal quote beyond a connector's cap is firm, and its payment is refused | an independent trial | **open** | `TestAShareIsWithinTheUniversalCap` |
+| [2575](2575-two-past-fees-in-a-day.md) | B | Two past fees in one day distort that day's profit | a review | fixed | `TestTwoPastFeesInOneDayAreNotTakenForRate` |
+| [2576](2576-too-expensive-on-old-prices.md) | B | `too_expensive` can rest on prices that are minutes old | a review | fixed | `TestTooExpensiveDoesNotRestOnOldHearsay` |
+| [2577](2577-a-firm-quote-beyond-the-universal-cap.md) | B | A universal quote beyond a connector's cap is firm, and its payment is refused | an independent trial | fixed | `TestTheLargestFirmQuoteIsPaid` |
 | [2590](2590-a-deed-waits-through-a-restore.md) | A | A withdrawal or an unfreeze that waits through a restore takes effect in the new era | a review | fixed | `TestAWithdrawalThatWaitsThroughARestoreIsNotMade` |
 | [2591](2591-a-pooled-accounts-last-holder.md) | A | A pooled account's token and grants cannot be ended once its core has removed it, and spend the next holder's money | an independent trial | fixed | `TestWhatAPooledAccountsHolderHadCanBeEndedOnceItsCoreHasRemovedIt` |
 | [2592](2592-a-confirmation-for-one-account.md) | A | A confirmation for one account lifts the halt of the whole ledger | an independent trial | fixed | `TestAConfirmationForOneAccountLiftsNoHalt` |
@@ -908,19 +908,40 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2683](2683-a-receiver-claims-an-earlier-hop.md) | A | A receiver's wallet that declines a universal payment can still have its sender charged | a review | fixed | `TestAReceiverThatDeclinesCannotClaimAnEarlierHop` |
 | [2684](2684-a-spare-signature-is-lost-too.md) | A | A receiver that was told `paid` is not paid after a restore, if its sender's wallet misses the signature too | a review | **open** | `TestAReceiverKeepsAPaymentThoughBothWalletsDieWithItsLedger` |
 | [2685](2685-a-local-offer-lapses-after-a-restart-too.md) | E | A universal offer within one ledger is refunded after a restore, if its wallet has restarted or has a standby | a review | **open** | `TestAUniversalOfferWithinOneLedgerGoesOnAfterARestoreAndARestart` |
-| [2686](2686-a-decline-with-its-ledger-down.md) | B | A declined payment ends with the wrong reason, if the word of that is lost and the receiver's ledger cannot show it | a review | **open** | `TestADeclinedPaymentEndsAsDeclinedThoughItsLastLedgerIsDownToo` |
-| [2687](2687-senders-go-with-a-lost-key.md) | E | A wallet that loses its key file cannot show the senders and memos of earlier incoming payments, or return them | a review | **open** | `TestAWalletThatHasLostItsKeyStillKnowsItsSenders` |
+| [2686](2686-a-decline-with-its-ledger-down.md) | B | A declined payment ends with the wrong reason, if the word of that is lost and the receiver's ledger cannot show it | a review | fixed | `TestNoReasonIsMadeUpForADeclineThatNobodyCanShow` |
+| [2687](2687-senders-go-with-a-lost-key.md) | E | A wallet that loses its key file cannot show the senders and memos of earlier incoming payments, or return them | a review | fixed | `TestAWalletThatHasLostItsKeyStillKnowsItsSenders` |
+| [2700](2700-a-paused-node-still-answered.md) | E | A node that a test had paused could still answer, so that the test failed now and then | CI | fixed | `TestANodeHasStoppedOnceItIsPaused` |
+| [2720](2720-a-paid-local-payment-is-refunded.md) | A | A universal payment within one ledger that was told `paid` is refunded after a restore | CI | **open** | `TestAPaidPaymentWithinOneLedgerIsNotRefundedAfterARestoreAndARestart` |
+| [2721](2721-half-a-closing-in-a-backup.md) | B | After a restore, a pooled account's next holder inherits the last one's history and keys | CI | fixed | `TestABackupThatRecordsAPooledClosingHasAllOfIt` |
 | [2760](2760-a-replaced-key-is-no-theft.md) | A | What a thief of a wallet's key file wrote stays in force after `keygen --replace` | a review | fixed | `TestWhatAThiefPlantedIsInDoubtOnceALostKeyIsReplaced` |
 | [2761](2761-an-earlier-release-left-no-trace.md) | A | An order that an earlier release paid can pay again if a restore loses it | a review | **open** | `TestAnOrderThatIsLostBeforeItIsMarkedIsNotCreditedAgain` |
 | [2762](2762-a-thiefs-settings-stand.md) | B | Fees and names that a thief of a wallet's key changed stay as the thief left them | a review | **open** | `TestAFeeThatAThiefSetEndsWithTheRemedy` |
 | [2763](2763-an-unpaid-order-is-forgotten.md) | B | An order that ended unpaid in a restore's lost window can end otherwise when it is repeated | a review | **open** | `TestAnOrderThatEndedUnpaidIsNotPaidAfterARestore` |
 | [2764](2764-an-outage-is-called-busy.md) | B | An order whose deadline passes in an outage is told that the wallet is `busy` | an independent trial | fixed | `TestAnOrderWhoseDeadlinePassesInAnOutageIsNotCalledBusy` |
 | [2765](2765-cash-is-announced-as-an-order.md) | B | A withdrawal's webhook can be taken for that of an order with the same key | an independent trial | fixed | `TestAWithdrawalIsNotAnnouncedAsAnOrderWithItsKey` |
+| [2766](2766-None.md) | A | A waived connector's provisional report ends the doubt about keys | a review | fixed | `TestAProvisionalReportLeavesAWaivedConnectorsKeysInDoubt` |
 | [2767](2767-a-lost-holders-key.md) | B | A new holder's payment is told `key_reused` after a restore has lost the reopening | a review | fixed | `TestAPaymentStaysItsHoldersThoughARestoreLosesTheReopening` |
+| [2768](2768-a-false-key-reused.md) | B | After a restore, the repeat of a forgotten order ends as `key_reused` | an independent trial | fixed | `TestARepeatOfAForgottenOrderIsNotToldThatItsKeyIsAnothers` |
+| [2769](2769-a-list-lacks-a-refunded-order.md) | B | After a takeover, the list of pending orders lacks one that is between attempts | an independent trial | fixed | `TestTheOrdersUnderWayAreNotListedUntilTheRefundedOnesAreTakenUp` |
+| [2770](2770-an-order-gives-up-between-attempts.md) | E | An order between attempts ends long before its deadline | an independent trial | fixed | `TestAnOrderBetweenAttemptsOutlastsItsWalletsRestart` |
 | [2780](2780-filed-verdict-and-silent-member.md) | A | An atomic escrow stays locked if a wound-up committee's verdict on it hangs on a silent member's pages | a review | **open** | `TestAWoundUpCommitteeDecidesAPaymentThatOneMemberHasFiledThoughAnotherIsSilent` |
 | [2781](2781-deserted-forgotten.md) | A | A restart makes notaries forget that their committee was wound up, and a payment gets both verdicts | a review | fixed | `TestOldDisksInTurnDoNotReviveAWoundUpCommittee` |
 | [2782](2782-heads-that-proved-nothing.md) | A | A ledger that has gone back serves on if it lost under a second, or its keys have changed | a review | fixed | `TestALedgerThatHasLostOnlyItsLastMomentStops` |
 | [2783](2783-hung-archive-unreported.md) | B | A replica's status shows nothing while a write to its archive hangs | an independent trial | fixed | `TestANewcomerSaysThatItsArchiveHangs` |
 | [2784](2784-follower-misses-no-volume.md) | E | A follower does not fetch a volume that is taken out of its archive until it leads | a review | **open** | `TestAFollowerFetchesAVolumeThatIsTakenOut` |
+| [2800](2800-a-restarted-origin-has-no-spare.md) | A | A restore loses a universal payment, or leaves it to others, if its origin restarted or lost a link | a review | fixed | `TestAnOriginThatLacksItsSpareAsksForAnother` |
+| [2801](2801-a-ceiling-is-called-a-lack-of-money.md) | B | A refusal at a connector's ceiling says that it has too little money free | an independent trial | fixed | `TestARefusalAtACeilingDoesNotBlameALackOfMoney` |
+| [2802](2802-a-signature-between-two-releases.md) | A | A receiver that was told `paid` is not paid after a restore, if only its sender's wallet had been upgraded | an independent trial | **open** | `TestAReceiverKeepsAPaymentThoughOnlyItsSendersWalletIsUpgraded` |
+| [2803](2803-a-moving-rate-distorts-the-profit.md) | B | A day's profit is valued at a rate outside all of that day's prices | an independent trial | fixed | `TestADayIsValuedAtTheMeanOfItsPastRates` |
+| [2804](2804-a-paid-payment-is-refunded-from-its-backups.md) | A | A universal payment that is held in its backups, and then paid, is refunded after the restore | an independent trial | fixed | `TestAnOriginPutsBackAPaymentThatItSawPaidAfterTheBackups` |
+| [2805](2805-an-unoffered-payment-is-called-declined.md) | B | A payment ends as `declined`, though its receiver was never shown it | an independent trial | fixed | `TestAPaymentThatWasNeverOfferedIsNotCalledDeclined` |
+| [2806](2806-a-decline-is-told-as-a-missed-deadline.md) | B | A declined payment ends as `deadline_passed`, if its sender's ledger was down | an independent trial | fixed | `TestADeclinedPaymentEndsAsDeclinedThoughTheWordOfThatIsLost` |
+| [2807](2807-a-firm-quote-from-a-hung-connector.md) | B | A firm quote through a connector that has hung fails after its restart | an independent trial | fixed | `TestAQuoteIsFirmOnlyForAsLongAsASilentConnectorHasPledged` |
+| [2820](2820-a-restore-and-a-new-key-credit-twice.md) | A | A restore after a wallet's key was revoked credits each incoming payment that is put back twice | an independent trial | fixed | `TestAPaymentThatIsPutBackAfterItsKeyWasRevokedIsCreditedOnce` |
+| [2821](2821-a-lost-key-leaves-a-bill-unpaid.md) | B | A bill's payment that executes as its wallet's machine is lost is never counted | an independent trial | fixed | `TestAPaymentThatALostWalletAcceptedIsCounted` |
+| [2823](2823-a-theft-halts-a-restored-wallet.md) | E | Revoking a wallet's key stops its outgoing payments, if its ledger was ever restored | an independent trial | fixed | `TestATheftDoesNotHaltAWalletWhoseRestoreWasConfirmed` |
+| [2824](2824-a-read-of-a-doubted-key-blames-an-outage.md) | B | A read of a key that is in doubt is told that a party is down | an independent trial | fixed | `TestAnOrderWhoseKeyIsInDoubtIsToldWhy` |
+| [2827](2827-paid-bills-stay-in-doubt.md) | B | After a theft, a complete bill stays in doubt though nothing is listed as suspended | an independent trial | fixed | `TestWhatAThiefPlantedIsInDoubtAfterTheRemedy` |
+| [2829](2829-a-forgery-in-the-lost-window.md) | A | A thief's forgery is credited twice, if one restore loses both it and the revocation | a review | **open** | `TestAForgeryStaysATransferThoughTheRestoreLosesTheRevocation` |
 
 <!-- lab/bugs/list ends here. -->
