@@ -182,3 +182,16 @@ func TestAPayoutsTrailHasWhatItsRateAsked(t *testing.T) {
 		t.Errorf("it is %+v", before)
 	}
 }
+
+func TestATradeAtAReplacedFirmPriceIsNotedAtItsOwnRate(t *testing.T) {
+	for _, rate := range []uint64{99, 104} {
+		d := deskWith(t, func(s *config.ConnectorSettings) {
+			s.Pairs, s.Pairs[0].Rate, s.Pairs[0].Firm.Duration = s.Pairs[:1], [2]uint64{101, 100}, time.Minute
+		})
+		d.change(func(s *config.ConnectorSettings) { s.Pairs[0].Rate[0] = rate })
+		out := d.fund(d.propose(1, 103, 100, protocol.OK))
+		if before := d.trails.Open(&out); before == nil || before.Asked != 101 {
+			t.Errorf("after a change to %d it is %+v", rate, before)
+		}
+	}
+}

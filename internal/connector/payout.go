@@ -33,9 +33,7 @@ func (c *Connector) payOut(f *forward) {
 		Route: in.Route.Rest(), Sender: f.leg.Sender % senderBuckets,
 	}}
 	before := trail.Trail{Ledger: f.from.id, Escrow: in.ID, Payer: in.Payer, Amount: in.Amount, Expiry: in.Expiry}
-	if pair := c.prices.Pair(f.from.id, out.Ledger); pair != nil {
-		before.Asked, _ = out.Amount.ScaleUp(pair.Num, pair.Den)
-	}
+	before.Asked = c.prices.Asked(c.now, f.inHop(), *out)
 	p.Note = c.trails.Seal(&before, f.payment, f.outID, &p.Prepare)
 	f.to.ledger.SubmitPrepare(c.now, f.place.Party, &p.Prepare, 0, c.charters[in.Terms.Committee], p)
 }

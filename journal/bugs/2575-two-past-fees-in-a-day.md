@@ -8,7 +8,7 @@
 
 **Cause.** The fix of bug 2574 fitted one line to all the trades at past prices. Nothing recorded each trade's fee.
 
-**The fix.** A payout's trail now says what the listed rate asked for it, and the profit goes by that. The fit is gone.
+**The fix.** A payout's trail now says what its rate asked for it, and the profit goes by that. The fit is gone.
 
 **Not chosen.** A test of how well the line fits cannot work: small trades at one fee and large ones at another lie exactly on a line of the wrong slope. A file of past fees would differ between a connector's two nodes, and go with its disk.
 

@@ -112,6 +112,25 @@ func (d *Desk) Promised(now protocol.Instant, in, out protocol.Hop) bool {
 	})
 }
 
+// Asked is what a payout costs without its fee, at the highest of our listed and firm prices that has been paid for it. It is zero if there is none.
+func (d *Desk) Asked(now protocol.Instant, in, out protocol.Hop) (asked protocol.Amount) {
+	var highest protocol.Amount
+	consider := func(p *protocol.Pair) {
+		if price, ok := p.Price(out.Amount); ok && highest < price && price <= in.Amount {
+			highest, asked = price, price-p.Fee
+		}
+	}
+	if p := d.Pair(in.Ledger, out.Ledger); p != nil {
+		consider(p)
+	}
+	for _, p := range d.promises[direction{in.Ledger, out.Ledger}] {
+		if highest < in.Amount && now <= p.until {
+			consider(&p.Pair)
+		}
+	}
+	return asked
+}
+
 // asLow reports whether one pair asks no more than another, for any amount.
 func asLow(a, b *protocol.Pair) bool {
 	aHigh, aLow := bits.Mul64(a.Num, b.Den)
