@@ -3,6 +3,7 @@ package openpayments_test
 import (
 	"net/http"
 	"net/url"
+	"strconv"
 	"testing"
 	"time"
 
@@ -119,6 +120,30 @@ func TestARepeatThatIsSignedAnewAfterARestorePaysOnce(t *testing.T) {
 	replay().want(409, same)
 	c.read(grant, first).want(410)
 	c.wantDebited(102)
+}
+
+func TestEachOfTwoLikePaymentsThatARestorePutBackMustBeRead(t *testing.T) {
+	for known := range 2 { // Whichever is put back last.
+		t.Run(strconv.Itoa(known), func(t *testing.T) {
+			c := newApp(t)
+			bill, backup := c.bill(nil), c.Backup("A/0")
+			grant := c.spender(nil)
+			pay := func(age time.Duration) answer {
+				return c.patiently(func() answer { a, _ := c.payBill(grant, bill, age); return a })
+			}
+			first := pay(60).want(201)
+			c.outcome(grant, first).want(200, "failed=false")
+			made := []answer{first, pay(30).want(201)}
+			c.awaitReceived(bill, "200")
+			c.restore("A", backup, nil)
+			grant = c.spender(nil)
+			c.patiently(func() answer { return c.read(grant, made[known]) }).want(410)
+			pay(0).want(400, possibleRepeat, "error.details.id="+made[1-known].at("id"))
+			c.wantDebited(204)
+			c.read(grant, made[1-known]).want(410)
+			pay(-30).want(201)
+		})
+	}
 }
 
 func TestAQuoteForABillsAmountKeepsItsFee(t *testing.T) {

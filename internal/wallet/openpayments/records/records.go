@@ -8,7 +8,7 @@
 //	tokens             a fingerprint of the tokens with which holders gave their consents and keys
 //	pending/ID         an index of the outgoing payments that have not ended
 //	paid/PAYMENT       an index of the payments that bills have counted
-//	unread/LIKENESS    the latest payment with no quote that a like request made, until its maker has read it
+//	unread/LIKENESS/ID a payment with no quote, until its maker has read it
 //	repeat/STEM        the payment that a request was taken to repeat
 //	restore            when the ledger was last restored, and whether all that it lost has been counted
 //	place              how far bills have followed the ledger

@@ -26,7 +26,7 @@ import (
 
 const (
 	// A row under each of these has a payment's ID.
-	unreadPrefix = "op/unread/" // Then an account and a likeness.
+	unreadPrefix = "op/unread/" // Then an account, a likeness and that ID. A restore can leave several like payments unread.
 	repeatPrefix = "op/repeat/" // Then the stem of a request that was taken for its repeat.
 )
 
@@ -44,10 +44,10 @@ func likenessOf(client string, body *paymentRequest) string {
 	return base64.RawURLEncoding.EncodeToString(sum[:])[:customer.LikenessSize]
 }
 
-// unreadKey is empty for an ID that has no likeness.
-func unreadKey(id string) string {
+// unreadLike starts the keys of the unread payments that are like one. It is empty for an ID that has no likeness.
+func unreadLike(id string) string {
 	if likeness := customer.LikenessIn(MemoPrefix + id); likeness != "" {
-		return unreadPrefix + records.AccountIn(id) + "." + likeness
+		return unreadPrefix + records.AccountIn(id) + "." + likeness + "/"
 	}
 	return ""
 }
@@ -58,15 +58,15 @@ func (s *Server) point(t *state.Tx, key, id string, life time.Duration) {
 
 // noteUnread has like requests taken for a payment's repeats, for as long as its bill can last.
 func (s *Server) noteUnread(t *state.Tx, id string) {
-	if key := unreadKey(id); key != "" {
-		s.point(t, key, id, maxLifetime)
+	if like := unreadLike(id); like != "" {
+		s.point(t, like+id, id, maxLifetime)
 	}
 }
 
 func isUnread(v state.View, id string) bool {
-	var unread string
-	records.Get(v, unreadKey(id), &unread)
-	return unread == id
+	like := unreadLike(id)
+	_, found := v.Get(like + id)
+	return found && like != ""
 }
 
 // noteKnown takes a client's next like request for another payment, since it has shown that it knows of some, or is being told.
@@ -84,7 +84,7 @@ func (s *Server) noteKnown(ctx context.Context, client string, ids ...string) er
 	return s.rows.Do(ctx, func(t *state.Tx) error {
 		for _, id := range ids {
 			if settles(t.View, id) {
-				t.Delete(unreadKey(id))
+				t.Delete(unreadLike(id) + id)
 			}
 		}
 		return nil
@@ -111,13 +111,16 @@ func (s *Server) asRepeat(t *state.Tx, id string, lostAlike bool) error {
 	if before := s.answerTo(t.View, stem); before != nil {
 		return before
 	}
-	var first string
-	records.Get(t.View, unreadKey(id), &first)
-	switch p, err := LoadPayment(t.View, first); {
-	case err == nil && p.Failure == nil, paidUnrecorded(t.View, first):
-		s.point(t, repeatPrefix+stem, first, 2*auth.MaxSignatureAge) // These bytes must pay nothing once the first has been read, either.
-		return s.possibleRepeat(first)
-	case lostAlike:
+	like := unreadLike(id)
+	for row := range t.Scan(like, "", true) { // The latest is the likeliest to have lost its answer.
+		first := strings.TrimPrefix(row.Key, like)
+		if p, err := LoadPayment(t.View, first); err == nil && p.Failure == nil || paidUnrecorded(t.View, first) {
+			s.point(t, repeatPrefix+stem, first, 2*auth.MaxSignatureAge) // These bytes must pay nothing once the first has been read, either.
+			return s.possibleRepeat(first)
+		}
+		t.Delete(row.Key) // Or each failure would leave a row for the next request to read.
+	}
+	if lostAlike {
 		return errLostAlike
 	}
 	return nil
