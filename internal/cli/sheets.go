@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"unicode"
 
 	"example.com/relay/internal/sheet"
 	"example.com/relay/protocol"
@@ -31,7 +32,7 @@ func (s *session) readAccounts(file, ledger string) (accounts, names []string, _
 	}
 	for _, row := range table.Rows {
 		address := row.Cells[0]
-		if sheet.IsTotal(address) {
+		if sheet.IsTotal(address) || address != "" && strings.TrimFunc(address, unicode.IsPunct) == "" { // A dash stands for none.
 			return nil, nil, refusal(protocol.Malformed, "%s, line %d: %q may be no account: remove the line, or write its ledger too", file, row.Line, address)
 		}
 		if !strings.Contains(address, ":") {

@@ -163,11 +163,10 @@ func (f *file) row(from sheet.Row) (*Row, error) {
 		return nil, fmt.Errorf("its memo is longer than %d bytes", protocol.MaxMemo)
 	}
 	f.lines[name] = row.Line
-	if err := f.checkCurrency(from, ledger, row.Receiver); err != nil {
+	if row.Amount, err = f.amount(ledger, from); err != nil {
 		return nil, err
 	}
-	row.Amount, err = f.amount(ledger, from)
-	return row, err
+	return row, f.checkCurrency(from, ledger, row.Receiver)
 }
 
 func (r Reader) ledger(name string) (client.Ledger, error) {
