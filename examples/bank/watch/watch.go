@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -14,6 +15,9 @@ import (
 
 	"example.com/relay/client"
 )
+
+// An account's address is found only as a whole text, since "japan:1" has the same words as the start of a postal one.
+var address = regexp.MustCompile(`^\S+:\S+$`)
 
 // Finds reports whether any text in some party data has one of the names, whatever its case, accents and punctuation.
 // It reads the data as JSON, since the same text can be escaped in many ways. What it cannot read, it does not pass.
@@ -25,12 +29,16 @@ func Finds(parties client.Parties, names []string) bool {
 		if err != nil {
 			return true
 		}
-		texts = append(texts, plain(fmt.Sprint(token)))
+		text := fmt.Sprint(token)
+		if address.MatchString(text) && slices.Contains(names, text) {
+			return true
+		}
+		texts = append(texts, plain(text))
 	}
 	all := strings.Join(texts, "\n")
 	return all != "" && slices.ContainsFunc(names, func(name string) bool {
-		name = plain(name)
-		return name != "" && strings.Contains(all, name)
+		words := plain(name)
+		return words != "" && strings.Contains(all, words) && !address.MatchString(name)
 	})
 }
 
