@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -36,6 +37,22 @@ func TestAPairedWalletThatHearsNoLedgerSendsItsClientsAway(test *testing.T) {
 	if info, err := t.japan.Info(t.Context()); err == nil && info.Ready {
 		t.Error("it says that it is ready")
 	}
+	_, token, err := t.API("japan")
+	t.check(err)
+	var calls sync.WaitGroup
+	for name, call := range map[string]func(*client.Client) (any, error){
+		"a check of a name": func(c *client.Client) (any, error) {
+			return c.CheckName(t.Context(), client.NameCheck{Sender: "japan:1", Receiver: "japan:2", Name: "Ada Obi"})
+		},
+		"the webhooks": func(c *client.Client) (any, error) { return c.Webhooks(t.Context(), 0) },
+	} {
+		calls.Go(func() {
+			if _, err := call(client.New(url, token)); wallet.RefusalOf(err) != protocol.Unavailable {
+				t.Errorf("%s gets %v", name, err)
+			}
+		})
+	}
+	calls.Wait()
 	t.eventually("the stream to end", ended.Load)
 	if _, err := t.japan.Events(t.Context(), stream.Cursor()); err == nil {
 		t.Error("it opens another stream")

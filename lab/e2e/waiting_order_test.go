@@ -125,6 +125,7 @@ func TestNoPartOfAQueryIsIgnored(test *testing.T) {
 	for path, cause := range map[string]string{
 		"/accounts/kenya:1/statement?to=2020-01-01":                     "takes from, until",
 		"/accounts/kenya:1/statement?from=2020-01-01;until=2020-01-02":  "cannot be read",
+		"/accounts/kenya:1/statement?until=":                            "is empty",
 		"/accounts/kenya:1/statement?until=2020-01-01&until=2020-01-02": "given 2 times",
 		"/accounts/kenya:1/payments/rent?wait=True":                     "true or false",
 		"/accounts/kenya:1?at=2020-01-01":                               "takes none",

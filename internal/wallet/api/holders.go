@@ -15,8 +15,19 @@ import (
 // outlived refuses a call whose account has changed hands since its token was checked.
 func (r *request) outlived() *client.Error {
 	_, account, _ := strings.Cut(r.customer, ":")
-	if account == "" || holders.Since(r.rows.Peek(), account) == 0 || r.inForce() {
+	if account == "" || holders.Since(r.rows.Peek(), account) == 0 {
 		return nil
+	}
+	return r.ended()
+}
+
+// ended refuses a call whose token is no longer in force.
+func (r *request) ended() *client.Error {
+	switch {
+	case r.inForce():
+		return nil
+	case !r.rows.Serving(), r.inForce(): // The rows may have come back between the two looks.
+		return errCatchingUp
 	}
 	return wallet.Refuse(unauthenticated, "this token has ended")
 }

@@ -619,7 +619,7 @@ components:
         send: {type: integer, minimum: 1, maximum: 9007199254740991, description: "Exactly what the sender pays, fees included."}
         min_amount: {type: integer, minimum: 1, maximum: 9007199254740991, description: The least that the receiver may get for that.}
         quote: {type: string, description: "The id of a quote for the same sender and receiver. The payment has exactly its amount and cost, or is refused as price_moved or quote_expired."}
-        firm_ms: {type: integer, minimum: 1, maximum: 3600000, description: "Asks for a quote that is firm for at least this long, or the refusal not_firm."}
+        firm_ms: {type: integer, minimum: 1, maximum: 3600000, description: "Asks for a quote that is firm for at least this long, or the refusal not_firm. It has no effect on an order, which is at a firm price only if it names such a quote."}
         returns: {type: string, description: "The id of a payment that the sender has received, and is sending back. Its returns may cost no more in all than it paid. Outside a batch, receiver may be left out, and so may send if all of it goes back."}
         receiver_name: {type: string, x-maxBytes: 256, description: "Has the order refused as close_match, no_match or no_name unless the receiver's provider has this name for the account. At most 256 bytes in UTF-8."}
         parties: {type: object, description: "Who the sender and the receiver are, as in IVMS 101, in at most 2,048 bytes of UTF-8 without spaces. Only the two providers can read it, and the receipt commits to it."}
@@ -636,7 +636,7 @@ components:
         unchecked: {allOf: [{$ref: "#/components/schemas/Error"}], description: "Present if the receiver's wallet has not said whether the account exists, and says why."}
         firm_until: {type: string, format: date-time, description: "If present, every connector has undertaken to hold its price until then. No money is set aside."}
         mode: {enum: [atomic, universal]}
-        amount: {type: integer, description: What the receiver gets.}
+        amount: {type: integer, description: "What the receiver gets. For an order with send that has had no route, it is min_amount."}
         cost: {type: integer, description: "What the sender pays, with all the fees."}
         rate: {type: string, description: "How much of the receiver's asset one whole unit of the sender's buys, fees apart, to six figures."}
         fees: {type: array, items: {$ref: "#/components/schemas/Fee"}}

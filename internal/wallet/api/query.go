@@ -34,6 +34,9 @@ var queryFor = map[string][]string{
 // switches are the parameters that are true or false.
 var switches = []string{"wait", "tickets"}
 
+// bounds are those that end a period. An empty one is more likely a slip than a wish for none.
+var bounds = []string{"from", "until"}
+
 // checkQuery refuses a query of which any part would be ignored. The answer would be to another question than was asked.
 func (r *request) checkQuery() error {
 	if r.URL.RawQuery == "" || r.Pattern == noRoute {
@@ -52,6 +55,8 @@ func (r *request) checkQuery() error {
 			return wallet.Refuse(protocol.Malformed, "there is no parameter %.64q: this call takes %s", name, strings.Join(known, ", "))
 		case len(values) > 1:
 			return wallet.Refuse(protocol.Malformed, "%s is given %d times", name, len(values))
+		case slices.Contains(bounds, name) && values[0] == "":
+			return wallet.Refuse(protocol.Malformed, "%s is empty: give it a value, or leave it out", name)
 		case slices.Contains(switches, name) && values[0] != "true" && values[0] != "false":
 			return wallet.Refuse(protocol.Malformed, "%s must be true or false", name)
 		}

@@ -100,6 +100,11 @@ func (s *server) admit(r *request, h handler) (any, error) {
 	if err := r.checkQuery(); err != nil {
 		return nil, err
 	}
+	if !r.seesToItself() {
+		if err := s.inCharge(r.Context()); err != nil {
+			return nil, err
+		}
+	}
 	return h(r)
 }
 
@@ -121,13 +126,16 @@ func (s *server) forStrangers(h func(w http.ResponseWriter, r *http.Request, sou
 			panic(http.ErrAbortHandler)
 		case paid:
 			h(w, r, source)
-		default: // Open Payments wraps its errors like this, and lets web pages read them.
-			w.Header().Set("Access-Control-Allow-Origin", "*")
-			answer(w, http.StatusTooManyRequests, map[string]any{"error": map[string]any{
-				"code": protocol.Busy, "description": "too many calls have come from this address",
-			}})
+		default:
+			refuseStranger(w, wallet.Refuse(protocol.Busy, "too many calls have come from this address"))
 		}
 	}
+}
+
+// refuseStranger wraps a refusal as Open Payments does, and lets web pages read it.
+func refuseStranger(w http.ResponseWriter, why *client.Error) {
+	w.Header().Set("Access-Control-Allow-Origin", "*")
+	answer(w, status(why), map[string]any{"error": map[string]any{"code": why.Code, "description": why.Message}})
 }
 
 func answer(w http.ResponseWriter, status int, v any) {
@@ -204,7 +212,7 @@ func (r *request) decodeUnless(into any, refuse func(body []byte) error) error {
 	if err := r.spend(body.Len() / bytesPerUnit); err != nil {
 		return err
 	}
-	if refusal := r.outlived(); refusal != nil { // Its body may have taken a minute.
+	if refusal := r.ended(); refusal != nil { // Its body may have taken a minute.
 		return refusal
 	}
 	if err := refuse(body.Bytes()); err != nil {

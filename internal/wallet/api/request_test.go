@@ -14,7 +14,7 @@ import (
 
 func TestABodyCannotSwellWhenDecoded(t *testing.T) {
 	decode := func(body []byte) (b client.Batch, err error) {
-		r := &request{Request: httptest.NewRequest("POST", "/", bytes.NewReader(body)), response: httptest.NewRecorder()}
+		r := &request{Request: httptest.NewRequest("POST", "/", bytes.NewReader(body)), response: httptest.NewRecorder(), inForce: func() bool { return true }}
 		err = r.decode(&b)
 		return b, err
 	}

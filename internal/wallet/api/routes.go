@@ -85,7 +85,7 @@ func (s *server) routes() *http.ServeMux {
 		_, _ = w.Write(openAPI)
 	}))
 	if s.openPayments != nil {
-		mux.Handle(openpayments.Prefix+"/", s.forStrangers(s.openPayments.Handler()))
+		mux.Handle(openpayments.Prefix+"/", s.forStrangers(s.ifInCharge(s.openPayments.Handler())))
 	}
 	return mux
 }

@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"net/http"
 	"sync/atomic"
 
 	"example.com/relay/client"
@@ -47,6 +48,36 @@ func (s *server) confirmIfPartnered(ctx context.Context) error {
 		return nil
 	}
 	return s.core.confirm(ctx)
+}
+
+// seesToItself reports whether a call is spared inCharge. These are the calls that every payment takes, which
+// ask the ledger wherever their answers need that, and the one that says whether we are ready.
+func (r *request) seesToItself() bool {
+	switch r.Pattern {
+	case "POST /v1/payments", "POST /v1/batch", "POST /v1/offers/{id}/accept", "POST /v1/offers/{id}/decline", eventsRoute, "GET /v1/info":
+		return true
+	}
+	return r.query("wait") == "true"
+}
+
+// inCharge comes before any other call. Once it has returned nil, our memory has all that either node had confirmed when the call came.
+func (s *server) inCharge(ctx context.Context) error {
+	err := s.confirmIfPartnered(ctx)
+	if err != nil && !s.lookForLedger(ctx) && s.core.rows.Check(ctx) == nil { // We are only slow, and a freeze must still get through.
+		return nil
+	}
+	return err
+}
+
+// ifInCharge is inCharge for Open Payments.
+func (s *server) ifInCharge(h func(http.ResponseWriter, *http.Request, string)) func(http.ResponseWriter, *http.Request, string) {
+	return func(w http.ResponseWriter, r *http.Request, source string) {
+		if s.inCharge(r.Context()) != nil {
+			refuseStranger(w, errStale)
+		} else {
+			h(w, r, source)
+		}
+	}
 }
 
 // lookForLedger reports whether we are adrift. A wallet that is only slow is not: its readers would add to its work by resuming.
