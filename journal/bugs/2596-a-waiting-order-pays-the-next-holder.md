@@ -10,6 +10,6 @@
 
 **Cause.** The name was checked once, and the order could lock up to an hour later.
 
-**The fix.** It is checked again before an attempt, unless it passed within the last 10 s.
+**The fix.** At first the sender checked the name again before an attempt, unless it had passed within 10 s. That left [bug 2841](2841-a-named-payment-reaches-the-next-holder.md), whose fix replaced it: the receiver's wallet checks the name when the payment arrives.
 
-**Cost.** One more question for an order with a name that has waited. A check of a name never binds the receiver's wallet, so it says only whose the account was just before the money locked. An order with no name pays whoever holds the address.
+**Cost.** See that page. An order with no name pays whoever holds the address.

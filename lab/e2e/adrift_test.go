@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet"
@@ -39,12 +40,14 @@ func TestAPairedWalletThatHearsNoLedgerSendsItsClientsAway(test *testing.T) {
 	}
 	_, token, err := t.API("japan")
 	t.check(err)
+	ctx, cancel := context.WithTimeout(t.Context(), 40*time.Second)
+	defer cancel()
 	var calls sync.WaitGroup
 	for name, call := range map[string]func(*client.Client) (any, error){
 		"a check of a name": func(c *client.Client) (any, error) {
-			return c.CheckName(t.Context(), client.NameCheck{Sender: "japan:1", Receiver: "japan:2", Name: "Ada Obi"})
+			return c.CheckName(ctx, client.NameCheck{Sender: "japan:1", Receiver: "japan:2", Name: "Ada Obi"})
 		},
-		"the webhooks": func(c *client.Client) (any, error) { return c.Webhooks(t.Context(), 0) },
+		"the webhooks": func(c *client.Client) (any, error) { return c.Webhooks(ctx, 0) },
 	} {
 		calls.Go(func() {
 			if _, err := call(client.New(url, token)); wallet.RefusalOf(err) != protocol.Unavailable {

@@ -636,7 +636,7 @@ components:
         unchecked: {allOf: [{$ref: "#/components/schemas/Error"}], description: "Present if the receiver's wallet has not said whether the account exists, and says why."}
         firm_until: {type: string, format: date-time, description: "If present, every connector has undertaken to hold its price until then. No money is set aside."}
         mode: {enum: [atomic, universal]}
-        amount: {type: integer, description: "What the receiver gets. For an order with send that has had no route, it is min_amount."}
+        amount: {type: integer, description: What the receiver gets.}
         cost: {type: integer, description: "What the sender pays, with all the fees."}
         rate: {type: string, description: "How much of the receiver's asset one whole unit of the sender's buys, fees apart, to six figures."}
         fees: {type: array, items: {$ref: "#/components/schemas/Fee"}}
@@ -700,7 +700,7 @@ components:
             In universal mode a connector may have paid the receiver all the same, at its own expense.
         sender: {type: string, description: "Empty for an incoming payment whose key the wallet has lost."}
         receiver: {type: string}
-        amount: {type: integer}
+        amount: {type: integer, description: "What the receiver gets. For an order with send that has had no route, it is min_amount."}
         mode: {enum: [atomic, universal]}
         deadline: {type: string, format: date-time}
         memo: {type: string}

@@ -227,6 +227,27 @@ func TestANameIsConfirmedAndAGuesserIsStopped(t *testing.T) {
 	})
 }
 
+func TestAPaymentThatNamesItsReceiverDoesNotReachWhoeverACoreGivesTheAccountTo(t *testing.T) {
+	c := &corridor{newWorld(t), "A:2", "B:811"}
+	c.b.With(func(r *books.Round) { r.Accounts["811"].Holder = "Ada Obi" })
+	c.Stop("AB")
+	c.Eventually("the link to end", func() bool {
+		info, err := c.Wallet("A").Info(t.Context())
+		return err == nil && info.Unheard > 0
+	})
+	o := order("gift", c.sender, c.receiver, 100)
+	o.ReceiverName, o.Deadline = "Ada Obi", time.Now().Add(30*time.Minute)
+	_, err := c.Wallet("A").Pay(t.Context(), o)
+	c.Check(err)
+	c.b.With(func(r *books.Round) { r.Accounts["811"].Holder = "Brian Otieno" })
+	before := c.b.Account("811").Balance
+	c.Start("AB")
+	if p, err := c.Wallet("A").Wait(t.Context(), o.Sender, o.Key); p.Failure == nil || p.Failure.Code != "no_match" {
+		t.Fatalf("it is %s (%v, %v)", p.State, p.Failure, err)
+	}
+	c.agree(c.b, "B", map[string]int64{"811": before})
+}
+
 const parties = `{"beneficiary":{"name":"佐藤 花子"},"originator":{"id":12345678901234567890,"name":"أمينة <&>"}}`
 
 func TestPartyDataIsBoundToTheReceiptAndShownOnlyToTheProviders(t *testing.T) {

@@ -34,7 +34,7 @@ func (r *Receiver) confirm(from *market.Peer, m *protocol.Confirm) {
 	}
 	origin.confirming.Take(m.Sender, 1)
 	r.home.IsCustomer(ledgerclient.Party{Member: from.Name, Account: m.Sender}, m.Receiver, func(refusal protocol.Refusal) {
-		lookup := customer.Lookup{Account: m.Receiver, Done: func(refusal protocol.Refusal, name string) { r.confirmed(from, m, refusal, name) }}
+		lookup := customer.Lookup{Account: m.Receiver, Done: func(refusal protocol.Refusal, name string) { r.lookedUp(from, m, refusal, name) }}
 		if lookup.Sender = from.Ledger + ":" + m.Sender; r.home.Screens && m.Amount > 0 {
 			lookup.Offer = &client.Payment{Sender: lookup.Sender, Receiver: r.home.Address(m.Receiver).String(), Amount: int64(m.Amount), Memo: m.Memo}
 			lookup.Parties = m.Parties
@@ -46,6 +46,21 @@ func (r *Receiver) confirm(from *market.Peer, m *protocol.Confirm) {
 			lookup.Done(refusal, "")
 		}
 	})
+}
+
+// lookedUp keeps a node that is cut off from speaking for names that its partner may have changed.
+func (r *Receiver) lookedUp(from *market.Peer, m *protocol.Confirm, refusal protocol.Refusal, name string) {
+	answer := func(err error) {
+		if err != nil || !r.rows.Serving() {
+			refusal = protocol.LedgerSlow
+		}
+		r.confirmed(from, m, refusal, name)
+	}
+	if m.Name != "" && r.config.Self().Standby != "" {
+		r.rows.Confirm(answer)
+	} else {
+		answer(nil)
+	}
 }
 
 // confirmed answers once the account has been looked up. The name is the one that our provider's core has, if any.

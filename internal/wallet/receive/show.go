@@ -27,6 +27,7 @@ type showing struct {
 	ready     protocol.Instant // When only its filing began to keep it from being shown.
 	heldUp    time.Duration    // How long that did.
 	early     uint64           // Its number among the offers that were shown with a ticket, from 1.
+	nameAgain bool             // Its next reminder is to try checkName again.
 	names     string           // See view.
 
 	previous, next *offer // In its receiver's list.
@@ -81,7 +82,7 @@ func (r *Receiver) choose(o *offer) {
 	if vetted {
 		r.askBank(o)
 	} else {
-		r.present(o)
+		r.checkName(o)
 	}
 }
 
@@ -97,7 +98,7 @@ func (r *Receiver) askBank(o *offer) {
 		switch {
 		case o.stage != vetting:
 		case refusal == protocol.OK:
-			r.present(o)
+			r.checkName(o)
 		case refusal == protocol.UnknownAccount, refusal == customer.AlreadyPosted:
 			r.decide(o, declined, refusal)
 		default: // A stranger is not told that an account is frozen.

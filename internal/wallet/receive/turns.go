@@ -162,6 +162,8 @@ func (r *Receiver) remind(o *offer) {
 		}
 		if o.stage == answered {
 			r.submitAgain(o)
+		} else if o.nameAgain {
+			r.checkName(o)
 		}
 	}
 }
