@@ -74,7 +74,8 @@ only claims has no peers that call it, and takes only the operator's.`,
 			if err := plan(args[0], args[1], network); err != nil {
 				return &ExitError{2, err}
 			}
-			if err := errors.Join(s.hear(s.node), files.MakeDir(vfs.Default, s.safe)); err != nil {
+			s.revokes = s.replace
+			if err := errors.Join(s.hear(s.node, s.revokes), files.MakeDir(vfs.Default, s.safe)); err != nil {
 				return err
 			}
 			defer files.TakeTurn(s.safe)()

@@ -1,10 +1,10 @@
 package cli
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"slices"
 	"time"
 
@@ -24,6 +24,7 @@ type signing struct {
 	listed          *directory.Register
 	heard           []protocol.Entry // By nodes, which may have been stolen.
 	refused         []protocol.Entry // By their reloads.
+	revokes         bool
 }
 
 const aboutConfig = "also follow the firm's entry as the node configured in this `file` has it"
@@ -45,8 +46,9 @@ func (s *signing) read() (*config.Directory, error) {
 	return d, err
 }
 
-// hear adds what a node has of the directory.
-func (s *signing) hear(node string) error {
+// hear adds what a node has of the directory. What its reloads have refused may have been given up
+// long ago, so that counts only for a command that mends: it must hold up no routine change.
+func (s *signing) hear(node string, mends bool) error {
 	if node == "" {
 		return nil
 	}
@@ -59,9 +61,15 @@ func (s *signing) hear(node string) error {
 		slices.Reverse(remembered.Entries) // The last counts most, and that must be the node's own entry and not a rival.
 		s.heard = slices.Concat(s.heard, filed.Entries, remembered.Entries)
 	}
-	refused, failure := settings.Refused()
-	s.refused = append(s.refused, refused...)
-	return cmp.Or(err, failure)
+	if err != nil || !mends {
+		return err
+	}
+	refused, err := settings.Refused()
+	if s.refused = append(s.refused, refused...); err != nil && s.revokes {
+		slog.Warn("a revocation cannot wait, so it goes on without the entries that the node's reloads have refused", "cause", err)
+		return nil
+	}
+	return err
 }
 
 // open starts a firm's next entry. The caller must have its turn at the safe until that is signed.
@@ -132,7 +140,7 @@ the node's directory, and reload the node: the others hear from it.`,
 			if _, err := s.read(); err != nil {
 				return err
 			}
-			if err := s.hear(s.node); err != nil {
+			if err := s.hear(s.node, true); err != nil {
 				return err
 			}
 			d, err := s.open(args[0])
@@ -158,8 +166,8 @@ func (s *signing) change(cmd *cobra.Command, path string, edit func(*directory.D
 	}
 	// The pause comes before the entry is read, or an edit that was saved during it would be lost.
 	time.Sleep(config.Safe(s.safe).Pause(config.FirmOf(c.Name)))
-	s.listed = c.Network.Signed
-	if err := errors.Join(s.hear(s.node), s.hear(path)); err != nil {
+	s.listed, s.revokes = c.Network.Signed, cmd.Flags().Changed("stolen")
+	if err := errors.Join(s.hear(s.node, s.revokes), s.hear(path, s.revokes)); err != nil {
 		return err
 	}
 	d, err := s.open(config.FirmOf(c.Name))

@@ -144,7 +144,7 @@ func (r *reshuffle) change(ctx context.Context) error {
 func (r *reshuffle) publish(edit func(*directory.Draft)) (serial uint64, err error) {
 	defer files.TakeTurn(r.safe)()
 	err = r.edit(r.cmd, nil, func([]string) (*protocol.Directory, error) {
-		if err := r.hear(r.node); err != nil {
+		if err := r.hear(r.node, false); err != nil {
 			return nil, err
 		}
 		d, err := r.open(r.firm)

@@ -43,12 +43,12 @@ func Contradicts(e *protocol.Entry, others []*protocol.Entry) bool {
 	})
 }
 
-// mayHaveMended reports whether an entry may list or revoke the successor that another gave a node at some time.
+// mayHaveMended reports whether an entry may list, revoke or dispute the successor that another gave a node at some time.
 // In doubt it has, since to refuse the entry that mends a fork would hold up its revocations.
 func (o Owners) mayHaveMended(e, other *protocol.Entry, since protocol.Instant) bool {
 	var revoked []string
 	for _, n := range other.Nodes {
-		if e.Revoked(n.Key.Key()) {
+		if e.Revoked(n.Key.Key()) || slices.ContainsFunc(disputesIn(e), func(k DoubtedKey) bool { return k.Key == n.Key.Key() }) {
 			revoked = append(revoked, n.Name)
 		}
 	}

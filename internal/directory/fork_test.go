@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
 
@@ -144,6 +145,14 @@ func TestASecondReplacementAmongOthersShowsToANodeThatRemembersTheFirstEntry(t *
 
 func TestASecondReplacementAmongOthersShowsBesideTheLatestEntryAlone(t *testing.T) {
 	if _, latest, fromBackup := secondReplacement(); !Contradicts(&fromBackup, []*protocol.Entry{&latest}) {
+		t.Error("the backup's entry passes for an ancestor")
+	}
+}
+
+func TestASecondReplacementAmongOthersShowsInEntriesWithoutNotes(t *testing.T) {
+	bugs.Open(t, 2828, bugs.Always)
+	_, latest, fromBackup := secondReplacement()
+	if latest.Features, fromBackup.Features = nil, nil; !Contradicts(&fromBackup, []*protocol.Entry{&latest}) {
 		t.Error("the backup's entry passes for an ancestor")
 	}
 }

@@ -185,6 +185,9 @@ func (m *Mesh) accept(evicted context.Context, raw net.Conn, host string, leave 
 		return own.Config, own.await(evicted, host)
 	}})
 	member, err := m.authenticate(m.ctx, socket)
+	if err != nil {
+		m.tellOfNewKey(socket)
+	}
 	leave()
 	if err != nil {
 		slog.Debug("refused a connection", "from", raw.RemoteAddr(), "cause", err)

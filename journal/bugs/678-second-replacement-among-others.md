@@ -19,4 +19,4 @@ A reload of one of the ledger's own nodes does see the fork, since those remembe
 **The fix.** A ledger's entry now notes each replacement among its features: the node, the time that its revocations bear, and when it was made. Features are signed already, and nodes ignore those that they do not know.
 New fields would have changed the entry's encoding in every node's memory and in every volume's seal, and nodes that were not yet upgraded would have refused the revocation.
 
-**What it does not cover.** Entries that earlier releases signed have no notes, and are judged as before. An entry has room for 32 features, so the oldest notes drop out.
+**What it does not cover.** Entries that earlier releases signed have no notes, and are judged as before: that is [bug 2828](2828-second-replacement-without-notes.md). An entry has room for 32 features, so the oldest notes drop out.

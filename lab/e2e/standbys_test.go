@@ -213,3 +213,16 @@ func TestTheGuidesStandbys(test *testing.T) {
 	urls := "http://127.0.0.1:" + t.port("7142") + ",http://127.0.0.1:" + t.port("7152")
 	t.await("RELAY_TOKEN=$(cat kenya.wallet/token) relay pay kenya:ada japan:ada 15 --wallet "+urls, "Paid.")
 }
+
+func TestAStandbyWithADirectoryOfItsOwnFollowsAChangeOfKey(test *testing.T) {
+	slow.Test(test)
+	t := reader{newTerminal(test), map[string]int{}}
+	t.follow("notary", "Start")
+	t.follow("ledger", "Start")
+	t.follow("ledger", "Give the wallet a standby")
+	t.run(`cp directory.json kenya.wallet.2 && sed -i.bak "s/^directory = .*/directory = 'directory.json'/" kenya.wallet.2/node.toml`)
+	t.run("relay keys change kenya.wallet/node.toml >entry.json && cp kenya.wallet/key kenya.wallet.2/key && relay directory add entry.json")
+	t.run("relay admin reload kenya.[abc]/node.toml kenya.wallet/node.toml kenya.wallet.2/node.toml")
+	t.await("relay admin stop kenya.wallet/node.toml && echo it has stopped", "it has stopped")
+	t.await("RELAY_TOKEN=$(cat kenya.wallet/token) relay balance kenya:ada --wallet http://127.0.0.1:"+t.port("7152"), "kenya:ada has")
+}

@@ -438,6 +438,21 @@ func TestABackdatedRevocationStillCountsAsTheLastReplacement(test *testing.T) {
 	if (&directory.Draft{Entry: *t.entry("3.json")}).Node("A/operator").Key != inUse {
 		t.Error("the entry lists the operator's earlier successor, which is lost")
 	}
+	t.run("relay directory add 3.json") // A revocation must not wait for the dispute to end.
+}
+
+func TestAFileThatWasGivenUpHoldsUpNoRoutineChange(test *testing.T) {
+	const now = "touch -t 202001010000 identities/* && "
+	t := newOffice(test)
+	t.run("relay keys change A.operator/node.toml --stolen 1h >1.json && relay directory add 1.json && cp directory.json main.json")
+	t.check(t.node("A.a").Remember(vfs.Default))
+	t.run("relay keygen operator A/operator --asset USD --replace --folder spare" + fromBackup + " >2.json")
+	t.expect(1, "cp old/directory.json . && relay directory add 2.json && relay admin reload A.a/node.toml", "contradicts")
+
+	t.run(now + "cp main.json directory.json && relay keys change A.a/node.toml >3.json && relay directory add 3.json")
+	t.run("relay keygen ledger A/b --address 127.0.0.1:2 --config A.a/node.toml >4.json && relay directory add 4.json")
+	t.expect(1, "relay keys sign A --config A.a/node.toml", "[A/operator]")
+	t.expect(0, now+"echo damage >A.a/data/directory-refused.json && relay keys change A.a/node.toml --stolen 1h", "directory-refused.json")
 }
 
 func TestAnAddThroughALinkWaitsForItsTurnAtTheTarget(test *testing.T) {

@@ -1,0 +1,15 @@
+# 2828. `directory add` misses a second replacement in an entry that an earlier release signed
+
+- State: open
+- Class: C
+- Takes: an operator's act under an earlier release
+- Found by: a review
+- Tests: `TestASecondReplacementAmongOthersShowsInEntriesWithoutNotes`
+
+**How it shows.** It is [bug 678](678-second-replacement-among-others.md), where the entry with the lower serial has no note of its replacement. The later entry stands, with the lost key. A reload of one of the ledger's own nodes does see the fork.
+
+**Why two such entries cannot be judged.** The earlier lists the keys A and B, and revokes K. The later lists A' and B', and revokes A, and K from another time. Neither says whose K was.
+If it was the second node's, both branches have replaced that node, and the fork stands. If it was the first node's, the later entry has mended the fork by revoking A, and the second node has only had a routine change.
+That history also revokes the other branch's successor, but so does the first if a node had one more key in its file. So a rule that refuses the first refuses a revocation in the second, as the search on page 678 found.
+
+**A way to fix it,** not built. `relay directory add` could take a node's `--config`, and learn whose K was from the entries that the node remembers. That is the check which a reload makes already.
