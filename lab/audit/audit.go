@@ -25,6 +25,9 @@ import (
 // never is the time of something that was not seen to happen.
 const never = protocol.Instant(math.MaxInt64)
 
+// ErrUnread marks a history that lacks some of what a ledger held or showed. It proves nothing, for or against.
+var ErrUnread = errors.New("the run cannot be judged")
+
 type auditor struct {
 	*workload.Workload
 	history.Run
@@ -40,6 +43,7 @@ type auditor struct {
 	receivers  [][]*offer                        // By row.
 	byDeadline func() map[protocol.Instant][]int // Rows.
 
+	due                protocol.Instant // When the last payment is overdue.
 	breaches, warnings findings
 	judged, toJudge    atomic.Int64 // Rows, for Watch.
 }
@@ -95,6 +99,7 @@ func (a *auditor) audit() (*Result, error) {
 	}
 	ledgers := a.Network.Ledgers
 	a.toJudge.Store(int64(len(a.Rows)))
+	a.due = a.Workload.End().After(a.Zero)
 	a.verifySignatures()
 	a.indexEarly()
 	a.byDeadline = sync.OnceValue(a.indexDeadlines)

@@ -48,8 +48,8 @@ var doctorings = []doctoring{
 	{"one replica is out of reach", "?replica_unread", func(s *story) {
 		s.replicas = func(_ string, r []history.Replica) { r[0].Error = "down" }
 	}},
-	{"two replicas are out of reach", "no_majority ?replica_unread", func(s *story) {
-		s.replicas = func(_ string, r []history.Replica) { r[0].Error, r[2].Error = "down", "down" }
+	{"one replica is out of reach, and another disagrees", "no_majority replicas_disagree ?replica_unread", func(s *story) {
+		s.replicas = func(_ string, r []history.Replica) { r[0].Error = "down"; r[2].Escrows[0]++ }
 	}},
 	{"a replica has other escrows", "replicas_disagree", func(s *story) {
 		s.replicas = func(_ string, r []history.Replica) { r[1].Escrows[0]++ }
@@ -177,6 +177,16 @@ var doctorings = []doctoring{
 	{"an escrow settles at the last moment", "", func(s *story) { s.hop(declinedRow, 1).SettledAt = at(5000) }},
 	{"an escrow settles late", "held_too_long", func(s *story) { s.hop(declinedRow, 1).SettledAt = at(5001) }},
 	{"an escrow never settles", "held_too_long", func(s *story) { s.settle(s.hop(declinedRow, 1), protocol.Prepared) }},
+	{"a connector's incoming escrow is still held", "held_too_long", func(s *story) { s.settle(s.hop(atomicRow, 1), protocol.Prepared) }},
+	{"and is too small", "held_too_long connector_lost", func(s *story) { s.settle(s.hop(atomicRow, 1), protocol.Prepared); s.hop(atomicRow, 1).Amount-- }},
+	{"the receiver's escrow is still held", "held_too_long", func(s *story) {
+		s.settle(s.hop(atomicRow, 2), protocol.Prepared)
+		s.news(atomicRow, true).State = client.Pending
+	}},
+	{"the sender's escrow is still held", "held_too_long unanswered", func(s *story) {
+		s.settle(s.hop(atomicRow, 0), protocol.Prepared)
+		*s.news(atomicRow, false) = client.Payment{State: client.Pending}
+	}},
 	{"a window gives more time", "", func(s *story) { s.hop(declinedRow, 1).SettledAt, s.marks = at(8000), `"excused": [[4500, 7000]]` }},
 	{"but only so much", "held_too_long", func(s *story) { s.hop(declinedRow, 1).SettledAt, s.marks = at(8001), `"excused": [[4500, 7000]]` }},
 	{"and not if it was overdue before", "held_too_long", func(s *story) { s.hop(declinedRow, 1).SettledAt, s.marks = at(6000), `"excused": [[5500, 7000]]` }},
@@ -247,6 +257,8 @@ var doctorings = []doctoring{
 		s.marks = `"excused": [[0, 9000]]`
 	}},
 	{"never told", "unanswered", func(s *story) { s.news(refusedRow, false).State = client.Pending }},
+	{"told only when every payment is overdue", "answered_late", func(s *story) { s.find(refusedRow, history.Event).At = at(9001) }},
+	{"charged, and never told", "unanswered receipt_missing charged_without_receipt", func(s *story) { *s.news(atomicRow, false) = client.Payment{State: client.Pending} }},
 	{"never told, whatever went wrong", "unanswered", func(s *story) {
 		s.news(declinedRow, false).State, s.marks = client.Pending, `"excused": [[0, 9000]]`
 		s.suffer("kill", 0, 9000, "L00/wallet", "")

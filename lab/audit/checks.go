@@ -63,6 +63,7 @@ const TimelyUnpaid Check = "timely_unpaid"
 const (
 	ShortGap         Check = "short_gap"
 	Unanswered       Check = "unanswered"
+	AnsweredLate     Check = "answered_late"
 	RefusedButLocked Check = "refused_but_locked"
 )
 
@@ -92,6 +93,7 @@ type Finding struct {
 	Check    Check    `json:"check"`
 	Count    int      `json:"count"`
 	Examples []string `json:"examples"`
+	All      []string `json:"-"` // In order. The examples are the first.
 }
 
 const maxExamples = 5
@@ -114,15 +116,14 @@ func (f *findings) add(check Check, format string, args ...any) {
 		found = &Finding{Check: check}
 		f.byCheck[check] = found
 	}
-	found.Count++
-	// Keeping the least makes the report the same however the work was shared out.
-	at, _ := slices.BinarySearch(found.Examples, example)
-	found.Examples = slices.Insert(found.Examples, at, example)[:min(found.Count, maxExamples)]
+	found.Count, found.All = found.Count+1, append(found.All, example)
 }
 
 func (f *findings) list() (list []Finding, count int) {
 	list = []Finding{}
 	for found := range maps.Values(f.byCheck) {
+		slices.Sort(found.All) // The report is then the same however the work was shared out.
+		found.Examples = found.All[:min(found.Count, maxExamples)]
 		list, count = append(list, *found), count+found.Count
 	}
 	slices.SortFunc(list, func(a, b Finding) int { return cmp.Compare(a.Check, b.Check) })

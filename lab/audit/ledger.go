@@ -3,6 +3,7 @@ package audit
 import (
 	"cmp"
 	"crypto/sha256"
+	"fmt"
 	"slices"
 	"sync/atomic"
 
@@ -15,7 +16,8 @@ import (
 
 type ledger struct {
 	*local.LedgerSpec
-	hops map[protocol.EscrowID]*hop
+	hops   map[protocol.EscrowID]*hop
+	uneven bool // Its files disagree with each other, or with a replica.
 }
 
 // A hop is a filled slot, with what the driver saw of it.
@@ -36,6 +38,7 @@ type hop struct {
 }
 
 func (h *hop) executed() bool { return h.state == protocol.Executed }
+func (h *hop) held() bool     { return h.state == protocol.Prepared }
 func (h *hop) String() string { return h.ledger.ID + " escrow " + h.id.String()[:16] }
 
 // readLedger checks all that can be checked of one ledger by itself.
@@ -54,6 +57,9 @@ func (a *auditor) readLedger(l *ledger) error {
 	if err != nil {
 		return err
 	}
+	if err := l.wasRead(replicas); err != nil {
+		return err
+	}
 	for _, r := range replicas {
 		if l.Opened && r.Error == "" && r.Empty+len(exported) < l.Customers {
 			a.breaches.add(CommitLost, "%s has %d accounts, and %d were opened", r.Name, r.Empty+len(exported), l.Customers)
@@ -61,12 +67,40 @@ func (a *auditor) readLedger(l *ledger) error {
 	}
 	issued := a.replay(l, exported)
 	read := a.checkReplicas(l, replicas, issued, protocol.Hash(escrows.Sum(nil)), balances)
+	if l.uneven && slices.ContainsFunc(replicas, func(r history.Replica) bool { return r.Moved }) {
+		return fmt.Errorf("%w: %s changed each time that it was read", ErrUnread, l.ID)
+	}
+	var watched uint64
 	_, err = history.Scan(a.folder, history.ShownFile(l.ID), func(s *history.Shown) {
-		if s.At <= read.At || s.Cursor <= read.Cursor { // Otherwise it is news since the export.
+		if watched = max(watched, s.Cursor); s.At <= read.At || s.Cursor <= read.Cursor { // Otherwise it is news since the export.
 			a.checkShown(l, s)
 		}
 	})
-	return err
+	return cmp.Or(err, l.wasWatched(watched))
+}
+
+// wasRead returns an error unless a majority of the replicas were.
+func (l *ledger) wasRead(replicas []history.Replica) error {
+	var unread []string
+	for _, r := range replicas {
+		if r.Error != "" {
+			unread = append(unread, r.Name+": "+r.Error)
+		}
+	}
+	if 2*(len(replicas)-len(unread)) <= l.Replicas {
+		return fmt.Errorf("%w: no majority of %s could be read: %q", ErrUnread, l.ID, unread)
+	}
+	return nil
+}
+
+// wasWatched returns an error if the driver had followed the ledger only to a cursor before some escrow's end, and so has no time for that.
+func (l *ledger) wasWatched(to uint64) error {
+	for _, h := range l.hops {
+		if h.terms != nil && h.state != protocol.Prepared && h.cursor > to {
+			return fmt.Errorf("%w: the changes of %s were followed only to cursor %d", ErrUnread, l.ID, to)
+		}
+	}
+	return nil
 }
 
 func (a *auditor) list(h *hop) {
@@ -154,6 +188,7 @@ func (a *auditor) replay(l *ledger, exported map[string]history.Balance) (issued
 	}
 	for name, want := range accounts {
 		if have := exported[name]; have.Available != want.Available || have.Held != want.Held {
+			l.uneven = true
 			a.breaches.add(NotConserved, "%s:%s has %d and %d held, but its escrows leave it %d and %d held",
 				l.ID, name, have.Available, have.Held, want.Available, want.Held)
 		}
@@ -212,6 +247,7 @@ func (a *auditor) checkReplicas(l *ledger, replicas []history.Replica,
 		case r.Error != "":
 			a.warnings.add(ReplicaUnread, "%s: %s", name, r.Error)
 		case r.Escrows != escrows || r.Balances != balances:
+			l.uneven = true
 			a.breaches.add(ReplicasDisagree, "%s, at cursor %d, holds other escrows or balances than the history", name, r.Cursor)
 		case r.Issued != issued || r.Available+r.Held != issued:
 			a.breaches.add(NotConserved, "%s has issued %d and holds %d + %d, but began with %d",

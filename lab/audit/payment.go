@@ -23,6 +23,7 @@ type payment struct {
 	attempts []*step // Each begins with an escrow of the sender's.
 	steps    []*step // Of all attempts.
 	closed   protocol.Instant
+	overdue  time.Duration
 }
 
 // A step is an escrow in its place on a route.
@@ -40,6 +41,7 @@ type fate struct {
 	atomic   bool
 	involved bool          // One of its own parties was flooding.
 	latency  time.Duration // Until paid, less the receiver's wait; otherwise until it ended.
+	overdue  time.Duration // How much too late the last of its escrows settled.
 }
 
 func (a *auditor) judge(row int) fate {
@@ -62,7 +64,7 @@ func (a *auditor) judge(row int) fate {
 	p.checkNews()
 	p.checkRefunds()
 	f := p.fate()
-	f.involved = !p.bystander()
+	f.involved, f.overdue = !p.bystander(), p.overdue
 	return f
 }
 
@@ -126,6 +128,17 @@ func (p *payment) delivery(id protocol.PaymentID) *step {
 		}
 	}
 	return nil
+}
+
+// undecided reports whether an attempt's escrow for the receiver was still held when its ledger was read. That is
+// a breach of rule 5. It shows no loss, since the escrow may yet execute.
+func (p *payment) undecided(first *step) bool {
+	return slices.ContainsFunc(p.steps, func(s *step) bool { return s.held() && s.terms == first.terms && p.delivers(s) })
+}
+
+// unheard reports whether an attempt's first escrow outlasted the run, and so the sender had stopped listening for its receipt.
+func (p *payment) unheard(first *step) bool {
+	return p.toldPaid == 0 && first.seenSettled > p.a.Run.End
 }
 
 // receipt returns when the sender first held a receipt for an attempt.

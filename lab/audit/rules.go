@@ -52,9 +52,9 @@ func (p *payment) checkAtomic(first *step) {
 		p.breach(MixedOutcome, "some of its escrows executed and some refunded")
 	}
 	switch delivered, held := p.delivery(terms.id) != nil, p.receipt(first) != never; {
-	case delivered && !held:
+	case delivered && !held && !p.unheard(first):
 		p.breach(ReceiptMissing, "the receiver was paid, and the sender has no receipt")
-	case held && !delivered:
+	case held && !delivered && !p.undecided(first):
 		p.breach(ReceiptUnearned, "the sender has a receipt, and the receiver was not paid")
 	}
 	// No honest notary can have counted a signature that left after its own clock had passed the deadline.
@@ -81,7 +81,8 @@ func (p *payment) checkStep(s *step) {
 	if overdue := p.a.Overdue(p.Row, modeOf(s)).After(p.a.Zero); s.seenSettled == never {
 		p.breach(HeldTooLong, "%s was not seen to settle", s)
 	} else if s.seenSettled > overdue {
-		p.breach(HeldTooLong, "%s settled %v too late", s, s.seenSettled.Sub(overdue))
+		p.overdue = max(p.overdue, s.seenSettled.Sub(overdue))
+		p.breach(HeldTooLong, "%s was seen %s %v too late, %v after its ledger's date for that", s, s.state, s.seenSettled.Sub(overdue), s.seenSettled.Sub(s.settledAt))
 	}
 	if s.unbacked {
 		p.checkUnbacked(s)
@@ -122,7 +123,7 @@ func (p *payment) checkConnector(in *step) {
 		}
 		owed.Add(owed, price(connector.Pairs[i], out.amount))
 	}
-	if in.executed() {
+	if in.executed() || in.held() { // One that is still held breaches rule 5, and is not yet lost.
 		paid.SetInt64(int64(in.amount))
 	}
 	if paid.Cmp(owed) < 0 {
@@ -149,12 +150,12 @@ func (p *payment) checkCharges() {
 		if charged > p.MaxCost {
 			p.loss(first, OverMaxCost, "the sender was charged %d, and allowed %d", charged, p.MaxCost)
 		}
-		if p.receipt(first) == never {
+		if p.receipt(first) == never && !p.unheard(first) {
 			p.loss(first, ChargedWithoutReceipt, "the sender was charged, and has no receipt")
 		}
 		signed := p.signed(first.terms)
 		tooLate := first.terms.Mode == protocol.Universal && signed != never && signed > p.deadline
-		if p.delivery(first.terms.id) == nil && !tooLate {
+		if p.delivery(first.terms.id) == nil && !tooLate && !p.undecided(first) {
 			p.loss(first, ChargedForNothing, "the sender was charged, and the receiver was not paid")
 		}
 	}

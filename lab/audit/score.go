@@ -8,6 +8,7 @@ import (
 	"math"
 	"math/big"
 	"slices"
+	"strings"
 	"time"
 
 	"example.com/relay/lab/history"
@@ -24,6 +25,8 @@ type Result struct {
 	Seconds  int64  `json:"seconds"`
 	Tally
 	Breaches int `json:"breaches"`
+	// OverdueMS is the most by which an escrow of a payment settled too late.
+	OverdueMS int64 `json:"overdue_ms"`
 
 	Breached []Finding            `json:"breached"`
 	Warnings []Finding            `json:"warnings"`
@@ -84,6 +87,7 @@ func (a *auditor) score(fates []fate) *Result {
 	classes := map[string][]fate{}
 	for i, f := range fates {
 		classes[a.Rows[i].Class] = append(classes[a.Rows[i].Class], f)
+		r.OverdueMS = max(r.OverdueMS, f.overdue.Milliseconds())
 		if f.outcome != workload.Paid {
 			r.Failures[cmp.Or(a.senders[i].failure, "untold")]++
 		}
@@ -189,6 +193,9 @@ func (r *Result) Explain(w io.Writer) {
 	}
 	list("beware", r.Warnings)
 	list("BREACH", r.Breached)
+	if r.OverdueMS > 0 {
+		fmt.Fprintf(w, "late    escrows settled up to %d ms too late\n", r.OverdueMS)
+	}
 }
 
 // Summary is the result in one line.
@@ -197,6 +204,14 @@ func (r *Result) Summary() string {
 	if !r.Passed {
 		word = "FAILED"
 	}
-	return fmt.Sprintf("%s %s at %d/h: %d breaches, %.2f%% of %d paid, p50 %.1f ms, p99 %.1f ms",
-		word, r.Workload, r.Rate, r.Breaches, r.PaidPercent(), r.Payments, r.P50MS, r.P99MS)
+	var kinds []string
+	for _, f := range r.Breached {
+		kinds = append(kinds, fmt.Sprintf("%d %s", f.Count, f.Check))
+	}
+	breaches := fmt.Sprint(r.Breaches, " breaches")
+	if kinds != nil {
+		breaches += " (" + strings.Join(kinds, ", ") + ")"
+	}
+	return fmt.Sprintf("%s %s at %d/h: %s, %.2f%% of %d paid, p50 %.1f ms, p99 %.1f ms",
+		word, r.Workload, r.Rate, breaches, r.PaidPercent(), r.Payments, r.P50MS, r.P99MS)
 }

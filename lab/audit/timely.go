@@ -15,7 +15,7 @@ const leastGoodTime workload.Millis = 500
 // checkTimely is rule 6. A receiver signs when its action falls due: if the
 // driver had to wait for a slow wallet to take the signature, that is no excuse.
 func (p *payment) checkTimely() {
-	if !p.Action.Signs() || p.delivered() || p.excused() {
+	if !p.Action.Signs() || p.delivered() || slices.ContainsFunc(p.attempts, p.undecided) || p.excused() {
 		return
 	}
 	b := p.a.Network.Bounds
@@ -23,10 +23,18 @@ func (p *payment) checkTimely() {
 	for _, o := range p.a.receivers[p.number] {
 		signed := p.Due(p.a.Zero, o.at)
 		if o.at != 0 && goodTime.After(signed) <= p.deadline && !p.walletWasOut(o, signed) {
-			p.breach(TimelyUnpaid, "the receiver signed %v before the deadline, and was not paid", p.deadline.Sub(signed))
+			p.breach(TimelyUnpaid, "the receiver signed %v before the deadline, and was not paid; %s", p.deadline.Sub(signed), o.sent(signed))
 			return
 		}
 	}
+}
+
+// sent says how long the driver kept a signature, for want of a CPU or of a free connection to the wallet.
+func (o *offer) sent(signed protocol.Instant) string {
+	if o.accepted == 0 {
+		return "the driver never sent that"
+	}
+	return "the driver sent that after " + o.accepted.Sub(signed).String()
 }
 
 // walletWasOut reports whether the receiver's wallet was down, paused or cut
@@ -98,10 +106,13 @@ func (p *payment) checkGaps(in *step) {
 
 // checkAnswer is the second half of rule 7. No fault and no window excuses it.
 func (p *payment) checkAnswer() {
-	switch {
-	case p.toldPaid == 0 && p.toldRefused == 0 && p.toldRefunded == 0:
-		p.breach(Unanswered, "the sender was never told how it ended")
-	case p.toldRefused != 0 && len(p.steps) > 0:
+	switch told := max(p.toldPaid, p.toldRefused, p.toldRefunded); {
+	case told == 0:
+		p.breach(Unanswered, "the sender had not been told how it ended, %v after the deadline", p.a.Run.End.Sub(p.deadline))
+	case told > p.a.due:
+		p.breach(AnsweredLate, "the sender was told how it ended %v after the deadline", told.Sub(p.deadline))
+	}
+	if p.toldRefused != 0 && len(p.steps) > 0 {
 		p.breach(RefusedButLocked, "the sender was told that no money was ever locked, and some was")
 	}
 }

@@ -27,6 +27,7 @@ import (
 const (
 	historyFolder = "history"
 	networkFolder = "network"
+	breachesFile  = "breaches.txt"
 	reportFile    = "report.json"
 	pageFile      = "report.html"
 	profileFile   = "driver.pprof"
@@ -43,7 +44,7 @@ var ErrUnusable = errors.New("unusable input")
 
 // Options say how to run a workload.
 type Options struct {
-	Out        string       // The folder for the results. Those of an earlier run are replaced.
+	Out        string       // The folder for the results. Those of an earlier run are replaced, unless it had breaches.
 	Net        string       // If set, the folder of a fresh network that is already running.
 	Part       history.Part // The share of that network which this driver plays. Unless it is the whole, the run is not audited.
 	At         time.Time    // If set, time zero.
@@ -87,8 +88,8 @@ func Run(ctx context.Context, folder string, options Options) (*Report, error) {
 		return nil, fmt.Errorf("%w: %w", ErrUnusable, err)
 	}
 	err := r.record(ctx)
-	if err = errors.Join(err, r.cleanUp()); err != nil {
-		return nil, err
+	if r.stop(); err != nil {
+		return nil, errors.Join(err, r.dropData())
 	}
 
 	if !r.Part.Whole() {
@@ -97,7 +98,7 @@ func Run(ctx context.Context, folder string, options Options) (*Report, error) {
 	r.say("Auditing %s.", r.folder.Path)
 	began := time.Now()
 	if r.report.Result, err = r.audit(r.folder.Path); err != nil {
-		return nil, err
+		return nil, err // The nodes' data may show what the history does not.
 	}
 	r.report.AuditS, r.report.Cores, r.report.Elsewhere = round(time.Since(began).Seconds()), runtime.NumCPU(), r.Net != ""
 	r.report.Reads = r.reads.total()
@@ -105,7 +106,7 @@ func Run(ctx context.Context, folder string, options Options) (*Report, error) {
 	if r.Years != nil {
 		r.judgeAgeing()
 	}
-	return &r.report, errors.Join(r.report.write(r.Out), r.report.writePage(r.Out))
+	return &r.report, errors.Join(r.keepEvidence(), r.report.write(r.Out), r.report.writePage(r.Out))
 }
 
 // prepare reads and checks all the input, and starts nothing.
@@ -153,10 +154,11 @@ func (r *run) prepare(folder string) (err error) {
 	return r.Copy(filepath.Join(r.folder.Path, history.WorkloadFolder))
 }
 
-// clearOut removes an earlier run's results, and nothing that it is not sure of.
+// clearOut removes an earlier run's results, and nothing that it is not sure of. Those of a run with breaches are only set aside.
 func (r *run) clearOut() error {
+	var earlier []string
 	_, noEarlierRun := os.Stat(filepath.Join(r.folder.Path, history.WorkloadFolder, workload.MarksFile))
-	for _, name := range []string{networkFolder, reportFile, pageFile, profileFile, usageFile, historyFolder} {
+	for _, name := range []string{networkFolder, reportFile, pageFile, profileFile, usageFile, historyFolder, breachesFile} {
 		path := filepath.Join(r.Out, name)
 		if _, absent := os.Stat(path); absent != nil {
 			continue
@@ -164,7 +166,13 @@ func (r *run) clearOut() error {
 		if noEarlierRun != nil || within(path, r.Folder) || r.Net != "" && within(path, r.Net) {
 			return fmt.Errorf("%s is in the way: remove it, or choose another folder for the results", path)
 		}
-		if err := os.RemoveAll(path); err != nil {
+		earlier = append(earlier, name)
+	}
+	if slices.Contains(earlier, breachesFile) {
+		return r.setAside(earlier)
+	}
+	for _, name := range earlier {
+		if err := os.RemoveAll(filepath.Join(r.Out, name)); err != nil {
 			return err
 		}
 	}
@@ -231,16 +239,22 @@ func (r *run) chooseAutoAccept() (err error) {
 	return err
 }
 
-// cleanUp stops the nodes, and leaves their configurations and logs.
-func (r *run) cleanUp() (err error) {
-	if r.network == nil || r.Net != "" {
+// ownsNetwork reports whether the run has made one.
+func (r *run) ownsNetwork() bool { return r.network != nil && r.Net == "" }
+
+func (r *run) stop() {
+	if r.ownsNetwork() {
+		r.network.Close()
+	}
+}
+
+// dropData leaves the nodes' configurations and logs.
+func (r *run) dropData() (err error) {
+	if !r.ownsNetwork() || r.KeepData {
 		return nil
 	}
-	r.network.Close()
 	for _, n := range r.network.Directory.Members {
-		if !r.KeepData {
-			err = errors.Join(err, os.RemoveAll(r.network.Path(n.Name, local.DataFolder)))
-		}
+		err = errors.Join(err, os.RemoveAll(r.network.Path(n.Name, local.DataFolder)))
 	}
 	return err
 }

@@ -77,7 +77,7 @@ It writes DIR/history, DIR/report.json and DIR/report.html. The exit status is
 	cmd.MarkFlagsMutuallyExclusive("net", "set")
 	cmd.MarkFlagsMutuallyExclusive("net", "top-rate")
 	// These two help to explain a run, and gain nothing that was measured. They are off because the data takes gigabytes, and
-	// the profile takes the driver's CPU. Turn them on to trace a breach, or a slow driver. See journal/bench-and-audit.md.
+	// the profile takes the driver's CPU. A breach keeps the data anyway. Turn them on to trace a missed mark. See journal/bench-and-audit.md.
 	cmd.Flags().BoolVar(&options.KeepData, "keep-data", false, "leave the nodes' data in DIR/network")
 	cmd.Flags().BoolVar(&options.Profile, "profile", false, "write the driver's own CPU profile to DIR/"+profileFile)
 	_ = cmd.MarkFlagRequired("out") // It fails only for a flag that does not exist.

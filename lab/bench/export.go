@@ -39,8 +39,20 @@ func (o *operator) export(ctx context.Context, folder history.Folder) error {
 			readers.Go(func() { replicas[i], failures[i] = o.read(ctx, name, statuses[i], escrows, balances) })
 		}
 		readers.Wait()
-		if try < exportTries && ctx.Err() == nil && !slices.Equal(cursors(statuses), cursors(o.statuses(ctx))) {
+		// The files must not be what was read of a replica before it failed.
+		for i, r := range replicas {
+			if replicas[first].Error != "" && r.Error == "" {
+				escrows, balances := o.create(folder, "")
+				first = i
+				replicas[i], failures[i] = o.read(ctx, r.Name, statuses[i], escrows, balances)
+			}
+		}
+		after := o.statuses(ctx)
+		if try < exportTries && ctx.Err() == nil && !slices.Equal(cursors(statuses), cursors(after)) {
 			continue
+		}
+		for i, status := range after {
+			replicas[i].Moved = status != nil && statuses[i] != nil && status.Cursor != statuses[i].Cursor
 		}
 		// Whoever looks into a disagreement needs both sides of it.
 		for i, r := range replicas {

@@ -299,18 +299,24 @@ func (r *run) awaitEnd(ctx context.Context, zero protocol.Instant) {
 			return
 		}
 	}
-	if r.held.Load() > 0 {
-		r.overtime(ctx)
-	}
+	r.overtime(ctx)
 }
 
-// overtime is for a run that has failed already, by holding escrows to its end.
-// Ledgers read while those settle would seem to breach every other rule too.
+// overtime is for a run that has failed already, by leaving escrows or orders open at its end. Only how
+// those end can tell lateness from a loss, so it waits for them while any still does.
 func (r *run) overtime(ctx context.Context) {
-	const stillness = 5 * time.Second
-	r.say("%d escrows are overdue. Waiting for the ledgers to be still.", r.held.Load())
-	for limit := now().Add(patience); now() < limit && now().Sub(protocol.Instant(r.changed.Load())) < stillness; {
-		if !node.Sleep(ctx, time.Second) {
+	const stillness, longest = 5 * time.Second, 10 * patience
+	open := func() [2]int64 { return [2]int64{r.held.Load(), r.started.Load() - r.paid.Load() - r.failed.Load()} }
+	left := open()
+	if ctx.Err() != nil || left == [2]int64{} {
+		return // A run that is interrupted has not given them their time.
+	}
+	r.say("%d escrows and %d orders are overdue. Waiting for them to end.", left[0], left[1])
+	for began, moved := now(), now(); now().Sub(began) < longest && node.Sleep(ctx, redraw); {
+		if open() != left {
+			left, moved = open(), now()
+		}
+		if still := now().Sub(max(moved, protocol.Instant(r.changed.Load()))); still > patience || still > stillness && left == [2]int64{} {
 			return
 		}
 	}

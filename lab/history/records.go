@@ -128,6 +128,7 @@ type Replica struct {
 	Name  string           `json:"name"`
 	At    protocol.Instant `json:"at"`              // When the reading began.
 	Error string           `json:"error,omitempty"` // Why it could not be read. The rest is then void.
+	Moved bool             `json:"moved,omitempty"` // It changed while it was read, so the rest may be of different moments.
 
 	Cursor    uint64          `json:"cursor"`
 	Issued    protocol.Amount `json:"issued"`

@@ -15,7 +15,9 @@ for name, use in [("all", r), *r["kinds"].items()]:
 print("driver {driver_cpu_ms_per_payment:.2f} ms".format(**r))
 print("start {startup_s:.0f} export {export_s:.0f} audit {audit_s:.0f} s; busiest".format(**r),
       *(f"{b['node']} {b['cores']:.2f}" for b in r["busiest"][:5]))
-print("told", r["failures"], *r["crashes"][:1], *(str(f)[:200] for f in r["breached"] or []))
+print("told", r["failures"], *r["crashes"][:1])
+for f in r["breached"] or []:
+    print("BREACH", f["check"], f["count"], f["examples"][0])
 for name, c in r["classes"].items():
     print(name, "{paid}/{payments} {p50_ms:.1f}/{p99_ms:.0f} ms".format(**c), end="; ")
 print("marks", *(f"{100 * m['hits'] / max(m['rows'], 1):.2f}{'' if m['met'] else '!'}" for m in r["marks"]))
