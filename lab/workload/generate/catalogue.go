@@ -32,6 +32,7 @@ var Recipes = []Recipe{
 
 	{Name: "surge", Rate: peak, Seconds: 40, load: surge(2, "42.5"), About: "Twice the top rate for 20 s, with three reads of status for each order."},
 	{Name: "surge-five", Rate: peak, Seconds: 40, load: surge(5, "14"), About: "The same at five times the top rate."},
+	{Name: "overload", Rate: peak, Seconds: 85, load: overload, About: "Twice the top rate for a minute, and then half of it."},
 	{Name: "surge-one", Rate: peak, Seconds: 40, load: surgeOfOne, About: "One customer orders twice the top rate, beside steady payments."},
 	{Name: "freeze", Rate: peak, Seconds: 40, load: twoThirds, faults: faulty(3, freeze), About: "At two thirds of the top rate, a hub's leader is frozen, and then a notary."},
 

@@ -10,8 +10,9 @@ import (
 )
 
 var loadable = map[string]func(*world) corridors{
-	"corridor": (*world).corridorNetwork,
-	"meridian": func(w *world) corridors { return w.meridianNetwork(client.Atomic) },
+	"corridor":  (*world).corridorNetwork,
+	"meridian":  func(w *world) corridors { return w.meridianNetwork(client.Atomic) },
+	"universal": func(w *world) corridors { return w.meridianNetwork(client.Universal) },
 }
 
 const (
@@ -28,6 +29,17 @@ func surge(times float64, percent json.Number) func(*world, corridors) {
 		w.paid(workload.Surging).within(1000).atLeast(percent)
 		w.surged()
 	}
+}
+
+// overload asks for nothing while it lasts, but that no promise is broken.
+func overload(w *world, c corridors) {
+	const from, to, recovery = 5, 65, 10
+	w.trafficAt(c, w.startsBetween(calmShare, 0, w.at(from)), kind{mode: c.mode})
+	w.trafficAt(c, w.startsBetween(2, w.at(from), w.at(to)), kind{mode: c.mode, class: workload.Surging})
+	w.trafficAt(c, w.startsBetween(calmShare, w.at(to), w.end()), kind{mode: c.mode})
+	w.Surge = &workload.Surge{FromMS: w.at(from), ToMS: w.at(to)}
+	w.fund(usualHeadroom)
+	w.paid("honest").from(to + recovery).within(1000).every(1000).atLeast("99")
 }
 
 // surgeOfOne has a customer of the busiest wallet pay along the busiest corridor. Its payments are small, since none comes back.

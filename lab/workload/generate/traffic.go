@@ -18,6 +18,7 @@ var usualMix = mix{3: 25, 4: 30, 5: 25, 6: 20}
 
 // corridors are pairs of ledgers, the most popular first.
 type corridors struct {
+	mode   client.Mode // In which each has a route.
 	links  []link
 	totals []float64
 }
@@ -26,6 +27,7 @@ func (c corridors) draw(d dice) link { return c.links[d.weighted(c.totals)] }
 
 // corridors gives those of each length a Zipf popularity, by their customers and by chance.
 func (w *world) corridors(mode client.Mode, shares mix) (c corridors) {
+	c.mode = mode
 	var byHops [len(shares)][]link
 	weight := map[link]float64{}
 	for a := range ledger(len(w.Ledgers)) {
