@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"example.com/relay/lab/bugs"
-	"example.com/relay/protocol"
 )
 
 func TestASoundMajorityServesThoughOneOfItWasDemoted(t *testing.T) {
@@ -30,17 +29,6 @@ func TestALedgerThatHasGoneBackWaitsForItsOnlyWitness(t *testing.T) {
 	c.restart(h, old)
 	if c.pass(time.Minute); c.leader() != nil && !h.replica.leader.awaitingWitnesses() {
 		t.Error("it serves without a transfer that it confirmed")
-	}
-}
-
-func TestNoRecordIsDatedBeforeItWasAskedFor(t *testing.T) {
-	bugs.Open(t, 2142, bugs.Always)
-	c := newCluster(t, 3, 0).up()
-	c.apart = 280 * ms
-	c.pass(2 * time.Second)
-	asked := c.now
-	if e := c.member("wallet").ok(transfer(1)).(*protocol.Escrow); e.PreparedAt < asked {
-		t.Errorf("it is dated %v before", asked.Sub(e.PreparedAt))
 	}
 }
 

@@ -131,7 +131,7 @@ func (r *Replica) start(c *config.Node, fs vfs.FS, o Options) error {
 		CheckpointBytes: cmp.Or(o.CheckpointBytes, defaultCheckpointBytes), ChunkBytes: r.chunk,
 		IdleCheckpoint: func() time.Duration { return r.ageing.horizon / checkpointsPerHorizon },
 		MostUnsaved:    cmp.Or(o.CheckpointBytes, mostUnsavedBytes),
-		ClockSlack:     bounds.Message + 2*bounds.Skew, CommitBound: bounds.Commit,
+		ClockSlack:     bounds.Message + 2*bounds.Skew, CommitBound: bounds.Commit, FailoverBound: bounds.Failover,
 	})
 	if r.group.StartsAlone() && r.entryDoubt() != nil {
 		r.askReferees()

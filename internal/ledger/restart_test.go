@@ -18,7 +18,6 @@ import (
 	"example.com/relay/internal/ledger/roster"
 	"example.com/relay/internal/ledger/store"
 	"example.com/relay/internal/node"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/memdisk"
 	"example.com/relay/protocol"
 )
@@ -573,11 +572,19 @@ func TestSlowAcknowledgementsCostNeitherThroughputNorTheLead(t *testing.T) {
 
 func TestALeaderIsGivenLongerWhileTheMachineIsStarved(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 3, 0).up()
+	for failover, round := range map[int]time.Duration{1500: time.Second, 2400: 1500 * ms} {
+		givesAStarvedLeader(t, failover, round)
+	}
+}
+
+func givesAStarvedLeader(t *testing.T, failoverMS int, round time.Duration) {
+	c := newCluster(t, 3, 0)
+	c.directory.Ledgers[0].FailoverMS = failoverMS
+	c.up()
 	deposed := func() bool {
 		c.pass(time.Second)
 		was := c.leader()
-		was.paused = c.now.Add(1500 * ms)
+		was.paused = c.now.Add(round)
 		c.pass(2 * time.Second)
 		return c.leader() != was
 	}
@@ -597,19 +604,24 @@ func TestALeaderIsGivenLongerWhileTheMachineIsStarved(t *testing.T) {
 
 // The replicas are told that they wait for a CPU, but nothing is really slow.
 func TestAStarvedLedgerKeepsItsPublishedFailover(t *testing.T) {
-	bugs.Open(t, 861, bugs.Always)
-	for _, wait := range []time.Duration{0, 7 * ms, 10 * ms, 20 * ms} {
-		c := newCluster(t, 3, 0).up()
-		for _, h := range c.replicas {
-			c.round(h, "", node.Strain(wait))
-		}
-		c.pass(time.Second)
-		start := c.now
-		c.leader().paused = c.now.Add(time.Hour)
-		c.pay(1)
-		took, bound := c.now.Sub(start), c.directory.Ledger("L").Bounds().Failover
-		if t.Logf("waits of %v: the next commit took %v, and the bound is %v", wait, took.Round(ms), bound); took > bound {
-			t.Fail()
+	t.Parallel()
+	for fault, strike := range map[string]func(*cluster){
+		"paused": func(c *cluster) { c.leader().paused = c.now.Add(time.Hour) },
+		"deaf":   func(c *cluster) { c.leader().deaf = true },
+		"hung disk": func(c *cluster) { c.leader().slowDisk = time.Hour },
+	} {
+		for i, wait := range []time.Duration{0, 3 * ms, 5 * ms, 7 * ms, 10 * ms, 20 * ms, time.Second} {
+			c := newCluster(t, 3+2*(i%2), 0).up()
+			c.pass(time.Second)
+			for _, h := range c.replicas {
+				c.round(h, "", node.Strain(wait))
+			}
+			start := c.now
+			strike(c)
+			c.pay(1)
+			if took, bound := c.now.Sub(start), c.directory.Ledger("L").Bounds().Failover; took > bound {
+				t.Errorf("%s, with waits of %v: the next commit took %v, and the bound is %v", fault, wait, took.Round(ms), bound)
+			}
 		}
 	}
 }

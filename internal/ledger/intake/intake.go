@@ -84,7 +84,8 @@ func (m *Command) holderName() string {
 // A Clock tells whether the time in the log has caught up with a moment of the leader's own.
 type Clock interface {
 	Moment() replication.Moment
-	Reached(replication.Moment) bool
+	Reached(m replication.Moment, logTime protocol.Instant) bool
+	Hasten(replication.Moment)
 }
 
 // A Queue is one leader's.
@@ -165,7 +166,8 @@ func (q *Queue) Full() bool { return q.turns.Cost() >= q.chunk || !q.next.open(q
 func (q *Queue) Enter(logTime protocol.Instant) (refused []*Command) {
 	entered := 0
 	for _, m := range q.arrived {
-		if !q.clock.Reached(m.arrival) {
+		if !q.clock.Reached(m.arrival, logTime) {
+			q.clock.Hasten(q.arrived[len(q.arrived)-1].arrival)
 			break
 		}
 		entered++
@@ -173,6 +175,7 @@ func (q *Queue) Enter(logTime protocol.Instant) (refused []*Command) {
 			m.Refusal, refused = protocol.TooMuchTime, append(refused, m)
 			continue
 		}
+		q.earliest = max(q.earliest, logTime) // A slow report may yet take that back.
 		account, work := q.appraise(m)
 		m.account, m.cost = account, m.size+work
 		q.wait(m)
@@ -283,7 +286,7 @@ func (q *Queue) Expire(logTime protocol.Instant) {
 	}
 }
 
-// Earliest is the latest expiry that has been queued. No entry may be dated before it.
+// Earliest is the latest expiry that has been queued, or time at which a command has. No entry may be dated before it.
 func (q *Queue) Earliest() protocol.Instant { return q.earliest }
 
 // An entry is the commands of one: a chunk of bytes, or what takes as long as two.

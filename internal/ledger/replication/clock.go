@@ -31,23 +31,38 @@ func (g *Group) setNow(now protocol.Instant) {
 }
 
 // A Moment is a point in a term. The zero Moment is long past.
-type Moment struct{ barrier uint64 }
+type Moment struct {
+	barrier uint64           // The first to be raised after it.
+	at      protocol.Instant // By our own clock. Zero after a stall.
+}
 
 // Moment returns the present one.
 func (g *Group) Moment() Moment {
 	if !g.stalled {
-		return Moment{}
+		return Moment{g.barriers.raised + 1, g.now}
 	}
-	return Moment{cmp.Or(g.barriers.dating, g.barriers.raised+1)}
+	return Moment{barrier: cmp.Or(g.barriers.dating, g.barriers.raised+1)}
 }
 
 // Reached reports whether Time has reached a moment. A pause looks like a step of the
 // leader's clock, which Time ignores, so after either it asks a majority afresh.
 // Reports that merely arrive afterwards may have been waiting in its links.
 // A later pause does not undo this: on a starved machine every round looks like one.
-func (g *Group) Reached(m Moment) bool { return m.barrier <= g.barriers.confirmed }
+//
+// Slow reports hold Time back too, and look just like a clock of our own that is ahead. Fresh ones settle that as well.
+func (g *Group) Reached(m Moment, logTime protocol.Instant) bool {
+	return m.barrier <= g.barriers.confirmed || m.at != 0 && m.at <= logTime
+}
 
-// askTime does that asking.
+// Hasten asks for the reports that a moment which has not been reached waits for. While some are on their way, it does so once in a tick.
+func (g *Group) Hasten(m Moment) {
+	if b := &g.barriers; g.Leading() && m.barrier > b.raised && (b.confirmed == b.raised || b.askedTick != g.ticks) {
+		b.askedTick = g.ticks
+		g.Barrier()
+	}
+}
+
+// askTime does the asking after a stall.
 func (g *Group) askTime() {
 	if !g.stalled || !g.Leading() {
 		return

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
 )
 
 // Raft's own election timer draws on a global source of randomness, so only a
@@ -23,7 +24,8 @@ const (
 	spreadTicks    = 3  // A wait to try again is longer by less than this, at random.
 
 	// On a starved machine a busy leader's rounds can last over a second, and a new one would only have
-	// the same work to do again. So each millisecond of strain beyond usualStrain adds a tick of slack.
+	// the same work to do again. So each millisecond of strain beyond usualStrain adds a tick of slack,
+	// as far as the published failover has room for that. Connectors stake money on it.
 	usualStrain   = 2 * time.Millisecond
 	maxSlackTicks = 15
 	easeTicks     = 10 // Slack goes by a tick in so many.
@@ -101,6 +103,9 @@ func (g *Group) tickRaft() {
 		if !g.outrun() {
 			g.outrunTick = g.ticks
 		}
+		if g.spent() {
+			g.resign()
+		}
 		g.raft.Tick()
 		g.drainRaft()
 	case g.ticks >= g.standTick:
@@ -111,13 +116,32 @@ func (g *Group) tickRaft() {
 }
 
 func (g *Group) strained(wait time.Duration) {
-	g.slack = min(max(g.slack, int((wait-usualStrain)/time.Millisecond)), maxSlackTicks)
+	room := max(int(g.FailoverBound/TickEvery)-silenceTicks-turnTicks, 0)
+	g.slack = min(max(g.slack, int((wait-usualStrain)/time.Millisecond)), maxSlackTicks, room)
 }
 
 // deaf reports whether this replica leads and has stopped hearing from a majority.
 // Its messages may still arrive, and would keep the others from replacing it. A peer that is restarting counts, or it would rejoin to silence.
-func (g *Group) deaf() bool {
-	return g.leading && !g.backed(func(p *peer) bool { return g.ticks-max(p.spokeTick, p.callTick) < deafTicks+g.slack && g.counts(p.id) })
+func (g *Group) deaf() bool { return g.deafFor(deafTicks + g.slack) }
+
+func (g *Group) deafFor(ticks int) bool {
+	return g.leading && !g.backed(func(p *peer) bool { return g.ticks-max(p.spokeTick, p.callTick) < ticks && g.counts(p.id) })
+}
+
+// spent reports whether a leader that has fallen silent has had all the time that one which stops dead is given. It then
+// says so, or its followers would add their slack to its own. With none, they are standing by then anyway.
+func (g *Group) spent() bool {
+	const grace = silenceTicks - deafTicks
+	return g.slack > 0 && (g.deafFor(max(deafTicks, g.slack)+silenceTicks) || g.stuckFor(max(grace, silenceTicks-g.slack)))
+}
+
+// resign tells the followers not to wait for this leader. It gives up nothing, and may yet be heard again first.
+func (g *Group) resign() {
+	for _, p := range g.peers {
+		if !p.fed {
+			g.sendRaft(p, &Raft{Type: uint8(pb.MsgHeartbeatResp), Term: g.Term(), Reject: true}) // Raft itself rejects no heartbeat.
+		}
+	}
 }
 
 // Following names the replicas that have lately answered this leader, or have not yet had the time to.
@@ -137,9 +161,11 @@ func (g *Group) outrun() bool {
 
 // stuck reports whether this replica leads and its disk holds up a ledger that would do better without it.
 // The wait grows with the time that the followers took, or evenly slow disks would unseat every leader.
-func (g *Group) stuck() bool {
+func (g *Group) stuck() bool { return g.stuckFor(0) }
+
+func (g *Group) stuckFor(ticks int) bool {
 	patience := max(deafTicks, int(g.CommitBound/TickEvery)) + g.slack + g.outrunTick - g.syncTick
-	return g.leading && g.syncing && g.ticks-g.outrunTick >= patience
+	return g.leading && g.syncing && g.ticks-g.outrunTick >= patience+ticks
 }
 
 func (g *Group) changeRole(s *raft.SoftState) {
@@ -180,7 +206,11 @@ func (g *Group) suspectLeader(p *peer) {
 		g.Out.Send(p.name, &Survey{})
 		return
 	}
-	g.standInTurn(0, p.id)
+	g.giveUpOn(p)
+}
+
+func (g *Group) giveUpOn(leader *peer) {
+	g.standInTurn(0, leader.id)
 	g.forgetLeader()
 }
 

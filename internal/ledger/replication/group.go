@@ -71,6 +71,7 @@ type Options struct {
 	ChunkBytes      int                  // How much of a log or snapshot to send at once.
 	ClockSlack      time.Duration        // How far a good clock can seem to be ahead of another.
 	CommitBound     time.Duration        // The longest that a commit should take.
+	FailoverBound   time.Duration        // And the replacing of a leader.
 }
 
 // A Group is one replica's part in replication. At any time it is either in

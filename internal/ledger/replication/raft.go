@@ -85,6 +85,7 @@ type barriers struct {
 	raised, confirmed uint64
 	index             uint64 // The commit index when the last one confirmed was raised.
 	dating            uint64 // The first raised since a stall, or zero.
+	askedTick         int    // When one was last raised because Time lagged.
 }
 
 // Barrier has the leader check that it still leads, and returns a number for Passed.
@@ -265,6 +266,11 @@ func (g *Group) stepRaft(from *peer, m *Raft) {
 				g.stepRaft(from, m)
 			}
 		})
+		return
+	case kind == pb.MsgHeartbeatResp && m.Reject:
+		if m.Term == g.Term() && from.id == g.leader {
+			g.giveUpOn(from)
+		}
 		return
 	case kind == pb.MsgTimeoutNow && !g.mayStand():
 		return

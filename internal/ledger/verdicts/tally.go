@@ -26,7 +26,7 @@ const (
 	// life is how long what was said of a payment is kept. A question has gone out by then, if it was true, unless that still waits its turn.
 	life = 2 * time.Second
 	// Every member answers a question with a whole certificate. If votes are overdue only because the members are behind, that keeps them behind.
-	// So a question that brings a verdict earns two more, and the rest go at this rate.
+	// So a question that soon brings a verdict earns two more, and the rest go at this rate.
 	vainRate, vainBurst = 50, 256
 )
 
@@ -49,7 +49,8 @@ type payment struct {
 	id      protocol.PaymentID
 	held    *book.Held // Nil once it has settled.
 	touched bool
-	charged string // The ration that its last question came from, if any.
+	charged string           // The ration that its last question came from, if any,
+	asked   protocol.Instant // and when.
 	hearing
 	burden
 }
@@ -156,7 +157,9 @@ func New(awaiting func(protocol.PaymentID) *book.Held, checker *proofs.Checker) 
 func (t *Tally) Answered(now protocol.Instant, m *protocol.Verdicts) {
 	for _, leaf := range m.Leaves {
 		if p := t.awaited(leaf.Payment, m.Seal.Committee); p != nil && p.charged != "" {
-			t.vain.Refund(now, p.charged, 2)
+			if now.Sub(p.asked) < mostWait {
+				t.vain.Refund(now, p.charged, 2)
+			}
 			p.charged = ""
 		}
 	}
@@ -259,7 +262,7 @@ func (t *Tally) Ready(now protocol.Instant) (news News) {
 			continue
 		}
 		if p.wantsAsking() && t.vain.Allow(now, p.ration(), 1) {
-			p.unasked, p.charged, news.Overdue = 0, p.ration(), append(news.Overdue, p.id)
+			p.unasked, p.charged, p.asked, news.Overdue = 0, p.ration(), now, append(news.Overdue, p.id)
 		}
 		p.decided = p.endorsements() > p.committee.F()
 		if now.Sub(p.began) >= rollTime {
