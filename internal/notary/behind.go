@@ -10,9 +10,12 @@ import (
 // time. They cannot tell by themselves: to them a full committee looks like a slow
 // ledger or a long way, for which holding back would only lose payments.
 const (
-	// It is behind if its seats owe more than maxOwed verdicts, and more than they reach in owedTime.
-	maxOwed  = 4096
+	// It is behind if its seats owe more than maxOwed verdicts, and more than they reach in owedTime. Answers that
+	// have waited so long to be read count too: a notary that is short of CPU has most of its backlog there.
+	maxOwed  = 1024
 	owedTime = 400 * time.Millisecond
+	// fewOwed stands for maxOwed once it is behind, or all that wallets have held back would come while it was still catching up.
+	fewOwed = maxOwed / 4
 	// behindFor keeps the word in force while wallets are the ones holding the backlog.
 	behindFor = 2 * time.Second
 )
@@ -26,8 +29,10 @@ type pace struct {
 	since     int // The last chore.
 }
 
-func (p *pace) measure() {
-	p.perSecond, p.since = p.perSecond+(float64(p.since)/choreEvery.Seconds()-p.perSecond)/4, 0
+// measure takes the time since the last chore, which is seconds for a notary that is far behind.
+func (p *pace) measure(elapsed time.Duration) {
+	const memory = 4 * choreEvery
+	p.perSecond, p.since = p.perSecond+(float64(p.since)-float64(p.perSecond*elapsed.Seconds()))/max(elapsed, memory).Seconds(), 0
 }
 
 // busy does not wait for a chore to notice a surge.
@@ -35,13 +40,16 @@ func (s *seat) busy() bool { return s.answers.perSecond+float64(s.answers.since)
 
 func (n *Notary) weighBacklog() {
 	was := n.behindUntil != 0
-	owed, rate := 0, 0.0
+	owed, rate, elapsed := n.unread.Late(n.now.Add(-owedTime)), 0.0, n.clock.Sub(n.load.weighed)
+	n.load.weighed = n.clock
 	for _, s := range n.seats {
-		s.answers.measure()
-		s.executions.measure()
-		owed, rate = owed+s.observer.Owed(), rate+s.executions.perSecond
+		s.answers.measure(elapsed)
+		s.executions.measure(elapsed)
+		if len(s.absent()) <= s.committee.F() { // Otherwise it waits for members, and to hold payments back would not help.
+			owed, rate = owed+s.observer.Owed(), rate+s.executions.perSecond
+		}
 	}
-	if owed > max(maxOwed, int(rate*owedTime.Seconds())) {
+	if owed > int(rate*owedTime.Seconds()) && (owed > maxOwed || was && owed > fewOwed) {
 		n.behindUntil = n.clock.Add(behindFor)
 	} else if n.behindUntil <= n.clock {
 		n.behindUntil = 0
@@ -61,8 +69,9 @@ const (
 )
 
 type load struct {
-	peak  float64 // The rate at which it became loaded. Zero if it is not.
-	until protocol.Instant
+	peak    float64 // The rate at which it became loaded. Zero if it is not.
+	until   protocol.Instant
+	weighed protocol.Instant
 }
 
 // weighLoad reports whether the notary's word on that has changed.

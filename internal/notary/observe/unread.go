@@ -56,6 +56,16 @@ func (u Unread) count(m *protocol.Submit, at protocol.Instant, n int) {
 	}
 }
 
+// Late counts the answers in the Submits that came before some time.
+func (u Unread) Late(before protocol.Instant) (answers int) {
+	for m, at := range u.arrivals {
+		if at < before {
+			answers += len(m.Responses)
+		}
+	}
+	return answers
+}
+
 // arrival is when a Submit that is being taken now arrived.
 func (u Unread) arrival(m *protocol.Submit, now protocol.Instant) protocol.Instant {
 	if at, ok := u.arrivals[m]; ok {

@@ -32,6 +32,8 @@ type Gate[P any] struct {
 	warm     protocol.Instant // Until then we have only just come back.
 	untried  bool             // No payment has arrived since we did.
 
+	stragglers stragglers[P]
+
 	accounts             map[string]*Account[P] // Those that have payments open.
 	nobody               Account[P]             // Stands for any other. It never changes.
 	open, bulk, starting int
@@ -51,7 +53,7 @@ func New[P any]() *Gate[P] {
 }
 
 // Size is how many payments may be moving.
-func (g *Gate[P]) Size() int { return g.throttle.Size() }
+func (g *Gate[P]) Size() int { return g.stragglers.leave(g.throttle.Size()) }
 
 // Moving is how many are.
 func (g *Gate[P]) Moving() int { return g.throttle.Moving() }
@@ -78,6 +80,8 @@ type Place[P any] struct {
 	offered  bool // It counts as demand, and has yet to be let in.
 	starting bool // Its ledger has yet to save it.
 	moving   bool // It is in the window.
+
+	straggled protocol.Instant // When it became a straggler. Zero unless it is one.
 
 	favouredTo    string   // Its name in Gate.favoured, or empty.
 	line          *line[P] // Nil unless it waits.

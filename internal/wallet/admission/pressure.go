@@ -85,7 +85,9 @@ func (g *Gate[P]) EndRound(now protocol.Instant, notariesBehind func() bool) {
 	}
 	g.Siege.ration(g.wait > spare)
 	g.weighHunger(now)
-	g.throttle.Review(now, g.strain > OverStrain || g.wait > OverWait || now < g.warm || notariesBehind())
+	behind := notariesBehind()
+	g.stragglers.review(now, behind)
+	g.throttle.Review(now, g.strain > OverStrain || g.wait > OverWait || now < g.warm || behind)
 	pressure := Calm
 	switch {
 	case g.lasting > swampedWait && (g.throttle.Overloaded() || g.open > flow.ShortQueue), g.hunger > swampedHunger:

@@ -47,7 +47,7 @@ func (g *Gate[P]) Stuck(now protocol.Instant) iter.Seq[P] {
 		if g.stampede(now) {
 			stuck = stuck.Add(-g.Lag()) // Until then it is still costing the machine.
 		}
-		for p := g.parkOlder(stuck); p != nil; p = g.parkOlder(stuck) {
+		for p := g.parkOlder(now, stuck); p != nil; p = g.parkOlder(now, stuck) {
 			if g.throttle.Lasted(now, p.pass, 2*MaxTransit); !g.throttle.Flowing(now) && !yield(p.payment) {
 				return
 			}
@@ -154,8 +154,9 @@ func (g *Gate[P]) Arrived(now protocol.Instant, p *Place[P]) {
 			took *= 2 // The other wallets' windows are widening too.
 		}
 		g.throttle.Ended(now, p.pass, took)
+		g.stragglers.arrival(now, took)
 		overtaken := p.pass.At.Add(-flow.Target - 2*g.usual)
-		for slow := g.parkOlder(overtaken); slow != nil; slow = g.parkOlder(overtaken) {
+		for slow := g.parkOlder(now, overtaken); slow != nil; slow = g.parkOlder(now, overtaken) {
 			slow.pass = flow.Pass{} // Its time says nothing of the others'.
 		}
 	}
@@ -165,6 +166,7 @@ func (g *Gate[P]) Arrived(now protocol.Instant, p *Place[P]) {
 // Park takes a payment out of the window, and learns nothing from it.
 func (g *Gate[P]) Park(p *Place[P]) {
 	g.exit(p)
+	g.stragglers.remove(p)
 	p.pass = flow.Pass{}
 }
 
@@ -194,7 +196,7 @@ type entrant[P any] struct {
 }
 
 // parkOlder takes out of the window the next payment that was let in before some time, or returns nil.
-func (g *Gate[P]) parkOlder(than protocol.Instant) *Place[P] {
+func (g *Gate[P]) parkOlder(now, than protocol.Instant) *Place[P] {
 	for g.through.Len() > 0 {
 		e := *g.through.At(0)
 		live := e.moving && e.pass.At == e.at
@@ -203,6 +205,7 @@ func (g *Gate[P]) parkOlder(than protocol.Instant) *Place[P] {
 		}
 		if g.through.Pop(); live {
 			g.exit(e.Place)
+			g.stragglers.add(now, e.Place)
 			return e.Place
 		}
 	}

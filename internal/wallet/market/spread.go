@@ -53,7 +53,7 @@ func (m *Market) spread(p *Plan, committees []running, unsound uint64) {
 // relieve founds another committee for a plan whose own is loaded, if its parties trust enough notaries that are not, and are about as near.
 func (m *Market) relieve(p *Plan) {
 	_, willing := m.notariesUp()
-	spare := p.trusted.Notaries & willing &^ m.notariesLoaded()
+	spare := p.trusted.Notaries & willing &^ m.notariesLoaded() &^ m.membersOf(&p.Charter.Committee).Notaries // Some of its own may be slow to say so.
 	if bits.OnesCount64(spare) <= 3*p.trusted.F || m.now.Sub(m.newest).Abs() < demandTime {
 		return
 	}

@@ -46,3 +46,17 @@ func TestPaymentsSpreadOverCommitteesOnlyWhileNotariesAreLoaded(t *testing.T) {
 		t.Errorf("with no load it uses %v", used())
 	}
 }
+
+// Members that share a load do not all say so at once.
+func TestNoCommitteeIsFoundedForLoadOnTheSameNotaries(t *testing.T) {
+	g := newGlobe(t)
+	clear(g.place)
+	g.survey()
+	g.charter("n0 n1 n2 n3")
+	for i, name := range notaries {
+		g.Step(g.Peer(name), &protocol.Charters{Willing: i < 6, Loaded: i < 2})
+	}
+	if g.pay(25*time.Second, protocol.Atomic, func(string) time.Duration { return 0 }); g.founded != nil {
+		t.Errorf("it founds %v, which would share no work", g.founded)
+	}
+}

@@ -38,6 +38,25 @@ func TestManyOverdueAnswersAreNotAllRepeatedSoon(t *testing.T) {
 	}
 }
 
+func TestFewAnswersAreRepeatedToNotariesThatAreBehind(t *testing.T) {
+	const answers = 400
+	c := accepting(t)
+	c.Round("N", &protocol.Charters{Behind: true})
+	c.At(time.Millisecond)
+	for i := range answers {
+		e, _ := incoming(fmt.Sprint("sender", i), i)
+		c.Step(clock.Add(time.Millisecond), "A/0", &protocol.Changes{Stream: 1, Live: true, Escrows: []protocol.Escrow{e}})
+	}
+	c.At(100 * time.Millisecond)
+	if c.At(submitAtLeast + time.Second); len(submitted(c)) == 0 || len(submitted(c)) > answers/3 {
+		t.Errorf("%d are repeated", len(submitted(c)))
+	}
+	c.Step(clock.Add(2*submitAtLeast), "N", &protocol.Charters{})
+	if c.At(2 * submitAtLeast); len(submitted(c)) < answers/2 {
+		t.Errorf("only %d are, once they have caught up", len(submitted(c)))
+	}
+}
+
 func TestAnAnswerIsRepeatedOnlyWhenItsVerdictIsOverdue(t *testing.T) {
 	c := accepting(t)
 	first, _ := incoming("sender", 0)

@@ -22,7 +22,7 @@ const (
 	// answers a repeat with whole certificates for every ledger, so one that is only early makes a slow committee slower.
 	submitAgain   = 500 * time.Millisecond
 	submitLatest  = 2 * time.Second
-	submitAtLeast = 4 * time.Second // However many are overdue.
+	submitAtLeast = 4 * time.Second // However many are overdue, unless the notaries are behind.
 	// Near the deadline the first few repeats come sooner, but no sooner than submitSoonest.
 	lastChances   = 2
 	submitSoonest = 100 * time.Millisecond
@@ -228,7 +228,7 @@ func (r *Receiver) submitAgain(o *offer) {
 		o.overdue = true
 		r.origins.of(o.origin()).countOverdue(o, 1)
 	}
-	if r.now.Sub(o.sent).Abs() < submitAtLeast && !r.submits.MayRepeat(r.now, o.sent, r.now >= o.latest) {
+	if !r.submits.MayRepeat(r.now, o.sent, r.now >= o.latest || r.now.Sub(o.sent).Abs() >= submitAtLeast) {
 		r.remindToSubmit(o, submitAgain)
 		return
 	}
