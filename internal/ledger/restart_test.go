@@ -606,8 +606,8 @@ func givesAStarvedLeader(t *testing.T, failoverMS int, round time.Duration) {
 func TestAStarvedLedgerKeepsItsPublishedFailover(t *testing.T) {
 	t.Parallel()
 	for fault, strike := range map[string]func(*cluster){
-		"paused": func(c *cluster) { c.leader().paused = c.now.Add(time.Hour) },
-		"deaf":   func(c *cluster) { c.leader().deaf = true },
+		"paused":    func(c *cluster) { c.leader().paused = c.now.Add(time.Hour) },
+		"deaf":      func(c *cluster) { c.leader().deaf = true },
 		"hung disk": func(c *cluster) { c.leader().slowDisk = time.Hour },
 	} {
 		for i, wait := range []time.Duration{0, 3 * ms, 5 * ms, 7 * ms, 10 * ms, 20 * ms, time.Second} {

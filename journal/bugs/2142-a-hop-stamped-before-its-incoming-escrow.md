@@ -1,6 +1,6 @@
 # 2142. On a starved machine, a hop without consents was stamped 54 ms before its incoming escrow
 
-- State: open
+- State: fixed
 - Class: B
 - Takes: a machine that is far short of CPU
 - Found by: the outside check
@@ -14,6 +14,9 @@ In a trial on virtual time, replicas 280 ms apart dated an escrow 280 ms before 
 The record fits. The hop is dated 10.386 s, and its incoming escrow 10.439 s. The checker's proxy, which carries every link, had been taking over 200 ms from 9.74 s to 10.42 s. The incoming escrow was seen at 10.535 s, and the hop at 11.075 s.
 So we believe that only the date is wrong. The record has no reports of clocks, and so cannot prove it.
 
-**What to do first.** The lag is [by design](../../docs/ledger.md#the-log), and needs delays beyond the published bounds. The check's `early` goes by when a hop was seen if a replica had a fault, and should do so while messages are slow too. That change needs a reviewer.
+**The fix.** A command waits for an entry until the log's time has reached its arrival, or a majority has reported its clocks since it came. That wait existed already, but only after a pause of the leader. No entry is then dated before the time at which its commands were let in.
+The test showed dates 280 ms early, with three replicas and with five. The outside check is unchanged. Its run was not repeated, so that the date alone was wrong there remains a belief.
 
-**What was tried.** The test shows the wrong date, by 278 ms. No fix was built. From reports alone a leader cannot tell a slow line from its own clock being ahead, and to believe its own would expire escrows early. Keeping the last agreed time, aged by ticks, as a floor might cover a slowness that passes.
+**A wrong guess.** We first thought that the leader had to tell a slow line from its own clock being ahead, which reports alone cannot show. It need not: in either case a report that was made after the arrival is late enough.
+
+**Cost.** While reports are slower than the ledger publishes, or its leader's clock is that far ahead, a command waits one more round trip and up to 100 ms. Within the bounds nothing changes.

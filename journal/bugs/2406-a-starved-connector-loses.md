@@ -1,13 +1,31 @@
-# 2406. An honest connector loses universal payments when its machine or a ledger's is starved
+# 2406. An honest connector loses universal payments if it or a ledger is stalled for longer than the published bounds allow
 
 - State: open
 - Class: A
-- Takes: overload
+- Takes: a stall, from outside the network, that is longer than the connector's gap
 - Found by: a review
 - Tests: `TestAConnectorThatIsStarvedBeyondItsGapLosesNothing`
 
 **How it showed.** This is item K6 of a review of 4ac16274, which read the journal and ran nothing. An honest connector loses universal payments when its machine or a ledger's is starved, up to half of an account by default.
 
-**Cause.** Beyond the published bounds, which the brief excepts; but relay's own timer exceeds them (861). Sources: 862 (closed by rewording P60); docs/threat-model.md.
+**What was ours, and is fixed.** The brief excepts delays beyond the published bounds, so long as Relay does not bring them about. We read each timer that grows on a starved machine, and two things did.
 
-**What was tried.** No fix has been tried yet.
+- A starved ledger took up to 3.8 s over a failover for which it published 1.5 s: [bug 861](861-starved-failover.md).
+- Its log's time could lag, and so let a receiver claim after its escrow's expiry, out of the connector's gap: [bug 2142](2142-a-hop-stamped-before-its-incoming-escrow.md).
+
+The wait before going round a cut grows too, but [bug 5](005-strained-node-ignores-cut.md)'s test shows that claims are prompt all the same.
+
+**Load alone has not brought a loss.** These are single runs of `universal` on eight cores, and all but the last are from before those fixes.
+
+| Run | `connector_lost` |
+|---|---|
+| Twice a rate that passes, for 60 s: from the start, and after a calm | 0, 0 |
+| The 120 replicas on one core, beside 10 busy loops, for 25 s | 0 |
+| The 300 connectors on one core, beside 30 | 0 |
+| All 470 nodes on one core | 0 |
+| Twice a rate that passes, after the fixes | 0 |
+
+**Why the rest has no fix.** The marked test cuts a connector off for 15 s, where it has allowed itself a second. Suppose that some rule kept it from losing, whatever the stall.
+Its outgoing ledger must pay a timely claim. Until the signature arrives, its incoming ledger sees just what it would see if the receiver had never signed and the connector had died.
+In that second case it must refund the sender at some time, or a dead connector strands money. So it refunds at that time in the first case too, and any longer stall loses the payment.
+Only a party that both ledgers trust can tell the two apart, and that is atomic mode. [The connector's settings](../../docs/liquidity.md#what-universal-mode-can-lose) bound the harm.

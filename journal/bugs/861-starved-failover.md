@@ -1,6 +1,6 @@
 # 861. A ledger that is short of CPU takes longer to replace its leader than it publishes
 
-- State: open
+- State: fixed
 - Class: E
 - Takes: overload and an ordinary fault
 - Found by: a tester of the old record
@@ -19,4 +19,11 @@ On one core with 30 busy loops, `tiny` paid 7% with it and 13% without. That was
 
 By reading, a limit would not be enough either. A leader that only stops hearing gets the extra time twice: once before it falls silent, and once from its followers.
 
-**A way to fix it.** A follower cannot tell a long round from a pause by silence. The leader would have to send heartbeats during a round, from another thread, and stop them if the round hangs.
+**The fix.** The extra time is now limited by what the ledger publishes: its failover less 0.9 s, so 0.6 s as a rule. A ledger that wants more patience publishes a longer failover, and connectors' gaps grow with it.
+A leader that is deaf, or whose disk hangs, tells its followers once it has had its time, so that they do not add theirs. It sends them a rejected answer to a heartbeat, which earlier releases ignore. They only stand sooner for it, so no rule of safety is touched.
+The test now covers those two faults as well. Before the fix they took up to 3.8 and 3.6 s.
+
+We did not send heartbeats from another thread. They would keep a leader whose rounds are longer than the failover, and that breaks the same bound.
+
+**Cost.** On a starved machine, a round of 1.3 to 2.2 s now costs a leader its place, unless its ledger publishes more. No timer could both forgive a silence of 1.5 s and end one within 1.5 s.
+So `TestALeaderIsGivenLongerWhileTheMachineIsStarved` now makes its pause of 1.5 s on a ledger that publishes 2.4 s, and also one of 1 s on the usual ledger.

@@ -1,3 +1,3 @@
-// Package findings has the tests of open bugs that show only on whole networks of the real programs.
+// Package findings has the tests of bugs that show only on whole networks of the real programs.
 // Each runs a workload or the outside check.
 package findings

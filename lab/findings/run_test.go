@@ -1,9 +1,12 @@
 package findings
 
 import (
+	"cmp"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -31,7 +34,29 @@ func judge(t *testing.T, cmd *exec.Cmd, sign string) {
 }
 
 func bench(t *testing.T, args, sign string) {
-	judge(t, exec.Command(build(t, "relay-lab"), append(strings.Fields("bench "+args), "--out", filepath.Join(t.TempDir(), "run"))...), sign)
+	judge(t, benchUnder(t, "", args), cmp.Or(sign, judged))
+}
+
+// judged begins the last line of a run that was played and audited. One that could not start exits with 1 too.
+const judged = `(?m)^FAILED \S+ at `
+
+// benchUnder returns the command for a run under a script, which may be empty. Its record is kept if the test fails.
+func benchUnder(t *testing.T, script, args string) *exec.Cmd {
+	out, err := os.MkdirTemp("", "relay-run-")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if t.Failed() || t.Skipped() {
+			t.Log("the record is in", out)
+		} else {
+			os.RemoveAll(out)
+		}
+	})
+	words := slices.Concat(strings.Fields(script), []string{build(t, "relay-lab"), "bench", "--out", out}, strings.Fields(args))
+	cmd := exec.Command(words[0], words[1:]...)
+	cmd.Dir = root
+	return cmd
 }
 
 func outsideCheck(t *testing.T, args, sign string) {

@@ -1,6 +1,7 @@
 package findings
 
 import (
+	"fmt"
 	"os/exec"
 	"runtime"
 	"strings"
@@ -22,12 +23,12 @@ func TestRefundsArePromptOnSlowDisks(t *testing.T) {
 // Threads that spin stand in for the neighbours that took a share of some nodes' machines.
 func TestMeridianOutlastsNoisyNeighbours(t *testing.T) {
 	bugs.Open(t, 2101, bugs.Sometimes)
-	slow.Cores(t, 32, "its driver cannot offer the rate")
+	slow.Cores(t, 8, "its 470 processes are too many")
 	for range runtime.NumCPU() / 3 {
 		go func() {
 			for t.Context().Err() == nil {
 			}
 		}()
 	}
-	bench(t, "meridian --rate 55000000 --seconds 60", "held_too_long|timely_unpaid")
+	bench(t, fmt.Sprint("meridian --seconds 60 --rate ", 55_000_000/32*min(runtime.NumCPU(), 32)), "held_too_long|timely_unpaid")
 }

@@ -1,0 +1,44 @@
+# When the notaries fall behind
+
+**The problem.** [Bug 1010](bugs/1010-breaches-in-a-collapse-were-not-read.md): `meridian` collapsed, and held money far too long. Connectors refuse what a slow ledger cannot take. Nothing did that for a slow committee, and a payment that waits for one cannot be called back.
+
+**The decision.** A notary says promptly that it is behind. Wallets then lock almost nothing until what they have locked has settled, and nobody answers lateness with more messages.
+
+These are single runs of `meridian --seed 42003 --rate 12000000 --by-id` on eight cores. `lab/scripts/confine` kept the ten notaries to one of them, beside some busy loops. They need 1.2 cores.
+
+| Code | Loops | For | Most escrows held | `held_too_long` | By up to | `timely_unpaid` |
+|---|---|---|---|---|---|---|
+| 4ac16274 | 25 | 25 s | | 56,497 | 15.9 s | 61 |
+| c3be9a5a | 25 | 25 s | 55,534 | 54,300 | 18.5 s | 15 |
+| … under a profiler | 25 | 25 s | | 64,859 | 21.2 s | 83 |
+| … with counters | 25 | 25 s | 63,690 | 61,295 | 24.1 s | 60 |
+| … with counters | 4 | 25 s | 31,838 | 31,462 | 12.1 s | 0 |
+| A draft: all but the stragglers and the founding | 4 | 20 s | 53,081 | 48,505 | 12.7 s | 0 |
+| … with both, and one place for a straggler | 4 | 20 s | 28,106 | 1,142 | 2.3 s | 0 |
+| … with four places | 4 | 20 s | 13,813 | 0 | | 0 |
+| … the same | 25 | 20 s | 26,783 | 15,965 | 12.5 s | 0 |
+| **As it is,** with counters | 25 | 20 s | 22,747 | 3,728 | 5.0 s | 0 |
+
+The drafts also had the ration under [what failed](#what-failed). The machine's other cores were busy, and the capacity of ours varied by a third with that.
+
+## The loops
+
+We counted one notary's inputs for each second.
+
+| What we counted | Now |
+|---|---|
+| It said that it was behind after 23 s, or never. It had 17,000 answers unread, and counted only those that it had observed. It also took rounds of 2 s for 250 ms, and so thought itself eight times as fast. | Unread answers count. It is behind from 1,024, where it was 4,096, until it has 256 left. A committee with no quorum does not count. |
+| Late payments left the wallets' windows, and others took their places. | While the notaries are behind and nothing is prompt, these stragglers still count. Two payments may always move, to find out. |
+| Up to 11,000 answers a second outside the fast batches, against some 100 in them. Every answer was repeated every 4 s. | While the notaries are behind, a wallet repeats 16 a second, unless a link has ended. |
+| Each late answer to a ledger's question earned two more. | Only one within 400 ms does. |
+| Wallets founded committees "to share the load" on members that had not yet said that they were loaded. | They use no member of the loaded committee. |
+
+The first table shows what the stragglers gain, with the last row. The others were not measured apart.
+
+**Cost.** While more than f notaries are behind, a wallet whose payments are all late holds back every new order, universal ones too, and refuses more as `busy`. No format changes.
+
+## What failed
+
+- **Keeping stuck payments in the window for 10 s more** did nothing. A committee that is behind answers out of order, and a payment that was overtaken left the window anyway.
+- **A ration of 16 a second for each ledger's repeated questions.** We took repeats to be most of the 15,000 questions a second, but there were as many with it. It would also have slowed the recovery from lost questions, so it was not kept.
+- **We expected demand alone to do it.** Twice a rate that nearly passes, from the first second, paid 63% with no breach.
