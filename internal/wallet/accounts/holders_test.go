@@ -13,7 +13,6 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/pocket"
-	"example.com/relay/lab/slow"
 )
 
 // name expects a refusal, "unchanged" or nothing.
@@ -167,6 +166,14 @@ func TestAReturnPassesOnlyBetweenTheHoldersOfItsOriginal(t *testing.T) {
 }
 
 func TestACallOfTheLastHolderThatIsSlowToArriveSpendsNothing(t *testing.T) {
+	endTokenDuringCall(t, func(f firm) { f.handOver("A:1") })
+}
+
+func TestACallThatIsSlowToArriveDoesNotOutliveItsToken(t *testing.T) {
+	endTokenDuringCall(t, func(f firm) { f.Check(f.api.RevokeAccountToken(t.Context(), "A:1")) })
+}
+
+func endTokenDuringCall(t *testing.T, end func(firm)) {
 	f := newFirm(t)
 	secret, err := f.api.Token(t.Context(), "A:1")
 	f.Check(err)
@@ -184,7 +191,7 @@ func TestACallOfTheLastHolderThatIsSlowToArriveSpendsNothing(t *testing.T) {
 		}
 	}()
 	fmt.Fprint(write, "{")
-	f.handOver("A:1")
+	end(f)
 	fmt.Fprint(write, `"key":"late","sender":"A:1","receiver":"A:2","amount":500,"max_cost":500}`)
 	write.Close()
 	if got := <-status; got != http.StatusUnauthorized {
@@ -276,7 +283,6 @@ func TestAConfirmationForOneAccountLiftsNoHalt(t *testing.T) {
 }
 
 func TestAnOrderThatWaitedDoesNotPayItsReceiversNextHolder(t *testing.T) {
-	slow.Test(t)
 	f := newFirm(t)
 	b := firm{f.Network, f.Wallet("B")}
 	b.name(client.Open, "B:ada", "Ada Obi", "")
@@ -286,10 +292,14 @@ func TestAnOrderThatWaitedDoesNotPayItsReceiversNextHolder(t *testing.T) {
 	f.Check(second(f.api.Pay(t.Context(), o)))
 	b.change(client.Close, "", "B:ada")
 	b.name(client.Reopen, "B:ada", "Brian Otieno", "")
-	time.Sleep(10 * time.Second)
 	f.Start("AB")
 	if p := f.end(o); p.Failure == nil || p.Failure.Code != "no_match" {
 		t.Errorf("it is %s (%v)", p.State, p.Failure)
+	}
+	o.Key, o.ReceiverName = "welcome", "Brian Otieno"
+	f.Check(second(f.api.Pay(t.Context(), o)))
+	if p := f.end(o); p.State != client.Paid {
+		t.Errorf("one for the new holder is %s (%v)", p.State, p.Failure)
 	}
 }
 

@@ -155,6 +155,33 @@ func TestAnOrderThatWaitsThroughARestoreIsNotPaid(t *testing.T) {
 	}
 }
 
+func TestAWaitingOrderThatABackupHasIsListedUntilItIsHalted(t *testing.T) {
+	f := newFirm(t)
+	f.stopPeer("AB") // The restored ledger stays shut until it is back.
+	o := order("rent", "A:1", "B:1", 500)
+	o.Deadline = time.Now().Add(30 * time.Minute)
+	f.Check(second(f.api.Batch(t.Context(), client.Batch{Orders: []client.Order{o}})))
+	backup := f.Backup("A/0")
+	f.Stop("A/wallet")
+	f.Stop("A/0")
+	f.Restore("A/0", backup)
+	f.Start("A/0")
+	f.Start("A/wallet")
+	var list client.UnderWay
+	f.Eventually("a list", func() bool {
+		var err error
+		list, err = f.api.UnderWay(t.Context(), "")
+		return err == nil
+	})
+	if list.Count != 1 {
+		t.Errorf("%d orders are under way", list.Count)
+	}
+	f.Start("AB")
+	if p := f.end(o); p.Failure == nil || p.Failure.Code != "halted" {
+		t.Errorf("it is %s (%v)", p.State, p.Failure)
+	}
+}
+
 type deafToTransfers struct {
 	node.Core
 	sent *atomic.Bool

@@ -92,9 +92,10 @@ func Named(secret string) bool {
 // Peek returns the token with a secret, if it is in force as far as we know.
 func (ts *Tokens) Peek(secret string) *client.NamedToken {
 	name, _, _ := strings.Cut(strings.TrimPrefix(secret, tokenMark), ".")
-	row, found := ts.office.rows.Peek().Get(tokenRows + name)
+	rows := ts.office.rows.Peek()
+	row, found := rows.Get(tokenRows + name)
 	t, shown := ts.read(row)
-	if digest := ts.digest(secret); !found || !hmac.Equal(digest[:], t.Secret[:]) || shown.State != "active" {
+	if digest := ts.digest(secret); !found || rows.Now() == 0 || !hmac.Equal(digest[:], t.Secret[:]) || shown.State != "active" {
 		return nil
 	}
 	return &shown
