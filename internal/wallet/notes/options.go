@@ -12,7 +12,7 @@ import (
 type Options struct {
 	// FixedSend says that MaxCost is exactly what the sender pays, and Amount the least that the receiver gets.
 	FixedSend bool
-	Quote     string // The ID of one whose amounts are to be paid exactly.
+	Quote     string // The bare ID of one whose amounts are to be paid exactly.
 	Returns   protocol.PaymentID
 	Private   protocol.Hash // A digest of its party data and its receiver's name, if it has either.
 }
@@ -45,6 +45,7 @@ type Deal struct {
 	Tariff   fees.Tariff
 	Original protocol.EscrowID  // That paid the sender, if this is a return.
 	Sealed   []byte             // Its Private part. A stub leaves this out.
+	Pledged  string             // Its quote's ID, if that came with pledges. A stub leaves this out too.
 	Proof    *protocol.Original // Of a return. It is never written down.
 }
 
@@ -114,6 +115,8 @@ func extrasOf(n *Note, stub bool) []byte {
 	x := &extras{n.Order.Options(), n.Dealt()}
 	if stub {
 		x.Sealed = nil
+	} else if x.Pledged != "" && len(x.Pledged) <= maxBareID {
+		x.Quote = x.Pledged
 	}
 	return wire.Encode(x)
 }
@@ -124,6 +127,9 @@ func (n *Note) readExtras(data []byte) error {
 	}
 	x := new(extras)
 	err := wire.Decode(data, x)
+	if bare := Bare(x.Quote); bare != x.Quote {
+		x.Quote, x.Pledged = bare, x.Quote
+	}
 	n.Order.SetOptions(x.Options)
 	n.Deal = &x.Deal
 	return err
