@@ -72,6 +72,8 @@ type Profit struct {
 	Paid     int64  `json:"paid,string"`     // On To.
 	// Profit is on From: what was received or is owed, less the worth of what was paid. It is nil if no rate is known to value that by.
 	Profit *int64 `json:"profit,string"`
+	// Estimated says that some of the day's trades have no record of their rate, which was inferred from their amounts.
+	Estimated bool `json:"estimated,omitempty"`
 }
 
 // Profit values payouts at the rates given, each written as kenya/japan=87/1. Where none is,

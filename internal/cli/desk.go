@@ -181,6 +181,9 @@ func (s *session) printProfits(profits []client.Profit) {
 		if p.Profit != nil {
 			profit = s.money.format(p.From, *p.Profit)
 		}
+		if p.Estimated {
+			profit = "estimated " + profit
+		}
 		rows = append(rows, []string{
 			p.Day, p.From + " → " + p.To, strconv.FormatInt(p.Trades, 10),
 			s.money.format(p.From, p.Received), s.money.format(p.From, p.Owed), s.money.format(p.To, p.Paid), profit,

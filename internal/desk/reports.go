@@ -150,13 +150,13 @@ func (s *server) profitCSV(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	t := newTable(w, "day,from,to,trades,received,received_asset,owed,owed_asset,paid,paid_asset,profit,profit_asset")
+	t := newTable(w, "day,from,to,trades,received,received_asset,owed,owed_asset,paid,paid_asset,profit,profit_asset,estimated")
 	for _, d := range days {
 		profit := ","
 		if d.Profit != nil {
 			profit = p.money(d.From, *d.Profit)
 		}
-		t.line(d.Day, sheet.Cell(d.From), sheet.Cell(d.To), strconv.FormatInt(d.Trades, 10), p.money(d.From, d.Received), p.money(d.From, d.Owed), p.money(d.To, d.Paid), profit)
+		t.line(d.Day, sheet.Cell(d.From), sheet.Cell(d.To), strconv.FormatInt(d.Trades, 10), p.money(d.From, d.Received), p.money(d.From, d.Owed), p.money(d.To, d.Paid), profit, strconv.FormatBool(d.Estimated))
 	}
 	return t.end(nil)
 }

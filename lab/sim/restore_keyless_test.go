@@ -265,3 +265,36 @@ func TestAKeyDoesNotPayAgainIfItsLastPayoutFollowsAFrozenHop(t *testing.T) {
 		})
 	}
 }
+
+// One process cannot read its partner's trails. The next can, and takes back the breaks by which the first kept the ledger shut.
+func TestALedgerOpensOnceAConnectorCanReadItsTrails(t *testing.T) {
+	for _, mode := range bothModes {
+		attack(t, func(d *disaster) {
+			d.listener = func(_ *machine, e node.Envelope) {
+				if m, ok := e.Message.(*protocol.Reply); ok {
+					if page, ok := m.Body.(*protocol.Hops); ok {
+						for i := range page.Hops {
+							if hop := &page.Hops[i]; hop.HasTrail() {
+								hop.Note = append(slices.Clone(hop.Note), 0)
+							}
+						}
+					}
+				}
+			}
+			o := d.send(time.Second, mode, workload.Accept, 5*time.Minute)
+			o.Receiver = "B:1"
+			d.lose("A", 0, 6*time.Second, time.Second)
+			d.runUntil(d.now.Add(20 * time.Second))
+			if b := d.do("A", &protocol.GetBreaks{}).Body.(*protocol.Breaks); b.Open || len(b.Breaks) != 1 {
+				t.Fatalf("%s: while the trail cannot be read, the operator is told %+v", mode, b)
+			}
+			d.listener = nil
+			startEmpty(d.named["c0"])
+			d.runUntil(d.now.Add(30 * time.Second))
+			b := d.do("A", &protocol.GetBreaks{}).Body.(*protocol.Breaks)
+			if !b.Open || slices.ContainsFunc(b.Breaks, func(b protocol.Break) bool { return !b.Closed }) || d.available("A", "1") == customerBalance {
+				t.Errorf("%s: the sender has %d, and the operator is told %+v", mode, d.available("A", "1"), b)
+			}
+		})
+	}
+}

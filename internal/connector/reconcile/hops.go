@@ -224,7 +224,8 @@ func (a *audit) checkOutgoing(h *hop, out *protocol.Evidence, charter *protocol.
 		return
 	}
 	a.tellOrigin(h, out, out.Route.Origin, out.Route.Stub, charter, func() {
-		if out.Route.Origin == a.wallet() && (len(out.Route.Stub) == 0 || h.unread) {
+		// A process that could not read this trail may have left a break.
+		if out.Route.Origin == a.wallet() && (len(out.Route.Stub) == 0 || h.unread || h.holding != nil) {
 			a.search(h, out, func(string) protocol.EscrowID { return before.Escrow }, func(ledger string, in *protocol.Evidence) {
 				a.guardKey(h, out, ledger, in)
 				a.pointOrigin(h, out, ledger, in, func() {})

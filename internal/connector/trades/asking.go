@@ -7,21 +7,14 @@ import (
 	"example.com/relay/protocol"
 )
 
-// precision is how many times the most that rounding can do to a day's rate must fit into it.
-const precision = 1000
-
 // An asking is what one direction's trades of a day show of its rate. The amounts alone do not say how much of a payment was a fee.
-// So a trade at just the present price counts at its rate, and any other at the rate in its trail.
+// So a trade at just the present price counts at its rate, and any other at the rate in its trail. If that has none, it is estimated.
 type asking struct {
-	listed           *protocol.Pair // Nil if the pair is gone.
-	asListed, others big.Int        // What was paid out at just that price, and at any other.
-	// The number of those others whose trails have a rate, what they paid out, and what their rates asked for it.
-	noted, paid, asked big.Int
+	listed   *protocol.Pair // Nil if the pair is gone.
+	asListed big.Int        // What was paid out at just that price.
+	noted    sample         // The trades whose trails have a rate, with what that asked in place of what came in.
+	unnoted  sample
 }
-
-func product(a, b *big.Int) *big.Int { return new(big.Int).Mul(a, b) }
-
-func increase(sum *big.Int, by protocol.Amount) { sum.Add(sum, big.NewInt(int64(by))) }
 
 func (a *asking) isAsListed(in, out protocol.Amount) bool {
 	if a.listed == nil {
@@ -33,17 +26,17 @@ func (a *asking) isAsListed(in, out protocol.Amount) bool {
 
 func (a *asking) add(in, out protocol.Amount) {
 	if a.isAsListed(in, out) {
-		increase(&a.asListed, out)
+		a.asListed.Add(&a.asListed, big.NewInt(int64(out)))
 	} else {
-		increase(&a.others, out)
+		a.unnoted.add(1, in, out)
 	}
 }
 
+// note takes the trail of a trade that has been added.
 func (a *asking) note(in, out, asked protocol.Amount) {
 	if a != nil && asked != 0 && !a.isAsListed(in, out) {
-		increase(&a.noted, 1)
-		increase(&a.paid, out)
-		increase(&a.asked, asked)
+		a.unnoted.add(-1, in, out)
+		a.noted.add(1, asked, out)
 	}
 }
 
@@ -52,20 +45,31 @@ func (a *asking) rate() *big.Rat {
 	if a == nil {
 		return nil
 	}
-	worth, volume, unknown := new(big.Rat), new(big.Int).Set(&a.asListed), new(big.Int).Set(&a.others)
-	if volume.Sign() > 0 {
-		worth.SetFrac(product(volume, new(big.Int).SetUint64(a.listed.Num)), new(big.Int).SetUint64(a.listed.Den))
+	worth, volume, unknown := new(big.Rat), ratOf(&a.asListed), new(big.Rat)
+	var fee protocol.Amount
+	if a.listed != nil {
+		worth.SetFrac(product(&a.asListed, new(big.Int).SetUint64(a.listed.Num)), new(big.Int).SetUint64(a.listed.Den))
+		fee = a.listed.Fee
 	}
-	if a.asked.Cmp(product(&a.noted, big.NewInt(precision))) >= 0 {
-		worth.Add(worth, new(big.Rat).SetInt(&a.asked))
-		volume.Add(volume, &a.paid)
-		unknown.Sub(unknown, &a.paid)
+	count := func(s *sample, rate *big.Rat) {
+		if paid := ratOf(&s.x); rate == nil {
+			unknown.Add(unknown, paid)
+		} else {
+			worth.Add(worth, rate.Mul(rate, paid))
+			volume.Add(volume, paid)
+		}
+	}
+	count(&a.noted, a.noted.mean(0))
+	if a.estimated() {
+		count(&a.unnoted, a.unnoted.estimate(fee))
 	}
 	if volume.Sign() == 0 || volume.Cmp(unknown) < 0 {
 		return nil
 	}
-	return worth.Quo(worth, new(big.Rat).SetInt(volume))
+	return worth.Quo(worth, volume)
 }
+
+func (a *asking) estimated() bool { return a.unnoted.n.Sign() > 0 && a.unnoted.x.Sign() > 0 }
 
 // Tally adds up the trades from one time until another, given the present prices.
 func (r *Reader) Tally(ctx context.Context, from, until protocol.Instant, listed []protocol.Pair) (*Tally, error) {
@@ -76,7 +80,7 @@ func (r *Reader) Tally(ctx context.Context, from, until protocol.Instant, listed
 	}
 	read := map[string]bool{}
 	for key, a := range t.asked {
-		if a.others.Sign() > 0 && !read[key.To] {
+		if a.estimated() && !read[key.To] {
 			read[key.To] = true
 			if err := r.readRates(ctx, key.To, from, last, t); err != nil {
 				return nil, err

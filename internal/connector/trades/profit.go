@@ -67,7 +67,8 @@ func (t *Tally) Add(m Movement) {
 func (t *Tally) Profit(given Rates) ([]client.Profit, error) {
 	all := []client.Profit{}
 	for key, p := range t.sums {
-		if rate := t.rate(key, given); rate != nil {
+		if rate, estimated := t.rate(key, given); rate != nil {
+			p.Estimated = estimated
 			gain := new(big.Rat).Sub(big.NewRat(p.Received+p.Owed, 1), rate.Mul(rate, big.NewRat(p.Paid, 1)))
 			whole := new(big.Int).Div(gain.Num(), gain.Denom())
 			p.Profit, t.overflowed = new(whole.Int64()), t.overflowed || !whole.IsInt64()
@@ -84,17 +85,17 @@ func (t *Tally) Profit(given Rates) ([]client.Profit, error) {
 }
 
 // rate returns a new number, or nil.
-func (t *Tally) rate(key pairDay, given Rates) *big.Rat {
+func (t *Tally) rate(key pairDay, given Rates) (_ *big.Rat, estimated bool) {
 	reverse := Pair{key.To, key.From}
 	there, back := t.asked[key].rate(), t.asked[pairDay{reverse, key.day}].rate()
 	switch {
 	case given[key.Pair] != nil:
-		return new(big.Rat).Set(given[key.Pair])
+		return new(big.Rat).Set(given[key.Pair]), false
 	case given[reverse] != nil:
-		return new(big.Rat).Inv(given[reverse])
+		return new(big.Rat).Inv(given[reverse]), false
 	case there == nil || back == nil:
-		return nil
+		return nil, false
 	}
 	sum := there.Add(there, back.Inv(back))
-	return sum.Quo(sum, big.NewRat(2, 1))
+	return sum.Quo(sum, big.NewRat(2, 1)), t.asked[key].estimated() || t.asked[pairDay{reverse, key.day}].estimated()
 }

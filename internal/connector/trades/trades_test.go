@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/big"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -141,14 +142,16 @@ func TestATinyTradeDoesNotSetTheDaysRate(t *testing.T) {
 		want    string
 	}{
 		{188, 1, "11364"}, {8_800_100, 100_000, "11364"},
-		{8_700_100, 100_000, "none"}, // At another rate, or with another fee.
-		{238, 1, "none"},             // With another fee.
+		{8_700_100, 100_000, "estimated 5748"}, // At another rate, or with another fee.
+		{238, 1, "none"},                       // With another fee.
 	} {
 		tally := Tally{Listed: listed}
 		tally.Add(Movement{Kind: Traded, In: Side{Ledger: "B", Amount: 1_000_001}, Out: Side{Ledger: "A", Amount: 86_000_000}})
 		tally.Add(Movement{Kind: Traded, In: Side{Ledger: "A", Amount: c.in}, Out: Side{Ledger: "B", Amount: c.out}})
 		got := "none"
-		if days, _ := tally.Profit(nil); days[1].Profit != nil {
+		if days, _ := tally.Profit(nil); days[1].Estimated {
+			got = fmt.Sprint("estimated ", *days[1].Profit)
+		} else if days[1].Profit != nil {
 			got = fmt.Sprint(*days[1].Profit)
 		}
 		if got != c.want {
@@ -188,7 +191,9 @@ func profitBeside(listed []protocol.Pair, rate protocol.Amount, trades ...[2]pro
 	if err != nil {
 		return err.Error()
 	}
-	if days, _ := tally.Profit(nil); days[1].Profit != nil {
+	if days, _ := tally.Profit(nil); days[1].Estimated {
+		return fmt.Sprint("estimated ", *days[1].Profit)
+	} else if days[1].Profit != nil {
 		return fmt.Sprint(*days[1].Profit)
 	}
 	return "none"
@@ -196,11 +201,26 @@ func profitBeside(listed []protocol.Pair, rate protocol.Amount, trades ...[2]pro
 
 func TestAFeeThatIsNotListedIsNotTakenForRate(t *testing.T) {
 	for _, listed := range [][]protocol.Pair{nil, {{From: "A", To: "B", Num: 88, Den: 1}}, {{From: "A", To: "B", Num: 87, Den: 1, Fee: 5000}}} {
-		if got := profitBeside(listed, 88, [2]protocol.Amount{5088, 1}); got != "none" {
-			t.Errorf("with %v, one tiny trade shows a profit of %s", listed, got)
+		for noted, want := range map[protocol.Amount]string{88: "11364", 0: "estimated 11364"} {
+			if got := profitBeside(listed, noted, [2]protocol.Amount{5088, 1}); got != "none" {
+				t.Errorf("with %v, one tiny trade shows a profit of %s", listed, got)
+			}
+			if got := profitBeside(listed, noted, [2]protocol.Amount{5088, 1}, [2]protocol.Amount{93_000, 1000}); got != want {
+				t.Errorf("with %v, two trades show a profit of %s, for %s", listed, got, want)
+			}
 		}
-		if got := profitBeside(listed, 88, [2]protocol.Amount{5088, 1}, [2]protocol.Amount{93_000, 1000}); got != "11364" {
-			t.Errorf("with %v, two trades show a profit of %s", listed, got)
+	}
+}
+
+func TestADayWhoseTrailsHaveNoRateKeepsItsProfit(t *testing.T) {
+	for name, trades := range map[string][][2]protocol.Amount{
+		"one size":              {{88_100, 1000}, {88_100, 1000}},
+		"a rate that moves":     {{91_100, 1000}, {170_100, 2000}, {267_100, 3000}},
+		"the larger was dearer": {{85_100, 1000}, {267_100, 3000}},
+		"the larger were cheap": {{93_100, 1000}, {174_100, 2000}, {261_100, 3000}},
+	} {
+		if got := profitBeside([]protocol.Pair{{From: "A", To: "B", Num: 95, Den: 1, Fee: 100}}, 0, trades...); got != "estimated 11364" {
+			t.Errorf("%s: the profit is %s", name, got)
 		}
 	}
 }
@@ -225,9 +245,11 @@ func TestADayIsValuedAtTheMeanOfItsPastRates(t *testing.T) {
 }
 
 func TestTwoPastFeesInOneDayAreNotTakenForRate(t *testing.T) {
-	for noted, want := range map[protocol.Amount]string{88: "11364", 0: "none"} {
-		if got := profitBeside(nil, noted, [2]protocol.Amount{5088, 1}, [2]protocol.Amount{88_000, 1000}); got != want {
-			t.Errorf("the profit is %s, and should be %s", got, want)
-		}
+	trades := [][2]protocol.Amount{{5088, 1}, {88_000, 1000}}
+	if got := profitBeside(nil, 88, trades...); got != "11364" {
+		t.Errorf("the profit is %s", got)
+	}
+	if got := profitBeside(nil, 0, trades...); !strings.HasPrefix(got, "estimated") {
+		t.Errorf("with no rate in the trails, the profit is stated as %s", got)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 func TestANoteOpensOnlyForItsWriterAndItsEscrow(t *testing.T) {
@@ -45,5 +46,33 @@ func TestATrailOfTheFirstVersionOpens(t *testing.T) {
 	out.Note = s.writer.Seal([]byte{protocol.TrailMark}, plain, protocol.Binding{Payment: out.Terms.ID()})
 	if got := s.Open(&out); got == nil || *got != (Trail{"ledger", protocol.EscrowID{0x1d, 0x90, 0xf8}, "payer", 27791, 25233, 0}) {
 		t.Errorf("it opens as %+v", got)
+	}
+}
+
+// released is the text as 4ac16274 reads it.
+type released struct {
+	ledger, payer string
+	amount        protocol.Amount
+	gap           protocol.Instant
+	escrow        []byte
+}
+
+func init() { wire.Stored[released]("released trail", 1) }
+
+func (r *released) Code(c *wire.Coder) { c.Fields(&r.ledger, &r.payer, &r.amount, &r.gap, &r.escrow) }
+
+func TestTheReleaseBeforeReadsATrailThatHasARate(t *testing.T) {
+	key := protocol.KeyFromSeed([32]byte{1})
+	s, before := NewSealer(key, []protocol.PrivateKey{key}), Trail{"A", protocol.EscrowID{7, 31: 9}, "payer", 150, 8, 101}
+	for _, slot := range []protocol.Hash{{}, protocol.Hash(before.Escrow)} {
+		out := protocol.Escrow{Prepare: protocol.Prepare{Slot: protocol.Slot{Key: slot}, Terms: protocol.Terms{Mode: protocol.Universal}}}
+		out.Note = s.Seal(&before, out.Terms.ID(), out.ID, &out.Prepare)
+		plain, _ := s.writer.Open(nil, out.Note[1:], protocol.Binding{Payment: out.Terms.ID()})
+		var r released
+		err := wire.Decode(plain, &r)
+		got := Trail{r.ledger, protocol.EscrowID(slot), r.payer, r.amount, r.gap, before.Asked}
+		if copy(got.Escrow[:], r.escrow); err != nil || got != before || *s.Open(&out) != before {
+			t.Errorf("it reads %+v (%v), and we read %+v", got, err, s.Open(&out))
+		}
 	}
 }

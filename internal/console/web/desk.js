@@ -29,6 +29,6 @@ export function desk(at) {
 const prices = all => !all.length ? empty('None.') : table(['Direction', '#Rate', '#Fee', '#Largest payment', '#Expires'], all.map(p => [
   `${p.from} → ${p.to}`, rate({...p, num: p.rate[0], den: p.rate[1]}), money(p.from, p.fee), p.largest ? money(p.to, p.largest) : 'any', p.expires ? clock(p.expires) : 'never']))
 
-/** @type {(days: {day: string, from: string, to: string, trades: number, received: string, paid: string, profit: string | null}[]) => unknown} */
+/** @type {(days: {day: string, from: string, to: string, trades: number, received: string, paid: string, profit: string | null, estimated?: boolean}[]) => unknown} */
 const profit = days => !days.length ? empty('There were no trades.') : table(['Day', 'Direction', '#Trades', '#Received', '#Paid', '#Profit'], days.map(d => [
-  d.day, `${d.from} → ${d.to}`, number(d.trades), money(d.from, d.received), money(d.to, d.paid), d.profit === null ? 'needs a rate' : money(d.from, d.profit)]))
+  d.day, `${d.from} → ${d.to}`, number(d.trades), money(d.from, d.received), money(d.to, d.paid), d.profit === null ? 'needs a rate' : h('span', {}, d.estimated ? 'estimated ' : '', money(d.from, d.profit))]))
