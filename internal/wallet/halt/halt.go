@@ -24,7 +24,7 @@ func InForce(rows state.View) bool {
 		return false
 	}
 	row, found := rows.Get(rowKey)
-	return !found || row.Doubted && !bytes.Equal(row.Value, word(rows)) // A theft of the wallet's key puts it in doubt too, and loses no freeze.
+	return !found || rows.Now() == 0 || row.Doubted && !bytes.Equal(row.Value, word(rows)) // A theft of the wallet's key puts it in doubt too, and loses no freeze.
 }
 
 func word(rows state.View) []byte { return append([]byte{1}, rows.Loss()...) }

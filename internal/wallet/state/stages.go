@@ -289,7 +289,8 @@ func (s *Store) drop(why protocol.Refusal, next stage) {
 	s.enter(next)
 	close(s.life.ended)
 	s.life, s.queue, s.load = newLife(), queue{}, nil
-	s.committed.Store(&View{table: newTable(), restored: true})
+	// A call that is under way must not take the rows for deleted. Peek keeps the last of them, and shows their dropping by a Now of zero.
+	s.committed.Store(&View{table: s.Peek().table, restored: true})
 	s.mu.Unlock()
 	s.ledger.Fence(0, s.doubt)
 	settle(why, waiting...)
