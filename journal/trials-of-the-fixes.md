@@ -66,14 +66,23 @@ These were seen once, or only read. Their runs' records are not in the project.
 - After two ledgers' restore, an order that its wallet began again ended as `key_reused`, which was false. That was before the fix that lets no order from before a restore make another attempt.
 - A repeat of a withdrawal with `paid_out` got `insufficient_funds`.
 - An order whose deadline passes in an outage ends as `busy` on a quiet wallet.
-- A token is checked before a call's body is read, so a slow body may outlive its revocation.
 - A deposit's webhook has its cash key, which an order may have too.
-- An order ignores `firm_ms`, and an empty `until=` counts as none. A waiting order with `send` is listed at its least amount.
-- In a file of accounts, a row of units under the header is opened as an account. A payroll's `cad`, in a column with no heading, is only named as ignored.
 - A notary's hung survey raises no alarm.
 - `keygen ledger` with no `directory.json` marks a newcomer for a first run, since a new ledger has none either. By reading, that founds nothing unless every listed voter is marked and none has a log.
 - A wallet that restarts may let dust use up its ration, as a replica did in bug 494.
 - Open Payments takes new orders as pending during the halt after a restore.
 - `MayHideKeys` takes a connector's provisional report for complete.
 - Three fixed pages admit a remainder that has no page of its own: 1268 after `keygen --replace` alone, 678 for entries of earlier releases, and 2315 at a follower.
-- A watchlist's `japan:1` may match a postal address, and a core with unlimited overdrafts would keep open the reserve that it must refuse.
+- A core with unlimited overdrafts would keep open the reserve that it must refuse.
+
+## Leads about answers and files
+
+| Lead | What it came to |
+|---|---|
+| A slow body outlives its token. | Bug 2846 |
+| An empty `until=` counts as none. | Bug 2847 |
+| A row of units is opened as an account. | Bug 2848 |
+| A watchlist's `japan:1` matches a postal address. | Bug 2849 |
+| A payroll's `cad` in a column with no heading is ignored. | Part of bug 2552 |
+| An order ignores `firm_ms`. | No bug. The field is documented for quotes, and one body may serve for a quote and its order. The OpenAPI document now says so. |
+| A waiting order with `send` is listed at its least amount. | No bug. It has no other until it has a route. The OpenAPI document now says so. |
