@@ -503,7 +503,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [854](854-batch-on-a-wide-link.md) | A | On a wide link, a batch in plain use makes a claim late if the line is slow | a tester of the fixes | fixed | `TestAClaimCrossesASlowLineInTime` |
 | [855](855-slow-line-to-several-replicas.md) | A | A batch on a slow line to a ledger of several replicas makes a claim late, and the connector loses money | a tester of the fixes | fixed | `TestAClaimCrossesAShapedLineInTime` |
 | [860](860-hangup-during-a-start.md) | D | A SIGHUP during a start ends the node, and systemd does not start it again | a reader of the operator's tools | fixed | `TestAHangupDuringAStartIsAReload` |
-| [861](861-starved-failover.md) | E | A ledger that is short of CPU takes longer to replace its leader than it publishes | a tester of the old record | **open** | `TestAStarvedLedgerKeepsItsPublishedFailover` |
+| [861](861-starved-failover.md) | E | A ledger that is short of CPU takes longer to replace its leader than it publishes | a tester of the old record | fixed | `TestAStarvedLedgerKeepsItsPublishedFailover` |
 | [862](862-starved-connector-loses.md) | A | If the machine is starved for longer than a universal payment's gap, its connector can lose the payment | a tester of the old record | fixed | `TestAConnectorThatIsStarvedWithinItsGapLosesNothing` |
 | [863](863-peer-that-does-not-ask.md) | E | A node cannot dial a peer that does not ask for its certificate, though the protocol allows that | a tester of the old record | fixed | `TestAPeerThatDoesNotAskWhoCallsIsReached` |
 | [870](870-older-bills-answered-one-at-a-time.md) | D | After a wallet's restart, offers to older bills are answered one for each read of the ledger, and many are refunded | a tester of the clients | fixed | `TestOffersThatAreAnsweredTogetherDoNotOverpayABill` |
@@ -580,7 +580,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [1007](1007-lost-site-fails-on-meridian.md) | E | `lost-site` misses its marks on Meridian, and at 10 million an hour timely acceptances go unpaid | a benchmark | **open** | `TestALostSiteMeetsItsMarks` |
 | [1008](1008-a-listed-replica-never-joins.md) | D | After a power cut and two lost disks, a ledger does not finish a change of members | the simulator, in 1 of 2,000 seeds | fixed | `TestAStartThatOnlyAFollowerHeardOfKeepsNobodyOut` |
 | [1009](1009-a-break-after-a-slow-restore.md) | A | A restore refunds the first hop of a paid universal payment that has no stub | CI | fixed | `TestABackupOfAnEarlierReleaseCanBeRestored` |
-| [1010](1010-breaches-in-a-collapse-were-not-read.md) | A | Above its top rate, `meridian` collapses and holds money too long, and 142 other breaches were not read | a benchmark | **open** | `TestADemandFarAboveCapacityBreaksNoPromise` |
+| [1010](1010-breaches-in-a-collapse-were-not-read.md) | A | Above its top rate, `meridian` collapses and holds money too long, and 142 other breaches were not read | a benchmark | fixed | `TestLittleMoreIsLockedWhilePaymentsWaitForNotariesThatAreBehind` |
 | [1080](1080-rows-are-all-in-memory.md) | E | A wallet's start and its memory grow with its rows, and Open Payments stops when those reach 4 GiB | a developer of the wallet | **open** | `TestAStartDoesNotReadEveryRowIntoMemory` |
 | [1100](1100-paid-records-fill-the-rows.md) | D | Open Payments keeps every outgoing payment and paid bill in the wallet's rows for good, and they can fill its quota | a developer, by reading | **open** | `TestRecordsOfOldPaymentsLeaveRoomForNewOnes` |
 | [1101](1101-bill-waits-for-a-long-round.md) | E | On a starved wallet, an acceptance of a payment to a bill waits for the wallet's round | a developer | **open** | `TestAnAcceptanceForABillDoesNotWaitForALongRound` |
@@ -713,7 +713,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2101](2101-uneven-machines-collapse.md) | D | On uneven machines Meridian collapses at 55 million an hour, and refunds come over a minute late | a benchmark | **open** | `TestMeridianOutlastsNoisyNeighbours` |
 | [2140](2140-a-siege-begins-as-a-surge.md) | E | As a siege begins, its wallet refuses payments on other corridors that wait for their receivers | the simulator | **open** | `TestASiegeThatBeginsCostsOtherCorridorsNothing` |
 | [2141](2141-a-flood-can-miss-unnoticed.md) | E | A notary's second flood can fall on a committee that wallets have left, and the audit may not notice | reading a run's escrows | **open** | `TestDustDoesNotHideThatANotarysFloodHasMissed` |
-| [2142](2142-a-hop-stamped-before-its-incoming-escrow.md) | B | On a starved machine, a hop without consents was stamped 54 ms before its incoming escrow | the outside check | **open** | `TestNoRecordIsDatedBeforeItWasAskedFor` |
+| [2142](2142-a-hop-stamped-before-its-incoming-escrow.md) | B | On a starved machine, a hop without consents was stamped 54 ms before its incoming escrow | the outside check | fixed | `TestNoRecordIsDatedBeforeItWasAskedFor` |
 | [2160](2160-a-quiet-account-visits-every-volume.md) | E | The history of a quiet account visits every volume of the archive | a benchmark, and reading | **open** | `TestTheHistoryOfAQuietAccountIsOnePage` |
 | [2161](2161-a-quote-just-beyond-a-ceiling.md) | B | A quote is given for up to twice what a connector's ceiling has room for | its author, while fixing [bug 1804](1804-quote-beyond-largest.md) | fixed | `TestTheLargestFirmQuoteIsPaid` |
 | [2180](2180-statement-across-a-restore.md) | B | A statement that is being read while its ledger is restored mixes two histories, and passes for whole | a tester of what is stored | fixed | `TestAStatementDoesNotGoOnAcrossARestore` |
@@ -799,7 +799,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2403](2403-paid-on-a-bare-signature.md) | A | A sender is charged and told `paid` while a universal payment's last hop is refunded | a review | fixed | `TestASignedChargesNoSenderWhoseLastHopIsRefunded` |
 | [2404](2404-a-waiver-lets-a-key-pay-again.md) | A | After a waiver a repeated key pays again, and a final answer can turn into `paid` | a review | fixed | `TestAfterAWaiverOnlyKeysThatAreProvablyNewCanPay` |
 | [2405](2405-a-late-hop-exceeds-a-limit.md) | A | A grant's limit or a bill is exceeded by a hop that is put back after the ledger has opened | a review | fixed | `TestNothingFromBeforeARestoreIsUsedUntilItsPaymentsAreCounted` |
-| [2406](2406-a-starved-connector-loses.md) | A | An honest connector loses universal payments when its machine or a ledger's is starved | a review | **open** | `TestAConnectorThatIsStarvedBeyondItsGapLosesNothing` |
+| [2406](2406-a-starved-connector-loses.md) | A | An honest connector loses universal payments if it or a ledger is stalled for longer than the published bounds allow | a review | **open** | `TestAConnectorThatIsStarvedBeyondItsGapLosesNothing` |
 | [2407](2407-a-standby-gap-is-too-short.md) | A | A connector with a standby can miss a claim on a pair that the standby's file lacks | a review | fixed | `TestAWaitingNodeClaimsAtOnceOnAPairThatItsFileLacks` |
 | [2408](2408-a-hop-expires-during-a-restore.md) | A | The suspense account or a connector bears a universal payment whose hop expired during a restore | a review | **open** | `TestNobodyElseBearsAUniversalPaymentWhoseOriginIsDownThroughTheOutage` |
 | [2409](2409-refunded-turns-into-refused.md) | B | After a restore, a repeat of an order that was told `refunded` is told `refused` | a review | fixed | `TestAnOrderThatWasRefundedIsStillRefundedAfterARestore` |
@@ -853,7 +853,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2545](2545-hung-archive-raises-no-alarm.md) | E | A notary whose archive's disk hangs stops checking and copying closings, with no alarm | a review | fixed | `TestAnArchiveThatHangsRaisesAnAlarm` |
 | [2550](2550-accepted-damage-keeps-replicas-out.md) | D | After a restore that accepts a damaged segment, a ledger of three replicas does not serve | a review | fixed | `TestThreeReplicasServeAfterARestoreThatAcceptsDamage` |
 | [2551](2551-restore-drops-a-damaged-log-unasked.md) | A | One bad bit in the log makes a restore give up the entries after it, and exit with 0 | an independent trial | fixed | `TestARestoreDoesNotGiveUpEntriesUnaskedForABadBitInTheirLog` |
-| [2552](2552-a-title-names-an-unlisted-currency.md) | B | A payroll with the title "Wages in Ethiopian birr" is read as KES | a review | **open** | `TestAPayrollWhoseTitleSpellsOutAnotherCurrencyIsRefused` |
+| [2552](2552-a-title-names-an-unlisted-currency.md) | B | A payroll with the title "Wages in Ethiopian birr" is read as KES | a review | fixed | `TestAPayrollWhoseTitleSpellsOutAnotherCurrencyIsRefused` |
 | [2553](2553-earlier-seals-name-no-history.md) | B | A replica serves a trial's archive as the ledger's history if an earlier release sealed it | a review | fixed | `TestATrialsArchiveThatAnEarlierReleaseSealedIsNotTakenForTheLedgers` |
 | [2554](2554-a-bad-copy-from-before-the-upgrade.md) | A | A replica that took a copy without its history before an upgrade is not found, so a key pays again | a review | fixed | `TestAKeyDoesNotPayAgainOnABadCopyFromBeforeAnUpgrade` |
 | [2560](2560-the-horizon-passes-a-lost-hop.md) | A | A restored ledger's horizon can pass a lost hop while another restored ledger is still reconciling | `relay-lab sim --horizon --restore`, in seed 122 at 4ac16274 | fixed | `TestALostHopIsPutBackOnceThoughTheHorizonHasPassedIt` |
@@ -913,6 +913,8 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2700](2700-a-paused-node-still-answered.md) | E | A node that a test had paused could still answer, so that the test failed now and then | CI | fixed | `TestANodeHasStoppedOnceItIsPaused` |
 | [2720](2720-a-paid-local-payment-is-refunded.md) | A | A universal payment within one ledger that was told `paid` is refunded after a restore | CI | **open** | `TestAPaidPaymentWithinOneLedgerIsNotRefundedAfterARestoreAndARestart` |
 | [2721](2721-half-a-closing-in-a-backup.md) | B | After a restore, a pooled account's next holder inherits the last one's history and keys | CI | fixed | `TestABackupThatRecordsAPooledClosingHasAllOfIt` |
+| [2740](2740-starved-nodes-settle-late.md) | E | If nodes suddenly lose nearly all their CPU, what is locked already settles late, and a timely acceptance can be refunded | a benchmark | **open** | `TestWhatIsLockedSettlesInTimeThoughNotariesAreStarved` |
+| [2741](2741-the-audit-reports-what-it-could-not-read.md) | B | The audit reports losses for escrows that are only late, and breaches for what it could not read | a review | fixed | `TestWhatWasNotReadIsNeitherPassedNorABreach` |
 | [2760](2760-a-replaced-key-is-no-theft.md) | A | What a thief of a wallet's key file wrote stays in force after `keygen --replace` | a review | fixed | `TestWhatAThiefPlantedIsInDoubtOnceALostKeyIsReplaced` |
 | [2761](2761-an-earlier-release-left-no-trace.md) | A | An order that an earlier release paid can pay again if a restore loses it | a review | **open** | `TestAnOrderThatIsLostBeforeItIsMarkedIsNotCreditedAgain` |
 | [2762](2762-a-thiefs-settings-stand.md) | B | Fees and names that a thief of a wallet's key changed stay as the thief left them | a review | **open** | `TestAFeeThatAThiefSetEndsWithTheRemedy` |
@@ -937,11 +939,29 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2805](2805-an-unoffered-payment-is-called-declined.md) | B | A payment ends as `declined`, though its receiver was never shown it | an independent trial | fixed | `TestAPaymentThatWasNeverOfferedIsNotCalledDeclined` |
 | [2806](2806-a-decline-is-told-as-a-missed-deadline.md) | B | A declined payment ends as `deadline_passed`, if its sender's ledger was down | an independent trial | fixed | `TestADeclinedPaymentEndsAsDeclinedThoughTheWordOfThatIsLost` |
 | [2807](2807-a-firm-quote-from-a-hung-connector.md) | B | A firm quote through a connector that has hung fails after its restart | an independent trial | fixed | `TestAQuoteIsFirmOnlyForAsLongAsASilentConnectorHasPledged` |
+| [2808](2808-a-firm-trade-is-valued-at-the-next-price.md) | B | A trade at a replaced firm price distorts its day's profit | an independent trial | fixed | `TestATradeAtAReplacedFirmPriceIsNotedAtItsOwnRate` |
+| [2809](2809-a-partner-cannot-read-new-trails.md) | A | Payments are not put back after a restore, if a connector's partner has the release before | an independent trial | fixed | `TestTheReleaseBeforeReadsATrailThatHasARate` |
+| [2810](2810-earlier-days-lose-their-profit.md) | E | Days from before the upgrade lose their profit at the first change of price | an independent trial | fixed | `TestADayWhoseTrailsHaveNoRateKeepsItsProfit` |
 | [2820](2820-a-restore-and-a-new-key-credit-twice.md) | A | A restore after a wallet's key was revoked credits each incoming payment that is put back twice | an independent trial | fixed | `TestAPaymentThatIsPutBackAfterItsKeyWasRevokedIsCreditedOnce` |
 | [2821](2821-a-lost-key-leaves-a-bill-unpaid.md) | B | A bill's payment that executes as its wallet's machine is lost is never counted | an independent trial | fixed | `TestAPaymentThatALostWalletAcceptedIsCounted` |
+| [2822](2822-a-given-up-file-blocks-changes.md) | E | One refused reload has every later routine change of a ledger's entry refused | an independent trial | fixed | `TestAFileThatWasGivenUpHoldsUpNoRoutineChange` |
 | [2823](2823-a-theft-halts-a-restored-wallet.md) | E | Revoking a wallet's key stops its outgoing payments, if its ledger was ever restored | an independent trial | fixed | `TestATheftDoesNotHaltAWalletWhoseRestoreWasConfirmed` |
 | [2824](2824-a-read-of-a-doubted-key-blames-an-outage.md) | B | A read of a key that is in doubt is told that a party is down | an independent trial | fixed | `TestAnOrderWhoseKeyIsInDoubtIsToldWhy` |
+| [2825](2825-a-revocation-is-refused-in-a-dispute.md) | B | `directory add` refuses a revocation that was signed during a dispute | an independent trial | fixed | `TestABackdatedRevocationStillCountsAsTheLastReplacement` |
+| [2826](2826-a-standby-with-its-own-directory.md) | D | A change of key shuts out a standby that has its own copy of the directory | an independent trial | fixed | `TestAStandbyWithADirectoryOfItsOwnFollowsAChangeOfKey` |
 | [2827](2827-paid-bills-stay-in-doubt.md) | B | After a theft, a complete bill stays in doubt though nothing is listed as suspended | an independent trial | fixed | `TestWhatAThiefPlantedIsInDoubtAfterTheRemedy` |
+| [2828](2828-second-replacement-without-notes.md) | C | `directory add` misses a second replacement in an entry that an earlier release signed | a review | **open** | `TestASecondReplacementAmongOthersShowsInEntriesWithoutNotes` |
 | [2829](2829-a-forgery-in-the-lost-window.md) | A | A thief's forgery is credited twice, if one restore loses both it and the revocation | a review | **open** | `TestAForgeryStaysATransferThoughTheRestoreLosesTheRevocation` |
+| [2840](2840-two-like-payments-put-back.md) | A | After a restore that puts two like payments back, a repeat of the second pays a third time | an independent trial | fixed | `TestEachOfTwoLikePaymentsThatARestorePutBackMustBeRead` |
+| [2841](2841-a-named-payment-reaches-the-next-holder.md) | A | A payment that names its receiver reaches the account's next holder | an independent trial | fixed | `TestAnOrderThatWaitedDoesNotPayItsReceiversNextHolder` |
+| [2842](2842-a-cut-off-node-answers-from-memory.md) | B | A wallet's node that is cut off confirms an old name, and says that no webhook is owed | an independent trial | fixed | `TestAPairedWalletThatHearsNoLedgerSendsItsClientsAway` |
+| [2843](2843-no-name-after-a-restore.md) | B | Orders with the right name are refused as `no_name` when the receiver's ledger is restored | an independent trial | fixed | `TestNoNameIsDeniedWhileTheRowsAreReadAgain` |
+| [2844](2844-payroll-amount-split-before-any-words.md) | B | A payroll's `12,500 only` pays 12 | an independent trial | fixed | `TestAPayrollPaysNoPartOrNeighbourOfAnAmount` |
+| [2845](2845-a-restored-order-is-unlisted.md) | B | A waiting order that a backup has is in no list, and then blames an outage | an independent trial | fixed | `TestAWaitingOrderThatABackupHasIsListedUntilItIsHalted` |
+| [2846](2846-a-slow-body-outlives-its-token.md) | C | A call whose body is slow to arrive spends after its token was revoked | a review | fixed | `TestACallThatIsSlowToArriveDoesNotOutliveItsToken` |
+| [2847](2847-an-empty-bound-counts-as-none.md) | E | A statement or export with an empty `until=` runs to the present | a review | fixed | `TestNoPartOfAQueryIsIgnored` |
+| [2848](2848-a-dash-is-opened-as-an-account.md) | E | A row of units under the header of a file of accounts is opened as the account `-` | a review | fixed | `TestARowOfUnitsIsNoAccount` |
+| [2849](2849-a-watched-account-matches-a-street.md) | E | The example bank's watched account `japan:1` stops a payment from "Japan, 1-2 Ginza" | a review | fixed | `TestAWatchedAccountIsNotFoundInAPostalAddress` |
+| [2850](2850-a-title-in-another-language.md) | B | A payroll with the title "Mishahara kwa dola" is read as KES | a review | **open** | `TestAPayrollWhoseTitleNamesACurrencyInAnotherLanguageIsRefused` |
 
 <!-- lab/bugs/list ends here. -->
