@@ -10,7 +10,7 @@
 
 **Cause.** The fix of [2330](2330-credited-twice-after-restore.md) goes by the order's key, which a receiver's wallet is not told.
 
-**The fix.** Half of the 16 secret bytes of a payment's nonce are now its order's tag. That is a digest of the sender and the key, under the secret of the wallet's rows, which outlasts a lost key file. The receiver's wallet marks the tag in its core before each credit.
+**The fix.** Half of the 16 secret bytes of a payment's nonce are now its order's tag. That is a digest of the sender and the key, under [a secret](2772-a-new-secret-changes-the-tags.md) that outlasts a lost key file. The receiver's wallet marks the tag in its core before each credit.
 On a restored ledger it asks for that mark before it reserves, and declines a repeat as `already_posted`, which a payroll does not try again.
 
 A new field in the letter would have changed the protocol, and every hop keeps each letter for good. The nonce is still 128 bits that no connector can guess, of which 64 are fresh in each attempt.

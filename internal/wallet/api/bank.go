@@ -30,7 +30,7 @@ func openBank(c *config.Node, w *wallet.Wallet, from core) (*bank.Desk, error) {
 		return nil, err
 	}
 	desk := bank.New(banking.NewClient(c.Bank.URL, secret), from, w.Rows(), c.Self().Ledger, poolOf(c))
-	w.Bank = desk.Status
+	w.Bank, desk.Eras = desk.Status, w.Eras
 	return desk, nil
 }
 

@@ -10,6 +10,7 @@ import (
 	"example.com/relay/internal/migrate"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet"
+	"example.com/relay/internal/wallet/send"
 	"example.com/relay/internal/wallet/state"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -32,6 +33,11 @@ func (s *server) keepRows(ctx context.Context, c *config.Node, world node.World)
 			m := &migrate.Rows{Config: c, Disk: world.Disk, Dir: c.Resolve(c.Data), Import: do, Peek: s.core.rows.Peek, Ask: s.core.AskLedger}
 			if err := m.Fill(ctx); err != nil {
 				return err
+			}
+			if !send.HasTagSecret(m.Peek()) {
+				if err := m.Do(ctx, func(t *state.Tx) error { send.SaveTagSecret(t, c); return nil }); err != nil {
+					return err
+				}
 			}
 			return poolOf(c).Found(ctx, s.core, s.core.rows.Peek(), do)
 		})

@@ -46,6 +46,9 @@ func (p Pool) Has(account string) bool { return (&config.Bank{Prefixes: p}).Pool
 
 // A Desk is a wallet's end of the contract.
 type Desk struct {
+	// Eras are the ledger's. It must be set before the wallet's first step, and is called in the core's turn.
+	Eras func() protocol.Lineage
+
 	core   banking.Core
 	wallet Wallet
 	rows   *state.Store

@@ -8,9 +8,11 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/client/banking"
 	"example.com/relay/examples/bank/books"
+	"example.com/relay/internal/config"
 	"example.com/relay/internal/payroll"
 	"example.com/relay/internal/wallet"
 	"example.com/relay/lab/bugs"
+	"example.com/relay/lab/memdisk"
 	"example.com/relay/lab/pocket"
 	"example.com/relay/lab/slow"
 )
@@ -137,12 +139,7 @@ func TestAPayrollGoesOnPastAReservationThatADeadWalletLeft(t *testing.T) {
 	w.agree(w.b, "B", map[string]int64{"811": 100})
 }
 
-func TestAnOrderThatBothLedgersLoseIsNotCreditedAgain(t *testing.T) {
-	slow.Test(t)
-	w := newWorld(t)
-	a, b := w.Backup("A/0"), w.Backup("B/0")
-	w.pay("a", "A:1", "B:811", 100, "paid")
-	w.agree(w.b, "B", map[string]int64{"811": 100})
+func (w *world) restoreBoth(a, b *memdisk.Disk) {
 	w.Stop("A/0")
 	w.Stop("AB")
 	w.Restart("B/0", func(*pocket.Node) {
@@ -154,9 +151,44 @@ func TestAnOrderThatBothLedgersLoseIsNotCreditedAgain(t *testing.T) {
 	})
 	for _, ledger := range []string{"A", "B"} {
 		for _, what := range []string{"freezes", "auto-accept"} {
-			w.Eventually("a confirmation", func() bool { _, err := w.Wallet(ledger).Confirm(t.Context(), what); return err == nil })
+			w.Eventually("a confirmation", func() bool { _, err := w.Wallet(ledger).Confirm(w.Context(), what); return err == nil })
 		}
 	}
+}
+
+func TestAReturnThatBothLedgersLoseIsNotMadeAgainUnderAnotherKey(t *testing.T) {
+	slow.Test(t)
+	c := &corridor{world: newWorld(t)}
+	c.Restart("AB", func(n *pocket.Node) {
+		n.Config.Connector.Pairs = append(n.Config.Connector.Pairs, config.Pair{From: "B", To: "A", Rate: [2]uint64{1, 1}, Fee: 2})
+	})
+	c.pay("for the way back", "A:9", "B:9", 50_000, "paid")
+	c.pay("a", "A:2542", "B:1", 1000, "paid")
+	original, err := c.Wallet("A").Payment(t.Context(), "A:2542", "a")
+	c.Check(err)
+	back := func(key, want string) {
+		c.Eventually("the way back", func() bool {
+			_, unpaid := c.Wallet("B").Received(t.Context(), "B:1", original.ID)
+			_, err := c.Wallet("B").Quote(t.Context(), client.Order{Sender: "B:1", Receiver: "A:1", Amount: 900})
+			return err == nil && unpaid == nil
+		})
+		c.ends(client.Order{Key: key, Sender: "B:1", Returns: original.ID, Send: 900, MinAmount: 1}, want)
+	}
+	c.agree(c.a, "A", map[string]int64{"2542": 9000 - original.Cost})
+	a, b := c.Backup("A/0"), c.Backup("B/0")
+	back("first", "paid 898 900 0")
+	c.agree(c.a, "A", map[string]int64{"2542": 9898 - original.Cost})
+	c.restoreBoth(a, b)
+	back("second", "refunded already_posted")
+}
+
+func TestAnOrderThatBothLedgersLoseIsNotCreditedAgain(t *testing.T) {
+	slow.Test(t)
+	w := newWorld(t)
+	a, b := w.Backup("A/0"), w.Backup("B/0")
+	w.pay("a", "A:1", "B:811", 100, "paid")
+	w.agree(w.b, "B", map[string]int64{"811": 100})
+	w.restoreBoth(a, b)
 	w.pay("a", "A:1", "B:811", 100, "refunded already_posted")
 	w.pay("later", "A:1", "B:812", 1, "paid")
 	w.Eventually("the later payment to be posted", func() bool { return w.b.Account("812").Balance == 1 })

@@ -105,8 +105,15 @@ func (d *Desk) leavesMarks(p *client.Payment) bool {
 func (d *Desk) appendMarks(calls []banking.Call, p *client.Payment, cursor uint64) []banking.Call {
 	account, _ := d.pooledEnd(p.Sender, p.Receiver)
 	mark := func(id string) { calls = append(calls, banking.Call{Do: banking.Release, Account: account, ID: id}) }
+	markReturn := func() {
+		for _, s := range spansAround(p.Updated, cursor) {
+			mark(returnMark(p.Returns, s))
+		}
+	}
 	if id := d.arrivalMark(p); id != "" && p.State == client.Paid {
-		mark(id)
+		if mark(id); p.Returns != "" {
+			markReturn()
+		}
 	}
 	if !d.leavesMarks(p) {
 		return calls
@@ -122,9 +129,7 @@ func (d *Desk) appendMarks(calls []banking.Call, p *client.Payment, cursor uint6
 	switch receiver, _ := d.Account(p.Receiver); {
 	case p.State != client.Paid || p.Receiver != d.ledger+":"+receiver:
 	case p.Returns != "":
-		for _, s := range spansAround(p.Updated, cursor) {
-			mark(returnMark(p.Returns, s))
-		}
+		markReturn()
 	case debits && customer.LikenessIn(p.Key) != "":
 		for _, s := range spansAround(p.Updated, cursor) {
 			mark(likeMark(p.Sender, p.Key, s))
@@ -133,26 +138,46 @@ func (d *Desk) appendMarks(calls []banking.Call, p *client.Payment, cursor uint6
 	return calls
 }
 
-// stateOf asks for an ID's state, by a reserve that cannot succeed.
-func stateOf(account, id string) banking.Call {
-	return banking.Call{Do: banking.Reserve, Account: account, ID: id, Amount: banking.Unpayable, Ticket: "question"}
+// askStates asks for the states of some IDs, by reserves that cannot succeed. Each question is otherwise like the one given.
+func (d *Desk) askStates(like question, account string, ids []string, use func([]banking.Answer)) {
+	answers, left := make([]banking.Answer, len(ids)), len(ids)
+	for i, id := range ids {
+		q := like
+		q.call = banking.Call{Do: banking.Reserve, Account: account, ID: id, Amount: banking.Unpayable, Ticket: "question"}
+		q.answer = func(a banking.Answer) {
+			answers[i] = a
+			if left--; left == 0 {
+				use(answers)
+			}
+		}
+		d.questions.push(&q)
+	}
 }
 
-// unlessCredited puts an offer to the core, unless that has credited its order before. Only a restored ledger can have lost such a payment.
+// unlessCredited puts an offer to the core, unless that has credited its order before, or another return of its original in a lost window.
+// The sender's ledger may have lost that return too, and so not count it.
 func (d *Desk) unlessCredited(q *question) {
-	mark := d.arrivalMark(q.approval.Offer)
-	if mark == "" || !d.rows.Peek().Restored() {
+	offer := q.approval.Offer
+	ids := []string{d.arrivalMark(offer)}
+	if ids[0] == "" || !d.rows.Peek().Restored() {
 		d.questions.push(q)
 		return
 	}
-	account, _ := d.Account(q.approval.Offer.Receiver)
-	d.questions.push(&question{call: stateOf(account, mark), sender: q.sender, deadline: q.deadline, giveUp: q.giveUp, answer: func(a banking.Answer) {
-		if found := finding(banking.Answer{}, []banking.Answer{a}); found != protocol.OK {
+	for _, era := range d.Eras() {
+		if offer.Returns != "" && era.Restored() {
+			for _, s := range spansLostBy(era) {
+				ids = append(ids, returnMark(offer.Returns, s))
+			}
+		}
+	}
+	account, _ := d.Account(offer.Receiver)
+	d.askStates(question{sender: q.sender, deadline: q.deadline, giveUp: q.giveUp}, account, ids, func(answers []banking.Answer) {
+		if found := finding(banking.Answer{}, answers); found != protocol.OK {
 			q.approval.Decide(found)
 		} else {
 			d.questions.push(q)
 		}
-	}})
+	})
 }
 
 // inquire asks for the state of each ID that a lost payment would have left.
@@ -171,15 +196,9 @@ func (d *Desk) inquire(q customer.Inquest) {
 		}
 	}
 	account, _ := d.pooledEnd(q.Sender, cmp.Or(q.Receiver, q.Sender))
-	answers, left, giveUp := make([]banking.Answer, len(ids)), len(ids), time.Now().Add(answerTime)
-	for i, id := range ids {
-		d.questions.push(&question{call: stateOf(account, id), sender: q.Sender, giveUp: giveUp, answer: func(a banking.Answer) {
-			answers[i] = a
-			if left--; left == 0 {
-				q.Done(finding(answers[0], answers[1:]))
-			}
-		}})
-	}
+	d.askStates(question{sender: q.Sender, giveUp: time.Now().Add(answerTime)}, account, ids, func(answers []banking.Answer) {
+		q.Done(finding(answers[0], answers[1:]))
+	})
 }
 
 // Lost says why a key that the ledger lacks cannot be called unused, or is nil.

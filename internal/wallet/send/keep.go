@@ -172,7 +172,7 @@ func (s *Sender) Serving(serving bool) {
 	if s.serving = serving; !began {
 		return
 	}
-	s.tagSecret = s.rows.Secret("orders' tags")
+	s.tagSecret = tagSecret(s.config, s.rows.Peek())
 	var found []*payment
 	doubted := map[*payment]protocol.Refusal{}
 	for row := range s.rows.Peek().Scan(keptPrefix, "", false) {

@@ -80,15 +80,6 @@ func (s *Sender) begin(p *payment) {
 	s.propose(p)
 }
 
-// tagOf keeps the tag of an earlier attempt, since another may follow that before the rows have been read.
-func (s *Sender) tagOf(p *payment) uint64 {
-	if earlier := customer.TagIn(&p.Nonce); earlier != 0 {
-		return earlier
-	}
-	tag := protocol.Digest("order's tag", &s.tagSecret, &p.slot.Payer, &p.slot.Key)
-	return customer.TagIn(&tag)
-}
-
 // propose takes the best remaining route. It asks all at once those on it whose yes is in doubt, or if there are none, goes ahead.
 func (s *Sender) propose(p *payment) {
 	if s.awaitWord(p) || s.askBeforeAttempt(p) {

@@ -56,7 +56,7 @@ type Sender struct {
 	diskFull protocol.Instant // When our ledger last refused a slot for want of space.
 
 	era       protocol.EraID // Of our ledger, as of the last round.
-	tagSecret protocol.Hash  // It comes from the rows, since they outlast our keys.
+	tagSecret protocol.Hash  // See tags.go.
 
 	payments  map[paymentKey]*payment
 	attempts  map[protocol.PaymentID]*payment

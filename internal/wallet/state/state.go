@@ -127,11 +127,6 @@ func (s *Store) Ready() {
 // Serving reports whether the rows may be used.
 func (s *Store) Serving() bool { return s.at() == serving }
 
-// Secret derives a value that lasts as long as the rows do, whatever becomes of the wallet's keys. The store must be serving.
-func (s *Store) Secret(use string) protocol.Hash {
-	return protocol.Digest("secret from rows", &s.load.sealer.secret, &use)
-}
-
 // Loads counts the times that the rows have come into use. Whatever the core has derived from them is stale when it changes.
 func (s *Store) Loads() int { return s.loads }
 

@@ -1,0 +1,44 @@
+package send
+
+import (
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/wallet/customer"
+	"example.com/relay/internal/wallet/state"
+	"example.com/relay/protocol"
+)
+
+// An order must have the same tag whatever has been lost since. So the tags' secret comes from the wallet's first key,
+// which outlasts the rows, and is kept in a row too, which outlasts the directory's memory of that key.
+const tagSecretRow = "tags' secret"
+
+func tagSecret(c *config.Node, rows state.View) protocol.Hash {
+	if row, _ := rows.Get(tagSecretRow); len(row.Value) == len(protocol.Hash{}) {
+		return protocol.Hash(row.Value)
+	}
+	first := config.RowKey(c.Held()[0], c.Self().Identity())
+	if len(c.Inherited) > 0 {
+		first = c.Inherited[0]
+	}
+	return protocol.Digest("tags' secret", &first)
+}
+
+// HasTagSecret reports whether that row has been written.
+func HasTagSecret(rows state.View) bool {
+	_, found := rows.Get(tagSecretRow)
+	return found
+}
+
+// SaveTagSecret writes that row.
+func SaveTagSecret(t *state.Tx, c *config.Node) {
+	secret := tagSecret(c, t.View)
+	t.Put(tagSecretRow, secret[:])
+}
+
+// tagOf keeps the tag of an earlier attempt, since another may follow that before the rows have been read.
+func (s *Sender) tagOf(p *payment) uint64 {
+	if earlier := customer.TagIn(&p.Nonce); earlier != 0 {
+		return earlier
+	}
+	tag := protocol.Digest("order's tag", &s.tagSecret, &p.slot.Payer, &p.slot.Key)
+	return customer.TagIn(&tag)
+}
