@@ -230,7 +230,7 @@ func (a *audit) accounts() {
 			a.wrong("%v (frozen? %v; asks? %v) is shown as %+v", h, h.frozen, h.asks, got)
 		}
 		seen := sightings{}
-		for _, p := range only(a.history(h.wallet.Load(), h), func(p client.Payment) bool { return p.State == client.Paid }) {
+		for _, p := range only(a.history(h.wallet.Load().Client, h), func(p client.Payment) bool { return p.State == client.Paid }) {
 			if p.Receiver == h.address() {
 				a.sight(seen, p.Memo, p.Receiver, p.Amount)
 			} else {

@@ -3,6 +3,7 @@ package life
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"time"
 
@@ -38,17 +39,21 @@ func (w *world) send(m *move) (taken bool, _ client.Payment) {
 }
 
 // pay sees a new order to its end.
-func (c *plan) pay(m *move) {
-	taken, p := c.send(m)
-	if p.State == unmade && c.leaving[m.from] { // It may have left before it heard. Its provider can still look.
-		for _, ended := range c.history(m.from.at.office, m.from) {
-			if ended.Memo == m.memo && !ended.Incoming && p.State == unmade {
-				p = ended
-			}
+func (w *world) pay(m *move) {
+	var p client.Payment
+	m.taken, p = w.send(m)
+	w.hear(m, p)
+}
+
+// findEnds has the provider look for the chapter's orders that got only an error. Their senders may have left before they heard.
+func (c *plan) findEnds() {
+	for _, m := range only(c.moves, func(m *move) bool { return m.chapter == c.chapter && m.kind != cash && m.state == unmade }) {
+		history := c.history(m.from.at.office, m.from)
+		if i := slices.IndexFunc(history, func(p client.Payment) bool { return p.Memo == m.memo && !p.Incoming }); i >= 0 && c.leaving[m.from] {
+			c.hear(m, history[i])
+		} else if m.taken && c.lost != m.from.at {
+			c.breach("%v was taken, and has no end", m)
 		}
-	}
-	if c.hear(m, p); taken && m.state == unmade && c.lost != m.from.at {
-		c.breach("%v was taken, and has no end", m)
 	}
 }
 

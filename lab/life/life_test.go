@@ -54,6 +54,7 @@ func live(t *testing.T, seed uint64) {
 		story := rand.New(rand.NewPCG(seed, 0))
 		for round := range *restores {
 			w.turnover = []int{0, 2, 4}[(int(seed)+round)%3]
+			w.harsh = round >= 2
 			doomed := pick(story, w.providers)
 			w.play((*plan).ordinaryDay)
 			w.play(func(c *plan) { c.backUp(doomed); c.ordinaryDay() })
@@ -61,6 +62,11 @@ func live(t *testing.T, seed uint64) {
 				w.play((*plan).ordinaryDay)
 			}
 			w.play(func(c *plan) { c.disaster(doomed) })
+			if w.harsh && story.IntN(2) == 0 {
+				w.play((*plan).ordinaryDay)
+				w.play(func(c *plan) { c.disaster(doomed) })
+			}
+			doomed.backup = nil
 		}
 		w.play((*plan).ordinaryDay)
 		w.payEveryWay()

@@ -23,7 +23,13 @@ type holder struct {
 	came, left, froze int // The chapters in which it came, left, and was last frozen or unfrozen.
 	frozen            bool
 	gone              atomic.Bool
-	wallet            atomic.Pointer[client.Client] // With its own token.
+	wallet            atomic.Pointer[access]
+}
+
+// An access is a holder's own token, and a client with it.
+type access struct {
+	*client.Client
+	token string
 }
 
 func (h *holder) address() string { return h.at.ledger + ":" + h.account }
@@ -59,6 +65,7 @@ type move struct {
 	state             client.State
 	id, failure       string
 	amount, cost, fee int64
+	taken             bool // It was answered as pending.
 	told              time.Time
 	forgotten         int  // How many restores have, or may have, forgotten how it ended.
 	lapsed            bool // It was paid, and a restore had it refunded: bug 2720.

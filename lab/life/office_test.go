@@ -45,13 +45,10 @@ func (h *holder) open() {
 	h.at.granted("the opening of "+h.String(), refusal)
 }
 
-func (h *holder) token() string {
-	return get(h.at.world, "the token of "+h.String(), func(ctx context.Context) (string, error) { return h.at.office.Token(ctx, h.address()) })
-}
-
 // welcome gives a holder its token, with which it makes its choice.
 func (h *holder) welcome() {
-	wallet := h.at.client(h.token())
+	token := get(h.at.world, "the token of "+h.String(), func(ctx context.Context) (string, error) { return h.at.office.Token(ctx, h.address()) })
+	wallet := &access{h.at.client(token), token}
 	if h.wallet.Store(wallet); !h.asks {
 		h.at.do("the choice of "+h.String(), func(ctx context.Context) error { return wallet.SetAutoAccept(ctx, h.address(), true) })
 	}
@@ -84,7 +81,7 @@ func (h *holder) leave(last *move) (left bool) {
 	if last.order.Amount = h.read().Available; last.order.Amount > 0 {
 		h.at.moveCash(last)
 	}
-	return h.change(client.Close) == nil
+	return h.change(client.Close) == nil || h.read().Standing == "closed" // A refusal says nothing of an earlier try.
 }
 
 // insist repeats a change for as long as the account has money, or orders under way.

@@ -31,11 +31,13 @@ func (r *payroll) run(w *world, killAfter time.Duration) {
 	if killAfter > 0 {
 		ctx, cancel := context.WithTimeout(w.ctx, killAfter)
 		defer cancel()
-		_, _ = r.once(ctx, w) // Nobody reads what it says.
+		_, _ = r.once(ctx, w, false) // Nobody reads what it says.
 	}
 	var rows []map[string]string
+	retry := true
 	w.until("the payroll "+r.name, func(ctx context.Context) (err error) {
-		rows, err = r.once(ctx, w)
+		rows, err = r.once(ctx, w, retry)
+		retry = false // A row has only five tries.
 		return err
 	})
 	for i, row := range rows {
@@ -52,11 +54,11 @@ func (r *payroll) run(w *world, killAfter time.Duration) {
 }
 
 // once returns the results of one command, if they are complete. Each has a file of its own, as on another machine.
-func (r *payroll) once(ctx context.Context, w *world) ([]map[string]string, error) {
+func (r *payroll) once(ctx context.Context, w *world, retry bool) ([]map[string]string, error) {
 	r.copies++
 	results := fmt.Sprintf("%s.%d.csv", r.name, r.copies)
-	_, failed := w.relayAs(ctx, r.from.token(), fmt.Sprintf("pay %s --file %s.csv --key %[2]s --mode %s --results %s --wallet %s --retry-failed",
-		r.from.address(), r.name, r.mode, results, r.from.at.urls))
+	_, failed := w.relayAs(ctx, r.from.wallet.Load().token, fmt.Sprintf("pay %s --file %s.csv --key %[2]s --mode %s --results %s --wallet %s --retry-failed=%v",
+		r.from.address(), r.name, r.mode, results, r.from.at.urls, retry))
 	text, err := os.ReadFile(filepath.Join(w.dir, results))
 	if err != nil {
 		return nil, errors.Join(failed, err)

@@ -41,8 +41,8 @@ func (w *world) play(draw func(*plan)) {
 		c.fees[p] = []int64{p.fee}
 	}
 	draw(c)
-	together(w, c.acts, func(act func()) { act() })
-	if c.lost != nil {
+	together(w, c.acts, call)
+	if c.findEnds(); c.lost != nil {
 		c.lost.lookBack()
 	}
 	w.holders = only(w.holders, func(h *holder) bool { return h.came != 0 })
@@ -80,6 +80,8 @@ func pick[T any](r *rand.Rand, from []T) (one T) {
 func only[T any](all []T, wanted func(T) bool) []T {
 	return slices.DeleteFunc(slices.Clone(all), func(one T) bool { return !wanted(one) })
 }
+
+func call(f func()) { f() }
 
 func times(n int, draw func()) {
 	for range n {

@@ -49,6 +49,7 @@ func (c *plan) restore(p *provider) {
 		func() func() { return c.wipe(pair(wallet)...) },
 		func() func() { return c.wipe(pair(connector)...) },
 	})
+	stumbles, stumbleAt := pick(c.Rand, [][]string{nil, pair(wallet), pair(connector), p.replicas()}), c.within(span)
 	earlier := only(c.moves, func(m *move) bool { return m.chapter < c.chapter })
 	c.after(span/2, func() {
 		restart, mend := c.wipe(p.replicas()...), beside()
@@ -57,15 +58,27 @@ func (c *plan) restore(p *provider) {
 		c.check(err)
 		restart()
 		mend()
-		p.awaitBreaks("reconciling", func(r breaks) bool { return r.Open })
-		p.tryEndedTokens()
-		p.repeatLostWindow(earlier)
-		p.confirm("freezes")
-		p.confirm("auto-accept")
-		together(c.world, only(c.current(), func(h *holder) bool { return h.at == p }), (*holder).welcome)
-		p.settleBreaks()
+		together(c.world, []func(){
+			func() { p.recover(earlier) },
+			func() {
+				if c.awaitAll(); c.harsh {
+					c.sleep(stumbleAt)
+					c.kill(stumbles...)()
+				}
+			},
+		}, call)
 		c.awaitAll()
 	})
+}
+
+func (p *provider) recover(earlier []*move) {
+	p.awaitBreaks("reconciling", func(r breaks) bool { return r.Open })
+	p.tryEndedTokens()
+	p.repeatLostWindow(earlier)
+	p.confirm("freezes")
+	p.confirm("auto-accept")
+	together(p.world, only(p.current(), func(h *holder) bool { return h.at == p }), (*holder).welcome)
+	p.settleBreaks()
 }
 
 // mayHaveLost reports whether a move has its key on this ledger, and was answered after the backup began.
@@ -79,6 +92,9 @@ func (p *provider) takeStock(moves []*move) (lost []*move) {
 	kept := p.export().entries
 	for _, m := range moves {
 		paid := m.state == client.Paid
+		if m.state == coreOnly && m.from.at == p && m.told.After(p.backup.began) { // The refusal of its repeat is lost.
+			m.forgotten++
+		}
 		if m.kind == cash || !p.mayHaveLost(m) || paid && (m.crosses() || len(kept[mention{m.memo, false}]) > 0) {
 			continue
 		}
@@ -92,7 +108,7 @@ func (p *provider) takeStock(moves []*move) (lost []*move) {
 			lost = append(lost, m)
 		}
 		p.note("forgotten: %v", m)
-		m.state, m.lapsed = unmade, paid && now.ID == m.id
+		m.state, m.lapsed = unmade, m.lapsed || paid && now.ID == m.id
 		// Until its lost opening is repeated, an account has no payments to ask about. The audit repeats the key.
 		if p.hear(m, now); m.state == unmade && m.failure == "unknown_account" && p.hasPosted(m) {
 			m.state = coreOnly
@@ -138,7 +154,7 @@ func (p *provider) repeatFor(h *holder, slips []*move) {
 	}
 	if h.gone.Load() {
 		p.awaitBreaks("the payments of "+h.String(), func(r breaks) bool {
-			return !slices.ContainsFunc(r.Breaks, func(b aBreak) bool { return b.Payer == h.account || b.Payee == h.account })
+			return r.Finished && !slices.ContainsFunc(r.Breaks, func(b aBreak) bool { return b.Payer == h.account || b.Payee == h.account })
 		})
 		p.core.hidden.Store(h.account, true)
 		h.closeAtLast()
@@ -181,13 +197,12 @@ func (p *provider) lookBack() {
 	moves := only(p.moves, func(m *move) bool { return m.chapter == p.chapter && m.customer().at == p && !m.customer().gone.Load() })
 	together(p.world, only(moves, func(m *move) bool { return m.kind == cash && p.mayHaveLost(m) }), p.repeatSlip)
 	for _, m := range moves {
-		if m.kind != cash {
+		if m.kind != cash || m.state == unmade {
 			m.forgotten++ // It may have ended unheard, and been made again.
 		}
 	}
 	p.takeStock(moves)
 	p.settleBreaks()
-	p.backup = nil
 }
 
 type aBreak struct{ ID, Kind, Payer, Payee string }

@@ -86,6 +86,8 @@ func (a *audit) webhooks() {
 		for _, state := range []client.State{client.Refunded, client.Refused} {
 			if least, again = 0, e.forgotten; e.state == state {
 				least = 1
+			} else if e.state == unmade { // An error does not say whether an earlier try was saved.
+				again++
 			}
 			if e.kind != wage { // A row's tries share its memo.
 				expect(announcement{"outgoing." + string(state), e.memo})

@@ -51,7 +51,8 @@ type world struct {
 	providers    []*provider
 
 	chapter  int
-	turnover int // How many holders try to leave in each chapter.
+	turnover int  // How many holders try to leave in each chapter.
+	harsh    bool // Late in a long life, nodes are killed during a restore too, and a backup may be needed twice.
 	holders  []*holder
 	moves    []*move
 	payrolls []*payroll
