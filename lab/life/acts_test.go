@@ -104,7 +104,8 @@ func (c *plan) handovers() {
 // handover gives an account to a new holder. The last may have just sent an order.
 func (c *plan) handover(h *holder) {
 	delay := c.within(span)
-	if to := c.receiverFor(h); to != nil && c.oneIn(2) {
+	if to := c.somebody(func(to *holder) bool { return c.stays(to) && mayDeal(h, to) && to.at != h.at }); to != nil && c.oneIn(2) {
+		delay = span/2 + span/8 // The mishap may keep it waiting.
 		m := c.order(payment, h, to, 1+c.Int64N(500))
 		c.after(delay, func() { c.pay(m) })
 	}

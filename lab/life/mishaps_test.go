@@ -25,6 +25,7 @@ func (c *plan) mishap() {
 		func() func() { return c.pause(c.active(firm)) },
 		func() func() { return c.pause(replica) },
 		func() func() { return c.kill(pair(firm)...) },
+		func() func() { return c.kill(pair(connector)...) },
 		func() func() { return c.wipe(pair(firm)...) },
 		func() func() { return c.kill(p.replicas()...) },
 		func() func() { return c.kill(append(p.replicas(), pair(wallet)...)...) },
