@@ -212,7 +212,7 @@ func (s *Sender) drop(p *payment, why protocol.Refusal) {
 	s.forget(p)
 	refusal := failure{why, s.home.Ledger.ID}.explain()
 	if era := s.home.Eras().Current(); why == protocol.Unavailable && era.Restored() {
-		refusal.Message = "after a restore, it is not yet known what became of this key: repeat the order later"
+		refusal.Message = customer.KeyInDoubt
 	}
 	for _, wt := range p.waiters {
 		wt.tell(client.Payment{}, new(*refusal))
