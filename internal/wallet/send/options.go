@@ -19,7 +19,7 @@ func plain(in *client.Order) bool {
 
 // parseOptions completes an order whose other fields have been read.
 func parseOptions(in *client.Order, o *order) *client.Error {
-	options := notes.Options{FixedSend: in.Send != 0 && in.Quote == "", Quote: in.Quote}
+	options := notes.Options{FixedSend: in.Send != 0 && in.Quote == "", Quote: notes.Bare(in.Quote)}
 	parties, badParties := customer.TidyParties(string(in.Parties))
 	q := readQuote(in.Quote)
 	switch {
@@ -58,6 +58,9 @@ func (s *Sender) deal(in *client.Order, o *order) *notes.Deal {
 		return nil
 	}
 	deal := &notes.Deal{Tariff: tariff}
+	if in.Quote != o.Options().Quote {
+		deal.Pledged = in.Quote
+	}
 	if digest := o.Options().Private; digest != (protocol.Hash{}) {
 		private := &notes.Private{Name: in.ReceiverName}
 		if data, _ := customer.TidyParties(string(in.Parties)); data != "" {

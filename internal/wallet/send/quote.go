@@ -3,17 +3,16 @@ package send
 import (
 	"cmp"
 	"crypto/subtle"
-	"encoding/base64"
 	"math"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/market"
+	"example.com/relay/internal/wallet/notes"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -24,43 +23,23 @@ const (
 	longestFirm = time.Hour
 	// firmMargin comes off the connectors' firm time. A new listing may be on its way to us, and the order has yet to reach them.
 	firmMargin = 3 * time.Second
-	// maxQuoteID is more than one with the longest route and names, without its pledges.
-	maxQuoteID = 1280
 	sealSize   = 16
 	// maxWakings is for how many routes in turn a quote waits. Each may turn out to be dearer than was said, or down.
 	maxWakings = 4
 )
 
-// A quote is what its ID says. Nothing else is kept of it, so any process of the wallet can honour it.
-type quote struct {
-	Mode               protocol.Mode
-	Hops               []protocol.Hop
-	Fee                protocol.Amount
-	Expires, FirmUntil protocol.Instant
-	Seal               []byte
-}
-
-func init() { wire.Stored[quote]("ID of a quote", 1) }
-
-func (q *quote) Code(c *wire.Coder) {
-	c.Fields(&q.Mode, wire.List(&q.Hops), &q.Fee, &q.Expires, &q.FirmUntil, &q.Seal)
-}
+type quote struct{ notes.Quote }
 
 func (q *quote) amount() protocol.Amount { return q.Hops[len(q.Hops)-1].Amount }
 func (q *quote) cost() protocol.Amount   { return q.Hops[0].Amount + q.Fee }
 
 // readQuote returns nil unless an ID is well formed. Its seal and its time are checked only if the order turns out to be no repeat.
 func readQuote(id string) *quote {
-	if id == "" || len(id) > maxQuoteID {
+	q, _ := notes.ReadQuote(id)
+	if q == nil || len(q.Hops) > config.MaxRoute || q.Mode == protocol.Plain {
 		return nil
 	}
-	id, _, _ = strings.Cut(id, beforePledges)
-	q := new(quote)
-	data, err := base64.RawURLEncoding.DecodeString(id)
-	if err != nil || wire.Decode(data, q) != nil || len(q.Hops) == 0 || len(q.Hops) > config.MaxRoute || q.Mode == protocol.Plain {
-		return nil
-	}
-	return q
+	return &quote{*q}
 }
 
 // agrees reports whether an order that names the quote asks for nothing else.
@@ -239,7 +218,7 @@ func (s *Sender) firmness(e *market.Edge, mode protocol.Mode, out protocol.Amoun
 func (s *Sender) describe(n *note, plan *market.Plan, asked time.Duration) client.Quote {
 	cost, tariff := n.Cost(plan.Cost()), n.Dealt().Tariff
 	least, _ := plan.PriceOf(1)
-	sealed := &quote{Mode: n.Mode, Fee: cost - plan.Cost(), Expires: s.now.Add(quoteLife)}
+	sealed := &quote{notes.Quote{Mode: n.Mode, Fee: cost - plan.Cost(), Expires: s.now.Add(quoteLife)}}
 	q := client.Quote{
 		Mode: client.Mode(n.Mode.String()), Cost: int64(cost), Amount: int64(plan.Delivers()), Hops: hopViews(n.Hops), Fees: []client.Fee{},
 		MinSend: int64(least + tariff.On(least)), LockedUntil: n.Deadline.Time(), DelayMS: plan.Delay.Total(plan.Delay.Quickest(market.AtOnce)).Milliseconds(),
@@ -271,13 +250,6 @@ func (s *Sender) describe(n *note, plan *market.Plan, asked time.Duration) clien
 		sealed.Hops = append(sealed.Hops, hop)
 	}
 	sealed.Seal = s.sealOf(sealed, n.Order)
-	q.ID, q.Expires = base64.RawURLEncoding.EncodeToString(wire.Encode(sealed)), sealed.Expires.Time()
-	if sealed.FirmUntil != 0 {
-		if whole := q.ID + pledgesFor(plan); len(whole) <= maxQuoteID {
-			q.ID = whole
-		} else {
-			q.FirmUntil = time.Time{}
-		}
-	}
+	q.ID, q.Expires = s.withPledges(sealed, plan, n.Order).ID(), sealed.Expires.Time()
 	return q
 }
