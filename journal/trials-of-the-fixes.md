@@ -59,20 +59,22 @@ The trials read the changed tests, and found them as strict as before, with thes
 - A refusal at a connector's ceiling did say that it had too little money free. That was bug 2801.
 - A refused page of the receiver's sweep is no bug. A ledger refuses one only as `busy`, which its client repeats (`TestASweepAsksAgainForAPageThatIsRefused`), or as `archived`, where the sweep is meant to end.
 
+## Leads in the wallet that were followed
+
+| Lead | What it came to |
+|---|---|
+| A false `key_reused`; `busy` in an outage; a deposit's key in its webhook; a provisional report; `keygen --replace` alone | Bugs 2768, 2764, 2765, 2766 and 2760 |
+| A repeat of a withdrawal with `paid_out` got `insufficient_funds` | By reading, that is true if a lost payment had funded it. The provider's guide now says what to do. The trial's own case was not traced. |
+| Open Payments takes orders during the halt | By reading, no bug. Such a payment is `pending`, and its order is not taken until the provider has confirmed. |
+
 ## Leads that nobody has followed
 
 These were seen once, or only read. Their runs' records are not in the project.
 
-- After two ledgers' restore, an order that its wallet began again ended as `key_reused`, which was false. That was before the fix that lets no order from before a restore make another attempt.
-- A repeat of a withdrawal with `paid_out` got `insufficient_funds`.
-- An order whose deadline passes in an outage ends as `busy` on a quiet wallet.
-- A deposit's webhook has its cash key, which an order may have too.
 - A notary's hung survey raises no alarm.
 - `keygen ledger` with no `directory.json` marks a newcomer for a first run, since a new ledger has none either. By reading, that founds nothing unless every listed voter is marked and none has a log.
 - A wallet that restarts may let dust use up its ration, as a replica did in bug 494.
-- Open Payments takes new orders as pending during the halt after a restore.
-- `MayHideKeys` takes a connector's provisional report for complete.
-- Three fixed pages admit a remainder that has no page of its own: 1268 after `keygen --replace` alone, 678 for entries of earlier releases, and 2315 at a follower.
+- Two fixed pages admit a remainder that has no page of its own: 678 for entries of earlier releases, and 2315 at a follower.
 - A core with unlimited overdrafts would keep open the reserve that it must refuse.
 
 ## Leads about answers and files
