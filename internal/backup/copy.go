@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/files"
+	"example.com/relay/internal/ledger"
 	"example.com/relay/internal/ledger/raftlog"
 )
 
@@ -118,7 +119,7 @@ func (c *copier) copyLog() error {
 		_, err = c.write(name, bytes.NewReader(records))
 	}
 	if err == nil {
-		_, err = raftlog.Read(vfs.Default, c.to)
+		err = ledger.CheckLog(vfs.Default, c.to)
 	}
 	return err
 }

@@ -15,6 +15,7 @@ import (
 	"example.com/relay/internal/ledger/raftlog"
 	"example.com/relay/internal/ledger/settled"
 	"example.com/relay/internal/ledger/store"
+	"example.com/relay/internal/ledger/superblock"
 	"example.com/relay/internal/segment"
 	"example.com/relay/protocol"
 )
@@ -166,6 +167,18 @@ func (d *disk) checkWhole(known func(name string) bool) (segment.Report, error) 
 	return r, d.store.Check()
 }
 
+// CheckLog returns an error unless the log in a copy of a replica's folder is known to have all that was synced.
+func CheckLog(fs vfs.FS, dir string) error {
+	log, err := raftlog.Read(fs, dir)
+	if err != nil || log.End().Index == 0 {
+		return err
+	}
+	if has, err := files.Exists(fs, fs.PathJoin(dir, superblock.Name)); !has {
+		return err // The folder may be of a format that had no witness.
+	}
+	return raftlog.RequireWitness(fs, dir)
+}
+
 // CheckCopy is as much of CheckBackup as needs no settings. Like that, it writes to the copy.
 func CheckCopy(fs vfs.FS, folder string) (r segment.Report, err error) {
 	d := &disk{fs: fs, root: folder}
@@ -203,7 +216,24 @@ func (d *disk) readCandidates(c *config.Node, o RestoreOptions) (all []*candidat
 	} else if has {
 		folders = append(folders, d.path(currentDir))
 	}
+	names, err := d.fs.List(d.root)
+	if err != nil {
+		return nil, err
+	}
+	firstAside := len(folders)
+	for _, name := range slices.Sorted(slices.Values(names)) {
+		if strings.HasPrefix(name, asideDir) {
+			folders = append(folders, d.path(name))
+		}
+	}
 	for i, folder := range folders {
+		if i >= firstAside {
+			if further, err := d.mayGoFurther(folder, all); err != nil {
+				return all, fmt.Errorf("%s may have the longest log, so mend that, or move it away: %w", folder, err)
+			} else if !further {
+				continue
+			}
+		}
 		if whole, err := files.Exists(d.fs, d.fs.PathJoin(folder, currentDir)); err != nil {
 			return all, err
 		} else if whole {
@@ -217,6 +247,9 @@ func (d *disk) readCandidates(c *config.Node, o RestoreOptions) (all []*candidat
 		}
 		mistaken := i < len(o.From) && (errors.Is(one.Unusable, errNoCopy) || errors.Is(one.Unusable, errOtherSettings))
 		unopened := one.backup == nil && !errors.Is(one.Unusable, errNoCopy) && !errors.Is(one.Unusable, errOtherSettings)
+		if unopened && one.Cut != nil { // To accept the damage would not help.
+			one.Unusable, one.Cut = fmt.Errorf("%w, since %w", one.Unusable, one.Cut), nil
+		}
 		if unopened && files.Damaged(one.Unusable) {
 			one.Unusable = one.inSource(one.Unusable)
 		}
@@ -227,10 +260,33 @@ func (d *disk) readCandidates(c *config.Node, o RestoreOptions) (all []*candidat
 	return all, nil
 }
 
+// mayGoFurther reports whether a folder that the replica has set aside may have a longer log than any of some others.
+func (d *disk) mayGoFurther(aside string, others []*candidate) (bool, error) {
+	log, err := raftlog.Read(d.fs, aside)
+	if err != nil && !files.Damaged(err) {
+		return false, err
+	} else if err != nil && !errors.Is(err, raftlog.ErrNoLog) {
+		// It may have gone any distance, unless the replica has caught up since.
+		if block, err := d.readBlock(); err != nil && !files.Damaged(err) {
+			return false, err
+		} else if err != nil || block.Past.Unfilled {
+			return true, nil
+		}
+	}
+	return log.End().Index > 0 && !slices.ContainsFunc(others, func(other *candidate) bool {
+		return other.Unusable == nil && !other.log.End().Behind(log.End())
+	}), nil
+}
+
 // read opens a copy of the folder, and says why that is not sound. One that opens still shows what it knew.
 func (c *candidate) read(settings *config.Node, fs vfs.FS, staged string, convert func(string) error) (err error) {
 	if err = stage(fs, c.Folder, c.copied); err == nil {
-		c.Cut, err = raftlog.AcceptDamage(fs, c.copied)
+		err = CheckLog(fs, c.copied)
+	}
+	if errors.Is(err, raftlog.ErrNoLog) {
+		err = nil // The store will show whether it had one.
+	} else if errors.Is(err, raftlog.ErrDamaged) {
+		c.Cut, err = err, raftlog.AcceptDamage(fs, c.copied)
 	}
 	if err == nil && convert != nil {
 		err = convert(staged)
@@ -299,10 +355,12 @@ func (c *candidate) checkLendable() error {
 
 var errNoCopy = errors.New("it is not a copy of a replica's data")
 
-// stage copies a replica's folder.
+// stage copies a replica's folder, which is any that has a store or a log.
 func stage(fs vfs.FS, from, to string) error {
 	if _, err := fs.Stat(fs.PathJoin(from, stateDir)); err != nil {
-		return fmt.Errorf("%w: %w", errNoCopy, err)
+		if _, unread := raftlog.Read(fs, from); errors.Is(unread, raftlog.ErrNoLog) || !files.Damaged(err) {
+			return fmt.Errorf("%w: %w", errNoCopy, err)
+		}
 	}
 	skip := func(path string) bool {
 		return slices.Contains([]string{corruptFile, restoredFile, "LOCK"}, fs.PathBase(path))

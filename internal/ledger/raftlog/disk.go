@@ -98,8 +98,11 @@ func (l *Log) open(disk vfs.FS, dir string, checkpoint Position) (err error) {
 		return err
 	}
 	l.Checkpointed(checkpoint)
-	defer l.Done()
-	return l.Sync()()
+	if err := l.Sync()(); err != nil {
+		return err
+	}
+	l.Done()
+	return l.SyncWitness()() // So that no power cut leaves entries with no witness.
 }
 
 // load reads the newer of the two files, and holds it against the witness.

@@ -2,7 +2,6 @@ package raftlog
 
 import (
 	"encoding/binary"
-	"errors"
 	"hash/crc32"
 	"math"
 
@@ -28,12 +27,6 @@ func (l *Log) Rewrite(disk vfs.FS, dir string, checkpoint Position, change func(
 }
 
 // AcceptDamage lets the log in a folder be opened as far as it is sound, though more had been synced.
-// If so, cut says where it ends.
-func AcceptDamage(disk vfs.FS, dir string) (cut, err error) {
-	if _, err = Read(disk, dir); err == nil || errors.Is(err, ErrNoLog) {
-		return nil, nil
-	} else if !errors.Is(err, ErrDamaged) {
-		return nil, err
-	}
-	return err, disk.RemoveAll(disk.PathJoin(dir, witnessFile))
+func AcceptDamage(disk vfs.FS, dir string) error {
+	return disk.RemoveAll(disk.PathJoin(dir, witnessFile))
 }

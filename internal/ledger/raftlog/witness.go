@@ -60,6 +60,15 @@ func checkWitness(disk vfs.FS, dir string, found extent) error {
 	return nil
 }
 
+// RequireWitness returns ErrDamaged if nothing in a folder says how far its log was synced.
+func RequireWitness(disk vfs.FS, dir string) error {
+	data, err := readIfAny(disk, disk.PathJoin(dir, witnessFile))
+	if err == nil && decodeExtent(data) == (extent{}) {
+		return fmt.Errorf("%w: the file %s is gone or damaged, so nothing shows how far the log went", ErrDamaged, witnessFile)
+	}
+	return err
+}
+
 // SyncWitness returns a job that makes the witness outlast a power cut, or nil if there is no need.
 // The job may run beside that of Sync.
 func (l *Log) SyncWitness() func() error {
