@@ -78,7 +78,7 @@ A tree for each ledger was not built. By our sum it saves a small ledger a third
 ## What is left
 
 - Pages go only from the front, so a payment with an hour's deadline keeps an hour of them. A page that is damaged on every member stops closings.
-- A wallet that gives hours of made-up payments one deadline makes one large closing, which is drawn in memory. One above 512 MB cannot be copied between members.
+- A wallet that gives hours of made-up payments one deadline makes one large closing, which is slow to draw. [Bug 2425](bugs/2425-a-closing-has-no-bound.md) says how its memory is bounded.
 - A damaged closing is not fetched again by itself. A retired committee leaves a kilobyte on each member and each ledger, and a wound-up one keeps its rows and its log.
 - If a committee loses its quorum while a closing has no seal, the payments that the closing aborted wait for a winding up.
 

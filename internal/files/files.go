@@ -2,6 +2,7 @@
 package files
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -49,6 +50,11 @@ func List(disk vfs.FS, dir string) ([]string, error) {
 
 // Replace writes a file durably. A crash leaves all of the old data, or all of the new.
 func Replace(disk vfs.FS, path string, data []byte) error {
+	return ReplaceFrom(disk, path, bytes.NewReader(data))
+}
+
+// ReplaceFrom is Replace for data that need not fit in memory.
+func ReplaceFrom(disk vfs.FS, path string, data io.WriterTo) error {
 	if err := replace(disk, path, data, vfs.File.Sync); err != nil {
 		return err
 	}
@@ -57,15 +63,15 @@ func Replace(disk vfs.FS, path string, data []byte) error {
 
 // ReplaceUnsynced is for data that can be done without: a power cut may leave the file torn.
 func ReplaceUnsynced(disk vfs.FS, path string, data []byte) error {
-	return replace(disk, path, data, func(vfs.File) error { return nil })
+	return replace(disk, path, bytes.NewReader(data), func(vfs.File) error { return nil })
 }
 
-func replace(disk vfs.FS, path string, data []byte, sync func(vfs.File) error) error {
+func replace(disk vfs.FS, path string, data io.WriterTo, sync func(vfs.File) error) error {
 	file, err := disk.Create(path+".new", vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(data)
+	_, err = data.WriteTo(file)
 	if err := errors.Join(err, sync(file), file.Close()); err != nil {
 		return err
 	}

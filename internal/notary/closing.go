@@ -1,6 +1,7 @@
 package notary
 
 import (
+	"errors"
 	"time"
 
 	"example.com/relay/internal/notary/archive"
@@ -24,7 +25,7 @@ const (
 	closeEvery = time.Minute
 	// leastLag allows for the members' clocks, and for a restart, however short the horizon is.
 	leastLag = 5 * time.Second
-	// closingVerdicts bounds the memory that drawing a closing takes, to some 170 MB for a moment.
+	// closingVerdicts bounds the memory that drawing a closing takes, to some 170 MB for a moment, or twice that if a deadline has more.
 	closingVerdicts = 1 << 17
 	// barePages are worth a closing though they have no verdicts. A faulty member can make them without end.
 	barePages = 1024
@@ -141,14 +142,14 @@ func (s *seat) drawClosing() {
 	}
 	s.beside(func() func() {
 		span, last := closing.Span{From: count.From, Until: count.Closed}, pages.Load(count.ClosedOn)
-		executed, missing := pages.Executed(span, count.Floor, count.ClosedOn)
-		if last == nil {
-			missing = count.ClosedOn
+		var draft *closing.Draft
+		var err error = archive.MissingPage(count.ClosedOn)
+		if last != nil {
+			draft, err = closing.Draw(&charter, span, last.Height, last.History, pages.Executed(span, count.Floor, count.ClosedOn, closingVerdicts))
 		}
-		if missing != 0 {
-			return func() { s.missing(missing); s.retry = s.clock.Add(time.Second) }
+		if page, failed := errors.AsType[archive.MissingPage](err); failed {
+			return func() { s.missing(uint64(page)); s.retry = s.clock.Add(time.Second) }
 		}
-		draft := closing.Draw(&charter, span, last.Height, last.History, executed)
 		floor, missing := pages.Floor(count.Floor, count.ClosedOn, count.Closed)
 		return func() {
 			if s.snapshots.Dropped() >= span.Until {

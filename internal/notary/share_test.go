@@ -194,3 +194,25 @@ func TestAHugeClosingIsCopiedOnlyIfMoreThanFOfferIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAHugeClosingGoesToTheDiskAsItIsCopied(t *testing.T) {
+	a, _ := newArchived(t)
+	const sent = 40 << 20
+	var reached uint64
+	a.tamper = func(_, _ string, m wire.Value) wire.Value {
+		switch m := m.(type) {
+		case *keeper.Fetch:
+			if reached = max(reached, m.Offset); reached >= sent {
+				return nil
+			}
+		case *keeper.Chunk:
+			m.Size, m.Data = 900<<20, make([]byte, 1<<20)
+		}
+		return m
+	}
+	a.wipe(0)
+	a.run(12 * time.Second)
+	if info, err := a.folders[0].Stat("/data/closings/gathered.new"); reached != sent || err != nil || info.Size() < sent-16<<20 {
+		t.Errorf("after %d bytes, too few are on the disk: %v", reached, err)
+	}
+}

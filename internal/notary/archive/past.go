@@ -2,10 +2,10 @@ package archive
 
 import (
 	"encoding/binary"
+	"fmt"
 	"maps"
 	"slices"
 
-	"example.com/relay/internal/notary/batch"
 	"example.com/relay/internal/notary/closing"
 	"example.com/relay/internal/notary/store"
 	"example.com/relay/protocol"
@@ -52,8 +52,30 @@ func (a Archive) Cut(span closing.Span, most int) protocol.Instant {
 	return cut
 }
 
-// Executed returns the payments of a span that the first pages execute, or else the number of one that cannot be read.
-func (a Archive) Executed(span closing.Span, floor, pages uint64) (executed []closing.Executed, missing uint64) {
+// A MissingPage is the number of one that cannot be read.
+type MissingPage uint64
+
+func (m MissingPage) Error() string { return fmt.Sprintf("page %d cannot be read", uint64(m)) }
+
+// Executed gives the payments of a span that the first pages execute. It holds up to twice so many, and reads all their pages for each part.
+func (a Archive) Executed(span closing.Span, floor, pages uint64, most int) closing.Source {
+	return func(above protocol.Rank) (part []closing.Executed, more bool, err error) {
+		sort := func() { slices.SortFunc(part, func(a, b closing.Executed) int { return a.Compare(b.Rank) }) }
+		wanted := func(r protocol.Rank) bool {
+			return span.Has(r.Deadline) && r.Compare(above) > 0 && (!more || r.Compare(part[most-1].Rank) < 0)
+		}
+		err = a.eachExecuted(span, floor, pages, wanted, func(e closing.Executed) {
+			if part = append(part, e); len(part) == 2*most {
+				sort()
+				part, more = slices.Delete(part, most, len(part)), true
+			}
+		})
+		sort()
+		return part, more, err
+	}
+}
+
+func (a Archive) eachExecuted(span closing.Span, floor, pages uint64, wanted func(protocol.Rank) bool, add func(closing.Executed)) error {
 	numbers := map[uint64]bool{}
 	a.walk(span, func(_ protocol.Instant, page uint64, _ int) bool {
 		if floor < page && page <= pages {
@@ -61,30 +83,28 @@ func (a Archive) Executed(span closing.Span, floor, pages uint64) (executed []cl
 		}
 		return true
 	})
-	wanted := func(a batch.Answer) bool { return a.Accept && span.Has(a.Deadline) }
-	add := func(deadline protocol.Instant, id protocol.PaymentID, acceptance *protocol.Proof) {
-		executed = append(executed, closing.Executed{Rank: protocol.Rank{Deadline: deadline, Payment: id}, Acceptance: *acceptance})
-	}
 	for _, number := range slices.Sorted(maps.Keys(numbers)) {
 		p := load[Page](a.Row(number))
 		if p == nil {
-			return nil, number
+			return MissingPage(number)
 		}
 		for _, l := range p.Lines {
-			if l.Verdict.Execute && span.Has(l.Deadline) {
-				add(l.Deadline, l.Verdict.Payment, l.Acceptance)
+			if rank := (protocol.Rank{Deadline: l.Deadline, Payment: l.Verdict.Payment}); l.Verdict.Execute && wanted(rank) {
+				add(closing.Executed{Rank: rank, Acceptance: *l.Acceptance})
 			}
 		}
 		for _, part := range p.Batches {
 			for line := range part.Lines.Each() {
-				if b := &part.Batch; wanted(b.Answers[line]) {
+				if b := &part.Batch; b.Answers[line].Accept && span.Has(b.Answers[line].Deadline) {
 					b.Open(a.id)
-					add(b.Answers[line].Deadline, b.Verdicts()[line].Payment, b.Proof(line))
+					if rank := (protocol.Rank{Deadline: b.Answers[line].Deadline, Payment: b.Verdicts()[line].Payment}); wanted(rank) {
+						add(closing.Executed{Rank: rank, Acceptance: *b.Proof(line)})
+					}
 				}
 			}
 		}
 	}
-	return executed, 0
+	return nil
 }
 
 // Floor raises one past each page, before some last, that has no deadline after an instant.

@@ -1,6 +1,8 @@
 package archive_test
 
 import (
+	"bytes"
+	"io"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -8,7 +10,6 @@ import (
 	"example.com/relay/internal/notary/archive"
 	"example.com/relay/internal/notary/closing"
 	"example.com/relay/internal/notary/store"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/memstore"
 	"example.com/relay/protocol"
 )
@@ -35,9 +36,9 @@ func TestALongPastIsClosedInBoundedPartsThatMissNothing(t *testing.T) {
 	total := 0
 	for closed != protocol.Never {
 		part := closing.Span{From: closed, Until: a.Cut(closing.Span{From: closed, Until: protocol.Never}, most)}
-		executed, missing := a.Executed(part, floor, pages)
-		if part.Until != archive.Edge(part.Until) || missing != 0 || len(executed) == 0 || len(executed) > pages {
-			t.Fatalf("%v has %d payments, and misses page %d", part, len(executed), missing)
+		executed, more, err := a.Executed(part, floor, pages, most)(protocol.Rank{})
+		if part.Until != archive.Edge(part.Until) || err != nil || more || len(executed) == 0 || len(executed) > pages {
+			t.Fatalf("%v has %d payments: %v", part, len(executed), err)
 		}
 		closed, total = part.Until, total+len(executed)
 		floor, _ = a.Floor(floor, pages, closed)
@@ -49,14 +50,37 @@ func TestALongPastIsClosedInBoundedPartsThatMissNothing(t *testing.T) {
 }
 
 func TestAClosingIsBoundedThoughItsPaymentsShareADeadline(t *testing.T) {
-	bugs.Open(t, 2425, bugs.Always)
 	const pages, most = 2000, 200
 	a := archive.Open(memstore.New(), protocol.CommitteeID{1})
 	for number := uint64(1); number <= pages; number++ {
 		v := protocol.Verdict{Payment: protocol.PaymentID(protocol.Digest("test", &number)), Execute: true}
 		a.File(&archive.Page{Number: number, Lines: []archive.Line{{Deadline: 1 << 20, Verdict: v, Acceptance: new(protocol.Proof)}}})
 	}
-	if executed, _ := a.Executed(closing.Span{Until: a.Cut(closing.Span{Until: protocol.Never}, most)}, 0, pages); len(executed) > 2*most {
-		t.Errorf("it has %d payments", len(executed))
+	span := closing.Span{Until: a.Cut(closing.Span{Until: protocol.Never}, most)}
+	var draft *closing.Draft
+	var whole []byte
+	for _, most := range []int{pages, 512, 513, most} {
+		var err error
+		draft, err = closing.Draw(new(protocol.Charter), span, 1, protocol.Hash{}, func(above protocol.Rank) ([]closing.Executed, bool, error) {
+			part, more, err := a.Executed(span, 0, pages, most)(above)
+			if len(part) > 2*most {
+				t.Errorf("it holds %d payments", len(part))
+			}
+			return part, more, err
+		})
+		var file bytes.Buffer
+		if err == nil {
+			_, err = draft.Sealed(nil).WriteTo(&file)
+		}
+		if most == pages {
+			whole = file.Bytes()
+		}
+		if err != nil || len(draft.Blocks) != 4 || !bytes.Equal(file.Bytes(), whole) {
+			t.Fatalf("in parts of %d it has %d bytes of %d: %v", most, file.Len(), len(whole), err)
+		}
+	}
+	a.Drop(pages, span.Until)
+	if _, err := draft.Sealed(nil).WriteTo(io.Discard); err == nil {
+		t.Error("it is written though its pages have gone")
 	}
 }

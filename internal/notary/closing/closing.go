@@ -7,9 +7,7 @@ package closing
 
 import (
 	"bytes"
-	"encoding/binary"
 	"hash/crc32"
-	"slices"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
@@ -133,41 +131,3 @@ func must[T any](v T, err error) T {
 }
 
 func checksum(data []byte) uint32 { return crc32.Checksum(data, castagnoli) }
-
-// A Draft is a closing that lacks its votes.
-type Draft struct {
-	Header
-	Statement protocol.Hash // What members sign.
-	body      []byte
-}
-
-// Draw makes the draft of the span that a log closed at some height, from all the payments in it that executed. It sorts those.
-func Draw(charter *protocol.Charter, span Span, height uint64, history protocol.Hash, executed []Executed) *Draft {
-	d := &Draft{Header: Header{Committee: charter.Committee, Grants: charter.Grants, Span: span, History: history}}
-	d.Seal = protocol.Seal{Committee: charter.Committee.ID(), Height: height}
-	slices.SortFunc(executed, func(a, b Executed) int { return a.Compare(b.Rank) })
-	var encoded []byte
-	for low, end := after(span.From), after(span.Until); low != end; {
-		n := min(len(executed), blockPayments)
-		b := block{Low: low, High: end, Executed: executed[:n]}
-		if executed = executed[n:]; len(executed) > 0 {
-			b.High = b.Executed[n-1].Rank
-		}
-		start := len(d.body)
-		encoded = wire.Append(encoded[:0], &b)
-		d.body = encoder().EncodeAll(encoded, d.body)
-		d.Blocks = append(d.Blocks, extent{low, b.tree(encoded).Root(), uint64(len(d.body) - start), uint64(checksum(d.body[start:]))})
-		low = b.High
-	}
-	d.Statement = d.Seal.Statement(d.tree().Root())
-	return d
-}
-
-// Sealed returns the closing's file, with a quorum's votes.
-func (d *Draft) Sealed(votes []protocol.Vote) []byte {
-	h := d.Header
-	h.Seal.Votes = votes
-	header := wire.Encode(&h)
-	start := binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(nil, uint32(len(header))), checksum(header))
-	return slices.Concat(start, header, d.body)
-}

@@ -22,9 +22,20 @@ func charter() *protocol.Charter {
 	}
 }
 
+func draw(span Span, history protocol.Hash, executed []Executed) *Draft {
+	slices.SortFunc(executed, func(a, b Executed) int { return a.Compare(b.Rank) })
+	return must(Draw(charter(), span, 1, history, func(protocol.Rank) ([]Executed, bool, error) { return executed, false, nil }))
+}
+
+func signed(d *Draft, statement protocol.Hash) []byte {
+	var file bytes.Buffer
+	must(d.Sealed([]protocol.Vote{{Signature: key.Sign(statement)}}).WriteTo(&file))
+	return file.Bytes()
+}
+
 func sealed(span Span, executed []Executed) []byte {
-	d := Draw(charter(), span, 1, protocol.Hash{1}, executed)
-	return d.Sealed([]protocol.Vote{{Signature: key.Sign(d.Statement)}})
+	d := draw(span, protocol.Hash{1}, executed)
+	return signed(d, d.Statement)
 }
 
 // payments have deadlines from 1 to 100, and are accepted in batches.
@@ -85,11 +96,11 @@ func TestEveryByteOfAClosingIsChecked(t *testing.T) {
 		file[i] ^= 1
 	}
 	// A forger mends the checksums too.
-	genuine, changed := Draw(charter(), Span{0, 100}, 1, protocol.Hash{}, payments(3, 2)), payments(3, 2)
+	genuine, changed := draw(Span{0, 100}, protocol.Hash{}, payments(3, 2)), payments(3, 2)
 	changed[0].Acceptance.Signature[0]++
-	forged := Draw(charter(), Span{0, 100}, 1, protocol.Hash{}, changed)
+	forged := draw(Span{0, 100}, protocol.Hash{}, changed)
 	forged.Blocks[0].Root = genuine.Blocks[0].Root
-	file = forged.Sealed([]protocol.Vote{{Signature: key.Sign(genuine.Statement)}})
+	file = signed(forged, genuine.Statement)
 	if Check(bytes.NewReader(file), int64(len(file)), id, Span{0, 100}) == nil {
 		t.Error("an acceptance can be changed")
 	}
@@ -101,12 +112,12 @@ func TestVerifyNamesWhatIsWrongWithAnArchive(t *testing.T) {
 		"":                            func(Shelf) error { return nil },
 		"from 0 to 100 are missing":   func(s Shelf) error { return s.Disk.Remove(s.path(s.Archive, id, spans[0])) },
 		"from 100 to 200 are missing": func(s Shelf) error { return s.Disk.Remove(s.path(s.Hand, id, spans[1])) },
-		"it is really":                func(s Shelf) error { return s.Put(id, spans[1], sealed(spans[2], nil)) },
-		"wrong length":                func(s Shelf) error { return s.Put(id, spans[1], append(sealed(spans[1], nil), 0)) },
+		"it is really":                func(s Shelf) error { return s.Put(id, spans[1], bytes.NewReader(sealed(spans[2], nil))) },
+		"wrong length":                func(s Shelf) error { return s.Put(id, spans[1], bytes.NewReader(append(sealed(spans[1], nil), 0))) },
 	} {
 		s := Shelf{Disk: vfs.NewMem(), Hand: "/hand", Archive: "/archive"}
 		for _, span := range spans {
-			must(0, s.Put(id, span, sealed(span, nil)))
+			must(0, s.Put(id, span, bytes.NewReader(sealed(span, nil))))
 		}
 		must(0, s.Move(150))
 		must(0, harm(s))
@@ -122,7 +133,7 @@ func TestVerifyNamesWhatIsWrongWithAnArchive(t *testing.T) {
 
 func TestAnArchiveVerifiesWhileItsNodeRenamesAFile(t *testing.T) {
 	s, span := Shelf{Disk: vfs.NewMem(), Hand: "/archive", Archive: "/archive"}, Span{0, 100}
-	must(0, s.Put(charter().Committee.ID(), span, sealed(span, nil)))
+	must(0, s.Put(charter().Committee.ID(), span, bytes.NewReader(sealed(span, nil))))
 	must(0, must(s.Disk.Create("/archive/mark.new", vfs.WriteCategoryUnspecified)).Close())
 	busy := errorfs.Wrap(s.Disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Path == "/archive/mark.new" {
@@ -136,9 +147,9 @@ func TestAnArchiveVerifiesWhileItsNodeRenamesAFile(t *testing.T) {
 }
 
 func BenchmarkDraw(b *testing.B) {
-	all, c := payments(1<<15, 16), charter()
+	all := payments(1<<15, 16)
 	for b.Loop() {
-		Draw(c, Span{0, 100}, 1, protocol.Hash{}, slices.Clone(all))
+		draw(Span{0, 100}, protocol.Hash{}, slices.Clone(all))
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(all)), "ns/payment")
 }
@@ -153,5 +164,20 @@ func TestEveryCommitteeMustReachTheDeadlineThatIsAskedFor(t *testing.T) {
 	}
 	if err := Reach(reports, 200, map[protocol.CommitteeID]protocol.Instant{older: 100}); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestAGatheredClosingIsKeptOnlyIfItIsSound(t *testing.T) {
+	s, id, span := Shelf{Disk: vfs.NewMem(), Hand: "/hand", Archive: "/archive"}, charter().Committee.ID(), Span{0, 100}
+	file := sealed(span, payments(600, 2))
+	for _, sound := range []bool{false, true} {
+		file[len(file)-9] ^= 1
+		must(0, s.Gather(0, make([]byte, 2*len(file)))) // A copy that was given up.
+		must(0, s.Gather(0, file[:1000]))
+		must(0, s.Gather(1000, file[1000:]))
+		flaw := must(s.PutGathered(id, span))
+		if _, err := s.Sound(id, span); sound != (flaw == nil) || sound != (err == nil) || slices.Contains(must(s.Disk.List(s.Hand)), gatheredFile) {
+			t.Errorf("sound %v: it finds %v, and then %v", sound, flaw, err)
+		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 
 	"example.com/relay/protocol"
@@ -61,8 +62,8 @@ func (m *Mirror) Pass() (r Mirrored, failures error) {
 			continue
 		}
 		delete(m.checked, f)
-		if data, flaw := m.To.Sound(f.id, f.Span); flaw == nil {
-			m.checked[f], read = m.passes, read+len(data)
+		if size, flaw := m.To.Sound(f.id, f.Span); flaw == nil {
+			m.checked[f], read = m.passes, read+size
 		} else if err := m.copy(f); err != nil {
 			failures = cmp.Or(failures, errors.Join(flaw, err))
 		} else {
@@ -73,10 +74,12 @@ func (m *Mirror) Pass() (r Mirrored, failures error) {
 }
 
 func (m *Mirror) copy(f filed) error {
-	file, err := m.From.Sound(f.id, f.Span)
-	if err == nil {
-		err = m.To.write(m.To.path(m.To.Archive, f.id, f.Span), file)
-	}
+	err := m.From.Use(f.id, f.Span, func(file io.ReaderAt, size int64) error {
+		if err := Check(file, size, f.id, f.Span); err != nil {
+			return err
+		}
+		return m.To.write(m.To.path(m.To.Archive, f.id, f.Span), contents(file, size))
+	})
 	if err == nil {
 		m.checked[f] = m.passes
 	}

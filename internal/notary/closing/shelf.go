@@ -1,7 +1,7 @@
 package closing
 
 import (
-	"bytes"
+	"bufio"
 	"cmp"
 	"errors"
 	"fmt"
@@ -23,6 +23,8 @@ const (
 	Suffix = ".closing"
 	// lastDay is the folder of a committee's last closing. It sorts after every date.
 	lastDay = "retired"
+	// gatheredFile is at hand while a large closing is being copied.
+	gatheredFile = "gathered.new"
 )
 
 // A Shelf is where a notary keeps closings: at hand until its horizon, and then in its archive. In both, a file is
@@ -152,15 +154,18 @@ func (s Shelf) Use(id protocol.CommitteeID, span Span, use func(file io.ReaderAt
 	return failure
 }
 
-// Sound returns a closing's file, if all of it is as it was sealed.
-func (s Shelf) Sound(id protocol.CommitteeID, span Span) (data []byte, err error) {
-	err = s.Use(id, span, func(file io.ReaderAt, size int64) (err error) {
-		if data, err = io.ReadAll(io.NewSectionReader(file, 0, size)); err != nil {
-			return err
-		}
-		return Check(bytes.NewReader(data), int64(len(data)), id, span)
+// Sound returns the size of a closing's file, and an error unless all of it is as it was sealed.
+func (s Shelf) Sound(id protocol.CommitteeID, span Span) (read int, err error) {
+	err = s.Use(id, span, func(file io.ReaderAt, size int64) error {
+		read = int(size)
+		return Check(file, size, id, span)
 	})
-	return data, err
+	return read, err
+}
+
+// contents are those of a file that is being copied.
+func contents(file io.ReaderAt, size int64) io.WriterTo {
+	return bufio.NewReaderSize(io.NewSectionReader(file, 0, size), int(min(size, 1<<20)))
 }
 
 func useFile(disk vfs.FS, path string, use func(file io.ReaderAt, size int64) error) error {
@@ -180,15 +185,50 @@ func useFile(disk vfs.FS, path string, use func(file io.ReaderAt, size int64) er
 }
 
 // Put keeps a closing at hand, durably.
-func (s Shelf) Put(id protocol.CommitteeID, span Span, file []byte) error {
+func (s Shelf) Put(id protocol.CommitteeID, span Span, file io.WriterTo) error {
 	return s.write(s.path(s.Hand, id, span), file)
 }
 
-func (s Shelf) write(path string, file []byte) error {
+// Gather keeps a piece of a closing that is too large to hold in memory. The shelf takes one such closing at a time, in order.
+func (s Shelf) Gather(offset int64, piece []byte) error {
+	path := s.Disk.PathJoin(s.Hand, gatheredFile)
+	if offset == 0 {
+		if err := errors.Join(s.Disk.MkdirAll(s.Hand, 0o700), s.Disk.RemoveAll(path)); err != nil {
+			return err
+		}
+	}
+	file, err := s.Disk.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(piece, offset)
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		_ = s.Disk.Remove(path) // Or it would keep a full disk full.
+	}
+	return err
+}
+
+// PutGathered is Put for those pieces, unless it finds a flaw in them.
+func (s Shelf) PutGathered(id protocol.CommitteeID, span Span) (flaw, err error) {
+	from, to := s.Disk.PathJoin(s.Hand, gatheredFile), s.path(s.Hand, id, span)
+	if flaw = s.check(from, id, span); flaw != nil {
+		return flaw, s.Disk.RemoveAll(from)
+	}
+	if err := s.makeWay(to); err != nil {
+		return nil, err
+	}
+	return nil, errors.Join(s.Disk.Rename(from, to), files.SyncDir(s.Disk, s.Disk.PathDir(to)))
+}
+
+func (s Shelf) check(path string, id protocol.CommitteeID, span Span) error {
+	return useFile(s.Disk, path, func(file io.ReaderAt, size int64) error { return Check(file, size, id, span) })
+}
+
+func (s Shelf) write(path string, file io.WriterTo) error {
 	if err := s.makeWay(path); err != nil {
 		return err
 	}
-	err := files.Replace(s.Disk, path, file)
+	err := files.ReplaceFrom(s.Disk, path, file)
 	if err != nil {
 		_ = s.Disk.Remove(path + ".new") // Or it would keep a full disk full.
 	}
@@ -255,13 +295,12 @@ func (s Shelf) moveOf(id protocol.CommitteeID, before protocol.Instant) (failure
 // move copies, since the archive may be on another disk.
 func (s Shelf) move(id protocol.CommitteeID, span Span) error {
 	from, to := s.path(s.Hand, id, span), s.path(s.Archive, id, span)
-	file, err := files.Read(s.Disk, from)
-	if err = cmp.Or(err, s.present(s.Archive)); err != nil {
+	if err := s.present(s.Archive); err != nil {
 		return err
 	}
-	sound := useFile(s.Disk, to, func(file io.ReaderAt, size int64) error { return Check(file, size, id, span) })
-	if sound != nil {
-		err = s.write(to, file)
+	var err error
+	if s.check(to, id, span) != nil {
+		err = useFile(s.Disk, from, func(file io.ReaderAt, size int64) error { return s.write(to, contents(file, size)) })
 	} else {
 		err = files.SyncDir(s.Disk, s.Disk.PathDir(to))
 	}

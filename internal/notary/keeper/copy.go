@@ -3,6 +3,7 @@ package keeper
 import (
 	"bytes"
 	"errors"
+	"io"
 	"slices"
 	"sync"
 	"time"
@@ -25,6 +26,8 @@ const (
 	forgoneGap = time.Minute
 	// maxFile is some ten times the largest closing that members ask for. It doubles after each lap in which more than f offer a larger one.
 	maxFile = 512 << 20
+	// gatherEvery is how much of a file that is larger than that stays in memory.
+	gatherEvery = 16 * chunkSize
 )
 
 // A gap is deadlines for which the shelf has no sound closing.
@@ -56,7 +59,8 @@ type transfer struct {
 	*track
 	from           string
 	asked, expires protocol.Instant
-	Chunk          // What is wanted next, and all that has come.
+	Chunk                 // What is wanted next, and what has come since
+	gathered       uint64 // so many bytes went to the disk.
 }
 
 type copying struct {
@@ -142,7 +146,7 @@ func (k *Keeper) attend(t *track) bool {
 
 func (k *Keeper) fetch() {
 	x := k.transfer
-	x.asked, x.Offset = k.now, uint64(len(x.Data))
+	x.asked, x.Offset = k.now, x.gathered+uint64(len(x.Data))
 	k.out.Send(x.from, new(x.Fetch))
 }
 
@@ -191,38 +195,62 @@ func (k *Keeper) Chunk(member string, m *Chunk) {
 		k.transfer = nil
 		g.large++
 		k.pass(x.track, x.After)
-	case uint64(len(x.Data)) < x.Size:
-		k.fetch()
-	default:
+	case x.Offset+size == x.Size:
 		k.keep(x)
+	case x.Size > maxFile && len(x.Data) >= gatherEvery: // So no liar alone can have anything written.
+		k.gather(x)
+	default:
+		k.fetch()
 	}
 }
 
-// keep takes any closing that is genuine. One beyond a hole shows where that ends, which nobody's word could.
-func (k *Keeper) keep(x *transfer) {
-	t, m := x.track, x.Chunk
-	x.from = "" // It lasts until the file is kept, but nobody is waited for.
+// gather moves what has come of a large closing to the disk, and then asks for more.
+func (k *Keeper) gather(x *transfer) {
+	from, offset, piece := x.from, x.gathered, x.Data
+	x.from, x.gathered, x.Data = "", offset+uint64(len(piece)), nil
 	k.do(func(shelf closing.Shelf) Done {
-		var failure error
-		flaw := closing.Check(bytes.NewReader(m.Data), int64(m.Size), m.Committee, m.Span)
-		if flaw == nil {
-			failure = k.put(shelf, m.Committee, m.Span, m.Data)
-		}
+		failure := shelf.Gather(int64(offset), piece)
 		return func() {
-			if k.transfer = nil; flaw == nil {
-				k.kept(m.Committee, m.Span, failure)
-			}
-			if g := t.gapAt(m.After + 1); g != nil && failure != nil {
-				g.due = k.now.Add(lapGap)
+			if x.from = from; failure == nil {
+				k.fetch()
 			} else {
-				k.pass(t, m.After) // Unless it has just been filled.
+				k.end(x, nil, failure)
 			}
 		}
 	})
 }
 
+// keep takes any closing that is genuine. One beyond a hole shows where that ends, which nobody's word could.
+func (k *Keeper) keep(x *transfer) {
+	m, gathered := x.Chunk, int64(x.gathered)
+	x.from = "" // It lasts until the file is kept, but nobody is waited for.
+	k.do(func(shelf closing.Shelf) Done {
+		var flaw, failure error
+		if gathered == 0 {
+			if flaw = closing.Check(bytes.NewReader(m.Data), int64(m.Size), m.Committee, m.Span); flaw == nil {
+				failure = k.put(shelf, m.Committee, m.Span, bytes.NewReader(m.Data))
+			}
+		} else if failure = shelf.Gather(gathered, m.Data); failure == nil {
+			flaw, failure = shelf.PutGathered(m.Committee, m.Span)
+		}
+		return func() { k.end(x, flaw, failure) }
+	})
+}
+
+// end is given any flaw in the file that came, and any failure to keep it.
+func (k *Keeper) end(x *transfer, flaw, failure error) {
+	if k.transfer = nil; flaw == nil {
+		k.kept(x.Fetch.Committee, x.Span, failure)
+	}
+	if g := x.gapAt(x.After + 1); g != nil && failure != nil {
+		g.due = k.now.Add(lapGap)
+	} else {
+		k.pass(x.track, x.After) // Unless it has just been filled.
+	}
+}
+
 // put is for jobs.
-func (k *Keeper) put(shelf closing.Shelf, id protocol.CommitteeID, span closing.Span, file []byte) error {
+func (k *Keeper) put(shelf closing.Shelf, id protocol.CommitteeID, span closing.Span, file io.WriterTo) error {
 	k.writing.Lock()
 	defer k.writing.Unlock()
 	return shelf.Put(id, span, file)

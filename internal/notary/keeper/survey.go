@@ -165,9 +165,9 @@ func (s *scrub) sound(shelf closing.Shelf, id protocol.CommitteeID, spans []clos
 		if !known && !due && !span.Has(was.doubted) {
 			return false
 		}
-		data, err := shelf.Sound(id, span)
+		size, err := shelf.Sound(id, span)
 		if due {
-			s.reached, budget = span.Until, budget-chunkCost-len(data)
+			s.reached, budget = span.Until, budget-chunkCost-size
 		}
 		if err != nil {
 			if s.damaged = append(s.damaged, span); !known {
