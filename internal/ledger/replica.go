@@ -197,7 +197,8 @@ func (r *Replica) startAfresh(genesis protocol.Hash, cause error) (b superblock.
 }
 
 func (r *Replica) loadBook(genesis protocol.Hash) (err error) {
-	if _, err := r.readBlock(); errors.Is(err, wire.ErrTooNew) {
+	block, err := r.readBlock()
+	if errors.Is(err, wire.ErrTooNew) {
 		return err // Or a later format would pass for damage.
 	}
 	if err := r.open(); err != nil {
@@ -205,7 +206,11 @@ func (r *Replica) loadBook(genesis protocol.Hash) (err error) {
 	}
 	mark := r.store.Mark()
 	// Nothing rests on the settings until the log has an entry, so till then an operator may correct them.
-	if mark.Genesis != genesis && mark != (store.Mark{}) && r.log.End().Index > 0 {
+	other := mark.Genesis != genesis
+	if mark == (store.Mark{}) { // The store is new, or gone.
+		other = block.Genesis != genesis && block.Genesis != (protocol.Hash{})
+	}
+	if other && r.log.End().Index > 0 {
 		return errOtherSettings
 	}
 	if r.book, err = book.New(r.ledger.ID, r.genesis, r.store); err != nil {
