@@ -7,9 +7,11 @@ The model is a list of holders and a list of moves of money, each with a memo of
 
 | Seed of CI | At 4ac16274 it fails with | Bugs |
 |---|---|---|
-| 1 | A pooled account's next holder reads the last one's payments, and is told `paid` for its keys. The old token still works. | 2321, for pooled accounts |
-| 2 | The same history and keys for accounts on the ledger, deposits included, and the last holder's automatic acceptance. | 2321 |
-| 3 | After a restore, payments, fees and cash come under second webhook IDs, and payments that the core has posted are `not_found`. | 2331, 2329 |
+| 1 | A holder who had left was still paying, with the next holder's money. The next holder reads the last one's payments, and is told `paid` for its keys, deposits included. | 2301, 2321 |
+| 2 | The same history and keys, and the last holder's automatic acceptance. | 2321 |
+| 3 | Calls from the outage pass the halt after a restore: a frozen account pays, and cash is withdrawn that its holder does not own. | 2302 |
+
+Other lives there had payments, fees and cash announced under second webhook IDs (2331), and payments that the core had posted called `not_found` (2329). The bugs are named by their symptoms.
 
 A life ends with its first bad chapter, so each seed shows only the bugs that it meets first. In seed 3 nobody leaves before the first restore.
 Three things are said differently to that release, each where its own guide differs: it reopens with `open`, leaves a pooled closing to the core, and calls cash `outgoing.paid`.
@@ -49,6 +51,22 @@ It repeats a holder's deposits before its withdrawals, and not in their order, b
 
 A universal payment that is refunded as `stalled` may have reached its receiver, as the brief allows.
 
+## Fixes that were undone
+
+`lab/life/bugs/check` tries seeds from 1 until one shows a breach. One run each:
+
+| Fix | Seed | The first breach |
+|---|---|---|
+| 2301, closing with an order under way | 3 | The next holder gets the answer to the last one's key. |
+| 2303, tokens end at a restore | 2 | A holder who has left reads the account. |
+| 2320, a return's holder | 1 | A return pays the next holder. |
+| 2321, the last holder's keys | 1 | Its deposit's key is told `paid`. |
+| 2328, the halt | 2 | A holder who has left reads the account, since the halt is what ends tokens. |
+| 2329, asking the core | 1 | The core has posted what is `not_found`. |
+| 2331, webhooks' IDs | 1 | A payment comes under two. |
+
+The first was missed in four seeds, until a leaving holder's order was timed to meet the mishap.
+
 ## Finds, and wrong guesses
 
 It found bugs 2720 and 2721 in its first six seeds. The other early failures were the model's:
@@ -56,6 +74,10 @@ It found bugs 2720 and 2721 in its first six seeds. The other early failures wer
 - A backup does not have all that was confirmed before it began, if its replica is behind. It says how far it goes, so the test repeats it until that is far enough.
 - A payment to a name that is changing hands may rightly reach either holder. Only returns are now sent to one.
 - An order that waits in the backup may end otherwise after the restore, and is announced again.
+- A refusal of a closing does not say that an earlier try, whose answer was lost, failed too. The account is now read.
+- An account whose opening is lost has no token to give and no keys to ask about, until it is opened again.
 - `already_posted` also answers a return when it is another return of the same payment that was lost.
+
+From its third restore on, which only `lab/long` reaches, a life also kills nodes while the guide is being followed, and may need one backup twice.
 
 **Not covered:** Open Payments, named tokens, waivers, two ledgers restored at once, routes of three ledgers, cut links, and changes of accounts that are under way as the ledger is lost.
