@@ -35,7 +35,7 @@ func (s *Sender) askIfDeclined(p *payment) bool {
 	unbarred := func(seen *protocol.Sighting) bool { return seen.State != protocol.Voided } // Only an empty slot shows a bar.
 	p.unexplained = early
 	p.askedWhy = ask(p.escrows()[last], arrived, func(*protocol.Sighting) {
-		if p.unexplained = true; p.terms.Prompt { // That may have been turned away unasked, for want of approval.
+		if p.unexplained = true; s.mayBeTurnedAway(p) {
 			s.abandon(p)
 			return
 		}
@@ -52,6 +52,12 @@ func (s *Sender) askIfDeclined(p *payment) bool {
 		s.linger(wait, p) // It may have waited for that ledger already.
 	}
 	return p.askedWhy
+}
+
+// mayBeTurnedAway reports whether a wallet may refuse a payment without asking its receiver: for want of approval, or as another holder's.
+func (s *Sender) mayBeTurnedAway(p *payment) bool {
+	annex, whole := s.scribe.Annex(&p.note)
+	return p.terms.Prompt || !whole || annex != nil && (annex.Name != "" || annex.Original != nil)
 }
 
 // refundedEarly reports whether neither the time nor the end of its committee explains an attempt's refund.
