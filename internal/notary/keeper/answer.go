@@ -30,7 +30,8 @@ type question struct {
 	caller    string
 	committee protocol.CommitteeID
 	protocol.Rank
-	sealed bool // Its closing is known to exist.
+	sealed  bool // Its closing is known to exist.
+	awaited bool // That was yet to be copied when the job began.
 }
 
 type answering struct {
@@ -46,7 +47,7 @@ func newAnswering() answering {
 // Ask has a caller sent a payment's certificate from its closing. If that is known to be sealed, and cannot be read, the answer is Unarchived.
 func (k *Keeper) Ask(caller string, terms *protocol.Terms, sealed bool) {
 	if terms.Deadline > 0 && k.waiting.Len(caller) < maxWaiting && k.tokens.Allow(k.now, caller, 1) {
-		k.waiting.Push(question{caller, terms.Committee, protocol.Rank{Deadline: terms.Deadline, Payment: terms.ID()}, sealed}, 1, caller)
+		k.waiting.Push(question{caller, terms.Committee, protocol.Rank{Deadline: terms.Deadline, Payment: terms.ID()}, sealed, false}, 1, caller)
 	}
 }
 
@@ -58,6 +59,9 @@ func (k *Keeper) answer() {
 	caller, questions := first.caller, []question{first}
 	for len(questions) < turnQuestions && k.waiting.Len(caller) > 0 {
 		questions = append(questions, k.waiting.Take(caller))
+	}
+	for i, q := range questions {
+		questions[i].awaited = k.awaits(q.committee, q.Deadline)
 	}
 	k.reading = true
 	k.do(func(shelf closing.Shelf) Done {
@@ -94,7 +98,7 @@ func (k *Keeper) send(caller string, r reply) {
 		return
 	}
 	k.out.Send(caller, m)
-	if !k.doubt(m.Committee, r.questions[0].Deadline) {
+	if first := r.questions[0]; !k.doubt(m.Committee, first.Deadline) && !first.awaited {
 		k.note(unread, r.failure)
 	}
 }

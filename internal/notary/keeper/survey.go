@@ -219,14 +219,19 @@ func (t *track) gapAt(deadline protocol.Instant) *gap {
 
 // doubt is for a deadline that could not be proved. It reports whether the member is yet to copy its closing.
 func (k *Keeper) doubt(id protocol.CommitteeID, deadline protocol.Instant) (copying bool) {
+	if t := k.track(id); t != nil && deadline > k.moved && t.gapAt(deadline) == nil {
+		t.doubted, t.next = deadline, 0
+	}
+	return k.awaits(id, deadline)
+}
+
+// awaits reports whether the member is yet to copy the closing of a deadline.
+func (k *Keeper) awaits(id protocol.CommitteeID, deadline protocol.Instant) bool {
 	t := k.track(id)
 	if t == nil || deadline <= k.moved {
 		return false
 	}
 	g := t.gapAt(deadline)
-	if g == nil {
-		t.doubted, t.next = deadline, 0
-	}
 	return !t.surveyed || g != nil && g.forgone < deadline && t.unread == nil
 }
 
