@@ -5,13 +5,14 @@ info:
   license: {name: Apache-2.0, identifier: Apache-2.0}
   description: |
     Sends and receives payments for one provider's customers. Amounts are integers in the
-    smallest unit of the ledger concerned. Every call is safe to repeat. A field or a query
+    smallest unit of the ledger concerned. Every call is safe to repeat, but a token's secret is given only once. A field or a query
     parameter that a call does not take, or that comes twice, is refused as `malformed`.
 
     Every amount and cursor is below 2^53, so JavaScript reads it exactly. Only an account's
     balance can be larger, and that is also given as a string.
 
-    An error answer means that the call changed nothing. It does not say what became of an
+    After the error `unavailable`, or none, the call may have taken effect. Any other error means that it
+    changed nothing but perhaps the audit log. No error says what became of an
     earlier call with the same key: only a payment's `state` does. After the error `busy`,
     `unavailable` or `disk_full`, send the same order again. A payment's `failure` is final,
     whatever its code, and another try needs a new key.
@@ -185,6 +186,7 @@ paths:
         which would close it for good: its connection is broken instead, and it tries again.
         Open offers are told at every call. So, on a provider's stream, is the receiver's side of a payment between
         two of its customers that ended at that very cursor. It then has the next cursor.
+        If the part of the ledger's archive that has the cursor is out of reach, the call is refused as archived, and nothing is skipped.
         If a restore of the ledger has lost that cursor, the stream goes back to the last point that is surely shared.
         If it has lost a whole era with it, as when one backup is restored twice, that point is before the ledger's first restore.
         What it then tells again may carry other cursors than at first. A cursor that the ledger has not reached is taken for 0.
