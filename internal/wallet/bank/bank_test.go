@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -45,10 +46,11 @@ func (c *core) Do(ctx context.Context, calls []banking.Call) ([]banking.Answer, 
 			calls[i].ID = "nothing"
 		}
 	}
-	if calls[0].Do != c.fails.Load() {
+	fails := c.fails.Load()
+	if !slices.ContainsFunc(calls, func(call banking.Call) bool { return call.Do == fails }) {
 		return c.Memory.Do(ctx, calls)
 	}
-	if calls[0].Do == banking.Reserve {
+	if fails == banking.Reserve {
 		c.Memory.Do(ctx, calls)
 	}
 	return nil, errors.New("it is down")
