@@ -818,7 +818,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2422](2422-a-sound-majority-waits.md) | D | A ledger with a sound majority waits for an operator if a voter dies before a demoted replica is back | a review | **open** | `TestASoundMajorityServesThoughOneOfItWasDemoted` |
 | [2423](2423-a-dead-ledger-keeps-others-shut.md) | D | One dead ledger keeps every restored ledger shut until a waiver | a review | **open** | `TestARestoredLedgerOpensThoughAnUnrelatedOneIsDown` |
 | [2424](2424-disks-fill-in-the-end.md) | D | Nothing deletes archives, so a disk fills in the end and its ledger refuses work | a review | **open** | `TestACustomerWithNoMoneyCannotFillItsLedgersDisk` |
-| [2425](2425-a-closing-has-no-bound.md) | D | Made-up payments with one deadline make a closing that is too large to copy | a review | **open** | `TestAClosingIsBoundedThoughItsPaymentsShareADeadline` |
+| [2425](2425-a-closing-has-no-bound.md) | D | Made-up payments with one deadline make a closing that is too large to copy | a review | fixed | `TestAClosingIsBoundedThoughItsPaymentsShareADeadline` |
 | [2480](2480-query-parameters-are-ignored.md) | B | The API ignores a misspelt query parameter, and answers another question | an independent trial | fixed | `TestNoPartOfAQueryIsIgnored` |
 | [2481](2481-unknown-subcommand-succeeds.md) | B | A misspelt command, such as `relay accounts frezee`, does nothing and exits with 0 | an independent trial | fixed | `TestAnUnknownCommandIsAMistake` |
 | [2482](2482-empty-argument-is-absent.md) | A | An empty argument is taken for none, so `relay pay --key ""` pays at each run | an independent trial | fixed | `TestAnEmptyArgumentIsAMistake` |
@@ -911,6 +911,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2686](2686-a-decline-with-its-ledger-down.md) | B | A declined payment ends with the wrong reason, if the word of that is lost and the receiver's ledger cannot show it | a review | fixed | `TestNoReasonIsMadeUpForADeclineThatNobodyCanShow` |
 | [2687](2687-senders-go-with-a-lost-key.md) | E | A wallet that loses its key file cannot show the senders and memos of earlier incoming payments, or return them | a review | fixed | `TestAWalletThatHasLostItsKeyStillKnowsItsSenders` |
 | [2700](2700-a-paused-node-still-answered.md) | E | A node that a test had paused could still answer, so that the test failed now and then | CI | fixed | `TestANodeHasStoppedOnceItIsPaused` |
+| [2701](2701-an-alarm-for-a-closing-that-has-come.md) | B | A notary raises an alarm for a closing that it has just got | a test on a crowded machine | fixed | `TestAClosingThatComesDuringAQuestionRaisesNoAlarm` |
 | [2720](2720-a-paid-local-payment-is-refunded.md) | A | A universal payment within one ledger that was told `paid` is refunded after a restore | CI | **open** | `TestAPaidPaymentWithinOneLedgerIsNotRefundedAfterARestoreAndARestart` |
 | [2721](2721-half-a-closing-in-a-backup.md) | B | After a restore, a pooled account's next holder inherits the last one's history and keys | CI | fixed | `TestABackupThatRecordsAPooledClosingHasAllOfIt` |
 | [2740](2740-starved-nodes-settle-late.md) | E | If nodes suddenly lose nearly all their CPU, what is locked already settles late, and a timely acceptance can be refunded | a benchmark | **open** | `TestWhatIsLockedSettlesInTimeThoughNotariesAreStarved` |
@@ -926,11 +927,16 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2768](2768-a-false-key-reused.md) | B | After a restore, the repeat of a forgotten order ends as `key_reused` | an independent trial | fixed | `TestARepeatOfAForgottenOrderIsNotToldThatItsKeyIsAnothers` |
 | [2769](2769-a-list-lacks-a-refunded-order.md) | B | After a takeover, the list of pending orders lacks one that is between attempts | an independent trial | fixed | `TestTheOrdersUnderWayAreNotListedUntilTheRefundedOnesAreTakenUp` |
 | [2770](2770-an-order-gives-up-between-attempts.md) | E | An order between attempts ends long before its deadline | an independent trial | fixed | `TestAnOrderBetweenAttemptsOutlastsItsWalletsRestart` |
+| [2771](2771-returned-twice-after-two-restores.md) | A | A return that every ledger loses is credited again under a new key | an independent trial | fixed | `TestAReturnThatBothLedgersLoseIsNotMadeAgainUnderAnotherKey` |
+| [2772](2772-a-new-secret-changes-the-tags.md) | A | A pooled receiver is credited twice if the sender's ledger is restored from nothing | an independent trial | fixed | `TestAnOrderKeepsItsTagThoughTheRowsAreLost` |
 | [2780](2780-filed-verdict-and-silent-member.md) | A | An atomic escrow stays locked if a wound-up committee's verdict on it hangs on a silent member's pages | a review | **open** | `TestAWoundUpCommitteeDecidesAPaymentThatOneMemberHasFiledThoughAnotherIsSilent` |
 | [2781](2781-deserted-forgotten.md) | A | A restart makes notaries forget that their committee was wound up, and a payment gets both verdicts | a review | fixed | `TestOldDisksInTurnDoNotReviveAWoundUpCommittee` |
 | [2782](2782-heads-that-proved-nothing.md) | A | A ledger that has gone back serves on if it lost under a second, or its keys have changed | a review | fixed | `TestALedgerThatHasLostOnlyItsLastMomentStops` |
 | [2783](2783-hung-archive-unreported.md) | B | A replica's status shows nothing while a write to its archive hangs | an independent trial | fixed | `TestANewcomerSaysThatItsArchiveHangs` |
 | [2784](2784-follower-misses-no-volume.md) | E | A follower does not fetch a volume that is taken out of its archive until it leads | a review | **open** | `TestAFollowerFetchesAVolumeThatIsTakenOut` |
+| [2785](2785-restore-passes-over-own-log.md) | A | A restore passes over the replica's own log if its store is gone, or its folder was set aside | an independent trial | fixed | `TestARestoreDoesNotPassOverItsOwnLogForWantOfAStore` |
+| [2786](2786-restore-advises-a-flag-that-fails.md) | E | A restore calls a log cut short, though `--accept-damage` cannot open it | an independent trial | fixed | `TestACopyThatDoesNotOpenIsNotCalledCutShort` |
+| [2787](2787-log-without-witness-passes-for-whole.md) | A | A log that is cut short passes for whole if the file `synced` is gone too | an independent trial | fixed | `TestALogThatHasLostItsWitnessDoesNotPassForWhole` |
 | [2800](2800-a-restarted-origin-has-no-spare.md) | A | A restore loses a universal payment, or leaves it to others, if its origin restarted or lost a link | a review | fixed | `TestAnOriginThatLacksItsSpareAsksForAnother` |
 | [2801](2801-a-ceiling-is-called-a-lack-of-money.md) | B | A refusal at a connector's ceiling says that it has too little money free | an independent trial | fixed | `TestARefusalAtACeilingDoesNotBlameALackOfMoney` |
 | [2802](2802-a-signature-between-two-releases.md) | A | A receiver that was told `paid` is not paid after a restore, if only its sender's wallet had been upgraded | an independent trial | **open** | `TestAReceiverKeepsAPaymentThoughOnlyItsSendersWalletIsUpgraded` |
