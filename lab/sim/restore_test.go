@@ -12,6 +12,7 @@ import (
 	"example.com/relay/internal/connector"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/cheats"
 	"example.com/relay/lab/slow"
 	"example.com/relay/lab/workload"
@@ -294,10 +295,23 @@ func TestAnEscrowThatAsksForAFortuneIsNotPassedOnAfterARestore(t *testing.T) {
 	})
 }
 
-// Its price on B rises between the payment and the restore.
-func TestAConnectorPaysAgainAtThePriceThatItHadThen(t *testing.T) {
+func TestAConnectorPaysAgainAtThePriceThatItHadThen(t *testing.T) { raisePriceAndRestore(t) }
+
+func TestAConnectorPaysAgainAtAPriceFromBeforeItsRestart(t *testing.T) {
+	raisePriceAndRestore(t, kept)
+	raisePriceAndRestore(t, synced, synced)
+}
+
+func TestAConnectorPaysAgainAtAPriceThatWasLostWithItsDisk(t *testing.T) {
+	bugs.Open(t, 2789, bugs.Always)
+	raisePriceAndRestore(t, empty)
+}
+
+// raisePriceAndRestore has a connector's price on B rise between a payment and a restore. It then restarts once for each fate of its disk.
+func raisePriceAndRestore(t *testing.T, restarts ...fate) {
 	var run *disaster
 	counts := rehearse(t, func(d *disaster) {
+		d.keepsFiles = true
 		d.send(time.Second, client.Atomic, workload.Accept, 20*time.Second)
 		d.at(3500*ms, func() {
 			c := d.named["c1"]
@@ -307,7 +321,11 @@ func TestAConnectorPaysAgainAtThePriceThatItHadThen(t *testing.T) {
 			if err := c.process.connector.Configure(c.clock(), &next); err != nil {
 				t.Error(err)
 			}
+			c.config = &next
 		})
+		for i, disk := range restarts {
+			d.at(time.Duration(5+2*i)*time.Second, func() { d.named["c1"].kill(disk); d.named["c1"].start() })
+		}
 		d.lose("C", 0, 10*time.Second, time.Second)
 		run = d
 	})

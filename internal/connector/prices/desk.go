@@ -25,9 +25,9 @@ type Desk struct {
 	config  *config.Node
 	listing *protocol.Listing
 	offered *protocol.Listing
-	limits  *protocol.Limits    // Of the offered pairs.
-	issued  protocol.Instant    // The latest date that we have put on one.
-	lists   []*protocol.Listing // The latest, of every pair, in order.
+	limits  *protocol.Limits // Of the offered pairs.
+	issued  protocol.Instant // The latest date that we have put on one.
+	lists   lists            // The latest, of every pair, in order.
 	// last has the rates that we last offered, which the next must be near. They are saved, or a restart would let any through.
 	last     config.Rates
 	saved    saved
@@ -207,7 +207,8 @@ func (d *Desk) remember() {
 		}
 	}
 	if n := len(d.lists); n == 0 || !slices.Equal(pairs, d.lists[n-1].Pairs) {
-		d.lists = append(d.lists[max(n+1-maxLists, 0):], &protocol.Listing{Issued: d.listing.Issued, Pairs: pairs})
+		d.lists = append(d.lists[max(n+1-maxLists, 0):], list{d.listing.Issued, pairs})
+		d.saved.relisted = true
 		d.mergeFed()
 	}
 }

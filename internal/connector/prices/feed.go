@@ -168,16 +168,17 @@ func (d *Desk) mergeFed() {
 	if n < 3 || d.lists[n-2].Issued.Sub(d.lists[n-3].Issued) >= fedTogether {
 		return
 	}
-	fixed := func(l *protocol.Listing) []protocol.Pair {
+	fixed := func(l *list) []protocol.Pair {
 		return slices.DeleteFunc(slices.Clone(l.Pairs), func(p protocol.Pair) bool {
 			setting := d.settingOf(p.From, p.To)
 			return setting != nil && setting.Fed
 		})
 	}
-	into, replaced := d.lists[n-3], d.lists[n-2]
+	into, replaced := &d.lists[n-3], &d.lists[n-2]
 	if !slices.Equal(fixed(into), fixed(replaced)) {
 		return
 	}
+	into.Pairs = slices.Clone(into.Pairs)
 	for _, p := range replaced.Pairs {
 		same := func(q protocol.Pair) bool { return q.From == p.From && q.To == p.To }
 		if !slices.ContainsFunc(into.Pairs, func(q protocol.Pair) bool { return same(q) && asLow(&q, &p) }) && len(into.Pairs) < 4*protocol.MaxPairs {

@@ -33,13 +33,14 @@ func (d *Desk) renewEvery() time.Duration {
 
 // saved is what a desk keeps across a restart. No payment waits for it.
 type saved struct {
-	disk    vfs.FS // Nil if nothing is kept.
-	busy    bool
-	stale   bool             // The rates have changed since.
-	issued  protocol.Instant // The date of the latest listing.
-	firm    bool             // The firmFile may have some,
-	renewed protocol.Instant // as of then,
-	every   time.Duration    // and is renewed after so long.
+	disk     vfs.FS // Nil if nothing is kept.
+	busy     bool
+	stale    bool             // The rates have changed since.
+	relisted bool             // So have the lists.
+	issued   protocol.Instant // The date of the latest listing.
+	firm     bool             // The firmFile may have some,
+	renewed  protocol.Instant // as of then,
+	every    time.Duration    // and is renewed after so long.
 }
 
 // Saved is the result of the job that Save starts.
@@ -67,7 +68,7 @@ func LastRates(disk vfs.FS, c *config.Node) config.Rates {
 
 // Recall reads what an earlier run saved, and has that saved from now on. It comes before any wallet has seen our listing.
 func (d *Desk) Recall(now protocol.Instant, disk vfs.FS) {
-	d.saved, d.last, d.lists = saved{disk: disk}, LastRates(disk, d.config), nil
+	d.saved, d.last, d.lists = saved{disk: disk}, LastRates(disk, d.config), recallLists(disk, d.config)
 	d.remember()
 	var issued protocol.Instant
 	if data, err := files.Read(disk, pathOf(disk, d.config, issuedFile)); err != nil || wire.Decode(data, &issued) != nil {
@@ -106,7 +107,7 @@ func (d *Desk) Save(now protocol.Instant, out *node.Outbox) {
 	if s.disk == nil || s.busy || d.bequeathed {
 		return
 	}
-	if !s.stale && s.issued == d.issued && (!s.firm || now.Sub(s.renewed).Abs() < s.every) {
+	if !s.stale && !s.relisted && s.issued == d.issued && (!s.firm || now.Sub(s.renewed).Abs() < s.every) {
 		if s.firm {
 			out.WakeAt(s.renewed.Add(s.every))
 		}
@@ -118,6 +119,10 @@ func (d *Desk) Save(now protocol.Instant, out *node.Outbox) {
 	s.firm, s.renewed = len(promises) > 0, now
 	disk, c, issued, stale, last := s.disk, d.config, wire.Encode(&d.issued), s.stale, maps.Clone(d.last)
 	s.busy, s.stale, s.issued = true, false, d.issued
+	var listed lists
+	if s.relisted {
+		listed, s.relisted = slices.Clone(d.lists), false
+	}
 	out.Do(func() (any, error) {
 		path := pathOf(disk, c, issuedFile)
 		if err := errors.Join(disk.MkdirAll(disk.PathDir(path), 0o700), files.ReplaceUnsynced(disk, path, issued)); err != nil {
@@ -134,6 +139,9 @@ func (d *Desk) Save(now protocol.Instant, out *node.Outbox) {
 		}
 		if stale {
 			save(ratesFile, last)
+		}
+		if listed != nil {
+			listed.save(disk, c)
 		}
 		return Saved{}, nil
 	})
