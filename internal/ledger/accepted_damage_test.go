@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/files"
+	"example.com/relay/lab/bugs"
 )
 
 func TestThreeReplicasServeAfterARestoreThatAcceptsDamage(t *testing.T) {
@@ -21,15 +22,27 @@ func TestThreeReplicasServeAfterARestoreThatAcceptsDamage(t *testing.T) {
 	c.up().wantBalance("1", opening-100, 0)
 }
 
-// Within the horizon, the damaged records are all that keeps their keys from paying again.
-func TestARestoreRefusesDamageThatNoOtherReplicaCouldCopy(t *testing.T) {
-	t.Parallel()
+func withRecentDamage(t *testing.T) (*cluster, *host) {
 	c := newCluster(t, 3, 0).up()
 	c.payWithLongNotes(200)
 	c.pass(time.Second)
 	h := c.replicas[0]
 	c.kill(h)
 	rotHistory(t, h, 1)
+	return c, h
+}
+
+func TestThreeReplicasServeAfterARestoreThatAcceptsRecentDamage(t *testing.T) {
+	bugs.Open(t, 2793, bugs.Always)
+	c, h := withRecentDamage(t)
+	c.restore(h.disk, RestoreOptions{AcceptDamage: true})
+	c.up().wantBalance("1", opening-200, 0)
+}
+
+// Within the horizon, the damaged records are all that keeps their keys from paying again.
+func TestARestoreRefusesDamageThatNoOtherReplicaCouldCopy(t *testing.T) {
+	t.Parallel()
+	c, h := withRecentDamage(t)
 	if _, err := Restore(c.node(h), h.disk, RestoreOptions{AcceptDamage: true, Now: c.now}); !errors.Is(err, ErrUnlendable) {
 		t.Fatalf("it gives %v", err)
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/ledger/store"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
 
@@ -76,5 +77,26 @@ func TestABadCopyFromBeforeAnUpgradeIsFoundThoughItHasLaterRecords(t *testing.T)
 		if err == nil {
 			c.run(h, r)
 		}
+	}
+}
+
+func TestAnOldKeyDoesNotPayAgainThoughOnlyABadCopyIsLeft(t *testing.T) {
+	bugs.Open(t, 2794, bugs.Always)
+	c := forgetful(t, 1, 0).up()
+	first := c.member("wallet").ok(transfer(1)).(*protocol.Escrow)
+	c.forget()
+	c.member("wallet").ok(transfer(2))
+	c.forget()
+	h := c.leader()
+	c.kill(h)
+	c.copyWithoutHistory(h, func(chunk *store.Chunk) { chunk.Keys, chunk.LastKey = chunk.Keys[1:], 0 })
+	r, err := c.open(h, c.options)
+	if errors.Is(err, store.ErrCorrupt) {
+		return
+	}
+	must(t, err)
+	c.run(h, r)
+	if reply := c.up().member("wallet").ask(transfer(1)); reply.Refusal == protocol.OK && reply.Body.(*protocol.Escrow).Cursor != first.Cursor {
+		t.Error("it pays again")
 	}
 }

@@ -8,12 +8,22 @@ import (
 
 	"example.com/relay/internal/files"
 	"example.com/relay/internal/ledger/archive"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/memdisk"
 	"example.com/relay/protocol"
 )
 
 func TestATrialsArchiveThatAnEarlierReleaseSealedIsNotTakenForTheLedgers(t *testing.T) {
 	t.Parallel()
+	serveBesideATrialsArchive(t, true)
+}
+
+func TestATrialsArchiveIsNotTakenForThatOfALedgerThatIsAsOld(t *testing.T) {
+	bugs.Open(t, 2792, bugs.Always)
+	serveBesideATrialsArchive(t, false)
+}
+
+func serveBesideATrialsArchive(t *testing.T, foundedLater bool) {
 	trial, c := forgetful(t, 3, 1).up(), forgetful(t, 3, 2)
 	sealer := trial.leader()
 	sealer.replica.archive.View = func() archive.View {
@@ -23,7 +33,9 @@ func TestATrialsArchiveThatAnEarlierReleaseSealedIsNotTakenForTheLedgers(t *test
 	}
 	trial.payOverTime(30)
 	trial.forget()
-	c.now = trial.now.Add(time.Hour)
+	if foundedLater {
+		c.now = trial.now.Add(time.Hour)
+	}
 	want := c.up().payOverTime(10)
 	c.forget()
 	h, disk := c.follower(), memdisk.New()

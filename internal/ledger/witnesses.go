@@ -131,8 +131,11 @@ func (l *leader) genuine(from string, m *protocol.Witness) bool {
 	}
 	firm := l.directory.Member(l.ledger.Replicas[0]).Firm
 	former := m.Listed != nil && l.listsReplica(m.Listed, firm.Identity, s.Key)
-	// Old keys stay in their node's file, so any later theft may have taken this one too.
-	later := func(r protocol.Revocation) bool { return !m.Listed.Revoked(r.Key) }
+	// Old keys stay in their node's file, so any later theft but the operator's may have taken this one too.
+	later := func(r protocol.Revocation) bool {
+		operators := func(n protocol.Node) bool { return n.Name == l.ledger.Operator && n.Key.Key() == r.Key }
+		return !m.Listed.Revoked(r.Key) && !slices.ContainsFunc(m.Listed.Nodes, operators)
+	}
 	if firm.Revoked(s.Key.Key()) || former && slices.ContainsFunc(firm.Revocations, later) {
 		l.revokedHeads++
 		l.warn(from, "a member has a head that this ledger lacks, under a key that was revoked: either the ledger has gone back, or a thief made it", s.Head)

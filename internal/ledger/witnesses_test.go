@@ -11,6 +11,7 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/ledgerclient"
 	"example.com/relay/internal/node"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/memdisk"
 	"example.com/relay/protocol"
 )
@@ -185,20 +186,32 @@ func (c *cluster) listKeys(serial uint64, stolen ...protocol.PublicKey) *protoco
 }
 
 func TestAHeadStopsALedgerThoughItsKeyHasBeenChanged(t *testing.T) {
-	forEachSize(t, func(c *cluster) {
-		c.listKeys(1)
-		c.goBack(c.backUp())
-		wallet := c.member("wallet")
-		wallet.set = ledgerclient.NewSet(c.directory, &wallet.out)
-		wallet.client = wallet.set.Of("L")
-		c.pay(1)
-		old := c.backUp()
-		c.pay(1)
-		c.pass(2 * time.Second)
-		c.listKeys(2)
-		c.goBack(old)
-		c.wantHalted("wallet")
-	})
+	forEachSize(t, func(c *cluster) { c.changeKeysAndGoBack() })
+}
+
+func TestAHeadStopsALedgerThoughItsOperatorsKeyHasBeenRevoked(t *testing.T) {
+	forEachSize(t, func(c *cluster) { c.changeKeysAndGoBack(pub("operator")) })
+}
+
+func TestAHeadStopsALedgerThoughAKeyFromAnotherFileHasBeenRevoked(t *testing.T) {
+	bugs.Open(t, 2791, bugs.Always)
+	newCluster(t, 1, 0).up().changeKeysAndGoBack(pub("the operator's next"))
+}
+
+// changeKeysAndGoBack wants the ledger to stop for a head from before the change.
+func (c *cluster) changeKeysAndGoBack(stolen ...protocol.PublicKey) {
+	c.listKeys(1)
+	c.goBack(c.backUp())
+	wallet := c.member("wallet")
+	wallet.set = ledgerclient.NewSet(c.directory, &wallet.out)
+	wallet.client = wallet.set.Of("L")
+	c.pay(1)
+	old := c.backUp()
+	c.pay(1)
+	c.pass(2 * time.Second)
+	c.listKeys(2, stolen...)
+	c.goBack(old)
+	c.wantHalted("wallet")
 }
 
 func TestAFormerKeyStopsNoLedgerUnlessItWasAReplicasAndIsNotStolen(t *testing.T) {

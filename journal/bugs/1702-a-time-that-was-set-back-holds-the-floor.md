@@ -16,3 +16,5 @@ If the wrong time lasted for a whole horizon, the floor has reached it too, and 
 Digests alone would not do for connectors' slots of the wrong time, which have none, and rest on the floor waiting for their deadlines.
 
 To lower the marks only as far as the keys and deadlines allow would not do alone either. A reading skips the archive if its period is later than the floor's time, so a statement would silently lack the records that bear the wrong date.
+
+A second design was also only read through. The book could keep the wrong time's records in its checkpoint until that time has come, and let the floor pass them. Slots would then be decided as they are now. It needs a new stored row, has no bound on its memory, and does not help once the floor has reached the wrong time.

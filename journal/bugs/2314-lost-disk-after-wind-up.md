@@ -20,3 +20,5 @@
 **What is left.** While nothing makes the store good, to wait is the only safe course. The frozen members would have to rule on every payment that they hold, unasked, and hand the seals over. That is a new way of catching up, and has not been built. It could not always end, since [some payments get no seal](2780-filed-verdict-and-silent-member.md).
 
 **Cost.** One new message, three times a second from each frozen seat of four.
+
+**An independent review** found, by reasoning, that the argument holds within the present design. The fix named above is unbuilt, and not impossible.

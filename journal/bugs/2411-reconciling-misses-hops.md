@@ -23,3 +23,5 @@ We first meant to read the other ledgers only if the connector's disk was new. B
 **What stays a break.** A hop from before format 4 that is lost altogether, or one whose connector has lost its keys, cannot be put back, since nothing that survives names its key or its payee. Each is listed for the operator, as promise 11 says.
 
 **Cost.** At a restore each connector dials every ledger, and reads one more page of each. A dead ledger now keeps a restored one shut even if nobody traded on it ([2423](2423-a-dead-ledger-keeps-others-shut.md)).
+
+**What is left** is open as [2789](2789-payout-at-a-forgotten-price.md) and [2795](2795-hop-behind-stragglers.md).

@@ -17,7 +17,9 @@ The item's other two cases were [bug 2782](2782-heads-that-proved-nothing.md).
 2. The replicas lose power at the instant of that copy. W dies, and they start again.
 
 Every disk, and every member that is up, is the same in both. So a ledger that waits in the first run waits in the second, for ever if W is gone. One dead connector would then strand everybody's escrows after a power cut, which the brief forbids.
-The first run has a majority of old disks, which no promise covers. Likewise, machines that are off look just like machines that are frozen.
+The first run has a majority of old disks, but promise 3 excuses only members that have forgotten, not those that are down. Likewise, machines that are off look just like machines that are frozen.
 
 **What was tried.** We made the wait last until the wallet and every connector had spoken. Nearly 70 of the ledger's tests then failed, among them `TestBothSurvivorsComeBackFromAPowerCut`.
 A fix needs a quorum of outside witnesses, such as notaries, to sync each head before it is confirmed. That would be a second layer of replication.
+
+**An independent review** found, by reasoning, that the argument holds while there are no outside witnesses. It corrected our claim that no promise covers the first run.

@@ -14,3 +14,5 @@
 To forbid that restart instead would stop a ledger whenever a replica restarted beside a lost one, which is far more common.
 
 **What was tried.** [The journal](../demotion.md#what-no-rule-can-do) shows the two runs, and the model loses a commit under `-DSWAP`. A fix needs a witness outside the ledger.
+
+**An independent review** found, by reasoning, that the argument holds within the present design. The fix named above is unbuilt, and not impossible.

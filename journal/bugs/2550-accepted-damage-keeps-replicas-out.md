@@ -1,4 +1,4 @@
-# 2550. After a restore that accepts a damaged segment, a ledger of three replicas does not serve
+# 2550. After a restore that accepts an old damaged segment, a ledger of three replicas does not serve
 
 - State: fixed
 - Class: D
@@ -11,8 +11,10 @@
 **Cause.** The other replicas start empty and must copy the restored one, which stopped when it read the damaged part.
 
 **The fix.** If the segment is beyond the horizon, a restored replica now lends a copy that goes round it, as a lone one does, and the ledger serves.
-Otherwise the restore finds that no copy could be made, changes nothing, and names the choices: mend the file, go on with one replica for a horizon, or use an older backup.
+Otherwise the restore finds that no copy could be made, changes nothing, and names the choices: mend the file, or use an older backup.
 
 We first meant to go round any damage. But within the horizon a record is all that keeps its key from paying again. To raise the floor over it would be safe, but reconciling then could not read the hops that it needs.
 
-**Cost.** Such a restore reads the copy once more. Several replicas still cannot run on a copy with recent damage.
+**Cost.** Such a restore reads the copy once more. On real processes the restored replica stops as corrupt once the others have copied it, and needs a restart.
+
+**What is left.** Only damage beyond the horizon is fixed. The case that first showed this bug had recent damage, and is open as [2793](2793-recent-damage-cannot-be-accepted.md).

@@ -17,3 +17,5 @@ We first meant to follow the volumes' digests to the replica's own. But each rep
 **Limit.** Dates tell only a trial that ended before the ledger was founded. So the guide still says to move a trial's archive aside.
 
 **Cost.** None in format.
+
+The limit is open as [2792](2792-later-trials-archive-believed.md).

@@ -20,3 +20,5 @@ We first meant to compare the histories' digests at one cursor. But replicas end
 **Limit.** The second check needs one sound replica that has been upgraded. If every copy that is left descends from the bad one, the old keys exist nowhere.
 
 **Cost.** About 100 bytes in each survey and its answer. Until the ledger switches to 4.2, a start reads the history until its first escrows have settled.
+
+The limit is open as [2794](2794-only-a-bad-copy-is-left.md).

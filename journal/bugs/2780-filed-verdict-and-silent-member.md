@@ -24,3 +24,5 @@ These cases also stay locked:
 | Sound members have signed different rulings | A liar told them different things, or links failed one way as a silent member returned. Each signs once, and to agree first would take a second consensus. |
 | More than f stores are lost | The rest look just as they would if the lost ones had sealed the other verdict. After a winding up, losses [add up](2314-lost-disk-after-wind-up.md). |
 | Every member has lost a closing | Its verdicts exist nowhere. That is more than f faults, since a member that lacks one is not ready. |
+
+**An independent review** found, by reasoning, that the argument holds for the pages alone. So a fix is unbuilt, and not impossible. Stores also keep the log's recent blocks, which may have that proof already. Nobody has checked.

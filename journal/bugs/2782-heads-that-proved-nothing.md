@@ -17,3 +17,5 @@ A former key is not believed if the ledger has revoked any key since, because ol
 We also weighed a MAC under a secret in the log, which is cheaper. But any backup would hold that secret, and no revocation would end it.
 
 **Cost.** One signature for each round that answers a caller after a new entry, and about 100 more bytes with each head. `lab/cost` stays within its budgets. It was not timed.
+
+**What was left** is in [2790](2790-operators-revocation-voids-heads.md) and [2791](2791-true-head-under-a-former-key.md).

@@ -19,3 +19,5 @@ We first meant to have notaries answer each new leader, but an earlier release's
 **Cost.** After such a start, a sender with hundreds of overdue escrows has the rest asked about a second later.
 
 **Not tried.** By reading, a wallet has the same gap after a restart.
+
+An independent review did not find that gap, and neither has been shown by a run.

@@ -17,10 +17,12 @@ func TestAHopOnALedgerWhoseTimeLagsIsFound(t *testing.T) {
 			d.send(0, mode, workload.Accept, 10*time.Second)
 			d.runUntil(d.now.Add(5 * time.Second))
 			o := d.send(time.Second, mode, workload.Accept, 10*time.Second)
-			d.lose("A", 0, 4*time.Second, time.Second)
-			if d.runUntil(d.now.Add(time.Minute)); o.answer == nil || o.answer.State != client.Paid {
-				t.Errorf("its %s order is told %+v", mode, o.answer)
+			d.lose("A", 0, 8*time.Second, time.Second) // Connectors may call such ledgers slow for some seconds.
+			d.runUntil(d.now.Add(7500 * ms))
+			if o.answer == nil || o.answer.State != client.Paid {
+				t.Errorf("before the loss, its %s order is told %+v", mode, o.answer)
 			}
+			d.runUntil(d.now.Add(20 * time.Second))
 		})
 		if counts["hops reinstated, "+string(mode)] != 1 {
 			t.Errorf("the run has %v", counts)

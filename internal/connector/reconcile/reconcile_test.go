@@ -12,6 +12,7 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/ledgerclient"
 	"example.com/relay/internal/node"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/firms"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -274,5 +275,26 @@ func TestALedgerThatMakesUpHopsHoldsBackOurReportOnlyUntilItIsExpelled(t *testin
 	b.config.Network.Ledger("X").Expelled = true
 	if b.ask("A", 1, 20); !slices.Contains(b.commands, "A: report") {
 		t.Error("it does not report")
+	}
+}
+
+func TestAHopIsFoundBehindAPageOfStragglersOnALaggingLedger(t *testing.T) {
+	bugs.Open(t, 2795, bugs.Always)
+	b := newBench(t)
+	_, out := bare("rent", false)
+	_, straggler := bare("old", false)
+	out.SettledAt = kept.Add(-3 * time.Minute)
+	straggler.Cursor, straggler.SettledAt, straggler.Terms.Deadline = 2, out.SettledAt, kept.Add(-time.Hour)
+	b.lie = func(ledger string, m *protocol.ReadHops) *protocol.Hops {
+		switch {
+		case ledger != "B" || m.Held || m.Escrow != nil:
+			return new(protocol.Hops)
+		case m.From == protocol.Present:
+			return &protocol.Hops{Hops: []protocol.Evidence{straggler}, More: true, Next: 2}
+		}
+		return &protocol.Hops{Hops: []protocol.Evidence{out}}
+	}
+	if b.ask("A", 1, 20); !slices.Contains(b.commands, "A: untraced >C 100") {
+		t.Errorf("it has paid for nothing, and sends %q", b.commands)
 	}
 }
