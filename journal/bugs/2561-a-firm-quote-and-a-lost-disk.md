@@ -17,5 +17,5 @@ A wallet can hold a later run to a price for up to half its firm time longer tha
 **What failed.** Our first fix had each wallet keep the latest pledge, and return it on every new link. It passed its tests, but a wallet that had restarted too had nothing to return.
 To show the connector its own signed listing would not do either. That does not say when it was replaced, so a wallet could bring back last month's rate.
 
-**Cost.** A message to each watching wallet with each listing, and four times in each firm time, or once a minute if that is sooner. A message to each connector of a firmly quoted order. A longer ID, which a wallet of an earlier release cannot read.
-A quote is not firm if its ID would pass 1,280 bytes, which takes a long route with very long names. A connector whose prices are firm for 3 s or less pays nothing.
+**Cost.** A message to each watching wallet with each listing, and four times in each firm time, or once a minute if that is sooner. A message to each connector of a firmly quoted order. A longer ID, which caused bugs [2811](2811-a-long-route-is-never-firm.md) and [2812](2812-a-partner-cannot-read-a-firm-quote.md).
+A connector whose prices are firm for 3 s or less pays nothing.

@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"encoding/base64"
 	"testing"
 	"time"
 
@@ -10,9 +11,11 @@ import (
 	"example.com/relay/internal/local"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet"
+	"example.com/relay/internal/wallet/notes"
 	"example.com/relay/lab/memdisk"
 	"example.com/relay/lab/pocket"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 func payAsQuoted(n *pocket.Network, q client.Quote) {
@@ -84,4 +87,20 @@ func wantFirmQuoteHonoured(t *testing.T, allForget bool) {
 			}
 		})
 	}
+}
+
+func TestTheReleaseBeforeCanReadAFirmQuotesID(t *testing.T) {
+	n := pocket.New(t, local.Options{AutoAccept: true})
+	n.Restart("AB", func(one *pocket.Node) { one.Config.Connector.Pairs[0].Firm.Duration = time.Hour })
+	var firm client.Quote
+	n.Eventually("a firm quote", func() bool {
+		firm, _ = n.Wallet("A").Quote(t.Context(), client.Order{Sender: "A:1", Receiver: "B:2", Amount: 100})
+		return !firm.FirmUntil.IsZero()
+	})
+	if data, err := base64.RawURLEncoding.DecodeString(firm.ID); err != nil || wire.Decode(data, new(notes.Quote)) != nil {
+		t.Errorf("it cannot read %q", firm.ID)
+	}
+	payAsQuoted(n, firm)
+	n.Restart("A/wallet", func(*pocket.Node) {})
+	payAsQuoted(n, firm)
 }
