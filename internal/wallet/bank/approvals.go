@@ -75,6 +75,8 @@ func (d *Desk) Notify(news []any) {
 			d.confirm(item)
 		case customer.Inquest:
 			d.inquire(item)
+		case customer.Posting:
+			d.askPosted(item)
 		}
 	}
 }

@@ -105,6 +105,9 @@ func (d *Desk) appendEnds(calls []banking.Call, p *client.Payment, cursor uint64
 		return call
 	}
 	calls = d.appendMarks(calls, p, cursor)
+	if mark, needed := d.attemptMark(p); needed && p.State == client.Paid && !p.Incoming {
+		calls = append(calls, mark)
+	}
 	if standsFor, settles := customer.Settles(d.ledger, p); settles {
 		return d.appendSettlement(calls, p, standsFor)
 	}

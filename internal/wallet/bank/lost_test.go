@@ -55,8 +55,14 @@ func TestAnOrderThatWasHeldInTheBackupAndThenPostedIsNotCalledUnpaid(t *testing.
 			w.Eventually("the acceptance", func() bool { return w.Wallet("A").Accept(t.Context(), offers[0].ID) == nil })
 			w.end(o, "paid")
 			w.posted("2541", 1100)
+			w.a.fails.Store(banking.Reserve) // Or its answer would have the payment put back.
 			w.restore("A", backup)
-			w.Eventually("its end", func() bool { // The receiver's wallet declines what its core has ended.
+			w.Eventually("its escrow to lapse", func() bool {
+				payer, err := w.Wallet("A").Account(t.Context(), map[string]string{"A:2542": "A:pool", "A:1": "A:1"}[sender])
+				return err == nil && payer.Held == 0
+			})
+			w.a.fails.Store(banking.Verb(""))
+			w.Eventually("its end", func() bool {
 				p, _ = w.Wallet("A").Payment(t.Context(), o.Sender, o.Key)
 				return p.State.Final()
 			})

@@ -32,6 +32,13 @@ type Inquest struct {
 	Done func(protocol.Refusal)
 }
 
+// A Posting is notified for a payment between two of our accounts, one of them pooled, that a restore has frozen.
+// Done is called once, in the core's turn: with AlreadyPosted if the core has posted that very attempt, Unavailable if it is silent, or else OK.
+type Posting struct {
+	Offer *client.Payment
+	Done  func(protocol.Refusal)
+}
+
 // InPool reports whether an account's balance is kept in its bank's own core.
 func (h *Home) InPool(account string) bool { return h.Pooled != nil && h.Pooled(account) }
 

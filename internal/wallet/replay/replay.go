@@ -24,6 +24,8 @@ type Origin interface {
 
 // A Desk takes connectors' replays.
 type Desk struct {
+	Bank Bank // It may be nil.
+
 	home    string
 	ledgers *ledgerclient.Set
 	out     *node.Outbox

@@ -9,6 +9,14 @@ import (
 // has a proof to bring back, and there is no notary. So the origin remembers the signatures of its latest ones.
 const maxWitnessed = 1 << 15
 
+// A Bank is the wallet's, whose core is told of each payment that has executed, and outlasts the wallet's memory.
+type Bank interface {
+	// MayHavePosted reports whether a held escrow has a pooled end, and is from before a restore.
+	MayHavePosted(*protocol.Escrow) bool
+	// SignIfPosted gives the signature of a payment between two of our customers, or nil unless the core has posted it.
+	SignIfPosted(_ *protocol.Prepare, done func(_ *protocol.Signature, answered bool))
+}
+
 // Changed takes each change on our ledger, with the ID of the escrow's terms.
 func (d *Desk) Changed(e *protocol.Escrow, payment protocol.PaymentID) {
 	switch {
@@ -20,18 +28,38 @@ func (d *Desk) Changed(e *protocol.Escrow, payment protocol.PaymentID) {
 	case e.State == protocol.Prepared:
 		if signature := d.witnessed.Get(payment); signature != (protocol.Signature{}) {
 			d.payAgain(e.Slot, payment, signature)
+		} else if d.Bank != nil && d.Bank.MayHavePosted(e) && len(d.origin.RouteOf(e)) == 1 {
+			d.askBank(e.Slot, payment)
 		}
 	}
 }
 
 // payAgain executes a first hop that a restore has frozen. Reconciling then pays the hops after it.
 func (d *Desk) payAgain(first protocol.Slot, payment protocol.PaymentID, signature protocol.Signature) {
-	home, party := d.ledgers.Of(d.home), ledgerclient.Party{Account: first.Payer}
-	home.DoFor(d.now, party, &protocol.ReadHops{Account: first.Payer, Escrow: new(first.On(d.home))}, func(r *protocol.Reply) {
+	d.ifHeld(first, payment, func(e *protocol.Prepare) {
+		proof := &protocol.Execution{Acceptance: protocol.Proof{Signature: signature}}
+		d.ledgers.Of(d.home).DoFor(d.now, ledgerclient.Party{Account: first.Payer}, &protocol.Reinstate{Prepare: *e, Proof: proof}, nil)
+	})
+}
+
+func (d *Desk) askBank(first protocol.Slot, payment protocol.PaymentID) {
+	d.ifHeld(first, payment, func(e *protocol.Prepare) {
+		d.Bank.SignIfPosted(e, func(signature *protocol.Signature, answered bool) {
+			if signature != nil {
+				d.payAgain(first, payment, *signature)
+			} else if !answered {
+				d.askBank(first, payment)
+			}
+		})
+	})
+}
+
+func (d *Desk) ifHeld(first protocol.Slot, payment protocol.PaymentID, use func(*protocol.Prepare)) {
+	read := &protocol.ReadHops{Account: first.Payer, Escrow: new(first.On(d.home))}
+	d.ledgers.Of(d.home).DoFor(d.now, ledgerclient.Party{Account: first.Payer}, read, func(r *protocol.Reply) {
 		page, _ := ledgerclient.Found[protocol.Hops](r) // A held escrow of our customer's can always be read.
 		if page != nil && len(page.Hops) == 1 && page.Hops[0].State == protocol.Prepared && page.Hops[0].Terms.ID() == payment {
-			proof := &protocol.Execution{Acceptance: protocol.Proof{Signature: signature}}
-			home.DoFor(d.now, party, &protocol.Reinstate{Prepare: page.Hops[0].Prepare, Proof: proof}, nil)
+			use(&page.Hops[0].Prepare)
 		}
 	})
 }
