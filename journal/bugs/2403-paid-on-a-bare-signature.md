@@ -20,4 +20,4 @@ Connectors still claim on the receipt alone, and bug 1004's test passes unchange
 **A wrong belief.** The journal said that this used to need a connector's help. It never did: see [bug 2683](2683-a-receiver-claims-an-earlier-hop.md), which is open.
 
 **Cost,** with the fix of bug 2401, for each universal payment in `lab/cost`, against the old budgets: the ledgers' digests go from 27.0 to 32.1, the wallets' from 19 to 22, and the wallets send 1,600 bytes for 1,364 and allocate 19,089 for 15,680. Time was not measured.
-A receiver's ledger and wallet must both be upgraded before an upgraded origin believes their `Signed`.
+[Bug 2802](2802-a-signature-between-two-releases.md) has what happens between two releases.

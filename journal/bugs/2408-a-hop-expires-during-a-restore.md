@@ -23,5 +23,8 @@ It also changes a long outage with no restore. The connector that cannot claim l
 - The origin is down, or cut off from the receiver's wallet, until its hop expires, while a ledger between them is down for as long. It is listed as a break, and the brief excepts it, since that ledger is far beyond its bounds.
   No rule ends every such case. Let nothing from the receiver's side reach the first ledger before the expiry. That ledger then sees the same whether or not the receiver signed, and must refund if it did not (promise 6). So it refunds in both.
   The test's own case could be mended, since there the receiver's wallet can still reach the first ledger. It would need the IDs of the earlier hops, with which it could read their connectors and amounts.
-  It would also need a warrant, signed by the origin for each payment, that names the true last hop. Without one it could execute a decoy with the same terms, and bring back [bug 2683](2683-a-receiver-claims-an-earlier-hop.md). That was worked through and not built.
+  It would also need a warrant, signed by the origin for each payment, that names the true last hop. Without one it could execute a decoy with the same terms, and bring back [bug 2683](2683-a-receiver-claims-an-earlier-hop.md).
+  A second reader did not build it. The first hop's ID shows its amount, from which a receiver's wallet could work out the `max_cost` of an order that is quoted or has a fixed send. [The threat model](../../docs/threat-model.md) says that it does not learn that.
+  There is a way that needs neither the IDs nor a warrant. The origin's letter to the first connector could have a digest of the last hop's ledger and ID. A receiver's wallet that has lost an origin would send its `Signed` to every connector on that ledger, and the one whose digest matches would claim.
+  That lengthens every universal payment's letter, shows signatures to connectors that had no part in them, and needs the model of reconciling extended. It was not built either.
 - If the sender's ledger loses the payment and every connector keeps quiet, neither that ledger nor its wallet can find it. That is not strictly impossible to mend: the receiver's wallet could replay it, if it were given the stub and read its history at every other ledger's restore. That was not built. The sender keeps its money, at the quiet connector's own cost.

@@ -9,7 +9,7 @@
 **How it shows.** It is what remains of bugs 2401 and [2800](2800-a-restarted-origin-has-no-spare.md). The last hop executes, and its receiver is told. Before the signature has reached a ledger that survives,
 every replica of the last ledger is destroyed, and both wallets and the connectors lose their memory. The surviving hops are refunded. A spare that is still on the wire is lost in the same way, and an origin needs two looks to [notice a silent site](2669-spare-unused-when-a-site-goes-silent.md).
 
-**What was tried.** The part in which the receiver's wallet survives could be fixed, and is bug 2800. The rest cannot, for this reason.
+**What was tried.** The part in which the receiver's wallet survives could be fixed, and is bug 2800. In the rest, the payment cannot be put back on every hop, for this reason.
 
 1. Let the receiver's side send whatever it likes to other firms before its hop executes, and wait until that is saved. Take two runs that are the same until its `Claim` is about to commit.
 2. In the first, the claim commits, the receiver reads its balance, and the site is destroyed before any later message leaves it.
@@ -23,4 +23,11 @@ An outcome that is safe elsewhere before any hop shows it is what notaries give,
 
 **Not built.** The origin could save each spare on its ledger, or claim with it at once. That would narrow the case to the time on the wire, for a write with each payment. To claim at once would also charge senders before the hops between had executed.
 
-Nobody else has checked this argument.
+**A second reader found that it proves less than it says.** Steps 1 to 4 and 6 hold: no rule has every hop execute in the first run and none in the second.
+
+- Step 5 needs a connector that cheats. An honest one that had been paid could pay the receiver late. Connectors are not trusted, so the step stands.
+- It does not follow that the receiver must bear the loss, or that nobody can be told. After the restore the two runs differ, since only the first has one.
+  If the receiver's wallet had another firm save its intent to accept before it claimed, the restored ledger could list each such payment as a break, and its suspense account could pay. An intent is no signature, so it charges nobody. That would add a round trip and a commit to every universal payment.
+  With no such cost, the last connector could list as in doubt each incoming hop that expired during the outage, and whose payout the ledger has lost. That would name these payments among all that were never answered.
+
+Neither was built, so this bug still has a fix to try.

@@ -16,4 +16,5 @@ After the restore the payment is `pending` again, and then `refunded` as `withdr
 **Why the rest is open.** If the wallet's memory and disk go with the ledger, two runs leave the same backup and nothing else: in one the receiver accepted, and in the other it declined. Either end breaks one of those answers.
 Such a payment is then lost as one is that began after the backup. Atomic mode does not have this bug, since the notaries keep the verdict.
 
-**Not built.** A wallet that only restarts could keep its latest signatures in a file, and a standby could note them as it follows the ledger. A signature is good evidence even on an old disk, so the objection in bug 2685 does not apply. That would narrow this bug to the loss of those too.
+**Not built.** A wallet that only restarts could keep its latest signatures in a file, and a standby could note them as it follows the ledger. That would narrow this bug to the loss of those too.
+But such a file can miss that a first restore ended in a refund. After a second restore from the same backup it would then pay an order that was told `refunded`.

@@ -168,17 +168,37 @@ func TestAReceiverKeepsAPaymentThoughBothWalletsDieWithItsLedger(t *testing.T) {
 }
 
 // A wallet of the release before sends no ledger's word with its signatures.
-func TestAReceiverKeepsAPaymentThoughOnlyItsSendersWalletIsUpgraded(t *testing.T) {
-	bugs.Open(t, 2802, bugs.Always)
-	wantToldPaymentsKept(t, func(*disaster) {}, func(d *disaster) {
-		d.listener = func(_ *machine, e node.Envelope) {
-			if m, ok := e.Message.(*protocol.Signed); ok {
+// withoutProofs has wallets send what the release before does, and perhaps ledgers too.
+func withoutProofs(ledgersVouch bool) func(*disaster) {
+	return func(d *disaster) {
+		before := d.listener
+		d.listener = func(from *machine, e node.Envelope) {
+			switch m := e.Message.(type) {
+			case *protocol.Leading:
+				m.Vouches = m.Vouches && ledgersVouch
+			case *protocol.Signed:
+				if m.Spare { // It sends none, and an empty one would be a promise.
+					m.Payments = make([]protocol.PaymentSignature, 1)
+				}
 				for i := range m.Payments {
 					m.Payments[i].Replica, m.Payments[i].Payout = protocol.PublicKey{}, protocol.Proof{}
 				}
 			}
+			if before != nil {
+				before(from, e)
+			}
 		}
-	})
+		startEmpty(d.named["A/wallet"])
+	}
+}
+
+func TestAReceiverKeepsAPaymentThoughOnlyItsSendersWalletIsUpgraded(t *testing.T) {
+	wantToldPaymentsKept(t, func(*disaster) {}, withoutProofs(false))
+}
+
+func TestAReceiverKeepsAPaymentThoughItsLedgerIsUpgradedBeforeItsWallet(t *testing.T) {
+	bugs.Open(t, 2814, bugs.Always)
+	wantToldPaymentsKept(t, func(*disaster) {}, withoutProofs(true))
 }
 
 func startEmpty(m *machine) {

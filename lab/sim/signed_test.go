@@ -51,6 +51,15 @@ func TestASignedChargesNoSenderWhoseLastHopIsRefunded(t *testing.T) {
 	declineAnd(t, 0, func(d *disaster) { d.showSignature(0, d.leader("C").Name) })
 }
 
+func TestAWalletGainsNothingByPassingForTheReleaseBefore(t *testing.T) {
+	for at := time.Duration(0); at < 180*ms; at += 15 * ms {
+		declineAnd(t, at, func(d *disaster) {
+			withoutProofs(true)(d)
+			d.showSignature(at, "D/wallet")
+		})
+	}
+}
+
 // The slot of the last hop names the escrow before it.
 func TestAReceiverThatDeclinesCannotClaimAnEarlierHop(t *testing.T) {
 	declineAnd(t, 0, func(d *disaster) {
