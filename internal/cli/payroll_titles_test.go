@@ -15,12 +15,18 @@ func TestAPayrollWhoseTitleSpellsOutAnotherCurrencyIsRefused(t *testing.T) {
 	for want, titles := range map[string][]string{
 		notKES: {
 			"Wages in Ugandan shillings", "Wages in Ethiopian birr", "Naira payroll", "January (South African rand)", "All amounts in greenbacks",
-			"Figures in thousands", "Currency: CAD, January 2027", "Currency: loonies", "Wages in CAD - January", "Wages_USD_2027", "cad wages", "Staff in ALL",
+			"Currency: CAD, January 2027", "Currency: loonies", "Wages in CAD - January", "Wages_USD_2027", "cad wages", "Staff in ALL",
 			"Salaries in Japanese Yen", "Sterling payroll", "January wages (Rand)",
+			"Payroll (Botswana Pula)", "Payroll [RUB]", "RUB payroll", "Wages - PEN", "Payroll COP", "Acme Rand payroll", "January wages (ZWL)", "Payroll (ZWG)",
+			"Payroll (SLE)", "Payroll (VES)", "Payroll (RUB; net)", "Amounts are in Egyptian Pound", "Payroll (Vietnamese Dong)", "Wages in rand only",
+			"Acme CAD", "UGX staff wages", "Wages in Yen Tokyo office", "Wages (Pound Sterling)", "Wages in Uganda Shillings", "Wages in BTC",
 		},
 		paidInKES: {
 			"Wages in Kenyan shillings", "ALL STAFF", "Staff in Nairobi", "Wages paid in January (draft)", "Payroll in Q1", "Prepared by Mark Rand and Bob", "Currency: KES, January 2027",
 			"Wages in kes for all", "Salaries in 2027", "Acme real estate", "Salaries in 2027 for Mombasa",
+			"Salaries in Kenya", "SALARIES IN KENYA", "Payroll in Nairobi", "Payroll in FY2027", "CAD team wages", "Wages paid in cash", "Payments in Mombasa branch",
+			"Wages in Kenya Shillings", "Wages in Kshs.", "Sterling Motors Ltd payroll", "Currency: Kenya Shillings (KES)", "Currency of payment: KES",
+			"Salaries in local currency", "Thousand Hills Ltd", `"Wages under 50,000"`, "Acme PTE LTD",
 		},
 	} {
 		for _, title := range titles {
@@ -31,17 +37,37 @@ func TestAPayrollWhoseTitleSpellsOutAnotherCurrencyIsRefused(t *testing.T) {
 
 func TestAPayrollWhoseTitleNamesACurrencyInAnotherLanguageIsRefused(t *testing.T) {
 	bugs.Open(t, 2850, bugs.Always)
-	wantRead(t, map[string]string{"Mishahara kwa dola\nto,amount\nkenya:2,500\n": notKES})
+	for _, title := range []string{"Mishahara kwa dola", "Wages in Greenbacks", "Naira staff wages"} {
+		wantRead(t, map[string]string{title + "\nto,amount\nkenya:2,500\n": notKES})
+	}
 }
 
 func TestACellNamesACurrencyOnlyWhereItStandsAsOne(t *testing.T) {
 	for want, cells := range map[string][]string{
-		notKES:    {"cad", "in USD", "USD 500", "yen", "Yen", "Ethiopian birr", "May wages in US dollars", "$"},
-		paidInKES: {"all", "Bob", "Mark", "paid in full", "in real time", "CAD drawings", "Euro trip", "KShs", "KES", "12 Sterling Road"},
+		notKES: {"cad", "in USD", "USD 500", "yen", "Yen", "Ethiopian birr", "May wages in US dollars", "$",
+			"January salary USD", "US dollars for January", "USD salary", "January salary $", "ZWL", "ZWG", "VES", "SLE", "XAU", "Rand", "Pula", "Egyptian pound", "thousands"},
+		paidInKES: {"all", "Bob", "Mark", "paid in full", "in real time", "CAD drawings", "Euro trip", "KShs", "KES", "12 Sterling Road",
+			"Li Yuan", "LI YUAN", "Nguyen Thi Yen", "Raheem Sterling", "Naira Khan", "yen@example.com", "QA7USD2K", "15 Jan", "31/01/2027", "10% bonus"},
 	} {
 		for _, cell := range cells {
 			wantRead(t, map[string]string{"to,amount,\nkenya:2,500," + cell + "\n": want, "to,amount,memo\nkenya:2,500," + cell + "\n": want})
 		}
+	}
+}
+
+func TestAPayrollWhoseTitleGivesAScaleIsRefusedThoughItStatesItsCurrency(t *testing.T) {
+	const want = "the title on line 1 may give the amounts in"
+	for _, title := range []string{
+		"Figures in thousands", "Figures in thousands of KES", "Amounts are in thousands", "Amounts in KES thousands", "Wages (KES '000)",
+		"Wages 2027 (KShs'000)", "Figures in 000s", "Wages in Millions", "Wages (KES m)", "Wages in cents",
+	} {
+		wantRead(t, map[string]string{title + "\nto,amount\nkenya:2,500\n": want, title + "\nto,amount,currency\nkenya:2,500,KES\n": want})
+	}
+}
+
+func TestWordsAfterASplitAmountDoNotHideIt(t *testing.T) {
+	for _, amount := range []string{"1250,000 only", "1250,50 only", "1250,50 KShs", "1250,50 (KES)", "1250,50/-", "1250,50 for May"} {
+		wantRead(t, map[string]string{"to,amount,memo\nkenya:2," + amount + "\n": "could be 1250 or " + amount})
 	}
 }
 

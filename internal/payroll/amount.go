@@ -23,6 +23,8 @@ var (
 	exponent      = regexp.MustCompile(`\d[eE][-+]?\d+$`)
 	// grouped begins with a number that has its commas where any country puts them between thousands.
 	grouped = regexp.MustCompile(`^\D*[1-9]\d{0,2}(,\d{2,3})*,\d{3}($|\D)`)
+	// worded is a number with a comma, and what follows it.
+	worded = regexp.MustCompile(`^(\D*\d+(?:,\d+)+(?:\.\d+)?)([^\d,%].*)$`)
 	// measured goes on to what was paid for. A measure that is not listed only has its row refused.
 	measured    = regexp.MustCompile(`(?i)^[^,]*,\d{3}(\.\d+)? (hours|hrs|days|km|kg|units|pieces)\b`)
 	otherMark   = strings.NewReplacer(".", ",", ",", ".")
@@ -106,7 +108,11 @@ func (f *file) amount(ledger client.Ledger, row sheet.Row) (int64, error) {
 		return 0, fmt.Errorf("%q may have a digit too few or too many, since line %d has %q between thousands: correct one of them", text, f.habits.thousands[markOf(text)], markOf(text))
 	}
 	for _, longer := range row.Longer(amountColumn) {
-		if _, err := f.Amount(ledger.ID, number(ledger, longer)); err == nil || grouped.MatchString(longer) && !measured.MatchString(longer) {
+		bare := longer
+		if parts := worded.FindStringSubmatch(longer); parts != nil && f.mayEndAmount(parts[2]) {
+			bare = parts[1]
+		}
+		if _, err := f.Amount(ledger.ID, number(ledger, bare)); err == nil || grouped.MatchString(longer) && !measured.MatchString(longer) {
 			return 0, fmt.Errorf("its amount could be %s or %s: put the whole amount in quotation marks, or write it with a point and two decimals", text, longer)
 		}
 	}

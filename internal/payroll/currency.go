@@ -14,7 +14,7 @@ import (
 var (
 	currencyHeading = regexp.MustCompile(`(?i)(^|\PL)(curr?|ccy|devise|moneda|moeda|valuta)($|\PL)|currenc|währung|通貨`)
 	// Under these headings, BOB is a person and ALL is everybody.
-	nameHeading = regexp.MustCompile(`(?i)name|employee|staff|initials|department|dept|team|branch`)
+	nameHeading = regexp.MustCompile(`(?i)name|beneficiar|holder|worker|employee|staff|initials|department|dept|team|branch`)
 )
 
 // currencies are the places, beside the column for it, where a file may name a currency.
@@ -23,7 +23,8 @@ type currencies struct {
 	titles         [][]string // For each of the table's.
 }
 
-func (f *file) findCurrencies() {
+// findCurrencies refuses a title that gives a scale, which no column of currencies can gainsay.
+func (f *file) findCurrencies() error {
 	c := &f.currencies
 	for _, other := range f.Others {
 		if currencyHeading.MatchString(other.Heading) {
@@ -33,8 +34,15 @@ func (f *file) findCurrencies() {
 		}
 	}
 	for _, title := range f.Titles {
-		c.titles = append(c.titles, f.mentions(title.Text, true))
+		found := f.mentions(title.Text, true)
+		for _, unit := range found {
+			if scale.MatchString(unit) || letterScale.MatchString(unit) {
+				return fmt.Errorf("the title on line %d may give the amounts in %q: write them in full, and take that out of the title", title.Line, unit)
+			}
+		}
+		c.titles = append(c.titles, found)
 	}
+	return nil
 }
 
 func (f *file) checkCurrency(row sheet.Row, ledger client.Ledger, receiver string) error {

@@ -5,40 +5,58 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"golang.org/x/text/currency"
 
 	"example.com/relay/client"
 )
 
-// This file finds the currencies that some text names. One is known by its code, its sign or its English name.
-// Where a title says what its amounts are in, any word counts, whether or not we know it.
+// This file finds the units that some text names: currencies, by code, sign or English name, and scales such as thousands.
+// A unit counts wherever it stands, in a title as in a cell. Only a word with another meaning can be excused, by being part of a name.
 
 func oneOf(words string) *regexp.Regexp {
 	return regexp.MustCompile(`^(?i:` + strings.Join(strings.Fields(words), "|") + `)$`)
 }
 
+const months = `jan(uary)? feb(ruary)? mar(ch)? apr(il)? may june? july? aug(ust)? sep(t|tember)? oct(ober)? nov(ember)? dec(ember)?`
+
 var (
-	word   = regexp.MustCompile(`\pL{0,3}\p{Sc}|[\pL\pM]+`)
-	goesOn = regexp.MustCompile(`^ \pL`)
-	sign   = regexp.MustCompile(`\p{Sc}`)
-	// shared, homonym and meanings have between them the names in ISO 4217. A homonym, which may be a code, is also a word or somebody's name.
-	shared = oneOf(`bol[ií]var(e?s)? dinars? dirhams? dobras? dollars? francs? guilders? kr[oó]n(a|or|ur|e|er) kwachas? liras? manats? ouguiyas?
-		pesos? pounds riy?als? ro?ubles? rupees? shillings? shs f?cfa`)
-	homonym = oneOf(`balboas? col[oó]n(es)? c[oó]rdobas? dong drams? florins? guaran[ií]s? kina kip lari leks? leones? le[iu] leva? loti marks?
-		pound pula rands? rea(l|is) riels? sol(es)? som tala won
-		all bam bob cop cup gel mad mop nad pen ron rub sos top try`)
-	// stating is how a title leads up to its currency, and aside is what else may follow that.
-	stating = regexp.MustCompile(`(?i)(currency|(amounts?|figures|values|wages|salar(y|ies)|pay(roll|ments?|able)?|paid|stated|denominated|expressed)\PL+in)[^\pL\d]+$`)
-	aside   = oneOf(`jan(uary)? feb(ruary)? mar(ch)? apr(il)? may june? july? aug(ust)? sep(t|tember)? oct(ober)? nov(ember)? dec(ember)?
-		q week full advance arrears lieu code`)
+	word = regexp.MustCompile(`\S+@\S+|\pL{0,3}\p{Sc}|[\pL\pM\d]+`)
+	sign = regexp.MustCompile(`\p{Sc}`)
+	// shared, homonym and meanings have between them the names in ISO 4217.
+	shared = oneOf(`bol[ií]vare?s dinars? dirhams? dobras? dollars? francs? guilders? kr[oó]n(a|or|ur|e|er) kwachas? liras? manats? ouguiyas?
+		pesos? pounds reais riy?als? ro?ubles? rupees? shillings? shs f?cfa`)
+	// A homonym is also a word, an abbreviation or somebody's name.
+	homonym = oneOf(`balboas? bol[ií]var col[oó]n(es)? c[oó]rdobas? dong drams? euro florins? guaran[ií]s? kina kip lari leks? leones? le[iu] leva? loti
+		marks naira pound pula rands? real riels? sol(es)? som sterling taka tala won yen yuan amd cad cdf php cents thousand million`)
+	// An everyday word is a code only in capitals.
+	everyday = oneOf(`all bam bob cop cup gel mad mop nad pen ron rub sos top try`)
+	// An issuer makes a currency of the homonym that follows it.
+	issuer = oneOf(`african? albanian? armenian? bangladeshi? botswanan? brazil(ian)? british bulgarian? cambodian? chin(a|ese) egypt(ian)? georgian? guinean?
+		japan(ese)? korean? lao(s|tian)? leban(on|ese) leonean lesotho moldovan? nigerian? peru(vian)? romanian? sa samoan? sudan(ese)? syrian? uk
+		aruban? kyrgyz(stani?)? nicaraguan? panama(nian)? paraguay(an)? rican? uzbek(istani?)? venezuelan? vietnam(ese)?`)
+	scale = oneOf(`hundreds thousands? millions? billions lakhs? crores? cents mn 000s?`)
+	// letterScale is one only after a currency.
+	letterScale = oneOf(`k m`)
+
+	// The words of pay, and those that only link others, make no name of a homonym beside them.
+	pay = oneOf(`amounts? figures values? wages? salar(y|ies) pay(rolls?|ments?|able|outs?)? paid bonus(es)? allowances? fees? totals? net gross
+		currency equivalents? rates? accounts? denominated based`)
+	month = oneOf(months)
+	link  = oneOf(`in of for and or at as per to by on from is are the this only each q fy week month full advance arrears lieu cash local code`)
+
+	// After stating comes a unit, whether or not we know it. After paying it may also be a place, which has a capital.
+	stating = regexp.MustCompile(`(?i)(currency|(amounts?|figures|values|stated|denominated|expressed)( are| is)?\PL+in)[^\pL\d]+$`)
+	paying  = regexp.MustCompile(`(?i)(wages|salar(y|ies)|pay(roll|ments?|able)?|paid)( are| is)?\PL+in[^\pL\d]+$`)
 )
 
 // meanings have the names that show their code. Any other name has its file refused, even if it is the receiver's currency.
 var meanings = func() map[string]string {
 	codes := map[string]string{}
-	for entry := range strings.SplitSeq(`AFN afghani, AOA kwanza, AUD australian dollar, BDT taka, BOB boliviano, BRL brazilian real, BTN ngultrum,
-		CAD canadian dollar, CHF swiss franc, CNY renminbi, CNY rmb, CNY yuan, CVE escudo, CZK koruna, ERN nakfa, ETB birr, EUR euro, GBP sterling,
+	for entry := range strings.SplitSeq(`AFN afghani, AOA kwanza, AUD australian dollar, BAM convertible mark, BDT taka, BOB boliviano, BRL brazilian real, BTN ngultrum,
+		CAD canadian dollar, CHF swiss franc, CNY renminbi, CNY rmb, CNY yuan, CVE escudo, CZK koruna, ERN nakfa, ETB birr, EUR euro, GBP sterling, GBP pound sterling,
 		GHS cedi, GMD dalasi, GTQ quetzal, HTG gourde, HNL lempira, HUF forint, IDR rupiah, ILS shekel, ILS sheqel, INR indian rupee, JPY yen, JPY 円,
 		KES kenya shilling, KES kenyan shilling, KES ksh, KRW korean won, KZT tenge, MGA ariary, MKD denar, MMK kyat, MNT tugrik, MOP pataca, MVR rufiyaa,
 		MXN mexican peso, MYR ringgit, MZN metical, NGN naira, PHP philippine peso, PLN zloty, PLN złoty, SZL lilangeni, THB baht, TJS somoni,
@@ -49,44 +67,112 @@ var meanings = func() map[string]string {
 	return codes
 }()
 
-// mentions finds a currency anywhere in a title. In a cell, and for a homonym, it must stand alone, or in brackets, or after "in".
-func (r Reader) mentions(text string, title bool) (found []string) {
-	const longestName = 3 // Words, as in "South African rand".
-	places := word.FindAllStringIndex(text, -1)
-	at := func(i int) string { return text[places[i][0]:places[i][1]] }
-	nextFound := len(places) + longestName
-	for i, place := range slices.Backward(places) {
-		w, before, after := at(i), text[:place[0]], text[place[1]:]
-		meaning := cmp.Or(meanings[strings.ToLower(w)], meanings[strings.ToLower(at(max(i-1, 0))+" "+w)])
-		code, named := inUse[strings.ToUpper(w)] || r.isAsset(w), meaning != "" || shared.MatchString(w) || sign.MatchString(w)
-		placed := strings.HasSuffix(before, "(") && strings.HasPrefix(after, ")") || i > 0 && strings.EqualFold(at(i-1), "in")
-		stated := title && stating.MatchString(before[max(len(before)-64, 0):])
-		var counts bool
-		switch {
-		case homonym.MatchString(w) && code:
-			counts = (w == strings.ToUpper(w) || r.isAsset(w)) && (placed || len(places) == 1)
-		case homonym.MatchString(w) && !named:
-			counts = (placed || w == strings.ToLower(w) && (len(places) == 1 || title)) && !goesOn.MatchString(after)
-		case code:
-			counts = placed || len(places) == 1 || title
-		case named:
-			counts = placed || title || i == len(places)-1 && i < longestName || i > 1 && strings.EqualFold(at(i-2), "in")
+// A term is a word, with those that only a space or a hyphen parts from it.
+type term struct {
+	text, previous, next string
+	before               string // The end of all that precedes it.
+}
+
+func termsOf(text string) (terms []term) {
+	end := 0
+	for i, place := range word.FindAllStringIndex(text, -1) {
+		t := term{text: text[place[0]:place[1]], before: text[max(place[0]-64, 0):place[0]]}
+		gap := text[end:place[0]]
+		endsNumber := i > 0 && utf8.RuneCountInString(gap) == 1 && unicode.IsDigit(rune(text[end-1]))
+		if endsNumber || !scale.MatchString(t.text) {
+			t.text = strings.TrimFunc(t.text, unicode.IsDigit)
 		}
-		if counts || stated && nextFound >= i+longestName && !aside.MatchString(w) {
-			found, nextFound = append(found, cmp.Or(meaning, w)), i
+		if i > 0 && (gap == " " || gap == "-") {
+			t.previous, terms[i-1].next = terms[i-1].text, t.text
+		}
+		terms, end = append(terms, t), place[1]
+	}
+	return terms
+}
+
+func isPlain(w string) bool {
+	return w == "" || pay.MatchString(w) || link.MatchString(w) || month.MatchString(w)
+}
+
+// inName reports whether a homonym is part of a name, as in "Li Yuan" and "CAD team", but not "Acme CAD" or "Acme Rand payroll".
+func (t term) inName() bool {
+	if issuer.MatchString(t.previous) || strings.EqualFold(t.previous, "in") && t.text != "real" {
+		return false
+	}
+	alike := inCapitals(t.previous) == inCapitals(t.text)
+	return !isPlain(t.next) || !isPlain(t.previous) && alike && !pay.MatchString(t.next)
+}
+
+func inCapitals(w string) bool { return w == strings.ToUpper(w) }
+
+func meaning(words ...string) string { return meanings[strings.ToLower(strings.Join(words, " "))] }
+
+// announced reports whether a title gives a word as what its amounts are in.
+func (t term) announced() bool {
+	if isPlain(t.text) || meaning(t.text, t.next) != "" {
+		return false
+	}
+	noPlace := t.text == strings.ToLower(t.text) || len(t.text) == 3 && inCapitals(t.text)
+	return stating.MatchString(t.before) || noPlace && paying.MatchString(t.before)
+}
+
+// unit returns the currency or scale that a word stands for, if any.
+func (r Reader) unit(t term) string {
+	w := t.text
+	if code := meaning(t.previous, w); code != "" || w == "" {
+		return code
+	}
+	var counts bool
+	switch {
+	case everyday.MatchString(w):
+		counts = (inCapitals(w) || r.isAsset(w)) && !t.inName()
+	case homonym.MatchString(w):
+		counts = !t.inName()
+	case inUse[w], r.isAsset(w), meaning(w) != "", shared.MatchString(w), sign.MatchString(w), scale.MatchString(w):
+		counts = true
+	case inUse[strings.ToUpper(w)], inCapitals(w) && wasCode(w):
+		counts = !t.inName()
+	case letterScale.MatchString(w):
+		counts = !homonym.MatchString(t.previous) && r.unit(term{text: t.previous}) != ""
+	}
+	if !counts {
+		return ""
+	}
+	return cmp.Or(meaning(w), w)
+}
+
+func (r Reader) mentions(text string, title bool) (found []string) {
+	for _, t := range termsOf(text) {
+		if unit := r.unit(t); unit != "" || title && t.announced() {
+			found = append(found, cmp.Or(unit, t.text))
 		}
 	}
 	return found
 }
 
-// inUse leaves out the codes of the past, many of which are words.
+// mayEndAmount reports whether some text after a number leaves it a sum of money, and not a date, a quantity or an address.
+func (r Reader) mayEndAmount(text string) bool {
+	terms := termsOf(text)
+	if len(terms) == 0 {
+		return true
+	}
+	first := terms[0]
+	return pay.MatchString(first.text) || link.MatchString(first.text) || r.unit(first) != ""
+}
+
+// inUse leaves out the codes of the past, many of which are words. It begins with those that the library lacks.
 var inUse = func() map[string]bool {
-	codes := map[string]bool{}
+	codes := map[string]bool{"MRU": true, "SLE": true, "VED": true, "VES": true, "XCG": true, "ZWG": true, "ZWL": true}
 	for all := currency.Query(); all.Next(); {
 		codes[all.Unit().String()] = true
 	}
 	return codes
 }()
+
+func wasCode(w string) bool {
+	unit, err := currency.ParseISO(w)
+	return err == nil && unit != currency.XXX
+}
 
 func (r Reader) isAsset(text string) bool {
 	return slices.ContainsFunc(r.Ledgers, func(l client.Ledger) bool { return strings.EqualFold(l.Asset, text) })

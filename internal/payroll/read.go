@@ -72,7 +72,9 @@ func (r Reader) Read(path string) (rows []*Row, ignored []string, _ error) {
 		return nil, nil, err
 	}
 	f := file{Reader: r, Table: table, habits: habitsOf(table), lines: map[string]int{}}
-	f.findCurrencies()
+	if err := f.findCurrencies(); err != nil {
+		return nil, nil, fmt.Errorf("%s: %w", path, err)
+	}
 	var wrong problems
 	for i, cells := range table.Rows {
 		if label := cells.Cells[receiverColumn]; i > 0 && i == len(table.Rows)-1 && (label == "" || sheet.IsTotal(label)) {

@@ -16,4 +16,4 @@ A name that is also a common word, and any name in a cell, must stand where a cu
 
 **Not chosen.** To refuse any file with a title unless its currency is stated would refuse sheets that have one reading. That leaves [titles in other languages](2850-a-title-in-another-language.md).
 
-**Cost.** A title such as "Payroll in Nairobi" or "PHP team" needs a column `currency`.
+**Cost.** This rule [missed some units](2851-payroll-units-in-unlisted-places.md) and [refused some clean files](2852-payroll-takes-a-place-for-a-currency.md), and has been replaced.
