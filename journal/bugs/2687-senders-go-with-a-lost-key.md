@@ -10,6 +10,6 @@
 
 **Cause.** The sender and memo are in a letter that only the lost key opens.
 
-**The fix.** The wallet leaves its keys in its keyring, sealed so that its successor can open them. See [Letters to a lost key](../lost-letter-keys.md).
+**The fix.** The wallet leaves its keys with its rows, sealed so that its successor can open them. See [Letters to a lost key](../lost-letter-keys.md).
 
-**Cost.** The keyring has one more sealed secret for each key, which earlier releases pass over. A key that was lost before this release ran with it stays lost, since no copy of it exists.
+**Cost.** One sealed secret for each key, in [a row that earlier releases keep](2855-the-last-release-erases-sealed-keys.md). A key that was lost before this release ran with it stays lost, since no copy of it exists.

@@ -41,7 +41,7 @@ func (n *Network) Revoke(name string, why Mishap) *config.Node {
 	return c.With(register)
 }
 
-// KeepNoKeys restarts a wallet as one that leaves zeros in its keyring in place of its key, until its Wrap is taken off.
+// KeepNoKeys restarts a wallet as one that leaves zeros with its rows in place of its key, until its Wrap is taken off.
 func (n *Network) KeepNoKeys(name string) {
 	var rows atomic.Pointer[state.Store]
 	n.Restart(name, func(w *Node) {

@@ -199,6 +199,13 @@ func (s *Store) send() {
 	if ring != nil {
 		rows = append(rows, protocol.Row{Key: keyringName, Value: ring})
 	}
+	keptRow, kept := s.keepsakesDue()
+	if q.tenure.Reserve < keptRow.Size()+(&protocol.Row{Key: keyringName, Value: ring}).Size()+g.growth || !l.ringOpens && ring == nil {
+		kept = nil
+	}
+	if kept != nil {
+		rows = append(rows, keptRow)
+	}
 	if len(rows) == 0 {
 		demand(s, &protocol.GetTenure{}, func(t *protocol.Tenure) { s.answered(t, q.tenure.Sequence, protocol.OK) })
 		return
@@ -208,7 +215,7 @@ func (s *Store) send() {
 	slices.SortStableFunc(rows, func(a, b protocol.Row) int { return bytes.Compare(a.Key, b.Key) })
 	rows = slices.CompactFunc(rows, func(a, b protocol.Row) bool { return bytes.Equal(a.Key, b.Key) })
 	q.sequence++
-	m := &protocol.Write{Term: l.term, After: q.tenure.Sequence, Sequence: q.sequence, Rows: rows, Reserve: g.reserve || ring != nil}
+	m := &protocol.Write{Term: l.term, After: q.tenure.Sequence, Sequence: q.sequence, Rows: rows, Reserve: g.reserve || ring != nil || kept != nil}
 	s.request(m, func(r *protocol.Reply) {
 		t, ok := r.Body.(*protocol.Tenure)
 		switch {
@@ -219,6 +226,9 @@ func (s *Store) send() {
 		default:
 			if l.junk = l.junk[len(junk):]; ring != nil {
 				l.ring, l.ringOpens = ring, true
+			}
+			if kept != nil {
+				l.keepsakes = kept
 			}
 			s.answered(t, m.Sequence, protocol.OK)
 			if s.load == l && len(l.junk) > 0 {

@@ -105,19 +105,18 @@ func (s *sealer) unseal(r protocol.Row) (*item, error) {
 var keyringName = []byte{0}
 
 type keyring struct {
-	Copies [][]byte // Of the secret, and then any keepsakes. The latest Theft follows them, for a node that has lost the keys which told of it.
+	Copies [][]byte // Of the secret. The latest Theft follows them, for a node that has lost the keys which told of it.
 	// Afresh says that the firm had other rows before these, which it could not open and has given up.
 	Afresh bool
 }
 
 func (k *keyring) Code(c *wire.Coder) { c.Fields(&k.Copies, &k.Afresh) }
 
-func newKeyring(secret protocol.Hash, keys []protocol.Hash, keepsakes [][]byte, afresh bool, theft Theft) []byte {
+func newKeyring(secret protocol.Hash, keys []protocol.Hash, afresh bool, theft Theft) []byte {
 	ring := keyring{Afresh: afresh}
 	for _, key := range keys {
 		ring.Copies = append(ring.Copies, newBox(key).close(keyringName, secret[:]))
 	}
-	ring.Copies = append(ring.Copies, keepsakes...)
 	if theft != (Theft{}) {
 		ring.Copies = append(ring.Copies, theft[:])
 	}

@@ -50,8 +50,8 @@ type load struct {
 	era       protocol.Era
 	items     []*item // Until they are all here.
 	sealer    *sealer
-	ring      []byte  // As the ledger has it.
-	decoded   keyring // As it was read.
+	ring      []byte // As the ledger has it.
+	keepsakes []byte // Likewise.
 	ringOpens bool
 	afresh    bool
 	theft     Theft
@@ -144,12 +144,10 @@ func (s *Store) list(after []byte) {
 			return
 		}
 		err := s.load.takePage(page.Rows, s.settings)
-		if after == nil {
-			s.noteKeepsakes()
-		}
 		switch {
 		case err != nil:
 			s.enter(locked)
+			s.noteKeepsakes()
 			s.load.problem = err
 			slog.Error("the wallet cannot read its rows", "cause", err)
 			s.endReload()
@@ -185,7 +183,7 @@ func (l *load) takePage(rows []protocol.Row, settings Settings) error {
 
 // openKeyring finds the secret of the rows, or makes one if they have none.
 func (l *load) openKeyring(settings Settings) error {
-	ring := &l.decoded
+	ring := new(keyring)
 	err := wire.Decode(l.ring, ring)
 	secret, opened := ring.open(settings.Keys)
 	switch {
@@ -208,7 +206,10 @@ func (s *Store) loaded(rows table, t *protocol.Tenure) {
 	if len(l.junk) > 0 {
 		slog.Warn("the wallet deletes rows that its secret does not open", "rows", len(l.junk))
 	}
-	s.noteKeepsakes() // A standby read the keyring beforehand.
+	kept, _ := View{table: rows}.Get(keepsakesRow)
+	rows.remove(keepsakesRow)
+	l.keepsakes = kept.Value
+	s.noteKeepsakes()
 	loss := l.loss()
 	view := View{table: rows, now: t.Now, restored: loss != nil, loss: loss, robbed: l.theft != Theft{}}
 	s.mu.Lock()
@@ -323,15 +324,15 @@ func (s *Store) Reload(settings Settings) {
 	}
 }
 
-// reviseKeyring has a Write sent if the ledger's keyring is not for the keys that we hold. A firm that has no rows needs none yet.
+// reviseKeyring has a Write sent if the ledger's keyring or keepsakes are not for the keys that we hold. A firm that has no rows needs none yet.
 func (s *Store) reviseKeyring() {
-	if s.load.ringOpens && s.keyringDue() != nil || len(s.load.junk) > 0 {
+	if _, kept := s.keepsakesDue(); s.load.ringOpens && (s.keyringDue() != nil || kept != nil) || len(s.load.junk) > 0 {
 		s.doubt()
 	}
 }
 
 func (s *Store) keyringDue() []byte {
-	if ring := newKeyring(s.load.sealer.secret, s.settings.Keys, s.sealKeepsakes(), s.load.afresh, s.load.theft); !bytes.Equal(ring, s.load.ring) {
+	if ring := newKeyring(s.load.sealer.secret, s.settings.Keys, s.load.afresh, s.load.theft); !bytes.Equal(ring, s.load.ring) {
 		return ring
 	}
 	return nil

@@ -31,7 +31,7 @@ type Ledger interface {
 type Settings struct {
 	// Keys are secrets, any of which is to open the rows. The first is also the process's source of randomness.
 	Keys []protocol.Hash
-	// Keepsakes are to be left in the keyring, one for each of the first Keys.
+	// Keepsakes are to be left with the rows, one for each of the first Keys.
 	Keepsakes []protocol.Hash
 	// Abandon names a keyring that none of them opens, if its operator has chosen to go on without its rows.
 	Abandon string
