@@ -17,5 +17,5 @@ An account on the ledger that has had only one holder is not compared, so a hold
 
 **Not chosen.** The answer to the check could give a mark of the holder for the letter to quote. The sender would have to store it, and only a core knows a pooled account's holders.
 
-**Cost.** One field at the end of `Annex`, and one look-up in the core for each named payment to an account that it vets. If the refusal is lost on its way, the sender is told only what the ledgers show.
+**Cost.** One field at the end of `Annex`, and one look-up in the core for each named payment to an account that it vets. If the refusal is lost on its way, the sender is told [only what the ledgers show](2857-a-lost-no-match-is-called-declined.md).
 Wallets of 4ac16274 neither write nor read the field. They pay and are paid as before, and the rule holds once both wallets have been upgraded.

@@ -10,7 +10,7 @@ import (
 	"example.com/relay/protocol"
 )
 
-// This file answers another wallet's question about one of our accounts. Nothing is remembered of the answer:
+// This file answers another wallet's question about one of our accounts. The answer binds nobody:
 // a payment that comes is screened again, whether or not its sender asked first.
 
 func wellFormed(m *protocol.Confirm) bool {
@@ -80,7 +80,14 @@ func (r *Receiver) confirmed(from *market.Peer, m *protocol.Confirm, refusal pro
 		refusal = protocol.Busy
 	}
 	origin.guessed(r.now, m, refusal)
+	if m.Name != "" && refusal == protocol.OK {
+		origin.matched.Put(pairing(m.Receiver, m.Name), true)
+	}
 	r.out.Send(from.Name, &protocol.Answer{Tag: m.Tag, Refusal: refusal})
+}
+
+func pairing(account, name string) protocol.Hash {
+	return protocol.Digest("confirmed name", &account, &name)
 }
 
 // isGuess reports whether a question could serve to list our customers. An order with no name tells no more than a payment would.

@@ -64,6 +64,7 @@ func (r *Receiver) tellEnd(o *offer) {
 func (r *Receiver) tellSettled(o *offer, settled *protocol.Escrow) {
 	o.escrow.State, o.escrow.PreparedAt, o.escrow.SettledAt = settled.State, settled.PreparedAt, settled.SettledAt
 	view := o.view()
+	r.withhold(&view, settled, o.Annex)
 	r.tell(settled, &view)
 }
 
@@ -177,6 +178,8 @@ func (r *Receiver) viewBy(e *protocol.Escrow, rec *record) *client.Payment {
 	view := viewOf(e, &d, namesOf(e.Terms.ID(), &d))
 	if l == nil {
 		view.Sender = ""
+	} else {
+		r.withhold(&view, e, l.Annex)
 	}
 	return &view
 }

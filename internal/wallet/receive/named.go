@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"example.com/relay/client"
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/holders"
 	"example.com/relay/internal/wallet/payee"
@@ -34,18 +35,38 @@ func (r *Receiver) checkName(o *offer) {
 }
 
 // nameFound takes the name that our provider's core has, if any. A payment tells as much as a Confirm, so it counts as a guess too.
+// A name that we have confirmed to its wallet need not wait for the limit on those.
 func (r *Receiver) nameFound(o *offer, refusal protocol.Refusal, name string) {
 	origin, guess := r.origins.of(o.origin()), &protocol.Confirm{Sender: o.sender(), Name: o.Annex.Name}
 	name = cmp.Or(name, payee.Name(r.rows.Peek(), o.escrow.Payee))
 	switch {
 	case o.stage != vetting:
-	case refusal == protocol.Unavailable, !origin.mayGuess(r.now, guess):
+	case refusal == protocol.Unavailable, !origin.matched.Get(pairing(o.escrow.Payee, guess.Name)) && !origin.mayGuess(r.now, guess):
 		o.nameAgain = true
 		r.remindAfter(nameAgain, o)
-	case refusal == protocol.OK && payee.Valid(guess.Name) && payee.Compare(guess.Name, name) == protocol.OK:
+	case refusal == protocol.OK && sameName(guess.Name, name):
 		r.present(o)
 	default:
 		origin.guessed(r.now, guess, protocol.NoMatch)
 		r.decide(o, declined, protocol.NoMatch)
 	}
+}
+
+// withhold takes what its letter says out of a refunded payment that came in the present holder's time, but was meant for another.
+func (r *Receiver) withhold(view *client.Payment, e *protocol.Escrow, annex *protocol.Annex) {
+	if e.State != protocol.Refunded || annex == nil {
+		return
+	}
+	rows := r.rows.Peek()
+	if holders.Since(rows, e.Payee) == 0 || holders.Earlier(rows, e.Payee, e.Cursor) {
+		return
+	}
+	misnamed := annex.Name != "" && !sameName(annex.Name, payee.Name(rows, e.Payee))
+	if misnamed || annex.Original != nil && !holders.Made(rows, e.Payee, annex.Original) {
+		view.Sender, view.Memo, view.Returns, view.OrderTag = "", "", "", customer.TagIn(new(protocol.Hash))
+	}
+}
+
+func sameName(given, held string) bool {
+	return payee.Valid(given) && payee.Compare(given, held) == protocol.OK
 }

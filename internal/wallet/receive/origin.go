@@ -18,6 +18,8 @@ type origin struct {
 	reminders, sendersReminders     flow.Limit
 	misses, sendersMisses           flow.Limit
 
+	matched flow.Recent[protocol.Hash, bool] // The names that we have confirmed to it: see pairing.
+
 	// overdue counts, by sender, the answers that each committee has left too long without a verdict.
 	overdue map[protocol.CommitteeID]map[string]int
 }
@@ -34,6 +36,7 @@ const (
 	reminderBurst = 2048
 
 	maxConfirming = 1 << 13
+	maxMatched    = 1 << 14
 	// A sender may be told of 30 wrong names or accounts, and then of one each 10 s. A wallet may be told as much as 100 senders.
 	missCost, missBurst, missSenders = 10, 300, 100
 )
@@ -51,6 +54,7 @@ func (all origins) of(name string) *origin {
 			confirming:         flow.Room{Size: maxConfirming},
 			misses:             flow.Limit{PerSecond: missSenders, Burst: missSenders * missBurst},
 			sendersMisses:      flow.Limit{PerSecond: 1, Burst: missBurst},
+			matched:            flow.Recent[protocol.Hash, bool]{Size: maxMatched},
 			overdue:            map[protocol.CommitteeID]map[string]int{},
 		}
 	}
