@@ -2,7 +2,7 @@
 
 - State: open
 - Class: A
-- Takes: a stall, from outside the network, that is longer than the connector's gap
+- Takes: a stall, from outside the network, that is longer than the connector's gap, and that keeps the origin from claiming too
 - Found by: a review
 - Tests: `TestAConnectorThatIsStarvedBeyondItsGapLosesNothing`
 
@@ -25,7 +25,12 @@ The wait before going round a cut grows too, but [bug 5](005-strained-node-ignor
 | All 470 nodes on one core | 0 |
 | Twice a rate that passes, after the fixes | 0 |
 
-**Why the rest has no fix.** The marked test cuts a connector off for 15 s, where it has allowed itself a second. Suppose that some rule kept it from losing, whatever the stall.
-Its outgoing ledger must pay a timely claim. Until the signature arrives, its incoming ledger sees just what it would see if the receiver had never signed and the connector had died.
+**A wrong belief.** This page said that a stalled connector could not be helped. The argument forgot that the origin carries the signature too, and it now claims for the connector: [bug 2773](2773-an-origin-lets-a-paid-hop-expire.md).
+
+**What remains.** A loss takes a stall of the incoming ledger, or of the connector and the spare's way together: the last ledger, the receiver's wallet or the origin.
+The origin also claims nothing once the hop before the last has expired, so on a longer route a spare that comes so late does not help an earlier connector.
+
+**Why no rule covers every stall.** This does not show that no further case can be mended. The marked test cuts a connector off for 15 s, where it has allowed itself a second, and drops the spare. Suppose that some rule kept it from losing, whoever was stalled and for however long.
+Its outgoing ledger must pay a timely claim. Until the signature arrives, its incoming ledger sees just what it would see if the receiver had never signed and all who could carry the signature had died.
 In that second case it must refund the sender at some time, or a dead connector strands money. So it refunds at that time in the first case too, and any longer stall loses the payment.
 Only a party that both ledgers trust can tell the two apart, and that is atomic mode. [The connector's settings](../../docs/liquidity.md#what-universal-mode-can-lose) bound the harm.

@@ -4,14 +4,16 @@ import (
 	"fmt"
 	"testing"
 
+	"example.com/relay/client"
 	"example.com/relay/lab/bugs"
 )
 
 // starve has a connector pay out as many universal payments as it will, of 100,000 on each ledger, and returns what it has lost in the end.
-// Overload is modelled by what it does: the news that the payouts have executed reaches the connector late.
-func starve(t *testing.T, late string) (lost int) {
+// Overload is modelled by what it does: the news that the payouts have executed reaches the connector late. If it is alone, the origin never has it.
+func starve(t *testing.T, late string, alone bool) (lost int) {
 	s := newStory(t, lines(t, "ledger A\nledger B\nconnector c on=(A,B) unlimited"))
 	defer s.close()
+	s.spec.signedLost = alone
 	const orders = 9
 	for i := range orders {
 		s.playAll(fmt.Sprintf("pay prize%d from=A:%d to=B:1 amount=10000 mode=universal deadline=2s after=1s", i, i%2))
@@ -31,7 +33,7 @@ func starve(t *testing.T, late string) (lost int) {
 
 func TestAConnectorThatIsStarvedWithinItsGapLosesNothing(t *testing.T) {
 	for _, late := range []string{"2s", "5s"} {
-		if lost := starve(t, late); lost > 0 {
+		if lost := starve(t, late, true); lost > 0 {
 			t.Errorf("%s late, c has lost %d", late, lost)
 		}
 	}
@@ -39,14 +41,36 @@ func TestAConnectorThatIsStarvedWithinItsGapLosesNothing(t *testing.T) {
 
 func TestAConnectorThatIsStarvedBeyondItsGapLosesNothing(t *testing.T) {
 	bugs.Open(t, 2406, bugs.Always)
-	if lost := starve(t, "15s"); lost > 0 {
+	if lost := starve(t, "15s", true); lost > 0 {
 		t.Errorf("c has lost %d", lost)
+	}
+}
+
+func TestAStarvedConnectorLosesNothingWhileTheOriginHasTheSignature(t *testing.T) {
+	if lost := starve(t, "15s", false); lost > 0 {
+		t.Errorf("c has lost %d", lost)
+	}
+}
+
+// The origin has the signature too, with the last ledger's word that it has paid.
+func TestAnOriginClaimsForAConnectorThatIsStalled(t *testing.T) {
+	for _, fault := range []string{"pause c0", "pause c1", "pause c0\npause c1", "kill c1", "cut C c1"} {
+		for _, accepts := range []string{"1s", "3900ms"} {
+			t.Run(fault+" "+accepts, func(t *testing.T) {
+				s := newStory(t, lines(t, "ledger A\nledger B\nledger C\nconnector c0 on=(A,B)\nconnector c1 on=(B,C)"))
+				defer s.close()
+				s.playAll(fmt.Sprintf("pay k from=A:0 to=C:1 mode=universal deadline=4s after=%s\nwait 800ms\n%s\nwait 40s", accepts, fault))
+				if o := s.byKey["k"]; o.answer == nil || o.answer.State != client.Paid {
+					t.Errorf("the receiver was paid at a connector's expense:\n%s", s.tell(o))
+				}
+			})
+		}
 	}
 }
 
 // The limits on liquidity are off, so only the cap keeps it from paying out 90,000.
 func TestAConnectorThatIsStarvedForLongerLosesNoMoreThanItsCap(t *testing.T) {
-	if lost := starve(t, "15s"); lost <= 0 || lost > 50_000 {
+	if lost := starve(t, "15s", true); lost <= 0 || lost > 50_000 {
 		t.Errorf("c has lost %d, and its cap is 50,000", lost)
 	}
 }

@@ -276,6 +276,8 @@ func (s *story) step(l line) {
 		}
 	case "beyond-bounds": // From here on, a reported loss is no breach.
 		s.audit.beyondBounds = true
+	case "signed-lost": // [off]. No origin gets a receiver's signature, so only connectors claim.
+		s.spec.signedLost = !l.has("off")
 	default:
 		l.t.Fatalf("there is no step %q", l.verb)
 	}

@@ -68,18 +68,23 @@ func (s *Sender) KeepSpares(receiver string, spares []protocol.PaymentSignature)
 	}
 }
 
-// useSpare claims a late attempt's hops if some ledger has not answered our last look. The signature could not pass that one,
-// and the hops before it would expire though the receiver has been paid.
+// useSpare claims a late attempt's hops if our last look shows that the signature is not coming back by itself.
+// They would expire though the receiver has been paid.
 func (s *Sender) useSpare(p *payment) {
 	receiver := s.config.Network.Ledger(p.Order.Receiver.Ledger)
 	switch spare := p.spare; {
-	case s.Claim == nil || receiver == nil || p.lastLook == nil || !slices.Contains(p.lastLook.Sightings, nil):
+	case s.Claim == nil || receiver == nil || p.lastLook == nil || !heldUp(p.lastLook.Sightings):
 	case spare != nil:
 		p.spare = nil
 		s.Claim(receiver.Wallet, []protocol.PaymentSignature{*spare})
 	case s.lacksSpare(p, receiver.Wallet): // An earlier process may have had it.
 		s.out.Send(receiver.Wallet, &protocol.WantSpare{Payment: p.id})
 	}
+}
+
+// heldUp reports whether a ledger is silent, or the last has paid and left the rest to connectors, which may be stalled.
+func heldUp(hops []*protocol.Sighting) bool {
+	return slices.Contains(hops, nil) || hops[len(hops)-1].State == protocol.Executed
 }
 
 func (s *Sender) lacksSpare(p *payment, receiver string) bool {
