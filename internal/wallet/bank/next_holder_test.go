@@ -10,6 +10,7 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/client/banking"
 	"example.com/relay/internal/wallet"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/pocket"
 )
 
@@ -60,4 +61,35 @@ func TestWhatAPooledAccountsHolderHadCanBeEndedOnceItsCoreHasRemovedIt(t *testin
 		t.Errorf("a late repeat of the closing gets %v (%v)", result.Refused, err)
 	}
 	w.agree(w.a, "A", map[string]int64{"2541": 898})
+}
+
+func TestAPooledClosingThatIsRepeatedCountsOneHolder(t *testing.T) {
+	bugs.Open(t, 2778, bugs.Always)
+	w, ctx := newWorld(t), t.Context()
+	bank := &emptiedCore{core: w.a}
+	server := httptest.NewServer(banking.Handler(bank, []byte(strings.Repeat("s", 32))))
+	t.Cleanup(server.Close)
+	w.Restart("A/wallet", func(n *pocket.Node) { n.Config.Bank.URL = server.URL })
+	closing := func() {
+		bank.gone.Store(true)
+		defer bank.gone.Store(false)
+		w.Eventually("the closing", func() bool {
+			result, err := w.Wallet("A").ChangeAccounts(ctx, client.AccountChange{Action: client.Close, Accounts: []string{"A:2541"}})
+			return err == nil && len(result.Refused) == 0
+		})
+	}
+	w.pay("gift", "A:2541", "B:811", 100, "paid")
+	w.agree(w.a, "A", map[string]int64{"2541": 898})
+	backup := w.Backup("A/0")
+	closing()
+	closing()
+	w.pay("rent", "A:2541", "B:811", 100, "paid")
+	w.agree(w.a, "A", map[string]int64{"2541": 796})
+	w.restore("A", backup)
+	w.Eventually("the payment to be put back", func() bool {
+		p, err := w.Wallet("A").Payment(ctx, "A:2541", "rent")
+		return err == nil && p.State == client.Paid
+	})
+	closing()
+	w.pay("rent", "A:2541", "B:811", 100, "paid")
 }
