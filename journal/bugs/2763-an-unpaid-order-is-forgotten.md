@@ -6,7 +6,7 @@
 - Found by: a review
 - Tests: `TestAnOrderThatEndedUnpaidIsNotPaidAfterARestore`
 
-**How it shows.** This is what remains of [bug 2409](2409-refunded-turns-into-refused.md). The repeat is a new order, so it may be paid, once. One that was `refused` may be told `refunded`, and the reverse if neither its key nor a past deadline dates it.
+**How it shows.** This is what remains of [bug 2409](2409-refunded-turns-into-refused.md). The repeat is a new order, so it may be paid, once. One that was `refused` may be told `refunded`, and the reverse if neither its key nor a past deadline dates it before the restore.
 
 **Why no fix exists for the first.** A refusal is saved on the sender's ledger alone, and may reach no other node. Take two histories, in which a client did and did not send the order in the lost window. After the restore every node has the same state in both, since a wallet keeps nothing of its own.
 The order then comes, and must not be paid in the first history. So it is not paid in the second, and the same holds for every order whose key has no time, for good.

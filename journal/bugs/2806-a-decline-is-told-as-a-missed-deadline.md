@@ -8,7 +8,7 @@
 
 **Cause.** The fix of bug 2351 asked the last ledger only if the sender's own hop had come back early.
 
-**The fix.** The wallet asks whenever it knows no reason, and goes by when the last hop came back too. If that ledger is silent, and the first hop was not early, the answer is still that the deadline passed with no signature.
+**The fix.** The wallet asks whenever it knows no reason, and goes by when the last hop came back too. The case in which that ledger is silent too was [bug 2777](2777-an-unseen-decline-is-told-as-the-deadline.md).
 
 **What failed.** The new question first had a wait of its own, and an order then took over 5 s to end beside a silent ledger. It now shares the other waits' limit.
 

@@ -93,3 +93,13 @@ func TestAnAcceptanceIsRepeatedWhenTheNotariesComeBackBeforeItsDeadline(t *testi
 		s.close()
 	}
 }
+
+func TestADeclineThatNobodyCanShowIsNotCalledAPassedDeadline(t *testing.T) {
+	s := newStory(t, lines(t, loneLedgers))
+	defer s.close()
+	s.playAll("pay k mode=atomic deadline=30s receiver=decline after=8s\nuntil B/wallet sends=Receive")
+	s.playAll("wait 7s\nkill A/wallet\nkill A\nwait 5s\nkill B\nwait 35s\nstart A\nstart A/wallet\nwait 20s\nstart B\nsettle")
+	if code := s.byKey["k"].answer.Failure.Code; code != string(customer.ReasonUnknown) {
+		t.Errorf("it ends as %s", code)
+	}
+}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -24,13 +25,21 @@ func TestAnOrderThatWasRefundedIsStillRefundedAfterARestore(t *testing.T) {
 }
 
 func TestAnOrderWhoseDeadlinePassesInAnOutageIsNotCalledBusy(t *testing.T) {
+	orderInAnOutage(t, func(d *disaster) { d.named["A/0"].kill(kept) }, func(d *disaster) { d.named["A/0"].start() })
+}
+
+func TestAnOrderWhoseDeadlinePassesWhileItsLedgerIsPausedIsNotCalledBusy(t *testing.T) {
+	orderInAnOutage(t, func(d *disaster) { d.named["A/0"].pause() }, func(d *disaster) { d.named["A/0"].resume() })
+}
+
+func orderInAnOutage(t *testing.T, begin, end func(*disaster)) {
 	rehearse(t, func(d *disaster) {
-		d.at(500*ms, func() { d.named["A/0"].kill(kept) })
+		d.at(500*ms, func() { begin(d) })
 		for i := range 2000 {
 			d.send(time.Second+time.Duration(i)*10*ms, bothModes[i%2], workload.Accept, 10*time.Second)
 		}
 		d.runUntil(d.now.Add(35 * time.Second))
-		d.named["A/0"].start()
+		end(d)
 		d.runUntil(d.now.Add(20 * time.Second))
 		codes := map[string]int{}
 		for _, o := range d.orders {
@@ -59,4 +68,21 @@ func TestARepeatOfAForgottenOrderIsNotToldThatItsKeyIsAnothers(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestARefundedOrderWhoseKeyIsAheadIsStillRefundedAfterARestore(t *testing.T) {
+	rehearse(t, func(d *disaster) {
+		o := d.send(time.Second, client.Universal, workload.Decline, 10*time.Second)
+		ahead := d.now.Add(20 * time.Second).Time().UnixMilli()
+		delete(d.byKey, o.Key)
+		o.Key = fmt.Sprintf("%08x-%04x-7000-8000-000000000001", ahead>>16, ahead&0xffff)
+		o.Memo, d.byKey[o.Key] = o.Key, o
+		d.lose("A", 0, 4*time.Second, time.Second)
+		d.runUntil(d.now.Add(25 * time.Second))
+		o.answer = nil
+		d.order(o)
+		if d.runUntil(d.now.Add(5 * time.Second)); o.answer == nil || o.answer.State != client.Refunded {
+			t.Errorf("its repeat is told %+v", o.answer)
+		}
+	})
 }

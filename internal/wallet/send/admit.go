@@ -47,14 +47,19 @@ func (s *Sender) admitted(p *payment) {
 }
 
 func (s *Sender) turnAway(p *payment) {
-	switch {
-	case s.now < p.queuedUntil:
+	if s.now < p.queuedUntil {
 		s.waitUntil(p.queuedUntil, p)
-	case !s.home.Live(): // Those ahead of it are only waiting for our ledger.
-		s.close(p, failure{protocol.LedgerSlow, s.home.Ledger.ID})
-	default:
-		s.close(p, failure{Refusal: protocol.Busy})
+	} else {
+		s.close(p, s.whyLate())
 	}
+}
+
+// whyLate is the failure of a payment that has waited too long behind others. They may only have been waiting for our ledger.
+func (s *Sender) whyLate() failure {
+	if s.home.Slow(s.now) {
+		return failure{protocol.LedgerSlow, s.home.Ledger.ID}
+	}
+	return failure{Refusal: protocol.Busy}
 }
 
 // waitUntil sets only short timers. A timer keeps its payment in memory until it falls due, even if that has ended.

@@ -22,7 +22,7 @@ func (s *Sender) askIfDeclined(p *payment) bool {
 			case ok && !seen.InDoubt && suggests(seen):
 				next(seen)
 			default:
-				p.unexplained = p.unexplained && (!ok || seen.InDoubt)
+				p.unexplained = !ok || seen.InDoubt
 				s.abandon(p)
 			}
 		})
@@ -33,9 +33,9 @@ func (s *Sender) askIfDeclined(p *payment) bool {
 		return seen.Found && (early || earlyThere) && (p.Mode == protocol.Atomic || blame.HandedBack(seen))
 	}
 	unbarred := func(seen *protocol.Sighting) bool { return seen.State != protocol.Voided } // Only an empty slot shows a bar.
-	p.unexplained = early
+	p.unexplained = true
 	p.askedWhy = ask(p.escrows()[last], arrived, func(*protocol.Sighting) {
-		if p.unexplained = true; s.mayBeTurnedAway(p) {
+		if s.mayBeTurnedAway(p) {
 			s.abandon(p)
 			return
 		}

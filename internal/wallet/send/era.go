@@ -83,9 +83,9 @@ func (s *Sender) mayBeLost(p *payment) bool {
 	switch era, deadline := s.home.Eras().Current(), p.Order.Deadline; {
 	case !era.Restored(), customer.Posted(p.Failure.Refusal):
 		return false
-	case p.slot.Time != 0:
-		return p.slot.Time <= era.Began
-	default:
+	case p.slot.Time != 0 && p.slot.Time <= era.Began:
+		return true
+	default: // A later time in its key shows nothing, since the clock that made it may be ahead.
 		return deadline != 0 && deadline <= min(s.now, era.Began.Add(customer.MaxDeadline))
 	}
 }

@@ -29,7 +29,7 @@ func (s *Sender) prepare(p *payment, terms protocol.Terms) {
 	}
 	if s.outOfTime(p) {
 		s.release(p, nil)
-		s.close(p, failure{Refusal: protocol.Busy})
+		s.close(p, s.whyLate())
 		return
 	}
 	if p.Hops[0].Expiry > p.Deadline.Add(limits(&p.note).MaxLock) { // However the plan was come by.
