@@ -12,4 +12,4 @@
 
 **The fix.** Their secret comes from the wallet's first key, whose row key a replacement inherits. It is also kept in a row, since an entry remembers only the last 16 keys.
 
-**Cost.** One row. A wallet that loses its key file and every row, after more than 16 changes of key, has nothing left from which to make the same tags.
+**Cost.** One row. A wallet that loses its key file and every row, after more than 16 changes of key, has nothing left from which to make the same tags: [bug 2779](2779-tags-change-after-sixteen-keys.md).
