@@ -10,8 +10,7 @@ import (
 type postings struct{ *Wallet }
 
 func (w postings) MayHavePosted(e *protocol.Escrow) bool {
-	era := w.home.Eras().Current()
-	return era.Restored() && e.PreparedAt <= era.Began && (w.home.InPool(e.Payer) || w.home.InPool(e.Payee))
+	return w.home.InPool(e.Payer) || w.home.InPool(e.Payee)
 }
 
 func (w postings) SignIfPosted(e *protocol.Prepare, done func(*protocol.Signature, bool)) {

@@ -25,6 +25,9 @@ func (w *Wallet) signed(receiver string, m *protocol.Signed) {
 	if len(payments) == 0 && w.config.Network.Is(receiver, config.Wallet) {
 		w.proving[receiver] = true
 	}
+	for i := range payments {
+		w.replays.Recalled(w.config.Network, receiver, &payments[i])
+	}
 	if m.Spare {
 		w.sender.KeepSpares(receiver, payments)
 	} else {

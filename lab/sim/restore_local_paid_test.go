@@ -20,3 +20,8 @@ func TestAPaidPaymentWithinOneLedgerIsNotRefundedAfterARestoreAndARestart(t *tes
 		t.Errorf("the receiver is told %v", told)
 	}
 }
+
+func TestAPaidPaymentOverTwoRestoredLedgersOutlastsARestartOfBothWallets(t *testing.T) {
+	bugs.Open(t, 2720, bugs.Always)
+	wantPaidAfterTheBackups(t, []string{"AB"}, "A/wallet", "B/wallet")
+}

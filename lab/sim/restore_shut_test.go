@@ -105,13 +105,24 @@ func TestAUniversalOfferWithinOneLedgerGoesOnAfterARestoreAndARestart(t *testing
 
 // Every hop is held in a backup, and every ledger that saw the payment made is restored.
 func TestAnOriginPutsBackAPaymentThatItSawPaidAfterTheBackups(t *testing.T) {
+	wantPaidAfterTheBackups(t, []string{"A", "AB", "ABC"})
+}
+
+func TestARestartedOriginAsksItsReceiverWhatWasPaidAfterTheBackups(t *testing.T) {
+	wantPaidAfterTheBackups(t, []string{"AB", "ABC"}, "A/wallet")
+}
+
+func wantPaidAfterTheBackups(t *testing.T, routes []string, restarted ...string) {
 	for _, outage := range []time.Duration{time.Second, 2 * time.Minute} {
-		for _, route := range []string{"A", "AB", "ABC"} {
+		for _, route := range routes {
 			executed := ""
 			d, _ := flight{ledgers: "ABC", answer: 2 * time.Second}.play(t, func(d *disaster) {
 				d.orders[0].Receiver = route[len(route)-1:] + ":2"
 				for _, id := range route {
 					d.lose(string(id), 2500*ms, 4*time.Second, outage)
+				}
+				for _, name := range restarted {
+					d.at(4500*ms, func() { startEmpty(d.named[name]) })
 				}
 				d.runUntil(d.now.Add(outage + 30*time.Second))
 				for _, e := range d.awaitBooks().all {

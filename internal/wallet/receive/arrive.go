@@ -94,6 +94,9 @@ func (r *Receiver) PaymentChanged(e *protocol.Escrow, id protocol.PaymentID) {
 		r.tell(e, nil)
 		return
 	}
+	if e.State == protocol.Refunded {
+		r.forgetSignature(e.ID, id)
+	}
 	o, older := r.offers[id], r.dropUnread(e, id) || !r.seenAll
 	mine := o != nil && o.in(held) && o.escrow.ID == e.ID
 	switch {

@@ -14,7 +14,7 @@ import (
 // An origin may forget those, so it can ask again, and whenever we lose the ledger it gets the latest ones unasked.
 
 const (
-	// signedFor is how long after its last hop's expiry a signature is kept. By then no origin can use it.
+	// signedFor is how long after its last hop's expiry a signature is sent unasked. By then only a restored origin can use it.
 	signedFor = time.Minute
 	// maxSigned is over a second of the busiest wallet's payments.
 	maxSigned = 1 << 14
@@ -24,6 +24,7 @@ type signature struct {
 	protocol.PaymentSignature
 	origin string
 	until  protocol.Instant
+	escrow protocol.EscrowID
 }
 
 type signatures struct {
@@ -49,7 +50,7 @@ func (r *Receiver) keepSignature(o *offer, settled *protocol.Escrow) {
 	if !ok {
 		return
 	}
-	for s.kept.Len() >= maxSigned || s.kept.Len() > 0 && s.kept.At(0).until <= r.now {
+	for s.kept.Len() >= maxSigned {
 		delete(s.serials, s.kept.Pop().Payment)
 		s.oldest++
 	}
@@ -59,7 +60,7 @@ func (r *Receiver) keepSignature(o *offer, settled *protocol.Escrow) {
 	s.serials[o.id] = s.oldest + s.kept.Len()
 	signed := signature{
 		protocol.PaymentSignature{Payment: o.id, Signature: *o.signature, Replica: shown.Payouts.Replica, Payout: payout},
-		o.origin(), settled.Expiry.Add(signedFor),
+		o.origin(), settled.Expiry.Add(signedFor), settled.ID,
 	}
 	s.kept.Push(signed)
 	s.fresh = append(s.fresh, signed)
@@ -68,7 +69,17 @@ func (r *Receiver) keepSignature(o *offer, settled *protocol.Escrow) {
 func (r *Receiver) spareAgain(origin string, id protocol.PaymentID) {
 	s := &r.signatures
 	if serial, ok := s.serials[id]; ok && s.kept.At(serial-s.oldest).origin == origin {
-		s.fresh = append(s.fresh, *s.kept.At(serial - s.oldest))
+		signed := *s.kept.At(serial - s.oldest)
+		signed.until = r.now.Add(signedFor)
+		s.fresh = append(s.fresh, signed)
+	}
+}
+
+// forgetSignature follows a refund. If a restore has brought that about, the sender may now pay some other way.
+func (r *Receiver) forgetSignature(refunded protocol.EscrowID, id protocol.PaymentID) {
+	s := &r.signatures
+	if serial, ok := s.serials[id]; ok && s.kept.At(serial-s.oldest).escrow == refunded {
+		delete(s.serials, id)
 	}
 }
 

@@ -34,13 +34,14 @@ type Desk struct {
 	waiting map[string]map[uint64]*inquiry // By connector and tag.
 	stuck   map[protocol.EscrowID]bool     // Those whose later hops are being probed.
 
+	recalls   map[protocol.PaymentID]recall
 	witnessed flow.Recent[protocol.PaymentID, protocol.Signature]
 }
 
 // New returns one for the wallet of a ledger.
 func New(home string, ledgers *ledgerclient.Set, out *node.Outbox, origin Origin) *Desk {
 	d := &Desk{home: home, ledgers: ledgers, out: out, origin: origin, waiting: map[string]map[uint64]*inquiry{}, stuck: map[protocol.EscrowID]bool{}}
-	d.witnessed.Size = maxWitnessed
+	d.witnessed.Size, d.recalls = maxWitnessed, map[protocol.PaymentID]recall{}
 	return d
 }
 

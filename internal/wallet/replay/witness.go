@@ -11,7 +11,7 @@ const maxWitnessed = 1 << 15
 
 // A Bank is the wallet's, whose core is told of each payment that has executed, and outlasts the wallet's memory.
 type Bank interface {
-	// MayHavePosted reports whether a held escrow has a pooled end, and is from before a restore.
+	// MayHavePosted reports whether a held escrow has a pooled end.
 	MayHavePosted(*protocol.Escrow) bool
 	// SignIfPosted gives the signature of a payment between two of our customers, or nil unless the core has posted it.
 	SignIfPosted(_ *protocol.Prepare, done func(_ *protocol.Signature, answered bool))
@@ -19,6 +19,9 @@ type Bank interface {
 
 // Changed takes each change on our ledger, with the ID of the escrow's terms.
 func (d *Desk) Changed(e *protocol.Escrow, payment protocol.PaymentID) {
+	if r, asked := d.recalls[payment]; asked && r.first == e.Slot {
+		delete(d.recalls, payment)
+	}
 	switch {
 	case e.Terms.Mode != protocol.Universal || len(e.Note) == 0: // We are shown only our customers' notes.
 	case e.State == protocol.Executed && e.Acceptance != nil:
@@ -28,23 +31,34 @@ func (d *Desk) Changed(e *protocol.Escrow, payment protocol.PaymentID) {
 	case e.State == protocol.Prepared:
 		if signature := d.witnessed.Get(payment); signature != (protocol.Signature{}) {
 			d.payAgain(e.Slot, payment, signature)
-		} else if d.Bank != nil && d.Bank.MayHavePosted(e) && len(d.origin.RouteOf(e)) == 1 {
-			d.askBank(e.Slot, payment)
+		} else if era := d.ledgers.Of(d.home).Eras().Current(); era.Restored() && e.PreparedAt <= era.Began {
+			d.askOthers(e, payment)
 		}
+	}
+}
+
+func (d *Desk) askOthers(e *protocol.Escrow, payment protocol.PaymentID) {
+	switch hops := d.origin.RouteOf(e); {
+	case len(hops) > 1:
+		d.askReceiver(e, payment, hops)
+	case len(hops) == 1 && d.Bank != nil && d.Bank.MayHavePosted(e):
+		d.askBank(e.Slot, payment)
 	}
 }
 
 // payAgain executes a first hop that a restore has frozen. Reconciling then pays the hops after it.
 func (d *Desk) payAgain(first protocol.Slot, payment protocol.PaymentID, signature protocol.Signature) {
-	d.ifHeld(first, payment, func(e *protocol.Prepare) {
-		proof := &protocol.Execution{Acceptance: protocol.Proof{Signature: signature}}
-		d.ledgers.Of(d.home).DoFor(d.now, ledgerclient.Party{Account: first.Payer}, &protocol.Reinstate{Prepare: *e, Proof: proof}, nil)
-	})
+	d.ifHeld(first, payment, func(e *protocol.Evidence) { d.reinstate(e, signature) })
+}
+
+func (d *Desk) reinstate(e *protocol.Evidence, signature protocol.Signature) {
+	proof := &protocol.Execution{Acceptance: protocol.Proof{Signature: signature}}
+	d.ledgers.Of(d.home).DoFor(d.now, ledgerclient.Party{Account: e.Payer}, &protocol.Reinstate{Prepare: e.Prepare, Proof: proof}, nil)
 }
 
 func (d *Desk) askBank(first protocol.Slot, payment protocol.PaymentID) {
-	d.ifHeld(first, payment, func(e *protocol.Prepare) {
-		d.Bank.SignIfPosted(e, func(signature *protocol.Signature, answered bool) {
+	d.ifHeld(first, payment, func(e *protocol.Evidence) {
+		d.Bank.SignIfPosted(&e.Prepare, func(signature *protocol.Signature, answered bool) {
 			if signature != nil {
 				d.payAgain(first, payment, *signature)
 			} else if !answered {
@@ -54,12 +68,12 @@ func (d *Desk) askBank(first protocol.Slot, payment protocol.PaymentID) {
 	})
 }
 
-func (d *Desk) ifHeld(first protocol.Slot, payment protocol.PaymentID, use func(*protocol.Prepare)) {
+func (d *Desk) ifHeld(first protocol.Slot, payment protocol.PaymentID, use func(*protocol.Evidence)) {
 	read := &protocol.ReadHops{Account: first.Payer, Escrow: new(first.On(d.home))}
 	d.ledgers.Of(d.home).DoFor(d.now, ledgerclient.Party{Account: first.Payer}, read, func(r *protocol.Reply) {
 		page, _ := ledgerclient.Found[protocol.Hops](r) // A held escrow of our customer's can always be read.
 		if page != nil && len(page.Hops) == 1 && page.Hops[0].State == protocol.Prepared && page.Hops[0].Terms.ID() == payment {
-			use(&page.Hops[0].Prepare)
+			use(&page.Hops[0])
 		}
 	})
 }
