@@ -42,6 +42,7 @@ func TestStories(t *testing.T) {
 			if d.Cmd == "network" {
 				s.end()
 				s = newStory(t, lines(t, d.Input))
+				s.spec.signedLost = true // Or an origin would cover for a connector that fails to claim.
 				return ""
 			}
 			for _, l := range lines(t, d.Input) {
@@ -276,8 +277,8 @@ func (s *story) step(l line) {
 		}
 	case "beyond-bounds": // From here on, a reported loss is no breach.
 		s.audit.beyondBounds = true
-	case "signed-lost": // [off]. No origin gets a receiver's signature, so only connectors claim.
-		s.spec.signedLost = !l.has("off")
+	case "spares": // From here on, origins get receivers' signatures too.
+		s.spec.signedLost = false
 	default:
 		l.t.Fatalf("there is no step %q", l.verb)
 	}
