@@ -37,6 +37,26 @@ The first table shows what the stragglers gain, with the last row. The others we
 
 **Cost.** While more than f notaries are behind, a wallet whose payments are all late holds back every new order, universal ones too, and refuses more as `busy`. No format changes.
 
+## A minute of overload
+
+`meridian` and `universal` both pass at 9 million an hour on these cores, for 30 s. `overload` offers twice its rate for 60 s, and then half. These are all its runs, with the seed 2740 but for the second.
+**None had a breach, so no escrow was late, before or after.** Within 5 s of the fall in demand, the median was under 0.6 s again in the first eight. The last was not looked at.
+
+| Network | Rate, million | Code | Paid, of that rate | p99 | Slowest | Prompt in the worst second, from 10 s after | 99% prompt again after |
+|---|---|---|---|---|---|---|---|
+| `meridian` | 10 | Before | 74% | 4.9 s | 10.8 s | 99.4% | 11.5 s |
+| | 10 | Before | 100% | 3.6 s | 9.3 s | 99.3% | 5 s |
+| | 10 | After | 114% | 3.1 s | 9.5 s | 98.3% | 19.75 s |
+| | 10 | After | 88% | 4.0 s | | 98.2% | 19.5 s |
+| | 9 | Before | 132% | 3.9 s | 10.4 s | 98.7% | 19 s |
+| | 9 | After | 118% | 4.0 s | 10.3 s | 98.7% | 18 s |
+| `universal` | 10 | Before | 147% | 3.4 s | 10.4 s | 99.4% | 15.5 s |
+| | 10 | After | 119% | 3.0 s | 10.4 s | 98.7% | 19.5 s |
+| | 10 | After | 107% | 3.6 s | | 99.1% | 12.25 s |
+
+The last column goes by quarters of a second, and a run ends after 20 s, so a figure near that means "not yet". That is [bug 2742](bugs/2742-links-are-dry-after-an-overload.md).
+Only the pair at 9 ran by turns. These runs cannot tell a cost of a tenth in what is paid from the machine's noise.
+
 ## What failed
 
 - **Keeping stuck payments in the window for 10 s more** did nothing. A committee that is behind answers out of order, and a payment that was overtaken left the window anyway.

@@ -13,3 +13,4 @@ Offered 4,000 a second for 10 s, it paid 1,281. The wallet had let in only some 
 The simulator charges by the byte and has no real log, so real notaries may fare better or worse.
 
 **Since then.** With those questions rationed, the same case pays 2,844, and all the inward payments. It still fails.
+With [the fixes of bug 1010](../notaries-behind.md) it pays 2,872, and a second afterwards 56% are prompt, where none were. The log makes 25 blocks a second meanwhile, where it had made 2. We take that for the cost, and have not shown it.

@@ -11,4 +11,7 @@ But 90,859 escrows were held too long, some by 70 s, and 57 timely acceptances w
 
 **The cause** is known only in part. A starved leader keeps the lead, and wallets answer late votes by founding more committees on the same notaries. Why one hub held escrows for so long was not traced.
 
-Its test only imitates that, with spinning threads on one machine of 32 cores. It has not been run.
+Its test only imitates that, with spinning threads on one machine of 32 cores.
+
+**Since then.** Wallets [no longer found committees on the same notaries](../notaries-behind.md), and hold back while those are behind. The test now scales its rate to the cores. On eight it paid 58% with no breach, in one run. It was not run there before the fix.
+A starved leader still keeps the lead, and the run on separate machines has not been repeated.

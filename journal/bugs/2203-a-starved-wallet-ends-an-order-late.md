@@ -9,3 +9,5 @@
 **How it showed.** `lab/check/run.py --seed 2201 --seconds 60 --standbys` at fc7a29c5, with 53 nodes on three shared cores, breached `every_payment_ends` for one order of 3,898. Messages were beyond their bounds for 92 s of the run. The order was refunded, and both customers were told so.
 
 **Cause.** Not proved. The wallet had taken over 7 s before the order ended, and its deadline had passed. Such an order waits up to 4 s for the last ledger's word, which leaves only a second for a starved wallet to see the refund and commit the void.
+
+**Since then.** Its test has been run once, on three cores, and passed. Nothing was changed for it, so it stays open.

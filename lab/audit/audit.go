@@ -25,9 +25,6 @@ import (
 // never is the time of something that was not seen to happen.
 const never = protocol.Instant(math.MaxInt64)
 
-// ErrUnread marks a history that lacks some of what a ledger held or showed. It proves nothing, for or against.
-var ErrUnread = errors.New("the run cannot be judged")
-
 type auditor struct {
 	*workload.Workload
 	history.Run
@@ -45,6 +42,7 @@ type auditor struct {
 
 	due                protocol.Instant // When the last payment is overdue.
 	breaches, warnings findings
+	unread             findings     // The checks that lacked their data. Each fails the run, and is no breach.
 	judged, toJudge    atomic.Int64 // Rows, for Watch.
 }
 

@@ -179,6 +179,7 @@ var doctorings = []doctoring{
 	{"an escrow never settles", "held_too_long", func(s *story) { s.settle(s.hop(declinedRow, 1), protocol.Prepared) }},
 	{"a connector's incoming escrow is still held", "held_too_long", func(s *story) { s.settle(s.hop(atomicRow, 1), protocol.Prepared) }},
 	{"and is too small", "held_too_long connector_lost", func(s *story) { s.settle(s.hop(atomicRow, 1), protocol.Prepared); s.hop(atomicRow, 1).Amount-- }},
+	{"it is still held, and has expired", "held_too_long connector_lost", func(s *story) { s.settle(s.hop(universalRow, 1), protocol.Prepared) }},
 	{"the receiver's escrow is still held", "held_too_long", func(s *story) {
 		s.settle(s.hop(atomicRow, 2), protocol.Prepared)
 		s.news(atomicRow, true).State = client.Pending

@@ -3,7 +3,6 @@ package audit
 import (
 	"cmp"
 	"crypto/sha256"
-	"fmt"
 	"slices"
 	"sync/atomic"
 
@@ -16,8 +15,9 @@ import (
 
 type ledger struct {
 	*local.LedgerSpec
-	hops   map[protocol.EscrowID]*hop
-	uneven bool // Its files disagree with each other, or with a replica.
+	hops  map[protocol.EscrowID]*hop
+	moved bool // It changed while its files were written.
+	blank bool // No replica of it could be read.
 }
 
 // A hop is a filled slot, with what the driver saw of it.
@@ -34,6 +34,7 @@ type hop struct {
 
 	preparedAt, settledAt protocol.Instant // By the ledger's clock.
 	seen, seenSettled     protocol.Instant // By the driver's.
+	unwatched             bool             // The driver had yet to be shown its end, so the ledger's date stands for that.
 	claimed               atomic.Bool      // It belongs to some row.
 }
 
@@ -57,8 +58,8 @@ func (a *auditor) readLedger(l *ledger) error {
 	if err != nil {
 		return err
 	}
-	if err := l.wasRead(replicas); err != nil {
-		return err
+	if a.weighReading(l, replicas, protocol.Hash(escrows.Sum(nil)), balances); l.blank {
+		return nil
 	}
 	for _, r := range replicas {
 		if l.Opened && r.Error == "" && r.Empty+len(exported) < l.Customers {
@@ -67,40 +68,14 @@ func (a *auditor) readLedger(l *ledger) error {
 	}
 	issued := a.replay(l, exported)
 	read := a.checkReplicas(l, replicas, issued, protocol.Hash(escrows.Sum(nil)), balances)
-	if l.uneven && slices.ContainsFunc(replicas, func(r history.Replica) bool { return r.Moved }) {
-		return fmt.Errorf("%w: %s changed each time that it was read", ErrUnread, l.ID)
-	}
 	var watched uint64
 	_, err = history.Scan(a.folder, history.ShownFile(l.ID), func(s *history.Shown) {
 		if watched = max(watched, s.Cursor); s.At <= read.At || s.Cursor <= read.Cursor { // Otherwise it is news since the export.
 			a.checkShown(l, s)
 		}
 	})
-	return cmp.Or(err, l.wasWatched(watched))
-}
-
-// wasRead returns an error unless a majority of the replicas were.
-func (l *ledger) wasRead(replicas []history.Replica) error {
-	var unread []string
-	for _, r := range replicas {
-		if r.Error != "" {
-			unread = append(unread, r.Name+": "+r.Error)
-		}
-	}
-	if 2*(len(replicas)-len(unread)) <= l.Replicas {
-		return fmt.Errorf("%w: no majority of %s could be read: %q", ErrUnread, l.ID, unread)
-	}
-	return nil
-}
-
-// wasWatched returns an error if the driver had followed the ledger only to a cursor before some escrow's end, and so has no time for that.
-func (l *ledger) wasWatched(to uint64) error {
-	for _, h := range l.hops {
-		if h.terms != nil && h.state != protocol.Prepared && h.cursor > to {
-			return fmt.Errorf("%w: the changes of %s were followed only to cursor %d", ErrUnread, l.ID, to)
-		}
-	}
-	return nil
+	a.weighWatching(l, watched)
+	return err
 }
 
 func (a *auditor) list(h *hop) {
@@ -188,8 +163,7 @@ func (a *auditor) replay(l *ledger, exported map[string]history.Balance) (issued
 	}
 	for name, want := range accounts {
 		if have := exported[name]; have.Available != want.Available || have.Held != want.Held {
-			l.uneven = true
-			a.breaches.add(NotConserved, "%s:%s has %d and %d held, but its escrows leave it %d and %d held",
+			a.mismatches(l.moved).add(NotConserved, "%s:%s has %d and %d held, but its escrows leave it %d and %d held",
 				l.ID, name, have.Available, have.Held, want.Available, want.Held)
 		}
 	}
@@ -237,6 +211,7 @@ func (a *auditor) moves(l *ledger, accounts map[string]*history.Balance) (moves 
 func (a *auditor) checkReplicas(l *ledger, replicas []history.Replica,
 	issued protocol.Amount, escrows, balances protocol.Hash) history.Replica {
 	var agreeing []history.Replica
+	unknown := 0 // Those that might have agreed.
 	for n := range l.Copies() {
 		name := local.Replica(l.ID, n)
 		i := slices.IndexFunc(replicas, func(r history.Replica) bool { return r.Name == name })
@@ -245,10 +220,13 @@ func (a *auditor) checkReplicas(l *ledger, replicas []history.Replica,
 		}
 		switch r := replicas[i]; {
 		case r.Error != "":
+			unknown++
 			a.warnings.add(ReplicaUnread, "%s: %s", name, r.Error)
 		case r.Escrows != escrows || r.Balances != balances:
-			l.uneven = true
-			a.breaches.add(ReplicasDisagree, "%s, at cursor %d, holds other escrows or balances than the history", name, r.Cursor)
+			if l.moved || r.Moved {
+				unknown++
+			}
+			a.mismatches(l.moved || r.Moved).add(ReplicasDisagree, "%s, at cursor %d, holds other escrows or balances than the history", name, r.Cursor)
 		case r.Issued != issued || r.Available+r.Held != issued:
 			a.breaches.add(NotConserved, "%s has issued %d and holds %d + %d, but began with %d",
 				name, r.Issued, r.Available, r.Held, issued)
@@ -258,7 +236,7 @@ func (a *auditor) checkReplicas(l *ledger, replicas []history.Replica,
 		}
 	}
 	if 2*len(agreeing) <= l.Replicas {
-		a.breaches.add(NoMajority, "%s: only %d of %d replicas vouch for the history", l.ID, len(agreeing), l.Replicas)
+		a.mismatches(len(agreeing)+unknown == l.Copies()).add(NoMajority, "%s: only %d of %d replicas vouch for the history", l.ID, len(agreeing), l.Replicas)
 	}
 	if len(agreeing) == 0 {
 		return history.Replica{At: never}
@@ -293,7 +271,7 @@ func (a *auditor) checkShown(l *ledger, s *history.Shown) {
 // that, with its own, and even it must get its money back in time.
 func (a *auditor) findStrays(l *ledger) {
 	for _, h := range l.hops {
-		if h.state == protocol.Voided || h.claimed.Load() {
+		if h.state == protocol.Voided || h.claimed.Load() || a.connectors[h.payer] != nil && a.anyBlank() { // Its trail may cross that one.
 			continue
 		}
 		if honest := !a.dishonest(h.payer, a.Zero, h.seen); honest && a.mayBeEarly(h) {

@@ -47,7 +47,9 @@ type fate struct {
 func (a *auditor) judge(row int) fate {
 	p := &payment{Row: &a.Rows[row], sender: &a.senders[row], a: a, number: row}
 	p.start, p.deadline = p.StartMS.After(a.Zero), p.Deadline(a.Zero)
-	p.trace()
+	if p.trace(); p.hidden() {
+		return p.fate()
+	}
 	for _, first := range p.attempts {
 		p.checkTerms(first)
 		if first.terms.Mode == protocol.Atomic {
@@ -133,7 +135,12 @@ func (p *payment) delivery(id protocol.PaymentID) *step {
 // undecided reports whether an attempt's escrow for the receiver was still held when its ledger was read. That is
 // a breach of rule 5. It shows no loss, since the escrow may yet execute.
 func (p *payment) undecided(first *step) bool {
-	return slices.ContainsFunc(p.steps, func(s *step) bool { return s.held() && s.terms == first.terms && p.delivers(s) })
+	return slices.ContainsFunc(p.steps, func(s *step) bool { return p.a.mayExecute(s.hop) && s.terms == first.terms && p.delivers(s) })
+}
+
+// mayExecute reports whether an escrow was held, and had not expired, when the run ended.
+func (a *auditor) mayExecute(h *hop) bool {
+	return h.held() && (h.terms.Mode == protocol.Atomic || h.expiry > a.Run.End)
 }
 
 // unheard reports whether an attempt's first escrow outlasted the run, and so the sender had stopped listening for its receipt.

@@ -123,7 +123,8 @@ func (p *payment) checkConnector(in *step) {
 		}
 		owed.Add(owed, price(connector.Pairs[i], out.amount))
 	}
-	if in.executed() || in.held() { // One that is still held breaches rule 5, and is not yet lost.
+	// One that is still held breaches rule 5, and is not lost while it may yet execute.
+	if in.executed() || p.a.mayExecute(in.hop) {
 		paid.SetInt64(int64(in.amount))
 	}
 	if paid.Cmp(owed) < 0 {
@@ -182,7 +183,7 @@ func (p *payment) checkDeliveries() {
 				p.breach(BadRoute, "its route crosses %s twice", s.ledger.ID)
 			}
 			route = append(route, s.ledger)
-			if s.executed() && (signed == never || signed > s.seenSettled) {
+			if s.executed() && (signed == never || signed > s.seenSettled && !s.unwatched) {
 				p.breach(PaidUnsigned, "%s executed before the receiver signed", s)
 			}
 		}

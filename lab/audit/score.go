@@ -18,7 +18,7 @@ import (
 
 // A Result is the judgement of a run.
 type Result struct {
-	Passed   bool   `json:"passed"` // No breach, and every mark met.
+	Passed   bool   `json:"passed"` // No breach, nothing unread, and every mark met.
 	Workload string `json:"workload"`
 	Seed     int64  `json:"seed"`
 	Rate     int64  `json:"rate"`
@@ -29,6 +29,7 @@ type Result struct {
 	OverdueMS int64 `json:"overdue_ms"`
 
 	Breached []Finding            `json:"breached"`
+	Unread   []Finding            `json:"unread"` // The checks that lacked their data.
 	Warnings []Finding            `json:"warnings"`
 	Marks    []MarkResult         `json:"marks"`
 	Surge    *Surge               `json:"surge,omitempty"`
@@ -76,7 +77,8 @@ func (a *auditor) score(fates []fate) *Result {
 	}
 	r.Breached, r.Breaches = a.breaches.list()
 	r.Warnings, _ = a.warnings.list()
-	r.Passed, r.Surge = r.Breaches == 0, a.scoreSurge(fates)
+	r.Unread, _ = a.unread.list()
+	r.Passed, r.Surge = r.Breaches+len(r.Unread) == 0, a.scoreSurge(fates)
 	r.Outage, r.Slowing = a.scoreOutage(fates), a.scoreSlowing(fates)
 	r.Passed = r.Passed && (r.Outage == nil || r.Outage.Met) && (r.Slowing == nil || r.Slowing.Met)
 	for _, mark := range a.Marks.Marks {
@@ -192,6 +194,7 @@ func (r *Result) Explain(w io.Writer) {
 		}
 	}
 	list("beware", r.Warnings)
+	list("UNREAD", r.Unread)
 	list("BREACH", r.Breached)
 	if r.OverdueMS > 0 {
 		fmt.Fprintf(w, "late    escrows settled up to %d ms too late\n", r.OverdueMS)
@@ -211,6 +214,9 @@ func (r *Result) Summary() string {
 	breaches := fmt.Sprint(r.Breaches, " breaches")
 	if kinds != nil {
 		breaches += " (" + strings.Join(kinds, ", ") + ")"
+	}
+	if len(r.Unread) > 0 {
+		breaches += " in the part that could be read"
 	}
 	return fmt.Sprintf("%s %s at %d/h: %s, %.2f%% of %d paid, p50 %.1f ms, p99 %.1f ms",
 		word, r.Workload, r.Rate, breaches, r.PaidPercent(), r.Payments, r.P50MS, r.P99MS)

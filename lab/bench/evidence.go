@@ -11,8 +11,10 @@ import (
 
 // keepEvidence lists every breach, one to a line, and drops the nodes' data only if there is none.
 func (r *run) keepEvidence() error {
-	if r.report.Breaches == 0 {
+	if r.report.Breaches+len(r.report.Unread) == 0 {
 		return r.dropData()
+	} else if r.report.Breaches == 0 {
+		return nil // The data may show what the history does not.
 	}
 	var text []byte
 	for _, f := range r.report.Breached {

@@ -11,6 +11,7 @@ import (
 
 func TestALostSiteMeetsItsMarks(t *testing.T) {
 	bugs.Open(t, 1007, bugs.Sometimes)
+	slow.Cores(t, 16, "its 808 processes cannot start")
 	bench(t, "lost-site --seed 31956 --rate 300000 --seconds 30", "")
 }
 

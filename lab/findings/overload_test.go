@@ -8,15 +8,35 @@ import (
 	"example.com/relay/lab/slow"
 )
 
-// passing is a rate at which meridian and universal pass on the eight cores that lab/long gives a test.
-const passing = " --rate 10000000"
+// On the eight cores that lab/long gives a test, meridian and universal pass at 9 million an hour. This is a little over twice that.
+const overloadOn = "overload --seed 2740 --rate 10000000 --on "
+
+// wantNoBreach is for a run in which many orders are refused, so that it misses its marks.
+func wantNoBreach(t *testing.T, script, args string) {
+	if output, err := benchUnder(t, script, args).CombinedOutput(); !bytes.Contains(output, []byte(sound)) {
+		t.Errorf("%v\n%s", err, output)
+	}
+}
 
 func TestADemandFarAboveCapacityBreaksNoPromise(t *testing.T) {
 	slow.Timed(t)
+	slow.Cores(t, 32, "its driver cannot offer the rate")
+	wantNoBreach(t, "", "meridian --seed 42003 --rate 83000000 --seconds 60 --by-id")
+}
+
+func TestAMinuteOfOverloadBreaksNoPromise(t *testing.T) {
+	slow.Timed(t)
+	slow.Cores(t, 8, "even half of the rate is too much")
+	wantNoBreach(t, "", overloadOn+"meridian")
+	wantNoBreach(t, "", overloadOn+"universal")
+}
+
+func TestANetworkRecoversFromAMinuteOfOverload(t *testing.T) {
+	bugs.Open(t, 2742, bugs.Sometimes)
 	slow.Cores(t, 8, "even half of the rate is too much")
 	for _, network := range []string{"meridian", "universal"} {
 		t.Run(network, func(t *testing.T) {
-			output, err := benchUnder(t, "", "overload --seed 2740 --on "+network+passing).CombinedOutput()
+			output, err := benchUnder(t, "", overloadOn+network).CombinedOutput()
 			if t.Logf("%s", output); err != nil {
 				t.Error(err)
 			}
@@ -26,13 +46,10 @@ func TestADemandFarAboveCapacityBreaksNoPromise(t *testing.T) {
 
 const starvedRun = "meridian --seed 42003 --rate 12000000 --seconds 40 --by-id"
 
-// Most orders are refused meanwhile, so the run misses its marks.
 func TestNotariesThatAreShortOfCPUCostOnlyTimeAndRefusals(t *testing.T) {
 	slow.Timed(t)
 	slow.Cores(t, 8, "the rate is too much for the other nodes too")
-	if output, err := benchUnder(t, "lab/scripts/confine nodes/N 8 28 4", starvedRun).CombinedOutput(); !bytes.Contains(output, []byte("/h: 0 breaches")) {
-		t.Errorf("%v\n%s", err, output)
-	}
+	wantNoBreach(t, "lab/scripts/confine nodes/N 8 28 4", starvedRun)
 }
 
 func TestWhatIsLockedSettlesInTimeThoughNotariesAreStarved(t *testing.T) {

@@ -28,7 +28,7 @@ func judge(t *testing.T, cmd *exec.Cmd, sign string) {
 	switch {
 	case cmd.ProcessState.ExitCode() == 1 && regexp.MustCompile(sign).Match(output):
 		t.Errorf("%s", output)
-	case err != nil:
+	case err != nil && !strings.Contains(string(output), sound):
 		t.Skipf("it failed for another reason: %v\n%s", err, output)
 	}
 }
@@ -39,6 +39,9 @@ func bench(t *testing.T, args, sign string) {
 
 // judged begins the last line of a run that was played and audited. One that could not start exits with 1 too.
 const judged = `(?m)^FAILED \S+ at `
+
+// sound is in that line if the whole run was judged, and had no breach.
+const sound = "/h: 0 breaches, "
 
 // benchUnder returns the command for a run under a script, which may be empty. Its record is kept if the test fails.
 func benchUnder(t *testing.T, script, args string) *exec.Cmd {
