@@ -851,7 +851,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2543](2543-check-passes-notary-without-archive.md) | B | `relay check` passes a notary that cannot start without its archive's folder | an independent trial | fixed | `TestCheckRefusesANotaryWithoutItsArchive` |
 | [2544](2544-stolen-needs-other-nodes-settings.md) | D | `keys change --stolen` leaves a dispute unsettled, with no warning, unless it is given the node that remembers it | an independent trial | **open** | `TestARevocationSettlesADisputeWithoutTheOtherNodesSettings` |
 | [2545](2545-hung-archive-raises-no-alarm.md) | E | A notary whose archive's disk hangs stops checking and copying closings, with no alarm | a review | fixed | `TestAnArchiveThatHangsRaisesAnAlarm` |
-| [2550](2550-accepted-damage-keeps-replicas-out.md) | D | After a restore that accepts a damaged segment, a ledger of three replicas does not serve | a review | fixed | `TestThreeReplicasServeAfterARestoreThatAcceptsDamage` |
+| [2550](2550-accepted-damage-keeps-replicas-out.md) | D | After a restore that accepts an old damaged segment, a ledger of three replicas does not serve | a review | fixed | `TestThreeReplicasServeAfterARestoreThatAcceptsDamage` |
 | [2551](2551-restore-drops-a-damaged-log-unasked.md) | A | One bad bit in the log makes a restore give up the entries after it, and exit with 0 | an independent trial | fixed | `TestARestoreDoesNotGiveUpEntriesUnaskedForABadBitInTheirLog` |
 | [2552](2552-a-title-names-an-unlisted-currency.md) | B | A payroll with the title "Wages in Ethiopian birr" is read as KES | a review | fixed | `TestAPayrollWhoseTitleSpellsOutAnotherCurrencyIsRefused` |
 | [2553](2553-earlier-seals-name-no-history.md) | B | A replica serves a trial's archive as the ledger's history if an earlier release sealed it | a review | fixed | `TestATrialsArchiveThatAnEarlierReleaseSealedIsNotTakenForTheLedgers` |
@@ -912,10 +912,11 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2687](2687-senders-go-with-a-lost-key.md) | E | A wallet that loses its key file cannot show the senders and memos of earlier incoming payments, or return them | a review | fixed | `TestAWalletThatHasLostItsKeyStillKnowsItsSenders` |
 | [2700](2700-a-paused-node-still-answered.md) | E | A node that a test had paused could still answer, so that the test failed now and then | CI | fixed | `TestANodeHasStoppedOnceItIsPaused` |
 | [2701](2701-an-alarm-for-a-closing-that-has-come.md) | B | A notary raises an alarm for a closing that it has just got | a test on a crowded machine | fixed | `TestAClosingThatComesDuringAQuestionRaisesNoAlarm` |
-| [2720](2720-a-paid-local-payment-is-refunded.md) | A | A universal payment within one ledger that was told `paid` is refunded after a restore | CI | **open** | `TestAPaidPaymentWithinOneLedgerIsNotRefundedAfterARestoreAndARestart` |
+| [2720](2720-a-paid-local-payment-is-refunded.md) | A | A universal payment that was told `paid` is refunded after a restore of all its ledgers, if its wallets have restarted | CI | **open** | `TestAPaidPaymentWithinOneLedgerIsNotRefundedAfterARestoreAndARestart` |
 | [2721](2721-half-a-closing-in-a-backup.md) | B | After a restore, a pooled account's next holder inherits the last one's history and keys | CI | fixed | `TestABackupThatRecordsAPooledClosingHasAllOfIt` |
 | [2740](2740-starved-nodes-settle-late.md) | E | If nodes suddenly lose nearly all their CPU, what is locked already settles late, and a timely acceptance can be refunded | a benchmark | **open** | `TestWhatIsLockedSettlesInTimeThoughNotariesAreStarved` |
 | [2741](2741-the-audit-reports-what-it-could-not-read.md) | B | The audit reports losses for escrows that are only late, and breaches for what it could not read | a review | fixed | `TestWhatWasNotReadIsNeitherPassedNorABreach` |
+| [2742](2742-links-are-dry-after-an-overload.md) | E | After a minute of overload, about one payment in a hundred is still slow or refused 20 s later | a benchmark | **open** | `TestANetworkRecoversFromAMinuteOfOverload` |
 | [2760](2760-a-replaced-key-is-no-theft.md) | A | What a thief of a wallet's key file wrote stays in force after `keygen --replace` | a review | fixed | `TestWhatAThiefPlantedIsInDoubtOnceALostKeyIsReplaced` |
 | [2761](2761-an-earlier-release-left-no-trace.md) | A | An order that an earlier release paid can pay again if a restore loses it | a review | **open** | `TestAnOrderThatIsLostBeforeItIsMarkedIsNotCreditedAgain` |
 | [2762](2762-a-thiefs-settings-stand.md) | B | Fees and names that a thief of a wallet's key changed stay as the thief left them | a review | **open** | `TestAFeeThatAThiefSetEndsWithTheRemedy` |
@@ -929,6 +930,13 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2770](2770-an-order-gives-up-between-attempts.md) | E | An order between attempts ends long before its deadline | an independent trial | fixed | `TestAnOrderBetweenAttemptsOutlastsItsWalletsRestart` |
 | [2771](2771-returned-twice-after-two-restores.md) | A | A return that every ledger loses is credited again under a new key | an independent trial | fixed | `TestAReturnThatBothLedgersLoseIsNotMadeAgainUnderAnotherKey` |
 | [2772](2772-a-new-secret-changes-the-tags.md) | A | A pooled receiver is credited twice if the sender's ledger is restored from nothing | an independent trial | fixed | `TestAnOrderKeepsItsTagThoughTheRowsAreLost` |
+| [2773](2773-an-origin-lets-a-paid-hop-expire.md) | A | A stalled connector loses a universal payment, though the origin has the signature | an independent trial | fixed | `TestAnOriginClaimsForAConnectorThatIsStalled` |
+| [2774](2774-a-reopening-counts-each-try.md) | B | A new holder's paid order is told `key_reused`, if a restore loses a reopening that took two tries | an independent trial | fixed | `TestAReopeningThatIsTriedTwiceCountsOneHolder` |
+| [2775](2775-a-key-ahead-turns-refunded-into-refused.md) | B | After a restore, a `refunded` order whose key is dated ahead is told `refused` | an independent trial | fixed | `TestARefundedOrderWhoseKeyIsAheadIsStillRefundedAfterARestore` |
+| [2776](2776-busy-while-the-ledger-is-paused.md) | B | An order whose deadline passes while its ledger is paused is told that the wallet is `busy` | an independent trial | fixed | `TestAnOrderWhoseDeadlinePassesWhileItsLedgerIsPausedIsNotCalledBusy` |
+| [2777](2777-an-unseen-decline-is-told-as-the-deadline.md) | B | A declined payment ends as `deadline_passed`, if both its ledgers were down | an independent trial | fixed | `TestADeclineThatNobodyCanShowIsNotCalledAPassedDeadline` |
+| [2778](2778-a-repeated-pooled-closing-counts-twice.md) | B | A pooled holder's paid order is told `key_reused`, if a restore loses a closing that was made twice | a review | **open** | `TestAPooledClosingThatIsRepeatedCountsOneHolder` |
+| [2779](2779-tags-change-after-sixteen-keys.md) | A | A pooled receiver can be credited twice, if the sender's wallet has lost everything after more than 16 keys | a review | **open** | `TestAnOrderKeepsItsTagThoughTheDirectoryHasForgottenTheFirstKey` |
 | [2780](2780-filed-verdict-and-silent-member.md) | A | An atomic escrow stays locked if a wound-up committee's verdict on it hangs on a silent member's pages | a review | **open** | `TestAWoundUpCommitteeDecidesAPaymentThatOneMemberHasFiledThoughAnotherIsSilent` |
 | [2781](2781-deserted-forgotten.md) | A | A restart makes notaries forget that their committee was wound up, and a payment gets both verdicts | a review | fixed | `TestOldDisksInTurnDoNotReviveAWoundUpCommittee` |
 | [2782](2782-heads-that-proved-nothing.md) | A | A ledger that has gone back serves on if it lost under a second, or its keys have changed | a review | fixed | `TestALedgerThatHasLostOnlyItsLastMomentStops` |
@@ -937,9 +945,17 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2785](2785-restore-passes-over-own-log.md) | A | A restore passes over the replica's own log if its store is gone, or its folder was set aside | an independent trial | fixed | `TestARestoreDoesNotPassOverItsOwnLogForWantOfAStore` |
 | [2786](2786-restore-advises-a-flag-that-fails.md) | E | A restore calls a log cut short, though `--accept-damage` cannot open it | an independent trial | fixed | `TestACopyThatDoesNotOpenIsNotCalledCutShort` |
 | [2787](2787-log-without-witness-passes-for-whole.md) | A | A log that is cut short passes for whole if the file `synced` is gone too | an independent trial | fixed | `TestALogThatHasLostItsWitnessDoesNotPassForWhole` |
+| [2788](2788-restart-forgets-past-prices.md) | A | After a connector's restart, a restore does not bring back its payouts at a lower price | an independent trial | fixed | `TestAConnectorPaysAgainAtAPriceFromBeforeItsRestart` |
+| [2789](2789-payout-at-a-forgotten-price.md) | A | A lost payout is not made again if its connector no longer knows the price | an independent trial | **open** | `TestAConnectorPaysAgainAtAPriceThatWasLostWithItsDisk` |
+| [2790](2790-operators-revocation-voids-heads.md) | A | To revoke the operator's key makes a ledger that has gone back disbelieve a true head | an independent trial | fixed | `TestAHeadStopsALedgerThoughItsOperatorsKeyHasBeenRevoked` |
+| [2791](2791-true-head-under-a-former-key.md) | A | A ledger that has gone back serves on if it cannot tell that a head's former key was safe | an independent trial | **open** | `TestAHeadStopsALedgerThoughAKeyFromAnotherFileHasBeenRevoked` |
+| [2792](2792-later-trials-archive-believed.md) | B | A replica serves an earlier release's trial archive as history, if the trial ran after the ledger was founded | an independent trial | **open** | `TestATrialsArchiveIsNotTakenForThatOfALedgerThatIsAsOld` |
+| [2793](2793-recent-damage-cannot-be-accepted.md) | D | A ledger cannot go on from its longest log if a recent segment of that copy is damaged | an independent trial | **open** | `TestThreeReplicasServeAfterARestoreThatAcceptsRecentDamage` |
+| [2794](2794-only-a-bad-copy-is-left.md) | A | An old key pays again if every copy that is left descends from one that lacked its history | a review | **open** | `TestAnOldKeyDoesNotPayAgainThoughOnlyABadCopyIsLeft` |
+| [2795](2795-hop-behind-stragglers.md) | A | Reconciling misses a hop that lies behind a page of stragglers on a lagging ledger | a review | **open** | `TestAHopIsFoundBehindAPageOfStragglersOnALaggingLedger` |
 | [2800](2800-a-restarted-origin-has-no-spare.md) | A | A restore loses a universal payment, or leaves it to others, if its origin restarted or lost a link | a review | fixed | `TestAnOriginThatLacksItsSpareAsksForAnother` |
 | [2801](2801-a-ceiling-is-called-a-lack-of-money.md) | B | A refusal at a connector's ceiling says that it has too little money free | an independent trial | fixed | `TestARefusalAtACeilingDoesNotBlameALackOfMoney` |
-| [2802](2802-a-signature-between-two-releases.md) | A | A receiver that was told `paid` is not paid after a restore, if only its sender's wallet had been upgraded | an independent trial | **open** | `TestAReceiverKeepsAPaymentThoughOnlyItsSendersWalletIsUpgraded` |
+| [2802](2802-a-signature-between-two-releases.md) | A | A receiver that was told `paid` is not paid after a restore, if only its sender's wallet had been upgraded | an independent trial | fixed | `TestAReceiverKeepsAPaymentThoughOnlyItsSendersWalletIsUpgraded` |
 | [2803](2803-a-moving-rate-distorts-the-profit.md) | B | A day's profit is valued at a rate outside all of that day's prices | an independent trial | fixed | `TestADayIsValuedAtTheMeanOfItsPastRates` |
 | [2804](2804-a-paid-payment-is-refunded-from-its-backups.md) | A | A universal payment that is held in its backups, and then paid, is refunded after the restore | an independent trial | fixed | `TestAnOriginPutsBackAPaymentThatItSawPaidAfterTheBackups` |
 | [2805](2805-an-unoffered-payment-is-called-declined.md) | B | A payment ends as `declined`, though its receiver was never shown it | an independent trial | fixed | `TestAPaymentThatWasNeverOfferedIsNotCalledDeclined` |
@@ -948,6 +964,11 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2808](2808-a-firm-trade-is-valued-at-the-next-price.md) | B | A trade at a replaced firm price distorts its day's profit | an independent trial | fixed | `TestATradeAtAReplacedFirmPriceIsNotedAtItsOwnRate` |
 | [2809](2809-a-partner-cannot-read-new-trails.md) | A | Payments are not put back after a restore, if a connector's partner has the release before | an independent trial | fixed | `TestTheReleaseBeforeReadsATrailThatHasARate` |
 | [2810](2810-earlier-days-lose-their-profit.md) | E | Days from before the upgrade lose their profit at the first change of price | an independent trial | fixed | `TestADayWhoseTrailsHaveNoRateKeepsItsProfit` |
+| [2811](2811-a-long-route-is-never-firm.md) | B | `firm_ms` answers `unavailable` on six ledgers with long names | an independent trial | fixed | `TestTheLongestRouteHasRoomForItsPledges` |
+| [2812](2812-a-partner-cannot-read-a-firm-quote.md) | B | A wallet of the release before refuses the repeat of a paid order that has a new firm quote | a review | fixed | `TestTheReleaseBeforeCanReadAFirmQuotesID` |
+| [2813](2813-a-posted-payment-is-refunded.md) | A | A universal payment within one bank that its core has posted is refunded after a restore | CI | fixed | `TestAUniversalPaymentThatTheCoreHasPostedIsPaidAfterARestore` |
+| [2814](2814-a-ledger-and-its-wallet-differ.md) | A | A receiver that was told `paid` is not paid after a restore, if its ledger was lost half-way through its upgrade | a review | **open** | `TestAReceiverKeepsAPaymentThoughItsLedgerIsUpgradedBeforeItsWallet` |
+| [2815](2815-a-restarted-origin-forgets-what-was-paid.md) | A | A paid universal payment is refunded after a restore of all its ledgers, though its receiver's wallet has stayed up | an independent trial | fixed | `TestARestartedOriginAsksItsReceiverWhatWasPaidAfterTheBackups` |
 | [2820](2820-a-restore-and-a-new-key-credit-twice.md) | A | A restore after a wallet's key was revoked credits each incoming payment that is put back twice | an independent trial | fixed | `TestAPaymentThatIsPutBackAfterItsKeyWasRevokedIsCreditedOnce` |
 | [2821](2821-a-lost-key-leaves-a-bill-unpaid.md) | B | A bill's payment that executes as its wallet's machine is lost is never counted | an independent trial | fixed | `TestAPaymentThatALostWalletAcceptedIsCounted` |
 | [2822](2822-a-given-up-file-blocks-changes.md) | E | One refused reload has every later routine change of a ledger's entry refused | an independent trial | fixed | `TestAFileThatWasGivenUpHoldsUpNoRoutineChange` |
@@ -969,5 +990,13 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2848](2848-a-dash-is-opened-as-an-account.md) | E | A row of units under the header of a file of accounts is opened as the account `-` | a review | fixed | `TestARowOfUnitsIsNoAccount` |
 | [2849](2849-a-watched-account-matches-a-street.md) | E | The example bank's watched account `japan:1` stops a payment from "Japan, 1-2 Ginza" | a review | fixed | `TestAWatchedAccountIsNotFoundInAPostalAddress` |
 | [2850](2850-a-title-in-another-language.md) | B | A payroll with the title "Mishahara kwa dola" is read as KES | a review | **open** | `TestAPayrollWhoseTitleNamesACurrencyInAnotherLanguageIsRefused` |
+| [2851](2851-payroll-units-in-unlisted-places.md) | B | A payroll with the memo "January salary USD" is read as KES | an independent trial | fixed | `TestAPayrollWhoseTitleSpellsOutAnotherCurrencyIsRefused` |
+| [2852](2852-payroll-takes-a-place-for-a-currency.md) | E | A payroll with the title "Salaries in Kenya" is refused | an independent trial | fixed | `TestAPayrollWhoseTitleSpellsOutAnotherCurrencyIsRefused` |
+| [2853](2853-a-right-name-waits-behind-wrong-ones.md) | E | A payment whose name was confirmed waits for the limit on guesses | an independent trial | fixed | `TestAConfirmedNameDoesNotWaitBehindWrongOnes` |
+| [2854](2854-the-next-holder-reads-a-refused-memo.md) | C | An account's next holder reads the sender and memo of a payment that was refused as another's | an independent trial | fixed | `TestTheNextHolderIsNotShownTheLetterOfARefundedPayment` |
+| [2855](2855-the-last-release-erases-sealed-keys.md) | A | A node of release 4ac16274 erases the only copy of a wallet's lost key | an independent trial | fixed | `TestTheKeyringOfAnEarlierReleaseErasesNoKeepsake` |
+| [2856](2856-a-takeover-erases-sealed-keys.md) | A | A standby that takes over erases the only copy of a wallet's lost key | a review | fixed | `TestAStandbyThatTakesOverErasesNoKeepsake` |
+| [2857](2857-a-lost-no-match-is-called-declined.md) | B | A payment for an account's earlier holder ends as `declined` | a review | fixed | `TestAPaymentForAnEarlierHolderIsNotCalledDeclined` |
+| [2858](2858-a-restart-forgets-confirmed-names.md) | E | After a restart, a payment whose name was confirmed may wait for the limit on guesses | a review | **open** | `TestANameConfirmedBeforeARestartDoesNotWaitBehindWrongOnes` |
 
 <!-- lab/bugs/list ends here. -->
