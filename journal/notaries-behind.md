@@ -57,6 +57,18 @@ The first table shows what the stragglers gain, with the last row. The others we
 The last column goes by quarters of a second, and a run ends after 20 s, so a figure near that means "not yet". That is [bug 2742](bugs/2742-links-are-dry-after-an-overload.md).
 Only the pair at 9 ran by turns. These runs cannot tell a cost of a tenth in what is paid from the machine's noise.
 
+## Demand alone, on 32 cores
+
+The two commits ran `meridian --seconds 60 --by-id` by turns, on a machine that ran nothing else. Every run missed its marks, and none had a breach. So this did not bring the first collapse back, and shows only that the fix does no harm there.
+
+| Seed | Million an hour | 4ac16274: paid, and p99 | 417b06d3: paid, and p99 |
+|---|---|---|---|
+| 42003, as in that collapse | 83 | 45.0%, 8.6 s | 74.0%, 6.9 s |
+| 53001 | 83 | 70.5%, 11.5 s | 82.4%, 8.8 s |
+| 53002 | 120 | 51.7%, 7.6 s | 52.6%, 10.1 s |
+
+The gains are not the fix's alone. The old code's runs waited 379, 34 and 38 s for the host's CPUs, and the new code's 26, 7 and 2.
+
 ## What failed
 
 - **Keeping stuck payments in the window for 10 s more** did nothing. A committee that is behind answers out of order, and a payment that was overtaken left the window anyway.

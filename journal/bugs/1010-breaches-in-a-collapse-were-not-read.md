@@ -18,7 +18,7 @@
 Neither loses money or gives a wrong answer. In a fifth run, members logged what they observed. None of the 309 noes came from a member that was found to have read an acceptance in time.
 
 **What cannot be known.** The original 142 are gone, and nothing can show what they were. They were one to 1,521 of `held_too_long`, and `timely_unpaid` was one to between 781 and 3,620 here, so that is the likeliest.
-The audit could also [report losses that were none](2741-the-audit-reports-what-it-could-not-read.md) in such a run. Nor is it known that the notaries were the first to fall behind there. That run needs 32 cores, and has not been played since the fix.
+The audit could also [report losses that were none](2741-the-audit-reports-what-it-could-not-read.md) in such a run. Nor is it known that the notaries were the first to fall behind there. We played that seed and rate again on 32 quiet cores, and [neither 4ac16274 nor the fix had a breach](../notaries-behind.md#demand-alone-on-32-cores).
 
 **Cause.** Lateness made work, so that a committee stayed behind for 15 s after it had its CPU back. It did not say that it was behind, wallets went on locking, and every answer was repeated every 4 s.
 
