@@ -14,6 +14,13 @@ Several of those finds lost money, and were worse than the bugs whose fixes had 
 | Banks, webhooks and Open Payments | The fixes | 8 | 6 |
 | The console, and the halt after a restore | The fixes | 7 | 2, and 4 in what the fixes added |
 | Waivers, winding up and damaged copies | The fixes, and their own fixes | 4 | 1 |
+| A record under faults, with standbys | c3be9a5a | 8 | 2 |
+| Upgrades, keys and the directory | c3be9a5a | 8 | 4 |
+| Clients, payrolls and the desk | c3be9a5a | 5 | 2 |
+| Claims, firm prices and repeats after a restore | The fixes since c3be9a5a | 9 | 5 |
+| Winding up, reconciling and heads | The same | 6 | 1 |
+| Lost keys, names and currencies | The same | 5 | 3 |
+| Overload, and final answers | The same | 5 | 0 |
 
 ## What went wrong in the fixes
 
@@ -21,6 +28,9 @@ Several of those finds lost money, and were worse than the bugs whose fixes had 
 - **Two fixes met.** A theft now begins an era (1268), and other new code took every era for a restore.
 - **A list was drawn from memory** before the wallet had read its rows, which is the mistake that [bug 2345](bugs/2345-cut-off-node-keeps-its-clients.md) had just removed elsewhere.
 - **A test that fails now and then was believed to be about load.** [Bug 1009](bugs/1009-a-break-after-a-slow-restore.md) lost money in every run. Its test passed whenever it ended before the connector complained.
+- **A report's datum was put in the record that reconciling needs.** To value a day's profit, a trail got a new version, which a partner on the earlier release could not read (2809). It was taken out again.
+- **Arguments that no fix exists were too broad.** Second readers found a fix for part of 2406, and fixes to try for 2423 and 2684.
+- **Lists of words did not converge.** Each change to how a payroll names its currency let some file through or refused a clean one (2850).
 
 ## What the fixes cost
 
@@ -50,7 +60,8 @@ The trials read the changed tests, and found them as strict as before, with thes
 - An order now waits for its only connector (2363). Two tests of the simulator still bound when its money is back, but no longer when the order ends.
 - A quote is firm only up to the room that is sure (2161), so its test asks for 254 where it asked for 509.
 - The simulator's waivers also waive keys, so its runs do not pass through the new doubt (2404).
-- Nobody else has yet read the tests that changed with bugs 2574, 2598, 2661 and 2486, nor tried the fixes 2570 to 2574, 2598, 2599 and 2660 to 2669.
+- The test of 2486 no longer sees automatic acceptance come back after a confirmation. Those of 2664 and 2686 ask for less, as their pages say.
+- A starved leader on the usual ledger is paused for 1 s, where 1.5 s contradicted the published failover (861).
 - The test of an order from before a term no longer covers a reload after the wallet's own term.
 
 ## Leads on connectors and receiving
@@ -67,24 +78,26 @@ The trials read the changed tests, and found them as strict as before, with thes
 | A repeat of a withdrawal with `paid_out` got `insufficient_funds` | By reading, that is true if a lost payment had funded it. The provider's guide now says what to do. The trial's own case was not traced. |
 | Open Payments takes orders during the halt | By reading, no bug. Such a payment is `pending`, and its order is not taken until the provider has confirmed. |
 
+These still need work.
+
+- **Since 2773 a sender's wallet can claim for a connector, and so hide one that fails to.** Stories drop the spare signatures, but random seeds and tests on processes do not. Of six planted bugs, 200 seeds caught one and the stories three more.
+- **`lab/life` excuses more than it names.** Its excuse for 2720 would hide 2804, and that for 2597 hides 2767. It allows a local payment two webhook IDs around a restore, and does not bound the losses of a connector or of the suspense account.
+- Nobody else has read the tests that changed with 2425, 2810 and 2851 to 2857, or the later loss in `TestAHopOnALedgerWhoseTimeLagsIsFound`.
+- No trial has run the fixes 494, 2425, 2701, 2721, 2766, 2768, 2786, 2787, 2790, 2809 to 2812, 2846 to 2849 and 2851 to 2857.
+- The tests of 2741, 2811, 2813, 2823 and 2847 were not seen to fail without their fixes.
+
 ## Leads that nobody has followed
 
 These were seen once, or only read. Their runs' records are not in the project.
 
-- A notary's hung survey raises no alarm.
-- `keygen ledger` with no `directory.json` marks a newcomer for a first run, since a new ledger has none either. By reading, that founds nothing unless every listed voter is marked and none has a log.
-- A wallet that restarts may let dust use up its ration, as a replica did in bug 494.
-- Two fixed pages admit a remainder that has no page of its own: 678 for entries of earlier releases, and 2315 at a follower.
+- A connector with ample money answered `over_limit` just after a takeover, in each of two trials.
+- A decline was told as `reason_unknown` after a takeover, though the receiver's ledger had no fault. A lost `already_posted` may be told as `declined`.
+- A repeat of a withdrawal with `paid_out` got `insufficient_funds`. That is true if a lost payment had funded it, but the run was not traced.
+- `GET /v1/audit` failed once after a restore, and a few networks did not start. Trials with fixed ports shared their machine with tests that take any below 32768, which may be all that it was.
+- A connector's second node once could not rename `directory.new`, as if it had two writers.
+- Holders' rows that the unreleased c3be9a5a wrote are read as none.
+- A webhook's endpoint is never told that a payment was lost for good, and hears of its repeat under a new ID.
+- The guide gives no way to repeat a lost closing of a pooled account once the core has a new holder.
+- `keygen ledger` with no `directory.json` marks a newcomer for a first run.
 - A core with unlimited overdrafts would keep open the reserve that it must refuse.
-
-## Leads about answers and files
-
-| Lead | What it came to |
-|---|---|
-| A slow body outlives its token. | Bug 2846 |
-| An empty `until=` counts as none. | Bug 2847 |
-| A row of units is opened as an account. | Bug 2848 |
-| A watchlist's `japan:1` matches a postal address. | Bug 2849 |
-| A payroll's `cad` in a column with no heading is ignored. | Part of bug 2552 |
-| An order ignores `firm_ms`. | No bug. The field is documented for quotes, and one body may serve for a quote and its order. The OpenAPI document now says so. |
-| A waiting order with `send` is listed at its least amount. | No bug. It has no other until it has a route. The OpenAPI document now says so. |
+- `lost-site` had 343 takeovers as it started on eight cores. Since 2407 a waiting node links to every replica, which may make that and 2100 worse.

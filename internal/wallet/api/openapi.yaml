@@ -17,7 +17,8 @@ info:
     `unavailable` or `disk_full`, send the same order again. A payment's `failure` is final,
     whatever its code, and another try needs a new key.
 
-    No key ever pays twice. A ledger keeps a day or more at hand, and answers for what is older
+    No key pays twice, unless an operator waives unknown keys after a restore.
+    A ledger keeps a day or more at hand, and answers for what is older
     from its archive. If that part of the archive is out of reach, the error is `archived`. An order
     whose key is a UUIDv7 from before then gets its first answer, or else the error `too_old`.
     Neither error says that the order was not paid.
