@@ -998,5 +998,8 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2856](2856-a-takeover-erases-sealed-keys.md) | A | A standby that takes over erases the only copy of a wallet's lost key | a review | fixed | `TestAStandbyThatTakesOverErasesNoKeepsake` |
 | [2857](2857-a-lost-no-match-is-called-declined.md) | B | A payment for an account's earlier holder ends as `declined` | a review | fixed | `TestAPaymentForAnEarlierHolderIsNotCalledDeclined` |
 | [2858](2858-a-restart-forgets-confirmed-names.md) | E | After a restart, a payment whose name was confirmed may wait for the limit on guesses | a review | **open** | `TestANameConfirmedBeforeARestartDoesNotWaitBehindWrongOnes` |
+| [2870](2870-two-holders-share-a-number.md) | B | A new holder is told `paid` for the last holder's order, if the release before closed the account | an independent trial | **open** | `TestAReopeningCountsAHolderThoughTheReleaseBeforeClosedTheAccount` |
+| [2871](2871-a-removed-replicas-key-stops-a-ledger.md) | C | A removed replica's key can stop a sound ledger | an independent trial | **open** | `TestARemovedReplicasKeyStopsNoSoundLedger` |
+| [2872](2872-short-holders-rows-are-ignored.md) | B | An upgrade from c3be9a5a forgets that an account has changed hands | an independent trial | **open** | `TestAHoldersRowWithOnlyACursorIsRead` |
 
 <!-- lab/bugs/list ends here. -->
