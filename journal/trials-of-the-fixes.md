@@ -21,6 +21,7 @@ Several of those finds lost money, and were worse than the bugs whose fixes had 
 | Winding up, reconciling and heads | The same | 6 | 1 |
 | Lost keys, names and currencies | The same | 5 | 3 |
 | Overload, and final answers | The same | 5 | 0 |
+| Spare signatures, and mixed releases | The same, and their own fixes | 3 | 3 |
 
 ## What went wrong in the fixes
 
@@ -49,6 +50,14 @@ The two commits ran by turns on one machine of 32 cores (AMD EPYC) that ran noth
     relay-lab bench universal --rate 30000000 --seconds 15 --seed SEED --out r
 
 `meridian`'s p99 was higher in all three warm pairs. The top rate was not searched for again.
+
+The later fixes changed that little. These runs of d092efd8 were made in the same way, and all passed.
+
+| Seed | `meridian`, 4ac16274 | `meridian`, d092efd8 | `universal`, 4ac16274 | `universal`, d092efd8 |
+|---|---|---|---|---|
+| 54001, with the old code on cold memory | 1.87; 953 | 1.96; 344 | 2.12; 471 | 2.45; 263 |
+| 54002 | 1.96; 299 | 1.97; 280 | 2.37; 214 | 2.43; 228 |
+| 54003 | 1.99; 331 | 1.98; 280 | 2.41; 217 | 2.44; 235 |
 
 `chaos --seconds 50` passed by turns on both 4ac16274 and ded71355, with seeds 52001 to 52003 and no breach. Its p99 was 473, 489 and 474 ms before, and 505, 567 and 474 ms after.
 Three earlier runs of its full 300 s were cut off by a time limit of our own, and show nothing. A run that is interrupted says that its open escrows are overdue, which misled us at first.
@@ -80,11 +89,11 @@ The trials read the changed tests, and found them as strict as before, with thes
 
 These still need work.
 
-- **Since 2773 a sender's wallet can claim for a connector, and so hide one that fails to.** Stories drop the spare signatures, but random seeds and tests on processes do not. Of six planted bugs, 200 seeds caught one and the stories three more.
+- **Since 2773 a sender's wallet can claim for a connector, and so hide one that fails to.** Stories drop the spare signatures, so their cheats no longer meet such claims, but random seeds and tests on processes do not. Of six planted bugs, 200 seeds caught one and the stories three more.
 - **`lab/life` excuses more than it names.** Its excuse for 2720 would hide 2804, and that for 2597 hides 2767. It allows a local payment two webhook IDs around a restore, and does not bound the losses of a connector or of the suspense account.
 - **`TestTwoAccountsCannotFrameAConnector` rests on speed.** With three copies to a core it failed 7 runs of 12, and 5 of 6 with the programs of 4ac16274. Traces show that no sender's word had penalized the connector. It was probably passed over for answering slowly.
-- Nobody else has read the tests that changed with 2425, 2810 and 2851 to 2857, or the later loss in `TestAHopOnALedgerWhoseTimeLagsIsFound`.
-- No trial has run the fixes 494, 2425, 2701, 2721, 2766, 2768, 2786, 2787, 2790, 2809 to 2812, 2846 to 2849 and 2851 to 2857.
+- Nobody else has read the tests that changed with 2425, 2810 and 2851 to 2857. `TestAHopOnALedgerWhoseTimeLagsIsFound` is looser: its loss moved from 4 s to 8 s.
+- No trial has run the fixes 494, 2425, 2701, 2721, 2766, 2768, 2775 to 2777, 2786, 2787, 2790, 2809 to 2812, 2846 to 2849 and 2851 to 2857.
 - The tests of 2741, 2811, 2813, 2823 and 2847 were not seen to fail without their fixes.
 
 ## Leads that nobody has followed

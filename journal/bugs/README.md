@@ -931,7 +931,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2771](2771-returned-twice-after-two-restores.md) | A | A return that every ledger loses is credited again under a new key | an independent trial | fixed | `TestAReturnThatBothLedgersLoseIsNotMadeAgainUnderAnotherKey` |
 | [2772](2772-a-new-secret-changes-the-tags.md) | A | A pooled receiver is credited twice if the sender's ledger is restored from nothing | an independent trial | fixed | `TestAnOrderKeepsItsTagThoughTheRowsAreLost` |
 | [2773](2773-an-origin-lets-a-paid-hop-expire.md) | A | A stalled connector loses a universal payment, though the origin has the signature | an independent trial | fixed | `TestAnOriginClaimsForAConnectorThatIsStalled` |
-| [2774](2774-a-reopening-counts-each-try.md) | B | A new holder's paid order is told `key_reused`, if a restore loses a reopening that took two tries | an independent trial | fixed | `TestAReopeningThatIsTriedTwiceCountsOneHolder` |
+| [2774](2774-a-reopening-counts-each-try.md) | B | A new holder's paid order is told `key_reused`, if a restore loses a reopening that took two tries | an independent trial | **open** | `TestAReopeningThatIsTriedTwiceCountsOneHolder` |
 | [2775](2775-a-key-ahead-turns-refunded-into-refused.md) | B | After a restore, a `refunded` order whose key is dated ahead is told `refused` | an independent trial | fixed | `TestARefundedOrderWhoseKeyIsAheadIsStillRefundedAfterARestore` |
 | [2776](2776-busy-while-the-ledger-is-paused.md) | B | An order whose deadline passes while its ledger is paused is told that the wallet is `busy` | an independent trial | fixed | `TestAnOrderWhoseDeadlinePassesWhileItsLedgerIsPausedIsNotCalledBusy` |
 | [2777](2777-an-unseen-decline-is-told-as-the-deadline.md) | B | A declined payment ends as `deadline_passed`, if both its ledgers were down | an independent trial | fixed | `TestADeclineThatNobodyCanShowIsNotCalledAPassedDeadline` |
@@ -998,7 +998,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2856](2856-a-takeover-erases-sealed-keys.md) | A | A standby that takes over erases the only copy of a wallet's lost key | a review | fixed | `TestAStandbyThatTakesOverErasesNoKeepsake` |
 | [2857](2857-a-lost-no-match-is-called-declined.md) | B | A payment for an account's earlier holder ends as `declined` | a review | fixed | `TestAPaymentForAnEarlierHolderIsNotCalledDeclined` |
 | [2858](2858-a-restart-forgets-confirmed-names.md) | E | After a restart, a payment whose name was confirmed may wait for the limit on guesses | a review | **open** | `TestANameConfirmedBeforeARestartDoesNotWaitBehindWrongOnes` |
-| [2870](2870-two-holders-share-a-number.md) | B | A new holder is told `paid` for the last holder's order, if the release before closed the account | an independent trial | **open** | `TestAReopeningCountsAHolderThoughTheReleaseBeforeClosedTheAccount` |
+| [2870](2870-two-holders-share-a-number.md) | B | A new holder is told `paid` for the last holder's order, if the release before closed the account | an independent trial | fixed | `TestAReopeningCountsAHolderThoughTheReleaseBeforeClosedTheAccount` |
 | [2871](2871-a-removed-replicas-key-stops-a-ledger.md) | C | A removed replica's key can stop a sound ledger | an independent trial | **open** | `TestARemovedReplicasKeyStopsNoSoundLedger` |
 | [2872](2872-short-holders-rows-are-ignored.md) | B | An upgrade from c3be9a5a forgets that an account has changed hands | an independent trial | **open** | `TestAHoldersRowWithOnlyACursorIsRead` |
 

@@ -116,7 +116,7 @@ func (o *Office) change(ctx context.Context, deed customer.Deed, all []*target) 
 	case client.Rename:
 		steps = append(steps, judge, begin, command, o.saveNames)
 	case client.Close:
-		steps = append(steps, o.judgePooled, o.refuseBusy, begin, o.handOverPooled, o.noteLeaving, command)
+		steps = append(steps, o.judgePooled, o.refuseBusy, begin, o.handOverPooled, command)
 	default:
 		steps = append(steps, begin, command)
 	}

@@ -58,41 +58,7 @@ func (o *Office) handOver(ctx context.Context, all []*target) error {
 	if err != nil {
 		return err
 	}
-	return o.forgetHolders(ctx, live(all), func(tx *state.Tx, account string) {
-		if o.pooled(account) {
-			holders.Begin(tx, account, present.Cursor)
-		} else {
-			holders.Reopen(tx, account, present.Cursor)
-		}
-	})
-}
-
-// noteLeaving has the next reopening count a new holder. It leaves out accounts that are closed already, whose reopening may have been tried.
-func (o *Office) noteLeaving(ctx context.Context, all []*target) error {
-	var accounts []string
-	var reads []wire.Value
-	if err := o.view(ctx, func(rows state.View) error {
-		for _, t := range all {
-			if !t.pooled && holders.Since(rows, t.account) != 0 {
-				accounts, reads = append(accounts, t.account), append(reads, &protocol.GetBalance{Account: t.account})
-			}
-		}
-		return nil
-	}); err != nil || len(reads) == 0 {
-		return err
-	}
-	replies, err := o.wallet.AskAll(ctx, reads...)
-	if err != nil {
-		return err
-	}
-	return refusalOfRows(o.rows.Do(ctx, func(tx *state.Tx) error {
-		for i, account := range accounts {
-			if b, found := replies[i].Body.(*protocol.Balance); !found || b.Standing != protocol.Closed {
-				holders.Leave(tx, account)
-			}
-		}
-		return nil
-	}))
+	return o.forgetHolders(ctx, live(all), func(tx *state.Tx, account string) { holders.Begin(tx, account, present.Cursor) })
 }
 
 func (o *Office) forgetHolders(ctx context.Context, all []*target, also func(tx *state.Tx, account string)) error {

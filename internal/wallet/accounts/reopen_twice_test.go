@@ -6,6 +6,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/node"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/pocket"
 	"example.com/relay/protocol"
 )
@@ -26,6 +27,7 @@ func (s spoilOpenings) Step(now protocol.Instant, from string, input any) {
 }
 
 func TestAReopeningThatIsTriedTwiceCountsOneHolder(t *testing.T) {
+	bugs.Open(t, 2774, bugs.Always)
 	f := newFirm(t)
 	var spoil atomic.Bool
 	f.Restart("A/0", func(n *pocket.Node) { n.Wrap = func(c node.Core) node.Core { return spoilOpenings{c, &spoil} } })

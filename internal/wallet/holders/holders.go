@@ -13,30 +13,26 @@ import (
 
 const rows = "accounts/holder/"
 
-// A holder is what its row says: these numbers, in eight bytes each, and one more byte while it stays.
+// A holder is what its row says: these numbers, in eight bytes each.
 type holder struct {
 	since uint64
 	// number counts the holders before it. Unlike a cursor, it is the same again when a reopening that a restore has lost is repeated.
 	number uint64
 	began  uint64 // See Began. Zero if all that it has made is marked.
-	stays  bool   // See Reopen.
 }
 
 func holderOf(v state.View, account string) holder {
 	row, _ := v.Get(rows + account)
-	if len(row.Value) != 24 && len(row.Value) != 25 { // There is none, or a thief has spoilt it.
+	if len(row.Value) != 24 { // There is none, or a thief has spoilt it.
 		return holder{}
 	}
-	return holder{binary.BigEndian.Uint64(row.Value), binary.BigEndian.Uint64(row.Value[8:]), binary.BigEndian.Uint64(row.Value[16:]), len(row.Value) == 25}
+	return holder{binary.BigEndian.Uint64(row.Value), binary.BigEndian.Uint64(row.Value[8:]), binary.BigEndian.Uint64(row.Value[16:])}
 }
 
 func (h holder) save(t *state.Tx, account string) {
 	var value []byte
 	for _, n := range [...]uint64{h.since, h.number, h.began} {
 		value = binary.BigEndian.AppendUint64(value, n)
-	}
-	if h.stays {
-		value = append(value, 1)
 	}
 	t.Vital()
 	t.Set(state.Row{Key: rows + account, Value: value})
@@ -50,26 +46,9 @@ func Begin(t *state.Tx, account string, cursor uint64) {
 	holder{since: cursor, number: holderOf(t.View, account).number + 1}.save(t, account)
 }
 
-// Reopen is Begin for an account that the ledger has yet to open. However often that is tried, it counts one holder until Leave.
-func Reopen(t *state.Tx, account string, cursor uint64) {
-	h := holderOf(t.View, account)
-	if !h.stays {
-		h.number++
-	}
-	holder{since: cursor, number: h.number, stays: true}.save(t, account)
-}
-
-// Leave must come before an open account is closed. It does no harm if the closing then fails.
-func Leave(t *state.Tx, account string) {
-	if h := holderOf(t.View, account); h.stays {
-		h.stays = false
-		h.save(t, account)
-	}
-}
-
 // Began is Begin for a holder who has had the account since some time, and whose payments and records so far do not show that.
 func Began(t *state.Tx, account string, cursor uint64, at protocol.Instant) {
-	holder{since: cursor, number: 1, began: uint64(at)}.save(t, account)
+	holder{cursor, 1, uint64(at)}.save(t, account)
 }
 
 // OwnsUnmarked reports whether something that names no holder is the present one's, given the earliest time that it can be from.

@@ -19,12 +19,11 @@ func rowsAfter(t *testing.T, change func(*state.Tx)) state.View {
 }
 
 func TestAReopeningCountsAHolderThoughTheReleaseBeforeClosedTheAccount(t *testing.T) {
-	bugs.Open(t, 2870, bugs.Always)
 	var nonce protocol.Hash
 	v := rowsAfter(t, func(tx *state.Tx) {
-		Reopen(tx, "shop", 10)
+		Begin(tx, "shop", 10)
 		nonce = Mark(tx.View, "shop", protocol.Hash{1})
-		Reopen(tx, "shop", 20) // That release's closing has not touched the row.
+		Begin(tx, "shop", 20) // That release's closing has not touched the row.
 	})
 	if Marked(v, "shop", nonce) {
 		t.Error("the second holder's payment counts as the third's")
