@@ -93,7 +93,7 @@ These still need work.
 - **`lab/life` excuses more than it names.** Its excuse for 2720 would hide 2804, and that for 2597 hides 2767. It allows a local payment two webhook IDs around a restore, and does not bound the losses of a connector or of the suspense account.
 - **`TestTwoAccountsCannotFrameAConnector` rests on speed.** With three copies to a core it failed 7 runs of 12, and 5 of 6 with the programs of 4ac16274. Traces show that no sender's word had penalized the connector. It was probably passed over for answering slowly.
 - Nobody else has read the tests that changed with 2425, 2810 and 2851 to 2857. `TestAHopOnALedgerWhoseTimeLagsIsFound` is looser: its loss moved from 4 s to 8 s.
-- No trial has run the fixes 494, 2425, 2701, 2721, 2766, 2768, 2775 to 2777, 2786, 2787, 2790, 2809 to 2812, 2846 to 2849 and 2851 to 2857.
+- No trial has run the fixes 494, 2425, 2701, 2702, 2721, 2766, 2768, 2775 to 2777, 2786, 2787, 2790, 2809 to 2812, 2846 to 2849 and 2851 to 2857.
 - The tests of 2741, 2811, 2813, 2823 and 2847 were not seen to fail without their fixes.
 
 ## Leads that nobody has followed

@@ -66,7 +66,12 @@ func (c *Client) Do(now protocol.Instant, body wire.Value, done func(*protocol.R
 // DoInEra is Do for a command that rests on what the present era has shown. It is never sent in another.
 // Its reply is then nil, and it may or may not have been carried out.
 func (c *Client) DoInEra(now protocol.Instant, body wire.Value, done func(*protocol.Reply)) {
-	c.enqueue(now, &request{body: body, party: Party{Account: accountIn(body)}, waiter: callback(done), era: c.Era()})
+	c.DoInEraFor(now, Party{Account: accountIn(body)}, body, done)
+}
+
+// DoInEraFor is DoInEra for a party.
+func (c *Client) DoInEraFor(now protocol.Instant, party Party, body wire.Value, done func(*protocol.Reply)) {
+	c.enqueue(now, &request{body: body, party: party, waiter: callback(done), era: c.Era()})
 }
 
 // DoFor is Submit with a function for its waiter.

@@ -127,7 +127,7 @@ func (r *Receiver) sendFiling(offers []*offer, size int) {
 		}
 	}
 	r.records.unanswered += size
-	r.home.DoFor(r.now, ledgerclient.Party{Member: flow.Urgent}, m, func(reply *protocol.Reply) {
+	r.home.DoInEraFor(r.now, ledgerclient.Party{Member: flow.Urgent}, m, func(reply *protocol.Reply) {
 		r.records.unanswered -= size
 		r.filingAnswered(offers, m.Offers, reply)
 	})
@@ -136,6 +136,13 @@ func (r *Receiver) sendFiling(offers []*offer, size int) {
 // filingAnswered goes by our own record where the ledger has no other. It may have had no space, or we may only watch the account,
 // or a later release may have written the record. The payment must still end.
 func (r *Receiver) filingAnswered(offers []*offer, consents []protocol.Offered, reply *protocol.Reply) {
+	if reply == nil { // Only offers that have outlived their era are filed again. A lost escrow may be made anew, and its record must not come first.
+		for _, o := range offers {
+			o.underWay = false
+			r.file(o)
+		}
+		return
+	}
 	r.records.sweep.gap = r.records.sweep.gap || reply.Refusal != protocol.OK
 	var first map[protocol.Slot]*record
 	var unkept []protocol.EscrowID
