@@ -913,6 +913,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2700](2700-a-paused-node-still-answered.md) | E | A node that a test had paused could still answer, so that the test failed now and then | CI | fixed | `TestANodeHasStoppedOnceItIsPaused` |
 | [2701](2701-an-alarm-for-a-closing-that-has-come.md) | B | A notary raises an alarm for a closing that it has just got | a test on a crowded machine | fixed | `TestAClosingThatComesDuringAQuestionRaisesNoAlarm` |
 | [2702](2702-a-record-outlives-its-lost-escrow.md) | B | A payment that arrives as its ledger is lost comes back as a transfer, with no sender or memo | CI | fixed | `TestNoRecordOfALostEscrowIsFiledInTheNextEra` |
+| [2703](2703-the-rest-of-a-return-is-refused.md) | B | After a restore, the rest of a partly returned payment is refused as `already_posted` | CI | **open** | `TestTheRestOfAPaymentIsReturnedAfterARestore` |
 | [2720](2720-a-paid-local-payment-is-refunded.md) | A | A universal payment that was told `paid` is refunded after a restore of all its ledgers, if its wallets have restarted | CI | **open** | `TestAPaidPaymentWithinOneLedgerIsNotRefundedAfterARestoreAndARestart` |
 | [2721](2721-half-a-closing-in-a-backup.md) | B | After a restore, a pooled account's next holder inherits the last one's history and keys | CI | fixed | `TestABackupThatRecordsAPooledClosingHasAllOfIt` |
 | [2740](2740-starved-nodes-settle-late.md) | E | If nodes suddenly lose nearly all their CPU, what is locked already settles late, and a timely acceptance can be refunded | a benchmark | **open** | `TestWhatIsLockedSettlesInTimeThoughNotariesAreStarved` |
