@@ -25,6 +25,7 @@ None of the others was built.
 
 A second return has another key, and one that the backup has must not block it. So a return is marked with its time, in ten spans whose lengths are the powers of 16 milliseconds. A lost window is a few dozen such spans.
 A backup can end within a millisecond, so six more spans [place the return by its cursor](bugs/2666-kept-return-blocks-the-rest.md) within its own.
+A return from another ledger may be put back. So it also leaves [a name that can be read out](bugs/2703-the-rest-of-a-return-is-refused.md), with its cursor.
 
 ## What it costs
 

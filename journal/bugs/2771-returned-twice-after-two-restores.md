@@ -12,4 +12,4 @@
 
 **The fix.** A return from another ledger leaves [the same marks](../marks-in-the-core.md). The receiver's wallet declines a return as `already_posted` if its original had one in a lost window.
 
-**Cost.** Sixteen more calls with each such return's commit, and on a restored ledger a few dozen questions for each restore before it is accepted. The marks do not say whether the lost return was put back. So the rest of a payment that was partly returned in a lost window must be sent as an ordinary payment.
+**Cost.** Sixteen more calls with each such return's commit, and on a restored ledger a few dozen questions for each restore before it is accepted. At first that also refused the rest after a return that was put back: [bug 2703](2703-the-rest-of-a-return-is-refused.md).

@@ -162,7 +162,11 @@ func (w *world) restoreBoth(a, b *memdisk.Disk) {
 	}
 }
 
-func TestAReturnThatBothLedgersLoseIsNotMadeAgainUnderAnotherKey(t *testing.T) {
+func TestAReturnThatBothLedgersLoseIsNotMadeAgainUnderAnotherKey(t *testing.T) { loseAReturn(t, false) }
+
+func TestAReturnThatIsPutBackDoesNotHideOneThatIsLost(t *testing.T) { loseAReturn(t, true) }
+
+func loseAReturn(t *testing.T, onePutBack bool) {
 	slow.Test(t)
 	c := &corridor{world: newWorld(t)}
 	c.Restart("AB", func(n *pocket.Node) {
@@ -172,20 +176,25 @@ func TestAReturnThatBothLedgersLoseIsNotMadeAgainUnderAnotherKey(t *testing.T) {
 	c.pay("a", "A:2542", "B:1", 1000, "paid")
 	original, err := c.Wallet("A").Payment(t.Context(), "A:2542", "a")
 	c.Check(err)
-	back := func(key, want string) {
+	back := func(key string, amount int64, want string) {
 		c.Eventually("the way back", func() bool {
 			_, unpaid := c.Wallet("B").Received(t.Context(), "B:1", original.ID)
 			_, err := c.Wallet("B").Quote(t.Context(), client.Order{Sender: "B:1", Receiver: "A:1", Amount: 900})
 			return err == nil && unpaid == nil
 		})
-		c.ends(client.Order{Key: key, Sender: "B:1", Returns: original.ID, Send: 900, MinAmount: 1}, want)
+		c.ends(client.Order{Key: key, Sender: "B:1", Returns: original.ID, Send: amount, MinAmount: 1}, want)
 	}
 	c.agree(c.a, "A", map[string]int64{"2542": 9000 - original.Cost})
-	a, b := c.Backup("A/0"), c.Backup("B/0")
-	back("first", "paid 898 900 0")
-	c.agree(c.a, "A", map[string]int64{"2542": 9898 - original.Cost})
+	a, balance := c.Backup("A/0"), 9898-original.Cost
+	if onePutBack {
+		back("put back", 50, "paid 48 50 0")
+		balance += 48
+	}
+	b := c.Backup("B/0")
+	back("first", 900, "paid 898 900 0")
+	c.agree(c.a, "A", map[string]int64{"2542": balance})
 	c.restoreBoth(a, b)
-	back("second", "refunded already_posted")
+	back("second", 900, "refunded already_posted")
 }
 
 func TestAnOrderThatBothLedgersLoseIsNotCreditedAgain(t *testing.T) {

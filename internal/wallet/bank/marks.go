@@ -112,6 +112,9 @@ func (d *Desk) appendMarks(calls []banking.Call, p *client.Payment, cursor uint6
 	}
 	if id := d.arrivalMark(p); id != "" && p.State == client.Paid {
 		if mark(id); p.Returns != "" {
+			for _, id := range nameMarks(p, cursor) {
+				mark(id)
+			}
 			markReturn()
 		}
 	}
@@ -154,7 +157,7 @@ func (d *Desk) askStates(like question, account string, ids []string, use func([
 	}
 }
 
-// unlessCredited puts an offer to the core, unless that has credited its order before, or another return of its original in a lost window.
+// unlessCredited puts an offer to the core, unless that has credited its order before, or another return of its original that is lost.
 // The sender's ledger may have lost that return too, and so not count it.
 func (d *Desk) unlessCredited(q *question) {
 	offer := q.approval.Offer
@@ -170,14 +173,21 @@ func (d *Desk) unlessCredited(q *question) {
 			}
 		}
 	}
-	account, _ := d.Account(offer.Receiver)
-	d.askStates(question{sender: q.sender, deadline: q.deadline, giveUp: q.giveUp}, account, ids, func(answers []banking.Answer) {
-		if found := finding(banking.Answer{}, answers); found != protocol.OK {
-			q.approval.Decide(found)
-		} else {
+	d.askForOffer(q, ids, func(answers []banking.Answer) {
+		switch found := finding(banking.Answer{}, answers); {
+		case found == protocol.OK:
 			d.questions.push(q)
+		case found == customer.AlreadyPosted && finding(banking.Answer{}, answers[:1]) == protocol.OK:
+			d.unlessLost(q)
+		default:
+			q.approval.Decide(found)
 		}
 	})
+}
+
+func (d *Desk) askForOffer(q *question, ids []string, use func([]banking.Answer)) {
+	account, _ := d.Account(q.approval.Offer.Receiver)
+	d.askStates(question{sender: q.sender, deadline: q.deadline, giveUp: q.giveUp}, account, ids, use)
 }
 
 // inquire asks for the state of each ID that a lost payment would have left.

@@ -14,7 +14,6 @@ import (
 	"example.com/relay/examples/bank/books"
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/wallet"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/pocket"
 	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
@@ -316,44 +315,33 @@ func TestARestoreKeepsFeesAndTheLimitOnReturns(t *testing.T) {
 	for _, ledger := range []string{"A", "B"} {
 		t.Run(ledger, func(t *testing.T) {
 			eachCorridor(t, func(c *corridor) {
-				c.returnAcrossARestore(ledger, func() {}, !strings.HasSuffix(c.Name(), "A/pooled")) // The next test has that return.
+				c.ends(client.Order{Key: "for the way back", Sender: "A:1", Receiver: "B:1", Send: 50_510, MinAmount: 1}, "paid 49998 50510 510")
+				backup, o := c.Backup(ledger+"/0"), c.sending("first", 1020)
+				o.Parties = parties
+				original := c.ends(o, "paid 998 1020 20")
+				c.ends(c.sending("second", 1020), "paid 998 1020 20")
+				c.agree(c.b, "B", nil)
+				back := client.Order{Key: "part", Sender: c.receiver, Returns: original.ID, Send: 600, MinAmount: 1}
+				c.ends(back, "paid 598 600 0")
+				c.agree(c.a, "A", nil)
+
+				c.restore(ledger, backup)
+				_, err := c.Wallet(ledger).Confirm(c.Context(), "freezes")
+				c.Check(err)
+				c.ends(o, "paid 998 1020 20")
+				c.Eventually("the original", func() bool { _, err := c.Wallet("B").Received(c.Context(), c.receiver, original.ID); return err == nil })
+				c.ends(back, "paid 598 600 0")
+				back.Key, back.Send = "over", 399
+				c.ends(back, "refused over_return")
+				back.Key, back.Send = "rest", 398
+				c.ends(back, "paid 396 398 0")
+				c.has("A:"+client.FeesAccount, 550)
+				c.agree(c.a, "A", nil)
+				c.agree(c.b, "B", nil)
+				if _, err := c.Wallet("B").ReceivedParties(c.Context(), c.receiver, original.ID, time.Time{}); err != nil {
+					c.Error(err)
+				}
 			})
 		})
-	}
-}
-
-func TestTheRestOfAPaymentIsReturnedAfterARestore(t *testing.T) {
-	bugs.Open(t, 2703, bugs.Always)
-	eachCorridor(t, func(c *corridor) { c.returnAcrossARestore("A", func() { c.agree(c.a, "A", nil) }, true) })
-}
-
-func (c *corridor) returnAcrossARestore(ledger string, beforeRestore func(), returnRest bool) {
-	c.ends(client.Order{Key: "for the way back", Sender: "A:1", Receiver: "B:1", Send: 50_510, MinAmount: 1}, "paid 49998 50510 510")
-	backup, o := c.Backup(ledger+"/0"), c.sending("first", 1020)
-	o.Parties = parties
-	original := c.ends(o, "paid 998 1020 20")
-	c.ends(c.sending("second", 1020), "paid 998 1020 20")
-	c.agree(c.b, "B", nil)
-	back := client.Order{Key: "part", Sender: c.receiver, Returns: original.ID, Send: 600, MinAmount: 1}
-	c.ends(back, "paid 598 600 0")
-
-	beforeRestore()
-	c.restore(ledger, backup)
-	_, err := c.Wallet(ledger).Confirm(c.Context(), "freezes")
-	c.Check(err)
-	c.ends(o, "paid 998 1020 20")
-	c.Eventually("the original", func() bool { _, err := c.Wallet("B").Received(c.Context(), c.receiver, original.ID); return err == nil })
-	c.ends(back, "paid 598 600 0")
-	back.Key, back.Send = "over", 399
-	c.ends(back, "refused over_return")
-	if returnRest {
-		back.Key, back.Send = "rest", 398
-		c.ends(back, "paid 396 398 0")
-	}
-	c.has("A:"+client.FeesAccount, 550)
-	c.agree(c.a, "A", nil)
-	c.agree(c.b, "B", nil)
-	if _, err := c.Wallet("B").ReceivedParties(c.Context(), c.receiver, original.ID, time.Time{}); err != nil {
-		c.Error(err)
 	}
 }

@@ -107,6 +107,7 @@ func (d *Desk) findOffer(ctx context.Context, t *ticket) client.Payment {
 		// Its mark needs its tag. One that is too old to be read has had its mark from postEnds.
 		if whole, err := d.wallet.Incoming(ctx, p.Receiver, p.ID); ctx.Err() == nil && wallet.RefusalOf(err) != protocol.Unavailable {
 			p.State, p.Amount, p.OrderTag = client.Paid, int64(seen.Amount), whole.OrderTag
+			p.Returns, p.Updated = whole.Returns, whole.Updated
 		}
 	}
 	return p

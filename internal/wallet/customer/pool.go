@@ -13,6 +13,7 @@ type Approval struct {
 	// Offer is an incoming payment, and Escrow is its last hop.
 	Offer   *client.Payment
 	Escrow  protocol.EscrowID
+	Cursor  uint64 // The escrow's.
 	Parties string
 
 	Decide func(protocol.Refusal)

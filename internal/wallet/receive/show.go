@@ -94,7 +94,7 @@ func (r *Receiver) unapproved(o *offer) bool {
 // askBank presents an offer if the bank's core agrees, and otherwise declines it.
 func (r *Receiver) askBank(o *offer) {
 	r.enter(o, vetting)
-	r.out.Notify(customer.Approval{Offer: new(o.view()), Escrow: o.escrow.ID, Parties: o.parties(), Decide: func(refusal protocol.Refusal) {
+	r.out.Notify(customer.Approval{Offer: new(o.view()), Escrow: o.escrow.ID, Cursor: o.escrow.Cursor, Parties: o.parties(), Decide: func(refusal protocol.Refusal) {
 		switch {
 		case o.stage != vetting:
 		case refusal == protocol.OK:
