@@ -8,6 +8,7 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/ledger/book"
 	"example.com/relay/internal/ledger/reconcile"
+	"example.com/relay/internal/ledgerclient"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -191,8 +192,15 @@ func (l *leader) hops(m *protocol.ReadHops, in source, work *int) *protocol.Hops
 				page.Next, page.More = r.Cursor, l.goesOn(w, r)
 				break
 			}
-			r.Certificate = l.store.Certificate(r)
-			add(&r.Escrow)
+			if ledgerclient.EndsSearch(&r.Escrow, m.Since) {
+				break
+			}
+			if ledgerclient.MayDateFrom(&r.Escrow, m.Since) {
+				r.Certificate = l.store.Certificate(r)
+				add(&r.Escrow)
+			} else {
+				scanned += 7 // It was read from the disk.
+			}
 			page.Next = r.Cursor
 		}
 	}

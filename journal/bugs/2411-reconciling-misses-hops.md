@@ -24,4 +24,4 @@ We first meant to read the other ledgers only if the connector's disk was new. B
 
 **Cost.** At a restore each connector dials every ledger, and reads one more page of each. A dead ledger now keeps a restored one shut even if nobody traded on it ([2423](2423-a-dead-ledger-keeps-others-shut.md)).
 
-**What is left** is open as [2789](2789-payout-at-a-forgotten-price.md) and [2795](2795-hop-behind-stragglers.md).
+**What was left** became [2789](2789-payout-at-a-forgotten-price.md) and [2795](2795-hop-behind-stragglers.md).

@@ -245,15 +245,16 @@ func (a *audit) scanFrom(ledger string, was *protocol.EraID, m protocol.ReadHops
 				done()
 			}
 		})
-		if !m.Held && len(page.Hops) > 0 && !slices.ContainsFunc(page.Hops, a.recent) {
-			more = false
+		if !m.Held && page.More && page.Next < m.From { // The ledger may have left out all that it looked at.
+			more, a.passed[ledger] = page.Next > passed, max(a.passed[ledger], page.Next)
 		}
 		for i := range page.Hops {
 			e := &page.Hops[i]
-			if !m.Held && e.Cursor > passed && !a.recent(*e) {
+			ends := !m.Held && (e.Cursor <= passed || ledgerclient.EndsSearch(&e.Escrow, a.ask.Since))
+			if !m.Held && !ends && !ledgerclient.MayDateFrom(&e.Escrow, a.ask.Since) {
 				continue
 			}
-			if !m.Held && e.Cursor <= passed || !a.admits(ledger, e) {
+			if ends || !a.admits(ledger, e) {
 				more = false
 				break
 			}
@@ -270,11 +271,6 @@ func (a *audit) scanFrom(ledger string, was *protocol.EraID, m protocol.ReadHops
 		}
 		checks.end()
 	})
-}
-
-// recent reports whether a settled hop may be of a lost payment. Its ledger's time may lag by any amount, but its deadline is by its sender's.
-func (a *audit) recent(e protocol.Evidence) bool {
-	return max(e.SettledAt, e.Terms.Deadline) >= a.ask.Since
 }
 
 func (a *audit) hopAt(p place) *hop { return cmp.Or(a.watching[p], &hop{place: p}) }

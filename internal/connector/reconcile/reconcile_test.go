@@ -12,7 +12,6 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/ledgerclient"
 	"example.com/relay/internal/node"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/firms"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -279,7 +278,6 @@ func TestALedgerThatMakesUpHopsHoldsBackOurReportOnlyUntilItIsExpelled(t *testin
 }
 
 func TestAHopIsFoundBehindAPageOfStragglersOnALaggingLedger(t *testing.T) {
-	bugs.Open(t, 2795, bugs.Always)
 	b := newBench(t)
 	_, out := bare("rent", false)
 	_, straggler := bare("old", false)
