@@ -58,6 +58,9 @@ const KeyAhead protocol.Refusal = "key_ahead"
 // ReasonUnknown is why an order ends that was refunded early, if nobody who knows the cause can be asked.
 const ReasonUnknown protocol.Refusal = "reason_unknown"
 
+// LostInRestore is why a universal order is refunded whose ledger has lost its end, if nobody can bring that back.
+const LostInRestore protocol.Refusal = "lost_in_restore"
+
 var explanations = map[protocol.Refusal]string{
 	protocol.UnknownLedger:      "no wallet serves the receiver's ledger",
 	protocol.UnknownAccount:     "there is no such account",
@@ -106,6 +109,7 @@ var explanations = map[protocol.Refusal]string{
 	protocol.NeedsApproval:      "the receiver has stopped accepting payments automatically",
 	protocol.Withdrawn:          "the payment was stuck on its way, and was called off",
 	ReasonUnknown:               "the receiver declined, or the payment was called off on its way, and the receiver's ledger could not show which",
+	LostInRestore:               "a restore of the ledger may have lost how this payment ended, so it was refunded: if it was told as paid before, the receiver may no longer have the money",
 	protocol.Stalled:            "took its escrow and did not pass the payment on, or the signature back, as agreed",
 	protocol.DeadlinePassed:     "the deadline passed, and no signature came back from the receiver",
 	protocol.Expired:            "the deadline passed before any money was locked",
