@@ -60,6 +60,8 @@ type cluster struct {
 
 // A host is one member's machine.
 type host struct {
+	held []protocol.PrivateKey // Its key file, if the key has been changed.
+
 	name   string
 	key    protocol.PrivateKey
 	core   node.Core // Nil while it is down.
@@ -193,7 +195,7 @@ func (c *cluster) open(h *host, o Options) (*Replica, error) {
 		disk = h.wrap(disk)
 	}
 	file := config.File{Name: h.name, Data: h.data, Ledger: new(c.genesis), Trust: c.trust, Horizon: config.Duration{Duration: c.horizon}}
-	return Open(&config.Node{File: file, Key: h.key, Network: cmp.Or(h.directory, c.directory)}, disk, o)
+	return Open(&config.Node{File: file, Key: h.key, Keys: h.held, Network: cmp.Or(h.directory, c.directory)}, disk, o)
 }
 
 func (c *cluster) start(h *host) { c.startWith(h, c.options) }

@@ -4,12 +4,11 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
 
 func TestARemovedReplicasKeyStopsNoSoundLedger(t *testing.T) {
-	bugs.Open(t, 2871, bugs.Always)
+	t.Parallel()
 	c, removed := newCluster(t, 1, 0), keyOf("removed")
 	before := c.listKeys(1)
 	c.listKeys(2)

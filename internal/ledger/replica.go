@@ -38,7 +38,10 @@ type Replica struct {
 	directory *config.Directory
 	chunk     int
 	key       protocol.PrivateKey
+	held      []protocol.PrivateKey // All that are in its key file, the oldest first.
 	seed      protocol.Hash
+	// diskSerial is that of the ledger's entry, as of the last roster that its disk had when it started.
+	diskSerial uint64
 
 	clock     protocol.Instant // Of the latest input or round.
 	out       node.Outbox
@@ -90,7 +93,7 @@ func (r *Replica) start(c *config.Node, fs vfs.FS, o Options) error {
 	*r = Replica{
 		disk: disk{fs: fs, root: c.Resolve(c.Data)}, name: c.Name, ledger: c.Network.Ledger(c.Self().Ledger), genesis: c.Ledger,
 		directory: c.Network, chunk: cmp.Or(o.ChunkBytes, defaultChunkBytes), greeted: map[string]bool{},
-		key: c.Key, seed: o.Seed, leap: leapGuard{vouched: o.ClockIsRight}, timekeepers: timekeepersOf(c),
+		key: c.Key, held: c.Held(), seed: o.Seed, leap: leapGuard{vouched: o.ClockIsRight}, timekeepers: timekeepersOf(c),
 		informed: map[string]bool{}, tightPeers: map[string]tightPeer{}, referees: referees{serials: map[string]uint64{}, awaited: map[string]bool{}},
 	}
 	r.umpire = umpire.New(&r.out, TickEvery)
@@ -133,6 +136,7 @@ func (r *Replica) start(c *config.Node, fs vfs.FS, o Options) error {
 		MostUnsaved:    cmp.Or(o.CheckpointBytes, mostUnsavedBytes),
 		ClockSlack:     bounds.Message + 2*bounds.Skew, CommitBound: bounds.Commit, FailoverBound: bounds.Failover,
 	})
+	r.diskSerial = max(block.Roster.Roster.Serial, r.group.Serial())
 	if r.group.StartsAlone() && r.entryDoubt() != nil {
 		r.askReferees()
 	}
@@ -244,7 +248,7 @@ func (r *Replica) Step(now protocol.Instant, from string, input any) {
 	switch m := input.(type) {
 	case node.Reload:
 		r.directory, r.ledger = m.Config.Network, m.Config.Network.Ledger(r.ledger.ID)
-		r.key, r.timekeepers = m.Config.Key, timekeepersOf(m.Config)
+		r.key, r.held, r.timekeepers = m.Config.Key, m.Config.Held(), timekeepersOf(m.Config)
 		r.store.Retention = m.Config.Retention.Duration
 		r.setHorizon(m.Config)
 		r.group.SetListed(roster.Listed(r.directory, r.ledger.ID), r.digestKeys(r.directory))
@@ -289,6 +293,8 @@ func (r *Replica) Step(now protocol.Instant, from string, input any) {
 		r.answerStanding(from, m)
 	case *standing.Answer:
 		r.poll.Hear(from, m)
+	case *protocol.Witness, *protocol.SignedHead:
+		r.hearOfSigner(from, input)
 	case *protocol.Hello:
 		r.greeted[from] = true
 		r.announce(from)

@@ -27,6 +27,10 @@ type witnesses struct {
 	awaited  map[string]bool // The wallet and the connectors that have yet to speak. Nil once the wait is over.
 	deferred map[string]bool // Those that asked for something meanwhile, and will be told to ask again.
 
+	silent      map[string]bool                 // Those that were awaited in vain, and have not spoken since.
+	silentUnder uint64                          // The serial of the ledger's entry when the wait ended.
+	unowned     map[string]*protocol.SignedHead // Those about whose keys the other replicas have been asked.
+
 	// A head that the book lacks may be a later leader's, so it is judged only after a barrier. Its caller is not served meanwhile.
 	lacking          map[string]protocol.Head
 	waiting, behind  []string // For the next barrier, and for this one.
@@ -40,6 +44,7 @@ type witnesses struct {
 
 func (l *leader) newWitnesses() witnesses {
 	w := witnesses{lacking: map[string]protocol.Head{}, checks: flow.Limit{PerSecond: 1, Burst: 10}, warnings: flow.Limit{PerSecond: 1, Burst: 60}}
+	w.unowned = map[string]*protocol.SignedHead{}
 	if l.founded || l.appliedTicks >= l.witnessTicks() {
 		return w // The operator says that nobody has seen the ledger, or it has had a leader for that long.
 	}
@@ -99,14 +104,14 @@ func (l *leader) hearWitness(from string, m *protocol.Witness) {
 	if m.Signed != nil && len(m.Signed.Eras) > protocol.MaxSignedEras {
 		m = &protocol.Witness{Seen: m.Seen}
 	}
-	if s := m.Signed; s != nil && (history.Lacks(s.Head) || history.Forgets(s.Eras)) {
+	delete(w.unowned, from)
+	if s := m.Signed; s != nil && l.disproves(s) {
 		seen, lacks = s.Head, true
-		if w.halt == nil && l.genuine(from, m) {
-			w.halt, w.haltBarrier = &era.Halt{By: from, Proof: *s}, l.group.Barrier()
-		}
-	} else if s != nil && l.awaitingWitnesses() && s.Cursor >= l.book.Cursor() && !history.Has(s.Head) && l.genuine(from, m) {
-		w.floor = max(w.floor, beyond(s.Cursor))
+		l.weigh(from, m)
+	} else if s != nil && l.awaitingWitnesses() && s.Cursor >= l.book.Cursor() && !history.Has(s.Head) {
+		l.weigh(from, m)
 	}
+	delete(w.silent, from)
 	switch {
 	case lacks:
 		if w.lacking[from] = seen; !slices.Contains(w.waiting, from) {
@@ -120,34 +125,20 @@ func (l *leader) hearWitness(from string, m *protocol.Witness) {
 	}
 }
 
-// genuine reports whether one of the replicas signed a head, with a key that is not known to be stolen.
-func (l *leader) genuine(from string, m *protocol.Witness) bool {
-	s := m.Signed
-	if !l.witnesses.checks.Allow(l.now, from, 1) || !s.Key.Signed(s.Statement(l.ledger.ID), s.Signature) {
-		return false
-	}
-	if signer := l.directory.Holder(s.Key); signer != nil && slices.Contains(l.ledger.Replicas, signer.Name) {
-		return true
-	}
-	firm := l.directory.Member(l.ledger.Replicas[0]).Firm
-	former := m.Listed != nil && l.listsReplica(m.Listed, firm.Identity, s.Key)
-	// Old keys stay in their node's file, so any later theft but the operator's may have taken this one too.
-	later := func(r protocol.Revocation) bool {
-		operators := func(n protocol.Node) bool { return n.Name == l.ledger.Operator && n.Key.Key() == r.Key }
-		return !m.Listed.Revoked(r.Key) && !slices.ContainsFunc(m.Listed.Nodes, operators)
-	}
-	if firm.Revoked(s.Key.Key()) || former && slices.ContainsFunc(firm.Revocations, later) {
-		l.revokedHeads++
-		l.warn(from, "a member has a head that this ledger lacks, under a key that was revoked: either the ledger has gone back, or a thief made it", s.Head)
-		return false
-	}
-	return former
+// disproves reports whether a head, if it is genuine, shows a loss that has not been declared.
+func (l *leader) disproves(s *protocol.SignedHead) bool {
+	return l.book.History().Lacks(s.Head) || l.book.History().Forgets(s.Eras)
 }
 
-// listsReplica reports whether an entry was signed by an identity, and gives a key to one of this ledger's replicas.
-func (l *leader) listsReplica(e *protocol.Entry, identity, key protocol.PublicKey) bool {
-	replica := func(n protocol.Node) bool { return n.Key == key && n.Name != l.ledger.Operator }
-	return e.Name == l.ledger.ID && e.Role == protocol.LedgerRole && slices.ContainsFunc(e.Nodes, replica) && identity.Signed(e.Statement(), e.Signature)
+// heed acts on a genuine head that the book lacks.
+func (l *leader) heed(from string, s *protocol.SignedHead) {
+	switch w := &l.witnesses; {
+	case w.halt != nil:
+	case l.disproves(s):
+		w.halt, w.haltBarrier = &era.Halt{By: from, Proof: *s}, l.group.Barrier()
+	case l.awaitingWitnesses():
+		w.floor = max(w.floor, beyond(s.Cursor))
+	}
 }
 
 // warn logs for each member once a minute.
@@ -198,10 +189,10 @@ func (l *leader) refuseLacking(names []string) {
 // endWait does so if it is time, and has those who were put off ask again.
 func (l *leader) endWait() {
 	w := &l.witnesses
-	if len(w.awaited) > 0 && l.appliedTicks < l.witnessTicks() || w.halt != nil || w.floor > l.book.Cursor() {
+	if len(w.awaited)+len(w.unowned) > 0 && l.appliedTicks < l.witnessTicks() || w.halt != nil || w.floor > l.book.Cursor() {
 		return
 	}
-	w.awaited = nil
+	w.awaited, w.silent, w.silentUnder = nil, w.awaited, l.firm().Serial
 	for _, name := range slices.Sorted(maps.Keys(w.deferred)) {
 		l.announce(name)
 	}

@@ -11,7 +11,6 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/ledgerclient"
 	"example.com/relay/internal/node"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/memdisk"
 	"example.com/relay/protocol"
 )
@@ -177,6 +176,7 @@ func (c *cluster) listKeys(serial uint64, stolen ...protocol.PublicKey) *protoco
 	}
 	for _, h := range c.replicas {
 		h.key = keyOf(fmt.Sprint(h.name, serial))
+		h.held = append(h.held, h.key)
 		m := c.directory.Member(h.name)
 		m.Key, m.Firm, e.Nodes = h.key.Public(), e, append(e.Nodes, protocol.Node{Name: h.name, Key: h.key.Public()})
 	}
@@ -194,8 +194,7 @@ func TestAHeadStopsALedgerThoughItsOperatorsKeyHasBeenRevoked(t *testing.T) {
 }
 
 func TestAHeadStopsALedgerThoughAKeyFromAnotherFileHasBeenRevoked(t *testing.T) {
-	bugs.Open(t, 2791, bugs.Always)
-	newCluster(t, 1, 0).up().changeKeysAndGoBack(pub("the operator's next"))
+	forEachSize(t, func(c *cluster) { c.changeKeysAndGoBack(pub("the operator's next")) })
 }
 
 // changeKeysAndGoBack wants the ledger to stop for a head from before the change.

@@ -1,0 +1,73 @@
+package ledger
+
+import (
+	"testing"
+	"time"
+
+	"example.com/relay/lab/memdisk"
+	"example.com/relay/protocol"
+)
+
+// payBeyondABackup returns the backup, and the head of a later payment with its entry. Nobody else remembers that payment.
+func (c *cluster) payBeyondABackup() ([]*memdisk.Disk, *protocol.Witness) {
+	listed := c.listKeys(1)
+	c.goBack(c.backUp())
+	c.pay(1)
+	c.pass(2 * time.Second)
+	old := c.backUp()
+	c.pay(1)
+	signed := c.leader().replica.leader.signedHead()
+	c.kill(c.hosts["wallet"])
+	return old, &protocol.Witness{Seen: signed.Head, Signed: signed, Listed: listed}
+}
+
+// An earlier release kept no entry with a head.
+func TestAReplicaKnowsItsFormerKeyOnAHeadThatComesWithNoEntry(t *testing.T) {
+	forEachSize(t, func(c *cluster) {
+		old, witness := c.payBeyondABackup()
+		signer := c.leader()
+		c.listKeys(2, pub("a key from another file"))
+		c.goBack(old)
+		for c.up().pass(5 * time.Second); len(c.replicas) > 1 && c.leader() == signer; c.up() {
+			c.kill(signer)
+			c.pass(2 * time.Second)
+		}
+		c.member("mallory").tell(c.leader(), &protocol.Witness{Signed: witness.Signed})
+		c.wantHalted("mallory")
+	})
+}
+
+func TestAHeadStopsDisksThatAreOlderThanTheTheftOfItsKey(t *testing.T) {
+	forEachSize(t, func(c *cluster) {
+		old, witness := c.payBeyondABackup()
+		c.listKeys(2, witness.Signed.Key)
+		for _, late := range []time.Duration{0, time.Minute} {
+			c.goBack(old)
+			c.await("a leader", time.Minute, func() bool { return c.leader() != nil })
+			c.pass(late)
+			c.round(c.leader(), "carol", witness)
+			c.wantHalted("carol")
+		}
+	})
+}
+
+func TestAStolenKeyStopsNoLedgerThatHasHeardItsMemberOrLoggedTheTheft(t *testing.T) {
+	forEachSize(t, func(c *cluster) {
+		_, witness := c.payBeyondABackup()
+		forged, stolen := *witness.Signed, c.leader().key
+		forged.Index += 1000
+		forged.Signature, witness.Signed = stolen.Sign(forged.Statement("L")), &forged
+		c.listKeys(2, stolen.Public())
+		c.goBack(c.backUp())
+		c.up().pass(5 * time.Second)
+		c.round(c.leader(), "carol", new(protocol.Witness))
+		for range 2 {
+			c.round(c.leader(), "carol", witness)
+			c.round(c.leader(), "mallory", witness)
+			c.pass(5 * time.Second)
+			c.pay(1)
+			c.goBack(c.backUp())
+			c.await("a leader", time.Minute, func() bool { return c.leader() != nil })
+		}
+	})
+}
