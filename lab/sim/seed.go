@@ -42,6 +42,7 @@ type plot struct {
 	suspects []*machine    // The notaries that may lie or lose their disks.
 	cheating bool
 	sleepy   bool // As in the spec.
+	unaided  bool // No origin gets a spare signature, with which it would cover for a connector that fails to claim.
 	parallel bool // Every order is atomic, and commits are slow.
 	uniform  bool // Everyone has the same trust, and plenty of money.
 	ambushes []ambush
@@ -70,7 +71,7 @@ func Run(seed uint64, trace io.Writer) Result {
 // play has draw make up a run, and sees it through.
 func play(seed uint64, trace io.Writer, draw func(*plot)) (result Result) {
 	p := &plot{world: newWorld(rand.New(rand.NewPCG(seed, 0)), trace)}
-	p.keepsFiles, p.sleepy = seed%2 == 1, seed%3 == 0
+	p.keepsFiles, p.sleepy, p.unaided = seed%2 == 1, seed%3 == 0, seed%5 < 2
 	p.remits = seed/Remittances == 1
 	defer func() {
 		result = Result{Seed: seed, Err: asError(recover()), Digest: p.digest.Sum64(), Counts: p.counts}
@@ -118,7 +119,7 @@ func (p *plot) drawSpec() *spec {
 		downtime: pick(w, []time.Duration{time.Second, 3 * time.Second}),
 		latency:  pick(w, []time.Duration{ms, 4 * ms, 15 * ms}), busy: pick(w, []time.Duration{0, ms, 4 * ms}),
 		sync: pick(w, []time.Duration{ms, 5 * ms, 25 * ms}), block: pick(w, []time.Duration{10 * ms, 60 * ms}),
-		sleepy: p.sleepy, lossy: true, fickleLog: p.weather != calm && w.oneIn(2),
+		sleepy: p.sleepy, signedLost: p.unaided, lossy: true, fickleLog: p.weather != calm && w.oneIn(2),
 		roomless: w.oneIn(5), autoAccept: w.oneIn(8), idleBlocks: pick(w, []int{0, 0, 0, 200}),
 		checkpointBytes: pick(w, []int{0, 0, 1500, 6000}), chunkBytes: pick(w, []int{0, 1500}),
 	}
