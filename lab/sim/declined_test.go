@@ -54,14 +54,20 @@ func TestADeclinedPaymentEndsAsDeclinedThoughTheWordOfThatIsLost(t *testing.T) {
 
 func TestNoReasonIsMadeUpForADeclineThatNobodyCanShow(t *testing.T) {
 	for _, mode := range bothModes {
-		for _, fault := range []string{"kill B\nstart A/wallet\nwait 10s\nstart B", "wait 40s\nkill B\nstart A/wallet\nwait 10s\nstart B", "wait 3m\nstart A/wallet"} {
+		unknown := customer.ReasonUnknown
+		if mode == "universal" {
+			unknown = protocol.Stalled // Past its deadline, it may even have paid its receiver.
+		}
+		for fault, want := range map[string]protocol.Refusal{
+			"kill B\nstart A/wallet\nwait 10s\nstart B":           protocol.Declined,
+			"wait 3m\nstart A/wallet":                             protocol.Declined,
+			"wait 40s\nkill B\nstart A/wallet\nwait 10s\nstart B": unknown,
+		} {
 			s := newStory(t, lines(t, loneLedgers))
 			s.playAll(fmt.Sprintf("pay k mode=%s deadline=30s receiver=decline after=2s\nwait 1s\nkill A/wallet\nwait 2s\n%s\nsettle", mode, fault))
 			failure := s.byKey["k"].answer.Failure
-			why := protocol.Refusal(failure.Code)
-			mayBePaid := why == protocol.Stalled && failure.By == "" && mode == "universal" // That blames nobody either.
-			if why != protocol.Declined && why != customer.ReasonUnknown && !mayBePaid {
-				t.Errorf("in %s mode, after %q, it ends as %s", mode, fault, why)
+			if protocol.Refusal(failure.Code) != want || (failure.By != "") != (want == protocol.Declined) {
+				t.Errorf("in %s mode, after %q, it ends as %s by %q, and should as %s", mode, fault, failure.Code, failure.By, want)
 			}
 			s.close()
 		}
