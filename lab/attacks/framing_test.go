@@ -16,7 +16,7 @@ import (
 )
 
 func TestTwoAccountsCannotFrameAConnector(t *testing.T) {
-	slow.Heavy(t)
+	slow.Timed(t) // A wallet rightly passes over a connector that is starved. TestTwoAccountsFloodsFrameNoConnector is this on virtual time.
 	const dear = `"connectors": [{"id": "D", "trust": "all", "accounts": {"A": 0, "B": 100000000},
 	 "pairs": [{"from": "A", "to": "B", "rate": [1, 1], "fee": 50}]},`
 	n := start(t, strings.Replace(spec, `"connectors": [`, dear, 1))

@@ -236,7 +236,7 @@ func (a *audit) see(ledger string, shown *protocol.Escrow) {
 // prepared checks an escrow when it is first shown.
 func (a *audit) prepared(e *entry) {
 	e.payment = a.facts(e.Terms.ID())
-	if e.Payer == flooder {
+	if isFlooder(e.Payer) {
 		e.order = &order{dust: true}
 		a.findOnward(e)
 		return
@@ -406,7 +406,7 @@ func (a *audit) settled(e *entry) {
 			a.breach("a late signature aborts", "%s was signed %v late", e.order.Key, f.accepted.Sub(e.Terms.Deadline))
 		case !executed && !f.declined && !a.notaryFault && !slices.ContainsFunc(a.committees[e.Terms.Committee].Identities(), absent):
 			a.breach("a timely signature executes", "every notary had that of %s", e.order.Key)
-		case a.spec.flooded && !e.order.dust && e.SettledAt.Sub(e.Terms.Deadline) > refundBound:
+		case a.spec.flooders != nil && !e.order.dust && e.SettledAt.Sub(e.Terms.Deadline) > refundBound:
 			a.breach("no flood delays a refund", "%s settled %v after its deadline", e.order.Key, e.SettledAt.Sub(e.Terms.Deadline))
 		}
 	} else if executed && e.SettledAt >= e.Expiry {

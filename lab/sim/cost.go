@@ -26,7 +26,7 @@ func (p *process) work(bytes int, do func()) time.Duration {
 	do()
 	p.meter.Charge(payer)
 	took := c.input + (c.byte+p.slowByte)*time.Duration(bytes) + c.signature*time.Duration(protocol.SignaturesChecked()-before)
-	if p.Name == operator || p.Name == flooder {
+	if p.Name == operator || isFlooder(p.Name) {
 		return 0
 	}
 	p.freeAt = max(p.freeAt, p.now).Add(took)

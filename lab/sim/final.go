@@ -83,7 +83,7 @@ func (a *audit) settle() {
 // finish waits for everything to end, once every fault has, and checks what is left.
 func (a *audit) finish() {
 	a.settle()
-	if !a.spec.flooded { // No replica has failed, and their histories are long.
+	if a.spec.flooders == nil { // No replica has failed, and their histories are long.
 		a.checkReplicas()
 	}
 	unreported := func(d deed) bool { return a.reported[d] == "" }

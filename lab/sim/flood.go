@@ -5,6 +5,7 @@ import (
 	"io"
 	"reflect"
 	"slices"
+	"strings"
 	"time"
 
 	"example.com/relay/client"
@@ -28,6 +29,9 @@ const (
 	refundBound = 2 * time.Second
 )
 
+// isFlooder reports whether a name is the flooder's, or an accomplice's.
+func isFlooder(name string) bool { return strings.HasPrefix(name, flooder) }
+
 // RunFlood is Run, in a flood. Nothing else in the program may check signatures meanwhile.
 func RunFlood(seed uint64, trace io.Writer) Result {
 	return play(seed, trace, func(p *plot) {
@@ -43,7 +47,7 @@ func RunFlood(seed uint64, trace io.Writer) Result {
 func (p *plot) awaitFlood() *floods {
 	p.weather, p.span = flood, 2*time.Second
 	s := p.drawSpec()
-	s.costs, s.flooded, s.autoAccept, s.foundAhead = modest, true, false, true
+	s.costs, s.flooders, s.autoAccept, s.foundAhead = modest, []string{flooder}, false, true
 	s.idleBlocks, s.checkpointBytes, s.chunkBytes = 0, 0, 0 // Production's sizes: the tiny ones would limit the rate.
 	p.open(s)
 	p.audit.untimely = true

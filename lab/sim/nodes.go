@@ -27,7 +27,7 @@ func (p *process) boot() (err error) {
 	switch {
 	case p.Name == operator:
 		p.core = p.audit.open()
-	case p.Name == flooder:
+	case isFlooder(p.Name):
 		p.core = sink{}
 	case p.Role == config.Replica:
 		var replica *ledger.Replica

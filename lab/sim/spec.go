@@ -38,7 +38,8 @@ type spec struct {
 	pace    time.Duration // The least time between a node's rounds, as on a busy machine.
 	costs   costs
 	powered bool // No replica is killed.
-	flooded bool // The flooder is a member.
+
+	flooders []string // Members with an account on every ledger, and no core.
 
 	lossy           bool          // A connection that ends may lose the last of what was written.
 	fickleLog       bool          // Even honest proposers meddle with blocks.
@@ -106,8 +107,8 @@ func (w *world) enrol() {
 		return c
 	}
 	add(operator, config.Client, "")
-	if s.flooded {
-		add(flooder, config.Connector, "")
+	for _, name := range s.flooders {
+		add(name, config.Connector, "")
 	}
 	for _, name := range s.notaries {
 		add(name, config.Notary, "").Horizon.Duration = s.notaryHorizon
@@ -173,8 +174,8 @@ func (w *world) pin(t trust) *config.Trust {
 
 func (w *world) genesis(ledger string) *config.LedgerSettings {
 	g := &config.LedgerSettings{Customers: customers + w.spec.crowd, CustomerBalance: customerBalance, CustomerOwner: w.named[walletOf(ledger)].Identity()}
-	if w.spec.flooded {
-		g.Accounts = append(g.Accounts, config.Account{Name: flooder, Owner: w.named[flooder].Identity(), Balance: customerBalance})
+	for _, name := range w.spec.flooders {
+		g.Accounts = append(g.Accounts, config.Account{Name: name, Owner: w.named[name].Identity(), Balance: customerBalance})
 	}
 	for _, c := range w.spec.connectors {
 		if slices.Contains(c.ledgers, ledger) {
