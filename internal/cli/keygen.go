@@ -261,10 +261,8 @@ func (s *starter) write() (drafts []*directory.Draft, err error) {
 	}
 	key := config.NewKey()
 	var lost []protocol.PublicKey
-	for _, g := range d.Grants {
-		if s.role == config.Wallet && g.Use == protocol.Signing {
-			lost = append(lost, g.Key.Value)
-		}
+	if s.role == config.Wallet {
+		lost = directory.SigningKeys(&d.Entry)
 	}
 	switch old := d.Node(s.member.Name); {
 	case old == nil:

@@ -132,8 +132,12 @@ func Full(e *protocol.Entry) bool { return len(e.Grants) >= maxGrants }
 // Sign gives the entry its next serial. It leaves out the oldest grants and revocations, if there are too many.
 func (d *Draft) Sign() protocol.Entry {
 	d.Serial++
+	keys := SigningKeys(&d.Entry)
 	d.Grants, d.Revocations = d.Grants[max(len(d.Grants)-maxGrants, 0):], d.Revocations[max(len(d.Revocations)-maxRevocations, 0):]
 	d.rewriteNotes()
+	if d.Role == protocol.WalletRole && len(keys) > 0 && !d.Granted(protocol.Signing, keys[0].Key()) {
+		d.Features = append(d.Features, firstNote+keys[0].String())
+	}
 	for i, g := range d.Grants {
 		d.Grants[i] = g.SignedBy(d.identity)
 	}

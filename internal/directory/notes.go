@@ -15,10 +15,28 @@ import (
 const (
 	replacedNote = "replaced %s %d %d"
 	disputedNote = "disputed %s %d %s"
+	// firstNote has a wallet's first key, once its grants do not. The secret of its orders' tags comes from that.
+	firstNote = "first "
 )
 
 func isNote(feature string) bool {
-	return strings.HasPrefix(feature, "replaced ") || strings.HasPrefix(feature, "disputed ")
+	return strings.HasPrefix(feature, "replaced ") || strings.HasPrefix(feature, "disputed ") || strings.HasPrefix(feature, firstNote)
+}
+
+// SigningKeys returns all that an entry remembers, the oldest first.
+func SigningKeys(e *protocol.Entry) (keys []protocol.PublicKey) {
+	for _, feature := range e.Features {
+		var key protocol.PublicKey
+		if text, ok := strings.CutPrefix(feature, firstNote); ok && keys == nil && key.UnmarshalText([]byte(text)) == nil {
+			keys = append(keys, key)
+		}
+	}
+	for _, g := range e.Grants {
+		if g.Use == protocol.Signing && !slices.Contains(keys, g.Key.Value) {
+			keys = append(keys, g.Key.Value)
+		}
+	}
+	return keys
 }
 
 // A replacement made the revocations that have its Since.

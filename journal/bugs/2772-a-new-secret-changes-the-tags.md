@@ -10,6 +10,6 @@
 
 **Cause.** Orders' tags were made under the secret of the wallet's rows, which is made afresh when the ledger has none.
 
-**The fix.** Their secret comes from the wallet's first key, whose row key a replacement inherits. It is also kept in a row, since an entry remembers only the last 16 keys.
+**The fix.** Their secret comes from the wallet's first key, whose row key a replacement inherits. It is also kept in a row.
 
-**Cost.** One row. A wallet that loses its key file and every row, after more than 16 changes of key, has nothing left from which to make the same tags: [bug 2779](2779-tags-change-after-sixteen-keys.md).
+**Cost.** One row. An entry must remember that key for good: [bug 2779](2779-tags-change-after-sixteen-keys.md).

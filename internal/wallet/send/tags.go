@@ -2,13 +2,14 @@ package send
 
 import (
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/directory"
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/state"
 	"example.com/relay/protocol"
 )
 
 // An order must have the same tag whatever has been lost since. So the tags' secret comes from the wallet's first key,
-// which outlasts the rows, and is kept in a row too, which outlasts the directory's memory of that key.
+// which its entry remembers for good. It is kept in a row too, in case the entry is made afresh.
 const tagSecretRow = "tags' secret"
 
 func tagSecret(c *config.Node, rows state.View) protocol.Hash {
@@ -18,6 +19,13 @@ func tagSecret(c *config.Node, rows state.View) protocol.Hash {
 	first := config.RowKey(c.Held()[0], c.Self().Identity())
 	if len(c.Inherited) > 0 {
 		first = c.Inherited[0]
+	}
+	// An earlier release may have dropped older keys from the entry, and a replacement would not inherit those.
+	listed := directory.SigningKeys(c.Self().Firm)
+	for _, key := range c.Held() {
+		if directory.Full(c.Self().Firm) && key.Public() == listed[0] {
+			first = config.RowKey(key, c.Self().Identity())
+		}
 	}
 	return protocol.Digest("tags' secret", &first)
 }

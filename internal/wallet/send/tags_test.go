@@ -6,7 +6,6 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/directory"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
 
@@ -24,23 +23,21 @@ func TestAnOrderKeepsItsTagThoughTheRowsAreLost(t *testing.T) {
 }
 
 func TestAnOrderKeepsItsTagThoughTheDirectoryHasForgottenTheFirstKey(t *testing.T) {
-	bugs.Open(t, 2779, bugs.Always)
-	for _, changes := range []int{15, 16} {
+	for _, changes := range []int{15, 16, 40} {
 		c, identity := newCounter(t), config.NewKey()
 		d := directory.Edit(protocol.Entry{Name: "A/wallet", Role: protocol.WalletRole}, identity)
 		d.Add(protocol.Node{Name: d.Name}, config.NewKey())
 		secretOfAReplacement := func() protocol.Hash {
 			c.Config.Inherited = nil
-			for _, g := range d.Sign().Grants {
-				if g.Use == protocol.Signing {
-					c.Config.Inherited = append(c.Config.Inherited, config.RowKey(identity, g.Key.Value))
-				}
+			for _, key := range directory.SigningKeys(new(d.Sign())) {
+				c.Config.Inherited = append(c.Config.Inherited, config.RowKey(identity, key))
 			}
 			return tagSecret(c.Config, c.rows.Peek())
 		}
 		first := secretOfAReplacement()
 		for range changes {
 			d.Change(d.Name, config.NewKey(), clock, time.Hour)
+			d = directory.Edit(d.Sign(), identity)
 		}
 		if secretOfAReplacement() != first {
 			t.Errorf("after %d changes of key, its receiver's bank would take a repeat for a new order", changes)
