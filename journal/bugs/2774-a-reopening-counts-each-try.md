@@ -1,10 +1,10 @@
 # 2774. A new holder's paid order is told `key_reused`, if a restore loses a reopening that took two tries
 
-- State: open
+- State: fixed
 - Class: B
 - Takes: a reopening that is cut short, and a restore that loses it
 - Found by: an independent trial
-- Tests: `TestAReopeningThatIsTriedTwiceCountsOneHolder`
+- Tests: `TestAReopeningThatIsTriedTwiceCountsOneHolder`, `TestAHolderWhoDidNothingIsCountedBeforeARestoreAndAfter`
 
 **How it showed.** As [bug 2767](2767-a-lost-holders-key.md) did, but the wallet had been killed during the reopening, which was then tried again.
 
@@ -14,4 +14,9 @@
 
 To note a finished reopening after its command has the same flaw, at a kill between the two.
 
-**A fix to try.** Take a new number only if the ledger shows that the account has been open since the row's cursor. Pooled accounts are [bug 2778](2778-a-repeated-pooled-closing-counts-twice.md).
+**The fix.** The ledger's history decides, since every release writes that. A reopening keeps the number only if the account has had no payment since the row's cursor, and the audit log has no opening of it.
+If that history is out of reach, or has over 256 pages of other deeds, it takes a new number, so that two holders never share one. Pooled accounts are [bug 2778](2778-a-repeated-pooled-closing-counts-twice.md).
+
+To go by payments alone would be wrong. A holder who did nothing would not count before a restore, and must count the same after it.
+
+**Cost.** One read for each account that has changed hands before, and a read of the audit log if it has been idle since.

@@ -13,4 +13,4 @@ The third holder's like order is told `paid`, though nothing is paid, and its ow
 
 **The fix.** That attempt is undone, so every reopening takes a new number.
 
-**Cost.** Bug 2774 is open again.
+**Cost.** Bug 2774 needed another fix.

@@ -1,6 +1,6 @@
 # 2872. An upgrade from c3be9a5a forgets that an account has changed hands
 
-- State: open
+- State: fixed
 - Class: B
 - Takes: an account that was reopened under c3be9a5a, and an upgrade
 - Found by: an independent trial
@@ -11,4 +11,6 @@ With no upgrade, or with one from the release 4ac16274, it is told `key_reused`.
 
 **Cause.** The fix of [bug 2767](2767-a-lost-holders-key.md) made the holder's row longer, and takes one of 8 or 16 bytes for none.
 
-**A fix to try.** Read those lengths too, and know their marks, which are made of the cursor.
+**The fix.** Those lengths are read too. Their marks are made of the cursor, so that serves as the holder's number.
+
+**Cost.** None.

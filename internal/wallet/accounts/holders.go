@@ -58,7 +58,20 @@ func (o *Office) handOver(ctx context.Context, all []*target) error {
 	if err != nil {
 		return err
 	}
-	return o.forgetHolders(ctx, live(all), func(tx *state.Tx, account string) { holders.Begin(tx, account, present.Cursor) })
+	vacant, err := o.vacant(ctx, live(all))
+	if err != nil {
+		return err
+	}
+	return o.forgetHolders(ctx, live(all), func(tx *state.Tx, account string) {
+		switch {
+		case vacant[account]:
+			holders.BeginAgain(tx, account, present.Cursor)
+		case o.pooled(account):
+			holders.BeginPooled(tx, account, present.Cursor)
+		default:
+			holders.Begin(tx, account, present.Cursor)
+		}
+	})
 }
 
 func (o *Office) forgetHolders(ctx context.Context, all []*target, also func(tx *state.Tx, account string)) error {

@@ -6,7 +6,6 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/node"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/pocket"
 	"example.com/relay/protocol"
 )
@@ -27,7 +26,6 @@ func (s spoilOpenings) Step(now protocol.Instant, from string, input any) {
 }
 
 func TestAReopeningThatIsTriedTwiceCountsOneHolder(t *testing.T) {
-	bugs.Open(t, 2774, bugs.Always)
 	f := newFirm(t)
 	var spoil atomic.Bool
 	f.Restart("A/0", func(n *pocket.Node) { n.Wrap = func(c node.Core) node.Core { return spoilOpenings{c, &spoil} } })
@@ -56,5 +54,25 @@ func TestAReopeningThatIsTriedTwiceCountsOneHolder(t *testing.T) {
 	f.Check(second(f.api.Withdraw(t.Context(), "A:1", client.Cash{Key: "the rest", Amount: a.Available, PaidOut: true})))
 	f.change(client.Close, "", "A:1")
 	f.change(client.Reopen, "", "A:1")
+	f.pay("rent", "A:1", "B:1", 100, "paid")
+}
+
+func TestAHolderWhoDidNothingIsCountedBeforeARestoreAndAfter(t *testing.T) {
+	f := newFirm(t)
+	backup := f.Backup("A/0")
+	twoHolders := func() {
+		a, err := f.api.Account(t.Context(), "A:1")
+		f.Check(err)
+		f.Check(second(f.api.Withdraw(t.Context(), "A:1", client.Cash{Key: "all", Amount: a.Available, PaidOut: true})))
+		for range 2 {
+			f.change(client.Close, "", "A:1")
+			f.change(client.Reopen, "", "A:1")
+		}
+	}
+	twoHolders()
+	f.Check(second(f.api.Deposit(t.Context(), "A:1", client.Cash{Key: "first", Amount: 1000})))
+	f.pay("rent", "A:1", "B:1", 100, "paid")
+	f.restore(backup)
+	twoHolders()
 	f.pay("rent", "A:1", "B:1", 100, "paid")
 }

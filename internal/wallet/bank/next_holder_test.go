@@ -10,7 +10,6 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/client/banking"
 	"example.com/relay/internal/wallet"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/pocket"
 )
 
@@ -64,7 +63,30 @@ func TestWhatAPooledAccountsHolderHadCanBeEndedOnceItsCoreHasRemovedIt(t *testin
 }
 
 func TestAPooledClosingThatIsRepeatedCountsOneHolder(t *testing.T) {
-	bugs.Open(t, 2778, bugs.Always)
+	w, closing := loseClosings(t, false)
+	closing()
+	w.pay("rent", "A:2541", "B:811", 100, "paid")
+}
+
+// The second closing may be a repeat of the first, or end the holder who paid.
+func TestAKeyIsInDoubtIfItsHolderCannotBeKnown(t *testing.T) {
+	for name, restoredBefore := range map[string]bool{"first restore": false, "second restore": true} {
+		t.Run(name, func(t *testing.T) {
+			w, closing := loseClosings(t, restoredBefore)
+			closing()
+			closing()
+			_, repeat := w.Wallet("A").Pay(t.Context(), order("rent", "A:2541", "B:811", 100))
+			_, read := w.Wallet("A").Payment(t.Context(), "A:2541", "rent")
+			_, first := w.Wallet("A").Payment(t.Context(), "A:2541", "gift")
+			if wallet.RefusalOf(repeat) != "already_debited" || wallet.RefusalOf(read) != "already_debited" || wallet.RefusalOf(first) != "key_reused" {
+				t.Errorf("a repeat gets %v, a read %v, and the first holder's key %v", repeat, read, first)
+			}
+		})
+	}
+}
+
+// loseClosings has a restore lose a closing that was made twice, and put the next holder's payment back.
+func loseClosings(t *testing.T, restoredBefore bool) (*world, func()) {
 	w, ctx := newWorld(t), t.Context()
 	bank := &emptiedCore{core: w.a}
 	server := httptest.NewServer(banking.Handler(bank, []byte(strings.Repeat("s", 32))))
@@ -78,6 +100,9 @@ func TestAPooledClosingThatIsRepeatedCountsOneHolder(t *testing.T) {
 			return err == nil && len(result.Refused) == 0
 		})
 	}
+	if restoredBefore {
+		w.restore("A", w.Backup("A/0"))
+	}
 	w.pay("gift", "A:2541", "B:811", 100, "paid")
 	w.agree(w.a, "A", map[string]int64{"2541": 898})
 	backup := w.Backup("A/0")
@@ -90,6 +115,5 @@ func TestAPooledClosingThatIsRepeatedCountsOneHolder(t *testing.T) {
 		p, err := w.Wallet("A").Payment(ctx, "A:2541", "rent")
 		return err == nil && p.State == client.Paid
 	})
-	closing()
-	w.pay("rent", "A:2541", "B:811", 100, "paid")
+	return w, closing
 }

@@ -23,10 +23,16 @@ type holder struct {
 
 func holderOf(v state.View, account string) holder {
 	row, _ := v.Get(rows + account)
-	if len(row.Value) != 24 { // There is none, or a thief has spoilt it.
-		return holder{}
+	field := func(i int) uint64 { return binary.BigEndian.Uint64(row.Value[8*i:]) }
+	switch len(row.Value) {
+	case 8: // With no number, its marks are made of its cursor.
+		return holder{field(0), field(0), 0}
+	case 16:
+		return holder{field(0), field(0), field(1)}
+	case 24:
+		return holder{field(0), field(1), field(2)}
 	}
-	return holder{binary.BigEndian.Uint64(row.Value), binary.BigEndian.Uint64(row.Value[8:]), binary.BigEndian.Uint64(row.Value[16:])}
+	return holder{} // There is none, or a thief has spoilt it.
 }
 
 func (h holder) save(t *state.Tx, account string) {
@@ -44,6 +50,21 @@ func Since(v state.View, account string) uint64 { return holderOf(v, account).si
 // Begin says that all up to a cursor was an earlier holder's.
 func Begin(t *state.Tx, account string, cursor uint64) {
 	holder{since: cursor, number: holderOf(t.View, account).number + 1}.save(t, account)
+}
+
+// BeginAgain is Begin for an account that nobody has had since the last.
+func BeginAgain(t *state.Tx, account string, cursor uint64) {
+	holder{since: cursor, number: holderOf(t.View, account).number}.save(t, account)
+}
+
+// BeginPooled is Begin for a pooled account, whose lost closings may have been counted otherwise than their repeats are.
+// Only the first since a restore is sure to give the same number. A later one gives a number that no lost holder had.
+func BeginPooled(t *state.Tx, account string, cursor uint64) {
+	if row, found := t.Get(rows + account); found && t.Restored() && !row.Doubted {
+		holder{since: cursor, number: cursor}.save(t, account)
+	} else {
+		Begin(t, account, cursor)
+	}
 }
 
 // Began is Begin for a holder who has had the account since some time, and whose payments and records so far do not show that.
@@ -82,11 +103,15 @@ func Marked(v state.View, account string, nonce protocol.Hash) bool {
 	return holderOf(v, account).number != 0 && nonce == Mark(v, account, nonce)
 }
 
+// HasMark reports whether a nonce names some holder but the first. The first releases filled the whole nonce with its secret.
+func HasMark(nonce protocol.Hash) bool {
+	return [markSize]byte(nonce[markAt:]) != [markSize]byte{} && [8]byte(nonce[markAt+markSize:]) == [8]byte{}
+}
+
 // Made reports whether an account's present holder made a payment.
 func Made(v state.View, account string, p *protocol.Original) bool {
 	nonce := p.Details.Nonce
-	// The first releases filled the whole nonce with its secret.
-	if [markSize]byte(nonce[markAt:]) == [markSize]byte{} || [8]byte(nonce[markAt+markSize:]) != [8]byte{} {
+	if !HasMark(nonce) {
 		return OwnsUnmarked(v, account, p.Terms.Deadline.Add(-customer.MaxDeadline))
 	}
 	return nonce == Mark(v, account, nonce)

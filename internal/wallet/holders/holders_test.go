@@ -6,7 +6,6 @@ import (
 
 	"example.com/relay/internal/wallet/state"
 	"example.com/relay/internal/wallet/state/statetest"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
 
@@ -31,7 +30,6 @@ func TestAReopeningCountsAHolderThoughTheReleaseBeforeClosedTheAccount(t *testin
 }
 
 func TestAHoldersRowWithOnlyACursorIsRead(t *testing.T) {
-	bugs.Open(t, 2872, bugs.Always)
 	v := rowsAfter(t, func(tx *state.Tx) { tx.Put(rows+"shop", binary.BigEndian.AppendUint64(nil, 10)) })
 	if !Earlier(v, "shop", 5) {
 		t.Error("an earlier holder's payment counts as the present one's")

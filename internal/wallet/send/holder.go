@@ -1,6 +1,9 @@
 package send
 
 import (
+	"slices"
+
+	"example.com/relay/client"
 	"example.com/relay/internal/ledgerclient"
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/holders"
@@ -16,6 +19,19 @@ var errInherited = customer.Refuse(protocol.KeyReused, "this key was used by an 
 func (s *Sender) inherited(e *protocol.Escrow, n *note) bool {
 	rows := s.rows.Peek()
 	return holders.Earlier(rows, e.Payer, e.Cursor) && !holders.Marked(rows, e.Payer, n.Nonce)
+}
+
+var errWhose = customer.Refuse(customer.AlreadyDebited,
+	"the account was debited for a payment with this key, and a restore of the ledger has lost which holder made it: ask the bank before you pay again")
+
+// refuseInherited is the answer for such a slot's key. A pooled account's closings cannot always be counted,
+// so a payment that was put back may be the present holder's though it has another mark.
+func (s *Sender) refuseInherited(e *protocol.Escrow, n *note) *client.Error {
+	putBack := func(era protocol.Era) bool { return era.Lost(e.PreparedAt) && e.Cursor >= era.Cursor }
+	if e.State == protocol.Executed && s.home.InPool(e.Payer) && holders.HasMark(n.Nonce) && slices.ContainsFunc(s.home.Eras(), putBack) {
+		return errWhose
+	}
+	return errInherited
 }
 
 // Ordering reports which of some accounts have orders that have not ended. It does not know until the sweep has.

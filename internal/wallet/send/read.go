@@ -17,7 +17,7 @@ const (
 func (s *Sender) find(sender, key string, done customer.Answer[client.Payment], use func(*protocol.Escrow, *note)) {
 	s.findOfAnyHolder(sender, key, done, func(e *protocol.Escrow, n *note) {
 		if s.inherited(e, n) {
-			done(client.Payment{}, errInherited)
+			done(client.Payment{}, s.refuseInherited(e, n))
 		} else {
 			use(e, n)
 		}

@@ -205,15 +205,19 @@ func (s *Sender) recalled(p *payment, r *protocol.Reply) {
 
 // drop forgets a payment with an error, which is no final answer.
 func (s *Sender) drop(p *payment, why protocol.Refusal) {
+	refusal := failure{why, s.home.Ledger.ID}.explain()
+	if era := s.home.Eras().Current(); why == protocol.Unavailable && era.Restored() {
+		refusal.Message = customer.KeyInDoubt
+	}
+	s.dropWith(p, refusal)
+}
+
+func (s *Sender) dropWith(p *payment, refusal *client.Error) {
 	if p.saved == nil {
 		s.placed(p)
 	}
 	s.enter(p, ended)
 	s.forget(p)
-	refusal := failure{why, s.home.Ledger.ID}.explain()
-	if era := s.home.Eras().Current(); why == protocol.Unavailable && era.Restored() {
-		refusal.Message = customer.KeyInDoubt
-	}
 	for _, wt := range p.waiters {
 		wt.tell(client.Payment{}, new(*refusal))
 	}
@@ -274,7 +278,7 @@ func (s *Sender) sent(e *protocol.Escrow, n *note) {
 		if delete(s.loose, paymentKey{e.Payer, e.Key}); p != nil {
 			s.release(p, nil)
 			s.retract(p)
-			s.drop(p, protocol.KeyReused)
+			s.dropWith(p, s.refuseInherited(e, n))
 		}
 		return
 	}
