@@ -163,6 +163,15 @@ func (s *Sender) inDoubt(p *payment) bool {
 	return p.Mode == protocol.Universal && len(p.Hops) > 1 && !explained && s.now >= p.Deadline
 }
 
+// endMayBeLost reports whether a refunded attempt may have been paid in a time that both its end ledgers have lost.
+func (s *Sender) endMayBeLost(p *payment) bool {
+	spans := func(hop protocol.Hop) bool {
+		era := s.ledgers.Dormant(hop.Ledger).Eras().Current()
+		return era.Restored() && p.heldFrom <= era.Began && era.Kept.Time <= p.refundedAt
+	}
+	return p.Mode == protocol.Universal && !p.paid && s.knowsLedgers(p.Hops) && spans(p.Hops[0]) && spans(p.Hops[len(p.Hops)-1])
+}
+
 // abandon ends a payment whose last attempt was refunded.
 func (s *Sender) abandon(p *payment) {
 	if s.askIfDeclined(p) {
@@ -172,6 +181,8 @@ func (s *Sender) abandon(p *payment) {
 	switch {
 	case s.inDoubt(p):
 		why = failure{Refusal: protocol.Stalled}
+	case why.By == "" && s.endMayBeLost(p):
+		why.Refusal = customer.LostInRestore
 	case p.unexplained && p.outcome == protocol.OK && why == failure{Refusal: protocol.Withdrawn}:
 		why.Refusal = customer.ReasonUnknown
 	case why.By == "" && !p.paid && s.now >= p.Deadline:

@@ -32,6 +32,8 @@ type Sender struct {
 	Originals func(account string, id protocol.PaymentID, since protocol.Instant, done func(customer.Received, protocol.Refusal))
 	// Claim, if set, claims the hops of some attempts with signatures from their receivers' wallet.
 	Claim func(receiver string, signed []protocol.PaymentSignature)
+	// PaidMeanwhile, if set, is given each executed escrow that a sweep reads. The stream may never have shown it.
+	PaidMeanwhile func(*protocol.Escrow)
 
 	config   *config.Node
 	out      *node.Outbox

@@ -71,6 +71,9 @@ func (s *Sender) sweep(sw *sweep) {
 					s.resume(key, e)
 				}
 			}
+			if e.State == protocol.Executed && s.PaidMeanwhile != nil {
+				s.PaidMeanwhile(e)
+			}
 			if e.Attempt == 0 {
 				delete(sw.later, paymentKey{e.Payer, e.Key})
 			}
