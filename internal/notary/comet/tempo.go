@@ -12,7 +12,8 @@ const (
 	// A proposer is given this many times as long as a round's votes take.
 	votesPerProposal  = 3
 	maxProposeTimeout = 8 * time.Second
-	maxPrevoteTimeout = 1600 * time.Millisecond
+	// firstPatience is all that slow votes alone earn a proposer, since the wait for a quorum that was away looks the same.
+	firstPatience = fullProposeTimeout
 	// farProposeTimeout covers a proposer that is 100 ms away. One slow round earns the next that much, so that
 	// none need fail while the tempo is being learned. If a faulty member made it slow, that is all that it gains.
 	farProposeTimeout = 250 * time.Millisecond
@@ -46,12 +47,18 @@ type tempo struct {
 	began    time.Time     // Zero unless this member is waiting for a quorum.
 	busy     bool          // The last block was decided in a backlog, and the next proposer may still be counting it.
 	usual    atomic.Int64
+	// proposing is how long each member's latest proposal was waited for, and awaited since when that of proposer is.
+	proposing []time.Duration
+	awaited   time.Time
 	// confirmed is since when f+1 proposers have had slow rounds. It is nil unless the timeouts are stretched.
 	confirmed atomic.Pointer[time.Time]
 }
 
 // step is told of each of the engine's steps.
 func (t *tempo) step(now time.Time, s *cstypes.RoundState, proposer int) {
+	if !t.awaited.IsZero() {
+		t.endProposal(now)
+	}
 	if !t.began.IsZero() {
 		t.waited, t.began = t.waited+now.Sub(t.began), time.Time{}
 		t.latest = t.waited
@@ -63,6 +70,31 @@ func (t *tempo) step(now time.Time, s *cstypes.RoundState, proposer int) {
 	if voting && s.Step != cstypes.RoundStepPrevoteWait && !s.TriggeredTimeoutPrecommit {
 		t.proposer, t.began, t.waited = proposer, now, max(t.waited, 1)
 	}
+	if s.Step == cstypes.RoundStepPropose {
+		t.proposer, t.awaited = proposer, now
+	}
+}
+
+// endProposal counts no more than a proposer could be given, since this member may have been paused itself.
+func (t *tempo) endProposal(now time.Time) {
+	if t.proposing == nil {
+		t.proposing = make([]time.Duration, len(t.voting))
+	}
+	t.proposing[t.proposer], t.awaited = min(now.Sub(t.awaited), max(t.patience(), firstPatience)), time.Time{}
+}
+
+// patience is how long the tempo gives a proposer. It grows long only as proposals too keep members waiting.
+func (t *tempo) patience() time.Duration {
+	earned := firstPatience
+	if t.proposing != nil {
+		earned = max(earned, votesPerProposal*honestLongest(t.proposing))
+	}
+	return min(votesPerProposal*t.slowness(), earned, maxProposeTimeout)
+}
+
+// honestLongest is the (f+1)-th longest of the members' times.
+func honestLongest(times []time.Duration) time.Duration {
+	return slices.Sorted(slices.Values(times))[len(times)*2/3]
 }
 
 // endRound records the round that was being timed. It also stands in for old ones that were slower: faulty members
@@ -78,8 +110,7 @@ func (t *tempo) endRound(now time.Time) {
 	}
 	t.timed[t.proposer] = now
 	t.voting[t.proposer], t.waited = t.waited, 0
-	sorted := slices.Sorted(slices.Values(t.voting))
-	t.usual.Store(int64(sorted[len(sorted)*2/3]))
+	t.usual.Store(int64(honestLongest(t.voting)))
 	t.confirmed.Store(t.lastConfirmed())
 }
 
@@ -139,7 +170,7 @@ func (l *Log) confirmTempo(now time.Time) {
 func (l *Log) proposalWait() time.Duration {
 	wait := max(
 		proposeTimeout,
-		min(votesPerProposal*l.tempo.slowness(), maxProposeTimeout),
+		l.tempo.patience(),
 		min(votesPerProposal*l.tempo.latest, farProposeTimeout),
 	)
 	if l.tempo.busy || l.backlogged() {
@@ -158,7 +189,7 @@ func (l *Log) blockSize() int { return max(int(maxBlock*l.blockTime()/maxBlockTi
 
 // prevoteWait is stretched likewise.
 func (l *Log) prevoteWait() time.Duration {
-	overloaded := min(l.tempo.slowness()*3/5, maxPrevoteTimeout) // Where votes take seconds, the last is later than distance explains.
+	overloaded := l.tempo.patience() / 5 // Where votes take seconds, the last is later than distance explains.
 	return max(l.tempo.stragglers(), overloaded, min(l.laden(prevoteTimeout), fullPrevoteTimeout))
 }
 
