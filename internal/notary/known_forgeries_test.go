@@ -12,7 +12,6 @@ import (
 )
 
 func TestAQuestionDoesNotPayForAWalletsForgeries(t *testing.T) {
-	bugs.Open(t, 973, bugs.Always)
 	s := newStory(t, 4)
 	responses, ask := s.withFalseConsents(500, s.now.Add(-time.Second)), new(protocol.Ask)
 	for _, r := range responses {

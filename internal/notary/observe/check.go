@@ -239,6 +239,9 @@ func (o *Observer) take(now Time, q *inquiry, c checkable) bool {
 }
 
 func (o *Observer) pay(from purse, sub *Submission) (paid bool) {
+	if from.blocked {
+		return false // Even for a payment that is known, which any question makes it.
+	}
 	p := o.payments[sub.id]
 	if p != nil && p.submitted {
 		return true
