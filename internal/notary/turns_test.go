@@ -11,7 +11,6 @@ import (
 	"example.com/relay/internal/notary/deliver"
 	"example.com/relay/internal/notary/store"
 	"example.com/relay/internal/notary/tally"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -204,7 +203,6 @@ func (c *pageCounter) Try(key []byte) []byte {
 // n3 asks for n0's endorsement of each page in turn, and there are more than n0 keeps in memory.
 // A full one takes about a millisecond to read and hash, so 250 a second are a quarter of a core.
 func TestAMemberThatAsksForEveryPageInTurnHasFewRead(t *testing.T) {
-	bugs.Open(t, 686, bugs.Always)
 	const pages, seconds, allowed = deliver.MaxCached + 100, 1, 250
 	m := newModel(t, 4)
 	for range pages {

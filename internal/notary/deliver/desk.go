@@ -43,6 +43,8 @@ const (
 	askAgain = 250 * time.Millisecond
 	// maxAhead is how far ahead of this member's archive endorsements are kept.
 	maxAhead = 256
+	// linesPerLoad cost a caller as much again as the reading of their page, which is some 200 µs.
+	linesPerLoad = 200
 )
 
 // A Member is what a desk needs to know of its seat.
@@ -126,6 +128,7 @@ func (d *Desk) page(now protocol.Instant, caller string, number uint64) *Sheet {
 		return nil
 	}
 	s := d.cache(now, p)
+	d.loads.Charge(now, caller, len(s.verdicts)/linesPerLoad)
 	s.old, s.seal = true, d.archive.Seal(number)
 	return s
 }
