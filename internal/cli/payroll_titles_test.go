@@ -20,13 +20,14 @@ func TestAPayrollWhoseTitleSpellsOutAnotherCurrencyIsRefused(t *testing.T) {
 			"Payroll (Botswana Pula)", "Payroll [RUB]", "RUB payroll", "Wages - PEN", "Payroll COP", "Acme Rand payroll", "January wages (ZWL)", "Payroll (ZWG)",
 			"Payroll (SLE)", "Payroll (VES)", "Payroll (RUB; net)", "Amounts are in Egyptian Pound", "Payroll (Vietnamese Dong)", "Wages in rand only",
 			"Acme CAD", "UGX staff wages", "Wages in Yen Tokyo office", "Wages (Pound Sterling)", "Wages in Uganda Shillings", "Wages in BTC",
+			"Wages in Rs.", "Salaries in USDT", "Salaries in DOGE", "Mishahara kwa dola", "Sueldos en dólares",
 		},
 		paidInKES: {
 			"Wages in Kenyan shillings", "ALL STAFF", "Staff in Nairobi", "Wages paid in January (draft)", "Payroll in Q1", "Prepared by Mark Rand and Bob", "Currency: KES, January 2027",
 			"Wages in kes for all", "Salaries in 2027", "Acme real estate", "Salaries in 2027 for Mombasa",
 			"Salaries in Kenya", "SALARIES IN KENYA", "Payroll in Nairobi", "Payroll in FY2027", "CAD team wages", "Wages paid in cash", "Payments in Mombasa branch",
 			"Wages in Kenya Shillings", "Wages in Kshs.", "Sterling Motors Ltd payroll", "Currency: Kenya Shillings (KES)", "Currency of payment: KES",
-			"Salaries in local currency", "Thousand Hills Ltd", `"Wages under 50,000"`, "Acme PTE LTD",
+			"Salaries in local currency", "Thousand Hills Ltd", `"Wages under 50,000"`, "Acme PTE LTD", "Staff of Unit 1000", "Acme Farm", "Mark and Nik",
 		},
 	} {
 		for _, title := range titles {
@@ -37,7 +38,7 @@ func TestAPayrollWhoseTitleSpellsOutAnotherCurrencyIsRefused(t *testing.T) {
 
 func TestAPayrollWhoseTitleNamesACurrencyInAnotherLanguageIsRefused(t *testing.T) {
 	bugs.Open(t, 2850, bugs.Always)
-	for _, title := range []string{"Mishahara kwa dola", "Wages in Greenbacks", "Naira staff wages"} {
+	for _, title := range []string{"Mishahara kwa pauni", "Wages in Greenbacks", "Naira staff wages"} {
 		wantRead(t, map[string]string{title + "\nto,amount\nkenya:2,500\n": notKES})
 	}
 }
@@ -55,11 +56,22 @@ func TestACellNamesACurrencyOnlyWhereItStandsAsOne(t *testing.T) {
 	}
 }
 
+func TestOnlyAColumnOfNamesIsNotReadForACurrency(t *testing.T) {
+	for _, heading := range []string{"Beneficiary reference", "Beneficiary receives", "Employee paid in", "Staff notes"} {
+		wantRead(t, map[string]string{"to,amount," + heading + "\nkenya:2,500,January salary in USD\n": notKES})
+	}
+	for _, heading := range []string{"Beneficiary", "First name", "Name of employee", "Dept.", "Initials"} {
+		wantRead(t, map[string]string{"to,amount," + heading + "\nkenya:2,500,BOB\n": paidInKES})
+	}
+}
+
 func TestAPayrollWhoseTitleGivesAScaleIsRefusedThoughItStatesItsCurrency(t *testing.T) {
 	const want = "the title on line 1 may give the amounts in"
 	for _, title := range []string{
 		"Figures in thousands", "Figures in thousands of KES", "Amounts are in thousands", "Amounts in KES thousands", "Wages (KES '000)",
 		"Wages 2027 (KShs'000)", "Figures in 000s", "Wages in Millions", "Wages (KES m)", "Wages in cents",
+		"Wages (KShs million)", "Amounts in KShs thousand", "Wages (thousand KES)", "WAGES (KES THOUSAND)", "Amounts in 1000 KES", `"Amounts in 1,000s"`,
+		"Wages (x1000)", "Wages (KES000)", "Wages (EURm)", "Wages (KShsm)",
 	} {
 		wantRead(t, map[string]string{title + "\nto,amount\nkenya:2,500\n": want, title + "\nto,amount,currency\nkenya:2,500,KES\n": want})
 	}

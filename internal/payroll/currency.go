@@ -14,7 +14,9 @@ import (
 var (
 	currencyHeading = regexp.MustCompile(`(?i)(^|\PL)(curr?|ccy|devise|moneda|moeda|valuta)($|\PL)|currenc|währung|通貨`)
 	// Under these headings, BOB is a person and ALL is everybody.
-	nameHeading = regexp.MustCompile(`(?i)name|beneficiar|holder|worker|employee|staff|initials|department|dept|team|branch`)
+	nameHeading = regexp.MustCompile(`(?i)^names? of|(names?|beneficiar(y|ies)|holders?|workers?|employees?|staff( member)?|initials|department|dept|team|branch)\PL*$`)
+	// A title's round number is a scale where it is announced, as in "in 1,000 KES" and "(x1000)".
+	roundScale = regexp.MustCompile(`(?i)(\bin|\bx|[×(])\s*(1(\PL?000)+s?)\b`)
 )
 
 // currencies are the places, beside the column for it, where a file may name a currency.
@@ -35,14 +37,25 @@ func (f *file) findCurrencies() error {
 	}
 	for _, title := range f.Titles {
 		found := f.mentions(title.Text, true)
-		for _, unit := range found {
-			if scale.MatchString(unit) || letterScale.MatchString(unit) {
-				return fmt.Errorf("the title on line %d may give the amounts in %q: write them in full, and take that out of the title", title.Line, unit)
-			}
+		if unit := scaleOf(title.Text, found); unit != "" {
+			return fmt.Errorf("the title on line %d may give the amounts in %q: write them in full, and take that out of the title", title.Line, unit)
 		}
 		c.titles = append(c.titles, found)
 	}
 	return nil
+}
+
+// scaleOf returns the scale, if any, of a title that mentions some units.
+func scaleOf(title string, units []string) string {
+	for _, unit := range units {
+		if scale.MatchString(unit) || letterScale.MatchString(unit) {
+			return unit
+		}
+	}
+	if parts := roundScale.FindStringSubmatch(title); parts != nil {
+		return parts[2]
+	}
+	return ""
 }
 
 func (f *file) checkCurrency(row sheet.Row, ledger client.Ledger, receiver string) error {

@@ -27,17 +27,17 @@ var (
 	sign = regexp.MustCompile(`\p{Sc}`)
 	// shared, homonym and meanings have between them the names in ISO 4217.
 	shared = oneOf(`bol[ií]vare?s dinars? dirhams? dobras? dollars? francs? guilders? kr[oó]n(a|or|ur|e|er) kwachas? liras? manats? ouguiyas?
-		pesos? pounds reais riy?als? ro?ubles? rupees? shillings? shs f?cfa`)
+		pesos? pounds reais riy?als? ro?ubles? rupees? shillings? shs f?cfa usd[tc] dola d[oó]lar(es)? dollar[io] yuro доллар\pL* евро`)
 	// A homonym is also a word, an abbreviation or somebody's name.
 	homonym = oneOf(`balboas? bol[ií]var col[oó]n(es)? c[oó]rdobas? dong drams? euro florins? guaran[ií]s? kina kip lari leks? leones? le[iu] leva? loti
-		marks naira pound pula rands? real riels? sol(es)? som sterling taka tala won yen yuan amd cad cdf php cents thousand million`)
+		marks naira pound pula rands? real riels? sol(es)? som sterling taka tala won yen yuan amd cad cdf php rm rp rs cents thousand million`)
 	// An everyday word is a code only in capitals.
 	everyday = oneOf(`all bam bob cop cup gel mad mop nad pen ron rub sos top try`)
 	// An issuer makes a currency of the homonym that follows it.
 	issuer = oneOf(`african? albanian? armenian? bangladeshi? botswanan? brazil(ian)? british bulgarian? cambodian? chin(a|ese) egypt(ian)? georgian? guinean?
 		japan(ese)? korean? lao(s|tian)? leban(on|ese) leonean lesotho moldovan? nigerian? peru(vian)? romanian? sa samoan? sudan(ese)? syrian? uk
 		aruban? kyrgyz(stani?)? nicaraguan? panama(nian)? paraguay(an)? rican? uzbek(istani?)? venezuelan? vietnam(ese)?`)
-	scale = oneOf(`hundreds thousands? millions? billions lakhs? crores? cents mn 000s?`)
+	scale = oneOf(`hundreds thousands? millions? billions lakhs? crores? cents mn bn 000s?`)
 	// letterScale is one only after a currency.
 	letterScale = oneOf(`k m`)
 
@@ -73,6 +73,18 @@ type term struct {
 	before               string // The end of all that precedes it.
 }
 
+// joinedScale is one that is written as a part of its currency, as in "EURm" and "KES000".
+var joinedScale = regexp.MustCompile(`\b(\pL{3,4}?)(k|m|mn|bn|000s?)\b`)
+
+func (r Reader) partScales(text string) string {
+	return joinedScale.ReplaceAllStringFunc(text, func(w string) string {
+		if parts := joinedScale.FindStringSubmatch(w); r.isPlainUnit(parts[1]) && inCapitals(w[:2]) {
+			return parts[1] + " " + parts[2]
+		}
+		return w
+	})
+}
+
 func termsOf(text string) (terms []term) {
 	end := 0
 	for i, place := range word.FindAllStringIndex(text, -1) {
@@ -95,12 +107,21 @@ func isPlain(w string) bool {
 }
 
 // inName reports whether a homonym is part of a name, as in "Li Yuan" and "CAD team", but not "Acme CAD" or "Acme Rand payroll".
-func (t term) inName() bool {
+// Nor is one beside another unit, as in "KES million".
+func (r Reader) inName(t term) bool {
+	if r.isPlainUnit(t.previous) || r.isPlainUnit(t.next) {
+		return false
+	}
 	if issuer.MatchString(t.previous) || strings.EqualFold(t.previous, "in") && t.text != "real" {
 		return false
 	}
 	alike := inCapitals(t.previous) == inCapitals(t.text)
 	return !isPlain(t.next) || !isPlain(t.previous) && alike && !pay.MatchString(t.next)
+}
+
+// isPlainUnit reports whether a word is a currency or a scale, and has no other meaning.
+func (r Reader) isPlainUnit(w string) bool {
+	return w != "" && !homonym.MatchString(w) && !everyday.MatchString(w) && r.unit(term{text: w}) != ""
 }
 
 func inCapitals(w string) bool { return w == strings.ToUpper(w) }
@@ -112,7 +133,7 @@ func (t term) announced() bool {
 	if isPlain(t.text) || meaning(t.text, t.next) != "" {
 		return false
 	}
-	noPlace := t.text == strings.ToLower(t.text) || len(t.text) == 3 && inCapitals(t.text)
+	noPlace := t.text == strings.ToLower(t.text) || inCapitals(t.text) && (len(t.text) == 3 || len(t.text) == 4 && !inCapitals(t.previous))
 	return stating.MatchString(t.before) || noPlace && paying.MatchString(t.before)
 }
 
@@ -125,13 +146,13 @@ func (r Reader) unit(t term) string {
 	var counts bool
 	switch {
 	case everyday.MatchString(w):
-		counts = (inCapitals(w) || r.isAsset(w)) && !t.inName()
+		counts = (inCapitals(w) || r.isAsset(w)) && !r.inName(t)
 	case homonym.MatchString(w):
-		counts = !t.inName()
+		counts = !r.inName(t)
 	case inUse[w], r.isAsset(w), meaning(w) != "", shared.MatchString(w), sign.MatchString(w), scale.MatchString(w):
 		counts = true
 	case inUse[strings.ToUpper(w)], inCapitals(w) && wasCode(w):
-		counts = !t.inName()
+		counts = !r.inName(t)
 	case letterScale.MatchString(w):
 		counts = !homonym.MatchString(t.previous) && r.unit(term{text: t.previous}) != ""
 	}
@@ -142,7 +163,7 @@ func (r Reader) unit(t term) string {
 }
 
 func (r Reader) mentions(text string, title bool) (found []string) {
-	for _, t := range termsOf(text) {
+	for _, t := range termsOf(r.partScales(text)) {
 		if unit := r.unit(t); unit != "" || title && t.announced() {
 			found = append(found, cmp.Or(unit, t.text))
 		}

@@ -1,4 +1,4 @@
-# 2850. A payroll with the title "Mishahara kwa dola" is read as KES
+# 2850. A payroll with the title "Mishahara kwa pauni" is read as KES
 
 - State: open
 - Class: B
@@ -6,7 +6,13 @@
 - Found by: a review
 - Tests: `TestAPayrollWhoseTitleNamesACurrencyInAnotherLanguageIsRefused`
 
-**How it shows.** It is what remains of [2552](2552-a-title-names-an-unlisted-currency.md). The title is Swahili for "Wages in dollars". A row of 500 becomes 500 KES, and the title is only shown as ignored.
+**How it shows.** It is what remains of [2552](2552-a-title-names-an-unlisted-currency.md). The title is Swahili for "Wages in pounds". A row of 500 becomes 500 KES, and the title is only shown as ignored.
 So it is with "Wages in Greenbacks" and "Naira staff wages", which have the form of "Salaries in Kenya" and "CAD team wages".
 
-**Why it is open.** Without a dictionary of the language, nothing tells that title from "Mishahara kwa Januari", which names a month. The one rule that needs none is to refuse every file with a title unless it states its currency. That would refuse most sheets that have only one reading, so it was not taken.
+**What was tried.** Four rules in turn ([2339](2339-payroll-currency-unread.md), 2552, [2851](2851-payroll-units-in-unlisted-places.md), 2931). The last also knows the dollar and the euro in a few languages. A trial broke each of the first three within the hour.
+
+**Why no rule can fix it.** Two things are required: a title that names another currency must have its file refused, and a file with one reading must be paid as it is, as the released guide promises.
+Take "Wages in X", for an X that is on none of the reader's lists. It must be refused if X is a currency, and paid if X is a place, and the two files differ in nothing else. Slang and the names of places are both without end, so every list leaves such a pair.
+To refuse both would end the wrong answer for titles, at the price of nearly every titled sheet. It would not end it for memos, which are free text too.
+
+Meanwhile the command names each title that it has ignored, and `--dry-run` shows the sum in the currency that would be paid.
