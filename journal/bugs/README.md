@@ -415,7 +415,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [682](682-blocks-put-off-a-muster.md) | A | A liar that keeps the log going can keep a stranded member from ever mustering | a tester of the notaries | fixed | `TestALiarsBlocksDoNotKeepAMemberFromMustering` |
 | [683](683-committee-of-one-never-musters.md) | A | A committee of one whose engine has lost its log certifies none of the verdicts that it has filed | a tester of the notaries | fixed | `TestACommitteeOfOneThatHasLostItsLogStillCertifiesItsPages` |
 | [685](685-kept-seats-refuse-honest-committees.md) | E | Seats kept for idle wallets make a half-empty notary refuse the committees that honest wallets need | a tester of the notaries | fixed | `TestIdleWalletsDoNotKeepACommitteeFromReplacingAMember` |
-| [686](686-cycled-pages-take-a-core.md) | E | One faulty member's requests for old endorsements take a core from each of the others | a tester of the notaries | **open** | `TestAMemberThatAsksForEveryPageInTurnHasFewRead` |
+| [686](686-cycled-pages-take-a-core.md) | E | One faulty member's requests for old endorsements take a core from each of the others | a tester of the notaries | fixed | `TestAMemberThatAsksForEveryPageInTurnHasFewRead` |
 | [690](690-commands-wait-for-all-offers.md) | E | With the wallet's own token, `relay offers` and `relay accept` wait for dust to other customers after a restart | a developer of the wallet | fixed | `TestOneAccountsOffersDoNotWaitForEverybodys` |
 | [700](700-stall-on-a-forgotten-prevote.md) | A | A notary that loses its disk in the middle of a height stalls on its own old prevote | a tester of the notaries | fixed | `TestAMemberGoesOnFromVotesThatItHasForgotten` |
 | [705](705-repeated-order-hides-a-loss.md) | B | After a restore, a repeated order hides a connector's loss | a tester of the connector | fixed | `TestAConnectorWithoutItsDiskListsAndReportsWhatARestoreTakesBack` |
@@ -542,7 +542,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [926](926-unheard-payouts-dropped-for-older-ones.md) | B | A connector forgets some of its latest payouts if over 1,024 were unanswered, and gives no warning | a tester of the fix of bug 925 | fixed | `TestLedgersReconcileUnderLoad` |
 | [930](930-starting-node-said-to-be-elsewhere.md) | B | `relay admin reload` can say of a starting node that it runs at another address | a tester of the promises | fixed | `TestAReloadDoesNotTakeAStartingNodeForOneAtAnotherAddress` |
 | [935](935-copy-on-a-slow-line.md) | D | A replica on a line of under 1.4 Mbit/s never catches up after a restart | a tester of the core | fixed | `TestACopyOverASlowLineEnds` |
-| [936](936-outages-taken-for-slowness.md) | E | After short outages of a committee, one paused notary can delay refunds by seconds | a tester of the core | **open** | `TestOutagesAreNotTakenForSlowness` |
+| [936](936-outages-taken-for-slowness.md) | E | After a dozen short outages of a committee, one paused notary can delay refunds by seconds | a tester of the core | **open** | `TestAPausedProposerIsNotWaitedForLongAfterADozenOutages` |
 | [937](937-notary-snapshot-on-a-slow-line.md) | E | A restarted notary on a line of 600 kbit/s takes minutes to catch up | a tester of the core | fixed | `TestANotarysSnapshotCrossesASlowLine` |
 | [938](938-probes-repeat-the-copy.md) | E | A replica that has copied over a slow line is sent the same entries again, many times | the developer of the fix of bug 935 | fixed | `TestAReplicaOnASlowLineIsNotSentItsCopyAgain` |
 | [939](939-large-entry-on-a-slow-line.md) | D | A restarted replica never catches up if one entry that it lacks takes its line over 3 s | the developer of the fix of bug 935 | fixed | `TestALargeEntryIsCopiedOverASlowLine` |
@@ -562,7 +562,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [970](970-parts-double-and-halve-for-ever.md) | D | A copy over a slow line can start again for ever, though every entry crosses it in time | a tester of the fix of bug 935 | fixed | `TestSmallEntriesDoNotKeepALargerOneFromBeingCopied` |
 | [971](971-pauses-leave-distant-parts-small.md) | E | Each pause of a distant source doubles the time of a replica's copy | a tester of the fix of bug 935 | fixed | `TestPausesOfADistantSourceDoNotLeaveThePartsSmall` |
 | [972](972-pauses-leave-very-distant-parts-small.md) | E | Each pause of a very distant source still slows a replica's copy | the developer of the fix of bug 971 | fixed | `TestPausesOfAVeryDistantSourceDoNotLeaveThePartsSmall` |
-| [973](973-asked-forgeries.md) | E | A wallet's false consents are checked in spite of its debt if its ledger asks about their payments | a tester of the fix of bug 960 | **open** | `TestAQuestionDoesNotPayForAWalletsForgeries` |
+| [973](973-asked-forgeries.md) | E | A wallet's false consents are checked in spite of its debt if its ledger asks about their payments | a tester of the fix of bug 960 | fixed | `TestAQuestionDoesNotPayForAWalletsForgeries` |
 | [974](974-debt-outlasts-the-thief.md) | E | Forgeries that a thief left at the notaries slow a wallet's payments for minutes after its key is revoked | a tester of the fix of bug 960 | fixed | `TestAWalletIsSoonItselfAgainAfterAThiefHasGone` |
 | [975](975-start-between-two-looks-at-the-lock.md) | B | A `relay admin reload` that is held up can still say of a starting node that it runs at another address | a tester of the fix of bug 930 | fixed | `TestAReloadIsNotMisledByANodeThatStartsBetweenItsLooksAtTheLock` |
 | [976](976-revoked-grant-lists-later-state.md) | C | After a restart, an app that queues its list sees what became of old bills after its grant was revoked | a tester of the fix of bug 943 | fixed | `TestAReadShowsNothingOnceItsPassHasEnded` |
@@ -913,7 +913,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2700](2700-a-paused-node-still-answered.md) | E | A node that a test had paused could still answer, so that the test failed now and then | CI | fixed | `TestANodeHasStoppedOnceItIsPaused` |
 | [2701](2701-an-alarm-for-a-closing-that-has-come.md) | B | A notary raises an alarm for a closing that it has just got | a test on a crowded machine | fixed | `TestAClosingThatComesDuringAQuestionRaisesNoAlarm` |
 | [2702](2702-a-record-outlives-its-lost-escrow.md) | B | A payment that arrives as its ledger is lost comes back as a transfer, with no sender or memo | CI | fixed | `TestNoRecordOfALostEscrowIsFiledInTheNextEra` |
-| [2703](2703-the-rest-of-a-return-is-refused.md) | B | After a restore, the rest of a partly returned payment is refused as `already_posted` | CI | **open** | `TestTheRestOfAPaymentIsReturnedAfterARestore` |
+| [2703](2703-the-rest-of-a-return-is-refused.md) | B | After a restore, the rest of a partly returned payment is refused as `already_posted` | CI | fixed | `TestARestoreKeepsFeesAndTheLimitOnReturns` |
 | [2720](2720-a-paid-local-payment-is-refunded.md) | A | A universal payment that was told `paid` is refunded after a restore of all its ledgers, if its wallets have restarted | CI | **open** | `TestAPaidPaymentWithinOneLedgerIsNotRefundedAfterARestoreAndARestart` |
 | [2721](2721-half-a-closing-in-a-backup.md) | B | After a restore, a pooled account's next holder inherits the last one's history and keys | CI | fixed | `TestABackupThatRecordsAPooledClosingHasAllOfIt` |
 | [2740](2740-starved-nodes-settle-late.md) | E | If nodes suddenly lose nearly all their CPU, what is locked already settles late, and a timely acceptance can be refunded | a benchmark | **open** | `TestWhatIsLockedSettlesInTimeThoughNotariesAreStarved` |
@@ -933,12 +933,12 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2771](2771-returned-twice-after-two-restores.md) | A | A return that every ledger loses is credited again under a new key | an independent trial | fixed | `TestAReturnThatBothLedgersLoseIsNotMadeAgainUnderAnotherKey` |
 | [2772](2772-a-new-secret-changes-the-tags.md) | A | A pooled receiver is credited twice if the sender's ledger is restored from nothing | an independent trial | fixed | `TestAnOrderKeepsItsTagThoughTheRowsAreLost` |
 | [2773](2773-an-origin-lets-a-paid-hop-expire.md) | A | A stalled connector loses a universal payment, though the origin has the signature | an independent trial | fixed | `TestAnOriginClaimsForAConnectorThatIsStalled` |
-| [2774](2774-a-reopening-counts-each-try.md) | B | A new holder's paid order is told `key_reused`, if a restore loses a reopening that took two tries | an independent trial | **open** | `TestAReopeningThatIsTriedTwiceCountsOneHolder` |
+| [2774](2774-a-reopening-counts-each-try.md) | B | A new holder's paid order is told `key_reused`, if a restore loses a reopening that took two tries | an independent trial | fixed | `TestAReopeningThatIsTriedTwiceCountsOneHolder` |
 | [2775](2775-a-key-ahead-turns-refunded-into-refused.md) | B | After a restore, a `refunded` order whose key is dated ahead is told `refused` | an independent trial | fixed | `TestARefundedOrderWhoseKeyIsAheadIsStillRefundedAfterARestore` |
 | [2776](2776-busy-while-the-ledger-is-paused.md) | B | An order whose deadline passes while its ledger is paused is told that the wallet is `busy` | an independent trial | fixed | `TestAnOrderWhoseDeadlinePassesWhileItsLedgerIsPausedIsNotCalledBusy` |
 | [2777](2777-an-unseen-decline-is-told-as-the-deadline.md) | B | A declined payment ends as `deadline_passed`, if both its ledgers were down | an independent trial | fixed | `TestADeclineThatNobodyCanShowIsNotCalledAPassedDeadline` |
-| [2778](2778-a-repeated-pooled-closing-counts-twice.md) | B | A pooled holder's paid order is told `key_reused`, if a restore loses a closing that was made twice | a review | **open** | `TestAPooledClosingThatIsRepeatedCountsOneHolder` |
-| [2779](2779-tags-change-after-sixteen-keys.md) | A | A pooled receiver can be credited twice, if the sender's wallet has lost everything after more than 16 keys | a review | **open** | `TestAnOrderKeepsItsTagThoughTheDirectoryHasForgottenTheFirstKey` |
+| [2778](2778-a-repeated-pooled-closing-counts-twice.md) | B | A pooled holder's paid order is told `key_reused`, if a restore loses a closing that was made twice | a review | fixed | `TestAPooledClosingThatIsRepeatedCountsOneHolder` |
+| [2779](2779-tags-change-after-sixteen-keys.md) | A | A pooled receiver can be credited twice, if the sender's wallet has lost everything after more than 16 keys | a review | fixed | `TestAnOrderKeepsItsTagThoughTheDirectoryHasForgottenTheFirstKey` |
 | [2780](2780-filed-verdict-and-silent-member.md) | A | An atomic escrow stays locked if a wound-up committee's verdict on it hangs on a silent member's pages | a review | **open** | `TestAWoundUpCommitteeDecidesAPaymentThatOneMemberHasFiledThoughAnotherIsSilent` |
 | [2781](2781-deserted-forgotten.md) | A | A restart makes notaries forget that their committee was wound up, and a payment gets both verdicts | a review | fixed | `TestOldDisksInTurnDoNotReviveAWoundUpCommittee` |
 | [2782](2782-heads-that-proved-nothing.md) | A | A ledger that has gone back serves on if it lost under a second, or its keys have changed | a review | fixed | `TestALedgerThatHasLostOnlyItsLastMomentStops` |
@@ -950,11 +950,11 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2788](2788-restart-forgets-past-prices.md) | A | After a connector's restart, a restore does not bring back its payouts at a lower price | an independent trial | fixed | `TestAConnectorPaysAgainAtAPriceFromBeforeItsRestart` |
 | [2789](2789-payout-at-a-forgotten-price.md) | A | A lost payout is not made again if its connector no longer knows the price | an independent trial | **open** | `TestAConnectorPaysAgainAtAPriceThatWasLostWithItsDisk` |
 | [2790](2790-operators-revocation-voids-heads.md) | A | To revoke the operator's key makes a ledger that has gone back disbelieve a true head | an independent trial | fixed | `TestAHeadStopsALedgerThoughItsOperatorsKeyHasBeenRevoked` |
-| [2791](2791-true-head-under-a-former-key.md) | A | A ledger that has gone back serves on if it cannot tell that a head's former key was safe | an independent trial | **open** | `TestAHeadStopsALedgerThoughAKeyFromAnotherFileHasBeenRevoked` |
+| [2791](2791-true-head-under-a-former-key.md) | A | A ledger that has gone back serves on if it cannot tell that a head's former key was safe | an independent trial | fixed | `TestAHeadStopsALedgerThoughAKeyFromAnotherFileHasBeenRevoked` |
 | [2792](2792-later-trials-archive-believed.md) | B | A replica serves an earlier release's trial archive as history, if the trial ran after the ledger was founded | an independent trial | **open** | `TestATrialsArchiveIsNotTakenForThatOfALedgerThatIsAsOld` |
 | [2793](2793-recent-damage-cannot-be-accepted.md) | D | A ledger cannot go on from its longest log if a recent segment of that copy is damaged | an independent trial | **open** | `TestThreeReplicasServeAfterARestoreThatAcceptsRecentDamage` |
 | [2794](2794-only-a-bad-copy-is-left.md) | A | An old key pays again if every copy that is left descends from one that lacked its history | a review | **open** | `TestAnOldKeyDoesNotPayAgainThoughOnlyABadCopyIsLeft` |
-| [2795](2795-hop-behind-stragglers.md) | A | Reconciling misses a hop that lies behind a page of stragglers on a lagging ledger | a review | **open** | `TestAHopIsFoundBehindAPageOfStragglersOnALaggingLedger` |
+| [2795](2795-hop-behind-stragglers.md) | A | Reconciling misses a hop that lies behind a page of stragglers on a lagging ledger | a review | fixed | `TestAHopIsFoundBehindAPageOfStragglersOnALaggingLedger` |
 | [2800](2800-a-restarted-origin-has-no-spare.md) | A | A restore loses a universal payment, or leaves it to others, if its origin restarted or lost a link | a review | fixed | `TestAnOriginThatLacksItsSpareAsksForAnother` |
 | [2801](2801-a-ceiling-is-called-a-lack-of-money.md) | B | A refusal at a connector's ceiling says that it has too little money free | an independent trial | fixed | `TestARefusalAtACeilingDoesNotBlameALackOfMoney` |
 | [2802](2802-a-signature-between-two-releases.md) | A | A receiver that was told `paid` is not paid after a restore, if only its sender's wallet had been upgraded | an independent trial | fixed | `TestAReceiverKeepsAPaymentThoughOnlyItsSendersWalletIsUpgraded` |
@@ -991,7 +991,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2847](2847-an-empty-bound-counts-as-none.md) | E | A statement or export with an empty `until=` runs to the present | a review | fixed | `TestNoPartOfAQueryIsIgnored` |
 | [2848](2848-a-dash-is-opened-as-an-account.md) | E | A row of units under the header of a file of accounts is opened as the account `-` | a review | fixed | `TestARowOfUnitsIsNoAccount` |
 | [2849](2849-a-watched-account-matches-a-street.md) | E | The example bank's watched account `japan:1` stops a payment from "Japan, 1-2 Ginza" | a review | fixed | `TestAWatchedAccountIsNotFoundInAPostalAddress` |
-| [2850](2850-a-title-in-another-language.md) | B | A payroll with the title "Mishahara kwa dola" is read as KES | a review | **open** | `TestAPayrollWhoseTitleNamesACurrencyInAnotherLanguageIsRefused` |
+| [2850](2850-a-title-in-another-language.md) | B | A payroll with the title "Mishahara kwa pauni" is read as KES | a review | **open** | `TestAPayrollWhoseTitleNamesACurrencyInAnotherLanguageIsRefused` |
 | [2851](2851-payroll-units-in-unlisted-places.md) | B | A payroll with the memo "January salary USD" is read as KES | an independent trial | fixed | `TestAPayrollWhoseTitleSpellsOutAnotherCurrencyIsRefused` |
 | [2852](2852-payroll-takes-a-place-for-a-currency.md) | E | A payroll with the title "Salaries in Kenya" is refused | an independent trial | fixed | `TestAPayrollWhoseTitleSpellsOutAnotherCurrencyIsRefused` |
 | [2853](2853-a-right-name-waits-behind-wrong-ones.md) | E | A payment whose name was confirmed waits for the limit on guesses | an independent trial | fixed | `TestAConfirmedNameDoesNotWaitBehindWrongOnes` |
@@ -1001,7 +1001,14 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2857](2857-a-lost-no-match-is-called-declined.md) | B | A payment for an account's earlier holder ends as `declined` | a review | fixed | `TestAPaymentForAnEarlierHolderIsNotCalledDeclined` |
 | [2858](2858-a-restart-forgets-confirmed-names.md) | E | After a restart, a payment whose name was confirmed may wait for the limit on guesses | a review | **open** | `TestANameConfirmedBeforeARestartDoesNotWaitBehindWrongOnes` |
 | [2870](2870-two-holders-share-a-number.md) | B | A new holder is told `paid` for the last holder's order, if the release before closed the account | an independent trial | fixed | `TestAReopeningCountsAHolderThoughTheReleaseBeforeClosedTheAccount` |
-| [2871](2871-a-removed-replicas-key-stops-a-ledger.md) | C | A removed replica's key can stop a sound ledger | an independent trial | **open** | `TestARemovedReplicasKeyStopsNoSoundLedger` |
-| [2872](2872-short-holders-rows-are-ignored.md) | B | An upgrade from c3be9a5a forgets that an account has changed hands | an independent trial | **open** | `TestAHoldersRowWithOnlyACursorIsRead` |
+| [2871](2871-a-removed-replicas-key-stops-a-ledger.md) | C | A removed replica's key can stop a sound ledger | an independent trial | fixed | `TestARemovedReplicasKeyStopsNoSoundLedger` |
+| [2872](2872-short-holders-rows-are-ignored.md) | B | An upgrade from c3be9a5a forgets that an account has changed hands | an independent trial | fixed | `TestAHoldersRowWithOnlyACursorIsRead` |
+| [2915](2915-a-vouch-allows-a-move.md) | A | A vouch lets a moved majority serve, and their old machines can make a second ledger | an independent trial | **open** | `TestAVouchAloneDoesNotLetAMovedMajorityServe` |
+| [2916](2916-old-volumes-cover-a-backups-tail.md) | B | After a restore, a statement has a transfer that was given up in place of one that was kept | an independent trial | **open** | `TestAnOldVolumeDoesNotSpeakForTheUncommittedEndOfABackup` |
+| [2917](2917-may-stop-while-a-voter-is-behind.md) | B | `may-stop` allows a stop while another voter is far behind, and the ledger then confirms nothing | an independent trial | **open** | `TestAReplicaMayNotStopWhileAnotherIsFarBehind` |
+| [2918](2918-may-stop-with-followers-apart.md) | B | `may-stop` lets a leader go though its followers cannot reach each other | an independent trial | **open** | `TestALeaderMayNotStopIfItsFollowersCannotReachEachOther` |
+| [2919](2919-notary-may-stop-beside-full-disk.md) | B | `may-stop` lets a notary go though its committee then refuses every order | an independent trial | **open** | `TestANotaryMayNotStopIfTooFewOthersHaveSpace` |
+| [2920](2920-a-lone-replica-needs-two-words.md) | D | A rebooted lone replica asks for `--vouch` and `--clock-is-right` in turn, and takes only one | an independent trial | **open** | `TestAReplicaTakesAVouchTogetherWithAWordForItsClock` |
+| [2921](2921-a-damaged-volume-blocks-the-rest.md) | E | One damaged volume keeps a replica from fetching any later one | an independent trial | **open** | `TestADamagedVolumeDoesNotKeepLaterOnesFromBeingFetched` |
 
 <!-- lab/bugs/list ends here. -->
