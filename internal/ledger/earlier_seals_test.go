@@ -8,7 +8,6 @@ import (
 
 	"example.com/relay/internal/files"
 	"example.com/relay/internal/ledger/archive"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/memdisk"
 	"example.com/relay/protocol"
 )
@@ -19,7 +18,7 @@ func TestATrialsArchiveThatAnEarlierReleaseSealedIsNotTakenForTheLedgers(t *test
 }
 
 func TestATrialsArchiveIsNotTakenForThatOfALedgerThatIsAsOld(t *testing.T) {
-	bugs.Open(t, 2792, bugs.Always)
+	t.Parallel()
 	serveBesideATrialsArchive(t, false)
 }
 

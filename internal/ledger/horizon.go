@@ -31,12 +31,12 @@ type ageing struct {
 
 func (a *ageing) ticksPerMark() int { return max(int(a.horizon/marksPerHorizon/TickEvery), 2) }
 
-func (r *Replica) startAgeing(c *config.Node, limits segment.Limits) {
+func (r *Replica) startAgeing(c *config.Node, limits segment.Limits, unfilled bool) {
 	floor := r.book.Floor().Cursor
 	r.ageing = ageing{limits: limits, floors: [2]uint64{floor, floor}}
 	r.setHorizon(c)
 	r.archive = archive.New(archive.Options{
-		Disk: r.fs, Folder: c.ArchiveFolder(), Make: c.Archive == "", Ledger: r.ledger.ID, Out: &r.out, View: r.archiveView,
+		Disk: r.fs, Folder: c.ArchiveFolder(), Make: c.Archive == "", Ledger: r.ledger.ID, Out: &r.out, View: r.archiveView, Inherited: unfilled,
 		Damaged: func(err error) {
 			if !r.group.SoleCopy() { // That needs nothing that is in it.
 				r.store.Fail(err)

@@ -120,7 +120,7 @@ func (r *Replica) start(c *config.Node, fs vfs.FS, o Options) error {
 	}
 	r.leap.boot = r.recallBoot(o.Boot)
 	r.store.Retention = c.Retention.Duration
-	r.startAgeing(c, o.Segments)
+	r.startAgeing(c, o.Segments, block.Past.Unfilled && !first)
 	if o.Vouched && block.Past.Unfilled {
 		slog.Warn("a disk that began empty cannot be vouched for until it has caught up")
 		o.Vouched = false

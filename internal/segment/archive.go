@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"strings"
 	"time"
@@ -168,6 +169,35 @@ func (a *Archive) ownSeal(d folder, name string, by Signer) (*seal, error) {
 func (a *Archive) CheckSeal(v Volume, reader Signer) error {
 	_, err := a.ownSeal(a.within(v.Name), v.Name, reader)
 	return err
+}
+
+// SetAsideNameless moves the volumes whose seals name no history into a folder within the archive, and returns how many there were.
+func (a *Archive) SetAsideNameless(name string) (moved int, _ error) {
+	volumes, err := a.Volumes()
+	if err != nil {
+		return 0, err
+	}
+	aside := a.within(name)
+	for _, v := range volumes {
+		s, err := a.within(v.Name).readSeal(v.Name)
+		if errors.Is(err, ErrDamaged) || errors.Is(err, fs.ErrNotExist) || err == nil && strings.Contains(s.Subject, inHistory) {
+			continue // One with no sound seal is never read.
+		}
+		if err == nil {
+			err = files.MakeDir(a.disk, aside.dir)
+		}
+		if err == nil {
+			err = a.disk.Rename(a.path(v.Name), aside.path(v.Name))
+		}
+		if err != nil {
+			return moved, err
+		}
+		moved++
+	}
+	if moved == 0 {
+		return 0, nil
+	}
+	return moved, errors.Join(files.SyncDir(a.disk, aside.dir), files.SyncDir(a.disk, a.dir))
 }
 
 // Open returns a volume that passes CheckSeal, as a log that can only be read, and must be closed.

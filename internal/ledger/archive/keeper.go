@@ -34,6 +34,8 @@ type Options struct {
 	Ledger string
 	Out    *node.Outbox
 	View   func() View
+	// Inherited says that the replica's store began empty, so any archive that it finds was another store's.
+	Inherited bool
 	// Damaged is told that a segment cannot leave, since it is not what was written.
 	Damaged func(error)
 }
@@ -88,7 +90,7 @@ type Keeper struct {
 // New touches no file.
 func New(o Options) *Keeper {
 	k := &Keeper{Options: o, shelf: segment.NewArchive(o.Disk, o.Folder, Subject(o.Ledger))}
-	if k.reads.reader.shelf = k.shelf; !o.Make {
+	if k.reads.reader.shelf = k.shelf; !o.Make || o.Inherited {
 		k.stage = resting // So that a folder that is wrong is reported before it is needed.
 	}
 	return k
