@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"errors"
 	"slices"
 
 	"example.com/relay/internal/segment"
@@ -27,9 +28,10 @@ type Want struct {
 	Nonce uint64
 	At    segment.Place
 	Lacks []span
+	Skip  []string // Volumes of that replica's that have proved to be damaged.
 }
 
-func (m *Want) Code(c *wire.Coder) { c.Fields(&m.Nonce, &m.At, wire.List(&m.Lacks)) }
+func (m *Want) Code(c *wire.Coder) { c.Fields(&m.Nonce, &m.At, wire.List(&m.Lacks), &m.Skip) }
 func (s *span) Code(c *wire.Coder) { c.Fields(&s.After, &s.Last) }
 
 // Lent answers Want. The piece names no volume if there is none to be had.
@@ -43,6 +45,8 @@ func (m *Lent) Code(c *wire.Coder) { c.Fields(&m.Nonce, &m.Piece) }
 // A fetch goes round the peers, and stays with each for as long as that has something.
 type fetch struct {
 	peers  []string // Those that are left. The first is being asked.
+	skip   []string // Its volumes that were of no use.
+	volume string   // The one that it last lent a piece of.
 	want   Want
 	waited int // In ticks.
 }
@@ -62,12 +66,23 @@ func (k *Keeper) askPeer(at segment.Place) {
 	f.want = Want{Nonce: f.want.Nonce + 1, At: at}
 	if at.Volume == "" {
 		f.want.Lacks = slices.Concat(k.lacks[:min(len(k.lacks), maxSpans)], k.missed)
+		f.want.Skip = slices.Clone(f.skip)
 	}
 	k.Out.Send(f.peers[0], new(f.want))
 }
 
 func (k *Keeper) nextPeer() {
-	k.fetch.peers = k.fetch.peers[1:]
+	k.fetch.peers, k.fetch.skip = k.fetch.peers[1:], nil
+	k.askPeer(segment.Place{})
+}
+
+// skipVolume asks the same peer for its others.
+func (k *Keeper) skipVolume() {
+	f := &k.fetch
+	if f.skip = append(f.skip, f.volume); len(f.skip) > maxSpans {
+		k.nextPeer()
+		return
+	}
 	k.askPeer(segment.Place{})
 }
 
@@ -85,11 +100,15 @@ func (k *Keeper) hearLent(m *Lent) {
 		return
 	}
 	first, signer := asked.Volume == "", k.View().Signer
-	if p.Volume == "" || !first && p.Place != asked || first && p.Volume == k.fetched {
+	if !first && p.Place != asked {
+		k.skipVolume()
+		return
+	}
+	if p.Volume == "" || first && p.Volume == k.fetched || slices.Contains(k.fetch.skip, p.Volume) {
 		k.nextPeer()
 		return
 	}
-	k.stage, k.busy = working, 0
+	k.stage, k.busy, k.fetch.volume = working, 0, p.Volume
 	if p.Next.Volume == "" {
 		k.fetched = p.Volume
 	}
@@ -100,8 +119,11 @@ func (k *Keeper) hearStored(m stored) {
 	switch {
 	case m.err != nil:
 		k.complain("a volume from another replica could not be added to the archive", m.err)
-		k.fetched = ""
-		k.nextPeer()
+		if k.fetched = ""; errors.Is(m.err, segment.ErrDamaged) {
+			k.skipVolume()
+		} else {
+			k.nextPeer()
+		}
 	case m.next.Volume != "":
 		k.askPeer(m.next)
 	default:
@@ -115,19 +137,21 @@ func (k *Keeper) hearStored(m stored) {
 func (k *Keeper) lend(peer string, m *Want) {
 	answer := &Lent{Nonce: m.Nonce}
 	k.Read(peer, "", func(r *Reader) protocol.Refusal {
-		at := m.At
-		if at.Volume == "" {
-			volumes, _ := r.view.list(r.shelf)
-			i := slices.IndexFunc(volumes, func(v segment.Volume) bool {
-				return overlaps(v, m.Lacks) && r.shelf.CheckSeal(v, r.view.Signer) == nil
-			})
-			if i < 0 {
-				return protocol.Archived
-			}
-			at.Volume = volumes[i].Name
+		if m.At.Volume != "" {
+			answer.Piece, _ = r.shelf.Lend(m.At, pieceBytes) // It will ask for another.
+			return protocol.OK
 		}
-		answer.Piece, _ = r.shelf.Lend(at, pieceBytes) // It will ask another.
-		return protocol.OK
+		volumes, _ := r.view.list(r.shelf)
+		for _, v := range volumes {
+			if !overlaps(v, m.Lacks) || slices.Contains(m.Skip, v.Name) || r.shelf.CheckSeal(v, r.view.Signer) != nil {
+				continue
+			}
+			if piece, err := r.shelf.Lend(segment.Place{Volume: v.Name}, pieceBytes); err == nil {
+				answer.Piece = piece
+				return protocol.OK
+			}
+		}
+		return protocol.Archived
 	}, func(refusal protocol.Refusal) {
 		if refusal == protocol.OK {
 			k.Out.Send(peer, answer)
