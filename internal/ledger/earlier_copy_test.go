@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/relay/internal/ledger/book"
 	"example.com/relay/internal/ledger/store"
 	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
@@ -80,23 +81,67 @@ func TestABadCopyFromBeforeAnUpgradeIsFoundThoughItHasLaterRecords(t *testing.T)
 	}
 }
 
-func TestAnOldKeyDoesNotPayAgainThoughOnlyABadCopyIsLeft(t *testing.T) {
-	bugs.Open(t, 2794, bugs.Always)
-	c := forgetful(t, 1, 0).up()
+// upgradeBadCopies has every replica lose the digest of a first transfer, which it returns, and then switch formats.
+func (c *cluster) upgradeBadCopies(meanwhile func(*host)) *protocol.Escrow {
 	first := c.member("wallet").ok(transfer(1)).(*protocol.Escrow)
 	c.forget()
 	c.member("wallet").ok(transfer(2))
 	c.forget()
-	h := c.leader()
-	c.kill(h)
-	c.copyWithoutHistory(h, func(chunk *store.Chunk) { chunk.Keys, chunk.LastKey = chunk.Keys[1:], 0 })
-	r, err := c.open(h, c.options)
-	if errors.Is(err, store.ErrCorrupt) {
-		return
+	for _, h := range c.replicas {
+		c.kill(h)
+		c.copyWithoutHistory(h, func(chunk *store.Chunk) { chunk.Keys, chunk.LastKey = chunk.Keys[1:], 0 })
+		meanwhile(h)
+		c.directory.Member(h.name).Firm.Serial++ // The book switches at the next record of the roster.
 	}
-	must(t, err)
-	c.run(h, r)
+	c.up().pass(2 * time.Second)
+	return first
+}
+
+func (c *cluster) wantPaidOnce(first *protocol.Escrow) {
+	c.t.Helper()
 	if reply := c.up().member("wallet").ask(transfer(1)); reply.Refusal == protocol.OK && reply.Body.(*protocol.Escrow).Cursor != first.Cursor {
-		t.Error("it pays again")
+		c.t.Error("it pays again")
 	}
+}
+
+func TestAnOldKeyDoesNotPayAgainThoughOnlyABadCopyIsLeft(t *testing.T) {
+	t.Parallel()
+	for _, replicas := range []int{1, 3} {
+		c := forgetful(t, replicas, 0).up()
+		first := c.upgradeBadCopies(func(*host) {})
+		if again := c.member("wallet").ok(transfer(1)).(*protocol.Escrow); again.Cursor != first.Cursor {
+			t.Fatal("it pays again")
+		}
+		c.member("wallet").ok(transfer(3))
+		c.forget()
+		for _, h := range c.replicas {
+			c.kill(h)
+			must(t, h.disk.RemoveAll("/data/archive"))
+		}
+		c.wantPaidOnce(first)
+		for _, h := range c.replicas {
+			if _, owed := h.replica.book.Unproven(); owed || h.replica.book.Used(first.ID) == 0 {
+				t.Errorf("%s lacks the key, or still searches: %v", h.name, owed)
+			}
+		}
+	}
+}
+
+func TestLostKeysAreRecoveredOnceTheFirstVolumesAreBack(t *testing.T) {
+	t.Parallel()
+	c := forgetful(t, 1, 0).up()
+	first := c.upgradeBadCopies(func(h *host) { must(t, h.disk.Rename("/data/archive", "/tape")) })
+	if reply := c.member("wallet").ask(&book.Recovered{Done: true}); reply.Refusal == protocol.OK {
+		t.Error("a member may end the search")
+	}
+	h := c.leader()
+	must(t, errors.Join(h.disk.RemoveAll("/data/archive"), h.disk.Rename("/tape", "/data/archive")))
+	c.pass(15 * time.Second)
+	c.wantPaidOnce(first)
+}
+
+func TestAnOldKeyDoesNotPayAgainThoughNoDiskHasIt(t *testing.T) {
+	bugs.Open(t, 2945, bugs.Always)
+	c := forgetful(t, 1, 0).up()
+	c.wantPaidOnce(c.upgradeBadCopies(func(h *host) { must(t, h.disk.RemoveAll("/data/archive")) }))
 }

@@ -50,6 +50,7 @@ type leader struct {
 	heads     heads
 	witnesses witnesses
 	lastSpace lastSpace
+	keySearch keySearch
 
 	absent map[string]int // The tick at which the link ended with each connector that has an account.
 }
@@ -238,6 +239,7 @@ func (l *leader) ready(now protocol.Instant) {
 	if !l.judgeHeads(now) {
 		return
 	}
+	l.searchForLostKeys(now)
 	l.noteBreak(now, logTime)
 	l.answer(l.intake.Enter(logTime))
 	// Votes wait for the next entry, since to count them sooner would settle nothing sooner, and signatures are cheaper by the batch.

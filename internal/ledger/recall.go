@@ -90,7 +90,7 @@ func (r *Replica) searchFor(m *protocol.Find) (s archive.Search, ok bool) {
 	if m.Deadline != 0 {
 		return r.searchForSlot(first, m.Deadline)
 	}
-	s.Since, s.Before = m.Time.Add(-settled.KeyLead), r.store.Used(first)
+	s.Since, s.Before = m.Time.Add(-settled.KeyLead), r.book.Used(first)
 	if s.Before == 0 && !floor.Passed(m.Time) || r.book.LatestKept(m) != nil {
 		return s, false
 	}

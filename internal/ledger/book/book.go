@@ -13,6 +13,7 @@ import (
 	"example.com/relay/internal/ledger/names"
 	"example.com/relay/internal/ledger/reconcile"
 	"example.com/relay/internal/ledger/rows"
+	"example.com/relay/internal/ledger/settled"
 	"example.com/relay/internal/ledger/store"
 	"example.com/relay/protocol"
 )
@@ -56,6 +57,8 @@ type Book struct {
 	settledLately   settledLately
 	bars            bars
 	horizon         horizon
+	recovery        recovery
+	recovered       map[[settled.DigestSize]byte]uint64 // A cursor at or soon after each key's last record.
 	window          reconcile.Window
 	breaks          *reconcile.List
 	unsaved         unsaved

@@ -12,19 +12,20 @@ import (
 
 // The keys of the live state. Accounts and pools sort, and so load, before the escrows that name them.
 const (
-	accountKey  = 'a' // Name: a savedAccount.
-	barKey      = 'b' // The ID of a barred payment: its deadline.
-	charterKey  = 'c' // Committee ID: its Charter.
-	poolKey     = 'd' // A prefix: the name of the account that it draws on.
-	escrowKey   = 'e' // Cursor: a held Escrow.
-	floorKey    = 'f' // The horizon.
-	historyKey  = 'h' // The rows of the era.History.
-	offerKey    = 'o' // The ID of a held escrow: its Offered.
-	basisKey    = 'r' // The basis, from roster.StrictBook on.
-	standingKey = 's' // Name: a byte of protocol.Standing, unless that has never changed.
-	totalsKey   = 't' // The totals. With walletRow after it: a savedWallet.
-	windowKey   = 'w' // The reconcile.Window, if the ledger has been restored.
-	breakKey    = 'x' // The ID of a break: its reconcile.Item.
+	accountKey   = 'a' // Name: a savedAccount.
+	barKey       = 'b' // The ID of a barred payment: its deadline.
+	charterKey   = 'c' // Committee ID: its Charter.
+	poolKey      = 'd' // A prefix: the name of the account that it draws on.
+	escrowKey    = 'e' // Cursor: a held Escrow.
+	floorKey     = 'f' // The horizon.
+	historyKey   = 'h' // The rows of the era.History.
+	recoveredKey = 'k' // The recovery. With a cursor after it: some digests that were Recovered.
+	offerKey     = 'o' // The ID of a held escrow: its Offered.
+	basisKey     = 'r' // The basis, from roster.StrictBook on.
+	standingKey  = 's' // Name: a byte of protocol.Standing, unless that has never changed.
+	totalsKey    = 't' // The totals. With walletRow after it: a savedWallet.
+	windowKey    = 'w' // The reconcile.Window, if the ledger has been restored.
+	breakKey     = 'x' // The ID of a break: its reconcile.Item.
 
 	walletRow = "wallet"
 )
@@ -36,7 +37,7 @@ type unsaved struct {
 	detached uint64 // That of the one before.
 	held     int    // The Size of the held escrows that it lacks.
 	accounts []changedAccount
-	provider []store.Pair // Pools and standings, in order.
+	provider []store.Pair // Pools, standings and recovered keys, in order.
 	window   bool
 	bars     []protocol.PaymentID // Made or lifted.
 	charters []protocol.CommitteeID
@@ -183,6 +184,8 @@ func (b *Book) restore(kind byte, name, value []byte) bool {
 		return b.history.Load(b.store, name, value)
 	case floorKey:
 		return b.store.Decode(value, &b.horizon)
+	case recoveredKey:
+		return b.loadRecovered(name, value)
 	case basisKey:
 		return b.loadBasis(value)
 	case windowKey:

@@ -101,6 +101,9 @@ func (b *Book) Apply(c *Command) Result {
 		return b.receive(c, m)
 	case *protocol.Charter:
 		return Result{Refusal: b.adopt(m)}
+	case *Recovered:
+		b.recoverKeys(c, m)
+		return Result{}
 	case *protocol.Verdicts:
 		b.decide(m)
 		return Result{}

@@ -128,7 +128,7 @@ func (b *Book) outlastTimesOf(e *protocol.Escrow) {
 
 // spent reports whether a key whose first slot is not at hand may have been used. It is given that slot's ID.
 func (b *Book) spent(s *protocol.Slot, first protocol.EscrowID) bool {
-	return b.Floor().Passed(s.Time) || b.Floor().Cursor > 0 && b.store.Used(first) != 0
+	return b.Floor().Passed(s.Time) || b.Floor().Cursor > 0 && b.Used(first) != 0
 }
 
 // forgot reports whether some attempts under a slot's key may be beyond the horizon.

@@ -11,7 +11,12 @@ import (
 // A log must replay as it was first applied. So a rule that changes a result holds only from the entry that raises the ledger's revision.
 
 // Revise takes the revision in a record of the roster, at that record's place in the log.
-func (b *Book) Revise(revision uint64) { b.rules = max(b.rules, revision) }
+func (b *Book) Revise(revision uint64) {
+	if !b.strict() && revision >= roster.StrictBook && b.Floor().Cursor > 0 {
+		b.setRecovery(recovery{owed: true})
+	}
+	b.rules = max(b.rules, revision)
+}
 
 // strict reports whether the rules of roster.StrictBook hold.
 func (b *Book) strict() bool { return b.rules >= roster.StrictBook }

@@ -18,8 +18,8 @@ import (
 const KeysDir = "keys"
 
 const (
-	// digestSize gives a fresh key one chance in 10^17 of being taken for one of a trillion others. It would be refused, and not paid.
-	digestSize      = 12
+	// DigestSize gives a fresh key one chance in 10^17 of being taken for one of a trillion others. It would be refused, and not paid.
+	DigestSize      = 12
 	digestsPerBlock = 256
 
 	// KeyLead is how far a key's time may be beyond its record's, and LockLead how far a deadline may, for the floor to wait for it.
@@ -50,22 +50,37 @@ type keys struct {
 
 // KeysOfDigests is what a segment.Log needs to index blocks of digests.
 func KeysOfDigests(data []byte) (keys []uint64, _ error) {
-	if len(data) == 0 || len(data)%digestSize != 0 {
+	if len(data) == 0 || len(data)%DigestSize != 0 {
 		return nil, ErrMalformed
 	}
-	for digest := range slices.Chunk(data, digestSize) {
+	for digest := range slices.Chunk(data, DigestSize) {
 		keys = append(keys, segment.Key(digest))
 	}
 	return keys, nil
 }
 
-func (s *Records) addKey(e *protocol.Escrow) {
-	first, b := e.ID, &s.keys.open
+// firstSlot returns the ID of the first attempt under a record's key.
+func (s *Records) firstSlot(e *protocol.Escrow) protocol.EscrowID {
 	if slot := e.Slot; slot.Attempt > 0 {
 		slot.Attempt = 0
-		first = slot.On(s.open.ledger)
+		return slot.On(s.open.ledger)
 	}
-	if b.Number, b.Time, b.Data = e.Cursor, e.SettledAt, append(b.Data, first[:digestSize]...); len(b.Data) == digestsPerBlock*digestSize {
+	return e.ID
+}
+
+// Undigested returns the digests that some records of this history should have here, and do not.
+func (s *Records) Undigested(records []*Record) (digests []byte) {
+	for _, r := range records {
+		if first := s.firstSlot(&r.Escrow); !r.Pause && lasts(&r.Escrow) && s.Used(first) == 0 {
+			digests = append(digests, first[:DigestSize]...)
+		}
+	}
+	return digests
+}
+
+func (s *Records) addKey(e *protocol.Escrow) {
+	first, b := s.firstSlot(e), &s.keys.open
+	if b.Number, b.Time, b.Data = e.Cursor, e.SettledAt, append(b.Data, first[:DigestSize]...); len(b.Data) == digestsPerBlock*DigestSize {
 		s.endKeys()
 	}
 }
@@ -83,8 +98,8 @@ func (s *Records) endKeys() {
 // Used is given the ID of a key's first slot. If the key has a digest, it returns a cursor at or soon after its last record. Otherwise it returns zero.
 func (s *Records) Used(first protocol.EscrowID) uint64 {
 	has := func(b *segment.Block) bool {
-		for at := 0; at < len(b.Data); at += digestSize {
-			if bytes.Equal(b.Data[at:at+digestSize], first[:digestSize]) {
+		for at := 0; at < len(b.Data); at += DigestSize {
+			if bytes.Equal(b.Data[at:at+DigestSize], first[:DigestSize]) {
 				return true
 			}
 		}
@@ -128,14 +143,14 @@ func (s *Records) FirstDigest() Digests {
 	if !ok {
 		return Digests{}
 	}
-	return Digests{d.Last, d.Data[:digestSize]}
+	return Digests{d.Last, d.Data[:DigestSize]}
 }
 
 // BeginsAfter reports whether the digests here lack another replica's FirstDigest, and are all later than that.
 func (s *Records) BeginsAfter(theirs Digests) bool {
 	var first protocol.EscrowID
 	own := s.FirstDigest()
-	return copy(first[:], theirs.Data) == digestSize && s.Used(first) == 0 && (own.Last == 0 || theirs.Last < own.Last)
+	return copy(first[:], theirs.Data) == DigestSize && s.Used(first) == 0 && (own.Last == 0 || theirs.Last < own.Last)
 }
 
 // HasKeysThrough reports whether the digests here, with those of a copy, go up to a cursor.
