@@ -80,7 +80,7 @@ Two tests of a majority of empty disks that served on the word became `TestAMajo
 
 ## Vouches and pauses
 
-A vouched start reaches only a majority, so a vouch is also your word that no other process of that replica is left.
+A vouched start reaches only a majority, so a vouch is also your word that no other process of that replica is left. It does not [allow a move](bugs/2915-a-vouch-allows-a-move.md).
 A vouch does not outlast a later start elsewhere. A peer takes a vouched process's incarnation only in place of the disk's previous one, or of one no higher than the last that a peer confirmed to that disk.
 Any other may be a successor's, so the process stays out, and says that "the vouch does not hold".
 

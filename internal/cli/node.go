@@ -28,20 +28,22 @@ var Runners = map[config.Role]Runner{
 }
 
 func nodeCommands() []*cobra.Command {
+	var words ledger.Options
+	withWords := func(ctx context.Context, c *config.Node, w node.World) error { return ledger.RunWith(words)(ctx, c, w) }
 	return []*cobra.Command{
 		withLedgerCommands(nodeCommand(config.Replica, "Run one replica of a ledger", variant{
 			// Vouching brings a ledger back while one replica stays down; how much sooner was not measured. It is off because a false
 			// word, as for a disk from a backup, can lose confirmed transfers. Give it for one start, when you know the disk's
 			// history. See journal/restart-rule.md.
-			Flag: "vouch", Role: config.Replica, Run: ledger.RunWith(ledger.Options{Vouched: true}),
+			Flag: "vouch", Role: config.Replica, Run: withWords, Word: &words.Vouched,
 			Usage: "give your word that this disk has all that it ever synced, so that it may rejoin while another replica is down",
 		}, variant{
 			// It is off because old machines that are only cut off go on as a second ledger. See journal/bound-disks.md.
-			Flag: "old-machines-off", Role: config.Replica, Run: ledger.RunWith(ledger.Options{OldMachinesOff: true}),
+			Flag: "old-machines-off", Role: config.Replica, Run: withWords, Word: &words.OldMachinesOff,
 			Usage: "give your word that the machines which were replaced are off for good, so that this disk may join though it is new or has moved",
 		}, variant{
 			// It is off because a false word gives the ledger a wrong time. See journal/bugs/243-lone-start-ahead.md.
-			Flag: "clock-is-right", Role: config.Replica, Run: ledger.RunWith(ledger.Options{ClockIsRight: true}),
+			Flag: "clock-is-right", Role: config.Replica, Run: withWords, Word: &words.ClockIsRight,
 			Usage: "give your word that a lone replica's clock is right, whatever other clocks or its log say",
 		})),
 		withNotaryCommands(nodeCommand(config.Notary, "Run a notary", variant{
@@ -66,6 +68,7 @@ type variant struct {
 	Flag, Usage string
 	Role        config.Role
 	Run         Runner
+	Word        *bool // If not nil, the flag sets this, and may be given with others.
 }
 
 // nodeCommand returns the command that runs one kind of node, in the real world and no other.
@@ -94,6 +97,10 @@ func nodeCommand(role config.Role, short string, variants ...variant) *cobra.Com
 	}
 	var flags []string
 	for _, v := range variants {
+		if v.Word != nil {
+			cmd.Flags().BoolVar(v.Word, v.Flag, false, v.Usage)
+			continue
+		}
 		cmd.Flags().Bool(v.Flag, false, v.Usage)
 		flags = append(flags, v.Flag)
 	}

@@ -211,6 +211,11 @@ func (g *Group) concludeVouched() {
 	if !c.view.Quorum(func(id uint64) bool { return c.disk(id) != nil }) {
 		return
 	}
+	if why := g.rivals(&c); why != nil && !g.OldMachinesOff {
+		g.survey.spent = true
+		g.hesitate(fmt.Errorf("a vouch says nothing of old machines, so give both flags: %w", why))
+		return
+	}
 	g.view.Settle(c.view.Settled)
 	g.overruled = !c.view.Quorum(c.those(func(id uint64, _ *Standing) bool { return g.view.Counts(id) }))
 	if g.overruled && g.ticks-g.surveyTick < graceTicks {
