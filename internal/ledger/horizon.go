@@ -56,6 +56,9 @@ func (r *Replica) archiveView() archive.View {
 	if len(v.Eras) > 0 { // A restore keeps the first.
 		v.Signer.History, v.Signer.Reticent = v.Eras[0].ID.String(), r.group.Revision() < roster.StrictBook
 	}
+	if era := v.Eras.Current(); era.Restored() {
+		v.Signer.Era = era.ID.String()
+	}
 	if self := r.directory.Member(r.name); self != nil {
 		v.Signer.Firm = self.Firm
 	}

@@ -111,19 +111,26 @@ type Signer struct {
 	// It follows the subject in a seal, unless Reticent is set for the sake of older programs.
 	History  string
 	Reticent bool
+	// Era, unless empty, follows that in turn, and says after which restore the volume was sealed.
+	Era string
 }
 
-const inHistory = " in the history "
+const inHistory, inEra = " in the history ", ", era "
 
 func (s *Signer) qualify(subject string) string {
 	if s.History == "" || s.Reticent {
 		return subject
 	}
-	return subject + inHistory + s.History
+	if s.Era == "" {
+		return subject + inHistory + s.History
+	}
+	return subject + inHistory + s.History + inEra + s.Era
 }
 
 // sameSubject reports whether two seals' subjects agree, as far as each goes.
 func sameSubject(a, b string) bool {
+	a, _, _ = strings.Cut(a, inEra)
+	b, _, _ = strings.Cut(b, inEra)
 	a, inA, _ := strings.Cut(a, inHistory)
 	b, inB, _ := strings.Cut(b, inHistory)
 	return a == b && (inA == inB || inA == "" || inB == "")
@@ -169,6 +176,16 @@ func (a *Archive) ownSeal(d folder, name string, by Signer) (*seal, error) {
 func (a *Archive) CheckSeal(v Volume, reader Signer) error {
 	_, err := a.ownSeal(a.within(v.Name), v.Name, reader)
 	return err
+}
+
+// EraOf returns the Era of a volume's signer.
+func (a *Archive) EraOf(v Volume) (string, error) {
+	s, err := a.within(v.Name).readSeal(v.Name)
+	if err != nil {
+		return "", err
+	}
+	_, era, _ := strings.Cut(s.Subject, inEra)
+	return era, nil
 }
 
 // SetAsideNameless moves the volumes whose seals name no history into a folder within the archive, and returns how many there were.

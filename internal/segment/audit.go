@@ -3,6 +3,7 @@ package segment
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -67,7 +68,7 @@ func VerifyArchive(disk vfs.FS, dirs []string, want Expected) (found Findings, _
 		if err != nil {
 			return found, err
 		}
-		found.Subject = max(found.Subject, s.Subject) // The one that names its history.
+		found.Subject, _, _ = strings.Cut(max(found.Subject, s.Subject), inEra) // The one that names its history.
 		if !digests[s.Previous] && !digests[s.Digest] {
 			found.Chains++
 		}

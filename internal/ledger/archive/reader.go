@@ -76,8 +76,10 @@ func clip(cursor uint64, eras protocol.Lineage) uint64 {
 // list leaves out what the volumes have of a history that was abandoned, or that ended before this one began.
 func (v *View) list(shelf *segment.Archive) ([]segment.Volume, error) {
 	volumes, err := shelf.Volumes()
-	for i := range volumes {
-		volumes[i].Last = clip(volumes[i].Last, v.Eras)
+	for i := range v.Eras {
+		if failed := clipVolumes(shelf, volumes, v.Eras[i:]); failed != nil {
+			return nil, failed
+		}
 	}
 	return slices.DeleteFunc(volumes, func(one segment.Volume) bool { return one.Last <= one.After || v.predates(one) }), err
 }
