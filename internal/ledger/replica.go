@@ -69,6 +69,7 @@ type Replica struct {
 	referees     referees
 	vacancy      *vacancy // Nil as a rule.
 	poll         standing.Poll
+	polled       polled
 	gauge        space.Gauge
 	shortages    space.Shortages // Of the other replicas, and of notaries.
 	tightPeers   map[string]tightPeer
@@ -292,7 +293,7 @@ func (r *Replica) Step(now protocol.Instant, from string, input any) {
 	case *standing.Question:
 		r.answerStanding(from, m)
 	case *standing.Answer:
-		r.poll.Hear(from, m)
+		r.hearStanding(from, *m)
 	case *protocol.Witness, *protocol.SignedHead:
 		r.hearOfSigner(from, input)
 	case *protocol.Hello:

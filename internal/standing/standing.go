@@ -23,17 +23,22 @@ func init() {
 type Question struct {
 	Poll  protocol.Hash        // Random, so that no earlier answer can pass for this one's.
 	Group protocol.CommitteeID // Zero for the replicas of a ledger.
+	For   string               // If not empty, the sender only passes it on, and this replica is to be answered.
 }
 
-func (m *Question) Code(c *wire.Coder) { c.Fields(&m.Poll, &m.Group) }
+func (m *Question) Code(c *wire.Coder) { c.Fields(&m.Poll, &m.Group, &m.For) }
 
 // An Answer is the reply to a Question.
 type Answer struct {
 	Question
 	CaughtUp bool
+
+	// The rest is only for replicas. One whose Time is zero is of an earlier release, and passes nothing on.
+	Time protocol.Instant // That of the last entry that it has applied.
+	Via  string           // The replica that passed the question on, if one did.
 }
 
-func (m *Answer) Code(c *wire.Coder) { c.Fields(&m.Question, &m.CaughtUp) }
+func (m *Answer) Code(c *wire.Coder) { c.Fields(&m.Question, &m.CaughtUp, &m.Time, &m.Via) }
 
 // A Poll has the answers to a node's latest questions. Its zero value has none.
 type Poll struct {
@@ -53,9 +58,12 @@ func (p *Poll) Begin(id protocol.Hash) { *p = Poll{id, map[respondent]bool{}} }
 func (p *Poll) Ask(out *node.Outbox, group protocol.CommitteeID, peers []string) {
 	for _, name := range peers {
 		p.caughtUp[respondent{group, name}] = false
-		out.Send(name, &Question{p.id, group})
+		out.Send(name, &Question{Poll: p.id, Group: group})
 	}
 }
+
+// Concerns reports whether an answer is to the latest questions.
+func (p *Poll) Concerns(m *Answer) bool { return p.caughtUp != nil && m.Poll == p.id }
 
 // Hear takes an answer, if it was asked for.
 func (p *Poll) Hear(from string, m *Answer) {
