@@ -3,13 +3,11 @@ package cli
 import (
 	"errors"
 	"testing"
-
-	"example.com/relay/lab/bugs"
 )
 
 // A lone replica that has rebooted, and can reach nobody, needs both at one start.
 func TestAReplicaTakesAVouchTogetherWithAWordForItsClock(t *testing.T) {
-	bugs.Open(t, 2920, bugs.Always)
+	t.Parallel()
 	ledger := nodeCommands()[0]
 	if err := errors.Join(ledger.ParseFlags([]string{"--vouch", "--clock-is-right"}), ledger.ValidateFlagGroups()); err != nil {
 		t.Error(err)

@@ -11,13 +11,12 @@ import (
 
 	"example.com/relay/internal/ledger/replication"
 	"example.com/relay/internal/segment"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/memdisk"
 	"example.com/relay/protocol"
 )
 
 func TestAVouchAloneDoesNotLetAMovedMajorityServe(t *testing.T) {
-	bugs.Open(t, 2915, bugs.Always)
+	t.Parallel()
 	c := newCluster(t, 3, 0).up()
 	c.pay(1)
 	c.pass(time.Second)
@@ -41,10 +40,18 @@ func TestAVouchAloneDoesNotLetAMovedMajorityServe(t *testing.T) {
 	if c.until(10*time.Second, func() bool { return c.leader() != nil }) {
 		t.Errorf("they serve, though nobody has said that the old machines are off, and they had said only: %v", why)
 	}
+	for _, h := range moved {
+		if why := h.replica.Unready(); !errors.Is(why, replication.ErrMoved) {
+			t.Errorf("with a vouch, it says %v", why)
+		}
+		c.kill(h)
+		c.startWith(h, Options{Vouched: true, OldMachinesOff: true})
+	}
+	c.pay(1)
 }
 
 func TestAnOldVolumeDoesNotSpeakForTheUncommittedEndOfABackup(t *testing.T) {
-	bugs.Open(t, 2916, bugs.Always)
+	t.Parallel()
 	c := forgetful(t, 3, 0).up()
 	c.payOverTime(5)
 	deposed := c.leader()
@@ -90,7 +97,7 @@ func TestAnOldVolumeDoesNotSpeakForTheUncommittedEndOfABackup(t *testing.T) {
 }
 
 func TestAReplicaMayNotStopWhileAnotherIsFarBehind(t *testing.T) {
-	bugs.Open(t, 2917, bugs.Always)
+	t.Parallel()
 	c := newCluster(t, 3, 0).up()
 	followers := c.without(c.leader())
 	behind, next := followers[0], followers[1]
@@ -107,7 +114,7 @@ func TestAReplicaMayNotStopWhileAnotherIsFarBehind(t *testing.T) {
 }
 
 func TestALeaderMayNotStopIfItsFollowersCannotReachEachOther(t *testing.T) {
-	bugs.Open(t, 2918, bugs.Always)
+	t.Parallel()
 	c := newCluster(t, 3, 0).up()
 	c.pay(1)
 	rest := c.without(c.leader())
@@ -118,7 +125,7 @@ func TestALeaderMayNotStopIfItsFollowersCannotReachEachOther(t *testing.T) {
 }
 
 func TestADamagedVolumeDoesNotKeepLaterOnesFromBeingFetched(t *testing.T) {
-	bugs.Open(t, 2921, bugs.Always)
+	t.Parallel()
 	c := forgetful(t, 3, 0).up()
 	c.payOverTime(30)
 	c.forget()
