@@ -951,9 +951,9 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2789](2789-payout-at-a-forgotten-price.md) | A | A lost payout is not made again if its connector no longer knows the price | an independent trial | **open** | `TestAConnectorPaysAgainAtAPriceThatWasLostWithItsDisk` |
 | [2790](2790-operators-revocation-voids-heads.md) | A | To revoke the operator's key makes a ledger that has gone back disbelieve a true head | an independent trial | fixed | `TestAHeadStopsALedgerThoughItsOperatorsKeyHasBeenRevoked` |
 | [2791](2791-true-head-under-a-former-key.md) | A | A ledger that has gone back serves on if it cannot tell that a head's former key was safe | an independent trial | fixed | `TestAHeadStopsALedgerThoughAKeyFromAnotherFileHasBeenRevoked` |
-| [2792](2792-later-trials-archive-believed.md) | B | A replica serves an earlier release's trial archive as history, if the trial ran after the ledger was founded | an independent trial | **open** | `TestATrialsArchiveIsNotTakenForThatOfALedgerThatIsAsOld` |
+| [2792](2792-later-trials-archive-believed.md) | B | A replica serves an earlier release's trial archive as history, if the trial ran after the ledger was founded | an independent trial | fixed | `TestATrialsArchiveIsNotTakenForThatOfALedgerThatIsAsOld` |
 | [2793](2793-recent-damage-cannot-be-accepted.md) | D | A ledger cannot go on from its longest log if a recent segment of that copy is damaged | an independent trial | **open** | `TestThreeReplicasServeAfterARestoreThatAcceptsRecentDamage` |
-| [2794](2794-only-a-bad-copy-is-left.md) | A | An old key pays again if every copy that is left descends from one that lacked its history | a review | **open** | `TestAnOldKeyDoesNotPayAgainThoughOnlyABadCopyIsLeft` |
+| [2794](2794-only-a-bad-copy-is-left.md) | A | An old key pays again if every copy that is left descends from one that lacked its history | a review | fixed | `TestAnOldKeyDoesNotPayAgainThoughOnlyABadCopyIsLeft` |
 | [2795](2795-hop-behind-stragglers.md) | A | Reconciling misses a hop that lies behind a page of stragglers on a lagging ledger | a review | fixed | `TestAHopIsFoundBehindAPageOfStragglersOnALaggingLedger` |
 | [2800](2800-a-restarted-origin-has-no-spare.md) | A | A restore loses a universal payment, or leaves it to others, if its origin restarted or lost a link | a review | fixed | `TestAnOriginThatLacksItsSpareAsksForAnother` |
 | [2801](2801-a-ceiling-is-called-a-lack-of-money.md) | B | A refusal at a connector's ceiling says that it has too little money free | an independent trial | fixed | `TestARefusalAtACeilingDoesNotBlameALackOfMoney` |
@@ -1003,12 +1003,19 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2870](2870-two-holders-share-a-number.md) | B | A new holder is told `paid` for the last holder's order, if the release before closed the account | an independent trial | fixed | `TestAReopeningCountsAHolderThoughTheReleaseBeforeClosedTheAccount` |
 | [2871](2871-a-removed-replicas-key-stops-a-ledger.md) | C | A removed replica's key can stop a sound ledger | an independent trial | fixed | `TestARemovedReplicasKeyStopsNoSoundLedger` |
 | [2872](2872-short-holders-rows-are-ignored.md) | B | An upgrade from c3be9a5a forgets that an account has changed hands | an independent trial | fixed | `TestAHoldersRowWithOnlyACursorIsRead` |
-| [2915](2915-a-vouch-allows-a-move.md) | A | A vouch lets a moved majority serve, and their old machines can make a second ledger | an independent trial | **open** | `TestAVouchAloneDoesNotLetAMovedMajorityServe` |
-| [2916](2916-old-volumes-cover-a-backups-tail.md) | B | After a restore, a statement has a transfer that was given up in place of one that was kept | an independent trial | **open** | `TestAnOldVolumeDoesNotSpeakForTheUncommittedEndOfABackup` |
-| [2917](2917-may-stop-while-a-voter-is-behind.md) | B | `may-stop` allows a stop while another voter is far behind, and the ledger then confirms nothing | an independent trial | **open** | `TestAReplicaMayNotStopWhileAnotherIsFarBehind` |
-| [2918](2918-may-stop-with-followers-apart.md) | B | `may-stop` lets a leader go though its followers cannot reach each other | an independent trial | **open** | `TestALeaderMayNotStopIfItsFollowersCannotReachEachOther` |
+| [2915](2915-a-vouch-allows-a-move.md) | A | A vouch lets a moved majority serve, and their old machines can make a second ledger | an independent trial | fixed | `TestAVouchAloneDoesNotLetAMovedMajorityServe` |
+| [2916](2916-old-volumes-cover-a-backups-tail.md) | B | After a restore, a statement has a transfer that was given up in place of one that was kept | an independent trial | fixed | `TestAnOldVolumeDoesNotSpeakForTheUncommittedEndOfABackup` |
+| [2917](2917-may-stop-while-a-voter-is-behind.md) | B | `may-stop` allows a stop while another voter is far behind, and the ledger then confirms nothing | an independent trial | fixed | `TestAReplicaMayNotStopWhileAnotherIsFarBehind` |
+| [2918](2918-may-stop-with-followers-apart.md) | B | `may-stop` lets a leader go though its followers cannot reach each other | an independent trial | fixed | `TestALeaderMayNotStopIfItsFollowersCannotReachEachOther` |
 | [2919](2919-notary-may-stop-beside-full-disk.md) | B | `may-stop` lets a notary go though its committee then refuses every order | an independent trial | **open** | `TestANotaryMayNotStopIfTooFewOthersHaveSpace` |
-| [2920](2920-a-lone-replica-needs-two-words.md) | D | A rebooted lone replica asks for `--vouch` and `--clock-is-right` in turn, and takes only one | an independent trial | **open** | `TestAReplicaTakesAVouchTogetherWithAWordForItsClock` |
-| [2921](2921-a-damaged-volume-blocks-the-rest.md) | E | One damaged volume keeps a replica from fetching any later one | an independent trial | **open** | `TestADamagedVolumeDoesNotKeepLaterOnesFromBeingFetched` |
+| [2920](2920-a-lone-replica-needs-two-words.md) | D | A rebooted lone replica asks for `--vouch` and `--clock-is-right` in turn, and takes only one | an independent trial | fixed | `TestAReplicaTakesAVouchTogetherWithAWordForItsClock` |
+| [2921](2921-a-damaged-volume-blocks-the-rest.md) | E | One damaged volume keeps a replica from fetching any later one | an independent trial | fixed | `TestADamagedVolumeDoesNotKeepLaterOnesFromBeingFetched` |
+| [2930](2930-a-scale-beside-its-currency.md) | B | A payroll with the title "Wages (thousand KES)" is paid in units | an independent trial | **open** | `TestAScaleBesideItsCurrencyIsRefused` |
+| [2931](2931-a-heading-hides-a-currency.md) | B | A payroll with "January salary in USD" under "Beneficiary reference" is read as KES | an independent trial | **open** | `TestAHeadingThatMentionsAPersonHidesNoCurrency` |
+| [2932](2932-a-restored-firm-order-and-the-release-before.md) | B | After a restore, a wallet of the release before tells a paid order with a firm quote `key_reused` | an independent trial | **open** | `TestTheReleaseBeforeKnowsTheQuoteOfAnOrderThatIsPutBack` |
+| [2933](2933-a-pooled-repeat-is-told-key-reused.md) | B | After a restore, the repeat of a pooled customer's unpaid order is told that its key is another order's | an independent trial | **open** | `TestALostUnpaidOrderIsNotToldThatItsKeyIsAnothers` |
+| [2934](2934-a-grant-shows-more-than-its-limit.md) | B | After a restore, a pooled account's grant shows more spent than its limit | an independent trial | **open** | `TestAGrantThatIsUsedUpShowsNoMoreThanItsLimit` |
+| [2935](2935-a-lost-payment-to-a-pool-frees-its-grant.md) | B | After a restore, a grant pays a pooled account more than its limit | an independent trial | **open** | `TestALostPaymentToAPooledAccountCountsAgainstItsGrant` |
+| [2945](2945-keys-that-no-disk-has.md) | A | An old key pays again if an earlier release lost it from every copy, and no archive has it | a review | **open** | `TestAnOldKeyDoesNotPayAgainThoughNoDiskHasIt` |
 
 <!-- lab/bugs/list ends here. -->
