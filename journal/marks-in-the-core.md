@@ -19,7 +19,7 @@ None of the others was built.
 | The debit's own ID, committed | A pooled sender pays | `already_debited` |
 | A digest of sender and key | An account on the ledger pays a pooled one | `already_posted` |
 | A digest of both addresses and [the order's tag](bugs/2621-credited-twice-after-two-restores.md) | An account on another ledger pays a pooled one | `already_posted`, by the receiver's wallet |
-| The debit's ID, released | Either kind fails | `key_reused`, so a payroll goes on to its next key, which may be the one that paid |
+| The debit's ID, released | Either kind fails | `already_ended`, so a payroll goes on to its next key, which may be the one that paid |
 | A digest of the original and a span of time | A return within the ledger is paid | `already_posted`, if the span is in a lost window |
 | A digest of the sender, a [likeness](bugs/2660-resigned-repeat-debits-twice.md) and a span | A pooled sender pays a bill within the ledger, with no quote | `possible_repeat`, by Open Payments, if the span is in a lost window |
 

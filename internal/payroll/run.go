@@ -201,7 +201,7 @@ func doubtful(p *client.Payment) bool {
 // spoiled reports whether a try was refused only because a bank's core had seen its key: from a wallet that then died,
 // or in a try that failed and was lost by a restore. The row goes on to its next key, which may be the one that paid.
 func spoiled(failure *client.Error) bool {
-	return failure != nil && protocol.Refusal(failure.Code) == protocol.KeyReused
+	return failure != nil && (protocol.Refusal(failure.Code) == protocol.KeyReused || protocol.Refusal(failure.Code) == customer.AlreadyEnded)
 }
 
 // lastTry returns a row's latest payment, if it has one, and leaves it with the key of the next.

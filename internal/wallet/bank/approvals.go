@@ -143,7 +143,7 @@ func verdict(a banking.Answer) protocol.Refusal {
 		case banking.Committed:
 			return customer.AlreadyDebited
 		}
-		return protocol.KeyReused
+		return customer.AlreadyEnded
 	}
 	return customer.NotApproved
 }

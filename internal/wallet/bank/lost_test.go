@@ -248,3 +248,16 @@ func TestALostKeyThatTheCoreHasPostedIsNotReadAsUnused(t *testing.T) {
 		})
 	}
 }
+
+func TestALostOrderThatEndedUnpaidIsNotToldThatItsKeyIsAnothers(t *testing.T) {
+	for _, sender := range []string{"A:2542", "A:1"} {
+		t.Run(sender, func(t *testing.T) {
+			w := newWorld(t)
+			backup := w.Backup("A/0")
+			w.pay("a", sender, "A:2541", 1<<40, "refused insufficient_funds")
+			w.posted("2541", 1000)
+			w.restore("A", backup)
+			w.pay("a", sender, "A:2541", 1<<40, "refunded already_ended")
+		})
+	}
+}

@@ -220,7 +220,7 @@ func (d *Desk) Lost(ctx context.Context, sender, key string) error {
 	d.inquire(customer.Inquest{Sender: sender, Key: key, Done: func(found protocol.Refusal) { answered <- found }})
 	select {
 	case found := <-answered:
-		if found == protocol.OK || found == protocol.KeyReused {
+		if found == protocol.OK || found == customer.AlreadyEnded {
 			return nil
 		}
 		return customer.Explain(found, customer.CoreOf(d.ledger))
@@ -243,7 +243,7 @@ func finding(order banking.Answer, marks []banking.Answer) protocol.Refusal {
 	case silent:
 		return protocol.Unavailable
 	case order.State == banking.Released:
-		return protocol.KeyReused
+		return customer.AlreadyEnded
 	}
 	return protocol.OK
 }

@@ -21,7 +21,7 @@ type Approval struct {
 
 // An Inquest is notified on a restored ledger, before an order with a pooled end is attempted or called unpaid.
 // It asks whether the core has posted what the ledger has lost. Done is called once, in the core's turn: with OK,
-// AlreadyDebited, AlreadyPosted, KeyReused if the order has ended unpaid before, or Unavailable if the core is silent.
+// AlreadyDebited, AlreadyPosted, AlreadyEnded, or Unavailable if the core is silent.
 type Inquest struct {
 	Sender, Receiver, Key string
 	// Returns is the payment that the order sends back, if another return of it may be lost in one of some eras' windows.
@@ -69,3 +69,6 @@ const AlreadyDebited protocol.Refusal = "already_debited"
 
 // AlreadyPosted is the same for a credit under the order's key, and for another return of its original.
 const AlreadyPosted protocol.Refusal = "already_posted"
+
+// AlreadyEnded is why an order fails whose key the core has released, though the ledger has no such failure.
+const AlreadyEnded protocol.Refusal = "already_ended"

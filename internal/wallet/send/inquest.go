@@ -25,6 +25,7 @@ func (s *Sender) inquest(p *payment, use func(failure)) {
 		if found != protocol.Unavailable {
 			p.cleared = era
 		}
+		p.Locked = p.Locked || found == customer.AlreadyEnded // Its lost attempt may have.
 		use(failure{found, customer.CoreOf(s.home.Ledger.ID)})
 	}}
 	// A return to another ledger is put back from its hop there, and then counted.
@@ -52,7 +53,7 @@ func (s *Sender) askBeforeAttempt(p *payment) bool {
 			s.admit(p)
 		case found.Refusal == protocol.Unavailable:
 			s.await(p, found)
-		case found.Refusal == protocol.KeyReused && p.saved != nil: // It is this very order that has ended.
+		case found.Refusal == customer.AlreadyEnded && p.saved != nil: // It is this very order that has ended.
 			s.close(p, failure{protocol.Unavailable, s.home.Ledger.ID})
 		default:
 			s.close(p, found)
