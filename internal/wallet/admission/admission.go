@@ -41,6 +41,8 @@ type Gate[P any] struct {
 	movers       int                   // The accounts that have any moving.
 	turns        []*Account[P]         // Those that may have a payment to let in.
 	suspects     line[P]               // The payments that may be part of a siege.
+	backlog      flow.Room             // The orders that were taken in overload and have yet to be locked, by destination.
+	chief        string                // The last destination to have had most of them.
 	favoured     flow.Room             // The prompt ones in the second backlog, by destination.
 	favourites   line[P]               // Those of them that wait for the window.
 	favouredLast bool                  // One of them was the last to be let in.
@@ -83,6 +85,7 @@ type Place[P any] struct {
 
 	straggled protocol.Instant // When it became a straggler. Zero unless it is one.
 
+	waitsFor      string   // Its name in Gate.backlog, or empty.
 	favouredTo    string   // Its name in Gate.favoured, or empty.
 	line          *line[P] // Nil unless it waits.
 	before, after *Place[P]
@@ -197,6 +200,10 @@ func (g *Gate[P]) Saved(p *Place[P]) {
 }
 
 func (g *Gate[P]) serve(p *Place[P]) {
+	if p.waitsFor != "" {
+		g.backlog.Free(p.waitsFor, 1)
+		p.waitsFor = ""
+	}
 	g.leaveFavoured(p)
 	if p.favouredTo = ""; p.offered {
 		p.offered = false

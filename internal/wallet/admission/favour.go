@@ -43,3 +43,24 @@ func (g *Gate[P]) nextFavourite() *Place[P] {
 	}
 	return nil
 }
+
+// Heading says where a new payment is going.
+func (g *Gate[P]) Heading(p *Place[P], destination string) {
+	if g.Load.Pressure() < Overloaded && len(g.turns) == 0 {
+		return
+	}
+	p.waitsFor = destination
+	if g.backlog.Take(destination, 1); g.hasMost(destination) {
+		g.chief = destination
+	}
+}
+
+// CrowdedOut reports whether most of the backlog is for one other destination. Orders to this one then count as prompt,
+// but get only half of its share, or a griefer with two destinations could take the merchants' places at the second.
+func (g *Gate[P]) CrowdedOut(destination string) bool {
+	return destination != g.chief && g.hasMost(g.chief) && g.favoured.Fits(destination, g.favoured.Held(destination)+1)
+}
+
+func (g *Gate[P]) hasMost(destination string) bool {
+	return 2*g.backlog.Held(destination) > g.backlog.Total()
+}

@@ -99,6 +99,7 @@ func (s *Sender) order(in *client.Order, e *entry, wt waiter) (refusal *client.E
 			return refusal
 		}
 		p = s.take(slot, s.newNote(in, *o))
+		s.gate.Heading(&p.place, o.Receiver.Ledger)
 		if p.ordered = s.now; e.favoured {
 			s.gate.Favour(&p.place, o.Receiver.Ledger)
 		}
