@@ -1,6 +1,6 @@
 # 712. A ledger's pause during a short order has an honest connector passed over
 
-- State: open
+- State: fixed
 - Class: E
 - Takes: an ordinary fault
 - Found by: a developer of the wallet
@@ -15,5 +15,10 @@ The wallet names nobody, but calls the attempt off and avoids the hop, so quotes
 
 **What was tried.** To wait all the same had short orders fail while a ledger kept pausing. That was [bug 710](710-breaks-shield-a-stall.md), and was worse.
 
-**A way to fix it.** The wallet could go round at once, but stop avoiding the hop if the connector's escrow appears within a leeway of the break.
-The test would then have to look at the avoidance. As it stands it asks the opposite of `TestBreaksLeaveAnOrderTimeForAnotherConnector` for the same input, so no wallet can pass both.
+**The fix.** That order still goes round the connector at once. But if the connector had not had its leeway since the break, other orders keep using the hop. A connector is excused for one break, with all that it catches within 4 s, and not again until 10 minutes have passed without one. So a ledger cannot shield a staller.
+
+We first excused any hop that a break had hindered. `TestAMissingHopIsBlamedOnlyIfItsLedgersShowThatItCouldHaveBeenMade` showed that this also spared one that had had ample time since.
+
+The marked test asked that the order wait, which contradicted `TestBreaksLeaveAnOrderTimeForAnotherConnector`. It now asks, for the same input, which route the next order takes.
+
+**Cost.** A staller whose ledger pauses keeps its traffic for up to 4 s longer, once in 10 minutes. The fix was not run on real processes.

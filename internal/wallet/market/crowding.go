@@ -24,6 +24,13 @@ func (m *Market) Crowded(payer, payee *Peer, sender string) {
 	payer.crowded[payee].Penalize(m.now, sender)
 }
 
+// Excuse notes that a ledger's break may have kept a connector from making a hop, and reports whether routes should still use that.
+// They should after one break, with all the payments that it caught. Another soon after could be a ledger's way of shielding a staller.
+func (p *Peer) Excuse(now protocol.Instant) bool {
+	p.excused.strike(now)
+	return p.excused.strikes == 1
+}
+
 // crowdedHop returns the connectors at the ends of a plan's first hop that is likely to be refused.
 func (m *Market) crowdedHop(p *Plan, sender string) []*Peer {
 	for i, e := range p.Edges {

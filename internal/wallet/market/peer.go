@@ -37,6 +37,7 @@ type Peer struct {
 	offences                     // On all its pairs,
 	between  map[span]*offences  // and on those between two ledgers.
 	crowded  map[*Peer]*offences // Its escrows that ledgers have refused, by payee.
+	excused  penalty             // When a ledger's break last excused it.
 	conduct
 	outlook
 	pulse

@@ -46,6 +46,7 @@ type payment struct {
 	confirming  bool           // Our term, for waiters.
 	refused     []*market.Peer // Connectors not to ask again for this payment.
 	stallers    []*market.Peer // Those of them that only stalled an attempt.
+	hindered    []*market.Peer // Connectors that a ledger's break kept from an attempt.
 	pardoned    bool           // It has gone back to those once.
 	screened    bool           // Its receiver's wallet has agreed to a Confirm.
 

@@ -77,6 +77,9 @@ func (s *Sender) begin(p *payment) {
 	if connector := s.market.Peer(p.Failure.By); connector != nil {
 		p.setSuspect(connector) // It turned the last attempt away, so another is tried first.
 	}
+	for _, connector := range p.hindered {
+		p.setSuspect(connector)
+	}
 	s.propose(p)
 }
 

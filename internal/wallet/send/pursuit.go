@@ -221,7 +221,7 @@ func (s *Sender) missed(p *payment, hop int) {
 	}
 }
 
-// goRound ends an attempt for a fault that we can lay on nobody. Routes avoid the hop
+// goRound ends an attempt for a fault that we can lay on nobody. Unless that is a single break, routes avoid the hop
 // all the same, so a connector gains no payments by having a ledger make its excuses.
 func (s *Sender) goRound(p *payment, hop int, why failure) {
 	payer, payee := s.market.Peer(p.Hops[hop-1].Payee), s.market.Peer(p.Hops[hop].Payee)
@@ -231,7 +231,11 @@ func (s *Sender) goRound(p *payment, hop int, why failure) {
 	if p.refusal == why || payer == nil || payee == nil {
 		return
 	}
-	s.market.Crowded(payer, payee, p.Order.Sender)
+	if why.Refusal == protocol.LedgerSlow && p.Hurried[hop] && payer.Excuse(s.now) {
+		p.hindered = append(p.hindered, payer)
+	} else {
+		s.market.Crowded(payer, payee, p.Order.Sender)
+	}
 	p.refusal = why
 	s.callOff(p)
 }

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"example.com/relay/internal/wallet/market"
 	"example.com/relay/internal/wallet/send/blame"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
 
@@ -112,9 +112,33 @@ func TestBreaksLeaveAnOrderTimeForAnotherConnector(t *testing.T) {
 }
 
 func TestOnePauseDuringAShortOrderHasNoConnectorPassedOver(t *testing.T) {
-	bugs.Open(t, 712, bugs.Always)
-	if overdueOnWaking(t, 4*time.Second, 1800*time.Millisecond) != 0 {
-		t.Error("the connector has had no time since the pause, and is overdue")
+	c := newCounter(t)
+	c.Pay(spaceOrder, nil)
+	c.Round("")
+	tag, prepare := c.agree()
+	c.Round("A/0", &protocol.Reply{Tag: tag, Body: &protocol.Escrow{Prepare: *prepare, PreparedAt: clock}})
+	c.List("cheap", protocol.Pair{From: "A", To: "B", Num: 1, Den: 1, Fee: 6})
+	p := c.attempts[prepare.Terms.ID()]
+	woke := clock.Add(1800 * time.Millisecond)
+	p.terms.Deadline = clock.Add(4 * time.Second)
+	seen := []*protocol.Sighting{{Found: true, State: protocol.Prepared, PreparedAt: clock}, {Now: woke, Since: woke}}
+	pause := func() {
+		p.pursuit = nil
+		p.pursue()
+		p.NoteHindrances(c.judge(), seen)
+		c.missed(p, c.wrongHop(p, seen))
+	}
+	nextOrdersConnector := func() string {
+		o, all := limits(&p.note), func(*market.Edge, protocol.Amount) bool { return true }
+		return c.market.Uncrowded(c.market.Search(o, p.Mode, p.Deadline, all), o, p.Mode, p.Deadline, all).Edges[0].Connector.Name
+	}
+	pause()
+	if pause(); nextOrdersConnector() != "honest" || !p.calledOff() {
+		t.Error("one pause, which caught two payments, has the connector passed over, or the attempt goes on")
+	}
+	c.Step(clock.Add(5*time.Second), "", nil)
+	if pause(); nextOrdersConnector() == "honest" {
+		t.Error("one pause after another shields the connector")
 	}
 }
 

@@ -15,6 +15,8 @@ type Case struct {
 	Agreed []string // Connectors that said yes to a proposal.
 	Barred bool     // The last ledger has shown that the receiver keeps this attempt out.
 	Trail  Trail
+	// Hurried has the hops whose payers had not had their leeway since a ledger's break, when we last looked.
+	Hurried [protocol.MaxHops]bool
 
 	quitters []Reason // Connectors that have said they will not forward.
 	// unvoided has the hops whose ledgers have shown that they had no space to let the payer void its slot.
@@ -168,6 +170,7 @@ func (c *Case) overdue(j Judge, hop int, in, out *protocol.Sighting) bool {
 		kept := max(deadline.Sub(in.PreparedAt)/2, retryLeeways*allowed)
 		back := max(j.relinked(connector, before.Ledger, in.Since), j.relinked(connector, want.Ledger, out.Since))
 		able = max(able, min(back, deadline.Add(-kept-allowed)))
+		c.Hurried[hop] = end.Sub(back) <= allowed
 	}
 	return inTime && (HandedBack(in) || quit || end.Sub(able) > allowed)
 }
