@@ -29,7 +29,7 @@ With 100,000 accounts and 120,000 payments it took 18 s on four busy cores. A da
 ## A restore
 
 Nothing can say which freeze was lost. So one row, written at the provider's first deed, halts orders and withdrawals while it is in doubt. A provider that never used the back office is not stopped.
-The row can itself be lost, so a freeze needs `freezes = true` in the configuration, which writes it at every load. [Bug 1520](bugs/1520-first-freeze-lost-in-silence.md) has the other options.
+The row can itself be lost, so a restored ledger that lacks it is halted too. [Bug 1520](bugs/1520-first-freeze-lost-in-silence.md) has the other options.
 
 ## What is not done
 

@@ -53,7 +53,7 @@ func demoCommand() *cobra.Command {
 		}
 		earlier, err := local.Open(d.net)
 		spec.Ledgers[0].Standby = err != nil || earlier.Spec.Ledgers[0].Standby // A folder that has none carries on without.
-		if d.Network, err = d.establish(spec, local.Options{AutoAccept: true, OpenPayments: true, Freezes: true}); err != nil {
+		if d.Network, err = d.establish(spec, local.Options{AutoAccept: true, OpenPayments: true}); err != nil {
 			return err
 		}
 		defer d.Close()

@@ -35,7 +35,8 @@ L00/wallet, N03, C007), a ledger's replicas (L00/*), a site (site:a) or *.`,
 	cmd.Flags().IntVar(&options.FirstPort, "first-port", 0, "count up from this `port`, instead of choosing ports that are free here")
 	cmd.Flags().BoolVar(&options.AutoAccept, "auto-accept", true, "wallets take incoming payments without asking")
 	// config.WalletSettings says what this gains, and why it is off.
-	cmd.Flags().BoolVar(&options.Freezes, "freezes", false, "providers may freeze accounts")
+	cmd.Flags().Bool("freezes", false, "no effect: every provider may freeze accounts")
+	cmd.Flags().Lookup("freezes").Hidden = true
 	cmd.Flags().BoolVar(&options.OpenPayments, "open-payments", false, "wallets speak Open Payments too")
 	return s.command(cmd, func(args []string) error {
 		spec, err := local.ReadSpec(args[0])

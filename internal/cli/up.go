@@ -31,7 +31,8 @@ Its keys, logs and data stay in its folder, and the next "relay up" carries on f
 	cmd.Flags().StringSliceVar(&only, "only", nil, "run only these `nodes`: L00/1, L00/*, site:a, C007/standby, or all those on a host")
 	cmd.Flags().BoolVar(&options.AutoAccept, "auto-accept", true, "a new network's wallets take incoming payments without asking")
 	// config.WalletSettings says what this gains, and why it is off.
-	cmd.Flags().BoolVar(&options.Freezes, "freezes", false, "a new network's providers may freeze accounts")
+	cmd.Flags().Bool("freezes", false, "no effect: every provider may freeze accounts")
+	cmd.Flags().Lookup("freezes").Hidden = true
 	cmd.Flags().BoolVar(&options.OpenPayments, "open-payments", false, "a new network's wallets speak Open Payments too")
 	s.consoleFlag(cmd)
 	open := func(args []string) (*local.Network, error) {

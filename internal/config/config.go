@@ -253,8 +253,8 @@ type WalletSettings struct {
 	// committee may suit no route. Turn it on if all parties trust the same notaries. See journal/notary-engine.md.
 	FoundAhead bool `toml:"found_ahead" comment:"If no committee that it trusts is running when it starts, ask for one before any payment needs it."`
 
-	// Freezes lets the provider freeze accounts. Turn it on before the first one. See journal/back-office.md.
-	Freezes bool `toml:"freezes" comment:"Let the provider freeze accounts."`
+	// Freezes has no effect, and is read only because earlier files have it. Every provider may freeze accounts.
+	Freezes bool `toml:"freezes,omitempty"`
 
 	LinkToAll int `toml:"link_to_all,omitempty" comment:"In a network of up to so many connectors and wallets, it links to them all ahead of any payment. In a larger one it links to those in use. 384 if left out, or 32 with a standby."`
 

@@ -23,7 +23,6 @@ import (
 // Options are the choices that a network.json leaves open.
 type Options struct {
 	AutoAccept   bool              // Wallets accept offers without asking.
-	Freezes      bool              // Providers may freeze accounts.
 	OpenPayments bool              // Wallets speak it.
 	OpenAdmin    bool              // Admin endpoints listen wherever their nodes do, and not only on loopback.
 	PlainHTTP    bool              // Wallets on other hosts have no certificates.
@@ -220,8 +219,8 @@ func (c *creation) enrol(node Node) (err error) {
 		member.API = "http://" + api
 		file.Wallet = &config.WalletSettings{
 			Listen: listen, TokenFile: TokenFile, AutoAccept: c.AutoAccept, FoundAhead: true, OpenPayments: c.OpenPayments,
-			PrivateWallets: c.OpenPayments, Freezes: c.Freezes,
-			MaxLock: config.Duration{Duration: c.maxLock()},
+			PrivateWallets: c.OpenPayments,
+			MaxLock:        config.Duration{Duration: c.maxLock()},
 		}
 		switch host, _, _ := net.SplitHostPort(api); {
 		case config.Loopback(host):

@@ -82,10 +82,6 @@ func TestCashFreezesAndExportsHoldWhateverFails(t *testing.T) {
 
 func newOffice(t *testing.T) *office {
 	o := &office{world: newWorld(t), entries: map[string]int{}}
-	c, err := o.net.Config("A/wallet")
-	o.check(err)
-	c.Wallet.Freezes = true
-	o.check(c.File.Write(c.Path))
 	o.up()
 	o.api = o.wallet("A")
 	for n := 1; n < 1000; n++ { // The float is on the next page.

@@ -32,9 +32,7 @@ type Wallet interface {
 // An Office acts on one ledger. A refusal is a *client.Error. After any other error, a call may yet take effect.
 // The context of a call that changes something must come from the rows' During, so that all its steps are in one era.
 type Office struct {
-	// Freezes lets accounts be frozen.
-	Freezes bool
-	// These must be set too. Forget ends whatever else a closed account's holder has left in the rows.
+	// These must be set. Forget ends whatever else a closed account's holder has left in the rows.
 	Forget func(t *state.Tx, account string)
 	// Owes reports whether the rows have a payment of an account's that is yet to be ordered.
 	Owes func(v state.View, account string) bool

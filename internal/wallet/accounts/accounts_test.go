@@ -33,7 +33,7 @@ type firm struct {
 
 func newFirm(t *testing.T) firm {
 	t.Parallel()
-	n := pocket.New(t, local.Options{AutoAccept: true, Freezes: true})
+	n := pocket.New(t, local.Options{AutoAccept: true})
 	f := firm{n, n.Wallet("A")}
 	f.change(client.Open, "", float, "A:amina")
 	f.pay("funding", "A:0", float, 50_000, "paid")

@@ -59,11 +59,9 @@ func (o *Office) Change(ctx context.Context, by string, c client.AccountChange) 
 }
 
 func (o *Office) checkChange(c *client.AccountChange) *client.Error {
-	switch act, known := acts[c.Action]; {
+	switch _, known := acts[c.Action]; {
 	case !known:
 		return wallet.Refuse(protocol.Malformed, "action must be open, reopen, rename, freeze, unfreeze or close")
-	case act == protocol.Freeze && !o.Freezes:
-		return errNoFreezes
 	case len(c.Accounts) == 0 || len(c.Accounts) > client.MaxBatch:
 		return wallet.Refuse(protocol.Malformed, "name from 1 to %d accounts, and not %d", client.MaxBatch, len(c.Accounts))
 	case len(c.Reason) > protocol.MaxMemo:

@@ -16,8 +16,6 @@ var SuspendedFreezes = client.Suspended{
 	Description: "all orders and withdrawals, since the restore may have lost a freeze or a withdrawal; first repeat the withdrawals, closings and freezes of the lost time",
 }
 
-var errNoFreezes = wallet.Refuse(protocol.Unsupported, "nothing was frozen: set freezes = true under [wallet] and restart the wallet")
-
 var errCatchingUp = wallet.Refuse(protocol.Unavailable, "the wallet is catching up with its ledger")
 
 // ConfirmFreezes is the provider's word that every account which should be frozen is.

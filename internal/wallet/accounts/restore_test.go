@@ -34,8 +34,6 @@ func TestARestoreThatLosesAProvidersFirstDeedStillHalts(t *testing.T) {
 	slow.Test(t)
 	n := pocket.New(t, local.Options{AutoAccept: true})
 	f, backup := firm{n, n.Wallet("A")}, n.Backup("A/0")
-	f.refuses("unsupported", second(f.api.ChangeAccounts(t.Context(), client.AccountChange{Action: client.Freeze, Accounts: []string{"A:1"}})))
-	f.Restart("A/wallet", func(n *pocket.Node) { n.Config.Wallet.Freezes = true })
 	f.change(client.Freeze, "", "A:1")
 	f.restore(backup)
 	f.refuses("unavailable", second(f.api.Pay(t.Context(), order("a", "A:1", "B:2", 1))))

@@ -25,7 +25,6 @@ import (
 func (s *server) openOffice(c *config.Node) {
 	l := c.Network.Ledger(c.Self().Ledger)
 	s.office = accounts.New(s.core, s.core.rows, client.Ledger{ID: l.ID, Asset: l.Asset, Scale: l.Scale}, poolOf(c).Has)
-	s.office.Freezes = c.Wallet.Freezes
 	s.office.Forget = func(t *state.Tx, account string) { auth.ForgetHolder(t, account, s.core.now().Time()) }
 	s.office.Owes, s.office.LookUp = records.AnyPending, s.core.Account
 	s.office.Numbered = func(account string) bool { return customer.Numbered(account, c.Wallet.Customers) }

@@ -11,7 +11,6 @@ import (
 func TestNoGrantSpendsFromAFrozenAccountEvenAfterARestore(t *testing.T) {
 	slow.Test(t)
 	c := newApp(t)
-	c.Restart("A/wallet", func(n *pocket.Node) { n.Config.Wallet.Freezes = true })
 	grant := c.spender(nil)
 	quote, backup := c.quoteFor(100), c.Backup("A/0")
 	freeze := func() {
