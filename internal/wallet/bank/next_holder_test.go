@@ -117,3 +117,20 @@ func loseClosings(t *testing.T, restoredBefore bool) (*world, func()) {
 	})
 	return w, closing
 }
+
+func TestALostClosingCanBeRepeatedThoughTheCoreHasANewHolder(t *testing.T) {
+	w := newWorld(t)
+	w.pay("rent", "A:2541", "B:811", 100, "paid")
+	w.restoreAndRepeat("A", w.Backup("A/0"), func() {
+		w.Eventually("the closing", func() bool {
+			result, err := w.Wallet("A").ChangeAccounts(t.Context(), client.AccountChange{Action: client.Close, Accounts: []string{"A:2541"}})
+			if refusal := result.Refused[0]; refusal != nil && refusal.Code == "unsupported" {
+				t.Fatal(refusal)
+			}
+			return err == nil && len(result.Refused) == 0
+		})
+	})
+	if p, err := w.Wallet("A").Pay(t.Context(), order("rent", "A:2541", "B:811", 100)); wallet.RefusalOf(err) != "key_reused" {
+		t.Errorf("the next holder's order is told %s (%v)", p.State, err)
+	}
+}

@@ -16,6 +16,11 @@ import (
 
 // restore loses the wallet's disk too. It returns the new wallet's view of its bank.
 func (w *world) restore(ledger string, backup *memdisk.Disk) func() client.BankStatus {
+	return w.restoreAndRepeat(ledger, backup, func() {})
+}
+
+// restoreAndRepeat lets the provider repeat its deeds before it ends the halt.
+func (w *world) restoreAndRepeat(ledger string, backup *memdisk.Disk, repeat func()) func() client.BankStatus {
 	started := make(chan *wallet.Wallet, 1)
 	w.Restart(ledger+"/wallet", func(n *pocket.Node) {
 		n.Wrap = func(c node.Core) node.Core { started <- c.(*wallet.Wallet); return c }
@@ -24,6 +29,7 @@ func (w *world) restore(ledger string, backup *memdisk.Disk) func() client.BankS
 		w.Wipe(ledger + "/wallet")
 		w.Start(ledger + "/0")
 	})
+	repeat()
 	_, err := w.Wallet(ledger).Confirm(w.Context(), "auto-accept", "freezes")
 	w.Check(err)
 	return (<-started).Bank
