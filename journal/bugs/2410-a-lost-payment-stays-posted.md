@@ -22,3 +22,6 @@ With a call that lists the postings between two cursors, it could list each as a
 | Make the payment again on the ledger | That charges a customer on the core's word, with no receipt, from a balance whose deposits may be lost too. The contract also gives the wallet no list of postings. |
 
 **Cost.** One more field in a commit, which a core may ignore, and one column in the reference core.
+
+**Another design, not built.** The core could serve as the surviving hop. Each commit would carry the payment's stub and proof, and a new call would list those of a lost window. The wallet would put them back while the ledger is shut, as it does for a connector.
+That keeps the ID, the receipt and the `webhook-id`, makes a sender without money a `blocked` break, and comes before any correction by hand. It needs every bank to change its core, and does not cover plain transfers.

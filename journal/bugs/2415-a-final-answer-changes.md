@@ -12,3 +12,8 @@
 
 **What was tried.** No fix was built. To wait until every connector has finished would never end, since none finishes while it has a frozen escrow. A payer cannot report the condition either: if its incoming hop is lost too, only the payment's origin knows whether that may come back. To wait only while the payer's incoming ledger is shut would end, but mends too little: the hop there may be a `blocked` break, which is paid days later. To wait until that ledger has finished can deadlock, since each of two may have a frozen escrow that waits for the other.
 So it needs a new question to the origin, and a change of the model. That is not shown to be impossible.
+
+**What that would take.** A connector would ask the origin about each frozen outgoing escrow with `Stuck`, and finish only after `Disclaim`. The ledger would refund one only when its payer has finished or is waived. An origin that stays silent could then lock a connector's money beyond `max_hold`, which promise 6 forbids. It has not been built.
+To call such a refund `pending` in the wallet alone would leave every offer that an ordinary restore catches without an end.
+
+By reading, the review's other case is no bug: a key whose payment is a `blocked` break is `unavailable`.

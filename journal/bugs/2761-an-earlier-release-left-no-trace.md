@@ -18,3 +18,11 @@
 So the wallet gets the same answers in both, and the order is a repeat in one and new in the other. To refuse it in both is to refuse every key of that kind for good, since a repeat may come at any time.
 
 A backup that is taken once the wallets are upgraded ends the risk.
+
+**A second reading** found that the two histories cannot be told apart, but that "every key for good" claims too much. Three narrower refusals are safe, and none was built.
+
+| Refuse | Why not |
+|---|---|
+| Only an order that is like a lost posting | The core has the sender, amount and memo, but answers only for an ID. That needs the new call of [2410](2410-lost-payment-stays-posted.md), which no released core has. |
+| Only while the mirror differs from the pool | Lost credits and debits can cancel. A bank that charges the sender by hand ends the difference, and the repeat then pays twice. |
+| For the third row, every key until the waived connector reports | A waiver would then open nothing without `--unknown-keys`, which lets any lost order pay again. |

@@ -13,3 +13,6 @@ The order then comes, and must not be paid in the first history. So it is not pa
 
 For a key with a time from before the restore, the wallet could refuse both. That would also refuse the repeats of lost payments within one ledger, which is how those are made again, so it would change `paid` in place of `refused`.
 To save every refusal on another firm's ledger would tell the two apart, and would tie every answer to that firm.
+
+**A second reading** confirmed the argument, with one premise made plain: the wallet has lost its disk too, which promise 7 allows. A wallet that noted each refusal there would narrow the bug, and not end it.
+An answer of "in doubt" does not help. Nothing ever ends that doubt, so it too would refuse every key with no time for good, as those of payrolls are. An order with a pooled end is not paid, [since the core remembers it](2933-an-unpaid-pooled-repeat-is-told-key-reused.md).

@@ -15,3 +15,5 @@
 **The same mistake elsewhere.** A stub carried the pledges too, some 80 bytes for each connector. A payment whose stub passes 900 bytes goes without one, and is not put back after a restore. A stub now leaves them out.
 
 **Cost.** A second seal in a firm quote's ID.
+
+**After a restore** a payment that is put back has the bare ID, and the released program answers its repeat with `key_reused`. An independent trial showed that, as its find 2932. The upgrade's first step rules it out: no ledger is restored until every wallet has been upgraded.
