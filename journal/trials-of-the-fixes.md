@@ -85,6 +85,8 @@ The trials read the changed tests, and found them as strict as before, with thes
 |---|---|
 | A false `key_reused`; `busy` in an outage; a deposit's key in its webhook; a provisional report; `keygen --replace` alone | Bugs 2768, 2764, 2765, 2766 and 2760 |
 | A repeat of a withdrawal with `paid_out` got `insufficient_funds` | By reading, that is true if a lost payment had funded it. The provider's guide now says what to do. The trial's own case was not traced. |
+| Short holders' rows; a pooled closing that cannot be repeated; a lost `already_posted` | Bugs 2872, 2960 and 2961 |
+| A core with unlimited overdrafts keeps open the reserve that it must refuse | That breaks the contract. By reading, `relay bank check` fails such a core. |
 | Open Payments takes orders during the halt | By reading, no bug. Such a payment is `pending`, and its order is not taken until the provider has confirmed. |
 
 These still need work.
@@ -101,13 +103,10 @@ These still need work.
 These were seen once, or only read. Their runs' records are not in the project.
 
 - A connector with ample money answered `over_limit` just after a takeover, in each of two trials.
-- A decline was told as `reason_unknown` after a takeover, though the receiver's ledger had no fault. A lost `already_posted` may be told as `declined`.
+- A decline was told as `reason_unknown` after a takeover, though the receiver's ledger had no fault.
 - A repeat of a withdrawal with `paid_out` got `insufficient_funds`. That is true if a lost payment had funded it, but the run was not traced.
 - `GET /v1/audit` failed once after a restore, and a few networks did not start. Trials with fixed ports shared their machine with tests that take any below 32768, which may be all that it was.
 - A connector's second node once could not rename `directory.new`, as if it had two writers.
-- Holders' rows that the unreleased c3be9a5a wrote are read as none.
 - A webhook's endpoint is never told that a payment was lost for good, and hears of its repeat under a new ID.
-- The guide gives no way to repeat a lost closing of a pooled account once the core has a new holder.
 - `keygen ledger` with no `directory.json` marks a newcomer for a first run.
-- A core with unlimited overdrafts would keep open the reserve that it must refuse.
 - `lost-site` had 343 takeovers as it started on eight cores. Since 2407 a waiting node links to every replica, which may make that and 2100 worse.

@@ -195,7 +195,7 @@ func doubtful(p *client.Payment) bool {
 		return false
 	}
 	why := protocol.Refusal(p.Failure.Code)
-	return why == customer.AlreadyDebited || why == customer.AlreadyPosted || why == protocol.Stalled && p.Mode == client.Universal
+	return why == customer.AlreadyDebited || why == customer.AlreadyPosted || why == customer.PossibleRepeat || why == protocol.Stalled && p.Mode == client.Universal
 }
 
 // spoiled reports whether a try was refused only because a bank's core had seen its key: from a wallet that then died,

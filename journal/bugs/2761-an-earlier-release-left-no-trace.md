@@ -23,6 +23,6 @@ A backup that is taken once the wallets are upgraded ends the risk.
 
 | Refuse | Why not |
 |---|---|
-| Only an order that is like a lost posting | The core has the sender, amount and memo, but answers only for an ID. That needs the new call of [2410](2410-lost-payment-stays-posted.md), which no released core has. |
+| Only an order that is like a lost posting | The core has the sender, amount and memo, but answers only for an ID. That needs the new call of [2410](2410-a-lost-payment-stays-posted.md), which no released core has. |
 | Only while the mirror differs from the pool | Lost credits and debits can cancel. A bank that charges the sender by hand ends the difference, and the repeat then pays twice. |
 | For the third row, every key until the waived connector reports | A waiver would then open nothing without `--unknown-keys`, which lets any lost order pay again. |

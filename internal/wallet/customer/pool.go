@@ -72,3 +72,6 @@ const AlreadyPosted protocol.Refusal = "already_posted"
 
 // AlreadyEnded is why an order fails whose key the core has released, though the ledger has no such failure.
 const AlreadyEnded protocol.Refusal = "already_ended"
+
+// PossibleRepeat is why an order ends that may have been declined as AlreadyPosted, if the reason did not reach us.
+const PossibleRepeat protocol.Refusal = "possible_repeat"

@@ -85,6 +85,7 @@ var explanations = map[protocol.Refusal]string{
 	AlreadyDebited:              "the sender was debited for a payment with this key, which a restore of the ledger has lost: ask the bank before you pay again",
 	AlreadyPosted:               "the bank has posted a payment with this key, or a return of the same payment, which a restore of the ledger has lost: ask the bank before you pay again",
 	AlreadyEnded:                "an order with this key ended unpaid, and a restore of the ledger has lost the reason: use a new key to try again",
+	PossibleRepeat:              "the reason is lost, and may be that the receiver's bank had posted this order before a restore: ask the receiver before you pay again",
 	PoolShort:                   "the sender's bank has too little money in its pooled account",
 	protocol.NoRoute:            "no chain of connectors joins the two ledgers",
 	protocol.BadAmount:          "the amount is too large: on every route it would cost more than one payment can move",

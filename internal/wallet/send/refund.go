@@ -184,7 +184,9 @@ func (s *Sender) abandon(p *payment) {
 	case why.By == "" && s.endMayBeLost(p):
 		why.Refusal = customer.LostInRestore
 	case p.unexplained && p.outcome == protocol.OK && why == failure{Refusal: protocol.Withdrawn}:
-		why.Refusal = customer.ReasonUnknown
+		if why.Refusal = customer.ReasonUnknown; s.mayRepeatLost(p) {
+			why.Refusal = customer.PossibleRepeat
+		}
 	case why.By == "" && !p.paid && s.now >= p.Deadline:
 		why.Refusal = protocol.DeadlinePassed
 	}
