@@ -5,12 +5,11 @@ import (
 	"time"
 
 	"example.com/relay/internal/node"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
 
 func TestALedgerCannotHaveAnothersWalletReadItsHistoryAgainAndAgain(t *testing.T) {
-	bugs.Open(t, 1460, bugs.Always)
+	t.Parallel()
 	s := newStory(t, lines(t, "ledger A\nledger B\nconnector c0 on=(A,B)"))
 	defer s.close()
 	s.playAll("pay rent\nsettle")

@@ -21,8 +21,9 @@ const (
 	slack = 10 * time.Second
 	// lookEvery is the time between looks at whether more customers may have been charged.
 	lookEvery = time.Second
-	// After the first few, a ledger can have us read our history again only once in eraSeconds.
-	eraSeconds, eraBurst = 30, 10
+	// A ledger can make restores up. So after the first few, it earns a new reading of our history
+	// only once in eraSeconds, and each further page of that once a second.
+	eraSeconds, eraBurst = 3600, 10
 )
 
 // Orders is what a Checker needs to know of the wallet's own payments.
@@ -79,6 +80,9 @@ func (c *Checker) Asked(ledger string, m *protocol.Reconcile) {
 	if ledger == c.home || a != nil && (a.busy > 0 || c.now.Sub(a.looked).Abs() < lookEvery) {
 		return
 	}
+	if c.eras.Wait(c.now, ledger, 0) > 0 {
+		return
+	}
 	if a == nil || a.ask.Era != m.Era {
 		if !c.eras.Allow(c.now, ledger, eraSeconds) {
 			return
@@ -128,6 +132,7 @@ func (a *audit) read(from, until uint64, era protocol.EraID) {
 		more, left := page.More, 1
 		checked := func() {
 			if left--; left == 0 && more {
+				a.eras.Charge(a.now, a.ledger, 1)
 				a.read(page.Next, until, era)
 			} else if left == 0 && a.doubts == 0 && len(a.unsettled) == 0 && a.busy == 1 && a.ledgers.Of(a.home).Era() == era {
 				a.do(a.ledger, &protocol.Reconciled{Era: a.ask.Era, Finished: true}, func(*protocol.Reply) {})
