@@ -1,14 +1,14 @@
 package ledger
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"example.com/relay/lab/bugs"
 )
 
-func TestASoundMajorityServesThoughOneOfItWasDemoted(t *testing.T) {
-	bugs.Open(t, 2422, bugs.Always)
+func withADemotedSurvivor(t *testing.T) *cluster {
 	c := newCluster(t, 3, 0).up()
 	c.pay(1)
 	demoted := c.follower()
@@ -16,6 +16,25 @@ func TestASoundMajorityServesThoughOneOfItWasDemoted(t *testing.T) {
 	c.pass(demotion)
 	c.kill(c.leader())
 	c.heal(demoted)
+	return c
+}
+
+func TestASoundMajorityThatMustWaitNamesTheCommandThatEndsIt(t *testing.T) {
+	t.Parallel()
+	c := withADemotedSurvivor(t)
+	c.pass(10 * time.Second)
+	for _, h := range c.replicas {
+		if h.core != nil && h.replica.Status().NeedsVouch && strings.Contains(h.replica.Unready().Error(), "relay ledger --vouch") {
+			c.kill(h)
+			c.startWith(h, Options{Vouched: true})
+		}
+	}
+	c.pay(1)
+}
+
+func TestASoundMajorityServesThoughOneOfItWasDemoted(t *testing.T) {
+	bugs.Open(t, 2422, bugs.Always)
+	c := withADemotedSurvivor(t)
 	c.await("a leader", time.Minute, func() bool { return c.leader() != nil })
 }
 

@@ -18,3 +18,5 @@ Digests alone would not do for connectors' slots of the wrong time, which have n
 To lower the marks only as far as the keys and deadlines allow would not do alone either. A reading skips the archive if its period is later than the floor's time, so a statement would silently lack the records that bear the wrong date.
 
 A second design was also only read through. The book could keep the wrong time's records in its checkpoint until that time has come, and let the floor pass them. Slots would then be decided as they are now. It needs a new stored row, has no bound on its memory, and does not help once the floor has reached the wrong time.
+
+A fix therefore needs a new format, in which the floor and each volume have two spans of time.

@@ -23,3 +23,9 @@ The first run has a majority of old disks, but promise 3 excuses only members th
 A fix needs a quorum of outside witnesses, such as notaries, to sync each head before it is confirmed. That would be a second layer of replication.
 
 **An independent review** found, by reasoning, that the argument holds while there are no outside witnesses. It corrected our claim that no promise covers the first run.
+
+**A weaker refusal exists, and is not enough.** After a start of every replica, the ledger could refuse only *new* payments until each member had spoken or been waived, and go on settling. That would strand nothing.
+But to settle is to answer: it would refund at its expiry an escrow that the lost history had executed, and give the old balances. And with hundreds of connectors one is always down, so every power cut would need an operator, whose waiver would soon be a habit. It was not built.
+Nor was a check of the files' inode numbers, which would tell a copied folder but not a snapshot of the disk.
+
+The same holds if the only witness has a head that [no longer counts](../which-heads-count.md#what-no-rule-can-do), since its key was stolen or removed.

@@ -6,7 +6,7 @@
 - Found by: a review
 - Tests: `TestASoundMajorityServesThoughOneOfItWasDemoted`
 
-**How it shows.** This is item K22 of a review. A ledger with a sound majority waits for an operator if a voter dies before a demoted replica is back. So does one that restarts before a demotion commits, or lacks a replica after a power cut of all. Universal claims lapse meanwhile. Its status names the command that ends the wait, `relay ledger --vouch`.
+**How it shows.** This is item K22 of a review. A ledger with a sound majority waits for an operator if a voter dies before a demoted replica is back. So does one that restarts before a demotion commits, or lacks a replica after a power cut of all. Universal claims lapse meanwhile. Its status names the command that ends the wait, `relay ledger --vouch`, as `TestASoundMajorityThatMustWaitNamesTheCommandThatEndsIt` shows.
 
 **Cause.** The survivors cannot tell this from a run in which one of their disks is old.
 

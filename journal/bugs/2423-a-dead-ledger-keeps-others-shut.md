@@ -16,3 +16,6 @@ If A opened, a repeat of that order would pay twice. If it opened only for new k
 **The fix of [2411](2411-reconciling-misses-hops.md) widened it.** Once a connector has restarted, even a dead ledger on which no connector has an account keeps a restored one shut. An independent trial showed that in 2 runs of 2, and that to expel it works. That fix stays, since it ended a loss of money.
 
 **An independent review** found our argument too strong. We had claimed that a fix needs a record of every payment. But a connector could list each ledger in its signed entry before it first trades there, and only those need be awaited. That is not built.
+
+**It needs a new feature.** Only the offline identity signs an entry, and a connector now adds a pair with a reload. So every new ledger would need that key, and a connector would have to wait until its entry had spread before it traded there.
+The entry's features have room for 32 items, and no entry could speak for trades before the upgrade. We also looked at awaiting only the connectors that have an account in the backup, but an account can have been opened in the lost window.

@@ -10,4 +10,5 @@
 
 **Cause.** Nothing deletes archives; by design. Sources: README.md.
 
-**What was tried.** No fix has been tried yet.
+**It needs a new feature.** A refusal is a final answer, which promise 7 keeps for good, so its record cannot be left out or deleted. A rate limit already slows a customer, but bounds no total.
+That takes a quota of unpaid orders for each account, kept on the ledger, and a way for the provider to lift it. Paid history would still grow for ever. No fix has been tried.

@@ -14,3 +14,6 @@ The operator must mend the file, or use an older backup and so give up more.
 **What failed.** The refusal advised going on with one replica for a horizon. Nobody had tried that, and it does not work, so the advice is gone.
 
 **A way to fix it,** not built. The restore could raise the floor over the damage. Reconciling would then have to do without those hops.
+
+On a second reading, that does harm of its own. A copy has no history before a part that it goes round, so the other replicas would lack up to a horizon of sound records, and the restored one stops as corrupt before it need have archived them.
+A fix needs a new feature: a block that stands for lost records, which reads refuse and which keeps the slots in its index closed.
