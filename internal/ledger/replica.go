@@ -69,7 +69,7 @@ type Replica struct {
 	referees     referees
 	vacancy      *vacancy // Nil as a rule.
 	poll         standing.Poll
-	polled       polled
+	polled       protocol.Instant // The time in its log when it began that.
 	gauge        space.Gauge
 	shortages    space.Shortages // Of the other replicas, and of notaries.
 	tightPeers   map[string]tightPeer

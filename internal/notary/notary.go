@@ -188,7 +188,7 @@ func (n *Notary) Step(now protocol.Instant, from string, input any) {
 	case *standing.Question:
 		n.answerStanding(from, m)
 	case *standing.Answer:
-		n.poll.Hear(from, m)
+		n.hearStanding(from, *m)
 	case *protocol.WatchCharters:
 		n.watchCharters(from)
 	case *protocol.Charters:

@@ -44,6 +44,7 @@ type seat struct {
 	quitters  uint64          // The set of other members that say so of theirs.
 	winding   *windup.Winding // Nil until that is durable.
 	rulings   observe.Ration  // Of its winding.
+	polled    uint64          // Its height when it last asked whether it may stop.
 	verified  protocol.Verified
 	batches   batch.Cache
 	aged      protocol.Instant // When that was last aged.

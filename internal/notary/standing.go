@@ -3,16 +3,22 @@ package notary
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/space"
 	"example.com/relay/internal/standing"
 	"example.com/relay/protocol"
 )
+
+// mostBehind is how many blocks a member may have yet to count, and still stand in for another.
+const mostBehind = 32
 
 // AskPeers asks the other members of each committee whether they have caught up with it, for MayStop.
 func (n *Notary) AskPeers(poll protocol.Hash) {
 	n.poll.Begin(poll)
 	for _, s := range n.seats {
+		s.polled = s.count.Height
 		n.poll.Ask(&n.out, s.group(), s.others())
 	}
 }
@@ -33,6 +39,13 @@ func (n *Notary) MayStop() error {
 		if err := n.poll.Short(s.id, others, needed); err != nil {
 			return fmt.Errorf("committee %.8s %w", s.id, err)
 		}
+		full := slices.DeleteFunc(s.others(), func(name string) bool { return n.shortages.Level(name) == space.Ample })
+		roomy := slices.DeleteFunc(others, func(name string) bool { return slices.Contains(full, name) })
+		// One that takes no orders anyway must let its members stop, to be given larger disks.
+		open := s.charter.Until > n.now && len(full) <= s.committee.F()
+		if open && !n.short() && n.poll.Short(s.id, roomy, needed) != nil {
+			return fmt.Errorf("committee %.8s would refuse new payments without this node, since these are short of space: %s", s.id, strings.Join(full, ", "))
+		}
 	}
 	// These come last, since an operator who knows that no escrow is left may disregard them.
 	for _, s := range n.seats {
@@ -47,12 +60,29 @@ func (n *Notary) MayStop() error {
 }
 
 func (n *Notary) answerStanding(from string, m *standing.Question) {
-	if n.network.Is(from, config.Notary) {
-		caughtUp := n.lacksAnyClosings() == nil && slices.ContainsFunc(n.seats, func(s *seat) bool {
-			return m.Group == s.id && s.lags() == nil || m.Group == s.stores() && (s.serving || (s.frozen || s.abandoned()) && !s.unfilled)
-		})
-		n.out.Send(from, &standing.Answer{Question: *m, CaughtUp: caughtUp})
+	if !n.network.Is(from, config.Notary) {
+		return
 	}
+	answer := standing.Answer{Question: *m, Time: max(n.now, 1)}
+	var others []string
+	for _, s := range n.seats {
+		if m.Group == s.id && s.lags() == nil || m.Group == s.stores() && (s.serving || (s.frozen || s.abandoned()) && !s.unfilled) {
+			answer.Height = s.count.Height
+			if answer.CaughtUp = n.lacksAnyClosings() == nil; slices.Contains(s.names, from) {
+				others = s.others()
+			}
+		}
+	}
+	if m.For == "" || slices.Contains(others, m.For) {
+		answer.Send(&n.out, from, others)
+	}
+}
+
+func (n *Notary) hearStanding(from string, m standing.Answer) {
+	if s := n.seat(m.Group); s != nil && m.Time != 0 && m.Height+mostBehind < s.polled {
+		m.CaughtUp = false
+	}
+	n.poll.Hear(from, &m)
 }
 
 // group is what the member asks the others about. Once the committee is wound up it needs only their stores, and not their log.

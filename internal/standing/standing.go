@@ -23,7 +23,7 @@ func init() {
 type Question struct {
 	Poll  protocol.Hash        // Random, so that no earlier answer can pass for this one's.
 	Group protocol.CommitteeID // Zero for the replicas of a ledger.
-	For   string               // If not empty, the sender only passes it on, and this replica is to be answered.
+	For   string               // If not empty, the sender only passes it on, and this node is to be answered.
 }
 
 func (m *Question) Code(c *wire.Coder) { c.Fields(&m.Poll, &m.Group, &m.For) }
@@ -33,17 +33,42 @@ type Answer struct {
 	Question
 	CaughtUp bool
 
-	// The rest is only for replicas. One whose Time is zero is of an earlier release, and passes nothing on.
-	Time protocol.Instant // That of the last entry that it has applied.
-	Via  string           // The replica that passed the question on, if one did.
+	// A node whose Time is zero is of an earlier release, and passes nothing on.
+	Time protocol.Instant // That of the last entry that a replica has applied, or a notary's clock.
+	Via  string           // The node that passed the question on, if one did.
+
+	Height uint64 // Of a notary, in the committee's log.
 }
 
-func (m *Answer) Code(c *wire.Coder) { c.Fields(&m.Question, &m.CaughtUp, &m.Time, &m.Via) }
+func (m *Answer) Code(c *wire.Coder) { c.Fields(&m.Question, &m.CaughtUp, &m.Time, &m.Via, &m.Height) }
+
+// Send answers a question from one of a group's other members. It also passes the question on to the rest,
+// whose answers then show that they can be reached from here.
+func (m Answer) Send(out *node.Outbox, from string, others []string) {
+	if m.For != "" {
+		m.Via = from
+		out.Send(m.For, &m)
+		return
+	}
+	out.Send(from, &m)
+	for _, name := range others {
+		if name != from {
+			out.Send(name, &Question{m.Poll, m.Group, from})
+		}
+	}
+}
 
 // A Poll has the answers to a node's latest questions. Its zero value has none.
 type Poll struct {
 	id       protocol.Hash
 	caughtUp map[respondent]bool // It has a key for each peer that was asked.
+	routes   map[route]bool
+}
+
+// A route is a way that a question has gone. Via is empty for the direct one.
+type route struct {
+	via string
+	to  respondent
 }
 
 type respondent struct {
@@ -52,7 +77,7 @@ type respondent struct {
 }
 
 // Begin forgets all answers.
-func (p *Poll) Begin(id protocol.Hash) { *p = Poll{id, map[respondent]bool{}} }
+func (p *Poll) Begin(id protocol.Hash) { *p = Poll{id, map[respondent]bool{}, map[route]bool{}} }
 
 // Ask sends the question to some peers.
 func (p *Poll) Ask(out *node.Outbox, group protocol.CommitteeID, peers []string) {
@@ -62,18 +87,44 @@ func (p *Poll) Ask(out *node.Outbox, group protocol.CommitteeID, peers []string)
 	}
 }
 
-// Concerns reports whether an answer is to the latest questions.
-func (p *Poll) Concerns(m *Answer) bool { return p.caughtUp != nil && m.Poll == p.id }
-
 // Hear takes an answer, if it was asked for.
 func (p *Poll) Hear(from string, m *Answer) {
 	r := respondent{m.Group, from}
-	if _, asked := p.caughtUp[r]; asked && m.Poll == p.id {
+	if _, asked := p.caughtUp[r]; !asked || m.Poll != p.id {
+		return
+	}
+	if m.Via == "" {
 		p.caughtUp[r] = m.CaughtUp
+	}
+	if _, asked := p.caughtUp[respondent{m.Group, m.Via}]; asked || m.Via == "" {
+		p.routes[route{m.Via, r}] = m.Time != 0
 	}
 }
 
-// Short says whom the group lacks, if fewer of the peers than it needs have caught up.
+// apart names a cut, if fewer of the peers than the group needs have caught up and reach each other.
+// It does without those that have the most cuts first.
+func (p *Poll) apart(group protocol.CommitteeID, peers []string, needed int) (err error) {
+	went := func(via, to string) bool { return p.routes[route{via, respondent{group, to}}] }
+	left := slices.DeleteFunc(slices.Clone(peers), func(name string) bool { return !p.caughtUp[respondent{group, name}] })
+	for len(left) >= needed {
+		cuts := map[string]int{}
+		for _, a := range left {
+			for _, b := range left {
+				if a != b && went("", a) && went("", b) && !went(a, b) {
+					cuts[a], cuts[b], err = cuts[a]+1, cuts[b]+1, fmt.Errorf("needs this node, since %s does not reach %s", a, b)
+				}
+			}
+		}
+		if len(cuts) == 0 {
+			return nil
+		}
+		worst := slices.MaxFunc(left, func(a, b string) int { return cuts[a] - cuts[b] })
+		left = slices.DeleteFunc(left, func(name string) bool { return name == worst })
+	}
+	return err
+}
+
+// Short says whom the group lacks, if fewer of the peers than it needs have caught up and reach each other.
 func (p *Poll) Short(group protocol.CommitteeID, peers []string, needed int) error {
 	lacking := slices.DeleteFunc(slices.Clone(peers), func(name string) bool { return p.caughtUp[respondent{group, name}] })
 	switch {
@@ -82,5 +133,5 @@ func (p *Poll) Short(group protocol.CommitteeID, peers []string, needed int) err
 	case len(peers)-len(lacking) < needed:
 		return fmt.Errorf("needs %d besides this node, and these are silent or have not caught up: %s", needed, strings.Join(lacking, ", "))
 	}
-	return nil
+	return p.apart(group, peers, needed)
 }
