@@ -211,6 +211,7 @@ func (s *seat) ready(chores bool) {
 	s.route()
 	s.publisher.Tick(s.clock)
 	if s.joined() {
+		s.begun = true
 		if !s.deserted() {
 			s.flushObservations(chores)
 			s.catchUp(chores)
@@ -218,7 +219,7 @@ func (s *seat) ready(chores bool) {
 		s.signCharter(chores)
 		s.publish(chores)
 		s.logCarried()
-	} else if !s.fork.halted {
+	} else if !s.fork.halted && !s.replaced() {
 		s.askToJoin(chores)
 	}
 	s.remember()
