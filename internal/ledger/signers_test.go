@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/memdisk"
 	"example.com/relay/protocol"
 )
@@ -70,4 +71,17 @@ func TestAStolenKeyStopsNoLedgerThatHasHeardItsMemberOrLoggedTheTheft(t *testing
 			c.await("a leader", time.Minute, func() bool { return c.leader() != nil })
 		}
 	})
+}
+
+func TestAWitnessThatIsDownUntilAfterAFailoverCountsThoughItsKeyWasStolen(t *testing.T) {
+	bugs.Open(t, 2412, bugs.Always)
+	c := newCluster(t, 3, 0).up()
+	old, witness := c.payBeyondABackup()
+	c.listKeys(2, witness.Signed.Key)
+	c.goBack(old)
+	c.up().pass(5 * time.Second)
+	c.kill(c.leader())
+	c.pass(5 * time.Second)
+	c.round(c.up().leader(), "carol", witness)
+	c.wantHalted("carol")
 }

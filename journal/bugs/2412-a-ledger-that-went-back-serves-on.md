@@ -4,7 +4,7 @@
 - Class: A
 - Takes: operator's act; rare
 - Found by: a review
-- Tests: `TestALedgerThatHasGoneBackWaitsForItsOnlyWitness`
+- Tests: `TestALedgerThatHasGoneBackWaitsForItsOnlyWitness`, `TestAWitnessThatIsDownUntilAfterAFailoverCountsThoughItsKeyWasStolen`
 
 **How it shows.** This is item K12 of a review. A ledger whose disks have all gone back serves on while every member that saw the lost changes is down, and stops only when one returns. A false `--old-machines-off` makes a second ledger, which serves until a member shows it the other's head.
 The item's other two cases were [bug 2782](2782-heads-that-proved-nothing.md).
