@@ -1,0 +1,13 @@
+# 2905. A reload with a new webhook secret ends a connector's fed prices
+
+- State: open
+- Class: E
+- Takes: an operator's act
+- Found by: an independent trial
+- Tests: `TestAFedPriceOutlastsAReloadWithANewWebhookSecret`
+
+**How it shows.** A price is fed for five minutes, the secret is changed, and the reload succeeds. The pair gets no quotes until it is fed again. [The guide](../../docs/guides/desk.md#feed-prices) ends a price early only at a restart.
+
+**Cause.** `renew`, in `admin/secrets.go`, runs the node afresh within its process, and the new core inherits nothing.
+
+**A fix to try.** Have a connector's endpoint take up its secret in place.

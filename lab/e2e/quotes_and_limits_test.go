@@ -1,0 +1,112 @@
+package e2e
+
+import (
+	"encoding/base64"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/relay/client"
+	"example.com/relay/internal/local"
+	"example.com/relay/lab/bugs"
+	"example.com/relay/lab/slow"
+	"example.com/relay/protocol"
+)
+
+// A lonePair is a running network in which one connector, K, trades from A to B. Nobody accepts automatically.
+type lonePair struct {
+	terminal
+	net    *local.Network
+	sender *client.Client
+	file   string // K's.
+}
+
+// newLonePair lets a test edit the network's files before it starts.
+func newLonePair(test *testing.T, edit func(lonePair)) lonePair {
+	slow.Test(test)
+	t := lonePair{terminal: newTerminal(test)}
+	t.write("network.json", drainingNetwork)
+	t.run("relay init network.json --auto-accept=false")
+	t.net = t.network()
+	t.file = t.net.Path("K", local.ConfigFile)
+	edit(t)
+	t.check(t.net.Up(t.Context()))
+	var err error
+	t.sender, err = t.net.Client("A")
+	t.check(err)
+	return t
+}
+
+func TestAnAtomicQuoteLeavesTimeForTheRefund(test *testing.T) {
+	bugs.Open(test, 2900, bugs.Always)
+	t := newLonePair(test, func(lonePair) {})
+	deadline := time.Now().Add(patience)
+	quote, err := t.sender.Quote(t.Context(), client.Order{Sender: "A:1", Receiver: "B:1", Amount: 100, Mode: client.Atomic, Deadline: deadline})
+	t.check(err)
+	if !quote.LockedUntil.After(deadline) {
+		t.Errorf("the money is said to be back by %v, and no notary may abort before %v", quote.LockedUntil, deadline)
+	}
+}
+
+func TestARouteThatIsOnlyAtomicIsNotSaidToLockTooLong(test *testing.T) {
+	bugs.Open(test, 2901, bugs.Always)
+	t := newLonePair(test, func(t lonePair) { t.rewrite(t.file, "atomic_only = false", "atomic_only = true") })
+	_, err := t.sender.Quote(t.Context(), client.Order{Sender: "A:1", Receiver: "B:1", Amount: 100, Mode: client.Universal, MaxLockMS: time.Hour.Milliseconds()})
+	if refusal, ok := errors.AsType[*client.Error](err); !ok || refusal.Code == string(protocol.LockTooLong) {
+		t.Errorf("with the longest lock allowed, a universal quote gets %v", err)
+	}
+}
+
+func TestNoQuoteIsGivenForADeadlineBeyondItsConnectorsLimit(test *testing.T) {
+	bugs.Open(test, 2903, bugs.Always)
+	t := newLonePair(test, func(t lonePair) { t.rewrite(t.file, "max_hold = '1h0m0s'", "max_hold = '1m'") })
+	deadline := time.Now().Add(10 * time.Minute)
+	quote, err := t.sender.Quote(t.Context(), client.Order{Sender: "A:1", Receiver: "B:1", Amount: 100, Deadline: deadline})
+	if _, refused := errors.AsType[*client.Error](err); !refused {
+		t.Errorf("K would refuse this order, and it is quoted at %d: %v", quote.Cost, err)
+	}
+}
+
+func TestAFedPriceOutlastsAReloadWithANewWebhookSecret(test *testing.T) {
+	bugs.Open(test, 2905, bugs.Always)
+	endpoint := httptest.NewServer(http.NotFoundHandler())
+	defer endpoint.Close()
+	setSecret := func(t lonePair, file, letter string) {
+		t.check(os.WriteFile(t.net.Path("K", file), base64.StdEncoding.AppendEncode(nil, []byte(strings.Repeat(letter, 32))), 0o600))
+	}
+	t := newLonePair(test, func(t lonePair) {
+		setSecret(t, "hook", "a")
+		setSecret(t, "desk", "d")
+		t.rewrite(t.file, "\n[connector]\n", "\n[webhook]\nurl = '"+endpoint.URL+"'\nsecret_file = 'hook'\n[connector]\ndesk_token_file = 'desk'\n")
+	})
+	t.rewrite(t.file, "\nfee = 1", "\nfed = true\nfee = 1")
+	t.run("relay admin reload " + t.file)
+	t.run("relay desk feed " + t.file + " A B 101/100 --for 10m")
+	before := t.run("relay desk prices --json " + t.file)
+	setSecret(t, "hook", "b")
+	t.run("relay admin reload " + t.file)
+	if after := t.run("relay desk prices --json " + t.file); after != before {
+		t.Errorf("the prices were %s, and are %s", before, after)
+	}
+}
+
+func TestALockLimitOfZeroIsNotTakenForTheDefault(test *testing.T) {
+	bugs.Open(test, 2906, bugs.Always)
+	t := newLonePair(test, func(lonePair) {})
+	url, token, err := t.net.API("A")
+	t.check(err)
+	const order = `{"key": "k", "sender": "A:1", "receiver": "B:1", "amount": 100, "max_cost": 101, "mode": "universal", "max_lock_ms": 0}`
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, url+"/v1/payments", strings.NewReader(order))
+	t.check(err)
+	request.Header.Set("Authorization", "Bearer "+token)
+	response, err := http.DefaultClient.Do(request)
+	t.check(err)
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusBadRequest {
+		t.Errorf("the least allowed is 1, and the order gets %s", response.Status)
+	}
+}
