@@ -73,9 +73,8 @@ func (a *audit) learn(x export) {
 	posted := a.posted()
 	for _, e := range a.endsAt(a.provider) {
 		at := mention{e.memo, e.incoming}
-		stalled := e.crosses() && e.order.Mode == client.Universal && e.state == client.Refunded && e.failure == "stalled"
 		switch {
-		case stalled && e.incoming && len(x.entries[at]) > 0:
+		case a.mayStray(e.move) && e.incoming && len(x.entries[at]) > 0:
 			e.strayed, e.amount = true, x.entries[at][0].change
 		case e.state != coreOnly || e.change != 0 || len(posted[at]) == 0:
 		case e.incoming:
@@ -186,6 +185,13 @@ func (a *audit) balances(x export) {
 	suspense, traded := issued-a.breaks().FromSuspense, a.connectorHas()
 	if x.total+suspense+traded != 3*issued+connectorsCash {
 		a.lacks("money is not conserved on %s: the provider has %d, the suspense account %d and the connector %d", a.ledger, x.total, suspense, traded)
+	}
+	var most int64 // With that bounded, conservation fixes what the connector has.
+	for _, m := range only(a.moves, a.mayStray) {
+		most += m.order.Amount + m.order.Send + connectorsFee
+	}
+	if issued-suspense > most {
+		a.wrong("the suspense account of %s has paid %d, and payments that stalled explain %d", a.ledger, issued-suspense, most)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"regexp"
 	"syscall"
 	"time"
 
@@ -86,6 +87,23 @@ func (w *world) active(firm string) (node string) {
 		return errors.New("neither is")
 	})
 	return node
+}
+
+var takeovers = regexp.MustCompile(`time=(\S+) level=INFO msg="taking over"`)
+
+// tookOver returns when a node of a pair last began to serve, with nothing in its memory.
+func (w *world) tookOver(firm string) (last time.Time) {
+	for _, node := range pair(firm) {
+		log, err := os.ReadFile(w.net.Path(node, local.LogFile))
+		w.check(err)
+		for _, line := range takeovers.FindAllSubmatch(log, -1) {
+			at, err := time.Parse(time.RFC3339, string(line[1]))
+			if w.check(err); at.After(last) {
+				last = at
+			}
+		}
+	}
+	return last
 }
 
 func (w *world) awaitAll() {

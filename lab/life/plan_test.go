@@ -113,7 +113,7 @@ func (c *plan) ordinaryDay() {
 }
 
 func (c *plan) disaster(p *provider) {
-	c.lost = p
+	c.lost, c.restores = p, append(c.restores, c.chapter)
 	c.present = only(c.present, func(h *holder) bool { return !h.mistakable() })
 	times(3, c.overdraft)
 	c.trade()

@@ -38,7 +38,8 @@ func (w *world) newProvider(ledger string) *provider {
 	w.t.Cleanup(p.http.CloseIdleConnections)
 	_, token, err := w.net.API(ledger)
 	w.check(err)
-	p.office, p.core, p.endpoint = p.client(token), &core{Memory: banks.NewMemory(nil), at: p}, &endpoint{at: p, heard: map[string][]announcement{}}
+	p.office, p.core = p.client(token), &core{Memory: banks.NewMemory(nil), at: p}
+	p.endpoint = &endpoint{at: p, heard: map[string][]announcement{}, paid: map[[2]string]string{}}
 
 	secretFile := w.write(ledger+".secret", strings.Repeat(ledger, 32))
 	secret, err := config.ReadSecret(secretFile)

@@ -17,6 +17,8 @@ type backup struct {
 	folder  string
 	chapter int
 	began   time.Time // Whatever had been answered by then is in it.
+
+	stumbled bool // The ledger was killed again while it was being restored.
 }
 
 // inWindow reports whether the restore to come may lose what was done in a chapter.
@@ -50,6 +52,7 @@ func (c *plan) restore(p *provider) {
 		func() func() { return c.wipe(pair(connector)...) },
 	})
 	stumbles, stumbleAt := pick(c.Rand, [][]string{nil, pair(wallet), pair(connector), p.replicas()}), c.within(span)
+	p.backup.stumbled = p.backup.stumbled || c.harsh && slices.Equal(stumbles, p.replicas())
 	earlier := only(c.moves, func(m *move) bool { return m.chapter < c.chapter })
 	c.after(span/2, func() {
 		restart, mend := c.wipe(p.replicas()...), beside()
@@ -86,6 +89,11 @@ func (p *provider) mayHaveLost(m *move) bool {
 	return m.customer().at == p && m.state.Final() && m.told.After(p.backup.began) && !m.ends()[0].atTill()
 }
 
+// mayLapse is open bug 2720: only its wallet's memory saves a universal payment, and only if that reaches the ledger as it opens.
+func (p *provider) mayLapse(m *move) bool {
+	return m.order.Mode == client.Universal && (p.backup.stumbled || p.tookOver(local.Wallet(p.ledger)).After(p.backup.began))
+}
+
 // takeStock asks about the orders that the guide lets a restore forget: those that ended unpaid, and those with no hop
 // on another ledger. It returns the paid ones that are lost. All others are held to their answers.
 func (p *provider) takeStock(moves []*move) (lost []*move) {
@@ -99,8 +107,8 @@ func (p *provider) takeStock(moves []*move) (lost []*move) {
 			continue
 		}
 		now := p.lookUp(m)
-		// If the backup has its escrow, it has a hop left. That this does not save a universal one is bug 2720.
-		if now.State == client.Paid || paid && now.ID == m.id && m.order.Mode != client.Universal {
+		// If the backup has its escrow, it has a hop left.
+		if now.State == client.Paid || paid && now.ID == m.id && !p.mayLapse(m) {
 			p.hear(m, now)
 			continue
 		}

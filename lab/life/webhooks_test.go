@@ -18,6 +18,7 @@ type endpoint struct {
 	at    *provider
 	mu    sync.Mutex
 	heard map[string][]announcement
+	paid  map[[2]string]string // The webhook-id, by the type and the payment's ID.
 }
 
 func (e *endpoint) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -33,6 +34,12 @@ func (e *endpoint) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
+	if outcome := [2]string{hook.Type, hook.Data.ID}; hook.Data.State == client.Paid && hook.Data.Mode != "" {
+		if first, again := e.paid[outcome]; again && first != id {
+			e.at.breach("%v was announced under the ids %s and %s", outcome, first, id)
+		}
+		e.paid[outcome] = id
+	}
 	before := e.heard[id]
 	if slices.Contains(before, said) {
 		return

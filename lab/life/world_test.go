@@ -51,8 +51,9 @@ type world struct {
 	providers    []*provider
 
 	chapter  int
-	turnover int  // How many holders try to leave in each chapter.
-	harsh    bool // Late in a long life, nodes are killed during a restore too, and a backup may be needed twice.
+	turnover int   // How many holders try to leave in each chapter.
+	harsh    bool  // Late in a long life, nodes are killed during a restore too, and a backup may be needed twice.
+	restores []int // The chapters that had one.
 	holders  []*holder
 	moves    []*move
 	payrolls []*payroll
