@@ -122,7 +122,9 @@ func (r *robbery) judge(prizes ...prize) (paid int) {
 			r.t.Fatalf("the thief has prize %d, and its own money back", i)
 		}
 	}
-	r.t.Logf("c claimed %v after the expiry, and its gap is %v", r.audit.escrows[prizes[0].in].SettledAt.Sub(prizes[0].terms.Deadline), r.gap)
+	if took := r.audit.escrows[prizes[0].in].SettledAt.Sub(prizes[0].terms.Deadline); took > r.gap/2 { // The rest is for slow messages and further faults.
+		r.t.Errorf("c's claim came %v after its outgoing escrow's expiry", took)
+	}
 	return paid
 }
 
@@ -175,7 +177,7 @@ func TestJunkThatIsHeldRobsNoConnectorThatRestarts(t *testing.T) {
 // ledgers busy with claims of their own escrows, which fall due with c's: real, false and repeated.
 func TestManyMembersClaimsRobNoConnector(t *testing.T) {
 	slow.Heavy(t)
-	const accomplices, cents, each = 32, 2000, 256
+	const accomplices, cents, each = 64, 4000, 128
 	rob(t, func(s *spec) {
 		s.connectors[0].limits.Off = true // So that it takes all the cents.
 		for i := range accomplices {
@@ -185,7 +187,7 @@ func TestManyMembersClaimsRobNoConnector(t *testing.T) {
 		due := r.now.Add(25 * time.Second)
 		prizes := []prize{r.bait(300_000, due)}
 		for i := range cents {
-			prizes = append(prizes, r.bait(1, due.Add(-time.Duration(i)*ms)))
+			prizes = append(prizes, r.bait(1, due.Add(-time.Duration(i)*ms/4)))
 			r.wait(2 * ms)
 		}
 		for i, name := range r.spec.flooders[1:] {
