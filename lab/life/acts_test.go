@@ -15,7 +15,7 @@ var modes = []client.Mode{client.Atomic, client.Universal}
 // margin is more than any payment's fees.
 const margin = 20
 
-// mistakable reports whether a restore is going to lose the reopening that gave a holder its account. Until bugs 2597, 2774 and 2778 are fixed,
+// mistakable reports whether a restore is going to lose the reopening that gave a holder its account. Until bug 2597 is fixed,
 // such a holder has no payment that could be put back, and does nothing during the restore.
 func (h *holder) mistakable() bool { return h.successor && h.at.inWindow(h.came) }
 
