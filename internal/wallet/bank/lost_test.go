@@ -162,12 +162,17 @@ func (w *world) restoreBoth(a, b *memdisk.Disk) {
 	}
 }
 
-func TestAReturnThatBothLedgersLoseIsNotMadeAgainUnderAnotherKey(t *testing.T) { loseAReturn(t, false) }
+func TestAReturnThatBothLedgersLoseIsNotMadeAgainUnderAnotherKey(t *testing.T) {
+	slow.Test(t)
+	loseAReturn(t, false)
+}
 
-func TestAReturnThatIsPutBackDoesNotHideOneThatIsLost(t *testing.T) { loseAReturn(t, true) }
+func TestAReturnThatIsPutBackDoesNotHideOneThatIsLost(t *testing.T) {
+	slow.Test(t)
+	loseAReturn(t, true)
+}
 
 func loseAReturn(t *testing.T, onePutBack bool) {
-	slow.Test(t)
 	c := &corridor{world: newWorld(t)}
 	c.Restart("AB", func(n *pocket.Node) {
 		n.Config.Connector.Pairs = append(n.Config.Connector.Pairs, config.Pair{From: "B", To: "A", Rate: [2]uint64{1, 1}, Fee: 2})
