@@ -156,13 +156,15 @@ def breaks(r: Any) -> list[Json]:
 
 def may_be_gone(r: Any, p: Json, got: int) -> bool:
     """Whether it was told in the lost window of a restore that took all its ledgers. Answers still on their way at the stop count too."""
-    return any((crossed(r, p) <= set(x["ledgers"]) or x["stopped"] - P.TIMELY < got and took_every_signature(r, x, p))
-               and x["copied"] < got < x["started"] + SECOND for x in r.restores)
+    return any(x["copied"] < got < x["started"] + SECOND and (crossed(r, p) <= set(x["ledgers"]) or took_every_signature(r, x, p, got)) for x in r.restores)
 
 
-def took_every_signature(r: Any, restore: Json, p: Json) -> bool:
-    """Whether a universal payment's last ledger and its wallet died together, before any other ledger had its signature."""
-    home = p["receiver"].split(":")[0]
+def took_every_signature(r: Any, restore: Json, p: Json, got: int) -> bool:
+    """Open bug 2684: a universal payment's last ledger and its wallet died together, and the spare signature was still on the wire, or its origin failed too."""
+    home, origin = p["receiver"].split(":")[0], p["sender"].split(":")[0] + "/wallet"
+    on_the_wire = restore["stopping"] - r.ledger_bounds[home][0] < got
+    if not (on_the_wire or restore["stopping"] - P.TIMELY < got and P.covered(r.troubles(lambda m, _: m["name"] == origin), got, restore["opened"])):
+        return False
     together = home in restore["ledgers"] and home + "/wallet" in restore["forgetful"]
     return bool(together and p.get("incoming") and p.get("mode") == "universal" and all(e["state"] != "executed" for e in r.hops.get(p["id"], [])))
 
@@ -213,6 +215,23 @@ def unpaid_stays_unpaid(r: Any) -> Breaches:
         if not p.get("incoming") and p["state"] in ("refunded", "refused") and not may_be_gone(r, p, got):
             if any(e["state"] == "executed" and e["payer"] not in r.connectors for e in r.hops.get(p.get("id"), [])):
                 yield "charged after all", (got, p)
+
+
+def unpaid_ends_alike(r: Any) -> Breaches:
+    """`refused` and `refunded` change places only if the sender's ledger lost the first word. That is open bug 2763."""
+    said: dict[str, tuple[str, int]] = {}
+    for p, got, _ in sorted(r.views(), key=lambda view: view[1]):
+        if p.get("incoming") or p["state"] not in ("refused", "refunded") or p.get("key") not in r.orders:
+            continue
+        before, since = said.setdefault(p["key"], (p["state"], got))
+        if before == p["state"]:
+            continue
+        said[p["key"]] = p["state"], got
+        lost = next((x for x in r.restores if p["sender"].split(":")[0] in x["ledgers"] and x["copied"] < since < x["started"] + SECOND), None)
+        if not lost:
+            yield "changed, though nothing was lost", (since, got, p)
+        elif before == "refunded" and (r.attempts[p["key"]][0]["time"] or micros(r.orders[p["key"]]["versions"][0]["deadline"]) < lost["stopped"]):
+            yield "refunded, and then refused, though it dates from before the restore", (since, got, p)
 
 
 def paid_once(r: Any) -> Breaches:
@@ -283,7 +302,8 @@ def outcomes_delivered(r: Any) -> Breaches:
 
 
 CHECKS = [ended_stays_ended, confirmed_stays_confirmed, limits_hold, faults_were_tried, answers_outlive_the_disk, old_twin_exits, never_back_unannounced, outlives_a_replica]
-AFTER_RESTORES = [reconciles, paid_stays_paid, told_as_before, unpaid_stays_unpaid, paid_once, claimed_in_time, breaks_match_accounts, balances_add_up, nothing_left_held, proved, P.one_outcome]
+AFTER_RESTORES = [reconciles, paid_stays_paid, told_as_before, unpaid_stays_unpaid, unpaid_ends_alike, paid_once, claimed_in_time, breaks_match_accounts,
+                  balances_add_up, nothing_left_held, proved, P.one_outcome]
 OF_CUSTOMERS = [P.streams_complete, P.books_agree, outcomes_delivered]  # After restores, on every order, touched or not.
 
 
@@ -334,6 +354,10 @@ def restore_lies(r: Any) -> Iterator[Any]:
     yield told_as_before, "a hop was told as a plain transfer", (answer, dict(sender=f"{out['ledger']}:{out['payer']}"))
     yield told_as_before, "paid, and then not", (answer, dict(state="refunded"))
     yield unpaid_stays_unpaid, "charged after all", (told[id]["payment"], dict(state="refunded"))
+    restore = r.restores[0]
+    early = next(e["payment"] for e in told.values() if e["payment"]["key"] in r.orders and r.attempts[e["payment"]["key"]][0]["time"]) | dict(sender=restore["ledgers"][0] + ":0")
+    for since, kind in {0: "changed, though nothing was lost", restore["stopped"]: "refunded, and then refused, though it dates from before the restore"}.items():
+        yield unpaid_ends_alike, kind, (top, dict(events=[dict(payment=early | dict(state=state), got=since + i) for i, state in enumerate(["refunded", "refused"])]))
     yield paid_once, "the sender was charged twice", (r.due, {first["terms"]["deadline"]: [first, first]})
     yield paid_once, "the receiver was paid twice", (r.due, {first["terms"]["deadline"]: [last, last]})
     yield claimed_in_time, "handed back, though it had arrived", (first, dict(state="refunded", prepared=0, settled=2**61, expiry=2**62)), (top, dict(faults=[]))
@@ -386,7 +410,7 @@ def judge(record: Json) -> bool:
     if restored:
         checks += OF_CUSTOMERS
         ordinary = Index(rest)
-        # A void that a restore lost is made afresh by a repeat, which cannot know that money was once locked. So the last word counts.
+        # History has the last word on an order that ended unpaid. `unpaid_ends_alike` has judged any change.
         ordinary.said = {p.get("key"): p["state"] for p, _, _ in sorted(ordinary.views(), key=lambda view: view[1]) if not p.get("incoming") and p["state"] in ("refused", "refunded")}
         found |= P.breaches(ordinary, OF_CUSTOMERS)
         keys = touched(whole)

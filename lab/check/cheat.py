@@ -78,6 +78,7 @@ async def main(net, node, host="0.0.0.0"):
         content = Cipher(algorithms.ChaCha20(raw(wire.H("sealing cipher", key)), bytes(4) + letter[:12]), None).decryptor().update(letter[16:])
         commitment = raw(wire.H("sealed", raw(wire.H("sealing tag", key)), ids, canonical("bytes", e["stub"]), canonical("bytes", content)))
         if letter[:15] != commitment[:15]:  # Another cheat may have garbled the last byte.
+            assert e["payer"] in net.record["cheats"], f"an honest party has passed on a false commitment: {e}"
             raise InvalidTag
         return reader("Leg")(content)
 

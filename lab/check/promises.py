@@ -142,11 +142,16 @@ def offered_only_when_backed(r):
 def refused_locks_nothing(r):
     """An order that ends in a void alone is `refunded` only if a `Lock` may have left, from this process or an earlier one."""
     restarts = {id: r.troubles(lambda m, f: m["name"] == id + "/wallet") for id in r.ledgers}
+
+    def may_be_a_repeat(o, void):  # Of one that a restore has lost, since its key has no time and its deadline had passed: see bug 2409.
+        restored = any(void["ledger"] in x["ledgers"] and x["stopped"] < void["settled"] for x in getattr(r, "restores", ()))
+        return restored and not void["time"] and micros(o["deadline"]) < void["settled"] + r.ledger_bounds[void["ledger"]][0]
+
     for key, slots in r.attempts.items():
         if r.outcome(key) == "refused" and r.locked_for(key):
             yield "refused though money was locked", (key, r.locked_for(key)[0] | dict(proof=None))
         elif r.outcome(key) == "refunded" and len(slots) == 1 and not any(
-                o["mode"] != "universal" and not o["receiver"].startswith(slots[0]["ledger"] + ":")
+                o["mode"] != "universal" and not o["receiver"].startswith(slots[0]["ledger"] + ":") or may_be_a_repeat(o, slots[0])
                 or any(start < slots[0]["settled"] + SECOND and micros(o["deadline"]) < end + PARALLEL + SECOND for start, end in restarts[slots[0]["ledger"]])
                 for o in r.versions(key)):
             yield "refunded though nothing could be locked", r.versions(key)

@@ -222,7 +222,7 @@ async def put_back_silently(net: Firms, ledger: str, copies: list[pathlib.Path] 
         return [phrase.encode() in (n.folder / "log").read_bytes()[at:] for n, at in zip(replicas, lengths)]
 
     async def explains() -> bool:
-        if not copies and all(p.poll() for p in processes):  # A lone replica has nobody to copy from, and exits.
+        if not copies and len(replicas) == 1 and processes[0].poll():  # A lone replica has nobody to copy from, and exits.
             return all(logged())
         silence["readyz"] = [await http(n.admin, "", "GET", "/readyz", timeout=2) for n in replicas]
         return all(status == 503 and phrase in str(text) for status, text in silence["readyz"])
@@ -388,6 +388,7 @@ async def restore(net: Firms, ledgers: list[str], outage: int, twist: str, rng: 
     forgetful = [rng.choice([n for n in net.select("connector") if n.name in aftermath.trading(net.record, ledgers)])]
     forgetful += net.select("wallet", ledgers[0]) * rng.randrange(2)
     fault, also = net.note("restore", replicas, True), net.note("empty", forgetful)
+    notes["stopping"] = now()
     with dead(forgetful):
         with dead(replicas):
             notes.update(stopped=now(), forgetful=[n.name for n in forgetful], silent=rng.random() < 0.3 and twist != "live", outage=outage)

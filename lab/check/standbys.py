@@ -52,24 +52,27 @@ async def inject(net, firsts, do, seconds, severe, rng):
 
 
 async def finish(net):
-    """Notes who is active at rest. A takeover is a restart, whatever has caused it."""
+    """Notes who is active at rest. A takeover counts as a restart only if the pair, one of its ledgers or the machine had a fault just before."""
+    injected = net.record | dict(faults=list(net.record["faults"]))
     net.record["active"] = {n.name: [a.name for a in await active(n)] for n in net.select("wallet") + net.select("connector")}
     for n in (n for n in net.nodes if n.partner):
         for stamp in re.findall(r'time=(\S+) level=INFO msg="taking over"', (n.folder / "log").read_text()):
             at = int(datetime.datetime.fromisoformat(stamp).timestamp() * SECOND)
-            net.record["faults"].append(dict(do="kill", nodes=[n.member], severe=False, start=at, end=at + SECOND // 2))
+            restart = dict(do="kill", nodes=[n.member], severe=False, start=at, end=at + SECOND // 2)
+            if troubled(injected, restart, {n.member}):
+                net.record["faults"].append(restart)
+
+
+def troubled(record, takeover, also=frozenset()):
+    """Whether the machine was slow, or one of the pair's ledgers or of some other nodes had a fault, during a takeover or just before."""
+    needs = {c["id"]: c["accounts"] for c in record["network"]["connectors"]} | {l["id"] + "/wallet": [l["id"]] for l in record["network"]["ledgers"]}
+    nodes = also | {m["name"] for m in record["directory"]["members"] if m["role"] == "ledger" and m["ledger"] in needs[takeover["nodes"][0]]}
+    return any(f["start"] < takeover["end"] and f["end"] > takeover["start"] - TAKEOVER and (f["do"] == "slow" or nodes & set(f["nodes"])) for f in record["faults"])
 
 
 def judge(record):
     """Prints how long takeovers took while all else that they need was sound, and returns whether P97 held."""
-    needs = {c["id"]: set(c["accounts"]) for c in record["network"]["connectors"]} | {l["id"] + "/wallet": {l["id"]} for l in record["network"]["ledgers"]}
-    ledgers = {m["name"]: m["ledger"] for m in record["directory"]["members"] if m["role"] == "ledger"}
-
-    def troubled(t):
-        return any(f["start"] < t["end"] and f["end"] > t["start"] - TAKEOVER and (f["do"] == "slow" or needs[t["nodes"][0]] & {ledgers.get(n) for n in f["nodes"]})
-                   for f in record["faults"])
-
-    timed = sorted((t["end"] - t["start"], t["takeover"], t["nodes"][0]) for t in record["faults"] if "takeover" in t and not troubled(t))
+    timed = sorted((t["end"] - t["start"], t["takeover"], t["nodes"][0]) for t in record["faults"] if "takeover" in t and not troubled(record, t))
     print("takeovers:", ", ".join(f"{do} {took // 1000} ms" for took, do, _ in timed))
     breaches = [t for t in timed if t[0] > TAKEOVER] + [pair for pair in record["active"].items() if len(pair[1]) != 1]
     for breach in breaches:
