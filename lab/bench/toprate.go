@@ -62,7 +62,7 @@ func findTopRate(ctx context.Context, recipe *generate.Recipe, choice generate.O
 		display.say("%s", r.Summary())
 		t.Passed, t.Breaches, t.Paid, t.P50MS, t.P99MS, t.CPUMS = r.Passed, r.Breaches, round(r.PaidPercent()), r.P50MS, r.P99MS, r.CPUMS
 		record.Trials = append(record.Trials, t)
-		if r.Breaches == 0 && len(r.Crashes) == 0 && !options.KeepData { // There is nothing to trace, and it takes gigabytes.
+		if r.Breaches+len(r.Unread)+len(r.Crashes) == 0 && !options.KeepData { // There is nothing to trace, and it takes gigabytes.
 			err = os.RemoveAll(filepath.Join(options.Out, historyFolder))
 		}
 		return r.Passed, errors.Join(err, record.write(out))
