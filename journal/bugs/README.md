@@ -425,7 +425,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [709](709-older-payments-taken-back.md) | B | A connector logs no loss when a restore takes back a payment from before its start, or from thousands of payments ago | a developer of the connector | fixed | `TestAConnectorWithoutItsDiskListsAndReportsWhatARestoreTakesBack` |
 | [710](710-breaks-shield-a-stall.md) | E | While a ledger keeps pausing, short orders never go round a stalled connector | a tester of the fixes | fixed | `TestBreaksLeaveAnOrderTimeForAnotherConnector` |
 | [711](711-dispute-in-one-copy.md) | C | A dispute that outlasts a revocation is known only to the copy of the offline folder that signed it | a developer of the directory | fixed | `TestADisputeThatOutlastsARevocationShowsInEveryCopy` |
-| [712](712-short-order-passes-over.md) | E | A ledger's pause during a short order has an honest connector passed over | a developer of the wallet | **open** | `TestOnePauseDuringAShortOrderHasNoConnectorPassedOver` |
+| [712](712-short-order-passes-over.md) | E | A ledger's pause during a short order has an honest connector passed over | a developer of the wallet | fixed | `TestOnePauseDuringAShortOrderHasNoConnectorPassedOver` |
 | [713](713-reload-forgets-the-other-entry.md) | C | A fork that a reload has found is mended from the other copy with the lost key still listed | a tester of the fixes | fixed | `TestAForkThatAReloadHasFoundIsNotMendedWithTheLostKeyListed` |
 | [715](715-notary-runs-on-with-a-full-disk.md) | E | A notary or replica whose full disk refuses only its copy of the directory runs on | a check of the promises | **open** | `TestANotaryStopsWhenItsDiskHasNoRoomForTheDirectory` |
 | [721](721-earlier-survivor-leads.md) | B | A replaced majority elects a survivor of an earlier release, or waits for it, and gives lost cursors out again | a tester of the fix of bug 530 | fixed | `TestOneBackupMayBeRestoredTwice` |
@@ -638,7 +638,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [1327](1327-wallets-use-a-wound-up-committee.md) | E | Wallets go on using a committee that is wound up | an independent tester of winding up and the lone replica's clock | fixed | `TestWalletsAreToldThatACommitteeIsWoundUp` |
 | [1328](1328-locked-payments-crowd-out-the-rest.md) | A | 4,096 locked payments keep a wound-up committee from deciding any other for that replica | an independent tester of winding up and the lone replica's clock | fixed | `TestLockedPaymentsKeepOutNoneThatCanBeDecided` |
 | [1340](1340-reconciling-waits-for-an-expiry.md) | E | After a restore, a universal payment that cannot go on stays locked until its expiry, and reconciling waits for it | `TestLedgersReconcileUnderLoad`, which ran out of time in CI | fixed | `TestAPaymentThatCannotGoOnAfterARestoreIsRefundedBeforeItsExpiry` |
-| [1460](1460-a-ledger-has-a-wallet-read-its-history.md) | E | Any ledger can have another's wallet read its whole history, again and again | reading the fix of bug 1251 | **open** | `TestALedgerCannotHaveAnothersWalletReadItsHistoryAgainAndAgain` |
+| [1460](1460-a-ledger-has-a-wallet-read-its-history.md) | E | Any ledger can have another's wallet read its whole history, again and again | reading the fix of bug 1251 | fixed | `TestALedgerCannotHaveAnothersWalletReadItsHistoryAgainAndAgain` |
 | [1461](1461-a-break-is-counted-twice.md) | E | The outside check counts a settled break twice if its ledger is restored twice | a developer | fixed |  |
 | [1500](1500-restarted-wallet-misses-timely-accepts.md) | E | A wallet that restarts with thousands of offers open turns away timely acceptances while it catches up | an independent check | **open** | `TestARestartedWalletTakesTimelyAcceptances` |
 | [1501](1501-busy-after-an-outage.md) | E | On a busy machine, a failover or a power cut has a wallet refuse orders that it should only delay | an independent check | fixed | `TestAFailoverAtTwoThirdsOfCapacityOnlyDelaysOrders` |
@@ -711,7 +711,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [1920](1920-a-start-above-capacity-does-not-recover.md) | E | A network that starts a little above its capacity pays far less than it can | a benchmark | **open** | `TestAStartJustAboveCapacityRecovers` |
 | [2100](2100-national-with-standbys-never-starts.md) | D | `national` with standbys never becomes ready on 240 cores | a benchmark | **open** | `TestANationalNetworkWithStandbysStarts` |
 | [2101](2101-uneven-machines-collapse.md) | D | On uneven machines Meridian collapses at 55 million an hour, and refunds come over a minute late | a benchmark | **open** | `TestMeridianOutlastsNoisyNeighbours` |
-| [2140](2140-a-siege-begins-as-a-surge.md) | E | As a siege begins, its wallet refuses payments on other corridors that wait for their receivers | the simulator | **open** | `TestASiegeThatBeginsCostsOtherCorridorsNothing` |
+| [2140](2140-a-siege-begins-as-a-surge.md) | E | As a siege begins, its wallet refuses payments on other corridors that wait for their receivers | the simulator | fixed | `TestASiegeThatBeginsCostsOtherCorridorsNothing` |
 | [2141](2141-a-flood-can-miss-unnoticed.md) | E | A notary's second flood can fall on a committee that wallets have left, and the audit may not notice | reading a run's escrows | **open** | `TestDustDoesNotHideThatANotarysFloodHasMissed` |
 | [2142](2142-a-hop-stamped-before-its-incoming-escrow.md) | B | On a starved machine, a hop without consents was stamped 54 ms before its incoming escrow | the outside check | fixed | `TestNoRecordIsDatedBeforeItWasAskedFor` |
 | [2160](2160-a-quiet-account-visits-every-volume.md) | E | The history of a quiet account visits every volume of the archive | a benchmark, and reading | **open** | `TestTheHistoryOfAQuietAccountIsOnePage` |
@@ -1003,19 +1003,30 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2870](2870-two-holders-share-a-number.md) | B | A new holder is told `paid` for the last holder's order, if the release before closed the account | an independent trial | fixed | `TestAReopeningCountsAHolderThoughTheReleaseBeforeClosedTheAccount` |
 | [2871](2871-a-removed-replicas-key-stops-a-ledger.md) | C | A removed replica's key can stop a sound ledger | an independent trial | fixed | `TestARemovedReplicasKeyStopsNoSoundLedger` |
 | [2872](2872-short-holders-rows-are-ignored.md) | B | An upgrade from c3be9a5a forgets that an account has changed hands | an independent trial | fixed | `TestAHoldersRowWithOnlyACursorIsRead` |
+| [2900](2900-locked-until-is-the-deadline.md) | B | An atomic payment that lapses is always refunded after its quote's `locked_until` | an independent trial | **open** | `TestAnAtomicQuoteLeavesTimeForTheRefund` |
+| [2901](2901-atomic-only-told-as-lock-too-long.md) | B | A universal order through a connector that is `atomic_only` is refused as `lock_too_long` | an independent trial | **open** | `TestARouteThatIsOnlyAtomicIsNotSaidToLockTooLong` |
+| [2902](2902-a-rename-changes-history.md) | B | A refunded payment loses its sender and memo when its receiver is renamed | an independent trial | **open** | `TestARefundedPaymentReadsTheSameAfterItsReceiverIsRenamed` |
+| [2903](2903-a-quote-ignores-max-hold.md) | B | A quote is given for a deadline that its connector always refuses | an independent trial | **open** | `TestNoQuoteIsGivenForADeadlineBeyondItsConnectorsLimit` |
+| [2904](2904-a-thawed-connector-fights-its-successor.md) | E | A connector that thaws beside its successor fails many of its payments, until one is stopped | an independent trial | **open** | `TestOneProcessOfAConnectorPrevailsOverItsThawedTwin` |
+| [2905](2905-a-new-secret-ends-fed-prices.md) | E | A reload with a new webhook secret ends a connector's fed prices | an independent trial | **open** | `TestAFedPriceOutlastsAReloadWithANewWebhookSecret` |
+| [2906](2906-a-lock-limit-of-zero.md) | E | An order with a `max_lock_ms` of 0 may lock money for two minutes after its deadline | an independent trial | **open** | `TestALockLimitOfZeroIsNotTakenForTheDefault` |
 | [2915](2915-a-vouch-allows-a-move.md) | A | A vouch lets a moved majority serve, and their old machines can make a second ledger | an independent trial | fixed | `TestAVouchAloneDoesNotLetAMovedMajorityServe` |
 | [2916](2916-old-volumes-cover-a-backups-tail.md) | B | After a restore, a statement has a transfer that was given up in place of one that was kept | an independent trial | fixed | `TestAnOldVolumeDoesNotSpeakForTheUncommittedEndOfABackup` |
 | [2917](2917-may-stop-while-a-voter-is-behind.md) | B | `may-stop` allows a stop while another voter is far behind, and the ledger then confirms nothing | an independent trial | fixed | `TestAReplicaMayNotStopWhileAnotherIsFarBehind` |
 | [2918](2918-may-stop-with-followers-apart.md) | B | `may-stop` lets a leader go though its followers cannot reach each other | an independent trial | fixed | `TestALeaderMayNotStopIfItsFollowersCannotReachEachOther` |
-| [2919](2919-notary-may-stop-beside-full-disk.md) | B | `may-stop` lets a notary go though its committee then refuses every order | an independent trial | **open** | `TestANotaryMayNotStopIfTooFewOthersHaveSpace` |
+| [2919](2919-notary-may-stop-beside-full-disk.md) | B | `may-stop` lets a notary go though its committee then refuses every order | an independent trial | fixed | `TestANotaryMayNotStopIfTooFewOthersHaveSpace` |
 | [2920](2920-a-lone-replica-needs-two-words.md) | D | A rebooted lone replica asks for `--vouch` and `--clock-is-right` in turn, and takes only one | an independent trial | fixed | `TestAReplicaTakesAVouchTogetherWithAWordForItsClock` |
 | [2921](2921-a-damaged-volume-blocks-the-rest.md) | E | One damaged volume keeps a replica from fetching any later one | an independent trial | fixed | `TestADamagedVolumeDoesNotKeepLaterOnesFromBeingFetched` |
 | [2930](2930-a-scale-beside-its-currency.md) | B | A payroll with the title "Wages (thousand KES)" is paid in units | an independent trial | **open** | `TestAScaleBesideItsCurrencyIsRefused` |
 | [2931](2931-a-heading-hides-a-currency.md) | B | A payroll with "January salary in USD" under "Beneficiary reference" is read as KES | an independent trial | **open** | `TestAHeadingThatMentionsAPersonHidesNoCurrency` |
 | [2932](2932-a-restored-firm-order-and-the-release-before.md) | B | After a restore, a wallet of the release before tells a paid order with a firm quote `key_reused` | an independent trial | **open** | `TestTheReleaseBeforeKnowsTheQuoteOfAnOrderThatIsPutBack` |
 | [2933](2933-a-pooled-repeat-is-told-key-reused.md) | B | After a restore, the repeat of a pooled customer's unpaid order is told that its key is another order's | an independent trial | **open** | `TestALostUnpaidOrderIsNotToldThatItsKeyIsAnothers` |
+| [2933](2933-an-unpaid-pooled-repeat-is-told-key-reused.md) | B | After a restore, the repeat of a pooled order that ended unpaid is told `key_reused` | an independent trial | fixed | `TestALostOrderThatEndedUnpaidIsNotToldThatItsKeyIsAnothers` |
 | [2934](2934-a-grant-shows-more-than-its-limit.md) | B | After a restore, a pooled account's grant shows more spent than its limit | an independent trial | **open** | `TestAGrantThatIsUsedUpShowsNoMoreThanItsLimit` |
 | [2935](2935-a-lost-payment-to-a-pool-frees-its-grant.md) | B | After a restore, a grant pays a pooled account more than its limit | an independent trial | **open** | `TestALostPaymentToAPooledAccountCountsAgainstItsGrant` |
 | [2945](2945-keys-that-no-disk-has.md) | A | An old key pays again if an earlier release lost it from every copy, and no archive has it | a review | **open** | `TestAnOldKeyDoesNotPayAgainThoughNoDiskHasIt` |
+| [2960](2960-a-lost-pooled-closing-cannot-be-repeated.md) | B | A pooled account's lost closing cannot be repeated once the core has a new holder | a review | fixed | `TestALostClosingCanBeRepeatedThoughTheCoreHasANewHolder` |
+| [2961](2961-a-lost-already-posted-is-told-as-declined.md) | B | A lost `already_posted` is told as `declined` | a review | fixed | `TestALostWordOfTheReceiversBankIsNotTakenForADecline` |
+| [3020](3020-a-thawed-notary-serves-beside-its-successor.md) | E | A notary that thaws goes on voting beside its successor | a review | fixed | `TestANotaryThatThawsBesideItsSuccessorEnds` |
 
 <!-- lab/bugs/list ends here. -->
