@@ -171,6 +171,7 @@ func (c *Connector) Ready(now protocol.Instant) node.Effects {
 	c.consents.Send(&c.out)
 	c.renewPledge()
 	c.prices.Save(now, &c.out)
+	c.out.WakeAt(c.prices.KeepTraces(now))
 	c.saveRecords()
 	c.askLatecomers()
 	c.saveLossMarks()

@@ -98,6 +98,10 @@ func (d *desk) step(from string, input any) {
 		case *protocol.Listing:
 			d.shown = m
 		case *protocol.Request:
+			if kept := keepTrace(m); kept != nil {
+				echoes = append(echoes, node.Envelope{To: e.To, Message: kept})
+				continue
+			}
 			d.requests = append(d.requests, m)
 			if d.askedOf != nil {
 				d.askedOf[m] = e.To
@@ -114,6 +118,16 @@ func (d *desk) step(from string, input any) {
 	for _, e := range echoes { // The ledgers read all that they are sent at once.
 		d.step(e.To, e.Message)
 	}
+}
+
+// keepTrace answers the trace of a price, which is no payment's slot. It returns nil for any other request.
+func keepTrace(m *protocol.Request) *protocol.Reply {
+	if void, ok := m.Body.(*protocol.Void); ok {
+		if e := (&protocol.Escrow{Prepare: protocol.Prepare{Slot: void.Slot, Note: void.Note}, State: protocol.Voided}); e.IsInscription() {
+			return &protocol.Reply{Tag: m.Tag, Body: e}
+		}
+	}
+	return nil
 }
 
 func (d *desk) show(ledger string, escrows ...protocol.Escrow) {

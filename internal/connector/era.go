@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"time"
 
+	"example.com/relay/internal/connector/reconcile"
 	"example.com/relay/internal/flow"
 	"example.com/relay/protocol"
 )
@@ -115,9 +117,7 @@ func idsOf(venues []*venue) (ledgers []string) {
 	return ledgers
 }
 
-func (t trader) Covered(in, out protocol.Hop, from, until protocol.Instant) protocol.Amount {
-	return t.prices.Covered(in, out, from.Add(-holdTime), until)
-}
+func (t trader) PastPrices() (reconcile.Prices, time.Duration) { return &t.prices, holdTime }
 
 func (t trader) Unpaid(restored string, b *protocol.Break, fate string) {
 	t.report(t.open(restored), b.Escrow, Loss{b.Payment, restored, b.Amount, fmt.Sprintf("%s was restored from a backup, and %s", restored, fate)})

@@ -34,6 +34,7 @@ func (c *Connector) payOut(f *forward) {
 	}}
 	before := trail.Trail{Ledger: f.from.id, Escrow: in.ID, Payer: in.Payer, Amount: in.Amount, Expiry: in.Expiry}
 	before.Asked = c.prices.Asked(c.now, f.inHop(), *out)
+	c.prices.Trace(c.now, f.from.ledger, f.inHop(), *out)
 	p.Note = c.trails.Seal(&before, f.payment, f.outID, &p.Prepare)
 	f.to.ledger.SubmitPrepare(c.now, f.place.Party, &p.Prepare, 0, c.charters[in.Terms.Committee], p)
 }

@@ -72,6 +72,10 @@ func (l *truthfulLedgers) step(from string, input any) {
 			}
 			l.step(sent.To, held)
 		case *protocol.Request:
+			if kept := keepTrace(m); kept != nil {
+				l.step(sent.To, kept)
+				continue
+			}
 			reply := &protocol.Reply{Tag: m.Tag}
 			if claim, ok := m.Body.(*protocol.Claim); ok {
 				l.claims = append(l.claims, claim)

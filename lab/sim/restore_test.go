@@ -12,7 +12,6 @@ import (
 	"example.com/relay/internal/connector"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/cheats"
 	"example.com/relay/lab/slow"
 	"example.com/relay/lab/workload"
@@ -303,8 +302,8 @@ func TestAConnectorPaysAgainAtAPriceFromBeforeItsRestart(t *testing.T) {
 }
 
 func TestAConnectorPaysAgainAtAPriceThatWasLostWithItsDisk(t *testing.T) {
-	bugs.Open(t, 2789, bugs.Always)
 	raisePriceAndRestore(t, empty)
+	raisePriceAndRestore(t, empty, empty)
 }
 
 // raisePriceAndRestore has a connector's price on B rise between a payment and a restore. It then restarts once for each fate of its disk.

@@ -14,7 +14,7 @@ import (
 	"example.com/relay/protocol"
 )
 
-// maxLists is how many of its latest a desk remembers. A lost payment at a price that it has forgotten, and that was lower, is a break.
+// maxLists is how many of its latest a desk remembers. Older prices have only their traces.
 const maxLists = 256
 
 // Bounds returns a ledger's, by what it says now.
@@ -32,6 +32,7 @@ type Desk struct {
 	last     config.Rates
 	saved    saved
 	pledging pledging
+	tracers  []*tracer
 
 	promises   map[direction][]promise
 	winding    map[direction]protocol.Instant // Until when. See windDown.

@@ -1,7 +1,6 @@
 package reconcile
 
 import (
-	"cmp"
 	"log/slog"
 	"slices"
 	"time"
@@ -166,47 +165,65 @@ func (a *audit) payOnward(h *hop, in *protocol.Evidence, leg *protocol.Leg, char
 		if ours {
 			agreed = a.trails.Open(&out.Escrow)
 		}
+		pay := func(short protocol.Amount) {
+			m.Short = short
+			a.reinstate(h, in, onward{to.Ledger, out, ours, agreed}, m, done)
+		}
 		if agreed == nil || in.Amount < agreed.Amount {
-			paid := protocol.Hop{Ledger: h.ledger, Amount: in.Amount}
-			m.Short = to.Amount - a.trader.Covered(paid, to, in.PreparedAt, min(cmp.Or(in.SettledAt, a.ask.Began), a.ask.Began))
+			a.shortfall(h.ledger, in, to, pay)
+		} else {
+			pay(0)
 		}
-		if ours && agreed == nil && m.Short == 0 && h.ledger == a.ledger && in.State == protocol.Executed && a.predates(in) && a.ask.Began <= in.SettledAt {
-			// Its payout has no note, so we may have looked for this escrow before it was put back.
-			a.list(&protocol.Break{Kind: protocol.Untraced, Payment: in.Terms.ID(), Escrow: out.ID, Payee: out.Payer, Amount: out.Amount, Closed: true}, func() {})
-		}
-		needed := true
-		switch {
-		case in.State == protocol.Prepared:
-			// An empty slot is filled, or voided, as for any escrow that has just arrived.
-			needed = agreed != nil && m.Short == 0 && in.Expiry >= agreed.Expiry && out.State == protocol.Prepared && out.InDoubt
-		case out != nil && !stands(out) && !out.InDoubt && (ours || out.State == protocol.Voided):
-			// Its refund is final. If we have been paid for it only through the restore, the operator must know who has the money.
-			if a.spans(in) || h.ledger == a.ledger && a.predates(in) && a.ask.Began <= in.SettledAt {
-				a.list(&protocol.Break{Kind: protocol.Surplus, Payment: in.Terms.ID(), Escrow: in.ID, Payer: in.Payee, Amount: in.Amount, Other: h.ledger}, done)
-				return
-			}
-			needed = false
-		case m.Proof == nil:
-			needed = m.Short == 0 && !stands(out) // It is held again, until the notaries repeat their verdict.
-		case ours && out.State == protocol.Executed:
-			// If the payment has run on into this era, the next connector may have looked too soon, and we may have a break that is now mended.
-			needed = in.PreparedAt <= a.ask.Began && max(in.SettledAt, out.PreparedAt) >= a.ask.Began
-		}
-		if !needed {
-			done()
+	})
+}
+
+// onward is what an incoming hop's onward slot has.
+type onward struct {
+	ledger string
+	escrow *protocol.Evidence // Nil if it is empty.
+	ours   bool               // It is what the letter asks for.
+	agreed *trail.Trail       // Our note in it, or nil.
+}
+
+// reinstate sends the command for an onward slot, if that needs it.
+func (a *audit) reinstate(h *hop, in *protocol.Evidence, to onward, m *protocol.Reinstate, done func()) {
+	out, ours, agreed := to.escrow, to.ours, to.agreed
+	if ours && agreed == nil && m.Short == 0 && h.ledger == a.ledger && in.State == protocol.Executed && a.predates(in) && a.ask.Began <= in.SettledAt {
+		// Its payout has no note, so we may have looked for this escrow before it was put back.
+		a.list(&protocol.Break{Kind: protocol.Untraced, Payment: in.Terms.ID(), Escrow: out.ID, Payee: out.Payer, Amount: out.Amount, Closed: true}, func() {})
+	}
+	needed := true
+	switch {
+	case in.State == protocol.Prepared:
+		// An empty slot is filled, or voided, as for any escrow that has just arrived.
+		needed = agreed != nil && m.Short == 0 && in.Expiry >= agreed.Expiry && out.State == protocol.Prepared && out.InDoubt
+	case out != nil && !stands(out) && !out.InDoubt && (ours || out.State == protocol.Voided):
+		// Its refund is final. If we have been paid for it only through the restore, the operator must know who has the money.
+		if a.spans(in) || h.ledger == a.ledger && a.predates(in) && a.ask.Began <= in.SettledAt {
+			a.list(&protocol.Break{Kind: protocol.Surplus, Payment: in.Terms.ID(), Escrow: in.ID, Payer: in.Payee, Amount: in.Amount, Other: h.ledger}, done)
 			return
 		}
-		before := trail.Trail{Ledger: h.ledger, Escrow: in.ID, Payer: in.Payer, Amount: in.Amount, Expiry: in.Expiry}
-		m.Note = a.trails.Seal(&before, in.Terms.ID(), slot.On(to.Ledger), &m.Prepare)
-		a.do(to.Ledger, m, func(r *protocol.Reply) {
-			if r.Refusal == protocol.Expired && in.State == protocol.Executed && out != nil && out.State == protocol.Prepared {
-				a.watch(h) // That ledger has lost nothing, so the escrow there runs its course.
-			}
-			if r.Refusal != protocol.OK && r.Refusal != protocol.Expired && m.Proof != nil {
-				slog.Warn("a payout that we were paid for is not made again yet", "payment", in.Terms.ID(), "ledger", to.Ledger, "amount", to.Amount, "refusal", r.Refusal)
-			}
-			done()
-		})
+		needed = false
+	case m.Proof == nil:
+		needed = m.Short == 0 && !stands(out) // It is held again, until the notaries repeat their verdict.
+	case ours && out.State == protocol.Executed:
+		// If the payment has run on into this era, the next connector may have looked too soon, and we may have a break that is now mended.
+		needed = in.PreparedAt <= a.ask.Began && max(in.SettledAt, out.PreparedAt) >= a.ask.Began
+	}
+	if !needed {
+		done()
+		return
+	}
+	before := trail.Trail{Ledger: h.ledger, Escrow: in.ID, Payer: in.Payer, Amount: in.Amount, Expiry: in.Expiry}
+	m.Note = a.trails.Seal(&before, in.Terms.ID(), m.On(to.ledger), &m.Prepare)
+	a.do(to.ledger, m, func(r *protocol.Reply) {
+		if r.Refusal == protocol.Expired && in.State == protocol.Executed && out != nil && out.State == protocol.Prepared {
+			a.watch(h) // That ledger has lost nothing, so the escrow there runs its course.
+		}
+		if r.Refusal != protocol.OK && r.Refusal != protocol.Expired && m.Proof != nil {
+			slog.Warn("a payout that we were paid for is not made again yet", "payment", in.Terms.ID(), "ledger", to.ledger, "amount", m.Amount, "refusal", r.Refusal)
+		}
+		done()
 	})
 }
 

@@ -43,8 +43,8 @@ type Trader interface {
 	Traded() []string
 	// Forgotten names the others on which an earlier run may have had one.
 	Forgotten() []string
-	// Covered is how much of an outgoing amount an incoming one paid for, at the best price that was listed between two times.
-	Covered(in, out protocol.Hop, from, until protocol.Instant) protocol.Amount
+	// PastPrices also says how long before its incoming escrow a payout's price may have been agreed.
+	PastPrices() (_ Prices, agreedFor time.Duration)
 	// Unpaid tells of a payment that it has paid out, and that reconciling has not paid it for. The fate is what the ledger does about that.
 	Unpaid(restored string, b *protocol.Break, fate string)
 	// Repaid takes that back, since the ledger's operator has made it good.

@@ -25,6 +25,7 @@ const (
 // A bench is the connector C, which trades on A and B, and ledgers that answer it at once. The simulator has the payments that keep their evidence.
 type bench struct {
 	*Reconciler
+	Prices
 	out       node.Outbox
 	now       protocol.Instant
 	hops      map[string][]protocol.Evidence
@@ -35,6 +36,7 @@ type bench struct {
 	lie       func(ledger string, m *protocol.ReadHops) *protocol.Hops
 }
 
+func (b *bench) PastPrices() (Prices, time.Duration)                              { return b, 0 }
 func (*bench) Traded() []string                                                   { return []string{"A", "B"} }
 func (b *bench) Forgotten() []string                                              { return slices.Clone(b.forgotten) }
 func (*bench) Covered(_, out protocol.Hop, _, _ protocol.Instant) protocol.Amount { return out.Amount }

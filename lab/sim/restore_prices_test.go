@@ -1,0 +1,85 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"example.com/relay/client"
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/node"
+	"example.com/relay/lab/bugs"
+	"example.com/relay/lab/workload"
+	"example.com/relay/protocol"
+)
+
+// startEmptyWith starts a connector again with no disk, and with one pair.
+func startEmptyWith(c *machine, pair config.Pair) {
+	c.kill(empty)
+	c.config = withPair(c.config, pair)
+	c.start()
+}
+
+func withPair(c *config.Node, pair config.Pair) *config.Node {
+	next, settings := *c, *c.Connector
+	pair.Rate = [2]uint64{1, 1}
+	settings.Pairs, next.Connector = []config.Pair{pair}, &settings
+	return &next
+}
+
+func TestAConnectorPaysAgainOnAPairThatWasLostWithItsDisk(t *testing.T) {
+	wantPaidAtALostPrice(t, "C", config.Pair{From: "C", To: "B"})
+}
+
+func TestAConnectorPaysAgainAtAPriceThatWasLostWithItsDiskAndBothItsLedgers(t *testing.T) {
+	bugs.Open(t, 2990, bugs.Always)
+	wantPaidAtALostPrice(t, "BC", config.Pair{From: "B", To: "C", Fee: 9})
+}
+
+func wantPaidAtALostPrice(t *testing.T, lost string, next config.Pair) {
+	for _, mode := range bothModes {
+		var run *disaster
+		counts := rehearse(t, func(d *disaster) {
+			d.send(time.Second, mode, workload.Accept, 20*time.Second)
+			d.at(3*time.Second, func() { startEmptyWith(d.named["c1"], next) })
+			for _, id := range lost {
+				d.lose(string(id), 0, 5*time.Second, time.Second)
+			}
+			run = d
+		})
+		paidOnce(t, counts, run.confirmed[run.orders[0]])
+	}
+}
+
+// c0's old price has a trace on A. A thief pays that price after it has been raised, and signs as its own receiver.
+func TestTheTraceOfAReplacedPriceBuysNothing(t *testing.T) {
+	rehearse(t, func(d *disaster) {
+		c, dearer := d.named["c0"], config.Pair{From: "A", To: "B", Fee: 40}
+		d.send(0, client.Atomic, workload.Accept, 20*time.Second)
+		d.at(2*time.Second, func() {
+			if err := c.process.connector.Configure(c.clock(), withPair(c.config, dearer)); err != nil {
+				t.Error(err)
+			}
+			c.process.roundBy(d.now)
+		})
+		d.lose("B", 3*time.Second, 5*time.Second, 5*time.Second)
+		d.at(8*time.Second, func() { startEmptyWith(c, dearer) })
+		d.runUntil(d.now.Add(6 * time.Second))
+
+		thief := keyOf("key of A/wallet")
+		terms := protocol.Terms{Mode: protocol.Universal, Deadline: d.now.Add(time.Minute), Receiver: thief.Public().Key()}
+		in := &protocol.Prepare{Slot: protocol.SlotOf("2", "theft"), Payee: "c0", Amount: 102, Terms: terms, Expiry: d.now.Add(time.Hour)}
+		leg := &protocol.Leg{Out: protocol.Hop{Ledger: "B", Payee: "2", Amount: 100, Expiry: terms.Deadline}}
+		letter := protocol.NewPostbox(thief).Seal(keyOf("key of c0").Public(), terms.ID(), in.On("A"), leg)
+		in.Route = protocol.Route{Origin: "A/wallet", Letters: [][]byte{letter, {1}}}
+		p := d.named["A/wallet"].process
+		p.send(node.Envelope{To: "A/0", Message: &protocol.Request{Body: in}})
+		p.roundBy(d.now)
+		d.runUntil(d.now.Add(200 * ms))
+		if r := d.do("A", &protocol.Claim{Escrow: in.On("A"), Signature: thief.Sign(terms.ID().Acceptance())}); r.Refusal != protocol.OK {
+			t.Fatal(r.Refusal)
+		}
+		if b := d.awaitBooks().breaks["B"]; len(b) != 1 || b[0].Cause != protocol.PriceTooLow {
+			t.Errorf("the breaks are %+v", b)
+		}
+	})
+}
