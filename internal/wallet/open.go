@@ -16,6 +16,8 @@ func Open(c *config.Node, now protocol.Instant, disk vfs.FS, rows *state.Copy) (
 		return nil, nil, err
 	}
 	w.rows.Warm = rows
+	w.replays.Signatures.Open(c, disk)
+	w.receiver.RecallSignatures(disk)
 	folder := c.Resolve(c.Data)
 	penalties, listings := disk.PathJoin(folder, "penalties.json"), disk.PathJoin(folder, "listings")
 	saved, _ := files.Read(disk, penalties) // Without it, every connector starts afresh.

@@ -8,16 +8,19 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/ledgerclient"
 	"example.com/relay/internal/node"
+	"example.com/relay/internal/wallet/jotter"
+	"example.com/relay/internal/wallet/replay"
 	"example.com/relay/internal/wallet/state"
 	"example.com/relay/protocol"
 )
 
-// A Standby is the core of a wallet's node while its partner is active. It keeps a copy of the rows.
+// A Standby is the core of a wallet's node while its partner is active. It keeps a copy of the rows, and of its customers' signatures.
 type Standby struct {
-	out     node.Outbox
-	ledgers *ledgerclient.Set
-	home    *ledgerclient.Client
-	rows    *state.Follower
+	out        node.Outbox
+	ledgers    *ledgerclient.Set
+	home       *ledgerclient.Client
+	rows       *state.Follower
+	signatures replay.Signatures
 }
 
 // OpenStandby is Open for a node that waits.
@@ -26,12 +29,21 @@ func OpenStandby(c *config.Node, disk vfs.FS) (s *Standby, save func()) {
 	s.ledgers = ledgerclient.NewSet(c.Network, &s.out)
 	s.home = s.ledgers.Of(c.HomeLedger())
 	s.rows = state.NewFollower(rowSettings(c), s.home, &s.out)
+	s.signatures.Open(c, disk)
+	s.home.Watch(protocol.Watch{After: protocol.Present}, func(m *protocol.Changes) {
+		for i, payment := range s.home.Payments() {
+			s.signatures.Note(s.home, &m.Escrows[i], payment)
+		}
+	})
 	return s, s.ledgers.KeepHeads(disk, c.Resolve(c.Data))
 }
 
 // Step implements node.Core.
 func (s *Standby) Step(now protocol.Instant, from string, input any) {
-	if m, ok := input.(node.Reload); ok {
+	switch m := input.(type) {
+	case jotter.Done:
+		m()
+	case node.Reload:
 		s.ledgers.SetDirectory(m.Config.Network)
 		s.rows.Settings = rowSettings(m.Config)
 	}
@@ -41,6 +53,7 @@ func (s *Standby) Step(now protocol.Instant, from string, input any) {
 // Ready implements node.Core.
 func (s *Standby) Ready(now protocol.Instant) node.Effects {
 	s.rows.Ready(now)
+	s.signatures.Ready(now, &s.out)
 	s.ledgers.Ready(now)
 	return s.out.Take()
 }

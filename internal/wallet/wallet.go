@@ -14,6 +14,7 @@ import (
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/delivery"
+	"example.com/relay/internal/wallet/jotter"
 	"example.com/relay/internal/wallet/market"
 	"example.com/relay/internal/wallet/receive"
 	"example.com/relay/internal/wallet/replay"
@@ -81,6 +82,7 @@ func New(c *config.Node, now protocol.Instant) (*Wallet, error) {
 	w.receiver.Untaken, w.receiver.Ordered = w.untaken, w.sender.Details
 	w.equip(c)
 	w.sender.Originals, w.sender.Claim = w.receiver.Received, w.claimFor
+	w.sender.PaidMeanwhile = func(e *protocol.Escrow) { w.replays.Signatures.Note(w.home.Client, e, e.Terms.ID()) }
 	w.setTime(now)
 	return w, nil
 }
@@ -126,6 +128,8 @@ func (w *Wallet) Step(now protocol.Instant, from string, input any) {
 		w.market.Strain(m)
 	case market.ListingsKept:
 		w.market.Kept(m)
+	case jotter.Done:
+		m()
 	case node.Reload:
 		w.reload(m.Config)
 	case *protocol.Listing:
@@ -185,6 +189,7 @@ func (w *Wallet) Ready(now protocol.Instant) node.Effects {
 	w.out.WakeAt(coarse(w.receiver.Ready()))
 	w.receiver.Serving(w.TakesAnswers())
 	w.keepMarks()
+	w.replays.Signatures.Ready(now, &w.out)
 	w.rows.Ready()
 	w.sender.Serving(w.Serving())
 	w.sender.Submit()
@@ -267,5 +272,5 @@ func (w *Wallet) TakesAnswers() bool {
 func (w *Wallet) Quiesce() bool {
 	w.stopping = true
 	w.receiver.Serving(false)
-	return w.sender.Idle() && w.home.Pending() == 0 && w.receiver.Idle()
+	return w.sender.Idle() && w.home.Pending() == 0 && w.receiver.Idle() && !w.replays.Signatures.Behind()
 }

@@ -5,8 +5,12 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"example.com/relay/internal/flow"
+	"example.com/relay/internal/wallet/jotter"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 // A customer hears that a universal payment is paid when only our ledger has the signature. If that ledger is destroyed before
@@ -18,16 +22,29 @@ const (
 	signedFor = time.Minute
 	// maxSigned is over a second of the busiest wallet's payments.
 	maxSigned = 1 << 14
+	// signedSize holds as many on the disk.
+	signedSize = 400 * maxSigned
 )
 
 type signature struct {
 	protocol.PaymentSignature
-	origin string
+	origin string // Empty in the record of a refund.
 	until  protocol.Instant
 	escrow protocol.EscrowID
 }
 
+func init() { wire.Stored[signature]("signature of a received payment", 1) }
+
+func (s *signature) Code(c *wire.Coder) {
+	c.Fields(&s.PaymentSignature, &s.origin, &s.until, &s.escrow)
+}
+
 type signatures struct {
+	file   jotter.Jotter
+	unread [][]byte // Its records that we have yet to recall.
+	saving signature
+	buf    []byte
+
 	kept  flow.Ring[signature]
 	fresh []signature // Of this round.
 	// Each has a serial. These are those of the oldest that is kept, and of the first since we last lost the ledger.
@@ -50,6 +67,48 @@ func (r *Receiver) keepSignature(o *offer, settled *protocol.Escrow) {
 	if !ok {
 		return
 	}
+	signed := signature{
+		protocol.PaymentSignature{Payment: o.id, Signature: *o.signature, Replica: shown.Payouts.Replica, Payout: payout},
+		o.origin(), settled.Expiry.Add(signedFor), settled.ID,
+	}
+	s.keep(signed)
+	s.fresh = append(s.fresh, signed)
+	s.save(signed)
+}
+
+func (s *signatures) save(signed signature) {
+	s.saving = signed
+	s.buf = wire.Append(s.buf[:0], &s.saving)
+	s.file.Add(s.buf)
+}
+
+// RecallSignatures reads those that earlier runs kept, and has ours saved from now on.
+func (r *Receiver) RecallSignatures(disk vfs.FS) {
+	s := &r.signatures
+	s.file.Open(disk, disk.PathJoin(r.config.Resolve(r.config.Data), "signatures-received"), signedSize)
+	s.file.Read(func([]byte) bool { return true }, func(records [][]byte) { s.unread = records[max(len(records)-maxSigned, 0):] })
+}
+
+// recallSome takes few in a round, since a wallet that has just started has deadlines to meet.
+func (s *signatures) recallSome() {
+	some := s.unread[:min(len(s.unread), protocol.MaxSigned)]
+	for _, record := range some {
+		var signed signature
+		err := wire.Decode(record, &signed)
+		switch _, known := s.serials[signed.Payment]; {
+		case err != nil: // A later release wrote it.
+		case signed.origin == "":
+			s.forget(signed.escrow, signed.Payment)
+		case !known:
+			s.keep(signed)
+		}
+	}
+	if s.unread = s.unread[len(some):]; len(s.unread) == 0 {
+		s.unread = nil
+	}
+}
+
+func (s *signatures) keep(signed signature) {
 	for s.kept.Len() >= maxSigned {
 		delete(s.serials, s.kept.Pop().Payment)
 		s.oldest++
@@ -57,13 +116,8 @@ func (r *Receiver) keepSignature(o *offer, settled *protocol.Escrow) {
 	if s.serials == nil {
 		s.serials = map[protocol.PaymentID]int{}
 	}
-	s.serials[o.id] = s.oldest + s.kept.Len()
-	signed := signature{
-		protocol.PaymentSignature{Payment: o.id, Signature: *o.signature, Replica: shown.Payouts.Replica, Payout: payout},
-		o.origin(), settled.Expiry.Add(signedFor), settled.ID,
-	}
+	s.serials[signed.Payment] = s.oldest + s.kept.Len()
 	s.kept.Push(signed)
-	s.fresh = append(s.fresh, signed)
 }
 
 func (r *Receiver) spareAgain(origin string, id protocol.PaymentID) {
@@ -77,10 +131,17 @@ func (r *Receiver) spareAgain(origin string, id protocol.PaymentID) {
 
 // forgetSignature follows a refund. If a restore has brought that about, the sender may now pay some other way.
 func (r *Receiver) forgetSignature(refunded protocol.EscrowID, id protocol.PaymentID) {
-	s := &r.signatures
-	if serial, ok := s.serials[id]; ok && s.kept.At(serial-s.oldest).escrow == refunded {
+	if r.signatures.forget(refunded, id) {
+		r.signatures.save(signature{PaymentSignature: protocol.PaymentSignature{Payment: id}, escrow: refunded})
+	}
+}
+
+func (s *signatures) forget(refunded protocol.EscrowID, id protocol.PaymentID) (known bool) {
+	serial, known := s.serials[id]
+	if known = known && s.kept.At(serial-s.oldest).escrow == refunded; known {
 		delete(s.serials, id)
 	}
+	return known
 }
 
 func (s *signatures) prove(payouts *protocol.Payouts, leaf protocol.Hash) (protocol.Proof, bool) {
@@ -99,8 +160,12 @@ func (s *signatures) prove(payouts *protocol.Payouts, leaf protocol.Hash) (proto
 
 func (r *Receiver) shareSignatures() {
 	s := &r.signatures
+	if s.file.Ready(r.now, r.out); s.unread != nil {
+		s.recallSome()
+		r.out.WakeAt(r.now)
+	}
 	due, spare := s.fresh, r.home.Live()
-	if !spare {
+	if !spare && s.unread == nil {
 		for s.unsent = max(s.unsent, s.oldest); s.unsent < s.oldest+s.kept.Len(); s.unsent++ {
 			due = append(due, *s.kept.At(s.unsent - s.oldest))
 		}

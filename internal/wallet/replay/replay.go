@@ -24,7 +24,8 @@ type Origin interface {
 
 // A Desk takes connectors' replays.
 type Desk struct {
-	Bank Bank // It may be nil.
+	Bank       Bank // It may be nil.
+	Signatures Signatures
 
 	home    string
 	ledgers *ledgerclient.Set

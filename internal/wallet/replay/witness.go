@@ -6,7 +6,7 @@ import (
 )
 
 // A universal payment may be held in a backup, and have executed only on ledgers that are then restored. No connector
-// has a proof to bring back, and there is no notary. So the origin remembers the signatures of its latest ones.
+// has a proof to bring back, and there is no notary. So the origin remembers the signatures of its latest ones, and has more on its disk.
 const maxWitnessed = 1 << 15
 
 // A Bank is the wallet's, whose core is told of each payment that has executed, and outlasts the wallet's memory.
@@ -22,8 +22,11 @@ func (d *Desk) Changed(e *protocol.Escrow, payment protocol.PaymentID) {
 	if r, asked := d.recalls[payment]; asked && r.first == e.Slot {
 		delete(d.recalls, payment)
 	}
-	switch {
-	case e.Terms.Mode != protocol.Universal || len(e.Note) == 0: // We are shown only our customers' notes.
+	if !isFirstHop(e) {
+		return
+	}
+	home := d.ledgers.Of(d.home)
+	switch d.Signatures.Note(home, e, payment); {
 	case e.State == protocol.Executed && e.Acceptance != nil:
 		d.witnessed.Put(payment, e.Acceptance.Signature)
 	case e.State == protocol.Refunded: // Its sender may now pay some other way.
@@ -31,7 +34,8 @@ func (d *Desk) Changed(e *protocol.Escrow, payment protocol.PaymentID) {
 	case e.State == protocol.Prepared:
 		if signature := d.witnessed.Get(payment); signature != (protocol.Signature{}) {
 			d.payAgain(e.Slot, payment, signature)
-		} else if era := d.ledgers.Of(d.home).Eras().Current(); era.Restored() && e.PreparedAt <= era.Began {
+		} else if first := e.Slot; predatesRestore(home, e) {
+			d.Signatures.seek(payment, func(signature protocol.Signature) { d.payAgain(first, payment, signature) })
 			d.askOthers(e, payment)
 		}
 	}
