@@ -246,6 +246,10 @@ func (a *audit) prepared(e *entry) {
 		return
 	}
 	payer := a.named[e.Payer]
+	if payer != nil && e.IsInscription() {
+		e.order = &order{} // It is the trace of a connector's price.
+		return
+	}
 	if payer != nil {
 		e.payer = payer
 		a.findIncoming(e)
