@@ -2,12 +2,12 @@
 
 - State: open
 - Class: A
-- Takes: a restore, after the receiver's ledger, both wallets and the connectors have all lost the signature
+- Takes: a restore, after the receiver's ledger and its wallet's disk are destroyed, and the origin and the connectors have lost the signature too
 - Found by: a review
 - Tests: `TestAReceiverKeepsAPaymentThoughBothWalletsDieWithItsLedger`
 
 **How it shows.** It is what remains of bugs 2401 and [2800](2800-a-restarted-origin-has-no-spare.md). The last hop executes, and its receiver is told. Before the signature has reached a ledger that survives,
-every replica of the last ledger is destroyed, and both wallets and the connectors lose their memory. The surviving hops are refunded. A spare that is still on the wire is lost in the same way, and an origin needs two looks to [notice a silent site](2669-spare-unused-when-a-site-goes-silent.md).
+every replica of the last ledger is destroyed with its wallet's disk, and the origin and the connectors lose their memory. The surviving hops are refunded. A spare that is still on the wire is lost in the same way, and an origin needs two looks to [notice a silent site](2669-spare-unused-when-a-site-goes-silent.md).
 
 **What was tried.** The part in which the receiver's wallet survives could be fixed, and is bug 2800. In the rest, the payment cannot be put back on every hop, for this reason.
 
@@ -30,4 +30,9 @@ An outcome that is safe elsewhere before any hop shows it is what notaries give,
   If the receiver's wallet had another firm save its intent to accept before it claimed, the restored ledger could list each such payment as a break, and its suspense account could pay. An intent is no signature, so it charges nobody. That would add a round trip and a commit to every universal payment.
   With no such cost, the last connector could list as in doubt each incoming hop that expired during the outage, and whose payout the ledger has lost. That would name these payments among all that were never answered.
 
-Neither was built, so this bug still has a fix to try.
+**What was built then.** The receiver's wallet keeps its signatures [on its disk](2720-a-paid-local-payment-is-refunded.md), so it no longer loses them by a restart. `TestAReceiverKeepsAPaymentThoughBothWalletsRestartAsItsLedgerIsLost` fails without that.
+It does not help if that disk is lost, or its power within a second, or if only a standby is left, which is not sent the ledger's word.
+
+**Why neither list is a fix.** By steps 1 to 5 the sender is refunded, and no connector is out of pocket. So the receiver can be paid only with the operator's money, and the loss moves and does not end.
+An intent would not even show who lost it: a wallet can save one and then decline. The list without intents names every offer that was open, and none of those that the origin had not reached can be told from the rest.
+Either would help an operator to look into a receiver's complaint. Neither was built.

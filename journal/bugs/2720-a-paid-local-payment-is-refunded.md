@@ -1,22 +1,24 @@
 # 2720. A universal payment that was told `paid` is refunded after a restore of all its ledgers, if its wallets have restarted
 
-- State: open
+- State: fixed
 - Class: A
 - Takes: a backup that is taken while the offer is open, a restore of each ledger on its route, and a restart or takeover of the wallets at both ends
 - Found by: CI
-- Tests: `TestAPaidPaymentWithinOneLedgerIsNotRefundedAfterARestoreAndARestart`, `TestAPaidPaymentOverTwoRestoredLedgersOutlastsARestartOfBothWallets`
+- Tests: `TestAPaidPaymentOutlastsARestoreOfAllItsLedgersWhileAWalletsDiskDoes`, `TestAnOrderWhoseEndIsLostForGoodSaysSo`
 
-**How it shows.** [The test of a provider's life](../a-providers-life.md) met it in two of its first six seeds. The backup has the escrow, and the lost window has the acceptance, the receipt and both webhooks.
-After the restore the payment is `pending` again, and then `refunded` as `withdrawn`, with webhooks that say so.
+**How it showed.** [The test of a provider's life](../a-providers-life.md) met it in two of its first six seeds. The backup had the escrow, and the lost window had the acceptance, the receipt and both webhooks.
+After the restore the payment was `pending` again, and then `refunded` as `withdrawn`.
 
-**Cause.** It is the other half of [2685](2685-a-local-offer-lapses-after-a-restart-too.md). The wallet cannot tell whether the offer was accepted or declined in the lost window, and refunds it. Its only hop and both its wallets are in the one place, so no other party has the signature.
+**Cause.** Outside the restored ledgers, the signature was only in the wallets' memory. [2813](2813-a-posted-payment-is-refunded.md) and [2815](2815-a-restarted-origin-forgets-what-was-paid.md) had mended the cases in which a bank's core or the receiver's process outlasted the origin's.
 
-**Across ledgers** the receiver's wallet can bring it back, which is [bug 2815](2815-a-restarted-origin-forgets-what-was-paid.md). It is still refunded, with no break, if that wallet has restarted too, has since been paid 16,384 more, or does not answer before the connectors finish.
+**The fix.** An origin appends each signature to a file, with those that its sweep finds were paid while it was down. A standby follows the ledger's universal escrows, and keeps a file of its own.
+The file holds at least 600,000, and is read only when a restore has frozen a first hop. The receiver's wallet keeps its latest 16,384 likewise, for an origin that has lost its disk.
+An order that nobody can bring back now fails as `lost_in_restore`, whose message says that it may have been told `paid`.
 
-**With a pooled end it is fixed,** as [bug 2813](2813-a-posted-payment-is-refunded.md), unless the core had yet to be told, or stays silent until 5 s after the ledger opens. A payment that it has posted then ends as `already_posted` or `already_debited`.
+**A wrong belief.** We had left the file unbuilt because it could miss that a first restore ended in a refund, and pay after a second restore from the same backup. It records such refunds too.
+A node that was away throughout the first does miss one. But it then puts back a payment that truly executed, and whose refund was told as `lost_in_restore`.
 
-**Why the rest is open.** If the wallet's memory and disk go with the ledger, two runs leave the same backup and nothing else: in one the receiver accepted, and in the other it declined. Either end breaks one of those answers.
-Such a payment is then lost as one is that began after the backup. Atomic mode does not have this bug, since the notaries keep the verdict.
+**Cost.** 105 bytes on the origin's disk for each universal payment, up to 128 MB, and up to 13 MB on the receiver's. Each file is written at once and synced once a second, and no payment waits for either.
+A ledger sends its universal changes to the wallet's standby too. In `lab/cost`, whose disks are in memory, wallets allocate 22,846 bytes for a universal payment, against 19,660.
 
-**Not built.** A wallet that only restarts could keep its latest signatures in a file, and a standby could note them as it follows the ledger. That would narrow this bug to the loss of those too.
-But such a file can miss that a first restore ended in a refund. After a second restore from the same backup it would then pay an order that was told `refunded`.
+**What is left** is [2991](2991-every-copy-of-a-signature-is-lost.md), in which those disks are lost too. It has this bug's first two tests, which emptied them.

@@ -122,7 +122,7 @@ func TestOpenPaymentsOpensNothingUnlessConfigured(t *testing.T) {
 	wallet := n.Nodes["B/wallet"]
 	files, err := wallet.Disk.List(wallet.Config.Resolve(wallet.Config.Data))
 	unexpected := func(name string) bool {
-		return !strings.HasPrefix(name, "directory") && !slices.Contains([]string{"heads", "listings", "seen.json"}, strings.TrimSuffix(name, ".new")) &&
+		return !strings.HasPrefix(name, "directory") && !slices.Contains([]string{"heads", "listings", "seen.json", "signatures-received"}, strings.TrimSuffix(name, ".new")) &&
 			name != "choices.json" && name != "default.json"
 	}
 	if n.Check(err); slices.ContainsFunc(files, unexpected) || account.Available != 100001 {

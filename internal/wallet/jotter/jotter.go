@@ -35,6 +35,7 @@ type Jotter struct {
 	full int64
 
 	waiting  []byte
+	spare    []byte // Space that the last job has done with.
 	readings []reading
 	busy     bool
 	unsynced bool
@@ -51,7 +52,9 @@ type reading struct {
 type Done func()
 
 // Open says where the records are, and how many bytes of them are kept at least.
-func (j *Jotter) Open(disk vfs.FS, path string, size int64) { j.disk, j.path, j.full = disk, path, size }
+func (j *Jotter) Open(disk vfs.FS, path string, size int64) {
+	j.disk, j.path, j.full = disk, path, size
+}
 
 // Add appends a record of under 64 KiB.
 func (j *Jotter) Add(record []byte) {
@@ -91,7 +94,7 @@ func (j *Jotter) Ready(now protocol.Instant, out *node.Outbox) {
 		j.unsynced, j.synced = false, now
 	}
 	data, readings := j.waiting, j.readings
-	j.waiting, j.readings, j.busy = nil, nil, true
+	j.waiting, j.readings, j.busy = j.spare[:0], nil, true
 	out.Do(func() (any, error) {
 		var unwritten error
 		if len(data) > 0 || sync {
@@ -99,6 +102,7 @@ func (j *Jotter) Ready(now protocol.Instant, out *node.Outbox) {
 		}
 		found, unread := j.read(readings)
 		return Done(func() {
+			j.spare = data
 			j.end(errors.Join(unwritten, unread))
 			for i, r := range readings {
 				r.done(found[i])
