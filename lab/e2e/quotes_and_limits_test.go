@@ -27,7 +27,6 @@ type lonePair struct {
 
 // newLonePair lets a test edit the network's files before it starts.
 func newLonePair(test *testing.T, edit func(lonePair)) lonePair {
-	slow.Test(test)
 	t := lonePair{terminal: newTerminal(test)}
 	t.write("network.json", drainingNetwork)
 	t.run("relay init network.json --auto-accept=false")
@@ -42,6 +41,7 @@ func newLonePair(test *testing.T, edit func(lonePair)) lonePair {
 }
 
 func TestAnAtomicQuoteLeavesTimeForTheRefund(test *testing.T) {
+	slow.Test(test)
 	bugs.Open(test, 2900, bugs.Always)
 	t := newLonePair(test, func(lonePair) {})
 	deadline := time.Now().Add(patience)
@@ -53,6 +53,7 @@ func TestAnAtomicQuoteLeavesTimeForTheRefund(test *testing.T) {
 }
 
 func TestARouteThatIsOnlyAtomicIsNotSaidToLockTooLong(test *testing.T) {
+	slow.Test(test)
 	bugs.Open(test, 2901, bugs.Always)
 	t := newLonePair(test, func(t lonePair) { t.rewrite(t.file, "atomic_only = false", "atomic_only = true") })
 	_, err := t.sender.Quote(t.Context(), client.Order{Sender: "A:1", Receiver: "B:1", Amount: 100, Mode: client.Universal, MaxLockMS: time.Hour.Milliseconds()})
@@ -62,6 +63,7 @@ func TestARouteThatIsOnlyAtomicIsNotSaidToLockTooLong(test *testing.T) {
 }
 
 func TestNoQuoteIsGivenForADeadlineBeyondItsConnectorsLimit(test *testing.T) {
+	slow.Test(test)
 	bugs.Open(test, 2903, bugs.Always)
 	t := newLonePair(test, func(t lonePair) { t.rewrite(t.file, "max_hold = '1h0m0s'", "max_hold = '1m'") })
 	deadline := time.Now().Add(10 * time.Minute)
@@ -72,6 +74,7 @@ func TestNoQuoteIsGivenForADeadlineBeyondItsConnectorsLimit(test *testing.T) {
 }
 
 func TestAFedPriceOutlastsAReloadWithANewWebhookSecret(test *testing.T) {
+	slow.Test(test)
 	bugs.Open(test, 2905, bugs.Always)
 	endpoint := httptest.NewServer(http.NotFoundHandler())
 	defer endpoint.Close()
@@ -95,6 +98,7 @@ func TestAFedPriceOutlastsAReloadWithANewWebhookSecret(test *testing.T) {
 }
 
 func TestALockLimitOfZeroIsNotTakenForTheDefault(test *testing.T) {
+	slow.Test(test)
 	bugs.Open(test, 2906, bugs.Always)
 	t := newLonePair(test, func(lonePair) {})
 	url, token, err := t.net.API("A")
