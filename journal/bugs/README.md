@@ -914,7 +914,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2701](2701-an-alarm-for-a-closing-that-has-come.md) | B | A notary raises an alarm for a closing that it has just got | a test on a crowded machine | fixed | `TestAClosingThatComesDuringAQuestionRaisesNoAlarm` |
 | [2702](2702-a-record-outlives-its-lost-escrow.md) | B | A payment that arrives as its ledger is lost comes back as a transfer, with no sender or memo | CI | fixed | `TestNoRecordOfALostEscrowIsFiledInTheNextEra` |
 | [2703](2703-the-rest-of-a-return-is-refused.md) | B | After a restore, the rest of a partly returned payment is refused as `already_posted` | CI | fixed | `TestARestoreKeepsFeesAndTheLimitOnReturns` |
-| [2720](2720-a-paid-local-payment-is-refunded.md) | A | A universal payment that was told `paid` is refunded after a restore of all its ledgers, if its wallets have restarted | CI | **open** | `TestAPaidPaymentWithinOneLedgerIsNotRefundedAfterARestoreAndARestart` |
+| [2720](2720-a-paid-local-payment-is-refunded.md) | A | A universal payment that was told `paid` is refunded after a restore of all its ledgers, if its wallets have restarted | CI | fixed | `TestAPaidPaymentOutlastsARestoreOfAllItsLedgersWhileAWalletsDiskDoes` |
 | [2721](2721-half-a-closing-in-a-backup.md) | B | After a restore, a pooled account's next holder inherits the last one's history and keys | CI | fixed | `TestABackupThatRecordsAPooledClosingHasAllOfIt` |
 | [2740](2740-starved-nodes-settle-late.md) | E | If nodes suddenly lose nearly all their CPU, what is locked already settles late, and a timely acceptance can be refunded | a benchmark | **open** | `TestWhatIsLockedSettlesInTimeThoughNotariesAreStarved` |
 | [2741](2741-the-audit-reports-what-it-could-not-read.md) | B | The audit reports losses for escrows that are only late, and breaches for what it could not read | a review | fixed | `TestWhatWasNotReadIsNeitherPassedNorABreach` |
@@ -948,7 +948,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2786](2786-restore-advises-a-flag-that-fails.md) | E | A restore calls a log cut short, though `--accept-damage` cannot open it | an independent trial | fixed | `TestACopyThatDoesNotOpenIsNotCalledCutShort` |
 | [2787](2787-log-without-witness-passes-for-whole.md) | A | A log that is cut short passes for whole if the file `synced` is gone too | an independent trial | fixed | `TestALogThatHasLostItsWitnessDoesNotPassForWhole` |
 | [2788](2788-restart-forgets-past-prices.md) | A | After a connector's restart, a restore does not bring back its payouts at a lower price | an independent trial | fixed | `TestAConnectorPaysAgainAtAPriceFromBeforeItsRestart` |
-| [2789](2789-payout-at-a-forgotten-price.md) | A | A lost payout is not made again if its connector no longer knows the price | an independent trial | **open** | `TestAConnectorPaysAgainAtAPriceThatWasLostWithItsDisk` |
+| [2789](2789-payout-at-a-forgotten-price.md) | A | A lost payout is not made again if its connector no longer knows the price | an independent trial | fixed | `TestAConnectorPaysAgainAtAPriceThatWasLostWithItsDisk` |
 | [2790](2790-operators-revocation-voids-heads.md) | A | To revoke the operator's key makes a ledger that has gone back disbelieve a true head | an independent trial | fixed | `TestAHeadStopsALedgerThoughItsOperatorsKeyHasBeenRevoked` |
 | [2791](2791-true-head-under-a-former-key.md) | A | A ledger that has gone back serves on if it cannot tell that a head's former key was safe | an independent trial | fixed | `TestAHeadStopsALedgerThoughAKeyFromAnotherFileHasBeenRevoked` |
 | [2792](2792-later-trials-archive-believed.md) | B | A replica serves an earlier release's trial archive as history, if the trial ran after the ledger was founded | an independent trial | fixed | `TestATrialsArchiveIsNotTakenForThatOfALedgerThatIsAsOld` |
@@ -1027,6 +1027,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2945](2945-keys-that-no-disk-has.md) | A | An old key pays again if an earlier release lost it from every copy, and no archive has it | a review | **open** | `TestAnOldKeyDoesNotPayAgainThoughNoDiskHasIt` |
 | [2960](2960-a-lost-pooled-closing-cannot-be-repeated.md) | B | A pooled account's lost closing cannot be repeated once the core has a new holder | a review | fixed | `TestALostClosingCanBeRepeatedThoughTheCoreHasANewHolder` |
 | [2961](2961-a-lost-already-posted-is-told-as-declined.md) | B | A lost `already_posted` is told as `declined` | a review | fixed | `TestALostWordOfTheReceiversBankIsNotTakenForADecline` |
+| [2990](2990-a-price-lost-with-both-ledgers.md) | A | A lost payout is not made again if its connector has lost its disk and both its ledgers, and has raised the price | a review | **open** | `TestAConnectorPaysAgainAtAPriceThatWasLostWithItsDiskAndBothItsLedgers` |
 | [3020](3020-a-thawed-notary-serves-beside-its-successor.md) | E | A notary that thaws goes on voting beside its successor | a review | fixed | `TestANotaryThatThawsBesideItsSuccessorEnds` |
 
 <!-- lab/bugs/list ends here. -->
