@@ -71,7 +71,7 @@ func (s *Server) suspendedGrant(v state.View, id string) []records.Doubt {
 	if debit, _ := g.Paid(s.site.Now(), s.site.Asset()); debit != nil {
 		words += " It is known to have spent " + debit.String() + "."
 	}
-	if restore, _ := records.LastRestore(v); v.Restored() && s.site.Pooled(g.Account()) && g.Limited(restore.Seen, s.site.Now()) {
+	if restore, _ := records.LastRestore(v); v.Restored() && s.site.HasPool() && g.Limited(restore.Seen, s.site.Now()) {
 		words += " What else it has spent cannot be known, so its limit counts as used up."
 	}
 	return []records.Doubt{{ID: id, Words: words}}
@@ -83,7 +83,8 @@ func (s *Server) confirmGrant(t *state.Tx, id string) bool {
 		return false
 	}
 	// A bank's core keeps the payments within the ledger that a restore loses, and cannot be asked for a list of them.
-	if restore, _ := records.LastRestore(t.View); g.Doubted && t.Restored() && s.site.Pooled(g.Account()) {
+	// Any account may have made one, by paying a pooled account.
+	if restore, _ := records.LastRestore(t.View); g.Doubted && t.Restored() && s.site.HasPool() {
 		g.exhaust(restore.Seen)
 	}
 	g.Doubted = false

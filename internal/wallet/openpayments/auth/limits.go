@@ -176,12 +176,20 @@ func ChargeUnknown(t *state.Tx, account string, p Spend, at time.Time) {
 func (g *Grant) Paid(now time.Time, home records.Asset) (debit, receive *records.Amount) {
 	spent, _ := g.spentAt(now)
 	if spent.Used {
-		debit = new(home.Of(spent.Debit - spent.PendingDebit))
+		debit = new(home.Of(upTo(g.limits().Debit, spent.Debit-spent.PendingDebit)))
 	}
 	if spent.Used && !spent.Mixed {
-		receive = new(spent.Receive.Of(spent.Receive.Value - spent.PendingReceive))
+		receive = new(spent.Receive.Of(upTo(g.limits().Receive, spent.Receive.Value-spent.PendingReceive)))
 	}
 	return debit, receive
+}
+
+// upTo bounds a sum by a limit, which may be nil. After a restore more can count against a grant than it could ever have spent.
+func upTo(limit *records.Amount, sum int64) int64 {
+	if limit == nil {
+		return sum
+	}
+	return min(sum, limit.Value)
 }
 
 func (s *Server) getSpent(r *call.Request) (any, error) {

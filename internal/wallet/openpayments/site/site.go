@@ -80,6 +80,9 @@ func (s *Site) Address(account string) string { return s.Ledger.ID + ":" + accou
 // Pooled reports whether a bank's core has an account's balance.
 func (s *Site) Pooled(account string) bool { return s.bank != nil && s.bank.Pools(account) }
 
+// HasPool reports whether it has any account's.
+func (s *Site) HasPool() bool { return s.bank != nil && len(s.bank.Prefixes) > 0 }
+
 // Asset is that of our ledger.
 func (s *Site) Asset() records.Asset { return records.AssetOf(s.Ledger) }
 
