@@ -40,6 +40,7 @@ var rowSteps = []rowStep{
 	{"the default choice", copyDefault},
 	{"the unrecorded history", markUnrecorded},
 	{"reopenings", findReopenings},
+	{"the IDs of transfers", keepTransfers},
 }
 
 // Rows is what a rowStep has to work with.

@@ -1,11 +1,13 @@
-# 2934. After a restore, a pooled account's grant shows more spent than its limit
+# 2934. After a restore, a grant shows more than its limit as spent
 
-- State: open
+- State: fixed
 - Class: B
-- Takes: a backup that is taken while an Open Payments payment is under way, and a restore from it
+- Takes: a restore, with a pooled account's payment pending in the backup
 - Found by: an independent trial
-- Tests: `TestAGrantThatIsUsedUpShowsNoMoreThanItsLimit`
+- Tests: `TestAGrantThatCountsAsUsedUpShowsItsLimitAsSpent`
 
-**How it shows.** A grant of 2,500 makes one payment of 1,000, which waits for the core during the backup. After the restore and the confirmation, its `spentDebitAmount` is 3,500. No more money has moved.
+**How it showed.** A grant of 2,500 had made one payment of 1,000, and showed 3,500 as spent.
 
-**Cause.** The confirmation counts the whole limit as spent, and what is under way on top of that, in case it fails. If it is paid, both stay.
+**Cause.** Such a grant counts as used up, however its pending payments end, so those were counted on top of its limit. The same sum was shown. A lost payment that counts against every grant that could have made it could do likewise.
+
+**The fix.** What is shown stops at the limit, which no grant can have passed. The count that refuses payments is unchanged. It costs nothing.

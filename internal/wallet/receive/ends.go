@@ -147,7 +147,7 @@ func (r *Receiver) viewWithKeys(party ledgerclient.Party, e *protocol.Escrow, us
 			if believed {
 				keepIf(true, l.Writer)
 			} else {
-				r.mayHaveTold(e, finding, func(told bool) { keepIf(told, unknownWriter) })
+				r.keepsID(e, finding, func(keeps bool) { keepIf(keeps, unknownWriter) })
 			}
 		}
 		if finding == letter.Doubted {

@@ -217,7 +217,7 @@ func TestAnUnrecordedEscrowIsNotBelievedIfAThiefCouldHaveMadeIt(t *testing.T) {
 		want  string
 	}{
 		{"A/wallet", clock + 1, protocol.Executed, "paid from B:0"},
-		{"A/wallet", clock - 1, protocol.Executed, "no payment"},
+		{"A/wallet", clock - 1, protocol.Executed, senderless},
 		{"B/wallet", clock + 1, protocol.Refunded, "refunded from B:0"},
 		{"B/wallet", clock - 1, protocol.Refunded, "no payment"},
 		{"B/wallet", clock - 1, protocol.Executed, "paid from B:0"}, // It has our signature.
