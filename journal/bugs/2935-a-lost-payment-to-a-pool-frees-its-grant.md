@@ -1,12 +1,15 @@
-# 2935. After a restore, a grant pays a pooled account more than its limit
+# 2935. After a restore, an ordinary account's grant pays a pooled account beyond its limit
 
-- State: open
+- State: fixed
 - Class: B
-- Takes: a restore that loses an Open Payments payment from an ordinary account to a pooled one on its ledger
+- Takes: a restore of a ledger whose wallet has a pool
 - Found by: an independent trial
 - Tests: `TestALostPaymentToAPooledAccountCountsAgainstItsGrant`
 
-**How it shows.** A grant of 1,000 pays 1,000. After the restore that payment reads as 410 `already_paid`, but the grant shows nothing spent, and pays 1,000 more. The receiver has 2,000.
-The first debit is [lost for good](2410-a-lost-payment-stays-posted.md), so the bank bears it, or charges the holder twice what it allowed.
+**How it showed.** A grant of 1,000 paid 1,000 to a pooled account. A restore lost that, and the bank's core kept it. Once confirmed, the grant paid 1,000 more.
 
-**Cause.** A core keeps a payment of which either end is pooled. A grant counts as used up only if its own account is, and a read that finds the payment in the core charges no grant.
+**Cause.** A core cannot list the payments that only it has kept, so grants count as used up. That was applied only where the payer was pooled, though a pooled receiver is enough.
+
+**The fix.** It applies to every limited grant of a wallet that has a pool.
+
+**Cost.** After a restore, such a wallet's ordinary customers too must consent again, or wait for their grant's next period.

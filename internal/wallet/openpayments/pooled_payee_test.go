@@ -2,12 +2,9 @@ package openpayments_test
 
 import (
 	"testing"
-
-	"example.com/relay/lab/bugs"
 )
 
 func TestALostPaymentToAPooledAccountCountsAgainstItsGrant(t *testing.T) {
-	bugs.Open(t, 2935, bugs.Always)
 	c, core := newPooledApp(t)
 	c.payer = "1"
 	quote := func() answer {

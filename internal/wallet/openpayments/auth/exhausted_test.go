@@ -4,11 +4,9 @@ import (
 	"testing"
 
 	"example.com/relay/internal/wallet/openpayments/records"
-	"example.com/relay/lab/bugs"
 )
 
 func TestAGrantThatIsUsedUpShowsNoMoreThanItsLimit(t *testing.T) {
-	bugs.Open(t, 2934, bugs.Always)
 	g := &Grant{Access: []Access{{Type: records.Payments, Limits: &Limits{Debit: &records.Amount{Value: 2500}}}}}
 	pending, now := Spend{Debit: records.Amount{Value: 1000}}, day("2027-01-01")
 	if err := g.Spend(&pending, now); err != nil {
