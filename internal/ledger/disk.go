@@ -6,6 +6,7 @@ import (
 	"io"
 	"log/slog"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -22,6 +23,7 @@ const (
 	corruptFile  = "corrupt"         // Left in currentDir when the store is found corrupt while running.
 	restoredFile = "restored"        // In currentDir, from an operator who means to restore it, and goes by an old guide.
 	asideDir     = "replica.corrupt" // A currentDir that was corrupt, kept for the operator. Later ones add a number.
+	outdatedFile = "aside-outdated"  // No asideDir has the last log with which the replica took part.
 )
 
 // BackupHeadFile is in a backup's currentDir, with the checksums of its files. To open a folder changes those, and so removes it.
@@ -120,7 +122,31 @@ func (d *disk) setAside(cause error) error {
 	}
 	slog.Error("setting the data aside, to copy it afresh from the other replicas", "to", d.path(aside), "cause", cause)
 	_ = d.closeFiles() // It would only report the corruption again.
-	return d.fs.Rename(d.path(currentDir), d.path(aside))
+	block, damage := d.readBlock()
+	partial := damage == nil && block.Past.Unfilled
+	if partial && !slices.ContainsFunc(names, isAside) {
+		if err := files.Touch(d.fs, d.path(outdatedFile)); err != nil {
+			return err
+		}
+	}
+	if err := errors.Join(d.fs.Rename(d.path(currentDir), d.path(aside)), files.SyncDir(d.fs, d.root)); err != nil {
+		return err
+	}
+	if partial || !slices.Contains(names, outdatedFile) {
+		return nil
+	}
+	return d.fs.Remove(d.path(outdatedFile))
+}
+
+func isAside(name string) bool { return strings.HasPrefix(name, asideDir) }
+
+// outdateSetAside is for a replica that has caught up. If it loses that log too, an earlier one must not stand for it.
+func (d *disk) outdateSetAside() error {
+	names, err := d.fs.List(d.root)
+	if err != nil || !slices.ContainsFunc(names, isAside) || slices.Contains(names, outdatedFile) {
+		return err
+	}
+	return files.Touch(d.fs, d.path(outdatedFile))
 }
 
 // markIfCorrupt has the next start set the data aside, if a read has found it corrupt.

@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"slices"
-	"strings"
 
 	"example.com/relay/internal/ledger/raftlog"
 	"example.com/relay/internal/ledger/replication"
@@ -24,6 +23,11 @@ func (d *disk) readBlock() (superblock.Block, error) {
 }
 
 func (d *disk) saveBlock(b *superblock.Block) error {
+	if !b.Past.Unfilled {
+		if err := d.outdateSetAside(); err != nil {
+			return err
+		}
+	}
 	if err := superblock.KeepFounders(d.fs, d.path(currentDir), b.Past.Founders); err != nil {
 		return err
 	}
@@ -102,12 +106,12 @@ func (d *disk) readSetAside() (remains []replication.Remains, err error) {
 	names, err := d.fs.List(d.root)
 	slices.Sort(names)
 	for _, name := range names {
-		if !strings.HasPrefix(name, asideDir) {
+		if !isAside(name) {
 			continue
 		}
 		log, damage := raftlog.Read(d.fs, d.path(name))
 		founders := superblock.Founders(d.fs, d.path(name)) // Without them, only the log's entries can show its history.
-		remains = append(remains, replication.Remains{Log: log, Founders: founders, Damaged: damage != nil})
+		remains = append(remains, replication.Remains{Log: log, Founders: founders, Damaged: damage != nil, Outdated: slices.Contains(names, outdatedFile)})
 		slog.Warn("there is data that was set aside", "in", d.path(name), "term", log.End().Term, "index", log.End().Index, "damage_to_its_log", damage)
 	}
 	return remains, err

@@ -18,6 +18,7 @@ type Remains struct {
 	*raftlog.Log
 	Founders []uint64 // Of the disk that it was on, if they are known.
 	Damaged  bool     // It may have gone any distance beyond what can be read.
+	Outdated bool     // It is not the last log with which its replica took part, so it cannot stand for that.
 }
 
 // bestRemains are those that go furthest, unless they are of another history. Their log is empty if there are none.
@@ -34,6 +35,9 @@ func (g *Group) bestRemains() Remains {
 // setAside is how far the logs that were set aside may go. So an operator gives up on one by moving its folder away.
 func (g *Group) setAside() (best raftlog.Position) {
 	for _, r := range g.Remains {
+		if r.Outdated {
+			continue
+		}
 		if r.Damaged {
 			return raftlog.Position{Index: math.MaxUint64, Term: math.MaxUint64}
 		}
