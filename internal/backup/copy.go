@@ -196,7 +196,26 @@ func (c *copier) copyFile(name string) error {
 	return c.put(name, source, source)
 }
 
-// put takes a file with the same name, size and time of change for the same.
+// sameEnds reports whether a file begins and ends as another of its size does. Two replicas' files can be alike in name,
+// size and time, but a segment's ends say which disk's history it is of, and a table ends in its index.
+func sameEnds(source *os.File, path string, size int64) bool {
+	had, err := os.Open(path)
+	if err != nil {
+		return false // It is copied afresh.
+	}
+	defer had.Close()
+	n := min(size, 4<<10)
+	ours, theirs := make([]byte, n), make([]byte, n)
+	for _, at := range []int64{0, size - n} {
+		_, unread := source.ReadAt(ours, at)
+		if _, err := had.ReadAt(theirs, at); unread != nil || err != nil || !bytes.Equal(ours, theirs) {
+			return false
+		}
+	}
+	return true
+}
+
+// put takes a file with the same name, size, time of change and ends for the same.
 func (c *copier) put(name string, source *os.File, contents io.Reader) error {
 	info, err := source.Stat()
 	if err != nil {
@@ -209,7 +228,7 @@ func (c *copier) put(name string, source *os.File, contents io.Reader) error {
 	}
 	same := func(path string) bool {
 		had, err := os.Stat(path)
-		return err == nil && had.Size() == info.Size() && had.ModTime().Equal(info.ModTime())
+		return err == nil && had.Size() == info.Size() && had.ModTime().Equal(info.ModTime()) && sameEnds(source, path, info.Size())
 	}
 	if c.sums[name] == (file{}) || !same(path) {
 		_ = os.Remove(path) // If it stays, it cannot be written.
