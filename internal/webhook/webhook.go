@@ -41,6 +41,9 @@ type Message struct {
 	Stale <-chan struct{} `json:"-"` // Once this is closed, it is not tried again.
 	Cause []string        `json:"-"` // Whose doing it is, such as a ledger and then an account. At most five names.
 
+	// Confirm, unless it is nil, must succeed before any try that is not made at once. Whoever closes Stale may be out of touch by then.
+	Confirm func(context.Context) error `json:"-"`
+
 	Tries  int  `json:"-"` // Zero for as many as it takes.
 	Repeat bool `json:"-"` // It has waited, or failed before, and must take no place from those that are new.
 }
@@ -129,8 +132,9 @@ func (e *Endpoint) Deliver(ctx context.Context, m Message) bool {
 	} else if m.Repeat {
 		lane = again
 	}
+	began := time.Now()
 	try := func() {
-		if err = errHeld; e.awaitTurn(ctx, &m) {
+		if err = errHeld; e.awaitTurn(ctx, &m) && (time.Since(began) < firstPause || stillHolds(ctx, &m)) {
 			err = e.post(ctx, m.ID, body)
 		}
 	}
@@ -144,7 +148,7 @@ func (e *Endpoint) Deliver(ctx context.Context, m Message) bool {
 	return false
 }
 
-var errHeld = errors.New("the message was given up while the endpoint wanted a pause")
+var errHeld = errors.New("the message was given up while it waited")
 
 // awaitTurn waits out any pause that the endpoint has asked for.
 func (e *Endpoint) awaitTurn(ctx context.Context, m *Message) bool {
@@ -154,6 +158,21 @@ func (e *Endpoint) awaitTurn(ctx context.Context, m *Message) bool {
 		}
 	}
 	return true
+}
+
+// stillHolds waits until a message is confirmed, and reports whether it is to be sent.
+func stillHolds(ctx context.Context, m *Message) bool {
+	for m.Confirm != nil && m.Confirm(ctx) != nil {
+		if !sleep(ctx, m, firstPause) {
+			return false
+		}
+	}
+	select {
+	case <-m.Stale:
+		return false
+	default:
+		return true
+	}
 }
 
 func sleep(ctx context.Context, m *Message, d time.Duration) bool {

@@ -122,6 +122,7 @@ func (p *Poster) postOffers(ctx context.Context, names naming) {
 				m := names.message(&change.Event)
 				open[id] = make(chan struct{})
 				m.Stale = open[id]
+				m.Confirm = p.rows.Check // A node that is cut off would not hear that its partner has had the answer.
 				posting.Go(func() { p.endpoint.Deliver(ctx, m) })
 			}
 		}
