@@ -68,6 +68,9 @@ func (c *Connector) judgeExposure(origin string, from, to *account, amount proto
 	case amount > c.universalLeft(to):
 		return protocol.OverLimit
 	case !c.claimRoom(from).Fits(origin, 1) || !c.claimRoom(to).Fits(origin, 1):
+		if !from.ledger.Measured() || !to.ledger.Measured() {
+			return protocol.Busy // We have just started or taken over, and the sender should ask again.
+		}
 		return protocol.OverLimit
 	}
 	return protocol.OK

@@ -34,6 +34,7 @@ type gauge struct {
 	rate   float64 // In bytes a second, each way.
 	late   float64 // What the last series showed, if it ended so.
 	wanted int     // The most that has been asked for since the last series.
+	known  bool    // A series has ended.
 
 	number  uint64           // Of the last echo,
 	padding int              // its size,
@@ -44,6 +45,9 @@ type gauge struct {
 
 // Measure has the client find out what its line carries, once the stream is live.
 func (c *Client) Measure() { c.gauge.wanted = max(c.gauge.wanted, firstWanted) }
+
+// Measured reports whether Carries is more than a first guess, which soon grows.
+func (c *Client) Measured() bool { return c.gauge.known }
 
 // Carries is how many bytes of claims, or of their news, the line carries in half of a time. The rest of that is for the ledgers.
 // The caller says how many it would like, and that is then measured unless it is only a few.
@@ -102,5 +106,5 @@ func (g *gauge) hear(now protocol.Instant, m *protocol.Echo, w *flow.Window) {
 	default:
 		g.rate, g.late, g.padding = max(g.late, shown), shown, 0
 	}
-	g.wanted = 0
+	g.wanted, g.known = 0, true
 }
