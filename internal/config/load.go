@@ -32,11 +32,14 @@ type Node struct {
 
 	Duty Duty
 
-	remembering *sync.Mutex      // Shared by its copies, since a process may run two spells for a while. Nil if it was not loaded.
+	remembering *sync.Mutex      // Nil if it was not loaded.
 	waitsFor    string           // Its member's name, while it goes by another.
 	filed       []byte           // The hash of its directory's file, as it was when loaded.
 	served      *tls.Certificate // A wallet's, as it was when loaded.
 }
+
+// remembering is one for the process, which may run two spells for a while, even on either side of a reload.
+var remembering sync.Mutex
 
 // Self is the node's own entry in the directory.
 func (n *Node) Self() *Member { return n.Network.Member(n.Name) }
@@ -71,7 +74,7 @@ func LoadDisplaced(path string) *Node {
 }
 
 func read(path string) (n *Node, text []byte, err error) {
-	n = &Node{Path: path, remembering: new(sync.Mutex)}
+	n = &Node{Path: path, remembering: &remembering}
 	if text, err = readTOML(path, &n.File); err != nil {
 		return nil, nil, err
 	}
