@@ -14,7 +14,7 @@ const (
 )
 
 // A sample is the number of some trades, and sums over them, where x was paid out and y came in.
-type sample struct{ n, x, y, xx, xy, yy big.Int }
+type sample struct{ n, x, y, xx, xy, yy, xxx, xxxx big.Int }
 
 func product(a, b *big.Int) *big.Int { return new(big.Int).Mul(a, b) }
 func ratOf(a *big.Int) *big.Rat      { return new(big.Rat).SetInt(a) }
@@ -31,6 +31,9 @@ func (s *sample) add(times int64, in, out protocol.Amount) {
 	s.xx.Add(&s.xx, product(nx, x))
 	s.xy.Add(&s.xy, product(nx, y))
 	s.yy.Add(&s.yy, product(ny, y))
+	cube := product(nx, product(x, x))
+	s.xxx.Add(&s.xxx, cube)
+	s.xxxx.Add(&s.xxxx, product(cube, x))
 }
 
 // mean is the rate if each trade paid some fee. It is nil if they are too small to show one.
@@ -61,8 +64,26 @@ func (s *sample) slope() *big.Rat {
 
 // estimate is for trades that recorded no rate. Unless their sizes show their fee, it takes that to be the present one, if they are not tiny.
 func (s *sample) estimate(fee protocol.Amount) *big.Rat {
-	if rate := s.slope(); rate != nil || s.x.Cmp(big.NewInt(precision)) < 0 {
+	switch rate := s.slope(); {
+	case rate != nil && !s.hasThreeSizes() && !agree(rate, s.mean(fee)):
+		return nil // Any two sizes lie on a line, though each may have had a price of its own.
+	case rate != nil || s.x.Cmp(big.NewInt(precision)) < 0:
 		return rate
 	}
 	return s.mean(fee)
+}
+
+// hasThreeSizes goes by the sizes' squares, which are a linear function of them unless there are that many.
+func (s *sample) hasThreeSizes() bool {
+	covariance := cross(&s.n, &s.xxx, &s.x, &s.xx)
+	return cross(cross(&s.n, &s.xx, &s.x, &s.x), cross(&s.n, &s.xxxx, &s.xx, &s.xx), covariance, covariance).Sign() > 0
+}
+
+// agree reports whether another rate, which may be nil, is the same but for rounding.
+func agree(rate, other *big.Rat) bool {
+	if other == nil {
+		return false
+	}
+	gap := new(big.Rat).Sub(rate, other)
+	return gap.Mul(gap.Abs(gap), big.NewRat(precision, 1)).Cmp(rate) <= 0
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math/big"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -201,7 +200,14 @@ func profitBeside(listed []protocol.Pair, rate protocol.Amount, trades ...[2]pro
 
 func TestAFeeThatIsNotListedIsNotTakenForRate(t *testing.T) {
 	for _, listed := range [][]protocol.Pair{nil, {{From: "A", To: "B", Num: 88, Den: 1}}, {{From: "A", To: "B", Num: 87, Den: 1, Fee: 5000}}} {
-		for noted, want := range map[protocol.Amount]string{88: "11364", 0: "estimated 11364"} {
+		unnoted := "none" // Two sizes may as well have paid two fees.
+		if listed != nil && listed[0].Fee == 5000 {
+			unnoted = "estimated 11364"
+		}
+		if got := profitBeside(listed, 0, [2]protocol.Amount{5088, 1}, [2]protocol.Amount{49_000, 500}, [2]protocol.Amount{93_000, 1000}); got != "estimated 11364" {
+			t.Errorf("with %v, three sizes at one price show a profit of %s", listed, got)
+		}
+		for noted, want := range map[protocol.Amount]string{88: "11364", 0: unnoted} {
 			if got := profitBeside(listed, noted, [2]protocol.Amount{5088, 1}); got != "none" {
 				t.Errorf("with %v, one tiny trade shows a profit of %s", listed, got)
 			}
@@ -249,7 +255,7 @@ func TestTwoPastFeesInOneDayAreNotTakenForRate(t *testing.T) {
 	if got := profitBeside(nil, 88, trades...); got != "11364" {
 		t.Errorf("the profit is %s", got)
 	}
-	if got := profitBeside(nil, 0, trades...); !strings.HasPrefix(got, "estimated") {
+	if got := profitBeside(nil, 0, trades...); got != "none" {
 		t.Errorf("with no rate in the trails, the profit is stated as %s", got)
 	}
 }
