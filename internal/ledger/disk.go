@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
 	"slices"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"example.com/relay/internal/files"
 	"example.com/relay/internal/ledger/raftlog"
 	"example.com/relay/internal/ledger/store"
+	"example.com/relay/internal/ledger/superblock"
 )
 
 // The names in a replica's data folder.
@@ -122,8 +124,11 @@ func (d *disk) setAside(cause error) error {
 	}
 	slog.Error("setting the data aside, to copy it afresh from the other replicas", "to", d.path(aside), "cause", cause)
 	_ = d.closeFiles() // It would only report the corruption again.
-	block, damage := d.readBlock()
-	partial := damage == nil && block.Past.Unfilled
+	block, err := d.readBlock()
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, superblock.ErrDamaged) {
+		return err
+	}
+	partial := err == nil && block.Past.Unfilled
 	if partial && !slices.ContainsFunc(names, isAside) {
 		if err := files.Touch(d.fs, d.path(outdatedFile)); err != nil {
 			return err
