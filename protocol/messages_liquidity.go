@@ -1,6 +1,10 @@
 package protocol
 
-import "example.com/relay/protocol/wire"
+import (
+	"time"
+
+	"example.com/relay/protocol/wire"
+)
 
 func init() {
 	wire.Register[Room](83)
@@ -27,11 +31,14 @@ func (m *Room) Code(c *wire.Coder) {
 	c.Fields(&m.Ledger, &m.Room, &m.Share, &m.Prompt, &m.Excess, &m.Paused, &m.Capped)
 }
 
-// Limits lists those of a connector's pairs that have a largest payment. It comes just before a Listing,
+// Limits has the largest and the longest payments that a connector takes. It comes just before a Listing,
 // and stands until the next, or until the link ends. A connector that has never had any need not send it.
-type Limits struct{ Pairs []Limit }
+type Limits struct {
+	Pairs []Limit       // Those that have a largest payment.
+	Hold  time.Duration // The longest that a payment may lock its money, or zero if it does not say.
+}
 
-func (m *Limits) Code(c *wire.Coder) { c.Fields(wire.List(&m.Pairs)) }
+func (m *Limits) Code(c *wire.Coder) { c.Fields(wire.List(&m.Pairs), &m.Hold) }
 
 // A Limit is the most that a pair pays out for one payment.
 type Limit struct {

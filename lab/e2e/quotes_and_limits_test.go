@@ -42,7 +42,6 @@ func newLonePair(test *testing.T, edit func(lonePair)) lonePair {
 
 func TestAnAtomicQuoteLeavesTimeForTheRefund(test *testing.T) {
 	slow.Test(test)
-	bugs.Open(test, 2900, bugs.Always)
 	t := newLonePair(test, func(lonePair) {})
 	deadline := time.Now().Add(patience)
 	quote, err := t.sender.Quote(t.Context(), client.Order{Sender: "A:1", Receiver: "B:1", Amount: 100, Mode: client.Atomic, Deadline: deadline})
@@ -54,7 +53,6 @@ func TestAnAtomicQuoteLeavesTimeForTheRefund(test *testing.T) {
 
 func TestARouteThatIsOnlyAtomicIsNotSaidToLockTooLong(test *testing.T) {
 	slow.Test(test)
-	bugs.Open(test, 2901, bugs.Always)
 	t := newLonePair(test, func(t lonePair) { t.rewrite(t.file, "atomic_only = false", "atomic_only = true") })
 	_, err := t.sender.Quote(t.Context(), client.Order{Sender: "A:1", Receiver: "B:1", Amount: 100, Mode: client.Universal, MaxLockMS: time.Hour.Milliseconds()})
 	if refusal, ok := errors.AsType[*client.Error](err); !ok || refusal.Code == string(protocol.LockTooLong) {
@@ -64,7 +62,6 @@ func TestARouteThatIsOnlyAtomicIsNotSaidToLockTooLong(test *testing.T) {
 
 func TestNoQuoteIsGivenForADeadlineBeyondItsConnectorsLimit(test *testing.T) {
 	slow.Test(test)
-	bugs.Open(test, 2903, bugs.Always)
 	t := newLonePair(test, func(t lonePair) { t.rewrite(t.file, "max_hold = '1h0m0s'", "max_hold = '1m'") })
 	deadline := time.Now().Add(10 * time.Minute)
 	quote, err := t.sender.Quote(t.Context(), client.Order{Sender: "A:1", Receiver: "B:1", Amount: 100, Deadline: deadline})

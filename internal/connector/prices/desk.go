@@ -194,9 +194,7 @@ func (d *Desk) issue(now protocol.Instant, l *protocol.Listing) {
 			limits = append(limits, protocol.Limit{From: p.From, To: p.To, Largest: largest})
 		}
 	}
-	if !slices.Equal(limits, cmp.Or(d.limits, new(protocol.Limits)).Pairs) {
-		d.limits = &protocol.Limits{Pairs: limits}
-	}
+	d.limits = &protocol.Limits{Pairs: limits, Hold: d.config.Connector.MaxHold.Duration}
 }
 
 // remember keeps the listing, but for any price that is too doubtful to be offered.

@@ -95,11 +95,19 @@ func (m *Market) Price(o *Order, deadline protocol.Instant) (protocol.Mode, *Pla
 		return protocol.Plain, nil, protocol.NoCommittee
 	case m.pricesInDoubt():
 		return protocol.Plain, nil, protocol.Unavailable
-	case o.Mode != client.Atomic && m.Search(&anyLock, protocol.Universal, deadline, nil) != nil:
+	case o.Mode != client.Atomic && m.Search(&anyLock, protocol.Universal, deadline, takesUniversal) != nil:
 		return protocol.Plain, nil, protocol.LockTooLong
+	case o.Mode == client.Atomic || m.Search(&anyCost, protocol.Universal, deadline, takesUniversal) != nil:
+	case o.Mode == client.Universal:
+		return protocol.Plain, nil, protocol.NoRoute
+	case m.Search(&anyCost, protocol.Atomic, deadline, nil) == nil:
+		return protocol.Plain, nil, protocol.NoCommittee
 	}
 	return protocol.Plain, nil, protocol.TooExpensive
 }
+
+// takesUniversal is false of a connector that declines the mode, which it does by a gap that no route has the time for.
+func takesUniversal(e *Edge, _ protocol.Amount) bool { return e.Pair.Gap < config.LongestLock }
 
 // mayLackAtomicRoute reports whether a listing that we still await
 // could make a payment atomic. Falling back then would let an outage weaken it.

@@ -26,6 +26,8 @@ const (
 	sealSize   = 16
 	// maxWakings is for how many routes in turn a quote waits. Each may turn out to be dearer than was said, or down.
 	maxWakings = 4
+	// verdictTime is the bound of docs/notary.md for seven notaries that are 150 ms apart, two of them faulty.
+	verdictTime = 8 * time.Second
 )
 
 type quote struct{ notes.Quote }
@@ -183,6 +185,9 @@ func (s *Sender) price(in client.Order) (client.Quote, *market.Plan, *client.Err
 	if plan = s.market.Keeping(plan, limits(&n), mode, n.Deadline, stands); plan == nil {
 		return client.Quote{}, nil, customer.Refuse(customer.NotFirm, "no route's connectors hold their prices for %v: ask for a shorter time, or for none", firm)
 	}
+	if plan = s.market.Holding(plan, limits(&n), mode, n.Deadline, stands); plan == nil {
+		return client.Quote{}, nil, customer.Refuse(protocol.TooMuchTime, "no route's connectors lock their money for so long: give an earlier deadline")
+	}
 	s.market.Use(plan) // An order is likely to follow.
 	n.Mode, n.Hops = mode, s.market.Hops(plan, limits(&n), mode, n.Deadline)
 	return s.describe(&n, plan, firm), plan, nil
@@ -221,12 +226,14 @@ func (s *Sender) describe(n *note, plan *market.Plan, asked time.Duration) clien
 	sealed := &quote{notes.Quote{Mode: n.Mode, Fee: cost - plan.Cost(), Expires: s.now.Add(quoteLife)}}
 	q := client.Quote{
 		Mode: client.Mode(n.Mode.String()), Cost: int64(cost), Amount: int64(plan.Delivers()), Hops: hopViews(n.Hops), Fees: []client.Fee{},
-		MinSend: int64(least + tariff.On(least)), LockedUntil: n.Deadline.Time(), DelayMS: plan.Delay.Total(plan.Delay.Quickest(market.AtOnce)).Milliseconds(),
+		MinSend: int64(least + tariff.On(least)), DelayMS: plan.Delay.Total(plan.Delay.Quickest(market.AtOnce)).Milliseconds(),
 	}
+	lock := verdictTime
 	if n.Mode == protocol.Universal {
 		q.LockMS = (n.Hops[0].Expiry.Sub(n.Deadline) + time.Millisecond - 1).Milliseconds()
-		q.MaxLockMS, q.LockedUntil = n.MaxLock.Milliseconds(), n.Deadline.Add(n.MaxLock).Time()
+		q.MaxLockMS, lock = n.MaxLock.Milliseconds(), n.MaxLock
 	}
+	q.LockedUntil = n.Deadline.Add(lock + s.home.Ledger.Bounds().Worst()).Time()
 	charge := func(by, ledger string, fee protocol.Amount) {
 		if fee > 0 {
 			q.Fees = append(q.Fees, client.Fee{By: by, Ledger: ledger, Amount: int64(fee)})
