@@ -51,19 +51,28 @@ func (a *audit) told(o *order, answer client.Payment) {
 type catchUp struct {
 	life int
 	at   protocol.Instant
+	era  uint8 // That of its rows. Each theft of its key begins one.
 }
 
 func (a *audit) live(p *process) {
 	if last := a.caughtUp[p.machine]; last.life != p.lives {
-		a.caughtUp[p.machine] = catchUp{p.lives, max(last.at, p.clock())}
+		a.caughtUp[p.machine] = catchUp{p.lives, max(last.at, p.clock()), last.era}
 	}
 }
 
-// inDoubt reports whether a wallet that has restarted cannot know that it sent no Lock for an order before.
+// loaded counts the first reading of the rows after a theft as a start, since the thief may have run the wallet.
+func (a *audit) loaded(p *process, rows *protocol.Rows) {
+	if last, era := a.caughtUp[p.machine], uint8(rows.Term); last.era != era {
+		a.caughtUp[p.machine] = catchUp{last.life, max(last.at, p.clock()), era}
+	}
+}
+
+// inDoubt reports whether a wallet that has restarted or been robbed cannot know that it sent no Lock for an order before.
 // That is so only of one that could lock in parallel, and whose deadline an earlier process could have taken for its time.
 func (a *audit) inDoubt(o *order) bool {
 	wallet := a.walletFor(o.Sender)
-	if wallet.lives == 1 && wallet.partner == nil || o.Mode == client.Universal || wallet == a.walletFor(o.Receiver) || o.Deadline.IsZero() {
+	alone := wallet.lives == 1 && wallet.partner == nil && a.caughtUp[wallet].era == 0
+	if alone || o.Mode == client.Universal || wallet == a.walletFor(o.Receiver) || o.Deadline.IsZero() {
 		return false
 	}
 	return protocol.InstantOf(o.Deadline) <= max(a.caughtUp[wallet].at, a.caughtUp[wallet.partner].at).Add(config.DefaultBrief+3*a.spec.bounds.Skew)

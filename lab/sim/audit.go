@@ -185,6 +185,9 @@ func (a *audit) delivered(to *process, from *machine, message wire.Value) {
 			a.live(to)
 		}
 	case *protocol.Reply:
+		if rows, ok := m.Body.(*protocol.Rows); ok {
+			a.loaded(to, rows)
+		}
 		s, sighted := m.Body.(*protocol.Sighting)
 		if was, ok := a.probes[probe{to, from.Name, m.Tag}]; ok && sighted && (!s.Found || was != protocol.Prepared && s.State != was) {
 			a.breach("a read is never stale", "%s tells %s of %s, which was %s before it asked", from.Name, to.Name, describe(s), was)
