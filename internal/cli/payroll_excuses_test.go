@@ -2,19 +2,15 @@ package cli
 
 import (
 	"testing"
-
-	"example.com/relay/lab/bugs"
 )
 
 func TestAScaleBesideItsCurrencyIsRefused(t *testing.T) {
-	bugs.Open(t, 2930, bugs.Always)
 	for _, title := range []string{"Wages (KShs million)", "Wages (thousand KES)", "WAGES (KES THOUSAND)", "Amounts in 1000 KES", "Wages (KES000)", "Wages (KESm)"} {
 		wantRead(t, map[string]string{title + "\nto,amount\nkenya:2,500\n": "the title on line 1 may give the amounts in"})
 	}
 }
 
 func TestAHeadingThatMentionsAPersonHidesNoCurrency(t *testing.T) {
-	bugs.Open(t, 2931, bugs.Always)
 	for _, heading := range []string{"Beneficiary reference", "Staff notes"} {
 		wantRead(t, map[string]string{"to,amount," + heading + "\nkenya:2,500,January salary in USD\n": notKES})
 	}

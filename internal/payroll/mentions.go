@@ -37,7 +37,7 @@ var (
 	issuer = oneOf(`african? albanian? armenian? bangladeshi? botswanan? brazil(ian)? british bulgarian? cambodian? chin(a|ese) egypt(ian)? georgian? guinean?
 		japan(ese)? korean? lao(s|tian)? leban(on|ese) leonean lesotho moldovan? nigerian? peru(vian)? romanian? sa samoan? sudan(ese)? syrian? uk
 		aruban? kyrgyz(stani?)? nicaraguan? panama(nian)? paraguay(an)? rican? uzbek(istani?)? venezuelan? vietnam(ese)?`)
-	scale = oneOf(`hundreds thousands? millions? billions lakhs? crores? cents mn bn 000s?`)
+	scale = oneOf(`hundreds thousands? millions? billions? lakhs? crores? cents mn bn 000s?`)
 	// letterScale is one only after a currency.
 	letterScale = oneOf(`k m`)
 

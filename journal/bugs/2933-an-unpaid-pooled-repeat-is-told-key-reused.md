@@ -4,7 +4,7 @@
 - Class: B
 - Takes: a restore that loses an unpaid order with a pooled end, and a repeat
 - Found by: an independent trial
-- Tests: `TestALostOrderThatEndedUnpaidIsNotToldThatItsKeyIsAnothers`
+- Tests: `TestALostOrderThatEndedUnpaidIsNotToldThatItsKeyIsAnothers`, `TestALostUnpaidOrderIsNotToldThatItsKeyIsAnothers`
 
 **How it showed.** The very same order was told that its key was "used for a different order". It was also called `refused`, though it had been `refunded`.
 

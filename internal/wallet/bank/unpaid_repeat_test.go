@@ -3,12 +3,10 @@ package bank_test
 import (
 	"testing"
 
-	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
 
 func TestALostUnpaidOrderIsNotToldThatItsKeyIsAnothers(t *testing.T) {
-	bugs.Open(t, 2933, bugs.Always)
 	w := newWorld(t)
 	backup, o := w.Backup("A/0"), order("rent", "A:2541", "B:nobody", 100)
 	failure := func() string {
