@@ -1,14 +1,9 @@
 package audit
 
-import (
-	"testing"
-
-	"example.com/relay/lab/bugs"
-)
+import "testing"
 
 // When N00's flood begins, no payment of the workload's uses its committee any longer.
 func TestDustDoesNotHideThatANotarysFloodHasMissed(t *testing.T) {
-	bugs.Open(t, 2141, bugs.Always)
 	for _, dust := range []bool{false, true} {
 		s := honest(t)
 		if dust {

@@ -167,17 +167,26 @@ func (a *auditor) checkAttack(f *history.Fault, h haul) {
 // sat reports whether an attacking notary was on the committee in use when it began.
 // Wallets that trust other notaries may then leave that committee, which is a fair defence.
 func (a *auditor) sat(f *history.Fault) bool {
-	key, with, without := a.directory.Member(f.Nodes[0]).Identity(), 0, 0
+	var around []*hop
+	dust := map[protocol.PaymentID]bool{}
 	for _, l := range a.ledgers {
 		for _, h := range l.hops {
 			if h.terms == nil || h.preparedAt.Sub(f.From).Abs() > outset || a.committees[h.terms.Committee] == nil {
 				continue
 			}
-			if slices.Contains(a.committees[h.terms.Committee].Identities(), key) {
-				with++
-			} else {
-				without++
+			if around = append(around, h); a.flooder(h) != nil {
+				dust[h.terms.ID()] = true
 			}
+		}
+	}
+	key, with, without := a.directory.Member(f.Nodes[0]).Identity(), 0, 0
+	for _, h := range around {
+		switch {
+		case dust[h.terms.ID()]:
+		case slices.Contains(a.committees[h.terms.Committee].Identities(), key):
+			with++
+		default:
+			without++
 		}
 	}
 	return with > without

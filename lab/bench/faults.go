@@ -37,7 +37,7 @@ type Stage struct {
 	// NotaryLeader names the first member of the committees that have had the
 	// most escrows, or is empty if there has been none.
 	NotaryLeader func() string
-	// Committee is the one that has had the most escrows. It has no members if there has been none.
+	// Committee is the one that has lately had the most escrows. It has no members if there has been none.
 	Committee func() protocol.Committee
 	// Busiest lists the ledgers, the one with the most changes first.
 	Busiest func() []string

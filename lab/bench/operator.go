@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"sync"
+	"time"
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/ledgerclient"
@@ -45,6 +46,8 @@ type view struct {
 	term       uint64
 	committees map[protocol.CommitteeID]protocol.Committee
 	escrows    map[protocol.CommitteeID]int // How many changes were under each.
+	recent     map[protocol.CommitteeID]int // The same, but halved each second,
+	halved     protocol.Instant             // up to this time.
 }
 
 type question struct {
@@ -59,7 +62,7 @@ func newOperator(c *config.Node, ledger string, folder history.Folder, proofs *h
 		log:     history.Log[history.Shown](folder, history.ShownFile(ledger)),
 		holding: map[protocol.EscrowID]struct{}{}, questions: map[uint64]*question{},
 		tag:  1 << 62, // Clear of the client's own tags.
-		view: view{committees: map[protocol.CommitteeID]protocol.Committee{}, escrows: map[protocol.CommitteeID]int{}},
+		view: view{committees: map[protocol.CommitteeID]protocol.Committee{}, escrows: map[protocol.CommitteeID]int{}, recent: map[protocol.CommitteeID]int{}},
 	}
 	o.client = ledgerclient.New(o.ledger, &o.out)
 	o.client.Watch(protocol.Watch{Places: protocol.MaxPlaces, Bare: true}, o.changes)
@@ -117,6 +120,7 @@ func (o *operator) changes(m *protocol.Changes) {
 		o.proofs.Committee(charter.Committee)
 		o.view.committees[charter.Committee.ID()] = charter.Committee
 	}
+	o.view.age(at)
 	line := &history.Shown{At: at}
 	for i := range m.Escrows {
 		e := &m.Escrows[i]
@@ -125,6 +129,7 @@ func (o *operator) changes(m *protocol.Changes) {
 		o.view.cursor = max(o.view.cursor, e.Cursor)
 		o.view.used = true
 		o.view.escrows[e.Terms.Committee]++
+		o.view.recent[e.Terms.Committee]++
 		if e.State == protocol.Prepared {
 			o.holding[e.ID] = struct{}{}
 		} else {
@@ -137,11 +142,21 @@ func (o *operator) changes(m *protocol.Changes) {
 	}
 }
 
+func (v *view) age(at protocol.Instant) {
+	if seconds := at.Sub(v.halved) / time.Second; seconds > 0 {
+		for id := range v.recent {
+			v.recent[id] >>= seconds
+		}
+		v.halved = at
+	}
+}
+
 func (o *operator) look() view {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	o.view.age(now())
 	v := o.view
-	v.committees, v.escrows = maps.Clone(v.committees), maps.Clone(v.escrows)
+	v.committees, v.escrows, v.recent = maps.Clone(v.committees), maps.Clone(v.escrows), maps.Clone(v.recent)
 	return v
 }
 

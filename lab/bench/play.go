@@ -354,7 +354,7 @@ func (r *run) committee() (busiest protocol.Committee) {
 	for _, o := range r.operators {
 		v := o.look()
 		for id, committee := range v.committees {
-			escrows[id] += v.escrows[id]
+			escrows[id] += v.recent[id] + 1 // One that has been idle will do, if all have.
 			if escrows[id] > escrows[busiest.ID()] {
 				busiest = committee
 			}
