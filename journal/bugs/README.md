@@ -712,7 +712,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2100](2100-national-with-standbys-never-starts.md) | D | `national` with standbys never becomes ready on 240 cores | a benchmark | **open** | `TestANationalNetworkWithStandbysStarts` |
 | [2101](2101-uneven-machines-collapse.md) | D | On uneven machines Meridian collapses at 55 million an hour, and refunds come over a minute late | a benchmark | **open** | `TestMeridianOutlastsNoisyNeighbours` |
 | [2140](2140-a-siege-begins-as-a-surge.md) | E | As a siege begins, its wallet refuses payments on other corridors that wait for their receivers | the simulator | fixed | `TestASiegeThatBeginsCostsOtherCorridorsNothing` |
-| [2141](2141-a-flood-can-miss-unnoticed.md) | E | A notary's second flood can fall on a committee that wallets have left, and the audit may not notice | reading a run's escrows | **open** | `TestDustDoesNotHideThatANotarysFloodHasMissed` |
+| [2141](2141-a-flood-can-miss-unnoticed.md) | E | A notary's second flood can fall on a committee that wallets have left, and the audit may not notice | reading a run's escrows | fixed | `TestDustDoesNotHideThatANotarysFloodHasMissed` |
 | [2142](2142-a-hop-stamped-before-its-incoming-escrow.md) | B | On a starved machine, a hop without consents was stamped 54 ms before its incoming escrow | the outside check | fixed | `TestNoRecordIsDatedBeforeItWasAskedFor` |
 | [2160](2160-a-quiet-account-visits-every-volume.md) | E | The history of a quiet account visits every volume of the archive | a benchmark, and reading | **open** | `TestTheHistoryOfAQuietAccountIsOnePage` |
 | [2161](2161-a-quote-just-beyond-a-ceiling.md) | B | A quote is given for up to twice what a connector's ceiling has room for | its author, while fixing [bug 1804](1804-quote-beyond-largest.md) | fixed | `TestTheLargestFirmQuoteIsPaid` |
@@ -980,7 +980,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2826](2826-a-standby-with-its-own-directory.md) | D | A change of key shuts out a standby that has its own copy of the directory | an independent trial | fixed | `TestAStandbyWithADirectoryOfItsOwnFollowsAChangeOfKey` |
 | [2827](2827-paid-bills-stay-in-doubt.md) | B | After a theft, a complete bill stays in doubt though nothing is listed as suspended | an independent trial | fixed | `TestWhatAThiefPlantedIsInDoubtAfterTheRemedy` |
 | [2828](2828-second-replacement-without-notes.md) | C | `directory add` misses a second replacement in an entry that an earlier release signed | a review | **open** | `TestASecondReplacementAmongOthersShowsInEntriesWithoutNotes` |
-| [2829](2829-a-forgery-in-the-lost-window.md) | A | A thief's forgery is credited twice, if one restore loses both it and the revocation | a review | **open** | `TestAForgeryStaysATransferThoughTheRestoreLosesTheRevocation` |
+| [2829](2829-a-forgery-in-the-lost-window.md) | A | A thief's forgery is credited twice, if one restore loses both it and the revocation | a review | fixed | `TestAForgeryKeepsItsIDThoughTheRestoreLosesTheRevocation` |
 | [2840](2840-two-like-payments-put-back.md) | A | After a restore that puts two like payments back, a repeat of the second pays a third time | an independent trial | fixed | `TestEachOfTwoLikePaymentsThatARestorePutBackMustBeRead` |
 | [2841](2841-a-named-payment-reaches-the-next-holder.md) | A | A payment that names its receiver reaches the account's next holder | an independent trial | fixed | `TestAnOrderThatWaitedDoesNotPayItsReceiversNextHolder` |
 | [2842](2842-a-cut-off-node-answers-from-memory.md) | B | A wallet's node that is cut off confirms an old name, and says that no webhook is owed | an independent trial | fixed | `TestAPairedWalletThatHearsNoLedgerSendsItsClientsAway` |
@@ -1003,10 +1003,10 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2870](2870-two-holders-share-a-number.md) | B | A new holder is told `paid` for the last holder's order, if the release before closed the account | an independent trial | fixed | `TestAReopeningCountsAHolderThoughTheReleaseBeforeClosedTheAccount` |
 | [2871](2871-a-removed-replicas-key-stops-a-ledger.md) | C | A removed replica's key can stop a sound ledger | an independent trial | fixed | `TestARemovedReplicasKeyStopsNoSoundLedger` |
 | [2872](2872-short-holders-rows-are-ignored.md) | B | An upgrade from c3be9a5a forgets that an account has changed hands | an independent trial | fixed | `TestAHoldersRowWithOnlyACursorIsRead` |
-| [2900](2900-locked-until-is-the-deadline.md) | B | An atomic payment that lapses is always refunded after its quote's `locked_until` | an independent trial | **open** | `TestAnAtomicQuoteLeavesTimeForTheRefund` |
-| [2901](2901-atomic-only-told-as-lock-too-long.md) | B | A universal order through a connector that is `atomic_only` is refused as `lock_too_long` | an independent trial | **open** | `TestARouteThatIsOnlyAtomicIsNotSaidToLockTooLong` |
+| [2900](2900-locked-until-is-the-deadline.md) | B | An atomic payment that lapses is always refunded after its quote's `locked_until` | an independent trial | fixed | `TestAnAtomicQuoteLeavesTimeForTheRefund` |
+| [2901](2901-atomic-only-told-as-lock-too-long.md) | B | A universal order through a connector that is `atomic_only` is refused as `lock_too_long` | an independent trial | fixed | `TestARouteThatIsOnlyAtomicIsNotSaidToLockTooLong` |
 | [2902](2902-a-rename-changes-history.md) | B | A refunded payment loses its sender and memo when its receiver is renamed | an independent trial | **open** | `TestARefundedPaymentReadsTheSameAfterItsReceiverIsRenamed` |
-| [2903](2903-a-quote-ignores-max-hold.md) | B | A quote is given for a deadline that its connector always refuses | an independent trial | **open** | `TestNoQuoteIsGivenForADeadlineBeyondItsConnectorsLimit` |
+| [2903](2903-a-quote-ignores-max-hold.md) | B | A quote is given for a deadline that its connector always refuses | an independent trial | fixed | `TestNoQuoteIsGivenForADeadlineBeyondItsConnectorsLimit` |
 | [2904](2904-a-thawed-connector-fights-its-successor.md) | E | A connector that thaws beside its successor fails many of its payments, until one is stopped | an independent trial | **open** | `TestOneProcessOfAConnectorPrevailsOverItsThawedTwin` |
 | [2905](2905-a-new-secret-ends-fed-prices.md) | E | A reload with a new webhook secret ends a connector's fed prices | an independent trial | **open** | `TestAFedPriceOutlastsAReloadWithANewWebhookSecret` |
 | [2906](2906-a-lock-limit-of-zero.md) | E | An order with a `max_lock_ms` of 0 may lock money for two minutes after its deadline | an independent trial | **open** | `TestALockLimitOfZeroIsNotTakenForTheDefault` |
@@ -1017,17 +1017,21 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2919](2919-notary-may-stop-beside-full-disk.md) | B | `may-stop` lets a notary go though its committee then refuses every order | an independent trial | fixed | `TestANotaryMayNotStopIfTooFewOthersHaveSpace` |
 | [2920](2920-a-lone-replica-needs-two-words.md) | D | A rebooted lone replica asks for `--vouch` and `--clock-is-right` in turn, and takes only one | an independent trial | fixed | `TestAReplicaTakesAVouchTogetherWithAWordForItsClock` |
 | [2921](2921-a-damaged-volume-blocks-the-rest.md) | E | One damaged volume keeps a replica from fetching any later one | an independent trial | fixed | `TestADamagedVolumeDoesNotKeepLaterOnesFromBeingFetched` |
-| [2930](2930-a-scale-beside-its-currency.md) | B | A payroll with the title "Wages (thousand KES)" is paid in units | an independent trial | **open** | `TestAScaleBesideItsCurrencyIsRefused` |
-| [2931](2931-a-heading-hides-a-currency.md) | B | A payroll with "January salary in USD" under "Beneficiary reference" is read as KES | an independent trial | **open** | `TestAHeadingThatMentionsAPersonHidesNoCurrency` |
+| [2930](2930-a-scale-beside-its-currency.md) | B | A payroll with the title "Wages (thousand KES)" is paid in units | an independent trial | fixed | `TestAScaleBesideItsCurrencyIsRefused` |
+| [2931](2931-a-heading-hides-a-currency.md) | B | A payroll with "January salary in USD" under "Beneficiary reference" is read as KES | an independent trial | fixed | `TestAHeadingThatMentionsAPersonHidesNoCurrency` |
 | [2932](2932-a-restored-firm-order-and-the-release-before.md) | B | After a restore, a wallet of the release before tells a paid order with a firm quote `key_reused` | an independent trial | **open** | `TestTheReleaseBeforeKnowsTheQuoteOfAnOrderThatIsPutBack` |
-| [2933](2933-a-pooled-repeat-is-told-key-reused.md) | B | After a restore, the repeat of a pooled customer's unpaid order is told that its key is another order's | an independent trial | **open** | `TestALostUnpaidOrderIsNotToldThatItsKeyIsAnothers` |
 | [2933](2933-an-unpaid-pooled-repeat-is-told-key-reused.md) | B | After a restore, the repeat of a pooled order that ended unpaid is told `key_reused` | an independent trial | fixed | `TestALostOrderThatEndedUnpaidIsNotToldThatItsKeyIsAnothers` |
-| [2934](2934-a-grant-shows-more-than-its-limit.md) | B | After a restore, a pooled account's grant shows more spent than its limit | an independent trial | **open** | `TestAGrantThatIsUsedUpShowsNoMoreThanItsLimit` |
-| [2935](2935-a-lost-payment-to-a-pool-frees-its-grant.md) | B | After a restore, a grant pays a pooled account more than its limit | an independent trial | **open** | `TestALostPaymentToAPooledAccountCountsAgainstItsGrant` |
+| [2934](2934-a-grant-shows-more-than-its-limit.md) | B | After a restore, a grant shows more than its limit as spent | an independent trial | fixed | `TestAGrantThatIsUsedUpShowsNoMoreThanItsLimit` |
+| [2935](2935-a-lost-payment-to-a-pool-frees-its-grant.md) | B | After a restore, an ordinary account's grant pays a pooled account beyond its limit | an independent trial | fixed | `TestALostPaymentToAPooledAccountCountsAgainstItsGrant` |
 | [2945](2945-keys-that-no-disk-has.md) | A | An old key pays again if an earlier release lost it from every copy, and no archive has it | a review | **open** | `TestAnOldKeyDoesNotPayAgainThoughNoDiskHasIt` |
 | [2960](2960-a-lost-pooled-closing-cannot-be-repeated.md) | B | A pooled account's lost closing cannot be repeated once the core has a new holder | a review | fixed | `TestALostClosingCanBeRepeatedThoughTheCoreHasANewHolder` |
 | [2961](2961-a-lost-already-posted-is-told-as-declined.md) | B | A lost `already_posted` is told as `declined` | a review | fixed | `TestALostWordOfTheReceiversBankIsNotTakenForADecline` |
 | [2990](2990-a-price-lost-with-both-ledgers.md) | A | A lost payout is not made again if its connector has lost its disk and both its ledgers, and has raised the price | a review | **open** | `TestAConnectorPaysAgainAtAPriceThatWasLostWithItsDiskAndBothItsLedgers` |
 | [3020](3020-a-thawed-notary-serves-beside-its-successor.md) | E | A notary that thaws goes on voting beside its successor | a review | fixed | `TestANotaryThatThawsBesideItsSuccessorEnds` |
+| [3030](3030-an-old-corrupt-folder-stands-for-a-lost-log.md) | A | A log that was set aside long ago stands for one that is lost | a review | fixed | `TestALogThatWasSetAsideLongAgoDoesNotStandForOneThatIsLost` |
+| [3031](3031-a-backup-keeps-another-replicas-file.md) | B | A backup into another replica's folder calls a sound store corrupt | an independent trial | fixed | `TestABackupKeepsNoOtherFileForItsNameSizeAndTime` |
+| [3032](3032-a-cut-off-wallet-posts-an-answered-offer.md) | B | A wallet that is cut off posts an offer that has been declined | an independent trial | fixed | `TestAnOfferIsPostedLateOnlyByAWalletThatStillServes` |
+| [3033](3033-over-limit-after-a-takeover.md) | B | A connector with ample money says `over_limit` as it takes over | an independent trial | fixed | `TestAConnectorThatIsMeasuringItsLinesIsOnlyBusy` |
+| [3034](3034-two-writers-of-the-directory.md) | E | Two spells of one node write its `directory` at once | an independent trial | fixed | `TestTwoSpellsEitherSideOfAReloadBothRemember` |
 
 <!-- lab/bugs/list ends here. -->
