@@ -46,6 +46,7 @@ type Wallet struct {
 	ledgers  *ledgerclient.Set
 	home     *customer.Home
 	rows     *state.Store
+	start    start
 	rebuilt  bool   // We have seen every escrow of our customers' own that was held when we started.
 	cursor   uint64 // We have seen every change up to this,
 	furthest uint64 // and none beyond this.
@@ -70,7 +71,6 @@ func New(c *config.Node, now protocol.Instant) (*Wallet, error) {
 	postbox.SetKeys(c.Key, c.Held())
 	w.ledgers = ledgerclient.NewSet(c.Network, &w.out)
 	w.home = customer.NewHome(c, w.ledgers.Of(c.Self().Ledger), &w.out)
-	w.home.Watch(protocol.Watch{After: protocol.Present, Held: true, Proofs: true, Places: protocol.MaxPlaces}, w.changed)
 	w.rows = state.New(rowSettings(c), w.home, &w.out)
 	w.home.OnEra = w.eraBegan
 	w.market = market.New(c, &w.out, now)
@@ -191,6 +191,7 @@ func (w *Wallet) Ready(now protocol.Instant) node.Effects {
 	w.keepMarks()
 	w.replays.Signatures.Ready(now, &w.out)
 	w.rows.Ready()
+	w.watchWhenDue(now)
 	w.sender.Serving(w.Serving())
 	w.sender.Submit()
 	w.ledgers.Ready(now)
@@ -258,14 +259,16 @@ func (w *Wallet) Cursor() uint64 { return min(w.cursor, w.home.BeforeHolds()) }
 func (w *Wallet) Furthest() uint64 { return w.furthest }
 
 // Serving reports whether the wallet has caught up enough to answer customers.
-func (w *Wallet) Serving() bool { return w.TakesAnswers() && w.market.Surveyed() }
+func (w *Wallet) Serving() bool {
+	return w.TakesAnswers() && w.rebuilt && w.receiver.Recalled() && w.market.Surveyed()
+}
 
 // Heard counts the replies and changes that have come from ledgers.
 func (w *Wallet) Heard() uint64 { return w.heard }
 
-// TakesAnswers reports whether it has caught up enough to take answers to offers. Those have deadlines, and need nobody's prices.
+// TakesAnswers reports whether it has caught up enough to take answers to offers. Those have deadlines, and need nobody's prices, nor any other escrow.
 func (w *Wallet) TakesAnswers() bool {
-	return w.rebuilt && w.rows.Serving() && w.receiver.Recalled() && !w.stopping
+	return (w.rebuilt || w.start.fenced) && w.rows.Serving() && !w.stopping
 }
 
 // Quiesce stops taking customers' calls, and reports whether every payment under way has ended.

@@ -61,7 +61,9 @@ func TestNoEventsCursorPassesAChangeThatIsYetToBeTold(t *testing.T) {
 		transfer := protocol.Prepare{Slot: protocol.Slot{Payer: "stranger"}, Payee: "1", Amount: protocol.Amount(cursor)}
 		return protocol.Escrow{ID: protocol.EscrowID{byte(cursor)}, Prepare: transfer, State: protocol.Executed, Cursor: cursor}
 	}
-	w.Step(wallettest.Clock, "A/0", &protocol.Leading{Term: 1})
+	w.Step(wallettest.Clock.Add(-rowsLead), "A/0", &protocol.Leading{Term: 1})
+	w.Ready(wallettest.Clock.Add(-rowsLead))
+	w.Ready(wallettest.Clock) // It begins its stream, though it has no rows.
 	w.Step(wallettest.Clock, "A/0", &protocol.Changes{Stream: 1, Live: true, Cursor: 10})
 	w.Step(wallettest.Clock, "A/0", &protocol.Changes{Stream: 1, Live: true, Cursor: 13, Escrows: []protocol.Escrow{gift(20), gift(11), gift(12)}})
 	var cursors []uint64

@@ -15,3 +15,5 @@ The release before synced that room to its own disk, which needed no round.
 
 Committing the room when the offer is first shown, so that the API could sign by itself, was worked through and not built. The next process could not tell whether such an offer had been signed for, and would have to keep its room.
 So after any restart a stranger's unanswered offer would have the true payer's declined, which breaks the same promise with no overload. Each stranger's offer would also cost a write.
+
+There has been no time for a further attempt.

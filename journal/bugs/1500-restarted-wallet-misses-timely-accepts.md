@@ -9,9 +9,9 @@
 **How it showed.** `relay-lab bench brink --on corridor --seed 1507 --rate 5000000 --seconds 40`, on four cores, had 127 breaches of `timely_unpaid`. The wallets were started again at 25.75 s, with some 13,000 payments open.
 The one that we traced answered `unavailable` for the next 0.4 s or more, and showed its offers again at 26.34 s. Just 127 unpaid payments were first accepted between 25.75 and 26.05 s. None was split, and nobody was told anything false.
 
-**Cause.** A wallet answers no call until it has caught up with its ledger, and the audit excuses it only until its process starts. We did not profile that time.
+**Cause.** A wallet cannot sign until it has read the escrow again, and the audit excuses it only until its process starts. It used to wait until it had caught up altogether.
 
-It is not new: 701b10d5 had 390 such breaches on the same workload, which we did not trace. At 2 million an hour there were none. It is a matter of real time, so it has no test.
+It is not new: 701b10d5 had 390 such breaches on the same workload, which we did not trace. At 2 million an hour there were none.
 
 On `meridian`'s network it shows at any rate that we tried, since 40 wallets that restart on one machine make some 20,000 links at once. A wallet also used to wait up to 2 s for price lists before it took an answer, and [no longer does](../siege-or-surge.md#two-other-workloads-when-shortened-to-50-s).
 On 16 cores, acceptances were still lost for 2 s after the restart. A wallet could link to its own ledger and its notaries before the rest. That is not tried.
@@ -20,3 +20,21 @@ On 16 cores, acceptances were still lost for 2 s after the restart. A wallet cou
 That wallet was `unavailable` at 0.33 s, took their acceptances at 0.40 s, and showed their offers again at 0.53 s. The three wallets were ready after 0.67 s.
 The driver asked again every 60 to 100 ms, so to hold an early call until the wallet is ready would gain no more than that. To sign sooner is to sign before reading the escrow, which promise 4 forbids.
 What is left is to read that one escrow ahead of the rest. That was not built. It would shorten the time and not end it, since the audit excuses none of a start.
+
+**Most of it is now mended.** A trace on four cores, with 9,600 offers open at one wallet, showed three waits that no acceptance needs.
+
+1. The rows take several round trips, and each waited behind megabytes of the stream. They were loaded after 666 ms. The stream now begins when they are in, or after 250 ms, and they take 59 to 103 ms.
+2. Answers waited for all the customers' own escrows, and for the records of all that came before those, until 1,307 ms. A stream that begins in the wallet's own term shows each escrow with any earlier bar, so an offer can now be answered as soon as it comes.
+3. An atomic acceptance waited its turn while every other offer's consents were verified again. One that is near its deadline no longer does.
+
+| One run each, on a shared machine | `timely_unpaid` |
+|---|---|
+| Before | 261 |
+| With 1 and 2 | 9 |
+| With all three | 5 |
+| Those, and the ledger gives escrows that are due within 750 ms a turn of their own (not kept) | 12 |
+
+`TestARestartedWalletTakesAnAcceptanceBeforeItHasCaughtUp` fails without the second. The cost is that a wallet's stream begins later, by 11 to 22 ms in these runs.
+
+**What remains.** The one of those 5 that we traced was told "still reading older offers" until its deadline, 0.51 s after the process had started. Its escrow was not in the stream's first window, after which the ledger sends all the customers' own escrows before any offer.
+The last trial did not go ahead of those. To send the due ones beyond the window, or to let an acceptance name its escrow so that it can be read at once, is left to try.

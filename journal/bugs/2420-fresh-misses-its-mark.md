@@ -10,4 +10,4 @@
 
 **Cause.** Probably 2140. Sources: journal/last-checks.md.
 
-**What was tried.** No fix has been tried yet.
+**What was tried.** There has been no time to find the regression. To end such a siege altogether needs a fee for locking, which is a new feature: see [420](420-endless-new-accounts.md).

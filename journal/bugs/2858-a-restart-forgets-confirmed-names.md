@@ -9,3 +9,5 @@
 **How it shows.** It is what remains of [2853](2853-a-right-name-waits-behind-wrong-ones.md). The payment holds its money until the sender may guess again, and is refunded if its deadline comes first.
 
 **A fix to try.** The answer could carry a keyed hash of the account and name, for the letter to quote. That needs no memory at the receiver, but the sender must store it.
+
+That adds a field to `Answer` and to the sender's note, and there has been no time for it. A file of confirmed names would not serve a standby.

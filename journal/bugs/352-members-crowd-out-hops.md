@@ -15,3 +15,5 @@ No money is at risk, and senders blame nobody. Hops to the ledger's customers, a
 **Cause.** The ledger cannot tell a connector's hop from dust between members, and a place that is taken cannot be taken back.
 
 **A way to fix it.** Not tried. An equal part for each of 300 connectors would be some 27 places. A useful part needs the operator to say which connectors matter, or a charge for a place.
+
+Either is a new feature.

@@ -25,3 +25,5 @@ In a run of `ordeal.py`, the ledger's news was left waiting at the end of only 2
 | That, and all others' turns end after 100 ms by the clock | 4 | 0 | 2.4 s |
 
 **A way to fix it.** Not tried: refuse orders before reading them while incoming escrows are late. That would tell more quiet customers `busy`, which is [bug 209](209-starved-wallet-sheds-quiet-customers.md).
+
+There has been no time for a further attempt.

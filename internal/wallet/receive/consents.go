@@ -116,7 +116,9 @@ func (r *Receiver) checkConsents(o *offer) {
 }
 
 // mayBeBarred reports whether the stream may yet show that we barred an offer before we started.
-func (r *Receiver) mayBeBarred(o *offer) bool { return o.stale && !r.seenAllTo(o.escrow.Payee) }
+func (r *Receiver) mayBeBarred(o *offer) bool {
+	return o.stale && !r.fenced && !r.seenAllTo(o.escrow.Payee)
+}
 
 func (r *Receiver) verify(o *offer) {
 	if r.genuine(o, o.consents) {

@@ -68,6 +68,9 @@ func (r *Receiver) Unanswered(id protocol.PaymentID, receiver string) (client.Pa
 // Decide accepts or declines an offer, which must be to the receiver's address unless that is empty.
 func (r *Receiver) Decide(id protocol.PaymentID, receiver string, accept bool) *client.Error {
 	o := r.offers[id]
+	if o != nil && o.stage == verifying && o.kept && o.isTo(receiver) { // It was shown before we started.
+		r.verify(o)
+	}
 	switch arrived := o != nil && o.in(held); {
 	case !arrived && !r.seenAll:
 		return customer.Refuse(protocol.Unavailable, "the wallet is still reading older offers from its ledger")
@@ -138,7 +141,7 @@ func (r *Receiver) decide(o *offer, a answer, orElse protocol.Refusal) {
 		r.file(o)
 	}
 	switch atomic := o.terms().Mode == protocol.Atomic; {
-	case atomic && !r.turns.attending && (r.turns.backlog.Len() > 0 || r.submits.Wait(r.now) > 0 || o.weight() > 1):
+	case atomic && !r.turns.attending && (r.turns.backlog.Len() > 0 && !r.pressing(o) || r.submits.Wait(r.now) > 0 || o.weight() > 1):
 		// Sent at once, dust that is accepted by hand would make a backlog in the links, where everybody else's answers would wait behind it.
 		r.inTurn(o, submitChore)
 	case atomic:
@@ -148,6 +151,11 @@ func (r *Receiver) decide(o *offer, a answer, orElse protocol.Refusal) {
 	case o.stage == answered:
 		r.handBack(&o.escrow)
 	}
+}
+
+// pressing reports whether an acceptance cannot wait while a restarted wallet checks all its other offers again.
+func (r *Receiver) pressing(o *offer) bool {
+	return o.answer == accepted && !r.Relisted() && o.terms().Deadline.Sub(r.now) < submitLatest
 }
 
 func (r *Receiver) submitInTurn(o *offer) {

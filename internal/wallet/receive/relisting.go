@@ -12,6 +12,7 @@ import (
 
 // start is how far a receiver has caught up with its ledger.
 type start struct {
+	fenced    bool   // See Fenced.
 	rebuilt   bool   // The stream has been live,
 	seenAll   bool   // and has shown every escrow that was held when we started.
 	inherited uint64 // Once seenAll: no earlier process can have seen an escrow beyond this cursor.
@@ -21,6 +22,9 @@ type start struct {
 	unread   map[protocol.PaymentID][]*unread
 	reloaded bool // In this round, so some unread letters may now open.
 }
+
+// Fenced says that the stream begins after our term did. So it shows each escrow with any bar that an earlier process put on it.
+func (r *Receiver) Fenced() { r.fenced = true }
 
 // CaughtUp says that Changed now has new escrows as they come. Older ones may follow.
 func (r *Receiver) CaughtUp() {
