@@ -16,4 +16,8 @@
 
 **Cause.** The revocations were in the lost rows.
 
-**What was tried.** For the last two, nothing was built. In each, the restored ledger and the caller are just as they would be if nothing had been ended, so only refusing the honest case too would help. For a grant that means ending it at a restore, in place of letting its holder confirm it. For a process it means that every wallet must be restarted after a restore, which the guide promises is not needed.
+**Why the last two cannot be told from honest callers.** Nothing was built, and nobody else has checked this argument.
+Take two histories that share a backup. In one the credential is ended afterwards, and in the other it is not. The wallet's disk may be lost, and the successor is down. After the restore the ledger, the caller and its request are the same in both, so the answer is too.
+
+So the only fix refuses the honest case too. Every grant would end at a restore, in place of waiting to be confirmed, and every wallet would have to be restarted. The guides promise otherwise.
+To have a confirmed grant's token count as expired would pass the test and mend nothing, since an expired token can be rotated.

@@ -56,6 +56,9 @@ func (s *server) suspended(r *request) (any, error) {
 			if choices.Suspended(v) {
 				page.Items = append([]client.Suspended{suspendedChoices}, page.Items...)
 			}
+			if all := suspendedTariffs(v); len(all) > 0 {
+				page.Items = append([]client.Suspended{describeFees(all)}, page.Items...)
+			}
 			if halt.InForce(v) {
 				page.Items = append([]client.Suspended{accounts.SuspendedFreezes}, page.Items...)
 			}
@@ -77,9 +80,11 @@ func (s *server) confirm(r *request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	found, others := 0, slices.DeleteFunc(slices.Clone(ids), func(id string) bool { return id == suspendedChoices.ID || id == accounts.SuspendedFreezes.ID })
+	found, others := 0, slices.DeleteFunc(slices.Clone(ids), func(id string) bool {
+		return id == suspendedChoices.ID || id == accounts.SuspendedFreezes.ID || id == feesID
+	})
 	if r.query("account") != "" && len(others) < len(ids) {
-		return nil, wallet.Refuse(protocol.Malformed, "freezes and auto-accept are confirmed for all accounts at once: name the ledger, and no account")
+		return nil, wallet.Refuse(protocol.Malformed, "fees, freezes and auto-accept are confirmed for all accounts at once: name the ledger, and no account")
 	}
 	if s.openPayments != nil {
 		if found, err = s.openPayments.Confirm(r.Context(), account, others); err != nil {
@@ -92,6 +97,10 @@ func (s *server) confirm(r *request) (any, error) {
 	}
 	if account == "" && err == nil && slices.Contains(ids, accounts.SuspendedFreezes.ID) {
 		err = s.office.ConfirmFreezes(r.Context())
+		found++
+	}
+	if account == "" && err == nil && slices.Contains(ids, feesID) {
+		err = s.confirmFees(r)
 		found++
 	}
 	return found, err

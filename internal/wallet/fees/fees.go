@@ -3,6 +3,7 @@ package fees
 
 import (
 	"bytes"
+	"log/slog"
 	"sort"
 
 	"example.com/relay/internal/wallet/state"
@@ -52,8 +53,9 @@ func (r *Rule) Code(c *wire.Coder) { c.Fields(&r.To, &r.Tariff) }
 
 // A Schedule is all of a provider's rules. The zero value has none.
 type Schedule struct {
-	Rules []Rule
-	row   []byte // From which they were read.
+	Rules     []Rule
+	row       []byte // From which they were read.
+	suspended bool   // It may be a thief's, so there are none.
 }
 
 const rowKey = "fees"
@@ -69,8 +71,28 @@ func (s *Schedule) Save(t *state.Tx) error {
 	return nil
 }
 
-// Follow brings the schedule up to date with the rows.
+// Follow brings the schedule up to date with the rows. It has no rule that a thief of the wallet's key may have written.
 func (s *Schedule) Follow(rows state.View) error {
+	if !rows.Suspect(rowKey) {
+		return s.read(rows)
+	}
+	if !s.suspended && len(Suspended(rows)) > 0 {
+		slog.Warn("the wallet's key was stolen or lost, so no fee is charged until the provider confirms its fees: see relay suspended")
+	}
+	*s = Schedule{suspended: true}
+	return nil
+}
+
+// Suspended returns the rules that a thief may have written, unless it has spoilt them.
+func Suspended(rows state.View) []Rule {
+	var s Schedule
+	if !rows.Suspect(rowKey) || s.read(rows) != nil {
+		return nil
+	}
+	return s.Rules
+}
+
+func (s *Schedule) read(rows state.View) error {
 	row, _ := rows.Get(rowKey)
 	if bytes.Equal(row.Value, s.row) {
 		return nil

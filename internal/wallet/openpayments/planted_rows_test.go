@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -22,6 +23,7 @@ import (
 	"example.com/relay/internal/wallet/openpayments/auth"
 	"example.com/relay/internal/wallet/openpayments/records"
 	"example.com/relay/internal/wallet/openpayments/resources"
+	"example.com/relay/internal/wallet/payee"
 	"example.com/relay/internal/wallet/state"
 	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/pocket"
@@ -207,11 +209,35 @@ func TestAPaymentThatAThiefWroteIsCheckedAgainstTheLedger(t *testing.T) {
 }
 
 func TestAFeeThatAThiefSetEndsWithTheRemedy(t *testing.T) {
+	c := newApp(t)
+	wantCost := func(when string, want int64) {
+		var cost int64
+		c.Eventually("a quote", func() bool {
+			q, err := c.Wallet("A").Quote(t.Context(), client.Order{Sender: "A:1", Receiver: "A:2", Amount: 100})
+			cost = q.Cost
+			return err == nil
+		})
+		if listed := slices.Contains(c.suspended("A"), "fees"); cost != want || listed != (want == 100) {
+			t.Errorf("%s a payment of 100 costs %d; the fees are listed as suspended: %v", when, cost, listed)
+		}
+	}
+	c.rob(func(t *state.Tx) { _ = (&fees.Schedule{Rules: []fees.Rule{{Tariff: fees.Tariff{Fixed: 50}}}}).Save(t) })
+	wantCost("after the remedy", 100)
+	for range 2 {
+		c.confirm("A", "fees")
+		wantCost("once the provider has confirmed the fee,", 150)
+	}
+	c.Restart("A/wallet", nil)
+	wantCost("after a restart", 150)
+}
+
+func TestANameThatAThiefSetEndsWithTheRemedy(t *testing.T) {
 	bugs.Open(t, 2762, bugs.Always)
 	c := newApp(t)
-	c.rob(func(t *state.Tx) { _ = (&fees.Schedule{Rules: []fees.Rule{{Tariff: fees.Tariff{Fixed: 50}}}}).Save(t) })
-	if q, err := c.Wallet("A").Quote(t.Context(), client.Order{Sender: "A:1", Receiver: "A:2", Amount: 100}); err == nil && q.Cost != 100 {
-		t.Errorf("a payment of 100 costs %d", q.Cost)
+	c.rob(func(t *state.Tx) { payee.SetName(t, "1", "Grace Otieno") })
+	account, err := c.Wallet("A").Account(t.Context(), "A:1")
+	if c.Check(err); account.Name != "" {
+		t.Errorf("the holder is %s", account.Name)
 	}
 }
 

@@ -291,7 +291,7 @@ func (s *Store) drop(why protocol.Refusal, next stage) {
 	close(s.life.ended)
 	s.life, s.queue, s.load = newLife(), queue{}, nil
 	// A call that is under way must not take the rows for deleted. Peek keeps the last of them, and shows their dropping by a Now of zero.
-	s.committed.Store(&View{table: s.Peek().table, restored: true})
+	s.committed.Store(&View{table: s.Peek().table, restored: true, robbed: s.Peek().robbed})
 	s.mu.Unlock()
 	s.ledger.Fence(0, s.doubt)
 	settle(why, waiting...)
