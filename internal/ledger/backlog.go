@@ -23,6 +23,8 @@ const (
 	maxBacklog = 1 << 20
 	// A watcher that takes longer than this over a window is as good as down.
 	windowTime = 10 * time.Second
+	// answerDue is about as long as a busy wallet takes to be sent its held escrows.
+	answerDue = time.Second
 )
 
 // crowded is how many bytes may wait under each level of a path before its payer may add no more.
@@ -184,13 +186,21 @@ func (l *leader) offer(c *caller, p party, e *protocol.Escrow) {
 	if b.queue.Len() == 0 {
 		b.since, b.takenBefore = l.now, b.taken
 	}
-	if !b.windowed || b.queue.Len() == 0 && l.open(c.stream) {
+	if !b.windowed || b.queue.Len() == 0 && l.open(c.stream) || l.cannotWait(c, p, e) {
 		b.count(l.now, l.show(c, p, e))
 	} else {
 		b.push(c, p, e, l.book.Holders(e.Payer))
 		l.watchers.unsettled = true
 		l.noticeSettled(c, p, e)
 	}
+}
+
+// cannotWait reports whether an offer is nearly due at a wallet whose stream is catching up. That cannot take an acceptance until it has the escrow.
+// Such offers pass the backlog, but only half a window of them, since dust can be due too.
+func (l *leader) cannotWait(c *caller, p party, e *protocol.Escrow) bool {
+	s, left := c.stream, e.Terms.Deadline.Sub(l.now)
+	due := c.wallet && s.present == 0 && p.payee && !p.payer && e.State == protocol.Prepared && 0 < left && left < answerDue
+	return due && s.backlog.sent < s.window*3/2 && s.size < 4*l.chunk
 }
 
 // overtake answers a claim at once, with its change, if the caller's stream is behind, and

@@ -21,20 +21,23 @@ That wallet was `unavailable` at 0.33 s, took their acceptances at 0.40 s, and s
 The driver asked again every 60 to 100 ms, so to hold an early call until the wallet is ready would gain no more than that. To sign sooner is to sign before reading the escrow, which promise 4 forbids.
 What is left is to read that one escrow ahead of the rest. That was not built. It would shorten the time and not end it, since the audit excuses none of a start.
 
-**Most of it is now mended.** A trace on four cores, with 9,600 offers open at one wallet, showed three waits that no acceptance needs.
+**Most of it is now mended.** A trace on four cores, with 9,600 offers open at one wallet, showed four waits that no acceptance needs.
 
 1. The rows take several round trips, and each waited behind megabytes of the stream. They were loaded after 666 ms. The stream now begins when they are in, or after 250 ms, and they take 59 to 103 ms.
 2. Answers waited for all the customers' own escrows, and for the records of all that came before those, until 1,307 ms. A stream that begins in the wallet's own term shows each escrow with any earlier bar, so an offer can now be answered as soon as it comes.
 3. An atomic acceptance waited its turn while every other offer's consents were verified again. One that is near its deadline no longer does.
+4. Beyond its first window the ledger sent all the customers' own escrows before any offer. Those that are due within a second now pass them, up to half a window.
 
 | One run each, on a shared machine | `timely_unpaid` |
 |---|---|
 | Before | 261 |
 | With 1 and 2 | 9 |
-| With all three | 5 |
+| With 1, 2 and 3 | 5 |
 | Those, and the ledger gives escrows that are due within 750 ms a turn of their own (not kept) | 12 |
+| With all four, before the fourth had its bound on a message | 0 |
+| With all four | 52 |
 
-`TestARestartedWalletTakesAnAcceptanceBeforeItHasCaughtUp` fails without the second. The cost is that a wallet's stream begins later, by 11 to 22 ms in these runs.
+`TestARestartedWalletTakesAnAcceptanceBeforeItHasCaughtUp` fails without the second, and `TestAWalletThatIsCatchingUpIsSentAnOfferThatIsNearlyDue` without the fourth. The cost is that a wallet's stream begins later, by 11 to 22 ms in these runs.
 
-**What remains.** The one of those 5 that we traced was told "still reading older offers" until its deadline, 0.51 s after the process had started. Its escrow was not in the stream's first window, after which the ledger sends all the customers' own escrows before any offer.
-The last trial did not go ahead of those. To send the due ones beyond the window, or to let an acceptance name its escrow so that it can be read at once, is left to try.
+**What remains.** In the last two runs no acceptance was lost that fell due as the wallets started. Of the 52, 49 fell due in the 0.4 s after a pause of every wallet, which the workload begins 0.9 s after their restart, and 3 later still.
+They were not traced. The wallets may still have been taking in the repeated orders, which would make it [bug 454](454-starved-automatic-receiver.md)'s kind. `meridian`'s network was not tried again.
