@@ -201,6 +201,12 @@ func (s *story) step(l line) {
 		s.squat(l)
 	case "presume": // CONNECTOR WALLET out=(LEDGER,PAYEE,AMOUNT). It consents to the last Lock that it was sent, with no escrow to show for it.
 		s.presume(l)
+	case "hand-back": // KEY. Its first connector does, whatever it has paid.
+		first := s.byKey[l.word(0)].slots[0]
+		s.named[first.Payee].inject(s.leader(first.ledger), &protocol.Request{Tag: ownTags, Body: &protocol.HandBack{Escrow: first.ID}})
+	case "disown": // KEY. Its receiver's wallet says that it is withdrawn, as one might that had forgotten it.
+		o := s.byKey[l.word(0)]
+		s.walletFor(o.Receiver).inject(s.walletFor(o.Sender), &protocol.Progress{Payment: o.slots[0].Terms.ID(), Refusal: protocol.Withdrawn})
 	case "chatter": // Every connector shows each wallet that it is alive, as it would by carrying payments.
 		for _, c := range s.all(config.Connector) {
 			for _, wallet := range s.all(config.Wallet) {
