@@ -47,9 +47,9 @@ It repeats a holder's deposits before its withdrawals, and not in their order, b
 |---|---|
 | 2410 | The pooled end of a payment that is lost for good stays posted. The mirror must differ from the pool by exactly that. |
 | 2597 | A holder whose reopening is going to be lost has no payment across ledgers, and does nothing during the restore. |
-| 2720 | A universal payment within the ledger whose escrow is in the backup may turn from `paid` to `refunded`. |
+| 2991 | A universal payment within the ledger whose escrow is in the backup may turn from `paid` to `refunded`, if its wallet has lost its disks or may be late for the opening. |
 
-A universal payment that is refunded as `stalled` may have reached its receiver, as the brief allows.
+A universal payment that is refunded as `stalled` at a restore may have reached its receiver (2408). The suspense account may pay for nothing else.
 
 ## Fixes that were undone
 

@@ -60,6 +60,7 @@ func (w *world) wipe(nodes ...string) (restart func()) {
 	restart = w.kill(nodes...)
 	w.note("WIPE %v", nodes)
 	for _, node := range nodes {
+		w.wiped[node] = w.chapter
 		w.check(os.RemoveAll(w.net.Path(node, local.DataFolder)))
 	}
 	return restart
@@ -91,7 +92,7 @@ func (w *world) active(firm string) (node string) {
 
 var takeovers = regexp.MustCompile(`time=(\S+) level=INFO msg="taking over"`)
 
-// tookOver returns when a node of a pair last began to serve, with nothing in its memory.
+// tookOver returns when a node of a pair last began to serve.
 func (w *world) tookOver(firm string) (last time.Time) {
 	for _, node := range pair(firm) {
 		log, err := os.ReadFile(w.net.Path(node, local.LogFile))

@@ -68,7 +68,7 @@ type move struct {
 	taken             bool // It was answered as pending.
 	told              time.Time
 	forgotten         int  // How many restores have, or may have, forgotten how it ended.
-	lapsed            bool // It was paid, and a restore had it refunded: bug 2720.
+	lapsed            bool // It was paid, and a restore had it refunded: bug 2991.
 	strayed           bool // It is a universal payment that stalled and was refunded, and its receiver has the money.
 }
 

@@ -18,7 +18,8 @@ type backup struct {
 	chapter int
 	began   time.Time // Whatever had been answered by then is in it.
 
-	stumbled bool // The ledger was killed again while it was being restored.
+	needed   time.Time // When the ledger was last lost.
+	stumbled bool      // The ledger was killed again while it was being restored.
 }
 
 // inWindow reports whether the restore to come may lose what was done in a chapter.
@@ -55,6 +56,7 @@ func (c *plan) restore(p *provider) {
 	p.backup.stumbled = p.backup.stumbled || c.harsh && slices.Equal(stumbles, p.replicas())
 	earlier := only(c.moves, func(m *move) bool { return m.chapter < c.chapter })
 	c.after(span/2, func() {
+		p.backup.needed = time.Now()
 		restart, mend := c.wipe(p.replicas()...), beside()
 		c.sleep(outage)
 		_, err := c.relay("ledger restore %s %s", c.config(first), p.backup.folder)
@@ -89,9 +91,10 @@ func (p *provider) mayHaveLost(m *move) bool {
 	return m.customer().at == p && m.state.Final() && m.told.After(p.backup.began) && !m.ends()[0].atTill()
 }
 
-// mayLapse is open bug 2720: only its wallet's memory saves a universal payment, and only if that reaches the ledger as it opens.
+// mayLapse is open bug 2991: only its wallet's disks save a universal payment, and only if that wallet reaches the ledger as it opens.
 func (p *provider) mayLapse(m *move) bool {
-	return m.order.Mode == client.Universal && (p.backup.stumbled || p.tookOver(local.Wallet(p.ledger)).After(p.backup.began))
+	b, wallet := p.backup, local.Wallet(p.ledger)
+	return m.order.Mode == client.Universal && (p.wiped[wallet] >= b.chapter || b.stumbled || p.tookOver(wallet).After(b.needed))
 }
 
 // takeStock asks about the orders that the guide lets a restore forget: those that ended unpaid, and those with no hop

@@ -51,9 +51,10 @@ type world struct {
 	providers    []*provider
 
 	chapter  int
-	turnover int   // How many holders try to leave in each chapter.
-	harsh    bool  // Late in a long life, nodes are killed during a restore too, and a backup may be needed twice.
-	restores []int // The chapters that had one.
+	turnover int            // How many holders try to leave in each chapter.
+	harsh    bool           // Late in a long life, nodes are killed during a restore too, and a backup may be needed twice.
+	restores []int          // The chapters that had one.
+	wiped    map[string]int // The chapter in which each node last was.
 	holders  []*holder
 	moves    []*move
 	payrolls []*payroll
@@ -75,7 +76,7 @@ func newWorld(t *testing.T, seed uint64) *world {
 			os.RemoveAll(dir)
 		}
 	})
-	w := &world{t: t, seed: seed, dir: dir, program: os.Getenv("RELAY_BINARY"), record: log.New(record, "", log.Lmicroseconds|log.LUTC)}
+	w := &world{t: t, seed: seed, wiped: map[string]int{}, dir: dir, program: os.Getenv("RELAY_BINARY"), record: log.New(record, "", log.Lmicroseconds|log.LUTC)}
 	w.ctx, w.end = context.WithCancel(t.Context())
 	if w.program == "" {
 		w.program = filepath.Join(t.TempDir(), "relay")
