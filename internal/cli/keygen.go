@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/url"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -294,7 +295,8 @@ func (s *starter) write() (drafts []*directory.Draft, err error) {
 		return nil, err
 	}
 	listed := s.listed.Firm(d.Name).Entry
-	founds := s.role == config.Replica && (listed == nil || len(directory.Voters(listed)) == 0)
+	founded := func(e protocol.Entry) bool { return e.Name == d.Name && len(directory.Voters(&e)) > 0 }
+	founds := s.role == config.Replica && (listed == nil || !founded(*listed)) && !slices.ContainsFunc(s.heard, founded)
 	if (s.role == config.Notary || founds) && !s.replace {
 		data := filepath.Join(s.folder, s.file.Data)
 		if err := errors.Join(files.MakeDir(vfs.Default, data), files.Touch(vfs.Default, filepath.Join(data, config.FirstRunFile))); err != nil {
