@@ -26,9 +26,11 @@ type orderFlags struct {
 	name, parties   string
 	within, maxLock time.Duration
 	urgency         int
+	given           func(flag string) bool
 }
 
 func (f *orderFlags) addTo(cmd *cobra.Command) {
+	f.given = cmd.Flags().Changed
 	cmd.Args = func(cmd *cobra.Command, args []string) error {
 		if f.send == "" && !cmd.Flags().Changed("quote") {
 			return cobra.MinimumNArgs(3)(cmd, args)
@@ -55,7 +57,7 @@ func (f orderFlags) order(sender string) (client.Order, error) {
 	if o.Mode != client.Atomic && o.Mode != client.Universal && o.Mode != client.Auto {
 		return o, refusal(protocol.Malformed, "the mode is atomic, universal or auto, not %q", f.mode)
 	}
-	if f.maxLock != 0 && f.maxLock < time.Millisecond {
+	if f.given("max-lock") && f.maxLock < time.Millisecond {
 		return o, refusal(protocol.Malformed, "--max-lock must be at least 1ms")
 	}
 	o.MaxLockMS, o.Urgency = f.maxLock.Milliseconds(), &f.urgency

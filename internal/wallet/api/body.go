@@ -29,7 +29,34 @@ func decodeBody(body []byte, into any) error {
 	if err := strict.Unmarshal(body, into, strict.RejectUnknownMembers(true)); err != nil {
 		return explainBody(body, into, err)
 	}
+	markZeroLocks(body, into)
 	return nil
+}
+
+// markZeroLocks has each order refused whose max_lock_ms is written as 0, which would pass for the wallet's default.
+func markZeroLocks(body []byte, into any) {
+	order, _ := into.(*client.Order)
+	batch, _ := into.(*client.Batch)
+	if order == nil && batch == nil || !bytes.Contains(body, []byte("max_lock_ms")) && !bytes.Contains(body, []byte(`\u00`)) {
+		return
+	}
+	type limit struct {
+		MS *int64 `json:"max_lock_ms"`
+	}
+	var written struct {
+		limit
+		Orders []limit `json:"orders"`
+	}
+	_ = strict.Unmarshal(body, &written) // It has been decoded once.
+	mark := func(l limit, o *client.Order) {
+		if l.MS != nil && *l.MS == 0 {
+			o.MaxLockMS = -1
+		}
+	}
+	mark(written.limit, order)
+	for i, l := range written.Orders {
+		mark(l, &batch.Orders[i])
+	}
 }
 
 // withoutMark drops the byte order mark with which editors on Windows begin a file.
