@@ -98,15 +98,28 @@ These still need work.
 - No trial has run the fixes 494, 2425, 2701, 2702, 2721, 2766, 2768, 2775 to 2777, 2786, 2787, 2790, 2809 to 2812, 2846 to 2849 and 2851 to 2857.
 - The tests of 2741, 2811, 2813, 2823 and 2847 were not seen to fail without their fixes.
 
+## The last trials' leads
+
+The load that flagged some of these was run three more times, once with a log of why each decline went unexplained.
+
+| Lead | What it came to |
+|---|---|
+| An old `replica.corrupt` counts as a log | Bug 3030, of class A |
+| A backup into another replica's folder is called corrupt | Bug 3031. The test plants the file, since the trial's are gone. |
+| Offers posted to a webhook after their answers | Bug 3032. One run had 19, and with the fix one, whose decline a restore had lost. |
+| `over_limit` after a takeover | Bug 3033, shown in a test and not on processes |
+| Two writers of `directory.new` | Bug 3034, likewise |
+| `keygen ledger` marks a newcomer for a first run | Bug 3035 |
+| The test that 2810 had loosened | It hid an estimate of the wrong sign. It is as strict as before, and that estimate is gone. |
+| Repeats of cash refused after a restore | The script repeats no openings and no unfreezes, though the guide says to. That gives `unknown_account` and `frozen`, and `insufficient_funds` after a refused deposit. One `insufficient_funds` of the trial's, on a poor account, fits a lost payment, and a fourth refusal was never read. Their records are gone. |
+| Declines told as `reason_unknown` | The word of the decline was lost, as a rule at a takeover. Of 38 orders with that code, declined or not, the receiver's restored ledger was still in doubt for 29, and 3 may have named a receiver or an original (2857). For 6 it gave no answer within 1 s: in the five that were looked at, it was being restored or had a deaf replica. So the answer was true. The earlier case with no fault on that ledger did not recur as such. |
+| A refunded payment's event had no sender | Its account had changed hands, which is the rule of 2854. |
+| An empty `first=` or `last=` in a desk's report | No bug. `client.Days` documents it as today, and the client of 4ac16274 sends just that. |
+| An endpoint is not told of a payment that is lost for good | By reading, no bug. Nothing is left from which to tell it, promise 11 needs a surviving hop, and the guide calls its repeat a new order. |
+
 ## Leads that nobody has followed
 
-These were seen once, or only read. Their runs' records are not in the project.
+These were seen once. Their runs' records are not in the project.
 
-- A connector with ample money answered `over_limit` just after a takeover, in each of two trials.
-- A decline was told as `reason_unknown` after a takeover, though the receiver's ledger had no fault.
-- A repeat of a withdrawal with `paid_out` got `insufficient_funds`. That is true if a lost payment had funded it, but the run was not traced.
-- `GET /v1/audit` failed once after a restore, and a few networks did not start. Trials with fixed ports shared their machine with tests that take any below 32768, which may be all that it was.
-- A connector's second node once could not rename `directory.new`, as if it had two writers.
-- A webhook's endpoint is never told that a payment was lost for good, and hears of its repeat under a new ID.
-- `keygen ledger` with no `directory.json` marks a newcomer for a first run.
+- `GET /v1/audit` failed once after a restore, and a few networks did not start. Three more runs with restores read all its pages. Trials with fixed ports shared their machine with tests that take any below 32768, which may be all that it was.
 - `lost-site` had 343 takeovers as it started on eight cores. Since 2407 a waiting node links to every replica, which may make that and 2100 worse.
