@@ -921,7 +921,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2742](2742-links-are-dry-after-an-overload.md) | E | After a minute of overload, about one payment in a hundred is still slow or refused 20 s later | a benchmark | **open** | `TestANetworkRecoversFromAMinuteOfOverload` |
 | [2760](2760-a-replaced-key-is-no-theft.md) | A | What a thief of a wallet's key file wrote stays in force after `keygen --replace` | a review | fixed | `TestWhatAThiefPlantedIsInDoubtOnceALostKeyIsReplaced` |
 | [2761](2761-an-earlier-release-left-no-trace.md) | A | An order that an earlier release paid can pay again if a restore loses it | a review | **open** | `TestAnOrderThatIsLostBeforeItIsMarkedIsNotCreditedAgain` |
-| [2762](2762-a-thiefs-settings-stand.md) | B | Fees and names that a thief of a wallet's key changed stay as the thief left them | a review | **open** | `TestAFeeThatAThiefSetEndsWithTheRemedy` |
+| [2762](2762-a-thiefs-settings-stand.md) | B | Holders' names that a thief of a wallet's key changed stay as the thief left them | a review | **open** | `TestANameThatAThiefSetEndsWithTheRemedy` |
 | [2763](2763-an-unpaid-order-is-forgotten.md) | B | An order that ended unpaid in a restore's lost window can end otherwise when it is repeated | a review | **open** | `TestAnOrderThatEndedUnpaidIsNotPaidAfterARestore` |
 | [2764](2764-an-outage-is-called-busy.md) | B | An order whose deadline passes in an outage is told that the wallet is `busy` | an independent trial | fixed | `TestAnOrderWhoseDeadlinePassesInAnOutageIsNotCalledBusy` |
 | [2765](2765-cash-is-announced-as-an-order.md) | B | A withdrawal's webhook can be taken for that of an order with the same key | an independent trial | fixed | `TestAWithdrawalIsNotAnnouncedAsAnOrderWithItsKey` |
@@ -1009,7 +1009,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2903](2903-a-quote-ignores-max-hold.md) | B | A quote is given for a deadline that its connector always refuses | an independent trial | fixed | `TestNoQuoteIsGivenForADeadlineBeyondItsConnectorsLimit` |
 | [2904](2904-a-thawed-connector-fights-its-successor.md) | E | A connector that thaws beside its successor fails many of its payments, until one is stopped | an independent trial | **open** | `TestOneProcessOfAConnectorPrevailsOverItsThawedTwin` |
 | [2905](2905-a-new-secret-ends-fed-prices.md) | E | A reload with a new webhook secret ends a connector's fed prices | an independent trial | **open** | `TestAFedPriceOutlastsAReloadWithANewWebhookSecret` |
-| [2906](2906-a-lock-limit-of-zero.md) | E | An order with a `max_lock_ms` of 0 may lock money for two minutes after its deadline | an independent trial | **open** | `TestALockLimitOfZeroIsNotTakenForTheDefault` |
+| [2906](2906-a-lock-limit-of-zero.md) | E | An order with a `max_lock_ms` of 0 may lock money for two minutes after its deadline | an independent trial | fixed | `TestALockLimitOfZeroIsNotTakenForTheDefault` |
 | [2915](2915-a-vouch-allows-a-move.md) | A | A vouch lets a moved majority serve, and their old machines can make a second ledger | an independent trial | fixed | `TestAVouchAloneDoesNotLetAMovedMajorityServe` |
 | [2916](2916-old-volumes-cover-a-backups-tail.md) | B | After a restore, a statement has a transfer that was given up in place of one that was kept | an independent trial | fixed | `TestAnOldVolumeDoesNotSpeakForTheUncommittedEndOfABackup` |
 | [2917](2917-may-stop-while-a-voter-is-behind.md) | B | `may-stop` allows a stop while another voter is far behind, and the ledger then confirms nothing | an independent trial | fixed | `TestAReplicaMayNotStopWhileAnotherIsFarBehind` |
@@ -1027,11 +1027,13 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2960](2960-a-lost-pooled-closing-cannot-be-repeated.md) | B | A pooled account's lost closing cannot be repeated once the core has a new holder | a review | fixed | `TestALostClosingCanBeRepeatedThoughTheCoreHasANewHolder` |
 | [2961](2961-a-lost-already-posted-is-told-as-declined.md) | B | A lost `already_posted` is told as `declined` | a review | fixed | `TestALostWordOfTheReceiversBankIsNotTakenForADecline` |
 | [2990](2990-a-price-lost-with-both-ledgers.md) | A | A lost payout is not made again if its connector has lost its disk and both its ledgers, and has raised the price | a review | **open** | `TestAConnectorPaysAgainAtAPriceThatWasLostWithItsDiskAndBothItsLedgers` |
+| [2991](2991-every-copy-of-a-signature-is-lost.md) | A | A universal payment that was told `paid` is refunded if all its ledgers and all its wallets' disks are lost | a review | **open** | `TestAPaidPaymentWithinOneLedgerIsNotRefundedAfterARestoreAndARestart` |
 | [3020](3020-a-thawed-notary-serves-beside-its-successor.md) | E | A notary that thaws goes on voting beside its successor | a review | fixed | `TestANotaryThatThawsBesideItsSuccessorEnds` |
 | [3030](3030-an-old-corrupt-folder-stands-for-a-lost-log.md) | A | A log that was set aside long ago stands for one that is lost | a review | fixed | `TestALogThatWasSetAsideLongAgoDoesNotStandForOneThatIsLost` |
 | [3031](3031-a-backup-keeps-another-replicas-file.md) | B | A backup into another replica's folder calls a sound store corrupt | an independent trial | fixed | `TestABackupKeepsNoOtherFileForItsNameSizeAndTime` |
 | [3032](3032-a-cut-off-wallet-posts-an-answered-offer.md) | B | A wallet that is cut off posts an offer that has been declined | an independent trial | fixed | `TestAnOfferIsPostedLateOnlyByAWalletThatStillServes` |
 | [3033](3033-over-limit-after-a-takeover.md) | B | A connector with ample money says `over_limit` as it takes over | an independent trial | fixed | `TestAConnectorThatIsMeasuringItsLinesIsOnlyBusy` |
 | [3034](3034-two-writers-of-the-directory.md) | E | Two spells of one node write its `directory` at once | an independent trial | fixed | `TestTwoSpellsEitherSideOfAReloadBothRemember` |
+| [3035](3035-a-newcomer-is-marked-as-a-founder.md) | E | `keygen ledger --config` marks a newcomer for a first run | a review | fixed | `TestANewcomerIsNoFounderForWantOfADirectoryAtHand` |
 
 <!-- lab/bugs/list ends here. -->
