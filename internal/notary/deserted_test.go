@@ -193,7 +193,6 @@ func TestASilentMemberThatReturnsAtAnyMomentLeavesNothingLocked(t *testing.T) {
 }
 
 func TestAWoundUpCommitteeDecidesAPaymentThatOneMemberHasFiledThoughAnotherIsSilent(t *testing.T) {
-	bugs.Open(t, 2780, bugs.Always)
 	f := newForest(t, 4, nobody)
 	f.split(f.on[0], 0, 1, 2)
 	p := f.due("two filed it")

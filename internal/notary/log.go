@@ -18,6 +18,9 @@ type Log interface {
 	// Checkpoint says that the effect of every block up to applied is in the
 	// store, so those need not be delivered, and that those below keep may go.
 	Checkpoint(applied, keep uint64)
+	// Kept returns the heights of the first and last blocks in the store, and Entries those of one. Both outlast Stop.
+	Kept() (first, last uint64)
+	Entries(height uint64) [][]byte
 	// Stop ends the log. The function that it returns waits until the log no longer uses the store.
 	Stop() (wait func())
 }

@@ -58,7 +58,8 @@ type member struct {
 
 	seated    bool
 	delivered uint64
-	keep      uint64 // The first block that it last asked its log to keep.
+	blocks    map[uint64][][]byte // Those delivered in this life.
+	keep      uint64              // The first block that it last asked its log to keep.
 }
 
 type input struct {
@@ -77,6 +78,9 @@ func (m *member) Offer(author int, entry []byte) {
 func (*member) Receive(int, []byte) {}
 func (m *member) Stop() func()      { m.seated = false; return func() {} }
 func (*member) Lost(int)            {}
+
+func (m *member) Kept() (_, _ uint64)            { return max(m.keep, 1), m.delivered }
+func (m *member) Entries(height uint64) [][]byte { return m.blocks[height] }
 
 func (m *member) Checkpoint(applied, keep uint64) {
 	m.keep = keep
@@ -228,6 +232,12 @@ func (m *model) round(i int, inbox []input) {
 		return
 	}
 	for _, in := range inbox {
+		if b, ok := in.what.(*notary.Block); ok {
+			if it.blocks == nil {
+				it.blocks = map[uint64][][]byte{}
+			}
+			it.blocks[b.Height] = b.Entries
+		}
 		it.core.Step(now, in.from, in.what)
 	}
 	effects := it.core.Ready(now)

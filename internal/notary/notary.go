@@ -223,6 +223,8 @@ func (n *Notary) Step(now protocol.Instant, from string, input any) {
 		if s := n.seatFor(&m.Terms); s != nil {
 			s.step(from, m)
 		}
+	case *windup.Exhibit:
+		n.pass(m.Committee, from, m)
 	case *windup.Testimony:
 		n.pass(m.Committee, from, m)
 	case *statesync.Fetch:

@@ -159,6 +159,10 @@ func (s *seat) step(from string, input any) {
 		if s.winding != nil {
 			s.winding.Inquire(s.clock, member, m)
 		}
+	case *windup.Exhibit:
+		if s.winding != nil {
+			s.winding.Examine(s.clock, member, m)
+		}
 	case *windup.Testimony:
 		if s.winding != nil {
 			s.winding.Hear(s.clock, member, m)

@@ -47,6 +47,7 @@ func (n *Notary) sawBeginning(id protocol.CommitteeID) bool {
 
 // filled is for when the member has caught up.
 func (s *seat) filled() {
+	s.disk.Write(store.Change{Key: store.Vetted.Key(s.id), Value: []byte{1}}) // Its pages now have all that earlier votes sealed.
 	if s.unfilled {
 		s.unfilled = false
 		s.disk.Write(store.Change{Key: store.Unfilled.Key(s.id)})

@@ -37,7 +37,7 @@ func (s *seat) freeze() {
 	s.afterSync(func() {
 		s.winding = windup.New(windup.Member{
 			Committee: s.committee, Names: s.names, Place: s.me, Key: s.key, Life: s.nonce,
-			Disk: s.disk, Out: &s.out, AfterSync: s.afterSync, Holds: s.holds, Affords: s.affords,
+			Disk: s.disk, Out: &s.out, AfterSync: s.afterSync, Holds: s.holds, Affords: s.affords, Blocks: s.log, Epochs: s.epochs(),
 		})
 	})
 }
@@ -83,7 +83,8 @@ func (s *seat) holds(id protocol.PaymentID, deadline protocol.Instant) *windup.T
 	case deadline <= s.unbroken.Closed && deadline > 0:
 		return &windup.Testimony{Filed: true}
 	default:
-		return &windup.Testimony{Acceptance: s.observer.SavedAcceptance(id, deadline)}
+		acceptance, declined := s.observer.SavedAnswer(id, deadline)
+		return &windup.Testimony{Acceptance: acceptance, Clear: !declined && s.vetted()}
 	}
 	page := s.archive.Load(number)
 	if page == nil {
@@ -94,9 +95,22 @@ func (s *seat) holds(id protocol.PaymentID, deadline protocol.Instant) *windup.T
 	}
 	t := &windup.Testimony{Filed: true}
 	if line := slices.Index(page.Verdicts(), protocol.Verdict{Payment: id, Execute: true}); line >= 0 {
-		t.Acceptance = page.Acceptance(line)
+		t.Acceptance, t.Clear = page.Acceptance(line), s.vetted()
 	}
 	return t
+}
+
+func (s *seat) vetted() bool { return s.disk.Get(store.Vetted.Key(s.id)) != nil }
+
+// epochs returns those that the votes in its last blocks may name. One that began after the count's checkpoint has an empty page.
+func (s *seat) epochs() []protocol.Hash {
+	epochs := []protocol.Hash{s.count.EpochHistory}
+	for number := s.lastPage(); number > s.count.Pages; number-- {
+		if p := s.archive.Load(number); p != nil && len(p.Verdicts()) == 0 {
+			epochs = append(epochs, p.History)
+		}
+	}
+	return epochs
 }
 
 // affords lets each ledger have its share of the ration, once the disk is at its floor. A ledger can make payments up.

@@ -139,7 +139,7 @@ byte flushed[HONEST * HONEST]; /* For one member, by another: the blocks that it
 #define SAME_EPOCH(a, b) (a == b)
 #endif
 
-hidden byte i, j, a, b, voted, certified, flushers, serves, holders, rest, filedYes, filedNo, sayYes, unsound, ruled;
+hidden byte i, j, a, b, voted, certified, flushers, serves, holders, rest, filedYes, filedNo, sayYes, unsound, ruled, clear;
 
 inline forget(m) {
 #ifdef PAYMENT
@@ -150,7 +150,12 @@ inline forget(m) {
 
 #ifdef PAYMENT
 #define VERDICT(m) log[at[m]].verdict
-#define STANDS_BY_YES(m) (observed[m] == YES && VERDICT(m) != NO || VERDICT(m) == YES && GROUND(at[m]))
+#if defined(MIRRORED) && !defined(VOTE_ON_LAPSE) /* Only a saved decline is ground for a vote to abort. */
+#define RECORDED(m) (saved[m] == YES)
+#else
+#define RECORDED(m) true
+#endif
+#define STANDS_BY_YES(m) (observed[m] == YES && RECORDED(m) && VERDICT(m) != NO || VERDICT(m) == YES && GROUND(at[m]))
 
 inline speak(i) {
 	voted = 0;
@@ -238,6 +243,14 @@ inline catchUp(i) {
 #define LEAN_PAST (F - 1) /* The pages that say execute, in spite of which the members abort without a slow one. */
 #endif
 #define SAYS_YES(m) (log[disk[m]].verdict == EXECUTE || !log[disk[m]].verdict && saved[m] == EXECUTE)
+#ifdef VOTE_ON_LAPSE
+#define DECLINED(m) false
+#elif defined(MIRRORED)
+#define DECLINED(m) (saved[m] == ABORT)
+#else /* No fast seal aborts, so each no may be a lapse. */
+#define DECLINED(m) false
+#endif
+#define CLEAR(m) (log[disk[m]].verdict == EXECUTE || !log[disk[m]].verdict && !DECLINED(m))
 #ifdef EITHER_PAGE /* Nothing stays locked when both verdicts have their holders. */
 #define UNOPPOSED(filed, own) ((filed) < WITNESSES || (own) + unsound >= WITNESSES)
 #else
@@ -258,6 +271,10 @@ inline windUp() {
 	for (i : 0 .. HONEST - 1) {
 		ruled = ruled | (!HAS(lost, i) && filedYes - (log[disk[i]].verdict == EXECUTE) <= LEAN_PAST && sayYes - SAYS_YES(i) <= F -> ABORT : NONE)
 	};
+	/* Exhibits supply any yes that is lacking, even from a life that its author has forgotten. */
+	clear = unsound;
+	for (i : 0 .. HONEST - 1) { clear = clear + (!HAS(lost, i) && CLEAR(i)) };
+	ruled = ruled | (clear >= QUORUM -> EXECUTE : NONE);
 	assert(!certified || !(ruled & ~certified))
 }
 #endif

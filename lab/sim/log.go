@@ -68,6 +68,12 @@ func (e *logEnd) Checkpoint(applied, keep uint64) {
 	e.delivered, e.keep = max(e.delivered, applied), keep
 }
 
+// Kept implements notary.Log.
+func (e *logEnd) Kept() (first, last uint64) { return max(e.keep, 1), e.delivered }
+
+// Entries implements notary.Log.
+func (e *logEnd) Entries(height uint64) [][]byte { return e.blocks[height-1] }
+
 // Stop implements notary.Log.
 func (e *logEnd) Stop() (wait func()) {
 	e.owner.logs, e.stopped = slices.DeleteFunc(e.owner.logs, func(other *logEnd) bool { return other == e }), true

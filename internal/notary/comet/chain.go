@@ -157,12 +157,14 @@ func (c *chain) verify(data []byte) (*types.Block, *types.Commit, error) {
 
 func (c *chain) load(height uint64) []byte { return c.disk.Get(store.Blocks.Key(c.id, height)) }
 
-func (c *chain) entries(height uint64) ([][]byte, bool) {
+func (c *chain) entries(height uint64) ([][]byte, bool) { return entriesIn(c.load(height)) }
+
+func entriesIn(row []byte) ([][]byte, bool) {
 	var (
 		d     decided
 		block cmtproto.Block
 	)
-	if wire.Decode(c.load(height), &d) != nil || block.Unmarshal(d.block) != nil {
+	if wire.Decode(row, &d) != nil || block.Unmarshal(d.block) != nil {
 		return nil, false
 	}
 	return payloadOf(block.Data.Txs).entries, true

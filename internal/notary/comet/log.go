@@ -120,6 +120,19 @@ func (l *Log) Checkpoint(applied, keep uint64) {
 	l.poke()
 }
 
+// Kept returns the heights of the first and last blocks in the store.
+func (l *Log) Kept() (first, last uint64) {
+	l.chain.mu.Lock()
+	defer l.chain.mu.Unlock()
+	return l.chain.first, l.chain.last
+}
+
+// Entries returns those of a block, if the store can read it.
+func (l *Log) Entries(height uint64) [][]byte {
+	entries, _ := entriesIn(l.Store.Try(store.Blocks.Key(l.id, height)))
+	return entries
+}
+
 func (l *Log) poke() {
 	select {
 	case l.poked <- struct{}{}:

@@ -67,13 +67,15 @@ func (o *Observer) Backs(b *Batch) bool {
 // standsBy reports whether nothing from this member can ever count the other way.
 // The log outranks the disk, which may have forgotten an earlier life.
 func (o *Observer) standsBy(p *Payment, execute bool) bool {
+	// A winding up takes a disk without the receiver's refusal to mean that the member never voted for it.
+	recorded := execute || p.observation.Finding == tally.Declined && (p.stored || p.stage == Filed)
 	if p.stage == Filed {
 		// A page with no seal may be on a branch that loses, and the member's observation count on the one that wins.
-		agreed := p.stood && (p.observation.Finding == tally.Accepted) == execute
+		agreed := p.stood && recorded && (p.observation.Finding == tally.Accepted) == execute
 		return p.verdict.Known() && p.verdict.Verdict().Execute == execute && (agreed || o.member.Desk.Certified(p.verdict))
 	}
 	if t, me := o.member.Count.Tally(p.id), uint64(1)<<o.member.Place; t != nil && (t.Yes|t.No)&me != 0 {
-		return (t.Yes&me != 0) == execute
+		return recorded && (t.Yes&me != 0) == execute
 	}
-	return p.stage == Saved && (p.observation.Finding == tally.Accepted) == execute
+	return recorded && p.stage == Saved && (p.observation.Finding == tally.Accepted) == execute
 }

@@ -73,17 +73,18 @@ func (o *Observer) Recall() {
 	})
 }
 
-// SavedAcceptance returns the receiver's signature, if the member's observation on the disk is a yes.
-func (o *Observer) SavedAcceptance(id protocol.PaymentID, deadline protocol.Instant) *protocol.Proof {
+// SavedAnswer returns the receiver's signature if the member's observation on the disk is a yes, and whether that is of a refusal.
+func (o *Observer) SavedAnswer(id protocol.PaymentID, deadline protocol.Instant) (acceptance *protocol.Proof, declined bool) {
 	o.untieUpTo(math.MaxInt64)
 	row := o.member.Disk.Get(store.Observations.PaymentKey(o.member.Committee, id, deadline))
 	if row == nil {
-		return nil
+		return nil, false
 	}
-	if p := decodeRow(row); p.observation.Finding == tally.Accepted {
-		return p.observation.Proof
+	saved := decodeRow(row).observation
+	if saved.Finding == tally.Accepted {
+		return saved.Proof, false
 	}
-	return nil
+	return nil, saved.Finding == tally.Declined
 }
 
 // overrule puts the log's word for the member's observation in place of the disk's, but only in memory.

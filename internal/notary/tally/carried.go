@@ -66,7 +66,7 @@ func (b *block) takeCarried(m *Carried) (genuine bool) {
 		checks = append(checks, part.Batch.Check())
 		for _, vote := range by.votes {
 			if !needed[vote] {
-				needed[vote], checks = true, append(checks, b.checkOf(&m.Votes[vote]))
+				needed[vote], checks = true, append(checks, m.Votes[vote].check(b.committee, b.id, b.EpochHistory))
 			}
 		}
 		if len(checks) >= checksAtOnce {
@@ -111,10 +111,10 @@ func (b *block) noteNews(part *batch.Part, members uint64) bool {
 	return len(b.news) > had
 }
 
-func (b *block) checkOf(v *Vote) protocol.Check {
-	votes := protocol.Votes{Committee: b.id, Fast: true, Epoch: b.EpochHistory, Roots: v.Roots}
+func (v *Vote) check(committee *protocol.Committee, id protocol.CommitteeID, epoch protocol.Hash) protocol.Check {
+	votes := protocol.Votes{Committee: id, Fast: true, Epoch: epoch, Roots: v.Roots}
 	seal := votes.Seal()
-	return protocol.Check{Key: b.committee.Members[v.Member].Key, Hash: seal.Statement(votes.Tree().Root()), Signature: v.Signature}
+	return protocol.Check{Key: committee.Members[v.Member].Key, Hash: seal.Statement(votes.Tree().Root()), Signature: v.Signature}
 }
 
 // takeNews decides some payments, if the signatures that they rest on are genuine.

@@ -8,6 +8,7 @@ import (
 func init() {
 	wire.Register[Inquiry](182)
 	wire.Register[Testimony](183)
+	wire.Register[Exhibit](189)
 	wire.Stored[ruling]("notary ruling", 1)
 }
 
@@ -16,9 +17,10 @@ type Inquiry struct {
 	Terms protocol.Terms
 	Round protocol.Hash // Never used before.
 	Leans bool          // If not, it takes back any Testimony that did.
+	Needs uint64        // The set of members for whose yes it would like an Exhibit.
 }
 
-func (m *Inquiry) Code(c *wire.Coder) { c.Fields(&m.Terms, &m.Round, &m.Leans) }
+func (m *Inquiry) Code(c *wire.Coder) { c.Fields(&m.Terms, &m.Round, &m.Leans, &m.Needs) }
 
 // A Testimony answers an Inquiry. What it says of the disk holds for as long as the sender's life lasts.
 type Testimony struct {
@@ -33,14 +35,24 @@ type Testimony struct {
 
 	Signature *protocol.Signature // On its own ruling, once it has one.
 	Leans     bool                // It has waited long enough for the silent members, and will not rule to execute until it has taken this back.
+	Clear     bool                // Its disk shows that it has signed nothing towards an abort.
 }
 
 func (m *Testimony) Code(c *wire.Coder) {
-	c.Fields(&m.Committee, &m.Payment, &m.Round, &m.Life, &m.Lost, &m.Filed, wire.Optional(&m.Acceptance), wire.Optional(&m.Signature), &m.Leans)
+	c.Fields(&m.Committee, &m.Payment, &m.Round, &m.Life, &m.Lost, &m.Filed, wire.Optional(&m.Acceptance), wire.Optional(&m.Signature), &m.Leans, &m.Clear)
 }
 
 // known reports whether a member's own disk holds anything of the payment. Its testimony is nil if it cannot read that.
 func (t *Testimony) known() bool { return t == nil || t.Filed || t.Acceptance != nil }
+
+// An Exhibit is an entry from its sender's last blocks, in which a member that cannot testify has signed a yes.
+type Exhibit struct {
+	Committee protocol.CommitteeID
+	Entry     []byte
+	Epoch     protocol.Hash // Of the votes that it carries.
+}
+
+func (m *Exhibit) Code(c *wire.Coder) { c.Fields(&m.Committee, &m.Entry, &m.Epoch) }
 
 // A ruling is the one verdict that a member will ever sign for a payment, outside its pages.
 type ruling struct {

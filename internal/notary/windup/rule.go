@@ -3,6 +3,7 @@ package windup
 import (
 	"errors"
 	"fmt"
+	"math/bits"
 	"slices"
 	"strings"
 )
@@ -17,11 +18,13 @@ var (
 type hearing struct {
 	f                                      int
 	filedExecute, filedAbort, yes, leaning int
+	clear, shown                           int
+	absent                                 uint64 // The set of those that are silent or lost.
 	silent, lost                           []string
 }
 
-// hear takes each member's testimony, or nil where there is none.
-func hear(f int, names []string, said []*Testimony) *hearing {
+// hear takes each member's testimony, or nil where there is none, and the set of those whose yes is in an exhibit.
+func hear(f int, names []string, said []*Testimony, shown uint64) *hearing {
 	h := &hearing{f: f}
 	for member, t := range said {
 		switch {
@@ -39,7 +42,13 @@ func hear(f int, names []string, said []*Testimony) *hearing {
 		if t != nil && t.Leans && !t.Filed {
 			h.leaning++
 		}
+		if t == nil || t.Lost {
+			h.absent |= 1 << member
+		} else if t.Clear {
+			h.clear++
+		}
 	}
+	h.shown = bits.OnesCount64(shown & h.absent)
 	slices.Sort(h.silent) // Members are in order of key, which means nothing to an operator.
 	slices.Sort(h.lost)
 	return h
@@ -50,6 +59,10 @@ func hear(f int, names []string, said []*Testimony) *hearing {
 func (h *hearing) mayAbort() bool {
 	return max(h.filedExecute, len(h.lost))+len(h.silent) <= h.f && h.yes <= h.f
 }
+
+// takesExhibits reports whether a member has filed the verdict to execute, and no certificate to abort can exist.
+// A quorum is clear, and every seal has a sound member of that among its signers. The exhibits then need only show that the acceptance was in time.
+func (h *hearing) takesExhibits() bool { return h.filedExecute > 0 && h.clear > 2*h.f }
 
 // rule returns the verdict that no certificate can contradict.
 //
@@ -63,7 +76,7 @@ func (h *hearing) rule() (execute bool, err error) {
 		return false, fmt.Errorf("more than f members have lost their stores: %s", strings.Join(h.lost, ", "))
 	case h.filedExecute > f && h.filedAbort > f:
 		return false, errForked
-	case h.filedAbort+unknown <= f && h.yes > f:
+	case h.filedAbort+unknown <= f && h.yes > f, h.takesExhibits() && h.yes+h.shown > f:
 		return true, nil
 	case h.filedExecute+unknown <= f && (h.filedAbort > f || h.yes+unknown <= f), h.mayAbort() && h.leaning+h.filedAbort > 2*f:
 		return false, nil

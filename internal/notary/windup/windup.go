@@ -48,6 +48,9 @@ type Member struct {
 	Holds func(id protocol.PaymentID, deadline protocol.Instant) *Testimony
 	// Affords charges a replica for a row about a payment that it may have made up, and reports whether there is space.
 	Affords func(replica string) bool
+	// Blocks are the last that it had of the log, and Epochs those that their votes may name.
+	Blocks Blocks
+	Epochs []protocol.Hash
 }
 
 // A Winding is one frozen seat's, for one life.
@@ -63,6 +66,8 @@ type Winding struct {
 	rounds    uint64
 	nextRound protocol.Instant
 	answers   flow.Limit
+	exhibits  flow.Limit // In bytes.
+	search    search
 }
 
 // A matter is a payment that this member has yet to rule on, or whose seal a ledger is waiting for.
@@ -76,10 +81,11 @@ type matter struct {
 	round           protocol.Hash
 	lives           []protocol.Hash // As they were when the round began.
 	said            []*Testimony
-	stuck           error // Why a whole round gave no verdict.
-	begun, reviewed int   // Rounds.
-	waited          int   // The latest rounds in a row, in which an abort would have been safe.
-	leans           bool  // In this round.
+	stuck           error  // Why a whole round gave no verdict.
+	begun, reviewed int    // Rounds.
+	waited          int    // The latest rounds in a row, in which an abort would have been safe.
+	leans           bool   // In this round.
+	needs, shown    uint64 // The sets of members for whose yes it would like an exhibit, and has seen one.
 
 	ruling     *ruling
 	signatures []*protocol.Signature // Those that are good. Its own is there once the ruling is durable.
@@ -90,7 +96,8 @@ func New(m Member) *Winding {
 	return &Winding{
 		Member: m, id: m.Committee.ID(), lives: make([]protocol.Hash, len(m.Names)),
 		open: map[protocol.PaymentID]*matter{}, held: map[string]int{},
-		answers: flow.Limit{PerSecond: 4 * perRound, Burst: 8 * perRound},
+		answers:  flow.Limit{PerSecond: 4 * perRound, Burst: 8 * perRound},
+		exhibits: flow.Limit{PerSecond: 2 * searchBytes, Burst: 4 * searchBytes},
 	}
 }
 
@@ -154,7 +161,7 @@ func (w *Winding) load(id protocol.PaymentID, deadline protocol.Instant) *ruling
 func (w *Winding) testify(id protocol.PaymentID, deadline protocol.Instant) *Testimony {
 	t := w.Holds(id, deadline)
 	if r := w.load(id, deadline); r != nil && (t == nil || !t.Lost) {
-		return &Testimony{Filed: true, Acceptance: r.Acceptance}
+		return &Testimony{Filed: true, Acceptance: r.Acceptance, Clear: r.Acceptance != nil && t != nil && t.Clear}
 	}
 	return t
 }
@@ -175,6 +182,7 @@ func (w *Winding) Chores(steady, wall protocol.Instant) {
 		return
 	}
 	w.nextRound = steady.Add(roundTime)
+	w.exhibit()
 	var waiting, taken []*matter
 	for _, m := range w.queue {
 		w.review(m)
@@ -202,7 +210,10 @@ func (w *Winding) review(m *matter) {
 	if m.ruling != nil || m.begun == m.reviewed || m.begun == 1 && !slices.Equal(m.lives, w.lives) {
 		return
 	}
-	h := hear(w.Committee.F(), w.Names, m.said)
+	h := hear(w.Committee.F(), w.Names, m.said, m.shown)
+	if m.needs = 0; h.takesExhibits() && !h.mayAbort() {
+		m.needs = h.absent &^ m.shown
+	}
 	if m.waited++; !h.mayAbort() {
 		m.waited = 0
 	}
@@ -226,12 +237,13 @@ func (w *Winding) beginRound(m *matter) {
 			m.said[w.Place], own.Leans = own, m.leans
 		}
 		w.deliberate(m)
+		w.search.add(w.Place, m.id, m.needs)
 	} else if m.askers == nil {
 		return
 	}
 	for member, name := range w.Names {
 		if member != w.Place {
-			w.Out.Send(name, &Inquiry{m.terms, m.round, m.leans})
+			w.Out.Send(name, &Inquiry{m.terms, m.round, m.leans, m.needs})
 		}
 	}
 }
@@ -249,6 +261,9 @@ func (w *Winding) Inquire(steady protocol.Instant, from int, q *Inquiry) {
 	}
 	if t == nil {
 		return
+	}
+	if t.known() {
+		w.search.add(from, id, q.Needs)
 	}
 	t.Committee, t.Payment, t.Round, t.Life = w.id, id, q.Round, w.Life
 	if m != nil {
@@ -283,7 +298,7 @@ func (w *Winding) Hear(steady protocol.Instant, from int, t *Testimony) {
 }
 
 func (w *Winding) deliberate(m *matter) {
-	execute, err := hear(w.Committee.F(), w.Names, m.said).rule()
+	execute, err := hear(w.Committee.F(), w.Names, m.said, m.shown).rule()
 	if err != nil || execute && m.leans {
 		return
 	}
@@ -302,7 +317,7 @@ func (w *Winding) deliberate(m *matter) {
 
 // adopt signs a ruling that is in the store, once no power cut can take it away.
 func (w *Winding) adopt(m *matter, r *ruling) {
-	m.ruling, m.stuck, m.begun = r, nil, min(m.begun, 1)
+	m.ruling, m.stuck, m.needs, m.begun = r, nil, 0, min(m.begun, 1)
 	w.AfterSync(func() {
 		m.signatures[w.Place] = new(w.Key.Sign(w.statement(m)))
 		w.seal(m)
