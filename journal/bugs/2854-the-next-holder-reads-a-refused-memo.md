@@ -12,6 +12,6 @@
 
 **The fix.** In an account that has changed hands, a refunded payment is shown without its sender and memo if it names somebody else, or returns an earlier holder's payment. Events follow the same rule.
 
-**Not chosen.** A mark in the payment's record would be too late where a core is asked, since the record is written first. To hide the payment altogether would keep its end from a core that had agreed to it.
+**Not chosen.** To hide the payment altogether would keep its end from a core that had agreed to it.
 
-**Cost.** Its ID and amount still show. The name is compared with the one that the wallet has now, so a later holder's own refunded payments lose their senders too, if it has changed its name or only a core has that.
+**Cost.** Its ID and amount still show. The name is compared with the wallet's own, since the record is written before a core is asked. So a later holder's own refunded payments lose their senders too, if only a core has its name. We first compared it at each read, which was [bug 2902](2902-a-rename-changes-history.md).

@@ -64,7 +64,7 @@ func (r *Receiver) tellEnd(o *offer) {
 func (r *Receiver) tellSettled(o *offer, settled *protocol.Escrow) {
 	o.escrow.State, o.escrow.PreparedAt, o.escrow.SettledAt = settled.State, settled.PreparedAt, settled.SettledAt
 	view := o.view()
-	r.withhold(&view, settled, o.Annex)
+	o.record.withhold(&view, settled)
 	r.tell(settled, &view)
 }
 
@@ -137,10 +137,16 @@ func (r *Receiver) viewWithKeys(party ledgerclient.Party, e *protocol.Escrow, us
 			l = r.notedLetter(e)
 		}
 		keepIf := func(payment bool, writer protocol.PublicKey) {
-			if payment {
-				r.keepRecord(party, e, writer, func(rec *record) { use(r.viewBy(e, rec)) })
-			} else {
+			keep := func(annex *protocol.Annex) {
+				r.keepRecord(party, e, writer, annex, func(rec *record) { use(r.viewBy(e, rec)) })
+			}
+			switch {
+			case !payment:
 				use(nil)
+			case l != nil && e.State == protocol.Refunded && namesHolder(l.Annex):
+				r.withRows(func() { keep(l.Annex) })
+			default:
+				keep(nil)
 			}
 		}
 		judged := func(believed bool) {
@@ -178,9 +184,8 @@ func (r *Receiver) viewBy(e *protocol.Escrow, rec *record) *client.Payment {
 	view := viewOf(e, &d, namesOf(e.Terms.ID(), &d))
 	if l == nil {
 		view.Sender = ""
-	} else {
-		r.withhold(&view, e, l.Annex)
 	}
+	rec.withhold(&view, e)
 	return &view
 }
 

@@ -7,7 +7,6 @@ import (
 	"example.com/relay/internal/ledgerclient"
 	"example.com/relay/internal/node"
 	"example.com/relay/protocol"
-	"example.com/relay/protocol/wire"
 )
 
 // To file an offer is to leave with our ledger what a later process must know of it: its record, and its consents if it waits for
@@ -118,8 +117,8 @@ func (r *Receiver) sendFiling(offers []*offer, size int) {
 			continue
 		}
 		if from := len(notes); !o.recorded {
-			o.record = r.newRecord(&o.escrow, o.Writer)
-			notes = wire.Append(append(notes, protocol.RecordMark), &o.record)
+			o.record = r.newRecord(&o.escrow, o.Writer, o.Annex)
+			notes = o.record.appendNote(notes)
 			m.Records = append(m.Records, protocol.Void{Slot: recordSlot(&o.escrow, o.id), Note: slices.Clip(notes[from:]), Deadline: o.terms().Deadline})
 		}
 		if o.lacksConsents() {

@@ -52,17 +52,28 @@ func (r *Receiver) nameFound(o *offer, refusal protocol.Refusal, name string) {
 	}
 }
 
-// withhold takes what its letter says out of a refunded payment that came in the present holder's time, but was meant for another.
-func (r *Receiver) withhold(view *client.Payment, e *protocol.Escrow, annex *protocol.Annex) {
-	if e.State != protocol.Refunded || annex == nil {
-		return
+// namesHolder reports whether a payment is for one holder of its account, and not for whoever has that.
+func namesHolder(annex *protocol.Annex) bool {
+	return annex != nil && (annex.Name != "" || annex.Original != nil)
+}
+
+// strays reports whether a payment has come in the present holder's time, but was meant for another.
+// Names and holders change, so this is asked only for the payment's record.
+func (r *Receiver) strays(e *protocol.Escrow, annex *protocol.Annex) bool {
+	if !namesHolder(annex) {
+		return false
 	}
 	rows := r.rows.Peek()
-	if holders.Since(rows, e.Payee) == 0 || holders.Earlier(rows, e.Payee, e.Cursor) {
-		return
+	if holders.Since(rows, e.Payee) == 0 || e.State != protocol.Prepared && holders.Earlier(rows, e.Payee, e.Cursor) {
+		return false
 	}
 	misnamed := annex.Name != "" && !sameName(annex.Name, payee.Name(rows, e.Payee))
-	if misnamed || annex.Original != nil && !holders.Made(rows, e.Payee, annex.Original) {
+	return misnamed || annex.Original != nil && !holders.Made(rows, e.Payee, annex.Original)
+}
+
+// withhold takes what its letter says out of a stray payment that was refunded.
+func (rec *record) withhold(view *client.Payment, e *protocol.Escrow) {
+	if rec.stray && e.State == protocol.Refunded {
 		view.Sender, view.Memo, view.Returns, view.OrderTag = "", "", "", customer.TagIn(new(protocol.Hash))
 	}
 }

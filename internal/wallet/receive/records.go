@@ -21,10 +21,27 @@ type record struct {
 	Tidy   uint64             // Every payment that had settled by this cursor had a record: see sweep.
 	Asked  bool               // It came when its receiver's offers waited for an answer.
 
+	stray   bool             // It was meant for another holder of the account. The version of the note says so.
 	written protocol.Instant // By the ledger's word. It is not in the note.
 }
 
-func init() { wire.Stored[record]("wallet's record of an incoming payment", 1) }
+// A strayRecord is how a stray payment's record is stored.
+type strayRecord record
+
+func (rec *strayRecord) Code(c *wire.Coder) { (*record)(rec).Code(c) }
+
+func init() {
+	wire.Stored[record]("wallet's record of an incoming payment", 1)
+	wire.Stored[strayRecord]("wallet's record of a payment for another holder", 2)
+}
+
+// appendNote adds the note that has the record.
+func (rec *record) appendNote(to []byte) []byte {
+	if to = append(to, protocol.RecordMark); rec.stray {
+		return wire.Append(to, (*strayRecord)(rec))
+	}
+	return wire.Append(to, rec)
+}
 
 func (rec *record) Code(c *wire.Coder) { c.Fields(&rec.Escrow, &rec.Writer, &rec.Tidy, &rec.Asked) }
 
@@ -45,7 +62,11 @@ func recordIn(shown wire.Value) *record {
 		return nil
 	}
 	rec := &record{written: e.SettledAt}
-	if text, marked := bytes.CutPrefix(e.Note, []byte{protocol.RecordMark}); !marked || wire.Decode(text, rec) != nil {
+	text, marked := bytes.CutPrefix(e.Note, []byte{protocol.RecordMark})
+	if !marked {
+		return nil
+	}
+	if rec.stray = wire.Decode(text, rec) != nil; rec.stray && wire.Decode(text, (*strayRecord)(rec)) != nil {
 		return nil
 	}
 	return rec
@@ -83,8 +104,8 @@ func (r *Receiver) recordsFor(page []protocol.Escrow) []*record {
 	return found
 }
 
-func (r *Receiver) newRecord(e *protocol.Escrow, writer protocol.PublicKey) record {
-	return record{e.ID, writer, r.records.tidy, !r.automatic(e), e.PreparedAt}
+func (r *Receiver) newRecord(e *protocol.Escrow, writer protocol.PublicKey, annex *protocol.Annex) record {
+	return record{e.ID, writer, r.records.tidy, !r.automatic(e), r.strays(e, annex), e.PreparedAt}
 }
 
 // findRecord reads the record under an escrow's terms, which may be nil. If it is out of reach, there may be one all the same.
@@ -101,9 +122,9 @@ func reached(reply *protocol.Reply) bool {
 }
 
 // keepRecord records a settled escrow that was no offer of ours, unless its terms have a record already. It passes on the one that stands.
-func (r *Receiver) keepRecord(party ledgerclient.Party, e *protocol.Escrow, writer protocol.PublicKey, use func(*record)) {
-	ours := new(r.newRecord(e, writer))
-	void := &protocol.Void{Slot: recordSlot(e, e.Terms.ID()), Note: wire.Append([]byte{protocol.RecordMark}, ours), Deadline: e.Terms.Deadline}
+func (r *Receiver) keepRecord(party ledgerclient.Party, e *protocol.Escrow, writer protocol.PublicKey, annex *protocol.Annex, use func(*record)) {
+	ours := new(r.newRecord(e, writer, annex))
+	void := &protocol.Void{Slot: recordSlot(e, e.Terms.ID()), Note: ours.appendNote(nil), Deadline: e.Terms.Deadline}
 	r.home.DoFor(r.now, party, void, func(reply *protocol.Reply) {
 		r.records.sweep.gap = r.records.sweep.gap || reply.Refusal == protocol.DiskFull
 		use(cmp.Or(recordIn(reply.Body), ours))

@@ -7,12 +7,10 @@ import (
 	"example.com/relay/internal/wallet/holders"
 	"example.com/relay/internal/wallet/payee"
 	"example.com/relay/internal/wallet/state"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
 
 func TestARefundedPaymentReadsTheSameAfterItsReceiverIsRenamed(t *testing.T) {
-	bugs.Open(t, 2902, bugs.Always)
 	c := accepting(t)
 	c.write(func(t *state.Tx) { holders.Begin(t, "0", 1) })
 	history := []protocol.Escrow{settled(withAnnex(&protocol.Annex{Name: "Ada Obi"}), protocol.Refunded)}
@@ -24,5 +22,23 @@ func TestARefundedPaymentReadsTheSameAfterItsReceiverIsRenamed(t *testing.T) {
 		if c.keepRecords(); view == nil || view.Sender == "" || view.Memo == "" {
 			t.Errorf("as %s, its holder is shown %+v", name, view)
 		}
+	}
+}
+
+func TestAWithheldLetterStaysSoWhenTheAccountChangesHandsAgain(t *testing.T) {
+	c := accepting(t)
+	c.write(func(t *state.Tx) { holders.Begin(t, "0", 1); payee.SetName(t, "0", "Brian Otieno") })
+	e := withAnnex(&protocol.Annex{Name: "Ada Obi"})
+	c.Show(e)
+	c.keepRecords()
+	e = settled(e, protocol.Refunded)
+	c.Show(e)
+	c.keepRecords()
+	c.write(func(t *state.Tx) { holders.Begin(t, "0", 1000) })
+	var view *client.Payment
+	c.Views("0", []protocol.Escrow{e}, func(views []*client.Payment, _ protocol.Refusal) { view = views[0] })
+	c.Round("")
+	if c.keepRecords(); view == nil || view.Sender != "" || view.Memo != "" {
+		t.Errorf("it is shown as %+v", view)
 	}
 }

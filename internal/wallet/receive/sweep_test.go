@@ -28,7 +28,7 @@ func TestAStartingWalletRecordsThePaymentsThatHaveNoRecord(t *testing.T) {
 	c.sweepThrough(protocol.Escrow{Cursor: 50}, old)
 
 	next := lastHop(madeUp("0"))
-	c.keepRecord(payerOf(&next), &next, wallettest.Key("B/wallet").Public(), func(*record) {})
+	c.keepRecord(payerOf(&next), &next, wallettest.Key("B/wallet").Public(), nil, func(*record) {})
 	c.Round("")
 	c.keepRecords()
 	latest := *c.slots[recordSlot(&next, next.Terms.ID())]
