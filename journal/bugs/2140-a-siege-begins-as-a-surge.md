@@ -1,6 +1,6 @@
 # 2140. As a siege begins, its wallet refuses payments on other corridors that wait for their receivers
 
-- State: fixed
+- State: open
 - Class: E
 - Takes: a griefer with thousands of new accounts a second at one wallet
 - Found by: the simulator
@@ -11,7 +11,9 @@
 
 **Cause.** The gate knows of a siege only once connectors are full. Until then the griefer's orders share one backlog with everybody's.
 
-**The fix.** The gate counts its backlog by destination. While one has most of it, an order to another that finds no room goes into the second backlog, as a prompt one does. Such orders get only half of their destination's share there, so a griefer with two destinations leaves the merchants their places.
-All 300 orders are now paid in each of the four simulated sieges. Real processes were not run again.
+**What was tried, and kept.** The gate counts its backlog by destination. While one has most of it, an order to another that finds no room goes into the second backlog, as a prompt one does. Such orders get only half of their destination's share there, so a griefer with two destinations leaves the merchants their places.
+All 300 orders were then paid in each of the four simulated sieges, and we called the bug fixed. Real processes were not run again.
+
+**That was one lucky seed.** An unrelated change made the test fail in CI. Where the connector is the bottleneck, four of six other seeds still refuse 47 to 86 orders. With the whole share in place of half, one of the six does, but merchants would lose their protection. The test now runs five seeds.
 
 **Cost.** Two changes of a map for each order that is taken while others wait. It was not timed.

@@ -7,6 +7,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/slow"
 	"example.com/relay/lab/workload"
 )
@@ -14,15 +15,18 @@ import (
 // The griefer would lock eight times what a connector has, as in the workload fresh. No merchant has been paid before.
 func TestAGriefersNewAccountsDoNotHaveMerchantsPaymentsRefusedAsASurge(t *testing.T) {
 	slow.Heavy(t)
-	siegeOfNewAccounts(t, 50)
+	siegeOfNewAccounts(t, 1, 50)
 }
 
 func TestASiegeThatBeginsCostsOtherCorridorsNothing(t *testing.T) {
+	bugs.Open(t, 2140, bugs.Always)
 	slow.Heavy(t)
-	siegeOfNewAccounts(t, 100)
+	for seed := range uint64(5) {
+		siegeOfNewAccounts(t, 1+seed, 100)
+	}
 }
 
-func siegeOfNewAccounts(t *testing.T, percentPaidElsewhere int) {
+func siegeOfNewAccounts(t *testing.T, seed uint64, percentPaidElsewhere int) {
 	const merchants, perSecond = 400, 2800
 	for name, c := range map[string]struct {
 		latency, perByte time.Duration
@@ -37,7 +41,7 @@ func siegeOfNewAccounts(t *testing.T, percentPaidElsewhere int) {
 			t.Parallel()
 			s := meteredSpec()
 			s.latency, s.connectors[0].money = c.latency, perSecond*10*11/8
-			r := newRushOn(t, s, c.perByte, c.nodes...)
+			r := newSeededRush(t, seed, s, c.perByte, c.nodes...)
 			r.named["C/wallet"].call(func(_ *process, w *wallet.Wallet) {
 				for i := range merchants {
 					w.Choose(strconv.Itoa(customers+i), true, func(struct{}, *client.Error) {})

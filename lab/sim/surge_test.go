@@ -39,7 +39,11 @@ func newRush(t *testing.T, perByte time.Duration, slowNodes ...string) *rush {
 }
 
 func newRushOn(t *testing.T, s *spec, perByte time.Duration, slowNodes ...string) *rush {
-	r := &rush{world: newWorld(rand.New(rand.NewPCG(1, 0)), nil)}
+	return newSeededRush(t, 1, s, perByte, slowNodes...)
+}
+
+func newSeededRush(t *testing.T, seed uint64, s *spec, perByte time.Duration, slowNodes ...string) *rush {
+	r := &rush{world: newWorld(rand.New(rand.NewPCG(seed, 0)), nil)}
 	s.crowd, s.powered, s.pace = 5000, false, 5*ms
 	r.unwatched = true
 	r.open(s)
