@@ -711,7 +711,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [1920](1920-a-start-above-capacity-does-not-recover.md) | E | A network that starts a little above its capacity pays far less than it can | a benchmark | **open** | `TestAStartJustAboveCapacityRecovers` |
 | [2100](2100-national-with-standbys-never-starts.md) | D | `national` with standbys never becomes ready on 240 cores | a benchmark | **open** | `TestANationalNetworkWithStandbysStarts` |
 | [2101](2101-uneven-machines-collapse.md) | D | On uneven machines Meridian collapses at 55 million an hour, and refunds come over a minute late | a benchmark | **open** | `TestMeridianOutlastsNoisyNeighbours` |
-| [2140](2140-a-siege-begins-as-a-surge.md) | E | As a siege begins, its wallet refuses payments on other corridors that wait for their receivers | the simulator | fixed | `TestASiegeThatBeginsCostsOtherCorridorsNothing` |
+| [2140](2140-a-siege-begins-as-a-surge.md) | E | As a siege begins, its wallet refuses payments on other corridors that wait for their receivers | the simulator | **open** | `TestASiegeThatBeginsCostsOtherCorridorsNothing` |
 | [2141](2141-a-flood-can-miss-unnoticed.md) | E | A notary's second flood can fall on a committee that wallets have left, and the audit may not notice | reading a run's escrows | fixed | `TestDustDoesNotHideThatANotarysFloodHasMissed` |
 | [2142](2142-a-hop-stamped-before-its-incoming-escrow.md) | B | On a starved machine, a hop without consents was stamped 54 ms before its incoming escrow | the outside check | fixed | `TestNoRecordIsDatedBeforeItWasAskedFor` |
 | [2160](2160-a-quiet-account-visits-every-volume.md) | E | The history of a quiet account visits every volume of the archive | a benchmark, and reading | **open** | `TestTheHistoryOfAQuietAccountIsOnePage` |
@@ -939,7 +939,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2777](2777-an-unseen-decline-is-told-as-the-deadline.md) | B | A declined payment ends as `deadline_passed`, if both its ledgers were down | an independent trial | fixed | `TestADeclineThatNobodyCanShowIsNotCalledAPassedDeadline` |
 | [2778](2778-a-repeated-pooled-closing-counts-twice.md) | B | A pooled holder's paid order is told `key_reused`, if a restore loses a closing that was made twice | a review | fixed | `TestAPooledClosingThatIsRepeatedCountsOneHolder` |
 | [2779](2779-tags-change-after-sixteen-keys.md) | A | A pooled receiver can be credited twice, if the sender's wallet has lost everything after more than 16 keys | a review | fixed | `TestAnOrderKeepsItsTagThoughTheDirectoryHasForgottenTheFirstKey` |
-| [2780](2780-filed-verdict-and-silent-member.md) | A | An atomic escrow stays locked if a wound-up committee's verdict on it hangs on a silent member's pages | a review | **open** | `TestAWoundUpCommitteeDecidesAPaymentThatOneMemberHasFiledThoughAnotherIsSilent` |
+| [2780](2780-filed-verdict-and-silent-member.md) | A | An atomic escrow stays locked if a wound-up committee's verdict on it hangs on a silent member's pages | a review | fixed | `TestAWoundUpCommitteeDecidesAPaymentThatOneMemberHasFiledThoughAnotherIsSilent` |
 | [2781](2781-deserted-forgotten.md) | A | A restart makes notaries forget that their committee was wound up, and a payment gets both verdicts | a review | fixed | `TestOldDisksInTurnDoNotReviveAWoundUpCommittee` |
 | [2782](2782-heads-that-proved-nothing.md) | A | A ledger that has gone back serves on if it lost under a second, or its keys have changed | a review | fixed | `TestALedgerThatHasLostOnlyItsLastMomentStops` |
 | [2783](2783-hung-archive-unreported.md) | B | A replica's status shows nothing while a write to its archive hangs | an independent trial | fixed | `TestANewcomerSaysThatItsArchiveHangs` |
@@ -1005,9 +1005,9 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2872](2872-short-holders-rows-are-ignored.md) | B | An upgrade from c3be9a5a forgets that an account has changed hands | an independent trial | fixed | `TestAHoldersRowWithOnlyACursorIsRead` |
 | [2900](2900-locked-until-is-the-deadline.md) | B | An atomic payment that lapses is always refunded after its quote's `locked_until` | an independent trial | fixed | `TestAnAtomicQuoteLeavesTimeForTheRefund` |
 | [2901](2901-atomic-only-told-as-lock-too-long.md) | B | A universal order through a connector that is `atomic_only` is refused as `lock_too_long` | an independent trial | fixed | `TestARouteThatIsOnlyAtomicIsNotSaidToLockTooLong` |
-| [2902](2902-a-rename-changes-history.md) | B | A refunded payment loses its sender and memo when its receiver is renamed | an independent trial | **open** | `TestARefundedPaymentReadsTheSameAfterItsReceiverIsRenamed` |
+| [2902](2902-a-rename-changes-history.md) | B | A refunded payment loses its sender and memo when its receiver is renamed | an independent trial | fixed | `TestARefundedPaymentReadsTheSameAfterItsReceiverIsRenamed` |
 | [2903](2903-a-quote-ignores-max-hold.md) | B | A quote is given for a deadline that its connector always refuses | an independent trial | fixed | `TestNoQuoteIsGivenForADeadlineBeyondItsConnectorsLimit` |
-| [2904](2904-a-thawed-connector-fights-its-successor.md) | E | A connector that thaws beside its successor fails many of its payments, until one is stopped | an independent trial | **open** | `TestOneProcessOfAConnectorPrevailsOverItsThawedTwin` |
+| [2904](2904-a-thawed-connector-fights-its-successor.md) | E | A connector that thaws beside its successor fails many of its payments, until one is stopped | an independent trial | fixed | `TestOneProcessOfAConnectorPrevailsOverItsThawedTwin` |
 | [2905](2905-a-new-secret-ends-fed-prices.md) | E | A reload with a new webhook secret ends a connector's fed prices | an independent trial | **open** | `TestAFedPriceOutlastsAReloadWithANewWebhookSecret` |
 | [2906](2906-a-lock-limit-of-zero.md) | E | An order with a `max_lock_ms` of 0 may lock money for two minutes after its deadline | an independent trial | fixed | `TestALockLimitOfZeroIsNotTakenForTheDefault` |
 | [2915](2915-a-vouch-allows-a-move.md) | A | A vouch lets a moved majority serve, and their old machines can make a second ledger | an independent trial | fixed | `TestAVouchAloneDoesNotLetAMovedMajorityServe` |
@@ -1029,6 +1029,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2990](2990-a-price-lost-with-both-ledgers.md) | A | A lost payout is not made again if its connector has lost its disk and both its ledgers, and has raised the price | a review | **open** | `TestAConnectorPaysAgainAtAPriceThatWasLostWithItsDiskAndBothItsLedgers` |
 | [2991](2991-every-copy-of-a-signature-is-lost.md) | A | A universal payment that was told `paid` is refunded if all its ledgers and all its wallets' disks are lost | a review | **open** | `TestAPaidPaymentWithinOneLedgerIsNotRefundedAfterARestoreAndARestart` |
 | [3020](3020-a-thawed-notary-serves-beside-its-successor.md) | E | A notary that thaws goes on voting beside its successor | a review | fixed | `TestANotaryThatThawsBesideItsSuccessorEnds` |
+| [3021](3021-a-silent-members-yes-is-pruned.md) | A | An atomic escrow stays locked if a wound-up committee needs a silent member's yes, and its blocks no longer have that | a review | **open** | `TestAVerdictIsBackedThoughASilentMembersYesIsLongPast` |
 | [3030](3030-an-old-corrupt-folder-stands-for-a-lost-log.md) | A | A log that was set aside long ago stands for one that is lost | a review | fixed | `TestALogThatWasSetAsideLongAgoDoesNotStandForOneThatIsLost` |
 | [3031](3031-a-backup-keeps-another-replicas-file.md) | B | A backup into another replica's folder calls a sound store corrupt | an independent trial | fixed | `TestABackupKeepsNoOtherFileForItsNameSizeAndTime` |
 | [3032](3032-a-cut-off-wallet-posts-an-answered-offer.md) | B | A wallet that is cut off posts an offer that has been declined | an independent trial | fixed | `TestAnOfferIsPostedLateOnlyByAWalletThatStillServes` |
