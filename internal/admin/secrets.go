@@ -37,7 +37,7 @@ func startingSecretsOf(c *config.Node) (s startingSecrets) {
 	if c.Wallet != nil {
 		s.provider, _ = config.ReadToken(c.Resolve(c.Wallet.TokenFile)) // Loading has checked both.
 	}
-	if c.Webhook != nil {
+	if c.Webhook != nil && c.Wallet != nil {
 		secret, _ := c.WebhookSecret()
 		old, _ := c.OldWebhookSecret()
 		s.webhook = string(secret) + string(old)

@@ -42,6 +42,7 @@ func postWarnings(c *config.Node, world node.World, shell *node.Shell) (stop fun
 	if endpoint == nil {
 		return func() {}, err
 	}
+	endpoint.FollowSecrets(c) // To start again for a new secret would end the prices that have been fed.
 	ctx, cancel := context.WithCancel(context.Background())
 	var senders sync.WaitGroup
 	latest := map[string]chan Liquidity{}

@@ -11,7 +11,9 @@ import (
 	"log/slog"
 	"net/http"
 	"strconv"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	standard "github.com/standard-webhooks/standard-webhooks/libraries/go"
@@ -50,11 +52,11 @@ type Message struct {
 
 // An Endpoint is where one node's messages go.
 type Endpoint struct {
-	url       string
-	signer    *standard.Webhook
-	oldSigner *standard.Webhook // Nil unless the secret is being changed.
-	http      *http.Client
-	now       func() protocol.Instant
+	url      string
+	signers  atomic.Pointer[[]*standard.Webhook] // Two while the secret is being changed.
+	followed *config.Node                        // See FollowSecrets.
+	http     *http.Client
+	now      func() protocol.Instant
 
 	// Messages that keep have two lanes, one for first tries and one for the rest. So those that the
 	// endpoint chokes on take no place from new ones, and a backlog none from those that go stale.
@@ -95,28 +97,47 @@ func Open(c *config.Node, world node.World) (*Endpoint, error) {
 		Proxy: http.ProxyFromEnvironment, MaxConnsPerHost: maxConns, MaxIdleConnsPerHost: maxConns, IdleConnTimeout: time.Minute,
 	}
 	e, err := New(c.Webhook.URL, secret, transport, world.Now)
-	if err != nil || c.Webhook.OldSecretFile == "" {
-		return e, err
+	if err != nil {
+		return nil, err
 	}
-	if secret, err = c.OldWebhookSecret(); err == nil {
-		e.oldSigner, err = standard.NewWebhookRaw(secret)
+	return e, e.readSecrets(c)
+}
+
+// FollowSecrets has the secrets read again for each try. It is for a node that posts seldom, and must come before Deliver.
+func (e *Endpoint) FollowSecrets(c *config.Node) { e.followed = c }
+
+func (e *Endpoint) readSecrets(c *config.Node) error {
+	secret, err := c.WebhookSecret()
+	old, failure := c.OldWebhookSecret()
+	if err = errors.Join(err, failure); err != nil {
+		return err
+	} else if old == nil {
+		return e.signWith(secret)
 	}
-	return e, err
+	return e.signWith(secret, old)
+}
+
+func (e *Endpoint) signWith(secrets ...[]byte) (err error) {
+	signers := make([]*standard.Webhook, len(secrets))
+	for i, secret := range secrets {
+		if signers[i], err = standard.NewWebhookRaw(secret); err != nil {
+			return err
+		}
+	}
+	e.signers.Store(&signers)
+	return nil
 }
 
 // New returns an endpoint that is reached by a transport.
 func New(url string, secret []byte, transport http.RoundTripper, now func() protocol.Instant) (*Endpoint, error) {
-	signer, err := standard.NewWebhookRaw(secret)
-	if err != nil {
-		return nil, err
-	}
 	poster := &http.Client{
 		Timeout:   answerTime,
 		Transport: transport,
 		// A redirect would turn the POST into a GET, and its answer would pass for delivery.
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
-	return &Endpoint{url: url, signer: signer, http: poster, now: now}, nil
+	e := &Endpoint{url: url, http: poster, now: now}
+	return e, e.signWith(secret)
 }
 
 // Deliver sends a message until the endpoint answers 2xx, and reports whether it has.
@@ -228,18 +249,23 @@ func (e *Endpoint) post(ctx context.Context, id string, body []byte) error {
 		return err
 	}
 	now := e.now().Time()
-	signature, err := e.signer.Sign(id, now, body)
-	if err != nil {
-		return err
+	if e.followed != nil {
+		if err := e.readSecrets(e.followed); err != nil {
+			slog.Warn("a webhook is signed with the secret that was last read", "cause", err)
+		}
 	}
-	if e.oldSigner != nil {
-		second, _ := e.oldSigner.Sign(id, now, body) // The first would have failed too.
-		signature += " " + second
+	var signatures []string
+	for _, signer := range *e.signers.Load() {
+		signature, err := signer.Sign(id, now, body)
+		if err != nil {
+			return err
+		}
+		signatures = append(signatures, signature)
 	}
 	request.Header.Set("Content-Type", "application/json")
 	request.Header.Set(standard.HeaderWebhookID, id)
 	request.Header.Set(standard.HeaderWebhookTimestamp, strconv.FormatInt(now.Unix(), 10))
-	request.Header.Set(standard.HeaderWebhookSignature, signature)
+	request.Header.Set(standard.HeaderWebhookSignature, strings.Join(signatures, " "))
 	response, err := e.http.Do(request)
 	if err != nil {
 		return errors.Unwrap(err) // Without the URL, which may hold a secret.

@@ -12,7 +12,6 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/local"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 )
@@ -71,8 +70,6 @@ func TestNoQuoteIsGivenForADeadlineBeyondItsConnectorsLimit(test *testing.T) {
 }
 
 func TestAFedPriceOutlastsAReloadWithANewWebhookSecret(test *testing.T) {
-	slow.Test(test)
-	bugs.Open(test, 2905, bugs.Always)
 	endpoint := httptest.NewServer(http.NotFoundHandler())
 	defer endpoint.Close()
 	setSecret := func(t lonePair, file, letter string) {
@@ -95,8 +92,6 @@ func TestAFedPriceOutlastsAReloadWithANewWebhookSecret(test *testing.T) {
 }
 
 func TestALockLimitOfZeroIsNotTakenForTheDefault(test *testing.T) {
-	slow.Test(test)
-	bugs.Open(test, 2906, bugs.Always)
 	t := newLonePair(test, func(lonePair) {})
 	url, token, err := t.net.API("A")
 	t.check(err)
