@@ -9,6 +9,7 @@ import (
 	"example.com/relay/internal/wallet/accounts"
 	"example.com/relay/internal/wallet/choices"
 	"example.com/relay/internal/wallet/halt"
+	"example.com/relay/internal/wallet/payee"
 	"example.com/relay/internal/wallet/state"
 	"example.com/relay/protocol"
 )
@@ -19,6 +20,11 @@ var errNoOpenPayments = wallet.Refuse(protocol.NotFound, "this wallet does not s
 var suspendedChoices = client.Suspended{
 	ID:          "auto-accept",
 	Description: "automatic acceptance, by default and as customers had chosen it; a choice to be asked that the restore lost stays lost",
+}
+
+var suspendedNames = client.Suspended{
+	ID:          "names",
+	Description: "the holders' names, which a thief may have changed; compare them with your own records, since none matches for a sender until you confirm them",
 }
 
 // scope returns the account that a call is limited to, by its token or by choice. For all accounts it is empty.
@@ -59,6 +65,9 @@ func (s *server) suspended(r *request) (any, error) {
 			if all := suspendedTariffs(v); len(all) > 0 {
 				page.Items = append([]client.Suspended{describeFees(all)}, page.Items...)
 			}
+			if payee.Suspended(v) {
+				page.Items = append([]client.Suspended{suspendedNames}, page.Items...)
+			}
 			if halt.InForce(v) {
 				page.Items = append([]client.Suspended{accounts.SuspendedFreezes}, page.Items...)
 			}
@@ -81,10 +90,10 @@ func (s *server) confirm(r *request) (any, error) {
 		return nil, err
 	}
 	found, others := 0, slices.DeleteFunc(slices.Clone(ids), func(id string) bool {
-		return id == suspendedChoices.ID || id == accounts.SuspendedFreezes.ID || id == feesID
+		return id == suspendedChoices.ID || id == accounts.SuspendedFreezes.ID || id == feesID || id == suspendedNames.ID
 	})
 	if r.query("account") != "" && len(others) < len(ids) {
-		return nil, wallet.Refuse(protocol.Malformed, "fees, freezes and auto-accept are confirmed for all accounts at once: name the ledger, and no account")
+		return nil, wallet.Refuse(protocol.Malformed, "fees, names, freezes and auto-accept are confirmed for all accounts at once: name the ledger, and no account")
 	}
 	if s.openPayments != nil {
 		if found, err = s.openPayments.Confirm(r.Context(), account, others); err != nil {
@@ -103,5 +112,17 @@ func (s *server) confirm(r *request) (any, error) {
 		err = s.confirmFees(r)
 		found++
 	}
+	if account == "" && err == nil && slices.Contains(ids, suspendedNames.ID) {
+		err = s.confirmNames(r)
+		found++
+	}
 	return found, err
+}
+
+func (s *server) confirmNames(r *request) error {
+	err := s.core.rows.Do(r.Context(), func(t *state.Tx) error { payee.Confirm(t); return nil })
+	if _, refused := err.(protocol.Refusal); refused {
+		return errCatchingUp
+	}
+	return err
 }

@@ -20,6 +20,7 @@ import (
 	"example.com/relay/internal/wallet"
 	"example.com/relay/internal/wallet/choices"
 	"example.com/relay/internal/wallet/fees"
+	"example.com/relay/internal/wallet/holders"
 	"example.com/relay/internal/wallet/openpayments/auth"
 	"example.com/relay/internal/wallet/openpayments/records"
 	"example.com/relay/internal/wallet/openpayments/resources"
@@ -232,13 +233,42 @@ func TestAFeeThatAThiefSetEndsWithTheRemedy(t *testing.T) {
 }
 
 func TestANameThatAThiefSetEndsWithTheRemedy(t *testing.T) {
+	c := newApp(t)
+	const name = "Grace Otieno"
+	wantCheck := func(when, account, want string, listed bool) {
+		t.Helper()
+		var result string
+		c.Eventually("an answer", func() bool {
+			answer, err := c.Wallet("A").CheckName(t.Context(), client.NameCheck{Sender: "A:3", Receiver: account, Name: name})
+			result = answer.Result
+			return err == nil
+		})
+		if suspended := c.suspended("A"); result != want || slices.Contains(suspended, "names") != listed {
+			t.Errorf("%s the check of %s gives %s, and %v are suspended", when, account, result, suspended)
+		}
+	}
+	c.rob(func(t *state.Tx) {
+		payee.SetName(t, "1", name)
+		t.Put("confirmed names", make([]byte, len(state.Theft{})))
+	})
+	wantCheck("after the remedy", "A:1", "no_name", true)
+	c.plant(func(t *state.Tx) { payee.SetName(t, "2", name) })
+	wantCheck("with a name from after the remedy,", "A:2", "match", true)
+	c.confirm("A", "names")
+	wantCheck("once the provider has confirmed the names,", "A:1", "match", false)
+	c.restore("A", c.Backup("A/0"), nil)
+	wantCheck("after a later restore", "A:1", "match", false)
+	c.revokeKey(false)
+	wantCheck("after a second theft", "A:1", "no_name", true)
+}
+
+func TestAChangeOfHolderThatAThiefWroteEndsWithTheRemedy(t *testing.T) {
 	bugs.Open(t, 2762, bugs.Always)
 	c := newApp(t)
-	c.rob(func(t *state.Tx) { payee.SetName(t, "1", "Grace Otieno") })
-	account, err := c.Wallet("A").Account(t.Context(), "A:1")
-	if c.Check(err); account.Name != "" {
-		t.Errorf("the holder is %s", account.Name)
-	}
+	bill := c.billAt(c.a+"/accounts/2", usd(100))
+	c.rob(func(t *state.Tx) { holders.Begin(t, "2", 1) })
+	c.confirmAll("A")
+	c.fetch(bill).want(200, "relay.open=true")
 }
 
 // The backup has the payment as pending. It fails in the lost time, and its application is told so.

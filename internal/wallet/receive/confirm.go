@@ -39,7 +39,7 @@ func (r *Receiver) confirm(from *market.Peer, m *protocol.Confirm) {
 			lookup.Offer = &client.Payment{Sender: lookup.Sender, Receiver: r.home.Address(m.Receiver).String(), Amount: int64(m.Amount), Memo: m.Memo}
 			lookup.Parties = m.Parties
 		}
-		unnamed := r.home.Screens && m.Name != "" && payee.Name(r.rows.Peek(), m.Receiver) == ""
+		unnamed := r.home.Screens && m.Name != "" && payee.Vouched(r.rows.Peek(), m.Receiver) == ""
 		if refusal == protocol.OK && (lookup.Offer != nil || unnamed || r.home.InPool(m.Receiver)) {
 			r.out.Notify(lookup)
 		} else {
@@ -74,7 +74,7 @@ func (r *Receiver) confirmed(from *market.Peer, m *protocol.Confirm, refusal pro
 	case refusal == protocol.OK && name != "":
 		refusal = payee.Compare(m.Name, name)
 	case refusal == protocol.OK:
-		refusal = payee.Compare(m.Name, payee.Name(r.rows.Peek(), m.Receiver))
+		refusal = payee.Compare(m.Name, payee.Vouched(r.rows.Peek(), m.Receiver))
 	}
 	if !origin.mayGuess(r.now, m) { // Its other guesses have been answered meanwhile.
 		refusal = protocol.Busy

@@ -211,7 +211,7 @@ func (s *Store) loaded(rows table, t *protocol.Tenure) {
 	l.keepsakes = kept.Value
 	s.noteKeepsakes()
 	loss := l.loss()
-	view := View{table: rows, now: t.Now, restored: loss != nil, loss: loss, robbed: l.theft != Theft{}}
+	view := View{table: rows, now: t.Now, restored: loss != nil, loss: loss, theft: l.theft}
 	s.mu.Lock()
 	s.queue = queue{sealer: l.sealer, latest: view.table.clone(), tenure: *t, sequence: t.Sequence}
 	s.committed.Store(&view)
@@ -224,9 +224,6 @@ func (s *Store) loaded(rows table, t *protocol.Tenure) {
 		s.serve()
 	}
 }
-
-// Theft is the latest that the rows know of. Only the core may call it, while they are in use.
-func (s *Store) Theft() Theft { return s.load.theft }
 
 func (l *load) loss() (name []byte) {
 	if l.era.Restored() {
@@ -291,7 +288,7 @@ func (s *Store) drop(why protocol.Refusal, next stage) {
 	close(s.life.ended)
 	s.life, s.queue, s.load = newLife(), queue{}, nil
 	// A call that is under way must not take the rows for deleted. Peek keeps the last of them, and shows their dropping by a Now of zero.
-	s.committed.Store(&View{table: s.Peek().table, restored: true, robbed: s.Peek().robbed})
+	s.committed.Store(&View{table: s.Peek().table, restored: true, theft: s.Peek().theft})
 	s.mu.Unlock()
 	s.ledger.Fence(0, s.doubt)
 	settle(why, waiting...)

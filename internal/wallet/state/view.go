@@ -91,7 +91,7 @@ type View struct {
 	now      protocol.Instant
 	restored bool
 	loss     []byte
-	robbed   bool
+	theft    Theft
 	written  protocol.Instant
 }
 
@@ -105,12 +105,15 @@ func (v View) Written() protocol.Instant { return v.written }
 func (v View) Restored() bool { return v.restored }
 
 // Robbed reports whether the wallet's key has ever been stolen, so that a row which is in doubt may be a thief's.
-func (v View) Robbed() bool { return v.robbed }
+func (v View) Robbed() bool { return v.theft != Theft{} }
+
+// Theft is the latest that the rows know of.
+func (v View) Theft() Theft { return v.theft }
 
 // Suspect reports whether a row may be a thief's.
 func (v View) Suspect(key string) bool {
 	row, _ := v.Get(key)
-	return v.robbed && row.Doubted
+	return v.Robbed() && row.Doubted
 }
 
 // Loss names the latest occasion on which they may have been. It is empty if there has been none, or if the rows have yet to be read.
