@@ -45,7 +45,7 @@ func directoryCommand() *cobra.Command {
 		},
 	}
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
-	cmd.PersistentFlags().StringVar(&s.node, "config", "", "list, or expel from, the members that the node configured in this `file` knows of")
+	cmd.PersistentFlags().StringVar(&s.node, "config", "", "list, expel from, or check new entries against the members that the node configured in this `file` knows of")
 	s.flags(cmd)
 	cmd.AddCommand(&cobra.Command{
 		Use: "add ENTRY...", Short: "Add firms' signed entries; a new firm takes the keeper's key", Args: cobra.MinimumNArgs(1),
@@ -109,6 +109,9 @@ func (s *signing) keeper() (protocol.PrivateKey, error) {
 }
 
 func (s *signing) add(paths []string) (*protocol.Directory, error) {
+	if err := s.hear(s.node, false); err != nil {
+		return nil, err
+	}
 	news := new(protocol.Directory)
 	for _, path := range paths {
 		file, err := config.ReadEntries(path)
@@ -123,6 +126,11 @@ func (s *signing) add(paths []string) (*protocol.Directory, error) {
 			others := []*protocol.Entry{s.listed.Firm(e.Name).Entry}
 			for i := range news.Entries {
 				others = append(others, &news.Entries[i])
+			}
+			for i := range s.heard { // An entry of an earlier release does not say whose a revoked key was, and these may.
+				if directory.SignedBy(&s.heard[i], e.Identity) {
+					others = append(others, &s.heard[i])
+				}
 			}
 			if directory.Contradicts(&e, others) {
 				return nil, fmt.Errorf("%s contradicts another entry of %s, so one was made from an old copy: "+

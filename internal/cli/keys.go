@@ -124,6 +124,7 @@ the node's directory, and reload the node: the others hear from it.`,
 				if now := protocol.InstantOf(time.Now()); cmd.Flags().Changed("stolen") {
 					d.RevokeFile(c.Held(), now.Add(-stolen))
 					d.ReplaceAt(c.Name, key, now.Add(-stolen), now)
+					config.Safe(s.safe).RevokeRivals(d, c.Name)
 				} else {
 					d.Change(c.Name, key, now, grace)
 				}

@@ -114,7 +114,7 @@ func (s Safe) Open(firm string, published ...*protocol.Entry) (*directory.Draft,
 		return nil, fmt.Errorf("%s is not the identity of any entry for %s", s.path(firm, ".key"), firm)
 	}
 	d.Doubt(known)
-	standing, err := s.disputes(firm)
+	standing, err := s.doubtedKeys(firm, ".disputed")
 	if err != nil {
 		return nil, err
 	}
@@ -126,9 +126,10 @@ func (s Safe) Open(firm string, published ...*protocol.Entry) (*directory.Draft,
 	return d, nil
 }
 
-// disputes returns what Sign has noted of those that were standing when a revocation had to be signed.
-func (s Safe) disputes(firm string) (keys []directory.DoubtedKey, err error) {
-	path := s.path(firm, ".disputed")
+// doubtedKeys returns what Sign has noted of disputes: in ".disputed" those that were standing when a revocation had to be signed,
+// and in ".refused" those for which it has refused to sign.
+func (s Safe) doubtedKeys(firm, extension string) (keys []directory.DoubtedKey, err error) {
+	path := s.path(firm, extension)
 	note, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
@@ -140,6 +141,29 @@ func (s Safe) disputes(firm string) (keys []directory.DoubtedKey, err error) {
 		return nil, fmt.Errorf("reading which nodes are disputed, in %s: %w", path, err)
 	}
 	return keys, nil
+}
+
+// noteRefusal keeps a dispute's keys for RevokeRivals alone. It may come of a mistaken file, so it must hold nothing up.
+func (s Safe) noteRefusal(d *directory.Draft) error {
+	keys, err := s.doubtedKeys(d.Name, ".refused")
+	if err != nil {
+		return err
+	}
+	news := slices.DeleteFunc(d.Standing(), func(k directory.DoubtedKey) bool { return slices.Contains(keys, k) })
+	return WriteJSON(s.path(d.Name, ".refused"), append(keys, news...))
+}
+
+// RevokeRivals has a draft that has revoked a node's keys revoke those too that a refused command has seen for it.
+func (s Safe) RevokeRivals(d *directory.Draft, node string) {
+	keys, err := s.doubtedKeys(d.Name, ".refused")
+	if err != nil {
+		slog.Warn("a revocation cannot wait, so it goes on without the keys that refused commands have seen", "cause", err)
+	}
+	for _, k := range keys {
+		if k.Node == node && !d.Revoked(k.Key) {
+			d.Revoke(k.Key, k.Since)
+		}
+	}
 }
 
 // genuine leaves out repeats, and whatever a thief has written in a node's copy of the directory.
@@ -177,7 +201,8 @@ func (s Safe) Pause(firm string) time.Duration {
 // Sign signs a draft that nodes would take, and keeps it.
 func (s Safe) Sign(d *directory.Draft, listed *protocol.Entry) (protocol.Entry, error) {
 	if len(d.Disputed) > 0 && !d.Replaced { // A revocation must not wait.
-		return protocol.Entry{}, fmt.Errorf("%v have other keys in another entry: %s", d.Disputed, repeatReplacements)
+		refusal := fmt.Errorf("%v have other keys in another entry: %s", d.Disputed, repeatReplacements)
+		return protocol.Entry{}, errors.Join(refusal, s.noteRefusal(d))
 	}
 	e := d.Sign()
 	if !directory.SignedBy(listed, e.Identity) {

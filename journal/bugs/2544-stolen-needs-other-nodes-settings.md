@@ -1,13 +1,16 @@
 # 2544. `keys change --stolen` leaves a dispute unsettled, with no warning, unless it is given the node that remembers it
 
-- State: open
+- State: fixed
 - Class: D
 - Takes: an operator's act
 - Found by: an independent trial
-- Tests: `TestARevocationSettlesADisputeWithoutTheOtherNodesSettings`
+- Tests: `TestARevocationSettlesADisputeWithoutTheOtherNodesSettings`, `TestARefusalOverAMistakenFileHoldsUpNothing`
 
-**How it shows.** This is what is left of [754](754-stolen-does-not-settle.md), and the test is that bug's first. Without `--config` the command succeeds, but does not revoke the first successor's key, and `relay keys sign` refuses as before.
+**How it showed.** This is what was left of [754](754-stolen-does-not-settle.md), and the test is that bug's first. Without `--config` the command succeeded, but did not revoke the first successor's key, and `relay keys sign` refused as before.
 
-**The way out** is to give the `--config` that showed the dispute, as the guide says.
+**Cause.** Nothing that the command read knew of the other key. The command that was refused had seen it, but left no note, since a note of a dispute once held up routine changes after a mistaken file was put right.
 
-**Cause.** Nothing that the command reads knows of the other key. Page 754 says why a refused command leaves no note of it. Nothing more has been tried.
+**The fix.** A refusal notes the disputed keys in `NAME.refused`, beside the identity. That is no dispute, and holds nothing up. Only `--stolen` acts on it, and revokes the noted keys of its own node, which it is giving a new key in any case.
+It backdates no revocation that it makes anyway, and a damaged note is only a warning. If no command was ever shown the other entry, nothing at the offline folder can know of it, and a reload is what finds the fork.
+
+**Cost.** One small file in the offline folder, after such a refusal.

@@ -12,4 +12,5 @@
 If it was the second node's, both branches have replaced that node, and the fork stands. If it was the first node's, the later entry has mended the fork by revoking A, and the second node has only had a routine change.
 That history also revokes the other branch's successor, but so does the first if a node had one more key in its file. So a rule that refuses the first refuses a revocation in the second, as the search on page 678 found.
 
-**A way to fix it,** not built. `relay directory add` could take a node's `--config`, and learn whose K was from the entries that the node remembers. That is the check which a reload makes already.
+**What is fixed.** `relay directory add` took a node's `--config` and ignored it. It now learns whose K was from the signed entries that the node remembers, and refuses the entry (`TestAnAddThatIsGivenANodeSeesASecondReplacementWithoutNotes`).
+Without `--config` it has only the two entries, so the argument above holds, and the bug stays open.

@@ -12,7 +12,6 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/directory"
 	"example.com/relay/internal/files"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 )
@@ -407,8 +406,43 @@ func TestARevocationSettlesADisputeThatOnlyAnotherNodeShows(t *testing.T) {
 }
 
 func TestARevocationSettlesADisputeWithoutTheOtherNodesSettings(t *testing.T) {
-	bugs.Open(t, 2544, bugs.Always)
 	settleADisputeByRevoking(t, "")
+}
+
+func TestARefusalOverAMistakenFileHoldsUpNothing(test *testing.T) {
+	const now = "touch -t 202001010000 identities/* && "
+	const replace = "relay keygen operator A/operator --asset USD --replace --folder "
+	t := newOffice(test)
+	t.run(replace + "successor >1.json && relay directory add 1.json")
+	t.run(replace + "spare" + fromBackup + " >2.json && relay directory add 2.json" + fromBackup)
+	t.expect(1, "relay keys sign A --directory old/directory.json", "[A/operator]")
+
+	t.run(now + "relay keys change A.a/node.toml >3.json && relay directory add 3.json")
+	t.run(now + "relay keys change A.a/node.toml --stolen 1h >4.json && relay directory add 4.json")
+	if t.entry("4.json").Revoked(t.node("successor").Key.Public().Key()) {
+		t.Error("the replica's revocation has ended the operator's key")
+	}
+	t.expect(0, "echo damage >identities/A.refused && "+now+"relay keys change successor/node.toml --stolen 1h", "A.refused")
+}
+
+func TestAnAddThatIsGivenANodeSeesASecondReplacementWithoutNotes(test *testing.T) {
+	const now = "touch -t 202001010000 identities/* && "
+	const replace = now + "relay keygen operator A/operator --asset USD --replace --folder "
+	t := newOffice(test)
+	t.check(t.node("A.a").Remember(vfs.Default))
+	t.run("relay keys change A.a/node.toml --stolen 1h >1.json && relay directory add 1.json")
+	t.run(replace + "lost >2.json && relay directory add 2.json")
+	t.check(t.node("A.a").Remember(vfs.Default))
+
+	t.run(replace + "successor" + fromBackup + " >3.json")
+	identity, err := config.ReadKey(filepath.Join(t.dir, "identities", "A.key"))
+	t.check(err)
+	e := t.entry("3.json")
+	e.Features = nil // As an earlier release signed it.
+	e.Signature = identity.Sign(e.Statement())
+	t.check(config.WriteJSON(filepath.Join(t.dir, "3.json"), config.Entries{Format: config.Format, Directory: protocol.Directory{Entries: []protocol.Entry{*e}}}))
+	t.expect(1, "relay directory add 3.json --config A.a/node.toml", "contradicts")
+	t.run(now + "relay keys change A.a/node.toml >4.json && relay directory add 4.json --config A.a/node.toml")
 }
 
 func settleADisputeByRevoking(test *testing.T, flags string) {
