@@ -18,4 +18,4 @@ We first meant to ask a bank's core which ID it has. That would have done nothin
 
 **Cost.** One read and one row at the upgrade. Such money no longer shows the connector as its sender.
 
-**What it cannot mend** is a forgery that an earlier release has credited as a transfer, and that a restore then loses: the trace of that release's choice is lost with it.
+**What it cannot mend** is a forgery that an earlier release has credited as a transfer, and that a restore then loses: the trace of that release's choice is lost with it. That is [bug 2980](2980-an-old-forgery-in-the-lost-window.md).
