@@ -849,7 +849,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2541](2541-restore-drops-damaged-longest-log.md) | A | One bad bit makes a restore give up the longest log, and exit with 0 | an independent trial | fixed | `TestARestoreDoesNotGiveUpALongerLogForItsDamage` |
 | [2542](2542-verify-condemns-restored-folder.md) | B | After a restore, `ledger verify` calls sound folders and backups damaged | an independent trial | fixed | `TestARestoredFolderAndItsBackupsAreSound` |
 | [2543](2543-check-passes-notary-without-archive.md) | B | `relay check` passes a notary that cannot start without its archive's folder | an independent trial | fixed | `TestCheckRefusesANotaryWithoutItsArchive` |
-| [2544](2544-stolen-needs-other-nodes-settings.md) | D | `keys change --stolen` leaves a dispute unsettled, with no warning, unless it is given the node that remembers it | an independent trial | **open** | `TestARevocationSettlesADisputeWithoutTheOtherNodesSettings` |
+| [2544](2544-stolen-needs-other-nodes-settings.md) | D | `keys change --stolen` leaves a dispute unsettled, with no warning, unless it is given the node that remembers it | an independent trial | fixed | `TestARevocationSettlesADisputeWithoutTheOtherNodesSettings` |
 | [2545](2545-hung-archive-raises-no-alarm.md) | E | A notary whose archive's disk hangs stops checking and copying closings, with no alarm | a review | fixed | `TestAnArchiveThatHangsRaisesAnAlarm` |
 | [2550](2550-accepted-damage-keeps-replicas-out.md) | D | After a restore that accepts an old damaged segment, a ledger of three replicas does not serve | a review | fixed | `TestThreeReplicasServeAfterARestoreThatAcceptsDamage` |
 | [2551](2551-restore-drops-a-damaged-log-unasked.md) | A | One bad bit in the log makes a restore give up the entries after it, and exit with 0 | an independent trial | fixed | `TestARestoreDoesNotGiveUpEntriesUnaskedForABadBitInTheirLog` |
@@ -921,7 +921,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2742](2742-links-are-dry-after-an-overload.md) | E | After a minute of overload, about one payment in a hundred is still slow or refused 20 s later | a benchmark | **open** | `TestANetworkRecoversFromAMinuteOfOverload` |
 | [2760](2760-a-replaced-key-is-no-theft.md) | A | What a thief of a wallet's key file wrote stays in force after `keygen --replace` | a review | fixed | `TestWhatAThiefPlantedIsInDoubtOnceALostKeyIsReplaced` |
 | [2761](2761-an-earlier-release-left-no-trace.md) | A | An order that an earlier release paid can pay again if a restore loses it | a review | **open** | `TestAnOrderThatIsLostBeforeItIsMarkedIsNotCreditedAgain` |
-| [2762](2762-a-thiefs-settings-stand.md) | B | Holders' names that a thief of a wallet's key changed stay as the thief left them | a review | **open** | `TestANameThatAThiefSetEndsWithTheRemedy` |
+| [2762](2762-a-thiefs-settings-stand.md) | B | Changes of holder that a thief of a wallet's key wrote, and its deletions, stand after the revocation | a review | **open** | `TestAChangeOfHolderThatAThiefWroteEndsWithTheRemedy` |
 | [2763](2763-an-unpaid-order-is-forgotten.md) | B | An order that ended unpaid in a restore's lost window can end otherwise when it is repeated | a review | **open** | `TestAnOrderThatEndedUnpaidIsNotPaidAfterARestore` |
 | [2764](2764-an-outage-is-called-busy.md) | B | An order whose deadline passes in an outage is told that the wallet is `busy` | an independent trial | fixed | `TestAnOrderWhoseDeadlinePassesInAnOutageIsNotCalledBusy` |
 | [2765](2765-cash-is-announced-as-an-order.md) | B | A withdrawal's webhook can be taken for that of an order with the same key | an independent trial | fixed | `TestAWithdrawalIsNotAnnouncedAsAnOrderWithItsKey` |
@@ -1008,7 +1008,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2902](2902-a-rename-changes-history.md) | B | A refunded payment loses its sender and memo when its receiver is renamed | an independent trial | fixed | `TestARefundedPaymentReadsTheSameAfterItsReceiverIsRenamed` |
 | [2903](2903-a-quote-ignores-max-hold.md) | B | A quote is given for a deadline that its connector always refuses | an independent trial | fixed | `TestNoQuoteIsGivenForADeadlineBeyondItsConnectorsLimit` |
 | [2904](2904-a-thawed-connector-fights-its-successor.md) | E | A connector that thaws beside its successor fails many of its payments, until one is stopped | an independent trial | fixed | `TestOneProcessOfAConnectorPrevailsOverItsThawedTwin` |
-| [2905](2905-a-new-secret-ends-fed-prices.md) | E | A reload with a new webhook secret ends a connector's fed prices | an independent trial | **open** | `TestAFedPriceOutlastsAReloadWithANewWebhookSecret` |
+| [2905](2905-a-new-secret-ends-fed-prices.md) | E | A reload with a new webhook secret ends a connector's fed prices | an independent trial | fixed | `TestAFedPriceOutlastsAReloadWithANewWebhookSecret` |
 | [2906](2906-a-lock-limit-of-zero.md) | E | An order with a `max_lock_ms` of 0 may lock money for two minutes after its deadline | an independent trial | fixed | `TestALockLimitOfZeroIsNotTakenForTheDefault` |
 | [2915](2915-a-vouch-allows-a-move.md) | A | A vouch lets a moved majority serve, and their old machines can make a second ledger | an independent trial | fixed | `TestAVouchAloneDoesNotLetAMovedMajorityServe` |
 | [2916](2916-old-volumes-cover-a-backups-tail.md) | B | After a restore, a statement has a transfer that was given up in place of one that was kept | an independent trial | fixed | `TestAnOldVolumeDoesNotSpeakForTheUncommittedEndOfABackup` |
@@ -1026,6 +1026,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2945](2945-keys-that-no-disk-has.md) | A | An old key pays again if an earlier release lost it from every copy, and no archive has it | a review | **open** | `TestAnOldKeyDoesNotPayAgainThoughNoDiskHasIt` |
 | [2960](2960-a-lost-pooled-closing-cannot-be-repeated.md) | B | A pooled account's lost closing cannot be repeated once the core has a new holder | a review | fixed | `TestALostClosingCanBeRepeatedThoughTheCoreHasANewHolder` |
 | [2961](2961-a-lost-already-posted-is-told-as-declined.md) | B | A lost `already_posted` is told as `declined` | a review | fixed | `TestALostWordOfTheReceiversBankIsNotTakenForADecline` |
+| [2980](2980-an-old-forgery-in-the-lost-window.md) | A | A thief's forgery that an earlier release credited is credited again, if a restore after the upgrade loses it | a review | **open** | `TestAForgeryThatAnEarlierReleaseCreditedKeepsItsIDThoughARestoreLosesIt` |
 | [2990](2990-a-price-lost-with-both-ledgers.md) | A | A lost payout is not made again if its connector has lost its disk and both its ledgers, and has raised the price | a review | **open** | `TestAConnectorPaysAgainAtAPriceThatWasLostWithItsDiskAndBothItsLedgers` |
 | [2991](2991-every-copy-of-a-signature-is-lost.md) | A | A universal payment that was told `paid` is refunded if all its ledgers and all its wallets' disks are lost | a review | **open** | `TestAPaidPaymentWithinOneLedgerIsNotRefundedAfterARestoreAndARestart` |
 | [3020](3020-a-thawed-notary-serves-beside-its-successor.md) | E | A notary that thaws goes on voting beside its successor | a review | fixed | `TestANotaryThatThawsBesideItsSuccessorEnds` |
