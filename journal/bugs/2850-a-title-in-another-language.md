@@ -16,3 +16,6 @@ Take "Wages in X", for an X that is on none of the reader's lists. It must be re
 To refuse both would end the wrong answer for titles, at the price of nearly every titled sheet. It would not end it for memos, which are free text too.
 
 Meanwhile the command names each title that it has ignored, and `--dry-run` shows the sum in the currency that would be paid.
+
+**An independent review.** The argument holds for any rule that sees only the file and must meet both demands. It does not show that no fix exists.
+The command could refuse a sheet with text that it has not understood until the payer names the currency. Such a sheet would still be paid as it is, for one more word. That is a cost in convenience, and has not been tried.

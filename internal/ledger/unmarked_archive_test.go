@@ -1,0 +1,37 @@
+package ledger
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/relay/internal/ledger/archive"
+	"example.com/relay/lab/bugs"
+	"example.com/relay/lab/memdisk"
+)
+
+func TestATrialsArchiveIsNotServedThoughItHasNoThroughFile(t *testing.T) {
+	bugs.Open(t, 3047, bugs.Always)
+	trial, c := forgetful(t, 3, 1).up(), forgetful(t, 3, 2)
+	sealer := trial.leader()
+	sealer.replica.archive.View = func() archive.View {
+		v := sealer.replica.archiveView()
+		v.Signer.Reticent = true
+		return v
+	}
+	trial.payOverTime(30)
+	trial.forget()
+	want := c.up().payOverTime(10)
+	c.forget()
+	h, disk := c.follower(), memdisk.New()
+	_, err := vfs.Clone(sealer.disk, disk, "/data/archive", "/data/archive")
+	must(t, err)
+	must(t, disk.RemoveAll("/data/archive/.through"))
+	c.restart(h, disk)
+	for c.up().pass(10 * time.Second); c.leader() != h; c.up() {
+		c.kill(c.leader())
+		c.pass(2 * time.Second)
+	}
+	c.member("wallet").wantHistory("1", want)
+}
