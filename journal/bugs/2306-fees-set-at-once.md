@@ -4,7 +4,7 @@
 - Class: A
 - Takes: plain use
 - Found by: an independent trial
-- Tests: `TestOfTwoChangesToFeesNeitherIsLost`
+- Tests: `TestOfTwoChangesToFeesNeitherIsLost`, `TestSettingAFeeUndoesNoOtherClerksChange`
 
 **How it showed.** This is finding F6. Two `relay fees set` for different ledgers ran side by side. Both succeeded, and one was lost.
 

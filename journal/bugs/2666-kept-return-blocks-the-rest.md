@@ -4,7 +4,7 @@
 - Class: B
 - Takes: a restore from a backup whose last entry is a partial return
 - Found by: an independent trial
-- Tests: `TestALostWindowBeginsJustAfterTheLastChangeThatIsKept`
+- Tests: `TestALostWindowBeginsJustAfterTheLastChangeThatIsKept`, `TestAReturnThatEndsABackupDoesNotBlockTheNext`
 
 **How it showed.** The restore lost nothing, and the next return was refused as `already_posted`. No release had this bug.
 
