@@ -89,14 +89,13 @@ The trials read the changed tests, and found them as strict as before, with thes
 | A core with unlimited overdrafts keeps open the reserve that it must refuse | That breaks the contract. By reading, `relay bank check` fails such a core. |
 | Open Payments takes orders during the halt | By reading, no bug. Such a payment is `pending`, and its order is not taken until the provider has confirmed. |
 
-These still need work.
+[Most of the loosened checks](loosened-checks.md) have since been narrowed or confirmed. These still need work.
 
-- **Since 2773 a sender's wallet can claim for a connector, and so hide one that fails to.** Stories drop the spare signatures, so their cheats no longer meet such claims, but random seeds and tests on processes do not. Of six planted bugs, 200 seeds caught one and the stories three more.
-- **`lab/life` excuses more than it names.** Its excuse for 2720 would hide 2804, and that for 2597 hides 2767. It allows a local payment two webhook IDs around a restore, and does not bound the losses of a connector or of the suspense account.
-- **`TestTwoAccountsCannotFrameAConnector` rests on speed.** With three copies to a core it failed 7 runs of 12, and 5 of 6 with the programs of 4ac16274. Traces show that no sender's word had penalized the connector. It was probably passed over for answering slowly.
-- Nobody else has read the tests that changed with 2425, 2810 and 2851 to 2857. `TestAHopOnALedgerWhoseTimeLagsIsFound` is looser: its loss moved from 4 s to 8 s.
+- **Since 2773 a sender's wallet can claim for a connector, and so hide one that fails to.** Stories and two random seeds in five drop the spare signatures. Seeds with a restore, and tests on processes, do not.
+- **`lab/life` would not find 2767, 2774 or 2778 again.** While 2597 is open, a holder whose reopening is lost makes no payment across ledgers.
+- `TestTwoAccountsCannotFrameAConnector` rests on speed: with three copies to a core it failed 7 runs of 12. It has moved to `lab/long`, and CI has a twin on virtual time. Nobody else has read that, or the new excuse in `refused_locks_nothing`.
+- Nobody else has read the tests that changed with 2425, 2810 and 2851 to 2857.
 - No trial has run the fixes 494, 2425, 2701, 2702, 2721, 2766, 2768, 2775 to 2777, 2786, 2787, 2790, 2809 to 2812, 2846 to 2849 and 2851 to 2857.
-- The tests of 2741, 2811, 2813, 2823 and 2847 were not seen to fail without their fixes.
 
 ## The last trials' leads
 
