@@ -37,7 +37,6 @@ func runSpell(ctx context.Context, c *config.Node, world node.World) error {
 	}
 	defer save()
 	shell := node.NewShell(c, world)
-	shell.Sole = true
 	shell.AbandonAfter = time.Second // It claims nothing while it waits for a hung disk, and its files survive a kill.
 	stop, err := postWarnings(c, world, shell)
 	if err != nil {

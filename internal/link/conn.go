@@ -46,7 +46,6 @@ type conn struct {
 
 	machine string        // Which of the peer's nodes it is with,
 	rank    atomic.Uint64 // and that one's rank.
-	started atomic.Uint64 // When a process that has no partner began, if it says.
 
 	link     *peer     // For the mesh's owner, once it has looked that up.
 	skipping sync.Once // Warns of the first message that we do not know.

@@ -25,15 +25,6 @@ func (m *Mesh) SetDuty(key protocol.PrivateKey, member string, duty config.Duty)
 	if duty.Rank != 0 {
 		subject.SerialNumber = strconv.FormatUint(duty.Rank, 10)
 	}
-	return m.setSubject(key, subject)
-}
-
-// SetStart is SetDuty for a node that has no partner, but may be started elsewhere while this process hangs.
-func (m *Mesh) SetStart(key protocol.PrivateKey, now protocol.Instant) error {
-	return m.setSubject(key, pkix.Name{SerialNumber: strconv.FormatInt(int64(now), 10)})
-}
-
-func (m *Mesh) setSubject(key protocol.PrivateKey, subject pkix.Name) error {
 	own, err := numberedCredentials(key, m.directory.Load(), m.own.Load().serial, subject)
 	m.own.Store(own)
 	return err
@@ -68,19 +59,12 @@ func (c *conn) meet(peer *config.Member, certificate *x509.Certificate) {
 	c.machine = duty.Machine(peer.Principal())
 	if peer.Standby != "" {
 		c.rank.Store(duty.Rank)
-	} else if subject := certificate.Subject; subject.CommonName == "" {
-		started, _ := strconv.ParseUint(subject.SerialNumber, 10, 64) // Most show none.
-		c.started.Store(started)
 	}
 }
 
 // turnsAway refuses a new connection, and reports true, if the peer has a link from a later active node.
-// A process with no partner is refused only if it has had a link before, so a wrong clock cannot leave it behind one that hangs.
 func (p *peer) turnsAway(accepted *conn) bool {
-	returns := p.former != 0 && accepted.started.Load() == p.former
-	i := slices.IndexFunc(p.conns, func(c *conn) bool {
-		return (c.rank.Load() > accepted.rank.Load() || returns && c.started.Load() > p.former) && c.ctx.Err() == nil
-	})
+	i := slices.IndexFunc(p.conns, func(c *conn) bool { return c.rank.Load() > accepted.rank.Load() && c.ctx.Err() == nil })
 	if i >= 0 {
 		accepted.write(appendFrame(borrow(), &protocol.Outranked{Rank: p.conns[i].rank.Load()}))
 		time.AfterFunc(outrankedFor, accepted.close)

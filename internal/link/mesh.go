@@ -95,7 +95,6 @@ type peer struct {
 	due     time.Time    // When the batch must leave.
 	backoff time.Duration
 	dialled time.Time // When the last dial began, after its pause.
-	former  uint64    // The start of the process whose link last ended. See duty.go.
 
 	second *conn  // See ahead.go.
 	ahead  []byte // Its batch.
@@ -304,9 +303,6 @@ func (m *Mesh) drop(p *peer, deliver func(string, any)) {
 	for _, c := range p.conns {
 		m.sending.Delete(c.key)
 		c.close()
-		if started := c.started.Load(); started != 0 {
-			p.former = started
-		}
 	}
 	p.endSecond()
 	p.conns, p.batch, p.later = nil, nil, nil

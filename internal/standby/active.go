@@ -19,20 +19,16 @@ type Leave func(relieved bool)
 // cutOffAfter is how long a node must have heard nothing from its home ledger, to take another peer's word that it has a successor.
 const cutOffAfter = time.Second
 
-// refusalLasts is time for a connector to have tried each of its ledgers again.
-const refusalLasts = 10 * time.Second
-
 // active ends its spell when the node has a successor.
 type active struct {
 	spell
 	core     node.Core
 	began    protocol.Instant
 	greeted  bool
-	replicas []string                    // Those of the home ledger,
-	heard    protocol.Instant            // and when one last spoke.
-	leave    Leave                       // Nil unless it waits for an answer,
-	asked    []string                    // which one of these may give.
-	refused  map[string]protocol.Instant // When each ledger last said that a later process of ours has its link.
+	replicas []string         // Those of the home ledger,
+	heard    protocol.Instant // and when one last spoke.
+	leave    Leave            // Nil unless it waits for an answer,
+	asked    []string         // which one of these may give.
 	// contest, unless it is nil, is called once if another of a connector's ledgers knows of a successor, and its home does not say so.
 	contest func(*config.Node)
 }
@@ -59,10 +55,7 @@ func (a *active) Step(now protocol.Instant, from string, input any) {
 		}
 	case *protocol.Outranked:
 		if p.config.Connector != nil && !p.config.Partnered() {
-			if m.Rank == 0 && a.replaced(now, from) {
-				a.finish(p.config)
-			}
-			return
+			return // It could only stop, and one ledger's word would then cost it its claims on others.
 		}
 		if atHome {
 			p.highest = max(p.highest, min(m.Rank, math.MaxInt64)) // A leader's clock may have been ahead when it gave that.
@@ -94,23 +87,6 @@ func (a *active) heeds(peer string) bool {
 	m := c.Network.Member(peer)
 	chosen := func(p config.Pair) bool { return p.From == m.Ledger || p.To == m.Ledger }
 	return m != nil && c.Partnered() && (c.Connector == nil || m.Role == config.Replica && slices.ContainsFunc(c.Connector.Pairs, chosen))
-}
-
-// replaced takes a peer's word that a connector with no partner has been started again elsewhere, and reports whether all
-// its ledgers have lately said so. It can only stop, and one ledger's word must not cost it its claims on others.
-func (a *active) replaced(now protocol.Instant, peer string) bool {
-	c := a.post.config
-	if !c.Network.Is(peer, config.Replica) {
-		return false
-	}
-	if a.refused == nil {
-		slog.Warn("a ledger says that this connector has been started again elsewhere", "says", peer)
-		a.refused = map[string]protocol.Instant{}
-	}
-	a.refused[c.Network.Member(peer).Ledger] = now
-	return len(c.Connector.Pairs) > 0 && !slices.ContainsFunc(c.Connector.Pairs, func(p config.Pair) bool {
-		return min(a.refused[p.From], a.refused[p.To]) < now.Add(-refusalLasts)
-	})
 }
 
 func (a *active) findHome() {

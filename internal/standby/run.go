@@ -52,7 +52,7 @@ func Run(ctx context.Context, c *config.Node, world node.World, run Runner) erro
 		case r.err != nil || !over:
 			return r.err
 		case !c.Waits() && !c.Duty.Second && !p.config.Partnered():
-			return fmt.Errorf("%w: a later process with this node's key, or a standby that its directory does not list, has taken over", protocol.Deposed)
+			return fmt.Errorf("%w: a standby that this node's directory does not list has taken over", protocol.Deposed)
 		}
 	}
 	return nil

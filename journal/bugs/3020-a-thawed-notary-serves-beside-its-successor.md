@@ -12,6 +12,6 @@
 
 **The fix.** One whose life has begun, and that then finds a later one, exits with status 3. That is proof of a twin, since the entry has its own signature and follows its own. In the same run the old process ended within a second, and the log had 38 blocks.
 
-**Not chosen.** Peers could turn it away, as they do a connector in bug 2904. It would then have to trust their word.
+**Not chosen.** Peers could turn it away. It would then have to trust their word.
 
-**Cost.** None was measured. Until that block reaches it, the old process is still one of the f faults. A committee of one has no shared log to tell it.
+**Cost.** The later start wins, so an old machine that reboots ends its successor. If it is then stopped, the member is down until one is started. Until that block reaches it, the old process is still one of the f faults. A committee of one has no shared log to tell it.

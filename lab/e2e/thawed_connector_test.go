@@ -6,11 +6,13 @@ import (
 	"testing"
 	"time"
 
+	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/loopback"
 )
 
 // K's machine freezes, K is started on another, and the old one thaws.
 func TestOneProcessOfAConnectorPrevailsOverItsThawedTwin(test *testing.T) {
+	bugs.Open(test, 2904, bugs.Always)
 	t := newLonePair(test, func(lonePair) {})
 	old, err := t.net.Config("K")
 	t.check(err)
