@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"example.com/relay/internal/notary/observe"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 )
@@ -49,7 +48,6 @@ func TestAWalletIsSoonItselfAgainAfterAThiefHasGone(t *testing.T) {
 
 // The wallet's new answers come before its ledger's word for them.
 func TestAThiefsOldAnswersLeaveAWalletSomeTrust(t *testing.T) {
-	bugs.Open(t, 984, bugs.Always)
 	s := newStory(t, 4)
 	submit := func(m *protocol.Submit) {
 		for _, name := range s.names {

@@ -15,6 +15,8 @@ const (
 	trustRate = 200
 	// trustBurst covers a wallet that goes from nothing to its full speed, until its ledger has said so.
 	trustBurst = 1024
+	// trustSpare is what stale answers leave of that, for new ones that come before their ledger's word.
+	trustSpare = trustBurst / 4
 	// creditSlack is kept beyond what the ledger holds, since the escrows that it reports may have settled already.
 	creditSlack = 4096
 	// maxForfeit bounds a forger's debt, so that a wallet that was broken into is soon itself again.
@@ -59,6 +61,7 @@ type purse struct {
 	now     protocol.Instant
 	caller  *config.Member // Nil if it has left the directory, and so can send no more.
 	keep    int            // How much of its ledger's word it may not spend.
+	spare   int            // Likewise of what is taken on trust.
 	blocked bool           // It has yet to pay for its forgeries.
 }
 
@@ -67,7 +70,7 @@ func (c *Credit) purse(now protocol.Instant, name string, stale bool) purse {
 	p := purse{Credit: c, now: now, caller: c.Network.Member(name)}
 	p.blocked = c.trust.Wait(now, name, 0) > 0 || stale && c.backlog.Wait(now, name, 0) > 0
 	if stale {
-		p.keep = trustBurst
+		p.keep, p.spare = trustBurst, trustSpare
 	}
 	return p
 }
@@ -83,7 +86,7 @@ func (p purse) spend() (paid, credited bool) {
 		p.byLedger[p.caller.Ledger]--
 		return true, true
 	}
-	return p.trust.Allow(p.now, p.caller.Name, 1), false
+	return p.trust.Wait(p.now, p.caller.Name, 1+p.spare) == 0 && p.trust.Allow(p.now, p.caller.Name, 1), false
 }
 
 // forfeit charges for the checks that a forgery wasted. A ledger's word cannot pay for them, since a lying ledger has any amount of that.
