@@ -14,3 +14,6 @@ Two links lose a revocation, and the third brings it. The node that took it then
 **Cause.** A page that a peer has confirmed is sent again only from an allowance. A node cannot tell a peer that has forgotten from one that wants the whole directory again.
 
 **A way to fix it.** Not tried. A node could confirm a page only once it has stored what it took, which would leave only the backup. Or it could name its process, so that no allowance is spent on what that process has confirmed.
+
+Two smaller changes were weighed, by reading only. To send the latest page of changes on each new link would pass the test and mend nothing, since 64 later hostile changes push the revocation off that page.
+To begin the sweep again on each link would let a peer draw the whole directory as often as it reconnects, which `TestConfirmingPagesDrawsEachChangeOnlyTwiceMore` forbids. There was no time for more.
