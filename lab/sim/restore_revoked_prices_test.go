@@ -1,0 +1,24 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"example.com/relay/client"
+	"example.com/relay/internal/config"
+	"example.com/relay/lab/bugs"
+	"example.com/relay/lab/workload"
+)
+
+func TestAConnectorPaysAgainAtAPriceThatItTracedWithARevokedKey(t *testing.T) {
+	bugs.Open(t, 3073, bugs.Always)
+	var run *disaster
+	counts := rehearse(t, func(d *disaster) {
+		d.send(time.Second, client.Atomic, workload.Accept, 20*time.Second)
+		d.at(5*time.Second, func() { d.rekey(d.named["c1"], true) })
+		d.at(8*time.Second, func() { startEmptyWith(d.named["c1"], config.Pair{From: "B", To: "C", Fee: 9}) })
+		d.lose("C", 0, 10*time.Second, time.Second)
+		run = d
+	})
+	paidOnce(t, counts, run.confirmed[run.orders[0]])
+}

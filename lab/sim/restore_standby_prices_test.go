@@ -1,0 +1,33 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"example.com/relay/client"
+	"example.com/relay/internal/config"
+	"example.com/relay/lab/bugs"
+	"example.com/relay/lab/workload"
+)
+
+// The standby is given a higher fee between two payments, which its partner makes at the old one.
+func TestAPriceThatOnlyAStandbyHadEndsNoTrace(t *testing.T) {
+	bugs.Open(t, 3070, bugs.Always)
+	flight{ledgers: "AB", paired: []string{"c1"}}.play(t, func(d *disaster) {
+		d.keepsFiles = true
+		d.at(3*time.Second, func() {
+			standby := d.named["c1"].active().partner
+			standby.kill(kept)
+			standby.config = withPair(standby.config, config.Pair{From: "A", To: "B", Fee: 9})
+			standby.start()
+		})
+		d.send(7*time.Second, client.Universal, workload.Accept, flightDeadline).Receiver = "B:1"
+		d.at(10*time.Second, func() { d.named["c1"].active().kill(kept) })
+		d.lose("B", 0, 14*time.Second, time.Second)
+		d.runUntil(d.now.Add(30 * time.Second))
+		d.named["c1"].start()
+		if b := d.awaitBooks().breaks["B"]; len(b) > 0 {
+			t.Errorf("the breaks are %+v", b)
+		}
+	})
+}
