@@ -13,3 +13,7 @@ What is left is the same in both, so the payment ends in the same way in both, a
 Only a party outside the payment that is told before the customers could tell them apart. That is a notary, and atomic mode does not have this bug.
 
 **The files are bounded,** which the argument does not cover. The same follows if the wallets lose their power within a second of the payment, or if the origin has paid over 600,000 universal payments since the backup.
+
+**An independent review** finds the argument sound only if every machine that took part forgets, and the bug takes less than that.
+A connector takes part too, and has claimed with the signature. In the second test it keeps its process and its disk, so it could tell the two runs apart if it kept what it claims with. A customer that has saved its receipt could do so on any route.
+The power cut is not covered either, since a wallet could sync before it says `paid`. So no fix exists for a payment within one ledger whose receipt nobody kept. For the rest one is possible, and has not been tried.

@@ -2,7 +2,7 @@
 
 - State: open
 - Class: A
-- Takes: a committee that has lost its log, a member that is silent for good, and two yeses that were logged over 192 blocks apart
+- Takes: a committee that has lost its log, a member that is silent for good, and a yes of its that is over 192 blocks old
 - Found by: a review
 - Tests: `TestAVerdictIsBackedThoughASilentMembersYesIsLongPast`
 
@@ -20,3 +20,8 @@ These cases also stay locked:
 | More than f stores are lost | The rest look just as they would if the lost ones had sealed the other verdict. After a winding up, losses [add up](2314-lost-disk-after-wind-up.md). |
 | Every member has lost a closing | Its verdicts exist nowhere. That is more than f faults, since a member that lacks one is not ready. |
 | The committee lost its log under an earlier release | Its stores do not show who voted for a refusal, so no exhibit is safe. |
+
+**An independent review** agrees that no rule is safe without a signature. But the bug takes less than we first wrote: the yeses need not be far apart, since any blocks after the verdict push them out too.
+On processes, 14 payments had all their yeses logged together, and 360 blocks followed in 11 s. With one member behind, one on an old disk and one silent, all 14 stayed executed on one ledger and locked on the other, in both of two runs. With no later blocks all were paid.
+Those tallies were closed, so the way above would not mend that. A page would have to keep its f+1 signed yeses until its closing, and nothing here shows that to be impossible.
+Of the table, the second and third rows are beyond the promises. The first gives a cost, and no proof.

@@ -1,0 +1,23 @@
+package ledger
+
+import (
+	"testing"
+	"time"
+
+	"example.com/relay/internal/ledger/replication"
+	"example.com/relay/lab/bugs"
+)
+
+func TestAnOutdatedLogStaysSoWhenALaterOneIsGivenUp(t *testing.T) {
+	bugs.Open(t, 3086, bugs.Always)
+	c, mended := afterMending(t)
+	c.condemn(mended)
+	c.start(mended)
+	c.pass(time.Second)
+	c.kill(mended)
+	must(t, mended.disk.RemoveAll("/data/replica.corrupt.2"))
+	for _, h := range c.replicas {
+		c.start(h)
+	}
+	c.wantWaiting(replication.ErrNotWhole, c.replicas...)
+}
