@@ -87,7 +87,7 @@ var explanations = map[protocol.Refusal]string{
 	AlreadyEnded:                "an order with this key ended unpaid, and a restore of the ledger has lost the reason: use a new key to try again",
 	PossibleRepeat:              "the reason is lost, and may be that the receiver's bank had posted this order before a restore: ask the receiver before you pay again",
 	PoolShort:                   "the sender's bank has too little money in its pooled account",
-	protocol.NoRoute:            "no chain of connectors joins the two ledgers",
+	protocol.NoRoute:            "no chain of connectors joins the two ledgers in this mode",
 	protocol.BadAmount:          "the amount is too large: on every route it would cost more than one payment can move",
 	protocol.NoCommittee:        "no route's parties trust enough of the same notaries",
 	protocol.TooExpensive:       "every route costs more than max_cost",
