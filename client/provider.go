@@ -159,7 +159,7 @@ type AuditEntry struct {
 	Cursor uint64    `json:"cursor"`
 	Time   time.Time `json:"time"`
 	By     string    `json:"by"` // A token's name, or "provider".
-	// Action is an Action, or deposit, withdraw, issue-token, revoke-token or confirm.
+	// Action is an Action, or deposit, withdraw, issue-token, revoke-token, confirm or settle-posting.
 	Action  string `json:"action"`
 	Subject string `json:"subject"` // An account, a token's name, or what was confirmed.
 	Amount  int64  `json:"amount,omitempty"`

@@ -99,6 +99,12 @@ func (o *Office) log(ctx context.Context, deed customer.Deed) error {
 	return err
 }
 
+// Record is log for a deed of the provider's own that another part of the wallet carries out.
+func (o *Office) Record(ctx context.Context, deed customer.Deed) error {
+	deed.By = Provider
+	return o.log(ctx, deed)
+}
+
 func ask[R wire.Value](ctx context.Context, o *Office, request wire.Value) (none R, _ error) {
 	replies, err := o.wallet.AskAll(ctx, request)
 	if err != nil {
