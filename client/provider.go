@@ -35,6 +35,9 @@ type AccountChange struct {
 	Reason   string   `json:"reason,omitempty"` // For the audit log. No customer sees it.
 	// Names, with Open, Reopen or Rename, has the name of each account's holder. Only Rename needs them.
 	Names []string `json:"names,omitempty"`
+	// Theirs repeats a change of holder that a restore has lost, without emptying the account. It has the IDs of
+	// the new holder's payments and cash, and goes with Reopen of one account, or Close of a pooled one.
+	Theirs []string `json:"theirs,omitempty"`
 }
 
 // A ChangeResult names the accounts that were left as they were, by their places.

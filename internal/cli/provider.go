@@ -113,6 +113,10 @@ func changeAccountsCommand(action client.Action, did, short string) *cobra.Comma
 	if action.TakesNames() {
 		cmd.Flags().StringVar(&name, "name", "", "its holder's, for senders to check; a file may have a column \"name\"")
 	}
+	var theirs []string
+	if action == client.Reopen || action == client.Close {
+		cmd.Flags().StringSliceVar(&theirs, "theirs", nil, "repeat a change of holder that a restore has lost: the `IDs` of the new holder's payments and cash")
+	}
 	cmd.Flags().StringVar(&file, "file", "", "take the accounts from the column \"account\" of this CSV `file`")
 	cmd.Flags().StringVar(&reason, "reason", "", "why, for the audit log")
 	return s.unhurried(s.provider(cmd, func(wallet *client.Client, accounts []string) (err error) {
@@ -127,7 +131,7 @@ func changeAccountsCommand(action client.Action, did, short string) *cobra.Comma
 		}
 		changed, unchanged, failures := 0, []string{}, map[string]*client.Error{}
 		for some := range slices.Chunk(accounts, client.MaxBatch) {
-			change := client.AccountChange{Action: action, Accounts: some, Reason: reason}
+			change := client.AccountChange{Action: action, Accounts: some, Reason: reason, Theirs: theirs}
 			if action.TakesNames() {
 				change.Names, names = names[:len(some)], names[len(some):]
 			}

@@ -25,6 +25,8 @@ type Wallet interface {
 	Ordering(ctx context.Context, accounts []string) (map[string]bool, error)
 	// Reopened refuses while a restored ledger is getting its lost payments back.
 	Reopened(ctx context.Context) (uint64, error)
+	// EraCursor is the one after which the changes of the ledger's present era come.
+	EraCursor(ctx context.Context) (uint64, error)
 	// Resume returns a cursor itself, unless a restore has lost it. Then it returns the last that was kept.
 	Resume(ctx context.Context, after uint64) (uint64, error)
 }
