@@ -99,6 +99,9 @@ func (s *Sender) lingered(p *payment) {
 func (s *Sender) receiverIsOut(p *payment) bool {
 	receiver := s.market.WalletOf(p.Order.Receiver.Ledger)
 	unseen := p.lastLook != nil && p.lastLook.Sightings[len(p.Hops)-1] == nil
+	if p.outcome == protocol.Withdrawn && p.asking { // That wallet may have called it off itself, for want of approval.
+		return true
+	}
 	return receiver != nil && (p.calledOff() && (!receiver.Reachable() || p.asking) || !p.calledOff() && p.ordered == 0 && unseen)
 }
 
