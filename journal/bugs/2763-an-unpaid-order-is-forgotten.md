@@ -16,3 +16,6 @@ To save every refusal on another firm's ledger would tell the two apart, and wou
 
 **A second reading** confirmed the argument, with one premise made plain: the wallet has lost its disk too, which promise 7 allows. A wallet that noted each refusal there would narrow the bug, and not end it.
 An answer of "in doubt" does not help. Nothing ever ends that doubt, so it too would refuse every key with no time for good, as those of payrolls are. An order with a pooled end is not paid, [since the core remembers it](2933-an-unpaid-pooled-repeat-is-told-key-reused.md).
+
+**An independent review** found the argument sound for an order that was refused before any other firm heard of it. The way out that [2761](2761-an-earlier-release-left-no-trace.md) had does not apply: what survives is an answer in the client's hands, which cannot be reversed.
+It does not cover a *refunded* order whose hop survives on another ledger, since that hop tells the two histories apart. Reconciling sends only the stubs of hops that stand. To send the others too could narrow the bug, and was not built.

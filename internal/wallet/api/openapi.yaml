@@ -26,7 +26,7 @@ info:
     A customer's token is paced: its calls wait once it asks for more than some 900 orders, 300
     quotes or 10 pages of history a second. It may have 64 calls and streams open. With any token,
     one account may have some 8,400 payments under way, 4,096 of them not yet saved. Beyond those
-    bounds the answer is `busy`. Other accounts are not affected.
+    bounds the answer is `busy`. Accounts with over 256 under way share that room, and others are not affected.
 
     GET /readyz takes no token, and answers 200 only while this node serves. A wallet may have a second node, which then does not.
 
@@ -432,7 +432,7 @@ paths:
     get:
       operationId: listSuspended
       summary: List what waits to be confirmed after a restore of the ledger.
-      description: Automatic acceptance is suspended, and so is each Open Payments grant, key and open bill from before, since they may have been ended in what was lost. The first is the item `auto-accept`, which only the provider sees and confirms.
+      description: Automatic acceptance is suspended, and so is each Open Payments grant, key and open bill from before, since they may have been ended in what was lost. The first is the item `auto-accept`, which only the provider sees and confirms. After the wallet's key is stolen or lost, the provider also has the items `fees` (none is charged until it is confirmed) and `names` (no older name of a holder matches until then).
       parameters:
         - {name: account, in: query, schema: {type: string}, description: Only those of this account. A customer's token may name only its own.}
         - {name: after, in: query, schema: {type: string}, description: The next of the page before.}
@@ -717,7 +717,7 @@ components:
     NameResult:
       type: object
       properties:
-        result: {type: string, enum: [match, close_match, no_match, no_name], description: "An account that does not exist is no_match. With no_name, its provider has no name to compare."}
+        result: {type: string, enum: [match, close_match, no_match, no_name], description: "An account that does not exist is no_match. With no_name, its provider has no name to compare, or has yet to confirm it after a theft."}
     PartyData:
       type: object
       properties:
