@@ -103,9 +103,13 @@ func (d *Desk) LostPostings(ctx context.Context) ([]client.LostPosting, error) {
 func (d *Desk) address(account string) string { return d.ledger + ":" + account }
 
 func (d *Desk) losses(ctx context.Context) (losses []loss, _ error) {
+	progress, ok := read[*protocol.Breaks](ctx, d, new(protocol.GetBreaks)) // We may not have heard of the restore yet.
 	eras, err := d.eras(ctx)
-	if err != nil || !slices.ContainsFunc(eras, func(era protocol.Era) bool { return era.Restored() }) {
+	switch {
+	case err != nil, ok && progress.Began == 0:
 		return nil, err
+	case !ok, !slices.ContainsFunc(eras, func(era protocol.Era) bool { return era.ID == progress.Era }):
+		return nil, errUnsettled
 	}
 	postings, err := d.leftBehind(ctx, eras)
 	if err != nil {
