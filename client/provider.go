@@ -38,6 +38,8 @@ type AccountChange struct {
 	// Theirs repeats a change of holder that a restore has lost, without emptying the account. It has the IDs of
 	// the new holder's payments and cash, and goes with Reopen of one account, or Close of a pooled one.
 	Theirs []string `json:"theirs,omitempty"`
+	// Lost, with Close, says that a restore has lost these closings, so a bank's core may have new holders.
+	Lost bool `json:"lost,omitempty"`
 }
 
 // A ChangeResult names the accounts that were left as they were, by their places.

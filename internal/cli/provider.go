@@ -113,6 +113,10 @@ func changeAccountsCommand(action client.Action, did, short string) *cobra.Comma
 	if action.TakesNames() {
 		cmd.Flags().StringVar(&name, "name", "", "its holder's, for senders to check; a file may have a column \"name\"")
 	}
+	var lost bool
+	if action == client.Close {
+		cmd.Flags().BoolVar(&lost, "lost", false, "repeat a pooled account's closing that a restore has lost, though the core has a new holder")
+	}
 	var theirs []string
 	if action == client.Reopen || action == client.Close {
 		cmd.Flags().StringSliceVar(&theirs, "theirs", nil, "repeat a change of holder that a restore has lost: the `IDs` of the new holder's payments and cash")
@@ -131,7 +135,7 @@ func changeAccountsCommand(action client.Action, did, short string) *cobra.Comma
 		}
 		changed, unchanged, failures := 0, []string{}, map[string]*client.Error{}
 		for some := range slices.Chunk(accounts, client.MaxBatch) {
-			change := client.AccountChange{Action: action, Accounts: some, Reason: reason, Theirs: theirs}
+			change := client.AccountChange{Action: action, Accounts: some, Reason: reason, Theirs: theirs, Lost: lost}
 			if action.TakesNames() {
 				change.Names, names = names[:len(some)], names[len(some):]
 			}

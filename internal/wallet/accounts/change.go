@@ -26,6 +26,7 @@ var acts = map[client.Action]protocol.Act{
 type target struct {
 	account, name string
 	pooled        bool
+	lost          bool // The provider says that it repeats what a restore has lost.
 	refusal       *client.Error
 	repeat        bool // It is as the change would leave it.
 }
@@ -82,7 +83,7 @@ func (o *Office) targets(c *client.AccountChange) []*target {
 	}
 	all := make([]*target, len(c.Accounts))
 	for i, address := range c.Accounts {
-		t := new(target)
+		t := &target{lost: c.Lost}
 		if all[i] = t; len(c.Names) > 0 {
 			t.name = c.Names[i]
 		}

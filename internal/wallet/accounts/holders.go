@@ -117,13 +117,11 @@ func (o *Office) refuseBusy(ctx context.Context, all []*target) error {
 }
 
 // judgePooled refuses to close a pooled account that its bank's core still has, or has again.
-// During the halt after a restore the provider repeats lost closings, and the core may have given those names away since.
+// During the halt after a restore the provider may say that it repeats lost closings, and the core may have given those names away since.
 func (o *Office) judgePooled(ctx context.Context, all []*target) error {
-	if rows := o.rows.Peek(); rows.Now() != 0 && halt.InForce(rows) {
-		return nil
-	}
+	rows := o.rows.Peek()
 	for _, t := range all {
-		if !t.pooled {
+		if !t.pooled || t.lost && rows.Now() != 0 && halt.InForce(rows) {
 			continue
 		}
 		switch _, err := o.LookUp(ctx, o.address(t.account)); {

@@ -806,6 +806,7 @@ components:
         action: {type: string, enum: [open, rename, freeze, unfreeze, close, reopen], description: "A frozen account can be paid, but can neither pay nor withdraw. Only an empty one that is not frozen and has no orders can be closed. To reopen it gives it to a new holder, who gets nothing of the last one's, and key_reused for its keys."}
         accounts: {type: array, minItems: 1, maxItems: 1000, items: {type: string}}
         names: {type: array, items: {type: string}, description: "With open, reopen or rename, the name of each account's holder. Only rename needs them."}
+        lost: {type: boolean, description: "With close, before freezes are confirmed: a restore has lost these closings, so a bank's core may have new holders."}
         theirs: {type: array, maxItems: 1000, items: {type: string}, description: "Repeats a change of holder that a restore has lost, without emptying the account. These are the IDs of the new holder's payments and cash. It goes with reopen of one account, or close of a pooled one, before freezes are confirmed."}
         reason: {type: string, x-maxBytes: 256, description: For the audit log. At most 256 bytes in UTF-8.}
     Cash:

@@ -45,7 +45,6 @@ func TestALostClosingOfAnIdleHolderLeavesTheNextItsPayments(t *testing.T) {
 }
 
 func TestAPooledAccountWithMoneyIsNotClosedDuringAHalt(t *testing.T) {
-	bugs.Open(t, 3046, bugs.Always)
 	w, closed := newWorld(t), false
 	w.restoreAndRepeat("A", w.Backup("A/0"), func() {
 		w.Eventually("an answer", func() bool {

@@ -122,8 +122,17 @@ func TestALostClosingCanBeRepeatedThoughTheCoreHasANewHolder(t *testing.T) {
 	w := newWorld(t)
 	w.pay("rent", "A:2541", "B:811", 100, "paid")
 	w.restoreAndRepeat("A", w.Backup("A/0"), func() {
+		change := client.AccountChange{Action: client.Close, Accounts: []string{"A:2541"}}
+		w.Eventually("the refusal of a closing that is not called lost", func() bool {
+			result, err := w.Wallet("A").ChangeAccounts(t.Context(), change)
+			if err == nil && len(result.Refused) == 0 {
+				t.Fatal("an account that the core has is said to be closed")
+			}
+			return err == nil && result.Refused[0].Code == "unsupported"
+		})
+		change.Lost = true
 		w.Eventually("the closing", func() bool {
-			result, err := w.Wallet("A").ChangeAccounts(t.Context(), client.AccountChange{Action: client.Close, Accounts: []string{"A:2541"}})
+			result, err := w.Wallet("A").ChangeAccounts(t.Context(), change)
 			if refusal := result.Refused[0]; refusal != nil && refusal.Code == "unsupported" {
 				t.Fatal(refusal)
 			}
