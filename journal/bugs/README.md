@@ -570,7 +570,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [979](979-large-entry-shares-its-stretch.md) | D | A copy stops for good if a large entry and the small ones before it take the line over 3 s | a tester of the fix of bug 970 | fixed | `TestALargeEntryIsNotHeldBackByTheRestOfItsStretch` |
 | [982](982-guide-pays-before-wallets-have-heard.md) | E | The connector's guide can pay before the wallets have heard of the connector | a run of the README's test command on two cores | fixed | `TestTheGuidePaysThroughAConnectorThatIsSlowToStart` |
 | [983](983-no-route-while-prices-are-awaited.md) | B | A wallet that still awaits a connector's prices says that no route exists | a tester of the fix of bug 982 | fixed | `TestAWalletThatAwaitsPricesDoesNotSayThatThereIsNoRoute` |
-| [984](984-old-forgeries-use-up-trust.md) | E | Short forgeries that a thief left at the notaries still slow a wallet's payments after its key is revoked | a tester of the fix of bug 974 | **open** | `TestAThiefsOldAnswersLeaveAWalletSomeTrust` |
+| [984](984-old-forgeries-use-up-trust.md) | E | Short forgeries that a thief left at the notaries still slow a wallet's payments after its key is revoked | a tester of the fix of bug 974 | fixed | `TestAThiefsOldAnswersLeaveAWalletSomeTrust` |
 | [1001](1001-two-middle-ledgers-restored.md) | A | If two middle ledgers are restored under a universal payment in flight, its hops there may not be put back, and the operator pays | the outside check, in CI | fixed | `TestALostHopThatWasPreparedAgainAndHandedBackIsPutBack` |
 | [1002](1002-settle-hangs-on-a-payment-under-way.md) | D | Settling a break whose payment is still under way never ends | the simulator | fixed | `TestRestoreSeeds` |
 | [1003](1003-a-loss-that-mends.md) | B | After a restore, a connector may log a loss that then mends, and a wallet may list a break late | the simulator, in 2 of 3,000 seeds | fixed | `TestABreakIsALossOnlyWhileNobodyWillPutItsHopBack` |
@@ -803,7 +803,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2407](2407-a-standby-gap-is-too-short.md) | A | A connector with a standby can miss a claim on a pair that the standby's file lacks | a review | fixed | `TestAWaitingNodeClaimsAtOnceOnAPairThatItsFileLacks` |
 | [2408](2408-a-hop-expires-during-a-restore.md) | A | The suspense account or a connector bears a universal payment whose hop expired during a restore | a review | **open** | `TestNobodyElseBearsAUniversalPaymentWhoseOriginIsDownThroughTheOutage` |
 | [2409](2409-refunded-turns-into-refused.md) | B | After a restore, a repeat of an order that was told `refunded` is told `refused` | a review | fixed | `TestAnOrderThatWasRefundedIsStillRefundedAfterARestore` |
-| [2410](2410-a-lost-payment-stays-posted.md) | A | A payment that a restore loses for good stays posted in a bank's core | a review | **open** | `TestThePoolEqualsItsMirrorAfterAPaymentIsLostForGood` |
+| [2410](2410-a-lost-payment-stays-posted.md) | A | A payment that a restore loses for good stays posted in a bank's core | a review | fixed | `TestThePoolEqualsItsMirrorAfterAPaymentIsLostForGood` |
 | [2411](2411-reconciling-misses-hops.md) | A | Reconciling does not put back every hop that has a survivor | a review | fixed | `TestAPayoutOnAForgottenLedgerIsFound` |
 | [2412](2412-a-ledger-that-went-back-serves-on.md) | A | A ledger that has gone back serves on while all its witnesses are down | a review | **open** | `TestALedgerThatHasGoneBackWaitsForItsOnlyWitness` |
 | [2413](2413-escrows-of-a-wound-up-committee.md) | A | Atomic escrows that no member has decided stay locked if a wound-up committee has a silent member | a review | fixed | `TestAWoundUpCommitteeDecidesEveryPaymentThoughOneMemberIsSilent` |
@@ -875,7 +875,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2594](2594-a-refunded-order-pays-after-a-restore.md) | A | An order that was told "refunded" is paid after a restore | an independent trial | fixed | `TestAnOrderWhoseEndARestoreHasLostIsNotTriedAgain` |
 | [2595](2595-unreadable-fees-charge-nothing.md) | B | Fees that cannot be read are taken for none | a review | fixed | `TestFeesThatCannotBeReadAreNotTakenForNone` |
 | [2596](2596-a-waiting-order-pays-the-next-holder.md) | A | An order with a receiver's name waits, and then pays the next holder of the receiver's account | a review | fixed | `TestAnOrderThatWaitedDoesNotPayItsReceiversNextHolder` |
-| [2597](2597-a-lost-reopening.md) | B | Holders' histories are not told apart where a restore has lost a reopening | a review | **open** | `TestARestoreThatLosesAReopeningKeepsTheHoldersApart` |
+| [2597](2597-a-lost-reopening.md) | B | Holders' histories are not told apart where a restore has lost a reopening | a review | fixed | `TestARestoreThatLosesAReopeningKeepsTheHoldersApart` |
 | [2598](2598-a-paused-wallet-pays-a-refused-order.md) | A | A wallet that was paused through a restore pays an order that its standby had refused | an independent trial | fixed | `TestAConfirmationRevivesNoOrderFromBeforeTheRestore` |
 | [2599](2599-waiting-orders-are-unlisted.md) | B | The list of payments under way lacks waiting orders just after a start or a restore | an independent trial | fixed | `TestTheOrdersUnderWayAreNotListedUntilTheKeptOnesAreTakenUp` |
 | [2620](2620-a-lost-return-is-made-again.md) | A | A return within one bank that a restore loses can be made again | a review | fixed | `TestALostReturnWithinOneBankIsNotMadeAgain` |
@@ -920,7 +920,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2741](2741-the-audit-reports-what-it-could-not-read.md) | B | The audit reports losses for escrows that are only late, and breaches for what it could not read | a review | fixed | `TestWhatWasNotReadIsNeitherPassedNorABreach` |
 | [2742](2742-links-are-dry-after-an-overload.md) | E | After a minute of overload, about one payment in a hundred is still slow or refused 20 s later | a benchmark | **open** | `TestANetworkRecoversFromAMinuteOfOverload` |
 | [2760](2760-a-replaced-key-is-no-theft.md) | A | What a thief of a wallet's key file wrote stays in force after `keygen --replace` | a review | fixed | `TestWhatAThiefPlantedIsInDoubtOnceALostKeyIsReplaced` |
-| [2761](2761-an-earlier-release-left-no-trace.md) | A | An order that an earlier release paid can pay again if a restore loses it | a review | **open** | `TestAnOrderThatIsLostBeforeItIsMarkedIsNotCreditedAgain` |
+| [2761](2761-an-earlier-release-left-no-trace.md) | A | An order that an earlier release paid can pay again if a restore loses it | a review | fixed | `TestAnOrderThatIsLostBeforeItIsMarkedIsNotCreditedAgain` |
 | [2762](2762-a-thiefs-settings-stand.md) | B | Changes of holder that a thief of a wallet's key wrote, and its deletions, stand after the revocation | a review | **open** | `TestAChangeOfHolderThatAThiefWroteEndsWithTheRemedy` |
 | [2763](2763-an-unpaid-order-is-forgotten.md) | B | An order that ended unpaid in a restore's lost window can end otherwise when it is repeated | a review | **open** | `TestAnOrderThatEndedUnpaidIsNotPaidAfterARestore` |
 | [2764](2764-an-outage-is-called-busy.md) | B | An order whose deadline passes in an outage is told that the wallet is `busy` | an independent trial | fixed | `TestAnOrderWhoseDeadlinePassesInAnOutageIsNotCalledBusy` |
@@ -1007,7 +1007,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2901](2901-atomic-only-told-as-lock-too-long.md) | B | A universal order through a connector that is `atomic_only` is refused as `lock_too_long` | an independent trial | fixed | `TestARouteThatIsOnlyAtomicIsNotSaidToLockTooLong` |
 | [2902](2902-a-rename-changes-history.md) | B | A refunded payment loses its sender and memo when its receiver is renamed | an independent trial | fixed | `TestARefundedPaymentReadsTheSameAfterItsReceiverIsRenamed` |
 | [2903](2903-a-quote-ignores-max-hold.md) | B | A quote is given for a deadline that its connector always refuses | an independent trial | fixed | `TestNoQuoteIsGivenForADeadlineBeyondItsConnectorsLimit` |
-| [2904](2904-a-thawed-connector-fights-its-successor.md) | E | A connector that thaws beside its successor fails many of its payments, until one is stopped | an independent trial | fixed | `TestOneProcessOfAConnectorPrevailsOverItsThawedTwin` |
+| [2904](2904-a-thawed-connector-fights-its-successor.md) | E | A connector that thaws beside its successor fails many of its payments, until one is stopped | an independent trial | **open** | `TestOneProcessOfAConnectorPrevailsOverItsThawedTwin` |
 | [2905](2905-a-new-secret-ends-fed-prices.md) | E | A reload with a new webhook secret ends a connector's fed prices | an independent trial | fixed | `TestAFedPriceOutlastsAReloadWithANewWebhookSecret` |
 | [2906](2906-a-lock-limit-of-zero.md) | E | An order with a `max_lock_ms` of 0 may lock money for two minutes after its deadline | an independent trial | fixed | `TestALockLimitOfZeroIsNotTakenForTheDefault` |
 | [2915](2915-a-vouch-allows-a-move.md) | A | A vouch lets a moved majority serve, and their old machines can make a second ledger | an independent trial | fixed | `TestAVouchAloneDoesNotLetAMovedMajorityServe` |
@@ -1037,5 +1037,14 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [3033](3033-over-limit-after-a-takeover.md) | B | A connector with ample money says `over_limit` as it takes over | an independent trial | fixed | `TestAConnectorThatIsMeasuringItsLinesIsOnlyBusy` |
 | [3034](3034-two-writers-of-the-directory.md) | E | Two spells of one node write its `directory` at once | an independent trial | fixed | `TestTwoSpellsEitherSideOfAReloadBothRemember` |
 | [3035](3035-a-newcomer-is-marked-as-a-founder.md) | E | `keygen ledger --config` marks a newcomer for a first run | a review | fixed | `TestANewcomerIsNoFounderForWantOfADirectoryAtHand` |
+| [3045](3045-an-idle-pooled-holder-counts-only-after-a-restore.md) | B | A pooled holder loses its own payments if a restore loses the closing of an idle holder | an independent trial | **open** | `TestALostClosingOfAnIdleHolderLeavesTheNextItsPayments` |
+| [3046](3046-a-live-pooled-account-is-said-to-be-closed.md) | B | After a restore, a pooled account that has money is said to be closed, and is not | an independent trial | fixed | `TestAPooledAccountWithMoneyIsNotClosedDuringAHalt` |
+| [3047](3047-a-trials-archive-with-no-through-file.md) | B | A replica serves a trial's archive as history if that has no `.through` | an independent trial | **open** | `TestATrialsArchiveIsNotServedThoughItHasNoThroughFile` |
+| [3070](3070-a-standbys-list-ends-a-trace.md) | A | A lost payout is not made again after a takeover, if the standby had restarted without its price | an independent trial | **open** | `TestAPriceThatOnlyAStandbyHadEndsNoTrace` |
+| [3071](3071-no-route-though-atomic-mode-pays.md) | B | A universal order is told that no connectors join two ledgers, though atomic mode pays | an independent trial | **open** | `TestLedgersThatAnAtomicRouteJoinsAreNotSaidToHaveNone` |
+| [3072](3072-every-reload-sends-the-listing.md) | E | A connector sends its listing to every watching wallet at each reload, though nothing has changed | an independent trial | **open** | `TestAReloadThatChangesNothingSendsNoListing` |
+| [3073](3073-a-revocation-voids-the-traces.md) | A | A lost payout is not made again if its connector has revoked its key, lost its disk and raised the price | an independent trial | **open** | `TestAConnectorPaysAgainAtAPriceThatItTracedWithARevokedKey` |
+| [3085](3085-an-old-notary-ends-its-successor.md) | D | A notary that started while it was cut off ends its successor | an independent trial | **open** | `TestANotaryThatNeverJoinedDoesNotEndItsSuccessor` |
+| [3086](3086-an-outdated-folder-counts-again.md) | A | A log that was set aside long ago stands for a later one that is given up | an independent trial | **open** | `TestAnOutdatedLogStaysSoWhenALaterOneIsGivenUp` |
 
 <!-- lab/bugs/list ends here. -->
