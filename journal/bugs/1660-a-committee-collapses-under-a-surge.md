@@ -14,3 +14,16 @@ The simulator charges by the byte and has no real log, so real notaries may fare
 
 **Since then.** With those questions rationed, the same case pays 2,844, and all the inward payments. It still fails.
 With [the fixes of bug 1010](../notaries-behind.md) it pays 2,872, and a second afterwards 56% are prompt, where none were. The log makes 25 blocks a second meanwhile, where it had made 2. We take that for the cost, and have not shown it.
+
+**A second attempt.** One member can handle 770 KB a second here. We counted what it sends to ledgers: 69 KB of leaves a second before the surge, and during it up to 399 KB, beside up to 718 KB of whole certificates.
+It never says that it is behind, since the wallet has let in only 702 and that takes 1,024. Ledgers also ask with no ration once they have every vote and no leaf, which happened 2,223 times in the second run below.
+
+| Ledgers ask | Paid | Within a second, where the test wants 8,500 |
+|---|---|---|
+| As they do | 2,795 | 1,125 |
+| About late votes only after 1.5 s | 3,141 | 1,607 |
+| About a missing leaf only within the ration | 3,669 | 400 |
+| With both changes | 3,834 | 2,376 |
+
+So questions are a small part of it, and neither change was kept: each would delay verdicts when a carrier fails. With both, the member still sent some 400 KB of leaves a second.
+By reading, a batch whose votes are late is decided by the log, whose leaves go out again with their acceptances. That fallback is what a fix must make cheaper or rarer, and we had no time for it.
