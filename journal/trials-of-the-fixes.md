@@ -116,6 +116,19 @@ The load that flagged some of these was run three more times, once with a log of
 | An empty `first=` or `last=` in a desk's report | No bug. `client.Days` documents it as today, and the client of 4ac16274 sends just that. |
 | An endpoint is not told of a payment that is lost for good | By reading, no bug. Nothing is left from which to tell it, promise 11 needs a surviving hop, and the guide calls its repeat a new order. |
 
+## Flags of a checker, under many faults at once
+
+Their records had not been kept, so we made three more runs, two of them with the same seeds.
+
+| Flag | What it came to |
+|---|---|
+| Thirty accounts got `busy` at 23,563 open payments | Bug 3060, which is open. One wallet does carry 50,000. |
+| Offers were posted after their answers | Bug 3032. Both that came again fell within a cut of one of that wallet's nodes. |
+| An order ended long before its deadline | Bug 3061, for the one that came again with that seed. On starved cores 30 more ended 4 or 5 s early: by reading, the 2 s that an order keeps for its route grow with the time that routes take. |
+| A decline was told as `deadline_passed` | No bug. In both cases the committee had no quorum from the decline until the deadline, and every hop came back after that. The sender was told what is true, and no ledger shows more. |
+| A party with no fault was said not to answer | In all 26 of a new run, the sender's own lone wallet had just thawed beside its successor. The two take each other's links until the old one exits, so that party was indeed cut off from it. One order that the old process held ended as `withdrawn` with 7 s left, probably for that reason. |
+| A revoked token's stream went on | New in these runs, and bug 3062. |
+
 ## Leads that nobody has followed
 
 These were seen once. Their runs' records are not in the project.

@@ -214,14 +214,33 @@ func (t *telling) live() error {
 // After an error they are not paid for: a customer that hung up on all its streams would have every backlog encoded at once.
 func (t *telling) pay(events int) error {
 	r := t.request
-	if r.customer == "" || events == 0 {
+	if events == 0 {
 		return nil
+	}
+	if err := t.confirmToken(); err != nil || r.customer == "" {
+		return err
 	}
 	if refusal := r.outlived(); refusal != nil {
 		return refusal
 	}
 	if wait := r.usage.charge(r.customer+" events", eventCost*events); wait > 0 {
 		t.out.beatWhile(t.ticks, func() { node.Sleep(r.Context(), wait) })
+	}
+	return r.Context().Err()
+}
+
+// confirmToken holds events back while another process may have revoked their reader's token.
+func (t *telling) confirmToken() error {
+	r := t.request
+	if r.customer == "" && r.token == nil || !t.unconfirmed.Load() {
+		return nil
+	}
+	t.out.beatWhile(t.ticks, func() {
+		for t.core.confirm(r.Context()) != nil && r.Context().Err() == nil {
+		}
+	})
+	if refusal := r.outlived(); refusal != nil {
+		return refusal
 	}
 	return r.Context().Err()
 }
