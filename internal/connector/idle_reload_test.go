@@ -4,12 +4,9 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"example.com/relay/lab/bugs"
 )
 
 func TestAReloadThatChangesNothingSendsNoListing(t *testing.T) {
-	bugs.Open(t, 3072, bugs.Always)
 	d := newDesk(t, vfs.NewMem())
 	first := d.shown.Issued
 	if err := d.configure(settings(1)); err != nil {

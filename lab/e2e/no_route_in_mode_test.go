@@ -5,12 +5,10 @@ import (
 	"testing"
 
 	"example.com/relay/client"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/slow"
 )
 
 func TestLedgersThatAnAtomicRouteJoinsAreNotSaidToHaveNone(t *testing.T) {
-	bugs.Open(t, 3071, bugs.Always)
 	slow.Test(t)
 	n := newLonePair(t, func(n lonePair) { n.rewrite(n.file, "atomic_only = false", "atomic_only = true") })
 	_, err := n.sender.Quote(t.Context(), client.Order{Sender: "A:1", Receiver: "B:1", Amount: 100, Mode: client.Universal})

@@ -194,7 +194,9 @@ func (d *Desk) issue(now protocol.Instant, l *protocol.Listing) {
 			limits = append(limits, protocol.Limit{From: p.From, To: p.To, Largest: largest})
 		}
 	}
-	d.limits = &protocol.Limits{Pairs: limits, Hold: d.config.Connector.MaxHold.Duration}
+	if hold := d.config.Connector.MaxHold.Duration; d.limits == nil || d.limits.Hold != hold || !slices.Equal(limits, d.limits.Pairs) {
+		d.limits = &protocol.Limits{Pairs: limits, Hold: hold}
+	}
 }
 
 // remember keeps the listing, but for any price that is too doubtful to be offered.
