@@ -2,11 +2,9 @@ package notary
 
 import (
 	"cmp"
-	"fmt"
 	"log/slog"
 
 	"example.com/relay/internal/notary/tally"
-	"example.com/relay/protocol"
 )
 
 // This file is how a member comes back. An old disk looks valid, and a member
@@ -22,7 +20,6 @@ import (
 
 // rejoining is the part of a seat that brings this member back.
 type rejoining struct {
-	begun   bool   // The log has shown this life.
 	asked   uint64 // The life that the member last asked to begin.
 	awaited uint64 // The page whose seal will show that it has caught up.
 	serving bool   // It has.
@@ -33,18 +30,6 @@ type rejoining struct {
 // joined reports whether the log has taken the entry that begins this life.
 // That files a page, so the count has by then matched every page on the disk.
 func (s *seat) joined() bool { return s.count.Members[s.me].Nonce == s.nonce && !s.fork.halted }
-
-// replaced reports whether the log has a later life than this one. Only a process that has our key, and has seen
-// this life begin, can have asked for that. The two could vote both ways, so this one ends.
-func (s *seat) replaced() bool {
-	if !s.begun || s.count.Members[s.me].Life <= s.asked {
-		return false
-	}
-	s.out.Do(func() (any, error) {
-		return nil, fmt.Errorf("%w: this notary has been started again elsewhere", protocol.Deposed)
-	})
-	return true
-}
 
 // observing reports whether the member may make new observations.
 func (s *seat) observing() bool { return s.serving && !s.fork.halted }

@@ -215,7 +215,6 @@ func (s *seat) ready(chores bool) {
 	s.route()
 	s.publisher.Tick(s.clock)
 	if s.joined() {
-		s.begun = true
 		if !s.deserted() {
 			s.flushObservations(chores)
 			s.catchUp(chores)
@@ -223,7 +222,7 @@ func (s *seat) ready(chores bool) {
 		s.signCharter(chores)
 		s.publish(chores)
 		s.logCarried()
-	} else if !s.fork.halted && !s.replaced() {
+	} else if !s.fork.halted {
 		s.askToJoin(chores)
 	}
 	s.remember()

@@ -7,11 +7,13 @@ import (
 	"time"
 
 	"example.com/relay/internal/node"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/memstore"
 	"example.com/relay/protocol"
 )
 
 func TestANotaryThatThawsBesideItsSuccessorEnds(t *testing.T) {
+	bugs.Open(t, 3020, bugs.Always)
 	m := newModel(t, 4)
 	old := m.members[0]
 	frozen := *old

@@ -7,14 +7,12 @@ import (
 	"time"
 
 	"example.com/relay/internal/node"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/memstore"
 	"example.com/relay/protocol"
 )
 
 // The model has one place for each member, so the two processes take turns in it.
 func TestANotaryThatNeverJoinedDoesNotEndItsSuccessor(t *testing.T) {
-	bugs.Open(t, 3085, bugs.Always)
 	m := newModel(t, 4)
 	place := m.members[0]
 	m.kill(0)

@@ -1,6 +1,6 @@
 # 3020. A notary that thaws goes on voting beside its successor
 
-- State: fixed
+- State: open
 - Class: E
 - Takes: a notary that is started elsewhere while its machine is frozen
 - Found by: a review
@@ -10,8 +10,7 @@
 
 **Cause.** A member that did not find its own life in the log asked for the next, even if it had been there before.
 
-**The fix.** One whose life has begun, and that then finds a later one, exits with status 3. That is proof of a twin, since the entry has its own signature and follows its own. In the same run the old process ended within a second, and the log had 38 blocks.
+**What was tried.** A member whose life had begun, and that then found a later one, exited. In the same run the old process ended within a second, and the log had 38 blocks.
+But the last to join is not always the last to have started, so the wrong one could exit ([3085](3085-an-old-notary-ends-its-successor.md)). That was worse, and the change is undone. The same idea [failed for connectors](2904-a-thawed-connector-fights-its-successor.md).
 
-**Not chosen.** Peers could turn it away. It would then have to trust their word.
-
-**Cost.** The later start wins, so an old machine that reboots ends its successor. If it is then stopped, the member is down until one is started. Until that block reaches it, the old process is still one of the f faults. A committee of one has no shared log to tell it.
+**A way to fix it,** not built. Only the directory says which machine is meant. A member that finds a twin could exit if the directory's address for it is not its own.
