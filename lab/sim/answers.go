@@ -62,7 +62,8 @@ func (a *audit) live(p *process) {
 
 // loaded counts the first reading of the rows after a theft as a start, since the thief may have run the wallet.
 func (a *audit) loaded(p *process, rows *protocol.Rows) {
-	if last, era := a.caughtUp[p.machine], uint8(rows.Term); last.era != era {
+	stolen := func(key protocol.PrivateKey) bool { return p.Firm.Revoked(key.Public().Key()) }
+	if last, era := a.caughtUp[p.machine], uint8(rows.Term); last.era != era && slices.ContainsFunc(p.config.Held(), stolen) {
 		a.caughtUp[p.machine] = catchUp{last.life, max(last.at, p.clock()), era}
 	}
 }
