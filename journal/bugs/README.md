@@ -1029,7 +1029,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2980](2980-an-old-forgery-in-the-lost-window.md) | A | A thief's forgery that an earlier release credited is credited again, if a restore after the upgrade loses it | a review | **open** | `TestAForgeryThatAnEarlierReleaseCreditedKeepsItsIDThoughARestoreLosesIt` |
 | [2990](2990-a-price-lost-with-both-ledgers.md) | A | A lost payout is not made again if its connector has lost its disk and both its ledgers, and has raised the price | a review | **open** | `TestAConnectorPaysAgainAtAPriceThatWasLostWithItsDiskAndBothItsLedgers` |
 | [2991](2991-every-copy-of-a-signature-is-lost.md) | A | A universal payment that was told `paid` is refunded if all its ledgers and all its wallets' disks are lost | a review | **open** | `TestAPaidPaymentWithinOneLedgerIsNotRefundedAfterARestoreAndARestart` |
-| [3020](3020-a-thawed-notary-serves-beside-its-successor.md) | E | A notary that thaws goes on voting beside its successor | a review | fixed | `TestANotaryThatThawsBesideItsSuccessorEnds` |
+| [3020](3020-a-thawed-notary-serves-beside-its-successor.md) | E | A notary that thaws goes on voting beside its successor | a review | **open** | `TestANotaryThatThawsBesideItsSuccessorEnds` |
 | [3021](3021-a-silent-members-yes-is-pruned.md) | A | An atomic escrow stays locked if a wound-up committee needs a silent member's yes, and its blocks no longer have that | a review | **open** | `TestAVerdictIsBackedThoughASilentMembersYesIsLongPast` |
 | [3030](3030-an-old-corrupt-folder-stands-for-a-lost-log.md) | A | A log that was set aside long ago stands for one that is lost | a review | fixed | `TestALogThatWasSetAsideLongAgoDoesNotStandForOneThatIsLost` |
 | [3031](3031-a-backup-keeps-another-replicas-file.md) | B | A backup into another replica's folder calls a sound store corrupt | an independent trial | fixed | `TestABackupKeepsNoOtherFileForItsNameSizeAndTime` |
@@ -1040,11 +1040,14 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [3045](3045-an-idle-pooled-holder-counts-only-after-a-restore.md) | B | A pooled holder loses its own payments if a restore loses the closing of an idle holder | an independent trial | **open** | `TestALostClosingOfAnIdleHolderLeavesTheNextItsPayments` |
 | [3046](3046-a-live-pooled-account-is-said-to-be-closed.md) | B | After a restore, a pooled account that has money is said to be closed, and is not | an independent trial | fixed | `TestAPooledAccountWithMoneyIsNotClosedDuringAHalt` |
 | [3047](3047-a-trials-archive-with-no-through-file.md) | B | A replica serves a trial's archive as history if that has no `.through` | an independent trial | **open** | `TestATrialsArchiveIsNotServedThoughItHasNoThroughFile` |
+| [3060](3060-heavy-accounts-share-one-room.md) | E | Accounts that each have over 256 payments under way get `busy` well before their 8,400 | an independent trial | **open** | `TestHeavyAccountsDoNotNarrowEachOther` |
+| [3061](3061-an-order-that-needs-approval-gives-up.md) | E | An order to a receiver who has stopped accepting automatically gives up after a second of its last ledger's silence | an independent trial | fixed | `TestAnOrderThatNeedsApprovalAfterAllWaitsForItsLastLedger` |
+| [3062](3062-a-thawed-wallet-streams-to-a-revoked-token.md) | C | A wallet that thaws beside its successor streams new payments to a token that has been revoked | an independent trial | fixed | `TestAThawedWalletStreamsNothingToATokenThatItsSuccessorRevoked` |
 | [3070](3070-a-standbys-list-ends-a-trace.md) | A | A lost payout is not made again after a takeover, if the standby had restarted without its price | an independent trial | **open** | `TestAPriceThatOnlyAStandbyHadEndsNoTrace` |
-| [3071](3071-no-route-though-atomic-mode-pays.md) | B | A universal order is told that no connectors join two ledgers, though atomic mode pays | an independent trial | **open** | `TestLedgersThatAnAtomicRouteJoinsAreNotSaidToHaveNone` |
-| [3072](3072-every-reload-sends-the-listing.md) | E | A connector sends its listing to every watching wallet at each reload, though nothing has changed | an independent trial | **open** | `TestAReloadThatChangesNothingSendsNoListing` |
+| [3071](3071-no-route-though-atomic-mode-pays.md) | B | A universal order is told that no connectors join two ledgers, though atomic mode pays | an independent trial | fixed | `TestLedgersThatAnAtomicRouteJoinsAreNotSaidToHaveNone` |
+| [3072](3072-every-reload-sends-the-listing.md) | E | A connector sends its listing to every watching wallet at each reload, though nothing has changed | an independent trial | fixed | `TestAReloadThatChangesNothingSendsNoListing` |
 | [3073](3073-a-revocation-voids-the-traces.md) | A | A lost payout is not made again if its connector has revoked its key, lost its disk and raised the price | an independent trial | **open** | `TestAConnectorPaysAgainAtAPriceThatItTracedWithARevokedKey` |
-| [3085](3085-an-old-notary-ends-its-successor.md) | D | A notary that started while it was cut off ends its successor | an independent trial | **open** | `TestANotaryThatNeverJoinedDoesNotEndItsSuccessor` |
+| [3085](3085-an-old-notary-ends-its-successor.md) | D | A notary that started while it was cut off ends its successor | an independent trial | fixed | `TestANotaryThatNeverJoinedDoesNotEndItsSuccessor` |
 | [3086](3086-an-outdated-folder-counts-again.md) | A | A log that was set aside long ago stands for a later one that is given up | an independent trial | **open** | `TestAnOutdatedLogStaysSoWhenALaterOneIsGivenUp` |
 
 <!-- lab/bugs/list ends here. -->
