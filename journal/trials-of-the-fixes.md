@@ -22,6 +22,12 @@ Several of those finds lost money, and were worse than the bugs whose fixes had 
 | Lost keys, names and currencies | The same | 5 | 3 |
 | Overload, and final answers | The same | 5 | 0 |
 | Spare signatures, and mixed releases | The same, and their own fixes | 3 | 3 |
+| A record under faults, at up to 1,500 orders a second | 14199181 | 7 | 1 |
+| Vouching, `may-stop` and archives | 14199181 | 7 | 1 |
+| The fixes that had had no trial | 14199181 | 6 | 1, and 2 in what the fixes left |
+| Heads, copies and holders | The fixes since 14199181 | 3 | 2 |
+| Signatures, prices and quotes | The same | 4 | 2 |
+| Winding up, twins and corrupt folders | The same | 2 | 1 |
 
 ## What went wrong in the fixes
 
@@ -31,11 +37,13 @@ Several of those finds lost money, and were worse than the bugs whose fixes had 
 - **A test that fails now and then was believed to be about load.** [Bug 1009](bugs/1009-a-break-after-a-slow-restore.md) lost money in every run. Its test passed whenever it ended before the connector complained.
 - **A report's datum was put in the record that reconciling needs.** To value a day's profit, a trail got a new version, which a partner on the earlier release could not read (2809). It was taken out again.
 - **Arguments that no fix exists were too broad.** Second readers found a fix for part of 2406, and fixes to try for 2423 and 2684.
+- **Two processes with one key cannot tell which should go.** Making the earlier one exit cost a connector money (2904), and ended a notary's successor (3085). Both cured lesser bugs, and both are undone.
+- **A simulated test passed on its one seed.** The fix of 2140 failed four of six others.
 - **Lists of words did not converge.** Each change to how a payroll names its currency let some file through or refused a clean one (2850).
 
 ## What the fixes cost
 
-`meridian` costs the same CPU as before, and `universal` about 4% more. We did not time any fix by itself; the likely cause is that a ledger now signs its universal payouts (2403).
+`meridian` costs the same CPU as before, and `universal` about 5% more. We did not time any fix by itself; the likely cause is that a ledger now signs its universal payouts (2403).
 
 The two commits ran by turns on one machine of 32 cores (AMD EPYC) that ran nothing else, with seeds 51001 to 51004. No run had a breach. Each cell has the CPU of a payment, and the p99, in ms.
 
@@ -59,6 +67,14 @@ The later fixes changed that little. These runs of d092efd8 were made in the sam
 | 54002 | 1.96; 299 | 1.97; 280 | 2.37; 214 | 2.43; 228 |
 | 54003 | 1.99; 331 | 1.98; 280 | 2.41; 217 | 2.44; 235 |
 
+These are of 28f9d769, in which wallets also keep signatures on disk (2720). All passed. `universal` now costs 4 to 6% more CPU, and its p99 is 8 to 13% higher.
+
+| Seed | `meridian`, 4ac16274 | `meridian`, 28f9d769 | `universal`, 4ac16274 | `universal`, 28f9d769 |
+|---|---|---|---|---|
+| 55001 | 1.97; 560 | 1.96; 303 | 2.35; 216 | 2.46; 245 |
+| 55002 | 1.95; 321 | 1.97; 285 | 2.36; 209 | 2.49; 229 |
+| 55003 | 1.96; 281 | 1.98; 291 | 2.36; 210 | 2.45; 226 |
+
 `chaos --seconds 50` passed by turns on both 4ac16274 and ded71355, with seeds 52001 to 52003 and no breach. Its p99 was 473, 489 and 474 ms before, and 505, 567 and 474 ms after.
 Three earlier runs of its full 300 s were cut off by a time limit of our own, and show nothing. A run that is interrupted says that its open escrows are overdue, which misled us at first.
 
@@ -69,7 +85,7 @@ The trials read the changed tests, and found them as strict as before, with thes
 - An order now waits for its only connector (2363). Two tests of the simulator still bound when its money is back, but no longer when the order ends.
 - A quote is firm only up to the room that is sure (2161), so its test asks for 254 where it asked for 509.
 - The simulator's waivers also waive keys, so its runs do not pass through the new doubt (2404).
-- The test of 2486 no longer sees automatic acceptance come back after a confirmation. Those of 2664 and 2686 ask for less, as their pages say.
+- The test of 2486 no longer sees automatic acceptance come back after a confirmation. That of 2664 asks for less, as its page says.
 - A starved leader on the usual ledger is paused for 1 s, where 1.5 s contradicted the published failover (861).
 - The test of an order from before a term no longer covers a reload after the wallet's own term.
 
@@ -93,9 +109,8 @@ The trials read the changed tests, and found them as strict as before, with thes
 
 - **Since 2773 a sender's wallet can claim for a connector, and so hide one that fails to.** Stories and two random seeds in five drop the spare signatures. Seeds with a restore, and tests on processes, do not.
 - **`lab/life` would not find 2767, 2774 or 2778 again.** While 2597 is open, a holder whose reopening is lost makes no payment across ledgers.
-- `TestTwoAccountsCannotFrameAConnector` rests on speed: with three copies to a core it failed 7 runs of 12. It has moved to `lab/long`, and CI has a twin on virtual time. Nobody else has read that, or the new excuse in `refused_locks_nothing`.
-- Nobody else has read the tests that changed with 2425, 2810 and 2851 to 2857.
-- No trial has run the fixes 494, 2425, 2701, 2702, 2721, 2766, 2768, 2775 to 2777, 2786, 2787, 2790, 2809 to 2812, 2846 to 2849 and 2851 to 2857.
+- `TestTwoAccountsCannotFrameAConnector` rests on speed: with three copies to a core it failed 7 runs of 12. It has moved to `lab/long`, and CI has a twin on virtual time. A trial found that neither fails when the original fix is undone, so that fix has no guard.
+- Trials have only read, or have not seen, the fixes 494, 686, 712, 973, 984, 1460, 2141, 2425, 2701, 2779, 2795, 2829, 2930, 2931, 3071 and 3072.
 
 ## The last trials' leads
 
