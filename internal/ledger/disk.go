@@ -25,7 +25,7 @@ const (
 	corruptFile  = "corrupt"         // Left in currentDir when the store is found corrupt while running.
 	restoredFile = "restored"        // In currentDir, from an operator who means to restore it, and goes by an old guide.
 	asideDir     = "replica.corrupt" // A currentDir that was corrupt, kept for the operator. Later ones add a number.
-	outdatedFile = "aside-outdated"  // No asideDir has the last log with which the replica took part.
+	outdatedFile = "aside-outdated"  // Only an asideDir that it names may have the last log with which the replica took part.
 )
 
 // BackupHeadFile is in a backup's currentDir, with the checksums of its files. To open a folder changes those, and so removes it.
@@ -129,29 +129,41 @@ func (d *disk) setAside(cause error) error {
 		return err
 	}
 	partial := err == nil && block.Past.Unfilled
-	if partial && !slices.ContainsFunc(names, isAside) {
-		if err := files.Touch(d.fs, d.path(outdatedFile)); err != nil {
-			return err
-		}
-	}
-	if err := errors.Join(d.fs.Rename(d.path(currentDir), d.path(aside)), files.SyncDir(d.fs, d.root)); err != nil {
+	recent, err := d.recentAside(names)
+	if err != nil {
 		return err
 	}
-	if partial || !slices.Contains(names, outdatedFile) {
-		return nil
+	recent = slices.DeleteFunc(recent, func(name string) bool { return name == aside }) // That one was moved away.
+	if !partial {
+		recent = append(recent, aside)
 	}
-	return d.fs.Remove(d.path(outdatedFile))
+	if err := files.Replace(d.fs, d.path(outdatedFile), []byte(strings.Join(recent, "\n"))); err != nil {
+		return err
+	}
+	return errors.Join(d.fs.Rename(d.path(currentDir), d.path(aside)), files.SyncDir(d.fs, d.root))
 }
 
 func isAside(name string) bool { return strings.HasPrefix(name, asideDir) }
 
+// recentAside names what was set aside and is not outdated, given the names in the data folder.
+func (d *disk) recentAside(names []string) ([]string, error) {
+	if !slices.Contains(names, outdatedFile) {
+		return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !isAside(name) }), nil
+	}
+	data, err := files.Read(d.fs, d.path(outdatedFile))
+	return strings.FieldsFunc(string(data), func(r rune) bool { return r == '\n' }), err
+}
+
 // outdateSetAside is for a replica that has caught up. If it loses that log too, an earlier one must not stand for it.
 func (d *disk) outdateSetAside() error {
 	names, err := d.fs.List(d.root)
-	if err != nil || !slices.ContainsFunc(names, isAside) || slices.Contains(names, outdatedFile) {
+	if err != nil {
 		return err
 	}
-	return files.Touch(d.fs, d.path(outdatedFile))
+	if recent, err := d.recentAside(names); err != nil || len(recent) == 0 {
+		return err
+	}
+	return files.Replace(d.fs, d.path(outdatedFile), nil)
 }
 
 // markIfCorrupt has the next start set the data aside, if a read has found it corrupt.

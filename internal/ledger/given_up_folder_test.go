@@ -5,11 +5,9 @@ import (
 	"time"
 
 	"example.com/relay/internal/ledger/replication"
-	"example.com/relay/lab/bugs"
 )
 
 func TestAnOutdatedLogStaysSoWhenALaterOneIsGivenUp(t *testing.T) {
-	bugs.Open(t, 3086, bugs.Always)
 	c, mended := afterMending(t)
 	c.condemn(mended)
 	c.start(mended)

@@ -104,6 +104,10 @@ func (d *disk) beginHistory(founder uint64, entry []byte, members roster.Roster)
 // readSetAside reads the logs that were set aside.
 func (d *disk) readSetAside() (remains []replication.Remains, err error) {
 	names, err := d.fs.List(d.root)
+	if err != nil {
+		return nil, err
+	}
+	recent, err := d.recentAside(names)
 	slices.Sort(names)
 	for _, name := range names {
 		if !isAside(name) {
@@ -111,7 +115,7 @@ func (d *disk) readSetAside() (remains []replication.Remains, err error) {
 		}
 		log, damage := raftlog.Read(d.fs, d.path(name))
 		founders := superblock.Founders(d.fs, d.path(name)) // Without them, only the log's entries can show its history.
-		remains = append(remains, replication.Remains{Log: log, Founders: founders, Damaged: damage != nil, Outdated: slices.Contains(names, outdatedFile)})
+		remains = append(remains, replication.Remains{Log: log, Founders: founders, Damaged: damage != nil, Outdated: !slices.Contains(recent, name)})
 		slog.Warn("there is data that was set aside", "in", d.path(name), "term", log.End().Term, "index", log.End().Index, "damage_to_its_log", damage)
 	}
 	return remains, err

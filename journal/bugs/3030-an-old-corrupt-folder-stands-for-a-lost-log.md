@@ -10,7 +10,7 @@
 
 **Cause.** An empty disk counted as having its own log if anything was set aside beside it, however old. So did one that had set aside a copy which it never finished.
 
-**The fix.** A replica that has caught up leaves the file `aside-outdated` beside such folders, and they no longer count. It removes that only after it has set aside a log with which it took part.
+**The fix.** A replica that has caught up leaves the file `aside-outdated` beside such folders, and they no longer count. When it sets aside a log with which it took part, it names that folder in the file ([3086](3086-an-outdated-folder-counts-again.md)).
 
 **Not chosen.** A mark inside each folder would write to what is damaged, and would come along when the operator puts it back.
 
