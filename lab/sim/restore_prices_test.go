@@ -64,22 +64,25 @@ func TestTheTraceOfAReplacedPriceBuysNothing(t *testing.T) {
 		d.lose("B", 3*time.Second, 5*time.Second, 5*time.Second)
 		d.at(8*time.Second, func() { startEmptyWith(c, dearer) })
 		d.runUntil(d.now.Add(6 * time.Second))
-
-		thief := keyOf("key of A/wallet")
-		terms := protocol.Terms{Mode: protocol.Universal, Deadline: d.now.Add(time.Minute), Receiver: thief.Public().Key()}
-		in := &protocol.Prepare{Slot: protocol.SlotOf("2", "theft"), Payee: "c0", Amount: 102, Terms: terms, Expiry: d.now.Add(time.Hour)}
-		leg := &protocol.Leg{Out: protocol.Hop{Ledger: "B", Payee: "2", Amount: 100, Expiry: terms.Deadline}}
-		letter := protocol.NewPostbox(thief).Seal(keyOf("key of c0").Public(), terms.ID(), in.On("A"), leg)
-		in.Route = protocol.Route{Origin: "A/wallet", Letters: [][]byte{letter, {1}}}
-		p := d.named["A/wallet"].process
-		p.send(node.Envelope{To: "A/0", Message: &protocol.Request{Body: in}})
-		p.roundBy(d.now)
-		d.runUntil(d.now.Add(200 * ms))
-		if r := d.do("A", &protocol.Claim{Escrow: in.On("A"), Signature: thief.Sign(terms.ID().Acceptance())}); r.Refusal != protocol.OK {
-			t.Fatal(r.Refusal)
-		}
-		if b := d.awaitBooks().breaks["B"]; len(b) != 1 || b[0].Cause != protocol.PriceTooLow {
-			t.Errorf("the breaks are %+v", b)
-		}
+		wantNoSaleAtTheOldPrice(t, d, "c0")
 	})
+}
+
+func wantNoSaleAtTheOldPrice(t *testing.T, d *disaster, connector string) {
+	thief := keyOf("key of A/wallet")
+	terms := protocol.Terms{Mode: protocol.Universal, Deadline: d.now.Add(time.Minute), Receiver: thief.Public().Key()}
+	in := &protocol.Prepare{Slot: protocol.SlotOf("2", "theft"), Payee: connector, Amount: 102, Terms: terms, Expiry: d.now.Add(time.Hour)}
+	leg := &protocol.Leg{Out: protocol.Hop{Ledger: "B", Payee: "2", Amount: 100, Expiry: terms.Deadline}}
+	letter := protocol.NewPostbox(thief).Seal(keyOf("key of "+connector).Public(), terms.ID(), in.On("A"), leg)
+	in.Route = protocol.Route{Origin: "A/wallet", Letters: [][]byte{letter, {1}}}
+	p := d.named["A/wallet"].process
+	p.send(node.Envelope{To: "A/0", Message: &protocol.Request{Body: in}})
+	p.roundBy(d.now)
+	d.runUntil(d.now.Add(200 * ms))
+	if r := d.do("A", &protocol.Claim{Escrow: in.On("A"), Signature: thief.Sign(terms.ID().Acceptance())}); r.Refusal != protocol.OK {
+		t.Fatal(r.Refusal)
+	}
+	if b := d.awaitBooks().breaks["B"]; len(b) != 1 || b[0].Cause != protocol.PriceTooLow {
+		t.Errorf("the breaks are %+v", b)
+	}
 }

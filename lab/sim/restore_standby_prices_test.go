@@ -6,13 +6,11 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/workload"
 )
 
 // The standby is given a higher fee between two payments, which its partner makes at the old one.
 func TestAPriceThatOnlyAStandbyHadEndsNoTrace(t *testing.T) {
-	bugs.Open(t, 3070, bugs.Always)
 	flight{ledgers: "AB", paired: []string{"c1"}}.play(t, func(d *disaster) {
 		d.keepsFiles = true
 		d.at(3*time.Second, func() {
@@ -29,5 +27,23 @@ func TestAPriceThatOnlyAStandbyHadEndsNoTrace(t *testing.T) {
 		if b := d.awaitBooks().breaks["B"]; len(b) > 0 {
 			t.Errorf("the breaks are %+v", b)
 		}
+	})
+}
+
+func TestAStandbysPriceEndsATraceOnceItHasTakenOver(t *testing.T) {
+	flight{ledgers: "AB", paired: []string{"c1"}}.play(t, func(d *disaster) {
+		d.keepsFiles = true
+		d.at(3*time.Second, func() {
+			standby := d.named["c1"].active().partner
+			standby.kill(kept)
+			standby.config = withPair(standby.config, config.Pair{From: "A", To: "B", Fee: 40})
+			standby.start()
+		})
+		d.send(7*time.Second, client.Universal, workload.Accept, flightDeadline).Receiver = "B:1"
+		d.at(10*time.Second, func() { d.named["c1"].active().kill(kept) })
+		d.lose("B", 19*time.Second, 21*time.Second, 5*time.Second)
+		d.runUntil(d.now.Add(22 * time.Second))
+		wantNoSaleAtTheOldPrice(t, d, "c1")
+		d.named["c1"].start()
 	})
 }

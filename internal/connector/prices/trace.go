@@ -159,7 +159,7 @@ func (d *Desk) SeriesBetween(to string, from, until protocol.Instant) (all []Ser
 	return all
 }
 
-// Traced is Covered by the prices in the slots of one series. Each lasted until the next, or until a list that we remember.
+// Traced is Covered by the prices in the slots of one series. Each lasted until the next, or until a list of ours was in force.
 func (d *Desk) Traced(slots []protocol.Escrow, in, out protocol.Hop, from, until protocol.Instant) (covered protocol.Amount) {
 	var traces lists
 	for i := range slots {
@@ -167,11 +167,20 @@ func (d *Desk) Traced(slots []protocol.Escrow, in, out protocol.Hop, from, until
 	}
 	for i, t := range traces {
 		replaces := func(l list) bool { return t.Issued < l.Issued && l.Issued < from }
-		if len(t.Pairs) == 1 && t.Issued <= until && !slices.ContainsFunc(traces[i+1:], replaces) && !slices.ContainsFunc(d.lists, replaces) {
+		ours := func(l list) bool { return replaces(list{Issued: d.inForceBy(l)}) }
+		if len(t.Pairs) == 1 && t.Issued <= until && !slices.ContainsFunc(traces[i+1:], replaces) && !slices.ContainsFunc(d.lists, ours) {
 			covered = max(covered, buys(&t.Pairs[0], in.Amount, out.Amount))
 		}
 	}
 	return covered
+}
+
+// inForceBy is when a list, or a later one, was surely in force. Before this run we may have been the standby, while our partner traded at other prices.
+func (d *Desk) inForceBy(l list) protocol.Instant {
+	if d.config.Partnered() {
+		return max(l.Issued, d.pledging.run)
+	}
+	return l.Issued
 }
 
 func (d *Desk) openTrace(e *protocol.Escrow) (l lists) {
