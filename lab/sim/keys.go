@@ -37,12 +37,14 @@ func (p *plot) drawKeys() {
 }
 
 // rekey gives a member a new key for signing and for letters. Links are not simulated by key, so it keeps that one.
-func (w *world) rekey(m *machine, stolen bool) {
+func (w *world) rekey(m *machine, stolen bool) { w.rekeySince(m, stolen, w.now) }
+
+func (w *world) rekeySince(m *machine, stolen bool, theft protocol.Instant) {
 	entry, key := *m.Firm, keyOf(fmt.Sprint("key ", len(m.config.Held()), " of ", m.Name))
 	entry.Nodes = []protocol.Node{{Name: m.Name, Key: m.Key}}
 	draft := directory.Edit(entry, keyOf(m.Name))
 	if stolen {
-		draft.Replace(m.Name, key, w.now)
+		draft.Replace(m.Name, key, theft)
 		w.counts["keys revoked"]++
 	} else {
 		draft.Change(m.Name, key, w.now, time.Second)

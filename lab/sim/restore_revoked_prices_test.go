@@ -11,11 +11,19 @@ import (
 )
 
 func TestAConnectorPaysAgainAtAPriceThatItTracedWithARevokedKey(t *testing.T) {
+	wantPaidAfterATheft(t, 0)
+}
+
+func TestAConnectorPaysAgainAtAPriceThatItTracedAfterItsKeyWasStolen(t *testing.T) {
 	bugs.Open(t, 3073, bugs.Always)
+	wantPaidAfterATheft(t, 5*time.Second)
+}
+
+func wantPaidAfterATheft(t *testing.T, unnoticed time.Duration) {
 	var run *disaster
 	counts := rehearse(t, func(d *disaster) {
 		d.send(time.Second, client.Atomic, workload.Accept, 20*time.Second)
-		d.at(5*time.Second, func() { d.rekey(d.named["c1"], true) })
+		d.at(5*time.Second, func() { d.rekeySince(d.named["c1"], true, d.now.Add(-unnoticed)) })
 		d.at(8*time.Second, func() { startEmptyWith(d.named["c1"], config.Pair{From: "B", To: "C", Fee: 9}) })
 		d.lose("C", 0, 10*time.Second, time.Second)
 		run = d

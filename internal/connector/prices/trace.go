@@ -184,11 +184,16 @@ func (d *Desk) inForceBy(l list) protocol.Instant {
 }
 
 func (d *Desk) openTrace(e *protocol.Escrow) (l lists) {
+	if !e.IsInscription() {
+		return nil
+	}
 	for _, k := range d.config.Held() {
-		if !e.IsInscription() || d.config.Self().Firm.Revoked(k.Public().Key()) {
-			continue
-		}
 		if plain, ok := traceKey(k).Open(nil, e.Note[1:], protocol.Binding{Escrow: e.ID}); ok && wire.Decode(plain, &l) == nil {
+			if d.config.Self().Firm.Stolen(k.Public().Key(), e.SettledAt) {
+				for i := range l {
+					l[i].Pairs = nil // A thief may have written it, so it can end a price but not set one.
+				}
+			}
 			return l
 		}
 	}

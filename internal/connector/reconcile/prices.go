@@ -39,7 +39,7 @@ func (a *audit) readSeries(ledger string, s prices.Series, deadline protocol.Ins
 		if e == nil || len(slots) >= prices.MaxTraces || len(e.Note) > protocol.MaxNote {
 			done(slots)
 		} else {
-			a.readSeries(ledger, s, deadline, append(slots, protocol.Escrow{ID: e.ID, State: e.State, Prepare: protocol.Prepare{Note: e.Note}}), done)
+			a.readSeries(ledger, s, deadline, append(slots, protocol.Escrow{ID: e.ID, State: e.State, SettledAt: e.SettledAt, Prepare: protocol.Prepare{Note: e.Note}}), done)
 		}
 	})
 }
