@@ -44,6 +44,9 @@ func (l *leader) queueCommand(c *caller, m *protocol.Request) {
 	if refusal == protocol.OK && l.doubtsOrder(c, m.Body) {
 		refusal = protocol.Unavailable
 	}
+	if refusal == protocol.OK {
+		refusal = l.mayBeLost(c, m.Body)
+	}
 	if refusal == protocol.OK && l.datedAhead(c, m.Body) {
 		refusal = protocol.TooMuchTime
 	}

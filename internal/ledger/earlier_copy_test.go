@@ -140,6 +140,86 @@ func TestLostKeysAreRecoveredOnceTheFirstVolumesAreBack(t *testing.T) {
 	c.wantPaidOnce(first)
 }
 
+func TestAnOldKeyDoesNotPayAgainBeforeTheLedgerSwitchesFormats(t *testing.T) {
+	t.Parallel()
+	for lost, want := range []protocol.Refusal{protocol.OK, protocol.Unavailable} {
+		c := forgetful(t, 3, 0).up()
+		first := c.member("wallet").ok(transfer(1)).(*protocol.Escrow)
+		c.forget()
+		c.member("wallet").ok(transfer(2))
+		c.forget()
+		for _, h := range c.replicas {
+			c.kill(h)
+			c.copyWithoutHistory(h, func(chunk *store.Chunk) { chunk.Keys, chunk.LastKey = chunk.Keys[lost:], 0 })
+		}
+		c.wantPaidOnce(first)
+		if unproven, owed := c.leader().replica.book.Unproven(); !unproven || owed {
+			t.Fatal("it has switched")
+		}
+		if got := c.member("wallet").ask(transfer(3)).Refusal; got != want {
+			t.Errorf("without %d keys, a new one gets %v", lost, got)
+		}
+		c.fill() // Its key has a time.
+	}
+}
+
+func TestALedgerWhoseOwnVolumesLackTheirBeginningRefusesUndatedKeys(t *testing.T) {
+	t.Parallel()
+	for lost, want := range []protocol.Refusal{protocol.OK, protocol.TooOld} {
+		c := forgetful(t, 3, 0).up()
+		// These take the first cursors. By the upgrade one is in the archive, one at hand and one still held.
+		var early []*protocol.Prepare
+		for i := range 3 {
+			early = append(early, escrow(protocol.Universal, slot("3", i), "carol", c.now.Add(4*time.Hour)))
+			c.member("wallet").ok(early[i])
+		}
+		if lost > 0 { // This program would not open a store that lacks its first records. So it is made to skip their cursors.
+			l := c.leader().replica.leader
+			e := l.newEntry(0)
+			e.Floor = l.book.Cursor() + 1
+			l.group.Propose(l.writer.Finish(*e))
+			c.pass(time.Second)
+		}
+		kept := c.member("wallet").ok(transfer(2)).(*protocol.Escrow)
+		c.member("carol").ok(claim(early[0]))
+		c.forget()
+		c.member("carol").ok(claim(early[1]))
+		for _, h := range c.replicas {
+			c.kill(h)
+			c.copyWithoutHistory(h, func(*store.Chunk) {})
+		}
+		for _, stage := range []string{"before the switch", "after it", "with the archive gone"} {
+			c.up().pass(time.Second)
+			wallet := c.member("wallet")
+			if got := wallet.ask(transfer(stage)).Refusal; got != want {
+				t.Errorf("without %d records, %s, a transfer gets %v", lost, stage, got)
+			}
+			if got := wallet.ask(escrow(protocol.Universal, slot("3", stage), "carol", c.now.Add(time.Hour))).Refusal; got != want {
+				t.Errorf("without %d records, %s, an escrow gets %v", lost, stage, got)
+			}
+			if stage != "with the archive gone" && wallet.ok(transfer(2)).(*protocol.Escrow).Cursor != kept.Cursor {
+				t.Error("a key that it has pays again")
+			}
+			c.fill() // Its key has a time.
+			for _, h := range c.replicas {
+				c.kill(h)
+				if c.directory.Member(h.name).Firm.Serial++; stage == "after it" {
+					must(t, h.disk.RemoveAll("/data/archive"))
+				}
+			}
+		}
+		if unproven, _ := c.up().leader().replica.book.Unproven(); unproven {
+			t.Errorf("without %d records, it still searches", lost)
+		}
+	}
+}
+
+func TestAnOldKeyDoesNotPayAgainWhileItsVolumeIsAway(t *testing.T) {
+	bugs.Open(t, 2945, bugs.Always)
+	c := forgetful(t, 1, 0).up()
+	c.wantPaidOnce(c.upgradeBadCopies(func(h *host) { must(t, h.disk.Rename("/data/archive/"+h.volumes()[0].Name, "/tape")) }))
+}
+
 func TestAnOldKeyDoesNotPayAgainThoughNoDiskHasIt(t *testing.T) {
 	bugs.Open(t, 2945, bugs.Always)
 	c := forgetful(t, 1, 0).up()

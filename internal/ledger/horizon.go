@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/files"
 	"example.com/relay/internal/ledger/archive"
 	"example.com/relay/internal/ledger/book"
 	"example.com/relay/internal/ledger/roster"
@@ -31,12 +32,28 @@ type ageing struct {
 
 func (a *ageing) ticksPerMark() int { return max(int(a.horizon/marksPerHorizon/TickEvery), 2) }
 
-func (r *Replica) startAgeing(c *config.Node, limits segment.Limits, unfilled bool) {
+// inheritedFile is beside a store that began empty until its archive has been sorted out, which may be some starts after it caught up.
+const inheritedFile = "inherited"
+
+// markInherited returns what archive.Options.Inherited describes.
+func (d *disk) markInherited(unfilled bool) (string, error) {
+	marked, err := d.has(currentDir, inheritedFile)
+	if err != nil || !marked && !unfilled {
+		return "", err
+	}
+	path := d.path(currentDir, inheritedFile)
+	if unfilled {
+		err = files.Touch(d.fs, path)
+	}
+	return path, err
+}
+
+func (r *Replica) startAgeing(c *config.Node, limits segment.Limits, inherited string) {
 	floor := r.book.Floor().Cursor
 	r.ageing = ageing{limits: limits, floors: [2]uint64{floor, floor}}
 	r.setHorizon(c)
 	r.archive = archive.New(archive.Options{
-		Disk: r.fs, Folder: c.ArchiveFolder(), Make: c.Archive == "", Ledger: r.ledger.ID, Out: &r.out, View: r.archiveView, Inherited: unfilled,
+		Disk: r.fs, Folder: c.ArchiveFolder(), Make: c.Archive == "", Ledger: r.ledger.ID, Out: &r.out, View: r.archiveView, Inherited: inherited,
 		Damaged: func(err error) {
 			if !r.group.SoleCopy() { // That needs nothing that is in it.
 				r.store.Fail(err)

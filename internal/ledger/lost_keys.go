@@ -8,53 +8,130 @@ import (
 	"example.com/relay/internal/ledger/book"
 	"example.com/relay/internal/ledger/settled"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
-// keySearch is a leader's part in what book.Recovered describes. It has one page on its way at a time.
+// keySearch is a leader's part in what book.Recovered describes. It has one page on its way at a time. Each leader begins afresh.
 type keySearch struct {
-	reading  bool
-	found    *book.Recovered // Waits for an entry.
-	proposed uint64          // The index of the last.
-	retryAt  int             // A tick. It is zero until a read has failed.
+	reading   bool
+	after     uint64          // The last cursor that it has read.
+	beginning *book.Beginning // Nil until it has read a record.
+	missed    bool            // It has found a key that has no digest.
+	gap       bool            // It has found that the archive lacks the history's beginning.
+	found     *book.Recovered // Waits for an entry.
+	proposed  uint64          // The index of the last.
+	retryAt   int             // A tick. It is zero until a read has failed.
 }
 
 func (l *leader) searchForLostKeys(now protocol.Instant) {
 	s := &l.keySearch
-	after, owed := l.book.Unproven()
+	unproven, owed := l.book.Unproven()
 	switch {
-	case !owed, s.reading, l.ticks < s.retryAt, s.proposed > l.book.History().Head().Index:
+	case !unproven, s.reading, l.ticks < s.retryAt, s.proposed > l.book.History().Head().Index:
+	case s.found == nil && s.after < l.store.From():
+		l.readOldKeys()
 	case s.found == nil:
-		l.readOldKeys(after)
-	case l.mayPropose(now):
+		l.searchAtHand()
+	case owed && l.mayPropose(now):
 		// It has no place in the intake, so we apply it as a follower would.
 		l.writer.Add(&book.Command{Body: s.found})
 		s.proposed, s.found = l.group.Propose(l.writer.Finish(*l.newEntry(0))), nil
 	}
 }
 
-func (l *leader) readOldKeys(after uint64) {
+func (l *leader) readOldKeys() {
 	s := &l.keySearch
 	s.reading = true
 	var page []*settled.Record
+	walk := walkHistory("", s.after, false, 0, maxPage)
 	l.archive.Read(l.name, "", func(reader *archive.Reader) (refusal protocol.Refusal) {
-		page, refusal = reader.Page(walkHistory("", after, false, 0, maxPage))
+		page, refusal = reader.Page(walk)
 		return refusal
 	}, func(refusal protocol.Refusal) {
-		if s.reading = false; l.leader != l {
+		if s.reading = false; l.leader != l || refusal == protocol.Busy {
 			return
 		}
 		if refusal != protocol.OK {
 			if s.retryAt == 0 {
-				slog.Warn("the ledger cannot check that it has its oldest keys until the archive's first volumes are back", "after", after)
+				slog.Warn("the ledger cannot check that it has its oldest keys until the archive's first volumes are back", "after", s.after)
 			}
 			s.retryAt = l.ticks + int(10*time.Second/TickEvery)
 			return
 		}
-		// What a copy lacks comes before its first digest, and before any record that it has had.
-		last, first := page[len(page)-1].Cursor, l.store.FirstDigest().Last
-		s.found = &book.Recovered{Keys: settled.Digests{Last: last, Data: l.store.Undigested(page)}, Done: last >= l.store.From() || first != 0 && last >= first}
-		if n := len(s.found.Keys.Data) / settled.DigestSize; n > 0 {
-			slog.Warn("an earlier release lost some keys, which are taken from the archive: any that was repeated meanwhile has paid again", "keys", n, "through", last)
-		}
+		l.searchPage(page)
 	})
+}
+
+// searchAtHand goes on with a count that the archive has left short, since an early escrow may have been held for long.
+func (l *leader) searchAtHand() {
+	s := &l.keySearch
+	var page []*settled.Record
+	for r := range l.store.History("", s.after, false) {
+		if page = append(page, &settled.Record{Escrow: r.Escrow, Pause: r.Pause}); len(page) == readsPerRound {
+			break
+		}
+	}
+	if l.store.Err() != nil {
+		return
+	}
+	if l.out.WakeAt(1); len(page) > 0 {
+		l.searchPage(page)
+		return
+	}
+	if s.beginning == nil {
+		s.beginning = l.book.Beginning(nil)
+	}
+	for e := range l.book.Held(0) {
+		s.beginning.Count(e)
+	}
+	s.found = &book.Recovered{Keys: settled.Digests{Last: s.after}, Done: true}
+	if s.gap = s.beginning.Short(); s.gap {
+		s.found.Keys.Last = protocol.Present
+		slog.Error("an earlier release lost the beginning of the history, with its keys: from now on a new order's key must be a UUIDv7")
+	}
+}
+
+func (l *leader) searchPage(page []*settled.Record) {
+	s := &l.keySearch
+	for _, r := range page {
+		if s.after = r.Cursor; r.Pause {
+			continue
+		}
+		if s.beginning == nil {
+			s.beginning = l.book.Beginning(&r.Escrow)
+		}
+		s.beginning.Count(&r.Escrow)
+	}
+	// What a copy lacks comes before its first digest, and before any record that it has had.
+	first, digests := l.store.FirstDigest().Last, l.store.Undigested(page)
+	done := (s.after >= l.store.From() || first != 0 && s.after >= first) && s.beginning != nil && !s.beginning.Short()
+	if done || len(digests) > 0 {
+		s.found = &book.Recovered{Keys: settled.Digests{Last: s.after, Data: digests}, Done: done}
+	}
+	if len(digests) > 0 {
+		s.missed = true
+		slog.Warn("an earlier release lost some keys, and any that was repeated has paid again: keys that are not UUIDv7s wait until all are taken from the archive, in format 4.2",
+			"keys", len(digests)/settled.DigestSize, "through", s.after)
+	}
+}
+
+// mayBeLost refuses an order under an unknown key that has no time, but only on a ledger that has been shown to lack some such keys.
+func (l *leader) mayBeLost(c *caller, command wire.Value) protocol.Refusal {
+	refusal := protocol.Unavailable
+	if forNow, forGood := l.book.LacksKeys(); forGood || l.keySearch.gap {
+		refusal = protocol.TooOld
+	} else if unproven, _ := l.book.Unproven(); !forNow && !(unproven && l.keySearch.missed) {
+		return protocol.OK
+	}
+	slot := c.orderSlot(command)
+	if m, ok := command.(*protocol.Transfer); ok {
+		slot = &m.Slot
+	}
+	if slot == nil || slot.Time != 0 || slot.Attempt > 0 {
+		return protocol.OK
+	}
+	if id := slot.On(l.ledger.ID); l.book.Escrow(id, false) != nil || l.book.Used(id) != 0 {
+		return protocol.OK
+	}
+	return refusal
 }

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -11,6 +12,7 @@ import (
 
 	"example.com/relay/internal/ledger/replication"
 	"example.com/relay/internal/segment"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/memdisk"
 	"example.com/relay/protocol"
 )
@@ -52,11 +54,22 @@ func TestAVouchAloneDoesNotLetAMovedMajorityServe(t *testing.T) {
 
 func TestAnOldVolumeDoesNotSpeakForTheUncommittedEndOfABackup(t *testing.T) {
 	t.Parallel()
+	restoreWithUncommitted(t, 1)
+}
+
+func TestAnOldVolumeDoesNotSpeakForAnUncommittedEndThatIsLongerThanIt(t *testing.T) {
+	bugs.Open(t, 2951, bugs.Always)
+	restoreWithUncommitted(t, 12)
+}
+
+func restoreWithUncommitted(t *testing.T, transfers int) {
 	c := forgetful(t, 3, 0).up()
 	c.payOverTime(5)
 	deposed := c.leader()
 	c.sever(deposed)
-	c.round(deposed, "wallet", &protocol.Request{Body: transfer("never committed")})
+	for i := range transfers {
+		c.round(deposed, "wallet", &protocol.Request{Body: transfer(fmt.Sprint("never committed ", i))})
+	}
 	c.pass(100 * ms)
 	backup := deposed.backUp()
 	c.kill(deposed)
@@ -77,7 +90,7 @@ func TestAnOldVolumeDoesNotSpeakForTheUncommittedEndOfABackup(t *testing.T) {
 		c.member(name).ok(&protocol.Reconciled{Era: era.ID, Finished: true})
 	}
 	want, _ := c.member("wallet").history("1", false)
-	if len(want) != 6 {
+	if len(want) != 5+transfers {
 		t.Fatalf("the restore kept %d records", len(want))
 	}
 	for c.forget(); c.leader() == c.replicas[0]; c.up() {
@@ -87,7 +100,7 @@ func TestAnOldVolumeDoesNotSpeakForTheUncommittedEndOfABackup(t *testing.T) {
 	// Which of two volumes is read depends on where each begins. Without the new one, the answer must be right or refused.
 	h := c.leader()
 	for _, v := range h.volumes() {
-		if !slices.Contains(old, v) && v.Last <= old[len(old)-1].Last {
+		if !slices.Contains(old, v) && v.Last <= max(era.Last, old[len(old)-1].Last) {
 			must(t, h.disk.Rename("/data/archive/"+v.Name, "/"+v.Name))
 		}
 	}

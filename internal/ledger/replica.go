@@ -115,13 +115,17 @@ func (r *Replica) start(c *config.Node, fs vfs.FS, o Options) error {
 	if err == nil {
 		first, err = r.firstStart()
 	}
+	var inherited string
+	if err == nil {
+		inherited, err = r.markInherited(block.Past.Unfilled && !first)
+	}
 	if err != nil {
 		_ = r.Close() // The first error is the one that matters.
 		return fmt.Errorf("opening %s: %w", r.root, err)
 	}
 	r.leap.boot = r.recallBoot(o.Boot)
 	r.store.Retention = c.Retention.Duration
-	r.startAgeing(c, o.Segments, block.Past.Unfilled && !first)
+	r.startAgeing(c, o.Segments, inherited)
 	if o.Vouched && block.Past.Unfilled {
 		slog.Warn("a disk that began empty cannot be vouched for until it has caught up")
 		o.Vouched = false

@@ -34,7 +34,15 @@ func (r *Replica) doubtsKey(keyTime protocol.Instant) bool {
 
 // doubtsOrder reports whether a wallet's command would begin or end an attempt under such a key. A repeat is still told what is in its slot.
 func (l *leader) doubtsOrder(c *caller, command wire.Value) bool {
-	var slot *protocol.Slot
+	slot := c.orderSlot(command)
+	return slot != nil && l.doubtsKey(slot.Time) && l.book.Escrow(slot.On(l.ledger.ID), false) == nil
+}
+
+// orderSlot is nil unless a command is the wallet's, and prepares or ends a customer's order.
+func (c *caller) orderSlot(command wire.Value) (slot *protocol.Slot) {
+	if !c.wallet {
+		return nil
+	}
 	switch m := command.(type) {
 	case *protocol.Prepare:
 		slot = &m.Slot
@@ -43,5 +51,5 @@ func (l *leader) doubtsOrder(c *caller, command wire.Value) bool {
 			slot = &m.Slot
 		}
 	}
-	return c.wallet && slot != nil && l.doubtsKey(slot.Time) && l.book.Escrow(slot.On(l.ledger.ID), false) == nil
+	return slot
 }

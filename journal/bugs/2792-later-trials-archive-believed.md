@@ -15,6 +15,6 @@
 **The fix.** A replica that starts empty no longer takes over such volumes, unless the archive's `.through` names this history. It moves them to a folder `unproven-N` in the archive, and fetches that part from its peers. So does any replica whose `.through` names another history.
 We first meant to compare each volume's records with a peer's, which needs a new message and still needs this rule for those that no peer has.
 
-**Limit.** It cannot tell an archive that was taken over before the upgrade, or by a replica that is killed in the instant between catching up and the move. Only their dates then tell such volumes.
+**What was left.** An archive with no `.through`, and a kill before the move, were [3047](3047-a-trials-archive-with-no-through-file.md). One that was taken over before the upgrade is [2950](2950-trials-archive-taken-over-before-the-upgrade.md).
 
 **Cost.** A replica that loses its data folder before it has first served after the upgrade, but keeps its archive, fetches all of that again, and has both until its operator deletes one.

@@ -14,6 +14,6 @@ The balance had the 100. Once that was beyond the horizon, one replica's stateme
 **The fix.** A volume that runs on into the lost cursors counts only up to `Kept`. One that ends before them may be of either history, so a seal now names the last restore, and such a volume gives way to one that was sealed since.
 We first meant to disbelieve every earlier volume beyond `Kept`. But `--lost-since` moves that back over true history, which only those volumes have.
 
-**Limit.** An old volume that ends within those few cursors is still believed if its operator moves away the new one, and leaves it.
+**What is left.** An old volume that ends within those cursors is [bug 2951](2951-old-volume-within-the-uncommitted-end.md).
 
 **Cost.** A seal's subject has the era, in format 4.2. A listing reads the seals of the volumes at each restore's edge.

@@ -1,19 +1,19 @@
-# 2945. An old key pays again if an earlier release lost it from every copy, and no archive has it
+# 2945. An old key pays again if an earlier release lost it from every copy, while no archive has shown the loss
 
 - State: open
 - Class: A
-- Takes: bug 2316 under an earlier release, and then the loss of every sound data folder and archive
+- Takes: bug 2316 under an earlier release, the loss of every sound data folder, and first volumes that are away or not yet read
 - Found by: a review
-- Tests: `TestAnOldKeyDoesNotPayAgainThoughNoDiskHasIt`
+- Tests: `TestAnOldKeyDoesNotPayAgainThoughNoDiskHasIt`, `TestAnOldKeyDoesNotPayAgainWhileItsVolumeIsAway`
 
-**How it shows.** It remains of [2794](2794-only-a-bad-copy-is-left.md), whose fix needs a volume that a sound replica wrote. The bad copy's own volumes lack those records. The test spoils a copy by hand.
+**How it shows.** It remains of [2794](2794-only-a-bad-copy-is-left.md). A lost key pays again until the leader's search has evidence of a loss: while it is still reading, while the first volumes are away, and for good if they are gone. The tests spoil a copy by hand.
 
 **Promise broken.** 7.
 
-**Why no fix exists.** Take two runs that differ only in the key of an early payment, K in one and K2 in the other. After the loss their disks are the same, but for sums that name no key.
-An order under K must be refused in the first and paid in the second, and the ledger must answer both alike. So the only safe rule refuses, for good, every key that carries no time.
-With the first volumes away, a sound ledger whose early keys all carried a time also has such a disk, so that rule would stop sound ledgers too.
+**What is fixed.** We first argued that nothing could be done unless a sound replica's volume had the key. A review showed that the bad copy's own volumes are evidence too.
+So the search now makes the count of [2554](2554-a-bad-copy-from-before-the-upgrade.md), over the archive, the store and the held escrows. If that falls short, the log records it, and that ledger answers `too_old` to every order under an unknown key that carries no time, for good.
+That includes the keys that programs derive for themselves. UUIDv7s still pay. TestALedgerWhoseOwnVolumesLackTheirBeginningRefusesUndatedKeys shows it by skipping a cursor, and shows that a sound ledger refuses nothing. It was not shown on separate processes.
+By reading, the count is known to be short only once the whole history is read, and cannot tell if the cursor had jumped before the first record. A mere read of a lost key still finds nothing.
 
-**An independent review.** The two runs show that the keys cannot be recovered, but not that a second payment is unavoidable. The last step holds only while the first volumes are away.
-If the bad copy's own are there, the count of [2554](2554-a-bad-copy-from-before-the-upgrade.md) should show that their beginning is missing, and only that ledger need refuse undated keys. That costs availability, and has not been tried.
-By reading, a key that a volume does have also pays again until the search of 2794 has reached it: before the switch to 4.2, and while that volume is away. No test repeats a key in that time.
+**Why the rest is open.** With its first volumes unread, a bad copy looks like a sound ledger whose early keys all carried a time. An order under the lost key must be refused by the one and paid by the other.
+So the only safe rule has every ledger from before 4.2 refuse undated keys until its first volumes have been read. The archive's guide lets an operator move those away, so that would stop sound ledgers in plain use. We chose not to.

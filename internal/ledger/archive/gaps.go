@@ -78,9 +78,6 @@ func (k *Keeper) account(v *View, damaged, found []string) (lacks []span, _ erro
 	if err := errors.Join(errHad, err); err != nil {
 		return nil, err
 	}
-	if had, err = k.disown(v, had); err != nil {
-		return nil, err
-	}
 	ours := len(had) > 1 && had[1] == historyLine(v.Eras)
 	if len(had) == 1 { // An earlier release wrote it.
 		volumes, err := k.shelf.Volumes()

@@ -34,8 +34,9 @@ type Options struct {
 	Ledger string
 	Out    *node.Outbox
 	View   func() View
-	// Inherited says that the replica's store began empty, so any archive that it finds was another store's.
-	Inherited bool
+	// Inherited is the path of a file which says that the replica's store began empty, so that any archive was another store's.
+	// It is empty if there is none, and once the archive has been sorted out.
+	Inherited string
 	// Damaged is told that a segment cannot leave, since it is not what was written.
 	Damaged func(error)
 }
@@ -90,7 +91,7 @@ type Keeper struct {
 // New touches no file.
 func New(o Options) *Keeper {
 	k := &Keeper{Options: o, shelf: segment.NewArchive(o.Disk, o.Folder, Subject(o.Ledger))}
-	if k.reads.reader.shelf = k.shelf; !o.Make || o.Inherited {
+	if k.reads.reader.shelf = k.shelf; !o.Make || o.Inherited != "" {
 		k.stage = resting // So that a folder that is wrong is reported before it is needed.
 	}
 	return k
@@ -168,7 +169,7 @@ func (k *Keeper) Step(from string, input any) {
 // A tended is the result of the job that archives.
 type tended struct {
 	Progress
-	more         bool
+	more, sorted bool
 	lacks        []span
 	sought       int    // How many of the missed spans it knew of,
 	missed       []span // and what is left of those.
@@ -180,8 +181,8 @@ func (k *Keeper) tend() {
 	if k.stage, k.busy, p.From = working, 0, v.From; !k.shedDue() {
 		p.ShedBefore = shed
 	}
-	damaged, missed := slices.Clone(k.damaged), slices.Clone(k.missed)
-	found := damaged[k.accounted:]
+	damaged, missed, lacked := slices.Clone(k.damaged), slices.Clone(k.missed), k.lacks
+	found, mark := damaged[k.accounted:], k.Inherited
 	k.accounted = len(damaged)
 	k.Out.Do(func() (any, error) {
 		node.BorrowThread()
@@ -196,6 +197,12 @@ func (k *Keeper) tend() {
 		if m.other != nil {
 			m.ShedBefore = shed
 		}
+		// Before any volume is added, which may be nameless too.
+		if err := k.disown(&v, mark); err != nil {
+			m.lacks, m.missed, m.other = lacked, missed, cmp.Or(m.other, err)
+			return m, nil
+		}
+		m.sorted = true
 		m.more, m.taken = k.shelf.Take(v.Log, p.Floor, v.Signer)
 		lacks, err := k.account(&v, damaged, found)
 		m.lacks, m.other = lacks, cmp.Or(m.other, err)
@@ -208,6 +215,9 @@ func (k *Keeper) tend() {
 func (k *Keeper) hearTended(m tended) {
 	k.stage, k.tended, k.lacks, k.fault = idle, m.Progress, m.lacks, cmp.Or(m.other, m.taken)
 	k.missed = append(m.missed, k.missed[m.sought:]...)
+	if m.sorted {
+		k.Inherited = ""
+	}
 	if k.fault != nil {
 		k.complain("the archive cannot be written, so old history stays on the replica's own disk", k.fault)
 	}

@@ -49,9 +49,9 @@ type wasRead struct {
 // Read has work done in a job, and then calls done in the core. Unless done is given OK, the work may still be running.
 func (k *Keeper) Read(caller, account string, work func(*Reader) protocol.Refusal, done func(protocol.Refusal)) {
 	switch s := &k.reads; {
-	case s.busy && s.waited >= hungTicks:
+	case s.busy && s.waited >= hungTicks, k.Inherited != "" && k.Fault() != nil:
 		done(protocol.Archived)
-	case s.queue.Cost(caller) >= maxWaiting, s.queue.Cost(caller, account) >= maxWaiting/2:
+	case k.Inherited != "", s.queue.Cost(caller) >= maxWaiting, s.queue.Cost(caller, account) >= maxWaiting/2:
 		done(protocol.Busy)
 	default:
 		s.queue.Push(read{work, done, caller, account}, 1, caller, account)

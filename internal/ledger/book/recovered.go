@@ -11,7 +11,7 @@ import (
 )
 
 // Every copy of a ledger from before roster.StrictBook may lack the digests of its oldest keys. Once those records have left,
-// only the archive shows that. So after the switch a leader reads the archive's beginning, once, and logs the digests that it misses.
+// only the archive shows that. So a leader reads the archive's beginning, and after the switch logs the digests that it misses.
 
 func init() {
 	wire.Register[Recovered](232)
@@ -19,6 +19,7 @@ func init() {
 }
 
 // Recovered is a leader's own command, with the digests that the store lacks for the records up to a cursor.
+// That is protocol.Present if the archive lacks the history's beginning too, so that some keys are lost for good.
 type Recovered struct {
 	Keys settled.Digests
 	Done bool
@@ -34,8 +35,15 @@ type recovery struct {
 
 func (r *recovery) Code(c *wire.Coder) { c.Fields(&r.owed, &r.after) }
 
-// Unproven returns the cursor after which the archive has yet to be compared with the digests, if that is owed.
-func (b *Book) Unproven() (after uint64, owed bool) { return b.recovery.after, b.recovery.owed }
+// Unproven reports whether the archive has yet to be compared with the digests, and whether the log can take the result.
+func (b *Book) Unproven() (unproven, owed bool) {
+	return b.recovery.owed || !b.strict() && b.Floor().Cursor > 0, b.recovery.owed
+}
+
+// LacksKeys reports whether the log shows that some digests are missing, for now or for good.
+func (b *Book) LacksKeys() (forNow, forGood bool) {
+	return b.recovery.owed && len(b.recovered) > 0, b.recovery.after == protocol.Present
+}
 
 // Used is the store's, with the digests that have been recovered.
 func (b *Book) Used(first protocol.EscrowID) uint64 {
