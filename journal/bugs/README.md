@@ -1023,7 +1023,9 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2933](2933-an-unpaid-pooled-repeat-is-told-key-reused.md) | B | After a restore, the repeat of a pooled order that ended unpaid is told `key_reused` | an independent trial | fixed | `TestALostOrderThatEndedUnpaidIsNotToldThatItsKeyIsAnothers` |
 | [2934](2934-a-grant-shows-more-than-its-limit.md) | B | After a restore, a grant shows more than its limit as spent | an independent trial | fixed | `TestAGrantThatIsUsedUpShowsNoMoreThanItsLimit` |
 | [2935](2935-a-lost-payment-to-a-pool-frees-its-grant.md) | B | After a restore, an ordinary account's grant pays a pooled account beyond its limit | an independent trial | fixed | `TestALostPaymentToAPooledAccountCountsAgainstItsGrant` |
-| [2945](2945-keys-that-no-disk-has.md) | A | An old key pays again if an earlier release lost it from every copy, and no archive has it | a review | **open** | `TestAnOldKeyDoesNotPayAgainThoughNoDiskHasIt` |
+| [2945](2945-keys-that-no-disk-has.md) | A | An old key pays again if an earlier release lost it from every copy, while no archive has shown the loss | a review | **open** | `TestAnOldKeyDoesNotPayAgainThoughNoDiskHasIt` |
+| [2950](2950-trials-archive-taken-over-before-the-upgrade.md) | B | A replica serves a trial's archive as history if it took that over before the upgrade | a review | **open** | `TestATrialsArchiveIsNotServedThoughItWasTakenOverBeforeTheUpgrade` |
+| [2951](2951-old-volume-within-the-uncommitted-end.md) | B | After a restore, a statement has a transfer that was given up if only the newer volume is moved away | a review | **open** | `TestAnOldVolumeDoesNotSpeakForAnUncommittedEndThatIsLongerThanIt` |
 | [2960](2960-a-lost-pooled-closing-cannot-be-repeated.md) | B | A pooled account's lost closing cannot be repeated once the core has a new holder | a review | fixed | `TestALostClosingCanBeRepeatedThoughTheCoreHasANewHolder` |
 | [2961](2961-a-lost-already-posted-is-told-as-declined.md) | B | A lost `already_posted` is told as `declined` | a review | fixed | `TestALostWordOfTheReceiversBankIsNotTakenForADecline` |
 | [2980](2980-an-old-forgery-in-the-lost-window.md) | A | A thief's forgery that an earlier release credited is credited again, if a restore after the upgrade loses it | a review | **open** | `TestAForgeryThatAnEarlierReleaseCreditedKeepsItsIDThoughARestoreLosesIt` |
@@ -1039,15 +1041,15 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [3035](3035-a-newcomer-is-marked-as-a-founder.md) | E | `keygen ledger --config` marks a newcomer for a first run | a review | fixed | `TestANewcomerIsNoFounderForWantOfADirectoryAtHand` |
 | [3045](3045-an-idle-pooled-holder-counts-only-after-a-restore.md) | B | A pooled holder loses its own payments if a restore loses the closing of an idle holder | an independent trial | **open** | `TestALostClosingOfAnIdleHolderLeavesTheNextItsPayments` |
 | [3046](3046-a-live-pooled-account-is-said-to-be-closed.md) | B | After a restore, a pooled account that has money is said to be closed, and is not | an independent trial | fixed | `TestAPooledAccountWithMoneyIsNotClosedDuringAHalt` |
-| [3047](3047-a-trials-archive-with-no-through-file.md) | B | A replica serves a trial's archive as history if that has no `.through` | an independent trial | **open** | `TestATrialsArchiveIsNotServedThoughItHasNoThroughFile` |
+| [3047](3047-a-trials-archive-with-no-through-file.md) | B | A replica serves a trial's archive as history if that has no `.through` | an independent trial | fixed | `TestATrialsArchiveIsNotServedThoughItHasNoThroughFile` |
 | [3060](3060-heavy-accounts-share-one-room.md) | E | Accounts that each have over 256 payments under way get `busy` well before their 8,400 | an independent trial | **open** | `TestHeavyAccountsDoNotNarrowEachOther` |
 | [3061](3061-an-order-that-needs-approval-gives-up.md) | E | An order to a receiver who has stopped accepting automatically gives up after a second of its last ledger's silence | an independent trial | fixed | `TestAnOrderThatNeedsApprovalAfterAllWaitsForItsLastLedger` |
 | [3062](3062-a-thawed-wallet-streams-to-a-revoked-token.md) | C | A wallet that thaws beside its successor streams new payments to a token that has been revoked | an independent trial | fixed | `TestAThawedWalletStreamsNothingToATokenThatItsSuccessorRevoked` |
-| [3070](3070-a-standbys-list-ends-a-trace.md) | A | A lost payout is not made again after a takeover, if the standby had restarted without its price | an independent trial | **open** | `TestAPriceThatOnlyAStandbyHadEndsNoTrace` |
+| [3070](3070-a-standbys-list-ends-a-trace.md) | A | A lost payout is not made again after a takeover, if the standby had restarted without its price | an independent trial | fixed | `TestAPriceThatOnlyAStandbyHadEndsNoTrace` |
 | [3071](3071-no-route-though-atomic-mode-pays.md) | B | A universal order is told that no connectors join two ledgers, though atomic mode pays | an independent trial | fixed | `TestLedgersThatAnAtomicRouteJoinsAreNotSaidToHaveNone` |
 | [3072](3072-every-reload-sends-the-listing.md) | E | A connector sends its listing to every watching wallet at each reload, though nothing has changed | an independent trial | fixed | `TestAReloadThatChangesNothingSendsNoListing` |
-| [3073](3073-a-revocation-voids-the-traces.md) | A | A lost payout is not made again if its connector has revoked its key, lost its disk and raised the price | an independent trial | **open** | `TestAConnectorPaysAgainAtAPriceThatItTracedWithARevokedKey` |
+| [3073](3073-a-revocation-voids-the-traces.md) | A | A lost payout is not made again if its connector has revoked its key, lost its disk and raised the price | an independent trial | **open** | `TestAConnectorPaysAgainAtAPriceThatItTracedAfterItsKeyWasStolen` |
 | [3085](3085-an-old-notary-ends-its-successor.md) | D | A notary that started while it was cut off ends its successor | an independent trial | fixed | `TestANotaryThatNeverJoinedDoesNotEndItsSuccessor` |
-| [3086](3086-an-outdated-folder-counts-again.md) | A | A log that was set aside long ago stands for a later one that is given up | an independent trial | **open** | `TestAnOutdatedLogStaysSoWhenALaterOneIsGivenUp` |
+| [3086](3086-an-outdated-folder-counts-again.md) | A | A log that was set aside long ago stands for a later one that is given up | an independent trial | fixed | `TestAnOutdatedLogStaysSoWhenALaterOneIsGivenUp` |
 
 <!-- lab/bugs/list ends here. -->
