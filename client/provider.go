@@ -35,9 +35,6 @@ type AccountChange struct {
 	Reason   string   `json:"reason,omitempty"` // For the audit log. No customer sees it.
 	// Names, with Open, Reopen or Rename, has the name of each account's holder. Only Rename needs them.
 	Names []string `json:"names,omitempty"`
-	// Theirs repeats a change of holder that a restore has lost, without emptying the account. It has the IDs of
-	// the new holder's payments and cash, and goes with Reopen of one account, or Close of a pooled one.
-	Theirs []string `json:"theirs,omitempty"`
 	// Lost, with Close, says that a restore has lost these closings, so a bank's core may have new holders.
 	Lost bool `json:"lost,omitempty"`
 }
@@ -164,7 +161,7 @@ type AuditEntry struct {
 	Cursor uint64    `json:"cursor"`
 	Time   time.Time `json:"time"`
 	By     string    `json:"by"` // A token's name, or "provider".
-	// Action is an Action, or deposit, withdraw, issue-token, revoke-token, confirm or settle-posting.
+	// Action is an Action, or deposit, withdraw, issue-token, revoke-token or confirm.
 	Action  string `json:"action"`
 	Subject string `json:"subject"` // An account, a token's name, or what was confirmed.
 	Amount  int64  `json:"amount,omitempty"`

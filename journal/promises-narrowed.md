@@ -8,14 +8,14 @@ This page says what each came to. One is **restored** if the condition is gone, 
 | Promise | The condition that was added | Now |
 |---|---|---|
 | P60 | Beyond the bounds, overload can cost a connector its universal payments | Excepted. 862 is fixed, and 2406 stays open for stalls from outside. |
-| 7 | A restore forgets orders with no hop left | Open: 2763. |
+| 7 | A restore forgets orders with no hop left | Open: 2761 and 2763. |
 | 7 | Beyond the horizon an answer needs the archive | Restored as far as the brief asks. `archived` says that the answer is out of reach, and it never changes (1864). By default nothing deletes an archive. |
 | 11 | The receiver's wallet must reach the sender's before a hop expires | Open: 2408. |
 | 11 | After a waiver a repeat may pay again | Restored for a plain waiver (2404). Only `--unknown-keys` gives that up. A final answer that changes is 2415. |
 | 6 | One notary must have a copy of the closing | Restored. Every member now keeps one, so to lose them all takes more than f faults. |
 | P22 | An outage makes a payment within one ledger universal | Excepted. One hop cannot split, and the brief promises atomicity only across hops. |
 | 8 | A sound majority may need a vouch | Open: 2422. |
-| 12 | What a restore loses for good stays posted | Restored for a core that lists its postings, on the provider's command (2410). |
+| 12 | What a restore loses for good stays posted | Open: 2410. |
 | 16 | Both nodes' files have every pair | Restored (1883, 2407). |
 | 16 | No machine is short of CPU | Open: 1007. |
 | The checklist | It is no longer called frozen | Its rule that no promise is withdrawn stands, and P22 was the one change. |
@@ -34,7 +34,7 @@ This page says what each came to. One is **restored** if the condition is gone, 
 | A notary with a lost disk counts among the f | Excepted: it catches up before it votes, and is down until then. |
 | Atomic money can stay locked for good | Excepted beyond f faults. Within them it is bug 3021. |
 | Confirmed data outlives only a minority's disks | Excepted: the brief counts a transfer as saved by a majority. That a ledger can serve on unaware is open: 2412. |
-| Answers after a restore | Bugs 2408, 2415 and 2763. |
+| Answers after a restore | Bugs 2408, 2415, 2761 and 2763. |
 | Faults that need an operator | 436, 1008, 1325 and 1703 are fixed. The rest are 2100, 2314, 2422 and 2423. |
 | Lockup is only rationed | Open: 352, 420, 2140 and 2420. |
 | No payment is promised to be made, or quick | Refusal is excepted. The missed targets are open: 1007 and 2421. |

@@ -28,6 +28,7 @@ Several of those finds lost money, and were worse than the bugs whose fixes had 
 | Heads, copies and holders | The fixes since 14199181 | 3 | 2 |
 | Signatures, prices and quotes | The same | 4 | 2 |
 | Winding up, twins and corrupt folders | The same | 2 | 1 |
+| [Lost postings and reopenings](settling-lost-postings.md) | The same | 6 | 5, in fixes that are undone |
 
 ## What went wrong in the fixes
 

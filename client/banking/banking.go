@@ -108,7 +108,6 @@ type Answer struct {
 	Reserved  int64  `json:"reserved,omitempty"`
 	Name      string `json:"name,omitempty"`   // For a look-up: its holder's, against which senders' are checked.
 	Mirror    int64  `json:"mirror,omitempty"` // For a look-up of Pool: all that has been committed as incoming, less all as outgoing.
-	Lists     bool   `json:"lists,omitempty"`  // For a look-up of Pool: the core is a Lister.
 }
 
 // A Reservation is an ID that has been reserved, and neither committed nor released.

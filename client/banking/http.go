@@ -64,13 +64,6 @@ func (s signer) sign(h http.Header, id string, v any) []byte {
 // Handler serves a core to whoever has the secret.
 func Handler(core Core, secret []byte) http.Handler {
 	mux, s := http.NewServeMux(), newSigner(secret)
-	lister, lists := core.(Lister)
-	if lists {
-		mux.Handle("POST /postings", serve(s, func(ctx context.Context, w Window) (postingsAnswer, error) {
-			some, err := lister.Postings(ctx, w)
-			return postingsAnswer{append([]Call{}, some...)}, err
-		}))
-	}
 	mux.Handle("POST /calls", serve(s, func(ctx context.Context, r callsRequest) (callsAnswer, error) {
 		if len(r.Calls) > MaxCalls {
 			return callsAnswer{}, fmt.Errorf("%w: it has more than %d calls", errMalformed, MaxCalls)
@@ -81,9 +74,6 @@ func Handler(core Core, secret []byte) http.Handler {
 			}
 		}
 		answers, err := core.Do(ctx, r.Calls)
-		for i := range min(len(answers), len(r.Calls)) {
-			answers[i].Lists = lists && r.Calls[i].Do == LookUp && r.Calls[i].Account == Pool
-		}
 		return callsAnswer{answers}, err
 	}))
 	mux.Handle("POST /reservations", serve(s, func(ctx context.Context, r listRequest) (listAnswer, error) {

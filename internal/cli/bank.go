@@ -52,6 +52,6 @@ was. So run it on a test system, with an account that nothing else is using.`,
 	check.Flags().DurationVar(&timeout, "timeout", 5*time.Minute, "how long the whole check may take")
 	_, _ = check.MarkFlagRequired("secret-file"), check.MarkFlagRequired("account")
 	cmd := &cobra.Command{Use: "bank", Short: "Work with a bank's own core", GroupID: GroupProvider}
-	cmd.AddCommand(check, lostPostingsCommand(), settlePostingsCommand())
+	cmd.AddCommand(check)
 	return cmd
 }

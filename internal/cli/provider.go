@@ -117,10 +117,6 @@ func changeAccountsCommand(action client.Action, did, short string) *cobra.Comma
 	if action == client.Close {
 		cmd.Flags().BoolVar(&lost, "lost", false, "repeat a pooled account's closing that a restore has lost, though the core has a new holder")
 	}
-	var theirs []string
-	if action == client.Reopen || action == client.Close {
-		cmd.Flags().StringSliceVar(&theirs, "theirs", nil, "repeat a change of holder that a restore has lost: the `IDs` of the new holder's payments and cash")
-	}
 	cmd.Flags().StringVar(&file, "file", "", "take the accounts from the column \"account\" of this CSV `file`")
 	cmd.Flags().StringVar(&reason, "reason", "", "why, for the audit log")
 	return s.unhurried(s.provider(cmd, func(wallet *client.Client, accounts []string) (err error) {
@@ -135,7 +131,7 @@ func changeAccountsCommand(action client.Action, did, short string) *cobra.Comma
 		}
 		changed, unchanged, failures := 0, []string{}, map[string]*client.Error{}
 		for some := range slices.Chunk(accounts, client.MaxBatch) {
-			change := client.AccountChange{Action: action, Accounts: some, Reason: reason, Theirs: theirs, Lost: lost}
+			change := client.AccountChange{Action: action, Accounts: some, Reason: reason, Lost: lost}
 			if action.TakesNames() {
 				change.Names, names = names[:len(some)], names[len(some):]
 			}

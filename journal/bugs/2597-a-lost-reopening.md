@@ -1,19 +1,21 @@
 # 2597. Holders' histories are not told apart where a restore has lost a reopening
 
-- State: fixed
+- State: open
 - Class: B
 - Takes: a restore that loses a reopening
 - Found by: a review
 - Tests: `TestARestoreThatLosesAReopeningKeepsTheHoldersApart`
 
-**How it showed.** This is what remained of bugs 2320 and 2321. A restore lost a reopening, and reconciling put the new holder's payments back. Once the provider had repeated the closing and the reopening, the new holder's history lacked those payments, and it could not return the ones that it had received.
+**How it shows.** This is what remains of bugs 2320 and 2321. A restore loses a reopening, and reconciling puts the new holder's payments back. Until the provider repeats the closing and the reopening, the account has both holders' history. Afterwards the new holder's history lacks those payments, and it cannot return the ones that it received.
+The keys of those that it made are [mended](2767-a-lost-holders-key.md).
 
-**Cause.** Histories were told apart by one cursor. A payment that is put back gets a new cursor, before the reopening can be repeated.
+**Cause.** Histories are told apart by a cursor in a row. A payment that is put back gets a new cursor, before the reopening can be repeated.
 
-**The fix.** The provider repeats the reopening with `theirs`, the IDs of the new holder's entries. Each gets a row that makes it that holder's. The account is not emptied, so each payment is charged once. This is allowed only during the halt, and once no payment of the account can still come back.
+**Why it is open.** An incoming payment has no mark of its receiver's holder, and the restore loses both its time on this ledger and that of the reopening. The provider would have to give the second, and reconciling to carry the first from another hop. Neither was built.
 
-**Why the provider must say.** An incoming payment just before the lost closing, and one just after the lost reopening, leave every node with the same state. So a provider that closes and reopens without `theirs` still gets the old result.
+**A second reading.** Take two histories, in which an incoming payment came just before the lost closing, or just after the lost reopening. Every node ends with the same state, so no fix exists for incoming payments unless the provider gives the time.
 
-**Ways not taken.** Marks could show only outgoing payments. The reopening's time is not enough, since a hop that is put back has only its deadline. To hold payments as breaks until the reopening would keep their connectors unpaid, and also needs marks.
+Outgoing ones could be shown by their marks, which would pass the test, but would be wrong. The payment is put back before the reopening, so it is charged to the balance that the last holder had. The new holder's repeated deposit then leaves it with all its money. Once the provider has taken the payment's cost from it, its statement would show that twice.
+So the payment must wait, as a break, until the reopening is repeated. That needs a new rule in the book, which now refuses to close an account on which a break waits. It was not built.
 
-**Cost.** One field, and two rows for each entry that is named.
+**What was tried.** We then let the provider name the new holder's entries as it repeats the reopening. [A trial found](../settling-lost-postings.md#what-the-trial-found) that it moved money wrongly, and it is undone.

@@ -1,21 +1,30 @@
 # 2761. An order that an earlier release paid can pay again if a restore loses it
 
-- State: fixed
+- State: open
 - Class: A
 - Takes: a restore from a backup that is older than an upgrade, and a repeat of a lost order
 - Found by: a review
-- Tests: `TestAnOrderThatIsLostBeforeItIsMarkedIsNotCreditedAgain`, `TestAnUnmarkedOrderThatBothLedgersLoseIsNotCreditedAgain`
+- Tests: `TestAnOrderThatIsLostBeforeItIsMarkedIsNotCreditedAgain`
 
-**How it showed.** Release 4ac16274 neither marked a key in a bank's core ([2663](2663-earlier-release-left-no-marks.md)) nor tagged an order ([2621](2621-credited-twice-after-two-restores.md)). If a restore lost such a payment, its repeat credited a pooled receiver again.
+**How it shows.** Three fixes rest on something that this release does when it makes a payment, and that 4ac16274 did not do. The test shows the first.
 
-**Cause.** The core has only the attempt's ID, which is a digest of a nonce that is lost too. So nothing tells the repeat from a like order under another key.
+| What that release did not do | So a repeat pays again |
+|---|---|
+| Mark the key in a bank's core ([2663](2663-earlier-release-left-no-marks.md)) | to a pooled receiver, if the payment is lost before the upgraded wallet has marked it. |
+| Tag the order ([2621](2621-credited-twice-after-two-restores.md)) | to a pooled receiver, if every ledger of the payment loses it. |
+| Limit a key's time ([2510](2510-fast-clock-key-after-waiver.md)) | after a waiver, if its key is dated over 5 minutes after the restore. |
 
-**An independent review** confirmed that, and found the conclusion wrong that no fix exists. The two need not be told apart: once the lost credit is reversed, it is right to pay either.
+**Why no fix is known.** Take two histories, in one of which that release paid the order, while in the other it paid a like order under another key. After the restore, no ledger, wallet or connector that answers has either key. The core has only the attempt's ID, which is a digest of a nonce that is lost too.
+So the wallet gets the same answers in both, and the order is a repeat in one and new in the other. To refuse it in both is to refuse every key of that kind for good, since a repeat may come at any time.
 
-**The fix.** The wallet reads [the core's list](2410-a-lost-payment-stays-posted.md), and declines an offer that is like a lost credit with no mark. `relay bank settle` reverses that credit, and the order can then be made under a new key.
+A backup that is taken once the wallets are upgraded ends the risk.
 
-**Where the argument holds.** A core that does not list shows the wallet nothing, so it could only refuse every such key for good.
-The page also named a third case, which has no test and is not changed. That release did not limit a key's time ([2510](2510-fast-clock-key-after-waiver.md)), so after a waiver a repeat pays again if its key is dated over 5 minutes after the restore. Only the waived connector knows that key. To refuse it is to refuse every key until that reports, which is to have no waiver.
-A backup that is taken once the wallets are upgraded ends both risks.
+**A second reading** found that the two histories cannot be told apart, but that "every key for good" claims too much. Three narrower refusals are safe, and none was built.
 
-**Cost.** A new order that is like such a credit is declined too, until that is settled.
+| Refuse | Why not |
+|---|---|
+| Only an order that is like a lost posting | The core has the sender, amount and memo, but answers only for an ID. That needs the new call of [2410](2410-a-lost-payment-stays-posted.md), which no released core has. |
+| Only while the mirror differs from the pool | Lost credits and debits can cancel. A bank that charges the sender by hand ends the difference, and the repeat then pays twice. |
+| For the third row, every key until the waived connector reports | A waiver would then open nothing without `--unknown-keys`, which lets any lost order pay again. |
+
+**What was tried.** The first was then built, on that call. [A trial found](../settling-lost-postings.md#what-the-trial-found) that it moved money wrongly, and it is undone.

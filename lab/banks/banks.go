@@ -3,7 +3,6 @@ package banks
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"io"
 	"maps"
@@ -23,7 +22,6 @@ import (
 type Memory struct {
 	mu    sync.Mutex
 	round books.Round
-	times []time.Time // Of its postings.
 }
 
 // NewMemory returns a core whose customers have some balances.
@@ -54,9 +52,6 @@ func (m *Memory) Do(_ context.Context, calls []banking.Call) (answers []banking.
 		for _, c := range calls {
 			answers = append(answers, r.Do(c))
 		}
-		for len(m.times) < len(r.Postings) {
-			m.times = append(m.times, time.Now())
-		}
 	})
 	return answers, nil
 }
@@ -71,19 +66,6 @@ func (m *Memory) Reservations(_ context.Context, after string) (open []banking.R
 		}
 	})
 	return open, nil
-}
-
-// Postings implements banking.Lister.
-func (m *Memory) Postings(_ context.Context, w banking.Window) (some []banking.Call, _ error) {
-	m.With(func(r *books.Round) {
-		for i, p := range r.Postings {
-			if p.Cursor = r.Reservations[p.ID].Cursor; w.Has(p.Call, m.times[i]) {
-				some = append(some, p.Call)
-			}
-		}
-	})
-	slices.SortFunc(some, func(a, b banking.Call) int { return cmp.Compare(a.ID, b.ID) })
-	return some[:min(len(some), banking.MaxCalls)], nil
 }
 
 // A Line stands before a core. While it is Bad, it loses some requests and answers, and delivers others twice or late.

@@ -142,8 +142,8 @@ func write(ctx context.Context, tx pgx.Tx, r *Round) error {
 		column(ids, func(id string) int64 { return r.Reservations[id].Amount }),
 		column(ids, func(id string) string { return r.Reservations[id].Ticket }),
 		column(ids, func(id string) uint64 { return r.Reservations[id].Cursor }))
-	batch.Queue(`INSERT INTO postings (id, debit, credit, amount, counterparty, memo, key, payment, fee)
-		SELECT * FROM unnest($1::text[], $2::text[], $3::text[], $4::bigint[], $5::text[], $6::text[], $7::text[], $8::text[], $9::bigint[])`,
+	batch.Queue(`INSERT INTO postings (id, debit, credit, amount, counterparty, memo, key, payment)
+		SELECT * FROM unnest($1::text[], $2::text[], $3::text[], $4::bigint[], $5::text[], $6::text[], $7::text[], $8::text[])`,
 		column(r.Postings, func(p Posting) string { return p.ID }),
 		column(r.Postings, func(p Posting) string { return p.Debit }),
 		column(r.Postings, func(p Posting) string { return p.Credit }),
@@ -151,8 +151,7 @@ func write(ctx context.Context, tx pgx.Tx, r *Round) error {
 		column(r.Postings, func(p Posting) string { return p.Counterparty }),
 		column(r.Postings, func(p Posting) string { return p.Memo }),
 		column(r.Postings, func(p Posting) string { return p.Key }),
-		column(r.Postings, func(p Posting) string { return p.Payment }),
-		column(r.Postings, func(p Posting) int64 { return p.Fee }))
+		column(r.Postings, func(p Posting) string { return p.Payment }))
 	return tx.SendBatch(ctx, &batch).Close()
 }
 
@@ -172,19 +171,4 @@ func (p Postgres) Reservations(ctx context.Context, after string) (open []bankin
 		return err
 	})
 	return open, err
-}
-
-// Postings implements banking.Lister. It reads the whole table, since only a restore calls for it, and an index would cost every payment.
-func (p Postgres) Postings(ctx context.Context, w banking.Window) (some []banking.Call, err error) {
-	err = p.transact(ctx, func(tx pgx.Tx) error {
-		rows, _ := tx.Query(ctx, `SELECT id, r.account, p.debit = $1, p.amount, p.fee, p.counterparty, p.memo, p.key, p.payment, r.cursor
-			FROM postings p JOIN reservations r USING (id)
-			WHERE id > $2 AND CASE r.cursor WHEN 0 THEN p.at BETWEEN $3 AND $4 ELSE r.cursor BETWEEN $5 AND $6 END ORDER BY id LIMIT $7`,
-			Mirror, w.After, w.Since, w.Until, w.First, w.Last, banking.MaxCalls)
-		c := banking.Call{Do: banking.Commit}
-		_, err := pgx.ForEachRow(rows, []any{&c.ID, &c.Account, &c.Incoming, &c.Amount, &c.Fee, &c.Counterparty, &c.Memo, &c.Key, &c.Payment, &c.Cursor},
-			func() error { some = append(some, c); return nil }) // It reports the query's error.
-		return err
-	})
-	return some, err
 }

@@ -25,8 +25,7 @@ CREATE TABLE IF NOT EXISTS postings (
     counterparty text NOT NULL DEFAULT '',
     memo         text NOT NULL DEFAULT '',
     key          text NOT NULL DEFAULT '',
-    payment      text NOT NULL DEFAULT '',
-    fee          bigint NOT NULL DEFAULT 0
+    payment      text NOT NULL DEFAULT ''
 );
 
 -- Where each of the wallet's IDs stands. A row is kept for good, since a call may be repeated at any time.
@@ -39,15 +38,13 @@ CREATE TABLE IF NOT EXISTS reservations (
     cursor  bigint NOT NULL DEFAULT 0 -- The greatest that its commits have had.
 );
 
--- Older tables have no cursor or fee. ALTER TABLE waits for every reader, such as a dump, even if it has nothing to do,
+-- An older table has no cursor. ALTER TABLE waits for every reader, such as a dump, even if it has nothing to do,
 -- and all other use of the table queues behind it. So it runs only if it must, and never waits for long.
 DO $$ BEGIN
-    WHILE NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = 'reservations'::regclass AND attname = 'cursor')
-       OR NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = 'postings'::regclass AND attname = 'fee') LOOP
+    WHILE NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = 'reservations'::regclass AND attname = 'cursor') LOOP
         BEGIN
             SET LOCAL lock_timeout = '100ms';
             ALTER TABLE reservations ADD COLUMN IF NOT EXISTS cursor bigint NOT NULL DEFAULT 0;
-            ALTER TABLE postings ADD COLUMN IF NOT EXISTS fee bigint NOT NULL DEFAULT 0;
             SET LOCAL lock_timeout TO DEFAULT;
             EXIT;
         EXCEPTION WHEN lock_not_available THEN

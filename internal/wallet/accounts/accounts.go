@@ -25,8 +25,6 @@ type Wallet interface {
 	Ordering(ctx context.Context, accounts []string) (map[string]bool, error)
 	// Reopened refuses while a restored ledger is getting its lost payments back.
 	Reopened(ctx context.Context) (uint64, error)
-	// EraCursor is the one after which the changes of the ledger's present era come.
-	EraCursor(ctx context.Context) (uint64, error)
 	// Resume returns a cursor itself, unless a restore has lost it. Then it returns the last that was kept.
 	Resume(ctx context.Context, after uint64) (uint64, error)
 }
@@ -99,12 +97,6 @@ func (o *Office) log(ctx context.Context, deed customer.Deed) error {
 		_, err = ask[*protocol.Escrow](ctx, o, &protocol.Administer{Slot: newSlot(), Account: client.Float, Note: deed.Note()})
 	}
 	return err
-}
-
-// Record is log for a deed of the provider's own that another part of the wallet carries out.
-func (o *Office) Record(ctx context.Context, deed customer.Deed) error {
-	deed.By = Provider
-	return o.log(ctx, deed)
 }
 
 func ask[R wire.Value](ctx context.Context, o *Office, request wire.Value) (none R, _ error) {

@@ -1,7 +1,6 @@
 package accounts
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
@@ -39,7 +38,7 @@ func live(all []*target) []*target {
 // Change acts on each account by itself. by is for the audit log.
 func (o *Office) Change(ctx context.Context, by string, c client.AccountChange) (client.ChangeResult, error) {
 	result := client.ChangeResult{Refused: map[int]*client.Error{}}
-	if refusal := cmp.Or(o.checkChange(&c), checkTheirs(by, &c)); refusal != nil {
+	if refusal := o.checkChange(&c); refusal != nil {
 		return result, refusal
 	}
 	all := o.targets(&c)
@@ -47,8 +46,6 @@ func (o *Office) Change(ctx context.Context, by string, c client.AccountChange) 
 	var err error
 	if c.Action == client.Freeze { // It reads nothing first, and must not wait for a slow closing.
 		err = o.change(ctx, deed, all)
-	} else if len(c.Theirs) > 0 {
-		err = o.alone(ctx, func() error { return o.repeatHandOver(ctx, deed, all[0], c.Theirs) })
 	} else {
 		err = o.alone(ctx, func() error { return o.change(ctx, deed, all) })
 	}

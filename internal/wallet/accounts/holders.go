@@ -63,20 +63,15 @@ func (o *Office) handOver(ctx context.Context, all []*target) error {
 		return err
 	}
 	return o.forgetHolders(ctx, live(all), func(tx *state.Tx, account string) {
-		if vacant[account] {
+		switch {
+		case vacant[account]:
 			holders.BeginAgain(tx, account, present.Cursor)
-		} else {
-			o.beginHolder(tx, account, present.Cursor)
+		case o.pooled(account):
+			holders.BeginPooled(tx, account, present.Cursor)
+		default:
+			holders.Begin(tx, account, present.Cursor)
 		}
 	})
-}
-
-func (o *Office) beginHolder(tx *state.Tx, account string, cursor uint64) {
-	if o.pooled(account) {
-		holders.BeginPooled(tx, account, cursor)
-	} else {
-		holders.Begin(tx, account, cursor)
-	}
 }
 
 func (o *Office) forgetHolders(ctx context.Context, all []*target, also func(tx *state.Tx, account string)) error {

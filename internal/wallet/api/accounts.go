@@ -38,16 +38,16 @@ func (s *server) page(r *request, address string, from uint64, backward bool) (w
 	if err := r.spend(pageCost); err != nil {
 		return wallet.Page{}, err
 	}
-	since, anothers, err := r.since()
+	since, err := r.since()
 	if err != nil {
 		return wallet.Page{}, err
 	}
 	if !backward {
-		from = max(from, since)
+		return s.core.History(r.Context(), address, max(from, since), false)
 	}
-	page, err := s.core.History(r.Context(), address, from, backward)
-	page.Events = slices.DeleteFunc(page.Events, anothers)
-	page.More = page.More && (!backward || since == 0 || page.Next > since)
+	page, err := s.core.History(r.Context(), address, from, true)
+	page.Events = slices.DeleteFunc(page.Events, func(e client.Event) bool { return e.Cursor <= since })
+	page.More = page.More && (since == 0 || page.Next > since)
 	return page, err
 }
 

@@ -32,24 +32,19 @@ func (r *request) ended() *client.Error {
 	return wallet.Refuse(unauthenticated, "this token has ended")
 }
 
-// since returns a cursor up to which a caller may read nothing, and tells any other holder's events beyond it. The provider may read every holder's.
-func (r *request) since() (_ uint64, anothers func(client.Event) bool, _ error) {
+// since returns the last cursor of what a caller may not read. The provider may read every holder's.
+func (r *request) since() (uint64, error) {
 	_, account, _ := strings.Cut(r.customer, ":")
 	if account == "" {
-		return 0, func(client.Event) bool { return false }, nil
+		return 0, nil
 	}
 	rows := r.rows.Peek()
 	if rows.Now() == 0 {
-		return 0, nil, errCatchingUp
+		return 0, errCatchingUp
 	} else if refusal := r.outlived(); refusal != nil {
-		return 0, nil, refusal
+		return 0, refusal
 	}
-	return holders.Before(rows, account), func(e client.Event) bool { return holders.Earlier(rows, account, e.Cursor) }, nil
-}
-
-// EraCursor implements accounts.Wallet.
-func (c core) EraCursor(ctx context.Context) (uint64, error) {
-	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[uint64]) { done(w.Eras().Current().Cursor, nil) })
+	return holders.Since(rows, account), nil
 }
 
 var errCatchingUp = wallet.Refuse(protocol.Unavailable, "the wallet is catching up with its ledger")

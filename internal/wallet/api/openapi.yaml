@@ -528,49 +528,6 @@ paths:
           content: {text/csv: {schema: {type: string}}}
         4XX: {$ref: "#/components/responses/Error"}
         default: {$ref: "#/components/responses/Error"}
-  /v1/lost-postings:
-    get:
-      operationId: listLostPostings
-      summary: List the postings in a bank's core whose payments a restore of the ledger has lost.
-      description: It is `unavailable` while they may still come back, and `unsupported` if the core does not list its postings. No named token may call it.
-      responses:
-        "200":
-          description: Those that are yet to be settled.
-          content:
-            application/json:
-              schema:
-                type: array
-                items:
-                  type: object
-                  properties:
-                    id: {type: string, description: The core's.}
-                    account: {type: string}
-                    incoming: {type: boolean}
-                    amount: {type: integer, format: int64}
-                    counterparty: {type: string}
-                    memo: {type: string}
-                    payment: {type: string}
-                    remedy: {type: string, enum: [put_back, carry, reverse, none], description: What settling it does. The guide for banks has each.}
-        4XX: {$ref: "#/components/responses/Error"}
-        default: {$ref: "#/components/responses/Error"}
-  /v1/lost-postings/settle:
-    post:
-      operationId: settleLostPostings
-      summary: Apply the remedies of some of those. It stops at the first that fails, and is safe to repeat.
-      requestBody:
-        required: true
-        content:
-          application/json:
-            schema:
-              type: object
-              required: [ids]
-              properties:
-                ids: {type: array, minItems: 1, maxItems: 1000, items: {type: string}}
-                dismiss: {type: boolean, description: "Close them, and move nothing."}
-      responses:
-        "200": {description: How many of them were still on the list., content: {application/json: {schema: {type: integer}}}}
-        4XX: {$ref: "#/components/responses/Error"}
-        default: {$ref: "#/components/responses/Error"}
   /v1/audit:
     get:
       operationId: getAuditLog
@@ -807,7 +764,6 @@ components:
         accounts: {type: array, minItems: 1, maxItems: 1000, items: {type: string}}
         names: {type: array, items: {type: string}, description: "With open, reopen or rename, the name of each account's holder. Only rename needs them."}
         lost: {type: boolean, description: "With close, before freezes are confirmed: a restore has lost these closings, so a bank's core may have new holders."}
-        theirs: {type: array, maxItems: 1000, items: {type: string}, description: "Repeats a change of holder that a restore has lost, without emptying the account. These are the IDs of the new holder's payments and cash. It goes with reopen of one account, or close of a pooled one, before freezes are confirmed."}
         reason: {type: string, x-maxBytes: 256, description: For the audit log. At most 256 bytes in UTF-8.}
     Cash:
       type: object
@@ -839,7 +795,7 @@ components:
         cursor: {type: integer}
         time: {type: string, format: date-time}
         by: {type: string, description: "A token's name, or provider."}
-        action: {type: string, enum: [open, freeze, unfreeze, close, deposit, withdraw, issue-token, revoke-token, set-fee, confirm, settle-posting]}
+        action: {type: string, enum: [open, freeze, unfreeze, close, deposit, withdraw, issue-token, revoke-token, set-fee, confirm]}
         subject: {type: string, description: "An account, a token's name, a fee's ledger, or what was confirmed."}
         amount: {type: integer}
         key: {type: string}

@@ -64,8 +64,6 @@ func (s *server) handlers() map[string]handler {
 		"POST /v1/accounts/{account}/withdrawals": forProvider(s.inOneEra(s.withdraw)),
 		"GET /v1/export":                          forProvider(s.export),
 		"GET /v1/audit":                           forProvider(s.audit),
-		"GET /v1/lost-postings":                   forProvider(s.inOneEra(s.lostPostings)),
-		"POST /v1/lost-postings/settle":           forProvider(s.inOneEra(s.settlePostings)),
 		"GET /v1/tokens":                          forProvider(s.listTokens),
 		"POST /v1/tokens":                         forProvider(s.inOneEra(s.issueNamedToken)),
 		"DELETE /v1/tokens/{name}":                forProvider(s.inOneEra(s.revokeToken)),

@@ -21,7 +21,7 @@ func (s *server) statement(r *request) (any, error) {
 	until, badUntil := parseTime("until", r.query("until"))
 	account, badAccount := s.core.Account(r.Context(), r.PathValue("account"))
 	era, unserved := s.core.Era(r.Context())
-	since, anothers, ended := r.since()
+	since, ended := r.since()
 	if err := cmp.Or(badFrom, badUntil, badAccount, unserved, ended); err != nil {
 		return nil, err
 	}
@@ -32,7 +32,7 @@ func (s *server) statement(r *request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	st := statement{account: account, from: from, until: until, after: max(after, since), through: protocol.Present, era: era, anothers: anothers}
+	st := statement{account: account, from: from, until: until, after: max(after, since), through: protocol.Present, era: era}
 	if !r.ProtoAtLeast(1, 1) {
 		// There are no chunks, so without a length a broken connection would look like the end.
 		// We read the statement twice, since to keep it would let a customer fill our memory.
@@ -57,7 +57,6 @@ type statement struct {
 	from, until    time.Time
 	after, through uint64
 	era            protocol.EraID
-	anothers       func(client.Event) bool
 }
 
 // writeStatement returns the cursor of the last line.
@@ -79,7 +78,7 @@ func (s *server) writeStatement(r *request, st statement, to io.Writer) (last ui
 		for _, e := range page.Events {
 			// A later page may have earlier times, if an operator has put the ledger's time back.
 			p := &e.Payment
-			if e.Cursor <= st.through && !st.anothers(e) && !p.Updated.Before(st.from) && (st.until.IsZero() || p.Updated.Before(st.until)) {
+			if e.Cursor <= st.through && !p.Updated.Before(st.from) && (st.until.IsZero() || p.Updated.Before(st.until)) {
 				_, _ = out.WriteString(statementLine(p, st.account))
 				last = e.Cursor
 			}

@@ -125,7 +125,7 @@ func (d *Desk) approve(a wallet.Approval) {
 		d.questions.push(q)
 	} else {
 		q.sender, q.deadline = a.Offer.Sender, a.Offer.Deadline
-		d.unlessDoubted(q)
+		d.unlessCredited(q)
 	}
 }
 

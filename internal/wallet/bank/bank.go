@@ -2,7 +2,7 @@
 //
 // The core reserves before a payment locks or is accepted (approvals.go). It commits or releases only when the ledger has shown how
 // the payment ended (ends.go). Nothing is written before a reserve, so the core's own list finds what a crash left behind (sweep.go).
-// Either side may be restored from a backup, so their totals are compared (compare.go), and what the ledger has lost is found and settled (lost.go, settle.go).
+// Either side may be restored from a backup, so their totals are compared (compare.go).
 package bank
 
 import (
@@ -29,8 +29,6 @@ type Wallet interface {
 	InTurn(ctx context.Context, f func()) error
 	// AskLedger sends a request until it is answered.
 	AskLedger(ctx context.Context, request wire.Value) (*protocol.Reply, error)
-	// AskAll does so for commands, unless ctx has ended. None takes effect in a later era.
-	AskAll(ctx context.Context, requests ...wire.Value) ([]*protocol.Reply, error)
 	Pay(ctx context.Context, o client.Order) (client.Payment, error)
 	Payment(ctx context.Context, sender, key string, final bool) (client.Payment, error)
 	// Incoming reads a payment that has been made to an account.
@@ -59,8 +57,6 @@ type Desk struct {
 
 	questions questions
 	forgone   sync.Map // The IDs of orders that the sweep is ending.
-	doubts    doubts
-	settling  sync.Mutex // Held from reading the lost postings to acting on them.
 	warnings  rate.Sometimes
 
 	mu     sync.Mutex
@@ -85,7 +81,6 @@ func (d *Desk) Run(ctx context.Context) {
 		}
 		parts.Go(func() { d.sweep(life) })
 		parts.Go(func() { d.backfill(life) })
-		parts.Go(func() { d.findDoubts(life) })
 		posted := new(progress)
 		parts.Go(func() { d.compare(life, posted) })
 		d.postEnds(life, posted)

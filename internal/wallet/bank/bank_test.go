@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/base64"
 	"errors"
-	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
@@ -31,8 +30,7 @@ type core struct {
 	*banks.Memory
 	fails    atomic.Value
 	unlisted atomic.Bool
-	unmarked atomic.Bool // It is as if no mark or cursor were sent.
-	released atomic.Bool // It serves only the contract of 4ac16274.
+	unmarked atomic.Bool // It is as if no mark were sent.
 }
 
 func (c *core) Reservations(ctx context.Context, after string) ([]banking.Reservation, error) {
@@ -46,8 +44,6 @@ func (c *core) Do(ctx context.Context, calls []banking.Call) ([]banking.Answer, 
 	for i := range calls {
 		if c.unmarked.Load() && strings.HasPrefix(calls[i].ID, "mark-") {
 			calls[i].ID = "nothing"
-		} else if c.unmarked.Load() {
-			calls[i].Cursor = 0
 		}
 	}
 	fails := c.fails.Load()
@@ -73,8 +69,7 @@ func newWorld(t *testing.T) *world {
 	w.Check(os.WriteFile(secretFile, base64.StdEncoding.AppendEncode(nil, secret), 0o600))
 	join := func(wallet, prefix string, balances map[string]int64) *core {
 		c := &core{Memory: banks.NewMemory(balances)}
-		handlers := map[bool]http.Handler{false: banking.Handler(c, secret), true: banking.Handler(struct{ banking.Core }{c}, secret)}
-		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { handlers[c.released.Load()].ServeHTTP(w, r) }))
+		server := httptest.NewServer(banking.Handler(c, secret))
 		t.Cleanup(server.Close)
 		w.Restart(wallet, func(n *pocket.Node) {
 			n.Config.Bank = &config.Bank{URL: server.URL, SecretFile: secretFile, Prefixes: []string{prefix}}

@@ -105,20 +105,13 @@ func (d *Desk) save(ctx context.Context, change func(*state.Tx)) error {
 func (d *Desk) postEnded(ctx context.Context, ended []client.Event) error {
 	var calls []banking.Call
 	for i := range ended {
-		if StandsFor(d.rows.Peek(), &ended[i].Payment) != "" {
-			continue
-		}
 		first := len(calls)
 		calls = d.appendEnds(calls, &ended[i].Payment, ended[i].Cursor)
-		for c, end := first, len(calls); c < end; c++ {
+		for c := first; c < len(calls); c++ {
 			if calls[c].Do == banking.Commit {
 				calls[c].Cursor = ended[i].Cursor
-				calls = d.reposted(calls, calls[c])
 			}
 		}
-	}
-	if ctx.Err() != nil { // The rows may have been dropped.
-		return ctx.Err()
 	}
 	return d.post(ctx, calls)
 }

@@ -30,11 +30,6 @@ func (d *Desk) arrivalMark(p *client.Payment) string {
 	return "mark-" + protocol.Digest("bank arrival", &p.Sender, &p.Receiver, &p.OrderTag).String()
 }
 
-// knownMark says that a credit's order has one of those two, which cannot be found from the credit.
-func knownMark(payment string) string {
-	return "mark-" + protocol.Digest("bank known", &payment).String()
-}
-
 // A span is some milliseconds that are aligned to their number, which is a power of spanRatio.
 // Any time is in ten of them, and any lost window is made of a few dozen.
 //
@@ -116,8 +111,7 @@ func (d *Desk) appendMarks(calls []banking.Call, p *client.Payment, cursor uint6
 		}
 	}
 	if id := d.arrivalMark(p); id != "" && p.State == client.Paid {
-		mark(id)
-		if mark(knownMark(p.ID)); p.Returns != "" {
+		if mark(id); p.Returns != "" {
 			for _, id := range nameMarks(p, cursor) {
 				mark(id)
 			}
@@ -132,7 +126,6 @@ func (d *Desk) appendMarks(calls []banking.Call, p *client.Payment, cursor uint6
 	case debits: // The ID of the debit is the order's.
 	case p.State == client.Paid:
 		mark(creditMark(p.Sender, p.Key))
-		mark(knownMark(p.ID))
 	default:
 		mark(orderID(p.Sender, p.Key))
 	}
@@ -148,17 +141,12 @@ func (d *Desk) appendMarks(calls []banking.Call, p *client.Payment, cursor uint6
 	return calls
 }
 
-// stateOf asks for an ID's state, by a reserve that cannot succeed.
-func stateOf(account, id string) banking.Call {
-	return banking.Call{Do: banking.Reserve, Account: account, ID: id, Amount: banking.Unpayable, Ticket: "question"}
-}
-
-// askStates asks for the states of some IDs. Each question is otherwise like the one given.
+// askStates asks for the states of some IDs, by reserves that cannot succeed. Each question is otherwise like the one given.
 func (d *Desk) askStates(like question, account string, ids []string, use func([]banking.Answer)) {
 	answers, left := make([]banking.Answer, len(ids)), len(ids)
 	for i, id := range ids {
 		q := like
-		q.call = stateOf(account, id)
+		q.call = banking.Call{Do: banking.Reserve, Account: account, ID: id, Amount: banking.Unpayable, Ticket: "question"}
 		q.answer = func(a banking.Answer) {
 			answers[i] = a
 			if left--; left == 0 {

@@ -17,11 +17,8 @@ func settlementMemo(standsFor protocol.PaymentID) string {
 	if standsFor == (protocol.PaymentID{}) {
 		return advanceMemo
 	}
-	return InPlaceOf(standsFor.String())
+	return inPlaceOfMemo + standsFor.String()
 }
-
-// InPlaceOf is the memo of a transfer that stands for a payment.
-func InPlaceOf(payment string) string { return inPlaceOfMemo + payment }
 
 // Settles reports whether a view is of such a transfer. It returns the ID of the payment that it stands for, or "" for an advance to a payer.
 // No other transfer of the suspense account has a memo.

@@ -80,7 +80,7 @@ func OwnsUnmarked(v state.View, account string, made protocol.Instant) bool {
 
 // Earlier reports whether a change to an account was an earlier holder's.
 func Earlier(v state.View, account string, cursor uint64) bool {
-	return cursor != 0 && cursor <= Since(v, account) && !adopted(v, account, cursor)
+	return cursor != 0 && cursor <= Since(v, account)
 }
 
 // markAt is where a nonce's secret part ends. No more can be guessed, and each byte is kept in a note and in every stub.

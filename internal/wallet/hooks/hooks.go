@@ -16,7 +16,6 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet"
-	"example.com/relay/internal/wallet/bank"
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/hooks/owed"
 	"example.com/relay/internal/wallet/outcomes"
@@ -68,7 +67,7 @@ func (p *Poster) Run(ctx context.Context) error {
 			return nil
 		}
 		var set *owed.Set
-		names := naming{ledger: p.ledger, rows: p.rows}
+		names := naming{ledger: p.ledger}
 		err = p.rows.Read(life, func(v state.View) (err error) {
 			if set, names.Untimed, err = owed.Load(v); err == nil {
 				names.lastPlaced, err = owed.LastPlaced(v)
@@ -155,7 +154,6 @@ func (p *Poster) Owed(ctx context.Context, after uint64) (client.Webhooks, error
 // That of an offer or a refusal names a cursor, and a time too, since a lost change may have had that cursor.
 type naming struct {
 	ledger string
-	rows   *state.Store // Or nil.
 	owed.Untimed
 	lastPlaced, lost protocol.Instant
 }
@@ -192,14 +190,10 @@ func (n naming) mayHaveHadAnotherID(p *client.Payment) bool {
 	return n.lost != 0 && p.State == client.Paid && protocol.Instant(p.Prepared) <= n.lost && n.lost <= protocol.InstantOf(p.Updated)
 }
 
-// standsFor turns a transfer that settles a break or a lost posting into its payment, of which the endpoint may have heard before the restore.
+// standsFor turns a transfer that settles a break into its payment, of which the endpoint may have heard before the restore.
 // If that is put back after all, the customer has it twice and repays one. To the endpoint, both of those are repeats.
 func (n naming) standsFor(p *client.Payment) *client.Payment {
 	id, settles := customer.Settles(n.ledger, p)
-	if !settles && n.rows != nil {
-		id = bank.StandsFor(n.rows.Peek(), p)
-		settles = true
-	}
 	if !settles || id == "" {
 		return p
 	}

@@ -7,10 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"reflect"
 	"slices"
 	"strings"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -122,20 +120,6 @@ var rules = []struct {
 		look := banking.Call{Do: banking.LookUp, Account: banking.Pool}
 		got := t.do(look, t.call(banking.Commit, "a", 10), t.call(banking.Commit, "b", -3), look)
 		t.require(got[3].Mirror == got[0].Mirror+7, "a credit of 10 and a debit of 3 take its mirror from %d to %d", got[0].Mirror, got[3].Mirror)
-	}},
-	{"If it says that it lists its postings, it lists each whole, by its greatest cursor or else by its time.", func(t *trial) {
-		core, ok := t.core.(banking.Lister)
-		if !ok || !t.do(banking.Call{Do: banking.LookUp, Account: banking.Pool})[0].Lists {
-			return
-		}
-		at := func(cursor uint64, c banking.Call) banking.Call { c.Cursor = cursor; return c }
-		debit, credit, moved := t.call(banking.Commit, "a", -10), t.call(banking.Commit, "b", 5), t.call(banking.Commit, "c", 5)
-		debit.Fee, debit.Key, debit.Payment = 2, "key", "payment"
-		t.want(committed, at(6, debit), at(7, debit), debit, credit, at(7, moved), at(8, moved))
-		got, err := core.Postings(t.ctx, banking.Window{First: 7, Last: 7, Since: time.Now().Add(-time.Hour), Until: time.Now().Add(time.Hour), After: t.run})
-		t.require(err == nil, "%w", err)
-		got = slices.DeleteFunc(got, func(c banking.Call) bool { return c.ID > moved.ID })
-		t.require(slices.EqualFunc(got, []banking.Call{at(7, debit), credit}, func(a, b banking.Call) bool { a.Do = b.Do; return reflect.DeepEqual(a, b) }), "it lists %+v", got)
 	}},
 	{"A commit is taken whatever its memo says.", func(t *trial) {
 		call := t.call(banking.Commit, "a", 1)
