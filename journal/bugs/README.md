@@ -803,7 +803,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2407](2407-a-standby-gap-is-too-short.md) | A | A connector with a standby can miss a claim on a pair that the standby's file lacks | a review | fixed | `TestAWaitingNodeClaimsAtOnceOnAPairThatItsFileLacks` |
 | [2408](2408-a-hop-expires-during-a-restore.md) | A | The suspense account or a connector bears a universal payment whose hop expired during a restore | a review | **open** | `TestNobodyElseBearsAUniversalPaymentWhoseOriginIsDownThroughTheOutage` |
 | [2409](2409-refunded-turns-into-refused.md) | B | After a restore, a repeat of an order that was told `refunded` is told `refused` | a review | fixed | `TestAnOrderThatWasRefundedIsStillRefundedAfterARestore` |
-| [2410](2410-a-lost-payment-stays-posted.md) | A | A payment that a restore loses for good stays posted in a bank's core | a review | fixed | `TestThePoolEqualsItsMirrorAfterAPaymentIsLostForGood` |
+| [2410](2410-a-lost-payment-stays-posted.md) | A | A payment that a restore loses for good stays posted in a bank's core | a review | **open** | `TestThePoolEqualsItsMirrorAfterAPaymentIsLostForGood` |
 | [2411](2411-reconciling-misses-hops.md) | A | Reconciling does not put back every hop that has a survivor | a review | fixed | `TestAPayoutOnAForgottenLedgerIsFound` |
 | [2412](2412-a-ledger-that-went-back-serves-on.md) | A | A ledger that has gone back serves on while all its witnesses are down | a review | **open** | `TestALedgerThatHasGoneBackWaitsForItsOnlyWitness` |
 | [2413](2413-escrows-of-a-wound-up-committee.md) | A | Atomic escrows that no member has decided stay locked if a wound-up committee has a silent member | a review | fixed | `TestAWoundUpCommitteeDecidesEveryPaymentThoughOneMemberIsSilent` |
@@ -875,7 +875,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2594](2594-a-refunded-order-pays-after-a-restore.md) | A | An order that was told "refunded" is paid after a restore | an independent trial | fixed | `TestAnOrderWhoseEndARestoreHasLostIsNotTriedAgain` |
 | [2595](2595-unreadable-fees-charge-nothing.md) | B | Fees that cannot be read are taken for none | a review | fixed | `TestFeesThatCannotBeReadAreNotTakenForNone` |
 | [2596](2596-a-waiting-order-pays-the-next-holder.md) | A | An order with a receiver's name waits, and then pays the next holder of the receiver's account | a review | fixed | `TestAnOrderThatWaitedDoesNotPayItsReceiversNextHolder` |
-| [2597](2597-a-lost-reopening.md) | B | Holders' histories are not told apart where a restore has lost a reopening | a review | fixed | `TestARestoreThatLosesAReopeningKeepsTheHoldersApart` |
+| [2597](2597-a-lost-reopening.md) | B | Holders' histories are not told apart where a restore has lost a reopening | a review | **open** | `TestARestoreThatLosesAReopeningKeepsTheHoldersApart` |
 | [2598](2598-a-paused-wallet-pays-a-refused-order.md) | A | A wallet that was paused through a restore pays an order that its standby had refused | an independent trial | fixed | `TestAConfirmationRevivesNoOrderFromBeforeTheRestore` |
 | [2599](2599-waiting-orders-are-unlisted.md) | B | The list of payments under way lacks waiting orders just after a start or a restore | an independent trial | fixed | `TestTheOrdersUnderWayAreNotListedUntilTheKeptOnesAreTakenUp` |
 | [2620](2620-a-lost-return-is-made-again.md) | A | A return within one bank that a restore loses can be made again | a review | fixed | `TestALostReturnWithinOneBankIsNotMadeAgain` |
@@ -920,7 +920,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2741](2741-the-audit-reports-what-it-could-not-read.md) | B | The audit reports losses for escrows that are only late, and breaches for what it could not read | a review | fixed | `TestWhatWasNotReadIsNeitherPassedNorABreach` |
 | [2742](2742-links-are-dry-after-an-overload.md) | E | After a minute of overload, about one payment in a hundred is still slow or refused 20 s later | a benchmark | **open** | `TestANetworkRecoversFromAMinuteOfOverload` |
 | [2760](2760-a-replaced-key-is-no-theft.md) | A | What a thief of a wallet's key file wrote stays in force after `keygen --replace` | a review | fixed | `TestWhatAThiefPlantedIsInDoubtOnceALostKeyIsReplaced` |
-| [2761](2761-an-earlier-release-left-no-trace.md) | A | An order that an earlier release paid can pay again if a restore loses it | a review | fixed | `TestAnOrderThatIsLostBeforeItIsMarkedIsNotCreditedAgain` |
+| [2761](2761-an-earlier-release-left-no-trace.md) | A | An order that an earlier release paid can pay again if a restore loses it | a review | **open** | `TestAnOrderThatIsLostBeforeItIsMarkedIsNotCreditedAgain` |
 | [2762](2762-a-thiefs-settings-stand.md) | B | Changes of holder that a thief of a wallet's key wrote, and its deletions, stand after the revocation | a review | **open** | `TestAChangeOfHolderThatAThiefWroteEndsWithTheRemedy` |
 | [2763](2763-an-unpaid-order-is-forgotten.md) | B | An order that ended unpaid in a restore's lost window can end otherwise when it is repeated | a review | **open** | `TestAnOrderThatEndedUnpaidIsNotPaidAfterARestore` |
 | [2764](2764-an-outage-is-called-busy.md) | B | An order whose deadline passes in an outage is told that the wallet is `busy` | an independent trial | fixed | `TestAnOrderWhoseDeadlinePassesInAnOutageIsNotCalledBusy` |
