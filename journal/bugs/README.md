@@ -1051,5 +1051,6 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [3073](3073-a-revocation-voids-the-traces.md) | A | A lost payout is not made again if its connector has revoked its key, lost its disk and raised the price | an independent trial | **open** | `TestAConnectorPaysAgainAtAPriceThatItTracedAfterItsKeyWasStolen` |
 | [3085](3085-an-old-notary-ends-its-successor.md) | D | A notary that started while it was cut off ends its successor | an independent trial | fixed | `TestANotaryThatNeverJoinedDoesNotEndItsSuccessor` |
 | [3086](3086-an-outdated-folder-counts-again.md) | A | A log that was set aside long ago stands for a later one that is given up | an independent trial | fixed | `TestAnOutdatedLogStaysSoWhenALaterOneIsGivenUp` |
+| [3105](3105-a-lost-closing-given-twice.md) | B | A pooled holder loses its own payments if `close --lost` is given twice | an independent trial | **open** | `TestALostClosingThatIsRepeatedTwiceCountsOneHolder` |
 
 <!-- lab/bugs/list ends here. -->
