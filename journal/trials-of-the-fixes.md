@@ -79,6 +79,17 @@ These are of 28f9d769, in which wallets also keep signatures on disk (2720). All
 `chaos --seconds 50` passed by turns on both 4ac16274 and ded71355, with seeds 52001 to 52003 and no breach. Its p99 was 473, 489 and 474 ms before, and 505, 567 and 474 ms after.
 Three earlier runs of its full 300 s were cut off by a time limit of our own, and show nothing. A run that is interrupted says that its open escrows are overdue, which misled us at first.
 
+## The long tests
+
+| Part | Run at | Result |
+|---|---|---|
+| `seeds` | 14199181 | One seed failed, 2526 of `--keys`. The audit did not know that a robbed wallet cannot vouch for what its thief sent. A trial found our first correction too wide, and it is narrower now. |
+| `planted` | 14199181 | Five planted bugs were missed. [Checks were added](loosened-checks.md) for them. |
+| `timed` | d45b6259 | 63 of 65 passed, while other work shared the machine. |
+
+Both timed failures were lateness alone, and neither is mended. In `TestMadeUpPaymentsDelayNobody` a refund took 2.3 s, as in bug 414.
+`TestNotariesThatAreShortOfCPUCostOnlyTimeAndRefusals` had 4,645 escrows settle up to 6.4 s late, beside another test of overload. Four copies at once, each on eight cores of its own, all failed too, two of them without the change for 936. Alone it passed. So neighbours are enough to bring on bug 2740.
+
 ## Checks that changed
 
 The trials read the changed tests, and found them as strict as before, with these exceptions. Each follows a change of behaviour that was meant.
@@ -111,7 +122,7 @@ The trials read the changed tests, and found them as strict as before, with thes
 - **Since 2773 a sender's wallet can claim for a connector, and so hide one that fails to.** Stories and two random seeds in five drop the spare signatures. Seeds with a restore, and tests on processes, do not.
 - **`lab/life` would not find 2767, 2774 or 2778 again.** While 2597 is open, a holder whose reopening is lost makes no payment across ledgers.
 - `TestTwoAccountsCannotFrameAConnector` rests on speed: with three copies to a core it failed 7 runs of 12. It has moved to `lab/long`, and CI has a twin on virtual time. A trial found that neither fails when the original fix is undone, so that fix has no guard.
-- Trials have only read, or have not seen, the fixes 494, 686, 712, 973, 984, 1460, 2141, 2425, 2701, 2779, 2795, 2829, 2930, 2931, 3071 and 3072.
+- Trials have only read, or have not seen, the fixes 494, 686, 712, 973, 984, 1460, 2141, 2425, 2701, 2779, 2795, 2829, 2930, 2931, 3071 and 3072, or the refusals of 2794 and 2945. Their scripts for 3061 and 3062 passed on the old code too.
 
 ## The last trials' leads
 

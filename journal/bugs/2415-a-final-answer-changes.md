@@ -17,3 +17,6 @@ So it needs a new question to the origin, and a change of the model. That is not
 To call such a refund `pending` in the wallet alone would leave every offer that an ordinary restore catches without an end.
 
 By reading, the review's other case is no bug: a key whose payment is a `blocked` break is `unavailable`.
+
+**What was tried.** A connector listed a break that kept its escrow frozen while the hop before it could still be paid. That passed two new tests in the simulator, and has yet to be merged and tried.
+It leaves the case of a hop that is itself `blocked`. To keep that frozen too let a cheat who underpays lock an honest connector's money, and reconciling never ended.
