@@ -77,6 +77,7 @@ These are of 28f9d769, in which wallets also keep signatures on disk (2720). All
 | 55003 | 1.96; 281 | 1.98; 291 | 2.36; 210 | 2.45; 226 |
 
 `chaos --seconds 50` passed by turns on both 4ac16274 and ded71355, with seeds 52001 to 52003 and no breach. Its p99 was 473, 489 and 474 ms before, and 505, 567 and 474 ms after.
+It passed on b3ad5df9 too, with seeds 56001 to 56003. Its p99 was 569, 551 and 714 ms on 4ac16274, and 468, 600 and 750 ms after.
 Three earlier runs of its full 300 s were cut off by a time limit of our own, and show nothing. A run that is interrupted says that its open escrows are overdue, which misled us at first.
 
 ## The long tests
@@ -161,4 +162,5 @@ Their records had not been kept, so we made three more runs, two of them with th
 These were seen once. Their runs' records are not in the project.
 
 - `GET /v1/audit` failed once after a restore, and a few networks did not start. Three more runs with restores read all its pages. Trials with fixed ports shared their machine with tests that take any below 32768, which may be all that it was.
+- One quote ignored `max_hold` just after its connector had restarted. By reading, a wallet forgets `Limits` when a link ends but keeps the listing, so a quote that is not firm may then ignore them.
 - `lost-site` had 343 takeovers as it started on eight cores. Since 2407 a waiting node links to every replica, which may make that and 2100 worse.

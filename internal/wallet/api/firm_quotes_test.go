@@ -67,13 +67,20 @@ func wantFirmQuoteHonoured(t *testing.T, allForget bool) {
 				_, err := one.Disk.Stat(one.Disk.PathJoin(one.Config.Resolve(one.Config.Data), "firm.json"))
 				return err == nil
 			})
-			n.Restart("AB", func(one *pocket.Node) {
-				one.Wrap = nil
-				if allForget {
-					one.Disk = memdisk.New()
-				}
-				change(&one.Config.Connector.Pairs[0])
+			// Until the wallet has noticed that its link has ended, it says that it is ready, with the old listing.
+			n.Stop("AB")
+			n.Eventually("the wallet to miss the connector", func() bool {
+				info, err := n.Wallet("A").Info(t.Context())
+				return err == nil && info.Unheard > 0
 			})
+			one := n.Nodes["AB"]
+			one.Wrap = nil
+			if allForget {
+				one.Disk = memdisk.New()
+			}
+			change(&one.Config.Connector.Pairs[0])
+			n.Start("AB")
+			n.Ready()
 			if allForget {
 				n.Restart("A/wallet", func(w *pocket.Node) { w.Disk = memdisk.New() })
 			}
