@@ -1,0 +1,16 @@
+# 3160. A payroll with "January salary in USD" under "Message to beneficiary" is read as KES
+
+- State: open
+- Class: B
+- Takes: plain use
+- Found by: an independent trial
+- Tests: `TestAHeadingThatEndsInAPersonHidesNoCurrency`
+
+**How it shows.** A row of 500 pays 500 KES, and the command exits with 0. So it does under "Note to employee", "Reference for beneficiary" and "Remarks for staff", and beside an empty column that is headed "All amounts in USD".
+That was so in 2 runs of 2 on real processes. Under "Remarks" the file is refused.
+
+**Promise broken.** The payroll guide refuses another currency in "any column but one of names".
+
+**Cause.** It remains of [2931](2931-a-heading-hides-a-currency.md). `nameHeading` takes any heading that ends in a word for a person as one of names. Nothing reads the heading of an ignored column for a currency.
+
+The rule also errs the other way: "BOB" under "Name on account" or "Employee name (as per ID)" has its file refused.
