@@ -74,7 +74,7 @@ func (r *Replica) archiveView() archive.View {
 		v.Signer.History, v.Signer.Reticent = v.Eras[0].ID.String(), r.group.Revision() < roster.StrictBook
 	}
 	if era := v.Eras.Current(); era.Restored() {
-		v.Signer.Era = era.ID.String()
+		v.Signer.Era, v.Exact = era.ID.String(), r.book.History().Exact()
 	}
 	if self := r.directory.Member(r.name); self != nil {
 		v.Signer.Firm = self.Firm

@@ -54,15 +54,20 @@ func TestAVouchAloneDoesNotLetAMovedMajorityServe(t *testing.T) {
 
 func TestAnOldVolumeDoesNotSpeakForTheUncommittedEndOfABackup(t *testing.T) {
 	t.Parallel()
-	restoreWithUncommitted(t, 1)
+	restoreWithUncommitted(t, 1, RestoreOptions{})
 }
 
 func TestAnOldVolumeDoesNotSpeakForAnUncommittedEndThatIsLongerThanIt(t *testing.T) {
-	bugs.Open(t, 2951, bugs.Always)
-	restoreWithUncommitted(t, 12)
+	t.Parallel()
+	restoreWithUncommitted(t, 12, RestoreOptions{})
 }
 
-func restoreWithUncommitted(t *testing.T, transfers int) {
+func TestAnOldVolumeDoesNotSpeakForAnUncommittedEndInAWidenedWindow(t *testing.T) {
+	bugs.Open(t, 3240, bugs.Always)
+	restoreWithUncommitted(t, 12, RestoreOptions{LostSince: 1})
+}
+
+func restoreWithUncommitted(t *testing.T, transfers int, o RestoreOptions) {
 	c := forgetful(t, 3, 0).up()
 	c.payOverTime(5)
 	deposed := c.leader()
@@ -79,7 +84,7 @@ func restoreWithUncommitted(t *testing.T, transfers int) {
 	c.forget()
 	cold := c.leader().backUp()
 
-	era := c.restore(backup, RestoreOptions{})
+	era := c.restore(backup, o)
 	for _, h := range c.replicas[1:] {
 		_, err := vfs.Clone(cold, h.disk, "/data/archive", "/data/archive", vfs.CloneSync)
 		must(t, err)
@@ -102,11 +107,18 @@ func restoreWithUncommitted(t *testing.T, transfers int) {
 	for _, v := range h.volumes() {
 		if !slices.Contains(old, v) && v.Last <= max(era.Last, old[len(old)-1].Last) {
 			must(t, h.disk.Rename("/data/archive/"+v.Name, "/"+v.Name))
+		} else if _, err := h.disk.Stat("/data/archive/" + v.Name + ".resealed"); err == nil { // A new one has an old one's name.
+			must(t, h.disk.Rename("/data/archive/"+v.Name, "/"+v.Name))
+			must(t, h.disk.Rename("/data/archive/"+v.Name+".resealed", "/data/archive/"+v.Name))
 		}
 	}
 	if got, _ := c.member("wallet").history("1", false); slices.Contains(got, lost[0]) {
-		t.Error("the history has a transfer that the restore gave up, in place of one that it kept")
+		t.Fatal("the history has a transfer that the restore gave up, in place of one that it kept")
 	}
+	c.await("the history that was kept", time.Minute, func() bool {
+		got, refusal := c.member("wallet").history("1", false)
+		return refusal == protocol.OK && slices.Equal(got, want)
+	})
 }
 
 func TestAReplicaMayNotStopWhileAnotherIsFarBehind(t *testing.T) {

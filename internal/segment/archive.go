@@ -178,14 +178,14 @@ func (a *Archive) CheckSeal(v Volume, reader Signer) error {
 	return err
 }
 
-// EraOf returns the Era of a volume's signer.
-func (a *Archive) EraOf(v Volume) (string, error) {
+// EraOf returns the Era of a volume's signer, and whether the seal would have named one.
+func (a *Archive) EraOf(v Volume) (era string, told bool, _ error) {
 	s, err := a.within(v.Name).readSeal(v.Name)
 	if err != nil {
-		return "", err
+		return "", false, err
 	}
-	_, era, _ := strings.Cut(s.Subject, inEra)
-	return era, nil
+	_, era, _ = strings.Cut(s.Subject, inEra)
+	return era, strings.Contains(s.Subject, inHistory), nil
 }
 
 // SetAsideNameless moves the volumes whose seals name no history into a folder within the archive, and returns how many there were.

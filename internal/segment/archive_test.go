@@ -283,3 +283,22 @@ func TestARevokedSealerIsNamedAsItMustBeTrusted(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestAVolumeThatIsMadeAgainAfterARestoreNamesTheNewEra(t *testing.T) {
+	t.Parallel()
+	disk := vfs.NewMem()
+	a, by := newArchive(disk), signer
+	by.History = "first"
+	for _, by.Era = range []string{"", "second"} {
+		check(disk.RemoveAll(dir))
+		m := newModel(disk, 1, 250)
+		for m.turn(a, by, 0).First < 3 {
+		}
+		m.compareAll(t, a)
+		for _, v := range must(a.Volumes()) {
+			if era, told, err := a.EraOf(v); era != by.Era || !told || err != nil {
+				t.Errorf("%s names the era %q and not %q: %v", v.Name, era, by.Era, err)
+			}
+		}
+	}
+}

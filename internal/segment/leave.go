@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -125,13 +126,22 @@ func (a *Archive) begin(volume folder) error {
 }
 
 // finish gives a whole volume its name. One that has the name already is as good, if it is sound, and is otherwise set aside.
+// So is one whose seal has another subject: a reader may believe only what was sealed since a restore.
 func (a *Archive) finish(volume folder, name string) error {
 	there := a.within(name)
 	if _, err := a.disk.Stat(there.dir); err == nil {
+		why := ".damaged"
 		if s, err := there.readSeal(name); err == nil && there.checkFiles(s, false) == nil {
-			return errors.Join(a.disk.RemoveAll(volume.dir), files.SyncDir(a.disk, a.dir))
+			fresh, err := volume.readSeal(name)
+			if err != nil {
+				return errors.New("reading a new seal back: " + err.Error()) // Not ErrDamaged, since the log is sound.
+			}
+			if fresh.Subject == s.Subject || !strings.Contains(s.Subject, inHistory) {
+				return errors.Join(a.disk.RemoveAll(volume.dir), files.SyncDir(a.disk, a.dir))
+			}
+			why = ".resealed"
 		}
-		if err := a.setAside(name); err != nil {
+		if err := a.setAside(name, why); err != nil {
 			return err
 		}
 	}
@@ -139,14 +149,14 @@ func (a *Archive) finish(volume folder, name string) error {
 }
 
 // setAside keeps any that was set aside before under the same name.
-func (a *Archive) setAside(name string) error {
+func (a *Archive) setAside(name, why string) error {
 	names, err := a.disk.List(a.dir)
 	if err != nil {
 		return err
 	}
-	aside := name + ".damaged"
+	aside := name + why
 	for n := 2; slices.Contains(names, aside); n++ {
-		aside = fmt.Sprint(name, ".damaged.", n)
+		aside = fmt.Sprint(name, why, ".", n)
 	}
 	return a.disk.Rename(a.path(name), a.path(aside))
 }

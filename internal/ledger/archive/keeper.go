@@ -46,6 +46,7 @@ type View struct {
 	Log    *segment.Log
 	From   uint64 // The last cursor that is not at hand.
 	Eras   protocol.Lineage
+	Exact  []protocol.EraID // Those whose lost windows were surely not widened.
 	Signer segment.Signer
 	Peers  []string
 	Dawn   protocol.Instant // No record is earlier.

@@ -77,7 +77,7 @@ func clip(cursor uint64, eras protocol.Lineage) uint64 {
 func (v *View) list(shelf *segment.Archive) ([]segment.Volume, error) {
 	volumes, err := shelf.Volumes()
 	for i := range v.Eras {
-		if failed := clipVolumes(shelf, volumes, v.Eras[i:]); failed != nil {
+		if failed := clipVolumes(shelf, volumes, v.Eras[i:], slices.Contains(v.Exact, v.Eras[i].ID)); failed != nil {
 			return nil, failed
 		}
 	}

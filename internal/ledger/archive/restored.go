@@ -12,7 +12,7 @@ import (
 // clipVolumes ends each volume before what the first of some eras may have given up. The others are those that followed.
 //
 // The end of a backup's log may never have been committed. The lost history then gave the same cursors to other changes.
-func clipVolumes(shelf *segment.Archive, volumes []segment.Volume, eras protocol.Lineage) error {
+func clipVolumes(shelf *segment.Archive, volumes []segment.Volume, eras protocol.Lineage, exact bool) error {
 	e := eras[0]
 	if !e.Restored() {
 		return nil
@@ -27,10 +27,12 @@ func clipVolumes(shelf *segment.Archive, volumes []segment.Volume, eras protocol
 		if v.Last <= e.Kept.Cursor || v.After >= e.Last {
 			continue
 		}
-		sealedIn, err := shelf.EraOf(*v)
+		sealedIn, told, err := shelf.EraOf(*v)
 		switch {
 		case v.Last > e.Cursor, slices.ContainsFunc(eras, func(since protocol.Era) bool { return since.ID.String() == sealedIn }):
 			superseded = min(superseded, max(v.After, e.Kept.Cursor))
+		case told && exact: // The backup had the rest in its log, so that is sealed anew.
+			v.Last = e.Kept.Cursor
 		case err == nil, errors.Is(err, segment.ErrDamaged), errors.Is(err, fs.ErrNotExist):
 			older = append(older, v)
 		default:

@@ -96,3 +96,15 @@ func (h *History) Dawn(first protocol.Instant) protocol.Instant {
 	}
 	return first
 }
+
+// Exact returns the eras whose Kept is surely where the backup's committed entries ended.
+// A lost window is widened only to a head that Before returns, which is never within a reign.
+func (h *History) Exact() (exact []protocol.EraID) {
+	for _, e := range h.eras {
+		i, between := slices.BinarySearchFunc(h.reigns, e.Kept.Index, func(r reign, index uint64) int { return cmp.Compare(r.Before.Index, index) })
+		if e.Restored() && i > 0 && !between {
+			exact = append(exact, e.ID)
+		}
+	}
+	return exact
+}
