@@ -162,5 +162,5 @@ Their records had not been kept, so we made three more runs, two of them with th
 These were seen once. Their runs' records are not in the project.
 
 - `GET /v1/audit` failed once after a restore, and a few networks did not start. Three more runs with restores read all its pages. Trials with fixed ports shared their machine with tests that take any below 32768, which may be all that it was.
-- One quote ignored `max_hold` just after its connector had restarted. By reading, a wallet forgets `Limits` when a link ends but keeps the listing, so a quote that is not firm may then ignore them.
+- One quote ignored `max_hold` just after its connector had restarted. That was [bug 3220](bugs/3220-a-quote-forgets-a-connectors-limits.md).
 - `lost-site` had 343 takeovers as it started on eight cores. Since 2407 a waiting node links to every replica, which may make that and 2100 worse.

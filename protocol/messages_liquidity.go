@@ -32,7 +32,7 @@ func (m *Room) Code(c *wire.Coder) {
 }
 
 // Limits has the largest and the longest payments that a connector takes. It comes just before a Listing,
-// and stands until the next, or until the link ends. A connector that has never had any need not send it.
+// and stands until the next, or until a Listing comes on a new link. A connector that has never had any need not send it.
 type Limits struct {
 	Pairs []Limit       // Those that have a largest payment.
 	Hold  time.Duration // The longest that a payment may lock its money, or zero if it does not say.

@@ -106,3 +106,37 @@ func TestALockLimitOfZeroIsNotTakenForTheDefault(test *testing.T) {
 		t.Errorf("the least allowed is 1, and the order gets %s", response.Status)
 	}
 }
+
+func TestAQuoteKeepsToTheLimitsOfAConnectorThatIsDown(test *testing.T) {
+	slow.Test(test)
+	t := newLonePair(test, func(t lonePair) {
+		t.rewrite(t.file, "max_hold = '1h0m0s'", "max_hold = '1m'")
+		t.rewrite(t.file, "\nfee = 1", "\nlargest = 500\nfee = 1")
+	})
+	tooLarge := client.Order{Sender: "A:1", Receiver: "B:1", Amount: 600}
+	tooLong := client.Order{Sender: "A:1", Receiver: "B:1", Amount: 100, Deadline: time.Now().Add(10 * time.Minute)}
+	wantRefused := func(when string, o client.Order, want protocol.Refusal) {
+		quote, err := t.sender.Quote(t.Context(), o)
+		if refusal, ok := errors.AsType[*client.Error](err); !ok || refusal.Code != string(want) {
+			t.Errorf("%s, a quote that should be %s has the cost %d: %v", when, want, quote.Cost, err)
+		}
+	}
+	missed := func() bool {
+		info, err := t.sender.Info(t.Context())
+		return err == nil && info.Unheard > 0
+	}
+	wantRefused("with K up", tooLarge, protocol.NoLiquidity)
+	wantRefused("with K up", tooLong, protocol.TooMuchTime)
+
+	t.net.Kill("K")
+	t.eventually("the wallet to miss K", missed)
+	wantRefused("with K down", tooLarge, protocol.NoLiquidity)
+	wantRefused("with K down", tooLong, protocol.TooMuchTime)
+
+	t.net.Stop("A/wallet")
+	t.check(t.net.Start("A/wallet"))
+	t.check(t.net.WaitFor(t.Context(), "A/wallet"))
+	tooLarge.Mode, tooLong.Mode = client.Universal, client.Universal
+	wantRefused("after the wallet's restart", tooLarge, protocol.Unavailable)
+	wantRefused("after the wallet's restart", tooLong, protocol.Unavailable)
+}

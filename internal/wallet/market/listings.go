@@ -56,6 +56,9 @@ func (m *Market) listed(p *Peer, l *protocol.Listing) {
 		return
 	}
 	m.setLinked(p, true)
+	if p.oldLimits {
+		p.limits = nil // It would have sent any before this.
+	}
 	waiting := p.unread != nil
 	p.unread = l
 	if !waiting && !m.readListing(p) {

@@ -14,7 +14,8 @@ type outlook struct {
 	accounts   []*account       // A connector's. It has few.
 	pledge     protocol.Pledge  // The one that came with the listing that we have read,
 	nextPledge protocol.Pledge  // and the latest.
-	limits     *protocol.Limits // Nil unless it has sent some on this link.
+	limits     *protocol.Limits // Those of its listing, if that is first-hand and came with any.
+	oldLimits  bool             // They came on a link that has ended.
 	doubted    protocol.Instant // Until then we ask it first,
 	firmly     protocol.Instant // and until then however often it says yes.
 	lateNos    int              // In a row, each soon after we had stopped asking.
@@ -51,9 +52,9 @@ func (o *outlook) open(ledger string) *account {
 	return a
 }
 
-// forgetRooms follows the end of a link.
+// forgetRooms follows the end of a link. The limits stay, since the listing does.
 func (o *outlook) forgetRooms() {
-	o.limits = nil
+	o.oldLimits = true
 	for _, a := range o.accounts {
 		a.told = false
 	}
@@ -84,7 +85,7 @@ func (m *Market) roomed(p *Peer, msg *protocol.Room) {
 func (p *Peer) limited(msg *protocol.Limits) {
 	overlong := func(l protocol.Limit) bool { return max(len(l.From), len(l.To)) > protocol.MaxName }
 	if p.Role == config.Connector && p.watched && len(msg.Pairs) <= protocol.MaxPairs && !slices.ContainsFunc(msg.Pairs, overlong) {
-		p.limits = msg
+		p.limits, p.oldLimits = msg, false
 	}
 }
 
@@ -122,6 +123,9 @@ func (o *outlook) MayHold(now protocol.Instant, ledger string, amount protocol.A
 
 // Offered is false of a pair that is listed only for the quotes that are still firm.
 func Offered(e *Edge, _ protocol.Amount) bool { return e.Connector.limits.Largest(&e.Pair) > 0 }
+
+// Unknowable is true of a connector that has not told us its limits, and cannot be asked. Hearsay and saved listings lack them.
+func Unknowable(e *Edge) bool { return !e.Connector.firstHand && !e.Connector.Reachable() }
 
 // WithinLimits reports whether an edge may pay out an amount, by its pair's largest payment and by what its connector has said of its ceiling.
 func WithinLimits(e *Edge, out protocol.Amount) bool {
