@@ -21,12 +21,13 @@ import (
 
 // payrollFlags are what pay asks when it pays from a file.
 type payrollFlags struct {
-	file, results string
-	dry, retry    bool
+	file, results, currency string
+	dry, retry              bool
 }
 
 func (f *payrollFlags) addTo(cmd *cobra.Command, key *string) {
 	cmd.Flags().StringVar(&f.file, "file", "", "pay each row of this CSV `file`, which has the columns receiver, amount and perhaps memo")
+	cmd.Flags().StringVar(&f.currency, "currency", "", "with --file: the `codes` of what the amounts are in, as in KES or KES,JPY; a title that is not understood needs it")
 	cmd.Flags().BoolVar(&f.dry, "dry-run", false, "with --file: check and price every row, and send nothing")
 	cmd.Flags().BoolVar(&f.retry, "retry-failed", false, "with --file: send again the rows that failed in an earlier run")
 	cmd.Flags().StringVar(&f.results, "results", "", "with --file: write each row's outcome to this `file` (default: beside it, as NAME.results.csv)")
@@ -37,7 +38,7 @@ func (f *payrollFlags) addTo(cmd *cobra.Command, key *string) {
 	cmd.Args = func(cmd *cobra.Command, args []string) error {
 		switch {
 		case f.file == "" && *f != payrollFlags{}:
-			return errors.New("--dry-run, --retry-failed and --results go with --file: to price one payment, use \"relay quote\"")
+			return errors.New("--currency, --dry-run, --retry-failed and --results go with --file: to price one payment, use \"relay quote\"")
 		case f.file == "":
 			return forOne(cmd, args)
 		case len(args) != 1:
@@ -57,6 +58,7 @@ func (s *session) payFile(ctx context.Context, wallet *client.Client, sender, na
 		return err
 	}
 	reader := payroll.Reader{Sender: sender, Ledgers: s.money, Amount: func(ledger, text string) (int64, error) { return s.money.parse(ledger, text) }}
+	reader.Assets = strings.Fields(strings.ReplaceAll(f.currency, ",", " "))
 	var ignored []string
 	if run.Rows, ignored, err = reader.Read(f.file); err != nil {
 		return refusal(protocol.Malformed, "nothing was sent, because of %v", err)

@@ -10,13 +10,13 @@ import (
 	"example.com/relay/internal/payroll"
 )
 
-func readPayroll(t *testing.T, text string) string {
+func readPayroll(t *testing.T, text string, assets ...string) string {
 	path := filepath.Join(t.TempDir(), "wages.csv")
 	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
 		t.Fatal(err)
 	}
 	money := currencies{{ID: "kenya", Asset: "KES", Scale: 2}, {ID: "japan", Asset: "JPY"}, {ID: "kuwait", Asset: "KWD", Scale: 3}}
-	reader := payroll.Reader{Sender: "kenya:1", Ledgers: money, Amount: func(ledger, text string) (int64, error) { return money.parse(ledger, text) }}
+	reader := payroll.Reader{Sender: "kenya:1", Ledgers: money, Assets: assets, Amount: func(ledger, text string) (int64, error) { return money.parse(ledger, text) }}
 	rows, _, err := reader.Read(path)
 	if err != nil {
 		return err.Error()
@@ -83,10 +83,10 @@ func TestResultsReplaceOnlyResults(t *testing.T) {
 	}
 }
 
-func wantRead(t *testing.T, files map[string]string) {
+func wantRead(t *testing.T, files map[string]string, assets ...string) {
 	t.Helper()
 	for text, want := range files {
-		if got := readPayroll(t, text); !strings.Contains(got, want) {
+		if got := readPayroll(t, text, assets...); !strings.Contains(got, want) {
 			t.Errorf("%q gives %q, and not %q", text, got, want)
 		}
 	}

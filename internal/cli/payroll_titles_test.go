@@ -3,15 +3,20 @@ package cli
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"example.com/relay/lab/bugs"
 )
 
-const notKES, paidInKES = "the amount must be in KES", "kenya:2 50000 "
+const notKES, paidInKES, nameIt = "the amount must be in KES", "kenya:2 50000 ", "add --currency KES"
 
 func TestAPayrollWhoseTitleSpellsOutAnotherCurrencyIsRefused(t *testing.T) {
+	understood := []string{
+		"Wages in Kenyan shillings", "Payroll in Q1", "Currency: KES, January 2027", "Salaries in 2027", "Payroll in FY2027", "Wages paid in cash",
+		"Wages in Kenya Shillings", "Wages in Kshs.", "Currency: Kenya Shillings (KES)", "Currency of payment: KES",
+	}
 	for want, titles := range map[string][]string{
 		notKES: {
 			"Wages in Ugandan shillings", "Wages in Ethiopian birr", "Naira payroll", "January (South African rand)", "All amounts in greenbacks",
@@ -31,15 +36,46 @@ func TestAPayrollWhoseTitleSpellsOutAnotherCurrencyIsRefused(t *testing.T) {
 		},
 	} {
 		for _, title := range titles {
-			wantRead(t, map[string]string{title + "\nto,amount\nkenya:2,500\n": want})
+			text := title + "\nto,amount\nkenya:2,500\n"
+			wantRead(t, map[string]string{text: want}, "KES")
+			if want == paidInKES && !slices.Contains(understood, title) {
+				wantRead(t, map[string]string{text: nameIt})
+			} else {
+				wantRead(t, map[string]string{text: want})
+			}
 		}
 	}
 }
 
 func TestAPayrollWhoseTitleNamesACurrencyInAnotherLanguageIsRefused(t *testing.T) {
-	bugs.Open(t, 2850, bugs.Always)
-	for _, title := range []string{"Mishahara kwa pauni", "Wages in Greenbacks", "Naira staff wages"} {
-		wantRead(t, map[string]string{title + "\nto,amount\nkenya:2,500\n": notKES})
+	for _, title := range []string{"Mishahara kwa pauni", "Wages in Greenbacks", "Naira staff wages", "工资（英镑）", "Wages\nkwa pauni (KES 160 each)", "Wages (Q)", "Currency: 840", "Wages in 💷"} {
+		text := title + "\nto,amount\nkenya:2,500\n"
+		wantRead(t, map[string]string{text: nameIt})
+		wantRead(t, map[string]string{text: notKES}, "GBP")
+	}
+}
+
+func TestOnlyARowThatStatesNoCurrencyNeedsThePayerToNameIt(t *testing.T) {
+	const mixed = "Acme\nto,amount\nkenya:2,500\njapan:3,7\n"
+	wantRead(t, map[string]string{
+		"Acme\nto,amount,currency\nkenya:2,500,KES\n":             paidInKES,
+		"Acme\nto,amount,Pay CCY\nkenya:2,500,KES\n":              paidInKES,
+		"Acme\nto,amount (KES)\nkenya:2,500\n":                    paidInKES,
+		"Acme\nto,amount\nkenya:2,500 KES\n":                      paidInKES,
+		"Acme\nto,amount,currency\nkenya:2,500,KES\njapan:3,7,\n": "add --currency JPY",
+		mixed: "add --currency KES,JPY",
+	})
+	wantRead(t, map[string]string{mixed: "line 4: the amount must be in JPY"}, "KES")
+	wantRead(t, map[string]string{mixed: "kenya:2 50000 |japan:3 7 |"}, "kes", "JPY")
+	wantRead(t, map[string]string{"to,amount,currency\nkenya:2,500,KES\n": notKES}, "USD")
+}
+
+func TestAPayrollWhoseCellNamesACurrencyInAnotherLanguageIsRefused(t *testing.T) {
+	bugs.Open(t, 3260, bugs.Always)
+	for _, heading := range []string{"memo", "sarafu"} {
+		if got := readPayroll(t, "to,amount,"+heading+"\nkenya:2,500,pauni\n"); strings.HasPrefix(got, paidInKES) {
+			t.Errorf("with pounds under %q, it is read as %s", heading, got)
+		}
 	}
 }
 

@@ -3,6 +3,7 @@ package payroll
 import (
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 
 	"example.com/relay/client"
@@ -23,6 +24,7 @@ var (
 type currencies struct {
 	headed, unsure []sheet.Other
 	titles         [][]string // For each of the table's.
+	assumed        []string   // The assets of the rows for which neither the row nor the payer has stated one.
 }
 
 // findCurrencies refuses a title that gives a scale, which no column of currencies can gainsay.
@@ -70,6 +72,10 @@ func (f *file) checkCurrency(row sheet.Row, ledger client.Ledger, receiver strin
 			check(asset, fmt.Sprintf(`, as %v has it: if that is not the amount's, add a column "currency"`, place))
 		}
 	}
+	stated := slices.ContainsFunc(f.Assets, func(asset string) bool { return strings.EqualFold(asset, ledger.Asset) })
+	if !stated {
+		check(strings.Join(f.Assets, ","), ", as --currency has it")
+	}
 	check(row.Cells[assetColumn], "")
 	check(f.Units[amountColumn], "")
 	if row.Cells[assetColumn] != "" || f.Units[amountColumn] != "" {
@@ -77,6 +83,11 @@ func (f *file) checkCurrency(row sheet.Row, ledger client.Ledger, receiver strin
 	}
 	for _, other := range f.currencies.headed {
 		elsewhere(other, row.Other(other))
+		stated = stated || row.Other(other) != ""
+	}
+	stated = stated || strings.Contains(strings.ToUpper(row.Cells[amountColumn]), strings.ToUpper(ledger.Asset))
+	if !stated && !slices.Contains(f.currencies.assumed, ledger.Asset) {
+		f.currencies.assumed = append(f.currencies.assumed, ledger.Asset)
 	}
 	for _, other := range f.currencies.unsure {
 		elsewhere(other, f.mentions(row.Other(other), false)...)
@@ -86,4 +97,16 @@ func (f *file) checkCurrency(row sheet.Row, ledger client.Ledger, receiver strin
 		elsewhere(fmt.Sprint("the title on line ", f.Titles[i].Line), found...)
 	}
 	return wrong
+}
+
+// checkTitles lets an asset be assumed only under titles that are understood in full. No list has every name of every currency.
+func (f *file) checkTitles() error {
+	assumed := f.currencies.assumed
+	for _, title := range f.Titles {
+		if w := f.unknownIn(title.Text); w != "" && len(assumed) > 0 {
+			return fmt.Errorf("%q in the title on line %d is not understood, so that title may name a currency: if the amounts are in %s, as the receivers get them, add --currency %s",
+				w, title.Line, strings.Join(assumed, " and "), strings.Join(assumed, ","))
+		}
+	}
+	return nil
 }

@@ -171,6 +171,25 @@ func (r Reader) mentions(text string, title bool) (found []string) {
 	return found
 }
 
+// hint is what may stand for a currency, though it is a plain word or none. Q is the quetzal's sign.
+var hint = regexp.MustCompile(`(?i)\b(currency|local|code|q)\b|\p{So}`)
+
+// unknownIn returns a part of a title that could name a currency for all that we know, or "" if it has none.
+func (r Reader) unknownIn(title string) string {
+	named := false
+	for _, t := range termsOf(title) {
+		if r.unit(t) != "" {
+			named = true
+		} else if !isPlain(t.text) && meaning(t.text, t.next) == "" {
+			return t.text
+		}
+	}
+	if named {
+		return ""
+	}
+	return hint.FindString(title)
+}
+
 // mayEndAmount reports whether some text after a number leaves it a sum of money, and not a date, a quantity or an address.
 func (r Reader) mayEndAmount(text string) bool {
 	terms := termsOf(text)

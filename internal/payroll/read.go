@@ -61,6 +61,7 @@ const (
 type Reader struct {
 	Sender  string
 	Ledgers []client.Ledger
+	Assets  []string // What the payer says that the amounts are in, if it has said.
 	// Amount reads one of a ledger that is written with a decimal point, and perhaps with its asset.
 	Amount func(ledger, text string) (int64, error)
 }
@@ -89,6 +90,9 @@ func (r Reader) Read(path string) (rows []*Row, ignored []string, _ error) {
 	}
 	if len(wrong) > 0 {
 		return nil, nil, fmt.Errorf("%s:\n%w", path, wrong)
+	}
+	if err := f.checkTitles(); err != nil {
+		return nil, nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return rows, table.Ignored(), nil
 }
