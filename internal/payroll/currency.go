@@ -12,10 +12,18 @@ import (
 
 // An amount is in its receiver's asset. A file that may say otherwise, in whatever place, is refused.
 
+// A heading of names has no other words than these.
+const (
+	person = `beneficiar(y|ies)|holders?|workers?|employees?|staff( member)?|initials|department|dept|team|branch`
+	whose  = `first|second|last|full|middle|given|family|other|legal|account|bank|customer|company|supplier|vendor|payee|recipient|receiver`
+)
+
 var (
 	currencyHeading = regexp.MustCompile(`(?i)(^|\PL)(curr?|ccy|devise|moneda|moeda|valuta)($|\PL)|currenc|währung|通貨`)
 	// Under these headings, BOB is a person and ALL is everybody.
-	nameHeading = regexp.MustCompile(`(?i)^names? of|(names?|beneficiar(y|ies)|holders?|workers?|employees?|staff( member)?|initials|department|dept|team|branch)\PL*$`)
+	nameHeading = regexp.MustCompile(`(?i)^\PL*((` + whose + `|` + person + `)(['’]s)?\PL*)*((sur|fore|nick|user)?names?|` + person + `)` +
+		`( of (the )?(` + whose + `|` + person + `)( holder)?| on account| \(?as per id)?\PL*$`)
+	roundNumber = regexp.MustCompile(`(?i)(\pL*)([^\pL\d]*)\b(1(?:\PL?000)+('?s)?)\b[^\pL\d]*(\pL*)`)
 	// A title's round number is a scale where it is announced, as in "in 1,000 KES" and "(x1000)".
 	roundScale = regexp.MustCompile(`(?i)(\bin|\bx|[×(])\s*(1(\PL?000)+s?)\b`)
 )
@@ -24,6 +32,7 @@ var (
 type currencies struct {
 	headed, unsure []sheet.Other
 	titles         [][]string // For each of the table's.
+	headings       [][]string // For each of its other columns.
 	assumed        []string   // The assets of the rows for which neither the row nor the payer has stated one.
 }
 
@@ -31,6 +40,12 @@ type currencies struct {
 func (f *file) findCurrencies() error {
 	c := &f.currencies
 	for _, other := range f.Others {
+		found := f.mentions(other.Heading, false)
+		c.headings = append(c.headings, found)
+		filled := func(r sheet.Row) bool { return r.Other(other) != "" }
+		if unit := f.scaleOf(other.Heading, found); unit != "" && !slices.ContainsFunc(f.Rows, filled) {
+			return fmt.Errorf("%v may give the amounts in %q: write them in full, and take that heading out", other, unit)
+		}
 		if currencyHeading.MatchString(other.Heading) {
 			c.headed = append(c.headed, other)
 		} else if !nameHeading.MatchString(other.Heading) {
@@ -39,7 +54,7 @@ func (f *file) findCurrencies() error {
 	}
 	for _, title := range f.Titles {
 		found := f.mentions(title.Text, true)
-		if unit := scaleOf(title.Text, found); unit != "" {
+		if unit := f.scaleOf(title.Text, found); unit != "" {
 			return fmt.Errorf("the title on line %d may give the amounts in %q: write them in full, and take that out of the title", title.Line, unit)
 		}
 		c.titles = append(c.titles, found)
@@ -48,7 +63,7 @@ func (f *file) findCurrencies() error {
 }
 
 // scaleOf returns the scale, if any, of a title that mentions some units.
-func scaleOf(title string, units []string) string {
+func (r Reader) scaleOf(title string, units []string) string {
 	for _, unit := range units {
 		if scale.MatchString(unit) || letterScale.MatchString(unit) {
 			return unit
@@ -56,6 +71,12 @@ func scaleOf(title string, units []string) string {
 	}
 	if parts := roundScale.FindStringSubmatch(title); parts != nil {
 		return parts[2]
+	}
+	for _, parts := range roundNumber.FindAllStringSubmatch(title, -1) {
+		before, gap, number, plural, after := parts[1], parts[2], parts[3], parts[4], parts[5]
+		if plural != "" || strings.Contains(gap, ":") || r.unit(term{text: before}) != "" || r.unit(term{text: after}) != "" || beginsCurrency(after) {
+			return number
+		}
 	}
 	return ""
 }
@@ -92,6 +113,11 @@ func (f *file) checkCurrency(row sheet.Row, ledger client.Ledger, receiver strin
 	for _, other := range f.currencies.unsure {
 		elsewhere(other, f.mentions(row.Other(other), false)...)
 	}
+	for i, other := range f.Others {
+		if row.Other(other) == "" || !slices.Contains(f.currencies.headed, other) { // Under "Pay CCY (KES or USD)", the cell says which.
+			elsewhere(other, f.currencies.headings[i]...)
+		}
+	}
 	elsewhere("its memo", f.mentions(row.Cells[memoColumn], false)...)
 	for i, found := range f.currencies.titles {
 		elsewhere(fmt.Sprint("the title on line ", f.Titles[i].Line), found...)
@@ -104,7 +130,7 @@ func (f *file) checkTitles() error {
 	assumed := f.currencies.assumed
 	for _, title := range f.Titles {
 		if w := f.unknownIn(title.Text); w != "" && len(assumed) > 0 {
-			return fmt.Errorf("%q in the title on line %d is not understood, so that title may name a currency: if the amounts are in %s, as the receivers get them, add --currency %s",
+			return fmt.Errorf("%q in the title on line %d is not understood, so that title may name a currency or a scale: if the amounts are written in full, and in %s, add --currency %s",
 				w, title.Line, strings.Join(assumed, " and "), strings.Join(assumed, ","))
 		}
 	}

@@ -37,9 +37,9 @@ var (
 	issuer = oneOf(`african? albanian? armenian? bangladeshi? botswanan? brazil(ian)? british bulgarian? cambodian? chin(a|ese) egypt(ian)? georgian? guinean?
 		japan(ese)? korean? lao(s|tian)? leban(on|ese) leonean lesotho moldovan? nigerian? peru(vian)? romanian? sa samoan? sudan(ese)? syrian? uk
 		aruban? kyrgyz(stani?)? nicaraguan? panama(nian)? paraguay(an)? rican? uzbek(istani?)? venezuelan? vietnam(ese)?`)
-	scale = oneOf(`hundreds thousands? millions? billions? lakhs? crores? cents mn bn 000s?`)
+	scale = oneOf(`hundreds thousands? millions? billions? lakhs? crores? cents mn mln bn bln tsd 000s?`)
 	// letterScale is one only after a currency.
-	letterScale = oneOf(`k m`)
+	letterScale = oneOf(`k m mm mio mil`)
 
 	// The words of pay, and those that only link others, make no name of a homonym beside them.
 	pay = oneOf(`amounts? figures values? wages? salar(y|ies) pay(rolls?|ments?|able|outs?)? paid bonus(es)? allowances? fees? totals? net gross
@@ -76,7 +76,17 @@ type term struct {
 // joinedScale is one that is written as a part of its currency, as in "EURm" and "KES000".
 var joinedScale = regexp.MustCompile(`\b(\pL{3,4}?)(k|m|mn|bn|000s?)\b`)
 
+// leadingScale is a short one before a code, as in "kKES" and "Mio. EUR".
+var leadingScale = regexp.MustCompile(`\b(?:([kmKM])|((?i)mio|mm)\.? )([A-Z]{3})\b`)
+
 func (r Reader) partScales(text string) string {
+	text = leadingScale.ReplaceAllStringFunc(text, func(w string) string {
+		parts := leadingScale.FindStringSubmatch(w)
+		if code := parts[3]; (inUse[code] || r.isAsset(code)) && r.isPlainUnit(code) && !r.isAsset(w) {
+			return code + " " + parts[1] + parts[2]
+		}
+		return w
+	})
 	return joinedScale.ReplaceAllStringFunc(text, func(w string) string {
 		if parts := joinedScale.FindStringSubmatch(w); r.isPlainUnit(parts[1]) && inCapitals(w[:2]) {
 			return parts[1] + " " + parts[2]
@@ -109,7 +119,7 @@ func isPlain(w string) bool {
 // inName reports whether a homonym is part of a name, as in "Li Yuan" and "CAD team", but not "Acme CAD" or "Acme Rand payroll".
 // Nor is one beside another unit, as in "KES million".
 func (r Reader) inName(t term) bool {
-	if r.isPlainUnit(t.previous) || r.isPlainUnit(t.next) {
+	if r.isPlainUnit(t.previous) || r.isPlainUnit(t.next) || scale.MatchString(t.text) && beginsCurrency(t.next) {
 		return false
 	}
 	if issuer.MatchString(t.previous) || strings.EqualFold(t.previous, "in") && t.text != "real" {
@@ -117,6 +127,17 @@ func (r Reader) inName(t term) bool {
 	}
 	alike := inCapitals(t.previous) == inCapitals(t.text)
 	return !isPlain(t.next) || !isPlain(t.previous) && alike && !pay.MatchString(t.next)
+}
+
+// beginsCurrency reports whether a word is the first of some currency's full name, as "Kenyan" is.
+func beginsCurrency(w string) bool {
+	first := strings.ToLower(w) + " "
+	for name := range meanings {
+		if strings.HasPrefix(name, first) {
+			return true
+		}
+	}
+	return issuer.MatchString(w)
 }
 
 // isPlainUnit reports whether a word is a currency or a scale, and has no other meaning.

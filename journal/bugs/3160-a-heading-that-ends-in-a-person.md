@@ -1,6 +1,6 @@
 # 3160. A payroll with "January salary in USD" under "Message to beneficiary" is read as KES
 
-- State: open
+- State: fixed
 - Class: B
 - Takes: plain use
 - Found by: an independent trial
@@ -14,3 +14,7 @@ That was so in 2 runs of 2 on real processes. Under "Remarks" the file is refuse
 **Cause.** It remains of [2931](2931-a-heading-hides-a-currency.md). `nameHeading` takes any heading that ends in a word for a person as one of names. Nothing reads the heading of an ignored column for a currency.
 
 The rule also errs the other way: "BOB" under "Name on account" or "Employee name (as per ID)" has its file refused.
+
+**The fix.** A heading is one of names only if all of it is on the list, so an unknown heading has its cells read. The heading of each ignored column is read too: for a currency, and if the column is empty, for a scale.
+
+**Cost.** A sheet with a column such as "USD equivalent", or with "BOB" under an unusual heading, needs a column `currency`. A currency in another language still passes ([3260](3260-a-cell-in-another-language.md)).

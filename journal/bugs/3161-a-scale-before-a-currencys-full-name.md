@@ -1,6 +1,6 @@
 # 3161. A payroll with the title "Wages (Thousand Kenyan Shillings)" is paid in units
 
-- State: open
+- State: fixed
 - Class: B
 - Takes: plain use
 - Found by: an independent trial
@@ -13,3 +13,7 @@ That was so in 2 runs of 2 on real processes. "Wages (thousand KES)" is refused.
 
 **Cause.** It remains of [2930](2930-a-scale-beside-its-currency.md). `inName` looks only at the next word, and "Kenyan" is no unit, so "Thousand" passes for part of a name.
 `roundScale` knows a round number only after "in", "x" or a bracket, and not beside a currency. The list of scales lacks "mln", "Mio" and "MM", and a letter before the code.
+
+**The fix.** A scale counts before the first word of a currency's full name. A round number counts beside a currency, after a colon, and in the plural. The missing short forms are listed, before a code as well as after it.
+
+**Cost.** A title such as "Bonus of 1000 KES" is refused, and must be reworded. The scales are still a list, so an unknown one passes once the currency is stated ([3261](3261-a-scale-in-another-language.md)).

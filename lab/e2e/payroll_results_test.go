@@ -43,3 +43,25 @@ func TestAPayrollsResultsHideNoPayment(test *testing.T) {
 		want("2,B:4,700,EUR,,paid,", "0,B:2,700,EUR,,paid,", "0,B:3,800,EUR,,pending,")
 	}
 }
+
+func TestAPayrollIsPaidOnlyOnceItsUnitIsClear(test *testing.T) {
+	slow.Test(test)
+	t := newTerminal(test)
+	t.write("network.json", strings.ReplaceAll(threeLedgers, `"replicas": 3`, `"replicas": 1`))
+	t.run("relay init network.json --auto-accept")
+	t.check(t.network().Up(t.Context()))
+	const line = "relay pay A:1 --file wages.csv --key january --deadline 10m"
+	refused := func(sheet, flags, why string) {
+		t.Helper()
+		t.write("wages.csv", sheet)
+		if out, err := t.command(line + flags).CombinedOutput(); err == nil || !strings.Contains(string(out), why) {
+			t.Errorf("%q gives %s (%v), and not %q", sheet, out, err, why)
+		}
+	}
+	refused("receiver,amount,Note to employee\nB:2,5,Salary in GBP\n", "", "must be in EUR")
+	refused("Wages (kEUR)\nreceiver,amount\nB:2,5\n", " --currency EUR", "may give the amounts in")
+	refused("Mishahara kwa pauni\nreceiver,amount\nB:2,5\n", " --currency GBP", "must be in EUR")
+	refused("Acme Ltd\nreceiver,amount\nB:2,700\n", "", "--currency EUR")
+	t.run(line+" --currency EUR", "1 row")
+	t.await("relay balance B:2", "700")
+}

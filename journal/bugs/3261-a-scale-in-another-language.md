@@ -1,0 +1,13 @@
+# 3261. A payroll with the title "Mishahara kwa maelfu" is paid in units if its currency is stated
+
+- State: open
+- Class: B
+- Takes: a sheet that states its currency, and whose title gives a scale in words that the command does not know
+- Found by: a developer, by reading
+- Tests: `TestAScaleInAnotherLanguageIsRefusedThoughTheCurrencyIsStated`
+
+**How it shows.** It is what remains of [3161](3161-a-scale-before-a-currencys-full-name.md). The title is Swahili for "Wages in thousands". A row of 500 with KES in its column `currency` is read as 500 KES, though the guide says that a title with a scale is refused.
+
+**Cause.** A title that is not understood stops a run only until the currency is stated ([2850](2850-a-title-in-another-language.md)), and that says nothing of a scale.
+
+**A way to fix it,** not tried. The payer could be made to confirm every such title, even where the rows state their currency. Meanwhile the command names each title that it ignores, and `--dry-run` shows the sum.
