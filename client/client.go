@@ -73,11 +73,20 @@ func (c *Client) Repeat(ctx context.Context, o Order) (Payment, error) {
 	return patiently[Payment](ctx, c, time.Time{}, "POST", "/repeats", o)
 }
 
-// check refuses what JSON would change in silence. Two keys could otherwise become one, and a return of nothing one of all.
+// checkText refuses text that JSON would change in silence. Two keys could otherwise become one.
+func checkText(key, memo string) error {
+	if !utf8.ValidString(key) || !utf8.ValidString(memo) {
+		return &Error{Code: "malformed", Message: fmt.Sprintf("the key %q or its memo is not UTF-8", key)}
+	}
+	return nil
+}
+
+// check refuses what JSON would change in silence, such as a return of nothing into one of all.
 func (o *Order) check() error {
+	if err := checkText(o.Key, o.Memo); err != nil {
+		return err
+	}
 	switch whole := o.Returns != "" && o.Amount|o.Send == 0 && o.Quote == ""; {
-	case !utf8.ValidString(o.Key) || !utf8.ValidString(o.Memo):
-		return &Error{Code: "malformed", Message: fmt.Sprintf("the key %q or its memo is not UTF-8", o.Key)}
 	case whole && !o.Whole:
 		return &Error{Code: "bad_amount", Message: "a return's Send must be at least 1: set Whole to send all of the payment back"}
 	case o.Whole && !whole:

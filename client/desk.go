@@ -48,6 +48,9 @@ type Transfer struct {
 
 // Transfer returns nil once the money has moved. After any error but a refusal, repeat it with the same key.
 func (d *Desk) Transfer(ctx context.Context, t Transfer) error {
+	if err := checkText(t.Key, ""); err != nil {
+		return err
+	}
 	return d.c.tell(ctx, "POST", "/transfers", t)
 }
 

@@ -12,6 +12,7 @@ import (
 type account struct {
 	venue
 	balance    protocol.Amount // As of the latest change that we have seen.
+	hasBalance bool            // Its ledger has told us one.
 	reserved   protocol.Amount // Promised out of the balance, and not yet in an escrow.
 	leaving    protocol.Amount // In its staff's transfers that have no answer.
 	position   position
@@ -144,7 +145,7 @@ func (c *Connector) changed(a *account, m *protocol.Changes) {
 		c.addCharter("ledger "+a.id, &m.Charters[i])
 	}
 	if m.Live {
-		a.balance = m.Balance
+		a.balance, a.hasBalance = m.Balance, true
 		c.warn(a)
 	}
 	if m.Missed {

@@ -40,6 +40,9 @@ func (c *Connector) Configure(now protocol.Instant, next *config.Node) error {
 		a.pool.SetLimits(settings.Limits)
 		a.position.floor, a.position.ceiling = settings.Floor[ledger], settings.Ceiling[ledger]
 		a.news.due = now // Wallets that expect a yes must hear of tighter limits.
+		if a.hasBalance {
+			c.warn(a) // Its mark may have moved.
+		}
 		if !a.chosen {
 			c.choose(a)
 		}

@@ -2,11 +2,13 @@
 package desk
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"sync"
 	"time"
@@ -16,6 +18,7 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/connector"
 	"example.com/relay/internal/connector/prices"
+	"example.com/relay/internal/jsontext"
 	"example.com/relay/internal/node"
 	"example.com/relay/protocol"
 )
@@ -87,7 +90,8 @@ func answer(w http.ResponseWriter, status int, body any) error {
 }
 
 func decode(w http.ResponseWriter, r *http.Request, into any) error {
-	d := json.NewDecoder(unicode.UTF8BOM.NewDecoder().Reader(http.MaxBytesReader(w, r.Body, maxBody)))
+	var sent bytes.Buffer
+	d := json.NewDecoder(unicode.UTF8BOM.NewDecoder().Reader(io.TeeReader(http.MaxBytesReader(w, r.Body, maxBody), &sent)))
 	d.DisallowUnknownFields()
 	err := d.Decode(into)
 	if wrong, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
@@ -98,6 +102,9 @@ func decode(w http.ResponseWriter, r *http.Request, into any) error {
 	}
 	if d.More() {
 		return refusal(protocol.Malformed, "the body must be one JSON object, and has more after that")
+	}
+	if !jsontext.Intact(sent.Bytes()) {
+		return refusal(protocol.Malformed, "the body must be UTF-8, with no half of a surrogate pair")
 	}
 	return nil
 }

@@ -1,6 +1,6 @@
 # 3141. A `low_liquidity` mark that a reload sets gives no warning until its account next changes
 
-- State: open
+- State: fixed
 - Class: E
 - Takes: a reload that moves a mark past the balance of an idle account
 - Found by: an independent trial
@@ -12,3 +12,5 @@ A mark that is lowered likewise sends no `liquidity.restored`. The warning was m
 **Promise broken.** A webhook warns a connector when a balance is low, and a reload takes the file whole.
 
 **Cause.** `warn` is called only when the ledger tells of changes to the account. `Configure` adopts the marks, and does not compare the balances with them.
+
+**The fix.** `Configure` compares each balance that its ledger has told with the new mark. It has had no independent trial.

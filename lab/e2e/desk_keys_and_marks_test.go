@@ -3,6 +3,7 @@ package e2e
 import (
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -14,7 +15,6 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/connector"
 	"example.com/relay/internal/local"
-	"example.com/relay/lab/bugs"
 )
 
 // deskFile makes the desk's network, with a file called secret at its connector. It returns a way to add to that one's first settings.
@@ -32,7 +32,6 @@ func deskFile(t terminal, secret string) (_ *local.Network, set func(setting, se
 }
 
 func TestTwoKeysOfDeskTransfersNeverBecomeOne(test *testing.T) {
-	bugs.Open(test, 3140, bugs.Always)
 	t, token := newTerminal(test), strings.Repeat("desk", 11)
 	n, set := deskFile(t, token)
 	set("desk_token_file = 'secret'", "")
@@ -45,11 +44,22 @@ func TestTwoKeysOfDeskTransfersNeverBecomeOne(test *testing.T) {
 			moved++
 		}
 	}
+	for _, key := range []string{"th\xe9", "th\xe8", `a\ud800`, `a\ud801`} { // As another client might send them.
+		call, err := http.NewRequest("POST", url+"/v1/transfers", strings.NewReader(`{"key": "`+key+`", "to": "japan:1", "amount": 1}`))
+		t.check(err)
+		call.Header.Set("Authorization", "Bearer "+token)
+		answer, err := http.DefaultClient.Do(call)
+		t.check(err)
+		said, _ := io.ReadAll(answer.Body)
+		answer.Body.Close()
+		if !strings.Contains(string(said), "must be UTF-8") {
+			t.Errorf("the key %q gets %s: %s", key, answer.Status, said)
+		}
+	}
 	t.run("relay balance japan:1", fmt.Sprintf("100,00%d JPY", moved))
 }
 
 func TestAMarkThatAReloadSetsWarnsOfLowLiquidity(test *testing.T) {
-	bugs.Open(test, 3141, bugs.Always)
 	var warned sync.Map
 	endpoint := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		var m struct{ Data connector.Liquidity }

@@ -3,7 +3,6 @@ package api
 import (
 	"bytes"
 	"cmp"
-	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,13 +10,12 @@ import (
 	"reflect"
 	"strings"
 	"time"
-	"unicode/utf16"
-	"unicode/utf8"
 
 	strict "github.com/go-json-experiment/json"
 
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/jsontext"
 	"example.com/relay/internal/wallet"
 	"example.com/relay/protocol"
 )
@@ -64,7 +62,7 @@ func withoutMark(body []byte) []byte { return bytes.TrimPrefix(body, []byte("\uf
 
 // explainBody reads a bad body again, with a slower decoder whose errors can be put in plain words.
 func explainBody(body []byte, into any, err error) error {
-	if !isText(body) {
+	if !jsontext.Intact(body) {
 		return wallet.Refuse(protocol.Malformed, "the body is not UTF-8, or has half a surrogate pair")
 	}
 	err = cmp.Or(decodeValue(body, into), err)
@@ -145,32 +143,6 @@ func describe(t reflect.Type) string {
 		return "an object"
 	}
 	return fmt.Sprintf("a whole number of at most %d, written with digits alone", protocol.MaxAmount)
-}
-
-// isText reports whether JSON can be decoded as it is. The decoder puts U+FFFD for
-// whatever is no character, and so would make one key of two.
-func isText(data []byte) bool {
-	escaped := func(at []byte) rune { // Or -1, if no \u escape is there.
-		var code [2]byte
-		if len(at) < 6 || at[0] != '\\' || at[1] != 'u' {
-			return -1
-		} else if _, err := hex.Decode(code[:], at[2:6]); err != nil {
-			return -1
-		}
-		return rune(code[0])<<8 | rune(code[1])
-	}
-	for i := 0; i < len(data); i++ {
-		switch first := escaped(data[i:]); {
-		case data[i] != '\\':
-		case !utf16.IsSurrogate(first):
-			i++ // Past what it escapes, which may be a backslash.
-		case utf16.DecodeRune(first, escaped(data[i+6:])) == utf8.RuneError:
-			return false
-		default:
-			i += 11
-		}
-	}
-	return utf8.Valid(data)
 }
 
 // tooManyValues is asked before any is decoded. A bound on bytes is not enough: three bytes make an order, and cost us hundreds.
