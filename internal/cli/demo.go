@@ -126,7 +126,8 @@ func (d *demo) universal() error {
 func (d *demo) crash() error {
 	d.scene("3. A connector dies in mid-payment",
 		"pacific agrees to forward a payment, and is killed before it can. There is no other",
-		"way to japan, and the refund needs nothing from pacific.")
+		"way to japan, and the refund needs nothing from pacific. The money is back in seconds,",
+		"but the order waits for pacific until near its deadline, so this scene takes a minute.")
 	before, err := d.wallet.Account(d.ctx, demoSender)
 	if err != nil {
 		return err

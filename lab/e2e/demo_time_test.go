@@ -1,0 +1,18 @@
+package e2e
+
+import (
+	"testing"
+	"time"
+
+	"example.com/relay/lab/bugs"
+)
+
+func TestTheDemoEndsInSeconds(test *testing.T) {
+	bugs.Open(test, 3300, bugs.Always)
+	t := newTerminal(test)
+	began := time.Now()
+	t.run("relay demo --exit", "Refunded")
+	if took := time.Since(began); took > 30*time.Second {
+		t.Errorf("the demo took %v", took)
+	}
+}
