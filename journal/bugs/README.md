@@ -991,7 +991,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2847](2847-an-empty-bound-counts-as-none.md) | E | A statement or export with an empty `until=` runs to the present | a review | fixed | `TestNoPartOfAQueryIsIgnored` |
 | [2848](2848-a-dash-is-opened-as-an-account.md) | E | A row of units under the header of a file of accounts is opened as the account `-` | a review | fixed | `TestARowOfUnitsIsNoAccount` |
 | [2849](2849-a-watched-account-matches-a-street.md) | E | The example bank's watched account `japan:1` stops a payment from "Japan, 1-2 Ginza" | a review | fixed | `TestAWatchedAccountIsNotFoundInAPostalAddress` |
-| [2850](2850-a-title-in-another-language.md) | B | A payroll with the title "Mishahara kwa pauni" is read as KES | a review | **open** | `TestAPayrollWhoseTitleNamesACurrencyInAnotherLanguageIsRefused` |
+| [2850](2850-a-title-in-another-language.md) | B | A payroll with the title "Mishahara kwa pauni" is read as KES | a review | fixed | `TestAPayrollWhoseTitleNamesACurrencyInAnotherLanguageIsRefused` |
 | [2851](2851-payroll-units-in-unlisted-places.md) | B | A payroll with the memo "January salary USD" is read as KES | an independent trial | fixed | `TestAPayrollWhoseTitleSpellsOutAnotherCurrencyIsRefused` |
 | [2852](2852-payroll-takes-a-place-for-a-currency.md) | E | A payroll with the title "Salaries in Kenya" is refused | an independent trial | fixed | `TestAPayrollWhoseTitleSpellsOutAnotherCurrencyIsRefused` |
 | [2853](2853-a-right-name-waits-behind-wrong-ones.md) | E | A payment whose name was confirmed waits for the limit on guesses | an independent trial | fixed | `TestAConfirmedNameDoesNotWaitBehindWrongOnes` |
@@ -1025,7 +1025,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2935](2935-a-lost-payment-to-a-pool-frees-its-grant.md) | B | After a restore, an ordinary account's grant pays a pooled account beyond its limit | an independent trial | fixed | `TestALostPaymentToAPooledAccountCountsAgainstItsGrant` |
 | [2945](2945-keys-that-no-disk-has.md) | A | An old key pays again if an earlier release lost it from every copy, while no archive has shown the loss | a review | **open** | `TestAnOldKeyDoesNotPayAgainThoughNoDiskHasIt` |
 | [2950](2950-trials-archive-taken-over-before-the-upgrade.md) | B | A replica serves a trial's archive as history if it took that over before the upgrade | a review | **open** | `TestATrialsArchiveIsNotServedThoughItWasTakenOverBeforeTheUpgrade` |
-| [2951](2951-old-volume-within-the-uncommitted-end.md) | B | After a restore, a statement has a transfer that was given up if only the newer volume is moved away | a review | **open** | `TestAnOldVolumeDoesNotSpeakForAnUncommittedEndThatIsLongerThanIt` |
+| [2951](2951-old-volume-within-the-uncommitted-end.md) | B | After a restore, a statement has a transfer that was given up if only the newer volume is moved away | a review | fixed | `TestAnOldVolumeDoesNotSpeakForAnUncommittedEndThatIsLongerThanIt` |
 | [2960](2960-a-lost-pooled-closing-cannot-be-repeated.md) | B | A pooled account's lost closing cannot be repeated once the core has a new holder | a review | fixed | `TestALostClosingCanBeRepeatedThoughTheCoreHasANewHolder` |
 | [2961](2961-a-lost-already-posted-is-told-as-declined.md) | B | A lost `already_posted` is told as `declined` | a review | fixed | `TestALostWordOfTheReceiversBankIsNotTakenForADecline` |
 | [2980](2980-an-old-forgery-in-the-lost-window.md) | A | A thief's forgery that an earlier release credited is credited again, if a restore after the upgrade loses it | a review | **open** | `TestAForgeryThatAnEarlierReleaseCreditedKeepsItsIDThoughARestoreLosesIt` |
@@ -1052,5 +1052,19 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [3085](3085-an-old-notary-ends-its-successor.md) | D | A notary that started while it was cut off ends its successor | an independent trial | fixed | `TestANotaryThatNeverJoinedDoesNotEndItsSuccessor` |
 | [3086](3086-an-outdated-folder-counts-again.md) | A | A log that was set aside long ago stands for a later one that is given up | an independent trial | fixed | `TestAnOutdatedLogStaysSoWhenALaterOneIsGivenUp` |
 | [3105](3105-a-lost-closing-given-twice.md) | B | A pooled holder loses its own payments if `close --lost` is given twice | an independent trial | **open** | `TestALostClosingThatIsRepeatedTwiceCountsOneHolder` |
+| [3140](3140-two-desk-keys-become-one.md) | B | A desk transfer says "Moved" and moves nothing if its key differs from an earlier one only in bytes that are not UTF-8 | an independent trial | fixed | `TestTwoKeysOfDeskTransfersNeverBecomeOne` |
+| [3141](3141-a-reloaded-mark-warns-nobody.md) | E | A `low_liquidity` mark that a reload sets gives no warning until its account next changes | an independent trial | fixed | `TestAMarkThatAReloadSetsWarnsOfLowLiquidity` |
+| [3160](3160-a-heading-that-ends-in-a-person.md) | B | A payroll with "January salary in USD" under "Message to beneficiary" is read as KES | an independent trial | fixed | `TestAHeadingThatEndsInAPersonHidesNoCurrency` |
+| [3161](3161-a-scale-before-a-currencys-full-name.md) | B | A payroll with the title "Wages (Thousand Kenyan Shillings)" is paid in units | an independent trial | fixed | `TestAScaleIsRefusedInItsOtherUsualForms` |
+| [3165](3165-a-currency-in-a-known-columns-heading.md) | B | A payroll with the heading "memo (amounts in USD)" is paid in KES | an independent trial | **open** | `TestACurrencyInTheHeadingOfAKnownColumnIsRead` |
+| [3166](3166-a-scale-in-figures-or-a-cell.md) | B | A payroll with the title "Wages (10³ KES)" is paid in units | an independent trial | **open** | `TestAScaleInFiguresOrInACellIsRefused` |
+| [3200](3200-a-grant-shows-its-limit-as-spent.md) | B | After a restore, a grant shows its whole limit as spent, though it has paid less | a review | **open** | `TestAGrantThatCountsAsUsedUpShowsNoMoreThanItPaid` |
+| [3220](3220-a-quote-forgets-a-connectors-limits.md) | B | A quote ignores the `largest` and `max_hold` of a connector whose link has ended | an independent trial | fixed | `TestAQuoteKeepsToTheLimitsOfAConnectorThatIsDown` |
+| [3240](3240-old-volume-in-a-widened-window.md) | B | After a restore with a widened window, a statement has a transfer that was given up if only the newer volume is moved away | a review | **open** | `TestAnOldVolumeDoesNotSpeakForAnUncommittedEndInAWidenedWindow` |
+| [3260](3260-a-cell-in-another-language.md) | B | A payroll's row with "pauni" in its memo or an ignored column is read as KES | a developer, by reading | **open** | `TestAPayrollWhoseCellNamesACurrencyInAnotherLanguageIsRefused` |
+| [3261](3261-a-scale-in-another-language.md) | B | A payroll with the title "Mishahara kwa maelfu" is paid in units if its currency is stated | a developer, by reading | **open** | `TestAScaleInAnotherLanguageIsRefusedThoughTheCurrencyIsStated` |
+| [3300](3300-the-demo-waits-a-minute.md) | E | The demo stands still for almost a minute in its third scene | a review | **open** | `TestTheDemoEndsInSeconds` |
+| [3301](3301-a-receipt-does-not-verify-after-a-restore.md) | A | A paid sender's receipt does not verify in one simulated restore | the long tests | **open** | `TestAReceiptVerifiesInTheRestoreOfSeed1283` |
+| [3302](3302-a-blame-names-nobody.md) | B | An order's blame names nobody in one simulated change of members | the long tests | **open** | `TestABlameNamesSomebodyInSeed1523` |
 
 <!-- lab/bugs/list ends here. -->
