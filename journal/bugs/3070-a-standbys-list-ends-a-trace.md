@@ -19,4 +19,4 @@ The same follows if a higher fee is put in the standby's file first.
 **Not chosen.** If no list ended a trace, any connector that raised a price by a restart could be bought from at the old one for up to ten minutes.
 A stored mark on each list that was in force would be wrong at a node that was replaced and had not heard yet.
 
-**Cost.** A rise that comes with a takeover writes no trace until the next payout. If there is none, and a second takeover comes before the restore, the old price counts to the end of its ten minutes, as it does after a lost disk.
+**Cost.** A rise that comes with a takeover writes no trace until the next payout. If there is none, and a second takeover comes before the restore, the old price counts to the end of its ten minutes, as it does after a lost disk. That is [bug 3221](3221-an-old-price-after-two-takeovers.md).
