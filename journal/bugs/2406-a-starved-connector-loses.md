@@ -30,6 +30,9 @@ The wait before going round a cut grows too, but [bug 5](005-strained-node-ignor
 **What remains.** A loss takes a stall of the incoming ledger, or of the connector and the spare's way together: the last ledger, the receiver's wallet or the origin.
 The origin also claims nothing once the hop before the last has expired, so on a longer route a spare that comes so late does not help an earlier connector.
 
+**An attempt at that case failed.** In the simulator we paused the first of two connectors, killed the origin, and started it again 3 s before its own hop expired. That connector lost the payment.
+We then let the origin claim after the later hop's expiry, if its last look showed that hop executed. The connector still lost, and we did not trace why, so the change was not kept. Nothing shows that this case cannot be mended.
+
 **Why no rule covers every stall.** This does not show that no further case can be mended. The marked test cuts a connector off for 15 s, where it has allowed itself a second, and drops the spare. Suppose that some rule kept it from losing, whoever was stalled and for however long.
 Its outgoing ledger must pay a timely claim. Until the signature arrives, its incoming ledger sees just what it would see if the receiver had never signed and all who could carry the signature had died.
 In that second case it must refund the sender at some time, or a dead connector strands money. So it refunds at that time in the first case too, and any longer stall loses the payment.
