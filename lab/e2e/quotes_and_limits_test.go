@@ -12,6 +12,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/local"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 )
@@ -108,6 +109,7 @@ func TestALockLimitOfZeroIsNotTakenForTheDefault(test *testing.T) {
 }
 
 func TestAQuoteKeepsToTheLimitsOfAConnectorThatIsDown(test *testing.T) {
+	bugs.Open(test, 3220, bugs.Always)
 	slow.Test(test)
 	t := newLonePair(test, func(t lonePair) {
 		t.rewrite(t.file, "max_hold = '1h0m0s'", "max_hold = '1m'")

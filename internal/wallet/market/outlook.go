@@ -124,9 +124,6 @@ func (o *outlook) MayHold(now protocol.Instant, ledger string, amount protocol.A
 // Offered is false of a pair that is listed only for the quotes that are still firm.
 func Offered(e *Edge, _ protocol.Amount) bool { return e.Connector.limits.Largest(&e.Pair) > 0 }
 
-// Unknowable is true of a connector that has not told us its limits, and cannot be asked. Hearsay and saved listings lack them.
-func Unknowable(e *Edge) bool { return !e.Connector.firstHand && !e.Connector.Reachable() }
-
 // WithinLimits reports whether an edge may pay out an amount, by its pair's largest payment and by what its connector has said of its ceiling.
 func WithinLimits(e *Edge, out protocol.Amount) bool {
 	if a := e.Connector.account(e.Pair.From); a != nil && a.told && a.Excess != 0 {

@@ -121,7 +121,7 @@ func (s *Sender) checkQuote(in client.Order, done customer.Answer[client.Quote],
 		s.out.WakeAt(w.due)
 		return
 	}
-	if refusal == nil && (in.FirmMS > 0 && q.FirmUntil.IsZero() || slices.ContainsFunc(plan.Edges, market.Unknowable)) {
+	if refusal == nil && in.FirmMS > 0 && q.FirmUntil.IsZero() {
 		refusal = failure{Refusal: protocol.Unavailable}.explain()
 	}
 	if refusal != nil {
@@ -187,12 +187,6 @@ func (s *Sender) price(in client.Order) (client.Quote, *market.Plan, *client.Err
 	}
 	if plan = s.market.Holding(plan, limits(&n), mode, n.Deadline, stands); plan == nil {
 		return client.Quote{}, nil, customer.Refuse(protocol.TooMuchTime, "no route's connectors lock their money for so long: give an earlier deadline")
-	}
-	if slices.ContainsFunc(plan.Edges, market.Unknowable) {
-		known := func(e *market.Edge, out protocol.Amount) bool { return !market.Unknowable(e) && stands(e, out) }
-		if other := s.market.Search(limits(&n), mode, n.Deadline, known); other != nil {
-			plan = cmp.Or(s.market.Holding(other, limits(&n), mode, n.Deadline, known), plan)
-		}
 	}
 	s.market.Use(plan) // An order is likely to follow.
 	n.Mode, n.Hops = mode, s.market.Hops(plan, limits(&n), mode, n.Deadline)
