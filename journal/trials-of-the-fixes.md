@@ -29,6 +29,10 @@ Several of those finds lost money, and were worse than the bugs whose fixes had 
 | Signatures, prices and quotes | The same | 4 | 2 |
 | Winding up, twins and corrupt folders | The same | 2 | 1 |
 | [Lost postings and reopenings](settling-lost-postings.md) | The same | 6 | 5, in fixes that are undone |
+| A short record under kills and pauses, of 30,631 orders, against some promises | a838be55 | 0 | |
+| A rolling upgrade with backups, and payrolls | a838be55 | 2 | 2 in what the fixes left |
+| The desk and the commands, briefly | a838be55 | 2 | |
+| Payrolls, quotes and old volumes | The fixes since a838be55 | 2 | 2 in what the fixes left |
 
 ## What went wrong in the fixes
 
@@ -76,6 +80,14 @@ These are of 28f9d769, in which wallets also keep signatures on disk (2720). All
 | 55002 | 1.95; 321 | 1.97; 285 | 2.36; 209 | 2.49; 229 |
 | 55003 | 1.96; 281 | 1.98; 291 | 2.36; 210 | 2.45; 226 |
 
+These are of 6bb9f2ed, and all passed with no breach. `meridian`'s CPU is from 3% less to 1% more, and `universal`'s 3 to 5% more. `chaos --seconds 50` passed on both with seed 57003.
+
+| Seed | `meridian`, 4ac16274 | `meridian`, 6bb9f2ed | `universal`, 4ac16274 | `universal`, 6bb9f2ed |
+|---|---|---|---|---|
+| 57001 | 1.98; 680 | 1.93; 408 | 2.32; 306 | 2.39; 296 |
+| 57002 | 1.93; 309 | 1.94; 305 | 2.31; 242 | 2.43; 227 |
+| 57003 | 1.95; 298 | 1.96; 380 | 2.34; 216 | 2.45; 338 |
+
 `chaos --seconds 50` passed by turns on both 4ac16274 and ded71355, with seeds 52001 to 52003 and no breach. Its p99 was 473, 489 and 474 ms before, and 505, 567 and 474 ms after.
 It passed on b3ad5df9 too, with seeds 56001 to 56003. Its p99 was 569, 551 and 714 ms on 4ac16274, and 468, 600 and 750 ms after.
 Three earlier runs of its full 300 s were cut off by a time limit of our own, and show nothing. A run that is interrupted says that its open escrows are overdue, which misled us at first.
@@ -87,6 +99,8 @@ Three earlier runs of its full 300 s were cut off by a time limit of our own, an
 | `seeds` | 14199181 | One seed failed, 2526 of `--keys`. The audit did not know that a robbed wallet cannot vouch for what its thief sent. A trial found our first correction too wide, and it is narrower now. |
 | `planted` | 14199181 | Five planted bugs were missed. [Checks were added](loosened-checks.md) for them. |
 | `timed` | d45b6259 | 63 of 65 passed, while other work shared the machine. |
+| `planted` | a838be55 | 82 of 83 were caught. `fast-seal-of-a-quorum` escapes the first 1,500 seeds and the stories; seed 3708 and `TestReceipts` catch it. |
+| `seeds` | d8bfab04 | Two seeds failed, which are bugs 3301 and 3302. |
 
 Both timed failures were lateness alone, and neither is mended. In `TestMadeUpPaymentsDelayNobody` a refund took 2.3 s, as in bug 414.
 `TestNotariesThatAreShortOfCPUCostOnlyTimeAndRefusals` had 4,645 escrows settle up to 6.4 s late, beside another test of overload. Four copies at once, each on eight cores of its own, all failed too, two of them without the change for 936. Alone it passed. So neighbours are enough to bring on bug 2740.
@@ -123,7 +137,7 @@ The trials read the changed tests, and found them as strict as before, with thes
 - **Since 2773 a sender's wallet can claim for a connector, and so hide one that fails to.** Stories and two random seeds in five drop the spare signatures. Seeds with a restore, and tests on processes, do not.
 - **`lab/life` would not find 2767, 2774 or 2778 again.** While 2597 is open, a holder whose reopening is lost makes no payment across ledgers.
 - `TestTwoAccountsCannotFrameAConnector` rests on speed: with three copies to a core it failed 7 runs of 12. It has moved to `lab/long`, and CI has a twin on virtual time. A trial found that neither fails when the original fix is undone, so that fix has no guard.
-- Trials have only read, or have not seen, the fixes 494, 686, 712, 973, 984, 1460, 2141, 2425, 2701, 2779, 2795, 2829, 2930, 2931, 3071 and 3072, or the refusals of 2794 and 2945. Their scripts for 3061 and 3062 passed on the old code too.
+- Trials have only read, or have not seen, the fixes 494, 686, 712, 973, 984, 1460, 2141, 2425, 2701, 2779, 2795, 2829, 3071 and 3072, or the refusals of 2794 and 2945. Their scripts for 3061 and 3062 passed on the old code too. No trial has reached the new branch of 2951's fix.
 
 ## The last trials' leads
 
@@ -162,5 +176,7 @@ Their records had not been kept, so we made three more runs, two of them with th
 These were seen once. Their runs' records are not in the project.
 
 - `GET /v1/audit` failed once after a restore, and a few networks did not start. Three more runs with restores read all its pages. Trials with fixed ports shared their machine with tests that take any below 32768, which may be all that it was.
-- One quote ignored `max_hold` just after its connector had restarted. That was [bug 3220](bugs/3220-a-quote-forgets-a-connectors-limits.md).
+- A payroll's column "Account currency" counts as stating the amounts' currency, and so skips the check of its title (2850). This one was seen twice.
+- By reading, retention skips `.resealed` volumes, and `Archive.finish` lets an older seal replace a newer one (2951).
+- By reading, the client does not take an answered `unavailable` for doubt, the cash commands then omit their key, and a reload that only removes `allow_loss` skips the check of prices.
 - `lost-site` had 343 takeovers as it started on eight cores. Since 2407 a waiting node links to every replica, which may make that and 2100 worse.

@@ -1059,7 +1059,8 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [3165](3165-a-currency-in-a-known-columns-heading.md) | B | A payroll with the heading "memo (amounts in USD)" is paid in KES | an independent trial | **open** | `TestACurrencyInTheHeadingOfAKnownColumnIsRead` |
 | [3166](3166-a-scale-in-figures-or-a-cell.md) | B | A payroll with the title "Wages (10³ KES)" is paid in units | an independent trial | **open** | `TestAScaleInFiguresOrInACellIsRefused` |
 | [3200](3200-a-grant-shows-its-limit-as-spent.md) | B | After a restore, a grant shows its whole limit as spent, though it has paid less | a review | **open** | `TestAGrantThatCountsAsUsedUpShowsNoMoreThanItPaid` |
-| [3220](3220-a-quote-forgets-a-connectors-limits.md) | B | A quote ignores the `largest` and `max_hold` of a connector whose link has ended | an independent trial | fixed | `TestAQuoteKeepsToTheLimitsOfAConnectorThatIsDown` |
+| [3220](3220-a-quote-forgets-a-connectors-limits.md) | B | A quote ignores the `largest` and `max_hold` of a connector that is down, if its wallet has not heard them | an independent trial | **open** | `TestAQuoteKeepsToTheLimitsOfAConnectorThatIsDown` |
+| [3221](3221-an-old-price-after-two-takeovers.md) | A | After two takeovers and a restore, a connector pays out at a price that it had withdrawn | a review | **open** | `TestAPriceThatATakeoverEndedStaysEndedAfterAnother` |
 | [3240](3240-old-volume-in-a-widened-window.md) | B | After a restore with a widened window, a statement has a transfer that was given up if only the newer volume is moved away | a review | **open** | `TestAnOldVolumeDoesNotSpeakForAnUncommittedEndInAWidenedWindow` |
 | [3260](3260-a-cell-in-another-language.md) | B | A payroll's row with "pauni" in its memo or an ignored column is read as KES | a developer, by reading | **open** | `TestAPayrollWhoseCellNamesACurrencyInAnotherLanguageIsRefused` |
 | [3261](3261-a-scale-in-another-language.md) | B | A payroll with the title "Mishahara kwa maelfu" is paid in units if its currency is stated | a developer, by reading | **open** | `TestAScaleInAnotherLanguageIsRefusedThoughTheCurrencyIsStated` |
