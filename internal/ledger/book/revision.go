@@ -21,6 +21,9 @@ func (b *Book) Revise(revision uint64) {
 // strict reports whether the rules of roster.StrictBook hold.
 func (b *Book) strict() bool { return b.rules >= roster.StrictBook }
 
+// byProof reports whether the rules of roster.ByProof hold.
+func (b *Book) byProof() bool { return b.rules >= roster.ByProof }
+
 // A basis is the row that says what the rest of the live state rests on. The history and the digests of keys
 // are stored and copied apart from that state, and a book that lacked some of them would let a key pay twice.
 type basis struct {

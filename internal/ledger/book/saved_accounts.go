@@ -55,7 +55,7 @@ type accountLoader struct {
 func (b *Book) loadAccounts() *accountLoader {
 	l := &accountLoader{Book: b}
 	var w savedWallet // Its row sorts after the accounts'.
-	if roster.Reads >= roster.ShortAccounts && b.store.LiveRow(append([]byte{totalsKey}, walletRow...), &w) {
+	if b.store.LiveRow(append([]byte{totalsKey}, walletRow...), &w) {
 		l.short = b.placeOf(Holders{Owner: w.Identity})
 	}
 	return l
