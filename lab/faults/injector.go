@@ -59,6 +59,7 @@ type fault struct {
 	candidates []string // Every node that its targets might turn out to be.
 	peers      []string
 	await      func() error // Waits for the attacker of a flood to end.
+	feed       []func()     // Each gives a starved node its cores back.
 	lasting    bool
 	record     history.Fault
 }
@@ -149,6 +150,8 @@ func (in *injector) begin(f *fault) error {
 			}
 		}
 		return nil
+	case "starve":
+		return in.starve(f)
 	}
 	return in.brief(f)
 }
@@ -167,6 +170,8 @@ func (in *injector) undo(f *fault) error {
 			in.pause(in.nodes[name], -1)
 		}
 		return nil
+	case "starve":
+		return in.starve(f)
 	}
 	return in.brief(f)
 }

@@ -9,6 +9,7 @@ package faults
 import (
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"strings"
 
@@ -62,6 +63,8 @@ func (in *injector) plan(f *fault) (err error) {
 		return errors.New("only a partition or a delay has peers")
 	case f.Do == "partition" && !drop.Possible:
 		return errors.New("a partition needs Linux")
+	case f.Do == "starve" && runtime.GOOS != "linux":
+		return errors.New("starving a node needs Linux")
 	case f.OneWay && f.Do != "partition":
 		return errors.New("only a partition can be one_way")
 	case f.Do == "kill" && !slices.Contains([]string{"", kept, synced, empty, old}, f.Disk):

@@ -48,23 +48,62 @@ func (w *world) meridianNetwork(mode client.Mode) corridors {
 	return w.corridors(mode, usualMix)
 }
 
+// smallNetwork is Meridian at a third of its size, so that ten cores load each node about as 32 would load Meridian's.
+func (w *world) smallNetwork(mode client.Mode) corridors {
+	w.addNotaries(7, 2)
+	var links []link
+	var weights []float64
+	join := func(from, to ledger, weight float64) {
+		links, weights = append(links, link{from, to}), append(weights, weight)
+	}
+	var hubs []ledger
+	for region := range 2 {
+		money := func(i int) currency { return currencies[region+regions*(i%3)] }
+		hub := w.addLedger(money(0), 10_000)
+		for _, other := range hubs {
+			join(hub, other, 6)
+		}
+		var banks []ledger
+		for i, customers := range []int{30_000, 20_000} {
+			banks = append(banks, w.addLedger(money(i), customers))
+			join(banks[i], hub, 3)
+		}
+		for i, customers := range []int{80_000, 40_000, 25_000} {
+			mobile := w.addLedger(money(i), customers)
+			if join(mobile, banks[i%2], 1); i == 0 {
+				join(mobile, banks[1], 1)
+			}
+		}
+		hubs = append(hubs, hub)
+	}
+	tokens := w.addLedger(token, 5_000)
+	join(tokens, hubs[0], 1)
+	join(tokens, hubs[1], 1)
+	w.addConnectors(94, links, weights)
+	return w.corridors(mode, usualMix)
+}
+
 // everyday is Meridian's network and its peak hour, not yet funded.
-func (w *world) everyday(mode client.Mode) corridors {
-	c := w.meridianNetwork(mode)
+func (w *world) everyday(mode client.Mode) corridors { return w.everydayOn(w.meridianNetwork(mode)) }
+
+func (w *world) everydayOn(c corridors) corridors {
+	mode := c.mode
 	w.traffic(c, 1, kind{mode: mode})
 	w.traffic(c, 0.005, kind{mode: mode, class: "declined", act: always(workload.Decline, 0)})
 	w.paid("declined").never()
 	return c
 }
 
-func (w *world) peakHour(mode client.Mode) {
-	w.everyday(mode)
+func (w *world) peakHour(c corridors) {
+	w.everydayOn(c)
 	w.fund(usualHeadroom)
 	w.standardMarks("honest")
 }
 
-func meridian(w *world)  { w.peakHour(client.Atomic) }
-func universal(w *world) { w.peakHour(client.Universal) }
+func meridian(w *world)       { w.peakHour(w.meridianNetwork(client.Atomic)) }
+func universal(w *world)      { w.peakHour(w.meridianNetwork(client.Universal)) }
+func small(w *world)          { w.peakHour(w.smallNetwork(client.Atomic)) }
+func smallUniversal(w *world) { w.peakHour(w.smallNetwork(client.Universal)) }
 
 func tiny(w *world) {
 	notaries := w.addNotaries(5, 1)

@@ -20,6 +20,8 @@ var Recipes = []Recipe{
 	{Name: "tiny", Rate: 72_000, Seconds: 30, build: tiny, About: "Five ledgers in a line, with a little of every kind of payment."},
 	{Name: "meridian", Rate: peak, Seconds: 300, build: meridian, About: "The peak hour of 40 ledgers and 300 connectors, in atomic mode."},
 	{Name: "universal", Rate: peak, Seconds: 300, build: universal, About: "The same payments, in universal mode."},
+	{Name: "small", Rate: peak, Seconds: 60, build: small, About: "Meridian at a third of its size, for a machine of about ten cores."},
+	{Name: "small-universal", Rate: peak, Seconds: 60, build: smallUniversal, About: "The same payments, in universal mode."},
 	{Name: "corridor", Rate: 40_000_000, Seconds: 60, build: corridor, About: "Three ledgers: what one wallet, ledger or connector can carry."},
 	{Name: "accounts", Rate: 32_000_000, Seconds: 60, build: accounts, About: "The corridor, with ten million accounts opened on one ledger, and payers drawn from them all."},
 	{Name: "lone", Rate: 14_400, Seconds: 40, build: lone, About: "Payments of four hops that never overlap, in each mode by turns."},
@@ -34,6 +36,8 @@ var Recipes = []Recipe{
 	{Name: "surge-five", Rate: peak, Seconds: 40, load: surge(5, "14"), About: "The same at five times the top rate."},
 	{Name: "overload", Rate: peak, Seconds: 85, load: overload, About: "Twice the top rate for a minute, and then half of it."},
 	{Name: "surge-one", Rate: peak, Seconds: 40, load: surgeOfOne, About: "One customer orders twice the top rate, beside steady payments."},
+	{Name: "starved", Rate: peak, Seconds: 50, load: starved(10), About: "At the top rate, the nodes lose three quarters of their cores for 25 s."},
+	{Name: "starved-start", Rate: peak, Seconds: 40, load: starved(0), About: "The same, from the first payment on."},
 	{Name: "freeze", Rate: peak, Seconds: 40, load: twoThirds, faults: faulty(3, freeze), About: "At two thirds of the top rate, a hub's leader is frozen, and then a notary."},
 
 	{Name: "lost-site", Rate: peak, Seconds: 60, load: paired, faults: faulty(4, lostSite), About: "Four sites, with standbys, of which one falls silent for good."},

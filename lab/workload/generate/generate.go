@@ -41,7 +41,7 @@ func (r *Recipe) Make(o Options) (*workload.Workload, []string, error) {
 	if r.load != nil {
 		network := loadable[cmp.Or(o.On, "meridian")]
 		if network == nil {
-			return nil, nil, fmt.Errorf("%s can be put on corridor, meridian or universal, and not on %s", r.Name, o.On)
+			return nil, nil, fmt.Errorf("%s can be put on corridor, meridian, universal, small or small-universal, and not on %s", r.Name, o.On)
 		}
 		base = &Recipe{Seconds: r.Seconds, build: func(w *world) { r.load(w, network(w)) }}
 	} else if r.faults != nil {

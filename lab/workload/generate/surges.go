@@ -13,6 +13,9 @@ var loadable = map[string]func(*world) corridors{
 	"corridor":  (*world).corridorNetwork,
 	"meridian":  func(w *world) corridors { return w.meridianNetwork(client.Atomic) },
 	"universal": func(w *world) corridors { return w.meridianNetwork(client.Universal) },
+
+	"small":           func(w *world) corridors { return w.smallNetwork(client.Atomic) },
+	"small-universal": func(w *world) corridors { return w.smallNetwork(client.Universal) },
 }
 
 const (
@@ -23,9 +26,9 @@ const (
 // surge takes the share of the surge's orders that must be paid within a second.
 func surge(times float64, percent json.Number) func(*world, corridors) {
 	return func(w *world, c corridors) {
-		w.trafficAt(c, w.startsBetween(calmShare, 0, w.at(surgeFrom)), kind{})
-		w.trafficAt(c, w.startsBetween(times, w.at(surgeFrom), w.at(surgeTo)), kind{class: workload.Surging})
-		w.trafficAt(c, w.startsBetween(calmShare, w.at(surgeTo), w.end()), kind{})
+		w.trafficAt(c, w.startsBetween(calmShare, 0, w.at(surgeFrom)), kind{mode: c.mode})
+		w.trafficAt(c, w.startsBetween(times, w.at(surgeFrom), w.at(surgeTo)), kind{mode: c.mode, class: workload.Surging})
+		w.trafficAt(c, w.startsBetween(calmShare, w.at(surgeTo), w.end()), kind{mode: c.mode})
 		w.paid(workload.Surging).within(1000).atLeast(percent)
 		w.surged()
 	}
@@ -42,9 +45,29 @@ func overload(w *world, c corridors) {
 	w.paid("honest").from(to + recovery).within(1000).every(1000).atLeast("99")
 }
 
+// starvedFor is how many seconds the nodes are left a quarter of their cores.
+const starvedFor = 25
+
+// starved offers the top rate until the cores come back, and then half of it. On an atomic network every other payment is universal.
+// The time is not excused, since it is the network's own load that would make a claim late.
+func starved(from float64) func(*world, corridors) {
+	return func(w *world, c corridors) {
+		const recovery = 10
+		to := from + starvedFor
+		for _, mode := range []client.Mode{c.mode, client.Universal} {
+			w.trafficAt(c, w.startsBetween(0.5, 0, w.at(to)), kind{mode: mode})
+			w.trafficAt(c, w.startsBetween(calmShare/2, w.at(to), w.end()), kind{mode: mode})
+		}
+		w.fund(usualHeadroom)
+		w.event(from, starvedFor, workload.Event{Do: "starve"}, "*")
+		w.paid("honest").from(from).until(to).atLeast("15")
+		w.paid("honest").from(to + recovery).within(1000).every(1000).atLeast("99")
+	}
+}
+
 // surgeOfOne has a customer of the busiest wallet pay along the busiest corridor. Its payments are small, since none comes back.
 func surgeOfOne(w *world, c corridors) {
-	w.traffic(c, calmShare, kind{})
+	w.traffic(c, calmShare, kind{mode: c.mode})
 	l := c.links[0]
 	for i := range w.payments {
 		switch p := &w.payments[i]; {
@@ -56,7 +79,7 @@ func surgeOfOne(w *world, c corridors) {
 		}
 	}
 	for _, start := range w.startsBetween(2, w.at(surgeFrom), w.at(surgeTo)) {
-		w.pay(start, w.outsider(l.from, 0), w.customer(l.to, 0.9, 101), 100, kind{class: workload.Surging})
+		w.pay(start, w.outsider(l.from, 0), w.customer(l.to, 0.9, 101), 100, kind{mode: c.mode, class: workload.Surging})
 	}
 	for _, class := range []string{"inward", "neighbour"} {
 		w.paid(class).atLeast("99")
@@ -73,7 +96,7 @@ func (w *world) surged() {
 }
 
 func twoThirds(w *world, c corridors) {
-	w.traffic(c, 2.0/3, kind{})
+	w.traffic(c, 2.0/3, kind{mode: c.mode})
 	w.fund(usualHeadroom)
 }
 
