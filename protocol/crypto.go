@@ -26,7 +26,7 @@ type (
 )
 
 // Version names the protocol on links.
-const Version = "relay/3"
+const Version = "relay/4"
 
 // HashDomain begins all that is hashed or signed. It does not follow Version, so IDs and receipts stay good.
 const HashDomain = "relay/2"

@@ -61,10 +61,9 @@ type Leading struct {
 	// Fragile says that it has demoted replicas, and can spare no other. Its failover is then longer by ReplicaRestart.
 	Fragile bool
 	Lone    bool // It is the only voter, however many replicas the directory lists.
-	Vouches bool // It gives its wallet Payouts.
 }
 
-func (m *Leading) Code(c *wire.Coder) { c.Fields(&m.Term, &m.Era, &m.Fragile, &m.Lone, &m.Vouches) }
+func (m *Leading) Code(c *wire.Coder) { c.Fields(&m.Term, &m.Era, &m.Fragile, &m.Lone) }
 
 // A Request is a command or a read. All are safe to repeat. A replica that does
 // not lead ignores them, except for GetStatus, Export and ExportBalances.

@@ -66,6 +66,7 @@ func metrics(s *Status) *sheet {
 	m.gauge("clock_seconds", "Its wall clock.", float64(s.Now.UnixMicro())/1e6)
 	m.counter("signatures_checked", "Signatures that it has checked.", protocol.SignaturesChecked())
 	m.gauge("ledgers_refused", "Ledgers that lack what this node saw of them.", float64(len(s.Refuses)))
+	m.gauge("peers_of_other_release", "Peers that it cannot link with, for their version.", float64(len(s.OtherRelease)))
 	switch {
 	case s.Ledger != nil:
 		m.ledger(s.Ledger)

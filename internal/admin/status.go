@@ -10,6 +10,7 @@ import (
 	"example.com/relay/internal/connector"
 	"example.com/relay/internal/ledger"
 	"example.com/relay/internal/ledgerclient"
+	"example.com/relay/internal/link"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/notary"
 	"example.com/relay/internal/wallet"
@@ -28,6 +29,7 @@ type Status struct {
 	Unready      string      `json:"unready,omitempty"`       // Why not.
 	ReloadFailed string      `json:"reload_failed,omitempty"` // Why its files are not what is running.
 	Refuses      []string    `json:"refuses,omitempty"`       // The ledgers that lack what it saw of them.
+	OtherRelease []string    `json:"other_release,omitempty"` // The peers that it cannot link with, for their version.
 
 	// A standby has none of these, and any other node has one.
 	Ledger    *ledger.Status    `json:"ledger,omitempty"`
@@ -58,6 +60,7 @@ func (s *server) status(ctx context.Context) (*Status, error) {
 	}
 	return inspect(ctx, s, func(now protocol.Instant, core node.Core) *Status {
 		status.Now, status.StandingBy = now.Time(), s.shell.Load().Waits()
+		status.OtherRelease = s.shell.Load().OtherRelease()
 		if why := s.why(now, core); why != nil {
 			status.Ready, status.Unready = false, why.Error()
 		}
@@ -85,7 +88,10 @@ func (s *server) why(_ protocol.Instant, core node.Core) error {
 	type judge interface{ Unready() error }
 	why := core.(judge).Unready()
 	if duty, ok := s.shell.Load().Duty().(judge); ok && why == nil {
-		return duty.Unready()
+		why = duty.Unready()
+	}
+	if peers := s.shell.Load().OtherRelease(); why != nil && len(peers) > 0 {
+		return fmt.Errorf("%w; %w", why, link.OtherReleaseError(peers))
 	}
 	return why
 }

@@ -15,6 +15,7 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/files"
 	"example.com/relay/internal/ledgerclient"
+	"example.com/relay/internal/link"
 	"example.com/relay/internal/local"
 	"example.com/relay/internal/node"
 	"example.com/relay/protocol"
@@ -225,7 +226,11 @@ func (o *operator) attempt(command wire.Value) (reply *protocol.Reply, err error
 	e, world := &errand{answered: map[string]bool{}, cut: map[string]bool{}, giveWay: stop}, node.Real()
 	e.Client, e.majority = ledgerclient.New(o.ledger, &e.out), len(o.ledger.Replicas)/2+1
 	e.Do(world.Now(), command, func(r *protocol.Reply) { reply = r; stop() })
-	err = node.NewShell(o.config, world).Run(ctx, e)
+	shell := node.NewShell(o.config, world)
+	e.otherRelease = shell.OtherRelease
+	if err = shell.Run(ctx, e); err == nil && reply == nil && e.shutOut() {
+		err = refusal(protocol.Unsupported, "%v: use the program that runs %s", link.OtherReleaseError(shell.OtherRelease()), o.ledger.ID)
+	}
 	return reply, err
 }
 
@@ -245,6 +250,12 @@ type errand struct {
 	answered, cut map[string]bool // The replicas that have answered, and those of them whose links have ended since.
 	majority      int
 	giveWay       func()
+	otherRelease  func() []string
+}
+
+// shutOut reports whether no replica can have had the request, since every one runs another release.
+func (e *errand) shutOut() bool {
+	return len(e.answered) == 0 && len(e.otherRelease()) >= len(e.Ledger.Replicas)
 }
 
 func (e *errand) Step(now protocol.Instant, from string, input any) {
@@ -258,7 +269,7 @@ func (e *errand) Step(now protocol.Instant, from string, input any) {
 			e.cut[from] = true
 		}
 	}
-	if len(e.cut) >= e.majority {
+	if len(e.cut) >= e.majority || e.shutOut() {
 		e.giveWay()
 	}
 	e.Client.Step(now, from, input)

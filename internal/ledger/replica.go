@@ -413,7 +413,7 @@ func (r *Replica) announce(to string) {
 	m := new(protocol.Leading)
 	if r.leader != nil {
 		m.Term, m.Era = r.leader.term, r.book.History().Head().Era
-		m.Fragile, m.Lone, m.Vouches = r.fragile, r.lone, true
+		m.Fragile, m.Lone = r.fragile, r.lone
 	}
 	r.out.Send(to, m)
 }

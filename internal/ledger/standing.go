@@ -40,12 +40,12 @@ func (r *Replica) MayStop() error {
 
 func (r *Replica) answerStanding(from string, m *standing.Question) {
 	if slices.Contains(r.ledger.Replicas, from) && (m.For == "" || m.For != r.name && slices.Contains(r.ledger.Replicas, m.For)) {
-		standing.Answer{Question: *m, CaughtUp: r.Unready() == nil, Time: max(r.book.Now(), 1)}.Send(&r.out, from, r.otherVoters())
+		standing.Answer{Question: *m, CaughtUp: r.Unready() == nil, Time: r.book.Now()}.Send(&r.out, from, r.otherVoters())
 	}
 }
 
 func (r *Replica) hearStanding(from string, m standing.Answer) {
-	m.CaughtUp = m.CaughtUp && (m.Time == 0 || m.Time >= r.polled.Add(-mostBehind))
+	m.CaughtUp = m.CaughtUp && m.Time >= r.polled.Add(-mostBehind)
 	r.poll.Hear(from, &m)
 }
 

@@ -65,8 +65,7 @@ type Client struct {
 	adopted map[protocol.CommitteeID]protocol.Instant // How far the ledger's charters reach.
 	late    protocol.Instant                          // When the ledger last answered beyond its bounds, if that was lately.
 
-	unvouching bool
-	dormant    bool // It has dialled nobody yet.
+	dormant bool // It has dialled nobody yet.
 }
 
 // New greets a ledger's replicas.
@@ -94,9 +93,6 @@ func (c *Client) Wake() {
 
 // Leader names the replica that leads, or is empty.
 func (c *Client) Leader() string { return c.leader }
-
-// GivesNoPayouts reports whether the last leader that we heard from does not vouch for payouts.
-func (c *Client) GivesNoPayouts() bool { return c.unvouching }
 
 // Session changes whenever our link to the leader ends, or another leads.
 func (c *Client) Session() uint64 { return c.turn }
@@ -126,9 +122,6 @@ func (c *Client) Step(now protocol.Instant, from string, input any) {
 			}
 			if m.Term >= c.term || m.Lone {
 				c.hearWeakness(&c.solitude, m.Lone && len(c.Ledger.Replicas) > 1)
-			}
-			if m.Term >= c.term || m.Vouches {
-				c.unvouching = !m.Vouches
 			}
 			c.hearLeader(from, m)
 		}

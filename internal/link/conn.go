@@ -144,6 +144,7 @@ func (c *conn) giveWay(accepted *conn) bool {
 // serve starts an authenticated connection, and returns at once.
 func (c *conn) serve(secured *tls.Conn) {
 	m, k, socket := c.mesh, secured.NetConn().(*carrier), net.Conn(secured)
+	m.versions.agreed(c.peer)
 	fd := fdOf(k.Conn)
 	if m.Tap != nil {
 		socket = m.Tap(c.machine, socket)

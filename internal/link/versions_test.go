@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/tls"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -40,23 +41,28 @@ func captureLog(t *testing.T) *logged {
 
 func TestACallerOfAnEarlierReleaseIsRefusedAndNamed(t *testing.T) {
 	log, d := captureLog(t), directory(t)
-	start(t, "server", d, true)
+	server := start(t, "server", d, true)
 	id, _ := newCredentials(key("client"), d)
 	for range 3 {
 		settings := id.Clone()
-		settings.NextProtos, settings.ServerName = []string{"relay/2"}, id.ticket(key("server").Public())
+		settings.NextProtos, settings.ServerName = []string{"relay/3"}, id.ticket(key("server").Public())
 		if socket, err := tls.Dial("tcp", d.Member("server").Address, settings); err == nil {
 			socket.Close()
 			t.Fatal("it was let in")
 		}
 	}
-	log.wantOnce(t, "peer=client ours=relay/3 host=127.")
+	log.wantOnce(t, "peer=client ours=relay/4 host=127.")
+	wantOtherRelease(t, server.Mesh, "client")
+
+	start(t, "client", d, false).send("server", &protocol.Hello{})
+	server.expect("client", &protocol.Hello{})
+	wantOtherRelease(t, server.Mesh)
 }
 
 func TestAnAnswererOfAnEarlierReleaseIsNamed(t *testing.T) {
 	log, d := captureLog(t), directory(t)
 	id, _ := newCredentials(key("server"), d)
-	id.NextProtos = []string{"relay/2"}
+	id.NextProtos = []string{"relay/3"}
 	listener, err := tls.Listen("tcp", d.Member("server").Address, id.Config)
 	if err != nil {
 		t.Fatal(err)
@@ -73,5 +79,13 @@ func TestAnAnswererOfAnEarlierReleaseIsNamed(t *testing.T) {
 		client.send("server", &protocol.Hello{})
 		client.expect("server", Down{})
 	}
-	log.wantOnce(t, "peer=server ours=relay/3")
+	log.wantOnce(t, "peer=server ours=relay/4")
+	wantOtherRelease(t, client.Mesh, "server")
+}
+
+func wantOtherRelease(t *testing.T, m *Mesh, want ...string) {
+	t.Helper()
+	if got := m.OtherRelease(); !slices.Equal(got, want) {
+		t.Errorf("the peers of another release are %v, and not %v", got, want)
+	}
 }

@@ -63,7 +63,7 @@ func (n *Notary) answerStanding(from string, m *standing.Question) {
 	if !n.network.Is(from, config.Notary) {
 		return
 	}
-	answer := standing.Answer{Question: *m, Time: max(n.now, 1)}
+	answer := standing.Answer{Question: *m}
 	var others []string
 	for _, s := range n.seats {
 		if m.Group == s.id && s.lags() == nil || m.Group == s.stores() && (s.serving || (s.frozen || s.abandoned()) && !s.unfilled) {
@@ -79,7 +79,7 @@ func (n *Notary) answerStanding(from string, m *standing.Question) {
 }
 
 func (n *Notary) hearStanding(from string, m standing.Answer) {
-	if s := n.seat(m.Group); s != nil && m.Time != 0 && m.Height+mostBehind < s.polled {
+	if s := n.seat(m.Group); s != nil && m.Height+mostBehind < s.polled {
 		m.CaughtUp = false
 	}
 	n.poll.Hear(from, &m)

@@ -33,8 +33,7 @@ type Answer struct {
 	Question
 	CaughtUp bool
 
-	// A node whose Time is zero is of an earlier release, and passes nothing on.
-	Time protocol.Instant // That of the last entry that a replica has applied, or a notary's clock.
+	Time protocol.Instant // Of a replica: that of the last entry that it has applied.
 	Via  string           // The node that passed the question on, if one did.
 
 	Height uint64 // Of a notary, in the committee's log.
@@ -97,7 +96,7 @@ func (p *Poll) Hear(from string, m *Answer) {
 		p.caughtUp[r] = m.CaughtUp
 	}
 	if _, asked := p.caughtUp[respondent{m.Group, m.Via}]; asked || m.Via == "" {
-		p.routes[route{m.Via, r}] = m.Time != 0
+		p.routes[route{m.Via, r}] = true
 	}
 }
 

@@ -39,7 +39,6 @@ type Wallet struct {
 
 	config   *config.Node
 	out      node.Outbox
-	proving  map[string]bool // The linked wallets that have promised proofs.
 	stopping bool
 	began    protocol.Instant // Of this round. Zero until it has had an input.
 
@@ -76,7 +75,7 @@ func New(c *config.Node, now protocol.Instant) (*Wallet, error) {
 	w.market = market.New(c, &w.out, now)
 	w.sender = send.New(c, &w.out, w.home, w.ledgers, w.market, w.rows)
 	w.replays = replay.New(c.Self().Ledger, w.ledgers, &w.out, w.sender)
-	w.replays.Bank, w.proving = postings{w}, map[string]bool{}
+	w.replays.Bank = postings{w}
 	w.arrivals = delivery.New(c.Self().Ledger, w.ledgers, w.sender)
 	w.receiver = receive.New(c, &w.out, w.home, w.market, postbox, w.rows)
 	w.receiver.Untaken, w.receiver.Ordered = w.untaken, w.sender.Details
@@ -134,7 +133,6 @@ func (w *Wallet) Step(now protocol.Instant, from string, input any) {
 		w.reload(m.Config)
 	case *protocol.Listing:
 		w.market.ListedAtHome(from, m)
-		w.soundOut(from)
 		if p := w.market.Peer(from); p != nil && p.Role == config.Wallet && p.Lost() {
 			w.sender.WantSpares(from)
 		}
@@ -148,14 +146,11 @@ func (w *Wallet) Step(now protocol.Instant, from string, input any) {
 		}
 	case *protocol.Reply, *protocol.Changes:
 		w.heard++
-	case *protocol.WatchListing:
-		w.promiseProofs(from)
 	case *protocol.Signed:
 		w.signed(from, m)
 	case node.Down:
 		if w.config.Network.Is(from, config.Wallet) {
 			w.claimFor(from, w.sender.TakeSpares(from))
-			delete(w.proving, from)
 		}
 	case *protocol.Stuck:
 		if w.config.Network.Is(from, config.Connector) {

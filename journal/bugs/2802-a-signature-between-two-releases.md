@@ -4,7 +4,7 @@
 - Class: A
 - Takes: the loss of the receiver's ledger within moments of a universal payment, while that ledger and its wallet have the release before and the sender's wallet has this one
 - Found by: an independent trial
-- Tests: `TestAReceiverKeepsAPaymentThoughOnlyItsSendersWalletIsUpgraded`, `TestAWalletGainsNothingByPassingForTheReleaseBefore`
+- Tests: `TestACallerOfAnEarlierReleaseIsRefusedAndNamed`, `TestAnOriginClaimsNothingOnABareSignature`
 
 **How it showed.** [Bug 1004](1004-paid-before-the-signature-had-left.md) came back, for as long as one provider had upgraded and another had not. It was shown in the simulator, and then beside the released program.
 
@@ -19,3 +19,5 @@ A wallet promises such proofs when another links to it. If it does not, the orig
 
 **Cost.** The fix of bug 2403 covers a ledger's receivers only once that ledger is upgraded. Until then its wallet can do what it could in the release before.
 A message on each link between wallets, and links to the replicas of each ledger whose wallet has not been upgraded.
+
+**Since `relay/4`** two releases [do not link](../one-version.md), and that fix has been deleted.

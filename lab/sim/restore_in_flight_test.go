@@ -10,7 +10,6 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/node"
 	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/slow"
 	"example.com/relay/lab/workload"
@@ -167,40 +166,6 @@ func TestAReceiverKeepsAPaymentThoughBothWalletsDieWithItsLedger(t *testing.T) {
 	})
 }
 
-// A wallet of the release before sends no ledger's word with its signatures.
-// withoutProofs has wallets send what the release before does, and perhaps ledgers too.
-func withoutProofs(ledgersVouch bool) func(*disaster) {
-	return func(d *disaster) {
-		before := d.listener
-		d.listener = func(from *machine, e node.Envelope) {
-			switch m := e.Message.(type) {
-			case *protocol.Leading:
-				m.Vouches = m.Vouches && ledgersVouch
-			case *protocol.Signed:
-				if m.Spare { // It sends none, and an empty one would be a promise.
-					m.Payments = make([]protocol.PaymentSignature, 1)
-				}
-				for i := range m.Payments {
-					m.Payments[i].Replica, m.Payments[i].Payout = protocol.PublicKey{}, protocol.Proof{}
-				}
-			}
-			if before != nil {
-				before(from, e)
-			}
-		}
-		startEmpty(d.named["A/wallet"])
-	}
-}
-
-func TestAReceiverKeepsAPaymentThoughOnlyItsSendersWalletIsUpgraded(t *testing.T) {
-	wantToldPaymentsKept(t, func(*disaster) {}, withoutProofs(false))
-}
-
-func TestAReceiverKeepsAPaymentThoughItsLedgerIsUpgradedBeforeItsWallet(t *testing.T) {
-	bugs.Open(t, 2814, bugs.Always)
-	wantToldPaymentsKept(t, func(*disaster) {}, withoutProofs(true))
-}
-
 func startEmpty(m *machine) {
 	m.kill(empty)
 	m.start()
@@ -248,15 +213,12 @@ func TestNobodyElseBearsAUniversalPaymentWhoseOriginIsDownThroughTheOutage(t *te
 	paidOnce(t, counts, d.confirmed[d.orders[0]])
 }
 
-func wantToldPaymentsKept(t *testing.T, atTheLoss func(*disaster), fromTheStart ...func(*disaster)) {
+func wantToldPaymentsKept(t *testing.T, atTheLoss func(*disaster)) {
 	for _, loss := range [][2]string{{"AB", "B"}, {"ABC", "BC"}, {"ABCD", "CD"}} {
 		toldFirst := 0
 		for down := 100 * ms; down < 160*ms; down += 2 * ms {
 			told := false
 			_, counts := flight{ledgers: loss[0], lost: loss[1], answer: 100 * ms, down: down, outage: flightDeadline + time.Second}.play(t, func(d *disaster) {
-				for _, set := range fromTheStart {
-					set(d)
-				}
 				d.at(time.Second+90*ms, d.named["c1"].pause)
 				d.at(time.Second+down, func() {
 					atTheLoss(d)

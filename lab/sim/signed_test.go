@@ -51,11 +51,12 @@ func TestASignedChargesNoSenderWhoseLastHopIsRefunded(t *testing.T) {
 	declineAnd(t, 0, func(d *disaster) { d.showSignature(0, d.leader("C").Name) })
 }
 
-func TestAWalletGainsNothingByPassingForTheReleaseBefore(t *testing.T) {
+func TestAnOriginClaimsNothingOnABareSignature(t *testing.T) {
 	for at := time.Duration(0); at < 180*ms; at += 15 * ms {
 		declineAnd(t, at, func(d *disaster) {
-			withoutProofs(true)(d)
-			d.showSignature(at, "D/wallet")
+			startEmpty(d.named["A/wallet"])
+			_, signed := d.signAnyway(at)
+			d.sendAsReceiver("A/wallet", &protocol.Signed{Payments: []protocol.PaymentSignature{signed}})
 		})
 	}
 }

@@ -14,16 +14,11 @@ func (d *Desk) Signed(network *config.Directory, receiver string, first *protoco
 	last := len(hops) - 1
 	switch {
 	case last < 1, d.now >= hops[last-1].Expiry:
-	case !d.believes(network, hops[last].Ledger, first.Terms.Escrows(first.Slot, hops)[last], m):
+	case !speaksFor(network, m.Replica, hops[last].Ledger), !m.PaidOut(first.Terms.Escrows(first.Slot, hops)[last]):
 	case first.Terms.Accepted(&protocol.Proof{Signature: m.Signature}):
 		d.witnessed.Put(m.Payment, m.Signature) // Our own ledger may be lost too.
 		d.claim(d.now, ledgerclient.Party{Member: receiver}, first, hops, m.Signature)
 	}
-}
-
-// believes does without a ledger's word only if that ledger itself has shown that it gives none.
-func (d *Desk) believes(network *config.Directory, ledger string, last protocol.EscrowID, m *protocol.PaymentSignature) bool {
-	return d.ledgers.Dormant(ledger).GivesNoPayouts() || speaksFor(network, m.Replica, ledger) && m.PaidOut(last)
 }
 
 func speaksFor(network *config.Directory, key protocol.PublicKey, ledger string) bool {
