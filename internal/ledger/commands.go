@@ -47,9 +47,6 @@ func (l *leader) queueCommand(c *caller, m *protocol.Request) {
 	if refusal == protocol.OK {
 		refusal = l.mayBeLost(c, m.Body)
 	}
-	if refusal == protocol.OK && l.datedAhead(c, m.Body) {
-		refusal = protocol.TooMuchTime
-	}
 	if refusal == protocol.OK && l.crowds(c, m.Body) {
 		refusal = protocol.OverLimit
 		l.noteCrowded(c, m.Body, refusal)
@@ -65,7 +62,7 @@ func (l *leader) queueCommand(c *caller, m *protocol.Request) {
 func (l *leader) admit(c *caller, r *protocol.Request) protocol.Refusal {
 	m := &intake.Command{
 		Command: book.Command{Caller: c.key, Operator: c.operator, Body: r.Body, Term: r.Term},
-		Member:  c.name, Connector: c.connector, Asker: c, Tag: r.Tag, KeptTag: keptTag(r), Within: r.Within,
+		Member:  c.name, Connector: c.connector, Asker: c, Tag: r.Tag, KeptTag: keptTag(r), Within: r.Within, NotBefore: l.notBefore(c, r.Body),
 	}
 	if len(c.replies)+len(c.asPayee) >= maxReplies && !l.intake.Reserved(m) {
 		return protocol.Busy

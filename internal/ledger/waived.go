@@ -17,11 +17,13 @@ import (
 // A shorter one refuses more clients for their clocks, and a longer one keeps all orders out for longer after a restore with a waiver.
 const maxKeyLead = 5 * time.Minute
 
-// datedAhead reports whether a wallet's command breaks that limit. A repeat is still told what is in its slot.
-func (l *leader) datedAhead(c *caller, command wire.Value) bool {
-	m, prepares := command.(*protocol.Prepare)
-	return prepares && c.wallet && m.Time > l.now.Add(maxKeyLead) &&
-		l.directory.Is(m.Payee, config.Connector) && l.book.Escrow(m.On(l.ledger.ID), false) == nil
+// notBefore is the earliest time in the log at which a command keeps to that limit, or zero. The intake judges it, since
+// the refusal is final, and so must rest on the time that a majority of the replicas have reached.
+func (l *leader) notBefore(c *caller, command wire.Value) protocol.Instant {
+	if m, prepares := command.(*protocol.Prepare); prepares && c.wallet && m.Time != 0 && l.directory.Is(m.Payee, config.Connector) {
+		return m.Time.Add(-maxKeyLead)
+	}
+	return 0
 }
 
 func (r *Replica) doubtsKey(keyTime protocol.Instant) bool {

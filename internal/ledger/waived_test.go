@@ -47,3 +47,23 @@ func TestAProvisionalReportLeavesAWaivedConnectorsKeysInDoubt(t *testing.T) {
 		c.member("wallet").ok(order)
 	}
 }
+
+func TestALeadersOwnClockDoesNotJudgeAKey(t *testing.T) {
+	t.Parallel()
+	for _, wrong := range []time.Duration{-time.Hour, -10 * time.Minute, time.Hour} {
+		c := newCluster(t, 3, 0).up()
+		c.pay(1)
+		leader := c.leader()
+		leader.skew = wrong
+		c.pass(time.Second)
+		for lead, want := range map[int]protocol.Refusal{0: protocol.OK, 4: protocol.OK, 6: protocol.TooMuchTime, 30: protocol.TooMuchTime} {
+			key := uuidAt(c.now.Add(time.Duration(lead) * time.Minute))
+			if got := c.member("wallet").ask(escrow(protocol.Universal, protocol.SlotOf("1", key), "carol", c.now.Add(time.Minute))).Refusal; got != want {
+				t.Errorf("with a leader's clock off by %v, a key that is %d minutes ahead gets %q", wrong, lead, got)
+			}
+		}
+		if c.leader() != leader {
+			t.Fatal("another replica leads")
+		}
+	}
+}

@@ -51,6 +51,8 @@ type Command struct {
 	Within  time.Duration // As in its Request.
 	Bulk    bool          // Bare verdicts for a sender that has many waiting. Together they get only one caller's share.
 	Work    int           // Of bare verdicts: the Size of the escrows that they settle.
+	// NotBefore is the earliest time in the log at which a Prepare may fill its slot.
+	NotBefore protocol.Instant
 	// TurnedAway says that there is no space for it. It is left out of its entry, and answered when that is applied.
 	TurnedAway bool
 	// Refusal answers one that is returned as not to be logged.
@@ -216,10 +218,11 @@ func (q *Queue) takeTurn(m *Command) {
 	}
 }
 
-// tooFarOff reports whether a new escrow's deadline is further off than its payer means it to be.
+// tooFarOff reports whether a new escrow's deadline is further off than its payer means it to be, or its key is dated too far ahead.
+// A repeat is still told what is in its slot.
 func (q *Queue) tooFarOff(m *Command, logTime protocol.Instant) bool {
 	p, ok := m.Body.(*protocol.Prepare)
-	return ok && m.Within != 0 && p.Terms.Deadline.Sub(logTime) > m.Within && q.book.Escrow(p.On(q.book.Ledger()), false) == nil
+	return ok && (m.Within != 0 && p.Terms.Deadline.Sub(logTime) > m.Within || logTime < m.NotBefore) && q.book.Escrow(p.On(q.book.Ledger()), false) == nil
 }
 
 // appraise finds whom a command is for, among those that its caller serves, and the work that it asks for beyond its bytes.
