@@ -84,6 +84,9 @@ func read(path string) (n *Node, text []byte, err error) {
 		return nil, nil, fmt.Errorf("%s:%d: format is %d, and this program reads only format = %d",
 			path, lineOf(text, "format"), n.Format, Format)
 	}
+	if err := n.checkPaths(text); err != nil {
+		return nil, nil, err
+	}
 	if n.Keys, n.Inherited, err = readKeys(n.Resolve(n.KeyFile)); err != nil {
 		return nil, nil, fmt.Errorf("%s:%d: %w", path, lineOf(text, "key_file"), err)
 	}
