@@ -21,13 +21,14 @@ import (
 
 // payrollFlags are what pay asks when it pays from a file.
 type payrollFlags struct {
-	file, results, currency string
-	dry, retry              bool
+	file, results, currency, total string
+	dry, retry                     bool
 }
 
 func (f *payrollFlags) addTo(cmd *cobra.Command, key *string) {
 	cmd.Flags().StringVar(&f.file, "file", "", "pay each row of this CSV `file`, which has the columns receiver, amount and perhaps memo")
-	cmd.Flags().StringVar(&f.currency, "currency", "", "with --file: the `codes` of what the amounts are in, as in KES or KES,JPY; a title that is not understood needs it")
+	cmd.Flags().StringVar(&f.currency, "currency", "", "with --file: refuse a row whose receiver gets none of these `codes`, as in KES or KES,JPY")
+	cmd.Flags().StringVar(&f.total, "total", "", "with --file: confirm the `sums` that the receivers get, as in '1250.50 KES + 18000 JPY'; a script needs it if the file has text that is not understood")
 	cmd.Flags().BoolVar(&f.dry, "dry-run", false, "with --file: check and price every row, and send nothing")
 	cmd.Flags().BoolVar(&f.retry, "retry-failed", false, "with --file: send again the rows that failed in an earlier run")
 	cmd.Flags().StringVar(&f.results, "results", "", "with --file: write each row's outcome to this `file` (default: beside it, as NAME.results.csv)")
@@ -38,7 +39,7 @@ func (f *payrollFlags) addTo(cmd *cobra.Command, key *string) {
 	cmd.Args = func(cmd *cobra.Command, args []string) error {
 		switch {
 		case f.file == "" && *f != payrollFlags{}:
-			return errors.New("--currency, --dry-run, --retry-failed and --results go with --file: to price one payment, use \"relay quote\"")
+			return errors.New("--currency, --total, --dry-run, --retry-failed and --results go with --file: to price one payment, use \"relay quote\"")
 		case f.file == "":
 			return forOne(cmd, args)
 		case len(args) != 1:
@@ -59,11 +60,15 @@ func (s *session) payFile(ctx context.Context, wallet *client.Client, sender, na
 	}
 	reader := payroll.Reader{Sender: sender, Ledgers: s.money, Amount: func(ledger, text string) (int64, error) { return s.money.parse(ledger, text) }}
 	reader.Assets = strings.Fields(strings.ReplaceAll(f.currency, ",", " "))
-	var ignored []string
-	if run.Rows, ignored, err = reader.Read(f.file); err != nil {
+	sheet, err := reader.Read(f.file)
+	if err != nil {
 		return refusal(protocol.Malformed, "nothing was sent, because of %v", err)
 	}
-	s.tellIgnored(ignored)
+	run.Rows = sheet.Rows
+	s.tellIgnored(sheet.Ignored)
+	if err := s.confirmTotals(reader, sheet, f); err != nil {
+		return err
+	}
 	if err := withProgress(ctx, "Checking", run, run.Survey); err != nil {
 		return err
 	}
@@ -94,7 +99,7 @@ func (s *session) payFile(ctx context.Context, wallet *client.Client, sender, na
 		stopped = errors.Join(withProgress(ctx, "Paying", run, run.Pay), save(run.Rows))
 	}
 	sum := payroll.Summarize(run.Rows)
-	err = s.answer(map[string]any{"summary": sum, "rows": run.Rows, "departed": append([]*payroll.Row{}, departed...)}, func() {
+	err = s.answer(map[string]any{"summary": sum, "total": sheet.Totals.String(), "rows": run.Rows, "departed": append([]*payroll.Row{}, departed...)}, func() {
 		s.printDeparted(departed)
 		s.printRun(run, sum, f)
 	})
@@ -102,6 +107,32 @@ func (s *session) payFile(ctx context.Context, wallet *client.Client, sender, na
 		return &ExitError{1, stopped}
 	}
 	return err
+}
+
+// confirmTotals lets a file be paid unasked only if all its text is understood.
+func (s *session) confirmTotals(reader payroll.Reader, sheet *payroll.Sheet, f payrollFlags) error {
+	if f.total != "" {
+		if err := reader.Confirm(sheet.Totals, f.total); err != nil {
+			return refusal(protocol.Malformed, "nothing was sent, because %v", err)
+		}
+		return nil
+	}
+	reading := fmt.Sprintf("As it is read, it has %s, and the receivers get %v in all.", count(len(sheet.Rows), "row", "rows"), sheet.Totals)
+	if len(sheet.Unclear) == 0 {
+		s.say("%s is understood in full. %s", f.file, reading)
+		return nil
+	}
+	doubt := fmt.Sprintf("%s has text that is not understood, and could give a currency or a scale, such as:\n  %s\n%s", f.file, strings.Join(sheet.Unclear, "\n  "), reading)
+	advice := fmt.Sprintf("If that is right, add --total '%v'", sheet.Totals)
+	switch {
+	case f.dry:
+		s.say("%s\n%s to pay it without being asked.", doubt, advice)
+	case s.ask == nil:
+		return refusal(protocol.Malformed, "nothing was sent, because %s\n%s", doubt, advice)
+	case !s.ask(doubt + "\nIs that right?"):
+		return refusal(protocol.Malformed, "nothing was sent, because the total was not confirmed")
+	}
+	return nil
 }
 
 // keepAlive lets a client keep a connection for each of its calls. Otherwise a long run would use up the machine's ports.

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -10,22 +11,44 @@ import (
 	"example.com/relay/internal/payroll"
 )
 
+// readPayroll reads as a dry run does.
 func readPayroll(t *testing.T, text string, assets ...string) string {
+	return takePayroll(t, text, nil, payrollFlags{dry: true}, assets...)
+}
+
+// takePayroll returns the rows that would be paid, or why none would.
+func takePayroll(t *testing.T, text string, ask func(string) bool, flags payrollFlags, assets ...string) string {
 	path := filepath.Join(t.TempDir(), "wages.csv")
 	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	money := currencies{{ID: "kenya", Asset: "KES", Scale: 2}, {ID: "japan", Asset: "JPY"}, {ID: "kuwait", Asset: "KWD", Scale: 3}}
+	money := currencies{{ID: "kenya", Asset: "KES", Scale: 2}, {ID: "japan", Asset: "JPY"}, {ID: "kuwait", Asset: "KWD", Scale: 3}, {ID: "mombasa", Asset: "KES"}}
 	reader := payroll.Reader{Sender: "kenya:1", Ledgers: money, Assets: assets, Amount: func(ledger, text string) (int64, error) { return money.parse(ledger, text) }}
-	rows, _, err := reader.Read(path)
+	sheet, err := reader.Read(path)
+	if err == nil {
+		err = (&session{out: io.Discard, ask: ask}).confirmTotals(reader, sheet, flags)
+	}
 	if err != nil {
 		return err.Error()
 	}
 	var read strings.Builder
-	for _, row := range rows {
+	for _, row := range sheet.Rows {
 		fmt.Fprintf(&read, "%s %d %s|", row.Receiver, row.Amount, row.Memo)
 	}
 	return read.String()
+}
+
+// wantConfirmed holds that a script pays a file of 500 KES only with that total, which its refusal gives.
+func wantConfirmed(t *testing.T, text string, assets ...string) {
+	t.Helper()
+	for total, want := range map[string]string{
+		"": "add --total '500.00 KES'", "500.00 KES": paidInKES, "kes 500": paidInKES,
+		"500": "add up to", "500 USD": "add up to", "500000 KES": "add up to", "500 KES + 1 JPY": "add up to",
+	} {
+		if got := takePayroll(t, text, nil, payrollFlags{total: total}, assets...); !strings.Contains(got, want) {
+			t.Errorf("with the total %q, %q gives %q, and not %q", total, text, got, want)
+		}
+	}
 }
 
 func TestAPayrollReadsAlikeHoweverItWasSaved(t *testing.T) {

@@ -3,29 +3,22 @@ package cli
 import (
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
-
-	"example.com/relay/lab/bugs"
 )
 
-const notKES, paidInKES, nameIt = "the amount must be in KES", "kenya:2 50000 ", "add --currency KES"
+const notKES, paidInKES = "the amount must be in KES", "kenya:2 50000 "
 
 func TestAPayrollWhoseTitleSpellsOutAnotherCurrencyIsRefused(t *testing.T) {
-	understood := []string{
-		"Wages in Kenyan shillings", "Payroll in Q1", "Currency: KES, January 2027", "Salaries in 2027", "Payroll in FY2027", "Wages paid in cash",
-		"Wages in Kenya Shillings", "Wages in Kshs.", "Currency: Kenya Shillings (KES)", "Currency of payment: KES",
-	}
 	for want, titles := range map[string][]string{
 		notKES: {
-			"Wages in Ugandan shillings", "Wages in Ethiopian birr", "Naira payroll", "January (South African rand)", "All amounts in greenbacks",
-			"Currency: CAD, January 2027", "Currency: loonies", "Wages in CAD - January", "Wages_USD_2027", "cad wages", "Staff in ALL",
+			"Wages in Ugandan shillings", "Wages in Ethiopian birr", "Naira payroll", "January (South African rand)",
+			"Currency: CAD, January 2027", "Wages in CAD - January", "Wages_USD_2027", "cad wages", "Staff in ALL",
 			"Salaries in Japanese Yen", "Sterling payroll", "January wages (Rand)",
 			"Payroll (Botswana Pula)", "Payroll [RUB]", "RUB payroll", "Wages - PEN", "Payroll COP", "Acme Rand payroll", "January wages (ZWL)", "Payroll (ZWG)",
 			"Payroll (SLE)", "Payroll (VES)", "Payroll (RUB; net)", "Amounts are in Egyptian Pound", "Payroll (Vietnamese Dong)", "Wages in rand only",
-			"Acme CAD", "UGX staff wages", "Wages in Yen Tokyo office", "Wages (Pound Sterling)", "Wages in Uganda Shillings", "Wages in BTC",
-			"Wages in Rs.", "Salaries in USDT", "Salaries in DOGE", "Mishahara kwa dola", "Sueldos en dólares",
+			"Acme CAD", "UGX staff wages", "Wages in Yen Tokyo office", "Wages (Pound Sterling)", "Wages in Uganda Shillings",
+			"Wages in Rs.", "Salaries in USDT", "Mishahara kwa dola", "Sueldos en dólares",
 		},
 		paidInKES: {
 			"Wages in Kenyan shillings", "ALL STAFF", "Staff in Nairobi", "Wages paid in January (draft)", "Payroll in Q1", "Prepared by Mark Rand and Bob", "Currency: KES, January 2027",
@@ -38,44 +31,37 @@ func TestAPayrollWhoseTitleSpellsOutAnotherCurrencyIsRefused(t *testing.T) {
 		for _, title := range titles {
 			text := title + "\nto,amount\nkenya:2,500\n"
 			wantRead(t, map[string]string{text: want}, "KES")
-			if want == paidInKES && !slices.Contains(understood, title) {
-				wantRead(t, map[string]string{text: nameIt})
-			} else {
-				wantRead(t, map[string]string{text: want})
+			wantRead(t, map[string]string{text: want})
+			if want == paidInKES {
+				wantConfirmed(t, text)
 			}
 		}
 	}
 }
 
 func TestAPayrollWhoseTitleNamesACurrencyInAnotherLanguageIsRefused(t *testing.T) {
-	for _, title := range []string{"Mishahara kwa pauni", "Wages in Greenbacks", "Naira staff wages", "工资（英镑）", "Wages\nkwa pauni (KES 160 each)", "Wages (Q)", "Currency: 840", "Wages in 💷"} {
+	for _, title := range []string{"Mishahara kwa pauni", "Wages in Greenbacks", "Naira staff wages", "工资（英镑）", "Wages\nkwa pauni (KES 160 each)", "Wages (Q)", "Currency: 840", "Wages in 💷",
+		"All amounts in greenbacks", "Currency: loonies", "Wages in BTC", "Salaries in DOGE"} {
 		text := title + "\nto,amount\nkenya:2,500\n"
-		wantRead(t, map[string]string{text: nameIt})
+		wantConfirmed(t, text)
+		wantConfirmed(t, text, "KES")
 		wantRead(t, map[string]string{text: notKES}, "GBP")
 	}
 }
 
-func TestOnlyARowThatStatesNoCurrencyNeedsThePayerToNameIt(t *testing.T) {
+func TestAStatedCurrencyIsCheckedAndConfirmsNoTitle(t *testing.T) {
 	const mixed = "Acme\nto,amount\nkenya:2,500\njapan:3,7\n"
-	wantRead(t, map[string]string{
-		"Acme\nto,amount,currency\nkenya:2,500,KES\n":             paidInKES,
-		"Acme\nto,amount,Pay CCY\nkenya:2,500,KES\n":              paidInKES,
-		"Acme\nto,amount (KES)\nkenya:2,500\n":                    paidInKES,
-		"Acme\nto,amount\nkenya:2,500 KES\n":                      paidInKES,
-		"Acme\nto,amount,currency\nkenya:2,500,KES\njapan:3,7,\n": "add --currency JPY",
-		mixed: "add --currency KES,JPY",
-	})
+	for _, text := range []string{"to,amount,currency\nkenya:2,500,KES", "to,amount,Pay CCY\nkenya:2,500,KES", "to,amount (KES)\nkenya:2,500", "to,amount\nkenya:2,500 KES"} {
+		wantConfirmed(t, "Acme\n"+text+"\n")
+	}
 	wantRead(t, map[string]string{mixed: "line 4: the amount must be in JPY"}, "KES")
 	wantRead(t, map[string]string{mixed: "kenya:2 50000 |japan:3 7 |"}, "kes", "JPY")
 	wantRead(t, map[string]string{"to,amount,currency\nkenya:2,500,KES\n": notKES}, "USD")
 }
 
 func TestAPayrollWhoseCellNamesACurrencyInAnotherLanguageIsRefused(t *testing.T) {
-	bugs.Open(t, 3260, bugs.Always)
 	for _, heading := range []string{"memo", "sarafu"} {
-		if got := readPayroll(t, "to,amount,"+heading+"\nkenya:2,500,pauni\n"); strings.HasPrefix(got, paidInKES) {
-			t.Errorf("with pounds under %q, it is read as %s", heading, got)
-		}
+		wantConfirmed(t, "to,amount,"+heading+"\nkenya:2,500,pauni\n")
 	}
 }
 

@@ -31,13 +31,17 @@ type session struct {
 
 	ctx   context.Context
 	out   io.Writer
-	money currencies // Known once a wallet or the network has been opened.
+	ask   func(question string) (yes bool) // Nil if nobody is there to answer.
+	money currencies                       // Known once a wallet or the network has been opened.
 }
 
 // command completes cmd so that it runs in this session.
 func (s *session) command(cmd *cobra.Command, run func(args []string) error) *cobra.Command {
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		s.ctx, s.out = cmd.Context(), cmd.OutOrStdout()
+		if !s.json && isTerminal(os.Stdin) && isTerminal(os.Stderr) {
+			s.ask = func(question string) bool { return askYes(cmd.Context(), os.Stdin, os.Stderr, question) }
+		}
 		if s.timeout > 0 {
 			var cancel context.CancelFunc
 			s.ctx, cancel = context.WithTimeout(s.ctx, s.timeout)

@@ -10,7 +10,7 @@ import (
 	"example.com/relay/internal/sheet"
 )
 
-// An amount is in its receiver's asset. A file that may say otherwise, in whatever place, is refused.
+// An amount is in its receiver's asset. A file that is known to say otherwise, in whatever place, is refused, whatever total its payer confirms.
 
 // A heading of names has no other words than these.
 const (
@@ -33,14 +33,13 @@ type currencies struct {
 	headed, unsure []sheet.Other
 	titles         [][]string // For each of the table's.
 	headings       [][]string // For each of its other columns.
-	assumed        []string   // The assets of the rows for which neither the row nor the payer has stated one.
 }
 
 // findCurrencies refuses a title that gives a scale, which no column of currencies can gainsay.
 func (f *file) findCurrencies() error {
 	c := &f.currencies
 	for _, other := range f.Others {
-		found := f.mentions(other.Heading, false)
+		found := f.mentions(other.Heading)
 		c.headings = append(c.headings, found)
 		filled := func(r sheet.Row) bool { return r.Other(other) != "" }
 		if unit := f.scaleOf(other.Heading, found); unit != "" && !slices.ContainsFunc(f.Rows, filled) {
@@ -53,7 +52,7 @@ func (f *file) findCurrencies() error {
 		}
 	}
 	for _, title := range f.Titles {
-		found := f.mentions(title.Text, true)
+		found := f.mentions(title.Text)
 		if unit := f.scaleOf(title.Text, found); unit != "" {
 			return fmt.Errorf("the title on line %d may give the amounts in %q: write them in full, and take that out of the title", title.Line, unit)
 		}
@@ -93,8 +92,7 @@ func (f *file) checkCurrency(row sheet.Row, ledger client.Ledger, receiver strin
 			check(asset, fmt.Sprintf(`, as %v has it: if that is not the amount's, add a column "currency"`, place))
 		}
 	}
-	stated := slices.ContainsFunc(f.Assets, func(asset string) bool { return strings.EqualFold(asset, ledger.Asset) })
-	if !stated {
+	if !slices.ContainsFunc(f.Assets, func(asset string) bool { return strings.EqualFold(asset, ledger.Asset) }) {
 		check(strings.Join(f.Assets, ","), ", as --currency has it")
 	}
 	check(row.Cells[assetColumn], "")
@@ -104,35 +102,21 @@ func (f *file) checkCurrency(row sheet.Row, ledger client.Ledger, receiver strin
 	}
 	for _, other := range f.currencies.headed {
 		elsewhere(other, row.Other(other))
-		stated = stated || row.Other(other) != ""
-	}
-	stated = stated || strings.Contains(strings.ToUpper(row.Cells[amountColumn]), strings.ToUpper(ledger.Asset))
-	if !stated && !slices.Contains(f.currencies.assumed, ledger.Asset) {
-		f.currencies.assumed = append(f.currencies.assumed, ledger.Asset)
 	}
 	for _, other := range f.currencies.unsure {
-		elsewhere(other, f.mentions(row.Other(other), false)...)
+		elsewhere(other, f.mentions(row.Other(other))...)
 	}
 	for i, other := range f.Others {
 		if row.Other(other) == "" || !slices.Contains(f.currencies.headed, other) { // Under "Pay CCY (KES or USD)", the cell says which.
 			elsewhere(other, f.currencies.headings[i]...)
 		}
 	}
-	elsewhere("its memo", f.mentions(row.Cells[memoColumn], false)...)
+	for _, unit := range f.Units {
+		elsewhere("the header", f.mentions(unit)...)
+	}
+	elsewhere("its memo", f.mentions(row.Cells[memoColumn])...)
 	for i, found := range f.currencies.titles {
 		elsewhere(fmt.Sprint("the title on line ", f.Titles[i].Line), found...)
 	}
 	return wrong
-}
-
-// checkTitles lets an asset be assumed only under titles that are understood in full. No list has every name of every currency.
-func (f *file) checkTitles() error {
-	assumed := f.currencies.assumed
-	for _, title := range f.Titles {
-		if w := f.unknownIn(title.Text); w != "" && len(assumed) > 0 {
-			return fmt.Errorf("%q in the title on line %d is not understood, so that title may name a currency or a scale: if the amounts are written in full, and in %s, add --currency %s",
-				w, title.Line, strings.Join(assumed, " and "), strings.Join(assumed, ","))
-		}
-	}
-	return nil
 }

@@ -15,6 +15,7 @@ import (
 
 // This file finds the units that some text names: currencies, by code, sign or English name, and scales such as thousands.
 // A unit counts wherever it stands, in a title as in a cell. Only a word with another meaning can be excused, by being part of a name.
+// Do not add to these lists. No list has every word, and understood.go has the payer confirm whatever they miss.
 
 func oneOf(words string) *regexp.Regexp {
 	return regexp.MustCompile(`^(?i:` + strings.Join(strings.Fields(words), "|") + `)$`)
@@ -46,10 +47,6 @@ var (
 		currency equivalents? rates? accounts? denominated based`)
 	month = oneOf(months)
 	link  = oneOf(`in of for and or at as per to by on from is are the this only each q fy week month full advance arrears lieu cash local code`)
-
-	// After stating comes a unit, whether or not we know it. After paying it may also be a place, which has a capital.
-	stating = regexp.MustCompile(`(?i)(currency|(amounts?|figures|values|stated|denominated|expressed)( are| is)?\PL+in)[^\pL\d]+$`)
-	paying  = regexp.MustCompile(`(?i)(wages|salar(y|ies)|pay(roll|ments?|able)?|paid)( are| is)?\PL+in[^\pL\d]+$`)
 )
 
 // meanings have the names that show their code. Any other name has its file refused, even if it is the receiver's currency.
@@ -70,7 +67,6 @@ var meanings = func() map[string]string {
 // A term is a word, with those that only a space or a hyphen parts from it.
 type term struct {
 	text, previous, next string
-	before               string // The end of all that precedes it.
 }
 
 // joinedScale is one that is written as a part of its currency, as in "EURm" and "KES000".
@@ -98,7 +94,7 @@ func (r Reader) partScales(text string) string {
 func termsOf(text string) (terms []term) {
 	end := 0
 	for i, place := range word.FindAllStringIndex(text, -1) {
-		t := term{text: text[place[0]:place[1]], before: text[max(place[0]-64, 0):place[0]]}
+		t := term{text: text[place[0]:place[1]]}
 		gap := text[end:place[0]]
 		endsNumber := i > 0 && utf8.RuneCountInString(gap) == 1 && unicode.IsDigit(rune(text[end-1]))
 		if endsNumber || !scale.MatchString(t.text) {
@@ -149,15 +145,6 @@ func inCapitals(w string) bool { return w == strings.ToUpper(w) }
 
 func meaning(words ...string) string { return meanings[strings.ToLower(strings.Join(words, " "))] }
 
-// announced reports whether a title gives a word as what its amounts are in.
-func (t term) announced() bool {
-	if isPlain(t.text) || meaning(t.text, t.next) != "" {
-		return false
-	}
-	noPlace := t.text == strings.ToLower(t.text) || inCapitals(t.text) && (len(t.text) == 3 || len(t.text) == 4 && !inCapitals(t.previous))
-	return stating.MatchString(t.before) || noPlace && paying.MatchString(t.before)
-}
-
 // unit returns the currency or scale that a word stands for, if any.
 func (r Reader) unit(t term) string {
 	w := t.text
@@ -183,32 +170,13 @@ func (r Reader) unit(t term) string {
 	return cmp.Or(meaning(w), w)
 }
 
-func (r Reader) mentions(text string, title bool) (found []string) {
+func (r Reader) mentions(text string) (found []string) {
 	for _, t := range termsOf(r.partScales(text)) {
-		if unit := r.unit(t); unit != "" || title && t.announced() {
-			found = append(found, cmp.Or(unit, t.text))
+		if unit := r.unit(t); unit != "" {
+			found = append(found, unit)
 		}
 	}
 	return found
-}
-
-// hint is what may stand for a currency, though it is a plain word or none. Q is the quetzal's sign.
-var hint = regexp.MustCompile(`(?i)\b(currency|local|code|q)\b|\p{So}`)
-
-// unknownIn returns a part of a title that could name a currency for all that we know, or "" if it has none.
-func (r Reader) unknownIn(title string) string {
-	named := false
-	for _, t := range termsOf(title) {
-		if r.unit(t) != "" {
-			named = true
-		} else if !isPlain(t.text) && meaning(t.text, t.next) == "" {
-			return t.text
-		}
-	}
-	if named {
-		return ""
-	}
-	return hint.FindString(title)
 }
 
 // mayEndAmount reports whether some text after a number leaves it a sum of money, and not a date, a quantity or an address.

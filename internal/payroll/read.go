@@ -66,16 +66,26 @@ type Reader struct {
 	Amount func(ledger, text string) (int64, error)
 }
 
-// Read returns a file's rows, and the titles and columns that it has ignored. If any row is wrong it returns none.
-func (r Reader) Read(path string) (rows []*Row, ignored []string, _ error) {
+// A Sheet is what a file has been read as.
+type Sheet struct {
+	Rows    []*Row
+	Ignored []string // Its titles and other columns.
+	// Unclear quotes the first few texts that are not understood. If there are any, the payer must confirm the Totals.
+	Unclear []string
+	Totals  Totals
+}
+
+// Read returns nothing of a file if any of its rows is wrong.
+func (r Reader) Read(path string) (*Sheet, error) {
 	table, err := sheet.Open(path, sheet.Layout{Columns: columns, IsRow: r.isRow})
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	f := file{Reader: r, Table: table, habits: habitsOf(table), lines: map[string]int{}}
 	if err := f.findCurrencies(); err != nil {
-		return nil, nil, fmt.Errorf("%s: %w", path, err)
+		return nil, fmt.Errorf("%s: %w", path, err)
 	}
+	var rows []*Row
 	var wrong problems
 	for i, cells := range table.Rows {
 		if label := cells.Cells[receiverColumn]; i > 0 && i == len(table.Rows)-1 && (label == "" || sheet.IsTotal(label)) {
@@ -89,12 +99,10 @@ func (r Reader) Read(path string) (rows []*Row, ignored []string, _ error) {
 		rows = append(rows, row)
 	}
 	if len(wrong) > 0 {
-		return nil, nil, fmt.Errorf("%s:\n%w", path, wrong)
+		return nil, fmt.Errorf("%s:\n%w", path, wrong)
 	}
-	if err := f.checkTitles(); err != nil {
-		return nil, nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return rows, table.Ignored(), nil
+	totals := r.totalsOf(rows)
+	return &Sheet{Rows: rows, Ignored: table.Ignored(), Unclear: f.unclear(rows, totals), Totals: totals}, nil
 }
 
 var (
@@ -186,10 +194,16 @@ func (r Reader) ledger(name string) (client.Ledger, error) {
 	return alike[0], nil
 }
 
+// ledgerOf is for a row that has been read.
+func (r Reader) ledgerOf(row *Row) client.Ledger {
+	name, _, _ := strings.Cut(row.Receiver, ":")
+	ledger, _ := r.ledger(name)
+	return ledger
+}
+
 // checkTotal lets a last line pass that has no receiver, if it only adds up the rest.
 func (f *file) checkTotal(last sheet.Row, rows []*Row) error {
-	name, _, _ := strings.Cut(rows[0].Receiver, ":")
-	ledger, _ := f.ledger(name) // Its row has been read.
+	ledger := f.ledgerOf(rows[0])
 	sum, err := f.amount(ledger, last)
 	for _, row := range rows {
 		sum -= row.Amount
@@ -197,5 +211,5 @@ func (f *file) checkTotal(last sheet.Row, rows []*Row) error {
 	if err != nil || sum != 0 || len(rows) == 1 && last.Cells[receiverColumn] == "" {
 		return errors.New("it has no receiver, and is not the total of the lines above in one asset: correct it, or remove it")
 	}
-	return nil
+	return f.checkCurrency(last, ledger, rows[0].Receiver)
 }

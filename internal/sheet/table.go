@@ -39,11 +39,12 @@ type Column struct {
 
 // A Table has the wanted columns of a file, in the order in which they were asked for.
 type Table struct {
-	Rows      []Row
-	Units     []string // What each column's heading has in brackets, as in "Amount (KES)".
-	Separator rune
-	Titles    []Title
-	Others    []Other
+	Rows       []Row
+	Units      []string // What each column's heading has in brackets, as in "Amount (KES)".
+	Separator  rune
+	HeaderLine int
+	Titles     []Title
+	Others     []Other
 }
 
 // A Title is a line above the header.
@@ -181,7 +182,7 @@ func (l Layout) header(headings []string) (h *header, twice error) {
 
 // table accounts for every line and column of a file.
 func (h *header) table(above []string, below string) (t *Table, err error) {
-	t = &Table{Units: h.units, Separator: h.separator}
+	t = &Table{Units: h.units, Separator: h.separator, HeaderLine: h.line}
 	for i, line := range above {
 		if h.looksLikeRow(line) {
 			return nil, fmt.Errorf("line %d looks like a row, but is above the header on line %d: move the header to the top, or remove the line", i+1, h.line)

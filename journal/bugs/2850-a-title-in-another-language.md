@@ -4,7 +4,7 @@
 - Class: B
 - Takes: a sheet whose title alone names its currency, by no code, sign or English name, or in words that read as a name
 - Found by: a review
-- Tests: `TestAPayrollWhoseTitleNamesACurrencyInAnotherLanguageIsRefused`, `TestOnlyARowThatStatesNoCurrencyNeedsThePayerToNameIt`
+- Tests: `TestAPayrollWhoseTitleNamesACurrencyInAnotherLanguageIsRefused`, `TestAStatedCurrencyIsCheckedAndConfirmsNoTitle`
 
 **How it shows.** It is what remains of [2552](2552-a-title-names-an-unlisted-currency.md). The title is Swahili for "Wages in pounds". A row of 500 becomes 500 KES, and the title is only shown as ignored.
 So it is with "Wages in Greenbacks" and "Naira staff wages", which have the form of "Salaries in Kenya" and "CAD team wages".
@@ -25,3 +25,5 @@ That flag converts nothing and excuses nothing else. A row whose receiver gets a
 `TestAPayrollWhoseTitleSpellsOutAnotherCurrencyIsRefused` required such titles to be paid unasked. It now requires the question, and the payment after the answer.
 
 **What remains.** Memos and other columns are read as before ([3260](3260-a-cell-in-another-language.md)).
+
+**Since then,** [confirming the total](../payroll-understood.md) has taken the place of `--currency` for such a title.

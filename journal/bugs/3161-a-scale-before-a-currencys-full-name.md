@@ -16,4 +16,4 @@ That was so in 2 runs of 2 on real processes. "Wages (thousand KES)" is refused.
 
 **The fix.** A scale counts before the first word of a currency's full name. A round number counts beside a currency, after a colon, and in the plural. The missing short forms are listed, before a code as well as after it.
 
-**Cost.** A title such as "Bonus of 1000 KES" is refused, and must be reworded. The scales are still a list, so an unknown one passes once the currency is stated ([3261](3261-a-scale-in-another-language.md)).
+**Cost.** A title such as "Bonus of 1000 KES" is refused, and must be reworded. The scales are still a list, so an unknown one passed once the currency was stated ([3261](3261-a-scale-in-another-language.md)).

@@ -1,6 +1,6 @@
 # 3165. A payroll with the heading "memo (amounts in USD)" is paid in KES
 
-- State: open
+- State: fixed
 - Class: B
 - Takes: a sheet that names its currency only in brackets, in the heading of a known column other than the amount's
 - Found by: an independent trial
@@ -13,4 +13,4 @@ That was so in 2 runs of 2 on real processes, and before the fix of [3160](3160-
 
 **Cause.** It remains of 3160. `findCurrencies` reads only the headings of columns that are ignored. What a known column has in brackets goes to `Units`, and `checkCurrency` looks only at the amount's.
 
-**A way to fix it,** not tried. Search every known column's brackets as those other headings are searched.
+**The fix.** [A payroll that is not understood in full](../payroll-understood.md) is paid only once its total is confirmed, and what any heading has in brackets counts. A currency that we know is refused there, as in a memo.

@@ -1,6 +1,6 @@
 # 3166. A payroll with the title "Wages (10³ KES)" is paid in units
 
-- State: open
+- State: fixed
 - Class: B
 - Takes: a sheet that gives its scale as a power or a hundred, or in a cell of a row that states its currency
 - Found by: an independent trial
@@ -14,4 +14,4 @@ That was so in 2 runs of 2 on real processes, and before the fix of [3161](3161-
 **Cause.** It remains of 3161. `scaleOf` knows only thousands that are written out, and `unknownIn` takes every number for a date, so the payer is not asked.
 `checkCurrency` reads no other cell once a row has stated its currency, though that says nothing of a scale.
 
-**A way to fix it,** not tried. Count a title's number as understood only if it may be part of a date, and search cells for a scale in every row.
+**The fix.** [A payroll that is not understood in full](../payroll-understood.md) is paid only once its total is confirmed. A figure in a title is understood only as part of a date, and a cell counts whether or not its row states a currency.

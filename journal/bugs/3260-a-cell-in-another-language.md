@@ -1,6 +1,6 @@
 # 3260. A payroll's row with "pauni" in its memo or an ignored column is read as KES
 
-- State: open
+- State: fixed
 - Class: B
 - Takes: a sheet in which only a memo or an unknown column names the currency, by no code, sign or English name
 - Found by: a developer, by reading
@@ -10,5 +10,4 @@
 
 **Cause.** A cell is searched for the currencies that we know, and any other word passes.
 
-**A way to fix it.** The rule for titles would do: refuse a word that is not understood until the payer gives `--currency`. We did not apply it, since nearly every memo has such a word, so nearly every sheet that follows the released guide would stop.
-Meanwhile the command names each column that it ignores, and a payer who gives `--currency GBP` is refused.
+**The fix.** [A payroll that is not understood in full](../payroll-understood.md) is paid only once its total is confirmed. That costs a script one flag for a sheet with free memos, and a person one answer.

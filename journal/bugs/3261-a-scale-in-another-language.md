@@ -1,6 +1,6 @@
 # 3261. A payroll with the title "Mishahara kwa maelfu" is paid in units if its currency is stated
 
-- State: open
+- State: fixed
 - Class: B
 - Takes: a sheet that states its currency, and whose title gives a scale in words that the command does not know
 - Found by: a developer, by reading
@@ -10,4 +10,4 @@
 
 **Cause.** A title that is not understood stops a run only until the currency is stated ([2850](2850-a-title-in-another-language.md)), and that says nothing of a scale.
 
-**A way to fix it,** not tried. The payer could be made to confirm every such title, even where the rows state their currency. Meanwhile the command names each title that it ignores, and `--dry-run` shows the sum.
+**The fix.** [A payroll that is not understood in full](../payroll-understood.md) is paid only once its total is confirmed. A stated currency confirms nothing.

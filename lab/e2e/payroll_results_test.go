@@ -61,7 +61,9 @@ func TestAPayrollIsPaidOnlyOnceItsUnitIsClear(test *testing.T) {
 	refused("receiver,amount,Note to employee\nB:2,5,Salary in GBP\n", "", "must be in EUR")
 	refused("Wages (kEUR)\nreceiver,amount\nB:2,5\n", " --currency EUR", "may give the amounts in")
 	refused("Mishahara kwa pauni\nreceiver,amount\nB:2,5\n", " --currency GBP", "must be in EUR")
-	refused("Acme Ltd\nreceiver,amount\nB:2,700\n", "", "--currency EUR")
-	t.run(line+" --currency EUR", "1 row")
+	refused("Acme Ltd\nreceiver,amount\nB:2,700\n", "", "--total")
+	refused("Acme Ltd\nreceiver,amount\nB:2,700\n", " --currency EUR", "--total")
+	refused("Acme Ltd\nreceiver,amount\nB:2,700\n", " --total '7000 EUR'", "add up to 700")
+	t.run(line+" --total '700 EUR'", "1 row")
 	t.await("relay balance B:2", "700")
 }

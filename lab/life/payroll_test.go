@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"example.com/relay/client"
@@ -53,12 +54,26 @@ func (r *payroll) run(w *world, killAfter time.Duration) {
 	}
 }
 
+// total is what the payer confirms, since the command does not understand the memos.
+func (r *payroll) total() string {
+	assets, sums := map[string]string{"A": "KES", "B": "JPY"}, map[string]int64{}
+	for _, m := range r.rows {
+		ledger, _, _ := strings.Cut(m.to.address(), ":")
+		sums[assets[ledger]] += m.order.Amount
+	}
+	var parts []string
+	for asset, sum := range sums {
+		parts = append(parts, fmt.Sprint(sum, asset))
+	}
+	return strings.Join(parts, "+")
+}
+
 // once returns the results of one command, if they are complete. Each has a file of its own, as on another machine.
 func (r *payroll) once(ctx context.Context, w *world, retry bool) ([]map[string]string, error) {
 	r.copies++
 	results := fmt.Sprintf("%s.%d.csv", r.name, r.copies)
-	_, failed := w.relayAs(ctx, r.from.wallet.Load().token, fmt.Sprintf("pay %s --file %s.csv --key %[2]s --mode %s --results %s --wallet %s --retry-failed=%v",
-		r.from.address(), r.name, r.mode, results, r.from.at.urls, retry))
+	_, failed := w.relayAs(ctx, r.from.wallet.Load().token, fmt.Sprintf("pay %s --file %s.csv --key %[2]s --mode %s --results %s --wallet %s --retry-failed=%v --total %s",
+		r.from.address(), r.name, r.mode, results, r.from.at.urls, retry, r.total()))
 	text, err := os.ReadFile(filepath.Join(w.dir, results))
 	if err != nil {
 		return nil, errors.Join(failed, err)
