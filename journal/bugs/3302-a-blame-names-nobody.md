@@ -1,13 +1,13 @@
-# 3302. An order's blame names nobody in one simulated change of members
+# 3302. A refunded order says that its receiver may have been paid, though the last ledger has just said no
 
-- State: open
+- State: fixed
 - Class: B
-- Takes: a change of members among other faults, in one simulated seed of 2,000
+- Takes: a universal order whose deadline passes while its wallet asks the last ledger why it came back
 - Found by: the long tests
-- Tests: `TestABlameNamesSomebodyInSeed1523`
+- Tests: `TestTheLastLedgersWordCountsThoughTheDeadlinePassesOnItsWay`
 
-**How it shows.** At d8bfab04, `relay-lab sim --members --seed 1523 --trace` ends with `only a cheat is blamed: p0 blames`. It has not been tried on real processes.
+**How it showed.** At d8bfab04, `relay-lab sim --members --seed 1523` ended with `only a cheat is blamed: p0 blames`. The order was refunded as `stalled`, with no `by`. That means that the receiver may have been paid, so a payroll would never try the row again.
 
-The same seed fails at a838be55. One connector disowns a universal payment, and another tampers with it. It is refunded as `stalled`, with no `by`.
+**Cause.** The change of members played no part. The order was refunded at 2.46 s, and its deadline was 3.510 s. At 3.480 s the wallet asked the last ledger whether the receiver had declined. The answer, that there was no such hop, came at 3.515 s, and was used for that question alone. The deadline had passed by then, so the wallet was in doubt.
 
-**Cause.** It is not traced. `refund.go` has a case that gives `stalled` with no culprit, and either that or the audit is wrong.
+**The fix.** That answer also counts as the ledger's word that the receiver was not paid.

@@ -31,6 +31,7 @@ func (s *Sender) askIfDeclined(p *payment) bool {
 		})
 	}
 	arrived := func(seen *protocol.Sighting) bool {
+		p.unpaid = p.unpaid || showsUnpaid(seen) // The deadline may have passed while we asked.
 		ledger := s.config.Network.Ledger(p.Hops[last].Ledger)
 		earlyThere := ledger != nil && seen.State == protocol.Refunded && s.beforeDeadline(p, seen.SettledAt, ledger) // Our own hop may have been held up.
 		return seen.Found && (early || earlyThere) && (p.Mode == protocol.Atomic || blame.HandedBack(seen))

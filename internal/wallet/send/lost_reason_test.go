@@ -38,3 +38,23 @@ func TestALostWordOfTheReceiversBankIsNotTakenForADecline(t *testing.T) {
 		}
 	}
 }
+
+func TestTheLastLedgersWordCountsThoughTheDeadlinePassesOnItsWay(t *testing.T) {
+	c := newCounter(t)
+	p := c.hold("A:0", "k")
+	left := p.Deadline.Sub(clock)
+	c.At(left - 30*time.Millisecond)
+	c.ledgers.Of("B")
+	c.Step(c.now, "B/0", &protocol.Leading{Term: 1})
+	c.enter(p, refunded)
+	p.pursue()
+	p.heldFrom, p.refundedAt = clock, clock
+	c.abandon(p)
+	c.At(left - 30*time.Millisecond)
+	for tag := range requests[*protocol.Probe](c) {
+		c.Step(p.Deadline.Add(5*time.Millisecond), "B/0", &protocol.Reply{Tag: tag, Body: &protocol.Sighting{Now: p.Deadline}})
+	}
+	if p.stage != closing || p.Failure != (failure{Refusal: protocol.DeadlinePassed}) {
+		t.Errorf("the receiver's ledger has no hop, and the payment is %v with %+v", p.stage, p.Failure)
+	}
+}

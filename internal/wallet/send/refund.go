@@ -139,7 +139,7 @@ func (s *Sender) receiverRead(p *payment, r *protocol.Reply) {
 	switch hop, ok := r.Body.(*protocol.Sighting); {
 	case !ok, p.stage != refunded:
 	case hop.InDoubt && s.mayBePutBack(p): // Another attempt could pay twice, as could a sender that is told that nobody signed.
-	case !hop.Found || hop.State == protocol.Refunded:
+	case showsUnpaid(hop):
 		p.unpaid = true
 		s.reconsider(p)
 	case hop.State == protocol.Executed:
@@ -148,6 +148,9 @@ func (s *Sender) receiverRead(p *payment, r *protocol.Reply) {
 		s.investigate(p) // Some connector did not claim, or could not.
 	}
 }
+
+// showsUnpaid reports whether the last hop of a refunded attempt is missing or refunded too.
+func showsUnpaid(hop *protocol.Sighting) bool { return !hop.Found || hop.State == protocol.Refunded }
 
 // mayBePutBack reports whether a refunded attempt may have a hop that executed, from which the last ledger could get back one that it has lost.
 // That takes a restore of our own ledger under it, or an expiry after a restore of that one. Nobody hands back an escrow whose later hop stands.
