@@ -105,7 +105,7 @@ func (s *Sender) vetOne(p *payment, done func(protocol.Refusal)) {
 			done(refusal)
 			return
 		}
-		s.home.Do(s.now, p.slot.Find(), func(r *protocol.Reply) {
+		s.readLatest(p.slot.Find(), func(r *protocol.Reply) {
 			switch e, filled := r.Body.(*protocol.Escrow); {
 			case !filled && r.Refusal == protocol.NotFound:
 				done(protocol.OK)

@@ -31,12 +31,17 @@ func (s *Sender) findOfAnyHolder(sender, key string, done customer.Answer[client
 		return find
 	}
 	customer.Read(s.home, sender, ask, done, func(e *protocol.Escrow) {
-		if n := s.noteOf(e); n != nil {
-			use(e, n)
-		} else if tooNew(e) {
+		switch n := s.noteOf(e); {
+		case n == nil && tooNew(e):
 			done(client.Payment{}, customer.Refuse(protocol.Unsupported, "%v", wire.ErrTooNew))
-		} else {
+		case n == nil:
 			done(client.Payment{}, failure{Refusal: protocol.NotFound}.explain())
+		case s.provable(e):
+			use(e, n)
+		case len(s.unproved) < maxUnproved:
+			s.unproved = append(s.unproved, func() { s.findOfAnyHolder(sender, key, done, use) })
+		default:
+			done(client.Payment{}, failure{Refusal: protocol.Busy}.explain())
 		}
 	})
 }

@@ -84,6 +84,7 @@ type Sender struct {
 	shares     shares
 	counts     counts
 	committees receipt.Committees
+	unproved   []func() // Reads to make again. See unproved.go.
 }
 
 // New returns a sender that knows of no payment.
@@ -180,7 +181,10 @@ func (s *Sender) CaughtUp(cursor uint64) {
 }
 
 // Followed says that Changed has had every change up to a cursor.
-func (s *Sender) Followed(cursor uint64) { s.cursor = cursor }
+func (s *Sender) Followed(cursor uint64) {
+	s.cursor = cursor
+	s.readUnproved()
+}
 
 // Ready ends a round, and returns when the next timer falls due, or zero.
 func (s *Sender) Ready() protocol.Instant {

@@ -240,13 +240,13 @@ func (s *Sender) inSlot(r *protocol.Reply) bool {
 	overtaken := e.State == protocol.Voided && slices.ContainsFunc(s.home.Eras(), func(era protocol.Era) bool { return era.Restored() })
 	switch {
 	case n == nil && !overtaken:
-	case overtaken, e.State == protocol.Refunded, e.State == protocol.Executed && e.Terms.Mode == protocol.Atomic && e.Certificate == nil:
+	case overtaken, e.State == protocol.Refunded, e.State == protocol.Executed && e.Terms.Mode == protocol.Atomic && e.Certificate == nil, !s.provable(e):
 		// A later slot may have ended the payment, and a receipt needs its proof.
 		unknown := s.payments[paymentKey{e.Payer, e.Key}] == nil
 		if unknown {
 			s.resuming++
 		}
-		s.home.Do(s.now, e.Find(), func(r *protocol.Reply) {
+		s.readLatest(e.Find(), func(r *protocol.Reply) {
 			if unknown {
 				s.resuming--
 			}

@@ -90,7 +90,7 @@ func (s *Sender) readFor(p *payment) {
 	if !p.reading {
 		return
 	}
-	s.home.Do(s.now, p.slot.Find(), func(r *protocol.Reply) {
+	s.readLatest(p.slot.Find(), func(r *protocol.Reply) {
 		view := p.saved.Whole()
 		if e, ok := r.Body.(*protocol.Escrow); ok && s.noteOf(e) != nil {
 			view = s.outgoing(e, s.noteOf(e))
