@@ -4,7 +4,6 @@ import (
 	"context"
 	_ "embed"
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -23,6 +22,8 @@ var demoNetwork []byte
 const (
 	demoSender, demoReceiver = "kenya:1", "japan:2"
 	demoMiddle, demoVictim   = "europe", "pacific"
+	// demoPatience is how long a scene waits to show every hop's end. A ledger that was held still may first have to elect a leader.
+	demoPatience = 30 * time.Second
 )
 
 type demo struct {
@@ -103,7 +104,7 @@ func (d *demo) atomic() error {
 	d.scene("1. An atomic payment",
 		"Money is locked on each hop. The receiver signs, and one verdict from a committee",
 		"of notaries releases every hop, or none.")
-	p, err := d.pay(demoOrder(client.Atomic, 1500, 30*time.Second), nil, client.Paid)
+	p, err := d.pay(demoOrder(client.Atomic, 1500, 30*time.Second))
 	if err != nil {
 		return err
 	}
@@ -119,15 +120,14 @@ func (d *demo) universal() error {
 	d.scene("2. A universal payment",
 		"No notaries. The receiver's signature releases the last hop, and travels back.",
 		"Each hop expires later than the next, so that each connector has time to claim.")
-	_, err := d.pay(demoOrder(client.Universal, 2400, 30*time.Second), nil, client.Paid)
+	_, err := d.pay(demoOrder(client.Universal, 2400, 30*time.Second))
 	return err
 }
 
 func (d *demo) crash() error {
 	d.scene("3. A connector dies in mid-payment",
 		"pacific agrees to forward a payment, and is killed before it can. There is no other",
-		"way to japan, and the refund needs nothing from pacific. The money is back in seconds,",
-		"but the order waits for pacific until near its deadline, so this scene takes a minute.")
+		"way to japan, and the refund needs nothing from pacific. When it returns, the order is paid.")
 	before, err := d.wallet.Account(d.ctx, demoSender)
 	if err != nil {
 		return err
@@ -144,9 +144,15 @@ func (d *demo) crash() error {
 		d.Kill(demoVictim)
 		return d.signalMiddle(syscall.SIGCONT)
 	}
-	if _, err := d.pay(demoOrder(client.Atomic, 9000, time.Minute), kill, client.Refunded); err != nil {
+	p, err := d.start(d.wallet, demoOrder(client.Atomic, 9000, time.Minute))
+	if err != nil {
 		return err
 	}
+	if err := kill(p); err != nil {
+		return err
+	}
+	d.printHops(p.Sender, d.settled(d.wallet, p, demoPatience).Hops)
+	d.say("%s The order stays open, in case %s comes back before its deadline.", red.of("Refunded."), demoVictim)
 	after, err := d.wallet.Account(d.ctx, demoSender)
 	if err != nil {
 		return err
@@ -156,7 +162,12 @@ func (d *demo) crash() error {
 	if after.Available != before.Available {
 		return errors.New("the refund was not in full")
 	}
-	return d.revive()
+	if err := d.revive(); err != nil {
+		return err
+	}
+	d.say("")
+	_, err = d.conclude(p)
+	return err
 }
 
 func (d *demo) takeover() error {
@@ -177,7 +188,7 @@ func (d *demo) takeover() error {
 		return err
 	}
 	d.say("%s serves, after %s.", second, bold.of(brief(time.Since(killed))))
-	if _, err := d.pay(demoOrder(client.Atomic, 700, 30*time.Second), nil, client.Paid); err != nil {
+	if _, err := d.pay(demoOrder(client.Atomic, 700, 30*time.Second)); err != nil {
 		return err
 	}
 	if err := errors.Join(d.Start(first), d.WaitFor(ctx, first)); err != nil {
@@ -236,25 +247,23 @@ func demoOrder(mode client.Mode, amount int64, within time.Duration) client.Orde
 	}
 }
 
-// pay makes and shows a payment, which must end as the scene says. Meanwhile,
-// unless nil, is called once the first hop is locked.
-func (d *demo) pay(o client.Order, meanwhile func(client.Payment) error, want client.State) (client.Payment, error) {
+// pay makes and shows a payment, which must be paid.
+func (d *demo) pay(o client.Order) (client.Payment, error) {
 	p, err := d.start(d.wallet, o)
 	if err != nil {
 		return p, err
 	}
-	if meanwhile != nil && !p.State.Final() {
-		if err := meanwhile(p); err != nil {
-			return p, err
-		}
-	}
+	return d.conclude(p)
+}
+
+func (d *demo) conclude(p client.Payment) (_ client.Payment, err error) {
 	if p, err = d.finish(d.wallet, p); err != nil {
 		return p, err
 	}
-	d.printHops(p.Sender, p.Hops)
+	d.printHops(p.Sender, d.settled(d.wallet, p, demoPatience).Hops)
 	d.printOutcome(p)
-	if p.State != want {
-		return p, fmt.Errorf("the payment should have been %s", want)
+	if p.State != client.Paid {
+		return p, errors.New("the payment should have been paid")
 	}
 	return p, nil
 }

@@ -294,18 +294,23 @@ func (s *session) finish(wallet *client.Client, p client.Payment) (client.Paymen
 	p = ended
 	// Atomic hops settle side by side, so the sender's may be the first by a
 	// moment. The outcome is known, so a ledger that is slow to say is not waited for.
-	ctx, cancel := context.WithTimeout(s.ctx, 2*time.Second)
+	return s.settled(wallet, p, 2*time.Second), nil
+}
+
+// settled traces a payment until each hop's ledger has shown that it holds nothing, or for some time.
+// The last trace may outlast that, since a wallet waits for a silent ledger before it tells what the others said.
+func (s *session) settled(wallet *client.Client, p client.Payment, patience time.Duration) client.Payment {
+	const longestTrace = 5 * time.Second
+	ctx, cancel := context.WithTimeout(s.ctx, patience+longestTrace)
 	defer cancel()
-	held := func(hop client.Hop) bool { return hop.State == "prepared" }
-	for {
+	open := func(hop client.Hop) bool { return hop.State == "prepared" || hop.State == "unknown" }
+	for began := time.Now(); ; {
 		traced, err := wallet.Trace(ctx, p.Sender, p.Key)
 		if err != nil {
-			break
+			return p
 		}
-		p = traced
-		if !slices.ContainsFunc(p.Hops, held) || !node.Sleep(ctx, 20*time.Millisecond) {
-			break
+		if p = traced; !slices.ContainsFunc(p.Hops, open) || time.Since(began) >= patience || !node.Sleep(ctx, 20*time.Millisecond) {
+			return p
 		}
 	}
-	return p, nil
 }

@@ -4,11 +4,11 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/lab/bugs"
+	"example.com/relay/lab/slow"
 )
 
 func TestTheDemoEndsInSeconds(test *testing.T) {
-	bugs.Open(test, 3300, bugs.Always)
+	slow.Timed(test)
 	t := newTerminal(test)
 	began := time.Now()
 	t.run("relay demo --exit", "Refunded")

@@ -39,7 +39,7 @@ func TestTheDemo(test *testing.T) {
 	t := newTerminal(test)
 	demo := t.start("relay demo", "Ctrl-C")
 	story := `(?s)(locked.*executed.*){3}Paid.*atomic.*Valid.*(locked.*executed.*){3}Paid.*universal.*` +
-		`kill -9.*(locked.*refunded.*){2}never locked.*Refunded`
+		`kill -9.*(locked.*refunded.*){2}never locked.*Refunded.*pacific is running again.*(locked.*executed.*){3}Paid.*4\. A wallet dies`
 	if !regexp.MustCompile(story).MatchString(demo.String()) {
 		t.Error("that is not the story")
 	}
