@@ -5,6 +5,9 @@ Those up to 116 were found by a review of ccfae1d. Later ones are numbered from 
 
 Class A loses, steals or strands money or confirmed data; B is a wrong answer; C a security hole; D a crash or a hang; E another broken promise.
 
+A bug is *open*, *fixed* or a *limit*. A limit is a loss that no system could avoid, or that the brief excepts. Its page has the argument, which somebody else has checked,
+and its test shows that the loss is listed and that nothing is paid twice.
+
 The test of an open bug begins with a call of [`bugs.Open`](../../lab/bugs/bugs.go), and is skipped. To see it fail:
 
     RELAY_SLOW=1 RELAY_TIMED=1 RELAY_OPEN_BUGS=1 go test ./its/package -run TheTest
