@@ -31,6 +31,8 @@ type account struct {
 	exposure   exposure
 	unclaimed  unclaimed
 	eras       int // Counts those that have begun while we ran.
+
+	overdueTurn protocol.EscrowID // The first to look into next time.
 }
 
 // locked is what a pool must know of one of our escrows. A letter may say otherwise, if a Lock filled the slot.

@@ -79,6 +79,8 @@ type Connector struct {
 	consents  consents.Giver
 	room      room // For the payments that we have admitted, until their incoming escrows settle.
 
+	overdueSought protocol.Instant
+
 	reconciler *reconcile.Reconciler
 
 	earnings earnings.Book
@@ -164,6 +166,7 @@ func (c *Connector) Ready(now protocol.Instant) node.Effects {
 	c.endSearches()
 	c.serveWaiters()
 	c.promptLedgers()
+	c.carryVerdicts()
 	c.reviewUnclaimed()
 	c.reconciler.Ready(now)
 	c.announceRoom()

@@ -59,19 +59,24 @@ func (c *Connector) awaited() (n int) {
 
 // owed has atomic escrows that are held for us on one ledger, and says of each whether we have paid out for it, or may yet.
 // They need nothing from us, but would pay into an account that we had left. The others do not count, since anyone can park those.
-type owed map[protocol.EscrowID]bool
+type owed map[protocol.EscrowID]debt
+
+type debt struct {
+	paidOut  bool
+	deadline protocol.Instant
+}
 
 // follow takes a forward's incoming escrow on until it settles. Only a ledger that never settles them reaches the bound.
 func (o owed) follow(f *forward, paidOut bool) {
-	if in := &f.in; in.Terms.Mode == protocol.Atomic && in.State == protocol.Prepared && !o[in.ID] && len(o) < maxOutgoing {
-		o[in.ID] = paidOut
+	if in := &f.in; in.Terms.Mode == protocol.Atomic && in.State == protocol.Prepared && !o[in.ID].paidOut && len(o) < maxOutgoing {
+		o[in.ID] = debt{paidOut, in.Terms.Deadline}
 	}
 }
 
 // note takes what was found in an escrow's onward slot, unless the escrow has settled meanwhile.
 func (o owed) note(in protocol.EscrowID, out *protocol.Escrow) {
-	if _, followed := o[in]; followed && mayPay(out) {
-		o[in] = true
+	if d, followed := o[in]; followed && mayPay(out) {
+		o[in] = debt{true, d.deadline}
 	}
 }
 
@@ -81,8 +86,8 @@ func mayPay(out *protocol.Escrow) bool {
 }
 
 func (o owed) count() (n int) {
-	for _, paidOut := range o {
-		if paidOut {
+	for _, d := range o {
+		if d.paidOut {
 			n++
 		}
 	}

@@ -234,6 +234,12 @@ func TestLockingEarlyGivesAGrieferLittle(t *testing.T) {
 				d.refund(*out)
 				gained += (griefer.unbacked - griefer.paid) / (money / amount)
 			}
+			for _, p := range plans { // The abort reaches both ledgers.
+				if in := d.firstHop(p); griefer.paid > 0 {
+					in.State = protocol.Refunded
+					d.show("A", in)
+				}
+			}
 			most, d.requests = max(most, time.Duration(len(held))), nil
 		}
 		t.Logf("a wallet that %s keeps %.2f%% idle, and %d eighths at most", griefer.name, 100*gained.Seconds()/run.Seconds(), most)

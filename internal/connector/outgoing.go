@@ -72,6 +72,9 @@ func (c *Connector) slotSettled(f *forward, e *protocol.Escrow, spent bool) {
 		due.Close(true)
 		f.from.owed.follow(f, true)
 	case f.in.Terms.Mode != protocol.Universal:
+		if e.State == protocol.Refunded {
+			f.from.owed.follow(f, false)
+		}
 	case !paid && f.to.restoredSince(f.in.PreparedAt):
 		// A lost escrow in that slot may have been passed on, and its receiver paid. Reconciling asks the origin.
 	case !paid:

@@ -122,7 +122,7 @@ func (c *Connector) trace(f *forward, done func(elsewhere bool)) {
 		}
 		v.findOnward(&c.now, &f.in, func(out *protocol.Escrow) {
 			f.from.owed.note(f.in.ID, out)
-			if stillHeld := f.from.owed[f.in.ID] || f.from.claims.Holds(f.in.ID); stillHeld && mayPay(out) {
+			if stillHeld := f.from.owed[f.in.ID].paidOut || f.from.claims.Holds(f.in.ID); stillHeld && mayPay(out) {
 				f.from.position.expect(&f.in)
 			}
 			if claimable(out) && f.in.Terms.Accepted(&protocol.Proof{Signature: out.Acceptance.Signature}) {

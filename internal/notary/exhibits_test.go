@@ -7,7 +7,6 @@ import (
 	"example.com/relay/internal/notary/batch"
 	"example.com/relay/internal/notary/tally"
 	"example.com/relay/internal/notary/windup"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -87,8 +86,8 @@ func TestAnExhibitCannotUndoAFastAbort(t *testing.T) {
 	}
 }
 
-func TestAVerdictIsBackedThoughASilentMembersYesIsLongPast(t *testing.T) {
-	bugs.Open(t, 3021, bugs.Always)
+// Only n0 has filed the verdict to execute, and no block has n3's yes any more. No ledger has a certificate.
+func TestAVerdictThatNeedsASilentMembersPrunedYesWaitsForThatMember(t *testing.T) {
 	f := newForest(t, 4, nobody)
 	f.split(f.on[0], 0, 1, 2)
 	p := f.due("p")
@@ -101,7 +100,11 @@ func TestAVerdictIsBackedThoughASilentMembersYesIsLongPast(t *testing.T) {
 	f.grow(time.Second)
 	f.kill(3)
 	f.windUp(0, 1, 2)
-	if !f.certifies(p, 30*time.Second) {
-		t.Errorf("it stays locked: %+v", f.seat(1).Locked)
+	if f.certifies(p, 30*time.Second) {
+		t.Fatal("it gets a certificate")
 	}
+	f.wantLocked(p, "needs the word of n3")
+	f.restart(3, f.on[3], nil)
+	f.windUp(3)
+	f.wantCertified(p, "execute")
 }

@@ -17,7 +17,7 @@
 
 **What failed.** We first called a deserted member ready as soon as it had the closings. But those lack the latest verdicts, so losses added up unseen, and a payment got two verdicts ([2540](2540-wound-up-committee-revived.md)). That part is undone.
 
-**What is left.** While nothing makes the store good, to wait is the only safe course. The frozen members would have to rule on every payment that they hold, unasked, and hand the seals over. That is a new way of catching up, and has not been built. It could not always end, since [some payments get no seal](3021-a-silent-members-yes-is-pruned.md).
+**What is left.** While nothing makes the store good, to wait is the only safe course. The frozen members would have to rule on every payment that they hold, unasked, and hand the seals over. That is a new way of catching up, and has not been built. It could not always end, since [some payments get no seal](3480-no-hop-has-a-verdict.md).
 The blocks that fixed [2780](2780-filed-verdict-and-silent-member.md) do not help here, since a fast seal may never have reached the log. Nor does a snapshot, which has no member's own observations.
 
 **Cost.** One new message, three times a second from each frozen seat of four.

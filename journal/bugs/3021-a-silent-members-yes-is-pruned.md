@@ -1,27 +1,28 @@
-# 3021. An atomic escrow stays locked if a wound-up committee needs a silent member's yes, and its blocks no longer have that
+# 3021. An atomic payment stays settled on some hops and locked on the others, if its committee loses its log and a member is silent
 
-- State: open
+- State: fixed
 - Class: A
 - Takes: a committee that has lost its log, a member that is silent for good, and a yes of its that is over 192 blocks old
 - Found by: a review
-- Tests: `TestAVerdictIsBackedThoughASilentMembersYesIsLongPast`
+- Tests: `TestAVerdictThatReachedOneHopSettlesThemAll`
 
-**How it shows.** As in [2780](2780-filed-verdict-and-silent-member.md), only A has filed the verdict to execute, and D is silent. But D's yes came so long before A's that every member has pruned its block. The payment stays locked until D speaks, or is started from its key with an empty disk.
+**How it showed.** As in [2780](2780-filed-verdict-and-silent-member.md), only A has filed the verdict to execute, and D is silent. But every member has pruned the block with D's yes, so the wound-up committee cannot rule.
+On processes, 14 payments had all their yeses logged together, and 360 blocks followed in 11 s. With one member behind, one on an old disk and one silent, all 14 stayed executed on one ledger and locked on the other, in both of two runs.
 
-**Cause.** An open tally keeps who said yes, and not their signatures. The search of 2780 was tried on it, and finds nothing. Without a signature, the argument on that page shows that no rule is safe.
+**Cause.** A certificate existed, on the ledger that had executed. Ledgers took one from any member, but only notaries ever sent one.
 
-**A way to fix it,** not built. Keep each block for as long as a tally from it is open. A faulty member can keep tallies open, so that needs a bound of its own.
+**The fix.** A connector reads the other hop of any atomic escrow of its own that is 10 s past its deadline, checks the certificate there, and sends it to the ledger that lacks it (`connector/overdue.go`).
+It finds the hop before from the trail in its outgoing escrow, and the hop after from the letter in its incoming one. So it needs no memory, and a restart or a takeover changes nothing. The verdict moves one hop in each 5 s at worst.
+All twelve cases of the test fail without it: either verdict, heard by any one of three ledgers, with or without the connectors' disks.
 
-These cases also stay locked:
+**Not chosen.**
 
-| Case | Why |
-|---|---|
-| Sound members have signed different rulings | A liar told them different things, or links failed one way as a silent member returned. Each signs once, and to agree first would take a second consensus. |
-| More than f stores are lost | The rest look just as they would if the lost ones had sealed the other verdict. After a winding up, losses [add up](2314-lost-disk-after-wind-up.md). |
-| Every member has lost a closing | Its verdicts exist nowhere. That is more than f faults, since a member that lacks one is not ready. |
-| The committee lost its log under an earlier release | Its stores do not show who voted for a refusal, so no exhibit is safe. |
+- A notary could keep each page's f+1 signed yeses until its closing. That adds bytes to every payment, for a case that is beyond the promises, and mends only this one way for a committee to be stuck.
+- Each connector could read its held escrows from time to time. That needs no state at all, but costs a page of evidence for each account under any load. The connector already knows its escrows' deadlines.
+- It could carry every certificate at once, as it sees its first hop settle. That doubles the verdicts that ledgers are sent, and is sent most when they are furthest behind.
 
-**An independent review** agrees that no rule is safe without a signature. But the bug takes less than we first wrote: the yeses need not be far apart, since any blocks after the verdict push them out too.
-On processes, 14 payments had all their yeses logged together, and 360 blocks followed in 11 s. With one member behind, one on an old disk and one silent, all 14 stayed executed on one ledger and locked on the other, in both of two runs. With no later blocks all were paid.
-Those tallies were closed, so the way above would not mend that. A page would have to keep its f+1 signed yeses until its closing, and nothing here shows that to be impossible.
-Of the table, the second and third rows are beyond the promises. The first gives a cost, and no proof.
+**A wrong guess.** We first took the overdue incoming escrows from those that count against an account's ceiling. A forward that is refunded leaves that count at once, so aborts were carried only towards the receiver.
+
+**A test that changed.** `TestLockingEarlyGivesAGrieferLittle` refunded only the outgoing hop of an aborted payment, and its ledgers answered no reads. It now refunds both. Its limits are the same.
+
+**What is left** is [3480](3480-no-hop-has-a-verdict.md), in which no hop that an honest connector can read has a certificate.
