@@ -179,6 +179,9 @@ func (c *Connector) changed(a *account, m *protocol.Changes) {
 		if a.setRebuilt(); a.chosen {
 			c.reconciler.Recall(a.id)
 		}
+		if a.chosen && m.Cursor > 0 { // A new ledger has no trace to end, and a restored one may have lost our mark.
+			c.prices.MarkRun(a.ledger)
+		}
 		if a.chosen && !a.losses.begun { // The stream tells of any that a new era brings.
 			a.losses.begun = true
 			c.lookForLosses(a, lookback{from: protocol.Present, mark: a.losses.recalled})

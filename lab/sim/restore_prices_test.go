@@ -7,7 +7,6 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/node"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/workload"
 	"example.com/relay/protocol"
 )
@@ -30,12 +29,26 @@ func TestAConnectorPaysAgainOnAPairThatWasLostWithItsDisk(t *testing.T) {
 	wantPaidAtALostPrice(t, "C", config.Pair{From: "C", To: "B"})
 }
 
-func TestAConnectorPaysAgainAtAPriceThatWasLostWithItsDiskAndBothItsLedgers(t *testing.T) {
-	bugs.Open(t, 2990, bugs.Always)
-	wantPaidAtALostPrice(t, "BC", config.Pair{From: "B", To: "C", Fee: 9})
+func TestAPayoutIsListedAndPaidOnceIfEveryCopyOfItsPriceIsLost(t *testing.T) {
+	loseAPrice(t, "BC", config.Pair{From: "B", To: "C", Fee: 9}, listedAndPaidOnce)
+}
+
+// listedAndPaidOnce expects a payout whose price is in doubt to be a break, which the audit has had the operator settle.
+func listedAndPaidOnce(t *testing.T, counts map[string]int, answers []client.Payment) {
+	t.Helper()
+	const listed = "breaks, blocked price_too_low"
+	if counts[listed] != 1 {
+		t.Errorf("the run had %v", counts)
+	}
+	delete(counts, listed)
+	paidOnce(t, counts, answers)
 }
 
 func wantPaidAtALostPrice(t *testing.T, lost string, next config.Pair) {
+	loseAPrice(t, lost, next, paidOnce)
+}
+
+func loseAPrice(t *testing.T, lost string, next config.Pair, want func(*testing.T, map[string]int, []client.Payment)) {
 	for _, mode := range bothModes {
 		var run *disaster
 		counts := rehearse(t, func(d *disaster) {
@@ -46,7 +59,7 @@ func wantPaidAtALostPrice(t *testing.T, lost string, next config.Pair) {
 			}
 			run = d
 		})
-		paidOnce(t, counts, run.confirmed[run.orders[0]])
+		want(t, counts, run.confirmed[run.orders[0]])
 	}
 }
 

@@ -6,20 +6,18 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/workload"
 )
 
 func TestAConnectorPaysAgainAtAPriceThatItTracedWithARevokedKey(t *testing.T) {
-	wantPaidAfterATheft(t, 0)
+	restoreAfterATheft(t, 0, paidOnce)
 }
 
-func TestAConnectorPaysAgainAtAPriceThatItTracedAfterItsKeyWasStolen(t *testing.T) {
-	bugs.Open(t, 3073, bugs.Always)
-	wantPaidAfterATheft(t, 5*time.Second)
+func TestAPayoutIsListedAndPaidOnceIfAThiefMayHaveTracedItsPrice(t *testing.T) {
+	restoreAfterATheft(t, 5*time.Second, listedAndPaidOnce)
 }
 
-func wantPaidAfterATheft(t *testing.T, unnoticed time.Duration) {
+func restoreAfterATheft(t *testing.T, unnoticed time.Duration, want func(*testing.T, map[string]int, []client.Payment)) {
 	var run *disaster
 	counts := rehearse(t, func(d *disaster) {
 		d.send(time.Second, client.Atomic, workload.Accept, 20*time.Second)
@@ -28,5 +26,5 @@ func wantPaidAfterATheft(t *testing.T, unnoticed time.Duration) {
 		d.lose("C", 0, 10*time.Second, time.Second)
 		run = d
 	})
-	paidOnce(t, counts, run.confirmed[run.orders[0]])
+	want(t, counts, run.confirmed[run.orders[0]])
 }

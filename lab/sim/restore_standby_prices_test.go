@@ -6,7 +6,6 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/workload"
 )
 
@@ -50,7 +49,6 @@ func TestAStandbysPriceEndsATraceOnceItHasTakenOver(t *testing.T) {
 }
 
 func TestAPriceThatATakeoverEndedStaysEndedAfterAnother(t *testing.T) {
-	bugs.Open(t, 3221, bugs.Always)
 	flight{ledgers: "AB", paired: []string{"c1"}}.play(t, func(d *disaster) {
 		d.keepsFiles = true
 		dearer := config.Pair{From: "A", To: "B", Fee: 40}

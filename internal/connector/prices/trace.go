@@ -44,8 +44,9 @@ func (s Series) Slot(n int) protocol.Slot {
 type tracer struct {
 	direction
 	ledger *ledgerclient.Client
-	latest list // Of one price, or of none if the pair is withdrawn.
-	failed bool // The ledger may lack that.
+	latest list             // Of one price, or of none if the pair is withdrawn.
+	failed bool             // The ledger may lack that.
+	retry  protocol.Instant // When a mark that has failed is written again.
 	queue  lists
 	busy   bool
 	series Series // Of the first in the queue,
@@ -82,14 +83,46 @@ func (d *Desk) Trace(now protocol.Instant, ledger *ledgerclient.Client, in, out 
 	}
 }
 
+// runs stands for the destination in the series that marks when each run began.
+const runs = ""
+
+// MarkRun writes that this run has begun, which ends every price that an earlier one traced on a ledger.
+func (d *Desk) MarkRun(ledger *ledgerclient.Client) {
+	mark := list{Issued: d.pledging.run}
+	d.tracers = append(d.tracers, &tracer{direction: direction{ledger.Ledger.ID, runs}, ledger: ledger, latest: mark, queue: lists{mark}})
+}
+
+// keepMark writes a run's mark until its ledger has it, for as long as an earlier run's traces can count. It returns when it must next be called, or zero.
+func (d *Desk) keepMark(now protocol.Instant, t *tracer) protocol.Instant {
+	if t.failed && now >= t.retry {
+		t.queue, t.failed, t.retry = lists{t.latest}, false, now.Add(tracePause)
+	}
+	if d.writeTrace(now, t); t.failed {
+		return t.retry
+	}
+	return 0
+}
+
+// RunsAt names the series that has the marks of the runs which may have ended a price before some time.
+func (d *Desk) RunsAt(t protocol.Instant) Series { return d.seriesAt(t, runs) }
+
 func (d *Desk) inForce(now protocol.Instant, t *tracer) bool {
 	return d.seriesAt(now, t.to) == d.seriesAt(t.latest.Issued, t.to)
 }
 
 // KeepTraces writes those that wait, and what has replaced each traced price. It returns when it must next be called, or zero.
 func (d *Desk) KeepTraces(now protocol.Instant) (next protocol.Instant) {
+	wakeAt := func(due protocol.Instant) {
+		if next == 0 || due != 0 && due < next {
+			next = due
+		}
+	}
 	d.tracers = slices.DeleteFunc(d.tracers, func(t *tracer) bool { return len(t.queue) == 0 && !d.inForce(now, t) })
 	for _, t := range d.tracers {
+		if t.to == runs {
+			wakeAt(d.keepMark(now, t))
+			continue
+		}
 		d.writeTrace(now, t)
 		pair, pause := d.Pair(t.from, t.to), tracePause
 		if !t.failed && (len(t.latest.Pairs) == 0 || pair != nil && asLow(pair, &t.latest.Pairs[0])) {
@@ -100,8 +133,8 @@ func (d *Desk) KeepTraces(now protocol.Instant) (next protocol.Instant) {
 		}
 		if due := t.latest.Issued.Add(pause); now.Sub(t.latest.Issued).Abs() >= pause {
 			d.trace(now, t, pair)
-		} else if next == 0 || due < next {
-			next = due
+		} else {
+			wakeAt(due)
 		}
 	}
 	return next
@@ -159,16 +192,13 @@ func (d *Desk) SeriesBetween(to string, from, until protocol.Instant) (all []Ser
 	return all
 }
 
-// Traced is Covered by the prices in the slots of one series. Each lasted until the next, or until a list of ours was in force.
-func (d *Desk) Traced(slots []protocol.Escrow, in, out protocol.Hop, from, until protocol.Instant) (covered protocol.Amount) {
-	var traces lists
-	for i := range slots {
-		traces = append(traces, d.openTrace(&slots[i])...)
-	}
+// Traced is Covered by the prices in the slots of one series. Each lasted until the next, until another run began, or until a list of ours was in force.
+func (d *Desk) Traced(slots, marks []protocol.Escrow, in, out protocol.Hop, from, until protocol.Instant) (covered protocol.Amount) {
+	traces, begun := d.openTraces(slots), d.openTraces(marks)
 	for i, t := range traces {
 		replaces := func(l list) bool { return t.Issued < l.Issued && l.Issued < from }
 		ours := func(l list) bool { return replaces(list{Issued: d.inForceBy(l)}) }
-		if len(t.Pairs) == 1 && t.Issued <= until && !slices.ContainsFunc(traces[i+1:], replaces) && !slices.ContainsFunc(d.lists, ours) {
+		if len(t.Pairs) == 1 && t.Issued <= until && !slices.ContainsFunc(traces[i+1:], replaces) && !slices.ContainsFunc(d.lists, ours) && !slices.ContainsFunc(begun, replaces) {
 			covered = max(covered, buys(&t.Pairs[0], in.Amount, out.Amount))
 		}
 	}
@@ -181,6 +211,13 @@ func (d *Desk) inForceBy(l list) protocol.Instant {
 		return max(l.Issued, d.pledging.run)
 	}
 	return l.Issued
+}
+
+func (d *Desk) openTraces(slots []protocol.Escrow) (all lists) {
+	for i := range slots {
+		all = append(all, d.openTrace(&slots[i])...)
+	}
+	return all
 }
 
 func (d *Desk) openTrace(e *protocol.Escrow) (l lists) {

@@ -11,7 +11,8 @@ import (
 type Prices interface {
 	Covered(in, out protocol.Hop, from, until protocol.Instant) protocol.Amount
 	SeriesBetween(to string, from, until protocol.Instant) []prices.Series
-	Traced(slots []protocol.Escrow, in, out protocol.Hop, from, until protocol.Instant) protocol.Amount
+	RunsAt(protocol.Instant) prices.Series
+	Traced(slots, marks []protocol.Escrow, in, out protocol.Hop, from, until protocol.Instant) protocol.Amount
 }
 
 // shortfall gives how much of a payout an incoming escrow did not pay for. We may have forgotten its price, so its ledger's traces count too.
@@ -23,13 +24,17 @@ func (a *audit) shortfall(ledger string, in *protocol.Evidence, to protocol.Hop,
 	all := join(func() { done(to.Amount - covered) })
 	if covered < to.Amount && in.State == protocol.Executed {
 		until = until.Add(agreedFor) // A trace is dated by our clock, a moment before its first payment settles.
-		for _, s := range desk.SeriesBetween(to.Ledger, from, until) {
-			read := all.part()
-			a.readSeries(ledger, s, in.Terms.Deadline, nil, func(slots []protocol.Escrow) {
-				covered = max(covered, desk.Traced(slots, paid, to, from, until))
-				read()
-			})
-		}
+		marked := all.part()
+		a.readSeries(ledger, desk.RunsAt(from), in.Terms.Deadline, nil, func(marks []protocol.Escrow) {
+			for _, s := range desk.SeriesBetween(to.Ledger, from, until) {
+				read := all.part()
+				a.readSeries(ledger, s, in.Terms.Deadline, nil, func(slots []protocol.Escrow) {
+					covered = max(covered, desk.Traced(slots, marks, paid, to, from, until))
+					read()
+				})
+			}
+			marked()
+		})
 	}
 	all.end()
 }
