@@ -97,22 +97,22 @@ func (o *Order) check() error {
 
 // Payment returns a payment as it stands.
 func (c *Client) Payment(ctx context.Context, sender, key string) (Payment, error) {
-	return patiently[Payment](ctx, c, time.Time{}, "GET", paymentPath(sender, key), nil)
+	return patiently[Payment](ctx, c, time.Time{}, "GET", paymentPath(sender, key, ""), nil)
 }
 
 // Wait returns a payment once it is final.
 func (c *Client) Wait(ctx context.Context, sender, key string) (Payment, error) {
-	return call[Payment](ctx, c, "GET", paymentPath(sender, key)+"?wait=true", nil)
+	return call[Payment](ctx, c, "GET", paymentPath(sender, key, "", "wait=true"), nil)
 }
 
 // Trace returns a payment with each hop as its own ledger sees it.
 func (c *Client) Trace(ctx context.Context, sender, key string) (Payment, error) {
-	return call[Payment](ctx, c, "GET", paymentPath(sender, key)+"/trace", nil)
+	return call[Payment](ctx, c, "GET", paymentPath(sender, key, "/trace"), nil)
 }
 
 // Receipt returns the receipt of a payment that was paid.
 func (c *Client) Receipt(ctx context.Context, sender, key string) (json.RawMessage, error) {
-	return patiently[json.RawMessage](ctx, c, time.Time{}, "GET", paymentPath(sender, key)+"/receipt", nil)
+	return patiently[json.RawMessage](ctx, c, time.Time{}, "GET", paymentPath(sender, key, "/receipt"), nil)
 }
 
 // Offers lists the incoming payments that await an answer.
@@ -127,12 +127,26 @@ func (c *Client) OffersTo(ctx context.Context, account string) ([]Payment, error
 
 // Accept signs for an offer, given its ID or its ticket. The money has arrived only when an event says Paid.
 func (c *Client) Accept(ctx context.Context, id string) error {
-	return c.tell(ctx, "POST", "/offers/"+segment(id)+"/accept", nil)
+	return c.answer(ctx, id, "/accept", Batch{Accept: []string{id}})
 }
 
 // Decline refuses an offer.
 func (c *Client) Decline(ctx context.Context, id string) error {
-	return c.tell(ctx, "POST", "/offers/"+segment(id)+"/decline", nil)
+	return c.answer(ctx, id, "/decline", Batch{Decline: []string{id}})
+}
+
+// longestInPath is well within the 8 KiB that proxies allow a request's first line. A ticket can be longer.
+const longestInPath = 4 << 10
+
+func (c *Client) answer(ctx context.Context, id, how string, otherwise Batch) error {
+	if len(id) <= longestInPath {
+		return c.tell(ctx, "POST", "/offers/"+segment(id)+how, nil)
+	}
+	result, err := c.Batch(ctx, otherwise)
+	if refusal := cmp.Or(result.Accept[0], result.Decline[0]); refusal != nil {
+		return refusal
+	}
+	return err
 }
 
 // Batch hands over many orders and answers at once.
@@ -193,12 +207,12 @@ func (c *Client) download(ctx context.Context, path string, query url.Values, to
 // PublishKey lets a key's holder act as an Open Payments client in an account's
 // name, and returns the account's wallet address. It gives no right to spend.
 func (c *Client) PublishKey(ctx context.Context, account, id string, key Key) (string, error) {
-	return call[string](ctx, c, "PUT", accountPath(account)+"/keys/"+segment(id), key)
+	return call[string](ctx, c, "PUT", accountPath(account)+"/keys/"+named("id", id, ""), key)
 }
 
 // WithdrawKey undoes PublishKey.
 func (c *Client) WithdrawKey(ctx context.Context, account, id string) error {
-	return c.tell(ctx, "DELETE", accountPath(account)+"/keys/"+segment(id), nil)
+	return c.tell(ctx, "DELETE", accountPath(account)+"/keys/"+named("id", id, ""), nil)
 }
 
 // Grants lists the Open Payments grants that an account's holder has allowed.
@@ -221,8 +235,17 @@ func segment(text string) string {
 
 func accountPath(account string) string { return "/accounts/" + segment(account) }
 
-func paymentPath(sender, key string) string {
-	return accountPath(sender) + "/payments/" + segment(key)
+func paymentPath(sender, key, part string, query ...string) string {
+	return accountPath(sender) + "/payments/" + named("key", key, part, query...)
+}
+
+// named is the end of a URL that has a name of the caller's choosing, then some part, then a query.
+// A name that needs escaping goes in the query, since a proxy may decode a path, merge its slashes and resolve its dots.
+func named(parameter, name, part string, query ...string) string {
+	if segment(name) != name {
+		name, query = "-", append(query, parameter+"="+url.QueryEscape(name))
+	}
+	return strings.TrimSuffix(name+part+"?"+strings.Join(query, "&"), "?")
 }
 
 func call[T any](ctx context.Context, c *Client, method, path string, body any) (result T, err error) {

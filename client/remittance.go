@@ -90,7 +90,7 @@ func (c *Client) Received(ctx context.Context, account, id string) (Payment, err
 
 // SentParties reads a payment's party data, with the salt by which "relay verify" ties that to the receipt. It needs the provider's token, or MayAudit.
 func (c *Client) SentParties(ctx context.Context, sender, key string) (json.RawMessage, error) {
-	return call[json.RawMessage](ctx, c, "GET", paymentPath(sender, key)+"/parties", nil)
+	return call[json.RawMessage](ctx, c, "GET", paymentPath(sender, key, "/parties"), nil)
 }
 
 // ReceivedParties is the same for the receiver's provider. The ledger's archive is searched from a time, which may be zero.

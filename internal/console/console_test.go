@@ -150,7 +150,7 @@ func TestAFirmActsOnlyThroughItsOwnWallet(t *testing.T) {
 	c := firm(t, nil, "kenya/wallet")
 	c.standIn(t, "kenya/wallet", func(w http.ResponseWriter, r *http.Request) {
 		w.WriteHeader(http.StatusConflict)
-		saying(client.Error{Code: "echo", Message: r.Header.Get("Authorization") + " " + r.URL.EscapedPath()})(w, r)
+		saying(client.Error{Code: "echo", Message: r.Header.Get("Authorization") + " " + r.URL.RequestURI()})(w, r)
 	})
 	for _, route := range []string{"POST /api/quote", "POST /api/pay", "GET /api/payment", "GET /api/receipt"} {
 		for sender, want := range map[string]string{"kenya:1": "Bearer wallet secret", "japan:1": "not_authorized"} {
@@ -160,7 +160,7 @@ func TestAFirmActsOnlyThroughItsOwnWallet(t *testing.T) {
 		}
 	}
 	// A key must not steer the request to another route, such as the one that issues tokens.
-	if got := c.call("GET /api/receipt?sender=kenya:1&key=../token%3F", "").Body.String(); !strings.Contains(got, "/payments/..%2Ftoken%3F/receipt") {
+	if got := c.call("GET /api/receipt?sender=kenya:1&key=../token%3F", "").Body.String(); !strings.Contains(got, "/payments/-/receipt?key=..%2Ftoken%3F") {
 		t.Error(got)
 	}
 }

@@ -10,11 +10,13 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet"
+	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 )
 
 // To the node, a silent ledger is just as if it were cut off, and its partner had taken over.
 func TestAPairedWalletThatHearsNoLedgerSendsItsClientsAway(test *testing.T) {
+	slow.Test(test) // It waits out the ledger's bounds.
 	t := newPairs(test)
 	t.quit.Store(true)
 	t.payers.Wait()

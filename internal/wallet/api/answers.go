@@ -106,7 +106,7 @@ func (s *server) decide(r *request, all []decision, sent wallet.Sent) error {
 // confirmUnknown keeps us from denying an offer that our successor has made.
 func (s *server) confirmUnknown(ctx context.Context, all []decision) {
 	unknown := func(d decision) bool { return d.refusal != nil && d.refusal.Code == string(protocol.NotFound) }
-	if !slices.ContainsFunc(all, unknown) || s.core.confirm(ctx) == nil {
+	if !slices.ContainsFunc(all, unknown) || s.stillServing(ctx) == nil {
 		return
 	}
 	for i := range all {

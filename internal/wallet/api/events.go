@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -27,7 +26,7 @@ const askAgain = 50 * time.Millisecond
 
 // events streams server-sent events. In a new era it begins again, just as if its reader had resumed.
 func (s *server) events(r *request) (any, error) {
-	after, err := parseCursor("after", cmp.Or(r.Header.Get("Last-Event-ID"), r.query("after")))
+	after, err := r.place()
 	if err != nil {
 		return nil, cmp.Or(r.spend(callCost), err)
 	}
@@ -56,6 +55,11 @@ func (s *server) events(r *request) (any, error) {
 		}
 		after, out.told = out.cursor, told{}
 	}
+}
+
+// place is the cursor from which a reader of events asks to resume.
+func (r *request) place() (uint64, error) {
+	return parseCursor("after", cmp.Or(r.Header.Get("Last-Event-ID"), r.query("after")))
 }
 
 // fromEventSource reports whether a call is from a standard reader of events, which gives up for good at any status but 200.
@@ -91,10 +95,7 @@ func (t *telling) run(after uint64) (err error) {
 			return err
 		}
 	}
-	r.response.Header().Set("Content-Type", "text/event-stream")
-	r.response.Header().Set("Cache-Control", "no-store")
-	r.response.Header().Set(client.PlaceHeader, strconv.FormatUint(after, 10))
-	t.out.place(after)
+	t.out.open(after)
 
 	var start opening
 	t.out.beatWhile(t.ticks, func() {
@@ -236,7 +237,7 @@ func (t *telling) confirmToken() error {
 		return nil
 	}
 	t.out.beatWhile(t.ticks, func() {
-		for t.core.confirm(r.Context()) != nil && r.Context().Err() == nil {
+		for t.stillServing(r.Context()) != nil && r.Context().Err() == nil {
 		}
 	})
 	if refusal := r.outlived(); refusal != nil {

@@ -29,6 +29,7 @@ info:
     bounds the answer is `busy`. Accounts with over 256 under way share that room, and others are not affected.
 
     GET /readyz takes no token, and answers 200 only while this node serves. A wallet may have a second node, which then does not.
+    A node that is cut off from its ledger says 503 once the ledger's published bounds are up, which takes about 3 s by default.
 
     When many accounts together order more than can be paid, the excess gets `busy` at once, with
     `retry_after_ms`. Reads of a payment then wait their turn for up to a second, and may get
@@ -36,7 +37,7 @@ info:
     A call with orders in it waits for the ledger, so do not have an acceptance wait for that call.
 
     A wallet may also speak Open Payments 1.3 under /op/, which has a specification of its own.
-servers: [{url: /, description: The wallet that serves this document.}]
+servers: [{url: .., description: The wallet that serves this document.}]
 security: [{token: []}]
 paths:
   /v1/info:
@@ -183,8 +184,8 @@ paths:
         come twice. To resume, pass the last id or the highest cursor seen, here or as Last-Event-ID.
         The first lines give an id, which is also in the header Relay-Cursor, so a stream can be resumed before it has had an event. For a caller that sends
         "Accept: text/event-stream", as an EventSource does, they are an event of the type place, with empty data.
-        A wallet that is starting keeps the call open until it can serve it. An EventSource is never told busy,
-        which would close it for good: its connection is broken instead, and it tries again.
+        A wallet that is starting keeps the call open until it can serve it. An EventSource is never told busy or unavailable,
+        which would close it for good. Its stream ends at once instead, or its connection is broken if it has no id yet, and it tries again.
         Open offers are told at every call. So, on a provider's stream, is the receiver's side of a payment between
         two of its customers that ended at that very cursor. It then has the next cursor.
         If the part of the ledger's archive that has the cursor is out of reach, the call is refused as archived, and nothing is skipped.
@@ -221,7 +222,7 @@ paths:
                   paused_until: {type: string, format: date-time, description: Set while the endpoint has asked for a pause.}
                   owed:
                     type: array
-                    items: {type: object, properties: {id: {type: string}, type: {type: string}, data: {$ref: "#/components/schemas/Payment"}}}
+                    items: {type: object, properties: {id: {type: string}, type: {$ref: "#/components/schemas/WebhookType"}, data: {$ref: "#/components/schemas/Payment"}}}
                   after: {type: integer}
         4XX: {$ref: "#/components/responses/Error"}
         default: {$ref: "#/components/responses/Error"}
@@ -320,7 +321,8 @@ paths:
       parameters:
         - $ref: "#/components/parameters/account"
         - $ref: "#/components/parameters/key"
-        - {name: wait, in: query, schema: {type: boolean}, description: Answer only once the payment is final.}
+        - $ref: "#/components/parameters/keyInQuery"
+        - {name: wait, in: query, schema: {type: boolean}, description: "Answer only once the payment is final. After 20 s the answer begins with blank lines, so that no proxy gives up. If nothing follows them, ask again."}
       responses:
         "200": {$ref: "#/components/responses/Payment"}
         4XX: {$ref: "#/components/responses/Error"}
@@ -329,7 +331,7 @@ paths:
     get:
       operationId: tracePayment
       summary: Read an outgoing payment, with each hop as its own ledger sees it.
-      parameters: [{$ref: "#/components/parameters/account"}, {$ref: "#/components/parameters/key"}]
+      parameters: [{$ref: "#/components/parameters/account"}, {$ref: "#/components/parameters/key"}, {$ref: "#/components/parameters/keyInQuery"}]
       responses:
         "200": {$ref: "#/components/responses/Payment"}
         4XX: {$ref: "#/components/responses/Error"}
@@ -341,7 +343,8 @@ paths:
       parameters:
         - $ref: "#/components/parameters/account"
         - $ref: "#/components/parameters/key"
-        - {name: wait, in: query, schema: {type: boolean}, description: Answer only once the payment is final.}
+        - $ref: "#/components/parameters/keyInQuery"
+        - {name: wait, in: query, schema: {type: boolean}, description: "Answer only once the payment is final. A proxy may give up sooner, so wait for a slow payment itself, and then ask for its receipt."}
       responses:
         "200": {description: The receipt., content: {application/json: {schema: {$ref: "#/components/schemas/Receipt"}}}}
         4XX: {$ref: "#/components/responses/Error"}
@@ -351,7 +354,7 @@ paths:
       operationId: getSentParties
       summary: Read the party data of a payment that an account has sent.
       description: It needs the provider's token, or the scope audit.
-      parameters: [{$ref: "#/components/parameters/account"}, {$ref: "#/components/parameters/key"}]
+      parameters: [{$ref: "#/components/parameters/account"}, {$ref: "#/components/parameters/key"}, {$ref: "#/components/parameters/keyInQuery"}]
       responses:
         "200": {description: The party data., content: {application/json: {schema: {$ref: "#/components/schemas/PartyData"}}}}
         4XX: {$ref: "#/components/responses/Error"}
@@ -398,6 +401,7 @@ paths:
     put:
       operationId: publishKey
       summary: Publish an Open Payments client's key at the account's wallet address. It gives no right to spend.
+      parameters: [{$ref: "#/components/parameters/idInQuery"}]
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Key"}}}}
       responses:
         "200": {description: The wallet address., content: {application/json: {schema: {type: string, format: uri}}}}
@@ -406,6 +410,7 @@ paths:
     delete:
       operationId: withdrawKey
       summary: Withdraw a key.
+      parameters: [{$ref: "#/components/parameters/idInQuery"}]
       responses:
         "200": {description: It is gone.}
         4XX: {$ref: "#/components/responses/Error"}
@@ -585,7 +590,7 @@ webhooks:
             schema:
               type: object
               properties:
-                type: {enum: [incoming.offered, incoming.paid, incoming.refunded, outgoing.paid, outgoing.refunded, outgoing.refused, transfer.paid, incoming.restored, outgoing.restored]}
+                type: {$ref: "#/components/schemas/WebhookType"}
                 timestamp: {type: string, format: date-time}
                 data: {$ref: "#/components/schemas/Payment"}
       responses:
@@ -595,7 +600,9 @@ components:
     token: {type: http, scheme: bearer, description: "The provider's token, one customer's, or a named one that has the scope for the call."}
   parameters:
     account: {name: account, in: path, required: true, schema: {type: string}, example: "L00:7"}
-    key: {name: key, in: path, required: true, schema: {type: string}}
+    key: {name: key, in: path, required: true, schema: {type: string}, description: "The payment's key, or - if the query has it."}
+    keyInQuery: {name: key, in: query, schema: {type: string}, description: "The payment's key. Give it here if it may have a slash or a NUL, since a proxy may change or refuse those in a path."}
+    idInQuery: {name: id, in: query, schema: {type: string}, description: "The key's ID, with - in the path. Give it here if it may have a slash."}
     id: {name: id, in: path, required: true, schema: {type: string}}
     searchFrom: {name: from, in: query, schema: {type: string}, description: "A day in UTC, or an RFC 3339 time, from which the ledger's archive is searched."}
   requestBodies:
@@ -604,8 +611,8 @@ components:
     Payment: {description: The payment., content: {application/json: {schema: {$ref: "#/components/schemas/Payment"}}}}
     Error:
       description: |
-        400 malformed or bad_amount; 401 unauthenticated; 403 not_authorized; 404 not_found or
-        unknown_account; 409 key_reused; 410 too_old or archived; 429 busy; 503 unavailable or disk_full; 422 any other refusal.
+        400 malformed or bad_amount; 401 unauthenticated; 403 not_authorized; 404 not_found,
+        unknown_account or no_such_call; 409 key_reused; 410 too_old or archived; 429 busy; 503 unavailable or disk_full; 422 any other refusal.
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
   schemas:
     Order:
@@ -733,7 +740,7 @@ components:
       type: object
       properties:
         cursor: {type: integer}
-        ticket: {type: string, description: "Of an offer, on a stream that asked for tickets. Accept by it in place of the ID. It can be 12,000 characters long, and none needs escaping."}
+        ticket: {type: string, description: "Of an offer, on a stream that asked for tickets. Accept by it in place of the ID. It can be 12,000 characters long, and none needs escaping. A proxy may refuse a path of over 8,000, so answer such a ticket in a batch."}
         payment: {$ref: "#/components/schemas/Payment"}
     Account:
       type: object
@@ -795,7 +802,7 @@ components:
         cursor: {type: integer}
         time: {type: string, format: date-time}
         by: {type: string, description: "A token's name, or provider."}
-        action: {type: string, enum: [open, freeze, unfreeze, close, deposit, withdraw, issue-token, revoke-token, set-fee, confirm]}
+        action: {type: string, enum: [open, rename, freeze, unfreeze, close, reopen, deposit, withdraw, issue-token, revoke-token, set-fee, confirm]}
         subject: {type: string, description: "An account, a token's name, a fee's ledger, or what was confirmed."}
         amount: {type: integer}
         key: {type: string}
@@ -831,15 +838,102 @@ components:
     Suspended:
       type: object
       properties:
-        id: {type: string, description: "It starts with grant/, key/ or bill/."}
+        id: {type: string, description: "It starts with grant/, key/ or bill/, or names one of the provider's items."}
         account: {type: string}
         description: {type: string}
+    WebhookType: {enum: [incoming.offered, incoming.paid, incoming.refunded, outgoing.paid, outgoing.refunded, outgoing.refused, transfer.paid, incoming.restored, outgoing.restored]}
     Refusals: {type: object, additionalProperties: {$ref: "#/components/schemas/Error"}}
     Error:
       type: object
       required: [code, message]
       properties:
-        code: {type: string, description: "A stable name, such as no_liquidity."}
+        code: {$ref: "#/components/schemas/Code"}
         message: {type: string}
         by: {type: string, description: "The member that refused, stalled or did not answer. If there are several, this is the first, and the message names the others."}
         retry_after_ms: {type: integer, description: "Comes with busy when there was no room for an order or a read. The call had no effect, and may be repeated after so long. If a whole call is refused, the header Retry-After says the same in seconds."}
+    Code:
+      type: string
+      description: The stable name of an error, or of a payment's failure.
+      anyOf:
+        # Of the call itself.
+        - {const: malformed, description: "The call, or a field of it, is not as this document says."}
+        - {const: bad_amount, description: "An amount is out of range, or would cost more than one payment can move."}
+        - {const: unauthenticated, description: "The token is missing, unknown, expired or revoked."}
+        - {const: not_authorized, description: "The token may not do that, or the ledger has not let the wallet act for the account."}
+        - {const: no_such_call, description: "The API has no such method and path."}
+        - {const: not_found, description: "There is no such payment, offer or other thing."}
+        - {const: key_reused, description: "The key was used for a different order, or the offer has had the opposite answer."}
+        - {const: busy, description: "There is no room just now."}
+        - {const: unavailable, description: "A node that is needed does not answer."}
+        - {const: disk_full, description: "A ledger or a committee of notaries is short of disk space."}
+        - {const: too_old, description: "The key, or the payment to be returned, is from beyond the ledger's horizon. It may have paid then."}
+        - {const: archived, description: "The answer is in a part of the ledger's archive that is out of reach."}
+        # Of accounts and tokens.
+        - {const: unknown_account, description: "There is no such account."}
+        - {const: unknown_ledger, description: "No wallet serves the receiver's ledger."}
+        - {const: account_exists, description: "An account has that name already."}
+        - {const: lookalike, description: "The name can be mistaken for that of another account."}
+        - {const: name_taken, description: "The name is another's, or was."}
+        - {const: frozen, description: "The account is frozen."}
+        - {const: not_empty, description: "The account has money or orders, and so cannot be closed."}
+        - {const: insufficient_funds, description: "The sender's balance is too low."}
+        - {const: overflow, description: "A balance would be larger than a ledger can hold."}
+        # Of an order's terms.
+        - {const: key_ahead, description: "The key is a UUIDv7 whose time is over 5 minutes ahead."}
+        - {const: too_expensive, description: "Every route costs more than max_cost."}
+        - {const: too_little, description: "After the fees, what is sent would deliver nothing, or less than min_amount."}
+        - {const: lock_too_long, description: "Every route within max_cost could lock the money for longer than max_lock_ms."}
+        - {const: too_little_time, description: "The deadline is too near."}
+        - {const: too_much_time, description: "The deadline is too far away."}
+        - {const: price_moved, description: "Prices have moved since the quote."}
+        - {const: quote_expired, description: "The quote has expired."}
+        - {const: bad_quote, description: "This wallet did not give that quote for this sender and receiver."}
+        - {const: not_firm, description: "No route's prices are firm for as long as firm_ms."}
+        - {const: no_original, description: "The sender has received no such payment from the receiver, or it is too old to return."}
+        - {const: over_return, description: "The payment's returns would come to more than was received, or would number more than 16."}
+        - {const: no_match, description: "The receiver's provider has no such account in that name."}
+        - {const: close_match, description: "The account's name is close to that, and not the same."}
+        - {const: no_name, description: "The receiver's provider has no name to compare."}
+        # Of the route.
+        - {const: no_route, description: "No chain of connectors joins the two ledgers in this mode."}
+        - {const: no_committee, description: "No route's parties trust enough of the same notaries."}
+        - {const: no_charter, description: "No committee of notaries is running whose charter covers the deadline."}
+        - {const: untrusted_committee, description: "A party does not trust the committee."}
+        - {const: no_such_pair, description: "A connector does not trade between those ledgers."}
+        - {const: price_too_low, description: "A connector asks more than was offered."}
+        - {const: no_liquidity, description: "The payment is beyond a connector's free money, its ceiling or its largest payment."}
+        - {const: over_limit, description: "A connector will tie up no more money for this sender, receiver or corridor just now."}
+        - {const: ledger_slow, description: "A ledger on the route is slow or out of reach."}
+        - {const: revoked, description: "A key that the payment names was revoked."}
+        - {const: unsupported, description: "A party cannot do what this payment needs."}
+        # Of how a payment ended.
+        - {const: declined, description: "The receiver declined."}
+        - {const: needs_approval, description: "The receiver has stopped accepting payments automatically."}
+        - {const: withdrawn, description: "The payment was stuck on its way, and was called off."}
+        - {const: reason_unknown, description: "It was declined or called off, and the receiver's ledger could not show which."}
+        - {const: stalled, description: "A party did not pass on the payment, or its signature. In universal mode the receiver may have been paid."}
+        - {const: deadline_passed, description: "The receiver did not sign in time, and was not paid."}
+        - {const: expired, description: "The deadline passed before any money was locked."}
+        # Of a bank's core.
+        - {const: not_approved, description: "The sender's provider has not approved the payment."}
+        - {const: pool_short, description: "The sender's bank has too little money in its pooled account."}
+        # After a ledger is restored from a backup.
+        - {const: halted, description: "The ledger was restored, and its provider has yet to let payments go on."}
+        - {const: lost_in_restore, description: "How the payment ended may have been lost, so it was refunded."}
+        - {const: already_debited, description: "The bank has debited the sender for a lost payment with this key. Ask it before you pay again."}
+        - {const: already_posted, description: "The bank has posted a lost payment with this key, or a return of the same payment."}
+        - {const: already_ended, description: "An order with this key ended unpaid, and the reason is lost."}
+        - {const: possible_repeat, description: "The receiver's bank may have posted this order before the restore. Ask the receiver before you pay again."}
+        # Between nodes. A wallet passes these on only when some party is faulty.
+        - {const: bad_terms, description: "The payment's terms are not valid."}
+        - {const: bad_signature, description: "A signature does not verify."}
+        - {const: bad_certificate, description: "A committee's certificate does not verify."}
+        - {const: bad_letter, description: "An escrow came with a letter that does not open."}
+        - {const: wrong_receiver, description: "The terms name a key that is not the receiver's."}
+        - {const: wrong_mode, description: "The command is for a payment in the other mode."}
+        - {const: attempt_out_of_order, description: "The attempt does not follow the one before."}
+        - {const: already_executed, description: "The escrow has been executed."}
+        - {const: already_refunded, description: "The escrow has been refunded."}
+        - {const: deposed, description: "Another process of the firm has taken over."}
+        - {const: out_of_order, description: "A write of the wallet's rows does not follow the last."}
+        - {description: "Another firm may give a name that is not listed. Take it for a plain no."}

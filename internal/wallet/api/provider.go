@@ -4,9 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"net/http"
+	"io"
 	"slices"
-	"time"
 
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
@@ -152,17 +151,5 @@ func (s *server) export(r *request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.response.Header().Set("Content-Type", "text/csv; charset=utf-8")
-	if day.Write(era, timely{r.response}) != nil {
-		panic(http.ErrAbortHandler) // Part of an export must not pass for the whole.
-	}
-	return nil, nil
-}
-
-// timely gives each write a time of its own.
-type timely struct{ http.ResponseWriter }
-
-func (w timely) Write(p []byte) (int, error) {
-	_ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(writeTimeout))
-	return w.ResponseWriter.Write(p)
+	return nil, r.sendCSV(func(to io.Writer) error { return day.Write(era, to) })
 }

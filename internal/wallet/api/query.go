@@ -25,8 +25,12 @@ var queryFor = map[string][]string{
 	"POST /v1/suspended/confirm":                        {"account"},
 	"GET /v1/accounts/{account}/history":                {"before"},
 	"GET /v1/accounts/{account}/statement":              {"from", "until"},
-	"GET /v1/accounts/{account}/payments/{key}":         {"wait"},
-	"GET /v1/accounts/{account}/payments/{key}/receipt": {"wait"},
+	"GET /v1/accounts/{account}/payments/{key}":         {"key", "wait"},
+	"GET /v1/accounts/{account}/payments/{key}/trace":   {"key"},
+	"GET /v1/accounts/{account}/payments/{key}/parties": {"key"},
+	"GET /v1/accounts/{account}/payments/{key}/receipt": {"key", "wait"},
+	"PUT /v1/accounts/{account}/keys/{id}":              {"id"},
+	"DELETE /v1/accounts/{account}/keys/{id}":           {"id"},
 	"GET /v1/accounts/{account}/received/{id}":          {"from"},
 	"GET /v1/accounts/{account}/received/{id}/parties":  {"from"},
 }
@@ -34,8 +38,8 @@ var queryFor = map[string][]string{
 // switches are the parameters that are true or false.
 var switches = []string{"wait", "tickets"}
 
-// bounds are those that end a period. An empty one is more likely a slip than a wish for none.
-var bounds = []string{"from", "until"}
+// neverEmpty are those of which an empty one is more likely a slip than a wish for none.
+var neverEmpty = []string{"from", "until", "key", "id"}
 
 // checkQuery refuses a query of which any part would be ignored. The answer would be to another question than was asked.
 func (r *request) checkQuery() error {
@@ -55,7 +59,7 @@ func (r *request) checkQuery() error {
 			return wallet.Refuse(protocol.Malformed, "there is no parameter %.64q: this call takes %s", name, strings.Join(known, ", "))
 		case len(values) > 1:
 			return wallet.Refuse(protocol.Malformed, "%s is given %d times", name, len(values))
-		case slices.Contains(bounds, name) && values[0] == "":
+		case slices.Contains(neverEmpty, name) && values[0] == "":
 			return wallet.Refuse(protocol.Malformed, "%s is empty: give it a value, or leave it out", name)
 		case slices.Contains(switches, name) && values[0] != "true" && values[0] != "false":
 			return wallet.Refuse(protocol.Malformed, "%s must be true or false", name)

@@ -17,7 +17,7 @@ const ever protocol.Instant = 1
 
 // received waits a little for a payment that is about to be shown.
 func (c core) received(ctx context.Context, address, id string, since protocol.Instant) (customer.Received, error) {
-	for tries := readyTime / askAgain; ; tries-- {
+	for tries := leastCheckTime / askAgain; ; tries-- {
 		received, err := ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[customer.Received]) { w.Received(address, id, since, done) })
 		if wallet.RefusalOf(err) != protocol.Unavailable || tries == 0 || !node.Sleep(ctx, askAgain) {
 			return received, err

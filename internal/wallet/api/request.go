@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"io"
@@ -27,6 +28,7 @@ const (
 	maxValues = 16 * client.MaxBatch
 
 	unauthenticated protocol.Refusal = "unauthenticated"
+	noSuchCall      protocol.Refusal = "no_such_call" // It is not not_found, which would be an answer about a payment.
 )
 
 // A request is an authenticated call.
@@ -48,8 +50,8 @@ func (s *server) serve(h handler) http.HandlerFunc {
 		call := &request{Request: r, response: w, usage: s.usage, rows: s.core.rows}
 		result, err := s.admit(call, h)
 		switch refusal, refused := errors.AsType[*client.Error](err); {
-		case refused && (refusal.Code == string(protocol.Busy) || refusal.Code == string(protocol.Unavailable)) && call.fromEventSource():
-			panic(http.ErrAbortHandler) // It tries again after a broken connection, and never after a refusal.
+		case err != nil && call.fromEventSource() && (!refused || refusal.Code == string(protocol.Busy) || refusal.Code == string(protocol.Unavailable)):
+			call.sendBack()
 		case refused:
 			if refusal.RetryAfterMS > 0 {
 				w.Header().Set("Retry-After", strconv.FormatInt((refusal.RetryAfterMS+999)/1000, 10))
@@ -97,7 +99,7 @@ func (s *server) admit(r *request, h handler) (any, error) {
 			return nil, refusal
 		}
 	}
-	if err := r.checkQuery(); err != nil {
+	if err := cmp.Or(r.checkQuery(), r.takeNames()); err != nil {
 		return nil, err
 	}
 	if !r.seesToItself() {
@@ -105,7 +107,8 @@ func (s *server) admit(r *request, h handler) (any, error) {
 			return nil, err
 		}
 	}
-	return h(r)
+	result, err := h(r)
+	return result, r.doubtAbsence(err)
 }
 
 // bearer returns the token in an Authorization header. The name of a scheme may be in any case.
@@ -164,7 +167,7 @@ func status(refusal *client.Error) int {
 		return http.StatusUnauthorized
 	case protocol.NotAuthorized:
 		return http.StatusForbidden
-	case protocol.NotFound, protocol.UnknownAccount:
+	case protocol.NotFound, protocol.UnknownAccount, noSuchCall:
 		return http.StatusNotFound
 	case protocol.KeyReused:
 		return http.StatusConflict

@@ -7,7 +7,6 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet"
 	"example.com/relay/internal/wallet/openpayments"
-	"example.com/relay/protocol"
 )
 
 //go:embed openapi.yaml
@@ -70,16 +69,16 @@ func (s *server) handlers() map[string]handler {
 	}
 }
 
-func (s *server) routes() *http.ServeMux {
+func (s *server) routes() http.Handler {
 	mux := http.NewServeMux()
 	for pattern, h := range s.handlers() {
 		mux.Handle(pattern, s.serve(h))
 	}
 	mux.Handle(noRoute, s.serve(func(r *request) (any, error) {
-		return nil, wallet.Refuse(protocol.NotFound, "there is no %s %s: see /v1/openapi.yaml", r.Method, r.URL.Path)
+		return nil, wallet.Refuse(noSuchCall, "there is no %s %s: see /v1/openapi.yaml", r.Method, r.URL.Path)
 	}))
 	mux.Handle("/", s.forStrangers(func(w http.ResponseWriter, r *http.Request, _ string) { http.NotFound(w, r) }))
-	mux.Handle("GET /readyz", s.forStrangers(s.ready))
+	mux.HandleFunc("GET /readyz", s.ready)
 	mux.Handle("GET /v1/openapi.yaml", s.forStrangers(func(w http.ResponseWriter, _ *http.Request, _ string) {
 		w.Header().Set("Content-Type", "application/yaml")
 		_, _ = w.Write(openAPI)
@@ -87,7 +86,7 @@ func (s *server) routes() *http.ServeMux {
 	if s.openPayments != nil {
 		mux.Handle(openpayments.Prefix+"/", s.forStrangers(s.ifInCharge(s.openPayments.Handler())))
 	}
-	return mux
+	return mendingNames(mux)
 }
 
 func (s *server) info(r *request) (any, error) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"net/http"
 	"sync/atomic"
+	"time"
 
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
@@ -17,11 +18,11 @@ import (
 
 var errStale = wallet.Refuse(protocol.Unavailable, "the wallet cannot reach its ledger, and another node may have taken over")
 
-// confirm returns errStale unless the ledger soon shows that we still serve.
-func (c core) confirm(ctx context.Context) error {
-	limited, cancel := context.WithTimeout(ctx, readyTime)
+// stillServing returns errStale unless the ledger shows, within its bounds, that we still serve.
+func (s *server) stillServing(ctx context.Context) error {
+	limited, cancel := context.WithTimeout(ctx, s.mooring.checkTime())
 	defer cancel()
-	for c.rows.Check(limited) != nil {
+	for s.core.rows.Check(limited) != nil {
 		if !node.Sleep(limited, askAgain) { // The rows may be loading.
 			return cmp.Or[error](ctx.Err(), errStale)
 		}
@@ -34,20 +35,28 @@ type mooring struct {
 	wallet    string
 	partnered atomic.Bool
 	adrift    atomic.Bool
-	looked    atomic.Int64 // An instant.
+	bounds    atomic.Pointer[protocol.Bounds] // Its ledger's.
+	looked    atomic.Int64                    // An instant.
 }
 
 func (m *mooring) follow(network *config.Directory) {
 	self := network.Member(m.wallet)
 	m.partnered.Store(self != nil && self.Standby != "")
+	if self != nil && network.Ledger(self.Ledger) != nil {
+		m.bounds.Store(new(network.Ledger(self.Ledger).Bounds()))
+	}
 }
 
-// confirmIfPartnered is confirm for what a lone wallet may say from memory.
+func (m *mooring) checkTime() time.Duration {
+	return checkTime(*cmp.Or(m.bounds.Load(), new(protocol.Bounds)))
+}
+
+// confirmIfPartnered is stillServing for what a lone wallet may say from memory.
 func (s *server) confirmIfPartnered(ctx context.Context) error {
 	if !s.mooring.partnered.Load() {
 		return nil
 	}
-	return s.core.confirm(ctx)
+	return s.stillServing(ctx)
 }
 
 // seesToItself reports whether a call is spared inCharge. These are the calls that every payment takes, which
@@ -90,7 +99,7 @@ func (s *server) lookForLedger(ctx context.Context) bool {
 	heard := func(w *wallet.Wallet, done wallet.Answer[uint64]) { done(w.Heard(), nil) }
 	before, err := askAnyway(ctx, s.core, heard)
 	adrift := false
-	if err == nil && s.core.confirm(ctx) != nil {
+	if err == nil && s.stillServing(ctx) != nil {
 		var after uint64
 		after, err = askAnyway(ctx, s.core, heard)
 		adrift = after == before

@@ -8,6 +8,7 @@ import (
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet"
 	"example.com/relay/lab/pocket"
+	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 )
 
@@ -24,6 +25,7 @@ func (u unhearing) Step(now protocol.Instant, from string, input any) {
 }
 
 func TestAWalletThatIsCutOffDeniesNoOffer(t *testing.T) {
+	slow.Test(t) // It waits out the ledger's bounds.
 	n, cut, unknown := pocket.New(t, local.Options{}), new(atomic.Bool), protocol.PaymentID{1}.String()
 	n.Restart("B/wallet", func(w *pocket.Node) { w.Wrap = func(c node.Core) node.Core { return unhearing{c, cut} } })
 	accept := func() protocol.Refusal { return wallet.RefusalOf(n.Wallet("B").Accept(t.Context(), unknown)) }

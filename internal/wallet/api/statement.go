@@ -4,8 +4,6 @@ import (
 	"bufio"
 	"cmp"
 	"io"
-	"net/http"
-	"strconv"
 	"strings"
 	"time"
 
@@ -33,22 +31,10 @@ func (s *server) statement(r *request) (any, error) {
 		return nil, err
 	}
 	st := statement{account: account, from: from, until: until, after: max(after, since), through: protocol.Present, era: era}
-	if !r.ProtoAtLeast(1, 1) {
-		// There are no chunks, so without a length a broken connection would look like the end.
-		// We read the statement twice, since to keep it would let a customer fill our memory.
-		var length byteCount
-		last, err := s.writeStatement(r, st, &length)
-		if err != nil {
-			return nil, err
-		}
-		st.through = last
-		r.response.Header().Set("Content-Length", strconv.FormatInt(int64(length), 10))
-	}
-	r.response.Header().Set("Content-Type", "text/csv; charset=utf-8")
-	if _, err := s.writeStatement(r, st, r.response); err != nil {
-		panic(http.ErrAbortHandler) // Part of a statement must not pass for the whole.
-	}
-	return nil, nil
+	return nil, r.sendCSV(func(to io.Writer) (err error) {
+		st.through, err = s.writeStatement(r, st, to) // A second writing ends where the first did.
+		return err
+	})
 }
 
 // A statement is of the payments that ended between two times, and two cursors.
@@ -74,7 +60,6 @@ func (s *server) writeStatement(r *request, st statement, to io.Writer) (last ui
 		if refusal := r.outlived(); refusal != nil {
 			return 0, refusal
 		}
-		_ = http.NewResponseController(r.response).SetWriteDeadline(time.Now().Add(writeTimeout))
 		for _, e := range page.Events {
 			// A later page may have earlier times, if an operator has put the ledger's time back.
 			p := &e.Payment
@@ -88,13 +73,6 @@ func (s *server) writeStatement(r *request, st statement, to io.Writer) (last ui
 		}
 	}
 	return last, nil
-}
-
-type byteCount int64
-
-func (n *byteCount) Write(p []byte) (int, error) {
-	*n += byteCount(len(p))
-	return len(p), nil
 }
 
 func statementLine(p *client.Payment, a client.Account) string {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"net/http"
+	"strconv"
 	"time"
 
 	"example.com/relay/client"
@@ -19,15 +20,26 @@ const (
 	heartbeat = ":\n\n" // A comment, which followers skip.
 )
 
-// A stream is the answer to one call for server-sent events.
+// A stream is an answer that is sent as it comes: as a rule, that to a call for server-sent events.
 type stream struct {
 	bytes.Buffer
 	to       http.ResponseWriter
 	customer string
+	padded   bool   // It is no stream of events, but a slow answer in JSON.
 	standard bool   // Its reader is an EventSource.
 	cursor   uint64 // The highest so far, which is where to resume.
 	begun    bool   // Its status has been sent.
 	told     told
+}
+
+// open begins a stream of events at a cursor.
+func (s *stream) open(cursor uint64) {
+	header := s.to.Header()
+	header.Set("Content-Type", "text/event-stream")
+	header.Set("Cache-Control", "no-store, no-transform") // A proxy that compressed it would hold it back.
+	header.Set(unbuffered, "no")
+	header.Set(client.PlaceHeader, strconv.FormatUint(cursor, 10))
+	s.place(cursor)
 }
 
 // place tells the reader where to resume, though there has been no event.
@@ -75,7 +87,11 @@ func (s *stream) attendWhile(ticks <-chan time.Time, news node.Bell, attend, wor
 		case <-news:
 			attend()
 		case <-ticks:
-			s.WriteString(heartbeat)
+			if s.padded {
+				s.WriteByte('\n')
+			} else {
+				s.WriteString(heartbeat)
+			}
 			s.flush() // The next flush reports a failure.
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"crypto/rand"
+	"io"
 	"net/http"
 	"strconv"
 	"strings"
@@ -133,9 +134,14 @@ func TestAnEventSourceIsGivenAPlaceAndNeverAStatusThatClosesIt(t *testing.T) {
 	token, err := n.Wallet("A").Token(t.Context(), "A:1")
 	n.Check(err)
 	for streams := 0; err == nil; streams++ { // A token may have only so many open.
-		if _, err = open(token, id); streams > 100 {
+		if _, err = open(token, ""); streams > 100 {
 			t.Fatal("there is no limit")
 		}
+	}
+	stream, err = open(token, id) // A proxy would turn a broken connection into a status.
+	n.Check(err)
+	if text, err := io.ReadAll(stream); string(text) != place || err != nil {
+		t.Errorf("one that has a place, and is over the limit, gets %q and %v", text, err)
 	}
 
 	refuse(n, "gap", 1)
