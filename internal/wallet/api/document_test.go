@@ -43,6 +43,7 @@ func TestTheDocumentHasTheRoutesAndTheClientsFields(t *testing.T) {
 		client.Order{}, client.Quote{}, client.Hop{}, client.Payment{}, client.Event{},
 		client.Account{}, client.Info{}, client.Error{}, client.Key{}, client.Grant{}, client.Suspended{},
 		client.AccountChange{}, client.ListedAccount{}, client.Cash{}, client.TokenRequest{}, client.AuditEntry{},
+		client.Fee{}, client.Tariff{}, client.NameCheck{}, client.NameResult{},
 	} {
 		var names []string
 		kind := reflect.TypeOf(value)

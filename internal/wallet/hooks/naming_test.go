@@ -1,9 +1,14 @@
 package hooks
 
 import (
+	"errors"
+	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"go.yaml.in/yaml/v3"
 
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet/customer"
@@ -33,5 +38,34 @@ func TestAWithdrawalIsNotAnnouncedAsAnOrderWithItsKey(t *testing.T) {
 	m := naming{ledger: "A"}.message(&client.Event{Cursor: 9, Payment: customer.Transfer("A", e)})
 	if m.Type != "transfer.paid" || !strings.HasPrefix(m.ID, "A-outgoing-paid-") {
 		t.Errorf("it is %s %s", m.Type, m.ID)
+	}
+}
+
+func TestTheAPIsDocumentHasEveryTypeOfWebhook(t *testing.T) {
+	var document struct {
+		Components struct {
+			Schemas struct {
+				Type struct{ Enum []string } `yaml:"WebhookType"`
+			}
+		}
+	}
+	text, err := os.ReadFile("../api/openapi.yaml")
+	if err := errors.Join(err, yaml.Unmarshal(text, &document)); err != nil {
+		t.Fatal(err)
+	}
+	payments := []client.Payment{customer.Transfer("A", &protocol.Escrow{}), {Incoming: true, State: client.Offered}, {Key: "k", State: client.Refused}}
+	for _, state := range []client.State{client.Paid, client.Refunded} {
+		payments = append(payments, client.Payment{Key: "k", State: state, Mode: client.Atomic}, client.Payment{Incoming: true, State: state, Mode: client.Atomic})
+	}
+	var sent []string
+	for _, p := range payments {
+		p.Updated = time.Now()
+		for _, names := range []naming{{ledger: "A"}, {ledger: "A", lost: 1}} {
+			sent = append(sent, names.message(&client.Event{Payment: p}).Type)
+		}
+	}
+	sent = slices.Compact(slices.Sorted(slices.Values(sent)))
+	if listed := slices.Sorted(slices.Values(document.Components.Schemas.Type.Enum)); !slices.Equal(sent, listed) {
+		t.Errorf("WebhookType in openapi.yaml has\n%q, and should have\n%q", listed, sent)
 	}
 }
