@@ -144,12 +144,19 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "One payment in a hundred at {{ $labels.job }} takes over a second, counting receivers' time."}
       - alert: RelayPaymentsFailing
-        expr: >- # It leaves out what customers and screening cause.
-          sum without (code) (rate(relay_wallet_failures_total{code!~"insufficient_funds|unknown_account|frozen|declined|not_approved|too_expensive|too_little|price_moved|quote_expired|bad_quote|close_match|no_match|no_name|no_original|over_return|key_reused"}[5m]))
+        expr: >- # No customer can cause these with an order of its own.
+          sum without (code) (rate(relay_wallet_failures_total{code=~"unavailable|disk_full|ledger_slow|stalled|withdrawn|no_charter|untrusted_committee|revoked|halted|pool_short|bad_terms|bad_signature|bad_certificate|bad_letter"}[5m]))
           > 0.05 * sum without (state) (rate(relay_wallet_sent_total[5m]))
         for: 10m
         labels: {severity: page}
         annotations: {summary: "Over 5% of payments at {{ $labels.job }} fail. Its failures are counted by code."}
+      - alert: RelayPaymentsFindNoWay
+        expr: >- # A corridor may have closed, but one customer's odd orders can also cause these.
+          sum without (code) (rate(relay_wallet_failures_total{code=~"no_route|no_committee|no_such_pair|price_too_low|no_liquidity|over_limit|busy|expired|deadline_passed|too_little_time"}[5m]))
+          > 0.05 * sum without (state) (rate(relay_wallet_sent_total[5m]))
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "Over 5% of payments at {{ $labels.job }} find no route, room or time. Its failures are counted by code."}
       - alert: RelayWalletRowsFull
         expr: relay_wallet_row_room_bytes < 2^29 and relay_wallet_rows > 0
         for: 10m
