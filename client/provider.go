@@ -35,15 +35,21 @@ type AccountChange struct {
 	Reason   string   `json:"reason,omitempty"` // For the audit log. No customer sees it.
 	// Names, with Open, Reopen or Rename, has the name of each account's holder. Only Rename needs them.
 	Names []string `json:"names,omitempty"`
+	// Key, with Close, names the closing. Each account is closed at most once under it, and a repeat
+	// after a restore gives a pooled account the same next holder again.
+	Key string `json:"key,omitempty"`
 	// Lost, with Close, says that a restore has lost these closings, so a bank's core may have new holders.
 	Lost bool `json:"lost,omitempty"`
 }
 
-// A ChangeResult names the accounts that were left as they were, by their places.
+// A ChangeResult names accounts by their places.
 type ChangeResult struct {
 	Refused map[int]*Error `json:"refused"`
-	// Unchanged are those that an earlier Open, Reopen or Rename had left just as this one would.
+	// Unchanged are those that an earlier call had left just as this one would.
 	Unchanged []int `json:"unchanged,omitempty"`
+	// PutBack, for a Close during the halt after a restore, has the payments that reconciling has put back on each account.
+	// They are in the history of the holder who has left, though some may be the next one's.
+	PutBack map[int][]Payment `json:"put_back,omitempty"`
 }
 
 // ChangeAccounts returns once the ledger has saved the changes.

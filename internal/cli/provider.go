@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -97,7 +98,7 @@ func listAccountsCommand() *cobra.Command {
 
 func changeAccountsCommand(action client.Action, did, short string) *cobra.Command {
 	var s session
-	var file, reason, name string
+	var file, reason, name, key string
 	cmd := &cobra.Command{
 		Use: string(action) + " {ACCOUNT... | LEDGER --file FILE}", Short: short,
 		Args: func(_ *cobra.Command, args []string) error {
@@ -115,6 +116,7 @@ func changeAccountsCommand(action client.Action, did, short string) *cobra.Comma
 	}
 	var lost bool
 	if action == client.Close {
+		cmd.Flags().StringVar(&key, "key", "", "a name for this closing: a repeat with it never closes a later holder's account")
 		cmd.Flags().BoolVar(&lost, "lost", false, "repeat a pooled account's closing that a restore has lost, though the core has a new holder")
 	}
 	cmd.Flags().StringVar(&file, "file", "", "take the accounts from the column \"account\" of this CSV `file`")
@@ -130,8 +132,9 @@ func changeAccountsCommand(action client.Action, did, short string) *cobra.Comma
 			return refusal(protocol.Malformed, "nothing was changed, since an account has one holder, and these are named more than once: %s", printable(strings.Join(twice, ", ")))
 		}
 		changed, unchanged, failures := 0, []string{}, map[string]*client.Error{}
+		putBack := map[string][]client.Payment{}
 		for some := range slices.Chunk(accounts, client.MaxBatch) {
-			change := client.AccountChange{Action: action, Accounts: some, Reason: reason, Lost: lost}
+			change := client.AccountChange{Action: action, Accounts: some, Reason: reason, Key: key, Lost: lost}
 			if action.TakesNames() {
 				change.Names, names = names[:len(some)], names[len(some):]
 			}
@@ -145,19 +148,42 @@ func changeAccountsCommand(action client.Action, did, short string) *cobra.Comma
 					failures[account] = why
 					s.say("%s %s: %s (%s).", red.of("Refused"), printable(account), why.Message, why.Code)
 				}
+				if payments := result.PutBack[i]; len(payments) > 0 {
+					putBack[account] = payments
+				}
 			}
 			for _, i := range result.Unchanged {
 				unchanged = append(unchanged, some[i])
-				s.say("Left %s as it is: it was open already, in the same name or in none.", printable(some[i]))
+				s.say("Left %s as it is: %s.", printable(some[i]), whyUnchanged(&change))
 			}
 			changed += len(some) - len(result.Refused) - len(result.Unchanged)
 		}
-		err = s.answer(map[string]any{"changed": changed, "unchanged": unchanged, "refused": failures}, func() { s.say("%s %s.", did, count(changed, "account", "accounts")) })
+		answer := map[string]any{"changed": changed, "unchanged": unchanged, "refused": failures}
+		if len(putBack) > 0 {
+			answer["put_back"] = putBack
+		}
+		err = s.answer(answer, func() {
+			for _, account := range slices.Sorted(maps.Keys(putBack)) {
+				s.say("These payments were put back on %s, and count as its last holder's. See from your own records which were the next holder's:", printable(account))
+				s.printHistory(account, putBack[account], true)
+			}
+			s.say("%s %s.", did, count(changed, "account", "accounts"))
+		})
 		if err == nil && len(failures) > 0 {
 			return &ExitError{Status: 1}
 		}
 		return err
 	}))
+}
+
+func whyUnchanged(c *client.AccountChange) string {
+	switch {
+	case c.Action != client.Close:
+		return "it was open already, in the same name or in none"
+	case c.Key != "":
+		return "it has had a closing with this key"
+	}
+	return "its lost closings have been repeated already. If this is a further one, give it a --key"
 }
 
 // doubled lists the accounts that a list has more than once.

@@ -1,21 +1,30 @@
 # 2597. Holders' histories are not told apart where a restore has lost a reopening
 
-- State: open
+- State: limit
 - Class: B
 - Takes: a restore that loses a reopening
 - Found by: a review
-- Tests: `TestARestoreThatLosesAReopeningKeepsTheHoldersApart`
+- Tests: `TestAClosingDuringTheHaltListsThePaymentsThatWerePutBack`, `TestAPaymentStaysItsHoldersThoughARestoreLosesTheReopening`
 
 **How it shows.** This is what remains of bugs 2320 and 2321. A restore loses a reopening, and reconciling puts the new holder's payments back. Until the provider repeats the closing and the reopening, the account has both holders' history. Afterwards the new holder's history lacks those payments, and it cannot return the ones that it received.
 The keys of those that it made are [mended](2767-a-lost-holders-key.md).
 
 **Cause.** Histories are told apart by a cursor in a row. A payment that is put back gets a new cursor, before the reopening can be repeated.
 
-**Why it is open.** An incoming payment has no mark of its receiver's holder, and the restore loses both its time on this ledger and that of the reopening. The provider would have to give the second, and reconciling to carry the first from another hop. Neither was built.
+**What is fixed.** The loss was silent, and a return was told that there was no such payment. A closing during the halt now waits for the ledger to open, and answers with every payment that was put back on the account. A repeat of the closing gives the list again. A return of one that the account received fails as `holder_in_doubt`.
 
-**A second reading.** Take two histories, in which an incoming payment came just before the lost closing, or just after the lost reopening. Every node ends with the same state, so no fix exists for incoming payments unless the provider gives the time.
+## Why no system could do better
 
-Outgoing ones could be shown by their marks, which would pass the test, but would be wrong. The payment is put back before the reopening, so it is charged to the balance that the last holder had. The new holder's repeated deposit then leaves it with all its money. Once the provider has taken the payment's cost from it, its statement would show that twice.
-So the payment must wait, as a break, until the reopening is repeated. That needs a new rule in the book, which now refuses to close an account on which a break waits. It was not built.
+The case needs a restore that loses confirmed changes, and so the loss of a majority of the ledger's disks.
 
-**What was tried.** We then let the provider name the new holder's entries as it repeats the reopening. [A trial found](../settling-lost-postings.md#what-the-trial-found) that it moved money wrongly, and it is undone.
+Take two histories with one backup, in which a sender on another ledger pays the account the same sum at the same time. In one the account changes hands just after the payment, and in the other just before it. The sender names only the account, so every hop elsewhere is the same in both.
+The closing and the reopening were on the lost ledger alone, and the wallet's disk may be lost with it. So every node has the same state in both histories, and the payment is the last holder's in one and the next holder's in the other. Only the provider's own records can tell.
+
+An outgoing payment does bear its holder's mark, and so its key is answered rightly, and a return of it reaches the right holder. But its place in a statement must agree with the balance. It is put back before anybody can know that the account changed hands, since the ledger opens before the provider repeats anything.
+So it is charged to the balance that the backup has, which is the last holder's, and it is shown there. The provider sets that right in cash, together with the incoming ones. To show it in the next holder's statement too would count it twice.
+
+**What the user sees.** The closing lists the payments. They are in the last holder's history, which only the provider can read. Each is paid once.
+
+**What to do.** [Apportion them](../../docs/guides/provider.md#an-account-that-changed-hands-in-the-lost-window) from the provider's own records.
+
+**What was tried.** We let the provider name the new holder's entries as it repeats the reopening. [A trial found](../settling-lost-postings.md#what-the-trial-found) that it moved money wrongly, and it is undone.

@@ -27,6 +27,7 @@ type Wallet interface {
 	Reopened(ctx context.Context) (uint64, error)
 	// Resume returns a cursor itself, unless a restore has lost it. Then it returns the last that was kept.
 	Resume(ctx context.Context, after uint64) (uint64, error)
+	Eras(ctx context.Context) (protocol.Lineage, error)
 }
 
 // An Office acts on one ledger. A refusal is a *client.Error. After any other error, a call may yet take effect.
@@ -40,6 +41,8 @@ type Office struct {
 	Numbered func(account string) bool
 	// LookUp asks the bank's core about a pooled account.
 	LookUp func(ctx context.Context, address string) (client.Account, error)
+	// Witness is needed only if some accounts are pooled.
+	Witness Witness
 
 	wallet Wallet
 	rows   *state.Store

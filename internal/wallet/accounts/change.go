@@ -2,11 +2,13 @@ package accounts
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet"
 	"example.com/relay/internal/wallet/customer"
+	"example.com/relay/internal/wallet/halt"
 	"example.com/relay/internal/wallet/holders"
 	"example.com/relay/internal/wallet/payee"
 	"example.com/relay/internal/wallet/state"
@@ -25,14 +27,24 @@ var acts = map[client.Action]protocol.Act{
 type target struct {
 	account, name string
 	pooled        bool
-	lost          bool // The provider says that it repeats what a restore has lost.
+	key           string         // Of a closing.
+	lost          bool           // During the halt, the provider says that it repeats what a restore has lost.
+	next          holders.Number // Whom it is handed over to.
 	refusal       *client.Error
 	repeat        bool // It is as the change would leave it.
+	kept          bool // So is its holder's row, but the audit log may lack the deed.
+}
+
+// A step is one part of a change.
+type step func(context.Context, []*target) error
+
+func those(all []*target, wanted func(*target) bool) []*target {
+	return slices.DeleteFunc(slices.Clone(all), func(t *target) bool { return !wanted(t) })
 }
 
 // live returns the targets that are still to be changed.
 func live(all []*target) []*target {
-	return slices.DeleteFunc(slices.Clone(all), func(t *target) bool { return t.refusal != nil || t.repeat })
+	return those(all, func(t *target) bool { return t.refusal == nil && !t.repeat })
 }
 
 // Change acts on each account by itself. by is for the audit log.
@@ -41,18 +53,31 @@ func (o *Office) Change(ctx context.Context, by string, c client.AccountChange) 
 	if refusal := o.checkChange(&c); refusal != nil {
 		return result, refusal
 	}
+	rows := o.rows.Peek()
+	halted := c.Action == client.Close && rows.Now() != 0 && halt.InForce(rows)
+	if halted { // A payment that is put back after the closing would count as the next holder's, and be listed nowhere.
+		if _, err := o.wallet.Reopened(ctx); err != nil {
+			return result, err
+		}
+	}
+	c.Lost = c.Lost && halted
 	all := o.targets(&c)
-	deed := customer.Deed{By: by, Action: string(c.Action), Text: c.Reason}
+	deed := customer.Deed{By: by, Action: string(c.Action), Key: c.Key, Text: c.Reason}
 	var err error
 	if c.Action == client.Freeze { // It reads nothing first, and must not wait for a slow closing.
 		err = o.change(ctx, deed, all)
 	} else {
 		err = o.alone(ctx, func() error { return o.change(ctx, deed, all) })
 	}
+	if halted && err == nil {
+		if result.PutBack, err = o.listPutBack(ctx, all); err != nil {
+			err = fmt.Errorf("listing what was put back on the closed accounts: %v", err) // It is no refusal, since they have changed.
+		}
+	}
 	for i, t := range all {
 		if t.refusal != nil {
 			result.Refused[i] = t.refusal
-		} else if t.repeat {
+		} else if t.repeat || t.kept {
 			result.Unchanged = append(result.Unchanged, i)
 		}
 	}
@@ -67,6 +92,8 @@ func (o *Office) checkChange(c *client.AccountChange) *client.Error {
 		return wallet.Refuse(protocol.Malformed, "name from 1 to %d accounts, and not %d", client.MaxBatch, len(c.Accounts))
 	case len(c.Reason) > protocol.MaxMemo:
 		return wallet.Refuse(protocol.Malformed, "reason must be at most %d bytes of text", protocol.MaxMemo)
+	case c.Key != "" && c.Action != client.Close, len(c.Key) > maxKey:
+		return wallet.Refuse(protocol.Malformed, "key goes with the action close, and must be at most %d bytes of text", maxKey)
 	case (len(c.Names) > 0 || c.Action == client.Rename) && (!c.Action.TakesNames() || len(c.Names) != len(c.Accounts)):
 		return wallet.Refuse(protocol.Malformed, "names go with the actions open, reopen and rename, one for each account")
 	}
@@ -80,7 +107,7 @@ func (o *Office) targets(c *client.AccountChange) []*target {
 	}
 	all := make([]*target, len(c.Accounts))
 	for i, address := range c.Accounts {
-		t := &target{lost: c.Lost}
+		t := &target{key: c.Key, lost: c.Lost}
 		if all[i] = t; len(c.Names) > 0 {
 			t.name = c.Names[i]
 		}
@@ -106,24 +133,24 @@ func (o *Office) change(ctx context.Context, deed customer.Deed, all []*target) 
 	begin := func(ctx context.Context, _ []*target) error { return o.begin(ctx, deed.By) }
 	judge := func(ctx context.Context, some []*target) error { return o.judge(ctx, action, some) }
 	command := func(ctx context.Context, some []*target) error { return o.command(ctx, deed, some) }
-	var steps []func(context.Context, []*target) error
+	var steps []step
 	switch action {
 	case client.Open:
 		steps = append(steps, judge, begin, o.saveNames, command)
 	case client.Reopen:
-		steps = append(steps, judge, o.refuseBusy, begin, o.handOver, o.saveNames, command)
+		steps = append(steps, judge, o.refuseBusy, begin, o.reopen, o.saveNames, command)
 	case client.Rename:
 		steps = append(steps, judge, begin, command, o.saveNames)
 	case client.Close:
-		steps = append(steps, o.judgePooled, o.refuseBusy, begin, o.handOverPooled, command)
+		steps = append(steps, o.findClosings, o.judgePooled, o.refuseBusy, begin, o.handOverPooled, command)
 	default:
 		steps = append(steps, begin, command)
 	}
-	for _, step := range steps {
+	for _, next := range steps {
 		if all = live(all); len(all) == 0 {
 			break
 		}
-		if err := step(ctx, all); err != nil {
+		if err := next(ctx, all); err != nil {
 			return err
 		}
 	}
@@ -185,6 +212,9 @@ func (o *Office) command(ctx context.Context, deed customer.Deed, all []*target)
 		m := &protocol.Administer{Slot: newSlot(), Account: t.account, Act: acts[action], Note: deed.Note()}
 		if action == client.Rename || t.pooled {
 			m.Account, m.Act = client.Float, protocol.OpenAccount
+		}
+		if t.key != "" {
+			m.Slot = closingSlot(t.account, t.key)
 		}
 		commands = append(commands, m)
 	}

@@ -47,39 +47,30 @@ func (o *Office) RevokeDerived(ctx context.Context, address string) error {
 
 // handOver ends all that some closed accounts' holders had, and refuses those that still have orders.
 // The tokens end first, so that no order can follow. The next holder's history begins only after the last has ended.
-func (o *Office) handOver(ctx context.Context, all []*target) error {
-	if err := o.forgetHolders(ctx, all, func(*state.Tx, string) {}); err != nil {
+// It calls name to settle who is next.
+func (o *Office) handOver(ctx context.Context, all []*target, name step) error {
+	if err := o.forgetHolders(ctx, all, func(*state.Tx, *target) {}); err != nil {
 		return err
 	}
 	if err := o.refuseBusy(ctx, all); err != nil {
+		return err
+	}
+	if err := name(ctx, live(all)); err != nil {
 		return err
 	}
 	present, err := ask[*protocol.Balances](ctx, o, new(protocol.ListAccounts))
 	if err != nil {
 		return err
 	}
-	vacant, err := o.vacant(ctx, live(all))
-	if err != nil {
-		return err
-	}
-	return o.forgetHolders(ctx, live(all), func(tx *state.Tx, account string) {
-		switch {
-		case vacant[account]:
-			holders.BeginAgain(tx, account, present.Cursor)
-		case o.pooled(account):
-			holders.BeginPooled(tx, account, present.Cursor)
-		default:
-			holders.Begin(tx, account, present.Cursor)
-		}
-	})
+	return o.forgetHolders(ctx, live(all), func(tx *state.Tx, t *target) { holders.Begin(tx, t.account, present.Cursor, t.next) })
 }
 
-func (o *Office) forgetHolders(ctx context.Context, all []*target, also func(tx *state.Tx, account string)) error {
+func (o *Office) forgetHolders(ctx context.Context, all []*target, also func(*state.Tx, *target)) error {
 	return refusalOfRows(o.rows.Do(ctx, func(tx *state.Tx) error {
 		ended := map[string]bool{}
 		for _, t := range all {
 			ended[o.address(t.account)] = true
-			also(tx, t.account)
+			also(tx, t)
 			newGeneration(tx, o.address(t.account))
 			choices.Forget(tx, t.account)
 			o.Forget(tx, t.account)
@@ -109,31 +100,4 @@ func (o *Office) refuseBusy(ctx context.Context, all []*target) error {
 		}
 	}
 	return err
-}
-
-// judgePooled refuses to close a pooled account that its bank's core still has, or has again.
-// During the halt after a restore the provider may say that it repeats lost closings, and the core may have given those names away since.
-func (o *Office) judgePooled(ctx context.Context, all []*target) error {
-	rows := o.rows.Peek()
-	for _, t := range all {
-		if !t.pooled || t.lost && rows.Now() != 0 && halt.InForce(rows) {
-			continue
-		}
-		switch _, err := o.LookUp(ctx, o.address(t.account)); {
-		case err == nil:
-			t.refusal = wallet.Refuse(protocol.Unsupported,
-				"%s is kept in the bank's own core: remove it there, and then close it here before anybody else has its name", o.address(t.account))
-		case wallet.RefusalOf(err) != protocol.UnknownAccount:
-			return err
-		}
-	}
-	return nil
-}
-
-// handOverPooled does so at a closing, since a core gives a name to its next holder without a word to us.
-func (o *Office) handOverPooled(ctx context.Context, all []*target) error {
-	if all = slices.DeleteFunc(slices.Clone(all), func(t *target) bool { return !t.pooled }); len(all) == 0 {
-		return nil
-	}
-	return o.handOver(ctx, all)
 }

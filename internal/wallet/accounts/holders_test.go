@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -11,7 +12,6 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/pocket"
 )
 
@@ -328,11 +328,59 @@ func TestAPaymentStaysItsHoldersThoughARestoreLosesTheReopening(t *testing.T) {
 	}
 }
 
-func TestARestoreThatLosesAReopeningKeepsTheHoldersApart(t *testing.T) {
-	bugs.Open(t, 2597, bugs.Always)
-	f := loseAReopening(t)
-	var statement strings.Builder
-	if f.Check(f.holder("A:1").Statement(t.Context(), "A:1", time.Time{}, time.Time{}, &statement)); !strings.Contains(statement.String(), "rent") {
-		t.Errorf("the holder's statement lacks its payment:\n%s", &statement)
+// This is the limit of bug 2597: nobody knows when the lost reopening was.
+func TestAClosingDuringTheHaltListsThePaymentsThatWerePutBack(t *testing.T) {
+	f := newFirm(t)
+	f.openWayBack()
+	kept := f.end(order("kept", "B:1", "A:1", 30))
+	backup := f.Backup("A/0")
+	first := f.end(order("for the first", "B:1", "A:1", 40))
+	f.handOver("A:1")
+	rent, gift := f.end(order("rent", "A:1", "B:1", 100)), f.end(order("for the second", "B:1", "A:1", 70))
+	f.restore(backup)
+	f.has("A:1", 100_000+30+40-102+70)
+	f.Check(second(f.api.Withdraw(t.Context(), "A:1", client.Cash{Key: "all", Amount: 100_038, PaidOut: true})))
+	want := []string{first.ID, rent.ID, gift.ID}
+	slices.Sort(want)
+	for _, when := range []string{"the closing", "its repeat"} {
+		result, err := f.api.ChangeAccounts(t.Context(), client.AccountChange{Action: client.Close, Accounts: []string{"A:1"}, Key: "left"})
+		var listed []string
+		for _, p := range result.PutBack[0] {
+			listed = append(listed, p.ID)
+		}
+		if slices.Sort(listed); err != nil || !slices.Equal(listed, want) {
+			t.Errorf("%s lists %v, and not %v (%v)", when, listed, want, err)
+		}
+		f.name(client.Reopen, "A:1", "", map[string]string{"its repeat": "unchanged"}[when])
 	}
+	f.Check(second(f.api.Deposit(t.Context(), "A:1", client.Cash{Key: "again", Amount: 968})))
+	f.Check(second(f.api.Confirm(t.Context(), "freezes", "auto-accept")))
+
+	f.pay("rent", "A:1", "B:1", 100, "paid")
+	for id, want := range map[string]string{kept.ID: "no_original", first.ID: "holder_in_doubt", gift.ID: "holder_in_doubt"} {
+		back := order(client.NewKey(), "A:1", "B:1", 10)
+		back.Returns = id
+		if p := f.end(back); p.Failure == nil || p.Failure.Code != want {
+			t.Errorf("a return is %s (%v), and not %s", p.State, p.Failure, want)
+		}
+		f.refuses(want, second(f.api.Pay(t.Context(), client.Order{Key: client.NewKey(), Sender: "A:1", Returns: id, Send: 10})))
+	}
+	f.has("A:1", 968)
+}
+
+func TestALateRepeatOfAClosingWithItsKeyClosesNoLaterHoldersAccount(t *testing.T) {
+	f := newFirm(t)
+	closing := client.AccountChange{Action: client.Close, Accounts: []string{"A:1"}, Key: "left"}
+	if result, err := f.api.ChangeAccounts(t.Context(), closing); err != nil || result.Refused[0] == nil {
+		t.Fatalf("an account with money gets %+v (%v)", result, err)
+	}
+	f.empty("A:1")
+	for i := range 2 {
+		if result, err := f.api.ChangeAccounts(t.Context(), closing); err != nil || len(result.Refused) > 0 || len(result.Unchanged) != i {
+			t.Fatalf("call %d gets %+v (%v)", i, result, err)
+		}
+		f.name(client.Reopen, "A:1", "", []string{"", "unchanged"}[i])
+	}
+	closing.Action = client.Freeze
+	f.refuses("malformed", second(f.api.ChangeAccounts(t.Context(), closing)))
 }

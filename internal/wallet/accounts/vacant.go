@@ -11,52 +11,55 @@ import (
 	"example.com/relay/protocol/wire"
 )
 
-// This file tells a repeated hand-over from the next one. Only the ledger's history can, and where that is out of reach it counts as the next.
+// This file names the holder that a reopening brings. Only the ledger's history can tell a repeat
+// from the next reopening, and where that is out of reach it counts as the next.
 
 // maxAuditPages bounds the search for an opening, which as a rule is on the first.
 const maxAuditPages = 256
 
-// vacant finds those of some accounts that nobody has had since they were last handed over.
-func (o *Office) vacant(ctx context.Context, all []*target) (map[string]bool, error) {
+// reopen hands over some closed accounts.
+func (o *Office) reopen(ctx context.Context, all []*target) error {
+	return o.handOver(ctx, all, o.nameByOpenings)
+}
+
+// nameByOpenings keeps the number of an account that nobody has had since it was last handed over.
+func (o *Office) nameByOpenings(ctx context.Context, all []*target) error {
 	rows := o.rows.Peek()
 	var asked []*target
 	var reads []wire.Value
 	for _, t := range all {
-		// A pooled holder leaves no opening, and a restore may have lost its payments for now.
-		if since := holders.Since(rows, t.account); since != 0 && !(t.pooled && rows.Restored()) {
+		t.next = holders.Of(rows, t.account).Next()
+		if since := holders.Since(rows, t.account); since != 0 {
 			asked, reads = append(asked, t), append(reads, &protocol.History{Account: t.account, From: since, Limit: 1})
 		}
 	}
 	replies, err := o.wallet.AskAll(ctx, reads...)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	vacant, unopened := map[string]bool{}, map[uint64]map[string]string{}
+	unopened := map[uint64]map[string]*target{}
 	for i, t := range asked {
-		page, _ := replies[i].Body.(*protocol.Page)
-		switch since := holders.Since(rows, t.account); {
-		case page == nil || page.More || len(page.Escrows) > 0:
-		case t.pooled:
-			vacant[t.account] = true
-		case unopened[since] == nil:
-			unopened[since] = map[string]string{o.address(t.account): t.account}
-		default:
-			unopened[since][o.address(t.account)] = t.account
+		if page, _ := replies[i].Body.(*protocol.Page); page != nil && !page.More && len(page.Escrows) == 0 {
+			since := holders.Since(rows, t.account)
+			if unopened[since] == nil {
+				unopened[since] = map[string]*target{}
+			}
+			unopened[since][o.address(t.account)] = t
 		}
 	}
 	for since, some := range unopened {
 		if err := o.dropOpened(ctx, since, some); err != nil {
-			return nil, err
+			return err
 		}
-		for _, account := range some {
-			vacant[account] = true
+		for _, t := range some {
+			t.next = holders.Of(rows, t.account)
 		}
 	}
-	return vacant, nil
+	return nil
 }
 
 // dropOpened leaves only the addresses that the audit log shows not to have been opened, at a cursor or since.
-func (o *Office) dropOpened(ctx context.Context, since uint64, accounts map[string]string) (err error) {
+func (o *Office) dropOpened(ctx context.Context, since uint64, accounts map[string]*target) (err error) {
 	for n, page := 0, (&protocol.Page{Next: since - 1, More: true}); page.More && len(accounts) > 0; n++ {
 		page, err = ask[*protocol.Page](ctx, o, &protocol.History{Account: client.Float, From: page.Next, Limit: customer.PageSize})
 		if why := wallet.RefusalOf(err); why == protocol.Archived || why == protocol.TooOld || n == maxAuditPages {

@@ -45,6 +45,11 @@ func (c core) LostAlike(ctx context.Context, account, key string) (bool, error) 
 	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[bool]) { w.LostAlike(account, key, done) })
 }
 
+// Eras is that of the wallet.
+func (c core) Eras(ctx context.Context) (protocol.Lineage, error) {
+	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[protocol.Lineage]) { done(w.Eras(), nil) })
+}
+
 // Resume returns the cursor that a reader who had come as far as another must go on from.
 func (c core) Resume(ctx context.Context, after uint64) (uint64, error) {
 	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[uint64]) { done(w.Eras().Resume(after), nil) })

@@ -493,7 +493,11 @@ paths:
                 type: object
                 properties:
                   refused: {type: object, additionalProperties: {$ref: "#/components/schemas/Error"}, description: "By place in the list, from 0."}
-                  unchanged: {type: array, items: {type: integer}, description: "The places of those that an earlier open, reopen or rename had left just as this one would."}
+                  unchanged: {type: array, items: {type: integer}, description: "The places of those that an earlier call had left just as this one would."}
+                  put_back:
+                    type: object
+                    additionalProperties: {type: array, items: {$ref: "#/components/schemas/Payment"}}
+                    description: "For a close before freezes are confirmed, which needs the scope read too: by place, the payments that reconciling has put back on each account. They are in the history of the holder who has left, though some may be the next one's."
         4XX: {$ref: "#/components/responses/Error"}
         default: {$ref: "#/components/responses/Error"}
   /v1/accounts/{account}/deposits:
@@ -770,6 +774,7 @@ components:
         action: {type: string, enum: [open, rename, freeze, unfreeze, close, reopen], description: "A frozen account can be paid, but can neither pay nor withdraw. Only an empty one that is not frozen and has no orders can be closed. To reopen it gives it to a new holder, who gets nothing of the last one's, and key_reused for its keys."}
         accounts: {type: array, minItems: 1, maxItems: 1000, items: {type: string}}
         names: {type: array, items: {type: string}, description: "With open, reopen or rename, the name of each account's holder. Only rename needs them."}
+        key: {type: string, x-maxBytes: 128, description: "With close, a name for the closing. Each account is closed at most once under it, and a repeat after a restore gives a pooled account the same next holder again. At most 128 bytes in UTF-8."}
         lost: {type: boolean, description: "With close, before freezes are confirmed: a restore has lost these closings, so a bank's core may have new holders."}
         reason: {type: string, x-maxBytes: 256, description: For the audit log. At most 256 bytes in UTF-8.}
     Cash:

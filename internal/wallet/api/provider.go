@@ -12,6 +12,7 @@ import (
 	"example.com/relay/internal/wallet"
 	"example.com/relay/internal/wallet/accounts"
 	"example.com/relay/internal/wallet/customer"
+	"example.com/relay/internal/wallet/halt"
 	"example.com/relay/internal/wallet/openpayments/auth"
 	"example.com/relay/internal/wallet/openpayments/records"
 	"example.com/relay/internal/wallet/state"
@@ -27,6 +28,7 @@ func (s *server) openOffice(c *config.Node) {
 	s.office.Forget = func(t *state.Tx, account string) { auth.ForgetHolder(t, account, s.core.now().Time()) }
 	s.office.Owes, s.office.LookUp = records.AnyPending, s.core.Account
 	s.office.Numbered = func(account string) bool { return customer.Numbered(account, c.Wallet.Customers) }
+	s.office.Witness = s.core.bank
 	s.named = s.office.Tokens(s.tokens.provider, s.core.now)
 }
 
@@ -91,6 +93,11 @@ func (s *server) changeAccounts(r *request) (any, error) {
 	}
 	if err := r.needs(scope); err != nil {
 		return nil, err
+	}
+	if change.Action == client.Close && halt.InForce(s.core.rows.Peek()) { // Its answer then has payments.
+		if err := r.needs(client.MayRead); err != nil {
+			return nil, err
+		}
 	}
 	return s.office.Change(r.Context(), r.by(), change)
 }

@@ -36,7 +36,10 @@ func (s *server) order(r *request, cost int) (client.Order, error) {
 	if wallet.RefusalOf(err) == protocol.NotFound || err == nil && original.Payment.Sender == "" {
 		original, err = s.core.oldOriginal(r.Context(), &o)
 	}
-	if wallet.RefusalOf(err) == protocol.NotFound || original.Inherited || err == nil && original.Payment.Sender == "" {
+	if why := original.Unreturnable(); why != protocol.OK {
+		return o, customer.Explain(why, "")
+	}
+	if wallet.RefusalOf(err) == protocol.NotFound || err == nil && original.Payment.Sender == "" {
 		return o, customer.Explain(customer.NoOriginal, "")
 	}
 	if o.Receiver = cmp.Or(o.Receiver, original.Payment.Sender); whole {

@@ -78,6 +78,7 @@ var explanations = map[protocol.Refusal]string{
 	QuoteExpired:                "the quote has expired: ask for another",
 	BadQuote:                    "this wallet did not give that quote for this sender and receiver",
 	NoOriginal:                  "the sender has received no payment with that id from the receiver, or it is too old to return",
+	HolderInDoubt:               "the account has changed hands, and its provider's wallet has lost which holder the original payment belongs to: ask the provider, and send an ordinary payment",
 	protocol.OverReturn:         "the payment's returns would come to more than was received, or would number more than 16",
 	protocol.NoMatch:            "has no such account in that name",
 	protocol.CloseMatch:         "has a name for the account that is close to that, and not the same: ask the receiver how it is written",

@@ -17,6 +17,8 @@ const (
 	BadQuote     protocol.Refusal = "bad_quote"
 	NotFirm      protocol.Refusal = "not_firm"
 	NoOriginal   protocol.Refusal = "no_original"
+	// HolderInDoubt is why a return fails if the wallet cannot tell which holder of an account made or received its original.
+	HolderInDoubt protocol.Refusal = "holder_in_doubt"
 )
 
 // Why a payment's party data cannot be read.
@@ -63,8 +65,20 @@ type Received struct {
 	Payment    client.Payment
 	Escrow     protocol.EscrowID
 	HadParties bool
-	Inherited  bool // It was made to an earlier holder of the account.
+	Inherited  bool // It was made to an earlier holder of the account,
+	PutBack    bool // unless a restore had lost it, when it may have been either's.
 	// These are nil if its letter went with our key.
 	Original *protocol.Original
 	Parties  *protocol.Parties
+}
+
+// Unreturnable says why the account's present holder cannot return it, or is OK.
+func (r *Received) Unreturnable() protocol.Refusal {
+	switch {
+	case !r.Inherited:
+		return protocol.OK
+	case r.PutBack:
+		return HolderInDoubt
+	}
+	return NoOriginal
 }

@@ -13,7 +13,7 @@ func TestDroppedRowsAreNotTakenForDeletedAndLiftNoHalt(t *testing.T) {
 	rows := statetest.NewRows().Start(statetest.Settings)
 	rows.Settle(now)
 	rows.Update(func(t *state.Tx) error {
-		holders.Begin(t, "ada", 7)
+		holders.Begin(t, "ada", 7, 1)
 		t.Put(rowKey, word(t.View))
 		return nil
 	}, nil)

@@ -29,6 +29,12 @@ func InForce(rows state.View) bool {
 
 func word(rows state.View) []byte { return append([]byte{1}, rows.Loss()...) }
 
+// Ended reports whether the provider's word was last given in some era.
+func Ended(rows state.View, era protocol.EraID) bool {
+	row, _ := rows.Get(rowKey)
+	return bytes.Contains(row.Value, era[:])
+}
+
 // Lift is that word.
 func Lift(t *state.Tx) error {
 	if InForce(t.View) {

@@ -5,6 +5,7 @@ package holders
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/state"
@@ -13,11 +14,29 @@ import (
 
 const rows = "accounts/holder/"
 
+// A Number names one holder of an account, and is zero for the first. Unlike a cursor, it is
+// the same again when a change of holder that a restore has lost is repeated.
+type Number uint64
+
+// Named returns the holder who follows a closing with some key.
+func Named(key string) Number {
+	digest := protocol.Digest("holder's number", &key)
+	return Number(binary.BigEndian.Uint64(digest[:])>>2 | 1<<62) // Beyond any count or cursor, with room for Next.
+}
+
+// Next returns the holder who follows one, if no key names it.
+func (n Number) Next() Number { return n + 1 }
+
+// A Tenure is one holder's time with one account.
+type Tenure struct {
+	Account string
+	Holder  Number
+}
+
 // A holder is what its row says: these numbers, in eight bytes each.
 type holder struct {
-	since uint64
-	// number counts the holders before it. Unlike a cursor, it is the same again when a reopening that a restore has lost is repeated.
-	number uint64
+	since  uint64
+	number Number
 	began  uint64 // See Began. Zero if all that it has made is marked.
 }
 
@@ -26,18 +45,18 @@ func holderOf(v state.View, account string) holder {
 	field := func(i int) uint64 { return binary.BigEndian.Uint64(row.Value[8*i:]) }
 	switch len(row.Value) {
 	case 8: // With no number, its marks are made of its cursor.
-		return holder{field(0), field(0), 0}
+		return holder{field(0), Number(field(0)), 0}
 	case 16:
-		return holder{field(0), field(0), field(1)}
+		return holder{field(0), Number(field(0)), field(1)}
 	case 24:
-		return holder{field(0), field(1), field(2)}
+		return holder{field(0), Number(field(1)), field(2)}
 	}
 	return holder{} // There is none, or a thief has spoilt it.
 }
 
 func (h holder) save(t *state.Tx, account string) {
 	var value []byte
-	for _, n := range [...]uint64{h.since, h.number, h.began} {
+	for _, n := range [...]uint64{h.since, uint64(h.number), h.began} {
 		value = binary.BigEndian.AppendUint64(value, n)
 	}
 	t.Vital()
@@ -47,24 +66,12 @@ func (h holder) save(t *state.Tx, account string) {
 // Since returns the last cursor that may be of an earlier holder's. It is zero if the account has had only one.
 func Since(v state.View, account string) uint64 { return holderOf(v, account).since }
 
-// Begin says that all up to a cursor was an earlier holder's.
-func Begin(t *state.Tx, account string, cursor uint64) {
-	holder{since: cursor, number: holderOf(t.View, account).number + 1}.save(t, account)
-}
+// Of returns the number of an account's present holder.
+func Of(v state.View, account string) Number { return holderOf(v, account).number }
 
-// BeginAgain is Begin for an account that nobody has had since the last.
-func BeginAgain(t *state.Tx, account string, cursor uint64) {
-	holder{since: cursor, number: holderOf(t.View, account).number}.save(t, account)
-}
-
-// BeginPooled is Begin for a pooled account, whose lost closings may have been counted otherwise than their repeats are.
-// Only the first since a restore is sure to give the same number. A later one gives a number that no lost holder had.
-func BeginPooled(t *state.Tx, account string, cursor uint64) {
-	if row, found := t.Get(rows + account); found && t.Restored() && !row.Doubted {
-		holder{since: cursor, number: cursor}.save(t, account)
-	} else {
-		Begin(t, account, cursor)
-	}
+// Begin gives an account to a holder, and says that all up to a cursor was an earlier one's.
+func Begin(t *state.Tx, account string, cursor uint64, n Number) {
+	holder{since: cursor, number: n}.save(t, account)
 }
 
 // Began is Begin for a holder who has had the account since some time, and whose payments and records so far do not show that.
@@ -91,7 +98,7 @@ const markAt, markSize = 16, 8
 func Mark(v state.View, account string, nonce protocol.Hash) protocol.Hash {
 	clear(nonce[markAt:])
 	if h := holderOf(v, account); h.number != 0 {
-		number, secret := h.number, nonce
+		number, secret := uint64(h.number), nonce
 		mark := protocol.Digest("holder's mark", &number, &secret)
 		copy(nonce[markAt:], mark[:markSize])
 	}
@@ -115,4 +122,17 @@ func Made(v state.View, account string, p *protocol.Original) bool {
 		return OwnsUnmarked(v, account, p.Terms.Deadline.Add(-customer.MaxDeadline))
 	}
 	return nonce == Mark(v, account, nonce)
+}
+
+// PutBack reports whether an escrow is one that a restore had lost. Its cursor then says nothing of whose it was.
+func PutBack(eras protocol.Lineage, e *protocol.Escrow) bool {
+	return slices.ContainsFunc(eras, func(era protocol.Era) bool { return era.Lost(e.PreparedAt) && e.Cursor >= era.Cursor })
+}
+
+// MayHaveMade reports whether a payment that Made denies may be the present holder's all the same.
+// If a restore has lost that holder's beginning, its repeat may be yet to come, or may have named another.
+func MayHaveMade(eras protocol.Lineage, p *protocol.Original) bool {
+	return HasMark(p.Details.Nonce) && slices.ContainsFunc(eras, func(era protocol.Era) bool {
+		return era.Restored() && era.Kept.Time <= p.Terms.Deadline && p.Terms.Deadline.Add(-customer.MaxDeadline) <= era.Began
+	})
 }

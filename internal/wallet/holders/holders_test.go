@@ -20,9 +20,9 @@ func rowsAfter(t *testing.T, change func(*state.Tx)) state.View {
 func TestAReopeningCountsAHolderThoughTheReleaseBeforeClosedTheAccount(t *testing.T) {
 	var nonce protocol.Hash
 	v := rowsAfter(t, func(tx *state.Tx) {
-		Begin(tx, "shop", 10)
+		Begin(tx, "shop", 10, Of(tx.View, "shop").Next())
 		nonce = Mark(tx.View, "shop", protocol.Hash{1})
-		Begin(tx, "shop", 20) // That release's closing has not touched the row.
+		Begin(tx, "shop", 20, Of(tx.View, "shop").Next()) // That release's closing has not touched the row.
 	})
 	if Marked(v, "shop", nonce) {
 		t.Error("the second holder's payment counts as the third's")

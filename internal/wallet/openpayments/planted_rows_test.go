@@ -266,7 +266,7 @@ func TestAChangeOfHolderThatAThiefWroteEndsWithTheRemedy(t *testing.T) {
 	bugs.Open(t, 2762, bugs.Always)
 	c := newApp(t)
 	bill := c.billAt(c.a+"/accounts/2", usd(100))
-	c.rob(func(t *state.Tx) { holders.Begin(t, "2", 1) })
+	c.rob(func(t *state.Tx) { holders.Begin(t, "2", 1, 1) })
 	c.confirmAll("A")
 	c.fetch(bill).want(200, "relay.open=true")
 }

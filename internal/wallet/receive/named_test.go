@@ -15,7 +15,7 @@ import (
 
 func TestAPaymentIsNoWayAroundTheLimitOnGuessedNames(t *testing.T) {
 	c := accepting(t)
-	c.write(func(t *state.Tx) { holders.Begin(t, "0", 1); payee.SetName(t, "0", "Ada Obi") })
+	c.write(func(t *state.Tx) { holders.Begin(t, "0", 1, 1); payee.SetName(t, "0", "Ada Obi") })
 	var last protocol.Terms
 	answer := func() (accept, given bool) {
 		o := c.offers[last.ID()]
@@ -58,7 +58,7 @@ func withAnnex(annex *protocol.Annex) protocol.Escrow {
 
 func payBehindWrongNames(t *testing.T, forgets bool) {
 	c := accepting(t)
-	c.write(func(t *state.Tx) { holders.Begin(t, "0", 1); payee.SetName(t, "0", "Ada Obi") })
+	c.write(func(t *state.Tx) { holders.Begin(t, "0", 1, 1); payee.SetName(t, "0", "Ada Obi") })
 	question := &protocol.Confirm{Tag: 1, Sender: "0", Receiver: "0", Name: "Ada Obi"}
 	c.Round("B/wallet", question)
 	for tag := range requests[*protocol.GetBalance](c) {
@@ -86,7 +86,7 @@ func TestANameConfirmedBeforeARestartDoesNotWaitBehindWrongOnes(t *testing.T) {
 func TestTheNextHolderIsNotShownTheLetterOfARefundedPayment(t *testing.T) {
 	for annex, own := range map[*protocol.Annex]bool{{Name: "Brian Otieno"}: true, {Name: "Ada Obi"}: false, {Original: new(protocol.Original)}: false} {
 		c := accepting(t)
-		c.write(func(t *state.Tx) { holders.Begin(t, "0", 1); payee.SetName(t, "0", "Brian Otieno") })
+		c.write(func(t *state.Tx) { holders.Begin(t, "0", 1, 1); payee.SetName(t, "0", "Brian Otieno") })
 		var view *client.Payment
 		c.Views("0", []protocol.Escrow{settled(withAnnex(annex), protocol.Refunded)}, func(views []*client.Payment, _ protocol.Refusal) { view = views[0] })
 		c.Round("")

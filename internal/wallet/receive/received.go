@@ -71,7 +71,7 @@ func (r *Receiver) mayBePaid(e *protocol.Escrow, id protocol.PaymentID) bool {
 
 func (r *Receiver) receivedIn(e *protocol.Escrow, rec *record) customer.Received {
 	received := customer.Received{Payment: *r.viewBy(e, rec), Escrow: e.ID, HadParties: e.Terms.Parties != protocol.Hash{}}
-	received.Inherited = holders.Earlier(r.rows.Peek(), e.Payee, e.Cursor)
+	received.Inherited, received.PutBack = holders.Earlier(r.rows.Peek(), e.Payee, e.Cursor), holders.PutBack(r.home.Eras(), e)
 	if l := r.reopen(e, rec); l != nil {
 		received.Original = &protocol.Original{Terms: e.Terms, Details: l.Details}
 		if l.Annex != nil && l.Annex.Parties.Digest() == e.Terms.Parties {
@@ -81,10 +81,15 @@ func (r *Receiver) receivedIn(e *protocol.Escrow, rec *record) customer.Received
 	return received
 }
 
-// returnsAnothers reports whether an offer returns a payment that an earlier holder of its receiver's account made.
-func (r *Receiver) returnsAnothers(o *offer) bool {
-	return o.Details.Returns != protocol.PaymentID{} && o.Annex != nil && o.Annex.Original != nil &&
-		!holders.Made(r.rows.Peek(), o.escrow.Payee, o.Annex.Original)
+// refuseReturn says why an offer may return a payment that another holder of its receiver's account made, or is OK.
+func (r *Receiver) refuseReturn(o *offer) protocol.Refusal {
+	switch {
+	case o.Details.Returns == protocol.PaymentID{}, o.Annex == nil, o.Annex.Original == nil, holders.Made(r.rows.Peek(), o.escrow.Payee, o.Annex.Original):
+		return protocol.OK
+	case holders.MayHaveMade(r.home.Eras(), o.Annex.Original):
+		return customer.HolderInDoubt
+	}
+	return protocol.UnknownAccount
 }
 
 // annexed reports whether an offer's letter has all that our signature would vouch for.

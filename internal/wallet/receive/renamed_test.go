@@ -12,7 +12,7 @@ import (
 
 func TestARefundedPaymentReadsTheSameAfterItsReceiverIsRenamed(t *testing.T) {
 	c := accepting(t)
-	c.write(func(t *state.Tx) { holders.Begin(t, "0", 1) })
+	c.write(func(t *state.Tx) { holders.Begin(t, "0", 1, 1) })
 	history := []protocol.Escrow{settled(withAnnex(&protocol.Annex{Name: "Ada Obi"}), protocol.Refunded)}
 	for _, name := range []string{"Ada Obi", "Ada Okafor"} {
 		c.write(func(t *state.Tx) { payee.SetName(t, "0", name) })
@@ -27,14 +27,14 @@ func TestARefundedPaymentReadsTheSameAfterItsReceiverIsRenamed(t *testing.T) {
 
 func TestAWithheldLetterStaysSoWhenTheAccountChangesHandsAgain(t *testing.T) {
 	c := accepting(t)
-	c.write(func(t *state.Tx) { holders.Begin(t, "0", 1); payee.SetName(t, "0", "Brian Otieno") })
+	c.write(func(t *state.Tx) { holders.Begin(t, "0", 1, 1); payee.SetName(t, "0", "Brian Otieno") })
 	e := withAnnex(&protocol.Annex{Name: "Ada Obi"})
 	c.Show(e)
 	c.keepRecords()
 	e = settled(e, protocol.Refunded)
 	c.Show(e)
 	c.keepRecords()
-	c.write(func(t *state.Tx) { holders.Begin(t, "0", 1000) })
+	c.write(func(t *state.Tx) { holders.Begin(t, "0", 1000, 1) })
 	var view *client.Payment
 	c.Views("0", []protocol.Escrow{e}, func(views []*client.Payment, _ protocol.Refusal) { view = views[0] })
 	c.Round("")

@@ -64,8 +64,8 @@ func (r *Receiver) choose(o *offer) {
 	if o.stage != complete || r.answerAgain(o) {
 		return
 	}
-	if r.returnsAnothers(o) {
-		r.decide(o, declined, protocol.UnknownAccount)
+	if why := r.refuseReturn(o); why != protocol.OK {
+		r.decide(o, declined, why)
 		return
 	}
 	o.automatic = r.automatic(&o.escrow)

@@ -86,7 +86,9 @@ func (s *Sender) unconfirmed(p *payment) {
 func (s *Sender) originalRead(t ticket, received customer.Received, refusal protocol.Refusal) {
 	switch p := t.payment; {
 	case t.stale():
-	case refusal == protocol.NotFound, refusal == protocol.OK && received.Original == nil, received.Inherited:
+	case received.Inherited:
+		refusal = received.Unreturnable()
+	case refusal == protocol.NotFound, refusal == protocol.OK && received.Original == nil:
 		refusal = customer.NoOriginal
 	case refusal != protocol.OK:
 	case received.Original.Details.Sender != p.Order.Receiver:

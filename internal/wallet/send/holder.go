@@ -1,8 +1,6 @@
 package send
 
 import (
-	"slices"
-
 	"example.com/relay/client"
 	"example.com/relay/internal/ledgerclient"
 	"example.com/relay/internal/wallet/customer"
@@ -24,11 +22,10 @@ func (s *Sender) inherited(e *protocol.Escrow, n *note) bool {
 var errWhose = customer.Refuse(customer.AlreadyDebited,
 	"the account was debited for a payment with this key, and a restore of the ledger has lost which holder made it: ask the bank before you pay again")
 
-// refuseInherited is the answer for such a slot's key. A pooled account's closings cannot always be counted,
+// refuseInherited is the answer for such a slot's key. A pooled account's lost closing may have been repeated under another key,
 // so a payment that was put back may be the present holder's though it has another mark.
 func (s *Sender) refuseInherited(e *protocol.Escrow, n *note) *client.Error {
-	putBack := func(era protocol.Era) bool { return era.Lost(e.PreparedAt) && e.Cursor >= era.Cursor }
-	if e.State == protocol.Executed && s.home.InPool(e.Payer) && holders.HasMark(n.Nonce) && slices.ContainsFunc(s.home.Eras(), putBack) {
+	if e.State == protocol.Executed && s.home.InPool(e.Payer) && holders.HasMark(n.Nonce) && holders.PutBack(s.home.Eras(), e) {
 		return errWhose
 	}
 	return errInherited

@@ -78,7 +78,7 @@ func (s *Sender) quit(p *payment, connector *market.Peer, why protocol.Refusal) 
 func (s *Sender) declined(p *payment, receiver *market.Peer, why protocol.Refusal) {
 	p.outcome = protocol.Declined
 	switch {
-	case why == protocol.UnknownAccount, why == protocol.NoMatch: // No ledger shows that a pooled account is gone, or whose an account is.
+	case why == protocol.UnknownAccount, why == protocol.NoMatch, why == customer.HolderInDoubt: // No ledger shows that a pooled account is gone, or whose an account is.
 		p.outcome, p.refusal = protocol.UnknownAccount, failure{why, receiver.Name}
 	case why == customer.AlreadyPosted:
 		p.postedBy = receiver.Name

@@ -1,0 +1,151 @@
+package accounts
+
+import (
+	"context"
+	"slices"
+
+	"example.com/relay/client"
+	"example.com/relay/internal/wallet"
+	"example.com/relay/internal/wallet/halt"
+	"example.com/relay/internal/wallet/holders"
+	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
+)
+
+// This file makes a closing safe to repeat, even after a restore. A core gives a pooled account to its next holder without a word
+// to us, so such a closing also names that holder: by its key, or else by a number that the core remembers.
+
+// A Witness is a bank's core, which no restore of the ledger takes back.
+type Witness interface {
+	// Remember returns once it will know some tenures for good.
+	Remember(ctx context.Context, all []holders.Tenure) error
+	// Recall reports which of some it knows.
+	Recall(ctx context.Context, all []holders.Tenure) ([]bool, error)
+}
+
+// closingSlot has no time, so the ledger keeps it for good. No key of a customer's own, or of cash, can fill it.
+func closingSlot(account, key string) protocol.Slot {
+	return protocol.Slot{Payer: client.Float, Key: protocol.Digest("closing", &account, &key)}
+}
+
+// findClosings finds the accounts that have had a closing with their key.
+func (o *Office) findClosings(ctx context.Context, all []*target) error {
+	all = those(all, func(t *target) bool { return t.key != "" })
+	var reads []wire.Value
+	for _, t := range all {
+		slot := closingSlot(t.account, t.key)
+		reads = append(reads, slot.Find())
+	}
+	replies, err := o.wallet.AskAll(ctx, reads...)
+	for i, r := range replies {
+		if all[i].repeat = r.Refusal == protocol.OK; !all[i].repeat && r.Refusal != protocol.NotFound && r.Refusal != protocol.UnknownAccount {
+			all[i].refusal = explain(r.Refusal)
+		}
+	}
+	return err
+}
+
+// judgePooled refuses to close a pooled account that its bank's core still has, or has again.
+// During the halt after a restore the provider may say that it repeats lost closings, and the core may have given those names away since.
+func (o *Office) judgePooled(ctx context.Context, all []*target) error {
+	for _, t := range all {
+		if !t.pooled || t.lost {
+			continue
+		}
+		switch _, err := o.LookUp(ctx, o.address(t.account)); {
+		case err == nil:
+			t.refusal = wallet.Refuse(protocol.Unsupported,
+				"%s is kept in the bank's own core: remove it there, and then close it here before anybody else has its name", o.address(t.account))
+		case wallet.RefusalOf(err) != protocol.UnknownAccount:
+			return err
+		}
+	}
+	return nil
+}
+
+// handOverPooled does so at a closing.
+func (o *Office) handOverPooled(ctx context.Context, all []*target) error {
+	all = those(all, func(t *target) bool { return t.pooled })
+	if err := o.namePooled(ctx, all); err != nil {
+		return err
+	}
+	if all = those(all, func(t *target) bool { return !t.kept }); len(all) == 0 {
+		return nil
+	}
+	return o.handOver(ctx, all, func(ctx context.Context, some []*target) error {
+		return o.Witness.Remember(ctx, tenures(those(some, keyless), func(t *target) holders.Number { return t.next }))
+	})
+}
+
+func keyless(t *target) bool { return t.key == "" }
+
+func tenures(all []*target, holder func(*target) holders.Number) (list []holders.Tenure) {
+	for _, t := range all {
+		list = append(list, holders.Tenure{Account: t.account, Holder: holder(t)})
+	}
+	return list
+}
+
+// namePooled gives a closing with no key the last number that the core knows and the rows have lost. However often the closing
+// was made and is repeated, that is the number with which the core's present holder has marked its payments.
+func (o *Office) namePooled(ctx context.Context, all []*target) error {
+	rows := o.rows.Peek()
+	for _, t := range all {
+		if t.next = holders.Named(t.key); keyless(t) {
+			t.next = holders.Of(rows, t.account)
+		}
+	}
+	all = those(all, keyless)
+	for asked := all; len(asked) > 0 && rows.Restored(); {
+		known, err := o.Witness.Recall(ctx, tenures(asked, func(t *target) holders.Number { return t.next.Next() }))
+		if err != nil {
+			return err
+		}
+		var further []*target
+		for i, t := range asked {
+			if known[i] {
+				t.next, further = t.next.Next(), append(further, t)
+			}
+		}
+		asked = further
+	}
+	eras, err := o.wallet.Eras(ctx)
+	for _, t := range all {
+		if t.next == holders.Of(rows, t.account) {
+			t.kept = t.lost && t.next != 0 && holders.Since(rows, t.account) >= eras.Current().Cursor
+			t.next = t.next.Next()
+		}
+	}
+	return err
+}
+
+// listPutBack finds the payments that reconciling has put back on some accounts, since the provider last ended a halt.
+// They count as the holder's who is leaving, and only the provider can know which were the next one's.
+func (o *Office) listPutBack(ctx context.Context, all []*target) (map[int][]client.Payment, error) {
+	eras, err := o.wallet.Eras(ctx)
+	if err != nil {
+		return nil, err
+	}
+	first := len(eras)
+	for first > 0 && eras[first-1].Restored() && !halt.Ended(o.rows.Peek(), eras[first-1].ID) {
+		first--
+	}
+	found := map[int][]client.Payment{}
+	for i, t := range all {
+		if t.refusal != nil || first == len(eras) {
+			continue
+		}
+		for page := (wallet.Page{Next: eras[first].Cursor, More: true}); page.More; {
+			if page, err = o.wallet.History(ctx, o.address(t.account), page.Next, false); err != nil {
+				return nil, err
+			}
+			for _, event := range page.Events {
+				putBack := func(e protocol.Escrow) bool { return e.Cursor == event.Cursor && holders.PutBack(eras[first:], &e) }
+				if event.Payment.State == client.Paid && slices.ContainsFunc(page.Escrows, putBack) {
+					found[i] = append(found[i], event.Payment)
+				}
+			}
+		}
+	}
+	return found, nil
+}
