@@ -4,7 +4,7 @@
 - Class: B
 - Takes: a restore, with a pooled account's payment pending in the backup
 - Found by: an independent trial
-- Tests: `TestAGrantThatIsUsedUpShowsNoMoreThanItsLimit`, `TestAGrantThatCountsAsUsedUpShowsItsLimitAsSpent`
+- Tests: `TestAGrantThatIsUsedUpShowsNoMoreThanItsLimit`, `TestAGrantThatCountsAsUsedUpStaysSoHoweverItsPaymentsEnd`
 
 **How it showed.** A grant of 2,500 had made one payment of 1,000, and showed 3,500 as spent.
 

@@ -1,7 +1,9 @@
 package openpayments_test
 
 import (
+	"strings"
 	"testing"
+	"time"
 
 	"example.com/relay/client"
 	"example.com/relay/lab/pocket"
@@ -56,4 +58,31 @@ func TestAKeyFromAfterARestoreOutlivesADiskFromBeforeIt(t *testing.T) {
 	if s.startWith(old); !s.serves("again") {
 		t.Error("the key is lost")
 	}
+}
+
+// The core has a payment of each grant's that the ledger has lost.
+func TestAGrantShowsNoSpentAmountThatARestoreHasMadeUnknown(t *testing.T) {
+	c, core := newPooledApp(t)
+	pay := func(grant answer) answer {
+		return c.pay(grant, c.quote(c.billAt(c.a+"/accounts/2542", usd(100)), "receiveAmount", nil))
+	}
+	daily := "R/" + time.Now().Add(-time.Hour).UTC().Format(time.RFC3339) + "/P1D"
+	limited, unlimited := c.spender(object{"debitAmount": usd(250), "interval": daily}), c.spender(nil)
+	backup := c.Backup("A/0")
+	for _, grant := range []answer{limited, unlimited} {
+		c.outcome(grant, pay(grant)).want(200, "failed=false")
+	}
+	c.Eventually("the postings", func() bool { return core.Account("2542").Balance == 200 })
+	c.restore("A", backup, nil)
+	c.confirmAll("A")
+	for _, grant := range []answer{limited, unlimited} {
+		c.spent(grant).want(403, "error.code=spent_unknown")
+	}
+	made := pay(unlimited).want(201)
+	if c.outcome(unlimited, made); strings.Contains(string(made.body), "grantSpent") {
+		t.Errorf("a new payment shows %s", made.body)
+	}
+	fresh := c.spender(nil)
+	c.outcome(fresh, pay(fresh)).want(200, "failed=false")
+	c.spent(fresh).want(200, "spentDebitAmount.value=100")
 }

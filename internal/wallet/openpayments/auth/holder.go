@@ -68,11 +68,11 @@ func (s *Server) suspendedGrant(v state.View, id string) []records.Doubt {
 		return nil
 	}
 	words := "The application at " + g.Client + " may: " + strings.Join(g.inWords(), " ")
-	if debit, _ := g.Paid(s.site.Now(), s.site.Asset()); debit != nil {
+	if debit, _ := g.Paid(s.site.Now(), s.site.Asset()); debit != nil && s.KnowsSpending(v, g) {
 		words += " It is known to have spent " + debit.String() + "."
 	}
 	if restore, _ := records.LastRestore(v); v.Restored() && s.site.HasPool() && g.Limited(restore.Seen, s.site.Now()) {
-		words += " What else it has spent cannot be known, so its limit counts as used up."
+		words += " What it has spent cannot be known, so its limit counts as used up."
 	}
 	return []records.Doubt{{ID: id, Words: words}}
 }

@@ -192,14 +192,29 @@ func upTo(limit *records.Amount, sum int64) int64 {
 	return min(sum, limit.Value)
 }
 
+// KnowsSpending reports whether Paid is true of a grant. A bank's core keeps the payments within the ledger that a restore loses,
+// and cannot be asked for a list of them. So for the period of a restore the count is too low, or has been raised to the limit.
+func (s *Server) KnowsSpending(v state.View, g *Grant) bool {
+	restore, _ := records.LastRestore(v)
+	then, covered := g.periodAt(restore.Seen)
+	present, _ := g.periodAt(s.site.Now())
+	return !v.Restored() || !s.site.HasPool() || !g.Created.Before(restore.Seen) || !covered || then != present
+}
+
 func (s *Server) getSpent(r *call.Request) (any, error) {
 	p, err := s.Authorize(r)
 	if err != nil {
 		return nil, err
 	}
 	answer := call.Object{}
-	return answer, p.Read(r, func(state.View) error {
+	return answer, p.Read(r, func(v state.View) error {
+		if err := p.Permit(records.Payments, "create", p.Grant.Account(), p.Grant.Client); err != nil {
+			return err
+		}
+		if !s.KnowsSpending(v, p.Grant) {
+			return call.SpentUnknown("a restore of the ledger has lost what the grant has spent in this period, so any limit counts as used up")
+		}
 		answer["spentDebitAmount"], answer["spentReceiveAmount"] = p.Grant.Paid(s.site.Now(), s.site.Asset())
-		return p.Permit(records.Payments, "create", p.Grant.Account(), p.Grant.Client)
+		return nil
 	})
 }

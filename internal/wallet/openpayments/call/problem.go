@@ -37,6 +37,7 @@ var (
 	Denied          = problems(http.StatusUnauthorized, "request_denied")
 	BadRotation     = problems(http.StatusNotFound, "invalid_rotation")
 	Forbidden       = problems(http.StatusForbidden, "insufficient_grant")
+	SpentUnknown    = problems(http.StatusForbidden, "spent_unknown")
 	QuoteUsed       = problems(http.StatusConflict, "quote_used")
 )
 

@@ -232,7 +232,7 @@ func (s *Server) createPayment(r *call.Request) (any, error) {
 	v := p.view(s.site)
 	debit, receive := pass.Grant.Paid(s.site.Now(), s.site.Asset())
 	for name, spent := range map[string]*records.Amount{"grantSpentDebitAmount": debit, "grantSpentReceiveAmount": receive} {
-		if spent != nil {
+		if spent != nil && s.auth.KnowsSpending(s.rows.Peek(), pass.Grant) {
 			v[name] = spent
 		}
 	}
