@@ -1,18 +1,26 @@
 # 2410. A payment that a restore loses for good stays posted in a bank's core
 
-- State: open
+- State: limit
 - Class: A
 - Takes: operator's act (restore)
 - Found by: a review
-- Tests: `TestThePoolEqualsItsMirrorAfterAPaymentIsLostForGood`, `TestTheCoreNamesJustThePostingsThatARestoreLosesForGood`
+- Tests: `TestEveryPostingThatARestoreLosesIsListedAndMadeOnce`, `TestTheCoreNamesJustThePostingsThatARestoreLosesForGood`, `TestAPaymentThatARestoreLosesForGoodIsReportedWhileOthersGoOn`
 
 **How it shows.** This is item K10. A restore loses a payment between an account on the ledger and a pooled one. The core keeps its end and the ledger has lost the other, so the mirror differs from the pool until the bank corrects one of them. Between two pooled accounts, the core has both ends, and nothing is wrong.
 
 **What is fixed.** Such a payment was named only if its key was repeated. Each commit now has its cursor, and one that is put back comes again with a greater one. So those whose cursors stay in the lost range are the lost ones, and the reference core lists them. Nor is one paid again or called unpaid ([2329](2329-payroll-pays-twice-after-restore.md), [2330](2330-credited-twice-after-restore.md)).
-The list lacks a commit of an earlier release, one that only the sweep had sent, and one whose cursor another leader's log used too.
+Cursors alone miss a commit of an earlier release, one that only the sweep had sent, and one whose cursor another leader's log used too. So the list goes by time too, and says which rows must be checked against the export.
 
-**A fix is possible, and needs a new call in the contract.** Two histories in which different accounts paid the same sum leave a restored wallet with the same ledger, the same mirror and the same list of reservations. It can ask the core only for an ID that it knows, and the IDs are digests of what is lost. So with today's contract it cannot tell whom to charge.
-With a call that lists the postings between two cursors, it could list each as a break once reconciling has finished, for the operator to put back or dismiss. That was not built. It must not repeat what a bank has corrected by hand, or a deposit that the provider repeats, and must be announced under the payment's own `webhook-id`.
+## Why no system could do better
+
+The case needs a restore that loses confirmed changes, and so the loss of a majority of the ledger's disks. The payment had one hop, on that ledger. Its escrow, its receipt, and the deposits that funded it may all be gone, and the wallet's disk with them.
+
+What is left is the core's posting, and that does not say what the ledger should now do. Take two histories with one backup and one posting, of a payment from an account on the ledger to a pooled one. In the first, the account's holder paid. In the second, the account changed hands in the lost time, and its next holder paid from a deposit that is lost too.
+Every node and the core end in the same state. To charge the account is right in the first history, and takes a stranger's money in the second. To reverse the posting takes back a confirmed payment in both. So no rule can make the pool equal the mirror, and be right, without the bank's own records.
+
+**What the user sees.** The wallet reports the difference, and `RelayBankDiffers` fires. The core lists each such posting. A repeat of the order is refused, so nothing is paid twice.
+
+**What to do.** [List the postings](../../docs/guides/bank.md#finding-lost-postings), and correct the core or the pool for each.
 
 **Why it should not be done unasked.**
 

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 
 	"example.com/relay/client"
@@ -158,4 +159,48 @@ func TestTheCoreNamesJustThePostingsThatARestoreLosesForGood(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// This is the limit of bug 2410. One commit is as if only the sweep had sent it, and one as if the backup had another change at its cursor.
+func TestEveryPostingThatARestoreLosesIsListedAndMadeOnce(t *testing.T) {
+	slow.Heavy(t)
+	w := newWorld(t)
+	b := w.newBank("A", 2, 10, direct)
+	w.up(b)
+	w.pay("A:1", "A:c0", 1)
+	restore := w.backUp()
+	w.pay("B:1", "A:c0", 20)
+	lost := map[string]int64{"A:2": 300, "A:3": 400, "A:4": 500}
+	for sender, amount := range lost {
+		w.pay(sender, "A:c0", amount)
+	}
+	b.awaitBalance("c0", 1231)
+	said := regexp.MustCompile(`(?s)it did from (\S+) to .*up to cursor (\d+)\. New ones come after (\d+)`).FindSubmatch(restore())
+	for sender, cursor := range map[string]string{"A:3": "0", "A:4": string(said[2])} {
+		_, err := b.books.Exec(t.Context(), `UPDATE reservations SET cursor = `+cursor+` WHERE id IN (SELECT id FROM postings WHERE counterparty = $1)`, sender)
+		b.check(err)
+	}
+	var export strings.Builder
+	b.eventually(func() error { export.Reset(); return w.wallet("A:1").Export(t.Context(), client.Period{}, &export) })
+	b.eventually(func() error {
+		var named string
+		query := fmt.Sprintf(`SELECT string_agg(counterparty || ' ' || sure, ', ' ORDER BY counterparty) FROM lost_postings(%s, %s, '%s')
+			WHERE sure OR position(payment IN $1) = 0`, said[2], said[3], said[1])
+		if b.check(b.books.QueryRow(t.Context(), query, export.String()).Scan(&named)); named != "A:2 true, A:3 false, A:4 false" {
+			return fmt.Errorf("it names %s", named)
+		}
+		return nil
+	})
+	w.relay("confirm", "A", "freezes", "auto-accept")
+	for sender, amount := range lost {
+		p, err := w.wallet(sender).Pay(t.Context(), client.Order{Key: "rent", Sender: sender, Receiver: "A:c0", Amount: amount, MaxCost: amount + 3, Mode: client.Atomic})
+		if w.check(err); !p.State.Final() {
+			p, _ = w.wallet(sender).Wait(t.Context(), sender, "rent")
+		}
+		if p.Failure == nil || p.Failure.Code != "already_posted" {
+			t.Errorf("the repeat from %s is %s (%v)", sender, p.State, p.Failure)
+		}
+	}
+	w.pay("A:5", "A:c0", 1)
+	b.awaitBalance("c0", 1232)
 }

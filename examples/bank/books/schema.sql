@@ -59,6 +59,17 @@ CREATE OR REPLACE FUNCTION lost_postings(kept bigint, new_after bigint) RETURNS 
     SELECT p.* FROM postings p JOIN reservations r USING (id) WHERE r.cursor > kept AND r.cursor <= new_after ORDER BY r.cursor;
 $$;
 
+-- Those, and the postings that only their time shows: a commit may have had no cursor, or one that the backup gave to another change.
+-- The command also prints when the loss began. Such a posting is not sure, and is lost only if the wallet's export lacks its payment.
+-- The contract allows the clocks to be five minutes apart.
+CREATE OR REPLACE FUNCTION lost_postings(kept bigint, new_after bigint, lost_from timestamptz) RETURNS TABLE (
+    sure boolean, id text, at timestamptz, debit text, credit text, amount bigint, counterparty text, memo text, key text, payment text
+) LANGUAGE sql AS $$
+    SELECT r.cursor > kept, p.id, p.at, p.debit, p.credit, p.amount, p.counterparty, p.memo, p.key, p.payment
+    FROM postings p JOIN reservations r USING (id)
+    WHERE r.cursor <= new_after AND (r.cursor > kept OR p.at >= lost_from - interval '5 minutes') ORDER BY p.at, r.cursor;
+$$;
+
 -- Addresses and names with which the bank does no business.
 CREATE TABLE IF NOT EXISTS watchlist (entry text PRIMARY KEY CHECK (entry <> ''));
 

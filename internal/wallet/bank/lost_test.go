@@ -7,11 +7,9 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/client/banking"
-	"example.com/relay/examples/bank/books"
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/payroll"
 	"example.com/relay/internal/wallet"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/memdisk"
 	"example.com/relay/lab/pocket"
 	"example.com/relay/lab/slow"
@@ -214,21 +212,6 @@ func TestAnOrderThatBothLedgersLoseIsNotCreditedAgain(t *testing.T) {
 	w.Eventually("the later payment to be posted", func() bool { return w.b.Account("812").Balance == 1 })
 	if got := w.b.Account("811").Balance; got != 100 {
 		t.Errorf("one order of 100 has credited %d", got)
-	}
-}
-
-func TestThePoolEqualsItsMirrorAfterAPaymentIsLostForGood(t *testing.T) {
-	bugs.Open(t, 2410, bugs.Always)
-	w := newWorld(t)
-	backup := w.Backup("A/0")
-	w.pay("a", "A:1", "A:2541", 70, "paid")
-	w.agree(w.a, "A", map[string]int64{"2541": 1070})
-	w.restore("A", backup)
-	w.pay("later", "A:2", "A:2542", 1, "paid")
-	w.Eventually("the later payment to be posted", func() bool { return w.a.Account("2542").Balance == 9001 })
-	pool, err := w.Wallet("A").Account(t.Context(), "A:pool")
-	if mirror := -w.a.Account(books.Mirror).Balance; err != nil || mirror != pool.Available {
-		t.Errorf("the core has %d in the pool, and the ledger %d: %v", mirror, pool.Available, err)
 	}
 }
 
