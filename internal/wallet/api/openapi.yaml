@@ -895,6 +895,7 @@ components:
         - {const: bad_quote, description: "This wallet did not give that quote for this sender and receiver."}
         - {const: not_firm, description: "No route's prices are firm for as long as firm_ms."}
         - {const: no_original, description: "The sender has received no such payment from the receiver, or it is too old to return."}
+        - {const: holder_in_doubt, description: "The account has changed hands, and its wallet has lost which holder the original belongs to. Send an ordinary payment instead."}
         - {const: over_return, description: "The payment's returns would come to more than was received, or would number more than 16."}
         - {const: no_match, description: "The receiver's provider has no such account in that name."}
         - {const: close_match, description: "The account's name is close to that, and not the same."}
