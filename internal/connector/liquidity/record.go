@@ -67,8 +67,8 @@ func (rs *records) reputation(now protocol.Instant, a *Allotment, held *[kinds]h
 	switch {
 	case rs.debt.get(now, a.receiver) > penalty*tolerance*float64(free/lightness):
 		return Suspect
-	case held[Corridor].allotments == 0 && sender == 0:
-		// With nobody to make way for, a payment is not held to be heavy by its size alone.
+	case held[Corridor].allotments == 0 && held[Sender].amount == 0:
+		// With nobody to make way for, a payment is not held to be heavy by its size, nor by having been refused while it waited.
 	case max(sender, float64(held[Receiver].amount)) > float64(free/lightness-a.amount):
 		return Heavy
 	}

@@ -2,6 +2,7 @@ package market
 
 import (
 	"math/bits"
+	"slices"
 
 	"example.com/relay/protocol"
 )
@@ -35,10 +36,7 @@ func (m *Market) Missing(o *Order, mode protocol.Mode, deadline protocol.Instant
 	if plan == nil {
 		return nil
 	}
-	for _, e := range plan.Edges {
-		note(e.Connector, !e.Connector.Reachable())
-	}
-	if names != nil || mode != protocol.Atomic {
+	if names = Unreachable(plan); names != nil || mode != protocol.Atomic {
 		return names
 	}
 	members, needed := plan.Club.Notaries, 3*plan.Club.F+1 // Founding takes every member.
@@ -48,6 +46,16 @@ func (m *Market) Missing(o *Order, mode protocol.Mode, deadline protocol.Instant
 	if up, _ := m.notariesUp(); bits.OnesCount64(members&up) < needed {
 		for i, p := range m.notaries {
 			note(p, p != nil && members&^up>>i&1 == 1)
+		}
+	}
+	return names
+}
+
+// Unreachable names the connectors of a plan that do not answer.
+func Unreachable(p *Plan) (names []string) {
+	for _, e := range p.Edges {
+		if c := e.Connector; !c.Reachable() && len(names) < maxMissing && !slices.Contains(names, c.Name) {
+			names = append(names, c.Name)
 		}
 	}
 	return names

@@ -30,7 +30,8 @@ type Order struct {
 	MaxCost  protocol.Amount
 	MaxLock  time.Duration // How long after the deadline a universal escrow may expire.
 	Mode     client.Mode
-	Urgency  int // As in route.Score.
+	Urgency  int  // As in route.Score.
+	Patient  bool // Even a search with a filter counts on notaries that are down.
 
 	// Exact has the sender pay all of MaxCost. Unless the order is Quoted, Amount is then only the least that the receiver gets.
 	Exact     bool
@@ -141,11 +142,11 @@ func (m *Market) Search(o *Order, mode protocol.Mode, deadline protocol.Instant,
 		return s.best(nil, nil)
 	}
 	up, willing := m.notariesUp()
-	leaving := m.notariesLeaving()
+	leaving, live := m.notariesLeaving(), usable != nil && !o.Patient
 	var staying, retiring []running
 	for _, c := range m.running() {
 		switch {
-		case c.charter.Until < deadline, usable != nil && bits.OnesCount64(c.members.Notaries&up) < c.charter.Committee.Quorum():
+		case c.charter.Until < deadline, live && bits.OnesCount64(c.members.Notaries&up) < c.charter.Committee.Quorum():
 		case c.members.Notaries&leaving == 0 && !c.superseded:
 			staying = append(staying, c)
 		default:
@@ -156,7 +157,7 @@ func (m *Market) Search(o *Order, mode protocol.Mode, deadline protocol.Instant,
 		return best
 	}
 	founders := m.withUs(s.receiver)
-	if usable != nil {
+	if live {
 		founders.Notaries &= willing
 	}
 	// A committee that a member is leaving serves until its successor runs, so nobody waits for that.
@@ -164,7 +165,7 @@ func (m *Market) Search(o *Order, mode protocol.Mode, deadline protocol.Instant,
 	if best == nil {
 		return successor
 	}
-	if successor != nil && usable != nil {
+	if successor != nil && live {
 		m.Found(successor.Club)
 	}
 	return best

@@ -169,7 +169,7 @@ func TestAVoidDescribesTheAttemptThatWasMade(t *testing.T) {
 	p.Failure = failure{Refusal: protocol.Withdrawn}
 	c.enter(p, refunded)
 	c.nextSlot(p)
-	p.refused = append(p.refused, c.Market.Peer("honest")) // So the next attempt finds no route.
+	p.obstacles.add(c.Market.Peer("honest"), lasting, failure{protocol.NoSuchPair, "honest"}) // So the next attempt finds no route.
 	c.begin(p)
 	c.Round("")
 	_, voids := asked[*protocol.Void](c)

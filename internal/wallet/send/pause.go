@@ -40,7 +40,7 @@ func (s *Sender) canWait(p *payment, d time.Duration) bool {
 
 // hesitate waits for a passing obstacle, and otherwise ends the payment.
 func (s *Sender) hesitate(p *payment, why failure) {
-	if passing(why.Refusal) || len(p.away) > 0 {
+	if passing(why.Refusal) {
 		s.await(p, why)
 	} else {
 		s.doubt(p)
@@ -57,7 +57,7 @@ func (s *Sender) await(p *payment, why failure) {
 	}
 	s.enter(p, pausing)
 	s.gate.Pause(s.now, &p.place) // Or a few accounts that pay a wallet which is down could fill the window.
-	p.away, p.rounds = nil, 0
+	p.forget(full | away)
 	s.endHesitations()
 	h := hesitation{class: strconv.FormatBool(p.prompt), sender: p.Order.Sender}
 	wait := max(pause, min(s.now.Sub(p.began), waitTime)/4)

@@ -42,12 +42,10 @@ type payment struct {
 	cleared     protocol.EraID // In which the bank's core last said what it has of the order.
 	overtaken   bool           // It had been shown when a restore came.
 	keeping     keeping
-	reading     bool           // For waiters.
-	confirming  bool           // Our term, for waiters.
-	refused     []*market.Peer // Connectors not to ask again for this payment.
-	stallers    []*market.Peer // Those of them that only stalled an attempt.
+	reading     bool // For waiters.
+	confirming  bool // Our term, for waiters.
+	obstacles   obstacles
 	hindered    []*market.Peer // Connectors that a ledger's break kept from an attempt.
-	pardoned    bool           // It has gone back to those once.
 	screened    bool           // Its receiver's wallet has agreed to a Confirm.
 
 	// These count changes of slot, hops or terms, and entries into a stage, for tickets.

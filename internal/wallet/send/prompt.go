@@ -39,7 +39,7 @@ func (s *Sender) noteStanding(p *payment, m *protocol.Answer) {
 func (s *Sender) becomePrompt(p *payment) {
 	if !p.prompt && s.mayBePrompt(p) {
 		p.prompt = true
-		p.forgetFull()
+		p.forget(full)
 	}
 }
 

@@ -38,11 +38,10 @@ type proposal struct {
 	reminded protocol.Instant // Since when its connectors have had their pledges.
 	tags     []uint64         // Of this round's questions.
 	open     int
-	failed   bool           // Somebody has refused in this round.
-	prompt   bool           // The next terms will be.
-	limited  bool           // Some connector had the money, but not for this payment.
-	crowded  bool           // Our ledger has refused a first hop as over its limits.
-	away     []*market.Peer // Connectors that refused for a passing reason.
+	failed   bool // Somebody has refused in this round.
+	prompt   bool // The next terms will be.
+	limited  bool // Some connector had the money, but not for this payment.
+	crowded  bool // Our ledger has refused a first hop as over its limits.
 
 	proposed protocol.Instant     // When this round began.
 	welcome  bool                 // The receiver has said yes in some round.
@@ -91,7 +90,7 @@ func (s *Sender) propose(p *payment) {
 	reminding := s.remind(p)
 	plan, why := s.choose(p)
 	if plan == nil && p.stranded() {
-		p.forgetFull()
+		p.forget(full)
 		plan, why = s.choose(p)
 	}
 	if plan == nil {
@@ -99,9 +98,12 @@ func (s *Sender) propose(p *payment) {
 		if p.limited {
 			s.shares.spurned.add(s.now, p.Order.Sender)
 		}
-		if reminding && why.By == "" {
-			s.await(p, why)
-		} else if !s.awaitTurn(p, why) && !s.pardon(p, why) {
+		switch explained := cmp.Or(why, p.lastRefusal()); {
+		case reminding && explained.By == "":
+			s.await(p, explained)
+		case why == failure{}:
+			s.outOfRoutes(p)
+		default:
 			s.hesitate(p, why)
 		}
 		return
@@ -229,7 +231,7 @@ func (s *Sender) surer(p *payment, plan *market.Plan) *market.Plan {
 	return plan
 }
 
-// choose returns a plan that can be proposed now, or why there is none.
+// choose returns a plan that can be proposed now, or why there is none. It gives no reason if the routes have run out.
 func (s *Sender) choose(p *payment) (*market.Plan, failure) {
 	o := limits(&p.note)
 	if p.Deadline <= s.now {
@@ -242,8 +244,8 @@ func (s *Sender) choose(p *payment) (*market.Plan, failure) {
 		return p.turn.granted, failure{}
 	}
 	s.giveUpTurn(p)
-	if p.limited && p.rounds >= fewRounds && s.shares.spurned.has(s.now, o.Sender) {
-		return nil, failure{protocol.OverLimit, p.Failure.By}
+	if s.spurned(p) {
+		return nil, failure{}
 	}
 	var listed *market.Plan
 	if p.Mode == protocol.Plain {
@@ -259,17 +261,8 @@ func (s *Sender) choose(p *payment) (*market.Plan, failure) {
 	} else if receiver.Resting(s.now, market.Service{}) {
 		return nil, failure{protocol.LedgerSlow, receiver.Name}
 	}
-	untried := func(e *market.Edge, out protocol.Amount) bool {
-		return e.Connector.Reachable() && !slices.Contains(p.refused, e.Connector) && !slices.Contains(p.away, e.Connector) &&
-			s.worthAsking(p, e, out)
-	}
-	var resting *market.Peer
 	possible := func(e *market.Edge, out protocol.Amount) bool {
-		if e.Connector.Resting(s.now, market.Service{From: e.Pair.From, To: e.Pair.To, Mode: p.Mode}) {
-			resting = e.Connector
-			return false
-		}
-		return untried(e, out)
+		return e.Connector.Reachable() && !s.resting(p, e) && !p.obstacles.has(e.Connector, blocking) && s.worthAsking(p, e, out)
 	}
 	reliable := func(e *market.Edge, out protocol.Amount) bool {
 		_, suspect := p.suspects[e.Connector]
@@ -286,16 +279,22 @@ func (s *Sender) choose(p *payment) (*market.Plan, failure) {
 			return s.runnable(p, o, plan, usable)
 		}
 	}
-	if resting != nil && p.rounds < maxRounds && s.market.Search(o, p.Mode, p.Deadline, untried) != nil {
-		return nil, failure{protocol.LedgerSlow, resting.Name}
-	}
 	s.unquote(p, possible)
-	// An attempt that was called off for no known reason, as by an earlier process, rules out no route.
-	if p.Failure.Refusal == protocol.OK || p.Failure == (failure{Refusal: protocol.Withdrawn}) && len(p.refused) == 0 {
-		return nil, failure{Refusal: protocol.Unavailable}
-	}
-	return nil, p.Failure
+	return nil, failure{}
 }
+
+// resting reports whether an edge's connector has just said that one of its ledgers is slow.
+func (s *Sender) resting(p *payment, e *market.Edge) bool {
+	return e.Connector.Resting(s.now, market.Service{From: e.Pair.From, To: e.Pair.To, Mode: p.Mode})
+}
+
+// spurned reports whether a payment has had the few rounds that are left to a sender whom connectors keep finding over their limits.
+func (s *Sender) spurned(p *payment) bool {
+	return p.limited && p.rounds >= fewRounds && s.shares.spurned.has(s.now, p.Order.Sender)
+}
+
+// askedEnough reports whether a payment may ask nobody more until it has waited.
+func (s *Sender) askedEnough(p *payment) bool { return p.rounds >= maxRounds || s.spurned(p) }
 
 // runnable returns the plan to use, given the best, unless its committee or a cheaper route's has first to be founded.
 func (s *Sender) runnable(p *payment, o *market.Order, best *market.Plan, usable market.Filter) (*market.Plan, failure) {
@@ -390,16 +389,14 @@ func (s *Sender) answered(p *payment, q question, m *protocol.Answer) {
 		// Its new terms crossed our question, so plan again by them. It cannot keep that up.
 	case isReceiver:
 		s.release(p, nil)
-		p.away = nil
 		s.hesitate(p, p.Failure)
 		return
 	case passing(m.Refusal), from.Relisting():
-		p.away = append(p.away, from)
+		p.obstacles.add(from, away, p.Failure)
 	case suspect != nil:
 		p.setSuspect(suspect)
 	default:
-		p.refused = append(p.refused, from)
-		p.noteFull(q.hop, m)
+		p.noteRefusal(from, q.hop, m)
 		if m.Passing && !p.prompt && !p.welcome && !p.inviting {
 			s.invite(p, s.details(&p.note)) // There may be room for a prompt payment.
 			s.after(answerTime+s.market.RoundTrip(p.plan.Receiver), p)
@@ -504,7 +501,7 @@ func (p *payment) setSuspect(connector *market.Peer) {
 // unquote is for a payment that has run out of routes. If a dearer one would have served, its
 // max_cost may have come from a quote by the connectors that then refused it.
 func (s *Sender) unquote(p *payment, possible market.Filter) {
-	if len(p.refused)+len(p.away) == 0 {
+	if p.obstacles.latest(blocking) == nil {
 		return
 	}
 	anyCost := limits(&p.note)
@@ -512,7 +509,7 @@ func (s *Sender) unquote(p *payment, possible market.Filter) {
 	if s.market.Search(anyCost, p.Mode, p.Deadline, possible) == nil {
 		return
 	}
-	s.market.Unquote(slices.Concat(p.refused, p.away), p.Order.Sender)
+	s.market.Unquote(p.obstacles.connectors(blocking), p.Order.Sender)
 }
 
 func (s *Sender) timeAnswer(p *payment, connector *market.Peer) {

@@ -3,7 +3,6 @@ package send
 import (
 	"cmp"
 	"log/slog"
-	"slices"
 
 	"example.com/relay/internal/ledgerclient"
 	"example.com/relay/internal/wallet/customer"
@@ -305,25 +304,9 @@ func (s *Sender) convict(p *payment, culprit *market.Peer) {
 	}
 	p.culprit = culprit.Name
 	if s.avoid(p, culprit) {
-		p.refused, p.stallers = append(p.refused, culprit), append(p.stallers, culprit)
+		p.stalledBy(culprit)
 	}
 	s.callOff(p)
-}
-
-// pardon has a payment with no other route wait for the connectors that stalled it, and reports whether it does.
-// They may only have been paused, and must say yes before anything more is locked. It does that only once.
-func (s *Sender) pardon(p *payment, why failure) bool {
-	if len(p.stallers) == 0 || p.pardoned || passing(why.Refusal) || len(p.away) > 0 {
-		return false
-	}
-	others := slices.DeleteFunc(slices.Clone(p.refused), func(c *market.Peer) bool { return slices.Contains(p.stallers, c) })
-	usable := func(e *market.Edge, _ protocol.Amount) bool { return !slices.Contains(others, e.Connector) }
-	if s.market.Search(limits(&p.note), p.Mode, p.Deadline, usable) == nil {
-		return false
-	}
-	p.refused, p.pardoned, p.Failure = others, true, failure{protocol.Unavailable, p.stallers[len(p.stallers)-1].Name}
-	s.await(p, why)
-	return true
 }
 
 // avoid has routes pass over a party while there is another way, and reports whether it has.

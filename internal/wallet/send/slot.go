@@ -97,7 +97,8 @@ func (s *Sender) prepared(p *payment, r *protocol.Reply) {
 	case s.inSlot(r):
 	case r.Refusal == protocol.OverLimit && len(p.Hops) > 1 && connector != nil && !p.crowded:
 		// The limit is the sender's own, or the connector leaves its changes unread. One try without it tells which.
-		p.crowded, p.Failure, p.refused = true, failure{r.Refusal, s.home.Ledger.ID}, append(p.refused, connector)
+		p.crowded, p.Failure = true, failure{r.Refusal, s.home.Ledger.ID}
+		p.obstacles.add(connector, lasting, p.Failure)
 		s.propose(p)
 	default:
 		s.doubt(p)
@@ -119,7 +120,8 @@ func (s *Sender) senderRead(p *payment, r *protocol.Reply) {
 func (s *Sender) noAccount(p *payment, senderHasOne bool) {
 	if connector := s.market.Peer(p.Hops[0].Payee); senderHasOne && connector != nil {
 		connector.Penalize(s.now, p.Order.Sender)
-		p.Failure, p.refused = failure{protocol.NoSuchPair, connector.Name}, append(p.refused, connector)
+		p.Failure = failure{protocol.NoSuchPair, connector.Name}
+		p.obstacles.add(connector, lasting, p.Failure)
 		s.propose(p)
 	} else {
 		s.doubt(p)
@@ -131,7 +133,7 @@ func (s *Sender) noAccount(p *payment, senderHasOne bool) {
 // the key may have been used before a crash that we remember nothing of.
 func (s *Sender) close(p *payment, why failure) {
 	s.enter(p, closing)
-	if why.Refusal == protocol.Unavailable && slices.Contains(p.stallers, s.market.Peer(why.By)) { // It never came back.
+	if why.Refusal == protocol.Unavailable && p.obstacles.has(s.market.Peer(why.By), stalled|pardoned) { // It never came back.
 		why.Refusal = protocol.Stalled
 	}
 	p.Failure = s.attribute(&p.note, why)

@@ -19,7 +19,6 @@ const (
 
 // A turn is what a payment knows of where it could wait.
 type turn struct {
-	full      []fullHop
 	waits     int
 	at        fullHop
 	until     protocol.Instant
@@ -35,54 +34,52 @@ type fullHop struct {
 
 func (f fullHop) edge() *market.Edge { return f.plan.Edges[f.hop] }
 
-func (p *payment) noteFull(hop int, m *protocol.Answer) {
+// noteRefusal takes a connector's refusal that no pause would mend. A turn may.
+func (p *payment) noteRefusal(from *market.Peer, hop int, m *protocol.Answer) {
+	o := obstacle{connector: from, nature: lasting, why: failure{m.Refusal, from.Name}}
 	if m.Passing && (m.Refusal == protocol.OverLimit || m.Refusal == protocol.NoLiquidity) {
-		p.turn.full = append(p.turn.full, fullHop{p.plan, hop})
+		o.nature, o.at = full, fullHop{p.plan, hop}
 	}
+	p.obstacles = append(p.obstacles, o)
 }
 
-// forgetFull lets the connectors that were full be asked again.
-func (p *payment) forgetFull() {
-	p.refused = slices.DeleteFunc(p.refused, p.wasFull)
-	p.turn.full, p.limited, p.rounds = nil, false, 0
-}
-
-func (p *payment) wasFull(connector *market.Peer) bool {
-	return slices.ContainsFunc(p.turn.full, func(f fullHop) bool { return f.edge().Connector == connector })
-}
-
-// worthWaiting reports whether no other connector on a full hop's route has refused for good.
-func (p *payment) worthWaiting(f fullHop) bool {
-	return !slices.ContainsFunc(f.plan.Edges, func(e *market.Edge) bool {
-		return slices.Contains(p.refused, e.Connector) && !p.wasFull(e.Connector)
-	})
+// worthWaiting reports whether an obstacle is a full connector, on a route that nobody has refused for good.
+func (p *payment) worthWaiting(o obstacle) bool {
+	return o.nature == full && !p.obstacles.on(o.at.plan, forGood)
 }
 
 // stranded reports whether a prompt payment has met full connectors only on routes that are of no use, and so must ask them again on
-// others. Each time there is one connector fewer. A griefer's orders do not get those further rounds.
+// others. Each time there is one connector fewer. A griefer's orders get those further rounds only after a pause.
 func (p *payment) stranded() bool {
-	return p.prompt && len(p.turn.full) > 0 && !slices.ContainsFunc(p.turn.full, p.worthWaiting)
+	return p.prompt && p.obstacles.latest(full) != nil && !slices.ContainsFunc(p.obstacles, p.worthWaiting)
 }
 
 // worthAsking reports whether a connector might have room. Once one has been full, we do not ask those that
 // we know to be far too full as well, or each of a griefer's orders would cost the network dozens of proposals.
 // So would each payment by way of a slow ledger, where all connectors say that they have no room.
 func (s *Sender) worthAsking(p *payment, e *market.Edge, out protocol.Amount) bool {
-	hopeful := len(p.turn.full) == 0 && (len(p.away) == 0 || p.rounds < fewRounds)
-	if len(p.turn.full) < fewRounds {
+	wereFull := p.obstacles.count(full)
+	hopeful := wereFull == 0 && (p.obstacles.latest(away) == nil || p.rounds < fewRounds)
+	if wereFull < fewRounds {
 		out /= 4 // What it has told us is rounded down, and may be less than this payment's parties can have.
 	}
 	return hopeful || e.Connector.Promising(s.now, p.lane(e.Pair.To), out)
 }
 
+// places lists the hops at which a payment's turn would be of use now.
+func (s *Sender) places(p *payment) (places []fullHop) {
+	for _, o := range p.obstacles {
+		if p.worthWaiting(o) && s.market.Allowed(o.at.plan, limits(&p.note), p.Mode) && market.Unreachable(o.at.plan) == nil {
+			places = append(places, o.at)
+		}
+	}
+	return places
+}
+
 // awaitTurn has a payment that has run out of routes wait at a connector, if that may help and we can afford it.
-func (s *Sender) awaitTurn(p *payment, why failure) bool {
-	places := slices.DeleteFunc(slices.Clone(p.turn.full), func(f fullHop) bool {
-		return !s.market.Allowed(f.plan, limits(&p.note), p.Mode) || !p.worthWaiting(f) ||
-			slices.ContainsFunc(f.plan.Edges, func(e *market.Edge) bool { return !e.Connector.Reachable() })
-	})
-	limit := why.Refusal == protocol.OverLimit || why.Refusal == protocol.NoLiquidity
-	if !limit || len(places) == 0 {
+func (s *Sender) awaitTurn(p *payment) bool {
+	places := s.places(p)
+	if len(places) == 0 {
 		return false
 	}
 	s.gate.Siege.Full(s.now, p.Order.Receiver.Ledger)
@@ -101,7 +98,8 @@ func (s *Sender) awaitTurn(p *payment, why failure) bool {
 	}
 	t.until = min(latest, s.now.Add(rest+min(firstTurn<<min(t.waits, 8), longestTurn)))
 	t.waits++
-	p.forgetFull()
+	p.Failure = p.obstacles.latest(full).why
+	p.forget(full | away)
 
 	s.doubt(p)
 	s.enter(p, waiting)
@@ -144,7 +142,7 @@ func (s *Sender) turnCame(p *payment, m *protocol.Answer) {
 			s.close(p, p.Failure) // Its queue is full, so the payment is refused now and not at its deadline.
 			return
 		}
-		p.refused = append(p.refused, p.turn.at.edge().Connector) // Any connector can say that, so it does not speak for the others.
+		p.obstacles.add(p.turn.at.edge().Connector, away, p.Failure) // Any connector can say that, so it does not speak for the others.
 	}
 	s.readmit(p)
 }
