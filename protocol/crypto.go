@@ -61,8 +61,13 @@ func KeyFromSeed(seed [32]byte) PrivateKey { return PrivateKey{ed25519.NewKeyFro
 
 func (k PrivateKey) Seed() [32]byte             { return [32]byte(k.key[:32]) }
 func (k PrivateKey) Public() PublicKey          { return PublicKey(k.key[32:]) }
-func (k PrivateKey) Sign(h Hash) Signature      { return Signature(ed25519.Sign(k.key, h[:])) }
 func (k PrivateKey) Format(f fmt.State, _ rune) { fmt.Fprintf(f, "private key of %s", k.Public()) }
+
+// Sign signs a digest.
+func (k PrivateKey) Sign(h Hash) Signature {
+	made.Add(1)
+	return Signature(ed25519.Sign(k.key, h[:]))
+}
 
 // Secret derives a value that only the key's holder can compute.
 func (k PrivateKey) Secret(tag string, fields ...any) Hash {
@@ -78,7 +83,10 @@ var (
 	verifier = cache.NewVerifier(cache.NewLRUCache(1024))
 )
 
-var checked atomic.Uint64
+var made, checked atomic.Uint64
+
+// SignaturesMade counts those that this program has made.
+func SignaturesMade() uint64 { return made.Load() }
 
 // SignaturesChecked counts the signatures that this program has checked. They are most of a node's work.
 func SignaturesChecked() uint64 { return checked.Load() }
