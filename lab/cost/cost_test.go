@@ -32,7 +32,7 @@ func itemize(b *cost.Bill, payments int) []item {
 	return []item{
 		{"allocations", each(b.Allocations)}, {"bytes-allocated", each(b.Allocated)},
 		{"digests", each(b.Digests)}, {"signatures-checked", each(b.Signatures)},
-		{"messages", each(b.Messages)}, {"bytes-sent", each(b.Sent)}, {"commands", each(b.Commands)},
+		{"messages", each(b.Messages)}, {"socket-writes", each(b.Packets)}, {"bytes-sent", each(b.Sent)}, {"commands", each(b.Commands)},
 	}
 }
 

@@ -20,6 +20,7 @@ type Bill struct {
 	Allocations, Allocated uint64 // Objects, and their bytes.
 	Digests, Signatures    uint64 // Taken, and checked.
 	Messages, Sent         uint64 // Those that they sent, and their bytes.
+	Packets                uint64 // Writes to sockets, each with all that a round had for one peer.
 	Commands               uint64 // That they asked ledgers to log.
 	Time                   time.Duration
 }
@@ -80,5 +81,12 @@ func (m *Meter) Sent(role config.Role, bytes, commands int) {
 	if m != nil && m.Bills[role] != nil {
 		b := m.Bills[role]
 		b.Messages, b.Sent, b.Commands = b.Messages+1, b.Sent+uint64(bytes), b.Commands+uint64(commands)
+	}
+}
+
+// Wrote counts a batch of messages that leaves for one peer.
+func (m *Meter) Wrote(role config.Role) {
+	if m != nil && m.Bills[role] != nil {
+		m.Bills[role].Packets++
 	}
 }

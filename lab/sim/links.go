@@ -163,6 +163,7 @@ func (p *process) flush() (next protocol.Instant) {
 			p.after(p.between(to.backoff/2, to.backoff), c.dial)
 		}
 		if len(to.batch) > 0 && len(to.conns) > 0 {
+			p.meter.Wrote(p.Role)
 			to.conns[0].write(to.batch)
 		}
 		to.batch = nil
