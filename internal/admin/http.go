@@ -51,6 +51,7 @@ func (s *server) routes() http.Handler {
 		_ = json.NewEncoder(w).Encode(status) // It fails only if the caller has gone.
 	}))
 	private.HandleFunc("GET /metrics", s.showing(serveMetrics))
+	private.HandleFunc("GET /counts", s.serveCounts)
 	private.HandleFunc("GET /may-stop", s.serveMayStop)
 	private.HandleFunc("POST /reload", func(w http.ResponseWriter, _ *http.Request) { answer(w, s.reload(), http.StatusConflict) })
 	private.HandleFunc("POST /wind-up/{committee}", s.serveWindUp)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/relay/internal/counts"
 	"example.com/relay/protocol/wire"
 )
 
@@ -108,6 +109,7 @@ func SyncDir(disk vfs.FS, dir string) error {
 	if err != nil {
 		return err
 	}
+	counts.Syncs.Add(1)
 	return errors.Join(folder.Sync(), folder.Close())
 }
 

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+
+	"example.com/relay/internal/counts"
 )
 
 // A carrier is what TLS reads and writes. During the handshake that is an ordinary connection. Once it is
@@ -53,6 +55,7 @@ func (k *carrier) Read(data []byte) (int, error) {
 
 func (k *carrier) Write(data []byte) (int, error) {
 	if !k.detached {
+		countPacket(len(data))
 		return k.Conn.Write(data)
 	}
 	k.mu.Lock()
@@ -65,6 +68,11 @@ func (k *carrier) Write(data []byte) (int, error) {
 	}
 	k.out = append(k.out, data...)
 	return len(data), nil
+}
+
+func countPacket(size int) {
+	counts.Packets.Add(1)
+	counts.BytesSent.Add(uint64(size))
 }
 
 func (k *carrier) Close() error {
@@ -96,6 +104,7 @@ func (k *carrier) flush() error {
 	for k.out != nil {
 		out := k.out
 		n, errno := sendFD(k.fd, out[k.from:])
+		countPacket(n)
 		k.from, k.sent = k.from+n, k.sent+uint64(n)
 		k.pending.Add(-int64(n))
 		switch {

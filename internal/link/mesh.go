@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/counts"
 	"example.com/relay/internal/flow"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -89,6 +90,7 @@ type Mesh struct {
 // its first, and they end together.
 type peer struct {
 	name    string
+	role    config.Role // When we first met it. It serves only for counts.
 	conns   []*conn
 	batch   []byte
 	later   []wire.Value // What follows that, and is yet to be encoded. See encode.go.
@@ -295,6 +297,7 @@ func (m *Mesh) handle(c *conn, message wire.Value, deliver func(from string, mes
 }
 
 func (m *Mesh) add(p *peer, c *conn) {
+	counts.Links.Add(1)
 	p.conns = append(p.conns, c)
 	m.sending.Store(p.conns[0].key, p.conns[0])
 }
@@ -316,6 +319,7 @@ func (m *Mesh) drop(p *peer, deliver func(string, any)) {
 // A message must not change until that Flush, or with HelpBothWays at all.
 func (m *Mesh) Send(to string, message wire.Value, lazy bool) {
 	p := m.peer(to)
+	countMessage(p.role, message, !lazy && (!p.waiting() || !p.due.IsZero()))
 	if !p.waiting() {
 		m.unsent = append(m.unsent, p)
 		if lazy {
@@ -342,6 +346,16 @@ func (m *Mesh) Send(to string, message wire.Value, lazy bool) {
 	m.outgoing = message
 	p.batch = appendFrame(p.batch, message)
 	m.framed = p.batch[start:]
+}
+
+// countMessage names a request by its body.
+func countMessage(to config.Role, message wire.Value, beginsBatch bool) {
+	if r, ok := message.(*protocol.Request); ok && r.Body != nil {
+		message = r.Body
+	}
+	if message != nil {
+		counts.Message(string(to), message, beginsBatch)
+	}
 }
 
 func appendFrame(batch []byte, message wire.Value) []byte {
@@ -414,6 +428,9 @@ func (m *Mesh) peer(name string) *peer {
 	p := m.peers[name]
 	if p == nil {
 		p = &peer{name: name}
+		if member := m.directory.Load().Member(name); member != nil {
+			p.role = member.Role
+		}
 		m.peers[name] = p
 	}
 	return p

@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"time"
 
+	"example.com/relay/internal/counts"
 	"example.com/relay/internal/link"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -67,6 +68,7 @@ func (l *loop) run(ctx context.Context) error {
 			return nil
 		}
 		now = time.Now()
+		counts.WakeUps.Add(1)
 		l.gather(now)
 		switch {
 		case l.inbox.Len() > 0 || due(l.wakeAt, now) || due(l.tickAt, now):

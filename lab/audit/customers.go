@@ -137,6 +137,8 @@ func (a *auditor) readReceipt(i int, at protocol.Instant, p *client.Payment) *re
 	switch c := r.Certificate; {
 	case r.Details != want || !r.Terms.Valid() || r.Terms.Details != want.Digest() || r.Terms.Signer() != a.walletKey(row.Receiver):
 		a.breaches.add(BadReceipt, "row %d: the receipt is for some other payment", i)
+	case a.Parties > 0 && r.Terms.Parties == protocol.Hash{}:
+		a.breaches.add(BadReceipt, "row %d: the receipt commits to no party data", i)
 	case r.Terms.Mode == protocol.Atomic && (c == nil || c.Seal.Committee != r.Terms.Committee || !a.proves(&c.Seal, c.Path, verdict, r.Terms.Deadline, r.Committee)):
 		a.breaches.add(BadReceipt, "row %d: the receipt lacks its committee's verdict to execute", i)
 	default:

@@ -54,6 +54,7 @@ type Options struct {
 	Set        []string     // Settings for the nodes, as in local.Options.
 	Plain      bool         // Send each order and each answer in a request of its own.
 	ByID       bool         // Ask for no tickets, and so wait for each offer until its ledger has it.
+	Parties    int          // If set, each order carries so many bytes of party data.
 	NodeCores  int          // If set, the nodes have so many cores, and the driver has the rest.
 	KeepData   bool         // Leave the nodes' data in Out.
 	Profile    bool         // Write a CPU profile of the driver.
@@ -83,7 +84,7 @@ type run struct {
 
 // Run runs the workload in a folder. A run that fails its marks is not an error.
 func Run(ctx context.Context, folder string, options Options) (*Report, error) {
-	r := &run{Options: options, screen: newScreen(options.Progress), proofs: history.NewProofs(), report: Report{Settings: options.Set, Plain: options.Plain, ByID: options.ByID, Crashes: []string{}}}
+	r := &run{Options: options, screen: newScreen(options.Progress), proofs: history.NewProofs(), report: Report{Settings: options.Set, Plain: options.Plain, ByID: options.ByID, Parties: options.Parties, Crashes: []string{}}}
 	if err := r.prepare(folder); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnusable, err)
 	}
@@ -120,6 +121,8 @@ func (r *run) prepare(folder string) (err error) {
 	switch {
 	case r.NodeCores < 0 || r.NodeCores >= runtime.NumCPU():
 		return fmt.Errorf("the nodes cannot have %d cores: there are %d, and the driver needs one", r.NodeCores, runtime.NumCPU())
+	case r.Parties != 0 && (r.Parties < minParties || r.Parties > maxParties):
+		return fmt.Errorf("party data takes %d to %d bytes", minParties, maxParties)
 	case r.Years != nil && r.Net != "":
 		return errors.New("a network that was started elsewhere cannot be given a horizon")
 	case len(r.Events) == 0:

@@ -117,6 +117,24 @@ func TestSmokeWorkloadOnRealProcesses(t *testing.T) {
 	relay(t, 2, "not the history of a finished run", "audit", t.TempDir())
 }
 
+func TestOrdersCanCarryPartyData(t *testing.T) {
+	slow.Test(t)
+	with, without := t.TempDir(), t.TempDir()
+	relay(t, 0, "PASSED smoke", "bench", smoke, "--parties", "1024", "--out", with)
+	relay(t, 0, "PASSED smoke", "bench", smoke, "--out", without)
+	edit(t, filepath.Join(without, historyFolder, history.RunFile), `"zero"`, `"party_bytes":1024,"zero"`)
+	relay(t, 1, "commits to no party data", "audit", without)
+}
+
+func TestPartyDataHasItsSizeAndDiffersByRow(t *testing.T) {
+	for _, size := range []int{minParties, minParties + 9, 1024, maxParties} {
+		data := appendParties(nil, 7, size)
+		if len(data) != size || !json.Valid(data) || string(data) != string(appendParties(nil, 7, size)) || size > minParties && string(data) == string(appendParties(nil, 8, size)) {
+			t.Errorf("for %d bytes it gives %s", size, data)
+		}
+	}
+}
+
 // Its marks for speed are left to a quiet machine, so the exit status may be either verdict.
 func TestSmokeWorkloadInPlainRequests(t *testing.T) {
 	slow.Test(t)
@@ -133,6 +151,13 @@ func TestANamedWorkloadOnRealProcesses(t *testing.T) {
 	}
 	if report.Workload != "tiny" || report.Seed != 5 || report.Rate != 36_000 || report.Seconds != 3 || report.Paid == 0 {
 		t.Errorf("that is not the run that was asked for:\n%s", output)
+	}
+	if s := report.Steady; s != nil { // On a busy machine, nothing may be paid in so short a window.
+		for _, name := range strings.Fields("cpu_us messages packets bytes_sent wake_ups syncs entries signatures_made signatures_checked allocations") {
+			if s.Work[name] <= 0 {
+				t.Errorf("a payment took %v %s", s.Work[name], name)
+			}
+		}
 	}
 	if left := must(filepath.Glob(filepath.Join(out, "workload*"))); len(left) > 0 {
 		t.Errorf("%v is left", left)
@@ -210,6 +235,7 @@ func TestUnusableInput(t *testing.T) {
 	relay(t, 2, "the time at which all begin", "bench", smoke, "--part", "1/2", "--out", out)
 	relay(t, 2, "the time at which all begin", "bench", smoke, "--cut", "kill 20 25 m01", "--out", out)
 	relay(t, 2, "nor one of the names", "bench", "meridain", "--out", out)
+	relay(t, 2, "party data takes", "bench", smoke, "--parties", "5000", "--out", out)
 	relay(t, 2, "at least 1", "bench", "tiny", "--rate", "0", "--out", out)
 
 	events := smokeWith(t, workload.EventsFile, "[]", `[{"at_ms": 1, "do": "pause", "target": ["N00"]}]`)

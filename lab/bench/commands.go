@@ -72,6 +72,7 @@ It writes DIR/history, DIR/report.json and DIR/report.html. The exit status is
 	cmd.Flags().StringArrayVar(&options.Set, "set", nil, "change a `setting` on each node that has it, such as connector.limits.off=true")
 	cmd.Flags().BoolVar(&options.Plain, "plain", false, "send each order and each answer in a request of its own, and none in batches")
 	cmd.Flags().BoolVar(&options.ByID, "by-id", false, "ask for no tickets, and accept each offer by its ID")
+	cmd.Flags().IntVar(&options.Parties, "parties", 0, "give every order so many `bytes` of party data")
 	cmd.Flags().IntVar(&options.NodeCores, "node-cores", 0, "keep the nodes to this `number` of cores, and the driver to the rest")
 	cmd.MarkFlagsMutuallyExclusive("net", "node-cores")
 	cmd.MarkFlagsMutuallyExclusive("net", "set")

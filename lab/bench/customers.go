@@ -47,6 +47,7 @@ type customers struct {
 	received int   // How many are sent to them.
 	zero     atomic.Int64
 	polls    int  // How many connections each round of reads may have.
+	parties  int  // The bytes of party data in each order.
 	plain    bool // Each order and answer has a request of its own.
 
 	quotes chan struct{}

@@ -105,7 +105,7 @@ func (c *customers) appendBatch(text []byte, items []*item) []byte {
 				continue
 			}
 			if c.record(it.Exchange); it.Order != nil {
-				text = history.AppendOrder(append(text, before...), it.Order)
+				text = c.appendOrder(append(text, before...), it)
 			} else {
 				text = jsonout.String(text, before, cmp.Or(it.ticket, it.Offer))
 			}
@@ -179,7 +179,7 @@ func (c *customers) single(ctx context.Context, it *item) {
 	if c.record(it.Exchange); it.Order == nil {
 		err = c.calls.post(ctx, "/v1/offers/"+cmp.Or(it.ticket, it.Offer)+"/"+string(it.Kind), nil, func([]byte) error { return nil })
 	} else {
-		text := history.AppendOrder(make([]byte, 0, 256), it.Order)
+		text := c.appendOrder(make([]byte, 0, 256+c.parties), it)
 		err = c.calls.post(ctx, "/v1/payments", text, func(payment []byte) error {
 			text = append(appendOpening(text[:0], now(), history.Taken, it.Row), `{"cursor":0,"payment":`...)
 			c.log.AddText(text, bytes.TrimSpace(payment), []byte("}}\n"))

@@ -123,6 +123,7 @@ func (r *run) connect() error {
 		}}
 		log := history.Log[history.Exchange](r.folder, history.WalletFile(l.ID))
 		people := newCustomers(r.Workload, &r.progress, wallet, log)
+		people.parties = r.Parties
 		people.plain, r.customers, of[int32(i)] = r.Plain, append(r.customers, people), people
 		url, token, err := r.network.API(l.ID)
 		if err == nil {
@@ -224,6 +225,7 @@ func (r *run) play(parent context.Context) (times history.Run, faults []history.
 		return times, nil, err
 	}
 	tasks.Go(func() { r.meter.watch(ctx, zero) })
+	tasks.Go(func() { r.report.Steady = r.countSteady(ctx, zero) })
 	if r.Years != nil {
 		tasks.Go(func() { r.mindArchives(ctx, zero) })
 		tasks.Go(func() { r.timeRestarts(ctx, zero) })
@@ -236,7 +238,7 @@ func (r *run) play(parent context.Context) (times history.Run, faults []history.
 		faults, err = r.injector.Run(ctx, Stage{r.network, r.folder, zero, now, r.leader, r.notaryLeader, r.committee, r.busiest})
 	})
 	r.awaitEnd(ctx, zero)
-	times = history.Run{Format: history.Format, Zero: zero, End: now(), Part: r.Part}
+	times = history.Run{Format: history.Format, Zero: zero, End: now(), Part: r.Part, Parties: r.Parties}
 	r.after, r.report.RunS = r.meter.read(), round(times.End.Sub(zero).Seconds())
 	interrupted := context.Cause(ctx)
 	stop()

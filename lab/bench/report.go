@@ -28,6 +28,7 @@ type Report struct {
 	Settings    []string `json:"settings,omitempty"` // Those that were changed from the defaults.
 	Plain       bool     `json:"plain_requests,omitempty"`
 	ByID        bool     `json:"accepts_by_id,omitempty"`
+	Parties     int      `json:"party_bytes,omitempty"`
 	StartupS    float64  `json:"startup_s"`
 	RunS        float64  `json:"run_s"`
 	ExportS     float64  `json:"export_s"`
@@ -35,6 +36,7 @@ type Report struct {
 
 	Reads   Reads                 `json:"status_reads,omitzero"`
 	Kinds   map[config.Role]Usage `json:"kinds"`
+	Steady  *Steady               `json:"steady,omitempty"`
 	Years   []Growth              `json:"years,omitempty"`
 	Busiest []Busy                `json:"busiest"`
 	Crashes []string              `json:"crashes"` // Processes that ended when no event told them to.
@@ -120,6 +122,9 @@ func (r *Report) Explain(w io.Writer) {
 			fmt.Fprintf(w, "  %s %.2f", busy.Node, busy.Cores)
 		}
 		fmt.Fprintln(w)
+	}
+	if r.Steady != nil {
+		r.Steady.explain(w)
 	}
 	fmt.Fprintln(w)
 	for _, crash := range r.Crashes {

@@ -36,6 +36,8 @@ type Run struct {
 	Zero   protocol.Instant `json:"zero"`
 	End    protocol.Instant `json:"end"`
 	Part   Part             `json:"part,omitzero"`
+	// Parties is the size of the party data that each order carried. The orders are recorded without it.
+	Parties int `json:"party_bytes,omitempty"`
 }
 
 // A Kind says what an Exchange is.

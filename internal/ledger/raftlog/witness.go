@@ -6,6 +6,8 @@ import (
 	"hash/crc32"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/relay/internal/counts"
 )
 
 // The log alone cannot show whether a bad record was torn by a power cut, and so never confirmed, or was
@@ -77,6 +79,7 @@ func (l *Log) SyncWitness() func() error {
 	}
 	l.witness.dirty = false
 	return func() error {
+		counts.Syncs.Add(1)
 		if err := l.witness.file.SyncData(); err != nil {
 			return fmt.Errorf("syncing the log's witness: %w", err)
 		}

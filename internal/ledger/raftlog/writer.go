@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/relay/internal/counts"
 	"example.com/relay/protocol/wire"
 )
 
@@ -58,6 +59,7 @@ func (w *writer) write(r *record, first bool) (extent, error) {
 	if _, err := file.WriteAt(data, from); err != nil {
 		return extent{}, fmt.Errorf("writing the log: %w", err)
 	}
+	counts.Syncs.Add(1)
 	if err := file.SyncData(); err != nil {
 		return extent{}, fmt.Errorf("syncing the log: %w", err)
 	}

@@ -11,6 +11,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"example.com/relay/internal/counts"
 	"example.com/relay/internal/ledger/raftlog"
 	"example.com/relay/internal/ledger/roster"
 )
@@ -73,6 +74,7 @@ func (g *Group) leave() {
 
 // Propose appends a copy of an entry to the leader's log, and returns its index.
 func (g *Group) Propose(data []byte) uint64 {
+	counts.Entries.Add(1)
 	if err := g.raft.Propose(data); err != nil {
 		panic(fmt.Sprintf("replication: the leader cannot propose: %v", err))
 	}

@@ -24,6 +24,7 @@ import (
 	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
 
+	"example.com/relay/internal/counts"
 	"example.com/relay/protocol/wire"
 )
 
@@ -337,6 +338,7 @@ func (a application) ProcessProposal(_ context.Context, r *abci.RequestProcessPr
 }
 
 func (application) FinalizeBlock(context.Context, *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
+	counts.Blocks.Add(1)
 	return &abci.ResponseFinalizeBlock{TxResults: []*abci.ExecTxResult{{}}}, nil
 }
 

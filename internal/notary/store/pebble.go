@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/relay/internal/counts"
 	"example.com/relay/internal/files"
 	"example.com/relay/protocol/wire"
 )
@@ -194,6 +195,7 @@ func (p *Pebble) Write(changes ...Change) {
 }
 
 func (p *Pebble) Sync() error {
+	counts.Syncs.Add(1)
 	p.use(func() error { return p.db.LogData(nil, pebble.Sync) })
 	return p.Err()
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/counts"
 	"example.com/relay/internal/delay"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet/hearsay"
@@ -272,6 +273,7 @@ func (m *Market) graph(destination string) *route.Graph[*Peer] {
 	if g := m.edges[destination]; g != nil {
 		return g
 	}
+	counts.Graphs.Add(1)
 	g := new(route.Graph[*Peer])
 	for _, p := range m.listers {
 		// A connector's accounts have its name, so it must have one that an account can.

@@ -29,6 +29,7 @@ var Recipes = []Recipe{
 	{Name: "crowd", Rate: 15_000_000, Seconds: 190, build: crowd, About: "Slow receivers keep 500,000 payments in flight."},
 	{Name: "storm", Rate: peak, Seconds: 50, build: storm, About: "The deadlines of 20,000 unanswered payments fall in one second."},
 	{Name: "rush", Rate: peak, Seconds: 30, build: rush, About: "A payroll wants twice what its corridor can hold at once."},
+	{Name: "ring-of-two", Rate: 400_000, Seconds: 300, build: meridian, copies: 2, About: "Two Meridians in a ring: 80 ledgers and 600 connectors."},
 	{Name: "regional", Rate: 800_000, Seconds: 300, build: meridian, copies: 4, About: "Four Meridians in a ring: 160 ledgers and 1,200 connectors."},
 	{Name: "national", Rate: 100_000_000, Seconds: 300, build: meridian, copies: 10, About: "Ten Meridians in a ring: 400 ledgers and 3,000 connectors."},
 
