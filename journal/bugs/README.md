@@ -960,7 +960,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2795](2795-hop-behind-stragglers.md) | A | Reconciling misses a hop that lies behind a page of stragglers on a lagging ledger | a review | fixed | `TestAHopIsFoundBehindAPageOfStragglersOnALaggingLedger` |
 | [2800](2800-a-restarted-origin-has-no-spare.md) | A | A restore loses a universal payment, or leaves it to others, if its origin restarted or lost a link | a review | fixed | `TestAnOriginThatLacksItsSpareAsksForAnother` |
 | [2801](2801-a-ceiling-is-called-a-lack-of-money.md) | B | A refusal at a connector's ceiling says that it has too little money free | an independent trial | fixed | `TestARefusalAtACeilingDoesNotBlameALackOfMoney` |
-| [2802](2802-a-signature-between-two-releases.md) | A | A receiver that was told `paid` is not paid after a restore, if only its sender's wallet had been upgraded | an independent trial | fixed | `TestAReceiverKeepsAPaymentThoughOnlyItsSendersWalletIsUpgraded` |
+| [2802](2802-a-signature-between-two-releases.md) | A | A receiver that was told `paid` is not paid after a restore, if only its sender's wallet had been upgraded | an independent trial | fixed | `TestACallerOfAnEarlierReleaseIsRefusedAndNamed` |
 | [2803](2803-a-moving-rate-distorts-the-profit.md) | B | A day's profit is valued at a rate outside all of that day's prices | an independent trial | fixed | `TestADayIsValuedAtTheMeanOfItsPastRates` |
 | [2804](2804-a-paid-payment-is-refunded-from-its-backups.md) | A | A universal payment that is held in its backups, and then paid, is refunded after the restore | an independent trial | fixed | `TestAnOriginPutsBackAPaymentThatItSawPaidAfterTheBackups` |
 | [2805](2805-an-unoffered-payment-is-called-declined.md) | B | A payment ends as `declined`, though its receiver was never shown it | an independent trial | fixed | `TestAPaymentThatWasNeverOfferedIsNotCalledDeclined` |
@@ -972,7 +972,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2811](2811-a-long-route-is-never-firm.md) | B | `firm_ms` answers `unavailable` on six ledgers with long names | an independent trial | fixed | `TestTheLongestRouteHasRoomForItsPledges` |
 | [2812](2812-a-partner-cannot-read-a-firm-quote.md) | B | A wallet of the release before refuses the repeat of a paid order that has a new firm quote | a review | fixed | `TestTheReleaseBeforeCanReadAFirmQuotesID` |
 | [2813](2813-a-posted-payment-is-refunded.md) | A | A universal payment within one bank that its core has posted is refunded after a restore | CI | fixed | `TestAUniversalPaymentThatTheCoreHasPostedIsPaidAfterARestore` |
-| [2814](2814-a-ledger-and-its-wallet-differ.md) | A | A receiver that was told `paid` is not paid after a restore, if its ledger was lost half-way through its upgrade | a review | **open** | `TestAReceiverKeepsAPaymentThoughItsLedgerIsUpgradedBeforeItsWallet` |
+| [2814](2814-a-ledger-and-its-wallet-differ.md) | A | A receiver that was told `paid` is not paid after a restore, if its ledger was lost half-way through its upgrade | a review | fixed | `TestACallerOfAnEarlierReleaseIsRefusedAndNamed` |
 | [2815](2815-a-restarted-origin-forgets-what-was-paid.md) | A | A paid universal payment is refunded after a restore of all its ledgers, though its receiver's wallet has stayed up | an independent trial | fixed | `TestARestartedOriginAsksItsReceiverWhatWasPaidAfterTheBackups` |
 | [2820](2820-a-restore-and-a-new-key-credit-twice.md) | A | A restore after a wallet's key was revoked credits each incoming payment that is put back twice | an independent trial | fixed | `TestAPaymentThatIsPutBackAfterItsKeyWasRevokedIsCreditedOnce` |
 | [2821](2821-a-lost-key-leaves-a-bill-unpaid.md) | B | A bill's payment that executes as its wallet's machine is lost is never counted | an independent trial | fixed | `TestAPaymentThatALostWalletAcceptedIsCounted` |
@@ -1022,7 +1022,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2921](2921-a-damaged-volume-blocks-the-rest.md) | E | One damaged volume keeps a replica from fetching any later one | an independent trial | fixed | `TestADamagedVolumeDoesNotKeepLaterOnesFromBeingFetched` |
 | [2930](2930-a-scale-beside-its-currency.md) | B | A payroll with the title "Wages (thousand KES)" is paid in units | an independent trial | fixed | `TestAScaleBesideItsCurrencyIsRefused` |
 | [2931](2931-a-heading-hides-a-currency.md) | B | A payroll with "January salary in USD" under "Beneficiary reference" is read as KES | an independent trial | fixed | `TestAHeadingThatMentionsAPersonHidesNoCurrency` |
-| [2932](2932-a-restored-firm-order-and-the-release-before.md) | B | After a restore, a wallet of the release before tells a paid order with a firm quote `key_reused` | an independent trial | **open** | `TestTheReleaseBeforeKnowsTheQuoteOfAnOrderThatIsPutBack` |
+| [2932](2932-a-restored-firm-order-and-the-release-before.md) | B | After a restore, a wallet of the release before tells a paid order with a firm quote `key_reused` | an independent trial | fixed | `TestACallerOfAnEarlierReleaseIsRefusedAndNamed` |
 | [2933](2933-an-unpaid-pooled-repeat-is-told-key-reused.md) | B | After a restore, the repeat of a pooled order that ended unpaid is told `key_reused` | an independent trial | fixed | `TestALostOrderThatEndedUnpaidIsNotToldThatItsKeyIsAnothers` |
 | [2934](2934-a-grant-shows-more-than-its-limit.md) | B | After a restore, a grant shows more than its limit as spent | an independent trial | fixed | `TestAGrantThatIsUsedUpShowsNoMoreThanItsLimit` |
 | [2935](2935-a-lost-payment-to-a-pool-frees-its-grant.md) | B | After a restore, an ordinary account's grant pays a pooled account beyond its limit | an independent trial | fixed | `TestALostPaymentToAPooledAccountCountsAgainstItsGrant` |
@@ -1032,10 +1032,10 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2960](2960-a-lost-pooled-closing-cannot-be-repeated.md) | B | A pooled account's lost closing cannot be repeated once the core has a new holder | a review | fixed | `TestALostClosingCanBeRepeatedThoughTheCoreHasANewHolder` |
 | [2961](2961-a-lost-already-posted-is-told-as-declined.md) | B | A lost `already_posted` is told as `declined` | a review | fixed | `TestALostWordOfTheReceiversBankIsNotTakenForADecline` |
 | [2980](2980-an-old-forgery-in-the-lost-window.md) | A | A thief's forgery that an earlier release credited is credited again, if a restore after the upgrade loses it | a review | **open** | `TestAForgeryThatAnEarlierReleaseCreditedKeepsItsIDThoughARestoreLosesIt` |
-| [2990](2990-a-price-lost-with-both-ledgers.md) | A | A lost payout is not made again if its connector has lost its disk and both its ledgers, and has raised the price | a review | **open** | `TestAConnectorPaysAgainAtAPriceThatWasLostWithItsDiskAndBothItsLedgers` |
+| [2990](2990-a-price-lost-with-both-ledgers.md) | A | A lost payout is not made again if its connector has lost its disk and both its ledgers, and has raised the price | a review | limit | `TestAPayoutIsListedAndPaidOnceIfEveryCopyOfItsPriceIsLost` |
 | [2991](2991-every-copy-of-a-signature-is-lost.md) | A | A universal payment that was told `paid` is refunded if all its ledgers and all its wallets' disks are lost | a review | **open** | `TestAPaidPaymentWithinOneLedgerIsNotRefundedAfterARestoreAndARestart` |
 | [3020](3020-a-thawed-notary-serves-beside-its-successor.md) | E | A notary that thaws goes on voting beside its successor | a review | **open** | `TestANotaryThatThawsBesideItsSuccessorEnds` |
-| [3021](3021-a-silent-members-yes-is-pruned.md) | A | An atomic escrow stays locked if a wound-up committee needs a silent member's yes, and its blocks no longer have that | a review | **open** | `TestAVerdictIsBackedThoughASilentMembersYesIsLongPast` |
+| [3021](3021-a-silent-members-yes-is-pruned.md) | A | An atomic payment stays settled on some hops and locked on the others, if its committee loses its log and a member is silent | a review | fixed | `TestAVerdictThatReachedOneHopSettlesThemAll` |
 | [3030](3030-an-old-corrupt-folder-stands-for-a-lost-log.md) | A | A log that was set aside long ago stands for one that is lost | a review | fixed | `TestALogThatWasSetAsideLongAgoDoesNotStandForOneThatIsLost` |
 | [3031](3031-a-backup-keeps-another-replicas-file.md) | B | A backup into another replica's folder calls a sound store corrupt | an independent trial | fixed | `TestABackupKeepsNoOtherFileForItsNameSizeAndTime` |
 | [3032](3032-a-cut-off-wallet-posts-an-answered-offer.md) | B | A wallet that is cut off posts an offer that has been declined | an independent trial | fixed | `TestAnOfferIsPostedLateOnlyByAWalletThatStillServes` |
@@ -1051,7 +1051,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [3070](3070-a-standbys-list-ends-a-trace.md) | A | A lost payout is not made again after a takeover, if the standby had restarted without its price | an independent trial | fixed | `TestAPriceThatOnlyAStandbyHadEndsNoTrace` |
 | [3071](3071-no-route-though-atomic-mode-pays.md) | B | A universal order is told that no connectors join two ledgers, though atomic mode pays | an independent trial | fixed | `TestLedgersThatAnAtomicRouteJoinsAreNotSaidToHaveNone` |
 | [3072](3072-every-reload-sends-the-listing.md) | E | A connector sends its listing to every watching wallet at each reload, though nothing has changed | an independent trial | fixed | `TestAReloadThatChangesNothingSendsNoListing` |
-| [3073](3073-a-revocation-voids-the-traces.md) | A | A lost payout is not made again if its connector has revoked its key, lost its disk and raised the price | an independent trial | **open** | `TestAConnectorPaysAgainAtAPriceThatItTracedAfterItsKeyWasStolen` |
+| [3073](3073-a-revocation-voids-the-traces.md) | A | A lost payout is not made again if its connector has revoked its key, lost its disk and raised the price | an independent trial | limit | `TestAPayoutIsListedAndPaidOnceIfAThiefMayHaveTracedItsPrice` |
 | [3085](3085-an-old-notary-ends-its-successor.md) | D | A notary that started while it was cut off ends its successor | an independent trial | fixed | `TestANotaryThatNeverJoinedDoesNotEndItsSuccessor` |
 | [3086](3086-an-outdated-folder-counts-again.md) | A | A log that was set aside long ago stands for a later one that is given up | an independent trial | fixed | `TestAnOutdatedLogStaysSoWhenALaterOneIsGivenUp` |
 | [3105](3105-a-lost-closing-given-twice.md) | B | A pooled holder loses its own payments if `close --lost` is given twice | an independent trial | **open** | `TestALostClosingThatIsRepeatedTwiceCountsOneHolder` |
@@ -1059,16 +1059,26 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [3141](3141-a-reloaded-mark-warns-nobody.md) | E | A `low_liquidity` mark that a reload sets gives no warning until its account next changes | an independent trial | fixed | `TestAMarkThatAReloadSetsWarnsOfLowLiquidity` |
 | [3160](3160-a-heading-that-ends-in-a-person.md) | B | A payroll with "January salary in USD" under "Message to beneficiary" is read as KES | an independent trial | fixed | `TestAHeadingThatEndsInAPersonHidesNoCurrency` |
 | [3161](3161-a-scale-before-a-currencys-full-name.md) | B | A payroll with the title "Wages (Thousand Kenyan Shillings)" is paid in units | an independent trial | fixed | `TestAScaleIsRefusedInItsOtherUsualForms` |
-| [3165](3165-a-currency-in-a-known-columns-heading.md) | B | A payroll with the heading "memo (amounts in USD)" is paid in KES | an independent trial | **open** | `TestACurrencyInTheHeadingOfAKnownColumnIsRead` |
-| [3166](3166-a-scale-in-figures-or-a-cell.md) | B | A payroll with the title "Wages (10³ KES)" is paid in units | an independent trial | **open** | `TestAScaleInFiguresOrInACellIsRefused` |
+| [3165](3165-a-currency-in-a-known-columns-heading.md) | B | A payroll with the heading "memo (amounts in USD)" is paid in KES | an independent trial | fixed | `TestACurrencyInTheHeadingOfAKnownColumnIsRead` |
+| [3166](3166-a-scale-in-figures-or-a-cell.md) | B | A payroll with the title "Wages (10³ KES)" is paid in units | an independent trial | fixed | `TestAScaleInFiguresOrInACellIsRefused` |
 | [3200](3200-a-grant-shows-its-limit-as-spent.md) | B | After a restore, a grant shows its whole limit as spent, though it has paid less | a review | **open** | `TestAGrantThatCountsAsUsedUpShowsNoMoreThanItPaid` |
 | [3220](3220-a-quote-forgets-a-connectors-limits.md) | B | A quote ignores the `largest` and `max_hold` of a connector that is down, if its wallet has not heard them | an independent trial | **open** | `TestAQuoteKeepsToTheLimitsOfAConnectorThatIsDown` |
-| [3221](3221-an-old-price-after-two-takeovers.md) | A | After two takeovers and a restore, a connector pays out at a price that it had withdrawn | a review | **open** | `TestAPriceThatATakeoverEndedStaysEndedAfterAnother` |
+| [3221](3221-an-old-price-after-two-takeovers.md) | A | After two takeovers and a restore, a connector pays out at a price that it had withdrawn | a review | fixed | `TestAPriceThatATakeoverEndedStaysEndedAfterAnother` |
 | [3240](3240-old-volume-in-a-widened-window.md) | B | After a restore with a widened window, a statement has a transfer that was given up if only the newer volume is moved away | a review | **open** | `TestAnOldVolumeDoesNotSpeakForAnUncommittedEndInAWidenedWindow` |
-| [3260](3260-a-cell-in-another-language.md) | B | A payroll's row with "pauni" in its memo or an ignored column is read as KES | a developer, by reading | **open** | `TestAPayrollWhoseCellNamesACurrencyInAnotherLanguageIsRefused` |
-| [3261](3261-a-scale-in-another-language.md) | B | A payroll with the title "Mishahara kwa maelfu" is paid in units if its currency is stated | a developer, by reading | **open** | `TestAScaleInAnotherLanguageIsRefusedThoughTheCurrencyIsStated` |
-| [3300](3300-the-demo-waits-a-minute.md) | E | The demo stands still for almost a minute in its third scene | a review | **open** | `TestTheDemoEndsInSeconds` |
-| [3301](3301-a-receipt-does-not-verify-after-a-restore.md) | A | A paid sender's receipt does not verify in one simulated restore | the long tests | **open** | `TestAReceiptVerifiesInTheRestoreOfSeed1283` |
-| [3302](3302-a-blame-names-nobody.md) | B | An order's blame names nobody in one simulated change of members | the long tests | **open** | `TestABlameNamesSomebodyInSeed1523` |
+| [3260](3260-a-cell-in-another-language.md) | B | A payroll's row with "pauni" in its memo or an ignored column is read as KES | a developer, by reading | fixed | `TestAPayrollWhoseCellNamesACurrencyInAnotherLanguageIsRefused` |
+| [3261](3261-a-scale-in-another-language.md) | B | A payroll with the title "Mishahara kwa maelfu" is paid in units if its currency is stated | a developer, by reading | fixed | `TestAScaleInAnotherLanguageIsRefusedThoughTheCurrencyIsStated` |
+| [3300](3300-the-demo-waits-a-minute.md) | E | The demo stands still for almost a minute in its third scene | a review | fixed | `TestTheDemo` |
+| [3301](3301-a-receipt-does-not-verify-after-a-restore.md) | B | A paid sender's receipt lacks its committee if a reply overtakes the ledger's stream | the long tests | fixed | `TestAPaidAnswerWaitsForItsCommittee` |
+| [3302](3302-a-blame-names-nobody.md) | B | A refunded order says that its receiver may have been paid, though the last ledger has just said no | the long tests | fixed | `TestTheLastLedgersWordCountsThoughTheDeadlinePassesOnItsWay` |
+| [3402](3402-slow-leader-clock-refuses-orders.md) | B | While a leader's clock is slow, its ledger refuses every order with a UUIDv7 key for good | an independent trial | fixed | `TestALeadersOwnClockDoesNotJudgeAKey` |
+| [3404](3404-backup-to-a-url.md) | B | A backup to a URL reports success, and lands in a local folder | an independent trial | fixed | `TestAURLIsNotTakenForAFolder` |
+| [3410](3410-balancer-closes-an-event-source.md) | B | Behind the guide's own HAProxy, a short outage closes an `EventSource` for good | an independent trial | fixed | `TestAnEventSourceOutlivesAnOutageBehindTheGuidesProxies` |
+| [3411](3411-openapi-lacks-values.md) | B | The OpenAPI document lacks two actions, and most codes of failure | an independent trial | fixed | `TestTheDocumentHasEveryValueThatTheAPICanSend` |
+| [3414](3414-api-behind-nginx.md) | B | Behind nginx, events are held back, and a paid payment is read as `not_found` | an independent trial | fixed | `TestEveryKeyAndNameComesThroughAProxy` |
+| [3415](3415-slow-line-unreadies-a-wallet.md) | D | A line to the leader that is slow, within its bound, makes a wallet fail its health check | an independent trial | fixed | `TestReadinessFollowsTheLedgersBounds` |
+| [3418](3418-a-line-of-totals-in-another-currency.md) | B | A payroll whose last line is "Total,500,USD" is paid in KES | an independent trial | fixed | `TestAPayrollIsNotPaidAgainstItsLineOfTotals` |
+| [3428](3428-customer-pages-the-provider.md) | E | Any customer can make `RelayPaymentsFailing` page its provider | an independent trial | fixed | `TestNoCustomersOrderPagesTheProvider` |
+| [3429](3429-hops-are-printed-without-their-states.md) | E | `relay pay` and the demo print no hop's state if one ledger is slow | an independent trial | fixed | `TestOneSilentLedgerDoesNotHideTheOtherHops` |
+| [3480](3480-no-hop-has-a-verdict.md) | A | An atomic payment stays locked if its committee has lost its log and cannot rule, and no hop has the verdict | a review | limit | `TestAVerdictThatNeedsASilentMembersPrunedYesWaitsForThatMember` |
 
 <!-- lab/bugs/list ends here. -->
