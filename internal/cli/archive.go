@@ -17,7 +17,7 @@ import (
 func archiveCommand() *cobra.Command {
 	group := &cobra.Command{Use: "archive", Short: "Check what a node has moved beyond its horizon", GroupID: GroupFirms, Args: cobra.NoArgs}
 	group.RunE = func(cmd *cobra.Command, _ []string) error { return cmd.Help() } // Or a misspelt task would pass for success.
-	group.AddCommand(verifyArchiveCommand())
+	group.AddCommand(verifyArchiveCommand(), adoptArchiveCommand())
 	return group
 }
 

@@ -124,6 +124,7 @@ func (o *operator) sayProgress(b *protocol.Breaks) {
 	case len(b.Awaited) > 0:
 		o.say("It takes no new payments, since it cannot tell the keys of some that it has lost, and a repeat of one would pay again.")
 		o.say("Find the unpaid and untraced breaks in your own records, and stop their repeats. Then run: relay ledger waive %s --unknown-keys", o.ledger.ID)
+		o.say("If it pools a bank's accounts, and the backup is from before the upgrade, first do the same for the core's postings of the lost time.")
 	case len(b.Unfinished) > 0:
 		o.say("It takes new payments. These connectors may still put back a hop or list a break: %s.", strings.Join(b.Unfinished, ", "))
 	default:
@@ -170,16 +171,23 @@ func (o *operator) explainBreak(x *protocol.Break) string {
 
 func waiveCommand() *cobra.Command {
 	var o operator
-	var unknownKeys bool
+	var unknownKeys, oldKeys bool
 	cmd := &cobra.Command{
-		Use: "waive LEDGER {CONNECTOR... | --unknown-keys}", Short: "Let a restored ledger take new payments without a connector's report", Args: cobra.MinimumNArgs(1),
+		Use: "waive LEDGER {CONNECTOR... | --unknown-keys | --old-keys}", Short: "Let a restored ledger take new payments without a connector's report", Args: cobra.MinimumNArgs(1),
 		Long: `Stop waiting for connectors that are down. Until one of them reports, a lost payment
 that it carried is not found. So the ledger takes only orders whose keys are UUIDv7s
 from over 5 minutes after the restore, and others get "unavailable". With --unknown-keys
-it takes any: a repeat of a lost order then pays again, at the suspense account's cost.`,
+it takes any: a repeat of a lost order then pays again, at the suspense account's cost.
+
+--old-keys needs no restore. It is for an upgraded ledger whose status has "old_keys", since
+the archive's first volumes are gone for good. A key that an earlier release lost may then pay again.`,
 	}
+	cmd.Flags().BoolVar(&oldKeys, "old-keys", false, "take keys that are not UUIDv7s, without checking the archive for those that an earlier release lost")
 	cmd.Flags().BoolVar(&unknownKeys, "unknown-keys", false, "open although the keys of some lost payments are unknown, so that a repeat of one pays again")
 	return o.ledgerCommand(cmd, func(b *protocol.Breaks, connectors []string) error {
+		if oldKeys {
+			return o.waiveOldKeys(len(connectors) > 0 || unknownKeys)
+		}
 		if len(connectors) == 0 && !unknownKeys {
 			return refusal(protocol.Malformed, "name the connectors, or give --unknown-keys")
 		}

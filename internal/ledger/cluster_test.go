@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/ledger/archive"
 	"example.com/relay/internal/ledger/replication"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/segment"
@@ -51,6 +52,7 @@ type cluster struct {
 	replicas  []*host
 	links     map[[2]string]*wireLink
 	trace     hash.Hash
+	editView  func(*archive.View) // If set, it changes what every archive is told of its replica.
 
 	trip, sync time.Duration // The most that a message, or a job, takes.
 	apart      time.Duration // What each message between replicas takes besides.
@@ -209,6 +211,13 @@ func (c *cluster) startWith(h *host, o Options) {
 
 func (c *cluster) run(h *host, replica *Replica) {
 	h.replica, h.err = replica, nil
+	replica.archive.View = func() archive.View {
+		v := replica.archiveView()
+		if c.editView != nil {
+			c.editView(&v)
+		}
+		return v
+	}
 	c.boot(h, replica)
 	life := h.life
 	var tick func()

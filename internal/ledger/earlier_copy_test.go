@@ -3,12 +3,12 @@ package ledger
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"example.com/relay/internal/ledger/book"
 	"example.com/relay/internal/ledger/store"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
 
@@ -215,13 +215,56 @@ func TestALedgerWhoseOwnVolumesLackTheirBeginningRefusesUndatedKeys(t *testing.T
 }
 
 func TestAnOldKeyDoesNotPayAgainWhileItsVolumeIsAway(t *testing.T) {
-	bugs.Open(t, 2945, bugs.Always)
+	t.Parallel()
 	c := forgetful(t, 1, 0).up()
 	c.wantPaidOnce(c.upgradeBadCopies(func(h *host) { must(t, h.disk.Rename("/data/archive/"+h.volumes()[0].Name, "/tape")) }))
 }
 
 func TestAnOldKeyDoesNotPayAgainThoughNoDiskHasIt(t *testing.T) {
-	bugs.Open(t, 2945, bugs.Always)
+	t.Parallel()
 	c := forgetful(t, 1, 0).up()
 	c.wantPaidOnce(c.upgradeBadCopies(func(h *host) { must(t, h.disk.RemoveAll("/data/archive")) }))
+}
+
+func TestTheOperatorMayWaiveOldKeysWhoseVolumesAreGone(t *testing.T) {
+	t.Parallel()
+	for _, replicas := range []int{1, 3} {
+		c := forgetful(t, replicas, 0).up()
+		first := c.upgradeBadCopies(func(h *host) { must(t, h.disk.RemoveAll("/data/archive")) })
+		wallet, waiver := c.member("wallet"), &protocol.Waive{Connector: book.OldKeys}
+		wallet.want(protocol.NotAuthorized, waiver)
+		wallet.want(protocol.Unavailable, transfer(3))
+		wallet.want(protocol.Unavailable, &protocol.Find{Payer: first.Payer, Key: first.Key, Sure: true})
+		c.fill() // Its key has a time.
+		if why := c.leader().replica.Status().OldKeys; !strings.Contains(why, "relay ledger waive L --old-keys") {
+			t.Errorf("its status says %q", why)
+		}
+		c.member("operator").ok(waiver)
+		for key := range 2 {
+			if wallet.ok(transfer(3 + key)); c.leader().replica.Status().OldKeys != "" {
+				t.Error("its status still waits")
+			}
+			c.pass(untilCheckpoint)
+			for _, h := range c.replicas {
+				c.kill(h)
+			}
+			c.up()
+		}
+		wallet.want(protocol.TooOld, transfer(2)) // A key that it has still does not pay again.
+	}
+}
+
+func TestASoundLedgerOfAnEarlierReleaseTakesUndatedKeysAtOnce(t *testing.T) {
+	t.Parallel()
+	c := forgetful(t, 3, 0).up()
+	c.member("wallet").ok(transfer(1))
+	c.payOverTime(30)
+	c.forget()
+	for _, h := range c.replicas {
+		c.kill(h)
+		c.copyWithoutHistory(h, func(*store.Chunk) {})
+		c.directory.Member(h.name).Firm.Serial++
+	}
+	c.up().pass(300 * ms)
+	c.member("wallet").ok(transfer(2))
 }

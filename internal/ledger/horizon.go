@@ -5,10 +5,8 @@ import (
 	"time"
 
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/files"
 	"example.com/relay/internal/ledger/archive"
 	"example.com/relay/internal/ledger/book"
-	"example.com/relay/internal/ledger/roster"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/segment"
 	"example.com/relay/protocol"
@@ -32,28 +30,12 @@ type ageing struct {
 
 func (a *ageing) ticksPerMark() int { return max(int(a.horizon/marksPerHorizon/TickEvery), 2) }
 
-// inheritedFile is beside a store that began empty until its archive has been sorted out, which may be some starts after it caught up.
-const inheritedFile = "inherited"
-
-// markInherited returns what archive.Options.Inherited describes.
-func (d *disk) markInherited(unfilled bool) (string, error) {
-	marked, err := d.has(currentDir, inheritedFile)
-	if err != nil || !marked && !unfilled {
-		return "", err
-	}
-	path := d.path(currentDir, inheritedFile)
-	if unfilled {
-		err = files.Touch(d.fs, path)
-	}
-	return path, err
-}
-
-func (r *Replica) startAgeing(c *config.Node, limits segment.Limits, inherited string) {
+func (r *Replica) startAgeing(c *config.Node, limits segment.Limits) {
 	floor := r.book.Floor().Cursor
 	r.ageing = ageing{limits: limits, floors: [2]uint64{floor, floor}}
 	r.setHorizon(c)
 	r.archive = archive.New(archive.Options{
-		Disk: r.fs, Folder: c.ArchiveFolder(), Make: c.Archive == "", Ledger: r.ledger.ID, Out: &r.out, View: r.archiveView, Inherited: inherited,
+		Disk: r.fs, Folder: c.ArchiveFolder(), Make: c.Archive == "", Ledger: r.ledger.ID, Out: &r.out, View: r.archiveView,
 		Damaged: func(err error) {
 			if !r.group.SoleCopy() { // That needs nothing that is in it.
 				r.store.Fail(err)
@@ -69,12 +51,12 @@ func (r *Replica) setHorizon(c *config.Node) {
 }
 
 func (r *Replica) archiveView() archive.View {
-	v := archive.View{Log: r.store.Log(), From: r.store.From(), Eras: r.book.Eras(), Dawn: r.book.Dawn(), Signer: segment.Signer{Firm: new(protocol.Entry), Key: r.key}}
+	v := archive.View{Log: r.store.Log(), From: r.store.From(), Eras: r.book.Eras(), Committed: r.book.History().Committed(), Signer: segment.Signer{Firm: new(protocol.Entry), Key: r.key}}
 	if len(v.Eras) > 0 { // A restore keeps the first.
-		v.Signer.History, v.Signer.Reticent = v.Eras[0].ID.String(), r.group.Revision() < roster.StrictBook
+		v.Signer.History = v.Eras[0].ID.String()
 	}
 	if era := v.Eras.Current(); era.Restored() {
-		v.Signer.Era, v.Exact = era.ID.String(), r.book.History().Exact()
+		v.Signer.Era = era.ID.String()
 	}
 	if self := r.directory.Member(r.name); self != nil {
 		v.Signer.Firm = self.Firm

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"fmt"
 	"log/slog"
 	"time"
 
@@ -18,14 +19,23 @@ type keySearch struct {
 	beginning *book.Beginning // Nil until it has read a record.
 	missed    bool            // It has found a key that has no digest.
 	gap       bool            // It has found that the archive lacks the history's beginning.
+	cleared   bool            // It has read far enough to tell.
+	stuck     bool            // The last read found no volume.
 	found     *book.Recovered // Waits for an entry.
 	proposed  uint64          // The index of the last.
-	retryAt   int             // A tick. It is zero until a read has failed.
+	retryAt   int             // A tick,
+	warnAt    int             // as is that of the last warning.
 }
+
+const warnOfSearchEvery = int(10 * time.Second / TickEvery)
 
 func (l *leader) searchForLostKeys(now protocol.Instant) {
 	s := &l.keySearch
 	unproven, owed := l.book.Unproven()
+	if unproven && l.ticks >= s.warnAt+warnOfSearchEvery && l.oldKeys() != "" {
+		s.warnAt = l.ticks
+		slog.Warn("orders whose keys are not UUIDv7s get \"unavailable\" until the ledger has checked that it has its oldest keys", "it", l.oldKeys())
+	}
 	switch {
 	case !unproven, s.reading, l.ticks < s.retryAt, s.proposed > l.book.History().Head().Index:
 	case s.found == nil && s.after < l.store.From():
@@ -51,11 +61,8 @@ func (l *leader) readOldKeys() {
 		if s.reading = false; l.leader != l || refusal == protocol.Busy {
 			return
 		}
-		if refusal != protocol.OK {
-			if s.retryAt == 0 {
-				slog.Warn("the ledger cannot check that it has its oldest keys until the archive's first volumes are back", "after", s.after)
-			}
-			s.retryAt = l.ticks + int(10*time.Second/TickEvery)
+		if s.stuck = refusal != protocol.OK; s.stuck {
+			s.retryAt = l.ticks + int(time.Second/TickEvery)
 			return
 		}
 		l.searchPage(page)
@@ -85,7 +92,7 @@ func (l *leader) searchAtHand() {
 		s.beginning.Count(e)
 	}
 	s.found = &book.Recovered{Keys: settled.Digests{Last: s.after}, Done: true}
-	if s.gap = s.beginning.Short(); s.gap {
+	if s.cleared, s.gap = true, s.beginning.Short(); s.gap {
 		s.found.Keys.Last = protocol.Present
 		slog.Error("an earlier release lost the beginning of the history, with its keys: from now on a new order's key must be a UUIDv7")
 	}
@@ -105,7 +112,7 @@ func (l *leader) searchPage(page []*settled.Record) {
 	// What a copy lacks comes before its first digest, and before any record that it has had.
 	first, digests := l.store.FirstDigest().Last, l.store.Undigested(page)
 	done := (s.after >= l.store.From() || first != 0 && s.after >= first) && s.beginning != nil && !s.beginning.Short()
-	if done || len(digests) > 0 {
+	if s.cleared = s.cleared || done; done || len(digests) > 0 {
 		s.found = &book.Recovered{Keys: settled.Digests{Last: s.after, Data: digests}, Done: done}
 	}
 	if len(digests) > 0 {
@@ -115,13 +122,39 @@ func (l *leader) searchPage(page []*settled.Record) {
 	}
 }
 
-// mayBeLost refuses an order under an unknown key that has no time, but only on a ledger that has been shown to lack some such keys.
+// undatedKeys is the answer for an unknown key that has no time. It is OK only once the ledger has been shown to have all such keys.
+func (l *leader) undatedKeys() protocol.Refusal {
+	s := &l.keySearch
+	forNow, forGood := l.book.LacksKeys()
+	switch unproven, _ := l.book.Unproven(); {
+	case forGood, unproven && s.gap:
+		return protocol.TooOld
+	case forNow, unproven && (!s.cleared || s.missed):
+		return protocol.Unavailable
+	}
+	return protocol.OK
+}
+
+// oldKeys says what such keys wait for, and what ends that. It is empty if they do not wait.
+func (l *leader) oldKeys() string {
+	_, owed := l.book.Unproven()
+	s := &l.keySearch
+	switch {
+	case l.undatedKeys() != protocol.Unavailable:
+		return ""
+	case !owed && (s.stuck || s.missed):
+		return "waits for every listed replica to run this release: start or remove those that do not"
+	case s.stuck:
+		return fmt.Sprintf("waits for the volume with the cursor %d: bring it back to any replica's archive, or if it is gone for good, run: relay ledger waive %s --old-keys", s.after+1, l.ledger.ID)
+	}
+	return fmt.Sprintf("is reading the archive, and has come to the cursor %d of at most %d", s.after, l.book.Cursor())
+}
+
+// mayBeLost gives that answer to an order.
 func (l *leader) mayBeLost(c *caller, command wire.Value) protocol.Refusal {
-	refusal := protocol.Unavailable
-	if forNow, forGood := l.book.LacksKeys(); forGood || l.keySearch.gap {
-		refusal = protocol.TooOld
-	} else if unproven, _ := l.book.Unproven(); !forNow && !(unproven && l.keySearch.missed) {
-		return protocol.OK
+	refusal := l.undatedKeys()
+	if refusal == protocol.OK {
+		return refusal
 	}
 	slot := c.orderSlot(command)
 	if m, ok := command.(*protocol.Transfer); ok {

@@ -10,9 +10,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/relay/internal/ledger/archive"
 	"example.com/relay/internal/ledger/replication"
 	"example.com/relay/internal/segment"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/memdisk"
 	"example.com/relay/protocol"
 )
@@ -54,20 +54,25 @@ func TestAVouchAloneDoesNotLetAMovedMajorityServe(t *testing.T) {
 
 func TestAnOldVolumeDoesNotSpeakForTheUncommittedEndOfABackup(t *testing.T) {
 	t.Parallel()
-	restoreWithUncommitted(t, 1, RestoreOptions{})
+	restoreWithUncommitted(t, 1, RestoreOptions{}, false)
 }
 
 func TestAnOldVolumeDoesNotSpeakForAnUncommittedEndThatIsLongerThanIt(t *testing.T) {
 	t.Parallel()
-	restoreWithUncommitted(t, 12, RestoreOptions{})
+	restoreWithUncommitted(t, 12, RestoreOptions{}, false)
 }
 
 func TestAnOldVolumeDoesNotSpeakForAnUncommittedEndInAWidenedWindow(t *testing.T) {
-	bugs.Open(t, 3240, bugs.Always)
-	restoreWithUncommitted(t, 12, RestoreOptions{LostSince: 1})
+	t.Parallel()
+	restoreWithUncommitted(t, 12, RestoreOptions{LostSince: 1}, false)
 }
 
-func restoreWithUncommitted(t *testing.T, transfers int, o RestoreOptions) {
+func TestAnOldVolumeDoesNotSpeakForAnUncommittedEndAfterAnEarlierReleasesRestore(t *testing.T) {
+	t.Parallel()
+	restoreWithUncommitted(t, 12, RestoreOptions{LostSince: 1}, true)
+}
+
+func restoreWithUncommitted(t *testing.T, transfers int, o RestoreOptions, unrecorded bool) {
 	c := forgetful(t, 3, 0).up()
 	c.payOverTime(5)
 	deposed := c.leader()
@@ -90,6 +95,9 @@ func restoreWithUncommitted(t *testing.T, transfers int, o RestoreOptions) {
 		must(t, err)
 	}
 	old := c.replicas[1].volumes()
+	if unrecorded { // Such a restore did not say where the backup's committed entries ended.
+		c.editView = func(v *archive.View) { v.Committed = nil }
+	}
 	c.up()
 	for _, name := range append([]string{"carol"}, colluders...) {
 		c.member(name).ok(&protocol.Reconciled{Era: era.ID, Finished: true})

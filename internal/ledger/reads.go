@@ -167,6 +167,9 @@ func (l *leader) read(c *caller, request wire.Value, in source, now protocol.Ins
 			*work += e.Attempt
 			return new(c.view(e, l.book)), protocol.OK
 		}
+		if m.Sure && m.Time == 0 && l.undatedKeys() != protocol.OK {
+			return nil, l.undatedKeys() // An earlier release may have lost its key.
+		}
 		if !m.Sure && l.book.Floor().Passed(m.Time) {
 			return nil, protocol.TooOld // The slot is empty, and will stay so.
 		}

@@ -56,7 +56,7 @@ func (r *Replica) awaitsInformants() bool { return len(r.informants()) > 0 }
 
 // awaitsOperator reports whether a shut ledger has lost a payment whose key it cannot hold back. Only the operator can take that risk.
 func (r *Replica) awaitsOperator() bool {
-	return r.book.Window().Awaits(reconcile.UnknownKeys) &&
+	return r.lostUnmarked() || r.book.Window().Awaits(reconcile.UnknownKeys) &&
 		r.book.Breaks().HidesKeys(func(b *protocol.Break) bool {
 			return b.Payer != "" && !r.directory.Is(b.Payer, config.Connector) && r.book.Escrow(b.Escrow, false) == nil
 		})

@@ -50,6 +50,7 @@ type Replica struct {
 	greeted   map[string]bool
 	announced uint64          // The term in which the greeted were last told.
 	founding  uint64          // The term in which it proposed the first era.
+	dating    uint64          // And that in which it first gave a restored log a time.
 	fragile   bool            // What it last said of that, as a leader.
 	lone      bool            // And of being the only voter.
 	markUsed  bool            // It has looked for the mark of a first start, since the ledger had an era.
@@ -115,17 +116,13 @@ func (r *Replica) start(c *config.Node, fs vfs.FS, o Options) error {
 	if err == nil {
 		first, err = r.firstStart()
 	}
-	var inherited string
-	if err == nil {
-		inherited, err = r.markInherited(block.Past.Unfilled && !first)
-	}
 	if err != nil {
 		_ = r.Close() // The first error is the one that matters.
 		return fmt.Errorf("opening %s: %w", r.root, err)
 	}
 	r.leap.boot = r.recallBoot(o.Boot)
 	r.store.Retention = c.Retention.Duration
-	r.startAgeing(c, o.Segments, inherited)
+	r.startAgeing(c, o.Segments)
 	if o.Vouched && block.Past.Unfilled {
 		slog.Warn("a disk that began empty cannot be vouched for until it has caught up")
 		o.Vouched = false
@@ -356,7 +353,7 @@ func (r *Replica) checkLeading() {
 	if !r.group.Alone() { // It may have been, and may be again.
 		r.leap, r.lag = leapGuard{boot: r.leap.boot}, lag{}
 	}
-	leading := r.group.Leading() && r.inEra() && r.trustsClock()
+	leading := r.group.Leading() && r.inEra() && r.trustsClock() && r.datesEra()
 	// A follower announces each new term too: its callers' links to the winner may be dead.
 	if leading == (r.leader != nil) && r.announced == r.group.Term() {
 		return

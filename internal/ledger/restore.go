@@ -12,7 +12,6 @@ import (
 	"example.com/relay/internal/ledger/era"
 	"example.com/relay/internal/ledger/roster"
 	"example.com/relay/protocol"
-	"example.com/relay/protocol/wire"
 )
 
 // RestoreOptions are what an operator tells a restore.
@@ -84,7 +83,7 @@ func (b *backup) replay() error {
 			continue
 		}
 		heads, committed = append(heads, b.end()), max(committed, e.Committed)
-		if e.Era != nil || lone && b.log.End().Index >= since {
+		if e.Era != nil && e.Now == 0 || lone && b.log.End().Index >= since { // An era with a time is only prolonged.
 			committed = index
 		}
 	}
@@ -163,5 +162,7 @@ const slowSkip = 256
 // begin adds an era to the log. That cannot be left to the next leader, which may be a replica that has only copied this one.
 func (b *backup) begin(e *era.Beginning, seed protocol.Hash) error {
 	_, reign := draw(seed, 0)
-	return b.beginHistory(binary.BigEndian.Uint64(seed[:]), wire.Encode(&book.Entry{Reign: reign, Era: e}), roster.Listed(b.directory, b.ledger.ID).First())
+	var w book.Writer
+	w.Add(&book.Command{Body: &era.Backup{Era: e.ID, Committed: b.sure.Cursor, Earlier: b.book.Earlier()}})
+	return b.beginHistory(binary.BigEndian.Uint64(seed[:]), w.Finish(book.Entry{Reign: reign, Era: e}), roster.Listed(b.directory, b.ledger.ID).First())
 }

@@ -58,6 +58,10 @@ type Status struct {
 	ArchiveFault string        `json:"archive_fault,omitempty"`
 	ArchiveLacks bool          `json:"archive_lacks,omitempty"`
 	Unsaved      settled.Sizes `json:"unsaved_bytes"` // Of history that is still only in its log, or has no index on disk.
+	// UnprovenVolumes counts those of an earlier release that it needs and does not read. "relay archive adopt" lists them.
+	UnprovenVolumes int `json:"unproven_volumes,omitempty"`
+	// OldKeys says what orders whose keys are not UUIDv7s are waiting for, and what ends that. Only a leader knows.
+	OldKeys string `json:"old_keys,omitempty"`
 	// Conservation: Issued, net of what was redeemed, equals Available plus Held.
 	Issued    protocol.Amount `json:"issued"`
 	Available protocol.Amount `json:"available"`
@@ -70,6 +74,7 @@ func (r *Replica) Status() Status {
 	s.DiskFull = r.gauge.Level != space.Ample
 	s.Unsaved = r.store.Unsaved()
 	s.Floor, s.Archived, s.ArchiveLacks = r.book.Floor().Cursor, r.store.From(), r.archive.Lacking()
+	s.UnprovenVolumes = r.archive.Unproven()
 	if fault := r.archive.Fault(); fault != nil {
 		s.ArchiveFault = fault.Error()
 	}
@@ -91,7 +96,7 @@ func (r *Replica) Status() Status {
 	}
 	if r.leader != nil {
 		s.Lacks = r.leader.witnesses.refused()
-		s.Stranded = r.leader.asker.Stranded()
+		s.Stranded, s.OldKeys = r.leader.asker.Stranded(), r.leader.oldKeys()
 		for _, c := range r.leader.watchers.behind {
 			s.Behind, s.Lag = s.Behind+1, max(s.Lag, s.Cursor-min(c.stream.cursor, s.Cursor))
 		}

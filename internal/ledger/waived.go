@@ -28,14 +28,22 @@ func (l *leader) notBefore(c *caller, command wire.Value) protocol.Instant {
 
 func (r *Replica) doubtsKey(keyTime protocol.Instant) bool {
 	w := r.book.Window()
-	if !w.Restored() || w.Finished || keyTime > w.Began.Add(maxKeyLead+settled.KeyLead) {
+	// An earlier release may have taken a key of any time.
+	if !w.Restored() || w.Finished || keyTime > w.Began.Add(maxKeyLead+settled.KeyLead) && !r.book.History().LostEarlier() {
 		return false
 	}
 	return slices.ContainsFunc(r.connectors(), w.MayHideKeys)
 }
 
+// lostUnmarked reports whether a restore may have lost payments that a bank's core has posted, and cannot recognise.
+// An earlier release left no mark of an order there, so its repeat would be credited again. Only the operator can take that risk.
+func (r *Replica) lostUnmarked() bool { return r.book.History().LostEarlier() && r.book.Pooled() }
+
 // doubtsOrder reports whether a wallet's command would begin or end an attempt under such a key. A repeat is still told what is in its slot.
 func (l *leader) doubtsOrder(c *caller, command wire.Value) bool {
+	if m, prepares := command.(*protocol.Prepare); prepares && l.lostUnmarked() { // The ledger may have opened before it had the pool again.
+		return l.book.Escrow(m.On(l.ledger.ID), false) == nil
+	}
 	slot := c.orderSlot(command)
 	return slot != nil && l.doubtsKey(slot.Time) && l.book.Escrow(slot.On(l.ledger.ID), false) == nil
 }

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"example.com/relay/internal/ledger/reconcile"
+	"example.com/relay/internal/ledger/store"
 	"example.com/relay/protocol"
 )
 
@@ -65,5 +67,92 @@ func TestALeadersOwnClockDoesNotJudgeAKey(t *testing.T) {
 		if c.leader() != leader {
 			t.Fatal("another replica leads")
 		}
+	}
+}
+
+func TestASlowClockAtARestoreDoesNotEndTheLostWindowEarly(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(6) { // In some, the slow machine leads.
+		c := newCluster(t, 3, seed).up()
+		c.pay(1)
+		c.pass(time.Second)
+		backup := c.replicas[0].backUp()
+		c.now = c.now.Add(3 * time.Hour)
+		c.pass(5 * time.Second)
+		order := escrow(protocol.Universal, protocol.SlotOf("1", uuidAt(c.now)), "carol", c.now.Add(time.Hour))
+		c.member("wallet").ok(order)
+		c.replicas[0].skew = -2 * time.Hour
+		lostAt, era := c.now, c.restore(backup, RestoreOptions{})
+		for _, name := range c.up().leader().replica.connectors() {
+			c.member("operator").ok(&protocol.Waive{Era: era.ID, Connector: name})
+		}
+		c.pass(time.Second)
+		c.member("wallet").want(protocol.Unavailable, order)
+		if b := c.leader().replica.book; !b.Eras().Lost(lostAt) || !b.Window().Covers(&order.Terms) {
+			t.Errorf("the lost window ends %v before a lost payment", lostAt.Sub(b.Eras().Current().Began))
+		}
+	}
+}
+
+// restoreEarlier restores a lone replica from a copy of its disk that says nothing of its revision, as in an earlier format.
+func (c *cluster) restoreEarlier(earlier bool) protocol.EraID {
+	c.pass(untilCheckpoint)
+	h := c.leader()
+	if c.kill(h); earlier {
+		c.copyWithoutHistory(h, func(*store.Chunk) {})
+	}
+	era := c.restore(h.backUp(), RestoreOptions{})
+	c.up()
+	return era.ID
+}
+
+func TestAfterARestoreOfAnEarlierReleasesBackupNoKeyIsProvablyNew(t *testing.T) {
+	t.Parallel()
+	for earlier, want := range map[bool]protocol.Refusal{false: protocol.OK, true: protocol.Unavailable} {
+		c := newCluster(t, 1, 0).up()
+		c.pay(1)
+		era := c.restoreEarlier(earlier)
+		for _, name := range c.leader().replica.connectors() {
+			c.member("operator").ok(&protocol.Waive{Era: era, Connector: name})
+		}
+		c.pass(time.Second)
+		order := escrow(protocol.Universal, protocol.SlotOf("1", uuidAt(c.now.Add(time.Hour))), "2", c.now.Add(time.Minute))
+		c.member("wallet").want(want, order)
+		c.member("operator").ok(&protocol.Waive{Era: era, Connector: reconcile.UnknownKeys})
+		c.member("wallet").ok(order)
+	}
+}
+
+func TestABanksLedgerThatLosesWhatAnEarlierReleasePaidWaitsForItsOperator(t *testing.T) {
+	t.Parallel()
+	for name, row := range map[string]struct{ earlier, pooledBefore, pooledAfter, waits bool }{
+		"no pool":              {true, false, false, false},
+		"this release's":       {false, true, true, false},
+		"a pool":               {true, true, true, true},
+		"a pool that was lost": {true, false, true, true},
+	} {
+		c, pool := newCluster(t, 1, 0).up(), &protocol.Pool{Account: "pool", Prefix: "254"}
+		if c.pay(1); row.pooledBefore {
+			c.member("wallet").ok(pool)
+		}
+		c.restoreEarlier(row.earlier)
+		c.pass(untilCheckpoint)
+		era := c.restoreEarlier(false) // A later restore does not end the wait.
+		for _, name := range c.leader().replica.connectors() {
+			c.member(name).ok(&protocol.Reconciled{Era: era, Finished: true})
+		}
+		if c.pass(time.Second); row.pooledAfter {
+			c.member("wallet").ok(pool)
+		}
+		order, r := escrow(protocol.Universal, slot("1", "wage"), "2", c.now.Add(time.Minute)), c.leader().replica
+		var reply *protocol.Reply
+		c.member("wallet").do(order, func(r *protocol.Reply) { reply = r })
+		c.pass(time.Second)
+		if paid := reply != nil && reply.Refusal == protocol.OK; paid == row.waits || (r.Status().Waiver == "relay ledger waive L --unknown-keys") != row.waits {
+			t.Errorf("with %s, an order gets %+v, and the status says %q", name, reply, r.Status().Waiver)
+		}
+		c.member("operator").ok(&protocol.Waive{Era: era, Connector: reconcile.UnknownKeys})
+		c.pass(time.Second)
+		c.member("wallet").ok(order)
 	}
 }

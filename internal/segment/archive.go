@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 	"strings"
 	"time"
@@ -108,9 +107,8 @@ type Signer struct {
 	Firm *protocol.Entry
 	Key  protocol.PrivateKey
 	// History tells the subject's present history from another that the firm has begun under the same name, such as a trial.
-	// It follows the subject in a seal, unless Reticent is set for the sake of older programs.
-	History  string
-	Reticent bool
+	// It follows the subject in a seal. Before format 4.2 it did not.
+	History string
 	// Era, unless empty, follows that in turn, and says after which restore the volume was sealed.
 	Era string
 }
@@ -118,7 +116,7 @@ type Signer struct {
 const inHistory, inEra = " in the history ", ", era "
 
 func (s *Signer) qualify(subject string) string {
-	if s.History == "" || s.Reticent {
+	if s.History == "" {
 		return subject
 	}
 	if s.Era == "" {
@@ -172,55 +170,17 @@ func (a *Archive) ownSeal(d folder, name string, by Signer) (*seal, error) {
 	return s, err
 }
 
-// CheckSeal refuses a volume of another history, or one that another firm has sealed, unless this one has no signed entry.
+// CheckSeal refuses a volume of another history, one that nothing ties to this one, or one that another firm has sealed,
+// unless this one has no signed entry.
 func (a *Archive) CheckSeal(v Volume, reader Signer) error {
-	_, err := a.ownSeal(a.within(v.Name), v.Name, reader)
+	_, err := a.provenSeal(v, reader)
 	return err
-}
-
-// EraOf returns the Era of a volume's signer, and whether the seal would have named one.
-func (a *Archive) EraOf(v Volume) (era string, told bool, _ error) {
-	s, err := a.within(v.Name).readSeal(v.Name)
-	if err != nil {
-		return "", false, err
-	}
-	_, era, _ = strings.Cut(s.Subject, inEra)
-	return era, strings.Contains(s.Subject, inHistory), nil
-}
-
-// SetAsideNameless moves the volumes whose seals name no history into a folder within the archive, and returns how many there were.
-func (a *Archive) SetAsideNameless(name string) (moved int, _ error) {
-	volumes, err := a.Volumes()
-	if err != nil {
-		return 0, err
-	}
-	aside := a.within(name)
-	for _, v := range volumes {
-		s, err := a.within(v.Name).readSeal(v.Name)
-		if errors.Is(err, ErrDamaged) || errors.Is(err, fs.ErrNotExist) || err == nil && strings.Contains(s.Subject, inHistory) {
-			continue // One with no sound seal is never read.
-		}
-		if err == nil {
-			err = files.MakeDir(a.disk, aside.dir)
-		}
-		if err == nil {
-			err = a.disk.Rename(a.path(v.Name), aside.path(v.Name))
-		}
-		if err != nil {
-			return moved, err
-		}
-		moved++
-	}
-	if moved == 0 {
-		return 0, nil
-	}
-	return moved, errors.Join(files.SyncDir(a.disk, aside.dir), files.SyncDir(a.disk, a.dir))
 }
 
 // Open returns a volume that passes CheckSeal, as a log that can only be read, and must be closed.
 func (a *Archive) Open(v Volume, reader Signer) (*Log, error) {
 	d := a.within(v.Name)
-	s, err := a.ownSeal(d, v.Name, reader)
+	s, err := a.provenSeal(v, reader)
 	if err != nil {
 		return nil, err
 	}

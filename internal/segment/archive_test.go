@@ -296,8 +296,8 @@ func TestAVolumeThatIsMadeAgainAfterARestoreNamesTheNewEra(t *testing.T) {
 		}
 		m.compareAll(t, a)
 		for _, v := range must(a.Volumes()) {
-			if era, told, err := a.EraOf(v); era != by.Era || !told || err != nil {
-				t.Errorf("%s names the era %q and not %q: %v", v.Name, era, by.Era, err)
+			if p, err := a.ProvenanceOf(v, by); p.Era != by.Era || !p.Named || err != nil {
+				t.Errorf("%s names the era %q and not %q: %v", v.Name, p.Era, by.Era, err)
 			}
 		}
 	}

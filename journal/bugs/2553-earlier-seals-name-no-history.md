@@ -4,7 +4,7 @@
 - Class: B
 - Takes: a replica that comes back on the disk of a trial from before format 4.2
 - Found by: a review
-- Tests: `TestATrialsArchiveThatAnEarlierReleaseSealedIsNotTakenForTheLedgers`, `TestALedgerThatWasFoundedWithAFastClockDisownsNoLaterRecord`
+- Tests: `TestATrialsArchiveThatAnEarlierReleaseSealedIsNotTakenForTheLedgers`
 
 **How it showed.** It was what remained of [2501](2501-trial-archive-believed.md). Once the replica led, an account's history had the trial's payments. The test writes the earlier kind of seal with today's code. It was not shown on separate processes.
 
@@ -19,3 +19,5 @@ We first meant to follow the volumes' digests to the replica's own. But each rep
 **Cost.** None in format.
 
 The limit is open as [2792](2792-later-trials-archive-believed.md).
+
+**Since then** the fix of [2950](2950-trials-archive-taken-over-before-the-upgrade.md) has replaced this rule. No nameless volume is read until it is proven.

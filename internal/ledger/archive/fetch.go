@@ -38,15 +38,18 @@ func (s *span) Code(c *wire.Coder) { c.Fields(&s.After, &s.Last) }
 type Lent struct {
 	Nonce uint64
 	Piece segment.Piece
+	// The first piece says in which era the lender has proven the volume, and whether only by its operator's word.
+	Era     protocol.EraID
+	Vouched bool
 }
 
-func (m *Lent) Code(c *wire.Coder) { c.Fields(&m.Nonce, &m.Piece) }
+func (m *Lent) Code(c *wire.Coder) { c.Fields(&m.Nonce, &m.Piece, &m.Era, &m.Vouched) }
 
 // A fetch goes round the peers, and stays with each for as long as that has something.
 type fetch struct {
 	peers  []string // Those that are left. The first is being asked.
 	skip   []string // Its volumes that were of no use.
-	volume string   // The one that it last lent a piece of.
+	offer  *Lent    // The first piece of the volume that it last lent.
 	want   Want
 	waited int // In ticks.
 }
@@ -59,6 +62,9 @@ func (k *Keeper) askPeer(at segment.Place) {
 			return // Those have been moved away from every replica.
 		}
 		k.stage, k.rest = resting, restTicks
+		if k.unproven > 0 {
+			k.complain(`some volumes of an earlier release are not read, since nothing shows that they are this ledger's: bring back any later ones that were moved away, or else run "relay archive adopt"`, k.lacks)
+		}
 		k.complain("the archive has never had some cursors, and no other replica has them now: bring those volumes here, or if they are safe elsewhere, remove the file "+lacksFile, k.lacks)
 		return
 	}
@@ -79,7 +85,7 @@ func (k *Keeper) nextPeer() {
 // skipVolume asks the same peer for its others.
 func (k *Keeper) skipVolume() {
 	f := &k.fetch
-	if f.skip = append(f.skip, f.volume); len(f.skip) > maxSpans {
+	if f.skip = append(f.skip, f.offer.Piece.Volume); len(f.skip) > maxSpans {
 		k.nextPeer()
 		return
 	}
@@ -99,7 +105,7 @@ func (k *Keeper) hearLent(m *Lent) {
 	if m.Nonce != k.fetch.want.Nonce {
 		return
 	}
-	first, signer := asked.Volume == "", k.View().Signer
+	first, v := asked.Volume == "", k.View()
 	if !first && p.Place != asked {
 		k.skipVolume()
 		return
@@ -108,11 +114,26 @@ func (k *Keeper) hearLent(m *Lent) {
 		k.nextPeer()
 		return
 	}
-	k.stage, k.busy, k.fetch.volume = working, 0, p.Volume
-	if p.Next.Volume == "" {
-		k.fetched = p.Volume
+	if k.stage, k.busy = working, 0; first {
+		k.fetch.offer = m
 	}
-	k.Out.Do(func() (any, error) { return stored{p.Next, k.shelf.Put(p, first, signer)}, nil })
+	offer := k.fetch.offer
+	k.Out.Do(func() (any, error) { return k.store(&v, offer, p), nil })
+}
+
+// store is that job. A volume that is here already, and only unproven, is not copied again.
+func (k *Keeper) store(v *View, offer *Lent, p *segment.Piece) stored {
+	first := p == &offer.Piece
+	if first {
+		if adopted, err := k.adoptOffered(v, offer); adopted || err != nil {
+			return stored{err: err}
+		}
+	}
+	err := k.shelf.Put(p, first, v.Signer)
+	if err == nil && p.Next.Volume == "" {
+		_, err = k.adoptOffered(v, offer)
+	}
+	return stored{p.Next, err}
 }
 
 func (k *Keeper) hearStored(m stored) {
@@ -127,6 +148,7 @@ func (k *Keeper) hearStored(m stored) {
 	case m.next.Volume != "":
 		k.askPeer(m.next)
 	default:
+		k.fetched = k.fetch.offer.Piece.Volume
 		if i := slices.Index(k.damaged[:k.accounted], k.fetched); i >= 0 { // That has been set aside.
 			k.damaged, k.accounted = slices.Delete(k.damaged, i, i+1), k.accounted-1
 		}
@@ -146,8 +168,10 @@ func (k *Keeper) lend(peer string, m *Want) {
 			if !overlaps(v, m.Lacks) || slices.Contains(m.Skip, v.Name) || r.shelf.CheckSeal(v, r.view.Signer) != nil {
 				continue
 			}
-			if piece, err := r.shelf.Lend(segment.Place{Volume: v.Name}, pieceBytes); err == nil {
+			p, unread := r.view.proofOf(r.shelf, v)
+			if piece, err := r.shelf.Lend(segment.Place{Volume: v.Name}, pieceBytes); err == nil && unread == nil {
 				answer.Piece = piece
+				answer.Era, answer.Vouched = r.view.claim(p)
 				return protocol.OK
 			}
 		}

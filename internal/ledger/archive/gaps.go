@@ -67,31 +67,34 @@ func (k *Keeper) absent(v *View, spans []span, damaged []string) ([]span, error)
 	})), err
 }
 
-func overlaps(v segment.Volume, spans []span) bool {
-	return slices.ContainsFunc(spans, func(s span) bool { return v.After < s.Last && s.After < v.Last })
+func overlaps(v segment.Volume, spans []span) bool { return span{v.After, v.Last}.meets(spans) }
+
+func (s span) meets(spans []span) bool {
+	return slices.ContainsFunc(spans, func(other span) bool { return s.After < other.Last && other.After < s.Last })
 }
 
-// account brings those files up to date, in a job, and returns what is lacking. It is given the damaged volumes, and those of them that were newly found.
-func (k *Keeper) account(v *View, damaged, found []string) (lacks []span, _ error) {
+func (s span) empty() bool { return s.Last <= s.After }
+
+// account brings those files up to date, in a job, and returns what is lacking. It is given the damaged volumes, those of them that were newly found, and the unproven.
+func (k *Keeper) account(v *View, damaged, found []string, suspects []suspect) (lacks []span, _ error) {
 	had, errHad := k.readSpans(throughFile)
 	lacked, err := k.readSpans(lacksFile)
 	if err := errors.Join(errHad, err); err != nil {
 		return nil, err
 	}
-	ours := len(had) > 1 && had[1] == historyLine(v.Eras)
-	if len(had) == 1 { // An earlier release wrote it.
-		volumes, err := k.shelf.Volumes()
-		if err != nil {
-			return nil, err
-		}
-		ours = !slices.ContainsFunc(volumes, v.predates)
-	}
+	// With one line, an earlier release wrote it, and it may be as foreign as the volumes.
+	ours := len(had) > 1 && had[1] == historyLine(v.Eras) || len(had) == 1 && len(suspects) == 0
 	var through uint64
 	if lacks = slices.Clone(lacked); ours {
 		through = clip(had[0].Last, v.Eras)
 	}
 	if through < v.From {
 		lacks = append(lacks, span{through, v.From})
+	}
+	for _, s := range suspects {
+		if !s.meets(lacks) {
+			lacks = append(lacks, s.span)
+		}
 	}
 	if len(lacks)+len(found) > 0 {
 		volumes, err := v.list(k.shelf)

@@ -34,22 +34,18 @@ type Options struct {
 	Ledger string
 	Out    *node.Outbox
 	View   func() View
-	// Inherited is the path of a file which says that the replica's store began empty, so that any archive was another store's.
-	// It is empty if there is none, and once the archive has been sorted out.
-	Inherited string
 	// Damaged is told that a segment cannot leave, since it is not what was written.
 	Damaged func(error)
 }
 
 // A View is what a job needs to know of its replica.
 type View struct {
-	Log    *segment.Log
-	From   uint64 // The last cursor that is not at hand.
-	Eras   protocol.Lineage
-	Exact  []protocol.EraID // Those whose lost windows were surely not widened.
-	Signer segment.Signer
-	Peers  []string
-	Dawn   protocol.Instant // No record is earlier.
+	Log       *segment.Log
+	From      uint64 // The last cursor that is not at hand.
+	Eras      protocol.Lineage
+	Committed map[protocol.EraID]uint64 // As in era.Backup.
+	Signer    segment.Signer
+	Peers     []string
 }
 
 // Progress is how far the replica has come.
@@ -84,6 +80,8 @@ type Keeper struct {
 	missedFor   int      // In ticks. A volume may be away for only a moment.
 	damaged     []string // Volumes that reads have found so. They are fetched again, as if they had never been here.
 	accounted   int      // How many of those the last job knew of.
+	surveyed    bool     // A job has proven what it could of the volumes,
+	unproven    int      // and has left so many that are needed.
 	fetch       fetch
 	fetched     string // The last volume. To be offered it again shows that it was no help.
 	reads       reads
@@ -92,7 +90,7 @@ type Keeper struct {
 // New touches no file.
 func New(o Options) *Keeper {
 	k := &Keeper{Options: o, shelf: segment.NewArchive(o.Disk, o.Folder, Subject(o.Ledger))}
-	if k.reads.reader.shelf = k.shelf; !o.Make || o.Inherited != "" {
+	if k.reads.reader.shelf = k.shelf; !o.Make {
 		k.stage = resting // So that a folder that is wrong is reported before it is needed.
 	}
 	return k
@@ -113,6 +111,9 @@ func (k *Keeper) stuck() bool { return k.stage == working && k.busy >= stuckTick
 
 // Lacking reports whether the archive has never had some part of the history, or hangs before it has shown that it has.
 func (k *Keeper) Lacking() bool { return len(k.lacks) > 0 || k.stuck() && k.now.From > k.tended.From }
+
+// Unproven counts the volumes that have some of what is lacking, and are not read since nothing proves them.
+func (k *Keeper) Unproven() int { return k.unproven }
 
 // Tick comes ten times a second, while the replica serves.
 func (k *Keeper) Tick(p Progress) {
@@ -170,7 +171,8 @@ func (k *Keeper) Step(from string, input any) {
 // A tended is the result of the job that archives.
 type tended struct {
 	Progress
-	more, sorted bool
+	more         bool
+	unproven     int
 	lacks        []span
 	sought       int    // How many of the missed spans it knew of,
 	missed       []span // and what is left of those.
@@ -183,7 +185,7 @@ func (k *Keeper) tend() {
 		p.ShedBefore = shed
 	}
 	damaged, missed, lacked := slices.Clone(k.damaged), slices.Clone(k.missed), k.lacks
-	found, mark := damaged[k.accounted:], k.Inherited
+	found, follow := damaged[k.accounted:], len(k.fetch.peers) == 0 // Not after each volume that is fetched.
 	k.accounted = len(damaged)
 	k.Out.Do(func() (any, error) {
 		node.BorrowThread()
@@ -198,15 +200,13 @@ func (k *Keeper) tend() {
 		if m.other != nil {
 			m.ShedBefore = shed
 		}
-		// Before any volume is added, which may be nameless too.
-		if err := k.disown(&v, mark); err != nil {
-			m.lacks, m.missed, m.other = lacked, missed, cmp.Or(m.other, err)
-			return m, nil
-		}
-		m.sorted = true
 		m.more, m.taken = k.shelf.Take(v.Log, p.Floor, v.Signer)
-		lacks, err := k.account(&v, damaged, found)
-		m.lacks, m.other = lacks, cmp.Or(m.other, err)
+		suspects, unsurveyed := k.survey(&v, slices.Concat(lacked, missed), follow)
+		var err error
+		if m.lacks, err = k.account(&v, damaged, found, suspects); err == nil && unsurveyed == nil {
+			m.unproven, err = k.listUnproven(&v, suspects, m.lacks)
+		}
+		m.other = cmp.Or(m.other, err, unsurveyed)
 		m.missed, err = k.absent(&v, missed, damaged)
 		m.other = cmp.Or(m.other, err)
 		return m, nil
@@ -216,9 +216,7 @@ func (k *Keeper) tend() {
 func (k *Keeper) hearTended(m tended) {
 	k.stage, k.tended, k.lacks, k.fault = idle, m.Progress, m.lacks, cmp.Or(m.other, m.taken)
 	k.missed = append(m.missed, k.missed[m.sought:]...)
-	if m.sorted {
-		k.Inherited = ""
-	}
+	k.surveyed, k.unproven = true, m.unproven
 	if k.fault != nil {
 		k.complain("the archive cannot be written, so old history stays on the replica's own disk", k.fault)
 	}

@@ -73,20 +73,15 @@ func clip(cursor uint64, eras protocol.Lineage) uint64 {
 	return cursor
 }
 
-// list leaves out what the volumes have of a history that was abandoned, or that ended before this one began.
+// list leaves out what the volumes have of a history that was abandoned.
 func (v *View) list(shelf *segment.Archive) ([]segment.Volume, error) {
 	volumes, err := shelf.Volumes()
 	for i := range v.Eras {
-		if failed := clipVolumes(shelf, volumes, v.Eras[i:], slices.Contains(v.Exact, v.Eras[i].ID)); failed != nil {
+		if failed := v.clip(shelf, volumes, i); failed != nil {
 			return nil, failed
 		}
 	}
-	return slices.DeleteFunc(volumes, func(one segment.Volume) bool { return one.Last <= one.After || v.predates(one) }), err
-}
-
-// predates tells a trial's volume by its date, since an earlier release's seal names no history.
-func (v *View) predates(one segment.Volume) bool {
-	return one.Latest < v.Dawn
+	return slices.DeleteFunc(volumes, func(one segment.Volume) bool { return one.Last <= one.After }), err
 }
 
 // try repeats a read that is refused, once it has listed the volumes again.
@@ -119,6 +114,8 @@ func (r *Reader) visit(cursor uint64, read func(*settled.Records, segment.Volume
 		})
 		if err == nil {
 			return v, true
+		} else if errors.Is(err, segment.ErrUnproven) {
+			continue // It is as good as absent.
 		}
 		if r.err = cmp.Or(r.err, err); errors.Is(err, segment.ErrDamaged) && !errors.Is(err, segment.ErrMissing) {
 			r.damaged = append(r.damaged, v.Name)

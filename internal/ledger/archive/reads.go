@@ -49,9 +49,9 @@ type wasRead struct {
 // Read has work done in a job, and then calls done in the core. Unless done is given OK, the work may still be running.
 func (k *Keeper) Read(caller, account string, work func(*Reader) protocol.Refusal, done func(protocol.Refusal)) {
 	switch s := &k.reads; {
-	case s.busy && s.waited >= hungTicks, k.Inherited != "" && k.Fault() != nil:
+	case s.busy && s.waited >= hungTicks:
 		done(protocol.Archived)
-	case k.Inherited != "", s.queue.Cost(caller) >= maxWaiting, s.queue.Cost(caller, account) >= maxWaiting/2:
+	case s.queue.Cost(caller) >= maxWaiting, s.queue.Cost(caller, account) >= maxWaiting/2:
 		done(protocol.Busy)
 	default:
 		s.queue.Push(read{work, done, caller, account}, 1, caller, account)
@@ -69,7 +69,7 @@ func (k *Keeper) startReads() {
 		next, _ := s.queue.Pop()
 		batch = append(batch, next)
 	}
-	r := &s.reader
+	r, early := &s.reader, !k.surveyed && k.Fault() == nil
 	s.busy, s.running, s.waited = true, batch, 0
 	r.missed, r.open = nil, map[string]*segment.Log{}
 	if r.view, r.listed, r.err, r.damaged = k.View(), false, nil, nil; len(r.view.Eras) != s.eras {
@@ -81,7 +81,11 @@ func (k *Keeper) startReads() {
 		defer r.closeAll()
 		var refusals []protocol.Refusal
 		for enough := r.opened.Load() + opensPerJob; len(refusals) < len(batch) && r.opened.Load() < enough; {
-			refusals = append(refusals, batch[len(refusals)].work(r))
+			refusal := batch[len(refusals)].work(r)
+			if refusal == protocol.Archived && early { // Its volume may be proven in a moment.
+				refusal = protocol.Busy
+			}
+			refusals = append(refusals, refusal)
 		}
 		return wasRead{refusals, r.missed, r.err, r.damaged}, nil
 	})

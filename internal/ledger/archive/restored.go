@@ -1,47 +1,51 @@
 package archive
 
 import (
-	"errors"
-	"io/fs"
-	"slices"
-
 	"example.com/relay/internal/segment"
-	"example.com/relay/protocol"
 )
 
-// clipVolumes ends each volume before what the first of some eras may have given up. The others are those that followed.
+// clip ends each volume before what one era may have given up.
 //
 // The end of a backup's log may never have been committed. The lost history then gave the same cursors to other changes.
-func clipVolumes(shelf *segment.Archive, volumes []segment.Volume, eras protocol.Lineage, exact bool) error {
-	e := eras[0]
+// The backup had all that end at hand, so the restored ledger seals it anew, and a volume from before counts only up to it.
+func (v *View) clip(shelf *segment.Archive, volumes []segment.Volume, era int) error {
+	e := v.Eras[era]
 	if !e.Restored() {
 		return nil
 	}
-	var older []*segment.Volume
+	sure, recorded := v.sure(era)
+	var vouched []*segment.Volume
 	superseded := e.Last // Beyond this, a volume that was sealed since the restore has that end.
 	for i := range volumes {
-		v := &volumes[i]
-		if e.Last < v.Last && v.Last <= e.Cursor {
-			v.Last = e.Kept.Cursor
+		one := &volumes[i]
+		if e.Last < one.Last && one.Last <= e.Cursor {
+			one.Last = sure
 		}
-		if v.Last <= e.Kept.Cursor || v.After >= e.Last {
+		if one.Last <= sure || one.After >= e.Last {
 			continue
 		}
-		sealedIn, told, err := shelf.EraOf(*v)
-		switch {
-		case v.Last > e.Cursor, slices.ContainsFunc(eras, func(since protocol.Era) bool { return since.ID.String() == sealedIn }):
-			superseded = min(superseded, max(v.After, e.Kept.Cursor))
-		case told && exact: // The backup had the rest in its log, so that is sealed anew.
-			v.Last = e.Kept.Cursor
-		case err == nil, errors.Is(err, segment.ErrDamaged), errors.Is(err, fs.ErrNotExist):
-			older = append(older, v)
-		default:
+		switch p, err := v.proofOf(shelf, *one); {
+		case err != nil:
 			return err
+		case p.era >= era:
+			superseded = min(superseded, max(one.After, sure))
+		case p.vouched >= era && !recorded:
+			vouched = append(vouched, one)
+		default:
+			one.Last = sure
 		}
 	}
-	// They are not simply left out: a lost window may have been widened over history that only they have.
-	for _, v := range older {
-		v.Last = min(v.Last, superseded)
+	for _, one := range vouched {
+		one.Last = min(one.Last, superseded)
 	}
 	return nil
+}
+
+// sure is the cursor up to which an era's backup was surely committed. An earlier release's restore did not record that.
+// Its Kept then stands in, which is too low if the lost window was widened.
+func (v *View) sure(era int) (cursor uint64, recorded bool) {
+	if cursor, recorded = v.Committed[v.Eras[era].ID]; recorded {
+		return cursor, true
+	}
+	return v.Eras[era].Kept.Cursor, false
 }

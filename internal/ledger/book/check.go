@@ -60,7 +60,7 @@ func Check(command wire.Value) protocol.Refusal {
 		return unless(m.Kind != protocol.Blocked && m.Amount.Valid() && named(m.Payer) && named(m.Payee) && named(m.Other), protocol.Malformed)
 	case *protocol.Waive:
 		firm, node, wallet := strings.Cut(m.Connector, "/")
-		return unless(m.Connector == reconcile.UnknownKeys || protocol.ValidName(firm) && (!wallet || protocol.ValidName(node)), protocol.Malformed)
+		return unless(m.Connector == reconcile.UnknownKeys || m.Connector == OldKeys || protocol.ValidName(firm) && (!wallet || protocol.ValidName(node)), protocol.Malformed)
 	case *protocol.Claim, *protocol.HandBack, *protocol.Reconciled, *protocol.Settle:
 		return protocol.OK
 	case *wire.Unrecognized:

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/relay/internal/ledger/era"
 	"example.com/relay/internal/ledger/settled"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -104,6 +105,13 @@ func (b *Book) Apply(c *Command) Result {
 	case *Recovered:
 		b.recoverKeys(c, m)
 		return Result{}
+	case *era.Backup:
+		b.describeBackup(c, m)
+		return Result{}
+	case *protocol.Waive:
+		if refusal, answered := b.waiveEarlier(m); answered {
+			return Result{Refusal: refusal}
+		}
 	case *protocol.Verdicts:
 		b.decide(m)
 		return Result{}

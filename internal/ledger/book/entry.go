@@ -96,7 +96,13 @@ func (b *Book) Leave(index uint64, e *Entry, data []byte) {
 	}
 }
 
+// beginEra takes the present era again if its first leader prolongs its lost window, before it serves.
 func (b *Book) beginEra(e *era.Beginning) {
+	if b.window.Restored() && e.ID == b.window.Era {
+		b.history.Prolong(e.Began)
+		b.window.Began, b.unsaved.window = max(b.window.Began, e.Began), true
+		return
+	}
 	b.history.Begin(*e)
 	if e.Restored() {
 		b.beginReconciling(&e.Era)

@@ -65,14 +65,6 @@ func (b *Book) Disorder() Floor {
 	return b.horizon.disorder
 }
 
-// Dawn is a time before which no escrow settled. As a rule it is the ledger's founding.
-func (b *Book) Dawn() protocol.Instant {
-	if first := b.Disorder(); first.Cursor == 0 {
-		return b.history.Dawn(first.Time)
-	}
-	return 0
-}
-
 // Served adds up all the marks.
 func (b *Book) Served() time.Duration { return b.horizon.served }
 

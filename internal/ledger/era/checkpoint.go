@@ -13,7 +13,9 @@ func init() {
 	wire.Stored[reign]("ledger reign", 1)
 }
 
-// saved is the row for all but the reigns. Each of those has its own, by the index before it.
+const backupsRow = "backups"
+
+// saved is the row for all but the backups and the reigns. Each reign has its own, by the index before it.
 type saved History
 
 func (s *saved) Code(c *wire.Coder) { c.Fields(wire.List(&s.eras), &s.head, wire.Optional(&s.halt)) }
@@ -22,6 +24,9 @@ func (s *saved) Code(c *wire.Coder) { c.Fields(wire.List(&s.eras), &s.head, wire
 func (h *History) Save(prefix byte) []store.Pair {
 	key := func(index uint64) []byte { return binary.BigEndian.AppendUint64([]byte{prefix}, index) }
 	pairs := []store.Pair{{Key: []byte{prefix}, Value: wire.Encode((*saved)(h))}}
+	if len(h.backups) > 0 {
+		pairs = append(pairs, store.Pair{Key: append([]byte{prefix}, backupsRow...), Value: wire.Encode(&h.backups)})
+	}
 	for _, index := range h.dropped {
 		pairs = append(pairs, store.Pair{Key: key(index)})
 	}
@@ -36,6 +41,9 @@ func (h *History) Save(prefix byte) []store.Pair {
 func (h *History) Load(s *store.Store, key, value []byte) bool {
 	if len(key) == 0 {
 		return s.Decode(value, (*saved)(h))
+	}
+	if string(key) == backupsRow {
+		return s.Decode(value, &h.backups)
 	}
 	var r reign
 	ok := s.Decode(value, &r)

@@ -55,6 +55,8 @@ type History struct {
 	halt   *Halt
 	reigns []reign
 
+	backups backups
+
 	// recent tells apart two courses of one reign, as when a leader's machine is put back together with its memory.
 	// It is not saved, and only a leader reads it.
 	recent []sum

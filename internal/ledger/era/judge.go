@@ -84,27 +84,3 @@ func (h *History) Forgets(others []protocol.Era) bool {
 func (h *History) Knows(id protocol.EraID) bool {
 	return slices.ContainsFunc(h.eras, func(e Beginning) bool { return e.ID == id || slices.Contains(e.Abandons, id) })
 }
-
-// Dawn is given the time at which the log first had one, and returns the earliest that it has had.
-// That is zero unless the reigns go back to the ledger's founding.
-func (h *History) Dawn(first protocol.Instant) protocol.Instant {
-	if len(h.reigns) == 0 || h.reigns[0].Began != 0 {
-		return 0
-	}
-	for i := range h.reigns { // The time is set back only between two.
-		first = min(first, cmp.Or(h.reigns[i].Began, first))
-	}
-	return first
-}
-
-// Exact returns the eras whose Kept is surely where the backup's committed entries ended.
-// A lost window is widened only to a head that Before returns, which is never within a reign.
-func (h *History) Exact() (exact []protocol.EraID) {
-	for _, e := range h.eras {
-		i, between := slices.BinarySearchFunc(h.reigns, e.Kept.Index, func(r reign, index uint64) int { return cmp.Compare(r.Before.Index, index) })
-		if e.Restored() && i > 0 && !between {
-			exact = append(exact, e.ID)
-		}
-	}
-	return exact
-}

@@ -6,7 +6,6 @@ import (
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet"
 	"example.com/relay/internal/wallet/state"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/pocket"
 	"example.com/relay/lab/slow"
 )
@@ -37,16 +36,4 @@ func TestALostOrderFromBeforeAnUpgradeIsNotCreditedAgain(t *testing.T) {
 	w.restore("A", backup)
 	w.pay("wage", "A:1", "A:2541", 100, "refused already_posted")
 	w.posted("2541", 1100)
-}
-
-func TestAnOrderThatIsLostBeforeItIsMarkedIsNotCreditedAgain(t *testing.T) {
-	bugs.Open(t, 2761, bugs.Always)
-	w := newWorld(t)
-	w.a.unmarked.Store(true)
-	backup := w.Backup("A/0")
-	w.pay("wage", "A:1", "A:2541", 100, "paid")
-	w.posted("2541", 1100)
-	w.a.unmarked.Store(false)
-	w.restore("A", backup)
-	w.pay("wage", "A:1", "A:2541", 100, "refused already_posted")
 }
