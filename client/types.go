@@ -140,6 +140,8 @@ type Payment struct {
 	Memo     string    `json:"memo,omitempty"`
 	Updated  time.Time `json:"updated,omitzero"`
 	Returns  string    `json:"returns,omitempty"` // The ID of the payment that this one sends back.
+	// EarlierID is another ID, under which an earlier release may have told of this incoming payment before a restore. Credit only one of the two.
+	EarlierID string `json:"earlier_id,omitempty"`
 
 	// The rest is for the sender only.
 	Key     string          `json:"key,omitempty"`

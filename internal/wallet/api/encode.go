@@ -35,6 +35,7 @@ func appendPayment(text []byte, p *client.Payment) []byte {
 	text = out.SomeString(text, `,"memo":`, p.Memo)
 	text = out.SomeTime(text, `,"updated":`, p.Updated)
 	text = out.SomeString(text, `,"returns":`, p.Returns)
+	text = out.SomeString(text, `,"earlier_id":`, p.EarlierID)
 	text = out.SomeString(text, `,"key":`, p.Key)
 	text = out.SomeInt(text, `,"cost":`, p.Cost)
 	text = out.SomeInt(text, `,"fee":`, p.Fee)

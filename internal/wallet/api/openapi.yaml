@@ -723,6 +723,7 @@ components:
         cost: {type: integer, description: All that the sender pays.}
         fee: {type: integer, description: Its provider's part of that.}
         returns: {type: string, description: The id of the payment that this one sends back.}
+        earlier_id: {type: string, description: "Another id, under which an earlier release may have told of this incoming payment before its ledger was restored. Credit only one of the two."}
         attempt: {type: integer, description: How many attempts were refunded before this one.}
         hops: {type: array, items: {$ref: "#/components/schemas/Hop"}}
         failure: {$ref: "#/components/schemas/Error"}

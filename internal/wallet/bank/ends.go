@@ -106,7 +106,11 @@ func (d *Desk) postEnded(ctx context.Context, ended []client.Event) error {
 	var calls []banking.Call
 	for i := range ended {
 		first := len(calls)
-		calls = d.appendEnds(calls, &ended[i].Payment, ended[i].Cursor)
+		p, err := d.asCredited(ctx, &ended[i].Payment)
+		if err != nil {
+			return err
+		}
+		calls = d.appendEnds(calls, p, ended[i].Cursor)
 		for c := first; c < len(calls); c++ {
 			if calls[c].Do == banking.Commit {
 				calls[c].Cursor = ended[i].Cursor

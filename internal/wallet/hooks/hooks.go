@@ -187,7 +187,7 @@ func (n naming) message(e *client.Event) webhook.Message {
 // mayHaveHadAnotherID reports whether an earlier release may have announced a payment as paid, under an ID that a restore has lost.
 // An endpoint would credit it twice if it came as paid again, and might never hear of it if it did not come at all.
 func (n naming) mayHaveHadAnotherID(p *client.Payment) bool {
-	return n.lost != 0 && p.State == client.Paid && protocol.Instant(p.Prepared) <= n.lost && n.lost <= protocol.InstantOf(p.Updated)
+	return p.EarlierID != "" || n.lost != 0 && p.State == client.Paid && protocol.Instant(p.Prepared) <= n.lost && n.lost <= protocol.InstantOf(p.Updated)
 }
 
 // standsFor turns a transfer that settles a break into its payment, of which the endpoint may have heard before the restore.

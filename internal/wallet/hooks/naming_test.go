@@ -69,3 +69,10 @@ func TestTheAPIsDocumentHasEveryTypeOfWebhook(t *testing.T) {
 		t.Errorf("WebhookType in openapi.yaml has\n%q, and should have\n%q", listed, sent)
 	}
 }
+
+func TestAPaymentThatHasHadAnotherIDIsNotAnnouncedAsPaid(t *testing.T) {
+	p := client.Payment{ID: "new", EarlierID: "old", Incoming: true, State: client.Paid, Mode: client.Atomic, Receiver: "A:2", Updated: time.Now()}
+	if m := (naming{ledger: "A"}).message(&client.Event{Cursor: 5, Payment: p}); m.Type != "incoming.restored" {
+		t.Errorf("it is %s", m.Type)
+	}
+}

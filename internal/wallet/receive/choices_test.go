@@ -148,7 +148,7 @@ func TestOnlyWhatWasListedBeforeRecordsStandsDespiteATheft(t *testing.T) {
 	} {
 		for firm, outcome := range map[string]protocol.State{"A/wallet": protocol.Executed, "B/wallet": protocol.Refunded} {
 			first := newCounter(t)
-			first.write(func(t *state.Tx) { KeepTransfers(t, 20) }) // It is from before the upgrade.
+			first.write(func(t *state.Tx) { KeepTransfers(t, 20, 0) }) // It is from before the upgrade.
 			if row.stretches != nil {
 				first.write(func(t *state.Tx) { (&Unrecorded{row.stretches}).Save(t) })
 			}

@@ -153,7 +153,7 @@ func (r *Receiver) viewWithKeys(party ledgerclient.Party, e *protocol.Escrow, us
 			if believed {
 				keepIf(true, l.Writer)
 			} else {
-				r.keepsID(e, finding, func(keeps bool) { keepIf(keeps, unknownWriter) })
+				r.keepsID(e, finding, keepIf)
 			}
 		}
 		if finding == letter.Doubted {
@@ -178,12 +178,15 @@ func (r *Receiver) viewBy(e *protocol.Escrow, rec *record) *client.Payment {
 		if d = l.Details; e.State != protocol.Executed && !l.Annex.Proves(&e.Terms, &d) {
 			d.Returns = protocol.PaymentID{} // We never vouched for that.
 		}
-	} else if doubted := new(letter.Letter); rec.Writer == unknownWriter && r.letters.Open(e, e.Terms.ID(), doubted) != letter.Junk {
+	} else if doubted := new(letter.Letter); (rec.Writer == unknownWriter || rec.Writer == twoIDs) && r.letters.Open(e, e.Terms.ID(), doubted) != letter.Junk {
 		d.Memo = doubted.Details.Memo // Anybody who pays may write any memo, so a thief gains nothing by it.
 	}
 	view := viewOf(e, &d, namesOf(e.Terms.ID(), &d))
 	if l == nil {
 		view.Sender = ""
+	}
+	if rec.Writer == twoIDs {
+		view.EarlierID = e.ID.String()
 	}
 	rec.withhold(&view, e)
 	return &view

@@ -45,7 +45,7 @@ func TestWhatAnEarlierReleaseToldOfAsATransferStaysOne(t *testing.T) {
 	c, old, later := newCounter(t), settled(universal(1), protocol.Executed), settled(universal(2), protocol.Executed)
 	later.Cursor = old.Cursor + 1
 	c.Counter.Reload(revoke("A/wallet", 0))
-	c.Rows.Update(func(t *state.Tx) error { KeepTransfers(t, old.Cursor); return nil }, nil)
+	c.Rows.Update(func(t *state.Tx) error { KeepTransfers(t, old.Cursor, 0); return nil }, nil)
 	c.At(-time.Millisecond)
 	before := c.history(old)
 
