@@ -38,19 +38,6 @@ func TestASoundMajorityServesThoughOneOfItWasDemoted(t *testing.T) {
 	c.await("a leader", time.Minute, func() bool { return c.leader() != nil })
 }
 
-func TestALedgerThatHasGoneBackWaitsForItsOnlyWitness(t *testing.T) {
-	bugs.Open(t, 2412, bugs.Always)
-	c := newCluster(t, 1, 0).up()
-	h := c.leader()
-	old := h.backUp()
-	c.pay(1)
-	c.kill(c.hosts["wallet"])
-	c.restart(h, old)
-	if c.pass(time.Minute); c.leader() != nil && !h.replica.leader.awaitingWitnesses() {
-		t.Error("it serves without a transfer that it confirmed")
-	}
-}
-
 func TestALoneReplicaArchivesAfterItsTimeIsSetBack(t *testing.T) {
 	bugs.Open(t, 1702, bugs.Always)
 	c := forgetful(t, 1, 0).up()

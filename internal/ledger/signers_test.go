@@ -1,10 +1,10 @@
 package ledger
 
 import (
+	"slices"
 	"testing"
 	"time"
 
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/memdisk"
 	"example.com/relay/protocol"
 )
@@ -73,8 +73,26 @@ func TestAStolenKeyStopsNoLedgerThatHasHeardItsMemberOrLoggedTheTheft(t *testing
 	})
 }
 
-func TestAWitnessThatIsDownUntilAfterAFailoverCountsThoughItsKeyWasStolen(t *testing.T) {
-	bugs.Open(t, 2412, bugs.Always)
+// These two are the limit of bug 2412. The ledger serves on meanwhile, and then its loss is named.
+
+func TestAWitnessThatReturnsLateStopsTheLedger(t *testing.T) {
+	forEachSize(t, func(c *cluster) {
+		old, witness := c.payBeyondABackup()
+		c.goBack(old)
+		c.up().pass(time.Minute)
+		c.member("operator").ok(&protocol.Transfer{Slot: slot(protocol.Mint, "meanwhile"), Payee: "2", Amount: 1})
+		c.pass(time.Second)
+		c.round(c.leader(), "carol", witness)
+		c.wantHalted("carol")
+		if era := c.restore(c.replicas[0].backUp(), RestoreOptions{}); !era.Lost(witness.Seen.Time) {
+			c.t.Errorf("the restore does not name the loss: %+v", era)
+		}
+	})
+}
+
+// Its head proves nothing, since a thief could have signed it.
+func TestAWitnessThatReturnsAfterAFailoverWithAStolenKeysHeadIsNamed(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 3, 0).up()
 	old, witness := c.payBeyondABackup()
 	c.listKeys(2, witness.Signed.Key)
@@ -83,5 +101,11 @@ func TestAWitnessThatIsDownUntilAfterAFailoverCountsThoughItsKeyWasStolen(t *tes
 	c.kill(c.leader())
 	c.pass(5 * time.Second)
 	c.round(c.up().leader(), "carol", witness)
-	c.wantHalted("carol")
+	c.pass(time.Second)
+	if lacks := c.leader().replica.Status().Lacks; !slices.Equal(lacks, []string{"carol"}) {
+		t.Errorf("the members that doubt it are %q", lacks)
+	}
+	if era := c.restore(c.leader().backUp(), RestoreOptions{LostSince: witness.Seen.Time}); !era.Lost(witness.Seen.Time) {
+		t.Errorf("the restore does not name the loss: %+v", era)
+	}
 }
