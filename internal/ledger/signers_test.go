@@ -100,7 +100,8 @@ func TestAWitnessThatReturnsAfterAFailoverWithAStolenKeysHeadIsNamed(t *testing.
 	c.up().pass(5 * time.Second)
 	c.kill(c.leader())
 	c.pass(5 * time.Second)
-	c.round(c.up().leader(), "carol", witness)
+	c.up().member("carol").ok(&protocol.GetBalance{Account: "carol"}) // So that its link stays up.
+	c.member("carol").tell(c.leader(), witness)
 	c.pass(time.Second)
 	if lacks := c.leader().replica.Status().Lacks; !slices.Equal(lacks, []string{"carol"}) {
 		t.Errorf("the members that doubt it are %q", lacks)
