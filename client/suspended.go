@@ -9,7 +9,7 @@ import (
 // Suspended is something from before the ledger was restored that does not work until its account's holder or the provider confirms
 // it: automatic acceptance, or an Open Payments grant, key or open bill. It may have been ended in what the restore lost.
 type Suspended struct {
-	ID          string `json:"id"` // It is "auto-accept", which has no account, or starts with "grant/", "key/" or "bill/".
+	ID          string `json:"id"` // It is a word such as "auto-accept", which has no account, or starts with "grant/", "key/" or "bill/".
 	Account     string `json:"account"`
 	Description string `json:"description"`
 }

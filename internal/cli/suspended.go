@@ -28,9 +28,9 @@ func (s *session) suspendedAt(where string) (*client.Client, []client.Suspended,
 func suspendedCommand() *cobra.Command {
 	var s session
 	cmd := &cobra.Command{
-		Use: "suspended ACCOUNT|LEDGER", Short: "List what waits to be confirmed after a restore of the ledger", Args: cobra.ExactArgs(1),
+		Use: "suspended ACCOUNT|LEDGER", Short: "List what waits to be confirmed after a restore of the ledger or a theft of the wallet's key", Args: cobra.ExactArgs(1),
 		Long: "After a ledger is restored, its wallet halts money (\"freezes\"). It suspends auto-accept, and each Open Payments\ngrant, key and open bill, since they " +
-			"may have been ended in what was lost.\nThis lists them, for one account or for all. \"relay confirm\" puts them back in force.",
+			"may have been ended in what was lost.\nA theft of the wallet's key suspends what the thief could have written. What it deleted cannot be listed.\nThis lists them, for one account or for all. \"relay confirm\" puts them back in force.",
 	}
 	return s.customer(cmd, func(args []string) error {
 		_, list, err := s.suspendedAt(args[0])
@@ -52,7 +52,7 @@ func confirmCommand() *cobra.Command {
 	var s session
 	var all bool
 	cmd := &cobra.Command{
-		Use: "confirm ACCOUNT|LEDGER {ID... | --all}", Short: "Put what a restore of the ledger has suspended back in force",
+		Use: "confirm ACCOUNT|LEDGER {ID... | --all}", Short: "Put what a restore or a theft has suspended back in force",
 		Args: func(_ *cobra.Command, args []string) error {
 			if len(args) == 0 || all == (len(args) > 1) {
 				return errors.New("name an account or a ledger, and then either IDs from \"relay suspended\" or --all")

@@ -52,5 +52,5 @@ func (m *Rows) noteReopening(ctx context.Context, address string, e *protocol.Es
 	if e == nil || holders.Since(m.Peek(), account) != 0 {
 		return nil
 	}
-	return m.Do(ctx, func(t *state.Tx) error { holders.Began(t, account, e.Cursor, e.SettledAt); return nil })
+	return m.Do(ctx, func(t *state.Tx) error { holders.Began(t, account, e.Cursor, 1, e.SettledAt); return nil })
 }

@@ -53,7 +53,7 @@ func (w *Wallet) keepMarks() {
 func (w *Wallet) readMarks() {
 	var saved marks
 	row, _ := w.rows.Peek().Get(marksKey)
-	if row.Doubted || wire.Decode(row.Value, &saved) != nil || max(saved.Sent.Cursor, saved.Received) > w.cursor {
+	if wire.Decode(row.Value, &saved) != nil || max(saved.Sent.Cursor, saved.Received) > w.cursor {
 		saved = marks{}
 	}
 	w.sender.WasTidy(saved.Sent)

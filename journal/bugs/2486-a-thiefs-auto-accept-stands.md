@@ -1,10 +1,10 @@
 # 2486. Automatic acceptance that a thief of a wallet's key turned on stays on after the revocation
 
-- State: open
+- State: fixed
 - Class: C
 - Takes: the theft of a wallet's key
 - Found by: CI
-- Tests: `TestAutomaticAcceptanceThatAThiefTurnedOnEndsWithTheRemedy`
+- Tests: `TestAutomaticAcceptanceThatAThiefTurnedOnEndsWithTheRemedy`, `TestOffersWaitForAChoiceThatATheftHasSuspended`
 
 **How it shows.** A customer who had chosen to be asked is paid without being asked. This is a remainder of [bug 1268](1268-rows-outlive-a-theft.md).
 
@@ -16,4 +16,7 @@ To suspend only accounts' own choices is no better: the guides' merchants have o
 
 **Why the rows cannot show it.** The thief holds every secret that the wallet had, so it can leave the very rows that a customer's own choice would have left. A wallet that goes by the rows must treat both alike. Unlike a fee, a choice has no value that suits both.
 
-**A way to fix it,** not tried. Doubt only the choices that the ledger saved after the time of the theft. That needs the ledger to date each row and each deletion, since a thief can write any date within one.
+**The fix.** [A theft suspends](../kinds-of-rows.md) each customer's own choice, until the customer makes it again or the provider confirms `auto-accept`. The two earlier tries failed because offers that came meanwhile were refunded. They now wait, and are accepted once the choice is confirmed.
+The wallet's default stays in force, since it comes from the configuration. Where that is on, a thief can still delete a choice to be asked, which is [a limit](3560-a-thiefs-deletions.md).
+
+**Cost.** One confirmation after a theft or a lost key file, and one at the upgrade of a wallet that has had either. An offer whose deadline passes first is refunded.

@@ -1,10 +1,10 @@
 # 2762. Changes of holder that a thief of a wallet's key wrote, and its deletions, stand after the revocation
 
-- State: open
+- State: fixed
 - Class: B
 - Takes: the theft of a wallet's key
 - Found by: a review
-- Tests: `TestAChangeOfHolderThatAThiefWroteEndsWithTheRemedy`
+- Tests: `TestAChangeOfHolderThatAThiefWroteEndsWithTheRemedy`, `TestTheHoldersAreRebuiltFromTheAuditLogAfterATheft`, `TestAPooledHolderIsRebuiltAfterATheft`, `TestHoldersAreListedAsSuspendedWhileTheAuditLogIsOutOfReach`
 
 **How it shows.** This is what remains of [bug 2658](2658-a-thiefs-records-are-believed.md). The thief writes that an account has changed hands, and its holder's bill is then "not found", even after all is confirmed.
 By reading, records that were deleted stay so, and webhooks that were written off during the theft are not sent.
@@ -22,5 +22,6 @@ The account itself still shows its stored name, since that is what the provider 
 
 **Cost.** Those confirmations after a theft or a lost key file, and once at the upgrade of a wallet that has had either. Fees also need one after any later restore. Names do not, because their confirmation holds the theft's own secret name.
 
-**Why the rest is open.** A change of holder has no safe value: to ignore an honest one shows a former holder's history to the next. It could be checked against the closings in the ledger's history, which was not built, for lack of time.
-To notice a deletion needs the ledger to keep and date it, which changes its format. To send the old webhooks again would credit them twice at an endpoint that keeps its IDs for less time than the theft lasted.
+**The fix for holders.** A change of holder has no safe value: to ignore an honest one shows a former holder's history to the next. So after a theft the wallet [rebuilds those rows](../kinds-of-rows.md) from the closings and reopenings in the audit log, from which a thief can take nothing. Until that has ended, `relay suspended` lists `holders`.
+
+Other deletions, and the webhooks that a thief wrote off, are [a limit](3560-a-thiefs-deletions.md).

@@ -52,5 +52,5 @@ func (n *Network) KeepNoKeys(name string) {
 			return core
 		}
 	})
-	n.Check(rows.Load().Do(n.Context(), func(t *state.Tx) error { t.Put("with the keyring", []byte{1}); return nil }))
+	n.Check(rows.Load().Do(n.Context(), func(t *state.Tx) error { t.Put("accounts/clock", []byte{1}); return nil }))
 }

@@ -7,6 +7,7 @@ package accounts
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet"
@@ -49,6 +50,8 @@ type Office struct {
 	ledger client.Ledger
 	pooled func(account string) bool
 	turn   chan struct{}
+
+	logUnreadable atomic.Bool // See KeepHolders.
 }
 
 // New returns an office that leaves the pooled accounts to their bank's core.

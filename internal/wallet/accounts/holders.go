@@ -77,7 +77,7 @@ func (o *Office) forgetHolders(ctx context.Context, all []*target, also func(*st
 		}
 		for row := range tx.Scan(tokenRows, "", false) {
 			var named token
-			_ = wire.Decode(row.Value, &named) // One that cannot be read is suspended.
+			_ = wire.Decode(row.Stated(), &named) // One that cannot be read is suspended.
 			if ended[named.Account] {
 				tx.Delete(row.Key)
 			}

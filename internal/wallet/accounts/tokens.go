@@ -72,7 +72,7 @@ func (ts *Tokens) digest(secret string) protocol.Hash {
 func (ts *Tokens) read(row state.Row) (t token, shown client.NamedToken) {
 	shown.Name, shown.State = strings.TrimPrefix(row.Key, tokenRows), "active"
 	switch {
-	case wire.Decode(row.Value, &t) != nil, row.Doubted, t.Issuer != ts.digest(""):
+	case wire.Decode(row.Stated(), &t) != nil, row.Withheld, t.Issuer != ts.digest(""):
 		shown.State = "suspended"
 	case t.Expires <= ts.now():
 		shown.State = "expired"

@@ -21,7 +21,11 @@ func suspendedTariffs(v state.View) (all []client.Tariff) {
 	return all
 }
 
-func describeFees(all []client.Tariff) client.Suspended {
+func describeFees(v state.View) string {
+	all := suspendedTariffs(v)
+	if len(all) == 0 {
+		return ""
+	}
 	words := "these fees, which a thief may have set; none is charged until you confirm them, and to set any fee discards them all"
 	for _, t := range all {
 		words += fmt.Sprintf("; to %s, %d minor units and %s%%", cmp.Or(t.To, "any ledger"), t.Fixed, client.Decimal(t.BasisPoints, 2))
@@ -29,7 +33,7 @@ func describeFees(all []client.Tariff) client.Suspended {
 			words += fmt.Sprintf(", at most %d", t.Most)
 		}
 	}
-	return client.Suspended{ID: feesID, Description: words}
+	return words
 }
 
 // confirmFees sets them anew, so that they are checked and in the audit log. It leaves out ledgers that the network no longer has.

@@ -14,7 +14,7 @@ import (
 const unmarkedRow = "bank/unmarked"
 
 func saveUnmarked(t *state.Tx, through uint64) {
-	t.Put(unmarkedRow, strconv.AppendUint(nil, through, 10))
+	t.Set(state.Row{Key: unmarkedRow, Value: strconv.AppendUint(nil, through, 10)})
 }
 
 // backfill leaves the marks of such payments, since a restore from an older backup can still lose them.

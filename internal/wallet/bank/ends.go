@@ -33,7 +33,7 @@ func saveCursor(t *state.Tx, cursor uint64) {
 // postEnds tells the core of each movement of the pool, and each payment that has failed, in the ledger's order, until ctx ends.
 func (d *Desk) postEnds(ctx context.Context, posted *progress) {
 	row, _ := d.rows.Peek().Get(cursorRow)
-	after, _ := strconv.ParseUint(string(row.Value), 10, 64) // Without one, all the history is told again.
+	after, _ := strconv.ParseUint(string(row.Stated()), 10, 64) // Without one, all the history is told again.
 	concerns := func(p *client.Payment) bool {
 		debits, credits := d.sides(p)
 		return debits || credits || d.leavesMarks(p)
@@ -50,7 +50,7 @@ func (d *Desk) postEnds(ctx context.Context, posted *progress) {
 		gaps.Go(func() { d.postGap(ctx, row) })
 		return err
 	}
-	if d.rows.Peek().Suspect(cursorRow) { // A thief may have moved it past anything, so all is told again, behind what is new.
+	if row.Withheld { // A thief may have moved it past anything, so all is told again, behind what is new.
 		present, err := d.present(ctx)
 		if after = min(after, present); err != nil || around(0, after) != nil {
 			return

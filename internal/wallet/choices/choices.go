@@ -2,6 +2,7 @@
 //
 // A restore of the ledger may have lost a choice to be asked, and nothing can say whose. So in a new era nothing
 // is accepted by itself until its customer chooses that again, or the provider confirms all that the ledger has kept.
+// A theft of the wallet's key suspends customers' own choices likewise. The default then stays, since it comes from the configuration.
 package choices
 
 import (
@@ -27,13 +28,10 @@ func init() { wire.Stored[Choice]("wallet's choice about automatic acceptance", 
 
 func (c *Choice) Code(coder *wire.Coder) { coder.Fields(&c.On, &c.Since) }
 
-// in takes a row that it cannot read for a choice to be asked.
+// in takes a row that it cannot read for a choice to be asked. It reads a suspended one too.
 func in(r state.Row) Choice {
-	if r.Value == nil {
-		return Choice{}
-	}
 	var c Choice
-	if wire.Decode(r.Value, &c) != nil {
+	if value := r.Stated(); value == nil || wire.Decode(value, &c) != nil {
 		return Choice{}
 	}
 	return c
@@ -50,7 +48,7 @@ func Of(v state.View, account string) (_ Choice, own bool) {
 	switch {
 	case !own:
 		return Default(v), false
-	case r.Doubted:
+	case r.Withheld:
 		return ifConfirmed(v, in(r)), true
 	}
 	return in(r), true
@@ -59,21 +57,25 @@ func Of(v state.View, account string) (_ Choice, own bool) {
 // Default is the choice that is in force for an account that has none.
 func Default(v state.View) Choice {
 	r, _ := v.Get(defaultKey)
+	if !v.Restored() {
+		return in(r)
+	}
 	return ifConfirmed(v, in(r))
 }
 
-// ifConfirmed doubts a choice only after a restore. Payments must go on while a theft of the wallet's key is remedied.
+// ifConfirmed takes a suspended choice. Once a theft's is confirmed, it covers the offers that have waited for that.
 func ifConfirmed(v state.View, c Choice) Choice {
-	if !v.Restored() {
-		return c
-	}
 	r, found := v.Get(confirmedKey)
-	return Choice{On: c.On && found && !r.Doubted, Since: max(c.Since, in(r).Since)}
+	if c.On = c.On && found && !r.Withheld; v.Restored() {
+		c.Since = max(c.Since, in(r).Since)
+	}
+	return c
 }
 
-// Choose changes an account's choice, from a cursor on.
+// Choose changes an account's choice, from a cursor on. To choose again what a theft has suspended confirms that.
 func Choose(t *state.Tx, account string, on bool, from uint64) {
-	if last, _ := Of(t.View, account); last.On {
+	r, _ := t.Get(accountKeys + account)
+	if last, _ := Of(t.View, account); last.On || r.Withheld && in(r).On && !t.Restored() {
 		from = last.Since
 	}
 	Set(t, account, Choice{on, from})
@@ -108,7 +110,7 @@ func SetDefault(t *state.Tx, on bool, from uint64) {
 // AnyAsks reports whether some account has a choice of its own, and is asked. It reads every choice.
 func AnyAsks(v state.View) bool {
 	for r := range v.Scan(accountKeys, "", false) {
-		if c := in(r); !c.On || r.Doubted && !ifConfirmed(v, c).On {
+		if c := in(r); !c.On || r.Withheld && !ifConfirmed(v, c).On {
 			return true
 		}
 	}
@@ -117,20 +119,20 @@ func AnyAsks(v state.View) bool {
 
 // Suspended reports whether Confirm would change anything. It may read every choice.
 func Suspended(v state.View) bool {
-	if !v.Restored() || ifConfirmed(v, Choice{On: true}).On {
+	if !v.Restored() && !v.Robbed() || ifConfirmed(v, Choice{On: true}).On {
 		return false
 	}
 	for r := range v.Scan(accountKeys, "", false) {
-		if r.Doubted && in(r).On {
+		if r.Withheld && in(r).On {
 			return true
 		}
 	}
-	return HasDefault(v)
+	return v.Restored() && HasDefault(v)
 }
 
 // Confirm puts the default, and the choices of earlier eras, back in force from a cursor on.
 func Confirm(t *state.Tx, from uint64) {
-	if r, found := t.Get(confirmedKey); t.Restored() && (!found || r.Doubted) {
+	if r, found := t.Get(confirmedKey); (t.Restored() || t.Robbed()) && (!found || r.Withheld) {
 		set(t, confirmedKey, Choice{true, from})
 	}
 }

@@ -73,8 +73,8 @@ func (s *Schedule) Save(t *state.Tx) error {
 
 // Follow brings the schedule up to date with the rows. It has no rule that a thief of the wallet's key may have written.
 func (s *Schedule) Follow(rows state.View) error {
-	if !rows.Suspect(rowKey) {
-		return s.read(rows)
+	if row, _ := rows.Get(rowKey); !row.Withheld {
+		return s.read(row.Value)
 	}
 	if !s.suspended && len(Suspended(rows)) > 0 {
 		slog.Warn("the wallet's key was stolen or lost, so no fee is charged until the provider confirms its fees: see relay suspended")
@@ -86,20 +86,19 @@ func (s *Schedule) Follow(rows state.View) error {
 // Suspended returns the rules that a thief may have written, unless it has spoilt them.
 func Suspended(rows state.View) []Rule {
 	var s Schedule
-	if !rows.Suspect(rowKey) || s.read(rows) != nil {
+	if row, _ := rows.Get(rowKey); !row.Withheld || s.read(row.Stated()) != nil {
 		return nil
 	}
 	return s.Rules
 }
 
-func (s *Schedule) read(rows state.View) error {
-	row, _ := rows.Get(rowKey)
-	if bytes.Equal(row.Value, s.row) {
+func (s *Schedule) read(value []byte) error {
+	if bytes.Equal(value, s.row) {
 		return nil
 	}
-	next := Schedule{row: row.Value}
-	if len(row.Value) > 0 {
-		if err := wire.Decode(row.Value, &next); err != nil {
+	next := Schedule{row: value}
+	if len(value) > 0 {
+		if err := wire.Decode(value, &next); err != nil {
 			return err
 		}
 	}

@@ -6,6 +6,7 @@ package holders
 import (
 	"encoding/binary"
 	"slices"
+	"strings"
 
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/state"
@@ -42,8 +43,9 @@ type holder struct {
 
 func holderOf(v state.View, account string) holder {
 	row, _ := v.Get(rows + account)
-	field := func(i int) uint64 { return binary.BigEndian.Uint64(row.Value[8*i:]) }
-	switch len(row.Value) {
+	value := row.Stated() // Until it is rebuilt: to ignore an honest row would show a holder the last one's history.
+	field := func(i int) uint64 { return binary.BigEndian.Uint64(value[8*i:]) }
+	switch len(value) {
 	case 8: // With no number, its marks are made of its cursor.
 		return holder{field(0), Number(field(0)), 0}
 	case 16:
@@ -75,8 +77,25 @@ func Begin(t *state.Tx, account string, cursor uint64, n Number) {
 }
 
 // Began is Begin for a holder who has had the account since some time, and whose payments and records so far do not show that.
-func Began(t *state.Tx, account string, cursor uint64, at protocol.Instant) {
-	holder{cursor, 1, uint64(at)}.save(t, account)
+func Began(t *state.Tx, account string, cursor uint64, n Number, at protocol.Instant) {
+	holder{cursor, n, uint64(at)}.save(t, account)
+}
+
+// Forget says that an account has had only one holder.
+func Forget(t *state.Tx, account string) { t.Delete(rows + account) }
+
+// Changed lists the accounts that have had more.
+func Changed(v state.View) (accounts []string) {
+	for row := range v.Scan(rows, "", false) {
+		accounts = append(accounts, strings.TrimPrefix(row.Key, rows))
+	}
+	return accounts
+}
+
+// Agrees reports whether an account's row says that a holder began between two cursors, and gives no other time for that.
+func Agrees(v state.View, account string, n Number, from, through uint64, at protocol.Instant) bool {
+	h := holderOf(v, account)
+	return h.number == n && from <= h.since && h.since <= through && (h.began == 0 || h.began == uint64(at))
 }
 
 // OwnsUnmarked reports whether something that names no holder is the present one's, given the earliest time that it can be from.
@@ -130,9 +149,11 @@ func PutBack(eras protocol.Lineage, e *protocol.Escrow) bool {
 }
 
 // MayHaveMade reports whether a payment that Made denies may be the present holder's all the same.
-// If a restore has lost that holder's beginning, its repeat may be yet to come, or may have named another.
-func MayHaveMade(eras protocol.Lineage, p *protocol.Original) bool {
-	return HasMark(p.Details.Nonce) && slices.ContainsFunc(eras, func(era protocol.Era) bool {
+// If a restore has lost that holder's beginning, its repeat may be yet to come, or may have named another. A row that was rebuilt may have too.
+func MayHaveMade(v state.View, eras protocol.Lineage, account string, p *protocol.Original) bool {
+	lost := func(era protocol.Era) bool {
 		return era.Restored() && era.Kept.Time <= p.Terms.Deadline && p.Terms.Deadline.Add(-customer.MaxDeadline) <= era.Began
-	})
+	}
+	h := holderOf(v, account)
+	return HasMark(p.Details.Nonce) && (slices.ContainsFunc(eras, lost) || h.began != 0 && p.Terms.Deadline > protocol.Instant(h.began))
 }

@@ -26,7 +26,6 @@ import (
 	"example.com/relay/internal/wallet/openpayments/resources"
 	"example.com/relay/internal/wallet/payee"
 	"example.com/relay/internal/wallet/state"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/pocket"
 	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
@@ -141,7 +140,6 @@ func TestBillsAreCountedThoughAThiefMovedTheirPlace(t *testing.T) {
 }
 
 func TestAutomaticAcceptanceThatAThiefTurnedOnEndsWithTheRemedy(t *testing.T) {
-	bugs.Open(t, 2486, bugs.Always)
 	c := newApp(t)
 	c.Check(c.Wallet("A").SetAutoAccept(t.Context(), "A:1", false))
 	c.rob(func(t *state.Tx) { choices.Set(t, "1", choices.Choice{On: true}) })
@@ -263,7 +261,6 @@ func TestANameThatAThiefSetEndsWithTheRemedy(t *testing.T) {
 }
 
 func TestAChangeOfHolderThatAThiefWroteEndsWithTheRemedy(t *testing.T) {
-	bugs.Open(t, 2762, bugs.Always)
 	c := newApp(t)
 	bill := c.billAt(c.a+"/accounts/2", usd(100))
 	c.rob(func(t *state.Tx) { holders.Begin(t, "2", 1, 1) })

@@ -12,10 +12,28 @@ import (
 
 const rows = "names/"
 
-// Name returns that of an account's holder, or is empty.
+// Name returns that of an account's holder, or is empty. It may be a thief's, and is for the provider to check.
 func Name(v state.View, account string) string {
 	row, _ := v.Get(rows + account)
+	return string(row.Stated())
+}
+
+// Vouched is Name, but is empty while that is suspended. A thief may have given its own account a shop's name.
+func Vouched(v state.View, account string) string {
+	row, _ := v.Get(rows + account)
 	return string(row.Value)
+}
+
+// Suspended reports whether any name is. It may read them all.
+func Suspended(v state.View) bool {
+	if v.AwaitsWord(state.Names) {
+		for row := range v.Scan(rows, "", false) {
+			if row.Withheld {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // SetName saves one, or deletes it if it is empty.

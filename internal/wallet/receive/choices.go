@@ -1,7 +1,9 @@
 package receive
 
 import (
+	"cmp"
 	"log/slog"
+	"slices"
 	"time"
 
 	"example.com/relay/internal/wallet/choices"
@@ -63,7 +65,7 @@ func (r *Receiver) readRows() bool {
 		r.answers.Read(v)
 		r.readTicketsRow(v)
 		if choices.Suspended(v) {
-			slog.Warn("the ledger has been restored, so offers wait for an answer until their customers choose again, or the provider confirms auto-accept: see relay suspended")
+			slog.Warn("the ledger has been restored or the wallet's key was stolen, so offers wait for an answer until their customers choose again, or the provider confirms auto-accept: see relay suspended")
 		}
 	}
 	return true
@@ -147,13 +149,38 @@ func (r *Receiver) WithChoices(use func(error)) {
 // Choose saves a customer's choice for future offers.
 func (r *Receiver) Choose(account string, on bool, done func(error)) {
 	r.choosing.someAsk = r.choosing.someAsk || !on
-	r.rows.Update(func(t *state.Tx) error { choices.Choose(t, account, on, r.next()); return nil }, done)
+	r.rows.Update(func(t *state.Tx) error { choices.Choose(t, account, on, r.next()); return nil }, func(err error) {
+		r.resume()
+		done(err)
+	})
 }
 
 // ConfirmChoices is the provider's word, in a new era, that offers are again to be accepted as the rows say.
 func (r *Receiver) ConfirmChoices(done func(error)) {
 	r.rows.Update(func(t *state.Tx) error { choices.Confirm(t, r.next()); return nil }, func(err error) {
 		r.choosing.someAsk = choices.AnyAsks(r.rows.Peek())
+		r.resume()
 		done(err)
 	})
+}
+
+// resume accepts the offers that have waited only because a theft had suspended their receivers' choices.
+func (r *Receiver) resume() {
+	if v := r.rows.Peek(); !v.Robbed() || v.Restored() || !r.rows.Serving() {
+		return
+	}
+	var waiting []*offer
+	for _, o := range r.offers {
+		if o.in(answerable) && !o.automatic && !r.answeredElsewhere(o) && r.automatic(&o.escrow) {
+			waiting = append(waiting, o)
+		}
+	}
+	slices.SortFunc(waiting, func(a, b *offer) int { return cmp.Compare(a.escrow.Cursor, b.escrow.Cursor) })
+	for _, o := range waiting {
+		if o.stage == complete || o.stage == vetting || o.stage == unasked { // Its receiver has yet to be asked.
+			o.automatic = true
+		} else {
+			_ = r.Decide(o.id, "", true) // One that is refused goes on waiting for its receiver.
+		}
+	}
 }

@@ -86,7 +86,7 @@ func (r *Receiver) refuseReturn(o *offer) protocol.Refusal {
 	switch {
 	case o.Details.Returns == protocol.PaymentID{}, o.Annex == nil, o.Annex.Original == nil, holders.Made(r.rows.Peek(), o.escrow.Payee, o.Annex.Original):
 		return protocol.OK
-	case holders.MayHaveMade(r.home.Eras(), o.Annex.Original):
+	case holders.MayHaveMade(r.rows.Peek(), r.home.Eras(), o.escrow.Payee, o.Annex.Original):
 		return customer.HolderInDoubt
 	}
 	return protocol.UnknownAccount

@@ -176,7 +176,7 @@ func (s *Sender) Serving(serving bool) {
 	var found []*payment
 	doubted := map[*payment]protocol.Refusal{}
 	for row := range s.rows.Peek().Scan(keptPrefix, "", false) {
-		k, err := notes.Read(row.Value)
+		k, err := notes.Read(row.Stated())
 		if err != nil {
 			slog.Error("the wallet cannot read an order that it has kept", "row", row.Key, "error", err)
 			continue

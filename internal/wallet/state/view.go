@@ -31,6 +31,17 @@ type Row struct {
 	Doubted bool
 	// OnlyRobbed says that the row is from the ledger's present era, and was put in doubt by the first theft that the rows know of. It is not stored.
 	OnlyRobbed bool
+	// Withheld says that the doubt matters for a row of its kind, and that Value is therefore nil. It is not stored.
+	Withheld bool
+	stated   []byte
+}
+
+// Stated is the row's value even if that is withheld. It is for showing the row to whoever must confirm it, and for rebuilding it.
+func (r Row) Stated() []byte {
+	if r.Withheld {
+		return r.stated
+	}
+	return r.Value
 }
 
 // An item is a row in the cache.
@@ -107,15 +118,6 @@ func (v View) Restored() bool { return v.restored }
 // Robbed reports whether the wallet's key has ever been stolen, so that a row which is in doubt may be a thief's.
 func (v View) Robbed() bool { return v.theft != Theft{} }
 
-// Theft is the latest that the rows know of.
-func (v View) Theft() Theft { return v.theft }
-
-// Suspect reports whether a row may be a thief's.
-func (v View) Suspect(key string) bool {
-	row, _ := v.Get(key)
-	return v.Robbed() && row.Doubted
-}
-
 // Loss names the latest occasion on which they may have been. It is empty if there has been none, or if the rows have yet to be read.
 func (v View) Loss() []byte { return v.loss }
 
@@ -123,6 +125,11 @@ var probes = sync.Pool{New: func() any { return new(item) }}
 
 // Get reads one row.
 func (v View) Get(key string) (Row, bool) {
+	row, found := v.stored(key)
+	return v.judge(row), found
+}
+
+func (v View) stored(key string) (Row, bool) {
 	probe := probes.Get().(*item)
 	probe.Key = key
 	it, found := v.table.byKey.Get(probe)
@@ -136,7 +143,7 @@ func (v View) Get(key string) (Row, bool) {
 func (v View) Scan(prefix, beyond string, backward bool) iter.Seq[Row] {
 	return func(yield func(Row) bool) {
 		visit := func(it *item) bool {
-			return beyond != "" && it.Key == beyond || strings.HasPrefix(it.Key, prefix) && yield(it.Row)
+			return beyond != "" && it.Key == beyond || strings.HasPrefix(it.Key, prefix) && yield(v.judge(it.Row))
 		}
 		end := prefix + pastEveryKey
 		if backward {
@@ -164,18 +171,25 @@ type Tx struct {
 
 // Scan is View.Scan over the rows as they are now. The turn may change them as it goes.
 func (t *Tx) Scan(prefix, beyond string, backward bool) iter.Seq[Row] {
-	return View{table: t.table.clone()}.Scan(prefix, beyond, backward)
+	v := t.View
+	v.table = t.table.clone()
+	return v.Scan(prefix, beyond, backward)
 }
 
 // Put changes a row's value. One that exists keeps its expiry, and stays in doubt if it was.
 func (t *Tx) Put(key string, value []byte) {
-	r, _ := t.Get(key)
+	r, _ := t.stored(key)
 	r.Key, r.Value = key, value
 	t.Set(r)
 }
 
-// Set replaces a row.
+// Set replaces a row. It fails the turn if the table of kinds lacks the row's.
 func (t *Tx) Set(r Row) {
+	r.Value, r.Withheld, r.stated = r.Stated(), false, nil
+	if _, listed := kindOf(r.Key); !listed {
+		t.err = fmt.Errorf("state: nothing says what a restore or a theft does to the row %.64q: add its prefix to the table of kinds", r.Key)
+		return
+	}
 	if len(r.Key) > MaxKey || len(r.Value) > MaxValue {
 		t.err = fmt.Errorf("%w: a row has %d bytes of key and %d of value", protocol.OverLimit, len(r.Key), len(r.Value))
 		return

@@ -94,7 +94,7 @@ func Load(v state.View) (o *Set, untimed Untimed, err error) {
 	o = newSet()
 	for row := range v.Scan(owedPrefix, "", false) {
 		var saved savedSpans
-		if err := wire.Decode(row.Value, &saved); err != nil {
+		if err := wire.Decode(row.Stated(), &saved); err != nil {
 			return nil, untimed, fmt.Errorf("reading the row %s: %w", row.Key, err)
 		}
 		spans, whole := saved.spans()

@@ -116,12 +116,12 @@ func (s *Server) endOldPowers(ctx context.Context, view state.View) (ended int, 
 	}
 	for row := range view.Scan(records.Grants.Key(""), "", false) {
 		g := new(Grant)
-		switch err := json.Unmarshal(row.Value, g); {
+		switch err := json.Unmarshal(row.Stated(), g); {
 		case err != nil, g.Kind != records.Grants, g.Kind.Key(g.ID) != row.Key, g.Token != "" && g.State != Issued,
 			g.Account() == "" && g.access(records.Payments).Actions != nil:
 			changes = append(changes, func(t *state.Tx) { t.Delete(row.Key) }) // We never write such a grant.
 		case g.allowed():
-			g.Doubted = row.Doubted
+			g.Doubted = row.Withheld
 			changes = append(changes, func(t *state.Tx) { g.end(t, s.site.Now()) })
 		}
 	}

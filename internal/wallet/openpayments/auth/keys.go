@@ -38,9 +38,9 @@ type keySet struct {
 }
 
 func loadKeys(v state.View, account string) (keys []Key) {
-	row, _ := records.Get(v, keysPrefix+account+".", &keys)
+	row, _ := records.GetStated(v, keysPrefix+account+".", &keys)
 	for i := range keys {
-		keys[i].Suspended = keys[i].Suspended || row.Doubted
+		keys[i].Suspended = keys[i].Suspended || row.Withheld
 	}
 	return keys
 }

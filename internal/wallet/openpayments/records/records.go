@@ -101,10 +101,7 @@ func (h *Head) Header() *Head { return h }
 func (h *Head) Account() string { return AccountIn(h.ID) }
 
 func (h *Head) ofPresentHolder(v state.View) bool {
-	if h.Since == 0 {
-		return holders.OwnsUnmarked(v, h.Account(), protocol.InstantOf(h.Created))
-	}
-	return h.Since == holders.Since(v, h.Account())
+	return h.Since != 0 && h.Since == holders.Since(v, h.Account()) || holders.OwnsUnmarked(v, h.Account(), protocol.InstantOf(h.Created))
 }
 
 // AccountIn returns the account that an ID starts with.
@@ -122,13 +119,20 @@ func Digest(text string) string {
 // A Record starts with a Head.
 type Record interface{ Header() *Head }
 
-// Get reads a row's value, if there is such a row.
+// Get reads a row's value, if there is such a row and it is not withheld.
 func Get[T any](v state.View, key string, into *T) (state.Row, bool) {
-	row, found := v.Get(key)
-	if !found || !read(row, into) {
-		return state.Row{}, false
+	if row, found := v.Get(key); found && !row.Withheld && read(row, into) {
+		return row, true
 	}
-	return row, true
+	return state.Row{}, false
+}
+
+// GetStated reads a withheld one too. Its caller must show it as such, or check it against the ledger.
+func GetStated[T any](v state.View, key string, into *T) (state.Row, bool) {
+	if row, found := v.Get(key); found && read(row, into) {
+		return row, true
+	}
+	return state.Row{}, false
 }
 
 var warnings = rate.Sometimes{Interval: time.Minute}
@@ -136,7 +140,7 @@ var warnings = rate.Sometimes{Interval: time.Minute}
 // read reports false for a row that we never wrote. Rows are sealed, so it is not damaged: a thief of the wallet's key has left it.
 func read[T any](row state.Row, into *T) bool {
 	var value T
-	if err := json.Unmarshal(row.Value, &value); err != nil {
+	if err := json.Unmarshal(row.Stated(), &value); err != nil {
 		warnings.Do(func() { slog.Warn("Open Payments ignores a row that this wallet did not write", "error", err.Error()) })
 		return false
 	}
@@ -150,12 +154,12 @@ func Load[R any, P interface {
 	Record
 }](v state.View, k Kind, id string) (P, error) {
 	r := P(new(R))
-	row, found := Get[R](v, k.Key(id), r)
-	if h := r.Header(); !found || h.Kind != k || h.ID != id || row.Doubted && !encodes(r) ||
+	row, found := GetStated[R](v, k.Key(id), r)
+	if h := r.Header(); !found || h.Kind != k || h.ID != id || row.Withheld && (k == Quotes || !encodes(r)) ||
 		(k == Bills || k == Payments) && !h.ofPresentHolder(v) {
 		return nil, call.NotFound(k)
 	}
-	r.Header().Doubted, r.Header().Suspect = row.Doubted, row.Doubted && v.Robbed()
+	r.Header().Doubted, r.Header().Suspect = row.Withheld, row.Withheld && v.Robbed()
 	return r, nil
 }
 

@@ -19,8 +19,8 @@ type Restore struct {
 
 // LastRestore also reports whether it is the latest, or another has yet to be noted.
 func LastRestore(v state.View) (r Restore, noted bool) {
-	row, found := Get(v, restoreKey, &r)
-	return r, !v.Restored() || found && !row.Doubted
+	_, found := Get(v, restoreKey, &r)
+	return r, !v.Restored() || found
 }
 
 // Save writes it.

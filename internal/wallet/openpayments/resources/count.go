@@ -45,8 +45,9 @@ func (s *Server) Begin(ctx context.Context) error {
 		return err
 	}
 	var place Place
-	suspect := s.rows.Peek().Suspect(PlaceKey) // A thief may have moved it beyond the payments of bills that are yet to be made.
-	if _, begun := records.Get(s.rows.Peek(), PlaceKey, &place); begun && !place.Behind && !suspect {
+	row, begun := records.GetStated(s.rows.Peek(), PlaceKey, &place)
+	suspect := row.Withheld // A thief may have moved it beyond the payments of bills that are yet to be made.
+	if begun && !place.Behind && !suspect {
 		return nil
 	}
 	present, err := s.wallet.Present(ctx)
