@@ -15,12 +15,12 @@ var modes = []client.Mode{client.Atomic, client.Universal}
 // margin is more than any payment's fees.
 const margin = 20
 
-// mistakable reports whether a restore is going to lose the reopening that gave a holder its account. Until bug 2597 is fixed,
-// such a holder has no payment that could be put back, and does nothing during the restore.
+// mistakable reports whether a restore is going to lose the change of holder that gave a holder its account. Such a holder does nothing during the restore.
 func (h *holder) mistakable() bool { return h.successor && h.at.inWindow(h.came) }
 
+// mayDeal keeps payments from being put back on such an account, unless a core keeps its balance. The provider would have to apportion them in cash: bug 2597.
 func mayDeal(a, b *holder) bool {
-	return a != b && (a.at == b.at || !a.mistakable() && !b.mistakable())
+	return a != b && (a.at == b.at || (a.pooled || !a.mistakable()) && (b.pooled || !b.mistakable()))
 }
 
 func (c *plan) somebody(fit func(*holder) bool) *holder { return pick(c.Rand, only(c.present, fit)) }
@@ -71,6 +71,9 @@ func (c *plan) order(k kind, from, to *holder, amount int64) *move {
 
 func (c *plan) newHolder(p *provider, account string, pooled bool) (*holder, func()) {
 	h := &holder{at: p, account: account, name: fmt.Sprintf("Holder %d of day %d", len(c.holders), c.chapter), pooled: pooled, asks: c.oneIn(3)}
+	if len(c.holders)%2 == 0 {
+		h.closingKey = "left: " + h.name
+	}
 	c.holders = append(c.holders, h)
 	first := c.move(cash, nil, h, 5000+c.Int64N(5000))
 	return h, func() {
@@ -111,7 +114,7 @@ func (c *plan) handover(h *holder) {
 	}
 	last := c.move(cash, h, nil, 0)
 	next, arrive := c.newHolder(h.at, h.account, h.pooled)
-	next.successor = true
+	next.successor, next.unnamed = true, h.pooled && h.closingKey == ""
 	c.after(delay+c.within(span/10), func() {
 		if h.leave(last) {
 			h.left = c.chapter
@@ -207,7 +210,7 @@ func (c *plan) giveBack() {
 	m := c.order(giving, original.to, original.from, original.amount*(3+c.Int64N(5))/10)
 	o := &m.order
 	m.original, o.Returns, o.Send, o.MinAmount, o.Amount, o.MaxCost = original, original.id, o.Amount, 1, 0, 0
-	if m.to.gone.Load() {
+	if m.awaited = c.stays(m.to) && c.lost == nil; m.to.gone.Load() {
 		m.forbidden = "the original's sender has left, and its account is another's"
 	}
 	c.sometime(func() { c.pay(m) })

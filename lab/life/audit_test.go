@@ -34,6 +34,7 @@ func (w *world) audit() {
 	for _, p := range w.providers {
 		p.audit()
 		p.tryEndedTokens()
+		together(w, only(w.holders, func(h *holder) bool { return h.at == p && h.gone.Load() && h.closingKey != "" }), (*holder).closeAgain)
 	}
 	w.askAgain(only(w.moves, func(m *move) bool { return m.chapter > w.chapter-4 || m.customer().left == w.chapter }))
 	w.stopIfBreached()
@@ -243,7 +244,7 @@ func (a *audit) accounts() {
 				a.sight(seen, p.Memo, p.Sender, -max(p.Cost, p.Amount))
 			}
 		}
-		a.compare("the history of "+h.name, seen, func(e end) bool { return e.holder == h && e.onLedger() })
+		a.compare("the history of "+h.name, seen, func(e end) bool { return e.holder == h && e.onLedger() && !e.misplaced() })
 	}
 }
 

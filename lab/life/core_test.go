@@ -2,7 +2,6 @@ package life
 
 import (
 	"context"
-	"sync"
 
 	"example.com/relay/client/banking"
 	"example.com/relay/examples/bank/books"
@@ -14,8 +13,7 @@ const pooledPrefix = "254"
 // A core is the reference core, with its calls recorded.
 type core struct {
 	*banks.Memory
-	at     *provider
-	hidden sync.Map // The accounts that a look-up does not find, while a lost closing is repeated.
+	at *provider
 }
 
 func (c *core) Do(ctx context.Context, calls []banking.Call) ([]banking.Answer, error) {
@@ -23,8 +21,6 @@ func (c *core) Do(ctx context.Context, calls []banking.Call) ([]banking.Answer, 
 	for i, call := range calls {
 		if call.Ticket = ""; call.Do != banking.LookUp {
 			c.at.note("core of %s: %+v -> %s%s", c.at.ledger, call, answers[i].State, answers[i].Refusal)
-		} else if _, hidden := c.hidden.Load(call.Account); hidden {
-			answers[i] = banking.Answer{Refusal: banking.UnknownAccount}
 		}
 	}
 	return answers, err

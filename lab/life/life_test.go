@@ -69,6 +69,8 @@ func live(t *testing.T, seed uint64) {
 			doomed.backup = nil
 		}
 		w.play((*plan).ordinaryDay)
+		w.play(func(c *plan) { c.theft(w.providers[seed%2]) })
+		w.play((*plan).ordinaryDay)
 		w.payEveryWay()
 		w.askAgain(w.moves)
 	})

@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"os"
 	"regexp"
+	"slices"
 	"syscall"
 	"time"
 
+	"example.com/relay/client"
 	"example.com/relay/internal/admin"
 	"example.com/relay/internal/local"
 )
@@ -38,6 +40,38 @@ func (c *plan) mishap() {
 		c.sleep(lasts)
 		mend()
 		p.spoilLines(false)
+		c.awaitAll()
+	})
+}
+
+// theft revokes the key of a provider's wallet, and follows the guide. Nobody has used the key, so all must end as it was.
+func (c *plan) theft(p *provider) {
+	nodes, files := pair(local.Wallet(p.ledger)), " --directory relay-net/directory.json"
+	c.after(0, func() {
+		entry, err := c.relay("keys change %s --stolen 1s --identities relay-net/%s%s", c.config(nodes[0]), local.SafeFolder, files)
+		c.check(err)
+		key, err := os.ReadFile(c.net.Path(nodes[0], local.KeyFile))
+		c.check(err)
+		c.check(os.WriteFile(c.net.Path(nodes[1], local.KeyFile), key, 0o600))
+		c.write("entry.json", string(entry))
+		c.operate("directory add entry.json%s", files)
+		for _, node := range nodes {
+			c.operate("admin reload %s", c.config(node))
+		}
+		p.robbed = true
+		c.until("the list of what is suspended", func(ctx context.Context) error {
+			list, err := p.office.Suspended(ctx, "")
+			listed := func(id string) bool {
+				return slices.ContainsFunc(list, func(item client.Suspended) bool { return item.ID == id })
+			}
+			if err == nil && (!listed("deletions") || listed("holders")) {
+				err = fmt.Errorf("it has %v", list)
+			}
+			return err
+		})
+		for _, what := range []string{"names", "fees", "auto-accept", "deletions"} {
+			p.confirm(what)
+		}
 		c.awaitAll()
 	})
 }

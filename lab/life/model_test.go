@@ -16,9 +16,11 @@ import (
 type holder struct {
 	at            *provider
 	account, name string
-	pooled        bool // The bank's core keeps the account.
-	asks          bool // It answers each offer itself.
-	successor     bool // The account was somebody else's before.
+	pooled        bool   // The bank's core keeps the account.
+	asks          bool   // It answers each offer itself.
+	successor     bool   // The account was somebody else's before.
+	closingKey    string // Half have none.
+	unnamed       bool   // It came by a pooled closing with no key, so the audit log cannot give its number back.
 
 	came, left, froze int // The chapters in which it came, left, and was last frozen or unfrozen.
 	frozen            bool
@@ -60,6 +62,7 @@ type move struct {
 
 	chapter   int     // In which it was last sent as new.
 	forbidden string  // Why it must not be paid.
+	awaited   bool    // It is a return to one who stays, and the ledger stays too.
 	fees      []int64 // The tariffs that it may meet.
 
 	state             client.State
@@ -67,9 +70,10 @@ type move struct {
 	amount, cost, fee int64
 	taken             bool // It was answered as pending.
 	told              time.Time
-	forgotten         int  // How many restores have, or may have, forgotten how it ended.
-	lapsed            bool // It was paid, and a restore had it refunded: bug 2991.
-	strayed           bool // It is a universal payment that stalled and was refunded, and its receiver has the money.
+	forgotten         int     // How many restores have, or may have, forgotten how it ended.
+	lapsed            bool    // It was paid, and a restore had it refunded: bug 2991.
+	strayed           bool    // It is a universal payment that stalled and was refunded, and its receiver has the money.
+	putBack           [2]bool // For its sender and its receiver: a repeated closing has listed it. See misplaced.
 }
 
 func (m *move) String() string {
@@ -116,6 +120,16 @@ func (e end) made() bool     { return e.state == client.Paid || e.strayed && e.i
 func (e end) charged() bool  { return e.made() && !e.incoming && e.fee > 0 }
 func (e end) atTill() bool   { return e.kind == cash && e.holder.pooled }
 func (e end) onLedger() bool { return e.made() && !e.atTill() }
+
+// misplaced reports whether it is in an earlier holder's history, by the limit of bug 2597.
+func (e end) misplaced() bool { return e.putBack[side(e.incoming)] }
+
+func side(incoming bool) int {
+	if incoming {
+		return 1
+	}
+	return 0
+}
 
 // counts reports whether its holder has gained or lost by it. That half of a lost payment can is bug 2410.
 func (e end) counts() bool { return e.made() || (e.state == coreOnly || e.lapsed) && e.holder.pooled }
@@ -167,6 +181,7 @@ func (w *world) hear(m *move, p client.Payment) {
 	}
 	w.note("heard %v", m)
 	if p.State != client.Paid {
+		w.checkDenial(m)
 		return
 	}
 	m.amount, m.cost, m.fee = p.Amount, p.Cost, p.Cost-p.Amount
@@ -178,6 +193,16 @@ func (w *world) hear(m *move, p client.Payment) {
 		w.breach("%v was paid, though %s", m, m.forbidden)
 	case o.Amount != 0 && m.amount != o.Amount, o.Send != 0 && m.cost != o.Send, !slices.Contains(m.fees, m.fee):
 		w.breach("%v delivered %d for %d, where the order was %+v and the fee one of %v", m, m.amount, m.cost, o, m.fees)
+	}
+}
+
+// checkDenial expects a wallet to know whose a return's original was, unless it has said that it does not.
+func (w *world) checkDenial(m *move) {
+	if !m.awaited || !slices.Contains([]string{"unknown_account", "no_original", "holder_in_doubt"}, m.failure) {
+		return
+	}
+	if excused := m.original.putBack[side(true)] || m.to.unnamed && m.to.at.robbed; !excused || m.failure != "holder_in_doubt" {
+		w.breach("%v was denied, though both holders of its original still have their accounts", m)
 	}
 }
 

@@ -10,18 +10,23 @@ import (
 // This file has what a provider's staff do.
 
 func (h *holder) change(action client.Action) *client.Error {
-	change := client.AccountChange{Action: action, Accounts: []string{h.address()}, Reason: h.name}
-	if action.TakesNames() {
+	_, refusal := h.changeAs(client.AccountChange{Action: action})
+	return refusal
+}
+
+func (h *holder) changeAs(change client.AccountChange) (client.ChangeResult, *client.Error) {
+	if change.Accounts, change.Reason = []string{h.address()}, h.name; change.Action.TakesNames() {
 		change.Names = []string{h.name}
+	} else if change.Action == client.Close {
+		change.Key = h.closingKey
 	}
-	_, refusal := ask(h.at.world, string(action)+" of "+h.String(), func(ctx context.Context) (any, error) {
+	return ask(h.at.world, string(change.Action)+" of "+h.String(), func(ctx context.Context) (client.ChangeResult, error) {
 		result, err := h.at.office.ChangeAccounts(ctx, change)
 		if err == nil && result.Refused[0] != nil {
 			err = result.Refused[0]
 		}
-		return nil, err
+		return result, err
 	})
-	return refusal
 }
 
 func (h *holder) arrive() {
@@ -38,7 +43,7 @@ func (h *holder) open() {
 	if h.successor {
 		action = client.Reopen
 	}
-	refusal := h.insist(action)
+	_, refusal := h.insist(client.AccountChange{Action: action})
 	if refusal != nil && refusal.Code == "malformed" { // Release 4ac16274 reopens with open.
 		refusal = h.change(client.Open)
 	}
@@ -74,7 +79,7 @@ func (h *holder) leave(last *move) (left bool) {
 	if h.pooled {
 		if last.order.Amount, left = h.at.core.remove(h.account); left {
 			h.at.hear(last, paidInCash(last, ""))
-			h.closeAtLast()
+			h.closeAtLast(false)
 		}
 		return left
 	}
@@ -85,19 +90,28 @@ func (h *holder) leave(last *move) (left bool) {
 }
 
 // insist repeats a change for as long as the account has money, or orders under way.
-func (h *holder) insist(action client.Action) (refusal *client.Error) {
-	h.at.until(string(action)+" of "+h.String(), func(context.Context) error {
-		if refusal = h.change(action); refusal != nil && refusal.Code == "not_empty" {
+func (h *holder) insist(change client.AccountChange) (result client.ChangeResult, refusal *client.Error) {
+	h.at.until(string(change.Action)+" of "+h.String(), func(context.Context) error {
+		if result, refusal = h.changeAs(change); refusal != nil && refusal.Code == "not_empty" {
 			return refusal
 		}
 		return nil
 	})
-	return refusal
+	return result, refusal
 }
 
-func (h *holder) closeAtLast() {
-	if refusal := h.insist(client.Close); refusal != nil && refusal.Code != "unsupported" { // Release 4ac16274 leaves a pooled account to its core.
+func (h *holder) closeAtLast(lost bool) client.ChangeResult {
+	result, refusal := h.insist(client.AccountChange{Action: client.Close, Lost: lost})
+	if refusal != nil && (lost || refusal.Code != "unsupported") { // Release 4ac16274 leaves a pooled account to its core.
 		h.at.granted("closing "+h.String(), refusal)
+	}
+	return result
+}
+
+// closeAgain repeats a closing that has a key, which must leave the account's present holder alone.
+func (h *holder) closeAgain() {
+	if result := h.closeAtLast(false); len(result.Unchanged) == 0 {
+		h.at.breach("a repeat of the closing of %v is not said to have changed nothing", h)
 	}
 }
 

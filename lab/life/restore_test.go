@@ -167,9 +167,19 @@ func (p *provider) repeatFor(h *holder, slips []*move) {
 		p.awaitBreaks("the payments of "+h.String(), func(r breaks) bool {
 			return r.Finished && !slices.ContainsFunc(r.Breaks, func(b aBreak) bool { return b.Payer == h.account || b.Payee == h.account })
 		})
-		p.core.hidden.Store(h.account, true)
-		h.closeAtLast()
-		p.core.hidden.Delete(h.account)
+		p.notePutBack(h, h.closeAtLast(true).PutBack[0])
+		if h.pooled {
+			h.closeAtLast(true) // As if its answer had been lost.
+		}
+	}
+}
+
+// notePutBack takes the list that a repeated closing gives. The audit expects each holder's history to lack just those.
+func (p *provider) notePutBack(h *holder, list []client.Payment) {
+	for _, e := range p.endsAt(p) {
+		if e.holder.account == h.account && slices.ContainsFunc(list, func(one client.Payment) bool { return one.Memo == e.memo && one.Incoming == e.incoming }) {
+			e.putBack[side(e.incoming)] = true
+		}
 	}
 }
 
