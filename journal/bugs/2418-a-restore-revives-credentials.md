@@ -11,12 +11,12 @@
 | Credential | Now |
 |---|---|
 | An account's own token that was revoked | Fixed with bug 2303: a restore ends them all. |
-| A grant's token that was rotated in the lost window | It works again once the holder confirms the grant, for whoever also has the application's key. |
+| A grant's token that was rotated in the lost window | It ends as soon as the application makes any call with a later one, even while the grant is suspended (`TestATokenFromTheLostTimeEndsEarlierOnesWhileItsGrantIsSuspended`). If the application has made none, it works again once the holder confirms the grant, for whoever also has the application's key. |
 | The provider's old token, in a process that slept while its successor ran | That process serves if it is first to the restored ledger. |
 
 **Cause.** The revocations were in the lost rows.
 
-**Why the last two cannot be told from honest callers.** Nothing was built.
+**Why the last two cannot be told from honest callers.**
 Take two histories that share a backup. In one the credential is ended afterwards, and in the other it is not. The wallet's disk may be lost, and the successor is down. After the restore the ledger, the caller and its request are the same in both, so the answer is too.
 
 So the only fix refuses the honest case too. Every grant would end at a restore, in place of waiting to be confirmed, and every wallet would have to be restarted. The guides promise otherwise.
@@ -28,3 +28,5 @@ To have a confirmed grant's token count as expired would pass the test and mend 
 - The sleeping twin has heard nothing of its successor, and no other node knows a provider's token. Only a restart of every wallet after a restore would end it.
 - The argument needs the wallet to have lost what it knew. One that runs through the restore has the lost rows in memory, and drops them. It could keep each grant's latest token instead, and so could one that wrote them to its disk.
   That would narrow the bug to a restore that also loses the wallet. It was not built, so for a wallet that survives, the bug is untried, and not shown to be beyond mending.
+
+**[The table of kinds](../kinds-of-rows.md) does not end it.** A grant already waits for a confirmation, and whoever gives that cannot know which token was the last. The provider's token is in a file, and the only word that the old token could not give too is a reload by the node's operator. To require that of every wallet after every restore would break the documented steps, and was not done.

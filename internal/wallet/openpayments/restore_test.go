@@ -133,6 +133,22 @@ func TestATokenThatWasRotatedInTheLostTimeStaysEnded(t *testing.T) {
 	c.spent(first).want(401)
 }
 
+func TestATokenFromTheLostTimeEndsEarlierOnesWhileItsGrantIsSuspended(t *testing.T) {
+	c := newApp(t)
+	first := c.spender(nil)
+	backup := c.Backup("A/0")
+	second := c.manage("POST", first).want(200)
+	third := c.manage("POST", second).want(200)
+	c.restore("A", backup, nil)
+	c.spent(third).want(401)
+	c.confirmAll("A")
+	for _, ended := range []answer{first, second} {
+		c.spent(ended).want(401)
+		c.manage("POST", ended).want(404)
+	}
+	c.spent(c.manage("POST", third).want(200)).want(200)
+}
+
 // An application that is in use rotates its token every ten minutes, so most have one that the backup lacks.
 func TestATokenFromTheLostTimeCanBeRotatedOnceItsGrantIsConfirmed(t *testing.T) {
 	c := newApp(t)

@@ -44,7 +44,7 @@ func (s *Server) stampOf(g *Grant, token string) int64 {
 }
 
 // holds reports whether a token is the grant's, or a later one that a restore has lost the record of.
-// The latter can only be rotated or revoked, and that ends all the others that were lost.
+// The latter can only be rotated or revoked.
 func (s *Server) holds(g *Grant, token string) bool {
 	return g.Token == records.Digest(token) || (g.State == Issued || g.State == Approved) && s.stampOf(g, token) > g.Stamp
 }
@@ -82,7 +82,23 @@ func (s *Server) signed(r *call.Request, id string, unknown error) (*Pass, error
 		return nil, unknown
 	}
 	signature, err := s.verify(r, &g.Party)
+	if err == nil && s.outdates(g, TokenOf(r)) {
+		err = s.rows.Do(r.Context(), func(t *state.Tx) error {
+			if g, err := LoadGrant(t.View, id); err == nil && s.outdates(g, TokenOf(r)) {
+				g.Token, g.Stamp, g.Unused = "", s.stampOf(g, TokenOf(r))-1, false
+				t.Vital()
+				g.Save(t)
+			}
+			return nil
+		})
+	}
 	return &Pass{Grant: g, Signature: signature, server: s, token: TokenOf(r)}, err
+}
+
+// outdates reports whether a token proves that earlier ones were rotated in what a restore has lost. They end as soon as we see it, even while the grant is suspended.
+func (s *Server) outdates(g *Grant, token string) bool {
+	stamp := s.stampOf(g, token)
+	return g.State == Issued && (stamp > g.Stamp+1 || stamp > g.Stamp && g.Token != "")
 }
 
 // manage runs f in a turn, on the grant that a request's path names, if its client signed the request.
