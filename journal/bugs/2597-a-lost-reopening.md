@@ -20,8 +20,10 @@ The case needs a restore that loses confirmed changes, and so the loss of a majo
 Take two histories with one backup, in which a sender on another ledger pays the account the same sum at the same time. In one the account changes hands just after the payment, and in the other just before it. The sender names only the account, so every hop elsewhere is the same in both.
 The closing and the reopening were on the lost ledger alone, and the wallet's disk may be lost with it. So every node has the same state in both histories, and the payment is the last holder's in one and the next holder's in the other. Only the provider's own records can tell.
 
-An outgoing payment does bear its holder's mark, and so its key is answered rightly, and a return of it reaches the right holder. But its place in a statement must agree with the balance. It is put back before anybody can know that the account changed hands, since the ledger opens before the provider repeats anything.
-So it is charged to the balance that the backup has, which is the last holder's, and it is shown there. The provider sets that right in cash, together with the incoming ones. To show it in the next holder's statement too would count it twice.
+An outgoing payment does bear its holder's mark, and so its key is answered rightly, and a return of it reaches the right holder. What is left is the statement in which it is shown, which must agree with the balance that paid it.
+The next holder's deposit is lost, and its money may have been one of those incoming payments, so the only balance that can be charged is the one that the backup has. To wait instead until the provider has apportioned the account would leave the connector unpaid for as long as that takes, where promise 11 pays every hop with no operator.
+So it is charged to the last holder's balance and shown there, and the provider sets that right in cash, together with the incoming ones. To show it in the next holder's statement too would count it twice.
+A pooled account has no balance on the ledger. Its core is the book of record, and has each payment under the right holder already.
 
 **What the user sees.** The closing lists the payments. They are in the last holder's history, which only the provider can read. Each is paid once.
 

@@ -4,7 +4,7 @@
 - Class: B
 - Takes: a restore that loses one closing of a pooled account, and a retry or a correction of its repeat
 - Found by: an independent trial
-- Tests: `TestALostClosingThatIsRepeatedTwiceCountsOneHolder`, `TestTwoLostClosingsGiveTheLastHolderItsOwnPaymentsAlone`
+- Tests: `TestALostClosingThatIsRepeatedTwiceCountsOneHolder`, `TestTwoLostClosingsGiveTheLastHolderItsOwnPaymentsAlone`, `TestALostClosingIsRepeatedByTheGuide`
 
 **How it shows.** Both calls say "Closed 1 account". The new holder's paid order then gets `already_debited`, and its return is refunded with "there is no such account".
 That was so in 2 runs of 2 on real processes, and not with one call.

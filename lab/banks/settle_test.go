@@ -204,3 +204,37 @@ func TestEveryPostingThatARestoreLosesIsListedAndMadeOnce(t *testing.T) {
 	w.pay("A:5", "A:c0", 1)
 	b.awaitBalance("c0", 1232)
 }
+
+func TestALostClosingIsRepeatedByTheGuide(t *testing.T) {
+	slow.Heavy(t)
+	w := newWorld(t)
+	b := w.newBank("A", 2, 10, direct)
+	w.up(b)
+	restore := w.backUp()
+	inCore := func(statement string) { _, err := b.books.Exec(t.Context(), statement); b.check(err) }
+	inCore(`DELETE FROM accounts WHERE name IN ('c0', 'c1')`)
+	w.relay("accounts", "close", "A:c0", "--key", "case 120")
+	w.relay("accounts", "close", "A:c1")
+	inCore(`INSERT INTO accounts (name, balance) VALUES ('c0', 100), ('c1', 100)`)
+	for _, account := range []string{"c0", "c1"} {
+		w.pay("A:"+account, "B:1", 20)
+		b.eventually(func() error {
+			if a, err := w.wallet("A:1").Account(t.Context(), "A:"+account); err != nil || a.Held > 0 {
+				return fmt.Errorf("it has %+v (%v)", a, err)
+			}
+			return nil
+		})
+	}
+	restore()
+	for account, flags := range map[string][]string{"A:c0": {"--key", "case 120"}, "A:c1": nil} {
+		for _, want := range []string{"Closed 1 account", "Left " + account + " as it is"} {
+			said := string(w.relay(append([]string{"accounts", "close", account, "--lost"}, flags...)...))
+			if !strings.Contains(said, want) || !strings.Contains(said, "were put back on "+account) || !strings.Contains(said, "to B:1") {
+				t.Errorf("it does not say %q, with the payment:\n%s", want, said)
+			}
+		}
+	}
+	w.relay("confirm", "A", "freezes")
+	w.pay("A:c0", "B:1", 20)
+	w.pay("A:c1", "B:1", 20)
+}
