@@ -32,6 +32,9 @@ type Client struct {
 	Patience time.Duration
 	// Tickets has streams show offers one commit sooner. See Event.Ticket.
 	Tickets bool
+	// PlainHTTP allows an http:// URL beyond this machine. It saves nothing that was measured, and is off because the token would
+	// cross the network in the clear. Turn it on only if a private network protects that. See journal/bugs/3412-a-token-sent-in-the-clear.md.
+	PlainHTTP bool
 
 	nodes *nodes
 	token string
@@ -292,7 +295,7 @@ func (c *Client) do(ctx context.Context, at *tenure, method, path string, body a
 	}
 	request.Header.Set("Authorization", "Bearer "+c.token)
 	request.Header.Set("Content-Type", "application/json")
-	response, err := c.HTTP.Do(request)
+	response, err := c.send(request)
 	if err == nil && response.Request != nil && response.Request.Method != method { // The answer to a read must not pass for this call's.
 		response.Body.Close()
 		return nil, fmt.Errorf("%s %s was redirected to %s as a %s: use that address", method, path, response.Request.URL.Redacted(), response.Request.Method)

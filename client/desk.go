@@ -13,6 +13,12 @@ type Desk struct{ c *Client }
 // NewDesk returns a client that acts with the desk's token.
 func NewDesk(baseURL, token string) *Desk { return &Desk{New(baseURL, token)} }
 
+// AllowPlainHTTP does what Client.PlainHTTP does, and returns the desk. Call it before any other method.
+func (d *Desk) AllowPlainHTTP() *Desk {
+	d.c.PlainHTTP = true
+	return d
+}
+
 // A Price is for one of a connector's pairs. To pay x on To, it asks ceil(x × Rate[0] ÷ Rate[1]) + Fee on From.
 type Price struct {
 	From    string    `json:"from"`

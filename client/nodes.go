@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/url"
 	"strings"
 	"sync"
 	"time"
@@ -25,7 +26,8 @@ var errTakenOver = errors.New("the wallet's other node has taken over")
 
 // nodes are a wallet's, of which one is active.
 type nodes struct {
-	all []*node
+	all   []*node
+	plain *url.URL // One that is reached in the clear, if any is.
 
 	mu     sync.Mutex
 	active *tenure
@@ -47,8 +49,12 @@ type tenure struct {
 
 func newNodes(urls string) *nodes {
 	n := new(nodes)
-	for url := range strings.SplitSeq(urls, ",") {
-		n.all = append(n.all, &node{url: strings.TrimSuffix(strings.TrimSpace(url), "/"), ready: make(chan struct{})})
+	for text := range strings.SplitSeq(urls, ",") {
+		text = strings.TrimSuffix(strings.TrimSpace(text), "/")
+		n.all = append(n.all, &node{url: text, ready: make(chan struct{})})
+		if u, err := url.Parse(text); err == nil && inClear(u) {
+			n.plain = u
+		}
 	}
 	n.follow(n.all[0])
 	return n

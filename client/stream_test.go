@@ -26,7 +26,7 @@ func TestAStreamOutlastsQuietButNotSilence(t *testing.T) {
 			}
 			io.WriteString(wallet, "data: {}\n\n") // And then it loses power.
 		}()
-		c := New("http://wallet", "")
+		c := New("http://localhost", "")
 		c.HTTP = &http.Client{Transport: transport(func(*http.Request) (*http.Response, error) {
 			return &http.Response{StatusCode: http.StatusOK, Body: body}, nil
 		})}
@@ -46,7 +46,7 @@ func TestAStreamOutlastsQuietButNotSilence(t *testing.T) {
 
 func TestAStreamThatDoesNotOpenBreaks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := New("http://wallet", "")
+		c := New("http://localhost", "")
 		c.HTTP = &http.Client{Transport: transport(func(r *http.Request) (*http.Response, error) {
 			<-r.Context().Done() // The request went into a partition.
 			return nil, context.Cause(r.Context())
@@ -71,7 +71,7 @@ func TestAFollowerResumesFromTheLastEventThatCameWhole(t *testing.T) {
 			{"after=8", 200, "id: 8\n\nid: 9\ndata: {\"cursor\": 9}\n\n"},
 			{"after=9", 401, `{"code": "unauthenticated"}`},
 		}
-		c := New("http://wallet", "")
+		c := New("http://localhost", "")
 		c.HTTP = &http.Client{Transport: transport(func(r *http.Request) (*http.Response, error) {
 			a := answers[0]
 			if answers = answers[1:]; r.URL.RawQuery != a.query {

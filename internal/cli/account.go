@@ -99,7 +99,7 @@ func (s *session) printHistory(account string, payments []client.Payment, ids bo
 		}
 		when := ""
 		if !p.Updated.IsZero() { // A wallet that has restarted does not know when a waiting order was made.
-			when = p.Updated.Local().Format(time.DateTime)
+			when = moment(p.Updated)
 		}
 		rows = append(rows, []string{when, stateOf(p.State), who,
 			s.money.format(p.Receiver, p.Amount), change, string(p.Mode), printable(p.Key), memoOf(p.Memo)})
@@ -112,12 +112,12 @@ func statementCommand() *cobra.Command {
 	var from, until time.Time
 	cmd := &cobra.Command{Use: "statement ACCOUNT", Short: "Print an account's payments as CSV, oldest first", Args: cobra.ExactArgs(1)}
 	layouts := []string{time.DateOnly, time.RFC3339}
-	cmd.Flags().TimeVar(&from, "from", time.Time{}, layouts, "start with this `day` in UTC, such as 2027-01-01")
-	cmd.Flags().TimeVar(&until, "until", time.Time{}, layouts, "stop before this `day`")
+	cmd.Flags().TimeVar(&from, "from", time.Time{}, layouts, "start with this `day` in UTC, such as 2027-01-01, or at a time that the history shows")
+	cmd.Flags().TimeVar(&until, "until", time.Time{}, layouts, "stop before this `day` or time")
 	s.account(cmd, func(wallet *client.Client, args []string) error {
 		return s.showCSV(func(to io.Writer) error { return wallet.Statement(s.ctx, args[0], from, until, to) })
 	})
-	cmd.Flag("json").Hidden = true
+	printsCSV(cmd)
 	return cmd
 }
 

@@ -32,10 +32,15 @@ func adminCommand() *cobra.Command {
 			Use: name + " CONFIG...", Short: short, Args: cobra.MinimumNArgs(1),
 			RunE: func(cmd *cobra.Command, paths []string) (failures error) {
 				s := session{ctx: cmd.Context(), out: cmd.OutOrStdout(), timeout: timeout}
+				skipped := 0
 				for _, path := range paths {
 					err := s.administer(path, task)
-					skipped := errors.Is(err, config.ErrNoAdmin) && len(paths) > 1 // A pattern may take in an operator's file.
-					if err != nil && !skipped {
+					if errors.Is(err, config.ErrNoAdmin) { // A pattern may take in an operator's file, but not only such.
+						if skipped++; skipped < len(paths) {
+							continue
+						}
+					}
+					if err != nil {
 						failures = errors.Join(failures, fmt.Errorf("%s: %w", path, err))
 					}
 				}

@@ -1,8 +1,11 @@
 package cli
 
 import (
+	"net"
+
 	"github.com/spf13/cobra"
 
+	"example.com/relay/internal/config"
 	"example.com/relay/internal/console"
 	"example.com/relay/internal/local"
 )
@@ -21,6 +24,13 @@ tokens that it names, and never the key. With none, it takes every node in the n
 		GroupID: GroupNetwork,
 	}
 	cmd.Flags().StringVar(&s.console, "listen", consoleAddress, "the `address` to serve it on, in plain HTTP")
+	// This saves nothing. It is off because the console's token can move money. Turn it on only if a proxy or a private
+	// network protects it. See journal/bugs/3412-a-token-sent-in-the-clear.md.
+	cmd.Flags().BoolVar(&s.plainHTTP, "plain-http", false, "allow an address beyond this machine, since a proxy or a private network protects it")
+	restrict(cmd, "listen", exposesConsole+", or add --plain-http if a proxy or a private network protects it", func([]string) bool { return s.plainHTTP || private(s.console) })
+	restrict(cmd, "plain-http", "goes with a --listen beyond this machine", func([]string) bool { return !private(s.console) })
+	restrict(cmd, "listen", "needs an address, such as 127.0.0.1:8080", func([]string) bool { return s.console != "off" })
+	restrict(cmd, "net", "has no use beside a CONFIG", func(paths []string) bool { return len(paths) == 0 })
 	return s.command(cmd, func(paths []string) error {
 		if len(paths) == 0 {
 			n, err := s.network()
@@ -41,6 +51,18 @@ tokens that it names, and never the key. With none, it takes every node in the n
 // consoleFlag is for a command that runs a network, and a console beside it.
 func (s *session) consoleFlag(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&s.console, "console", consoleAddress, "the `address` of the web console, or off")
+	restrict(cmd, "console", exposesConsole+`, or run "relay console"`, func([]string) bool { return private(s.console) })
+	for _, flag := range []string{"only", "exit"} {
+		restrict(cmd, "console", "has no use beside --"+flag+", which serves none", func([]string) bool { return s.console == "off" || !cmd.Flags().Changed(flag) })
+	}
+}
+
+const exposesConsole = "would send the console's token across the network in the clear: listen on 127.0.0.1, and reach that by an SSH tunnel"
+
+// private reports whether no other machine can reach an address. Nobody can reach a malformed one.
+func private(address string) bool {
+	host, _, err := net.SplitHostPort(address)
+	return err != nil || config.Loopback(host)
 }
 
 func everyCredential(n *local.Network) (paths []string) {

@@ -25,7 +25,7 @@ func deskCommand() *cobra.Command {
 
 // atDesk completes a command whose first argument is a connector.
 func (s *session) atDesk(cmd *cobra.Command, run func(desk *client.Desk, rest []string) error) *cobra.Command {
-	return s.request(cmd, func(args []string) error {
+	return s.atConnector(cmd, func(args []string) error {
 		c, err := s.connectorConfig(args[0])
 		if err != nil {
 			return err
@@ -37,7 +37,7 @@ func (s *session) atDesk(cmd *cobra.Command, run func(desk *client.Desk, rest []
 		if err != nil {
 			return err
 		}
-		return run(client.NewDesk(url, token), args[1:])
+		return run(client.NewDesk(url, token).AllowPlainHTTP(), args[1:]) // ReadAdmin has checked that the file allows it.
 	})
 }
 
@@ -131,7 +131,7 @@ func deskTransferCommand() *cobra.Command {
 
 func daysFlags(cmd *cobra.Command, days *client.Days) {
 	cmd.Flags().StringVar(&days.First, "first", "", "the first `day`, in UTC (default: today)")
-	cmd.Flags().StringVar(&days.Last, "last", "", "the last `day` (default: today)")
+	cmd.Flags().StringVar(&days.Last, "last", "", "the last `day`, in UTC (default: today)")
 }
 
 func deskTradesCommand() *cobra.Command {
@@ -142,7 +142,7 @@ func deskTradesCommand() *cobra.Command {
 	s.atDesk(cmd, func(desk *client.Desk, _ []string) error {
 		return s.showCSV(func(to io.Writer) error { return desk.Trades(s.ctx, days, to) })
 	})
-	cmd.Flag("json").Hidden = true
+	printsCSV(cmd)
 	return s.unhurried(cmd)
 }
 
@@ -158,6 +158,7 @@ func deskProfitCommand() *cobra.Command {
 	daysFlags(cmd, &days)
 	cmd.Flags().StringArrayVar(&rates, "rate", nil, "value payouts at this `FROM/TO=RATE` (default: midway between the day's two directions)")
 	cmd.Flags().BoolVar(&csv, "csv", false, "print CSV")
+	restrict(cmd, "json", "has no use beside --csv", func([]string) bool { return !csv })
 	return s.unhurried(s.atDesk(cmd, func(desk *client.Desk, _ []string) error {
 		if csv {
 			return s.showCSV(func(to io.Writer) error { return desk.ProfitCSV(s.ctx, days, to, rates...) })
@@ -189,5 +190,5 @@ func (s *session) printProfits(profits []client.Profit) {
 			s.money.format(p.From, p.Received), s.money.format(p.From, p.Owed), s.money.format(p.To, p.Paid), profit,
 		})
 	}
-	s.table("llrrrrr", []string{"day", "pair", "trades", "received", "owed", "paid", "profit"}, rows)
+	s.table("llrrrrr", []string{"day (UTC)", "pair", "trades", "received", "owed", "paid", "profit"}, rows)
 }

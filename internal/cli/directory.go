@@ -47,6 +47,8 @@ func directoryCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	cmd.PersistentFlags().StringVar(&s.node, "config", "", "list, expel from, or check new entries against the members that the node configured in this `file` knows of")
 	s.flags(cmd)
+	forbid(cmd, "identities", "has no use in a listing, which needs no key")
+	restrict(cmd, "directory", "has no use beside --config, which names one", func([]string) bool { return s.node == "" })
 	cmd.AddCommand(&cobra.Command{
 		Use: "add ENTRY...", Short: "Add firms' signed entries; a new firm takes the keeper's key", Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, paths []string) error { return s.edit(cmd, paths, s.add) },
@@ -220,5 +222,8 @@ If FILE is there already, it keeps the wallets that have left the directory, and
 		},
 	}
 	cmd.Flags().IntVar(&f, "f", config.DefaultF, aboutF)
+	for _, flag := range []string{"identities", "config"} {
+		forbid(cmd, flag, "has no use here, since only --directory is read")
+	}
 	return cmd
 }

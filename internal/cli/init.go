@@ -34,10 +34,11 @@ L00/wallet, N03, C007), a ledger's replicas (L00/*), a site (site:a) or *.`,
 	cmd.Flags().BoolVar(&options.PlainHTTP, "plain-http", false, "give wallets on other hosts no certificates, since a proxy or a private network protects them")
 	cmd.Flags().IntVar(&options.FirstPort, "first-port", 0, "count up from this `port`, instead of choosing ports that are free here")
 	cmd.Flags().BoolVar(&options.AutoAccept, "auto-accept", true, "wallets take incoming payments without asking")
-	// config.WalletSettings says what this gains, and why it is off.
-	cmd.Flags().Bool("freezes", false, "no effect: every provider may freeze accounts")
-	cmd.Flags().Lookup("freezes").Hidden = true
+	freezesFlag(cmd)
 	cmd.Flags().BoolVar(&options.OpenPayments, "open-payments", false, "wallets speak Open Payments too")
+	for _, flag := range []string{"open-admin", "plain-http"} {
+		restrict(cmd, flag, "goes with --host", func([]string) bool { return len(hosts) > 0 })
+	}
 	return s.command(cmd, func(args []string) error {
 		spec, err := local.ReadSpec(args[0])
 		if err != nil {
@@ -54,6 +55,12 @@ L00/wallet, N03, C007), a ledger's replicas (L00/*), a site (site:a) or *.`,
 		s.say("Wrote %s to %s.\nTo start it: %s", census(spec), s.net, s.pasteable("up"))
 		return nil
 	})
+}
+
+// freezesFlag asks for what is always so.
+func freezesFlag(cmd *cobra.Command) {
+	cmd.Flags().Bool("freezes", false, "")
+	_ = cmd.Flags().MarkDeprecated("freezes", "and has no effect: every provider may freeze accounts")
 }
 
 // dealHosts deals in the order of Nodes, which keeps a ledger's replicas apart.

@@ -33,6 +33,7 @@ type starter struct {
 	replace, spare, follower bool
 	scale, f                 int
 	trust                    []string
+	given                    func(flag string) bool
 
 	file   config.File
 	member protocol.Node
@@ -69,7 +70,7 @@ only claims has no peers that call it, and takes only the operator's.`,
 				return err
 			}
 			plan, write := s.plan, s.write
-			if args[0] == "standby" && strings.HasSuffix(args[1], directory.Second) {
+			if isSecond(args[0], args[1]) {
 				plan, write = s.planSecond, s.writeSecond
 			}
 			if err := plan(args[0], args[1], network); err != nil {
@@ -86,6 +87,10 @@ only claims has no peers that call it, and takes only the operator's.`,
 			}
 			fmt.Fprintf(cmd.ErrOrStderr(), "Wrote %s, and its key. Read it before you start the node.\n",
 				filepath.Join(s.folder, local.ConfigFile))
+			if d := drafts[len(drafts)-1]; args[0] == "operator" && d.Abilities != nil {
+				fmt.Fprintf(cmd.ErrOrStderr(), "Its ledger has %d decimal places for good, so rates and the API count in units of %s.\n",
+					d.Abilities.Scale, currency{Asset: d.Abilities.Asset, Scale: d.Abilities.Scale}.format(1))
+			}
 			return s.print(cmd, drafts...)
 		},
 	}
@@ -104,8 +109,24 @@ only claims has no peers that call it, and takes only the operator's.`,
 		"the `notaries` that a wallet or connector trusts, or that a lone replica asks for the time; their identities are copied from the directory")
 	flags.IntVar(&s.f, "f", config.DefaultF, aboutF)
 	flags.StringVar(&s.asset, "asset", "", "the ledger's currency, such as KES")
-	flags.IntVar(&s.scale, "scale", 2, "the ledger's decimal places")
+	flags.IntVar(&s.scale, "scale", 0, "the ledger's decimal places, which can never be changed (default: the currency's own, if those are sure)")
+	s.given = flags.Changed
+	only := func(flag string, kinds ...string) {
+		restrict(cmd, flag, "is only for: "+strings.Join(kinds, ", "), func(args []string) bool { return slices.Contains(kinds, args[0]) })
+	}
+	only("asset", "operator")
+	only("scale", "operator")
+	only("trust", "ledger", "wallet", "connector")
+	restrict(cmd, "f", "goes with --trust", func([]string) bool { return len(s.trust) > 0 })
+	restrict(cmd, "address", "is not for an operator, which runs no node", func(args []string) bool { return args[0] != "operator" })
+	for _, flag := range []string{"replace", "spare", "follower"} {
+		restrict(cmd, flag, "is not for a second node, which shares its first node's keys", func(args []string) bool { return !isSecond(args[0], args[1]) })
+	}
 	return cmd
+}
+
+func isSecond(kind, name string) bool {
+	return kind == "standby" && strings.HasSuffix(name, directory.Second)
 }
 
 // plan decides everything but the key, so that a mistake leaves no files behind.
@@ -205,6 +226,8 @@ func (s *starter) draft() (*directory.Draft, error) {
 	firm := config.FirmOf(s.member.Name)
 	d, err := s.open(firm)
 	switch {
+	case err == nil && s.member.Name == local.Operator(firm) && d.Abilities != nil && (s.asset != d.Abilities.Asset || s.given("scale") && s.scale != d.Abilities.Scale):
+		return nil, fmt.Errorf("%s holds %s with %d decimal places, and that cannot be changed: another asset or scale needs a new ledger", firm, d.Abilities.Asset, d.Abilities.Scale)
 	case !errors.Is(err, fs.ErrNotExist):
 		return d, err
 	case s.listed.Firm(firm).Admission != nil:
@@ -212,6 +235,11 @@ func (s *starter) draft() (*directory.Draft, error) {
 	case s.role == config.Replica:
 		return nil, fmt.Errorf("first found the ledger, with \"relay keygen operator %s\"", local.Operator(firm))
 	case s.member.Name == local.Operator(firm):
+		if scale, sure := config.UsualScale(s.asset); sure && !s.given("scale") {
+			s.scale = scale
+		} else if !s.given("scale") {
+			return nil, usageError{fmt.Errorf("say how many decimal places %s has, as in --scale 2: that can never be changed", s.asset)}
+		}
 		abilities := directory.NewAbilities(s.asset, s.scale, firstBounds)
 		return directory.Edit(protocol.Entry{Name: firm, Role: protocol.LedgerRole, Abilities: abilities}, config.NewKey()), nil
 	}
@@ -266,6 +294,8 @@ func (s *starter) write() (drafts []*directory.Draft, err error) {
 		lost = directory.SigningKeys(&d.Entry)
 	}
 	switch old := d.Node(s.member.Name); {
+	case old == nil && s.replace:
+		return nil, fmt.Errorf("the entry of %s lists no %s, so --replace would revoke nothing: check the name, or leave that out for a new node", d.Name, s.member.Name)
 	case old == nil:
 		d.Add(s.member, key)
 	case !s.replace:

@@ -134,6 +134,8 @@ the node's directory, and reload the node: the others hear from it.`,
 	change.Flags().DurationVar(&grace, "grace", time.Minute, "how long the old key stays good for new payments")
 	change.Flags().DurationVar(&stolen, "stolen", 0, "revoke the node's old keys at once, as stolen up to this `long` ago")
 	change.Flags().StringVar(&s.node, "config", "", aboutConfig)
+	change.MarkFlagsMutuallyExclusive("grace", "stolen")
+	forbid(change, "directory", "has no use here, since CONFIG names the directory")
 	sign := &cobra.Command{
 		Use: "sign FIRM", Short: "Sign the entry in your folder of offline keys, which you have edited, and print it", Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {

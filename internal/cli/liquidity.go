@@ -25,7 +25,7 @@ func liquidityCommand() *cobra.Command {
 		Example: "  relay liquidity savanna/node.toml\n  relay liquidity savanna    # One of the network in --net.",
 		GroupID: GroupFirms, Args: cobra.ExactArgs(1),
 	}
-	return s.request(cmd, func(args []string) error {
+	return s.atConnector(cmd, func(args []string) error {
 		c, err := s.connectorConfig(args[0])
 		if err != nil {
 			return err
@@ -49,6 +49,12 @@ func liquidityCommand() *cobra.Command {
 			s.printRefusals(status.Connector, status.Now)
 		})
 	})
+}
+
+// atConnector is request for a command whose first argument is for connectorConfig.
+func (s *session) atConnector(cmd *cobra.Command, run func(args []string) error) *cobra.Command {
+	restrict(cmd, "net", "has no use beside a CONFIG", func(args []string) bool { return protocol.ValidName(args[0]) })
+	return s.request(cmd, run)
 }
 
 // connectorConfig finds a connector by the path of its configuration, or by its name in the network's folder.

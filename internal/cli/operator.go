@@ -48,6 +48,12 @@ func (o *operator) command(cmd *cobra.Command, run func(account string, rest []s
 	})
 }
 
+// request is the session's, for a command that has a --config.
+func (o *operator) request(cmd *cobra.Command, run func(args []string) error) *cobra.Command {
+	restrict(cmd, "net", "has no use beside --config", func([]string) bool { return o.configFile == "" })
+	return o.session.request(cmd, run)
+}
+
 func (o *operator) load(ledger string) (err error) {
 	if o.configFile == "" {
 		n, err := o.networkOf(ledger)
@@ -158,6 +164,9 @@ func (o *operator) move(verb, from, to string, words []string) error {
 	amount, err := o.money.parse(o.ledger.ID, words...)
 	if err != nil {
 		return err
+	}
+	if from == to {
+		return refusal(protocol.Malformed, "the money would go from %s:%s to that same account, so nothing was moved", o.ledger.ID, from)
 	}
 	o.key = cmp.Or(o.key, client.NewKey())
 	slot := protocol.SlotOf(from, o.key)

@@ -125,7 +125,7 @@ func quoteCommand() *cobra.Command {
 			}
 			holds := "It is not firm, so it fails if a price rises."
 			if !q.FirmUntil.IsZero() {
-				holds = "It is firm until " + q.FirmUntil.Local().Format(time.TimeOnly) + "."
+				holds = "It is firm until " + moment(q.FirmUntil) + "."
 			}
 			s.say("%s To pay exactly this:\n  %s", holds, s.pasteable("pay", o.Sender, o.Receiver, "--quote", q.ID))
 		})

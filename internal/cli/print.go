@@ -154,7 +154,7 @@ func (s *session) printOutcome(p client.Payment) {
 		s.say("%s No money was locked.%s", red.of("Refused."), why(p.Failure))
 	default:
 		s.say("%s %s is on its way from %s to %s, which has until %s to sign.",
-			yellow.of("Pending."), amount, p.Sender, p.Receiver, p.Deadline.Local().Format(time.TimeOnly))
+			yellow.of("Pending."), amount, p.Sender, p.Receiver, moment(p.Deadline))
 	}
 }
 
@@ -209,3 +209,6 @@ func count(n int, one, many string) string {
 	}
 	return fmt.Sprintf("%d %s", n, many)
 }
+
+// moment writes a time as every flag takes one. It is in UTC, as the days of statements and exports are.
+func moment(t time.Time) string { return t.UTC().Format(time.RFC3339) }

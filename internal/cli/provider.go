@@ -67,8 +67,8 @@ func accountsCommand() *cobra.Command {
 		listAccountsCommand(),
 		changeAccountsCommand(client.Open, "Opened", "Open new accounts"),
 		changeAccountsCommand(client.Rename, "Renamed", "Change the names of their holders"),
-		changeAccountsCommand(client.Freeze, "Froze", "Keep money from leaving some accounts"),
-		changeAccountsCommand(client.Unfreeze, "Unfroze", "Lift their freezes"),
+		changeAccountsCommand(client.Freeze, "Now frozen:", "Keep money from leaving some accounts"),
+		changeAccountsCommand(client.Unfreeze, "Not frozen now:", "Lift their freezes"),
 		changeAccountsCommand(client.Close, "Closed", "Close empty accounts, so that nobody can pay them"),
 		changeAccountsCommand(client.Reopen, "Reopened", "Give closed accounts to new holders"),
 	)
@@ -248,7 +248,7 @@ func exportCommand() *cobra.Command {
 	s.provider(cmd, func(wallet *client.Client, _ []string) error {
 		return s.showCSV(func(to io.Writer) error { return wallet.Export(s.ctx, period, to) })
 	})
-	cmd.Flag("json").Hidden = true
+	printsCSV(cmd)
 	return s.unhurried(cmd)
 }
 
@@ -273,7 +273,7 @@ func auditCommand() *cobra.Command {
 				if e.Amount != 0 {
 					amount = s.money.format(args[0], e.Amount)
 				}
-				rows = append(rows, []string{e.Time.Local().Format(time.DateTime), printable(e.By), printable(e.Action), printable(e.Subject), amount, memoOf(e.Text)})
+				rows = append(rows, []string{moment(e.Time), printable(e.By), printable(e.Action), printable(e.Subject), amount, memoOf(e.Text)})
 			}
 			s.table("llllrl", []string{"when", "by", "action", "subject", "amount", "text"}, rows)
 		})

@@ -11,7 +11,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -78,6 +77,7 @@ It also warns of any signer whose key the directory shows as stolen.`,
 		" in the network's folder, beside the receipt or the trusted keys, or here)")
 	cmd.Flags().StringVar(&parties, "parties", "", "also check that the payment had the party data in this `file`, from \"relay parties\"")
 	cmd.Flags().BoolVar(&s.json, "json", false, "print JSON")
+	restrict(cmd, "net", "has no use beside both --trust and --directory", func([]string) bool { return trust == "" || directory == "" })
 	return s.command(cmd, func(args []string) (err error) {
 		var text []byte
 		if args[0] == "-" {
@@ -189,7 +189,7 @@ func (s *session) verify(text []byte, trustFile string, directories ...*config.D
 				what = "keys as stolen since %s, and does not list one that signed this. That is older, and may be stolen too, unless your directory is out of date."
 			}
 			s.say("%s %s has revoked "+what+" A thief can sign for any date, so confirm the payment with the receiver's provider.",
-				bold.of("Warning:"), key.Signer, key.Since.Time().UTC().Format(time.RFC3339))
+				bold.of("Warning:"), key.Signer, moment(key.Since.Time()))
 		}
 	})
 }

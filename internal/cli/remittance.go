@@ -43,6 +43,7 @@ AMOUNT is what the account gives up, in its own asset. The first sender gets wha
 	cmd.Args = cobra.MinimumNArgs(2)
 	for _, name := range []string{"send", "max-cost"} {
 		cmd.Flag(name).Hidden = true
+		forbid(cmd, name, "is not for a return, whose AMOUNT is exactly what the account gives up")
 	}
 	return s.account(cmd, func(wallet *client.Client, args []string) error {
 		original, err := wallet.Received(s.ctx, args[0], args[1])
@@ -52,7 +53,7 @@ AMOUNT is what the account gives up, in its own asset. The first sender gets wha
 		if original.Sender == "" {
 			return &client.Error{Code: "no_original", Message: "the wallet has lost the key that could read who sent this payment, so it cannot be returned"}
 		}
-		flags.send = cmp.Or(strings.Join(args[2:], " "), flags.send)
+		flags.send = strings.Join(args[2:], " ")
 		o, err := s.order([]string{args[0], original.Sender}, flags)
 		if err != nil {
 			return err
@@ -153,6 +154,7 @@ func setFeeCommand() *cobra.Command {
 	cmd.Flags().StringVar(&most, "most", "", "a cap on the two together, as an `amount`")
 	cmd.Flags().BoolVar(&remove, "remove", false, "take this fee off the list")
 	cmd.MarkFlagsOneRequired("fixed", "percent", "remove")
+	restrict(cmd, "most", "must be more than 0: for no fee, give --fixed 0", func([]string) bool { return strings.Trim(most, "0.") != "" })
 	for _, part := range []string{"fixed", "percent", "most"} {
 		cmd.MarkFlagsMutuallyExclusive(part, "remove")
 	}

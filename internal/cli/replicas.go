@@ -74,6 +74,7 @@ To add a replica, use "relay keygen ledger".`,
 	flags.StringSliceVar(&r.removed, "remove", nil, "take the vote from these `replicas`, and then take them out of the entry")
 	flags.StringVar(&r.safe, "identities", local.SafeFolder, "the `folder` of your offline keys")
 	flags.DurationVar(&timeout, "timeout", 2*time.Minute, "how long to wait for the change")
+	restrict(cmd, "identities", "has no use in a listing, which needs no key", func([]string) bool { return len(r.named()) > 0 })
 	return cmd
 }
 

@@ -55,6 +55,29 @@ func Main(more ...*cobra.Command) int {
 	context.AfterFunc(ctx, stop) // A second signal ends the program at once.
 
 	understood := false
+	cmd, err := rootCommand(&understood, more...).ExecuteContextC(ctx)
+	if err == nil {
+		return 0
+	}
+	if _, misused := errors.AsType[usageError](err); misused || !understood {
+		fmt.Fprintf(os.Stderr, "relay: %v\nUsage: %s\nSee %s --help.\n", err, cmd.UseLine(), cmd.CommandPath())
+		return 2
+	}
+	exit, ok := errors.AsType[*ExitError](err)
+	if !ok {
+		exit = &ExitError{1, err}
+	}
+	if errors.Is(err, protocol.Deposed) {
+		exit.Status = deposedStatus
+	}
+	if exit.Err != nil {
+		fmt.Fprintln(os.Stderr, "relay:", err)
+	}
+	return exit.Status
+}
+
+// rootCommand sets understood once a command line has passed the checks that all commands share.
+func rootCommand(understood *bool, more ...*cobra.Command) *cobra.Command {
 	root := &cobra.Command{
 		Use:           filepath.Base(os.Args[0]),
 		Short:         "Payments across separate ledgers, through connectors that nobody has to trust",
@@ -62,7 +85,7 @@ func Main(more ...*cobra.Command) int {
 		SilenceErrors: true,
 		PersistentPreRunE: func(cmd *cobra.Command, args []string) error {
 			err := errors.Join(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups(), refuseEmpty(cmd, args), refuseURLs(cmd, args))
-			understood = err == nil
+			*understood = err == nil
 			return err
 		},
 	}
@@ -86,26 +109,7 @@ func Main(more ...*cobra.Command) int {
 	root.AddCommand(more...)
 	root.InitDefaultCompletionCmd()
 	refuseUnknown(root)
-
-	cmd, err := root.ExecuteContextC(ctx)
-	if err == nil {
-		return 0
-	}
-	if !understood {
-		fmt.Fprintf(os.Stderr, "relay: %v\nUsage: %s\nSee %s --help.\n", err, cmd.UseLine(), cmd.CommandPath())
-		return 2
-	}
-	exit, ok := errors.AsType[*ExitError](err)
-	if !ok {
-		exit = &ExitError{1, err}
-	}
-	if errors.Is(err, protocol.Deposed) {
-		exit.Status = deposedStatus
-	}
-	if exit.Err != nil {
-		fmt.Fprintln(os.Stderr, "relay:", err)
-	}
-	return exit.Status
+	return root
 }
 
 func versionCommand() *cobra.Command {

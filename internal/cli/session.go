@@ -27,6 +27,7 @@ type session struct {
 	net, walletURL string
 	console        string // Where to serve one.
 	json           bool
+	plainHTTP      bool
 	timeout        time.Duration // For one command. Zero for none.
 
 	ctx   context.Context
@@ -64,6 +65,10 @@ func (s *session) request(cmd *cobra.Command, run func(args []string) error) *co
 func (s *session) customer(cmd *cobra.Command, run func(args []string) error) *cobra.Command {
 	cmd.GroupID = GroupPayments
 	cmd.Flags().StringVar(&s.walletURL, "wallet", "", "use the wallet at this `URL`, with the token in $RELAY_TOKEN, instead of --net")
+	// client.Client says why this is off.
+	cmd.Flags().BoolVar(&s.plainHTTP, "plain-http", false, "with --wallet: allow http:// beyond this machine, since a private network protects the token")
+	restrict(cmd, "plain-http", "goes with --wallet", func([]string) bool { return s.walletURL != "" })
+	restrict(cmd, "net", "has no use beside --wallet", func([]string) bool { return s.walletURL == "" })
 	return s.request(cmd, run)
 }
 
@@ -130,22 +135,38 @@ func (s *session) wallet(account string) (*client.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	wallet := client.New(s.walletURL, os.Getenv("RELAY_TOKEN"))
+	wallet, err := s.clientOf(address.Ledger)
+	if err == nil {
+		_, err = s.greet(wallet, "the wallet of "+address.Ledger)
+	}
+	return wallet, err
+}
+
+// clientOf needs no ledger if there is a --wallet.
+func (s *session) clientOf(ledger string) (*client.Client, error) {
 	if s.walletURL == "" {
-		n, err := s.networkOf(address.Ledger)
+		n, err := s.networkOf(ledger)
 		if err != nil {
 			return nil, err
 		}
-		if wallet, err = n.CheckedClient(address.Ledger); err != nil {
-			return nil, err
-		}
+		return n.CheckedClient(ledger)
 	}
+	wallet := client.New(s.walletURL, os.Getenv("RELAY_TOKEN"))
+	wallet.PlainHTTP = s.plainHTTP
+	if exposed, ok := errors.AsType[*client.Error](wallet.CheckURLs()); ok {
+		return nil, refusal(protocol.Malformed, "%s, with --plain-http", exposed.Message)
+	}
+	return wallet, nil
+}
+
+// greet learns the network's currencies from a wallet.
+func (s *session) greet(wallet *client.Client, who string) (client.Info, error) {
 	info, err := wallet.Info(s.ctx)
 	if e, ok := errors.AsType[*url.Error](err); ok {
-		return nil, refusal(protocol.Unavailable, "the wallet of %s does not answer (%v): is the network up?", address.Ledger, e.Err)
+		err = refusal(protocol.Unavailable, "%s does not answer (%v): is the network up?", who, e.Err)
 	}
 	s.money = info.Ledgers
-	return wallet, err
+	return info, err
 }
 
 func parseAddress(text string) (protocol.Address, error) {

@@ -21,7 +21,7 @@ import (
 func statusCommand() *cobra.Command {
 	var s session
 	cmd := &cobra.Command{
-		Use: "status [SENDER KEY]", Short: "Show the network, or a payment and each of its hops",
+		Use: "status [SENDER KEY]", Short: "Show the network, or with --wallet that wallet, or a payment and each of its hops",
 		Args: func(_ *cobra.Command, args []string) error {
 			if len(args) != 0 && len(args) != 2 {
 				return errors.New("a payment is named by its sender and its key")
@@ -30,7 +30,9 @@ func statusCommand() *cobra.Command {
 		},
 	}
 	return s.customer(cmd, func(args []string) error {
-		if len(args) == 0 {
+		if len(args) == 0 && s.walletURL != "" {
+			return s.walletStatus()
+		} else if len(args) == 0 {
 			return s.networkStatus()
 		}
 		wallet, err := s.wallet(args[0])
@@ -42,6 +44,30 @@ func statusCommand() *cobra.Command {
 			return err
 		}
 		return s.printPayment(p)
+	})
+}
+
+// walletStatus shows all that a wallet tells its callers of the network.
+func (s *session) walletStatus() error {
+	wallet, err := s.clientOf("")
+	if err != nil {
+		return err
+	}
+	info, err := s.greet(wallet, "the wallet")
+	if err != nil {
+		return err
+	}
+	return s.answer(info, func() {
+		status := nodeStatus{State: "starting"}
+		if info.Ready {
+			status = nodeStatus{State: "up", Unheard: info.Unheard}
+		}
+		s.say("The wallet of %s is %s. It knows these ledgers:", printable(info.Ledger), status)
+		var rows [][]string
+		for _, l := range info.Ledgers {
+			rows = append(rows, []string{printable(l.ID), printable(l.Asset), fmt.Sprint(l.Scale)})
+		}
+		s.table("llr", []string{"ledger", "asset", "decimals"}, rows)
 	})
 }
 

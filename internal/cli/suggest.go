@@ -44,6 +44,9 @@ func examples(spec *local.Spec) [][]string {
 
 // pasteable writes a command so that it works as it stands, in this folder.
 func (s *session) pasteable(args ...string) string {
+	if s.plainHTTP {
+		args = append(args, "--plain-http")
+	}
 	if s.walletURL != "" {
 		args = append(args, "--wallet", s.walletURL)
 	} else if s.net != defaultNet {

@@ -67,7 +67,7 @@ func listTokensCommand() *cobra.Command {
 		return s.answer(all, func() {
 			var rows [][]string
 			for _, t := range all {
-				rows = append(rows, []string{t.Name, t.State, cmp.Or(t.Account, "all accounts"), strings.Trim(fmt.Sprint(t.Scopes), "[]"), t.Expires.Local().Format(time.DateTime)})
+				rows = append(rows, []string{t.Name, t.State, cmp.Or(t.Account, "all accounts"), strings.Trim(fmt.Sprint(t.Scopes), "[]"), moment(t.Expires)})
 			}
 			s.table("lllll", []string{"name", "state", "for", "scopes", "expires"}, rows)
 		})

@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.com/relay/internal/config"
 	"example.com/relay/internal/local"
 )
 
@@ -30,9 +31,7 @@ Its keys, logs and data stay in its folder, and the next "relay up" carries on f
 	}
 	cmd.Flags().StringSliceVar(&only, "only", nil, "run only these `nodes`: L00/1, L00/*, site:a, C007/standby, or all those on a host")
 	cmd.Flags().BoolVar(&options.AutoAccept, "auto-accept", true, "a new network's wallets take incoming payments without asking")
-	// config.WalletSettings says what this gains, and why it is off.
-	cmd.Flags().Bool("freezes", false, "no effect: every provider may freeze accounts")
-	cmd.Flags().Lookup("freezes").Hidden = true
+	freezesFlag(cmd)
 	cmd.Flags().BoolVar(&options.OpenPayments, "open-payments", false, "a new network's wallets speak Open Payments too")
 	s.consoleFlag(cmd)
 	open := func(args []string) (*local.Network, error) {
@@ -51,6 +50,9 @@ Its keys, logs and data stay in its folder, and the next "relay up" carries on f
 			return err
 		}
 		defer n.Close()
+		if err := checkOptions(cmd, n, options); err != nil {
+			return err
+		}
 		if len(only) > 0 {
 			err = s.startSome(n, only)
 		} else if err = s.startAll(n); err == nil {
@@ -59,6 +61,25 @@ Its keys, logs and data stay in its folder, and the next "relay up" carries on f
 		}
 		return s.stay(n, err)
 	})
+}
+
+// checkOptions refuses a flag that is only for a new network, unless the network is already as it asks.
+func checkOptions(cmd *cobra.Command, n *local.Network, o local.Options) error {
+	given := cmd.Flags().Changed
+	for _, node := range n.Nodes() {
+		if node.Role != config.Wallet || !given("auto-accept") && !given("open-payments") {
+			continue
+		}
+		path := n.Path(node.Name, local.ConfigFile)
+		c, err := config.ReadSettings(path)
+		if err != nil {
+			return err
+		}
+		if w := c.Wallet; w != nil && (given("auto-accept") && w.AutoAccept != o.AutoAccept || given("open-payments") && w.OpenPayments != o.OpenPayments) {
+			return usageError{fmt.Errorf("--auto-accept and --open-payments set up a new network, and this one is set up otherwise: edit %s, and its other wallets' files", path)}
+		}
+	}
+	return nil
 }
 
 // establish creates a network in the session's folder, unless that very network is already there.

@@ -21,6 +21,33 @@ func refuseUnknown(parent *cobra.Command) {
 	}
 }
 
+// restrict makes a mistake of a flag that is given where it would do nothing, or harm. The reason follows the flag's name in a sentence.
+func restrict(cmd *cobra.Command, flag, reason string, allowed func(args []string) bool) {
+	earlier := cmd.PreRunE
+	cmd.PreRunE = func(cmd *cobra.Command, args []string) error {
+		if cmd.Flags().Changed(flag) && !allowed(args) {
+			return usageError{fmt.Errorf("--%s %s", flag, reason)}
+		} else if earlier != nil {
+			return earlier(cmd, args)
+		}
+		return nil
+	}
+}
+
+// A usageError is a mistake in a command line that cobra has let pass.
+type usageError struct{ error }
+
+// forbid is restrict for a flag that a command shares with others, and never has a use for.
+func forbid(cmd *cobra.Command, flag, reason string) {
+	restrict(cmd, flag, reason, func([]string) bool { return false })
+}
+
+// printsCSV takes --json from a command.
+func printsCSV(cmd *cobra.Command) {
+	cmd.Flag("json").Hidden = true
+	forbid(cmd, "json", "is not for this command, which prints CSV")
+}
+
 // freeText has the flags for which an empty value means what it says.
 var freeText = []string{"memo", "reason", "reference"}
 
@@ -30,7 +57,8 @@ func refuseEmpty(cmd *cobra.Command, args []string) (err error) {
 		err = fmt.Errorf("argument %d is empty", i+1)
 	}
 	cmd.Flags().Visit(func(f *pflag.Flag) {
-		if f.Value.Type() == "string" && f.Value.String() == "" && !slices.Contains(freeText, f.Name) {
+		list, isList := f.Value.(pflag.SliceValue)
+		if empty := f.Value.String() == "" || isList && len(list.GetSlice()) == 0; empty && !slices.Contains(freeText, f.Name) {
 			err = errors.Join(err, fmt.Errorf("--%s is empty: give it a value, or leave it out", f.Name))
 		}
 	})

@@ -21,13 +21,15 @@ func loopbackAddress(address string) bool {
 	return Loopback(host) || !validAddress(address) // That has a refusal of its own.
 }
 
-const orPlainHTTP = "or set plain_http = true if a proxy or a private network protects it"
+const (
+	orPlainHTTP  = "or set plain_http = true if a proxy or a private network protects it"
+	adminInClear = "the admin token would cross the network in the clear: listen on 127.0.0.1, " + orPlainHTTP
+)
 
 func (r *review) exposure() {
 	if a := r.Admin; a != nil {
 		r.private("admin.token_file", a.TokenFile)
-		r.need(a.PlainHTTP || loopbackAddress(a.Listen), "admin.listen",
-			"the admin token would cross the network in the clear: listen on 127.0.0.1, "+orPlainHTTP)
+		r.need(a.PlainHTTP || loopbackAddress(a.Listen), "admin.listen", adminInClear)
 	}
 	if w := r.Wallet; w != nil {
 		r.private("wallet.token_file", w.TokenFile)

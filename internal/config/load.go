@@ -167,6 +167,9 @@ func ReadAdmin(path string) (url, token, data string, err error) {
 		return "", "", "", ErrNoAdmin
 	}
 	host, port, _ := net.SplitHostPort(file.Admin.Listen)
+	if host != "" && !Loopback(host) && !net.ParseIP(host).IsUnspecified() && !file.Admin.PlainHTTP {
+		return "", "", "", fmt.Errorf("%s: %s", path, adminInClear)
+	}
 	n := &Node{Path: path}
 	token, err = ReadToken(n.Resolve(file.Admin.TokenFile))
 	return "http://" + net.JoinHostPort(cmp.Or(host, "127.0.0.1"), port), token, n.Resolve(file.Data), err

@@ -58,6 +58,10 @@ func (c *Connector) Transfer(now protocol.Instant, key string, to protocol.Addre
 		done(protocol.UnknownLedger)
 		return
 	}
+	if to.Account == c.config.Name { // The ledger would record it, and move nothing.
+		done(protocol.Malformed)
+		return
+	}
 	a, m := c.accounts[to.Ledger], &protocol.Transfer{Slot: protocol.SlotOf(c.config.Name, key), Payee: to.Account, Amount: amount}
 	c.Ask(now, to.Ledger, m.Find(), func(r *protocol.Reply) {
 		needed := amount

@@ -68,3 +68,8 @@ func (c *Credentials) add(path string) error {
 	}
 	return err
 }
+
+// deskAt may use plain HTTP, since an endpoint is beyond this machine only if its node's file allows that.
+func deskAt(endpoint admin.Client) *client.Desk {
+	return client.NewDesk(endpoint.URL, endpoint.Token).AllowPlainHTTP()
+}

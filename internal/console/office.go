@@ -88,7 +88,7 @@ func (c *Console) atDesk(call func(*client.Desk, *http.Request, client.Days) (an
 		active := c.look().activeURL(name)
 		for i, endpoint := range c.admins[name] {
 			if endpoint.URL == active || i == len(c.admins[name])-1 {
-				return call(client.NewDesk(endpoint.URL, endpoint.Token), r, client.Days{First: r.FormValue("first")})
+				return call(deskAt(endpoint), r, client.Days{First: r.FormValue("first")})
 			}
 		}
 		return nil, wallet.Refuse(protocol.NotAuthorized, "this console has no token for %q", name)

@@ -97,7 +97,7 @@ func ask(ctx context.Context, endpoint admin.Client) report {
 	if status.Connector != nil {
 		ctx, cancel := context.WithTimeout(ctx, silence)
 		defer cancel()
-		r.prices, _ = client.NewDesk(endpoint.URL, endpoint.Token).Prices(ctx) // Without an answer, no price is shown.
+		r.prices, _ = deskAt(endpoint).Prices(ctx) // Without an answer, no price is shown.
 	}
 	return r
 }

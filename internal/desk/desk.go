@@ -159,6 +159,7 @@ func (s *server) feed(w http.ResponseWriter, r *http.Request) error {
 }
 
 var transferAdvice = map[protocol.Refusal]string{
+	protocol.Malformed:         "that is the connector's own account, from which the money would come: a transfer stays within one ledger",
 	protocol.UnknownLedger:     "the connector has no pair on that ledger",
 	protocol.UnknownAccount:    "that ledger has no such account",
 	protocol.InsufficientFunds: "the account has less than that beside what its payments need",

@@ -123,6 +123,10 @@ func ProviderOf(wallet *config.Node, url string) (*client.Client, error) {
 	}
 	trust, err := wallet.ClientTLS()
 	provider := client.New(url, token)
+	provider.PlainHTTP = wallet.Wallet.PlainHTTP
+	if exposed := provider.CheckURLs(); exposed != nil {
+		return nil, fmt.Errorf("%w, with plain_http = true under [wallet] in %s", exposed, wallet.Path)
+	}
 	if trust != nil {
 		provider.HTTP = &http.Client{Transport: &http.Transport{TLSClientConfig: trust, IdleConnTimeout: time.Minute}}
 	}

@@ -177,8 +177,17 @@ func ParseSpec(data []byte) (*Spec, error) {
 	if err := config.DecodeJSON(data, s); err != nil {
 		return nil, err
 	}
-	var stated struct{ Trust map[string]struct{ F *int } }
+	var stated struct {
+		Trust   map[string]struct{ F *int }
+		Ledgers []struct{ Scale *int }
+	}
 	_ = json.Unmarshal(data, &stated) // It has just been read.
+	for i, l := range s.Ledgers {
+		// The file's balances and rates are in the smallest unit, so no other default could be right.
+		if scale, sure := config.UsualScale(l.Asset); stated.Ledgers[i].Scale == nil && (!sure || scale != 0) {
+			return nil, fmt.Errorf(`ledger %s: say how many decimal places %s has, as in "scale": 2: that can never be changed`, l.ID, l.Asset)
+		}
+	}
 	for name, t := range s.Trust {
 		if stated.Trust[name].F == nil {
 			s.Trust[name] = TrustSpec{t.Notaries, config.DefaultF}

@@ -14,7 +14,7 @@ func TestMistakesInFilesNameTheirLineAndTheirFix(test *testing.T) {
 	slow.Test(test)
 	t := newTerminal(test)
 	t.run(`for L in A B; do
-		relay keygen operator $L/operator --asset X >$L.json && relay keygen ledger $L/0 --address 127.0.0.1:1 >$L.0.json
+		relay keygen operator $L/operator --asset X --scale 2 >$L.json && relay keygen ledger $L/0 --address 127.0.0.1:1 >$L.0.json
 	done
 	relay keygen notary N --address 127.0.0.1:1 >N.json && relay directory add *.json &&
 	relay keygen connector C --address 127.0.0.1:1 --trust N >C.json`)

@@ -13,6 +13,7 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/local"
+	"example.com/relay/lab/slow"
 )
 
 const deskNetwork = `{"format": 1, "bounds": {"message_ms": 500, "commit_ms": 4000, "skew_ms": 50, "down_ms": 5000},
@@ -72,4 +73,19 @@ func TestADesksTradesAgreeWithItsBalancesAfterItHasLostItsDisk(test *testing.T) 
 		return len(rows) == 5 && int64(accounts[0].Free) == 1000000+gained["japan"] && int64(accounts[1].Free) == 1000000+gained["kenya"]
 	})
 	t.run("relay desk profit savanna --first 2020-01-01 --rate kenya/japan=87/1 --csv", "kenya,japan,1,880.00,KES,0.00,KES,1000,JPY,10.00,KES")
+}
+
+func TestADeskMovesNoMoneyToItsOwnAccount(test *testing.T) {
+	slow.Test(test)
+	t := newTerminal(test)
+	t.write("desk.json", deskNetwork)
+	t.run("relay init desk.json")
+	n := t.network()
+	t.check(n.Up(t.Context()))
+	staff := reader{terminal: t}
+	staff.dir = filepath.Dir(n.Path("savanna", ""))
+	t.check(os.Symlink(filepath.Join(t.dir, "relay"), filepath.Join(staff.dir, "relay")))
+	staff.follow("desk", "Open the desk")
+	t.expect(1, "relay desk transfer savanna japan:savanna 300 --key rebalance", "the connector's own account")
+	t.await("relay desk transfer savanna japan:1 300 --key rebalance", "Moved 300 JPY")
 }

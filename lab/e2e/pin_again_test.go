@@ -4,7 +4,7 @@ import "testing"
 
 func TestPinningAgainKeepsWhatOldReceiptsNeed(test *testing.T) {
 	t := newTerminal(test)
-	t.run(`relay keygen operator A/operator --asset X >A.json && relay keygen ledger A/0 --address 127.0.0.1:1 >A.0.json &&
+	t.run(`relay keygen operator A/operator --asset X --scale 2 >A.json && relay keygen ledger A/0 --address 127.0.0.1:1 >A.0.json &&
 	relay keygen wallet A/wallet --address 127.0.0.1:1 >A.wallet.json &&
 	for N in old kept; do relay keygen notary $N --address 127.0.0.1:1 >$N.json; done && relay directory add *.json`)
 	t.run("relay directory pin trust.toml old kept && cp trust.toml before && relay directory remove old && relay directory remove A")
@@ -15,7 +15,7 @@ func TestPinningAgainKeepsWhatOldReceiptsNeed(test *testing.T) {
 
 func TestPinningAgainWarnsOfALedgerWithAnotherIdentity(test *testing.T) {
 	t := newTerminal(test)
-	t.run(`for d in first second; do mkdir $d && cd $d && relay keygen operator A/operator --asset X >A.json &&
+	t.run(`for d in first second; do mkdir $d && cd $d && relay keygen operator A/operator --asset X --scale 2 >A.json &&
 	relay keygen ledger A/0 --address 127.0.0.1:1 >A.0.json && relay keygen wallet A/wallet --address 127.0.0.1:1 >A.wallet.json &&
 	relay directory add *.json && cd .. || exit 1; done`)
 	const pin = "relay directory pin trust.toml --directory "

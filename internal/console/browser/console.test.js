@@ -17,7 +17,7 @@ let browser, page, link
 
 // serve runs a command until it has printed a console's link.
 function serve(...args) {
-  const child = spawn(RELAY, [...args, '--net', net], {stdio: ['ignore', 'pipe', 'inherit']})
+  const child = spawn(RELAY, args, {stdio: ['ignore', 'pipe', 'inherit']})
   children.push(child)
   return new Promise((resolve, reject) => {
     let output = ''
@@ -62,7 +62,7 @@ async function quote(amount, mode, memo = '') {
 }
 
 before(async () => {
-  link = await serve('demo')
+  link = await serve('demo', '--net', net)
   browser = await chromium.launch({
     executablePath: CHROMIUM ?? execFileSync('sh', ['-c', 'command -v chromium'], {encoding: 'utf8'}).trim(),
     args: ['--disable-gpu', '--disable-quic'],

@@ -46,6 +46,11 @@ func (o *Office) Close(ctx context.Context, p client.Period) (*Day, error) {
 	if err := o.AwaitEnd(ctx, p.Until); err != nil {
 		return nil, err
 	}
+	if p.Until.IsZero() { // Otherwise it has ended.
+		if err := o.awaitStart(ctx, p.From); err != nil {
+			return nil, err
+		}
+	}
 	present, err := ask[*protocol.Balances](ctx, o, new(protocol.ListAccounts))
 	if err != nil {
 		return nil, err

@@ -23,6 +23,16 @@ const (
 // AwaitEnd refuses a period unless nothing more can be dated in it. Entries bear the ledger's time, and commit
 // after that. So it takes a committed entry from beyond the period's end, which may be zero for no end.
 func (o *Office) AwaitEnd(ctx context.Context, until time.Time) error {
+	return o.awaitTime(ctx, until, "the period has not ended, since the ledger's time is %s: leave until out to read up to the present")
+}
+
+// awaitStart does the same for all that comes before a period, on which its opening balances rest.
+func (o *Office) awaitStart(ctx context.Context, from time.Time) error {
+	return o.awaitTime(ctx, from, "the period has not begun, since the ledger's time is %s")
+}
+
+// awaitTime is given the format of its refusal, which takes the ledger's time.
+func (o *Office) awaitTime(ctx context.Context, until time.Time, tooSoon string) error {
 	for range clockTries {
 		if until.IsZero() || !o.rows.Peek().Written().Time().Before(until) {
 			return nil
@@ -36,16 +46,16 @@ func (o *Office) AwaitEnd(ctx context.Context, until time.Time) error {
 		case err == protocol.Unavailable, err == protocol.Deposed, err == protocol.Busy:
 			return errCatchingUp
 		case err != nil, left > clockTries*clockPause:
-			return o.findLater(ctx, until, refusalOfRows(err))
+			return o.findLater(ctx, until, tooSoon, refusalOfRows(err))
 		case left > 0 && !node.Sleep(ctx, clockPause):
 			return ctx.Err()
 		}
 	}
-	return o.findLater(ctx, until, nil)
+	return o.findLater(ctx, until, tooSoon, nil)
 }
 
 // findLater looks for such an entry in the history. A full ledger can commit no other, and one whose time was put back has some that are dated ahead.
-func (o *Office) findLater(ctx context.Context, until time.Time, unwritten error) error {
+func (o *Office) findLater(ctx context.Context, until time.Time, tooSoon string, unwritten error) error {
 	end := protocol.Instant(until.UnixMicro())
 	page, err := ask[*protocol.Page](ctx, o, &protocol.History{Since: end, Limit: customer.PageSize})
 	switch {
@@ -56,6 +66,6 @@ func (o *Office) findLater(ctx context.Context, until time.Time, unwritten error
 	case unwritten != nil:
 		return unwritten
 	}
-	return wallet.Refuse(protocol.Malformed, "the period has not ended, since the ledger's time is %s: leave until out to read up to the present. A day without an offset is in UTC",
+	return wallet.Refuse(protocol.Malformed, tooSoon+". A day without an offset is in UTC",
 		o.rows.Peek().Written().Time().Format(time.RFC3339))
 }

@@ -22,3 +22,11 @@ func TestNoReportIsGivenOfAPeriodThatHasNotEndedOnTheLedger(t *testing.T) {
 		t.Errorf("one export closes at %d, and the next opens at %d", closed["A:1"], opened["A:1"])
 	}
 }
+
+func TestNoExportOpensAtATimeThatHasNotCome(t *testing.T) {
+	f, ctx := newFirm(t), t.Context()
+	f.Nodes["A/wallet"].Ahead.Store(int64(time.Hour))
+	for from, want := range map[time.Time]string{time.Now().Add(30 * time.Minute): "malformed", time.Now().AddDate(0, 0, 1): "malformed", time.Now(): ""} {
+		f.refuses(want, f.api.Export(ctx, client.Period{From: from}, io.Discard))
+	}
+}
