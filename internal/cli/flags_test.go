@@ -216,7 +216,9 @@ func (b *bench) run(form string) (string, error) {
 	if cmd, _, _ := rootCommand(new(bool)).Find(strings.Fields(form)); cmd.Flag("wallet") != nil && !strings.Contains(form, "URL") {
 		form = strings.Replace(form, nameOf(cmd), nameOf(cmd)+" --wallet URL", 1)
 	}
-	out, warnings, failure := execute(b.Context(), strings.NewReplacer(
+	ctx, cancel := context.WithTimeout(b.Context(), time.Minute) // A command that is wrongly let through may serve for ever.
+	defer cancel()
+	out, warnings, failure := execute(ctx, strings.NewReplacer(
 		"URL", b.url, "ID", benchID, "DESK", "relay-net/nodes/K/node.toml", "NET", "--identities relay-net/identities --directory relay-net/directory.json",
 	).Replace(form))
 	b.mu.Lock()

@@ -19,7 +19,8 @@ func (c *Console) handlers() map[string]handler {
 	handlers := map[string]handler{
 		"GET /api/state":         func(r *http.Request) (any, error) { return c.look().view(c.demo != nil, r.FormValue("detail")), nil },
 		"POST /api/quote":        ordering(c, (*client.Client).Quote),
-		"POST /api/pay":          ordering(c, (*client.Client).Pay),
+		"POST /api/pay":          c.pay,
+		"POST /api/alike":        ordering(c, c.listAlike),
 		"GET /api/payment":       finding(c, c.trace),
 		"GET /api/all-under-way": c.allUnderWay,
 		"GET /api/receipt":       finding(c, (*client.Client).Receipt),

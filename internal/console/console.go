@@ -32,6 +32,8 @@ type Console struct {
 	token  string
 	linger time.Duration // How long to go on watching after the last look.
 
+	unanswered unanswered
+
 	mu    sync.Mutex
 	watch *watch // Nil while nobody is looking.
 	idle  *time.Timer

@@ -52,6 +52,7 @@ type books struct {
 
 type connectorView struct {
 	Name     string            `json:"name"`
+	Joins    [][2]string       `json:"joins,omitempty"` // The ledgers of each pair in its file, whether or not that is offered now.
 	Pairs    []pairView        `json:"pairs,omitempty"`
 	Accounts []accountView     `json:"accounts,omitempty"`
 	Detail   *connector.Status `json:"detail,omitempty"`
@@ -203,6 +204,11 @@ func (w *watch) connector(name string, detailed bool) connectorView {
 	if settings == nil {
 		return v
 	}
+	for _, p := range settings.Pairs {
+		if w.directory.Ledger(p.From) != nil && w.directory.Ledger(p.To) != nil {
+			v.Joins = append(v.Joins, [2]string{p.From, p.To})
+		}
+	}
 	for _, p := range w.reports[name].prices {
 		if w.directory.Ledger(p.From) != nil && w.directory.Ledger(p.To) != nil && len(p.Rate) == 2 && p.Rate[1] != 0 && p.Fee != nil {
 			v.Pairs = append(v.Pairs, pairView{p.From, p.To, p.Rate[0], p.Rate[1], protocol.Amount(*p.Fee)})
@@ -219,8 +225,15 @@ func (w *watch) connector(name string, detailed bool) connectorView {
 	return v
 }
 
+// committees keeps one that was seen before for as long as none of its members is ready, since that is when it matters most.
 func (w *watch) committees() (views []committeeView) {
 	byID := map[string]committeeView{}
+	ready := func(name string) bool { return stateOf(w.reports[name], true) == "up" }
+	for _, v := range w.seated {
+		if !slices.ContainsFunc(v.Members, ready) {
+			byID[v.ID] = v
+		}
+	}
 	for _, r := range w.reports {
 		if r.Status == nil || r.Notary == nil {
 			continue
@@ -236,5 +249,6 @@ func (w *watch) committees() (views []committeeView) {
 	for _, id := range slices.Sorted(maps.Keys(byID)) {
 		views = append(views, byID[id])
 	}
+	w.seated = views
 	return views
 }

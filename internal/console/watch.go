@@ -26,6 +26,7 @@ type watch struct {
 	reports map[string]report // By member, once it has been asked.
 	twins   map[string]report // By the name of each of a member's two nodes.
 	tally   tally
+	seated  []committeeView  // As they were last shown.
 	recent  []client.Payment // Newest first.
 	failed  []client.Payment // The same, kept apart so that a busy network does not bury them.
 }

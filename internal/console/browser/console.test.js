@@ -30,7 +30,7 @@ function serve(...args) {
 }
 
 async function open(url) {
-  const page = await browser.newPage({viewport: {width: 1440, height: 900}})
+  const page = await browser.newPage({viewport: {width: 1440, height: 900}, timezoneId: 'Pacific/Kiritimati'})
   page.setDefaultTimeout(90_000) // For a machine that is far too busy.
   page.on('pageerror', error => complaints.push(error.stack))
   page.on('console', message => /Content Security|Trusted/.test(message.text()) && complaints.push(message.text()))
@@ -90,7 +90,7 @@ test('the pages show the network and the payments of the demo', async () => {
   assert.doesNotMatch(page.url(), /token/)
   assert.equal(await page.locator('.map .ledger').count(), 3)
   assert.equal(await page.locator('.map .corridor').count(), 2)
-  for (const [tab, text] of [['ledgers', '141,000,000.00 KES'], ['connectors', '159,995,400 JPY'], ['committees', 'can lose 1 more'], ['payments', 'pacific']]) {
+  for (const [tab, text] of [['ledgers', '141,000,000.00 KES'], ['connectors', '159,986,400 JPY'], ['committees', 'can lose 1 more'], ['payments', 'pacific']]) {
     await go(tab)
     await see(text)
     await shoot(tab)
@@ -113,7 +113,7 @@ test('a payment is quoted, paid once, drawn, and has a receipt that verifies', a
   await shoot('paid')
   const [download] = await Promise.all([page.waitForEvent('download'), press('Download the receipt')])
   assert.match(execFileSync(RELAY, ['verify', await download.path(), '--net', net], {encoding: 'utf8'}), /Valid.*1,250 JPY/)
-  assert.match(execFileSync(RELAY, ['balance', 'japan:2', '--net', net], {encoding: 'utf8'}), /105,850 JPY/)
+  assert.match(execFileSync(RELAY, ['balance', 'japan:2', '--net', net], {encoding: 'utf8'}), /114,850 JPY/)
   await go('payments')
   await see(memo)
   assert.equal(await page.locator('main img').count(), 0)
@@ -168,7 +168,7 @@ test('an order with no answer is shown, outlasts a reload, and is paid once', as
 })
 
 test('a definite refusal says that nothing was paid, and failures are counted', async () => {
-  await quote('70', 'atomic')
+  await quote('71', 'atomic')
   await page.route('**/api/pay', route => route.fulfill({status: 422, json: {code: 'busy', message: 'too many orders'}}), {times: 1})
   await press('Pay japan:2')
   await see('Too many orders. Nothing was paid.')
@@ -239,6 +239,10 @@ test('on a phone no page is wider than the screen, and a payment shows each hopâ
   for (const [name, text] of [['overview', 'Network'], ['accounts', 'Open accounts'], ['connectors', 'savanna'], ['savanna', 'never'], ['words', 'Escrow'], ['payments', '1,250 JPY']]) {
     await go(name)
     await fits(name, text)
+    for (const ledger of await page.locator('.map .ledger').all()) {
+      const {x, width} = await ledger.boundingBox()
+      assert(x >= 0 && x + width <= 390, 'a ledger is off the screen')
+    }
   }
   await page.locator('tr', {hasText: '1,250 JPY'}).getByRole('link').click()
   await fits('payment', /^executed$/)
@@ -310,6 +314,73 @@ test('an order that waits is listed, and Back does not lead to paying it twice',
   assert.equal(balance('japan:2'), before + 1234)
 })
 
+test('a second payment is held back if the first has just been paid, or has not been answered yet', async () => {
+  const before = balance('japan:2')
+  await quote('1,234', 'atomic')
+  await see('kenya:1 has just made 1 payment of this amount to japan:2')
+  assert(await button('Pay japan:2').isDisabled())
+
+  const first = page, other = page = await open(link)
+  await quote('333', 'atomic')
+  page = first
+  await quote('333', 'atomic')
+  const tabs = [first, other], buttons = tabs.map(tab => tab.getByRole('button', {name: 'Pay japan:2'}))
+  for (const pay of buttons) await pay.waitFor()
+  await Promise.all(buttons.map(pay => pay.evaluate(button => button.click())))
+  await Promise.all(tabs.map(tab => see(/japan:2 has the money|This is another payment/, tab)))
+  const held = await other.getByLabel('This is another payment').count() ? other : first
+  assert.equal(balance('japan:2'), before + 333)
+  await held.getByLabel('This is another payment').check()
+  await held.getByRole('button', {name: 'Pay japan:2'}).click()
+  await see('japan:2 has the money', held)
+  assert.equal(balance('japan:2'), before + 666)
+  await other.close()
+})
+
+test('a time is shown in UTC, and a statement takes it', async () => {
+  await visit('#/account/kenya:amina')
+  const shown = await page.locator('tr', {hasText: 'till 4'}).locator('td').first().textContent()
+  assert.match(shown, /^\d{4}-\d\d-\d\dT[\d:]{8}Z$/)
+  for (const from of [shown, shown.slice(0, 10)]) assert.match(relay('statement', 'kenya:amina', '--from', from), /till 4/)
+})
+
+test('a connector that is down stays in its corridor, and a payment says what it waits for', async () => {
+  await go('overview')
+  await press('Kill pacific')
+  await see('pacific down')
+  const fresh = await open(link) // It has never seen pacific up.
+  await fresh.evaluate(() => { location.hash = '#/connectors/europe/japan' })
+  await see('1 connector', fresh)
+  await see('down', fresh.locator('tr', {hasText: 'pacific'}))
+  await fresh.close()
+  await page.route('**/api/payment?*', route => route.fulfill({json: {state: 'pending', sender: 'kenya:1', receiver: 'japan:2', amount: 5, key: 'waits'}}))
+  await visit('#/payment/kenya:1/waits')
+  await see('It may be waiting because pacific is down.')
+  await go('overview')
+  await page.unroute('**/api/payment?*')
+  await press('Restart pacific')
+  await press('Kill kenya/wallet/2')
+  await press('Restart kenya/wallet/2')
+  await see('All 19 nodes up')
+})
+
+test('notaries that are not ready make no quorum', async () => {
+  await page.route('**/api/state?*', async route => {
+    const json = await (await route.fetch()).json()
+    await route.fulfill({json: {...json, nodes: {...json.nodes, oslo: 'unready', lima: 'unready'}}})
+  })
+  await see('notaries without a quorum')
+  await page.unrouteAll({behavior: 'wait'})
+  await see('All 19 nodes up')
+})
+
+test('a bad amount is told its own fault', async () => {
+  for (const [amount, answer] of [['0', 'at least 1 JPY'], ['-5', 'cannot be negative'], ['10 USD', 'must be in JPY, and not in USD'], ['1.5', 'finer than']]) {
+    await quote(amount, 'atomic')
+    await see(answer)
+  }
+})
+
 test('a double click does one thing, and Enter does none', async () => {
   const sent = [], note = request => request.method() === 'POST' && sent.push(request.postDataJSON().action)
   await visit('#/account/kenya:baraka')
@@ -349,7 +420,7 @@ test('a slow act on one account neither drops nor answers for an act on another'
 
 test('opening says nothing that is not so', async () => {
   await visit('#/accounts/kenya')
-  for (const [names, answer] of [['amina', 'Not done for kenya:amina'], ['Amina Yusuf', 'has a space'], [',', 'Name an account']]) {
+  for (const [names, answer] of [['amina', 'Not done for kenya:amina'], ['amina, ivy', 'Done for kenya:ivy, but not done for kenya:amina'], ['Amina Yusuf', 'has a space'], [',', 'Name an account']]) {
     await page.getByLabel('Names').fill(names)
     await press('Open')
     await see(answer)

@@ -3,7 +3,7 @@
 
 import {h, card, table, badge, empty, path, muted} from './dom.js'
 import {store, api} from './store.js'
-import {money, count} from './format.js'
+import {money, count, moment} from './format.js'
 import {read, url, act, busy, outcome, submitting, download, today} from './remote.js'
 
 const shownAccounts = 50
@@ -12,10 +12,10 @@ const shownAccounts = 50
 export const standingOf = standing => badge({active: 'up', frozen: 'down'}[standing] ?? 'none', standing)
 
 /** @type {(time: string) => Element} */
-export const dated = time => muted(new Date(time).toLocaleString('en-GB', {dateStyle: 'short', timeStyle: 'short'}))
+export const dated = time => muted(moment(time))
 
 /**
- * change throws if any account is left as it was.
+ * change throws if any account is left as it was, and then names those that were changed too.
  * @type {(action: string, accounts: string[], reason?: string) => Promise<void>}
  */
 export async function change(action, accounts, reason) {
@@ -23,7 +23,9 @@ export async function change(action, accounts, reason) {
   const {refused, unchanged = []} = await api(url('accounts', {at: accounts[0]}), {action, accounts, reason})
   const failures = Object.entries(refused).map(([i, {message}]) => `${accounts[Number(i)]}: ${message}`)
   failures.push(...unchanged.map(i => `${accounts[i]}: it was open already`))
-  if (failures.length) throw new Error(`not done for ${failures.slice(0, 3).join('; ')}${failures.length > 3 ? `; and ${failures.length - 3} more` : ''}`)
+  const few = (/** @type {string[]} */ items, /** @type {string} */ gap) => items.slice(0, 3).join(gap) + (items.length > 3 ? `${gap}and ${items.length - 3} more` : '')
+  const changed = accounts.filter((_, i) => !refused[i] && !unchanged.includes(i))
+  if (failures.length) throw new Error(`${changed.length ? `done for ${few(changed, ', ')}, but ` : ''}not done for ${few(failures, '; ')}`)
 }
 
 /** @type {(ledger?: string, after?: string) => unknown} */

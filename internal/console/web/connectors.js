@@ -1,11 +1,12 @@
 import {h, card, table, badge, empty, path, muted, ledgerLink} from './dom.js'
-import {store, isDown} from './store.js'
-import {money, number, count, rate, clock} from './format.js'
+import {store, isDown, known} from './store.js'
+import {money, number, count, rate, clock, moment} from './format.js'
 import {desk} from './desk.js'
 
 let filter = ''
 
-const ledgersOf = c => [...new Set([...(c.pairs ?? []).flatMap(p => [p.from, p.to]), ...(c.accounts ?? []).map(a => a.ledger)])]
+const ledgersOf = c => [...new Set([...(c.pairs ?? []).flatMap(p => [p.from, p.to]), ...(c.accounts ?? []).map(a => a.ledger), ...(c.joins ?? []).flat(),
+  ...[...known.values()].flatMap(corridor => corridor.names.has(c.name) ? corridor.ends : [])])]
 
 // connectors lists those that trade on all the given ledgers, with any that are down first.
 export function connectors(...ids) {
@@ -43,7 +44,7 @@ export function connector(name) {
     card(`Connector ${name}`, status?.losses > 0 && h('p.bad', `${count(status.losses, 'payment')} paid out and not claimed: see its log`), liquidity([c])),
     status && [
       desk(name),
-      list('Trade', `Since ${new Date(status.since).toLocaleString('en-GB')}`, ['Direction', '#Executed', '#Refunded', '#Received', '#Paid', '#Margin'],
+      list('Trade', `Since ${moment(status.since)}`, ['Direction', '#Executed', '#Refunded', '#Received', '#Paid', '#Margin'],
         status.earnings?.map(e => [`${e.from} → ${e.to}`, number(e.executed), number(e.refunded), money(e.from, e.received), money(e.to, e.paid), money(e.from, e.margin)])),
       list('Who holds its money', 'The largest of each kind', ['Ledger', 'Kind', 'Name', '#Payments', '#Amount', '#Until'],
         status.accounts?.flatMap(a => (a.holders ?? []).map(x => [a.ledger, x.kind, x.name, number(x.payments), money(a.ledger, x.amount), clock(x.until)]))),

@@ -42,7 +42,7 @@ async function sample() {
 
 export function demo() {
   const {ledgers, connectors, notaries} = store.net, nodes = machines()
-  const both = member => [member, member + '/standby'].filter(node => nodes[node])
+  const both = member => [member, member + '/2'].filter(node => nodes[node])
   const button = (node, label = node) => h(`button.badge.chip.${tone(nodes[node])}`,
     {'aria-label': `${isDown(node) ? 'Restart' : 'Kill'} ${node}`, onclick: () => toggle(node)}, label, isDown(node) && ' ↻')
   return card('Break something', 'Click a node to kill or restart it',

@@ -18,7 +18,7 @@ export function desk(at) {
   })
   return [
     card('Prices offered now', '', read(url('prices', {at}), prices, 500)),
-    card('Profit by day', 'Valued midway between each day’s two directions',
+    card('Profit by day', 'By the day in UTC, and valued midway between each day’s two directions',
       h('form.inline', {onsubmit}, h('label', 'Since ', h('input', {name: 'first', type: 'date', value: today(), required: true})),
         h('button', {disabled}, 'Show the profit'), h('button', {name: 'want', value: 'trades', disabled}, 'Download the trades')),
       outcome(name), asked.at === at && read(url('profit', {at, first: asked.first, n: String(asked.times)}), profit, Infinity)),
@@ -30,5 +30,5 @@ const prices = all => !all.length ? empty('None.') : table(['Direction', '#Rate'
   `${p.from} → ${p.to}`, rate({...p, num: p.rate[0], den: p.rate[1]}), money(p.from, p.fee), p.largest ? money(p.to, p.largest) : 'any', p.expires ? clock(p.expires) : 'never']))
 
 /** @type {(days: {day: string, from: string, to: string, trades: number, received: string, paid: string, profit: string | null, estimated?: boolean}[]) => unknown} */
-const profit = days => !days.length ? empty('There were no trades.') : table(['Day', 'Direction', '#Trades', '#Received', '#Paid', '#Profit'], days.map(d => [
+const profit = days => !days.length ? empty('There were no trades.') : table(['Day (UTC)', 'Direction', '#Trades', '#Received', '#Paid', '#Profit'], days.map(d => [
   d.day, `${d.from} → ${d.to}`, number(d.trades), money(d.from, d.received), money(d.to, d.paid), d.profit === null ? 'needs a rate' : h('span', {}, d.estimated ? 'estimated ' : '', money(d.from, d.profit))]))

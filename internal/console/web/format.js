@@ -5,7 +5,10 @@ const significant = new Intl.NumberFormat('en', {maximumSignificantDigits: 5})
 
 export const number = (n, digits = 0) => decimals[digits].format(n)
 export const count = (n, one, many = one + 's') => `${number(n)} ${n === 1 ? one : many}`
-export const clock = time => new Date(time).toLocaleTimeString('en-GB')
+// Times are in UTC, as the days of exports and trades are.
+export const clock = time => new Date(time).toISOString().slice(11, 19) + ' UTC'
+// moment is also how the commands write and read one.
+export const moment = time => new Date(time).toISOString().replace(/\.\d+/, '')
 export const list = names => new Intl.ListFormat('en-GB').format(names)
 export const sum = (items, of) => items.reduce((total, item) => total + of(item), 0)
 
@@ -36,9 +39,13 @@ export function parseMoney(where, typed) {
   const [, whole, digits = ''] = text.match(/^(\d+|[1-9]\d{0,2}(?:(?:,\d{3})+|(?: \d{3})+))(?:\.(\d+))?$/) ?? []
   const fraction = digits.replace(/0+$/, '')
   const amount = Number(whole?.replace(/[, ]/g, '') + fraction.padEnd(scale, '0'))
-  if (fraction.length > scale || !Number.isSafeInteger(amount) || amount <= 0) {
-    throw new Error(`write the amount like ${money(where, 125000).split(' ')[0]}`)
-  }
+  const like = `write the amount like ${money(where, 125000).split(' ')[0]}`, other = text.match(/\p{Sc}|(?<![\p{L}\d])\p{L}{3,}(?![\p{L}\d])/u)?.[0]
+  if (/^[-−(]/.test(text)) throw new Error('the amount cannot be negative')
+  if (other && /\d/.test(text) && other.toUpperCase() !== asset.toUpperCase()) throw new Error(`the amount must be in ${asset}, and not in ${other}`)
+  if (!whole) throw new Error(like)
+  if (fraction.length > scale) throw new Error(`${text} is finer than the smallest unit, ${money(where, 1)}`)
+  if (amount === 0) throw new Error(`the amount must be at least ${money(where, 1)}`)
+  if (!Number.isSafeInteger(amount)) throw new Error(`the amount must be at most ${money(where, Number.MAX_SAFE_INTEGER)}`)
   return amount
 }
 

@@ -2,13 +2,13 @@
 // two ledgers. That is what keeps hundreds of connectors readable.
 
 import {h, path, tone} from './dom.js'
-import {store, isDown} from './store.js'
+import {store, isDown, known} from './store.js'
 import {count, number, sum} from './format.js'
 import {layout} from './layout.js'
 import {chip} from './members.js'
 
 let placed = {}
-const known = new Map() // Outlasts the payments that a corridor was learned from.
+const phone = matchMedia('(max-width: 700px)')
 
 // corridors are the pairs of ledgers that are known to be joined, and by whom.
 function corridors({connectors, recent, flows}) {
@@ -17,7 +17,7 @@ function corridors({connectors, recent, flows}) {
     const key = ends.sort().join()
     return known.get(key) ?? known.set(key, {key, ends, names: new Set(), rate: 0}).get(key)
   }
-  for (const {name, pairs = []} of connectors) for (const p of pairs) between(p.from, p.to).names.add(name)
+  for (const {name, joins = [], pairs = []} of connectors) for (const ends of [...joins, ...pairs.map(p => [p.from, p.to])]) between(...ends).names.add(name)
   for (const {hops = []} of recent) hops.slice(1).forEach((hop, i) => between(hops[i].ledger, hop.ledger).names.add(hops[i].payee))
   for (const flow of flows) between(flow.from, flow.to).rate += flow.rate
   return [...known.values()].filter(c => c.ends.every(id => store.ledgers.has(id))).sort((a, b) => a.key.localeCompare(b.key))
@@ -25,11 +25,13 @@ function corridors({connectors, recent, flows}) {
 
 export function map() {
   const {net} = store, links = corridors(net), ids = net.ledgers.map(l => l.id), roomy = ids.length <= 8
-  const zoom = Math.max(1, Math.sqrt(ids.length / 45)), frame = [880 * zoom, (ids.length <= 3 ? 300 : 500) * zoom]
+  const upright = roomy && phone.matches // It is laid out on its side, and then turned.
+  const zoom = Math.max(1, Math.sqrt(ids.length / 45)), frame = upright ? [380, 170 * ids.length] : [880 * zoom, (ids.length <= 3 ? 300 : 500) * zoom]
+  const turn = ([x, y]) => upright ? [y, x] : [x, y]
   const box = [Math.max(roomy ? 128 : 62, ...ids.map(id => id.length * (roomy ? 10 : 7) + 40)), roomy ? 92 : 30]
-  const shape = [ids, links.map(c => c.key)].join()
+  const shape = [ids, links.map(c => c.key), upright].join()
   if (placed.shape !== shape) {
-    placed = {shape, at: layout(ids.length, links.map(c => c.ends.map(id => ids.indexOf(id))), frame, box.map(size => size + (roomy ? 50 : 14)))}
+    placed = {shape, at: layout(ids.length, links.map(c => c.ends.map(id => ids.indexOf(id))), turn(frame), turn(box.map(size => size + (roomy ? 50 : 14)))).map(turn)}
   }
   const at = id => placed.at[ids.indexOf(id)], busiest = Math.max(10, ...links.map(c => c.rate))
   return [

@@ -2,7 +2,7 @@
 
 import {h, card, table, badge, empty, muted, ledgerLink, tone} from './dom.js'
 import {store, isUp, isDown} from './store.js'
-import {money, number, sum} from './format.js'
+import {money, moment, number, sum} from './format.js'
 import {connectors} from './connectors.js'
 
 export function chip(node, label = node) {
@@ -29,8 +29,10 @@ export function ledgers(id) {
   ]
 }
 
+const cannotVote = name => isDown(name) || store.net.nodes[name] === 'unready'
+
 // undecided reports whether a committee that is in service is known to lack a quorum.
-export const undecided = () => store.net.committees.some(c => new Date(c.until) > Date.now() && c.members.length - sum(c.members, isDown) < 2 * c.f + 1)
+export const undecided = () => store.net.committees.some(c => new Date(c.until) > Date.now() && c.members.length - sum(c.members, cannotVote) < 2 * c.f + 1)
 
 export function committees() {
   const {net} = store
@@ -40,7 +42,7 @@ export function committees() {
       : spare < 0 ? badge('down', 'no quorum: verdicts must wait')
         : badge(up === c.members.length ? 'up' : 'unready', `deciding; can lose ${spare ? spare + ' more' : 'no more'}`)
     return [h('code', {title: c.id}, c.id.slice(0, 8)), h('span.chips', c.members.map(name => chip(name))),
-      `${2 * c.f + 1} of ${c.members.length}`, state, number(c.executed), number(c.aborted), until.toLocaleString('en-GB', {dateStyle: 'medium', timeStyle: 'short'})]
+      `${2 * c.f + 1} of ${c.members.length}`, state, number(c.executed), number(c.aborted), moment(until)]
   })
   return [
     card('Committees', 'A committee’s one verdict releases every hop of an atomic payment.', rows.length

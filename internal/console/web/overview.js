@@ -17,7 +17,7 @@ export function overview() {
     h('div.figures', figures(net, wallets)),
     h('div.split',
       card('Network', `${count(net.ledgers.length, 'ledger')} · ${count(net.connectors.length, 'connector')}` +
-        (net.connectors.every(c => c.pairs) ? '' : ' · other firms’ lines appear as your payments use them'), map()),
+        (net.connectors.every(c => c.joins) ? '' : ' · other firms’ lines appear as your payments use them'), map()),
       h('div.stack',
         card('Payments a second', legend(['accent', 'paid'], ['bad', 'failed']), needsToken ||
           chart(net.seconds, [['accent', s => s.paid], ['bad', s => s.refunded + s.refused]], n => number(n, 1), height)),

@@ -1,9 +1,10 @@
 // One payment's page.
 
 import {h, card, badge, empty, table} from './dom.js'
-import {store, api, ledgerOf} from './store.js'
-import {money, duration, clock, list, rate, sentence} from './format.js'
+import {store, api, ledgerOf, isDown} from './store.js'
+import {money, duration, clock, moment, list, rate, sentence} from './format.js'
 import {timeline, instant} from './timeline.js'
+import {undecided} from './members.js'
 import {download} from './remote.js'
 
 let shown = {}
@@ -29,7 +30,7 @@ export function payment(sender = '', key = '') {
   const {payment: p, error} = shown
   if (!shown.busy && !(p && settled(p))) follow(shown)
   if (!p) return card('Payment', key, empty(error ? sentence(error.message) : 'Asking the wallet…'))
-  const facts = [['Key', p.key], ['Mode', p.mode], ['Deadline', p.deadline && clock(p.deadline)], ['Memo', p.memo],
+  const facts = [['Key', p.key], ['Mode', p.mode], ['Deadline', p.deadline && moment(p.deadline)], ['Memo', p.memo],
     ['Provider’s fee', p.fee && money(p.sender, p.fee)], ['Returns', p.returns && h('code', p.returns)],
     ['Earlier attempts', p.attempt && `${p.attempt}, refunded in full`], ['ID', p.id && h('code', p.id)]]
   return [
@@ -53,11 +54,21 @@ function story(p) {
     case 'refunded': return `${reason(p.failure)} ${p.sender} had all its money back` +
       (took ? ` at ${clock(first.settled_at)}, ${took} after it was locked.` : '.')
   }
-  if (!first) return 'The wallet has the order, and has locked nothing yet.'
+  if (!first) return `The wallet has the order, and has locked nothing yet. ${hindrance(p)}`
   const next = p.hops.findIndex(hop => hop.state === 'absent')
   const awaited = next > 0 ? `${p.hops[next - 1].payee} to pass it on` : `${p.receiver} to sign`
-  return first.state === 'refunded' ? `${p.sender} has its money back, and its wallet is deciding whether to try another route.`
+  return first.state === 'refunded' ? `${p.sender} has its money back, and its wallet is deciding whether to try another route. ${hindrance(p)}`
     : `${cost} is locked, waiting for ${awaited}. Without a signature by ${clock(p.deadline)}, it all comes back.`
+}
+
+// hindrance names what the console can see that could hold a payment up.
+function hindrance(p) {
+  const ends = [p.sender, p.receiver].map(ledgerOf).filter(Boolean), far = ends[0] !== ends[1]
+  const out = [...ends.map(l => l.wallet), ...far ? store.net.connectors.map(c => c.name) : []].filter(name => ['down', 'unready'].includes(store.net.nodes[name]))
+  const causes = [...new Set(out)].slice(0, 5).map(name => `${name} is ${isDown(name) ? 'down' : 'not ready'}`).concat(
+    store.net.ledgers.filter(l => l.stalled).map(l => `${l.id} has no quorum`), p.mode !== 'universal' && undecided() ? ['the notaries have no quorum'] : [])
+  return (causes.length ? `It may be waiting because ${list(causes)}.` : 'No node is seen to be down, so it may be waiting for room at a connector.') +
+    (p.deadline ? ` It goes on by itself, or ends unpaid by ${clock(p.deadline)}.` : '')
 }
 
 function reason({code, message, by}) {

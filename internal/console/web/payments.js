@@ -1,6 +1,6 @@
 import {h, card, table, badge, empty, path} from './dom.js'
 import {store} from './store.js'
-import {money, clock, list, number} from './format.js'
+import {money, moment, list, number} from './format.js'
 import {read} from './remote.js'
 
 const shownUnderWay = 15
@@ -8,8 +8,8 @@ const shownUnderWay = 15
 export function paymentTable(payments, detailed) {
   if (!payments.length) return empty('None yet.')
   return table(['Time', 'From and to', '#Amount', '#Cost', 'Mode', 'Outcome', ...detailed ? ['Note'] : []], payments.map(p => [
-    h('span.muted', p.updated && clock(p.updated)), h('a', {href: path('payment', p.sender, p.key)}, `${p.sender} → ${p.receiver}`),
-    money(p.receiver, p.amount), p.state === 'paid' ? money(p.sender, p.cost) : '–', p.mode, badge(p.state),
+    h('span.muted', p.updated && moment(p.updated)), h('a', {href: path('payment', p.sender, p.key)}, `${p.sender} → ${p.receiver}`),
+    p.amount ? money(p.receiver, p.amount) : '–', p.state === 'paid' ? money(p.sender, p.cost) : '–', p.mode, badge(p.state),
     ...detailed ? [h('span.note', p.failure?.message ?? p.memo)] : [],
   ]))
 }

@@ -20,17 +20,14 @@ let sending = false, trouble = ''
 export const orderFor = (order, quote) => ({...order, key: newKey(), mode: quote.mode, max_lock_ms: quote.max_lock_ms,
   ...order.send ? {min_amount: quote.amount - Math.floor(quote.amount / 100)} : {max_cost: quote.cost + Math.floor(quote.cost / 100)}})
 
-const underWayLike = async order => (await api(url('under-way', {at: order.sender}))).payments.filter(p => p.receiver === order.receiver && p.key !== order.key)
-
-// payUnlessLike looks again, since another tab may have ordered since the quote.
-async function payUnlessLike(mine) {
+// lookAgain shows the payments that the console has refused an order for, which another tab may have made since the quote.
+async function lookAgain(mine) {
+  sessionStorage.removeItem('order')
   try {
-    mine.alike = await underWayLike(mine.order)
-    if (mine === offer && (mine.another || !mine.alike.length)) return pay(mine.order)
+    Object.assign(mine, {alike: await api('alike', mine.order), another: false})
   } catch (error) {
-    mine.error = sentence(error.message)
+    mine.error = `${sentence(error.message)} Nothing was paid.`
   }
-  store.redraw()
 }
 
 async function getQuote(event) {
@@ -44,7 +41,7 @@ async function getQuote(event) {
     order[fixed] = parseMoney(fixed === 'send' ? order.sender : order.receiver, amount)
     if (lock) order.max_lock_ms = Math.round(1000 * lock)
     const quote = await api('quote', order), at = order.sender
-    const [account, alike] = await Promise.all([api(url('account', {at})), underWayLike(order)])
+    const [account, alike] = await Promise.all([api(url('account', {at})), api('alike', order)])
     if (account.standing !== 'active') throw new Error(`${at} is ${account.standing}, and cannot pay`)
     if (account.available < quote.cost) mine.error = `${at} has only ${money(at, account.available_text)}, so this will be refused unless its bank allows an overdraft.`
     Object.assign(mine, {quote, order: orderFor(order, quote), alike})
@@ -58,7 +55,7 @@ async function getQuote(event) {
 // pay uses the key that came with the quote, so a second click cannot pay twice.
 async function pay(order) {
   if (sending) return
-  const first = !inDoubt()
+  const first = !inDoubt(), mine = offer
   sessionStorage.setItem('order', JSON.stringify(order))
   sending = true
   store.redraw()
@@ -68,7 +65,8 @@ async function pay(order) {
   } catch (error) {
     trouble = sentence(error.message)
     // A refusal says nothing of an earlier try.
-    if (first && typeof error.code === 'string' && !['failed', 'unavailable'].includes(error.code)) forget(`${trouble} Nothing was paid.`)
+    if (first && error.code === 'alike') await lookAgain(mine)
+    else if (first && typeof error.code === 'string' && !['failed', 'unavailable'].includes(error.code)) forget(`${trouble} Nothing was paid.`)
   }
   sending = false
   store.redraw()
@@ -105,11 +103,17 @@ function lastSent() {
     read(url('payment', {sender: order.sender, key: order.key}), p => badge(p.state)))
 }
 
-// another has the sender say that a payment is not a second try at one that is under way.
+function warning({order, alike}) {
+  const paid = alike.filter(p => p.state === 'paid').length, open = alike.length - paid
+  return [open > 0 && `${order.sender} already has ${count(open, 'payment')} to ${order.receiver} under way, which may still be paid.`,
+    paid > 0 && `${order.sender} has just made ${count(paid, 'payment')} of this amount to ${order.receiver}.`].filter(Boolean).join(' ')
+}
+
+// another has the sender say that a payment is not a second try at one that is under way, or has just been paid.
 const another = mine => [
-  h('p.bad', {role: 'alert'}, `${mine.order.sender} already has ${count(mine.alike.length, 'payment')} to ${mine.order.receiver} under way, which may still be paid.`),
+  h('p.bad', {role: 'alert'}, warning(mine)),
   paymentTable(mine.alike.slice(0, 3)),
-  h('p', h('label', h('input', {type: 'checkbox', id: mine.order.key, oninput: event => { mine.another = event.target.checked; store.redraw() }}), ' This is another payment, and I mean to make both')),
+  h('p', h('label', h('input', {type: 'checkbox', id: [mine.order, ...mine.alike].map(p => p.key).join(), oninput: event => { mine.another = event.target.checked; store.redraw() }}), ' This is another payment, and I mean to make both')),
 ]
 
 function doubt(order) {
@@ -155,6 +159,6 @@ export function send() {
         quote.lock_ms && h('p.muted', `If a connector stalls, the money is back at most ${quote.lock_ms / 1000} s after the deadline, or ${quote.max_lock_ms / 1000} s on another route.`),
         quote.mode === 'atomic' && undecided() && h('p.bad', 'Notaries are without a quorum. If this payment needs them, it waits for them, and is refused at its deadline.'),
         offer.alike.length > 0 && another(offer),
-        h('button.primary', {onclick: () => payUnlessLike(offer), disabled: offer.alike.length > 0 && !offer.another}, `Pay ${order.receiver}`)],
+        h('button.primary', {onclick: () => pay({...order, shown: offer.alike.map(p => p.key)}), disabled: offer.alike.length > 0 && !offer.another}, `Pay ${order.receiver}`)],
       error ? h('p.bad', {role: 'alert'}, error) : !quote && empty('A quote locks no money.')))]
 }

@@ -33,6 +33,9 @@ export async function refresh() {
   store.redraw()
 }
 
+// known has the map's corridors. It outlasts the payments and prices that one was learned from.
+export const known = new Map()
+
 export const isUp = node => ['up', 'leader'].includes(store.net.nodes[node])
 export const isDown = node => store.net.nodes[node] === 'down'
 // machines has the state of each process. A member with a standby is up while either of its two is.
