@@ -48,7 +48,7 @@ func directoryCommand() *cobra.Command {
 	cmd.PersistentFlags().StringVar(&s.node, "config", "", "list, expel from, or check new entries against the members that the node configured in this `file` knows of")
 	s.flags(cmd)
 	forbid(cmd, "identities", "has no use in a listing, which needs no key")
-	restrict(cmd, "directory", "has no use beside --config, which names one", func([]string) bool { return s.node == "" })
+	restrict(cmd, "directory", notTheNodes, func([]string) bool { return s.node == "" || isDirectoryOf(s.node, s.directory) })
 	cmd.AddCommand(&cobra.Command{
 		Use: "add ENTRY...", Short: "Add firms' signed entries; a new firm takes the keeper's key", Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, paths []string) error { return s.edit(cmd, paths, s.add) },

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"os"
 	"slices"
 	"time"
 
@@ -32,6 +33,19 @@ const aboutConfig = "also follow the firm's entry as the node configured in this
 func (s *signing) flags(cmd *cobra.Command) {
 	cmd.PersistentFlags().StringVar(&s.safe, "identities", local.SafeFolder, "the `folder` of your offline keys")
 	cmd.PersistentFlags().StringVar(&s.directory, "directory", local.DirectoryFile, "the `file` that holds, or will hold, your copy of the directory")
+}
+
+const notTheNodes = "is not the file that the node's configuration names, and only that one is read"
+
+// isDirectoryOf leaves it to the command to say that a configuration cannot be read.
+func isDirectoryOf(node, path string) bool {
+	settings, err := config.ReadSettings(node)
+	if err != nil {
+		return true
+	}
+	own, _ := os.Stat(settings.Resolve(settings.Directory))
+	given, _ := os.Stat(path)
+	return os.SameFile(own, given)
 }
 
 // read takes a directory that does not exist for an empty one.
@@ -135,7 +149,7 @@ the node's directory, and reload the node: the others hear from it.`,
 	change.Flags().DurationVar(&stolen, "stolen", 0, "revoke the node's old keys at once, as stolen up to this `long` ago")
 	change.Flags().StringVar(&s.node, "config", "", aboutConfig)
 	change.MarkFlagsMutuallyExclusive("grace", "stolen")
-	forbid(change, "directory", "has no use here, since CONFIG names the directory")
+	restrict(change, "directory", notTheNodes, func(args []string) bool { return isDirectoryOf(args[0], s.directory) })
 	sign := &cobra.Command{
 		Use: "sign FIRM", Short: "Sign the entry in your folder of offline keys, which you have edited, and print it", Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {

@@ -21,7 +21,7 @@
 | `--console` | Beside `--only` or `--exit`, unless it is `off` |
 | `init`'s `--open-admin` and `--plain-http` | Without `--host` |
 | `--grace` | Beside `--stolen` |
-| `--identities`, `--directory` and `--config` | By the forms of `keys`, `directory` and `ledger replicas` that do not read them |
+| `--identities`, `--directory` and `--config` | By the forms of `keys`, `directory` and `ledger replicas` that do not read them, unless `--directory` names the node's own file |
 | `return`'s `--send` and `--max-cost`, `--most 0`, and an empty list | Always |
 
 A test runs each form of a command against a server that notes its calls, and then again with each flag. What it prints, sends or writes must differ. That found `--replace` with nothing to replace, which reading had missed.

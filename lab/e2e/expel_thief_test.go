@@ -22,9 +22,9 @@ func TestAKeeperCanExpelAFirmThatOnlyTheNodesKnow(test *testing.T) {
 	t.run("relay keygen notary thief --address 127.0.0.1:1" + thiefs + " >thief.json && relay directory add thief.json" + thiefs)
 	t.run("relay admin reload " + node + " && relay admin stop " + node + " && cp honest.json relay-net/directory.json")
 
-	t.run("relay directory --config "+node+ours, "thief")
+	t.run("relay directory --config "+node, "thief")
 	t.run("relay directory remove thief --config " + node + ours + " && cp honest.json relay-net/directory.json")
-	if output, status := t.try("relay directory --config " + node + ours); status != 0 || strings.Contains(output, "thief") {
+	if output, status := t.try("relay directory --config " + node); status != 0 || strings.Contains(output, "thief") {
 		t.Errorf("the node would start with:\n%s", output)
 	}
 }
