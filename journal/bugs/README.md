@@ -806,9 +806,9 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2407](2407-a-standby-gap-is-too-short.md) | A | A connector with a standby can miss a claim on a pair that the standby's file lacks | a review | fixed | `TestAWaitingNodeClaimsAtOnceOnAPairThatItsFileLacks` |
 | [2408](2408-a-hop-expires-during-a-restore.md) | A | The suspense account or a connector bears a universal payment whose hop expired during a restore | a review | **open** | `TestNobodyElseBearsAUniversalPaymentWhoseOriginIsDownThroughTheOutage` |
 | [2409](2409-refunded-turns-into-refused.md) | B | After a restore, a repeat of an order that was told `refunded` is told `refused` | a review | fixed | `TestAnOrderThatWasRefundedIsStillRefundedAfterARestore` |
-| [2410](2410-a-lost-payment-stays-posted.md) | A | A payment that a restore loses for good stays posted in a bank's core | a review | **open** | `TestThePoolEqualsItsMirrorAfterAPaymentIsLostForGood` |
+| [2410](2410-a-lost-payment-stays-posted.md) | A | A payment that a restore loses for good stays posted in a bank's core | a review | limit | `TestEveryPostingThatARestoreLosesIsListedAndMadeOnce` |
 | [2411](2411-reconciling-misses-hops.md) | A | Reconciling does not put back every hop that has a survivor | a review | fixed | `TestAPayoutOnAForgottenLedgerIsFound` |
-| [2412](2412-a-ledger-that-went-back-serves-on.md) | A | A ledger that has gone back serves on while all its witnesses are down | a review | **open** | `TestALedgerThatHasGoneBackWaitsForItsOnlyWitness` |
+| [2412](2412-a-ledger-that-went-back-serves-on.md) | A | A ledger that has gone back serves on while all its witnesses are down, and a repeated order can then pay twice | a review | limit | `TestARepeatThatPaysWhileEveryWitnessIsDownIsListedOnceOneReturns` |
 | [2413](2413-escrows-of-a-wound-up-committee.md) | A | Atomic escrows that no member has decided stay locked if a wound-up committee has a silent member | a review | fixed | `TestAWoundUpCommitteeDecidesEveryPaymentThoughOneMemberIsSilent` |
 | [2414](2414-replay-after-an-unfinished-copy.md) | A | A replica that replays its log after an unfinished copy may apply a repeat differently from its peers | a review | fixed | `TestAnUnfinishedCopyDoesNotHideTheFirstRecordOfASlotThatIsFilledAgain` |
 | [2415](2415-a-final-answer-changes.md) | B | After a restore, `refunded` or `refused` can turn into `paid` with no waiver | a review | **open** | `TestAFrozenEscrowIsNotRefundedAndThenPaid` |
@@ -828,7 +828,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2483](2483-redirect-passes-for-success.md) | B | Behind a proxy that redirects, a freeze is confirmed and not made | an independent trial | fixed | `TestARedirectIsNotTakenForSuccess` |
 | [2484](2484-paid-with-the-status-of-unpaid.md) | B | `relay pay --receipt` pays, and exits as if it had not, if it cannot write the file | an independent trial | fixed | `TestNothingIsPaidIfItsReceiptCannotBeSaved` |
 | [2485](2485-a-missing-call-is-a-free-key.md) | B | During an upgrade, the new `relay pay` calls a paid order's repeat `key_reused` | an independent trial | fixed | `TestAWalletThatLacksACallDoesNotMakeAKeyFree` |
-| [2486](2486-a-thiefs-auto-accept-stands.md) | C | Automatic acceptance that a thief of a wallet's key turned on stays on after the revocation | CI | **open** | `TestAutomaticAcceptanceThatAThiefTurnedOnEndsWithTheRemedy` |
+| [2486](2486-a-thiefs-auto-accept-stands.md) | C | Automatic acceptance that a thief of a wallet's key turned on stays on after the revocation | CI | fixed | `TestAutomaticAcceptanceThatAThiefTurnedOnEndsWithTheRemedy` |
 | [2500](2500-reinstated-into-closed-account.md) | A | After a restore, a payment is put back into a closed account, and its next holder gets the money | an independent trial | fixed | `TestAHopIsNotPutBackIntoAClosedAccount` |
 | [2501](2501-trial-archive-believed.md) | B | A replica serves an earlier trial's archive as the ledger's history | an independent trial | fixed | `TestTheArchiveOfATrialIsNotTakenForTheLedgers` |
 | [2502](2502-reused-name-keeps-replicas-out.md) | D | A replica never rejoins if another's name was used again while it was away | an independent trial | fixed | `TestANameCanBeUsedAgainWhileAFollowerIsAway` |
@@ -878,7 +878,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2594](2594-a-refunded-order-pays-after-a-restore.md) | A | An order that was told "refunded" is paid after a restore | an independent trial | fixed | `TestAnOrderWhoseEndARestoreHasLostIsNotTriedAgain` |
 | [2595](2595-unreadable-fees-charge-nothing.md) | B | Fees that cannot be read are taken for none | a review | fixed | `TestFeesThatCannotBeReadAreNotTakenForNone` |
 | [2596](2596-a-waiting-order-pays-the-next-holder.md) | A | An order with a receiver's name waits, and then pays the next holder of the receiver's account | a review | fixed | `TestAnOrderThatWaitedDoesNotPayItsReceiversNextHolder` |
-| [2597](2597-a-lost-reopening.md) | B | Holders' histories are not told apart where a restore has lost a reopening | a review | **open** | `TestARestoreThatLosesAReopeningKeepsTheHoldersApart` |
+| [2597](2597-a-lost-reopening.md) | B | Holders' histories are not told apart where a restore has lost a reopening | a review | limit | `TestAClosingDuringTheHaltListsThePaymentsThatWerePutBack` |
 | [2598](2598-a-paused-wallet-pays-a-refused-order.md) | A | A wallet that was paused through a restore pays an order that its standby had refused | an independent trial | fixed | `TestAConfirmationRevivesNoOrderFromBeforeTheRestore` |
 | [2599](2599-waiting-orders-are-unlisted.md) | B | The list of payments under way lacks waiting orders just after a start or a restore | an independent trial | fixed | `TestTheOrdersUnderWayAreNotListedUntilTheKeptOnesAreTakenUp` |
 | [2620](2620-a-lost-return-is-made-again.md) | A | A return within one bank that a restore loses can be made again | a review | fixed | `TestALostReturnWithinOneBankIsNotMadeAgain` |
@@ -923,8 +923,8 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2741](2741-the-audit-reports-what-it-could-not-read.md) | B | The audit reports losses for escrows that are only late, and breaches for what it could not read | a review | fixed | `TestWhatWasNotReadIsNeitherPassedNorABreach` |
 | [2742](2742-links-are-dry-after-an-overload.md) | E | After a minute of overload, about one payment in a hundred is still slow or refused 20 s later | a benchmark | **open** | `TestANetworkRecoversFromAMinuteOfOverload` |
 | [2760](2760-a-replaced-key-is-no-theft.md) | A | What a thief of a wallet's key file wrote stays in force after `keygen --replace` | a review | fixed | `TestWhatAThiefPlantedIsInDoubtOnceALostKeyIsReplaced` |
-| [2761](2761-an-earlier-release-left-no-trace.md) | A | An order that an earlier release paid can pay again if a restore loses it | a review | **open** | `TestAnOrderThatIsLostBeforeItIsMarkedIsNotCreditedAgain` |
-| [2762](2762-a-thiefs-settings-stand.md) | B | Changes of holder that a thief of a wallet's key wrote, and its deletions, stand after the revocation | a review | **open** | `TestAChangeOfHolderThatAThiefWroteEndsWithTheRemedy` |
+| [2761](2761-an-earlier-release-left-no-trace.md) | A | An order that an earlier release paid can pay again if a restore loses it | a review | fixed | `TestABanksLedgerThatLosesWhatAnEarlierReleasePaidWaitsForItsOperator` |
+| [2762](2762-a-thiefs-settings-stand.md) | B | Changes of holder that a thief of a wallet's key wrote, and its deletions, stand after the revocation | a review | fixed | `TestAChangeOfHolderThatAThiefWroteEndsWithTheRemedy` |
 | [2763](2763-an-unpaid-order-is-forgotten.md) | B | An order that ended unpaid in a restore's lost window can end otherwise when it is repeated | a review | **open** | `TestAnOrderThatEndedUnpaidIsNotPaidAfterARestore` |
 | [2764](2764-an-outage-is-called-busy.md) | B | An order whose deadline passes in an outage is told that the wallet is `busy` | an independent trial | fixed | `TestAnOrderWhoseDeadlinePassesInAnOutageIsNotCalledBusy` |
 | [2765](2765-cash-is-announced-as-an-order.md) | B | A withdrawal's webhook can be taken for that of an order with the same key | an independent trial | fixed | `TestAWithdrawalIsNotAnnouncedAsAnOrderWithItsKey` |
@@ -1026,12 +1026,12 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2933](2933-an-unpaid-pooled-repeat-is-told-key-reused.md) | B | After a restore, the repeat of a pooled order that ended unpaid is told `key_reused` | an independent trial | fixed | `TestALostOrderThatEndedUnpaidIsNotToldThatItsKeyIsAnothers` |
 | [2934](2934-a-grant-shows-more-than-its-limit.md) | B | After a restore, a grant shows more than its limit as spent | an independent trial | fixed | `TestAGrantThatIsUsedUpShowsNoMoreThanItsLimit` |
 | [2935](2935-a-lost-payment-to-a-pool-frees-its-grant.md) | B | After a restore, an ordinary account's grant pays a pooled account beyond its limit | an independent trial | fixed | `TestALostPaymentToAPooledAccountCountsAgainstItsGrant` |
-| [2945](2945-keys-that-no-disk-has.md) | A | An old key pays again if an earlier release lost it from every copy, while no archive has shown the loss | a review | **open** | `TestAnOldKeyDoesNotPayAgainThoughNoDiskHasIt` |
-| [2950](2950-trials-archive-taken-over-before-the-upgrade.md) | B | A replica serves a trial's archive as history if it took that over before the upgrade | a review | **open** | `TestATrialsArchiveIsNotServedThoughItWasTakenOverBeforeTheUpgrade` |
+| [2945](2945-keys-that-no-disk-has.md) | A | An old key pays again if an earlier release lost it from every copy, while no archive has shown the loss | a review | fixed | `TestAnOldKeyDoesNotPayAgainThoughNoDiskHasIt` |
+| [2950](2950-trials-archive-taken-over-before-the-upgrade.md) | B | A replica serves a trial's archive as history if it took that over before the upgrade | a review | fixed | `TestATrialsArchiveIsNotServedThoughItWasTakenOverBeforeTheUpgrade` |
 | [2951](2951-old-volume-within-the-uncommitted-end.md) | B | After a restore, a statement has a transfer that was given up if only the newer volume is moved away | a review | fixed | `TestAnOldVolumeDoesNotSpeakForAnUncommittedEndThatIsLongerThanIt` |
 | [2960](2960-a-lost-pooled-closing-cannot-be-repeated.md) | B | A pooled account's lost closing cannot be repeated once the core has a new holder | a review | fixed | `TestALostClosingCanBeRepeatedThoughTheCoreHasANewHolder` |
 | [2961](2961-a-lost-already-posted-is-told-as-declined.md) | B | A lost `already_posted` is told as `declined` | a review | fixed | `TestALostWordOfTheReceiversBankIsNotTakenForADecline` |
-| [2980](2980-an-old-forgery-in-the-lost-window.md) | A | A thief's forgery that an earlier release credited is credited again, if a restore after the upgrade loses it | a review | **open** | `TestAForgeryThatAnEarlierReleaseCreditedKeepsItsIDThoughARestoreLosesIt` |
+| [2980](2980-an-old-forgery-in-the-lost-window.md) | A | A thief's forgery that an earlier release credited is credited again, if a restore after the upgrade loses it | a review | fixed | `TestWhatAnEarlierReleaseCreditedUnderEitherIDIsNotCreditedAgain` |
 | [2990](2990-a-price-lost-with-both-ledgers.md) | A | A lost payout is not made again if its connector has lost its disk and both its ledgers, and has raised the price | a review | limit | `TestAPayoutIsListedAndPaidOnceIfEveryCopyOfItsPriceIsLost` |
 | [2991](2991-every-copy-of-a-signature-is-lost.md) | A | A universal payment that was told `paid` is refunded if all its ledgers and all its wallets' disks are lost | a review | **open** | `TestAPaidPaymentWithinOneLedgerIsNotRefundedAfterARestoreAndARestart` |
 | [3020](3020-a-thawed-notary-serves-beside-its-successor.md) | E | A notary that thaws goes on voting beside its successor | a review | **open** | `TestANotaryThatThawsBesideItsSuccessorEnds` |
@@ -1042,7 +1042,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [3033](3033-over-limit-after-a-takeover.md) | B | A connector with ample money says `over_limit` as it takes over | an independent trial | fixed | `TestAConnectorThatIsMeasuringItsLinesIsOnlyBusy` |
 | [3034](3034-two-writers-of-the-directory.md) | E | Two spells of one node write its `directory` at once | an independent trial | fixed | `TestTwoSpellsEitherSideOfAReloadBothRemember` |
 | [3035](3035-a-newcomer-is-marked-as-a-founder.md) | E | `keygen ledger --config` marks a newcomer for a first run | a review | fixed | `TestANewcomerIsNoFounderForWantOfADirectoryAtHand` |
-| [3045](3045-an-idle-pooled-holder-counts-only-after-a-restore.md) | B | A pooled holder loses its own payments if a restore loses the closing of an idle holder | an independent trial | **open** | `TestALostClosingOfAnIdleHolderLeavesTheNextItsPayments` |
+| [3045](3045-an-idle-pooled-holder-counts-only-after-a-restore.md) | B | A pooled holder loses its own payments if a restore loses the closing of an idle holder | an independent trial | fixed | `TestALostClosingOfAnIdleHolderLeavesTheNextItsPayments` |
 | [3046](3046-a-live-pooled-account-is-said-to-be-closed.md) | B | After a restore, a pooled account that has money is said to be closed, and is not | an independent trial | fixed | `TestAPooledAccountWithMoneyIsNotClosedDuringAHalt` |
 | [3047](3047-a-trials-archive-with-no-through-file.md) | B | A replica serves a trial's archive as history if that has no `.through` | an independent trial | fixed | `TestATrialsArchiveIsNotServedThoughItHasNoThroughFile` |
 | [3060](3060-heavy-accounts-share-one-room.md) | E | Accounts that each have over 256 payments under way get `busy` well before their 8,400 | an independent trial | **open** | `TestHeavyAccountsDoNotNarrowEachOther` |
@@ -1054,31 +1054,43 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [3073](3073-a-revocation-voids-the-traces.md) | A | A lost payout is not made again if its connector has revoked its key, lost its disk and raised the price | an independent trial | limit | `TestAPayoutIsListedAndPaidOnceIfAThiefMayHaveTracedItsPrice` |
 | [3085](3085-an-old-notary-ends-its-successor.md) | D | A notary that started while it was cut off ends its successor | an independent trial | fixed | `TestANotaryThatNeverJoinedDoesNotEndItsSuccessor` |
 | [3086](3086-an-outdated-folder-counts-again.md) | A | A log that was set aside long ago stands for a later one that is given up | an independent trial | fixed | `TestAnOutdatedLogStaysSoWhenALaterOneIsGivenUp` |
-| [3105](3105-a-lost-closing-given-twice.md) | B | A pooled holder loses its own payments if `close --lost` is given twice | an independent trial | **open** | `TestALostClosingThatIsRepeatedTwiceCountsOneHolder` |
+| [3105](3105-a-lost-closing-given-twice.md) | B | A pooled holder loses its own payments if `close --lost` is given twice | an independent trial | fixed | `TestALostClosingThatIsRepeatedTwiceCountsOneHolder` |
 | [3140](3140-two-desk-keys-become-one.md) | B | A desk transfer says "Moved" and moves nothing if its key differs from an earlier one only in bytes that are not UTF-8 | an independent trial | fixed | `TestTwoKeysOfDeskTransfersNeverBecomeOne` |
 | [3141](3141-a-reloaded-mark-warns-nobody.md) | E | A `low_liquidity` mark that a reload sets gives no warning until its account next changes | an independent trial | fixed | `TestAMarkThatAReloadSetsWarnsOfLowLiquidity` |
 | [3160](3160-a-heading-that-ends-in-a-person.md) | B | A payroll with "January salary in USD" under "Message to beneficiary" is read as KES | an independent trial | fixed | `TestAHeadingThatEndsInAPersonHidesNoCurrency` |
 | [3161](3161-a-scale-before-a-currencys-full-name.md) | B | A payroll with the title "Wages (Thousand Kenyan Shillings)" is paid in units | an independent trial | fixed | `TestAScaleIsRefusedInItsOtherUsualForms` |
 | [3165](3165-a-currency-in-a-known-columns-heading.md) | B | A payroll with the heading "memo (amounts in USD)" is paid in KES | an independent trial | fixed | `TestACurrencyInTheHeadingOfAKnownColumnIsRead` |
 | [3166](3166-a-scale-in-figures-or-a-cell.md) | B | A payroll with the title "Wages (10³ KES)" is paid in units | an independent trial | fixed | `TestAScaleInFiguresOrInACellIsRefused` |
-| [3200](3200-a-grant-shows-its-limit-as-spent.md) | B | After a restore, a grant shows its whole limit as spent, though it has paid less | a review | **open** | `TestAGrantThatCountsAsUsedUpShowsNoMoreThanItPaid` |
+| [3200](3200-a-grant-shows-its-limit-as-spent.md) | B | After a restore, a grant shows its whole limit as spent, though it has paid less | a review | fixed | `TestAGrantShowsNoSpentAmountThatARestoreHasMadeUnknown` |
 | [3220](3220-a-quote-forgets-a-connectors-limits.md) | B | A quote ignores the `largest` and `max_hold` of a connector that is down, if its wallet has not heard them | an independent trial | **open** | `TestAQuoteKeepsToTheLimitsOfAConnectorThatIsDown` |
 | [3221](3221-an-old-price-after-two-takeovers.md) | A | After two takeovers and a restore, a connector pays out at a price that it had withdrawn | a review | fixed | `TestAPriceThatATakeoverEndedStaysEndedAfterAnother` |
-| [3240](3240-old-volume-in-a-widened-window.md) | B | After a restore with a widened window, a statement has a transfer that was given up if only the newer volume is moved away | a review | **open** | `TestAnOldVolumeDoesNotSpeakForAnUncommittedEndInAWidenedWindow` |
+| [3240](3240-old-volume-in-a-widened-window.md) | B | After a restore with a widened window, a statement has a transfer that was given up if only the newer volume is moved away | a review | fixed | `TestAnOldVolumeDoesNotSpeakForAnUncommittedEndInAWidenedWindow` |
 | [3260](3260-a-cell-in-another-language.md) | B | A payroll's row with "pauni" in its memo or an ignored column is read as KES | a developer, by reading | fixed | `TestAPayrollWhoseCellNamesACurrencyInAnotherLanguageIsRefused` |
 | [3261](3261-a-scale-in-another-language.md) | B | A payroll with the title "Mishahara kwa maelfu" is paid in units if its currency is stated | a developer, by reading | fixed | `TestAScaleInAnotherLanguageIsRefusedThoughTheCurrencyIsStated` |
 | [3300](3300-the-demo-waits-a-minute.md) | E | The demo stands still for almost a minute in its third scene | a review | fixed | `TestTheDemo` |
 | [3301](3301-a-receipt-does-not-verify-after-a-restore.md) | B | A paid sender's receipt lacks its committee if a reply overtakes the ledger's stream | the long tests | fixed | `TestAPaidAnswerWaitsForItsCommittee` |
 | [3302](3302-a-blame-names-nobody.md) | B | A refunded order says that its receiver may have been paid, though the last ledger has just said no | the long tests | fixed | `TestTheLastLedgersWordCountsThoughTheDeadlinePassesOnItsWay` |
+| [3401](3401-a-waiting-order-never-asks-again.md) | B | An order that meets two passing obstacles never asks anybody again | an independent trial | fixed | `TestAWaitingOrderGoesOnWhenItsCausesHavePassedInAnyMixAndOrder` |
 | [3402](3402-slow-leader-clock-refuses-orders.md) | B | While a leader's clock is slow, its ledger refuses every order with a UUIDv7 key for good | an independent trial | fixed | `TestALeadersOwnClockDoesNotJudgeAKey` |
 | [3404](3404-backup-to-a-url.md) | B | A backup to a URL reports success, and lands in a local folder | an independent trial | fixed | `TestAURLIsNotTakenForAFolder` |
+| [3405](3405-a-transfer-to-itself.md) | B | The desk says that it has moved money to the account that it came from | an independent trial | fixed | `TestADeskMovesNoMoneyToItsOwnAccount` |
+| [3406](3406-a-flag-is-ignored.md) | B | "relay status" ignores --wallet | an independent trial | fixed | `TestStatusAsksTheWalletThatItIsGiven` |
+| [3407](3407-yen-gets-two-decimals.md) | B | A ledger of yen gets two decimal places for good, without a word | an independent trial | fixed | `TestALedgersScaleIsRightOrIsAskedFor` |
+| [3408](3408-times-without-a-zone.md) | B | The history shows local times with no zone, and the statement of that day is empty | an independent trial | fixed | `TestATimeThatIsShownCanBeGivenBack` |
 | [3410](3410-balancer-closes-an-event-source.md) | B | Behind the guide's own HAProxy, a short outage closes an `EventSource` for good | an independent trial | fixed | `TestAnEventSourceOutlivesAnOutageBehindTheGuidesProxies` |
 | [3411](3411-openapi-lacks-values.md) | B | The OpenAPI document lacks two actions, and most codes of failure | an independent trial | fixed | `TestTheDocumentHasEveryValueThatTheAPICanSend` |
+| [3412](3412-a-token-sent-in-the-clear.md) | C | "--wallet http://…" sends its token in the clear beyond loopback | an independent trial | fixed | `TestNoTokenLeavesTheMachineInTheClear` |
 | [3414](3414-api-behind-nginx.md) | B | Behind nginx, events are held back, and a paid payment is read as `not_found` | an independent trial | fixed | `TestEveryKeyAndNameComesThroughAProxy` |
 | [3415](3415-slow-line-unreadies-a-wallet.md) | D | A line to the leader that is slow, within its bound, makes a wallet fail its health check | an independent trial | fixed | `TestReadinessFollowsTheLedgersBounds` |
 | [3418](3418-a-line-of-totals-in-another-currency.md) | B | A payroll whose last line is "Total,500,USD" is paid in KES | an independent trial | fixed | `TestAPayrollIsNotPaidAgainstItsLineOfTotals` |
+| [3420](3420-the-console-misses-a-second-payment.md) | B | The console does not warn of a second, identical payment | an independent trial | fixed | `TestAnOrderLikeAnotherIsHeldBackAtEveryStageOfThatOne` |
+| [3421](3421-the-console-shows-what-is-not-so.md) | B | The console hides a connector that is down, a lost quorum and an account that it has opened | an independent trial | fixed | `TestACommitteeIsStillShownWhileNoMemberIsReady` |
+| [3422](3422-an-export-of-the-future.md) | B | An export from a day that has not begun opens with today's balances | an independent trial | fixed | `TestNoExportOpensAtATimeThatHasNotCome` |
 | [3428](3428-customer-pages-the-provider.md) | E | Any customer can make `RelayPaymentsFailing` page its provider | an independent trial | fixed | `TestNoCustomersOrderPagesTheProvider` |
 | [3429](3429-hops-are-printed-without-their-states.md) | E | `relay pay` and the demo print no hop's state if one ledger is slow | an independent trial | fixed | `TestOneSilentLedgerDoesNotHideTheOtherHops` |
+| [3430](3430-the-console-gives-no-reasons.md) | E | The console does not say why a payment waits or an amount is wrong, and hides a standby and most of its map | an independent trial | fixed | `internal/console/browser/run` |
 | [3480](3480-no-hop-has-a-verdict.md) | A | An atomic payment stays locked if its committee has lost its log and cannot rule, and no hop has the verdict | a review | limit | `TestAVerdictThatNeedsASilentMembersPrunedYesWaitsForThatMember` |
+| [3540](3540-slow-clock-ends-the-lost-window-early.md) | A | A slow clock on the machine that restores a ledger ends its lost window too early | a review | fixed | `TestASlowClockAtARestoreDoesNotEndTheLostWindowEarly` |
+| [3560](3560-a-thiefs-deletions.md) | B | What a thief of a wallet's key deletes from its rows is gone | a review | limit | `TestAThiefsDeletionsAreListedAndPayNothingTwice` |
 
 <!-- lab/bugs/list ends here. -->

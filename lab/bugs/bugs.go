@@ -1,5 +1,5 @@
 // Package bugs marks the tests that are expected to fail, because the bugs that they show are still open.
-// journal/bugs has a page for each, and the script beside this file holds the marks, the pages and the README to one story.
+// journal/bugs has a page for each, and the script beside this file holds the marks, the pages and the known issues to one story.
 package bugs
 
 import (
