@@ -22,6 +22,7 @@ func init() {
 	wire.Register[Stuck](163)
 	wire.Register[Disclaim](164)
 	wire.Register[Signed](165)
+	wire.Register[Prove](166)
 	wire.Register[WantSpare](175)
 }
 
@@ -47,6 +48,12 @@ type Reconcile struct {
 
 func (m *Reconcile) Code(c *wire.Coder) {
 	c.Fields(&m.Era, &m.Since, &m.Kept, &m.Began, &m.Round, &m.Open, &m.Heard)
+}
+
+// LeftInDoubt reports whether an escrow's refund may be due to the loss of a later hop, and of the receiver's signature with it.
+// One that came before both the deadline and the restore followed a decline.
+func (m *Reconcile) LeftInDoubt(e *Escrow) bool {
+	return e.Terms.Mode == Universal && e.State == Refunded && e.PreparedAt <= m.Began && e.SettledAt >= max(m.Kept, min(e.Terms.Deadline, m.Began))
 }
 
 // Reconciled is a connector's or a wallet's command to record that it has checked every hop, and done what each called for.
@@ -238,11 +245,14 @@ const (
 	Blocked
 	// Undelivered is another ledger's wallet's word that its customer has been charged, and that the last hop here has not executed.
 	Undelivered
+	// InDoubt is a universal hop that may have executed in the lost window, and for which nobody has shown a proof.
+	// Either it is Frozen, or a member reports that an earlier hop, on the Other ledger, was refunded for want of its signature.
+	InDoubt
 )
 
-var breakNames = []string{"unpaid", "stranded", "untraced", "surplus", "blocked", "undelivered"}
+var breakNames = []string{"unpaid", "stranded", "untraced", "surplus", "blocked", "undelivered", "in_doubt"}
 
-func (k *BreakKind) Code(c *wire.Coder)              { wire.Enum(c, k, Undelivered) }
+func (k *BreakKind) Code(c *wire.Coder)              { wire.Enum(c, k, InDoubt) }
 func (k BreakKind) String() string                   { return breakNames[k] }
 func (k BreakKind) MarshalText() ([]byte, error)     { return []byte(k.String()), nil }
 func (k *BreakKind) UnmarshalText(text []byte) error { return parseName(k, breakNames, text) }
@@ -268,8 +278,16 @@ func (m *Break) Code(c *wire.Coder) {
 	c.Fields(&m.Kind, &m.Payment, &m.Escrow, &m.Payer, &m.Payee, &m.Amount, &m.Other, &m.Payout, &m.By, &m.Cause, &m.Advanced, &m.Closed)
 }
 
-// ID is the same whether the payer or the payee reports the break.
-func (m *Break) ID() Hash { return Digest("break", &m.Escrow, &m.Payment, &m.Payee, &m.Amount) }
+// Frozen reports whether a break is the ledger's own, for an escrow that it still holds from before the restore.
+func (m *Break) Frozen() bool { return m.Kind == InDoubt && m.Other == "" }
+
+// ID is the same whether the payer or the payee reports the break. A frozen escrow may have both kinds, and its own is named by its ID.
+func (m *Break) ID() Hash {
+	if m.Frozen() {
+		return Hash(m.Escrow)
+	}
+	return Digest("break", &m.Escrow, &m.Payment, &m.Payee, &m.Amount)
+}
 
 // Waive is the operator's command to take new payments without waiting for a connector.
 type Waive struct {
@@ -296,6 +314,14 @@ type Settle struct {
 
 func (m *Settle) Code(c *wire.Coder) { c.Fields(&m.Break, &m.Dismiss) }
 
+// Prove is the operator's command to execute a customer's frozen escrow, with the signature in a receipt that was kept.
+type Prove struct {
+	Escrow    EscrowID
+	Signature Signature
+}
+
+func (m *Prove) Code(c *wire.Coder) { c.Fields(&m.Escrow, &m.Signature) }
+
 // GetBreaks reads Breaks, in order of ID. The operator is shown all, and a connector those that it has reported, and the Blocked ones that pay it.
 type GetBreaks struct{ After Hash }
 
@@ -312,8 +338,9 @@ type Breaks struct {
 	More        bool
 	Unchecked   []string // The wallets that may yet list an Undelivered break.
 	Away        []string // Those of Unfinished without which the ledger opened, and that have still not reported.
+	Waived      []string // Those of Unfinished for which the operator no longer waits, whether or not they have reported.
 }
 
 func (m *Breaks) Code(c *wire.Coder) {
-	c.Fields(&m.Era, &m.Kept, &m.Began, &m.Open, &m.Awaited, &m.Unfinished, wire.List(&m.Breaks), &m.More, &m.Unchecked, &m.Away)
+	c.Fields(&m.Era, &m.Kept, &m.Began, &m.Open, &m.Awaited, &m.Unfinished, wire.List(&m.Breaks), &m.More, &m.Unchecked, &m.Away, &m.Waived)
 }
