@@ -32,6 +32,9 @@ bool consented[N];
 byte cleared[N];                     /* How many hops the origin has probed for a stuck connector, and found to bring no signature. */
 bool unreported[N*N], auditing[N*N]; /* By ledger, and then connector. */
 bool listed[N], listedOut[N];        /* A connector has a break on its incoming ledger, or on its outgoing one. */
+bool dismissed[N];                   /* The operator has refunded it as in doubt, and no ledger has been restored since. */
+bool doubted;                        /* The last ledger lists its hop as in doubt, or has done so. */
+bool exposed;                        /* The hop before the last has been on a ledger that was restored. */
 bool begun, accepted, aborted, confirmed;
 byte restores;
 
@@ -93,11 +96,18 @@ byte restores;
 #else
 #define mustTakeBack(l, c) (l == c && listed[c] && st[c] != PAID && !live(c))
 #endif
-#define idle(l, c) !(mustTakeBack(l, c) || mustPay(l, c) || mustTell(l, c) || mustThaw(l, c) || mustCharge(l, c) || mustHold(l, c) || mustClaim(l, c))
+#ifdef NO_DOUBT
+#define mustDoubt(l, c) false
+#else
+#define mustDoubt(l, c) (!atomicMode && l == c && c == N - 1 && st[c-1] == BACK && inDoubt(c) && !frozen[c] && !doubted)
+#endif
+#define idle(l, c) !(mustDoubt(l, c) || mustTakeBack(l, c) || mustPay(l, c) || mustTell(l, c) || mustThaw(l, c) || mustCharge(l, c) || mustHold(l, c) || mustClaim(l, c))
 #ifdef LOOK_ONCE
 #define inFlight(c) false
-#else
+#elif defined WAIT_FOR_FROZEN
 #define inFlight(c) (st[c-1] == HELD || st[c] == HELD)
+#else
+#define inFlight(c) (live(c-1) || live(c))
 #endif
 
 byte k, m;
@@ -105,6 +115,7 @@ byte k, m;
 inline hold(i) { st[i] = HELD; wasHeld[i] = true; frozen[i] = false }
 
 inline pay(i) {
+  assert(!dismissed[i] || CHEAT > 0); /* What was refunded as in doubt stays refunded, unless a connector was waived. */
   st[i] = PAID; frozen[i] = false; lapsed[i] = false;
   if :: i == 0 && restores == 0 -> confirmed = true :: else fi;
   if :: i < N - 1 -> listed[i+1] = false :: else fi /* If the suspense account has paid, it is paid back. */
@@ -140,6 +151,17 @@ inline recallAll(l) {
 #endif
 }
 
+/* The operator dismisses what is still frozen once every restored ledger has finished, and waives a cheat that never does. */
+#define looks(l, c) (c < N && c != CHEAT && auditing[at(l, c % N)])
+#define finished(l) (l >= N || !shut[l % N] && !looks(l % N, 1) && !looks(l % N, 2) && !looks(l % N, 3))
+#ifdef LAPSE_BY_TIMER
+#define mayDismiss(i) !shut[i]
+#elif defined OWN_LEDGER_ONLY
+#define mayDismiss(i) finished(i)
+#else
+#define mayDismiss(i) (finished(0) && finished(1) && finished(2) && finished(3))
+#endif
+
 proctype Ledger(byte i) {
 end:
   do
@@ -156,7 +178,7 @@ end:
 #endif
   :: d_step { shut[i] && !awaited(1) && !awaited(2) && !awaited(3) && !awaited(4) ->
        shut[i] = false }
-  :: d_step { !shut[i] && frozen[i] -> close(i) }
+  :: d_step { frozen[i] && mayDismiss(i) -> close(i); dismissed[i] = true; doubted = doubted || i == N - 1 }
   od
 }
 
@@ -198,6 +220,7 @@ end:
   :: d_step { auditing[at(l, c)] && mustCharge(l, c) -> pay(0); recall(0) }
   :: d_step { auditing[at(l, c)] && mustHold(l, c) -> hold(0); recall(0) }
   :: d_step { auditing[at(l, c)] && c != CHEAT && mustClaim(l, c) -> if :: l == c -> listedOut[c] = true :: else -> listed[c] = true; claimHeld(); recallAll(l) fi }
+  :: d_step { auditing[at(l, c)] && mustDoubt(l, c) -> doubted = true }
   :: d_step { auditing[at(l, c)] && mustTakeBack(l, c) -> listed[c] = false }
   :: d_step { unreported[at(l, c)] && (idle(l, c) || c == CHEAT) -> unreported[at(l, c)] = false }
   :: d_step { auditing[at(l, c)] && !unreported[at(l, c)] && (idle(l, c) && !inFlight(c) || c == CHEAT) -> auditing[at(l, c)] = false }
@@ -207,6 +230,8 @@ end:
 inline restore(i, state) {
   restores++; restored[i] = true; anew[i] = false; told[i] = false; st[i] = state; lapsed[i] = lapsed[i] && state == BACK;
   late[i] = state == HELD;
+  for (k : 0 .. N - 1) { dismissed[k] = false }; k = 0;
+  exposed = exposed || !atomicMode && i == N - 2; doubted = doubted && (i < N - 1 || state == BACK);
   if :: i > 0 && st[i-1] == HELD -> late[i-1] = true :: else fi;
 #ifndef NO_FREEZE
   frozen[i] = !atomicMode && state == HELD;
@@ -285,6 +310,8 @@ init {
       assert(k == 0 || k == CHEAT || (listed[k] || listedOut[k]) == (st[k] == PAID && st[k-1] != PAID))
     };
     assert(st[0] != PAID || accepted);                           /* Nobody is charged without a receipt. */
+    /* A receiver that was paid, and is not now, is listed, if the hop before its own has left a record. */
+    assert(atomicMode || !accepted || st[N-1] == PAID || doubted || exposed || CHEAT == N - 1);
     /* No key pays twice. But a universal payment whose hops expired in an outage is the suspense account's, and no longer the sender's. */
     assert(st[0] != OTHER || honestPaid == 0 || !atomicMode && !confirmed && N > 3 && st[1] == BACK);
     assert(CHEAT > 0 || !(confirmed || atomicMode) || paid == 0 || paid == N); /* Every hop is paid, or none survives. */
