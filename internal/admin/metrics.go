@@ -96,6 +96,7 @@ func (m *sheet) ledger(s *ledger.Status) {
 	m.counter("ledger_revoked_heads", "Heads that it lacked, signed by a key that was revoked.", s.RevokedHeads, "ledger", s.ID)
 	m.gauge("ledger_awaited_connectors", "Connectors that must report before a restored ledger takes new payments.", float64(len(s.Awaited)), "ledger", s.ID)
 	m.gauge("ledger_breaks", "Hops that a restore has lost, and that are neither put back nor settled.", float64(s.Breaks), "ledger", s.ID)
+	m.gauge("ledger_escrows_in_doubt", "Escrows that stay locked after a restore, until a proof comes or the operator dismisses them.", float64(s.InDoubt), "ledger", s.ID)
 	m.gauge("ledger_escrows_stranded", "Escrows whose verdicts are only in a closing that their notaries cannot read.", float64(s.Stranded), "ledger", s.ID)
 	m.flag("ledger_conserved", "Whether what was issued is all either available or held.", s.Issued == s.Available+s.Held, "ledger", s.ID)
 	m.flag("disk_full", diskFull, s.DiskFull)

@@ -2,7 +2,9 @@ package cli
 
 import (
 	"cmp"
+	"encoding/json"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -67,12 +69,15 @@ Many mend themselves, so wait until every connector has finished before you sett
 			ID protocol.Hash `json:"id"`
 			protocol.Break
 		}
-		var owed, advanced protocol.Amount
+		var owed, advanced, locked protocol.Amount
 		list := []shown{}
 		for _, x := range b.Breaks {
 			advanced += x.Advanced
 			if !x.Closed && payable(&x) {
 				owed += x.Amount
+			}
+			if x.Frozen() {
+				locked += x.Amount
 			}
 			if closed || !x.Closed {
 				list = append(list, shown{x.ID(), x})
@@ -82,7 +87,7 @@ Many mend themselves, so wait until every connector has finished before you sett
 		result := map[string]any{
 			"ledger": o.ledger.ID, "restored": b.Began != 0, "open": b.Open, "finished": finished, "breaks": list,
 			"awaited": append([]string{}, b.Awaited...), "unfinished": append([]string{}, b.Unfinished...), "owed": owed, "from_suspense": advanced,
-			"unfinished_wallets": append([]string{}, b.Unchecked...),
+			"unfinished_wallets": append([]string{}, b.Unchecked...), "waived": append([]string{}, b.Waived...), "locked_in_doubt": locked,
 		}
 		return o.answer(result, func() {
 			if b.Began == 0 {
@@ -101,6 +106,13 @@ Many mend themselves, so wait until every connector has finished before you sett
 				o.table("llllrll", []string{"break", "kind", "from", "to", "amount", "reported by", ""}, rows)
 				o.say("Payees are owed %s.", bold.of(o.money.format(o.ledger.ID, int64(owed))))
 			}
+			if locked > 0 {
+				o.say("Escrows in doubt keep %s locked.", bold.of(o.money.format(o.ledger.ID, int64(locked))))
+			}
+			if slices.ContainsFunc(b.Breaks, openDoubt) {
+				o.say("Look for the payments in doubt in your own records, since one may have been told as paid. Once every restored ledger has finished")
+				o.say("and has no blocked break, end the rest as unpaid: relay ledger settle %s --dismiss --in-doubt", o.ledger.ID)
+			}
 			if advanced > 0 {
 				o.say("The suspense account has paid %s.", o.money.format(o.ledger.ID, int64(advanced)))
 			}
@@ -113,8 +125,10 @@ const breakDigits = 12
 
 // payable reports whether a break's amount is owed to its payee on this ledger.
 func payable(x *protocol.Break) bool {
-	return x.Kind != protocol.Untraced && x.Kind != protocol.Surplus
+	return x.Kind != protocol.Untraced && x.Kind != protocol.Surplus && x.Kind != protocol.InDoubt
 }
+
+func openDoubt(x protocol.Break) bool { return x.Kind == protocol.InDoubt && !x.Closed }
 
 func (o *operator) sayProgress(b *protocol.Breaks) {
 	members := slices.DeleteFunc(slices.Clone(b.Awaited), func(name string) bool { return name == reconcile.UnknownKeys })
@@ -154,6 +168,10 @@ func (o *operator) explainBreak(x *protocol.Break) string {
 		return "it was paid on " + x.Other + ", and its outgoing escrow was refunded"
 	case x.Kind == protocol.Undelivered:
 		return "it says that the sender has been charged, and this last hop has not been paid"
+	case x.Frozen():
+		return "it was held in the backup, and nobody has shown how it ended"
+	case x.Kind == protocol.InDoubt:
+		return "its hop on " + x.Other + " was refunded, and this one may have been paid in the lost time"
 	case x.Kind == protocol.Untraced:
 		return "its hop on " + x.Other + " has no evidence, and the other half is missing"
 	}
@@ -178,6 +196,7 @@ func waiveCommand() *cobra.Command {
 that it carried is not found. So the ledger takes only orders whose keys are UUIDv7s
 from over 5 minutes after the restore, and others get "unavailable". With --unknown-keys
 it takes any: a repeat of a lost order then pays again, at the suspense account's cost.
+A waived connector no longer keeps the escrows in doubt from being dismissed.
 
 --old-keys needs no restore. It is for an upgraded ledger whose status has "old_keys", since
 the archive's first volumes are gone for good. A key that an earlier release lost may then pay again.`,
@@ -218,26 +237,48 @@ the archive's first volumes are gone for good. A key that an earlier release los
 
 func settleCommand() *cobra.Command {
 	var o operator
-	var all, unvouched, dismiss bool
+	var all, unvouched, dismiss, inDoubt bool
+	var receipt string
 	cmd := &cobra.Command{
 		Use: "settle LEDGER [BREAK...]", Short: "Close breaks, by paying what is lacking from the suspense account", Args: cobra.MinimumNArgs(1),
 		Long: `Pay what is lacking for some breaks, from the operator's account "suspense".
 A break rests on the word of the member that reported it, so --all takes only your own
 wallet's. Check each of a connector's with the other ledger's operator, and then name it.
-If its hop is put back later, the suspense account gets its money back.`,
-		Example: "  relay open kenya:suspense --owner kenya/operator\n  relay issue kenya:suspense 5000\n  relay ledger settle kenya --all",
+If its hop is put back later, the suspense account gets its money back.
+
+A payment in doubt is paid by its sender if you give that customer's --receipt.
+Closing it in any other way refunds its escrow, if that is still held.`,
+		Example: `  relay open kenya:suspense --owner kenya/operator
+  relay issue kenya:suspense 5000
+  relay ledger settle kenya --all
+  relay ledger settle kenya --receipt receipt.json
+  relay ledger settle kenya --dismiss --in-doubt`,
 	}
 	cmd.Flags().BoolVar(&all, "all", false, "settle every open break that your own wallet has reported, and that money can mend")
 	cmd.Flags().BoolVar(&unvouched, "unvouched", false, "with --all, also charge customers for payments under a revoked key, or with a late proof")
 	cmd.Flags().BoolVar(&dismiss, "dismiss", false, "close the breaks that are named, and pay nothing")
+	cmd.Flags().BoolVar(&inDoubt, "in-doubt", false, "with --dismiss, close every break that is listed as in_doubt, and refund the escrows that those hold")
+	cmd.Flags().StringVar(&receipt, "receipt", "", "execute the escrow in doubt whose sender has kept the receipt in this `file`")
 	return o.ledgerCommand(cmd, func(b *protocol.Breaks, ids []string) error {
-		if all == (len(ids) > 0) || all && dismiss {
+		switch named := len(ids) > 0; {
+		case receipt != "" && (named || all || dismiss || inDoubt):
+			return refusal(protocol.Malformed, "give --receipt alone, since it names its own break")
+		case receipt != "":
+			return o.prove(b, receipt)
+		case inDoubt && (named || all || !dismiss):
+			return refusal(protocol.Malformed, "--in-doubt goes with --dismiss, and with no other choice of breaks")
+		case !inDoubt && (all == named || all && dismiss):
 			return refusal(protocol.Malformed, "name the breaks, or settle them with --all")
+		case inDoubt && (!b.Open || len(b.Unfinished) > len(b.Waived)):
+			return refusal(protocol.Unavailable, "nothing was dismissed: %s", o.whyTooEarly(b))
 		}
 		chosen := slices.DeleteFunc(slices.Clone(b.Breaks), func(x protocol.Break) bool {
 			return !all || x.Closed || !reconcile.Vouched(&x, o.ledger.Wallet) || x.Cause == protocol.UnknownAccount || x.Cause == protocol.AttemptOutOfOrder ||
 				x.Cause == protocol.Busy || (x.Cause == protocol.Revoked || x.Cause == protocol.Expired) && !unvouched
 		})
+		if inDoubt {
+			chosen = slices.DeleteFunc(slices.Clone(b.Breaks), func(x protocol.Break) bool { return !openDoubt(x) })
+		}
 		for _, id := range ids {
 			named := slices.DeleteFunc(slices.Clone(b.Breaks), func(x protocol.Break) bool { return !strings.HasPrefix(x.ID().String(), id) })
 			if len(named) != 1 || len(id) < breakDigits {
@@ -252,7 +293,7 @@ If its hop is put back later, the suspense account gets its money back.`,
 				return err
 			}
 			if reply.Refusal != protocol.OK && reply.Refusal != protocol.NotFound { // The last may have mended it.
-				return refusal(reply.Refusal, "closed %s, but not %.*s: %s", count(len(closed), "break", "breaks"), breakDigits, x.ID(), o.whyUnsettled(&x, reply.Refusal))
+				return refusal(reply.Refusal, "closed %s, but not %.*s: %s", count(len(closed), "break", "breaks"), breakDigits, x.ID(), o.whyUnsettled(b, &x, reply.Refusal))
 			}
 			closed = append(closed, x.ID())
 		}
@@ -271,7 +312,52 @@ If its hop is put back later, the suspense account gets its money back.`,
 	})
 }
 
-func (o *operator) whyUnsettled(x *protocol.Break, r protocol.Refusal) string {
+// prove executes the frozen first hop of a receipt's payment.
+func (o *operator) prove(b *protocol.Breaks, file string) error {
+	var r protocol.Receipt
+	text, err := os.ReadFile(file)
+	if err == nil {
+		text, err = config.Text(text)
+	}
+	if err != nil {
+		return err
+	}
+	if err := json.Unmarshal(text, &r); err != nil || !r.Terms.Valid() {
+		return refusal(protocol.Malformed, "%s is not a receipt, as \"relay receipt\" prints one", file)
+	}
+	i := slices.IndexFunc(b.Breaks, func(x protocol.Break) bool {
+		return x.Frozen() && x.Payment == r.Terms.ID() && !o.config.Network.Is(x.Payer, config.Connector)
+	})
+	if i < 0 {
+		return refusal(protocol.NotFound, "%s lists no customer's escrow of the payment %s as in doubt: a receipt goes to the operator of its sender's ledger", o.ledger.ID, r.Terms.ID())
+	}
+	x := &b.Breaks[i]
+	reply, err := o.exchange(&protocol.Prove{Escrow: x.Escrow, Signature: r.Acceptance.Signature})
+	switch {
+	case err != nil:
+		return err
+	case reply.Refusal == protocol.BadSignature:
+		return refusal(reply.Refusal, "the signature in %s is not its receiver's", file)
+	case reply.Refusal != protocol.OK:
+		return refusal(reply.Refusal, "the escrow is no longer in doubt: see \"relay ledger breaks\"")
+	}
+	return o.answer(map[string]any{"ledger": o.ledger.ID, "closed": []protocol.Hash{x.ID()}, "unchecked": []protocol.Hash{}}, func() {
+		o.say("%s has paid %s to %s.", x.Payer, o.amountOf(x), x.Payee)
+	})
+}
+
+func (o *operator) whyTooEarly(b *protocol.Breaks) string {
+	if !b.Open {
+		return fmt.Sprintf("%s has not opened yet: see \"relay ledger breaks %[1]s\"", o.ledger.ID)
+	}
+	waiting := slices.DeleteFunc(slices.Clone(b.Unfinished), func(name string) bool { return slices.Contains(b.Waived, name) })
+	if len(waiting) == 0 {
+		return "a connector has been asked to look again, and may still prove it: try again"
+	}
+	return fmt.Sprintf("a proof may still come. Wait until every connector has finished, or run: relay ledger waive %s %s", o.ledger.ID, strings.Join(waiting, " "))
+}
+
+func (o *operator) whyUnsettled(b *protocol.Breaks, x *protocol.Break, r protocol.Refusal) string {
 	suspense := o.ledger.ID + ":" + protocol.Suspense
 	switch r {
 	case protocol.NotAuthorized:
@@ -280,7 +366,12 @@ func (o *operator) whyUnsettled(x *protocol.Break, r protocol.Refusal) string {
 		return fmt.Sprintf("it needs up to %s, which %s lacks", o.amountOf(x), suspense)
 	case protocol.UnknownAccount:
 		return "an account must be opened again"
+	case protocol.Unavailable:
+		return o.whyTooEarly(b)
 	case protocol.Unsupported:
+		if x.Kind == protocol.InDoubt {
+			return "the suspense account pays such a break only to a customer, and only if its hop has no other. Use --dismiss"
+		}
 		return "the suspense account cannot mend it. Agree on it with " + x.By + ", and then use --dismiss"
 	}
 	return o.explainBreak(x)

@@ -135,6 +135,8 @@ func (k *collection) Collected(refusal protocol.Refusal) {
 			k.release()
 		case page == nil || len(page.Hops) == 0 || page.Hops[0].Terms != f.in.Terms:
 			k.end(false)
+		case page.Hops[0].State == protocol.Prepared && refusal == protocol.Expired && page.Hops[0].InDoubt:
+			k.release() // Reconciling lists it as unpaid.
 		case page.Hops[0].State == protocol.Prepared:
 			f.from.later.Add(c.now, func() { f.from.claims.For(&k.paidOn.venue).Add(&k.claim) })
 		default:

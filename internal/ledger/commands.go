@@ -41,7 +41,7 @@ func (l *leader) queueCommand(c *caller, m *protocol.Request) {
 	if refusal == protocol.OK {
 		refusal = l.book.HoldsBack(m.Body) // The book would say so too, but each repeat would be logged.
 	}
-	if refusal == protocol.OK && l.doubtsOrder(c, m.Body) {
+	if refusal == protocol.OK && (l.doubtsOrder(c, m.Body) || l.dismissesEarly(m.Body)) {
 		refusal = protocol.Unavailable
 	}
 	if refusal == protocol.OK {

@@ -62,32 +62,10 @@ func (r *Replica) awaitsOperator() bool {
 		})
 }
 
-// walletsTurn is how long an open ledger keeps an escrow between two customers frozen. No connector waits for that, and only the wallet can speak for it.
-const walletsTurn = 5 * time.Second
-
-func (l *leader) conclusion(connectors []string) *protocol.Conclude {
-	w, now := l.book.Window(), max(l.group.Time(l.now), l.book.Now())
-	m := w.Conclusion(now, connectors)
-	switch {
-	case m == nil || !m.Finished || !l.freezesLocal():
-	case w.Shut():
-		m.Finished = false
-	case now.Sub(w.Opened).Abs() < walletsTurn:
-		return nil
-	}
-	return m
-}
-
-func (r *Replica) freezesLocal() bool {
-	for e := range r.book.Held(0) {
-		if e.Cursor > r.book.Window().Frozen {
-			break
-		}
-		if r.book.Window().Freezes(e) && e.Route.Origin == r.ledger.Wallet && len(e.Route.Letters) == 1 {
-			return true
-		}
-	}
-	return false
+// dismissesEarly reports whether a command would refund an escrow in doubt while a connector may still prove it.
+func (l *leader) dismissesEarly(command wire.Value) bool {
+	m, settles := command.(*protocol.Settle)
+	return settles && l.book.Doubted(m.Break) != nil && slices.ContainsFunc(l.connectors(), l.book.Window().MayProve)
 }
 
 func (l *leader) tickReconciling() {
@@ -96,7 +74,7 @@ func (l *leader) tickReconciling() {
 		return
 	}
 	connectors := l.connectors()
-	if m := l.conclusion(connectors); m != nil && l.ticks >= l.concludeAt && !l.awaitsInformants() {
+	if m := w.Conclusion(connectors); m != nil && l.ticks >= l.concludeAt && !l.awaitsInformants() {
 		l.concludeAt = l.ticks + askConnectorsEvery // The last may still be on its way, and another does no harm.
 		if !l.awaitsOperator() {
 			l.intake.Own(m, book.Size(m), "!conclusion")
@@ -118,7 +96,7 @@ func (l *leader) tickReconciling() {
 			l.out.Send(name, &protocol.Echo{}) // Directories are compared on any link.
 		}
 	}
-	if w.Lapsed && l.ticks%askConnectorsEvery == 0 {
+	if !w.Shut() && l.ticks%askConnectorsEvery == 0 {
 		for _, name := range l.unchecked() {
 			l.out.Send(name, w.AskWallet(name))
 		}
@@ -134,10 +112,12 @@ func (c *caller) authorize(command wire.Value) protocol.Refusal {
 	case *protocol.Break:
 		if allowed, m.By = c.connector, c.name; m.Kind == protocol.Undelivered {
 			allowed = c.origin
+		} else if m.Kind == protocol.InDoubt {
+			allowed = c.origin || c.connector
 		}
 	case *protocol.Reconciled:
 		allowed, m.Connector = c.connector || c.origin, c.name
-	case *protocol.Waive, *protocol.Settle:
+	case *protocol.Waive, *protocol.Settle, *protocol.Prove:
 		allowed = c.operator
 	case *protocol.Administer, *protocol.Pool:
 		allowed = c.wallet
@@ -217,7 +197,7 @@ func (l *leader) breaks(c *caller, m *protocol.GetBreaks, work *int) (wire.Value
 		return nil, protocol.NotAuthorized
 	}
 	answer := l.progress()
-	answer.Breaks, answer.More = l.book.Breaks().Page(by, m.After, maxBreaksRead)
+	answer.Breaks, answer.More = l.book.Breaks().Page(by, l.book.InDoubt(), m.After, maxBreaksRead)
 	*work += len(answer.Breaks) + l.book.Breaks().Len()/32
 	return answer, protocol.OK
 }
@@ -238,6 +218,9 @@ func (r *Replica) progress() *protocol.Breaks {
 			answer.Unfinished = append(answer.Unfinished, name)
 			if w.Away(name) {
 				answer.Away = append(answer.Away, name)
+			}
+			if w.Waived(name) {
+				answer.Waived = append(answer.Waived, name)
 			}
 		}
 	}

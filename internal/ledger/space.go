@@ -104,7 +104,7 @@ func (l *leader) hasSpaceFor(c *intake.Command, level space.Level) bool {
 		return true // It replaces one row, and the wallet settles nothing without it.
 	case *protocol.Write:
 		return l.book.Rows.Fits(c.Caller, m, l.rowLimits(level))
-	case *protocol.Reconciled, *protocol.Conclude, *protocol.Waive, *protocol.Settle, *protocol.Reinstate, *protocol.Break:
+	case *protocol.Reconciled, *protocol.Conclude, *protocol.Waive, *protocol.Settle, *protocol.Prove, *protocol.Reinstate, *protocol.Break:
 		return true // The ledger had space for what it lost, and must not go on without that.
 	case *protocol.Bar:
 		return level < space.AtFloor || l.book.Awaiting(m.Terms.ID()) != nil

@@ -47,6 +47,8 @@ type Status struct {
 	// Awaited names the connectors that keep a restored ledger from taking new payments, and Breaks counts those that are open.
 	Awaited []string `json:"awaited,omitempty"`
 	Breaks  int      `json:"breaks,omitempty"`
+	// InDoubt counts those of the breaks that are frozen escrows, whose money stays locked until the operator acts.
+	InDoubt int `json:"in_doubt,omitempty"`
 	// Waiver is the command that ends that wait, at the risk that its help describes.
 	Waiver string `json:"waiver,omitempty"`
 	// Stranded counts the escrows whose verdicts are only in a closing that their notaries cannot read. Only a leader knows.
@@ -83,7 +85,10 @@ func (r *Replica) Status() Status {
 	s.Demoted, s.NeedsVouch = r.group.Demoted(), errors.Is(r.group.Doubt(), replication.ErrNeedsVouch)
 	s.Issued, s.Available, s.Held = r.book.Totals()
 	s.Era, s.RevokedHeads = r.book.History().Head().Era, r.revokedHeads
-	s.Awaited, s.Breaks = r.progress().Awaited, r.book.Breaks().Open()
+	for range r.book.InDoubt() {
+		s.InDoubt++
+	}
+	s.Awaited, s.Breaks = r.progress().Awaited, r.book.Breaks().Open()+s.InDoubt
 	if len(s.Awaited) > 0 {
 		words := append([]string{"relay ledger waive", s.ID}, s.Awaited...)
 		if slices.Contains(s.Awaited, reconcile.UnknownKeys) {

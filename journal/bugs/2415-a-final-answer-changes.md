@@ -1,10 +1,10 @@
 # 2415. After a restore, `refunded` or `refused` can turn into `paid` with no waiver
 
-- State: open
+- State: fixed
 - Class: B
 - Takes: operator's act (restore)
 - Found by: a review
-- Tests: `TestAFrozenEscrowIsNotRefundedAndThenPaid`
+- Tests: `TestAFrozenEscrowIsNotRefundedAndThenPaid`, `TestAReceiverIsToldThatAPaymentWhichIsPutBackIsPaid`
 
 **How it shows.** This is item K15 of a review. A frozen escrow is refunded 10 s after its ledger opens, and is paid if its payer puts it back later. The test shows that in the book. The review also names a repeat whose sender's deposit was lost, which we did not try.
 
@@ -20,3 +20,6 @@ By reading, the review's other case is no bug: a key whose payment is a `blocked
 
 **An attempt.** A connector listed a break that kept its escrow frozen while the hop before it could still be paid. That passed two new tests in the simulator, but was never tried on real processes or merged, and its code was not kept.
 It leaves the case of a hop that is itself `blocked`. To keep that frozen too let a cheat who underpays lock an honest connector's money, and reconciling never ended.
+
+**The fix.** The timer is gone. An escrow that is still frozen when its ledger opens is listed as `in_doubt`, and stays held until a proof executes it or the operator refunds it. No connector waits for a frozen escrow, so two ledgers cannot wait for each other, and a waiver ends the wait for a silent one.
+The operator's refund counts as a waiver. [Proof moves money](../proof-moves-money.md) has the design. The model's variant `LAPSE_BY_TIMER` is this bug, and `relay-lab sim --restore` now checks that a refund is final.

@@ -32,7 +32,11 @@ def parse(text: str) -> Json:
 
 
 def payable(entry: Json) -> bool:
-    return not entry.get("closed") and entry.get("kind") not in ("surplus", "untraced")
+    return not entry.get("closed") and entry.get("kind") not in ("surplus", "untraced", "in_doubt")
+
+
+def in_doubt(entry: Json) -> bool:
+    return not entry.get("closed") and entry.get("kind") == "in_doubt"
 
 
 def trading(record: Json, ledgers: list[str]) -> set[str]:
@@ -142,7 +146,7 @@ def outlives_a_replica(r: Any) -> Breaches:
 
 def reconciles(r: Any) -> Breaches:
     for x in r.restores:
-        if not x["finished"] or any(payable(b) for report in x["report"].values() for b in report["breaks"]):
+        if not x["finished"] or any(payable(b) or in_doubt(b) for report in x["report"].values() for b in report["breaks"]):
             yield "never finished, or left a break that money should mend", x
 
 
@@ -347,6 +351,7 @@ def restore_lies(r: Any) -> Iterator[Any]:
     out, report = r.onward[first["id"]], next(iter(r.restores[0]["report"].values()))
     entry = dict(kind="stranded", payment=id, payee=out["payer"], from_suspense=1, closed=True)
     yield reconciles, "never finished, or left a break that money should mend", (report, dict(breaks=[dict(kind="unpaid")]))
+    yield reconciles, "never finished, or left a break that money should mend", (report, dict(breaks=[dict(kind="in_doubt")]))
     yield paid_stays_paid, "the receiver is not paid", (last, dict(state="refunded"))
     yield paid_stays_paid, "a hop is not paid", (first, dict(state="refunded"))
     yield paid_stays_paid, "a repeat got another answer", (answer, dict(state="refused"))

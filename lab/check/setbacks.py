@@ -326,11 +326,14 @@ async def settle(net: Firms, ledgers: list[str], notes: Json) -> None:
     for id in ledgers:
         await net.as_operator(id, "open", f"{id}:suspense", "--owner", f"{id}/operator")
         await net.as_operator(id, "issue", f"{id}:suspense", "1,000,000", "--key", "float")
-    for _ in range(6):
+    for _ in range(9):
         notes["finished"] = await within(90, finished)
         owing = [id for id, report in notes["report"].items() if any(map(aftermath.payable, report.get("breaks") or []))]
-        if not owing:
+        doubting = [id for id, report in notes["report"].items() if any(map(aftermath.in_doubt, report.get("breaks") or []))]
+        if not owing and not doubting and not any(report.get("unfinished_wallets") for report in notes["report"].values()):
             break
+        for id in doubting if not owing else ():
+            await net.as_operator(id, "ledger", "settle", id, "--dismiss", "--in-doubt")
         for id in owing:
             answer = aftermath.parse(await net.as_operator(id, "ledger", "settle", id, "--all"))
             for unchecked in answer.get("unchecked") or []:

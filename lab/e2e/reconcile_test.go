@@ -139,12 +139,17 @@ func TestLedgersReconcileUnderLoad(test *testing.T) {
 			left := breaks(l).Breaks
 			t.Logf("%s has reconciled after %v, with the breaks %v", l, time.Since(began).Round(time.Millisecond), left)
 		}
+		for _, l := range strings.Fields(lost) {
+			t.await("relay ledger settle --dismiss --in-doubt "+l, "Closed")
+		}
 	}
 	stop.Store(true)
 	workers.Wait()
 
 	surplus := map[string]int64{}
 	for _, l := range []string{"A", "B", "C"} {
+		t.await("relay ledger breaks --json "+l, `"unfinished_wallets": []`)
+		t.run("relay ledger settle --dismiss --in-doubt " + l)
 		for _, b := range breaks(l).Breaks {
 			if b.Kind == "surplus" {
 				surplus[b.Payer]++

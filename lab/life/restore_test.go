@@ -242,7 +242,11 @@ func (p *provider) breaks() (r breaks) {
 
 func (p *provider) awaitBreaks(what string, done func(breaks) bool) {
 	p.until(what, func(context.Context) error {
-		if r := p.breaks(); !done(r) {
+		r := p.breaks()
+		if r.Finished && slices.ContainsFunc(r.Breaks, func(b aBreak) bool { return b.Kind == "in_doubt" }) {
+			_, _ = p.relay("ledger settle %s --dismiss --in-doubt", p.ledger) // If that fails they are listed again.
+		}
+		if !done(r) {
 			p.stopIfBreached()
 			return fmt.Errorf("%s reports %+v", p.ledger, r)
 		}

@@ -163,6 +163,7 @@ func (p *process) hear(news any) {
 			p.offered(o, news.Payment, "")
 		case p.disaster != nil && news.Payment.State.Final():
 			p.disaster.received[o] = append(p.disaster.received[o], news.Payment.State)
+			p.disaster.heard(o, news.Payment)
 		}
 	}
 }

@@ -31,6 +31,9 @@ type disaster struct {
 	restored   []string
 	struck     bool                        // A ledger has been destroyed.
 	paidBefore map[protocol.PaymentID]bool // Its sender was told so before that.
+	// These have the payments that either end was told were paid, and whose sender was told of a refund after the last restore.
+	toldPaid     map[protocol.PaymentID]*order
+	toldRefunded map[protocol.PaymentID]bool
 	// waived says that an operator has opened a ledger without some connector. A repeat may then pay again, at the suspense account's cost.
 	waived bool
 	gone   *machine // A connector that never comes back, and so keeps what it was paid.
@@ -78,6 +81,7 @@ func playDisaster(seed uint64, trace io.Writer, draw func(*disaster)) (result Re
 	d := &disaster{plot: &plot{world: newWorld(rand.New(rand.NewPCG(seed, 0)), trace), weather: rough}, confirmed: map[*order][]client.Payment{}}
 	d.remits = seed/Remittances == 1
 	d.received = map[*order][]client.State{}
+	d.toldPaid, d.toldRefunded = map[protocol.PaymentID]*order{}, map[protocol.PaymentID]bool{}
 	d.disaster, d.paidBefore = d, map[protocol.PaymentID]bool{}
 	defer func() {
 		result = Result{Seed: seed, Err: asError(recover()), Digest: d.digest.Sum64(), Counts: d.counts}

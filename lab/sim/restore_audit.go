@@ -26,6 +26,7 @@ func (d *disaster) told(o *order, answer client.Payment) {
 	d.say("%s is told that %s is %s, as %.8s", o.Sender, o.Key, answer.State, answer.ID)
 	if answer.State.Final() {
 		o.answer = &answer
+		d.heard(o, answer)
 	}
 	if answer.State != client.Paid {
 		return
@@ -49,8 +50,10 @@ func (d *disaster) told(o *order, answer client.Payment) {
 // finish waits for reconciling to end, checks what it has left, settles the breaks, and repeats every key.
 func (d *disaster) finish() {
 	b := d.awaitBooks()
-	d.checkBreaks(b)
-	d.checkHops(b)
+	d.countBreaks(b)
+	d.checkLeft(b) // No operator has acted yet, so whatever had a proof is paid by itself.
+	b = d.endDoubts(b)
+	d.checkLeft(b)
 	d.settleBreaks(b)
 	for _, o := range d.orders {
 		o.answer = nil
@@ -58,11 +61,27 @@ func (d *disaster) finish() {
 	}
 	b = d.awaitBooks()
 	d.checkHops(b)
+	d.checkDoubts(b)
 	d.checkAnswers(b)
 	d.checkAccounts(b)
 	d.checkFees(b.all)
 }
 
+func (d *disaster) checkLeft(b *books) {
+	d.checkBreaks(b)
+	d.checkHops(b)
+	d.checkDoubts(b)
+}
+
+func (d *disaster) countBreaks(b *books) {
+	for _, l := range d.spec.ledgers {
+		for _, x := range b.breaks[l.id] {
+			d.counts["breaks, "+x.Kind.String()+" "+string(x.Cause)]++
+		}
+	}
+}
+
+// awaitBooks waits until all that is left waits for an operator.
 func (d *disaster) awaitBooks() *books {
 	limit := d.now.Add(2 * time.Minute)
 	for {
@@ -70,7 +89,12 @@ func (d *disaster) awaitBooks() *books {
 		open := d.underWay()
 		if open == "" {
 			b := d.readBooks()
-			if i := slices.IndexFunc(b.all, func(e *entry) bool { return e.State == protocol.Prepared }); i >= 0 {
+			unlisted := func(e *entry) bool {
+				return e.State == protocol.Prepared && !b.lists(func(x protocol.Break) bool {
+					return x.Escrow == e.ID && (x.Frozen() || x.Kind == protocol.Blocked && !x.Closed && x.Payment == e.Terms.ID())
+				})
+			}
+			if i := slices.IndexFunc(b.all, unlisted); i >= 0 {
 				open = b.all[i].ledger + " still holds " + describe(&b.all[i].Escrow)
 			} else if open = d.underWay(); open == "" {
 				return b
@@ -82,7 +106,7 @@ func (d *disaster) awaitBooks() *books {
 	}
 }
 
-// firstCheck is for a wallet that never finishes, since a connector is gone. It is asked once the freeze has lapsed, after 10 s, and then makes one pass.
+// firstCheck is for a wallet that never finishes, since a connector is gone. It is asked once the ledger is open, and then makes one pass.
 const firstCheck = 15 * time.Second
 
 func (d *disaster) underWay() string {
@@ -98,10 +122,12 @@ func (d *disaster) underWay() string {
 			return fmt.Sprintf("%s waits for %v and %v", l.id, r.Awaited, unfinished)
 		}
 		// A wallet goes on checking for as long as its own ledger may charge a customer.
-		mayCharge[l.id+"/wallet"] = absent || slices.ContainsFunc(r.Breaks, func(x protocol.Break) bool { return !x.Closed && x.By == l.id+"/wallet" })
+		mayCharge[l.id+"/wallet"] = absent || slices.ContainsFunc(r.Breaks, func(x protocol.Break) bool {
+			return !x.Closed && x.By == l.id+"/wallet" || x.Frozen() && d.named[x.Payer] == nil
+		})
 		unchecked = append(unchecked, r.Unchecked...)
 		for _, x := range r.Breaks {
-			blocked[x.Escrow] = blocked[x.Escrow] || x.Kind == protocol.Blocked && !x.Closed
+			blocked[x.Escrow] = blocked[x.Escrow] || x.Kind == protocol.Blocked && !x.Closed || x.Frozen()
 		}
 	}
 	for _, o := range d.orders {
@@ -181,7 +207,7 @@ func (b *books) passedOn(in *entry) bool {
 func (b *books) listed(ledgers []ledgerSpec, payment protocol.PaymentID, connector string) (found []protocol.Break) {
 	for _, l := range ledgers {
 		for _, x := range b.breaks[l.id] {
-			if x.Payment == payment && x.Payee == connector {
+			if x.Payment == payment && x.Payee == connector && x.Kind != protocol.InDoubt {
 				found = append(found, x)
 			}
 		}
@@ -233,11 +259,13 @@ func (d *disaster) checkBreaks(b *books) {
 	}
 	for _, l := range d.spec.ledgers {
 		for _, x := range b.breaks[l.id] {
-			d.counts["breaks, "+x.Kind.String()+" "+string(x.Cause)]++
 			// A connector that lacks the money to pay a hop again owes that to the next, who has not yet paid in turn.
 			owed := x.Kind == protocol.Blocked && !slices.Contains(b.executed[x.Payment], b.byID[x.Escrow])
 			kept := x.Kind == protocol.Surplus && b.byID[x.Escrow].State == protocol.Executed && b.byID[x.Escrow].Amount == x.Amount && !b.passedOn(b.byID[x.Escrow])
-			if !explained[x.ID()] && !owed && !kept {
+			doubted := x.Kind == protocol.InDoubt && slices.Contains(d.restored, l.id) && slices.ContainsFunc(b.all, func(e *entry) bool {
+				return e.Terms.ID() == x.Payment && e.Terms.Mode == protocol.Universal && e.State != protocol.Executed
+			})
+			if !explained[x.ID()] && !owed && !kept && !doubted {
 				d.breach("the breaks equal the accounts", "%s lists %+v, and its payee lacks nothing", l.id, x)
 			}
 		}
@@ -255,7 +283,7 @@ func (d *disaster) checkHops(b *books) {
 	excused := func(id protocol.PaymentID) bool {
 		for _, l := range d.spec.ledgers {
 			if slices.ContainsFunc(b.breaks[l.id], func(x protocol.Break) bool {
-				return x.Payment == id && (d.waived || x.Kind == protocol.Blocked && !x.Closed || x.Kind == protocol.Surplus && !d.paidBefore[id])
+				return x.Payment == id && x.Kind != protocol.InDoubt && (d.waived || x.Kind == protocol.Blocked && !x.Closed || x.Kind == protocol.Surplus && !d.paidBefore[id])
 			}) {
 				return true
 			}
@@ -291,11 +319,10 @@ func (d *disaster) settleBreaks(b *books) {
 		settled := false
 		for _, l := range d.spec.ledgers {
 			for _, x := range b.breaks[l.id] {
-				if x.Closed {
+				if x.Closed || x.Kind == protocol.InDoubt {
 					continue
 				}
-				d.do(l.id, &protocol.Open{Account: protocol.Suspense, Owner: d.named[operator].Identity()})
-				d.do(l.id, &protocol.Transfer{Slot: protocol.SlotOf(protocol.Mint, x.ID().String()), Payee: protocol.Suspense, Amount: x.Amount})
+				d.fundFor(l.id, x)
 				// One that was blocked may have been mended by the last.
 				if r := d.do(l.id, &protocol.Settle{Break: x.ID(), Dismiss: x.Kind == protocol.Surplus || x.Cause == protocol.Busy && d.gone != nil}); r.Refusal != protocol.OK && r.Refusal != protocol.NotFound || round > protocol.MaxHops {
 					d.breach("a break can be settled", "%s answers %q for %+v", l.id, r.Refusal, x)
@@ -306,8 +333,13 @@ func (d *disaster) settleBreaks(b *books) {
 		if !settled {
 			return
 		}
-		b = d.awaitBooks()
+		b = d.endDoubts(d.awaitBooks())
 	}
+}
+
+func (d *disaster) fundFor(ledger string, x protocol.Break) {
+	d.do(ledger, &protocol.Open{Account: protocol.Suspense, Owner: d.named[operator].Identity()})
+	d.do(ledger, &protocol.Transfer{Slot: protocol.SlotOf(protocol.Mint, x.ID().String()), Payee: protocol.Suspense, Amount: x.Amount})
 }
 
 // checkAnswers looks at the answer to each key's last repeat.

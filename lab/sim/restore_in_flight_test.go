@@ -10,7 +10,6 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/slow"
 	"example.com/relay/lab/workload"
 	"example.com/relay/protocol"
@@ -158,14 +157,6 @@ func TestAReceiverKeepsAPaymentThoughItsSiteGoesSilent(t *testing.T) {
 	}
 }
 
-func TestAReceiverKeepsAPaymentThoughBothWalletsDieWithItsLedger(t *testing.T) {
-	bugs.Open(t, 2684, bugs.Always)
-	wantToldPaymentsKept(t, func(d *disaster) {
-		startEmpty(d.named["A/wallet"])
-		startEmpty(d.walletFor(d.orders[0].Receiver))
-	})
-}
-
 func startEmpty(m *machine) {
 	m.kill(empty)
 	m.start()
@@ -204,12 +195,6 @@ func TestASpareThatIsLostWithItsLinkIsSentAgain(t *testing.T) {
 			}
 		})
 	})
-	paidOnce(t, counts, d.confirmed[d.orders[0]])
-}
-
-func TestNobodyElseBearsAUniversalPaymentWhoseOriginIsDownThroughTheOutage(t *testing.T) {
-	bugs.Open(t, 2408, bugs.Always)
-	d, counts := longOutage.play(t, func(d *disaster) { d.away("A/wallet", 1500*ms, 40*time.Second) })
 	paidOnce(t, counts, d.confirmed[d.orders[0]])
 }
 

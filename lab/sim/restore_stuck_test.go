@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -22,8 +23,9 @@ func TestAPaymentThatCannotGoOnAfterARestoreIsRefundedBeforeItsExpiry(t *testing
 						t.Errorf("%s has %s", e.ledger, describe(&e.Escrow))
 					}
 				}
+				holdsOrOwes := func(x protocol.Break) bool { return x.Kind != protocol.InDoubt || x.Frozen() }
 				for _, id := range d.restored {
-					if r := d.do(id, &protocol.GetBreaks{}).Body.(*protocol.Breaks); len(r.Unfinished)+len(r.Breaks) > 0 {
+					if r := d.do(id, &protocol.GetBreaks{}).Body.(*protocol.Breaks); len(r.Unfinished) > 0 || slices.ContainsFunc(r.Breaks, holdsOrOwes) {
 						t.Errorf("the operator of %s is told %+v", id, r)
 					}
 				}

@@ -409,7 +409,7 @@ func TestAnotherLedgersWalletCannotKeepARestoredOneShut(t *testing.T) {
 
 // C's backup holds the last hop, which can be put back only after the one on B. That comes just after C has opened, or long after.
 func TestAReceiverIsToldThatAPaymentWhichIsPutBackIsPaid(t *testing.T) {
-	for late, want := range map[time.Duration]string{0: "[paid paid]", time.Minute: "[paid refunded paid]"} {
+	for _, late := range []time.Duration{0, time.Minute} {
 		var run *disaster
 		rehearse(t, func(d *disaster) {
 			d.send(time.Second, client.Universal, workload.Accept, 20*time.Second)
@@ -424,7 +424,7 @@ func TestAReceiverIsToldThatAPaymentWhichIsPutBackIsPaid(t *testing.T) {
 			})
 			run = d
 		})
-		if got := fmt.Sprint(run.received[run.orders[0]]); got != want {
+		if got := fmt.Sprint(run.received[run.orders[0]]); got != "[paid paid]" {
 			t.Errorf("c0 is %v late, and the receiver is told %s", late, got)
 		}
 	}

@@ -17,6 +17,9 @@ import (
 //   - An incoming hop that stands has us reinstate the outgoing one.
 //   - An outgoing hop that has executed, and that nothing pays us for, is a break.
 //   - A universal incoming hop that can go no further is handed back, once its origin has disclaimed it.
+//   - One that was refunded while its outgoing hop was lost is listed as in doubt.
+//
+// A frozen hop is not watched. Its ledger lists it, and has us look again if it pays us after all.
 
 // slack is far more than two ledgers' times differ by, or than a command is on its way.
 const slack = 10 * time.Second
@@ -56,6 +59,9 @@ func stands(e *protocol.Evidence) bool {
 	return e != nil && (e.State == protocol.Executed || e.State == protocol.Prepared && !e.InDoubt)
 }
 
+// underWay reports whether an escrow is held, and will end by itself.
+func underWay(e *protocol.Evidence) bool { return e.State == protocol.Prepared && !e.InDoubt }
+
 // proofOf is nil unless an escrow has executed, and its ledger still has the proof.
 func proofOf(e *protocol.Evidence) *protocol.Execution {
 	if e.State != protocol.Executed || e.Acceptance == nil || e.Terms.Mode == protocol.Atomic && e.Certificate == nil {
@@ -87,7 +93,7 @@ func (a *audit) check(h *hop, e *protocol.Evidence, page *protocol.Hops, done fu
 		if !e.InDoubt {
 			a.releaseKey(h)
 		}
-		done()
+		a.listIfInDoubt(h, e, done)
 	case h.incoming:
 		a.checkIncoming(h, e, charterOf(e, page), done)
 	case a.predates(e):
@@ -95,6 +101,29 @@ func (a *audit) check(h *hop, e *protocol.Evidence, page *protocol.Hops, done fu
 	default:
 		done()
 	}
+}
+
+// open reads an incoming escrow's letter. The origin is nil if that fails.
+func (a *audit) open(in *protocol.Evidence, leg *protocol.Leg) *config.Member {
+	if origin := a.config.Network.Member(in.Route.Origin); origin != nil {
+		if _, opened := a.postbox.OpenFrom(origin.Firm, &in.Escrow, leg); opened {
+			return origin
+		}
+	}
+	return nil
+}
+
+// listIfInDoubt takes a hop that has ended unpaid. If its payout was on the restored ledger, that may have executed, and every copy of the signature be lost.
+func (a *audit) listIfInDoubt(h *hop, in *protocol.Evidence, done func()) {
+	var leg protocol.Leg
+	if !h.incoming || in.InDoubt || !a.ask.LeftInDoubt(&in.Escrow) || a.madeUp(h) || a.open(in, &leg) == nil || leg.Out.Ledger != a.ledger {
+		done()
+		return
+	}
+	payout := in.Terms.Onward(in.ID, in.Payee)
+	a.list(&protocol.Break{
+		Kind: protocol.InDoubt, Payment: in.Terms.ID(), Escrow: payout.On(a.ledger), Payer: in.Payee, Payee: leg.Out.Payee, Amount: leg.Out.Amount, Other: h.ledger,
+	}, done)
 }
 
 // tellOrigin has the first hop put back, if that was on the restored ledger.
@@ -123,10 +152,8 @@ func (a *audit) pointOrigin(h *hop, out *protocol.Evidence, ledger string, in *p
 
 func (a *audit) checkIncoming(h *hop, in *protocol.Evidence, charter *protocol.Charter, done func()) {
 	var leg protocol.Leg
-	origin, opened := a.config.Network.Member(in.Route.Origin), false
-	if origin != nil {
-		_, opened = a.postbox.OpenFrom(origin.Firm, &in.Escrow, &leg)
-	}
+	origin := a.open(in, &leg)
+	opened := origin != nil
 	if (!opened || len(in.Route.Stub) == 0) && !a.madeUp(h) {
 		a.untraced.paidIn(h.ledger, in)
 	}
@@ -138,7 +165,7 @@ func (a *audit) checkIncoming(h *hop, in *protocol.Evidence, charter *protocol.C
 	case !opened || !affected && origin.Name != a.wallet():
 		done()
 		return
-	case in.State == protocol.Prepared:
+	case underWay(in):
 		a.watch(h)
 	}
 	a.tellOrigin(h, in, origin.Name, in.Route.Stub, charter, func() {
@@ -233,7 +260,7 @@ func (a *audit) checkOutgoing(h *hop, out *protocol.Evidence, charter *protocol.
 	case before != nil && h.ledger != a.ledger && before.Ledger != a.ledger && out.Route.Origin != a.wallet():
 		done()
 		return
-	case out.State == protocol.Prepared:
+	case underWay(out):
 		a.watch(h)
 	}
 	if before == nil {
@@ -283,9 +310,6 @@ func (a *audit) collect(h *hop, out *protocol.Evidence, before *trail.Trail, in 
 	default:
 		done() // Another ledger has lost it and will ask in turn, or it expired before this one was down.
 		return
-	}
-	if in != nil && in.State == protocol.Prepared {
-		a.watch(h) // Our finishing would end its freeze.
 	}
 	if h.listed {
 		done()

@@ -9,7 +9,7 @@ import (
 // Only a stub names a payment's key. If the sender's ledger has lost a payment that has none, a repeat would pay again,
 // so that ledger must stay shut. Every hop but the first is some connector's payout, and the payer of the earliest
 // that is left says so, with an Untraced break. It does that whether or not it trades there, and while the payout is still held.
-// A frozen hop counts as left: if it is the first, its ledger has the key, and its wallet reads the last before it tries again.
+// A frozen hop counts as left only if it is the first: its ledger then has the key, and its wallet reads the last before it tries again.
 
 // untracedPayout is the break for a payout whose incoming hop is missing.
 func untracedPayout(h *hop, out *protocol.Evidence) *protocol.Break {
@@ -25,8 +25,7 @@ func (a *audit) mayHideKey(h *hop, out *protocol.Evidence) bool {
 func (a *audit) guardKey(h *hop, out *protocol.Evidence, ledger string, in *protocol.Evidence) {
 	switch {
 	case !a.mayHideKey(h, out):
-	// A frozen hop's payer sends no stub, and so would never learn that it is unread.
-	case in != nil && in.Terms == out.Terms && (stands(in) || in.State == protocol.Prepared && !h.unread || ledger == a.ledger):
+	case in != nil && in.Terms == out.Terms && (stands(in) || ledger == a.ledger):
 		a.leaveKeyTo(h, ledger)
 		if in.State == protocol.Prepared && !a.ask.Open {
 			a.watch(h) // If that is refunded, ours is the earliest that is left.

@@ -19,7 +19,7 @@ func (b *Book) block(c *Command, m *protocol.Reinstate, cause protocol.Refusal) 
 		Kind: protocol.Blocked, Payment: m.Terms.ID(), Escrow: m.On(b.ledger), Payer: m.Payer, Payee: m.Payee, Amount: m.Amount, By: m.By, Cause: cause,
 	}}
 	item.Waiting.Charter = nil
-	switch listed := b.breaks.Get(item.ID()); {
+	switch listed := b.claimed(item.ID()); {
 	case listed == nil && !b.breaks.HasRoomFor(item.By):
 		return protocol.OverLimit
 	case listed == nil:
@@ -34,7 +34,7 @@ func (b *Book) block(c *Command, m *protocol.Reinstate, cause protocol.Refusal) 
 
 // listed returns a hop's break, or nil.
 func (b *Book) listed(m *protocol.Reinstate) *reconcile.Item {
-	return b.breaks.Get((&protocol.Break{Escrow: m.On(b.ledger), Payment: m.Terms.ID(), Payee: m.Payee, Amount: m.Amount}).ID())
+	return b.claimed((&protocol.Break{Escrow: m.On(b.ledger), Payment: m.Terms.ID(), Payee: m.Payee, Amount: m.Amount}).ID())
 }
 
 // needsWord reports whether a blocked hop waits only for the operator to say that its customer may be charged.
@@ -72,7 +72,7 @@ func (b *Book) listBreak(c *Command, m *protocol.Break) protocol.Refusal {
 			b.breaks.Remove(m.ID())
 		}
 		return protocol.OK
-	case b.breaks.Get(m.ID()) != nil && !b.breaks.Get(m.ID()).Unproven():
+	case b.claimed(m.ID()) != nil && !b.claimed(m.ID()).Unproven():
 		return protocol.OK
 	case m.Kind == protocol.Unpaid && ours && e.State == protocol.Executed:
 		return protocol.AlreadyExecuted
@@ -111,7 +111,7 @@ func (b *Book) listUndelivered(m *protocol.Break) protocol.Refusal {
 		return protocol.NotAuthorized
 	case e != nil && e.State == protocol.Executed && e.Payee == m.Payee && e.Amount >= m.Amount && e.Terms.ID() == m.Payment:
 		return protocol.AlreadyExecuted
-	case b.breaks.Get(m.ID()) != nil:
+	case b.claimed(m.ID()) != nil:
 		return protocol.OK
 	case !b.breaks.HasRoomFor(m.By):
 		return protocol.OverLimit
@@ -124,7 +124,9 @@ func (b *Book) listUndelivered(m *protocol.Break) protocol.Refusal {
 
 func (b *Book) settleBreak(c *Command, m *protocol.Settle) protocol.Refusal {
 	listed, suspense := b.breaks.Get(m.Break), b.Holders(protocol.Suspense)
-	switch {
+	switch h := b.Doubted(m.Break); {
+	case h != nil:
+		return b.endDoubt(c, h, m.Dismiss)
 	case listed == nil:
 		return protocol.NotFound
 	case listed.Closed:
@@ -155,6 +157,8 @@ func (b *Book) settleBreak(c *Command, m *protocol.Settle) protocol.Refusal {
 	switch {
 	case item.Kind == protocol.Untraced, item.Kind == protocol.Surplus:
 		return protocol.Unsupported // The amount of one is in another ledger's asset, and the other is owed to the operator.
+	case item.Kind == protocol.InDoubt && b.Holders(to) != nil && !b.isCustomer(to):
+		return protocol.Unsupported // A connector that has paid onward lists its own break.
 	case item.Cause == protocol.UnknownAccount, item.Cause == protocol.AttemptOutOfOrder && !b.isCustomer(item.Payee):
 		return item.Cause // It goes through by itself once the account is open, or the other attempt has ended.
 	case b.Holders(to) == nil, b.awaitsReopening(item.Payee):

@@ -57,11 +57,11 @@ func Check(command wire.Value) protocol.Refusal {
 		return checkReinstate(m)
 	case *protocol.Break:
 		named := func(name string) bool { return name == "" || protocol.ValidName(name) }
-		return unless(m.Kind != protocol.Blocked && m.Amount.Valid() && named(m.Payer) && named(m.Payee) && named(m.Other), protocol.Malformed)
+		return unless(m.Kind != protocol.Blocked && !m.Frozen() && m.Amount.Valid() && named(m.Payer) && named(m.Payee) && named(m.Other), protocol.Malformed)
 	case *protocol.Waive:
 		firm, node, wallet := strings.Cut(m.Connector, "/")
 		return unless(m.Connector == reconcile.UnknownKeys || m.Connector == OldKeys || protocol.ValidName(firm) && (!wallet || protocol.ValidName(node)), protocol.Malformed)
-	case *protocol.Claim, *protocol.HandBack, *protocol.Reconciled, *protocol.Settle:
+	case *protocol.Claim, *protocol.HandBack, *protocol.Reconciled, *protocol.Settle, *protocol.Prove:
 		return protocol.OK
 	case *wire.Unrecognized:
 		return protocol.Unsupported

@@ -9,7 +9,7 @@ import (
 	"example.com/relay/protocol/wire"
 )
 
-// This file is how a restored ledger takes back the hops that it lost. breaks.go has what is left over.
+// This file is how a restored ledger takes back the hops that it lost. breaks.go and doubts.go have what is left over.
 
 // Window is the loss that is being made good, if any. Only the book may change it.
 func (b *Book) Window() *reconcile.Window { return &b.window }
@@ -41,6 +41,9 @@ func (b *Book) HoldsBack(command wire.Value) protocol.Refusal {
 		return unless(!b.window.Shut(), protocol.Busy)
 	case *protocol.Claim:
 		if b.window.Restored() && b.Holds(m.Escrow) && b.window.Freezes(b.HeldEscrow(m.Escrow)) {
+			if b.byProof() && b.now >= b.HeldEscrow(m.Escrow).Expiry {
+				return protocol.Expired // It can no longer thaw, and its claim must not be repeated for as long as it is in doubt.
+			}
 			return protocol.Busy
 		}
 	}
@@ -60,8 +63,11 @@ func (b *Book) reconcile(c *Command) protocol.Refusal {
 	case *protocol.Reinstate:
 		return b.reinstate(c, m)
 	case *protocol.Break:
-		if m.Kind == protocol.Undelivered {
+		switch m.Kind {
+		case protocol.Undelivered:
 			return b.listUndelivered(m)
+		case protocol.InDoubt:
+			return b.listDoubt(m)
 		}
 		return b.listBreak(c, m)
 	case *protocol.Reconciled:
@@ -73,7 +79,12 @@ func (b *Book) reconcile(c *Command) protocol.Refusal {
 		if b.strict() {
 			b.window.ForgetProvisional(m.Era, m.Connector)
 		}
+		if b.byProof() {
+			b.window.Release(m)
+		}
 		return b.window.Waive(m)
+	case *protocol.Prove:
+		return b.prove(m)
 	case *protocol.Settle:
 		return b.settleBreak(c, m)
 	case *protocol.Conclude:
@@ -83,22 +94,13 @@ func (b *Book) reconcile(c *Command) protocol.Refusal {
 	return protocol.Malformed
 }
 
-// conclude opens the ledger. A little later the escrows that are still frozen lapse, since no payer has spoken for them.
+// conclude opens the ledger.
 func (b *Book) conclude(m *protocol.Conclude) {
-	var frozen []protocol.EscrowID
-	for e := range b.Held(0) {
-		if m.Era == b.window.Era && b.window.Freezes(e) {
-			frozen = append(frozen, e.ID)
-		}
-	}
 	if b.window.Conclude(b.now, m); b.window.Finished {
 		b.breaks.DropUnproven() // Any of those payments that had executed would have its proof by now.
 	}
-	if !b.window.Lapsed {
-		return
-	}
-	for _, id := range frozen {
-		b.settle(b.Holding(id), protocol.Refunded, nil, nil)
+	if !b.byProof() && m.Era == b.window.Era {
+		b.lapse()
 	}
 }
 

@@ -122,6 +122,7 @@ func TestARefundIsFinalUnlessTheRestoreMayHaveCausedIt(t *testing.T) {
 	r.restore()
 	r.want(protocol.Busy, connectorKey, &protocol.Claim{Escrow: frozen.On("L")})
 	r.open()
+	r.want(protocol.OK, operatorKey, &protocol.Settle{Break: protocol.Hash(frozen.On("L")), Dismiss: true})
 	r.has("100 0 1000 0")
 	r.want(protocol.OK, walletKey, &since.Prepare)
 	r.want(protocol.OK, connectorKey, &protocol.HandBack{Escrow: since.On("L")})
@@ -130,7 +131,7 @@ func TestARefundIsFinalUnlessTheRestoreMayHaveCausedIt(t *testing.T) {
 		r.want(protocol.AlreadyRefunded, walletKey, m)
 		r.want(protocol.NotFound, connectorKey, claimFor(m))
 	}
-	for range 2 { // The ledger is open, so its proof may have been made since it lapsed.
+	for range 2 { // The ledger is open, so its proof may have been made since it was dismissed.
 		r.want(protocol.Expired, walletKey, frozen)
 		r.has("100 0 1000 1")
 	}

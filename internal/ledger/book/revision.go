@@ -2,9 +2,12 @@ package book
 
 import (
 	"fmt"
+	"slices"
+	"time"
 
 	"example.com/relay/internal/ledger/roster"
 	"example.com/relay/internal/ledger/store"
+	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
 
@@ -23,6 +26,18 @@ func (b *Book) strict() bool { return b.rules >= roster.StrictBook }
 
 // byProof reports whether the rules of roster.ByProof hold.
 func (b *Book) byProof() bool { return b.rules >= roster.ByProof }
+
+// lapse is how a log from before roster.ByProof ends a freeze: with a refund, once every connector has finished or the ledger has been open for 10 s.
+func (b *Book) lapse() {
+	if !b.window.Finished && b.now.Sub(b.window.Opened).Abs() < 10*time.Second {
+		return
+	}
+	frozen := slices.Collect(b.frozen())
+	b.window.Lapsed = true
+	for _, e := range frozen {
+		b.settle(b.Holding(e.ID), protocol.Refunded, nil, nil)
+	}
+}
 
 // A basis is the row that says what the rest of the live state rests on. The history and the digests of keys
 // are stored and copied apart from that state, and a book that lacked some of them would let a key pay twice.

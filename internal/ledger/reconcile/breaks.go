@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"iter"
 	"maps"
 	"slices"
 
@@ -220,19 +221,27 @@ func (l *List) Open() (n int) {
 // Len counts them all.
 func (l *List) Len() int { return len(l.byID) }
 
-// Page returns up to limit breaks beyond an ID, and whether there are more. They are those that one member has reported, and the blocked ones that pay it, unless that is empty.
-func (l *List) Page(by string, after protocol.Hash, limit int) (page []protocol.Break, more bool) {
-	var ids []protocol.Hash
+// Page returns up to limit breaks beyond an ID, and whether there are more. They are those that one member has
+// reported, and the blocked ones that pay it. If that is empty they are all, with the frozen escrows' among them.
+func (l *List) Page(by string, frozen iter.Seq[protocol.Break], after protocol.Hash, limit int) (page []protocol.Break, more bool) {
+	var items []*Item
 	for id, item := range l.byID {
 		if id.Compare(after) > 0 && (by == "" || item.By == by || item.Payee == by && item.Kind == protocol.Blocked) {
-			ids = append(ids, id)
+			items = append(items, item)
 		}
 	}
-	slices.SortFunc(ids, protocol.Hash.Compare)
-	for _, id := range ids[:min(len(ids), limit)] {
-		page = append(page, l.byID[id].Break)
+	if by == "" {
+		for b := range frozen {
+			if id := b.ID(); id.Compare(after) > 0 {
+				items = append(items, &Item{Break: b, id: id})
+			}
+		}
 	}
-	return page, len(ids) > limit
+	slices.SortFunc(items, func(x, y *Item) int { return byID(x, y.id) })
+	for _, item := range items[:min(len(items), limit)] {
+		page = append(page, item.Break)
+	}
+	return page, len(items) > limit
 }
 
 // Save yields each break that has changed since it was last called, in order of ID. The item is nil if it has been removed.

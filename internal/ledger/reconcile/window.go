@@ -18,9 +18,6 @@ const (
 	clockSlack = time.Minute
 	// longestDeadline is as far ahead as a wallet puts one.
 	longestDeadline = time.Hour
-	// lapseAfter is how long escrows stay frozen once the ledger is open. If the ledger before is restored too, a
-	// payer may still be waiting to be paid, and its payee should not be told of a refund that is then undone.
-	lapseAfter = 10 * time.Second
 )
 
 // A Window is the loss that is being made good. The zero value is that of a ledger which has never been restored.
@@ -32,7 +29,7 @@ type Window struct {
 	// An escrow that was closed after the cursor Floor may have executed before the restore. So may a universal one that is held up to Frozen.
 	Floor, Frozen uint64
 	Opened        protocol.Instant // When every connector had reported or was waived. Zero until then.
-	Lapsed        bool             // Nothing is frozen any more.
+	Lapsed        bool             // A log from before format 4.3 has refunded all that was frozen.
 	Finished      bool             // None has anything left to look at.
 	Recalls       uint64           // Counts the times that any was told to look again,
 	Alarms        uint64           // and that all were.
@@ -94,7 +91,7 @@ func (w *Window) Dates(t *protocol.Terms) protocol.Instant {
 	return min(max(w.Kept, t.Deadline.Add(-longestDeadline)), w.Began)
 }
 
-// Freezes reports whether an escrow waits for its payer's word. Before the restore it may have been
+// Freezes reports whether an escrow waits for its payer's word, or the operator's. Before the restore it may have been
 // executed, or refunded with the hops before it, so neither its expiry nor its payee's claim can be let decide.
 func (w *Window) Freezes(e *protocol.Escrow) bool {
 	return w.Restored() && !w.Lapsed && e.State == protocol.Prepared && e.Terms.Mode == protocol.Universal && e.Cursor <= w.Frozen
@@ -189,6 +186,24 @@ func (w *Window) Waive(m *protocol.Waive) protocol.Refusal {
 	return protocol.OK
 }
 
+// waiverOf is the name under which a connector's waiver is kept among the Connectors, since its report excuses it too. No member can have such a name.
+func waiverOf(connector string) string { return "(waived) " + connector }
+
+// Release has a waiver count for the escrows in doubt too, even if its connector has reported and then gone silent.
+func (w *Window) Release(m *protocol.Waive) {
+	if w.Restored() && m.Era == w.Era {
+		w.change(waiverOf(m.Connector)).Excused = true
+	}
+}
+
+// Waived reports whether the operator has given up waiting for a connector.
+func (w *Window) Waived(connector string) bool { return w.progress(waiverOf(connector)).Excused }
+
+// MayProve reports whether a connector may yet bring the proof of an escrow in doubt, and is still waited for.
+func (w *Window) MayProve(connector string) bool {
+	return w.Ask(connector) != nil && !w.Waived(connector)
+}
+
 // ForgetProvisional discounts a connector's report if that is only provisional. Such a one may still have the only trace of a key, so once it is waived it must count as away.
 func (w *Window) ForgetProvisional(era protocol.EraID, connector string) {
 	if p := w.progress(connector); era == w.Era && p.Heard && !p.Excused {
@@ -212,23 +227,20 @@ func (w *Window) RecallAll() {
 }
 
 // Conclusion is what a leader should log, given the connectors in its directory, or nil.
-func (w *Window) Conclusion(now protocol.Instant, connectors []string) *protocol.Conclude {
+func (w *Window) Conclusion(connectors []string) *protocol.Conclude {
 	if !w.Restored() || w.Finished || slices.ContainsFunc(connectors, w.Awaits) {
 		return nil
 	}
 	finished := !slices.ContainsFunc(connectors, func(name string) bool { return w.Ask(name) != nil })
-	if !w.Shut() && !finished && (w.Lapsed || !w.lapses(now)) {
+	if !w.Shut() && !finished {
 		return nil
 	}
 	return &protocol.Conclude{Era: w.Era, Finished: finished, Recalls: w.Recalls}
 }
 
-func (w *Window) lapses(now protocol.Instant) bool { return now.Sub(w.Opened).Abs() >= lapseAfter }
-
-// Conclude opens the ledger, and ends the freeze if that is due. A connector does not finish while it has a frozen escrow.
+// Conclude opens the ledger.
 func (w *Window) Conclude(now protocol.Instant, m *protocol.Conclude) {
 	if m.Era == w.Era {
 		w.Opened, w.Finished = cmp.Or(w.Opened, now), m.Finished && m.Recalls == w.Recalls
-		w.Lapsed = w.Lapsed || w.Finished || w.lapses(now)
 	}
 }

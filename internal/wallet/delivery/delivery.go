@@ -1,6 +1,7 @@
 // Package delivery is a wallet's part when another ledger has been restored. It checks that each payment which its customers
 // made to that ledger has still reached its receiver, and lists a break there for any that has not. Nobody else can: the
 // ledger has forgotten the payment, and a connector that has been paid gains by keeping quiet.
+// A universal payment that was refunded here while that ledger was lost may have been paid there, so it is listed as in doubt.
 //
 // It keeps nothing. The restored ledger asks until it is told that all is checked, so a wallet that restarts begins anew.
 package delivery
@@ -145,10 +146,14 @@ func (a *audit) read(from, until uint64, era protocol.EraID) {
 				break
 			}
 			a.passed = max(a.passed, e.Cursor)
-			if e.State != protocol.Executed || e.PreparedAt > a.ask.Began.Add(slack) {
+			doubted := a.ask.LeftInDoubt(e)
+			if !doubted && (e.State != protocol.Executed || e.PreparedAt > a.ask.Began.Add(slack)) {
 				continue
 			}
 			if b := a.orders.Delivery(e, a.ledger); b != nil {
+				if doubted {
+					b.Kind = protocol.InDoubt
+				}
 				left++
 				a.check(delivery{b, e.Terms.Deadline}, checked)
 			}
@@ -171,7 +176,7 @@ func (a *audit) check(b delivery, done func()) {
 			return
 		}
 		a.do(a.ledger, b.Break, func(r *protocol.Reply) {
-			if r.Refusal != protocol.OK && r.Refusal != protocol.AlreadyExecuted {
+			if r.Refusal != protocol.OK && r.Refusal != protocol.AlreadyExecuted && (r.Refusal != protocol.NotFound || b.Kind != protocol.InDoubt) {
 				a.putOff(b, "a restored ledger lacks a payment that our customer was charged for, and will not list a break", r.Refusal)
 			}
 			done()

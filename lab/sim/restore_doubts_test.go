@@ -1,0 +1,155 @@
+package sim
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/relay/client"
+	"example.com/relay/lab/workload"
+	"example.com/relay/protocol"
+)
+
+// doubts returns a ledger's open breaks of that kind.
+func (d *disaster) doubts(ledger string) []protocol.Break {
+	return slices.DeleteFunc(d.do(ledger, &protocol.GetBreaks{}).Body.(*protocol.Breaks).Breaks, func(x protocol.Break) bool { return !openDoubt(x) })
+}
+
+// One offer is declined after the backup. Another is still open, and keeps its connector from finishing before that goes silent.
+func TestAConnectorThatHasReportedAndGoneSilentKeepsNoEscrowLockedPastAWaiver(t *testing.T) {
+	attack(t, func(d *disaster) {
+		declined := d.send(time.Second, client.Universal, workload.Decline, time.Minute)
+		declined.Receiver = "B:1"
+		d.send(time.Second, client.Atomic, workload.Accept, time.Minute).wait = 50 * time.Second
+		d.lose("A", 1500*ms, 4*time.Second, time.Second)
+		d.runUntil(d.now.Add(10 * time.Second))
+		d.named["c0"].kill(kept)
+		d.runUntil(d.now.Add(10 * time.Minute))
+		listed := d.doubts("A")
+		if len(listed) != 1 || !listed[0].Frozen() {
+			t.Fatalf("A lists %+v", listed)
+		}
+		dismissal := &protocol.Settle{Break: listed[0].ID(), Dismiss: true}
+		if r := d.do("A", dismissal); r.Refusal != protocol.Unavailable {
+			t.Errorf("a dismissal before the waiver gets %q", r.Refusal)
+		}
+		d.do("A", &protocol.Waive{Era: d.do("A", &protocol.GetBreaks{}).Body.(*protocol.Breaks).Era, Connector: "c0"})
+		if r := d.do("A", dismissal); r.Refusal != protocol.OK || len(d.doubts("A")) > 0 {
+			t.Errorf("a dismissal after it gets %q", r.Refusal)
+		}
+	})
+}
+
+// c1 has paid on C, and claims on B, where its escrow is frozen. c0 is waived, so nothing thaws that.
+func TestAClaimOfAnEscrowInDoubtDoesNotKeepItsConnectorOutOfUniversalMode(t *testing.T) {
+	attack(t, func(d *disaster) {
+		d.spec.signedLost = true
+		d.send(time.Second, client.Universal, workload.Accept, 5*time.Second)
+		d.lose("B", 1500*ms, 1600*ms, time.Second)
+		d.keepAway(d.named["c0"], 1600*ms, 5*time.Second)
+		d.runUntil(d.now.Add(2 * time.Minute))
+		if listed := d.doubts("B"); len(listed) != 1 || !listed[0].Frozen() {
+			t.Fatalf("set-up: B lists %+v", listed)
+		}
+		later := d.send(time.Second, client.Universal, workload.Accept, 10*time.Second)
+		if d.runUntil(d.now.Add(time.Minute)); later.answer == nil || later.answer.State != client.Paid {
+			t.Errorf("a later payment over c1 ends as %+v", later.answer)
+		}
+	})
+}
+
+// Every copy of the signature is destroyed, so the earlier hops are refunded. The receiver's operator is told, and pays from its suspense account.
+func TestAReceiverWhosePaymentIsLostWithBothWalletsIsListedAndPaidOnce(t *testing.T) {
+	for _, loss := range [][2]string{{"AB", "B"}, {"ABC", "BC"}, {"ABCD", "CD"}} {
+		for _, outage := range []time.Duration{flightDeadline + time.Second, time.Minute} {
+			last := loss[0][len(loss[0])-1:]
+			_, counts := flight{ledgers: loss[0], lost: loss[1], answer: 100 * ms, down: 200 * ms, outage: outage}.play(t, func(d *disaster) {
+				d.spec.signedLost = true
+				d.at(time.Second+90*ms, d.named[fmt.Sprint("c", len(loss[0])-1)].pause)
+				d.forgetAll(time.Second + 201*ms)
+				d.runUntil(d.end)
+				d.awaitBooks()
+				listed := d.doubts(last)
+				if !slices.Contains(d.received[d.orders[0]], client.Paid) || d.available(last, "1") != customerBalance {
+					t.Fatalf("set-up: %v, and the receiver is told %v", loss, d.received[d.orders[0]])
+				}
+				if len(listed) != 1 || listed[0].Payee != "1" || listed[0].Amount != 100 || d.toldPaid[listed[0].Payment] == nil {
+					t.Errorf("%v for %v: the receiver's ledger lists %+v", loss, outage, listed)
+				}
+				d.finish()
+				if d.unaudited = true; d.available(last, "1") != customerBalance+100 {
+					t.Errorf("%v for %v: the receiver ends with %d", loss, outage, d.available(last, "1"))
+				}
+			})
+			if counts["orders, refunded"] != 1 {
+				t.Errorf("%v for %v: the run had %v", loss, outage, counts)
+			}
+		}
+	}
+}
+
+// The sender's wallet cannot claim, and its hop expires while the ledgers between are down. The connector that is left unpaid lists that.
+func TestAPaymentWhoseOriginIsDownThroughTheOutageIsListedAndPaidOnce(t *testing.T) {
+	longOutage.play(t, func(d *disaster) {
+		d.away("A/wallet", 1500*ms, 40*time.Second)
+		d.runUntil(d.end)
+		owed := slices.DeleteFunc(d.awaitBooks().breaks["C"], openDoubt)
+		if len(owed) != 1 || owed[0].Kind != protocol.Unpaid || owed[0].Payee != "c3" || owed[0].Amount != 102 {
+			t.Errorf("C lists %+v", owed)
+		}
+		d.finish()
+		d.unaudited = true
+		if sender, receiver, c3 := d.available("A", "1"), d.available("D", "1"), d.available("C", "c3"); sender != customerBalance || receiver != customerBalance+100 || c3 != 100_102 {
+			t.Errorf("the sender ends with %d, the receiver with %d, and c3 with %d", sender, receiver, c3)
+		}
+	})
+}
+
+// The only connector that could show the payment never does. No record is left on A to list.
+func TestAPaymentThatOnlyAQuietConnectorKnowsIsInTheLostWindowAndChargedAtMostOnce(t *testing.T) {
+	attack(t, func(d *disaster) {
+		o, ordered := d.send(time.Second, client.Universal, workload.Accept, 20*time.Second), d.now.Add(time.Second)
+		o.Receiver = "B:1"
+		d.lose("A", 0, 4*time.Second, time.Second)
+		d.keepAway(d.named["c0"], 4*time.Second, 7*time.Second)
+		d.runUntil(d.now.Add(time.Minute))
+		b := d.do("A", &protocol.GetBreaks{}).Body.(*protocol.Breaks)
+		if len(d.confirmed[o]) != 1 || b.Kept > ordered || b.Began < ordered.Add(2*time.Second) || !slices.Equal(b.Away, []string{"c0"}) {
+			t.Errorf("it was ordered at %v, and A reports %+v", ordered, b)
+		}
+		d.order(o)
+		d.runUntil(d.now.Add(time.Minute))
+		if sender, receiver := d.available("A", "1"), d.available("B", "1"); sender != customerBalance || receiver != customerBalance+100 {
+			t.Errorf("the sender ends with %d, and the receiver with %d", sender, receiver)
+		}
+	})
+}
+
+// The ledger and its wallet lose all that they have had since the backup. Only the sender's receipt, if it has kept that, can show how the payment ended.
+func TestAPaidPaymentWithinOneLedgerIsListedAfterARestoreAndPaidAtMostOnce(t *testing.T) {
+	for _, kept := range []bool{true, false} {
+		restoreLocalOffer(t, workload.Accept, 2500*ms, func(d *disaster) {
+			d.forgetAll(4500 * ms)
+			d.runUntil(d.now.Add(10 * time.Minute))
+			o, listed := d.orders[0], d.doubts("A")
+			if told := d.received[o]; len(listed) != 1 || !listed[0].Frozen() || !slices.Contains(told, client.Paid) || slices.Contains(told, client.Refunded) {
+				t.Fatalf("the receiver is told %v, and A lists %+v", told, listed)
+			}
+			want := protocol.Amount(customerBalance)
+			if kept {
+				var receipt protocol.Receipt
+				if err := json.Unmarshal(d.confirmed[o][0].Receipt, &receipt); err != nil {
+					t.Fatal(err)
+				}
+				d.do("A", &protocol.Prove{Escrow: listed[0].Escrow, Signature: receipt.Acceptance.Signature})
+				want -= 100
+			}
+			d.finish()
+			if d.unaudited = true; d.available("A", "1") != want || d.available("A", "2") != customerBalance+100 {
+				t.Errorf("with the receipt kept %v, the sender ends with %d, and the receiver with %d", kept, d.available("A", "1"), d.available("A", "2"))
+			}
+		})
+	}
+}
