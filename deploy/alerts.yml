@@ -30,6 +30,16 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.ledger }} lacks a spare or a follower, or a spare has taken a lost voter's place. Its leader's status names the replica."}
+      - alert: RelaySiteHasMajority
+        expr: max by (ledger) (relay_ledger_site_has_majority) == 1
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "One site has a majority of the voters of {{ $labels.ledger }}, so its loss would lose confirmed payments. See 'Choose three sites' in docs/guides/ledger.md."}
+      - alert: RelayLedgerOldKeysWait
+        expr: max by (ledger) (relay_ledger_old_keys_wait) == 1
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.ledger }} refuses keys that are not UUIDv7s since its upgrade. Its leader's status says what ends that. See docs/guides/archive.md."}
       - alert: RelayLedgerArchive
         expr: relay_ledger_archive_fault == 1
         for: 1m

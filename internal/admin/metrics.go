@@ -86,6 +86,8 @@ func (m *sheet) ledger(s *ledger.Status) {
 	m.flag("ledger_leading", "Whether this replica leads.", s.Leading, "ledger", s.ID)
 	m.flag("ledger_replica_demoted", "Whether the ledger has demoted a replica that fell silent.", len(s.Demoted) > 0, "ledger", s.ID)
 	m.flag("ledger_replica_missing", "Whether a listed replica that has no vote is away, or behind.", len(s.Missing) > 0, "ledger", s.ID)
+	m.flag("ledger_site_has_majority", "Whether one site has a majority of the ledger's votes.", s.MajoritySite != "", "ledger", s.ID)
+	m.flag("ledger_old_keys_wait", "Whether keys that are not UUIDv7s wait for a check of what an earlier release left.", s.OldKeys != "", "ledger", s.ID)
 	m.flag("ledger_needs_vouch", "Whether the ledger waits for a silent replica, or for a vouch for this one.", s.NeedsVouch, "ledger", s.ID)
 	m.flag("ledger_halted", "Whether it has been shown that it has gone back, and has stopped.", s.HaltedBy != "", "ledger", s.ID)
 	m.gauge("ledger_members_refused", "Members that say, without proof, that it has gone back.", float64(len(s.Lacks)), "ledger", s.ID)

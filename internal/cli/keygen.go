@@ -31,6 +31,7 @@ type starter struct {
 	signing
 	folder, address, asset   string
 	replace, spare, follower bool
+	site                     string
 	scale, f                 int
 	trust                    []string
 	given                    func(flag string) bool
@@ -104,6 +105,7 @@ only claims has no peers that call it, and takes only the operator's.`,
 	flags.BoolVar(&s.spare, "spare", false, "list the replica as a spare, which votes in place of one that falls silent")
 	flags.BoolVar(&s.follower, "follower", false, "list the replica as a follower, which keeps a copy and never votes")
 	cmd.MarkFlagsMutuallyExclusive("spare", "follower")
+	flags.StringVar(&s.site, "site", "", "the `name` of the replica's data centre or region; no site should have a majority of the voters")
 	flags.StringVar(&s.node, "config", "", aboutConfig+"; a replica takes that one's [ledger] settings too")
 	flags.StringSliceVar(&s.trust, "trust", nil,
 		"the `notaries` that a wallet or connector trusts, or that a lone replica asks for the time; their identities are copied from the directory")
@@ -161,8 +163,10 @@ func (s *starter) plan(kind, name string, network *config.Directory) (err error)
 	} else if name != want {
 		return fmt.Errorf("name it %s", want)
 	}
-	if kind != "ledger" && (s.spare || s.follower) {
-		return errors.New("only a ledger's replica can be a spare or a follower")
+	if kind != "ledger" && (s.spare || s.follower || s.site != "") {
+		return errors.New("only a ledger's replica can be a spare or a follower, or have a site")
+	} else if err := checkSite(s.site); s.site != "" && err != nil {
+		return err
 	}
 	if kind == "ledger" && s.node != "" {
 		if other, err := config.ReadSettings(s.node); err == nil && other.Ledger != nil && config.FirmOf(other.Name) == owner {
@@ -308,6 +312,9 @@ func (s *starter) write() (drafts []*directory.Draft, err error) {
 		}
 		old.Address = s.member.Address
 		d.Replace(s.member.Name, key, protocol.InstantOf(time.Now()))
+	}
+	if s.site != "" || s.replace { // A successor may be elsewhere.
+		d.SetSite(s.member.Name, s.site)
 	}
 	if s.spare {
 		d.SetDuty(s.member.Name, directory.Spare)

@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"path/filepath"
 	"slices"
 	"text/tabwriter"
@@ -28,6 +30,7 @@ type reshuffle struct {
 	endpoint *admin.Client
 
 	voters, spares, followers, removed []string
+	sites                              map[string]string
 }
 
 func replicasCommand() *cobra.Command {
@@ -55,7 +58,7 @@ To add a replica, use "relay keygen ledger".`,
 			}
 			ctx, cancel := context.WithTimeout(cmd.Context(), timeout)
 			defer cancel()
-			if len(r.named()) == 0 {
+			if len(r.named())+len(r.sites) == 0 {
 				return r.list(ctx)
 			}
 			if len(r.removed) > 0 {
@@ -72,6 +75,7 @@ To add a replica, use "relay keygen ledger".`,
 	flags.StringSliceVar(&r.spares, "spare", nil, "have these `replicas` vote only in place of one that falls silent")
 	flags.StringSliceVar(&r.followers, "follower", nil, "have these `replicas` keep a copy, and never vote")
 	flags.StringSliceVar(&r.removed, "remove", nil, "take the vote from these `replicas`, and then take them out of the entry")
+	flags.StringToStringVar(&r.sites, "site", nil, "say where replicas are, as `REPLICA=SITE`")
 	flags.StringVar(&r.safe, "identities", local.SafeFolder, "the `folder` of your offline keys")
 	flags.DurationVar(&timeout, "timeout", 2*time.Minute, "how long to wait for the change")
 	restrict(cmd, "identities", "has no use in a listing, which needs no key", func([]string) bool { return len(r.named()) > 0 })
@@ -92,8 +96,22 @@ func (r *reshuffle) check(c *config.Node) error {
 			return fmt.Errorf("%s is named twice", name)
 		}
 	}
+	for name, site := range r.sites {
+		if !slices.Contains(all, name) {
+			return fmt.Errorf("%q is not one of the replicas %v", name, all)
+		} else if err := checkSite(site); err != nil {
+			return err
+		}
+	}
 	if slices.Contains(r.removed, c.Name) {
 		return fmt.Errorf("%s cannot remove itself: name the configuration of a replica that stays", c.Name)
+	}
+	return nil
+}
+
+func checkSite(site string) error {
+	if !protocol.ValidName(site) {
+		return fmt.Errorf("%q cannot be a site's name: use letters, digits, - and _", site)
 	}
 	return nil
 }
@@ -106,6 +124,9 @@ func (r *reshuffle) change(ctx context.Context) error {
 		return fmt.Errorf("nothing was changed, since the replica does not answer: %w", err)
 	}
 	serial, err := r.publish(func(d *directory.Draft) {
+		for _, name := range slices.Sorted(maps.Keys(r.sites)) {
+			d.SetSite(name, r.sites[name])
+		}
 		for _, name := range r.named() {
 			switch {
 			case slices.Contains(r.voters, name):
@@ -203,7 +224,7 @@ func (r *reshuffle) list(ctx context.Context) error {
 		return err
 	}
 	table := tabwriter.NewWriter(r.cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "replica\tlisted as\tnow\taddress")
+	fmt.Fprintln(table, "replica\tlisted as\tnow\taddress\tsite")
 	for _, name := range network.Ledger(r.firm).Replicas {
 		m, duty, now := network.Member(name), "voter", "no vote"
 		if m.Duty != directory.Voter {
@@ -214,7 +235,10 @@ func (r *reshuffle) list(ctx context.Context) error {
 		} else if slices.Contains(s.Demoted, name) {
 			now = "demoted"
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", name, duty, now, m.Address)
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", name, duty, now, m.Address, cmp.Or(directory.SiteOf(m.Firm, name), "-"))
+	}
+	if s.MajoritySite != "" {
+		r.cmd.PrintErrf("warning: %s has a majority of the votes, so its loss would lose confirmed payments\n", s.MajoritySite)
 	}
 	return table.Flush()
 }

@@ -43,5 +43,6 @@ func (d *Draft) SetDuty(node string, duty Duty) {
 // Remove takes a replica out of the entry.
 func (d *Draft) Remove(node string) {
 	d.SetDuty(node, Voter)
+	d.SetSite(node, "")
 	d.Nodes = slices.DeleteFunc(d.Nodes, func(n protocol.Node) bool { return n.Name == node })
 }

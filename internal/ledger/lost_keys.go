@@ -143,7 +143,7 @@ func (l *leader) oldKeys() string {
 	case l.undatedKeys() != protocol.Unavailable:
 		return ""
 	case !owed && (s.stuck || s.missed):
-		return "waits for every listed replica to run this release: start or remove those that do not"
+		return "waits to switch formats, which it does once every listed replica runs this release: start or remove any that does not"
 	case s.stuck:
 		return fmt.Sprintf("waits for the volume with the cursor %d: bring it back to any replica's archive, or if it is gone for good, run: relay ledger waive %s --old-keys", s.after+1, l.ledger.ID)
 	}

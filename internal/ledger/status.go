@@ -27,6 +27,8 @@ type Status struct {
 	// Voters names the replicas whose votes count. They were chosen by the entry with this Serial, which is zero while they are changing.
 	Voters []string `json:"voters"`
 	Serial uint64   `json:"serial"`
+	// MajoritySite names the site that has a majority of the votes, if one has. Its destruction would force a restore.
+	MajoritySite string `json:"majority_site,omitempty"`
 	// Format is the one that the ledger writes. It is raised once every replica's program reads a later one.
 	Format string `json:"format"`
 	// Demoted names the replicas that do not vote, since they fell silent.
@@ -76,7 +78,7 @@ func (r *Replica) Status() Status {
 	s.DiskFull = r.gauge.Level != space.Ample
 	s.Unsaved = r.store.Unsaved()
 	s.Floor, s.Archived, s.ArchiveLacks = r.book.Floor().Cursor, r.store.From(), r.archive.Lacking()
-	s.UnprovenVolumes = r.archive.Unproven()
+	s.UnprovenVolumes, s.MajoritySite = r.archive.Unproven(), r.majoritySite()
 	if fault := r.archive.Fault(); fault != nil {
 		s.ArchiveFault = fault.Error()
 	}

@@ -209,6 +209,14 @@ func TestFirmsAssembleAndChangeANetworkByTheGuides(test *testing.T) {
 	step("keys", "After a theft")
 	step("keys", "Change an entry")
 	step("ledger", "Upgrade the replicas")
+	t.run("relay ledger replicas kenya.b/node.toml --site kenya/a=west")
+	if site := t.status("kenya.b").Ledger.MajoritySite; site != "west" {
+		t.Fatalf("with two of three voters at one site, the status names %q", site)
+	}
+	step("ledger", "Choose three sites")
+	if site := t.status("kenya.b").Ledger.MajoritySite; site != "" {
+		t.Fatalf("with three sites, the status names %q", site)
+	}
 	step("ledger", "Add replicas")
 	step("ledger", "Keep a spare and a follower")
 	step("ledger", "Remove replicas")
