@@ -31,10 +31,9 @@ func (m *Room) Code(c *wire.Coder) {
 	c.Fields(&m.Ledger, &m.Room, &m.Share, &m.Prompt, &m.Excess, &m.Paused, &m.Capped)
 }
 
-// Limits has the largest and the longest payments that a connector takes. It comes just before a Listing,
-// and stands until the next, or until a Listing comes on a new link. A connector that has never had any need not send it.
+// Limits has the largest and the longest payments that a connector takes. It comes just before each Listing, and stands for as long as that.
 type Limits struct {
-	Pairs []Limit       // Those that have a largest payment.
+	Pairs []Limit       // Those that have a largest payment, or a price that ends.
 	Hold  time.Duration // The longest that a payment may lock its money, or zero if it does not say.
 }
 
@@ -44,21 +43,25 @@ func (m *Limits) Code(c *wire.Coder) { c.Fields(wire.List(&m.Pairs), &m.Hold) }
 type Limit struct {
 	From, To string
 	Largest  Amount
+	Lasts    time.Duration // For how much longer its price is offered, or zero if that is until it is replaced.
 }
 
-func (l *Limit) Code(c *wire.Coder) { c.Fields(&l.From, &l.To, &l.Largest) }
+func (l *Limit) Code(c *wire.Coder) { c.Fields(&l.From, &l.To, &l.Largest, &l.Lasts) }
 
-// Largest is a pair's, or MaxAmount if it has none. The message may be nil.
-func (m *Limits) Largest(p *Pair) Amount {
+// Of returns a pair's limit, which is MaxAmount if it has none. The message may be nil.
+func (m *Limits) Of(p *Pair) Limit {
 	if m != nil {
 		for _, l := range m.Pairs {
 			if l.From == p.From && l.To == p.To {
-				return l.Largest
+				return l
 			}
 		}
 	}
-	return MaxAmount
+	return Limit{From: p.From, To: p.To, Largest: MaxAmount}
 }
+
+// Largest is the most that a pair pays out for one payment.
+func (m *Limits) Largest(p *Pair) Amount { return m.Of(p).Largest }
 
 // A Pledge has the listed prices on which a quote may be firm. A connector sends it just before a Listing, and again while they
 // last. A wallet sends a quote's price back ahead of its order, since the connector may have forgotten it.

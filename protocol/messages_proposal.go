@@ -120,9 +120,11 @@ type Propose struct {
 	Leg   Leg
 	// Until, if set, asks the connector to wait that long for the money, instead of giving a refusal that is passing.
 	Until Instant
+	// Trial asks only whether so large a payment would fit if no other were under way, for a quote. Nothing is kept aside or recorded.
+	Trial bool
 }
 
-func (m *Propose) Code(c *wire.Coder) { c.Fields(&m.Tag, &m.Terms, &m.In, &m.Leg, &m.Until) }
+func (m *Propose) Code(c *wire.Coder) { c.Fields(&m.Tag, &m.Terms, &m.In, &m.Leg, &m.Until, &m.Trial) }
 
 // An Invitation is the receiver's part in a payment, and the last letter of its route.
 type Invitation struct {
