@@ -80,9 +80,7 @@ func (c *Connector) tellWatchers() {
 }
 
 func (c *Connector) tellPrices(wallet string) {
-	if limits := c.prices.Limits(); limits != nil {
-		c.out.Send(wallet, limits)
-	}
+	c.out.Send(wallet, c.prices.Limits(c.now))
 	if pledge := c.prices.Pledge(c.now); pledge != nil {
 		c.out.Send(wallet, pledge)
 	}

@@ -44,6 +44,10 @@ func (p *proposal) covers(terms protocol.Terms, out protocol.Hop) bool {
 
 // propose answers a proposal, unless it is to wait its turn.
 func (c *Connector) propose(origin string, m *protocol.Propose) {
+	if m.Trial {
+		c.out.Send(origin, &protocol.Answer{Tag: m.Tag, Refusal: c.try(origin, m)})
+		return
+	}
 	c.release(proposalKey{origin, m.Terms.Details, m.In.Ledger}) // A wallet proposes again when another part of its route changes.
 	request := c.request(origin, &m.Terms, &m.Leg)
 	d := c.admit(&m.Terms, m.Leg.Out.Ledger, request, c.consider(origin, m))
@@ -57,6 +61,19 @@ func (c *Connector) propose(origin string, m *protocol.Propose) {
 		d.refusal = protocol.Busy
 	}
 	c.answer(origin, m, d)
+}
+
+// try says whether a payment would fit if no other were under way.
+func (c *Connector) try(origin string, m *protocol.Propose) protocol.Refusal {
+	switch a := c.accounts[m.Leg.Out.Ledger]; {
+	case c.prices.Pair(m.In.Ledger, m.Leg.Out.Ledger) == nil:
+		return protocol.NoSuchPair
+	case !a.rebuilt:
+		return protocol.Unavailable
+	case !c.passing(m, protocol.NoLiquidity) || !a.pool.FitsAlone(c.now, c.request(origin, &m.Terms, &m.Leg), a.free()):
+		return protocol.NoLiquidity
+	}
+	return protocol.OK
 }
 
 // consider makes every check of a proposal but that of its share of the money.

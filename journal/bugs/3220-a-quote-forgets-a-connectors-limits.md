@@ -1,16 +1,15 @@
-# 3220. A quote ignores the `largest` and `max_hold` of a connector that is down, if its wallet has not heard them
+# 3220. A quote ignores the `largest` and `max_hold` of a connector that is down
 
-- State: open
+- State: fixed
 - Class: B
-- Takes: a wallet that starts while a connector is down, and a quote by that connector
+- Takes: a quote while a route's only connector is down, or a wallet that starts meanwhile
 - Found by: an independent trial
-- Tests: `TestAQuoteKeepsToTheLimitsOfAConnectorThatIsDown`
+- Tests: `TestAQuoteKeepsToTheLimitsOfAConnectorThatIsDown`, `TestListingsThatWereSavedWithoutLimitsAreRecalled`
 
-**How it shows.** A quote that is not firm is given for an amount or a deadline that the connector will refuse.
+**How it showed.** A quote that is not firm was given for an amount or a deadline that the connector would refuse.
 
-**Cause.** A wallet forgot a connector's limits when their link ended, but kept its listing. Saved listings and hearsay have no limits at all.
+**Cause.** A wallet forgot a connector's limits when their link ended, but kept its listing. Saved listings and hearsay had no limits at all.
 
-**What is mended.** The limits now stay for as long as the listing. Only the marked test covers that.
+**The fix.** The limits stay for as long as their listing, and are saved with it. If a wallet has only hearsay of a connector that it cannot reach, a quote takes another route, or is refused as `unavailable`.
 
-**What was undone.** 278c7856 also answered `unavailable` if the limits had never been heard and no other route served. A trial of some 13,000 quotes found nothing wrong with that.
-But `TestAnOutageDoesNotMakeAutoUniversalThoughEveryWalletRestarts` requires a quote in just that case, and failed in CI. Saving the limits with the listing might meet both, and has not been tried.
+**What failed.** 278c7856 had that refusal without the saving, and was undone: `TestAnOutageDoesNotMakeAutoUniversalThoughEveryWalletRestarts` requires a quote after a restart. Both tests now pass.

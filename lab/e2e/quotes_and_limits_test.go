@@ -6,13 +6,14 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"example.com/relay/client"
 	"example.com/relay/internal/local"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 )
@@ -38,6 +39,10 @@ func newLonePair(test *testing.T, edit func(lonePair)) lonePair {
 	t.sender, err = t.net.Client("A")
 	t.check(err)
 	return t
+}
+
+func setSecret(t lonePair, file, letter string) {
+	t.check(os.WriteFile(t.net.Path("K", file), base64.StdEncoding.AppendEncode(nil, []byte(strings.Repeat(letter, 32))), 0o600))
 }
 
 func TestAnAtomicQuoteLeavesTimeForTheRefund(test *testing.T) {
@@ -73,9 +78,6 @@ func TestNoQuoteIsGivenForADeadlineBeyondItsConnectorsLimit(test *testing.T) {
 func TestAFedPriceOutlastsAReloadWithANewWebhookSecret(test *testing.T) {
 	endpoint := httptest.NewServer(http.NotFoundHandler())
 	defer endpoint.Close()
-	setSecret := func(t lonePair, file, letter string) {
-		t.check(os.WriteFile(t.net.Path("K", file), base64.StdEncoding.AppendEncode(nil, []byte(strings.Repeat(letter, 32))), 0o600))
-	}
 	t := newLonePair(test, func(t lonePair) {
 		setSecret(t, "hook", "a")
 		setSecret(t, "desk", "d")
@@ -109,7 +111,6 @@ func TestALockLimitOfZeroIsNotTakenForTheDefault(test *testing.T) {
 }
 
 func TestAQuoteKeepsToTheLimitsOfAConnectorThatIsDown(test *testing.T) {
-	bugs.Open(test, 3220, bugs.Always)
 	slow.Test(test)
 	t := newLonePair(test, func(t lonePair) {
 		t.rewrite(t.file, "max_hold = '1h0m0s'", "max_hold = '1m'")
@@ -130,6 +131,10 @@ func TestAQuoteKeepsToTheLimitsOfAConnectorThatIsDown(test *testing.T) {
 	wantRefused("with K up", tooLarge, protocol.NoLiquidity)
 	wantRefused("with K up", tooLong, protocol.TooMuchTime)
 
+	wallet, err := t.net.Config("A/wallet")
+	t.check(err)
+	saved := filepath.Join(wallet.Resolve(wallet.Data), "listings")
+	t.eventually("the wallet to save K's prices", func() bool { _, err := os.Stat(saved); return err == nil })
 	t.net.Kill("K")
 	t.eventually("the wallet to miss K", missed)
 	wantRefused("with K down", tooLarge, protocol.NoLiquidity)
@@ -139,6 +144,36 @@ func TestAQuoteKeepsToTheLimitsOfAConnectorThatIsDown(test *testing.T) {
 	t.check(t.net.Start("A/wallet"))
 	t.check(t.net.WaitFor(t.Context(), "A/wallet"))
 	tooLarge.Mode, tooLong.Mode = client.Universal, client.Universal
-	wantRefused("after the wallet's restart", tooLarge, protocol.Unavailable)
-	wantRefused("after the wallet's restart", tooLong, protocol.Unavailable)
+	wantRefused("after the wallet's restart", tooLarge, protocol.NoLiquidity)
+	wantRefused("after the wallet's restart", tooLong, protocol.TooMuchTime)
+
+	t.net.Stop("A/wallet")
+	t.check(os.Remove(saved))
+	t.check(t.net.Start("A/wallet"))
+	t.check(t.net.WaitFor(t.Context(), "A/wallet"))
+	wantRefused("with only another wallet's word for K's prices", tooLarge, protocol.Unavailable)
+	wantRefused("with only another wallet's word for K's prices", tooLong, protocol.Unavailable)
+}
+
+func TestAFedPriceIsNotQuotedAfterItsEndThoughItsConnectorHasHung(test *testing.T) {
+	slow.Test(test)
+	t := newLonePair(test, func(t lonePair) {
+		setSecret(t, "desk", "d")
+		t.rewrite(t.file, "\n[connector]\n", "\n[connector]\ndesk_token_file = 'desk'\n")
+	})
+	t.rewrite(t.file, "\nfee = 1", "\nfed = true\nfee = 1")
+	t.run("relay admin reload " + t.file)
+	order := client.Order{Sender: "A:1", Receiver: "B:1", Amount: 100}
+	t.eventually("a quote at the fed price", func() bool {
+		t.run("relay desk feed " + t.file + " A B 102/100 --for 2s")
+		quote, err := t.sender.Quote(t.Context(), order)
+		return err == nil && quote.Cost == 103
+	})
+	t.check(t.net.Signal("K", syscall.SIGSTOP))
+	t.eventually("the price to end", func() bool {
+		_, err := t.sender.Quote(t.Context(), order)
+		refusal, refused := errors.AsType[*client.Error](err)
+		return refused && refusal.Code == string(protocol.NoRoute)
+	})
+	t.check(t.net.Signal("K", syscall.SIGCONT))
 }

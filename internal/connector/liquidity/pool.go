@@ -234,6 +234,12 @@ func (p *Pool) Passing(amount, free protocol.Amount) bool {
 	return amount <= money && (p.limits.Off || amount <= percent(money, p.percentage(Newcomer)))
 }
 
+// FitsAlone is Passing for a payment that is not to wait for the reserve for prompt payments to lapse.
+func (p *Pool) FitsAlone(now protocol.Instant, r Request, free protocol.Amount) bool {
+	p.money = free + p.Held()
+	return p.Passing(r.Amount, free-p.reserve(now, p.Class(now, &r), p.money))
+}
+
 // Held is what all the open allotments come to.
 func (p *Pool) Held() protocol.Amount { return p.held[Brief] + p.held[Long] + p.held[Prompt] }
 

@@ -60,13 +60,16 @@ const (
 
 // freeFor is how much of the free money a class counts as free.
 func (p *Pool) freeFor(now protocol.Instant, class Class, free protocol.Amount) protocol.Amount {
-	peak := p.demand.peak(now)
+	return max(free-max(p.reserve(now, class, free+p.Held())-p.held[Prompt], 0), 0)
+}
+
+// reserve is how much of an account's money is kept from a class.
+func (p *Pool) reserve(now protocol.Instant, class Class, money protocol.Amount) protocol.Amount {
+	peak, quarter := p.demand.peak(now), money/4
 	if class == Prompt || peak == 0 || p.limits.Off {
-		return free
+		return 0
 	}
-	quarter := (free + p.Held()) / 4
-	reserve := min(max(headroom*min(peak, quarter), quarter), 3*quarter)
-	return max(free-max(reserve-p.held[Prompt], 0), 0)
+	return min(max(headroom*min(peak, quarter), quarter), 3*quarter)
 }
 
 // A demand is the most that prompt payments have held in this window and the last. It is measured only

@@ -9,6 +9,7 @@ import (
 	"reflect"
 	"slices"
 	"sort"
+	"time"
 
 	"example.com/relay/internal/config"
 	"example.com/relay/protocol"
@@ -47,8 +48,23 @@ func (d *Desk) Listing() *protocol.Listing { return d.listing }
 // Offered has the pairs that are open, or winding down. Wallets see this one.
 func (d *Desk) Offered() *protocol.Listing { return d.offered }
 
-// Limits goes with Offered. It is nil until a pair has had one.
-func (d *Desk) Limits() *protocol.Limits { return d.limits }
+// Limits goes with Offered.
+func (d *Desk) Limits(now protocol.Instant) *protocol.Limits {
+	if len(d.fed) == 0 {
+		return d.limits
+	}
+	limits := &protocol.Limits{Hold: d.limits.Hold}
+	for _, pair := range d.offered.Pairs {
+		limit := d.limits.Of(&pair)
+		if price, fed := d.fed[direction{pair.From, pair.To}]; fed {
+			limit.Lasts = max(price.until.Sub(now), time.Microsecond)
+		}
+		if limit.Lasts != 0 || limit.Largest < protocol.MaxAmount {
+			limits.Pairs = append(limits.Pairs, limit)
+		}
+	}
+	return limits
+}
 
 // Pair returns one that is open, or nil. It does not change.
 func (d *Desk) Pair(from, to string) *protocol.Pair {

@@ -104,10 +104,7 @@ func (s senders) forget(now protocol.Instant, after time.Duration) {
 // Quotable returns the plan to quote, given the cheapest by list prices. Senders take their max_cost
 // from a quote, so it must cover a route that will carry the payment. That still tries the cheapest first.
 func (m *Market) Quotable(o *Order, mode protocol.Mode, deadline protocol.Instant, cheapest *Plan) *Plan {
-	doubtful := func(e *Edge) bool {
-		c := e.Connector
-		return !c.Reachable() || m.Avoids(e, o.Sender) || c.unquoted(m.now, o.Sender)
-	}
+	doubtful := func(e *Edge) bool { return !m.Dependable(e, o.Sender) }
 	sure := func(e *Edge, _ protocol.Amount) bool { return !doubtful(e) }
 	if !slices.ContainsFunc(cheapest.Edges, doubtful) {
 		return m.Uncrowded(cheapest, o, mode, deadline, sure)
@@ -116,6 +113,11 @@ func (m *Market) Quotable(o *Order, mode protocol.Mode, deadline protocol.Instan
 		return m.Uncrowded(p, o, mode, deadline, sure)
 	}
 	return cheapest
+}
+
+// Dependable reports whether a sender's quotes use an edge even if there is another way.
+func (m *Market) Dependable(e *Edge, sender string) bool {
+	return e.Connector.Reachable() && !m.Avoids(e, sender) && !e.Connector.unquoted(m.now, sender)
 }
 
 // A Carriage is a paid attempt. Its connectors were in touch with their ledgers at some time between these two.

@@ -41,6 +41,6 @@ func (m *Market) overHold(p *Plan, o *Order, mode protocol.Mode, deadline protoc
 }
 
 func (m *Market) holdsUntil(e *Edge, end protocol.Instant) bool {
-	l := e.Connector.limits
+	l := e.Connector.binding()
 	return l == nil || l.Hold == 0 || end.Sub(m.now) <= l.Hold
 }

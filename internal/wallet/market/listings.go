@@ -56,9 +56,7 @@ func (m *Market) listed(p *Peer, l *protocol.Listing) {
 		return
 	}
 	m.setLinked(p, true)
-	if p.oldLimits {
-		p.limits = nil // It would have sent any before this.
-	}
+	m.takeLimits(p)
 	waiting := p.unread != nil
 	p.unread = l
 	if !waiting && !m.readListing(p) {
@@ -111,6 +109,9 @@ func (m *Market) adoptUnder(p *Peer, l *protocol.Listing, from string, good func
 	h := &protocol.Hearsay{Lister: p.Name, Listing: *l}
 	h.Listing.Trust = m.listings.shared(l.Trust)
 	p.listing, p.signer, p.club = &h.Listing, signer, route.ClubOf(l.Trust, m.listing.Trust.Notaries)
+	if from != "" && !p.linked {
+		p.limits = nil
+	}
 	if m.peers[p.Name] != p {
 		return true // It has left while this waited its turn.
 	}

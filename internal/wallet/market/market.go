@@ -86,7 +86,7 @@ func (m *Market) Step(p *Peer, input any) {
 	case *protocol.Room:
 		m.roomed(p, msg)
 	case *protocol.Limits:
-		p.limited(msg)
+		m.limited(p, msg)
 	case *protocol.Pledge:
 		p.pledged(msg)
 	case *protocol.Listing:

@@ -14,8 +14,8 @@ type outlook struct {
 	accounts   []*account       // A connector's. It has few.
 	pledge     protocol.Pledge  // The one that came with the listing that we have read,
 	nextPledge protocol.Pledge  // and the latest.
-	limits     *protocol.Limits // Those of its listing, if that is first-hand and came with any.
-	oldLimits  bool             // They came on a link that has ended.
+	limits     *heardLimits     // Those of its listing, unless that is hearsay,
+	nextLimits *heardLimits     // and those whose listing is yet to come.
 	doubted    protocol.Instant // Until then we ask it first,
 	firmly     protocol.Instant // and until then however often it says yes.
 	lateNos    int              // In a row, each soon after we had stopped asking.
@@ -54,7 +54,6 @@ func (o *outlook) open(ledger string) *account {
 
 // forgetRooms follows the end of a link. The limits stay, since the listing does.
 func (o *outlook) forgetRooms() {
-	o.oldLimits = true
 	for _, a := range o.accounts {
 		a.told = false
 	}
@@ -80,13 +79,6 @@ func (m *Market) roomed(p *Peer, msg *protocol.Room) {
 		a.peak = room{a.Room.Room, m.now.Add(peakTime)}
 	}
 	a.Room, a.told = *msg, true
-}
-
-func (p *Peer) limited(msg *protocol.Limits) {
-	overlong := func(l protocol.Limit) bool { return max(len(l.From), len(l.To)) > protocol.MaxName }
-	if p.Role == config.Connector && p.watched && len(msg.Pairs) <= protocol.MaxPairs && !slices.ContainsFunc(msg.Pairs, overlong) {
-		p.limits, p.oldLimits = msg, false
-	}
 }
 
 // pledged takes a renewal at once. Other prices wait for their listing to be read.
@@ -121,9 +113,6 @@ func (o *outlook) MayHold(now protocol.Instant, ledger string, amount protocol.A
 	return a == nil || !a.told || a.Paused || amount/2 < a.Room.Room || now < a.peak.until && amount/2 < a.peak.amount
 }
 
-// Offered is false of a pair that is listed only for the quotes that are still firm.
-func Offered(e *Edge, _ protocol.Amount) bool { return e.Connector.limits.Largest(&e.Pair) > 0 }
-
 // WithinLimits reports whether an edge may pay out an amount, by its pair's largest payment and by what its connector has said of its ceiling.
 func WithinLimits(e *Edge, out protocol.Amount) bool {
 	if a := e.Connector.account(e.Pair.From); a != nil && a.told && a.Excess != 0 {
@@ -131,7 +120,7 @@ func WithinLimits(e *Edge, out protocol.Amount) bool {
 			return false
 		}
 	}
-	return out <= e.Connector.limits.Largest(&e.Pair)
+	return out <= e.Connector.binding().Largest(&e.Pair)
 }
 
 // HasRoom reports whether an edge can take a payment now, however its connector has rounded what it says. WithinLimits and MayHold give it the benefit of that doubt.
@@ -145,6 +134,12 @@ func HasRoom(e *Edge, out protocol.Amount) bool {
 func WithinCap(e *Edge, mode protocol.Mode, out protocol.Amount) bool {
 	to := e.Connector.account(e.Pair.To)
 	return mode != protocol.Universal || to == nil || !to.told || to.Capped == 0 || out <= to.Capped/2
+}
+
+// SurelyFits reports whether a connector has told us of the room for a payment in a mode.
+func SurelyFits(e *Edge, mode protocol.Mode, out protocol.Amount) bool {
+	to := e.Connector.account(e.Pair.To)
+	return to != nil && to.told && HasRoom(e, out) && WithinCap(e, mode, out)
 }
 
 // A Spending is some of a connector's money that a payment is on its way to take.

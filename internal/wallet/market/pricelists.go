@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/migrate/oldlistings"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -25,11 +26,21 @@ type keeper struct {
 	wrote   protocol.Instant
 }
 
-type keptListings struct{ All []protocol.Hearsay }
+type keptListings struct {
+	All    []protocol.Hearsay
+	Limits []keptLimits
+}
 
-func (k *keptListings) Code(c *wire.Coder) { c.Fields(wire.List(&k.All)) }
+func (k *keptListings) Code(c *wire.Coder) { c.Fields(wire.List(&k.All), wire.List(&k.Limits)) }
 
-func init() { wire.Stored[keptListings]("wallet listings", 1) }
+type keptLimits struct {
+	Lister string
+	heardLimits
+}
+
+func (k *keptLimits) Code(c *wire.Coder) { c.Fields(&k.Lister, &k.Limits, &k.At) }
+
+func init() { wire.Stored[keptListings]("wallet listings", 2) }
 
 // ListingsKept is the input that follows a write of the listings.
 type ListingsKept struct{ failed bool }
@@ -37,14 +48,19 @@ type ListingsKept struct{ failed bool }
 // RecallListings takes what an earlier run saved, as hearsay, and has write called in a job with each change from now on.
 func (m *Market) RecallListings(saved []byte, write func([]byte) error) {
 	var kept keptListings
-	if err := wire.Decode(saved, &kept); err != nil && len(saved) > 0 {
+	if err := wire.Decode(oldlistings.Upgrade(saved), &kept); err != nil && len(saved) > 0 {
 		slog.Warn("carrying on without connectors' saved listings", "cause", err)
-		kept.All = nil
+		kept = keptListings{}
 	}
 	for i := range kept.All {
 		if p := m.peers[kept.All[i].Lister]; p != nil && p.Role == config.Connector && !p.firstHand {
 			// Its key was current when we took it. Had we stayed up, we would keep it whatever has become of that key.
 			m.adoptUnder(p, &kept.All[i].Listing, "", func(protocol.Key) bool { return true })
+		}
+	}
+	for i := range kept.Limits {
+		if p := m.peers[kept.Limits[i].Lister]; p != nil && p.listing != nil && !p.firstHand {
+			p.limits = &kept.Limits[i].heardLimits
 		}
 	}
 	m.keeper = keeper{write: write}
@@ -83,6 +99,9 @@ func (m *Market) keepListings() {
 	for _, p := range m.listers {
 		if p.Role == config.Connector && p.listing != nil {
 			kept.All = append(kept.All, protocol.Hearsay{Lister: p.Name, Listing: *p.listing})
+		}
+		if p.limits != nil {
+			kept.Limits = append(kept.Limits, keptLimits{p.Name, *p.limits})
 		}
 	}
 	m.out.Do(func() (any, error) {

@@ -10,6 +10,7 @@ import (
 	"example.com/relay/internal/wallet/wallettest"
 	"example.com/relay/lab/firms"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 func TestASavedListingOutlastsAChangeOfKey(t *testing.T) {
@@ -46,5 +47,14 @@ func TestASavedListingOutlastsAChangeOfKey(t *testing.T) {
 	list(c, "next", 2*time.Second)
 	if l := recalled(); l == nil || l.Issued != clock.Add(2*time.Second) {
 		t.Errorf("it had a listing under the new key, which other wallets would take, and saved %+v", l)
+	}
+}
+
+func TestListingsThatWereSavedWithoutLimitsAreRecalled(t *testing.T) {
+	const version, count = 1, 1
+	c, listing := wallettest.New(t), wallettest.Signed("cheap", clock, 7)
+	c.Market.RecallListings(append([]byte{version, count}, wire.Encode(&protocol.Hearsay{Lister: "cheap", Listing: *listing})...), nil)
+	if l := c.Market.Peer("cheap").Listing(); l == nil || l.Signature != listing.Signature {
+		t.Errorf("it has %+v", l)
 	}
 }

@@ -110,7 +110,6 @@ func (m *Market) sleep(p *Peer) {
 	p.watched, p.linked, p.silent, p.firstHand = false, false, false, false
 	m.setLost(p, p.listing == nil)
 	p.forgetRooms()
-	p.limits = nil // We would not hear of a rise, and a quote that they refused would not wake it.
 	m.meter.Forget(p.Name)
 }
 

@@ -17,7 +17,7 @@ type obstacle struct {
 	connector *market.Peer
 	nature    nature
 	why       failure
-	at        fullHop // If it is full.
+	at        fullHop // If it is full, or unfit.
 }
 
 // A nature is one bit, so that several make a set.
@@ -25,12 +25,13 @@ type nature uint8
 
 const (
 	lasting  nature = 1 << iota // It would refuse again.
+	unfit                       // It would refuse so much again between two of its ledgers.
 	stalled                     // It stalled an attempt, but may only have been paused.
 	pardoned                    // It did so, and may be asked again all the same. It must say yes before anything more is locked.
 	full                        // Its money is in other payments.
 	away                        // It refused for another reason that passes.
 
-	forGood  = lasting | stalled
+	forGood  = lasting | unfit | stalled
 	blocking = forGood | full | away
 )
 
@@ -72,9 +73,21 @@ func (all obstacles) connectors(natures nature) (connectors []*market.Peer) {
 	return connectors
 }
 
-// on reports whether a plan has a connector with one of some natures.
+// bar reports whether an obstacle of some natures keeps an edge from paying out an amount.
+func (all obstacles) bar(e *market.Edge, out protocol.Amount, natures nature) bool {
+	return slices.ContainsFunc(all, func(o obstacle) bool {
+		return o.connector == e.Connector && o.nature&natures != 0 && (o.nature != unfit || misfitOf(o.at.plan, o.at.hop).rulesOut(e, out))
+	})
+}
+
+// on is bar for any edge of a plan.
 func (all obstacles) on(plan *market.Plan, natures nature) bool {
-	return slices.ContainsFunc(plan.Edges, func(e *market.Edge) bool { return all.has(e.Connector, natures) })
+	for i, e := range plan.Edges {
+		if all.bar(e, plan.Amounts[i+1], natures) {
+			return true
+		}
+	}
+	return false
 }
 
 // forget lets some connectors be asked again, and gives the payment new rounds for that.
@@ -129,7 +142,7 @@ func (s *Sender) outage(p *payment) (_ failure, passes bool) {
 	o.Patient = true
 	plan := s.market.Search(o, p.Mode, p.Deadline, func(e *market.Edge, out protocol.Amount) bool {
 		c := e.Connector
-		return !p.obstacles.has(c, forGood) && (p.obstacles.has(c, full) || market.WithinLimits(e, out) && !c.Reachable() || s.worthAsking(p, e, out))
+		return !p.obstacles.bar(e, out, forGood) && (p.obstacles.has(c, full) || market.WithinLimits(e, out) && !c.Reachable() || s.worthAsking(p, e, out))
 	})
 	if plan == nil {
 		return failure{}, false

@@ -262,7 +262,7 @@ func (s *Sender) choose(p *payment) (*market.Plan, failure) {
 		return nil, failure{protocol.LedgerSlow, receiver.Name}
 	}
 	possible := func(e *market.Edge, out protocol.Amount) bool {
-		return e.Connector.Reachable() && !s.resting(p, e) && !p.obstacles.has(e.Connector, blocking) && s.worthAsking(p, e, out)
+		return e.Connector.Reachable() && !s.resting(p, e) && !p.obstacles.bar(e, out, blocking) && s.worthAsking(p, e, out)
 	}
 	reliable := func(e *market.Edge, out protocol.Amount) bool {
 		_, suspect := p.suspects[e.Connector]
@@ -271,10 +271,13 @@ func (s *Sender) choose(p *payment) (*market.Plan, failure) {
 	promising := func(e *market.Edge, out protocol.Amount) bool {
 		return reliable(e, out) && market.WithinLimits(e, out) && e.Connector.Promising(s.now, p.lane(e.Pair.To), out)
 	}
+	quotable := func(e *market.Edge, out protocol.Amount) bool { // The rest could use up its rounds before it came to the route of its quote.
+		return reliable(e, out) && market.WithinLimits(e, out) && e.Connector.MayHold(s.now, e.Pair.To, out)
+	}
 	if listed != nil && s.market.Stands(listed, p.Mode, promising) {
 		return s.runnable(p, o, listed, promising)
 	}
-	for _, usable := range []market.Filter{promising, reliable, possible} {
+	for _, usable := range []market.Filter{promising, quotable, reliable, possible} {
 		if plan := s.market.Search(o, p.Mode, p.Deadline, usable); plan != nil && p.rounds < maxRounds {
 			return s.runnable(p, o, plan, usable)
 		}

@@ -70,7 +70,7 @@ func (s *Sender) honours(o *order) protocol.Refusal {
 
 // CheckedQuote is Quote, but refuses one for an account that does not exist. Unless the order has a name to check, it does not need the receiver's wallet to answer, and says so if that has not.
 func (s *Sender) CheckedQuote(in client.Order, done customer.Answer[client.Quote]) {
-	s.checkQuote(in, done, maxWakings)
+	s.checkQuote(in, done, maxWakings, nil)
 }
 
 // A waking is a quote that waits for connectors that were asleep, since their prices are only hearsay.
@@ -103,9 +103,9 @@ func (s *Sender) requote() {
 	}
 }
 
-func (s *Sender) checkQuote(in client.Order, done customer.Answer[client.Quote], wakings int) {
-	q, plan, refusal := s.price(in)
-	w := waking{again: func() { s.checkQuote(in, done, wakings-1) }}
+func (s *Sender) checkQuote(in client.Order, done customer.Answer[client.Quote], wakings int, misfits []misfit) {
+	n, plan, refusal := s.price(in, misfits)
+	w := waking{again: func() { s.checkQuote(in, done, wakings-1, misfits) }}
 	switch {
 	case wakings == 0:
 	case refusal != nil && refusal.Code == string(protocol.Unavailable) && s.market.Canvassing():
@@ -121,13 +121,26 @@ func (s *Sender) checkQuote(in client.Order, done customer.Answer[client.Quote],
 		s.out.WakeAt(w.due)
 		return
 	}
-	if refusal == nil && in.FirmMS > 0 && q.FirmUntil.IsZero() {
-		refusal = failure{Refusal: protocol.Unavailable}.explain()
-	}
 	if refusal != nil {
 		done(client.Quote{}, refusal)
 		return
 	}
+	q := s.describe(n, plan, time.Duration(in.FirmMS)*time.Millisecond)
+	if in.FirmMS > 0 && q.FirmUntil.IsZero() || slices.ContainsFunc(plan.Edges, market.Unknowable) {
+		done(client.Quote{}, failure{protocol.Unavailable, customer.Several(market.Unreachable(plan))}.explain())
+		return
+	}
+	s.size(n, plan, func(more []misfit) {
+		if more != nil {
+			s.checkQuote(in, done, max(wakings, 1), append(misfits, more...))
+		} else {
+			s.checkParties(in, q, done)
+		}
+	})
+}
+
+// checkParties gives a quote unless one of its accounts does not exist, or has another name.
+func (s *Sender) checkParties(in client.Order, q client.Quote, done customer.Answer[client.Quote]) {
 	sender, _ := s.home.Account(in.Sender)
 	receiver, _ := protocol.ParseAddress(in.Receiver)
 	s.inquire(sender, receiver, in.ReceiverName, func(why failure) {
@@ -147,11 +160,15 @@ func (s *Sender) checkQuote(in client.Order, done customer.Answer[client.Quote],
 
 // Quote prices an order by the listings at hand. It is not firm if any of them is hearsay.
 func (s *Sender) Quote(in client.Order) (client.Quote, *client.Error) {
-	q, _, refusal := s.price(in)
-	return q, refusal
+	n, plan, refusal := s.price(in, nil)
+	if refusal != nil {
+		return client.Quote{}, refusal
+	}
+	return s.describe(n, plan, time.Duration(in.FirmMS)*time.Millisecond), nil
 }
 
-func (s *Sender) price(in client.Order) (client.Quote, *market.Plan, *client.Error) {
+// price returns the plan to quote, and the order's note with its hops.
+func (s *Sender) price(in client.Order, misfits []misfit) (*note, *market.Plan, *client.Error) {
 	if in.Key, in.Quote = cmp.Or(in.Key, "quote"), ""; in.Send != 0 {
 		in.MinAmount = cmp.Or(in.MinAmount, 1)
 	} else {
@@ -159,38 +176,63 @@ func (s *Sender) price(in client.Order) (client.Quote, *market.Plan, *client.Err
 	}
 	o, refusal := s.parse(&in)
 	if refusal = cmp.Or(refusal, s.readFees()); refusal != nil {
-		return client.Quote{}, nil, refusal
+		return nil, nil, refusal
 	}
 	n, firm := s.newNote(&in, o), time.Duration(in.FirmMS)*time.Millisecond
 	mode, plan, why := s.market.Price(limits(&n), n.Deadline)
 	if plan == nil {
-		return client.Quote{}, nil, s.unquotable(&n, why)
+		return nil, nil, s.unquotable(&n, why)
 	}
 	plan = s.market.Quotable(limits(&n), mode, n.Deadline, plan)
+	takes := func(e *market.Edge, out protocol.Amount) bool {
+		return s.market.Offered(e, out) && market.WithinLimits(e, out)
+	}
+	fits := mayFit(misfits, mode)
 	holds := func(e *market.Edge, out protocol.Amount) bool {
-		return market.WithinLimits(e, out) && e.Connector.MayHold(s.now, e.Pair.To, out)
+		return takes(e, out) && e.Connector.MayHold(s.now, e.Pair.To, out) && fits(e, out)
 	}
 	stands := func(e *market.Edge, out protocol.Amount) bool {
 		return holds(e, out) && s.firmness(e, mode, out) >= firm
 	}
-	if plan = s.market.Keeping(plan, limits(&n), mode, n.Deadline, market.Offered); plan == nil {
-		return client.Quote{}, nil, s.unquotable(&n, protocol.NoRoute)
+	listed := plan
+	if plan = s.market.Keeping(plan, limits(&n), mode, n.Deadline, s.market.Offered); plan == nil {
+		return nil, nil, s.unquotable(&n, protocol.NoRoute)
 	}
-	if plan = s.market.Keeping(plan, limits(&n), mode, n.Deadline, market.WithinLimits); plan == nil {
-		return client.Quote{}, nil, customer.Refuse(protocol.NoLiquidity, "no route's connectors take so large a payment: send less")
+	if plan = s.market.Keeping(plan, limits(&n), mode, n.Deadline, takes); plan == nil {
+		return nil, nil, customer.Refuse(protocol.NoLiquidity, "no route's connectors take so large a payment: send less")
 	}
 	if plan = s.market.Keeping(plan, limits(&n), mode, n.Deadline, holds); plan == nil {
-		return client.Quote{}, nil, customer.Refuse(protocol.NoLiquidity, "no route has that much money free: send less")
+		return nil, nil, customer.Refuse(protocol.NoLiquidity, "no route has that much money free: send less")
 	}
 	if plan = s.market.Keeping(plan, limits(&n), mode, n.Deadline, stands); plan == nil {
-		return client.Quote{}, nil, customer.Refuse(customer.NotFirm, "no route's connectors hold their prices for %v: ask for a shorter time, or for none", firm)
+		return nil, nil, customer.Refuse(customer.NotFirm, "no route's connectors hold their prices for %v: ask for a shorter time, or for none", firm)
 	}
 	if plan = s.market.Holding(plan, limits(&n), mode, n.Deadline, stands); plan == nil {
-		return client.Quote{}, nil, customer.Refuse(protocol.TooMuchTime, "no route's connectors lock their money for so long: give an earlier deadline")
+		return nil, nil, customer.Refuse(protocol.TooMuchTime, "no route's connectors lock their money for so long: give an earlier deadline")
+	}
+	if plan != listed || slices.ContainsFunc(plan.Edges, market.Unknowable) {
+		plan = s.soundest(plan, &n, mode, stands)
 	}
 	s.market.Use(plan) // An order is likely to follow.
 	n.Mode, n.Hops = mode, s.market.Hops(plan, limits(&n), mode, n.Deadline)
-	return s.describe(&n, plan, firm), plan, nil
+	return &n, plan, nil
+}
+
+// soundest returns the best plan that a filter allows among those with only dependable connectors, or else among those whose limits we know, or else the one given.
+func (s *Sender) soundest(plan *market.Plan, n *note, mode protocol.Mode, usable market.Filter) *market.Plan {
+	undependable := func(e *market.Edge) bool { return !s.market.Dependable(e, n.Order.Sender) }
+	for _, unsound := range []func(*market.Edge) bool{undependable, market.Unknowable} {
+		if !slices.ContainsFunc(plan.Edges, unsound) {
+			break
+		}
+		sound := func(e *market.Edge, out protocol.Amount) bool { return !unsound(e) && usable(e, out) }
+		if other := s.market.Search(limits(n), mode, n.Deadline, sound); other != nil {
+			if other = s.market.Holding(other, limits(n), mode, n.Deadline, sound); other != nil {
+				return other
+			}
+		}
+	}
+	return plan
 }
 
 // unquotable explains why an order has no route. If it sends too little, that says how much would do.

@@ -36,9 +36,13 @@ func (f fullHop) edge() *market.Edge { return f.plan.Edges[f.hop] }
 
 // noteRefusal takes a connector's refusal that no pause would mend. A turn may.
 func (p *payment) noteRefusal(from *market.Peer, hop int, m *protocol.Answer) {
-	o := obstacle{connector: from, nature: lasting, why: failure{m.Refusal, from.Name}}
-	if m.Passing && (m.Refusal == protocol.OverLimit || m.Refusal == protocol.NoLiquidity) {
-		o.nature, o.at = full, fullHop{p.plan, hop}
+	o := obstacle{connector: from, nature: lasting, why: failure{m.Refusal, from.Name}, at: fullHop{p.plan, hop}}
+	switch {
+	case m.Refusal != protocol.OverLimit && m.Refusal != protocol.NoLiquidity:
+	case m.Passing:
+		o.nature = full
+	case occurrences(p.obstacles.connectors(unfit), from) < misfitsOfOne:
+		o.nature = unfit
 	}
 	p.obstacles = append(p.obstacles, o)
 }
