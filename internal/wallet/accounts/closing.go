@@ -25,7 +25,7 @@ type Witness interface {
 
 // closingSlot has no time, so the ledger keeps it for good. No key of a customer's own, or of cash, can fill it.
 func closingSlot(account, key string) protocol.Slot {
-	return protocol.Slot{Payer: client.Float, Key: protocol.Digest("closing", &account, &key)}
+	return protocol.Slot{Payer: client.Float, Key: protocol.Digest("account closing", &account, &key)}
 }
 
 // findClosings finds the accounts that have had a closing with their key.
