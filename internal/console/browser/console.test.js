@@ -90,7 +90,7 @@ test('the pages show the network and the payments of the demo', async () => {
   assert.doesNotMatch(page.url(), /token/)
   assert.equal(await page.locator('.map .ledger').count(), 3)
   assert.equal(await page.locator('.map .corridor').count(), 2)
-  for (const [tab, text] of [['ledgers', '141,000,000.00 KES'], ['connectors', '159,986,400 JPY'], ['committees', 'can lose 1 more'], ['payments', 'pacific']]) {
+  for (const [tab, text] of [['ledgers', '141,000,000.00 KES'], ['connectors', '159,986,400 JPY'], ['committees', 'can lose 1 more'], ['payments', '9,000 JPY']]) {
     await go(tab)
     await see(text)
     await shoot(tab)
@@ -257,6 +257,8 @@ test('a connector is killed, the money comes back, and the connector is restarte
   await see(/pacific stalled.*kenya:1 had all its money back at/)
   await see('never locked')
   await shoot('refunded')
+  await go('payments')
+  await see('pacific', page.locator('section', {hasText: 'Latest failures'}))
   await go('overview')
   await press('Kill europe/1')
   await see('europe/1, pacific down')
