@@ -337,7 +337,7 @@ func (t *telling) attend(outcomes *[]news) error {
 	switch {
 	case !t.out.flush():
 		return errGone
-	case len(*outcomes) > t.to.most():
+	case !t.feed.allows(t.to, len(*outcomes)):
 		return errBehind
 	}
 	return nil

@@ -16,6 +16,8 @@ const (
 	maxFollowers = 4096
 	// A follower that falls so many events behind is cut off, to resume later. For the provider that is a few seconds at the top rate.
 	maxBacklog, providersBacklog = 1 << 15, 1 << 18
+	// The provider's streams share sharedBacklog, so that those which nobody reads cannot fill our memory. It may have maxProviders open.
+	sharedBacklog, maxProviders = 4 * providersBacklog, 1024
 )
 
 // A feed hands the core's events to those who follow them.
@@ -39,6 +41,7 @@ type follower struct {
 	from     *wallet.Place // Its backlog has all that the wallet has told since. Nil until the feed has a place.
 	backlog  []news
 	tickets  uint64 // It has had a ticket for each early offer beyond this number.
+	behind   bool   // Its backlog has been dropped.
 	broken   bool   // A new era has begun, so it must resume from its cursor.
 	wake     node.Bell
 }
@@ -71,7 +74,7 @@ func (f *feed) publish(items []any) {
 
 func (f *feed) hand(e *wallet.Event, customer string) {
 	for _, to := range f.followers[customer] {
-		to.add(news{Event: &e.Event, receipt: e.Receipt})
+		f.add(to, news{Event: &e.Event, receipt: e.Receipt})
 	}
 }
 
@@ -79,26 +82,35 @@ func (f *feed) hand(e *wallet.Event, customer string) {
 func (f *feed) handEarly(e *wallet.Early, customer string) {
 	for _, to := range f.followers[customer] {
 		if (e.Number > to.tickets) == (e.Ticket != nil) {
-			to.add(news{Event: &e.Event, ticket: e.Ticket})
+			f.add(to, news{Event: &e.Event, ticket: e.Ticket})
 		}
 	}
 }
 
-func (to *follower) add(e news) {
+func (f *feed) add(to *follower, e news) {
 	if len(to.backlog) == 0 {
 		to.wake.Ring()
 	}
-	if len(to.backlog) <= to.most() {
+	if to.behind = to.behind || len(to.backlog) >= f.most(to); to.behind {
+		to.backlog = nil
+	} else {
 		to.backlog = append(to.backlog, e)
 	}
 }
 
-// most is how many events a follower may fall behind.
-func (to *follower) most() int {
+// most is how many events a follower may fall behind. It is called with the lock held.
+func (f *feed) most(to *follower) int {
 	if to.customer == "" {
-		return providersBacklog
+		return min(providersBacklog, sharedBacklog/len(f.followers[""]))
 	}
 	return maxBacklog
+}
+
+// allows reports whether a follower may put so many events by.
+func (f *feed) allows(to *follower, events int) bool {
+	f.Lock()
+	defer f.Unlock()
+	return events <= f.most(to)
 }
 
 // giveTickets has a follower told of offers as soon as they come with tickets.
@@ -130,7 +142,7 @@ func (f *feed) follow(customer string) *follower {
 	if f.followers == nil {
 		f.followers, f.room = map[string][]*follower{}, flow.Room{Size: maxFollowers}
 	}
-	if customer != "" && !f.room.Fits(customer, 1) {
+	if customer != "" && !f.room.Fits(customer, 1) || customer == "" && len(f.followers[""]) >= maxProviders {
 		return nil
 	}
 	to := &follower{customer: customer, from: f.place, tickets: math.MaxUint64, wake: node.NewBell()}
@@ -163,7 +175,7 @@ func (f *feed) take(to *follower) (events []news, err error) {
 	switch {
 	case to.broken:
 		return nil, errNewEra
-	case len(to.backlog) > to.most():
+	case to.behind:
 		return nil, errBehind
 	}
 	events, to.backlog = to.backlog, make([]news, 0, min(len(to.backlog), 1024))

@@ -2,6 +2,7 @@ package api
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"example.com/relay/client"
@@ -79,4 +80,38 @@ func BenchmarkPublish(b *testing.B) {
 func taken(f *feed, to *follower) []news {
 	events, _ := f.take(to)
 	return events
+}
+
+func TestTheProvidersUnreadStreamsShareOneBound(t *testing.T) {
+	var f feed
+	reader, unread := f.follow(""), []*follower{}
+	for range 300 {
+		unread = append(unread, f.follow(""))
+	}
+	round, read := slices.Repeat([]any{&wallet.Event{}}, 500), 0
+	for range 20 {
+		f.publish(round)
+		read += len(taken(&f, reader))
+		held := 0
+		for _, to := range unread {
+			held += len(to.backlog)
+		}
+		if held > 1<<20 {
+			t.Fatalf("they hold %d events", held)
+		}
+	}
+	if read != 20*len(round) {
+		t.Errorf("the one that is read has had %d events", read)
+	}
+	for _, to := range unread[1:] {
+		f.leave(to)
+	}
+	if _, err := f.take(unread[0]); err != errBehind {
+		t.Errorf("one that has missed events gets %v, once the others have left", err)
+	}
+	for streams := 0; f.follow("") != nil; streams++ {
+		if streams > 1024 {
+			t.Fatal("there is no limit to their number")
+		}
+	}
 }
