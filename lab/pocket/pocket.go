@@ -8,6 +8,7 @@ import (
 	"crypto/rand"
 	"net/http"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -64,7 +65,14 @@ type Node struct {
 }
 
 // New starts a network, and returns once it is ready.
-func New(t *testing.T, options local.Options) *Network {
+func New(t *testing.T, options local.Options) *Network { return start(t, spec, options) }
+
+// NewPaired is New, with a standby for each wallet and for the connector.
+func NewPaired(t *testing.T, options local.Options) *Network {
+	return start(t, strings.ReplaceAll(spec, `"trust": "none"`, `"trust": "none", "standby": true`), options)
+}
+
+func start(t *testing.T, spec string, options local.Options) *Network {
 	n := &Network{T: t, Nodes: map[string]*Node{}}
 	parsed, err := local.ParseSpec([]byte(spec))
 	n.Check(err)

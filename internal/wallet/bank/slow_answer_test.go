@@ -1,0 +1,63 @@
+package bank_test
+
+import (
+	"context"
+	"encoding/base64"
+	"fmt"
+	"net/http/httptest"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/relay/client"
+	"example.com/relay/client/banking"
+	"example.com/relay/lab/bugs"
+	"example.com/relay/lab/pocket"
+)
+
+// A ponderous core never makes up its mind about a payment with one memo.
+type ponderous struct{ *core }
+
+func (c ponderous) Do(ctx context.Context, calls []banking.Call) ([]banking.Answer, error) {
+	if slices.ContainsFunc(calls, func(call banking.Call) bool { return call.Do == banking.Reserve && call.Memo == "slow" }) {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	return c.core.Do(ctx, calls)
+}
+
+func TestOneSlowAnswerFromACoreFailsNoOtherPayment(t *testing.T) {
+	bugs.Open(t, 3423, bugs.Always)
+	w := newWorld(t)
+	w.Restart("B/wallet", func(n *pocket.Node) {
+		text, err := os.ReadFile(n.Config.Bank.SecretFile)
+		w.Check(err)
+		secret, err := base64.StdEncoding.DecodeString(strings.TrimSpace(string(text)))
+		w.Check(err)
+		server := httptest.NewServer(banking.Handler(ponderous{w.b}, secret))
+		t.Cleanup(server.Close)
+		n.Config.Bank.URL = server.URL
+	})
+	var batch client.Batch
+	for i := range 100 {
+		o := order(fmt.Sprint(i), "A:1", "B:811", 1)
+		if o.Deadline = time.Now().Add(20 * time.Second); i%20 == 0 {
+			o.Memo = "slow"
+		}
+		batch.Orders = append(batch.Orders, o)
+	}
+	_, err := w.Wallet("A").Batch(t.Context(), batch)
+	w.Check(err)
+	failed := 0
+	for _, o := range batch.Orders {
+		p, err := w.Wallet("A").Wait(t.Context(), o.Sender, o.Key)
+		if w.Check(err); o.Memo != "slow" && p.State != client.Paid {
+			failed++
+		}
+	}
+	if failed > 0 {
+		t.Errorf("%d of the other 95 payments failed", failed)
+	}
+}
