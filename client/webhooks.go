@@ -11,7 +11,7 @@ type WebhookStatus struct {
 	Delivered uint64 `json:"delivered"`
 	Failed    uint64 `json:"failed"`
 	LastError string `json:"last_error,omitempty"`
-	// OwedSince is when the oldest outcome ended that has been set aside, if any has.
+	// OwedSince is when the oldest outcome ended that the endpoint has yet to take, if there is one.
 	OwedSince time.Time `json:"owed_since,omitzero"`
 	// PausedUntil is set while the endpoint has asked for a pause.
 	PausedUntil time.Time `json:"paused_until,omitzero"`

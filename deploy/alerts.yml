@@ -58,6 +58,20 @@ groups:
         expr: relay_reload_failed == 1
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.job }} refused its files, and may not start from them. Its status says why."}
+      - alert: RelayRunOut
+        expr: relay_run_out > 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.job }} has a shortage that stops its business: {{ $labels.kind }}. Its status says what to do."}
+      - alert: RelayRunningOut
+        expr: relay_running_out{kind!~"charter|rows"} > 0 # Those have alerts of their own.
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.job }} has a shortage that will stop its business: {{ $labels.kind }}. Its status says what to do."}
+      - alert: RelayLogDropped
+        expr: increase(relay_log_dropped_lines_total[10m]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.job }} cannot write its log. See to its reader, and restart the node if that has gone."}
       - alert: RelayClockWrong
         expr: abs(relay_clock_seconds - timestamp(relay_clock_seconds)) > 0.1
         for: 5m
@@ -82,6 +96,11 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "A restore of {{ $labels.ledger }} has left somebody out of pocket. Run 'relay ledger breaks'."}
+      - alert: RelayEscrowsInDoubt
+        expr: max by (ledger) (relay_ledger_escrows_in_doubt) > 0
+        for: 10m
+        labels: {severity: page}
+        annotations: {summary: "A restore of {{ $labels.ledger }} has left customers' money locked until you act. See 'End what is in doubt' in docs/guides/reconciling.md."}
       - alert: RelayLedgerRefused
         expr: relay_ledgers_refused > 0
         labels: {severity: page}

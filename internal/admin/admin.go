@@ -37,6 +37,7 @@ type server struct {
 	shell   atomic.Pointer[node.Shell] // Nil while the node is opening its disk.
 	config  atomic.Pointer[config.Node]
 	life    atomic.Pointer[life]
+	diskLow atomic.Bool
 
 	reloading    sync.Mutex
 	reloadFailed atomic.Pointer[string] // Why the latest reload changed nothing. Nil if it worked.
@@ -48,6 +49,8 @@ func Serve(ctx context.Context, load func() (*config.Node, error), run runner) e
 	// Until this, SIGHUP ends the process, and a large directory takes a while to load.
 	hangups := make(chan os.Signal, 1)
 	signal.Notify(hangups, syscall.SIGHUP)
+	logTo(config.Log{})
+	defer stderr().flush()
 	c, err := load()
 	if err != nil {
 		return err
@@ -79,6 +82,7 @@ func Serve(ctx context.Context, load func() (*config.Node, error), run runner) e
 		if s.shell.Swap(shell) == nil {
 			go s.reloadAt(hangups)
 			go s.watchStandby()
+			go s.watchShortages()
 		}
 	}
 	if run = s.renewing(run); c.Self().Role == config.Wallet {
@@ -131,12 +135,7 @@ func (s *server) quiesce() {
 
 func (s *server) adopt(c *config.Node) {
 	s.config.Store(c)
-	options := &slog.HandlerOptions{Level: c.Log.Level}
-	if c.Log.JSON {
-		slog.SetDefault(slog.New(slog.NewJSONHandler(os.Stderr, options)))
-	} else {
-		slog.SetDefault(slog.New(slog.NewTextHandler(os.Stderr, options)))
-	}
+	logTo(c.Log)
 }
 
 func (s *server) reloadAt(hangups <-chan os.Signal) {

@@ -21,7 +21,7 @@ func (s *server) listen(c *config.Node) (*http.Server, error) {
 		return nil, err
 	}
 	web := &http.Server{Handler: s.routes(), ReadTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 8 << 10}
-	go web.Serve(listener)
+	go web.Serve(impatientListener{listener})
 	return web, nil
 }
 
@@ -82,4 +82,21 @@ func answer(w http.ResponseWriter, err error, code int) {
 	} else {
 		fmt.Fprintln(w, "ok")
 	}
+}
+
+// writeTime is how long a reader may take over each part of an answer. A stuck one would hold a descriptor, and all that a trace goes on to record.
+const writeTime = 30 * time.Second
+
+type impatientListener struct{ net.Listener }
+
+func (l impatientListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return impatientConn{conn}, err
+}
+
+type impatientConn struct{ net.Conn }
+
+func (c impatientConn) Write(p []byte) (int, error) {
+	_ = c.SetWriteDeadline(time.Now().Add(writeTime)) // Write reports a connection that has ended.
+	return c.Conn.Write(p)
 }

@@ -67,6 +67,8 @@ func metrics(s *Status) *sheet {
 	m.counter("signatures_checked", "Signatures that it has checked.", protocol.SignaturesChecked())
 	m.gauge("ledgers_refused", "Ledgers that lack what this node saw of them.", float64(len(s.Refuses)))
 	m.gauge("peers_of_other_release", "Peers that it cannot link with, for their version.", float64(len(s.OtherRelease)))
+	m.counter("log_dropped_lines", "Lines of its log that could not be written.", s.LogDropped)
+	m.shortages(s.Shortages)
 	switch {
 	case s.Ledger != nil:
 		m.ledger(s.Ledger)
@@ -175,7 +177,7 @@ func (m *sheet) wallet(s *wallet.Status) {
 	const tries = "Tries at posting a webhook."
 	m.counter("wallet_webhook_tries", tries, s.Webhooks.Delivered, "result", "delivered")
 	m.counter("wallet_webhook_tries", tries, s.Webhooks.Failed, "result", "failed")
-	m.gauge("wallet_webhook_owed_since_seconds", "When the oldest outcome ended that has been set aside, or 0.", float64(max(s.Webhooks.OwedSince.Unix(), 0)))
+	m.gauge("wallet_webhook_owed_since_seconds", "When the oldest outcome ended that the endpoint has yet to take, or 0.", float64(max(s.Webhooks.OwedSince.Unix(), 0)))
 	b := &s.Bank
 	const requests = "Requests to the bank's core."
 	m.counter("wallet_bank_requests", requests, b.Answered, "result", "answered")

@@ -13,6 +13,7 @@ import (
 	"example.com/relay/internal/link"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/notary"
+	"example.com/relay/internal/shortage"
 	"example.com/relay/internal/wallet"
 	"example.com/relay/protocol"
 )
@@ -29,7 +30,10 @@ type Status struct {
 	Unready      string      `json:"unready,omitempty"`       // Why not.
 	ReloadFailed string      `json:"reload_failed,omitempty"` // Why its files are not what is running.
 	Refuses      []string    `json:"refuses,omitempty"`       // The ledgers that lack what it saw of them.
-	OtherRelease []string    `json:"other_release,omitempty"` // The peers that it cannot link with, for their version.
+
+	Shortages    shortage.List `json:"shortages,omitempty"`     // What has run out, or is about to.
+	LogDropped   uint64        `json:"log_dropped,omitempty"`   // Lines that could not be written.
+	OtherRelease []string      `json:"other_release,omitempty"` // The peers that it cannot link with, for their version.
 
 	// A standby has none of these, and any other node has one.
 	Ledger    *ledger.Status    `json:"ledger,omitempty"`
@@ -61,6 +65,7 @@ func (s *server) status(ctx context.Context) (*Status, error) {
 	return inspect(ctx, s, func(now protocol.Instant, core node.Core) *Status {
 		status.Now, status.StandingBy = now.Time(), s.shell.Load().Waits()
 		status.OtherRelease = s.shell.Load().OtherRelease()
+		status.Shortages, status.LogDropped = s.shortages(now, core), stderr().dropped.Load()
 		if why := s.why(now, core); why != nil {
 			status.Ready, status.Unready = false, why.Error()
 		}

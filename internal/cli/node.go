@@ -92,6 +92,7 @@ func nodeCommand(role config.Role, short string, variants ...variant) *cobra.Com
 				return c, err
 			}
 			dropOtherCommands(cmd)
+			cmd.SetErr(admin.LastWords{})
 			return admin.Serve(cmd.Context(), load, run)
 		},
 	}

@@ -71,7 +71,7 @@ func Main(more ...*cobra.Command) int {
 		exit.Status = deposedStatus
 	}
 	if exit.Err != nil {
-		fmt.Fprintln(os.Stderr, "relay:", err)
+		fmt.Fprintln(cmd.ErrOrStderr(), "relay:", err)
 	}
 	return exit.Status
 }

@@ -10,6 +10,7 @@ import (
 	"example.com/relay/internal/connector/earnings"
 	"example.com/relay/internal/connector/liquidity"
 	"example.com/relay/internal/ledgerclient"
+	"example.com/relay/internal/shortage"
 	"example.com/relay/protocol"
 )
 
@@ -73,6 +74,7 @@ type books struct {
 	recent   [maxRecent]refusal
 	count    int
 	losses   uint64
+	peaks    map[string]shortage.Peak // By ledger.
 }
 
 // A refusal is kept raw, since a griefer can cause many and few are read.
@@ -85,7 +87,7 @@ type refusal struct {
 }
 
 func newBooks(now protocol.Instant) books {
-	return books{since: now, refusals: map[protocol.Refusal]uint64{}}
+	return books{since: now, refusals: map[protocol.Refusal]uint64{}, peaks: map[string]shortage.Peak{}}
 }
 
 func (b *books) refused(now protocol.Instant, payment protocol.PaymentID, ledger string, r liquidity.Request, d admission) {

@@ -43,6 +43,7 @@ func postWarnings(c *config.Node, world node.World, shell *node.Shell) (stop fun
 		return func() {}, err
 	}
 	endpoint.FollowSecrets(c) // To start again for a new secret would end the prices that have been fed.
+	shell.Shortages, shell.Reloaded = endpoint.Shortages, func(*config.Node) error { endpoint.Resume(); return nil }
 	ctx, cancel := context.WithCancel(context.Background())
 	var senders sync.WaitGroup
 	latest := map[string]chan Liquidity{}

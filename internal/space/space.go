@@ -30,6 +30,9 @@ type Reading struct{ Free, Total uint64 }
 // Floor is what the disk keeps for settling alone.
 func (r Reading) Floor() uint64 { return min(cmp.Or(r.Total/floorPart, maxFloor), maxFloor) }
 
+// Low reports whether it is time to add space, though nothing is refused yet.
+func (r Reading) Low() bool { return r.Total != 0 && r.Free < max(3*r.Floor(), r.Total/20) }
+
 // lasts is how long a reading stands for the next ones. No node can write a floor's worth in ReadEvery.
 func (r Reading) lasts() time.Duration {
 	const spare, most = 4, 8

@@ -20,6 +20,7 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/node"
+	"example.com/relay/internal/shortage"
 	"example.com/relay/protocol"
 )
 
@@ -30,7 +31,9 @@ const (
 	maxConns   = 3 * laneWidth
 	// longestHold is how long nothing is sent to an endpoint that says it is gone, and the most that Retry-After can ask for.
 	longestHold = time.Hour
-	warnEvery   = 10 * time.Second
+	// downAfter is longer than the pause between two tries, and the time for an answer.
+	downAfter = 2 * time.Minute
+	warnEvery = 10 * time.Second
 )
 
 // A Message may be delivered more than once, always with the same ID.
@@ -65,6 +68,9 @@ type Endpoint struct {
 	mu     sync.Mutex
 	status Status
 	warned time.Time
+	// The first and the last of the tries that have failed since one did not.
+	firstFailed, lastFailed time.Time
+	resumed                 chan struct{} // Closed, and replaced, to end a pause.
 }
 
 // A Status is what has become of an endpoint's tries, since its node started.
@@ -82,6 +88,26 @@ func (e *Endpoint) Status() Status {
 		e.status.PausedUntil = time.Time{}
 	}
 	return e.status
+}
+
+// Resume ends any pause, as when the endpoint has been mended.
+func (e *Endpoint) Resume() {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	close(e.resumed)
+	e.status.PausedUntil, e.resumed = time.Time{}, make(chan struct{})
+}
+
+// Shortages has one if the endpoint has asked for a pause, or has taken nothing for a while.
+func (e *Endpoint) Shortages() (all shortage.List) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if until := e.status.PausedUntil; until.After(time.Now()) {
+		return shortage.List{{Kind: shortage.Webhooks, Out: true, Until: until, Cure: "the endpoint has asked for a pause: mend it, and reload"}}
+	}
+	down := e.lastFailed.Sub(e.firstFailed) >= downAfter && time.Since(e.lastFailed) < downAfter // It may have been tried with an offer that has ended.
+	all.Add(shortage.Webhooks, "", down, false, "mend the endpoint, whose last error was "+e.status.LastError)
+	return all
 }
 
 // Open returns nil if the configuration asks for no webhook.
@@ -136,7 +162,7 @@ func New(url string, secret []byte, transport http.RoundTripper, now func() prot
 		// A redirect would turn the POST into a GET, and its answer would pass for delivery.
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
-	e := &Endpoint{url: url, http: poster, now: now}
+	e := &Endpoint{url: url, http: poster, now: now, resumed: make(chan struct{})}
 	return e, e.signWith(secret)
 }
 
@@ -173,12 +199,22 @@ var errHeld = errors.New("the message was given up while it waited")
 
 // awaitTurn waits out any pause that the endpoint has asked for.
 func (e *Endpoint) awaitTurn(ctx context.Context, m *Message) bool {
-	for until := e.Status().PausedUntil; !until.IsZero(); until = e.Status().PausedUntil {
-		if !sleep(ctx, m, time.Until(until)) {
+	for {
+		e.mu.Lock()
+		left, resumed := time.Until(e.status.PausedUntil), e.resumed
+		e.mu.Unlock()
+		if left <= 0 {
+			return true
+		}
+		select {
+		case <-time.After(left):
+		case <-resumed:
+		case <-m.Stale:
+			return false
+		case <-ctx.Done():
 			return false
 		}
 	}
-	return true
 }
 
 // stillHolds waits until a message is confirmed, and reports whether it is to be sent.
@@ -212,7 +248,11 @@ func (e *Endpoint) note(id string, err error) {
 	defer e.mu.Unlock()
 	if err == nil {
 		e.status.Delivered++
+		e.firstFailed, e.lastFailed = time.Time{}, time.Time{}
 		return
+	}
+	if e.lastFailed = time.Now(); e.firstFailed.IsZero() {
+		e.firstFailed = e.lastFailed
 	}
 	e.status.Failed++
 	e.status.LastError = id + ": " + err.Error()

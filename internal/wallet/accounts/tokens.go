@@ -9,9 +9,11 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/shortage"
 	"example.com/relay/internal/wallet"
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/state"
@@ -30,6 +32,8 @@ const (
 	longestLife = 5 * 366 * 24 * time.Hour
 	// An expired token is listed for so long, to show why its holder is refused.
 	listedFor = 30 * 24 * time.Hour
+	// The operator is warned tokenNotice before one expires. Once it has ended, it is missed for so long after each try with it.
+	tokenNotice, missedFor = 7 * 24 * time.Hour, time.Hour
 )
 
 var (
@@ -56,11 +60,13 @@ type Tokens struct {
 	office   *Office
 	provider []byte
 	now      func() protocol.Instant
+
+	shown sync.Map // By name, the instant at which each that acts for all accounts was last shown to us.
 }
 
 // Tokens returns those under a provider's token.
 func (o *Office) Tokens(provider []byte, now func() protocol.Instant) *Tokens {
-	return &Tokens{o, provider, now}
+	return &Tokens{office: o, provider: provider, now: now}
 }
 
 func (ts *Tokens) digest(secret string) protocol.Hash {
@@ -95,10 +101,35 @@ func (ts *Tokens) Peek(secret string) *client.NamedToken {
 	rows := ts.office.rows.Peek()
 	row, found := rows.Get(tokenRows + name)
 	t, shown := ts.read(row)
-	if digest := ts.digest(secret); !found || rows.Now() == 0 || !hmac.Equal(digest[:], t.Secret[:]) || shown.State != "active" {
+	if digest := ts.digest(secret); !found || rows.Now() == 0 || !hmac.Equal(digest[:], t.Secret[:]) {
+		return nil
+	}
+	if t.Account == "" {
+		ts.shown.Store(name, ts.now())
+	}
+	if shown.State != "active" {
 		return nil
 	}
 	return &shown
+}
+
+// Shortages are the tokens for all accounts that are in use, and have ended or soon will.
+func (ts *Tokens) Shortages() (all shortage.List) {
+	const cure = "issue another, give it to its holder, and revoke this one"
+	rows, now := ts.office.rows.Peek(), ts.now()
+	for name, last := range ts.shown.Range {
+		row, found := rows.Get(tokenRows + name.(string))
+		switch _, t := ts.read(row); {
+		case rows.Now() == 0:
+		case !found:
+			ts.shown.Delete(name)
+		case t.State == "active":
+			all.Ending(shortage.Token, t.Name, now.Time(), t.Expires, tokenNotice, cure)
+		default:
+			all.Add(shortage.Token, t.Name, false, now.Sub(last.(protocol.Instant)) < missedFor, cure)
+		}
+	}
+	return all
 }
 
 // Holder is Peek, once the ledger has shown that no other process can have revoked it. A stranger costs the ledger nothing.

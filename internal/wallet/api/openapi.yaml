@@ -24,7 +24,7 @@ info:
     Neither error says that the order was not paid.
 
     A customer's token is paced: its calls wait once it asks for more than some 900 orders, 300
-    quotes or 10 pages of history a second. It may have 64 calls and streams open. With any token,
+    quotes or 10 pages of history a second. It may have 64 calls and streams open, and the provider 1,024 streams. With any token,
     one account may have some 8,400 payments under way, 4,096 of them not yet saved. Beyond those
     bounds the answer is `busy`. Accounts with over 256 under way share that room, and others are not affected.
 
@@ -218,7 +218,7 @@ paths:
                   delivered: {type: integer, description: "Tries that were answered 2xx, since the wallet started."}
                   failed: {type: integer}
                   last_error: {type: string}
-                  owed_since: {type: string, format: date-time, description: When the oldest outcome ended that has been set aside.}
+                  owed_since: {type: string, format: date-time, description: When the oldest outcome ended that the endpoint has yet to take.}
                   paused_until: {type: string, format: date-time, description: Set while the endpoint has asked for a pause.}
                   owed:
                     type: array
@@ -598,7 +598,7 @@ webhooks:
                 timestamp: {type: string, format: date-time}
                 data: {$ref: "#/components/schemas/Payment"}
       responses:
-        2XX: {description: "Delivered. After any other answer, or none in 20 s, it is sent again. 410 pauses all webhooks for an hour, and so does a 429 or 503 for as long as its Retry-After says."}
+        2XX: {description: "Delivered. After any other answer, or none in 20 s, it is sent again. 410 pauses all webhooks for an hour, and so does a 429 or 503 for as long as its Retry-After says. A reload of the wallet ends a pause."}
 components:
   securitySchemes:
     token: {type: http, scheme: bearer, description: "The provider's token, one customer's, or a named one that has the scope for the call."}

@@ -45,17 +45,17 @@ type courier struct {
 
 	mu           sync.Mutex
 	owed         *owed.Set
-	known        uint64          // Every outcome below this position has been handed over, or is for the passes to read.
-	inHand       map[uint64]bool // By position.
-	fresh, again flow.Room       // By sender.
-	oldest       time.Time       // When the oldest outcome ended that has been set aside, as far as the last pass knew.
+	known        uint64               // Every outcome below this position has been handed over, or is for the passes to read.
+	inHand       map[uint64]time.Time // By position, when each ended.
+	fresh, again flow.Room            // By sender.
+	oldest       time.Time            // When the oldest outcome ended that has been set aside, as far as the last pass knew.
 }
 
 func newCourier(endpoint *webhook.Endpoint, source *outcomes.Source, rows *state.Store, names naming, set *owed.Set) *courier {
 	return &courier{
 		endpoint: endpoint, source: source, rows: rows, names: names, owed: set,
 		changed: node.NewBell(), setAside: node.NewBell(), freed: node.NewBell(),
-		inHand: map[uint64]bool{}, fresh: flow.Room{Size: maxFresh}, again: flow.Room{Size: maxAgain},
+		inHand: map[uint64]time.Time{}, fresh: flow.Room{Size: maxFresh}, again: flow.Room{Size: maxAgain},
 	}
 }
 
@@ -127,7 +127,7 @@ func earlier(a, b time.Time) time.Time {
 func (c *courier) post(ctx context.Context, e client.Event, lead owed.Span, room *flow.Room, done func(delivered bool)) {
 	position := lead.To - 1
 	room.Take(e.Payment.Sender, 1)
-	c.inHand[position] = true
+	c.inHand[position] = e.Payment.Updated
 	c.posting.Go(func() {
 		m := c.names.message(&e)
 		if m.Tries = freshTries; room == &c.again {
@@ -195,10 +195,15 @@ func (c *courier) rest(ctx context.Context) {
 	_ = c.saveNow(ctx) // If it fails, some outcomes are sent again.
 }
 
+// owedSince counts those in hand too, since none is tried, or set aside, while the endpoint has asked for a pause.
 func (c *courier) owedSince() time.Time {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.oldest
+	oldest := c.oldest
+	for _, ended := range c.inHand {
+		oldest = earlier(oldest, ended)
+	}
+	return oldest
 }
 
 // read passes on each outcome from a position on that is owed and known, with the positions that lead up to it.

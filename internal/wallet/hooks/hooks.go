@@ -15,6 +15,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/node"
+	"example.com/relay/internal/shortage"
 	"example.com/relay/internal/wallet"
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/hooks/owed"
@@ -138,6 +139,12 @@ func (p *Poster) Status() client.WebhookStatus {
 	}
 	return status
 }
+
+// Shortages are its endpoint's.
+func (p *Poster) Shortages() shortage.List { return p.endpoint.Shortages() }
+
+// Resume ends any pause that its endpoint has asked for.
+func (p *Poster) Resume() { p.endpoint.Resume() }
 
 // Owed reads a page of the outcomes beyond a cursor that the endpoint has yet to take.
 func (p *Poster) Owed(ctx context.Context, after uint64) (client.Webhooks, error) {

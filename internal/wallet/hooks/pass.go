@@ -94,7 +94,7 @@ func (p *pass) step(ctx context.Context, e *client.Event, lead owed.Span) next {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	sender, ended := e.Payment.Sender, e.Payment.Updated
-	if p.inHand[lead.To-1] || !p.owed.Has(lead.To-1) {
+	if _, inHand := p.inHand[lead.To-1]; inHand || !p.owed.Has(lead.To-1) {
 		return goOn
 	}
 	p.oldest = earlier(p.oldest, ended)
