@@ -161,6 +161,9 @@ func (m *sheet) wallet(s *wallet.Status) {
 	m.gauge("wallet_avoiding", "Members that it avoids for having stalled.", float64(len(s.Avoiding)))
 	m.gauge("wallet_rows", "Rows that it keeps on its ledger, and in memory.", float64(s.Rows))
 	m.gauge("wallet_row_room_bytes", "What its ledger lets it add to those.", float64(s.RowRoom))
+	for account, money := range s.OwnMoney {
+		m.gauge("wallet_own_money", "What its float or its pool has available, in the smallest unit.", float64(money), "account", account)
+	}
 	for state, n := range s.Sent {
 		m.counter("wallet_sent", "Outgoing payments that have ended.", n, "state", string(state))
 	}

@@ -24,6 +24,8 @@ type Status struct {
 	Received map[client.State]uint64 `json:"received"`
 	Latency  Histogram               `json:"latency"` // Of those paid, from order to receipt.
 
+	OwnMoney map[string]int64 `json:"own_money,omitempty"` // By account, what its float and its pool had when they were last read.
+
 	Webhooks client.WebhookStatus `json:"webhooks,omitzero"`
 	Bank     client.BankStatus    `json:"bank,omitzero"`
 }
@@ -63,6 +65,9 @@ func (w *Wallet) Status(now protocol.Instant) Status {
 	}
 	if w.Bank != nil {
 		s.Bank = w.Bank()
+	}
+	if w.OwnMoney != nil {
+		s.OwnMoney = w.OwnMoney()
 	}
 	return s
 }

@@ -35,7 +35,8 @@ type Wallet struct {
 	// Webhooks, if set before the first step, says how those are faring.
 	Webhooks func() client.WebhookStatus
 	// Bank likewise says how its core is.
-	Bank func() client.BankStatus
+	Bank     func() client.BankStatus
+	OwnMoney func() map[string]int64
 
 	config   *config.Node
 	out      node.Outbox

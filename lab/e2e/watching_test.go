@@ -169,20 +169,18 @@ func TestAWalletShowsWhatItRunsOutOf(test *testing.T) {
 	})
 
 	url, _, _ := n.API("japan")
-	use := func(name string, life time.Duration) (try func() error) {
+	use := func(name string, life time.Duration) {
 		token, err := provider.IssueToken(t.Context(), client.TokenRequest{Name: name, Scopes: []client.Scope{client.MayRead}, Expires: time.Now().Add(life)})
 		t.check(err)
-		return func() error { _, err := client.New(url, token.Secret).Info(t.Context()); return err }
+		_, err = client.New(url, token.Secret).Info(t.Context())
+		t.check(err)
 	}
-	t.check(use("till", 24*time.Hour)())
+	use("till", 24*time.Hour)
 	w.shows(shortage.Token, "till", "low")
-	reports := use("reports", 30*24*time.Hour)
-	t.check(reports())
+	use("reports", 30*24*time.Hour)
 
 	t.run("relay issue japan:provider-float 1000")
-	n.Stop("japan/wallet") // It reads its float as it starts.
-	t.check(n.Start("japan/wallet"))
-	t.eventually("the wallet", func() bool { return reports() == nil && w.Ready(t.Context()) == nil })
+	t.eventually("the float to be read", func() bool { return strings.Contains(w.metrics(), `own_money{account="provider-float"} 1000`) })
 	t.run("relay deposit japan:1 950 --key most")
 	w.shows(shortage.Money, client.Float, "low")
 	t.run("relay deposit japan:1 50 --key all")

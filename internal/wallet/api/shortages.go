@@ -41,20 +41,23 @@ func (s *server) shortages(certificate *renewable) shortage.List {
 	if s.hooks != nil {
 		all = append(all, s.hooks.Shortages()...)
 	}
-	if found := s.ownMoney.Load(); found != nil {
-		all = append(all, *found...)
-	}
-	return all
+	return append(all, s.ownMoney.Load().short...)
+}
+
+// ownMoney is what the provider's own accounts had when they were last read.
+type ownMoney struct {
+	available map[string]int64
+	short     shortage.List
 }
 
 // watchOwnMoney reads the float, from which deposits come, and a bank's pooled account if it has one, until ctx ends.
-func (c core) watchOwnMoney(ctx context.Context, pooled bool, found *atomic.Pointer[shortage.List]) {
+func (c core) watchOwnMoney(ctx context.Context, pooled bool, found *atomic.Pointer[ownMoney]) {
 	peaks := map[string]*shortage.Peak{client.Float: new(shortage.Peak)}
 	if pooled {
 		peaks[banking.Pool] = new(shortage.Peak)
 	}
 	for c.untilServing(ctx); ctx.Err() == nil; node.Sleep(ctx, balancesEvery) {
-		var all shortage.List
+		money := &ownMoney{available: map[string]int64{}}
 		for account, peak := range peaks {
 			reply, err := c.AskLedger(ctx, &protocol.GetBalance{Account: account, Stale: true})
 			if err != nil {
@@ -62,9 +65,10 @@ func (c core) watchOwnMoney(ctx context.Context, pooled bool, found *atomic.Poin
 			}
 			if b, ok := reply.Body.(*protocol.Balance); ok { // A provider that has never had money in its float takes no deposits.
 				low := peak.Low(int64(b.Available))
-				all.Add(shortage.Money, account, low, b.Available == 0 && (low || account == banking.Pool), "have the ledger's operator issue more to it")
+				money.available[account] = int64(b.Available)
+				money.short.Add(shortage.Money, account, low, b.Available == 0 && (low || account == banking.Pool), "have the ledger's operator issue more to it")
 			}
 		}
-		found.Store(&all)
+		found.Store(money)
 	}
 }
