@@ -121,8 +121,8 @@ only claims has no peers that call it, and takes only the operator's.`,
 	only("trust", "ledger", "wallet", "connector")
 	restrict(cmd, "f", "goes with --trust", func([]string) bool { return len(s.trust) > 0 })
 	restrict(cmd, "address", "is not for an operator, which runs no node", func(args []string) bool { return args[0] != "operator" })
-	for _, flag := range []string{"replace", "spare", "follower"} {
-		restrict(cmd, flag, "is not for a second node, which shares its first node's keys", func(args []string) bool { return !isSecond(args[0], args[1]) })
+	for _, flag := range []string{"replace", "spare", "follower", "site"} {
+		restrict(cmd, flag, "is not for a second node", func(args []string) bool { return !isSecond(args[0], args[1]) })
 	}
 	return cmd
 }
