@@ -32,6 +32,7 @@ type copier struct {
 	wanted            map[string]bool // By this try.
 	copied, kept      int64
 	borrows           bool // It makes only symbolic links to immutable files.
+	storeOnly         bool // The replica is of format 3, whose history is in its store.
 }
 
 // newCopier returns one that copies a replica's folder into a data folder.
@@ -48,6 +49,23 @@ func borrow(from, data string) error {
 	c := newCopier(from, data)
 	c.borrows = true
 	return c.run()
+}
+
+// Borrow is borrow for a data folder whose replica may be running. That may remove a file before the copy has been read.
+func Borrow(from, data string) error {
+	from, err := filepath.Abs(filepath.Join(from, currentDir))
+	if err != nil {
+		return err
+	}
+	c := newCopier(from, data)
+	hasHistory, err := files.Exists(vfs.Default, filepath.Join(from, historyDir))
+	if c.borrows, c.storeOnly = true, !hasHistory; err == nil {
+		err = c.copyWhole()
+	}
+	if err == nil && c.storeOnly {
+		err = os.RemoveAll(filepath.Join(c.to, historyDir))
+	}
+	return err
 }
 
 func (c *copier) hadAlready(name string) bool { return c.linked[filepath.Join(historyDir, name)] }
@@ -147,8 +165,10 @@ func (c *copier) copyStore() error {
 	if again, err := list(c.from, stateDir); err != nil || !slices.Equal(names, again) {
 		return errors.Join(err, errChanged)
 	}
-	if err := errors.Join(c.copyHistory(historyDir), c.copyHistory(keysDir)); err != nil {
-		return err
+	if !c.storeOnly {
+		if err := errors.Join(c.copyHistory(historyDir), c.copyHistory(keysDir)); err != nil {
+			return err
+		}
 	}
 	for i, name := range names {
 		if err := c.put(name, opened[i], contents[i]); err != nil {

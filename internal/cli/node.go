@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
@@ -14,6 +15,7 @@ import (
 	"example.com/relay/internal/connector"
 	"example.com/relay/internal/connector/prices"
 	"example.com/relay/internal/ledger"
+	"example.com/relay/internal/migrate/drain"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/notary"
 	"example.com/relay/internal/wallet/api"
@@ -26,6 +28,9 @@ type Runner = func(context.Context, *config.Node, node.World) error
 var Runners = map[config.Role]Runner{
 	config.Replica: ledger.Run, config.Notary: notary.Run, config.Connector: connector.Run, config.Wallet: api.Run,
 }
+
+// Now is the clock by which an upgrade judges what is under way.
+var Now = time.Now
 
 func nodeCommands() []*cobra.Command {
 	var words ledger.Options
@@ -73,7 +78,7 @@ type variant struct {
 
 // nodeCommand returns the command that runs one kind of node, in the real world and no other.
 func nodeCommand(role config.Role, short string, variants ...variant) *cobra.Command {
-	run := Runners[role]
+	run, anyway := Runners[role], false
 	cmd := &cobra.Command{
 		Use: string(role) + " CONFIG", Short: short, GroupID: GroupNodes, Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -89,12 +94,20 @@ func nodeCommand(role config.Role, short string, variants ...variant) *cobra.Com
 					return nil, fmt.Errorf("%s: the directory lists %s as a %s, and this command is for a %s",
 						args[0], c.Name, c.Self().Role, role)
 				}
+				if err == nil {
+					err = drain.BeforeStart(c, Now(), anyway)
+				}
 				return c, err
 			}
 			dropOtherCommands(cmd)
 			cmd.SetErr(admin.LastWords{})
 			return admin.Serve(cmd.Context(), load, run)
 		},
+	}
+	if role == config.Replica {
+		// It saves the wait for the last universal payment's expiry. It is off because a connector loses each payment that it cannot
+		// claim in time. Give it once every connector has been drained, or to finish an upgrade that has begun. See journal/one-version.md.
+		cmd.Flags().BoolVar(&anyway, drain.Flag, false, "upgrade an earlier release's data folder though universal payments may be under way")
 	}
 	var flags []string
 	for _, v := range variants {
@@ -119,7 +132,10 @@ func checkStart(c *config.Node) error {
 		err = errors.Join(err, checkListen(c, c.Wallet.Listen))
 	}
 	if err == nil && c.Self().Role == config.Replica {
-		return ledger.Check(c, node.Real().Disk)
+		if err := ledger.Check(c, node.Real().Disk); err != nil {
+			return err
+		}
+		return drain.Check(c, Now())
 	}
 	if err == nil && c.Self().Role == config.Notary {
 		return notary.Check(c, node.Real().Disk)

@@ -19,7 +19,6 @@ import (
 
 // The names in a replica's data folder.
 const (
-	lockFile     = "lock"
 	currentDir   = "replica"         // The log's files, the superblock, and:
 	stateDir     = "state"           // the store.
 	corruptFile  = "corrupt"         // Left in currentDir when the store is found corrupt while running.
@@ -27,6 +26,9 @@ const (
 	asideDir     = "replica.corrupt" // A currentDir that was corrupt, kept for the operator. Later ones add a number.
 	outdatedFile = "aside-outdated"  // Only an asideDir that it names may have the last log with which the replica took part.
 )
+
+// LockFile is in a data folder, and is locked while a replica runs there.
+const LockFile = "lock"
 
 // BackupHeadFile is in a backup's currentDir, with the checksums of its files. To open a folder changes those, and so removes it.
 const BackupHeadFile = "backup-head"
@@ -65,7 +67,7 @@ func (d *disk) acquire() (err error) {
 	if err := d.makeRoot(); err != nil {
 		return err
 	}
-	if d.lock, err = d.fs.Lock(d.path(lockFile)); err != nil {
+	if d.lock, err = d.fs.Lock(d.path(LockFile)); err != nil {
 		d.lock = nil
 		return fmt.Errorf("is another replica using it? %w", err)
 	}

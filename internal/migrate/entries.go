@@ -50,7 +50,7 @@ func convertEntries(_ *config.Node, disk vfs.FS, folder string) error {
 // convertEntriesIn leaves damage for the replica to find.
 func convertEntriesIn(disk vfs.FS, dir string, aside bool) (err error) {
 	names, err := disk.List(dir)
-	if err != nil || slices.Contains(names, superblock.Name) || !slices.Contains(names, "log-0") {
+	if err != nil || slices.Contains(names, superblock.Name) || !hasLog(names) {
 		return err // A later step gives every folder of format 3 a superblock.
 	}
 	log, damage := raftlog.Read(disk, dir)
@@ -186,4 +186,9 @@ func (c *entryConverter) convert(data []byte) ([]byte, error) {
 		w.Add((*book.Command)(&e.commands[i]))
 	}
 	return w.Finish(e.Entry), nil
+}
+
+// hasLog allows for a copy, which has only the one of the two files that is in use.
+func hasLog(names []string) bool {
+	return slices.Contains(names, "log-0") || slices.Contains(names, "log-1")
 }

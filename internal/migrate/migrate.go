@@ -5,6 +5,7 @@ package migrate
 import (
 	"fmt"
 	"log/slog"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -20,6 +21,8 @@ const (
 	oldest = 3
 
 	markPrefix = "format-"
+	// drainedMark joins Mark in a replica's folder when a release of relay/4 first takes that. Earlier ones then refuse it.
+	drainedMark = markPrefix + "4.3"
 )
 
 // Mark names a folder's format. It is the name of an empty file, so that it cannot itself be torn.
@@ -51,6 +54,11 @@ func Folder(c *config.Node, disk vfs.FS, folder string) error {
 	if err := mark(disk, folder); err != nil {
 		return err
 	}
+	if c.Self().Role == config.Replica {
+		if err := touch(disk, disk.PathJoin(folder, drainedMark)); err != nil {
+			return err
+		}
+	}
 	for _, s := range steps {
 		if s.role != c.Self().Role {
 			continue
@@ -68,6 +76,17 @@ func Check(disk vfs.FS, folder string) (old bool, err error) {
 	return len(marks) > 0, err
 }
 
+// NeedsDrain reports whether a folder has a replica that an earlier release ran last. Ask it before Folder: see package drain.
+func NeedsDrain(c *config.Node, disk vfs.FS, folder string) (bool, error) {
+	old, err := oldMarks(disk, folder)
+	if err != nil || c.Self().Role != config.Replica {
+		return false, err
+	}
+	names, err := files.List(disk, folder)
+	marked := len(old) > 0 || slices.Contains(names, Mark)
+	return marked && slices.Contains(names, "replica") && !slices.Contains(names, drainedMark), err
+}
+
 // oldMarks may find one beside the present mark, if an old backup was copied over the folder.
 func oldMarks(disk vfs.FS, folder string) (old []string, err error) {
 	names, err := files.List(disk, folder)
@@ -77,7 +96,7 @@ func oldMarks(disk vfs.FS, folder string) (old []string, err error) {
 	for _, name := range names {
 		number, isMark := strings.CutPrefix(name, markPrefix)
 		switch format, _ := strconv.Atoi(number); {
-		case !isMark, format == Format:
+		case !isMark, format == Format, name == drainedMark:
 		case format > Format:
 			return nil, fmt.Errorf("%s has %s, and this program reads only up to %s: upgrade it", folder, name, Mark)
 		case format < oldest:
@@ -104,10 +123,15 @@ func mark(disk vfs.FS, folder string) error {
 	if len(old) > 0 {
 		return files.SyncDir(disk, folder)
 	}
+	return touch(disk, path)
+}
+
+// touch makes an empty file and its folder, and writes nothing if they are there.
+func touch(disk vfs.FS, path string) error {
 	if has, err := files.Exists(disk, path); has || err != nil {
 		return err
 	}
-	if err := disk.MkdirAll(folder, 0o700); err != nil {
+	if err := disk.MkdirAll(disk.PathDir(path), 0o700); err != nil {
 		return err
 	}
 	return files.Touch(disk, path)

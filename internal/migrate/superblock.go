@@ -46,7 +46,7 @@ func foldMarkersIn(disk vfs.FS, dir string, replicas []string) error {
 	if err != nil {
 		return err
 	}
-	if slices.Contains(names, "log-0") && !slices.Contains(names, superblock.Name) {
+	if hasLog(names) && !slices.Contains(names, superblock.Name) {
 		var members roster.Listing
 		if data, err := files.Read(disk, disk.PathJoin(dir, membersFile)); err == nil {
 			replicas = strings.Split(string(data), "\n")
