@@ -3,6 +3,7 @@ package upgrade
 import (
 	"crypto/rand"
 	"encoding/base64"
+	"encoding/json"
 	"flag"
 	"fmt"
 	"maps"
@@ -16,6 +17,7 @@ import (
 	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/admin"
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/local"
 )
@@ -72,6 +74,9 @@ func TestWriteAFixture(t *testing.T) {
 		time.Sleep(10 * time.Second)
 	}
 	u.settle("late")
+	if *aged {
+		u.awaitArchives() // A segment is closed only when something follows it.
+	}
 	u.hold()
 	u.noteReads()
 	u.killHalfway()
@@ -200,9 +205,9 @@ func (u *user) noteReads() {
 		if o.Sender == holder {
 			continue
 		}
-		payment := u.api(o.Sender) + "/v1/accounts/" + o.Sender + "/payments/" + url.PathEscape(key)
+		payment := u.paymentURL(o.Sender, key)
 		u.Reads = append(u.Reads, read{URL: payment, Account: o.Sender})
-		if must(u.as(o.Sender).Payment(u.Context(), o.Sender, key)).State == client.Paid {
+		if u.pay(o).State == client.Paid {
 			u.Reads = append(u.Reads, read{URL: payment + "/receipt", Account: o.Sender})
 		}
 	}
@@ -244,6 +249,19 @@ const (
 
 // backedUp has the command of each role that has backups.
 var backedUp = map[config.Role]string{config.Replica: "ledger", config.Notary: "notary"}
+
+// awaitArchives returns once every replica has moved some history out of its own store.
+func (u *user) awaitArchives() {
+	for _, name := range u.replicas() {
+		eventually(u.T, name+" has archived", func() error {
+			var s admin.Status
+			if check(json.Unmarshal([]byte(run(u.T, u.Executable, u.Dir, "admin", "status", u.config(name))), &s)); s.Ledger.Archived == 0 {
+				return fmt.Errorf("its floor is %d", s.Ledger.Floor)
+			}
+			return nil
+		})
+	}
+}
 
 // backUp also gives the stopped nodes their usual horizon back.
 func (u *user) backUp() {

@@ -41,9 +41,10 @@ func TestMain(m *testing.M) {
 		os.Args = slices.Delete(os.Args, i, i+1)
 		cli.Runners[config.Replica] = ledger.RunWith(ledger.Options{OldMachinesOff: true})
 	}
+	cli.Now = func() time.Time { return time.Now().Add(shift) }
 	for role, run := range cli.Runners {
 		cli.Runners[role] = func(ctx context.Context, c *config.Node, w node.World) error {
-			w.Now = func() protocol.Instant { return protocol.InstantOf(time.Now().Add(shift)) }
+			w.Now = func() protocol.Instant { return protocol.InstantOf(cli.Now()) }
 			return run(ctx, c, w)
 		}
 	}
@@ -88,7 +89,7 @@ func check(err error) {
 
 func eachFixture(t *testing.T, test func(t *testing.T, archive string)) {
 	archives := must(filepath.Glob("testdata/*.tar.gz"))
-	if len(archives) < 2 {
+	if len(archives) < 4 {
 		t.Fatalf("the fixtures are missing: %v", archives)
 	}
 	for _, archive := range archives {

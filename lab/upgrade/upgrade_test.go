@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -63,6 +62,9 @@ func TestABackupOfAnEarlierReleaseCanBeRestored(t *testing.T) {
 					args = append(args, backup)
 				}
 				t.Log(run(t, u.Executable, u.Dir, args...))
+				if said, err := u.command("check", u.config(ledger+"/0")); err != nil { // The universal escrows in a backup are no bar.
+					t.Errorf("the restored %s would not start: %s", ledger, said)
+				}
 			}
 		})
 		for account := range u.Tokens { // A restore ends them.
@@ -83,11 +85,21 @@ func (u *user) has(node, folder string) bool {
 	return must(files.Exists(vfs.Default, u.Path(node, folder)))
 }
 
-// The backups and archives verify, later backups go on from them, and the notary is restored from its own.
+// The backups and archives verify, later backups go on from them, and a notary that is restored from its own catches up.
 func TestTheBackupsAndArchivesOfAnEarlierReleaseStayInUse(t *testing.T) {
 	slow.Test(t)
-	dir := t.TempDir()
-	u := &user{T: t, record: unpack("testdata/4ac16274.tar.gz", dir), Network: must(local.Open(dir))}
+	for _, release := range []string{"4ac16274", lastRelease} { // Before those, a backup was a copy of the folder, and there were no archives.
+		t.Run(release, func(t *testing.T) {
+			t.Parallel()
+			u := open(t, "testdata/"+release+".tar.gz", 10*time.Second, (*user).useBackupsAndArchives)
+			u.readsAreUnchanged(func(read) bool { return true })
+			run(t, u.Executable, u.Dir, "admin", "wait", "--timeout", patience.String(), u.config("oslo"))
+		})
+	}
+}
+
+func (u *user) useBackupsAndArchives() {
+	t, dir := u.T, u.Dir
 	verifyArchive := []string{"archive", "verify"}
 	for _, n := range u.Nodes() {
 		verifyArchive = append(verifyArchive, "--trust", u.Directory.Member(n.Name).Identity().String())
@@ -104,6 +116,9 @@ func TestTheBackupsAndArchivesOfAnEarlierReleaseStayInUse(t *testing.T) {
 			run(t, u.Executable, dir, "notary", "restore", settings, backup)
 		}
 		if backedUp[n.Role] != "" {
+			if len(must(filepath.Glob(filepath.Join(data, "archive", "[^.]*")))) == 0 {
+				t.Errorf("set-up: the archive of %s is empty", n.Name)
+			}
 			run(t, u.Executable, dir, append(verifyArchive, filepath.Join(data, "archive"))...)
 		}
 	}
@@ -141,7 +156,8 @@ func (u *user) confirmGrants() {
 	}
 }
 
-// open follows the changelog's steps, some time after a fixture was stopped.
+// open follows the changelog's steps, some time after a fixture was stopped. Nothing can drain that, so until its
+// universal escrows have expired each replica must refuse, and is then told to go on.
 func open(t *testing.T, archive string, after time.Duration, first ...func(*user)) *user {
 	dir := t.TempDir()
 	u := &user{T: t, record: unpack(archive, dir), Network: must(local.Open(dir))}
@@ -153,15 +169,21 @@ func open(t *testing.T, archive string, after time.Duration, first ...func(*user
 			settings = strings.Replace(settings, "open_payments = true", "open_payments = true\nprivate_wallets = true", 1)
 			check(os.WriteFile(path, []byte(settings), 0o600))
 		}
-		run(t, u.Executable, dir, "check", path)
+	}
+	stillHeld := after < heldFor
+	u.runAt(u.Stopped.Add(after))
+	for _, n := range u.Nodes() {
+		if stillHeld && n.Role == config.Replica {
+			u.wantRefusal(n.Name)
+		} else if said, err := u.command("check", u.config(n.Name)); err != nil {
+			t.Fatalf("the check of %s gives %v: %s", n.Name, err, said)
+		}
 	}
 	for _, step := range first {
 		step(u)
 	}
-	u.shift = time.Until(u.Stopped.Add(after))
-	u.Launch = func(_ string, cmd *exec.Cmd) error {
-		cmd.Env = append(cmd.Env, clockShift+"="+u.shift.String(), "GORACE=atexit_sleep_ms=0")
-		return nil
+	if stillHeld {
+		u.runAt(u.Stopped.Add(after), anyway)
 	}
 	t.Cleanup(u.noNodeComplained)
 	ctx, cancel := context.WithTimeout(t.Context(), patience)

@@ -48,15 +48,21 @@ func (u *user) pay(o client.Order) client.Payment {
 	return must(u.as(o.Sender).Pay(u.Context(), o))
 }
 
+// paymentURL is in the form that every release knows, which the client's is not.
+func (u *user) paymentURL(sender, key string) string {
+	return u.api(sender) + "/v1/accounts/" + sender + "/payments/" + url.PathEscape(key)
+}
+
 func (u *user) ends(key string, want client.State) {
 	u.Helper()
 	o := u.Orders[key]
 	var p client.Payment
-	eventually(u.T, key+" ends", func() (err error) {
-		if p, err = u.as(o.Sender).Payment(u.Context(), o.Sender, key); err == nil && !p.State.Final() {
-			err = fmt.Errorf("it is %s", p.State)
+	eventually(u.T, key+" ends", func() error {
+		a := u.send("GET", u.paymentURL(o.Sender, key), nil, func(h http.Header) { h.Set("Authorization", "Bearer "+u.Tokens[o.Sender]) })
+		if json.Unmarshal(a.body, &p) != nil || !p.State.Final() {
+			return fmt.Errorf("%d: %s", a.status, a.body)
 		}
-		return err
+		return nil
 	})
 	if p.State != want {
 		u.Errorf("%s ended %s (%v), and not %s", key, p.State, p.Failure, want)
