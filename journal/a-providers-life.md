@@ -43,11 +43,11 @@ Only what [the guide](../docs/guides/reconciling.md) says: an order that ended u
 Such a payment may be made again under its key, and is then announced again, as a new one. Nothing tells an endpoint that the first was lost.
 It repeats a holder's deposits before its withdrawals, and not in their order, because a payment that is put back takes whatever money is there.
 
-| Open bug | What is excused |
+| Bug or limit | What is excused |
 |---|---|
 | 2410 | The pooled end of a payment that is lost for good stays posted. The mirror must differ from the pool by exactly that. |
-| 2597 | A holder whose reopening is going to be lost has no payment across ledgers, and does nothing during the restore. |
-| 2991 | A universal payment within the ledger whose escrow is in the backup may turn from `paid` to `refunded`, if its wallet has lost its disks or may be late for the opening. |
+| 2597 | A holder whose beginning is going to be lost does nothing during the restore, and has no payment across ledgers unless it is pooled. Its history may then lack just what the repeated closing has listed. |
+| 2991 | A universal payment within the ledger whose escrow is in the backup may turn from `paid` to `refunded`, if its wallet has lost its disks or may be late for the opening. It must have been listed as `in_doubt`. |
 
 A universal payment that is refunded as `stalled` at a restore may have reached its receiver (2408). The suspense account may pay for nothing else.
 

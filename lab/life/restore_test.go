@@ -65,6 +65,7 @@ func (c *plan) restore(p *provider) {
 		mend()
 		together(c.world, []func(){
 			func() { p.recover(earlier) },
+			p.endDoubts, // The provider's questions about those orders wait for the operator.
 			func() {
 				if c.awaitAll(); c.harsh {
 					c.sleep(stumbleAt)
@@ -114,6 +115,9 @@ func (p *provider) takeStock(moves []*move) (lost []*move) {
 		if now.State == client.Paid || paid && now.ID == m.id && !p.mayLapse(m) {
 			p.hear(m, now)
 			continue
+		}
+		if paid && now.ID == m.id && !p.listedInDoubt(m) {
+			p.breach("%v is now %q, and was never listed as in doubt", m, now.State)
 		}
 		if m.forgotten++; paid {
 			lost = append(lost, m)
@@ -226,7 +230,9 @@ func (p *provider) lookBack() {
 	p.settleBreaks()
 }
 
-type aBreak struct{ ID, Kind, Payer, Payee string }
+type aBreak struct{ ID, Kind, Payment, Payer, Payee string }
+
+func inDoubt(b aBreak) bool { return b.Kind == "in_doubt" }
 
 type breaks struct {
 	Open, Finished bool
@@ -243,7 +249,7 @@ func (p *provider) breaks() (r breaks) {
 func (p *provider) awaitBreaks(what string, done func(breaks) bool) {
 	p.until(what, func(context.Context) error {
 		r := p.breaks()
-		if r.Finished && slices.ContainsFunc(r.Breaks, func(b aBreak) bool { return b.Kind == "in_doubt" }) {
+		if r.Finished && slices.ContainsFunc(r.Breaks, inDoubt) {
 			_, _ = p.relay("ledger settle %s --dismiss --in-doubt", p.ledger) // If that fails they are listed again.
 		}
 		if !done(r) {
@@ -252,6 +258,16 @@ func (p *provider) awaitBreaks(what string, done func(breaks) bool) {
 		}
 		return nil
 	})
+}
+
+func (p *provider) endDoubts() {
+	p.awaitBreaks("ending what is in doubt", func(r breaks) bool { return r.Finished && !slices.ContainsFunc(r.Breaks, inDoubt) })
+}
+
+func (p *provider) listedInDoubt(m *move) bool {
+	var r breaks
+	p.check(json.Unmarshal(p.operate("ledger breaks %s --closed --json", p.ledger), &r))
+	return slices.ContainsFunc(r.Breaks, func(b aBreak) bool { return inDoubt(b) && b.Payment == m.id })
 }
 
 // settleBreaks leaves those that are blocked to mend themselves, since every payer has been given its money again.
