@@ -2,6 +2,7 @@ package attacks_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,10 +13,10 @@ import (
 // Nobody attacks. A payroll's receivers simply do not answer.
 func TestManyPaymentsWithOneDeadlineAreRefundedInTime(t *testing.T) {
 	bugs.Open(t, 3426, bugs.Sometimes)
-	const payments, accounts = 25_000, 10
-	n := start(t, spec)
+	const payments, accounts = 25_000, 100
+	n := start(t, strings.ReplaceAll(spec, `"customers": 10,`, `"customers": 100,`))
 	ctx, a := t.Context(), must(n.Client("A"))
-	deadline := time.Now().Add(2 * time.Minute)
+	deadline := time.Now().Add(time.Minute)
 	events := must(a.Follow(ctx, client.Now))
 	defer events.Close()
 	for first := 0; first < payments; first += 250 {
