@@ -64,7 +64,7 @@ func TestAnOperatorEndsWhatIsInDoubt(test *testing.T) {
 	t.run("relay ledger breaks A", "There are no open breaks")
 	t.await("relay balance A:1 --json", "999900")
 	t.await("relay balance A:2 --json", "1000100")
-	t.await("relay status A:1 first", "it is not yet known what became of this key") // K1 may still hide some.
+	t.expect(1, "relay status A:1 another", "it is not yet known what became of this key") // K1 may still hide some.
 	t.check(n.Start("K1"))
 	t.await("relay status A:1 first --json", "lost_in_restore")
 }

@@ -153,3 +153,33 @@ func TestAPaidPaymentWithinOneLedgerIsListedAfterARestoreAndPaidAtMostOnce(t *te
 		})
 	}
 }
+
+// The order cannot be ended while its key is in doubt. Its connector then returns, with or without a proof, and nobody repeats the order.
+func TestAnOrderThatIsDismissedWhileItsKeyIsInDoubtEndsOnceItsConnectorReports(t *testing.T) {
+	for action, want := range map[workload.Action]client.State{workload.Decline: client.Refunded, workload.Accept: client.Paid} {
+		attack(t, func(d *disaster) {
+			o, c0 := d.send(time.Second, client.Universal, action, 20*time.Second), d.named["c0"]
+			o.Receiver = "B:1"
+			d.lose("A", 1500*ms, 4*time.Second, time.Second)
+			d.at(4*time.Second, func() { c0.kill(kept) })
+			d.at(4500*ms, func() { startEmpty(d.named["A/wallet"]); startEmpty(d.named["B/wallet"]) })
+			d.runUntil(d.now.Add(10 * time.Second))
+			d.do("A", &protocol.Waive{Era: d.do("A", &protocol.GetBreaks{}).Body.(*protocol.Breaks).Era, Connector: "c0"})
+			d.runUntil(d.now.Add(time.Second))
+			o.answer = nil
+			d.do("A", &protocol.Settle{Break: d.doubts("A")[0].ID(), Dismiss: true})
+			if d.runUntil(d.now.Add(5 * time.Second)); o.answer != nil {
+				t.Fatalf("it has ended as %s, though c0 may show that it was paid", o.answer.State)
+			}
+			c0.start()
+			d.runUntil(d.now.Add(5 * time.Second))
+			for _, x := range d.do("A", &protocol.GetBreaks{}).Body.(*protocol.Breaks).Breaks {
+				d.fundFor("A", x)
+				d.do("A", &protocol.Settle{Break: x.ID()})
+			}
+			if d.runUntil(d.now.Add(5 * time.Second)); o.answer == nil || o.answer.State != want {
+				t.Errorf("after %v it ends as %+v", action, o.answer)
+			}
+		})
+	}
+}

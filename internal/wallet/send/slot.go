@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// voidAgain is how often a payment tries to end, while our ledger has no space for that.
+	// voidAgain is how often a payment tries to end, while our ledger has no space for that, or doubts its key.
 	voidAgain = time.Second
 	shortFor  = 10 * voidAgain
 	// maxRecalls is how often one tries while that needs the archive.
@@ -174,7 +174,8 @@ func (s *Sender) voided(p *payment, r *protocol.Reply) {
 	}
 	// An order that was taken must still end unasked. Nor may we forget Locks that have left, unless mayPredate
 	// would tell a repeat of them. Its callers wait for that end, since an error would say that nothing has changed.
-	if r.Refusal == protocol.DiskFull && (p.saved != nil || p.unattended || p.keeping >= writing || p.Locked && !s.mayPredate(p)) {
+	// So must one that has made an attempt, and whose key a restore has left in doubt.
+	if r.Refusal == protocol.Unavailable && p.previous != nil || r.Refusal == protocol.DiskFull && (p.saved != nil || p.unattended || p.keeping >= writing || p.Locked && !s.mayPredate(p)) {
 		s.gate.Park(&p.place)
 		s.after(voidAgain, p)
 		return
