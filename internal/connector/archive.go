@@ -34,6 +34,7 @@ func (c *Connector) Recall(disk vfs.FS) {
 	stagger := time.Duration(c.config.Key.Public()[0]) * archiveEvery / 256
 	c.archive = archive{disk: disk, due: c.now.Add(archiveEvery/2 + stagger/2)}
 	c.prices.Recall(c.now, disk)
+	c.reconciler.Signatures.Open(disk, c.dataPath("signatures-paid"))
 	for _, ledger := range c.venues.recall(disk, c.config) {
 		c.trade(c.open(ledger))
 	}

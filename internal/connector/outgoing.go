@@ -19,6 +19,9 @@ func (c *Connector) outgoingChanged(a *account, e *protocol.Escrow, payment prot
 	case !forwarded || !f.decides():
 		a.noteOutgoing(e.Key, lockedIn(e, payment))
 	}
+	if a.chosen && e.State == protocol.Executed {
+		c.reconciler.PaidOut(e, payment)
+	}
 	if forwarded {
 		c.slotFilled(f, e, payment)
 	} else {

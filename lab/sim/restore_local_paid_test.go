@@ -8,13 +8,35 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/wallet/customer"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/workload"
 )
 
+// Only a connector has the signature. It cannot date that, so the sender's operator must agree to the charge, as the audit's does.
 func TestAPaidPaymentOverTwoRestoredLedgersOutlastsARestartOfBothWallets(t *testing.T) {
-	bugs.Open(t, 2991, bugs.Always)
-	wantPaidAfterTheBackups(t, []string{"AB"}, "A/wallet", "B/wallet")
+	for _, outage := range []time.Duration{time.Second, 2 * time.Minute} {
+		for _, route := range []string{"AB", "ABC"} {
+			d, counts := flight{ledgers: "ABC", answer: 2 * time.Second}.play(t, func(d *disaster) {
+				d.keepsFiles, d.orders[0].Receiver = true, route[len(route)-1:]+":2"
+				for _, id := range route {
+					d.lose(string(id), 2500*ms, 4*time.Second, outage)
+				}
+				d.at(4500*ms, func() {
+					for _, m := range d.all(config.Wallet) {
+						startEmpty(m)
+					}
+					for _, m := range d.all(config.Connector) {
+						m.kill(kept)
+						m.start()
+					}
+				})
+				d.runUntil(d.now.Add(outage + 30*time.Second))
+			})
+			told, answers := d.received[d.orders[0]], d.confirmed[d.orders[0]]
+			if len(answers) != 1 || counts["orders, paid"] != 1 || counts["confirmed payments with no surviving hop"]+counts["doubts ended"] > 0 || slices.Contains(told, client.Refunded) {
+				t.Errorf("over %s, after %v, the receiver has been told %v, and the run had %v", route, outage, told, counts)
+			}
+		}
+	}
 }
 
 func TestAPaidPaymentOutlastsARestoreOfAllItsLedgersWhileAWalletsDiskDoes(t *testing.T) {

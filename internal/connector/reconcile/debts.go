@@ -53,6 +53,7 @@ func (r *Reconciler) Recall(ledger string) {
 // Ready ends a round.
 func (r *Reconciler) Ready(now protocol.Instant) {
 	r.now = now
+	r.Signatures.Ready(now, r.out)
 	for _, d := range r.debtors {
 		switch {
 		case d.reading || d.due == 0:

@@ -88,6 +88,9 @@ func (a *audit) spans(e *protocol.Evidence) bool {
 }
 
 func (a *audit) check(h *hop, e *protocol.Evidence, page *protocol.Hops, done func()) {
+	if !a.madeUp(h) {
+		a.seekSignature(e)
+	}
 	switch {
 	case !e.Terms.Valid() || e.State != protocol.Prepared && e.State != protocol.Executed:
 		if !e.InDoubt {

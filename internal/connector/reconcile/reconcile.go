@@ -1,5 +1,5 @@
 // Package reconcile is a connector's part when a ledger has been restored. It reads the connector's hops from all its
-// ledgers, and has each that is missing on that one put back. It keeps nothing that the ledgers cannot show again: the
+// ledgers, and has each that is missing on that one put back. It needs nothing that the ledgers cannot show again: the
 // restored ledger asks until it is told that all is done, so a connector that restarts, even with no disk, begins anew.
 package reconcile
 
@@ -15,6 +15,7 @@ import (
 	"example.com/relay/internal/flow"
 	"example.com/relay/internal/ledgerclient"
 	"example.com/relay/internal/node"
+	"example.com/relay/internal/wallet/jotter"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -53,6 +54,8 @@ type Trader interface {
 
 // A Reconciler answers restored ledgers for one connector.
 type Reconciler struct {
+	Signatures jotter.Signatures // Of our universal payouts.
+
 	config  *config.Node
 	trader  Trader
 	out     *node.Outbox
@@ -86,6 +89,8 @@ func (r *Reconciler) Step(now protocol.Instant, from string, input any) {
 		if r.config.Network.Is(from, config.Replica) {
 			r.asked(r.config.Network.Member(from).Ledger, m)
 		}
+	case jotter.Done:
+		m()
 	case *protocol.Disclaim:
 		for _, a := range r.audits {
 			a.disclaimed(from, m)
@@ -120,6 +125,7 @@ func (r *Reconciler) asked(ledger string, m *protocol.Reconcile) {
 		slog.Warn("a ledger has been restored, so the payments that it may have lost are checked", "ledger", ledger, "lost_since", m.Kept.Time())
 		a = &audit{Reconciler: r, ledger: ledger, replays: map[uint64]*replay{}, silences: map[string]int{}, unproven: map[place]bool{}}
 		a.awaited, a.passed, a.watching = map[string]int{}, map[string]uint64{}, map[place]*hop{}
+		a.sought = map[protocol.PaymentID]bool{}
 		r.audits[ledger], r.tag = a, max(r.tag, uint64(r.now)) // An answer to an earlier process must match no tag.
 	}
 	a.step(m)
@@ -141,8 +147,10 @@ type audit struct {
 	silences    map[string]int    // By wallet.
 	passed      map[string]uint64 // The cursor up to which each ledger's settled hops have been read.
 	watched     []*hop
-	watching    map[place]*hop // The same.
-	overflowed  bool           // Some did not fit.
+	watching    map[place]*hop              // The same.
+	overflowed  bool                        // Some did not fit.
+	sought      map[protocol.PaymentID]bool // The signatures that we have looked for on our disk,
+	seeking     int                         // and how many of those searches are under way.
 	untraced    untraced
 	unproven    map[place]bool   // The hops for which there is only a forgotten ledger's word,
 	doubted     []string         // and the ledgers that had too many.
@@ -318,7 +326,7 @@ func (a *audit) report() {
 	if len(a.doubted) > 0 {
 		return
 	}
-	m := protocol.Reconciled{Era: a.ask.Era, Round: a.round, Finished: len(a.watched) == 0 && !a.overflowed && !a.provisional}
+	m := protocol.Reconciled{Era: a.ask.Era, Round: a.round, Finished: len(a.watched) == 0 && a.seeking == 0 && !a.overflowed && !a.provisional}
 	m.Provisional = a.provisional
 	if a.reported == nil || *a.reported != m {
 		a.reported, a.looked = &m, a.now

@@ -1,4 +1,4 @@
-// Package jotter keeps a wallet's latest records of some kind on its own disk, since they are needed only when its ledger is lost.
+// Package jotter keeps a wallet's or a connector's latest records of some kind on its own disk, since they are needed only when a ledger is lost.
 // Nothing waits for a write, so a disk that fails or hangs holds up no payment.
 package jotter
 

@@ -35,7 +35,11 @@ func (d *Desk) Changed(e *protocol.Escrow, payment protocol.PaymentID) {
 		if signature := d.witnessed.Get(payment); signature != (protocol.Signature{}) {
 			d.payAgain(e.Slot, payment, signature)
 		} else if first := e.Slot; predatesRestore(home, e) {
-			d.Signatures.seek(payment, func(signature protocol.Signature) { d.payAgain(first, payment, signature) })
+			d.Signatures.Seek(payment, func(signature *protocol.Signature) {
+				if signature != nil {
+					d.payAgain(first, payment, *signature)
+				}
+			})
 			d.askOthers(e, payment)
 		}
 	}
