@@ -62,7 +62,7 @@ func TestAClaimOfAnEscrowInDoubtDoesNotKeepItsConnectorOutOfUniversalMode(t *tes
 
 // Every copy of the signature is destroyed, so the earlier hops are refunded. The receiver's operator is told, and pays from its suspense account.
 func TestAReceiverWhosePaymentIsLostWithBothWalletsIsListedAndPaidOnce(t *testing.T) {
-	for _, loss := range [][2]string{{"AB", "B"}, {"ABC", "BC"}, {"ABCD", "CD"}} {
+	for _, loss := range [][2]string{{"AB", "B"}, {"ABC", "BC"}, {"ABCD", "CD"}, {"ABC", "AC"}} {
 		for _, outage := range []time.Duration{flightDeadline + time.Second, time.Minute} {
 			last := loss[0][len(loss[0])-1:]
 			_, counts := flight{ledgers: loss[0], lost: loss[1], answer: 100 * ms, down: 200 * ms, outage: outage}.play(t, func(d *disaster) {
@@ -83,7 +83,7 @@ func TestAReceiverWhosePaymentIsLostWithBothWalletsIsListedAndPaidOnce(t *testin
 					t.Errorf("%v for %v: the receiver ends with %d", loss, outage, d.available(last, "1"))
 				}
 			})
-			if counts["orders, refunded"] != 1 {
+			if counts["orders, paid"] != 0 {
 				t.Errorf("%v for %v: the run had %v", loss, outage, counts)
 			}
 		}
