@@ -1,10 +1,28 @@
 # 2408. The suspense account or a connector bears a universal payment whose hop expired during a restore
 
-- State: open
+- State: limit
 - Class: A
-- Takes: operator's act (restore)
+- Takes: a restore, with the sender's wallet down until its hop expires, or a connector that never reports
 - Found by: a review
-- Tests: `TestNobodyElseBearsAUniversalPaymentWhoseOriginIsDownThroughTheOutage`
+- Tests: `TestAPaymentWhoseOriginIsDownThroughTheOutageIsListedAndPaidOnce`, `TestAPaymentThatOnlyAQuietConnectorKnowsIsInTheLostWindowAndChargedAtMostOnce`
+
+**What the user sees, and what to do.** There are two cases.
+
+- A ledger in the middle of a universal route is lost, and the sender's wallet cannot claim its hop before that expires. The receiver keeps the payment, and the sender is refunded. The connector that paid lists an `unpaid` or `stranded` break, and the operator [settles it](../../docs/guides/reconciling.md#settle-the-breaks).
+- The sender's ledger loses a payment, and no connector on its route shows it. The sender has its money again, and the receiver keeps the payment, at that connector's cost. Nothing can be listed on that ledger, so `relay ledger restore` and `relay ledger breaks` name the lost window, and the latter names any connector that has not reported.
+  The key is held back until it does, or the operator waives unknown keys. If the connector reports and hides the payment, a repeat is a new order. The sender is still charged only once, and the receiver's first payment stays that connector's gift.
+
+**Why no system could do better.** The brief promises a universal connector its money "only while message and ledger-commit delays stay within the bounds". A ledger that commits nothing until a hop has expired is beyond any bound.
+
+1. Let nothing from the receiver's side reach the first ledger before the first hop's expiry, since the ledger between and the sender's wallet are both down.
+2. The first ledger sees the same whether the receiver signed or not.
+3. If it did not, the hop must be refunded at its expiry, or a silent firm could strand the sender's money. So it is refunded in both cases.
+4. The receiver was paid on a ledger that lost nothing. So somebody other than the sender bears the payment, and the most that can be done is to say who.
+
+More paths for the signature, such as those below, would make step 1 take more faults. They cannot rule it out, since the first ledger may itself be cut off.
+In the second case the brief lets a party that cheats or stalls split the hops "at its own expense", and nobody else loses. Every copy that the sender's side had is destroyed, and nobody can make a connector collect what it is owed.
+
+## History
 
 **How it showed.** This is item K8 of a review of 4ac16274, which read the journal and ran nothing. After a restore the suspense account or a connector bears a universal payment whose surviving hop expired during the outage, and a payment is gone if its sender's ledger lost it and the connectors keep quiet.
 

@@ -1,15 +1,18 @@
 # 2684. A receiver that was told `paid` is not paid after a restore, if its sender's wallet misses the signature too
 
-- State: open
+- State: limit
 - Class: A
 - Takes: a restore, after the receiver's ledger and its wallet's disk are destroyed, and the origin and the connectors have lost the signature too
 - Found by: a review
-- Tests: `TestAReceiverKeepsAPaymentThoughBothWalletsDieWithItsLedger`
+- Tests: `TestAReceiverWhosePaymentIsLostWithBothWalletsIsListedAndPaidOnce`
 
 **How it shows.** It is what remains of bugs 2401 and [2800](2800-a-restarted-origin-has-no-spare.md). The last hop executes, and its receiver is told. Before the signature has reached a ledger that survives,
 every replica of the last ledger is destroyed with its wallet's disk, and the origin and the connectors lose their memory. The surviving hops are refunded. A spare that is still on the wire is lost in the same way, and an origin needs two looks to [notice a silent site](2669-spare-unused-when-a-site-goes-silent.md).
 
-**What was tried.** The part in which the receiver's wallet survives could be fixed, and is bug 2800. In the rest, the payment cannot be put back on every hop, for this reason.
+**What the user sees, and what to do.** The receiver's ledger lists the lost hop as `in_doubt`, with the payment's ID, the customer and the amount. Its operator finds `paid` in its own records, and [has the suspense account pay](../../docs/guides/reconciling.md#end-what-is-in-doubt), which happens at most once.
+The sender's wallet lists it from its refunded first hop, and the last connector from its refunded incoming one. If the restores have lost both of those too, any hop that is left has its next ledger list it. If none is left, the restore names the lost window.
+
+**Why no system could do better.** A majority of the last ledger's disks is destroyed, with every other copy of the signature, and that ledger commits nothing until every hop has expired. The brief excepts both. The part in which the receiver's wallet survives could be fixed, and is bug 2800. In the rest, the payment cannot be put back on every hop, for this reason.
 
 1. Let the receiver's side send whatever it likes to other firms before its hop executes, and wait until that is saved. Take two runs that are the same until its `Claim` is about to commit.
 2. In the first, the claim commits, the receiver reads its balance, and the site is destroyed before any later message leaves it.
@@ -33,6 +36,5 @@ An outcome that is safe elsewhere before any hop shows it is what notaries give,
 **What was built then.** The receiver's wallet keeps its signatures [on its disk](2720-a-paid-local-payment-is-refunded.md), so it no longer loses them by a restart. `TestAReceiverKeepsAPaymentThoughBothWalletsRestartAsItsLedgerIsLost` fails without that.
 It does not help if that disk is lost, or its power within a second, or if only a standby is left, which is not sent the ledger's word.
 
-**Why neither list is a fix.** By steps 1 to 5 the sender is refunded, and no connector is out of pocket. So the receiver can be paid only with the operator's money, and the loss moves and does not end.
-An intent would not even show who lost it: a wallet can save one and then decline. The list without intents names every offer that was open, and none of those that the origin had not reached can be told from the rest.
-Either would help an operator to look into a receiver's complaint. Neither was built.
+**Why the list is no fix.** By steps 1 to 5 the sender is refunded, and no connector is out of pocket. So the receiver can be paid only with the operator's money, and the loss moves and does not end.
+Intents were not built, since a wallet can save one and then decline. The list without them names every universal offer to that ledger that ran out in the lost window or the outage, and only the provider's own records can tell the paid ones from the rest.

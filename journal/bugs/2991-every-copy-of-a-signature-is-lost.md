@@ -1,19 +1,25 @@
-# 2991. A universal payment that was told `paid` is refunded if all its ledgers and all its wallets' disks are lost
+# 2991. A universal payment that was told `paid` is in doubt after a restore, if every copy of its signature is destroyed
 
-- State: open
+- State: limit
 - Class: A
-- Takes: a backup that is taken while the offer is open, a restore of each ledger on its route, and the loss of the memory and the disk of every node of both its wallets
+- Takes: a backup that is taken while the offer is open, a restore of each ledger on its route, and the loss of the signature by its wallets, its connectors and its sender
 - Found by: a review
-- Tests: `TestAPaidPaymentWithinOneLedgerIsNotRefundedAfterARestoreAndARestart`, `TestAPaidPaymentOverTwoRestoredLedgersOutlastsARestartOfBothWallets`
+- Tests: `TestAPaidPaymentWithinOneLedgerIsListedAfterARestoreAndPaidAtMostOnce`, `TestAPaidPaymentOverTwoRestoredLedgersOutlastsARestartOfBothWallets`, `TestAnOperatorEndsWhatIsInDoubt`
 
-**How it shows.** It is what remains of [2720](2720-a-paid-local-payment-is-refunded.md). The order ends as `refunded`, with the code `lost_in_restore`, which says that it may have been told `paid`.
+**How it showed.** It is what remains of [2720](2720-a-paid-local-payment-is-refunded.md). The order ended as `refunded`, with the code `lost_in_restore`, seconds after the ledger had opened.
 
-**Why no fix exists.** Take two runs that are the same until the backups. In one the receiver then accepts, and in the other it declines. Then every machine that took part loses all that it has had since.
-What is left is the same in both, so the payment ends in the same way in both, against the answer that was given in one.
-Only a party outside the payment that is told before the customers could tell them apart. That is a notary, and atomic mode does not have this bug.
+**What was fixed.** A review found that the first argument claimed too much, since a connector and the sender both have the signature.
 
-**The files are bounded,** which the argument does not cover. The same follows if the wallets lose their power within a second of the payment, or if the origin has paid over 600,000 universal payments since the backup.
+- Each connector now keeps its payouts' signatures in the file `signatures-paid`, and brings one back if its hop is frozen. The payment is then a `blocked` break, since a signature has no date and that connector gains by it. `relay ledger settle --all --unvouched` charges the sender, and every hop is paid.
+- A sender that was told `paid` has the receipt. `relay ledger settle --receipt` executes its escrow with that, on any route, and whatever has become of the nodes' files.
+- Nothing is refunded unasked, so there is time for both.
 
-**An independent review** finds the argument sound only if every machine that took part forgets, and the bug takes less than that.
-A connector takes part too, and has claimed with the signature. In the second test it keeps its process and its disk, so it could tell the two runs apart if it kept what it claims with. A customer that has saved its receipt could do so on any route.
-The power cut is not covered either, since a wallet could sync before it says `paid`. So no fix exists for a payment within one ledger whose receipt nobody kept. For the rest one is possible, and has not been tried.
+**What the user sees, and what to do.** If no copy is left, the escrow is listed as `in_doubt`, and the order stays `pending`. The operator [ends that](../../docs/guides/reconciling.md#end-what-is-in-doubt) from its own records: the suspense account pays the receiver, at most once, or nobody does. The sender is refunded, as `lost_in_restore`.
+Within one ledger that takes the loss of the ledger, of its wallet's copy and of the receipt. On a longer route it takes that of every ledger, both wallets' copies and every connector's too.
+
+**Why no system could do better.** Take two runs that are the same until the backups. In one the receiver then accepts, and in the other it declines. Then every party that took part loses all that it has had since.
+What is left is the same in both, so no rule can end the payment rightly in both. It can only say that it does not know. A party outside the payment that is told before the customers could tell them apart. That is a notary, and atomic mode does not have this limit.
+
+**A node's copy is lost more easily than its disk.** The files are synced once a second, and keep the latest 600,000 signatures or more. So a power cut within a second of the payment destroys a copy, as do that many later payments.
+A wallet could sync before it says `paid`. That would make its disk one more replica of the ledger, which every universal payment would wait for, and the same argument would hold for the loss of that one. The brief counts as saved what a majority of the ledger's replicas has, and that majority is destroyed here.
+The answer `paid` carries the receipt, so the sender has a copy that neither case touches.
