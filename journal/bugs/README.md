@@ -804,14 +804,14 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2405](2405-a-late-hop-exceeds-a-limit.md) | A | A grant's limit or a bill is exceeded by a hop that is put back after the ledger has opened | a review | fixed | `TestNothingFromBeforeARestoreIsUsedUntilItsPaymentsAreCounted` |
 | [2406](2406-a-starved-connector-loses.md) | A | An honest connector loses universal payments if it or a ledger is stalled for longer than the published bounds allow | a review | **open** | `TestAConnectorThatIsStarvedBeyondItsGapLosesNothing` |
 | [2407](2407-a-standby-gap-is-too-short.md) | A | A connector with a standby can miss a claim on a pair that the standby's file lacks | a review | fixed | `TestAWaitingNodeClaimsAtOnceOnAPairThatItsFileLacks` |
-| [2408](2408-a-hop-expires-during-a-restore.md) | A | The suspense account or a connector bears a universal payment whose hop expired during a restore | a review | **open** | `TestNobodyElseBearsAUniversalPaymentWhoseOriginIsDownThroughTheOutage` |
+| [2408](2408-a-hop-expires-during-a-restore.md) | A | The suspense account or a connector bears a universal payment whose hop expired during a restore | a review | limit | `TestAPaymentWhoseOriginIsDownThroughTheOutageIsListedAndPaidOnce` |
 | [2409](2409-refunded-turns-into-refused.md) | B | After a restore, a repeat of an order that was told `refunded` is told `refused` | a review | fixed | `TestAnOrderThatWasRefundedIsStillRefundedAfterARestore` |
 | [2410](2410-a-lost-payment-stays-posted.md) | A | A payment that a restore loses for good stays posted in a bank's core | a review | limit | `TestEveryPostingThatARestoreLosesIsListedAndMadeOnce` |
 | [2411](2411-reconciling-misses-hops.md) | A | Reconciling does not put back every hop that has a survivor | a review | fixed | `TestAPayoutOnAForgottenLedgerIsFound` |
 | [2412](2412-a-ledger-that-went-back-serves-on.md) | A | A ledger that has gone back serves on while all its witnesses are down, and a repeated order can then pay twice | a review | limit | `TestARepeatThatPaysWhileEveryWitnessIsDownIsListedOnceOneReturns` |
 | [2413](2413-escrows-of-a-wound-up-committee.md) | A | Atomic escrows that no member has decided stay locked if a wound-up committee has a silent member | a review | fixed | `TestAWoundUpCommitteeDecidesEveryPaymentThoughOneMemberIsSilent` |
 | [2414](2414-replay-after-an-unfinished-copy.md) | A | A replica that replays its log after an unfinished copy may apply a repeat differently from its peers | a review | fixed | `TestAnUnfinishedCopyDoesNotHideTheFirstRecordOfASlotThatIsFilledAgain` |
-| [2415](2415-a-final-answer-changes.md) | B | After a restore, `refunded` or `refused` can turn into `paid` with no waiver | a review | **open** | `TestAFrozenEscrowIsNotRefundedAndThenPaid` |
+| [2415](2415-a-final-answer-changes.md) | B | After a restore, `refunded` or `refused` can turn into `paid` with no waiver | a review | fixed | `TestAFrozenEscrowIsNotRefundedAndThenPaid` |
 | [2416](2416-a-return-finds-no-original.md) | B | A return is refused as `no_original` though its original was paid | a review | fixed | `TestAPaymentIsNotCalledUnknownWhileItsRecordMayBeOnItsWay` |
 | [2417](2417-a-restart-breaks-a-firm-quote.md) | B | A firm quote is broken by its connector's restart, or by the end of its pair's price | a review | fixed | `TestAFirmQuoteIsHonouredAfterItsConnectorRestarts` |
 | [2418](2418-a-restore-revives-credentials.md) | C | A restore brings ended tokens back | a review | **open** | `TestATwinThatIsFirstToARestoredLedgerDoesNotServe` |
@@ -909,7 +909,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2681](2681-a-shut-ledger-blames-a-connector.md) | B | Orders to a shut ledger end at once as `stalled`, and an honest connector is avoided | an independent trial | fixed | `TestAnOrderToAShutLedgerWaitsAndBlamesNobody` |
 | [2682](2682-a-local-offer-lapses-after-a-restore.md) | E | A universal offer within one ledger is refunded after a restore, though it has time left | an independent trial | fixed | `TestAUniversalOfferWithinOneLedgerGoesOnAfterARestore` |
 | [2683](2683-a-receiver-claims-an-earlier-hop.md) | A | A receiver's wallet that declines a universal payment can still have its sender charged | a review | fixed | `TestAReceiverThatDeclinesCannotClaimAnEarlierHop` |
-| [2684](2684-a-spare-signature-is-lost-too.md) | A | A receiver that was told `paid` is not paid after a restore, if its sender's wallet misses the signature too | a review | **open** | `TestAReceiverKeepsAPaymentThoughBothWalletsDieWithItsLedger` |
+| [2684](2684-a-spare-signature-is-lost-too.md) | A | A receiver that was told `paid` is not paid after a restore, if its sender's wallet misses the signature too | a review | limit | `TestAReceiverWhosePaymentIsLostWithBothWalletsIsListedAndPaidOnce` |
 | [2685](2685-a-local-offer-lapses-after-a-restart-too.md) | E | A universal offer within one ledger is refunded after a restore, if its wallet has restarted or has a standby | a review | **open** | `TestAUniversalOfferWithinOneLedgerGoesOnAfterARestoreAndARestart` |
 | [2686](2686-a-decline-with-its-ledger-down.md) | B | A declined payment ends with the wrong reason, if the word of that is lost and the receiver's ledger cannot show it | a review | fixed | `TestNoReasonIsMadeUpForADeclineThatNobodyCanShow` |
 | [2687](2687-senders-go-with-a-lost-key.md) | E | A wallet that loses its key file cannot show the senders and memos of earlier incoming payments, or return them | a review | fixed | `TestAWalletThatHasLostItsKeyStillKnowsItsSenders` |
@@ -1033,7 +1033,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2961](2961-a-lost-already-posted-is-told-as-declined.md) | B | A lost `already_posted` is told as `declined` | a review | fixed | `TestALostWordOfTheReceiversBankIsNotTakenForADecline` |
 | [2980](2980-an-old-forgery-in-the-lost-window.md) | A | A thief's forgery that an earlier release credited is credited again, if a restore after the upgrade loses it | a review | fixed | `TestWhatAnEarlierReleaseCreditedUnderEitherIDIsNotCreditedAgain` |
 | [2990](2990-a-price-lost-with-both-ledgers.md) | A | A lost payout is not made again if its connector has lost its disk and both its ledgers, and has raised the price | a review | limit | `TestAPayoutIsListedAndPaidOnceIfEveryCopyOfItsPriceIsLost` |
-| [2991](2991-every-copy-of-a-signature-is-lost.md) | A | A universal payment that was told `paid` is refunded if all its ledgers and all its wallets' disks are lost | a review | **open** | `TestAPaidPaymentWithinOneLedgerIsNotRefundedAfterARestoreAndARestart` |
+| [2991](2991-every-copy-of-a-signature-is-lost.md) | A | A universal payment that was told `paid` is in doubt after a restore, if every copy of its signature is destroyed | a review | limit | `TestAPaidPaymentWithinOneLedgerIsListedAfterARestoreAndPaidAtMostOnce` |
 | [3020](3020-a-thawed-notary-serves-beside-its-successor.md) | E | A notary that thaws goes on voting beside its successor | a review | **open** | `TestANotaryThatThawsBesideItsSuccessorEnds` |
 | [3021](3021-a-silent-members-yes-is-pruned.md) | A | An atomic payment stays settled on some hops and locked on the others, if its committee loses its log and a member is silent | a review | fixed | `TestAVerdictThatReachedOneHopSettlesThemAll` |
 | [3030](3030-an-old-corrupt-folder-stands-for-a-lost-log.md) | A | A log that was set aside long ago stands for one that is lost | a review | fixed | `TestALogThatWasSetAsideLongAgoDoesNotStandForOneThatIsLost` |
@@ -1062,7 +1062,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [3165](3165-a-currency-in-a-known-columns-heading.md) | B | A payroll with the heading "memo (amounts in USD)" is paid in KES | an independent trial | fixed | `TestACurrencyInTheHeadingOfAKnownColumnIsRead` |
 | [3166](3166-a-scale-in-figures-or-a-cell.md) | B | A payroll with the title "Wages (10³ KES)" is paid in units | an independent trial | fixed | `TestAScaleInFiguresOrInACellIsRefused` |
 | [3200](3200-a-grant-shows-its-limit-as-spent.md) | B | After a restore, a grant shows its whole limit as spent, though it has paid less | a review | fixed | `TestAGrantShowsNoSpentAmountThatARestoreHasMadeUnknown` |
-| [3220](3220-a-quote-forgets-a-connectors-limits.md) | B | A quote ignores the `largest` and `max_hold` of a connector that is down, if its wallet has not heard them | an independent trial | **open** | `TestAQuoteKeepsToTheLimitsOfAConnectorThatIsDown` |
+| [3220](3220-a-quote-forgets-a-connectors-limits.md) | B | A quote ignores the `largest` and `max_hold` of a connector that is down | an independent trial | fixed | `TestAQuoteKeepsToTheLimitsOfAConnectorThatIsDown` |
 | [3221](3221-an-old-price-after-two-takeovers.md) | A | After two takeovers and a restore, a connector pays out at a price that it had withdrawn | a review | fixed | `TestAPriceThatATakeoverEndedStaysEndedAfterAnother` |
 | [3240](3240-old-volume-in-a-widened-window.md) | B | After a restore with a widened window, a statement has a transfer that was given up if only the newer volume is moved away | a review | fixed | `TestAnOldVolumeDoesNotSpeakForAnUncommittedEndInAWidenedWindow` |
 | [3260](3260-a-cell-in-another-language.md) | B | A payroll's row with "pauni" in its memo or an ignored column is read as KES | a developer, by reading | fixed | `TestAPayrollWhoseCellNamesACurrencyInAnotherLanguageIsRefused` |
@@ -1072,25 +1072,37 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [3302](3302-a-blame-names-nobody.md) | B | A refunded order says that its receiver may have been paid, though the last ledger has just said no | the long tests | fixed | `TestTheLastLedgersWordCountsThoughTheDeadlinePassesOnItsWay` |
 | [3401](3401-a-waiting-order-never-asks-again.md) | B | An order that meets two passing obstacles never asks anybody again | an independent trial | fixed | `TestAWaitingOrderGoesOnWhenItsCausesHavePassedInAnyMixAndOrder` |
 | [3402](3402-slow-leader-clock-refuses-orders.md) | B | While a leader's clock is slow, its ledger refuses every order with a UUIDv7 key for good | an independent trial | fixed | `TestALeadersOwnClockDoesNotJudgeAKey` |
+| [3403](3403-a-quote-that-can-never-fit.md) | B | A quote names a connector that can never carry the amount | an independent trial | fixed | `TestOnAnIdleNetworkWhatIsQuotedCanBePaid` |
 | [3404](3404-backup-to-a-url.md) | B | A backup to a URL reports success, and lands in a local folder | an independent trial | fixed | `TestAURLIsNotTakenForAFolder` |
 | [3405](3405-a-transfer-to-itself.md) | B | The desk says that it has moved money to the account that it came from | an independent trial | fixed | `TestADeskMovesNoMoneyToItsOwnAccount` |
 | [3406](3406-a-flag-is-ignored.md) | B | "relay status" ignores --wallet | an independent trial | fixed | `TestStatusAsksTheWalletThatItIsGiven` |
 | [3407](3407-yen-gets-two-decimals.md) | B | A ledger of yen gets two decimal places for good, without a word | an independent trial | fixed | `TestALedgersScaleIsRightOrIsAskedFor` |
 | [3408](3408-times-without-a-zone.md) | B | The history shows local times with no zone, and the statement of that day is empty | an independent trial | fixed | `TestATimeThatIsShownCanBeGivenBack` |
+| [3409](3409-webhooks-paused-unnoticed.md) | B | One 410 pauses all webhooks for an hour, and the metric of what is owed stays 0 | an independent trial | fixed | `TestAWalletShowsWhatItRunsOutOf` |
 | [3410](3410-balancer-closes-an-event-source.md) | B | Behind the guide's own HAProxy, a short outage closes an `EventSource` for good | an independent trial | fixed | `TestAnEventSourceOutlivesAnOutageBehindTheGuidesProxies` |
 | [3411](3411-openapi-lacks-values.md) | B | The OpenAPI document lacks two actions, and most codes of failure | an independent trial | fixed | `TestTheDocumentHasEveryValueThatTheAPICanSend` |
 | [3412](3412-a-token-sent-in-the-clear.md) | C | "--wallet http://…" sends its token in the clear beyond loopback | an independent trial | fixed | `TestNoTokenLeavesTheMachineInTheClear` |
+| [3413](3413-logs-reader-stops-a-node.md) | D | A node dies when its log's reader goes, and stops when that stalls | an independent trial | fixed | `TestNoNodeIsStoppedByItsLogsReader` |
 | [3414](3414-api-behind-nginx.md) | B | Behind nginx, events are held back, and a paid payment is read as `not_found` | an independent trial | fixed | `TestEveryKeyAndNameComesThroughAProxy` |
 | [3415](3415-slow-line-unreadies-a-wallet.md) | D | A line to the leader that is slow, within its bound, makes a wallet fail its health check | an independent trial | fixed | `TestReadinessFollowsTheLedgersBounds` |
+| [3416](3416-feed-stops-unnoticed.md) | E | A price feed stops, and its pair is withdrawn with no log line, metric or alert | an independent trial | fixed | `TestAConnectorShowsWhatItRunsOutOf` |
+| [3417](3417-nobody-can-fund-a-connector.md) | E | No customer can pay into a connector's account | an independent trial | **open** | `TestACustomerCanFundAConnector` |
 | [3418](3418-a-line-of-totals-in-another-currency.md) | B | A payroll whose last line is "Total,500,USD" is paid in KES | an independent trial | fixed | `TestAPayrollIsNotPaidAgainstItsLineOfTotals` |
 | [3420](3420-the-console-misses-a-second-payment.md) | B | The console does not warn of a second, identical payment | an independent trial | fixed | `TestAnOrderLikeAnotherIsHeldBackAtEveryStageOfThatOne` |
 | [3421](3421-the-console-shows-what-is-not-so.md) | B | The console hides a connector that is down, a lost quorum and an account that it has opened | an independent trial | fixed | `TestACommitteeIsStillShownWhileNoMemberIsReady` |
 | [3422](3422-an-export-of-the-future.md) | B | An export from a day that has not begun opens with today's balances | an independent trial | fixed | `TestNoExportOpensAtATimeThatHasNotCome` |
+| [3423](3423-slow-answer-fails-other-payments.md) | E | One slow answer from a bank's core fails other payments | an independent trial | **open** | `TestOneSlowAnswerFromACoreFailsNoOtherPayment` |
+| [3424](3424-wrong-clock-keeps-its-post.md) | E | An active wallet or connector whose clock is an hour wrong fails its payments, and its standby does not take over | an independent trial | **open** | `TestAStandbyTakesOverFromANodeWhoseClockIsWrong` |
+| [3425](3425-unread-streams-fill-memory.md) | E | Event streams that the provider does not read fill its wallet's memory | an independent trial | fixed | `TestTheProvidersUnreadStreamsShareOneBound` |
+| [3426](3426-one-deadline-is-refunded-late.md) | E | Many atomic payments with one deadline are refunded late | an independent trial | **open** | `TestManyPaymentsWithOneDeadlineAreRefundedInTime` |
+| [3427](3427-open-payments-has-moved-on.md) | E | Open Payments lacks what clients of its newer versions expect | an independent trial | **open** | `TestWhatNewerClientsOfOpenPaymentsExpect` |
 | [3428](3428-customer-pages-the-provider.md) | E | Any customer can make `RelayPaymentsFailing` page its provider | an independent trial | fixed | `TestNoCustomersOrderPagesTheProvider` |
 | [3429](3429-hops-are-printed-without-their-states.md) | E | `relay pay` and the demo print no hop's state if one ledger is slow | an independent trial | fixed | `TestOneSilentLedgerDoesNotHideTheOtherHops` |
 | [3430](3430-the-console-gives-no-reasons.md) | E | The console does not say why a payment waits or an amount is wrong, and hides a standby and most of its map | an independent trial | fixed | `internal/console/browser/run` |
 | [3480](3480-no-hop-has-a-verdict.md) | A | An atomic payment stays locked if its committee has lost its log and cannot rule, and no hop has the verdict | a review | limit | `TestAVerdictThatNeedsASilentMembersPrunedYesWaitsForThatMember` |
+| [3500](3500-an-order-never-ends-after-a-waiver.md) | E | An order stays `pending` for good if it is refunded while a waiver has left its key in doubt | a review | fixed | `TestAnOrderThatIsDismissedWhileItsKeyIsInDoubtEndsOnceItsConnectorReports` |
 | [3540](3540-slow-clock-ends-the-lost-window-early.md) | A | A slow clock on the machine that restores a ledger ends its lost window too early | a review | fixed | `TestASlowClockAtARestoreDoesNotEndTheLostWindowEarly` |
 | [3560](3560-a-thiefs-deletions.md) | B | What a thief of a wallet's key deletes from its rows is gone | a review | limit | `TestAThiefsDeletionsAreListedAndPayNothingTwice` |
+| [3580](3580-a-fed-price-is-quoted-after-its-end.md) | B | A quote gives a fed price after it has ended, if its connector has hung | an independent trial | fixed | `TestAFedPriceIsNotQuotedAfterItsEndThoughItsConnectorHasHung` |
 
 <!-- lab/bugs/list ends here. -->
