@@ -169,16 +169,16 @@ func (u Unproven) text() string {
 // ReadUnproven returns what an archive's replica last found, but for volumes that have since been moved away.
 func ReadUnproven(disk vfs.FS, folder string) (Unproven, error) {
 	text, err := files.Read(disk, disk.PathJoin(folder, unprovenFile))
-	if words := strings.Fields(string(text)); err == nil && len(words) >= 2 {
-		gone := func(name string) bool {
-			there, err := files.Exists(disk, disk.PathJoin(folder, name))
-			return err == nil && !there
-		}
-		return Unproven{words[0], words[1], slices.DeleteFunc(words[2:], gone)}, nil
-	} else if errors.Is(err, fs.ErrNotExist) {
-		err = nil
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return Unproven{}, err
 	}
-	return Unproven{}, err
+	words := strings.Fields(string(text))
+	if len(words) < 2 {
+		return Unproven{}, nil
+	}
+	present, err := files.List(disk, folder)
+	gone := func(name string) bool { return !slices.Contains(present, name) }
+	return Unproven{words[0], words[1], slices.DeleteFunc(words[2:], gone)}, err
 }
 
 // Vouch gives the operator's word for them. The replica may be running, and then reads them at once.
