@@ -94,7 +94,9 @@ func (a *audit) checkReceipt(o *order, answer client.Payment) {
 func (a *audit) refused(o *order, refusal *client.Error) {
 	differs := func(other client.Order) bool { return other != o.asked[0] }
 	reused := refusal.Code == string(protocol.KeyReused) && slices.ContainsFunc(o.asked, differs)
-	if !reused && !o.dust {
+	// A wallet whose clock has been far out may leave a key free, and have the order sent again.
+	misdated := a.walletFor(o.Sender).farOut && refusal.Code == string(protocol.Unavailable) && len(o.slots) == 0
+	if !reused && !misdated && !o.dust {
 		a.breach("an order is safe to repeat", "%s: %v", o.Key, refusal)
 	}
 }

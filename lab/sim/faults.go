@@ -115,6 +115,7 @@ func (w *world) add(what string, d time.Duration, field func(*machine) *time.Dur
 }
 
 func (w *world) skewClock(d time.Duration, m *machine) (undo func()) {
+	m.farOut = m.farOut || d.Abs() > 10*time.Second
 	return w.add("on the clock", d, func(m *machine) *time.Duration { return &m.skew }, m)
 }
 

@@ -28,6 +28,7 @@ type machine struct {
 	lingering  *process // A connector's waiting core, for a while after it has taken over.
 	paused     bool
 	skew       time.Duration // Of its wall clock.
+	farOut     bool          // That has at some time been over 10 s.
 	slowByte   time.Duration // Added to a step for each byte of its input.
 	slowDisk   time.Duration // Added to every job.
 	slowCommit time.Duration // Added to a follower's acknowledgements.

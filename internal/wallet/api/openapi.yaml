@@ -885,6 +885,7 @@ components:
         - {const: insufficient_funds, description: "The sender's balance is too low."}
         - {const: overflow, description: "A balance would be larger than a ledger can hold."}
         # Of an order's terms.
+        - {const: clocks_differ, description: "The clock of a wallet or a connector was wrong for as long as the order could wait."}
         - {const: key_ahead, description: "The key is a UUIDv7 whose time is over 5 minutes ahead."}
         - {const: too_expensive, description: "Every route costs more than max_cost."}
         - {const: too_little, description: "After the fees, what is sent would deliver nothing, or less than min_amount."}

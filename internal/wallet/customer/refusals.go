@@ -55,6 +55,9 @@ const Halted protocol.Refusal = "halted"
 // KeyAhead is why an order fails whose key has a time that our ledger finds too far ahead.
 const KeyAhead protocol.Refusal = "key_ahead"
 
+// ClocksDiffer is why an order ends that has waited in vain for some party's clock to be put right.
+const ClocksDiffer protocol.Refusal = "clocks_differ"
+
 // ReasonUnknown is why an order ends that was refunded early, if nobody who knows the cause can be asked.
 const ReasonUnknown protocol.Refusal = "reason_unknown"
 
@@ -72,6 +75,7 @@ var explanations = map[protocol.Refusal]string{
 	protocol.AccountFrozen:      "the account is frozen, and only its provider can lift that",
 	Halted:                      "was restored from a backup while the order was under way",
 	KeyAhead:                    "the key is a UUIDv7 whose time is over 5 minutes ahead: correct the clock that made it, and use a new key",
+	ClocksDiffer:                "has a clock that differs from the ledgers' time",
 	NotApproved:                 "the sender's provider has not approved the payment",
 	TooLittle:                   "after the fees, what is sent would deliver nothing, or less than min_amount",
 	PriceMoved:                  "prices have moved since the quote: ask for another",

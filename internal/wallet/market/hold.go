@@ -2,6 +2,7 @@ package market
 
 import (
 	"slices"
+	"time"
 
 	"example.com/relay/protocol"
 )
@@ -41,6 +42,14 @@ func (m *Market) overHold(p *Plan, o *Order, mode protocol.Mode, deadline protoc
 }
 
 func (m *Market) holdsUntil(e *Edge, end protocol.Instant) bool {
-	l := e.Connector.binding()
-	return l == nil || l.Hold == 0 || end.Sub(m.now) <= l.Hold
+	hold, told := Hold(e)
+	return !told || end.Sub(m.now) <= hold
+}
+
+// Hold is the longest that an edge's connector will have its money locked, if it has told us.
+func Hold(e *Edge) (_ time.Duration, told bool) {
+	if l := e.Connector.binding(); l != nil {
+		return l.Hold, l.Hold != 0
+	}
+	return 0, false
 }

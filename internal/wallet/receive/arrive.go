@@ -52,11 +52,11 @@ func (r *Receiver) proposable(origin string, terms *protocol.Terms, d *protocol.
 	if !r.letters.IsFrom(origin, d) || terms.Details != d.Digest() {
 		return protocol.BadTerms
 	}
-	return r.acceptable(terms, d, expiry)
+	return r.acceptable(terms, d, expiry, r.now)
 }
 
-// acceptable checks a payment whose details are genuine.
-func (r *Receiver) acceptable(terms *protocol.Terms, d *protocol.Details, expiry protocol.Instant) protocol.Refusal {
+// acceptable checks a payment whose details are genuine, as of some time. An escrow has its ledger's, since our own clock may be wrong.
+func (r *Receiver) acceptable(terms *protocol.Terms, d *protocol.Details, expiry, at protocol.Instant) protocol.Refusal {
 	switch {
 	case terms.Check() == protocol.Unsupported:
 		return protocol.Unsupported
@@ -64,7 +64,7 @@ func (r *Receiver) acceptable(terms *protocol.Terms, d *protocol.Details, expiry
 		return protocol.WrongReceiver
 	case terms.Mode == protocol.Universal && expiry.Sub(terms.Deadline) < r.home.Ledger.Bounds().Worst():
 		return protocol.TooLittleTime
-	case terms.Deadline.Sub(r.now) > customer.MaxDeadline+time.Minute:
+	case terms.Deadline.Sub(at) > customer.MaxDeadline+time.Minute:
 		return protocol.TooMuchTime
 	}
 	return r.market.Check(terms)
@@ -138,7 +138,7 @@ func (r *Receiver) assess(o *offer) (believed bool, _ protocol.Refusal) {
 	case r.config.Network.Compromised(r.market.Charter(o.terms().Committee)): // The sender will withdraw it.
 		return true, protocol.Revoked
 	}
-	return true, r.acceptable(o.terms(), &o.Details, o.escrow.Expiry)
+	return true, r.acceptable(o.terms(), &o.Details, o.escrow.Expiry, max(r.now, o.escrow.PreparedAt))
 }
 
 // spokenFor reports whether a payment has an escrow already, or our decline.

@@ -72,7 +72,7 @@ func (s *Sender) afterCheck(t ticket, why failure) {
 	case passing(why.Refusal) && p.check != checkCore: // The core has been asked again already.
 		s.await(p, why)
 	default:
-		s.close(p, why)
+		s.refuse(p, why)
 	}
 }
 

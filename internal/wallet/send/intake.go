@@ -87,7 +87,14 @@ func (s *Sender) order(in *client.Order, e *entry, wt waiter) (refusal *client.E
 		if !attended {
 			return halt.Refusal
 		}
-		s.onlyRepeat(in.Sender, wt, halt.Refusal)
+		s.onlyRepeat(in.Sender, wt, refusing(halt.Refusal))
+		return nil
+	case p == nil && s.tooFar(o):
+		if !attended {
+			return refuseTooFar()
+		}
+		deadline := o.Deadline
+		s.onlyRepeat(in.Sender, wt, func(done func(*client.Error)) { s.judgeTooFar(deadline, done) })
 		return nil
 	case p == nil:
 		if refusal := s.readFees(); refusal != nil {
@@ -104,7 +111,7 @@ func (s *Sender) order(in *client.Order, e *entry, wt waiter) (refusal *client.E
 			s.gate.Favour(&p.place, o.Receiver.Ledger)
 		}
 	case p.Order != *o && p.saved == nil && attended:
-		s.onlyRepeat(in.Sender, wt, failure{Refusal: protocol.KeyReused}.explain()) // This one may be the key's true owner, paid long ago.
+		s.onlyRepeat(in.Sender, wt, refusing(failure{Refusal: protocol.KeyReused}.explain())) // This one may be the key's true owner, paid long ago.
 		return nil
 	case p.Order != *o:
 		return failure{Refusal: protocol.KeyReused}.explain()
@@ -121,13 +128,14 @@ func (s *Sender) order(in *client.Order, e *entry, wt waiter) (refusal *client.E
 }
 
 // onlyRepeat answers an order that cannot be taken as a new one, with what our ledger has under its key.
-func (s *Sender) onlyRepeat(sender string, wt waiter, ifNew *client.Error) {
+func (s *Sender) onlyRepeat(sender string, wt waiter, ifNew func(done func(*client.Error))) {
 	o, done := *wt.order, wt.tell
 	failed := func(none client.Payment, refusal *client.Error) {
 		if customer.RefusalOf(refusal) == protocol.NotFound {
-			refusal = ifNew
+			ifNew(func(refusal *client.Error) { done(none, refusal) })
+		} else {
+			done(none, refusal)
 		}
-		done(none, refusal)
 	}
 	s.find(sender, o.Key, failed, func(e *protocol.Escrow, n *note) {
 		if view := s.outgoing(e, n); n.Order == o {
@@ -139,4 +147,8 @@ func (s *Sender) onlyRepeat(sender string, wt waiter, ifNew *client.Error) {
 			done(client.Payment{}, failure{Refusal: protocol.KeyReused}.explain())
 		}
 	})
+}
+
+func refusing(refusal *client.Error) func(func(*client.Error)) {
+	return func(done func(*client.Error)) { done(refusal) }
 }

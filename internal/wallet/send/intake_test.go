@@ -74,6 +74,12 @@ func (c *counter) find(at time.Duration, slots ...protocol.Escrow) {
 
 // refuseAll has the ledger void the slots that the last round asked it to, and returns them.
 func (c *counter) refuseAll(at time.Duration) (slots []protocol.Escrow) {
+	if questions := requests[*protocol.Probe](c); len(questions) > 0 { // The wallet checks its clock first.
+		for tag := range questions {
+			c.Step(clock.Add(at), "A/0", &protocol.Reply{Tag: tag, Body: &protocol.Sighting{Now: clock.Add(at)}})
+		}
+		c.At(at)
+	}
 	for _, void := range requests[*protocol.Void](c) {
 		slots = append(slots, protocol.Escrow{Prepare: protocol.Prepare{Slot: void.Slot, Note: void.Note}, State: protocol.Voided})
 	}

@@ -48,7 +48,7 @@ func TestTheLastLedgersWordCountsThoughTheDeadlinePassesOnItsWay(t *testing.T) {
 	c.Step(c.now, "B/0", &protocol.Leading{Term: 1})
 	c.enter(p, refunded)
 	p.pursue()
-	p.heldFrom, p.refundedAt = clock, clock
+	p.heldFrom, p.refundedAt = clock, p.Deadline.Add(-time.Second)
 	c.abandon(p)
 	c.At(left - 30*time.Millisecond)
 	for tag := range requests[*protocol.Probe](c) {

@@ -146,9 +146,9 @@ func TestAnOrderThatIsRefusedForGoodSaysSoWhateverElseHasPassed(t *testing.T) {
 		if first.how == protocol.OK {
 			refuser = "honest"
 		}
-		unwell[refuser] = spell{protocol.TooMuchTime, 0, forEver}
+		unwell[refuser] = spell{protocol.NoSuchPair, 0, forEver}
 		p, command, at := endure(t, unwell, lastAnswersFirst)
-		if _, ends := command.(*protocol.Void); !ends || p.Failure != (failure{protocol.TooMuchTime, refuser}) || at > max(first.to, second.to, receiver.to)+waitTime/2 {
+		if _, ends := command.(*protocol.Void); !ends || p.Failure != (failure{protocol.NoSuchPair, refuser}) || at > max(first.to, second.to, receiver.to)+waitTime/2 {
 			t.Errorf("with %v (the last answers first: %v), it sends %T after %v: %+v", unwell, lastAnswersFirst, command, at, p.Failure)
 		}
 	})

@@ -76,8 +76,6 @@ func (s *Sender) parse(in *client.Order) (order, *client.Error) {
 	case !in.Deadline.IsZero() && o.Deadline <= 0:
 		// Zero would pass for no deadline. The year 0 in some zones is one that JSON cannot say, and would spoil the provider's events.
 		return o, customer.Refuse(protocol.Malformed, "the deadline must be after the start of 1970")
-	case o.Deadline.Sub(s.now) > customer.MaxDeadline:
-		return o, customer.Refuse(protocol.TooMuchTime, "the deadline must be within %v", customer.MaxDeadline)
 	}
 	return o, nil
 }

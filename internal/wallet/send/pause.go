@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/protocol"
 )
 
@@ -24,7 +25,7 @@ type hesitation struct{ class, sender, stuckTo string }
 
 // passing reports whether the same question may get another answer in a moment.
 func passing(r protocol.Refusal) bool {
-	return r == protocol.Unavailable || r == protocol.LedgerSlow || r == protocol.NoCharter || r == protocol.Busy
+	return r == protocol.Unavailable || r == protocol.LedgerSlow || r == protocol.NoCharter || r == protocol.Busy || r == customer.ClocksDiffer
 }
 
 // lastChance is when a payment that begins to wait now must stop.
@@ -44,13 +45,17 @@ func (s *Sender) hesitate(p *payment, why failure) {
 		s.await(p, why)
 	} else {
 		s.doubt(p)
-		s.close(p, why)
+		s.refuse(p, why)
 	}
 }
 
 // await has a payment look again later, or ends it for some reason if it has no time for that.
 func (s *Sender) await(p *payment, why failure) {
 	s.doubt(p)
+	s.byBothClocks(p, why, func() { s.pause(p, why) })
+}
+
+func (s *Sender) pause(p *payment, why failure) {
 	if s.now >= p.giveUp {
 		s.close(p, why)
 		return

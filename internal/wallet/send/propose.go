@@ -362,6 +362,11 @@ func (s *Sender) answered(p *payment, q question, m *protocol.Answer) {
 		return
 	}
 	isReceiver := q.hop == len(p.Hops)-1
+	if s.disputesTime(p, q.hop, m.Refusal) {
+		m.Refusal = customer.ClocksDiffer
+	}
+	// There was time by our clock. If the peer's is right after all, the payment will end for the same reason.
+	passes := passing(m.Refusal) || m.Refusal == protocol.TooLittleTime
 	if isReceiver {
 		p.invited, p.welcome = s.now, m.Refusal == protocol.OK
 		s.noteStanding(p, m)
@@ -390,11 +395,15 @@ func (s *Sender) answered(p *payment, q question, m *protocol.Answer) {
 		p.failed = p.failed || q.hearsay && !isReceiver && q.listing != from.Listing() // Its own price may be lower.
 	case q.listing != from.Listing() && (p.rounds <= 2 || q.hearsay && p.rounds <= protocol.MaxHops):
 		// Its new terms crossed our question, so plan again by them. It cannot keep that up.
+	case isReceiver && passes:
+		s.release(p, nil)
+		s.await(p, p.Failure)
+		return
 	case isReceiver:
 		s.release(p, nil)
 		s.hesitate(p, p.Failure)
 		return
-	case passing(m.Refusal), from.Relisting():
+	case passes && suspect == nil, from.Relisting():
 		p.obstacles.add(from, away, p.Failure)
 	case suspect != nil:
 		p.setSuspect(suspect)

@@ -70,6 +70,10 @@ func (s *Sender) honours(o *order) protocol.Refusal {
 
 // CheckedQuote is Quote, but refuses one for an account that does not exist. Unless the order has a name to check, it does not need the receiver's wallet to answer, and says so if that has not.
 func (s *Sender) CheckedQuote(in client.Order, done customer.Answer[client.Quote]) {
+	if o := (order{Deadline: protocol.InstantOf(in.Deadline)}); !in.Deadline.IsZero() && s.tooFar(&o) {
+		s.judgeTooFar(o.Deadline, func(refusal *client.Error) { done(client.Quote{}, refusal) })
+		return
+	}
 	s.checkQuote(in, done, maxWakings, nil)
 }
 
@@ -177,6 +181,9 @@ func (s *Sender) price(in client.Order, misfits []misfit) (*note, *market.Plan, 
 	o, refusal := s.parse(&in)
 	if refusal = cmp.Or(refusal, s.readFees()); refusal != nil {
 		return nil, nil, refusal
+	}
+	if s.tooFar(&o) {
+		return nil, nil, refuseTooFar()
 	}
 	n, firm := s.newNote(&in, o), time.Duration(in.FirmMS)*time.Millisecond
 	mode, plan, why := s.market.Price(limits(&n), n.Deadline)

@@ -159,15 +159,18 @@ func (s *Sender) mayBePutBack(p *payment) bool {
 		era := s.ledgers.Of(ledger).Eras().Current()
 		return era.Restored() && p.heldFrom <= era.Began
 	}
-	return restored(p.Hops[0].Ledger) || s.now >= p.Deadline && restored(p.Hops[len(p.Hops)-1].Ledger)
+	return restored(p.Hops[0].Ledger) || s.mayHaveExpired(p) && restored(p.Hops[len(p.Hops)-1].Ledger)
 }
 
 // inDoubt reports whether a refunded attempt may have paid its receiver at the expense of a connector that was
 // too late to claim, for all that the last ledger has shown. That cannot be before the deadline, when nothing has expired.
 func (s *Sender) inDoubt(p *payment) bool {
 	explained := p.paid || p.unpaid || p.culprit != "" || p.outcome == protocol.Declined || p.outcome == protocol.UnknownAccount
-	return p.Mode == protocol.Universal && len(p.Hops) > 1 && !explained && s.now >= p.Deadline
+	return p.Mode == protocol.Universal && len(p.Hops) > 1 && !explained && s.mayHaveExpired(p)
 }
+
+// mayHaveExpired reports whether a refunded attempt's deadline has passed, by our clock or by our ledger's.
+func (s *Sender) mayHaveExpired(p *payment) bool { return max(s.now, p.refundedAt) >= p.Deadline }
 
 // endMayBeLost reports whether a refunded attempt may have been paid in a time that both its end ledgers have lost.
 func (s *Sender) endMayBeLost(p *payment) bool {
@@ -193,7 +196,7 @@ func (s *Sender) abandon(p *payment) {
 		if why.Refusal = customer.ReasonUnknown; s.mayRepeatLost(p) {
 			why.Refusal = customer.PossibleRepeat
 		}
-	case why.By == "" && !p.paid && s.now >= p.Deadline:
+	case why.By == "" && !p.paid && s.mayHaveExpired(p) && p.Deadline.Sub(p.refundedAt) <= clocksAgree: // Our clock alone cannot say so.
 		why.Refusal = protocol.DeadlinePassed
 	}
 	s.nextSlot(p)

@@ -56,6 +56,7 @@ type Sender struct {
 	}
 
 	diskFull protocol.Instant // When our ledger last refused a slot for want of space.
+	warned   protocol.Instant // When we last logged that our clock is wrong.
 
 	era       protocol.EraID // Of our ledger, as of the last round.
 	tagSecret protocol.Hash  // See tags.go.

@@ -29,7 +29,7 @@ func (s *Sender) prepare(p *payment, terms protocol.Terms) {
 	}
 	if s.outOfTime(p) {
 		s.release(p, nil)
-		s.close(p, s.whyLate())
+		s.refuse(p, s.whyLate())
 		return
 	}
 	if p.Hops[0].Expiry > p.Deadline.Add(limits(&p.note).MaxLock) { // However the plan was come by.
@@ -102,7 +102,7 @@ func (s *Sender) prepared(p *payment, r *protocol.Reply) {
 		s.propose(p)
 	default:
 		s.doubt(p)
-		s.close(p, failure{r.Refusal, s.home.Ledger.ID})
+		s.refuse(p, failure{r.Refusal, s.home.Ledger.ID})
 	}
 }
 

@@ -1,6 +1,7 @@
 package send
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -138,6 +139,7 @@ func (s *Sender) timedOut(p *payment) {
 		s.unanswered(p)
 	case pausing:
 		if p.check != noCheck {
+			p.giveUp = cmp.Or(p.giveUp, s.lastChance(p))
 			s.runCheck(p)
 			return
 		}
