@@ -36,7 +36,7 @@ These are the same seeds of `relay-lab sim --restore`, from 1001. The runs diffe
 | Hops put back with no operator | 2,637 | 2,611 | 10,606 |
 | Other breaks | 43 | 55 | 188 |
 | `in_doubt` | | 330 | 1,423 |
-| Of those, a customer had been told `paid` | Not counted | 3 | 5 |
+| Of those, paid from the suspense account, since a customer had been told `paid` | Not counted | 3 | 5 |
 
 So the list is nearly all noise: about one entry for every two restores of some 20 orders, and under 1% real. Nothing that survives can tell the real ones from the rest, which is why one command dismisses them all, and the guide sends the operator to its own records first.
 
