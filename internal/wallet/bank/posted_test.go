@@ -63,7 +63,9 @@ func TestAUniversalPaymentThatTheCoreHasPostedIsPaidAfterARestore(t *testing.T) 
 			var deaf atomic.Bool // The escrow stays frozen meanwhile, however slow the wallet is.
 			deaf.Store(c.end == client.Paid)
 			w.Restart("AB", func(n *pocket.Node) { n.Wrap = func(c node.Core) node.Core { return unasked{c, &deaf} } })
-			w.restore("A", backup)
+			if w.restore("A", backup); c.end == client.Refunded {
+				w.DismissDoubt("A")
+			}
 			ends()
 			deaf.Store(false)
 			w.agree(w.a, "A", c.core)
