@@ -57,7 +57,7 @@ The carrier costs one more message, and a lying one costs 300 ms. So members wai
 | Pages in `internal/segment` | Not built. A snapshot brings pages last first and mending replaces old ones, while a segment only appends. The store also orders pages with observations and blocks, which a second store would not. |
 | All of a batch's payments in one allocation | One that stays undecided would keep the other 255. |
 
-**Old data is read as it is.** A quorum has signed the old blocks, and their replay must give the old pages, so `tally/earlier.go` still counts entries of version 1. A page with no batches has the digest that it always had.
+**Old data is read as it is.** A quorum has signed the old blocks, and their replay must give the old pages, so `tally/count_v3.go` still counts entries of version 1. A page with no batches has the digest that it always had.
 
 ## Limits
 

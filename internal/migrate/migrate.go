@@ -1,5 +1,5 @@
-// Package migrate has all that knows an older format. It brings a node's data folder up to
-// date before the node joins, so no core needs to know what an earlier release wrote.
+// Package migrate brings a node's data folder up to date before the node joins, so that cores need not know
+// what an earlier release wrote. What cannot be converted is read elsewhere, in files named *_v3.go and *_v4.go.
 package migrate
 
 import (
