@@ -4,7 +4,7 @@
 - Class: A
 - Takes: the loss of a ledger within moments of a universal payment, while only one of that ledger and its wallet is upgraded
 - Found by: a review
-- Tests: `TestACallerOfAnEarlierReleaseIsRefusedAndNamed`, `TestAnAnswererOfAnEarlierReleaseIsNamed`
+- Tests: `TestACallerOfAnEarlierReleaseIsRefusedAndNamed`, `TestAnAnswererOfAnEarlierReleaseIsNamed`, `TestAnUpgradeOfARunningNetworkLosesNothing`
 
 **How it shows.** It is what remains of [bug 2802](2802-a-signature-between-two-releases.md). A wallet of the release before does not pass on its upgraded ledger's word, so the origin claims nothing.
 By reading, an upgraded wallet sends no signature while its ledger gives no word, and an origin that restarts after the loss cannot learn that the ledger gave none.

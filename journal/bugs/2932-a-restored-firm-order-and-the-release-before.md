@@ -4,7 +4,7 @@
 - Class: B
 - Takes: a restore while only one of a wallet's two nodes is upgraded, and a repeat at the other
 - Found by: an independent trial
-- Tests: `TestACallerOfAnEarlierReleaseIsRefusedAndNamed`, `TestAnAnswererOfAnEarlierReleaseIsNamed`
+- Tests: `TestACallerOfAnEarlierReleaseIsRefusedAndNamed`, `TestAnAnswererOfAnEarlierReleaseIsNamed`, `TestAnUpgradeOfARunningNetworkLosesNothing`
 
 **How it shows.** An upgraded node pays an order that names a firm quote. A restore loses it, and reconciling puts it back. A node of 4ac16274 answers the very same order with 409 `key_reused`, which invites a second payment. Without the restore, or at an upgraded node, the answer is `paid`.
 
