@@ -24,6 +24,7 @@ A universal escrow is outstanding while it is held and has not expired. One that
 A first hop that executed in the last two minutes counts likewise, only so that a busy route's ledgers refuse together.
 
 The check opens a copy of the folder, made of symbolic links but for the log and the open files. So a refusal changes no byte, and `relay check` can run beside the old release. That matters more than the refusal does: by the time a start refuses, the network is already down.
+Beside a replica of f2ee2c13 that carried `corridor` at 4 million an hour, on four shared cores, 155 checks took 0.2 to 1.0 s each, and none failed. Its folder grew to 50 MB. Larger ones were not measured.
 The mark `format-4.3` says that the check is over. The old release takes it for a format that it cannot convert.
 
 ## Options
