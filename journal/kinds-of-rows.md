@@ -25,11 +25,13 @@ Going through the table found two rows that nobody had thought of. A thief could
 
 ## Holders
 
-This row has no safe empty value, so it stands until it is rebuilt. The wallet replays the audit log: a reopening takes the next number, and a pooled closing the one that [its key names](named-holders.md).
+This row has no safe empty value, so it stands until it is rebuilt. The wallet replays the audit log, where each reopening and each pooled closing gives [its holder's number](named-holders.md).
 That runs beside payments, since the log has every deposit too and may be long. Only its last page is read while other changes of accounts wait.
 
 A row that agrees with the log is kept as it is, because its holder's bills bear its exact cursor. Any other is replaced, and bills then go by their dates.
-A pooled closing with no key may have been a repeat, so the log does not fix its number. If the row disagrees there, the holder gets a number that nobody has had, and returns of its earlier payments fail as `holder_in_doubt`. To put the number in each deed would mend that, at the price of a new format, and only for closings to come.
+
+**A wrong guess.** We first left the number out of the deed, to spare a field, and counted the closings that had no key. But a repeat is logged too, so the count could differ from an honest row. `lab/life` then revoked a key that nobody had used, and a holder lost its own payments ([3561](bugs/3561-a-revocation-renumbers-a-holder.md)), in 1 of 8 long lives.
+The last release's deeds have no numbers, and are still counted. That is exact for reopenings. If a pooled account's row disagrees, its holder gets a number that nobody has had, and returns of its earlier payments fail as `holder_in_doubt`.
 
 ## Choices
 

@@ -114,7 +114,7 @@ func (c *plan) handover(h *holder) {
 	}
 	last := c.move(cash, h, nil, 0)
 	next, arrive := c.newHolder(h.at, h.account, h.pooled)
-	next.successor, next.unnamed = true, h.pooled && h.closingKey == ""
+	next.successor = true
 	c.after(delay+c.within(span/10), func() {
 		if h.leave(last) {
 			h.left = c.chapter

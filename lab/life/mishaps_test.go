@@ -58,7 +58,6 @@ func (c *plan) theft(p *provider) {
 		for _, node := range nodes {
 			c.operate("admin reload %s", c.config(node))
 		}
-		p.robbed = true
 		c.until("the list of what is suspended", func(ctx context.Context) error {
 			list, err := p.office.Suspended(ctx, "")
 			listed := func(id string) bool {

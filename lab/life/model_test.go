@@ -20,7 +20,6 @@ type holder struct {
 	asks          bool   // It answers each offer itself.
 	successor     bool   // The account was somebody else's before.
 	closingKey    string // Half have none.
-	unnamed       bool   // It came by a pooled closing with no key, so the audit log cannot give its number back.
 
 	came, left, froze int // The chapters in which it came, left, and was last frozen or unfrozen.
 	frozen            bool
@@ -201,7 +200,7 @@ func (w *world) checkDenial(m *move) {
 	if !m.awaited || !slices.Contains([]string{"unknown_account", "no_original", "holder_in_doubt"}, m.failure) {
 		return
 	}
-	if excused := m.original.putBack[side(true)] || m.to.unnamed && m.to.at.robbed; !excused || m.failure != "holder_in_doubt" {
+	if !m.original.putBack[side(true)] || m.failure != "holder_in_doubt" {
 		w.breach("%v was denied, though both holders of its original still have their accounts", m)
 	}
 }

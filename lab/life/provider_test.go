@@ -30,7 +30,6 @@ type provider struct {
 	endpointLine *banks.Line
 
 	fee    int64
-	robbed bool    // Its wallet's key has been revoked.
 	backup *backup // The one from which it is going to be restored.
 }
 

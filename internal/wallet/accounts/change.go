@@ -209,7 +209,7 @@ func (o *Office) command(ctx context.Context, deed customer.Deed, all []*target)
 	var commands []wire.Value
 	for _, t := range all {
 		deed.Subject = o.address(t.account)
-		m := &protocol.Administer{Slot: newSlot(), Account: t.account, Act: acts[action], Note: deed.Note()}
+		m := &protocol.Administer{Slot: newSlot(), Account: t.account, Act: acts[action], Note: customer.HandOver{Deed: deed, Holder: uint64(t.next)}.Note()}
 		if action == client.Rename || t.pooled {
 			m.Account, m.Act = client.Float, protocol.OpenAccount
 		}

@@ -113,7 +113,9 @@ func (o *Office) namePooled(ctx context.Context, all []*target) error {
 	for _, t := range all {
 		if t.next == holders.Of(rows, t.account) {
 			t.kept = t.lost && t.next != 0 && holders.Since(rows, t.account) >= eras.Current().Cursor
-			t.next = t.next.Next()
+			if !t.kept {
+				t.next = t.next.Next()
+			}
 		}
 	}
 	return err

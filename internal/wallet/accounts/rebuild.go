@@ -34,7 +34,7 @@ type handOver struct {
 	at     protocol.Instant
 	closed uint64 // The cursor of the closing before it, unless the account is pooled.
 	holder holders.Number
-	exact  bool // A pooled closing with no key may have been a repeat, so its number is only the likeliest.
+	exact  bool // A pooled closing whose deed has no number may have been a repeat, so a count gives only the likeliest.
 }
 
 // A succession is what the audit log says of holders, up to a cursor.
@@ -142,15 +142,18 @@ func (o *Office) readOn(ctx context.Context, log *succession) error {
 }
 
 func (o *Office) replay(log *succession, e *protocol.Escrow) {
-	deed, _ := customer.DeedIn(e)
+	logged, _ := customer.HandOverIn(e)
+	deed, named := logged.Deed, holders.Number(logged.Holder)
 	account := strings.TrimPrefix(deed.Subject, o.address(""))
 	next := handOver{cursor: e.Cursor, at: e.SettledAt, closed: log.closed[account], holder: log.last[account].holder.Next(), exact: true}
 	switch action := client.Action(deed.Action); {
 	case action == client.Close && !o.pooled(account):
 		log.closed[account] = e.Cursor
 		return
-	case action == client.Close && deed.Key != "":
-		next.holder = holders.Named(deed.Key)
+	case action == client.Close && named != 0 && named == log.last[account].holder: // A repeat that changed nothing.
+		return
+	case named != 0:
+		next.holder = named
 	case action == client.Close:
 		next.exact = false
 	case action == client.Reopen:

@@ -1,11 +1,13 @@
 package bank_test
 
 import (
+	"sync/atomic"
 	"testing"
 
 	"example.com/relay/client/banking"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet"
+	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/state"
 	"example.com/relay/lab/pocket"
 	"example.com/relay/lab/slow"
@@ -35,21 +37,23 @@ func TestTheCoreIsToldOfPaymentsThoughAThiefMovedItsCursor(t *testing.T) {
 func TestAPooledHolderIsRebuiltAfterATheft(t *testing.T) {
 	slow.Test(t)
 	for name, c := range map[string]struct {
-		keys   [2]string
-		forged bool
-		want   string
+		keys               [2]string
+		unnumbered, forged bool // Release f2ee2c13 put no number in a deed.
+		own, last          string
 	}{
-		"with keys, honest": {[2]string{"one", "two"}, false, "own paid"},
-		"with keys, forged": {[2]string{"one", "two"}, true, "own paid"},
-		"with none, honest": {[2]string{}, false, "own paid"},
-		"with none, forged": {[2]string{}, true, "own refunded holder_in_doubt"},
+		"with keys, honest":  {[2]string{"one", "two"}, false, false, "paid", "unknown_account"},
+		"with keys, forged":  {[2]string{"one", "two"}, false, true, "paid", "holder_in_doubt"},
+		"with none, honest":  {[2]string{}, false, false, "paid", "unknown_account"},
+		"with none, forged":  {[2]string{}, false, true, "paid", "holder_in_doubt"},
+		"unnumbered, honest": {[2]string{}, true, false, "paid", "unknown_account"},
+		"unnumbered, forged": {[2]string{}, true, true, "refunded holder_in_doubt", "holder_in_doubt"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			l, started := newLettings(t), make(chan *wallet.Wallet, 2)
-			l.Restart("A/wallet", func(n *pocket.Node) {
-				n.Wrap = func(c node.Core) node.Core { started <- c.(*wallet.Wallet); return c }
-			})
-			rows := (<-started).Rows()
+			l := newLettings(t)
+			if c.unnumbered {
+				l.Restart("A/0", func(n *pocket.Node) { n.Wrap = func(c node.Core) node.Core { return unnumberedDeeds{c} } })
+			}
+			rows := l.rows()
 			l.close(c.keys[0], false)
 			gift := l.paid("gift")
 			last, _ := rows.Peek().Get("accounts/holder/2541")
@@ -58,12 +62,52 @@ func TestAPooledHolderIsRebuiltAfterATheft(t *testing.T) {
 			if c.forged {
 				l.Check(rows.Do(t.Context(), func(tx *state.Tx) error { tx.Set(last); return nil }))
 			}
-			revoked := l.Revoke("A/wallet", pocket.Stolen)
-			l.Restart("A/wallet", func(n *pocket.Node) { n.Config = revoked })
-			_, err := l.Wallet("A").Confirm(t.Context(), "holders")
-			l.Check(err)
-			l.wantOwner("rent", rent, c.want)
-			l.wantOwner("gift", gift, map[bool]string{false: "key_reused refunded unknown_account", true: "key_reused refunded holder_in_doubt"}[c.forged])
+			l.revoke()
+			l.wantOwner("rent", rent, "own "+c.own)
+			l.wantOwner("gift", gift, "key_reused refunded "+c.last)
 		})
 	}
+}
+
+// unnumberedDeeds has a ledger record deeds without their holders' numbers.
+type unnumberedDeeds struct{ node.Core }
+
+func (u unnumberedDeeds) Step(now protocol.Instant, from string, input any) {
+	if r, ok := input.(*protocol.Request); ok {
+		if m, ok := r.Body.(*protocol.Administer); ok {
+			deed, _ := customer.DeedIn(&protocol.Escrow{Prepare: protocol.Prepare{Note: m.Note}})
+			m.Note = deed.Note()
+		}
+	}
+	u.Core.Step(now, from, input)
+}
+
+func (l lettings) rows() *state.Store {
+	var rows atomic.Pointer[state.Store]
+	l.Restart("A/wallet", func(n *pocket.Node) {
+		n.Wrap = func(c node.Core) node.Core { rows.Store(c.(*wallet.Wallet).Rows()); return c }
+	})
+	return rows.Load()
+}
+
+// revoke returns once the holders have been rebuilt.
+func (l lettings) revoke() {
+	revoked := l.Revoke("A/wallet", pocket.Stolen)
+	l.Restart("A/wallet", func(n *pocket.Node) { n.Config, n.Wrap = revoked, nil })
+	l.Eventually("the holders to be rebuilt", func() bool { _, err := l.Wallet("A").Confirm(l.Context(), "holders"); return err == nil })
+}
+
+func TestATheftLeavesAHolderItsPaymentsThoughItsClosingWasRepeated(t *testing.T) {
+	l := newLettings(t)
+	backup := l.Backup("A/0")
+	l.close("", false)
+	rent := l.paid("rent")
+	l.restoreAndRepeat("A", backup, func() {
+		l.close("", true)
+		l.close("", true)
+	})
+	l.revoke()
+	_, err := l.Wallet("A").Confirm(t.Context(), "auto-accept")
+	l.Check(err)
+	l.wantOwner("rent", rent, "own paid")
 }
