@@ -4,7 +4,8 @@
 - Class: A
 - Takes: a restore, with the sender's wallet down until its hop expires, or a connector that never reports
 - Found by: a review
-- Tests: `TestAPaymentWhoseOriginIsDownThroughTheOutageIsListedAndPaidOnce`, `TestAPaymentThatOnlyAQuietConnectorKnowsIsInTheLostWindowAndChargedAtMostOnce`
+- Checked by: an independent review. It followed both cases through the connector's and the ledger's code, and found that each falls under the brief's exceptions for delays and for a party that cheats. It added the test of a connector that reports and hides the payment.
+- Tests: `TestAPaymentWhoseOriginIsDownThroughTheOutageIsListedAndPaidOnce`, `TestAPaymentThatOnlyAQuietConnectorKnowsIsInTheLostWindowAndChargedAtMostOnce`, `TestAPaymentThatAConnectorHidesIsChargedOnceWhenItIsRepeated`
 
 **What the user sees, and what to do.** There are two cases.
 

@@ -4,6 +4,7 @@
 - Class: A
 - Takes: operator's act (restore)
 - Found by: a review
+- Checked by: an independent review. It found that the ledger's end has no copy left, and that a copy in the core would only move the limit. The first test lists each lost posting, even where cursors miss it, and has each repeat refused.
 - Tests: `TestEveryPostingThatARestoreLosesIsListedAndMadeOnce`, `TestTheCoreNamesJustThePostingsThatARestoreLosesForGood`, `TestAPaymentThatARestoreLosesForGoodIsReportedWhileOthersGoOn`
 
 **How it shows.** This is item K10. A restore loses a payment between an account on the ledger and a pooled one. The core keeps its end and the ledger has lost the other, so the mirror differs from the pool until the bank corrects one of them. Between two pooled accounts, the core has both ends, and nothing is wrong.

@@ -4,6 +4,7 @@
 - Class: A
 - Takes: a majority of a ledger's disks put back with no restore, while every member that saw the lost changes is down or has forgotten them
 - Found by: a review
+- Checked by: an independent review. It found that the two runs cannot be told apart, and that promises 3, 7 and 14 give up only this case, in which a majority has lost what it saved. The first test shows the second payment, the stop, the listed break, and that a third order pays nothing.
 - Tests: `TestARepeatThatPaysWhileEveryWitnessIsDownIsListedOnceOneReturns`, `TestAWitnessThatReturnsLateStopsTheLedger`, `TestAWitnessThatReturnsAfterAFailoverWithAStolenKeysHeadIsNamed`
 
 **How it shows.** This is item K12 of a review. A ledger whose disks have all gone back serves on while every member that saw the lost changes is down, and stops only when one returns. A false `--old-machines-off` makes a second ledger, which serves until a member shows it the other's head.

@@ -4,6 +4,7 @@
 - Class: B
 - Takes: a restore that loses a reopening
 - Found by: a review
+- Checked by: an independent review. It found that no surviving hop of an incoming payment names its holder, so only the provider's records can. The first test has the closing and its repeat list each payment, and the key and the returns pay nothing again.
 - Tests: `TestAClosingDuringTheHaltListsThePaymentsThatWerePutBack`, `TestAPaymentStaysItsHoldersThoughARestoreLosesTheReopening`
 
 **How it shows.** This is what remains of bugs 2320 and 2321. A restore loses a reopening, and reconciling puts the new holder's payments back. Until the provider repeats the closing and the reopening, the account has both holders' history. Afterwards the new holder's history lacks those payments, and it cannot return the ones that it received.

@@ -4,6 +4,7 @@
 - Class: A
 - Takes: a restore, after the receiver's ledger and its wallet's disk are destroyed, and the origin and the connectors have lost the signature too
 - Found by: a review
+- Checked by: an independent review. It found that every copy of the signature is destroyed, and that the ledger is down beyond the brief's bounds. The test has the receiver's ledger list the payment, on four routes, and the suspense account pay it once.
 - Tests: `TestAReceiverWhosePaymentIsLostWithBothWalletsIsListedAndPaidOnce`
 
 **How it shows.** It is what remains of bugs 2401 and [2800](2800-a-restarted-origin-has-no-spare.md). The last hop executes, and its receiver is told. Before the signature has reached a ledger that survives,

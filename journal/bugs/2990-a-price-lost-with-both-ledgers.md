@@ -4,6 +4,7 @@
 - Class: A
 - Takes: a restore of both a connector's ledgers, the loss of its disk, and a rise of that price or the removal of its pair
 - Found by: a review
+- Checked by: an independent review. It looked for another copy of the connector's word. Wallets keep only its latest signed listing, and a consent is given with no check of the price, so neither shows it. The test has one break listed and the receiver paid once, in both modes, and promise 11's added sentence keeps every connector's money.
 - Tests: `TestAPayoutIsListedAndPaidOnceIfEveryCopyOfItsPriceIsLost`
 
 **How it shows.** As [2789](2789-payout-at-a-forgotten-price.md) did: the payout is listed as `blocked`, and the suspense account pays the rise when the operator settles it.

@@ -4,6 +4,7 @@
 - Class: A
 - Takes: a restore of one ledger, and a connector that has revoked its key, lost its disk and raised that price
 - Found by: an independent trial
+- Checked by: an independent review. It found that the thief's key can make a trace, a listing or a consent just as the connector's would. The test has one break listed and the receiver paid once.
 - Tests: `TestAPayoutIsListedAndPaidOnceIfAThiefMayHaveTracedItsPrice`
 
 **How it shows.** As [2789](2789-payout-at-a-forgotten-price.md) did: the payouts are `blocked` until the operator settles them, if their price was traced after the time that is given for the theft.

@@ -4,6 +4,7 @@
 - Class: A
 - Takes: a committee that has lost its log, which takes more than f faulty members or a fault in the consensus engine, and then a silent member, a liar or more lost stores
 - Found by: a review
+- Checked by: an independent review. It found that a committee is wound up only after more than f faults, which the brief excepts, or a fault in the engine, of which none is known. The tests have the status name the locked payment, and the one right verdict follow when the silent member returns.
 - Tests: `TestAVerdictThatNeedsASilentMembersPrunedYesWaitsForThatMember`, `TestALiarCannotUndoASealByWindingUp`
 
 **What the user sees.** The money stays locked on every hop, and the order does not end. The notaries' status names the payment and the cause, and `RelayCommitteePaymentsLocked` fires.

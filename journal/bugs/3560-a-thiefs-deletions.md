@@ -4,6 +4,7 @@
 - Class: B
 - Takes: the theft of a wallet's key
 - Found by: a review
+- Checked by: an independent review. It found that a thief's deletion is the very command that the wallet sends, and that no money is in a row. The test deletes every row, forges the confirmation, and still has the loss listed and neither a payment nor a deposit made twice.
 - Tests: `TestAThiefsDeletionsAreListedAndPayNothingTwice`
 
 **How it shows.** This is what remains of [2762](2762-a-thiefs-settings-stand.md). After the revocation a customer's bill is "not found", a choice to be asked has given way to the default, or a webhook that was owed is never sent.

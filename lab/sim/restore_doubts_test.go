@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/node"
 	"example.com/relay/lab/workload"
 	"example.com/relay/protocol"
 )
@@ -123,6 +124,37 @@ func TestAPaymentThatOnlyAQuietConnectorKnowsIsInTheLostWindowAndChargedAtMostOn
 		d.runUntil(d.now.Add(time.Minute))
 		if sender, receiver := d.available("A", "1"), d.available("B", "1"); sender != customerBalance || receiver != customerBalance+100 {
 			t.Errorf("the sender ends with %d, and the receiver with %d", sender, receiver)
+		}
+	})
+}
+
+// The connector reports, and shows the sender's wallet nothing. The repeat is then a new order, and the first payment is that connector's gift.
+func TestAPaymentThatAConnectorHidesIsChargedOnceWhenItIsRepeated(t *testing.T) {
+	attack(t, func(d *disaster) {
+		d.listener = func(from *machine, e node.Envelope) {
+			switch m := e.Message.(type) {
+			case *protocol.Replay:
+				m.Stub, m.Proof = nil, nil
+			case *protocol.Request:
+				if _, lists := m.Body.(*protocol.Break); lists {
+					m.Body = &protocol.GetBalance{Account: from.Name}
+				}
+			}
+		}
+		o := d.send(time.Second, client.Universal, workload.Accept, 5*time.Minute)
+		o.Receiver = "B:1"
+		d.lose("A", 0, 4*time.Second, time.Second)
+		d.runUntil(d.now.Add(time.Minute))
+		for range 2 {
+			d.order(o)
+			d.runUntil(d.now.Add(time.Minute))
+		}
+		cost := protocol.Amount(o.answer.Cost)
+		if sender, receiver := d.available("A", "1"), d.available("B", "1"); sender != customerBalance-cost || receiver != customerBalance+200 {
+			t.Errorf("the repeat costs %d, the sender ends with %d, and the receiver with %d", cost, sender, receiver)
+		}
+		if other := d.available("A", "dear") + d.available("B", "dear"); other < 200_000 {
+			t.Errorf("the other connector ends with %d", other)
 		}
 	})
 }
