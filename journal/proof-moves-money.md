@@ -24,7 +24,7 @@ The plainest guess was a timer. A universal escrow in a backup is frozen, and wa
 
 A repeat of a `Settle` or a `Prove` moves nothing. A new leader has the same list, since all of it is in the book. A later restore takes a refund back with everything else, and the escrow is listed again.
 
-This deleted the 10 s timer, a second timer of 5 s that gave the wallet its turn for payments within one ledger, the connector's watch that kept a freeze from ending, and a case in the guarding of keys. Ten lines remain to replay older logs.
+This deleted the 10 s timer, a second timer of 5 s that gave the wallet its turn for payments within one ledger, and the connector's watch that kept a freeze from ending. Ten lines remain to replay older logs.
 
 ## What it costs, and what each part gains
 
@@ -55,7 +55,7 @@ Each part was taken out by itself, to see what needs it.
 - **That the break should be stored when the ledger opens.** Its ID would be that of the hop's `unpaid`, `blocked` or `undelivered` break, and one escrow can need both. A frozen one is named by its escrow's ID instead, and is kept under the hop's ID once it is closed, so the suspense account pays a hop only once.
 - **That nothing else leaned on the timer.** Three things did.
   - A claim of a frozen escrow was answered `busy`, and repeated every 50 ms. With no lapse it never ended, and its connector stayed out of universal mode. It is now `expired` once the escrow can no longer thaw.
-  - A connector left a lost key to the payer of its frozen incoming hop. When the earlier hops expired, one connector took its break back 0.2 s before the next had looked, and the ledger opened. The lapse had hidden that race. A frozen hop no longer counts as left, unless it is the first.
+  - A connector left a lost key to the payer of its frozen incoming hop. When the earlier hops expired, one connector took its break back 0.2 s before the next had looked, and the ledger opened. The lapse had hidden that race. A connector whose payout has executed now speaks for the key itself. The first fix had it do so for a held payout too, which kept a ledger shut that had lost nothing, and the test of restoring an old release's backups caught that.
   - Other ledgers' wallets were asked to check their deliveries at the lapse. They are now asked at the opening.
 - **That the simulator would find the rest.** The first run on real processes found [3500](bugs/3500-an-order-never-ends-after-a-waiver.md), which is older than this rule.
 

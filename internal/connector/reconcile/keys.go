@@ -9,7 +9,7 @@ import (
 // Only a stub names a payment's key. If the sender's ledger has lost a payment that has none, a repeat would pay again,
 // so that ledger must stay shut. Every hop but the first is some connector's payout, and the payer of the earliest
 // that is left says so, with an Untraced break. It does that whether or not it trades there, and while the payout is still held.
-// A frozen hop counts as left only if it is the first: its ledger then has the key, and its wallet reads the last before it tries again.
+// A frozen first hop counts as left: its ledger has the key, and its wallet reads the last before it tries again.
 
 // untracedPayout is the break for a payout whose incoming hop is missing.
 func untracedPayout(h *hop, out *protocol.Evidence) *protocol.Break {
@@ -25,7 +25,7 @@ func (a *audit) mayHideKey(h *hop, out *protocol.Evidence) bool {
 func (a *audit) guardKey(h *hop, out *protocol.Evidence, ledger string, in *protocol.Evidence) {
 	switch {
 	case !a.mayHideKey(h, out):
-	case in != nil && in.Terms == out.Terms && (stands(in) || ledger == a.ledger):
+	case in != nil && in.Terms == out.Terms && (stands(in) || leftFrozen(h, in, out) || ledger == a.ledger):
 		a.leaveKeyTo(h, ledger)
 		if in.State == protocol.Prepared && !a.ask.Open {
 			a.watch(h) // If that is refunded, ours is the earliest that is left.
@@ -33,6 +33,12 @@ func (a *audit) guardKey(h *hop, out *protocol.Evidence, ledger string, in *prot
 	default:
 		a.holdKey(h, untracedPayout(h, out))
 	}
+}
+
+// leftFrozen reports whether a frozen incoming hop's payer will speak for a payout. It sends no stub, and so would never learn that one is unread.
+// Nor can it once the payout has executed: the hops before its own then expire, and the ledger could open before it has noticed.
+func leftFrozen(h *hop, in, out *protocol.Evidence) bool {
+	return in.State == protocol.Prepared && !h.unread && out.State != protocol.Executed
 }
 
 // holdKey keeps the restored ledger shut, until the payout is refunded or its incoming hop is put back.
