@@ -143,10 +143,12 @@ type Replay struct {
 	Charter *Charter
 	// First stands for a stub that the connector lacks. It is the slot of a universal first hop that the backup has, with its origin's note.
 	First *Slot
+	// Refunded says that the connector's hop was. The origin then ends the order again if its ledger has lost it, so that a repeat is not paid.
+	Refunded bool
 }
 
 func (m *Replay) Code(c *wire.Coder) {
-	c.Fields(&m.Tag, &m.Terms, &m.Stub, wire.Optional(&m.Proof), wire.Optional(&m.Charter), wire.Optional(&m.First))
+	c.Fields(&m.Tag, &m.Terms, &m.Stub, wire.Optional(&m.Proof), wire.Optional(&m.Charter), wire.Optional(&m.First), &m.Refunded)
 }
 
 // Replayed says that the origin has done all that it can about a Replay, and that its ledger has committed that.
