@@ -27,6 +27,12 @@ type Withdrawer interface {
 	Withdrawn() bool
 }
 
+// A Forgoer is the Waiter of a Prepare that may turn out not to be wanted. If it has when the Prepare is to be sent or repeated, its slot is only read.
+type Forgoer interface {
+	Waiter
+	Forgone() bool
+}
+
 type callback func(*protocol.Reply)
 
 func (f callback) Replied(r *protocol.Reply) {
@@ -172,6 +178,8 @@ func (c *Client) send(r *request) {
 	if p := r.prepare; p != nil && r.body == wire.Value(p) {
 		if w, ok := r.waiter.(Withdrawer); ok && w.Withdrawn() {
 			r.body = &protocol.Void{Slot: p.Slot, Deadline: max(p.Terms.Deadline, p.Expiry)}
+		} else if w, ok := r.waiter.(Forgoer); ok && w.Forgone() {
+			r.body = p.Find()
 		} else if outdated {
 			r.body = p.Find() // It may have been carried out and lost, and its verdict would then settle it with no other hop.
 		}

@@ -77,6 +77,7 @@ func New(c *config.Node, now protocol.Instant) (*Wallet, error) {
 	w.sender = send.New(c, &w.out, w.home, w.ledgers, w.market, w.rows)
 	w.replays = replay.New(c.Self().Ledger, w.ledgers, &w.out, w.sender)
 	w.replays.Bank = postings{w}
+	w.replays.Refunded = w.sender.LostRefund
 	w.arrivals = delivery.New(c.Self().Ledger, w.ledgers, w.sender)
 	w.receiver = receive.New(c, &w.out, w.home, w.market, postbox, w.rows)
 	w.receiver.Untaken, w.receiver.Ordered = w.untaken, w.sender.Details

@@ -1,21 +1,27 @@
-# 2763. An order that ended unpaid in a restore's lost window can end otherwise when it is repeated
+# 2763. An order that ended unpaid in a restore's lost window, and left no hop on another ledger, can end otherwise when it is repeated
 
-- State: open
+- State: limit
 - Class: B
-- Takes: a restore, and a repeat of an order that has had its final answer
+- Takes: the loss of a majority of a ledger's disks, a restore, and a repeat of an order that has had its final answer
 - Found by: a review
-- Tests: `TestAnOrderThatEndedUnpaidIsNotPaidAfterARestore`
+- Tests: `TestARefusalThatARestoreLosesIsInItsNamedWindowAndItsRepeatsPayOnce`, `TestARefundedOrderWithASurvivingHopIsNotPaidAfterARestore`, `TestARefundedAttemptDoesNotEndAnOrderThatALaterOnePaid`
 
 **How it shows.** This is what remains of [bug 2409](2409-refunded-turns-into-refused.md). The repeat is a new order, so it may be paid, once. One that was `refused` may be told `refunded`, and the reverse if neither its key nor a past deadline dates it before the restore.
 
-**Why no fix exists for the first.** A refusal is saved on the sender's ledger alone, and may reach no other node. Take two histories, in which a client did and did not send the order in the lost window. After the restore every node has the same state in both, since a wallet keeps nothing of its own.
-The order then comes, and must not be paid in the first history. So it is not paid in the second, and the same holds for every order whose key has no time, for good.
+**What is fixed.** A refunded order was forgotten too if a hop of it survived on another ledger, since connectors brought back only the stubs of hops that stand. They now bring back those of refunded hops, before the ledger opens. The wallet ends such an order again, as `refunded` with `lost_in_restore`, and its repeat is not paid.
+The `Void` for that waits until the ledger opens, since a later attempt may yet be proven to have paid. A row keeps the order meanwhile. To void the slot at once would have been simpler, and could have told a customer `refunded` and then `paid`.
 
-For a key with a time from before the restore, the wallet could refuse both. That would also refuse the repeats of lost payments within one ledger, which is how those are made again, so it would change `paid` in place of `refused`.
-To save every refusal on another firm's ledger would tell the two apart, and would tie every answer to that firm.
+## Why no system could do better
 
-**A second reading** confirmed the argument, with one premise made plain: the wallet has lost its disk too, which promise 7 allows. A wallet that noted each refusal there would narrow the bug, and not end it.
-An answer of "in doubt" does not help. Nothing ever ends that doubt, so it too would refuse every key with no time for good, as those of payrolls are. An order with a pooled end is not paid, [since the core remembers it](2933-an-unpaid-pooled-repeat-is-told-key-reused.md).
+What is left is an order of which only the restored ledger had a record. It was refused, or was refunded before any connector had paid out, or all its other hops are lost too. The brief counts as saved what a majority of a ledger's replicas has committed, and the case needs that majority destroyed.
 
-**An independent review** found the argument sound for an order that was refused before any other firm heard of it. The way out that [2761](2761-an-earlier-release-left-no-trace.md) had does not apply: what survives is an answer in the client's hands, which cannot be reversed.
-It does not cover a *refunded* order whose hop survives on another ledger, since that hop tells the two histories apart. Reconciling sends only the stubs of hops that stand. To send the others too could narrow the bug, and was not built.
+Take two histories, in which a client did and did not send the order in the lost window. The wallet loses its disk too, which promise 7 allows. After the restore every node's durable state is the same in both. The order then comes, and must not be paid in the first history. So it is not paid in the second, and the same holds for every order whose key has no time, for good. A system that pays new orders must therefore pay some such repeats.
+
+- An answer of "in doubt" does not help. Nothing ever ends that doubt, so it too would refuse every key with no time for good, as those of payrolls are.
+- For a key with a time from before the restore, the wallet could refuse both. That would also refuse the repeats of lost payments within one ledger, which is how those are made again. It would change a final `paid` in place of a final `refused`.
+- A wallet that noted each refusal on its own disk would narrow the case, and not end it. To save each on another firm's ledger is a second replication, and would tie every answer to that firm.
+- The order cannot be listed, since no record of it survives.
+
+**What the user sees.** The repeat of an order that had failed may be paid. It is paid at most once, for no more than its `max_cost`, and only if its deadline has not passed. `relay ledger restore` and `relay ledger breaks` name the lost window. The restore halts the wallet and ends every customer's token, so no repeat arrives before the provider has acted. An order with a pooled end is not paid, [since the bank's core remembers it](2933-an-unpaid-pooled-repeat-is-told-key-reused.md).
+
+**What to do.** Give customers the lost window with their new tokens. They should not repeat an order that they were told had failed in that time.

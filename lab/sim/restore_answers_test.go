@@ -86,3 +86,62 @@ func TestARefundedOrderWhoseKeyIsAheadIsStillRefundedAfterARestore(t *testing.T)
 		}
 	})
 }
+
+// The order has time left when it is repeated, and its receiver would now accept. The rival connector keeps the ledger shut for a while.
+func TestARefundedOrderWithASurvivingHopIsNotPaidAfterARestore(t *testing.T) {
+	for _, mode := range bothModes {
+		for name, meanwhile := range map[string]func(d *disaster, repeat func()){
+			"the repeat comes once the ledger is open": func(d *disaster, repeat func()) { d.at(15*time.Second, repeat) },
+			"it waits for the ledger when the stub comes": func(d *disaster, repeat func()) {
+				d.after(8*time.Second, d.partition([]*machine{d.named["c0"], d.named["c1"]}, d.replicas("A"), false))
+				d.at(3*time.Second, repeat)
+			},
+			"it comes before the stub": func(d *disaster, repeat func()) {
+				d.after(5*time.Second, d.freeze(d.named["c0"]))
+				d.after(5*time.Second, d.freeze(d.named["c1"]))
+				d.at(3*time.Second, repeat)
+			},
+			"the wallet loses its disk while the ledger is shut": func(d *disaster, repeat func()) {
+				d.after(10*time.Second, d.freeze(d.named["dear"]))
+				d.at(6*time.Second, func() { d.crash(empty, d.named["A/wallet"])() })
+				d.at(15*time.Second, repeat)
+			},
+		} {
+			t.Run(fmt.Sprint(mode, ", ", name), func(t *testing.T) {
+				rehearse(t, func(d *disaster) {
+					o := d.send(time.Second, mode, workload.Decline, 50*time.Second)
+					d.lose("A", 0, 4*time.Second, time.Second)
+					if d.runUntil(d.now.Add(3900 * ms)); o.answer.State != client.Refunded {
+						t.Fatalf("at first it is told %+v", o.answer)
+					}
+					o.answer, o.action = nil, workload.Accept
+					meanwhile(d, func() { d.order(o) })
+					if d.runUntil(d.now.Add(25 * time.Second)); o.answer == nil || o.answer.State != client.Refunded || o.answer.Failure.Code != "lost_in_restore" {
+						t.Errorf("its repeat is told %+v", o.answer)
+					}
+				})
+			})
+		}
+	}
+}
+
+// The first attempt is refunded on the middle ledger, and the second is paid.
+func TestARefundedAttemptDoesNotEndAnOrderThatALaterOnePaid(t *testing.T) {
+	for _, mode := range bothModes {
+		rehearse(t, func(d *disaster) {
+			o := d.send(time.Second, mode, workload.Accept, 50*time.Second)
+			d.lose("A", 0, 20*time.Second, time.Second)
+			d.send(700*ms, mode, workload.Accept, 50*time.Second).wait = 0 // So that c1 is not asked first.
+			d.at(990*ms, func() { d.after(4*time.Second, d.freeze(d.named["c1"])) })
+			if d.runUntil(d.now.Add(19 * time.Second)); o.answer == nil || o.answer.State != client.Paid || o.answer.Attempt == 0 {
+				t.Fatalf("at first it is told %+v", o.answer)
+			}
+			first := o.answer.ID
+			o.answer = nil
+			d.at(3*time.Second, func() { d.order(o) })
+			if d.runUntil(d.now.Add(25 * time.Second)); o.answer == nil || o.answer.State != client.Paid || o.answer.ID != first {
+				t.Errorf("its repeat is told %+v", o.answer)
+			}
+		})
+	}
+}

@@ -14,6 +14,7 @@ import (
 // onward, so no connector pays again before it has been paid:
 //
 //   - Any hop that stands sends its stub to the origin, if the origin's ledger is the restored one.
+//   - So does one that was refunded, and the origin then lets no repeat of its order be paid.
 //   - An incoming hop that stands has us reinstate the outgoing one.
 //   - An outgoing hop that has executed, and that nothing pays us for, is a break.
 //   - A universal incoming hop that can go no further is handed back, once its origin has disclaimed it.
@@ -34,7 +35,8 @@ type place struct {
 // A hop is such an escrow, and what has been done about it.
 type hop struct {
 	place
-	told, pointed   news            // The origin has had its stub, and the slot of its first hop.
+	told, pointed   news // The origin has had its stub, and the slot of its first hop.
+	toldRefund      bool
 	unread          bool            // It could not open the stub.
 	listed, refused bool            // As a break.
 	holding         *protocol.Break // By which it keeps the restored ledger shut.
@@ -96,7 +98,7 @@ func (a *audit) check(h *hop, e *protocol.Evidence, page *protocol.Hops, done fu
 		if !e.InDoubt {
 			a.releaseKey(h)
 		}
-		a.listIfInDoubt(h, e, done)
+		a.tellRefund(h, e, func() { a.listIfInDoubt(h, e, done) })
 	case h.incoming:
 		a.checkIncoming(h, e, charterOf(e, page), done)
 	case a.predates(e):
@@ -140,6 +142,17 @@ func (a *audit) tellOrigin(h *hop, e *protocol.Evidence, origin string, stub []b
 	if sent := a.replays[m.Tag]; sent != nil {
 		sent.hop = h
 	}
+}
+
+// tellRefund has an order ended again, if the restored ledger may have lost all of it.
+func (a *audit) tellRefund(h *hop, e *protocol.Evidence, done func()) {
+	mayBeLost := h.ledger != a.ledger && a.predates(e) && a.ask.Since <= e.PreparedAt
+	if e.State != protocol.Refunded || !mayBeLost || e.Route.Origin != a.wallet() || len(e.Route.Stub) == 0 || h.toldRefund {
+		done()
+		return
+	}
+	h.toldRefund = true
+	a.replay(a.wallet(), &protocol.Replay{Terms: e.Terms, Stub: e.Route.Stub, Refunded: true}, done)
 }
 
 // pointOrigin is tellOrigin for a payout with no stub that can be read. If the backup has its incoming

@@ -2,29 +2,46 @@ package api_test
 
 import (
 	"testing"
+	"time"
 
 	"example.com/relay/client"
 	"example.com/relay/internal/local"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/pocket"
 )
 
-func TestAnOrderThatEndedUnpaidIsNotPaidAfterARestore(t *testing.T) {
-	bugs.Open(t, 2763, bugs.Always)
+// No other node has heard of the order, so the restore destroys the only record of its refusal.
+func TestARefusalThatARestoreLosesIsInItsNamedWindowAndItsRepeatsPayOnce(t *testing.T) {
 	n := pocket.New(t, local.Options{AutoAccept: true})
-	account, err := n.Wallet("A").Account(t.Context(), "A:1")
-	n.Check(err)
-	backup := n.Backup("A/0")
-	pay(n, "all", "A:1", "A:2", account.Available)
-	rent := func() client.State {
-		pay(n, "rent", "A:1", "B:2", 10)
-		p, _ := n.Wallet("A").Payment(t.Context(), "A:1", "rent")
-		return p.State
+	balance := func(ledger, address string) int64 {
+		account, err := n.Wallet(ledger).Account(t.Context(), address)
+		n.Check(err)
+		return account.Available
 	}
-	first := rent()
-	n.Restart("A/0", func(*pocket.Node) { n.Restore("A/0", backup) })
+	senderHad, receiverHad := balance("A", "A:1"), balance("B", "B:2")
+	backup := n.Backup("A/0")
+	pay(n, "all", "A:1", "A:2", senderHad)
+	rent := func() client.Payment {
+		pay(n, "rent", "A:1", "B:2", 10)
+		p, err := n.Wallet("A").Payment(t.Context(), "A:1", "rent")
+		n.Check(err)
+		return p
+	}
+	refused := rent()
+	var from, to time.Time
+	n.Restart("A/0", func(*pocket.Node) {
+		era := n.Restore("A/0", backup)
+		from, to = era.Kept.Time.Time(), era.Began.Time()
+	})
+	if refused.State != client.Refused || refused.Updated.Before(from) || refused.Updated.After(to) {
+		t.Errorf("it was %s at %v, and the restore says that it has lost %v to %v", refused.State, refused.Updated, from, to)
+	}
 	n.LiftHalt("A")
-	if second := rent(); second != first {
-		t.Errorf("it was told %s, and then %s", first, second)
+	second, third := rent(), rent()
+	if second.State != client.Paid || third.ID != second.ID {
+		t.Errorf("its repeats are told %+v, and then %+v", second, third)
+	}
+	n.Eventually("the receiver to be paid", func() bool { return balance("B", "B:2") > receiverHad })
+	if paid, got := senderHad-balance("A", "A:1"), balance("B", "B:2")-receiverHad; paid != second.Cost || got != 10 {
+		t.Errorf("the sender has paid %d, and the receiver has got %d", paid, got)
 	}
 }

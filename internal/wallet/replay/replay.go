@@ -26,6 +26,8 @@ type Origin interface {
 type Desk struct {
 	Bank       Bank // It may be nil.
 	Signatures Signatures
+	// Refunded takes the stub of a refunded hop, and calls done when its order can no longer be paid.
+	Refunded func(party ledgerclient.Party, terms *protocol.Terms, stub []byte, done func())
 
 	home    string
 	ledgers *ledgerclient.Set
@@ -52,6 +54,12 @@ func (d *Desk) SetTime(now protocol.Instant) { d.now = now }
 // Take acts on a connector's replay. The stub shows that the customer ordered the payment, and the ledger checks the proof
 // that it was made. So a connector that lies can charge nobody for a payment that has no receipt, and nobody twice.
 func (d *Desk) Take(now protocol.Instant, connector string, m *protocol.Replay) {
+	if m.Refunded {
+		if d.ledgers.Of(d.home).Queued(connector) < maxWaiting {
+			d.Refunded(ledgerclient.Party{Member: connector}, &m.Terms, m.Stub, func() { d.out.Send(connector, &protocol.Replayed{Tag: m.Tag}) })
+		}
+		return
+	}
 	tags := d.waiting[connector]
 	if tags == nil {
 		tags = map[uint64]*inquiry{}

@@ -204,6 +204,8 @@ func (s *Sender) Serving(serving bool) {
 		for _, p := range free {
 			switch {
 			case !p.unplaced():
+			case p.Locked:
+				s.closeLost(p, new(p.note))
 			case doubted[p] != protocol.OK: // It may have ended unpaid in the lost time, and its sender have paid some other way since.
 				s.close(p, failure{doubted[p], s.home.Ledger.ID})
 			default:

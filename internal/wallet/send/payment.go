@@ -41,6 +41,7 @@ type payment struct {
 	unattended  bool           // A caller has been told that it was taken, and waits only for events.
 	cleared     protocol.EraID // In which the bank's core last said what it has of the order.
 	overtaken   bool           // It had been shown when a restore came.
+	forgone     bool           // Its Prepare must not be repeated. See lost_refund.go.
 	keeping     keeping
 	reading     bool // For waiters.
 	confirming  bool // Our term, for waiters.

@@ -80,6 +80,9 @@ func (w *preparation) Replied(r *protocol.Reply) {
 	}
 }
 
+// Forgone implements ledgerclient.Forgoer.
+func (w *preparation) Forgone() bool { return w.ticket.payment.forgone }
+
 func (s *Sender) prepared(p *payment, r *protocol.Reply) {
 	if r.Refusal == protocol.OK && r.Body == nil {
 		return // The ledger's changes tell the rest.
