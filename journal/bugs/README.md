@@ -925,7 +925,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2760](2760-a-replaced-key-is-no-theft.md) | A | What a thief of a wallet's key file wrote stays in force after `keygen --replace` | a review | fixed | `TestWhatAThiefPlantedIsInDoubtOnceALostKeyIsReplaced` |
 | [2761](2761-an-earlier-release-left-no-trace.md) | A | An order that an earlier release paid can pay again if a restore loses it | a review | fixed | `TestABanksLedgerThatLosesWhatAnEarlierReleasePaidWaitsForItsOperator` |
 | [2762](2762-a-thiefs-settings-stand.md) | B | Changes of holder that a thief of a wallet's key wrote, and its deletions, stand after the revocation | a review | fixed | `TestAChangeOfHolderThatAThiefWroteEndsWithTheRemedy` |
-| [2763](2763-an-unpaid-order-is-forgotten.md) | B | An order that ended unpaid in a restore's lost window can end otherwise when it is repeated | a review | **open** | `TestAnOrderThatEndedUnpaidIsNotPaidAfterARestore` |
+| [2763](2763-an-unpaid-order-is-forgotten.md) | B | An order that ended unpaid in a restore's lost window, and left no hop on another ledger, can end otherwise when it is repeated | a review | limit | `TestARefusalThatARestoreLosesIsInItsNamedWindowAndItsRepeatsPayOnce` |
 | [2764](2764-an-outage-is-called-busy.md) | B | An order whose deadline passes in an outage is told that the wallet is `busy` | an independent trial | fixed | `TestAnOrderWhoseDeadlinePassesInAnOutageIsNotCalledBusy` |
 | [2765](2765-cash-is-announced-as-an-order.md) | B | A withdrawal's webhook can be taken for that of an order with the same key | an independent trial | fixed | `TestAWithdrawalIsNotAnnouncedAsAnOrderWithItsKey` |
 | [2766](2766-None.md) | A | A waived connector's provisional report ends the doubt about keys | a review | fixed | `TestAProvisionalReportLeavesAWaivedConnectorsKeysInDoubt` |
@@ -1088,6 +1088,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [3416](3416-feed-stops-unnoticed.md) | E | A price feed stops, and its pair is withdrawn with no log line, metric or alert | an independent trial | fixed | `TestAConnectorShowsWhatItRunsOutOf` |
 | [3417](3417-nobody-can-fund-a-connector.md) | E | No customer can pay into a connector's account | an independent trial | **open** | `TestACustomerCanFundAConnector` |
 | [3418](3418-a-line-of-totals-in-another-currency.md) | B | A payroll whose last line is "Total,500,USD" is paid in KES | an independent trial | fixed | `TestAPayrollIsNotPaidAgainstItsLineOfTotals` |
+| [3419](3419-a-wallets-clock-gives-a-final-refusal.md) | B | One wrong clock gives an order a final refusal, even if it repeats a paid one | an independent trial | fixed | `TestARepeatIsAnsweredWhateverItsWalletsClockSays` |
 | [3420](3420-the-console-misses-a-second-payment.md) | B | The console does not warn of a second, identical payment | an independent trial | fixed | `TestAnOrderLikeAnotherIsHeldBackAtEveryStageOfThatOne` |
 | [3421](3421-the-console-shows-what-is-not-so.md) | B | The console hides a connector that is down, a lost quorum and an account that it has opened | an independent trial | fixed | `TestACommitteeIsStillShownWhileNoMemberIsReady` |
 | [3422](3422-an-export-of-the-future.md) | B | An export from a day that has not begun opens with today's balances | an independent trial | fixed | `TestNoExportOpensAtATimeThatHasNotCome` |
@@ -1103,6 +1104,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [3500](3500-an-order-never-ends-after-a-waiver.md) | E | An order stays `pending` for good if it is refunded while a waiver has left its key in doubt | a review | fixed | `TestAnOrderThatIsDismissedWhileItsKeyIsInDoubtEndsOnceItsConnectorReports` |
 | [3540](3540-slow-clock-ends-the-lost-window-early.md) | A | A slow clock on the machine that restores a ledger ends its lost window too early | a review | fixed | `TestASlowClockAtARestoreDoesNotEndTheLostWindowEarly` |
 | [3560](3560-a-thiefs-deletions.md) | B | What a thief of a wallet's key deletes from its rows is gone | a review | limit | `TestAThiefsDeletionsAreListedAndPayNothingTwice` |
+| [3561](3561-a-revocation-renumbers-a-holder.md) | B | A revocation takes a pooled holder's payments from it, if its closing was repeated | CI | fixed | `TestATheftLeavesAHolderItsPaymentsThoughItsClosingWasRepeated` |
 | [3580](3580-a-fed-price-is-quoted-after-its-end.md) | B | A quote gives a fed price after it has ended, if its connector has hung | an independent trial | fixed | `TestAFedPriceIsNotQuotedAfterItsEndThoughItsConnectorHasHung` |
 
 <!-- lab/bugs/list ends here. -->
