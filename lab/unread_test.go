@@ -24,6 +24,7 @@ var mayGoUnread = map[string]string{
 	"admin.serveCounts":    "it reports no stolen time",
 	"backup.put":           "the file is copied afresh",
 	"backup.scrub":         "the file is copied afresh",
+	"cli.isDirectoryOf":    "the flag is refused",
 	"cli.isTerminal":       "it only chooses how to print",
 	"cli.saveResults":      "it refuses to replace the file",
 	"cli.versionCommand":   "it prints less",
