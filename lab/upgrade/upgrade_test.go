@@ -49,7 +49,8 @@ func TestABackupOfAnEarlierReleaseCanBeRestored(t *testing.T) {
 	slow.Test(t)
 	eachFixture(t, func(t *testing.T, archive string) {
 		u := open(t, archive, 10*time.Second, func(u *user) {
-			for _, ledger := range []string{"kenya", "europe"} {
+			u.restored = []string{"kenya", "europe"}
+			for _, ledger := range u.restored {
 				args := []string{"ledger", "restore", u.Path(ledger+"/0", local.ConfigFile)}
 				for _, name := range u.Directory.Ledger(ledger).Replicas {
 					backup := u.Path(name, "backup")
@@ -79,6 +80,31 @@ func TestABackupOfAnEarlierReleaseCanBeRestored(t *testing.T) {
 			u.ends("held-halfway/"+string(mode), client.Paid)
 		}
 	})
+}
+
+// A payment of the first release has no record until it is first read, and a restored ledger takes none until it opens.
+func TestAHistoryThatNeedsARestoredLedgerToOpenIsUnavailableUntilThen(t *testing.T) {
+	slow.Test(t)
+	u := prepare(t, "testdata/ccfae1d.tar.gz", 10*time.Second, func(u *user) {
+		u.restored = []string{"europe"}
+		run(t, u.Executable, u.Dir, "ledger", "restore", u.config("europe/0"))
+	})
+	for _, n := range u.Nodes() {
+		if n.Name != "savanna" { // The ledger awaits its report.
+			check(u.StartAll([]string{n.Name}, "--old-machines-off"))
+		}
+	}
+	wallet := must(u.Client("europe"))
+	eventually(t, "the wallet serves", func() error { _, err := wallet.Account(t.Context(), european); return err })
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	wallet.Patience = 0
+	if _, err := wallet.History(ctx, european, 0); err == nil || !strings.HasPrefix(err.Error(), "unavailable") {
+		t.Fatalf("while the ledger is shut, a history gives %v", err)
+	}
+	check(u.Start("savanna"))
+	u.Tokens[european] = must(wallet.Token(t.Context(), european))
+	u.readsAreUnchanged(func(r read) bool { return r.Account == european && strings.HasSuffix(r.URL, "/history") })
 }
 
 func (u *user) has(node, folder string) bool {
@@ -159,6 +185,20 @@ func (u *user) confirmGrants() {
 // open follows the changelog's steps, some time after a fixture was stopped. Nothing can drain that, so until its
 // universal escrows have expired each replica must refuse, and is then told to go on.
 func open(t *testing.T, archive string, after time.Duration, first ...func(*user)) *user {
+	u := prepare(t, archive, after, first...)
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	if err := u.Up(ctx); err != nil {
+		t.Fatal(err)
+	}
+	if len(first) == 0 {
+		u.confirmGrants()
+	}
+	return u
+}
+
+// prepare does all but start the nodes.
+func prepare(t *testing.T, archive string, after time.Duration, first ...func(*user)) *user {
 	dir := t.TempDir()
 	u := &user{T: t, record: unpack(archive, dir), Network: must(local.Open(dir))}
 	holdPorts(t, u.Port)
@@ -186,14 +226,6 @@ func open(t *testing.T, archive string, after time.Duration, first ...func(*user
 		u.runAt(u.Stopped.Add(after), anyway)
 	}
 	t.Cleanup(u.noNodeComplained)
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
-	defer cancel()
-	if err := u.Up(ctx); err != nil {
-		t.Fatal(err)
-	}
-	if len(first) == 0 {
-		u.confirmGrants()
-	}
 	return u
 }
 
@@ -210,6 +242,9 @@ func (u *user) noNodeComplained() {
 		for _, line := range complaint.FindAllString(string(log), 5) {
 			if strings.Contains(line, "there is no answer from") {
 				continue // A peer was slow to start.
+			}
+			if strings.Contains(line, "kind=confirmation of=freezes") && n.Role == config.Wallet && slices.Contains(u.restored, n.Ledger) {
+				continue // After a restore it must ask for that.
 			}
 			if !strings.Contains(u.Name(), "LongAfter") || n.Name != "savanna" { // It has lost the payment that was halfway.
 				u.Errorf("%s: %s", n.Name, line)

@@ -26,7 +26,8 @@ type user struct {
 	*testing.T
 	*local.Network
 	*record
-	shift time.Duration // Of the network's clocks.
+	shift    time.Duration // Of the network's clocks.
+	restored []string      // The ledgers that the test has restored.
 
 	mu    sync.Mutex
 	hooks map[string]client.Payment // By webhook ID.

@@ -71,7 +71,7 @@ func (c *counter) keepRecords() {
 	c.Sent = append(others, c.Sent...)
 }
 
-// recordReply is ledger A's answer to a message, if that writes a record or reads a slot.
+// recordReply is ledger A's answer to a message, if that writes a record, reads a slot or asks whether the ledger is open.
 func (c *counter) recordReply(m wire.Value) *protocol.Reply {
 	request, ok := m.(*protocol.Request)
 	if !ok {
@@ -93,6 +93,8 @@ func (c *counter) recordReply(m wire.Value) *protocol.Reply {
 		c.void(body)
 	case *protocol.Find:
 		slot = protocol.Slot{Payer: body.Payer, Key: body.Key}
+	case *protocol.GetBreaks:
+		return &protocol.Reply{Tag: request.Tag, Body: &protocol.Breaks{Open: true}}
 	default:
 		return nil
 	}

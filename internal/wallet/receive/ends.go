@@ -96,7 +96,7 @@ func (r *Receiver) otherEnded(settled protocol.Escrow) {
 	release := r.awaitRecord(&settled, settled.Terms.ID())
 	var try func()
 	try = func() {
-		r.view(party, &settled, func(view *client.Payment) {
+		r.view(party, &settled, always, func(view *client.Payment) {
 			release()
 			r.tell(&settled, view)
 		}, func() { r.records.archived.Add(r.now.Add(time.Second), try) })
@@ -115,13 +115,18 @@ func (r *Receiver) tell(e *protocol.Escrow, view *client.Payment) {
 	}
 }
 
+// A recording decides whether to write a record that is missing. A restored ledger holds that back until it opens.
+type recording func(write func())
+
+func always(write func()) { write() }
+
 // view finds the payment to one of our customers that a settled escrow ended, or nil. One that has
 // no record, as from an earlier release, is judged now and recorded, so that what we tell of it stands.
-func (r *Receiver) view(party ledgerclient.Party, e *protocol.Escrow, use func(*client.Payment), outOfReach func()) {
-	r.withLostKeys(func() { r.viewWithKeys(party, e, use, outOfReach) })
+func (r *Receiver) view(party ledgerclient.Party, e *protocol.Escrow, may recording, use func(*client.Payment), outOfReach func()) {
+	r.withLostKeys(func() { r.viewWithKeys(party, e, may, use, outOfReach) })
 }
 
-func (r *Receiver) viewWithKeys(party ledgerclient.Party, e *protocol.Escrow, use func(*client.Payment), outOfReach func()) {
+func (r *Receiver) viewWithKeys(party ledgerclient.Party, e *protocol.Escrow, may recording, use func(*client.Payment), outOfReach func()) {
 	r.findRecord(party, e, func(rec *record, inReach bool) {
 		if !inReach {
 			outOfReach()
@@ -138,7 +143,7 @@ func (r *Receiver) viewWithKeys(party ledgerclient.Party, e *protocol.Escrow, us
 		}
 		keepIf := func(payment bool, writer protocol.PublicKey) {
 			keep := func(annex *protocol.Annex) {
-				r.keepRecord(party, e, writer, annex, func(rec *record) { use(r.viewBy(e, rec)) })
+				may(func() { r.keepRecord(party, e, writer, annex, func(rec *record) { use(r.viewBy(e, rec)) }) })
 			}
 			switch {
 			case !payment:
@@ -209,16 +214,30 @@ func (r *Receiver) notedLetter(e *protocol.Escrow) *letter.Letter {
 // Views finds the payments to our customers that a page of history ended: one for each of its escrows, or nil.
 // The page was read for an account, or for all if that is empty. It is refused if any record is out of reach.
 func (r *Receiver) Views(account string, page []protocol.Escrow, done func([]*client.Payment, protocol.Refusal)) {
-	r.withLostKeys(func() { r.viewsWithKeys(account, page, done) })
+	r.withLostKeys(func() { r.viewsWithKeys(account, page, false, done) })
 }
 
-func (r *Receiver) viewsWithKeys(account string, page []protocol.Escrow, done func([]*client.Payment, protocol.Refusal)) {
+// viewsWithKeys refuses as Unavailable, unless it is patient, if it would have to wait for a restored ledger to open.
+func (r *Receiver) viewsWithKeys(account string, page []protocol.Escrow, patient bool, done func([]*client.Payment, protocol.Refusal)) {
 	records := r.recordsFor(page)
 	views, missing := make([]*client.Payment, len(page)), 1
 	refusal := protocol.OK
 	answered := func() {
 		if missing--; missing == 0 {
 			done(views, refusal)
+		}
+	}
+	may := always
+	if !patient {
+		may = func(write func()) {
+			r.withProgress(account, func(b *protocol.Breaks) {
+				if b.Open {
+					write()
+					return
+				}
+				refusal = protocol.Unavailable
+				answered()
+			})
 		}
 	}
 	for i := range page {
@@ -231,7 +250,7 @@ func (r *Receiver) viewsWithKeys(account string, page []protocol.Escrow, done fu
 			continue
 		}
 		missing++
-		r.view(ledgerclient.Party{Account: account}, e, func(view *client.Payment) {
+		r.view(ledgerclient.Party{Account: account}, e, may, func(view *client.Payment) {
 			views[i] = view
 			answered()
 		}, func() {

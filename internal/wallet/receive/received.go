@@ -22,14 +22,19 @@ func (r *Receiver) Received(account string, id protocol.PaymentID, since protoco
 			done(received, refusal)
 		})
 	}
+	r.withProgress(account, func(b *protocol.Breaks) { read(b.Open && len(b.Unfinished) == len(b.Away)) })
+}
+
+// withProgress says how far our ledger has come since its last restore, without its breaks. One that does not say is not Open.
+func (r *Receiver) withProgress(account string, use func(*protocol.Breaks)) {
 	if era := r.home.Eras().Current(); !era.Restored() {
-		read(true)
+		use(&protocol.Breaks{Open: true})
 		return
 	}
 	noBreaks := protocol.Hash(bytes.Repeat([]byte{0xff}, len(protocol.Hash{})))
 	r.home.DoFor(r.now, ledgerclient.Party{Account: account}, &protocol.GetBreaks{After: noBreaks}, func(reply *protocol.Reply) {
-		b, ok := reply.Body.(*protocol.Breaks)
-		read(ok && b.Open && len(b.Unfinished) == len(b.Away))
+		b, _ := reply.Body.(*protocol.Breaks)
+		use(cmp.Or(b, new(protocol.Breaks)))
 	})
 }
 

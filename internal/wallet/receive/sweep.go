@@ -68,8 +68,10 @@ func (r *Receiver) sweepPage(reply *protocol.Reply) {
 			s.tidy = max(s.tidy, min(rec.Tidy, e.Cursor))
 		}
 	}
-	r.Views("", page.Escrows[:untidy], func([]*client.Payment, protocol.Refusal) {
-		s.from, s.done = page.Next, untidy < len(page.Escrows) || !page.More
-		s.next = r.now.Add(sweepRest)
+	r.withLostKeys(func() {
+		r.viewsWithKeys("", page.Escrows[:untidy], true, func([]*client.Payment, protocol.Refusal) {
+			s.from, s.done = page.Next, untidy < len(page.Escrows) || !page.More
+			s.next = r.now.Add(sweepRest)
+		})
 	})
 }
