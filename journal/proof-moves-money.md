@@ -55,7 +55,7 @@ Each part was taken out by itself, to see what needs it.
 - **That the break should be stored when the ledger opens.** Its ID would be that of the hop's `unpaid`, `blocked` or `undelivered` break, and one escrow can need both. A frozen one is named by its escrow's ID instead, and is kept under the hop's ID once it is closed, so the suspense account pays a hop only once.
 - **That nothing else leaned on the timer.** Three things did.
   - A claim of a frozen escrow was answered `busy`, and repeated every 50 ms. With no lapse it never ended, and its connector stayed out of universal mode. It is now `expired` once the escrow can no longer thaw.
-  - A connector left a lost key to the payer of its frozen incoming hop. When the earlier hops expired, one connector took its break back 0.2 s before the next had looked, and the ledger opened. The lapse had hidden that race. A connector whose payout has executed now speaks for the key itself. The first fix had it do so for a held payout too, which kept a ledger shut that had lost nothing, and the test of restoring an old release's backups caught that.
+  - A connector left a lost key to the payer of its frozen incoming hop. When the earlier hops expired, one connector took its break back 0.2 s before the next had looked, and the ledger opened. The lapse had hidden that race. A connector whose payout is frozen now speaks for the key itself, if the hop before can expire. Two fixes that put this on its payee kept a ledger shut that had lost nothing, which the test of restoring an old release's backups caught.
   - Other ledgers' wallets were asked to check their deliveries at the lapse. They are now asked at the opening.
 - **That the simulator would find the rest.** The first run on real processes found [3500](bugs/3500-an-order-never-ends-after-a-waiver.md), which is older than this rule.
 

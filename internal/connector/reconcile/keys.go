@@ -25,7 +25,7 @@ func (a *audit) mayHideKey(h *hop, out *protocol.Evidence) bool {
 func (a *audit) guardKey(h *hop, out *protocol.Evidence, ledger string, in *protocol.Evidence) {
 	switch {
 	case !a.mayHideKey(h, out):
-	case in != nil && in.Terms == out.Terms && (stands(in) || leftFrozen(h, in, out) || ledger == a.ledger):
+	case in != nil && in.Terms == out.Terms && (leftToPayer(h, in, out) || ledger == a.ledger):
 		a.leaveKeyTo(h, ledger)
 		if in.State == protocol.Prepared && !a.ask.Open {
 			a.watch(h) // If that is refunded, ours is the earliest that is left.
@@ -35,10 +35,12 @@ func (a *audit) guardKey(h *hop, out *protocol.Evidence, ledger string, in *prot
 	}
 }
 
-// leftFrozen reports whether a frozen incoming hop's payer will speak for a payout. It sends no stub, and so would never learn that one is unread.
-// Nor can it once the payout has executed: the hops before its own then expire, and the ledger could open before it has noticed.
-func leftFrozen(h *hop, in, out *protocol.Evidence) bool {
-	return in.State == protocol.Prepared && !h.unread && out.State != protocol.Executed
+// leftToPayer reports whether an incoming hop's payer will speak for a payout's key for as long as that is needed.
+func leftToPayer(h *hop, in, out *protocol.Evidence) bool {
+	if underWay(in) { // A frozen payout outlasts it, and the ledger could open before we had noticed its expiry.
+		return !out.InDoubt
+	}
+	return stands(in) || in.State == protocol.Prepared && !h.unread // A frozen hop's payer may never learn that its stub is unread.
 }
 
 // holdKey keeps the restored ledger shut, until the payout is refunded or its incoming hop is put back.
