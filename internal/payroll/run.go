@@ -194,8 +194,13 @@ func doubtful(p *client.Payment) bool {
 	if p.Failure == nil {
 		return false
 	}
-	why := protocol.Refusal(p.Failure.Code)
-	return why == customer.AlreadyDebited || why == customer.AlreadyPosted || why == customer.PossibleRepeat || why == protocol.Stalled && p.Mode == client.Universal
+	switch protocol.Refusal(p.Failure.Code) {
+	case customer.AlreadyDebited, customer.AlreadyPosted, customer.PossibleRepeat, customer.LostInRestore:
+		return true
+	case protocol.Stalled:
+		return p.Mode == client.Universal
+	}
+	return false
 }
 
 // spoiled reports whether a try was refused only because a bank's core had seen its key: from a wallet that then died,

@@ -171,3 +171,39 @@ func TestARowIsNotCalledPaidForANameInAnotherCase(t *testing.T) {
 	}
 	wantSpent(n, 102)
 }
+
+// The row was paid, and a restore has lost that. Its receiver's operator may have paid it from the suspense account.
+func TestARowThatARestoreLeftInDoubtIsNotSentAgain(t *testing.T) {
+	slow.Test(t)
+	n := pocket.New(t, local.Options{AutoAccept: true})
+	wallet, row := n.Wallet("A"), func() []*payroll.Row {
+		return []*payroll.Row{{Line: 2, Receiver: "A:2", Amount: 100, State: payroll.Unsent}}
+	}
+	n.Check(wallet.SetAutoAccept(t.Context(), "A:2", false))
+	var first sync.WaitGroup
+	first.Go(func() {
+		if sum, err := play(t.Context(), wallet, row(), false); err != nil || sum.Paid.Rows != 1 {
+			t.Errorf("the first run ends with %+v, %v", sum, err)
+		}
+	})
+	var offers []client.Payment
+	n.Eventually("the offer", func() bool { offers, _ = wallet.Offers(t.Context()); return len(offers) > 0 })
+	backup := n.Backup("A/0")
+	n.Eventually("the answer", func() bool { return wallet.Accept(t.Context(), offers[0].ID) == nil })
+	first.Wait()
+	n.Restart("A/wallet", func(*pocket.Node) {
+		n.Wipe("A/wallet")
+		n.Stop("A/0")
+		n.Restore("A/0", backup)
+		n.Start("A/0")
+	})
+	n.DismissDoubt("A")
+	n.LiftHalt("A")
+	n.Check(wallet.SetAutoAccept(t.Context(), "A:2", true))
+	for range 2 { // The first may find the order still pending, and only wait for it.
+		if sum, err := play(t.Context(), wallet, row(), true); err != nil || sum.Doubtful.Rows != 1 {
+			t.Errorf("a run that retries ends with %+v, %v", sum, err)
+		}
+	}
+	wantSpent(n, 0)
+}
