@@ -6,6 +6,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet"
+	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/halt"
 	"example.com/relay/internal/wallet/holders"
 	"example.com/relay/protocol"
@@ -121,7 +122,7 @@ func (o *Office) namePooled(ctx context.Context, all []*target) error {
 	return err
 }
 
-// listPutBack finds the payments that reconciling has put back on some accounts, since the provider last ended a halt.
+// listPutBack finds the payments that reconciling has put back on some accounts, or the suspense account has made good, since the provider last ended a halt.
 // They count as the holder's who is leaving, and only the provider can know which were the next one's.
 func (o *Office) listPutBack(ctx context.Context, all []*target) (map[int][]client.Payment, error) {
 	eras, err := o.wallet.Eras(ctx)
@@ -143,11 +144,22 @@ func (o *Office) listPutBack(ctx context.Context, all []*target) (map[int][]clie
 			}
 			for _, event := range page.Events {
 				putBack := func(e protocol.Escrow) bool { return e.Cursor == event.Cursor && holders.PutBack(eras[first:], &e) }
-				if event.Payment.State == client.Paid && slices.ContainsFunc(page.Escrows, putBack) {
-					found[i] = append(found[i], event.Payment)
+				p := event.Payment
+				if standsFor, _ := customer.Settles(o.ledger.ID, &p); standsFor != "" && p.Incoming {
+					found[i] = append(found[i], p)
+				} else if p.State == client.Paid && slices.ContainsFunc(page.Escrows, putBack) {
+					found[i] = append(slices.DeleteFunc(found[i], o.inPlaceOf(p.ID)), p)
 				}
 			}
 		}
 	}
 	return found, nil
+}
+
+// inPlaceOf finds the suspense account's transfer for a payment. That is repaid when the payment itself is put back.
+func (o *Office) inPlaceOf(payment string) func(client.Payment) bool {
+	return func(p client.Payment) bool {
+		standsFor, _ := customer.Settles(o.ledger.ID, &p)
+		return standsFor == payment
+	}
 }

@@ -12,7 +12,10 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/ledger/reconcile"
 	"example.com/relay/lab/pocket"
+	"example.com/relay/lab/slow"
+	"example.com/relay/protocol"
 )
 
 // name expects a refusal, "unchanged" or nothing.
@@ -366,6 +369,41 @@ func TestAClosingDuringTheHaltListsThePaymentsThatWerePutBack(t *testing.T) {
 		f.refuses(want, second(f.api.Pay(t.Context(), client.Order{Key: client.NewKey(), Sender: "A:1", Returns: id, Send: 10})))
 	}
 	f.has("A:1", 968)
+}
+
+// The connector stays away, so the operator pays for the lost payment from its suspense account. It returns before the closing, or after.
+func TestAClosingDuringTheHaltListsOnceWhatASettledBreakHasPaid(t *testing.T) {
+	slow.Test(t)
+	for _, returns := range []bool{false, true} {
+		t.Run(fmt.Sprint(returns), func(t *testing.T) {
+			f := newFirm(t)
+			f.openWayBack()
+			backup := f.Backup("A/0")
+			gift := f.end(order("gift", "B:1", "A:1", 70))
+			f.Stop("AB")
+			f.Stop("A/0")
+			f.Restore("A/0", backup)
+			f.Start("A/0")
+			breaks := func() *protocol.Breaks { return f.Operate("A", new(protocol.GetBreaks)).Body.(*protocol.Breaks) }
+			for _, name := range []string{"AB", reconcile.UnknownKeys} {
+				f.Operate("A", &protocol.Waive{Era: breaks().Era, Connector: name})
+			}
+			f.Eventually("the break", func() bool { return len(breaks().Breaks) == 1 })
+			f.FundSuspense("A", 70)
+			f.Operate("A", &protocol.Settle{Break: breaks().Breaks[0].ID()})
+			if returns {
+				f.Start("AB")
+				f.Eventually("the hop", func() bool { return len(breaks().Breaks) == 0 })
+			}
+			f.Eventually("the withdrawal", func() bool {
+				return second(f.api.Withdraw(t.Context(), "A:1", client.Cash{Key: "all", Amount: 100_070, PaidOut: true})) == nil
+			})
+			result, err := f.api.ChangeAccounts(t.Context(), client.AccountChange{Action: client.Close, Accounts: []string{"A:1"}, Key: "left"})
+			if listed := result.PutBack[0]; err != nil || len(listed) != 1 || listed[0].Amount != 70 || !strings.Contains(listed[0].ID+listed[0].Memo, gift.ID) {
+				t.Errorf("the closing lists %+v (%v)", listed, err)
+			}
+		})
+	}
 }
 
 func TestALateRepeatOfAClosingWithItsKeyClosesNoLaterHoldersAccount(t *testing.T) {
