@@ -195,8 +195,10 @@ func doubtful(p *client.Payment) bool {
 		return false
 	}
 	switch protocol.Refusal(p.Failure.Code) {
-	case customer.AlreadyDebited, customer.AlreadyPosted, customer.PossibleRepeat, customer.LostInRestore:
+	case customer.AlreadyDebited, customer.AlreadyPosted, customer.PossibleRepeat:
 		return true
+	case customer.LostInRestore:
+		return p.Mode != client.Atomic
 	case protocol.Stalled:
 		return p.Mode == client.Universal
 	}
@@ -210,7 +212,7 @@ func spoiled(failure *client.Error) bool {
 }
 
 // lastTry returns a row's latest payment, if it has one, and leaves it with the key of the next.
-// A restore forgets the tries that failed, and brings back the one that paid. So a missing one is then not the end.
+// A restore forgets the tries that failed, or why they did, and brings back the one that paid. So a missing or a doubtful one is then not the end.
 func (r *Run) lastTry(ctx context.Context, row *Row, restored bool) (last client.Payment, _ error) {
 	r.setTry(row, 1)
 	for try := 1; try <= maxTries; try++ {
@@ -224,7 +226,7 @@ func (r *Run) lastTry(ctx context.Context, row *Row, restored bool) (last client
 		case missing && restored:
 		case missing:
 			return last, nil
-		case err != nil, !failed(&p):
+		case err != nil, !p.State.Final(), p.State == client.Paid:
 			return p, err
 		default:
 			last = p

@@ -207,3 +207,35 @@ func TestARowThatARestoreLeftInDoubtIsNotSentAgain(t *testing.T) {
 	}
 	wantSpent(n, 0)
 }
+
+// The first try's last hop survives, so that try comes back as lost_in_restore.
+func TestARowThatWasDeclinedAndThenPaidIsPaidAfterARestore(t *testing.T) {
+	slow.Test(t)
+	n := pocket.New(t, local.Options{AutoAccept: true})
+	again := func(retry bool) payroll.Summary {
+		sum, err := play(t.Context(), n.Wallet("A"), wages()[:1], retry)
+		if err != nil {
+			t.Error(err)
+		}
+		return sum
+	}
+	backup := n.Backup("A/0")
+	n.Check(n.Wallet("B").SetAutoAccept(t.Context(), "B:0", false))
+	var first sync.WaitGroup
+	first.Go(func() { again(false) })
+	n.Eventually("the decline", func() bool {
+		offers, _ := n.Wallet("B").Offers(t.Context())
+		return len(offers) > 0 && n.Wallet("B").Decline(t.Context(), offers[0].ID) == nil
+	})
+	first.Wait()
+	n.Check(n.Wallet("B").SetAutoAccept(t.Context(), "B:0", true))
+	again(true)
+	n.Restart("A/0", func(*pocket.Node) { n.Restore("A/0", backup) })
+	n.LiftHalt("A")
+	for range 2 { // The first may find that try still pending.
+		if sum := again(true); sum.PaidEarlier.Rows != 1 {
+			t.Errorf("the run ends with %+v", sum)
+		}
+	}
+	wantSpent(n, 102)
+}
