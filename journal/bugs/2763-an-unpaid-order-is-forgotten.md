@@ -4,6 +4,7 @@
 - Class: B
 - Takes: the loss of a majority of a ledger's disks, a restore, and a repeat of an order that has had its final answer
 - Found by: a review
+- Checked by: an independent review. It found that no record of such an order survives, so that the two histories cannot be told apart, and that an order with a surviving hop is no longer part of it. The first test has the refusal fall in the window that the restore names, and two repeats pay once.
 - Tests: `TestARefusalThatARestoreLosesIsInItsNamedWindowAndItsRepeatsPayOnce`, `TestARefundedOrderWithASurvivingHopIsNotPaidAfterARestore`, `TestARefundedAttemptDoesNotEndAnOrderThatALaterOnePaid`
 
 **How it shows.** This is what remains of [bug 2409](2409-refunded-turns-into-refused.md). The repeat is a new order, so it may be paid, once. One that was `refused` may be told `refunded`, and the reverse if neither its key nor a past deadline dates it before the restore.
