@@ -57,6 +57,7 @@ Each part was taken out by itself, to see what needs it.
   - A claim of a frozen escrow was answered `busy`, and repeated every 50 ms. With no lapse it never ended, and its connector stayed out of universal mode. It is now `expired` once the escrow can no longer thaw.
   - A connector left a lost key to the payer of its frozen incoming hop. When the earlier hops expired, one connector took its break back 0.2 s before the next had looked, and the ledger opened. The lapse had hidden that race. A connector whose payout is frozen now speaks for the key itself, if the hop before can expire. Two fixes that put this on its payee kept a ledger shut that had lost nothing, which the test of restoring an old release's backups caught.
   - Other ledgers' wallets were asked to check their deliveries at the lapse. They are now asked at the opening.
+- **That a frozen hop needed no stub.** If the sender's backup is the earlier one, its ledger has no first hop to freeze. An independent trial found that the wallets' signatures then went unused ([3662](bugs/3662-a-later-backup-holds-the-only-hop.md)), and that a repeat paid a receiver whom the suspense account had paid ([3661](bugs/3661-a-repeat-pays-after-the-suspense-account.md)). Such a first hop is now listed too, and holds its key.
 - **That the simulator would find the rest.** The first run on real processes found [3500](bugs/3500-an-order-never-ends-after-a-waiver.md), which is older than this rule.
 
 ## Not built

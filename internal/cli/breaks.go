@@ -170,6 +170,8 @@ func (o *operator) explainBreak(x *protocol.Break) string {
 		return "it says that the sender has been charged, and this last hop has not been paid"
 	case x.Frozen():
 		return "it was held in the backup, and nobody has shown how it ended"
+	case x.Kind == protocol.InDoubt && x.Other == o.ledger.ID:
+		return "this first hop is lost and its later ones are in doubt, so its key is held"
 	case x.Kind == protocol.InDoubt:
 		return "its hop on " + x.Other + " was refunded, and this one may have been paid in the lost time"
 	case x.Kind == protocol.Untraced:
@@ -326,7 +328,7 @@ func (o *operator) prove(b *protocol.Breaks, file string) error {
 		return refusal(protocol.Malformed, "%s is not a receipt, as \"relay receipt\" prints one", file)
 	}
 	i := slices.IndexFunc(b.Breaks, func(x protocol.Break) bool {
-		return x.Frozen() && x.Payment == r.Terms.ID() && !o.config.Network.Is(x.Payer, config.Connector)
+		return openDoubt(x) && x.Payment == r.Terms.ID() && !o.config.Network.Is(x.Payer, config.Connector)
 	})
 	if i < 0 {
 		return refusal(protocol.NotFound, "%s lists no customer's escrow of the payment %s as in doubt: a receipt goes to the operator of its sender's ledger", o.ledger.ID, r.Terms.ID())
@@ -339,7 +341,7 @@ func (o *operator) prove(b *protocol.Breaks, file string) error {
 	case reply.Refusal == protocol.BadSignature:
 		return refusal(reply.Refusal, "the signature in %s is not its receiver's", file)
 	case reply.Refusal != protocol.OK:
-		return refusal(reply.Refusal, "the escrow is no longer in doubt: see \"relay ledger breaks\"")
+		return refusal(reply.Refusal, "the hop is blocked, or no longer in doubt: see \"relay ledger breaks\"")
 	}
 	return o.answer(map[string]any{"ledger": o.ledger.ID, "closed": []protocol.Hash{x.ID()}, "unchecked": []protocol.Hash{}}, func() {
 		o.say("%s has paid %s to %s.", x.Payer, o.amountOf(x), x.Payee)

@@ -65,7 +65,7 @@ func (r *Replica) awaitsOperator() bool {
 // dismissesEarly reports whether a command would refund an escrow in doubt while a connector may still prove it.
 func (l *leader) dismissesEarly(command wire.Value) bool {
 	m, settles := command.(*protocol.Settle)
-	return settles && l.book.Doubted(m.Break) != nil && slices.ContainsFunc(l.connectors(), l.book.Window().MayProve)
+	return settles && l.book.EndsDoubt(m.Break) && slices.ContainsFunc(l.connectors(), l.book.Window().MayProve)
 }
 
 func (l *leader) tickReconciling() {

@@ -127,7 +127,7 @@ func (d *disaster) underWay() string {
 		})
 		unchecked = append(unchecked, r.Unchecked...)
 		for _, x := range r.Breaks {
-			blocked[x.Escrow] = blocked[x.Escrow] || x.Kind == protocol.Blocked && !x.Closed || x.Frozen()
+			blocked[x.Escrow] = blocked[x.Escrow] || (x.Kind == protocol.Blocked || x.Kind == protocol.InDoubt && x.Other == l.id) && !x.Closed || x.Frozen()
 		}
 	}
 	for _, o := range d.orders {

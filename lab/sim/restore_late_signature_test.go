@@ -83,6 +83,7 @@ func TestAPaymentIsPutBackWhenASilentLedgerConfirmsIt(t *testing.T) {
 		o := d.send(time.Second, client.Universal, workload.Accept, time.Minute)
 		d.lose("A", 0, 4*time.Second, time.Second)
 		d.at(4*time.Second, d.named["C/0"].pause)
+		d.at(4500*ms, func() { startEmpty(d.named["A/wallet"]); startEmpty(d.named["C/wallet"]) }) // Either's signature would confirm it.
 		d.at(6*time.Second, func() { d.order(o) })
 		d.runUntil(d.now.Add(15 * time.Second))
 		listed := d.do("A", &protocol.GetBreaks{}).Body.(*protocol.Breaks)

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"example.com/relay/client"
-	"example.com/relay/lab/bugs"
 )
 
 // restoreUnevenly pays from A to B, and loses both. A's backup is from before the order, and B's holds the offer.
@@ -26,7 +25,6 @@ func restoreUnevenly(t *testing.T, lose, check func(*disaster)) {
 }
 
 func TestAPaymentThatOnlyALaterBackupHoldsIsPutBackFromItsWalletsSignatures(t *testing.T) {
-	bugs.Open(t, 3662, bugs.Always)
 	restoreUnevenly(t, func(d *disaster) {
 		d.at(6500*ms, func() { startEmpty(d.named["c1"]) })
 	}, func(d *disaster) {
@@ -37,7 +35,6 @@ func TestAPaymentThatOnlyALaterBackupHoldsIsPutBackFromItsWalletsSignatures(t *t
 }
 
 func TestARepeatDoesNotPayAReceiverWhomTheSuspenseAccountHasPaid(t *testing.T) {
-	bugs.Open(t, 3661, bugs.Always)
 	restoreUnevenly(t, func(d *disaster) { d.forgetAll(6500 * ms) }, func(d *disaster) {
 		d.endDoubts(d.awaitBooks())
 		o := d.orders[0]

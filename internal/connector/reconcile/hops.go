@@ -91,7 +91,7 @@ func (a *audit) spans(e *protocol.Evidence) bool {
 
 func (a *audit) check(h *hop, e *protocol.Evidence, page *protocol.Hops, done func()) {
 	if !a.madeUp(h) {
-		a.seekSignature(e)
+		a.tellFrozen(h, e)
 	}
 	switch {
 	case !e.Terms.Valid() || e.State != protocol.Prepared && e.State != protocol.Executed:

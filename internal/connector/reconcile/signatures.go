@@ -13,8 +13,9 @@ func (r *Reconciler) PaidOut(out *protocol.Escrow, payment protocol.PaymentID) {
 	}
 }
 
-// seekSignature looks once for that of a frozen hop, if its origin is on the restored ledger. A slow disk delays only our finishing.
-func (a *audit) seekSignature(e *protocol.Evidence) {
+// tellFrozen speaks once for a frozen hop, if its origin is on the restored ledger. If that ledger has lost the first hop,
+// the stub must have the key held before it opens. We then look for the signature, and a slow disk delays only our finishing.
+func (a *audit) tellFrozen(h *hop, e *protocol.Evidence) {
 	if e.State != protocol.Prepared || !e.InDoubt || e.Route.Origin != a.wallet() || len(e.Route.Stub) == 0 || len(a.sought) >= maxWatched {
 		return
 	}
@@ -23,6 +24,9 @@ func (a *audit) seekSignature(e *protocol.Evidence) {
 		return
 	}
 	a.sought[payment] = true
+	if h.ledger != a.ledger {
+		a.replay(a.wallet(), &protocol.Replay{Terms: e.Terms, Stub: e.Route.Stub}, func() {})
+	}
 	a.seeking++
 	m := &protocol.Replay{Terms: e.Terms, Stub: e.Route.Stub}
 	a.Signatures.Seek(payment, func(signature *protocol.Signature) {

@@ -50,6 +50,8 @@ func (b *Book) reserveKey(c *Command, m *protocol.Reinstate, refusal protocol.Re
 	case !b.forCustomers(c.Caller):
 	case listed != nil && listed.Unproven() && refusal == protocol.OK:
 		b.breaks.Remove(listed.ID())
+	case b.byProof() && m.Unconfirmed && m.Terms.Mode == protocol.Universal:
+		b.holdKey(c, m, listed)
 	case listed == nil && blocks(refusal) && refusal != protocol.KeyReused && !b.window.Finished:
 		b.block(c, m, protocol.Busy)
 	}
@@ -124,13 +126,16 @@ func (b *Book) listUndelivered(m *protocol.Break) protocol.Refusal {
 
 func (b *Book) settleBreak(c *Command, m *protocol.Settle) protocol.Refusal {
 	listed, suspense := b.breaks.Get(m.Break), b.Holders(protocol.Suspense)
-	switch h := b.Doubted(m.Break); {
+	switch h := b.doubted(m.Break); {
 	case h != nil:
 		return b.endDoubt(c, h, m.Dismiss)
 	case listed == nil:
 		return protocol.NotFound
 	case listed.Closed:
 		return protocol.OK // A retry moves nothing.
+	case listed.HoldsKey() && m.Dismiss:
+		b.refundLost(listed)
+		return protocol.OK
 	case listed.Unproven() && m.Dismiss:
 		b.breaks.Remove(m.Break) // It must be listed again if a proof comes.
 		return protocol.OK
@@ -222,6 +227,9 @@ func (b *Book) reviewBreaks() {
 }
 
 func (b *Book) retry(item *reconcile.Item) {
+	if item.HoldsKey() {
+		return
+	}
 	if item.Unproven() {
 		if b.holdAgain(item.Owner, item.Waiting) == protocol.OK {
 			b.breaks.Remove(item.ID())

@@ -32,8 +32,8 @@ func (b *Book) InDoubt() iter.Seq[protocol.Break] {
 	}
 }
 
-// Doubted returns the escrow of such a break, or nil.
-func (b *Book) Doubted(id protocol.Hash) *Held {
+// doubted returns the escrow of such a break, or nil.
+func (b *Book) doubted(id protocol.Hash) *Held {
 	if h := b.Holding(protocol.EscrowID(id)); h != nil && b.inDoubt(&h.Escrow) {
 		return h
 	}
@@ -77,8 +77,59 @@ func (b *Book) endDoubt(c *Command, h *Held, dismiss bool) protocol.Refusal {
 	return protocol.OK
 }
 
+// holdKey lists a first hop that is lost, and that no later hop confirms. The payment may yet be proven, or its receiver
+// be paid by another ledger's suspense account, so a repeat of the order must not be taken for a new one.
+func (b *Book) holdKey(c *Command, m *protocol.Reinstate, listed *reconcile.Item) {
+	id := m.On(b.ledger)
+	if listed != nil && !listed.Unproven() || b.Escrow(id, false) != nil || b.soleAttempt(m.Slot) != protocol.OK || !b.breaks.HasRoomFor(m.By) {
+		return
+	}
+	item := reconcile.Item{Owner: c.Caller, Waiting: new(*m), Break: *b.recordOf(&protocol.Escrow{ID: id, Prepare: m.Prepare})}
+	item.By = m.By
+	b.breaks.Put(item)
+}
+
+// refundLost closes such a break, and fills its slot with a refund. That ends the order, and a proof can still be paid over it.
+func (b *Book) refundLost(listed *reconcile.Item) {
+	item, m := *listed, listed.Waiting
+	item.Closed, item.Waiting = true, nil
+	b.breaks.Put(item)
+	if b.Escrow(item.Escrow, false) != nil || b.Holders(m.Payer) == nil || b.soleAttempt(m.Slot) != protocol.OK {
+		return
+	}
+	b.closeEarlierAttempts(m.Slot)
+	b.cursor++
+	e := &protocol.Escrow{ID: item.Escrow, Prepare: m.Prepare, State: protocol.Refunded, Cursor: b.cursor, PreparedAt: b.window.Dates(&m.Terms), SettledAt: b.now}
+	b.store.Add(e)
+	b.changed(e)
+}
+
+// EndsDoubt reports whether closing a break would refund a hop that may yet be proven.
+func (b *Book) EndsDoubt(id protocol.Hash) bool {
+	item := b.breaks.Get(id)
+	return b.doubted(id) != nil || item != nil && item.HoldsKey()
+}
+
+// proveLost is prove for a first hop whose break holds its key.
+func (b *Book) proveLost(item *reconcile.Item, signature protocol.Signature) protocol.Refusal {
+	m := *item.Waiting
+	if m.Proof, m.Unconfirmed = (&protocol.Execution{Acceptance: protocol.Proof{Signature: signature}}), false; !m.Terms.Accepted(&m.Proof.Acceptance) {
+		return protocol.BadSignature
+	}
+	refusal := b.executeAgain(item.Owner, &m)
+	if blocks(refusal) {
+		return b.block(&Command{Caller: item.Owner}, &m, refusal)
+	}
+	return refusal
+}
+
 // prove executes a frozen first hop, and reconciling then pays the rest. A connector's hop is paid only by that connector.
 func (b *Book) prove(m *protocol.Prove) protocol.Refusal {
+	for _, item := range b.breaks.OfEscrow(m.Escrow) {
+		if item.HoldsKey() {
+			return b.proveLost(item, m.Signature)
+		}
+	}
 	e := b.Escrow(m.Escrow, false)
 	switch {
 	case !b.byProof() || e == nil || e.Terms.Mode != protocol.Universal:
@@ -118,9 +169,9 @@ func (b *Book) listDoubt(m *protocol.Break) protocol.Refusal {
 	return protocol.OK
 }
 
-// claimed returns a break, unless that is only a doubt for which nothing has been paid. Any other report of its hop says more, and replaces it.
+// claimed returns a break, unless that is only a doubt that holds no key, and for which nothing has been paid. Any other report of its hop says more, and replaces it.
 func (b *Book) claimed(id protocol.Hash) *reconcile.Item {
-	if item := b.breaks.Get(id); item != nil && (item.Kind != protocol.InDoubt || item.Advanced > 0) {
+	if item := b.breaks.Get(id); item != nil && (item.Kind != protocol.InDoubt || item.Advanced > 0 || item.HoldsKey()) {
 		return item
 	}
 	return nil

@@ -155,3 +155,29 @@ func TestAReceiptExecutesOnlyACustomersFrozenEscrow(t *testing.T) {
 		t.Error("the connector is not asked to pay onward")
 	}
 }
+
+func TestALostFirstHopInDoubtHoldsItsKeyUntilItIsProvenOrDismissed(t *testing.T) {
+	key := protocol.KeyFromSeed([32]byte{1})
+	for _, proven := range []bool{true, false} {
+		r, m := newRuin(t), lostHop("rent", 1, 30)
+		m.Terms.Receiver, m.Proof, m.Unconfirmed = key.Public().Key(), nil, true
+		repeat := &lostHop("rent", 0, 30).Prepare
+		r.restore()
+		r.want(protocol.Revoked, walletKey, m)
+		r.open()
+		r.want(protocol.Unavailable, walletKey, repeat)
+		r.want(protocol.Unsupported, operatorKey, &protocol.Settle{Break: claimFor(m).ID()})
+		r.want(protocol.BadSignature, operatorKey, &protocol.Prove{Escrow: m.On("L")})
+		r.has("100 0 1000 1")
+		for range 2 {
+			if proven {
+				r.want(protocol.OK, operatorKey, &protocol.Prove{Escrow: m.On("L"), Signature: key.Sign(m.Terms.ID().Acceptance())})
+				r.has("70 30 1000 0")
+			} else {
+				r.want(protocol.OK, operatorKey, &protocol.Settle{Break: claimFor(m).ID(), Dismiss: true})
+				r.has("100 0 1000 0")
+			}
+			r.want(protocol.KeyReused, walletKey, repeat)
+		}
+	}
+}

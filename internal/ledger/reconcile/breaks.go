@@ -15,7 +15,7 @@ const maxBreaks = 1 << 17
 // An Item is a break as the ledger keeps it.
 type Item struct {
 	protocol.Break
-	// Waiting is the command of a Blocked break until that is closed, and Owner is who gave it.
+	// Waiting is the command of a Blocked break, or of one that HoldsKey, until that is closed, and Owner is who gave it.
 	Waiting *protocol.Reinstate
 	Owner   protocol.PublicKey
 	// Repays says that the payee has had its money from the suspense account, and must give that back if the hop is paid after all.
@@ -30,6 +30,9 @@ func (i *Item) Code(c *wire.Coder) {
 
 // Unproven reports whether it is a hop that could not be held again, of a payment that is still under way.
 func (i *Item) Unproven() bool { return i.Waiting != nil && i.Waiting.Proof == nil }
+
+// HoldsKey reports whether it is a lost first hop whose later ones are in doubt.
+func (i *Item) HoldsKey() bool { return i.Waiting != nil && i.Kind == protocol.InDoubt }
 
 // A List has a ledger's breaks. One that mends itself is removed. One that the operator
 // has closed stays, so that a connector which has lost its memory cannot have it paid again.
@@ -121,6 +124,9 @@ func (l *List) count(item *Item, n int) {
 	}
 }
 
+// OfEscrow returns a slot's breaks. The caller must not change them.
+func (l *List) OfEscrow(id protocol.EscrowID) []*Item { return l.byEscrow[id] }
+
 // WaitingOn returns the waiting breaks that an account must pay, or for which it must be opened. The caller must not change them.
 func (l *List) WaitingOn(account string) []*Item { return l.byAccount[account] }
 
@@ -154,10 +160,10 @@ func Vouched(b *protocol.Break, wallet string) bool {
 	return b.Kind == protocol.Blocked && b.By == wallet
 }
 
-// DropUnproven removes all such breaks.
+// DropUnproven removes the Unproven breaks, but for those that wait for the operator.
 func (l *List) DropUnproven() {
 	for id, item := range l.byID {
-		if item.Unproven() {
+		if item.Unproven() && !item.HoldsKey() {
 			l.Remove(id)
 		}
 	}

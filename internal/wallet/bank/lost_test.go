@@ -55,7 +55,8 @@ func TestAnOrderThatWasHeldInTheBackupAndThenPostedIsNotCalledUnpaid(t *testing.
 			w.posted("2541", 1100)
 			w.a.fails.Store(banking.Reserve) // Or its answer would have the payment put back.
 			w.restore("A", backup)
-			w.Eventually("its escrow to lapse", func() bool {
+			w.DismissDoubt("A")
+			w.Eventually("its refund", func() bool {
 				payer, err := w.Wallet("A").Account(t.Context(), map[string]string{"A:2542": "A:pool", "A:1": "A:1"}[sender])
 				return err == nil && payer.Held == 0
 			})

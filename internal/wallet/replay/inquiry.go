@@ -87,5 +87,8 @@ func (q *inquiry) reinstate(confirmed bool) {
 		if answer != nil {
 			answer(r.Refusal)
 		}
+		if !confirmed && len(q.hops) > 1 && r.Refusal != protocol.OK && r.Refusal != protocol.AlreadyRefunded {
+			q.desk.seekProof(q.party, q.first, q.hops)
+		}
 	})
 }

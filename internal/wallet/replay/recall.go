@@ -11,12 +11,13 @@ type recall struct {
 	receiver, ledger string
 	first            protocol.Slot
 	last             protocol.EscrowID
+	signed           func(*protocol.Signature)
 }
 
-func (d *Desk) askReceiver(e *protocol.Escrow, payment protocol.PaymentID, hops []protocol.Hop) {
+func (d *Desk) askReceiver(e *protocol.Prepare, payment protocol.PaymentID, hops []protocol.Hop, signed func(*protocol.Signature)) {
 	last := len(hops) - 1
 	ledger := d.ledgers.Dormant(hops[last].Ledger).Ledger
-	d.recalls[payment] = recall{ledger.Wallet, ledger.ID, e.Slot, e.Terms.Escrows(e.Slot, hops)[last]}
+	d.recalls[payment] = recall{ledger.Wallet, ledger.ID, e.Slot, e.Terms.Escrows(e.Slot, hops)[last], signed}
 	d.out.Send(ledger.Wallet, &protocol.WantSpare{Payment: payment})
 }
 
@@ -27,11 +28,7 @@ func (d *Desk) Recalled(network *config.Directory, receiver string, m *protocol.
 		return
 	}
 	delete(d.recalls, m.Payment)
-	if signature := m.Signature; speaksFor(network, m.Replica, r.ledger) && m.PaidOut(r.last) {
-		d.ifHeld(r.first, m.Payment, func(e *protocol.Evidence) {
-			if e.InDoubt && e.Terms.Accepted(&protocol.Proof{Signature: signature}) { // One that has thawed runs its course.
-				d.reinstate(e, signature)
-			}
-		})
+	if speaksFor(network, m.Replica, r.ledger) && m.PaidOut(r.last) {
+		r.signed(new(m.Signature))
 	}
 }

@@ -45,10 +45,35 @@ func (d *Desk) Changed(e *protocol.Escrow, payment protocol.PaymentID) {
 	}
 }
 
+// seekProof is for a first hop that the ledger has lost, and that no later hop confirms. Our own signature shows that it executed, as does the receiver's with its ledger's word.
+func (d *Desk) seekProof(party ledgerclient.Party, first *protocol.Reinstate, hops []protocol.Hop) {
+	pay := func(signature *protocol.Signature) {
+		if signature != nil && first.Terms.Accepted(&protocol.Proof{Signature: *signature}) {
+			m := *first
+			m.Proof = &protocol.Execution{Acceptance: protocol.Proof{Signature: *signature}}
+			d.ledgers.Of(d.home).DoFor(d.now, party, &m, nil)
+		}
+	}
+	payment := first.Terms.ID()
+	if signature := d.witnessed.Get(payment); signature != (protocol.Signature{}) {
+		pay(&signature)
+	} else if _, asked := d.recalls[payment]; !asked {
+		d.Signatures.Seek(payment, pay)
+		d.askReceiver(&first.Prepare, payment, hops, pay)
+	}
+}
+
 func (d *Desk) askOthers(e *protocol.Escrow, payment protocol.PaymentID) {
 	switch hops := d.origin.RouteOf(e); {
 	case len(hops) > 1:
-		d.askReceiver(e, payment, hops)
+		first := e.Slot
+		d.askReceiver(&e.Prepare, payment, hops, func(signature *protocol.Signature) {
+			d.ifHeld(first, payment, func(e *protocol.Evidence) {
+				if e.InDoubt && e.Terms.Accepted(&protocol.Proof{Signature: *signature}) { // One that has thawed runs its course.
+					d.reinstate(e, *signature)
+				}
+			})
+		})
 	case len(hops) == 1 && d.Bank != nil && d.Bank.MayHavePosted(e):
 		d.askBank(e.Slot, payment)
 	}
