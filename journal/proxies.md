@@ -23,7 +23,7 @@
 | Only take bare slashes as part of the key. | It serves `2027/01/7`, but `a//b` arrives as `a/b`, and would be denied. |
 | **The key in the query, and bare slashes too.** | No proxy changes a query. A key that came with bare slashes and is not found is `malformed`, with the cure, and never `not_found`. |
 
-`/a` and `a/trace` in a path arrive as well-formed questions about `a`. Nothing at the wallet can tell, so only the query is right for every key.
+`/a` and `a/trace` in a path arrive as well-formed questions about `a`. Nothing at the wallet can tell, so only the query is right for every key. Before it denies `a`, though, it looks under the likely longer keys ([bug 3680](bugs/3680-a-proxy-shortens-a-paid-key.md)).
 
 ## Long waits
 

@@ -15,4 +15,4 @@
 **The fix.** Streams ask not to be buffered or compressed. A key can be given in the query, as the Go client does, and a path's bare slashes are taken as part of its key. An unknown route is `no_such_call`.
 A long wait sends blank lines, a long ticket goes in a batch, and an export has a length. See [Behind a proxy](../proxies.md).
 
-**What is left.** A caller that puts a key such as `/a` or `a/trace` in the path, behind a proxy that decodes it, asks about the key `a`. No wallet can tell, so the guide and the reference say to use the query.
+**What was left** is [3680](3680-a-proxy-shortens-a-paid-key.md).

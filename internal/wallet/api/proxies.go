@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/url"
@@ -71,12 +72,61 @@ func (r *request) takeNames() error {
 }
 
 // doubtAbsence keeps a payment from being denied under a key that may not be the one that was asked for.
-func (r *request) doubtAbsence(err error) error {
-	if wallet.RefusalOf(err) != protocol.NotFound || r.Context().Value(unescapedKey{}) == nil {
+func (s *server) doubtAbsence(r *request, err error) error {
+	if wallet.RefusalOf(err) != protocol.NotFound {
 		return err
 	}
-	return wallet.Refuse(protocol.Malformed, "nothing was found under the key %q, but its slashes came unescaped, so a proxy may have changed it: "+
-		"ask for payments/%s?key=KEY", r.PathValue("key"), inQuery)
+	key := r.PathValue("key")
+	doubt := func(why string) error {
+		return wallet.Refuse(protocol.Malformed, "nothing was found under the key %q, but %s: ask for payments/%s?key=KEY", key, why, inQuery)
+	}
+	if r.Context().Value(unescapedKey{}) != nil {
+		return doubt("its slashes came unescaped, so a proxy may have changed it")
+	}
+	_, part, inPath := strings.Cut(r.Pattern, "/payments/{key}")
+	if !inPath || r.query("key") != "" || protocol.SlotOf("", key).Time != 0 { // The keys that the guide advises cost nothing more.
+		return err
+	}
+	switch longer, failure := s.core.anyOrdered(r.Context(), r.PathValue("account"), shortenedTo(key, part)); {
+	case longer != "":
+		return doubt(fmt.Sprintf("there is a payment under %q, which a proxy may have shortened to that", longer))
+	case failure != nil:
+		return failure
+	}
+	return err
+}
+
+// shortenedTo lists the likely keys that a proxy turns into this one, in a path that goes on with some part.
+// Of keys in base64, it misses fewer than one in 200,000.
+func shortenedTo(key, part string) []string {
+	keys := []string{"/" + key, "//" + key, "///" + key, "./" + key}
+	if part != "" {
+		keys = append(keys, key+"/", key+"//", "/"+key+"/", key+part)
+	}
+	return keys
+}
+
+// anyOrdered returns one of some keys that has a payment, if any has. It asks about all at once.
+func (c core) anyOrdered(ctx context.Context, sender string, keys []string) (string, error) {
+	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[string]) {
+		var found string
+		var failure *client.Error
+		left := len(keys)
+		for _, key := range keys {
+			w.PaymentFor(gone(ctx), sender, key, false, func(_ client.Payment, refusal *client.Error) {
+				if refusal == nil {
+					found = key
+				} else if refusal.Code != string(protocol.NotFound) {
+					failure = refusal
+				}
+				if left--; left == 0 && found != "" {
+					done(found, nil)
+				} else if left == 0 {
+					done("", failure)
+				}
+			})
+		}
+	})
 }
 
 // quietTime is how long an answer may be silent. Proxies usually give up after 30 to 60 s.

@@ -176,6 +176,26 @@ func TestEveryKeyAndNameComesThroughAProxy(t *testing.T) {
 	})
 }
 
+// One key in 64 begins with a slash, if they are in base64.
+func TestAPaidKeyInAPathIsNotDeniedThoughAProxyShortensIt(t *testing.T) {
+	slow.Test(t)
+	behindEach(t, usualProxies, func(f front) {
+		for _, key := range []string{"/a+b=", "//c", "///d", "./e", "f/", "g//", "/h/", "i/trace", "j/receipt", "k/parties"} {
+			pay(f.Network, key, "A:1", "A:2", 1)
+			for _, part := range []string{"", "?wait=true", "/trace", "/receipt"} {
+				if got := f.read("/accounts/A:1/payments/" + url.PathEscape(key) + part); got.Code != "" && got.Code != "malformed" {
+					f.Errorf("the paid key %q, and then %q, gets %+v", key, part, got)
+				}
+			}
+		}
+		for _, free := range []string{"z", "z/receipt", "f", "-?key=c", client.NewKey()} {
+			if got := f.read("/accounts/A:1/payments/" + free); got.Code != "not_found" {
+				f.Errorf("%q was never ordered, and gets %+v", free, got)
+			}
+		}
+	})
+}
+
 func TestAProxyHoldsBackNoEventAndGivesUpOnNoWait(t *testing.T) {
 	slow.Test(t)
 	behindEach(t, usualProxies, func(f front) {

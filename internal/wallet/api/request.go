@@ -108,7 +108,7 @@ func (s *server) admit(r *request, h handler) (any, error) {
 		}
 	}
 	result, err := h(r)
-	return result, r.doubtAbsence(err)
+	return result, s.doubtAbsence(r, err)
 }
 
 // bearer returns the token in an Authorization header. The name of a scheme may be in any case.
