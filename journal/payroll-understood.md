@@ -32,4 +32,4 @@ So a known contradiction is still refused, whatever is confirmed. Those lists no
 
 ## What remains
 
-A payer who answers yes without reading, or a script that adds up the same column, has confirmed nothing. A cell under a heading of names is never read, since Yen and Rand are people. The rule keeps no state, so a restore or a takeover does nothing to it, and a repeat is asked again.
+A payer who answers yes without reading, or a script that adds up the same column, has confirmed nothing. A cell under a heading of names is asked about only for brackets, a sign or a plain unit ([3681](bugs/3681-a-unit-beside-a-name.md)), since Yen and Rand are people. The rule keeps no state, so a restore or a takeover does nothing to it, and a repeat is asked again.

@@ -19,6 +19,18 @@ func TestAPayrollThatIsNotUnderstoodNeedsItsTotal(t *testing.T) {
 	}
 }
 
+func TestAUnitBesideANameNeedsTheTotal(t *testing.T) {
+	for _, cells := range []string{"name\nkenya:2,500,Amina (USD)", "name\nkenya:2,500,Amina (kwa pauni)", "name\nkenya:2,500,Amina $", "employee\nkenya:2,500,Amina - paid in dollars",
+		"branch\nkenya:2,500,USD", "account name\nkenya:2,500,AMINA YUSUF USD", "team\nkenya:2,500,thousands"} {
+		wantConfirmed(t, "to,amount,"+cells+"\n")
+	}
+	for _, name := range []string{"Yen", "BOB RAND", "Ang Lee", "Lira O'Neil-Franc", "Maria da Silva", "E0012", "山田 太郎", "Amina KES"} {
+		if got := takePayroll(t, "to,amount,name\nkenya:2,500,"+name+"\n", nil, payrollFlags{}); !strings.HasPrefix(got, paidInKES) {
+			t.Errorf("with the name %q it is read as %s", name, got)
+		}
+	}
+}
+
 func TestAPayrollIsNotPaidAgainstItsLineOfTotals(t *testing.T) {
 	wantRead(t, map[string]string{
 		"to,amount,currency\nkenya:2,500,\nTotal,500,USD\n": "line 3: " + notKES,

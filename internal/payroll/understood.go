@@ -5,8 +5,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-
-	"example.com/relay/internal/sheet"
 )
 
 // Any text may give a currency or a scale, in any language. So a file is paid unasked only if all its text is on the short
@@ -20,12 +18,22 @@ var (
 	gaps  = regexp.MustCompile(`[\s,;:()-]+`)
 	// A heading of names says nothing else only if it has no figure and no sign.
 	onlyWords = regexp.MustCompile(`^[\pL\s_.:'’()-]*$`)
+	aside     = regexp.MustCompile(`[(\[（\p{Sc}]`)
+	// Names are written so, and Ang, Dola and Lira are people.
+	capitalised = regexp.MustCompile(`^\p{Lu}\p{Ll}+$`)
 )
 
 // understood reports whether some text has only dates, words of pay, and the code of an asset.
 func understood(text, asset string) bool {
 	return !slices.ContainsFunc(gaps.Split(date.ReplaceAllString(text, " "), -1), func(w string) bool {
 		return w != "" && !inert.MatchString(w) && !strings.EqualFold(w, asset)
+	})
+}
+
+// onlyName reports whether a cell under a heading of names has no remark in brackets, and no word that is surely a unit.
+func (r Reader) onlyName(text, asset string) bool {
+	return !aside.MatchString(text) && !slices.ContainsFunc(termsOf(text), func(t term) bool {
+		return !capitalised.MatchString(t.text) && r.isPlainUnit(t.text) && !strings.EqualFold(t.text, asset)
 	})
 }
 
@@ -50,11 +58,11 @@ func (f *file) unclear(payments []*Row, totals Totals) (quoted []string) {
 	for _, unit := range f.Units {
 		note(unit, common, f.HeaderLine)
 	}
-	others := slices.DeleteFunc(slices.Clone(f.Others), func(o sheet.Other) bool {
-		return nameHeading.MatchString(o.Heading) && onlyWords.MatchString(o.Heading)
-	})
-	for _, other := range others {
-		note(other.Heading, common, f.HeaderLine)
+	ofNames := make([]bool, len(f.Others))
+	for i, other := range f.Others {
+		if ofNames[i] = nameHeading.MatchString(other.Heading) && onlyWords.MatchString(other.Heading); !ofNames[i] {
+			note(other.Heading, common, f.HeaderLine)
+		}
 	}
 	for _, total := range f.Rows[len(payments):] { // It speaks of every row, and has no name.
 		for _, column := range []int{assetColumn, memoColumn, senderColumn} {
@@ -67,8 +75,10 @@ func (f *file) unclear(payments []*Row, totals Totals) (quoted []string) {
 	for i := 0; i < len(payments) && len(quoted) < most; i++ {
 		row, asset := f.Rows[i], f.ledgerOf(payments[i]).Asset
 		note(row.Cells[memoColumn], asset, row.Line)
-		for _, other := range others {
-			note(row.Other(other), asset, row.Line)
+		for j, other := range f.Others {
+			if text := row.Other(other); !ofNames[j] || !f.onlyName(text, asset) {
+				note(text, asset, row.Line)
+			}
 		}
 	}
 	return quoted
