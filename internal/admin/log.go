@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"io"
 	"log/slog"
-	"os"
 	"os/signal"
 	"sync"
 	"sync/atomic"
@@ -41,7 +40,7 @@ type logWriter struct {
 var stderr = sync.OnceValue(func() *logWriter {
 	// Go ends a program that writes to a broken standard error, and a terminal may stop one that writes from the background.
 	signal.Ignore(syscall.SIGPIPE, syscall.SIGTTOU)
-	return &logWriter{to: os.Stderr, report: func(dropped uint64) {
+	return &logWriter{to: guardedStderr(), report: func(dropped uint64) {
 		slog.Error("lines of this log were dropped, since it could not be written", "lines", dropped)
 	}}
 })

@@ -13,4 +13,4 @@
 **The fix.** The signal is ignored, and a goroutine writes the log from a queue of 1 MiB. What does not fit, or cannot be written, is counted and later said. A node that fails waits a second at most to say why.
 A reader of the admin endpoint that takes nothing for 30 s is cut off. See [What only watches a node](../watching.md).
 
-**What is left.** Go prints a panic by itself, so a node that panics while its log is stalled hangs where it would have exited. Its `/healthz` then fails.
+**What was left** is [3682](3682-a-crash-hangs-on-a-stalled-log.md).

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"runtime"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -214,6 +215,62 @@ func TestAWalletShowsWhatItRunsOutOf(test *testing.T) {
 	w.shows(shortage.Certificate, "", "fine")
 }
 
+// fill leaves no room in a pipe. Until a node is given it, it does not block.
+func (t terminal) fill(pipe *os.File) {
+	raw, err := pipe.SyscallConn()
+	t.check(err)
+	t.check(raw.Control(func(fd uintptr) {
+		for err == nil {
+			_, err = syscall.Write(int(fd), []byte("\n"))
+		}
+	}))
+}
+
+// Go reports SIGABRT as it does a panic: by itself, and with the whole program stopped.
+func TestANodeThatCrashesEndsThoughItsLogIsStalled(test *testing.T) {
+	if slow.Test(test); runtime.GOOS != "linux" {
+		test.Skip("it reads /proc")
+	}
+	for _, reader := range []string{"stalled", "back"} {
+		test.Run(reader, func(test *testing.T) {
+			t := newTerminal(test)
+			t.write("pair.json", strings.ReplaceAll(pair, `"replicas": 3`, `"replicas": 1`))
+			t.run("relay init pair.json")
+			ledger := t.watch(t.network(), "kenya/0")
+			from, to, err := os.Pipe()
+			t.check(err)
+			defer from.Close()
+			t.fill(to)
+			cmd := t.command("exec relay ledger " + ledger.config)
+			cmd.Stderr = to
+			t.check(cmd.Start())
+			t.Cleanup(func() { _ = cmd.Process.Kill() })
+			t.check(to.Close())
+			descriptor := func(stalled bool) func() bool {
+				return func() bool {
+					file, _ := os.Readlink(fmt.Sprintf("/proc/%d/fd/2", cmd.Process.Pid))
+					return strings.HasPrefix(file, "pipe:") != stalled
+				}
+			}
+			t.run("relay admin wait " + ledger.config)
+			t.eventually("the node to notice", descriptor(true))
+			log := make(chan []byte, 1)
+			if reader == "back" {
+				go func() { text, _ := io.ReadAll(from); log <- text }()
+				t.eventually("the log to go on", descriptor(false))
+			}
+			t.check(cmd.Process.Signal(syscall.SIGABRT))
+			limit := time.AfterFunc(time.Minute, func() { _ = cmd.Process.Kill() })
+			if _ = cmd.Wait(); !limit.Stop() {
+				t.Fatal("it hangs")
+			}
+			if reader == "back" && !strings.Contains(string(<-log), "goroutine ") {
+				t.Error("its log lacks the crash")
+			}
+		})
+	}
+}
+
 func TestNoNodeIsStoppedByItsLogsReader(test *testing.T) {
 	slow.Test(test)
 	for _, trouble := range []string{"gone", "stalled"} {
@@ -229,13 +286,7 @@ func TestNoNodeIsStoppedByItsLogsReader(test *testing.T) {
 			if trouble == "gone" {
 				t.check(reader.Close())
 			} else {
-				raw, err := writer.SyscallConn()
-				t.check(err)
-				t.check(raw.Control(func(fd uintptr) { // Until a node is given it, it does not block.
-					for err == nil {
-						_, err = syscall.Write(int(fd), []byte("\n"))
-					}
-				}))
+				t.fill(writer)
 			}
 			var ends []func() error
 			for _, node := range n.Spec.Nodes() {
