@@ -70,6 +70,9 @@ to find that a committee is missing altogether.`,
 			if found.Volumes > 0 && (volumes.After != want.After || volumes.Through != want.Through) {
 				return errors.New("--after and --through cannot be both cursors and deadlines: verify a ledger's archive and a notary's apart")
 			}
+			if found.Volumes == 0 && len(closings) > 0 && retention > 0 {
+				return usageError{errors.New("--retention is for a ledger's archive, and this is a notary's")}
+			}
 			if printClosings(cmd.OutOrStdout(), closings); found.Volumes == 0 && len(closings) > 0 {
 				return nil
 			} else if found.Volumes == 0 {
@@ -88,6 +91,7 @@ to find that a committee is missing altogether.`,
 	cmd.Flags().Uint64Var(&want.After, "after", 0, "the `cursor` up to which volumes are not expected to be here")
 	cmd.Flags().StringArrayVar(&ends, "through", nil, "a `cursor` that the volumes must reach, or a deadline that closings must, alone or as COMMITTEE=DEADLINE")
 	cmd.Flags().DurationVar(&retention, "retention", 0, "the ledger's retention, beyond which evidence is not expected to be here")
+	restrict(cmd, "retention", "cannot be negative", func([]string) bool { return retention >= 0 })
 	_ = cmd.MarkFlagRequired("trust")
 	return cmd
 }

@@ -258,6 +258,7 @@ Closing it in any other way refunds its escrow, if that is still held.`,
 	}
 	cmd.Flags().BoolVar(&all, "all", false, "settle every open break that your own wallet has reported, and that money can mend")
 	cmd.Flags().BoolVar(&unvouched, "unvouched", false, "with --all, also charge customers for payments under a revoked key, or with a late proof")
+	restrict(cmd, "unvouched", "goes with --all: a break that you name is settled without it", func([]string) bool { return all })
 	cmd.Flags().BoolVar(&dismiss, "dismiss", false, "close the breaks that are named, and pay nothing")
 	cmd.Flags().BoolVar(&inDoubt, "in-doubt", false, "with --dismiss, close every break that is listed as in_doubt, and refund the escrows that those hold")
 	cmd.Flags().StringVar(&receipt, "receipt", "", "execute the escrow in doubt whose sender has kept the receipt in this `file`")

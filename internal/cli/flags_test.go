@@ -93,7 +93,6 @@ func TestEveryCommandsFlagsAreTried(t *testing.T) {
 				case tried[cmd], cmd.HasSubCommands() && !strings.Contains(cmd.Use, " "), strings.HasPrefix(name, "completion"):
 				case !elsewhere.MatchString(name):
 					t.Errorf("%s has --%s, and no form", name, f.Name)
-				case name == "archive verify" && f.Name == "retention": // It takes an archive that is older than that.
 				case !bytes.Contains(tests, []byte("--"+f.Name)):
 					t.Errorf("no test gives --%s, which %s has", f.Name, name)
 				}

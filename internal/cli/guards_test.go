@@ -25,8 +25,15 @@ func TestNoCommandReportsWhatItDidNotDo(t *testing.T) {
 	b.want("issue A:mint 5 --timeout 1s", "that same account", false)
 	b.want("admin stop relay-net/nodes/A.operator/node.toml relay-net/nodes/B.operator/node.toml", "B.operator", false)
 	b.want("keygen ledger A/misspelt --address 127.0.0.1:9000 --replace NET", "would revoke nothing", false)
+	b.want("keygen ledger A/newer --address 127.0.0.1:9000 --replace NET", "from a backup, give the --config", false)
 	b.want("up --only 9 --auto-accept=false", "set up otherwise", false)
 	b.want("console --listen off", "needs an address", false)
+}
+
+func TestAFlagOfAnOperatorsCommandIsNotPassedOver(t *testing.T) {
+	b := newBench(t)
+	b.want("ledger settle A 0123456789ab --unvouched --timeout 1s", "--unvouched goes with --all", false)
+	b.want("archive verify . --trust "+benchID+" --retention=-1h", "--retention cannot be negative", false)
 }
 
 func TestALedgersScaleIsRightOrIsAskedFor(t *testing.T) {

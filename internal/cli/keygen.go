@@ -299,7 +299,8 @@ func (s *starter) write() (drafts []*directory.Draft, err error) {
 	}
 	switch old := d.Node(s.member.Name); {
 	case old == nil && s.replace:
-		return nil, fmt.Errorf("the entry of %s lists no %s, so --replace would revoke nothing: check the name, or leave that out for a new node", d.Name, s.member.Name)
+		return nil, fmt.Errorf("the entry of %s lists no %s, so --replace would revoke nothing: check the name, or leave that out for a new node. "+
+			"If your identities are from a backup, give the --config of a node that has kept running", d.Name, s.member.Name)
 	case old == nil:
 		d.Add(s.member, key)
 	case !s.replace:

@@ -4,7 +4,7 @@
 - Class: B
 - Takes: plain use
 - Found by: an independent trial
-- Tests: `TestStatusAsksTheWalletThatItIsGiven`, `TestNoFlagIsIgnored`, `TestEveryCommandsFlagsAreTried`
+- Tests: `TestStatusAsksTheWalletThatItIsGiven`, `TestNoFlagIsIgnored`, `TestEveryCommandsFlagsAreTried`, `TestAFlagOfAnOperatorsCommandIsNotPassedOver`
 
 **How it showed.** With no payment named, the command looked for `relay-net`, and advised starting the demo. Where there was such a folder, it showed that network in place of the wallet.
 
@@ -20,6 +20,8 @@
 | `up`'s `--auto-accept` and `--open-payments` | If the network exists, and is set up otherwise |
 | `--console` | Beside `--only` or `--exit`, unless it is `off` |
 | `init`'s `--open-admin` and `--plain-http` | Without `--host` |
+| `ledger settle`'s `--unvouched` | Without `--all` |
+| `archive verify`'s `--retention` | For a notary's archive, or if it is negative |
 | `--grace` | Beside `--stolen` |
 | `--identities`, `--directory` and `--config` | By the forms of `keys`, `directory` and `ledger replicas` that do not read them, unless `--directory` names the node's own file |
 | `return`'s `--send` and `--max-cost`, `--most 0`, and an empty list | Always |

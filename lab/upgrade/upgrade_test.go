@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -146,6 +147,11 @@ func (u *user) useBackupsAndArchives() {
 				t.Errorf("set-up: the archive of %s is empty", n.Name)
 			}
 			run(t, u.Executable, dir, append(verifyArchive, filepath.Join(data, "archive"))...)
+			retaining := exec.Command(u.Executable, append(verifyArchive, filepath.Join(data, "archive"), "--retention", "1h")...)
+			retaining.Env = append(os.Environ(), clockShift+"=0s") // Without that, it would run the tests.
+			if said, err := retaining.CombinedOutput(); (err == nil) != (n.Role == config.Replica) {
+				t.Errorf("only a ledger has a retention, and with one the archive of %s gives %v: %s", n.Name, err, said)
+			}
 		}
 	}
 }
