@@ -21,7 +21,7 @@ import (
 	"example.com/relay/internal/migrate/drain"
 )
 
-const anyway = "--" + drain.Flag
+const anyway = "--upgrade-anyway"
 
 func TestAReplicaIsUpgradedOnlyOnceItsUniversalPaymentsHaveEnded(t *testing.T) {
 	eachFixture(t, func(t *testing.T, archive string) {
