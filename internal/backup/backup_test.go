@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -183,5 +184,25 @@ func TestAWorseCopyNeverReplacesABackup(t *testing.T) {
 	}
 	if got := transfersIn(t, folder); got != 20 {
 		t.Errorf("the backup has %d transfers", got)
+	}
+}
+
+func TestATableThatARunningReplicaRemovesIsNotTakenForDamage(t *testing.T) {
+	t.Parallel()
+	l, overtaken := newLone(t).start(), false
+	defer l.replica.Close()
+	l.pay(20)
+	err := Borrow(l.Data, func(copied string) error {
+		for tables := must(filepath.Glob(filepath.Join(copied, currentDir, stateDir, "*.sst"))); !overtaken; l.pay(5) {
+			if len(tables) == 0 || l.confirmed.Load() > 5000 {
+				t.Fatalf("set-up: it keeps some of %v", tables)
+			}
+			overtaken = !slices.ContainsFunc(tables, func(link string) bool { _, err := os.Stat(link); return err == nil })
+		}
+		_, err := ledger.OutstandingIn(l.Node, vfs.Default, copied, l.now)
+		return err
+	})
+	if err != nil {
+		t.Error(err)
 	}
 }

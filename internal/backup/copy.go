@@ -51,12 +51,28 @@ func borrow(from, data string) error {
 	return c.run()
 }
 
-// Borrow is borrow for a data folder whose replica may be running. That may remove a file before the copy has been read.
-func Borrow(from, data string) error {
+// Borrow has read look at a temporary copy of a data folder, whose replica may be running. That may remove a file
+// before it has been read, which looks like damage. So read is then given a new copy.
+func Borrow(from string, read func(data string) error) error {
 	from, err := filepath.Abs(filepath.Join(from, currentDir))
 	if err != nil {
 		return err
 	}
+	const tries = 20
+	for range tries {
+		if removed, err := borrowOnce(from, read); !removed {
+			return err
+		}
+	}
+	return errors.New("the replica removed some file each time before it was read: try again, or stop the replica first")
+}
+
+func borrowOnce(from string, read func(data string) error) (removed bool, err error) {
+	data, err := os.MkdirTemp("", "relay-borrowed-")
+	if err != nil {
+		return false, fmt.Errorf("making room for a copy: %w", err)
+	}
+	defer os.RemoveAll(data)
 	c := newCopier(from, data)
 	hasHistory, err := files.Exists(vfs.Default, filepath.Join(from, historyDir))
 	if c.borrows, c.storeOnly = true, !hasHistory; err == nil {
@@ -65,7 +81,17 @@ func Borrow(from, data string) error {
 	if err == nil && c.storeOnly {
 		err = os.RemoveAll(filepath.Join(c.to, historyDir))
 	}
-	return err
+	if err != nil {
+		return false, err
+	}
+	if err = read(data); err != nil {
+		for name := range c.wanted {
+			if there, failure := files.Exists(vfs.Default, filepath.Join(from, name)); immutable(name) && !there && failure == nil {
+				return true, err
+			}
+		}
+	}
+	return false, err
 }
 
 func (c *copier) hadAlready(name string) bool { return c.linked[filepath.Join(historyDir, name)] }

@@ -7,7 +7,6 @@ package drain
 import (
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"time"
 
@@ -67,18 +66,13 @@ func BeforeStart(c *config.Node, now time.Time, anyway bool) error {
 
 // check reads a copy, since to open a store changes it.
 func check(c *config.Node, now time.Time) error {
-	copied, err := os.MkdirTemp("", "relay-upgrade-")
-	if err != nil {
-		return fmt.Errorf("making room to look for universal payments: %w", err)
-	}
-	defer os.RemoveAll(copied)
 	var o ledger.Outstanding
-	if err = backup.Borrow(c.Resolve(c.Data), copied); err == nil {
-		err = migrate.Folder(c, vfs.Default, copied)
-	}
-	if err == nil {
-		o, err = ledger.OutstandingIn(c, vfs.Default, copied, protocol.InstantOf(now))
-	}
+	err := backup.Borrow(c.Resolve(c.Data), func(copied string) (err error) {
+		if err = migrate.Folder(c, vfs.Default, copied); err == nil {
+			o, err = ledger.OutstandingIn(c, vfs.Default, copied, protocol.InstantOf(now))
+		}
+		return err
+	})
 	switch {
 	case o.Until != 0:
 		return &Error{c.Name, o}
