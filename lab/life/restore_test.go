@@ -172,8 +172,8 @@ func (p *provider) repeatFor(h *holder, slips []*move) {
 			return r.Finished && !slices.ContainsFunc(r.Breaks, func(b aBreak) bool { return b.Payer == h.account || b.Payee == h.account })
 		})
 		p.notePutBack(h, h.closeAtLast(true).PutBack[0])
-		if h.pooled {
-			h.closeAtLast(true) // As if its answer had been lost.
+		if h.pooled && len(h.closeAtLast(true).Unchanged) == 0 { // As if its answer had been lost.
+			p.breach("a second repeat of the lost closing of %v has changed something", h)
 		}
 	}
 }
