@@ -64,6 +64,7 @@ A universal payment that is refunded as `stalled` at a restore may have reached 
 | 2328, the halt | 2 | A holder who has left reads the account, since the halt is what ends tokens. |
 | 2329, asking the core | 1 | The core has posted what is `not_found`. |
 | 2331, webhooks' IDs | 1 | A payment comes under two. |
+| 3105, a lost closing repeated twice | 11 | The second repeat changes something. It needs a pooled closing with no key in a lost window, which no earlier seed had. |
 
 The first was missed in four seeds, until a leaving holder's order was timed to meet the mishap.
 

@@ -30,7 +30,7 @@ That runs beside payments, since the log has every deposit too and may be long. 
 
 A row that agrees with the log is kept as it is, because its holder's bills bear its exact cursor. Any other is replaced, and bills then go by their dates.
 
-**A wrong guess.** We first left the number out of the deed, to spare a field, and counted the closings that had no key. But a repeat is logged too, so the count could differ from an honest row. `lab/life` then revoked a key that nobody had used, and a holder lost its own payments ([3561](bugs/3561-a-revocation-renumbers-a-holder.md)), in 1 of 8 long lives.
+**A wrong guess.** We first left the number out of the deed, to spare a field, and counted the closings that had no key. But a repeat is logged too, so the count could differ from an honest row. `lab/life` then revoked a key that nobody had used, and a holder lost its own payments ([3561](bugs/3561-a-revocation-renumbers-a-holder.md)), in one long life of the first eight.
 The last release's deeds have no numbers, and are still counted. That is exact for reopenings. If a pooled account's row disagrees, its holder gets a number that nobody has had, and returns of its earlier payments fail as `holder_in_doubt`.
 
 ## Choices
