@@ -6,9 +6,7 @@ import (
 	"example.com/relay/protocol"
 )
 
-// A notary that is behind says so, and wallets then send only what comes back in good
-// time. They cannot tell by themselves: to them a full committee looks like a slow
-// ledger or a long way, for which holding back would only lose payments.
+// A notary that is behind says so, and wallets then spare it their repeats.
 const (
 	// It is behind if its seats owe more than maxOwed verdicts, and more than they reach in owedTime. Answers that
 	// have waited so long to be read count too: a notary that is short of CPU has most of its backlog there.

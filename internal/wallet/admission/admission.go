@@ -1,5 +1,5 @@
 // Package admission decides which of a wallet's orders are taken, and when each may go ahead. It knows nothing of
-// routes or ledgers. A payment is opened, joins a queue, moves through the window, and is closed.
+// routes or ledgers. A payment is opened, joins a line, holds a credit on its way to its receiver, and is closed.
 package admission
 
 import (
@@ -14,64 +14,64 @@ import (
 // A Gate keeps an overloaded network useful. Past its capacity, queues grow until
 // every timeout fires, and the repeats then take the CPU that would drain them.
 //
-// So only as many payments move as a flow.Throttle allows. The rest wait, each in its account's line, and the accounts
-// take turns. In overload, new orders are refused unless they would soon have their turn. That costs no read or write.
+// So a payment moves only with a credit (credits.go). The rest wait, and their accounts take turns (queue.go).
+// In overload, new orders are refused unless they would soon have their turn (door.go). That costs no read or write.
 //
-// No account gets more than a part of the window, however wide that is. So a flood puts only so
+// No account gets more than a part of the credits, however many there are. So a flood puts only so
 // many payments ahead of anyone else's, in every queue of the network.
 type Gate[P any] struct {
 	Siege Siege
 	Load  Load
 
-	throttle flow.Throttle
+	lanes                 map[string]*lane[P]
+	all                   []*lane[P] // The same, oldest first.
+	earned, used, stalled int        // The lanes' sums. The last is what stalled ones use.
+	spares                int
+	door
+	times
+
 	usual    time.Duration // A moving average of what distance and commits need.
 	strain   node.Strain
 	wait     node.Wait
 	lasting  node.Wait        // The lesser of the last two, since one may come of a pause.
-	hunger   node.Wait        // A slow average of those that were for want of a CPU.
 	warm     protocol.Instant // Until then we have only just come back.
-	untried  bool             // No payment has arrived since we did.
-
-	stragglers stragglers[P]
+	fresh    protocol.Instant // Until then work has only just begun.
+	ended    protocol.Instant // When a payment last did, or none was last under way.
+	reviewed protocol.Instant
 
 	accounts             map[string]*Account[P] // Those that have payments open.
 	nobody               Account[P]             // Stands for any other. It never changes.
 	open, bulk, starting int
 
-	movers       int                   // The accounts that have any moving.
-	turns        []*Account[P]         // Those that may have a payment to let in.
-	suspects     line[P]               // The payments that may be part of a siege.
-	backlog      flow.Room             // The orders that were taken in overload and have yet to be locked, by destination.
-	chief        string                // The last destination to have had most of them.
-	favoured     flow.Room             // The prompt ones in the second backlog, by destination.
-	favourites   line[P]               // Those of them that wait for the window.
-	favouredLast bool                  // One of them was the last to be let in.
-	through      flow.Ring[entrant[P]] // Those lately let in, in that order.
+	moving, movers int                   // The payments that count towards their accounts' parts, and those accounts.
+	through        flow.Ring[entrant[P]] // Those lately let in, in that order.
+	turns          []*lane[P]            // Those that may have a payment to let in.
+	favoured       int                   // The lanes' sum.
+	suspects       line[P]               // The payments that may be part of a siege.
 }
 
 // New returns a gate that is open.
 func New[P any]() *Gate[P] {
-	return &Gate[P]{throttle: flow.NewThrottle(), accounts: map[string]*Account[P]{}}
+	return &Gate[P]{spares: Spare, times: times{usualTook: calmTarget}, lanes: map[string]*lane[P]{}, accounts: map[string]*Account[P]{}}
 }
 
-// Size is how many payments may be moving.
-func (g *Gate[P]) Size() int { return g.stragglers.leave(g.throttle.Size()) }
+// Size is how many credits the wallet has.
+func (g *Gate[P]) Size() int { return g.earned/whole + g.spare() }
 
-// Moving is how many are.
-func (g *Gate[P]) Moving() int { return g.throttle.Moving() }
+// Moving is how many payments are on their way, and not yet stuck.
+func (g *Gate[P]) Moving() int { return g.moving }
 
 // An Account is one sender's part of the gate. It lasts while the sender has a payment open.
 type Account[P any] struct {
 	// Covered is for the gate's owner: what the account's payments count on of its balance.
 	Covered protocol.Amount
 
-	name                   string
-	open, starting, moving int
-	line                   line[P]
-	hasTurn                bool
+	name                            string
+	open, starting, moving, waiting int
+	lines                           line[P] // The first of a list, with one for each lane.
 }
 
-// Moving is how many of its payments are in the window.
+// Moving is how many of its payments are on their way.
 func (a *Account[P]) Moving() int { return a.moving }
 
 // A Place is one payment's standing at the gate. It lives in the payment, so that no step need look anything up.
@@ -79,19 +79,21 @@ type Place[P any] struct {
 	Account *Account[P]
 
 	payment  P
-	offered  bool // It counts as demand, and has yet to be let in.
+	lane     *lane[P]
 	starting bool // Its ledger has yet to save it.
-	moving   bool // It is in the window.
+	counted  bool // It is in its lane's backlog.
+	returned bool // It has joined a line again.
+	favoured bool
+	moving   bool // It counts towards its account's part.
 
-	straggled protocol.Instant // When it became a straggler. Zero unless it is one.
-
-	waitsFor      string   // Its name in Gate.backlog, or empty.
-	favouredTo    string   // Its name in Gate.favoured, or empty.
 	line          *line[P] // Nil unless it waits.
 	before, after *Place[P]
 	joined        protocol.Instant
-	pass          flow.Pass     // Zero unless it is being timed.
-	distance      time.Duration // The part of that time that load has no bearing on.
+
+	weight   int // Of its credit. Zero unless it has one.
+	entered  protocol.Instant
+	ahead    int           // How many its lane then had under way.
+	distance time.Duration // The part of its time that load has no bearing on.
 }
 
 // Joined is when the payment last began to wait.
@@ -102,15 +104,24 @@ func (p *Place[P]) Distance() time.Duration { return p.distance }
 
 // Rewind follows a clock that has gone back. Each place must be rewound too.
 func (g *Gate[P]) Rewind(by time.Duration) {
-	for i := range g.through.Len() {
-		e := g.through.At(i)
-		e.at = e.at.Add(-by)
+	rewindAll := func(entrants *flow.Ring[entrant[P]]) {
+		for i := range entrants.Len() {
+			rewind(by, &entrants.At(i).at)
+		}
+	}
+	rewindAll(&g.through)
+	rewind(by, &g.warm, &g.fresh, &g.ended, &g.reviewed)
+	for _, l := range g.all {
+		rewindAll(&l.holders)
+		rewind(by, &l.entered, &l.ended)
 	}
 }
 
 // Rewind follows a clock that has gone back.
-func (p *Place[P]) Rewind(by time.Duration) {
-	for _, t := range []*protocol.Instant{&p.joined, &p.pass.At} {
+func (p *Place[P]) Rewind(by time.Duration) { rewind(by, &p.joined, &p.entered) }
+
+func rewind(by time.Duration, times ...*protocol.Instant) {
+	for _, t := range times {
 		if *t != 0 {
 			*t = t.Add(-by)
 		}
@@ -131,30 +142,7 @@ const (
 	// can send, so that a failover fits. One account may have only AccountStarting.
 	MaxStarting     = 1 << 16
 	AccountStarting = 4096
-
-	// An account that has more than shortLine waiting is held up by its own orders, and adds no more to the others' wait.
-	shortLine = 8
 )
-
-// Admit reports whether an account may order another payment, which may be a suspect. So many others to its ledger are held up.
-func (g *Gate[P]) Admit(sender string, suspect bool, heldUp int) bool {
-	a := g.account(sender)
-	if !g.fits(a) {
-		return false
-	}
-	ahead := len(g.turns)*(1+a.line.len) + heldUp
-	if suspect {
-		ahead += g.suspects.len
-	}
-	// The last places are for those that have least under way.
-	if g.Load.Pressure() < Overloaded || a.moving+a.line.len < max(g.Size()-g.Moving(), 0)+g.throttle.Backlog()-ahead {
-		return true
-	}
-	if !suspect {
-		g.offer(a, false)
-	}
-	return false
-}
 
 // account returns a sender's, or an empty one.
 func (g *Gate[P]) account(sender string) *Account[P] { return cmp.Or(g.accounts[sender], &g.nobody) }
@@ -166,18 +154,13 @@ func (g *Gate[P]) fits(a *Account[P]) bool {
 		(a.open < FewPayments || fits(a.open-FewPayments, g.bulk, MaxBulk))
 }
 
-func (a *Account[P]) flooding() bool { return a.starting-a.moving > shortLine }
-
-// offer counts an order as demand, unless its account is flooding. Suspects are not offered, or a siege would pass for an overload.
-func (g *Gate[P]) offer(a *Account[P], taken bool) (counted bool) {
-	if counted = !a.flooding(); counted {
-		g.throttle.Offered(taken)
+// Open gives a payment its place, whether or not there is room. There must be few destinations, such as the ledgers of the directory.
+func (g *Gate[P]) Open(p *Place[P], payment P, sender, destination string) {
+	l := g.lanes[destination]
+	if l == nil {
+		l = new(lane[P])
+		g.lanes[destination], g.all = l, append(g.all, l)
 	}
-	return counted
-}
-
-// Open gives a payment its place, whether or not there is room.
-func (g *Gate[P]) Open(p *Place[P], payment P, sender string) {
 	a := g.accounts[sender]
 	if a == nil {
 		a = &Account[P]{name: sender}
@@ -187,32 +170,23 @@ func (g *Gate[P]) Open(p *Place[P], payment P, sender string) {
 		g.bulk++
 	}
 	a.open, a.starting, g.open, g.starting = a.open+1, a.starting+1, g.open+1, g.starting+1
-	*p = Place[P]{Account: a, payment: payment, starting: true}
+	*p = Place[P]{Account: a, payment: payment, lane: l, starting: true}
 }
 
 // Saved says that the payment no longer waits for its ledger to save it.
 func (g *Gate[P]) Saved(p *Place[P]) {
-	if g.serve(p); p.starting {
+	if g.endFavour(p); p.starting {
 		p.starting = false
 		p.Account.starting--
 		g.starting--
 	}
 }
 
-func (g *Gate[P]) serve(p *Place[P]) {
-	if p.waitsFor != "" {
-		g.backlog.Free(p.waitsFor, 1)
-		p.waitsFor = ""
-	}
-	g.leaveFavoured(p)
-	if p.favouredTo = ""; p.offered {
-		p.offered = false
-		g.throttle.Served()
-	}
-}
-
 // Close forgets a payment.
-func (g *Gate[P]) Close(p *Place[P]) {
+func (g *Gate[P]) Close(now protocol.Instant, p *Place[P]) {
+	if p.weight > 0 {
+		g.end(now, p)
+	}
 	g.Leave(p)
 	g.Saved(p)
 	g.Park(p)

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/internal/flow"
 	"example.com/relay/internal/node"
 	"example.com/relay/protocol"
 )
@@ -22,7 +21,7 @@ func newBench() *bench { return &bench{New[*payment](), 1e15} }
 
 func (b *bench) order(sender string) *Place[*payment] {
 	p := new(payment)
-	b.Open(&p.Place, p, sender)
+	b.Open(&p.Place, p, sender, "B")
 	return &p.Place
 }
 
@@ -50,7 +49,7 @@ func TestPaymentsThatAreStuckLeaveTheWindow(t *testing.T) {
 		b.now = b.now.Add(after)
 		return b.pay("", 1)
 	}
-	stuck, longer, prompt := letIn(0), letIn(flow.Target), letIn(flow.Target/2)
+	stuck, longer, prompt := letIn(0), letIn(Target), letIn(Target/2)
 	if b.Arrived(b.now, prompt); stuck.moving || !longer.moving || b.Moving() != 1 {
 		t.Fatalf("%d are moving; want only the one that was barely overtaken", b.Moving())
 	}
@@ -62,21 +61,21 @@ func TestPaymentsThatAreStuckLeaveTheWindow(t *testing.T) {
 
 func TestACustomersSecondPaymentDoesNotWaitForStallersEither(t *testing.T) {
 	b := newBench()
-	b.StartSlowly(b.now, flow.Headroom)
+	b.StartSlowly(b.now, Spare)
 	for i := range 4 {
 		b.pay(fmt.Sprint(i), 32)
 	}
 	first := b.pay("victim", 2)
-	if first == nil || b.Moving() != flow.Headroom+1 {
+	if first == nil || b.Moving() != Spare+1 {
 		t.Fatalf("%d are moving; want the window, and one of the victim's", b.Moving())
 	}
 	if b.Park(first); b.letIn() == nil || first.Account.moving != 1 {
 		t.Error("its second payment waits though its first has ended")
 	}
-	for i := range flow.Headroom {
+	for i := range Spare {
 		b.pay(fmt.Sprint("crowd", i), 1)
 	}
-	if b.Moving() > flow.Headroom+fewAccounts {
+	if b.Moving() > Spare+fewAccounts {
 		t.Errorf("%d are moving", b.Moving())
 	}
 }
@@ -90,7 +89,7 @@ func TestALineWhosePaymentsAreTurnedAwayIsForgotten(t *testing.T) {
 		b.letIn()
 	}
 	for _, p := range all {
-		b.Close(p)
+		b.Close(b.now, p)
 	}
 	if b.letIn(); len(b.accounts)+len(b.turns)+b.through.Len()+b.Moving()+b.open+b.bulk+b.starting > 0 {
 		t.Errorf("the gate is left as %+v", b.Gate)
@@ -115,7 +114,7 @@ func (b *bench) offer(d time.Duration, orders, finished int) (refused int) {
 	for end := b.now.Add(d); b.now < end; b.now = b.now.Add(10 * time.Millisecond) {
 		b.Step(2 * OverStrain)
 		for i := range orders {
-			if sender := fmt.Sprint(b.now, i); b.Admit(sender, false, 0) {
+			if sender := fmt.Sprint(b.now, i); b.Admit(sender, "B", false, 0) {
 				b.pay(sender, 1)
 			} else {
 				refused++
@@ -129,9 +128,9 @@ func (b *bench) offer(d time.Duration, orders, finished int) (refused int) {
 		}
 		for _, p := range moving[:min(finished, len(moving))] {
 			b.Arrived(b.now, p)
-			b.Close(p)
+			b.Close(b.now, p)
 		}
-		b.EndRound(b.now, func() bool { return false })
+		b.EndRound(b.now)
 		b.letIn()
 	}
 	return refused
@@ -161,16 +160,16 @@ func TestTheLastPlacesAreForQuietAccounts(t *testing.T) {
 	b.offer(100*time.Millisecond, 0, 10)
 	refused := 0
 	for i := range 10_000 {
-		if loud := fmt.Sprint("loud", i%20); b.Admit(loud, false, 0) {
+		if loud := fmt.Sprint("loud", i%20); b.Admit(loud, "B", false, 0) {
 			b.pay(loud, 1)
 		} else {
 			refused++
 		}
 	}
-	if refused < 9000 || !b.Admit("quiet", false, 0) {
+	if refused < 9000 || !b.Admit("quiet", "B", false, 0) {
 		t.Errorf("%d orders of twenty loud accounts were refused, or a quiet one's is", refused)
 	}
-	if b.Admit("quiet", false, b.Size()) {
+	if b.Admit("quiet", "B", false, b.Size()) {
 		t.Error("in overload an order is taken, though a whole window of others to its ledger are held up")
 	}
 }
@@ -184,17 +183,17 @@ func TestOrdersThatAPauseKeptOutAreNoSurge(t *testing.T) {
 	}
 }
 
-func TestOneLongWaitSwampsOnlyAStarvedWalletAndThatLasts(t *testing.T) {
+func TestLongWaitsSwampOnlyAWalletThatIsStarvedOrFull(t *testing.T) {
 	for strain, want := range map[node.Strain]bool{OverStrain: false, 20 * OverStrain: true} {
 		b := newBench()
 		b.Step(strain)
-		swamped := func(after time.Duration, wait node.Wait) bool {
-			b.now = b.now.Add(after)
+		swamped := func(wait node.Wait) bool {
+			b.now = b.now.Add(time.Second)
 			b.Step(wait)
-			b.EndRound(b.now, func() bool { return false })
+			b.EndRound(b.now)
 			return b.Load.Pressure() == Swamped
 		}
-		if swamped(time.Second, 2*swampedWait) != want || swamped(time.Second, 0) != want || swamped(node.MaxLag, 0) {
+		if swamped(2*swampedWait) || swamped(2*swampedWait) != want || swamped(0) {
 			t.Errorf("with waits of %v for a CPU, the pressure is %d", time.Duration(strain), b.Load.Pressure())
 		}
 	}
@@ -214,7 +213,7 @@ func TestASiegeIsNoOverload(t *testing.T) {
 	b := newBench()
 	b.offer(5*time.Second, 1, 10)
 	for i := range MaxSuspects {
-		if !b.Admit(fmt.Sprint(i), true, 0) {
+		if !b.Admit(fmt.Sprint(i), "B", true, 0) {
 			t.Fatalf("after %d suspects, one is refused before its receiver has been asked", i)
 		}
 		if b.Suspect(b.now, b.order(fmt.Sprint(i))); i%10 == 0 {

@@ -13,7 +13,7 @@ func fill(accounts int) int {
 	for before := -1; b.open > before; {
 		before = b.open
 		for i := range accounts {
-			if sender := fmt.Sprint(i); b.Admit(sender, false, 0) {
+			if sender := fmt.Sprint(i); b.Admit(sender, "B", false, 0) {
 				b.Saved(b.order(sender))
 			}
 		}

@@ -68,7 +68,7 @@ func (m *machine) offer(d time.Duration, perSecond float64) *tally {
 		}
 		for _, g := range m.gates {
 			g.Step(2 * OverStrain)
-			g.EndRound(m.now, func() bool { return false })
+			g.EndRound(m.now)
 			for range g.Stuck(m.now) {
 			}
 			m.letIn(g)
@@ -88,13 +88,13 @@ func (m *machine) letIn(g *Gate[*trip]) {
 func (m *machine) order(t *tally) {
 	i, _ := slices.BinarySearch(m.shares, m.dice.Float64()*m.shares[len(m.shares)-1])
 	g, sender := m.gates[i], strconv.Itoa(m.dice.IntN(10_000))
-	if t.ordered++; !g.Admit(sender, false, 0) {
+	if t.ordered++; !g.Admit(sender, "B", false, 0) {
 		t.refused++
 		return
 	}
 	p := &trip{gate: g, tally: t, ordered: m.now, steps: usualSteps - 16 + i%5*2 + m.dice.IntN(25)} // Some wallets have longer routes.
 	m.trips = append(m.trips, p)
-	g.Open(&p.Place, p, sender)
+	g.Open(&p.Place, p, sender, "B")
 	g.Join(m.now, &p.Place)
 	m.letIn(g)
 }
@@ -116,7 +116,7 @@ func (m *machine) step() (work int) {
 		default:
 			return false
 		}
-		p.gate.Close(&p.Place)
+		p.gate.Close(m.now, &p.Place)
 		return true
 	})
 	return work
@@ -160,22 +160,6 @@ func TestALoadThatCanBeCarriedIsNotRefusedAfterASlowSecond(t *testing.T) {
 		after := m.offer(8*time.Second, top)
 		if m.offer(2*time.Second, 0); before.paid+during.paid+after.paid != before.ordered+during.ordered+after.ordered {
 			t.Errorf("at %v: %v; %v; %v", at, before, during, after)
-		}
-	}
-}
-
-func TestAShortBacklogIsNotRefusedWhilePaymentsPause(t *testing.T) {
-	for pausing, want := range map[bool]bool{true: false, false: true} {
-		b, refused := newBench(), 0
-		b.offer(5*time.Second, 1, 1)
-		for range 8 {
-			if p := b.order("hindered"); pausing {
-				b.Pause(b.now, p)
-			}
-			refused += b.offer(time.Second, 2, 1)
-		}
-		if refused > 0 != want {
-			t.Errorf("pausing: %v, and %d were not taken", pausing, refused)
 		}
 	}
 }

@@ -1,35 +1,61 @@
 package admission
 
 import (
-	"cmp"
 	"iter"
 	"slices"
 	"time"
 
-	"example.com/relay/internal/flow"
 	"example.com/relay/protocol"
 )
 
 const (
-	// One account's part is at most half the window, and this. The network works through so many in a tenth of a second.
+	// One account may have at most half the credits, and this many. The network works through so many in a tenth of a second.
 	MaxPart     = 256
-	smallPart   = 8 // One in this many places.
-	fewAccounts = flow.Headroom / 2
-	// MaxTransit is how long a payment may keep its place in the window, beyond what its distance needs.
+	smallPart   = 8 // One in this many credits.
+	fewAccounts = Spare / 2
+	// MaxTransit is how long a payment counts towards its account's part, beyond what its distance needs.
 	MaxTransit = 2 * time.Second
 )
 
-// Join has a payment wait for a place in the window.
+// lines are the payments that wait for one lane's credits.
+type lines[P any] struct {
+	turns        []*line[P] // Of the accounts that may have a payment to let in.
+	favourites   line[P]    // See favour.go.
+	favoured     int        // Those, and any that have yet to join them.
+	favouredLast bool       // One of them was the last to be let in.
+	hasTurn      bool
+}
+
+// Join has a payment wait for a credit.
 func (g *Gate[P]) Join(now protocol.Instant, p *Place[P]) {
-	if g.Leave(p); p.joined == 0 && p.starting {
-		p.offered = g.offer(p.Account, true)
-	}
-	if p.joined = now; p.favouredTo != "" {
-		g.favourites.push(p)
+	g.Leave(p)
+	a, l := p.Account, p.lane
+	g.count(p)
+	if p.joined = now; p.favoured {
+		l.favourites.push(p)
+		g.giveTurn(l)
 		return
 	}
-	p.Account.line.push(p)
-	g.review(p.Account)
+	a.lineFor(l).push(p)
+	g.review(a)
+}
+
+// lineFor returns the line in which an account's payments wait for a lane. As a rule it needs only one.
+func (a *Account[P]) lineFor(l *lane[P]) *line[P] {
+	var unused *line[P]
+	for q := &a.lines; q != nil; q = q.next {
+		if q.lane == l {
+			return q
+		} else if q.len == 0 && !q.hasTurn {
+			unused = q
+		}
+	}
+	if unused == nil {
+		unused = &line[P]{next: a.lines.next}
+		a.lines.next = unused
+	}
+	unused.lane = l
+	return unused
 }
 
 // Leave ends a payment's wait.
@@ -37,143 +63,160 @@ func (g *Gate[P]) Leave(p *Place[P]) {
 	if p.line != nil {
 		p.line.remove(p)
 	}
+	g.uncount(p)
 }
 
-// Stuck takes out of the window each payment that has been in it for far too long. Nothing has overtaken it, so everything is slow.
-// It yields them only if none is arriving either. Otherwise the network is merely full, and to ask questions would fill it more.
+// Stuck frees the accounts of payments that have been on their way for far too long. It yields those only if none is arriving either.
+// Otherwise the network is merely full, and to ask questions would fill it more.
 func (g *Gate[P]) Stuck(now protocol.Instant) iter.Seq[P] {
 	return func(yield func(P) bool) {
-		stuck := now.Add(-MaxTransit - 2*g.usual)
-		if g.stampede(now) {
-			stuck = stuck.Add(-g.Lag()) // Until then it is still costing the machine.
-		}
-		for p := g.parkOlder(now, stuck); p != nil; p = g.parkOlder(now, stuck) {
-			if g.throttle.Lasted(now, p.pass, 2*MaxTransit); !g.throttle.Flowing(now) && !yield(p.payment) {
+		for stuck := now.Add(-MaxTransit - 2*g.usual); g.through.Len() > 0; {
+			e := *g.through.At(0)
+			live := e.moving && e.entered == e.at
+			if live && e.at >= stuck {
 				return
+			}
+			if g.through.Pop(); live {
+				if g.exit(e.Place); now.Sub(g.ended).Abs() >= Target && !yield(e.payment) {
+					return
+				}
 			}
 		}
 	}
 }
 
-// Next moves the payment whose turn it is into the window, if there is room.
+// Next gives a credit to the payment whose turn it is, if there is one. Lanes take turns, and in each of them accounts do.
 func (g *Gate[P]) Next(now protocol.Instant) (payment P, ok bool) {
-	p := g.nextFavourite()
-	if p == nil || g.favouredLast {
-		p = cmp.Or(g.nextInLine(), p)
-	}
+	p := g.nextInLanes(now)
 	if p == nil {
-		p = g.nextSuspect()
+		p = g.nextSuspect(now)
 	}
 	if p == nil {
 		return payment, false
 	}
-	g.favouredLast = p.line == &g.favourites
 	g.Leave(p)
-	g.leaveFavoured(p)
+	g.endFavour(p)
 	a := p.Account
 	if a.moving++; a.moving == 1 {
 		g.movers++
 	}
-	p.pass, p.moving = g.throttle.Enter(now), true
+	p.moving, g.moving = true, g.moving+1
+	g.take(now, p)
 	g.through.Push(entrant[P]{p, now})
 	g.review(a)
 	return p.payment, true
 }
 
-// nextInLine takes the turn of the next account that can use one, and returns its oldest payment.
-func (g *Gate[P]) nextInLine() *Place[P] {
-	for a := g.nextTurn(); a != nil; a = g.nextTurn() {
-		if a.hasTurn = false; a.line.first != nil && g.mayMove(a) {
-			return a.line.first
+func (g *Gate[P]) nextInLanes(now protocol.Instant) *Place[P] {
+	for i := 0; i < len(g.turns); {
+		l := g.turns[i]
+		p := g.nextIn(l, g.free(now, l) > 0)
+		if p == nil && len(l.turns)+l.favourites.len > 0 {
+			i++
+			continue
+		}
+		if g.turns, l.hasTurn = slices.Delete(g.turns, i, i+1), false; p != nil {
+			g.giveTurn(l)
+			return p
 		}
 	}
 	return nil
 }
 
-// nextTurn takes the turn of an account that has a place in the window or beyond it, or returns nil.
-func (g *Gate[P]) nextTurn() *Account[P] {
-	i := -1
-	switch {
-	case len(g.turns) == 0:
-	case g.Moving() < g.Size():
-		i = 0
-	case g.heldByFew():
-		i = slices.IndexFunc(g.turns, func(a *Account[P]) bool { return a.moving == 0 })
+// nextIn takes the turn of the next in a lane that can use one, and returns its oldest payment.
+func (g *Gate[P]) nextIn(l *lane[P], hasCredit bool) *Place[P] {
+	if hasCredit && l.favourites.len > 0 && (!l.favouredLast || len(l.turns) == 0) {
+		l.favouredLast = true
+		return l.favourites.first
 	}
-	if i < 0 {
-		return nil
+	for len(l.turns) > 0 {
+		i := 0
+		if !hasCredit {
+			if !g.heldByFew(l) {
+				return nil
+			}
+			if i = slices.IndexFunc(l.turns, func(q *line[P]) bool { return q.first == nil || q.first.Account.moving == 0 }); i < 0 {
+				return nil
+			}
+		}
+		q := l.turns[i]
+		copy(l.turns[1:], l.turns[:i])
+		if l.turns[0] = nil; len(l.turns) == 1 {
+			l.turns = l.turns[:0] // As a rule nobody waits, and this keeps the room for the next.
+		} else {
+			l.turns = l.turns[1:]
+		}
+		if q.hasTurn = false; q.first != nil && g.mayMove(q.first.Account) {
+			l.favouredLast = false
+			return q.first
+		}
 	}
-	a := g.turns[i]
-	copy(g.turns[1:], g.turns[:i])
-	if g.turns[0] = nil; len(g.turns) == 1 {
-		g.turns = g.turns[:0] // As a rule nobody waits, and this keeps the room for the next.
-	} else {
-		g.turns = g.turns[1:]
-	}
-	return a
+	return nil
 }
 
-// heldByFew reports whether so few accounts have payments in the window that, if it is full, the trouble may be theirs alone.
-// Any other account may then have one beyond it. In real overload the window is shared by many, and this adds nothing.
-func (g *Gate[P]) heldByFew() bool { return g.movers < min(g.Size(), fewAccounts) }
+// heldByFew reports whether so few accounts have payments moving that, if no credit is left, the trouble may be theirs alone.
+// Any other account may then have one more. In real overload the credits are shared by many, and this adds nothing.
+func (g *Gate[P]) heldByFew(l *lane[P]) bool {
+	return !l.stalled && g.movers < min(g.Size(), fewAccounts) && (g.refusing == 0 || !l.slow && l.refusing == 0)
+}
 
 // mayMove reports whether an account has less than its part. As in a flow.Room it may hold
-// no more than is left free, or two whose payments are stuck would fill the window. But the
-// window is meant to be full in overload, and then any account may have a small part.
+// no more than is left free, or two whose payments are stuck would have all the credits. But
+// all are meant to be in use in overload, and then any account may have a small part.
 func (g *Gate[P]) mayMove(a *Account[P]) bool {
-	return a.moving < min(max(g.Size()-g.Moving(), g.Size()/smallPart, 1), MaxPart)
+	return a.moving < min(max(g.Size()-(g.used-g.stalled)/whole, g.Size()/smallPart, 1), MaxPart)
 }
 
-// review follows each change to an account, and gives it a turn if it can use one.
+// review follows each change to an account, and gives it the turns that it can use.
 func (g *Gate[P]) review(a *Account[P]) {
-	if !a.hasTurn && a.line.first != nil && g.mayMove(a) {
-		a.hasTurn, g.turns = true, append(g.turns, a)
+	if a.waiting == 0 || !g.mayMove(a) {
+		return
+	}
+	for q := &a.lines; q != nil; q = q.next {
+		if q.first != nil && !q.hasTurn {
+			q.hasTurn, q.lane.turns = true, append(q.lane.turns, q)
+			g.giveTurn(q.lane)
+		}
+	}
+}
+
+func (g *Gate[P]) giveTurn(l *lane[P]) {
+	if !l.hasTurn {
+		l.hasTurn, g.turns = true, append(g.turns, l)
 	}
 }
 
 // Expect says that a payment is being locked, and what distance and commits need of its time.
 // Strangers' listings say how much, so it is bounded.
-// Below the target it counts for less, down to nothing at half, so that load which has crept into the figures does not widen the window.
+// A short one counts for less, down to nothing, so that load which has crept into the figures earns no credits.
 func (g *Gate[P]) Expect(p *Place[P], d time.Duration) {
-	g.serve(p)
-	p.distance = min(d, max(2*d-flow.Target, 0), 2*MaxTransit)
+	const unnoticed = 500 * time.Millisecond
+	l := p.lane
+	p.distance = min(d, max(2*d-unnoticed, 0), 2*MaxTransit)
 	g.usual += (p.distance - g.usual) / 16
+	if l.distance += (p.distance - l.distance) / 4; p.weight > 0 {
+		g.weigh(p, g.weight(l, p.distance))
+	}
 }
 
 // Usual is what distance and commits have lately needed of a payment's time.
 func (g *Gate[P]) Usual() time.Duration { return g.usual }
 
-// Arrived parks a payment that is paid or waits on its receiver, and those that it
-// has overtaken by far. They wait on a slow ledger or a staller, not on the machine,
-// and must not keep out payments that go another way.
+// Arrived takes back the credit of a payment that is paid or waits on its receiver, and those of any in its lane that it
+// has overtaken by far. They wait on a slow ledger or a staller, and must not keep out payments that go another way.
 func (g *Gate[P]) Arrived(now protocol.Instant, p *Place[P]) {
-	if p.pass.At != 0 {
-		g.untried = false
-		took := max(now.Sub(p.pass.At)-p.distance, waitShare*time.Duration(g.lasting))
-		if g.stampede(now) && g.Size() < flow.Headroom {
-			took *= 2 // The other wallets' windows are widening too.
-		}
-		g.throttle.Ended(now, p.pass, took)
-		g.stragglers.arrival(now, took)
-		overtaken := p.pass.At.Add(-flow.Target - 2*g.usual)
-		for slow := g.parkOlder(now, overtaken); slow != nil; slow = g.parkOlder(now, overtaken) {
-			slow.pass = flow.Pass{} // Its time says nothing of the others'.
-		}
+	if l := p.lane; p.weight > 0 {
+		g.time(now, p)
+		g.end(now, p)
+		g.Park(p)
+		g.recall(l, p.entered.Add(-Target-2*l.distance-g.Lag()))
 	}
-	g.Park(p)
 }
 
-// Park takes a payment out of the window, and learns nothing from it.
+// Park takes back a payment's credit, and learns nothing from it.
 func (g *Gate[P]) Park(p *Place[P]) {
+	g.weigh(p, 0)
 	g.exit(p)
-	g.stragglers.remove(p)
-	p.pass = flow.Pass{}
-}
-
-// Pause parks a payment that waits for a party that is away.
-func (g *Gate[P]) Pause(now protocol.Instant, p *Place[P]) {
-	g.throttle.Hindered(now)
-	g.Park(p)
 }
 
 func (g *Gate[P]) exit(p *Place[P]) {
@@ -181,41 +224,27 @@ func (g *Gate[P]) exit(p *Place[P]) {
 		return
 	}
 	a := p.Account
-	if p.moving, a.moving = false, a.moving-1; a.moving == 0 {
+	if p.moving, g.moving, a.moving = false, g.moving-1, a.moving-1; a.moving == 0 {
 		g.movers--
 	}
-	g.throttle.Exit()
-	g.enterFavoured(p)
 	g.review(a)
 }
 
-// An entrant is a payment that was let in at some time. It is stale if that has left the window since.
+// An entrant is a payment that was let in at some time. It is stale if that has been parked since.
 type entrant[P any] struct {
 	*Place[P]
 	at protocol.Instant
-}
-
-// parkOlder takes out of the window the next payment that was let in before some time, or returns nil.
-func (g *Gate[P]) parkOlder(now, than protocol.Instant) *Place[P] {
-	for g.through.Len() > 0 {
-		e := *g.through.At(0)
-		live := e.moving && e.pass.At == e.at
-		if live && e.at >= than {
-			break
-		}
-		if g.through.Pop(); live {
-			g.exit(e.Place)
-			g.stragglers.add(now, e.Place)
-			return e.Place
-		}
-	}
-	return nil
 }
 
 // A line is some payments that wait, oldest first. A payment is in one line at most.
 type line[P any] struct {
 	first, last *Place[P]
 	len         int
+
+	// These are for an account's lines.
+	lane    *lane[P]
+	hasTurn bool
+	next    *line[P]
 }
 
 func (l *line[P]) push(p *Place[P]) {
@@ -225,6 +254,7 @@ func (l *line[P]) push(p *Place[P]) {
 		l.last.after = p
 	}
 	l.last, l.len = p, l.len+1
+	p.Account.waiting++
 }
 
 func (l *line[P]) remove(p *Place[P]) {
@@ -239,4 +269,5 @@ func (l *line[P]) remove(p *Place[P]) {
 		p.after.before = p.before
 	}
 	p.line, p.before, p.after, l.len = nil, nil, nil, l.len-1
+	p.Account.waiting--
 }

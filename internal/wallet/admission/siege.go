@@ -9,17 +9,17 @@ import (
 
 // A Siege is the part of the gate that deals with a griefer. Its accounts are new each time, so
 // sharing by account does not slow it, and in overload its orders would crowd out everybody's. But they go
-// where connectors are full, and cannot be prompt. Such orders are suspects: they go last, and into half of the window.
+// where connectors are full, and cannot be prompt. Such orders are suspects: they go last, and have only half of the credits.
 type Siege struct {
 	full flow.Limit // Of the payments to each ledger that find every route full. It has no rate until one has.
 
-	// Most suspects fail before they count against the window, so they have a rate of their own.
-	admitted, most int // Since the window was last adjusted. There is no most while it is zero.
+	// Most suspects fail before they have held a credit for long, so they have a rate of their own.
+	admitted, most int // Since the last review. There is no most while it is zero.
 }
 
 const (
-	// spare is how long a wallet's inputs may wait while it takes on more of a siege.
-	spare = OverWait / 4
+	// idleWait is how long a wallet's inputs may wait while it takes on more of a siege.
+	idleWait = OverWait / 4
 	// A destination is besieged while more payments than this find it full each second, and for two seconds after.
 	Besiegers = 8
 	// MaxSuspects bounds their queue. They are among the starting ones, and must leave room for new orders.
@@ -67,7 +67,7 @@ func (g *Gate[P]) Clear(p *Place[P]) {
 
 // SuspectsWait reports whether they are being kept waiting, and not only by a burst.
 func (g *Gate[P]) SuspectsWait(now protocol.Instant) bool {
-	return g.suspects.len >= MaxSuspects || g.suspects.len > 0 && now.Sub(g.suspects.first.joined) > flow.Target
+	return g.suspects.len >= MaxSuspects || g.suspects.len > 0 && now.Sub(g.suspects.first.joined) > Target
 }
 
 // Evict makes room for a suspect, and yields those that lose their places. They are the oldest, which would go last.
@@ -87,10 +87,13 @@ func (g *Gate[P]) Evict(mayBeCleared func(P) bool) iter.Seq[P] {
 }
 
 // nextSuspect returns the newest, if it may move. One whose account has its part already waits in that account's line.
-func (g *Gate[P]) nextSuspect() *Place[P] {
+func (g *Gate[P]) nextSuspect(now protocol.Instant) *Place[P] {
 	for g.suspects.len > 0 && g.Moving() < g.Size()/2 && (g.Siege.most == 0 || g.Siege.admitted < g.Siege.most) {
 		p := g.suspects.last
-		if p.Account.line.len == 0 && g.mayMove(p.Account) {
+		if g.free(now, p.lane) == 0 {
+			break
+		}
+		if g.mayMove(p.Account) {
 			g.Siege.admitted++
 			return p
 		}

@@ -9,6 +9,14 @@ import (
 // Load returns what any goroutine may know of the gate.
 func (s *Sender) Load() *admission.Load { return &s.gate.Load }
 
+// laneTo names the gate's lane for a ledger. Those that are not in the directory share one, so that inventing them gains nothing.
+func (s *Sender) laneTo(ledger string) string {
+	if s.config.Network.Ledger(ledger) == nil {
+		return ""
+	}
+	return ledger
+}
+
 // admit has a payment wait at the gate, which as a rule lets it through at once.
 func (s *Sender) admit(p *payment) {
 	suspect := s.gate.Siege.Besieged(s.now, p.Order.Receiver.Ledger) && !s.mayBePrompt(p)

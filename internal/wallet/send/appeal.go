@@ -18,7 +18,7 @@ func (s *Sender) appeal(in *client.Order, e *entry, wt waiter) bool {
 	switch {
 	case wallet == nil, !wallet.Reachable(), s.shares.stalling.has(s.now, e.Receiver.Ledger), !s.gate.Favours(e.Sender, e.Receiver.Ledger):
 		return false
-	case s.automatic(e.Receiver), s.gate.CrowdedOut(e.Receiver.Ledger) && !s.gate.Siege.Besieged(s.now, e.Receiver.Ledger):
+	case s.automatic(e.Receiver):
 		s.favour(in, e, wt)
 		return true
 	case !s.appeals.Allow(s.now, "", 1):

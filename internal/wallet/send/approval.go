@@ -134,7 +134,7 @@ func (s *Sender) screenLate(p *payment, receiver *market.Peer) bool {
 	s.release(p, nil)
 	s.giveUpTurn(p)
 	s.enter(p, pausing)
-	s.gate.Pause(s.now, &p.place)
+	s.gate.Park(&p.place)
 	p.check = checkReceiver
 	s.runCheck(p)
 	return true

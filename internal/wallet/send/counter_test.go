@@ -59,7 +59,7 @@ func (c *counter) balance(address string, refused func(*client.Error)) {
 // join puts a payment that has no order in the gate's queue.
 func (c *counter) join(sender string) *payment {
 	p := new(payment)
-	c.gate.Open(&p.place, p, sender)
+	c.gate.Open(&p.place, p, sender, "B")
 	c.gate.Join(c.now, &p.place)
 	return p
 }

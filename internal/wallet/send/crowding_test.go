@@ -8,8 +8,8 @@ import (
 	"weak"
 
 	"example.com/relay/client"
-	"example.com/relay/internal/flow"
 	"example.com/relay/internal/node"
+	"example.com/relay/internal/wallet/admission"
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/protocol"
 )
@@ -18,10 +18,10 @@ func TestAFewAccountsCannotFillANarrowWindow(t *testing.T) {
 	for _, accounts := range []int{1, 2, 3, 4, 8} {
 		c := newCounter(t)
 		c.List("A/wallet")
-		c.gate.StartSlowly(c.now, flow.Headroom)
+		c.gate.StartSlowly(c.now, admission.Spare)
 		c.Round("B/wallet", node.Down{}) // So their payments cannot move on.
 		for account := range accounts {
-			for i := range flow.Headroom {
+			for i := range admission.Spare {
 				c.pay(fmt.Sprint("A:", account), fmt.Sprint(i), "B:0")
 			}
 		}
@@ -60,13 +60,13 @@ func (c *counter) void(p *payment) {
 
 func TestPaymentsThatPausedGoOnOnlyAsTheWindowAllows(t *testing.T) {
 	c := newCounter(t)
-	c.gate.StartSlowly(c.now, flow.Headroom)
+	c.gate.StartSlowly(c.now, admission.Spare)
 	c.Round("B/wallet", node.Down{})
-	for i := range 2 * flow.Headroom {
+	for i := range 2 * admission.Spare {
 		c.pay(fmt.Sprint("A:", i%10), fmt.Sprint(i), "B:0")
 	}
 	c.List("B/wallet")
-	if c.At(2 * pause); len(sent[*protocol.Propose](c)) != flow.Headroom {
+	if c.At(2 * pause); len(sent[*protocol.Propose](c)) != admission.Spare {
 		t.Errorf("%d went on at once", len(sent[*protocol.Propose](c)))
 	}
 }

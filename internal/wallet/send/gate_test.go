@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/internal/flow"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet/admission"
 	"example.com/relay/protocol"
@@ -34,7 +33,7 @@ func newMill(t *testing.T, base, each time.Duration, strain node.Strain) *mill {
 func (m *mill) run(d time.Duration, offered int) (waiting int, transit time.Duration) {
 	for range int(d / (10 * time.Millisecond)) {
 		m.now = m.now.Add(10 * time.Millisecond)
-		m.gate.EndRound(m.now, m.Market.NotariesBehind)
+		m.gate.EndRound(m.now)
 		for len(m.due) > 0 && m.due[0] <= m.now {
 			m.gate.Arrived(m.now, &m.inside[0].place)
 			m.inside, m.due = m.inside[1:], m.due[1:]
@@ -87,10 +86,12 @@ func TestACongestedNetworkKeepsThoseLetInPrompt(t *testing.T) {
 	}
 }
 
-func TestPaymentsThatNeverArriveNarrowTheWindow(t *testing.T) {
+func TestPaymentsThatNeverArriveKeepOthersOut(t *testing.T) {
 	m := newMill(t, time.Hour, 0, 2*admission.OverStrain)
-	if m.run(4*admission.MaxTransit, 10); m.gate.Size() > flow.Headroom/2 {
-		t.Errorf("the window is still %d", m.gate.Size())
+	m.run(4*admission.MaxTransit, 10)
+	before := len(m.inside)
+	if m.run(admission.MaxTransit, 10); len(m.inside)-before > 2 {
+		t.Errorf("%d more were let in", len(m.inside)-before)
 	}
 }
 
@@ -98,20 +99,6 @@ func TestSlowPaymentsDoNotCloseTheGateOfAnIdleMachine(t *testing.T) {
 	m := newMill(t, 2*transitTime, 0, 0)
 	if waiting, _ := m.run(10*time.Second, 10); waiting > 0 {
 		t.Errorf("%d wait", waiting)
-	}
-}
-
-func TestNotariesThatAreBehindCloseItIfOneMustBeHonest(t *testing.T) {
-	waiting := func(f int) int {
-		m := newMill(t, 2*transitTime, 0, 0) // Its payments' times alone would not close it.
-		m.Config.Trust.F = f
-		m.Market.Reload(m.Config)
-		m.Round("N", &protocol.Charters{Behind: true})
-		waiting, _ := m.run(10*time.Second, 10)
-		return waiting
-	}
-	if honest, doubtful := waiting(0), waiting(1); honest == 0 || doubtful > 0 {
-		t.Errorf("%d wait on an honest notary's word, and %d on one that may be lying", honest, doubtful)
 	}
 }
 
@@ -131,22 +118,12 @@ func TestAPaymentKeepsItsPlaceWhileItWaitsForItsVerdict(t *testing.T) {
 func TestAWalletThatComesBackWidensOnlyForPromptPayments(t *testing.T) {
 	windowAfter := func(transit time.Duration) int {
 		m := newMill(t, transit, 0, 0)
-		m.gate.StartSlowly(m.now, flow.Headroom)
+		m.gate.StartSlowly(m.now, admission.Spare)
 		m.run(5*time.Second, 20)
 		return m.gate.Size()
 	}
-	if slow, prompt := windowAfter(2*transitTime), windowAfter(transitTime/2); slow > flow.Headroom || prompt < 4*flow.Headroom {
+	if slow, prompt := windowAfter(2*transitTime), windowAfter(transitTime/2); slow > admission.Spare || prompt < 4*admission.Spare {
 		t.Errorf("the window is %d after slow payments, and %d after prompt ones", slow, prompt)
-	}
-}
-
-func TestAWalletWhoseInputsWaitNarrowsItsWindow(t *testing.T) {
-	for wait, want := range map[node.Wait]bool{admission.OverWait: false, 2 * admission.OverWait: true} {
-		c := newCounter(t)
-		c.Round("", wait)
-		if c.At(time.Second); (c.gate.Size() == flow.Headroom) != want {
-			t.Errorf("with waits of %v and nothing moving, the window is %d", time.Duration(wait), c.gate.Size())
-		}
 	}
 }
 

@@ -45,7 +45,7 @@ func (s *Sender) askBeforeAttempt(p *payment) bool {
 	s.release(p, nil)
 	s.giveUpTurn(p)
 	s.enter(p, pausing)
-	s.gate.Pause(s.now, &p.place)
+	s.gate.Park(&p.place)
 	s.inquest(p, func(found failure) {
 		switch {
 		case found.Refusal == protocol.OK:

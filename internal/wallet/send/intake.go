@@ -106,9 +106,8 @@ func (s *Sender) order(in *client.Order, e *entry, wt waiter) (refusal *client.E
 			return refusal
 		}
 		p = s.take(slot, s.newNote(in, *o))
-		s.gate.Heading(&p.place, o.Receiver.Ledger)
 		if p.ordered = s.now; e.favoured {
-			s.gate.Favour(&p.place, o.Receiver.Ledger)
+			s.gate.Favour(&p.place)
 		}
 	case p.Order != *o && p.saved == nil && attended:
 		s.onlyRepeat(in.Sender, wt, refusing(failure{Refusal: protocol.KeyReused}.explain())) // This one may be the key's true owner, paid long ago.

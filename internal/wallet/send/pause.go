@@ -61,7 +61,7 @@ func (s *Sender) pause(p *payment, why failure) {
 		return
 	}
 	s.enter(p, pausing)
-	s.gate.Pause(s.now, &p.place) // Or a few accounts that pay a wallet which is down could fill the window.
+	s.gate.Park(&p.place) // Or a few accounts that pay a wallet which is down could hold all the credits.
 	p.forget(full | away)
 	s.endHesitations()
 	h := hesitation{class: strconv.FormatBool(p.prompt), sender: p.Order.Sender}
@@ -92,7 +92,7 @@ func (s *Sender) noRoom(o *entry) *client.Error {
 	s.endHesitations()
 	fits := func(class string) bool { return s.shares.hesitating.Fits(class, 1, o.Sender) }
 	switch stuck := &s.shares.stuck; {
-	case !o.favoured && !s.gate.Admit(o.Sender, s.gate.Siege.Besieged(s.now, o.Receiver.Ledger) && !s.automatic(o.Receiver), s.shares.heldUp.Held(o.Receiver.Ledger)):
+	case !o.favoured && !s.gate.Admit(o.Sender, s.laneTo(o.Receiver.Ledger), s.gate.Siege.Besieged(s.now, o.Receiver.Ledger) && !s.automatic(o.Receiver), s.shares.heldUp.Held(o.Receiver.Ledger)):
 		return s.busy
 	case stuck.Total() >= stuck.Size && stuck.Held(o.Receiver.Ledger) > 0 && !(fits("true") && fits("false")):
 		refusal := *s.busy

@@ -71,7 +71,7 @@ func (s *Sender) take(slot protocol.Slot, n note) *payment {
 	p := &payment{note: n, slot: slot, visits: 1}
 	p.waiters = p.firstWaiter[:0]
 	s.payments[paymentKey{slot.Payer, slot.Key}] = p
-	s.gate.Open(&p.place, p, slot.Payer)
+	s.gate.Open(&p.place, p, slot.Payer, s.laneTo(n.Order.Receiver.Ledger))
 	return p
 }
 

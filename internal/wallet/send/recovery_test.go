@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"example.com/relay/client"
-	"example.com/relay/internal/flow"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet/admission"
 	"example.com/relay/internal/wallet/customer"
@@ -128,10 +127,10 @@ func TestAWalletThatComesBackStartsSlowly(t *testing.T) {
 	c := newCounter(t)
 	c.CaughtUp(1)
 	c.Round("A/0", &protocol.Changes{Stream: 1, Live: true, Cursor: 1})
-	for i := range 2 * flow.Headroom {
+	for i := range 2 * admission.Spare {
 		c.pay(fmt.Sprint("A:", i%10), fmt.Sprint(i), "B:0")
 	}
-	if c.Round(""); len(sent[*protocol.Propose](c)) != flow.Headroom {
+	if c.Round(""); len(sent[*protocol.Propose](c)) != admission.Spare {
 		t.Errorf("it began %d payments at once", len(sent[*protocol.Propose](c)))
 	}
 }

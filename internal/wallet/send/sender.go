@@ -177,7 +177,7 @@ func (s *Sender) CaughtUp(cursor uint64) {
 	s.sweep(&sweep{from: cursor + 1, later: map[paymentKey]bool{}})
 	s.started, s.first = s.now, cursor == 0
 	if cursor > 0 { // Otherwise the ledger is new, and nobody has been waiting.
-		s.gate.StartSlowly(s.now, flow.Headroom)
+		s.gate.StartSlowly(s.now, admission.Spare)
 	}
 }
 
@@ -191,7 +191,7 @@ func (s *Sender) Followed(cursor uint64) {
 func (s *Sender) Ready() protocol.Instant {
 	s.Submit()
 	s.followEra()
-	s.gate.EndRound(s.now, s.market.NotariesBehind)
+	s.gate.EndRound(s.now)
 	s.wakePayments()
 	s.letIn()
 	s.keepOverdue()

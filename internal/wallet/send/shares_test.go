@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"example.com/relay/client"
-	"example.com/relay/internal/flow"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet/admission"
 	"example.com/relay/internal/wallet/customer"
@@ -27,7 +26,7 @@ func (c *counter) hold(sender, key string) *payment {
 }
 
 func TestAFloodTakesOnlyItsPartOfTheWindow(t *testing.T) {
-	for window, part := range map[int]int{admission.MaxOpen: admission.MaxPart, flow.Headroom: flow.Headroom / 2} {
+	for window, part := range map[int]int{admission.MaxOpen: admission.MaxPart, admission.Spare: admission.Spare / 2} {
 		c := newCounter(t)
 		c.narrow(window, 0)
 		for i := range client.MaxBatch {
@@ -79,7 +78,7 @@ func TestThousandsOfTimersDoNotDelayAnotherSenders(t *testing.T) {
 	var payments []*payment
 	wake := func(sender string) {
 		p := &payment{note: note{Order: order{Sender: sender}}, slot: protocol.Slot{Payer: sender}}
-		c.gate.Open(&p.place, p, sender)
+		c.gate.Open(&p.place, p, sender, "B")
 		c.waitUntil(clock.Add(time.Second), p)
 		payments = append(payments, p)
 	}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"example.com/relay/client"
-	"example.com/relay/internal/flow"
 	"example.com/relay/internal/wallet/admission"
 	"example.com/relay/protocol"
 )
@@ -41,7 +40,7 @@ func TestAGriefersNewAccountsDoNotCrowdTheGate(t *testing.T) {
 	if c.gate.SuspectsWait(c.now) {
 		t.Error("a burst is taken for overload, so payments would not wait their turn")
 	}
-	c.SetTime(clock.Add(2 * flow.Target))
+	c.SetTime(clock.Add(2 * admission.Target))
 	if !c.gate.SuspectsWait(c.now) {
 		t.Error("suspects that find their routes full would wait there too")
 	}

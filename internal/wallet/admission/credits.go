@@ -1,0 +1,156 @@
+package admission
+
+import (
+	"time"
+
+	"example.com/relay/internal/flow"
+	"example.com/relay/protocol"
+)
+
+// This file is the one loop that keeps the network out of overload. A payment holds a credit on its way to its receiver. By Little's law,
+// payments take the target time on average if as many are under way as end in that time. So that is how many credits they earn: quicker ones
+// earn more than they use, and slower ones fewer. Their time includes every wait at every node, so nobody need be believed about their own.
+
+const (
+	// rateMemory is the time over which endings are counted.
+	rateMemory = 800 * time.Millisecond
+	// Spare is how many credits a wallet has beyond those that were earned. They let a lane begin, and grow.
+	// Those of all wallets add up, so there are few while the network is full.
+	Spare, fewSpare = 64, 8
+
+	// A lane is stalled once nothing has ended for stallTime, beyond what payments take.
+	stallTime = time.Second
+	// longestHold is when a payment loses its credit in any case, since it may never arrive.
+	longestHold = 20 * time.Second
+
+	// whole is the weight of a credit. A payment over a distance needs only a part of one.
+	whole = 1 << 10
+)
+
+// A lane has the payments to one ledger. Each earns its own credits, so trouble on the way to one ledger leaves the others theirs.
+type lane[P any] struct {
+	rate         float64               // How many have lately ended in a second.
+	earned, used int                   // Both are weights.
+	holders      flow.Ring[entrant[P]] // Oldest first. Some have since given their credits back.
+	distance     time.Duration         // A moving average of what distance and commits need.
+	slope        slope
+
+	entered, ended protocol.Instant // When a payment last took a credit, and when one last ended or the lane was last empty.
+	stalled        bool
+	slow           bool // The last to arrive took longer than the target.
+
+	backlog
+	lines[P]
+}
+
+// weight is the part of a credit with which a payment over some distance has the whole target for its queues.
+func (g *Gate[P]) weight(l *lane[P], distance time.Duration) int {
+	return int(whole * g.target() / (g.target() + distance + l.slope.slowness))
+}
+
+// free is how many more payments a lane has credits for. Beyond its own, it may borrow what the wallet has left, up to the spare.
+// While its payments are prompt it may have one more than it has earned, so that slow lanes cannot shut it out.
+func (g *Gate[P]) free(now protocol.Instant, l *lane[P]) int {
+	own, spare := l.earned-l.used, g.spare()*whole
+	if l.stalled {
+		// What is stuck keeps its credits, or more would be sent after it. But a scout may find that the way is clear.
+		if now.Sub(l.entered) >= min(now.Sub(l.ended)/2, MaxTransit) {
+			return 1
+		}
+		return max(spare-g.stalled, 0) / whole
+	}
+	borrowed := min(own, g.earned-g.used+g.stalled) + spare
+	if !l.slow {
+		own += whole
+	}
+	return max(own, borrowed, 0) / whole
+}
+
+func (g *Gate[P]) spare() int {
+	late, back := g.took > g.target() && g.reviewed.Sub(g.ended) < stallTime+g.took, g.reviewed < g.warm
+	switch {
+	case back && g.Lag() >= starvedLag: // After a power cut, every wallet has a backlog.
+		return min(g.spares, fewSpare/2)
+	case g.refusing > 0 && !g.surge():
+		return min(g.spares, 2*fewSpare)
+	case g.refusing > 0, late && (back || g.surge() || g.Lag() > 0): // Lateness alone may be that of a slow route.
+		return min(g.spares, fewSpare)
+	}
+	return g.spares
+}
+
+// take gives a payment a credit. In a wallet's first moments of work, until a payment has ended, the demand earns them.
+func (g *Gate[P]) take(now protocol.Instant, p *Place[P]) {
+	l := p.lane
+	if g.used == 0 && g.earned < whole && now >= g.warm && g.Lag() < starvedLag {
+		g.fresh = now.Add(Target)
+	}
+	if now < g.fresh {
+		g.earn(l, l.rate+1/g.memory().Seconds())
+	}
+	if g.used == 0 {
+		g.ended = now
+	}
+	if l.used == 0 {
+		l.ended, l.stalled = now, false
+	}
+	g.weigh(p, g.weight(l, l.distance))
+	p.entered, p.ahead, l.entered = now, l.holders.Len(), now
+	l.holders.Push(entrant[P]{p, now})
+}
+
+func (g *Gate[P]) weigh(p *Place[P], weight int) {
+	change := weight - p.weight
+	p.weight, p.lane.used, g.used = weight, p.lane.used+change, g.used+change
+	if p.lane.stalled {
+		g.stalled += change
+	}
+}
+
+func (g *Gate[P]) earn(l *lane[P], rate float64) {
+	earned := 0
+	if !l.stalled {
+		earned = int(rate * g.target().Seconds() * whole)
+	}
+	l.rate, l.earned, g.earned = rate, earned, g.earned+earned-l.earned
+}
+
+func (g *Gate[P]) setStalled(l *lane[P], stalled bool) {
+	switch {
+	case stalled && !l.stalled:
+		g.stalled += l.used
+	case l.stalled && !stalled:
+		g.stalled -= l.used
+	}
+	l.stalled = stalled
+}
+
+func (g *Gate[P]) memory() time.Duration { return rateMemory + g.stretch }
+
+// end counts a payment that has come to its end with its credit. One that is very late counts for
+// less, or those that end together would earn as many credits as they had held, however long they took.
+func (g *Gate[P]) end(now protocol.Instant, p *Place[P]) {
+	l := p.lane
+	l.ended, g.ended, g.fresh = now, now, 0
+	g.setStalled(l, false)
+	g.earn(l, l.rate+1/max(g.memory(), now.Sub(p.entered)-p.distance-l.slope.slowness-g.Lag()).Seconds())
+}
+
+// recall takes back the credits of a lane's payments that began before some time.
+func (g *Gate[P]) recall(l *lane[P], before protocol.Instant) {
+	for ; l.holders.Len() > 0; l.holders.Pop() {
+		if e := l.holders.At(0); e.weight > 0 && e.entered == e.at {
+			if e.at >= before {
+				return
+			}
+			g.Park(e.Place)
+		}
+	}
+}
+
+// reviewCredits lets a lane's endings fade, and finds out whether it has stalled.
+func (g *Gate[P]) reviewCredits(now protocol.Instant, l *lane[P], elapsed time.Duration) {
+	g.recall(l, now.Add(-longestHold))
+	g.setStalled(l, l.used > 0 && now.Sub(l.ended) > stallTime+g.took+l.distance+l.slope.slowness)
+	g.earn(l, l.rate/(1+float64(elapsed)/float64(g.memory())))
+}
