@@ -1,6 +1,7 @@
 package connector
 
 import (
+	"cmp"
 	"log/slog"
 	"time"
 
@@ -21,6 +22,8 @@ type exposure struct {
 	claims flow.Room       // The payments into it or out of it, by origin.
 	within time.Duration   // The time in which its line must carry their claims.
 	lagged protocol.Instant
+
+	quickest time.Duration // The least age at which we have heard of an incoming escrow. Zero before the first.
 }
 
 // A stake is one payment's part of that, from its proposal until its outgoing escrow settles. If that executes, unclaimed.go takes over.
@@ -74,6 +77,15 @@ func (c *Connector) judgeExposure(origin string, from, to *account, amount proto
 		return protocol.OverLimit
 	}
 	return protocol.OK
+}
+
+// heardLate reports whether the news of a universal escrow has taken over half of its gap to reach us. The news of our payout could take as long,
+// and no claim need be late first to show that. It counts against this payment alone, since a flood delays the news of its own dust.
+// A ledger whose time lags makes all its news look old, so each is held against the quickest.
+func (c *Connector) heardLate(f *forward, to *account) bool {
+	e, age := &f.from.exposure, max(c.now.Sub(f.in.PreparedAt), 1)
+	e.quickest = min(age, cmp.Or(e.quickest, age))
+	return f.in.Terms.Mode == protocol.Universal && age-e.quickest > c.gapBetween(f.from, to)/2
 }
 
 func (c *Connector) gapBetween(from, to *account) time.Duration {

@@ -94,6 +94,23 @@ func TestAConnectorThatLagsTakesNoMoreForAGap(t *testing.T) {
 	}
 }
 
+func TestAConnectorThatIsBehindWithItsNewsPaysNothingOut(t *testing.T) {
+	for _, late := range []time.Duration{0, time.Millisecond} {
+		d := newDesk(t, vfs.NewMem())
+		d.fund(d.propose(1, 102, 100, protocol.OK))
+		d.prepare = nil
+		m := d.propose(1, 102, 100, protocol.OK)
+		in := onA(m.Terms.ID(), protocol.Prepare{Payee: "C", Amount: m.In.Amount, Terms: m.Terms, Expiry: m.In.Expiry})
+		in.PreparedAt = d.clock.Add(-d.gapBetween(d.accounts["A"], d.accounts["B"])/2 - late)
+		in.Route = protocol.Route{Origin: wallet, Letters: [][]byte{d.postbox.Seal(d.config.Key.Public(), m.Terms.ID(), in.ID, &m.Leg)}}
+		d.show("A", in)
+		voids := slices.ContainsFunc(d.requests, func(r *protocol.Request) bool { _, ok := r.Body.(*protocol.Void); return ok })
+		if paysOut := d.prepare != nil; paysOut != (late == 0) || voids == paysOut {
+			t.Errorf("%v beyond half of its gap, it pays out: %v, and voids: %v", late, paysOut, voids)
+		}
+	}
+}
+
 // What a gap has for an outage, or for another pair's slow ledger, is no time for the line.
 func TestALongerGapGivesALineNoMoreClaims(t *testing.T) {
 	room := func(change func(*desk)) int {

@@ -49,6 +49,9 @@ func (c *Connector) takeOn(f *forward) {
 	case to.hasFilled(f.key): // We locked early, before we started.
 		c.track(f, to)
 		c.adopt(f, to.outgoing[f.key])
+	case to.rebuilt && c.heardLate(f, to):
+		c.track(f, to)
+		c.giveUp(f, protocol.LedgerSlow)
 	case to.rebuilt:
 		c.track(f, to)
 		c.payOut(f)
