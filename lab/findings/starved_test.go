@@ -32,3 +32,27 @@ func TestMeridianOutlastsNoisyNeighbours(t *testing.T) {
 	}
 	bench(t, fmt.Sprint("meridian --seconds 60 --rate ", 55_000_000/32*min(runtime.NumCPU(), 32)), "held_too_long|timely_unpaid")
 }
+
+// Eight cores carry about this on the small network. Money must be safe at any rate, so only the share that is paid rests on that.
+const starvedAt = " --seed 3431 --rate 14000000 --on "
+
+var starvings = []string{"starved", "starved-start"}
+
+func TestAStarvedMachineCostsNoConnectorMoneyAndStillPays(t *testing.T) {
+	slow.Timed(t)
+	slow.Cores(t, 8, "a quarter of them could carry nothing")
+	for _, workload := range starvings {
+		if output, err := benchUnder(t, "", workload+starvedAt+"small-universal").CombinedOutput(); err != nil {
+			t.Errorf("%v\n%s", err, output)
+		}
+		wantNoBreach(t, "", workload+starvedAt+"small")
+	}
+}
+
+func TestAStarvedMachineStillPaysInBothModesAtOnce(t *testing.T) {
+	bugs.Open(t, 3640, bugs.Sometimes)
+	slow.Cores(t, 8, "a quarter of them could carry nothing")
+	for _, workload := range starvings {
+		bench(t, workload+starvedAt+"small", "MISSED .* at least 15%")
+	}
+}

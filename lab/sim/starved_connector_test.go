@@ -3,12 +3,14 @@ package sim
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"example.com/relay/client"
-	"example.com/relay/lab/bugs"
+	"example.com/relay/lab/slow"
+	"example.com/relay/protocol"
 )
 
-// starve has a connector pay out as many universal payments as it will, of 100,000 on each ledger, and returns what it has lost in the end.
+// starve has a connector pay out as many universal payments as it will, of 100,000 on each ledger, and returns what it has lost in the end. It must report each loss.
 // Overload is modelled by what it does: the news that the payouts have executed reaches the connector late. If it is alone, the origin never has it.
 func starve(t *testing.T, late string, alone bool) (lost int) {
 	s := newStory(t, lines(t, "ledger A\nledger B\nconnector c on=(A,B) unlimited"))
@@ -28,7 +30,11 @@ func starve(t *testing.T, late string, alone bool) (lost int) {
 	if paid := 100_000 - wokenBalance(s, "B", "c"); paid == 0 {
 		t.Error("set-up: c has paid out nothing")
 	}
-	return 200_000 - int(wokenBalance(s, "A", "c")+wokenBalance(s, "B", "c"))
+	lost = 200_000 - int(wokenBalance(s, "A", "c")+wokenBalance(s, "B", "c"))
+	if reported := len(s.audit.reported); reported != (max(lost, 0)+9_999)/10_000 {
+		t.Errorf("c has lost %d in payments of 10,000, and reports %d losses", lost, reported)
+	}
+	return lost
 }
 
 func TestAConnectorThatIsStarvedWithinItsGapLosesNothing(t *testing.T) {
@@ -36,13 +42,6 @@ func TestAConnectorThatIsStarvedWithinItsGapLosesNothing(t *testing.T) {
 		if lost := starve(t, late, true); lost > 0 {
 			t.Errorf("%s late, c has lost %d", late, lost)
 		}
-	}
-}
-
-func TestAConnectorThatIsStarvedBeyondItsGapLosesNothing(t *testing.T) {
-	bugs.Open(t, 2406, bugs.Always)
-	if lost := starve(t, "15s", true); lost > 0 {
-		t.Errorf("c has lost %d", lost)
 	}
 }
 
@@ -82,6 +81,67 @@ func TestAConnectorThatDeclinesUniversalModeIsPaidInAtomicMode(t *testing.T) {
 	for key, want := range map[string]string{"one": "c", "other": "dear"} {
 		if o := s.byKey[key]; len(o.slots) != 1 || o.slots[0].Payee != want || o.answer.Failure != nil {
 			t.Errorf("it should have gone by %s at the first attempt:\n%s", want, s.tell(o))
+		}
+	}
+}
+
+// ignoreCredits has a wallet believe that each of its payments has arrived as soon as it is locked. That frees its credit, and earns more.
+func (r *rush) ignoreCredits(from, to string) {
+	told, wallet := map[string]bool{}, r.named[walletOf(from)].process
+	first := 0
+	var look func()
+	look = func() {
+		for ; first < len(r.orders) && r.orders[first].Deadline.Before(r.now.Time()); first++ {
+		}
+		for _, o := range r.orders[first:] {
+			var id protocol.PaymentID
+			if a := o.answer; a != nil && !a.State.Final() && !told[a.ID] && id.UnmarshalText([]byte(a.ID)) == nil {
+				told[a.ID] = true
+				wallet.core.Step(wallet.clock(), walletOf(to), &protocol.Progress{Payment: id})
+			}
+		}
+		r.after(50*ms, look)
+	}
+	look()
+}
+
+// The nodes could carry about 400 a second, and are left a quarter of that. A short deadline leaves a claim little but its gap.
+func TestAStarvedNetworkCostsNoConnectorAUniversalPayment(t *testing.T) {
+	slow.Heavy(t)
+	const top = 400
+	for name, c := range map[string]struct {
+		perByte time.Duration
+		nodes   []string
+	}{"the connector": {1750, []string{"c1"}}, "the hub": {750, []string{"B/0", "B/1", "B/2"}}} {
+		for when, calm := range map[string]time.Duration{"at the start": 0, "at the top rate": 3 * time.Second} {
+			for _, obeys := range []bool{true, false} {
+				t.Run(fmt.Sprintf("%s %s, credits obeyed: %v", name, when, obeys), func(t *testing.T) {
+					t.Parallel()
+					r := newRush(t, c.perByte, c.nodes...)
+					if !obeys {
+						r.ignoreCredits("A", "C")
+					}
+					universal := func() *traffic {
+						return &traffic{from: "A", to: "C", perSecond: top, mode: client.Universal, deadline: 4 * time.Second}
+					}
+					r.offer(calm, universal())
+					for _, name := range c.nodes {
+						r.named[name].slowByte *= 4
+					}
+					starved := universal()
+					r.offer(12*time.Second, starved)
+					r.offer(40 * time.Second)
+					if t.Log(starved); obeys && starved.paid < starved.ordered*15/100 {
+						t.Error("under 15% is paid")
+					}
+					s := &story{world: r.world, t: t}
+					for _, k := range r.spec.connectors {
+						if has := wokenBalance(s, k.ledgers[0], k.name) + wokenBalance(s, k.ledgers[1], k.name); has < 2*k.money || len(r.audit.reported) > 0 {
+							t.Errorf("%s has %d of its %d, and %d losses are reported", k.name, has, 2*k.money, len(r.audit.reported))
+						}
+					}
+				})
+			}
 		}
 	}
 }

@@ -27,6 +27,9 @@ type traffic struct {
 	receiver  func() int      // Nil for any of the usual customers.
 	action    workload.Action // Theirs, if it is not to accept.
 
+	mode     client.Mode   // If it is not atomic.
+	deadline time.Duration // If it is not 10 s.
+
 	ordered, notTaken, paid, prompt int
 }
 
@@ -71,7 +74,7 @@ func (r *rush) batch(f *traffic, size int) {
 		key := fmt.Sprint("p", len(r.orders))
 		o := &order{action: cmp.Or(f.action, workload.Accept), dust: true, Order: client.Order{
 			Key: key, Memo: key, Sender: f.sender, Receiver: fmt.Sprintf("%s:%d", f.to, r.rand.IntN(customers)),
-			Amount: 10, MaxCost: 100, Mode: client.Atomic, Deadline: r.now.Add(10 * time.Second).Time(),
+			Amount: 10, MaxCost: 100, Mode: cmp.Or(f.mode, client.Atomic), Deadline: r.now.Add(cmp.Or(f.deadline, 10*time.Second)).Time(),
 		}}
 		if o.Sender == "" {
 			o.Sender = fmt.Sprintf("%s:%d", f.from, customers+r.rand.IntN(r.spec.crowd))
