@@ -27,3 +27,5 @@ It never says that it is behind, since the wallet has let in only 702 and that t
 
 So questions are a small part of it, and neither change was kept: each would delay verdicts when a carrier fails. With both, the member still sent some 400 KB of leaves a second.
 By reading, a batch whose votes are late is decided by the log, whose leaves go out again with their acceptances. That fallback is what a fix must make cheaper or rarer, and we had no time for it.
+
+**With credits.** [They](../credits.md) did not close it: the test pays 2,797.

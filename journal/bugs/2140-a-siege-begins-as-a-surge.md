@@ -17,3 +17,5 @@ All 300 orders were then paid in each of the four simulated sieges, and we calle
 **That was one lucky seed.** An unrelated change made the test fail in CI. Where the connector is the bottleneck, four of six other seeds still refuse 47 to 86 orders. With the whole share in place of half, one of the six does, but merchants would lose their protection. The test now runs five seeds.
 
 **Cost.** Two changes of a map for each order that is taken while others wait. It was not timed.
+
+**With credits.** [They](../credits.md) replace the backlog by destination, and did not close it. On the first seed, 7 to 31 of the 300 orders are still refused, since a lane that is new has earned no credits.

@@ -11,3 +11,5 @@
 **Cause.** Probably 2140. Sources: journal/last-checks.md.
 
 **What was tried.** There has been no time to find the regression. To end such a siege altogether needs a fee for locking, which is a new feature: see [420](420-endless-new-accounts.md).
+
+**With credits.** [They](../credits.md) did not close it. On a busy machine 83.0% of the besieged were paid, against 47.6% before, and in a shorter run 98.7%.

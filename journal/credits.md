@@ -1,0 +1,62 @@
+# Credits at the door
+
+**Problem.** Wallets took orders that they could not finish, and timers turned the lateness into work. Offered 1.4 times the top rate, no wallet found an overload until the fourth second, when 23,000 orders were open and 5,500 fill the network.
+One start on a starved machine cost connectors three universal payments ([bug 3431](bugs/3431-a-starved-start-loses-universal-payments.md)). And one window served all of a wallet's destinations.
+
+**Decision.** A payment moves only with a credit. Each destination ledger earns its own, by Little's law: what has lately ended in the target time. What is stuck keeps its credit. [The manual](../docs/wallet.md#overload) has the rules.
+
+All figures are single runs on eight cores of a machine whose other 24 were busy, with the data in memory. Its speed changed by a fifth from minute to minute, so only large differences mean anything. *Before* is the gate of f2ee2c13.
+*Small* is Meridian at a third of its size. Rates are millions an hour, and shares are of the top rate.
+
+| Run | Before | With credits |
+|---|---|---|
+| Small at 17, for 15 s | Passed, p99 933 ms | Passed, p99 804 ms |
+| `surge` on small at 16: paid within a second | 93.7% | 101%, in an early version |
+| `surge` on Meridian at 9: paid, and within a second | 77%, 14% | 76%, 39%, in an early version |
+| `starved`, small, universal, at 14: paid | 23.7% | 21.0%. Earlier versions paid 23.7% and 31.8%. |
+| `starved-start`, small, universal: paid | 18.2% at 16 | 36.7% at 14 |
+| `chaos` for 60 s: paid, and within a second | 98.0%, 79.8% | 98.8%, 79.5% |
+| `fresh`: the besieged that are paid | 47.6% | 83.0% |
+| `race`, `inflight` and `grief`, for 30 to 60 s | Not run | Passed |
+
+No connector lost a payment in any run.
+
+## What each part gains by itself
+
+| Part | Without it | With it |
+|---|---|---|
+| The loop, in a first trial of 60 lines on ten cores: paid within a second at 2.5 times the top rate | 730 and 2,200 a second | 11,100 and 9,750 |
+| No credit for each lane beyond what it earns, and one short line for all slow lanes: `surge` on Meridian at 9, within a second | 0.7% | 39% |
+| Few spare credits while payments are late, and no slow routes on a full machine: a model of 40 small wallets at twice their top rate | 62% | 84% |
+| A target only 100 to 150 ms over the usual time, and room for 32 and not 64: the same model | 84% | 97% |
+| A longer target on a starved machine: `starved` on small, both modes | 6.4% | 6.6%, so no gain was shown. It was not tried apart in universal mode. |
+| Longer rests between rounds on a starved machine: `starved` on small, universal | 23.7% | 31.8% |
+| The same: `starved-start`, both modes | 12.8% | 15.8% |
+| The wallet's own queue comes off the target: payments into a sender that is the bottleneck, within a second, simulated | 395 of 500 | 488 |
+| A connector pays nothing on old news | No run lost money | No run lost money |
+
+The rests were measured at twice the wait for a CPU. What was kept begins only at a wait of 12 ms, so that a machine that is merely full is left alone.
+
+## What was deleted
+
+`flow.Throttle` with its window, its model of demand and its five kinds of memory; `stragglers`; `hunger`; the backlog by destination with its *chief*; the wallet's use of the notaries' word that they are behind; and `Hindered`.
+`stampede` is one case in `spare`. **The code is no shorter:** 1,153 lines became about 1,190. The loop itself is 160. The rest decides when to refuse, and that turned out to be as hard as before.
+The siege, the second line for prompt orders, and the accounts' shares stay. So does `notary/behind.go`, which receivers and the spreading over committees still use.
+
+## What failed, and wrong guesses
+
+- **"There is no overload to detect."** That holds only if an order with no credit is always refused. A failover, a payroll and the first second must wait instead, so something must tell them from a surge.
+- **A fixed spare.** In balance, payments are late by all wallets' spares divided by the rate. Forty wallets with 64 each, at 3,200 a second, added 0.8 s, and small wallets never saw an overload at all.
+- **One free credit for each lane.** Meridian has 1,560 lanes, and on eight cores about 1,200 payments fill it.
+- **A tight target on a starved machine.** With two cores, payments took 1.4 s when hardly any were under way. Credits then fell to the spare, and the rate to 250 a second.
+- **Taking a long round for a pause.** A starved wallet's rounds last seconds, and each gave its line more room. It had 3,900 orders open, and never refused one.
+- **Telling a slow route from a queue by one comparison.** When a surge begins, the first payments are slowed by those behind them, and the time looks flat.
+- **Counting every ending alike.** Payments that end together then earn as many credits as they held, however long they took.
+- **Judging a connector's news by its age alone.** A ledger whose time lags makes all news look old.
+- **Reproducing the loss.** With wallets whose gate was taken out, `universal` on two cores had 52,000 orders open and paid 285 in 25 s, and no connector lost a payment. `ledger_slow` stops them after about a second's delay, long before a gap is used.
+- **Old and new side by side,** on four cores each, to share the noise. Meridian is starved on four cores, and both failed everything.
+
+## What is left
+
+Both modes at once on a starved machine ([3640](bugs/3640-a-starved-machine-pays-little-in-both-modes.md)), and a committee as the bottleneck ([1660](bugs/1660-a-committee-collapses-under-a-surge.md)), where 2,797 were paid against 2,872.
+Lanes are by destination, so a slow connector or committee that serves only some of a lane's payments shares that lane's credits until they are overtaken. Nothing here was run on 32 cores, on a disk, or on separate machines.
