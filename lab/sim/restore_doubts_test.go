@@ -215,3 +215,23 @@ func TestAnOrderThatIsDismissedWhileItsKeyIsInDoubtEndsOnceItsConnectorReports(t
 		})
 	}
 }
+
+// The lost attempt is handed back with time left for another. The audit's operator pays the listed one, whose receiver was told that it was paid.
+func TestNoFurtherAttemptFollowsOneThatIsListedInDoubt(t *testing.T) {
+	for _, outage := range []time.Duration{time.Second, 10 * time.Second, 30 * time.Second} {
+		for _, left := range []time.Duration{8 * time.Second, 20 * time.Second} {
+			attack(t, func(d *disaster) {
+				o := d.send(time.Second, client.Universal, workload.Accept, left)
+				o.Receiver, o.wait, d.spec.signedLost = "B:1", 2*time.Second, true
+				d.at(2900*ms, d.named["c0"].pause)
+				d.lose("B", 0, 3500*ms, outage)
+				d.forgetAll(3501 * ms)
+				d.runUntil(d.now.Add(3 * time.Minute))
+				d.endDoubts(d.awaitBooks())
+				if got := d.available("B", "1") - customerBalance; got != 100 {
+					t.Errorf("with %v left and an outage of %v, the receiver has %d", left, outage, got)
+				}
+			})
+		}
+	}
+}

@@ -138,7 +138,7 @@ func (s *Sender) receiverRead(p *payment, r *protocol.Reply) {
 	p.asking = false
 	switch hop, ok := r.Body.(*protocol.Sighting); {
 	case !ok, p.stage != refunded:
-	case hop.InDoubt && s.mayBePutBack(p): // Another attempt could pay twice, as could a sender that is told that nobody signed.
+	case hop.InDoubt && (s.mayBePutBack(p) || s.listedInDoubt(p)): // Another attempt could pay twice, as could a sender that is told that nobody signed.
 	case showsUnpaid(hop):
 		p.unpaid = true
 		s.reconsider(p)
@@ -162,11 +162,20 @@ func (s *Sender) mayBePutBack(p *payment) bool {
 	return restored(p.Hops[0].Ledger) || s.mayHaveExpired(p) && restored(p.Hops[len(p.Hops)-1].Ledger)
 }
 
+// listedInDoubt reports whether an attempt outlasted a restore of its last ledger. If that has lost the hop, it lists it, and its operator may pay the receiver.
+func (s *Sender) listedInDoubt(p *payment) bool {
+	if !s.knowsLedgers(p.Hops) {
+		return false
+	}
+	era := s.ledgers.Dormant(p.Hops[len(p.Hops)-1].Ledger).Eras().Current()
+	return era.Restored() && p.heldFrom <= era.Began && era.Began <= p.refundedAt
+}
+
 // inDoubt reports whether a refunded attempt may have paid its receiver at the expense of a connector that was
-// too late to claim, for all that the last ledger has shown. That cannot be before the deadline, when nothing has expired.
+// too late to claim, for all that the last ledger has shown. That cannot be before the deadline, when nothing has expired, unless that ledger has lost the hop.
 func (s *Sender) inDoubt(p *payment) bool {
 	explained := p.paid || p.unpaid || p.culprit != "" || p.outcome == protocol.Declined || p.outcome == protocol.UnknownAccount
-	return p.Mode == protocol.Universal && len(p.Hops) > 1 && !explained && s.mayHaveExpired(p)
+	return p.Mode == protocol.Universal && len(p.Hops) > 1 && !explained && (s.mayHaveExpired(p) || s.listedInDoubt(p))
 }
 
 // mayHaveExpired reports whether a refunded attempt's deadline has passed, by our clock or by our ledger's.
