@@ -22,6 +22,7 @@ var mayGoUnread = map[string]string{
 	"admin.CheckData":      "it goes on to try the folder",
 	"admin.checkWritable":  "a start meets the same error",
 	"admin.serveCounts":    "it reports no stolen time",
+	"backup.borrowOnce":    "the first error stands",
 	"backup.put":           "the file is copied afresh",
 	"backup.scrub":         "the file is copied afresh",
 	"cli.isDirectoryOf":    "the flag is refused",

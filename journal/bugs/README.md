@@ -802,7 +802,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2403](2403-paid-on-a-bare-signature.md) | A | A sender is charged and told `paid` while a universal payment's last hop is refunded | a review | fixed | `TestASignedChargesNoSenderWhoseLastHopIsRefunded` |
 | [2404](2404-a-waiver-lets-a-key-pay-again.md) | A | After a waiver a repeated key pays again, and a final answer can turn into `paid` | a review | fixed | `TestAfterAWaiverOnlyKeysThatAreProvablyNewCanPay` |
 | [2405](2405-a-late-hop-exceeds-a-limit.md) | A | A grant's limit or a bill is exceeded by a hop that is put back after the ledger has opened | a review | fixed | `TestNothingFromBeforeARestoreIsUsedUntilItsPaymentsAreCounted` |
-| [2406](2406-a-starved-connector-loses.md) | A | An honest connector loses universal payments if it or a ledger is stalled for longer than the published bounds allow | a review | **open** | `TestAConnectorThatIsStarvedBeyondItsGapLosesNothing` |
+| [2406](2406-a-starved-connector-loses.md) | A | An honest connector loses universal payments if it or a ledger is stalled for longer than the published bounds allow | a review | limit | `TestAConnectorThatIsStarvedForLongerLosesNoMoreThanItsCap` |
 | [2407](2407-a-standby-gap-is-too-short.md) | A | A connector with a standby can miss a claim on a pair that the standby's file lacks | a review | fixed | `TestAWaitingNodeClaimsAtOnceOnAPairThatItsFileLacks` |
 | [2408](2408-a-hop-expires-during-a-restore.md) | A | The suspense account or a connector bears a universal payment whose hop expired during a restore | a review | limit | `TestAPaymentWhoseOriginIsDownThroughTheOutageIsListedAndPaidOnce` |
 | [2409](2409-refunded-turns-into-refused.md) | B | After a restore, a repeat of an order that was told `refunded` is told `refused` | a review | fixed | `TestAnOrderThatWasRefundedIsStillRefundedAfterARestore` |
@@ -1100,11 +1100,22 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [3428](3428-customer-pages-the-provider.md) | E | Any customer can make `RelayPaymentsFailing` page its provider | an independent trial | fixed | `TestNoCustomersOrderPagesTheProvider` |
 | [3429](3429-hops-are-printed-without-their-states.md) | E | `relay pay` and the demo print no hop's state if one ledger is slow | an independent trial | fixed | `TestOneSilentLedgerDoesNotHideTheOtherHops` |
 | [3430](3430-the-console-gives-no-reasons.md) | E | The console does not say why a payment waits or an amount is wrong, and hides a standby and most of its map | an independent trial | fixed | `internal/console/browser/run` |
+| [3431](3431-a-starved-start-loses-universal-payments.md) | A | A network that starts under load on a starved machine makes its connectors' claims late | an independent trial | fixed | `TestPaymentsThatNeverArriveKeepOthersOut` |
 | [3480](3480-no-hop-has-a-verdict.md) | A | An atomic payment stays locked if its committee has lost its log and cannot rule, and no hop has the verdict | a review | limit | `TestAVerdictThatNeedsASilentMembersPrunedYesWaitsForThatMember` |
 | [3500](3500-an-order-never-ends-after-a-waiver.md) | E | An order stays `pending` for good if it is refunded while a waiver has left its key in doubt | a review | fixed | `TestAnOrderThatIsDismissedWhileItsKeyIsInDoubtEndsOnceItsConnectorReports` |
+| [3520](3520-a-history-hangs-while-a-ledger-is-shut.md) | D | A history or a statement gets no answer while a restored ledger is shut | CI | fixed | `TestAHistoryThatNeedsARestoredLedgerToOpenIsUnavailableUntilThen` |
 | [3540](3540-slow-clock-ends-the-lost-window-early.md) | A | A slow clock on the machine that restores a ledger ends its lost window too early | a review | fixed | `TestASlowClockAtARestoreDoesNotEndTheLostWindowEarly` |
 | [3560](3560-a-thiefs-deletions.md) | B | What a thief of a wallet's key deletes from its rows is gone | a review | limit | `TestAThiefsDeletionsAreListedAndPayNothingTwice` |
 | [3561](3561-a-revocation-renumbers-a-holder.md) | B | A revocation takes a pooled holder's payments from it, if its closing was repeated | CI | fixed | `TestATheftLeavesAHolderItsPaymentsThoughItsClosingWasRepeated` |
 | [3580](3580-a-fed-price-is-quoted-after-its-end.md) | B | A quote gives a fed price after it has ended, if its connector has hung | an independent trial | fixed | `TestAFedPriceIsNotQuotedAfterItsEndThoughItsConnectorHasHung` |
+| [3640](3640-a-starved-machine-pays-little-in-both-modes.md) | E | With a quarter of its cores, a network that carries both modes pays under 15% of its top rate | a benchmark | **open** | `TestAStarvedMachineStillPaysInBothModesAtOnce` |
+| [3660](3660-a-closing-omits-settled-breaks.md) | B | A closing after a restore does not list the payments that the suspense account has made good | an independent trial | fixed | `TestAClosingDuringTheHaltListsOnceWhatASettledBreakHasPaid` |
+| [3661](3661-a-repeat-pays-after-the-suspense-account.md) | A | A repeat pays a receiver again whom the suspense account has paid for a hop in doubt | an independent trial | fixed | `TestARepeatDoesNotPayAReceiverWhomTheSuspenseAccountHasPaid` |
+| [3662](3662-a-later-backup-holds-the-only-hop.md) | A | A payment that only a later backup holds is not put back, though both its wallets have the signature | an independent trial | fixed | `TestAPaymentThatOnlyALaterBackupHoldsIsPutBackFromItsWalletsSignatures` |
+| [3663](3663-payroll-retries-a-row-in-doubt.md) | A | A payroll sends a row again whose receiver the suspense account may have paid | an independent trial | fixed | `TestARowThatARestoreLeftInDoubtIsNotSentAgain` |
+| [3680](3680-a-proxy-shortens-a-paid-key.md) | B | Behind nginx, a paid key that begins with a slash is read as `not_found` | an independent trial | fixed | `TestAPaidKeyInAPathIsNotDeniedThoughAProxyShortensIt` |
+| [3681](3681-a-unit-beside-a-name.md) | B | A payroll is paid unasked though a column of names gives another currency | an independent trial | fixed | `TestAUnitBesideANameNeedsTheTotal` |
+| [3682](3682-a-crash-hangs-on-a-stalled-log.md) | D | A node that crashes while its log is stalled hangs | an independent trial | fixed | `TestANodeThatCrashesEndsThoughItsLogIsStalled` |
+| [3700](3700-upgrade-check-calls-a-sound-store-corrupt.md) | B | The upgrade's check calls a running replica's sound store corrupt | an independent trial | fixed | `TestATableThatARunningReplicaRemovesIsNotTakenForDamage` |
 
 <!-- lab/bugs/list ends here. -->
