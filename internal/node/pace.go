@@ -10,14 +10,8 @@ import (
 // a machine that the node shares. A core may batch more, or take on less.
 type Strain time.Duration
 
-// Period is the time that the shell leaves between rounds under this strain, unless the machine is starved.
+// Period is the time that the shell leaves between rounds under this strain.
 func (s Strain) Period() time.Duration { return min(periodPerWait*time.Duration(s), maxPeriod) }
-
-// rest is that time on any machine. On a starved one no payment can be prompt, and rounds that have little in them
-// take the CPU that the busiest nodes need, since every process that is awake gets an equal share.
-func (s Strain) rest() time.Duration {
-	return max(s.Period(), min(restPerWait*time.Duration(s-starved), maxRest))
-}
 
 // Lag is how long a peer that shares the machine may be silent under this strain, though it is only waiting for a CPU.
 // It is zero until rounds are as far apart as they get.
@@ -47,10 +41,6 @@ const (
 	strainEvery  = 100 * time.Millisecond
 	sampleEvery  = 50 * time.Millisecond
 	strainMemory = 200 * time.Millisecond
-
-	starved     = Strain(8 * time.Millisecond)
-	restPerWait = 3
-	maxRest     = 4 * maxPeriod
 
 	calm            = Strain(500 * time.Microsecond)
 	calmSampleEvery = 500 * time.Millisecond
@@ -84,7 +74,7 @@ func (p *pacer) rest(now time.Time, took time.Duration) bool {
 	p.excuse.review(now, took)
 	period := time.Duration(0)
 	if p.paced {
-		period = p.strain.rest()
+		period = p.strain.Period()
 	}
 	if p.paid.Before(now) {
 		p.paid = now

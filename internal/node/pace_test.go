@@ -21,12 +21,3 @@ func TestAWaitForACPUDoesNotEndASendersTurn(t *testing.T) {
 		}
 	}
 }
-
-func TestOnlyAStarvedMachineRestsForLongerThanAPeriod(t *testing.T) {
-	const ms = time.Millisecond
-	for strain, want := range map[time.Duration]time.Duration{0: 0, ms / 2: 6 * ms, 10 * ms: maxPeriod, 20 * ms: 36 * ms, time.Second: maxRest} {
-		if got := Strain(strain).rest(); got != want {
-			t.Errorf("with waits of %v for a CPU it rests for %v, and should for %v", strain, got, want)
-		}
-	}
-}
