@@ -2,6 +2,7 @@ package send
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"example.com/relay/internal/wallet/customer"
@@ -199,8 +200,8 @@ func (s *Sender) abandon(p *payment) {
 	switch {
 	case s.inDoubt(p):
 		why = failure{Refusal: protocol.Stalled}
-	case why.By == "" && s.endMayBeLost(p):
-		why.Refusal = customer.LostInRestore
+	case s.endMayBeLost(p) && !slices.Contains([]protocol.Refusal{protocol.Declined, protocol.Stalled, customer.AlreadyPosted}, why.Refusal):
+		why = failure{Refusal: customer.LostInRestore} // An obstacle that it has met since says nothing of how it ended before.
 	case p.unexplained && p.outcome == protocol.OK && why == failure{Refusal: protocol.Withdrawn}:
 		if why.Refusal = customer.ReasonUnknown; s.mayRepeatLost(p) {
 			why.Refusal = customer.PossibleRepeat
