@@ -147,3 +147,40 @@ func TestNamelessVolumesThatNothingProvesWaitForTheOperator(t *testing.T) {
 		}
 	}
 }
+
+// They were away from every replica at the upgrade, and no read of the follower's own needs them.
+func TestNamelessVolumesThatComeBackToAFollowerAreLent(t *testing.T) {
+	t.Parallel()
+	c := forgetful(t, 3, 0).up()
+	c.sealNameless()
+	want := c.payOverTime(20)
+	c.forget()
+	back := map[*host]func(){}
+	c.upgradeArchives(func(h *host) { back[h] = c.moveVolumes(h) })
+	c.pass(5 * time.Second)
+	back[c.follower()]()
+	for range 2 * len(want) {
+		c.member("wallet").history("1", false)
+		c.pass(3 * time.Second)
+	}
+	c.member("wallet").wantHistory("1", want)
+}
+
+func TestOneVouchCoversAllTheNamelessVolumesThatHaveComeBack(t *testing.T) {
+	t.Parallel()
+	c := forgetful(t, 1, 0).up()
+	c.sealNameless()
+	c.payOverTime(20)
+	c.forget()
+	h, back := c.leader(), func() {}
+	volumes := h.volumes()
+	c.upgradeArchives(func(*host) { back = c.moveVolumes(h) })
+	c.pass(5 * time.Second)
+	back()
+	must(t, h.disk.Rename("/data/archive/"+volumes[3].Name, "/tape"))
+	c.member("wallet").want(protocol.Archived, &protocol.History{Account: "1", Limit: 1})
+	c.pass(3 * time.Second)
+	if waiting, err := archive.ReadUnproven(h.disk, "/data/archive"); err != nil || len(waiting.Volumes) != 3 {
+		t.Errorf("of the three before the gap it lists %v (%v)", waiting.Volumes, err)
+	}
+}

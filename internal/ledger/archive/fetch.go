@@ -175,6 +175,11 @@ func (k *Keeper) lend(peer string, m *Want) {
 				return protocol.OK
 			}
 		}
+		// One that was brought back here may only be unproven. We then look at it as if a read of our own had missed it.
+		suspects, _ := k.suspects(&r.view, func(v segment.Volume) bool { return overlaps(v, m.Lacks) }) // It will ask again.
+		for _, s := range suspects {
+			r.missed = append(r.missed, s.span)
+		}
 		return protocol.Archived
 	}, func(refusal protocol.Refusal) {
 		if refusal == protocol.OK {

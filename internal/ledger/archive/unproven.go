@@ -138,7 +138,7 @@ func (k *Keeper) survey(v *View, wanted []span, follow bool) ([]suspect, error) 
 	if err := k.followChains(v); err != nil {
 		return nil, err
 	}
-	return k.suspects(v, among)
+	return k.suspects(v, func(segment.Volume) bool { return true }) // Others may have come back too, and one vouch is to cover them all.
 }
 
 // listUnproven writes down the suspects that have some of what is lacking, and returns how many those are.
