@@ -4,6 +4,7 @@
 - Class: A
 - Takes: a stall, from outside the network, that is longer than the connector's gap, and that keeps the origin from claiming too
 - Found by: a review
+- Checked by: an independent review. It found that the brief excepts both a stalled party and delays beyond the bounds, and that the first test has each loss reported, within the cap, under the simulator's audit. That Relay's own load cannot cause such a delay rests on the connector's pause and on the runs below, and is not proved.
 - Tests: `TestAConnectorThatIsStarvedForLongerLosesNoMoreThanItsCap`, `TestAStarvedNetworkCostsNoConnectorAUniversalPayment`
 
 **How it showed.** This is item K6 of a review of 4ac16274, which read the journal and ran nothing. An honest connector loses universal payments when its machine or a ledger's is starved, up to half of an account by default.
