@@ -26,7 +26,7 @@ The core is the one party that sees no restore, and its contract already has it 
 - The list of what was put back ends the silence of [2597](bugs/2597-a-lost-reopening.md). It only lists: to settle from such a list [moved money wrongly](settling-lost-postings.md).
 
 **What stays.** An account on the ledger gets its next holder by a reopening, which the ledger records, so a count of those is exact. A closing with no key takes the number after the last, as it did, so rows and marks that exist keep their meaning. A key's digest is above 2^62, where no count or cursor reaches.
-The core knows nothing of closings that the last release made. If a restore loses two of those for one account, the second repeat says that it changed nothing, and asks for a key.
+The core knows nothing of closings that the last release made. So each repeat of those counts, and the core is not told the count. At first a second repeat changed nothing, which paid the wrong holder ([3720](bugs/3720-two-lost-closings-of-the-last-release.md)).
 
 | Other options | Why not |
 |---|---|

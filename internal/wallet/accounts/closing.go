@@ -9,6 +9,7 @@ import (
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/halt"
 	"example.com/relay/internal/wallet/holders"
+	"example.com/relay/internal/wallet/state"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -74,11 +75,14 @@ func (o *Office) handOverPooled(ctx context.Context, all []*target) error {
 		return nil
 	}
 	return o.handOver(ctx, all, func(ctx context.Context, some []*target) error {
-		return o.Witness.Remember(ctx, tenures(those(some, keyless), func(t *target) holders.Number { return t.next }))
+		return o.Witness.Remember(ctx, tenures(those(some, witnessed), func(t *target) holders.Number { return t.next }))
 	})
 }
 
 func keyless(t *target) bool { return t.key == "" }
+
+// witnessed leaves out a lost closing. The core knows its number already, or else nobody does, and ours is only a count.
+func witnessed(t *target) bool { return keyless(t) && !t.lost }
 
 func tenures(all []*target, holder func(*target) holders.Number) (list []holders.Tenure) {
 	for _, t := range all {
@@ -110,16 +114,34 @@ func (o *Office) namePooled(ctx context.Context, all []*target) error {
 		}
 		asked = further
 	}
-	eras, err := o.wallet.Eras(ctx)
+	all = those(all, func(t *target) bool { return t.next == holders.Of(rows, t.account) })
+	err := o.findKept(ctx, rows, all)
 	for _, t := range all {
-		if t.next == holders.Of(rows, t.account) {
-			t.kept = t.lost && t.next != 0 && holders.Since(rows, t.account) >= eras.Current().Cursor
-			if !t.kept {
-				t.next = t.next.Next()
-			}
+		if !t.kept {
+			t.next = t.next.Next()
 		}
 	}
 	return err
+}
+
+// findKept finds the lost closings that have been repeated already. If only a count gave the present holder its number, this may be
+// the next of several. It is taken for that, since too high a number refuses a holder its own returns, and too low pays it another's.
+func (o *Office) findKept(ctx context.Context, rows state.View, all []*target) error {
+	eras, err := o.wallet.Eras(ctx)
+	if err != nil {
+		return err
+	}
+	all = those(all, func(t *target) bool {
+		return t.lost && t.next != 0 && holders.Since(rows, t.account) >= eras.Current().Cursor
+	})
+	known, err := o.Witness.Recall(ctx, tenures(all, func(t *target) holders.Number { return t.next }))
+	if err != nil {
+		return err
+	}
+	for i, t := range all {
+		t.kept = known[i] || t.next.Keyed()
+	}
+	return nil
 }
 
 // listPutBack finds the payments that reconciling has put back on some accounts, or the suspense account has made good, since the provider last ended a halt.

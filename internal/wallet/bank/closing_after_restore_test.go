@@ -192,6 +192,31 @@ func TestTwoLostClosingsGiveTheLastHolderItsOwnPaymentsAlone(t *testing.T) {
 	}
 }
 
+// The last release told the core nothing of its closings.
+func TestTwoLostClosingsThatTheCoreDoesNotKnowAreTwoHolders(t *testing.T) {
+	slow.Test(t)
+	l := newLettings(t)
+	closeUnmarked := func() {
+		l.bank.unmarked.Store(true)
+		defer l.bank.unmarked.Store(false)
+		l.close("", false)
+	}
+	backup := l.Backup("A/0")
+	closeUnmarked()
+	gift := l.paid("gift")
+	closeUnmarked()
+	rent := l.paid("rent")
+	l.restoreAndRepeat("A", backup, func() {
+		for i := range 2 {
+			if len(l.close("", true).Unchanged) > 0 {
+				t.Errorf("repeat %d is said to be unchanged", i)
+			}
+		}
+	})
+	l.wantOwner("gift", gift, "already_debited refunded holder_in_doubt")
+	l.wantOwner("rent", rent, "own paid")
+}
+
 func TestALateRepeatOfAClosingWithItsKeyLeavesTheNextHolderAlone(t *testing.T) {
 	l := newLettings(t)
 	l.close("moved out", false)

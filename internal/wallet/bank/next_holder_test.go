@@ -16,13 +16,17 @@ import (
 // An emptiedCore has no accounts while gone is set.
 type emptiedCore struct {
 	*core
-	gone atomic.Bool
+	gone     atomic.Bool
+	unmarked atomic.Bool // It keeps no mark, as if the wallet left none.
 }
 
 func (c *emptiedCore) Do(ctx context.Context, calls []banking.Call) ([]banking.Answer, error) {
 	for i := range calls {
 		if calls[i].Do == banking.LookUp && c.gone.Load() {
 			calls[i].Account = "2549"
+		}
+		if calls[i].Do == banking.Release && c.unmarked.Load() {
+			calls[i].ID = "mark-of-nothing"
 		}
 	}
 	return c.core.Do(ctx, calls)

@@ -22,8 +22,14 @@ type Number uint64
 // Named returns the holder who follows a closing with some key.
 func Named(key string) Number {
 	digest := protocol.Digest("holder's number", &key)
-	return Number(binary.BigEndian.Uint64(digest[:])>>2 | 1<<62) // Beyond any count or cursor, with room for Next.
+	return Number(binary.BigEndian.Uint64(digest[:])>>2) | firstKeyed
 }
+
+// firstKeyed is beyond any count or cursor, and leaves room for Next.
+const firstKeyed Number = 1 << 62
+
+// Keyed reports whether a key has named this holder, or one before it.
+func (n Number) Keyed() bool { return n >= firstKeyed }
 
 // Next returns the holder who follows one, if no key names it.
 func (n Number) Next() Number { return n + 1 }
