@@ -181,3 +181,20 @@ func TestALostFirstHopInDoubtHoldsItsKeyUntilItIsProvenOrDismissed(t *testing.T)
 		}
 	}
 }
+
+// The suspense account would pay its next holder.
+func TestAnAccountIsNotClosedWhileABreakMayBeOwedToIt(t *testing.T) {
+	for _, kind := range []protocol.BreakKind{protocol.InDoubt, protocol.Undelivered} {
+		r, m := newRuin(t), lostHop("payout", 0, 30)
+		owed := claimFor(m)
+		owed.Kind, owed.Other, owed.Payee, owed.By = kind, "M", "2", "M/wallet"
+		r.want(protocol.OK, walletKey, &protocol.Transfer{Slot: protocol.SlotOf("2", "all"), Payee: "1", Amount: 100})
+		r.restore()
+		r.want(protocol.OK, connectorKey, owed)
+		r.open()
+		closing := &protocol.Administer{Slot: protocol.SlotOf("1", "closing"), Account: "2", Act: protocol.CloseAccount}
+		r.want(protocol.NotEmpty, walletKey, closing)
+		r.want(protocol.OK, operatorKey, &protocol.Settle{Break: owed.ID(), Dismiss: true})
+		r.want(protocol.OK, walletKey, closing)
+	}
+}

@@ -46,6 +46,8 @@ func (b *Book) administer(c *Command, m *protocol.Administer) Result {
 		return Result{Refusal: protocol.NotEmpty}
 	case m.Act == protocol.CloseAccount && was.Standing != protocol.Closed && b.strict() && len(b.breaks.WaitingOn(m.Account)) > 0:
 		return Result{Refusal: protocol.NotEmpty} // Its next holder's money would pay the break.
+	case m.Act == protocol.CloseAccount && was.Standing != protocol.Closed && b.byProof() && b.breaks.MayPay(m.Account):
+		return Result{Refusal: protocol.NotEmpty} // The break would pay its next holder.
 	}
 	switch {
 	case opening:

@@ -41,6 +41,7 @@ type List struct {
 	byEscrow  map[protocol.EscrowID][]*Item
 	byAccount map[string][]*Item // Those that are waiting, under each account whose change may free them, in order of ID.
 	byKey     map[payerKey]int   // Counts those too.
+	owed      map[string]int     // Counts the open ones, by payee.
 	reported  map[string]int
 	unsaved   map[protocol.Hash]bool
 
@@ -58,7 +59,7 @@ type payerKey struct {
 func NewList() *List {
 	return &List{
 		byID: map[protocol.Hash]*Item{}, byEscrow: map[protocol.EscrowID][]*Item{}, byAccount: map[string][]*Item{},
-		byKey: map[payerKey]int{}, reported: map[string]int{}, unsaved: map[protocol.Hash]bool{},
+		byKey: map[payerKey]int{}, owed: map[string]int{}, reported: map[string]int{}, unsaved: map[protocol.Hash]bool{},
 	}
 }
 
@@ -116,6 +117,11 @@ func (l *List) Remove(id protocol.Hash) {
 
 func (l *List) count(item *Item, n int) {
 	l.reported[item.By] += n
+	if !item.Closed {
+		if l.owed[item.Payee] += n; l.owed[item.Payee] == 0 {
+			delete(l.owed, item.Payee)
+		}
+	}
 	if item.Waiting != nil {
 		key := payerKey{item.Payer, item.Waiting.Key}
 		if l.byKey[key] += n; l.byKey[key] == 0 {
@@ -129,6 +135,9 @@ func (l *List) OfEscrow(id protocol.EscrowID) []*Item { return l.byEscrow[id] }
 
 // WaitingOn returns the waiting breaks that an account must pay, or for which it must be opened. The caller must not change them.
 func (l *List) WaitingOn(account string) []*Item { return l.byAccount[account] }
+
+// MayPay reports whether an open break has an account as its payee.
+func (l *List) MayPay(account string) bool { return l.owed[account] > 0 }
 
 // Blocks reports whether a payment under a payer's key is waiting to be put back.
 func (l *List) Blocks(payer string, key protocol.Hash) bool {

@@ -128,7 +128,7 @@ var explanations = map[protocol.Refusal]string{
 		"a slip would pay a stranger, so choose another",
 	protocol.NameTaken:         "a connector has that name: choose another",
 	protocol.Malformed:         "the ledger keeps that name for itself: choose another",
-	protocol.NotEmpty:          "the account has money, or payments under way: withdraw it all first",
+	protocol.NotEmpty:          "the account has money, payments under way, or an open break from a restore: withdraw it all first, and have the ledger's operator settle any break",
 	protocol.UnknownAccount:    "there is no such account, or it is closed: open or reopen it first",
 	protocol.NotAuthorized:     "another member owns that account",
 	protocol.AccountFrozen:     "the account is frozen: unfreeze it first",
