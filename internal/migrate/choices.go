@@ -191,6 +191,23 @@ func markUnrecorded(ctx context.Context, m *Rows) error {
 	return m.Do(ctx, func(t *state.Tx) error { unrecorded.Save(t); return nil })
 }
 
+// boundUnrecorded undoes what a thief may have added to that. No earlier release has told of escrows that are yet to be made.
+func boundUnrecorded(ctx context.Context, m *Rows) error {
+	unrecorded := receive.UnrecordedIn(m.Peek())
+	if !m.Peek().Robbed() || len(unrecorded.Stretches) == 0 {
+		return nil
+	}
+	present, _, err := m.present(ctx)
+	if _, refused := err.(protocol.Refusal); refused {
+		slog.Warn("the wallet cannot check until its next start what a thief may have written of its history", "error", err)
+		return nil
+	}
+	if err != nil || !unrecorded.EndAt(present) {
+		return err
+	}
+	return m.Do(ctx, func(t *state.Tx) error { unrecorded.Save(t); return nil })
+}
+
 // rolledBack reports whether the first release has run since the second. Its operator may say so with
 // a file. And it would not start with the ChoicesFile that the second leaves, so that has gone, or is its own.
 func (m *Rows) rolledBack() (bool, error) {

@@ -22,13 +22,14 @@ import (
 // An oldWallet is what earlier releases left in a wallet's folder and on its ledger.
 type oldWallet struct {
 	*testing.T
-	ledger  *statetest.Ledger
-	history []protocol.Escrow // Each one's cursor is its place, from 1.
-	files   map[string]string
+	ledger   *statetest.Ledger
+	history  []protocol.Escrow // Each one's cursor is its place, from 1.
+	files    map[string]string
+	settings state.Settings
 }
 
 func newOldWallet(t *testing.T, files map[string]string) *oldWallet {
-	return &oldWallet{T: t, ledger: statetest.New(t), files: files}
+	return &oldWallet{T: t, ledger: statetest.New(t), files: files, settings: statetest.Settings}
 }
 
 func (w *oldWallet) void(account string, key protocol.Hash, note []byte) {
@@ -80,7 +81,7 @@ func (w *oldWallet) upgrade() state.View {
 	}
 	c := &config.Node{File: config.File{Wallet: &config.WalletSettings{Customers: 10, AutoAccept: true}}}
 	for commits := 1; ; commits++ {
-		s, left := w.ledger.Open(), commits
+		s, left := w.ledger.OpenWith(w.settings), commits
 		m := &Rows{Config: c, Disk: disk, Dir: "/", Peek: s.Peek, Ask: w.ask}
 		m.Import = func(ctx context.Context, f func(*state.Tx) error) error {
 			if left--; left < 0 {
@@ -89,7 +90,7 @@ func (w *oldWallet) upgrade() state.View {
 			return s.Do(ctx, f)
 		}
 		if err := m.Fill(w.Context()); err == nil {
-			return w.ledger.Open().Peek()
+			return w.ledger.OpenWith(w.settings).Peek()
 		} else if !errors.Is(err, errKilled) {
 			w.Fatal(err)
 		}
@@ -180,5 +181,24 @@ func TestAWalletThatBeganOnAnEmptyLedgerBelievesNoForgeryAfterLosingItsDisk(t *t
 	w.pass(20)
 	if got := unrecorded(w.upgrade()); got != "[]" {
 		t.Errorf("it believes whatever settled in %s", got)
+	}
+}
+
+// Letters under the stolen key would be believed for ever.
+func TestAThiefsUnrecordedHistoryEndsAtTheRevocation(t *testing.T) {
+	w := newOldWallet(t, nil)
+	w.pass(20)
+	w.upgrade()
+	forged := receive.Unrecorded{Stretches: []receive.Stretch{{Through: 20}, {After: 22, Through: 1 << 62}, {After: 90, Through: 99}}}
+	if err := w.ledger.Open().Do(t.Context(), func(t *state.Tx) error { forged.Save(t); return nil }); err != nil {
+		t.Fatal(err)
+	}
+	w.pass(10)
+	w.settings.Theft = state.Theft{1}
+	for range 2 {
+		if got := unrecorded(w.upgrade()); got != "[{0 20} {22 30}]" {
+			t.Errorf("it believes whatever settled in %s", got)
+		}
+		w.pass(100)
 	}
 }

@@ -65,6 +65,9 @@ const (
 
 // Fill runs the steps that have yet to end.
 func (m *Rows) Fill(ctx context.Context) error {
+	if err := boundUnrecorded(ctx, m); err != nil {
+		return err
+	}
 	var ended []string
 	for _, s := range rowSteps {
 		m.step = "migrated/" + s.name

@@ -28,14 +28,28 @@ func (s *Stretch) Code(c *wire.Coder)    { c.Fields(&s.After, &s.Through) }
 // Save replaces those that the rows have.
 func (u *Unrecorded) Save(t *state.Tx) { t.Put(unrecordedKey, wire.Encode(u)) }
 
+// UnrecordedIn returns those that the rows have.
+func UnrecordedIn(v state.View) (u Unrecorded) {
+	if row, _ := v.Get(unrecordedKey); wire.Decode(row.Value, &u) != nil {
+		return Unrecorded{}
+	}
+	return u
+}
+
+// EndAt cuts off whatever is beyond a cursor, and reports whether there was any.
+func (u *Unrecorded) EndAt(cursor uint64) (cut bool) {
+	for i, s := range u.Stretches {
+		u.Stretches[i].Through, cut = min(s.Through, cursor), cut || s.Through > cursor
+	}
+	u.Stretches = slices.DeleteFunc(u.Stretches, func(s Stretch) bool { return s.After >= s.Through })
+	return cut
+}
+
 // IsRecord reports whether an escrow is the record of an incoming payment.
 func IsRecord(e *protocol.Escrow) bool { return recordIn(e) != nil }
 
 func (r *Receiver) wasUnrecorded(e *protocol.Escrow, use func(bool)) {
 	r.withRows(func() {
-		var u Unrecorded
-		row, found := r.rows.Peek().Get(unrecordedKey)
-		use(found && wire.Decode(row.Value, &u) == nil &&
-			slices.ContainsFunc(u.Stretches, func(s Stretch) bool { return s.After < e.Cursor && e.Cursor <= s.Through }))
+		use(slices.ContainsFunc(UnrecordedIn(r.rows.Peek()).Stretches, func(s Stretch) bool { return s.After < e.Cursor && e.Cursor <= s.Through }))
 	})
 }

@@ -92,7 +92,7 @@ var kinds = []kind{
 	{prefix: "migrated/"},
 	{prefix: "old transfers"},
 	{prefix: "tags' secret"},
-	{prefix: "unrecorded"},
+	{prefix: "unrecorded"}, // The first load after a theft ends it at the present.
 }
 
 // kindOf trusts no row that has none.

@@ -149,8 +149,11 @@ func (l *Ledger) Resume() { l.Change(func(*Rows) { l.paused = false }) }
 var Settings = state.Settings{Keys: []protocol.Hash{{1}}}
 
 // Open starts a process, which deposes the last, and returns once it serves.
-func (l *Ledger) Open() *state.Store {
-	s := l.Start(Settings, false)
+func (l *Ledger) Open() *state.Store { return l.OpenWith(Settings) }
+
+// OpenWith is Open for other settings.
+func (l *Ledger) OpenWith(settings state.Settings) *state.Store {
+	s := l.Start(settings, false)
 	if _, err := s.Life(l.t.Context()); err != nil {
 		l.t.Fatal(err)
 	}
