@@ -275,7 +275,7 @@ func Read[R wire.Value, T any](h *Home, address string, ask func(account string)
 }
 
 // KeyInDoubt is why a ledger that is serving calls a key unavailable.
-const KeyInDoubt = "after a restore, it is not yet known what became of this key: repeat the order later"
+const KeyInDoubt = "after a restore or an upgrade of the ledger, it is not yet known what became of this key: repeat the order later"
 
 // Updated is when an escrow last changed.
 func Updated(e *protocol.Escrow) time.Time { return max(e.PreparedAt, e.SettledAt).Time() }

@@ -88,3 +88,19 @@ func TestAPaymentOnOneLedgerDoesNotWaitForNotaries(t *testing.T) {
 		t.Errorf("after %v the wallet sends %+v", at, command)
 	}
 }
+
+// It does so while it looks for an earlier release's keys, though it was never restored.
+func TestALedgerThatCannotJudgeAKeyIsNotSaidToBeDown(t *testing.T) {
+	c := newCounter(t)
+	var told *client.Error
+	c.Pay(spaceOrder, func(_ client.Payment, refusal *client.Error) { told = refusal })
+	c.Round("")
+	tag, _ := c.agree()
+	c.Round("A/0", &protocol.Reply{Tag: tag, Refusal: protocol.Unavailable})
+	for tag := range requests[*protocol.Void](c) {
+		c.Round("A/0", &protocol.Reply{Tag: tag, Refusal: protocol.Unavailable})
+	}
+	if told == nil || told.Code != string(protocol.Unavailable) || !strings.Contains(told.Message, "what became of this key") {
+		t.Errorf("the sender is told %v", told)
+	}
+}

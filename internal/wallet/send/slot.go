@@ -212,7 +212,7 @@ func (s *Sender) recalled(p *payment, r *protocol.Reply) {
 // drop forgets a payment with an error, which is no final answer.
 func (s *Sender) drop(p *payment, why protocol.Refusal) {
 	refusal := failure{why, s.home.Ledger.ID}.explain()
-	if era := s.home.Eras().Current(); why == protocol.Unavailable && era.Restored() {
+	if why == protocol.Unavailable {
 		refusal.Message = customer.KeyInDoubt
 	}
 	s.dropWith(p, refusal)
