@@ -1103,6 +1103,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [3431](3431-a-starved-start-loses-universal-payments.md) | A | A network that starts under load on a starved machine makes its connectors' claims late | an independent trial | fixed | `TestPaymentsThatNeverArriveKeepOthersOut` |
 | [3480](3480-no-hop-has-a-verdict.md) | A | An atomic payment stays locked if its committee has lost its log and cannot rule, and no hop has the verdict | a review | limit | `TestAVerdictThatNeedsASilentMembersPrunedYesWaitsForThatMember` |
 | [3500](3500-an-order-never-ends-after-a-waiver.md) | E | An order stays `pending` for good if it is refunded while a waiver has left its key in doubt | a review | fixed | `TestAnOrderThatIsDismissedWhileItsKeyIsInDoubtEndsOnceItsConnectorReports` |
+| [3501](3501-a-retry-follows-an-attempt-in-doubt.md) | A | A receiver is paid twice if an attempt is listed as `in_doubt` and the next one pays | an independent trial | fixed | `TestNoFurtherAttemptFollowsOneThatIsListedInDoubt` |
 | [3520](3520-a-history-hangs-while-a-ledger-is-shut.md) | D | A history or a statement gets no answer while a restored ledger is shut | CI | fixed | `TestAHistoryThatNeedsARestoredLedgerToOpenIsUnavailableUntilThen` |
 | [3540](3540-slow-clock-ends-the-lost-window-early.md) | A | A slow clock on the machine that restores a ledger ends its lost window too early | a review | fixed | `TestASlowClockAtARestoreDoesNotEndTheLostWindowEarly` |
 | [3560](3560-a-thiefs-deletions.md) | B | What a thief of a wallet's key deletes from its rows is gone | a review | limit | `TestAThiefsDeletionsAreListedAndPayNothingTwice` |
@@ -1113,9 +1114,15 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [3661](3661-a-repeat-pays-after-the-suspense-account.md) | A | A repeat pays a receiver again whom the suspense account has paid for a hop in doubt | an independent trial | fixed | `TestARepeatDoesNotPayAReceiverWhomTheSuspenseAccountHasPaid` |
 | [3662](3662-a-later-backup-holds-the-only-hop.md) | A | A payment that only a later backup holds is not put back, though both its wallets have the signature | an independent trial | fixed | `TestAPaymentThatOnlyALaterBackupHoldsIsPutBackFromItsWalletsSignatures` |
 | [3663](3663-payroll-retries-a-row-in-doubt.md) | A | A payroll sends a row again whose receiver the suspense account may have paid | an independent trial | fixed | `TestARowThatARestoreLeftInDoubtIsNotSentAgain` |
+| [3664](3664-a-dismissed-order-blames-an-obstacle.md) | B | An order that is dismissed in doubt fails as `ledger_slow`, though its receiver was paid | an independent trial | fixed | `TestAnOrderThatIsDismissedInDoubtBlamesNoPassingObstacle` |
 | [3680](3680-a-proxy-shortens-a-paid-key.md) | B | Behind nginx, a paid key that begins with a slash is read as `not_found` | an independent trial | fixed | `TestAPaidKeyInAPathIsNotDeniedThoughAProxyShortensIt` |
 | [3681](3681-a-unit-beside-a-name.md) | B | A payroll is paid unasked though a column of names gives another currency | an independent trial | fixed | `TestAUnitBesideANameNeedsTheTotal` |
 | [3682](3682-a-crash-hangs-on-a-stalled-log.md) | D | A node that crashes while its log is stalled hangs | an independent trial | fixed | `TestANodeThatCrashesEndsThoughItsLogIsStalled` |
 | [3700](3700-upgrade-check-calls-a-sound-store-corrupt.md) | B | The upgrade's check calls a running replica's sound store corrupt | an independent trial | fixed | `TestATableThatARunningReplicaRemovesIsNotTakenForDamage` |
+| [3701](3701-old-volumes-that-come-back-are-not-proven.md) | D | An earlier release's volumes that come back to a follower are never read | an independent trial | fixed | `TestNamelessVolumesThatComeBackToAFollowerAreLent` |
+| [3702](3702-ledger-that-checks-old-keys-is-said-to-be-down.md) | B | A ledger that waits to check its old keys is said to be down | an independent trial | fixed | `TestALedgerThatCannotJudgeAKeyIsNotSaidToBeDown` |
+| [3720](3720-two-lost-closings-of-the-last-release.md) | A | After a restore loses two of the last release's closings, a pooled account's holder is paid the returns of the one before | an independent trial | fixed | `TestTwoLostClosingsThatTheCoreDoesNotKnowAreTwoHolders` |
+| [3721](3721-a-break-pays-the-next-holder.md) | A | An account can be closed while a break is owed to it, and the break then pays its next holder | an independent trial | fixed | `TestAnAccountIsNotClosedWhileABreakMayBeOwedToIt` |
+| [3722](3722-a-thiefs-unrecorded-history.md) | C | A thief of a wallet's key can have its letters believed after the revocation | an independent trial | fixed | `TestAThiefsUnrecordedHistoryEndsAtTheRevocation` |
 
 <!-- lab/bugs/list ends here. -->

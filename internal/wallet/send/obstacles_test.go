@@ -102,14 +102,14 @@ func endure(t *testing.T, unwell map[string]spell, lastAnswersFirst bool) (*paym
 	return p, nil, time.Minute
 }
 
-// mixes calls a test with each mix of passing spells at a route's two connectors and its receiver's wallet. As a rule it takes a sample.
-func mixes(test func(first, second, receiver spell, lastAnswersFirst bool)) {
+// mixes calls a test with each mix of passing spells at a route's two connectors and its receiver's wallet. It takes all, or a sample.
+func mixes(all bool, test func(first, second, receiver spell, lastAnswersFirst bool)) {
 	n, connectors := 0, spells(isFull, isPaused, isDown, protocol.LedgerSlow, protocol.Busy)
 	for _, first := range connectors {
 		for _, second := range connectors {
 			for _, receiver := range spells(isPaused, isDown, protocol.LedgerSlow, protocol.Busy) {
 				for _, lastAnswersFirst := range []bool{false, true} {
-					if n++; n%67 == 0 || slow.Wanted() {
+					if n++; n%67 == 0 || all {
 						test(first, second, receiver, lastAnswersFirst)
 					}
 				}
@@ -126,7 +126,7 @@ func TestAWaitingOrderGoesOnWhenItsCausesHavePassedInAnyMixAndOrder(t *testing.T
 			if rival == isFull {
 				soon += longestTurn // or a turn at the rival.
 			}
-			mixes(func(first, second, receiver spell, lastAnswersFirst bool) {
+			mixes(slow.Wanted(), func(first, second, receiver spell, lastAnswersFirst bool) {
 				unwell := map[string]spell{"honest": first, "1": second, "B/wallet": receiver, "cheap": {rival, 0, forEver}}
 				p, command, at := endure(t, unwell, lastAnswersFirst)
 				if _, locks := command.(*protocol.Prepare); !locks || at > max(first.to, second.to, receiver.to)+soon {
@@ -138,7 +138,7 @@ func TestAWaitingOrderGoesOnWhenItsCausesHavePassedInAnyMixAndOrder(t *testing.T
 }
 
 func TestAnOrderThatIsRefusedForGoodSaysSoWhateverElseHasPassed(t *testing.T) {
-	mixes(func(first, second, receiver spell, lastAnswersFirst bool) {
+	mixes(slow.Wanted(), func(first, second, receiver spell, lastAnswersFirst bool) {
 		if first.how != protocol.OK && second.how != protocol.OK {
 			return
 		}
