@@ -4,7 +4,7 @@
 - Class: A
 - Takes: a backup that is taken while the offer is open, a restore of each ledger on its route, and the loss of the signature by its wallets, its connectors and its sender
 - Found by: a review
-- Checked by: an independent review. It found that a connector's copy and the sender's receipt now count, so that only the loss of every copy is left. The tests have the escrow listed and its receiver paid once, with the receipt and without.
+- Checked by: an independent review. A trial then showed a case in which both wallets' copies went unused, which is fixed as [bug 3662](3662-a-later-backup-holds-the-only-hop.md). It found no other, so only the loss of every copy is left. The tests have the escrow listed and its receiver paid once, with the receipt and without.
 - Tests: `TestAPaidPaymentWithinOneLedgerIsListedAfterARestoreAndPaidAtMostOnce`, `TestAPaidPaymentOverTwoRestoredLedgersOutlastsARestartOfBothWallets`, `TestAnOperatorEndsWhatIsInDoubt`
 
 **How it showed.** It is what remains of [2720](2720-a-paid-local-payment-is-refunded.md). The order ended as `refunded`, with the code `lost_in_restore`, seconds after the ledger had opened.
