@@ -35,6 +35,8 @@ type lane[P any] struct {
 	distance     time.Duration         // A moving average of what distance and commits need.
 	slope        slope
 
+	took, usualTook time.Duration // Moving averages of its payments' times: of the latest, and of those while it had no line.
+
 	entered, ended protocol.Instant // When a payment last took a credit, and when one last ended or the lane was last empty.
 	stalled        bool
 	slow           bool // The last to arrive took longer than the target.
@@ -152,5 +154,9 @@ func (g *Gate[P]) recall(l *lane[P], before protocol.Instant) {
 func (g *Gate[P]) reviewCredits(now protocol.Instant, l *lane[P], elapsed time.Duration) {
 	g.recall(l, now.Add(-longestHold))
 	g.setStalled(l, l.used > 0 && now.Sub(l.ended) > stallTime+g.took+l.distance+l.slope.slowness)
+	if l.waiting == 0 && g.refusing == 0 {
+		l.usualTook += time.Duration(float64(l.took-l.usualTook) * float64(elapsed) / float64(usualMemory))
+	}
+	l.usualTook = min(l.usualTook, l.took+surgeQueue)
 	g.earn(l, l.rate/(1+float64(elapsed)/float64(g.memory())))
 }

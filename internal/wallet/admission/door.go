@@ -143,8 +143,9 @@ func (g *Gate[P]) reviewBacklog(l *lane[P], gap, elapsed time.Duration) {
 	l.excused = min(l.excused, float64(l.waiting)+float64(l.usual*grace.Seconds()))
 }
 
-func (s *sums) add(b *backlog, rate float64, stalled bool) {
-	if s.demand, s.rate = s.demand+b.usual, s.rate+rate; !stalled || b.refusing == 0 { // Otherwise it can neither drain nor grow.
+// add leaves out a line that can neither drain nor grow, and one for which credits are on their way.
+func (s *sums) add(b *backlog, rate float64, stalled, headroom bool) {
+	if s.demand, s.rate = s.demand+b.usual, s.rate+rate; !headroom && (!stalled || b.refusing == 0) {
 		s.line += b.unexplained()
 	}
 	if b.waiting == 0 {

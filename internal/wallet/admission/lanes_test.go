@@ -207,3 +207,16 @@ func TestPaymentsThatComeBackFromAPauseAreNoSurge(t *testing.T) {
 		t.Errorf("%d were refused", refused+r.refused)
 	}
 }
+
+func TestARiseInDemandThatMeetsNoQueueIsNotRefused(t *testing.T) {
+	for _, fixed := range []time.Duration{quick, 2 * quick, 550 * time.Millisecond} {
+		for _, perSecond := range []int{1000, 2000} {
+			w, r, other := newTown(), &road{name: "B", perSecond: 100, fixed: fixed}, &road{name: "C", perSecond: 100, fixed: quick}
+			w.run(time.Minute, r, other)
+			r.perSecond = perSecond
+			if w.run(5*time.Second, r, other); r.refused+other.refused > 0 || w.waiting > 0 {
+				t.Errorf("at %d a second on a road of %v, %v; and beside it, %v", perSecond, fixed, &r.tally, &other.tally)
+			}
+		}
+	}
+}

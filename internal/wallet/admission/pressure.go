@@ -93,7 +93,7 @@ func (g *Gate[P]) EndRound(now protocol.Instant) {
 	for _, l := range g.all {
 		g.reviewBacklog(l, gap, elapsed)
 		g.reviewCredits(now, l, gap)
-		all.add(&l.backlog, l.rate, l.stalled)
+		all.add(&l.backlog, l.rate, l.stalled, g.hasHeadroom(l))
 	}
 	g.reviewDoor(gap, elapsed, all)
 	g.Siege.ration(g.wait > idleWait)

@@ -17,6 +17,7 @@ const (
 	surgeQueue = 100 * time.Millisecond
 	// slowTarget is for a usual demand that is refused. The network may have become slower, and then needs longer queues to carry as much.
 	slowTarget = 650 * time.Millisecond
+	quickRoute = 300 * time.Millisecond
 	// A machine that is also far short of CPU can pay nothing promptly, and carries most in large batches.
 	// There the target is longer by up to mostStretch.
 	mostStretch = 1200 * time.Millisecond
@@ -51,11 +52,22 @@ func (g *Gate[P]) ownQueue() time.Duration {
 // unqueued reports whether payments are as quick as ever.
 func (t *times) unqueued() bool { return t.took < min(t.usualTook+surgeQueue, Target) }
 
+// hasHeadroom reports whether a lane's orders wait only because its credits have yet to grow: its payments are as quick as ever, on a machine that is not full.
+// On a quick route credits grow fast enough unaided, and to help them would only let more of a surge in.
+func (g *Gate[P]) hasHeadroom(l *lane[P]) bool {
+	usual := min(l.usualTook+surgeQueue, slowTarget)
+	return g.refusing == 0 && g.Lag() == 0 && l.usualTook > quickRoute && l.took < usual && g.reviewed.Sub(l.ended) < usual+l.distance
+}
+
 // time learns from a payment that has arrived.
 func (g *Gate[P]) time(now protocol.Instant, p *Place[P]) {
 	l, took := p.lane, max(now.Sub(p.entered)-p.distance, 0)
 	queued := max(took-l.slope.slowness, 0)
 	l.slow, g.timed = queued > g.target(), min(g.timed+1, 8+g.Size()/8)
+	if l.took == 0 {
+		l.took, l.usualTook = queued, queued
+	}
+	l.took += (queued - l.took) / 8
 	if g.took += (queued - g.took) / time.Duration(g.timed); g.Lag() > 0 || now < g.warm {
 		l.slope = slope{} // The machine is full, or all wallets have backlogs, and more payments would make it slower.
 	} else {
