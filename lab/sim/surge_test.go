@@ -190,3 +190,16 @@ func TestAFailoverAtTwoThirdsOfCapacityOnlyDelaysOrders(t *testing.T) {
 		})
 	}
 }
+
+func TestOrdersThatWaitOutAPauseOfTheirReceiverAreAllPaid(t *testing.T) {
+	bugs.Open(t, 3724, bugs.Always)
+	r, steady, other := newRush(t, 0), flowOf(300), &traffic{from: "A", to: "B", perSecond: 50}
+	r.offer(4*time.Second, flowOf(300), other)
+	r.named["C/wallet"].pause()
+	r.after(7*time.Second, r.named["C/wallet"].resume)
+	r.offer(7*time.Second, steady, other)
+	r.offer(4*time.Second, flowOf(300), other)
+	if r.offer(11 * time.Second); steady.paid != steady.ordered {
+		t.Error(steady)
+	}
+}
