@@ -198,7 +198,7 @@ func (s *Sender) abandon(p *payment) {
 	}
 	why := p.cause()
 	switch {
-	case s.inDoubt(p):
+	case s.inDoubt(p) && (s.mayHaveExpired(p) || !s.endMayBeLost(p)):
 		why = failure{Refusal: protocol.Stalled}
 	case s.endMayBeLost(p) && !slices.Contains([]protocol.Refusal{protocol.Declined, protocol.Stalled, customer.AlreadyPosted}, why.Refusal):
 		why = failure{Refusal: customer.LostInRestore} // An obstacle that it has met since says nothing of how it ended before.
