@@ -13,13 +13,17 @@ All figures are single runs on eight cores of a machine whose other 24 were busy
 | Small at 17, for 15 s | Passed, p99 933 ms | Passed, p99 804 ms |
 | `surge` on small at 16: paid within a second | 93.7% | 101%, in an early version |
 | `surge` on Meridian at 9: paid, and within a second | 77%, 14% | 76%, 39%, in an early version |
-| `starved`, small, universal, at 14: paid | 23.7% | 21.0%. Earlier versions paid 23.7% and 31.8%. |
-| `starved-start`, small, universal: paid | 18.2% at 16 | 36.7% at 14 |
+| `starved`, small, universal, at 14: paid | 23.7% | 35.3%. An earlier version paid 23.7%. |
+| `starved-start`, small, universal: paid | 18.2% at 16 | 24.8% at 14 |
+| The same two, in both modes at once | 6.0% and 6.6% at 16 | 4.2% and 6.6% at 14 |
+| `starved-start` on the whole of `universal` at 9: paid, and timely acceptances unpaid | 1.5%, 46 | 2.4%, 32, with the longer rests |
+| Small at 17.5, for 15 s: paid, and within a second | 99.5%, 81% | 99.1%, 82% |
+| `flood` for 150 s, two runs each: bystanders paid within a second, and all paid | 43% and 40%; 81% and 80% | 46% and 48%; 73% and 75% |
 | `chaos` for 60 s: paid, and within a second | 98.0%, 79.8% | 98.8%, 79.5% |
 | `fresh`: the besieged that are paid | 47.6% | 83.0% |
 | `race`, `inflight` and `grief`, for 30 to 60 s | Not run | Passed |
 
-No connector lost a payment in any run.
+No connector lost a payment in any starved run or surge. **One was lost in a `flood`, twice,** and more escrows settled late there than before: [bug 3641](bugs/3641-a-flooded-ledger-on-a-full-machine-is-late-with-a-claim.md).
 
 ## What each part gains by itself
 
@@ -30,17 +34,18 @@ No connector lost a payment in any run.
 | Few spare credits while payments are late, and no slow routes on a full machine: a model of 40 small wallets at twice their top rate | 62% | 84% |
 | A target only 100 to 150 ms over the usual time, and room for 32 and not 64: the same model | 84% | 97% |
 | A longer target on a starved machine: `starved` on small, both modes | 6.4% | 6.6%, so no gain was shown. It was not tried apart in universal mode. |
-| Longer rests between rounds on a starved machine: `starved` on small, universal | 23.7% | 31.8% |
+| Longer rests between rounds on a starved machine, **not kept**: `starved` on small, universal | 23.7% | 31.8% |
 | The same: `starved-start`, both modes | 12.8% | 15.8% |
 | The wallet's own queue comes off the target: payments into a sender that is the bottleneck, within a second, simulated | 395 of 500 | 488 |
 | A connector pays nothing on old news | No run lost money | No run lost money |
 
-The rests were measured at twice the wait for a CPU. What was kept begins only at a wait of 12 ms, so that a machine that is merely full is left alone.
+The rests were twice the wait for a CPU, and up to 50 ms. A milder form then paid 21% and 37% in the two starved runs, where 35% and 25% were paid without it, so the gain may be noise.
+Under `flood` it paid 27% within a second, against 46% without it, though a build disturbed that run. A flood strains a machine too, and its victims must not rest. A rest only for nodes that have no backlog was not tried.
 
 ## What was deleted
 
 `flow.Throttle` with its window, its model of demand and its five kinds of memory; `stragglers`; `hunger`; the backlog by destination with its *chief*; the wallet's use of the notaries' word that they are behind; and `Hindered`.
-`stampede` is one case in `spare`. **The code is no shorter:** 1,153 lines became about 1,190. The loop itself is 160. The rest decides when to refuse, and that turned out to be as hard as before.
+`stampede` is one case in `spare`. **The code is no shorter:** 1,153 lines became 1,190. The loop itself is 160. The rest decides when to refuse, and that turned out to be as hard as before.
 The siege, the second line for prompt orders, and the accounts' shares stay. So does `notary/behind.go`, which receivers and the spreading over committees still use.
 
 ## What failed, and wrong guesses

@@ -6,9 +6,9 @@
 - Found by: a benchmark
 - Tests: `TestAStarvedMachineStillPaysInBothModesAtOnce`
 
-**How it shows.** `starved --on small` leaves 153 processes two cores, and pays about a twentieth of the top rate. `starved-start` is near the mark. No money is lost, and [universal payments alone](../credits.md) meet it.
+**How it shows.** `starved --on small` leaves 153 processes two cores, and pays about a twentieth of the top rate, as does `starved-start`, and as f2ee2c13 did. No money is lost, and [universal payments alone](../credits.md) meet it.
 
 **Cause.** The work that does not depend on the load takes nearly all of the two cores. Notaries had 36 to 38% of them while they decided some 200 payments a second, and CometBFT alone had 14%. It leaves no gap between blocks once they are slow.
 Every process that is awake gets an equal share, so the busiest wallet's rounds took up to 5 s.
 
-**What was tried.** More credits gained nothing. Longer rests between rounds gained a little, and are kept. Not yet tried: spacing blocks and ledgers' entries by the strain, and lending a wallet a second thread as a leader is lent one.
+**What was tried.** More credits gained nothing. With a longer target and longer rests between rounds, one start paid 15.8%, but the rests did harm in a flood. Not yet tried: spacing blocks and ledgers' entries by the strain, and lending a wallet a second thread as a leader is lent one.

@@ -56,3 +56,8 @@ func TestAStarvedMachineStillPaysInBothModesAtOnce(t *testing.T) {
 		bench(t, workload+starvedAt+"small", "MISSED .* at least 15%")
 	}
 }
+
+func TestAFloodOnAFullMachineCostsNoConnectorMoney(t *testing.T) {
+	bugs.Open(t, 3641, bugs.Sometimes)
+	bench(t, "flood --seed 7 --seconds 150", "connector_lost")
+}
