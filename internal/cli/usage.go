@@ -58,7 +58,8 @@ func refuseEmpty(cmd *cobra.Command, args []string) (err error) {
 	}
 	cmd.Flags().Visit(func(f *pflag.Flag) {
 		list, isList := f.Value.(pflag.SliceValue)
-		if empty := f.Value.String() == "" || isList && len(list.GetSlice()) == 0; empty && !slices.Contains(freeText, f.Name) {
+		empty := f.Value.String() == "" && f.Value.Type() != "func" || isList && len(list.GetSlice()) == 0 // A function's flag keeps no text, and judges its own.
+		if empty && !slices.Contains(freeText, f.Name) {
 			err = errors.Join(err, fmt.Errorf("--%s is empty: give it a value, or leave it out", f.Name))
 		}
 	})
