@@ -1124,5 +1124,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [3720](3720-two-lost-closings-of-the-last-release.md) | A | After a restore loses two of the last release's closings, a pooled account's holder is paid the returns of the one before | an independent trial | fixed | `TestTwoLostClosingsThatTheCoreDoesNotKnowAreTwoHolders` |
 | [3721](3721-a-break-pays-the-next-holder.md) | A | An account can be closed while a break is owed to it, and the break then pays its next holder | an independent trial | fixed | `TestAnAccountIsNotClosedWhileABreakMayBeOwedToIt` |
 | [3722](3722-a-thiefs-unrecorded-history.md) | C | A thief of a wallet's key can have its letters believed after the revocation | an independent trial | fixed | `TestAThiefsUnrecordedHistoryEndsAtTheRevocation` |
+| [3723](3723-a-rise-in-demand-is-refused.md) | E | A rise in demand that the network can carry is refused, if payments take half a second | an independent trial | fixed | `TestARiseInDemandThatMeetsNoQueueIsNotRefused` |
+| [3724](3724-orders-fail-after-a-long-pause.md) | E | After a receiver's wallet has been paused for most of their deadline, some orders fail that f2ee2c13 pays | an independent trial | **open** | `TestOrdersThatWaitOutAPauseOfTheirReceiverAreAllPaid` |
 
 <!-- lab/bugs/list ends here. -->
