@@ -1,11 +1,12 @@
 # 2406. An honest connector loses universal payments if it or a ledger is stalled for longer than the published bounds allow
 
-- State: limit
+- State: open
 - Class: A
 - Takes: a stall, from outside the network, that is longer than the connector's gap, and that keeps the origin from claiming too
 - Found by: a review
-- Checked by: an independent review. It found that the brief excepts both a stalled party and delays beyond the bounds, and that the first test has each loss reported, within the cap, under the simulator's audit. That Relay's own load cannot cause such a delay rests on the connector's pause and on the runs below, and is not proved.
-- Tests: `TestAConnectorThatIsStarvedForLongerLosesNoMoreThanItsCap`, `TestAStarvedNetworkCostsNoConnectorAUniversalPayment`
+- Tests: `TestAConnectorThatIsStarvedBeyondItsGapLosesNothing`, `TestAConnectorThatIsStarvedForLongerLosesNoMoreThanItsCap`, `TestAStarvedNetworkCostsNoConnectorAUniversalPayment`
+
+**Why it is not yet a limit.** An independent review found that the argument at the end holds for a stall from outside. It is a limit only once Relay's own load cannot bring the delay about, and [bug 3641](3641-a-flooded-ledger-on-a-full-machine-is-late-with-a-claim.md) may be such a case.
 
 **How it showed.** This is item K6 of a review of 4ac16274, which read the journal and ran nothing. An honest connector loses universal payments when its machine or a ledger's is starved, up to half of an account by default.
 
@@ -35,12 +36,12 @@ The origin also claims nothing once the hop before the last has expired, so on a
 We then let the origin claim after the later hop's expiry, if its last look showed that hop executed. The connector still lost, and we did not trace why, so the change was not kept. Nothing shows that this case cannot be mended.
 
 **Relay's own load.** That once added to such a stall: [bug 3431](3431-a-starved-start-loses-universal-payments.md). Now a wallet sends nothing after payments that have not arrived, and a connector stops paying out once news or a claim has used half of its gap, whatever wallets do.
-The second test starves a connector or a hub under wallets that keep to their credits, and under wallets that do not. That is evidence, and no proof for every load: [one flood on a full machine](3641-a-flooded-ledger-on-a-full-machine-is-late-with-a-claim.md) has cost a payment, and that bug is open.
+The last test starves a connector or a hub under wallets that keep to their credits, and under wallets that do not. That is evidence, and no proof for every load: [one flood on a full machine](3641-a-flooded-ledger-on-a-full-machine-is-late-with-a-claim.md) has cost a payment, and that bug is open.
 
 **What the user sees, and what to do.** The connector logs `lost money` for each payment, with its cause, and counts it in its status. At most `universal_percent` of an account is at stake. The receiver is paid once, and the sender is refunded.
-The first test checks the cap and the reports. A connector that cannot bear this sets a longer `downtime`, a lower `universal_percent`, or `atomic_only`.
+The second test checks the cap and the reports. A connector that cannot bear this sets a longer `downtime`, a lower `universal_percent`, or `atomic_only`.
 
-**Why no system could do better.** The brief promises universal mode's safety only while delays stay within the published bounds. A further case may yet be mended, but no rule covers every stall. The first test cuts a connector off for 15 s, where it has allowed itself a second, and drops the spare. Suppose that some rule kept it from losing, whoever was stalled and for however long.
+**Why no system could do better.** The brief promises universal mode's safety only while delays stay within the published bounds. A further case may yet be mended, but no rule covers every stall. The first two tests cut a connector off for 15 s, where it has allowed itself a second, and drop the spare. Suppose that some rule kept it from losing, whoever was stalled and for however long.
 Its outgoing ledger must pay a timely claim. Until the signature arrives, its incoming ledger sees just what it would see if the receiver had never signed and all who could carry the signature had died.
 In that second case it must refund the sender at some time, or a dead connector strands money. So it refunds at that time in the first case too, and any longer stall loses the payment.
 Only a party that both ledgers trust can tell the two apart, and that is atomic mode. [The connector's settings](../../docs/liquidity.md#what-universal-mode-can-lose) bound the harm.
