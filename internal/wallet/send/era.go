@@ -42,7 +42,9 @@ func (s *Sender) followEra() {
 	if s.swept, s.rests = false, nil; was != s.era {
 		s.tidy = s.mark(0)
 	}
-	s.sweep(&sweep{from: protocol.Present, later: map[paymentKey]bool{}})
+	if s.started != 0 { // Otherwise the stream may not have begun, and CaughtUp will sweep.
+		s.sweep(&sweep{from: protocol.Present, later: map[paymentKey]bool{}})
+	}
 }
 
 // halted reports whether our ledger has been restored, and we lack the provider's word that money may leave.
