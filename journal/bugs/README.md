@@ -802,7 +802,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2403](2403-paid-on-a-bare-signature.md) | A | A sender is charged and told `paid` while a universal payment's last hop is refunded | a review | fixed | `TestASignedChargesNoSenderWhoseLastHopIsRefunded` |
 | [2404](2404-a-waiver-lets-a-key-pay-again.md) | A | After a waiver a repeated key pays again, and a final answer can turn into `paid` | a review | fixed | `TestAfterAWaiverOnlyKeysThatAreProvablyNewCanPay` |
 | [2405](2405-a-late-hop-exceeds-a-limit.md) | A | A grant's limit or a bill is exceeded by a hop that is put back after the ledger has opened | a review | fixed | `TestNothingFromBeforeARestoreIsUsedUntilItsPaymentsAreCounted` |
-| [2406](2406-a-starved-connector-loses.md) | A | An honest connector loses universal payments if it or a ledger is stalled for longer than the published bounds allow | a review | limit | `TestAConnectorThatIsStarvedForLongerLosesNoMoreThanItsCap` |
+| [2406](2406-a-starved-connector-loses.md) | A | An honest connector loses universal payments if it or a ledger is stalled for longer than the published bounds allow | a review | **open** | `TestAConnectorThatIsStarvedBeyondItsGapLosesNothing` |
 | [2407](2407-a-standby-gap-is-too-short.md) | A | A connector with a standby can miss a claim on a pair that the standby's file lacks | a review | fixed | `TestAWaitingNodeClaimsAtOnceOnAPairThatItsFileLacks` |
 | [2408](2408-a-hop-expires-during-a-restore.md) | A | The suspense account or a connector bears a universal payment whose hop expired during a restore | a review | limit | `TestAPaymentWhoseOriginIsDownThroughTheOutageIsListedAndPaidOnce` |
 | [2409](2409-refunded-turns-into-refused.md) | B | After a restore, a repeat of an order that was told `refunded` is told `refused` | a review | fixed | `TestAnOrderThatWasRefundedIsStillRefundedAfterARestore` |
@@ -1110,11 +1110,13 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [3561](3561-a-revocation-renumbers-a-holder.md) | B | A revocation takes a pooled holder's payments from it, if its closing was repeated | CI | fixed | `TestATheftLeavesAHolderItsPaymentsThoughItsClosingWasRepeated` |
 | [3580](3580-a-fed-price-is-quoted-after-its-end.md) | B | A quote gives a fed price after it has ended, if its connector has hung | an independent trial | fixed | `TestAFedPriceIsNotQuotedAfterItsEndThoughItsConnectorHasHung` |
 | [3640](3640-a-starved-machine-pays-little-in-both-modes.md) | E | With a quarter of its cores, a network that carries both modes pays under 15% of its top rate | a benchmark | **open** | `TestAStarvedMachineStillPaysInBothModesAtOnce` |
+| [3641](3641-a-flooded-ledger-on-a-full-machine-is-late-with-a-claim.md) | A | A ledger that is flooded on a machine with no CPU left keeps changing its leader, and a claim is late | a benchmark | **open** | `TestAFloodOnAFullMachineCostsNoConnectorMoney` |
 | [3660](3660-a-closing-omits-settled-breaks.md) | B | A closing after a restore does not list the payments that the suspense account has made good | an independent trial | fixed | `TestAClosingDuringTheHaltListsOnceWhatASettledBreakHasPaid` |
 | [3661](3661-a-repeat-pays-after-the-suspense-account.md) | A | A repeat pays a receiver again whom the suspense account has paid for a hop in doubt | an independent trial | fixed | `TestARepeatDoesNotPayAReceiverWhomTheSuspenseAccountHasPaid` |
 | [3662](3662-a-later-backup-holds-the-only-hop.md) | A | A payment that only a later backup holds is not put back, though both its wallets have the signature | an independent trial | fixed | `TestAPaymentThatOnlyALaterBackupHoldsIsPutBackFromItsWalletsSignatures` |
 | [3663](3663-payroll-retries-a-row-in-doubt.md) | A | A payroll sends a row again whose receiver the suspense account may have paid | an independent trial | fixed | `TestARowThatARestoreLeftInDoubtIsNotSentAgain` |
 | [3664](3664-a-dismissed-order-blames-an-obstacle.md) | B | An order that is dismissed in doubt fails as `ledger_slow`, though its receiver was paid | an independent trial | fixed | `TestAnOrderThatIsDismissedInDoubtBlamesNoPassingObstacle` |
+| [3665](3665-a-wallet-crashes-as-it-starts-into-a-new-era.md) | D | A wallet crashes if it starts after a restore, and finds a refund before its stream has begun | an independent trial | fixed | `TestAWalletThatStartsIntoANewEraReadsNoRefundBeforeItsStreamBegins` |
 | [3680](3680-a-proxy-shortens-a-paid-key.md) | B | Behind nginx, a paid key that begins with a slash is read as `not_found` | an independent trial | fixed | `TestAPaidKeyInAPathIsNotDeniedThoughAProxyShortensIt` |
 | [3681](3681-a-unit-beside-a-name.md) | B | A payroll is paid unasked though a column of names gives another currency | an independent trial | fixed | `TestAUnitBesideANameNeedsTheTotal` |
 | [3682](3682-a-crash-hangs-on-a-stalled-log.md) | D | A node that crashes while its log is stalled hangs | an independent trial | fixed | `TestANodeThatCrashesEndsThoughItsLogIsStalled` |
