@@ -4,7 +4,7 @@
 gossip, journal and timing, so its record no longer covered us, and the simulator models the log away.
 
 **Decision.** The journal records the engine's state and no longer replays its inputs. The real log runs under a
-[seeded adversary](../internal/notary/comet/README.md), which found that fork unaided, and three faults of liveness. We keep CometBFT.
+[seeded adversary](../internal/notary/committee/comet/README.md), which found that fork unaided, and three faults of liveness. We keep CometBFT.
 
 | Code | Schedules | Lost a lock (first seed) | Decided a height twice (first seed) | No progress |
 |---|---|---|---|---|

@@ -1,6 +1,7 @@
 package lab
 
 import (
+	"os"
 	"os/exec"
 	"slices"
 	"strings"
@@ -15,7 +16,8 @@ type rule struct {
 	packages  []string
 	except    []string
 	forbidden []string
-	indirect  bool // They may not even depend on them.
+	allowed   []string // Among those.
+	indirect  bool     // They may not even depend on them.
 }
 
 var rules = []rule{
@@ -29,22 +31,73 @@ var rules = []rule{
 	},
 	{
 		why:      "the consensus engine can be replaced",
-		packages: []string{"client", "protocol/", "internal/"}, except: []string{"internal/notary/comet"},
+		packages: []string{"client", "protocol/", "internal/"}, except: []string{"internal/notary/committee/comet"},
 		forbidden: []string{"github.com/cometbft/"},
 	},
 	{
 		why: "what decides does no I/O, so that the simulator runs the real thing",
 		packages: []string{
-			"internal/connector/", "internal/delay", "internal/flow", "internal/ledger/", "internal/ledgerclient",
+			"internal/connector/", "internal/link/delay", "internal/flow", "internal/ledger/", "internal/ledger/client/ledgerclient",
 			"internal/notary/", "internal/wallet/",
 		},
-		except:    []string{"internal/ledger/store", "internal/notary/store", "internal/wallet/api", "internal/wallet/openpayments/"},
+		except:    []string{"internal/ledger/native/store", "internal/notary/store", "internal/connector/api", "internal/wallet/api", "internal/wallet/openpayments/"},
 		forbidden: []string{"os/", "net/", "runtime/", "syscall", "github.com/cockroachdb/pebble/v2"},
 	},
 	{
 		why:      "what firms agree on does no I/O",
 		packages: []string{"protocol/"}, forbidden: []string{"os/", "net/", "syscall"},
 	},
+	{
+		why:      "a connector knows the other roles only by their messages",
+		packages: []string{"internal/connector/"}, forbidden: roles, allowed: []string{"internal/connector/", "internal/ledger/client/"},
+	},
+	{
+		why:      "a wallet knows the other roles only by their messages, and by the rules for its own rows",
+		packages: []string{"internal/wallet/"}, forbidden: roles, allowed: []string{"internal/wallet/", "internal/ledger/client/", "internal/ledger/firms/rows"},
+	},
+	{
+		why:      "a notary knows the other roles only by their messages",
+		packages: []string{"internal/notary/"}, forbidden: roles, allowed: []string{"internal/notary/"},
+	},
+	{
+		why:      "a ledger knows the other roles only by their messages, and by how votes add up",
+		packages: []string{"internal/ledger/"}, forbidden: roles, allowed: []string{"internal/ledger/", "internal/notary/ballot"},
+	},
+	{
+		why:      "an account holder needs nothing of a replica",
+		packages: []string{"internal/ledger/client/"}, forbidden: []string{"internal/ledger/"}, allowed: []string{"internal/ledger/client/"},
+	},
+	{
+		why:      "a ledger's state and its log know nothing of who calls it",
+		packages: []string{"internal/ledger/native/", "internal/ledger/firms/", "internal/ledger/replication/"}, forbidden: []string{"internal/ledger/server/"},
+	},
+	{
+		why: "what every role stands on knows none of them",
+		packages: []string{
+			"internal/config/", "internal/directory/", "internal/flow/", "internal/link/", "internal/node/", "internal/storage/", "internal/text/",
+		},
+		except:    []string{"internal/storage/backup"}, // It copies a replica's folder.
+		forbidden: roles, allowed: []string{"internal/ledger/client/"},
+	},
+}
+
+var roles = []string{"internal/connector/", "internal/ledger/", "internal/notary/", "internal/wallet/"}
+
+func TestTheManualNamesEveryFolderOfTheProduct(t *testing.T) {
+	manual, err := os.ReadFile("../docs/architecture.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	folders, err := os.ReadDir("../internal")
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, table, _ := strings.Cut(string(manual), "| In `internal/` |")
+	for _, folder := range folders {
+		if !strings.Contains(table, "\n| `"+folder.Name()+"` |") {
+			t.Errorf("internal/%s has no row in docs/architecture.md: put it in a folder that has one, or add that", folder.Name())
+		}
+	}
 }
 
 func among(names []string, path string) bool {
@@ -72,7 +125,7 @@ func TestImports(t *testing.T) {
 			}
 			for path := range strings.FieldsSeq(imports) {
 				path, ours := strings.CutPrefix(path, module)
-				if among(r.forbidden, path) && (ours || !strings.HasPrefix(path, "internal/")) { // The standard library has its own.
+				if among(r.forbidden, path) && !among(r.allowed, path) && (ours || !strings.HasPrefix(path, "internal/")) { // The standard library has its own.
 					t.Errorf("%s must not import %s: %s", name, path, r.why)
 				}
 			}

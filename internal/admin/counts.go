@@ -10,7 +10,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"example.com/relay/internal/counts"
+	"example.com/relay/internal/node/counts"
 	"example.com/relay/protocol"
 )
 

@@ -9,25 +9,25 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/desk"
+	"example.com/relay/internal/connector/api"
 	"example.com/relay/internal/node"
 	"example.com/relay/protocol"
 )
 
 // desk lets the admin token only read. Monitoring has that one, and must not be able to move money.
 func (s *server) desk() http.HandlerFunc {
-	api := desk.Handler(s.connectorsTurn)
+	handler := api.Handler(s.connectorsTurn)
 	return func(w http.ResponseWriter, r *http.Request) {
 		header := r.Header.Get("Authorization")
 		scheme, given, _ := strings.Cut(header, " ")
 		token, err := s.config.Load().DeskToken()
 		staff := err == nil && strings.EqualFold(scheme, "Bearer") && subtle.ConstantTimeCompare([]byte(given), []byte(token)) == 1
 		if staff || r.Method == http.MethodGet && s.admits(header) {
-			api.ServeHTTP(w, r)
+			handler.ServeHTTP(w, r)
 			return
 		}
 		w.Header().Set("WWW-Authenticate", "Bearer")
-		desk.Refuse(w, &client.Error{
+		api.Refuse(w, &client.Error{
 			Code: string(protocol.NotAuthorized), Message: "send the header Authorization: Bearer TOKEN, with the token in the connector's desk_token_file",
 		})
 	}
@@ -35,7 +35,7 @@ func (s *server) desk() http.HandlerFunc {
 
 func (s *server) connectorsTurn(ctx context.Context, f func(protocol.Instant, node.Core) error) error {
 	if m := s.config.Load().Principal(); m == nil || m.Role != config.Connector { // A standby that only claims has no prices.
-		return desk.ErrInactive
+		return api.ErrInactive
 	}
 	refused, err := inspect(ctx, s, f)
 	return cmp.Or(err, refused)

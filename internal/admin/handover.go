@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/node"
-	"example.com/relay/internal/standby"
+	"example.com/relay/internal/node/standby"
 	"example.com/relay/protocol"
 )
 

@@ -10,8 +10,8 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/node"
-	"example.com/relay/internal/shortage"
-	"example.com/relay/internal/space"
+	"example.com/relay/internal/node/shortage"
+	"example.com/relay/internal/storage/space"
 	"example.com/relay/protocol"
 )
 

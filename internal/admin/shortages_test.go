@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/internal/shortage"
+	"example.com/relay/internal/node/shortage"
 )
 
 func TestAShortageIsLoggedAsItBeginsWorsensLastsAndEnds(t *testing.T) {

@@ -9,11 +9,11 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/connector"
 	"example.com/relay/internal/ledger"
-	"example.com/relay/internal/ledgerclient"
+	"example.com/relay/internal/ledger/client/ledgerclient"
 	"example.com/relay/internal/link"
 	"example.com/relay/internal/node"
+	"example.com/relay/internal/node/shortage"
 	"example.com/relay/internal/notary"
-	"example.com/relay/internal/shortage"
 	"example.com/relay/internal/wallet"
 	"example.com/relay/protocol"
 )

@@ -10,7 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
-	"example.com/relay/internal/segment"
+	"example.com/relay/internal/storage/segment"
 	"example.com/relay/protocol"
 )
 

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/relay/internal/backup"
+	"example.com/relay/internal/storage/backup"
 )
 
 func backupCommand() *cobra.Command {

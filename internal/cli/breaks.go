@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/ledger/reconcile"
+	"example.com/relay/internal/ledger/native/restore"
 	"example.com/relay/protocol"
 )
 
@@ -131,7 +131,7 @@ func payable(x *protocol.Break) bool {
 func openDoubt(x protocol.Break) bool { return x.Kind == protocol.InDoubt && !x.Closed }
 
 func (o *operator) sayProgress(b *protocol.Breaks) {
-	members := slices.DeleteFunc(slices.Clone(b.Awaited), func(name string) bool { return name == reconcile.UnknownKeys })
+	members := slices.DeleteFunc(slices.Clone(b.Awaited), func(name string) bool { return name == restore.UnknownKeys })
 	switch {
 	case len(members) > 0:
 		o.say("It takes no new payments until these members report, or you waive them: %s.", strings.Join(members, ", "))
@@ -221,7 +221,7 @@ the archive's first volumes are gone for good. A key that an earlier release los
 			}
 		}
 		if unknownKeys {
-			connectors = append(connectors, reconcile.UnknownKeys)
+			connectors = append(connectors, restore.UnknownKeys)
 		}
 		for _, name := range connectors {
 			if err := o.do(&protocol.Waive{Era: b.Era, Connector: name}); err != nil {
@@ -276,7 +276,7 @@ Closing it in any other way refunds its escrow, if that is still held.`,
 			return refusal(protocol.Unavailable, "nothing was dismissed: %s", o.whyTooEarly(b))
 		}
 		chosen := slices.DeleteFunc(slices.Clone(b.Breaks), func(x protocol.Break) bool {
-			return !all || x.Closed || !reconcile.Vouched(&x, o.ledger.Wallet) || x.Cause == protocol.UnknownAccount || x.Cause == protocol.AttemptOutOfOrder ||
+			return !all || x.Closed || !restore.Vouched(&x, o.ledger.Wallet) || x.Cause == protocol.UnknownAccount || x.Cause == protocol.AttemptOutOfOrder ||
 				x.Cause == protocol.Busy || (x.Cause == protocol.Revoked || x.Cause == protocol.Expired) && !unvouched
 		})
 		if inDoubt {
@@ -302,7 +302,7 @@ Closing it in any other way refunds its escrow, if that is still held.`,
 		}
 		unchecked := []protocol.Hash{}
 		for _, x := range b.Breaks {
-			if all && !x.Closed && payable(&x) && !reconcile.Vouched(&x, o.ledger.Wallet) {
+			if all && !x.Closed && payable(&x) && !restore.Vouched(&x, o.ledger.Wallet) {
 				unchecked = append(unchecked, x.ID())
 			}
 		}

@@ -15,7 +15,7 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/directory"
-	"example.com/relay/internal/files"
+	"example.com/relay/internal/storage/files"
 	"example.com/relay/protocol"
 )
 

@@ -23,7 +23,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"example.com/relay/internal/config"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 )
 
 // forms has each way to call each command that has flags. A word in capitals is a placeholder.

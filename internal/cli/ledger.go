@@ -8,11 +8,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/relay/internal/backup"
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/ledger"
 	"example.com/relay/internal/migrate"
 	"example.com/relay/internal/node"
+	"example.com/relay/internal/storage/backup"
 	"example.com/relay/protocol"
 )
 

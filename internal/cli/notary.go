@@ -11,8 +11,8 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/notary"
-	"example.com/relay/internal/notary/closing"
-	"example.com/relay/internal/segment"
+	"example.com/relay/internal/notary/closings/closing"
+	"example.com/relay/internal/storage/segment"
 	"example.com/relay/protocol"
 )
 

@@ -13,11 +13,11 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/files"
-	"example.com/relay/internal/ledgerclient"
+	"example.com/relay/internal/ledger/client/ledgerclient"
 	"example.com/relay/internal/link"
 	"example.com/relay/internal/local"
 	"example.com/relay/internal/node"
+	"example.com/relay/internal/storage/files"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )

@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/cli/payroll"
 	"example.com/relay/internal/node"
-	"example.com/relay/internal/payroll"
 	"example.com/relay/protocol"
 )
 

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/relay/internal/payroll"
+	"example.com/relay/internal/cli/payroll"
 )
 
 // readPayroll reads as a dry run does.

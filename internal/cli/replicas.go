@@ -16,9 +16,9 @@ import (
 	"example.com/relay/internal/admin"
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/directory"
-	"example.com/relay/internal/files"
 	"example.com/relay/internal/ledger"
 	"example.com/relay/internal/local"
+	"example.com/relay/internal/storage/files"
 	"example.com/relay/protocol"
 )
 

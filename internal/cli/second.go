@@ -11,8 +11,8 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/directory"
-	"example.com/relay/internal/files"
 	"example.com/relay/internal/local"
+	"example.com/relay/internal/storage/files"
 )
 
 // planSecond gives a second node all the settings of the first, but for where it listens.

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"unicode"
 
-	"example.com/relay/internal/sheet"
+	"example.com/relay/internal/text/sheet"
 	"example.com/relay/protocol"
 )
 

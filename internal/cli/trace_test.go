@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"example.com/relay/client"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 )
 
 // The stand-in is a wallet that waits its 2 s for a silent ledger, and then tells what the others said.

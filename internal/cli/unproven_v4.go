@@ -6,8 +6,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
-	"example.com/relay/internal/ledger/archive"
-	"example.com/relay/internal/ledger/book"
+	"example.com/relay/internal/ledger/native/archive"
+	"example.com/relay/internal/ledger/native/book"
 	"example.com/relay/protocol"
 )
 

@@ -17,7 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/directory"
-	"example.com/relay/internal/files"
+	"example.com/relay/internal/storage/files"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )

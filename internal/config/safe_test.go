@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/directory"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 

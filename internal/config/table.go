@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"example.com/relay/internal/directory"
-	"example.com/relay/internal/files"
+	"example.com/relay/internal/storage/files"
 )
 
 // TableFile, in the data folder of a node of a large network, spares a start the reading of the directory's file and of the MemoryFile.

@@ -4,7 +4,7 @@ import (
 	"math/bits"
 
 	"example.com/relay/internal/connector/liquidity"
-	"example.com/relay/internal/warm"
+	"example.com/relay/internal/node/warm"
 	"example.com/relay/protocol"
 )
 

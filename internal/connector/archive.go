@@ -10,7 +10,7 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/connector/liquidity"
-	"example.com/relay/internal/files"
+	"example.com/relay/internal/storage/files"
 	"example.com/relay/protocol"
 )
 

@@ -13,12 +13,12 @@ import (
 	"example.com/relay/internal/connector/consents"
 	"example.com/relay/internal/connector/earnings"
 	"example.com/relay/internal/connector/prices"
-	"example.com/relay/internal/connector/reconcile"
+	"example.com/relay/internal/connector/restore"
 	"example.com/relay/internal/connector/trail"
 	"example.com/relay/internal/flow"
-	"example.com/relay/internal/ledgerclient"
+	"example.com/relay/internal/ledger/client/ledgerclient"
 	"example.com/relay/internal/node"
-	"example.com/relay/internal/standby"
+	"example.com/relay/internal/node/standby"
 	"example.com/relay/protocol"
 )
 
@@ -81,7 +81,7 @@ type Connector struct {
 
 	overdueSought protocol.Instant
 
-	reconciler *reconcile.Reconciler
+	reconciler *restore.Reconciler
 
 	earnings earnings.Book
 	books    books
@@ -99,7 +99,7 @@ func New(c *config.Node, now protocol.Instant) (*Connector, error) {
 		lapses:  node.Delays[*proposal]{Wait: holdTime}, searches: node.Delays[*search]{Wait: thirdLedgerTime}, doubts: newDoubts(),
 	}
 	cn.ledgers = ledgerclient.NewSet(c.Network, &cn.out)
-	cn.reconciler = reconcile.New(c, trader{cn}, &cn.out, cn.ledgers, cn.postbox)
+	cn.reconciler = restore.New(c, trader{cn}, &cn.out, cn.ledgers, cn.postbox)
 	if err := cn.Configure(now, c); err != nil {
 		return nil, err
 	}

@@ -8,12 +8,12 @@ import (
 	"example.com/relay/internal/connector/prices"
 	"example.com/relay/internal/connector/trades"
 	"example.com/relay/internal/connector/trail"
-	"example.com/relay/internal/ledgerclient"
+	"example.com/relay/internal/ledger/client/ledgerclient"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
 
-// This file is what a connector's own staff may have its core do, in the core's turn. Package desk puts it on HTTP.
+// This file is what a connector's own staff may have its core do, in the core's turn. Package api puts it on HTTP.
 
 // staff takes one turn in a ledger's queue, under a name that no member can have.
 var staff = ledgerclient.Party{Member: "the desk"}

@@ -7,7 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/config"
-	"example.com/relay/lab/firms"
+	"example.com/relay/lab/testkit/firms"
 	"example.com/relay/protocol"
 )
 

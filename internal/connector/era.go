@@ -8,12 +8,12 @@ import (
 	"slices"
 	"time"
 
-	"example.com/relay/internal/connector/reconcile"
+	"example.com/relay/internal/connector/restore"
 	"example.com/relay/internal/flow"
 	"example.com/relay/protocol"
 )
 
-// In a new era we drop what we knew of a ledger, and take up what it holds as a start would. Package reconcile sees to what it has lost.
+// In a new era we drop what we knew of a ledger, and take up what it holds as a start would. Package restore sees to what it has lost.
 
 // A reading is all that a venue has learnt from its ledger's stream, since we started or its era began.
 type reading struct {
@@ -117,7 +117,7 @@ func idsOf(venues []*venue) (ledgers []string) {
 	return ledgers
 }
 
-func (t trader) PastPrices() (reconcile.Prices, time.Duration) { return &t.prices, holdTime }
+func (t trader) PastPrices() (restore.Prices, time.Duration) { return &t.prices, holdTime }
 
 func (t trader) Unpaid(restored string, b *protocol.Break, fate string) {
 	t.report(t.open(restored), b.Escrow, Loss{b.Payment, restored, b.Amount, fmt.Sprintf("%s was restored from a backup, and %s", restored, fate)})

@@ -5,7 +5,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/local"
-	"example.com/relay/lab/pocket"
+	"example.com/relay/lab/testkit/pocket"
 )
 
 // Real ledgers must call a connector that comes back, since nothing else tells it of them.

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"time"
 
-	"example.com/relay/internal/ledgerclient"
+	"example.com/relay/internal/ledger/client/ledgerclient"
 	"example.com/relay/protocol"
 )
 

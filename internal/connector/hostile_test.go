@@ -12,7 +12,7 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/connector/claims"
 	"example.com/relay/internal/link"
-	"example.com/relay/lab/firms"
+	"example.com/relay/lab/testkit/firms"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/relay/internal/ledgerclient"
+	"example.com/relay/internal/ledger/client/ledgerclient"
 	"example.com/relay/protocol"
 )
 

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/flow"
-	"example.com/relay/internal/ledgerclient"
+	"example.com/relay/internal/ledger/client/ledgerclient"
 	"example.com/relay/protocol"
 )
 

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/shortage"
+	"example.com/relay/internal/node/shortage"
 	"example.com/relay/protocol"
 )
 

@@ -10,9 +10,9 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/connector/prices"
-	"example.com/relay/internal/ledgerclient"
+	"example.com/relay/internal/ledger/client/ledgerclient"
 	"example.com/relay/internal/node"
-	"example.com/relay/internal/standby"
+	"example.com/relay/internal/node/standby"
 	"example.com/relay/protocol"
 )
 

@@ -9,8 +9,8 @@ import (
 
 	"example.com/relay/internal/connector/earnings"
 	"example.com/relay/internal/connector/liquidity"
-	"example.com/relay/internal/ledgerclient"
-	"example.com/relay/internal/shortage"
+	"example.com/relay/internal/ledger/client/ledgerclient"
+	"example.com/relay/internal/node/shortage"
 	"example.com/relay/protocol"
 )
 

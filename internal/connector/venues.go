@@ -12,10 +12,10 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/connector/claims"
-	"example.com/relay/internal/files"
 	"example.com/relay/internal/flow"
-	"example.com/relay/internal/ledgerclient"
+	"example.com/relay/internal/ledger/client/ledgerclient"
 	"example.com/relay/internal/node"
+	"example.com/relay/internal/storage/files"
 	"example.com/relay/protocol"
 )
 

@@ -11,7 +11,7 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/connector/prices"
 	"example.com/relay/internal/node"
-	"example.com/relay/internal/standby"
+	"example.com/relay/internal/node/standby"
 	"example.com/relay/protocol"
 )
 

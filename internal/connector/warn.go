@@ -8,7 +8,7 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/node"
-	"example.com/relay/internal/webhook"
+	"example.com/relay/internal/node/webhook"
 	"example.com/relay/protocol"
 )
 

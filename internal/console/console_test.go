@@ -19,8 +19,8 @@ import (
 	"example.com/relay/internal/ledger"
 	"example.com/relay/internal/local"
 	"example.com/relay/internal/wallet"
-	"example.com/relay/lab/firms"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/firms"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 

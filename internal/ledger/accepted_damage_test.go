@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/internal/files"
+	"example.com/relay/internal/storage/files"
 	"example.com/relay/lab/bugs"
 )
 

@@ -11,12 +11,12 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/directory"
-	"example.com/relay/internal/files"
-	"example.com/relay/internal/ledger/raftlog"
-	"example.com/relay/internal/ledger/settled"
-	"example.com/relay/internal/ledger/store"
-	"example.com/relay/internal/ledger/superblock"
-	"example.com/relay/internal/segment"
+	"example.com/relay/internal/ledger/native/settled"
+	"example.com/relay/internal/ledger/native/store"
+	"example.com/relay/internal/ledger/replication/raftlog"
+	"example.com/relay/internal/ledger/replication/superblock"
+	"example.com/relay/internal/storage/files"
+	"example.com/relay/internal/storage/segment"
 	"example.com/relay/protocol"
 )
 

@@ -13,8 +13,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"example.com/relay/internal/files"
-	"example.com/relay/lab/memdisk"
+	"example.com/relay/internal/storage/files"
+	"example.com/relay/lab/testkit/memdisk"
 	"example.com/relay/protocol"
 )
 

@@ -5,7 +5,7 @@ import (
 	"log/slog"
 	"time"
 
-	"example.com/relay/internal/files"
+	"example.com/relay/internal/storage/files"
 	"example.com/relay/protocol"
 )
 

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/internal/ledger/book"
-	"example.com/relay/internal/ledger/intake"
-	"example.com/relay/internal/ledger/questions"
+	"example.com/relay/internal/ledger/native/book"
+	"example.com/relay/internal/ledger/server/intake"
+	"example.com/relay/internal/ledger/server/questions"
 	"example.com/relay/protocol"
 )
 

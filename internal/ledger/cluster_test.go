@@ -15,11 +15,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/ledger/archive"
+	"example.com/relay/internal/ledger/native/archive"
 	"example.com/relay/internal/ledger/replication"
 	"example.com/relay/internal/node"
-	"example.com/relay/internal/segment"
-	"example.com/relay/lab/memdisk"
+	"example.com/relay/internal/storage/segment"
+	"example.com/relay/lab/testkit/memdisk"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )

@@ -2,9 +2,9 @@ package ledger
 
 import (
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/ledger/book"
-	"example.com/relay/internal/ledger/intake"
-	"example.com/relay/internal/ledger/proofs"
+	"example.com/relay/internal/ledger/native/book"
+	"example.com/relay/internal/ledger/server/intake"
+	"example.com/relay/internal/ledger/server/proofs"
 	"example.com/relay/protocol"
 )
 

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/internal/ledger/store"
+	"example.com/relay/internal/ledger/native/store"
 )
 
 // Pebble searches a bad block for the flipped bit at every read, so a replica that read on would hang for minutes.

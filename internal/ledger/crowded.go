@@ -1,7 +1,7 @@
 package ledger
 
 import (
-	"example.com/relay/internal/space"
+	"example.com/relay/internal/storage/space"
 	"example.com/relay/protocol"
 )
 

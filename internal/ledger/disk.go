@@ -11,10 +11,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/relay/internal/files"
-	"example.com/relay/internal/ledger/raftlog"
-	"example.com/relay/internal/ledger/store"
-	"example.com/relay/internal/ledger/superblock"
+	"example.com/relay/internal/ledger/native/store"
+	"example.com/relay/internal/ledger/replication/raftlog"
+	"example.com/relay/internal/ledger/replication/superblock"
+	"example.com/relay/internal/storage/files"
 )
 
 // The names in a replica's data folder.

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"example.com/relay/internal/flow"
-	"example.com/relay/internal/ledger/book"
-	"example.com/relay/internal/ledger/intake"
-	"example.com/relay/internal/space"
+	"example.com/relay/internal/ledger/native/book"
+	"example.com/relay/internal/ledger/server/intake"
+	"example.com/relay/internal/storage/space"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )

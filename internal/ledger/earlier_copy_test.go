@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/internal/ledger/book"
-	"example.com/relay/internal/ledger/store"
+	"example.com/relay/internal/ledger/native/book"
+	"example.com/relay/internal/ledger/native/store"
 	"example.com/relay/protocol"
 )
 

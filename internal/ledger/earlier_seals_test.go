@@ -6,8 +6,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/relay/internal/files"
-	"example.com/relay/lab/memdisk"
+	"example.com/relay/internal/storage/files"
+	"example.com/relay/lab/testkit/memdisk"
 )
 
 func TestATrialsArchiveThatAnEarlierReleaseSealedIsNotTakenForTheLedgers(t *testing.T) {

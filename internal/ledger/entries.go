@@ -3,9 +3,9 @@ package ledger
 import (
 	"time"
 
-	"example.com/relay/internal/ledger/book"
-	"example.com/relay/internal/ledger/intake"
-	"example.com/relay/internal/ledger/raftlog"
+	"example.com/relay/internal/ledger/native/book"
+	"example.com/relay/internal/ledger/replication/raftlog"
+	"example.com/relay/internal/ledger/server/intake"
 	"example.com/relay/protocol"
 )
 

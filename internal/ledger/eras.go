@@ -3,9 +3,9 @@ package ledger
 import (
 	"encoding/binary"
 
-	"example.com/relay/internal/ledger/book"
-	"example.com/relay/internal/ledger/era"
-	"example.com/relay/internal/ledger/settled"
+	"example.com/relay/internal/ledger/native/book"
+	"example.com/relay/internal/ledger/native/era"
+	"example.com/relay/internal/ledger/native/settled"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/config"
-	"example.com/relay/lab/memdisk"
+	"example.com/relay/lab/testkit/memdisk"
 	"example.com/relay/protocol"
 )
 

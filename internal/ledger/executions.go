@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/flow"
-	"example.com/relay/internal/ledger/store"
+	"example.com/relay/internal/ledger/native/store"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )

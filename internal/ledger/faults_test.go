@@ -11,7 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/relay/lab/memdisk"
+	"example.com/relay/lab/testkit/memdisk"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )

@@ -9,8 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/files"
-	"example.com/relay/internal/ledger/raftlog"
+	"example.com/relay/internal/ledger/replication/raftlog"
+	"example.com/relay/internal/storage/files"
 )
 
 // An empty folder may as well be the wrong one, or a disk that was not mounted. So a ledger is

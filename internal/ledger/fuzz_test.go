@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/internal/ledger/raftlog"
 	"example.com/relay/internal/ledger/replication"
+	"example.com/relay/internal/ledger/replication/raftlog"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/ledger/roster"
-	"example.com/relay/lab/memdisk"
+	"example.com/relay/internal/ledger/replication/roster"
+	"example.com/relay/lab/testkit/memdisk"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )

@@ -8,9 +8,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/ledger/book"
-	"example.com/relay/internal/ledger/raftlog"
-	"example.com/relay/internal/ledger/superblock"
+	"example.com/relay/internal/ledger/native/book"
+	"example.com/relay/internal/ledger/replication/raftlog"
+	"example.com/relay/internal/ledger/replication/superblock"
 	"example.com/relay/protocol"
 )
 

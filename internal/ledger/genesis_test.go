@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/ledger/replication"
-	"example.com/relay/lab/memdisk"
+	"example.com/relay/lab/testkit/memdisk"
 )
 
 func TestAnEmptyReplicaJoinsOnceItsSettingsAreCorrected(t *testing.T) {

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/ledger/book"
-	"example.com/relay/lab/memdisk"
+	"example.com/relay/internal/ledger/native/book"
+	"example.com/relay/lab/testkit/memdisk"
 	"example.com/relay/protocol"
 )
 

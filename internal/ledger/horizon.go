@@ -5,10 +5,10 @@ import (
 	"time"
 
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/ledger/archive"
-	"example.com/relay/internal/ledger/book"
+	"example.com/relay/internal/ledger/native/archive"
+	"example.com/relay/internal/ledger/native/book"
 	"example.com/relay/internal/node"
-	"example.com/relay/internal/segment"
+	"example.com/relay/internal/storage/segment"
 	"example.com/relay/protocol"
 )
 

@@ -8,7 +8,7 @@ import (
 	"example.com/relay/internal/ledger/replication"
 	"example.com/relay/internal/node"
 	"example.com/relay/lab/bugs"
-	"example.com/relay/lab/memdisk"
+	"example.com/relay/lab/testkit/memdisk"
 	"example.com/relay/protocol"
 )
 

@@ -5,9 +5,9 @@ import (
 	"log/slog"
 	"time"
 
-	"example.com/relay/internal/ledger/archive"
-	"example.com/relay/internal/ledger/book"
-	"example.com/relay/internal/ledger/settled"
+	"example.com/relay/internal/ledger/native/archive"
+	"example.com/relay/internal/ledger/native/book"
+	"example.com/relay/internal/ledger/native/settled"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )

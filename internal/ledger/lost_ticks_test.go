@@ -12,8 +12,8 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/node"
-	"example.com/relay/lab/loopback"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/loopback"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/internal/ledger/book"
+	"example.com/relay/internal/ledger/native/book"
 	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )

@@ -13,10 +13,10 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/directory"
 	"example.com/relay/internal/ledger/replication"
-	"example.com/relay/internal/ledger/roster"
+	"example.com/relay/internal/ledger/replication/roster"
 	"example.com/relay/internal/node"
-	"example.com/relay/lab/memdisk"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/memdisk"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/ledger/replication"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 )
 
 // The voters' site is lost, and the ledger is restored at its follower. Then the site's power comes back, with its network or before it.

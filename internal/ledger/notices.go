@@ -1,7 +1,7 @@
 package ledger
 
 import (
-	"example.com/relay/internal/ledger/book"
+	"example.com/relay/internal/ledger/native/book"
 	"example.com/relay/protocol"
 )
 

@@ -8,7 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/ledger/store"
+	"example.com/relay/internal/ledger/native/store"
 	"example.com/relay/protocol"
 )
 

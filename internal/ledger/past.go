@@ -8,11 +8,11 @@ import (
 	"log/slog"
 	"slices"
 
-	"example.com/relay/internal/ledger/raftlog"
+	"example.com/relay/internal/ledger/native/store"
 	"example.com/relay/internal/ledger/replication"
-	"example.com/relay/internal/ledger/roster"
-	"example.com/relay/internal/ledger/store"
-	"example.com/relay/internal/ledger/superblock"
+	"example.com/relay/internal/ledger/replication/raftlog"
+	"example.com/relay/internal/ledger/replication/roster"
+	"example.com/relay/internal/ledger/replication/superblock"
 	"example.com/relay/protocol"
 )
 

@@ -11,11 +11,11 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/directory"
-	"example.com/relay/internal/files"
+	"example.com/relay/internal/ledger/native/store"
 	"example.com/relay/internal/ledger/replication"
-	"example.com/relay/internal/ledger/store"
 	"example.com/relay/internal/node"
-	"example.com/relay/lab/memdisk"
+	"example.com/relay/internal/storage/files"
+	"example.com/relay/lab/testkit/memdisk"
 	"example.com/relay/protocol"
 )
 

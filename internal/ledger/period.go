@@ -4,7 +4,7 @@ import (
 	"iter"
 	"sort"
 
-	"example.com/relay/internal/ledger/settled"
+	"example.com/relay/internal/ledger/native/settled"
 	"example.com/relay/protocol"
 )
 

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/lab/memdisk"
+	"example.com/relay/lab/testkit/memdisk"
 	"example.com/relay/protocol"
 )
 

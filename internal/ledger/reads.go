@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"example.com/relay/internal/flow"
-	"example.com/relay/internal/ledger/archive"
-	"example.com/relay/internal/ledger/book"
-	"example.com/relay/internal/ledger/store"
+	"example.com/relay/internal/ledger/native/archive"
+	"example.com/relay/internal/ledger/native/book"
+	"example.com/relay/internal/ledger/native/store"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )

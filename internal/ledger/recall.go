@@ -4,10 +4,10 @@ import (
 	"iter"
 	"slices"
 
-	"example.com/relay/internal/ledger/archive"
-	"example.com/relay/internal/ledger/book"
-	"example.com/relay/internal/ledger/intake"
-	"example.com/relay/internal/ledger/settled"
+	"example.com/relay/internal/ledger/native/archive"
+	"example.com/relay/internal/ledger/native/book"
+	"example.com/relay/internal/ledger/native/settled"
+	"example.com/relay/internal/ledger/server/intake"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )

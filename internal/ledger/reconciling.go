@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/ledger/book"
-	"example.com/relay/internal/ledger/reconcile"
-	"example.com/relay/internal/ledgerclient"
+	"example.com/relay/internal/ledger/client/ledgerclient"
+	"example.com/relay/internal/ledger/native/book"
+	"example.com/relay/internal/ledger/native/restore"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -56,7 +56,7 @@ func (r *Replica) awaitsInformants() bool { return len(r.informants()) > 0 }
 
 // awaitsOperator reports whether a shut ledger has lost a payment whose key it cannot hold back. Only the operator can take that risk.
 func (r *Replica) awaitsOperator() bool {
-	return r.lostUnmarked() || r.book.Window().Awaits(reconcile.UnknownKeys) &&
+	return r.lostUnmarked() || r.book.Window().Awaits(restore.UnknownKeys) &&
 		r.book.Breaks().HidesKeys(func(b *protocol.Break) bool {
 			return b.Payer != "" && !r.directory.Is(b.Payer, config.Connector) && r.book.Escrow(b.Escrow, false) == nil
 		})
@@ -208,7 +208,7 @@ func (r *Replica) progress() *protocol.Breaks {
 	answer := &protocol.Breaks{Era: w.Era, Kept: w.Kept, Began: w.Began, Open: !w.Shut(), Unchecked: r.unchecked()}
 	answer.Awaited = r.informants()
 	if r.awaitsOperator() {
-		answer.Awaited = append(answer.Awaited, reconcile.UnknownKeys)
+		answer.Awaited = append(answer.Awaited, restore.UnknownKeys)
 	}
 	heard := !slices.ContainsFunc(r.connectors(), w.Unheard) && !r.awaitsInformants()
 	for _, name := range r.connectors() {

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/directory"
-	"example.com/relay/internal/ledger/reconcile"
+	"example.com/relay/internal/ledger/native/restore"
 	"example.com/relay/internal/node"
 	"example.com/relay/protocol"
 )
@@ -41,7 +41,7 @@ func TestAfterAWaiverOnlyKeysThatAreProvablyNewCanPay(t *testing.T) {
 		if who == "carol" {
 			c.member(who).ok(&protocol.Reconciled{Era: era})
 		} else {
-			c.member(who).ok(&protocol.Waive{Era: era, Connector: reconcile.UnknownKeys})
+			c.member(who).ok(&protocol.Waive{Era: era, Connector: restore.UnknownKeys})
 		}
 		wallet.ok(order("rent"))
 	}

@@ -9,7 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/ledger/superblock"
+	"example.com/relay/internal/ledger/replication/superblock"
 	"example.com/relay/internal/node"
 	"example.com/relay/protocol"
 )

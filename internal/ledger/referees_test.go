@@ -8,7 +8,7 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/directory"
 	"example.com/relay/internal/node"
-	"example.com/relay/lab/memdisk"
+	"example.com/relay/lab/testkit/memdisk"
 )
 
 // backFromBeforeItGrew grows a ledger to three, and then starts the first replica on its old directory, out of its peers' reach.

@@ -13,18 +13,18 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/ledger/archive"
-	"example.com/relay/internal/ledger/book"
-	"example.com/relay/internal/ledger/era"
-	"example.com/relay/internal/ledger/raftlog"
+	"example.com/relay/internal/ledger/firms/failover"
+	"example.com/relay/internal/ledger/native/archive"
+	"example.com/relay/internal/ledger/native/book"
+	"example.com/relay/internal/ledger/native/era"
+	"example.com/relay/internal/ledger/native/store"
 	"example.com/relay/internal/ledger/replication"
-	"example.com/relay/internal/ledger/roster"
-	"example.com/relay/internal/ledger/store"
-	"example.com/relay/internal/ledger/superblock"
-	"example.com/relay/internal/ledger/umpire"
+	"example.com/relay/internal/ledger/replication/raftlog"
+	"example.com/relay/internal/ledger/replication/roster"
+	"example.com/relay/internal/ledger/replication/superblock"
 	"example.com/relay/internal/node"
-	"example.com/relay/internal/space"
-	"example.com/relay/internal/standing"
+	"example.com/relay/internal/node/maystop"
+	"example.com/relay/internal/storage/space"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -61,7 +61,7 @@ type Replica struct {
 	toldHalt     bool
 	revokedHeads uint64  // How many it has been shown, and lacked.
 	leader       *leader // Nil unless this replica leads.
-	umpire       *umpire.Umpire
+	umpire       *failover.Umpire
 	favoured     []node.Favour
 	strain       node.Strain
 	leap         leapGuard
@@ -69,7 +69,7 @@ type Replica struct {
 	timekeepers  timekeepers
 	referees     referees
 	vacancy      *vacancy // Nil as a rule.
-	poll         standing.Poll
+	poll         maystop.Poll
 	polled       protocol.Instant // The time in its log when it began that.
 	gauge        space.Gauge
 	shortages    space.Shortages // Of the other replicas, and of notaries.
@@ -98,7 +98,7 @@ func (r *Replica) start(c *config.Node, fs vfs.FS, o Options) error {
 		key: c.Key, held: c.Held(), seed: o.Seed, leap: leapGuard{vouched: o.ClockIsRight}, timekeepers: timekeepersOf(c),
 		informed: map[string]bool{}, tightPeers: map[string]tightPeer{}, referees: referees{serials: map[string]uint64{}, awaited: map[string]bool{}},
 	}
-	r.umpire = umpire.New(&r.out, TickEvery)
+	r.umpire = failover.New(&r.out, TickEvery)
 	listed := roster.Listed(c.Network, r.ledger.ID)
 	if o.ClockIsRight && len(listed.Voters) > 1 {
 		return errors.New("--clock-is-right is for a ledger of one replica: this one goes by most of its replicas' clocks")
@@ -291,9 +291,9 @@ func (r *Replica) Step(now protocol.Instant, from string, input any) {
 	case node.Down:
 		delete(r.greeted, from)
 		r.forgetClock(from)
-	case *standing.Question:
+	case *maystop.Question:
 		r.answerStanding(from, m)
-	case *standing.Answer:
+	case *maystop.Answer:
 		r.hearStanding(from, *m)
 	case *protocol.Witness, *protocol.SignedHead:
 		r.hearOfSigner(from, input)

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"example.com/relay/internal/flow"
-	"example.com/relay/internal/ledger/book"
-	"example.com/relay/internal/ledger/intake"
-	"example.com/relay/internal/ledger/proofs"
+	"example.com/relay/internal/ledger/native/book"
+	"example.com/relay/internal/ledger/server/intake"
+	"example.com/relay/internal/ledger/server/proofs"
 	"example.com/relay/internal/node"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"

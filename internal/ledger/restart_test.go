@@ -14,11 +14,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"example.com/relay/internal/ledger/native/store"
 	"example.com/relay/internal/ledger/replication"
-	"example.com/relay/internal/ledger/roster"
-	"example.com/relay/internal/ledger/store"
+	"example.com/relay/internal/ledger/replication/roster"
 	"example.com/relay/internal/node"
-	"example.com/relay/lab/memdisk"
+	"example.com/relay/lab/testkit/memdisk"
 	"example.com/relay/protocol"
 )
 

@@ -7,10 +7,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/files"
-	"example.com/relay/internal/ledger/book"
-	"example.com/relay/internal/ledger/era"
-	"example.com/relay/internal/ledger/roster"
+	"example.com/relay/internal/ledger/native/book"
+	"example.com/relay/internal/ledger/native/era"
+	"example.com/relay/internal/ledger/replication/roster"
+	"example.com/relay/internal/storage/files"
 	"example.com/relay/protocol"
 )
 

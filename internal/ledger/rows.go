@@ -3,9 +3,9 @@ package ledger
 import (
 	"slices"
 
-	"example.com/relay/internal/ledger/intake"
-	"example.com/relay/internal/ledger/rows"
-	"example.com/relay/internal/space"
+	"example.com/relay/internal/ledger/firms/rows"
+	"example.com/relay/internal/ledger/server/intake"
+	"example.com/relay/internal/storage/space"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )

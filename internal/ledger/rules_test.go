@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/internal/ledger/proofs"
-	"example.com/relay/internal/ledger/questions"
+	"example.com/relay/internal/ledger/server/proofs"
+	"example.com/relay/internal/ledger/server/questions"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )

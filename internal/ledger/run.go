@@ -24,10 +24,10 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/ledger/replication"
-	"example.com/relay/internal/machineid"
 	"example.com/relay/internal/node"
-	"example.com/relay/internal/segment"
-	"example.com/relay/internal/space"
+	"example.com/relay/internal/storage/machineid"
+	"example.com/relay/internal/storage/segment"
+	"example.com/relay/internal/storage/space"
 	"example.com/relay/protocol"
 )
 

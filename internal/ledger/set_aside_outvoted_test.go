@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/internal/files"
 	"example.com/relay/internal/ledger/replication"
-	"example.com/relay/internal/ledger/superblock"
+	"example.com/relay/internal/ledger/replication/superblock"
+	"example.com/relay/internal/storage/files"
 	"example.com/relay/protocol"
 )
 

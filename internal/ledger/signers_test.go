@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/lab/memdisk"
+	"example.com/relay/lab/testkit/memdisk"
 	"example.com/relay/protocol"
 )
 

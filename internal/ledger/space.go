@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/ledger/intake"
-	"example.com/relay/internal/space"
+	"example.com/relay/internal/ledger/server/intake"
+	"example.com/relay/internal/storage/space"
 	"example.com/relay/protocol"
 )
 

@@ -11,8 +11,8 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/node"
-	"example.com/relay/internal/space"
-	"example.com/relay/lab/memdisk"
+	"example.com/relay/internal/storage/space"
+	"example.com/relay/lab/testkit/memdisk"
 	"example.com/relay/protocol"
 )
 

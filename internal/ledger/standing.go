@@ -6,8 +6,8 @@ import (
 	"strings"
 	"time"
 
-	"example.com/relay/internal/space"
-	"example.com/relay/internal/standing"
+	"example.com/relay/internal/node/maystop"
+	"example.com/relay/internal/storage/space"
 	"example.com/relay/protocol"
 )
 
@@ -38,13 +38,13 @@ func (r *Replica) MayStop() error {
 	return nil
 }
 
-func (r *Replica) answerStanding(from string, m *standing.Question) {
+func (r *Replica) answerStanding(from string, m *maystop.Question) {
 	if slices.Contains(r.ledger.Replicas, from) && (m.For == "" || m.For != r.name && slices.Contains(r.ledger.Replicas, m.For)) {
-		standing.Answer{Question: *m, CaughtUp: r.Unready() == nil, Time: r.book.Now()}.Send(&r.out, from, r.otherVoters())
+		maystop.Answer{Question: *m, CaughtUp: r.Unready() == nil, Time: r.book.Now()}.Send(&r.out, from, r.otherVoters())
 	}
 }
 
-func (r *Replica) hearStanding(from string, m standing.Answer) {
+func (r *Replica) hearStanding(from string, m maystop.Answer) {
 	m.CaughtUp = m.CaughtUp && m.Time >= r.polled.Add(-mostBehind)
 	r.poll.Hear(from, &m)
 }

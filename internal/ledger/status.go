@@ -5,11 +5,11 @@ import (
 	"slices"
 	"strings"
 
-	"example.com/relay/internal/ledger/reconcile"
+	"example.com/relay/internal/ledger/native/restore"
+	"example.com/relay/internal/ledger/native/settled"
 	"example.com/relay/internal/ledger/replication"
-	"example.com/relay/internal/ledger/roster"
-	"example.com/relay/internal/ledger/settled"
-	"example.com/relay/internal/space"
+	"example.com/relay/internal/ledger/replication/roster"
+	"example.com/relay/internal/storage/space"
 	"example.com/relay/protocol"
 )
 
@@ -93,8 +93,8 @@ func (r *Replica) Status() Status {
 	s.Awaited, s.Breaks = r.progress().Awaited, r.book.Breaks().Open()+s.InDoubt
 	if len(s.Awaited) > 0 {
 		words := append([]string{"relay ledger waive", s.ID}, s.Awaited...)
-		if slices.Contains(s.Awaited, reconcile.UnknownKeys) {
-			words[slices.Index(words, reconcile.UnknownKeys)] = "--unknown-keys"
+		if slices.Contains(s.Awaited, restore.UnknownKeys) {
+			words[slices.Index(words, restore.UnknownKeys)] = "--unknown-keys"
 		}
 		s.Waiver = strings.Join(words, " ")
 	}

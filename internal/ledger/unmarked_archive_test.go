@@ -7,10 +7,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/relay/internal/files"
-	"example.com/relay/internal/ledger/archive"
-	"example.com/relay/internal/segment"
-	"example.com/relay/lab/memdisk"
+	"example.com/relay/internal/ledger/native/archive"
+	"example.com/relay/internal/storage/files"
+	"example.com/relay/internal/storage/segment"
+	"example.com/relay/lab/testkit/memdisk"
 	"example.com/relay/protocol"
 )
 

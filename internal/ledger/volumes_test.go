@@ -7,9 +7,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/relay/internal/segment"
+	"example.com/relay/internal/storage/segment"
 	"example.com/relay/lab/bugs"
-	"example.com/relay/lab/memdisk"
+	"example.com/relay/lab/testkit/memdisk"
 	"example.com/relay/protocol"
 )
 

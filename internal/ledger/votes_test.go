@@ -8,7 +8,7 @@ import (
 	"time"
 	"weak"
 
-	"example.com/relay/internal/ballot"
+	"example.com/relay/internal/notary/ballot"
 	"example.com/relay/protocol"
 )
 

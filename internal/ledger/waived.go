@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/ledger/settled"
+	"example.com/relay/internal/ledger/native/settled"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/internal/ledger/reconcile"
-	"example.com/relay/internal/ledger/store"
+	"example.com/relay/internal/ledger/native/restore"
+	"example.com/relay/internal/ledger/native/store"
 	"example.com/relay/protocol"
 )
 
@@ -118,7 +118,7 @@ func TestAfterARestoreOfAnEarlierReleasesBackupNoKeyIsProvablyNew(t *testing.T) 
 		c.pass(time.Second)
 		order := escrow(protocol.Universal, protocol.SlotOf("1", uuidAt(c.now.Add(time.Hour))), "2", c.now.Add(time.Minute))
 		c.member("wallet").want(want, order)
-		c.member("operator").ok(&protocol.Waive{Era: era, Connector: reconcile.UnknownKeys})
+		c.member("operator").ok(&protocol.Waive{Era: era, Connector: restore.UnknownKeys})
 		c.member("wallet").ok(order)
 	}
 }
@@ -151,7 +151,7 @@ func TestABanksLedgerThatLosesWhatAnEarlierReleasePaidWaitsForItsOperator(t *tes
 		if paid := reply != nil && reply.Refusal == protocol.OK; paid == row.waits || (r.Status().Waiver == "relay ledger waive L --unknown-keys") != row.waits {
 			t.Errorf("with %s, an order gets %+v, and the status says %q", name, reply, r.Status().Waiver)
 		}
-		c.member("operator").ok(&protocol.Waive{Era: era, Connector: reconcile.UnknownKeys})
+		c.member("operator").ok(&protocol.Waive{Era: era, Connector: restore.UnknownKeys})
 		c.pass(time.Second)
 		c.member("wallet").ok(order)
 	}

@@ -6,9 +6,9 @@ import (
 	"iter"
 	"slices"
 
-	"example.com/relay/internal/abridge"
 	"example.com/relay/internal/flow"
-	"example.com/relay/internal/ledger/book"
+	"example.com/relay/internal/ledger/client/abridge"
+	"example.com/relay/internal/ledger/native/book"
 	"example.com/relay/internal/node"
 	"example.com/relay/protocol"
 )

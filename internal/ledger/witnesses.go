@@ -9,7 +9,7 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/flow"
-	"example.com/relay/internal/ledger/era"
+	"example.com/relay/internal/ledger/native/era"
 	"example.com/relay/protocol"
 )
 

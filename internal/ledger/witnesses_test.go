@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/ledgerclient"
+	"example.com/relay/internal/ledger/client/ledgerclient"
 	"example.com/relay/internal/node"
-	"example.com/relay/lab/memdisk"
+	"example.com/relay/lab/testkit/memdisk"
 	"example.com/relay/protocol"
 )
 

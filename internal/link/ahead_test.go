@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/config"
-	"example.com/relay/lab/loopback"
+	"example.com/relay/lab/testkit/loopback"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )

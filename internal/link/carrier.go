@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"syscall"
 
-	"example.com/relay/internal/counts"
+	"example.com/relay/internal/node/counts"
 )
 
 // A carrier is what TLS reads and writes. During the handshake that is an ordinary connection. Once it is

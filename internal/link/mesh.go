@@ -22,8 +22,8 @@ import (
 	"time"
 
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/counts"
 	"example.com/relay/internal/flow"
+	"example.com/relay/internal/node/counts"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )

@@ -13,7 +13,7 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/lab/faults/drop"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 

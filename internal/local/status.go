@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"time"
 
-	"example.com/relay/internal/files"
 	"example.com/relay/internal/node"
+	"example.com/relay/internal/storage/files"
 	"example.com/relay/protocol"
 )
 

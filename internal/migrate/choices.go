@@ -11,8 +11,8 @@ import (
 	"maps"
 	"slices"
 
-	"example.com/relay/internal/files"
-	"example.com/relay/internal/wallet/choices"
+	"example.com/relay/internal/storage/files"
+	"example.com/relay/internal/wallet/accounts/choices"
 	"example.com/relay/internal/wallet/receive"
 	"example.com/relay/internal/wallet/state"
 	"example.com/relay/protocol"

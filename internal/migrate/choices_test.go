@@ -10,8 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/files"
-	"example.com/relay/internal/wallet/choices"
+	"example.com/relay/internal/storage/files"
+	"example.com/relay/internal/wallet/accounts/choices"
 	"example.com/relay/internal/wallet/receive"
 	"example.com/relay/internal/wallet/state"
 	"example.com/relay/internal/wallet/state/statetest"

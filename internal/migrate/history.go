@@ -12,10 +12,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/files"
-	"example.com/relay/internal/ledger/settled"
-	"example.com/relay/internal/ledger/store"
-	"example.com/relay/internal/segment"
+	"example.com/relay/internal/ledger/native/settled"
+	"example.com/relay/internal/ledger/native/store"
+	"example.com/relay/internal/storage/files"
+	"example.com/relay/internal/storage/segment"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )

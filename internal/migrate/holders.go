@@ -6,8 +6,8 @@ import (
 	"strings"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/wallet/accounts/holders"
 	"example.com/relay/internal/wallet/customer"
-	"example.com/relay/internal/wallet/holders"
 	"example.com/relay/internal/wallet/state"
 	"example.com/relay/protocol"
 )

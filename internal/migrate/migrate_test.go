@@ -9,7 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"example.com/relay/internal/files"
+	"example.com/relay/internal/storage/files"
 )
 
 func TestAFolderIsMarkedOrRefused(t *testing.T) {

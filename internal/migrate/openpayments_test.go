@@ -18,7 +18,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/files"
+	"example.com/relay/internal/storage/files"
 	"example.com/relay/internal/wallet/openpayments/auth"
 	"example.com/relay/internal/wallet/openpayments/records"
 	"example.com/relay/internal/wallet/openpayments/resources"

@@ -13,9 +13,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/files"
-	"example.com/relay/internal/ledger/roster"
-	"example.com/relay/internal/ledger/superblock"
+	"example.com/relay/internal/ledger/replication/roster"
+	"example.com/relay/internal/ledger/replication/superblock"
+	"example.com/relay/internal/storage/files"
 )
 
 // markerFiles are what format 3 kept beside a replica's log, in place of a superblock. Its first release had none of them.

@@ -10,9 +10,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/relay/internal/files"
-	"example.com/relay/internal/ledger/roster"
-	"example.com/relay/internal/ledger/superblock"
+	"example.com/relay/internal/ledger/replication/roster"
+	"example.com/relay/internal/ledger/replication/superblock"
+	"example.com/relay/internal/storage/files"
 )
 
 func TestMarkerFilesBecomeASuperblock(t *testing.T) {

@@ -9,9 +9,9 @@ import (
 	"io/fs"
 	"log/slog"
 
-	"example.com/relay/internal/files"
-	"example.com/relay/internal/wallet/hooks/owed"
+	"example.com/relay/internal/storage/files"
 	"example.com/relay/internal/wallet/state"
+	"example.com/relay/internal/wallet/webhooks/owed"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )

@@ -15,7 +15,7 @@ import (
 	"example.com/relay/internal/local"
 	"example.com/relay/internal/node"
 	"example.com/relay/lab/bugs"
-	"example.com/relay/lab/memdisk"
+	"example.com/relay/lab/testkit/memdisk"
 	"example.com/relay/protocol"
 )
 

@@ -6,8 +6,8 @@ import (
 	"runtime"
 	"time"
 
-	"example.com/relay/internal/counts"
 	"example.com/relay/internal/link"
+	"example.com/relay/internal/node/counts"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )

@@ -11,7 +11,7 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/link"
 	"example.com/relay/internal/node"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )

@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/internal/files"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/notary"
 	"example.com/relay/internal/notary/store"
+	"example.com/relay/internal/storage/files"
 )
 
 // Nobody else has its verdicts, and some ledger may still lack one.

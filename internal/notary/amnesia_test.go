@@ -8,7 +8,7 @@ import (
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/notary"
 	"example.com/relay/internal/notary/store"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 

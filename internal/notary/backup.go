@@ -10,8 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/files"
-	"example.com/relay/internal/notary/closing"
+	"example.com/relay/internal/notary/closings/closing"
+	"example.com/relay/internal/storage/files"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"example.com/relay/internal/notary"
-	"example.com/relay/internal/notary/closing"
-	"example.com/relay/lab/memstore"
+	"example.com/relay/internal/notary/closings/closing"
+	"example.com/relay/lab/testkit/memstore"
 	"example.com/relay/protocol"
 )
 

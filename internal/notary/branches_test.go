@@ -8,12 +8,12 @@ import (
 	"time"
 
 	"example.com/relay/internal/notary"
-	"example.com/relay/internal/notary/archive"
-	"example.com/relay/internal/notary/deliver"
-	"example.com/relay/internal/notary/muster"
+	"example.com/relay/internal/notary/committee/archive"
+	"example.com/relay/internal/notary/committee/deliver"
+	"example.com/relay/internal/notary/committee/tally"
+	"example.com/relay/internal/notary/rejoin/quorumread"
 	"example.com/relay/internal/notary/store"
-	"example.com/relay/internal/notary/tally"
-	"example.com/relay/lab/memstore"
+	"example.com/relay/lab/testkit/memstore"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -180,9 +180,9 @@ func (f *forest) overhear(from int, message wire.Value) {
 			echo.Signature, echo.Reply = f.keys[f.names[f.liar]].Sign(statement), false
 			f.send(f.names[f.liar], f.names[from], &echo)
 		}
-	case *muster.Call:
+	case *quorumread.Call:
 		if f.liar != nobody {
-			f.send(f.names[f.liar], f.names[from], &muster.Reply{Call: *m, Life: protocol.Hash{1}, Held: true})
+			f.send(f.names[f.liar], f.names[from], &quorumread.Reply{Call: *m, Life: protocol.Hash{1}, Held: true})
 		}
 	case *protocol.Submit:
 		f.batches[protocol.NewTree(m.Verdicts()).Root()] = m.Verdicts()

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"example.com/relay/internal/notary/committee/tally"
 	"example.com/relay/internal/notary/store"
-	"example.com/relay/internal/notary/tally"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )

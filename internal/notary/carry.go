@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"example.com/relay/internal/ballot"
-	"example.com/relay/internal/notary/observe"
-	"example.com/relay/internal/notary/tally"
+	"example.com/relay/internal/notary/ballot"
+	"example.com/relay/internal/notary/committee/observe"
+	"example.com/relay/internal/notary/committee/tally"
 	"example.com/relay/protocol"
 )
 

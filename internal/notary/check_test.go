@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 )
 
 // crowd makes enough payments that their signatures are checked beside the core.

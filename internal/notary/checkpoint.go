@@ -3,8 +3,8 @@ package notary
 import (
 	"log/slog"
 
-	"example.com/relay/internal/notary/statesync"
-	"example.com/relay/internal/notary/tally"
+	"example.com/relay/internal/notary/committee/tally"
+	"example.com/relay/internal/notary/rejoin/statesync"
 	"example.com/relay/protocol"
 )
 

@@ -4,10 +4,10 @@ import (
 	"errors"
 	"time"
 
-	"example.com/relay/internal/notary/archive"
-	"example.com/relay/internal/notary/closing"
-	"example.com/relay/internal/notary/keeper"
-	"example.com/relay/internal/notary/tally"
+	"example.com/relay/internal/notary/closings"
+	"example.com/relay/internal/notary/closings/closing"
+	"example.com/relay/internal/notary/committee/archive"
+	"example.com/relay/internal/notary/committee/tally"
 	"example.com/relay/protocol"
 )
 
@@ -18,7 +18,7 @@ import (
 //  3. It draws the closing from its pages, and signs that as it would the page that closed them.
 //  4. With a quorum's votes it puts the closing on its shelf, and says so. When a quorum has, the pages may go.
 //
-// The log takes one closing at a time. A member that misses one copies it from the others (package keeper).
+// The log takes one closing at a time. A member that misses one copies it from the others (package closings).
 
 const (
 	// closeEvery is the period, unless the horizon is short. A deadline is closed one to two periods after it has passed.
@@ -99,7 +99,7 @@ func (s *seat) follow() {
 	}
 	if logless := s.unfilled && s.over(); logless || at.Closed != 0 || s.followed {
 		s.followed = true
-		s.keeper.Follow(keeper.Committee{ID: s.id, Others: s.others(), Closed: at.Closed, Sealed: at.Sealed, Sealing: s.observing(), Logless: logless})
+		s.keeper.Follow(closings.Committee{ID: s.id, Others: s.others(), Closed: at.Closed, Sealed: at.Sealed, Sealing: s.observing(), Logless: logless})
 	}
 }
 
@@ -109,7 +109,7 @@ func (s *seat) beside(work func() func()) {
 	disk := s.disk
 	s.out.Do(func() (any, error) {
 		then := work()
-		return keeper.Done(func() { s.working = false; then() }), disk.Err()
+		return closings.Done(func() { s.working = false; then() }), disk.Err()
 	})
 }
 

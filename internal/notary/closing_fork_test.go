@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/internal/notary/statesync"
-	"example.com/relay/internal/notary/tally"
+	"example.com/relay/internal/notary/committee/tally"
+	"example.com/relay/internal/notary/rejoin/statesync"
 	"example.com/relay/protocol"
 )
 

@@ -13,16 +13,16 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/files"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/notary"
-	"example.com/relay/internal/notary/closing"
-	"example.com/relay/internal/notary/keeper"
-	"example.com/relay/internal/notary/statesync"
+	"example.com/relay/internal/notary/closings"
+	"example.com/relay/internal/notary/closings/closing"
+	"example.com/relay/internal/notary/committee/tally"
+	"example.com/relay/internal/notary/rejoin/statesync"
 	"example.com/relay/internal/notary/store"
-	"example.com/relay/internal/notary/tally"
-	"example.com/relay/lab/memdisk"
-	"example.com/relay/lab/memstore"
+	"example.com/relay/internal/storage/files"
+	"example.com/relay/lab/testkit/memdisk"
+	"example.com/relay/lab/testkit/memstore"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -348,7 +348,7 @@ func TestMembersThatReturnAfterTheHorizonCatchUpAndCopyTheClosings(t *testing.T)
 		}
 		// The first that it asks sends false files.
 		a.tamper = func(from, _ string, m wire.Value) wire.Value {
-			if chunk, ok := m.(*keeper.Chunk); ok && from == "n0" && len(chunk.Data) > 0 {
+			if chunk, ok := m.(*closings.Chunk); ok && from == "n0" && len(chunk.Data) > 0 {
 				chunk.Data[len(chunk.Data)-1]++
 			}
 			return m

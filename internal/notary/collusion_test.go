@@ -4,11 +4,11 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/internal/ballot"
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/notary/tally"
-	"example.com/relay/lab/memstore"
-	"example.com/relay/lab/slow"
+	"example.com/relay/internal/notary/ballot"
+	"example.com/relay/internal/notary/committee/tally"
+	"example.com/relay/lab/testkit/memstore"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )

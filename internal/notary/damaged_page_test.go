@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/internal/notary/archive"
-	"example.com/relay/internal/notary/statesync"
+	"example.com/relay/internal/notary/committee/archive"
+	"example.com/relay/internal/notary/rejoin/statesync"
 	"example.com/relay/internal/notary/store"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"

@@ -10,8 +10,8 @@ import (
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/notary"
 	"example.com/relay/lab/bugs"
-	"example.com/relay/lab/memdisk"
-	"example.com/relay/lab/memstore"
+	"example.com/relay/lab/testkit/memdisk"
+	"example.com/relay/lab/testkit/memstore"
 	"example.com/relay/protocol"
 )
 

@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/internal/notary/batch"
-	"example.com/relay/internal/notary/tally"
-	"example.com/relay/internal/notary/windup"
+	"example.com/relay/internal/notary/committee/batch"
+	"example.com/relay/internal/notary/committee/tally"
+	"example.com/relay/internal/notary/committee/windup"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )

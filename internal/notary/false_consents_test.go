@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/internal/notary/observe"
+	"example.com/relay/internal/notary/committee/observe"
 	"example.com/relay/protocol"
 )
 

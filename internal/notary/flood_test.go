@@ -8,8 +8,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/node"
-	"example.com/relay/internal/notary/batch"
-	"example.com/relay/internal/notary/tally"
+	"example.com/relay/internal/notary/committee/batch"
+	"example.com/relay/internal/notary/committee/tally"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )

@@ -3,7 +3,7 @@ package notary
 import (
 	"log/slog"
 
-	"example.com/relay/internal/notary/statesync"
+	"example.com/relay/internal/notary/rejoin/statesync"
 	"example.com/relay/protocol"
 )
 

@@ -29,9 +29,9 @@ import (
 	"example.com/relay/internal/link"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/notary"
-	"example.com/relay/internal/notary/deliver"
-	"example.com/relay/internal/notary/tally"
-	"example.com/relay/lab/slow"
+	"example.com/relay/internal/notary/committee/deliver"
+	"example.com/relay/internal/notary/committee/tally"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/notary/tally"
-	"example.com/relay/lab/slow"
+	"example.com/relay/internal/notary/committee/tally"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )

@@ -8,7 +8,7 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/notary"
-	"example.com/relay/lab/memstore"
+	"example.com/relay/lab/testkit/memstore"
 	"example.com/relay/protocol"
 )
 

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/internal/notary/observe"
-	"example.com/relay/lab/slow"
+	"example.com/relay/internal/notary/committee/observe"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/notary"
-	"example.com/relay/lab/memstore"
+	"example.com/relay/lab/testkit/memstore"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )

@@ -3,11 +3,11 @@ package notary
 import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/flow"
-	"example.com/relay/internal/notary/batch"
-	"example.com/relay/internal/notary/deliver"
-	"example.com/relay/internal/notary/observe"
-	"example.com/relay/internal/notary/statesync"
-	"example.com/relay/internal/notary/tally"
+	"example.com/relay/internal/notary/committee/batch"
+	"example.com/relay/internal/notary/committee/deliver"
+	"example.com/relay/internal/notary/committee/observe"
+	"example.com/relay/internal/notary/committee/tally"
+	"example.com/relay/internal/notary/rejoin/statesync"
 	"example.com/relay/protocol"
 )
 

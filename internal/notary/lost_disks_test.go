@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/lab/memstore"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/memstore"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 

@@ -1,7 +1,7 @@
 package notary
 
 import (
-	"example.com/relay/internal/notary/observe"
+	"example.com/relay/internal/notary/committee/observe"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )

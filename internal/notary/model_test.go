@@ -6,11 +6,11 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/internal/ledger/verdicts"
+	"example.com/relay/internal/ledger/server/verdicts"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/notary"
-	"example.com/relay/internal/notary/tally"
-	"example.com/relay/lab/memstore"
+	"example.com/relay/internal/notary/committee/tally"
+	"example.com/relay/lab/testkit/memstore"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )

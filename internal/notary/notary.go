@@ -38,16 +38,16 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/node"
-	"example.com/relay/internal/notary/deliver"
-	"example.com/relay/internal/notary/keeper"
-	"example.com/relay/internal/notary/muster"
-	"example.com/relay/internal/notary/observe"
-	"example.com/relay/internal/notary/statesync"
+	"example.com/relay/internal/node/maystop"
+	"example.com/relay/internal/notary/closings"
+	"example.com/relay/internal/notary/committee/deliver"
+	"example.com/relay/internal/notary/committee/observe"
+	"example.com/relay/internal/notary/committee/tally"
+	"example.com/relay/internal/notary/committee/windup"
+	"example.com/relay/internal/notary/rejoin/quorumread"
+	"example.com/relay/internal/notary/rejoin/statesync"
 	"example.com/relay/internal/notary/store"
-	"example.com/relay/internal/notary/tally"
-	"example.com/relay/internal/notary/windup"
-	"example.com/relay/internal/space"
-	"example.com/relay/internal/standing"
+	"example.com/relay/internal/storage/space"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -83,11 +83,11 @@ type Notary struct {
 	seats    []*seat
 	retired  retired
 	keyless  []*protocol.Charter // Of the committees whose key it has lost.
-	keeper   *keeper.Keeper      // Nil for a core with no folder, which closes nothing.
+	keeper   *closings.Keeper    // Nil for a core with no folder, which closes nothing.
 	lost     map[string]bool     // The notaries whose links have ended, and that have shown no charters since.
 	roll     rollCall
 	stale    *staleness // Nil unless it has lost the directory that it had.
-	poll     standing.Poll
+	poll     maystop.Poll
 	pledges  []*pledge
 	seating  seating
 	watchers []string // Of charters.
@@ -173,21 +173,21 @@ func (n *Notary) Step(now protocol.Instant, from string, input any) {
 		for _, then := range done {
 			then()
 		}
-	case keeper.Done:
+	case closings.Done:
 		m()
-	case *keeper.Fetch:
+	case *closings.Fetch:
 		if n.keeper != nil && n.network.Is(from, config.Notary) {
 			n.keeper.Fetched(from, m)
 		}
-	case *keeper.Chunk:
+	case *closings.Chunk:
 		if n.keeper != nil {
 			n.keeper.Chunk(from, m)
 		}
 	case *Retired:
 		n.hearRetired(from, &m.Charter)
-	case *standing.Question:
+	case *maystop.Question:
 		n.answerStanding(from, m)
-	case *standing.Answer:
+	case *maystop.Answer:
 		n.hearStanding(from, *m)
 	case *protocol.WatchCharters:
 		n.watchCharters(from)
@@ -215,9 +215,9 @@ func (n *Notary) Step(now protocol.Instant, from string, input any) {
 		n.pass(m.Committee, from, m)
 	case *deliver.Endorsement:
 		n.pass(m.Committee, from, m)
-	case *muster.Call:
+	case *quorumread.Call:
 		n.pass(m.Committee, from, m)
-	case *muster.Reply:
+	case *quorumread.Reply:
 		n.pass(m.Committee, from, m)
 	case *windup.Inquiry:
 		if s := n.seatFor(&m.Terms); s != nil {

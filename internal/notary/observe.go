@@ -3,9 +3,9 @@ package notary
 import (
 	"time"
 
-	"example.com/relay/internal/notary/archive"
-	"example.com/relay/internal/notary/observe"
-	"example.com/relay/internal/notary/tally"
+	"example.com/relay/internal/notary/committee/archive"
+	"example.com/relay/internal/notary/committee/observe"
+	"example.com/relay/internal/notary/committee/tally"
 	"example.com/relay/protocol"
 )
 

@@ -9,8 +9,8 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/directory"
 	"example.com/relay/internal/node"
-	"example.com/relay/internal/standing"
-	"example.com/relay/lab/memstore"
+	"example.com/relay/internal/node/maystop"
+	"example.com/relay/lab/testkit/memstore"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -179,7 +179,7 @@ func TestANotaryMayStopOnlyIfAQuorumIsLeft(t *testing.T) {
 	m := newModel(t, 7)
 	var earlier []input
 	m.tamper = func(from, _ string, message wire.Value) wire.Value {
-		if _, ok := message.(*standing.Answer); ok {
+		if _, ok := message.(*maystop.Answer); ok {
 			earlier = append(earlier, input{from, message})
 		}
 		return message

@@ -7,9 +7,9 @@ import (
 
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/notary"
-	"example.com/relay/lab/memdisk"
-	"example.com/relay/lab/memstore"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/memdisk"
+	"example.com/relay/lab/testkit/memstore"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 

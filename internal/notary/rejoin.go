@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"log/slog"
 
-	"example.com/relay/internal/notary/tally"
+	"example.com/relay/internal/notary/committee/tally"
 )
 
 // This file is how a member comes back. An old disk looks valid, and a member

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/internal/notary/batch"
+	"example.com/relay/internal/notary/committee/batch"
+	"example.com/relay/internal/notary/committee/tally"
 	"example.com/relay/internal/notary/store"
-	"example.com/relay/internal/notary/tally"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )

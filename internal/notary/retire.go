@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/notary/keeper"
+	"example.com/relay/internal/notary/closings"
 	"example.com/relay/internal/notary/store"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -134,7 +134,7 @@ func (n *Notary) retire(charter protocol.Charter) {
 	stopped := s.log.Stop()
 	n.out.Do(func() (any, error) {
 		stopped()
-		return keeper.Done(func() { n.sweep(id) }), nil
+		return closings.Done(func() { n.sweep(id) }), nil
 	})
 	n.announceCharters()
 	slog.Info("a committee has retired, and its seat is free", "committee", id)
@@ -176,7 +176,7 @@ func (n *Notary) followSeatless(charter *protocol.Charter) {
 	if n.keeper == nil || n.seat(id) != nil && !n.retired.ids[id] { // The key may have been found again.
 		return
 	}
-	c := keeper.Committee{ID: id, Closed: protocol.Never, Sealed: protocol.Never, Logless: !n.retired.ids[id]}
+	c := closings.Committee{ID: id, Closed: protocol.Never, Sealed: protocol.Never, Logless: !n.retired.ids[id]}
 	for _, m := range charter.Committee.Members {
 		if member := n.network.Identified(m.Identity); member != nil && member.Name != n.name {
 			c.Others = append(c.Others, member.Name)

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/node"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 

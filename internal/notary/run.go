@@ -14,12 +14,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/files"
 	"example.com/relay/internal/node"
-	"example.com/relay/internal/notary/comet"
-	"example.com/relay/internal/notary/keeper"
+	"example.com/relay/internal/notary/closings"
+	"example.com/relay/internal/notary/committee/comet"
 	"example.com/relay/internal/notary/store"
-	"example.com/relay/internal/space"
+	"example.com/relay/internal/storage/files"
+	"example.com/relay/internal/storage/space"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -103,7 +103,7 @@ func run(parent context.Context, c *config.Node, w node.World, dir string) error
 // Open is New, and also recalls what the data folder holds beside the store. It returns the core even with an error, since its logs may have started.
 func Open(c *config.Node, disk store.Store, openLog OpenLog, nonce protocol.Hash, folder vfs.FS) (*Notary, error) {
 	core := New(c, disk, openLog, nonce)
-	core.keeper = keeper.New(shelfOf(c, folder), &core.out)
+	core.keeper = closings.New(shelfOf(c, folder), &core.out)
 	core.configure(c)
 	var err error
 	if core.retired.shelved, err = shelfOf(c, folder).Committees(); err != nil {

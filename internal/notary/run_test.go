@@ -15,9 +15,9 @@ import (
 
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/notary"
-	"example.com/relay/internal/notary/statesync"
-	"example.com/relay/lab/memdisk"
-	"example.com/relay/lab/slow"
+	"example.com/relay/internal/notary/rejoin/statesync"
+	"example.com/relay/lab/testkit/memdisk"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 

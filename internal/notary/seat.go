@@ -3,17 +3,17 @@ package notary
 import (
 	"slices"
 
-	"example.com/relay/internal/notary/archive"
-	"example.com/relay/internal/notary/batch"
-	"example.com/relay/internal/notary/deliver"
-	"example.com/relay/internal/notary/fastpath"
-	"example.com/relay/internal/notary/muster"
-	"example.com/relay/internal/notary/observe"
-	"example.com/relay/internal/notary/publish"
-	"example.com/relay/internal/notary/statesync"
+	"example.com/relay/internal/notary/committee/archive"
+	"example.com/relay/internal/notary/committee/batch"
+	"example.com/relay/internal/notary/committee/deliver"
+	"example.com/relay/internal/notary/committee/fastpath"
+	"example.com/relay/internal/notary/committee/observe"
+	"example.com/relay/internal/notary/committee/publish"
+	"example.com/relay/internal/notary/committee/tally"
+	"example.com/relay/internal/notary/committee/windup"
+	"example.com/relay/internal/notary/rejoin/quorumread"
+	"example.com/relay/internal/notary/rejoin/statesync"
 	"example.com/relay/internal/notary/store"
-	"example.com/relay/internal/notary/tally"
-	"example.com/relay/internal/notary/windup"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -89,7 +89,7 @@ func openSeat(n *Notary, charter protocol.Charter) *seat {
 	member := deliver.Member{Committee: s.committee, Names: s.names, Place: s.me, Key: s.key, Endorses: s.endorses, Missing: s.missing}
 	s.desk = deliver.New(member, s.archive, &n.ledgers, &n.limits.loads, &n.out)
 	s.fast = fastpath.New[*observe.Batch](s.committee, s.me, s.key, &s.verified)
-	s.muster, s.opened = muster.New(s.committee), n.clock
+	s.muster, s.opened = quorumread.New(s.committee), n.clock
 	s.unfilled = n.disk.Get(store.Unfilled.Key(id)) != nil
 	s.observer = observe.New(observe.Member{
 		Committee: id, Place: s.me, Name: n.name, Reach: reach,
@@ -149,9 +149,9 @@ func (s *seat) step(from string, input any) {
 	case *deliver.Endorsement:
 		s.compare(member, m.Height, m.History)
 		s.desk.Hear(s.clock, member, m, max(s.count.Pages, s.mustered))
-	case *muster.Call:
+	case *quorumread.Call:
 		s.answerMuster(from, m)
-	case *muster.Reply:
+	case *quorumread.Reply:
 		s.hearMuster(member, m)
 	case *WoundUp:
 		s.hearWoundUp(member)

@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/internal/files"
 	"example.com/relay/internal/node"
-	"example.com/relay/internal/notary/keeper"
-	"example.com/relay/lab/firms"
+	"example.com/relay/internal/notary/closings"
+	"example.com/relay/internal/storage/files"
+	"example.com/relay/lab/testkit/firms"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -103,9 +103,9 @@ func TestAMemberNeitherVotesNorIsReadyUntilItHasItsClosings(t *testing.T) {
 
 func TestAMemberThatSendsSlowlyDoesNotKeepAnotherFromCatchingUp(t *testing.T) {
 	a, s := newArchived(t)
-	var asked *keeper.Fetch
+	var asked *closings.Fetch
 	a.tamper = func(_, to string, m wire.Value) wire.Value {
-		if fetch, ok := m.(*keeper.Fetch); ok && to == "n1" {
+		if fetch, ok := m.(*closings.Fetch); ok && to == "n1" {
 			asked = fetch
 			return nil
 		}
@@ -114,7 +114,7 @@ func TestAMemberThatSendsSlowlyDoesNotKeepAnotherFromCatchingUp(t *testing.T) {
 	a.wipe(0)
 	for range 4 {
 		if a.run(3 * time.Second); asked != nil {
-			chunk := &keeper.Chunk{Fetch: *asked, Size: 500 << 20, Data: make([]byte, 1<<20)}
+			chunk := &closings.Chunk{Fetch: *asked, Size: 500 << 20, Data: make([]byte, 1<<20)}
 			chunk.Span.Until = protocol.Never
 			a.send("n1", "n0", chunk)
 		}
@@ -179,9 +179,9 @@ func TestAHugeClosingIsCopiedOnlyIfMoreThanFOfferIt(t *testing.T) {
 		goesOn := false
 		a.tamper = func(from, _ string, m wire.Value) wire.Value {
 			switch m := m.(type) {
-			case *keeper.Fetch:
+			case *closings.Fetch:
 				goesOn = goesOn || m.Offset > 0
-			case *keeper.Chunk:
+			case *closings.Chunk:
 				if m.Size, m.Data = 900<<20, nil; m.Offset == 0 && slices.Contains(offering, from) {
 					m.Data = make([]byte, 1<<20)
 				}
@@ -201,11 +201,11 @@ func TestAHugeClosingGoesToTheDiskAsItIsCopied(t *testing.T) {
 	var reached uint64
 	a.tamper = func(_, _ string, m wire.Value) wire.Value {
 		switch m := m.(type) {
-		case *keeper.Fetch:
+		case *closings.Fetch:
 			if reached = max(reached, m.Offset); reached >= sent {
 				return nil
 			}
-		case *keeper.Chunk:
+		case *closings.Chunk:
 			m.Size, m.Data = 900<<20, make([]byte, 1<<20)
 		}
 		return m

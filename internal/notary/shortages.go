@@ -3,7 +3,7 @@ package notary
 import (
 	"time"
 
-	"example.com/relay/internal/shortage"
+	"example.com/relay/internal/node/shortage"
 	"example.com/relay/protocol"
 )
 

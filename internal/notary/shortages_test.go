@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/internal/shortage"
+	"example.com/relay/internal/node/shortage"
 )
 
 func TestANotaryWarnsOfACharterThatIsNotRenewed(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/space"
+	"example.com/relay/internal/storage/space"
 	"example.com/relay/protocol"
 )
 

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/node"
-	"example.com/relay/internal/space"
+	"example.com/relay/internal/storage/space"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )

@@ -6,8 +6,8 @@ import (
 	"strings"
 
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/space"
-	"example.com/relay/internal/standing"
+	"example.com/relay/internal/node/maystop"
+	"example.com/relay/internal/storage/space"
 	"example.com/relay/protocol"
 )
 
@@ -59,11 +59,11 @@ func (n *Notary) MayStop() error {
 	return nil
 }
 
-func (n *Notary) answerStanding(from string, m *standing.Question) {
+func (n *Notary) answerStanding(from string, m *maystop.Question) {
 	if !n.network.Is(from, config.Notary) {
 		return
 	}
-	answer := standing.Answer{Question: *m}
+	answer := maystop.Answer{Question: *m}
 	var others []string
 	for _, s := range n.seats {
 		if m.Group == s.id && s.lags() == nil || m.Group == s.stores() && (s.serving || (s.frozen || s.abandoned()) && !s.unfilled) {
@@ -78,7 +78,7 @@ func (n *Notary) answerStanding(from string, m *standing.Question) {
 	}
 }
 
-func (n *Notary) hearStanding(from string, m standing.Answer) {
+func (n *Notary) hearStanding(from string, m maystop.Answer) {
 	if s := n.seat(m.Group); s != nil && m.Height+mostBehind < s.polled {
 		m.CaughtUp = false
 	}

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/relay/internal/notary/windup"
+	"example.com/relay/internal/notary/committee/windup"
 	"example.com/relay/protocol"
 )
 

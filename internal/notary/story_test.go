@@ -13,9 +13,9 @@ import (
 
 	"github.com/cockroachdb/datadriven"
 
-	"example.com/relay/internal/notary/statesync"
-	"example.com/relay/internal/notary/tally"
-	"example.com/relay/lab/memstore"
+	"example.com/relay/internal/notary/committee/tally"
+	"example.com/relay/internal/notary/rejoin/statesync"
+	"example.com/relay/lab/testkit/memstore"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )

@@ -4,8 +4,8 @@ import (
 	"log/slog"
 	"time"
 
-	"example.com/relay/internal/notary/muster"
-	"example.com/relay/internal/notary/statesync"
+	"example.com/relay/internal/notary/rejoin/quorumread"
+	"example.com/relay/internal/notary/rejoin/statesync"
 	"example.com/relay/protocol"
 )
 
@@ -18,7 +18,7 @@ const strandedAfter = 10 * time.Second
 
 // stranding is the part of a seat that does without the log.
 type stranding struct {
-	muster    *muster.Muster
+	muster    *quorumread.Muster
 	opened    protocol.Instant
 	goal      uint64             // The last page that it musters for,
 	goalUntil protocol.Instant   // and until when. Nobody can be shown to have had a page all the while if each round asks about a newer one.
@@ -72,24 +72,24 @@ func (s *seat) callMuster() {
 	for member, name := range s.names {
 		if member != s.me {
 			page := s.muster.Next(member, s.unbroken.Floor, s.goal)
-			s.out.Send(name, &muster.Call{Committee: s.id, Caller: s.nonce, Round: round, Page: page, Digest: s.digest(page)})
+			s.out.Send(name, &quorumread.Call{Committee: s.id, Caller: s.nonce, Round: round, Page: page, Digest: s.digest(page)})
 		}
 	}
 }
 
 // answerMuster says nothing of a page that is not yet synced, since the caller asks again.
-func (s *seat) answerMuster(from string, m *muster.Call) {
+func (s *seat) answerMuster(from string, m *quorumread.Call) {
 	if !s.limits.musters.Allow(s.clock, string(s.id[:])+from, 1) {
 		return
 	}
 	named := m.Page == 0 || m.Digest != protocol.Hash{} // Two damaged pages are not the same page.
 	held := named && m.Page <= s.lastPage() && s.digest(m.Page) == m.Digest
 	if !held || s.keeps(m.Page) {
-		s.out.Send(from, &muster.Reply{Call: *m, Life: s.nonce, Held: held})
+		s.out.Send(from, &quorumread.Reply{Call: *m, Life: s.nonce, Held: held})
 	}
 }
 
-func (s *seat) hearMuster(member int, m *muster.Reply) {
+func (s *seat) hearMuster(member int, m *quorumread.Reply) {
 	if m.Caller != s.nonce || m.Page > s.kept {
 		return
 	}

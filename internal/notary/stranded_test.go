@@ -4,10 +4,10 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/internal/notary/archive"
-	"example.com/relay/internal/notary/muster"
-	"example.com/relay/internal/notary/tally"
-	"example.com/relay/lab/memstore"
+	"example.com/relay/internal/notary/committee/archive"
+	"example.com/relay/internal/notary/committee/tally"
+	"example.com/relay/internal/notary/rejoin/quorumread"
+	"example.com/relay/lab/testkit/memstore"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -170,12 +170,12 @@ func TestACommitteeOfOneThatHasLostItsLogStillCertifiesItsPages(t *testing.T) {
 func TestAMemberAnswersFewMoreCallsThanAnHonestOneSends(t *testing.T) {
 	m, replies := newModel(t, 4), map[string]int{}
 	m.tamper = func(_, to string, message wire.Value) wire.Value {
-		if _, ok := message.(*muster.Reply); ok {
+		if _, ok := message.(*quorumread.Reply); ok {
 			replies[to]++
 		}
 		return message
 	}
-	call := &muster.Call{Committee: m.committee.ID(), Page: 1, Digest: protocol.Hash{1}}
+	call := &quorumread.Call{Committee: m.committee.ID(), Page: 1, Digest: protocol.Hash{1}}
 	for range 20 {
 		for range 250 {
 			m.send("n3", "n0", call)
@@ -192,7 +192,7 @@ func TestAHealthyCommitteeNeverMusters(t *testing.T) {
 	f := newForest(t, 4, nobody)
 	tamper := f.tamper
 	f.tamper = func(from, to string, m wire.Value) wire.Value {
-		if _, ok := m.(*muster.Call); ok {
+		if _, ok := m.(*quorumread.Call); ok {
 			t.Fatalf("%s musters", from)
 		}
 		return tamper(from, to, m)

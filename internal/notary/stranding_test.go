@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/internal/notary/deliver"
-	"example.com/relay/internal/notary/statesync"
-	"example.com/relay/internal/notary/tally"
-	"example.com/relay/lab/slow"
+	"example.com/relay/internal/notary/committee/deliver"
+	"example.com/relay/internal/notary/committee/tally"
+	"example.com/relay/internal/notary/rejoin/statesync"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )

@@ -7,11 +7,11 @@ import (
 	"time"
 
 	"example.com/relay/internal/notary"
-	"example.com/relay/internal/notary/archive"
-	"example.com/relay/internal/notary/deliver"
+	"example.com/relay/internal/notary/committee/archive"
+	"example.com/relay/internal/notary/committee/deliver"
+	"example.com/relay/internal/notary/committee/tally"
 	"example.com/relay/internal/notary/store"
-	"example.com/relay/internal/notary/tally"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )

@@ -8,7 +8,7 @@ import (
 
 	"example.com/relay/internal/node"
 	"example.com/relay/lab/bugs"
-	"example.com/relay/lab/memstore"
+	"example.com/relay/lab/testkit/memstore"
 	"example.com/relay/protocol"
 )
 

@@ -10,12 +10,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/relay/internal/files"
 	"example.com/relay/internal/link"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/notary"
-	"example.com/relay/lab/memdisk"
-	"example.com/relay/lab/slow"
+	"example.com/relay/internal/storage/files"
+	"example.com/relay/lab/testkit/memdisk"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 

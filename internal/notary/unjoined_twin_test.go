@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/node"
-	"example.com/relay/lab/memstore"
+	"example.com/relay/lab/testkit/memstore"
 	"example.com/relay/protocol"
 )
 

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"example.com/relay/internal/notary/deliver"
-	"example.com/relay/internal/notary/fastpath"
-	"example.com/relay/internal/notary/observe"
+	"example.com/relay/internal/notary/committee/deliver"
+	"example.com/relay/internal/notary/committee/fastpath"
+	"example.com/relay/internal/notary/committee/observe"
 	"example.com/relay/protocol"
 )
 

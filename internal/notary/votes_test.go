@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"example.com/relay/internal/notary"
-	"example.com/relay/internal/notary/observe"
-	"example.com/relay/internal/notary/tally"
+	"example.com/relay/internal/notary/committee/observe"
+	"example.com/relay/internal/notary/committee/tally"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )

@@ -6,9 +6,9 @@ import (
 	"slices"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/notary/committee/windup"
 	"example.com/relay/internal/notary/store"
-	"example.com/relay/internal/notary/windup"
-	"example.com/relay/internal/space"
+	"example.com/relay/internal/storage/space"
 	"example.com/relay/protocol"
 )
 

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/internal/notary/windup"
-	"example.com/relay/lab/memstore"
+	"example.com/relay/internal/notary/committee/windup"
+	"example.com/relay/lab/testkit/memstore"
 	"example.com/relay/protocol"
 )
 

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"example.com/relay/internal/notary/committee/windup"
 	"example.com/relay/internal/notary/store"
-	"example.com/relay/internal/notary/windup"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 

@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/internal/notary/windup"
-	"example.com/relay/lab/memstore"
-	"example.com/relay/lab/slow"
+	"example.com/relay/internal/notary/committee/windup"
+	"example.com/relay/lab/testkit/memstore"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )

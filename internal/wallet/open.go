@@ -4,7 +4,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/files"
+	"example.com/relay/internal/storage/files"
 	"example.com/relay/internal/wallet/state"
 	"example.com/relay/protocol"
 )

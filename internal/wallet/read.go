@@ -4,8 +4,8 @@ import (
 	"strconv"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/wallet/accounts/payee"
 	"example.com/relay/internal/wallet/customer"
-	"example.com/relay/internal/wallet/payee"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )

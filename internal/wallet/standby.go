@@ -6,10 +6,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/ledgerclient"
+	"example.com/relay/internal/ledger/client/ledgerclient"
 	"example.com/relay/internal/node"
-	"example.com/relay/internal/wallet/jotter"
-	"example.com/relay/internal/wallet/replay"
+	"example.com/relay/internal/storage/localcopy"
+	"example.com/relay/internal/wallet/restore/replay"
 	"example.com/relay/internal/wallet/state"
 	"example.com/relay/protocol"
 )
@@ -41,7 +41,7 @@ func OpenStandby(c *config.Node, disk vfs.FS) (s *Standby, save func()) {
 // Step implements node.Core.
 func (s *Standby) Step(now protocol.Instant, from string, input any) {
 	switch m := input.(type) {
-	case jotter.Done:
+	case localcopy.Done:
 		m()
 	case node.Reload:
 		s.ledgers.SetDirectory(m.Config.Network)

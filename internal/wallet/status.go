@@ -4,7 +4,7 @@ import (
 	"errors"
 
 	"example.com/relay/client"
-	"example.com/relay/internal/ledgerclient"
+	"example.com/relay/internal/ledger/client/ledgerclient"
 	"example.com/relay/protocol"
 )
 

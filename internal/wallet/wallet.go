@@ -10,17 +10,17 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/ledgerclient"
+	"example.com/relay/internal/ledger/client/ledgerclient"
 	"example.com/relay/internal/node"
+	"example.com/relay/internal/node/warm"
+	"example.com/relay/internal/storage/localcopy"
 	"example.com/relay/internal/wallet/customer"
-	"example.com/relay/internal/wallet/delivery"
-	"example.com/relay/internal/wallet/jotter"
 	"example.com/relay/internal/wallet/market"
 	"example.com/relay/internal/wallet/receive"
-	"example.com/relay/internal/wallet/replay"
+	"example.com/relay/internal/wallet/restore/delivery"
+	"example.com/relay/internal/wallet/restore/replay"
 	"example.com/relay/internal/wallet/send"
 	"example.com/relay/internal/wallet/state"
-	"example.com/relay/internal/warm"
 	"example.com/relay/protocol"
 )
 
@@ -129,7 +129,7 @@ func (w *Wallet) Step(now protocol.Instant, from string, input any) {
 		w.market.Strain(m)
 	case market.ListingsKept:
 		w.market.Kept(m)
-	case jotter.Done:
+	case localcopy.Done:
 		m()
 	case node.Reload:
 		w.reload(m.Config)

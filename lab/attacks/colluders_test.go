@@ -13,10 +13,10 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/internal/ledger/book"
-	"example.com/relay/internal/ledgerclient"
+	"example.com/relay/internal/ledger/client/ledgerclient"
+	"example.com/relay/internal/ledger/native/book"
 	"example.com/relay/internal/local"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 

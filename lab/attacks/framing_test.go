@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"example.com/relay/client"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 )
 
 func TestTwoAccountsCannotFrameAConnector(t *testing.T) {

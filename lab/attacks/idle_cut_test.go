@@ -19,7 +19,7 @@ import (
 	"example.com/relay/internal/notary"
 	"example.com/relay/internal/wallet/api"
 	"example.com/relay/lab/faults/drop"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 )
 
 // The bounds are those of the ordinary workloads: worst = 1.9 s, and the connector's gap is 7.75 s.

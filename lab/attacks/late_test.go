@@ -17,7 +17,7 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/link"
 	"example.com/relay/internal/notary"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 

@@ -21,7 +21,7 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/ledger"
 	"example.com/relay/internal/local"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 )
 
 // A staff runs the replicas of ledger A.

@@ -9,7 +9,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/lab/bugs"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 )
 
 // A merchant lists its offers ten times a second. Two accounts send it all the dust that they may, which it ignores.

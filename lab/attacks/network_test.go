@@ -1,5 +1,5 @@
 // Package attacks_test attacks small networks of real processes, over loopback. Each test
-// once broke a promise. Each has a mark from lab/slow, since together they take most of an hour.
+// once broke a promise. Each has a mark from lab/testkit/slow, since together they take most of an hour.
 package attacks_test
 
 import (

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"example.com/relay/client"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 )
 
 var (

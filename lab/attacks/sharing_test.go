@@ -19,7 +19,7 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/link"
 	"example.com/relay/internal/local"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )

@@ -8,8 +8,8 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/local"
-	"example.com/relay/lab/shaped"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/shaped"
+	"example.com/relay/lab/testkit/slow"
 )
 
 // A replica misses payments that come one by one, and then a batch, which makes one large entry. It comes back by a slow line.

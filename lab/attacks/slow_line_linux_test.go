@@ -12,8 +12,8 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/local"
-	"example.com/relay/lab/shaped"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/shaped"
+	"example.com/relay/lab/testkit/slow"
 )
 
 // A slowLine is a network in which C reaches one ledger's replicas by a shaped line.

@@ -27,7 +27,7 @@ import (
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet"
 	"example.com/relay/lab/bugs"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 

@@ -23,7 +23,7 @@ import (
 	"example.com/relay/internal/directory"
 	"example.com/relay/internal/link"
 	"example.com/relay/internal/local"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 

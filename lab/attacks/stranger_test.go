@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"example.com/relay/lab/bugs"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 )
 
 // A stranger at one address opens some 6,000 connections a second, and says nothing on them.

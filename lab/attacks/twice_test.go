@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"example.com/relay/client"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 

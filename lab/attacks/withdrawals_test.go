@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/link"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 

@@ -13,8 +13,8 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/local"
-	"example.com/relay/lab/firms"
 	"example.com/relay/lab/history"
+	"example.com/relay/lab/testkit/firms"
 	"example.com/relay/lab/workload"
 	"example.com/relay/protocol"
 )

@@ -24,7 +24,7 @@ import (
 	"example.com/relay/internal/local"
 	"example.com/relay/internal/node"
 	"example.com/relay/lab/banks"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 )
 
 const (

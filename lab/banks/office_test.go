@@ -16,7 +16,7 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 )
 
 // An office is the staff of ledger A's provider, and all that they have been told.

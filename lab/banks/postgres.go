@@ -15,7 +15,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"example.com/relay/lab/loopback"
+	"example.com/relay/lab/testkit/loopback"
 )
 
 // A Postgres is a real server of a test's own.

@@ -8,7 +8,7 @@ import (
 
 	"example.com/relay/internal/admin"
 	"example.com/relay/internal/local"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 )
 
 func TestEachCustomerIsDebitedOrCreditedOnceBehindAPair(t *testing.T) {

@@ -17,7 +17,7 @@ import (
 	"example.com/relay/internal/local"
 	"example.com/relay/lab"
 	"example.com/relay/lab/banks"
-	"example.com/relay/lab/loopback"
+	"example.com/relay/lab/testkit/loopback"
 )
 
 // The test binary stands in for the relay program.

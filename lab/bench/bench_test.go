@@ -18,7 +18,7 @@ import (
 
 	"example.com/relay/internal/local"
 	"example.com/relay/lab/history"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/lab/workload"
 )
 

@@ -14,8 +14,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/relay/client"
-	"example.com/relay/internal/jsonout"
 	"example.com/relay/internal/node"
+	"example.com/relay/internal/text/jsonout"
 	"example.com/relay/lab/history"
 )
 

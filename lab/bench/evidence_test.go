@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"example.com/relay/internal/local"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/lab/workload"
 )
 

@@ -8,8 +8,8 @@ import (
 	"github.com/segmentio/encoding/json"
 
 	"example.com/relay/client"
-	"example.com/relay/internal/jsonout"
 	"example.com/relay/internal/node"
+	"example.com/relay/internal/text/jsonout"
 	"example.com/relay/lab/history"
 	"example.com/relay/lab/workload"
 	"example.com/relay/protocol"

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/ledgerclient"
+	"example.com/relay/internal/ledger/client/ledgerclient"
 	"example.com/relay/internal/node"
 	"example.com/relay/lab/history"
 	"example.com/relay/protocol"

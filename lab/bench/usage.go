@@ -17,7 +17,7 @@ import (
 
 	"example.com/relay/internal/admin"
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/ledger/settled"
+	"example.com/relay/internal/ledger/native/settled"
 	"example.com/relay/internal/local"
 	"example.com/relay/internal/node"
 	"example.com/relay/protocol"

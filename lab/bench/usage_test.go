@@ -8,8 +8,8 @@ import (
 
 	"example.com/relay/internal/admin"
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/counts"
 	"example.com/relay/internal/local"
+	"example.com/relay/internal/node/counts"
 	"example.com/relay/lab/audit"
 )
 

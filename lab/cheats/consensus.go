@@ -17,7 +17,7 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"example.com/relay/internal/notary"
-	"example.com/relay/internal/notary/tally"
+	"example.com/relay/internal/notary/committee/tally"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )

@@ -13,10 +13,10 @@ import (
 	"time"
 
 	"example.com/relay/internal/notary"
-	"example.com/relay/internal/notary/comet"
-	"example.com/relay/internal/notary/tally"
-	"example.com/relay/lab/firms"
-	"example.com/relay/lab/memstore"
+	"example.com/relay/internal/notary/committee/comet"
+	"example.com/relay/internal/notary/committee/tally"
+	"example.com/relay/lab/testkit/firms"
+	"example.com/relay/lab/testkit/memstore"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )

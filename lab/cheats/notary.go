@@ -6,8 +6,8 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/node"
-	"example.com/relay/internal/notary/deliver"
-	"example.com/relay/internal/notary/tally"
+	"example.com/relay/internal/notary/committee/deliver"
+	"example.com/relay/internal/notary/committee/tally"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )

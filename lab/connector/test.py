@@ -38,7 +38,7 @@ def running(*command, stop=subprocess.Popen.kill):
 
 
 def block_of_ports():
-    """Holds 63 ports for as long as the result is open, by listening on the one before them, as lab/loopback does."""
+    """Holds 63 ports for as long as the result is open, by listening on the one before them, as lab/testkit/loopback does."""
     for first in range(2048, 10240, 64):
         with contextlib.suppress(OSError):
             lock = socket.create_server(("127.0.0.1", first))

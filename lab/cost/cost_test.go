@@ -13,7 +13,7 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/lab/cost"
 	"example.com/relay/lab/sim"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 )
 
 var lower = flag.String("lower", "", "lower the budgets of these roles, separated by commas, to what a payment costs now")

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 )
 
 func TestMistakesInFilesNameTheirLineAndTheirFix(test *testing.T) {

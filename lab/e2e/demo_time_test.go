@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 )
 
 func TestTheDemoEndsInSeconds(test *testing.T) {

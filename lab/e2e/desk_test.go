@@ -13,7 +13,7 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/local"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 )
 
 const deskNetwork = `{"format": 1, "bounds": {"message_ms": 500, "commit_ms": 4000, "skew_ms": 50, "down_ms": 5000},

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 )
 
 // A wallet stops trusting a member of a committee that it has used, and that notary then changes its key.

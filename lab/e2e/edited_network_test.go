@@ -10,7 +10,7 @@ import (
 
 	"example.com/relay/internal/admin"
 	"example.com/relay/internal/local"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 )
 
 // An operator edits the admin port for the next start, and then stops the node. A guide goes on to delete its data.

@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 )
 
 // A thief of the keeper's key has admitted a firm, which a node knows of. The keeper's own file has never had its entry.

@@ -9,7 +9,7 @@ import (
 
 	"example.com/relay/lab/faults/drop"
 	"example.com/relay/lab/history"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 )
 
 // chain has one route, A to B to C, so that no payment can go round a fault.

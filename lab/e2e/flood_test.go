@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 )
 
 // crossroads has a dear connector, H, that can attack without being missed. Its bounds are the ordinary workloads'.

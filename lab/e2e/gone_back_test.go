@@ -11,7 +11,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/local"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 )
 
 // A payroll pays B:1 one yen under each key, in both modes, and remembers which it was told were paid.

@@ -3,7 +3,7 @@ package e2e
 import (
 	"testing"
 
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 )
 
 // The steps that a replica names when it cannot be sure of its disk, as the ledger's guide has them.

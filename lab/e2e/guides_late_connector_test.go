@@ -3,7 +3,7 @@ package e2e
 import (
 	"testing"
 
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 )
 
 // By the time that the connector listens, wallets dial it only once or twice a second.

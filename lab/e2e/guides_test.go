@@ -19,8 +19,8 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/admin"
 	"example.com/relay/internal/config"
-	"example.com/relay/lab/loopback"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/loopback"
+	"example.com/relay/lab/testkit/slow"
 )
 
 // A reader types in what the guides say, and changes nothing but their ports.

@@ -3,7 +3,7 @@ package e2e
 import (
 	"testing"
 
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 )
 
 func TestAThiefCannotIssueAfterTheGuidesStepsForAnOperatorsKey(test *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"example.com/relay/internal/local"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 )
 
 // The backup holds three offers. One is then paid, and the ledger is destroyed with its wallet's disk. A connector stays away.

@@ -18,7 +18,7 @@ import (
 
 	"example.com/relay/internal/local"
 	"example.com/relay/lab"
-	"example.com/relay/lab/loopback"
+	"example.com/relay/lab/testkit/loopback"
 )
 
 // These tests run real processes. The test binary stands in for the relay

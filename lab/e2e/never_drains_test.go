@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"example.com/relay/internal/local"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 )
 
 // A connector has given up its pair, and the ledger has since left for good. The connector must still be able to leave.

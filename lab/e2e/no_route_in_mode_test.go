@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"example.com/relay/client"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 )
 
 func TestLedgersThatAnAtomicRouteJoinsAreNotSaidToHaveNone(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"example.com/relay/client"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 )
 
 const spareNotaryNetwork = `{"format": 1, "bounds": {"message_ms": 100, "commit_ms": 200, "skew_ms": 50, "down_ms": 0},

@@ -11,7 +11,7 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/admin"
 	"example.com/relay/internal/local"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 )
 
 // transfers makes a thousand, and waits for the last of each sender.

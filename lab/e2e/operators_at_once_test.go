@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 )
 
 // The replicas are 50 ms apart, there and back, so a commit takes a tenth of what the ledger publishes.

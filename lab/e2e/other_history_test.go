@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/local"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 )
 
 // A ledger has a trial. Its operator then empties the three data folders and goes live, with the same keys and settings.

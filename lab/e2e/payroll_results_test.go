@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 )
 
 func TestAPayrollsResultsHideNoPayment(test *testing.T) {

@@ -12,7 +12,7 @@ import (
 	"example.com/relay/internal/admin"
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/local"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 )
 
 // pair is two ledgers at one yen to the shilling, with a fee of one.

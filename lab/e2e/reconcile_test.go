@@ -17,7 +17,7 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/connector"
 	"example.com/relay/internal/local"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 )
 
 // A payment of 10 on C costs 11 on B, and 12 on A.

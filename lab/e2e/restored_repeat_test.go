@@ -7,7 +7,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/local"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 )
 
 // A ledger is restored from a backup, and a customer repeats a universal order that it has lost. The connector's

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 )
 
 const revokedSignerNetwork = `{"format": 1, "bounds": {"message_ms": 100, "commit_ms": 4000, "skew_ms": 50, "down_ms": 0},

@@ -17,7 +17,7 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/admin"
 	"example.com/relay/internal/local"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 )
 
 // A pairs is a network in which every wallet and connector has two nodes, and customers pay without a pause.

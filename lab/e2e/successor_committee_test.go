@@ -9,7 +9,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/local"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 )
 
 // A notary's machine is replaced, with a new key. It is ready, everybody knows its entry, and payments go on for a while.

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"example.com/relay/lab/bugs"
-	"example.com/relay/lab/loopback"
+	"example.com/relay/lab/testkit/loopback"
 )
 
 // K's machine freezes, K is started on another, and the old one thaws.

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/local"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 )
 
 // A switchboard forwards connections to an address that can be changed. With none it is a cut.

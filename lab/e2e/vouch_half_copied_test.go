@@ -11,7 +11,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/local"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 )
 
 // A/2 is down while A/0 and A/1 confirm transfers. A/0 then gets a new disk, and A/2 comes back. A/1 crashes before they

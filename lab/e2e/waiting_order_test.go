@@ -12,7 +12,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/local"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 )
 
 // upAlone starts a ledger of one replica, and returns a way to call its wallet with any text.

@@ -6,7 +6,7 @@ import (
 	"time"
 	"unsafe"
 
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 )
 
 const walletsFullDiskNetwork = `{"format": 1, "bounds": {"message_ms": 100, "commit_ms": 4000, "skew_ms": 50, "down_ms": 0},

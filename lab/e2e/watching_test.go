@@ -21,8 +21,8 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/admin"
 	"example.com/relay/internal/local"
-	"example.com/relay/internal/shortage"
-	"example.com/relay/lab/slow"
+	"example.com/relay/internal/node/shortage"
+	"example.com/relay/lab/testkit/slow"
 )
 
 // A watched node is one as its operator sees it.

@@ -8,7 +8,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/local"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 )
 
 // Two members of four are down when a receiver accepts, so the log cannot decide. Each operator then winds the committee up,

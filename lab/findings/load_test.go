@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"example.com/relay/lab/bugs"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 )
 
 // These repeat the runs on their bugs' pages. Whether one fails depends on the machine.

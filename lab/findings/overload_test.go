@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"example.com/relay/lab/bugs"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 )
 
 // On the eight cores that lab/long gives a test, meridian and universal pass at 9 million an hour. This is a little over twice that.

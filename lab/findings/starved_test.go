@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"example.com/relay/lab/bugs"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 )
 
 func TestRefundsArePromptOnSlowDisks(t *testing.T) {

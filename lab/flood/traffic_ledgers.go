@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/relay/internal/ledger/book"
+	"example.com/relay/internal/ledger/native/book"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )

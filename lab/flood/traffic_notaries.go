@@ -12,10 +12,10 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/notary"
-	answers "example.com/relay/internal/notary/batch"
-	"example.com/relay/internal/notary/deliver"
-	"example.com/relay/internal/notary/statesync"
-	"example.com/relay/internal/notary/tally"
+	answers "example.com/relay/internal/notary/committee/batch"
+	"example.com/relay/internal/notary/committee/deliver"
+	"example.com/relay/internal/notary/committee/tally"
+	"example.com/relay/internal/notary/rejoin/statesync"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )

@@ -13,13 +13,13 @@ import (
 	"example.com/relay/protocol/wire"
 
 	// These declare the formats that they store, and the messages among their members.
-	_ "example.com/relay/internal/backup"
 	_ "example.com/relay/internal/connector"
 	_ "example.com/relay/internal/ledger"
 	_ "example.com/relay/internal/notary"
-	_ "example.com/relay/internal/segment"
+	_ "example.com/relay/internal/storage/backup"
+	_ "example.com/relay/internal/storage/segment"
 	_ "example.com/relay/internal/wallet"
-	_ "example.com/relay/internal/wallet/hooks/owed"
+	_ "example.com/relay/internal/wallet/webhooks/owed"
 )
 
 // A field is one that a structure's Code method lists.

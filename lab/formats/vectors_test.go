@@ -11,7 +11,7 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/relay/internal/ledger/book"
+	"example.com/relay/internal/ledger/native/book"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )

@@ -4,7 +4,7 @@ import (
 	"encoding/json"
 
 	"example.com/relay/client"
-	out "example.com/relay/internal/jsonout"
+	out "example.com/relay/internal/text/jsonout"
 	"example.com/relay/protocol"
 )
 

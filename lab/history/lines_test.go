@@ -3,7 +3,7 @@ package history
 import (
 	"testing"
 
-	"example.com/relay/internal/jsonout/jsontest"
+	"example.com/relay/internal/text/jsonout/jsontest"
 )
 
 func line[T any](v *T) []byte {

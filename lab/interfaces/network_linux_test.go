@@ -24,7 +24,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"example.com/relay/client"
-	"example.com/relay/lab/loopback"
+	"example.com/relay/lab/testkit/loopback"
 )
 
 var (

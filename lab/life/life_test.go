@@ -7,7 +7,7 @@ import (
 	"sync"
 	"testing"
 
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 )
 
 var (

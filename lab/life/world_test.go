@@ -17,7 +17,7 @@ import (
 
 	"example.com/relay/internal/local"
 	"example.com/relay/internal/node"
-	"example.com/relay/lab/loopback"
+	"example.com/relay/lab/testkit/loopback"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 )
 
 func TestAReleaseIsReproducibleAndRunsTheDemoElsewhere(t *testing.T) {

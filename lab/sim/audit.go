@@ -5,7 +5,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/ledger/archive"
+	"example.com/relay/internal/ledger/native/archive"
 	"example.com/relay/internal/ledger/replication"
 	"example.com/relay/internal/node"
 	"example.com/relay/lab/cheats"

@@ -8,7 +8,7 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/node"
 	"example.com/relay/lab/cheats"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/lab/workload"
 	"example.com/relay/protocol"
 )

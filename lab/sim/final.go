@@ -7,7 +7,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/ledgerclient"
+	"example.com/relay/internal/ledger/client/ledgerclient"
 	"example.com/relay/internal/node"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"

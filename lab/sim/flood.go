@@ -10,7 +10,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/ledger/book"
+	"example.com/relay/internal/ledger/native/book"
 	"example.com/relay/internal/node"
 	"example.com/relay/lab/workload"
 	"example.com/relay/protocol"

@@ -6,8 +6,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/files"
-	"example.com/relay/lab/memdisk"
+	"example.com/relay/internal/storage/files"
+	"example.com/relay/lab/testkit/memdisk"
 )
 
 // dataFolder returns the disk on which a wallet, a connector or a standby starts. No promise may rest on their files,

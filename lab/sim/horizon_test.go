@@ -4,7 +4,7 @@ import (
 	"io"
 	"testing"
 
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 )
 
 func TestSeedsBeyondTheHorizon(t *testing.T) {

@@ -8,9 +8,9 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/directory"
-	"example.com/relay/internal/ledger/raftlog"
 	"example.com/relay/internal/ledger/replication"
-	"example.com/relay/internal/ledger/roster"
+	"example.com/relay/internal/ledger/replication/raftlog"
+	"example.com/relay/internal/ledger/replication/roster"
 	"example.com/relay/internal/node"
 	"example.com/relay/protocol"
 )

@@ -10,11 +10,11 @@ import (
 	"example.com/relay/internal/connector"
 	"example.com/relay/internal/ledger"
 	"example.com/relay/internal/notary"
-	"example.com/relay/internal/segment"
+	"example.com/relay/internal/storage/segment"
 	"example.com/relay/internal/wallet"
 	"example.com/relay/lab/cheats"
-	"example.com/relay/lab/memdisk"
-	"example.com/relay/lab/memstore"
+	"example.com/relay/lab/testkit/memdisk"
+	"example.com/relay/lab/testkit/memstore"
 	"example.com/relay/protocol"
 )
 

@@ -7,10 +7,10 @@ import (
 
 	"example.com/relay/internal/flow"
 	"example.com/relay/internal/node"
-	"example.com/relay/internal/notary/archive"
-	"example.com/relay/internal/notary/statesync"
-	"example.com/relay/lab/memstore"
-	"example.com/relay/lab/slow"
+	"example.com/relay/internal/notary/committee/archive"
+	"example.com/relay/internal/notary/rejoin/statesync"
+	"example.com/relay/lab/testkit/memstore"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )

@@ -6,8 +6,8 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet"
-	"example.com/relay/internal/wallet/fees"
-	"example.com/relay/internal/wallet/payee"
+	"example.com/relay/internal/wallet/accounts/fees"
+	"example.com/relay/internal/wallet/accounts/payee"
 	"example.com/relay/internal/wallet/state"
 	"example.com/relay/protocol"
 )

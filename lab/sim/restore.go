@@ -13,10 +13,10 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/ledger"
-	"example.com/relay/internal/ledger/reconcile"
+	"example.com/relay/internal/ledger/native/restore"
 	"example.com/relay/internal/wallet"
-	"example.com/relay/internal/wallet/halt"
-	"example.com/relay/lab/memdisk"
+	"example.com/relay/internal/wallet/restore/halt"
+	"example.com/relay/lab/testkit/memdisk"
 	"example.com/relay/lab/workload"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -268,7 +268,7 @@ func (d *disaster) keepAway(away *machine, from, waive time.Duration) {
 		for _, id := range d.restored {
 			d.command(id, &protocol.GetBreaks{}, func(r *protocol.Reply) {
 				d.command(id, &protocol.Waive{Era: r.Body.(*protocol.Breaks).Era, Connector: away.Name}, nil)
-				d.command(id, &protocol.Waive{Era: r.Body.(*protocol.Breaks).Era, Connector: reconcile.UnknownKeys}, nil)
+				d.command(id, &protocol.Waive{Era: r.Body.(*protocol.Breaks).Era, Connector: restore.UnknownKeys}, nil)
 				d.counts["waivers"]++
 			})
 		}

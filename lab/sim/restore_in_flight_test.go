@@ -10,7 +10,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/lab/workload"
 	"example.com/relay/protocol"
 )

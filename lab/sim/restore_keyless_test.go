@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"example.com/relay/client"
-	"example.com/relay/internal/ledger/reconcile"
+	"example.com/relay/internal/ledger/native/restore"
 	"example.com/relay/internal/node"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/lab/workload"
 	"example.com/relay/protocol"
 )
@@ -90,10 +90,10 @@ func (d *disaster) staysShut(t *testing.T, o *order) {
 		t.Errorf("one key has paid its receiver %d", got)
 	}
 	shut := d.do("A", &protocol.GetBreaks{}).Body.(*protocol.Breaks)
-	if shut.Open || !slices.Equal(shut.Awaited, []string{reconcile.UnknownKeys}) {
+	if shut.Open || !slices.Equal(shut.Awaited, []string{restore.UnknownKeys}) {
 		t.Fatalf("the operator is told %+v", shut)
 	}
-	d.do("A", &protocol.Waive{Era: shut.Era, Connector: reconcile.UnknownKeys})
+	d.do("A", &protocol.Waive{Era: shut.Era, Connector: restore.UnknownKeys})
 	d.runUntil(d.now.Add(time.Second))
 	if b := d.do("A", &protocol.GetBreaks{}).Body.(*protocol.Breaks); !b.Open {
 		t.Errorf("after the waiver the operator is told %+v", b)
@@ -141,7 +141,7 @@ func TestAKeyWhoseOnlyHopIsFarAwayWithNoStubDoesNotPayAgain(t *testing.T) {
 func (d *disaster) waiveKeys(ledger string, wait time.Duration) {
 	d.at(wait, func() {
 		d.command(ledger, &protocol.GetBreaks{}, func(r *protocol.Reply) {
-			d.command(ledger, &protocol.Waive{Era: r.Body.(*protocol.Breaks).Era, Connector: reconcile.UnknownKeys}, nil)
+			d.command(ledger, &protocol.Waive{Era: r.Body.(*protocol.Breaks).Era, Connector: restore.UnknownKeys}, nil)
 		})
 	})
 }
@@ -258,7 +258,7 @@ func TestAKeyDoesNotPayAgainIfItsLastPayoutFollowsAFrozenHop(t *testing.T) {
 				d.lose(ledgers[last-1:last], 1200*ms, 1330*ms, time.Second)
 				d.runUntil(d.end.Add(2 * time.Minute))
 				got, shut := d.available(ledgers[last:], "1")-customerBalance, d.do("A", &protocol.GetBreaks{}).Body.(*protocol.Breaks)
-				if got != 100 || !slices.Equal(shut.Awaited, []string{reconcile.UnknownKeys}) {
+				if got != 100 || !slices.Equal(shut.Awaited, []string{restore.UnknownKeys}) {
 					t.Errorf("one key has paid its receiver %d, and A waits for %v", got, shut.Awaited)
 				}
 			})

@@ -8,9 +8,9 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/ledger/reconcile"
+	"example.com/relay/internal/ledger/native/restore"
 	"example.com/relay/internal/node"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/lab/workload"
 	"example.com/relay/protocol"
 )
@@ -271,7 +271,7 @@ func TestSettlingEveryBreakPaysNoneThatIsMadeUp(t *testing.T) {
 			t.Fatalf("the ledger lists %+v", listed)
 		}
 		d.fundSuspense("B", 5000)
-		if reconcile.Vouched(&listed[0], "B/wallet") {
+		if restore.Vouched(&listed[0], "B/wallet") {
 			d.do("B", &protocol.Settle{Break: listed[0].ID()})
 		}
 		if gained := d.available("B", "c1") - 100_000; gained != 0 {
@@ -295,11 +295,11 @@ func TestAKeyWhoseLostPaymentHasNoStubDoesNotPayAgain(t *testing.T) {
 						t.Errorf("one key has paid its receiver %d", got)
 					}
 					shut := d.do("A", &protocol.GetBreaks{}).Body.(*protocol.Breaks)
-					if shut.Open || !slices.Equal(shut.Awaited, []string{reconcile.UnknownKeys}) || len(shut.Breaks) != 1 {
+					if shut.Open || !slices.Equal(shut.Awaited, []string{restore.UnknownKeys}) || len(shut.Breaks) != 1 {
 						t.Fatalf("the operator is told %+v", shut)
 					}
 					if wayOut == "waive" {
-						d.do("A", &protocol.Waive{Era: shut.Era, Connector: reconcile.UnknownKeys})
+						d.do("A", &protocol.Waive{Era: shut.Era, Connector: restore.UnknownKeys})
 					} else {
 						d.do("A", &protocol.Settle{Break: shut.Breaks[0].ID(), Dismiss: true})
 					}

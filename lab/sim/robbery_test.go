@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/internal/ledger/book"
-	"example.com/relay/lab/slow"
+	"example.com/relay/internal/ledger/native/book"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )

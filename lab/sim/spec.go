@@ -8,7 +8,7 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/directory"
-	"example.com/relay/lab/firms"
+	"example.com/relay/lab/testkit/firms"
 	"example.com/relay/protocol"
 )
 

@@ -8,7 +8,7 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/connector"
 	"example.com/relay/internal/node"
-	"example.com/relay/internal/standby"
+	"example.com/relay/internal/node/standby"
 	"example.com/relay/internal/wallet"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"

@@ -5,7 +5,7 @@ import (
 	"runtime"
 	"testing"
 
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 )
 
 func TestSeedsWithStandbys(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/lab/bugs"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 

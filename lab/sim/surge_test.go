@@ -11,7 +11,7 @@ import (
 	"example.com/relay/internal/wallet"
 	"example.com/relay/internal/wallet/admission"
 	"example.com/relay/lab/bugs"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/lab/workload"
 	"example.com/relay/protocol"
 )

@@ -3,7 +3,7 @@ package sim
 import (
 	"slices"
 
-	"example.com/relay/internal/abridge"
+	"example.com/relay/internal/ledger/client/abridge"
 	"example.com/relay/internal/node"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"

@@ -1,8 +1,8 @@
 package sim
 
 import (
-	"example.com/relay/internal/ballot"
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/notary/ballot"
 	"example.com/relay/protocol"
 )
 

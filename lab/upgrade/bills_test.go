@@ -10,7 +10,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/local"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 )
 
 // 701b10d5 would have fetched each from the ledger when it was next named.

@@ -17,11 +17,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"example.com/relay/internal/files"
 	"example.com/relay/internal/local"
 	"example.com/relay/internal/migrate"
-	"example.com/relay/lab/memdisk"
-	"example.com/relay/lab/slow"
+	"example.com/relay/internal/storage/files"
+	"example.com/relay/lab/testkit/memdisk"
+	"example.com/relay/lab/testkit/slow"
 )
 
 // The power is cut before each write of a migration, which then runs again.

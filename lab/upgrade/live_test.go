@@ -19,7 +19,7 @@ import (
 	"example.com/relay/internal/admin"
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/local"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 )
 
 const lastRelease = "f2ee2c13"

@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"example.com/relay/internal/directory"
-	"example.com/relay/internal/ledger/roster"
-	"example.com/relay/internal/ledger/superblock"
+	"example.com/relay/internal/ledger/replication/roster"
+	"example.com/relay/internal/ledger/replication/superblock"
 	"example.com/relay/internal/local"
 	"example.com/relay/internal/migrate"
 )

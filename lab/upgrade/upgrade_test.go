@@ -19,9 +19,9 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/files"
 	"example.com/relay/internal/local"
-	"example.com/relay/lab/slow"
+	"example.com/relay/internal/storage/files"
+	"example.com/relay/lab/testkit/slow"
 )
 
 func TestAnUpgradeKeepsEverything(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 	"example.com/relay/client/banking"
 	"example.com/relay/examples/bank/books"
 	"example.com/relay/lab/banks"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 )
 
 func open(t *testing.T, url string, statements ...string) books.Postgres {

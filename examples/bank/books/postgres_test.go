@@ -8,7 +8,7 @@ import (
 	"example.com/relay/examples/bank/books"
 	"example.com/relay/internal/wallet/bank/conform"
 	"example.com/relay/lab/banks"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 )
 
 func TestTheReferenceCoreKeepsTheContract(t *testing.T) {

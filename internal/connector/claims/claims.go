@@ -7,7 +7,7 @@ import (
 	"log/slog"
 	"slices"
 
-	"example.com/relay/internal/ledgerclient"
+	"example.com/relay/internal/ledger/client/ledgerclient"
 	"example.com/relay/internal/node"
 	"example.com/relay/protocol"
 )

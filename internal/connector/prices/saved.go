@@ -12,8 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/files"
 	"example.com/relay/internal/node"
+	"example.com/relay/internal/storage/files"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )

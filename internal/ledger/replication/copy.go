@@ -6,8 +6,8 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"example.com/relay/internal/ledger/raftlog"
-	"example.com/relay/internal/ledger/store"
+	"example.com/relay/internal/ledger/native/store"
+	"example.com/relay/internal/ledger/replication/raftlog"
 )
 
 // A replica that is behind copies from one peer, outside raft and with no need

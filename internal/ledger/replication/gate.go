@@ -3,7 +3,7 @@ package replication
 import (
 	"log/slog"
 
-	"example.com/relay/internal/ledger/roster"
+	"example.com/relay/internal/ledger/replication/roster"
 )
 
 // Revision is that of the format which this replica may write. It is in the superblock before any checkpoint uses it.

@@ -11,11 +11,11 @@ import (
 
 	"go.etcd.io/raft/v3"
 
-	"example.com/relay/internal/ledger/era"
-	"example.com/relay/internal/ledger/raftlog"
-	"example.com/relay/internal/ledger/roster"
-	"example.com/relay/internal/ledger/store"
-	"example.com/relay/internal/ledger/superblock"
+	"example.com/relay/internal/ledger/native/era"
+	"example.com/relay/internal/ledger/native/store"
+	"example.com/relay/internal/ledger/replication/raftlog"
+	"example.com/relay/internal/ledger/replication/roster"
+	"example.com/relay/internal/ledger/replication/superblock"
 	"example.com/relay/internal/node"
 	"example.com/relay/protocol"
 )

@@ -5,7 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
-	"example.com/relay/internal/ledger/roster"
+	"example.com/relay/internal/ledger/replication/roster"
 )
 
 // A leader that is to stop, or to lose its vote, takes no more work and has a follower stand at once.

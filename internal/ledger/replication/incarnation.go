@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"example.com/relay/internal/ledger/roster"
+	"example.com/relay/internal/ledger/replication/roster"
 )
 
 // The restart rule takes it that a replica's earlier process has ended. It may only be frozen, and would thaw

@@ -1,8 +1,8 @@
 package replication
 
 import (
-	"example.com/relay/internal/ledger/raftlog"
-	"example.com/relay/internal/ledger/store"
+	"example.com/relay/internal/ledger/native/store"
+	"example.com/relay/internal/ledger/replication/raftlog"
 )
 
 const (

@@ -5,11 +5,11 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"example.com/relay/internal/ledger/raftlog"
-	"example.com/relay/internal/ledger/roster"
-	"example.com/relay/internal/ledger/settled"
-	"example.com/relay/internal/ledger/store"
-	"example.com/relay/internal/ledger/superblock"
+	"example.com/relay/internal/ledger/native/settled"
+	"example.com/relay/internal/ledger/native/store"
+	"example.com/relay/internal/ledger/replication/raftlog"
+	"example.com/relay/internal/ledger/replication/roster"
+	"example.com/relay/internal/ledger/replication/superblock"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )

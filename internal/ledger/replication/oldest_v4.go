@@ -3,7 +3,7 @@ package replication
 import (
 	"fmt"
 
-	"example.com/relay/internal/ledger/settled"
+	"example.com/relay/internal/ledger/native/settled"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )

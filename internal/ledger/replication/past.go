@@ -8,8 +8,8 @@ import (
 	"slices"
 	"strings"
 
-	"example.com/relay/internal/ledger/raftlog"
-	"example.com/relay/internal/ledger/roster"
+	"example.com/relay/internal/ledger/replication/raftlog"
+	"example.com/relay/internal/ledger/replication/roster"
 )
 
 // A survey's answers are enough only if they come from the ledger's present machines, with disks of one

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 
-	"example.com/relay/internal/ledger/roster"
+	"example.com/relay/internal/ledger/replication/roster"
 )
 
 // A replica that starts in another place than it last ran in may have left a process or a disk behind. That holds

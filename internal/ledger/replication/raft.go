@@ -11,9 +11,9 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
-	"example.com/relay/internal/counts"
-	"example.com/relay/internal/ledger/raftlog"
-	"example.com/relay/internal/ledger/roster"
+	"example.com/relay/internal/ledger/replication/raftlog"
+	"example.com/relay/internal/ledger/replication/roster"
+	"example.com/relay/internal/node/counts"
 )
 
 // storage shows raft the log as it is in memory. Raft takes that for durable, so

@@ -7,7 +7,7 @@ import (
 	"log/slog"
 	"slices"
 
-	"example.com/relay/internal/ledger/roster"
+	"example.com/relay/internal/ledger/replication/roster"
 	"example.com/relay/protocol"
 )
 

@@ -6,7 +6,7 @@ import (
 	"log/slog"
 	"math"
 
-	"example.com/relay/internal/ledger/raftlog"
+	"example.com/relay/internal/ledger/replication/raftlog"
 )
 
 // A log that was set aside with a corrupt store may go further than any that is left. Its tail may never have been

@@ -8,8 +8,8 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"example.com/relay/internal/ledger/raftlog"
-	"example.com/relay/internal/ledger/roster"
+	"example.com/relay/internal/ledger/replication/raftlog"
+	"example.com/relay/internal/ledger/replication/roster"
 )
 
 // A starting replica must hear from every peer that counts, so a leader demotes one that would not answer it.

@@ -12,12 +12,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/relay/internal/backup"
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/ledger"
-	"example.com/relay/internal/ledger/raftlog"
-	"example.com/relay/internal/ledger/store"
+	"example.com/relay/internal/ledger/native/store"
+	"example.com/relay/internal/ledger/replication/raftlog"
 	"example.com/relay/internal/migrate"
+	"example.com/relay/internal/storage/backup"
 	"example.com/relay/protocol"
 )
 

@@ -14,8 +14,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/relay/internal/counts"
-	"example.com/relay/internal/files"
+	"example.com/relay/internal/node/counts"
+	"example.com/relay/internal/storage/files"
 	"example.com/relay/protocol/wire"
 )
 

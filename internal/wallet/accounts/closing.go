@@ -6,9 +6,9 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet"
+	"example.com/relay/internal/wallet/accounts/holders"
 	"example.com/relay/internal/wallet/customer"
-	"example.com/relay/internal/wallet/halt"
-	"example.com/relay/internal/wallet/holders"
+	"example.com/relay/internal/wallet/restore/halt"
 	"example.com/relay/internal/wallet/state"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"

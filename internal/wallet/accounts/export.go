@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"example.com/relay/client"
-	"example.com/relay/internal/sheet"
+	"example.com/relay/internal/text/sheet"
 	"example.com/relay/internal/wallet"
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/protocol"

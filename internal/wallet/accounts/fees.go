@@ -8,8 +8,8 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet"
+	"example.com/relay/internal/wallet/accounts/fees"
 	"example.com/relay/internal/wallet/customer"
-	"example.com/relay/internal/wallet/fees"
 	"example.com/relay/protocol"
 )
 

@@ -6,7 +6,7 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet"
 	"example.com/relay/internal/wallet/customer"
-	"example.com/relay/internal/wallet/halt"
+	"example.com/relay/internal/wallet/restore/halt"
 	"example.com/relay/protocol"
 )
 

@@ -7,7 +7,7 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/node"
 	"example.com/relay/lab/bugs"
-	"example.com/relay/lab/pocket"
+	"example.com/relay/lab/testkit/pocket"
 	"example.com/relay/protocol"
 )
 

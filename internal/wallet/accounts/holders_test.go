@@ -12,9 +12,9 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/ledger/reconcile"
-	"example.com/relay/lab/pocket"
-	"example.com/relay/lab/slow"
+	"example.com/relay/internal/ledger/native/restore"
+	"example.com/relay/lab/testkit/pocket"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
@@ -385,7 +385,7 @@ func TestAClosingDuringTheHaltListsOnceWhatASettledBreakHasPaid(t *testing.T) {
 			f.Restore("A/0", backup)
 			f.Start("A/0")
 			breaks := func() *protocol.Breaks { return f.Operate("A", new(protocol.GetBreaks)).Body.(*protocol.Breaks) }
-			for _, name := range []string{"AB", reconcile.UnknownKeys} {
+			for _, name := range []string{"AB", restore.UnknownKeys} {
 				f.Operate("A", &protocol.Waive{Era: breaks().Era, Connector: name})
 			}
 			f.Eventually("the break", func() bool { return len(breaks().Breaks) == 1 })

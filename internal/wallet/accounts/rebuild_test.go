@@ -8,10 +8,10 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet"
-	"example.com/relay/internal/wallet/choices"
-	"example.com/relay/internal/wallet/holders"
+	"example.com/relay/internal/wallet/accounts/choices"
+	"example.com/relay/internal/wallet/accounts/holders"
 	"example.com/relay/internal/wallet/state"
-	"example.com/relay/lab/pocket"
+	"example.com/relay/lab/testkit/pocket"
 	"example.com/relay/protocol"
 )
 

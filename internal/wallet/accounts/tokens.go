@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"example.com/relay/client"
-	"example.com/relay/internal/shortage"
+	"example.com/relay/internal/node/shortage"
 	"example.com/relay/internal/wallet"
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/state"

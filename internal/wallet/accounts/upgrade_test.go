@@ -9,7 +9,7 @@ import (
 	"example.com/relay/internal/wallet"
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/state"
-	"example.com/relay/lab/pocket"
+	"example.com/relay/lab/testkit/pocket"
 	"example.com/relay/protocol"
 )
 

@@ -5,8 +5,8 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet"
+	"example.com/relay/internal/wallet/accounts/holders"
 	"example.com/relay/internal/wallet/customer"
-	"example.com/relay/internal/wallet/holders"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )

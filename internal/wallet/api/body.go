@@ -15,7 +15,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/jsontext"
+	"example.com/relay/internal/text/jsontext"
 	"example.com/relay/internal/wallet"
 	"example.com/relay/protocol"
 )

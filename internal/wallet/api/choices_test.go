@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"example.com/relay/client"
-	"example.com/relay/internal/files"
 	"example.com/relay/internal/local"
 	"example.com/relay/internal/node"
-	"example.com/relay/lab/memdisk"
-	"example.com/relay/lab/pocket"
+	"example.com/relay/internal/storage/files"
+	"example.com/relay/lab/testkit/memdisk"
+	"example.com/relay/lab/testkit/pocket"
 	"example.com/relay/protocol"
 )
 

@@ -2,7 +2,7 @@ package api
 
 import (
 	"example.com/relay/client"
-	out "example.com/relay/internal/jsonout"
+	out "example.com/relay/internal/text/jsonout"
 )
 
 // appendEvent writes an event as encoding/json would.

@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"example.com/relay/client"
-	"example.com/relay/internal/jsonout/jsontest"
+	"example.com/relay/internal/text/jsonout/jsontest"
 )
 
 func TestAnEventIsAsEncodingJSONWritesIt(t *testing.T) {

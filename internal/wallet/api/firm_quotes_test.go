@@ -12,8 +12,8 @@ import (
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet"
 	"example.com/relay/internal/wallet/notes"
-	"example.com/relay/lab/memdisk"
-	"example.com/relay/lab/pocket"
+	"example.com/relay/lab/testkit/memdisk"
+	"example.com/relay/lab/testkit/pocket"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )

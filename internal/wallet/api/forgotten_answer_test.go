@@ -6,7 +6,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/local"
-	"example.com/relay/lab/pocket"
+	"example.com/relay/lab/testkit/pocket"
 )
 
 // No other node has heard of the order, so the restore destroys the only record of its refusal.

@@ -6,7 +6,7 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/local"
 	"example.com/relay/lab/bugs"
-	"example.com/relay/lab/pocket"
+	"example.com/relay/lab/testkit/pocket"
 )
 
 // The account is opened as the connector's guide says: the connector owns it, and the wallet does not watch it.

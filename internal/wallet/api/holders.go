@@ -6,7 +6,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet"
-	"example.com/relay/internal/wallet/holders"
+	"example.com/relay/internal/wallet/accounts/holders"
 	"example.com/relay/protocol"
 )
 

@@ -13,7 +13,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/local"
-	"example.com/relay/lab/pocket"
+	"example.com/relay/lab/testkit/pocket"
 )
 
 // The customer closes only its own half of each connection, so it can still count what the wallet does for it.

@@ -7,7 +7,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/local"
-	"example.com/relay/lab/pocket"
+	"example.com/relay/lab/testkit/pocket"
 )
 
 // A Go program makes its keys from bytes, here two row numbers. The wallet may refuse them, but must not confuse them.

@@ -6,7 +6,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/local"
-	"example.com/relay/lab/pocket"
+	"example.com/relay/lab/testkit/pocket"
 )
 
 // A wallet cannot tell this from a pause in which its standby took over, and refused the order.

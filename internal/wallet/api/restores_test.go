@@ -6,8 +6,8 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/local"
-	"example.com/relay/lab/memdisk"
-	"example.com/relay/lab/pocket"
+	"example.com/relay/lab/testkit/memdisk"
+	"example.com/relay/lab/testkit/pocket"
 )
 
 // restore puts a backup of A's ledger in place. The wallet is stopped in good order, as the guide says, and so keeps all that it wrote.

@@ -6,9 +6,9 @@ import (
 	"example.com/relay/internal/local"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet"
-	"example.com/relay/internal/wallet/hooks/owed"
 	"example.com/relay/internal/wallet/state"
-	"example.com/relay/lab/pocket"
+	"example.com/relay/internal/wallet/webhooks/owed"
+	"example.com/relay/lab/testkit/pocket"
 )
 
 func TestWebhooksGoOnThoughAThiefWroteOffWhatWasToCome(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/client/banking"
 	"example.com/relay/internal/node"
-	"example.com/relay/internal/shortage"
+	"example.com/relay/internal/node/shortage"
 	"example.com/relay/internal/wallet/accounts"
 	"example.com/relay/internal/wallet/state"
 	"example.com/relay/protocol"

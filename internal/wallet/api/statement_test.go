@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/local"
-	"example.com/relay/lab/pocket"
+	"example.com/relay/lab/testkit/pocket"
 )
 
 // Without a length or chunks, a connection that ends early looks like the end of the body.

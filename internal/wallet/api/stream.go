@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"example.com/relay/client"
-	"example.com/relay/internal/jsonout"
 	"example.com/relay/internal/node"
+	"example.com/relay/internal/text/jsonout"
 	"example.com/relay/internal/wallet"
 )
 

@@ -7,9 +7,9 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet"
 	"example.com/relay/internal/wallet/accounts"
-	"example.com/relay/internal/wallet/choices"
-	"example.com/relay/internal/wallet/halt"
-	"example.com/relay/internal/wallet/payee"
+	"example.com/relay/internal/wallet/accounts/choices"
+	"example.com/relay/internal/wallet/accounts/payee"
+	"example.com/relay/internal/wallet/restore/halt"
 	"example.com/relay/internal/wallet/state"
 	"example.com/relay/protocol"
 )

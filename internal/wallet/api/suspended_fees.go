@@ -7,7 +7,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet/accounts"
-	"example.com/relay/internal/wallet/fees"
+	"example.com/relay/internal/wallet/accounts/fees"
 	"example.com/relay/internal/wallet/state"
 )
 

@@ -10,8 +10,8 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/local"
 	"example.com/relay/internal/node"
-	"example.com/relay/lab/pocket"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/pocket"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 

@@ -6,7 +6,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/local"
-	"example.com/relay/lab/pocket"
+	"example.com/relay/lab/testkit/pocket"
 )
 
 func TestEachStreamIsToldOfAnOfferOnceWithATicketOrWithout(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/local"
-	"example.com/relay/lab/pocket"
+	"example.com/relay/lab/testkit/pocket"
 )
 
 // A key belongs to the order that was paid under it, though another order with that key is in the wallet's hands.

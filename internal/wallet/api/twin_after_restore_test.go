@@ -5,7 +5,7 @@ import (
 
 	"example.com/relay/internal/local"
 	"example.com/relay/lab/bugs"
-	"example.com/relay/lab/pocket"
+	"example.com/relay/lab/testkit/pocket"
 )
 
 // The twin would serve under the provider's token that it started with, which its successor may have replaced.

@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"example.com/relay/client"
-	"example.com/relay/internal/ledgerclient"
+	"example.com/relay/internal/ledger/client/ledgerclient"
 	"example.com/relay/internal/local"
 	"example.com/relay/internal/node"
-	"example.com/relay/lab/pocket"
+	"example.com/relay/lab/testkit/pocket"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )

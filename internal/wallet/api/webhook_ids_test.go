@@ -11,10 +11,10 @@ import (
 	"example.com/relay/internal/local"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet"
-	"example.com/relay/internal/wallet/hooks/owed"
 	"example.com/relay/internal/wallet/state"
-	"example.com/relay/lab/pocket"
-	"example.com/relay/lab/slow"
+	"example.com/relay/internal/wallet/webhooks/owed"
+	"example.com/relay/lab/testkit/pocket"
+	"example.com/relay/lab/testkit/slow"
 )
 
 func TestAPaymentThatIsPutBackKeepsItsWebhookID(t *testing.T) {

@@ -10,11 +10,11 @@ import (
 	"testing"
 
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/files"
 	"example.com/relay/internal/local"
 	"example.com/relay/internal/node"
-	"example.com/relay/lab/pocket"
-	"example.com/relay/lab/slow"
+	"example.com/relay/internal/storage/files"
+	"example.com/relay/lab/testkit/pocket"
+	"example.com/relay/lab/testkit/slow"
 )
 
 // post has A's wallet refuse some payments, and returns their webhooks' IDs.

@@ -5,19 +5,19 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/node"
+	"example.com/relay/internal/node/webhook"
 	"example.com/relay/internal/wallet"
-	"example.com/relay/internal/wallet/hooks"
-	"example.com/relay/internal/webhook"
+	"example.com/relay/internal/wallet/webhooks"
 	"example.com/relay/protocol"
 )
 
 // openHooks returns nil if the configuration asks for no webhook. It must be called before the wallet's first step.
-func openHooks(c *config.Node, world node.World, w *wallet.Wallet, from core) (*hooks.Poster, error) {
+func openHooks(c *config.Node, world node.World, w *wallet.Wallet, from core) (*webhooks.Poster, error) {
 	endpoint, err := webhook.Open(c, world)
 	if endpoint == nil {
 		return nil, err
 	}
-	poster := hooks.New(endpoint, c.Self().Ledger, w.Rows(), from.outcomes)
+	poster := webhooks.New(endpoint, c.Self().Ledger, w.Rows(), from.outcomes)
 	w.Webhooks = poster.Status
 	return poster, nil
 }

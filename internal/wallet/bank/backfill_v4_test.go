@@ -6,8 +6,8 @@ import (
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet"
 	"example.com/relay/internal/wallet/state"
-	"example.com/relay/lab/pocket"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/pocket"
+	"example.com/relay/lab/testkit/slow"
 )
 
 func TestALostOrderFromBeforeAnUpgradeIsNotCreditedAgain(t *testing.T) {

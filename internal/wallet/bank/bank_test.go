@@ -21,8 +21,8 @@ import (
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet/api"
 	"example.com/relay/lab/banks"
-	"example.com/relay/lab/pocket"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/pocket"
+	"example.com/relay/lab/testkit/slow"
 )
 
 // A core fails the requests that begin with one verb, after it has carried them out if they are reserves.

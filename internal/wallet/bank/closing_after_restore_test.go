@@ -11,8 +11,8 @@ import (
 	"example.com/relay/client/banking"
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/wallet"
-	"example.com/relay/lab/pocket"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/pocket"
+	"example.com/relay/lab/testkit/slow"
 )
 
 var closePooled = client.AccountChange{Action: client.Close, Accounts: []string{"A:2541"}}

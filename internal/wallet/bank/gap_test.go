@@ -6,8 +6,8 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/client/banking"
-	"example.com/relay/lab/pocket"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/pocket"
+	"example.com/relay/lab/testkit/slow"
 )
 
 func TestCommitsGoOnPastAVolumeThatIsAway(t *testing.T) {

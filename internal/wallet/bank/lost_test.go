@@ -7,12 +7,12 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/client/banking"
+	"example.com/relay/internal/cli/payroll"
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/payroll"
 	"example.com/relay/internal/wallet"
-	"example.com/relay/lab/memdisk"
-	"example.com/relay/lab/pocket"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/memdisk"
+	"example.com/relay/lab/testkit/pocket"
+	"example.com/relay/lab/testkit/slow"
 )
 
 // wages runs a payroll of one row.

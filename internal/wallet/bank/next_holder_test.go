@@ -10,7 +10,7 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/client/banking"
 	"example.com/relay/internal/wallet"
-	"example.com/relay/lab/pocket"
+	"example.com/relay/lab/testkit/pocket"
 )
 
 // An emptiedCore has no accounts while gone is set.

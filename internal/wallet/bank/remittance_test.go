@@ -14,8 +14,8 @@ import (
 	"example.com/relay/examples/bank/books"
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/wallet"
-	"example.com/relay/lab/pocket"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/pocket"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 

@@ -6,12 +6,12 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/examples/bank/books"
+	"example.com/relay/internal/cli/payroll"
 	"example.com/relay/internal/node"
-	"example.com/relay/internal/payroll"
 	"example.com/relay/internal/wallet"
-	"example.com/relay/lab/memdisk"
-	"example.com/relay/lab/pocket"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/memdisk"
+	"example.com/relay/lab/testkit/pocket"
+	"example.com/relay/lab/testkit/slow"
 )
 
 // restore loses the wallet's disk too. It returns the new wallet's view of its bank.

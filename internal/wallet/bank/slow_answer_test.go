@@ -14,7 +14,7 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/client/banking"
 	"example.com/relay/lab/bugs"
-	"example.com/relay/lab/pocket"
+	"example.com/relay/lab/testkit/pocket"
 )
 
 // A ponderous core never makes up its mind about a payment with one memo.

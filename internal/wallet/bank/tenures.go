@@ -4,8 +4,8 @@ import (
 	"context"
 
 	"example.com/relay/client/banking"
+	"example.com/relay/internal/wallet/accounts/holders"
 	"example.com/relay/internal/wallet/customer"
-	"example.com/relay/internal/wallet/holders"
 	"example.com/relay/protocol"
 )
 

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/delay"
+	"example.com/relay/internal/link/delay"
 	"example.com/relay/protocol"
 )
 

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/relay/internal/wallet/route"
+	"example.com/relay/internal/wallet/market/route"
 	"example.com/relay/protocol"
 )
 

@@ -10,7 +10,7 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/flow"
 	"example.com/relay/internal/wallet/customer"
-	"example.com/relay/internal/wallet/route"
+	"example.com/relay/internal/wallet/market/route"
 	"example.com/relay/protocol"
 )
 

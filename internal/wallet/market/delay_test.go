@@ -11,9 +11,9 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet/market"
-	"example.com/relay/internal/wallet/route"
+	"example.com/relay/internal/wallet/market/route"
 	"example.com/relay/internal/wallet/wallettest"
-	"example.com/relay/lab/firms"
+	"example.com/relay/lab/testkit/firms"
 	"example.com/relay/protocol"
 )
 

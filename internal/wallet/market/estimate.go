@@ -3,7 +3,7 @@ package market
 import (
 	"time"
 
-	"example.com/relay/internal/wallet/route"
+	"example.com/relay/internal/wallet/market/route"
 	"example.com/relay/protocol"
 )
 

@@ -8,7 +8,7 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/flow"
-	"example.com/relay/internal/wallet/hearsay"
+	"example.com/relay/internal/wallet/market/gossip"
 	"example.com/relay/protocol"
 )
 
@@ -43,7 +43,7 @@ type hearing struct {
 
 // allow gives each wallet twice what an honest one can pass on.
 func (h *hearing) allow(firms int) {
-	h.checks.PerSecond, h.checks.Burst = listingRate+2*firms/int(hearsay.Gap/time.Second), listingBurst+2*firms*hearsay.Burst
+	h.checks.PerSecond, h.checks.Burst = listingRate+2*firms/int(gossip.Gap/time.Second), listingBurst+2*firms*gossip.Burst
 }
 
 // awaited reports whether a connector's prices may be yet to come.

@@ -10,11 +10,11 @@ import (
 	"time"
 
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/counts"
-	"example.com/relay/internal/delay"
+	"example.com/relay/internal/link/delay"
 	"example.com/relay/internal/node"
-	"example.com/relay/internal/wallet/hearsay"
-	"example.com/relay/internal/wallet/route"
+	"example.com/relay/internal/node/counts"
+	"example.com/relay/internal/wallet/market/gossip"
+	"example.com/relay/internal/wallet/market/route"
 	"example.com/relay/protocol"
 )
 
@@ -36,7 +36,7 @@ type Market struct {
 	listings listings
 	hearing  hearing
 	canvass  canvass
-	spreader *hearsay.Spreader
+	spreader *gossip.Spreader
 	meter    *delay.Meter
 	atlas    atlas
 	timings  timings
@@ -55,7 +55,7 @@ func New(c *config.Node, out *node.Outbox, now protocol.Instant) *Market {
 	m.endings = map[string][]protocol.CommitteeID{}
 	m.charters, m.records = protocol.Chartered{}, map[protocol.CommitteeID]*protocol.Charter{}
 	m.meter = delay.NewMeter(c.Key.Secret("echoes", &now), out)
-	m.spreader, m.hearing.checked, m.hearing.random = hearsay.New(out), now, rand.New(rand.NewChaCha8(c.Key.Secret("visits", &now)))
+	m.spreader, m.hearing.checked, m.hearing.random = gossip.New(out), now, rand.New(rand.NewChaCha8(c.Key.Secret("visits", &now)))
 	m.founding = map[string]*founding{}
 	m.timings.parties, m.demands.Size = map[party]*timing{}, 64
 	m.list(c.Trust.Keys())

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/wallet/route"
+	"example.com/relay/internal/wallet/market/route"
 	"example.com/relay/protocol"
 )
 

@@ -5,7 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
-	"example.com/relay/internal/wallet/route"
+	"example.com/relay/internal/wallet/market/route"
 	"example.com/relay/protocol"
 )
 

@@ -3,7 +3,7 @@ package notes
 import (
 	"unique"
 
-	"example.com/relay/internal/wallet/fees"
+	"example.com/relay/internal/wallet/accounts/fees"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )

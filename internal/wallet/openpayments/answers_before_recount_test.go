@@ -4,8 +4,8 @@ import (
 	"net/url"
 	"testing"
 
-	"example.com/relay/lab/pocket"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/pocket"
+	"example.com/relay/lab/testkit/slow"
 )
 
 // A wallet that is back with an old disk may say "try again". It may not take back what it has said.

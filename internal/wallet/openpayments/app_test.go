@@ -18,7 +18,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/local"
-	"example.com/relay/lab/pocket"
+	"example.com/relay/lab/testkit/pocket"
 )
 
 // This file is an Open Payments client that shares no code with the server. The

@@ -15,8 +15,8 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/local"
 	"example.com/relay/lab/banks"
-	"example.com/relay/lab/pocket"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/pocket"
+	"example.com/relay/lab/testkit/slow"
 )
 
 // patiently repeats a request for as long as it is told to.

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 )
 
 // A bill is made. The wallet's clock is then ahead for twelve seconds, and is put right. No node stops, and no disk is lost.

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 )
 
 // Three strangers at A, with no account and no key, each within its 500 calls a second, say that their keys are at B.

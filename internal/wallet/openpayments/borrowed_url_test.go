@@ -11,8 +11,8 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/directory"
 	"example.com/relay/internal/local"
-	"example.com/relay/lab/pocket"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/pocket"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 

@@ -6,8 +6,8 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/node"
-	"example.com/relay/lab/memdisk"
-	"example.com/relay/lab/pocket"
+	"example.com/relay/lab/testkit/memdisk"
+	"example.com/relay/lab/testkit/pocket"
 	"example.com/relay/protocol"
 )
 

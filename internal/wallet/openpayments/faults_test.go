@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"example.com/relay/client"
-	"example.com/relay/lab/pocket"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/pocket"
+	"example.com/relay/lab/testkit/slow"
 )
 
 // Clients offer three times what the grant allows, and twice what each bill

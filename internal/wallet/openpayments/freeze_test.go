@@ -4,8 +4,8 @@ import (
 	"testing"
 
 	"example.com/relay/client"
-	"example.com/relay/lab/pocket"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/pocket"
+	"example.com/relay/lab/testkit/slow"
 )
 
 func TestNoGrantSpendsFromAFrozenAccountEvenAfterARestore(t *testing.T) {

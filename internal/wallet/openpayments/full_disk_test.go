@@ -14,7 +14,7 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet/api"
-	"example.com/relay/lab/memdisk"
+	"example.com/relay/lab/testkit/memdisk"
 )
 
 // run starts a wallet beside those of the network, and returns how to stop it. It may be deposed.

@@ -5,8 +5,8 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/relay/lab/memdisk"
-	"example.com/relay/lab/pocket"
+	"example.com/relay/lab/testkit/memdisk"
+	"example.com/relay/lab/testkit/pocket"
 )
 
 // The provider changes its token, which is the remedy for a leak. What was allowed with the old one must end with it.

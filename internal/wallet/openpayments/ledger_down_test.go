@@ -5,7 +5,7 @@ import (
 	"sync"
 	"testing"
 
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 )
 
 func TestATokenWithoutConsentEndsThoughTheLedgerIsDown(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"example.com/relay/internal/config"
-	"example.com/relay/lab/pocket"
+	"example.com/relay/lab/testkit/pocket"
 )
 
 // newNamedApp has a ledger A whose only customer is ada, who has no history.

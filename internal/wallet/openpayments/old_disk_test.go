@@ -11,9 +11,9 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet/customer"
-	"example.com/relay/lab/memdisk"
-	"example.com/relay/lab/pocket"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/memdisk"
+	"example.com/relay/lab/testkit/pocket"
+	"example.com/relay/lab/testkit/slow"
 )
 
 func (c app) restartWith(wallet string, disk *memdisk.Disk) {

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"example.com/relay/client"
-	"example.com/relay/lab/pocket"
+	"example.com/relay/lab/testkit/pocket"
 )
 
 const insufficient = "error.code=insufficient_grant"

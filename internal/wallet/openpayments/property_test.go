@@ -16,9 +16,9 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/node"
-	"example.com/relay/lab/loopback"
-	"example.com/relay/lab/memdisk"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/loopback"
+	"example.com/relay/lab/testkit/memdisk"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 

@@ -7,8 +7,8 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/lab/bugs"
-	"example.com/relay/lab/memdisk"
-	"example.com/relay/lab/pocket"
+	"example.com/relay/lab/testkit/memdisk"
+	"example.com/relay/lab/testkit/pocket"
 )
 
 // restore puts a ledger's backup in place, in a new era, and lets change do what it likes with the stopped wallet.

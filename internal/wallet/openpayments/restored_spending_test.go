@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"example.com/relay/client"
-	"example.com/relay/lab/pocket"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/pocket"
+	"example.com/relay/lab/testkit/slow"
 )
 
 func TestAQuoteIsPaidOnceThoughItsGrantWasRevokedBeforeARestore(t *testing.T) {

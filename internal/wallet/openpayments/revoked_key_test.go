@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"example.com/relay/internal/node"
-	"example.com/relay/lab/pocket"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/pocket"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 

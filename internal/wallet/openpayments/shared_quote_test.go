@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/node"
-	"example.com/relay/lab/pocket"
+	"example.com/relay/lab/testkit/pocket"
 	"example.com/relay/protocol"
 )
 

@@ -18,7 +18,7 @@ import (
 
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet/api"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 )
 
 // One stranger, with no account and one address, asks for grants that need no consent. The wallet's disk takes 10 ms to sync.

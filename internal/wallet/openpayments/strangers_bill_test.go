@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"example.com/relay/client"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 )
 
 // B:2 has chosen to be asked, and has allowed no application anything. Another customer makes a bill in its name.

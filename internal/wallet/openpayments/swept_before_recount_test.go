@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/lab/pocket"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/pocket"
+	"example.com/relay/lab/testkit/slow"
 )
 
 // A bill is made, the disk is copied, and the bill is paid. Some time later the wallet goes back to that copy.

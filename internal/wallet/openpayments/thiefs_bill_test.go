@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/lab/pocket"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/pocket"
+	"example.com/relay/lab/testkit/slow"
 )
 
 // A key at an account's own wallet address makes bills that are paid unasked. That must end with the token that published it.

@@ -6,7 +6,7 @@ import (
 	"strconv"
 
 	"example.com/relay/internal/flow"
-	"example.com/relay/internal/jsonout"
+	"example.com/relay/internal/text/jsonout"
 	"example.com/relay/protocol"
 )
 

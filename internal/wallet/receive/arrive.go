@@ -5,11 +5,11 @@ import (
 	"time"
 
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/ledgerclient"
+	"example.com/relay/internal/ledger/client/ledgerclient"
+	"example.com/relay/internal/node/warm"
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/market"
 	"example.com/relay/internal/wallet/receive/letter"
-	"example.com/relay/internal/warm"
 	"example.com/relay/protocol"
 )
 

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/relay/internal/wallet/choices"
+	"example.com/relay/internal/wallet/accounts/choices"
 	"example.com/relay/internal/wallet/state"
 	"example.com/relay/protocol"
 )

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"example.com/relay/client"
-	"example.com/relay/internal/space"
+	"example.com/relay/internal/storage/space"
 	"example.com/relay/internal/wallet/state"
 	"example.com/relay/internal/wallet/state/statetest"
 	"example.com/relay/internal/wallet/wallettest"

@@ -3,7 +3,7 @@ package receive
 import (
 	"testing"
 
-	"example.com/relay/internal/wallet/payee"
+	"example.com/relay/internal/wallet/accounts/payee"
 	"example.com/relay/internal/wallet/state"
 	"example.com/relay/protocol"
 )

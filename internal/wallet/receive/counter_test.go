@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"example.com/relay/internal/wallet/choices"
+	"example.com/relay/internal/wallet/accounts/choices"
 	"example.com/relay/internal/wallet/state"
 	"example.com/relay/internal/wallet/state/statetest"
 	"example.com/relay/internal/wallet/wallettest"

@@ -6,7 +6,7 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/wallet/wallettest"
-	"example.com/relay/lab/firms"
+	"example.com/relay/lab/testkit/firms"
 	"example.com/relay/protocol"
 )
 

@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/wallet/accounts/holders"
+	"example.com/relay/internal/wallet/accounts/payee"
 	"example.com/relay/internal/wallet/customer"
-	"example.com/relay/internal/wallet/holders"
-	"example.com/relay/internal/wallet/payee"
 	"example.com/relay/protocol"
 )
 

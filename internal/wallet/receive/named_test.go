@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"example.com/relay/client"
-	"example.com/relay/internal/wallet/holders"
-	"example.com/relay/internal/wallet/payee"
+	"example.com/relay/internal/wallet/accounts/holders"
+	"example.com/relay/internal/wallet/accounts/payee"
 	"example.com/relay/internal/wallet/state"
 	"example.com/relay/internal/wallet/wallettest"
 	"example.com/relay/lab/bugs"

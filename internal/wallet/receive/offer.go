@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 
 	"example.com/relay/client"
-	"example.com/relay/internal/ledgerclient"
+	"example.com/relay/internal/ledger/client/ledgerclient"
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/receive/answers"
 	"example.com/relay/internal/wallet/receive/letter"

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"cmp"
 
-	"example.com/relay/internal/ledgerclient"
+	"example.com/relay/internal/ledger/client/ledgerclient"
 	"example.com/relay/internal/wallet/receive/letter"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"

@@ -11,7 +11,7 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/wallettest"
-	"example.com/relay/lab/firms"
+	"example.com/relay/lab/testkit/firms"
 	"example.com/relay/protocol"
 )
 

@@ -4,8 +4,8 @@ import (
 	"testing"
 
 	"example.com/relay/client"
-	"example.com/relay/internal/wallet/holders"
-	"example.com/relay/internal/wallet/payee"
+	"example.com/relay/internal/wallet/accounts/holders"
+	"example.com/relay/internal/wallet/accounts/payee"
 	"example.com/relay/internal/wallet/state"
 	"example.com/relay/protocol"
 )

@@ -8,7 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/flow"
-	"example.com/relay/internal/wallet/jotter"
+	"example.com/relay/internal/storage/localcopy"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -40,7 +40,7 @@ func (s *signature) Code(c *wire.Coder) {
 }
 
 type signatures struct {
-	file   jotter.Jotter
+	file   localcopy.Jotter
 	unread [][]byte // Its records that we have yet to recall.
 	saving signature
 	buf    []byte

@@ -1,7 +1,7 @@
 package receive
 
 import (
-	"example.com/relay/internal/ledgerclient"
+	"example.com/relay/internal/ledger/client/ledgerclient"
 	"example.com/relay/protocol"
 )
 

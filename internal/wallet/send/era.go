@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"example.com/relay/internal/wallet/customer"
-	"example.com/relay/internal/wallet/halt"
+	"example.com/relay/internal/wallet/restore/halt"
 	"example.com/relay/protocol"
 )
 

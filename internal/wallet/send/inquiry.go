@@ -4,11 +4,11 @@ import (
 	"time"
 
 	"example.com/relay/client"
-	"example.com/relay/internal/ledgerclient"
+	"example.com/relay/internal/ledger/client/ledgerclient"
 	"example.com/relay/internal/node"
+	"example.com/relay/internal/wallet/accounts/payee"
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/market"
-	"example.com/relay/internal/wallet/payee"
 	"example.com/relay/protocol"
 )
 

@@ -3,7 +3,7 @@ package send
 import (
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet/customer"
-	"example.com/relay/internal/wallet/halt"
+	"example.com/relay/internal/wallet/restore/halt"
 	"example.com/relay/protocol"
 )
 

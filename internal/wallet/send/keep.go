@@ -5,7 +5,7 @@ import (
 	"log/slog"
 	"time"
 
-	"example.com/relay/internal/ledgerclient"
+	"example.com/relay/internal/ledger/client/ledgerclient"
 	"example.com/relay/internal/wallet/admission"
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/notes"

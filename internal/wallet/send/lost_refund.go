@@ -3,7 +3,7 @@ package send
 import (
 	"errors"
 
-	"example.com/relay/internal/ledgerclient"
+	"example.com/relay/internal/ledger/client/ledgerclient"
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/state"
 	"example.com/relay/protocol"

@@ -3,11 +3,11 @@ package send
 import (
 	"example.com/relay/client"
 	"example.com/relay/client/banking"
+	"example.com/relay/internal/wallet/accounts/fees"
+	"example.com/relay/internal/wallet/accounts/payee"
 	"example.com/relay/internal/wallet/customer"
-	"example.com/relay/internal/wallet/fees"
 	"example.com/relay/internal/wallet/market"
 	"example.com/relay/internal/wallet/notes"
-	"example.com/relay/internal/wallet/payee"
 	"example.com/relay/protocol"
 )
 

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/wallet/accounts/holders"
 	"example.com/relay/internal/wallet/customer"
-	"example.com/relay/internal/wallet/holders"
 	"example.com/relay/internal/wallet/market"
 	"example.com/relay/protocol"
 )

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"log/slog"
 
-	"example.com/relay/internal/ledgerclient"
+	"example.com/relay/internal/ledger/client/ledgerclient"
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/market"
 	"example.com/relay/internal/wallet/send/blame"

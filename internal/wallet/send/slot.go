@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"example.com/relay/client"
-	"example.com/relay/internal/ledgerclient"
+	"example.com/relay/internal/ledger/client/ledgerclient"
 	"example.com/relay/internal/wallet/admission"
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/market"

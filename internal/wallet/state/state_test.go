@@ -13,7 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"example.com/relay/internal/space"
+	"example.com/relay/internal/storage/space"
 	"example.com/relay/internal/wallet/state"
 	"example.com/relay/internal/wallet/state/statetest"
 	"example.com/relay/protocol"

@@ -18,11 +18,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"example.com/relay/internal/ledger/raftlog"
-	ledgerstore "example.com/relay/internal/ledger/store"
+	ledgerstore "example.com/relay/internal/ledger/native/store"
+	"example.com/relay/internal/ledger/replication/raftlog"
 	notarystore "example.com/relay/internal/notary/store"
-	"example.com/relay/internal/segment"
-	"example.com/relay/lab/slow"
+	"example.com/relay/internal/storage/segment"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 

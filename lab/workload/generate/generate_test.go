@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"example.com/relay/lab/faults"
-	"example.com/relay/lab/slow"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/lab/workload"
 	"example.com/relay/lab/workload/generate"
 )

@@ -29,7 +29,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
-	"example.com/relay/internal/wallet/holders"
+	"example.com/relay/internal/wallet/accounts/holders"
 	"example.com/relay/internal/wallet/openpayments/call"
 	"example.com/relay/internal/wallet/state"
 	"example.com/relay/protocol"

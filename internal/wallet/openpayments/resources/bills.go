@@ -6,8 +6,8 @@ import (
 	"strings"
 	"time"
 
+	"example.com/relay/internal/wallet/accounts/holders"
 	"example.com/relay/internal/wallet/customer"
-	"example.com/relay/internal/wallet/holders"
 	"example.com/relay/internal/wallet/openpayments/auth"
 	"example.com/relay/internal/wallet/openpayments/call"
 	"example.com/relay/internal/wallet/openpayments/records"

@@ -9,7 +9,7 @@ import (
 	"strings"
 
 	"example.com/relay/client"
-	"example.com/relay/internal/wallet/holders"
+	"example.com/relay/internal/wallet/accounts/holders"
 	"example.com/relay/internal/wallet/openpayments/auth"
 	"example.com/relay/internal/wallet/openpayments/call"
 	"example.com/relay/internal/wallet/openpayments/records"

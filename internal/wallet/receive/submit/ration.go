@@ -8,7 +8,7 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/flow"
-	"example.com/relay/internal/space"
+	"example.com/relay/internal/storage/space"
 	"example.com/relay/protocol"
 )
 

@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/internal/ledger/rows"
+	"example.com/relay/internal/ledger/firms/rows"
 	"example.com/relay/internal/node"
-	"example.com/relay/internal/space"
+	"example.com/relay/internal/storage/space"
 	"example.com/relay/internal/wallet/state"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"

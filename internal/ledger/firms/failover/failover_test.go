@@ -1,0 +1,163 @@
+package failover_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/ledger/firms/failover"
+	"example.com/relay/internal/node"
+	"example.com/relay/protocol"
+)
+
+const tick = 100 * time.Millisecond
+
+var members = map[string]*config.Member{"C": {Name: "C", Standby: "there"}, "C/1": {Name: "C/1", For: "C"}, "C/2": {Name: "C/2", For: "C"}}
+
+type match struct {
+	*failover.Umpire
+	out    node.Outbox
+	chosen []string
+}
+
+func newMatch(waiting ...string) *match {
+	m := new(match)
+	m.Umpire = failover.New(&m.out, tick)
+	m.Begin(true)
+	for _, name := range waiting {
+		m.Step(1, members[name], &protocol.StandBy{})
+	}
+	return m
+}
+
+// deliver has some nodes answer their echoes.
+func (m *match) deliver(answering ...string) {
+	for _, e := range slices.Clone(m.out.Take().Send) {
+		switch e.Message.(type) {
+		case *protocol.TakeOver:
+			m.chosen = append(m.chosen, e.To)
+		case *protocol.Echo:
+			if slices.Contains(answering, e.To) {
+				m.Step(1, members[e.To], &protocol.Echo{Answer: true})
+			}
+		}
+	}
+}
+
+// play returns how long it took until another node was chosen, or zero if none was in a minute.
+func (m *match) play(lag time.Duration, chatters bool, answering ...string) time.Duration {
+	for passed, before := tick, len(m.chosen); passed < time.Minute; passed += tick {
+		if m.deliver(answering...); chatters {
+			m.Step(1, members["C"], &protocol.Request{})
+		}
+		m.Tick(1, protocol.Bounds{Message: 250 * time.Millisecond}, lag)
+		if m.deliver(answering...); len(m.chosen) > before {
+			return passed
+		}
+	}
+	return 0
+}
+
+func TestAnActiveNodeIsReplacedOnlyIfItsPartnerDoesBetter(t *testing.T) {
+	for name, c := range map[string]struct {
+		lag       time.Duration
+		chatters  bool
+		answering []string
+		want      time.Duration
+	}{
+		"both answer":              {answering: []string{"C", "C/2"}},
+		"it is silent":             {answering: []string{"C/2"}, want: 600 * time.Millisecond},
+		"it may be short of CPU":   {answering: []string{"C/2"}, lag: time.Second, want: 1600 * time.Millisecond},
+		"it speaks, and is deaf":   {answering: []string{"C/2"}, chatters: true, want: 1500 * time.Millisecond},
+		"the leader hears neither": {},
+	} {
+		if took := newMatch("C/2").play(c.lag, c.chatters, c.answering...); took != c.want {
+			t.Errorf("%s: replaced after %v, and want %v", name, took, c.want)
+		}
+	}
+}
+
+func TestOfTwoThatStartTogetherTheSecondIsChosenOnlyIfTheFirstNeverComes(t *testing.T) {
+	m := newMatch("C/1", "C/2")
+	for range 6 { // Neither address takes a call.
+		m.Step(1, members["C"], node.Down{})
+	}
+	if m.deliver(); !slices.Equal(m.chosen, []string{"C/2"}) {
+		t.Fatalf("chosen at once: %v", m.chosen)
+	}
+	if took := m.play(0, false, "C/1"); took != time.Second || m.chosen[1] != "C/1" {
+		t.Errorf("%v were chosen, after %v", m.chosen, took)
+	}
+}
+
+func TestAHandOverIsTakenOnlyByANodeThatIsStillLinked(t *testing.T) {
+	for _, linked := range []bool{true, false} {
+		m := newMatch("C/2")
+		if m.deliver("C"); !linked {
+			m.Step(1, members["C/2"], node.Down{})
+		}
+		m.Step(1, members["C"], &protocol.HandOver{})
+		if sent := m.out.Take().Send; sent[0].Message.(*protocol.HandOver).Taken != linked || (len(sent) == 2) != linked {
+			t.Errorf("linked is %v, and it sent %v", linked, sent)
+		}
+	}
+}
+
+func TestAFollowerThatMissedItsLeaderChoosesAtOnceOnlyIfItCouldTellTheTwoApart(t *testing.T) {
+	for name, c := range map[string]struct {
+		misses    bool
+		answering []string
+		chosen    int
+	}{
+		"one is silent":     {true, []string{"C/2"}, 1},
+		"both answer":       {true, []string{"C", "C/2"}, 0},
+		"it was cut off":    {true, nil, 0},
+		"it had its leader": {false, []string{"C/2"}, 0},
+	} {
+		m := newMatch()
+		m.Begin(false)
+		m.Step(1, members["C/2"], &protocol.StandBy{})
+		for i := range 20 {
+			m.Follow(c.misses)
+			if m.Tick(1, protocol.Bounds{}, 0); i < 18 {
+				m.deliver(c.answering...)
+			} else {
+				m.deliver(append(c.answering, "C/2")...)
+			}
+		}
+		early := len(m.chosen)
+		m.Begin(true)
+		m.Step(1, members["C/2"], &protocol.StandBy{})
+		if m.deliver(); early > 0 || len(m.chosen) != c.chosen {
+			t.Errorf("%s: it chose %v, and %d before it led", name, m.chosen, early)
+		}
+	}
+}
+
+func TestALackOfCPUExcusesLittleOnceALinkHasEnded(t *testing.T) {
+	m := newMatch("C/2")
+	m.Step(1, members["C"], node.Down{})
+	if took := m.play(3*time.Second, false, "C/2"); took != 1100*time.Millisecond {
+		t.Errorf("it was replaced after %v", took)
+	}
+}
+
+func TestANodeThatWasChosenInVainYieldsToItsPartner(t *testing.T) {
+	for _, refused := range []bool{true, false} {
+		m := newMatch("C/1", "C/2")
+		m.play(0, false, "C/1", "C/2")
+		m.Step(1, members["C/2"], &protocol.StandBy{})
+		if refused {
+			m.play(0, false)
+			m.Step(1, members["C"], node.Down{})
+			m.Step(1, members["C"], node.Down{})
+			m.deliver()
+		} else {
+			m.play(0, false, "C/1", "C/2")
+		}
+		if !slices.Equal(m.chosen, []string{"C/2", "C/1"}) {
+			t.Errorf("refused is %v, and %v were chosen", refused, m.chosen)
+		}
+	}
+}

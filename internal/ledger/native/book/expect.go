@@ -1,0 +1,78 @@
+package book
+
+import (
+	"example.com/relay/internal/node/warm"
+	"example.com/relay/protocol"
+)
+
+// This file warms the memory that commands are about to use. It decides nothing.
+
+// expectSlot comes some work before a slot is filled.
+func (b *Book) expectSlot(id *protocol.EscrowID) {
+	b.escrows.byID.expect((*protocol.Hash)(id))
+	b.store.Expect(id)
+}
+
+func (b *Book) expectFunds(name string) {
+	if n, ok := b.customer(name); ok {
+		if page := b.pages[n/perPage]; page != nil {
+			warm.Value(&page[n%perPage])
+		}
+	}
+}
+
+// ExpectAwaiting comes before Awaiting for each of a group of payments.
+// It returns the escrows that those will probably find, and nil for the others.
+func (b *Book) ExpectAwaiting(payments []protocol.PaymentID) (likely [warm.Group]*Held) {
+	for i := range payments {
+		b.escrows.byPayment.expect((*protocol.Hash)(&payments[i]))
+	}
+	for i := range payments {
+		if h := b.escrows.byPayment.guess((*protocol.Hash)(&payments[i])); h != nil {
+			likely[i] = h
+			warm.Value(&h.Terms.Committee)
+			warm.Value(&h.payment)
+			warm.Value(&h.Marks)
+		}
+	}
+	return likely
+}
+
+// ExpectLeaves is ExpectAwaiting for the payments of a group of leaves.
+func (b *Book) ExpectLeaves(leaves []protocol.Leaf) [warm.Group]*Held {
+	var payments [warm.Group]protocol.PaymentID
+	for i := range leaves {
+		payments[i] = leaves[i].Payment
+	}
+	return b.ExpectAwaiting(payments[:len(leaves)])
+}
+
+// expectVerdicts comes before a group is settled. Each pass needs what the last has fetched.
+func (b *Book) expectVerdicts(leaves []protocol.Leaf) {
+	likely := b.ExpectLeaves(leaves)
+	for _, h := range likely {
+		warm.Value(h)
+	}
+	for i, h := range likely {
+		if h != nil {
+			b.escrows.byID.expect((*protocol.Hash)(&h.ID))
+			warm.Text(h.Payer)
+			warm.Text(h.Payee)
+			warm.Text(h.Route.Origin)
+			warm.Slice(h.Route.Letters)
+			warm.Slice(h.Route.Stub)
+			warm.Slice(h.Note)
+			warm.Slice(leaves[i].Path)
+			warm.Value(leaves[i].Acceptance)
+		}
+	}
+	for _, h := range likely {
+		if h != nil {
+			b.expectFunds(h.Payer)
+			b.expectFunds(h.Payee)
+			for _, letter := range h.Route.Letters {
+				warm.Slice(letter)
+			}
+		}
+	}
+}

@@ -1,0 +1,35 @@
+package book
+
+import (
+	"example.com/relay/internal/ledger/native/era"
+	"example.com/relay/internal/ledger/native/restore"
+	"example.com/relay/protocol"
+)
+
+// What an earlier release left is unproven until it is checked, or the operator vouches for it. This file takes the operator's word.
+
+// OldKeys is waived as a connector is, to end the search that Recovered describes. No member can have this name.
+const OldKeys = "(old keys)"
+
+// Earlier reports whether the book is as a release before roster.ByProof left it.
+func (b *Book) Earlier() bool { return !b.byProof() }
+
+// Pooled reports whether any account is in a pool.
+func (b *Book) Pooled() bool { return len(b.pools) > 0 }
+
+func (b *Book) describeBackup(c *Command, m *era.Backup) {
+	if c.Caller == (protocol.PublicKey{}) {
+		b.history.Describe(*m)
+	}
+}
+
+// waiveEarlier sees each waiver first, and reports whether it has answered it.
+func (b *Book) waiveEarlier(m *protocol.Waive) (_ protocol.Refusal, answered bool) {
+	if m.Connector == restore.UnknownKeys && m.Era == b.window.Era {
+		b.history.WaiveEarlier()
+	}
+	if m.Connector == OldKeys && b.recovery.owed {
+		b.setRecovery(recovery{after: b.recovery.after})
+	}
+	return unless(b.strict(), protocol.Unavailable), m.Connector == OldKeys
+}

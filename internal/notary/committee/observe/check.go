@@ -1,0 +1,408 @@
+package observe
+
+import (
+	"slices"
+	"time"
+
+	"example.com/relay/internal/flow"
+	"example.com/relay/internal/notary/committee/batch"
+	"example.com/relay/internal/notary/committee/deliver"
+	"example.com/relay/internal/notary/committee/tally"
+	"example.com/relay/protocol"
+)
+
+// This file is taking in Submits, and checking the signatures of receivers and connectors. Callers take turns at
+// that, a few answers at a time. Every member must keep up for the fast path, so under load it is done beside the core.
+
+const (
+	// fewChecks take about a millisecond, and handing them over takes more on a busy machine.
+	fewChecks = 48
+	// MaxChecks bounds one job, since whoever comes next waits for it. It is some 50 ms of one thread.
+	MaxChecks = 2048
+	// turnAnswers is the most of a batch that are checked in one turn.
+	turnAnswers = 32
+	// maxUnchecked bounds the checks that wait for one caller.
+	maxUnchecked = 1 << 15
+	// ForgeryCost is charged for a false signature, which spoils the batch that it is checked in.
+	ForgeryCost = 20
+	// staleAfter is how long an answer waits for its caller's credit before it makes way for newer ones.
+	staleAfter = 2 * time.Second
+)
+
+// checking is the part of an observer that checks submissions.
+type checking struct {
+	unchecked flow.Queue[checkable] // By caller.
+	// timely holds the answers that came by their deadlines and are not yet checked: a list, with one from each caller.
+	timely  map[protocol.PaymentID]*Submission
+	pressed bool     // A deadline waits for a check, which does not wait for the next round.
+	behind  bool     // Its last round left some for want of room in the job, or found one under way.
+	beside  *inquiry // Being checked by a job.
+}
+
+// A Submission is one answer in a Submit.
+type Submission struct {
+	Ledgers  []string // Those that are to hear of the verdict.
+	batch    *Batch
+	line     int
+	loose    *tally.Observation // Nil unless its batch is not kept.
+	id       protocol.PaymentID
+	checks   []protocol.Check // Of the consents that an acceptance needs.
+	consents []protocol.Consent
+	payment  *Payment         // Once it is found genuine.
+	next     *Submission      // In its list of timely ones.
+	absent   protocol.Instant // When the archive was last found not to have the payment, on the clock.
+	promoted int32            // How many of its payment's sources it also queues under.
+	taken    bool             // For checking.
+	setAside bool             // It has been put in its caller's bulk lane.
+	credited bool             // Its wallet paid for it with its ledger's word.
+}
+
+func (sub *Submission) deadline() protocol.Instant {
+	if sub.loose != nil {
+		return sub.loose.Deadline
+	}
+	return sub.batch.Answers.Answers[sub.line].Deadline
+}
+
+// answer has no proof, unless it is loose.
+func (sub *Submission) answer() tally.Observation {
+	if sub.loose != nil {
+		return *sub.loose
+	}
+	return tally.Line(sub.batch.Answers, sub.line)
+}
+
+// A checkable is the place of some of a batch's submissions in one queue.
+type checkable struct {
+	batch    *Batch
+	from, to int
+	cost     int
+	pressing bool // A deadline waits for it.
+	demoted  bool // It has waited so long that it is in its caller's bulk lane.
+}
+
+func (c checkable) submissions() []Submission { return c.batch.Submissions[c.from:c.to] }
+
+// An inquiry is some submissions that are checked together.
+type inquiry struct {
+	submissions []*Submission
+	checks      []protocol.Check // Each one's, after the receiver's signature wherever the batch changes.
+	weight      int              // As if each had the receiver's signature to itself.
+	doubts      protocol.Doubts
+	valid       []bool // Nil until the job is done.
+}
+
+func (q *inquiry) add(sub *Submission) {
+	if len(q.submissions) == 0 || q.submissions[len(q.submissions)-1].batch != sub.batch {
+		q.checks = append(q.checks, sub.batch.signed)
+	}
+	sub.taken = true
+	q.submissions, q.checks, q.weight = append(q.submissions, sub), append(q.checks, sub.checks...), q.weight+1+len(sub.checks)
+}
+
+// Submit puts a Submit's answers in line. If any is left out, the member cannot vote for the batch.
+// Nor can it unless the caller has been admitted to the fast path.
+func (o *Observer) Submit(now Time, from string, m *protocol.Submit, fast bool) {
+	b := &Batch{
+		From: from, Carrier: m.Carrier, Quiet: !m.Fast, Submissions: make([]Submission, 0, len(m.Responses)),
+		sources: []Source{{from, Answers}}, at: o.member.Unread.arrival(m, now.Wall), queued: now.Wall,
+	}
+	answers, uniform := batch.Of(m)
+	b.Answers, b.signed = answers, answers.Check() // Only the root that the member has computed itself is ever checked, or voted for.
+	if uniform {
+		o.member.Batches.Add(answers)
+	}
+	roomy, waiting := o.hasRoom(b.sources[0]), o.unchecked.Cost(from)
+	for i := 0; i < len(m.Responses) && waiting < maxUnchecked; i++ {
+		n := len(b.Submissions)
+		b.Submissions = append(b.Submissions, Submission{batch: b, line: i, id: b.Answers.Verdicts()[i].Payment})
+		if sub := &b.Submissions[n]; o.read(now, sub, &m.Responses[i]) && o.admit(now, sub, roomy) {
+			waiting += 1 + len(sub.checks)
+		} else {
+			*sub, b.Submissions = Submission{}, b.Submissions[:n]
+		}
+	}
+	b.unchecked = len(b.Submissions)
+	if !uniform || 4*b.unchecked < len(m.Responses) {
+		o.loosen(b)
+	}
+	if b.fast = fast && b.unchecked == len(m.Responses); b.fast {
+		b.Sheet = deliver.Batch(b.Answers)
+	}
+	for first := 0; first < b.unchecked; first += turnAnswers {
+		c := checkable{batch: b, from: first, to: min(first+turnAnswers, b.unchecked)}
+		for i := c.from; i < c.to; i++ {
+			c.cost += 1 + len(b.Submissions[i].checks)
+		}
+		o.unchecked.Push(c, c.cost, from, Answers)
+	}
+}
+
+// loosen gives each of a batch's submissions its own proof, or a few that wait would keep hundreds that are not charged for.
+func (o *Observer) loosen(b *Batch) {
+	for i := range b.Submissions {
+		sub := &b.Submissions[i]
+		o.dismiss(sub)
+		sub.loose = new(sub.answer())
+		sub.loose.Proof = b.Answers.Proof(sub.line)
+	}
+	b.Answers, b.Submissions = nil, slices.Clone(b.Submissions)
+	for i := range b.Submissions {
+		o.enlist(&b.Submissions[i])
+	}
+}
+
+// read fills in a submission. It reports false for an answer that is not for this committee, or that no signatures could make good.
+func (o *Observer) read(now Time, sub *Submission, r *protocol.Response) (ok bool) {
+	if t := &r.Terms; !t.Valid() || t.Committee != o.member.Committee || t.Receiver != sub.batch.Answers.Receiver || t.Deadline.Sub(now.Wall) > o.member.Reach {
+		return false
+	}
+	sub.Ledgers, ok = o.member.Ledgers.Known(r.Ledgers), true
+	if r.Accept {
+		// A connector may have locked its money with nothing in hand. Its consent is all that protects it.
+		sub.consents = r.Consents
+		sub.checks, ok = r.Terms.ConsentChecks(r.Consents)
+	}
+	return ok
+}
+
+// admit reports whether an answer may wait in line. It may not if its caller has one there already, or no room for its payment.
+func (o *Observer) admit(now Time, sub *Submission, roomy bool) bool {
+	for other := o.timely[sub.id]; other != nil; other = other.next {
+		if other.batch.From == sub.batch.From {
+			return false
+		}
+	}
+	// A repeat for a payment that is long decided needs no check, and must not use up its wallet's credit.
+	if o.payments[sub.id] == nil && (!roomy || o.answerFromArchive(now, sub)) {
+		return false
+	}
+	o.enlist(sub)
+	return true
+}
+
+// enlist notes an answer that came by its deadline.
+func (o *Observer) enlist(sub *Submission) {
+	if sub.batch.at <= sub.deadline() {
+		o.timely[sub.id], sub.next = sub, o.timely[sub.id]
+	}
+}
+
+// dismiss takes an answer out of its list of timely ones, if it is there.
+func (o *Observer) dismiss(sub *Submission) {
+	switch first := o.timely[sub.id]; {
+	case first == sub && sub.next == nil:
+		delete(o.timely, sub.id)
+	case first == sub:
+		o.timely[sub.id] = sub.next
+	default:
+		for other := first; other != nil; other = other.next {
+			if other.next == sub {
+				other.next = sub.next
+			}
+		}
+	}
+	sub.next = nil
+}
+
+// answerFromArchive reports whether a payment that is not in memory was decided. The count relies on the answer, through
+// Filed. One look serves for a while, since whatever the log decides next lingers in memory, unless a snapshot brought it.
+func (o *Observer) answerFromArchive(now Time, sub *Submission) bool {
+	if o.member.Count.IsClosed(sub.deadline()) {
+		return true // Any ledger that still waits is asking.
+	}
+	if sub.absent > o.restored && now.Steady.Sub(sub.absent) < linger {
+		return false
+	}
+	verdict, decided := o.member.Desk.LookUp(now.Steady, sub.batch.From, sub.id, sub.deadline())
+	if !decided {
+		sub.absent = now.Steady
+		return false
+	}
+	o.pushAgain(now, sub, verdict)
+	return true
+}
+
+// take adds to an inquiry as many of a queue's first answers as their sender can pay for, and reports whether that was all.
+func (o *Observer) take(now Time, q *inquiry, c checkable) bool {
+	purse := o.member.Credit.purse(now.Steady, c.batch.From, c.demoted)
+	for i := range c.submissions() {
+		switch sub := &c.submissions()[i]; {
+		case sub.taken:
+		case q.weight < MaxChecks && (c.pressing || o.pay(purse, sub)):
+			q.add(sub)
+		default:
+			return false
+		}
+	}
+	return true
+}
+
+func (o *Observer) pay(from purse, sub *Submission) (paid bool) {
+	if from.blocked {
+		return false // Even for a payment that is known, which any question makes it.
+	}
+	p := o.payments[sub.id]
+	if p != nil && p.submitted {
+		return true
+	}
+	paid, sub.credited = from.spend()
+	// A payment that is known already uses up its credit, but does not wait for any.
+	return paid || p != nil || o.member.Archive.Find(sub.id, sub.deadline()) != 0
+}
+
+// stale reports whether an answer should make way for its caller's newer ones. A wallet's credit keeps its real
+// payments moving, so what has waited this long was most likely made up, and could take minutes to clear.
+func (o *Observer) stale(now Time, c checkable) bool {
+	return !c.pressing && !c.demoted && now.Wall.Sub(c.batch.queued) > staleAfter
+}
+
+// Unheard counts the signatures of an entry's loose observations that would be checked on its author's word alone.
+func (o *Observer) Unheard(e *tally.Entry) (signatures int) {
+	coming := func(sub *Submission) bool {
+		for sub != nil && !sub.taken && !o.member.Credit.Granted(sub.batch.From) {
+			sub = sub.next
+		}
+		return sub != nil
+	}
+	for _, seen := range e.Observations {
+		if seen.Finding == tally.Lapsed {
+			continue
+		}
+		if id := seen.Payment(o.member.Committee); o.payments[id] == nil && !coming(o.timely[id]) {
+			signatures++
+		}
+	}
+	return signatures
+}
+
+// mayBeTimely reports whether a payment past its deadline must wait for a signature to be checked. That is then
+// done in the turn of whoever wants the verdict, or a forger could put its forgery behind thousands more.
+func (o *Observer) mayBeTimely(now Time, p *Payment) bool {
+	for sub := o.timely[p.id]; sub != nil; sub = sub.next {
+		at, _ := slices.BinarySearchFunc(sub.batch.Submissions, sub.line, func(other Submission, line int) int { return other.line - line })
+		for _, by := range p.sources[sub.promoted:] {
+			o.unchecked.Push(checkable{batch: sub.batch, from: at, to: at + 1, pressing: true}, 1+len(sub.checks), by.Name, Questions)
+			o.pressed, sub.batch.fast = true, false
+			o.wakeAt(now, now.Steady)
+		}
+		sub.promoted = int32(len(p.sources))
+	}
+	if o.member.Unread.names(p) {
+		o.deadlines.Add(now.Wall.Add(lookAgain), p)
+		return true
+	}
+	return o.timely[p.id] != nil
+}
+
+// Check acts on the answers that have been checked, and only then on deadlines, since answers were stamped when they arrived.
+// It returns the batches that have no more to check, and any signatures that a job should verify for Checked.
+func (o *Observer) Check(now Time) (batches []*Batch, job []protocol.Check) {
+	batches, job = o.checkSubmissions(now)
+	o.fireDeadlines(now)
+	for _, b := range batches {
+		b.Payments = make([]*Payment, len(b.Submissions))
+		for i := range b.Submissions {
+			if b.Payments[i] = b.Submissions[i].payment; b.Payments[i] == nil || b.Payments[i].forgotten {
+				b.Payments[i] = o.payments[b.Submissions[i].id]
+			}
+		}
+	}
+	return batches, job
+}
+
+// Checked takes the result of that job.
+func (o *Observer) Checked(valid []bool) { o.beside.valid = valid }
+
+func (o *Observer) checkSubmissions(now Time) (batches []*Batch, job []protocol.Check) {
+	if o.beside != nil && o.beside.valid != nil {
+		batches, o.beside = o.conclude(now, o.beside), nil
+	}
+	if o.unchecked.Len() == 0 {
+		o.behind = false
+		return batches, nil
+	}
+	next := now.Steady + o.member.Rounds.next(now.Wall) - now.Wall // Members keep step by their wall clocks.
+	round := next <= now.Steady || o.behind
+	if o.beside != nil {
+		o.behind = round
+		return batches, nil
+	}
+	if !round {
+		o.wakeAt(now, next)
+	}
+	if !round && !o.pressed {
+		return batches, nil
+	}
+	q := o.nextInquiry(now, round)
+	if len(q.doubts.Checks) > fewChecks {
+		o.beside = q
+		return batches, q.doubts.Checks
+	}
+	if len(q.submissions) > 0 && o.unchecked.Len() > 0 {
+		o.wakeAt(now, now.Steady)
+	}
+	q.valid = protocol.VerifyEach(q.doubts.Checks)
+	return append(batches, o.conclude(now, q)...), nil
+}
+
+// nextInquiry takes a job's worth of submissions, from each caller in turn. Between rounds it takes only those that are pressing.
+func (o *Observer) nextInquiry(now Time, round bool) *inquiry {
+	q := new(inquiry)
+	var stale []checkable
+	for next := range o.unchecked.Serve(func(c checkable) bool { return (c.pressing || round) && (o.stale(now, c) || o.take(now, q, c)) }) {
+		if o.stale(now, next) {
+			stale = append(stale, next)
+		}
+		if q.weight >= MaxChecks {
+			break
+		}
+	}
+	for _, c := range stale {
+		for i := range c.submissions() {
+			c.submissions()[i].setAside = !c.submissions()[i].taken
+		}
+		c.demoted = true
+		o.unchecked.Push(c, c.cost, c.batch.From, Bulk)
+		o.wakeAt(now, now.Steady)
+	}
+	full := q.weight >= MaxChecks
+	o.pressed, o.behind = o.pressed && full, round && full // After a full job the next follows at once.
+	if round {
+		o.member.Rounds.answers += len(q.submissions)
+	}
+	q.doubts = o.member.Verified.Doubt(q.checks)
+	return q
+}
+
+func (o *Observer) conclude(now Time, q *inquiry) (batches []*Batch) {
+	valid, signed := o.member.Verified.Resolve(q.doubts, q.valid), false
+	for i, sub := range q.submissions {
+		if i == 0 || q.submissions[i-1].batch != sub.batch {
+			signed, valid = valid[0], valid[1:]
+		}
+		o.dismiss(sub)
+		if signed && !slices.Contains(valid[:len(sub.checks)], false) {
+			o.accept(now, sub)
+		} else {
+			o.reject(now, sub)
+		}
+		valid = valid[len(sub.checks):]
+		sub.batch.unchecked--
+		if sub.batch.unchecked == 0 {
+			batches = append(batches, sub.batch)
+		}
+	}
+	return batches
+}
+
+// reject acts on a forgery, which may have been holding back a lapse.
+func (o *Observer) reject(now Time, sub *Submission) {
+	sub.batch.fast = false
+	o.emit(Event{Kind: Forgery, By: Source{sub.batch.From, Answers}})
+	o.unchecked.Charge(ForgeryCost, sub.batch.From, Answers)
+	o.member.Credit.forfeit(now.Steady, sub.batch.From, 1+len(sub.checks), sub.setAside)
+	if p := o.payments[sub.id]; p != nil && p.stage == Waiting && sub.deadline() < now.Wall {
+		o.lapseAtDeadline(now, p)
+	}
+}

@@ -1,0 +1,176 @@
+// Package localcopy keeps a wallet's or a connector's latest records of some kind on its own disk, since they are needed only when a ledger is lost.
+// Nothing waits for a write, so a disk that fails or hangs holds up no payment.
+package localcopy
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"io/fs"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/relay/internal/node"
+	"example.com/relay/internal/storage/files"
+	"example.com/relay/protocol"
+)
+
+const (
+	// Each record follows the mark, its length in two bytes and its checksum in four. So a torn one hides none after it.
+	mark       = "\xffj1"
+	headerSize = len(mark) + 6
+
+	syncEvery = time.Second
+	// maxWaiting bounds the bytes that a slow disk has yet to take.
+	maxWaiting = 8 << 20
+)
+
+// A Jotter has two files. When the younger is full it replaces the older. The zero value keeps nothing.
+type Jotter struct {
+	disk vfs.FS
+	path string
+	full int64
+
+	waiting  []byte
+	spare    []byte // Space that the last job has done with.
+	readings []reading
+	busy     bool
+	unsynced bool
+	synced   protocol.Instant
+	failing  bool
+}
+
+type reading struct {
+	wanted func([]byte) bool
+	done   func([][]byte)
+}
+
+// Done is the result of a jotter's job. The core must call it.
+type Done func()
+
+// Open says where the records are, and how many bytes of them are kept at least.
+func (j *Jotter) Open(disk vfs.FS, path string, size int64) {
+	j.disk, j.path, j.full = disk, path, size
+}
+
+// Add appends a record of under 64 KiB.
+func (j *Jotter) Add(record []byte) {
+	if j.disk != nil && len(j.waiting) < maxWaiting {
+		j.waiting = binary.BigEndian.AppendUint16(append(j.waiting, mark...), uint16(len(record)))
+		j.waiting = append(binary.BigEndian.AppendUint32(j.waiting, crc32.ChecksumIEEE(record)), record...)
+	}
+}
+
+// Read gives the records that are wanted, the oldest first. That test runs outside the core.
+func (j *Jotter) Read(wanted func(record []byte) bool, done func(records [][]byte)) {
+	if j.disk != nil {
+		j.readings = append(j.readings, reading{wanted, done})
+	}
+}
+
+// Busy reports whether a job is under way.
+func (j *Jotter) Busy() bool { return j.busy }
+
+// Behind reports whether some records wait for a job.
+func (j *Jotter) Behind() bool { return len(j.waiting) > 0 }
+
+// Ready ends a round.
+func (j *Jotter) Ready(now protocol.Instant, out *node.Outbox) {
+	j.unsynced = j.unsynced || len(j.waiting) > 0
+	sync := j.unsynced && now.Sub(j.synced).Abs() >= syncEvery
+	if j.busy {
+		return
+	}
+	if len(j.waiting)+len(j.readings) == 0 && !sync {
+		if j.unsynced {
+			out.WakeAt(j.synced.Add(syncEvery))
+		}
+		return
+	}
+	if sync {
+		j.unsynced, j.synced = false, now
+	}
+	data, readings := j.waiting, j.readings
+	j.waiting, j.readings, j.busy = j.spare[:0], nil, true
+	out.Do(func() (any, error) {
+		var unwritten error
+		if len(data) > 0 || sync {
+			unwritten = j.write(data, sync)
+		}
+		found, unread := j.read(readings)
+		return Done(func() {
+			j.spare = data
+			j.end(errors.Join(unwritten, unread))
+			for i, r := range readings {
+				r.done(found[i])
+			}
+		}), nil
+	})
+}
+
+func (j *Jotter) end(err error) {
+	if err != nil && !j.failing {
+		slog.Warn("a file of signatures cannot be used, so a restore may lose a universal payment", "file", j.path, "error", err)
+	}
+	j.busy, j.failing = false, err != nil
+}
+
+func (j *Jotter) older() string { return j.path + ".older" }
+
+func (j *Jotter) write(data []byte, sync bool) error {
+	f, err := j.disk.OpenReadWrite(j.path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	info, err := f.Stat()
+	if err != nil {
+		return errors.Join(err, f.Close())
+	}
+	size := info.Size()
+	full := size+int64(len(data)) >= j.full
+	if _, err = f.WriteAt(data, size); err == nil && (sync || full) {
+		err = errors.Join(f.Sync(), files.SyncDir(j.disk, j.disk.PathDir(j.path)))
+	}
+	if err = errors.Join(err, f.Close()); err != nil || !full {
+		return err
+	}
+	return j.disk.Rename(j.path, j.older())
+}
+
+func (j *Jotter) read(readings []reading) (found [][][]byte, unread error) {
+	if found = make([][][]byte, len(readings)); len(readings) == 0 {
+		return found, nil
+	}
+	for _, path := range []string{j.older(), j.path} {
+		data, err := files.Read(j.disk, path)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			unread = err
+		}
+		for record, rest := next(data); record != nil; record, rest = next(rest) {
+			for i, r := range readings {
+				if r.wanted(record) {
+					found[i] = append(found[i], bytes.Clone(record))
+				}
+			}
+		}
+	}
+	return found, unread
+}
+
+// next returns the first whole record, or nil.
+func next(data []byte) (record, rest []byte) {
+	for {
+		i := bytes.Index(data, []byte(mark))
+		if i < 0 || len(data)-i < headerSize {
+			return nil, nil
+		}
+		header, body := data[i+len(mark):], data[i+headerSize:]
+		if n := int(binary.BigEndian.Uint16(header)); 0 < n && n <= len(body) && crc32.ChecksumIEEE(body[:n]) == binary.BigEndian.Uint32(header[2:]) {
+			return body[:n], body[n:]
+		}
+		data = data[i+1:]
+	}
+}

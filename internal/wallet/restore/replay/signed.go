@@ -1,0 +1,27 @@
+package replay
+
+import (
+	"slices"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/ledger/client/ledgerclient"
+	"example.com/relay/protocol"
+)
+
+// Signed claims the hops before the last, for a receiver whose ledger may be lost. If that is restored, they bring the last one back.
+// A receiver can sign and yet decline, so its ledger must have vouched for the last hop. It is too late once any other has expired.
+func (d *Desk) Signed(network *config.Directory, receiver string, first *protocol.Prepare, hops []protocol.Hop, m *protocol.PaymentSignature) {
+	last := len(hops) - 1
+	switch {
+	case last < 1, d.now >= hops[last-1].Expiry:
+	case !speaksFor(network, m.Replica, hops[last].Ledger), !m.PaidOut(first.Terms.Escrows(first.Slot, hops)[last]):
+	case first.Terms.Accepted(&protocol.Proof{Signature: m.Signature}):
+		d.witnessed.Put(m.Payment, m.Signature) // Our own ledger may be lost too.
+		d.claim(d.now, ledgerclient.Party{Member: receiver}, first, hops, m.Signature)
+	}
+}
+
+func speaksFor(network *config.Directory, key protocol.PublicKey, ledger string) bool {
+	replica := network.Holder(key)
+	return replica != nil && slices.Contains(network.Ledger(ledger).Replicas, replica.Name) && !replica.Firm.Revoked(key.Key())
+}
