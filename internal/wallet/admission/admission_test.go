@@ -184,17 +184,24 @@ func TestOrdersThatAPauseKeptOutAreNoSurge(t *testing.T) {
 }
 
 func TestLongWaitsSwampOnlyAWalletThatIsStarvedOrFull(t *testing.T) {
-	for strain, want := range map[node.Strain]bool{OverStrain: false, 20 * OverStrain: true} {
+	for _, c := range []struct {
+		strain node.Strain
+		open   int
+		want   bool
+	}{{OverStrain, 0, false}, {20 * OverStrain, 0, true}, {OverStrain, swampedOpen + 1, true}} {
 		b := newBench()
-		b.Step(strain)
+		b.Step(c.strain)
+		for i := range c.open {
+			b.order(fmt.Sprint(i))
+		}
 		swamped := func(wait node.Wait) bool {
 			b.now = b.now.Add(time.Second)
 			b.Step(wait)
 			b.EndRound(b.now)
 			return b.Load.Pressure() == Swamped
 		}
-		if swamped(2*swampedWait) || swamped(2*swampedWait) != want || swamped(0) {
-			t.Errorf("with waits of %v for a CPU, the pressure is %d", time.Duration(strain), b.Load.Pressure())
+		if swamped(2*swampedWait) || swamped(2*swampedWait) != c.want || swamped(0) {
+			t.Errorf("with waits of %v for a CPU and %d open, the pressure is %d", time.Duration(c.strain), c.open, b.Load.Pressure())
 		}
 	}
 }

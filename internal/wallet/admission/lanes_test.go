@@ -189,22 +189,26 @@ func TestABurstWaitsAndIsNotRefused(t *testing.T) {
 	}
 }
 
+// As many new orders are one.
 func TestPaymentsThatComeBackFromAPauseAreNoSurge(t *testing.T) {
-	w, r := newTown(), &road{perSecond: 300, fixed: quick, capacity: 500}
-	w.run(5*time.Second, r)
-	refused := 0
-	for range 10 {
-		for i := range 120 {
-			p := &ride{road: r}
-			w.Open(&p.Place, p, fmt.Sprint("paused", w.now, i), r.name)
-			p.joined = w.now
-			w.Join(w.now, &p.Place)
+	for _, paused := range []bool{true, false} {
+		w, r := newTown(), &road{perSecond: 300, fixed: quick, capacity: 500}
+		w.run(5*time.Second, r)
+		refused := 0
+		for range 10 {
+			for i := range 120 {
+				p := &ride{road: r}
+				if w.Open(&p.Place, p, fmt.Sprint("extra", w.now, i), r.name); paused {
+					p.joined = w.now
+				}
+				w.Join(w.now, &p.Place)
+			}
+			w.run(ReviewEvery, r)
+			refused += r.refused
 		}
-		w.run(ReviewEvery, r)
-		refused += r.refused
-	}
-	if w.run(10*time.Second, r); refused+r.refused > 0 {
-		t.Errorf("%d were refused", refused+r.refused)
+		if w.run(10*time.Second, r); (refused+r.refused == 0) != paused {
+			t.Errorf("paused: %v, and %d were refused", paused, refused+r.refused)
+		}
 	}
 }
 
