@@ -1,0 +1,85 @@
+package bank_test
+
+import (
+	"testing"
+
+	"example.com/relay/client"
+	"example.com/relay/client/banking"
+	"example.com/relay/internal/ledger/native/restore"
+	"example.com/relay/lab/bugs"
+	"example.com/relay/protocol"
+)
+
+// The provider sees its slip, and repeats both in their order before it ends the halt.
+func TestLostClosingsThatWereRepeatedOutOfOrderCanBeMended(t *testing.T) {
+	bugs.Open(t, 3740, bugs.Always)
+	l := newLettings(t)
+	backup := l.Backup("A/0")
+	l.close("one", false)
+	gift := l.paid("gift")
+	l.close("two", false)
+	rent := l.paid("rent")
+	l.restoreAndRepeat("A", backup, func() {
+		for _, key := range []string{"two", "one", "one", "two"} {
+			l.close(key, true)
+		}
+	})
+	l.wantOwner("gift", gift, "already_debited refunded holder_in_doubt")
+	l.wantOwner("rent", rent, "own paid")
+}
+
+// oweBreak has a restore lose a payment of 70 to the pooled account before its core has posted it. Its connector stays away.
+func (l lettings) oweBreak() protocol.Break {
+	backup := l.Backup("A/0")
+	l.a.fails.Store(banking.Commit)
+	l.Eventually("the way back", func() bool {
+		_, err := l.Wallet("B").Quote(l.Context(), client.Order{Sender: "B:1", Receiver: "A:1", Amount: 70})
+		return err == nil
+	})
+	_, err := l.Wallet("B").Pay(l.Context(), order("gift", "B:1", "A:2541", 70))
+	l.Check(err)
+	if p, err := l.Wallet("B").Wait(l.Context(), "B:1", "gift"); err != nil || p.State != client.Paid {
+		l.Fatalf("set-up: the payment is %s (%v)", p.State, err)
+	}
+	l.Stop("AB")
+	l.Stop("A/wallet")
+	l.Stop("A/0")
+	l.Restore("A/0", backup)
+	l.a.fails.Store(banking.Verb(""))
+	l.Start("A/0")
+	l.Start("A/wallet")
+	breaks := func() *protocol.Breaks { return l.Operate("A", new(protocol.GetBreaks)).Body.(*protocol.Breaks) }
+	for _, name := range []string{"AB", restore.UnknownKeys} {
+		l.Operate("A", &protocol.Waive{Era: breaks().Era, Connector: name})
+	}
+	l.Eventually("the break", func() bool { return len(breaks().Breaks) == 1 })
+	return breaks().Breaks[0]
+}
+
+// The account changes hands after the restore, and so no closing is lost.
+func TestABreakOfAPooledAccountDoesNotPayItsNextHolder(t *testing.T) {
+	bugs.Open(t, 3741, bugs.Always)
+	l := newLettings(t)
+	owed := l.oweBreak()
+	l.LiftHalt("A")
+	l.bank.gone.Store(true)
+	result, err := l.Wallet("A").ChangeAccounts(t.Context(), client.AccountChange{Action: client.Close, Accounts: []string{"A:2541"}, Key: "left"})
+	l.Check(err)
+	if refusal := result.Refused[0]; refusal != nil {
+		if refusal.Code != string(protocol.NotEmpty) {
+			t.Errorf("the closing gets %v", refusal)
+		}
+		return
+	}
+	l.bank.gone.Store(false)
+	before := l.a.Account("2541").Balance
+	l.FundSuspense("A", owed.Amount)
+	l.Operate("A", &protocol.Settle{Break: owed.ID()})
+	l.agree(l.a, "A", map[string]int64{"2541": before})
+	token, err := l.Wallet("A").Token(t.Context(), "A:2541")
+	l.Check(err)
+	url, _, _ := l.Local.API("A")
+	if history, err := client.New(url, token).History(t.Context(), "A:2541", 0); err != nil || len(history.Events) > 0 {
+		t.Errorf("the next holder is shown %d of the last one's payments (%v)", len(history.Events), err)
+	}
+}

@@ -1,0 +1,20 @@
+# 3741. A pooled account can be closed while a break is owed to it, and the break then pays its next holder
+
+- State: open
+- Class: A
+- Takes: a restore that leaves a break for a pooled customer whose core has not posted the payment, and a change of holder before the operator settles it
+- Found by: a review
+- Tests: `TestABreakOfAPooledAccountDoesNotPayItsNextHolder`
+
+**How it shows.** A payment of 70 executes, and the ledger and the wallet go down before the core has posted it. Its connector stays away after the restore, so it is listed as `undelivered`. The core removes the account, and the wallet accepts its closing.
+The operator then settles the break. The core credits the 70 to the next holder, whose token shows the payment too.
+If the core had posted the payment, it is not credited again, but the next holder is still shown it.
+
+**Cause.** The fix of [3721](3721-a-break-pays-the-next-holder.md) is in the ledger's `CloseAccount`. A pooled closing never sends that: it only records a deed on the provider's float. The break does name the customer as its payee, but nothing reads it.
+The core still has the payment's reservation, but its contract does not forbid removing such an account.
+
+**It is more than [limit 2597](2597-a-lost-reopening.md).** No closing is lost here. The account changes hands after the halt, while the ledger lists the break, so it is known whose money this is.
+
+**What to do meanwhile.** Settle a pooled account's breaks before it is removed from the core. [The guide](../../docs/guides/provider.md#accounts) says that an account with an open break cannot be closed, and excepts pooled ones only where it speaks of a lost closing.
+
+**The most promising fix.** Refuse a pooled closing as `not_empty` while an open break names the account, as for any other. The check belongs in the ledger's command that records the closing, so that it cannot race with a listing. A break that is listed after the closing needs more: its commit should go to the bank's own account if the payment is older than the holder. Neither has been tried.
