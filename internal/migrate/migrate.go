@@ -78,8 +78,11 @@ func Check(disk vfs.FS, folder string) (old bool, err error) {
 
 // NeedsDrain reports whether a folder has a replica that an earlier release ran last. Ask it before Folder: see package drain.
 func NeedsDrain(c *config.Node, disk vfs.FS, folder string) (bool, error) {
+	if c.Self().Role != config.Replica {
+		return false, nil
+	}
 	old, err := oldMarks(disk, folder)
-	if err != nil || c.Self().Role != config.Replica {
+	if err != nil {
 		return false, err
 	}
 	names, err := files.List(disk, folder)
