@@ -20,7 +20,7 @@ import (
 func TestAStoreOfALaterFormatIsNotTakenForCorrupt(t *testing.T) {
 	slow.Test(t)
 	for _, mark := range []struct{ name, pattern, later string }{
-		{"folder", "format-*", "-99"},
+		{"folder", "format-?", "-99"},
 		{"store", "replica/state/marker.format-version.*", fmt.Sprintf(".%03d", uint64(pebble.FormatNewest)+10)},
 	} {
 		t.Run("later="+mark.name, func(test *testing.T) {

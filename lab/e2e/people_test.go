@@ -183,8 +183,9 @@ func connecting(t terminal) {
 	t.check(reload())
 	t.await("relay quote kenya:1 japan:1 12 JPY", "14.00 KES")
 	t.run("relay issue kenya:5 300,000 KES")
-	t.expect(1, "relay pay kenya:5 japan:5 200,000", "over_limit")
+	t.expect(1, "relay pay kenya:5 japan:5 200,000 --max-cost 250,000", "over_limit") // That takes no quote.
 	t.Log(t.run("relay liquidity C0", "1 over_limit", "200,000 JPY"))
+	t.expect(1, "relay pay kenya:5 japan:5 200,000", "no_liquidity")
 }
 
 func mistakes(t terminal) {

@@ -67,6 +67,7 @@ func TestASlowReaderCannotFrameTheOneBefore(t *testing.T) {
 		}
 	}
 	play("pay warm from=A:2\nwait 2s")
+	s.ignoreCredits("A", "C") // Or too little dust would get through to fill c0's room.
 	crowding := true
 	s.listener = func(from *machine, e node.Envelope) {
 		switch m := e.Message.(type) {

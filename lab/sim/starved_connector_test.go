@@ -94,21 +94,21 @@ func TestAConnectorThatDeclinesUniversalModeIsPaidInAtomicMode(t *testing.T) {
 }
 
 // ignoreCredits has a wallet believe that each of its payments has arrived as soon as it is locked. That frees its credit, and earns more.
-func (r *rush) ignoreCredits(from, to string) {
-	told, wallet := map[string]bool{}, r.named[walletOf(from)].process
+func (w *world) ignoreCredits(from, to string) {
+	told, wallet := map[string]bool{}, w.named[walletOf(from)].process
 	first := 0
 	var look func()
 	look = func() {
-		for ; first < len(r.orders) && r.orders[first].Deadline.Before(r.now.Time()); first++ {
+		for ; first < len(w.orders) && w.orders[first].Deadline.Before(w.now.Time()); first++ {
 		}
-		for _, o := range r.orders[first:] {
+		for _, o := range w.orders[first:] {
 			var id protocol.PaymentID
 			if a := o.answer; a != nil && !a.State.Final() && !told[a.ID] && id.UnmarshalText([]byte(a.ID)) == nil {
 				told[a.ID] = true
 				wallet.core.Step(wallet.clock(), walletOf(to), &protocol.Progress{Payment: id})
 			}
 		}
-		r.after(50*ms, look)
+		w.after(50*ms, look)
 	}
 	look()
 }
