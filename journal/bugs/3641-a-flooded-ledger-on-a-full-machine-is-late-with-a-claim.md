@@ -82,4 +82,12 @@ Two losses in four runs, against none in three, prove nothing. But the other col
 
 A new leader must not put off expiries to wait for claims: the time would come out of the previous connector's gap, as in [bug 2142](2142-a-hop-stamped-before-its-incoming-escrow.md).
 
-**What to do until then.** Give a ledger's replicas processors that its peers cannot use. A ledger that cannot have them should publish a longer `commit` and `failover`. `flood` is meant for 32 cores, where it has not been run since.
+**What to do until then.** Give a ledger's replicas processors that its peers cannot use. A ledger that cannot have them should publish a longer `commit` and `failover`.
+
+**On 32 cores,** which `flood` is meant for, it has not shown. Seeds 7 to 9 ran for 150 s, by turns. No run lost a payment, or had a claim take half of its gap. Each failed with one `attack_missed`, before and after.
+
+| Seed | p99 at f2ee2c13 | At 52039184 | Bystanders within a second in the last phase | The cores' wait for their host |
+|---|---|---|---|---|
+| 7 | 1,009 ms | 1,249 ms | 97.8%, then 91.5% | 1,001 s, then 636 s |
+| 8 | 1,576 ms | 1,202 ms | 97.8%, then met | 396 s, then 2 s |
+| 9 | 417 ms | 393 ms | Both met | 4 s, then 2 s |

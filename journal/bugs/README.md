@@ -710,7 +710,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [1883](1883-waiting-node-lacks-a-pair.md) | A | While its home ledger is down, a connector's waiting node does not claim on a ledger that its file lacks | a tester of standbys | fixed | `TestAWaitingNodeClaimsOnAPairThatItsFileLacksWhileItsHomeIsDown` |
 | [1900](1900-quote-on-hearsay.md) | B | A quote through a sleeping connector has an old price, and is refused as `not_firm` though the connector is firm | an independent check | fixed | `TestAQuoteThroughSleepingConnectorsCanBeFirm` |
 | [1901](1901-false-listing-outlasts-its-cause.md) | B | A listing that is dated ahead, or is a thief's, hides a sleeping connector even after the revocation | an independent check | fixed | `TestAFalseListingDoesNotHideASleepingConnectorForGood` |
-| [1902](1902-busy-after-a-brief-stall.md) | E | After a brief pause or cut, a wallet that takes a few hundred orders a second tells quiet customers that it is `busy` | an independent check | fixed | `TestAShortBacklogIsNotRefusedWhilePaymentsPause` |
+| [1902](1902-busy-after-a-brief-stall.md) | E | After a brief pause or cut, a wallet that takes a few hundred orders a second tells quiet customers that it is `busy` | an independent check | fixed | `TestPaymentsThatComeBackFromAPauseAreNoSurge` |
 | [1920](1920-a-start-above-capacity-does-not-recover.md) | E | A network that starts a little above its capacity pays far less than it can | a benchmark | **open** | `TestAStartJustAboveCapacityRecovers` |
 | [2100](2100-national-with-standbys-never-starts.md) | D | `national` with standbys never becomes ready on 240 cores | a benchmark | **open** | `TestANationalNetworkWithStandbysStarts` |
 | [2101](2101-uneven-machines-collapse.md) | D | On uneven machines Meridian collapses at 55 million an hour, and refunds come over a minute late | a benchmark | **open** | `TestMeridianOutlastsNoisyNeighbours` |
@@ -1128,5 +1128,8 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [3722](3722-a-thiefs-unrecorded-history.md) | C | A thief of a wallet's key can have its letters believed after the revocation | an independent trial | fixed | `TestAThiefsUnrecordedHistoryEndsAtTheRevocation` |
 | [3723](3723-a-rise-in-demand-is-refused.md) | E | A rise in demand that the network can carry is refused, if payments take half a second | an independent trial | fixed | `TestARiseInDemandThatMeetsNoQueueIsNotRefused` |
 | [3724](3724-orders-fail-after-a-long-pause.md) | E | After a receiver's wallet has been paused for most of their deadline, some orders fail that f2ee2c13 pays | an independent trial | **open** | `TestOrdersThatWaitOutAPauseOfTheirReceiverAreAllPaid` |
+| [3740](3740-closings-repeated-out-of-order.md) | A | Lost closings of a pooled account that are repeated out of order name the wrong holder for good | a review | **open** | `TestLostClosingsThatWereRepeatedOutOfOrderCanBeMended` |
+| [3741](3741-a-pooled-break-pays-the-next-holder.md) | A | A pooled account can be closed while a break is owed to it, and the break then pays its next holder | a review | **open** | `TestABreakOfAPooledAccountDoesNotPayItsNextHolder` |
+| [3742](3742-a-doubt-is-ended-before-the-signatures-are-read.md) | A | An escrow in doubt can be refunded while a starting wallet is still reading its signature from the disk | an independent trial | **open** | `TestNoDoubtIsEndedBeforeTheWalletHasReadItsSignatures` |
 
 <!-- lab/bugs/list ends here. -->
