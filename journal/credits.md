@@ -65,3 +65,10 @@ The siege, the second line for prompt orders, and the accounts' shares stay. So 
 
 Both modes at once on a starved machine ([3640](bugs/3640-a-starved-machine-pays-little-in-both-modes.md)), and a committee as the bottleneck ([1660](bugs/1660-a-committee-collapses-under-a-surge.md)), where 2,797 were paid against 2,872.
 Lanes are by destination, so a slow connector or committee that serves only some of a lane's payments shares that lane's credits until they are overtaken. Nothing here was run on 32 cores, on a disk, or on separate machines.
+
+The next steps for overload, in order:
+
+1. Trace [3641](bugs/3641-a-flooded-ledger-on-a-full-machine-is-late-with-a-claim.md), keeping every run's node logs. Try bounding a starved leader's round by the wall clock, and holding orders back again while notaries are behind.
+2. Run the surges at twice and five times the top rate on 24 cores, and tighten their marks. With credits, nothing beyond twice has run on real processes, and the simulator passes four times.
+3. Warm the heaps before a node is ready. In the first trial that was worth a tenth of the top rate.
+4. `rush` pays 79.5% of its payroll on eight cores, and 68.5% at the commit before the credits. f2ee2c13 was not run there, so that may be a regression from elsewhere.

@@ -100,3 +100,18 @@ Four test functions have gone, and the authors' lists had all four. The rows mar
 | The network of `lab/cost` changed in 44e6c8c9 | Budgets from before and after that commit cannot be compared. |
 | `TestAnIDThatHasEndedIsNotOfferedAgainWithATicket`: its made-up ledger now sends `recorded` | As strict, together with `TestAWalletIsToldWhichPaymentsItHasRecorded`, which shows that a real one does. No test joins the two. A ledger omits it for escrows up to the watch's `after`, but by our reading a wallet has seen those or takes them as inherited, and gives them no ticket. |
 | `TestAnEntryThatTheLastReleaseSkippedIsSkippedAgain` | The same assertion, and its liar now also claims to have upgraded. |
+
+## Since f2ee2c13
+
+Independent readers compared each changed test with its predecessor. They planted seven faults in the new rules for restores: seeds caught two, and scripted tests the other five. These are the tests that are looser, or gone.
+
+| Test | What changed, and why |
+|---|---|
+| `TestANetworkIsRolledAcrossASwitchOfFormatUnderLoad`, and three tests of mixed releases | Deleted, since two releases no longer link. The gate of a revision keeps its unit tests, and no test rolls a network across one under load. |
+| `TestAPaymentThatCannotGoOnAfterARestore…` | It allows `in_doubt` breaks that lock nothing, where it allowed no break. |
+| The marked test of 2991 over two ledgers | The payment is made on the operator's word, where the test wanted none. |
+| The throttle's and the stragglers' tests | Deleted with their mechanisms. One long wait no longer swamps a wallet, and a backlog of eight seconds' demand is now refused in part. |
+| Four payroll titles, such as "Salaries in DOGE" | They ask for the total, where they were refused. Nothing is paid unasked. |
+| `TestASlowReaderCannotFrameTheOneBefore` | Its wallet now ignores its credits, which otherwise keep back the dust that the test needs. |
+
+The simulator's seeds do not catch a lost hop that goes unlisted, and never pay a doubt from the suspense account. Only scripted tests cover those.
