@@ -1131,5 +1131,6 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [3740](3740-closings-repeated-out-of-order.md) | A | Lost closings of a pooled account that are repeated out of order name the wrong holder for good | a review | **open** | `TestLostClosingsThatWereRepeatedOutOfOrderCanBeMended` |
 | [3741](3741-a-pooled-break-pays-the-next-holder.md) | A | A pooled account can be closed while a break is owed to it, and the break then pays its next holder | a review | **open** | `TestABreakOfAPooledAccountDoesNotPayItsNextHolder` |
 | [3742](3742-a-doubt-is-ended-before-the-signatures-are-read.md) | A | An escrow in doubt can be refunded while a starting wallet is still reading its signature from the disk | an independent trial | **open** | `TestNoDoubtIsEndedBeforeTheWalletHasReadItsSignatures` |
+| [3760](3760-a-slow-reader-is-not-passed-over.md) | E | A universal payment is refunded at a connector that does not read its stream, where f2ee2c13 went round it | a review | **open** | `TestAUniversalPaymentGoesRoundASlowReaderThatHasDustWaiting` |
 
 <!-- lab/bugs/list ends here. -->

@@ -7,6 +7,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/node"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
@@ -95,6 +96,42 @@ func TestASlowReaderCannotFrameTheOneBefore(t *testing.T) {
 	play("pay next from=A:1 to=B:0 amount=100 max=120\nwait 8s")
 	for _, key := range []string{"atomic", "universal", "next"} {
 		if o := s.byKey[key]; o.answer.State != client.Paid || key == "next" && o.answer.Cost != 101 {
+			t.Error(s.tell(o))
+		}
+	}
+}
+
+// The wallet keeps to its credits here, so too little dust gets through for the ledger to refuse more.
+func TestAUniversalPaymentGoesRoundASlowReaderThatHasDustWaiting(t *testing.T) {
+	bugs.Open(t, 3760, bugs.Always)
+	s := newStory(t, lines(t, `ledger A replicas=1
+		ledger B replicas=1
+		ledger C replicas=1
+		connector c0 on=(A,B) unlimited money=10000000
+		connector rival on=(A,B) fee=15
+		connector cheap on=(B,C) unlimited money=10000000
+		connector dear on=(B,C) fee=9`))
+	defer s.close()
+	s.playAll("pay warm from=A:2\nwait 2s")
+	s.listener = func(from *machine, e node.Envelope) {
+		switch m := e.Message.(type) {
+		case *protocol.Taken:
+			if from.Name == "cheap" {
+				m.Bytes = 0
+			}
+		case *protocol.Request:
+			if p, ok := m.Body.(*protocol.Prepare); ok && p.Amount < 10 && p.Payee == "cheap" {
+				p.Route.Letters = slices.Repeat([][]byte{make([]byte, protocol.MaxLetter)}, protocol.MaxHops)
+			}
+		}
+	}
+	for i := range 4000 {
+		s.playAll(fmt.Sprintf("pay d%d from=A:0 amount=1 max=3 mode=universal deadline=20s\nwait 2ms", i))
+	}
+	s.playAll("pay atomic from=A:1 amount=100 max=120 mode=atomic deadline=20s")
+	s.playAll("pay universal from=A:2 amount=100 max=120 mode=universal deadline=20s\nwait 40s")
+	for _, key := range []string{"atomic", "universal"} {
+		if o := s.byKey[key]; o.answer.State != client.Paid {
 			t.Error(s.tell(o))
 		}
 	}
