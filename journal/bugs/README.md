@@ -1132,5 +1132,6 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [3741](3741-a-pooled-break-pays-the-next-holder.md) | A | A pooled account can be closed while a break is owed to it, and the break then pays its next holder | a review | **open** | `TestABreakOfAPooledAccountDoesNotPayItsNextHolder` |
 | [3742](3742-a-doubt-is-ended-before-the-signatures-are-read.md) | A | An escrow in doubt can be refunded while a starting wallet is still reading its signature from the disk | an independent trial | **open** | `TestNoDoubtIsEndedBeforeTheWalletHasReadItsSignatures` |
 | [3760](3760-a-slow-reader-is-not-passed-over.md) | E | A universal payment is refunded at a connector that does not read its stream, where f2ee2c13 went round it | a review | **open** | `TestAUniversalPaymentGoesRoundASlowReaderThatHasDustWaiting` |
+| [3761](3761-a-refund-is-announced-again-after-a-restore.md) | B | A refund that a restore has lost is announced again, under a new webhook id | a long run | **open** | `go test ./lab/life -run OtherLives -seed 113 -seeds 1 -restores 4` |
 
 <!-- lab/bugs/list ends here. -->
