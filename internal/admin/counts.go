@@ -20,13 +20,39 @@ type Counts struct {
 	Uptime  time.Duration     `json:"uptime_ns"`
 	Work    map[string]uint64 `json:"work"`
 	Sent    []counts.Traffic  `json:"sent"`
-	// The seconds that all of its machine's cores have had, and those of them that the machine's host took. Both are zero but on Linux.
-	MachineS float64 `json:"machine_s"`
-	StolenS  float64 `json:"stolen_s"`
+	Machine Machine           `json:"machine"`
+}
+
+// Machine is how all the cores of a node's machine have spent their time since it booted, in seconds. It is zero but on Linux.
+type Machine struct {
+	UserS   float64 `json:"user_s"`
+	KernelS float64 `json:"kernel_s"`
+	DiskS   float64 `json:"disk_s"`   // Idle, while something waited for a disk.
+	StolenS float64 `json:"stolen_s"` // By the machine's host.
+	IdleS   float64 `json:"idle_s"`
+	QueuedS float64 `json:"queued_s"` // By the clock, for how long some thread has waited for a core. Not every kernel tells.
+}
+
+// Total is the time that the cores have had.
+func (m Machine) Total() float64 { return m.UserS + m.KernelS + m.DiskS + m.StolenS + m.IdleS }
+
+func readMachine() (m Machine) {
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return m
+	}
+	if stat, err := proc.Stat(); err == nil {
+		t := stat.CPUTotal
+		m = Machine{UserS: t.User + t.Nice, KernelS: t.System + t.IRQ + t.SoftIRQ, DiskS: t.Iowait, StolenS: t.Steal, IdleS: t.Idle}
+	}
+	if pressure, err := proc.PSIStatsForResource("cpu"); err == nil && pressure.Some != nil {
+		m.QueuedS = float64(pressure.Some.Total) / 1e6
+	}
+	return m
 }
 
 func (s *server) serveCounts(w http.ResponseWriter, _ *http.Request) {
-	c := Counts{Started: s.started, Uptime: time.Since(s.started)}
+	c := Counts{Started: s.started, Uptime: time.Since(s.started), Machine: readMachine()}
 	c.Work, c.Sent = counts.Read()
 	c.Work["signatures_made"], c.Work["signatures_checked"] = protocol.SignaturesMade(), protocol.SignaturesChecked()
 
@@ -39,12 +65,6 @@ func (s *server) serveCounts(w http.ResponseWriter, _ *http.Request) {
 	runtimemetrics.Read(heap)
 	c.Work["allocations"], c.Work["bytes_allocated"] = heap[0].Value.Uint64(), heap[1].Value.Uint64()
 
-	if proc, err := procfs.NewDefaultFS(); err == nil {
-		if stat, err := proc.Stat(); err == nil {
-			t := stat.CPUTotal
-			c.MachineS, c.StolenS = t.User+t.Nice+t.System+t.Idle+t.Iowait+t.IRQ+t.SoftIRQ+t.Steal, t.Steal
-		}
-	}
 	w.Header().Set("Content-Type", "application/json")
 	_ = json.NewEncoder(w).Encode(c) // It fails only if the caller has gone.
 }

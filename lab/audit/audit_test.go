@@ -422,6 +422,22 @@ func TestOutcomesAndLatency(t *testing.T) {
 	}
 }
 
+func TestPhasesAddUpAndNameTheSlowLedger(t *testing.T) {
+	s := honest(t)
+	s.hop(universalRow, 1).SettledAt = at(1200)
+	got := s.audit().Timing
+	var typical, slowest []float64
+	for _, p := range got.Phases {
+		typical, slowest = append(typical, p.TypicalMS), append(slowest, p.SlowestMS)
+	}
+	if !slices.Equal(typical, []float64{10, 20, 10, 10, 20, 0}) || !slices.Equal(slowest, []float64{10, 20, 10, 10, 150, 0}) {
+		t.Errorf("the phases took %v and %v", typical, slowest)
+	}
+	if !slices.Equal(got.Holdups, []Place{{"settle", "L01", 100}}) || got.Slowest != (Group{Hops: 3}) {
+		t.Errorf("got %+v", got)
+	}
+}
+
 func TestMarks(t *testing.T) {
 	// The good rows start at 0, 1 and 3 s, and take 70, 200 and 70 ms. The second is universal.
 	for mark, met := range map[string]bool{

@@ -42,6 +42,7 @@ type fate struct {
 	involved bool          // One of its own parties was flooding.
 	latency  time.Duration // Until paid, less the receiver's wait; otherwise until it ended.
 	overdue  time.Duration // How much too late the last of its escrows settled.
+	course                 // If it was paid.
 }
 
 func (a *auditor) judge(row int) fate {
@@ -198,11 +199,12 @@ func (p *payment) fate() fate {
 		if last == nil || paid == never {
 			continue
 		}
-		latency := paid.Sub(p.start)
+		offered, wait := p.start, time.Duration(0)
 		if o := p.a.offer(p.number, first.terms.id); o != nil && o.at != 0 {
-			latency -= p.Due(p.a.Zero, o.at).Sub(o.at)
+			offered, wait = o.at, p.Due(p.a.Zero, o.at).Sub(o.at)
 		}
-		return fate{outcome: workload.Paid, atomic: first.terms.Mode == protocol.Atomic, latency: latency}
+		latency := paid.Sub(p.start) - wait
+		return fate{outcome: workload.Paid, atomic: first.terms.Mode == protocol.Atomic, latency: latency, course: p.course(last, offered, wait, latency)}
 	}
 	f := fate{outcome: workload.Refunded}
 	toldNo := cmp.Or(p.toldRefused, p.toldRefunded, never)

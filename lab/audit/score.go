@@ -35,6 +35,7 @@ type Result struct {
 	Surge    *Surge               `json:"surge,omitempty"`
 	Outage   *Outage              `json:"outage,omitempty"`
 	Slowing  *Slowing             `json:"slowing,omitempty"`
+	Timing   *Timing              `json:"timing,omitempty"`
 	Failures map[string]int       `json:"failures"` // What senders were told, by code.
 	Classes  map[string]Tally     `json:"classes"`
 	Zero     protocol.Instant     `json:"zero"`
@@ -73,7 +74,7 @@ func (t Tally) PaidPercent() float64 { return 100 * float64(t.Paid) / float64(ma
 func (a *auditor) score(fates []fate) *Result {
 	r := &Result{
 		Workload: a.Name, Seed: a.Seed, Rate: a.Rate, Seconds: a.Seconds, Zero: a.Zero, Faults: a.faults, Excused: a.Excused,
-		Tally: tally(fates), Failures: map[string]int{}, Classes: map[string]Tally{},
+		Tally: tally(fates), Timing: timing(fates), Failures: map[string]int{}, Classes: map[string]Tally{},
 	}
 	r.Breached, r.Breaches = a.breaches.list()
 	r.Warnings, _ = a.warnings.list()
@@ -162,6 +163,9 @@ func scoreMark(mark workload.Mark, rows []workload.Row, fates []fate) MarkResult
 
 // Explain writes out the marks and whatever went wrong, for people.
 func (r *Result) Explain(w io.Writer) {
+	if r.Timing != nil {
+		r.Timing.Explain(w)
+	}
 	for _, m := range r.Marks {
 		word, where := "met   ", ""
 		if !m.Met {

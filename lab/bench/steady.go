@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"net"
 	"slices"
 	"time"
 
@@ -36,6 +37,8 @@ type Steady struct {
 	ScoreMS       float64 `json:"score_ms"`       // A payment's CPU time, and packetMS for each of its packets.
 	StolenPercent float64 `json:"stolen_percent"` // Of the CPU time of the machine whose host took the most.
 	LinksOpened   uint64  `json:"links_opened"`   // Since the nodes started, by both ends.
+
+	Machines []Machine `json:"machines"`
 
 	// These are for each payment that was paid.
 	Work  map[string]float64                 `json:"work"`
@@ -72,8 +75,15 @@ func (r *run) countSteady(ctx context.Context, zero protocol.Instant) *Steady {
 		}
 		ends = append(ends, census{now().Sub(zero).Seconds(), r.paid.Load(), r.meter.counts(ctx)})
 	}
-	return steadyBetween(r.meter.nodes, ends[0], ends[1], max(r.Part.Of, 1))
+	var hosts []string
+	for _, n := range r.meter.nodes {
+		host, _, _ := net.SplitHostPort(r.network.Directory.Member(n.Name).Address) // The directory has checked it.
+		hosts = append(hosts, host)
+	}
+	return steadyBetween(r.meter.nodes, hosts, ends[0], ends[1], max(r.Part.Of, 1))
 }
+
+func sameProcess(a, b *admin.Counts) bool { return a != nil && b != nil && a.Started.Equal(b.Started) }
 
 func (m *meter) counts(ctx context.Context) []*admin.Counts {
 	all := make([]*admin.Counts, len(m.nodes))
@@ -98,20 +108,17 @@ func (m *meter) counts(ctx context.Context) []*admin.Counts {
 }
 
 // steadyBetween is told how many drivers share the payments, and takes them to have equal parts.
-func steadyBetween(nodes []local.Node, from, until census, drivers int) *Steady {
+func steadyBetween(nodes []local.Node, hosts []string, from, until census, drivers int) *Steady {
 	s := &Steady{FromS: round(from.atS), UntilS: round(until.atS), Work: map[string]float64{}, Kinds: map[config.Role]map[string]float64{}}
 	rate := float64(until.paid-from.paid) * float64(drivers) / (until.atS - from.atS)
 	sent := map[Sent]*Sent{}
 	for i, n := range nodes {
 		a, b := from.nodes[i], until.nodes[i]
-		if a == nil || b == nil || !a.Started.Equal(b.Started) || rate == 0 {
+		if !sameProcess(a, b) || rate == 0 {
 			continue
 		}
 		paid := rate * (b.Uptime - a.Uptime).Seconds() // Nodes are asked one after another, so each has a window of its own.
 		s.Nodes, s.LinksOpened = s.Nodes+1, s.LinksOpened+b.Work["links_opened"]
-		if b.MachineS > a.MachineS {
-			s.StolenPercent = max(s.StolenPercent, round(100*(b.StolenS-a.StolenS)/(b.MachineS-a.MachineS)))
-		}
 		if s.Kinds[n.Role] == nil {
 			s.Kinds[n.Role] = map[string]float64{}
 		}
@@ -133,6 +140,10 @@ func steadyBetween(nodes []local.Node, from, until census, drivers int) *Steady 
 	}
 	if s.Nodes == 0 {
 		return nil
+	}
+	s.Machines = machines(nodes, hosts, from, until)
+	for _, m := range s.Machines {
+		s.StolenPercent = max(s.StolenPercent, m.Stolen)
 	}
 	s.PaidPerSecond, s.BusyCores, s.ScoreMS = round(rate), round(rate*s.Work["cpu_us"]/1e6), round(s.Work["cpu_us"]/1000+packetMS*s.Work["packets"])
 	for _, work := range append(slices.Collect(maps.Values(s.Kinds)), s.Work) {
@@ -168,4 +179,5 @@ func (s *Steady) explain(w io.Writer) {
 	}
 	row("all", s.Work)
 	fmt.Fprintf(w, "\nscore %.2f ms, %.2f busy cores, %.1f%% of CPU time stolen\n", s.ScoreMS, s.BusyCores, s.StolenPercent)
+	explainMachines(w, s.Machines)
 }
