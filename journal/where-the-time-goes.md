@@ -1,0 +1,49 @@
+# Where the time goes at full size
+
+**The problem.** `national` had passed only a tenth of its target, and no run said whether its machines were busy, waiting or held up by a few.
+
+**The decision.** They are busy, and nearly half of their work is the kernel's: give each less to do, by sending fewer packets first and by cheaper payments second. The tail is a queue at the door, and is spread over all ledgers, so no machine's work needs moving yet.
+
+## The table
+
+This is `national` (400 ledgers, 4,700 processes) offered 100 million an hour for 60 s, on 36 machines of eight cores, with four more as drivers. Settings were the defaults, and the run was audited.
+Each column is one run. The machines were virtual, their traffic went through a tunnel on their own cores, and their speeds can differ by a factor of two.
+
+| | The limit | With credits, and no beat (b57b1233, seed 5501) |
+|---|---|---|
+| Paid, of 1,675,010; within a second | All but the 0.4% declined | 81.9%; 26.9% of the honest ones. No breach. |
+| Time of all 288 cores, for each million paid | 0.64 s | 37 s busy, of 45 s |
+| The nodes' CPU a payment; packets; wake-ups; syncs | 0.18 ms | 6.8 ms; 28.9; 11.7; 2.2 |
+| A typical payment; the slowest 1% | 33 ms | 1,260 ms; over 6,511 ms |
+| **When a phase was over,** in ms from the order: half, 90%, 99%, the last | | |
+| The sender's escrow is locked | 5 | 149, 905, 5,202, 9,009 |
+| Every hop is | 22 | 551, 1,417, 5,665, 9,930 |
+| The receiver has the offer | 24 | 649, 1,561, 5,765, 9,969 |
+| The first hop has its verdict | 30 | 1,073, 2,478, 6,223, 10,736 |
+| Every hop has | 30 | 1,140, 2,581, 6,334, 10,971 |
+| The sender holds the receipt | 33 | 1,260, 2,756, 6,511, 11,323 |
+| **The machines' time,** on average: computing, kernel, disk, stolen, idle | | 42%, 35%, 5%, 4%, 14% |
+| Idle, on the median machine, the fourth busiest and the busiest | | 14%, 11%, 7% |
+| Share of the time in which a thread waited for a core | | 64% |
+| **Why the last were last** | | They waited for a credit: 6.5 of their 7.9 s came before the first lock. They had as many hops as the rest, 7% were retried, and no ledger held more than 5% of them. |
+
+**How the limit is counted.** The CPU is that of a skeleton of the protocol, with real sockets, signatures and syncs and with full batches, which took 0.184 ms a payment on one machine. A network this sparse cannot fill its batches within a second, so that bound is loose.
+The latency is for 4.5 hops locked one after another, with the 2 ms round trip between these machines and 1 ms a sync. A hop takes two round trips and a sync, the offer one round trip, the verdict two with two syncs, and the receipt one and a half.
+
+**How it is measured.** `relay-lab audit` dates the phases from the history, and the driver reads each machine's `/proc/stat` through its nodes, from the sixth second to the last order. [The report's page](../lab/bench/README.md) names the fields.
+
+## What the first run showed
+
+- **Credits alone took the paid rate from about 7,000 a second to 22,300.** The earlier figure is from [256 cores, on other machines](separate-machines.md#national).
+- **The start is the worst part.** The rate fell to 13,800 a second by the tenth second, and rose to 26,000 by the thirtieth. Nodes opened 0.06 links for each payment even after the sixth second, and 357,000 in all.
+- **Notaries send 38% of the packets,** and are the busiest processes, at 0.6 cores. Their logs applied 2,400 blocks a second, and a payment's consensus took three packets. Ledgers asked about 1.15 payments for each that was paid, and echoes between the two took 1.3 packets.
+- **Proposals and `Room` took 4.2 packets,** and votes to ledgers 4.3.
+- **A wallet took 1.75 ms a payment,** seven times what it takes in one dense Meridian, and allocated 235 KB. It built a new graph for every hundred payments.
+- **No thread was the limit.** No process took two thirds of a core.
+- The audit took 96 s on eight cores and 10.6 GB, and the four histories 6.7 GB. Five minutes at this rate would need 53 GB, so its machine must have 64.
+
+## The questions
+
+Each was written before its machines were borrowed.
+
+1. With credits at the door and no beat, what does `national` pay when it is offered its target on 320 cores? Are the machines computing, sending, on their disks or waiting, and which phase is late? Its processes do not fit on one machine. This took 33 core-hours.
