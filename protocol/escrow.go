@@ -141,7 +141,7 @@ func (p *Prepare) HasTrail() bool {
 
 // Conceal removes what is not shown to a party, which may be the escrow's payer, its payee or both.
 func (e *Escrow) Conceal(payer, payee bool) {
-	if !payer || e.HasTrail() {
+	if !payer && !(payee && e.hasReference()) || e.HasTrail() {
 		e.Note, e.Rider = nil, nil
 	}
 	// A refunded escrow's route shows whether its payee was given a letter that it could read. An executed one's is only for reconciling.

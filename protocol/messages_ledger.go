@@ -148,6 +148,7 @@ type Changes struct {
 	Missed bool
 	// Payouts is for the ledger's wallet, if any of these changes is the execution of a universal last hop from another origin.
 	Payouts *Payouts
+	Frozen  bool // The account can pay nothing. It counts when Balance does.
 }
 
 // A Brief is a change that the watcher can fill in from what it has kept. It is one of three things:
@@ -191,7 +192,7 @@ func (m *Changes) Complete() bool { return m.Live && m.Older == 0 }
 func (m *Changes) Code(c *wire.Coder) {
 	c.Fields(&m.Stream, wire.List(&m.Charters), wire.List(&m.Escrows), &m.Cursor, &m.Live, &m.Balance, &m.Older,
 		wire.List(&m.Due), wire.List(&m.Settled), wire.List(&m.Briefs), wire.List(&m.Seals), &m.Done, wire.List(&m.Recorded), &m.Missed,
-		wire.Optional(&m.Payouts))
+		wire.Optional(&m.Payouts), &m.Frozen)
 }
 
 // Taken is a stream's flow control. A caller turns that on by sending one, with
@@ -362,10 +363,13 @@ type Balance struct {
 	// all the older escrows that pay this account, though it may not be Complete.
 	Shown    uint64
 	Standing Standing
+	// ByOperator says that the ledger's operator has frozen it, whatever its provider has done.
+	ByOperator bool
+	Cursor     uint64 // In answer to GetBalance: the ledger's, when it read this.
 }
 
 func (m *Balance) Code(c *wire.Coder) {
-	c.Fields(&m.Account, &m.Available, &m.Held, &m.Watched, &m.Shown, &m.Standing)
+	c.Fields(&m.Account, &m.Available, &m.Held, &m.Watched, &m.Shown, &m.Standing, &m.ByOperator, &m.Cursor)
 }
 
 // Find reads the payer's Escrow with the latest attempt under a key, with its Proof.
@@ -500,6 +504,9 @@ type Balances struct {
 	Cursor   uint64
 	Accounts []Balance
 	More     bool
+	Pools    []Pool // All of the ledger's, in answer to the operator's ListAccounts.
 }
 
-func (m *Balances) Code(c *wire.Coder) { c.Fields(&m.Cursor, wire.List(&m.Accounts), &m.More) }
+func (m *Balances) Code(c *wire.Coder) {
+	c.Fields(&m.Cursor, wire.List(&m.Accounts), &m.More, wire.List(&m.Pools))
+}

@@ -39,6 +39,9 @@ type Limits struct {
 
 func (m *Limits) Code(c *wire.Coder) { c.Fields(wire.List(&m.Pairs), &m.Hold) }
 
+// Unserved reports whether the connector takes no payment at all from the wallet to which it has sent this. It then has one Limit, which is zero.
+func (m *Limits) Unserved() bool { return len(m.Pairs) == 1 && m.Pairs[0] == Limit{} }
+
 // A Limit is the most that a pair pays out for one payment.
 type Limit struct {
 	From, To string

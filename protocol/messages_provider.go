@@ -2,7 +2,7 @@ package protocol
 
 import "example.com/relay/protocol/wire"
 
-// This file is how a ledger's own wallet keeps its customers' accounts. Nobody else may send these.
+// This file is how a ledger's own wallet keeps its customers' accounts. Only the operator may send any of these too.
 
 func init() {
 	wire.Register[Administer](170)
@@ -45,6 +45,8 @@ func (a Act) MarshalText() ([]byte, error) { return []byte(a.String()), nil }
 
 // Administer acts on an account of the wallet's own, and in the same step voids a slot with a note. So the
 // act happens once however often it is sent, and is in the history of the slot's payer. The reply's body is the Escrow in the slot.
+//
+// The operator may freeze and unfreeze any account, in a slot of the Mint's. Its freeze is apart from the wallet's, and neither lifts the other.
 type Administer struct {
 	Slot
 	Account string
@@ -63,7 +65,7 @@ const MaxPrefixes = 32
 
 func (m *Pool) Code(c *wire.Coder) { c.Fields(&m.Account, &m.Prefix) }
 
-// ListAccounts reads the Balances of the accounts that the caller owns: the numbered ones by number, and then the rest by name.
+// ListAccounts reads the Balances of the accounts that the wallet owns, or for the operator of all: the numbered ones by number, and then the rest by name.
 type ListAccounts struct{ After string }
 
 func (m *ListAccounts) Code(c *wire.Coder) { c.Fields(&m.After) }

@@ -32,7 +32,7 @@ func (l *leader) queueCommand(c *caller, m *protocol.Request) {
 	if concernsRows(m.Body) && !c.wallet {
 		refusal = protocol.NotAuthorized
 	}
-	if a, ok := m.Body.(*protocol.Administer); ok && l.directory.Is(a.Account, config.Connector) && l.book.Holders(a.Account) == nil {
+	if a, ok := m.Body.(*protocol.Administer); ok && !c.operator && l.directory.Is(a.Account, config.Connector) && l.book.Holders(a.Account) == nil {
 		refusal = protocol.NameTaken // That connector's account must have its name.
 	}
 	if refusal == protocol.OK {

@@ -151,7 +151,7 @@ func (l *leader) read(c *caller, request wire.Value, in source, now protocol.Ins
 		if refusal := c.mayRead(m.Account, l.book); refusal != protocol.OK {
 			return nil, refusal
 		}
-		balance := l.book.Balance(m.Account)
+		balance := l.book.Statement(m.Account)
 		balance.Watched = !c.operator && l.book.Holders(m.Account).Owner != c.key
 		balance.Shown = l.shownTo(c, m.Account)
 		return &balance, protocol.OK
@@ -203,10 +203,12 @@ func (l *leader) read(c *caller, request wire.Value, in source, now protocol.Ins
 		}
 		return l.hops(m, in, work), protocol.OK
 	case *protocol.ListAccounts:
-		if !c.wallet {
+		if !c.wallet && !c.operator {
 			return nil, protocol.NotAuthorized
 		}
-		*work += pageCost
+		if *work += pageCost; c.operator {
+			return l.book.Owned(protocol.PublicKey{}, m.After, accountsPerPage), protocol.OK
+		}
 		return l.book.Owned(c.key, m.After, accountsPerPage), protocol.OK
 	case *protocol.GetBreaks:
 		return l.breaks(c, m, work)

@@ -119,7 +119,9 @@ func (c *caller) authorize(command wire.Value) protocol.Refusal {
 		allowed, m.Connector = c.connector || c.origin, c.name
 	case *protocol.Waive, *protocol.Settle, *protocol.Prove:
 		allowed = c.operator
-	case *protocol.Administer, *protocol.Pool:
+	case *protocol.Administer:
+		allowed = c.wallet || c.operator
+	case *protocol.Pool:
 		allowed = c.wallet
 	}
 	if !allowed {

@@ -124,7 +124,8 @@ func (l *leader) freezes(m *protocol.Administer, level space.Level) bool {
 	if m.Act == protocol.OpenAccount {
 		return m.Account == m.Payer && l.book.Holders(m.Payer) == nil
 	}
-	return m.Act == protocol.Freeze && (level < space.AtFloor || l.book.Balance(m.Account).Standing == protocol.Active)
+	return m.Act == protocol.Freeze && (level < space.AtFloor || l.book.Balance(m.Account).Standing == protocol.Active ||
+		m.Payer == protocol.Mint && !l.book.FrozenByOperator(m.Account))
 }
 
 // followsRefund reports whether a slot's void would record the end of an order whose money has come back.

@@ -146,7 +146,8 @@ func (l *leader) sendChanges(c *caller) {
 		// Asked each time, since a connector may be up before its account is opened.
 		s.next.Balance = 0
 		if c.mayRead(s.Account, l.book) == protocol.OK {
-			s.next.Balance = l.book.Balance(s.Account).Available
+			balance := l.book.Balance(s.Account)
+			s.next.Balance, s.next.Frozen = balance.Available, balance.Standing == protocol.Frozen
 		}
 	}
 	s.next.Payouts = l.payouts(c)

@@ -63,7 +63,9 @@ func HandOverIn(e *protocol.Escrow) (HandOver, bool) {
 func Transfer(ledger string, e *protocol.Escrow) client.Payment {
 	deed, _ := DeedIn(e)
 	payment, isFee := e.FeeFor()
-	if isFee {
+	if reference := e.Reference(); reference != "" {
+		deed.Text = reference
+	} else if isFee {
 		deed.Text = "fee for " + payment.String()
 	} else if e.Attempt == protocol.LedgersAttempt && (e.Payer == protocol.Suspense || e.Payee == protocol.Suspense) {
 		deed.Text = settlementMemo(protocol.PaymentID(e.Key))

@@ -50,6 +50,7 @@ type Book struct {
 	holderPlaces    map[Holders]uint32
 	names           *names.Table
 	pools           []protocol.Pool
+	freezes         freezes
 	pages           map[int]*[perPage]funds // The customers'.
 	charters        map[protocol.CommitteeID]*protocol.Charter
 	escrows         escrows

@@ -18,6 +18,7 @@ const (
 	poolKey      = 'd' // A prefix: the name of the account that it draws on.
 	escrowKey    = 'e' // Cursor: a held Escrow.
 	floorKey     = 'f' // The horizon.
+	freezeKey    = 'g' // The name of an account that the operator has frozen: a byte of the protocol.Standing that its provider gives it.
 	historyKey   = 'h' // The rows of the era.History.
 	recoveredKey = 'k' // The recovery. With a cursor after it: some digests that were Recovered.
 	offerKey     = 'o' // The ID of a held escrow: its Offered.
@@ -161,6 +162,8 @@ func (b *Book) restore(kind byte, name, value []byte) bool {
 		}
 		b.use(string(name)).standing = protocol.Standing(value[0])
 		return true
+	case freezeKey:
+		return b.loadFreeze(string(name), value)
 	case barKey:
 		if len(name) != len(protocol.PaymentID{}) || len(value) != 8 {
 			return false

@@ -9,7 +9,7 @@ import (
 	"example.com/relay/protocol"
 )
 
-// This file has what a ledger's wallet does to its customers' accounts. The leader lets nobody else send these commands.
+// This file has what a ledger's wallet does to its customers' accounts. freezes.go has what the operator may.
 
 // maxAccounts bounds the named accounts, beyond which only the operator can open more. Each is in memory.
 const maxAccounts = 1 << 24
@@ -17,6 +17,9 @@ const maxAccounts = 1 << 24
 func walletMayOwn(name string) bool { return validAccount(name) && name != protocol.Suspense }
 
 func (b *Book) administer(c *Command, m *protocol.Administer) Result {
+	if c.Operator {
+		return b.administerAsOperator(c, m)
+	}
 	holders := b.Holders(m.Account)
 	opening := holders == nil && m.Act == protocol.OpenAccount
 	id, slot := b.slot(c, m.Slot)
@@ -40,6 +43,8 @@ func (b *Book) administer(c *Command, m *protocol.Administer) Result {
 		return Result{Refusal: protocol.Unsupported}
 	case was.Standing == protocol.Closed && (m.Act == protocol.Freeze || m.Act == protocol.Unfreeze):
 		return Result{Refusal: protocol.UnknownAccount}
+	case m.Act == protocol.Unfreeze && b.FrozenByOperator(m.Account):
+		return Result{Refusal: protocol.AccountFrozen}
 	case m.Act == protocol.CloseAccount && was.Standing == protocol.Frozen: // To reopen it would lift the freeze.
 		return Result{Refusal: protocol.AccountFrozen}
 	case m.Act == protocol.CloseAccount && (was.Available+was.Held > 0 || b.escrows.pays(m.Account)):
@@ -53,6 +58,8 @@ func (b *Book) administer(c *Command, m *protocol.Administer) Result {
 	case opening:
 		b.addAccount(m.Account, Holders{Owner: c.Caller})
 		b.adjust(m.Account, 0, 0)
+	case m.Act == protocol.Freeze && b.FrozenByOperator(m.Account):
+		b.setFreeze(m.Account, protocol.Frozen)
 	case m.Act == protocol.Freeze:
 		b.setStanding(m.Account, protocol.Frozen)
 	case m.Act == protocol.CloseAccount:
@@ -142,12 +149,15 @@ func (b *Book) named(name string) *funds {
 	return b.account(b.poolOf(name))
 }
 
-// Owned returns up to limit of an owner's accounts, in the order of protocol.ListAccounts.
+// Owned returns up to limit of an owner's accounts, or of everybody's if it is zero, in the order of protocol.ListAccounts.
 func (b *Book) Owned(owner protocol.PublicKey, after string, limit int) *protocol.Balances {
-	page := &protocol.Balances{Cursor: b.cursor}
+	page, all := &protocol.Balances{Cursor: b.cursor}, owner == protocol.PublicKey{}
+	if all {
+		page.Pools = slices.Clone(b.pools)
+	}
 	add := func(name string) bool {
 		if page.More = len(page.Accounts) == limit; !page.More {
-			page.Accounts = append(page.Accounts, b.Balance(name))
+			page.Accounts = append(page.Accounts, b.Statement(name))
 		}
 		return !page.More
 	}
@@ -155,14 +165,14 @@ func (b *Book) Owned(owner protocol.PublicKey, after string, limit int) *protoco
 		if numbered {
 			n++
 		}
-		for after = ""; b.customers.Owner == owner && n < b.genesis.Customers; n++ {
+		for after = ""; (all || b.customers.Owner == owner) && n < b.genesis.Customers; n++ {
 			if !add(strconv.Itoa(n)) {
 				return page
 			}
 		}
 	}
 	for name, n := range b.names.From(after) {
-		if string(name) != after && b.holders[b.numbered(n).holders].Owner == owner && !add(string(name)) {
+		if string(name) != after && (all || b.holders[b.numbered(n).holders].Owner == owner) && !add(string(name)) {
 			break
 		}
 	}
