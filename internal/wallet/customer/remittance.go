@@ -42,14 +42,33 @@ func TidyParties(text string) (string, *client.Error) {
 		return "", Refuse(protocol.Malformed, "parties has %d bytes, and may have at most %d without its spaces", len(text), protocol.MaxParties)
 	}
 	value := jsontext.Value(text)
-	switch err := value.Format(); {
-	case err != nil || value.Kind() != '{' || strings.Contains(strings.ReplaceAll(string(value), `\\`, ""), `\u0000`): // Most databases refuse that character.
-		return "", Refuse(protocol.Malformed, "parties must be a JSON object, with no field twice and no U+0000")
-	case len(value) > protocol.MaxParties:
-		return "", Refuse(protocol.Malformed, "parties has %d bytes without its spaces, and may have at most %d", len(value), protocol.MaxParties)
+	if len(value) > protocol.MaxParties { // Sorting costs the depth times the size.
+		if err := value.Format(); err == nil && len(value) > protocol.MaxParties && fitToStore(string(value)) {
+			return "", Refuse(protocol.Malformed, "parties has %d bytes without its spaces, and may have at most %d", len(value), protocol.MaxParties)
+		}
 	}
-	_ = value.Format(jsontext.ReorderRawObjects(true)) // It is valid. Sorting comes last, since it costs the depth times the size.
-	return string(value), nil
+	if len(value) > protocol.MaxParties || value.Format(jsontext.ReorderRawObjects(true)) != nil {
+		return "", badParties()
+	}
+	if text = string(value); !fitToStore(text) {
+		return "", badParties()
+	}
+	return text, nil
+}
+
+// ValidParties reports whether another wallet's party data, if any, is what TidyParties would take.
+func ValidParties(text string) bool {
+	return text == "" || len(text) <= protocol.MaxParties && jsontext.Value(text).IsValid() && fitToStore(text)
+}
+
+func badParties() *client.Error {
+	return Refuse(protocol.Malformed, "parties must be a JSON object, with no field twice and no U+0000")
+}
+
+// fitToStore reports whether valid JSON is an object, and lacks the character that most databases refuse.
+func fitToStore(text string) bool {
+	const null = `\u0000`
+	return strings.HasPrefix(strings.TrimLeft(text, " \t\r\n"), "{") && !(strings.Contains(text, null) && strings.Contains(strings.ReplaceAll(text, `\\`, ""), null))
 }
 
 // IDText is empty for the ID of no payment.

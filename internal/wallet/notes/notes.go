@@ -4,7 +4,6 @@ package notes
 
 import (
 	"time"
-	"unique"
 
 	"example.com/relay/client"
 	"example.com/relay/protocol"
@@ -22,7 +21,7 @@ type Order struct {
 	Deadline protocol.Instant // Zero if the customer left it to us.
 	Memo     string
 	Urgency  int
-	options  unique.Handle[Options]
+	options  string
 }
 
 // A Note is all that a wallet needs to know of an attempt.

@@ -1,8 +1,6 @@
 package notes
 
 import (
-	"unique"
-
 	"example.com/relay/internal/wallet/accounts/fees"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -19,22 +17,38 @@ type Options struct {
 
 func (o *Options) Code(c *wire.Coder) { c.Fields(&o.FixedSend, &o.Quote, &o.Returns, &o.Private) }
 
+// An order keeps its options as a string, so that orders stay small and can be compared: a byte for FixedSend, the two hashes, and the quote.
+const (
+	returnsAt = 1
+	privateAt = returnsAt + len(protocol.Hash{})
+	quoteAt   = privateAt + len(protocol.Hash{})
+)
+
 // Plain reports whether an order has no options.
-func (o *Order) Plain() bool { return o.options == unique.Handle[Options]{} }
+func (o *Order) Plain() bool { return o.options == "" }
 
 // Options returns the order's, or zeros.
-func (o *Order) Options() Options {
-	if o.Plain() {
-		return Options{}
+func (o *Order) Options() (options Options) {
+	if !o.Plain() {
+		options.FixedSend, options.Quote = o.options[0] != 0, o.options[quoteAt:]
+		copy(options.Returns[:], o.options[returnsAt:])
+		copy(options.Private[:], o.options[privateAt:])
 	}
-	return o.options.Value()
+	return options
 }
 
 // SetOptions gives it some.
 func (o *Order) SetOptions(options Options) {
-	if options != (Options{}) {
-		o.options = unique.Make(options)
+	if options == (Options{}) {
+		return
 	}
+	var fixed [quoteAt]byte
+	if options.FixedSend {
+		fixed[0] = 1
+	}
+	copy(fixed[returnsAt:], options.Returns[:])
+	copy(fixed[privateAt:], options.Private[:])
+	o.options = string(fixed[:]) + options.Quote
 }
 
 // Exact reports whether its sender pays all of MaxCost.
@@ -47,6 +61,7 @@ type Deal struct {
 	Sealed   []byte             // Its Private part. A stub leaves this out.
 	Pledged  string             // Its quote's ID, if that came with pledges. A stub leaves this out too.
 	Proof    *protocol.Original // Of a return. It is never written down.
+	Clear    *Private           // What Sealed holds, if this process sealed it. Nor is this.
 }
 
 func (d *Deal) Code(c *wire.Coder) { c.Fields(&d.Tariff, &d.Original, &d.Sealed) }

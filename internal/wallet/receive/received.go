@@ -99,8 +99,7 @@ func (r *Receiver) refuseReturn(o *offer) protocol.Refusal {
 
 // annexed reports whether an offer's letter has all that our signature would vouch for.
 func (o *offer) annexed() bool {
-	_, badParties := customer.TidyParties(o.parties())
-	return o.Annex.Proves(o.terms(), &o.Details) && len(o.parties()) <= protocol.MaxParties && badParties == nil
+	return o.Annex.Proves(o.terms(), &o.Details) && customer.ValidParties(o.parties())
 }
 
 func (o *offer) parties() string {

@@ -17,7 +17,7 @@ func plain(in *client.Order) bool {
 	return in.Send|in.MinAmount|in.FirmMS == 0 && len(in.Quote)+len(in.Returns)+len(in.ReceiverName)+len(in.Parties) == 0
 }
 
-// parseOptions completes an order whose other fields have been read.
+// parseOptions completes an order whose other fields have been read, and tidies its party data in place.
 func parseOptions(in *client.Order, o *order) *client.Error {
 	options := notes.Options{FixedSend: in.Send != 0 && in.Quote == "", Quote: notes.Bare(in.Quote)}
 	parties, badParties := customer.TidyParties(string(in.Parties))
@@ -48,10 +48,11 @@ func parseOptions(in *client.Order, o *order) *client.Error {
 		options.Private = protocol.Digest("private part of an order", &sender, &key, &parties, &name)
 	}
 	o.SetOptions(options)
+	in.Parties = client.Parties(parties)
 	return nil
 }
 
-// deal settles an order's fee, and seals its private part. It returns nil for a plain order with no fee.
+// deal settles the fee of an order that has been parsed, and seals its private part. It returns nil for a plain order with no fee.
 func (s *Sender) deal(in *client.Order, o *order) *notes.Deal {
 	tariff := s.tariff(o)
 	if o.Plain() && tariff == (fees.Tariff{}) {
@@ -63,10 +64,10 @@ func (s *Sender) deal(in *client.Order, o *order) *notes.Deal {
 	}
 	if digest := o.Options().Private; digest != (protocol.Hash{}) {
 		private := &notes.Private{Name: in.ReceiverName}
-		if data, _ := customer.TidyParties(string(in.Parties)); data != "" {
-			private.Parties = &protocol.Parties{Salt: s.config.Key.Secret("salt of party data", &digest), Data: data}
+		if in.Parties != "" {
+			private.Parties = &protocol.Parties{Salt: s.config.Key.Secret("salt of party data", &digest), Data: string(in.Parties)}
 		}
-		deal.Sealed = s.scribe.SealPrivate(s.now, o, private)
+		deal.Sealed, deal.Clear = s.scribe.SealPrivate(s.now, o, private), private
 	}
 	return deal
 }

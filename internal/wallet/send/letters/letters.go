@@ -19,6 +19,7 @@ type Scribe struct {
 	home    string
 	postbox *protocol.Postbox
 	stubs   stubs
+	openers []opener
 	namers  map[string]cipher.Block // They make pseudonyms, by connector.
 
 	plan  protocol.Plan       // Its space is used again,
@@ -33,7 +34,9 @@ func New(c *config.Node, home string) *Scribe {
 }
 
 // Reload adopts a new configuration.
-func (s *Scribe) Reload(c *config.Node) { s.config, s.namers = c, map[string]cipher.Block{} }
+func (s *Scribe) Reload(c *config.Node) {
+	s.config, s.namers, s.openers = c, map[string]cipher.Block{}, nil
+}
 
 // Attempt writes each payee's letter and each early connector's Lock. It returns nil if one of them has left the directory.
 func (s *Scribe) Attempt(now protocol.Instant, n *notes.Note, slot protocol.Slot, terms *protocol.Terms) *protocol.Attempt {

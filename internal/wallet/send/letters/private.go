@@ -22,6 +22,9 @@ func (s *Scribe) Private(n *notes.Note) (_ notes.Private, whole bool) {
 	if n.Order.Options().Private == (protocol.Hash{}) {
 		return notes.Private{}, true
 	}
+	if clear := n.Dealt().Clear; clear != nil {
+		return *clear, true
+	}
 	private := new(notes.Private)
 	plain, _ := s.open(n.Dealt().Sealed, labelOf(&n.Order))
 	whole = plain != nil && wire.Decode(plain, private) == nil

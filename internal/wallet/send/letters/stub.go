@@ -1,8 +1,6 @@
 package letters
 
 import (
-	"slices"
-
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/wallet/notes"
 	"example.com/relay/protocol"
@@ -54,20 +52,26 @@ func (s *Scribe) OpenStub(terms *protocol.Terms, stub []byte) (attempt int, n *n
 	return attempt, n, vouched
 }
 
+// An opener is a key that we have sealed under.
+type opener struct {
+	key     *protocol.SealingKey
+	vouched bool // It has not been stolen.
+}
+
 // open returns what was sealed under any key that we have had, or nil.
 func (s *Scribe) open(sealed []byte, b protocol.Binding) (plain []byte, vouched bool) {
-	c := s.config
-	opens := func(rowKey protocol.Hash) (ok bool) {
-		plain, ok = newStubKey(rowKey).Open(nil, sealed, b)
-		return ok
-	}
-	for _, key := range c.Held() {
-		if opens(config.RowKey(key, c.Self().Identity())) {
-			return plain, !c.Self().Firm.Stolen(key.Public().Key(), protocol.Never)
+	if c := s.config; s.openers == nil { // Each takes as long to derive as a signature takes to check.
+		for _, key := range c.Held() {
+			s.openers = append(s.openers, opener{newStubKey(config.RowKey(key, c.Self().Identity())), !c.Self().Firm.Stolen(key.Public().Key(), protocol.Never)})
+		}
+		for _, rowKey := range c.Inherited {
+			s.openers = append(s.openers, opener{key: newStubKey(rowKey)})
 		}
 	}
-	if slices.ContainsFunc(c.Inherited, opens) {
-		return plain, false
+	for _, o := range s.openers {
+		if plain, ok := o.key.Open(nil, sealed, b); ok {
+			return plain, o.vouched
+		}
 	}
 	return nil, false
 }
