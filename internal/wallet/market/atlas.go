@@ -85,7 +85,34 @@ func (m *Market) site(ledger string) *site {
 }
 
 // redraw drops what was made from listings.
-func (m *Market) redraw() { m.edges, m.atlas = nil, atlas{} }
+func (m *Market) redraw() { m.edges, m.atlas, m.drawing = nil, atlas{}, m.drawing+1 }
+
+// redrawSite drops what was made from one ledger's listings.
+func (m *Market) redrawSite(ledger string) {
+	delete(m.atlas, ledger)
+	m.drawing++
+}
+
+// A course is what is known of an edge beyond its price. It spares each payment a dozen look-ups by name.
+type course struct {
+	drawing  uint64 // Of the atlas, when the next two were worked out.
+	to       *site
+	crossing time.Duration
+	// Those of its connector and of the ledger that it leaves. Each is nil until it is needed.
+	connector, from *timing
+}
+
+func (m *Market) courseOf(e *Edge) *course {
+	c, _ := e.Memo.(*course)
+	if c == nil {
+		c = new(course)
+		e.Memo = c
+	}
+	if c.to == nil || c.drawing != m.drawing {
+		c.drawing, c.to, c.crossing = m.drawing, m.site(e.Pair.To), m.crossing(e.Connector.Name, &e.Pair)
+	}
+	return c
+}
 
 // reach is the delay from a site's wallet to another's ledger. If it does not measure that one's wallet, the way by a notary that both measure is no shorter.
 func (s *site) reach(other *site) time.Duration {
@@ -122,9 +149,25 @@ func (m *Market) Distance(ledger, connector string) time.Duration {
 
 // RoundTrip is the least that an answer from a peer should take.
 func (m *Market) RoundTrip(p *Peer) time.Duration {
-	if d, ok := m.meter.RoundTrip(p.Name); ok {
-		return plausible(d)
+	if p.Role != config.Connector { // Those are never measured.
+		if d, ok := m.meter.RoundTrip(p.Name); ok {
+			return plausible(d)
+		}
 	}
+	if t := &p.trip; t.drawing != m.drawing || t.listing != p.listing {
+		*t = trip{m.drawing, p.listing, m.listedRoundTrip(p)}
+	}
+	return p.trip.takes
+}
+
+// A trip is a peer's round trip by some drawing of the atlas, and some listing of its own.
+type trip struct {
+	drawing uint64
+	listing *protocol.Listing
+	takes   time.Duration
+}
+
+func (m *Market) listedRoundTrip(p *Peer) time.Duration {
 	if p.Role == config.Wallet && !p.kept {
 		return 2 * m.site(m.home.ID).reach(m.site(p.Ledger))
 	}

@@ -85,6 +85,13 @@ func (c *conduct) unquoted(now protocol.Instant, sender string) bool {
 	return itself || len(c.letDown) > max(len(c.served), 1)
 }
 
+// serves notes a sender whose payment the connector has carried. Their number matters only once it has let somebody down.
+func (c *conduct) serves(now protocol.Instant, sender string) {
+	if len(c.letDown) > 0 || len(c.served) < maxSenders {
+		c.served.add(now, sender)
+	}
+}
+
 // senders has the time at which each of a few senders was last seen.
 type senders map[string]protocol.Instant
 

@@ -44,9 +44,9 @@ func (d *Delay) Quickest(allowed Locking) Locking {
 func (m *Market) estimate(p *Plan, mode protocol.Mode) {
 	home, d := p.sites[0], &p.Delay
 	d.load = m.timings.load
-	d.Escrow = append(make([]time.Duration, 0, len(p.sites)), home.toWallet+home.commit)
+	d.Escrow = append(d.Escrow, home.toWallet+home.commit)
 	for i, e := range p.Edges {
-		d.Escrow = append(d.Escrow, d.Escrow[i]+m.crossing(e.Connector.Name, &e.Pair))
+		d.Escrow = append(d.Escrow, d.Escrow[i]+m.courseOf(e).crossing)
 	}
 	locked := d.Escrow[len(p.Edges)] + p.last().toWallet
 	d.Locked = [...]time.Duration{locked, locked, locked}

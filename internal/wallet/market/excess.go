@@ -35,6 +35,15 @@ func (p *Plan) parties(yield func(party) bool) {
 	}
 }
 
+func (p *Plan) has(who party) bool {
+	for other := range p.parties {
+		if other == who {
+			return true
+		}
+	}
+	return false
+}
+
 // timings are how much longer than their estimates our payments have taken.
 type timings struct {
 	parties map[party]*timing
@@ -55,7 +64,8 @@ func (t timed) destination() string { return t.plan.Edges[len(t.plan.Edges)-1].P
 
 type timing struct {
 	since    protocol.Instant
-	payments []timed // The latest since then.
+	payments []timed // The latest since then, in a ring.
+	oldest   int
 	charge   time.Duration
 	until    protocol.Instant // When the charge ends or ended. Zero if the party has been cleared.
 	// only is the one destination to which the charge applies, if it was slow to no other. That receiver's wallet may be the cause.
@@ -68,19 +78,30 @@ func (m *Market) Timed(p *Plan, how Locking, sender string, took time.Duration) 
 	t.latest[t.count%mostTimed] = timed{p, excess}
 	t.count++
 	t.load += (min(max(excess, 0), mostLoad) - t.load) / mostTimed
-	for who := range p.parties {
-		r := t.parties[who]
-		if r == nil {
-			r = &timing{since: m.now}
-			t.parties[who] = r
+	for i, e := range p.Edges {
+		c := m.courseOf(e)
+		m.timeParty(&c.connector, party{connector: e.Connector.Name}, timed{p, excess})
+		if i > 0 {
+			m.timeParty(&c.from, party{ledger: e.Pair.From}, timed{p, excess})
 		}
-		r.payments = append(r.payments[max(len(r.payments)-mostTimed+1, 0):], timed{p, excess})
-		if len(r.payments) >= fewestTimed && (m.now.Sub(r.since).Abs() >= judgeTime || r.until != 0 && r.charge == 0) {
-			m.judge(who, r)
-		}
+		e.Connector.serves(m.now, sender)
 	}
-	for _, e := range p.Edges {
-		e.Connector.served.add(m.now, sender)
+}
+
+// timeParty adds a payment to a party's timing, and leaves that where the next will find it.
+func (m *Market) timeParty(known **timing, who party, payment timed) {
+	if *known == nil {
+		*known = cmp.Or(m.timings.parties[who], &timing{since: m.now})
+		m.timings.parties[who] = *known
+	}
+	r := *known
+	if len(r.payments) < mostTimed {
+		r.payments = append(r.payments, payment)
+	} else {
+		r.payments[r.oldest], r.oldest = payment, (r.oldest+1)%mostTimed
+	}
+	if len(r.payments) >= fewestTimed && (m.now.Sub(r.since).Abs() >= judgeTime || r.until != 0 && r.charge == 0) {
+		m.judge(who, r)
 	}
 }
 
@@ -139,7 +160,7 @@ func setAsideCommonest(payments []timed) (commonest string, rest []timed) {
 func (t *timings) usualWithout(who party) time.Duration {
 	var excesses []time.Duration
 	for _, l := range t.latest[:min(t.count, mostTimed)] {
-		if !slices.Contains(slices.Collect(l.plan.parties), who) {
+		if !l.plan.has(who) {
 			excesses = append(excesses, l.excess)
 		}
 	}
@@ -159,7 +180,7 @@ func (m *Market) recharge() {
 		switch {
 		case r.charge == 0:
 		case r.until <= m.now:
-			r.charge, r.payments = 0, nil
+			r.charge, r.payments, r.oldest = 0, nil, 0
 		default:
 			t.lapse, t.singled[r.only] = min(cmp.Or(t.lapse, r.until), r.until), true
 		}

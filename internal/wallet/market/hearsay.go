@@ -166,7 +166,7 @@ func (m *Market) relayed(from *Peer, msg *protocol.Hearsay) {
 	news := was == nil || was.Issued < l.Issued || from == wallet && was.Signature != l.Signature
 	if news && wellFormed(l) && m.hearing.checks.Allow(m.now, from.Name, 1) && signed(replica.Key, l.Statement(), l) {
 		wallet.ledgers = l
-		delete(m.atlas, replica.Ledger)
+		m.redrawSite(replica.Ledger)
 		m.redrawEdges(was == nil)
 		m.spreader.Tell(m.now, replica.Ledger, msg, from.Name, was == nil)
 	}

@@ -120,7 +120,7 @@ func (m *Market) adoptUnder(p *Peer, l *protocol.Listing, from string, good func
 	}
 	switch {
 	case p.Role == config.Wallet:
-		delete(m.atlas, p.Ledger) // No edge rests on a wallet's word.
+		m.redrawSite(p.Ledger) // No edge rests on a wallet's word.
 	case rerouted || from != "":
 		m.redrawEdges(rerouted)
 	default:
@@ -202,7 +202,7 @@ func (m *Market) ListedAtHome(replica string, l *protocol.Listing) {
 	}
 	m.redrawEdges(m.listings.home == nil)
 	m.listings.home = &protocol.Hearsay{Lister: replica, Listing: *l}
-	delete(m.atlas, m.home.ID)
+	m.redrawSite(m.home.ID)
 	m.spreader.Tell(m.now, m.home.ID, m.listings.home, "", false)
 	for _, p := range m.listers {
 		if p.watching {

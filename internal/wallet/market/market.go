@@ -39,6 +39,7 @@ type Market struct {
 	spreader *gossip.Spreader
 	meter    *delay.Meter
 	atlas    atlas
+	drawing  uint64 // Counts changes to the atlas.
 	timings  timings
 	archive  archive
 	keeper   keeper
@@ -66,7 +67,7 @@ func New(c *config.Node, out *node.Outbox, now protocol.Instant) *Market {
 func (m *Market) list(trust protocol.Trust) {
 	m.listing = &protocol.Listing{Issued: m.now, Trust: trust, Standing: m.listings.standing, Invite: m.listings.confirms, Delays: m.meter.Delays()}
 	m.listings.stale = false
-	delete(m.atlas, m.home.ID)
+	m.redrawSite(m.home.ID)
 	m.listing.Signature = m.config.Signer(m.now).Sign(m.listing.Statement())
 }
 

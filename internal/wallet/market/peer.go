@@ -38,6 +38,7 @@ type Peer struct {
 	between  map[span]*offences  // and on those between two ledgers.
 	crowded  map[*Peer]*offences // Its escrows that ledgers have refused, by payee.
 	excused  penalty             // When a ledger's break last excused it.
+	trip     trip
 	conduct
 	outlook
 	pulse

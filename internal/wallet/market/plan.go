@@ -143,7 +143,7 @@ func (m *Market) Search(o *Order, mode protocol.Mode, deadline protocol.Instant,
 	}
 	up, willing := m.notariesUp()
 	leaving, live := m.notariesLeaving(), usable != nil && !o.Patient
-	var staying, retiring []running
+	staying, retiring := make([]running, 0, 8), []running(nil)
 	for _, c := range m.running() {
 		switch {
 		case c.charter.Until < deadline, live && bits.OnesCount64(c.members.Notaries&up) < c.charter.Committee.Quorum():
@@ -206,7 +206,8 @@ func (s *search) under(committees []running) (best *Plan) {
 func (s *search) best(club *route.Club, committees []running) *Plan {
 	q := s.query
 	q.Club = club
-	r := s.graph(q.To).Cheapest(q)
+	graph := s.graph(q.To)
+	r := graph.Cheapest(q)
 	if r == nil || r.Cost() > s.order.MaxCost {
 		return nil
 	}
@@ -216,7 +217,7 @@ func (s *search) best(club *route.Club, committees []running) *Plan {
 		q.Urgency *= 2 // Each delay comes again on the way back.
 	}
 	for tries := 0; tries < 3 && cheapest != nil && r.Delay > 0 && q.Urgency > 0; tries++ {
-		switch quick := s.graph(q.To).Cheapest(q); {
+		switch quick := graph.Cheapest(q); {
 		case quick == nil, quick.Cost() > s.order.MaxCost:
 		case slices.Equal(quick.Edges, r.Edges):
 			return cheapest
@@ -237,13 +238,21 @@ func (s *search) better(a, b *Plan) *Plan {
 
 // plan estimates a route. It returns nil if there are committees, and none that the route's parties trust.
 func (s *search) plan(r *path, committees []running) *Plan {
-	p := &Plan{path: r, Receiver: s.receiver, trusted: s.withUs(s.receiver), sites: make([]*site, 1, len(r.Amounts))}
-	p.sites[0] = s.site(s.home.ID)
+	whole := new(struct {
+		Plan
+		sites  [config.MaxRoute]*site
+		escrow [config.MaxRoute]time.Duration
+	})
+	p := &whole.Plan
+	p.path, p.Receiver, p.trusted = r, s.receiver, s.withUs(s.receiver)
+	p.sites, p.Delay.Escrow = append(whole.sites[:0], s.site(s.home.ID)), whole.escrow[:0]
 	for _, e := range r.Edges {
-		p.trusted, p.sites = p.trusted.Join(e.Club), append(p.sites, s.site(e.Pair.To))
+		p.trusted, p.sites = p.trusted.Join(e.Club), append(p.sites, s.courseOf(e).to)
 	}
-	for who := range p.parties {
-		p.charge += s.timings.chargeOf(who, s.query.To)
+	if s.timings.lapse != 0 {
+		for who := range p.parties {
+			p.charge += s.timings.chargeOf(who, s.query.To)
+		}
 	}
 	s.estimate(p, s.mode)
 	if committees != nil && !s.seat(p, committees) {
@@ -275,17 +284,4 @@ func (m *Market) Hops(p *Plan, o *Order, mode protocol.Mode, deadline protocol.I
 func (m *Market) Allowed(p *Plan, o *Order, mode protocol.Mode) bool {
 	const deadline = 0
 	return m.WalletOf(o.Receiver.Ledger) != nil && m.Hops(p, o, mode, deadline)[0].Expiry.Sub(deadline) <= o.MaxLock
-}
-
-// Stands reports whether a plan made from prices alone can be used as it is,
-// which nearly always saves a second search.
-func (m *Market) Stands(p *Plan, mode protocol.Mode, usable Filter) bool {
-	for i, e := range p.Edges {
-		if !usable(e, p.Amounts[i+1]) {
-			return false
-		}
-	}
-	up, _ := m.notariesUp()
-	return mode == protocol.Universal || p.Charter != nil && p.Club.Notaries&(^up|m.notariesLeaving()) == 0 &&
-		!slices.ContainsFunc(p.Charter.Committee.Members, m.rekeyed)
 }

@@ -3,6 +3,7 @@ package send
 import (
 	"cmp"
 
+	"example.com/relay/client"
 	"example.com/relay/internal/wallet/market"
 	"example.com/relay/protocol"
 )
@@ -25,43 +26,76 @@ func (s *Sender) choose(p *payment) (*market.Plan, failure) {
 	if s.spurned(p) {
 		return nil, failure{}
 	}
-	var listed *market.Plan
+	receiver := s.market.WalletOf(o.Receiver.Ledger)
+	ready := receiver != nil && receiver.Reachable() && !receiver.Resting(s.now, market.Service{})
 	if p.Mode == protocol.Plain {
-		var refusal protocol.Refusal
-		if p.Mode, listed, refusal = s.market.Price(o, p.Deadline); listed == nil {
+		// As a rule there is a promising route in the mode that the order prefers, and that settles its mode too.
+		if mode, usable := preferred(o.Mode), s.filter(p, promising); ready && receiver.Listing() != nil {
+			p.Mode = mode
+			if plan := s.market.Search(o, mode, p.Deadline, usable); plan != nil {
+				return s.runnable(p, o, plan, usable)
+			}
+		}
+		mode, plan, refusal := s.market.Price(o, p.Deadline)
+		if p.Mode = mode; plan == nil {
 			return nil, failure{Refusal: refusal}
 		}
 	}
-	if receiver := s.market.WalletOf(o.Receiver.Ledger); receiver == nil {
+	switch {
+	case receiver == nil:
 		return nil, failure{Refusal: protocol.UnknownLedger} // It has left since the order was priced.
-	} else if !receiver.Reachable() {
+	case !receiver.Reachable():
 		return nil, failure{protocol.Unavailable, receiver.Name}
-	} else if receiver.Resting(s.now, market.Service{}) {
+	case !ready:
 		return nil, failure{protocol.LedgerSlow, receiver.Name}
 	}
-	possible := func(e *market.Edge, out protocol.Amount) bool {
-		return e.Connector.Reachable() && !s.resting(p, e) && !p.obstacles.bar(e, out, blocking) && s.worthAsking(p, e, out)
-	}
-	reliable := func(e *market.Edge, out protocol.Amount) bool {
-		_, suspect := p.suspects[e.Connector]
-		return possible(e, out) && !suspect && !s.market.Avoids(e, o.Sender)
-	}
-	promising := func(e *market.Edge, out protocol.Amount) bool {
-		return reliable(e, out) && market.WithinLimits(e, out) && e.Connector.Promising(s.now, p.lane(e.Pair.To), out)
-	}
-	quotable := func(e *market.Edge, out protocol.Amount) bool { // The rest could use up its rounds before it came to the route of its quote.
-		return reliable(e, out) && market.WithinLimits(e, out) && e.Connector.MayHold(s.now, e.Pair.To, out)
-	}
-	if listed != nil && s.market.Stands(listed, p.Mode, promising) {
-		return s.runnable(p, o, listed, promising)
-	}
-	for _, usable := range []market.Filter{promising, quotable, reliable, possible} {
-		if plan := s.market.Search(o, p.Mode, p.Deadline, usable); plan != nil && p.rounds < maxRounds {
+	for least := promising; least >= possible && p.rounds < maxRounds; least-- {
+		usable := s.filter(p, least)
+		if plan := s.market.Search(o, p.Mode, p.Deadline, usable); plan != nil {
 			return s.runnable(p, o, plan, usable)
 		}
 	}
-	s.unquote(p, possible)
+	s.unquote(p, s.filter(p, possible))
 	return nil, failure{}
+}
+
+func preferred(mode client.Mode) protocol.Mode {
+	if mode == client.Universal {
+		return protocol.Universal
+	}
+	return protocol.Atomic
+}
+
+// A prospect is how likely an edge is to carry a payment.
+type prospect int
+
+const (
+	possible  prospect = iota
+	reliable           // Nothing is held against its connector.
+	quotable           // It may have the money. The rest could use up the payment's rounds before that came to the route of its quote.
+	promising          // It has the money, as far as we know.
+)
+
+// filter allows the edges that have at least some prospect.
+func (s *Sender) filter(p *payment, least prospect) market.Filter {
+	return func(e *market.Edge, out protocol.Amount) bool {
+		c := e.Connector
+		switch {
+		case !c.Reachable(), s.resting(p, e), p.obstacles.bar(e, out, blocking), !s.worthAsking(p, e, out):
+			return false
+		case least == possible:
+			return true
+		}
+		switch _, suspect := p.suspects[c]; {
+		case suspect, s.market.Avoids(e, p.Order.Sender):
+			return false
+		case least == reliable:
+			return true
+		case least == quotable:
+			return market.WithinLimits(e, out) && c.MayHold(s.now, e.Pair.To, out)
+		}
+		return market.WithinLimits(e, out) && c.Promising(s.now, p.lane(e.Pair.To), out)
+	}
 }
 
 // resting reports whether an edge's connector has just said that one of its ledgers is slow.

@@ -33,7 +33,7 @@ func TestAKeptRouteChangesNoPrice(t *testing.T) {
 	for range 1000 {
 		q, away := query(random), random.IntN(4)
 		q.Usable = func(e *Edge[int], _ protocol.Amount) bool { return e.Connector%3 != away }
-		clear(fresh.kept)
+		forgetRoutes(fresh)
 		if got, want := keeping.Cheapest(q), fresh.Cheapest(q); got.Cost() != want.Cost() {
 			t.Fatalf("%d to %s costs %d, and not %d", q.Amount, q.To, got.Cost(), want.Cost())
 		}
@@ -46,9 +46,15 @@ func BenchmarkKeptRoutes(b *testing.B) {
 			g, random := hubs(), rand.New(rand.NewPCG(3, 4))
 			for b.Loop() {
 				if g.Cheapest(query(random)); !keep {
-					clear(g.kept)
+					forgetRoutes(g)
 				}
 			}
 		})
+	}
+}
+
+func forgetRoutes(g *Graph[int]) {
+	for i := range g.nodes {
+		clear(g.nodes[i].kept[:])
 	}
 }

@@ -4,7 +4,6 @@ package route
 
 import (
 	"cmp"
-	"maps"
 	"math"
 	"math/bits"
 	"slices"
@@ -44,35 +43,34 @@ type Edge[C any] struct {
 	Pair      protocol.Pair
 	Club      Club
 	Delay     time.Duration // What it adds to a payment's time.
+	Memo      any           // Whatever the caller has worked out about it.
 	from      int
-	rate      float64 // No more than the pair's.
 }
 
 // A Graph holds the edges. It is not safe for concurrent searches.
 type Graph[C any] struct {
 	ledgers map[string]int
-	into    [][]*Edge[C]
+	nodes   []node[C]
 	clubs   []Club // Nil until they are asked for.
 
-	floors floors // From the latest query's source.
-
-	// kept has the last route that was found between two ledgers. If it still serves, its score bounds the next search,
-	// which then passes over nearly every edge after one multiplication. The answer is as exact as without it.
-	kept  map[trip][]*Edge[C]
-	bound float64
+	floors floors  // From the latest query's source.
+	bound  float64 // The search passes over every way that must score more.
 
 	labels []label[C] // Scratch space, kept from one search to the next.
-	at     [][]int    // For each ledger, its labels that nothing beats.
 	open   []int      // The labels yet to be extended, the most promising last.
 
 	loop    float64 // The least that a route could score by crossing some ledger twice.
 	maxHops int     // Zero, unless the search minds which ledgers each way has crossed.
 }
 
-// A trip names a kept route. The best of all is often short of money, and would be no bound for a search that minds that.
-type trip struct {
-	from, to int
-	filtered bool
+// A node is a ledger.
+type node[C any] struct {
+	at []int // Its labels that nothing beats.
+	// kept has the last route that was found to it, without a filter and with one. If that still serves, its score is the next search's
+	// bound, and the answer is as exact as without it. The best of all is often short of money, and would be no bound for a search that minds that.
+	kept [2]*Route[C]
+	arcs [][]arc[C] // By the number of edges that may come before. See arcsInto.
+	into []*Edge[C]
 }
 
 // A label is a way from some ledger to the destination.
@@ -102,18 +100,20 @@ const (
 
 // Add adds an edge.
 func (g *Graph[C]) Add(e Edge[C]) {
-	e.from, e.rate = g.index(e.Pair.From), float64(e.Pair.Num)/float64(e.Pair.Den)*rounding
-	to := g.index(e.Pair.To)
-	g.into[to], g.floors, g.clubs = append(g.into[to], &e), floors{}, nil
+	e.from = g.index(e.Pair.From)
+	to := &g.nodes[g.index(e.Pair.To)]
+	to.into, g.floors, g.clubs = append(to.into, &e), floors{}, nil
 }
 
 // Clubs returns those of the edges, each once. However large a network is, they are few.
 func (g *Graph[C]) Clubs() []Club {
 	if g.clubs == nil {
 		listed := map[Club]bool{}
-		for _, e := range slices.Concat(g.into...) {
-			if !listed[e.Club] {
-				listed[e.Club], g.clubs = true, append(g.clubs, e.Club)
+		for i := range g.nodes {
+			for _, e := range g.nodes[i].into {
+				if !listed[e.Club] {
+					listed[e.Club], g.clubs = true, append(g.clubs, e.Club)
+				}
 			}
 		}
 	}
@@ -127,7 +127,7 @@ func Reprice[C comparable](g *Graph[C], connector C, pair protocol.Pair) bool {
 	if !known {
 		return true
 	}
-	edges := g.into[to]
+	edges := g.nodes[to].into
 	its := func(e *Edge[C]) bool {
 		return e.Connector == connector && e.Pair.From == pair.From
 	}
@@ -137,9 +137,15 @@ func Reprice[C comparable](g *Graph[C], connector C, pair protocol.Pair) bool {
 	}
 	if old := edges[i]; old.Pair != pair {
 		e := *old
-		e.Pair, e.rate, edges[i] = pair, float64(pair.Num)/float64(pair.Den)*rounding, &e
-		maps.DeleteFunc(g.kept, func(_ trip, route []*Edge[C]) bool { return slices.Contains(route, old) })
-		if _, priced := old.Pair.Price(1); !priced || !(e.rate >= old.rate && pair.Fee >= old.Pair.Fee) {
+		e.Pair, edges[i], g.nodes[to].arcs = pair, &e, nil
+		for n := range g.nodes {
+			for k, r := range g.nodes[n].kept {
+				if r != nil && slices.Contains(r.Edges, old) {
+					g.nodes[n].kept[k] = nil
+				}
+			}
+		}
+		if _, priced := old.Pair.Price(1); !priced || !(rateOf(&pair) >= rateOf(&old.Pair) && pair.Fee >= old.Pair.Fee) {
 			g.floors = floors{} // They hold for a dearer edge.
 		}
 	}
@@ -150,10 +156,10 @@ func (g *Graph[C]) index(ledger string) int {
 	i, ok := g.ledgers[ledger]
 	if !ok {
 		if g.ledgers == nil {
-			g.ledgers, g.kept = map[string]int{}, map[trip][]*Edge[C]{}
+			g.ledgers = map[string]int{}
 		}
-		i = len(g.into)
-		g.ledgers[ledger], g.into, g.at = i, append(g.into, nil), append(g.at, nil)
+		i = len(g.nodes)
+		g.ledgers[ledger], g.nodes = i, append(g.nodes, node[C]{})
 		g.floors = floors{}
 	}
 	return i
@@ -174,7 +180,7 @@ type Query[C any] struct {
 	Usable func(e *Edge[C], out protocol.Amount) bool
 }
 
-// A Route is n-1 edges, and the n amounts on the ledgers that they join.
+// A Route is n-1 edges, and the n amounts on the ledgers that they join. It must not be changed.
 type Route[C any] struct {
 	Edges   []*Edge[C]
 	Amounts []protocol.Amount
@@ -209,46 +215,65 @@ func (g *Graph[C]) Cheapest(q Query[C]) *Route[C] {
 	return g.search(&q)
 }
 
+// guesses are the bounds that a search tries if it has no kept route, as multiples of the least that any route could score.
+// One that fails has looked at few edges. The last also serves if the kept route is crowded out of some ledger's labels.
+var guesses = [...]float64{1.002, 1.01, 1.05, math.Inf(1)}
+
 func (g *Graph[C]) search(q *Query[C]) *Route[C] {
-	from, to := g.index(q.From), g.index(q.To)
-	if q.MaxGaps != nil && *q.MaxGaps < 0 {
+	to := g.index(q.To)
+	if q.MaxGaps != nil && *q.MaxGaps < 0 || q.Club != nil && !q.Club.Viable() {
 		return nil
 	}
+	if g.floors.name != q.From || len(g.floors.within) != q.MaxHops {
+		g.takeFloors(q.From, q.MaxHops)
+	}
+	kept := &g.nodes[to].kept[0]
+	if q.Usable != nil {
+		kept = &g.nodes[to].kept[1]
+	}
+	best, failed := -1, 0.0
+	if *kept != nil {
+		if bound := q.scoreOf((*kept).Edges) / rounding; !math.IsInf(bound, 1) {
+			best, failed = g.within(bound, q, to), bound
+		}
+	}
+	for i := 0; best < 0 && i < len(guesses) && q.MaxHops > 0; i++ {
+		least := g.floors.within[q.MaxHops-1][to].score(q.Amount, 0, q.Urgency)
+		if bound := max(least, 1) * guesses[i]; bound > failed {
+			best = g.within(bound, q, to)
+		}
+	}
+	if best < 0 {
+		return nil
+	}
+	*kept = g.route(best, *kept)
+	return *kept
+}
+
+// within returns the label of the best route, or -1 if none scores less than a bound.
+func (g *Graph[C]) within(bound float64, q *Query[C], to int) int {
+	for i := range g.labels {
+		n := &g.nodes[g.labels[i].ledger]
+		n.at = n.at[:0]
+	}
+	g.labels, g.open, g.bound = g.labels[:0], g.open[:0], bound
 	start := label[C]{ledger: to, hops: 1, cost: q.Amount, score: float64(q.Amount)}
 	if q.Club != nil {
 		start.club = *q.Club
-		if !start.club.Viable() {
-			return nil
-		}
 	}
-	if g.floors.source != from || len(g.floors.within) != q.MaxHops {
-		g.floors = g.floorsFrom(from, q.MaxHops)
-	}
-	g.labels, g.open = g.labels[:0], g.open[:0]
-	for i := range g.at {
-		g.at[i] = g.at[i][:0]
-	}
-	trip := trip{from, to, q.Usable != nil}
-	g.bound = q.scoreOf(g.kept[trip]) / rounding
 	g.keep(start, 1)
 	for len(g.open) > 0 {
 		i := g.open[len(g.open)-1]
 		g.open = g.open[:len(g.open)-1]
 		switch l := &g.labels[i]; {
 		case l.beaten:
-		case l.ledger == from:
-			r := g.route(i)
-			g.kept[trip] = r.Edges
-			return r
+		case l.ledger == g.floors.source:
+			return i
 		case l.hops < q.MaxHops:
 			g.extend(q, i)
 		}
 	}
-	if !math.IsInf(g.bound, 1) { // The kept route was crowded out of some ledger's labels, so a dearer one must do.
-		delete(g.kept, trip)
-		return g.search(q)
-	}
-	return nil
+	return -1
 }
 
 // scoreOf is infinite unless some edges are a route that the query allows.
@@ -269,25 +294,43 @@ func (q *Query[C]) scoreOf(edges []*Edge[C]) float64 {
 	return Score(cost, delay, q.Urgency)
 }
 
-func (g *Graph[C]) route(best int) *Route[C] {
+// route returns a label's way. It shares what it can with an earlier route, which may be nil.
+func (g *Graph[C]) route(best int, earlier *Route[C]) *Route[C] {
 	first := &g.labels[best]
-	r := &Route[C]{Edges: make([]*Edge[C], 0, first.hops-1), Amounts: make([]protocol.Amount, 0, first.hops), Club: first.club, Delay: first.delay}
-	for l := first; ; l = &g.labels[l.next] {
-		r.Amounts = append(r.Amounts, l.cost)
-		if l.edge == nil {
-			return r
-		}
-		r.Edges = append(r.Edges, l.edge)
+	edges, amounts := make([]*Edge[C], 0, protocol.MaxHops), make([]protocol.Amount, 0, protocol.MaxHops)
+	for l := first; l.edge != nil; l = &g.labels[l.next] {
+		edges, amounts = append(edges, l.edge), append(amounts, l.cost)
 	}
+	amounts = append(amounts, g.labels[0].cost)
+	same := earlier != nil && slices.Equal(edges, earlier.Edges)
+	if same && first.club == earlier.Club && slices.Equal(amounts, earlier.Amounts) {
+		return earlier
+	}
+	r := new(struct {
+		Route[C]
+		amounts [protocol.MaxHops]protocol.Amount
+	})
+	r.Amounts, r.Club, r.Delay = append(r.amounts[:0], amounts...), first.club, first.delay
+	if same {
+		r.Edges = earlier.Edges
+	} else {
+		r.Edges = append(make([]*Edge[C], 0, len(edges)), edges...)
+	}
+	return &r.Route
 }
 
 func (g *Graph[C]) extend(q *Query[C], i int) {
 	l := g.labels[i]
-	rest := g.floors.within[q.MaxHops-l.hops-1]
-	for _, e := range g.into[l.ledger] {
-		if f := &rest[e.from]; !f.reached || f.rate*e.rate*float64(l.cost)+f.fee > g.bound {
+	before, cost := q.MaxHops-l.hops-1, float64(l.cost)
+	rest := g.floors.within[before]
+	for _, a := range g.arcsInto(l.ledger, before) {
+		if a.rate*cost > g.bound {
+			break
+		}
+		if (a.rate*cost+a.fee)*Score(1, a.delay+l.delay, q.Urgency) > g.bound {
 			continue
 		}
+		e := a.edge
 		next := label[C]{ledger: e.from, hops: l.hops + 1, delay: l.delay + e.Delay, edge: e, next: i}
 		if q.Club != nil {
 			next.club = l.club.Join(e.Club)
@@ -301,7 +344,7 @@ func (g *Graph[C]) extend(q *Query[C], i int) {
 				continue
 			}
 			next.gaps = l.gaps + e.Pair.Gap
-			if len(g.at[e.from]) >= fewLabels {
+			if len(g.nodes[e.from].at) >= fewLabels {
 				step += *q.MaxGaps / gapSteps
 			}
 		}
@@ -310,7 +353,7 @@ func (g *Graph[C]) extend(q *Query[C], i int) {
 		next.score = Score(next.cost, next.delay, q.Urgency)
 		next.least = rest[e.from].score(next.cost, next.delay, q.Urgency)
 		switch {
-		case !ok, g.beaten(&next, step), q.Usable != nil && !q.Usable(e, l.cost):
+		case !ok, next.least > g.bound, g.beaten(&next, step), q.Usable != nil && !q.Usable(e, l.cost):
 		case g.visits(&l, e.from):
 			g.loop = min(g.loop, next.least)
 		default:
@@ -327,7 +370,7 @@ func (l *label[C]) beats(other *label[C], step time.Duration) bool {
 // beaten reports whether, however a route begins, some other way from the ledger would end it better.
 func (g *Graph[C]) beaten(l *label[C], step time.Duration) bool {
 	var blocked [protocol.MaxHops]int
-	return !g.needed(l, step, g.at[l.ledger], blocked[:0])
+	return !g.needed(l, step, g.nodes[l.ledger].at, blocked[:0])
 }
 
 // needed looks for a beginning that crosses some ledger of every better way, and none of this one's. It has
@@ -359,17 +402,17 @@ func (g *Graph[C]) visits(l *label[C], ledger int) bool {
 }
 
 func (g *Graph[C]) keep(l label[C], step time.Duration) {
-	added := len(g.labels)
-	g.labels, g.at[l.ledger] = append(g.labels, l), append(g.at[l.ledger], added)
-	for _, i := range g.at[l.ledger] {
+	added, n := len(g.labels), &g.nodes[l.ledger]
+	g.labels, n.at = append(g.labels, l), append(n.at, added)
+	for _, i := range n.at {
 		g.labels[i].beaten = i != added && l.beats(&g.labels[i], step) && g.beaten(&g.labels[i], step)
 	}
-	ways := slices.DeleteFunc(g.at[l.ledger], func(i int) bool { return g.labels[i].beaten })
+	ways := slices.DeleteFunc(n.at, func(i int) bool { return g.labels[i].beaten })
 	if len(ways) > maxLabels {
 		ways, g.labels = ways[:maxLabels], g.labels[:added]
 	} else {
 		place, _ := slices.BinarySearchFunc(g.open, l.least, func(i int, least float64) int { return cmp.Compare(least, g.labels[i].least) })
 		g.open = slices.Insert(g.open, place, added)
 	}
-	g.at[l.ledger] = ways
+	n.at = ways
 }
