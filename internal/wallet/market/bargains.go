@@ -68,7 +68,7 @@ func (m *Market) hasCommittee(club route.Club, deadline protocol.Instant) bool {
 func (m *Market) cheaperThan(p *Plan, o *Order, usable Filter) *Plan {
 	founders := m.withUs(p.Receiver)
 	leftOut := func(club route.Club) bool { return founders.Join(club).Viable() && !p.Club.Join(club).Viable() }
-	if !slices.ContainsFunc(m.graph(o.Receiver.Ledger).Clubs(), leftOut) {
+	if !slices.ContainsFunc(m.graph().Clubs(), leftOut) {
 		return nil // As a rule, which saves a search.
 	}
 	_, willing := m.notariesUp()

@@ -49,10 +49,9 @@ type timings struct {
 	parties map[party]*timing
 	latest  [mostTimed]timed // Whoever was on them, in a ring.
 	count   int
-	load    time.Duration    // A moving average of the excess, in which no one payment counts for much.
-	lapse   protocol.Instant // When the next charge ends, or zero.
-	// singled are the destinations to which some charge is confined.
-	singled map[string]bool
+	load    time.Duration     // A moving average of the excess, in which no one payment counts for much.
+	lapse   protocol.Instant  // When the next charge ends, or zero.
+	charged map[party]*timing // Those that have one.
 }
 
 type timed struct {
@@ -174,24 +173,28 @@ func (t *timings) usualWithout(who party) time.Duration {
 // recharge ends the charges that have run out, and has routes found by the rest.
 func (m *Market) recharge() {
 	t := &m.timings
-	m.redrawEdges(len(m.listers) < redrawFirms)
-	t.lapse, t.singled = 0, map[string]bool{}
-	for _, r := range t.parties {
+	t.lapse, t.charged = 0, map[party]*timing{}
+	for who, r := range t.parties {
 		switch {
 		case r.charge == 0:
 		case r.until <= m.now:
 			r.charge, r.payments, r.oldest = 0, nil, 0
 		default:
-			t.lapse, t.singled[r.only] = min(cmp.Or(t.lapse, r.until), r.until), true
+			t.lapse, t.charged[who] = min(cmp.Or(t.lapse, r.until), r.until), r
 		}
 	}
 }
 
-func (t *timings) chargeOf(who party, destination string) time.Duration {
-	if t.lapse == 0 {
-		return 0 // Nobody has one.
+// charging reports whether any party has a charge.
+func (m *Market) charging() bool {
+	if m.timings.lapse != 0 && m.timings.lapse <= m.now {
+		m.recharge()
 	}
-	if r := t.parties[who]; r != nil && (r.only == "" || r.only == destination) {
+	return m.timings.lapse != 0
+}
+
+func (t *timings) chargeOf(who party, destination string) time.Duration {
+	if r := t.charged[who]; r != nil && (r.only == "" || r.only == destination) {
 		return r.charge
 	}
 	return 0

@@ -143,11 +143,9 @@ func signed(key protocol.PublicKey, statement protocol.Hash, l *protocol.Listing
 
 // reprice brings a connector's edges up to date, whose pairs are the same but for their prices.
 func (m *Market) reprice(p *Peer) {
-	for _, g := range m.edges {
-		for _, pair := range p.listing.Pairs {
-			if pair.Gap > config.LongestLock || !route.Reprice(g, p, pair) {
-				m.edges = nil
-			}
+	for _, pair := range p.listing.Pairs {
+		if m.edges != nil && (pair.Gap > config.LongestLock || !route.Reprice(m.edges, p, pair)) {
+			m.edges = nil
 		}
 	}
 }

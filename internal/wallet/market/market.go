@@ -43,7 +43,7 @@ type Market struct {
 	timings  timings
 	archive  archive
 	keeper   keeper
-	edges    map[string]*route.Graph[*Peer] // Nil when a listing or a charge has changed.
+	edges    *route.Graph[*Peer] // Nil when a listing has changed.
 	committees
 
 	sounding   []*Peer // See pulse.go.
@@ -260,19 +260,13 @@ func (m *Market) survey() {
 	}
 }
 
-// graph has the edges for a search to a destination. Those that have no charges of their own share one.
-func (m *Market) graph(destination string) *route.Graph[*Peer] {
-	if m.timings.lapse != 0 && m.timings.lapse <= m.now {
-		m.recharge()
-	}
+// graph has an edge for each pair that a connector lists.
+func (m *Market) graph() *route.Graph[*Peer] {
 	if h := &m.hearing; h.redraw != 0 && (m.edges == nil || m.now.Sub(h.redraw).Abs() >= m.redrawWait()) {
 		m.edges, h.redraw = nil, 0
 	}
-	if !m.timings.singled[destination] {
-		destination = ""
-	}
-	if g := m.edges[destination]; g != nil {
-		return g
+	if m.edges != nil {
+		return m.edges
 	}
 	counts.Graphs.Add(1)
 	g := new(route.Graph[*Peer])
@@ -283,14 +277,10 @@ func (m *Market) graph(destination string) *route.Graph[*Peer] {
 		}
 		for _, pair := range p.listing.Pairs {
 			if m.joins(&pair) && 0 <= pair.Gap && pair.Gap <= config.LongestLock {
-				charge := m.timings.chargeOf(party{connector: p.Name}, destination) + m.timings.chargeOf(party{ledger: pair.To}, destination)
-				g.Add(route.Edge[*Peer]{Connector: p, Pair: pair, Club: p.club, Delay: m.crossing(p.Name, &pair) + charge})
+				g.Add(route.Edge[*Peer]{Connector: p, Pair: pair, Club: p.club, Delay: m.crossing(p.Name, &pair)})
 			}
 		}
 	}
-	if m.edges == nil {
-		m.edges = map[string]*route.Graph[*Peer]{}
-	}
-	m.edges[destination] = g
+	m.edges = g
 	return g
 }

@@ -206,7 +206,13 @@ func (s *search) under(committees []running) (best *Plan) {
 func (s *search) best(club *route.Club, committees []running) *Plan {
 	q := s.query
 	q.Club = club
-	graph := s.graph(q.To)
+	if s.charging() {
+		t, to := &s.timings, q.To
+		q.Charge = func(e *Edge) time.Duration {
+			return t.chargeOf(party{connector: e.Connector.Name}, to) + t.chargeOf(party{ledger: e.Pair.To}, to)
+		}
+	}
+	graph := s.graph()
 	r := graph.Cheapest(q)
 	if r == nil || r.Cost() > s.order.MaxCost {
 		return nil
@@ -249,7 +255,7 @@ func (s *search) plan(r *path, committees []running) *Plan {
 	for _, e := range r.Edges {
 		p.trusted, p.sites = p.trusted.Join(e.Club), append(p.sites, s.courseOf(e).to)
 	}
-	if s.timings.lapse != 0 {
+	if s.charging() {
 		for who := range p.parties {
 			p.charge += s.timings.chargeOf(who, s.query.To)
 		}

@@ -178,6 +178,15 @@ type Query[C any] struct {
 	MaxGaps *time.Duration
 	// Usable, unless nil, says whether an edge may be used to pay out an amount.
 	Usable func(e *Edge[C], out protocol.Amount) bool
+	// Charge, unless nil, is what to add to an edge's delay. It is never negative.
+	Charge func(e *Edge[C]) time.Duration
+}
+
+func (q *Query[C]) delayOf(e *Edge[C]) time.Duration {
+	if q.Charge == nil {
+		return e.Delay
+	}
+	return e.Delay + q.Charge(e)
 }
 
 // A Route is n-1 edges, and the n amounts on the ledgers that they join. It must not be changed.
@@ -185,7 +194,7 @@ type Route[C any] struct {
 	Edges   []*Edge[C]
 	Amounts []protocol.Amount
 	Club    Club
-	Delay   time.Duration // The sum of the edges'.
+	Delay   time.Duration // The sum of the edges', with their charges.
 }
 
 // Cost is what the sender pays.
@@ -286,7 +295,7 @@ func (q *Query[C]) scoreOf(edges []*Edge[C]) float64 {
 		if ok = q.Usable == nil || q.Usable(e, cost); ok {
 			cost, ok = e.Pair.Price(cost)
 		}
-		delay, gaps, club = delay+e.Delay, gaps+e.Pair.Gap, club.Join(e.Club)
+		delay, gaps, club = delay+q.delayOf(e), gaps+e.Pair.Gap, club.Join(e.Club)
 	}
 	if !ok || q.Club != nil && !club.Join(*q.Club).Viable() || q.MaxGaps != nil && gaps > *q.MaxGaps {
 		return math.Inf(1)
@@ -303,7 +312,7 @@ func (g *Graph[C]) route(best int, earlier *Route[C]) *Route[C] {
 	}
 	amounts = append(amounts, g.labels[0].cost)
 	same := earlier != nil && slices.Equal(edges, earlier.Edges)
-	if same && first.club == earlier.Club && slices.Equal(amounts, earlier.Amounts) {
+	if same && first.club == earlier.Club && first.delay == earlier.Delay && slices.Equal(amounts, earlier.Amounts) {
 		return earlier
 	}
 	r := new(struct {
@@ -331,7 +340,7 @@ func (g *Graph[C]) extend(q *Query[C], i int) {
 			continue
 		}
 		e := a.edge
-		next := label[C]{ledger: e.from, hops: l.hops + 1, delay: l.delay + e.Delay, edge: e, next: i}
+		next := label[C]{ledger: e.from, hops: l.hops + 1, delay: l.delay + q.delayOf(e), edge: e, next: i}
 		if q.Club != nil {
 			next.club = l.club.Join(e.Club)
 			if !next.club.Viable() {
