@@ -62,6 +62,8 @@ func (n *Node) check(text []byte) error {
 	keeps := self.Role == Replica || self.Role == Notary
 	r.need(n.Horizon.Duration == 0 || keeps && n.Horizon.Duration >= minHorizon, "horizon",
 		"only a ledger's replica or a notary has a horizon, and it must be at least '1s': remove this line to keep a day at hand")
+	r.need(n.Beat.Duration == 0 || keeps && n.Beat.Duration > 0 && n.Beat.Duration <= protocol.LongestBeat, "beat",
+		"only a ledger's replica or a notary has a beat, and it must be at most '%v': remove this line to have it follow the load", protocol.LongestBeat)
 	r.need(n.Archive == "" || keeps, "archive", "only a ledger's replica or a notary has an archive: remove this line")
 	if t := n.Trust; t != nil {
 		r.need(t.F >= 0, "trust.f", "f must not be negative: with f = 1, a committee has four members")

@@ -1,60 +1,11 @@
 package flow
 
 import (
-	"slices"
 	"testing"
 	"time"
 
 	"example.com/relay/protocol"
 )
-
-func TestBatchesWaitOnlyAsLongAsTheirRateCallsFor(t *testing.T) {
-	for rate, want := range map[int][2]time.Duration{20: {0, 4 * time.Millisecond}, 1000: {30 * time.Millisecond, 30 * time.Millisecond}} {
-		b, now := Batcher{Longest: 30 * time.Millisecond, Busy: 200}, protocol.Instant(1e15)
-		if b.Next(now) > now {
-			t.Error("the first item waits")
-		}
-		for range 2 * rate {
-			now = now.Add(time.Second / time.Duration(rate))
-			b.Left(now, 1)
-		}
-		now += 30_000 - now%30_000 // A batch that leaves on the beat has the whole gap after it.
-		b.Left(now, 1)
-		if gap := b.Next(now).Sub(now); gap < want[0] || gap > want[1] {
-			t.Errorf("at %d a second the gap is %v", rate, gap)
-		}
-		if earlier := now.Add(-time.Hour); b.Next(earlier) > earlier {
-			t.Error("a clock that is put back holds a batch up")
-		}
-	}
-}
-
-func TestBusyBatchersKeepStep(t *testing.T) {
-	const longest = 30 * time.Millisecond
-	// left returns when batches leave in the last of three seconds.
-	left := func(early time.Duration, first, every protocol.Instant) (times []protocol.Instant) {
-		b, waiting := Batcher{Longest: longest, Busy: 200, Early: early}, 0
-		for now := first; now < 3e6; now += 100 {
-			if (now-first)%every == 0 {
-				waiting++
-			}
-			if waiting > 0 && b.Next(now) <= now {
-				b.Left(now, waiting)
-				if waiting = 0; now > 2e6 {
-					times = append(times, now.Add(early))
-				}
-			}
-		}
-		if b.Left(3e6, 1); b.Next(4e6+1) != 4e6+1 {
-			t.Error("a lone item waits")
-		}
-		return times
-	}
-	one, other, feeder := left(0, 100, 1000), left(0, 17_300, 2300), left(longest/2, 900, 700)
-	if len(one) != 33 || !slices.Equal(one, other) || !slices.Equal(one[1:], feeder[:32]) {
-		t.Errorf("batches leave at\n%v\n%v\n%v", one, other, feeder)
-	}
-}
 
 func TestATimeoutFollowsTheLongestRecentWait(t *testing.T) {
 	const ms = time.Millisecond

@@ -9,6 +9,9 @@ import (
 // peakLife is how long it takes a Timeout to forget its longest sample.
 const peakLife = 10 * time.Second
 
+// idleWait is the longest that a process on an idle machine takes to wake.
+const idleWait = 200 * time.Microsecond
+
 // timeoutPerWait is about how many waits for a CPU an exchange among several processes has, and a margin.
 const timeoutPerWait = 200
 

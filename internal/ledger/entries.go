@@ -40,6 +40,9 @@ func (l *leader) mayPropose(now protocol.Instant) bool {
 	gap := l.entryGap()
 	l.paced = min(max(l.paced, now), now.Add(entryBurst*gap))
 	at := l.paced.Add(-(entryBurst - 1) * gap)
+	if !l.intake.HasClaims() && l.entered <= now {
+		at = max(at, l.beat.Next(l.entered+1))
+	}
 	if at > now {
 		l.out.WakeAt(at)
 	}
@@ -116,7 +119,7 @@ func (l *leader) newEntry(logTime protocol.Instant) *book.Entry {
 func (l *leader) enter(now protocol.Instant, e *book.Entry, commands []*intake.Command) uint64 {
 	index := l.group.Propose(l.writer.Finish(*e))
 	l.proposals = append(l.proposals, proposal{index, now, e, commands})
-	l.paced = l.paced.Add(l.entryGap())
+	l.paced, l.entered = l.paced.Add(l.entryGap()), now
 	return index
 }
 

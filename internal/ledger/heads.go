@@ -67,7 +67,9 @@ func (l *leader) withHeads(sends []node.Envelope) []node.Envelope {
 			last = e.To
 			if told, called := h.told[e.To]; called && told < index {
 				h.told[e.To] = index
-				h.sends = append(h.sends, node.Envelope{To: e.To, Message: l.signedHead(), Lazy: e.Lazy})
+				head := e
+				head.Message = l.signedHead()
+				h.sends = append(h.sends, head)
 			}
 		}
 		h.sends = append(h.sends, e)

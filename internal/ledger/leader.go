@@ -38,11 +38,15 @@ type leader struct {
 	refusals  refusals
 	proposals []proposal       // In the log and not yet applied, in order.
 	paced     protocol.Instant // The entries so far are paid for, at one per entryGap, by then.
+	entered   protocol.Instant // When the last was made.
 	applying  *caller          // Whose command is being applied.
 	keptTag   uint64           // That command's tag, if it is a Prepare that the caller has Kept.
 	writer    book.Writer
 
 	concludeAt int // The tick before which it proposes no further Conclude.
+
+	beat  protocol.Beat
+	asked map[string]time.Duration // The beats that notaries have asked for.
 
 	reads     reads
 	watchers  watchers
@@ -85,7 +89,8 @@ type reply struct {
 func newLeader(r *Replica) *leader {
 	l := &leader{Replica: r, term: r.group.Term(), callers: map[protocol.PublicKey]*caller{}, watchers: newWatchers()}
 	_, l.reign = draw(r.seed, l.term)
-	l.absent = map[string]int{}
+	l.absent, l.asked = map[string]int{}, map[string]time.Duration{}
+	l.setBeat()
 	l.waiting = map[protocol.PublicKey][]*caller{}
 	l.heads.told, l.witnesses = map[string]uint64{}, l.newWitnesses()
 	r.book.ClearMarks()
@@ -112,6 +117,7 @@ func (l *leader) step(now protocol.Instant, from string, input any) {
 	}
 	if _, ok := input.(node.Reload); ok {
 		l.review()
+		l.setBeat()
 		l.lister.Reload(now, l.key, l.directory)
 	}
 	member := l.directory.Member(from)
@@ -133,6 +139,7 @@ func (l *leader) step(now protocol.Instant, from string, input any) {
 	case node.Down:
 		l.forget(seatOf(member))
 		l.asker.Lose(from)
+		l.loseBeat(from)
 		if l.hasConnector(from) {
 			l.absent[from] = l.ticks
 		}
@@ -144,6 +151,11 @@ func (l *leader) step(now protocol.Instant, from string, input any) {
 		if c := l.caller(member); c.wallet || c.connector {
 			l.lister.Watched(now, c.name, c.wallet, l.directory)
 		}
+		if c := l.caller(member); c.wallet {
+			l.tellBeat(c)
+		}
+	case *protocol.Beat:
+		l.hearBeat(member, m.Every)
 	case *protocol.Echo:
 		l.lister.Meter.Hear(now, from, m)
 	case *protocol.Taken:

@@ -64,6 +64,7 @@ type Replica struct {
 	umpire       *failover.Umpire
 	favoured     []node.Favour
 	strain       node.Strain
+	setsBeat     time.Duration // Zero unless its operator has set one.
 	leap         leapGuard
 	lag          lag
 	timekeepers  timekeepers
@@ -121,7 +122,7 @@ func (r *Replica) start(c *config.Node, fs vfs.FS, o Options) error {
 		return fmt.Errorf("opening %s: %w", r.root, err)
 	}
 	r.leap.boot = r.recallBoot(o.Boot)
-	r.store.Retention = c.Retention.Duration
+	r.store.Retention, r.setsBeat = c.Retention.Duration, c.Beat.Duration
 	r.startAgeing(c, o.Segments)
 	if o.Vouched && block.Past.Unfilled {
 		slog.Warn("a disk that began empty cannot be vouched for until it has caught up")
@@ -251,7 +252,7 @@ func (r *Replica) Step(now protocol.Instant, from string, input any) {
 	case node.Reload:
 		r.directory, r.ledger = m.Config.Network, m.Config.Network.Ledger(r.ledger.ID)
 		r.key, r.held, r.timekeepers = m.Config.Key, m.Config.Held(), timekeepersOf(m.Config)
-		r.store.Retention = m.Config.Retention.Duration
+		r.store.Retention, r.setsBeat = m.Config.Retention.Duration, m.Config.Beat.Duration
 		r.setHorizon(m.Config)
 		r.group.SetListed(roster.Listed(r.directory, r.ledger.ID), r.digestKeys(r.directory))
 		if r.directory.Signed == nil { // It can have come only from the operator's file.

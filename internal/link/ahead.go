@@ -25,7 +25,7 @@ func (m *Mesh) SendAhead(to string, message wire.Value) {
 		go p.second.dial(member, 0)
 	}
 	if p.second == nil || !p.second.made() {
-		m.Send(to, message, false)
+		m.Send(to, message)
 	}
 	if p.second != nil {
 		if len(p.ahead) == 0 {

@@ -95,7 +95,7 @@ func TestLinksThatKeepEndingMixUpNothing(t *testing.T) {
 				for to := range y.last {
 					for range random.IntN(8) {
 						sent[to]++
-						e.Send(to, numbered(name, sent[to]), random.IntN(2) == 0)
+						e.SendWithin(to, numbered(name, sent[to]), time.Duration(1-random.IntN(2))*25*time.Millisecond)
 					}
 					if conns := e.peer(to).conns; len(conns) > 0 && !y.down[to] && random.IntN(200) == 0 {
 						conns[0].close()

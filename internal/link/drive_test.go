@@ -65,11 +65,11 @@ func TestMessagesKeepTheirOrderWhoeverReadsAndWrites(t *testing.T) {
 		served := make(chan struct{})
 		go func() {
 			defer close(served)
-			run(server, 1, func(m wire.Value) { server.Send("client", m, false) })
+			run(server, 1, func(m wire.Value) { server.Send("client", m) })
 			server.SetHelp(HelpReading) // For what its socket has yet to take.
 		}()
 		for i := range count {
-			client.Send("server", &protocol.Void{Note: note(i)}, false)
+			client.Send("server", &protocol.Void{Note: note(i)})
 		}
 		client.Flush()
 		run(client, 2, func(wire.Value) {})

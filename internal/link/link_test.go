@@ -62,7 +62,7 @@ func start(t *testing.T, name string, d *config.Directory, listen bool) *end {
 
 func (e *end) send(to string, messages ...wire.Value) {
 	for _, m := range messages {
-		e.Send(to, m, false)
+		e.Send(to, m)
 	}
 	e.Flush()
 }
@@ -93,7 +93,7 @@ func TestMessagesOfAllSizesArriveInOrder(t *testing.T) {
 	var want []any
 	for size := 1; size < MaxMessage; size *= 3 {
 		m := &protocol.Void{Note: make([]byte, size)}
-		client.Send("server", m, size%2 == 0)
+		client.SendWithin("server", m, time.Duration(1-size%2)*25*time.Millisecond)
 		want = append(want, m)
 	}
 	client.Flush()
@@ -317,7 +317,7 @@ func TestAVerdictDoesNotQueueBehindCallers(t *testing.T) {
 func TestAnswersDoNotPileUpWithinARound(t *testing.T) {
 	client := start(t, "client", directory(t), false)
 	for range 2 * maxQueue >> 20 {
-		client.Send("server", &protocol.Void{Note: make([]byte, 1<<20)}, false)
+		client.Send("server", &protocol.Void{Note: make([]byte, 1<<20)})
 	}
 	if n := len(client.peers["server"].batch); n > maxQueue+MaxMessage {
 		t.Errorf("the batch has %d bytes", n)

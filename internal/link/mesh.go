@@ -31,9 +31,10 @@ import (
 const (
 	// MaxMessage is the largest encoded message that a peer may send.
 	MaxMessage = 4 << 20
-	// LazyDelay is how long a lazy message waits for others to travel with.
-	LazyDelay = 25 * time.Millisecond
+	// FullBatch is the size at which a batch waits no longer, since more company would save next to nothing.
+	FullBatch = 64 << 10
 
+	usualSize  = 1 << 10  // Of a message that is yet to be encoded.
 	maxQueue   = 32 << 20 // Unsent bytes, beyond which a slow reader is cut off.
 	minBackoff = 20 * time.Millisecond
 	maxBackoff = 500 * time.Millisecond
@@ -94,7 +95,8 @@ type peer struct {
 	conns   []*conn
 	batch   []byte
 	later   []wire.Value // What follows that, and is yet to be encoded. See encode.go.
-	due     time.Time    // When the batch must leave.
+	due     time.Time    // When the batch must leave,
+	cause   wire.Value   // and for whose sake.
 	backoff time.Duration
 	dialled time.Time // When the last dial began, after its pause.
 
@@ -313,22 +315,24 @@ func (m *Mesh) drop(p *peer, deliver func(string, any)) {
 	deliver(p.name, Down{})
 }
 
-// Send adds a message to the peer's batch. It leaves at the next Flush, or, if
-// lazy, with the next message that is not or after LazyDelay. A peer with no
+// Send adds a message to the peer's batch, which leaves at the next Flush. A peer with no
 // address cannot be dialled, so it gets nothing from its Down until it next speaks.
 // A message must not change until that Flush, or with HelpBothWays at all.
-func (m *Mesh) Send(to string, message wire.Value, lazy bool) {
-	p := m.peer(to)
-	countMessage(p.role, message, !lazy && (!p.waiting() || !p.due.IsZero()))
+func (m *Mesh) Send(to string, message wire.Value) { m.SendWithin(to, message, 0) }
+
+// SendWithin is Send for a message that may wait so long for others to travel with.
+func (m *Mesh) SendWithin(to string, message wire.Value, wait time.Duration) {
+	p, due := m.peer(to), time.Time{}
+	if wait > 0 && len(p.batch)+len(p.later)*usualSize < FullBatch {
+		due = time.Now().Add(wait)
+	}
 	if !p.waiting() {
 		m.unsent = append(m.unsent, p)
-		if lazy {
-			p.due = time.Now().Add(LazyDelay)
-		}
 	}
-	if !lazy {
-		p.due = time.Time{}
+	if !p.waiting() || due.Before(p.due) {
+		p.due, p.cause = due, message
 	}
+	counts.Message(string(p.role), bodyOf(message))
 	if len(p.later) > 0 || m.help == HelpBothWays && len(p.conns) > 0 && p.conns[0].brisk() {
 		p.later = append(p.later, message)
 		return
@@ -348,14 +352,12 @@ func (m *Mesh) Send(to string, message wire.Value, lazy bool) {
 	m.framed = p.batch[start:]
 }
 
-// countMessage names a request by its body.
-func countMessage(to config.Role, message wire.Value, beginsBatch bool) {
+// bodyOf names a request by its body, for counts.
+func bodyOf(message wire.Value) wire.Value {
 	if r, ok := message.(*protocol.Request); ok && r.Body != nil {
-		message = r.Body
+		return r.Body
 	}
-	if message != nil {
-		counts.Message(string(to), message, beginsBatch)
-	}
+	return message
 }
 
 func appendFrame(batch []byte, message wire.Value) []byte {
@@ -386,10 +388,11 @@ func (m *Mesh) Flush() (next time.Time) {
 			}
 			return false
 		}
+		counts.Batch(string(p.role), bodyOf(p.cause))
 		if p.waiting() && m.connect(p) && p.conns[0].offer(p.batch, p.later, m.help == HelpBothWays) {
 			queued = append(queued, p.conns[0])
 		}
-		p.batch, p.later = nil, nil
+		p.batch, p.later, p.cause = nil, nil, nil
 		return true
 	})
 	for some := range slices.Chunk(queued, len(queued)/writers+1) {

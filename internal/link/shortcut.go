@@ -2,6 +2,7 @@ package link
 
 import (
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/node/counts"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -17,7 +18,8 @@ type Shortcut func(from protocol.PublicKey, message wire.Value) bool
 func (m *Mesh) SendNow(to protocol.PublicKey, message wire.Value) bool {
 	c, ok := m.sending.Load(to)
 	if ok {
-		countMessage(config.Notary, message, true) // It is only for messages to those.
+		counts.Message(string(config.Notary), message)
+		counts.Batch(string(config.Notary), message) // It is only for messages to those.
 		c.(*conn).write(appendFrame(borrow(), message))
 		if !m.helped.Load() {
 			m.Wake() // For the watchdog.

@@ -340,7 +340,7 @@ func set(f *config.File, line string) error {
 	if err := toml.NewDecoder(strings.NewReader(line)).DisallowUnknownFields().Decode(new(config.File)); err != nil {
 		return fmt.Errorf("the setting %s: %w", line, err)
 	}
-	if strings.HasPrefix(line, "horizon") && (f.Ledger != nil || f.Notary != nil) {
+	if (strings.HasPrefix(line, "horizon") || strings.HasPrefix(line, "beat")) && (f.Ledger != nil || f.Notary != nil) {
 		return toml.Unmarshal([]byte(line), f)
 	}
 	section, _, _ := strings.Cut(line, ".")

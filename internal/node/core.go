@@ -64,9 +64,13 @@ type Favour struct {
 type Envelope struct {
 	To      string
 	Message wire.Value
-	Lazy    bool // It may wait a little for company.
-	Ahead   bool // It may overtake earlier messages, and may arrive twice.
+	Wait    time.Duration // The longest that it may wait for company. It leaves sooner with any later message that must.
+	Lazy    bool          // Nobody is waiting for it, so its loss need not be noticed.
+	Ahead   bool          // It may overtake earlier messages, and may arrive twice.
 }
+
+// LazyWait is how long a lazy message waits as a rule.
+const LazyWait = 25 * time.Millisecond
 
 // A Job is slow work, such as a sync, to be done beside the core. Its result,
 // unless nil, comes back as an input; an error stops the node. A core holds
@@ -83,8 +87,11 @@ func (o *Outbox) Send(to string, m wire.Value) {
 
 // SendLazily sends a message that nobody is waiting for.
 func (o *Outbox) SendLazily(to string, m wire.Value) {
-	o.effects.Send = append(o.effects.Send, Envelope{To: to, Message: m, Lazy: true})
+	o.Post(Envelope{To: to, Message: m, Wait: LazyWait, Lazy: true})
 }
+
+// Post sends a message as its envelope says.
+func (o *Outbox) Post(e Envelope) { o.effects.Send = append(o.effects.Send, e) }
 
 // SendAhead sends a replica a message that must not wait behind our others. It may arrive twice.
 func (o *Outbox) SendAhead(to string, m wire.Value) {

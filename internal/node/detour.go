@@ -106,7 +106,7 @@ func (d *Detours) deliver(from string, input any) {
 		answer.Padding = echo.Padding
 	}
 	if p := d.path(from); p != nil {
-		p.carry(answer, false)
+		p.carry(answer, 0)
 	} else {
 		d.out.Send(from, answer)
 	}

@@ -202,12 +202,15 @@ func (l *loop) tellQueued() {
 // act does what a round has asked for.
 func (l *loop) act(ctx context.Context, began time.Time, effects *Effects) {
 	l.inbox.Favour(effects.Favoured)
-	brisk := time.Since(began) < longRound // What is lazy waits for a later round, which on a starved machine can be seconds.
+	brisk := time.Since(began) < longRound // What waits does so for a later round, which on a starved machine can be seconds.
 	for _, e := range effects.Send {
-		if e.Ahead {
+		switch {
+		case e.Ahead:
 			l.mesh.SendAhead(e.To, e.Message)
-		} else {
-			l.mesh.Send(e.To, e.Message, e.Lazy && brisk)
+		case brisk:
+			l.mesh.SendWithin(e.To, e.Message, e.Wait)
+		default:
+			l.mesh.Send(e.To, e.Message)
 		}
 	}
 	l.flushAt = l.mesh.Flush()

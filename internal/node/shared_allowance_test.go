@@ -118,7 +118,7 @@ func TestOneLedgerCannotStopTheDetoursToAnother(t *testing.T) {
 							mesh.Handle(e, func(string, any) {})
 						case <-ticks:
 							for range 500 {
-								mesh.Send("C", flood, false)
+								mesh.Send("C", flood)
 							}
 						case <-ctx.Done():
 						}

@@ -89,12 +89,12 @@ func (c *cluster) offer(b *testing.B, rate, lapsing int) {
 		for due := offered(0); sent < due; sent++ {
 			started[idOf(submits[sent])] = time.Now()
 			for _, name := range c.names {
-				wallet.Send(name, submits[sent], false)
+				wallet.Send(name, submits[sent])
 			}
 		}
 		for due := offered(500 * time.Millisecond); repeated < due; repeated++ {
 			for i := 0; i < len(c.names) && !c.verdicts[idOf(submits[repeated])]; i++ {
-				wallet.Send(c.names[i], submits[repeated], false)
+				wallet.Send(c.names[i], submits[repeated])
 			}
 		}
 		for len(wallet.Urgent()) > 0 {

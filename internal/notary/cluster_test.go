@@ -228,7 +228,7 @@ func (c *cluster) kill(members ...int) {
 
 func (c *cluster) send(m wire.Value, members ...int) {
 	for _, i := range members {
-		c.mesh.Send(c.names[i], m, false)
+		c.mesh.Send(c.names[i], m)
 	}
 }
 
@@ -292,7 +292,7 @@ func (c *cluster) found() {
 		c.send(&protocol.WatchCharters{}, c.everyone()...)
 		wallet, _ := link.New(ctx, keyOf("wallet"), c.network) // Afresh, since nobody follows its links.
 		for _, name := range c.names {
-			wallet.Send(name, &protocol.Found{Committee: c.committee}, false)
+			wallet.Send(name, &protocol.Found{Committee: c.committee})
 		}
 		wallet.Flush()
 	}, func() bool { return c.chartered })

@@ -169,7 +169,7 @@ func fork(t *testing.T, voteTwice, hideDecision bool) {
 		t.Fatal(err)
 	}
 	say := func(to int, kind uint8, items ...[]byte) {
-		mesh.Send(c.names[to], &notary.Packet{Within: within, Data: wire.Encode(&logPacket{kind, 0, items})}, false)
+		mesh.Send(c.names[to], &notary.Packet{Within: within, Data: wire.Encode(&logPacket{kind, 0, items})})
 	}
 	precommits := map[int]*types.Vote{} // The last for a block, in the first part.
 	signed, done := map[protocol.Hash]map[int]protocol.Signature{}, [2]bool{}
@@ -200,7 +200,7 @@ func fork(t *testing.T, voteTwice, hideDecision bool) {
 					if s, ok := signers[member]; ok {
 						seal.Votes = append(seal.Votes, protocol.Vote{Member: member, Signature: s})
 					} else if member != memberX {
-						mesh.Send(c.names[member], &own, false)
+						mesh.Send(c.names[member], &own)
 					}
 				}
 				done[i] = len(seal.Votes) >= 3
@@ -257,7 +257,7 @@ func fork(t *testing.T, voteTwice, hideDecision bool) {
 					if second.Load() && member != memberX { // End the old round without a decision, and say no.
 						v, x := precommits[memberV], precommits[memberX]
 						say(member, 2, vote(v, types.BlockID{}), encode(&consensus.VoteMessage{Vote: v}), encode(&consensus.VoteMessage{Vote: x}))
-						mesh.Send(c.names[member], no, false)
+						mesh.Send(c.names[member], no)
 					}
 				}
 			}

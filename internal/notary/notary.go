@@ -116,7 +116,7 @@ func New(c *config.Node, disk store.Store, openLog OpenLog, nonce protocol.Hash)
 		disk: disk, openLog: openLog, nonce: tally.Nonce(nonce), clock: firstClock,
 		roll:   rollCall{shared: map[string][]protocol.CommitteeID{}, unsure: map[string]bool{}},
 		lost:   map[string]bool{},
-		limits: newLimits(), credit: observe.NewCredit(), unread: observe.NewUnread(), rounds: observe.NewRounds(), seating: openSeating(disk),
+		limits: newLimits(), credit: observe.NewCredit(), unread: observe.NewUnread(), seating: openSeating(disk),
 	}
 	n.configure(c)
 	n.recallRetired()
@@ -153,7 +153,6 @@ func (n *Notary) Step(now protocol.Instant, from string, input any) {
 			n.stale.kept = m.Network.Signed
 		}
 	case node.Strain:
-		n.rounds.Strain(time.Duration(m))
 		for _, s := range n.seats {
 			s.fast.Strain(time.Duration(m))
 		}
@@ -199,6 +198,9 @@ func (n *Notary) Step(now protocol.Instant, from string, input any) {
 		n.founding(from, m)
 	case *protocol.WatchVerdicts:
 		n.ledgers.Watch(from, m.Term)
+		if beat := n.rounds.Beat(); beat.Every > 0 {
+			n.out.Send(from, &beat)
+		}
 	case *protocol.Arrivals:
 		n.credit.Grant(from, m)
 	case node.Queued:
@@ -260,7 +262,11 @@ func (n *Notary) Ready(now protocol.Instant) node.Effects {
 	for _, s := range n.seats {
 		s.ready(chores)
 	}
-	n.rounds.End(n.now)
+	if n.rounds.End(n.clock, n.config.Beat.Duration) {
+		for _, leader := range n.ledgers.Leaders() {
+			n.out.Send(leader, new(n.rounds.Beat()))
+		}
+	}
 	if n.keeper != nil {
 		n.wakeAt(n.keeper.Ready(n.clock, n.now))
 	}

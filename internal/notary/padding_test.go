@@ -110,7 +110,7 @@ func (c *cluster) pad(member int, junk []tally.Observation) (proposed func() int
 	running.Go(func() { log.Run(ctx) })
 	running.Go(func() {
 		for _, name := range c.names[:member] {
-			mesh.Send(name, &notary.Packet{Within: within}, false)
+			mesh.Send(name, &notary.Packet{Within: within})
 		}
 		for mesh.Flush(); ctx.Err() == nil; mesh.Flush() {
 			select {

@@ -92,7 +92,7 @@ func TestMembersThatHaveLostTheLogDoNotBeginItAgain(t *testing.T) {
 				c.until("everyone to have its seat", func() {
 					wallet, _ := link.New(ctx, keyOf("wallet"), c.network)
 					for _, name := range c.names {
-						wallet.Send(name, &protocol.Found{Committee: c.committee}, false)
+						wallet.Send(name, &protocol.Found{Committee: c.committee})
 					}
 					wallet.Flush()
 				}, all(func(i int) bool { return seats[i].Load().Members != nil }))

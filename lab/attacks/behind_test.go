@@ -23,7 +23,7 @@ import (
 func babble(ctx context.Context, c *config.Node, messages map[string]wire.Value, from, until protocol.Instant) {
 	mesh := must(link.New(ctx, c.Key, c.Network))
 	for replica := range messages {
-		mesh.Send(replica, &protocol.Hello{}, false)
+		mesh.Send(replica, &protocol.Hello{})
 	}
 	serve(ctx, mesh, ignore, 500*time.Millisecond, func(int) {
 		if now() < from || now() > until {
@@ -31,7 +31,7 @@ func babble(ctx context.Context, c *config.Node, messages map[string]wire.Value,
 		}
 		for replica, m := range messages {
 			for range 2_000_000 / len(c.Network.All()) {
-				mesh.Send(replica, m, false)
+				mesh.Send(replica, m)
 			}
 		}
 	})

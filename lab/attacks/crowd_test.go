@@ -291,7 +291,7 @@ func (c *crowd) attack(ctx context.Context, attacker string, script script, read
 		case <-ticks:
 			for member, messages := range rounds[0] {
 				for i := 0; i < len(messages) && c.members[member] != attacker; i++ {
-					mesh.Send(c.members[member], messages[i], false)
+					mesh.Send(c.members[member], messages[i])
 				}
 			}
 			rounds = rounds[1:]

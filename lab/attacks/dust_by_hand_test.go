@@ -101,7 +101,7 @@ func dustByHand(t *testing.T, named, path int) {
 	began, given := time.Now(), 0
 	h.until(func() bool {
 		for ; given < min(len(consents), int(2000*time.Since(began).Seconds())); given++ {
-			h.mesh.Send("B/wallet", consents[given], false)
+			h.mesh.Send("B/wallet", consents[given])
 		}
 		return given == len(consents) && time.Since(began) > time.Duration(len(consents)/2000+4)*time.Second
 	})

@@ -40,7 +40,7 @@ func TestVerdictsAreLate(t *testing.T) {
 		data := append(binary.AppendUvarint([]byte{2, 0}, items), make([]byte, items)...)
 		late(t, "N3", attackTime, func(round int, _ *config.Node, committee protocol.CommitteeID, mesh *link.Mesh) {
 			for i := 0; i < 3 && round%every == 0; i++ {
-				mesh.Send(fmt.Sprint("N", i), &notary.Packet{Within: notary.Within{Committee: committee}, Data: data}, false)
+				mesh.Send(fmt.Sprint("N", i), &notary.Packet{Within: notary.Within{Committee: committee}, Data: data})
 			}
 		})
 	})
@@ -53,7 +53,7 @@ func TestVerdictsAreLate(t *testing.T) {
 				for j := range 1000 {
 					ask.Payments = append(ask.Payments, protocol.Terms{Mode: protocol.Atomic, Committee: committee, Deadline: 1, Details: protocol.Digest("", &round, &i, &j)})
 				}
-				mesh.Send(fmt.Sprint("N", i), ask, false)
+				mesh.Send(fmt.Sprint("N", i), ask)
 			}
 		})
 	})

@@ -29,11 +29,11 @@ func newLiar(t *testing.T, c *config.Node) *liar {
 	step := func(from string, input any) {
 		switch m := input.(type) {
 		case *protocol.Hello:
-			mesh.Send(from, &protocol.Leading{Term: 1}, false)
+			mesh.Send(from, &protocol.Leading{Term: 1})
 		case *protocol.Request:
-			mesh.Send(from, &protocol.Reply{Tag: m.Tag, Refusal: protocol.NotFound}, false)
+			mesh.Send(from, &protocol.Reply{Tag: m.Tag, Refusal: protocol.NotFound})
 		case *protocol.Watch:
-			mesh.Send(from, &protocol.Changes{Stream: m.Stream, Live: true}, false)
+			mesh.Send(from, &protocol.Changes{Stream: m.Stream, Live: true})
 			if from == "C" {
 				stream = m.Stream
 				x.watched.Store(true)
@@ -42,12 +42,12 @@ func newLiar(t *testing.T, c *config.Node) *liar {
 	}
 	go serve(t.Context(), mesh, step, 30*time.Millisecond, func(int) {
 		if x.calls.Load() && !x.watched.Load() {
-			mesh.Send("C", &protocol.Leading{Term: 1}, false)
+			mesh.Send("C", &protocol.Leading{Term: 1})
 		}
 		if len(x.lies) > 0 {
 			lie := <-x.lies
 			lie.Stream, lie.Live = stream, true
-			mesh.Send("C", &lie, false)
+			mesh.Send("C", &lie)
 		}
 	})
 	return x

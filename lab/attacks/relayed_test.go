@@ -44,10 +44,10 @@ func TestAFewMembersStallALedgerThroughItsFollowers(t *testing.T) {
 			followers := slices.DeleteFunc(slices.Clone(network.Ledger("A").Replicas), func(r string) bool { return r == leader })
 			send := func(m wire.Value, encoded []byte) {
 				if way == "directly" {
-					mesh.Send(leader, m, false)
+					mesh.Send(leader, m)
 					return
 				}
-				mesh.Send(followers[i%2], &protocol.Relayed{From: c.Key.Public(), To: network.Member(leader).Key, Session: 2, Place: place, Message: encoded}, false)
+				mesh.Send(followers[i%2], &protocol.Relayed{From: c.Key.Public(), To: network.Member(leader).Key, Session: 2, Place: place, Message: encoded})
 				place++
 			}
 			if way != "directly" {

@@ -44,7 +44,7 @@ func TestWalletsThatFoundTwoAtOnceCannotTakeAllSeats(t *testing.T) {
 				slices.SortFunc(c.Members, protocol.Member.Compare)
 				for i := range 7 {
 					if asked&set&(1<<i) != 0 {
-						h.mesh.Send(fmt.Sprint("N", i), &protocol.Found{Committee: c}, false)
+						h.mesh.Send(fmt.Sprint("N", i), &protocol.Found{Committee: c})
 					}
 				}
 				return c.ID()

@@ -151,7 +151,7 @@ func TestOneWalletCannotSlowAnothersCustomers(t *testing.T) {
 	mesh := must(link.New(ctx, c.Key, c.Network))
 	must(0, mesh.Listen(c.Listen))
 	defer mesh.StopListening()
-	send := func(m wire.Value) { mesh.Send("A/wallet", m, false) }
+	send := func(m wire.Value) { mesh.Send("A/wallet", m) }
 	madeUp := func(i int) {
 		name := fmt.Sprint("nobody", i)
 		d := protocol.Details{Sender: protocol.Address{Ledger: "Z", Account: name}, Receiver: protocol.Address{Ledger: "A", Account: name}, Amount: 1}

@@ -39,7 +39,7 @@ func admitting(ctx context.Context, stolen *config.Node, within time.Duration) (
 	}, 20*time.Millisecond, func(int) {
 		for _, m := range stolen.Network.All() {
 			if m.Name != stolen.Name && !slices.Contains(names, m.Name) {
-				mesh.Send(m.Name, &protocol.Echo{}, false)
+				mesh.Send(m.Name, &protocol.Echo{})
 			}
 		}
 	})

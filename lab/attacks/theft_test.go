@@ -42,7 +42,7 @@ func newHolder(ctx context.Context, c *config.Node) *holder {
 func (h *holder) until(done func() bool) {
 	step := func(from string, m any) {
 		if ping, ok := m.(*protocol.Ping); ok && !ping.Answer {
-			h.mesh.Send(from, &protocol.Ping{Number: ping.Number, Answer: true}, false)
+			h.mesh.Send(from, &protocol.Ping{Number: ping.Number, Answer: true})
 		}
 		if h.hear != nil {
 			h.hear(m)
@@ -55,7 +55,7 @@ func (h *holder) until(done func() bool) {
 		}
 		h.ledgers.Ready(now())
 		for _, e := range h.out.Take().Send {
-			h.mesh.Send(e.To, e.Message, false)
+			h.mesh.Send(e.To, e.Message)
 		}
 		h.mesh.Flush()
 		select {

@@ -39,7 +39,7 @@ func TestWithdrawalsDoNotDelayAnotherWalletsSignatures(t *testing.T) {
 			Mode: protocol.Atomic, Committee: committee.ID(), Deadline: deadline,
 			Receiver: n.Directory.Member("B/wallet").Key.Key(), Details: d.Digest(),
 		}
-		mesh.Send("B/wallet", &protocol.Withdraw{Terms: terms, Invitation: protocol.Invitation{Details: d, Ledgers: []string{"B"}}}, false)
+		mesh.Send("B/wallet", &protocol.Withdraw{Terms: terms, Invitation: protocol.Invitation{Details: d, Ledgers: []string{"B"}}})
 	}
 	declined := 0
 	work.Go(func() {

@@ -110,7 +110,7 @@ func balances(ctx context.Context, operator *config.Node, ledger string) string 
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
 	mesh := must(link.New(ctx, operator.Key, operator.Network))
-	mesh.Send(local.Replica(ledger, 0), &protocol.Request{Body: &protocol.ExportBalances{}}, false)
+	mesh.Send(local.Replica(ledger, 0), &protocol.Request{Body: &protocol.ExportBalances{}})
 	mesh.Flush()
 	var list []string
 	for list == nil && ctx.Err() == nil {
@@ -143,7 +143,7 @@ func attack(ctx context.Context, c *config.Node) {
 		case e := <-mesh.Events():
 			mesh.Handle(e, func(from string, m any) {
 				if m, ok := m.(*protocol.Propose); ok {
-					mesh.Send(from, &protocol.Answer{Tag: m.Tag, Room: protocol.MaxAmount, Share: protocol.MaxAmount}, false)
+					mesh.Send(from, &protocol.Answer{Tag: m.Tag, Room: protocol.MaxAmount, Share: protocol.MaxAmount})
 				}
 			})
 		case <-ticks:
@@ -152,7 +152,7 @@ func attack(ctx context.Context, c *config.Node) {
 			for _, victim := range c.Network.All() {
 				for _, m := range messages {
 					if !slices.Contains(attackers, victim.Name) {
-						mesh.Send(victim.Name, m, false)
+						mesh.Send(victim.Name, m)
 					}
 				}
 			}

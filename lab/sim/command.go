@@ -43,7 +43,7 @@ func Command() *cobra.Command {
 	var closing bool
 	var parallel, failures int
 	var trace, flooded, forking, rekeying, locking, tickets, restoring, reshuffling bool
-	var forgetful, paired bool
+	var forgetful, paired, beating bool
 	cmd := &cobra.Command{
 		Use: "sim", Short: "Run whole networks on virtual time, under seeded faults and cheats",
 		Long: `Run whole networks of real cores on virtual time, and check every promise. Each seed
@@ -70,6 +70,8 @@ The exit status is 0 if every seed passes, and 1 if any does not.`,
 				run = RunParallel
 			} else if tickets {
 				run = RunTickets
+			} else if beating {
+				run = RunBeat
 			} else if paired {
 				run = RunStandbys
 			} else if restoring {
@@ -106,6 +108,7 @@ The exit status is 0 if every seed passes, and 1 if any does not.`,
 	cmd.Flags().BoolVar(&forking, "fork", false, "make the committees' logs fork")
 	cmd.Flags().BoolVar(&tickets, "tickets", false, "as --locks, with receivers that accept by ticket")
 	cmd.Flags().BoolVar(&locking, "locks", false, "have wallets lock hops in parallel, with faults at each step of that")
+	cmd.Flags().BoolVar(&beating, "beat", false, "set every replica and notary to the longest beat")
 	cmd.Flags().BoolVar(&paired, "standbys", false, "give wallets and connectors second nodes, and have those take over")
 	cmd.Flags().BoolVar(&restoring, "restore", false, "restore ledgers from backups, and audit how they reconcile")
 	cmd.Flags().BoolVar(&forgetful, "horizon", false, "give ledgers a horizon of seconds, and keep nodes away for longer; it goes with --restore too")

@@ -80,6 +80,7 @@ type peer struct {
 	*machine
 	conns   []*conn
 	batch   []frame
+	bytes   int // Of that.
 	due     protocol.Instant
 	backoff time.Duration
 }
@@ -135,12 +136,12 @@ func (p *process) send(e node.Envelope) {
 		p.work(len(data), func() {})
 	}
 	if len(to.batch) == 0 {
-		p.unsent, to.due = append(p.unsent, to), p.now.Add(link.LazyDelay)
+		p.unsent, to.due, to.bytes = append(p.unsent, to), p.now.Add(e.Wait), 0
 	}
-	to.batch = append(to.batch, frame{data, e.Ahead})
-	if !e.Lazy {
+	if to.due = min(to.due, p.now.Add(e.Wait)); to.bytes >= link.FullBatch {
 		to.due = 0
 	}
+	to.batch, to.bytes = append(to.batch, frame{data, e.Ahead}), to.bytes+len(data)
 	p.digest.Write(binary.BigEndian.AppendUint64(nil, uint64(p.now)))
 	p.digest.Write(data)
 	if p.trace != nil {

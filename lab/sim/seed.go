@@ -53,12 +53,19 @@ type plot struct {
 const warmUp = 1500 * ms
 
 // Run plays one seed. It writes all that happens to trace, unless that is nil.
-func Run(seed uint64, trace io.Writer) Result {
+func Run(seed uint64, trace io.Writer) Result { return runAt(0, seed, trace) }
+
+// RunBeat is Run with every replica and notary set to the longest beat.
+func RunBeat(seed uint64, trace io.Writer) Result { return runAt(protocol.LongestBeat, seed, trace) }
+
+func runAt(beat time.Duration, seed uint64, trace io.Writer) Result {
 	return play(seed, trace, func(p *plot) {
 		p.weather = pick(p.world, []weather{calm, rough, rough, rough, storm, storm, storm, storm})
 		p.span = p.between(time.Second, 6*time.Second)
 		p.listener = p.spring
-		p.open(p.drawSpec())
+		s := p.drawSpec()
+		s.beat = beat
+		p.open(s)
 		p.runUntil(p.now.Add(warmUp))
 		p.openForBusiness()
 		p.drawCheats()

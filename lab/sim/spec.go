@@ -36,6 +36,7 @@ type spec struct {
 	block   time.Duration // A turn in a committee's log.
 
 	pace    time.Duration // The least time between a node's rounds, as on a busy machine.
+	beat    time.Duration // What replicas and notaries are set to. Zero to follow the load.
 	costs   costs
 	powered bool // No replica is killed.
 
@@ -94,6 +95,9 @@ func (w *world) enrol() {
 	s, d := w.spec, &config.Directory{Format: config.Format}
 	add := func(name string, role config.Role, ledger string) *config.Node {
 		c := &config.Node{File: config.File{Name: name, Data: "/data"}, Key: keyOf("key of " + name), Network: d}
+		if role == config.Replica || role == config.Notary {
+			c.Beat.Duration = s.beat
+		}
 		member := config.Member{Name: name, Role: role, Key: c.Key.Public(), Ledger: ledger}
 		member.Firm = firms.Entry(keyOf(name), member.Key)
 		if role != config.Client {

@@ -48,17 +48,22 @@ type trafficCounts struct{ messages, batches atomic.Uint64 }
 
 var traffic sync.Map // Of trafficKey to *trafficCounts.
 
-// Message counts one that is sent to a role, and says whether a batch must leave for its sake.
-func Message(to string, message any, beginsBatch bool) {
+// Message counts one that is sent to a role.
+func Message(to string, message any) { trafficOf(to, message).messages.Add(1) }
+
+// Batch counts one that leaves for the sake of a message.
+func Batch(to string, message any) { trafficOf(to, message).batches.Add(1) }
+
+func trafficOf(to string, message any) *trafficCounts {
+	if message == nil {
+		return new(trafficCounts)
+	}
 	key := trafficKey{to, reflect.TypeOf(message)}
 	found, ok := traffic.Load(key)
 	if !ok {
 		found, _ = traffic.LoadOrStore(key, new(trafficCounts))
 	}
-	c := found.(*trafficCounts)
-	if c.messages.Add(1); beginsBatch {
-		c.batches.Add(1)
-	}
+	return found.(*trafficCounts)
 }
 
 // Read returns every count since the process began, in no order.

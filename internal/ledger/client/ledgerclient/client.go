@@ -48,6 +48,7 @@ type Client struct {
 	unsure  flow.Queue[uint64] // Such claims, by member, once their pause is over.
 	resumed protocol.Instant   // When some of those were last repeated.
 	line    line
+	beat    protocol.Beat // The leader's, if it has told us.
 	gauge   gauge
 	fence   fence
 	// unsent says that a new leader is owed all that is pending. That waits for the
@@ -141,6 +142,10 @@ func (c *Client) Step(now protocol.Instant, from string, input any) {
 		if from == c.leader {
 			c.line.window.Read(now, m.Number)
 			c.gauge.hear(now, m, &c.line.window)
+		}
+	case *protocol.Beat:
+		if from == c.leader {
+			c.beat = *m
 		}
 	case *protocol.Taken:
 		if from == c.leader {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/flow"
+	"example.com/relay/internal/node"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -78,7 +79,7 @@ func (c *Client) transmit(r *request, m *protocol.Request) {
 		c.out.SendAhead(c.leader, m)
 		return
 	}
-	c.out.Send(c.leader, m)
+	c.out.Post(node.Envelope{To: c.leader, Message: m, Wait: c.mayWait(r.body)})
 }
 
 // sizeOf is about the bytes of a request. To encode each one twice would cost more than an exact count is worth.
@@ -163,7 +164,7 @@ func (c *Client) restartLine() {
 		r, _ := l.held.Pop()
 		r.held = false
 	}
-	l.told = 0
+	l.told, c.beat = 0, protocol.Beat{}
 	l.window.Restart()
 	l.window.Trip = 2 * c.Ledger.Bounds().Message
 	c.gauge.awaited, c.gauge.padding = false, 0

@@ -105,6 +105,7 @@ type Queue struct {
 	rooms    [lanes]flow.Room      // By member's name, so that a new link gains nothing.
 	reserved node.Timers[*Command] // The reserved claims among those, by their escrows' expiry.
 	earliest protocol.Instant
+	claims   int // Admitted, and not yet done.
 }
 
 // New returns an empty one.
@@ -136,7 +137,9 @@ func (q *Queue) Admit(m *Command) protocol.Refusal {
 	case !room.Fits(m.holder, m.size):
 		return protocol.Busy
 	}
-	room.Take(m.holder, m.size)
+	if room.Take(m.holder, m.size); m.lane == Claims {
+		q.claims++
+	}
 	m.arrival = q.clock.Moment()
 	q.arrived = append(q.arrived, m)
 	return protocol.OK
@@ -144,10 +147,16 @@ func (q *Queue) Admit(m *Command) protocol.Refusal {
 
 // Done frees the room of a command that has been applied or refused.
 func (q *Queue) Done(m *Command) {
-	if m.Member != "" {
-		q.rooms[m.lane].Free(m.holder, m.size)
+	if m.Member == "" {
+		return
+	}
+	if q.rooms[m.lane].Free(m.holder, m.size); m.lane == Claims {
+		q.claims--
 	}
 }
+
+// HasClaims reports whether any is on its way to the book.
+func (q *Queue) HasClaims() bool { return q.claims > 0 }
 
 // Room is a lane's, by holder.
 func (q *Queue) Room(l Lane) *flow.Room { return &q.rooms[l] }

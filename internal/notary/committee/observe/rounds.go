@@ -3,39 +3,93 @@ package observe
 import (
 	"time"
 
-	"example.com/relay/internal/flow"
 	"example.com/relay/protocol"
 )
 
+// A notary sees more of a network's traffic than any other node, so it is the notaries who say how long all should gather their work.
+// They go by the rate of payments, and not by their own want of CPU: the machine that is starved may be another. See journal/the-beat.md.
+
 const (
-	// A round costs a notary a sync and a write to each ledger, and for each seat a signature that every other
-	// member and ledger checks. So at busyRate answers a second, it leaves longestRound between rounds.
-	longestRound = 30 * time.Millisecond
-	busyRate     = 3000
-	// strainedRound is the gap on a machine that is short of CPU. A payment waits for the slowest member, so more loses more than it saves.
-	strainedRound = longestRound / 2
+	// busyRate is the answers a second that call for the longest beat. Fewer call for a shorter one, in proportion.
+	busyRate = 1700
+	// fullSubmit is so many answers that a longer wait for more would save next to nothing.
+	fullSubmit = 512
+	// The rate is judged after sampleTime, or as soon as there are answers enough, so that a sudden load has its beat at once.
+	sampleTime    = 500 * time.Millisecond
+	sampleAnswers = 200
+	leastSample   = 10 * time.Millisecond
+	// A beat grows at once. It shrinks only when the rate has been well short of it for easeAfter, since a lull may be a fault, which a rush follows.
+	easeAfter = 3 * time.Second
+	// Wallets submit on the beat. A notary has up to roundsPerBeat, so that one which is late or distant does not lose a whole beat.
+	roundsPerBeat = 4
 )
 
-// Rounds says when a notary next checks the answers that have come. All its seats use one, and so share a round's costs.
+// Rounds says when a notary next checks the answers that have come. A round costs it a sync and a write to each
+// ledger, and for each seat a signature that every other member and ledger checks. All its seats use one, and so share those.
 type Rounds struct {
-	gaps    flow.Batcher
-	answers int // Taken in this round.
+	every time.Duration
+	since protocol.Instant // When the first answer began to wait. Zero if none has.
+	taken bool             // Some seat has had its round, and the others are yet to.
+
+	sample
+	needed protocol.Instant // When a sample last called for the present beat.
 }
 
-// NewRounds returns rounds of which the first may begin at once.
-func NewRounds() Rounds {
-	return Rounds{gaps: flow.Batcher{Longest: longestRound, Busy: busyRate, Strained: strainedRound}}
+type sample struct {
+	began            protocol.Instant
+	answers, submits int
 }
 
-// Strain is how long work waits on this machine.
-func (r *Rounds) Strain(delay time.Duration) { r.gaps.Strain(delay) }
+// Beat is what the notary asks of ledgers, and through them of their wallets.
+func (r *Rounds) Beat() protocol.Beat { return protocol.Beat{Every: r.every} }
 
-func (r *Rounds) next(now protocol.Instant) protocol.Instant { return r.gaps.Next(now) }
-
-// End follows every seat's Check.
-func (r *Rounds) End(now protocol.Instant) {
-	if r.answers > 0 {
-		r.gaps.Left(now, r.answers)
-		r.answers = 0
+// next is when the answers that are waiting may be checked. Members whose clocks agree then take the same ones together.
+func (r *Rounds) next(now protocol.Instant) protocol.Instant {
+	if r.since == 0 || r.since > now {
+		r.since = now
 	}
+	gap := r.every / roundsPerBeat
+	return protocol.Beat{Every: gap, Phase: gap * 4 / 5}.Next(r.since)
+}
+
+// took counts the answers that a seat has found to check in a round.
+func (r *Rounds) took(steady protocol.Instant, answers int) {
+	if answers > 0 {
+		if r.answers == 0 && r.every == 0 {
+			r.began = steady // The quiet before a sudden load says nothing of it.
+		}
+		r.taken, r.answers = true, r.answers+answers
+	}
+}
+
+// End follows every seat's Check, and reports whether the beat has changed. That is the one which is set, unless that is zero.
+func (r *Rounds) End(steady protocol.Instant, set time.Duration) (changed bool) {
+	if r.taken {
+		r.since, r.taken = 0, false
+	}
+	was, lasted := r.every, steady.Sub(r.began)
+	switch {
+	case set != 0:
+		r.every = protocol.BeatWithin(set)
+	case lasted >= sampleTime || r.answers >= sampleAnswers && lasted >= max(was, leastSample):
+		wanted := r.wanted(lasted)
+		if 4*wanted >= 3*was || steady.Sub(r.needed) >= easeAfter {
+			r.needed = steady
+			if wanted > was || 4*wanted < 3*was {
+				r.every = protocol.BeatWithin(wanted)
+			}
+		}
+		r.sample = sample{began: steady}
+	}
+	return r.every != was
+}
+
+// wanted is the beat that a sample calls for.
+func (r *Rounds) wanted(lasted time.Duration) time.Duration {
+	perSecond := float64(r.answers) / lasted.Seconds()
+	wanted := time.Duration(float64(protocol.LongestBeat) * perSecond / busyRate)
+	if r.answers > r.submits*fullSubmit/2 {
+		return min(wanted, r.every*time.Duration(r.submits*fullSubmit)/time.Duration(r.answers))
+	}
+	return wanted
 }

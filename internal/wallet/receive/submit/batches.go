@@ -4,20 +4,18 @@ import (
 	"slices"
 	"time"
 
-	"example.com/relay/internal/flow"
 	"example.com/relay/protocol"
 )
 
 const (
-	// Each batch costs every notary a signature to check, and the log and each ledger a seal
-	// to keep. So a wallet with busyRate answers a second leaves LongestGap between batches.
+	// LongestGap is how far a wallet may be ahead of the notaries' limits, and still go on answering.
 	LongestGap = 30 * time.Millisecond
-	busyRate   = 200
 	// lateMargin allows for an answer's way to the farthest member, and for that member's clock.
 	lateMargin = 500 * time.Millisecond
 )
 
-// batches gathers answers until they are signed.
+// batches gathers answers until the next beat, and they are then signed. Each batch costs every notary a signature to check, and the log and
+// each ledger a seal to keep. All wallets' beats have the same phase, so that a notary gets their batches together.
 //
 // Members vote for a whole batch or not at all. So an answer that one of them may already have observed
 // otherwise is kept out of the fast batches, or its sender could spoil them for everyone else.
@@ -25,7 +23,7 @@ type batches struct {
 	queues  []*queue
 	added   uint64 // Counts the fast answers.
 	waiters []waiter
-	strain  time.Duration
+	beat    protocol.Beat
 }
 
 // A queue is the answers for one committee, under one of our keys.
@@ -33,8 +31,9 @@ type queue struct {
 	committee  protocol.CommitteeID
 	key        protocol.PublicKey
 	fast, slow []protocol.Response
-	before     uint64 // How many had been added before the first of the fast ones.
-	batcher    flow.Batcher
+	before     uint64           // How many had been added before the first of the fast ones,
+	since      protocol.Instant // and when that was.
+	pressed    bool             // One of those is too near its deadline to wait.
 }
 
 // A waiter waits for so many of the fast answers to have left.
@@ -66,7 +65,7 @@ func (b *batches) add(now protocol.Instant, answer *protocol.Response, repeat bo
 	i := slices.IndexFunc(b.queues, func(q *queue) bool { return q.committee == terms.Committee && q.key == terms.Signer() })
 	if i < 0 {
 		i = len(b.queues)
-		b.queues = append(b.queues, &queue{committee: terms.Committee, key: terms.Signer(), batcher: flow.Batcher{Longest: LongestGap, Busy: busyRate, Strained: 2 * LongestGap, Early: LongestGap / 2}})
+		b.queues = append(b.queues, &queue{committee: terms.Committee, key: terms.Signer()})
 	}
 	q := b.queues[i]
 	if repeat || terms.Deadline.Sub(now) < lateMargin {
@@ -74,8 +73,9 @@ func (b *batches) add(now protocol.Instant, answer *protocol.Response, repeat bo
 		return
 	}
 	if len(q.fast) == 0 {
-		q.before = b.added
+		q.before, q.since, q.pressed = b.added, now, false
 	}
+	q.pressed = q.pressed || terms.Deadline.Sub(b.beat.Next(now)) < lateMargin
 	b.added++
 	q.fast = append(q.fast, *answer)
 }
@@ -83,17 +83,15 @@ func (b *batches) add(now protocol.Instant, answer *protocol.Response, repeat bo
 // flush sends the batches that are due, and returns when the next will be, or zero. Late answers and repeats never wait.
 func (b *batches) flush(now protocol.Instant, send func(answers []protocol.Response, fast bool)) (wake protocol.Instant) {
 	for _, q := range b.queues {
-		q.batcher.Strain(b.strain)
-		switch {
+		switch due := b.beat.Next(min(q.since, now)); {
 		case len(q.fast) == 0:
-		case q.batcher.Next(now) <= now:
-			q.batcher.Left(now, len(q.fast))
+		case due <= now || q.pressed:
 			for some := range slices.Chunk(q.fast, protocol.MaxAnswers) {
 				send(some, true)
 			}
 			q.fast = make([]protocol.Response, 0, min(len(q.fast)*5/4, 4096)) // The messages keep the last.
-		case wake == 0 || q.batcher.Next(now) < wake:
-			wake = q.batcher.Next(now)
+		case wake == 0 || due < wake:
+			wake = due
 		}
 		for some := range slices.Chunk(q.slow, protocol.MaxAnswers) {
 			send(some, false)

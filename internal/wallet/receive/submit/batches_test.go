@@ -40,7 +40,7 @@ func TestWhatCouldSpoilABatchIsKeptOutOfIt(t *testing.T) {
 }
 
 func TestAnAnswerIsNotCalledSentWhileItWaitsForItsBatch(t *testing.T) {
-	b, now, given, flushed, held := new(batches), clock, 0, 0, false
+	b, now, given, flushed, held := &batches{beat: protocol.Beat{Every: protocol.LongestBeat}}, clock, 0, 0, false
 	for i := range 1000 {
 		now = now.Add(time.Millisecond)
 		b.add(now, &protocol.Response{Terms: protocol.Terms{Deadline: now.Add(time.Minute)}}, false)
@@ -61,5 +61,20 @@ func TestAnAnswerIsNotCalledSentWhileItWaitsForItsBatch(t *testing.T) {
 	}
 	if !held {
 		t.Error("set-up: no answer waited")
+	}
+}
+
+func TestTheBeatMakesNoAnswerLate(t *testing.T) {
+	const ms = time.Millisecond
+	for left, want := range map[time.Duration]time.Duration{time.Minute: 99 * ms, lateMargin + 99*ms: 99 * ms, lateMargin + 98*ms: 0, lateMargin: 0, ms: 0} {
+		b, given := &batches{beat: protocol.Beat{Every: protocol.LongestBeat}}, clock.Add(ms)
+		b.add(given, &protocol.Response{Terms: protocol.Terms{Deadline: given.Add(left)}}, false)
+		waited := time.Duration(-1)
+		for now := given; now != 0; {
+			now = b.flush(now, func([]protocol.Response, bool) { waited = now.Sub(given) })
+		}
+		if waited != want {
+			t.Errorf("an answer with %v left waited %v, want %v", left, waited, want)
+		}
 	}
 }

@@ -56,8 +56,8 @@ func New(c *config.Node, out *node.Outbox, m *market.Market) *Desk {
 // Reload adopts a new configuration.
 func (d *Desk) Reload(c *config.Node) { d.config = c }
 
-// Strain says how long the process has lately had to wait for a CPU.
-func (d *Desk) Strain(s node.Strain) { d.batches.strain = time.Duration(s) }
+// SetBeat says how long answers are gathered.
+func (d *Desk) SetBeat(every time.Duration) { d.batches.beat.Every = every }
 
 // Add puts an answer in the next batch for its committee. It is a repeat if any member may have had an answer to its payment before.
 func (d *Desk) Add(now protocol.Instant, answer *protocol.Response, repeat bool) {

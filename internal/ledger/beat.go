@@ -1,0 +1,58 @@
+package ledger
+
+import (
+	"cmp"
+	"encoding/binary"
+	"maps"
+	"slices"
+	"time"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/protocol"
+)
+
+// A leader makes at most one entry in each beat, unless it has a claim or a full entry. Its callers are then told their
+// changes once in each beat too, and so have no more to send the next ledger. Its own load says little of the network's,
+// so it takes the middle one of the beats that notaries have asked for. That is within the ledger's published bounds, whoever asks.
+
+// loseBeat is for a member whose link has ended.
+func (l *leader) loseBeat(of string) {
+	if _, had := l.asked[of]; had {
+		delete(l.asked, of)
+		l.setBeat()
+	}
+}
+
+// hearBeat takes a member's word of the beat that it wants.
+func (l *leader) hearBeat(from *config.Member, every time.Duration) {
+	if from.Role == config.Notary {
+		l.asked[from.Name] = every
+		l.setBeat()
+	}
+}
+
+func (l *leader) setBeat() {
+	var asked time.Duration
+	if all := slices.Sorted(maps.Values(l.asked)); len(all) > 0 {
+		asked = all[len(all)/2]
+	}
+	every := protocol.BeatWithin(min(cmp.Or(l.setsBeat, asked), l.ledger.Bounds().LongestBeat()))
+	if every == l.beat.Every {
+		return
+	}
+	// Were all ledgers in step, a payment would wait a whole beat at each, and not half of one.
+	name := protocol.Digest("ledger's phase", &l.ledger.ID)
+	l.beat = protocol.Beat{Every: every, Phase: time.Duration(binary.BigEndian.Uint32(name[:])) % protocol.LongestBeat}
+	for _, c := range l.watchers.all {
+		if c.wallet && !c.waits {
+			l.out.Send(c.name, new(l.beat))
+		}
+	}
+}
+
+// tellBeat is for a wallet that has begun to watch.
+func (l *leader) tellBeat(c *caller) {
+	if l.beat.Every > 0 {
+		l.out.SendLazily(c.name, new(l.beat))
+	}
+}

@@ -1,0 +1,80 @@
+package ledger
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"example.com/relay/internal/node"
+	"example.com/relay/protocol"
+)
+
+// beating returns a ledger with the usual bound on a commit, whose notaries have asked for some beats.
+func beating(t *testing.T, asked ...time.Duration) *cluster {
+	c := newCluster(t, 3, 0)
+	c.directory.Ledgers[0].CommitMS, c.options.ChunkBytes = 250, 0
+	c.up().pay(1)
+	for i, every := range asked {
+		c.member(fmt.Sprint("n", i)).tell(c.leader(), &protocol.Beat{Every: every})
+	}
+	c.pass(time.Second)
+	return c
+}
+
+func TestALeaderMakesOneEntryInEachBeat(t *testing.T) {
+	t.Parallel()
+	c := beating(t, protocol.LongestBeat)
+	book, wallet := c.leader().replica.book, c.member("wallet")
+	before, longest := book.History().Head().Index, time.Duration(0)
+	for i := range 100 {
+		began := c.now
+		wallet.do(&protocol.Transfer{Slot: slot("2", i), Payee: "carol", Amount: 1}, func(*protocol.Reply) { longest = max(longest, c.now.Sub(began)) })
+		c.pass(10 * ms)
+	}
+	c.await("the transfers", time.Second, func() bool { return wallet.client.Pending() == 0 })
+	if entries := book.History().Head().Index - before; entries > 12 || longest > protocol.LongestBeat+10*ms {
+		t.Errorf("a second's transfers took %d entries, and one waited %v", entries, longest)
+	}
+}
+
+func TestAClaimDoesNotWaitForTheBeat(t *testing.T) {
+	t.Parallel()
+	c := beating(t, protocol.LongestBeat)
+	carol := c.member("carol")
+	carol.ok(&protocol.GetBalance{Account: "carol"})
+	for i := range 10 {
+		p := escrow(protocol.Universal, slot("1", i), "carol", c.now.Add(time.Minute))
+		c.member("wallet").ok(p)
+		began := c.now
+		if carol.ok(&protocol.Claim{Escrow: p.On("L"), Signature: accept(p.Terms)}); c.now.Sub(began) > 10*ms {
+			t.Fatalf("a claim took %v", c.now.Sub(began))
+		}
+	}
+}
+
+func TestWhoSetsALeadersBeat(t *testing.T) {
+	t.Parallel()
+	c := beating(t, time.Hour, 25*ms, 25*ms)
+	leader, wallet := c.leader(), c.member("wallet")
+	wallet.watch(protocol.Watch{}, nil)
+	want := func(why string, every time.Duration) {
+		t.Helper()
+		if c.pass(time.Second); wallet.client.Beat() != every {
+			t.Errorf("%s, the wallet is told %v, want %v", why, wallet.client.Beat(), every)
+		}
+	}
+	want("if one notary of three asks for more", 25*ms)
+	for _, name := range colluders {
+		c.round(leader, name, &protocol.Beat{Every: time.Hour})
+	}
+	want("if connectors ask", 25*ms)
+	c.round(leader, "n1", node.Down{})
+	c.round(leader, "n2", node.Down{})
+	want("if the only notary asks for an hour", protocol.LongestBeat)
+	c.round(leader, "n0", node.Down{})
+	want("with no notary", 0)
+	set := c.node(leader)
+	set.Beat.Duration = 50 * ms
+	c.round(leader, "", node.Reload{Config: set})
+	want("if its operator sets one", 50*ms)
+}
